@@ -38,14 +38,18 @@ type nightlyTest struct {
 }
 
 func startNightlyTest(t *testing.T, canList bool) *nightlyTest {
+	return startNightlyTestWithConfig(t, func(node *config.Node) {
+		if !canList {
+			node.Cluster.Gateways[0].ListURL = ""
+		}
+	})
+}
+
+func startNightlyTestWithConfig(t *testing.T, configureNode func(*config.Node)) *nightlyTest {
 	t.Parallel()
 	n := &nightlyTest{T: t, old: startLocalCluster(t, localcluster.Options{
 		NodeCount: 3, PartitionCount: 2, Gateway: config.Gateway{RequestTimeout: config.Duration(2 * time.Second)},
-		ConfigureNode: func(node *config.Node) {
-			if !canList {
-				node.Cluster.Gateways[0].ListURL = ""
-			}
-		},
+		ConfigureNode: configureNode,
 	})}
 	n.directory, n.callLogPath = n.old.Directory, n.old.GetClusterFile().Gateway.CallLog
 	n.clusterFilePath = n.old.GetClusterFilePath()

@@ -154,10 +154,12 @@ func (o *OutboxTable) readIntent(storeKey []byte, effectKey string) *wire.Intent
 	return intent
 }
 
-// HasIntent reports whether the outbox of gateway has an intent, in any state, with sequence and key. Check Err afterwards.
-func (o *OutboxTable) HasIntent(gateway string, sequence uint64, key string) bool {
-	return o.readIntent(makeIntentKey(pendingPrefix, gateway, sequence), key) != nil ||
-		o.readIntent(makeIntentKey(parkedPrefix, gateway, sequence), key) != nil
+// FindIntent returns the intent of gateway, in any state, with sequence and key, or nil. Check Err afterwards.
+func (o *OutboxTable) FindIntent(gateway string, sequence uint64, key string) *wire.Intent {
+	if intent := o.readIntent(makeIntentKey(pendingPrefix, gateway, sequence), key); intent != nil {
+		return intent
+	}
+	return o.readIntent(makeIntentKey(parkedPrefix, gateway, sequence), key)
 }
 
 // ListOutboxes returns the outboxes, for reading, sorted by gateway.

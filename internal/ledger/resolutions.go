@@ -26,6 +26,8 @@ type Resolution struct {
 	// Gateway and Key are empty if the archive has lost earlier records, so that any intent may have been resolved.
 	Gateway string `json:"gateway,omitempty"`
 	Key     string `json:"key,omitempty"`
+	// AppliedBody is the intent's payload as JSON if the outcome is applied, and otherwise empty.
+	AppliedBody string `json:"applied_body,omitempty"`
 }
 
 func getResolutionTimePrefix(unixNanos int64) string {

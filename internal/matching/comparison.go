@@ -36,8 +36,10 @@ type candidate struct {
 	isEmitted bool
 	// An intent has been seen with the key, and with the same or another body.
 	hasSameBody, hasOtherBody bool
-	// isRepeated is true if the gateway has paid the key more than once.
+	// isRepeated is true if the gateway has paid the key more than once, or an operator has resolved it with another body.
 	isRepeated bool
+	// isUnlisted is true if only an operator's resolution shows the payment.
+	isUnlisted bool
 
 	// rejectedCodeHash is the version that last rejected the payment; it is asked again at retryTime.
 	rejectedCodeHash string
@@ -71,11 +73,11 @@ func (p *pass) compareListing(done func(error)) {
 	}
 	switch {
 	case c.supplied != nil:
-		reader.addPage(c.supplied, finish)
+		runSteps(finish, p.readResolutions, func(done func(error)) { reader.addPage(c.supplied, done) })
 	case p.Loop.GetUnixNanos() < c.period.untilUnixNanos:
 		done(errNothingToDo)
 	default:
-		reader.fetchPage("", finish)
+		runSteps(finish, p.readResolutions, func(done func(error)) { reader.fetchPage("", done) })
 	}
 }
 
@@ -128,6 +130,7 @@ func (r *listingReader) addPage(page *Statement, done func(error)) {
 	fetchNext := func(done func(error)) { r.fetchPage(page.NextCursor, done) }
 	switch {
 	case page.NextCursor == "":
+		r.addAppliedResolutions()
 		r.compareBatch(done)
 	case len(r.batch) >= comparisonBatchCount:
 		runSteps(done, r.compareBatch, fetchNext)

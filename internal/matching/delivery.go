@@ -14,6 +14,8 @@ import (
 // changed its answer.
 const rejectionRetryPeriod = 15 * time.Second
 
+const repeatedDetail = "the gateway lists this key more than once, or an operator has resolved it with another body"
+
 // receiver is the handler that can take a lost payment.
 type receiver struct {
 	delivery  *wire.LostPaymentDelivery
@@ -58,7 +60,7 @@ func (p *pass) deliverPayment(record *wire.LostPayment, done func(error)) {
 	payment := p.comparison.candidates[record.Key]
 	if payment == nil {
 		// The record is from an earlier listing.
-		payment = &candidate{body: record.Body}
+		payment = &candidate{body: record.Body, isRepeated: record.Detail == repeatedDetail, isUnlisted: record.Detail == unlistedDetail}
 	}
 	keepOpen := func(detail string) {
 		if record.Detail = detail; payment.hasSameBody && !payment.isRepeated {
@@ -69,7 +71,9 @@ func (p *pass) deliverPayment(record *wire.LostPayment, done func(error)) {
 	target, err := p.findReceiver(record)
 	switch {
 	case payment.isRepeated:
-		keepOpen("the gateway lists this key more than once")
+		keepOpen(repeatedDetail)
+	case payment.isUnlisted:
+		keepOpen(unlistedDetail)
 	case err != nil:
 		keepOpen(err.Error())
 	case payment.rejectedCodeHash == target.codeHash && p.Loop.GetElapsed() < payment.retryTime && !payment.hasSameBody:

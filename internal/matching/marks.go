@@ -4,34 +4,11 @@ package matching
 // has resolved in it, and for the subject of each lost payment. internal/core/intent_marks.go applies them.
 
 import (
-	"context"
-	"fmt"
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/nivara-health/quorate/internal/wire"
 )
-
-const resolutionListTimeout = 5 * time.Minute
-
-func (p *pass) readResolutions(done func(error)) {
-	if p.Archive == nil {
-		done(nil)
-		return
-	}
-	sinceUnixNanos := getRequiredPeriod(p.holds).sinceUnixNanos
-	p.Archive.RunTask(resolutionListTimeout, func(ctx context.Context) {
-		resolutions, err := p.Archive.Client.ListResolutions(ctx, p.ClusterConfig, sinceUnixNanos)
-		if err != nil {
-			err = fmt.Errorf("read the operators' resolutions from the archive: %w", err)
-		}
-		p.Loop.Post(func() {
-			p.resolutions = resolutions
-			done(err)
-		})
-	})
-}
 
 // markKeys marks the lost payments on every held partition, since a key does not show which one has emitted it.
 func (p *pass) markKeys(done func(error)) {

@@ -5,7 +5,8 @@
 // leads the lowest held partition, or one that an operator gives a statement, then
 // repeats a pass until it can release the holds:
 //
-//  1. List the gateway's payments, once every call of the lost history has expired.
+//  1. List the gateway's payments, once every call of the lost history has expired, and add
+//     those that operators have resolved as applied (resolutions.go).
 //  2. Find those whose key no partition has emitted, or has pending with another body.
 //  3. Record each as a lost payment on RecordPartition, and give it to its module.
 //  4. If none is open, mark the keys that lost history has paid or resolved (marks.go).

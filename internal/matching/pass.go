@@ -180,6 +180,9 @@ func (p *pass) recordPayments(done func(error)) {
 			(!payment.hasSameBody || payment.isRepeated) {
 			stepRecordLostPayment.Record()
 			p.records[key] = &wire.LostPayment{Key: key, Body: payment.body, HasOtherBody: payment.hasOtherBody}
+			if payment.isUnlisted {
+				p.records[key].Detail = unlistedDetail // It keeps the record from its module if the archive loses the resolution.
+			}
 			added = append(added, p.records[key].CloneVT())
 		}
 	}

@@ -1,7 +1,7 @@
 package partition
 
 // An operator's resolution is proposed only once the archive has recorded it, so that
-// matching finds it if a cold start loses the entry, and the intent is pending again.
+// matching finds it if a cold start loses the entry, and the intent is pending again or lost.
 
 import (
 	"context"
@@ -27,11 +27,17 @@ func (l *leader) deferUntilRecorded(r *request) bool {
 	operation = operation.CloneVT()
 	resolution := ledger.Resolution{Partition: l.config.ID, Gateway: operation.Gateway, Key: operation.Key}
 	startTime, unixNanos := l.loop.GetElapsed(), max(l.loop.GetUnixNanos(), l.machine.GetStatus().LogUnixNanos)
-	hasIntent := l.machine.GetOutboxes().HasIntent(operation.Gateway, operation.Sequence, operation.Key)
+	intent := l.machine.GetOutboxes().FindIntent(operation.Gateway, operation.Sequence, operation.Key)
+	if intent != nil && operation.Action == wire.EffectAction_EFFECT_ACTION_RESOLVE_APPLIED {
+		resolution.AppliedBody = "{}" // An intent whose payload cannot be encoded can be resolved too.
+		if body, err := l.EncodePayload(intent); err == nil {
+			resolution.AppliedBody = string(body)
+		}
+	}
 	if !l.checkMachine() {
 		return true
 	}
-	if !hasIntent || startTime < l.resolutionExpiries[resolution] {
+	if intent == nil || startTime < l.resolutionExpiries[resolution] {
 		return false
 	}
 	archive.RunTask(resolutionValidity/2, func(ctx context.Context) {

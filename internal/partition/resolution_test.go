@@ -179,20 +179,6 @@ func TestUnknownResolutionsCoverAnIntentCreatedDuringAnEarlierHold(t *testing.T)
 	require.EqualValues(t, 1, c.getOutbox().NeedsReviewCount)
 }
 
-func TestAppliedResolutionOfALostCommandKeepsPaymentsHeld(t *testing.T) {
-	c := newMatchedCluster(t)
-	initialCount := len(c.group.log)
-	c.emitRefusedIntent()
-	require.Equal(t, wire.Code_CODE_OK, c.resolveFirstIntent(wire.EffectAction_EFFECT_ACTION_RESOLVE_APPLIED))
-	c.loseHistory(initialCount)
-	knownbug.ExpectFailure(t, "lost_applied_resolution", func() error {
-		if !c.group.getLeader().IsHoldingPayments() {
-			return errors.New("the hold ended, although no module or operator has booked the payment")
-		}
-		return nil
-	})
-}
-
 func TestLostKeyIsLookedUpAfterTheReconciliationHasEnded(t *testing.T) {
 	c := newMatchedCluster(t)
 	c.gateway.Bank.Settings.KeyRetentionMilliseconds = 30_000

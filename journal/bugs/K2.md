@@ -21,4 +21,4 @@ Acknowledging a resolution once its entry is archived was rejected: `--until`, `
 **Open.** The intent is still sent if the archive silently returns to an old copy together with the disks, or if a released build took the resolution.
 Disks, archive and gateway are then exactly as after a power loss at the time of the copy. Refusing in both cases would move the whole backlog
 to review at every power loss: 2 million payouts during a gateway outage. `TestIntentDeclinedInHistoryThatTheArchiveHasLostTooIsNotSent` is the expected failure.
-An `applied` resolution whose command is lost too [protects only its own key](lost_applied_resolution.md).
+An `applied` resolution whose command is lost too [is reported as a lost payment](lost_applied_resolution.md), provided that the archive has its record.

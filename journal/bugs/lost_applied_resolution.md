@@ -1,11 +1,17 @@
-# backup/lost_applied_resolution (open)
+# A payment outside the gateway was lost with its command, and paid again
 
-**Found by** a model tester, on real processes. An operator paid a refused transfer by other means and resolved it as `applied`. A restore lost the command too.
+`backup/lost_applied_resolution`. **Found by** a model tester, on real processes.
+
+**How it showed.** An operator paid a refused transfer by other means and resolved it as `applied`. A restore lost the command too.
 The hold ended with no report, and the next day's transfer paid the same 10,000 cents under another key.
 
-**Cause.** The fix of [K2](K2.md) marks only the resolved key. The payment is in no listing, and `ledger.Resolution` has neither the outcome nor the body, so it never becomes a lost payment.
+**Cause.** The fix of [K2](K2.md) marked only the resolved key. The payment is in no listing, and the archive's record had neither the outcome nor the body, so it never became a lost payment.
 
-**Open** for lack of time; no fix was tried. A fix looks possible: record the outcome and the body, and compare each `applied` resolution whose key the listing lacks
-as if it were listed. A record precedes its proposal, so it may stand for a resolution that never committed; an operator should confirm it before a module books it.
+**Fix.** The record of an `applied` resolution has the body, and matching compares it like a listed payment. If it is lost, it stays `open`, and payments stay held.
+A record precedes its proposal and may never have committed, so a module gets it only after an operator has added it to a statement. Delivering it unaided was rejected: the module would book a payment that nobody made.
+An intent that survives with the same body needs review, as before, and does not keep the hold.
 
-**Test.** `TestAppliedResolutionOfALostCommandKeepsPaymentsHeld` in `internal/partition` is the expected failure.
+**Cost.** The encrypted archive holds that payload. Such a hold needs an operator. Each comparison reads the resolutions once more.
+
+**Test.** `TestAppliedResolutionOfALostCommandKeepsPaymentsHeld` and `TestAppliedResolutionIsRecordedAfterADeclineThatDidNotCommit` in `internal/partition` fail without the fix,
+as does `TestRestoreDoesNotRepeatATransferThatWasPaidByOtherMeans` on real processes.

@@ -1,0 +1,54 @@
+package matching
+
+// An operator who resolves an intent as applied may have paid by other means, which no listing shows. Each such
+// resolution is therefore compared like a listed payment. Its record precedes its proposal and may never have
+// committed, so no module books it until an operator confirms it in a statement.
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/nivara-health/quorate/internal/executor"
+)
+
+const (
+	resolutionListTimeout = 5 * time.Minute
+
+	unlistedDetail = "an operator has resolved it as applied, but the gateway does not list it; " +
+		"if it was paid, add it to a statement for 'quorate effects match', and otherwise acknowledge it"
+)
+
+func (p *pass) readResolutions(done func(error)) {
+	if p.Archive == nil {
+		done(nil)
+		return
+	}
+	sinceUnixNanos := getRequiredPeriod(p.holds).sinceUnixNanos
+	p.Archive.RunTask(resolutionListTimeout, func(ctx context.Context) {
+		resolutions, err := p.Archive.Client.ListResolutions(ctx, p.ClusterConfig, sinceUnixNanos)
+		if err != nil {
+			err = fmt.Errorf("read the operators' resolutions from the archive: %w", err)
+		}
+		p.Loop.Post(func() {
+			p.resolutions = resolutions
+			done(err)
+		})
+	})
+}
+
+// addAppliedResolutions follows the listing's last page.
+func (r *listingReader) addAppliedResolutions() {
+	for _, resolution := range r.resolutions {
+		if resolution.Gateway != r.gateway.Name || resolution.AppliedBody == "" {
+			continue
+		}
+		body := []byte(resolution.AppliedBody)
+		if earlier := cmp.Or(r.batch[resolution.Key], r.kept[resolution.Key]); earlier == nil {
+			r.batch[resolution.Key] = &candidate{body: body, isUnlisted: true}
+		} else if !executor.IsEqualJSON(earlier.body, body) {
+			earlier.isRepeated = true
+		}
+	}
+}
