@@ -56,14 +56,17 @@ func (c *call) mustEndEarly() bool {
 	return c.renewal.isInMargin && c.renewal.isAllowed && c.history.attemptCount > 0 && !c.history.mayHaveExecuted()
 }
 
+func (id CommandID) getTime() time.Time {
+	return time.UnixMilli(int64(binary.BigEndian.Uint64(id[:]) >> 16))
+}
+
 // renewStaleID replaces the ID if that is safe and due. It returns false if the attempt must wait for store.
 // The request's ID aliases history.id. No stream still encodes it, since each attempt was answered or never sent.
 func (c *call) renewStaleID() (isReady bool) {
 	if !c.renewal.isAllowed {
 		return true
 	}
-	stampMillis := int64(binary.BigEndian.Uint64(c.history.id[:]) >> 16)
-	if time.UnixMilli(stampMillis).Sub(c.client.clock.getTime()) >= minCommandIDLead {
+	if c.history.id.getTime().Sub(c.client.clock.getTime()) >= minCommandIDLead {
 		return true
 	}
 	c.mutex.Lock()

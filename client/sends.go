@@ -20,7 +20,8 @@ type SendQueue struct {
 	// BlockedCount are the queued commands that no deployed version can run yet.
 	BlockedCount  uint64 `json:"blocked_count"`
 	BlockedReason string `json:"blocked_reason,omitempty"`
-	// FailedCount are the queued commands whose last run ended in a panic, an error or an exhausted limit.
+	// FailedCount are the queued commands whose last run ended in a panic, an error or an exhausted limit,
+	// and the retries in flight.
 	FailedCount uint64 `json:"failed_count"`
 	// ExecutedCount are the sent commands that have committed with their home on
 	// this partition. It includes RejectedCount, those that their handler rejected.
@@ -28,7 +29,7 @@ type SendQueue struct {
 	RejectedCount uint64 `json:"rejected_count"`
 }
 
-// FailedSend is a sent command that waits for a retry.
+// FailedSend is a sent command that waits for a retry, or whose retry is in flight. NextTryAt has then passed.
 type FailedSend struct {
 	Partition int       `json:"partition"`
 	CommandID CommandID `json:"command_id"`
@@ -53,7 +54,7 @@ type FailedSendPage struct {
 }
 
 // ListFailedSends returns a page of partition's blocked and failed sends. The first page has an empty cursor.
-// A send that is retried between two pages may be in both or in neither.
+// A send that is being retried may be on several pages. Below protocol 3, it may be on none.
 func (c *Client) ListFailedSends(ctx context.Context, partition int, cursor string) (page FailedSendPage, err error) {
 	path := fmt.Sprintf("/v1/partitions/%d/sends?cursor=%s", partition, url.QueryEscape(cursor))
 	err = c.callHTTP(ctx, httpCall{method: http.MethodGet, path: path}, &page)

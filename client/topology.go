@@ -191,6 +191,17 @@ func (c *Client) GetClusterID(ctx context.Context) (string, error) {
 	return current.clusterID, nil
 }
 
+// MayPrecedeCatalog reports whether id may be older than the control group's last cold start or restore, which can lose
+// deployments. A command with id may then have run under a lost version, even if its retry is refused as invalid.
+func (c *Client) MayPrecedeCatalog(id CommandID) bool {
+	current := c.router.topology.Load()
+	if current == nil || current.catalog == nil {
+		return true
+	}
+	// The epoch's time is rounded down to a second, and an ID may be a second ahead.
+	return id.getTime().Before(time.Unix(group.GetEpochUnixSeconds(current.catalog.GetWireCatalog().GetEpoch())+2, 0))
+}
+
 func (c *Client) publishTopology(description *wire.ClusterDescription) *Error {
 	next := &topology{
 		clusterID: description.ClusterId,

@@ -14,11 +14,11 @@ import (
 )
 
 type sendsCommand struct {
-	List    sendsListCommand    `cmd:"" help:"List the sends that have failed or are blocked, and wait for a retry."`
+	List    sendsListCommand    `cmd:"" help:"List the sends that have failed or are blocked, and wait for a retry or its outcome."`
 	Discard sendsDiscardCommand `cmd:"" help:"Drop the failed and blocked sends to one handler. The dropped sends never run. It waits for the retries that are in flight, which may commit."`
 }
 
-// iterateFailedSends covers every partition, and ends after the first error.
+// iterateFailedSends covers every partition, yields each send once, and ends after the first error.
 func iterateFailedSends(ctx context.Context, clusterClient *client.Client) iter.Seq2[client.FailedSend, error] {
 	return func(yield func(client.FailedSend, error) bool) {
 		status, err := clusterClient.GetStatus(ctx)
@@ -26,6 +26,7 @@ func iterateFailedSends(ctx context.Context, clusterClient *client.Client) iter.
 			yield(client.FailedSend{}, err)
 			return
 		}
+		isYielded := map[client.CommandID]bool{}
 		for partition, cursor := 0, ""; partition < len(status.Partitions); {
 			page, err := clusterClient.ListFailedSends(ctx, partition, cursor)
 			if err != nil {
@@ -33,9 +34,10 @@ func iterateFailedSends(ctx context.Context, clusterClient *client.Client) iter.
 				return
 			}
 			for _, send := range page.Sends {
-				if !yield(send, nil) {
+				if !isYielded[send.CommandID] && !yield(send, nil) {
 					return
 				}
+				isYielded[send.CommandID] = true
 			}
 			if cursor = page.NextCursor; cursor == "" {
 				partition++

@@ -88,7 +88,7 @@ func (c *submitCommand) runJob(ctx context.Context, clusterClient *client.Client
 			id, _, _ := parseLineWithID(line) // Send reports the error.
 			return id
 		},
-		HasFixedIDs: c.WithIDs,
+		HasFixedIDs: c.WithIDs, MayPrecedeCatalog: clusterClient.MayPrecedeCatalog,
 		Send: func(command client.Command, line []byte, done func(*client.Result, error)) {
 			command.Session = session
 			c.submitRequest(ctx, clusterClient, command, line, done)

@@ -288,6 +288,9 @@ func (m *Machine) GetStatus() *wire.PartitionStatus {
 		Outboxes:            m.outboxes.CopyOutboxes(),
 		ActiveCodeHashes:    map[string][]byte{},
 	}
+	if retryCount := len(m.sends.listRetriesInFlight()); retryCount > 0 {
+		status.Sends.FailedCount += uint64(retryCount)
+	}
 	for name, active := range m.modules.active {
 		status.ActiveCodeHashes[name] = active.CodeHash
 	}

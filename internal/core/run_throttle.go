@@ -38,7 +38,12 @@ type runThrottle struct {
 	unixNanos int64
 	// hasOtherModules is false if a long run that ends can delay only its own module. It is then free.
 	hasOtherModules bool
+	// hasPriorities is true if a debt names the request that may continue beyond its bound.
+	hasPriorities bool
 }
+
+// unknownPriority stands for that of a first run on the home, whose attempt has yet to begin.
+var unknownPriority = []byte{0}
 
 // getEntryThrottle returns the replicated throttle. Its debts are nil under
 // protocol 1, and for a send, which has a sendBudget.
@@ -46,12 +51,12 @@ func (r *handlerRunner) getEntryThrottle(c *call) runThrottle {
 	if r.metadata.Version < version.Second || c.send != nil {
 		return runThrottle{}
 	}
-	return runThrottle{&r.metadata.RunDebts, r.metadata.LogUnixNanos, len(r.modules.active) > 1}
+	return runThrottle{&r.metadata.RunDebts, r.metadata.LogUnixNanos, len(r.modules.active) > 1, r.metadata.Version >= version.Third}
 }
 
 // getQueryThrottle returns this replica's own throttle, for the queries that take no entry.
 func (r *handlerRunner) getQueryThrottle(unixNanos int64) runThrottle {
-	return runThrottle{&r.queryDebts, unixNanos, len(r.modules.active) > 1}
+	return runThrottle{&r.queryDebts, unixNanos, len(r.modules.active) > 1, false}
 }
 
 func (t runThrottle) findDebt(c *call, handlerIndex int) *corepb.RunDebt {
@@ -84,10 +89,10 @@ func (t runThrottle) limitFuel(c *call, isRestart bool) (mayRun bool) {
 	return t.getDebtNanos(c, c.handler.Index) <= freeDebtNanos
 }
 
-// isLastCharged reports whether the last charge to the version of c may be from its request. A first run on the home has no priority yet.
+// isLastCharged reports whether the last unthrottled run that was charged to the version of c may be of its request.
 func (t runThrottle) isLastCharged(c *call) bool {
 	debt := t.findDebt(c, versionDebtIndex)
-	return debt != nil && len(c.priority) > 0 && (len(debt.Priority) == 0 || bytes.Equal(debt.Priority, c.priority))
+	return debt != nil && len(c.priority) > 0 && (bytes.Equal(debt.Priority, unknownPriority) || bytes.Equal(debt.Priority, c.priority))
 }
 
 // isCharged reports whether a run with outcome adds to a debt.
@@ -117,8 +122,11 @@ func (t runThrottle) chargeRun(c *call, outcome *corepb.Outcome, consumedFuel ui
 		debt = &corepb.RunDebt{CodeHash: bytes.Clone(c.version.codeHash[:]), HandlerIndex: int32(handlerIndex)}
 		*t.debts = append(*t.debts, debt)
 	}
-	if handlerIndex == versionDebtIndex {
-		debt.Priority = bytes.Clone(c.priority)
+	// A decider's short runs can be charged together. That must not lift their limit.
+	if t.hasPriorities && handlerIndex == versionDebtIndex && c.fuelLimit == 0 {
+		if debt.Priority = bytes.Clone(c.priority); len(c.priority) == 0 && outcome.MissingRead != nil {
+			debt.Priority = bytes.Clone(unknownPriority)
+		}
 	}
 	if isExhausted(outcome) {
 		nanos <<= debt.DoublingCount

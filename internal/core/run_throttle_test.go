@@ -14,6 +14,7 @@ import (
 	"github.com/nivara-health/quorate/internal/core/coretest"
 	"github.com/nivara-health/quorate/internal/execution"
 	"github.com/nivara-health/quorate/internal/kv/kvtest"
+	"github.com/nivara-health/quorate/internal/schema"
 	"github.com/nivara-health/quorate/internal/version"
 	"github.com/nivara-health/quorate/internal/wire"
 )
@@ -165,4 +166,34 @@ func TestOneTransactionAtATimeCommitsBeyondTheBoundOfItsDebt(t *testing.T) {
 		require.Equal(t, "-"+strings.Repeat(" 1", 30), describeResult(c.execute(command)))
 	}
 	c.requireReplayMatches()
+}
+
+func TestOnlyTheRequestThatTookADebtPastItsBoundIsExempt(t *testing.T) {
+	c := newSendingCluster(t, 0)
+	c.deployReceiver("correct", 3)
+	machine := c.partitions[0]
+	resolved, _ := machine.modules.resolveActiveCall(&schema.Resolver{}, c.newCommand("loop", "a/1"))
+	missingRead := &corepb.Outcome{Status: corepb.OutcomeStatus_OUTCOME_STATUS_MISSING_READ, MissingRead: &corepb.Read{}}
+	exhausted := &corepb.Outcome{Rejection: &wire.Rejection{Code: execution.RejectionFuelExhausted}}
+	// chargeRun returns the fuel limit of a restart, or of a first run if priority is empty.
+	chargeRun := func(priority string, outcome *corepb.Outcome, consumedFuel uint64) uint64 {
+		resolved.priority = []byte(priority)
+		throttle := machine.runner.getEntryThrottle(&resolved)
+		require.True(t, throttle.limitFuel(&resolved, priority != ""))
+		throttle.chargeRun(&resolved, outcome, consumedFuel)
+		return resolved.fuelLimit
+	}
+	const boundFuel = uint64(maxDebtNanos / throttleNanosPerFuel)
+
+	require.Zero(t, chargeRun("", missingRead, boundFuel))
+	require.Zero(t, chargeRun("heavy", missingRead, boundFuel), "the restart of a first run on the home")
+	// A decider runs a handler twice if a row is missing, so two short runs are charged together.
+	for range 2 {
+		require.EqualValues(t, shortRunFuel, chargeRun("other", missingRead, 2*(shortRunFuel-1)))
+	}
+	require.Zero(t, chargeRun("heavy", missingRead, boundFuel))
+
+	machine.metadata.RunDebts = nil
+	require.Zero(t, chargeRun("", exhausted, boundFuel))
+	require.EqualValues(t, shortRunFuel, chargeRun("other", missingRead, 0), "the request with the debt has ended")
 }

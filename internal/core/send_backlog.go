@@ -2,15 +2,17 @@ package core
 
 // A home must queue every forwarded send: the send has committed, and leaving it in the channel would block transactions.
 // From protocol 3, a home whose share for a module is full therefore tells each partition that forwards it more.
-// That partition treats its own share as equally full, until the home reports otherwise.
+// That partition applies the limit to the module's sends to that home, until the home reports otherwise.
 
 import (
+	"bytes"
 	"slices"
 	"strings"
 
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/group"
 	"github.com/nivara-health/quorate/internal/version"
+	"github.com/nivara-health/quorate/internal/wire"
 )
 
 func matchBacklog(peer uint32, senderModule string) func(*corepb.SendBacklog) bool {
@@ -57,4 +59,36 @@ func (q *SendQueue) recordPeerBacklog(backlog *corepb.SendBacklog) {
 		q.metadata.PeerBacklogs = append(q.metadata.PeerBacklogs,
 			&corepb.SendBacklog{SenderModule: strings.Clone(backlog.SenderModule), Peer: backlog.Peer, ByteCount: backlog.ByteCount})
 	}
+}
+
+// appendFullHomes appends the peers that have reported a share of senderModule to which command may not add.
+func (q *SendQueue) appendFullHomes(homes []uint32, command *wire.Command, senderModule string) []uint32 {
+	for _, backlog := range q.metadata.PeerBacklogs {
+		if backlog.SenderModule == senderModule && reachesSendLimit(command, backlog.ByteCount) && !slices.Contains(homes, backlog.Peer) {
+			homes = append(homes, backlog.Peer)
+		}
+	}
+	return homes
+}
+
+// isSentToAny reports whether the home of send, which a run with writes has made, is on one of partitions.
+// A send that no version accepts has no home, and counts only toward the queue in which it is blocked.
+func (q *SendQueue) isSentToAny(partitions []uint32, send *corepb.Send, writes []*corepb.Row) bool {
+	if len(partitions) == 0 {
+		return false
+	}
+	if rowKey := send.TimerRowKey; len(rowKey) > 0 {
+		send = &corepb.Send{}
+		index := slices.IndexFunc(writes, func(write *corepb.Row) bool { return bytes.Equal(write.Key, rowKey) })
+		if index < 0 || len(writes[index].Value) == 0 {
+			return false // The run has cancelled the timer.
+		}
+		q.store.decodeRecord(rowKey, writes[index].Value[1:], send)
+	}
+	handler, err := findReceivingHandler(send.Command, q.modules.getVersion(send.AcceptingCodeHash))
+	if err != nil {
+		return false
+	}
+	declared, err := handler.Resolve(send.Command.Payload)
+	return err == nil && slices.Contains(partitions, uint32(q.locator.getPartition(declared[0].Entity)))
 }

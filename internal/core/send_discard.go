@@ -58,7 +58,7 @@ func (q *SendQueue) checkDiscard(target string) Result {
 			return newRefusal(wire.Code_CODE_NOT_FOUND, "partition %d has no blocked or failed send", q.partition)
 		}
 	case len(segments) < 3: // Every partition needs the mark: a deployment may be moving a failed send to it.
-	case len(q.listRetriesInFlight(target)) > 0:
+	case len(q.listTargetRetries(target)) > 0:
 		return newRefusal(wire.Code_CODE_UNAVAILABLE, "a retry of the send is in flight, and may commit")
 	default:
 		if id, _ := hex.DecodeString(segments[2]); !q.hasFailedSend(segments[0], id, target) {
@@ -83,23 +83,16 @@ func (q *SendQueue) hasFailedSend(module string, id []byte, target string) (isFo
 	return isFound
 }
 
-// listRetriesInFlight returns this home's attempts of failed sends to target, in no order, and none below protocol 3.
-func (q *SendQueue) listRetriesInFlight(target string) (attempts []*corepb.Attempt) {
-	if q.metadata.Version < version.Third {
-		return nil
-	}
-	for _, held := range q.holds.byDedupKey {
-		if held.Attempt.Send.GetFailure() != nil && slices.Contains(listDiscardTargets(held.Attempt.Command), target) {
-			attempts = append(attempts, held.Attempt)
-		}
-	}
-	return attempts
+func (q *SendQueue) listTargetRetries(target string) []*corepb.Attempt {
+	return slices.DeleteFunc(q.listRetriesInFlight(), func(attempt *corepb.Attempt) bool {
+		return !slices.Contains(listDiscardTargets(attempt.Command), target)
+	})
 }
 
 // confirmDiscard withholds the receipt in result while a send that a discard of target has marked may still commit.
 func (q *SendQueue) confirmDiscard(target string, result Result) Result {
 	markedCount := 0
-	for _, attempt := range q.listRetriesInFlight(target) {
+	for _, attempt := range q.listTargetRetries(target) {
 		if q.isDiscarded(attempt.Command, attempt.Send.Failure.FirstUnixNanos+1) {
 			markedCount++
 		}

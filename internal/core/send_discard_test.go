@@ -43,7 +43,7 @@ func TestDiscardDoesNotSucceedForARetryThatCommits(t *testing.T) {
 	c := newSendingCluster(t, 0, 1)
 	target := c.startRetry("correct")
 	c.submit(c.newCommand("send:a/2:receiver:panic", "a/2"))
-	require.Len(t, c.listFailedSends(), 1)
+	require.Len(t, c.listFailedSends(), 2)
 	require.Equal(t, wire.Code_CODE_UNAVAILABLE, c.discardSends(target))
 	require.Equal(t, wire.Code_CODE_OUTCOME_UNKNOWN, c.discardSends("receiver/run2"))
 	c.deliverAll()
@@ -91,4 +91,25 @@ func TestDiscardDropsASendOnTheWayToItsHome(t *testing.T) {
 	require.Equal(t, "-", c.run("get:a/1:a", "a/1"))
 	c.requireNoSends()
 	c.requireReplayMatches()
+}
+
+func TestListHasARetryInFlight(t *testing.T) {
+	c := newSendingCluster(t, 0, 1)
+	target := c.startRetry("faulty")
+	c.reopen(0)
+	listed := c.listFailedSends()
+	require.Len(t, listed, 1)
+	require.Equal(t, target, listed[0].Module+"/"+listed[0].Handler+"/"+hex.EncodeToString(listed[0].CommandId))
+	require.Equal(t, "script", listed[0].SenderModule)
+	require.Equal(t, uint64(1), listed[0].Failure.TryCount)
+	c.deliverAll()
+	require.Len(t, c.listFailedSends(), 1)
+}
+
+func TestEachPageHasTheRetriesInFlightOfItsSubqueues(t *testing.T) {
+	c := newSendingCluster(t, 0, 1)
+	c.startRetry("faulty")
+	for cursor, expectedCount := range map[string]int{"other\x00script\x00": 1, "receiver\x00script\x00\xff": 1, "receiver\x00z\x00": 0} {
+		require.Len(t, c.partitions[0].sends.ListFailedSends([]byte(cursor)).Sends, expectedCount, "cursor %q", cursor)
+	}
 }

@@ -4,6 +4,8 @@ package core
 // run commits nothing, and the send is retried until it commits or an operator discards it.
 
 import (
+	"bytes"
+	"cmp"
 	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -11,6 +13,7 @@ import (
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/kv"
 	"github.com/nivara-health/quorate/internal/probe"
+	"github.com/nivara-health/quorate/internal/version"
 	"github.com/nivara-health/quorate/internal/wire"
 )
 
@@ -88,6 +91,7 @@ func (q *SendQueue) notifySender(send *corepb.Send, rejection *wire.Rejection) {
 }
 
 // ListFailedSends returns a page, from cursor on, of the sends that are blocked or have failed. Check Err afterwards.
+// A retry in flight has no key, so it is on every page that covers a part of its subqueue.
 func (q *SendQueue) ListFailedSends(cursor []byte) *wire.FailedSendList {
 	prefix, list := makeSubqueueClassPrefix(true), &wire.FailedSendList{}
 	recordCount, byteCount := 0, 0
@@ -100,13 +104,36 @@ func (q *SendQueue) ListFailedSends(cursor []byte) *wire.FailedSendList {
 		send := &corepb.Send{}
 		// A failed callback is listed with its intent.
 		if q.store.decodeRecord(key, value, send); q.store.Err() == nil && len(send.IntentKey) == 0 {
-			command := send.Command
-			list.Sends = append(list.Sends, &wire.FailedSend{
-				CommandId: command.Id, SenderModule: send.SenderModule, Module: command.Module,
-				Handler: command.Handler, Home: command.Home, Failure: send.Failure, DueUnixNanos: send.DueUnixNanos,
-			})
+			list.Sends = append(list.Sends, describeFailedSend(send, send.Command, send.DueUnixNanos))
 		}
 		return q.store.Err() == nil
 	})
+	for _, attempt := range q.listRetriesInFlight() {
+		start := []byte(attempt.Command.Module + "\x00" + attempt.Send.SenderModule + "\x00")
+		if bytes.Compare(cursor, kv.GetPrefixEnd(start)) < 0 && (list.NextCursor == nil || bytes.Compare(start, list.NextCursor) < 0) {
+			list.Sends = append(list.Sends, describeFailedSend(attempt.Send.CloneVT(), attempt.Command, attempt.UnixNanos))
+		}
+	}
 	return list
+}
+
+func describeFailedSend(send *corepb.Send, command *wire.Command, dueUnixNanos int64) *wire.FailedSend {
+	return &wire.FailedSend{
+		CommandId: command.Id, SenderModule: send.SenderModule, Module: command.Module,
+		Handler: command.Handler, Home: command.Home, Failure: send.Failure, DueUnixNanos: dueUnixNanos,
+	}
+}
+
+// listRetriesInFlight returns this home's attempts of failed sends, oldest first, and none below protocol 3, whose discard ignores them.
+func (q *SendQueue) listRetriesInFlight() (attempts []*corepb.Attempt) {
+	if q.metadata.Version < version.Third {
+		return nil
+	}
+	for _, held := range q.holds.byDedupKey {
+		if held.Attempt.Send.GetFailure() != nil {
+			attempts = append(attempts, held.Attempt)
+		}
+	}
+	slices.SortFunc(attempts, func(a, b *corepb.Attempt) int { return cmp.Compare(a.Number, b.Number) })
+	return attempts
 }

@@ -16,12 +16,20 @@ const (
 	maxQueuedSendBytes           = 2 << 30
 )
 
-// isAnySendShareFull reports whether the module of c, or one that it can call, has filled its share.
-func (q *SendQueue) isAnySendShareFull(c *call) bool {
-	return q.isSendQueueFull(c.command, c.command.Module) ||
-		slices.ContainsFunc(c.linkage.listVersions(), func(version *moduleVersion) bool {
-			return q.isSendQueueFull(c.command, version.Manifest.Module)
-		})
+// recordFullShares adds to attempt the queues in which the module of c, or one that it can call, has filled its share.
+func (q *SendQueue) recordFullShares(attempt *corepb.Attempt, c *call) {
+	isFull := false
+	recordModule := func(module string) {
+		isFull = isFull || q.isSendQueueFull(c.command, module)
+		attempt.FullHomes = q.appendFullHomes(attempt.FullHomes, c.command, module)
+	}
+	recordModule(c.command.Module)
+	for _, callee := range c.linkage.listVersions() {
+		recordModule(callee.Manifest.Module)
+	}
+	if isFull {
+		attempt.FullPartitions = append(attempt.FullPartitions, uint32(q.partition))
+	}
 }
 
 // countQueuedBytes counts the sends of senderModule, and those of protocol 1, whose sender is unknown.
@@ -42,21 +50,21 @@ func (q *SendQueue) isSendQueueFull(command *wire.Command, senderModule string) 
 			queuedBytes += forwarded.ByteCount
 		}
 	}
-	for _, backlog := range q.metadata.PeerBacklogs {
-		if backlog.SenderModule == senderModule {
-			queuedBytes = max(queuedBytes, backlog.ByteCount)
-		}
-	}
+	return reachesSendLimit(command, queuedBytes)
+}
+
+func reachesSendLimit(command *wire.Command, queuedBytes uint64) bool {
 	return queuedBytes >= maxQueuedSendBytes || queuedBytes >= maxQueuedSendBytesForClients && !isSent(command.Id)
 }
 
 // limitSends returns outcome unless it must not commit: it has a send for this partition's
-// full queue or for one of fullPartitions, or it is the failure of a send that will be retried.
-func (q *SendQueue) limitSends(c *call, outcome *corepb.Outcome, fullPartitions []uint32) *corepb.Outcome {
+// full queue, for one that attempt names or for a full home, or it is the failure of a send that will be retried. attempt may be nil.
+func (q *SendQueue) limitSends(c *call, outcome *corepb.Outcome, attempt *corepb.Attempt) *corepb.Outcome {
 	overflows := slices.ContainsFunc(outcome.Sends, func(send *corepb.Send) bool {
 		partition, senderModule := q.locator.getPartition(send.Entity), cmp.Or(send.SenderModule, c.command.Module)
 		return partition == q.partition && q.isSendQueueFull(c.command, senderModule) ||
-			slices.Contains(fullPartitions, uint32(partition))
+			slices.Contains(attempt.GetFullPartitions(), uint32(partition)) ||
+			q.isSentToAny(q.appendFullHomes(slices.Clip(attempt.GetFullHomes()), c.command, senderModule), send, outcome.Writes)
 	})
 	switch {
 	case overflows && c.send == nil:

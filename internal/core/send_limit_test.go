@@ -84,15 +84,28 @@ func TestFullShareOfAHomeLimitsThePartitionsThatForwardToIt(t *testing.T) {
 	c.run("send:c/1:script:add.c/1.a", "c/1")
 
 	sent := &wire.Command{Id: makeSentID(audit.Hash{}, c.unixNanos)}
-	require.False(t, c.partitions[1].sends.isSendQueueFull(sent, "script"))
+	require.Empty(t, c.partitions[1].sends.appendFullHomes(nil, sent, "script"))
 	queue.QueuedBytes += maxQueuedSendBytes - maxQueuedSendBytesForClients
 	c.runSendsFor(0)
-	require.True(t, c.partitions[1].sends.isSendQueueFull(sent, "script"))
-	require.False(t, c.partitions[1].sends.isSendQueueFull(sent, "other"))
+	require.Equal(t, []uint32{0}, c.partitions[1].sends.appendFullHomes(nil, sent, "script"))
+	require.Empty(t, c.partitions[1].sends.appendFullHomes(nil, sent, "other"))
 
 	queue.QueuedBytes -= maxQueuedSendBytes
 	c.runSendsFor(0)
 	c.formatResult(c.execute(refused))
 	require.Equal(t, "2", c.run("get:a/1:a", "a/1"))
 	require.Empty(t, append(c.partitions[0].metadata.ReportedBacklogs, c.partitions[1].metadata.PeerBacklogs...))
+}
+
+func TestFullShareOfAHomeLimitsOnlyTheSendsToIt(t *testing.T) {
+	c := newSendingCluster(t, 0, 1, 2)
+	changeSendQueue(c.partitions[0].metadata).QueuedBytes += maxQueuedSendBytesForClients
+	c.run("send:a/1:script:add.a/1.a", "b/1")
+	// Partition 1 knows of the full home. It is the only partition, the home, or the decider.
+	for _, entityIDs := range [][]string{{"b/1"}, {"b/1", "c/1"}, {"c/1", "b/1"}} {
+		c.run("send:c/1:script:add.c/1.a send:b/2:script:add.b/2.a timer:b/1:key:0:add.b/1.a", entityIDs...)
+		require.Equal(t, wire.Code_CODE_OVERLOADED, c.execute(c.newCommand("send:a/1:script:add.a/1.a", entityIDs...)).Code)
+	}
+	c.runSendsFor(time.Second)
+	require.Equal(t, "1 3 3", c.run("get:a/1:a get:c/1:a get:b/2:a", "a/1"))
 }

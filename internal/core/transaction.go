@@ -99,9 +99,7 @@ func (m *Machine) passAttempt(
 		}
 	}
 	attempt.UnixNanos = max(attempt.UnixNanos, getRunTime(m.metadata))
-	if m.sends.isAnySendShareFull(c) {
-		attempt.FullPartitions = append(attempt.FullPartitions, uint32(m.partition))
-	}
+	m.sends.recordFullShares(attempt, c)
 	byteCount := attempt.SizeVT()
 	if byteCount > maxAttemptBytes && m.metadata.Version >= version.Third {
 		dropLargeHints(attempt)
@@ -208,7 +206,7 @@ func (m *Machine) decideAttempt(attempt *corepb.Attempt, c *call, identity reque
 	if outcome.Status == corepb.OutcomeStatus_OUTCOME_STATUS_MISSING_READ {
 		m.planRetention(attempt, outcome)
 	}
-	outcome = m.sends.limitSends(c, outcome, attempt.FullPartitions)
+	outcome = m.sends.limitSends(c, outcome, attempt)
 	if outcome.Status != corepb.OutcomeStatus_OUTCOME_STATUS_COMMITTED || c.isQuery() {
 		return outcome
 	}

@@ -23,6 +23,18 @@ const ControlID ID = 0xFFFF
 // EpochShift is the left shift that converts the ID of an epoch to its first Raft term.
 const EpochShift = 11
 
+// The bits of an epoch's first Raft term from RoundShift up are a round, which follows the wall clock's seconds since RoundOriginSeconds.
+const (
+	RoundShift = 32
+	// RoundOriginSeconds is 2020-01-01 UTC.
+	RoundOriginSeconds = 1_577_836_800
+)
+
+// GetEpochUnixSeconds returns the proposer's time at the beginning of the epoch with id, or a later one.
+func GetEpochUnixSeconds(id uint64) int64 {
+	return int64(id>>(RoundShift-EpochShift)) + RoundOriginSeconds
+}
+
 // Epoch is one period of a group's history. Each cold start begins a new one.
 type Epoch struct {
 	// ID is unique, and greater than the ID of every ancestor.

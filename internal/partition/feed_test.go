@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -269,6 +270,32 @@ func TestExportWaitsForAComparison(t *testing.T) {
 		finishComparison(0, comparisonErr)
 		page, rows = leader.readNextPage(page)
 		require.Equal(t, comparisonErr == nil, len(rows) == 1)
-		require.Equal(t, comparisonErr != nil, page.Code == wire.Code_CODE_CURSOR_LOST)
+		require.Equal(t, comparisonErr != nil, page.Code == wire.Code_CODE_UNAVAILABLE)
 	}
+}
+
+func TestExportReportsAFailedComparisonAndRepeatsIt(t *testing.T) {
+	c := newTestCluster(t, 1, 1, 3)
+	c.call(c.newCommand("add:a/1:a", "a/1"))
+	leader := c.groups[0].getLeader()
+	openCount, comparisonErr := leader.allowExports(), errors.New("no majority")
+	leader.config.Exports.CompareState = func(onPosition func(), done func(uint64, error)) {
+		onPosition()
+		done(0, comparisonErr)
+	}
+	var first *wire.Response
+	for range maxExportCount + 1 {
+		first = leader.beginExport()
+		response, _ := leader.readNextPage(first)
+		require.Equal(t, wire.Code_CODE_UNAVAILABLE, response.Code)
+		require.Contains(t, response.Message, "no majority")
+	}
+	c.RunFor(busyTickInterval)
+	require.Zero(t, *openCount)
+
+	comparisonErr = nil
+	c.call(c.newCommand("add:a/1:a", "a/1"))
+	leader.readNextPage(first)
+	_, rows := leader.readNextPage(first)
+	require.Equal(t, []string{"account:a/1/a=2"}, rows)
 }

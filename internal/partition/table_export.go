@@ -57,13 +57,18 @@ type tableExport struct {
 	rowFields     core.RowFields
 	isFeedEnabled bool
 
+	requested   []*wire.ExportedTable
 	isComparing bool
+	// failure answers each request after a failed comparison, until another succeeds.
+	failure *wire.Response
 	// nextKey begins the page at nextPageIndex, and lastKey the one before it, which a client may request again.
 	nextPageIndex    uint64
 	nextKey, lastKey []byte
 }
 
 func (e *tableExport) isFinished() bool { return e.nextPageIndex > 0 && e.nextKey == nil }
+
+func (e *tableExport) isEvictable() bool { return e.isFinished() || e.failure != nil && !e.isComparing }
 
 // exportTable holds a replica's open exports.
 type exportTable struct {
@@ -74,7 +79,7 @@ type exportTable struct {
 // beginExport runs on a current leader. The export's ID leaves only once its position is released.
 func (t *exportTable) beginExport(r *request, requested []*wire.ExportedTable) {
 	p, now := t.partition, t.partition.loop.GetElapsed()
-	if index := slices.IndexFunc(t.exports, (*tableExport).isFinished); index >= 0 && len(t.exports) == maxExportCount {
+	if index := slices.IndexFunc(t.exports, (*tableExport).isEvictable); index >= 0 && len(t.exports) == maxExportCount {
 		t.closeExport(t.exports[index])
 	}
 	_, refusal := p.machine.GetModules().ResolveTables(requested)
@@ -92,40 +97,44 @@ func (t *exportTable) beginExport(r *request, requested []*wire.ExportedTable) {
 			"partition %d has %d open exports; an abandoned one ends after %s", p.config.ID, maxExportCount, exportIdleTimeout)
 		return
 	}
-	e := &tableExport{id: p.loop.GetRandom().Uint64(), beginTime: now, accessTime: now}
+	e := &tableExport{id: p.loop.GetRandom().Uint64(), beginTime: now, accessTime: now, requested: requested}
 	e.divergenceCount, t.exports = p.GetDivergence().Count, append(t.exports, e)
 	t.expireExport(e)
 	response := newFeedResponse(&wire.FeedResponse{NextPage: t.makeToken(e, 0)})
-	t.captureComparedState(e, requested)
+	t.captureComparedState(e)
 	if !r.IsAnswered() {
 		p.holdAnswers(heldAnswer{r, response, p.outputs.committed.Position.Index})
 	}
 }
 
 // captureComparedState compares the replicas' states, since no checksum shows a row that this one has lost or reverted.
-func (t *exportTable) captureComparedState(e *tableExport, requested []*wire.ExportedTable) {
+func (t *exportTable) captureComparedState(e *tableExport) {
+	p := t.partition
 	e.isComparing = true
 	captureErr := errors.New("the comparison had no position")
-	t.partition.config.Exports.CompareState(func() {
+	p.config.Exports.CompareState(func() {
 		if slices.Contains(t.exports, e) {
-			captureErr = t.captureState(e, requested)
+			captureErr = t.captureState(e)
 		}
 	}, func(_ uint64, err error) {
-		e.isComparing = false
-		if err = cmp.Or(err, captureErr); err != nil {
-			t.partition.config.Logger.Warn("cannot begin an export", "partition", t.partition.config.ID, "error", err)
-			t.closeExport(e)
+		e.isComparing, e.failure = false, nil
+		if err = cmp.Or(err, captureErr); err == nil {
+			return
+		}
+		p.config.Logger.Warn("cannot begin an export", "partition", p.config.ID, "error", err)
+		t.releaseSnapshot(e)
+		e.position, e.failure = nil, wire.NewErrorResponse(wire.Code_CODE_UNAVAILABLE, "partition %d cannot begin the export: %v", p.config.ID, err)
+		if _, isMissing := errors.AsType[missingTableError](err); isMissing {
+			e.failure.Code = wire.Code_CODE_NOT_FOUND
 		}
 	})
 }
 
-// captureState takes the snapshot at the last committed entry. It closes e if it fails.
-func (t *exportTable) captureState(e *tableExport, requested []*wire.ExportedTable) (err error) {
-	defer func() {
-		if err != nil {
-			t.closeExport(e)
-		}
-	}()
+// missingTableError means that a deployment has removed a table since its export began.
+type missingTableError struct{ error }
+
+// captureState takes the snapshot at the last committed entry.
+func (t *exportTable) captureState(e *tableExport) error {
 	p := t.partition
 	if p.machine == nil {
 		return errStopped
@@ -134,12 +143,12 @@ func (t *exportTable) captureState(e *tableExport, requested []*wire.ExportedTab
 	if machine == nil {
 		return errStopped
 	}
-	tables, refusal := machine.GetModules().ResolveTables(requested)
+	tables, refusal := machine.GetModules().ResolveTables(e.requested)
 	position, rowFields := getFeedPosition(machine), machine.GetModules().GetRowFields(tables)
 	if !p.checkRead(machine.Err()) {
 		return errStopped
 	} else if refusal.Code != wire.Code_CODE_OK {
-		return errors.New(refusal.Message)
+		return missingTableError{errors.New(refusal.Message)}
 	}
 	snapshot, logIndex, err := p.config.Exports.NewSnapshot()
 	if err != nil {
@@ -169,6 +178,10 @@ func (t *exportTable) expireExport(e *tableExport) {
 
 func (t *exportTable) closeExport(e *tableExport) {
 	t.exports = slices.DeleteFunc(t.exports, func(open *tableExport) bool { return open == e })
+	t.releaseSnapshot(e)
+}
+
+func (t *exportTable) releaseSnapshot(e *tableExport) {
 	if snapshot := e.snapshot; snapshot != nil {
 		e.snapshot = nil
 		t.partition.config.Exports.Loop.Post(snapshot.Close)
@@ -199,6 +212,10 @@ func (t *exportTable) servePage(r *request, token *wire.ExportToken) {
 func (t *exportTable) serveOpenExport(r *request, e *tableExport, pageIndex uint64) {
 	p := t.partition
 	switch e.accessTime = p.loop.GetElapsed(); {
+	case e.failure != nil:
+		if p.requests.answer(r, e.failure.CloneVT()); !e.isComparing {
+			t.captureComparedState(e)
+		}
 	case e.isComparing:
 		response := newFeedResponse(&wire.FeedResponse{NextPage: t.makeToken(e, 0)})
 		p.loop.PostAfter(exportPollDelay, func() { p.requests.answer(r, response) })

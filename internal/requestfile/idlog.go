@@ -24,9 +24,10 @@ const (
 	recordBytes    = 8 + 16 + 16 + 4
 	maxHeaderBytes = 512
 	sectorBytes    = 512
-	// These bits of the encoded line number hold idRecord.isUnused and idRecord.isInvalid.
-	unusedFlag  = 1 << 63
-	invalidFlag = 1 << 62
+	// These bits of the encoded line number hold idRecord.isUnused, isInvalid and mayHaveRun.
+	unusedFlag     = 1 << 63
+	invalidFlag    = 1 << 62
+	mayHaveRunFlag = 1 << 61
 )
 
 // syncFile is a variable so that a test can make it fail.
@@ -41,6 +42,8 @@ type idRecord struct {
 	isUnused bool
 	// isInvalid is true if the line has been reported as invalid. A deployment may make it valid, but it must never run.
 	isInvalid bool
+	// mayHaveRun is true if an invalid line may have been valid, and executed, in an earlier run.
+	mayHaveRun bool
 }
 
 func hashLine(text []byte) [16]byte {
@@ -56,6 +59,9 @@ func (r idRecord) appendEncoded(buffer []byte) []byte {
 	if r.isInvalid {
 		number |= invalidFlag
 	}
+	if r.mayHaveRun {
+		number |= mayHaveRunFlag
+	}
 	buffer = append(append(binary.BigEndian.AppendUint64(buffer, number), r.lineHash[:]...), r.commandID[:]...)
 	return binary.BigEndian.AppendUint32(buffer, crc32.ChecksumIEEE(buffer[start:]))
 }
@@ -63,7 +69,8 @@ func (r idRecord) appendEncoded(buffer []byte) []byte {
 func decodeRecord(encoded *[recordBytes]byte) (record idRecord, isValid bool) {
 	number := binary.BigEndian.Uint64(encoded[:])
 	record = idRecord{
-		lineNumber: int(number &^ (unusedFlag | invalidFlag)), isUnused: number&unusedFlag != 0, isInvalid: number&invalidFlag != 0,
+		lineNumber: int(number &^ (unusedFlag | invalidFlag | mayHaveRunFlag)),
+		isUnused:   number&unusedFlag != 0, isInvalid: number&invalidFlag != 0, mayHaveRun: number&mayHaveRunFlag != 0,
 		lineHash: [16]byte(encoded[8:]), commandID: client.CommandID(encoded[24:40]),
 	}
 	return record, crc32.ChecksumIEEE(encoded[:40]) == binary.BigEndian.Uint32(encoded[40:])

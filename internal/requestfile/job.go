@@ -30,6 +30,8 @@ type JobOptions struct {
 	AssignID func(line []byte) client.CommandID
 	// HasFixedIDs is true if the lines hold their IDs, which are then never renewed.
 	HasFixedIDs bool
+	// MayPrecedeCatalog is that of client.Client.
+	MayPrecedeCatalog func(client.CommandID) bool
 	// Send must call done exactly once. command has only the fields ID and IDStore.
 	Send func(command client.Command, line []byte, done func(*client.Result, error))
 }
@@ -149,10 +151,7 @@ func (j *Job) Run(ctx context.Context, observe func(Answer)) error {
 
 func (j *Job) sendCommand(ctx context.Context, line numberedLine, done func(*client.Result, error)) {
 	if line.record.isInvalid {
-		done(nil, &client.Error{
-			Code: client.CodeInvalidRequest, CommandID: line.record.commandID,
-			Message: "an earlier run reported the line as invalid; submit it in a new file",
-		})
+		done(nil, line.record.describeRefusal("an earlier run reported the line as invalid"))
 		return
 	}
 	var command client.Command
@@ -178,9 +177,23 @@ func (j *Job) sendCommand(ctx context.Context, line numberedLine, done func(*cli
 	})
 }
 
-// markInvalid returns refusal once it is durable, or else an error that stops the job.
+// describeRefusal returns the final answer of an invalid line.
+func (r idRecord) describeRefusal(cause string) error {
+	refusal := &client.Error{Code: client.CodeInvalidRequest, CommandID: r.commandID, Message: cause + "; submit it in a new file"}
+	if r.mayHaveRun {
+		refusal.Code = client.CodeTooOld
+		refusal.Message = cause + "; it may have run under a module version that a restore or a cold start has lost, and will not be sent again"
+	}
+	return refusal
+}
+
+// markInvalid returns the line's answer once refusal is durable, or else an error that stops the job.
+// A partition looks for a receipt before it validates, but no request reaches it unless a version in the catalog can encode that.
 func (j *Job) markInvalid(line numberedLine, refusal error) error {
 	line.record.isInvalid = true
+	if line.record.mayHaveRun = line.hasStoredID && !line.isRenewable && j.options.MayPrecedeCatalog(line.record.commandID); line.record.mayHaveRun {
+		refusal = line.record.describeRefusal(refusal.Error())
+	}
 	if err := j.log.replacer.replaceRecords(replacement{line.recordIndex, line.record}); err != nil {
 		return &client.Error{Code: client.CodeUnavailable, Message: err.Error()}
 	}

@@ -31,7 +31,7 @@ func newFakeCluster(t testing.TB, content string) *fakeCluster {
 	c := &fakeCluster{ids: map[string]map[client.CommandID]bool{}, intercept: func(string) error { return nil }}
 	c.JobOptions = JobOptions{
 		InputPath: filepath.Join(directory, "input"), IDLogPath: filepath.Join(directory, "ids"), ResultsPath: filepath.Join(directory, "results"),
-		Target: "cluster=a", Concurrency: 4, Send: c.sendLine,
+		Target: "cluster=a", Concurrency: 4, Send: c.sendLine, MayPrecedeCatalog: func(client.CommandID) bool { return false },
 		AssignID: func([]byte) (id client.CommandID) {
 			c.nextID++
 			binary.BigEndian.PutUint64(id[:], c.nextID)
@@ -231,4 +231,23 @@ func TestLineThatWasReportedAsInvalidNeverRuns(t *testing.T) {
 	require.NoError(t, os.Remove(c.ResultsPath))
 	c.requireCompletion(t, Counts{Rejected: 2, Failed: 1})
 	require.Equal(t, 2, c.sendCount)
+}
+
+func TestLineThatALostVersionMayHaveRunIsNotReportedAsInvalid(t *testing.T) {
+	c := newFakeCluster(t, formatLines(1))
+	c.requireCompletion(t, Counts{Rejected: 1})
+	require.NoError(t, os.WriteFile(c.InputPath, []byte(formatLines(2)), 0o600))
+	c.MayPrecedeCatalog = func(client.CommandID) bool { return true }
+	c.intercept = func(string) error {
+		return &client.Error{Code: client.CodeInvalidRequest, Message: "field limit: is unknown"}
+	}
+	for _, expectedSendCount := range []int{2, 0} {
+		c.sendCount = 0
+		require.NoError(t, os.Remove(c.ResultsPath))
+		c.requireCompletion(t, Counts{Failed: 2})
+		require.Equal(t, expectedSendCount, c.sendCount)
+		results := strings.Split(string(readFile(t, c.ResultsPath)), "\n")
+		require.Contains(t, results[0], `"code":"too_old"`)
+		require.Contains(t, results[1], `"code":"invalid_request"`, "no earlier run has sent the line")
+	}
 }

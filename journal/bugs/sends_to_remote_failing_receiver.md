@@ -7,7 +7,7 @@
 **Fix** (protocol 3, `internal/core/send_backlog.go`). A home that receives a send beyond a module's limit reports that to the forwarding partition, and reports each later change.
 That partition applies the same limit. Returning the sends instead would carry the whole excess back and forth.
 
-**Cost.** The module's commands that send are refused on those partitions, also if they send elsewhere, until the home drains. If the home is down, that lasts until it returns.
+**Cost.** The module's commands that [send to that home](full_home_refuses_unrelated_sends.md) are refused on those partitions until the home drains. If the home is down, that lasts until it returns.
 
 **Test.** `TestFullShareOfAHomeLimitsThePartitionsThatForwardToIt` in `internal/core` fails without the fix. The script passes: refusals last from 1,578 MiB, since what a sender
 has accepted before the report, up to its own limit, still reaches the home.

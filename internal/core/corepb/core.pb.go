@@ -1489,6 +1489,8 @@ type Attempt struct {
 	FirstRun *RunInputs `protobuf:"bytes,9,opt,name=first_run,json=firstRun,proto3" json:"first_run,omitempty"`
 	// The partitions along the route whose send queue is full.
 	FullPartitions []uint32 `protobuf:"varint,10,rep,packed,name=full_partitions,json=fullPartitions,proto3" json:"full_partitions,omitempty"`
+	// From protocol 3: the homes that have reported a full send queue to a partition along the route.
+	FullHomes []uint32 `protobuf:"varint,11,rep,packed,name=full_homes,json=fullHomes,proto3" json:"full_homes,omitempty"`
 	// From protocol version 2: the Send, without its command, that command came from.
 	Send *Send `protobuf:"bytes,20,opt,name=send,proto3" json:"send,omitempty"`
 	// The concatenated code hashes of the versions that the handler can call, directly or not.
@@ -1599,6 +1601,13 @@ func (x *Attempt) GetFirstRun() *RunInputs {
 func (x *Attempt) GetFullPartitions() []uint32 {
 	if x != nil {
 		return x.FullPartitions
+	}
+	return nil
+}
+
+func (x *Attempt) GetFullHomes() []uint32 {
+	if x != nil {
+		return x.FullHomes
 	}
 	return nil
 }
@@ -2559,7 +2568,8 @@ type RunDebt struct {
 	EndUnixNanos int64 `protobuf:"varint,3,opt,name=end_unix_nanos,json=endUnixNanos,proto3" json:"end_unix_nanos,omitempty"`
 	// The price of the next run that exhausts its fuel limit is doubled this many times.
 	DoublingCount uint32 `protobuf:"varint,4,opt,name=doubling_count,json=doublingCount,proto3" json:"doubling_count,omitempty"`
-	// From protocol 3, for a whole version: Attempt.priority of the last run that was charged, if it had one.
+	// From protocol 3, for a whole version: Attempt.priority of the last unthrottled run that was charged,
+	// or one zero byte if that was a first run on the home that needs an attempt.
 	Priority      []byte `protobuf:"bytes,5,opt,name=priority,proto3" json:"priority,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -4057,7 +4067,7 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"intent_key\x18\v \x01(\fR\tintentKey\x12E\n" +
 	"\x11throttled_attempt\x18\f \x01(\v2\x18.quorate.core.v1.AttemptR\x10throttledAttempt\x12(\n" +
 	"\x10active_code_hash\x18\r \x01(\fR\x0eactiveCodeHash\x12<\n" +
-	"\rcause_periods\x18\x0e \x03(\v2\x17.quorate.v1.CausePeriodR\fcausePeriods\"\xfd\x04\n" +
+	"\rcause_periods\x18\x0e \x03(\v2\x17.quorate.v1.CausePeriodR\fcausePeriods\"\x9c\x05\n" +
 	"\aAttempt\x12\x14\n" +
 	"\x05route\x18\x01 \x03(\rR\x05route\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12-\n" +
@@ -4072,7 +4082,9 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\rrestart_count\x18\b \x01(\rR\frestartCount\x127\n" +
 	"\tfirst_run\x18\t \x01(\v2\x1a.quorate.core.v1.RunInputsR\bfirstRun\x12'\n" +
 	"\x0ffull_partitions\x18\n" +
-	" \x03(\rR\x0efullPartitions\x12)\n" +
+	" \x03(\rR\x0efullPartitions\x12\x1d\n" +
+	"\n" +
+	"full_homes\x18\v \x03(\rR\tfullHomes\x12)\n" +
 	"\x04send\x18\x14 \x01(\v2\x15.quorate.core.v1.SendR\x04send\x12,\n" +
 	"\x12callee_code_hashes\x18F \x01(\fR\x10calleeCodeHashes\x12$\n" +
 	"\rsession_token\x18\xaa\x01 \x01(\fR\fsessionToken\x12\x1b\n" +

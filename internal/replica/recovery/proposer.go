@@ -24,11 +24,9 @@ import (
 // every disk has been rolled back. The epoch's ID omits the last field, and so fits
 // in the 53 bits of a JSON number.
 const (
-	roundShift = 32
+	roundShift = group.RoundShift
 	epochShift = group.EpochShift
 	randomBits = 20
-	// roundOriginSeconds is 2020-01-01 UTC.
-	roundOriginSeconds = 1_577_836_800
 	// maxClockRound keeps a wrong clock from using up the rounds.
 	maxClockRound = 1 << 31
 )
@@ -79,7 +77,7 @@ func (r *Recovery) BeginProposal() {
 		polledIDs:     make([]uint64, count),
 		inventories:   make([]*replicapb.Inventory, count),
 	}
-	clockRound := r.config.Loop.GetUnixNanos()/1e9 - roundOriginSeconds
+	clockRound := r.config.Loop.GetUnixNanos()/1e9 - group.RoundOriginSeconds
 	round := uint64(min(max(clockRound, 1), maxClockRound))
 	for index, reply := range r.poll.replies {
 		p.polledIDs[index] = reply.GetFrom()

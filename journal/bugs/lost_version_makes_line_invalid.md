@@ -1,0 +1,16 @@
+# `submit --file` reported a line that had run as invalid
+
+**Found by** a model that read the fix of [invalid_line_runs_later](invalid_line_runs_later.md). It suspected a rollback, which is harmless: the catalog keeps every version, and a partition looks for a receipt before it validates.
+
+**How it showed.** A restore, or old disks under the control group, lost the version that had a field of the line. The resumed job reported `invalid_request`, which says that the line never ran and belongs in a new file.
+
+**Cause.** The client refuses a request that no version in the catalog can encode, so no partition was asked.
+
+**Fix.** If an earlier run may have sent the line, and its ID is older than the control group's epoch, the result is `too_old`, with the cause. The log of IDs records that, and no later run sends the line.
+Stopping the job until the version is deployed again was rejected: a line that was never valid would stop it for good.
+
+The clients and the HTTP API still answer such a retry with `invalid_request` or `not_found`, which describe only that call. They cannot keep the ID from running later, as `too_old` promises.
+
+**Cost.** A line that was never valid also gets `too_old`, if it was in flight when the job was killed, and a cold start followed. An earlier release refuses to resume a log with that flag.
+
+**Test.** `TestLineThatALostVersionMayHaveRunIsNotReportedAsInvalid` in `internal/requestfile` fails without the fix.
