@@ -221,6 +221,7 @@ func (i *instance) serve(ctx context.Context, listener net.Listener) error {
 	go i.watchURLs(watchContext)
 	go i.recordKeyScopes(watchContext)
 	go i.recordServing(watchContext)
+	go i.initializeUpgradedArchive(watchContext, host.execute)
 	self, _ := i.config.Cluster.GetPeer(i.config.ID)
 	var clientServer *server.Server
 	clientServer = server.New(server.Config{

@@ -35,19 +35,36 @@ func (a *Archive) Initialize(ctx context.Context, cluster *config.Cluster) error
 func (a *Archive) VoteForLocation(
 	ctx context.Context, cluster *config.Cluster, node group.NodeID,
 ) (isInitialized bool, _ error) {
-	prefix := getVotePrefix(cluster)
+	var voterIDs []group.NodeID
+	for _, peer := range cluster.Nodes {
+		voterIDs = append(voterIDs, peer.ID)
+	}
+	return a.castVote(ctx, cluster, getVotePrefix(cluster), node, voterIDs)
+}
+
+// VoteAfterUpgrade is VoteForLocation for a cluster of the first release that has archived nothing.
+// Its votes have their own prefix, because HasFounded recognizes an older release by the absence of founders' votes.
+func (a *Archive) VoteAfterUpgrade(
+	ctx context.Context, cluster *config.Cluster, node group.NodeID, voterIDs []group.NodeID,
+) (isInitialized bool, _ error) {
+	return a.castVote(ctx, cluster, FounderPrefix+cluster.ID+".upgraded/", node, voterIDs)
+}
+
+func (a *Archive) castVote(
+	ctx context.Context, cluster *config.Cluster, prefix string, node group.NodeID, voterIDs []group.NodeID,
+) (isInitialized bool, _ error) {
 	return a.initializeIfChosen(ctx, cluster, func(store *blobstore.Store) (bool, error) {
 		if err := store.Write(ctx, prefix+node.String(), nil); err != nil {
 			return false, err
 		}
 		names, err := store.List(ctx, prefix)
 		voteCount := 0
-		for _, peer := range cluster.Nodes {
-			if slices.Contains(names, prefix+peer.ID.String()) {
+		for _, voterID := range voterIDs {
+			if slices.Contains(names, prefix+voterID.String()) {
 				voteCount++
 			}
 		}
-		return 2*voteCount > len(cluster.Nodes), err
+		return 2*voteCount > len(voterIDs), err
 	})
 }
 

@@ -17,6 +17,7 @@ func (p *Partition) serveStatus(r *request, operation *wire.PartitionStatusReque
 		return
 	}
 	status := machine.GetStatus()
+	status.ReportsArchivedIndex = true
 	p.paymentHolds.addToStatus(status)
 	if p.leader != nil {
 		p.leader.markUncheckedScopes(status.Outboxes)

@@ -746,6 +746,7 @@ func (m *PartitionStatus) CloneVT() *PartitionStatus {
 	r.Sends = m.Sends.CloneVT()
 	r.Activations = m.Activations.CloneVT()
 	r.ArchivedIndex = m.ArchivedIndex
+	r.ReportsArchivedIndex = m.ReportsArchivedIndex
 	if rhs := m.AuditRoot; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -2734,6 +2735,18 @@ func (m *PartitionStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReportsArchivedIndex {
+		i--
+		if m.ReportsArchivedIndex {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.ArchivedIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ArchivedIndex))
 		i--
@@ -4490,6 +4503,9 @@ func (m *PartitionStatus) SizeVT() (n int) {
 	}
 	if m.ArchivedIndex != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ArchivedIndex))
+	}
+	if m.ReportsArchivedIndex {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9519,6 +9535,26 @@ func (m *PartitionStatus) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 130:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReportsArchivedIndex", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ReportsArchivedIndex = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16088,6 +16124,26 @@ func (m *PartitionStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 130:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReportsArchivedIndex", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ReportsArchivedIndex = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
