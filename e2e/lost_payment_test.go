@@ -105,10 +105,17 @@ func (n *nightlyTest) writeStatement(since time.Time, paymentCount int, payments
 	return path
 }
 
-// supplyStatement retries, because a statement is refused until the calls of the lost history have expired.
 func (n *nightlyTest) supplyStatement() {
-	waitUntil(n.T, func() error {
+	n.matchPayments(func() []map[string]any {
 		payments, _ := n.listPayments()
+		return payments
+	})
+}
+
+// matchPayments retries, because a statement is refused until the calls of the lost history have expired.
+func (n *nightlyTest) matchPayments(listPayments func() []map[string]any) {
+	waitUntil(n.T, func() error {
+		payments := listPayments()
 		path := n.writeStatement(time.Now().Add(-time.Hour), len(payments), payments)
 		return newCommand(n.T, "effects", "match", path, "--cluster", n.clusterFilePath).Run()
 	})

@@ -23,11 +23,11 @@ type LostPaymentResult struct {
 	// Set it only if whatever the lost payment covered would get the same key again.
 	SendsHeld bool `quorate:"1,sends_held"`
 	// ReplacesEarlier says that the lost payment may have replaced an intent that the lost history had declined.
-	// The entity's pending intents are then never sent without an operator. It is implied unless SendsHeld is set.
+	// The entity's pending intents are then never sent; an operator settles them. It is implied unless SendsHeld is set.
 	ReplacesEarlier bool `quorate:"2,replaces_earlier"`
 	// SubjectFields are the names, as in their tags, of the payload's top-level fields that together say what it
 	// pays for. An intent of the effect with the same values under another key, of any entity and at any later
-	// time, is then never sent without an operator. Strings are compared without their letter case and padding.
+	// time, is then never sent; an operator settles it. Strings are compared without their letter case and padding.
 	SubjectFields []string `quorate:"3,subject_fields"`
 }
 

@@ -5,20 +5,20 @@ package core
 // mark for each such key, and the leader reads the marks of an intent before it sends it.
 
 import (
-	"cmp"
 	"slices"
+	"strings"
 
 	"github.com/nivara-health/quorate/internal/version"
 	"github.com/nivara-health/quorate/internal/wire"
 )
 
-const unknownResolutionReason = "lost history may have settled it: the archive has no record of that period, " +
-	"or another gateway's held intents were declined"
-
-var reviewReasonByMark = map[wire.IntentMarkKind]string{
-	wire.IntentMarkKind_INTENT_MARK_KIND_RESOLVED:     "an operator has resolved it in lost history; repeat that decision",
-	wire.IntentMarkKind_INTENT_MARK_KIND_SAME_SUBJECT: "a lost payment under another key or gateway paid for the same; see 'quorate effects lost --all'",
-}
+const (
+	resolvedReason          = "an operator has resolved it in lost history; repeat that decision"
+	sameSubjectReason       = "a lost payment under another key or gateway paid for the same; see 'quorate effects lost --all'"
+	replacedReason          = "a lost payment may have replaced it; see 'quorate effects lost --all'"
+	unknownResolutionReason = "lost history may have settled it: the archive has no record of that period, " +
+		"or another gateway's held intents were declined"
+)
 
 func (g gatewayMatching) markIntents(step *wire.IntentMarkList) Result {
 	o := g.operations
@@ -36,7 +36,9 @@ func (g gatewayMatching) markIntents(step *wire.IntentMarkList) Result {
 		// any intent that precedes it.
 		coldStartUnixNanos := min(getFenceBase(o.metadata), o.metadata.LogUnixNanos)
 		marks.UnknownUntilUnixNanos = max(marks.UnknownUntilUnixNanos, step.UnknownUntilUnixNanos, coldStartUnixNanos)
+		marks.UnknownSinceUnixNanos = wire.SelectEarlierStart(marks.UnknownSinceUnixNanos, step.UnknownUntilUnixNanos)
 	}
+	marks.ReplaceableUntilUnixNanos = max(marks.ReplaceableUntilUnixNanos, step.ReplaceableUntilUnixNanos)
 	for _, subject := range step.Subjects {
 		if !slices.ContainsFunc(marks.Subjects, subject.IsEqual) {
 			_ = extendList(&marks.Subjects).UnmarshalVT(wire.Marshal(subject)) // Its strings may alias the log entry.
@@ -58,19 +60,14 @@ func (o *OutboxTable) readMark(gateway, key string) *wire.IntentMark {
 	return mark
 }
 
-// ApplyMarks tells the executor what lost history may have done with a pending intent. Check Err afterwards.
-func (o *OutboxTable) ApplyMarks(intent *wire.Intent) {
-	outbox := o.findOutbox(intent.Gateway)
-	// A released build may have ended a reconciliation while the intent was pending.
-	if epochs := o.lineage.epochs; len(epochs) > 1 && intent.CreatedUnixNanos < epochs[len(epochs)-1].UnixNanos &&
-		outbox.FindReconciliationStart(intent.Sequence, intent.ReconcileSinceUnixNanos) == 0 {
-		intent.ReconcileSinceUnixNanos = intent.CreatedUnixNanos
-	}
-	marks := outbox.GetMatching().GetMarks()
+// findMark returns the mark of the key or else of the subject of intent, and whether lost history may have
+// resolved intent without a record. Both are empty if an operator has resent intent since the last mark.
+func (o *OutboxTable) findMark(intent *wire.Intent) (mark *wire.IntentMark, isResolutionUnknown bool) {
+	marks := o.findOutbox(intent.Gateway).GetMatching().GetMarks()
 	if marks == nil || intent.ResendLeafIndex != 0 && intent.Sequence > marks.LastSequence {
-		return
+		return nil, false
 	}
-	mark := o.readMark(intent.Gateway, intent.Key)
+	mark = o.readMark(intent.Gateway, intent.Key)
 	// Under the lost payment's own key, the gateway recognizes the repeat.
 	for _, subject := range marks.Subjects {
 		if mark.Kind == wire.IntentMarkKind_INTENT_MARK_KIND_UNSPECIFIED && subject.Effect == intent.Effect {
@@ -79,8 +76,69 @@ func (o *OutboxTable) ApplyMarks(intent *wire.Intent) {
 			}
 		}
 	}
-	intent.ReconcileSinceUnixNanos = wire.SelectEarlierStart(intent.ReconcileSinceUnixNanos, mark.SinceUnixNanos)
-	if intent.ReviewReason = reviewReasonByMark[mark.Kind]; intent.CreatedUnixNanos <= marks.UnknownUntilUnixNanos {
-		intent.ReviewReason = cmp.Or(intent.ReviewReason, unknownResolutionReason)
+	// Lost history has also run the kept timers, sends and callbacks, and may have resolved the keys that they emit.
+	overlapsUnknownPeriod := func(cause *wire.CausePeriod) bool {
+		return cause.StartUnixNanos <= marks.UnknownUntilUnixNanos && cause.StartUnixNanos+cause.DurationNanos > marks.UnknownSinceUnixNanos
 	}
+	return mark, intent.CreatedUnixNanos <= marks.UnknownUntilUnixNanos || slices.ContainsFunc(intent.CausePeriods, overlapsUnknownPeriod)
+}
+
+// ApplyMarks tells the executor what lost history may have done with a pending intent. Check Err afterwards.
+func (o *OutboxTable) ApplyMarks(intent *wire.Intent) {
+	outbox := o.findOutbox(intent.Gateway)
+	// A released build may have ended a reconciliation while the intent was pending.
+	if epochs := o.lineage.epochs; len(epochs) > 1 && intent.CreatedUnixNanos < epochs[len(epochs)-1].UnixNanos &&
+		outbox.FindReconciliationStart(intent.Sequence, intent.ReconcileSinceUnixNanos) == 0 {
+		intent.ReconcileSinceUnixNanos = intent.CreatedUnixNanos
+	}
+	mark, isResolutionUnknown := o.findMark(intent)
+	intent.ReconcileSinceUnixNanos = wire.SelectEarlierStart(intent.ReconcileSinceUnixNanos, mark.GetSinceUnixNanos())
+	intent.ReviewReason = o.selectReviewReason(intent, mark, isResolutionUnknown)
+}
+
+// selectReviewReason takes the results of findMark. It returns "" if lost history permits a send of intent.
+func (o *OutboxTable) selectReviewReason(intent *wire.Intent, mark *wire.IntentMark, isResolutionUnknown bool) string {
+	switch {
+	case mark.GetKind() == wire.IntentMarkKind_INTENT_MARK_KIND_SAME_SUBJECT:
+		return sameSubjectReason
+	case mark.GetKind() == wire.IntentMarkKind_INTENT_MARK_KIND_RESOLVED:
+		return resolvedReason
+	case isResolutionUnknown:
+		return unknownResolutionReason
+	case o.MayBeReplaced(intent):
+		return replacedReason
+	}
+	return ""
+}
+
+// AddReviewReasonToDetail completes the detail of an intent that needed review before it was marked. Check Err afterwards.
+func (o *OutboxTable) AddReviewReasonToDetail(intent *wire.Intent) {
+	if intent.State != wire.IntentState_INTENT_STATE_NEEDS_REVIEW {
+		return
+	}
+	mark, isResolutionUnknown := o.findMark(intent)
+	if reason := o.selectReviewReason(intent, mark, isResolutionUnknown); !strings.HasPrefix(intent.Detail, reason) {
+		intent.Detail = reason + "; earlier: " + intent.Detail
+	}
+}
+
+// findResendConflict returns "" unless a lost payment under another key may have paid for the same things as intent.
+func (o *OutboxTable) findResendConflict(intent *wire.Intent) string {
+	if mark, _ := o.findMark(intent); mark.GetKind() == wire.IntentMarkKind_INTENT_MARK_KIND_SAME_SUBJECT {
+		return sameSubjectReason
+	}
+	if o.MayBeReplaced(intent) {
+		return replacedReason
+	}
+	return ""
+}
+
+// isUnsafeToDecline reports whether lost history may have paid for the same things as intent without the knowledge of
+// its entity, which a decline would then let pay again. Matching itself decides on a key that it has marked.
+func (o *OutboxTable) isUnsafeToDecline(intent *wire.Intent) bool {
+	mark, isResolutionUnknown := o.findMark(intent)
+	if mark.GetSinceUnixNanos() != 0 || mark.GetKind() == wire.IntentMarkKind_INTENT_MARK_KIND_RESOLVED {
+		return false
+	}
+	return isResolutionUnknown || mark.GetKind() == wire.IntentMarkKind_INTENT_MARK_KIND_SAME_SUBJECT
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nivara-health/quorate/internal/core/coretest"
 	"github.com/nivara-health/quorate/internal/version"
 	"github.com/nivara-health/quorate/internal/wire"
 )
@@ -29,16 +30,10 @@ func TestReopeningNeedsProtocolThreeAndTheClosingTime(t *testing.T) {
 func TestLostPaymentMayHaveReplacedTheEarlierIntentsOfItsEntity(t *testing.T) {
 	for protocolVersion, isMarked := range map[uint32]bool{version.Second: false, version.Third: true} {
 		c := newTestClusterAtVersion(t, protocolVersion, 0)
-		c.deployChanged("v2", 2, func(manifest *wire.Manifest) {
-			handler := manifest.Handlers[2].CloneVT()
-			handler.Name, handler.HiddenFromClients = "book", true
-			manifest.Handlers[1], manifest.Effects[0].LostPaymentHandler = handler, handler.Name
-		})
+		c.deployLostPaymentHandler(coretest.Gateway)
 		c.run("emit:a/1:earlier", "a/1")
 		c.run("emit:a/2:other", "a/2")
-		require.Equal(t, wire.Code_CODE_OK, c.applyMatchingStep(&wire.MatchingStep{Step: &wire.MatchingStep_Deliver{
-			Deliver: &wire.LostPaymentDelivery{Key: "K", Module: "script", Effect: "payout", Request: c.newCommand("put:a/1:a:1", "a/1").Payload},
-		}}))
+		c.deliverLostPayment(coretest.Gateway)
 		c.run("emit:a/1:later", "a/1")
 		c.reopen(0)
 		var marks []bool

@@ -4,7 +4,6 @@ package core
 
 import (
 	"bytes"
-	"encoding/binary"
 	"slices"
 	"strings"
 
@@ -245,32 +244,9 @@ func (g gatewayMatching) deliverPayment(step *wire.LostPaymentDelivery, operatio
 	}
 	if leaf.outcome.Rejection == nil {
 		o.store.Set(deliveredKey, append([]byte{rowFormat}, leaf.outcome.Result...))
-		g.recordReplacement(command.Home, leaf.outcome.Result)
+		g.recordReplacement(command.Home, step.Effect, leaf.outcome.Result)
 	}
 	return Result{}
-}
-
-// recordReplacement marks the present intents of entity, unless the result of
-// its lost-payment handler says that the payment has replaced none of them.
-func (g gatewayMatching) recordReplacement(entity string, encodedResult []byte) {
-	o, result := g.operations, &wire.LostPaymentResult{}
-	if o.metadata.Version < version.Third ||
-		result.UnmarshalVT(encodedResult) == nil && result.SendsHeld && !result.ReplacesEarlier {
-		return
-	}
-	sequence := o.outboxes.changeOutbox(g.gateway).LastSequence
-	g.changeState().LastReplaceableSequence = sequence
-	o.store.Set(makePaymentKey(replacedPrefix, g.gateway, entity), binary.BigEndian.AppendUint64([]byte{rowFormat}, sequence))
-}
-
-// MayBeReplaced reports whether lost history may have declined intent, and paid for the
-// same things under another key. Check Err afterwards.
-func (o *OutboxTable) MayBeReplaced(intent *wire.Intent) bool {
-	if intent.Sequence > o.findOutbox(intent.Gateway).GetMatching().GetLastReplaceableSequence() {
-		return false
-	}
-	stored := o.store.Get(makePaymentKey(replacedPrefix, intent.Gateway, intent.Entity))
-	return o.store.Err() != nil || stored != nil && intent.Sequence <= binary.BigEndian.Uint64(stored[1:])
 }
 
 func (g gatewayMatching) declineIntents(step *wire.HeldIntentList) Result {
@@ -279,10 +255,14 @@ func (g gatewayMatching) declineIntents(step *wire.HeldIntentList) Result {
 		return newRefusal(wire.Code_CODE_UNAVAILABLE, "the hold of epoch %d has ended", step.Epoch)
 	}
 	for _, held := range step.Intents {
+		intent := o.outboxes.readIntent(makeIntentKey(pendingPrefix, g.gateway, held.Sequence), held.Key)
+		if intent != nil && o.outboxes.isUnsafeToDecline(intent) {
+			continue
+		}
 		o.callbacks.applyEffectResult(&wire.EffectResult{
 			Gateway: g.gateway, Sequence: held.Sequence, Key: held.Key,
 			Outcome: wire.EffectOutcome_EFFECT_OUTCOME_DECLINED, Detail: heldIntentDetail,
-		}, o.outboxes.readIntent(makeIntentKey(pendingPrefix, g.gateway, held.Sequence), held.Key))
+		}, intent)
 	}
 	return Result{}
 }

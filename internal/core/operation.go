@@ -84,6 +84,10 @@ func (o *operationRunner) resolveParkedIntent(operation *wire.EffectOperation) R
 		o.outboxes.removeIntent(intent)
 		o.callbacks.recordEffectOutcome(intent, wire.EffectOutcome_EFFECT_OUTCOME_DECLINED, operation.Note)
 	case needsReview && operation.Action == wire.EffectAction_EFFECT_ACTION_RESEND && o.outboxes.HasKeyScopes():
+		if conflict := o.outboxes.findResendConflict(intent); conflict != "" {
+			return newRefusal(wire.Code_CODE_INVALID_REQUEST, "a resend could pay twice, so resolve the intent as "+
+				"declined, or as applied if its own key was paid: %s", conflict)
+		}
 		o.outboxes.removeIntent(intent)
 		intent.State, intent.Outcome, intent.Detail = wire.IntentState_INTENT_STATE_PENDING, 0, ""
 		intent.ReconcileSinceUnixNanos = 0

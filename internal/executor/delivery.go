@@ -53,13 +53,6 @@ type delivery struct {
 
 func (d *delivery) getForeignReason() string { return cmp.Or(d.reviewReason, foreignScopeReason) }
 
-func getReviewReason(intent *wire.Intent) string {
-	if intent.ReviewReason == "" && intent.MayBeReplaced {
-		return "a lost payment of its entity may have replaced it; see 'quorate effects lost'"
-	}
-	return intent.ReviewReason
-}
-
 // getSendTimeout returns how long from now a send of d cannot apply it a second
 // time, or 0 if that is too short and d needs a look-up or a review.
 func (w *window) getSendTimeout(d *delivery, reconcileSinceUnixNanos int64) time.Duration {

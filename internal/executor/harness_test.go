@@ -324,7 +324,7 @@ func (l *testLeader) ScanPendingIntents(_ string, firstSequence uint64, visit fu
 			entity = l.view.getEntity(sequence)
 		}
 		if !visit(&wire.Intent{
-			Entity: entity, MayBeReplaced: sequence == l.view.replacedSequence,
+			Entity: entity, ReviewReason: map[uint64]string{l.view.replacedSequence: "replaced"}[sequence],
 			Sequence: sequence, Key: l.view.getKey(sequence), LeafIndex: sequence - 1, CreatedUnixNanos: l.view.createdUnixNanos[sequence-1],
 		}) {
 			return

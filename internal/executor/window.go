@@ -148,7 +148,7 @@ func (w *window) loadIntent(intent *wire.Intent) {
 	loaded := &delivery{
 		sequence: intent.Sequence, leafIndex: w.lastLeafIndex, key: strings.Clone(intent.Key),
 		entity: strings.Clone(intent.Entity), reconcileSinceUnixNanos: intent.ReconcileSinceUnixNanos,
-		reviewReason: getReviewReason(intent),
+		reviewReason: intent.ReviewReason,
 		createdTime:  now.addDuration(time.Duration(intent.CreatedUnixNanos - now.unixNanos)),
 	}
 	if intent.Sequence <= w.scopes.inheritedSequence {

@@ -33,6 +33,10 @@ func (p *pass) listKeyMarks(partition int, paidKeys []string) *wire.IntentMarkLi
 	list, sinceUnixNanos := &wire.IntentMarkList{}, p.holds[partition].SinceUnixNanos
 	for _, key := range paidKeys {
 		list.Marks = append(list.Marks, &wire.IntentMark{Key: key, Kind: wire.IntentMarkKind_INTENT_MARK_KIND_PAID, SinceUnixNanos: sinceUnixNanos})
+		// No module has named the entity of this payment, and declineHeldIntents covers only the later intents.
+		if record := p.records[key]; record.DeclinesHeld && record.Effect == "" {
+			list.ReplaceableUntilUnixNanos = sinceUnixNanos
+		}
 	}
 	for _, resolution := range p.resolutions {
 		switch {
@@ -84,7 +88,10 @@ func (p *pass) writeMarks(gateway string, partition int, list *wire.IntentMarkLi
 		batches = append(batches, nil)
 	}
 	p.runForEach(len(batches), func(index int, done func(error)) {
-		batch := &wire.IntentMarkList{Marks: batches[index], Subjects: list.Subjects, UnknownUntilUnixNanos: list.UnknownUntilUnixNanos}
+		batch := &wire.IntentMarkList{
+			Marks: batches[index], Subjects: list.Subjects,
+			UnknownUntilUnixNanos: list.UnknownUntilUnixNanos, ReplaceableUntilUnixNanos: list.ReplaceableUntilUnixNanos,
+		}
 		step := &wire.MatchingStep{Step: &wire.MatchingStep_Mark{Mark: batch}}
 		p.commitOutboxStep(gateway, partition, step, done, func(*wire.Response) { done(nil) })
 	}, done)

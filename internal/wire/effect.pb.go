@@ -245,8 +245,6 @@ type Intent struct {
 	ReconcileSinceUnixNanos int64 `protobuf:"varint,21,opt,name=reconcile_since_unix_nanos,json=reconcileSinceUnixNanos,proto3" json:"reconcile_since_unix_nanos,omitempty"`
 	// The leaf of the operation that last resent the intent, or 0. From protocol 3.
 	ResendLeafIndex uint64 `protobuf:"varint,22,opt,name=resend_leaf_index,json=resendLeafIndex,proto3" json:"resend_leaf_index,omitempty"`
-	// Lost history may have declined the intent and paid under another key. Set only for the executor.
-	MayBeReplaced bool `protobuf:"varint,23,opt,name=may_be_replaced,json=mayBeReplaced,proto3" json:"may_be_replaced,omitempty"`
 	// From protocol 3. Empty if a client's command emitted the intent outside an ended reconciliation.
 	CausePeriods []*CausePeriod `protobuf:"bytes,24,rep,name=cause_periods,json=causePeriods,proto3" json:"cause_periods,omitempty"`
 	// Why the intent needs review unless a look-up finds it. Set only for the executor.
@@ -395,13 +393,6 @@ func (x *Intent) GetResendLeafIndex() uint64 {
 		return x.ResendLeafIndex
 	}
 	return 0
-}
-
-func (x *Intent) GetMayBeReplaced() bool {
-	if x != nil {
-		return x.MayBeReplaced
-	}
-	return false
 }
 
 func (x *Intent) GetCausePeriods() []*CausePeriod {
@@ -1104,7 +1095,7 @@ var File_internal_wire_effect_proto protoreflect.FileDescriptor
 const file_internal_wire_effect_proto_rawDesc = "" +
 	"\n" +
 	"\x1ainternal/wire/effect.proto\x12\n" +
-	"quorate.v1\x1a\x1cinternal/wire/matching.proto\"\xc0\x05\n" +
+	"quorate.v1\x1a\x1cinternal/wire/matching.proto\"\x98\x05\n" +
 	"\x06Intent\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x10\n" +
@@ -1123,8 +1114,7 @@ const file_internal_wire_effect_proto_rawDesc = "" +
 	"\x0ecallback_error\x18\r \x01(\tR\rcallbackError\x12#\n" +
 	"\rresponse_body\x18\x14 \x01(\fR\fresponseBody\x12;\n" +
 	"\x1areconcile_since_unix_nanos\x18\x15 \x01(\x03R\x17reconcileSinceUnixNanos\x12*\n" +
-	"\x11resend_leaf_index\x18\x16 \x01(\x04R\x0fresendLeafIndex\x12&\n" +
-	"\x0fmay_be_replaced\x18\x17 \x01(\bR\rmayBeReplaced\x12<\n" +
+	"\x11resend_leaf_index\x18\x16 \x01(\x04R\x0fresendLeafIndex\x12<\n" +
 	"\rcause_periods\x18\x18 \x03(\v2\x17.quorate.v1.CausePeriodR\fcausePeriods\x12#\n" +
 	"\rreview_reason\x18\x19 \x01(\tR\freviewReason\"^\n" +
 	"\vCausePeriod\x12(\n" +

@@ -39,7 +39,6 @@ func (m *Intent) CloneVT() *Intent {
 	r.CallbackError = m.CallbackError
 	r.ReconcileSinceUnixNanos = m.ReconcileSinceUnixNanos
 	r.ResendLeafIndex = m.ResendLeafIndex
-	r.MayBeReplaced = m.MayBeReplaced
 	r.ReviewReason = m.ReviewReason
 	if rhs := m.CodeHash; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -320,18 +319,6 @@ func (m *Intent) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0xc2
 		}
-	}
-	if m.MayBeReplaced {
-		i--
-		if m.MayBeReplaced {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xb8
 	}
 	if m.ResendLeafIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ResendLeafIndex))
@@ -1092,9 +1079,6 @@ func (m *Intent) SizeVT() (n int) {
 	if m.ResendLeafIndex != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ResendLeafIndex))
 	}
-	if m.MayBeReplaced {
-		n += 3
-	}
 	if len(m.CausePeriods) > 0 {
 		for _, e := range m.CausePeriods {
 			l = e.SizeVT()
@@ -1805,26 +1789,6 @@ func (m *Intent) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 23:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MayBeReplaced", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.MayBeReplaced = bool(v != 0)
 		case 24:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field CausePeriods", wireType)
@@ -3912,26 +3876,6 @@ func (m *Intent) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 23:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MayBeReplaced", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.MayBeReplaced = bool(v != 0)
 		case 24:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field CausePeriods", wireType)

@@ -700,12 +700,13 @@ func (x *IntentMark) GetSinceUnixNanos() int64 {
 
 // IntentMarkList adds marks, and its other fields, to those of an outbox.
 type IntentMarkList struct {
-	state                 protoimpl.MessageState `protogen:"open.v1"`
-	Marks                 []*IntentMark          `protobuf:"bytes,1,rep,name=marks,proto3" json:"marks,omitempty"`
-	Subjects              []*PaymentSubject      `protobuf:"bytes,2,rep,name=subjects,proto3" json:"subjects,omitempty"`
-	UnknownUntilUnixNanos int64                  `protobuf:"varint,3,opt,name=unknown_until_unix_nanos,json=unknownUntilUnixNanos,proto3" json:"unknown_until_unix_nanos,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	state                     protoimpl.MessageState `protogen:"open.v1"`
+	Marks                     []*IntentMark          `protobuf:"bytes,1,rep,name=marks,proto3" json:"marks,omitempty"`
+	Subjects                  []*PaymentSubject      `protobuf:"bytes,2,rep,name=subjects,proto3" json:"subjects,omitempty"`
+	UnknownUntilUnixNanos     int64                  `protobuf:"varint,3,opt,name=unknown_until_unix_nanos,json=unknownUntilUnixNanos,proto3" json:"unknown_until_unix_nanos,omitempty"`
+	ReplaceableUntilUnixNanos int64                  `protobuf:"varint,4,opt,name=replaceable_until_unix_nanos,json=replaceableUntilUnixNanos,proto3" json:"replaceable_until_unix_nanos,omitempty"`
+	unknownFields             protoimpl.UnknownFields
+	sizeCache                 protoimpl.SizeCache
 }
 
 func (x *IntentMarkList) Reset() {
@@ -759,6 +760,13 @@ func (x *IntentMarkList) GetUnknownUntilUnixNanos() int64 {
 	return 0
 }
 
+func (x *IntentMarkList) GetReplaceableUntilUnixNanos() int64 {
+	if x != nil {
+		return x.ReplaceableUntilUnixNanos
+	}
+	return 0
+}
+
 // IntentMarkState summarizes the marks of an outbox.
 type IntentMarkState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -768,6 +776,11 @@ type IntentMarkState struct {
 	Subjects []*PaymentSubject `protobuf:"bytes,2,rep,name=subjects,proto3" json:"subjects,omitempty"`
 	// Lost history may have settled any intent that was created up to this log time.
 	UnknownUntilUnixNanos int64 `protobuf:"varint,3,opt,name=unknown_until_unix_nanos,json=unknownUntilUnixNanos,proto3" json:"unknown_until_unix_nanos,omitempty"`
+	// A lost payment that no module has booked may have replaced any intent that was created up to this log time.
+	ReplaceableUntilUnixNanos int64 `protobuf:"varint,4,opt,name=replaceable_until_unix_nanos,json=replaceableUntilUnixNanos,proto3" json:"replaceable_until_unix_nanos,omitempty"`
+	// The least IntentMarkList.unknown_until_unix_nanos. Work that was due or ran from here to
+	// unknown_until_unix_nanos may have run in lost history too, and that may have settled its intents.
+	UnknownSinceUnixNanos int64 `protobuf:"varint,5,opt,name=unknown_since_unix_nanos,json=unknownSinceUnixNanos,proto3" json:"unknown_since_unix_nanos,omitempty"`
 	unknownFields         protoimpl.UnknownFields
 	sizeCache             protoimpl.SizeCache
 }
@@ -819,6 +832,20 @@ func (x *IntentMarkState) GetSubjects() []*PaymentSubject {
 func (x *IntentMarkState) GetUnknownUntilUnixNanos() int64 {
 	if x != nil {
 		return x.UnknownUntilUnixNanos
+	}
+	return 0
+}
+
+func (x *IntentMarkState) GetReplaceableUntilUnixNanos() int64 {
+	if x != nil {
+		return x.ReplaceableUntilUnixNanos
+	}
+	return 0
+}
+
+func (x *IntentMarkState) GetUnknownSinceUnixNanos() int64 {
+	if x != nil {
+		return x.UnknownSinceUnixNanos
 	}
 	return 0
 }
@@ -1536,15 +1563,18 @@ const file_internal_wire_matching_proto_rawDesc = "" +
 	"IntentMark\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12.\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x1a.quorate.v1.IntentMarkKindR\x04kind\x12(\n" +
-	"\x10since_unix_nanos\x18\x03 \x01(\x03R\x0esinceUnixNanos\"\xaf\x01\n" +
+	"\x10since_unix_nanos\x18\x03 \x01(\x03R\x0esinceUnixNanos\"\xf0\x01\n" +
 	"\x0eIntentMarkList\x12,\n" +
 	"\x05marks\x18\x01 \x03(\v2\x16.quorate.v1.IntentMarkR\x05marks\x126\n" +
 	"\bsubjects\x18\x02 \x03(\v2\x1a.quorate.v1.PaymentSubjectR\bsubjects\x127\n" +
-	"\x18unknown_until_unix_nanos\x18\x03 \x01(\x03R\x15unknownUntilUnixNanos\"\xa7\x01\n" +
+	"\x18unknown_until_unix_nanos\x18\x03 \x01(\x03R\x15unknownUntilUnixNanos\x12?\n" +
+	"\x1creplaceable_until_unix_nanos\x18\x04 \x01(\x03R\x19replaceableUntilUnixNanos\"\xa1\x02\n" +
 	"\x0fIntentMarkState\x12#\n" +
 	"\rlast_sequence\x18\x01 \x01(\x04R\flastSequence\x126\n" +
 	"\bsubjects\x18\x02 \x03(\v2\x1a.quorate.v1.PaymentSubjectR\bsubjects\x127\n" +
-	"\x18unknown_until_unix_nanos\x18\x03 \x01(\x03R\x15unknownUntilUnixNanos\"\xac\x03\n" +
+	"\x18unknown_until_unix_nanos\x18\x03 \x01(\x03R\x15unknownUntilUnixNanos\x12?\n" +
+	"\x1creplaceable_until_unix_nanos\x18\x04 \x01(\x03R\x19replaceableUntilUnixNanos\x127\n" +
+	"\x18unknown_since_unix_nanos\x18\x05 \x01(\x03R\x15unknownSinceUnixNanos\"\xac\x03\n" +
 	"\fMatchingStep\x125\n" +
 	"\x06record\x18\x01 \x01(\v2\x1b.quorate.v1.LostPaymentListH\x00R\x06record\x12;\n" +
 	"\adeliver\x18\x02 \x01(\v2\x1f.quorate.v1.LostPaymentDeliveryH\x00R\adeliver\x126\n" +

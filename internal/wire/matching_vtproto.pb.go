@@ -168,6 +168,7 @@ func (m *IntentMarkList) CloneVT() *IntentMarkList {
 	}
 	r := new(IntentMarkList)
 	r.UnknownUntilUnixNanos = m.UnknownUntilUnixNanos
+	r.ReplaceableUntilUnixNanos = m.ReplaceableUntilUnixNanos
 	if rhs := m.Marks; rhs != nil {
 		tmpContainer := make([]*IntentMark, len(rhs))
 		for k, v := range rhs {
@@ -200,6 +201,8 @@ func (m *IntentMarkState) CloneVT() *IntentMarkState {
 	r := new(IntentMarkState)
 	r.LastSequence = m.LastSequence
 	r.UnknownUntilUnixNanos = m.UnknownUntilUnixNanos
+	r.ReplaceableUntilUnixNanos = m.ReplaceableUntilUnixNanos
+	r.UnknownSinceUnixNanos = m.UnknownSinceUnixNanos
 	if rhs := m.Subjects; rhs != nil {
 		tmpContainer := make([]*PaymentSubject, len(rhs))
 		for k, v := range rhs {
@@ -970,6 +973,11 @@ func (m *IntentMarkList) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReplaceableUntilUnixNanos != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReplaceableUntilUnixNanos))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.UnknownUntilUnixNanos != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnknownUntilUnixNanos))
 		i--
@@ -1031,6 +1039,16 @@ func (m *IntentMarkState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.UnknownSinceUnixNanos != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnknownSinceUnixNanos))
+		i--
+		dAtA[i] = 0x28
+	}
+	if m.ReplaceableUntilUnixNanos != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReplaceableUntilUnixNanos))
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.UnknownUntilUnixNanos != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnknownUntilUnixNanos))
@@ -1891,6 +1909,9 @@ func (m *IntentMarkList) SizeVT() (n int) {
 	if m.UnknownUntilUnixNanos != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnknownUntilUnixNanos))
 	}
+	if m.ReplaceableUntilUnixNanos != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReplaceableUntilUnixNanos))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1912,6 +1933,12 @@ func (m *IntentMarkState) SizeVT() (n int) {
 	}
 	if m.UnknownUntilUnixNanos != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnknownUntilUnixNanos))
+	}
+	if m.ReplaceableUntilUnixNanos != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReplaceableUntilUnixNanos))
+	}
+	if m.UnknownSinceUnixNanos != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnknownSinceUnixNanos))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3435,6 +3462,25 @@ func (m *IntentMarkList) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplaceableUntilUnixNanos", wireType)
+			}
+			m.ReplaceableUntilUnixNanos = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReplaceableUntilUnixNanos |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3554,6 +3600,44 @@ func (m *IntentMarkState) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.UnknownUntilUnixNanos |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplaceableUntilUnixNanos", wireType)
+			}
+			m.ReplaceableUntilUnixNanos = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReplaceableUntilUnixNanos |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnknownSinceUnixNanos", wireType)
+			}
+			m.UnknownSinceUnixNanos = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnknownSinceUnixNanos |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6303,6 +6387,25 @@ func (m *IntentMarkList) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplaceableUntilUnixNanos", wireType)
+			}
+			m.ReplaceableUntilUnixNanos = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReplaceableUntilUnixNanos |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6422,6 +6525,44 @@ func (m *IntentMarkState) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.UnknownUntilUnixNanos |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplaceableUntilUnixNanos", wireType)
+			}
+			m.ReplaceableUntilUnixNanos = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReplaceableUntilUnixNanos |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnknownSinceUnixNanos", wireType)
+			}
+			m.UnknownSinceUnixNanos = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnknownSinceUnixNanos |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

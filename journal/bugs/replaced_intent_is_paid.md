@@ -1,12 +1,25 @@
-# An intent is paid beside its lost reissue (open)
+# An intent was paid beside its lost reissue
 
-`replaced_intent_is_paid`. **Found by** the simulator, with seed 5000818. It has not been tried on real processes.
+`replaced_intent_is_paid`. **Found by** the simulator, with seed 5000818.
 
-**How it showed.** The gateway declined a transfer of one claim at 18.9 s, and paid the claim under another key at 19.6 s. All disks then returned to 18.8 s, which made the
-first intent pending again. The module booked the lost payment, and the hold ended at 35.3 s. The first intent was sent again at 53.5 s, and paid.
+**How it showed.** The gateway declined a transfer of one claim, and paid the claim under another key. All disks then returned to an earlier copy, which made the
+first intent pending again. The module booked the lost payment, and the intent went to review. The simulated operator found no payment under its key, resent it, and it was paid.
 
-**Cause.** Not confirmed. `MayBeReplaced` should send such an intent to review. The delay suggests that it did, and that the simulated operator's `resend` was then accepted.
+**Cause.** [That review](lost_reissue.md) stopped only the executor. The runbook has an operator resend a key that the gateway's records lack, and those records cannot show a replacement.
 
-**Open.** There was no time to attempt a fix. If the guess holds, `resend` should refuse such an intent.
+**Fix.** `resend` is refused for an intent that a lost payment may have replaced, or that repeats its subject or its key at another gateway. The operator declines it, and the module,
+which has booked the lost payment, pays what is still owed. A confirming flag was rejected: `declined` is right whether or not the intent was replaced.
+A search for the same mistake found four more ways to send such an intent:
 
-**Test.** `TestIntentThatLostHistoryReissuedIsNotPaid` in `internal/sim` is expected to fail. It depends on the seed, so an unrelated change of message order can make it pass.
+| Way | Fix |
+|---|---|
+| The lost payment has no handler, and the operator acknowledges it with `--held decline`. The older intents were sent without any review. | They all count as possibly replaced, since no module has named the entity. |
+| The effect moved to another gateway before the reissue. | The entity's intents of that effect are marked at every gateway. |
+| The intent already needed review in the kept history, so its detail said nothing of a lost resolution. | A list of intents puts the mark's reason before the detail. |
+| A `resend` during the hold preceded the marks, and its new creation time escaped the mark for unknown resolutions. | `resend` is refused during a hold. |
+
+**Cost.** An intent that was not replaced, but shares a lost payment's entity, is paid by the module's reissue and not by `resend`. After `--held decline`, an operator must resolve every unpaid intent from before the loss.
+
+**Test.** These fail without the fix: `TestIntentThatALostPaymentMayHaveCoveredCannotBeResent` and `TestLostPaymentAtAnotherGatewayMayHaveReplacedAnIntentOfItsEffect` in `internal/core`;
+`TestDeclineOfHeldIntentsStopsTheOlderOnesThatALostPaymentMayHaveReplaced`, `TestIntentThatAlreadyNeededReviewIsListedWithItsLostResolution` and `TestResendWaitsForTheEndOfAHold` in `internal/partition`;
+and, on real processes, `TestPayoutThatALostReissueHasReplacedCannotBeResent`. The seed now passes.

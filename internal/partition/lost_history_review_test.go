@@ -1,0 +1,75 @@
+package partition
+
+import (
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nivara-health/quorate/internal/core/coretest"
+	"github.com/nivara-health/quorate/internal/executor"
+	"github.com/nivara-health/quorate/internal/wire"
+)
+
+func (c matchedCluster) listParkedIntents() []*wire.Intent {
+	list := &wire.Request_ListEffects{ListEffects: &wire.ListEffectsRequest{Gateway: coretest.Gateway}}
+	return c.call(&wire.Request{Operation: list}).GetEffects().GetIntents()
+}
+
+func TestIntentThatAlreadyNeededReviewIsListedWithItsLostResolution(t *testing.T) {
+	c := newMatchedCluster(t)
+	c.emitRefusedIntent()
+	entryCount, detail := len(c.group.log), c.listParkedIntents()[0].Detail
+	require.Equal(t, wire.Code_CODE_OK, c.resolveFirstIntent(wire.EffectAction_EFFECT_ACTION_RESOLVE_DECLINED))
+	c.loseHistory(entryCount)
+	require.Contains(t, c.listParkedIntents()[0].Detail, "resolved it in lost history")
+	require.Contains(t, c.listParkedIntents()[0].Detail, detail)
+}
+
+func TestResendWaitsForTheEndOfAHold(t *testing.T) {
+	c := newMatchedCluster(t)
+	c.emitRefusedIntent()
+	c.group.beginEpoch(2)
+	c.RunFor(2 * time.Second)
+	require.Equal(t, wire.Code_CODE_INVALID_REQUEST, c.resolveFirstIntent(wire.EffectAction_EFFECT_ACTION_RESEND))
+	c.RunFor(time.Minute)
+	require.Equal(t, wire.Code_CODE_OK, c.resolveFirstIntent(wire.EffectAction_EFFECT_ACTION_RESEND))
+	c.RunFor(time.Second)
+	require.Equal(t, 1, c.countPayments())
+}
+
+func TestDeclineOfHeldIntentsStopsTheOlderOnesThatALostPaymentMayHaveReplaced(t *testing.T) {
+	c := newMatchedCluster(t)
+	c.gateway.Bank.Settings.Down = true
+	c.call(c.newCommand("emit:a/1:claim", "a/1"))
+	c.RunFor(time.Second)
+	c.call(c.newCommand("add:a/1:a", "a/1"))
+	entryCount := len(c.group.log)
+	c.gateway.Bank.Settings.Down = false
+	declinedKey := c.gateway.Log.Calls[0].Key
+	c.gateway.InterceptCall = func(call executor.Call) *executor.Reply {
+		if call.IsLookup || call.Key != declinedKey {
+			return nil
+		}
+		return &executor.Reply{Status: http.StatusOK, Body: []byte(`{"status": "declined"}`)}
+	}
+	c.RunFor(10 * time.Second)
+	require.EqualValues(t, 1, c.getOutbox().DeclinedCount)
+	c.gateway.InterceptCall = nil
+	c.call(c.newCommand("emit:a/1:reissue", "a/1"))
+	c.RunFor(time.Second)
+	reissueKey := c.gateway.Log.Calls[len(c.gateway.Log.Calls)-1].Key
+
+	c.loseHistory(entryCount)
+	override := &wire.LostPaymentAcknowledgement{Keys: []string{reissueKey}, Overrides: true, DeclinesHeld: true}
+	response := c.sendMatchingStep(&wire.MatchingStep{Step: &wire.MatchingStep_Acknowledge{Acknowledge: override}})
+	require.Equal(t, wire.Code_CODE_OK, response.Code, response.Message)
+	c.RunFor(time.Minute)
+	require.Equal(t, 1, c.countPayments())
+	require.Equal(t, wire.Code_CODE_INVALID_REQUEST, c.resolveFirstIntent(wire.EffectAction_EFFECT_ACTION_RESEND))
+	require.Equal(t, wire.Code_CODE_OK, c.resolveFirstIntent(wire.EffectAction_EFFECT_ACTION_RESOLVE_DECLINED))
+	c.call(c.newCommand("emit:a/1:new", "a/1"))
+	c.RunFor(time.Second)
+	require.Equal(t, 2, c.countPayments())
+}
