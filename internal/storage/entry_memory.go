@@ -6,10 +6,15 @@ package storage
 //
 // No holder of memory waits for a permit. An entry keeps its permit until it has been executed. If it is not
 // committed then, its bytes stay charged, and its replica executes nothing until the commit or the rollback.
+//
+// A group may be unable to commit for any length of time. So while the charges are at their limit, no group of the node
+// begins an uncommitted entry, and the entries that wait for a permit ignore the limit after releaseTimeout.
 
 import (
 	"errors"
 	"sync"
+	"sync/atomic"
+	"time"
 )
 
 const (
@@ -18,6 +23,8 @@ const (
 	maxPermitCount  = 4
 	// maxUncommittedBytes is the size of a node's executed, uncommitted large entries at which no permit is granted.
 	maxUncommittedBytes = 128 << 20
+	// releaseTimeout is how long maxUncommittedBytes withholds permits while no charge is released.
+	releaseTimeout = time.Second
 )
 
 var errMemoryClosed = errors.New("the node has stopped while an entry waited for memory")
@@ -30,6 +37,9 @@ type EntryMemory struct {
 	nextTicket, servedTicket      uint64
 	permitCount, uncommittedBytes int
 	isClosed                      bool
+	// isFull is whether uncommittedBytes is at its limit. That withholds permits until releaseDeadline.
+	isFull          atomic.Bool
+	releaseDeadline time.Time
 }
 
 // NewEntryMemory returns an EntryMemory for one Store.
@@ -52,7 +62,8 @@ func (m *EntryMemory) acquirePermit(mayWait bool) bool {
 	defer m.mutex.Unlock()
 	ticket := m.nextTicket
 	isGranted := func() bool {
-		return ticket == m.servedTicket && m.permitCount < maxPermitCount && m.uncommittedBytes < maxUncommittedBytes
+		return ticket == m.servedTicket && m.permitCount < maxPermitCount &&
+			(!m.isFull.Load() || !time.Now().Before(m.releaseDeadline))
 	}
 	if !mayWait && !isGranted() {
 		return false
@@ -73,6 +84,11 @@ func (m *EntryMemory) addCharge(permitCount, uncommittedBytes int) {
 	defer m.mutex.Unlock()
 	m.permitCount += permitCount
 	m.uncommittedBytes += uncommittedBytes
+	isFull := m.uncommittedBytes >= maxUncommittedBytes
+	if wasFull := m.isFull.Swap(isFull); isFull && (!wasFull || uncommittedBytes < 0) {
+		m.releaseDeadline = time.Now().Add(releaseTimeout)
+		time.AfterFunc(releaseTimeout, func() { m.addCharge(0, 0) }) // Wakes the waiters.
+	}
 	m.changed.Broadcast()
 }
 

@@ -3,6 +3,7 @@ package storage
 import (
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -72,6 +73,24 @@ func TestUncommittedEntryStaysChargedUntilItEnds(t *testing.T) {
 		require.True(t, states[1].GetMemoryCharge().TryAcquirePermit(), name)
 		require.Equal(t, 1, f.entryMemory.permitCount, name)
 	}
+}
+
+func TestGroupsThatCannotCommitDoNotBlockOtherLargeEntries(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, states := openBoundedStates(t, 2)
+		defer f.entryMemory.Close()
+		f.entryMemory.addCharge(0, maxUncommittedBytes)
+		isDone := make(chan error, 1)
+		go func() { isDone <- states[0].GetMemoryCharge().AcquirePermit() }()
+		synctest.Wait()
+		require.Empty(t, isDone)
+		time.Sleep(2 * time.Second)
+		require.Len(t, isDone, 1)
+		require.NoError(t, <-isDone)
+		states[0].FinishEntry(Position{Index: 1, Term: 1})
+		require.True(t, states[1].GetOverlay().IsFull(), "a further uncommitted entry may begin")
+		require.True(t, *startWrite(states[1], largeEntryBytes))
+	})
 }
 
 func TestBuffersThatWaitForTheCommitLoopAreBounded(t *testing.T) {

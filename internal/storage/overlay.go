@@ -55,7 +55,11 @@ func (o *Overlay) AddLayer() {
 func (o *Overlay) FinishLayer() { o.state.charge.releasePermit(o.countLayerBytes()) }
 
 // IsFull reports whether the layers are charged to the node's EntryMemory. That ends once all are merged or dropped.
-func (o *Overlay) IsFull() bool { return o.state.charge.uncommittedBytes > 0 }
+// It is also true while the charges of all groups are at their limit.
+func (o *Overlay) IsFull() bool {
+	charge := &o.state.charge
+	return charge.uncommittedBytes > 0 || charge.memory != nil && charge.memory.isFull.Load()
+}
 
 func (o *Overlay) countLayerBytes() (byteCount int) {
 	for _, layer := range o.layers {

@@ -16,7 +16,7 @@ write buffers, 350 MB in the runs' own buffers, and 320 MB in hash inputs that e
 - An apply loop writes its own buffer while `NodeDirtyBytes` wait for the commit loop. A pooled scratch keeps no large buffer.
 
 **Cost.** A partition whose large entry waits answers nothing meanwhile, and may give up its leadership. A large run can execute twice. Groups that keep a leader but cannot commit
-keep their charge, and 128 MiB of that stops the node's other large entries.
+keep their charge, and 128 MiB of that [delays](stalled_groups_block_large_entries.md) the node's other large entries.
 
 **Tests.** `TestOnlyLargeEntriesWaitForAPermit`, `TestUncommittedEntryStaysChargedUntilItEnds`, `TestBuffersThatWaitForTheCommitLoopAreBounded`,
 `TestWaitForMemoryKeepsNoWritesAndChangesNoResult` and `TestEntriesBehindALargeUncommittedOneWaitForTheirCommit` fail without their part of the fix. The script now peaks at 1,239 MiB.
