@@ -85,6 +85,20 @@ func TestDiskStallDuringTheGenesisCausesNoSecondEpoch(t *testing.T) {
 	require.True(t, c.history.epochs[0].Genesis)
 }
 
+func TestOneStuckDiskDoesNotPostponeANecessaryColdStart(t *testing.T) {
+	for stuckIndex := range 5 {
+		c := startCluster(t, 5)
+		c.machines[stuckIndex].disk.SetStuck(true)
+		c.RunFor(tickPeriod)
+		c.isolateMachines(c.getLeader())
+		restartMachines(c.machines[(stuckIndex+1)%5], c.machines[(stuckIndex+2)%5])
+		c.RunFor(2 * time.Second)
+		c.healNetwork()
+		c.waitUntil("a cold start", func() bool { return len(c.history.epochs) == 2 })
+		c.waitForCommit()
+	}
+}
+
 func TestLostPollRepliesDoNotPostponeANecessaryColdStart(t *testing.T) {
 	c := startCluster(t, 3)
 	firstEpoch := c.history.epochs[0].ID

@@ -101,7 +101,10 @@ func (r *Recovery) countElectionTick() {
 			syncedReplies[index] = nil
 		}
 	}
-	if !r.isColdStartPossible() || !isElectionPossible(syncedReplies) {
+	// A stuck disk is not awaited if the other machines suffice for a cold start.
+	isCounted := r.isColdStartPossible() && isElectionPossible(p.replies) &&
+		(isElectionPossible(syncedReplies) || r.hasQuorum(getPolledInventories(syncedReplies)))
+	if !isCounted {
 		// The last replies were believed for longer than their senders were reachable.
 		p.electionTicks -= min(p.connectedTicks, replyLifetimeTicks+1)
 		p.connectedTicks = 0
