@@ -43,7 +43,7 @@ func (n *nemesis) lacksSnapshotWitness() bool {
 }
 
 // listGroupsWithLaggingMajority returns the groups in which the members that need no snapshot
-// are a minority, and a replica that is no member needs none either.
+// are a minority, and a replica that is no member needs none either, but lacks the snapshot's position.
 func (n *nemesis) listGroupsWithLaggingMajority() (groups []group.ID) {
 	reports := slices.DeleteFunc(n.listReplicas(), func(report node.ReplicaReport) bool {
 		return report.Details.Epoch == 0
@@ -52,8 +52,10 @@ func (n *nemesis) listGroupsWithLaggingMajority() (groups []group.ID) {
 		// The zero FirstIndex counts every member. Without a majority of members, replicas have failed to resume.
 		memberCount := countWithinLog(reports, node.ReplicaReport{Group: sender.Group})
 		witnessCount := countWithinLog(reports, sender)
-		if memberCount > len(n.machines)/2 && witnessCount <= len(n.machines)/2 &&
-			countWithinLog(n.listReplicas(), sender) > witnessCount {
+		outdated := slices.DeleteFunc(n.listReplicas(), func(report node.ReplicaReport) bool {
+			return report.Details.Epoch != 0 || report.Details.LastIndex >= sender.Details.AppliedIndex
+		})
+		if memberCount > len(n.machines)/2 && witnessCount <= len(n.machines)/2 && countWithinLog(outdated, sender) > 0 {
 			groups = append(groups, sender.Group)
 		}
 	}

@@ -32,4 +32,4 @@ If that witness returns with a disk that is within the leader's log but lacks th
 - Letting it append before its admission would break the rule on which a rejoin's term rests, that the log has not changed since the request. It could append and then ask
   under a new ID. That second path of replication has not been modelled or built.
 
-`TestKnownBugOldDiskOfTheOnlyWitnessCausesAColdStart` shows it, and the simulator's exemption applies only after an old disk.
+`TestKnownBugOldDiskOfTheOnlyWitnessCausesAColdStart` shows it, and the simulator's exemption applies only after an old disk that is within a member's log and lacks an entry that the member has applied.
