@@ -23,6 +23,7 @@ import (
 	"github.com/nivara-health/quorate/internal/loop/systemloop"
 	"github.com/nivara-health/quorate/internal/node"
 	"github.com/nivara-health/quorate/internal/partition/checkpoint"
+	"github.com/nivara-health/quorate/internal/replica/recovery"
 	"github.com/nivara-health/quorate/internal/restartmarker"
 	"github.com/nivara-health/quorate/internal/sandbox"
 	"github.com/nivara-health/quorate/internal/server"
@@ -140,6 +141,7 @@ func (i *instance) createTransport() *transport.Transport {
 		ClusterID:       i.config.Cluster.ID, NodeID: i.config.ID, Secret: i.config.ClusterSecret, Addresses: i.listAddresses(i.config.Cluster.Nodes), Logger: i.logger,
 	}
 	transportConfig.OnFault, transportConfig.Runtime = i.reportFault, i.runtime
+	transportConfig.MaxAbsence = recovery.RecordLifetime
 	transportConfig.AreAddressesCurrent = func() bool { return i.node.ArePeersCurrent() }
 	transportConfig.GetProtocolVersion = func() uint32 { return i.node.GetProtocolVersion() }
 	if i.certificates != nil {
@@ -177,7 +179,7 @@ func (i *instance) startNode() error {
 		Loader: i.loader, VerifyArtifact: i.loader.Verify, GatewayClient: i.gatewayClient, Logger: i.logger, ProcessorCount: runtime.GOMAXPROCS(0),
 		SetPeers: func(peers []config.Peer) { i.transport.SetAddresses(i.listAddresses(peers)) },
 		Signer:   signer, Create: isFirstStart, OnCreated: func() { close(created) }, OnFault: i.reportFault, Archive: i.archive,
-		ReadIdleShare: newIdleShareReader(), ReadCPUShares: newCPUSharesReader(),
+		ReadIdleShare: newIdleShareReader(), ReadCPUShares: newCPUSharesReader(), GetAbsenceCount: i.transport.GetAbsenceCount,
 		GetArchiveLeaseExpiry: i.successors.leaseExpiry.getUptime, IsAwaitingArchiveCheck: i.successors.isAwaitingCheck,
 	}
 	i.configureClock(&nodeConfig)

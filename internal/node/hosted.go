@@ -58,7 +58,8 @@ func (n *Node) createGroup(entry *groupEntry, isFounder bool) *hostedGroup {
 		RunInline:  runInline,
 		DigestLoop: n.digestLoop, UploadLimit: &n.uploadLimit, Throttle: n.throttle, ReadTrustedClock: n.guard.ReadTrustedClock,
 		OnCreated: n.recordCreation, OnFault: n.config.OnFault, MayResume: n.GetProtocolVersion() >= version.Second,
-		OnStatus: func(status group.Status) { n.updateStatus(entry, status) },
+		GetAbsenceCount: n.config.GetAbsenceCount,
+		OnStatus:        func(status group.Status) { n.updateStatus(entry, status) },
 	})}
 	defer entry.hosted.Store(hosted)
 	defer hosted.attachRecorder(applyLoop, state)

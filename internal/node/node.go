@@ -72,6 +72,8 @@ type Config struct {
 	Workers        core.Workers
 	// ReadIdleShare is that of replica.Throttle. Without it, snapshots run at full speed.
 	ReadIdleShare func() float64
+	// GetAbsenceCount is that of replica.Config.
+	GetAbsenceCount func() uint64
 	// ReadCPUShares returns the shares of the processors that all processes, and this one, have
 	// used since its last call. Without it, no work moves by load.
 	ReadCPUShares func() (busyShare, processShare float64)

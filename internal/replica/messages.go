@@ -38,6 +38,7 @@ func (r *Replica) handlePayload(from group.NodeID, payload []byte) {
 		membership.GetNodeID(envelope.From) != from {
 		return
 	}
+	r.rejoinAfterAbsence()
 	m := r.member
 	isForMember := m != nil && envelope.To == r.recovery.GetRaftID() && envelope.Epoch == m.epoch
 	executed := envelope.ExecutedEntry
@@ -61,6 +62,14 @@ func (r *Replica) handlePayload(from group.NodeID, payload []byte) {
 		r.handleJoinRequest(envelope.From, envelope.JoinRequest)
 	default:
 		r.recovery.HandleMessage(envelope)
+	}
+}
+
+// rejoinAfterAbsence ends a Raft ID whose later votes and acknowledgements this process may have forgotten.
+func (r *Replica) rejoinAfterAbsence() {
+	if getCount := r.config.GetAbsenceCount; getCount != nil && getCount() != r.absenceCount {
+		r.absenceCount = getCount()
+		r.recovery.Restart()
 	}
 }
 

@@ -47,6 +47,8 @@ type Config struct {
 	// MayResume lets the replica continue as the member that the restart marker describes.
 	// Every peer must implement version.Second.
 	MayResume bool
+	// GetAbsenceCount, unless it is nil, counts the times that the memory of this process may have been reverted.
+	GetAbsenceCount func() uint64
 
 	// RaftLoop and ApplyLoop are the loops that Log and State were opened with.
 	RaftLoop  loop.Loop
@@ -125,6 +127,8 @@ type Replica struct {
 	applier applier
 	commits commitMonitor
 	details atomic.Pointer[Details]
+	// absenceCount is the last result of Config.GetAbsenceCount.
+	absenceCount uint64
 	// voterGate and speculator are nil unless the application is one.
 	voterGate  group.VoterGate
 	speculator group.Speculator

@@ -287,3 +287,29 @@ func TestRandomRollbacksWithRestartMarkersConverge(t *testing.T) {
 		runRandomFaultsOn(c)
 	})
 }
+
+func TestDetectedRevertOfMemoryLosesNoAcknowledgedEntry(t *testing.T) {
+	c := startClusterWithMarkers(t, 3)
+	leader, reverted, lagging := c.machines[0], c.machines[1], c.machines[2]
+	c.isolateMachines(lagging)
+	reverted.killProcess()
+	oldDisk, oldMarker := reverted.disk.Clone(), append([]byte(nil), reverted.markerRegion...)
+	reverted.startProcess()
+	c.waitForCommit()
+	acknowledged := c.history.lastAcknowledged
+
+	leader.killProcess()
+	reverted.replaceDisk(oldDisk)
+	c.RunFor(time.Second)
+	reverted.markerRegion = oldMarker
+	reverted.startProcess()
+	c.RunFor(time.Second)
+	reverted.replica.config.GetAbsenceCount = func() uint64 { return 1 }
+	c.healNetwork()
+	c.RunFor(15 * time.Second)
+	require.True(t, c.getLeader() == nil, "the reverted replica has voted")
+	leader.startProcess()
+	c.waitUntilHealthy()
+	require.Equal(t, acknowledged.Term, c.history.terms[acknowledged.Index])
+	require.Len(t, c.history.epochs, 1)
+}

@@ -24,14 +24,15 @@ import (
 // The handshake is an HTTP Upgrade in which each side proves, over both sides'
 // nonces, that it knows the cluster secret. The secret is never sent:
 //
-//	dialer:   GET /v1/peer?cluster=&from=&to=&lane=&nonce=&versions=&process=
-//	acceptor: 101 with its nonce, proof and process ID
+//	dialer:   GET /v1/peer?cluster=&from=&to=&lane=&nonce=&versions=&process=&running=
+//	acceptor: 101 with its nonce, proof, process ID and running time
 //	dialer:   its proof, then frames
 const (
 	upgradeProtocol = "quorate-peer/1"
 	nonceHeader     = "Quorate-Nonce"
 	proofHeader     = "Quorate-Proof"
 	processHeader   = "Quorate-Process"
+	runningHeader   = "Quorate-Running-Time"
 	dialerRole      = "dialer"
 	acceptorRole    = "acceptor"
 	// maxHandshakeResponseBytes bounds what a dialer reads from an unauthenticated acceptor.
@@ -40,7 +41,7 @@ const (
 
 var errHandshakeRefused = errors.New("handshake refused")
 
-// handshake holds everything that a proof covers, and the process IDs.
+// handshake holds everything that a proof covers, the process IDs and the dialer's running time.
 type handshake struct {
 	clusterID                  string
 	from, to                   group.NodeID
@@ -48,6 +49,7 @@ type handshake struct {
 	dialerNonce, acceptorNonce string
 
 	dialerProcessID, acceptorProcessID string
+	dialerRunningTime                  string
 }
 
 func (h *handshake) computeProof(secret []byte, role string) []byte {
@@ -99,6 +101,7 @@ func (t *Transport) requestUpgrade(connection net.Conn, peer *peer, exchange *ha
 		"cluster": {exchange.clusterID}, "nonce": {exchange.dialerNonce}, "versions": {t.getVersions().String()},
 		"from": {strconv.Itoa(int(exchange.from))}, "to": {strconv.Itoa(int(exchange.to))},
 		"lane": {strconv.Itoa(int(exchange.lane))}, "process": {t.processID}, "placement": {t.config.PlacementDigest},
+		"running": {t.absences.readRunningTime().String()},
 	}
 	request := &http.Request{
 		Method: http.MethodGet,
@@ -123,6 +126,7 @@ func (t *Transport) requestUpgrade(connection net.Conn, peer *peer, exchange *ha
 	if !hmac.Equal(proof, exchange.computeProof(t.config.Secret, acceptorRole)) {
 		return fmt.Errorf("%w: the peer has a different cluster_secret", errHandshakeRefused)
 	}
+	t.checkAbsence(peer.id, exchange.acceptorProcessID, response.Header.Get(runningHeader))
 	return nil
 }
 
@@ -147,6 +151,7 @@ func (t *Transport) parseUpgradeRequest(request *http.Request) (*handshake, erro
 	return &handshake{
 		clusterID: t.config.ClusterID, from: group.NodeID(from), to: t.config.NodeID, lane: network.Lane(lane),
 		dialerNonce: query.Get("nonce"), acceptorNonce: rand.Text(), dialerProcessID: query.Get("process"),
+		dialerRunningTime: query.Get("running"),
 	}, nil
 }
 
@@ -155,9 +160,10 @@ func (t *Transport) acceptUpgrade(connection net.Conn, exchange *handshake) erro
 	if err := connection.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
 		return err
 	}
-	_, err := fmt.Fprintf(connection, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: %s\r\n%s: %s\r\n%s: %s\r\n%s: %x\r\n\r\n",
+	_, err := fmt.Fprintf(connection, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: %s\r\n"+
+		"%s: %s\r\n%s: %s\r\n%s: %s\r\n%s: %x\r\n\r\n",
 		upgradeProtocol, processHeader, t.processID, nonceHeader, exchange.acceptorNonce,
-		proofHeader, exchange.computeProof(t.config.Secret, acceptorRole))
+		runningHeader, t.absences.readRunningTime(), proofHeader, exchange.computeProof(t.config.Secret, acceptorRole))
 	if err != nil {
 		return err
 	}
@@ -168,5 +174,6 @@ func (t *Transport) acceptUpgrade(connection net.Conn, exchange *handshake) erro
 	if !hmac.Equal(proof, exchange.computeProof(t.config.Secret, dialerRole)) {
 		return errHandshakeRefused
 	}
+	t.checkAbsence(exchange.from, exchange.dialerProcessID, exchange.dialerRunningTime)
 	return connection.SetDeadline(time.Time{})
 }

@@ -61,6 +61,8 @@ type Config struct {
 	Logger  *slog.Logger
 	// AreAddressesCurrent, unless it is nil, reports whether the addresses are known to be the registered ones.
 	AreAddressesCurrent func() bool
+	// MaxAbsence is the limit for GetAbsenceCount. With 0, nothing is counted.
+	MaxAbsence time.Duration
 }
 
 // Statistics counts a Transport's traffic since its creation.
@@ -78,6 +80,7 @@ type Transport struct {
 	// writeLoop is shared with the Raft loops, so that one write carries the messages of a whole pass over them.
 	writeLoop loop.Loop
 	processID string
+	absences  absenceDetector
 
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -112,6 +115,8 @@ func New(config Config) *Transport {
 	t := &Transport{config: config, processID: rand.Text(), writeLoop: config.Runtime.NewSharedLoop("write")}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	t.SetAddresses(config.Addresses)
+	t.absences.samples = map[group.NodeID]runningTimeSample{}
+	t.startGoroutine(func() { t.absences.trackRunningTime(t.ctx) })
 	return t
 }
 

@@ -20,6 +20,14 @@ they must serve. Dropping the marker would not help, because a snapshot of a run
 
 Refusing in both runs would mean that three replicas survive no failure of a leader while a follower lags.
 
-A revert by a long time could still be detected, as the marker's lifetime of 2 minutes does for a process that starts. A running process could compare its peers' uptimes with
-its own before it takes any Raft message from a new connection, or read the hypervisor's generation ID. Neither was built: whether they work depends on what a hypervisor
-does to a restored guest's clocks, which no test here can show.
+## A revert by over 2 minutes
+
+Each handshake now carries both processes' running times, to which a gap adds at most 5 s, so it does not matter what a hypervisor does to a guest's clocks. If a peer's process
+has run 2 minutes longer than this one since their last handshake, each replica drops its Raft ID before it takes another message, and rejoins.
+
+**Cost:** A pause of that length looks the same, and now costs a rejoin, or a cold start if it hit a majority. A pause of all nodes costs neither.
+
+**Tests:** `TestDetectedRevertOfMemoryLosesNoAcknowledgedEntry` and `internal/transport/absence_test.go`. No virtual machine was reverted.
+
+**Still open:** a shorter revert, and one after which the node meets only peers that have restarted since the snapshot, or run an earlier release. Wall clocks could show the second,
+but one peer with a wrong clock must not end every other node's votes. That has not been tried.

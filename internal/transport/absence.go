@@ -1,0 +1,92 @@
+package transport
+
+// A process whose machine is reverted to a snapshot of its memory has forgotten its votes and acknowledgements, and none
+// of its own clocks need show that. Its peers have run meanwhile, so each handshake carries both sides' running times.
+// A pause looks the same, and is treated alike. A pause of all nodes, or a wrong wall clock, is no absence.
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/nivara-health/quorate/internal/group"
+)
+
+const (
+	runningTimePeriod = time.Second
+	// maxRunningTimeStep is the most that one interval between two readings adds to the running time.
+	maxRunningTimeStep = 5 * time.Second
+	// driftDivisor allows two monotonic clocks to differ by 100 ppm.
+	driftDivisor = 10_000
+)
+
+// absenceDetector counts the periods in which a peer has run and this process has not.
+type absenceDetector struct {
+	absenceCount atomic.Uint64
+
+	mutex       sync.Mutex
+	lastReading time.Time
+	runningTime time.Duration
+	samples     map[group.NodeID]runningTimeSample
+}
+
+// runningTimeSample holds both running times at the last handshake with a peer's process.
+type runningTimeSample struct {
+	processID string
+	own, peer time.Duration
+}
+
+// GetAbsenceCount returns how often a peer has run for over Config.MaxAbsence while this process has not. The count
+// rises before the connection that shows it carries a message. It is safe for concurrent use.
+func (t *Transport) GetAbsenceCount() uint64 { return t.absences.absenceCount.Load() }
+
+func (d *absenceDetector) readRunningTime() time.Duration {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	now := time.Now()
+	d.runningTime += min(now.Sub(d.lastReading), maxRunningTimeStep)
+	d.lastReading = now
+	return d.runningTime
+}
+
+func (d *absenceDetector) trackRunningTime(ctx context.Context) {
+	for ticks := time.Tick(runningTimePeriod); ; {
+		select {
+		case <-ticks:
+			d.readRunningTime()
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// recordSample returns the length of a new absence over maxAbsence, or 0.
+func (d *absenceDetector) recordSample(id group.NodeID, sample runningTimeSample, maxAbsence time.Duration) time.Duration {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	previous, isKnown := d.samples[id]
+	d.samples[id] = sample
+	ownElapsed := sample.own - previous.own
+	absence := sample.peer - previous.peer - ownElapsed
+	if !isKnown || previous.processID != sample.processID || absence <= maxAbsence+ownElapsed/driftDivisor {
+		return 0
+	}
+	// The other peers' samples would show the same absence again.
+	d.samples = map[group.NodeID]runningTimeSample{id: sample}
+	d.absenceCount.Add(1)
+	return absence
+}
+
+// checkAbsence takes the running time of an authenticated peer. An earlier release sends none.
+func (t *Transport) checkAbsence(id group.NodeID, processID, runningTime string) {
+	peerTime, err := time.ParseDuration(runningTime)
+	if err != nil || t.config.MaxAbsence == 0 {
+		return
+	}
+	sample := runningTimeSample{processID: processID, own: t.absences.readRunningTime(), peer: peerTime}
+	if absence := t.absences.recordSample(id, sample, t.config.MaxAbsence); absence > 0 {
+		t.config.Logger.Warn("this process was paused, or its memory was reverted; its replicas rejoin their groups",
+			"peer", id.String(), "absence", absence, "limit", t.config.MaxAbsence)
+	}
+}

@@ -1,0 +1,65 @@
+package transport
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nivara-health/quorate/internal/group"
+	"github.com/nivara-health/quorate/internal/network"
+)
+
+func TestAbsenceIsCountedBeforeANewConnectionCarriesAMessage(t *testing.T) {
+	for _, isDialer := range []bool{true, false} {
+		reverted, other := startPair(t, func(config *Config) { config.MaxAbsence = 2 * time.Minute })
+		from, to := other, reverted
+		if isDialer {
+			from, to = reverted, other
+		}
+		require.True(t, from.Send(to.config.NodeID, network.LaneBulk, newMessage("before")))
+		receiveValue(t, to.messages)
+		require.Zero(t, reverted.GetAbsenceCount())
+
+		other.absences.mutex.Lock()
+		other.absences.runningTime += time.Hour
+		other.absences.mutex.Unlock()
+		require.True(t, from.Send(to.config.NodeID, network.LaneUrgent, newMessage("after")))
+		receiveValue(t, to.messages)
+		require.EqualValues(t, 1, reverted.GetAbsenceCount(), "isDialer: %t", isDialer)
+	}
+}
+
+func TestOnlyTimeThatOnePeerProcessRanAloneIsAnAbsence(t *testing.T) {
+	const hour, year = time.Hour, 365 * 24 * time.Hour
+	detector := absenceDetector{samples: map[group.NodeID]runningTimeSample{}}
+	for _, step := range []struct {
+		name     string
+		id       group.NodeID
+		sample   runningTimeSample
+		expected time.Duration
+	}{
+		{"first contact", 2, runningTimeSample{"a", 0, hour}, 0},
+		{"other process", 2, runningTimeSample{"b", 0, 2 * hour}, 0},
+		{"paused peer", 2, runningTimeSample{"b", 2 * hour, 2 * hour}, 0},
+		{"drift", 2, runningTimeSample{"b", year - hour/2, year}, 0},
+		{"second peer", 3, runningTimeSample{"c", year - hour/2, 0}, 0},
+		{"absence", 2, runningTimeSample{"b", year, year + hour}, hour / 2},
+		{"same absence", 3, runningTimeSample{"c", year, hour}, 0},
+	} {
+		require.Equal(t, step.expected, detector.recordSample(step.id, step.sample, time.Minute), step.name)
+	}
+}
+
+func TestRunningTimeOmitsAPause(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var detector absenceDetector
+		start := detector.readRunningTime()
+		time.Sleep(time.Hour)
+		require.Equal(t, maxRunningTimeStep, detector.readRunningTime()-start)
+		go detector.trackRunningTime(t.Context())
+		time.Sleep(time.Hour)
+		require.Equal(t, maxRunningTimeStep+time.Hour, detector.readRunningTime()-start)
+	})
+}
