@@ -13,6 +13,11 @@ import (
 
 // sendToNode sends envelope to whichever replica runs on node.
 func (r *Replica) sendToNode(node group.NodeID, lane network.Lane, envelope *replicapb.Envelope) bool {
+	if r.hasUnhandledAbsence() {
+		// A reverted leader could otherwise send a second content for a position.
+		r.tasks.post(r.rejoinAfterAbsence)
+		return false
+	}
 	envelope.From = r.recovery.GetRaftID()
 	if r.member != nil {
 		envelope.Epoch = r.member.epoch
@@ -67,10 +72,14 @@ func (r *Replica) handlePayload(from group.NodeID, payload []byte) {
 
 // rejoinAfterAbsence ends a Raft ID whose later votes and acknowledgements this process may have forgotten.
 func (r *Replica) rejoinAfterAbsence() {
-	if getCount := r.config.GetAbsenceCount; getCount != nil && getCount() != r.absenceCount {
-		r.absenceCount = getCount()
+	if r.hasUnhandledAbsence() {
+		r.absenceCount = r.config.GetAbsenceCount()
 		r.recovery.Restart()
 	}
+}
+
+func (r *Replica) hasUnhandledAbsence() bool {
+	return r.config.GetAbsenceCount != nil && r.config.GetAbsenceCount() != r.absenceCount
 }
 
 // getLane returns the lane of a type of Raft message, and false if peers never exchange it.

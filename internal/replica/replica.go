@@ -163,6 +163,9 @@ func New(config Config) *Replica {
 		config.ReadTrustedClock = func() (int64, bool) { return config.RaftLoop.GetUnixNanos(), true }
 	}
 	r := &Replica{config: config, logger: config.Logger.With("group", config.Group)}
+	if config.GetAbsenceCount != nil {
+		r.absenceCount = config.GetAbsenceCount()
+	}
 	r.tasks = guardedLoop{loop: config.RaftLoop, runInline: config.RunInline, onLogFault: r.fail}
 	r.snapshotConfig = snapshot.Config{
 		NodeID: config.NodeID, RaftLoop: config.RaftLoop, ApplyLoop: config.ApplyLoop,

@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/nivara-health/quorate/internal/group"
+	"github.com/nivara-health/quorate/internal/network"
 	"github.com/nivara-health/quorate/internal/replica/membership"
 	"github.com/nivara-health/quorate/internal/replica/recovery"
 	"github.com/nivara-health/quorate/internal/replica/replicapb"
@@ -311,5 +312,18 @@ func TestDetectedRevertOfMemoryLosesNoAcknowledgedEntry(t *testing.T) {
 	leader.startProcess()
 	c.waitUntilHealthy()
 	require.Equal(t, acknowledged.Term, c.history.terms[acknowledged.Index])
+	require.Len(t, c.history.epochs, 1)
+}
+
+func TestLeaderReplicatesNothingAfterADetectedAbsence(t *testing.T) {
+	c := startClusterWithMarkers(t, 3)
+	c.waitForCommit()
+	leader, follower := c.machines[0], c.machines[1]
+	require.True(t, c.getLeader() == leader)
+	raftID := leader.replica.recovery.GetRaftID()
+	leader.replica.config.GetAbsenceCount = func() uint64 { return 1 }
+	require.False(t, leader.replica.sendToNode(follower.replica.config.NodeID, network.LaneNormal, &replicapb.Envelope{}))
+	c.waitUntil("a new Raft ID", func() bool { return leader.replica.recovery.GetRaftID() != raftID })
+	c.waitUntilHealthy()
 	require.Len(t, c.history.epochs, 1)
 }

@@ -23,7 +23,7 @@ const (
 	maxPermitCount  = 4
 	// maxUncommittedBytes is the size of a node's executed, uncommitted large entries at which no permit is granted.
 	maxUncommittedBytes = 128 << 20
-	// releaseTimeout is how long maxUncommittedBytes withholds permits while no charge is released.
+	// releaseTimeout is how long maxUncommittedBytes withholds permits after each change of the charges.
 	releaseTimeout = time.Second
 )
 
@@ -85,7 +85,7 @@ func (m *EntryMemory) addCharge(permitCount, uncommittedBytes int) {
 	m.permitCount += permitCount
 	m.uncommittedBytes += uncommittedBytes
 	isFull := m.uncommittedBytes >= maxUncommittedBytes
-	if wasFull := m.isFull.Swap(isFull); isFull && (!wasFull || uncommittedBytes < 0) {
+	if wasFull := m.isFull.Swap(isFull); isFull && (!wasFull || uncommittedBytes != 0) {
 		m.releaseDeadline = time.Now().Add(releaseTimeout)
 		time.AfterFunc(releaseTimeout, func() { m.addCharge(0, 0) }) // Wakes the waiters.
 	}

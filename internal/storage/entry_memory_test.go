@@ -93,6 +93,19 @@ func TestGroupsThatCannotCommitDoNotBlockOtherLargeEntries(t *testing.T) {
 	})
 }
 
+func TestEachChargeAboveTheLimitRestartsTheReleaseTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		memory := NewEntryMemory()
+		memory.addCharge(0, maxUncommittedBytes)
+		time.Sleep(releaseTimeout)
+		require.True(t, memory.acquirePermit(false))
+		memory.addCharge(-1, largeEntryBytes)
+		require.False(t, memory.acquirePermit(false), "one short stall would release every waiting entry")
+		time.Sleep(releaseTimeout)
+		require.True(t, memory.acquirePermit(false))
+	})
+}
+
 func TestBuffersThatWaitForTheCommitLoopAreBounded(t *testing.T) {
 	f, states := openBoundedStates(t, 100)
 	bufferedBytes := 0

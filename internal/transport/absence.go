@@ -78,6 +78,14 @@ func (d *absenceDetector) recordSample(id group.NodeID, sample runningTimeSample
 	return absence
 }
 
+// discardQueueAfterAbsence drops the messages that the process may have queued from a reverted state.
+func (s *sender) discardQueueAfterAbsence() {
+	if count := s.transport.GetAbsenceCount(); count != s.absenceCount {
+		s.absenceCount = count
+		s.discardAndRefuse()
+	}
+}
+
 // checkAbsence takes the running time of an authenticated peer. An earlier release sends none.
 func (t *Transport) checkAbsence(id group.NodeID, processID, runningTime string) {
 	peerTime, err := time.ParseDuration(runningTime)

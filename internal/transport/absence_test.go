@@ -11,6 +11,13 @@ import (
 	"github.com/nivara-health/quorate/internal/network"
 )
 
+func hasQueuedMessages(transport *Transport, to group.NodeID) bool {
+	sender := transport.getPeers()[to].senders[network.LaneUrgent]
+	sender.mutex.Lock()
+	defer sender.mutex.Unlock()
+	return sender.queuedBytes > 0
+}
+
 func TestAbsenceIsCountedBeforeANewConnectionCarriesAMessage(t *testing.T) {
 	for _, isDialer := range []bool{true, false} {
 		reverted, other := startPair(t, func(config *Config) { config.MaxAbsence = 2 * time.Minute })
@@ -25,8 +32,14 @@ func TestAbsenceIsCountedBeforeANewConnectionCarriesAMessage(t *testing.T) {
 		other.absences.mutex.Lock()
 		other.absences.runningTime += time.Hour
 		other.absences.mutex.Unlock()
-		require.True(t, from.Send(to.config.NodeID, network.LaneUrgent, newMessage("after")))
-		receiveValue(t, to.messages)
+		if isDialer {
+			require.True(t, from.Send(to.config.NodeID, network.LaneUrgent, newMessage("from the reverted state")))
+			require.Eventually(t, func() bool { return !hasQueuedMessages(from.Transport, to.config.NodeID) }, testTimeout, pollInterval)
+		}
+		require.Eventually(t, func() bool {
+			return from.Send(to.config.NodeID, network.LaneUrgent, newMessage("after"))
+		}, testTimeout, pollInterval)
+		require.Equal(t, newMessage("after"), receiveValue(t, to.messages))
 		require.EqualValues(t, 1, reverted.GetAbsenceCount(), "isDialer: %t", isDialer)
 	}
 }

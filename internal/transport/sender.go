@@ -31,6 +31,8 @@ type sender struct {
 	wake chan struct{}
 	// writeInlineTask is bound once, so that Send does not allocate it.
 	writeInlineTask func()
+	// absenceCount is Transport.GetAbsenceCount at the last dial. It belongs to the goroutine.
+	absenceCount uint64
 
 	// writeMutex guards the fields below. The goroutine holds it while it blocks on the socket.
 	writeMutex sync.Mutex
@@ -54,6 +56,7 @@ type sender struct {
 
 func newSender(transport *Transport, peer *peer, lane network.Lane) *sender {
 	s := &sender{transport: transport, peer: peer, lane: lane, wake: make(chan struct{}, 1)}
+	s.absenceCount = transport.GetAbsenceCount()
 	s.writeInlineTask = s.writeInline
 	return s
 }
@@ -153,6 +156,7 @@ func (s *sender) runConnection() (shouldRedial bool) {
 		return false
 	}
 	if err == nil {
+		s.discardQueueAfterAbsence()
 		s.resumeAccepting()
 	}
 	if err != nil || !s.waitUntilInUse(connection) {

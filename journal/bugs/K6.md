@@ -23,11 +23,13 @@ Refusing in both runs would mean that three replicas survive no failure of a lea
 ## A revert by over 2 minutes
 
 Each handshake now carries both processes' running times, to which a gap adds at most 5 s, so it does not matter what a hypervisor does to a guest's clocks. If a peer's process
-has run 2 minutes longer than this one since their last handshake, each replica drops its Raft ID before it takes another message, and rejoins.
+has run 2 minutes longer than this one since their last handshake, each replica drops its Raft ID before it takes or sends another message, and rejoins. The queued messages are dropped,
+because a reverted leader could send a second content for a position.
 
-**Cost:** A pause of that length looks the same, and now costs a rejoin, or a cold start if it hit a majority. A pause of all nodes costs neither.
+**Cost:** A pause of that length looks the same, and now costs a rejoin, or a cold start if it hit a majority. If one of three machines is down and a second was paused, the group waits for the first.
+A pause of all nodes costs neither.
 
-**Tests:** `TestDetectedRevertOfMemoryLosesNoAcknowledgedEntry` and `internal/transport/absence_test.go`. No virtual machine was reverted.
+**Tests:** `TestDetectedRevertOfMemoryLosesNoAcknowledgedEntry`, `TestLeaderReplicatesNothingAfterADetectedAbsence` and `internal/transport/absence_test.go`. No virtual machine was reverted.
 
 **Still open:** a shorter revert, and one after which the node meets only peers that have restarted since the snapshot, or run an earlier release. Wall clocks could show the second,
 but one peer with a wrong clock must not end every other node's votes. That has not been tried.

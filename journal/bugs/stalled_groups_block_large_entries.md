@@ -4,8 +4,8 @@
 
 **Cause:** No permit was granted while 128 MiB of executed entries waited for their commit, and that wait has no bound.
 
-**Fix:** At that size no group begins an uncommitted entry, and permits are granted again once no charge has been released for 1 s.
+**Fix:** At that size no group begins an uncommitted entry, and permits are granted again once the charges have not changed for 1 s.
 
-**Cost:** Uncommitted entries that were already waiting for a permit can then exceed the 128 MiB, by one entry for each partition.
+**Cost:** Uncommitted entries that were already waiting for a permit can then exceed the 128 MiB, by four entries a second and at most one for each partition.
 
-**Test:** `TestGroupsThatCannotCommitDoNotBlockOtherLargeEntries`.
+**Test:** `TestGroupsThatCannotCommitDoNotBlockOtherLargeEntries` and `TestEachChargeAboveTheLimitRestartsTheReleaseTimeout`.
