@@ -86,7 +86,10 @@ func BuildCut(ctx context.Context, options CutOptions) (*Cut, error) {
 		if options.Until.Before(manifest.GetCutTime()) {
 			return nil, fmt.Errorf("until is %s, expected a time after the cut of backup %s", options.Until.Format(time.RFC3339Nano), manifest.Name)
 		}
-		untilUnixNanos = options.Until.UnixNano()
+		// UnixNano overflows after the year 2262.
+		if options.Until.Before(time.Unix(0, math.MaxInt64)) {
+			untilUnixNanos = options.Until.UnixNano()
+		}
 	}
 	cut := &Cut{groups: map[group.ID]*loadedGroup{}}
 	var groups []*loadedGroup
