@@ -10,8 +10,15 @@ import (
 	"syscall"
 )
 
+const maxLinkCount = 40
+
 // WriteFileAtomically durably replaces the file at path with content, with mode 0600 and the same owner.
+// If path is a symbolic link, it replaces the link's target.
 func WriteFileAtomically(path string, content []byte) error {
+	path, err := ResolveLinkTarget(path)
+	if err != nil {
+		return err
+	}
 	file, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+".*")
 	if err != nil {
 		return fmt.Errorf("write %s: %w", path, err)
@@ -28,6 +35,26 @@ func WriteFileAtomically(path string, content []byte) error {
 		return fmt.Errorf("write %s: %w", path, err)
 	}
 	return SyncDirectory(filepath.Dir(path))
+}
+
+// ResolveLinkTarget returns the absolute path of the file that path names, which need not exist.
+func ResolveLinkTarget(path string) (string, error) {
+	for range maxLinkCount {
+		target, err := os.Readlink(path)
+		if err != nil {
+			return filepath.Abs(path)
+		}
+		if !filepath.IsAbs(target) {
+			absolutePath, absoluteErr := filepath.Abs(path)
+			directory, err := filepath.EvalSymlinks(filepath.Dir(absolutePath))
+			if err := errors.Join(absoluteErr, err); err != nil {
+				return "", err
+			}
+			target = filepath.Join(directory, target)
+		}
+		path = target
+	}
+	return "", fmt.Errorf("resolve the link %s: %w", path, syscall.ELOOP)
 }
 
 // CopyOwner gives file the owner of model if root has created it, so that a command

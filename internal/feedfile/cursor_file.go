@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"path/filepath"
 	"syscall"
 
 	"github.com/nivara-health/quorate/internal/config"
@@ -15,7 +14,6 @@ import (
 const (
 	formatVersion = 1
 	fileMode      = 0o600
-	maxLinkCount  = 40
 )
 
 // cursorFile is a consumer's progress. Without a path, it is never stored.
@@ -44,7 +42,7 @@ func openCursorFile(path string) (_ *cursorFile, err error) {
 	if path == "" {
 		return f, nil
 	}
-	if f.path, err = resolveLinkTarget(path); err != nil {
+	if f.path, err = config.ResolveLinkTarget(path); err != nil {
 		return nil, err
 	}
 	if f.lock, err = os.OpenFile(f.path+".lock", os.O_CREATE|os.O_RDWR, fileMode); err != nil {
@@ -60,26 +58,6 @@ func openCursorFile(path string) (_ *cursorFile, err error) {
 		return nil, err
 	}
 	return f, nil
-}
-
-// resolveLinkTarget returns the absolute path of the file that path names, which need not exist.
-func resolveLinkTarget(path string) (string, error) {
-	for range maxLinkCount {
-		target, err := os.Readlink(path)
-		if err != nil {
-			return filepath.Abs(path)
-		}
-		if !filepath.IsAbs(target) {
-			absolutePath, absoluteErr := filepath.Abs(path)
-			directory, err := filepath.EvalSymlinks(filepath.Dir(absolutePath))
-			if err := errors.Join(absoluteErr, err); err != nil {
-				return "", err
-			}
-			target = filepath.Join(directory, target)
-		}
-		path = target
-	}
-	return "", fmt.Errorf("resolve the cursor file %s: %w", path, syscall.ELOOP)
 }
 
 func (f *cursorFile) loadFields() error { return jsonfile.Load(f.path, f, f.validateFields) }
