@@ -2,6 +2,7 @@ package blobstore_test
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"testing"
 
@@ -72,4 +73,22 @@ func TestSaveRetiredKeysReplacesADamagedObject(t *testing.T) {
 	content, err = store.Read(t.Context(), name)
 	require.NoError(t, err)
 	require.Equal(t, keys[1][:], content)
+}
+
+func TestRekeyRefusesAppendedBytesUnderAnyKey(t *testing.T) {
+	largeBlock := make([]byte, 1<<16)
+	_, _ = rand.Read(largeBlock) // Never fails.
+	for _, block := range [][]byte{[]byte("content"), largeBlock} {
+		backend, keys := blobstore.NewBucketBackend(memblob.OpenBucket(nil)), []blobstore.Key{{1}}
+		store := blobstore.NewWithBackend(backend, func() ([]blobstore.Key, error) { return keys, nil })
+		require.NoError(t, store.Write(t.Context(), "object", block))
+		_, err := store.Rekey(t.Context(), "object")
+		require.NoError(t, err)
+		content, err := backend.ReadRange(t.Context(), "object", 0, -1)
+		require.NoError(t, errors.Join(err, backend.Write(t.Context(), "object", append(content, 0))))
+		for _, keys = range [][]blobstore.Key{{{1}}, {{2}, {1}}} {
+			_, err = store.Rekey(t.Context(), "object")
+			require.ErrorIs(t, err, blobstore.ErrDamaged)
+		}
+	}
 }

@@ -196,15 +196,22 @@ func (o *Object) countBytes() int64 {
 	return byteCount
 }
 
-// CheckLength returns an error if the stored object ends before its last block does.
-func (o *Object) CheckLength(ctx context.Context) error {
-	byteCount := o.countBytes()
-	if byteCount <= int64(len(o.initialContent)) {
-		return nil
+// CheckLength returns an error unless the stored object ends with its last block.
+func (o *Object) CheckLength(ctx context.Context) (err error) {
+	byteCount, readByteCount := o.countBytes(), int64(len(o.initialContent))
+	// A shorter initial read has reached the object's end.
+	if readByteCount >= initialReadBytes && readByteCount <= byteCount {
+		var tail []byte
+		if tail, err = o.store.readRange(ctx, o.name, byteCount-1, 2); err != nil {
+			return err
+		}
+		readByteCount = byteCount - 1 + int64(len(tail))
 	}
-	lastByte, err := o.store.readRange(ctx, o.name, byteCount-1, 1)
-	if err == nil && len(lastByte) == 0 {
+	switch {
+	case readByteCount < byteCount:
 		err = fmt.Errorf("read %s: %w: it has fewer than %d bytes", o.name, ErrDamaged, byteCount)
+	case readByteCount > byteCount:
+		err = fmt.Errorf("read %s: %w: it has more than %d bytes", o.name, ErrDamaged, byteCount)
 	}
 	return err
 }
