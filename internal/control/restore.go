@@ -86,6 +86,10 @@ func RestoreState(options RestoreOptions) error {
 	m.catalog.Credentials = slices.DeleteFunc(m.catalog.Credentials, func(credential *wire.Credential) bool {
 		return credential.CreatedUnixNanos == 0 && credential.ExpiresUnixNanos == 0 && !credential.Revoked
 	})
+	for _, credential := range m.catalog.Credentials {
+		// A rotated one stays listed, so that an old config's token_hash cannot revive it.
+		credential.Revoked = credential.Revoked || credential.CreatedUnixNanos == 0
+	}
 	m.state.Catalog = wire.Marshal(m.catalog)
 	m.store.Set(stateKey, wire.Marshal(m.state))
 	return m.store.Err()

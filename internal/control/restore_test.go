@@ -1,11 +1,16 @@
 package control_test
 
 import (
+	"bytes"
+	"crypto/sha256"
+	"math"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nivara-health/quorate/internal/access"
 	"github.com/nivara-health/quorate/internal/control"
 	"github.com/nivara-health/quorate/internal/wire"
 )
@@ -63,4 +68,21 @@ func TestRestoreStagesIntermediateVersionsOnALaggingPartition(t *testing.T) {
 	f.scheduler.RunFor(5 * time.Second)
 	require.Equal(t, []string{"v1", "v2", "v3"}, f.partitions[0].staged)
 	f.requireActive([]byte("v3"))
+}
+
+func TestRestoreKeepsNoTokenOfTheOldConfigsValid(t *testing.T) {
+	f := newFixture(t)
+	credentials := []*wire.Credential{{}, {ExpiresUnixNanos: math.MaxInt64}, {CreatedUnixNanos: 1, ExpiresUnixNanos: math.MaxInt64}}
+	for index, credential := range credentials {
+		credential.TokenHash = bytes.Repeat([]byte{byte(index)}, sha256.Size)
+		credential.Name, credential.Roles = access.InitialTokenName, []string{string(access.RoleAdmin)}
+	}
+	merge := &wire.AdministrationRequest_MergeCredentials{MergeCredentials: &wire.CredentialSet{Credentials: credentials}}
+	require.Equal(t, wire.Code_CODE_OK, f.submitAdministration(&wire.AdministrationRequest{Operation: merge}).Code)
+	require.NoError(t, control.RestoreState(control.RestoreOptions{Store: f.store, KeepTokens: true}))
+	f.startLeader()
+	f.scheduler.RunFor(time.Second)
+	kept := slices.DeleteFunc(f.catalog.Credentials, (*wire.Credential).GetRevoked)
+	require.Len(t, kept, 1)
+	require.Equal(t, credentials[2].TokenHash, kept[0].TokenHash)
 }
