@@ -181,6 +181,7 @@ func (i *instance) startNode() error {
 		Signer:   signer, Create: isFirstStart, OnCreated: func() { close(created) }, OnFault: i.reportFault, Archive: i.archive,
 		ReadIdleShare: newIdleShareReader(), ReadCPUShares: newCPUSharesReader(), GetAbsenceCount: i.transport.GetAbsenceCount,
 		GetArchiveLeaseExpiry: i.successors.leaseExpiry.getUptime, IsAwaitingArchiveCheck: i.successors.isAwaitingCheck,
+		HasServingRecord: func() bool { return !i.successors.isUnserved.Load() },
 	}
 	i.configureClock(&nodeConfig)
 	i.configureRowFaults(&nodeConfig)

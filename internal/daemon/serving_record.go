@@ -2,12 +2,14 @@ package daemon
 
 // A later restore must keep the cut of a restored cluster that has answered, and ignore one that was abandoned. So a
 // restored node neither answers nor archives until the archive says that its cluster serves. No partition can serve before
-// each has had a cold start, so the first node that knows a leader of each writes that record.
+// each has had a cold start, so the first node that knows a leader of each writes that record. Its peers pass that on, so a
+// node that is added during an outage of the archive serves too.
 
 import (
 	"context"
 	"errors"
 	"os"
+	"sync/atomic"
 	"time"
 
 	"github.com/nivara-health/quorate/internal/config"
@@ -42,24 +44,36 @@ func (i *instance) knowsAllLeaders() bool {
 
 // recordServing returns once this node or another has written the record, or when ctx ends.
 func (i *instance) recordServing(ctx context.Context) {
-	watch, cluster := i.successors, &i.config.Cluster
-	if !watch.isUnserved.Load() {
+	if !i.successors.isUnserved.Load() {
 		return
 	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var isRecorded atomic.Bool
+	go func() { isRecorded.Store(i.writeServingRecord(ctx)) }()
+	for !isRecorded.Load() && !i.node.HasPeerServingRecord() {
+		if !delay.SleepFor(ctx, servingPollInterval) {
+			return
+		}
+	}
+	_ = config.WriteFileAtomically(i.configPath+servedSuffix, []byte(i.config.Cluster.ID)) // See needsServingRecord.
+	i.successors.isUnserved.Store(false)
+}
+
+// writeServingRecord returns false if ctx ends first.
+func (i *instance) writeServingRecord(ctx context.Context) bool {
+	watch, cluster := i.successors, &i.config.Cluster
 	var lastReadTime time.Time
 	for hasServed := false; !hasServed && !i.knowsAllLeaders(); {
 		if !delay.SleepFor(ctx, servingPollInterval) {
-			return
+			return false
 		}
 		if time.Since(lastReadTime) >= archiveRetryInterval {
 			hasServed, _ = watch.archive.HasServed(ctx, cluster.ID) // The periodic check logs an outage.
 			lastReadTime = time.Now()
 		}
 	}
-	if watch.retryRecord(ctx, func() error { return watch.archive.RecordServing(ctx, cluster) }) == nil {
-		_ = config.WriteFileAtomically(i.configPath+servedSuffix, []byte(cluster.ID)) // See needsServingRecord.
-		watch.isUnserved.Store(false)
-	}
+	return watch.retryRecord(ctx, func() error { return watch.archive.RecordServing(ctx, cluster) }) == nil
 }
 
 // servedArchive delays segments until the record: the lineage of a restored cluster outranks its original's.

@@ -166,7 +166,7 @@ func (w *successorWatch) retryRecord(ctx context.Context, record func() error) e
 		} else if errors.Is(err, ErrSuperseded) {
 			return w.storeVerdict(err)
 		}
-		if isFirstAttempt {
+		if isFirstAttempt && ctx.Err() == nil {
 			w.logger.Error("cannot record the restore in the archive; the node waits until it can",
 				"archive", w.node.Archive.URL, "error", err)
 		}

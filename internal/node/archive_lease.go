@@ -30,6 +30,9 @@ func (n *Node) HasArchiveLease() bool {
 	return n.config.GetArchiveLeaseExpiry == nil || n.gossiper.getRemainingArchiveLease() > 0
 }
 
+// HasPeerServingRecord reports whether a peer knows that the archive records this restored cluster as serving.
+func (n *Node) HasPeerServingRecord() bool { return n.gossiper.hasPeerServingRecord.Load() }
+
 func (n *Node) isAwaitingArchiveCheck() bool {
 	return n.config.IsAwaitingArchiveCheck != nil && n.config.IsAwaitingArchiveCheck()
 }

@@ -71,6 +71,9 @@ type gossiper struct {
 	// These are uptimes. Any goroutine may read them.
 	getOwnArchiveLeaseExpiry func() time.Duration
 	peerArchiveLeaseExpiry   atomic.Int64
+	// hasServingRecord may be nil. Any goroutine may read hasPeerServingRecord.
+	hasServingRecord     func() bool
+	hasPeerServingRecord atomic.Bool
 	// ownRetention is the dedup retention of this node's config.
 	ownRetention time.Duration
 	// maxPeerRetentionNanos is the longest dedup retention among peers. Any goroutine may read it.
@@ -169,7 +172,7 @@ func (g *gossiper) handleHeartbeat(from group.NodeID, heartbeat *nodepb.Heartbea
 	reply := &nodepb.ClockReply{
 		ProcessId: heartbeat.ProcessId, UptimeNanos: heartbeat.UptimeNanos, UnixNanos: reading.UnixNanos, Stepped: reading.IsStepped,
 		IsUntrusted: reading.IsUntrusted, IsRestarting: g.restartCount > 0, ArchiveLeaseNanos: int64(g.getRemainingArchiveLease()),
-		DedupRetentionNanos: int64(g.ownRetention),
+		DedupRetentionNanos: int64(g.ownRetention), HasServingRecord: g.hasServingRecord != nil && g.hasServingRecord(),
 	}
 	if peer := g.findPeer(from); peer != nil {
 		peer.heartbeat, peer.receivedAt = heartbeat, g.loop.GetElapsed()
@@ -200,6 +203,9 @@ func (g *gossiper) handleClockReply(from group.NodeID, reply *nodepb.ClockReply)
 	g.catalogs.fetchIfNewer(from, reply.Catalog)
 	g.recordRestartReply(from, reply)
 	g.recordPeerRetention(from, reply.DedupRetentionNanos)
+	if reply.HasServingRecord {
+		g.hasPeerServingRecord.Store(true)
+	}
 	g.adoptArchiveLease(time.Duration(reply.UptimeNanos), time.Duration(reply.ArchiveLeaseNanos))
 	g.guard.RecordReading(from, time.Duration(reply.UptimeNanos), clockguard.Reading{
 		UnixNanos: reply.UnixNanos, IsStepped: reply.Stepped, IsUntrusted: reply.IsUntrusted,

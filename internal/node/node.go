@@ -87,6 +87,8 @@ type Config struct {
 	GetArchiveLeaseExpiry func() time.Duration
 	// IsAwaitingArchiveCheck makes the node refuse commands and reads while it returns true.
 	IsAwaitingArchiveCheck func() bool
+	// HasServingRecord, if set, is passed on to the peers; see HasPeerServingRecord.
+	HasServingRecord func() bool
 	// WrapOutbox, if set, lets a simulation intercept each executor's calls to its partition.
 	WrapOutbox func(executor.Outbox) executor.Outbox
 }
@@ -167,6 +169,7 @@ func (n *Node) createGossiper() {
 	n.gossiper = &gossiper{
 		nodeID: n.config.ID, loop: gossipLoop, network: n.config.Network, directory: n.directory, guard: n.guard, catalogs: n.catalogs,
 		getUptime: n.config.GetUptime, onLeaderChange: n.router.notifyLeaderChange, onReport: n.handleReport,
+		hasServingRecord:         n.config.HasServingRecord,
 		getOwnArchiveLeaseExpiry: n.config.GetArchiveLeaseExpiry, ownRetention: time.Duration(n.config.Cluster.DedupRetention),
 	}
 	n.gossiper.onStalling = func() {

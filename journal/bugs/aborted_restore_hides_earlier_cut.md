@@ -18,6 +18,6 @@ only for the newest marker.
 every partition writes it, however the cold starts came about. An abandoned restore thus has no lineage, and a restore takes the cut of the newest
 marker with that record.
 
-**Cost:** Each node of a restored cluster, also one that is added later, must reach the archive once before it is ready. It keeps that in `nN.json.served`.
+**Cost:** Each node of a restored cluster must learn of the record, from the archive or [a peer](added_node_needs_archive.md), before it is ready. It keeps that in `nN.json.served`.
 
 **Test:** `TestSecondRestoreKeepsTheCutOfAnUnarchivedFirst` has the first case, and `TestRestoreCountsExactlyIfItHasServed` the others. All three fail without the fix.

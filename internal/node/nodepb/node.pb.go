@@ -792,6 +792,8 @@ type ClockReply struct {
 	IsRestarting bool `protobuf:"varint,120,opt,name=is_restarting,json=isRestarting,proto3" json:"is_restarting,omitempty"`
 	// What remains of the sender's archive lease.
 	ArchiveLeaseNanos int64 `protobuf:"varint,30,opt,name=archive_lease_nanos,json=archiveLeaseNanos,proto3" json:"archive_lease_nanos,omitempty"`
+	// The sender knows that the archive has the record that its restored cluster serves, or that none is needed.
+	HasServingRecord bool `protobuf:"varint,31,opt,name=has_serving_record,json=hasServingRecord,proto3" json:"has_serving_record,omitempty"`
 	// From the sender's config.
 	DedupRetentionNanos int64 `protobuf:"varint,40,opt,name=dedup_retention_nanos,json=dedupRetentionNanos,proto3" json:"dedup_retention_nanos,omitempty"`
 	unknownFields       protoimpl.UnknownFields
@@ -882,6 +884,13 @@ func (x *ClockReply) GetArchiveLeaseNanos() int64 {
 		return x.ArchiveLeaseNanos
 	}
 	return 0
+}
+
+func (x *ClockReply) GetHasServingRecord() bool {
+	if x != nil {
+		return x.HasServingRecord
+	}
+	return false
 }
 
 func (x *ClockReply) GetDedupRetentionNanos() int64 {
@@ -1129,7 +1138,7 @@ const file_internal_node_nodepb_node_proto_rawDesc = "" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06voters\x18\x03 \x03(\rR\x06voters\x12#\n" +
 	"\rcurrent_nodes\x18\x04 \x03(\rR\fcurrentNodes\x12I\n" +
-	"\x0fsettled_catalog\x18x \x01(\v2 .quorate.node.v1.CatalogPositionR\x0esettledCatalog\"\xef\x02\n" +
+	"\x0fsettled_catalog\x18x \x01(\v2 .quorate.node.v1.CatalogPositionR\x0esettledCatalog\"\x9d\x03\n" +
 	"\n" +
 	"ClockReply\x12\x1d\n" +
 	"\n" +
@@ -1141,7 +1150,8 @@ const file_internal_node_nodepb_node_proto_rawDesc = "" +
 	"\acatalog\x18\x05 \x01(\v2 .quorate.node.v1.CatalogPositionR\acatalog\x12!\n" +
 	"\fis_untrusted\x18\x0f \x01(\bR\visUntrusted\x12#\n" +
 	"\ris_restarting\x18x \x01(\bR\fisRestarting\x12.\n" +
-	"\x13archive_lease_nanos\x18\x1e \x01(\x03R\x11archiveLeaseNanos\x122\n" +
+	"\x13archive_lease_nanos\x18\x1e \x01(\x03R\x11archiveLeaseNanos\x12,\n" +
+	"\x12has_serving_record\x18\x1f \x01(\bR\x10hasServingRecord\x122\n" +
 	"\x15dedup_retention_nanos\x18( \x01(\x03R\x13dedupRetentionNanos\"D\n" +
 	"\x0fCatalogPosition\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1b\n" +

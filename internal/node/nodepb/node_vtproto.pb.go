@@ -340,6 +340,7 @@ func (m *ClockReply) CloneVT() *ClockReply {
 	r.IsUntrusted = m.IsUntrusted
 	r.IsRestarting = m.IsRestarting
 	r.ArchiveLeaseNanos = m.ArchiveLeaseNanos
+	r.HasServingRecord = m.HasServingRecord
 	r.DedupRetentionNanos = m.DedupRetentionNanos
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1240,6 +1241,18 @@ func (m *ClockReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
+	if m.HasServingRecord {
+		i--
+		if m.HasServingRecord {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf8
+	}
 	if m.ArchiveLeaseNanos != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ArchiveLeaseNanos))
 		i--
@@ -1795,6 +1808,9 @@ func (m *ClockReply) SizeVT() (n int) {
 	}
 	if m.ArchiveLeaseNanos != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ArchiveLeaseNanos))
+	}
+	if m.HasServingRecord {
+		n += 3
 	}
 	if m.DedupRetentionNanos != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DedupRetentionNanos))
@@ -3765,6 +3781,26 @@ func (m *ClockReply) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasServingRecord", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasServingRecord = bool(v != 0)
 		case 40:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DedupRetentionNanos", wireType)
@@ -6062,6 +6098,26 @@ func (m *ClockReply) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasServingRecord", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasServingRecord = bool(v != 0)
 		case 40:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DedupRetentionNanos", wireType)
