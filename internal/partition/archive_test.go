@@ -191,3 +191,17 @@ func TestReceiptSearchCrossesAnAcceptedGap(t *testing.T) {
 	require.NoError(t, ledger.NewArchive(c.store).AcceptGap(t.Context(), 0, archivedIndex))
 	require.Equal(t, receipt.AuditRoot, c.lookUpReceipt(command).Receipt.GetAuditRoot())
 }
+
+func TestRetryContinuesTheSearchForACommandsHome(t *testing.T) {
+	c := newArchivedCluster(t)
+	command := c.newCommand("add:a/1:a", "a/1")
+	receipt := c.call(command).Receipt
+	c.waitForExpiry(command)
+	c.latency = 2 * requestTimeout
+	response := c.lookUpReceipt(command)
+	require.Equal(t, wire.Code_CODE_UNAVAILABLE, response.Code)
+	for retryCount := 0; retryCount < 20 && response.Code == wire.Code_CODE_UNAVAILABLE; retryCount++ {
+		response = c.lookUpReceipt(command)
+	}
+	require.Equal(t, receipt.AuditRoot, response.Receipt.GetAuditRoot(), response.Message)
+}

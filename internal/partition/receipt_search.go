@@ -8,6 +8,7 @@ import (
 
 	"github.com/nivara-health/quorate/internal/audit"
 	"github.com/nivara-health/quorate/internal/core"
+	"github.com/nivara-health/quorate/internal/ledger"
 	"github.com/nivara-health/quorate/internal/wire"
 )
 
@@ -16,16 +17,23 @@ const maxSavedSearchCount = 256
 
 type searchKey struct{ commandID, home string }
 
+type savedSearch struct {
+	leaves *audit.ReceiptSearch
+	// receipt is that of a leaf whose home is not yet compared, or nil. homeScan is valid while it is set.
+	receipt  *wire.Receipt
+	homeScan ledger.HomeScan
+}
+
 // savedSearches lets a retry continue a search that is longer than one request's timeout.
 type savedSearches struct {
 	// machine is the one whose tree the searches have read.
 	machine *core.Machine
-	byKey   map[searchKey]*audit.ReceiptSearch
+	byKey   map[searchKey]*savedSearch
 }
 
-func (s *savedSearches) openSearch(machine *core.Machine, key searchKey) *audit.ReceiptSearch {
+func (s *savedSearches) openSearch(machine *core.Machine, key searchKey) *savedSearch {
 	if s.machine != machine {
-		s.machine, s.byKey = machine, map[searchKey]*audit.ReceiptSearch{}
+		s.machine, s.byKey = machine, map[searchKey]*savedSearch{}
 	}
 	if s.byKey[key] == nil {
 		for evictedKey := range s.byKey {
@@ -35,7 +43,7 @@ func (s *savedSearches) openSearch(machine *core.Machine, key searchKey) *audit.
 			delete(s.byKey, evictedKey)
 		}
 		commandID := []byte(key.commandID)
-		s.byKey[key] = machine.GetTree().NewReceiptSearch(commandID, core.GetEarliestRunUnixNanos(commandID))
+		s.byKey[key] = &savedSearch{leaves: machine.GetTree().NewReceiptSearch(commandID, core.GetEarliestRunUnixNanos(commandID))}
 	}
 	return s.byKey[key]
 }
@@ -43,8 +51,12 @@ func (s *savedSearches) openSearch(machine *core.Machine, key searchKey) *audit.
 // searchReceipt looks in the audit tree for a command whose dedup record may have been collected.
 func (a *auditReader) searchReceipt(r *request, key searchKey) {
 	tree, search := a.partition.machine.GetTree(), a.searches.openSearch(a.partition.machine, key)
+	if search.receipt != nil {
+		a.compareHome(r, key, search)
+		return
+	}
 	a.readFromTree(r, audit.NewArchived(), func() (*wire.Response, error) {
-		receipt, isDone, err := tree.AdvanceSearch(search)
+		receipt, isDone, err := tree.AdvanceSearch(search.leaves)
 		if !isDone || err != nil {
 			return nil, err
 		}
@@ -55,16 +67,10 @@ func (a *auditReader) searchReceipt(r *request, key searchKey) {
 				"retention, and is not among the first %d leaves after its time", audit.MaxSearchedLeaves))
 			return
 		}
-		a.findHome(r, search.GetMatch(), func(home string) {
-			// A sent command has no logged request. The runtime derives its ID, which is unique.
-			// A request in an accepted gap is unknown too. To deny its receipt would invite a second run.
-			if home == "" || home == key.home {
-				a.finishSearch(r, key, response)
-				return
-			}
-			search.SkipLeaf(response.Receipt.LeafIndex)
-			a.searchReceipt(r, key)
-		})
+		// A concurrent request may have found the same leaf.
+		if search.receipt != nil || a.beginHomeScan(search, response.Receipt) {
+			a.compareHome(r, key, search)
+		}
 	})
 }
 
@@ -73,26 +79,54 @@ func (a *auditReader) finishSearch(r *request, key searchKey, response *wire.Res
 	a.partition.holdAnswer(r, response)
 }
 
-// findHome calls done with the home of the logged command that match records, or "" if there is none.
-func (a *auditReader) findHome(r *request, match audit.SearchMatch, done func(home string)) {
+// beginHomeScan searches the entries that are not archived. It returns false if they cannot be read.
+func (a *auditReader) beginHomeScan(search *savedSearch, receipt *wire.Receipt) bool {
+	local, match := a.partition.machine.GetLedger(), search.leaves.GetMatch()
+	home, err := local.FindCommandHome(match)
+	if !a.partition.checkRead(err) {
+		return false
+	}
+	state := local.GetArchiveState()
+	search.homeScan = ledger.NewHomeScan(match, ledger.Position{Index: state.ArchivedIndex, TreeSize: state.ArchivedTreeSize})
+	search.homeScan.Home, search.receipt = home, receipt
+	return true
+}
+
+// compareHome answers r with search.receipt if its command has the home of key, and otherwise goes on to the next leaf.
+func (a *auditReader) compareHome(r *request, key searchKey, search *savedSearch) {
+	switch scan := search.homeScan; {
+	case !scan.IsDone():
+		a.advanceHomeScan(r, key, search)
+	// A sent command has no logged request. The runtime derives its ID, which is unique.
+	// A request in an accepted gap is unknown too. To deny its receipt would invite a second run.
+	case scan.Home == "" || scan.Home == key.home:
+		a.finishSearch(r, key, &wire.Response{Receipt: search.receipt.CloneVT()})
+	default:
+		search.leaves.SkipLeaf(search.receipt.LeafIndex)
+		search.receipt = nil
+		a.searchReceipt(r, key)
+	}
+}
+
+// advanceHomeScan keeps the result of its read also if r has timed out.
+func (a *auditReader) advanceHomeScan(r *request, key searchKey, search *savedSearch) {
 	p := a.partition
-	ledger, epochs := p.machine.GetLedger(), p.machine.GetLineage().ListEpochs()
-	home, err := ledger.FindCommandHome(match)
-	if !p.checkRead(err) {
-		return
-	}
-	state := ledger.GetArchiveState()
-	if home != "" || state.ArchivedIndex < max(match.FirstLogIndex, 1) {
-		done(home)
-		return
-	}
-	archivedIndex, archivedTreeSize := state.ArchivedIndex, state.ArchivedTreeSize
+	epochs, started := p.machine.GetLineage().ListEpochs(), search.homeScan
+	var advanced ledger.HomeScan
 	a.readArchive(r, func(ctx context.Context) (err error) {
-		home, err = p.config.Archive.Client.FindCommandHome(ctx, p.config.ID, epochs, match, archivedIndex, archivedTreeSize)
+		advanced, err = p.config.Archive.Client.AdvanceHomeScan(ctx, p.config.ID, epochs, started)
 		return err
 	}, func() {
-		if !r.IsAnswered() {
-			done(home)
+		// A concurrent request may have advanced further.
+		if search.homeScan == started {
+			search.homeScan = advanced
+		}
+		switch {
+		case r.IsAnswered():
+		case search.receipt == nil:
+			a.searchReceipt(r, key)
+		default:
+			a.compareHome(r, key, search)
 		}
 	})
 }

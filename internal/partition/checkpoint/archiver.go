@@ -36,10 +36,9 @@ type ArchiveClient interface {
 	WriteSegment(ctx context.Context, segment *core.Segment, cluster *config.Cluster) error
 	FetchTree(ctx context.Context, partition group.ID, epochs []*corepb.Epoch, archived *audit.Archived) error
 	FetchChanges(ctx context.Context, partition group.ID, epochs []*corepb.Epoch, leafIndex uint64) ([][]byte, error)
-	FindCommandHome(
-		ctx context.Context, partition group.ID, epochs []*corepb.Epoch, match audit.SearchMatch,
-		archivedIndex, archivedTreeSize uint64,
-	) (string, error)
+	AdvanceHomeScan(
+		ctx context.Context, partition group.ID, epochs []*corepb.Epoch, scan ledger.HomeScan,
+	) (ledger.HomeScan, error)
 	ListGatewayScopes(ctx context.Context, gateway string, sinceUnixNanos int64) ([]uint64, error)
 	RecordResolution(
 		ctx context.Context, cluster *config.Cluster, resolution ledger.Resolution, unixNanos int64, operationID []byte,
