@@ -141,6 +141,7 @@ type PartitionStatus struct {
 	Epoch               uint64    `json:"epoch,string"`
 	AppliedIndex        uint64    `json:"applied_index"`
 	ArchivedIndex       uint64    `json:"archived_index"`
+	ArchivedEpoch       uint64    `json:"archived_epoch,string,omitzero"`
 	TreeSize            uint64    `json:"tree_size"`
 	AuditRoot           Hash      `json:"audit_root,omitzero"`
 	LogTime             time.Time `json:"log_time,omitzero"`

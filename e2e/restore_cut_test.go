@@ -201,3 +201,37 @@ func TestNewArchiveRefusesAnotherClustersWithoutAnIdentity(t *testing.T) {
 		"--node-url", "http://127.0.0.1:1", "--audit-authority-key", daemon.GetAuditAuthorityKeyPath(other.Directory))
 	require.Contains(t, result.stderr, "archive of another cluster")
 }
+
+func TestRestoreUntilADistantTimeKeepsTheWholeArchive(t *testing.T) {
+	l := startLineageTest(t, localcluster.Options{NodeCount: 1, PartitionCount: 1})
+	l.createBackup(l.old.GetClusterFilePath())
+	archived := l.registerAndArchive(l.old.Client, 0)
+	l.requireKept(l.restoreToNode("--until", "9999-12-31T23:59:59Z").report, archived)
+}
+
+func TestReplayAndRekeyRefuseACopyFromBeforeARestore(t *testing.T) {
+	l := startLineageTest(t, localcluster.Options{NodeCount: 1, PartitionCount: 1})
+	l.waitUntilArchived()
+	l.createBackup(l.old.GetClusterFilePath())
+	for range 100 {
+		l.registerProvider(l.old.Client, 0)
+	}
+	discarded := l.registerAndArchive(l.old.Client, 0)
+	copyPath := l.copyArchive()
+	l.old.Nodes[0].Kill()
+	restored := l.restoreToNode("--no-roll-forward")
+	require.NoError(t, restored.Start())
+	waitUntil(t, func() error {
+		if status, err := restored.client.GetStatus(t.Context()); err != nil || !status.Ready {
+			return errors.Join(errors.New("the restored node is not ready"), err)
+		}
+		return nil
+	})
+	require.Less(t, l.registerAndArchive(restored.client, 0).LogIndex, discarded.LogIndex)
+	for _, command := range [][]string{{"audit", "replay"}, {"archive", "rekey"}} {
+		command = append(command, "--cluster", restored.clusterFilePath, "--archive")
+		runCommand(t, 0, append(command, l.location.URL)...)
+		result := runCommand(t, 1, append(command, copyPath)...)
+		require.Contains(t, result.stdout+result.stderr, "lacks epoch")
+	}
+}

@@ -103,11 +103,11 @@ func (f archiveSourceFlags) loadNodeConfig() (*config.Node, error) {
 		f.Cluster)
 }
 
-// fetchArchivedIndexes returns how far each partition says it has archived, or nothing if no cluster answers.
-func (f archiveSourceFlags) fetchArchivedIndexes(ctx context.Context) map[group.ID]uint64 {
-	indexes := map[group.ID]uint64{}
+// fetchArchivedEnds returns how far each partition says it has archived, or nothing if no cluster answers.
+func (f archiveSourceFlags) fetchArchivedEnds(ctx context.Context) map[group.ID]ledger.RequiredEnd {
+	ends := map[group.ID]ledger.RequiredEnd{}
 	if f.Cluster == "" {
-		return indexes
+		return ends
 	}
 	ctx, cancel := context.WithTimeout(ctx, clusterStatusTimeout)
 	defer cancel()
@@ -117,14 +117,14 @@ func (f archiveSourceFlags) fetchArchivedIndexes(ctx context.Context) map[group.
 			return err
 		}
 		for _, partition := range status.Partitions {
-			indexes[group.ID(partition.ID)] = partition.ArchivedIndex
+			ends[group.ID(partition.ID)] = ledger.RequiredEnd{EpochID: partition.ArchivedEpoch, Index: partition.ArchivedIndex}
 		}
 		return nil
 	})
 	if err != nil {
 		fmt.Fprintln(os.Stderr, "The cluster does not answer, so the archive's end is not compared with it.")
 	}
-	return indexes
+	return ends
 }
 
 // usePinnedStore gives use one view of location for the whole command. Only mayCreate permits a missing directory.
@@ -191,7 +191,7 @@ func (c *archiveRekeyCommand) Run(ctx context.Context) error {
 
 // checkComplete requires that the listings, from which the objects were taken, lack nothing that is known to exist.
 func (c *archiveRekeyCommand) checkComplete(ctx context.Context, store *blobstore.Store) error {
-	err := ledger.NewArchive(store).CheckComplete(ctx, c.fetchArchivedIndexes(ctx))
+	err := ledger.NewArchive(store).CheckComplete(ctx, c.fetchArchivedEnds(ctx))
 	// With --archive, the location may hold only backups.
 	if errors.Is(err, ledger.ErrEmpty) && c.Archive != "" && backup.CheckLocation(ctx, store) == nil {
 		err = nil

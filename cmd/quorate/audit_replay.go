@@ -59,7 +59,7 @@ func (c *auditReplayCommand) Run(ctx context.Context) (err error) {
 		defer loader.Close()
 		options.Archive, options.Loader = ledger.NewArchive(store), loader
 		if c.Epoch == 0 {
-			options.RequiredIndexes = c.fetchArchivedIndexes(ctx)
+			options.RequiredEnds = c.fetchArchivedEnds(ctx)
 		}
 		start := time.Now()
 		reports, err := replay.Run(ctx, options)

@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"path"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 
+	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/group"
 )
 
@@ -47,10 +49,24 @@ func (a *Archive) readAnyLineage(ctx context.Context) (*Lineage, error) {
 	return nil, fmt.Errorf("%w of any partition", ErrEmpty)
 }
 
+// RequiredEnd is the last entry that a running partition has archived. A field that it does not report is 0.
+type RequiredEnd struct{ EpochID, Index uint64 }
+
+// CheckEpoch returns ErrGap if l is from before the epoch of end. Log indexes
+// cannot show that, because a restore or a cold start uses them again.
+func (l *Lineage) CheckEpoch(end RequiredEnd) error {
+	if end.EpochID == 0 || slices.Contains(l.SkippedEpochIDs, end.EpochID) ||
+		slices.ContainsFunc(l.Epochs, func(epoch *corepb.Epoch) bool { return epoch.Id == end.EpochID }) {
+		return nil
+	}
+	return fmt.Errorf("%w: its current history ends with epoch %d, and lacks epoch %d, which the cluster has archived",
+		ErrGap, l.GetEpochID(), end.EpochID)
+}
+
 // CheckComplete requires of each partition that the names of its newest history's segments reach the recorded
 // end, with no gap but those accepted. It reads no segment. It also requires each partition
-// in requiredIndexes to reach that log index.
-func (a *Archive) CheckComplete(ctx context.Context, requiredIndexes map[group.ID]uint64) error {
+// in requiredEnds to reach that end.
+func (a *Archive) CheckComplete(ctx context.Context, requiredEnds map[group.ID]RequiredEnd) error {
 	first, err := a.readAnyLineage(ctx)
 	if err != nil {
 		return err
@@ -59,10 +75,13 @@ func (a *Archive) CheckComplete(ctx context.Context, requiredIndexes map[group.I
 		reader := &entryReader{archive: a, partition: partition}
 		lineage, err := a.ReadLineage(ctx, partition, 0)
 		if err == nil {
+			err = lineage.CheckEpoch(requiredEnds[partition])
+		}
+		if err == nil {
 			reader.acceptedGaps, err = a.listNumbers(ctx, getGapPrefix(partition), "")
 		}
 		if err == nil {
-			lineage.LastIndex = max(lineage.LastIndex, requiredIndexes[partition])
+			lineage.LastIndex = max(lineage.LastIndex, requiredEnds[partition].Index)
 			err = reader.readLineage(ctx, lineage)
 		}
 		if err != nil {

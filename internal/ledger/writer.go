@@ -129,14 +129,19 @@ func (a *Archive) CheckEnd(ctx context.Context, end End) error {
 	return err
 }
 
-// findEpochPrefix returns the prefix under which the history that epochs describes has archived the entry at index.
-func findEpochPrefix(partition group.ID, epochs []*corepb.Epoch, index uint64) (epochPrefix string) {
+// FindArchivingEpoch returns the ID of the one of epochs that has archived the entry at index, or 0.
+func FindArchivingEpoch(epochs []*corepb.Epoch, index uint64) (epochID uint64) {
 	for _, epoch := range epochs {
 		if epoch.ArchivedIndex < index {
-			epochPrefix = getEpochPrefix(partition, epoch.Id)
+			epochID = epoch.Id
 		}
 	}
-	return epochPrefix
+	return epochID
+}
+
+// findEpochPrefix returns the prefix under which the history that epochs describes has archived the entry at index.
+func findEpochPrefix(partition group.ID, epochs []*corepb.Epoch, index uint64) string {
+	return getEpochPrefix(partition, FindArchivingEpoch(epochs, index))
 }
 
 func (a *Archive) checkLastSegment(ctx context.Context, end End) error {

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/nivara-health/quorate/internal/core"
+	"github.com/nivara-health/quorate/internal/ledger"
 	"github.com/nivara-health/quorate/internal/wire"
 )
 
@@ -18,6 +19,7 @@ func (p *Partition) serveStatus(r *request, operation *wire.PartitionStatusReque
 	}
 	status := machine.GetStatus()
 	status.ReportsArchivedIndex = true
+	status.ArchivedEpoch = ledger.FindArchivingEpoch(machine.GetLineage().ListEpochs(), status.ArchivedIndex)
 	p.paymentHolds.addToStatus(status)
 	if p.leader != nil {
 		p.leader.markUncheckedScopes(status.Outboxes)

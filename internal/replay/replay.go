@@ -32,8 +32,8 @@ type Options struct {
 	Partitions []group.ID
 	// EpochID selects the history that ends with that epoch; 0 selects the newest.
 	EpochID uint64
-	// RequiredIndexes has log indexes that the partitions are known to have archived.
-	RequiredIndexes map[group.ID]uint64
+	// RequiredEnds has what the partitions are known to have archived.
+	RequiredEnds map[group.ID]ledger.RequiredEnd
 	// WorkDirectory receives a temporary directory for the state, which may exceed memory. Empty selects the system's.
 	WorkDirectory string
 	// TrustRoot, if set, must verify each partition's last checkpoint.
@@ -142,6 +142,9 @@ func (r *replayer) replayOnLoop(ctx context.Context, partition group.ID) Report 
 
 func (r *replayer) replayPartition(ctx context.Context, state *storage.State, report *Report) error {
 	lineage, err := r.Archive.ReadLineage(ctx, report.Partition, r.EpochID)
+	if err == nil {
+		err = lineage.CheckEpoch(r.RequiredEnds[report.Partition])
+	}
 	if err != nil {
 		return err
 	}
@@ -170,7 +173,7 @@ func (r *replayer) replayPartition(ctx context.Context, state *storage.State, re
 		report.Epoch, report.LogIndex = machine.GetLineage().GetEpoch(), entry.Index
 		report.TreeSize, report.AuditRoot = entry.TreeSize, machine.GetTree().GetRoot()
 	}
-	if requiredIndex := max(r.RequiredIndexes[report.Partition], 1); report.LogIndex < requiredIndex {
+	if requiredIndex := max(r.RequiredEnds[report.Partition].Index, 1); report.LogIndex < requiredIndex {
 		return fmt.Errorf("%w: it ends at log index %d, expected at least %d",
 			ledger.ErrGap, report.LogIndex, requiredIndex)
 	}

@@ -106,6 +106,7 @@ func convertPartitionStatus(report *wire.PartitionStatus) client.PartitionStatus
 		Epoch:               report.Epoch,
 		AppliedIndex:        report.AppliedIndex,
 		ArchivedIndex:       report.ArchivedIndex,
+		ArchivedEpoch:       report.ArchivedEpoch,
 		TreeSize:            report.TreeSize,
 		AuditRoot:           convertHash(report.AuditRoot),
 		LogTime:             convertTime(report.LogUnixNanos),

@@ -1829,8 +1829,10 @@ type PartitionStatus struct {
 	ArchivedIndex uint64 `protobuf:"varint,77,opt,name=archived_index,json=archivedIndex,proto3" json:"archived_index,omitempty"`
 	// False from the first release, whose archived_index is always 0.
 	ReportsArchivedIndex bool `protobuf:"varint,130,opt,name=reports_archived_index,json=reportsArchivedIndex,proto3" json:"reports_archived_index,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The epoch that has archived archived_index, or 0.
+	ArchivedEpoch uint64 `protobuf:"varint,131,opt,name=archived_epoch,json=archivedEpoch,proto3" json:"archived_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PartitionStatus) Reset() {
@@ -2022,6 +2024,13 @@ func (x *PartitionStatus) GetReportsArchivedIndex() bool {
 		return x.ReportsArchivedIndex
 	}
 	return false
+}
+
+func (x *PartitionStatus) GetArchivedEpoch() uint64 {
+	if x != nil {
+		return x.ArchivedEpoch
+	}
+	return 0
 }
 
 // SendQueueState is the replicated summary of a partition's send queue.
@@ -2921,7 +2930,7 @@ const file_internal_wire_api_proto_rawDesc = "" +
 	"\x04Root\x12\x1b\n" +
 	"\ttree_size\x18\x01 \x01(\x04R\btreeSize\x12\x1d\n" +
 	"\n" +
-	"audit_root\x18\x02 \x01(\fR\tauditRoot\"\xe1\b\n" +
+	"audit_root\x18\x02 \x01(\fR\tauditRoot\"\x89\t\n" +
 	"\x0fPartitionStatus\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12#\n" +
@@ -2949,7 +2958,8 @@ const file_internal_wire_api_proto_rawDesc = "" +
 	"\vactivations\x18F \x01(\v2\x1a.quorate.v1.ActivationListR\vactivations\x12?\n" +
 	"\x0egateway_errors\x18G \x03(\v2\x18.quorate.v1.GatewayErrorR\rgatewayErrors\x12%\n" +
 	"\x0earchived_index\x18M \x01(\x04R\rarchivedIndex\x125\n" +
-	"\x16reports_archived_index\x18\x82\x01 \x01(\bR\x14reportsArchivedIndex\x1aC\n" +
+	"\x16reports_archived_index\x18\x82\x01 \x01(\bR\x14reportsArchivedIndex\x12&\n" +
+	"\x0earchived_epoch\x18\x83\x01 \x01(\x04R\rarchivedEpoch\x1aC\n" +
 	"\x15ActiveCodeHashesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xd9\x03\n" +

@@ -747,6 +747,7 @@ func (m *PartitionStatus) CloneVT() *PartitionStatus {
 	r.Activations = m.Activations.CloneVT()
 	r.ArchivedIndex = m.ArchivedIndex
 	r.ReportsArchivedIndex = m.ReportsArchivedIndex
+	r.ArchivedEpoch = m.ArchivedEpoch
 	if rhs := m.AuditRoot; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -2735,6 +2736,13 @@ func (m *PartitionStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ArchivedEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ArchivedEpoch))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0x98
+	}
 	if m.ReportsArchivedIndex {
 		i--
 		if m.ReportsArchivedIndex {
@@ -4506,6 +4514,9 @@ func (m *PartitionStatus) SizeVT() (n int) {
 	}
 	if m.ReportsArchivedIndex {
 		n += 3
+	}
+	if m.ArchivedEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ArchivedEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9555,6 +9566,25 @@ func (m *PartitionStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ReportsArchivedIndex = bool(v != 0)
+		case 131:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ArchivedEpoch", wireType)
+			}
+			m.ArchivedEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ArchivedEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16144,6 +16174,25 @@ func (m *PartitionStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.ReportsArchivedIndex = bool(v != 0)
+		case 131:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ArchivedEpoch", wireType)
+			}
+			m.ArchivedEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ArchivedEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
