@@ -6,7 +6,6 @@ package core
 
 import (
 	"slices"
-	"strings"
 
 	"github.com/nivara-health/quorate/internal/version"
 	"github.com/nivara-health/quorate/internal/wire"
@@ -108,6 +107,15 @@ func (o *OutboxTable) selectReviewReason(intent *wire.Intent, mark *wire.IntentM
 	case o.MayBeReplaced(intent):
 		return replacedReason
 	}
+	return intent.ReviewReason
+}
+
+// findUnreviewedReason returns the review reason of an intent that went to review for another reason, or else "".
+func (o *OutboxTable) findUnreviewedReason(intent *wire.Intent) string {
+	mark, isResolutionUnknown := o.findMark(intent)
+	if reason := o.selectReviewReason(intent, mark, isResolutionUnknown); reason != intent.Detail {
+		return reason
+	}
 	return ""
 }
 
@@ -116,8 +124,7 @@ func (o *OutboxTable) AddReviewReasonToDetail(intent *wire.Intent) {
 	if intent.State != wire.IntentState_INTENT_STATE_NEEDS_REVIEW {
 		return
 	}
-	mark, isResolutionUnknown := o.findMark(intent)
-	if reason := o.selectReviewReason(intent, mark, isResolutionUnknown); !strings.HasPrefix(intent.Detail, reason) {
+	if reason := o.findUnreviewedReason(intent); reason != "" {
 		intent.Detail = reason + "; earlier: " + intent.Detail
 	}
 }

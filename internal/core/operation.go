@@ -89,6 +89,8 @@ func (o *operationRunner) resolveParkedIntent(operation *wire.EffectOperation) R
 				"declined, or as applied if its own key was paid: %s", conflict)
 		}
 		o.outboxes.removeIntent(intent)
+		// The operator may have listed the intent before it was marked, so only a review for the mark overrides it.
+		intent.ReviewReason = o.outboxes.findUnreviewedReason(intent)
 		intent.State, intent.Outcome, intent.Detail = wire.IntentState_INTENT_STATE_PENDING, 0, ""
 		intent.ReconcileSinceUnixNanos = 0
 		if o.metadata.Version >= version.Third {

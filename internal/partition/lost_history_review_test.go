@@ -17,14 +17,22 @@ func (c matchedCluster) listParkedIntents() []*wire.Intent {
 	return c.call(&wire.Request{Operation: list}).GetEffects().GetIntents()
 }
 
-func TestIntentThatAlreadyNeededReviewIsListedWithItsLostResolution(t *testing.T) {
+func TestIntentThatAlreadyNeededReviewIsReviewedForItsLostResolution(t *testing.T) {
 	c := newMatchedCluster(t)
 	c.emitRefusedIntent()
 	entryCount, detail := len(c.group.log), c.listParkedIntents()[0].Detail
 	require.Equal(t, wire.Code_CODE_OK, c.resolveFirstIntent(wire.EffectAction_EFFECT_ACTION_RESOLVE_DECLINED))
 	c.loseHistory(entryCount)
-	require.Contains(t, c.listParkedIntents()[0].Detail, "resolved it in lost history")
 	require.Contains(t, c.listParkedIntents()[0].Detail, detail)
+
+	for expectedPaymentCount := range 2 {
+		intent := c.listParkedIntents()[0]
+		require.Contains(t, intent.Detail, "resolved it in lost history")
+		resend := &wire.EffectOperation{Action: wire.EffectAction_EFFECT_ACTION_RESEND, Sequence: intent.Sequence, Key: intent.Key}
+		require.Equal(t, wire.Code_CODE_OK, c.sendOperation(resend).Code)
+		c.RunFor(5 * time.Second)
+		require.Equal(t, expectedPaymentCount, c.countPayments())
+	}
 }
 
 func TestResendWaitsForTheEndOfAHold(t *testing.T) {

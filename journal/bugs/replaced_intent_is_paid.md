@@ -9,17 +9,16 @@ first intent pending again. The module booked the lost payment, and the intent w
 
 **Fix.** `resend` is refused for an intent that a lost payment may have replaced, or that repeats its subject or its key at another gateway. The operator declines it, and the module,
 which has booked the lost payment, pays what is still owed. A confirming flag was rejected: `declined` is right whether or not the intent was replaced.
-A search for the same mistake found four more ways to send such an intent:
+A search for the same mistake found three more ways to send such an intent:
 
 | Way | Fix |
 |---|---|
 | The lost payment has no handler, and the operator acknowledges it with `--held decline`. The older intents were sent without any review. | They all count as possibly replaced, since no module has named the entity. |
 | The effect moved to another gateway before the reissue. | The entity's intents of that effect are marked at every gateway. |
-| The intent already needed review in the kept history, so its detail said nothing of a lost resolution. | A list of intents puts the mark's reason before the detail. |
 | A `resend` during the hold preceded the marks, and its new creation time escaped the mark for unknown resolutions. | `resend` is refused during a hold. |
 
 **Cost.** An intent that was not replaced, but shares a lost payment's entity, is paid by the module's reissue and not by `resend`. After `--held decline`, an operator must resolve every unpaid intent from before the loss.
 
 **Test.** These fail without the fix: `TestIntentThatALostPaymentMayHaveCoveredCannotBeResent` and `TestLostPaymentAtAnotherGatewayMayHaveReplacedAnIntentOfItsEffect` in `internal/core`;
-`TestDeclineOfHeldIntentsStopsTheOlderOnesThatALostPaymentMayHaveReplaced`, `TestIntentThatAlreadyNeededReviewIsListedWithItsLostResolution` and `TestResendWaitsForTheEndOfAHold` in `internal/partition`;
+`TestDeclineOfHeldIntentsStopsTheOlderOnesThatALostPaymentMayHaveReplaced` and `TestResendWaitsForTheEndOfAHold` in `internal/partition`;
 and, on real processes, `TestPayoutThatALostReissueHasReplacedCannotBeResent`. The seed now passes.
