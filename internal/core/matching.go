@@ -274,5 +274,6 @@ func (g gatewayMatching) releaseHold(step *wire.HoldRelease) Result {
 	state := g.changeState()
 	state.ReleasedEpoch, state.ReleasedClusterId = step.Epoch, strings.Clone(step.ClusterId)
 	state.ReleasedPeerFenceUnixNanos = max(state.ReleasedPeerFenceUnixNanos, step.PeerFenceUnixNanos)
+	g.operations.outboxes.restorePause(g.gateway, step.PauseUnixNanos)
 	return Result{}
 }

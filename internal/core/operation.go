@@ -44,10 +44,9 @@ func (o *operationRunner) applyEffectOperation(operation *wire.EffectOperation, 
 	}
 	switch operation.Action {
 	case wire.EffectAction_EFFECT_ACTION_PAUSE:
-		o.outboxes.changeOutbox(operation.Gateway).Paused = true
+		o.outboxes.setPaused(operation.Gateway, true)
 	case wire.EffectAction_EFFECT_ACTION_RESUME:
-		outbox := o.outboxes.changeOutbox(operation.Gateway)
-		outbox.Paused, outbox.FirstPausedSequence = false, 0
+		o.outboxes.setPaused(operation.Gateway, false)
 	case wire.EffectAction_EFFECT_ACTION_END_RECONCILIATION:
 		o.outboxes.endReconciliation(operation.Gateway)
 		o.outboxes.limitReconciliation(knownGateways)

@@ -70,6 +70,24 @@ func (o *OutboxTable) applyScopeChange(change *wire.ScopeChange) {
 	outbox.KeyScope, outbox.ForeignSequence = change.KeyScope, max(outbox.ForeignSequence, change.ForeignSequence)
 }
 
+func (o *OutboxTable) setPaused(gateway string, isPaused bool) {
+	outbox := o.changeOutbox(gateway)
+	if outbox.Paused = isPaused; !isPaused {
+		outbox.FirstPausedSequence = 0
+	}
+	if o.metadata.Version >= version.Third {
+		outbox.PauseChangedUnixNanos = max(outbox.PauseChangedUnixNanos+1, o.metadata.LogUnixNanos)
+	}
+}
+
+// restorePause applies a pause of pauseUnixNanos that lost history has committed, unless a pause or resume has followed.
+func (o *OutboxTable) restorePause(gateway string, pauseUnixNanos int64) {
+	if outbox := o.changeOutbox(gateway); o.metadata.Version >= version.Third && pauseUnixNanos > outbox.PauseChangedUnixNanos {
+		outbox.PauseChangedUnixNanos = pauseUnixNanos
+		o.setPaused(gateway, true)
+	}
+}
+
 func (o *OutboxTable) applyReservation(gateway string, sequence uint64) {
 	outbox := o.changeOutbox(gateway)
 	outbox.ReservedSequence = max(outbox.ReservedSequence, sequence)

@@ -46,11 +46,18 @@ func (a *Archive) writeResolution(ctx context.Context, resolution Resolution, un
 func (a *Archive) RecordResolution(
 	ctx context.Context, cluster *config.Cluster, resolution Resolution, unixNanos int64, operationID []byte,
 ) error {
+	return a.writeIfOwner(ctx, cluster, func(pinned *Archive) error {
+		return pinned.writeResolution(ctx, resolution, unixNanos, operationID)
+	})
+}
+
+// writeIfOwner succeeds only if write has reached the archive of cluster.
+func (a *Archive) writeIfOwner(ctx context.Context, cluster *config.Cluster, write func(pinned *Archive) error) error {
 	return a.usePinned(ctx, func(pinned *Archive) error {
 		if err := pinned.CheckOwner(ctx, cluster); err != nil {
 			return err
 		}
-		if err := pinned.writeResolution(ctx, resolution, unixNanos, operationID); err != nil {
+		if err := write(pinned); err != nil {
 			return err
 		}
 		return pinned.CheckOwner(ctx, cluster) // An endpoint cannot be pinned, and may have changed.

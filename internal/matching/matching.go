@@ -10,7 +10,7 @@
 //  2. Find those whose key no partition has emitted, or has pending with another body.
 //  3. Record each as a lost payment on RecordPartition, and give it to its module.
 //  4. If none is open, mark the keys that lost history has paid or resolved (marks.go).
-//  5. Decline the intents that a module or an operator chose to, and release.
+//  5. Decline the intents that a module or an operator chose to, and release. A lost pause then applies again.
 //
 // Every step is idempotent and checks its epoch, so any number of nodes may run
 // passes at once. The package is deterministic, and all its work runs on one loop.

@@ -42,6 +42,8 @@ type pass struct {
 	hasOtherScope bool
 	// resolutions are the archive's records of the period, for all gateways.
 	resolutions []ledger.Resolution
+	// pauseTimes has the partitions whose last pause or resume, by the archive, is a pause in the period.
+	pauseTimes map[group.ID]int64
 	// subjectMarks are those of the payments that modules have accepted in this pass.
 	subjectMarks wire.IntentMarkList
 }
@@ -56,7 +58,7 @@ func (p *pass) run(done func(error)) {
 	// A payment is recorded before its module is told, so that the operator sees it whatever happens next.
 	runSteps(finish, p.readHolds, p.selectComparison, p.compareListing, p.readRecords, p.reopenRecords,
 		p.recordPayments, p.deliverPayments, p.readRecords, p.requireAllClosed, p.readResolutions, p.markKeys,
-		p.declineHeldIntents, p.releaseHolds)
+		p.declineHeldIntents, p.readPauses, p.releaseHolds)
 }
 
 func (p *pass) readHolds(done func(error)) {
@@ -285,6 +287,7 @@ func (p *pass) releaseHolds(done func(error)) {
 		}
 		release := &wire.HoldRelease{
 			Epoch: p.epochs[partition], ClusterId: p.ClusterConfig.ID, PeerFenceUnixNanos: p.holds[partition].PeerFenceUnixNanos,
+			PauseUnixNanos: p.pauseTimes[group.ID(partition)],
 		}
 		p.commitStep(
 			partition,

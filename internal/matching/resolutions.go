@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/nivara-health/quorate/internal/executor"
+	"github.com/nivara-health/quorate/internal/ledger"
 )
 
 const (
@@ -21,18 +22,25 @@ const (
 )
 
 func (p *pass) readResolutions(done func(error)) {
+	readArchiveRecords(p, "resolutions", &p.resolutions, done, func(ctx context.Context, sinceUnixNanos int64) ([]ledger.Resolution, error) {
+		return p.Archive.Client.ListResolutions(ctx, p.ClusterConfig, sinceUnixNanos)
+	})
+}
+
+// readArchiveRecords calls read outside the loop with the start of the holds' period, and sets *target on the loop.
+func readArchiveRecords[T any](p *pass, description string, target *T, done func(error), read func(context.Context, int64) (T, error)) {
 	if p.Archive == nil {
 		done(nil)
 		return
 	}
 	sinceUnixNanos := getRequiredPeriod(p.holds).sinceUnixNanos
 	p.Archive.RunTask(resolutionListTimeout, func(ctx context.Context) {
-		resolutions, err := p.Archive.Client.ListResolutions(ctx, p.ClusterConfig, sinceUnixNanos)
+		records, err := read(ctx, sinceUnixNanos)
 		if err != nil {
-			err = fmt.Errorf("read the operators' resolutions from the archive: %w", err)
+			err = fmt.Errorf("read the operators' %s from the archive: %w", description, err)
 		}
 		p.Loop.Post(func() {
-			p.resolutions = resolutions
+			*target = records
 			done(err)
 		})
 	})

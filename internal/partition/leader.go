@@ -62,10 +62,12 @@ type leader struct {
 	executor *executor.Executor
 	// resolutionExpiries has the elapsed time until which the archive's record admits each resolution.
 	resolutionExpiries map[ledger.Resolution]time.Duration
+	// recordedPauseTimes has, by gateway, the last pause or resume that this leader has begun to record in the archive.
+	recordedPauseTimes map[string]int64
 }
 
 func newLeader(p *Partition) *leader {
-	l := &leader{Partition: p, term: p.status.Term}
+	l := &leader{Partition: p, term: p.status.Term, recordedPauseTimes: map[string]int64{}}
 	l.triggerPropose = loop.NewTrigger(p.loop, l.proposeEntries)
 	l.channels = channel.NewTable(channel.Config{
 		PartitionCount: p.config.Cluster.Placement.PartitionCount, Loop: p.loop, Machine: p.machine, Router: &p.router,

@@ -163,7 +163,8 @@ func (l *leader) refuseForMatching(r *request) bool {
 			l.getProtocolVersion(),
 			version.Second,
 		)
-	case operation.GetMatching().GetMark() != nil && max(l.getProtocolVersion(), l.machine.GetProtocolVersion()) < version.Third:
+	case (operation.GetMatching().GetMark() != nil || operation.GetMatching().GetRelease().GetPauseUnixNanos() != 0) &&
+		max(l.getProtocolVersion(), l.machine.GetProtocolVersion()) < version.Third:
 		l.requests.refuse(r, wire.Code_CODE_INVALID_REQUEST, "the hold can end only after 'quorate cluster finalize-upgrade'")
 	default:
 		return false

@@ -170,6 +170,7 @@ func (l *leader) releaseEntry(entry *executedEntry) {
 	l.channels.Release(&entry.summary, entry.channels)
 	if entry.outboxes != nil {
 		l.releasedOutboxes = entry.outboxes
+		l.recordPauseChanges()
 	}
 	l.updatePaymentHolds(entry.paymentHolds)
 	l.wakeReleaseWaiters()

@@ -581,8 +581,10 @@ type OutboxState struct {
 	Hold *PaymentHold `protobuf:"bytes,31,opt,name=hold,proto3" json:"hold,omitempty"`
 	// Oldest first. From protocol 3.
 	EndedReconciliations []*EndedReconciliation `protobuf:"bytes,40,rep,name=ended_reconciliations,json=endedReconciliations,proto3" json:"ended_reconciliations,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The log time of the last pause or resume. Each one raises it by at least 1. From protocol 3.
+	PauseChangedUnixNanos int64 `protobuf:"varint,41,opt,name=pause_changed_unix_nanos,json=pauseChangedUnixNanos,proto3" json:"pause_changed_unix_nanos,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *OutboxState) Reset() {
@@ -739,6 +741,13 @@ func (x *OutboxState) GetEndedReconciliations() []*EndedReconciliation {
 		return x.EndedReconciliations
 	}
 	return nil
+}
+
+func (x *OutboxState) GetPauseChangedUnixNanos() int64 {
+	if x != nil {
+		return x.PauseChangedUnixNanos
+	}
+	return 0
 }
 
 // EndedReconciliation still applies to the intents that were emitted or caused before its end.
@@ -1126,7 +1135,7 @@ const file_internal_wire_effect_proto_rawDesc = "" +
 	"\x03key\x18\x03 \x01(\tR\x03key\x123\n" +
 	"\aoutcome\x18\x04 \x01(\x0e2\x19.quorate.v1.EffectOutcomeR\aoutcome\x12\x16\n" +
 	"\x06detail\x18\x05 \x01(\tR\x06detail\x12#\n" +
-	"\rresponse_body\x18\x14 \x01(\fR\fresponseBody\"\xc6\x06\n" +
+	"\rresponse_body\x18\x14 \x01(\fR\fresponseBody\"\xff\x06\n" +
 	"\vOutboxState\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12#\n" +
 	"\rlast_sequence\x18\x02 \x01(\x04R\flastSequence\x12#\n" +
@@ -1146,7 +1155,8 @@ const file_internal_wire_effect_proto_rawDesc = "" +
 	"\x15first_paused_sequence\x18\x17 \x01(\x04R\x13firstPausedSequence\x125\n" +
 	"\bmatching\x18\x1e \x01(\v2\x19.quorate.v1.MatchingStateR\bmatching\x12+\n" +
 	"\x04hold\x18\x1f \x01(\v2\x17.quorate.v1.PaymentHoldR\x04hold\x12T\n" +
-	"\x15ended_reconciliations\x18( \x03(\v2\x1f.quorate.v1.EndedReconciliationR\x14endedReconciliations\"\x8a\x01\n" +
+	"\x15ended_reconciliations\x18( \x03(\v2\x1f.quorate.v1.EndedReconciliationR\x14endedReconciliations\x127\n" +
+	"\x18pause_changed_unix_nanos\x18) \x01(\x03R\x15pauseChangedUnixNanos\"\x8a\x01\n" +
 	"\x13EndedReconciliation\x12(\n" +
 	"\x10since_unix_nanos\x18\x01 \x01(\x03R\x0esinceUnixNanos\x12$\n" +
 	"\x0eend_unix_nanos\x18\x02 \x01(\x03R\fendUnixNanos\x12#\n" +

@@ -139,6 +139,7 @@ func (m *OutboxState) CloneVT() *OutboxState {
 	r.FirstPausedSequence = m.FirstPausedSequence
 	r.Matching = m.Matching.CloneVT()
 	r.Hold = m.Hold.CloneVT()
+	r.PauseChangedUnixNanos = m.PauseChangedUnixNanos
 	if rhs := m.EndedReconciliations; rhs != nil {
 		tmpContainer := make([]*EndedReconciliation, len(rhs))
 		for k, v := range rhs {
@@ -572,6 +573,13 @@ func (m *OutboxState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.PauseChangedUnixNanos != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PauseChangedUnixNanos))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc8
 	}
 	if len(m.EndedReconciliations) > 0 {
 		for iNdEx := len(m.EndedReconciliations) - 1; iNdEx >= 0; iNdEx-- {
@@ -1206,6 +1214,9 @@ func (m *OutboxState) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.PauseChangedUnixNanos != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PauseChangedUnixNanos))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2610,6 +2621,25 @@ func (m *OutboxState) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PauseChangedUnixNanos", wireType)
+			}
+			m.PauseChangedUnixNanos = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PauseChangedUnixNanos |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4714,6 +4744,25 @@ func (m *OutboxState) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PauseChangedUnixNanos", wireType)
+			}
+			m.PauseChangedUnixNanos = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PauseChangedUnixNanos |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1191,8 +1191,11 @@ type HoldRelease struct {
 	ClusterId string `protobuf:"bytes,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// That of the PaymentHold.
 	PeerFenceUnixNanos int64 `protobuf:"varint,3,opt,name=peer_fence_unix_nanos,json=peerFenceUnixNanos,proto3" json:"peer_fence_unix_nanos,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The time of the archive's last record for the outbox, if that is a pause. It
+	// pauses the outbox if it is after OutboxState.pause_changed_unix_nanos. From protocol 3.
+	PauseUnixNanos int64 `protobuf:"varint,4,opt,name=pause_unix_nanos,json=pauseUnixNanos,proto3" json:"pause_unix_nanos,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *HoldRelease) Reset() {
@@ -1242,6 +1245,13 @@ func (x *HoldRelease) GetClusterId() string {
 func (x *HoldRelease) GetPeerFenceUnixNanos() int64 {
 	if x != nil {
 		return x.PeerFenceUnixNanos
+	}
+	return 0
+}
+
+func (x *HoldRelease) GetPauseUnixNanos() int64 {
+	if x != nil {
+		return x.PauseUnixNanos
 	}
 	return 0
 }
@@ -1594,12 +1604,13 @@ const file_internal_wire_matching_proto_rawDesc = "" +
 	"\arequest\x18\x04 \x01(\fR\arequest\"[\n" +
 	"\x0eHeldIntentList\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x123\n" +
-	"\aintents\x18\x02 \x03(\v2\x19.quorate.v1.ScannedIntentR\aintents\"u\n" +
+	"\aintents\x18\x02 \x03(\v2\x19.quorate.v1.ScannedIntentR\aintents\"\x9f\x01\n" +
 	"\vHoldRelease\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x02 \x01(\tR\tclusterId\x121\n" +
-	"\x15peer_fence_unix_nanos\x18\x03 \x01(\x03R\x12peerFenceUnixNanos\"s\n" +
+	"\x15peer_fence_unix_nanos\x18\x03 \x01(\x03R\x12peerFenceUnixNanos\x12(\n" +
+	"\x10pause_unix_nanos\x18\x04 \x01(\x03R\x0epauseUnixNanos\"s\n" +
 	"\x1aLostPaymentAcknowledgement\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\tR\x04keys\x12\x1c\n" +
 	"\toverrides\x18\x02 \x01(\bR\toverrides\x12#\n" +

@@ -382,6 +382,7 @@ func (m *HoldRelease) CloneVT() *HoldRelease {
 	r.Epoch = m.Epoch
 	r.ClusterId = m.ClusterId
 	r.PeerFenceUnixNanos = m.PeerFenceUnixNanos
+	r.PauseUnixNanos = m.PauseUnixNanos
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1436,6 +1437,11 @@ func (m *HoldRelease) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PauseUnixNanos != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PauseUnixNanos))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.PeerFenceUnixNanos != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PeerFenceUnixNanos))
 		i--
@@ -2117,6 +2123,9 @@ func (m *HoldRelease) SizeVT() (n int) {
 	}
 	if m.PeerFenceUnixNanos != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PeerFenceUnixNanos))
+	}
+	if m.PauseUnixNanos != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PauseUnixNanos))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4467,6 +4476,25 @@ func (m *HoldRelease) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.PeerFenceUnixNanos |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PauseUnixNanos", wireType)
+			}
+			m.PauseUnixNanos = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PauseUnixNanos |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -7405,6 +7433,25 @@ func (m *HoldRelease) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.PeerFenceUnixNanos |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PauseUnixNanos", wireType)
+			}
+			m.PauseUnixNanos = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PauseUnixNanos |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

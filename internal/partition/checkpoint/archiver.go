@@ -44,6 +44,8 @@ type ArchiveClient interface {
 		ctx context.Context, cluster *config.Cluster, resolution ledger.Resolution, unixNanos int64, operationID []byte,
 	) error
 	ListResolutions(ctx context.Context, cluster *config.Cluster, sinceUnixNanos int64) ([]ledger.Resolution, error)
+	RecordPauseChange(ctx context.Context, cluster *config.Cluster, change ledger.PauseChange) error
+	FindPauseTimes(ctx context.Context, cluster *config.Cluster, gateway string, sinceUnixNanos int64) (map[group.ID]int64, error)
 	FindDiscardingEpoch(
 		ctx context.Context, partition group.ID, epochs []*corepb.Epoch, cluster *config.Cluster,
 	) (uint64, error)
