@@ -408,6 +408,7 @@ No existing seed's faults or workload changed. The corrections for seeds 1006173
 | An unsent intent counts as resolved once any intent was | **Narrowed** to that claim's own intent. |
 | The gateway may get an uncommitted intent at any time before a rollback | **Narrowed** to calls after the first copy. |
 | A machine that was corrupted once may diverge in every group | **Narrowed** to the corrupted partition. |
+| A feed may lose any cursor, or be disabled, at any time after one `feed disable` | **Narrowed** later, by another model, to cursors and enablings that began before that operation returned. |
 | A restore's report is compared by log index alone | **Narrowed** to its kept epochs. |
 | A transaction may get a second receipt after a rollback | Kept: open bug `retry_returns_second_receipt`. A second leaf still fails. |
 | Partitions that kept their epoch serve before a halt; no session reads reference tables after an uneven rollback | Kept: the first is K14. The second leaves those reads untested. |

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -49,6 +50,8 @@ func isFeedSeed(seed uint64) bool {
 type tableCopy struct {
 	rows     map[string]string
 	position feed.Position
+	// startTime is when the first request of its export was sent.
+	startTime time.Duration
 }
 
 func (t *tableCopy) applyChange(change feed.Change) {
@@ -75,8 +78,10 @@ type feedConsumer struct {
 	// records holds the text of each record that current includes, by leaf index.
 	records     map[uint64]string
 	lostCursors []lostCursor
-	// wasDisabled is true once an operator has begun to disable the feed.
-	wasDisabled bool
+	// disableEndTime is 0, or when an operator's last disabling of the feed returned. It is maximal during one.
+	disableEndTime time.Duration
+	// enableStartTime is when the consumer's last successful request to enable the feed again was sent.
+	enableStartTime time.Duration
 	// caughtUpTime is when the last request was sent that found the end of the feed.
 	caughtUpTime time.Duration
 }
@@ -135,21 +140,31 @@ func (c *feedConsumer) sendUntilAnswered(request *wire.Request, done func(*wire.
 	})
 }
 
-// expectDisabledFeed makes verifyCopy require that the current cursor is refused.
-func (c *feedConsumer) expectDisabledFeed() {
-	if c.wasDisabled = true; c.current != nil {
+// runDisabling calls disable, and makes verifyCopy require that the current cursor is refused.
+func (c *feedConsumer) runDisabling(disable func()) {
+	if c.disableEndTime = math.MaxInt64; c.current != nil {
 		c.lostCursors = append(c.lostCursors, lostCursor{position: c.current.position})
 	}
+	disable()
+	c.disableEndTime = c.GetElapsed()
 }
 
 // enableAgain follows an operator who disabled the feed, or a rollback to before it was enabled.
 func (c *feedConsumer) enableAgain(reason string) {
-	c.discardCopy(reason)
-	c.sendRequest(drawElement(c.random, c.machines...), c.createEnableRequest(), func(*wire.Response) { c.scheduleStep() })
+	c.discardCopy(c.enableStartTime, reason)
+	sendTime := c.GetElapsed()
+	c.sendRequest(drawElement(c.random, c.machines...), c.createEnableRequest(), func(response *wire.Response) {
+		if response.Code == wire.Code_CODE_OK {
+			c.enableStartTime = sendTime
+		}
+		c.scheduleStep()
+	})
 }
 
-func (c *feedConsumer) discardCopy(reason string) {
-	c.require(c.nemesis.rollback.restoreTime != 0 || c.wasDisabled, "feed: partition %d, without a rollback: %s", c.partition, reason)
+// discardCopy requires a rollback, or a disabling that may have followed the request of startTime, whose effect is lost.
+func (c *feedConsumer) discardCopy(startTime time.Duration, reason string) {
+	c.require(c.nemesis.rollback.restoreTime != 0 || c.disableEndTime != 0 && startTime <= c.disableEndTime,
+		"feed: partition %d, without a rollback or a later disabling: %s", c.partition, reason)
 	c.current, c.laterExport = nil, nil
 }
 
@@ -164,7 +179,7 @@ func (c *feedConsumer) scheduleStep() {
 			return
 		}
 		begin := &wire.FeedRequest_BeginExport{BeginExport: &wire.BeginExportRequest{Tables: c.tables}}
-		c.continueExport(&wire.FeedRequest{Operation: begin}, &tableCopy{rows: map[string]string{}})
+		c.continueExport(&wire.FeedRequest{Operation: begin}, &tableCopy{rows: map[string]string{}, startTime: c.GetElapsed()})
 	})
 }
 
@@ -221,7 +236,7 @@ func (c *feedConsumer) readChanges() {
 		if response.Code == wire.Code_CODE_CURSOR_LOST {
 			c.counts[counterCursorLost]++
 			c.lostCursors = append(c.lostCursors, lostCursor{c.current.position, c.records[c.current.position.LeafIndex-1]})
-			c.discardCopy(response.Message)
+			c.discardCopy(c.current.startTime, response.Message)
 			return
 		}
 		c.require(page.IsCaughtUp == (len(page.Blocks) == 0), "feed: a page has %d blocks, and is_caught_up is %t",

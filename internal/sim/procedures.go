@@ -150,10 +150,14 @@ func (n *nemesis) disableFeed(m *machine) bool {
 		return false
 	}
 	return n.runDuringLeaderPause(func(partition group.ID) {
-		if len(n.feedConsumers) > 0 {
-			n.feedConsumers[partition].expectDisabledFeed()
+		disable := func() {
+			n.operator.applyOperation(partition, &wire.EffectOperation{Action: wire.EffectAction_EFFECT_ACTION_DISABLE_FEED})
 		}
-		n.operator.applyOperation(partition, &wire.EffectOperation{Action: wire.EffectAction_EFFECT_ACTION_DISABLE_FEED})
+		if len(n.feedConsumers) > 0 {
+			n.feedConsumers[partition].runDisabling(disable)
+		} else {
+			disable()
+		}
 	}) && n.killAndKeepMarker(m)
 }
 
