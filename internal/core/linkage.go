@@ -10,6 +10,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/execution"
 	"github.com/nivara-health/quorate/internal/schema"
 	"github.com/nivara-health/quorate/internal/version"
@@ -111,6 +112,11 @@ func (t *ModuleTable) linkActiveVersions(root *moduleVersion) *linkage {
 func (t *ModuleTable) joinActiveCodeHashes(module string) []byte {
 	calleeCodeHashes := t.linkActiveVersions(t.getActiveVersion(module)).getCalleeCodeHashes()
 	return append(slices.Clip(t.active[module].GetCodeHash()), calleeCodeHashes...)
+}
+
+// HasActiveVersions reports whether attempt runs under the versions that a new one would.
+func (t *ModuleTable) HasActiveVersions(attempt *corepb.Attempt) bool {
+	return slices.Equal(slices.Concat(attempt.CodeHash, attempt.CalleeCodeHashes), t.joinActiveCodeHashes(attempt.Command.Module))
 }
 
 // listModuleAndCallers returns the active module and those that can call it, also indirectly, in order of name.

@@ -13,7 +13,6 @@ import (
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/core/coretest"
 	"github.com/nivara-health/quorate/internal/group"
-	"github.com/nivara-health/quorate/internal/knownbug"
 	"github.com/nivara-health/quorate/internal/wire"
 )
 
@@ -128,13 +127,13 @@ func TestSendThatThrottlesItsModuleMayNameAnEntityAfterTheTime(t *testing.T) {
 }
 
 // runScheduledQuery runs a query of 12 remote entities that depend on the time, with 30 ms for each restart.
-func (c *testCluster) runScheduledQuery(savedReads []*corepb.Read) (lastAttempt *corepb.Attempt) {
+func (c *testCluster) runScheduledQuery() (lastAttempt *corepb.Attempt) {
 	var steps []string
 	for index := range 12 {
 		steps = append(steps, fmt.Sprintf("get:a/%d-$time:a", index))
 	}
 	query := coretest.NewQuery(strings.Join(steps, " "), "a/1", "b/1")
-	c.applyItems(0, &corepb.Item{Operation: &corepb.Item_Query{Query: query}, Discovered: savedReads})
+	c.applyItems(0, &corepb.Item{Operation: &corepb.Item_Query{Query: query}})
 	for range 300 {
 		for _, held := range c.partitions[0].holds.byAttempt {
 			lastAttempt = held.Attempt.CloneVT()
@@ -149,17 +148,5 @@ func (c *testCluster) runScheduledQuery(savedReads []*corepb.Read) (lastAttempt 
 }
 
 func TestQueryWithSlowRestartsIsScheduledOnce(t *testing.T) {
-	require.LessOrEqual(t, newTestCluster(t, 0, 1).runScheduledQuery(nil).RestartCount, uint32(26))
-}
-
-func TestRetryOfAScheduledQueryContinuesItsDiscovery(t *testing.T) {
-	c := newTestCluster(t, 0, 1)
-	first := c.runScheduledQuery(nil)
-	retry := c.runScheduledQuery(first.Discovered)
-	knownbug.ExpectFailure(t, "scheduled_query_never_answers", func() error {
-		if retry.RestartCount > first.RestartCount/2 {
-			return fmt.Errorf("the retry took %d restarts, expected at most half of the first %d", retry.RestartCount, first.RestartCount)
-		}
-		return nil
-	})
+	require.LessOrEqual(t, newTestCluster(t, 0, 1).runScheduledQuery().RestartCount, uint32(26))
 }

@@ -42,6 +42,7 @@ type leader struct {
 	triggerPropose   func()
 	selection        followerSelection
 	queryReads       queryReadCache
+	slowQueries      []*slowQuery
 
 	// preloadReplies are the newest replies of followers that have compiled a version.
 	preloadReplies []preloadReply
@@ -101,6 +102,7 @@ func (l *leader) stop() {
 	l.archiver.Stop()
 	l.stopExecutor()
 	l.redirectQueued()
+	l.redirectWaitingRetries()
 	for _, read := range l.barrier.reads {
 		l.requests.redirect(read.request)
 	}

@@ -112,13 +112,15 @@ func (p *Partition) answerEntry(entry *executedEntry) {
 			p.enqueue(r)
 		}
 	}
+	var proposeTime time.Duration
 	if len(p.proposals) > 0 && p.proposals[0].term == entry.Term && len(entry.Data) > 0 {
 		if !bytes.Equal(entry.Data, p.proposals[0].data) {
 			p.checkRead(fmt.Errorf("entry %d of term %d is not the oldest proposal of that term", entry.Index, entry.Term))
 			return
 		}
 		now, proposed := p.loop.GetElapsed(), p.popProposal()
-		p.requests.flow.RecordRelease(now - proposed.proposeTime)
+		proposeTime = proposed.proposeTime
+		p.requests.flow.RecordRelease(now - proposeTime)
 		if p.leader != nil {
 			p.leader.recordConfirmation(entry.Index, now-proposed.proposeTime)
 		}
@@ -130,6 +132,9 @@ func (p *Partition) answerEntry(entry *executedEntry) {
 		}
 	}
 	for _, completion := range entry.completions {
+		if p.leader != nil {
+			p.leader.advanceSlowQuery(completion, entry, proposeTime)
+		}
 		waiters := p.attemptWaiters[completion.Attempt]
 		delete(p.attemptWaiters, completion.Attempt)
 		waiters = slices.DeleteFunc(waiters, (*request).IsAnswered)
@@ -158,6 +163,9 @@ func (p *Partition) handleResult(r *request, result core.Result, summary *core.S
 		r.joinedAttempt = result.Replayed
 		waiters := slices.DeleteFunc(p.attemptWaiters[result.PendingAttempt], (*request).IsAnswered)
 		p.attemptWaiters[result.PendingAttempt] = append(waiters, r)
+		if p.leader != nil {
+			p.leader.trackSlowQuery(r, result.PendingAttempt)
+		}
 	case result.Conflict:
 		r.inLog = false
 		p.retryAfterConflict(r, result.LockedEntity)

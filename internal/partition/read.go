@@ -139,6 +139,7 @@ func (p *Partition) runQuery(r *request) *wire.Response {
 	case p.leader == nil && (result.Code == wire.Code_CODE_INVALID_REQUEST || result.Code == wire.Code_CODE_NOT_FOUND):
 		// This replica may not have applied the activation of a version that accepts the query.
 		p.requests.redirect(r)
+	case !isLocal && p.leader != nil && p.leader.awaitHandover(r):
 	case !isLocal:
 		stepProposeQuery.Record()
 		p.enqueue(r)

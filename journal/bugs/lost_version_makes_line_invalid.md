@@ -14,3 +14,4 @@ The clients and the HTTP API still answer such a retry with `invalid_request` or
 **Cost.** A line that was never valid also gets `too_old`, if it was in flight when the job was killed, and a cold start followed. An earlier release refuses to resume a log with that flag.
 
 **Test.** `TestLineThatALostVersionMayHaveRunIsNotReportedAsInvalid` in `internal/requestfile` fails without the fix.
+On three real processes, the line got its receipt after a rollback. After a return to disks from before the deployment, it got `invalid_request` without the fix, and `too_old` with it.
