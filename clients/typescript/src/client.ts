@@ -67,9 +67,9 @@ export class Client {
   }
 
   /** Runs a command exactly once, with retries. `request` is an object or JSON text. A handler's rejection is a response. */
-  submit<Result = JSONObject>(module: string, command: string, request: object | string, options: CommandOptions = {}): Promise<CommandResponse<Result>> {
-    return this.#runCall(options, async (call) => {
-      call.commandId = options.id?.toLowerCase();
+  async submit<Result = JSONObject>(module: string, command: string, request: object | string, options: CommandOptions = {}): Promise<CommandResponse<Result>> {
+    const commandId = options.id?.toLowerCase();
+    const runCommand = async (call: Call) => {
       if (call.commandId !== undefined && !isUUIDv7(call.commandId)) throw new QuorateError("invalid_request", "option id is not a UUIDv7");
       const httpRequest = this.#buildRequest(call, `/v1/commands/${formatPath(module, command)}`, request, options);
       call.isIdRenewable = call.commandId === undefined;
@@ -80,7 +80,8 @@ export class Client {
         document.replayed = response.headers["idempotent-replayed"] === "true";
         return document;
       });
-    });
+    };
+    return this.#runCall(options, runCommand, commandId);
   }
 
   /** Runs a query, with retries. `request` is an object or JSON text. */
@@ -171,10 +172,14 @@ export class Client {
     return { path, headers, body };
   }
 
-  async #runCall<Value>({ signal, timeoutMs = this.#timeoutMs }: CallOptions, run: (call: Call) => Promise<Value>): Promise<Value> {
-    if (this.#isClosed) throw new QuorateError("unavailable", "client is closed");
-    if (this.#calls.size >= this.#maxInFlight) throw new QuorateError("overloaded", `client has ${this.#calls.size} unfinished calls, the limit of maxInFlight`);
+  /** commandId is the caller's. Every refusal names it, since an earlier call may have executed it. */
+  async #runCall<Value>({ signal, timeoutMs = this.#timeoutMs }: CallOptions, run: (call: Call) => Promise<Value>, commandId?: string): Promise<Value> {
+    if (this.#isClosed) throw new QuorateError("unavailable", "client is closed", { commandId });
+    if (this.#calls.size >= this.#maxInFlight) {
+      throw new QuorateError("overloaded", `client has ${this.#calls.size} unfinished calls, the limit of maxInFlight`, { commandId });
+    }
     const call = new Call(this.#nodes, this.#budgets, this.#attemptTimeoutMs);
+    call.commandId = commandId;
     call.startTimeout(validateLimit("timeoutMs", timeoutMs));
     const abortCall = () => call.cancel(new Error("call was aborted", { cause: signal?.reason }));
     if (signal?.aborted) abortCall();

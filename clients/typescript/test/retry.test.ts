@@ -160,6 +160,16 @@ test("an aborted command is outcome_unknown once it was sent, and a query never 
   await query;
 });
 
+test("the refusals of a full or closed client keep the caller's ID", async (context) => {
+  const { client } = await startNodes(context, [stayUnanswered], { maxInFlight: 1 });
+  const id = await client.createCommandId();
+  const query = assert.rejects(client.query("m", "q", {}), { code: "unavailable" });
+  await assert.rejects(client.submit("m", "c", {}, { id }), { code: "overloaded", commandId: id });
+  client.close();
+  await query;
+  await assert.rejects(client.submit("m", "c", {}, { id }), { code: "unavailable", commandId: id });
+});
+
 test("a command that reached no node is unavailable", async (context) => {
   const id = await (await startNodes(context, [])).client.createCommandId();
   const client = new Client({ urls: [`http://127.0.0.1:${await findFreePorts(1)}`], token: "token", timeoutMs: 200 });
