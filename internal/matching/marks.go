@@ -13,6 +13,7 @@ import (
 // markKeys marks the lost payments on every held partition, since a key does not show which one has emitted it.
 func (p *pass) markKeys(done func(error)) {
 	paidKeys := slices.DeleteFunc(slices.Sorted(maps.Keys(p.records)), func(key string) bool { return p.comparison.candidates[key] == nil })
+	mayHaveOldArchive := p.mayHaveOldArchive(paidKeys)
 	// One partition at a time, which bounds the memory.
 	var steps []step
 	for partition, hold := range p.holds {
@@ -21,9 +22,16 @@ func (p *pass) markKeys(done func(error)) {
 			if gateway.Name != p.gateway.Name {
 				listMarks = p.listOtherGatewayMarks
 			}
-			if hold != nil {
-				steps = append(steps, func(done func(error)) { p.writeMarks(gateway.Name, partition, listMarks(partition, paidKeys), done) })
+			if hold == nil {
+				continue
 			}
+			steps = append(steps, func(done func(error)) {
+				list := listMarks(partition, paidKeys)
+				if mayHaveOldArchive && !hold.IsForPeer {
+					list.UnknownUntilUnixNanos = max(list.UnknownUntilUnixNanos, hold.SinceUnixNanos)
+				}
+				p.writeMarks(gateway.Name, partition, list, done)
+			})
 		}
 	}
 	runSteps(done, steps...)
@@ -34,7 +42,7 @@ func (p *pass) listKeyMarks(partition int, paidKeys []string) *wire.IntentMarkLi
 	for _, key := range paidKeys {
 		list.Marks = append(list.Marks, &wire.IntentMark{Key: key, Kind: wire.IntentMarkKind_INTENT_MARK_KIND_PAID, SinceUnixNanos: sinceUnixNanos})
 		// No module has named the entity of this payment, and declineHeldIntents covers only the later intents.
-		if record := p.records[key]; record.DeclinesHeld && record.Effect == "" {
+		if record := p.records[key]; record.DeclinesHeld && record.Effect == "" && wasClosedDuringHold(record, p.holds[partition]) {
 			list.ReplaceableUntilUnixNanos = sinceUnixNanos
 		}
 	}
@@ -48,6 +56,24 @@ func (p *pass) listKeyMarks(partition int, paidKeys []string) *wire.IntentMarkLi
 		}
 	}
 	return list
+}
+
+// wasClosedDuringHold is false if the partition of hold has lost nothing, and
+// for the record of an earlier hold, which a long statement lists again.
+func wasClosedDuringHold(record *wire.LostPayment, hold *wire.PaymentHold) bool {
+	return hold != nil && !hold.IsForPeer && record.ClosedUnixNanos >= hold.SinceUnixNanos-int64(clockSkewMargin)
+}
+
+// mayHaveOldArchive reports whether the gateway shows lost history of which the archive has no entry.
+// The archive may then have returned to an old copy with the disks, and have lost resolutions too.
+func (p *pass) mayHaveOldArchive(paidKeys []string) bool {
+	if p.Archive == nil || slices.ContainsFunc(p.holds, (*wire.PaymentHold).GetIsLossKnown) {
+		return false
+	}
+	return slices.ContainsFunc(paidKeys, func(key string) bool {
+		return !p.comparison.candidates[key].isUnlisted &&
+			slices.ContainsFunc(p.holds, func(hold *wire.PaymentHold) bool { return wasClosedDuringHold(p.records[key], hold) })
+	})
 }
 
 // listOtherGatewayMarks covers an effect that has another gateway than in the lost history. Only that gateway's own

@@ -7,6 +7,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/nivara-health/quorate/internal/core"
 	"github.com/nivara-health/quorate/internal/wire"
 )
 
@@ -33,13 +34,23 @@ type scopeCheck struct {
 // mayHaveLostScopes reports whether an epoch after the last release of gateway lacks entries that the archive holds.
 // It is true until the archive has answered. After a restore, the config lists the lost scopes instead.
 func (l *leader) mayHaveLostScopes(gateway string) bool {
-	archived, cluster := &l.paymentHolds.archivedLoss, l.config.Cluster
+	archived := &l.paymentHolds.archivedLoss
 	loss, found := l.machine.GetOutboxes().FindPossibleLoss(gateway)
-	if !found || loss.IsOfPeer || l.config.Archive == nil || cluster.IsRestored && loss.ReleasedClusterID != cluster.ID {
+	if !found || loss.IsOfPeer || l.config.Archive == nil || l.isHoldOfRestore(loss) {
 		return false
 	}
 	return archived.checkedEpoch != l.machine.GetLineage().GetEpoch() ||
 		archived.discardingEpoch > loss.ReleasedEpoch && !archived.scopeCheckByGateway[gateway].hasOneScope
+}
+
+// isLossKnown reports whether a restore or the archive's entries account for a lost payment of gateway.
+func (l *leader) isLossKnown(gateway string) bool {
+	loss, _ := l.machine.GetOutboxes().FindPossibleLoss(gateway)
+	return l.isHoldOfRestore(loss) || l.paymentHolds.archivedLoss.discardingEpoch > loss.ReleasedEpoch
+}
+
+func (p *Partition) isHoldOfRestore(loss core.PossibleLoss) bool {
+	return p.config.Cluster.IsRestored && loss.ReleasedClusterID != p.config.Cluster.ID
 }
 
 // checkLostScopes begins the next step of the check for each held gateway.
@@ -62,6 +73,7 @@ func (l *leader) markUncheckedScopes(outboxes []*wire.OutboxState) {
 	for _, outbox := range outboxes {
 		if hold := outbox.Hold; hold != nil {
 			hold.IsScopeUnchecked = outbox.ScopeChangedUnixNanos < hold.SinceUnixNanos && l.mayHaveLostScopes(hold.Gateway)
+			hold.IsLossKnown = l.isLossKnown(hold.Gateway)
 		}
 	}
 }

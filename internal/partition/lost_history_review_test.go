@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"fmt"
 	"net/http"
 	"testing"
 	"time"
@@ -80,4 +81,15 @@ func TestDeclineOfHeldIntentsStopsTheOlderOnesThatALostPaymentMayHaveReplaced(t 
 	c.call(c.newCommand("emit:a/1:new", "a/1"))
 	c.RunFor(time.Second)
 	require.Equal(t, 2, c.countPayments())
+
+	// The next listing has the same lost payment, which cannot have replaced this intent.
+	c.pauseEffects()
+	c.call(c.newCommand("emit:a/1:later", "a/1"))
+	c.config.Gateways[0].ListURL = ""
+	c.group.beginEpoch(3)
+	c.RunFor(2 * time.Second)
+	c.resumeEffects()
+	c.RunFor(15 * time.Second)
+	c.supplyStatement(c.startMatcher(), coretest.Gateway, fmt.Sprintf(`{"idempotency_key": %q, "body": {}}`, reissueKey))
+	require.Equal(t, 3, c.countPayments())
 }

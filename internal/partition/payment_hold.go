@@ -33,7 +33,7 @@ func (p *Partition) listPaymentHolds() (holds []*wire.PaymentHold) {
 			continue
 		}
 		until := loss.UntilUnixNanos + int64(matching.GetSettlingTime(gateway))
-		if cluster.IsRestored && loss.ReleasedClusterID != cluster.ID {
+		if p.isHoldOfRestore(loss) {
 			until += int64(supersededStopTime)
 		}
 		holds = append(holds, &wire.PaymentHold{

@@ -80,6 +80,12 @@ func (c matchedCluster) emitRefusedIntent() (entryCount int) {
 	c.call(c.newCommand("emit:a/1:claim", "a/1"))
 	c.RunFor(time.Second)
 	entryCount = len(c.group.log)
+	c.refusePendingIntents()
+	return entryCount
+}
+
+// refusePendingIntents ends an outage of the gateway, which then answers the pending intents with status 400.
+func (c matchedCluster) refusePendingIntents() {
 	c.gateway.Bank.Settings.Down = false
 	c.gateway.InterceptCall = func(call executor.Call) *executor.Reply {
 		if call.IsLookup {
@@ -89,7 +95,6 @@ func (c matchedCluster) emitRefusedIntent() (entryCount int) {
 	}
 	c.RunFor(10 * time.Second)
 	c.gateway.InterceptCall = nil
-	return entryCount
 }
 
 func (c matchedCluster) resolveFirstIntent(action wire.EffectAction) wire.Code {

@@ -308,7 +308,9 @@ type PaymentHold struct {
 	// The partition's bound of its peers' fences, which grows with each of their cold starts. From protocol 3.
 	PeerFenceUnixNanos int64 `protobuf:"varint,7,opt,name=peer_fence_unix_nanos,json=peerFenceUnixNanos,proto3" json:"peer_fence_unix_nanos,omitempty"`
 	// Only a peer has had a cold start.
-	IsForPeer     bool `protobuf:"varint,8,opt,name=is_for_peer,json=isForPeer,proto3" json:"is_for_peer,omitempty"`
+	IsForPeer bool `protobuf:"varint,8,opt,name=is_for_peer,json=isForPeer,proto3" json:"is_for_peer,omitempty"`
+	// The partition was restored, or the archive is known to have entries that its cold start has lost.
+	IsLossKnown   bool `protobuf:"varint,20,opt,name=is_loss_known,json=isLossKnown,proto3" json:"is_loss_known,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -395,6 +397,13 @@ func (x *PaymentHold) GetPeerFenceUnixNanos() int64 {
 func (x *PaymentHold) GetIsForPeer() bool {
 	if x != nil {
 		return x.IsForPeer
+	}
+	return false
+}
+
+func (x *PaymentHold) GetIsLossKnown() bool {
+	if x != nil {
+		return x.IsLossKnown
 	}
 	return false
 }
@@ -1540,7 +1549,7 @@ const file_internal_wire_matching_proto_rawDesc = "" +
 	"\x19last_replaceable_sequence\x18\n" +
 	" \x01(\x04R\x17lastReplaceableSequence\x121\n" +
 	"\x05marks\x18\v \x01(\v2\x1b.quorate.v1.IntentMarkStateR\x05marks\x12B\n" +
-	"\x1ereleased_peer_fence_unix_nanos\x18\f \x01(\x03R\x1areleasedPeerFenceUnixNanos\"\xf5\x02\n" +
+	"\x1ereleased_peer_fence_unix_nanos\x18\f \x01(\x03R\x1areleasedPeerFenceUnixNanos\"\x99\x03\n" +
 	"\vPaymentHold\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12(\n" +
 	"\x10since_unix_nanos\x18\x02 \x01(\x03R\x0esinceUnixNanos\x12;\n" +
@@ -1549,7 +1558,8 @@ const file_internal_wire_matching_proto_rawDesc = "" +
 	"\x0fneeds_statement\x18\x05 \x01(\bR\x0eneedsStatement\x12,\n" +
 	"\x12is_scope_unchecked\x18\x06 \x01(\bR\x10isScopeUnchecked\x121\n" +
 	"\x15peer_fence_unix_nanos\x18\a \x01(\x03R\x12peerFenceUnixNanos\x12\x1e\n" +
-	"\vis_for_peer\x18\b \x01(\bR\tisForPeer\"\xb7\x02\n" +
+	"\vis_for_peer\x18\b \x01(\bR\tisForPeer\x12\"\n" +
+	"\ris_loss_known\x18\x14 \x01(\bR\visLossKnown\"\xb7\x02\n" +
 	"\vLostPayment\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x12\n" +
 	"\x04body\x18\x02 \x01(\fR\x04body\x12$\n" +

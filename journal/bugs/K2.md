@@ -18,7 +18,27 @@ Acknowledging a resolution once its entry is archived was rejected: `--until`, `
 **Test.** `TestIntentResolvedInLostHistoryIsSentOnlyByAnOperator`, `TestResolutionAndReleaseWaitForTheArchive` and, on real processes,
 `TestRestoreDoesNotSendAnIntentThatWasDeclinedInLostHistory` fail without the fix.
 
-**Open.** The intent is still sent if the archive silently returns to an old copy together with the disks, or if a released build took the resolution.
-Disks, archive and gateway are then exactly as after a power loss at the time of the copy. Refusing in both cases would move the whole backlog
-to review at every power loss: 2 million payouts during a gateway outage. `TestIntentDeclinedInHistoryThatTheArchiveHasLostTooIsNotSent` is the expected failure.
+**An old archive that the gateway reveals.** If the disks and the archive return to copies of one moment, the gateway still lists the payments of the lost commands.
+A lost payment without any lost entry in the archive therefore marks the resolutions as unknown, as `--new-archive` does. A busy cluster nearly always has such a payment.
+That costs a needless review if old disks lose only the last 2 s. A restore is exempt, since one after a total loss usually lacks those 2 s; an old copy there is [K5](K5.md).
+`TestLostPaymentThatTheArchiveLacksShowsThatItMayLackResolutions` fails without this.
+
+**Open.** The intent is still sent if the archive silently returns to an old copy with the disks, and either the lost commands paid nothing or the archive's copy is later than the disks'.
+The same holds if a released build took the resolution, and for [a pause](lost_pause.md). `TestIntentDeclinedInHistoryThatTheArchiveHasLostTooIsNotSent` is the expected failure.
+
+No fix exists that keeps the other promises. Take an intent that is pending at time T, and two executions:
+
+1. All nodes lose power at T, and start at U. Payments must resume unaided, so the intent must be sent.
+2. Disks and archive are copied at T. The gateway refuses the intent with a 4xx, and an operator declines it. The copies start at U, and the intent must not be sent.
+
+From U on, a node can read its disk, the archive, its clock and the gateway. The first three are equal in both executions. So is the gateway, whose contract gives
+a refused key `not_found` and omits it from the listing. The nodes therefore act alike in both, and are wrong in one. Only a witness outside both copies could tell them apart.
+
+| Attempt | Result |
+|---|---|
+| Mark the resolutions as unknown at every cold start | Built. The K2 test passes, and four tests fail in which a pending intent must be paid after a cold start. Every power loss would move the backlog to review: 2 million payouts during a gateway outage. |
+| Admit a resolution only after a delay D in review, and mark them as unknown after a downtime over D | Not built. It is safe, but delays each resolution by D, and still fails execution 1 for any longer outage. |
+| Record each resolution at the gateway | Not built. The contract has no such call, and an extension protects only the gateways that adopt it. |
+
+After `--new-archive`, a resubmitted command can also emit a key that was resolved in lost history. Nothing tells it from a new command, so it is sent.
 An `applied` resolution whose command is lost too [is reported as a lost payment](lost_applied_resolution.md), provided that the archive has its record.
