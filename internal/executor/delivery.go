@@ -31,6 +31,8 @@ type delivery struct {
 	createdTime instant
 	// reconcileSinceUnixNanos is that of the wire.Intent.
 	reconcileSinceUnixNanos int64
+	// resendUnixNanos is 0, or the log time at which an operator found that no history had applied the key.
+	resendUnixNanos int64
 
 	// mayBeApplied is true once a send by any leader may have had an effect.
 	mayBeApplied bool
@@ -90,6 +92,9 @@ func (w *window) startCall(d *delivery, state *wire.OutboxState) {
 	isBodyLoaded := w.reloadBody(d)
 	e.readClocks()
 	reconcileSinceUnixNanos := state.FindReconciliationStart(d.sequence, d.reconcileSinceUnixNanos)
+	if reconcileSinceUnixNanos != 0 {
+		reconcileSinceUnixNanos = max(reconcileSinceUnixNanos, d.resendUnixNanos)
+	}
 	d.isForeign = d.reviewReason != "" || w.scopes.isForeign(d, state, reconcileSinceUnixNanos)
 	call := Call{Gateway: gateway, Scope: w.scopes.current, Key: d.key}
 	if gateway.LookupURL == "" && !d.mayBeApplied && !d.isBoundToScope && reconcileSinceUnixNanos == 0 {

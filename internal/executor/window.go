@@ -151,6 +151,9 @@ func (w *window) loadIntent(intent *wire.Intent) {
 		reviewReason: intent.ReviewReason,
 		createdTime:  now.addDuration(time.Duration(intent.CreatedUnixNanos - now.unixNanos)),
 	}
+	if intent.ResendLeafIndex != 0 {
+		loaded.resendUnixNanos = intent.CreatedUnixNanos
+	}
 	if intent.Sequence <= w.scopes.inheritedSequence {
 		stepInherited.Record()
 		loaded.mayBeApplied, loaded.scope = true, w.scopes.getInheritedScope(intent.Sequence)

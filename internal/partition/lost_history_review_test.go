@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nivara-health/quorate/internal/config"
 	"github.com/nivara-health/quorate/internal/core/coretest"
 	"github.com/nivara-health/quorate/internal/executor"
 	"github.com/nivara-health/quorate/internal/wire"
@@ -92,4 +93,19 @@ func TestDeclineOfHeldIntentsStopsTheOlderOnesThatALostPaymentMayHaveReplaced(t 
 	c.RunFor(15 * time.Second)
 	c.supplyStatement(c.startMatcher(), coretest.Gateway, fmt.Sprintf(`{"idempotency_key": %q, "body": {}}`, reissueKey))
 	require.Equal(t, 3, c.countPayments())
+}
+
+func TestResendIsSentUnderAReconciliationThatIsOlderThanTheKeyRetention(t *testing.T) {
+	c := newMatchedCluster(t)
+	c.config.Gateways[0].LookupURL, c.config.Gateways[0].KeyRetention = "", config.Duration(time.Minute)
+	c.call(c.newCommand("add:a/1:a", "a/1"))
+	c.loseHistory(len(c.group.log))
+	c.call(c.newCommand("emit:a/1:claim", "a/1"))
+	c.RunFor(5 * time.Second)
+	intent := c.listParkedIntents()[0]
+	require.Contains(t, intent.Detail, "may have expired the key")
+	resend := &wire.EffectOperation{Action: wire.EffectAction_EFFECT_ACTION_RESEND, Sequence: intent.Sequence, Key: intent.Key}
+	require.Equal(t, wire.Code_CODE_OK, c.sendOperation(resend).Code)
+	c.RunFor(5 * time.Second)
+	require.Equal(t, 1, c.countPayments())
 }
