@@ -56,7 +56,8 @@ func (c *call) mustEndEarly() bool {
 	return c.renewal.isInMargin && c.renewal.isAllowed && c.history.attemptCount > 0 && !c.history.mayHaveExecuted()
 }
 
-func (id CommandID) getTime() time.Time {
+// GetTime returns the time with which id was stamped.
+func (id CommandID) GetTime() time.Time {
 	return time.UnixMilli(int64(binary.BigEndian.Uint64(id[:]) >> 16))
 }
 
@@ -66,7 +67,7 @@ func (c *call) renewStaleID() (isReady bool) {
 	if !c.renewal.isAllowed {
 		return true
 	}
-	if c.history.id.getTime().Sub(c.client.clock.getTime()) >= minCommandIDLead {
+	if c.history.id.GetTime().Sub(c.client.clock.getTime()) >= minCommandIDLead {
 		return true
 	}
 	c.mutex.Lock()

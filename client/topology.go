@@ -199,7 +199,7 @@ func (c *Client) MayPrecedeCatalog(id CommandID) bool {
 		return true
 	}
 	// The epoch's time is rounded down to a second, and an ID may be a second ahead.
-	return id.getTime().Before(time.Unix(group.GetEpochUnixSeconds(current.catalog.GetWireCatalog().GetEpoch())+2, 0))
+	return id.GetTime().Before(time.Unix(group.GetEpochUnixSeconds(current.catalog.GetWireCatalog().GetEpoch())+2, 0))
 }
 
 func (c *Client) publishTopology(description *wire.ClusterDescription) *Error {

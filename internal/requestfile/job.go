@@ -182,7 +182,7 @@ func (r idRecord) describeRefusal(cause string) error {
 	refusal := &client.Error{Code: client.CodeInvalidRequest, CommandID: r.commandID, Message: cause + "; submit it in a new file"}
 	if r.mayHaveRun {
 		refusal.Code = client.CodeTooOld
-		refusal.Message = cause + "; it may have run under a module version that a restore or a cold start has lost, and will not be sent again"
+		refusal.Message = cause + "; it may have run under a module version that a restore or a cold start has lost, and will not run now"
 	}
 	return refusal
 }
@@ -193,6 +193,9 @@ func (j *Job) markInvalid(line numberedLine, refusal error) error {
 	line.record.isInvalid = true
 	if line.record.mayHaveRun = line.hasStoredID && !line.isRenewable && j.options.MayPrecedeCatalog(line.record.commandID); line.record.mayHaveRun {
 		refusal = line.record.describeRefusal(refusal.Error())
+		if j.precedesRestore(line.record.commandID) {
+			return refusal // The fence keeps the line from running, and another restore may have its receipt.
+		}
 	}
 	if err := j.log.replacer.replaceRecords(replacement{line.recordIndex, line.record}); err != nil {
 		return &client.Error{Code: client.CodeUnavailable, Message: err.Error()}

@@ -251,3 +251,14 @@ func TestLineThatALostVersionMayHaveRunIsNotReportedAsInvalid(t *testing.T) {
 		require.Contains(t, results[1], `"code":"invalid_request"`, "no earlier run has sent the line")
 	}
 }
+
+func TestLineThatARestoreMadeInvalidGetsItsReceiptAfterAnother(t *testing.T) {
+	c := newFakeCluster(t, formatLines(1))
+	c.requireCompletion(t, Counts{Rejected: 1})
+	c.Target, c.MayPrecedeCatalog = "cluster=a-10", func(client.CommandID) bool { return true }
+	c.intercept = func(string) error { return &client.Error{Code: client.CodeInvalidRequest} }
+	c.requireCompletion(t, Counts{Failed: 1})
+	require.Contains(t, string(readFile(t, c.ResultsPath)), `"code":"too_old"`)
+	c.Target, c.intercept = "cluster=a-20", func(string) error { return nil }
+	c.requireCompletion(t, Counts{Rejected: 1})
+}

@@ -10,7 +10,9 @@ import (
 	"os"
 	"regexp"
 	"strconv"
+	"time"
 
+	"github.com/nivara-health/quorate/client"
 	"github.com/nivara-health/quorate/internal/config"
 )
 
@@ -28,6 +30,12 @@ func splitTarget(target string) (originalTarget string, restoreTime int64) {
 	}
 	restoreTime, _ = strconv.ParseInt(match[2], 10, 64)
 	return match[1] + match[3], restoreTime
+}
+
+// precedesRestore reports whether the job's cluster was restored after id was stamped.
+func (j *Job) precedesRestore(id client.CommandID) bool {
+	_, restoreTime := splitTarget(j.options.Target)
+	return restoreTime > 0 && id.GetTime().Before(time.UnixMicro(restoreTime))
 }
 
 // continuesTarget reports whether target is earlierTarget, or that on a later restore of its cluster.
