@@ -15,6 +15,20 @@ The two runs of one build differ by more than the builds do.
 all partitions of the node and on other processes, and a logged request can no longer be refused.
 
 **Attempt.** The leader refused commands that had used a third of their timeout before their proposal. The timeouts remained, so it was discarded.
-A window for the whole node was not tried. Dedup collection and saturated key filters were not tried either: they need tens of millions of claims.
+Dedup collection and saturated key filters were not tried: they need tens of millions of claims.
+
+**Second attempt.** A node refused every command beyond 512 unanswered ones over all its partitions. Three nodes with 8 partitions and the generator shared two cores,
+at a load average of 60 to 100, for 5 s at 30,000 a second:
+
+| Build | `outcome_unknown` in each run |
+|---|---|
+| Without the window | 18,621; 27,504; 19,530 |
+| With it | 9,238; 5,341; 2,518 |
+
+It helps, but thousands remain. Besides timeouts, they came from nodes that sent nothing for 800 ms, or lost their leadership, which no admission prevents.
+It was discarded: a fixed window also refuses below capacity, since 512 requests are 20 ms at 25,000 a second, and the requests that wait for one dead partition would fill it for all others.
+A window that adapts to the node's capacity was not built.
+
+**No rule removes them all.** A leader must propose some command. Its node may then get no CPU time until the answer is due, and the command may still commit, so a refusal would be false.
 
 **Test.** `TestSuddenOverloadOfManyPartitionsIsRefusedBeforeTheTimeout` is the expected failure.

@@ -10,6 +10,9 @@ the token.
 **Fix:** None is possible while that holds. The four nodes receive the same messages as in a run in which the three have died and nothing is revoked,
 and there they must accept the token.
 
+Tried: only half of the control replicas renew the lease. The expected failure below then passes, but three of five nodes refuse every command 30 s after two control replicas have died
+(`TestTokenLeaseNeedsHalfOfTheControlGroupOrMostNodes`). That breaks the promise that commands continue without the control group, so it was discarded.
+
 What can be right is the answer. It now has `complete`, which is true only once more than half of the nodes have reported a catalog with the
 revocation. Every half overlaps those. `token revoke` fails unless a majority, or every node that it tells itself, has the revocation. The script
 still fails.

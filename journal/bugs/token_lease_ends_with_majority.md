@@ -7,4 +7,8 @@ K31, contradiction C5. **Found by** an independent model tester, in the document
 **Why it stays open:** The survivors receive the same messages as in a run in which they are cut off, and the rest has revoked a token and confirmed that to its operator.
 There they must refuse the token. They do not know which token it is, so they refuse all. Serving would trade a stall for commands from a revoked token.
 
+**Tried:** A majority of any partition's replicas renews the lease too. The expected failure below then passes. But when those two nodes were cut off instead, and the other three
+confirmed a revocation as complete, the two still had a lease without the revocation 90 s later. It was discarded. Confirming a revocation only with a majority of every partition
+would make that answer true, but such nodes would still accept the token for as long as they are cut off, against the promised 30 s.
+
 **Test:** `TestKnownBugPartitionWithAMajorityLosesItsTokenLease` in `internal/node` is the expected failure.
