@@ -57,6 +57,9 @@ func TestRestoreDoesNotSendAnIntentThatWasDeclinedInLostHistory(t *testing.T) {
 				flags = []string{"--new-archive"}
 			}
 			n.restoreToOwnNodes(flags...)
+			if losesArchive {
+				n.run(0, "effects", "acknowledge", n.waitForLostPayment("no record of the lost period").Key, "--held", "send")
+			}
 			n.run(0, "effects", "resume")
 			require.Contains(t, n.waitForReviews(), reason)
 			_, paymentCount := f.getCounts("refused")

@@ -44,11 +44,7 @@ func (l *lineageTest) copyArchive() (copyPath string) {
 }
 
 func TestRestoreNoticesALostChangeOfTheGatewayURL(t *testing.T) {
-	l := startLineageTest(t, localcluster.Options{
-		NodeCount: 1, PartitionCount: 1, Gateway: config.Gateway{RequestTimeout: config.Duration(time.Second)},
-	})
-	l.waitUntilArchived()
-	l.createBackup(l.old.GetClusterFilePath())
+	l := startSingleNodeLineage(t)
 	original := l.old.Nodes[0]
 	original.Stop()
 	node, err := config.ReadNode(original.ConfigPath)

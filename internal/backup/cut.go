@@ -18,6 +18,7 @@ import (
 	"github.com/nivara-health/quorate/internal/replica"
 	"github.com/nivara-health/quorate/internal/storage"
 	"github.com/nivara-health/quorate/internal/version"
+	"github.com/nivara-health/quorate/internal/wire"
 )
 
 var (
@@ -69,8 +70,8 @@ type Cut struct {
 	LossSinceUnixNanos int64
 	// HasFirstProtocol is true if a partition is at protocol 1, which logs no key scope.
 	HasFirstProtocol bool
-	// DiscardedScopes are the key scopes that the discarded entries have logged.
-	DiscardedScopes []ledger.KeyScopes
+	// LoggedScopes are the key scopes of the outboxes at the cut, and those that the discarded entries have logged.
+	LoggedScopes []ledger.KeyScopes
 
 	// mutex guards the states of groups.
 	mutex  sync.Mutex
@@ -136,7 +137,12 @@ func BuildCut(ctx context.Context, options CutOptions) (*Cut, error) {
 		cut.LogUnixNanos = max(cut.LogUnixNanos, p.machine.GetStatus().LogUnixNanos, 1)
 		cut.HasFirstProtocol = cut.HasFirstProtocol ||
 			max(p.machine.GetProtocolVersion(), manifest.Cluster.ProtocolVersion) <= version.First
-		cut.DiscardedScopes = append(cut.DiscardedScopes, p.discardedScopes...)
+		cut.LoggedScopes = append(cut.LoggedScopes, p.discardedScopes...)
+		for _, outbox := range p.machine.GetOutboxes().ListOutboxes() {
+			if outbox.KeyScope > wire.ScopeUnused {
+				cut.LoggedScopes = append(cut.LoggedScopes, ledger.KeyScopes{outbox.Gateway: outbox.KeyScope})
+			}
+		}
 	}
 	for _, partition := range cut.Report.Partitions {
 		cut.Restore.KeptEpochs = append(cut.Restore.KeptEpochs, partition.KeptEpochs)

@@ -45,6 +45,8 @@ type Cluster struct {
 	CreatedAt time.Time `json:"created_at,omitzero"`
 	// IsRestored holds each gateway's payments until they have been matched once under this ID.
 	IsRestored bool `json:"restored,omitempty"`
+	// LostGateways is set by a restore, for the gateways that its lost history may have had and its backup lacks.
+	LostGateways map[string]*LostScopes `json:"lost_gateways,omitempty"`
 	// ReplaceAfter is the silence after which a node's replicas are rebuilt on other nodes.
 	ReplaceAfter Duration `json:"replace_after,omitzero"`
 	// DisableBalancing keeps replicas and preferred leaders where they are, unless a node is

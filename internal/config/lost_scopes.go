@@ -30,3 +30,15 @@ func (l *LostScopes) AddScope(added LostScope) *LostScopes {
 	result.Uses = append(result.Uses, added)
 	return result
 }
+
+// attachLostScopes gives a gateway that was added again after a restore the scopes that it had in the lost history.
+func (c *Cluster) attachLostScopes() {
+	for index := range c.Gateways {
+		gateway := &c.Gateways[index]
+		if lost := c.LostGateways[gateway.Name]; lost != nil {
+			for _, use := range lost.Uses {
+				gateway.LostScopes = gateway.LostScopes.AddScope(use)
+			}
+		}
+	}
+}

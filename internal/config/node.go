@@ -85,6 +85,7 @@ func LoadNode(path string) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
+	node.Cluster.attachLostScopes()
 	pathFields := node.Cluster.listGatewayPaths()
 	pathFields = append(pathFields, &node.DataDirectory, &node.CacheDirectory, &node.WallOffsetFile, &node.DiskFaultFile,
 		&node.RowFaultDirectory, &node.TLS.CertificateFile, &node.TLS.AuthorityFile)

@@ -59,21 +59,52 @@ func (o *OutboxTable) readMark(gateway, key string) *wire.IntentMark {
 	return mark
 }
 
-// findMark returns the mark of the key or else of the subject of intent, and whether lost history may have
-// resolved intent without a record. Both are empty if an operator has resent intent since the last mark.
-func (o *OutboxTable) findMark(intent *wire.Intent) (mark *wire.IntentMark, isResolutionUnknown bool) {
-	marks := o.findOutbox(intent.Gateway).GetMatching().GetMarks()
-	if marks == nil || intent.ResendLeafIndex != 0 && intent.Sequence > marks.LastSequence {
-		return nil, false
-	}
-	mark = o.readMark(intent.Gateway, intent.Key)
+// findGatewayMark returns the mark that gateway, whose state is marks, has for the key or else the subject of intent, or nil.
+func (o *OutboxTable) findGatewayMark(intent *wire.Intent, gateway string, marks *wire.IntentMarkState) *wire.IntentMark {
+	mark := o.readMark(gateway, intent.Key)
 	// Under the lost payment's own key, the gateway recognizes the repeat.
 	for _, subject := range marks.Subjects {
 		if mark.Kind == wire.IntentMarkKind_INTENT_MARK_KIND_UNSPECIFIED && subject.Effect == intent.Effect {
 			if body, err := o.EncodePayload(intent); err == nil && o.modules.getVersion(intent.CodeHash).Manifest.Module == subject.Module {
-				mark = o.readMark(intent.Gateway, subject.MakeMarkKey(body))
+				mark = o.readMark(gateway, subject.MakeMarkKey(body))
 			}
 		}
+	}
+	if mark.Kind == wire.IntentMarkKind_INTENT_MARK_KIND_UNSPECIFIED {
+		return nil
+	}
+	return mark
+}
+
+// findOtherGatewayMark covers an effect that has moved, also to a gateway that was added after the matching. That
+// gateway would not recognize a paid key.
+func (o *OutboxTable) findOtherGatewayMark(intent *wire.Intent) *wire.IntentMark {
+	for _, outbox := range o.states {
+		marks := outbox.GetMatching().GetMarks()
+		if marks == nil || outbox.Gateway == intent.Gateway {
+			continue
+		}
+		if mark := o.findGatewayMark(intent, outbox.Gateway, marks); mark.GetKind() == wire.IntentMarkKind_INTENT_MARK_KIND_RESOLVED {
+			return mark
+		} else if mark != nil {
+			return &wire.IntentMark{Kind: wire.IntentMarkKind_INTENT_MARK_KIND_SAME_SUBJECT}
+		}
+	}
+	return nil
+}
+
+// findMark returns the mark of the key or else of the subject of intent, and whether lost history may have
+// resolved intent without a record. Both are empty if an operator has resent intent since the last mark.
+func (o *OutboxTable) findMark(intent *wire.Intent) (mark *wire.IntentMark, isResolutionUnknown bool) {
+	marks := o.findOutbox(intent.Gateway).GetMatching().GetMarks()
+	if intent.ResendLeafIndex != 0 && intent.Sequence > marks.GetLastSequence() {
+		return nil, false
+	}
+	if marks == nil {
+		return o.findOtherGatewayMark(intent), false
+	}
+	if mark = o.findGatewayMark(intent, intent.Gateway, marks); mark == nil {
+		mark = o.findOtherGatewayMark(intent)
 	}
 	// Lost history has also run the kept timers, sends and callbacks, and may have resolved the keys that they emit.
 	overlapsUnknownPeriod := func(cause *wire.CausePeriod) bool {

@@ -155,6 +155,7 @@ func (m *Machine) applyItems(data []byte) {
 		return
 	}
 	m.ledger.changes.recordVersion(entry.Version)
+	m.outboxes.recordHoldUpgrade(entry)
 	// The version never falls, even under a leader that has not heard of an upgrade.
 	m.metadata.Version = max(m.metadata.Version, entry.Version)
 	if err := version.CheckSupported(m.metadata.Version); err != nil {

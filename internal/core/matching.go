@@ -23,7 +23,7 @@ func makePaymentKey(prefix byte, gateway, key string) []byte {
 // PossibleLoss describes history that may have paid through a gateway and then been lost.
 type PossibleLoss struct {
 	// SinceUnixNanos is the log time at which the kept history ended, and UntilUnixNanos the time of the last cold
-	// start.
+	// start, or of a later upgrade to protocol 3.
 	SinceUnixNanos, UntilUnixNanos int64
 	// ReleasedClusterID is empty if no hold was ever released.
 	ReleasedClusterID string
@@ -55,11 +55,19 @@ func (o *OutboxTable) FindPossibleLoss(gateway string) (loss PossibleLoss, found
 		return loss, true
 	}
 	loss.SinceUnixNanos = max(since, state.GetMatchedUnixNanos())
-	loss.UntilUnixNanos = o.lineage.epochs[len(o.lineage.epochs)-1].UnixNanos
+	loss.UntilUnixNanos = max(o.lineage.epochs[len(o.lineage.epochs)-1].UnixNanos, o.metadata.HoldUpgradeUnixNanos)
 	if baseUnixNanos := getFenceBase(o.metadata); baseUnixNanos < o.metadata.LogUnixNanos {
 		loss.UntilUnixNanos = max(loss.UntilUnixNanos, baseUnixNanos) // The epoch's clock may have been slow.
 	}
 	return loss, true
+}
+
+// recordHoldUpgrade precedes the change of the version. Matching declines the pending intents that
+// its listing lacks, so the listing must cover every call that a released build has made since the cold start.
+func (o *OutboxTable) recordHoldUpgrade(entry *corepb.Entry) {
+	if o.metadata.Version < version.Third && entry.Version >= version.Third && len(o.lineage.epochs) > 1 {
+		o.metadata.HoldUpgradeUnixNanos = max(o.metadata.LogUnixNanos, entry.UnixNanos)
+	}
 }
 
 // recordMatchedTime runs before an epoch begins. If the last one was released, its kept history is all matched.

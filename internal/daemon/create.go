@@ -46,7 +46,8 @@ type ClusterOptions struct {
 	// Original is set by RestoreCluster to the cluster that the new one continues.
 	Original *config.Cluster
 	// restoreTime is set with Original, and follows that of every restore that the archive records.
-	restoreTime time.Time
+	restoreTime  time.Time
+	lostGateways map[string]*config.LostScopes
 	// AuditAuthorityKey continues the trust root of a restored cluster. If it is empty, a new key is written to Directory.
 	AuditAuthorityKey string
 	// UseHugePages is copied to each node's config.
@@ -170,7 +171,7 @@ func buildCluster(options *ClusterOptions) (*config.Cluster, error) {
 	}
 	if original := options.Original; original != nil {
 		cluster.ID, cluster.Placement = config.MakeSuccessorID(original.ID, options.restoreTime), original.Placement
-		cluster.IsRestored, cluster.CreatedAt = true, original.CreatedAt
+		cluster.IsRestored, cluster.CreatedAt, cluster.LostGateways = true, original.CreatedAt, options.lostGateways
 	}
 	topology.PlaceReplicas(cluster, options.ReplicaCount, max(options.ReplicaCount, min(nodeCount, maxControlReplicaCount)))
 	return cluster, cluster.Validate()

@@ -15,6 +15,7 @@ import (
 	"github.com/nivara-health/quorate/internal/config"
 	"github.com/nivara-health/quorate/internal/core"
 	"github.com/nivara-health/quorate/internal/delay"
+	"github.com/nivara-health/quorate/internal/executor/httpgateway"
 	"github.com/nivara-health/quorate/internal/ledger"
 )
 
@@ -42,30 +43,58 @@ func (i *instance) recordKeyScopes(ctx context.Context) {
 	}
 }
 
-// addLostScopes extends the LostScopes of each gateway in options by those of the history after cut.
+// addLostScopes extends the LostScopes of each gateway in options by those of the history after cut, and lists its other gateways.
 func addLostScopes(ctx context.Context, archive *ledger.Archive, options *ClusterOptions, cut *backup.Cut) error {
-	options.Gateways = slices.Clone(options.Gateways)
-	for index := range options.Gateways {
-		gateway := &options.Gateways[index]
-		scopes, err := archive.ListGatewayScopes(ctx, gateway.Name, cut.LossSinceUnixNanos-core.MaxClockSkewNanos)
+	sinceUnixNanos := cut.LossSinceUnixNanos - core.MaxClockSkewNanos
+	timeouts, err := archive.ListRequestTimeouts(ctx, options.Original, sinceUnixNanos)
+	if err != nil {
+		return fmt.Errorf("read the gateways: %w", err)
+	}
+	lostByName := map[string]*config.LostScopes{}
+	maps.Copy(lostByName, options.Original.LostGateways)
+	names := slices.Collect(maps.Keys(timeouts))
+	for _, logged := range cut.LoggedScopes {
+		names = slices.AppendSeq(names, maps.Keys(logged))
+	}
+	for _, gateway := range options.Gateways {
+		names, lostByName[gateway.Name] = append(names, gateway.Name), gateway.LostScopes
+	}
+	slices.Sort(names)
+	for _, name := range slices.Compact(names) {
+		scopes, err := archive.ListGatewayScopes(ctx, name, sinceUnixNanos)
+		if err == nil {
+			scopes, err = appendScopesOfCut(scopes, name, options.Original, cut)
+		}
 		if err != nil {
 			return fmt.Errorf("read the key scopes: %w", err)
 		}
-		for _, discarded := range cut.DiscardedScopes {
-			if scope, isRecorded := discarded[gateway.Name]; isRecorded {
-				scopes = append(scopes, scope)
-			}
-		}
-		for _, original := range options.Original.Gateways {
-			if scope, err := getFirstScope(&original); err != nil {
-				return err
-			} else if cut.HasFirstProtocol && original.Name == gateway.Name {
-				scopes = append(scopes, scope)
-			}
-		}
 		for _, scope := range scopes {
-			gateway.LostScopes = gateway.LostScopes.AddScope(config.LostScope{Scope: scope, CutUnixNanos: cut.LogUnixNanos})
+			lostByName[name] = lostByName[name].AddScope(config.LostScope{Scope: scope, CutUnixNanos: cut.LogUnixNanos})
 		}
 	}
+	options.Gateways, options.lostGateways = slices.Clone(options.Gateways), lostByName
+	for index, gateway := range options.Gateways {
+		options.Gateways[index].LostScopes = lostByName[gateway.Name]
+		delete(lostByName, gateway.Name)
+	}
 	return nil
+}
+
+// appendScopesOfCut adds the scopes of the gateway name that the log and the backup's config show.
+func appendScopesOfCut(scopes []uint64, name string, original *config.Cluster, cut *backup.Cut) ([]uint64, error) {
+	for _, logged := range cut.LoggedScopes {
+		if scope, isLogged := logged[name]; isLogged {
+			scopes = append(scopes, scope)
+		}
+	}
+	index := slices.IndexFunc(original.Gateways, func(gateway config.Gateway) bool { return gateway.Name == name })
+	computeScope := getFirstScope
+	switch {
+	case index < 0 || len(scopes) > 0 && !cut.HasFirstProtocol:
+		return scopes, nil
+	case !cut.HasFirstProtocol: // The first payment may be lost, with the only record of its scope.
+		computeScope = httpgateway.ComputeScopeWithoutFiles
+	}
+	scope, err := computeScope(&original.Gateways[index])
+	return append(scopes, scope), err
 }

@@ -38,8 +38,8 @@ type candidate struct {
 	hasSameBody, hasOtherBody bool
 	// isRepeated is true if the gateway has paid the key more than once, or an operator has resolved it with another body.
 	isRepeated bool
-	// isUnlisted is true if only an operator's resolution shows the payment.
-	isUnlisted bool
+	// operatorDetail is set if the listing lacks the key. It begins with operatorDetailPrefix.
+	operatorDetail string
 
 	// rejectedCodeHash is the version that last rejected the payment; it is asked again at retryTime.
 	rejectedCodeHash string
@@ -73,11 +73,11 @@ func (p *pass) compareListing(done func(error)) {
 	}
 	switch {
 	case c.supplied != nil:
-		runSteps(finish, p.readResolutions, func(done func(error)) { reader.addPage(c.supplied, done) })
+		runSteps(finish, p.readArchive, func(done func(error)) { reader.addPage(c.supplied, done) })
 	case p.Loop.GetUnixNanos() < c.period.untilUnixNanos:
 		done(errNothingToDo)
 	default:
-		runSteps(finish, p.readResolutions, func(done func(error)) { reader.fetchPage("", done) })
+		runSteps(finish, p.readArchive, func(done func(error)) { reader.fetchPage("", done) })
 	}
 }
 
@@ -131,6 +131,7 @@ func (r *listingReader) addPage(page *Statement, done func(error)) {
 	switch {
 	case page.NextCursor == "":
 		r.addAppliedResolutions()
+		r.addUnlistedSources()
 		r.compareBatch(done)
 	case len(r.batch) >= comparisonBatchCount:
 		runSteps(done, r.compareBatch, fetchNext)

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/nivara-health/quorate/internal/schema"
@@ -14,7 +15,11 @@ import (
 // changed its answer.
 const rejectionRetryPeriod = 15 * time.Second
 
-const repeatedDetail = "the gateway lists this key more than once, or an operator has resolved it with another body"
+const (
+	repeatedDetail = "the gateway lists this key more than once, or an operator has resolved it with another body"
+	// operatorDetailPrefix keeps a record from the modules, also if a later comparison lacks it, until a listing has its key.
+	operatorDetailPrefix = "not in the gateway's listing: "
+)
 
 // receiver is the handler that can take a lost payment.
 type receiver struct {
@@ -60,7 +65,10 @@ func (p *pass) deliverPayment(record *wire.LostPayment, done func(error)) {
 	payment := p.comparison.candidates[record.Key]
 	if payment == nil {
 		// The record is from an earlier listing.
-		payment = &candidate{body: record.Body, isRepeated: record.Detail == repeatedDetail, isUnlisted: record.Detail == unlistedDetail}
+		payment = &candidate{body: record.Body, isRepeated: record.Detail == repeatedDetail}
+		if strings.HasPrefix(record.Detail, operatorDetailPrefix) {
+			payment.operatorDetail = record.Detail
+		}
 	}
 	keepOpen := func(detail string) {
 		if record.Detail = detail; payment.hasSameBody && !payment.isRepeated {
@@ -72,8 +80,8 @@ func (p *pass) deliverPayment(record *wire.LostPayment, done func(error)) {
 	switch {
 	case payment.isRepeated:
 		keepOpen(repeatedDetail)
-	case payment.isUnlisted:
-		keepOpen(unlistedDetail)
+	case payment.operatorDetail != "":
+		keepOpen(payment.operatorDetail)
 	case err != nil:
 		keepOpen(err.Error())
 	case payment.rejectedCodeHash == target.codeHash && p.Loop.GetElapsed() < payment.retryTime && !payment.hasSameBody:

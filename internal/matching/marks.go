@@ -18,18 +18,19 @@ func (p *pass) markKeys(done func(error)) {
 	var steps []step
 	for partition, hold := range p.holds {
 		for _, gateway := range p.ClusterConfig.Gateways {
-			listMarks := p.listKeyMarks
-			if gateway.Name != p.gateway.Name {
-				listMarks = p.listOtherGatewayMarks
-			}
 			if hold == nil {
 				continue
 			}
 			steps = append(steps, func(done func(error)) {
-				list := listMarks(partition, paidKeys)
+				list := &wire.IntentMarkList{}
 				if mayHaveOldArchive && !hold.IsForPeer {
-					list.UnknownUntilUnixNanos = max(list.UnknownUntilUnixNanos, hold.SinceUnixNanos)
+					list.UnknownUntilUnixNanos = hold.SinceUnixNanos
 				}
+				if gateway.Name != p.gateway.Name {
+					p.markOtherGateway(gateway.Name, partition, paidKeys, list, done)
+					return
+				}
+				p.addKeyMarks(partition, paidKeys, list)
 				p.writeMarks(gateway.Name, partition, list, done)
 			})
 		}
@@ -37,8 +38,8 @@ func (p *pass) markKeys(done func(error)) {
 	runSteps(done, steps...)
 }
 
-func (p *pass) listKeyMarks(partition int, paidKeys []string) *wire.IntentMarkList {
-	list, sinceUnixNanos := &wire.IntentMarkList{}, p.holds[partition].SinceUnixNanos
+func (p *pass) addKeyMarks(partition int, paidKeys []string, list *wire.IntentMarkList) {
+	sinceUnixNanos := p.holds[partition].SinceUnixNanos
 	for _, key := range paidKeys {
 		list.Marks = append(list.Marks, &wire.IntentMark{Key: key, Kind: wire.IntentMarkKind_INTENT_MARK_KIND_PAID, SinceUnixNanos: sinceUnixNanos})
 		// No module has named the entity of this payment, and declineHeldIntents covers only the later intents.
@@ -55,7 +56,6 @@ func (p *pass) listKeyMarks(partition int, paidKeys []string) *wire.IntentMarkLi
 			list.Marks = append(list.Marks, &wire.IntentMark{Key: resolution.Key, Kind: wire.IntentMarkKind_INTENT_MARK_KIND_RESOLVED})
 		}
 	}
-	return list
 }
 
 // wasClosedDuringHold is false if the partition of hold has lost nothing, and
@@ -71,22 +71,36 @@ func (p *pass) mayHaveOldArchive(paidKeys []string) bool {
 		return false
 	}
 	return slices.ContainsFunc(paidKeys, func(key string) bool {
-		return !p.comparison.candidates[key].isUnlisted &&
+		return p.comparison.candidates[key].operatorDetail == "" &&
 			slices.ContainsFunc(p.holds, func(hold *wire.PaymentHold) bool { return wasClosedDuringHold(p.records[key], hold) })
 	})
 }
 
-// listOtherGatewayMarks covers an effect that has another gateway than in the lost history. Only that gateway's own
+// markOtherGateway covers an effect that has another gateway than in the lost history. Only that gateway's own
 // listing shows which of its intents may be declined, so they need review instead.
-func (p *pass) listOtherGatewayMarks(_ int, paidKeys []string) *wire.IntentMarkList {
-	list := &wire.IntentMarkList{}
+func (p *pass) markOtherGateway(gateway string, partition int, paidKeys []string, list *wire.IntentMarkList, done func(error)) {
 	for _, key := range paidKeys {
 		list.Marks = append(list.Marks, &wire.IntentMark{Key: key, Kind: wire.IntentMarkKind_INTENT_MARK_KIND_SAME_SUBJECT})
 		if record := p.records[key]; record.DeclinesHeld && record.Effect == "" {
 			list.UnknownUntilUnixNanos = max(list.UnknownUntilUnixNanos, record.ClosedUnixNanos+int64(clockSkewMargin))
 		}
 	}
-	return list
+	cutoffs := p.getDeclineCutoffs()
+	markHeldIntents := func(page *wire.MatchingPage) {
+		for _, intent := range page.Intents {
+			if p.holds[partition].SinceUnixNanos <= intent.CreatedUnixNanos && intent.CreatedUnixNanos <= cutoffs[intent.Effect] {
+				list.Marks = append(list.Marks, &wire.IntentMark{Key: intent.Key, Kind: wire.IntentMarkKind_INTENT_MARK_KIND_SAME_SUBJECT})
+			}
+		}
+	}
+	writeList := func(done func(error)) { p.writeMarks(gateway, partition, list, done) }
+	if len(cutoffs) == 0 {
+		writeList(done)
+		return
+	}
+	runSteps(done, func(done func(error)) {
+		p.scanOutbox(gateway, partition, wire.MatchingScanKind_MATCHING_SCAN_KIND_INTENTS, markHeldIntents, done)
+	}, writeList)
 }
 
 // addSubjectMark keeps the mark for markSubjects.

@@ -6,7 +6,7 @@
 // repeats a pass until it can release the holds:
 //
 //  1. List the gateway's payments, once every call of the lost history has expired, and add
-//     those that operators have resolved as applied (resolutions.go).
+//     those that operators have resolved as applied (resolutions.go), and what no listing can show (unlisted_sources.go).
 //  2. Find those whose key no partition has emitted, or has pending with another body.
 //  3. Record each as a lost payment on RecordPartition, and give it to its module.
 //  4. If none is open, mark the keys that lost history has paid or resolved (marks.go).

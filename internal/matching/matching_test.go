@@ -33,6 +33,8 @@ type heldPartition struct {
 	records  map[string]*wire.LostPayment
 	keyScope uint64
 
+	// otherGateways are configured, but not held.
+	otherGateways []config.Gateway
 	declinedCount int
 	// modules may be nil. interceptRequest, if set, may answer in place of the partition.
 	modules          *wire.Catalog
@@ -100,7 +102,7 @@ func (p *heldPartition) startMatcher(client executor.Client) {
 		Logger:  slog.New(slog.DiscardHandler),
 		ClusterConfig: &config.Cluster{
 			Placement: placement.Table{PartitionCount: 1},
-			Gateways:  []config.Gateway{p.gateway},
+			Gateways:  append([]config.Gateway{p.gateway}, p.otherGateways...),
 		},
 		ListHoldingPartitions: func() []group.ID { return []group.ID{0} },
 	}).Start()

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/nivara-health/quorate/internal/config"
 	"github.com/nivara-health/quorate/internal/group"
@@ -44,6 +45,8 @@ type pass struct {
 	resolutions []ledger.Resolution
 	// pauseTimes has the partitions whose last pause or resume, by the archive, is a pause in the period.
 	pauseTimes map[group.ID]int64
+	// recordedGateways has the gateways that the archive records in the period, as its keys.
+	recordedGateways map[string]time.Duration
 	// subjectMarks are those of the payments that modules have accepted in this pass.
 	subjectMarks wire.IntentMarkList
 }
@@ -57,8 +60,8 @@ func (p *pass) run(done func(error)) {
 	}
 	// A payment is recorded before its module is told, so that the operator sees it whatever happens next.
 	runSteps(finish, p.readHolds, p.selectComparison, p.compareListing, p.readRecords, p.reopenRecords,
-		p.recordPayments, p.deliverPayments, p.readRecords, p.requireAllClosed, p.readResolutions, p.markKeys,
-		p.declineHeldIntents, p.readPauses, p.releaseHolds)
+		p.recordPayments, p.deliverPayments, p.readRecords, p.requireAllClosed, p.readArchive, p.markKeys,
+		p.confirmPeriod, p.declineHeldIntents, p.readPauses, p.releaseHolds)
 }
 
 func (p *pass) readHolds(done func(error)) {
@@ -86,7 +89,7 @@ func (p *pass) readHolds(done func(error)) {
 					}
 				}
 				if p.holds[partition].GetIsScopeUnchecked() {
-					done(fmt.Errorf("partition %d has not compared its key scope with the archive yet", partition))
+					done(fmt.Errorf("partition %d has not compared its key scope and request_timeout with the archive yet", partition))
 					return
 				}
 				done(nil)
@@ -136,7 +139,7 @@ func (p *pass) selectComparison(done func(error)) {
 		p.releaseHolds(func(err error) { done(cmp.Or(err, errNothingToDo)) })
 		return
 	case previous != nil && previous.supplied == p.supplied && slices.Equal(previous.epochs, p.epochs) &&
-		previous.period.sinceUnixNanos <= required.sinceUnixNanos &&
+		previous.period.sinceUnixNanos <= required.sinceUnixNanos && previous.period.untilUnixNanos >= required.untilUnixNanos &&
 		(!p.hasOtherScope || p.supplied != nil || previous.candidates != nil):
 		p.comparison = previous
 	case p.supplied != nil:
@@ -181,10 +184,7 @@ func (p *pass) recordPayments(done func(error)) {
 		if payment := p.comparison.candidates[key]; p.records[key] == nil &&
 			(!payment.hasSameBody || payment.isRepeated) {
 			stepRecordLostPayment.Record()
-			p.records[key] = &wire.LostPayment{Key: key, Body: payment.body, HasOtherBody: payment.hasOtherBody}
-			if payment.isUnlisted {
-				p.records[key].Detail = unlistedDetail // It keeps the record from its module if the archive loses the resolution.
-			}
+			p.records[key] = &wire.LostPayment{Key: key, Body: payment.body, HasOtherBody: payment.hasOtherBody, Detail: payment.operatorDetail}
 			added = append(added, p.records[key].CloneVT())
 		}
 	}
@@ -219,16 +219,37 @@ func (p *pass) requireAllClosed(done func(error)) {
 	done(nil)
 }
 
+// confirmPeriod follows markKeys, which needs protocol 3. An upgrade since readHolds has extended the period.
+func (p *pass) confirmPeriod(done func(error)) {
+	if len(p.records) == 0 {
+		done(nil)
+		return
+	}
+	current := &pass{gatewayMatcher: p.gatewayMatcher}
+	runSteps(done, current.readHolds, func(done func(error)) {
+		if getRequiredPeriod(current.holds).untilUnixNanos > p.comparison.period.untilUnixNanos {
+			done(errNothingToDo) // The next pass compares the longer period.
+			return
+		}
+		done(nil)
+	})
+}
+
+// getDeclineCutoffs returns, for each effect or "" for all, the last time at which its held intents were to be declined.
+func (p *pass) getDeclineCutoffs() map[string]int64 {
+	cutoffs := map[string]int64{}
+	for _, record := range p.records {
+		if record.DeclinesHeld {
+			cutoffs[record.Effect] = max(cutoffs[record.Effect], record.ClosedUnixNanos+int64(clockSkewMargin))
+		}
+	}
+	return cutoffs
+}
+
 // declineHeldIntents runs after every lost payment was closed, so an intent that it misses was emitted with knowledge
 // of them all.
 func (p *pass) declineHeldIntents(done func(error)) {
-	// closedTimes has, for each effect or "" for all, the last time at which its held intents were to be declined.
-	closedTimes := map[string]int64{}
-	for _, record := range p.records {
-		if record.DeclinesHeld {
-			closedTimes[record.Effect] = max(closedTimes[record.Effect], record.ClosedUnixNanos+int64(clockSkewMargin))
-		}
-	}
+	closedTimes := p.getDeclineCutoffs()
 	// An operator may have resolved such an intent as applied, after paying by other means.
 	isResolved := map[string]bool{}
 	for _, resolution := range p.resolutions {

@@ -15,14 +15,17 @@ import (
 )
 
 const (
-	resolutionListTimeout = 5 * time.Minute
+	archiveReadTimeout = 5 * time.Minute
 
-	unlistedDetail = "an operator has resolved it as applied, but the gateway does not list it; " +
+	appliedResolutionDetail = operatorDetailPrefix + "an operator has resolved it as applied; " +
 		"if it was paid, add it to a statement for 'quorate effects match', and otherwise acknowledge it"
 )
 
+// readArchive sets p.resolutions and p.recordedGateways.
+func (p *pass) readArchive(done func(error)) { runSteps(done, p.readResolutions, p.readGateways) }
+
 func (p *pass) readResolutions(done func(error)) {
-	readArchiveRecords(p, "resolutions", &p.resolutions, done, func(ctx context.Context, sinceUnixNanos int64) ([]ledger.Resolution, error) {
+	readArchiveRecords(p, "operators' resolutions", &p.resolutions, done, func(ctx context.Context, sinceUnixNanos int64) ([]ledger.Resolution, error) {
 		return p.Archive.Client.ListResolutions(ctx, p.ClusterConfig, sinceUnixNanos)
 	})
 }
@@ -34,10 +37,10 @@ func readArchiveRecords[T any](p *pass, description string, target *T, done func
 		return
 	}
 	sinceUnixNanos := getRequiredPeriod(p.holds).sinceUnixNanos
-	p.Archive.RunTask(resolutionListTimeout, func(ctx context.Context) {
+	p.Archive.RunTask(archiveReadTimeout, func(ctx context.Context) {
 		records, err := read(ctx, sinceUnixNanos)
 		if err != nil {
-			err = fmt.Errorf("read the operators' %s from the archive: %w", description, err)
+			err = fmt.Errorf("read the %s from the archive: %w", description, err)
 		}
 		p.Loop.Post(func() {
 			*target = records
@@ -54,7 +57,7 @@ func (r *listingReader) addAppliedResolutions() {
 		}
 		body := []byte(resolution.AppliedBody)
 		if earlier := cmp.Or(r.batch[resolution.Key], r.kept[resolution.Key]); earlier == nil {
-			r.batch[resolution.Key] = &candidate{body: body, isUnlisted: true}
+			r.batch[resolution.Key] = &candidate{body: body, operatorDetail: appliedResolutionDetail}
 		} else if !executor.IsEqualJSON(earlier.body, body) {
 			earlier.isRepeated = true
 		}

@@ -67,12 +67,14 @@ func (l *leader) checkLostScopes() {
 	}
 }
 
-// markUncheckedScopes keeps matching from trusting a listing until the committed outboxes show any lost change of scope.
+// markUncheckedScopes keeps matching from trusting a listing until the committed outboxes show any lost change
+// of scope, and the hold covers any longer request timeout.
 func (l *leader) markUncheckedScopes(outboxes []*wire.OutboxState) {
 	l.checkLostScopes()
 	for _, outbox := range outboxes {
 		if hold := outbox.Hold; hold != nil {
-			hold.IsScopeUnchecked = outbox.ScopeChangedUnixNanos < hold.SinceUnixNanos && l.mayHaveLostScopes(hold.Gateway)
+			hold.IsScopeUnchecked = !l.extendForLostTimeout(hold) ||
+				outbox.ScopeChangedUnixNanos < hold.SinceUnixNanos && l.mayHaveLostScopes(hold.Gateway)
 			hold.IsLossKnown = l.isLossKnown(hold.Gateway)
 		}
 	}

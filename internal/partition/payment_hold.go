@@ -15,8 +15,9 @@ type paymentHolds struct {
 	// list is empty unless this replica leads.
 	list []*wire.PaymentHold
 	// isHolding publishes whether list has elements.
-	isHolding    atomic.Bool
-	archivedLoss archivedLoss
+	isHolding             atomic.Bool
+	archivedLoss          archivedLoss
+	timeoutCheckByGateway map[string]*timeoutCheck
 }
 
 // IsHoldingPayments reports whether this replica leads and has a payment hold. It is safe for concurrent use.

@@ -180,6 +180,7 @@ func TestUnknownResolutionsCoverAnIntentCreatedDuringAnEarlierHold(t *testing.T)
 	c.loseHistory(len(c.group.log))
 	c.call(c.newCommand("emit:a/1:new", "a/1"))
 	c.supplyStatement(matcher, coretest.Gateway)
+	c.acknowledgeUnlistedSource("no record of the lost period")
 	require.Equal(t, 1, c.countPayments())
 	require.EqualValues(t, 1, c.getOutbox().NeedsReviewCount)
 }

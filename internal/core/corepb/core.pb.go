@@ -2134,8 +2134,10 @@ type Metadata struct {
 	// From protocol 3: the last reports to peers and from peers, unless their byte_count was 0.
 	ReportedBacklogs []*SendBacklog `protobuf:"bytes,222,rep,name=reported_backlogs,json=reportedBacklogs,proto3" json:"reported_backlogs,omitempty"`
 	PeerBacklogs     []*SendBacklog `protobuf:"bytes,223,rep,name=peer_backlogs,json=peerBacklogs,proto3" json:"peer_backlogs,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The time of the first entry of protocol 3, if a cold start preceded it. An earlier release may have paid until then without a hold.
+	HoldUpgradeUnixNanos int64 `protobuf:"varint,260,opt,name=hold_upgrade_unix_nanos,json=holdUpgradeUnixNanos,proto3" json:"hold_upgrade_unix_nanos,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Metadata) Reset() {
@@ -2362,6 +2364,13 @@ func (x *Metadata) GetPeerBacklogs() []*SendBacklog {
 		return x.PeerBacklogs
 	}
 	return nil
+}
+
+func (x *Metadata) GetHoldUpgradeUnixNanos() int64 {
+	if x != nil {
+		return x.HoldUpgradeUnixNanos
+	}
+	return 0
 }
 
 // SendBacklog reports a module's share of a home's send queue, rounded down to 0 or to one of its limits.
@@ -4129,8 +4138,7 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\x12callee_code_hashes\x18F \x01(\fR\x10calleeCodeHashes\x12+\n" +
 	"\x11reference_version\x18P \x01(\x04R\x10referenceVersion\x12$\n" +
 	"\rretains_locks\x18\xca\x01 \x01(\bR\fretainsLocks\x12&\n" +
-	"\x0eis_rescheduled\x18\xcb\x01 \x01(\bR\risRescheduledJ\x06\b\xc8\x01\x10\xc9\x01J\x06\b\xc9\x01\x10\xca\x01\"\xcd\n" +
-	"\n" +
+	"\x0eis_rescheduled\x18\xcb\x01 \x01(\bR\risRescheduledJ\x06\b\xc8\x01\x10\xc9\x01J\x06\b\xc9\x01\x10\xca\x01\"\x85\v\n" +
 	"\bMetadata\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12$\n" +
 	"\x0elog_unix_nanos\x18\x02 \x01(\x03R\flogUnixNanos\x12(\n" +
@@ -4162,7 +4170,8 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\x15peer_fence_unix_nanos\x18\xdc\x01 \x01(\x03R\x12peerFenceUnixNanos\x12%\n" +
 	"\x0erun_unix_nanos\x18\xdd\x01 \x01(\x03R\frunUnixNanos\x12J\n" +
 	"\x11reported_backlogs\x18\xde\x01 \x03(\v2\x1c.quorate.core.v1.SendBacklogR\x10reportedBacklogs\x12B\n" +
-	"\rpeer_backlogs\x18\xdf\x01 \x03(\v2\x1c.quorate.core.v1.SendBacklogR\fpeerBacklogs\"e\n" +
+	"\rpeer_backlogs\x18\xdf\x01 \x03(\v2\x1c.quorate.core.v1.SendBacklogR\fpeerBacklogs\x126\n" +
+	"\x17hold_upgrade_unix_nanos\x18\x84\x02 \x01(\x03R\x14holdUpgradeUnixNanos\"e\n" +
 	"\vSendBacklog\x12#\n" +
 	"\rsender_module\x18\x01 \x01(\tR\fsenderModule\x12\x12\n" +
 	"\x04peer\x18\x02 \x01(\rR\x04peer\x12\x1d\n" +

@@ -861,6 +861,7 @@ func (m *Metadata) CloneVT() *Metadata {
 	r.DedupRetentionNanos = m.DedupRetentionNanos
 	r.PeerFenceUnixNanos = m.PeerFenceUnixNanos
 	r.RunUnixNanos = m.RunUnixNanos
+	r.HoldUpgradeUnixNanos = m.HoldUpgradeUnixNanos
 	if rhs := m.Sends; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *wirepb.SendQueueState }); ok {
 			r.Sends = vtpb.CloneVT()
@@ -3482,6 +3483,13 @@ func (m *Metadata) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HoldUpgradeUnixNanos != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HoldUpgradeUnixNanos))
+		i--
+		dAtA[i] = 0x10
+		i--
+		dAtA[i] = 0xa0
 	}
 	if len(m.PeerBacklogs) > 0 {
 		for iNdEx := len(m.PeerBacklogs) - 1; iNdEx >= 0; iNdEx-- {
@@ -6192,6 +6200,9 @@ func (m *Metadata) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.HoldUpgradeUnixNanos != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.HoldUpgradeUnixNanos))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -12425,6 +12436,25 @@ func (m *Metadata) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 260:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HoldUpgradeUnixNanos", wireType)
+			}
+			m.HoldUpgradeUnixNanos = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HoldUpgradeUnixNanos |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -21523,6 +21553,25 @@ func (m *Metadata) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 260:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HoldUpgradeUnixNanos", wireType)
+			}
+			m.HoldUpgradeUnixNanos = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HoldUpgradeUnixNanos |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

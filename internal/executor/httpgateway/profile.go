@@ -19,6 +19,7 @@ import (
 	"strings"
 
 	"github.com/nivara-health/quorate/internal/config"
+	"github.com/nivara-health/quorate/internal/wire"
 )
 
 const (
@@ -165,6 +166,14 @@ func (f *credentialFiles) buildTLSConfig() (*tls.Config, error) {
 func ComputeFirstScope(gateway *config.Gateway) (uint64, error) {
 	first := &config.Gateway{Name: gateway.Name, URL: gateway.URL, LookupURL: gateway.LookupURL}
 	return computeScope(first, "", &tls.Config{})
+}
+
+// ComputeScopeWithoutFiles returns the scope of gateway, or wire.ScopeUnknown if it depends on a credential file.
+func ComputeScopeWithoutFiles(gateway *config.Gateway) (uint64, error) {
+	if gateway.KeyScope == "" && gateway.BearerTokenFile+gateway.HeadersFile+gateway.CertificateFile != "" {
+		return wire.ScopeUnknown, nil
+	}
+	return computeScope(gateway, "", &tls.Config{})
 }
 
 // computeScope returns a fingerprint of all by which a gateway can tell callers apart. Its top bit is set.

@@ -40,6 +40,7 @@ type ArchiveClient interface {
 		ctx context.Context, partition group.ID, epochs []*corepb.Epoch, scan ledger.HomeScan,
 	) (ledger.HomeScan, error)
 	ListGatewayScopes(ctx context.Context, gateway string, sinceUnixNanos int64) ([]uint64, error)
+	ListRequestTimeouts(ctx context.Context, cluster *config.Cluster, sinceUnixNanos int64) (map[string]time.Duration, error)
 	RecordResolution(
 		ctx context.Context, cluster *config.Cluster, resolution ledger.Resolution, unixNanos int64, operationID []byte,
 	) error
