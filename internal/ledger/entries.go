@@ -76,7 +76,9 @@ func (r *entryReader) readLineage(ctx context.Context, lineage *Lineage) error {
 		if err := r.readEpoch(ctx, getEpochPrefix(r.partition, epoch.Id), endIndex); err != nil {
 			return err
 		}
-		if err := r.skipGap(requiredIndex); err != nil {
+		// An accepted gap may end in a later epoch, whose own check then decides.
+		mayEndLater := index+1 < len(lineage.Epochs) && len(r.acceptedGaps) > 0
+		if err := r.skipGap(requiredIndex); err != nil && !mayEndLater {
 			return err
 		}
 	}

@@ -210,3 +210,29 @@ func TestPartitionWithoutALedgerNeedsAnAcceptedGap(t *testing.T) {
 	require.NoError(t, p.archive.AcceptGap(t.Context(), 1, 0))
 	require.NoError(t, p.archive.CheckBegun(t.Context(), 2))
 }
+
+func TestAcceptedGapMaySpanEpochs(t *testing.T) {
+	p := newArchivedPartition(t, blobtest.NewDirectory(t))
+	p.beginEpoch(2)
+	p.runCommands(10)
+	p.archiveBacklog(0)
+	for _, name := range p.listSegmentNames() {
+		require.NoError(t, p.blobs.Delete(t.Context(), name))
+	}
+	require.ErrorIs(t, p.archive.CheckComplete(t.Context(), nil), ledger.ErrIncomplete)
+	require.NoError(t, p.archive.AcceptGap(t.Context(), 0, p.GetLedger().GetArchiveState().ArchivedIndex))
+	p.runCommands(10)
+	p.archiveBacklog(0)
+	require.NoError(t, p.archive.CheckComplete(t.Context(), nil))
+	require.ErrorIs(t, p.replayArchive(replay.Options{}).Err, ledger.ErrGap)
+}
+
+func TestLostEndOfAnEarlierEpochIsAGap(t *testing.T) {
+	p := newArchivedPartition(t, blobtest.NewDirectory(t))
+	names := p.listSegmentNames()
+	p.beginEpoch(2)
+	p.runCommands(10)
+	p.archiveBacklog(0)
+	require.NoError(t, p.blobs.Delete(t.Context(), names[len(names)-1]))
+	require.ErrorIs(t, p.archive.CheckComplete(t.Context(), nil), ledger.ErrIncomplete)
+}
