@@ -66,12 +66,10 @@ type instance struct {
 	gatewayClient *httpgateway.Client
 	archive       *checkpoint.Archive
 	ledgerArchive *ledger.Archive
-	// recordFounded returns once the archive has the record, or is closed.
+	// recordFounded is set at a first start. It returns once the archive has the record, or is closed.
 	recordFounded func()
 	successors    *successorWatch
 	node          *node.Node
-	// newClusterExpiry is the uptime until which the node answers newClusterPath.
-	newClusterExpiry time.Duration
 	// removedIDs is set before the node starts.
 	removedIDs []group.NodeID
 }
@@ -273,7 +271,6 @@ func (i *instance) createHandler(clientServer *server.Server) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("/", clientServer)
 	mux.Handle(transport.Path, i.transport)
-	mux.HandleFunc(newClusterPath, i.serveNewCluster)
 	return mux
 }
 
