@@ -34,5 +34,10 @@ An original that reaches its clients, but neither the archive nor the restored n
 the released runbook promises that commands continue through one. An outage beyond the lease stopped the whole cluster. The restored
 cluster cannot tell that original from a destroyed one, and must start.
 
+So no complete fix keeps that promise. In one execution the archive fails, and the original must acknowledge a command. In another, the original is cut off from the archive and from
+the machines of a restore. It receives the same messages in both, and so acknowledges the command in both. The restore receives the same as after the original's destruction, and so serves.
+
+A notice from the restored nodes to the old addresses would cover only an original that they can reach. It was not built: the operator can stop such an original, and old addresses may have new owners.
+
 The original's later commands are lost, and a retry of one on the restored cluster runs there. Only that run pays.
 The first test above has this as an expected failure.

@@ -9,7 +9,8 @@ Its `lost_after` was correct.
 
 **Fix.** None was built. The restore's only inputs are the backup and the archive. They are equal if the cluster was destroyed at T, and if it ran on
 and the archive's volume was reverted to a snapshot from T. The first case is what a restore is for, so it cannot refuse both.
-A copy that ends before the backup is refused.
+A copy that ends before the backup is refused. Further inputs cannot close the gap: the clock is the same in both cases, an original that was destroyed later answers no more than one destroyed at T,
+and neither case need have a later backup or payment.
 
 A copy of single files could be recognized, because its `ledger/identity` was stored after the backup. That does not show whether it is complete, and the manual
 tells operators to keep copies for a restore. Refusing them would only add a flag to each such restore.

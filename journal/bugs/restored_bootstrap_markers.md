@@ -29,4 +29,10 @@ No copy is deleted. If the nodes share that location, their configs, markers, di
 would refuse every new cluster. `TestKnownBugRestoredBootstrapMarkerFoundsGroupsWithoutTheArchive` shows it.
 
 Separate empty mount points can be told apart. Waiting until the location has most founders' votes did so, and was built and withdrawn: no node opened its port
-until most had started, which blocks a tool that starts one at a time, and one missing mount kept a new cluster of three from starting. Founding the groups but refusing requests until then was not tried.
+until most had started, which blocks a tool that starts one at a time, and one missing mount kept a new cluster of three from starting.
+
+Refusing requests after founding the groups was rejected by reasoning: a node that has its mount joins the empty groups, and can lead them.
+
+A second attempt is the commit "Found groups only on a location that most nodes have chosen", which the next commit reverts. A waiting node answers `/healthz`, and one without
+its mount follows a peer that has just found a new archive. Its test of three separate mount points fails without it and passes with it. But a lone founder then serves no metrics, so
+`TestNodeWithoutTokensAllowsOnlyMonitoring` fails. It changes every first start, and there was no time to mend that and run the end-to-end tests. **This fix is left to finish.**
