@@ -135,29 +135,3 @@ func (a *Archive) inferRestoreTimes(ctx context.Context, lineages []*Lineage) er
 	}
 	return nil
 }
-
-// FindDiscardingEpoch returns the last of epochs that began without entries that cluster has archived, or 0.
-func (a *Archive) FindDiscardingEpoch(
-	ctx context.Context, partition group.ID, epochs []*corepb.Epoch, cluster *config.Cluster,
-) (discardingID uint64, _ error) {
-	var lineages []*Lineage
-	err := a.usePinned(ctx, func(pinned *Archive) (err error) {
-		if lineages, err = pinned.readAllLineages(ctx, partition); err != nil {
-			return err
-		}
-		return pinned.CheckOwner(ctx, cluster)
-	})
-	_, restoreTime := config.SplitClusterID(cluster.ID)
-	for _, lineage := range lineages {
-		if lineage.RestoreTime != restoreTime || !lineage.isDiscardedBy(epochs) {
-			continue
-		}
-		// A lost epoch can have a greater ID than any that followed it.
-		index := slices.IndexFunc(epochs, func(epoch *corepb.Epoch) bool { return epoch.Id > lineage.GetEpochID() })
-		if index < 0 {
-			index = len(epochs) - 1
-		}
-		discardingID = max(discardingID, epochs[index].Id)
-	}
-	return discardingID, err
-}

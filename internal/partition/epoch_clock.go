@@ -1,49 +1,94 @@
 package partition
 
-// A cold start sets its fence by the nodes' clocks, which may all be slow. The IDs of lost commands are then
-// ahead of the log time, and refused, until the clocks are corrected. A process sees that correction as a
-// step against its monotonic clock, and from protocol 3 the fence moves by the same amount.
+// A cold start sets its fence by the nodes' clocks, which may all be slow. The IDs of lost commands are then ahead of
+// the log time, and refused, until the clocks are corrected or reach them. From protocol 3, two things move the fence:
+//
+//   - The epoch's age. A process notes at its first trusted reading when the epoch began on its monotonic clock, which no
+//     correction moves. Its first reading may follow the correction, so it also asks the other replicas.
+//   - The archive, if it holds lost entries that are stamped after the cold start.
+//
+// Every replica asks both as soon as it can, so that an election does not wait for them.
 
 import (
+	"context"
+	"slices"
 	"time"
 
 	"github.com/nivara-health/quorate/internal/core"
 	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/group"
 	"github.com/nivara-health/quorate/internal/version"
 )
 
-// minClockStepNanos exceeds the difference between two clocks that are both within the permitted skew.
-const minClockStepNanos = 2 * core.MaxClockSkewNanos
+const (
+	// minClockStepNanos exceeds the difference between two clocks that are both within the permitted skew.
+	minClockStepNanos = 2 * core.MaxClockSkewNanos
+	// epochAgeTimeout and lostTimeTimeout bound the wait for the replicas and for the archive. Later answers still count.
+	epochAgeTimeout = time.Second
+	lostTimeTimeout = 5 * time.Second
+	// maxLostTimeRetryDelay bounds the doubling delay after a failed read of the archive.
+	maxLostTimeRetryDelay = 30 * time.Second
+	// unarchivedPeriod exceeds the time by which a working archive trails the log.
+	unarchivedPeriod = 3 * time.Second
+)
 
-// epochClock follows the trusted clock's offset from the monotonic clock during one epoch.
+// epochClock is what a process knows of the true time of one epoch's cold start.
 type epochClock struct {
+	// epoch is 0 before the first trusted reading, which was at firstReadingTime.
 	epoch            uint64
-	firstOffsetNanos int64
-	// reportedUnixNanos is the latest corrected time of a cold start that a follower has sent.
-	reportedUnixNanos int64
+	firstReadingTime time.Duration
+	// startTime is the latest estimate of the cold start on the monotonic clock.
+	startTime time.Duration
+
+	askerID         uint64
+	nextRequestTime time.Duration
+	answeredNodes   []group.NodeID
+
+	// hasArchiveResult is true after the first answer or error.
+	hasAskedArchive, hasArchiveResult bool
+	// lostUntilUnixNanos is the end of the lost history, if the archive shows that it is after the cold start's time.
+	lostUntilUnixNanos int64
 }
 
-// observeStep returns how far the clock has stepped forward since its first reading in epoch.
-func (c *epochClock) observeStep(epoch uint64, unixNanos int64, elapsed time.Duration) (stepNanos int64) {
-	offsetNanos := unixNanos - int64(elapsed)
-	if c.epoch != epoch {
-		c.epoch, c.firstOffsetNanos = epoch, offsetNanos
+func (p *Partition) hasFence() bool { return p.machine.GetDedup().GetFenceUnixNanos() != 0 }
+
+func (p *Partition) mayCorrectFence() bool {
+	return p.hasFence() && p.getProtocolVersion() >= version.Third
+}
+
+// readClocks returns the trusted and the monotonic clock at one moment.
+func (p *Partition) readClocks() (unixNanos int64, elapsed time.Duration, isValid bool) {
+	elapsed = p.loop.GetElapsed()
+	unixNanos, isTrusted := p.config.ReadTrustedClock()
+	// A pause between the readings of the two clocks would look like a step.
+	return unixNanos, elapsed, isTrusted && p.loop.GetElapsed()-elapsed < busyTickInterval
+}
+
+// hasEpochClock takes the first reading in the current epoch if it can, and reports whether there is one.
+func (p *Partition) hasEpochClock() bool {
+	epochs := p.machine.GetLineage().ListEpochs()
+	last := epochs[len(epochs)-1]
+	if p.epochClock.epoch == last.Id {
+		return true
 	}
-	return offsetNanos - c.firstOffsetNanos
+	unixNanos, elapsed, isValid := p.readClocks()
+	if isValid {
+		p.epochClock = epochClock{
+			epoch: last.Id, firstReadingTime: elapsed, startTime: elapsed - time.Duration(unixNanos-last.UnixNanos),
+			askerID: p.loop.GetRandom().Uint64(),
+		}
+	}
+	return isValid
 }
 
 // getCorrectedEpochTime returns the value of Entry.corrected_epoch_unix_nanos, which is 0 unless the fence is too early.
 func (p *Partition) getCorrectedEpochTime() int64 {
-	epochs, corrected := p.machine.GetLineage().ListEpochs(), p.epochClock.reportedUnixNanos
-	if p.machine.GetDedup().GetFenceUnixNanos() == 0 || p.getProtocolVersion() < version.Third {
+	if !p.mayCorrectFence() || !p.hasEpochClock() {
 		return 0
 	}
-	startTime := p.loop.GetElapsed()
-	unixNanos, isTrusted := p.config.ReadTrustedClock()
-	// A pause between the readings of the two clocks would look like a step.
-	if isTrusted && p.loop.GetElapsed()-startTime < busyTickInterval {
-		last := epochs[len(epochs)-1]
-		corrected = max(corrected, last.UnixNanos+p.epochClock.observeStep(last.Id, unixNanos, startTime))
+	corrected := p.epochClock.lostUntilUnixNanos
+	if unixNanos, elapsed, isValid := p.readClocks(); isValid {
+		corrected = max(corrected, unixNanos-int64(elapsed-p.epochClock.startTime))
 	}
 	if corrected <= p.machine.GetFenceBase()+minClockStepNanos {
 		return 0
@@ -51,16 +96,101 @@ func (p *Partition) getCorrectedEpochTime() int64 {
 	return corrected
 }
 
-// reportCorrectedEpochTime informs a leader that has seen no step, because its own clock was right or its process is new.
-func (p *Partition) reportCorrectedEpochTime() {
-	if corrected := p.getCorrectedEpochTime(); corrected != 0 && p.status.Leader != 0 && p.status.Leader != p.config.NodeID {
-		p.sendPeerMessage(p.status.Leader, p.config.ID, &corepb.PeerMessage{CorrectedEpochUnixNanos: corrected})
+// getEpochClockReason says why the fence may still be too early, or is empty.
+func (p *Partition) getEpochClockReason() string {
+	const checkReason = "the partition has had a cold start, and this replica is checking its time"
+	if !p.mayCorrectFence() {
+		return ""
+	}
+	if !p.hasEpochClock() {
+		return checkReason
+	}
+	c := &p.epochClock
+	switch waited := p.loop.GetElapsed() - c.firstReadingTime; {
+	case c.lostUntilUnixNanos > p.machine.GetFenceBase()+minClockStepNanos:
+		return "the clocks of the cold start were behind the lost entries in the archive; correct them, or wait until " +
+			time.Unix(0, c.lostUntilUnixNanos).UTC().Format(time.RFC3339)
+	case waited < epochAgeTimeout && slices.ContainsFunc(p.status.Voters, p.awaitsEpochAge),
+		waited < lostTimeTimeout && p.config.Archive != nil && !c.hasArchiveResult:
+		return checkReason
+	}
+	return ""
+}
+
+func (p *Partition) awaitsEpochAge(node group.NodeID) bool {
+	return node != p.config.NodeID && !slices.Contains(p.epochClock.answeredNodes, node)
+}
+
+// checkEpochClock runs at each tick, and asks whoever has not answered.
+func (p *Partition) checkEpochClock() {
+	if !p.hasFence() || !p.hasEpochClock() || !p.mayCorrectFence() {
+		return
+	}
+	c, now := &p.epochClock, p.loop.GetElapsed()
+	if !c.hasAskedArchive && p.config.Archive != nil {
+		c.hasAskedArchive = true
+		p.findLostTime(p.machine.GetLineage().ListEpochs(), lossCheckRetryDelay)
+	}
+	if now < c.nextRequestTime {
+		return
+	}
+	for _, node := range p.status.Voters {
+		if p.awaitsEpochAge(node) {
+			c.nextRequestTime = now + min(max(now-c.firstReadingTime, busyTickInterval), idleTickInterval)
+			request := &corepb.EpochAge{Epoch: c.epoch, AskerId: c.askerID, RequestElapsedNanos: int64(now)}
+			p.sendReplicaMessage(node, &corepb.PeerMessage{EpochAge: request})
+		}
 	}
 }
 
-// receiveCorrectedEpochTime ignores a time in the future, which only a wrong clock can have computed.
-func (p *Partition) receiveCorrectedEpochTime(corrected int64) {
-	if unixNanos, isTrusted := p.config.ReadTrustedClock(); isTrusted && corrected < unixNanos {
-		p.epochClock.reportedUnixNanos = max(p.epochClock.reportedUnixNanos, corrected)
+// receiveEpochAge needs no trusted clock. It counts a reply's age from the request, so a delay never looks like a step.
+func (p *Partition) receiveEpochAge(from group.NodeID, message *corepb.EpochAge) {
+	if message.Epoch != p.machine.GetLineage().GetEpoch() {
+		return
 	}
+	c, now := &p.epochClock, p.loop.GetElapsed()
+	if !message.IsReply {
+		if message.IsReply = true; c.epoch == message.Epoch {
+			message.AgeNanos = int64(now - c.startTime)
+		}
+		p.sendReplicaMessage(from, &corepb.PeerMessage{EpochAge: message})
+		return
+	}
+	if c.epoch != message.Epoch || c.askerID != message.AskerId {
+		return
+	}
+	requestTime := time.Duration(message.RequestElapsedNanos)
+	if message.AgeNanos != 0 {
+		c.startTime = max(c.startTime, requestTime-time.Duration(message.AgeNanos))
+	}
+	// A slow request has hidden as much of a step, so it is repeated.
+	if int64(now-requestTime) <= core.MaxClockSkewNanos && p.awaitsEpochAge(from) {
+		c.answeredNodes = append(c.answeredNodes, from)
+	}
+}
+
+// findLostTime reads the archive until it succeeds, or the last of epochs has ended.
+func (p *Partition) findLostTime(epochs []*corepb.Epoch, retryDelay time.Duration) {
+	c, askerID := &p.epochClock, p.epochClock.askerID
+	p.config.Archive.RunTask(lossCheckTimeout, func(ctx context.Context) {
+		unixNanos, err := p.config.Archive.Client.FindLostTime(ctx, p.config.ID, epochs, p.config.Cluster)
+		p.loop.Post(func() {
+			if c.askerID != askerID {
+				return
+			}
+			if err != nil && !c.hasArchiveResult {
+				p.config.Logger.Warn("cannot compare the time of the cold start with the archive", "partition", p.config.ID, "error", err)
+			}
+			if c.hasArchiveResult = true; unixNanos != 0 {
+				c.lostUntilUnixNanos = max(c.lostUntilUnixNanos, unixNanos+int64(unarchivedPeriod))
+			}
+			if err != nil {
+				p.loop.PostAfter(retryDelay, func() {
+					if c.askerID == askerID {
+						p.findLostTime(epochs, min(2*retryDelay, maxLostTimeRetryDelay))
+					}
+				})
+			}
+		})
+	})
 }

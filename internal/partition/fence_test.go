@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nivara-health/quorate/internal/core/coretest"
 	"github.com/nivara-health/quorate/internal/wire"
 )
 
@@ -77,24 +76,4 @@ func TestUndeclaredReadDoesNotMeetTheFenceOfAnotherPartition(t *testing.T) {
 	renewed := c.newCommand("get:b/1:a add:a/1:a", "a/1")
 	renewed.HasRenewableId = true
 	c.requireResult("- 1", c.call(renewed))
-}
-
-func TestFollowerReportsTheCorrectionThatItsLeaderHasNotSeen(t *testing.T) {
-	c := newTestCluster(t, 1, 1, 3)
-	g := c.groups[0]
-	g.rollBack(len(g.log))
-	g.beginEpoch(2)
-	c.RunFor(10 * time.Second)
-	newCommandAt := func(offset time.Duration) *wire.Request {
-		command := c.newCommand("add:a/1:a", "a/1")
-		command.GetCommand().Id = coretest.MakeID(c.GetUnixNanos()+int64(offset), c.lastSerial)
-		return command
-	}
-	for _, replica := range g.replicas {
-		replica.config.ReadTrustedClock = func() (int64, bool) { return c.GetUnixNanos() + int64(time.Minute), true }
-	}
-	g.getLeader().epochClock = epochClock{}
-	c.RunFor(2 * idleTickInterval)
-	require.Equal(t, wire.Code_CODE_TOO_OLD, c.call(newCommandAt(45*time.Second)).Code)
-	c.requireResult("1", c.call(newCommandAt(55*time.Second)))
 }

@@ -212,8 +212,8 @@ func (p *Partition) Receive(from group.NodeID, payload []byte) {
 			p.leaveEpoch(message.EndedEpoch)
 		case message.DigestReport != nil:
 			p.digests.receiveDigestReport(from, message.DigestReport, message.ReplyRequested)
-		case message.CorrectedEpochUnixNanos != 0:
-			p.receiveCorrectedEpochTime(message.CorrectedEpochUnixNanos)
+		case message.EpochAge != nil:
+			p.receiveEpochAge(from, message.EpochAge)
 		case message.ReadCheckRequest != nil:
 			p.readWitness.receiveRequest(from, message.ReadCheckRequest)
 		case message.ReadCheckReply != nil:
@@ -264,6 +264,8 @@ func (p *Partition) getUnreadyReason() string {
 		return reason
 	case !trusted:
 		return "the leader's clock is not trusted"
+	case p.getEpochClockReason() != "":
+		return p.getEpochClockReason()
 	case unixNanos <= p.machine.GetDedup().GetFenceUnixNanos() || p.machine.HasProvisionalFence():
 		return "the partition has had a cold start and waits for its fence to pass"
 	}

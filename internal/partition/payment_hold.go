@@ -33,7 +33,7 @@ func (p *Partition) listPaymentHolds() (holds []*wire.PaymentHold) {
 		if !found {
 			continue
 		}
-		until := loss.UntilUnixNanos + int64(matching.GetSettlingTime(gateway))
+		until := max(loss.UntilUnixNanos, p.epochClock.lostUntilUnixNanos) + int64(matching.GetSettlingTime(gateway))
 		if p.isHoldOfRestore(loss) {
 			until += int64(supersededStopTime)
 		}

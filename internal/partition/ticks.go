@@ -71,6 +71,7 @@ func (p *Partition) runBusyTick() {
 	if p.machine == nil {
 		return
 	}
+	p.checkEpochClock()
 	p.updateReadiness()
 	p.wakeLockWaiters()
 	p.wakeSessionWaiters()
@@ -91,7 +92,7 @@ func (p *Partition) runIdleTick() {
 	if p.machine == nil {
 		return
 	}
-	p.reportCorrectedEpochTime()
+	p.checkEpochClock()
 	p.digests.pollDigests(p.digests.tracker.ListDifferingPeers()) // A diverged peer then polls the others.
 	if p.status.CaughtUp && p.machine != nil {
 		p.verifier.AnnounceKey(p.status.Leader)

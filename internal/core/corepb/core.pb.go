@@ -3471,10 +3471,9 @@ type PeerMessage struct {
 	CommitRequested  bool              `protobuf:"varint,35,opt,name=commit_requested,json=commitRequested,proto3" json:"commit_requested,omitempty"`
 	ReadCheckRequest *ReadCheckRequest `protobuf:"bytes,50,opt,name=read_check_request,json=readCheckRequest,proto3" json:"read_check_request,omitempty"`
 	ReadCheckReply   *ReadCheckReply   `protobuf:"bytes,51,opt,name=read_check_reply,json=readCheckReply,proto3" json:"read_check_reply,omitempty"`
-	// A follower's value for Entry.corrected_epoch_unix_nanos.
-	CorrectedEpochUnixNanos int64 `protobuf:"varint,52,opt,name=corrected_epoch_unix_nanos,json=correctedEpochUnixNanos,proto3" json:"corrected_epoch_unix_nanos,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	EpochAge         *EpochAge         `protobuf:"bytes,53,opt,name=epoch_age,json=epochAge,proto3" json:"epoch_age,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *PeerMessage) Reset() {
@@ -3605,9 +3604,88 @@ func (x *PeerMessage) GetReadCheckReply() *ReadCheckReply {
 	return nil
 }
 
-func (x *PeerMessage) GetCorrectedEpochUnixNanos() int64 {
+func (x *PeerMessage) GetEpochAge() *EpochAge {
 	if x != nil {
-		return x.CorrectedEpochUnixNanos
+		return x.EpochAge
+	}
+	return nil
+}
+
+// EpochAge asks a replica how long ago its epoch began, or with is_reply answers that. Protocol 3.
+type EpochAge struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The asking process, and its monotonic clock at the request.
+	AskerId             uint64 `protobuf:"fixed64,2,opt,name=asker_id,json=askerId,proto3" json:"asker_id,omitempty"`
+	RequestElapsedNanos int64  `protobuf:"varint,3,opt,name=request_elapsed_nanos,json=requestElapsedNanos,proto3" json:"request_elapsed_nanos,omitempty"`
+	IsReply             bool   `protobuf:"varint,4,opt,name=is_reply,json=isReply,proto3" json:"is_reply,omitempty"`
+	// 0 if the replica does not know.
+	AgeNanos      int64 `protobuf:"varint,5,opt,name=age_nanos,json=ageNanos,proto3" json:"age_nanos,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EpochAge) Reset() {
+	*x = EpochAge{}
+	mi := &file_internal_core_corepb_core_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EpochAge) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EpochAge) ProtoMessage() {}
+
+func (x *EpochAge) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_corepb_core_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EpochAge.ProtoReflect.Descriptor instead.
+func (*EpochAge) Descriptor() ([]byte, []int) {
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *EpochAge) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *EpochAge) GetAskerId() uint64 {
+	if x != nil {
+		return x.AskerId
+	}
+	return 0
+}
+
+func (x *EpochAge) GetRequestElapsedNanos() int64 {
+	if x != nil {
+		return x.RequestElapsedNanos
+	}
+	return 0
+}
+
+func (x *EpochAge) GetIsReply() bool {
+	if x != nil {
+		return x.IsReply
+	}
+	return false
+}
+
+func (x *EpochAge) GetAgeNanos() int64 {
+	if x != nil {
+		return x.AgeNanos
 	}
 	return 0
 }
@@ -3623,7 +3701,7 @@ type ReadSet struct {
 
 func (x *ReadSet) Reset() {
 	*x = ReadSet{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[34]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3635,7 +3713,7 @@ func (x *ReadSet) String() string {
 func (*ReadSet) ProtoMessage() {}
 
 func (x *ReadSet) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[34]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3648,7 +3726,7 @@ func (x *ReadSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadSet.ProtoReflect.Descriptor instead.
 func (*ReadSet) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{34}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ReadSet) GetReads() []*Read {
@@ -3678,7 +3756,7 @@ type ReadCheckRequest struct {
 
 func (x *ReadCheckRequest) Reset() {
 	*x = ReadCheckRequest{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[35]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3690,7 +3768,7 @@ func (x *ReadCheckRequest) String() string {
 func (*ReadCheckRequest) ProtoMessage() {}
 
 func (x *ReadCheckRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[35]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3703,7 +3781,7 @@ func (x *ReadCheckRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadCheckRequest.ProtoReflect.Descriptor instead.
 func (*ReadCheckRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{35}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ReadCheckRequest) GetId() uint64 {
@@ -3746,7 +3824,7 @@ type ReadCheckReply struct {
 
 func (x *ReadCheckReply) Reset() {
 	*x = ReadCheckReply{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[36]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3758,7 +3836,7 @@ func (x *ReadCheckReply) String() string {
 func (*ReadCheckReply) ProtoMessage() {}
 
 func (x *ReadCheckReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[36]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3771,7 +3849,7 @@ func (x *ReadCheckReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadCheckReply.ProtoReflect.Descriptor instead.
 func (*ReadCheckReply) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{36}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ReadCheckReply) GetId() uint64 {
@@ -3805,7 +3883,7 @@ type SignatureRequest struct {
 
 func (x *SignatureRequest) Reset() {
 	*x = SignatureRequest{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[37]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3817,7 +3895,7 @@ func (x *SignatureRequest) String() string {
 func (*SignatureRequest) ProtoMessage() {}
 
 func (x *SignatureRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[37]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3830,7 +3908,7 @@ func (x *SignatureRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignatureRequest.ProtoReflect.Descriptor instead.
 func (*SignatureRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{37}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *SignatureRequest) GetText() string {
@@ -3852,7 +3930,7 @@ type SignatureReply struct {
 
 func (x *SignatureReply) Reset() {
 	*x = SignatureReply{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[38]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3864,7 +3942,7 @@ func (x *SignatureReply) String() string {
 func (*SignatureReply) ProtoMessage() {}
 
 func (x *SignatureReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[38]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3877,7 +3955,7 @@ func (x *SignatureReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignatureReply.ProtoReflect.Descriptor instead.
 func (*SignatureReply) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{38}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *SignatureReply) GetVerifierKey() string {
@@ -3913,7 +3991,7 @@ type DigestReport struct {
 
 func (x *DigestReport) Reset() {
 	*x = DigestReport{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[39]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3925,7 +4003,7 @@ func (x *DigestReport) String() string {
 func (*DigestReport) ProtoMessage() {}
 
 func (x *DigestReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[39]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3938,7 +4016,7 @@ func (x *DigestReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DigestReport.ProtoReflect.Descriptor instead.
 func (*DigestReport) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{39}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *DigestReport) GetEpoch() uint64 {
@@ -4255,7 +4333,7 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\rStoredMessage\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\fR\amessage\x12#\n" +
-	"\rsender_module\x18Z \x01(\tR\fsenderModule\"\xc3\x06\n" +
+	"\rsender_module\x18Z \x01(\tR\fsenderModule\"\xbe\x06\n" +
 	"\vPeerMessage\x12B\n" +
 	"\rchannel_batch\x18\x01 \x01(\v2\x1d.quorate.core.v1.ChannelBatchR\fchannelBatch\x12%\n" +
 	"\x0ereceiver_epoch\x18\x02 \x01(\x04R\rreceiverEpoch\x12'\n" +
@@ -4272,8 +4350,14 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"endedEpoch\x12)\n" +
 	"\x10commit_requested\x18# \x01(\bR\x0fcommitRequested\x12O\n" +
 	"\x12read_check_request\x182 \x01(\v2!.quorate.core.v1.ReadCheckRequestR\x10readCheckRequest\x12I\n" +
-	"\x10read_check_reply\x183 \x01(\v2\x1f.quorate.core.v1.ReadCheckReplyR\x0ereadCheckReply\x12;\n" +
-	"\x1acorrected_epoch_unix_nanos\x184 \x01(\x03R\x17correctedEpochUnixNanos\"N\n" +
+	"\x10read_check_reply\x183 \x01(\v2\x1f.quorate.core.v1.ReadCheckReplyR\x0ereadCheckReply\x126\n" +
+	"\tepoch_age\x185 \x01(\v2\x19.quorate.core.v1.EpochAgeR\bepochAge\"\xa7\x01\n" +
+	"\bEpochAge\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x19\n" +
+	"\basker_id\x18\x02 \x01(\x06R\aaskerId\x122\n" +
+	"\x15request_elapsed_nanos\x18\x03 \x01(\x03R\x13requestElapsedNanos\x12\x19\n" +
+	"\bis_reply\x18\x04 \x01(\bR\aisReply\x12\x1b\n" +
+	"\tage_nanos\x18\x05 \x01(\x03R\bageNanos\"N\n" +
 	"\aReadSet\x12+\n" +
 	"\x05reads\x18\x01 \x03(\v2\x15.quorate.core.v1.ReadR\x05reads\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\x06R\x06digest\"\x83\x01\n" +
@@ -4332,7 +4416,7 @@ func file_internal_core_corepb_core_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_core_corepb_core_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_core_corepb_core_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
+var file_internal_core_corepb_core_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
 var file_internal_core_corepb_core_proto_goTypes = []any{
 	(ReferenceNotice)(0),         // 0: quorate.core.v1.ReferenceNotice
 	(OutcomeStatus)(0),           // 1: quorate.core.v1.OutcomeStatus
@@ -4371,38 +4455,39 @@ var file_internal_core_corepb_core_proto_goTypes = []any{
 	(*Channel)(nil),              // 34: quorate.core.v1.Channel
 	(*StoredMessage)(nil),        // 35: quorate.core.v1.StoredMessage
 	(*PeerMessage)(nil),          // 36: quorate.core.v1.PeerMessage
-	(*ReadSet)(nil),              // 37: quorate.core.v1.ReadSet
-	(*ReadCheckRequest)(nil),     // 38: quorate.core.v1.ReadCheckRequest
-	(*ReadCheckReply)(nil),       // 39: quorate.core.v1.ReadCheckReply
-	(*SignatureRequest)(nil),     // 40: quorate.core.v1.SignatureRequest
-	(*SignatureReply)(nil),       // 41: quorate.core.v1.SignatureReply
-	(*DigestReport)(nil),         // 42: quorate.core.v1.DigestReport
-	(*wire.Command)(nil),         // 43: quorate.v1.Command
-	(*wire.Query)(nil),           // 44: quorate.v1.Query
-	(*wire.EffectResult)(nil),    // 45: quorate.v1.EffectResult
-	(*wire.EffectOperation)(nil), // 46: quorate.v1.EffectOperation
-	(*wire.StageModule)(nil),     // 47: quorate.v1.StageModule
-	(*wire.ActivateModule)(nil),  // 48: quorate.v1.ActivateModule
-	(*wire.ScopeChange)(nil),     // 49: quorate.v1.ScopeChange
-	(*wire.SendFailure)(nil),     // 50: quorate.v1.SendFailure
-	(*wire.CausePeriod)(nil),     // 51: quorate.v1.CausePeriod
-	(*wire.Rejection)(nil),       // 52: quorate.v1.Rejection
-	(*wire.Intent)(nil),          // 53: quorate.v1.Intent
-	(*wire.SendQueueState)(nil),  // 54: quorate.v1.SendQueueState
-	(*wire.ArchiveState)(nil),    // 55: quorate.v1.ArchiveState
-	(*wire.Receipt)(nil),         // 56: quorate.v1.Receipt
+	(*EpochAge)(nil),             // 37: quorate.core.v1.EpochAge
+	(*ReadSet)(nil),              // 38: quorate.core.v1.ReadSet
+	(*ReadCheckRequest)(nil),     // 39: quorate.core.v1.ReadCheckRequest
+	(*ReadCheckReply)(nil),       // 40: quorate.core.v1.ReadCheckReply
+	(*SignatureRequest)(nil),     // 41: quorate.core.v1.SignatureRequest
+	(*SignatureReply)(nil),       // 42: quorate.core.v1.SignatureReply
+	(*DigestReport)(nil),         // 43: quorate.core.v1.DigestReport
+	(*wire.Command)(nil),         // 44: quorate.v1.Command
+	(*wire.Query)(nil),           // 45: quorate.v1.Query
+	(*wire.EffectResult)(nil),    // 46: quorate.v1.EffectResult
+	(*wire.EffectOperation)(nil), // 47: quorate.v1.EffectOperation
+	(*wire.StageModule)(nil),     // 48: quorate.v1.StageModule
+	(*wire.ActivateModule)(nil),  // 49: quorate.v1.ActivateModule
+	(*wire.ScopeChange)(nil),     // 50: quorate.v1.ScopeChange
+	(*wire.SendFailure)(nil),     // 51: quorate.v1.SendFailure
+	(*wire.CausePeriod)(nil),     // 52: quorate.v1.CausePeriod
+	(*wire.Rejection)(nil),       // 53: quorate.v1.Rejection
+	(*wire.Intent)(nil),          // 54: quorate.v1.Intent
+	(*wire.SendQueueState)(nil),  // 55: quorate.v1.SendQueueState
+	(*wire.ArchiveState)(nil),    // 56: quorate.v1.ArchiveState
+	(*wire.Receipt)(nil),         // 57: quorate.v1.Receipt
 }
 var file_internal_core_corepb_core_proto_depIdxs = []int32{
 	4,  // 0: quorate.core.v1.Entry.items:type_name -> quorate.core.v1.Item
-	43, // 1: quorate.core.v1.Item.command:type_name -> quorate.v1.Command
-	44, // 2: quorate.core.v1.Item.query:type_name -> quorate.v1.Query
+	44, // 1: quorate.core.v1.Item.command:type_name -> quorate.v1.Command
+	45, // 2: quorate.core.v1.Item.query:type_name -> quorate.v1.Query
 	9,  // 3: quorate.core.v1.Item.channel_batch:type_name -> quorate.core.v1.ChannelBatch
-	45, // 4: quorate.core.v1.Item.effect_result:type_name -> quorate.v1.EffectResult
-	46, // 5: quorate.core.v1.Item.effect_operation:type_name -> quorate.v1.EffectOperation
-	47, // 6: quorate.core.v1.Item.stage_module:type_name -> quorate.v1.StageModule
-	48, // 7: quorate.core.v1.Item.activate_module:type_name -> quorate.v1.ActivateModule
+	46, // 4: quorate.core.v1.Item.effect_result:type_name -> quorate.v1.EffectResult
+	47, // 5: quorate.core.v1.Item.effect_operation:type_name -> quorate.v1.EffectOperation
+	48, // 6: quorate.core.v1.Item.stage_module:type_name -> quorate.v1.StageModule
+	49, // 7: quorate.core.v1.Item.activate_module:type_name -> quorate.v1.ActivateModule
 	7,  // 8: quorate.core.v1.Item.reservation:type_name -> quorate.core.v1.Reservation
-	49, // 9: quorate.core.v1.Item.scope_change:type_name -> quorate.v1.ScopeChange
+	50, // 9: quorate.core.v1.Item.scope_change:type_name -> quorate.v1.ScopeChange
 	6,  // 10: quorate.core.v1.Item.signed_note:type_name -> quorate.core.v1.SignedNote
 	5,  // 11: quorate.core.v1.Item.archive_mark:type_name -> quorate.core.v1.ArchiveMark
 	27, // 12: quorate.core.v1.Item.full_scrub_step:type_name -> quorate.core.v1.FullScrubStep
@@ -4417,12 +4502,12 @@ var file_internal_core_corepb_core_proto_depIdxs = []int32{
 	0,  // 21: quorate.core.v1.ChannelMessage.reference_notice:type_name -> quorate.core.v1.ReferenceNotice
 	20, // 22: quorate.core.v1.ChannelMessage.send_backlog:type_name -> quorate.core.v1.SendBacklog
 	17, // 23: quorate.core.v1.ReferenceUpdate.rows:type_name -> quorate.core.v1.Row
-	43, // 24: quorate.core.v1.Send.command:type_name -> quorate.v1.Command
-	50, // 25: quorate.core.v1.Send.failure:type_name -> quorate.v1.SendFailure
+	44, // 24: quorate.core.v1.Send.command:type_name -> quorate.v1.Command
+	51, // 25: quorate.core.v1.Send.failure:type_name -> quorate.v1.SendFailure
 	12, // 26: quorate.core.v1.Send.rejection_notice:type_name -> quorate.core.v1.Send
 	13, // 27: quorate.core.v1.Send.throttled_attempt:type_name -> quorate.core.v1.Attempt
-	51, // 28: quorate.core.v1.Send.cause_periods:type_name -> quorate.v1.CausePeriod
-	43, // 29: quorate.core.v1.Attempt.command:type_name -> quorate.v1.Command
+	52, // 28: quorate.core.v1.Send.cause_periods:type_name -> quorate.v1.CausePeriod
+	44, // 29: quorate.core.v1.Attempt.command:type_name -> quorate.v1.Command
 	16, // 30: quorate.core.v1.Attempt.discovered:type_name -> quorate.core.v1.Read
 	16, // 31: quorate.core.v1.Attempt.fetched:type_name -> quorate.core.v1.Read
 	15, // 32: quorate.core.v1.Attempt.first_run:type_name -> quorate.core.v1.RunInputs
@@ -4431,21 +4516,21 @@ var file_internal_core_corepb_core_proto_depIdxs = []int32{
 	17, // 35: quorate.core.v1.Read.rows:type_name -> quorate.core.v1.Row
 	1,  // 36: quorate.core.v1.Outcome.status:type_name -> quorate.core.v1.OutcomeStatus
 	16, // 37: quorate.core.v1.Outcome.missing_read:type_name -> quorate.core.v1.Read
-	52, // 38: quorate.core.v1.Outcome.rejection:type_name -> quorate.v1.Rejection
+	53, // 38: quorate.core.v1.Outcome.rejection:type_name -> quorate.v1.Rejection
 	17, // 39: quorate.core.v1.Outcome.writes:type_name -> quorate.core.v1.Row
-	53, // 40: quorate.core.v1.Outcome.intents:type_name -> quorate.v1.Intent
+	54, // 40: quorate.core.v1.Outcome.intents:type_name -> quorate.v1.Intent
 	15, // 41: quorate.core.v1.Outcome.missing_read_run:type_name -> quorate.core.v1.RunInputs
 	12, // 42: quorate.core.v1.Outcome.sends:type_name -> quorate.core.v1.Send
-	54, // 43: quorate.core.v1.Metadata.sends:type_name -> quorate.v1.SendQueueState
-	55, // 44: quorate.core.v1.Metadata.archive:type_name -> quorate.v1.ArchiveState
+	55, // 43: quorate.core.v1.Metadata.sends:type_name -> quorate.v1.SendQueueState
+	56, // 44: quorate.core.v1.Metadata.archive:type_name -> quorate.v1.ArchiveState
 	23, // 45: quorate.core.v1.Metadata.run_debts:type_name -> quorate.core.v1.RunDebt
 	24, // 46: quorate.core.v1.Metadata.dedup_collection:type_name -> quorate.core.v1.DedupCollection
 	22, // 47: quorate.core.v1.Metadata.references:type_name -> quorate.core.v1.ReferenceState
 	21, // 48: quorate.core.v1.Metadata.forwarded_sends:type_name -> quorate.core.v1.ForwardedSends
 	20, // 49: quorate.core.v1.Metadata.reported_backlogs:type_name -> quorate.core.v1.SendBacklog
 	20, // 50: quorate.core.v1.Metadata.peer_backlogs:type_name -> quorate.core.v1.SendBacklog
-	56, // 51: quorate.core.v1.DedupRecord.receipt:type_name -> quorate.v1.Receipt
-	52, // 52: quorate.core.v1.DedupRecord.rejection:type_name -> quorate.v1.Rejection
+	57, // 51: quorate.core.v1.DedupRecord.receipt:type_name -> quorate.v1.Receipt
+	53, // 52: quorate.core.v1.DedupRecord.rejection:type_name -> quorate.v1.Rejection
 	13, // 53: quorate.core.v1.Hold.attempt:type_name -> quorate.core.v1.Attempt
 	10, // 54: quorate.core.v1.Waiter.message:type_name -> quorate.core.v1.ChannelMessage
 	8,  // 55: quorate.core.v1.Channel.sent:type_name -> quorate.core.v1.ChannelCursor
@@ -4453,18 +4538,19 @@ var file_internal_core_corepb_core_proto_depIdxs = []int32{
 	8,  // 57: quorate.core.v1.Channel.received:type_name -> quorate.core.v1.ChannelCursor
 	9,  // 58: quorate.core.v1.PeerMessage.channel_batch:type_name -> quorate.core.v1.ChannelBatch
 	2,  // 59: quorate.core.v1.PeerMessage.hop:type_name -> quorate.core.v1.Hop
-	42, // 60: quorate.core.v1.PeerMessage.digest_report:type_name -> quorate.core.v1.DigestReport
-	40, // 61: quorate.core.v1.PeerMessage.signature_request:type_name -> quorate.core.v1.SignatureRequest
-	41, // 62: quorate.core.v1.PeerMessage.signature_reply:type_name -> quorate.core.v1.SignatureReply
-	38, // 63: quorate.core.v1.PeerMessage.read_check_request:type_name -> quorate.core.v1.ReadCheckRequest
-	39, // 64: quorate.core.v1.PeerMessage.read_check_reply:type_name -> quorate.core.v1.ReadCheckReply
-	16, // 65: quorate.core.v1.ReadSet.reads:type_name -> quorate.core.v1.Read
-	37, // 66: quorate.core.v1.ReadCheckRequest.read_set:type_name -> quorate.core.v1.ReadSet
-	67, // [67:67] is the sub-list for method output_type
-	67, // [67:67] is the sub-list for method input_type
-	67, // [67:67] is the sub-list for extension type_name
-	67, // [67:67] is the sub-list for extension extendee
-	0,  // [0:67] is the sub-list for field type_name
+	43, // 60: quorate.core.v1.PeerMessage.digest_report:type_name -> quorate.core.v1.DigestReport
+	41, // 61: quorate.core.v1.PeerMessage.signature_request:type_name -> quorate.core.v1.SignatureRequest
+	42, // 62: quorate.core.v1.PeerMessage.signature_reply:type_name -> quorate.core.v1.SignatureReply
+	39, // 63: quorate.core.v1.PeerMessage.read_check_request:type_name -> quorate.core.v1.ReadCheckRequest
+	40, // 64: quorate.core.v1.PeerMessage.read_check_reply:type_name -> quorate.core.v1.ReadCheckReply
+	37, // 65: quorate.core.v1.PeerMessage.epoch_age:type_name -> quorate.core.v1.EpochAge
+	16, // 66: quorate.core.v1.ReadSet.reads:type_name -> quorate.core.v1.Read
+	38, // 67: quorate.core.v1.ReadCheckRequest.read_set:type_name -> quorate.core.v1.ReadSet
+	68, // [68:68] is the sub-list for method output_type
+	68, // [68:68] is the sub-list for method input_type
+	68, // [68:68] is the sub-list for extension type_name
+	68, // [68:68] is the sub-list for extension extendee
+	0,  // [0:68] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_corepb_core_proto_init() }
@@ -4501,7 +4587,7 @@ func file_internal_core_corepb_core_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_corepb_core_proto_rawDesc), len(file_internal_core_corepb_core_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   40,
+			NumMessages:   41,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -50,6 +50,7 @@ type ArchiveClient interface {
 	FindDiscardingEpoch(
 		ctx context.Context, partition group.ID, epochs []*corepb.Epoch, cluster *config.Cluster,
 	) (uint64, error)
+	FindLostTime(ctx context.Context, partition group.ID, epochs []*corepb.Epoch, cluster *config.Cluster) (int64, error)
 }
 
 // Archive is where a node's partitions keep their ledgers.

@@ -1,0 +1,116 @@
+package ledger
+
+// This file finds the archived entries that the cold starts of a running cluster have lost.
+
+import (
+	"context"
+	"slices"
+
+	"github.com/nivara-health/quorate/internal/config"
+	"github.com/nivara-health/quorate/internal/core"
+	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/group"
+)
+
+// discardedEpoch has archived entries without which successor began.
+type discardedEpoch struct {
+	id        uint64
+	successor *corepb.Epoch
+}
+
+// listDiscardedEpochs returns the epochs of cluster with archived entries that the history of epochs lacks.
+func (a *Archive) listDiscardedEpochs(
+	ctx context.Context, partition group.ID, epochs []*corepb.Epoch, cluster *config.Cluster,
+) (discarded []discardedEpoch, _ error) {
+	var lineages []*Lineage
+	err := a.usePinned(ctx, func(pinned *Archive) (err error) {
+		if lineages, err = pinned.readAllLineages(ctx, partition); err != nil {
+			return err
+		}
+		return pinned.CheckOwner(ctx, cluster)
+	})
+	_, restoreTime := config.SplitClusterID(cluster.ID)
+	for _, lineage := range lineages {
+		if lineage.RestoreTime != restoreTime || !lineage.isDiscardedBy(epochs) {
+			continue
+		}
+		// A lost epoch can have a greater ID than any that followed it.
+		index := slices.IndexFunc(epochs, func(epoch *corepb.Epoch) bool { return epoch.Id > lineage.GetEpochID() })
+		if index < 0 {
+			index = len(epochs) - 1
+		}
+		discarded = append(discarded, discardedEpoch{lineage.GetEpochID(), epochs[index]})
+	}
+	return discarded, err
+}
+
+// FindDiscardingEpoch returns the last of epochs that began without entries that cluster has archived, or 0.
+func (a *Archive) FindDiscardingEpoch(
+	ctx context.Context, partition group.ID, epochs []*corepb.Epoch, cluster *config.Cluster,
+) (discardingID uint64, _ error) {
+	discarded, err := a.listDiscardedEpochs(ctx, partition, epochs, cluster)
+	for _, epoch := range discarded {
+		discardingID = max(discardingID, epoch.successor.Id)
+	}
+	return discardingID, err
+}
+
+// FindLostTime returns the latest stamp of a lost entry that is after the time of the cold start that lost it, or 0.
+// Such a stamp proves that the clocks of one of the two were wrong.
+func (a *Archive) FindLostTime(
+	ctx context.Context, partition group.ID, epochs []*corepb.Epoch, cluster *config.Cluster,
+) (lostUnixNanos int64, _ error) {
+	discarded, err := a.listDiscardedEpochs(ctx, partition, epochs, cluster)
+	if err != nil {
+		return 0, err
+	}
+	for _, epoch := range discarded {
+		unixNanos, err := a.readLastStamp(ctx, getEpochPrefix(partition, epoch.id))
+		if err != nil {
+			return lostUnixNanos, err
+		}
+		if unixNanos > epoch.successor.UnixNanos+core.MaxClockSkewNanos {
+			lostUnixNanos = max(lostUnixNanos, unixNanos)
+		}
+	}
+	return lostUnixNanos, nil
+}
+
+// readLastStamp returns the latest stamp in an epoch's last segment, or 0 if it has no segment.
+func (a *Archive) readLastStamp(ctx context.Context, epochPrefix string) (unixNanos int64, _ error) {
+	extent, err := a.findLastSegment(ctx, epochPrefix)
+	if err != nil || extent.lastIndex == 0 {
+		return 0, err
+	}
+	segment, err := openSegment(ctx, a.store.LoadObject, epochPrefix, extent)
+	if err != nil {
+		return 0, err
+	}
+	entries, err := segment.readEntries(ctx)
+	for _, entry := range entries {
+		decoded := &corepb.Entry{}
+		if err := decoded.UnmarshalVTUnsafe(entry.Data); err != nil {
+			return 0, err
+		}
+		unixNanos = max(unixNanos, decoded.UnixNanos)
+	}
+	return unixNanos, err
+}
+
+// findLastSegment returns the zero segmentRange if the epoch has no segment.
+func (a *Archive) findLastSegment(ctx context.Context, epochPrefix string) (segmentRange, error) {
+	directories, err := a.store.ListDirectories(ctx, epochPrefix)
+	if err != nil {
+		return segmentRange{}, err
+	}
+	for _, directory := range slices.Backward(slices.DeleteFunc(directories, func(name string) bool { return !IsArchiveName(name) })) {
+		segments, err := a.listSegments(ctx, epochPrefix, directory)
+		if err != nil {
+			return segmentRange{}, err
+		}
+		if len(segments) > 0 {
+			return segments[len(segments)-1], nil
+		}
+	}
+	return segmentRange{}, nil
+}
