@@ -122,6 +122,14 @@ hidden byte i, j, k, count, temporary, isEntryLost, hasTwoEpochs;
 #define MAY_PROMOTE HAS_REACHED_ADMISSION
 #endif
 
+/* What a leader of chosenEpoch may know to be committed. Every entry but its own command is taken to be. */
+#define COMMITTED_LOG (chosenEpoch == COMMAND_EPOCH && !isCommitted -> histories[chosenEpoch] & ~COMMAND : histories[chosenEpoch])
+#ifdef WITHOUT_ORDER_OF_COMMITTED_ENTRIES
+#define MAY_APPEND_COMMITTED true
+#else
+#define MAY_APPEND_COMMITTED (COMMITTED_LOG > self.log)
+#endif
+
 /* A change of configuration commits only with a majority of the old half. */
 #define CAN_COMMIT_CHANGE (COUNT(IS_PEER_VOTER) >= MAJORITY)
 
@@ -323,6 +331,15 @@ active proctype runGroup() {
           :: self.role == RECOVERING && COUNT(IS_CHOSEN_VOTER) >= MAJORITY -> /* planAddition */
              self.role = LEARNER;
              self.epoch = chosenEpoch
+          :: else -> goto reset
+          fi
+       :: self.role == RECOVERING && self.log != 0 -> /* appendCommittedEntries; the sender's epoch may have ended. */
+          select(chosenEpoch : 0 .. BALLOT_COUNT);
+          select(chosenLength : 1 .. 2 * BALLOT_COUNT + 2);
+          if
+          :: (COMMITTED_LOG >> (chosenLength - 1) & 1) && MAY_APPEND_COMMITTED &&
+             PREFIX(self.log, chosenLength) != PREFIX(COMMITTED_LOG, chosenLength) ->
+             self.log = PREFIX(COMMITTED_LOG, chosenLength)
           :: else -> goto reset
           fi
        :: self.role == FROZEN && histories[self.epoch] != 0 -> self.role = VOTER /* handleBegin */

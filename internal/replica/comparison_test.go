@@ -94,6 +94,8 @@ func TestWitnessWhoseAdmissionCannotCommitConfirmsAfterAColdStart(t *testing.T) 
 	c, _, _ := startLaggingCluster(t, 3, 1)
 	c.machines[1].restartWithoutLastEntries()
 	c.healNetwork()
+	// An earlier release ignores these messages.
+	c.dropMessage = func(_, _ group.NodeID, envelope *replicapb.Envelope) bool { return envelope.CommittedEntries != nil }
 	c.waitUntilHealthy()
 	require.Len(t, c.history.epochs, 2)
 }

@@ -48,16 +48,3 @@ func TestKnownBugRunningMajorityWaitsForASecondWitness(t *testing.T) {
 		return nil
 	})
 }
-
-func TestKnownBugOldDiskOfTheOnlyWitnessCausesAColdStart(t *testing.T) {
-	c, _, _ := startLaggingCluster(t, 3, 1)
-	c.machines[1].restartWithoutLastEntries()
-	c.healNetwork()
-	c.waitUntilHealthy()
-	knownbug.ExpectFailure(t, "K20", func() error {
-		if epochCount := len(c.history.epochs); epochCount != 1 {
-			return fmt.Errorf("the group has had %d epochs, expected 1", epochCount)
-		}
-		return nil
-	})
-}

@@ -47,6 +47,7 @@ func (r *Replica) handleJoinRequest(from uint64, request *replicapb.JoinRequest)
 		if peer := m.leadership.getPeer(membership.GetNodeID(from)); peer != nil {
 			peer.joiningID = from
 			m.leadership.sender.ObserveJoinRequest(peer.node, request.Inventory)
+			r.sendCommittedEntries(m, from, request)
 			r.queueReady()
 		}
 	}

@@ -63,6 +63,8 @@ func (r *Replica) handlePayload(from group.NodeID, payload []byte) {
 		r.suspectNode(from)
 	case envelope.DigestReport != nil:
 		r.comparer.HandleReport(envelope.From, envelope.DigestReport)
+	case envelope.CommittedEntries.GetAppend() != nil && envelope.To == r.recovery.GetRaftID():
+		r.appendCommittedEntries(envelope.CommittedEntries)
 	case envelope.JoinRequest != nil:
 		r.handleJoinRequest(envelope.From, envelope.JoinRequest)
 	default:

@@ -149,6 +149,7 @@ type Replica struct {
 	snapshotConfig snapshot.Config
 	comparer       *snapshot.Comparer
 	queueReady     func()
+	witness        witnessProgress
 }
 
 // New returns a replica that does nothing until Start.

@@ -14,9 +14,6 @@ import (
 // lagDuration is long enough for the workload to fill the log, so that most lagging replicas need a snapshot.
 const lagDuration = 8 * time.Second
 
-// deadlockCheckDelay ends after an election and its compaction, and before a deadlocked leader's cold start.
-const deadlockCheckDelay = 2 * time.Second
-
 // waitForFullReplication reports whether every node hosts every group, and no other fault is in effect.
 func (n *nemesis) waitForFullReplication() bool {
 	if n.mode != ModeMinority || len(n.cluster.ControlReplicas) != len(n.machines) {
@@ -40,26 +37,6 @@ func (n *nemesis) lacksSnapshotWitness() bool {
 	return slices.ContainsFunc(reports, func(leader node.ReplicaReport) bool {
 		return countWithinLog(reports, leader) == 1 && len(leader.Status.CurrentNodes) > 0
 	})
-}
-
-// listGroupsWithLaggingMajority returns the groups in which the members that need no snapshot
-// are a minority, and a replica that is no member needs none either, but lacks the snapshot's position.
-func (n *nemesis) listGroupsWithLaggingMajority() (groups []group.ID) {
-	reports := slices.DeleteFunc(n.listReplicas(), func(report node.ReplicaReport) bool {
-		return report.Details.Epoch == 0
-	})
-	for _, sender := range reports {
-		// The zero FirstIndex counts every member. Without a majority of members, replicas have failed to resume.
-		memberCount := countWithinLog(reports, node.ReplicaReport{Group: sender.Group})
-		witnessCount := countWithinLog(reports, sender)
-		outdated := slices.DeleteFunc(n.listReplicas(), func(report node.ReplicaReport) bool {
-			return report.Details.Epoch != 0 || report.Details.LastIndex >= sender.Details.AppliedIndex
-		})
-		if memberCount > len(n.machines)/2 && witnessCount <= len(n.machines)/2 && countWithinLog(outdated, sender) > 0 {
-			groups = append(groups, sender.Group)
-		}
-	}
-	return groups
 }
 
 // listReplicas returns the reports of the running machines.
@@ -125,10 +102,9 @@ func (n *nemesis) restartBareMajority(m *machine) bool {
 		other.losePower()
 	}
 	n.verifier.requireService(down...)
-	n.verifier.requireSameEpochs(func() []group.ID {
+	n.verifier.requireSameEpochs(func() {
 		n.restartProcesses(running[n.random.IntN(len(running)):])
 		n.verifier.requireService()
-		return nil
 	})
 	for _, other := range down {
 		n.scheduleRepair(other.startProcess)
@@ -137,7 +113,6 @@ func (n *nemesis) restartBareMajority(m *machine) bool {
 }
 
 // restartAllProcesses requires that no epoch ends, also if one machine returns with an old disk.
-// The exception is a group whose snapshot needs that machine's digest, for which its leader begins a cold start.
 func (n *nemesis) restartAllProcesses(m *machine) bool {
 	if !n.waitForFullReplication() {
 		for _, other := range n.machines {
@@ -145,14 +120,12 @@ func (n *nemesis) restartAllProcesses(m *machine) bool {
 		}
 		return true
 	}
-	hasOldDisk := n.drawChance(0.5) && n.rollBackDisk(m)
-	n.verifier.requireSameEpochs(func() (exemptGroups []group.ID) {
+	if n.drawChance(0.5) {
+		n.rollBackDisk(m)
+	}
+	n.verifier.requireSameEpochs(func() {
 		n.restartProcesses(n.machines)
-		if hasOldDisk {
-			n.Schedule(deadlockCheckDelay, func() { exemptGroups = n.listGroupsWithLaggingMajority() })
-		}
 		n.verifier.requireService()
-		return exemptGroups
 	})
 	return true
 }
@@ -169,8 +142,8 @@ func (n *nemesis) restartProcesses(machines []*machine) {
 }
 
 // requireSameEpochs requires that no cold start, which makes commands in progress too old, occurs during action.
-// It omits the groups that action returns, and all under protocol 1, where the restart of a majority is a cold start.
-func (v *verifier) requireSameEpochs(action func() (exemptGroups []group.ID)) {
+// It omits the groups under protocol 1, where the restart of a majority is a cold start.
+func (v *verifier) requireSameEpochs(action func()) {
 	getEpochs := func() map[group.ID]uint64 {
 		epochs := map[group.ID]uint64{}
 		for _, report := range v.listReplicas() {
@@ -181,11 +154,7 @@ func (v *verifier) requireSameEpochs(action func() (exemptGroups []group.ID)) {
 		return epochs
 	}
 	before := getEpochs()
-	exemptGroups := action()
+	action()
 	after := getEpochs()
-	for _, id := range exemptGroups {
-		delete(before, id)
-		delete(after, id)
-	}
 	v.require(maps.Equal(before, after), "a restart within one boot changed the epochs from %v to %v", before, after)
 }

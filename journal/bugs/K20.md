@@ -24,12 +24,16 @@ An older build does neither, and gets the cold start as before.
 
 `TestRebootedWitnessConfirmsASnapshotWithoutAColdStart` fails without the fix. Three real processes now keep their epoch, and began a new one without it.
 
-## What remains
+## A witness whose log lacks the position
 
-If that witness returns with a disk that is within the leader's log but lacks the position, the group still has a cold start, which loses nothing.
+Its disk was within the leader's log, so it counted as a witness, but it could not reach the position before its admission. Ignoring it would copy a diverged leader's state into a majority.
 
-- Ignoring the witness would copy a diverged leader's state into a majority.
-- Letting it append before its admission would break the rule on which a rejoin's term rests, that the log has not changed since the request. It could append and then ask
-  under a new ID. That second path of replication has not been modelled or built.
+After 300 ms without a commit, the leader now answers its requests with the committed entries up to the position. The replica appends them and takes a new Raft ID, because a rejoin's
+term rests on a log that has not changed since the request. It replaces no applied entry, and none if its log has a later term than the position.
 
-`TestKnownBugOldDiskOfTheOnlyWitnessCausesAColdStart` shows it, and the simulator's exemption applies only after an old disk that is within a member's log and lacks an entry that the member has applied.
+`models/recovery.pml` has the new step, and loses an entry without that last rule (`WITHOUT_ORDER_OF_COMMITTED_ENTRIES`).
+
+**Cost:** One new message, which an older build ignores. The cold start remains for such a build, and for a log that is from another history.
+
+**Tests:** `TestOldDiskOfTheOnlyWitnessCausesNoColdStart` and `TestWitnessWithEntriesThatNeverCommittedCausesNoColdStart` fail without the fix, and the other tests of
+`internal/replica/witness_test.go` cover its guards. The simulator's exemption is gone: it compares the epochs of every group after a restart with an old disk.

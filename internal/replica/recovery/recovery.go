@@ -184,7 +184,7 @@ func (r *Recovery) requestRejoin() {
 	if !r.isAssigned() {
 		return
 	}
-	request := &replicapb.JoinRequest{Inventory: r.buildInventory()}
+	request := &replicapb.JoinRequest{Inventory: r.buildInventory(), DispatchedIndex: r.host.GetStatus().DispatchedIndex}
 	for _, node := range r.listPollTargets() {
 		if node != r.config.NodeID {
 			r.host.Send(node, &replicapb.Envelope{JoinRequest: request})

@@ -69,7 +69,7 @@ func (x DigestReport_Status) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use DigestReport_Status.Descriptor instead.
 func (DigestReport_Status) EnumDescriptor() ([]byte, []int) {
-	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{11, 0}
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{12, 0}
 }
 
 // Envelope is the payload of every message between the replicas of a group.
@@ -80,25 +80,26 @@ type Envelope struct {
 	From uint64 `protobuf:"fixed64,1,opt,name=from,proto3" json:"from,omitempty"`
 	To   uint64 `protobuf:"fixed64,2,opt,name=to,proto3" json:"to,omitempty"`
 	// The sender's epoch, or 0 if it is in none.
-	Epoch         uint64         `protobuf:"fixed64,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Raft          *RaftMessage   `protobuf:"bytes,4,opt,name=raft,proto3" json:"raft,omitempty"`
-	SnapshotChunk *SnapshotChunk `protobuf:"bytes,5,opt,name=snapshot_chunk,json=snapshotChunk,proto3" json:"snapshot_chunk,omitempty"`
-	SnapshotAck   *SnapshotAck   `protobuf:"bytes,6,opt,name=snapshot_ack,json=snapshotAck,proto3" json:"snapshot_ack,omitempty"`
-	JoinRequest   *JoinRequest   `protobuf:"bytes,7,opt,name=join_request,json=joinRequest,proto3" json:"join_request,omitempty"`
-	JoinAnswer    *JoinAnswer    `protobuf:"bytes,8,opt,name=join_answer,json=joinAnswer,proto3" json:"join_answer,omitempty"`
-	Poll          *Poll          `protobuf:"bytes,9,opt,name=poll,proto3" json:"poll,omitempty"`
-	PollReply     *PollReply     `protobuf:"bytes,10,opt,name=poll_reply,json=pollReply,proto3" json:"poll_reply,omitempty"`
-	Prepare       *Prepare       `protobuf:"bytes,11,opt,name=prepare,proto3" json:"prepare,omitempty"`
-	Report        *Report        `protobuf:"bytes,12,opt,name=report,proto3" json:"report,omitempty"`
-	Confirm       *Confirm       `protobuf:"bytes,13,opt,name=confirm,proto3" json:"confirm,omitempty"`
-	Confirmation  *Confirmation  `protobuf:"bytes,14,opt,name=confirmation,proto3" json:"confirmation,omitempty"`
-	Begin         *Begin         `protobuf:"bytes,15,opt,name=begin,proto3" json:"begin,omitempty"`
-	Abort         *Abort         `protobuf:"bytes,16,opt,name=abort,proto3" json:"abort,omitempty"`
-	Resignation   *Resignation   `protobuf:"bytes,17,opt,name=resignation,proto3" json:"resignation,omitempty"`
-	DigestReport  *DigestReport  `protobuf:"bytes,30,opt,name=digest_report,json=digestReport,proto3" json:"digest_report,omitempty"`
-	ExecutedEntry *ExecutedEntry `protobuf:"bytes,31,opt,name=executed_entry,json=executedEntry,proto3" json:"executed_entry,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Epoch            uint64            `protobuf:"fixed64,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Raft             *RaftMessage      `protobuf:"bytes,4,opt,name=raft,proto3" json:"raft,omitempty"`
+	SnapshotChunk    *SnapshotChunk    `protobuf:"bytes,5,opt,name=snapshot_chunk,json=snapshotChunk,proto3" json:"snapshot_chunk,omitempty"`
+	SnapshotAck      *SnapshotAck      `protobuf:"bytes,6,opt,name=snapshot_ack,json=snapshotAck,proto3" json:"snapshot_ack,omitempty"`
+	JoinRequest      *JoinRequest      `protobuf:"bytes,7,opt,name=join_request,json=joinRequest,proto3" json:"join_request,omitempty"`
+	JoinAnswer       *JoinAnswer       `protobuf:"bytes,8,opt,name=join_answer,json=joinAnswer,proto3" json:"join_answer,omitempty"`
+	Poll             *Poll             `protobuf:"bytes,9,opt,name=poll,proto3" json:"poll,omitempty"`
+	PollReply        *PollReply        `protobuf:"bytes,10,opt,name=poll_reply,json=pollReply,proto3" json:"poll_reply,omitempty"`
+	Prepare          *Prepare          `protobuf:"bytes,11,opt,name=prepare,proto3" json:"prepare,omitempty"`
+	Report           *Report           `protobuf:"bytes,12,opt,name=report,proto3" json:"report,omitempty"`
+	Confirm          *Confirm          `protobuf:"bytes,13,opt,name=confirm,proto3" json:"confirm,omitempty"`
+	Confirmation     *Confirmation     `protobuf:"bytes,14,opt,name=confirmation,proto3" json:"confirmation,omitempty"`
+	Begin            *Begin            `protobuf:"bytes,15,opt,name=begin,proto3" json:"begin,omitempty"`
+	Abort            *Abort            `protobuf:"bytes,16,opt,name=abort,proto3" json:"abort,omitempty"`
+	Resignation      *Resignation      `protobuf:"bytes,17,opt,name=resignation,proto3" json:"resignation,omitempty"`
+	DigestReport     *DigestReport     `protobuf:"bytes,30,opt,name=digest_report,json=digestReport,proto3" json:"digest_report,omitempty"`
+	ExecutedEntry    *ExecutedEntry    `protobuf:"bytes,31,opt,name=executed_entry,json=executedEntry,proto3" json:"executed_entry,omitempty"`
+	CommittedEntries *CommittedEntries `protobuf:"bytes,32,opt,name=committed_entries,json=committedEntries,proto3" json:"committed_entries,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Envelope) Reset() {
@@ -264,6 +265,76 @@ func (x *Envelope) GetExecutedEntry() *ExecutedEntry {
 	return nil
 }
 
+func (x *Envelope) GetCommittedEntries() *CommittedEntries {
+	if x != nil {
+		return x.CommittedEntries
+	}
+	return nil
+}
+
+// CommittedEntries answers the JoinRequest of a replica whose digest a snapshot needs before any admission can commit.
+type CommittedEntries struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The snapshot's position, which is committed. No entry is after it.
+	Index uint64 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Term  uint64 `protobuf:"fixed64,2,opt,name=term,proto3" json:"term,omitempty"`
+	// The entries, and the position that precedes them, as in an append.
+	Append        *RaftMessage `protobuf:"bytes,3,opt,name=append,proto3" json:"append,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CommittedEntries) Reset() {
+	*x = CommittedEntries{}
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CommittedEntries) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CommittedEntries) ProtoMessage() {}
+
+func (x *CommittedEntries) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CommittedEntries.ProtoReflect.Descriptor instead.
+func (*CommittedEntries) Descriptor() ([]byte, []int) {
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *CommittedEntries) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *CommittedEntries) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *CommittedEntries) GetAppend() *RaftMessage {
+	if x != nil {
+		return x.Append
+	}
+	return nil
+}
+
 // ExecutedEntry tells the leader of term the follower's output digest after that leader's entry at index.
 type ExecutedEntry struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -276,7 +347,7 @@ type ExecutedEntry struct {
 
 func (x *ExecutedEntry) Reset() {
 	*x = ExecutedEntry{}
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[1]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -288,7 +359,7 @@ func (x *ExecutedEntry) String() string {
 func (*ExecutedEntry) ProtoMessage() {}
 
 func (x *ExecutedEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[1]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -301,7 +372,7 @@ func (x *ExecutedEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecutedEntry.ProtoReflect.Descriptor instead.
 func (*ExecutedEntry) Descriptor() ([]byte, []int) {
-	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{1}
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ExecutedEntry) GetTerm() uint64 {
@@ -352,7 +423,7 @@ type RaftMessage struct {
 
 func (x *RaftMessage) Reset() {
 	*x = RaftMessage{}
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[2]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -364,7 +435,7 @@ func (x *RaftMessage) String() string {
 func (*RaftMessage) ProtoMessage() {}
 
 func (x *RaftMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[2]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -377,7 +448,7 @@ func (x *RaftMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftMessage.ProtoReflect.Descriptor instead.
 func (*RaftMessage) Descriptor() ([]byte, []int) {
-	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{2}
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *RaftMessage) GetType() int32 {
@@ -482,7 +553,7 @@ type RaftEntry struct {
 
 func (x *RaftEntry) Reset() {
 	*x = RaftEntry{}
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[3]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -494,7 +565,7 @@ func (x *RaftEntry) String() string {
 func (*RaftEntry) ProtoMessage() {}
 
 func (x *RaftEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[3]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -507,7 +578,7 @@ func (x *RaftEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftEntry.ProtoReflect.Descriptor instead.
 func (*RaftEntry) Descriptor() ([]byte, []int) {
-	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{3}
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RaftEntry) GetTerm() uint64 {
@@ -541,7 +612,7 @@ type Resignation struct {
 
 func (x *Resignation) Reset() {
 	*x = Resignation{}
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[4]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -553,7 +624,7 @@ func (x *Resignation) String() string {
 func (*Resignation) ProtoMessage() {}
 
 func (x *Resignation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[4]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -566,7 +637,7 @@ func (x *Resignation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resignation.ProtoReflect.Descriptor instead.
 func (*Resignation) Descriptor() ([]byte, []int) {
-	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{4}
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Resignation) GetTerm() uint64 {
@@ -593,7 +664,7 @@ type Configuration struct {
 
 func (x *Configuration) Reset() {
 	*x = Configuration{}
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[5]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -605,7 +676,7 @@ func (x *Configuration) String() string {
 func (*Configuration) ProtoMessage() {}
 
 func (x *Configuration) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[5]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -618,7 +689,7 @@ func (x *Configuration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configuration.ProtoReflect.Descriptor instead.
 func (*Configuration) Descriptor() ([]byte, []int) {
-	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{5}
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Configuration) GetIndex() uint64 {
@@ -669,7 +740,7 @@ type ConfigurationRecord struct {
 
 func (x *ConfigurationRecord) Reset() {
 	*x = ConfigurationRecord{}
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[6]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -681,7 +752,7 @@ func (x *ConfigurationRecord) String() string {
 func (*ConfigurationRecord) ProtoMessage() {}
 
 func (x *ConfigurationRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[6]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -694,7 +765,7 @@ func (x *ConfigurationRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigurationRecord.ProtoReflect.Descriptor instead.
 func (*ConfigurationRecord) Descriptor() ([]byte, []int) {
-	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{6}
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ConfigurationRecord) GetVersion() uint32 {
@@ -731,7 +802,7 @@ type EpochRecord struct {
 
 func (x *EpochRecord) Reset() {
 	*x = EpochRecord{}
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[7]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -743,7 +814,7 @@ func (x *EpochRecord) String() string {
 func (*EpochRecord) ProtoMessage() {}
 
 func (x *EpochRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[7]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -756,7 +827,7 @@ func (x *EpochRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochRecord.ProtoReflect.Descriptor instead.
 func (*EpochRecord) Descriptor() ([]byte, []int) {
-	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{7}
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *EpochRecord) GetId() uint64 {
@@ -806,7 +877,7 @@ type Metadata struct {
 
 func (x *Metadata) Reset() {
 	*x = Metadata{}
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[8]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -818,7 +889,7 @@ func (x *Metadata) String() string {
 func (*Metadata) ProtoMessage() {}
 
 func (x *Metadata) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[8]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -831,7 +902,7 @@ func (x *Metadata) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Metadata.ProtoReflect.Descriptor instead.
 func (*Metadata) Descriptor() ([]byte, []int) {
-	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{8}
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Metadata) GetVersion() uint32 {
@@ -898,7 +969,7 @@ type RestartRecord struct {
 
 func (x *RestartRecord) Reset() {
 	*x = RestartRecord{}
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[9]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -910,7 +981,7 @@ func (x *RestartRecord) String() string {
 func (*RestartRecord) ProtoMessage() {}
 
 func (x *RestartRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[9]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -923,7 +994,7 @@ func (x *RestartRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestartRecord.ProtoReflect.Descriptor instead.
 func (*RestartRecord) Descriptor() ([]byte, []int) {
-	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{9}
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RestartRecord) GetRaftId() uint64 {
@@ -1013,7 +1084,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[10]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1025,7 +1096,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[10]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1038,7 +1109,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{10}
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SnapshotChunk) GetTerm() uint64 {
@@ -1138,7 +1209,7 @@ type DigestReport struct {
 
 func (x *DigestReport) Reset() {
 	*x = DigestReport{}
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[11]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1150,7 +1221,7 @@ func (x *DigestReport) String() string {
 func (*DigestReport) ProtoMessage() {}
 
 func (x *DigestReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[11]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1163,7 +1234,7 @@ func (x *DigestReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DigestReport.ProtoReflect.Descriptor instead.
 func (*DigestReport) Descriptor() ([]byte, []int) {
-	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{11}
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *DigestReport) GetComparisonId() uint64 {
@@ -1230,7 +1301,7 @@ type SnapshotAck struct {
 
 func (x *SnapshotAck) Reset() {
 	*x = SnapshotAck{}
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[12]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1242,7 +1313,7 @@ func (x *SnapshotAck) String() string {
 func (*SnapshotAck) ProtoMessage() {}
 
 func (x *SnapshotAck) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[12]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1255,7 +1326,7 @@ func (x *SnapshotAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotAck.ProtoReflect.Descriptor instead.
 func (*SnapshotAck) Descriptor() ([]byte, []int) {
-	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{12}
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SnapshotAck) GetTerm() uint64 {
@@ -1303,14 +1374,16 @@ func (x *SnapshotAck) GetFailed() bool {
 type JoinRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Unset in the requests of earlier releases.
-	Inventory     *Inventory `protobuf:"bytes,1,opt,name=inventory,proto3" json:"inventory,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Inventory *Inventory `protobuf:"bytes,1,opt,name=inventory,proto3" json:"inventory,omitempty"`
+	// The last entry that the sender has handed to its state. If it is 0, the sender takes no CommittedEntries.
+	DispatchedIndex uint64 `protobuf:"varint,2,opt,name=dispatched_index,json=dispatchedIndex,proto3" json:"dispatched_index,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *JoinRequest) Reset() {
 	*x = JoinRequest{}
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[13]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1322,7 +1395,7 @@ func (x *JoinRequest) String() string {
 func (*JoinRequest) ProtoMessage() {}
 
 func (x *JoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[13]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1335,7 +1408,7 @@ func (x *JoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinRequest.ProtoReflect.Descriptor instead.
 func (*JoinRequest) Descriptor() ([]byte, []int) {
-	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{13}
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *JoinRequest) GetInventory() *Inventory {
@@ -1343,6 +1416,13 @@ func (x *JoinRequest) GetInventory() *Inventory {
 		return x.Inventory
 	}
 	return nil
+}
+
+func (x *JoinRequest) GetDispatchedIndex() uint64 {
+	if x != nil {
+		return x.DispatchedIndex
+	}
+	return 0
 }
 
 type JoinAnswer struct {
@@ -1359,7 +1439,7 @@ type JoinAnswer struct {
 
 func (x *JoinAnswer) Reset() {
 	*x = JoinAnswer{}
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[14]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1371,7 +1451,7 @@ func (x *JoinAnswer) String() string {
 func (*JoinAnswer) ProtoMessage() {}
 
 func (x *JoinAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[14]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1384,7 +1464,7 @@ func (x *JoinAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinAnswer.ProtoReflect.Descriptor instead.
 func (*JoinAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{14}
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *JoinAnswer) GetTerm() uint64 {
@@ -1426,7 +1506,7 @@ type Poll struct {
 
 func (x *Poll) Reset() {
 	*x = Poll{}
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[15]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1438,7 +1518,7 @@ func (x *Poll) String() string {
 func (*Poll) ProtoMessage() {}
 
 func (x *Poll) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[15]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1451,7 +1531,7 @@ func (x *Poll) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Poll.ProtoReflect.Descriptor instead.
 func (*Poll) Descriptor() ([]byte, []int) {
-	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{15}
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Poll) GetNonce() uint64 {
@@ -1490,7 +1570,7 @@ type PollReply struct {
 
 func (x *PollReply) Reset() {
 	*x = PollReply{}
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[16]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1502,7 +1582,7 @@ func (x *PollReply) String() string {
 func (*PollReply) ProtoMessage() {}
 
 func (x *PollReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[16]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1515,7 +1595,7 @@ func (x *PollReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollReply.ProtoReflect.Descriptor instead.
 func (*PollReply) Descriptor() ([]byte, []int) {
-	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{16}
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PollReply) GetNonce() uint64 {
@@ -1608,7 +1688,7 @@ type Inventory struct {
 
 func (x *Inventory) Reset() {
 	*x = Inventory{}
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[17]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1620,7 +1700,7 @@ func (x *Inventory) String() string {
 func (*Inventory) ProtoMessage() {}
 
 func (x *Inventory) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[17]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1633,7 +1713,7 @@ func (x *Inventory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inventory.ProtoReflect.Descriptor instead.
 func (*Inventory) Descriptor() ([]byte, []int) {
-	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{17}
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Inventory) GetLastIndex() uint64 {
@@ -1689,7 +1769,7 @@ type Prepare struct {
 
 func (x *Prepare) Reset() {
 	*x = Prepare{}
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[18]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1701,7 +1781,7 @@ func (x *Prepare) String() string {
 func (*Prepare) ProtoMessage() {}
 
 func (x *Prepare) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[18]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1714,7 +1794,7 @@ func (x *Prepare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prepare.ProtoReflect.Descriptor instead.
 func (*Prepare) Descriptor() ([]byte, []int) {
-	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{18}
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Prepare) GetBallot() uint64 {
@@ -1745,7 +1825,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[19]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1757,7 +1837,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[19]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1770,7 +1850,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{19}
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Report) GetBallot() uint64 {
@@ -1803,7 +1883,7 @@ type Confirm struct {
 
 func (x *Confirm) Reset() {
 	*x = Confirm{}
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[20]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1815,7 +1895,7 @@ func (x *Confirm) String() string {
 func (*Confirm) ProtoMessage() {}
 
 func (x *Confirm) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[20]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1828,7 +1908,7 @@ func (x *Confirm) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Confirm.ProtoReflect.Descriptor instead.
 func (*Confirm) Descriptor() ([]byte, []int) {
-	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{20}
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Confirm) GetBallot() uint64 {
@@ -1847,7 +1927,7 @@ type Confirmation struct {
 
 func (x *Confirmation) Reset() {
 	*x = Confirmation{}
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[21]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1859,7 +1939,7 @@ func (x *Confirmation) String() string {
 func (*Confirmation) ProtoMessage() {}
 
 func (x *Confirmation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[21]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1872,7 +1952,7 @@ func (x *Confirmation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Confirmation.ProtoReflect.Descriptor instead.
 func (*Confirmation) Descriptor() ([]byte, []int) {
-	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{21}
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Confirmation) GetBallot() uint64 {
@@ -1897,7 +1977,7 @@ type Begin struct {
 
 func (x *Begin) Reset() {
 	*x = Begin{}
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[22]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1909,7 +1989,7 @@ func (x *Begin) String() string {
 func (*Begin) ProtoMessage() {}
 
 func (x *Begin) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[22]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1922,7 +2002,7 @@ func (x *Begin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Begin.ProtoReflect.Descriptor instead.
 func (*Begin) Descriptor() ([]byte, []int) {
-	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{22}
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Begin) GetBallot() uint64 {
@@ -1969,7 +2049,7 @@ type Abort struct {
 
 func (x *Abort) Reset() {
 	*x = Abort{}
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[23]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1981,7 +2061,7 @@ func (x *Abort) String() string {
 func (*Abort) ProtoMessage() {}
 
 func (x *Abort) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[23]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1994,7 +2074,7 @@ func (x *Abort) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Abort.ProtoReflect.Descriptor instead.
 func (*Abort) Descriptor() ([]byte, []int) {
-	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{23}
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Abort) GetBallot() uint64 {
@@ -2008,7 +2088,7 @@ var File_internal_replica_replicapb_replica_proto protoreflect.FileDescriptor
 
 const file_internal_replica_replicapb_replica_proto_rawDesc = "" +
 	"\n" +
-	"(internal/replica/replicapb/replica.proto\x12\x12quorate.replica.v1\"\x96\b\n" +
+	"(internal/replica/replicapb/replica.proto\x12\x12quorate.replica.v1\"\xe9\b\n" +
 	"\bEnvelope\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x06R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x06R\x02to\x12\x14\n" +
@@ -2031,7 +2111,12 @@ const file_internal_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x05abort\x18\x10 \x01(\v2\x19.quorate.replica.v1.AbortR\x05abort\x12A\n" +
 	"\vresignation\x18\x11 \x01(\v2\x1f.quorate.replica.v1.ResignationR\vresignation\x12E\n" +
 	"\rdigest_report\x18\x1e \x01(\v2 .quorate.replica.v1.DigestReportR\fdigestReport\x12H\n" +
-	"\x0eexecuted_entry\x18\x1f \x01(\v2!.quorate.replica.v1.ExecutedEntryR\rexecutedEntry\"Q\n" +
+	"\x0eexecuted_entry\x18\x1f \x01(\v2!.quorate.replica.v1.ExecutedEntryR\rexecutedEntry\x12Q\n" +
+	"\x11committed_entries\x18  \x01(\v2$.quorate.replica.v1.CommittedEntriesR\x10committedEntries\"u\n" +
+	"\x10CommittedEntries\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x06R\x04term\x127\n" +
+	"\x06append\x18\x03 \x01(\v2\x1f.quorate.replica.v1.RaftMessageR\x06append\"Q\n" +
 	"\rExecutedEntry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x06R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x16\n" +
@@ -2129,9 +2214,10 @@ const file_internal_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x0ereceived_count\x18\x03 \x01(\x04R\rreceivedCount\x12\x19\n" +
 	"\bprobe_id\x18\x04 \x01(\x04R\aprobeId\x12\x1a\n" +
 	"\bfinished\x18\x05 \x01(\bR\bfinished\x12\x16\n" +
-	"\x06failed\x18\x06 \x01(\bR\x06failed\"J\n" +
+	"\x06failed\x18\x06 \x01(\bR\x06failed\"u\n" +
 	"\vJoinRequest\x12;\n" +
-	"\tinventory\x18\x01 \x01(\v2\x1d.quorate.replica.v1.InventoryR\tinventory\"\xaf\x01\n" +
+	"\tinventory\x18\x01 \x01(\v2\x1d.quorate.replica.v1.InventoryR\tinventory\x12)\n" +
+	"\x10dispatched_index\x18\x02 \x01(\x04R\x0fdispatchedIndex\"\xaf\x01\n" +
 	"\n" +
 	"JoinAnswer\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x06R\x04term\x12G\n" +
@@ -2198,74 +2284,77 @@ func file_internal_replica_replicapb_replica_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_replica_replicapb_replica_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_replica_replicapb_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_internal_replica_replicapb_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_internal_replica_replicapb_replica_proto_goTypes = []any{
 	(DigestReport_Status)(0),    // 0: quorate.replica.v1.DigestReport.Status
 	(*Envelope)(nil),            // 1: quorate.replica.v1.Envelope
-	(*ExecutedEntry)(nil),       // 2: quorate.replica.v1.ExecutedEntry
-	(*RaftMessage)(nil),         // 3: quorate.replica.v1.RaftMessage
-	(*RaftEntry)(nil),           // 4: quorate.replica.v1.RaftEntry
-	(*Resignation)(nil),         // 5: quorate.replica.v1.Resignation
-	(*Configuration)(nil),       // 6: quorate.replica.v1.Configuration
-	(*ConfigurationRecord)(nil), // 7: quorate.replica.v1.ConfigurationRecord
-	(*EpochRecord)(nil),         // 8: quorate.replica.v1.EpochRecord
-	(*Metadata)(nil),            // 9: quorate.replica.v1.Metadata
-	(*RestartRecord)(nil),       // 10: quorate.replica.v1.RestartRecord
-	(*SnapshotChunk)(nil),       // 11: quorate.replica.v1.SnapshotChunk
-	(*DigestReport)(nil),        // 12: quorate.replica.v1.DigestReport
-	(*SnapshotAck)(nil),         // 13: quorate.replica.v1.SnapshotAck
-	(*JoinRequest)(nil),         // 14: quorate.replica.v1.JoinRequest
-	(*JoinAnswer)(nil),          // 15: quorate.replica.v1.JoinAnswer
-	(*Poll)(nil),                // 16: quorate.replica.v1.Poll
-	(*PollReply)(nil),           // 17: quorate.replica.v1.PollReply
-	(*Inventory)(nil),           // 18: quorate.replica.v1.Inventory
-	(*Prepare)(nil),             // 19: quorate.replica.v1.Prepare
-	(*Report)(nil),              // 20: quorate.replica.v1.Report
-	(*Confirm)(nil),             // 21: quorate.replica.v1.Confirm
-	(*Confirmation)(nil),        // 22: quorate.replica.v1.Confirmation
-	(*Begin)(nil),               // 23: quorate.replica.v1.Begin
-	(*Abort)(nil),               // 24: quorate.replica.v1.Abort
+	(*CommittedEntries)(nil),    // 2: quorate.replica.v1.CommittedEntries
+	(*ExecutedEntry)(nil),       // 3: quorate.replica.v1.ExecutedEntry
+	(*RaftMessage)(nil),         // 4: quorate.replica.v1.RaftMessage
+	(*RaftEntry)(nil),           // 5: quorate.replica.v1.RaftEntry
+	(*Resignation)(nil),         // 6: quorate.replica.v1.Resignation
+	(*Configuration)(nil),       // 7: quorate.replica.v1.Configuration
+	(*ConfigurationRecord)(nil), // 8: quorate.replica.v1.ConfigurationRecord
+	(*EpochRecord)(nil),         // 9: quorate.replica.v1.EpochRecord
+	(*Metadata)(nil),            // 10: quorate.replica.v1.Metadata
+	(*RestartRecord)(nil),       // 11: quorate.replica.v1.RestartRecord
+	(*SnapshotChunk)(nil),       // 12: quorate.replica.v1.SnapshotChunk
+	(*DigestReport)(nil),        // 13: quorate.replica.v1.DigestReport
+	(*SnapshotAck)(nil),         // 14: quorate.replica.v1.SnapshotAck
+	(*JoinRequest)(nil),         // 15: quorate.replica.v1.JoinRequest
+	(*JoinAnswer)(nil),          // 16: quorate.replica.v1.JoinAnswer
+	(*Poll)(nil),                // 17: quorate.replica.v1.Poll
+	(*PollReply)(nil),           // 18: quorate.replica.v1.PollReply
+	(*Inventory)(nil),           // 19: quorate.replica.v1.Inventory
+	(*Prepare)(nil),             // 20: quorate.replica.v1.Prepare
+	(*Report)(nil),              // 21: quorate.replica.v1.Report
+	(*Confirm)(nil),             // 22: quorate.replica.v1.Confirm
+	(*Confirmation)(nil),        // 23: quorate.replica.v1.Confirmation
+	(*Begin)(nil),               // 24: quorate.replica.v1.Begin
+	(*Abort)(nil),               // 25: quorate.replica.v1.Abort
 }
 var file_internal_replica_replicapb_replica_proto_depIdxs = []int32{
-	3,  // 0: quorate.replica.v1.Envelope.raft:type_name -> quorate.replica.v1.RaftMessage
-	11, // 1: quorate.replica.v1.Envelope.snapshot_chunk:type_name -> quorate.replica.v1.SnapshotChunk
-	13, // 2: quorate.replica.v1.Envelope.snapshot_ack:type_name -> quorate.replica.v1.SnapshotAck
-	14, // 3: quorate.replica.v1.Envelope.join_request:type_name -> quorate.replica.v1.JoinRequest
-	15, // 4: quorate.replica.v1.Envelope.join_answer:type_name -> quorate.replica.v1.JoinAnswer
-	16, // 5: quorate.replica.v1.Envelope.poll:type_name -> quorate.replica.v1.Poll
-	17, // 6: quorate.replica.v1.Envelope.poll_reply:type_name -> quorate.replica.v1.PollReply
-	19, // 7: quorate.replica.v1.Envelope.prepare:type_name -> quorate.replica.v1.Prepare
-	20, // 8: quorate.replica.v1.Envelope.report:type_name -> quorate.replica.v1.Report
-	21, // 9: quorate.replica.v1.Envelope.confirm:type_name -> quorate.replica.v1.Confirm
-	22, // 10: quorate.replica.v1.Envelope.confirmation:type_name -> quorate.replica.v1.Confirmation
-	23, // 11: quorate.replica.v1.Envelope.begin:type_name -> quorate.replica.v1.Begin
-	24, // 12: quorate.replica.v1.Envelope.abort:type_name -> quorate.replica.v1.Abort
-	5,  // 13: quorate.replica.v1.Envelope.resignation:type_name -> quorate.replica.v1.Resignation
-	12, // 14: quorate.replica.v1.Envelope.digest_report:type_name -> quorate.replica.v1.DigestReport
-	2,  // 15: quorate.replica.v1.Envelope.executed_entry:type_name -> quorate.replica.v1.ExecutedEntry
-	4,  // 16: quorate.replica.v1.RaftMessage.entries:type_name -> quorate.replica.v1.RaftEntry
-	6,  // 17: quorate.replica.v1.ConfigurationRecord.configuration:type_name -> quorate.replica.v1.Configuration
-	8,  // 18: quorate.replica.v1.ConfigurationRecord.epoch:type_name -> quorate.replica.v1.EpochRecord
-	6,  // 19: quorate.replica.v1.Metadata.configuration:type_name -> quorate.replica.v1.Configuration
-	6,  // 20: quorate.replica.v1.RestartRecord.configuration:type_name -> quorate.replica.v1.Configuration
-	6,  // 21: quorate.replica.v1.SnapshotChunk.configuration:type_name -> quorate.replica.v1.Configuration
-	0,  // 22: quorate.replica.v1.DigestReport.status:type_name -> quorate.replica.v1.DigestReport.Status
-	18, // 23: quorate.replica.v1.JoinRequest.inventory:type_name -> quorate.replica.v1.Inventory
-	6,  // 24: quorate.replica.v1.JoinAnswer.configuration:type_name -> quorate.replica.v1.Configuration
-	6,  // 25: quorate.replica.v1.Poll.known:type_name -> quorate.replica.v1.Configuration
-	18, // 26: quorate.replica.v1.PollReply.inventory:type_name -> quorate.replica.v1.Inventory
-	6,  // 27: quorate.replica.v1.PollReply.known:type_name -> quorate.replica.v1.Configuration
-	6,  // 28: quorate.replica.v1.PollReply.configuration:type_name -> quorate.replica.v1.Configuration
-	6,  // 29: quorate.replica.v1.Prepare.known:type_name -> quorate.replica.v1.Configuration
-	18, // 30: quorate.replica.v1.Report.inventory:type_name -> quorate.replica.v1.Inventory
-	6,  // 31: quorate.replica.v1.Report.known:type_name -> quorate.replica.v1.Configuration
-	6,  // 32: quorate.replica.v1.Begin.configuration:type_name -> quorate.replica.v1.Configuration
-	8,  // 33: quorate.replica.v1.Begin.epoch:type_name -> quorate.replica.v1.EpochRecord
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	4,  // 0: quorate.replica.v1.Envelope.raft:type_name -> quorate.replica.v1.RaftMessage
+	12, // 1: quorate.replica.v1.Envelope.snapshot_chunk:type_name -> quorate.replica.v1.SnapshotChunk
+	14, // 2: quorate.replica.v1.Envelope.snapshot_ack:type_name -> quorate.replica.v1.SnapshotAck
+	15, // 3: quorate.replica.v1.Envelope.join_request:type_name -> quorate.replica.v1.JoinRequest
+	16, // 4: quorate.replica.v1.Envelope.join_answer:type_name -> quorate.replica.v1.JoinAnswer
+	17, // 5: quorate.replica.v1.Envelope.poll:type_name -> quorate.replica.v1.Poll
+	18, // 6: quorate.replica.v1.Envelope.poll_reply:type_name -> quorate.replica.v1.PollReply
+	20, // 7: quorate.replica.v1.Envelope.prepare:type_name -> quorate.replica.v1.Prepare
+	21, // 8: quorate.replica.v1.Envelope.report:type_name -> quorate.replica.v1.Report
+	22, // 9: quorate.replica.v1.Envelope.confirm:type_name -> quorate.replica.v1.Confirm
+	23, // 10: quorate.replica.v1.Envelope.confirmation:type_name -> quorate.replica.v1.Confirmation
+	24, // 11: quorate.replica.v1.Envelope.begin:type_name -> quorate.replica.v1.Begin
+	25, // 12: quorate.replica.v1.Envelope.abort:type_name -> quorate.replica.v1.Abort
+	6,  // 13: quorate.replica.v1.Envelope.resignation:type_name -> quorate.replica.v1.Resignation
+	13, // 14: quorate.replica.v1.Envelope.digest_report:type_name -> quorate.replica.v1.DigestReport
+	3,  // 15: quorate.replica.v1.Envelope.executed_entry:type_name -> quorate.replica.v1.ExecutedEntry
+	2,  // 16: quorate.replica.v1.Envelope.committed_entries:type_name -> quorate.replica.v1.CommittedEntries
+	4,  // 17: quorate.replica.v1.CommittedEntries.append:type_name -> quorate.replica.v1.RaftMessage
+	5,  // 18: quorate.replica.v1.RaftMessage.entries:type_name -> quorate.replica.v1.RaftEntry
+	7,  // 19: quorate.replica.v1.ConfigurationRecord.configuration:type_name -> quorate.replica.v1.Configuration
+	9,  // 20: quorate.replica.v1.ConfigurationRecord.epoch:type_name -> quorate.replica.v1.EpochRecord
+	7,  // 21: quorate.replica.v1.Metadata.configuration:type_name -> quorate.replica.v1.Configuration
+	7,  // 22: quorate.replica.v1.RestartRecord.configuration:type_name -> quorate.replica.v1.Configuration
+	7,  // 23: quorate.replica.v1.SnapshotChunk.configuration:type_name -> quorate.replica.v1.Configuration
+	0,  // 24: quorate.replica.v1.DigestReport.status:type_name -> quorate.replica.v1.DigestReport.Status
+	19, // 25: quorate.replica.v1.JoinRequest.inventory:type_name -> quorate.replica.v1.Inventory
+	7,  // 26: quorate.replica.v1.JoinAnswer.configuration:type_name -> quorate.replica.v1.Configuration
+	7,  // 27: quorate.replica.v1.Poll.known:type_name -> quorate.replica.v1.Configuration
+	19, // 28: quorate.replica.v1.PollReply.inventory:type_name -> quorate.replica.v1.Inventory
+	7,  // 29: quorate.replica.v1.PollReply.known:type_name -> quorate.replica.v1.Configuration
+	7,  // 30: quorate.replica.v1.PollReply.configuration:type_name -> quorate.replica.v1.Configuration
+	7,  // 31: quorate.replica.v1.Prepare.known:type_name -> quorate.replica.v1.Configuration
+	19, // 32: quorate.replica.v1.Report.inventory:type_name -> quorate.replica.v1.Inventory
+	7,  // 33: quorate.replica.v1.Report.known:type_name -> quorate.replica.v1.Configuration
+	7,  // 34: quorate.replica.v1.Begin.configuration:type_name -> quorate.replica.v1.Configuration
+	9,  // 35: quorate.replica.v1.Begin.epoch:type_name -> quorate.replica.v1.EpochRecord
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_internal_replica_replicapb_replica_proto_init() }
@@ -2279,7 +2368,7 @@ func file_internal_replica_replicapb_replica_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_replica_replicapb_replica_proto_rawDesc), len(file_internal_replica_replicapb_replica_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

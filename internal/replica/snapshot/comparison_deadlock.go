@@ -7,10 +7,15 @@ import (
 	"github.com/nivara-health/quorate/internal/group"
 	"github.com/nivara-health/quorate/internal/replica/membership"
 	"github.com/nivara-health/quorate/internal/replica/replicapb"
+	"github.com/nivara-health/quorate/internal/storage"
 )
 
-// deadlockTicks is how long a leader fails to commit before it looks for such a replica.
-const deadlockTicks = 30
+const (
+	// deadlockTicks is how long a leader fails to commit before it looks for such a replica.
+	deadlockTicks = 30
+	// admissionStallTicks is how long it fails to commit before it sends entries to one that is not admitted.
+	admissionStallTicks = 3
+)
 
 // commitStall counts the consecutive ticks at which a leader had uncommitted entries and the commit index index.
 type commitStall struct {
@@ -38,16 +43,32 @@ func (s *Sender) CheckDeadlock() Remedy {
 		return Remedy{}
 	}
 	for _, receiver := range s.peers {
-		u := receiver.upload
-		if u == nil || !u.comparison.isOwned() || !membership.HoldsVote(status.Configuration, u.raftID) || u.isForced {
+		if !awaitsComparison(receiver.upload, status.Configuration) {
 			continue
 		}
-		if remedy := s.findRemedy(status.Configuration, u.comparison); remedy != (Remedy{}) {
+		if remedy := s.findRemedy(status.Configuration, receiver.upload.comparison); remedy != (Remedy{}) {
 			*stall = commitStall{}
 			return remedy
 		}
 	}
 	return Remedy{}
+}
+
+// awaitsComparison reports whether u, which may be nil, is the unconfirmed snapshot of a voter.
+func awaitsComparison(u *upload, configuration *replicapb.Configuration) bool {
+	return u != nil && u.comparison.isOwned() && membership.HoldsVote(configuration, u.raftID) && !u.isForced
+}
+
+// GetAwaitedPosition returns the position of a voter's unconfirmed snapshot if nothing commits, and otherwise zero.
+func (s *Sender) GetAwaitedPosition() (position storage.Position) {
+	status := s.leader.GetLeaderStatus()
+	for _, receiver := range s.peers {
+		if u := receiver.upload; s.commitStall.tickCount >= admissionStallTicks && awaitsComparison(u, status.Configuration) &&
+			u.comparison.position.Index > position.Index {
+			position = u.comparison.position
+		}
+	}
+	return position
 }
 
 // ObserveJoinRequest takes the inventory, which may be nil, of a node that waits for its admission.

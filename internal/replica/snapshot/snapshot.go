@@ -45,7 +45,7 @@ type Host interface {
 	// GetCommitPosition is called only on a leader.
 	GetCommitPosition() storage.Position
 	// ApplyWithoutMembership lets a replica that waits for its admission apply the next entries
-	// up to committed. It returns false for any other replica, or if the log lacks that position.
+	// up to committed. It returns false for any other replica, or if the log lacks that position and is not receiving it.
 	ApplyWithoutMembership(committed storage.Position) (isReachable bool)
 	Send(node group.NodeID, lane network.Lane, envelope *replicapb.Envelope)
 	// ScheduleChunk posts read to readLoop when the next chunk of the state at logIndex is due.
