@@ -42,6 +42,12 @@ func (c *inboundConnections) isOtherProcess(processID string) bool {
 	return processID != "" && c.processID != "" && processID != c.processID
 }
 
+func (c *inboundConnections) isKnownProcess(processID string) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return processID == c.processID
+}
+
 // setProcess closes the connections of any other process.
 func (c *inboundConnections) setProcess(processID string) {
 	c.mutex.Lock()
@@ -94,18 +100,23 @@ func (t *Transport) probeProcess(source *peer) (string, error) {
 	return exchange.acceptorProcessID, nil
 }
 
-// refuseDuplicate reports whether the dialer of connection is a second process of source. It asks source's address
-// once for each restart. Without an answer the dialer counts as the node as soon as the known process is silent,
-// so that a one-way partition does not become a full one.
+// refuseDuplicate reports whether the dialer of connection may be a second process of source. It asks source's address
+// once for each restart. Without an answer it refuses the dialer, to which it could not reply anyway. The exception is a
+// node whose addresses may be outdated: it must hear its peers to learn the current ones.
 func (t *Transport) refuseDuplicate(source *peer, connection net.Conn, processID string) bool {
-	if !source.inbound.isOtherProcess(processID) {
+	isAddressCurrent := t.config.AreAddressesCurrent == nil || t.config.AreAddressesCurrent()
+	if processID == "" || source.inbound.isKnownProcess(processID) || !isAddressCurrent && !source.inbound.isOtherProcess(processID) {
 		return false
 	}
-	isAddressCurrent := t.config.AreAddressesCurrent == nil || t.config.AreAddressesCurrent()
 	registeredID, err := t.probeProcess(source)
-	if err == nil && cmp.Or(registeredID, processID) == processID ||
-		err != nil && (!source.inbound.isHeard() || !source.inbound.isOtherProcess(processID)) {
+	switch {
+	case err == nil && cmp.Or(registeredID, processID) == processID, err != nil && source.inbound.isKnownProcess(processID):
 		return false
+	case err != nil && !source.inbound.isHeard():
+		if isAddressCurrent {
+			t.recordUnconfirmedProcess(source, err)
+		}
+		return isAddressCurrent
 	}
 	t.duplicateCount.Add(1)
 	if !source.isDuplicateLogged.Swap(true) {
@@ -119,4 +130,12 @@ func (t *Transport) refuseDuplicate(source *peer, connection net.Conn, processID
 		_, _ = io.Copy(io.Discard, connection) // Closing first would reset the connection and lose duplicateByte.
 	}
 	return true
+}
+
+// recordUnconfirmedProcess counts no duplicate, because a restart behind a one-way partition looks the same.
+func (t *Transport) recordUnconfirmedProcess(source *peer, err error) {
+	if !source.isUnconfirmedLogged.Swap(true) {
+		t.config.Logger.Warn("refusing a peer's new process until it answers at its registered URL",
+			"peer", source.id.String(), "address", source.address, "error", err)
+	}
 }

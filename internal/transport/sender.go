@@ -168,6 +168,7 @@ func (s *sender) runConnection() (shouldRedial bool) {
 
 func (s *sender) recordConnection() {
 	s.peer.isRefusalLogged.Store(false)
+	s.peer.isUnconfirmedLogged.Store(false)
 	if !s.peer.isReachable.Swap(true) {
 		s.transport.config.Logger.Info("peer is reachable", "peer", s.peer.id.String())
 	}

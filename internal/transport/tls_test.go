@@ -46,6 +46,7 @@ func TestMutualTLSRefusesWrongCertificate(t *testing.T) {
 		listener := openListener(t, "127.0.0.1:0")
 		dialerConfig, acceptorConfig := newConfig(1, listener.Addr().String()), newConfig(2, "127.0.0.1:1")
 		dialerConfig.Certificates, acceptorConfig.Certificates = misconfiguredCertificates{first, dialerCertificate}, second
+		acceptorConfig.AreAddressesCurrent = func() bool { return false }
 		return startNode(t, openListener(t, "127.0.0.1:0"), dialerConfig), startNode(t, tls.NewListener(listener, acceptorCertificate.NewServerConfig()), acceptorConfig)
 	}
 	requireRefusal := func(dialerCertificate, acceptorCertificate *certificate.Store, expected string) {

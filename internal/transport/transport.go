@@ -99,10 +99,11 @@ type peer struct {
 	cancel  context.CancelFunc
 	senders [network.LaneCount]*sender
 	// isReachable suppresses repeated logs and disconnect notifications.
-	isReachable       atomic.Bool
-	isRefusalLogged   atomic.Bool
-	isDuplicateLogged atomic.Bool
-	inbound           inboundConnections
+	isReachable         atomic.Bool
+	isRefusalLogged     atomic.Bool
+	isDuplicateLogged   atomic.Bool
+	isUnconfirmedLogged atomic.Bool
+	inbound             inboundConnections
 }
 
 // New returns a Transport. Call SetReceiver before any other method.

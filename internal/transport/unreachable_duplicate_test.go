@@ -12,10 +12,13 @@ import (
 )
 
 // checkCloneIsRefused starts two processes of node 1, whose registered address node 2 cannot reach.
+// Node 2 does not know whether that address is current.
 func checkCloneIsRefused(t *testing.T, isOriginalHeard bool) error {
 	silent := openListener(t, "127.0.0.1:0")
 	defer silent.Close()
-	acceptor := startNode(t, openListener(t, "127.0.0.1:0"), newConfig(2, silent.Addr().String()))
+	config := newConfig(2, silent.Addr().String())
+	config.AreAddressesCurrent = func() bool { return false }
+	acceptor := startNode(t, openListener(t, "127.0.0.1:0"), config)
 	original := startNode(t, openListener(t, "127.0.0.1:0"), newConfig(1, acceptor.address))
 	if isOriginalHeard {
 		require.True(t, original.Send(2, network.LaneUrgent, newMessage("from the original")))
@@ -34,6 +37,25 @@ func checkCloneIsRefused(t *testing.T, isOriginalHeard bool) error {
 
 func TestCloneIsRefusedWhileItsUnreachableOriginalIsHeard(t *testing.T) {
 	require.NoError(t, checkCloneIsRefused(t, true))
+}
+
+func TestProcessThatItsCurrentAddressDoesNotConfirmIsRefused(t *testing.T) {
+	for _, isOriginalKnown := range []bool{false, true} {
+		silent := openListener(t, "127.0.0.1:0")
+		defer silent.Close()
+		acceptor := startNode(t, openListener(t, "127.0.0.1:0"), newConfig(2, silent.Addr().String()))
+		source := acceptor.getPeers()[1]
+		if isOriginalKnown {
+			source.inbound.setProcess("original")
+		}
+		clone := startNode(t, openListener(t, "127.0.0.1:0"), newConfig(1, acceptor.address))
+		require.True(t, clone.Send(2, network.LaneUrgent, newMessage("from the clone")))
+		require.Eventually(t, func() bool {
+			return len(acceptor.messages) > 0 || source.isUnconfirmedLogged.Load()
+		}, time.Minute, time.Millisecond)
+		require.Empty(t, acceptor.messages)
+		require.Zero(t, acceptor.GetStatistics().DuplicateCount)
+	}
 }
 
 func TestKnownBugCloneOfACutOffNodeIsAccepted(t *testing.T) {

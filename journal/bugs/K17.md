@@ -11,9 +11,11 @@ refused none of the connections of n1's clone, while it heard n1 too.
 second process while the first still sends: 233 times in the same run. Neither is told to exit, since either may be the clone. A restart behind a
 one-way partition can wait 3 s longer.
 
-Two cases stay open, because the node sees exactly what it sees in a run in which it must accept. A machine that has only an old config cannot know of
-a later removal. A peer that neither reaches nor hears the original cannot tell its clone from a restart behind a one-way partition. Refusing every
-process that cannot be dialed would close the second, but would also cut off a node that has missed its peers' new URLs.
+A peer that neither reached nor heard the original still accepted the clone, which it cannot tell from a restart behind a one-way partition. It now
+refuses both, also at its first contact, if the token lease confirms its URLs. Replies go to the registered URL, so that node could get none anyway.
 
-**Test:** `TestRemovedNodeIsNoPeerAfterTheLossOfTheDataDirectory` in `internal/daemon`. `TestCloneIsRefusedWhileItsUnreachableOriginalIsHeard` and the
-expected failure `TestKnownBugCloneOfACutOffNodeIsAccepted` in `internal/transport`.
+Two cases stay open, because the node sees exactly what it sees in a run in which it must accept. A machine that has only an old config cannot know of
+a later removal. A peer without a renewed lease may have missed its peers' new URLs, and learns them only from processes that it cannot dial.
+
+**Test:** `TestRemovedNodeIsNoPeerAfterTheLossOfTheDataDirectory` in `internal/daemon`. `TestCloneIsRefusedWhileItsUnreachableOriginalIsHeard`,
+`TestProcessThatItsCurrentAddressDoesNotConfirmIsRefused` and the expected failure `TestKnownBugCloneOfACutOffNodeIsAccepted` in `internal/transport`.
