@@ -104,3 +104,12 @@ func TestWitnessWithEntriesThatNeverCommittedCausesNoColdStart(t *testing.T) {
 	c.waitUntilHealthy()
 	require.Len(t, c.history.epochs, 1)
 }
+
+func TestDivergedLeaderWithoutAWitnessDoesNotSpreadItsState(t *testing.T) {
+	c, leader, receiver := startLaggingCluster(t, 3, 1)
+	c.machines[1].killProcess()
+	leader.corruptState()
+	c.healNetwork()
+	c.RunFor(30 * time.Second)
+	require.False(t, receiver.hasCorruptState())
+}

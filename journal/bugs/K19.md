@@ -11,7 +11,7 @@ The quorum needs the lagging follower, and its snapshot needs a second replica's
 
 | Option | Verdict |
 |---|---|
-| Send on the leader's digest after a timeout | Built, as `minAgreeingCount = 1`. It ends the stall, but a diverged leader then copies its state: `TestSnapshotWithADeadVoterNeedsTwoEqualDigests` fails. The two running replicas cannot tell the cases apart. |
+| Send on the leader's digest after a timeout | Built, as `minAgreeingCount = 1`. It ends the stall, but a diverged leader then copies its state: `TestDivergedLeaderWithoutAWitnessDoesNotSpreadItsState` fails. The two running replicas cannot tell the cases apart. |
 | Keep the log for an absent follower | Its size has no bound, so a full disk would replace the wait. |
 | Keep an incremental hash of the whole state in the output digest, and check the snapshot against it | Sound, but every write would have to read the value that it replaces. Not built. |
 | Before each compaction past an absent follower, confirm a snapshot and keep it open | Sound, but two nodes would hash the whole state once for each `log_bytes`, and a restart of the leader loses the snapshot. Not built. |
