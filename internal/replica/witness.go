@@ -13,15 +13,12 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/nivara-health/quorate/internal/network"
-	"github.com/nivara-health/quorate/internal/probe"
 	"github.com/nivara-health/quorate/internal/replica/replicapb"
 	"github.com/nivara-health/quorate/internal/storage"
 )
 
 // witnessProgressTicks is how long after its last entries a replica expects more.
 const witnessProgressTicks = 20
-
-var stepAppendWithoutMembership = probe.NewStep("replica.append_without_membership")
 
 // witnessProgress describes the last CommittedEntries that matched the log.
 type witnessProgress struct {
@@ -94,7 +91,6 @@ func (r *Replica) appendCommittedEntries(message *replicapb.CommittedEntries) {
 	if firstNew < 0 {
 		return
 	}
-	stepAppendWithoutMembership.Record()
 	if err := r.recovery.LearnFromEntries(entries[firstNew:]); err != nil {
 		panic(logFault{err})
 	}

@@ -36,4 +36,4 @@ term rests on a log that has not changed since the request. It replaces no appli
 **Cost:** One new message, which an older build ignores. The cold start remains for such a build, and for a log that is from another history.
 
 **Tests:** `TestOldDiskOfTheOnlyWitnessCausesNoColdStart` and `TestWitnessWithEntriesThatNeverCommittedCausesNoColdStart` fail without the fix, and the other tests of
-`internal/replica/witness_test.go` cover its guards. The simulator's exemption is gone: it compares the epochs of every group after a restart with an old disk.
+`internal/replica/witness_test.go` cover its guards. The simulator's exemption is gone: it compares the epochs of every group after a restart with an old disk. 400 new seeds never reached the new message, so only these tests and the model cover it.
