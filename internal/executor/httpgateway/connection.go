@@ -158,7 +158,7 @@ func (w *worker) makeCall(ctx context.Context, next *job) executor.Reply {
 	// A write after the deadline fails, so a call that a pause has delayed is not transmitted.
 	err := w.connection.SetDeadline(next.deadline)
 	if err == nil {
-		_, err = w.connection.Write(w.request)
+		err = w.writeRequest()
 	}
 	var reply executor.Reply
 	if err == nil {
@@ -173,6 +173,18 @@ func (w *worker) makeCall(ctx context.Context, next *job) executor.Reply {
 		w.closeConnection()
 	}
 	return reply
+}
+
+// writeRequest returns the server's refusal of the certificate if the reset that follows it has interrupted the write.
+func (w *worker) writeRequest() error {
+	_, err := w.connection.Write(w.request)
+	if err != nil && !w.hasReceivedData {
+		w.socket.isPolling, w.limitedReader.N = true, maxResponseBytes
+		if _, readErr := w.reader.Peek(1); isCertificateRefusal(readErr) {
+			return readErr
+		}
+	}
+	return err
 }
 
 // openConnection makes the dial that dispatchJobs has counted for w.

@@ -37,6 +37,12 @@ func TestCallWithARefusedCertificateWasNotSent(t *testing.T) {
 	require.NoError(t, err)
 	reply := makeCall(client, newSend(server.URL, "key"))
 	require.True(t, reply.NotSent, "%v", reply.Err)
+
+	// This body exceeds the sockets' buffers, so the server's reset interrupts the write.
+	large := newSend(server.URL, "key")
+	large.Body = make([]byte, 64<<20)
+	reply = makeCall(client, large)
+	require.True(t, reply.NotSent, "%v", reply.Err)
 }
 
 func TestReloadCredentialsReadsTheFilesAtOnce(t *testing.T) {
