@@ -91,3 +91,22 @@ func TestCursorsAreSavedInTheTargetOfALink(t *testing.T) {
 	defer target.closeFiles()
 	require.Equal(t, "saved", target.Cursors[0])
 }
+
+// unsyncableFile is a regular file whose data never becomes durable.
+type unsyncableFile struct{ *os.File }
+
+func (unsyncableFile) Sync() error { return os.ErrInvalid }
+
+func TestCursorsAreNotSavedBeforeARedirectedOutputIsDurable(t *testing.T) {
+	cursorPath := filepath.Join(t.TempDir(), "cursors.json")
+	cursors, err := openCursorFile(cursorPath)
+	require.NoError(t, err)
+	defer cursors.closeFiles()
+	output, err := os.Create(filepath.Join(t.TempDir(), "output"))
+	require.NoError(t, err)
+	defer output.Close()
+	writer := &pageWriter{output: unsyncableFile{output}, cursors: cursors}
+	require.NoError(t, writePage(writer, []int{1}, 0, "next"))
+	require.ErrorIs(t, writer.saveCursors(), os.ErrInvalid)
+	require.NoFileExists(t, cursorPath)
+}

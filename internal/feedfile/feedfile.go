@@ -84,6 +84,9 @@ func writePage[T any](w *pageWriter, values []T, partition int, cursor string) e
 func (w *pageWriter) saveCursors() error {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
+	if w.err == nil && w.isDirty && w.cursors.path != "" && w.cursors.output == nil {
+		w.err = syncRegularFile(w.output) // Standard output may be a file.
+	}
 	if w.err == nil && w.isDirty {
 		w.err, w.isDirty = w.cursors.saveCursors(), false
 	}
@@ -255,9 +258,6 @@ func ExportRows(ctx context.Context, source Source, cursorPath string, output io
 		}
 		return nil
 	})
-	if err == nil {
-		err = syncRegularFile(output)
-	}
 	if err != nil {
 		return err
 	}
@@ -265,7 +265,10 @@ func ExportRows(ctx context.Context, source Source, cursorPath string, output io
 }
 
 func syncRegularFile(output io.Writer) error {
-	file, isFile := output.(*os.File)
+	file, isFile := output.(interface {
+		Stat() (os.FileInfo, error)
+		Sync() error
+	})
 	if !isFile {
 		return nil
 	}
