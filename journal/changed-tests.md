@@ -479,3 +479,28 @@ A model that wrote neither commit read their edits, and finds **no weaker check*
 
 `TestConsole` timed out once beside other load. The helper clicked the link to the page and filled the form at once, but the browser delivers `hashchange` later, which replaced the filled form.
 With that event delayed by 200 ms, the same test failed, and no other. The helper now waits until the previous page is gone, and the suite passes with that delay. No assertion or limit changed.
+
+## The edits from `9a8c705` to `0f41240`
+
+A model that wrote none of them read every edit of an existing test, simulator step and model, and of the documents. **One simulator step is weaker, and one promise of availability.**
+It found no edit that hides a bug. It ran only what the table says.
+
+| Change | Verdict |
+|---|---|
+| The simulated operator resumes a leftover pause after a rollback too (`b6292ed`) | **Weaker.** A resume that the archive had not recorded can now be lost, but the step excuses any pause in those modes. It never acted in 9 seeds. With every resume recorded as a pause, `TestResumeEndsALostPause` fails, so that test is the guard. |
+| `wasDisabled` (`1381ec0`); the exemption from `requireSameEpochs` and the end of message loss in `releaseHolds`, both removed | Stricter. |
+| The counter `replica.append_without_membership` is removed (`21934c9`) | No earlier check is lost, since `fb5cf72` had added it. But its removal satisfies the rule that seeds reach every step: **the simulator does not cover K20's fix**. Unit tests and the model do. |
+| `sim/known_bugs_test.go` is deleted | Right. Seed 5000818 passes at `0f41240`, with 50 resends attempted. CI no longer runs it; five direct tests replace it, and the checker is unchanged. |
+| Two tests gain an acknowledgement (`c4d7329`) | Stricter: they require the new open record, and keep their counts of payments. |
+| `AreAddressesCurrent` is false in the clone and TLS tests (`4dbb62d`) | Necessary: otherwise the original is refused too. The refusals of certificates are unchanged, and K17's README line is narrowed to match. **No test has a heard original with current addresses** any longer; run once, that clone was refused. |
+| `TestWitnessWhoseAdmissionCannotCommitConfirmsAfterAColdStart` drops `CommittedEntries` | As strict for the fallback. Without the drop, `TestOldDiskOfTheOnlyWitnessCausesNoColdStart` requires one epoch. |
+| `TestFollowerReportsTheCorrectionThatItsLeaderHasNotSeen` is replaced | Stricter: the same two assertions, without the wait in which the lost command could run, and with a second case. |
+| `TestExportWaitsForAComparison` expects `unavailable` | As strict: still no row. A new test requires the cause, the release of the snapshot and the retry. |
+| `TestDiscardDoesNotSucceedForARetryThatCommits` lists two sends | As strict: the second is the retry in flight. The results of the discards are unchanged. |
+| `followReceipt` | As strict: it adds a wait for an event. |
+| The repeated `sends discard` exits with 1 (`dcc186c`) | Right, since the discard is still submitted. The test would not notice if it were not: any error gives that code. |
+| `TestOneLeaderWithALowerRetentionExpiresNoID` is replaced (`9690d08`) | Right: the fix precedes the entry, which the old test forged. Its successor requires success of each retry, but no longer that it is a replay. |
+| The expected failures `K20`, `lost_applied_resolution`, `lost_message_repeats_matching` and `scheduled_query_never_answers` | Each became an assertion. The last now requires the right answer within 20 requests, instead of fewer restarts. |
+| `recovery.pml`; all other edits | Stricter: a new step with its failing variant. The others add cases, or follow a change of a helper or field. |
+| "Down **or paused** for over 2 minutes" in the guarantees | **Weaker availability**, as the cost of K6's fix: such a majority used to resume, and now needs a cold start's quorum. The changelog lacked that wait, and seven lesser costs; they are added. |
+| A pause "outlasts a loss of history" | A new promise. Its exception, an archive outage that lasts until the loss, is among the limits of matching, but not in K2's README line. |
