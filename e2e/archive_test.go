@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -191,6 +192,7 @@ func TestArchiveKeepsProofsAndReplays(t *testing.T) {
 		store := blobtest.Open(t, location)
 		names, err := store.List(t.Context(), "ledger/00001/")
 		require.NoError(t, err)
+		names = slices.DeleteFunc(names, func(name string) bool { return strings.Contains(name, "/markers/") })
 		require.NoError(t, store.Delete(t.Context(), names[len(names)/2]))
 		require.Contains(t, f.replayArchive(1).stderr, "partition 1: the archive has a gap")
 	})

@@ -192,7 +192,7 @@ func (b *backupTest) verifyDamageIsRefused(name string) {
 	if b.location.IsS3() {
 		return
 	}
-	segments := slices.DeleteFunc(listObjects("ledger/00000/"), func(name string) bool { return strings.Contains(name, "/epochs/") })
+	segments := slices.DeleteFunc(listObjects("ledger/00000/"), func(name string) bool { return !strings.Contains(name, "-") })
 	for _, object := range []string{parts[0], segments[len(segments)-1]} {
 		path := filepath.Join(b.location.URL, object)
 		content, err := os.ReadFile(path)

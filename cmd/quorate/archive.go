@@ -145,10 +145,14 @@ func usePinnedStore(
 }
 
 type archiveAddKeyCommand struct {
-	File string `arg:"" help:"Key file. It is created if it does not exist."`
+	File string `arg:"" help:"An existing key file."`
 }
 
 func (c *archiveAddKeyCommand) Run() error {
+	// A file with only the new key, copied to the nodes, would replace the keys that decrypt the archive.
+	if _, err := blobstore.ReadKeys(c.File); err != nil {
+		return err
+	}
 	keyID, err := blobstore.AddKey(c.File)
 	if err == nil {
 		fmt.Printf("Key %s now encrypts. Copy %s to every node, and keep a copy apart from the archive.\n", keyID, c.File)

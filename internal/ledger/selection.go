@@ -97,15 +97,6 @@ func (a *Archive) selectLineage(ctx context.Context, partition group.ID) (*Linea
 	return selected, nil
 }
 
-func (a *Archive) checkLineageIsNotLost(ctx context.Context, partition group.ID, epochID uint64) error {
-	// An epoch's first segment precedes its lineage, but a segment that continues it does not.
-	isContinued, err := a.hasConsecutiveSegments(ctx, getEpochPrefix(partition, epochID))
-	if isContinued {
-		_, err = a.readEpochLineage(ctx, partition, epochID)
-	}
-	return err
-}
-
 // inferRestoreTimes completes the lineages of older releases, which name no cluster. A founding membership belongs to
 // one cluster. If no lineage with it names one, the cluster is the last that was restored before its first epoch.
 func (a *Archive) inferRestoreTimes(ctx context.Context, lineages []*Lineage) error {

@@ -86,8 +86,10 @@ func (a *Archive) writeChecked(
 	if err = cmp.Or(a.CheckEnd(ctx, end), err); err != nil {
 		return err
 	}
+	epoch := end.Epochs[len(end.Epochs)-1]
+	isFirstSegment := end.Index == epoch.ArchivedIndex
 	// A superseded cluster begins no epoch in the archive: its successor could have one with the same ID.
-	if end.Index == end.Epochs[len(end.Epochs)-1].ArchivedIndex {
+	if isFirstSegment {
 		if _, err := a.CheckCurrent(ctx, cluster.ID); err != nil {
 			return err
 		}
@@ -99,13 +101,18 @@ func (a *Archive) writeChecked(
 	if err := a.CheckEnd(ctx, end); err != nil {
 		return err
 	}
-	for _, name := range []string{segmentName, getLineageName(end.Partition, end.Epochs[len(end.Epochs)-1].Id)} {
+	for _, name := range []string{segmentName, getLineageName(end.Partition, epoch.Id)} {
 		if _, err := a.store.OpenObject(ctx, name); err != nil {
 			return err
 		}
 	}
 	if !hasIdentity {
-		return a.writeIdentity(ctx, cluster)
+		if err := a.writeIdentity(ctx, cluster); err != nil {
+			return err
+		}
+	}
+	if isFirstSegment {
+		return a.writeLineageMarker(ctx, end.Partition, epoch.Id)
 	}
 	return nil
 }
