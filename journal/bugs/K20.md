@@ -31,7 +31,7 @@ Its disk was within the leader's log, so it counted as a witness, but it could n
 After 300 ms without a commit, the leader now answers its requests with the committed entries up to the position. The replica appends them and takes a new Raft ID, because a rejoin's
 term rests on a log that has not changed since the request. It replaces no applied entry, and none if its log has a later term than the position.
 
-`models/recovery.pml` has the new step, and loses an entry without that last rule (`WITHOUT_ORDER_OF_COMMITTED_ENTRIES`).
+`models/recovery.pml` has the new step, and without that last rule an older epoch keeps a quorum (`WITHOUT_ORDER_OF_COMMITTED_ENTRIES`).
 
 **Cost:** One new message, which an older build ignores. The cold start remains for such a build, and for a log that is from another history.
 
