@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 )
 
@@ -40,21 +41,41 @@ func WriteFileAtomically(path string, content []byte) error {
 // ResolveLinkTarget returns the absolute path of the file that path names, which need not exist.
 func ResolveLinkTarget(path string) (string, error) {
 	for range maxLinkCount {
-		target, err := os.Readlink(path)
+		absolutePath, err := makeAbsolutePath(path)
 		if err != nil {
-			return filepath.Abs(path)
+			return "", fmt.Errorf("resolve %s: %w", path, err)
 		}
-		if !filepath.IsAbs(target) {
-			absolutePath, absoluteErr := filepath.Abs(path)
+		target, err := os.Readlink(absolutePath)
+		if err != nil {
+			return absolutePath, nil
+		}
+		if path = target; !filepath.IsAbs(target) {
 			directory, err := filepath.EvalSymlinks(filepath.Dir(absolutePath))
-			if err := errors.Join(absoluteErr, err); err != nil {
+			if err != nil {
 				return "", err
 			}
-			target = filepath.Join(directory, target)
+			path = directory + "/" + target
 		}
-		path = target
 	}
 	return "", fmt.Errorf("resolve the link %s: %w", path, syscall.ELOOP)
+}
+
+// makeAbsolutePath is filepath.Abs, except that ".." after a link names the parent of the link's target, as it
+// does for the kernel. The links of a path without ".." remain in the result.
+func makeAbsolutePath(path string) (string, error) {
+	directory, name := filepath.Split(path)
+	if !strings.Contains("/"+directory, "/../") {
+		return filepath.Abs(path)
+	}
+	if !filepath.IsAbs(directory) {
+		workingDirectory, err := os.Getwd()
+		if err != nil {
+			return "", err
+		}
+		directory = workingDirectory + "/" + directory
+	}
+	directory, err := filepath.EvalSymlinks(directory)
+	return filepath.Join(directory, name), err
 }
 
 // CopyOwner gives file the owner of model if root has created it, so that a command
