@@ -24,7 +24,8 @@ That costs a needless review if old disks lose only the last 2 s. A restore is e
 `TestLostPaymentThatTheArchiveLacksShowsThatItMayLackResolutions` fails without this.
 
 **Open.** The intent is still sent if the archive silently returns to an old copy with the disks, and either the lost commands paid nothing or the archive's copy is later than the disks'.
-The same holds if a released build took the resolution, and for [a pause](lost_pause.md). `TestIntentDeclinedInHistoryThatTheArchiveHasLostTooIsNotSent` is the expected failure.
+The same holds for an `applied` resolution, if a released build took the resolution, and for [a pause](unrecorded_pause.md).
+`TestIntentDeclinedInHistoryThatTheArchiveHasLostTooIsNotSent` and `TestAppliedResolutionThatAnOldArchiveLacksIsNotPaidAgain` are the expected failures.
 
 No fix exists that keeps the other promises. Take an intent that is pending at time T, and two executions:
 
@@ -40,5 +41,5 @@ a refused key `not_found` and omits it from the listing. The nodes therefore act
 | Admit a resolution only after a delay D in review, and mark them as unknown after a downtime over D | Not built. It is safe, but delays each resolution by D, and still fails execution 1 for any longer outage. |
 | Record each resolution at the gateway | Not built. The contract has no such call, and an extension protects only the gateways that adopt it. |
 
-After `--new-archive`, a resubmitted command can also emit a key that was resolved in lost history. Nothing tells it from a new command, so it is sent.
+After `--new-archive`, a resubmitted command can also [emit a key that was resolved in lost history](resubmission_after_new_archive.md).
 An `applied` resolution whose command is lost too [is reported as a lost payment](lost_applied_resolution.md), provided that the archive has its record.

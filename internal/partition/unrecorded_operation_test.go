@@ -1,0 +1,64 @@
+package partition
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nivara-health/quorate/internal/knownbug"
+	"github.com/nivara-health/quorate/internal/ledger"
+	"github.com/nivara-health/quorate/internal/wire"
+)
+
+func (c matchedCluster) checkNoPayment() error {
+	if count := c.countPayments(); count > 0 {
+		return fmt.Errorf("the gateway has applied %d payments, expected 0", count)
+	}
+	return nil
+}
+
+func TestPauseThatTheArchiveNeverRecordedIsInForceAfterTheHold(t *testing.T) {
+	c := newMatchedCluster(t)
+	c.losePauseChanges(func() {
+		c.archiveErr = errors.New("outage")
+		c.pauseEffects()
+	})
+	c.archiveErr = nil
+	c.RunFor(time.Minute)
+	require.False(t, c.group.getLeader().IsHoldingPayments())
+	knownbug.ExpectFailure(t, "unrecorded_pause", c.checkNoPayment)
+}
+
+func TestResubmittedKeyWhoseResolutionANewArchiveLacksIsNotSent(t *testing.T) {
+	c := newMatchedCluster(t)
+	c.call(c.newCommand("add:a/1:a", "a/1"))
+	c.RunFor(5 * time.Second)
+	entryCount, rollBackArchive := len(c.group.log), c.copyArchive()
+	c.emitRefusedIntent()
+	require.Equal(t, wire.Code_CODE_OK, c.resolveFirstIntent(wire.EffectAction_EFFECT_ACTION_RESOLVE_APPLIED))
+	// A restore with --new-archive has no resolutions, and records that they are unknown.
+	rollBackArchive()
+	require.NoError(t, c.archive.Client.(*ledger.Archive).RecordUnknownResolutions(t.Context(), 0, c.GetUnixNanos()))
+	c.loseHistory(entryCount)
+	c.acknowledgeUnlistedSource("no record of the lost period")
+	require.NotNil(t, c.call(c.newCommand("emit:a/1:claim", "a/1")).Receipt)
+	c.RunFor(10 * time.Second)
+	knownbug.ExpectFailure(t, "resubmission_after_new_archive", c.checkNoPayment)
+}
+
+func TestAppliedResolutionThatAnOldArchiveLacksIsNotPaidAgain(t *testing.T) {
+	c := newMatchedCluster(t)
+	c.call(c.newCommand("add:a/1:a", "a/1"))
+	c.RunFor(5 * time.Second)
+	entryCount, rollBackArchive := len(c.group.log), c.copyArchive()
+	c.emitRefusedIntent()
+	require.Equal(t, wire.Code_CODE_OK, c.resolveFirstIntent(wire.EffectAction_EFFECT_ACTION_RESOLVE_APPLIED))
+	rollBackArchive()
+	c.loseHistory(entryCount)
+	require.NotNil(t, c.call(c.newCommand("emit:a/1:claim", "a/1")).Receipt)
+	c.RunFor(10 * time.Second)
+	knownbug.ExpectFailure(t, "K2", c.checkNoPayment)
+}
