@@ -61,7 +61,7 @@ func (p *pass) run(done func(error)) {
 	// A payment is recorded before its module is told, so that the operator sees it whatever happens next.
 	runSteps(finish, p.readHolds, p.selectComparison, p.compareListing, p.readRecords, p.reopenRecords,
 		p.recordPayments, p.deliverPayments, p.readRecords, p.requireAllClosed, p.readArchive, p.markKeys,
-		p.confirmPeriod, p.declineHeldIntents, p.readPauses, p.releaseHolds)
+		p.confirmPeriod, p.declineHeldIntents, p.readPauses, p.confirmEpochs, p.releaseHolds)
 }
 
 func (p *pass) readHolds(done func(error)) {
@@ -136,7 +136,7 @@ func (p *pass) selectComparison(done func(error)) {
 		return
 	case !slices.ContainsFunc(p.holds, func(hold *wire.PaymentHold) bool { return hold != nil && !hold.IsForPeer }):
 		// The peer's payments have been matched, or the gateway was added after that.
-		p.releaseHolds(func(err error) { done(cmp.Or(err, errNothingToDo)) })
+		runSteps(func(err error) { done(cmp.Or(err, errNothingToDo)) }, p.confirmEpochs, p.releaseHolds)
 		return
 	case previous != nil && previous.supplied == p.supplied && slices.Equal(previous.epochs, p.epochs) &&
 		previous.period.sinceUnixNanos <= required.sinceUnixNanos && previous.period.untilUnixNanos >= required.untilUnixNanos &&
@@ -185,6 +185,9 @@ func (p *pass) recordPayments(done func(error)) {
 			(!payment.hasSameBody || payment.isRepeated) {
 			stepRecordLostPayment.Record()
 			p.records[key] = &wire.LostPayment{Key: key, Body: payment.body, HasOtherBody: payment.hasOtherBody, Detail: payment.operatorDetail}
+			if payment.isRepeated {
+				p.records[key].Detail = repeatedDetail // Another leader's comparison may lack the repeat.
+			}
 			added = append(added, p.records[key].CloneVT())
 		}
 	}
@@ -225,10 +228,17 @@ func (p *pass) confirmPeriod(done func(error)) {
 		done(nil)
 		return
 	}
+	p.confirmHolds(func(current *pass) bool {
+		return getRequiredPeriod(current.holds).untilUnixNanos <= p.comparison.period.untilUnixNanos
+	}, done)
+}
+
+// confirmHolds reads the holds again, and ends the pass unless isCovered accepts them.
+func (p *pass) confirmHolds(isCovered func(current *pass) bool, done func(error)) {
 	current := &pass{gatewayMatcher: p.gatewayMatcher}
 	runSteps(done, current.readHolds, func(done func(error)) {
-		if getRequiredPeriod(current.holds).untilUnixNanos > p.comparison.period.untilUnixNanos {
-			done(errNothingToDo) // The next pass compares the longer period.
+		if !isCovered(current) {
+			done(errNothingToDo) // The next pass compares the current holds.
 			return
 		}
 		done(nil)
@@ -298,6 +308,16 @@ func (p *pass) declineIntents(partition int, intents []*wire.ScannedIntent, done
 			func(*wire.Response) { done(nil) },
 		)
 	}, done)
+}
+
+// confirmEpochs precedes releaseHolds. readHolds is not atomic, so a hold's PeerFenceUnixNanos can
+// be that of a cold start which followed the peer's own status, and which this pass has not matched.
+func (p *pass) confirmEpochs(done func(error)) {
+	if !slices.ContainsFunc(p.holds, func(hold *wire.PaymentHold) bool { return hold.GetPeerFenceUnixNanos() != 0 }) {
+		done(nil)
+		return
+	}
+	p.confirmHolds(func(current *pass) bool { return slices.Equal(current.epochs, p.epochs) }, done)
 }
 
 func (p *pass) releaseHolds(done func(error)) {

@@ -32,6 +32,11 @@ func (p *pass) readGateways(done func(error)) {
 // listLostGateways may return a name twice.
 func (p *pass) listLostGateways() []string {
 	names := slices.Collect(maps.Keys(p.recordedGateways))
+	for _, resolution := range p.resolutions {
+		if resolution.AppliedBody != "" {
+			names = append(names, resolution.Gateway)
+		}
+	}
 	for name, scopes := range p.ClusterConfig.LostGateways {
 		isLostInHold := func(hold *wire.PaymentHold) bool {
 			return hold != nil && scopes.HasOtherScope(wire.ScopeUnused, hold.SinceUnixNanos)

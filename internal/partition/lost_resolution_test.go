@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nivara-health/quorate/internal/core/coretest"
+	"github.com/nivara-health/quorate/internal/ledger"
 	"github.com/nivara-health/quorate/internal/wire"
 )
 
@@ -78,4 +79,13 @@ func TestAppliedResolutionIsRecordedAfterADeclineThatDidNotCommit(t *testing.T) 
 	require.Equal(t, wire.Code_CODE_OK, c.resolveFirstIntent(wire.EffectAction_EFFECT_ACTION_RESOLVE_APPLIED))
 	c.loseHistory(initialCount)
 	require.Len(t, c.listLostPayments(), 1)
+}
+
+func TestAppliedResolutionRevealsAGatewayThatNoOtherRecordHas(t *testing.T) {
+	c := newMatchedCluster(t)
+	c.call(c.newCommand("add:a/1:a", "a/1"))
+	resolution := ledger.Resolution{Gateway: "second", Key: "K", AppliedBody: "{}"}
+	require.NoError(t, c.archive.Client.RecordResolution(t.Context(), c.config, resolution, c.GetUnixNanos(), nil))
+	c.loseHistory(len(c.group.log))
+	c.acknowledgeUnlistedSource(`gateway "second"`)
 }

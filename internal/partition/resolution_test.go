@@ -35,9 +35,11 @@ func newMatchedCluster(t *testing.T) matchedCluster {
 	return c
 }
 
-func (c matchedCluster) startMatcher() *matching.Matcher {
+func (c matchedCluster) startMatcher() *matching.Matcher { return c.startMatcherOn(c) }
+
+func (c matchedCluster) startMatcherOn(cluster matching.Cluster) *matching.Matcher {
 	matcher := matching.New(matching.Config{
-		Cluster: c, ClusterConfig: c.config, Loop: c.NewProcess().NewLoop("matching"), Client: c.gateway, Archive: c.archive,
+		Cluster: cluster, ClusterConfig: c.config, Loop: c.NewProcess().NewLoop("matching"), Client: c.gateway, Archive: c.archive,
 		ListHoldingPartitions: func() []group.ID { return []group.ID{0} }, Logger: slog.New(slog.DiscardHandler),
 	})
 	matcher.Start()
