@@ -20,6 +20,18 @@ func (c matchedCluster) checkNoPayment() error {
 	return nil
 }
 
+// removeAppliedResolutionFromArchive resolves a new intent, and returns the archive to a copy that precedes its command.
+// entryCount is the length of the log at that copy.
+func (c matchedCluster) removeAppliedResolutionFromArchive() (entryCount int) {
+	c.call(c.newCommand("add:a/1:a", "a/1"))
+	c.RunFor(5 * time.Second)
+	entryCount, rollBackArchive := len(c.group.log), c.copyArchive()
+	c.emitRefusedIntent()
+	require.Equal(c.t, wire.Code_CODE_OK, c.resolveFirstIntent(wire.EffectAction_EFFECT_ACTION_RESOLVE_APPLIED))
+	rollBackArchive()
+	return entryCount
+}
+
 func TestPauseThatTheArchiveNeverRecordedIsInForceAfterTheHold(t *testing.T) {
 	c := newMatchedCluster(t)
 	c.losePauseChanges(func() {
@@ -34,13 +46,8 @@ func TestPauseThatTheArchiveNeverRecordedIsInForceAfterTheHold(t *testing.T) {
 
 func TestResubmittedKeyWhoseResolutionANewArchiveLacksIsNotSent(t *testing.T) {
 	c := newMatchedCluster(t)
-	c.call(c.newCommand("add:a/1:a", "a/1"))
-	c.RunFor(5 * time.Second)
-	entryCount, rollBackArchive := len(c.group.log), c.copyArchive()
-	c.emitRefusedIntent()
-	require.Equal(t, wire.Code_CODE_OK, c.resolveFirstIntent(wire.EffectAction_EFFECT_ACTION_RESOLVE_APPLIED))
+	entryCount := c.removeAppliedResolutionFromArchive()
 	// A restore with --new-archive has no resolutions, and records that they are unknown.
-	rollBackArchive()
 	require.NoError(t, c.archive.Client.(*ledger.Archive).RecordUnknownResolutions(t.Context(), 0, c.GetUnixNanos()))
 	c.loseHistory(entryCount)
 	c.acknowledgeUnlistedSource("no record of the lost period")
@@ -51,12 +58,7 @@ func TestResubmittedKeyWhoseResolutionANewArchiveLacksIsNotSent(t *testing.T) {
 
 func TestAppliedResolutionThatAnOldArchiveLacksIsNotPaidAgain(t *testing.T) {
 	c := newMatchedCluster(t)
-	c.call(c.newCommand("add:a/1:a", "a/1"))
-	c.RunFor(5 * time.Second)
-	entryCount, rollBackArchive := len(c.group.log), c.copyArchive()
-	c.emitRefusedIntent()
-	require.Equal(t, wire.Code_CODE_OK, c.resolveFirstIntent(wire.EffectAction_EFFECT_ACTION_RESOLVE_APPLIED))
-	rollBackArchive()
+	entryCount := c.removeAppliedResolutionFromArchive()
 	c.loseHistory(entryCount)
 	require.NotNil(t, c.call(c.newCommand("emit:a/1:claim", "a/1")).Receipt)
 	c.RunFor(10 * time.Second)
