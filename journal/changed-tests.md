@@ -503,4 +503,6 @@ It found no edit that hides a bug. It ran only what the table says.
 | The expected failures `K20`, `lost_applied_resolution`, `lost_message_repeats_matching` and `scheduled_query_never_answers` | Each became an assertion. The last now requires the right answer within 20 requests, instead of fewer restarts. |
 | `recovery.pml`; all other edits | Stricter: a new step with its failing variant. The others add cases, or follow a change of a helper or field. |
 | "Down **or paused** for over 2 minutes" in the guarantees | **Weaker availability**, as the cost of K6's fix: such a majority used to resume, and now needs a cold start's quorum. The changelog lacked that wait, and seven lesser costs; they are added. |
-| A pause "outlasts a loss of history" | A new promise. Its exception, an archive outage that lasts until the loss, is among the limits of matching, but not in K2's README line. |
+| A pause "outlasts a loss of history" | A new promise. Its exception, an archive outage that lasts until the loss, was only among the limits of matching. It is now the known issue `unrecorded_pause`. |
+| Later: two damage tests skip `markers/` (`818878b`); a test's set-up is shared (`8fcfaf7`) | As strict: they still damage a segment, and require the same errors. |
+| Later: the model's new variant expects `hasTwoEpochs` (`cd08f8c`) | Right: the first expectation had never been run. No passing search changed. |
