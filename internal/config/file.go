@@ -45,8 +45,8 @@ func ResolveLinkTarget(path string) (string, error) {
 		if err != nil {
 			return "", fmt.Errorf("resolve %s: %w", path, err)
 		}
-		target, err := os.Readlink(absolutePath)
-		if err != nil {
+		target, _ := os.Readlink(absolutePath) // It is empty unless the file is a link. Its reader or writer reports other faults.
+		if target == "" {
 			return absolutePath, nil
 		}
 		if path = target; !filepath.IsAbs(target) {
