@@ -73,10 +73,9 @@ func (p *Partition) hasEpochClock() bool {
 	}
 	unixNanos, elapsed, isValid := p.readClocks()
 	if isValid {
-		p.epochClock = epochClock{
-			epoch: last.Id, firstReadingTime: elapsed, startTime: elapsed - time.Duration(unixNanos-last.UnixNanos),
-			askerID: p.loop.GetRandom().Uint64(),
-		}
+		// A clock that is before the cold start's time shows only that the epoch has begun by now.
+		age := time.Duration(max(0, unixNanos-last.UnixNanos))
+		p.epochClock = epochClock{epoch: last.Id, firstReadingTime: elapsed, startTime: elapsed - age, askerID: p.loop.GetRandom().Uint64()}
 	}
 	return isValid
 }

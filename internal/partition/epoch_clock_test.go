@@ -135,3 +135,16 @@ func TestLostEntriesBeforeTheColdStartDoNotMoveTheFence(t *testing.T) {
 	c.RunFor(10 * time.Second)
 	require.Equal(t, fence, c.group.getLeader().GetFenceUnixNanos())
 }
+
+func TestCorrectionOfAClockThatWasBeforeTheColdStartMovesTheFenceOnce(t *testing.T) {
+	c, g := startColdStartedCluster(t)
+	g.getLeader().setClock(-8*time.Hour, true)
+	g.getLeader().epochClock = epochClock{}
+	c.RunFor(5 * time.Second)
+	g.getLeader().setClock(0, true)
+	c.RunFor(5 * time.Second)
+	fence := g.getLeader().GetFenceUnixNanos()
+	c.requireResult("1", c.call(c.newCommandAt(0)))
+	c.RunFor(10 * time.Second)
+	require.Equal(t, fence, g.getLeader().GetFenceUnixNanos())
+}
