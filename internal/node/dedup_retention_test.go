@@ -1,11 +1,14 @@
 package node_test
 
 import (
+	"encoding/json"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nivara-health/quorate/internal/backup/backuppb"
+	"github.com/nivara-health/quorate/internal/backup/export"
 	"github.com/nivara-health/quorate/internal/config"
 	"github.com/nivara-health/quorate/internal/wire"
 )
@@ -28,4 +31,21 @@ func TestLowerDedupRetentionAppliesOnlyOnceEveryNodeHasIt(t *testing.T) {
 		c.machines[1].requireSuccess(c.newCommand())
 	}
 	require.Equal(t, wire.Code_CODE_TOO_OLD, c.machines[1].sendRequest(command).Code)
+}
+
+func TestBackupOfANodeWithALowerDedupRetentionHasTheLongest(t *testing.T) {
+	c := startThirdProtocolCluster(t)
+	expected, lowered := c.config.DedupRetention, *c.config
+	lowered.DedupRetention = config.Duration(10 * time.Second)
+	c.config = &lowered
+	c.machines[1].killProcess()
+	c.machines[1].startProcess()
+	c.scheduler.RunFor(10 * time.Second)
+
+	var exported config.Cluster
+	c.machines[1].Export(&backuppb.ExportRequest{Version: export.Version, Step: backuppb.ExportRequest_STEP_DESCRIBE}, func(response *backuppb.ExportResponse) {
+		require.NoError(t, json.Unmarshal(response.ClusterConfig, &exported))
+	})
+	c.scheduler.RunFor(time.Second)
+	require.Equal(t, expected, exported.DedupRetention)
 }

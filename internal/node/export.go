@@ -5,6 +5,7 @@ import (
 
 	"github.com/nivara-health/quorate/internal/backup/backuppb"
 	"github.com/nivara-health/quorate/internal/backup/export"
+	"github.com/nivara-health/quorate/internal/config"
 	"github.com/nivara-health/quorate/internal/group"
 	"github.com/nivara-health/quorate/internal/loop"
 	"github.com/nivara-health/quorate/internal/storage"
@@ -28,7 +29,9 @@ func (n *Node) createExportService() *export.Service {
 			return nil
 		},
 		Describe: func() (*backuppb.ExportResponse, error) {
-			clusterConfig, err := json.Marshal(n.config.Cluster)
+			cluster := *n.config.Cluster
+			cluster.DedupRetention = max(cluster.DedupRetention, config.Duration(n.gossiper.getPeerRetention()))
+			clusterConfig, err := json.Marshal(&cluster)
 			return &backuppb.ExportResponse{ClusterConfig: clusterConfig, ClusterDescription: wire.Marshal(n.Describe())}, err
 		},
 	})
