@@ -83,6 +83,7 @@ func (p *pass) markOtherGateway(gateway string, partition int, paidKeys []string
 		list.Marks = append(list.Marks, &wire.IntentMark{Key: key, Kind: wire.IntentMarkKind_INTENT_MARK_KIND_SAME_SUBJECT})
 		if record := p.records[key]; record.DeclinesHeld && record.Effect == "" {
 			list.UnknownUntilUnixNanos = max(list.UnknownUntilUnixNanos, record.ClosedUnixNanos+int64(clockSkewMargin))
+			list.ReplaceableUntilUnixNanos = max(list.ReplaceableUntilUnixNanos, record.ClosedUnixNanos+int64(clockSkewMargin))
 		}
 	}
 	cutoffs := p.getDeclineCutoffs()

@@ -41,6 +41,8 @@ type pass struct {
 	// scope is the key scope of this pass's calls. hasOtherScope is true if a lost payment may have had another.
 	scope         uint64
 	hasOtherScope bool
+	// isOtherGatewayHeld is true if a partition has a hold for another gateway, whose listing may have a held intent's key.
+	isOtherGatewayHeld bool
 	// resolutions are the archive's records of the period, for all gateways.
 	resolutions []ledger.Resolution
 	// pauseTimes has the partitions whose last pause or resume, by the archive, is a pause in the period.
@@ -86,6 +88,8 @@ func (p *pass) readHolds(done func(error)) {
 					if outbox.Gateway == p.gateway.Name {
 						p.holds[partition] = outbox.Hold
 						p.hasOtherScope = p.hasOtherScope || hasOtherScope(p.gateway, outbox, p.scope)
+					} else if outbox.Hold != nil {
+						p.isOtherGatewayHeld = true
 					}
 				}
 				if p.holds[partition].GetIsScopeUnchecked() {
@@ -286,7 +290,7 @@ func (p *pass) declineHeldIntents(done func(error)) {
 			func(done func(error)) {
 				p.scanPartition(partition, wire.MatchingScanKind_MATCHING_SCAN_KIND_INTENTS, selectIntents, done)
 			},
-			func(done func(error)) { p.declineIntents(partition, declined, done) })
+			func(done func(error)) { p.declineOrMarkIntents(partition, declined, done) })
 	}, done)
 }
 
@@ -295,6 +299,23 @@ func (p *pass) declineHeldIntents(done func(error)) {
 func (p *pass) isBookedAsLost(key string) bool {
 	record := p.records[key]
 	return record.GetState() == wire.LostPaymentState_LOST_PAYMENT_STATE_ACCEPTED && record.DeclinesHeld
+}
+
+// declineOrMarkIntents leaves an intent to review if another held gateway may have paid its key.
+// That gateway's comparison would take a declined key for a finished payment.
+func (p *pass) declineOrMarkIntents(partition int, intents []*wire.ScannedIntent, done func(error)) {
+	var declined []*wire.ScannedIntent
+	list := &wire.IntentMarkList{}
+	for _, intent := range intents {
+		if p.isOtherGatewayHeld && !p.isBookedAsLost(intent.Key) {
+			list.Marks = append(list.Marks, &wire.IntentMark{Key: intent.Key, Kind: wire.IntentMarkKind_INTENT_MARK_KIND_SAME_SUBJECT})
+		} else {
+			declined = append(declined, intent)
+		}
+	}
+	runSteps(done,
+		func(done func(error)) { p.writeMarks(p.gateway.Name, partition, list, done) },
+		func(done func(error)) { p.declineIntents(partition, declined, done) })
 }
 
 func (p *pass) declineIntents(partition int, intents []*wire.ScannedIntent, done func(error)) {

@@ -143,6 +143,9 @@ func (p *Partition) serveMatchingScan(r *request, operation *wire.ListEffectsReq
 func (l *leader) refuseForMatching(r *request) bool {
 	operation := r.GetEffectOperation()
 	switch action := operation.GetAction(); {
+	case action == wire.EffectAction_EFFECT_ACTION_RESOLVE_DECLINED && l.IsHoldingPayments():
+		l.requests.refuse(r, wire.Code_CODE_INVALID_REQUEST,
+			"payments are held, and matching may find that lost history has paid the intent; list and resolve it after the hold")
 	case action == wire.EffectAction_EFFECT_ACTION_RESEND && l.IsHoldingPayments():
 		l.requests.refuse(r, wire.Code_CODE_INVALID_REQUEST,
 			"payments are held, and matching may find that lost history has settled the intent; resend it after the hold")
