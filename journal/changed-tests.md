@@ -506,3 +506,4 @@ It found no edit that hides a bug. It ran only what the table says.
 | A pause "outlasts a loss of history" | A new promise. Its exception, an archive outage that lasts until the loss, was only among the limits of matching. It is now the known issue `unrecorded_pause`. |
 | Later: two damage tests skip `markers/` (`818878b`); a test's set-up is shared (`8fcfaf7`) | As strict: they still damage a segment, and require the same errors. |
 | Later: the model's new variant expects `hasTwoEpochs` (`cd08f8c`) | Right: the first expectation had never been run. No passing search changed. |
+| Later: `declined` is refused during a hold (`7bea9f4`) | No existing test changed up to `2225726`, and the changelog has the cost. The simulated operator counts a claim as resolved even if that request is refused, which can now happen in any hold. |
