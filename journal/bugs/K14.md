@@ -23,3 +23,6 @@ Neither would save the lost half. The loss is not silent: both partitions halt o
 ## Test
 
 `TestKnownBugPartitionServesItsHalfOfALostTransaction` is an expected failure.
+
+Simulator seed 7000459 failed at `0f41240`, as the only one of 800. Partition 2 answered a session read 10 ms before it halted, and a later session read got `session_lost` for partition 1's discarded
+history. That looks like this bug, but the token was not traced. The check has no exemption for it.
