@@ -203,10 +203,12 @@ func verifyClusterOpensAndContinues(t *testing.T, source release) {
 	waitUntil(t, func() error { return connection.RaiseProtocolVersion(t.Context(), version.Supported.Newest) })
 	f.verifyTodaysClaimsModule(connection, source)
 	f.startBinary(executable, "gateway-stub", "--listen", gatewayAddress, "--data-dir", f.getPath("gateway"))
-	require.NoError(t, connection.OperateEffects(t.Context(), client.EffectOperation{
+	decline := client.EffectOperation{
 		Partition: 1, Gateway: "bank", Sequence: reviewed.Sequence, Key: reviewed.Key, Action: client.EffectResolveDeclined,
-	}))
+	}
+	require.ErrorContains(t, connection.OperateEffects(t.Context(), decline), "payments are held")
 	f.supplyStatement(connection) // The fixture has no restart markers, so its start is a cold start.
+	waitUntil(t, func() error { return connection.OperateEffects(t.Context(), decline) })
 	// The 9,200 cents of n1 are recovered from the 50,000 of the reversed claim.
 	f.waitForLedgers(connection, [2]model.Ledger{
 		{ClaimCount: 3, PayableCents: 2350, PayoutIssuedCents: 2350, PayoutSettledCents: 2350},

@@ -90,3 +90,16 @@ func TestDeclineWaitsForTheEndOfAHold(t *testing.T) {
 	c.RunFor(time.Minute)
 	require.Equal(t, wire.Code_CODE_OK, c.resolveFirstIntent(decline))
 }
+
+func TestRetryOfACommittedDeclineSucceedsDuringAHold(t *testing.T) {
+	c := newMatchedCluster(t)
+	c.emitRefusedIntent()
+	intent := c.listParkedIntents()[0]
+	decline := &wire.EffectOperation{Action: wire.EffectAction_EFFECT_ACTION_RESOLVE_DECLINED, Sequence: intent.Sequence, Key: intent.Key}
+	require.Equal(t, wire.Code_CODE_OK, c.sendOperation(decline).Code)
+	c.group.beginEpoch(2)
+	c.RunFor(2 * time.Second)
+	require.True(t, c.group.getLeader().IsHoldingPayments())
+	response := c.call(&wire.Request{Operation: &wire.Request_EffectOperation{EffectOperation: decline}})
+	require.Equal(t, wire.Code_CODE_OK, response.Code, response.Message)
+}

@@ -143,7 +143,9 @@ func (p *Partition) serveMatchingScan(r *request, operation *wire.ListEffectsReq
 func (l *leader) refuseForMatching(r *request) bool {
 	operation := r.GetEffectOperation()
 	switch action := operation.GetAction(); {
-	case action == wire.EffectAction_EFFECT_ACTION_RESOLVE_DECLINED && l.IsHoldingPayments():
+	// The retry of a committed resolution finds no intent, and gets its stored result.
+	case action == wire.EffectAction_EFFECT_ACTION_RESOLVE_DECLINED && l.IsHoldingPayments() &&
+		l.machine.GetOutboxes().FindIntent(operation.Gateway, operation.Sequence, operation.Key) != nil:
 		l.requests.refuse(r, wire.Code_CODE_INVALID_REQUEST,
 			"payments are held, and matching may find that lost history has paid the intent; list and resolve it after the hold")
 	case action == wire.EffectAction_EFFECT_ACTION_RESEND && l.IsHoldingPayments():
