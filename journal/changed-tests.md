@@ -507,3 +507,8 @@ It found no edit that hides a bug. It ran only what the table says.
 | Later: two damage tests skip `markers/` (`818878b`); a test's set-up is shared (`8fcfaf7`) | As strict: they still damage a segment, and require the same errors. |
 | Later: the model's new variant expects `hasTwoEpochs` (`cd08f8c`) | Right: the first expectation had never been run. No passing search changed. |
 | Later: `declined` is refused during a hold (`7bea9f4`) | No existing test changed up to `2225726`, and the changelog has the cost. The simulated operator counts a claim as resolved even if that request is refused, which can now happen in any hold. |
+
+## The decline in `TestReleasedClusterOpensAndContinues`
+
+It declined an intent during a hold, which [is now refused](bugs/decline_during_hold_ignores_lost_resolution.md). A model that did not write the edit finds it as strict: it requires
+the refusal, declines after the statement, and keeps every assertion on ledgers and payments. Its loop would also pass over an unrelated error of one attempt.

@@ -129,6 +129,8 @@ func (o *OutboxTable) ApplyMarks(intent *wire.Intent) {
 // selectReviewReason takes the results of findMark. It returns "" if lost history permits a send of intent.
 func (o *OutboxTable) selectReviewReason(intent *wire.Intent, mark *wire.IntentMark, isResolutionUnknown bool) string {
 	switch {
+	case mark.GetKind() == wire.IntentMarkKind_INTENT_MARK_KIND_SAME_SUBJECT && isResolutionUnknown:
+		return sameSubjectReason + "; " + unknownResolutionReason
 	case mark.GetKind() == wire.IntentMarkKind_INTENT_MARK_KIND_SAME_SUBJECT:
 		return sameSubjectReason
 	case mark.GetKind() == wire.IntentMarkKind_INTENT_MARK_KIND_RESOLVED:

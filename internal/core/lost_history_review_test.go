@@ -117,3 +117,17 @@ func TestUnknownResolutionsCoverWhatFollowsFromWorkThatWasDueInLostHistory(t *te
 		require.Equal(t, []bool{expected, false}, c.listReviewRequirements(), script)
 	}
 }
+
+func TestHeldIntentThatIsLeftToReviewStillShowsItsUnknownResolution(t *testing.T) {
+	c := newTestCluster(t, 0)
+	c.run("emit:a/1:earlier", "a/1")
+	c.reportResult(0, c.listIntents(0, true)[0], wire.EffectOutcome_EFFECT_OUTCOME_APPLIED)
+	c.coldStartWithoutLoss(false)
+	c.run("emit:a/1:held", "a/1")
+	intent := c.listIntents(0, true)[0]
+	c.addMarks(&wire.IntentMarkList{UnknownUntilUnixNanos: intent.CreatedUnixNanos})
+	held := &wire.HeldIntentList{Epoch: 2, Intents: []*wire.ScannedIntent{{Sequence: intent.Sequence, Key: intent.Key}}}
+	require.Equal(t, wire.Code_CODE_OK, c.applyMatchingStep(&wire.MatchingStep{Step: &wire.MatchingStep_Decline{Decline: held}}))
+	c.partitions[0].outboxes.ApplyMarks(intent)
+	require.Contains(t, intent.ReviewReason, "lost history may have settled it")
+}
