@@ -59,8 +59,13 @@ type analysis struct {
 	methods map[string][]*function
 	visited map[visit]bool
 	// closures holds the function literals that initialization assigns to each variable.
-	closures map[types.Object][]visit
-	findings map[Finding]bool
+	closures   map[types.Object][]visit
+	findings   map[Finding]bool
+	isAnalyzed map[*types.Package]bool
+	// isOnceValue marks the variables that hold a function of sync.OnceValue or sync.OnceValues.
+	isOnceValue map[types.Object]bool
+	// resultRoots holds the package-level variables and the parameters to whose memory a result may refer.
+	resultRoots map[resultKey][]root
 }
 
 type function struct {
@@ -70,6 +75,7 @@ type function struct {
 	parameters []*types.Var
 	// isMutated reports, for each of parameters, whether the function writes through it.
 	isMutated []bool
+	results   *types.Tuple
 }
 
 // Find returns the findings in packages, ordered by position.
@@ -78,9 +84,14 @@ func Find(positions *token.FileSet, packages []*Package) []Finding {
 		positions: positions, functions: map[*types.Func]*function{}, methods: map[string][]*function{},
 		visited:  map[visit]bool{},
 		closures: map[types.Object][]visit{}, findings: map[Finding]bool{},
+		isAnalyzed: map[*types.Package]bool{}, isOnceValue: map[types.Object]bool{}, resultRoots: map[resultKey][]root{},
 	}
+	for _, owner := range packages {
+		a.isAnalyzed[owner.Types] = true
+	}
+	forEachDeclaration(packages, a.addOnceValues)
 	forEachDeclaration(packages, a.addFunction)
-	a.findMutatedParameters()
+	a.summarizeFunctions()
 	a.findTimeZoneLookups(packages)
 	forEachDeclaration(packages, func(owner *Package, declaration ast.Decl) {
 		if declared, isFunction := declaration.(*ast.FuncDecl); !isFunction {
@@ -125,14 +136,28 @@ func (a *analysis) addFunction(owner *Package, declaration ast.Decl) {
 	if !found {
 		return
 	}
-	added := &function{declaration: declared, owner: owner}
-	if receiver := object.Signature().Recv(); receiver != nil {
-		added.parameters = []*types.Var{receiver}
+	added := &function{declaration: declared, owner: owner, parameters: listParameters(object), results: object.Signature().Results()}
+	if object.Signature().Recv() != nil {
 		a.methods[object.Name()] = append(a.methods[object.Name()], added)
 	}
-	added.parameters = slices.AppendSeq(added.parameters, object.Signature().Params().Variables())
 	added.isMutated = make([]bool, len(added.parameters))
 	a.functions[object] = added
+}
+
+func (a *analysis) addOnceValues(owner *Package, declaration ast.Decl) {
+	for node := range ast.Preorder(declaration) {
+		if specification, isValue := node.(*ast.ValueSpec); isValue && len(specification.Values) == 1 && owner.isOnceCall(specification.Values[0]) {
+			a.isOnceValue[owner.Info.Defs[specification.Names[0]]] = true
+		}
+	}
+}
+
+// listParameters begins with the receiver, if there is one.
+func listParameters(object *types.Func) (parameters []*types.Var) {
+	if receiver := object.Signature().Recv(); receiver != nil {
+		parameters = append(parameters, receiver)
+	}
+	return slices.AppendSeq(parameters, object.Signature().Params().Variables())
 }
 
 // getImplementations returns the analyzed functions that a use of object may run.
@@ -167,6 +192,27 @@ func getName(expression ast.Expr) *ast.Ident {
 func (p *Package) getCallee(call *ast.CallExpr) *types.Func {
 	callee, _ := p.Info.Uses[getName(call.Fun)].(*types.Func)
 	return callee
+}
+
+func (p *Package) isOnceCall(expression ast.Expr) bool {
+	call, isCall := expression.(*ast.CallExpr)
+	return isCall && p.getCallee(call) != nil && oncePattern.MatchString(p.getCallee(call).FullName())
+}
+
+// getBoundMethod returns the method that selector selects from a value, or nil.
+func (p *Package) getBoundMethod(selector *ast.SelectorExpr) *types.Func {
+	if method, isFunction := p.Info.Uses[selector.Sel].(*types.Func); isFunction && method.Signature().Recv() != nil && !p.Info.Types[selector.X].IsType() {
+		return method
+	}
+	return nil
+}
+
+// listOperands begins with the receiver, if there is one.
+func (p *Package) listOperands(call *ast.CallExpr) []ast.Expr {
+	if selector, isSelector := ast.Unparen(call.Fun).(*ast.SelectorExpr); isSelector && p.getBoundMethod(selector) != nil {
+		return append([]ast.Expr{selector.X}, call.Args...)
+	}
+	return call.Args
 }
 
 func getPackagePath(object types.Object) string {

@@ -6,14 +6,18 @@ import (
 	"go/parser"
 	"go/token"
 	"go/types"
+	"slices"
+	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
 const preamble = `package p
-import ("math/rand"; "os"; "sync"; "sync/atomic"; "time")
-var (_ rand.Rand; _ os.File; _ sync.Once; _ atomic.Bool; _ time.Time)
+import ("bytes"; "encoding/binary"; "encoding/json"; "fmt"; "hash/crc32"; "math/big"; "math/rand"; "net/url")
+import ("os"; "regexp"; "slices"; "sort"; "sync"; "sync/atomic"; "time")
+var one = big.NewInt(1)
 type node struct{ step int }
 func (n *node) next() { n.advance() }
 func (n *node) advance() { n.step++ }
@@ -22,9 +26,7 @@ var handler = run
 `
 
 func TestFindReportsOnlyWhatAHandlerCanChangeOrRead(t *testing.T) {
-	positions := token.NewFileSet()
-	config := types.Config{Importer: importer.ForCompiler(positions, "gc", nil)}
-	for source, expected := range map[string][]string{
+	checkFindings(t, map[string][]string{
 		`var n int; func run() { step() }; func step() { n++ }`:                         {"p.n"},
 		`var n atomic.Int64; func run() { n.Add(1) }`:                                   {"p.n"},
 		`var cache = map[int]int{}; func run() { alias := cache; alias[1] = 1 }`:        {"p.cache"},
@@ -50,7 +52,90 @@ func TestFindReportsOnlyWhatAHandlerCanChangeOrRead(t *testing.T) {
 		`var pool sync.Pool; func run() { pool.Put(pool.Get()) }`:                           nil,
 		`var ids node; func run() { ids.plusOne(); copied := ids; copied.next() }`:          nil,
 		`var n atomic.Int64; func run() { n.Load(); local := map[int]int{}; local[1] = 1 }`: nil,
-	} {
+	})
+}
+
+// checkHandlerBodies expects a write to the variable state, whose type precedes the colon, in each of writers only.
+func checkHandlerBodies(t *testing.T, writers, readers []string) {
+	expectedNames := map[string][]string{}
+	for index, source := range slices.Concat(writers, readers) {
+		declaration, body, _ := strings.Cut(source, ": ")
+		source = "var state " + declaration + "; func run() { " + body + " }"
+		if expectedNames[source] = nil; index < len(writers) {
+			expectedNames[source] = []string{"p.state"}
+		}
+	}
+	checkFindings(t, expectedNames)
+}
+
+func TestFindReportsWritesByTheStandardLibrary(t *testing.T) {
+	checkHandlerBodies(t, []string{
+		`*big.Int: state.Add(state, one)`,
+		`big.Rat: state.SetString("1/2")`,
+		`*big.Float: state.Neg(state)`,
+		`*big.Int: new(big.Int).QuoRem(one, one, state)`,
+		`*big.Int: new(big.Float).Int(state)`,
+		`struct{ big.Int }: state.SetInt64(1)`,
+		`= crc32.NewIEEE(): state.Write(nil)`,
+		`bytes.Buffer: state.Next(1)`,
+		`bytes.Buffer: fmt.Fprint(&state, 1)`,
+		`*bytes.Reader: json.NewDecoder(state).Decode(new(int))`,
+		`url.Values: state.Set("a", "b")`,
+		`map[string]int: json.Unmarshal(nil, &state)`,
+		`int: fmt.Sscan("1 2", new(int), &state)`,
+		`[]int: slices.Reverse(state)`,
+		`[]int: sort.Sort(sort.Reverse(sort.IntSlice(state)))`,
+		`[8]byte: binary.BigEndian.PutUint64(state[:], 1)`,
+	}, []string{
+		`*big.Int: new(big.Int).Add(state, state).Neg(state); state.Cmp(one); state.Text(10); state.FillBytes(nil)`,
+		`*big.Rat: state.Num().Sign(); state.FloatString(2); fmt.Sprint(state); json.Marshal(state)`,
+		`*regexp.Regexp: state.ReplaceAllString("a", "b")`,
+		`url.Values: state.Get("a"); state.Encode()`,
+		`time.Time: state.Add(1).In(state.Location())`,
+		`sync.RWMutex: state.Lock(); state.Unlock()`,
+		`error: _ = state.Error(); fmt.Fprint(os.Stderr, state)`,
+		`[]int: slices.Sort(slices.Clone(state)); slices.Contains(state, 1); sort.SearchInts(state, 1)`,
+	})
+}
+
+func TestFindReportsWritesThroughAliases(t *testing.T) {
+	checkHandlerBodies(t, []string{
+		`*node: var alias = state; alias.next()`,
+		`*node: alias := new(node); if state != nil { alias = state }; alias.next()`,
+		`*node: alias := state; func() { alias.next() }()`,
+		`[]*node: for _, alias := range state { alias.next() }`,
+		`int: for state = range 2 {}`,
+		`any: switch alias := state.(type) { case *node: alias.next() }`,
+		`struct{ n *node }: copied := state; copied.n.next()`,
+		`*node: var local struct{ n *node }; local.n = state; local.n.next()`,
+		`*node: local := &struct{ n *node }{n: state}; local.n.next()`,
+		`node; func get() *node { return &state }: get().next()`,
+		`*node; func get() (err error, n *node) { n = state; return }: _, alias := get(); alias.next()`,
+		`[]*node; func first[T any](all []T) T { return all[0] }: first(state).next()`,
+		`[]int; func set[S ~[]int](all S) { all[0] = 1 }: set(state)`,
+		`*node; func step(all ...*node) { all[1].next() }: step(nil, state)`,
+		`= sync.OnceValue(func() *node { return new(node) }): state().next()`,
+		`atomic.Pointer[node]: state.Load().next()`,
+		`*node: next := state.next; next()`,
+		`*big.Int: (*big.Int).Neg(state, one)`,
+		`chan int: state <- 1`,
+		`chan int: <-state`,
+	}, []string{
+		`[]node: for _, copied := range state { copied.next() }`,
+		`struct{ n *node }: copied := state; copied.n = new(node); copied.n.next()`,
+		`*node: local := &struct{ n *node; count int }{n: state}; local.count++`,
+		`node; func get() *node { copied := state; return &copied }: get().next()`,
+		`node; func clone(n node) *node { return &n }: clone(state).next()`,
+		`error; func get() (*node, error) { return new(node), state }: created, _ := get(); created.next()`,
+		`string: converted := []byte(state); converted[0] = 1`,
+		`sync.Pool: state.Get().(*node).next()`,
+	})
+}
+
+func checkFindings(t *testing.T, expectedNames map[string][]string) {
+	positions := token.NewFileSet()
+	config := types.Config{Importer: importer.ForCompiler(positions, "gc", nil), DisableUnusedImportCheck: true}
+	for source, expected := range expectedNames {
 		file, err := parser.ParseFile(positions, "p.go", preamble+source, 0)
 		require.NoError(t, err)
 		checked := &Package{Files: []*ast.File{file}, Info: &types.Info{
@@ -62,6 +147,6 @@ func TestFindReportsOnlyWhatAHandlerCanChangeOrRead(t *testing.T) {
 		for _, finding := range Find(positions, []*Package{checked}) {
 			names = append(names, finding.Name)
 		}
-		require.Equal(t, expected, names, source)
+		assert.Equal(t, expected, names, source)
 	}
 }

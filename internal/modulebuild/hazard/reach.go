@@ -86,7 +86,7 @@ func (a *analysis) determinePhases(current visit, node ast.Node, uses map[ast.No
 	switch node := node.(type) {
 	case *ast.CallExpr:
 		setPhase(current.isHandler, node.Fun)
-		if callee := current.owner.getCallee(node); callee != nil && oncePattern.MatchString(callee.FullName()) {
+		if current.owner.isOnceCall(node) {
 			setPhase(false, node.Args...)
 		}
 	case *ast.ValueSpec:
@@ -121,8 +121,7 @@ func (a *analysis) visitCapturedClosures(current visit) {
 	ast.Inspect(current.code, func(node ast.Node) bool {
 		switch node := node.(type) {
 		case *ast.CallExpr:
-			callee := current.owner.getCallee(node)
-			return callee == nil || !oncePattern.MatchString(callee.FullName())
+			return !current.owner.isOnceCall(node)
 		case *ast.Ident:
 			for _, closure := range a.closures[current.owner.Info.Uses[node]] {
 				a.visitCode(closure)
@@ -194,7 +193,7 @@ func (a *analysis) recordReceiverWrite(name *ast.Ident, used *types.Func) {
 }
 
 func (a *analysis) recordStateWrites(current visit) {
-	for _, found := range a.findWrites(current.owner, current.code, false) {
+	for _, found := range a.findWrites(current.owner, current.code).writes {
 		position := found.variable.Pos()
 		isCaptured := current.outlivesCreator && (position < current.code.Pos() || position >= current.code.End())
 		if isPackageLevel(found.variable) || isCaptured {
