@@ -3,10 +3,15 @@
 package e2e
 
 import (
+	"errors"
+	"os"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/nivara-health/quorate/client"
+	"github.com/nivara-health/quorate/internal/localcluster"
 )
 
 func TestRestoreKeepsAPauseOfTheLostHistory(t *testing.T) {
@@ -22,4 +27,19 @@ func TestRestoreKeepsAPauseOfTheLostHistory(t *testing.T) {
 	require.Empty(t, payments)
 	n.run(0, "effects", "resume")
 	n.requirePaid(8000)
+}
+
+func TestPauseInAnArchiveOutageIsInForceButNotConfirmed(t *testing.T) {
+	l := startLineageTest(t, localcluster.Options{NodeCount: 1, PartitionCount: 2})
+	l.enrollEntities()
+	l.waitUntilArchived()
+	require.NoError(t, errors.Join(os.Remove(l.mountPath), os.Mkdir(l.mountPath, 0o700)))
+	runCommand(t, 1, "effects", "pause", "--timeout", "10s", "--cluster", l.old.GetClusterFilePath())
+	for partition := range 2 {
+		l.waitForStatus(l.old.Client, partition, func(status client.PartitionStatus) bool {
+			return len(status.Outboxes) > 0 && status.Outboxes[0].Paused
+		})
+	}
+	require.NoError(t, errors.Join(os.Remove(l.mountPath), os.Symlink(l.location.URL, l.mountPath)))
+	runCommand(t, 0, "effects", "pause", "--cluster", l.old.GetClusterFilePath())
 }

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"iter"
 	"os"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/nivara-health/quorate/client"
@@ -133,17 +135,25 @@ type operationFlags struct {
 	outboxFlags
 }
 
-// operateOutboxes applies action on every selected partition, also if one of them fails.
+// operateOutboxes applies action on all selected partitions at once, so that one's retries do not delay another's pause.
 func (f *operationFlags) operateOutboxes(ctx context.Context, action client.EffectAction, description string) error {
 	return f.useOutboxes(ctx, func(clusterClient *client.Client, partitions []int) error {
-		var failures []error
-		for _, partition := range partitions {
-			operation := client.EffectOperation{Partition: partition, Gateway: f.Gateway, Action: action, Note: f.Note}
-			if err := clusterClient.OperateEffects(ctx, operation); err != nil {
-				failures = append(failures, fmt.Errorf("partition %d: %w", partition, err))
-			}
+		failures := make([]error, len(partitions))
+		var operations sync.WaitGroup
+		for index, partition := range partitions {
+			operations.Go(func() {
+				operation := client.EffectOperation{Partition: partition, Gateway: f.Gateway, Action: action, Note: f.Note}
+				if err := clusterClient.OperateEffects(ctx, operation); err != nil {
+					failures[index] = fmt.Errorf("partition %d: %w", partition, err)
+				}
+			})
 		}
+		operations.Wait()
+		failures = slices.DeleteFunc(failures, func(err error) bool { return err == nil })
 		fmt.Printf("%s gateway %s on %d of %d partitions.\n", description, f.Gateway, len(partitions)-len(failures), len(partitions))
+		if slices.ContainsFunc(failures, func(err error) bool { return client.GetCode(err) == client.CodeOutcomeUnknown }) {
+			fmt.Println("It may be in force on others, which have not confirmed it; see 'quorate status'.")
+		}
 		return errors.Join(failures...)
 	})
 }

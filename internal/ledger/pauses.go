@@ -6,7 +6,6 @@ package ledger
 import (
 	"context"
 	"fmt"
-	"maps"
 	"slices"
 
 	"github.com/nivara-health/quorate/internal/config"
@@ -44,13 +43,10 @@ func (a *Archive) RecordPauseChange(ctx context.Context, cluster *config.Cluster
 	})
 }
 
-// FindPauseTimes returns the time of each partition's last change for gateway, if that is a pause from sinceUnixNanos on.
+// ListActivePauses returns the pauses from sinceUnixNanos on that no resume of their outbox has followed, newest first.
 // A record that cannot be decrypted counts as a pause.
-func (a *Archive) FindPauseTimes(
-	ctx context.Context, cluster *config.Cluster, gateway string, sinceUnixNanos int64,
-) (unixNanosByPartition map[group.ID]int64, _ error) {
-	unixNanosByPartition = map[group.ID]int64{}
-	return unixNanosByPartition, a.usePinned(ctx, func(pinned *Archive) error {
+func (a *Archive) ListActivePauses(ctx context.Context, cluster *config.Cluster, sinceUnixNanos int64) (pauses []PauseChange, _ error) {
+	err := a.usePinned(ctx, func(pinned *Archive) error {
 		if err := pinned.CheckOwner(ctx, cluster); err != nil {
 			return err
 		}
@@ -58,23 +54,24 @@ func (a *Archive) FindPauseTimes(
 		if err != nil {
 			return err
 		}
-		for _, name := range names {
-			var change PauseChange
+		slices.Sort(names)
+		isResumed := map[PauseChange]bool{}
+		for _, name := range slices.Backward(names) {
+			change := PauseChange{IsPaused: true}
 			_, err := fmt.Sscanf(name, pauseNameFormat, &change.UnixNanos, &change.Partition, &change.Gateway)
-			if err == nil && IsArchiveName(name) && change.Gateway == gateway && change.UnixNanos >= sinceUnixNanos {
-				unixNanosByPartition[change.Partition] = max(unixNanosByPartition[change.Partition], change.UnixNanos)
+			outbox := PauseChange{Partition: change.Partition, Gateway: change.Gateway}
+			if err != nil || !IsArchiveName(name) || change.UnixNanos < sinceUnixNanos || isResumed[outbox] {
+				continue
 			}
-		}
-		for _, partition := range slices.Sorted(maps.Keys(unixNanosByPartition)) {
-			last := PauseChange{Partition: partition, Gateway: gateway, UnixNanos: unixNanosByPartition[partition]}
-			content, err := pinned.store.Read(ctx, last.formatName())
+			content, err := pinned.store.Read(ctx, name)
 			if err != nil && !isUndecryptable(err) {
 				return err
 			}
-			if string(content) == resumedContent {
-				delete(unixNanosByPartition, partition)
+			if isResumed[outbox] = string(content) == resumedContent; !isResumed[outbox] {
+				pauses = append(pauses, change)
 			}
 		}
 		return nil
 	})
+	return pauses, err
 }

@@ -45,7 +45,7 @@ type pass struct {
 	isOtherGatewayHeld bool
 	// resolutions are the archive's records of the period, for all gateways.
 	resolutions []ledger.Resolution
-	// pauseTimes has the partitions whose last pause or resume, by the archive, is a pause in the period.
+	// pauseTimes has the time of the last recorded pause that applies to each partition.
 	pauseTimes map[group.ID]int64
 	// recordedGateways has the gateways that the archive records in the period, as its keys.
 	recordedGateways map[string]time.Duration

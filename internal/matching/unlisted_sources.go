@@ -20,6 +20,7 @@ const (
 	lostGatewayDetail = operatorDetailPrefix + "lost history may have paid through gateway %q, which the config lacks; " +
 		"unless it paid nothing, add it to every node's config and restart them, so that it is matched too; then acknowledge this"
 	unrecordedPeriodDetail = operatorDetailPrefix + "the archive has no record of the lost period; configure any gateway that was added in it, " +
+		"repeat any 'quorate effects pause' that must stay in force, " +
 		"add any payment by other means or under another URL or credential to a statement for 'quorate effects match', and then acknowledge this"
 )
 

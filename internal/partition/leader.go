@@ -63,12 +63,13 @@ type leader struct {
 	executor *executor.Executor
 	// resolutionExpiries has the elapsed time until which the archive's record admits each resolution.
 	resolutionExpiries map[ledger.Resolution]time.Duration
-	// recordedPauseTimes has, by gateway, the last pause or resume that this leader has begun to record in the archive.
-	recordedPauseTimes map[string]int64
+	// pauseRecords has the last one of each gateway. pauseAnswers wait for them.
+	pauseRecords map[string]pauseRecord
+	pauseAnswers []heldAnswer
 }
 
 func newLeader(p *Partition) *leader {
-	l := &leader{Partition: p, term: p.status.Term, recordedPauseTimes: map[string]int64{}}
+	l := &leader{Partition: p, term: p.status.Term, pauseRecords: map[string]pauseRecord{}}
 	l.triggerPropose = loop.NewTrigger(p.loop, l.proposeEntries)
 	l.channels = channel.NewTable(channel.Config{
 		PartitionCount: p.config.Cluster.Placement.PartitionCount, Loop: p.loop, Machine: p.machine, Router: &p.router,

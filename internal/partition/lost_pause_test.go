@@ -7,6 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nivara-health/quorate/internal/core/coretest"
+	"github.com/nivara-health/quorate/internal/ledger"
 	"github.com/nivara-health/quorate/internal/wire"
 )
 
@@ -52,7 +54,7 @@ func TestPauseIsRecordedOnceTheArchiveReturns(t *testing.T) {
 		c := newMatchedCluster(t)
 		c.losePauseChanges(func() {
 			c.archiveErr = errors.New("outage")
-			c.pauseEffects()
+			c.operateOutbox(wire.EffectAction_EFFECT_ACTION_PAUSE)
 			if c.RunFor(5 * time.Second); changesLeader {
 				c.group.beginTerm(1, nil)
 			}
@@ -75,4 +77,61 @@ func TestResumeEndsALostPause(t *testing.T) {
 	c.losePauseChanges(c.pauseEffects)
 	c.resumeEffects()
 	c.requirePaymentsAfterHold(1)
+}
+
+func TestPauseIsConfirmedOnlyOnceTheArchiveHasRecordedIt(t *testing.T) {
+	for _, changesLeader := range []bool{false, true} {
+		c := newMatchedCluster(t)
+		pause := &wire.Request{Operation: &wire.Request_EffectOperation{EffectOperation: &wire.EffectOperation{
+			OperationId: coretest.MakeID(c.GetUnixNanos(), 1000), Action: wire.EffectAction_EFFECT_ACTION_PAUSE, Gateway: coretest.Gateway,
+		}}}
+		c.archiveErr = errors.New("outage")
+		for range 2 {
+			response := c.call(pause.CloneVT())
+			require.Equal(t, wire.Code_CODE_OUTCOME_UNKNOWN, response.Code)
+			require.Contains(t, response.Message, "the archive has not recorded it")
+			if changesLeader {
+				c.group.beginTerm(1, nil)
+			}
+			c.RunFor(time.Second)
+		}
+		require.NotNil(t, c.call(c.newCommand("emit:a/1:claim", "a/1")).Receipt)
+		c.RunFor(5 * time.Second)
+		require.Zero(t, c.countPayments())
+
+		c.archiveErr = nil
+		c.RunFor(pauseRecordRetryDelay)
+		response := c.call(pause)
+		require.Equal(t, wire.Code_CODE_OK, response.Code)
+		require.True(t, response.Replayed)
+	}
+}
+
+func TestLostPauseOfAnotherGatewayStopsAMovedEffect(t *testing.T) {
+	for name, test := range map[string]struct {
+		keptChanges, lostChanges, heldChanges []bool
+		expectedPaymentCount                  int
+	}{
+		"lost pause":                  {lostChanges: []bool{true}},
+		"lost and repeated pause":     {lostChanges: []bool{true}, heldChanges: []bool{true}},
+		"resume during the hold":      {lostChanges: []bool{true}, heldChanges: []bool{false}, expectedPaymentCount: 1},
+		"lost pause and resume":       {lostChanges: []bool{true, false}, expectedPaymentCount: 1},
+		"pause that the history kept": {keptChanges: []bool{true}, expectedPaymentCount: 1},
+		"pause during the hold":       {heldChanges: []bool{true}, expectedPaymentCount: 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newMatchedCluster(t)
+			recordChanges := func(changes []bool) {
+				for _, isPaused := range changes {
+					c.RunFor(10 * time.Millisecond)
+					change := ledger.PauseChange{Gateway: "second", UnixNanos: c.GetUnixNanos(), IsPaused: isPaused}
+					require.NoError(t, c.archive.Client.RecordPauseChange(t.Context(), c.config, change))
+				}
+			}
+			recordChanges(test.keptChanges)
+			c.losePauseChanges(func() { recordChanges(test.lostChanges) })
+			recordChanges(test.heldChanges)
+			c.requirePaymentsAfterHold(test.expectedPaymentCount)
+		})
+	}
 }

@@ -172,6 +172,7 @@ func (l *leader) releaseEntry(entry *executedEntry) {
 		l.releasedOutboxes = entry.outboxes
 		l.recordPauseChanges()
 	}
+	l.answerRecordedPauses()
 	l.updatePaymentHolds(entry.paymentHolds)
 	l.wakeReleaseWaiters()
 	if l.executor != nil {

@@ -131,5 +131,7 @@ func (p *Partition) answerResult(r *request, result core.Result, summary *core.S
 			LeafIndex: stored.LeafIndex, TreeSize: stored.TreeSize, AuditRoot: stored.AuditRoot, CodeHash: stored.CodeHash,
 		}
 	}
-	p.requests.answer(r, response)
+	if !p.holdPauseAnswer(r, response) {
+		p.requests.answer(r, response)
+	}
 }

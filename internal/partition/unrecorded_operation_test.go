@@ -1,7 +1,6 @@
 package partition
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -33,13 +32,15 @@ func (c matchedCluster) removeAppliedResolutionFromArchive() (entryCount int) {
 	return entryCount
 }
 
-func TestPauseThatTheArchiveNeverRecordedIsInForceAfterTheHold(t *testing.T) {
+func TestPauseThatAnOldArchiveLacksIsInForceAfterTheHold(t *testing.T) {
 	c := newMatchedCluster(t)
 	c.losePauseChanges(func() {
-		c.archiveErr = errors.New("outage")
+		c.RunFor(5 * time.Second)
+		rollBackArchive := c.copyArchive()
 		c.pauseEffects()
+		c.RunFor(5 * time.Second)
+		rollBackArchive()
 	})
-	c.archiveErr = nil
 	c.RunFor(time.Minute)
 	require.False(t, c.group.getLeader().IsHoldingPayments())
 	knownbug.ExpectFailure(t, "unrecorded_pause", c.checkNoPayment)

@@ -13,7 +13,7 @@ Recording before the commit, as for a [resolution](K2.md), was rejected: [a paus
 Searching the discarded entries was rejected too, since they are archived up to 2 s late.
 
 **Cost.** One object for each partition and change, which each later leader writes again, and one listing for each hold. If the resume's record is lost and the pause's is not, the operator resumes again.
-A pause that the archive never recorded, or has lost, [is undone](unrecorded_pause.md).
+A pause whose record the archive has lost [is undone](unrecorded_pause.md).
 
 **Test.** `TestLostPauseIsInForceAfterTheHold` and `TestPauseIsRecordedOnceTheArchiveReturns` in `internal/partition` and, on real processes, `TestRestoreKeepsAPauseOfTheLostHistory` fail without the fix.
 `TestResumeEndsALostPause` covers the release without one.

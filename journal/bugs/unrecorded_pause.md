@@ -1,19 +1,23 @@
-# A loss of history undoes a pause that the archive lacks (open)
+# A loss of history undoes a pause that the archive lacks (partly open)
 
-`unrecorded_pause`. **Found by** a model developer, as the remainder of [lost_pause](lost_pause.md). Shown in a test of one partition, not on real processes.
+`unrecorded_pause`. **Found by** a model developer, as the remainder of [lost_pause](lost_pause.md).
 
-**How it shows.** `effects pause` succeeds during an archive outage. The history with the pause is lost before the archive returns. The hold ends, and an intent is paid.
+**How it showed.** `effects pause` succeeded during an archive outage. The history with the pause was lost before the archive returned. The hold ended, and an intent was paid.
 An old copy of the archive and `--new-archive` lack the record too.
 
-**Cause.** Only the lost log had the pause.
+**Cause.** A pause was confirmed when only the log had it.
 
-**Why it is open.** Take two executions that differ only in a pause during the outage, with nothing pending. After the loss, the disks, the archive and the gateway are equal in both.
-The nodes therefore act alike: they either undo the pause, or wait for an operator after every cold start, although payments must resume unaided.
+**Fix.** The pause still commits at once, since [it must work in an archive outage](pause_refused_in_archive_outage.md). The leader holds its answer, also that of a retry, until it has written the record.
+After 1 s it answers `outcome_unknown` with the cause, so the command line, the console and HTTP callers all learn of it. `effects pause` now addresses all partitions at once: otherwise the first one's retries would delay the others' pauses.
 
-| Option | Result |
-|---|---|
-| Record the pause before its commit | Rejected: [a pause must work in an archive outage](pause_refused_in_archive_outage.md). |
-| Commit it, but report success only once it is recorded | Not built. The operator would learn of the outage, but not of a later old copy. |
-| Pause every outbox after `--new-archive` | Not built. It covers only that case, in which payments already wait for an acknowledgement. |
+After `--new-archive` or `archive accept-gap`, no payment leaves until an operator acknowledges the unrecorded period, and that record now asks for the pause. Pausing every outbox there was not built:
+the nodes cannot know whether there was a pause, so a required `resume` would put the same question to the same operator a second time.
 
-**Test.** `TestPauseThatTheArchiveNeverRecordedIsInForceAfterTheHold` in `internal/partition` is the expected failure.
+**Cost.** A pause is answered one archive write later, and fails in an archive outage although it is in force.
+
+**What no fix can cover.** Copy the disks and the archive while nothing is pending. In one execution an operator then pauses; in the other nothing happens. Return both to the copies.
+A pause makes no gateway call, so the disks, the archive and the gateway are now equal in both, and the nodes act alike. The second execution is also equal to a power loss at the time of the copy,
+after which payments must resume unaided. So they resume in the first too. Only a record outside the disks and the archive could tell them apart, and the gateway's contract stores nothing but payments.
+
+**Tests.** `TestPauseIsConfirmedOnlyOnceTheArchiveHasRecordedIt` in `internal/partition` and, on real processes, `TestPauseInAnArchiveOutageIsInForceButNotConfirmed` fail without the fix.
+`TestPauseThatAnOldArchiveLacksIsInForceAfterTheHold` is the expected failure.

@@ -46,7 +46,7 @@ type ArchiveClient interface {
 	) error
 	ListResolutions(ctx context.Context, cluster *config.Cluster, sinceUnixNanos int64) ([]ledger.Resolution, error)
 	RecordPauseChange(ctx context.Context, cluster *config.Cluster, change ledger.PauseChange) error
-	FindPauseTimes(ctx context.Context, cluster *config.Cluster, gateway string, sinceUnixNanos int64) (map[group.ID]int64, error)
+	ListActivePauses(ctx context.Context, cluster *config.Cluster, sinceUnixNanos int64) ([]ledger.PauseChange, error)
 	FindDiscardingEpoch(
 		ctx context.Context, partition group.ID, epochs []*corepb.Epoch, cluster *config.Cluster,
 	) (uint64, error)
