@@ -61,7 +61,7 @@ func TestOriginalWithoutItsArchivePaysNothingAfterTheMatchedPeriod(t *testing.T)
 			l.queuePayout()
 			l.waitUntilArchived()
 			l.createBackup(l.old.GetClusterFilePath())
-			restored := l.restoreToNode()
+			restored := l.restoreToNode("--old-node-url", "http://"+reserveAddress(t)) // The original is unreachable.
 			if isPaused {
 				require.NoError(t, original.Pause())
 			}

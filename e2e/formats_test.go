@@ -131,6 +131,7 @@ func (f fixtureCluster) restoreBackup(flags ...string) fixtureCluster {
 	runCommand(f.T, 0, slices.Concat([]string{
 		"backup", "restore", restored.directory, "--archive", f.getPath("archive"), "--archive-keys", f.getPath("archive-keys"),
 		"--audit-authority-key", f.getPath("audit-authority-key"),
+		"--old-node-url", "http://" + reserveAddress(f.T), // The fixture's ports may have other owners.
 	}, f.listBackupFlags(), flags)...)
 	return restored
 }

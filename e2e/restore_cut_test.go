@@ -100,6 +100,7 @@ func TestRestoreFromAnOldCopyOfTheArchive(t *testing.T) {
 	l.registerAndArchive(l.old.Client, 0)
 	copyPath, copyTime := l.copyArchive(), time.Now()
 	archived := l.registerAndArchive(l.old.Client, 0)
+	l.old.Nodes[0].Kill()
 	report := l.restoreToNode("--archive", copyPath).report
 	require.True(t, report.LostAfter.Before(copyTime), "the report must show where the copy ends")
 	knownbug.ExpectFailure(t, "K5", func() error {

@@ -29,6 +29,7 @@ type backupRestoreCommand struct {
 	AuditAuthorityKey string    `xor:"authority" placeholder:"FILE" help:"The old cluster's audit-authority-key, so that its trust root also verifies new proofs."`
 	NewAuditAuthority bool      `xor:"authority" help:"If that key is lost, sign under a new trust root. Proofs that auditors hold stay valid under the old one."`
 	KeepTokens        bool      `help:"Keep the backup's client tokens valid, even those revoked since."`
+	OldNodeURL        []string  `placeholder:"URL" help:"URLs of the old nodes, if they differ from those at the time of the backup."`
 
 	GatewayListURL map[string]string `mapsep:"none" placeholder:"NAME=URL" help:"Set the list_url of a gateway, so that its payments are matched unaided."`
 
@@ -47,6 +48,11 @@ func (c *backupRestoreCommand) Run(ctx context.Context) error {
 	}
 	if c.NewArchive && !c.NoRollForward {
 		return newUsageError("--new-archive requires --no-roll-forward")
+	}
+	for _, nodeURL := range c.OldNodeURL {
+		if err := (config.Peer{URL: nodeURL}).ValidateURL(); err != nil {
+			return newUsageError("--old-node-url: %s", err)
+		}
 	}
 	var authorityKey []byte
 	if c.AuditAuthorityKey != "" {
@@ -69,7 +75,7 @@ func (c *backupRestoreCommand) Run(ctx context.Context) error {
 			Cut:     backup.CutOptions{Store: store, Manifest: manifest, Until: c.Until, KeepTokens: c.KeepTokens},
 			Cluster: daemon.ClusterOptions{Directory: c.Directory, NodeURLs: c.NodeURL, NodeZones: c.NodeZone, Gateways: manifest.Cluster.Gateways, AuditAuthorityKey: string(authorityKey)},
 			Archive: config.BlobStore{URL: c.Archive, KeyFile: c.ArchiveKeys}, RollForward: !c.NoRollForward, DryRun: c.DryRun,
-			NewArchive: c.NewArchive,
+			NewArchive: c.NewArchive, PredecessorURLs: c.OldNodeURL,
 		}
 		return c.addRemedy(c.restoreCluster(ctx, options))
 	})

@@ -140,6 +140,7 @@ func (c *creation) describeCluster(ctx context.Context) ([]*groupExport, error) 
 	for _, node := range description.Nodes {
 		c.nodes[node.Id], urls = node, append(urls, node.Url)
 	}
+	c.manifest.NodeUrls = urls
 	if c.findSilentURLs != nil {
 		c.isSilentByURL = c.findSilentURLs(ctx, urls)
 	}

@@ -25,6 +25,8 @@ import (
 	"github.com/nivara-health/quorate/internal/group"
 )
 
+const identityScheme = "quorate"
+
 const (
 	// AuthorityFileName holds the trusted authorities' certificates. It is public.
 	AuthorityFileName = "ca.pem"
@@ -51,7 +53,17 @@ type Node struct {
 func GetNodeFileName(id group.NodeID) string { return id.String() + ".pem" }
 
 func formatIdentity(clusterID string, id group.NodeID) *url.URL {
-	return &url.URL{Scheme: "quorate", Host: clusterID, Path: "/" + id.String()}
+	return &url.URL{Scheme: identityScheme, Host: clusterID, Path: "/" + id.String()}
+}
+
+// GetClusterID returns the cluster that a node's certificate names, or "". It verifies nothing.
+func GetClusterID(leaf *x509.Certificate) string {
+	for _, identity := range leaf.URIs {
+		if identity.Scheme == identityScheme {
+			return identity.Host
+		}
+	}
+	return ""
 }
 
 // Issue writes a new certificate for each node to directory. It creates the authority if directory has none.

@@ -23,6 +23,7 @@ import (
 	"github.com/nivara-health/quorate/internal/loop/systemloop"
 	"github.com/nivara-health/quorate/internal/node"
 	"github.com/nivara-health/quorate/internal/partition/checkpoint"
+	"github.com/nivara-health/quorate/internal/predecessor"
 	"github.com/nivara-health/quorate/internal/replica/recovery"
 	"github.com/nivara-health/quorate/internal/restartmarker"
 	"github.com/nivara-health/quorate/internal/sandbox"
@@ -228,11 +229,11 @@ func (i *instance) serve(ctx context.Context, listener net.Listener) error {
 	self, _ := i.config.Cluster.GetPeer(i.config.ID)
 	var clientServer *server.Server
 	clientServer = server.New(server.Config{
-		NodeURL: self.URL, ClusterSecret: i.config.ClusterSecret,
+		NodeURL: self.URL, ClusterID: i.config.Cluster.ID, ClusterSecret: i.config.ClusterSecret,
 		Backend: metrics, NodeID: i.config.ID, Credentials: host.registry, Host: host, Profiler: i.createProfiler(),
 		Metrics: metrics.newHandler(func(emit emitter) { i.collectHost(emit, host, clientServer) }), Logger: i.logger,
 	})
-	httpServer := &http.Server{Handler: i.createHandler(clientServer), ErrorLog: slog.NewLogLogger(i.logger.Handler(), slog.LevelWarn)}
+	httpServer := &http.Server{Handler: i.createHandler(clientServer, self.URL, host.execute), ErrorLog: slog.NewLogLogger(i.logger.Handler(), slog.LevelWarn)}
 	server.ConfigureHTTPServer(httpServer)
 	defer httpServer.Close()
 	defer clientServer.Close()
@@ -267,10 +268,16 @@ func (i *instance) serve(ctx context.Context, listener net.Listener) error {
 	return err
 }
 
-func (i *instance) createHandler(clientServer *server.Server) http.Handler {
+func (i *instance) createHandler(clientServer *server.Server, nodeURL string, execute executeFunc) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("/", clientServer)
 	mux.Handle(transport.Path, i.transport)
+	mux.Handle("GET "+predecessor.ArchivedEndsPath, predecessor.EndsHandler{
+		NodeURL: nodeURL, KeyFile: i.config.Archive.KeyFile,
+		ListEnds: func(ctx context.Context) []ledger.RequiredEnd {
+			return listArchivedEnds(ctx, execute, i.config.Cluster.Placement.PartitionCount)
+		},
+	})
 	return mux
 }
 

@@ -40,7 +40,9 @@ type RestoreOptions struct {
 	RollForward bool
 	// NewArchive permits an Archive that lacks the history before the backup.
 	NewArchive bool
-	// DryRun ends once the cut is verified, and creates no cluster.
+	// PredecessorURLs are those of the old nodes. If it is empty, they are taken from the backup and the archive.
+	PredecessorURLs []string
+	// DryRun ends once the cut is verified. It creates no cluster, and contacts none.
 	DryRun bool
 }
 
@@ -77,6 +79,14 @@ func RestoreCluster(ctx context.Context, options RestoreOptions) (*CreatedCluste
 	if options.RollForward {
 		if err := archive.CheckBegun(ctx, original.Placement.PartitionCount); err != nil {
 			return nil, nil, fmt.Errorf("%w: %w", backup.ErrArchive, err)
+		}
+	}
+	if len(options.PredecessorURLs) == 0 {
+		options.PredecessorURLs = listPredecessorURLs(ctx, archive, &options)
+	}
+	if !options.DryRun && !options.NewArchive {
+		if err := checkArchiveIsCurrent(ctx, archive, &options); err != nil {
+			return nil, nil, err
 		}
 	}
 	options.Cut.Archive, options.Cut.NoRollForward, options.Cut.NewArchive = archive, !options.RollForward, options.NewArchive
@@ -161,7 +171,7 @@ func installCluster(ctx context.Context, options RestoreOptions, cut *backup.Cut
 	tasks.SetLimit(maxInstallConcurrency)
 	for _, node := range created.Nodes {
 		tasks.Go(func() error {
-			if err := installNode(ctx, node.ConfigPath, cut, options.Cluster.Original.Gateways); err != nil {
+			if err := installNode(ctx, node.ConfigPath, cut, &options); err != nil {
 				return fmt.Errorf("write the data directory of %s: %w", node.ID, err)
 			}
 			return nil
@@ -171,12 +181,12 @@ func installCluster(ctx context.Context, options RestoreOptions, cut *backup.Cut
 }
 
 // installNode writes the identity last. Without it, a node sets the data aside.
-func installNode(ctx context.Context, configPath string, cut *backup.Cut, originalGateways []config.Gateway) error {
+func installNode(ctx context.Context, configPath string, cut *backup.Cut, options *RestoreOptions) error {
 	node, err := config.LoadNode(configPath)
 	if err != nil {
 		return err
 	}
-	if _, err := writeFirstScopes(configPath, node, originalGateways); err != nil {
+	if _, err := writeFirstScopes(configPath, node, options.Cluster.Original.Gateways); err != nil {
 		return err
 	}
 	err = useOfflineStore(node.DataDirectory, func(store *storage.Store) error {
@@ -184,7 +194,9 @@ func installNode(ctx context.Context, configPath string, cut *backup.Cut, origin
 		return cut.Install(ctx, store, node.Cluster.ListHostedGroups(node.ID))
 	})
 	if err == nil {
-		err = config.WriteJSONFile(getRestoredFilePath(node), cut.Restore)
+		restored := restoredFile{cut.Restore, options.PredecessorURLs}
+		restored.NodeURLs = listNodeURLs(&node.Cluster)
+		err = config.WriteJSONFile(getRestoredFilePath(node), restored)
 	}
 	if err != nil {
 		return err

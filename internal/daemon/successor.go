@@ -26,6 +26,7 @@ import (
 	"github.com/nivara-health/quorate/internal/config"
 	"github.com/nivara-health/quorate/internal/delay"
 	"github.com/nivara-health/quorate/internal/ledger"
+	"github.com/nivara-health/quorate/internal/predecessor"
 )
 
 const (
@@ -36,7 +37,7 @@ const (
 
 	// supersededSuffix extends the config's path. The file holds the ID of a cluster that must not run again.
 	supersededSuffix = ".superseded"
-	// restoredFileName holds a ledger.Restore, in a data directory, until its node has waited for the old cluster to stop.
+	// restoredFileName holds a restoredFile, in a data directory, until its node has waited for the old cluster to stop.
 	restoredFileName = "RESTORED"
 )
 
@@ -139,17 +140,20 @@ func (w *successorWatch) fencePredecessors(ctx context.Context) error {
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
-	var restore ledger.Restore
-	if err := cmp.Or(err, json.Unmarshal(content, &restore)); err != nil {
+	var restored restoredFile
+	if err := cmp.Or(err, json.Unmarshal(content, &restored)); err != nil {
 		return fmt.Errorf("read %s, which another node's copy can replace: %w", path, err)
 	}
-	err = w.retryRecord(ctx, func() error { return w.archive.RecordRestore(ctx, &w.node.Cluster, restore) })
+	err = w.retryRecord(ctx, func() error { return w.archive.RecordRestore(ctx, &w.node.Cluster, restored.Restore) })
 	if err != nil {
 		return err
 	}
 	w.logger.Info("recorded the restore; waiting for the old cluster to stop", "duration", config.PredecessorStopTime)
-	if !delay.SleepFor(ctx, config.PredecessorStopTime) {
-		return ctx.Err()
+	err = w.waitForPredecessors(ctx, func() map[string]string {
+		return predecessor.FindRunning(ctx, restored.PredecessorURLs, w.node.Cluster.ID)
+	})
+	if err != nil {
+		return err
 	}
 	if err := os.Remove(path); err != nil {
 		return err

@@ -47,13 +47,18 @@ type executeFunc func(context.Context, *wire.Request) (*wire.Response, error)
 // may be empty or old. isKnown is false if a leader does not serve, or runs a release that does not report this.
 func checkArchived(ctx context.Context, execute executeFunc, partitionCount int) (hasArchived, isKnown bool) {
 	for partition := range uint32(partitionCount) {
-		operation := &wire.Request_PartitionStatus{PartitionStatus: &wire.PartitionStatusRequest{}}
-		response, _ := execute(ctx, &wire.Request{Group: partition, Operation: operation}) // A nil status does not serve.
-		if status := response.GetPartitionStatus(); status.GetArchivedIndex() > 0 {
+		if status := fetchPartitionStatus(ctx, execute, partition); status.GetArchivedIndex() > 0 {
 			return true, true
 		} else if !status.GetServing() || !status.ReportsArchivedIndex {
 			return false, false
 		}
 	}
 	return false, true
+}
+
+// fetchPartitionStatus returns nil if the partition does not answer.
+func fetchPartitionStatus(ctx context.Context, execute executeFunc, partition uint32) *wire.PartitionStatus {
+	operation := &wire.Request_PartitionStatus{PartitionStatus: &wire.PartitionStatusRequest{}}
+	response, _ := execute(ctx, &wire.Request{Group: partition, Operation: operation})
+	return response.GetPartitionStatus()
 }

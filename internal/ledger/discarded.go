@@ -3,6 +3,7 @@ package ledger
 // This file finds the archived entries that the cold starts of a running cluster have lost.
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -109,7 +110,8 @@ func (a *Archive) findLastSegment(ctx context.Context, epochPrefix string) (segm
 			return segmentRange{}, err
 		}
 		if len(segments) > 0 {
-			return segments[len(segments)-1], nil
+			// Segments can overlap, so the last name need not reach furthest.
+			return slices.MaxFunc(segments, func(a, b segmentRange) int { return cmp.Compare(a.lastIndex, b.lastIndex) }), nil
 		}
 	}
 	return segmentRange{}, nil

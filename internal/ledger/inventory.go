@@ -50,7 +50,24 @@ func (a *Archive) readAnyLineage(ctx context.Context) (*Lineage, error) {
 }
 
 // RequiredEnd is the last entry that a running partition has archived. A field that it does not report is 0.
-type RequiredEnd struct{ EpochID, Index uint64 }
+type RequiredEnd struct {
+	EpochID uint64 `json:"epoch,string"`
+	Index   uint64 `json:"log_index"`
+}
+
+// CheckReached returns ErrGap unless a segment or an accepted gap of partition reaches end. It reads only names.
+func (a *Archive) CheckReached(ctx context.Context, partition group.ID, end RequiredEnd) error {
+	last, err := a.findLastSegment(ctx, getEpochPrefix(partition, end.EpochID))
+	if err != nil || last.lastIndex >= end.Index {
+		return err
+	}
+	gapIndexes, err := a.listNumbers(ctx, getGapPrefix(partition), "")
+	if err != nil || slices.Contains(gapIndexes, end.Index) {
+		return err
+	}
+	return fmt.Errorf("%w: epoch %d of partition %d ends at log index %d, expected at least %d",
+		ErrGap, end.EpochID, partition, last.lastIndex, end.Index)
+}
 
 // CheckEpoch returns ErrGap if l is from before the epoch of end. Log indexes
 // cannot show that, because a restore or a cold start uses them again.

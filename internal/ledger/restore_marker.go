@@ -77,6 +77,8 @@ type KeptEpoch struct {
 type Restore struct {
 	// KeptEpochs is indexed by partition, and begins with the oldest. It is empty if the cut is unknown.
 	KeptEpochs [][]KeptEpoch `json:"kept_epochs"`
+	// NodeURLs are those of the restored cluster's founders.
+	NodeURLs []string `json:"node_urls,omitempty"`
 	// Time is in the marker's name.
 	Time int64 `json:"-"`
 }

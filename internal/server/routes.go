@@ -92,7 +92,7 @@ func (s *Server) listModuleRoutes() []route {
 // newRouter is the only place that has the multiplexer, so every route with data passes through authorize.
 func (s *Server) newRouter(config Config) http.Handler {
 	mux := http.NewServeMux()
-	mux.Handle("/healthz", methods{http.MethodGet: getHealth})
+	mux.Handle("/healthz", methods{http.MethodGet: newHealthEndpoint(config.ClusterID)})
 	mux.Handle("/readyz", methods{http.MethodGet: s.getReadiness})
 	mux.Handle("GET "+console.Path, console.NewHandler())
 

@@ -60,8 +60,10 @@ type Backend interface {
 
 // Config configures a Server.
 type Config struct {
-	Backend Backend
-	NodeID  group.NodeID
+	// ClusterID is public, as in the node's certificate.
+	ClusterID string
+	Backend   Backend
+	NodeID    group.NodeID
 	// NodeURL is the URL at which the node's peers reach it.
 	NodeURL       string
 	Credentials   *access.Registry
@@ -162,6 +164,13 @@ func (m methods) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	if failure != nil {
 		failure.write(w)
+	}
+}
+
+func newHealthEndpoint(clusterID string) endpoint {
+	return func(w http.ResponseWriter, r *http.Request) (any, *problem) {
+		w.Header().Set(protocol.HeaderCluster, clusterID)
+		return getHealth(w, r)
 	}
 }
 

@@ -1,4 +1,4 @@
-# A restore accepts an old copy of the archive that is newer than the backup (open)
+# A restore accepts an old copy of the archive that is newer than the backup (partly open)
 
 `K5`. **Found by:** The journal, by reasoning.
 
@@ -7,7 +7,19 @@ Its `lost_after` was correct.
 
 **Cause.** A copy taken at time T is, byte for byte, the archive of a cluster that was destroyed at T.
 
-**Fix.** None was built. The restore's only inputs are the backup and the archive. They are equal if the cluster was destroyed at T, and if it ran on
+## An original that answers (fixed)
+
+`backup restore` asks the old nodes how far each partition has archived, and refuses an archive without those segments. It asks before it reads, so the real archive
+always passes. A restore has no token of the old cluster, so it derives one from the archive keys and the node's URL. A dry run asks nobody: a test of an off-site copy
+must pass beside a running cluster. If the copy was current, or the archive is new, the restored nodes [wait until the original has stopped](K1.md).
+
+**Cost.** Silent old addresses delay a restore by 3 s. Older releases do not answer the question, and only cause a warning.
+
+**Test.** `TestRestoreComparesTheArchiveWithARunningOriginal` (e2e/restore_predecessor_test.go) fails without the fix.
+
+## No old node answers (open)
+
+The restore's only inputs are then the backup and the archive. They are equal if the cluster was destroyed at T, and if it ran on
 and the archive's volume was reverted to a snapshot from T. The first case is what a restore is for, so it cannot refuse both.
 A copy that ends before the backup is refused. Further inputs cannot close the gap: the clock is the same in both cases, an original that was destroyed later answers no more than one destroyed at T,
 and neither case need have a later backup or payment.
@@ -16,7 +28,7 @@ A copy of single files could be recognized, because its `ledger/identity` was st
 tells operators to keep copies for a restore. Refusing them would only add a flag to each such restore.
 
 **Cost.** The operator must compare `lost_after` with the time of the loss. The payments after it are matched as any
-lost ones are. An original that still runs on the real archive never sees the restore, and keeps its lease (K1).
+lost ones are. An unreachable original that still runs on the real archive never sees the restore, and keeps its lease (K1).
 
 **Test.** `TestRestoreFromAnOldCopyOfTheArchive` (e2e/restore_cut_test.go) is an expected failure, and asserts
 `lost_after`.

@@ -591,7 +591,9 @@ type Manifest struct {
 	// A config.Cluster as JSON.
 	ClusterConfig []byte `protobuf:"bytes,4,opt,name=cluster_config,json=clusterConfig,proto3" json:"cluster_config,omitempty"`
 	// The control group, then the partitions in order.
-	Groups        []*GroupManifest `protobuf:"bytes,5,rep,name=groups,proto3" json:"groups,omitempty"`
+	Groups []*GroupManifest `protobuf:"bytes,5,rep,name=groups,proto3" json:"groups,omitempty"`
+	// The URLs of the current nodes; cluster_config can lack added and moved ones. Older releases record none.
+	NodeUrls      []string `protobuf:"bytes,6,rep,name=node_urls,json=nodeUrls,proto3" json:"node_urls,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -657,6 +659,13 @@ func (x *Manifest) GetClusterConfig() []byte {
 func (x *Manifest) GetGroups() []*GroupManifest {
 	if x != nil {
 		return x.Groups
+	}
+	return nil
+}
+
+func (x *Manifest) GetNodeUrls() []string {
+	if x != nil {
+		return x.NodeUrls
 	}
 	return nil
 }
@@ -796,13 +805,14 @@ const file_internal_backup_backuppb_backup_proto_rawDesc = "" +
 	"\agenesis\x18\x03 \x01(\bR\agenesis\x12\x16\n" +
 	"\x06forced\x18\x1e \x01(\bR\x06forced\"8\n" +
 	"\x04Part\x120\n" +
-	"\x06blocks\x18\x01 \x03(\v2\x18.quorate.backup.v1.BlockR\x06blocks\"\xbf\x01\n" +
+	"\x06blocks\x18\x01 \x03(\v2\x18.quorate.backup.v1.BlockR\x06blocks\"\xdc\x01\n" +
 	"\bManifest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12$\n" +
 	"\x0ecut_unix_nanos\x18\x03 \x01(\x03R\fcutUnixNanos\x12%\n" +
 	"\x0ecluster_config\x18\x04 \x01(\fR\rclusterConfig\x128\n" +
-	"\x06groups\x18\x05 \x03(\v2 .quorate.backup.v1.GroupManifestR\x06groups\"\xcd\x01\n" +
+	"\x06groups\x18\x05 \x03(\v2 .quorate.backup.v1.GroupManifestR\x06groups\x12\x1b\n" +
+	"\tnode_urls\x18\x06 \x03(\tR\bnodeUrls\"\xcd\x01\n" +
 	"\rGroupManifest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x127\n" +
 	"\bsnapshot\x18\x02 \x01(\v2\x1b.quorate.backup.v1.PositionR\bsnapshot\x12-\n" +

@@ -21,6 +21,8 @@ const (
 	HeaderPriority       = "Quorate-Priority"
 	// HeaderTime is the node's clock in Unix milliseconds. /readyz sends it, unless the clock is untrusted.
 	HeaderTime = "Quorate-Time"
+	// HeaderCluster is the cluster's ID. /healthz sends it.
+	HeaderCluster = "Quorate-Cluster"
 	// HeaderRefreshCatalog asks Describe to consult the control group first.
 	HeaderRefreshCatalog = "Quorate-Refresh-Catalog"
 	// HeaderNodeURL is the URL to which a client has sent its request. If it is the node's own, the response has

@@ -1,0 +1,65 @@
+//go:build long
+
+package e2e
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nivara-health/quorate/client"
+	"github.com/nivara-health/quorate/internal/localcluster"
+)
+
+// requireWaitsFor requires that restored serves only after old has stopped, and then runs none of its commands again.
+func (l *lineageTest) requireWaitsFor(old *localcluster.Process, oldClient *client.Client, restored *restoredNode) {
+	require.NoError(l, restored.Start())
+	require.NotEqual(l, servingLogText, waitForLogLine(l.T, restored.Process, servingLogText, "the old cluster still runs"))
+	command := l.buildRegistration(oldClient, 0)
+	_, err := oldClient.Submit(l.Context(), command)
+	require.NoError(l, err)
+	old.Kill()
+	l.waitForStatus(restored.client, 0, func(status client.PartitionStatus) bool { return status.Serving })
+	_, err = restored.client.Submit(l.Context(), command)
+	require.Equal(l, client.CodeTooOld, client.GetCode(err))
+}
+
+func TestRestoredNodeWaitsForAnOriginalWithoutItsArchive(t *testing.T) {
+	l := startLineageTest(t, localcluster.Options{NodeCount: 1, PartitionCount: 1})
+	l.waitUntilArchived()
+	l.createBackup(l.old.GetClusterFilePath())
+	require.NoError(t, errors.Join(os.Remove(l.mountPath), os.Mkdir(l.mountPath, 0o700)))
+	l.requireWaitsFor(l.old.Nodes[0].Process, l.old.Client, l.restoreToNode())
+}
+
+func TestSecondRestoreWaitsForTheFirstRestoredCluster(t *testing.T) {
+	l := startLineageTest(t, localcluster.Options{NodeCount: 1, PartitionCount: 1})
+	l.waitUntilArchived()
+	l.createBackup(l.old.GetClusterFilePath())
+	l.old.Nodes[0].Kill()
+	first := l.restoreToNode("--archive", l.mountPath)
+	require.NoError(t, first.Start())
+	l.registerAndArchive(first.client, 0)
+	require.NoError(t, os.Remove(l.mountPath))
+	l.requireWaitsFor(first.Process, first.client, l.restoreToNode())
+}
+
+func TestRestoreComparesTheArchiveWithARunningOriginal(t *testing.T) {
+	l := startLineageTest(t, localcluster.Options{NodeCount: 1, PartitionCount: 2})
+	l.createBackup(l.old.GetClusterFilePath())
+	l.registerAndArchive(l.old.Client, 0)
+	l.registerAndArchive(l.old.Client, 1)
+	copyPath, directory := l.copyArchive(), filepath.Join(t.TempDir(), "restored")
+	archived := l.registerAndArchive(l.old.Client, 1)
+
+	refusal := l.runRestore(1, directory, "--archive", copyPath, "--node-url", "http://"+reserveAddress(t))
+	require.Contains(t, refusal.stderr, "compare the archive with the running old node")
+	require.NoDirExists(t, directory)
+	l.runRestore(0, directory, "--archive", copyPath, "--dry-run")
+	l.runRestore(2, directory, "--old-node-url", "n1", "--dry-run")
+	l.requireKept(l.restoreToNode().report, archived)
+	l.registerProvider(l.old.Client, 0)
+}
