@@ -13,7 +13,7 @@ import (
 type PaymentHold struct {
 	// Since is the time after which commands may have paid and then been lost.
 	Since time.Time `json:"since"`
-	// NeedsStatement is true if the gateway has no list_url. See [Client.SupplyStatement].
+	// NeedsStatement is true if the gateway has no list_url, or a supplied statement has yet to be matched. See [Client.SupplyStatement].
 	NeedsStatement bool `json:"needs_statement"`
 	// A statement must cover the period from StatementSince to StatementUntil.
 	StatementSince time.Time `json:"statement_since"`
@@ -72,7 +72,7 @@ func (c *Client) AcknowledgeLostPayments(ctx context.Context, gateway string, ac
 }
 
 // SupplyStatement gives one node the complete JSON listing of a gateway whose payments
-// are held. It returns once the node has accepted it; the matching follows.
+// are held. It returns once the hold cannot end without it; the matching follows.
 func (c *Client) SupplyStatement(ctx context.Context, gateway string, statement []byte) error {
 	path := formatGatewayPath(gateway, "/statement")
 	if len(statement) > maxUnpagedStatementBytes {

@@ -14,6 +14,7 @@ import (
 const (
 	resolvedReason          = "an operator has resolved it in lost history; repeat that decision"
 	sameSubjectReason       = "a lost payment under another key or gateway paid for the same; see 'quorate effects lost --all'"
+	statementReason         = "a statement lists it as paid, but the gateway has not confirmed that; resolve it as applied"
 	replacedReason          = "a lost payment may have replaced it; see 'quorate effects lost --all'"
 	unknownResolutionReason = "lost history may have settled it: the archive has no record of that period, " +
 		"or another gateway's held intents were declined"
@@ -45,7 +46,7 @@ func (g gatewayMatching) markIntents(step *wire.IntentMarkList) Result {
 	}
 	for _, mark := range step.Marks {
 		stored := o.outboxes.readMark(g.gateway, mark.Key)
-		stored.Kind = max(stored.Kind, mark.Kind)
+		stored.Kind, stored.IsInStatement = max(stored.Kind, mark.Kind), stored.IsInStatement || mark.IsInStatement
 		stored.SinceUnixNanos = wire.SelectEarlierStart(stored.SinceUnixNanos, mark.SinceUnixNanos)
 		o.store.writeRecord(makePaymentKey(intentMarkPrefix, g.gateway, mark.Key), stored)
 	}
@@ -135,6 +136,8 @@ func (o *OutboxTable) selectReviewReason(intent *wire.Intent, mark *wire.IntentM
 		return sameSubjectReason
 	case mark.GetKind() == wire.IntentMarkKind_INTENT_MARK_KIND_RESOLVED:
 		return resolvedReason
+	case mark.GetIsInStatement():
+		return statementReason
 	case isResolutionUnknown:
 		return unknownResolutionReason
 	case o.MayBeReplaced(intent):

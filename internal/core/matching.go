@@ -34,6 +34,8 @@ type PossibleLoss struct {
 	// IsOfPeer is true if only a peer has had a cold start. A command that it has lost can be resubmitted so that
 	// it pays from this partition, which logs the peer's epoch before the peer serves.
 	IsOfPeer bool
+	// StatementDigest is empty unless an operator has supplied a statement, which must then be matched.
+	StatementDigest []byte
 }
 
 // FindPossibleLoss reports whether any partition has had a cold start since the payments of gateway were last matched.
@@ -45,7 +47,7 @@ func (o *OutboxTable) FindPossibleLoss(gateway string) (loss PossibleLoss, found
 		}
 	}
 	loss.ReleasedClusterID, loss.ReleasedEpoch = state.GetReleasedClusterId(), state.GetReleasedEpoch()
-	loss.PeerFenceUnixNanos = o.metadata.PeerFenceUnixNanos
+	loss.PeerFenceUnixNanos, loss.StatementDigest = o.metadata.PeerFenceUnixNanos, state.GetStatementDigest()
 	if since == 0 || state.GetReleasedEpoch() == o.lineage.GetEpoch() {
 		if loss.PeerFenceUnixNanos <= state.GetReleasedPeerFenceUnixNanos() {
 			return PossibleLoss{}, false
@@ -109,6 +111,8 @@ func (o *operationRunner) applyMatchingStep(identity requestIdentity, operation 
 		refusal = g.reopenPayments(step.Reopen.GetPayments())
 	case *wire.MatchingStep_Mark:
 		refusal = g.markIntents(step.Mark)
+	case *wire.MatchingStep_RequireStatement:
+		refusal = g.requireStatement(step.RequireStatement)
 	default:
 		refusal = newRefusal(wire.Code_CODE_INVALID_REQUEST, "the operation has no matching step")
 	}
@@ -257,10 +261,34 @@ func (g gatewayMatching) deliverPayment(step *wire.LostPaymentDelivery, operatio
 	return Result{}
 }
 
+// requireStatement keeps the passes over other listings, which may lack a payment by other means, from ending the hold.
+func (g gatewayMatching) requireStatement(digest []byte) Result {
+	if g.operations.metadata.Version < version.Third {
+		return newRefusal(wire.Code_CODE_INVALID_REQUEST, "the operation has no matching step")
+	}
+	if _, isHeld := g.operations.outboxes.FindPossibleLoss(g.gateway); !isHeld {
+		return newRefusal(wire.Code_CODE_INVALID_REQUEST, "the hold has ended before the statement arrived")
+	}
+	g.changeState().StatementDigest = bytes.Clone(digest)
+	return Result{}
+}
+
+// checkStatement returns the refusal of a step whose pass has matched the statement with digest, or the zero Result.
+func (g gatewayMatching) checkStatement(digest []byte) Result {
+	required := g.operations.outboxes.findOutbox(g.gateway).GetMatching().GetStatementDigest()
+	if len(required) > 0 && !bytes.Equal(required, digest) {
+		return newRefusal(wire.Code_CODE_INVALID_REQUEST, "an operator has supplied a statement that this pass has not matched")
+	}
+	return Result{}
+}
+
 func (g gatewayMatching) declineIntents(step *wire.HeldIntentList) Result {
 	o := g.operations
 	if _, isHeld := o.outboxes.FindPossibleLoss(g.gateway); !isHeld || step.Epoch != o.lineage.GetEpoch() {
 		return newRefusal(wire.Code_CODE_UNAVAILABLE, "the hold of epoch %d has ended", step.Epoch)
+	}
+	if refusal := g.checkStatement(step.StatementDigest); refusal.Code != wire.Code_CODE_OK {
+		return refusal
 	}
 	for _, held := range step.Intents {
 		intent := o.outboxes.readIntent(makeIntentKey(pendingPrefix, g.gateway, held.Sequence), held.Key)
@@ -282,7 +310,11 @@ func (g gatewayMatching) releaseHold(step *wire.HoldRelease) Result {
 	if step.Epoch != g.operations.lineage.GetEpoch() {
 		return newRefusal(wire.Code_CODE_UNAVAILABLE, "the hold of epoch %d has ended", step.Epoch)
 	}
+	if refusal := g.checkStatement(step.StatementDigest); refusal.Code != wire.Code_CODE_OK {
+		return refusal
+	}
 	state := g.changeState()
+	state.StatementDigest = nil
 	state.ReleasedEpoch, state.ReleasedClusterId = step.Epoch, strings.Clone(step.ClusterId)
 	state.ReleasedPeerFenceUnixNanos = max(state.ReleasedPeerFenceUnixNanos, step.PeerFenceUnixNanos)
 	g.operations.outboxes.restorePause(g.gateway, step.PauseUnixNanos)

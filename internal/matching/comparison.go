@@ -36,6 +36,8 @@ type candidate struct {
 	isEmitted bool
 	// An intent has been seen with the key, and with the same or another body.
 	hasSameBody, hasOtherBody bool
+	// intentPartition has that intent.
+	intentPartition int
 	// isRepeated is true if the gateway has paid the key more than once, or an operator has resolved it with another body.
 	isRepeated bool
 	// operatorDetail is set if the listing lacks the key. It begins with operatorDetailPrefix.
@@ -189,7 +191,7 @@ func (p *pass) scanIntents(payments map[string]*candidate, done func(error)) {
 				if payment := payments[intent.Key]; payment != nil {
 					// Another gateway would not recognize the repeat.
 					payment.hasSameBody = gateway == p.gateway.Name && executor.IsEqualJSON(payment.body, intent.Body)
-					payment.hasOtherBody = !payment.hasSameBody
+					payment.hasOtherBody, payment.intentPartition = !payment.hasSameBody, index/len(gateways)
 				}
 			}
 		}

@@ -12,8 +12,11 @@ import (
 
 // markKeys marks the lost payments on every held partition, since a key does not show which one has emitted it.
 func (p *pass) markKeys(done func(error)) {
-	paidKeys := slices.DeleteFunc(slices.Sorted(maps.Keys(p.records)), func(key string) bool { return p.comparison.candidates[key] == nil })
-	mayHaveOldArchive := p.mayHaveOldArchive(paidKeys)
+	// A record of this hold without a candidate is from a listing that a statement has replaced.
+	paidKeys := slices.DeleteFunc(slices.Sorted(maps.Keys(p.records)), func(key string) bool {
+		return p.comparison.candidates[key] == nil && !p.wasClosedDuringAnyHold(key)
+	})
+	mayHaveOldArchive, unfinishedKeys := p.mayHaveOldArchive(paidKeys), p.listUnfinishedStatementKeys(paidKeys)
 	// One partition at a time, which bounds the memory.
 	var steps []step
 	for partition, hold := range p.holds {
@@ -30,7 +33,7 @@ func (p *pass) markKeys(done func(error)) {
 					p.markOtherGateway(gateway.Name, partition, paidKeys, list, done)
 					return
 				}
-				p.addKeyMarks(partition, paidKeys, list)
+				p.addKeyMarks(partition, slices.Concat(paidKeys, unfinishedKeys[partition]), list)
 				p.writeMarks(gateway.Name, partition, list, done)
 			})
 		}
@@ -38,12 +41,37 @@ func (p *pass) markKeys(done func(error)) {
 	runSteps(done, steps...)
 }
 
+// listUnfinishedStatementKeys returns, by partition, the keys of a supplied statement that have an intent, except
+// the sorted paidKeys. Those of a fetched listing need no mark: the gateway has paid them in the present key scope.
+func (p *pass) listUnfinishedStatementKeys(paidKeys []string) map[int][]string {
+	if p.comparison.supplied == nil {
+		return nil
+	}
+	keysByPartition := map[int][]string{}
+	for _, key := range slices.Sorted(maps.Keys(p.comparison.candidates)) {
+		if _, isPaidKey := slices.BinarySearch(paidKeys, key); !isPaidKey {
+			partition := p.comparison.candidates[key].intentPartition
+			keysByPartition[partition] = append(keysByPartition[partition], key)
+		}
+	}
+	return keysByPartition
+}
+
+// isListed reports whether the record or candidate with key is from a listing, not from the archive.
+func (p *pass) isListed(key string) bool {
+	payment := p.comparison.candidates[key]
+	return payment == nil || payment.operatorDetail == ""
+}
+
 func (p *pass) addKeyMarks(partition int, paidKeys []string, list *wire.IntentMarkList) {
 	sinceUnixNanos := p.holds[partition].SinceUnixNanos
 	for _, key := range paidKeys {
-		list.Marks = append(list.Marks, &wire.IntentMark{Key: key, Kind: wire.IntentMarkKind_INTENT_MARK_KIND_PAID, SinceUnixNanos: sinceUnixNanos})
+		list.Marks = append(list.Marks, &wire.IntentMark{
+			Key: key, Kind: wire.IntentMarkKind_INTENT_MARK_KIND_PAID, SinceUnixNanos: sinceUnixNanos,
+			IsInStatement: p.comparison.supplied != nil && p.isListed(key),
+		})
 		// No module has named the entity of this payment, and declineHeldIntents covers only the later intents.
-		if record := p.records[key]; record.DeclinesHeld && record.Effect == "" && wasClosedDuringHold(record, p.holds[partition]) {
+		if record := p.records[key]; record.GetDeclinesHeld() && record.Effect == "" && wasClosedDuringHold(record, p.holds[partition]) {
 			list.ReplaceableUntilUnixNanos = sinceUnixNanos
 		}
 	}
@@ -64,16 +92,17 @@ func wasClosedDuringHold(record *wire.LostPayment, hold *wire.PaymentHold) bool 
 	return hold != nil && !hold.IsForPeer && record.ClosedUnixNanos >= hold.SinceUnixNanos-int64(clockSkewMargin)
 }
 
+func (p *pass) wasClosedDuringAnyHold(key string) bool {
+	return slices.ContainsFunc(p.holds, func(hold *wire.PaymentHold) bool { return wasClosedDuringHold(p.records[key], hold) })
+}
+
 // mayHaveOldArchive reports whether the gateway shows lost history of which the archive has no entry.
 // The archive may then have returned to an old copy with the disks, and have lost resolutions too.
 func (p *pass) mayHaveOldArchive(paidKeys []string) bool {
 	if p.Archive == nil || slices.ContainsFunc(p.holds, (*wire.PaymentHold).GetIsLossKnown) {
 		return false
 	}
-	return slices.ContainsFunc(paidKeys, func(key string) bool {
-		return p.comparison.candidates[key].operatorDetail == "" &&
-			slices.ContainsFunc(p.holds, func(hold *wire.PaymentHold) bool { return wasClosedDuringHold(p.records[key], hold) })
-	})
+	return slices.ContainsFunc(paidKeys, func(key string) bool { return p.isListed(key) && p.wasClosedDuringAnyHold(key) })
 }
 
 // markOtherGateway covers an effect that has another gateway than in the lost history. Only that gateway's own

@@ -94,17 +94,6 @@ func (m *Matcher) Start() {
 	}
 }
 
-// SupplyStatement makes this node match gateway against statement, which it keeps in memory until the release.
-func (m *Matcher) SupplyStatement(gateway string, statement *Statement) {
-	m.config.Loop.Post(func() {
-		for _, g := range m.gateways {
-			if g.gateway.Name == gateway {
-				g.supplied, g.nextPassTime = statement, 0
-			}
-		}
-	})
-}
-
 // gatewayMatcher belongs to the loop.
 type gatewayMatcher struct {
 	Config

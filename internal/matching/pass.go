@@ -36,6 +36,8 @@ type pass struct {
 	// epochs and holds have one element for each partition. A hold is nil if the partition has none.
 	epochs []uint64
 	holds  []*wire.PaymentHold
+	// statementDigest is that of the statement that this pass matches, or nil.
+	statementDigest []byte
 	// records has the lost payments by key.
 	records map[string]*wire.LostPayment
 	// scope is the key scope of this pass's calls. hasOtherScope is true if a lost payment may have had another.
@@ -66,7 +68,17 @@ func (p *pass) run(done func(error)) {
 		p.confirmPeriod, p.declineHeldIntents, p.readPauses, p.confirmEpochs, p.releaseHolds)
 }
 
-func (p *pass) readHolds(done func(error)) {
+func (p *pass) readHolds(done func(error)) { runSteps(done, p.readStatuses, p.requireCheckedScopes) }
+
+func (p *pass) requireCheckedScopes(done func(error)) {
+	if partition := slices.IndexFunc(p.holds, (*wire.PaymentHold).GetIsScopeUnchecked); partition >= 0 {
+		done(fmt.Errorf("partition %d has not compared its key scope and request_timeout with the archive yet", partition))
+		return
+	}
+	done(nil)
+}
+
+func (p *pass) readStatuses(done func(error)) {
 	p.scope = p.Client.GetScope(p.gateway)
 	partitionCount := p.ClusterConfig.Placement.PartitionCount
 	p.epochs, p.holds = make([]uint64, partitionCount), make([]*wire.PaymentHold, partitionCount)
@@ -91,10 +103,6 @@ func (p *pass) readHolds(done func(error)) {
 					} else if outbox.Hold != nil {
 						p.isOtherGatewayHeld = true
 					}
-				}
-				if p.holds[partition].GetIsScopeUnchecked() {
-					done(fmt.Errorf("partition %d has not compared its key scope and request_timeout with the archive yet", partition))
-					return
 				}
 				done(nil)
 			},
@@ -134,11 +142,15 @@ func (p *pass) selectComparison(done func(error)) {
 	if p.comparison = nil; lowest < 0 {
 		p.supplied, p.lastError = nil, ""
 	}
+	p.statementDigest = p.supplied.getDigest()
 	switch {
 	case lowest < 0 || p.supplied == nil && !slices.Contains(p.ListHoldingPartitions(), group.ID(lowest)):
 		done(errNothingToDo)
 		return
-	case !slices.ContainsFunc(p.holds, func(hold *wire.PaymentHold) bool { return hold != nil && !hold.IsForPeer }):
+	case p.needsOtherStatement():
+		done(errors.New("the node that received the last statement must match it; if it has restarted, repeat 'quorate effects match'"))
+		return
+	case p.supplied == nil && !slices.ContainsFunc(p.holds, func(hold *wire.PaymentHold) bool { return hold != nil && !hold.IsForPeer }):
 		// The peer's payments have been matched, or the gateway was added after that.
 		runSteps(func(err error) { done(cmp.Or(err, errNothingToDo)) }, p.confirmEpochs, p.releaseHolds)
 		return
@@ -228,7 +240,7 @@ func (p *pass) requireAllClosed(done func(error)) {
 
 // confirmPeriod follows markKeys, which needs protocol 3. An upgrade since readHolds has extended the period.
 func (p *pass) confirmPeriod(done func(error)) {
-	if len(p.records) == 0 {
+	if len(p.records) == 0 && p.comparison.supplied == nil {
 		done(nil)
 		return
 	}
@@ -321,7 +333,7 @@ func (p *pass) declineOrMarkIntents(partition int, intents []*wire.ScannedIntent
 func (p *pass) declineIntents(partition int, intents []*wire.ScannedIntent, done func(error)) {
 	batches := splitBatches(intents)
 	p.runForEach(len(batches), func(index int, done func(error)) {
-		list := &wire.HeldIntentList{Epoch: p.epochs[partition], Intents: batches[index]}
+		list := &wire.HeldIntentList{Epoch: p.epochs[partition], Intents: batches[index], StatementDigest: p.statementDigest}
 		p.commitStep(
 			partition,
 			&wire.MatchingStep{Step: &wire.MatchingStep_Decline{Decline: list}},
@@ -349,7 +361,7 @@ func (p *pass) releaseHolds(done func(error)) {
 		}
 		release := &wire.HoldRelease{
 			Epoch: p.epochs[partition], ClusterId: p.ClusterConfig.ID, PeerFenceUnixNanos: p.holds[partition].PeerFenceUnixNanos,
-			PauseUnixNanos: p.pauseTimes[group.ID(partition)],
+			PauseUnixNanos: p.pauseTimes[group.ID(partition)], StatementDigest: p.statementDigest,
 		}
 		p.commitStep(
 			partition,

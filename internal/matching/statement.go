@@ -37,6 +37,9 @@ type Statement struct {
 	Payments     []Payment `json:"payments"`
 	// NextCursor is empty on the last page.
 	NextCursor string `json:"next_cursor,omitempty"`
+
+	// digest is set by Matcher.SupplyStatement.
+	digest []byte
 }
 
 // Payment is a request that moved money.

@@ -23,6 +23,6 @@ func (n *Node) listHoldingPartitions() (partitions []group.ID) {
 }
 
 // SupplyStatement makes this node match the payments of gateway against statement.
-func (n *Node) SupplyStatement(gateway string, statement *matching.Statement) {
-	n.matcher.SupplyStatement(gateway, statement)
+func (n *Node) SupplyStatement(gateway string, statement *matching.Statement, done func(error)) {
+	n.matcher.SupplyStatement(gateway, statement, done)
 }

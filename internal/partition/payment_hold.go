@@ -40,7 +40,7 @@ func (p *Partition) listPaymentHolds() (holds []*wire.PaymentHold) {
 		holds = append(holds, &wire.PaymentHold{
 			Gateway:        gateway.Name,
 			SinceUnixNanos: loss.SinceUnixNanos,
-			NeedsStatement: gateway.ListURL == "",
+			NeedsStatement: gateway.ListURL == "" || len(loss.StatementDigest) > 0,
 			StatementSinceUnixNanos: max(
 				loss.SinceUnixNanos-int64(matching.ClockMargin),
 				1,
@@ -48,6 +48,8 @@ func (p *Partition) listPaymentHolds() (holds []*wire.PaymentHold) {
 			StatementUntilUnixNanos: until,
 			PeerFenceUnixNanos:      loss.PeerFenceUnixNanos,
 			IsForPeer:               loss.IsOfPeer,
+			StatementDigest:         loss.StatementDigest,
+			CanRequireStatement:     max(p.getProtocolVersion(), machine.GetProtocolVersion()) >= version.Third,
 		})
 	}
 	return holds

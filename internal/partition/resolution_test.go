@@ -50,7 +50,7 @@ func (c matchedCluster) supplyStatement(matcher *matching.Matcher, gateway strin
 	statement, err := matching.ParseStatement(fmt.Appendf(nil, `{"since": "2000-01-01T00:00:00Z", "until": %q, "payment_count": %d, "payments": [%s]}`,
 		time.Unix(0, c.GetUnixNanos()).Format(time.RFC3339), len(payments), strings.Join(payments, ",")))
 	require.NoError(c.t, err)
-	matcher.SupplyStatement(gateway, statement)
+	matcher.SupplyStatement(gateway, statement, func(err error) { require.NoError(c.t, err) })
 	c.RunFor(5 * time.Second)
 }
 

@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nivara-health/quorate/internal/core/coretest"
 	"github.com/nivara-health/quorate/internal/knownbug"
 	"github.com/nivara-health/quorate/internal/ledger"
 	"github.com/nivara-health/quorate/internal/wire"
@@ -65,17 +64,4 @@ func TestAppliedResolutionThatAnOldArchiveLacksIsNotPaidAgain(t *testing.T) {
 	require.NotNil(t, c.call(c.newCommand("emit:a/1:claim", "a/1")).Receipt)
 	c.RunFor(10 * time.Second)
 	knownbug.ExpectFailure(t, "K2", c.checkNoPayment)
-}
-
-func TestPendingKeyThatAStatementListsAsPaidIsNotSent(t *testing.T) {
-	c := newMatchedCluster(t)
-	c.config.Gateways[0].ListURL = ""
-	entryCount := c.removeAppliedResolutionFromArchive()
-	require.NoError(t, c.archive.Client.(*ledger.Archive).RecordUnknownResolutions(t.Context(), 0, c.GetUnixNanos()))
-	c.loseHistory(entryCount)
-	require.NotNil(t, c.call(c.newCommand("emit:a/1:claim", "a/1")).Receipt)
-	call := c.gateway.Log.Calls[0]
-	c.supplyStatement(c.startMatcher(), coretest.Gateway, fmt.Sprintf(`{"idempotency_key": %q, "body": %s}`, call.Key, call.Body))
-	c.acknowledgeUnlistedSource("no record of the lost period")
-	knownbug.ExpectFailure(t, "statement_payment_is_sent_again", c.checkNoPayment)
 }

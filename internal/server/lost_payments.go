@@ -21,7 +21,7 @@ const (
 
 // StatementMatcher is the part of a Backend that takes an operator's statement.
 type StatementMatcher interface {
-	SupplyStatement(gateway string, statement *matching.Statement)
+	SupplyStatement(gateway string, statement *matching.Statement, done func(error))
 }
 
 func convertPaymentHold(hold *wire.PaymentHold) *client.PaymentHold {
@@ -138,7 +138,16 @@ func (s *Server) postStatement(w http.ResponseWriter, r *http.Request) (any, *pr
 	if err := statement.CheckHolds(holds, s.backend.GetUnixNanos()); err != nil {
 		return nil, newInvalidRequest("statement: %v", err)
 	}
-	matcher.SupplyStatement(r.PathValue("gateway"), statement)
+	results := make(chan error, 1)
+	matcher.SupplyStatement(r.PathValue("gateway"), statement, func(err error) { results <- err })
+	select {
+	case err = <-results:
+	case <-r.Context().Done():
+		err = r.Context().Err()
+	}
+	if err != nil {
+		return nil, newProblem(wire.Code_CODE_OUTCOME_UNKNOWN, "not every held partition has recorded the statement: %v", err)
+	}
 	return struct{}{}, nil
 }
 

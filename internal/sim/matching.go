@@ -96,7 +96,7 @@ func (o *operator) operateHold(hold *wire.PaymentHold) {
 		// The first machine keeps the statement, so that two do not scan at once.
 		if target := o.machines[0].node; target != nil {
 			o.counts[counterStatementSupplied]++
-			target.SupplyStatement(gatewayName, statement)
+			target.SupplyStatement(gatewayName, statement, func(error) {}) // The operator repeats it while the hold lasts.
 			o.runFor(2 * time.Second)
 		}
 	}

@@ -202,8 +202,10 @@ type MatchingState struct {
 	Marks *IntentMarkState `protobuf:"bytes,11,opt,name=marks,proto3" json:"marks,omitempty"`
 	// The greatest peer_fence_unix_nanos of a release. From protocol 3.
 	ReleasedPeerFenceUnixNanos int64 `protobuf:"varint,12,opt,name=released_peer_fence_unix_nanos,json=releasedPeerFenceUnixNanos,proto3" json:"released_peer_fence_unix_nanos,omitempty"`
-	unknownFields              protoimpl.UnknownFields
-	sizeCache                  protoimpl.SizeCache
+	// That of the last statement that was supplied during the present hold, or empty. From protocol 3.
+	StatementDigest []byte `protobuf:"bytes,30,opt,name=statement_digest,json=statementDigest,proto3" json:"statement_digest,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *MatchingState) Reset() {
@@ -292,6 +294,13 @@ func (x *MatchingState) GetReleasedPeerFenceUnixNanos() int64 {
 	return 0
 }
 
+func (x *MatchingState) GetStatementDigest() []byte {
+	if x != nil {
+		return x.StatementDigest
+	}
+	return nil
+}
+
 // PaymentHold says that a partition makes no call to a gateway until its payments have been matched.
 type PaymentHold struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -301,7 +310,7 @@ type PaymentHold struct {
 	// A statement must cover this period.
 	StatementSinceUnixNanos int64 `protobuf:"varint,3,opt,name=statement_since_unix_nanos,json=statementSinceUnixNanos,proto3" json:"statement_since_unix_nanos,omitempty"`
 	StatementUntilUnixNanos int64 `protobuf:"varint,4,opt,name=statement_until_unix_nanos,json=statementUntilUnixNanos,proto3" json:"statement_until_unix_nanos,omitempty"`
-	// The gateway has no list_url.
+	// The gateway has no list_url, or statement_digest is set.
 	NeedsStatement bool `protobuf:"varint,5,opt,name=needs_statement,json=needsStatement,proto3" json:"needs_statement,omitempty"`
 	// The leader has yet to learn from the archive, and to log, whether the lost history had another key scope.
 	IsScopeUnchecked bool `protobuf:"varint,6,opt,name=is_scope_unchecked,json=isScopeUnchecked,proto3" json:"is_scope_unchecked,omitempty"`
@@ -310,9 +319,13 @@ type PaymentHold struct {
 	// Only a peer has had a cold start.
 	IsForPeer bool `protobuf:"varint,8,opt,name=is_for_peer,json=isForPeer,proto3" json:"is_for_peer,omitempty"`
 	// The partition was restored, or the archive is known to have entries that its cold start has lost.
-	IsLossKnown   bool `protobuf:"varint,20,opt,name=is_loss_known,json=isLossKnown,proto3" json:"is_loss_known,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsLossKnown bool `protobuf:"varint,20,opt,name=is_loss_known,json=isLossKnown,proto3" json:"is_loss_known,omitempty"`
+	// That of the MatchingState.
+	StatementDigest []byte `protobuf:"bytes,30,opt,name=statement_digest,json=statementDigest,proto3" json:"statement_digest,omitempty"`
+	// The partition accepts MatchingStep.require_statement.
+	CanRequireStatement bool `protobuf:"varint,31,opt,name=can_require_statement,json=canRequireStatement,proto3" json:"can_require_statement,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *PaymentHold) Reset() {
@@ -404,6 +417,20 @@ func (x *PaymentHold) GetIsForPeer() bool {
 func (x *PaymentHold) GetIsLossKnown() bool {
 	if x != nil {
 		return x.IsLossKnown
+	}
+	return false
+}
+
+func (x *PaymentHold) GetStatementDigest() []byte {
+	if x != nil {
+		return x.StatementDigest
+	}
+	return nil
+}
+
+func (x *PaymentHold) GetCanRequireStatement() bool {
+	if x != nil {
+		return x.CanRequireStatement
 	}
 	return false
 }
@@ -652,8 +679,10 @@ type IntentMark struct {
 	Kind IntentMarkKind `protobuf:"varint,2,opt,name=kind,proto3,enum=quorate.v1.IntentMarkKind" json:"kind,omitempty"`
 	// The start of the loss in which the key was paid, or 0.
 	SinceUnixNanos int64 `protobuf:"varint,3,opt,name=since_unix_nanos,json=sinceUnixNanos,proto3" json:"since_unix_nanos,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// An operator's statement lists the key. The gateway may not know it, so the intent needs review unless a look-up finds it.
+	IsInStatement bool `protobuf:"varint,4,opt,name=is_in_statement,json=isInStatement,proto3" json:"is_in_statement,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *IntentMark) Reset() {
@@ -705,6 +734,13 @@ func (x *IntentMark) GetSinceUnixNanos() int64 {
 		return x.SinceUnixNanos
 	}
 	return 0
+}
+
+func (x *IntentMark) GetIsInStatement() bool {
+	if x != nil {
+		return x.IsInStatement
+	}
+	return false
 }
 
 // IntentMarkList adds marks, and its other fields, to those of an outbox.
@@ -871,6 +907,7 @@ type MatchingStep struct {
 	//	*MatchingStep_Acknowledge
 	//	*MatchingStep_Reopen
 	//	*MatchingStep_Mark
+	//	*MatchingStep_RequireStatement
 	Step          isMatchingStep_Step `protobuf_oneof:"step"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -976,6 +1013,15 @@ func (x *MatchingStep) GetMark() *IntentMarkList {
 	return nil
 }
 
+func (x *MatchingStep) GetRequireStatement() []byte {
+	if x != nil {
+		if x, ok := x.Step.(*MatchingStep_RequireStatement); ok {
+			return x.RequireStatement
+		}
+	}
+	return nil
+}
+
 type isMatchingStep_Step interface {
 	isMatchingStep_Step()
 }
@@ -1011,6 +1057,11 @@ type MatchingStep_Mark struct {
 	Mark *IntentMarkList `protobuf:"bytes,11,opt,name=mark,proto3,oneof"`
 }
 
+type MatchingStep_RequireStatement struct {
+	// Sets MatchingState.statement_digest. Refused without a hold. From protocol 3.
+	RequireStatement []byte `protobuf:"bytes,30,opt,name=require_statement,json=requireStatement,proto3,oneof"`
+}
+
 func (*MatchingStep_Record) isMatchingStep_Step() {}
 
 func (*MatchingStep_Deliver) isMatchingStep_Step() {}
@@ -1024,6 +1075,8 @@ func (*MatchingStep_Acknowledge) isMatchingStep_Step() {}
 func (*MatchingStep_Reopen) isMatchingStep_Step() {}
 
 func (*MatchingStep_Mark) isMatchingStep_Step() {}
+
+func (*MatchingStep_RequireStatement) isMatchingStep_Step() {}
 
 type LostPaymentList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1144,9 +1197,11 @@ type HeldIntentList struct {
 	// The step is refused in another epoch, and after the release.
 	Epoch uint64 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// Only their sequence and key.
-	Intents       []*ScannedIntent `protobuf:"bytes,2,rep,name=intents,proto3" json:"intents,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Intents []*ScannedIntent `protobuf:"bytes,2,rep,name=intents,proto3" json:"intents,omitempty"`
+	// As in HoldRelease.
+	StatementDigest []byte `protobuf:"bytes,30,opt,name=statement_digest,json=statementDigest,proto3" json:"statement_digest,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *HeldIntentList) Reset() {
@@ -1193,6 +1248,13 @@ func (x *HeldIntentList) GetIntents() []*ScannedIntent {
 	return nil
 }
 
+func (x *HeldIntentList) GetStatementDigest() []byte {
+	if x != nil {
+		return x.StatementDigest
+	}
+	return nil
+}
+
 type HoldRelease struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The step is refused in another epoch.
@@ -1203,8 +1265,10 @@ type HoldRelease struct {
 	// The time of the archive's last record for the outbox, if that is a pause. It
 	// pauses the outbox if it is after OutboxState.pause_changed_unix_nanos. From protocol 3.
 	PauseUnixNanos int64 `protobuf:"varint,4,opt,name=pause_unix_nanos,json=pauseUnixNanos,proto3" json:"pause_unix_nanos,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// That of the matched statement, or empty for a fetched listing. The step is refused if the MatchingState has another.
+	StatementDigest []byte `protobuf:"bytes,30,opt,name=statement_digest,json=statementDigest,proto3" json:"statement_digest,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *HoldRelease) Reset() {
@@ -1263,6 +1327,13 @@ func (x *HoldRelease) GetPauseUnixNanos() int64 {
 		return x.PauseUnixNanos
 	}
 	return 0
+}
+
+func (x *HoldRelease) GetStatementDigest() []byte {
+	if x != nil {
+		return x.StatementDigest
+	}
+	return nil
 }
 
 type LostPaymentAcknowledgement struct {
@@ -1538,7 +1609,7 @@ var File_internal_wire_matching_proto protoreflect.FileDescriptor
 const file_internal_wire_matching_proto_rawDesc = "" +
 	"\n" +
 	"\x1cinternal/wire/matching.proto\x12\n" +
-	"quorate.v1\"\x99\x03\n" +
+	"quorate.v1\"\xc4\x03\n" +
 	"\rMatchingState\x12%\n" +
 	"\x0ereleased_epoch\x18\x01 \x01(\x04R\rreleasedEpoch\x12.\n" +
 	"\x13released_cluster_id\x18\x02 \x01(\tR\x11releasedClusterId\x12,\n" +
@@ -1549,7 +1620,8 @@ const file_internal_wire_matching_proto_rawDesc = "" +
 	"\x19last_replaceable_sequence\x18\n" +
 	" \x01(\x04R\x17lastReplaceableSequence\x121\n" +
 	"\x05marks\x18\v \x01(\v2\x1b.quorate.v1.IntentMarkStateR\x05marks\x12B\n" +
-	"\x1ereleased_peer_fence_unix_nanos\x18\f \x01(\x03R\x1areleasedPeerFenceUnixNanos\"\x99\x03\n" +
+	"\x1ereleased_peer_fence_unix_nanos\x18\f \x01(\x03R\x1areleasedPeerFenceUnixNanos\x12)\n" +
+	"\x10statement_digest\x18\x1e \x01(\fR\x0fstatementDigest\"\xf8\x03\n" +
 	"\vPaymentHold\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12(\n" +
 	"\x10since_unix_nanos\x18\x02 \x01(\x03R\x0esinceUnixNanos\x12;\n" +
@@ -1559,7 +1631,9 @@ const file_internal_wire_matching_proto_rawDesc = "" +
 	"\x12is_scope_unchecked\x18\x06 \x01(\bR\x10isScopeUnchecked\x121\n" +
 	"\x15peer_fence_unix_nanos\x18\a \x01(\x03R\x12peerFenceUnixNanos\x12\x1e\n" +
 	"\vis_for_peer\x18\b \x01(\bR\tisForPeer\x12\"\n" +
-	"\ris_loss_known\x18\x14 \x01(\bR\visLossKnown\"\xb7\x02\n" +
+	"\ris_loss_known\x18\x14 \x01(\bR\visLossKnown\x12)\n" +
+	"\x10statement_digest\x18\x1e \x01(\fR\x0fstatementDigest\x122\n" +
+	"\x15can_require_statement\x18\x1f \x01(\bR\x13canRequireStatement\"\xb7\x02\n" +
 	"\vLostPayment\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x12\n" +
 	"\x04body\x18\x02 \x01(\fR\x04body\x12$\n" +
@@ -1578,12 +1652,13 @@ const file_internal_wire_matching_proto_rawDesc = "" +
 	"\x0ePaymentSubject\x12\x16\n" +
 	"\x06module\x18\x01 \x01(\tR\x06module\x12\x16\n" +
 	"\x06effect\x18\x02 \x01(\tR\x06effect\x12\x16\n" +
-	"\x06fields\x18\x03 \x03(\tR\x06fields\"x\n" +
+	"\x06fields\x18\x03 \x03(\tR\x06fields\"\xa0\x01\n" +
 	"\n" +
 	"IntentMark\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12.\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x1a.quorate.v1.IntentMarkKindR\x04kind\x12(\n" +
-	"\x10since_unix_nanos\x18\x03 \x01(\x03R\x0esinceUnixNanos\"\xf0\x01\n" +
+	"\x10since_unix_nanos\x18\x03 \x01(\x03R\x0esinceUnixNanos\x12&\n" +
+	"\x0fis_in_statement\x18\x04 \x01(\bR\risInStatement\"\xf0\x01\n" +
 	"\x0eIntentMarkList\x12,\n" +
 	"\x05marks\x18\x01 \x03(\v2\x16.quorate.v1.IntentMarkR\x05marks\x126\n" +
 	"\bsubjects\x18\x02 \x03(\v2\x1a.quorate.v1.PaymentSubjectR\bsubjects\x127\n" +
@@ -1594,7 +1669,7 @@ const file_internal_wire_matching_proto_rawDesc = "" +
 	"\bsubjects\x18\x02 \x03(\v2\x1a.quorate.v1.PaymentSubjectR\bsubjects\x127\n" +
 	"\x18unknown_until_unix_nanos\x18\x03 \x01(\x03R\x15unknownUntilUnixNanos\x12?\n" +
 	"\x1creplaceable_until_unix_nanos\x18\x04 \x01(\x03R\x19replaceableUntilUnixNanos\x127\n" +
-	"\x18unknown_since_unix_nanos\x18\x05 \x01(\x03R\x15unknownSinceUnixNanos\"\xac\x03\n" +
+	"\x18unknown_since_unix_nanos\x18\x05 \x01(\x03R\x15unknownSinceUnixNanos\"\xdb\x03\n" +
 	"\fMatchingStep\x125\n" +
 	"\x06record\x18\x01 \x01(\v2\x1b.quorate.v1.LostPaymentListH\x00R\x06record\x12;\n" +
 	"\adeliver\x18\x02 \x01(\v2\x1f.quorate.v1.LostPaymentDeliveryH\x00R\adeliver\x126\n" +
@@ -1603,7 +1678,8 @@ const file_internal_wire_matching_proto_rawDesc = "" +
 	"\vacknowledge\x18\x05 \x01(\v2&.quorate.v1.LostPaymentAcknowledgementH\x00R\vacknowledge\x125\n" +
 	"\x06reopen\x18\n" +
 	" \x01(\v2\x1b.quorate.v1.LostPaymentListH\x00R\x06reopen\x120\n" +
-	"\x04mark\x18\v \x01(\v2\x1a.quorate.v1.IntentMarkListH\x00R\x04markB\x06\n" +
+	"\x04mark\x18\v \x01(\v2\x1a.quorate.v1.IntentMarkListH\x00R\x04mark\x12-\n" +
+	"\x11require_statement\x18\x1e \x01(\fH\x00R\x10requireStatementB\x06\n" +
 	"\x04step\"F\n" +
 	"\x0fLostPaymentList\x123\n" +
 	"\bpayments\x18\x01 \x03(\v2\x17.quorate.v1.LostPaymentR\bpayments\"q\n" +
@@ -1611,16 +1687,18 @@ const file_internal_wire_matching_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x16\n" +
 	"\x06module\x18\x02 \x01(\tR\x06module\x12\x16\n" +
 	"\x06effect\x18\x03 \x01(\tR\x06effect\x12\x18\n" +
-	"\arequest\x18\x04 \x01(\fR\arequest\"[\n" +
+	"\arequest\x18\x04 \x01(\fR\arequest\"\x86\x01\n" +
 	"\x0eHeldIntentList\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x123\n" +
-	"\aintents\x18\x02 \x03(\v2\x19.quorate.v1.ScannedIntentR\aintents\"\x9f\x01\n" +
+	"\aintents\x18\x02 \x03(\v2\x19.quorate.v1.ScannedIntentR\aintents\x12)\n" +
+	"\x10statement_digest\x18\x1e \x01(\fR\x0fstatementDigest\"\xca\x01\n" +
 	"\vHoldRelease\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x02 \x01(\tR\tclusterId\x121\n" +
 	"\x15peer_fence_unix_nanos\x18\x03 \x01(\x03R\x12peerFenceUnixNanos\x12(\n" +
-	"\x10pause_unix_nanos\x18\x04 \x01(\x03R\x0epauseUnixNanos\"s\n" +
+	"\x10pause_unix_nanos\x18\x04 \x01(\x03R\x0epauseUnixNanos\x12)\n" +
+	"\x10statement_digest\x18\x1e \x01(\fR\x0fstatementDigest\"s\n" +
 	"\x1aLostPaymentAcknowledgement\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\tR\x04keys\x12\x1c\n" +
 	"\toverrides\x18\x02 \x01(\bR\toverrides\x12#\n" +
@@ -1732,6 +1810,7 @@ func file_internal_wire_matching_proto_init() {
 		(*MatchingStep_Acknowledge)(nil),
 		(*MatchingStep_Reopen)(nil),
 		(*MatchingStep_Mark)(nil),
+		(*MatchingStep_RequireStatement)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -1,14 +1,18 @@
-# A pending key that a statement lists as paid is sent (open)
+# A pending key that a statement lists as paid was sent
 
 `backup/statement_payment_is_sent_again`. **Found by** a model tester, on real processes.
 
 **How it shows.** A payout is paid by cheque and resolved as `applied`. A restore with `--new-archive` loses both, and a client resubmits the claim during the hold.
 The operator adds the key to a statement and acknowledges `unrecorded-period`. The key is sent: 10,000 cents beside the cheque.
 
-**Cause.** A listed key whose intent has the same body gets no record and no mark, since a look-up is expected to find it. The gateway never saw this one.
-By reading, the same holds for a payment under another URL or credential, and for a booked key that a module with `SendsHeld` emits again.
+**Cause.** A listed key whose intent had the same body got no mark, and a lost one only a mark for reconciliation, since a look-up was expected to find both.
+The gateway never saw this payment, nor would it find one under another URL or credential. Also, only one node knew of the statement,
+so the leader's pass over the fetched listing, or another node's over an earlier statement, could end the hold without it.
 
-**Why it is open.** No fix has been built yet. A likely one marks every pending or lost key of a supplied statement, so that it needs review unless a look-up finds it.
-The leader's own pass over the fetched listing must not release the hold before those marks commit.
+**Fix.** A pass over a statement marks each of its lost or unfinished keys. Such an intent needs review unless a look-up finds it.
+Before `effects match` is accepted, each held partition logs the statement's digest, and then refuses the declines and the release of any other pass.
 
-**Test.** `TestPendingKeyThatAStatementListsAsPaidIsNotSent` in `internal/partition` is the expected failure.
+**Cost.** Without `lookup_url`, each pending key of a statement needs review. If the statement's node restarts, the hold waits for the statement even with a `list_url`.
+Both parts need protocol 3; under protocol 2, a statement that lists an unfinished intent waits for `finalize-upgrade`.
+
+**Test.** `TestKeyThatAStatementListsIsSentOnlyByAnOperator` fails without the marks, and `TestHoldEndsOnlyWithTheLastAcceptedStatement` without the digest. Both are in `internal/partition`.
