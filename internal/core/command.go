@@ -29,7 +29,8 @@ type call struct {
 	fuelLimit uint64
 	// priority is that of the attempt, if there is one.
 	priority []byte
-	// sessionToken and mayPrecedePeerFence are those of the request's Item.
+	// queryWaitNanos, sessionToken and mayPrecedePeerFence are those of the request's Item.
+	queryWaitNanos      int64
 	sessionToken        []byte
 	mayPrecedePeerFence bool
 }
@@ -136,7 +137,7 @@ func (m *Machine) applyQuery(item *corepb.Item) (result Result) {
 	if m.entry.budget.isSpent(workRequests) {
 		return m.refuseOverBudget()
 	}
-	resolved.sessionToken = item.SessionToken
+	resolved.sessionToken, resolved.queryWaitNanos = item.SessionToken, item.QueryWaitNanos
 	isRemote := func(read *corepb.Read) bool { return m.locator.getRowPartition(read.Key) != m.partition }
 	m.scrubber.addChecksumsAfter(func() {
 		if slices.ContainsFunc(item.Discovered, isRemote) {

@@ -61,7 +61,7 @@ func (m *Machine) beginAttempt(c *call, identity requestIdentity, attempt *corep
 	attempt.CodeHash, attempt.Send = c.version.codeHash[:], c.send
 	attempt.CalleeCodeHashes, attempt.SessionToken = c.linkage.getCalleeCodeHashes(), slices.Clone(c.sessionToken)
 	if !isRestart {
-		attempt.Priority = m.makePriority(attempt)
+		attempt.Priority = m.makePriority(attempt, c.queryWaitNanos)
 	}
 	if passed, lockedEntity := m.passAttempt(attempt, 0, c, identity); !passed {
 		return Result{Conflict: true, LockedEntity: lockedEntity}

@@ -28,7 +28,7 @@ const (
 	maxWaiterCount         = 256
 	maxWaiterBytes         = 2 * maxAttemptBytes
 	// A client's command is as old as its ID, so it gains priority with each retry. The age of a send is
-	// bounded, so that a backlog does not outrank clients. A query has no ID, and gets a constant age.
+	// bounded, so that a backlog does not outrank clients. A query has no ID, and gets a constant age plus the wait in its Item.
 	maxSendAgeNanos = 250 * nanosPerMillisecond
 	queryAgeNanos   = 500 * nanosPerMillisecond
 	idStampBytes    = 6
@@ -40,11 +40,11 @@ var (
 )
 
 // makePriority returns the Attempt.priority of a first attempt, or nil below protocol 3.
-func (m *Machine) makePriority(attempt *corepb.Attempt) []byte {
+func (m *Machine) makePriority(attempt *corepb.Attempt, queryWaitNanos int64) []byte {
 	if m.metadata.Version < version.Third {
 		return nil
 	}
-	id, unixNanos := attempt.Command.Id, m.metadata.LogUnixNanos-queryAgeNanos
+	id, unixNanos := attempt.Command.Id, m.metadata.LogUnixNanos-queryAgeNanos-queryWaitNanos
 	if len(id) > 0 {
 		unixNanos = getIDMillis(id) * nanosPerMillisecond
 	}

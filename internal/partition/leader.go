@@ -42,6 +42,7 @@ type leader struct {
 	triggerPropose   func()
 	selection        followerSelection
 	queryReads       queryReadCache
+	queryWaits       queryWaitTable
 	slowQueries      []*slowQuery
 
 	// preloadReplies are the newest replies of followers that have compiled a version.
@@ -232,7 +233,7 @@ func (l *leader) proposeEntry() bool {
 			item.KnownGateways = listKnownGateways(l.config.Cluster)
 		}
 		if query := r.GetQuery(); query != nil && entry.Version >= version.Third {
-			item.Discovered = l.queryReads.findReads(query, now)
+			item.Discovered, item.QueryWaitNanos = l.queryReads.findReads(query, now), int64(l.queryWaits.getWait(query, now))
 		}
 		proposed.requests, entry.Items = append(proposed.requests, r), append(entry.Items, item)
 		byteCount += r.byteCount

@@ -157,6 +157,9 @@ func (p *Partition) popProposal() *proposal {
 
 // handleResult takes a result of the released entry that summary describes.
 func (p *Partition) handleResult(r *request, result core.Result, summary *core.Summary) {
+	if r.GetQuery() != nil && !r.IsAnswered() && result.PendingAttempt == 0 && p.leader != nil {
+		p.leader.queryWaits.recordResult(r, result.Conflict, p.loop.GetElapsed())
+	}
 	switch {
 	case r.IsAnswered():
 	case result.PendingAttempt != 0:

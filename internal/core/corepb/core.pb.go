@@ -377,6 +377,8 @@ type Item struct {
 	SessionToken []byte `protobuf:"bytes,170,opt,name=session_token,json=sessionToken,proto3" json:"session_token,omitempty"`
 	// From protocol 3: the reads that an earlier try of a query has discovered.
 	Discovered []*Read `protobuf:"bytes,200,rep,name=discovered,proto3" json:"discovered,omitempty"`
+	// From protocol 3: for how long the tries of a query have lost conflicts. It adds to the age of its attempt.
+	QueryWaitNanos int64 `protobuf:"varint,201,opt,name=query_wait_nanos,json=queryWaitNanos,proto3" json:"query_wait_nanos,omitempty"`
 	// From protocol 3: the client can renew the command's ID, which may precede a peer's fence. It begins no attempt.
 	MayPrecedePeerFence bool `protobuf:"varint,220,opt,name=may_precede_peer_fence,json=mayPrecedePeerFence,proto3" json:"may_precede_peer_fence,omitempty"`
 	unknownFields       protoimpl.UnknownFields
@@ -556,6 +558,13 @@ func (x *Item) GetDiscovered() []*Read {
 		return x.Discovered
 	}
 	return nil
+}
+
+func (x *Item) GetQueryWaitNanos() int64 {
+	if x != nil {
+		return x.QueryWaitNanos
+	}
+	return 0
 }
 
 func (x *Item) GetMayPrecedePeerFence() bool {
@@ -4058,7 +4067,7 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\x17is_archive_backlog_full\x18Z \x01(\bR\x14isArchiveBacklogFull\x12$\n" +
 	"\roverdue_peers\x18\xc8\x01 \x03(\rR\foverduePeers\x12*\n" +
 	"\x10awaited_entities\x18\xc9\x01 \x03(\tR\x0fawaitedEntities\x12<\n" +
-	"\x1acorrected_epoch_unix_nanos\x18\xfa\x01 \x01(\x03R\x17correctedEpochUnixNanos\"\x8b\b\n" +
+	"\x1acorrected_epoch_unix_nanos\x18\xfa\x01 \x01(\x03R\x17correctedEpochUnixNanos\"\xb6\b\n" +
 	"\x04Item\x12/\n" +
 	"\acommand\x18\x01 \x01(\v2\x13.quorate.v1.CommandH\x00R\acommand\x12)\n" +
 	"\x05query\x18\x02 \x01(\v2\x11.quorate.v1.QueryH\x00R\x05query\x12D\n" +
@@ -4079,7 +4088,8 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\rsession_token\x18\xaa\x01 \x01(\fR\fsessionToken\x126\n" +
 	"\n" +
 	"discovered\x18\xc8\x01 \x03(\v2\x15.quorate.core.v1.ReadR\n" +
-	"discovered\x124\n" +
+	"discovered\x12)\n" +
+	"\x10query_wait_nanos\x18\xc9\x01 \x01(\x03R\x0equeryWaitNanos\x124\n" +
 	"\x16may_precede_peer_fence\x18\xdc\x01 \x01(\bR\x13mayPrecedePeerFenceB\v\n" +
 	"\toperation\"\xfa\x01\n" +
 	"\vArchiveMark\x12\x1f\n" +

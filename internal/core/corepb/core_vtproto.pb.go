@@ -73,6 +73,7 @@ func (m *Item) CloneVT() *Item {
 		return (*Item)(nil)
 	}
 	r := new(Item)
+	r.QueryWaitNanos = m.QueryWaitNanos
 	r.MayPrecedePeerFence = m.MayPrecedePeerFence
 	if m.Operation != nil {
 		r.Operation = m.Operation.(interface{ CloneVT() isItem_Operation }).CloneVT()
@@ -1686,6 +1687,13 @@ func (m *Item) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0x92
 		}
+	}
+	if m.QueryWaitNanos != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QueryWaitNanos))
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0xc8
 	}
 	if len(m.Discovered) > 0 {
 		for iNdEx := len(m.Discovered) - 1; iNdEx >= 0; iNdEx-- {
@@ -5346,6 +5354,9 @@ func (m *Item) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.QueryWaitNanos != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.QueryWaitNanos))
+	}
 	if len(m.KnownGateways) > 0 {
 		for _, s := range m.KnownGateways {
 			l = len(s)
@@ -8001,6 +8012,25 @@ func (m *Item) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 201:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QueryWaitNanos", wireType)
+			}
+			m.QueryWaitNanos = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.QueryWaitNanos |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 210:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field KnownGateways", wireType)
@@ -17328,6 +17358,25 @@ func (m *Item) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 201:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QueryWaitNanos", wireType)
+			}
+			m.QueryWaitNanos = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.QueryWaitNanos |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 210:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field KnownGateways", wireType)

@@ -1,0 +1,16 @@
+# A query that depends on the time starved among transfers
+
+**Found by** a model's reading of the priorities, and confirmed on simulated partitions.
+
+**How it showed.** 32 clients transferred between two entities in both directions, with 10 ms between the partitions. In 20 s each got about 20 receipts.
+A query of those entities and of one named after the time got 2 answers.
+
+**Cause.** A command gains priority with the age of its ID, but every try of a query counted as 500 ms old. Once transfers waited for longer, one of them ended each try at a restart.
+
+**Fix** (protocol 3, `internal/partition/query_waits.go`). The home's leader remembers since when a query has lost conflicts, and logs that wait with each try. It adds to the query's age,
+until an equal query is answered. No check of an attempt depends on its priority.
+
+**Cost and limits.** A new field in a query's item. A leader remembers 256 queries, each for 10 s after its last conflict, and a new leader none.
+The queue for the home's own lock is still in order of each request's arrival. When 33 scheduled requests kept it longer than the request timeout, and were retried without any delay, some got no answer in 40 s.
+
+**Test.** `TestScheduledQueryProgressesAmongTransfersThatWaitLong` in `internal/partition` fails without the fix. The query now gets 22 answers.
