@@ -1,18 +1,17 @@
 package flow
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
-	"github.com/nivara-health/quorate/internal/knownbug"
+	"github.com/stretchr/testify/require"
 )
 
 func TestSuddenOverloadOfManyPartitionsIsRefusedBeforeTheTimeout(t *testing.T) {
 	const startTime, requestTimeout, partitionCount = 3 * time.Second, 1400 * time.Millisecond, 64
 	s := &sharedProcessor{}
 	for range partitionCount {
-		s.partitions = append(s.partitions, &testPartition{})
+		s.partitions = append(s.partitions, &testPartition{Controller: Controller[*testRequest]{NodeWindow: &s.window}})
 	}
 	for now := startTime; now < 2*startTime; now += tickPeriod {
 		for _, p := range s.partitions {
@@ -20,10 +19,5 @@ func TestSuddenOverloadOfManyPartitionsIsRefusedBeforeTheTimeout(t *testing.T) {
 			s.runPartition(p, now)
 		}
 	}
-	knownbug.ExpectFailure(t, "K26", func() error {
-		if s.maxLatency > requestTimeout {
-			return fmt.Errorf("an admitted request took %v, expected at most %v", s.maxLatency, requestTimeout)
-		}
-		return nil
-	})
+	require.LessOrEqual(t, s.maxLatency, requestTimeout)
 }
