@@ -88,7 +88,7 @@ func (n *Node) createPartition(id group.ID, applyLoop loop.Loop, state *storage.
 		Network: n.config.Network, Loader: n.config.Loader, Archive: n.config.Archive, ReadTrustedClock: n.guard.ReadTrustedClock,
 		GetPeerDedupRetention: n.gossiper.getPeerRetention,
 		Exports:               n.createExportSource(state, owner), FeedPageBytes: n.config.SnapshotChunkBytes, Memory: state.GetMemoryCharge(),
-		Pacer: &n.pacer, NodeWindow: &n.window, CountReplicas: n.countPartitionReplicas, ProcessorCount: n.config.ProcessorCount, Workers: n.config.Workers,
+		Pacer: &n.pacer, CountReplicas: n.countPartitionReplicas, ProcessorCount: n.config.ProcessorCount, Workers: n.config.Workers,
 		GetProtocolVersion: n.GetProtocolVersion, Signer: n.config.Signer, GetLeader: n.GetLeader, NewExecutor: n.dispatcher.NewExecutor, OnFault: n.config.OnFault, Logger: n.config.Logger,
 	})
 }

@@ -97,7 +97,6 @@ type Config struct {
 // concurrent use, and runs until its Runtime stops.
 type Node struct {
 	pacer       flow.Pacer
-	window      flow.NodeWindow
 	load        loadMeter
 	config      Config
 	directory   directory

@@ -53,8 +53,6 @@ type Config struct {
 	NewExecutor        func(loop.Loop, executor.Outbox) *executor.Executor
 	// Pacer is shared by the partitions of a node. If it is nil, the Partition has its own.
 	Pacer *flow.Pacer
-	// NodeWindow is shared likewise, and may be nil.
-	NodeWindow *flow.NodeWindow
 	// CountReplicas counts the replicas on this node, which share its scrub budget. It may be nil.
 	CountReplicas func() int
 	// ProcessorCount is the number of CPUs that the node may use for handlers.
@@ -135,7 +133,6 @@ func New(configuration Config) *Partition {
 	configuration.Pacer = cmp.Or(configuration.Pacer, &flow.Pacer{})
 	p := &Partition{config: configuration, loop: configuration.Loop, attemptWaiters: map[uint64][]*request{}}
 	p.requests.partition, p.requests.clock, p.auditReader.partition, p.digests.partition = configuration.ID, p.loop, p, p
-	p.requests.flow.NodeWindow = configuration.NodeWindow
 	p.feedReader.partition, p.exports.partition, p.readWitness.partition = p, p, p
 	p.readChecker = readChecker{partition: p, byID: map[uint64]*readCheck{}}
 	p.digests.triggerReport = loop.NewTrigger(p.loop, p.digests.reportDigests)

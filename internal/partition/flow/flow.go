@@ -57,9 +57,6 @@ type waiter[R Request] struct {
 // Controller holds the requests of one partition from their arrival to their proposal.
 // Admit is safe for concurrent use; the other methods belong to the apply loop. Times are monotonic.
 type Controller[R Request] struct {
-	// NodeWindow may be nil.
-	NodeWindow *NodeWindow
-
 	mutex sync.Mutex
 	// arrived have been admitted since arrivalTime, and wait for the apply loop.
 	arrived     []R
@@ -90,8 +87,7 @@ func (c *Controller[R]) Admit(request R, priority Priority, byteCount int, now t
 	}
 	wait, waitingCount := c.estimateWait(priority, now)
 	isLate := wait > budget && waitingCount >= c.getReservedCount(budget) && priority != PriorityOperator
-	if isLate || c.unansweredCount >= MaxUnansweredCount || c.unansweredBytes+byteCount > maxUnansweredBytes ||
-		!c.NodeWindow.tryAcquire(priority == PriorityOperator || c.unansweredCount < exemptCount, now) {
+	if isLate || c.unansweredCount >= MaxUnansweredCount || c.unansweredBytes+byteCount > maxUnansweredBytes {
 		stepRefuseRequest.Record()
 		return Verdict{RetryDelay: max(wait, budget)}
 	}
@@ -139,7 +135,6 @@ func (c *Controller[R]) RecordAnswer(byteCount int) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.unansweredCount, c.unansweredBytes = c.unansweredCount-1, c.unansweredBytes-byteCount
-	c.NodeWindow.recordAnswer()
 }
 
 // GetUnansweredBytes sums the sizes of the admitted requests without a RecordAnswer.

@@ -14,7 +14,6 @@ func (*testRequest) IsAnswered() bool { return false }
 // sharedProcessor applies the entries of all its partitions in turn, as a node with few cores does.
 type sharedProcessor struct {
 	partitions []*testPartition
-	window     NodeWindow
 	// busyUntil is the time at which the last proposed entry is released.
 	busyUntil                  time.Duration
 	receiptCount, refusalCount int
@@ -69,7 +68,7 @@ func offerLoad(partitionCount, rate int, stallDuration time.Duration) *sharedPro
 	const duration = 10 * time.Second
 	s := &sharedProcessor{}
 	for range partitionCount {
-		s.partitions = append(s.partitions, &testPartition{Controller: Controller[*testRequest]{NodeWindow: &s.window}})
+		s.partitions = append(s.partitions, &testPartition{})
 	}
 	offeredCount := 0
 	for now := time.Duration(0); now < duration; now += tickPeriod {
