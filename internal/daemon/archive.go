@@ -26,9 +26,7 @@ const (
 const (
 	defaultLocalLeafCount  = 32_768
 	defaultMaxBacklogBytes = 4 << 30
-	// archiveInitializationTimeout bounds the delay of a first start while the archive is unreachable.
-	archiveInitializationTimeout = 3 * time.Second
-	archiveRetryInterval         = time.Second
+	archiveRetryInterval   = time.Second
 )
 
 // applyArchiveDefaults returns archive with the default paths, relative to the directory of the config files.
@@ -55,38 +53,18 @@ func refuseForeignArchive(node *config.Node, err error) error {
 	return nil
 }
 
-// initializeArchive votes for the node's location at the first start of its cluster, and goes on
-// until that is an archive. It never votes afterwards: a location that is empty then has lost its mount.
-func (i *instance) initializeArchive(ctx context.Context, archive *ledger.Archive) error {
-	startContext, cancel := context.WithTimeout(ctx, archiveInitializationTimeout)
-	defer cancel()
-	isInitialized, err := archive.VoteForLocation(startContext, &i.config.Cluster, i.config.ID)
-	if err := refuseForeignArchive(i.config, err); err != nil {
-		return err
-	}
-	i.recordFounded = func() {
-		for archive.RecordFounded(ctx, &i.config.Cluster, i.config.ID) != nil {
-			if !delay.SleepFor(ctx, archiveRetryInterval) {
-				return
-			}
+// recordFounded returns once the archive has the record of the node's first start, or ctx ends.
+func recordFounded(ctx context.Context, archive *ledger.Archive, node *config.Node) {
+	for archive.RecordFounded(ctx, &node.Cluster, node.ID) != nil {
+		if !delay.SleepFor(ctx, archiveRetryInterval) {
+			return
 		}
 	}
-	go func() {
-		for !isInitialized && delay.SleepFor(ctx, archiveRetryInterval) {
-			// A leader logs the failure of its first segment.
-			isInitialized, _ = archive.VoteForLocation(ctx, &i.config.Cluster, i.config.ID)
-		}
-	}()
-	return nil
 }
 
 // openArchive returns the node's archive, and a function that cancels its requests and closes it.
 func (i *instance) openArchive() (archive *checkpoint.Archive, closeArchive func(), err error) {
 	configuration := i.config.Archive
-	isFirstStart, err := hasBootstrapMarker(i.configPath, i.config)
-	if err != nil {
-		return nil, nil, err
-	}
 	ctx, cancel := context.WithCancel(context.Background())
 	store, err := blobstore.Open(ctx, configuration.BlobStore)
 	if err != nil {
@@ -99,12 +77,7 @@ func (i *instance) openArchive() (archive *checkpoint.Archive, closeArchive func
 	}
 	client := ledger.NewArchive(store)
 	i.ledgerArchive = client
-	if isFirstStart {
-		if err := i.initializeArchive(ctx, client); err != nil {
-			closeArchive()
-			return nil, nil, err
-		}
-	}
+	i.recordFounded = func() { recordFounded(ctx, client, i.config) }
 	archive = &checkpoint.Archive{
 		Client: servedArchive{client, i},
 		RunTask: func(timeout time.Duration, task func(context.Context)) {

@@ -90,9 +90,13 @@ func Run(ctx context.Context, options Options) error {
 
 	var quarantineTimes []time.Time
 	for {
+		next := &instance{configPath: options.ConfigPath, executable: options.Executable, compilerArguments: options.CompilerArguments, config: nodeConfig, disk: nodeDisk, logger: logger, certificates: certificates, writeHandlerLog: options.WriteHandlerLog}
 		err := checkIdentity(nodeConfig, disk)
 		if err == nil {
 			err = removeRestoredBootstrapMarker(ctx, options.ConfigPath, nodeConfig, logger)
+		}
+		if err == nil {
+			err = next.waitForChosenLocation(ctx)
 		}
 		if errors.Is(err, context.Canceled) {
 			return nil
@@ -101,7 +105,7 @@ func Run(ctx context.Context, options Options) error {
 			err = loadFirstScopes(options.ConfigPath, nodeConfig)
 		}
 		if err == nil {
-			err = (&instance{configPath: options.ConfigPath, executable: options.Executable, compilerArguments: options.CompilerArguments, config: nodeConfig, disk: nodeDisk, logger: logger, certificates: certificates, writeHandlerLog: options.WriteHandlerLog}).run(ctx)
+			err = next.run(ctx)
 		}
 		if isDiskFull(err) {
 			if err := space.waitForSpace(ctx, err); err != nil || ctx.Err() != nil {

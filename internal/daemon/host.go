@@ -48,9 +48,13 @@ func (i *instance) getFileOwner() string {
 	return fmt.Sprintf("%s/%.8x", i.config.Cluster.ID, sha256.Sum256(i.config.ClusterSecret))
 }
 
-func (i *instance) openHost() (*host, error) {
+func (i *instance) openCredentials() (*credentialFile, error) {
 	initialTokenHash, _ := hex.DecodeString(i.config.TokenHash) // LoadNode has validated it.
-	credentials, err := openCredentialFile(i.configPath+".tokens", i.getFileOwner(), access.NewRegistry(initialTokenHash))
+	return openCredentialFile(i.configPath+".tokens", i.getFileOwner(), access.NewRegistry(initialTokenHash))
+}
+
+func (i *instance) openHost() (*host, error) {
+	credentials, err := i.openCredentials()
 	if err != nil {
 		return nil, err
 	}

@@ -67,10 +67,12 @@ type instance struct {
 	gatewayClient *httpgateway.Client
 	archive       *checkpoint.Archive
 	ledgerArchive *ledger.Archive
-	// recordFounded is set at a first start. It returns once the archive has the record, or is closed.
+	// recordFounded returns once the archive has the record, or is closed.
 	recordFounded func()
 	successors    *successorWatch
 	node          *node.Node
+	// newClusterExpiry is the uptime until which the node answers newClusterPath.
+	newClusterExpiry time.Duration
 	// removedIDs is set before the node starts.
 	removedIDs []group.NodeID
 }
@@ -278,6 +280,7 @@ func (i *instance) createHandler(clientServer *server.Server, nodeURL string, ex
 			return listArchivedEnds(ctx, execute, i.config.Cluster.Placement.PartitionCount)
 		},
 	})
+	mux.HandleFunc(newClusterPath, i.serveNewCluster)
 	return mux
 }
 

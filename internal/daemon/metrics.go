@@ -68,14 +68,22 @@ func (m *metrics) Handle(request *wire.Request, respond func(*wire.Response)) {
 }
 
 func (m *metrics) newHandler(collectHost func(emitter)) http.Handler {
-	registry := prometheus.NewRegistry()
-	collect := func(output chan<- prometheus.Metric) {
-		emit := newEmitter(output)
+	return newMetricsHandler(func(emit emitter) {
 		m.collect(emit)
 		m.collectGroups(emit)
 		collectHost(emit)
-	}
-	registry.MustRegister(m.requests, m.commandDurations, m.queryDurations, uncheckedCollector(collect),
+	}, m.requests, m.commandDurations, m.queryDurations)
+}
+
+// newWaitingMetricsHandler serves the metrics of a node that has not started its replicas.
+func newWaitingMetricsHandler() http.Handler {
+	return newMetricsHandler(func(emit emitter) { emitReadiness(emit, false) })
+}
+
+func newMetricsHandler(collect func(emitter), others ...prometheus.Collector) http.Handler {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(others...)
+	registry.MustRegister(uncheckedCollector(func(output chan<- prometheus.Metric) { collect(newEmitter(output)) }),
 		collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{Timeout: 10 * time.Second})
 }
@@ -100,8 +108,12 @@ func newEmitter(output chan<- prometheus.Metric) emitter {
 	}
 }
 
+func emitReadiness(emit emitter, isReady bool) {
+	emit("ready", "1 if the node is ready.", convertBool(isReady))
+}
+
 func (m *metrics) collect(emit emitter) {
-	emit("ready", "1 if the node is ready.", convertBool(m.IsReady()))
+	emitReadiness(emit, m.IsReady())
 	emit("clock_trusted", "1 if the wall clock may stamp entries.", convertBool(m.GetUnixNanos() != 0))
 	emit("cpu_busy_ratio", "Share of the node's processors that any process uses.", m.GetBusyShare())
 	emit("gateway_delegate", "Number of the node that makes this node's gateway calls, or 0.", float64(m.GetDelegate()))

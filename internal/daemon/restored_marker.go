@@ -27,6 +27,10 @@ func removeRestoredBootstrapMarker(
 	if hasFounded, err := waitForArchive(ctx, store, node, logger); !hasFounded {
 		return err
 	}
+	return discardRestoredMarker(configPath, logger)
+}
+
+func discardRestoredMarker(configPath string, logger *slog.Logger) error {
 	logger.Error("ignoring a restored bootstrap marker, because the archive shows that this node has run before",
 		"path", getBootstrapMarkerPath(configPath))
 	return removeBootstrapMarker(configPath)

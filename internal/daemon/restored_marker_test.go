@@ -5,12 +5,14 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/nivara-health/quorate/internal/blobstore"
+	"github.com/nivara-health/quorate/internal/blobstore/blobtest"
 	"github.com/nivara-health/quorate/internal/config"
 	"github.com/nivara-health/quorate/internal/knownbug"
 	"github.com/nivara-health/quorate/internal/ledger"
@@ -78,4 +80,67 @@ func TestKnownBugRestoredBootstrapMarkerFoundsGroupsWithoutTheArchive(t *testing
 		}
 		return nil
 	})
+}
+
+func TestRestoredBootstrapMarkersOnSeparateMountPointsFoundNoGroup(t *testing.T) {
+	location, mountPaths := blobtest.NewDirectory(t), []string{}
+	require.NoError(t, os.MkdirAll(location.URL, 0o700))
+	nodes := createNodes(t, 3, func(node *config.Node) {
+		node.Archive.URL, node.Archive.KeyFile = filepath.Join(t.TempDir(), "mount"), location.KeyFile
+		mountPaths = append(mountPaths, node.Archive.URL)
+		require.NoError(t, os.Symlink(location.URL, node.Archive.URL))
+	})
+	marker, err := os.ReadFile(getBootstrapMarkerPath(nodes[0].ConfigPath))
+	require.NoError(t, err)
+	startNodes(nodes...)
+	archive := ledger.NewArchive(blobtest.Open(t, location))
+	for _, node := range nodes {
+		nodeConfig, err := config.LoadNode(node.ConfigPath)
+		require.NoError(t, err)
+		require.Eventually(t, func() bool {
+			hasFounded, _ := archive.HasFounded(t.Context(), &nodeConfig.Cluster, node.ID)
+			return hasFounded
+		}, testTimeout, pollInterval)
+	}
+	for index, node := range nodes {
+		node.stop()
+		require.NoError(t, errors.Join(os.RemoveAll(node.DataDirectory), os.Remove(mountPaths[index]),
+			os.WriteFile(getBootstrapMarkerPath(node.ConfigPath), marker, 0o600)))
+	}
+	for _, node := range nodes {
+		node.start()
+	}
+	require.False(t, nodes[0].becomesReady(4*time.Second))
+	for index, node := range nodes {
+		require.Eventually(t, func() bool {
+			statusCode, body := node.sendRequest(http.MethodGet, "/readyz", "")
+			return statusCode == http.StatusServiceUnavailable && strings.Contains(body, "first start")
+		}, testTimeout, pollInterval)
+		node.requireStatus(http.StatusOK, http.MethodGet, "/healthz", "")
+		node.waitForMetric("quorate_ready 0")
+		node.requireStatus(http.StatusServiceUnavailable, http.MethodGet, "/metrics", "")
+		// The node may create the directory again between the two calls.
+		require.Eventually(t, func() bool {
+			return errors.Join(os.RemoveAll(mountPaths[index]), os.Symlink(location.URL, mountPaths[index])) == nil
+		}, testTimeout, time.Millisecond)
+		node.waitForMetric(`quorate_replica_leading{group="0"} 0`)
+		require.NoFileExists(t, getBootstrapMarkerPath(node.ConfigPath))
+	}
+	require.False(t, nodes[0].becomesReady(2*time.Second))
+}
+
+func TestFounderWithoutItsMountFollowsItsPeersOverTLS(t *testing.T) {
+	nodes := createNodesWithScheme(t, "https", 3, func(node *config.Node) {
+		if node.ID == 1 {
+			node.Archive.URL = t.TempDir()
+		}
+	})
+	// A tool may start the next node only once the first one answers.
+	nodes[0].start()
+	require.Eventually(t, func() bool {
+		statusCode, _ := nodes[0].sendRequest(http.MethodGet, "/healthz", "")
+		return statusCode == http.StatusOK
+	}, testTimeout, pollInterval)
+	startNodes(nodes[1:]...)
+	nodes[0].waitForMetric("quorate_ready 1")
 }

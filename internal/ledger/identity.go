@@ -42,6 +42,48 @@ func (a *Archive) VoteForLocation(
 	return a.castVote(ctx, cluster, getVotePrefix(cluster), node, voterIDs)
 }
 
+// LocationState is what a location means to a node with a bootstrap marker.
+type LocationState int
+
+const (
+	// LocationUnchosen lacks the votes of most nodes, or cannot be read.
+	LocationUnchosen LocationState = iota
+	// LocationWithoutHistory is the archive of a cluster that has archived nothing.
+	LocationWithoutHistory
+	// LocationWithHistory is the archive of a cluster that has begun without the node.
+	LocationWithHistory
+	// LocationShowsEarlierStart is an archive for which HasFounded is true.
+	LocationShowsEarlierStart
+)
+
+// VoteAtFirstStart calls VoteForLocation unless HasFounded is true. Both see the same directory, even if a mount returns.
+func (a *Archive) VoteAtFirstStart(
+	ctx context.Context, cluster *config.Cluster, node group.NodeID,
+) (state LocationState, _ error) {
+	if err := a.store.Create(ctx); err != nil {
+		return LocationUnchosen, err
+	}
+	err := a.usePinned(ctx, func(pinned *Archive) error {
+		if hasFounded, err := pinned.HasFounded(ctx, cluster, node); err != nil {
+			return err
+		} else if hasFounded {
+			state = LocationShowsEarlierStart
+			return nil
+		}
+		if isInitialized, err := pinned.VoteForLocation(ctx, cluster, node); !isInitialized {
+			return err
+		}
+		_, err := pinned.readAnyLineage(ctx)
+		if errors.Is(err, ErrEmpty) {
+			state, err = LocationWithoutHistory, nil
+		} else if err == nil {
+			state = LocationWithHistory
+		}
+		return err
+	})
+	return state, err
+}
+
 // VoteAfterUpgrade is VoteForLocation for a cluster of the first release that has archived nothing.
 // Its votes have their own prefix, because HasFounded recognizes an older release by the absence of founders' votes.
 func (a *Archive) VoteAfterUpgrade(

@@ -56,11 +56,15 @@ func (a *authorizer) findValidCredential(tokenHash []byte) *wire.Credential {
 	return nil
 }
 
+func hashBearerToken(r *http.Request) (hash [sha256.Size]byte, hasToken bool) {
+	scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
+	return sha256.Sum256([]byte(token)), strings.EqualFold(scheme, "Bearer") && token != ""
+}
+
 // authenticateRequests passes to next only the requests with a valid bearer token.
 func (a *authorizer) authenticateRequests(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
-		hash, hasToken := sha256.Sum256([]byte(token)), strings.EqualFold(scheme, "Bearer") && token != ""
+		hash, hasToken := hashBearerToken(r)
 		credential := a.findValidCredential(hash[:])
 		var confirmationFailure *problem
 		if hasToken && a.credentials.Find(hash[:]) == nil {
