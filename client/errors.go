@@ -65,13 +65,14 @@ type Error struct {
 
 // Error implements error.
 func (e *Error) Error() string {
-	if e.cause != nil {
+	if e.cause != nil && GetCode(e.cause) == "" {
 		return fmt.Sprintf("%s: %s (%v)", e.Code, e.Message, e.cause)
 	}
 	return fmt.Sprintf("%s: %s", e.Code, e.Message)
 }
 
-// Unwrap returns the context's error, or ErrClosed, if one ended the request.
+// Unwrap returns the context's error, or ErrClosed, if one ended the request. If a lost module
+// version may have run the command, it returns the *Error with which the current versions refuse it.
 func (e *Error) Unwrap() error { return e.cause }
 
 // ErrClosed is the cause of an Error that Close produced.

@@ -137,7 +137,7 @@ func (c *Client) startCall(ctx context.Context, pending *call, request any, buil
 	// The catalog is reloaded in the background, so that a run of such requests shares one reload.
 	retainedText := bytes.Clone(text)
 	retryBuild := func() {
-		if home, failure := c.buildWithRefresh(ctx, retainedText, build); failure == nil {
+		if home, failure := c.buildWithRefresh(ctx, pending, retainedText, build); failure == nil {
 			c.launchCall(ctx, pending, home, start)
 		} else {
 			<-c.slots
@@ -179,7 +179,7 @@ func (c *Client) prepareRequest(ctx context.Context, request any) (text []byte, 
 	return text, current, failure
 }
 
-func (c *Client) buildWithRefresh(ctx context.Context, text []byte, build requestBuilder) (home string, failure *Error) {
+func (c *Client) buildWithRefresh(ctx context.Context, pending *call, text []byte, build requestBuilder) (home string, failure *Error) {
 	err := c.retry(ctx, CommandID{}, c.config.RequestTimeout, func(ctx context.Context) *Error {
 		if failure := c.refreshTopology(ctx); failure != nil {
 			return failure
@@ -190,12 +190,26 @@ func (c *Client) buildWithRefresh(ctx context.Context, text []byte, build reques
 			return newError(CodeUnavailable, "the control group has not confirmed the catalog that refuses the request: %v", err)
 		}
 		if refusal, ok := errors.AsType[*catalog.Error](err); ok {
-			return &Error{Code: Code(protocol.FormatCode(refusal.Code)), Message: refusal.Message}
+			failure = pending.convertRefusal(current, refusal)
 		}
 		return nil
 	})
-	failure, _ = errors.AsType[*Error](err)
+	if err != nil {
+		failure, _ = errors.AsType[*Error](err)
+	}
 	return home, failure
+}
+
+// convertRefusal wraps refusal if an earlier call may have run the command under a version that current lacks.
+func (c *call) convertRefusal(current *topology, refusal *catalog.Error) *Error {
+	failure := &Error{Code: Code(protocol.FormatCode(refusal.Code)), Message: refusal.Message, CommandID: c.history.id}
+	if c.history.id.IsZero() || c.renewal.isAllowed {
+		return failure
+	}
+	if converted := current.catalog.ConvertRetryRefusal(refusal, current.clusterID, c.history.id.GetTime()); converted != refusal {
+		return &Error{Code: Code(protocol.FormatCode(converted.Code)), Message: converted.Message, cause: failure}
+	}
+	return failure
 }
 
 func encodeRequest(request any) ([]byte, error) {

@@ -198,8 +198,7 @@ func (c *Client) MayPrecedeCatalog(id CommandID) bool {
 	if current == nil || current.catalog == nil {
 		return true
 	}
-	// The epoch's time is rounded down to a second, and an ID may be a second ahead.
-	return id.GetTime().Before(time.Unix(group.GetEpochUnixSeconds(current.catalog.GetWireCatalog().GetEpoch())+2, 0))
+	return current.catalog.MayPrecedeEpoch(id.GetTime())
 }
 
 func (c *Client) publishTopology(description *wire.ClusterDescription) *Error {

@@ -90,7 +90,7 @@ func (c *submitCommand) runJob(ctx context.Context, clusterClient *client.Client
 		},
 		HasFixedIDs: c.WithIDs, MayPrecedeCatalog: clusterClient.MayPrecedeCatalog,
 		Send: func(command client.Command, line []byte, done func(*client.Result, error)) {
-			command.Session = session
+			command.Session = cmp.Or(command.Session, session)
 			c.submitRequest(ctx, clusterClient, command, line, done)
 		},
 	}
@@ -102,6 +102,9 @@ func (c *submitCommand) runJob(ctx context.Context, clusterClient *client.Client
 		return err
 	}
 	defer job.Close()
+	if job.LostResultsPath != "" {
+		fmt.Fprintf(os.Stderr, "The cluster has lost history of this job, so every line is sent again under its ID. Earlier results: %s\n", job.LostResultsPath)
+	}
 	answeredCount := job.Counts.GetTotal()
 	fmt.Fprintf(os.Stderr, "%d requests, %d answered in earlier runs. Results: %s\n", job.RequestCount, answeredCount, cmp.Or(options.ResultsPath, "standard output"))
 	display := progress.NewDisplay(os.Stderr, term.IsTerminal(int(os.Stderr.Fd())), "Submitted", max(job.RequestCount-answeredCount, 1))

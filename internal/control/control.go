@@ -55,7 +55,7 @@ type Control struct {
 
 // New returns a Control that waits for Restore.
 func New(config Config) *Control {
-	return &Control{config: config, machine: machine{store: config.Store}}
+	return &Control{config: config, machine: machine{store: config.Store, initialProtocolVersion: config.Cluster.ProtocolVersion}}
 }
 
 // Restore implements group.Application.

@@ -10,6 +10,7 @@ import (
 	"github.com/nivara-health/quorate/internal/control/controlpb"
 	"github.com/nivara-health/quorate/internal/group"
 	"github.com/nivara-health/quorate/internal/kv"
+	"github.com/nivara-health/quorate/internal/version"
 	"github.com/nivara-health/quorate/internal/wire"
 )
 
@@ -31,6 +32,8 @@ type machine struct {
 	catalog *wire.Catalog
 	// appliedAdministration is the request in the last entry, until it is answered.
 	appliedAdministration []byte
+	// initialProtocolVersion is that of the cluster's creation.
+	initialProtocolVersion uint32
 }
 
 func (m *machine) load() error {
@@ -48,6 +51,9 @@ func (m *machine) load() error {
 func (m *machine) apply(entry group.Entry) error {
 	if entry.Epoch != nil {
 		m.beginEpoch(entry.Epoch.ID, entry.Index)
+		if !entry.Epoch.Genesis && max(m.initialProtocolVersion, m.catalog.ProtocolVersion) >= version.Third {
+			m.catalog.HasColdStart = true
+		}
 	} else if err := m.applyData(entry); err != nil {
 		return fmt.Errorf("control entry %d: %w", entry.Index, err)
 	}

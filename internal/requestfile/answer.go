@@ -33,6 +33,14 @@ func (a Answer) getErrorCode() client.Code {
 	return client.CodeInvalidRequest
 }
 
+// unwrapCatalogRefusal returns the catalog's refusal if err says that a lost module version may have run the command, and otherwise err.
+func unwrapCatalogRefusal(err error) error {
+	if refusal, found := errors.AsType[*client.Error](errors.Unwrap(err)); found {
+		return refusal
+	}
+	return err
+}
+
 // GetPossiblyExecutedID returns the ID of a command with a receipt or an unknown outcome, and otherwise zero.
 func (a Answer) GetPossiblyExecutedID() client.CommandID {
 	if a.Err == nil {
@@ -46,7 +54,7 @@ func (a Answer) GetPossiblyExecutedID() client.CommandID {
 
 // AffectsAllLines reports whether every other line would fail in the same way.
 func (a Answer) AffectsAllLines() bool {
-	code := a.getErrorCode()
+	code := client.GetCode(unwrapCatalogRefusal(a.Err))
 	return code == client.CodeNotFound || code == client.CodeUnauthenticated || code == client.CodeForbidden || code == client.CodeSessionLost
 }
 

@@ -32,7 +32,7 @@ type JobOptions struct {
 	HasFixedIDs bool
 	// MayPrecedeCatalog is that of client.Client.
 	MayPrecedeCatalog func(client.CommandID) bool
-	// Send must call done exactly once. command has only the fields ID and IDStore.
+	// Send must call done exactly once. command has only the fields ID, IDStore and Session, which Send must keep if it is set.
 	Send func(command client.Command, line []byte, done func(*client.Result, error))
 }
 
@@ -48,6 +48,8 @@ type Job struct {
 	RequestCount int
 	// Counts covers the answers that have been written, by this run and earlier ones.
 	Counts Counts
+	// LostResultsPath is where this run has moved the earlier results, if the cluster has lost some of their commands.
+	LostResultsPath string
 
 	options JobOptions
 	input   stableInput
@@ -62,7 +64,7 @@ type Job struct {
 	unusedRecords []replacement
 }
 
-// OpenJob checks that the input still has the lines to which earlier runs assigned IDs. It sends nothing.
+// OpenJob checks that the input still has the lines to which earlier runs assigned IDs. It executes nothing.
 func OpenJob(ctx context.Context, options JobOptions) (*Job, error) {
 	if err := validateConcurrency(options.Concurrency); err != nil {
 		return nil, err
@@ -99,11 +101,19 @@ func (j *Job) openFiles(ctx context.Context) (err error) {
 	if j.options.ResultsPath == "" {
 		return nil
 	}
+	last := lastAnswers{}
+	if err := j.openResults(last); err != nil {
+		return err
+	}
+	return j.setAsideLostResults(ctx, last)
+}
+
+func (j *Job) openResults(last lastAnswers) (err error) {
 	if j.resultsFile, err = os.OpenFile(j.options.ResultsPath, os.O_RDWR|os.O_CREATE|os.O_APPEND, 0o600); err != nil {
 		return err
 	}
 	j.options.Output = j.resultsFile
-	j.Counts, err = loadResults(j.resultsFile, j.log)
+	j.Counts, err = loadResults(j.resultsFile, j.log, last)
 	return err
 }
 
@@ -166,8 +176,10 @@ func (j *Job) sendCommand(ctx context.Context, line numberedLine, done func(*cli
 		j.options.Send(command, line.text, done)
 	}
 	sendUntilAdmitted(ctx, send, func(result *client.Result, err error) {
-		if client.GetCode(err) == client.CodeInvalidRequest {
-			go func() { done(nil, j.markInvalid(line, err)) }()
+		refusal := unwrapCatalogRefusal(err)
+		if client.GetCode(refusal) == client.CodeInvalidRequest {
+			line.record.mayHaveRun = client.GetCode(err) != client.CodeInvalidRequest
+			go func() { done(nil, j.markInvalid(line, refusal)) }()
 			return
 		}
 		if client.GetCode(err) != client.CodeOutcomeUnknown && (Answer{Err: err}).stopsJob() {
@@ -191,7 +203,8 @@ func (r idRecord) describeRefusal(cause string) error {
 // A partition looks for a receipt before it validates, but no request reaches it unless a version in the catalog can encode that.
 func (j *Job) markInvalid(line numberedLine, refusal error) error {
 	line.record.isInvalid = true
-	if line.record.mayHaveRun = line.hasStoredID && !line.isRenewable && j.options.MayPrecedeCatalog(line.record.commandID); line.record.mayHaveRun {
+	if line.record.mayHaveRun || line.hasStoredID && !line.isRenewable && j.options.MayPrecedeCatalog(line.record.commandID) {
+		line.record.mayHaveRun = true
 		refusal = line.record.describeRefusal(refusal.Error())
 		if j.precedesRestore(line.record.commandID) {
 			return refusal // The fence keeps the line from running, and another restore may have its receipt.

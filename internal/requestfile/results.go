@@ -20,15 +20,19 @@ type storedAnswer struct {
 	Rejection *struct{} `json:"rejection"`
 	Receipt   struct {
 		CommandID client.CommandID `json:"command_id"`
+		Partition int              `json:"partition"`
+		Epoch     uint64           `json:"epoch,string"`
+		LogIndex  uint64           `json:"log_index"`
 	} `json:"receipt"`
-	Error struct {
+	SessionToken string `json:"session_token"`
+	Error        struct {
 		Code client.Code `json:"code"`
 	} `json:"error"`
 }
 
 // loadResults counts the answers in file, which must match the first records
-// of log, and removes an answer that a crash left incomplete.
-func loadResults(file *os.File, log *idLog) (counts Counts, err error) {
+// of log, adds them to last, and removes an answer that a crash left incomplete.
+func loadResults(file *os.File, log *idLog, last lastAnswers) (counts Counts, err error) {
 	reader, readRecord := bufio.NewReaderSize(file, 1<<16), log.newReader()
 	mismatch := fmt.Errorf("%s has content that does not belong to %s; move it, or set --results", file.Name(), log.file.Name())
 	for validBytes := int64(0); ; {
@@ -56,6 +60,7 @@ func loadResults(file *os.File, log *idLog) (counts Counts, err error) {
 			return counts, mismatch
 		}
 		counts.addOutcome(answer.Error.Code, answer.Rejection != nil)
+		last.addAnswer(answer)
 		validBytes += int64(len(text))
 	}
 }

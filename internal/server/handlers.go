@@ -28,6 +28,9 @@ func (s *Server) postCommand(w http.ResponseWriter, r *http.Request) (any, *prob
 	return s.runHandler(w, &input, request, func(modules *catalog.Catalog, body []byte) error {
 		command, err := modules.BuildCommand(id, r.PathValue("module"), r.PathValue("handler"), body)
 		request.Operation = &wire.Request_Command{Command: command}
+		if refusal, found := errors.AsType[*catalog.Error](err); found && !request.HasRenewableId {
+			return modules.ConvertRetryRefusal(refusal, s.backend.Describe().ClusterId, client.CommandID(id).GetTime())
+		}
 		return err
 	})
 }

@@ -1385,7 +1385,9 @@ type Catalog struct {
 	// 0 until the cluster leaves the protocol version of its creation.
 	ProtocolVersion uint32 `protobuf:"varint,21,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
 	// Unset until the control group's first leader has recorded it.
-	Topology      *Topology `protobuf:"bytes,30,opt,name=topology,proto3" json:"topology,omitempty"`
+	Topology *Topology `protobuf:"bytes,30,opt,name=topology,proto3" json:"topology,omitempty"`
+	// A cold start of the control group may have lost deployments. From protocol 3.
+	HasColdStart  bool `protobuf:"varint,40,opt,name=has_cold_start,json=hasColdStart,proto3" json:"has_cold_start,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1460,6 +1462,13 @@ func (x *Catalog) GetTopology() *Topology {
 		return x.Topology
 	}
 	return nil
+}
+
+func (x *Catalog) GetHasColdStart() bool {
+	if x != nil {
+		return x.HasColdStart
+	}
+	return false
 }
 
 var File_internal_wire_module_proto protoreflect.FileDescriptor
@@ -1561,14 +1570,15 @@ const file_internal_wire_module_proto_rawDesc = "" +
 	"\rCatalogModule\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x125\n" +
 	"\bversions\x18\x02 \x03(\v2\x19.quorate.v1.ModuleVersionR\bversions\x12(\n" +
-	"\x10active_code_hash\x18\x03 \x01(\fR\x0eactiveCodeHash\"\x88\x02\n" +
+	"\x10active_code_hash\x18\x03 \x01(\fR\x0eactiveCodeHash\"\xae\x02\n" +
 	"\aCatalog\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1b\n" +
 	"\tlog_index\x18\x02 \x01(\x04R\blogIndex\x123\n" +
 	"\amodules\x18\x03 \x03(\v2\x19.quorate.v1.CatalogModuleR\amodules\x128\n" +
 	"\vcredentials\x18\x14 \x03(\v2\x16.quorate.v1.CredentialR\vcredentials\x12)\n" +
 	"\x10protocol_version\x18\x15 \x01(\rR\x0fprotocolVersion\x120\n" +
-	"\btopology\x18\x1e \x01(\v2\x14.quorate.v1.TopologyR\btopology*x\n" +
+	"\btopology\x18\x1e \x01(\v2\x14.quorate.v1.TopologyR\btopology\x12$\n" +
+	"\x0ehas_cold_start\x18( \x01(\bR\fhasColdStart*x\n" +
 	"\vHandlerKind\x12\x1c\n" +
 	"\x18HANDLER_KIND_UNSPECIFIED\x10\x00\x12\x18\n" +
 	"\x14HANDLER_KIND_COMMAND\x10\x01\x12\x16\n" +

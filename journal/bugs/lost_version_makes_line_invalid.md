@@ -11,7 +11,7 @@ An independent model tester then showed it after a restore (`clients/lost_line_r
 An ID from before a restore needs no such record: the fence refuses it, and another restore may have its receipt.
 Stopping the job until the version is deployed again was rejected: a line that was never valid would stop it for good.
 
-The clients and the HTTP API still answer such a retry with `invalid_request` or `not_found`, which describe only that call. They cannot keep the ID from running later, as `too_old` promises.
+The clients and the HTTP API had [the same fault](lost_version_makes_retry_invalid.md).
 
 **Cost.** A line that was never valid also gets `too_old`, if it was in flight when the job was killed, and a cold start followed. An earlier release refuses to resume a log with that flag.
 
