@@ -354,13 +354,7 @@ func (m *Machine) finishAttempt(held *hold, outcome *corepb.Outcome, overload *w
 		stepRestartAttempt.Record()
 		return m.beginAttempt(&resolved, held.identity, planRestart(attempt, outcome))
 	}
-	result := m.finishCall(&resolved, held.identity, outcome, m.entry.deriveSeed(), "")
-	if m.metadata.Version >= version.Third && result.Record != nil && !resolved.isQuery() && m.dedup.isBeforeFence(attempt.Command.Id) {
-		// Lost history may have given this command another receipt.
-		result.Record.Receipt = nil
-		return refuseBeforeFence()
-	}
-	return result
+	return m.finishCall(&resolved, held.identity, outcome, m.entry.deriveSeed(), "")
 }
 
 // planRestart returns the argument of beginAttempt that follows an attempt with a missing read.
