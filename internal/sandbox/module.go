@@ -59,6 +59,7 @@ type compiledModule struct {
 	definitionBytes int
 	// hasReferenceTables is false during initialization.
 	hasReferenceTables bool
+	hasCacheModel      bool
 }
 
 // compileModule instruments artifact.Wasm, unless instrumented is given, and compiles and initializes it.
@@ -74,6 +75,7 @@ func compileModule(ctx context.Context, artifact *wire.Artifact, instrumented *r
 		reservedBytes:    instrumented.ReservedBytes,
 		memoryLimitPages: artifact.MemoryLimitPages,
 		fuelLimit:        artifact.FuelLimit,
+		hasCacheModel:    artifact.SandboxVersion >= 2,
 	}
 	if err := m.compileWithCache(ctx, instrumented.Wasm); err != nil {
 		return nil, err
@@ -92,7 +94,7 @@ func instrumentArtifact(artifact *wire.Artifact) (*rewrite.Module, error) {
 	if err := validateArtifact(artifact); err != nil {
 		return nil, err
 	}
-	instrumented, err := rewrite.Instrument(artifact.Wasm, artifact.MemoryLimitPages)
+	instrumented, err := rewrite.InstrumentVersion(artifact.Wasm, artifact.MemoryLimitPages, artifact.SandboxVersion)
 	if err != nil {
 		return nil, newModuleError("%w", err)
 	}
