@@ -152,9 +152,6 @@ func (in *instance) reset() bool {
 	} else {
 		in.memory.restoreMarked(image.memory)
 	}
-	if in.module.hasCacheModel {
-		clear(in.memory.cards[len(in.memory.cards)-rewrite.PageBytes:][:rewrite.CacheTagBytes])
-	}
 	in.restoreGlobals()
 	in.resetNativeStack()
 	return in.memory.resize(in.engineModule.Memory(), len(image.memory))

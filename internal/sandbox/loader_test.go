@@ -140,7 +140,7 @@ func TestVerifyRefusesInvalidArtifacts(t *testing.T) {
 	}
 	for expectedMessage, modify := range map[string]func(*wire.Artifact){
 		"manifest differs":            func(a *wire.Artifact) { a.Manifest = a.Manifest[1:] },
-		"sandbox_version is 3":        func(a *wire.Artifact) { a.SandboxVersion = 3 },
+		"sandbox_version is 2":        func(a *wire.Artifact) { a.SandboxVersion = 2 },
 		"fuel_limit 0":                func(a *wire.Artifact) { a.FuelLimit = 0 },
 		"memory limit of 1 pages":     func(a *wire.Artifact) { a.MemoryLimitPages = 1 },
 		"memory limit of 20000 pages": func(a *wire.Artifact) { a.MemoryLimitPages = 20000 },

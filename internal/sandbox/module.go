@@ -59,7 +59,6 @@ type compiledModule struct {
 	definitionBytes int
 	// hasReferenceTables is false during initialization.
 	hasReferenceTables bool
-	hasCacheModel      bool
 }
 
 // compileModule instruments artifact.Wasm, unless instrumented is given, and compiles and initializes it.
@@ -75,7 +74,6 @@ func compileModule(ctx context.Context, artifact *wire.Artifact, instrumented *r
 		reservedBytes:    instrumented.ReservedBytes,
 		memoryLimitPages: artifact.MemoryLimitPages,
 		fuelLimit:        artifact.FuelLimit,
-		hasCacheModel:    artifact.SandboxVersion >= 2,
 	}
 	if err := m.compileWithCache(ctx, instrumented.Wasm); err != nil {
 		return nil, err
@@ -94,7 +92,7 @@ func instrumentArtifact(artifact *wire.Artifact) (*rewrite.Module, error) {
 	if err := validateArtifact(artifact); err != nil {
 		return nil, err
 	}
-	instrumented, err := rewrite.InstrumentVersion(artifact.Wasm, artifact.MemoryLimitPages, artifact.SandboxVersion)
+	instrumented, err := rewrite.Instrument(artifact.Wasm, artifact.MemoryLimitPages)
 	if err != nil {
 		return nil, newModuleError("%w", err)
 	}

@@ -17,7 +17,7 @@ import (
 
 // Version identifies the sandbox's semantics: metering, limits, host calls,
 // WASI and the messages of its rejections. It is part of every code hash.
-const Version uint32 = 2
+const Version uint32 = 1
 
 // Limits of one invocation.
 const (
@@ -57,7 +57,7 @@ func BuildArtifact(ctx context.Context, wasm []byte, limits Limits) (*wire.Artif
 
 func validateArtifact(artifact *wire.Artifact) error {
 	switch {
-	case artifact.SandboxVersion == 0 || artifact.SandboxVersion > Version:
+	case artifact.SandboxVersion != Version:
 		return newModuleError("sandbox_version is %d, and this build supports %d", artifact.SandboxVersion, Version)
 	case artifact.FuelLimit == 0 || artifact.FuelLimit > MaxFuelLimit:
 		return newModuleError("fuel_limit %d is out of range [1, %d]", artifact.FuelLimit, MaxFuelLimit)

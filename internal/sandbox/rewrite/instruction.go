@@ -64,7 +64,6 @@ const (
 	opF64Eq             opcode = 0x61
 	opI32Add            opcode = 0x6a
 	opI32Sub            opcode = 0x6b
-	opI32Mul            opcode = 0x6c
 	opI32And            opcode = 0x71
 	opI32Or             opcode = 0x72
 	opI32ShrU           opcode = 0x76

@@ -50,10 +50,6 @@ func (l *layout) instrumentFunction(f *function, buffer []byte) []byte {
 		if in.needsProbe && current == (instruction{opLocalGet, f.frameLocal}) {
 			in.emitInstruction(instruction{opProbeFrame, 0})
 		}
-		if in.pricesMisses && current.opcode.isLoad() && !in.tracker.isFrameAddress(0) {
-			in.emitWith(opLocalTee, in.getAddressLocal())
-			in.emitMissCharge(current.immediate)
-		}
 		in.tracker.track(current)
 		in.emitInstruction(current)
 		if current.opcode == opLoop {
@@ -107,10 +103,6 @@ func (in *instrumenter) emitFrameJoin() {
 
 func (in *instrumenter) getScratch(valueType byte) int64 {
 	return in.firstScratch + int64(typeI32-valueType)
-}
-
-func (in *instrumenter) getAddressLocal() int64 {
-	return in.firstScratch + int64(len(scratchTypes)) - 1
 }
 
 // emitEntry charges fuel and call depth, and tests both with one branch.
@@ -224,15 +216,12 @@ func (in *instrumenter) emitStore(store instruction) {
 		in.emitWith(store.opcode, in.relocateOffset(store.immediate))
 		return
 	}
-	addressLocal := in.getAddressLocal()
+	addressLocal := in.firstScratch + int64(len(scratchTypes)) - 1
 	in.emitWith(opLocalSet, in.getScratch(valueType))
 	in.emitWith(opLocalTee, addressLocal)
 	in.emitLocals(in.getScratch(valueType))
 	in.emitWith(store.opcode, in.relocateOffset(store.immediate))
 	in.emitMark(addressLocal, store.immediate)
-	if in.pricesMisses {
-		in.emitMissCharge(store.immediate)
-	}
 }
 
 // emitMark marks the card of a guest address plus offset, rounded down to whole strides.

@@ -76,7 +76,6 @@ type Module struct {
 
 // layout holds the indices and addresses that instrumented code refers to.
 type layout struct {
-	pricesMisses  bool
 	reservedBytes int64
 	fuelGlobal    int64
 	// firstDepthType begins a copy of the input's types with the call depth as last parameter.
@@ -89,11 +88,6 @@ type layout struct {
 // Instrument rewrites wasm for a guest memory of at most memoryLimitPages.
 // The host's allocator must enforce that limit.
 func Instrument(wasm []byte, memoryLimitPages uint32) (*Module, error) {
-	return InstrumentVersion(wasm, memoryLimitPages, 1)
-}
-
-// InstrumentVersion is Instrument for the fuel schedule of sandboxVersion.
-func InstrumentVersion(wasm []byte, memoryLimitPages, sandboxVersion uint32) (*Module, error) {
 	m, err := decodeModule(wasm)
 	if err != nil {
 		return nil, err
@@ -109,9 +103,6 @@ func InstrumentVersion(wasm []byte, memoryLimitPages, sandboxVersion uint32) (*M
 		checkpointFunction: int64(len(m.imports)),
 		firstDefined:       int64(len(m.imports) + addedImportCount),
 		firstHelper:        int64(len(m.imports) + addedImportCount + len(m.bodies)),
-	}
-	if l.pricesMisses = sandboxVersion >= 2; l.pricesMisses {
-		l.reservedBytes += PageBytes
 	}
 	e := &encoder{layout: l, module: m}
 	e.addTypesAndImports()
