@@ -187,7 +187,7 @@ func (q *SendQueue) blockSend(send *corepb.Send, cause error) {
 	}
 	q.metadata.Sends.BlockedReason = fmt.Sprintf("%s/%s: %v", command.Module, command.Handler, cause)
 	if send.Blocked = true; hasSubqueues(q.metadata) {
-		recordFailure(send, failureBlocked, cause.Error(), q.metadata.LogUnixNanos)
+		q.recordFailure(send, failureBlocked, cause.Error())
 	}
 	q.postponeSend(send, minBlockedDelayNanos, maxBlockedDelayNanos)
 }

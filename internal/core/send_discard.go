@@ -31,10 +31,32 @@ func (q *SendQueue) discardSends(target string) Result {
 	if refusal := q.checkDiscard(target); refusal.Code != wire.Code_CODE_OK {
 		return refusal
 	}
-	q.store.Set(makeDiscardKey(target), binary.BigEndian.AppendUint64(nil, uint64(q.metadata.LogUnixNanos)))
-	module, _, _ := strings.Cut(target, "/")
+	module, rest, _ := strings.Cut(target, "/")
+	unixNanos := q.metadata.LogUnixNanos
+	if q.metadata.Version >= version.Third {
+		handler, _, _ := strings.Cut(rest, "/")
+		unixNanos = q.getFailureTime(module, handler) + 1
+	}
+	q.store.Set(makeDiscardKey(target), binary.BigEndian.AppendUint64(nil, uint64(unixNanos)))
 	expediteRetries(q.metadata, module)
 	return Result{}
+}
+
+// GetDiscardTime returns the time of the last discard of target, or 0. Check Err afterwards.
+func (q *SendQueue) GetDiscardTime(target string) int64 {
+	if stored := q.store.Get(makeDiscardKey(target)); len(stored) == 8 {
+		return int64(binary.BigEndian.Uint64(stored))
+	}
+	return 0
+}
+
+// getFailureTime returns the time of a failure of handler in this entry. Entries can share a log time, so from
+// protocol 3 each discard advances it by 1 ns.
+func (q *SendQueue) getFailureTime(module, handler string) int64 {
+	if q.metadata.Version < version.Third {
+		return q.metadata.LogUnixNanos
+	}
+	return max(q.metadata.LogUnixNanos, q.GetDiscardTime(module+"/"+handler))
 }
 
 // isDiscarded reports whether an operator has discarded the sends like command at or after sinceUnixNanos.
@@ -44,8 +66,8 @@ func (q *SendQueue) isDiscarded(command *wire.Command, sinceUnixNanos int64) boo
 		targets = targets[:1]
 	}
 	return slices.ContainsFunc(targets, func(marked string) bool {
-		stored := q.store.Get(makeDiscardKey(marked))
-		return len(stored) == 8 && sinceUnixNanos <= int64(binary.BigEndian.Uint64(stored))
+		unixNanos := q.GetDiscardTime(marked)
+		return unixNanos != 0 && sinceUnixNanos <= unixNanos
 	})
 }
 

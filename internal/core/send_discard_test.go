@@ -1,7 +1,9 @@
 package core
 
 import (
+	"cmp"
 	"encoding/hex"
+	"slices"
 	"testing"
 	"time"
 
@@ -112,4 +114,32 @@ func TestEachPageHasTheRetriesInFlightOfItsSubqueues(t *testing.T) {
 	for cursor, expectedCount := range map[string]int{"other\x00script\x00": 1, "receiver\x00script\x00\xff": 1, "receiver\x00z\x00": 0} {
 		require.Len(t, c.partitions[0].sends.ListFailedSends([]byte(cursor)).Sends, expectedCount, "cursor %q", cursor)
 	}
+}
+
+// The log time stands still while a new leader's clock is behind its predecessor's.
+func TestDiscardFollowsTheOrderOfEntriesWithOneLogTime(t *testing.T) {
+	c := newSendingCluster(t, 0)
+	c.advanceTime(time.Second)
+	c.applyItems(0)
+	c.unixNanos -= int64(100 * time.Millisecond)
+	for _, row := range []string{"first", "second", "selected"} {
+		c.run("send:a/2:receiver:add.a/2."+row, "a/1")
+		c.runSendsFor(0)
+		target, listed := "receiver/run1", c.listFailedSends()
+		require.NotEmpty(t, listed)
+		if row == "selected" {
+			newest := slices.MaxFunc(listed, func(a, b *wire.FailedSend) int {
+				return cmp.Compare(a.Failure.FirstUnixNanos, b.Failure.FirstUnixNanos)
+			})
+			target += "/" + hex.EncodeToString(newest.CommandId)
+		}
+		require.Equal(t, wire.Code_CODE_OK, c.discardSends(target))
+	}
+	c.run("send:a/2:receiver:add.a/2.kept", "a/1")
+	c.runSendsFor(0)
+	c.deployReceiver("v3", 3)
+	c.runSendsFor(time.Minute)
+	require.Equal(t, "- - - 1", c.run("get:a/2:first get:a/2:second get:a/2:selected get:a/2:kept", "a/2"))
+	c.requireNoSends()
+	c.requireReplayMatches()
 }

@@ -32,9 +32,9 @@ const (
 var stepRetrySend = probe.NewStep("core.retry_failed_send")
 
 // recordFailure counts one more failed try of send.
-func recordFailure(send *corepb.Send, code, message string, unixNanos int64) {
+func (q *SendQueue) recordFailure(send *corepb.Send, code, message string) {
 	if send.Failure == nil {
-		send.Failure = &wire.SendFailure{FirstUnixNanos: unixNanos}
+		send.Failure = &wire.SendFailure{FirstUnixNanos: q.getFailureTime(send.Command.GetModule(), send.Command.GetHandler())}
 	}
 	if send.Failure.Code == failureBlocked && code != failureBlocked {
 		send.Failure.TryCount = 0 // The backoff counts only runs.
@@ -46,7 +46,7 @@ func recordFailure(send *corepb.Send, code, message string, unixNanos int64) {
 // scheduleRetry queues a send whose run has failed with cause.
 func (q *SendQueue) scheduleRetry(send *corepb.Send, cause *wire.Rejection) {
 	stepRetrySend.Record()
-	recordFailure(send, cause.Code, cause.Message, q.metadata.LogUnixNanos)
+	q.recordFailure(send, cause.Code, cause.Message)
 	delay := min(int64(minRetryDelayNanos)<<min(send.Failure.TryCount-1, 16), maxRetryDelayNanos)
 	// A deployment during the attempt did not find this send in the queue.
 	active := q.modules.joinActiveCodeHashes(getReceiverModule(send))
