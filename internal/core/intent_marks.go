@@ -15,6 +15,7 @@ const (
 	resolvedReason          = "an operator has resolved it in lost history; repeat that decision"
 	sameSubjectReason       = "a lost payment under another key or gateway paid for the same; see 'quorate effects lost --all'"
 	statementReason         = "a statement lists it as paid, but the gateway has not confirmed that; resolve it as applied"
+	otherBodyReason         = "lost history has paid its key with another body, so it is not that payment; see 'quorate effects lost --all'"
 	replacedReason          = "a lost payment may have replaced it; see 'quorate effects lost --all'"
 	unknownResolutionReason = "lost history may have settled it: the archive has no record of that period, " +
 		"or another gateway's held intents were declined"
@@ -45,12 +46,19 @@ func (g gatewayMatching) markIntents(step *wire.IntentMarkList) Result {
 		}
 	}
 	for _, mark := range step.Marks {
-		stored := o.outboxes.readMark(g.gateway, mark.Key)
-		stored.Kind, stored.IsInStatement = max(stored.Kind, mark.Kind), stored.IsInStatement || mark.IsInStatement
-		stored.SinceUnixNanos = wire.SelectEarlierStart(stored.SinceUnixNanos, mark.SinceUnixNanos)
-		o.store.writeRecord(makePaymentKey(intentMarkPrefix, g.gateway, mark.Key), stored)
+		o.outboxes.addMark(g.gateway, mark)
 	}
 	return Result{}
+}
+
+// addMark merges mark with the stored one of its key.
+func (o *OutboxTable) addMark(gateway string, mark *wire.IntentMark) {
+	stored := o.readMark(gateway, mark.Key)
+	stored.Kind, stored.IsInStatement = max(stored.Kind, mark.Kind), stored.IsInStatement || mark.IsInStatement
+	stored.IsResolved = stored.IsResolved || mark.Kind == wire.IntentMarkKind_INTENT_MARK_KIND_RESOLVED
+	stored.SinceUnixNanos = wire.SelectEarlierStart(stored.SinceUnixNanos, mark.SinceUnixNanos)
+	stored.BodyDigests = slices.Compact(slices.Sorted(slices.Values(slices.Concat(stored.BodyDigests, mark.BodyDigests))))
+	o.store.writeRecord(makePaymentKey(intentMarkPrefix, gateway, mark.Key), stored)
 }
 
 // readMark returns an empty mark if key has none.
@@ -88,7 +96,8 @@ func (o *OutboxTable) findOtherGatewayMark(intent *wire.Intent) *wire.IntentMark
 		if mark := o.findGatewayMark(intent, outbox.Gateway, marks); mark.GetKind() == wire.IntentMarkKind_INTENT_MARK_KIND_RESOLVED {
 			return mark
 		} else if mark != nil {
-			return &wire.IntentMark{Kind: wire.IntentMarkKind_INTENT_MARK_KIND_SAME_SUBJECT}
+			mark.Kind, mark.SinceUnixNanos = wire.IntentMarkKind_INTENT_MARK_KIND_SAME_SUBJECT, 0
+			return mark
 		}
 	}
 	return nil
@@ -129,21 +138,41 @@ func (o *OutboxTable) ApplyMarks(intent *wire.Intent) {
 
 // selectReviewReason takes the results of findMark. It returns "" if lost history permits a send of intent.
 func (o *OutboxTable) selectReviewReason(intent *wire.Intent, mark *wire.IntentMark, isResolutionUnknown bool) string {
-	switch {
-	case mark.GetKind() == wire.IntentMarkKind_INTENT_MARK_KIND_SAME_SUBJECT && isResolutionUnknown:
-		return sameSubjectReason + "; " + unknownResolutionReason
-	case mark.GetKind() == wire.IntentMarkKind_INTENT_MARK_KIND_SAME_SUBJECT:
+	keyReason := o.selectKeyReason(intent, mark, isResolutionUnknown)
+	switch hasSameSubject := mark.GetKind() == wire.IntentMarkKind_INTENT_MARK_KIND_SAME_SUBJECT; {
+	case hasSameSubject && keyReason != "":
+		return sameSubjectReason + "; " + keyReason
+	case hasSameSubject:
 		return sameSubjectReason
-	case mark.GetKind() == wire.IntentMarkKind_INTENT_MARK_KIND_RESOLVED:
+	case keyReason != "":
+		return keyReason
+	case o.MayBeReplaced(intent):
+		return replacedReason
+	}
+	return intent.ReviewReason
+}
+
+// selectKeyReason returns what lost history may have done with the key of intent that no look-up shows, or "".
+func (o *OutboxTable) selectKeyReason(intent *wire.Intent, mark *wire.IntentMark, isResolutionUnknown bool) string {
+	switch {
+	case o.wasPaidWithOtherBody(intent, mark):
+		return otherBodyReason
+	case mark.GetIsResolved() || mark.GetKind() == wire.IntentMarkKind_INTENT_MARK_KIND_RESOLVED:
 		return resolvedReason
 	case mark.GetIsInStatement():
 		return statementReason
 	case isResolutionUnknown:
 		return unknownResolutionReason
-	case o.MayBeReplaced(intent):
-		return replacedReason
 	}
-	return intent.ReviewReason
+	return ""
+}
+
+func (o *OutboxTable) wasPaidWithOtherBody(intent *wire.Intent, mark *wire.IntentMark) bool {
+	if len(mark.GetBodyDigests()) == 0 {
+		return false
+	}
+	body, err := o.EncodePayload(intent)
+	return err == nil && !slices.Contains(mark.BodyDigests, wire.DigestPaymentBody(body))
 }
 
 // findUnreviewedReason returns the review reason of an intent that went to review for another reason, or else "".
@@ -165,12 +194,25 @@ func (o *OutboxTable) AddReviewReasonToDetail(intent *wire.Intent) {
 	}
 }
 
-// findResendConflict returns "" unless a lost payment under another key may have paid for the same things as intent.
-func (o *OutboxTable) findResendConflict(intent *wire.Intent) string {
-	if mark, _ := o.findMark(intent); mark.GetKind() == wire.IntentMarkKind_INTENT_MARK_KIND_SAME_SUBJECT {
-		return sameSubjectReason
+// FindDeclineWarning returns the reason against a decline that an operator has not seen who listed intent, which
+// may be nil, before it was marked. It returns "" if there is none. Check Err afterwards.
+func (o *OutboxTable) FindDeclineWarning(intent *wire.Intent) string {
+	if intent.GetState() == wire.IntentState_INTENT_STATE_NEEDS_REVIEW {
+		if reason := o.findUnreviewedReason(intent); reason != replacedReason {
+			return reason
+		}
 	}
-	if o.MayBeReplaced(intent) {
+	return ""
+}
+
+// findResendConflict returns "" unless a lost payment under another key or body may have paid for the same things as intent.
+func (o *OutboxTable) findResendConflict(intent *wire.Intent) string {
+	switch mark, _ := o.findMark(intent); {
+	case mark.GetKind() == wire.IntentMarkKind_INTENT_MARK_KIND_SAME_SUBJECT:
+		return sameSubjectReason
+	case o.wasPaidWithOtherBody(intent, mark):
+		return otherBodyReason
+	case o.MayBeReplaced(intent):
 		return replacedReason
 	}
 	return ""

@@ -294,8 +294,7 @@ func (g gatewayMatching) declineIntents(step *wire.HeldIntentList) Result {
 		intent := o.outboxes.readIntent(makeIntentKey(pendingPrefix, g.gateway, held.Sequence), held.Key)
 		if intent != nil && o.outboxes.isUnsafeToDecline(intent) {
 			// A lost payment may cover it under another key, so its review must refuse a resend. Only protocol 3 gets here.
-			mark := &wire.IntentMark{Kind: wire.IntentMarkKind_INTENT_MARK_KIND_SAME_SUBJECT}
-			o.store.writeRecord(makePaymentKey(intentMarkPrefix, g.gateway, held.Key), mark)
+			o.outboxes.addMark(g.gateway, &wire.IntentMark{Key: held.Key, Kind: wire.IntentMarkKind_INTENT_MARK_KIND_SAME_SUBJECT})
 			continue
 		}
 		o.callbacks.applyEffectResult(&wire.EffectResult{

@@ -8,6 +8,13 @@ import (
 	"github.com/nivara-health/quorate/internal/wire"
 )
 
+func (c *testCluster) applyMarkList(gateway string, list *wire.IntentMarkList) {
+	item := c.newOperation(wire.EffectAction_EFFECT_ACTION_MATCH, nil)
+	item.GetEffectOperation().Gateway = gateway
+	item.GetEffectOperation().Matching = &wire.MatchingStep{Step: &wire.MatchingStep_Mark{Mark: list}}
+	require.Equal(c.t, wire.Code_CODE_OK, c.applyItems(0, item)[0].Code)
+}
+
 // The intent's own gateway has no marks, like one that is added after the matching.
 func TestMarksOfAnotherGatewayApplyToAMovedEffect(t *testing.T) {
 	subject := &wire.PaymentSubject{Module: "script", Effect: "payout", Fields: []string{"id"}}
@@ -21,10 +28,22 @@ func TestMarksOfAnotherGatewayApplyToAMovedEffect(t *testing.T) {
 		if isSubject { // Both intents have an empty payload.
 			list.Marks[0].Key, list.Subjects = subject.MakeMarkKey([]byte("{}")), []*wire.PaymentSubject{subject}
 		}
-		item := c.newOperation(wire.EffectAction_EFFECT_ACTION_MATCH, nil)
-		item.GetEffectOperation().Gateway = "former"
-		item.GetEffectOperation().Matching = &wire.MatchingStep{Step: &wire.MatchingStep_Mark{Mark: list}}
-		require.Equal(t, wire.Code_CODE_OK, c.applyItems(0, item)[0].Code)
+		c.applyMarkList("former", list)
 		require.Equal(t, []bool{true, isSubject}, c.listReviewRequirements(), kind)
+	}
+}
+
+func TestSameSubjectMarkHidesNoReasonOfTheKey(t *testing.T) {
+	for expectedReason, mark := range map[string]*wire.IntentMark{
+		resolvedReason:  {Kind: wire.IntentMarkKind_INTENT_MARK_KIND_RESOLVED},
+		statementReason: {Kind: wire.IntentMarkKind_INTENT_MARK_KIND_PAID, IsInStatement: true},
+	} {
+		c, intent := newClusterWithIntent(t)
+		mark.Key = intent.Key
+		c.applyMarkList(intent.Gateway, &wire.IntentMarkList{Marks: []*wire.IntentMark{
+			mark, {Key: intent.Key, Kind: wire.IntentMarkKind_INTENT_MARK_KIND_SAME_SUBJECT},
+		}})
+		c.partitions[0].GetOutboxes().ApplyMarks(intent)
+		require.Equal(t, sameSubjectReason+"; "+expectedReason, intent.ReviewReason)
 	}
 }

@@ -63,13 +63,24 @@ func (p *pass) isListed(key string) bool {
 	return payment == nil || payment.operatorDetail == ""
 }
 
+func (p *pass) getPaidBody(key string) []byte {
+	if payment := p.comparison.candidates[key]; payment != nil {
+		return payment.body
+	}
+	return p.records[key].Body
+}
+
 func (p *pass) addKeyMarks(partition int, paidKeys []string, list *wire.IntentMarkList) {
 	sinceUnixNanos := p.holds[partition].SinceUnixNanos
 	for _, key := range paidKeys {
-		list.Marks = append(list.Marks, &wire.IntentMark{
+		mark := &wire.IntentMark{
 			Key: key, Kind: wire.IntentMarkKind_INTENT_MARK_KIND_PAID, SinceUnixNanos: sinceUnixNanos,
 			IsInStatement: p.comparison.supplied != nil && p.isListed(key),
-		})
+		}
+		if mark.IsInStatement {
+			mark.BodyDigests = []string{wire.DigestPaymentBody(p.getPaidBody(key))}
+		}
+		list.Marks = append(list.Marks, mark)
 		// No module has named the entity of this payment, and declineHeldIntents covers only the later intents.
 		if record := p.records[key]; record.GetDeclinesHeld() && record.Effect == "" && wasClosedDuringHold(record, p.holds[partition]) {
 			list.ReplaceableUntilUnixNanos = sinceUnixNanos
@@ -81,7 +92,11 @@ func (p *pass) addKeyMarks(partition int, paidKeys []string, list *wire.IntentMa
 		case resolution.Key == "":
 			list.UnknownUntilUnixNanos = sinceUnixNanos
 		default: // The key's effect may have another gateway than in the lost history.
-			list.Marks = append(list.Marks, &wire.IntentMark{Key: resolution.Key, Kind: wire.IntentMarkKind_INTENT_MARK_KIND_RESOLVED})
+			mark := &wire.IntentMark{Key: resolution.Key, Kind: wire.IntentMarkKind_INTENT_MARK_KIND_RESOLVED}
+			if resolution.AppliedBody != "" {
+				mark.BodyDigests = []string{wire.DigestPaymentBody([]byte(resolution.AppliedBody))}
+			}
+			list.Marks = append(list.Marks, mark)
 		}
 	}
 }

@@ -291,8 +291,8 @@ func (p *pass) declineHeldIntents(done func(error)) {
 			for _, intent := range page.Intents {
 				// An older intent may have been paid before the listing begins. So has a listed one, unless it is
 				// booked as lost.
-				isUnpaid := p.comparison.candidates[intent.Key] == nil && !isResolved[intent.Key] || p.isBookedAsLost(intent.Key)
-				if intent.IsPending && isUnpaid && intent.CreatedUnixNanos >= p.holds[partition].SinceUnixNanos &&
+				isUnpaid := p.comparison.candidates[intent.Key] == nil || p.isBookedAsLost(intent.Key)
+				if intent.IsPending && (isUnpaid || isResolved[intent.Key]) && intent.CreatedUnixNanos >= p.holds[partition].SinceUnixNanos &&
 					intent.CreatedUnixNanos <= max(closedTimes[""], closedTimes[intent.Effect]) {
 					declined = append(declined, &wire.ScannedIntent{Sequence: intent.Sequence, Key: intent.Key})
 				}
@@ -302,7 +302,7 @@ func (p *pass) declineHeldIntents(done func(error)) {
 			func(done func(error)) {
 				p.scanPartition(partition, wire.MatchingScanKind_MATCHING_SCAN_KIND_INTENTS, selectIntents, done)
 			},
-			func(done func(error)) { p.declineOrMarkIntents(partition, declined, done) })
+			func(done func(error)) { p.declineOrMarkIntents(partition, declined, isResolved, done) })
 	}, done)
 }
 
@@ -313,13 +313,13 @@ func (p *pass) isBookedAsLost(key string) bool {
 	return record.GetState() == wire.LostPaymentState_LOST_PAYMENT_STATE_ACCEPTED && record.DeclinesHeld
 }
 
-// declineOrMarkIntents leaves an intent to review if another held gateway may have paid its key.
+// declineOrMarkIntents leaves an intent to review if its key is resolved, or another held gateway may have paid it.
 // That gateway's comparison would take a declined key for a finished payment.
-func (p *pass) declineOrMarkIntents(partition int, intents []*wire.ScannedIntent, done func(error)) {
+func (p *pass) declineOrMarkIntents(partition int, intents []*wire.ScannedIntent, isResolved map[string]bool, done func(error)) {
 	var declined []*wire.ScannedIntent
 	list := &wire.IntentMarkList{}
 	for _, intent := range intents {
-		if p.isOtherGatewayHeld && !p.isBookedAsLost(intent.Key) {
+		if (p.isOtherGatewayHeld || isResolved[intent.Key]) && !p.isBookedAsLost(intent.Key) {
 			list.Marks = append(list.Marks, &wire.IntentMark{Key: intent.Key, Kind: wire.IntentMarkKind_INTENT_MARK_KIND_SAME_SUBJECT})
 		} else {
 			declined = append(declined, intent)

@@ -681,6 +681,10 @@ type IntentMark struct {
 	SinceUnixNanos int64 `protobuf:"varint,3,opt,name=since_unix_nanos,json=sinceUnixNanos,proto3" json:"since_unix_nanos,omitempty"`
 	// An operator's statement lists the key. The gateway may not know it, so the intent needs review unless a look-up finds it.
 	IsInStatement bool `protobuf:"varint,4,opt,name=is_in_statement,json=isInStatement,proto3" json:"is_in_statement,omitempty"`
+	// The key has had INTENT_MARK_KIND_RESOLVED, which a greater kind must not hide. Set only in the store.
+	IsResolved bool `protobuf:"varint,5,opt,name=is_resolved,json=isResolved,proto3" json:"is_resolved,omitempty"`
+	// The results of DigestPaymentBody for the key's payments that a look-up may not find.
+	BodyDigests   []string `protobuf:"bytes,6,rep,name=body_digests,json=bodyDigests,proto3" json:"body_digests,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -741,6 +745,20 @@ func (x *IntentMark) GetIsInStatement() bool {
 		return x.IsInStatement
 	}
 	return false
+}
+
+func (x *IntentMark) GetIsResolved() bool {
+	if x != nil {
+		return x.IsResolved
+	}
+	return false
+}
+
+func (x *IntentMark) GetBodyDigests() []string {
+	if x != nil {
+		return x.BodyDigests
+	}
+	return nil
 }
 
 // IntentMarkList adds marks, and its other fields, to those of an outbox.
@@ -1652,13 +1670,16 @@ const file_internal_wire_matching_proto_rawDesc = "" +
 	"\x0ePaymentSubject\x12\x16\n" +
 	"\x06module\x18\x01 \x01(\tR\x06module\x12\x16\n" +
 	"\x06effect\x18\x02 \x01(\tR\x06effect\x12\x16\n" +
-	"\x06fields\x18\x03 \x03(\tR\x06fields\"\xa0\x01\n" +
+	"\x06fields\x18\x03 \x03(\tR\x06fields\"\xe4\x01\n" +
 	"\n" +
 	"IntentMark\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12.\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x1a.quorate.v1.IntentMarkKindR\x04kind\x12(\n" +
 	"\x10since_unix_nanos\x18\x03 \x01(\x03R\x0esinceUnixNanos\x12&\n" +
-	"\x0fis_in_statement\x18\x04 \x01(\bR\risInStatement\"\xf0\x01\n" +
+	"\x0fis_in_statement\x18\x04 \x01(\bR\risInStatement\x12\x1f\n" +
+	"\vis_resolved\x18\x05 \x01(\bR\n" +
+	"isResolved\x12!\n" +
+	"\fbody_digests\x18\x06 \x03(\tR\vbodyDigests\"\xf0\x01\n" +
 	"\x0eIntentMarkList\x12,\n" +
 	"\x05marks\x18\x01 \x03(\v2\x16.quorate.v1.IntentMarkR\x05marks\x126\n" +
 	"\bsubjects\x18\x02 \x03(\v2\x1a.quorate.v1.PaymentSubjectR\bsubjects\x127\n" +

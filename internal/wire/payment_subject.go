@@ -3,8 +3,8 @@ package wire
 import (
 	"bytes"
 	"crypto/sha256"
+	"encoding/hex"
 	"encoding/json"
-	"fmt"
 	"slices"
 	"strings"
 	"unicode"
@@ -13,10 +13,7 @@ import (
 // MakeMarkKey returns the IntentMark.Key that all JSON bodies with the same values in s.Fields
 // share. It ignores the letter case and padding of strings, and is no idempotency key.
 func (s *PaymentSubject) MakeMarkKey(body []byte) string {
-	var valueByField map[string]any
-	decoder := json.NewDecoder(bytes.NewReader(body))
-	decoder.UseNumber()
-	_ = decoder.Decode(&valueByField) // A malformed body has no fields, and is never sent.
+	valueByField := decodePaymentBody(body)
 	values := []any{s.Module, s.Effect}
 	for _, field := range s.Fields {
 		value := valueByField[field]
@@ -25,9 +22,24 @@ func (s *PaymentSubject) MakeMarkKey(body []byte) string {
 		}
 		values = append(values, field, value)
 	}
-	encoded, _ := json.Marshal(values) // They were decoded from JSON.
+	return "subject " + digestJSON(values)
+}
+
+// DigestPaymentBody ignores white space and the order of fields.
+func DigestPaymentBody(body []byte) string { return digestJSON(decodePaymentBody(body)) }
+
+func decodePaymentBody(body []byte) map[string]any {
+	var valueByField map[string]any
+	decoder := json.NewDecoder(bytes.NewReader(body))
+	decoder.UseNumber()
+	_ = decoder.Decode(&valueByField) // A malformed body has no fields, and is never sent.
+	return valueByField
+}
+
+func digestJSON(value any) string {
+	encoded, _ := json.Marshal(value) // It was decoded from JSON.
 	hash := sha256.Sum256(encoded)
-	return fmt.Sprintf("subject %x", hash[:16])
+	return hex.EncodeToString(hash[:16])
 }
 
 func isPadding(character rune) bool {

@@ -6,7 +6,7 @@
 
 **Cause.** The marks are written at the end of a pass, and only `resend` waited for them.
 
-**Fix.** A leader with a hold refuses `declined` too. An operator must still list the intent after the hold: a decline does not state which detail it was based on.
+**Fix.** A leader with a hold refuses `declined` too. A decline after the hold [can rest on an earlier list](decline_from_stale_list.md).
 
 **Cost.** No intent can be resolved as declined during a hold.
 
