@@ -5,12 +5,15 @@ package e2e
 import (
 	"errors"
 	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/nivara-health/quorate/client"
+	"github.com/nivara-health/quorate/internal/config"
+	"github.com/nivara-health/quorate/internal/daemon"
 	"github.com/nivara-health/quorate/internal/localcluster"
 )
 
@@ -29,14 +32,38 @@ func TestRollbackWithUncorrectedSlowClocksRunsNoLostCommandAgain(t *testing.T) {
 	}
 	require.NoError(t, localcluster.StartNodes(l.cluster.Nodes...))
 	for _, claim := range lostClaims {
-		waitUntil(t, func() error {
-			_, err := l.singleClient.Submit(t.Context(), claim.command)
-			require.Error(t, err, "a lost command has run again")
-			if client.GetCode(err) == client.CodeTooOld {
-				return nil
-			}
-			return err
-		})
+		waitUntilTooOld(t, l.singleClient, claim.command)
 	}
 	require.NoError(t, l.cluster.WaitUntilServing(t.Context()))
+}
+
+func TestRestoreWithUncorrectedSlowClocksRunsNoDiscardedCommandAgain(t *testing.T) {
+	l := startLineageTest(t, localcluster.Options{NodeCount: 1, PartitionCount: 1})
+	l.waitUntilArchived()
+	l.createBackup(l.old.GetClusterFilePath())
+	time.Sleep(5 * time.Second) // The discarded command is then behind no fence of the kept history.
+	discarded := l.buildRegistration(l.old.Client, 0)
+	_, err := l.old.Client.Submit(t.Context(), discarded)
+	require.NoError(t, err)
+	l.registerAndArchive(l.old.Client, 0)
+	l.old.Nodes[0].Kill()
+
+	restored := l.restoreToNode("--no-roll-forward")
+	configPath := daemon.GetConfigPath(filepath.Dir(restored.clusterFilePath), 1)
+	node, err := config.ReadNode(configPath)
+	require.NoError(t, err)
+	node.WallOffsetFile, restored.Command = configPath+".offset", append(restored.Command, "--allow-fault-injection")
+	require.NoError(t, errors.Join(os.WriteFile(node.WallOffsetFile, []byte("-25s"), 0o600), node.Save(configPath), restored.Start()))
+	waitUntilTooOld(t, restored.client, discarded)
+}
+
+func waitUntilTooOld(t *testing.T, target *client.Client, command client.Command) {
+	waitUntil(t, func() error {
+		_, err := target.Submit(t.Context(), command)
+		require.Error(t, err, "a lost command has run again")
+		if client.GetCode(err) == client.CodeTooOld {
+			return nil
+		}
+		return err
+	})
 }

@@ -1,11 +1,12 @@
 package ledger
 
-// This file finds the archived entries that the cold starts of a running cluster have lost.
+// This file finds the archived entries that a running cluster has lost in its cold starts, or by its restore.
 
 import (
 	"cmp"
 	"context"
 	"slices"
+	"time"
 
 	"github.com/nivara-health/quorate/internal/config"
 	"github.com/nivara-health/quorate/internal/core"
@@ -13,16 +14,21 @@ import (
 	"github.com/nivara-health/quorate/internal/group"
 )
 
+// maxDiscardedTimeLead bounds how far a stamp that a restore has discarded may be ahead of every clock, and still count.
+// It is also the longest wait of a cluster that was restored to leave a future log time.
+const maxDiscardedTimeLead = 5 * time.Minute
+
 // discardedEpoch has archived entries without which successor began.
 type discardedEpoch struct {
 	id        uint64
 	successor *corepb.Epoch
 }
 
-// listDiscardedEpochs returns the epochs of cluster with archived entries that the history of epochs lacks.
+// listDiscardedEpochs returns the epochs of cluster with archived entries that the history of epochs lacks,
+// and the IDs of such epochs of its predecessors.
 func (a *Archive) listDiscardedEpochs(
 	ctx context.Context, partition group.ID, epochs []*corepb.Epoch, cluster *config.Cluster,
-) (discarded []discardedEpoch, _ error) {
+) (discarded []discardedEpoch, predecessorEpochIDs []uint64, _ error) {
 	var lineages []*Lineage
 	err := a.usePinned(ctx, func(pinned *Archive) (err error) {
 		if lineages, err = pinned.readAllLineages(ctx, partition); err != nil {
@@ -32,7 +38,11 @@ func (a *Archive) listDiscardedEpochs(
 	})
 	_, restoreTime := config.SplitClusterID(cluster.ID)
 	for _, lineage := range lineages {
-		if lineage.RestoreTime != restoreTime || !lineage.isDiscardedBy(epochs) {
+		if lineage.RestoreTime > restoreTime || !lineage.isDiscardedBy(epochs) {
+			continue
+		}
+		if lineage.RestoreTime < restoreTime {
+			predecessorEpochIDs = append(predecessorEpochIDs, lineage.GetEpochID())
 			continue
 		}
 		// A lost epoch can have a greater ID than any that followed it.
@@ -42,14 +52,14 @@ func (a *Archive) listDiscardedEpochs(
 		}
 		discarded = append(discarded, discardedEpoch{lineage.GetEpochID(), epochs[index]})
 	}
-	return discarded, err
+	return discarded, predecessorEpochIDs, err
 }
 
 // FindDiscardingEpoch returns the last of epochs that began without entries that cluster has archived, or 0.
 func (a *Archive) FindDiscardingEpoch(
 	ctx context.Context, partition group.ID, epochs []*corepb.Epoch, cluster *config.Cluster,
 ) (discardingID uint64, _ error) {
-	discarded, err := a.listDiscardedEpochs(ctx, partition, epochs, cluster)
+	discarded, _, err := a.listDiscardedEpochs(ctx, partition, epochs, cluster)
 	for _, epoch := range discarded {
 		discardingID = max(discardingID, epoch.successor.Id)
 	}
@@ -61,7 +71,7 @@ func (a *Archive) FindDiscardingEpoch(
 func (a *Archive) FindLostTime(
 	ctx context.Context, partition group.ID, epochs []*corepb.Epoch, cluster *config.Cluster,
 ) (lostUnixNanos int64, _ error) {
-	discarded, err := a.listDiscardedEpochs(ctx, partition, epochs, cluster)
+	discarded, predecessorEpochIDs, err := a.listDiscardedEpochs(ctx, partition, epochs, cluster)
 	if err != nil {
 		return 0, err
 	}
@@ -74,7 +84,39 @@ func (a *Archive) FindLostTime(
 			lostUnixNanos = max(lostUnixNanos, unixNanos)
 		}
 	}
-	return lostUnixNanos, nil
+	if len(predecessorEpochIDs) == 0 {
+		return lostUnixNanos, nil
+	}
+	unixNanos, err := a.findDiscardedTime(ctx, partition, predecessorEpochIDs, epochs[len(epochs)-1].UnixNanos, cluster.ID)
+	return max(lostUnixNanos, unixNanos), err
+}
+
+// findDiscardedTime is FindLostTime for the epochs of a cluster's predecessors. A restore is the way out of a future log
+// time, so a stamp counts only if the clock of the cold start, or that of the restore command, makes it plausible.
+func (a *Archive) findDiscardedTime(
+	ctx context.Context, partition group.ID, epochIDs []uint64, coldStartUnixNanos int64, clusterID string,
+) (discardedUnixNanos int64, _ error) {
+	restoreUnixNanos, err := a.readRestoreClock(ctx, clusterID)
+	maxUnixNanos := max(coldStartUnixNanos, restoreUnixNanos) + int64(maxDiscardedTimeLead)
+	for _, epochID := range slices.Backward(epochIDs) {
+		unixNanos, readErr := a.readLastStamp(ctx, getEpochPrefix(partition, epochID))
+		if unixNanos > coldStartUnixNanos+core.MaxClockSkewNanos && unixNanos <= maxUnixNanos {
+			discardedUnixNanos = max(discardedUnixNanos, unixNanos)
+		}
+		err = cmp.Or(err, readErr)
+	}
+	return discardedUnixNanos, err
+}
+
+// readRestoreClock returns the time at which clusterID was restored, or 0 if its
+// restore time is no reading of a clock, because it had to follow a later one.
+func (a *Archive) readRestoreClock(ctx context.Context, clusterID string) (unixNanos int64, _ error) {
+	originalID, restoreTime := config.SplitClusterID(clusterID)
+	restoreTimes, err := a.listRestoreTimes(ctx, originalID+"-")
+	if err != nil || slices.Contains(restoreTimes, restoreTime-1) {
+		return 0, err
+	}
+	return time.UnixMicro(restoreTime).UnixNano(), nil
 }
 
 // readLastStamp returns the latest stamp in an epoch's last segment, or 0 if it has no segment.

@@ -51,6 +51,16 @@ On three real processes with clocks 20 s slow, `TestRollbackWithUncorrectedSlowC
 
 **Cost:** If the lost history had the wrong, fast clock, the partition waits for that time or for a restore. An unreadable archive delays nothing, since commands must continue without it.
 
+## Entries that a restore discards
+
+A restored cluster with slow clocks ran a discarded command again in the same way. Counting every discarded stamp would end the only way out of a future log time, and
+the stamp and the nodes' clocks alone cannot say which is wrong. The clock of the restore command, which is in the cluster's ID, is a third reading. A discarded stamp now counts
+if it is at most 5 minutes after that reading or the cold start. An ID that only had to follow an earlier restore's is no reading.
+
+`TestRestoreWithUncorrectedSlowClocksRunsNoDiscardedCommandAgain`, on real processes, and `TestLostTimeIncludesDiscardedEntriesUnlessTheyAreInTheFuture` fail without the fix.
+
+**Cost:** A restore out of a log time that is under 5 minutes ahead waits for that time. So does one whose command ran with the same fast clock; repeat it with a correct one.
+
 ## A late step
 
 A step long after the cold start moves the fence too. That was examined as a bug, and kept: the step may be the correction, however late. The fence stays behind the clock by the time
@@ -61,7 +71,7 @@ that the epoch has run, and refuses only IDs that have no receipt.
 - Slow clocks admit a second run if no replica's process runs both before and after their correction, and the archive is absent, unreadable or without a lost entry after the cold start's time. The nodes
   then have the disks, clocks, archive and requests of a correct boot followed by a new command, so no rule of theirs can differ. `TestKnownBugSlowClocksThatAreNeverCorrectedAdmitASecondRun` shows it.
 - The same holds for lost commands that an archive's backlog lacked, and while the only replica that knows the epoch's age is unreachable.
-- The entries that a restore discards on purpose do not move the fence, because a restore is the way out of a future log time. Using them has not been tried.
+- Discarded entries that are over 5 minutes ahead of both the restore command and the restored nodes do not move the fence. That equals a restore out of a future log time.
 - A common fast time equals a long outage in the same way. Requiring an operator after every outage would end unattended recovery, and lowering a fence later would admit the
   commands that it has refused. `TestKnownBugCommonFastClockStaysInTheFence` shows it.
 - While the fence is provisional and the archive shows no loss, a payment hold still asks for a statement that ends at the slow time.
