@@ -1,9 +1,9 @@
 package ledger_test
 
 import (
-	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -11,8 +11,9 @@ import (
 	"github.com/nivara-health/quorate/internal/blobstore"
 	"github.com/nivara-health/quorate/internal/blobstore/blobtest"
 	"github.com/nivara-health/quorate/internal/group"
-	"github.com/nivara-health/quorate/internal/knownbug"
+	"github.com/nivara-health/quorate/internal/ledger/ledgerpb"
 	"github.com/nivara-health/quorate/internal/replay"
+	"github.com/nivara-health/quorate/internal/wire"
 )
 
 const secondLineageName = "ledger/00000/epochs/0000000000000002"
@@ -55,15 +56,30 @@ func TestLostLineageOfASingleSegmentOfAnOlderRelease(t *testing.T) {
 	p.beginEpoch(2)
 	p.runCommands(10)
 	p.applyMark(p.writeSegment())
+	segmentName := slices.Max(p.listSegmentNames())
+	p.downgradeSegment(segmentName)
 	require.NoError(t, p.blobs.Delete(t.Context(), "ledger/00000/markers/0000000000000002"))
 	p.requireCurrentEpoch(2)
 
 	require.NoError(t, p.blobs.Delete(t.Context(), secondLineageName))
-	knownbug.ExpectFailure(t, "lost_lineage_of_older_release", func() error {
-		lineage, err := p.archive.ReadLineage(t.Context(), 0, 0)
-		if err == nil && lineage.GetEpochID() != 2 {
-			return fmt.Errorf("the current epoch is %d, expected 2 or an error", lineage.GetEpochID())
-		}
-		return nil
-	})
+	_, err := p.archive.ReadLineage(t.Context(), 0, 0)
+	require.ErrorIs(t, err, blobstore.ErrNotFound)
+	require.ErrorContains(t, err, "move ledger/00000/0000000000000002/ out of the archive")
+	require.NoError(t, p.blobs.Delete(t.Context(), segmentName))
+	p.requireCurrentEpoch(1)
+}
+
+// downgradeSegment rewrites a segment's header as an older release writes it.
+func (p *testPartition) downgradeSegment(name string) {
+	object, err := p.blobs.LoadObject(p.Context(), name)
+	require.NoError(p, err)
+	var blocks [][]byte
+	for block, err := object.ReadBlock(p.Context(), 0); err == nil; block, err = object.ReadBlock(p.Context(), len(blocks)) {
+		blocks = append(blocks, block)
+	}
+	header := &ledgerpb.SegmentHeader{}
+	require.NoError(p, header.UnmarshalVT(blocks[0]))
+	header.WriterUsesMarkers = false
+	blocks[0] = wire.Marshal(header)
+	require.NoError(p, p.blobs.Write(p.Context(), name, blocks...))
 }

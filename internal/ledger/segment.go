@@ -107,7 +107,7 @@ func encodeSegment(segment *core.Segment, extent segmentRange) ([][]byte, error)
 	if err != nil {
 		return nil, err
 	}
-	header := &ledgerpb.SegmentHeader{Version: formatVersion, Frontier: segment.Frontier}
+	header := &ledgerpb.SegmentHeader{Version: formatVersion, Frontier: segment.Frontier, WriterUsesMarkers: true}
 	header.AuditRoot, err = audit.HashLeaves(extent.beginLeaf, segment.Frontier, leaves, func(id compact.NodeID, hash []byte) {
 		if id.Level >= blockLevel {
 			header.Nodes = append(header.Nodes, &ledgerpb.Node{Level: uint32(id.Level), Index: id.Index, Hash: hash})

@@ -139,6 +139,8 @@ type SegmentHeader struct {
 	Nodes []*Node `protobuf:"bytes,3,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	// The root after the segment's last leaf.
 	AuditRoot []byte `protobuf:"bytes,4,opt,name=audit_root,json=auditRoot,proto3" json:"audit_root,omitempty"`
+	// The writer counts an epoch's first segment as archived only after the epoch's marker. Older releases leave it false.
+	WriterUsesMarkers bool `protobuf:"varint,5,opt,name=writer_uses_markers,json=writerUsesMarkers,proto3" json:"writer_uses_markers,omitempty"`
 	// For each ChangeList, the index after its last leaf.
 	ChangeListEnds []uint64 `protobuf:"varint,90,rep,packed,name=change_list_ends,json=changeListEnds,proto3" json:"change_list_ends,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -201,6 +203,13 @@ func (x *SegmentHeader) GetAuditRoot() []byte {
 		return x.AuditRoot
 	}
 	return nil
+}
+
+func (x *SegmentHeader) GetWriterUsesMarkers() bool {
+	if x != nil {
+		return x.WriterUsesMarkers
+	}
+	return false
 }
 
 func (x *SegmentHeader) GetChangeListEnds() []uint64 {
@@ -441,13 +450,14 @@ const file_internal_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x17first_unconfirmed_epoch\x18\b \x01(\x04R\x15firstUnconfirmedEpoch\x1aB\n" +
 	"\x14PlacementGroupsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xbd\x01\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xed\x01\n" +
 	"\rSegmentHeader\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1a\n" +
 	"\bfrontier\x18\x02 \x03(\fR\bfrontier\x12-\n" +
 	"\x05nodes\x18\x03 \x03(\v2\x17.quorate.ledger.v1.NodeR\x05nodes\x12\x1d\n" +
 	"\n" +
-	"audit_root\x18\x04 \x01(\fR\tauditRoot\x12(\n" +
+	"audit_root\x18\x04 \x01(\fR\tauditRoot\x12.\n" +
+	"\x13writer_uses_markers\x18\x05 \x01(\bR\x11writerUsesMarkers\x12(\n" +
 	"\x10change_list_ends\x18Z \x03(\x04R\x0echangeListEnds\"F\n" +
 	"\x04Node\x12\x14\n" +
 	"\x05level\x18\x01 \x01(\rR\x05level\x12\x14\n" +

@@ -67,6 +67,7 @@ func (m *SegmentHeader) CloneVT() *SegmentHeader {
 	}
 	r := new(SegmentHeader)
 	r.Version = m.Version
+	r.WriterUsesMarkers = m.WriterUsesMarkers
 	if rhs := m.Frontier; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -363,6 +364,16 @@ func (m *SegmentHeader) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x5
 		i--
 		dAtA[i] = 0xd2
+	}
+	if m.WriterUsesMarkers {
+		i--
+		if m.WriterUsesMarkers {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
 	}
 	if len(m.AuditRoot) > 0 {
 		i -= len(m.AuditRoot)
@@ -678,6 +689,9 @@ func (m *SegmentHeader) SizeVT() (n int) {
 	l = len(m.AuditRoot)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.WriterUsesMarkers {
+		n += 2
 	}
 	if len(m.ChangeListEnds) > 0 {
 		l = 0
@@ -1263,6 +1277,26 @@ func (m *SegmentHeader) UnmarshalVT(dAtA []byte) error {
 				m.AuditRoot = []byte{}
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WriterUsesMarkers", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WriterUsesMarkers = bool(v != 0)
 		case 90:
 			if wireType == 0 {
 				var v uint64
@@ -2302,6 +2336,26 @@ func (m *SegmentHeader) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.AuditRoot = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WriterUsesMarkers", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WriterUsesMarkers = bool(v != 0)
 		case 90:
 			if wireType == 0 {
 				var v uint64
