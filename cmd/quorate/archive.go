@@ -10,6 +10,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/nivara-health/quorate/client"
@@ -36,10 +37,13 @@ type archiveFlags struct {
 }
 
 // getBlobStore returns the flags' values with absolute paths. An omitted flag stays empty.
-func (f archiveFlags) getBlobStore() (config.BlobStore, error) {
-	location := config.BlobStore{URL: f.Archive, KeyFile: f.ArchiveKeys}
-	directory, err := os.Getwd()
-	location.ResolvePaths(directory)
+func (f archiveFlags) getBlobStore() (location config.BlobStore, err error) {
+	location = config.BlobStore{URL: f.Archive, KeyFile: f.ArchiveKeys}
+	for _, path := range []*string{&location.URL, &location.KeyFile} {
+		if err == nil && *path != "" && !strings.Contains(*path, "://") {
+			*path, err = config.MakeAbsolutePath(*path)
+		}
+	}
 	return location, err
 }
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -85,17 +86,18 @@ func (c *backupCreateCommand) Run(ctx context.Context) error {
 
 // useWritableStore initializes an empty location, unless a file beside the key file records that it has held backups.
 func (c *backupCreateCommand) useWritableStore(ctx context.Context, action func(*blobstore.Store) error) error {
-	location, recordPath := c.getLocation(), c.KeyFile+".locations"
-	directory, err := os.Getwd()
+	location, err := archiveFlags{c.URL, c.KeyFile}.getBlobStore()
 	if err != nil {
 		return err
 	}
-	location.ResolvePaths(directory)
+	recordPath := c.KeyFile + ".locations"
 	record, err := os.ReadFile(recordPath)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	isKnown := slices.Contains(strings.Split(string(record), "\n"), location.URL)
+	isKnown := slices.ContainsFunc(strings.Split(string(record), "\n"), func(knownURL string) bool {
+		return filepath.Clean(knownURL) == filepath.Clean(location.URL)
+	})
 	mayBeEmpty := c.NewLocation || !isKnown
 	return usePinnedStore(ctx, location, mayBeEmpty, func(store *blobstore.Store) error {
 		if err := backup.CheckLocation(ctx, store); errors.Is(err, backup.ErrNoLocation) && !mayBeEmpty {

@@ -75,7 +75,7 @@ func runCommandLine(arguments []string) (exitCode int) {
 		kong.Description("Quorate runs Go modules as replicated deterministic state machines."),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
 		kong.BindTo(ctx, (*context.Context)(nil)),
-		decimalMapper,
+		decimalMapper, wrapPathMapper("existingfile"), wrapPathMapper("existingdir"),
 		getDefaultVariables(),
 		kong.Vars(getCheckVariables()),
 	)
@@ -84,7 +84,7 @@ func runCommandLine(arguments []string) (exitCode int) {
 	}
 	invocation, err := parser.Parse(arguments)
 	if err == nil {
-		err = checkFlags(invocation)
+		err = errors.Join(checkFlags(invocation), resolvePathValues(invocation))
 	}
 	if err != nil {
 		fmt.Fprintf(os.Stderr, "quorate: %v\nAdd --help for usage.\n", err)

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"path/filepath"
 
 	"gocloud.dev/blob"
 
@@ -46,7 +45,7 @@ func Open(ctx context.Context, configuration Config) (*Store, error) {
 		bucket, err := openS3(ctx, configuration)
 		return &Store{NewBucketBackend(bucket), keys, limits}, err
 	}
-	directory, err := filepath.Abs(configuration.URL)
+	directory, err := config.MakeAbsolutePath(configuration.URL)
 	return &Store{directoryBackend{path: directory}, keys, limits}, err
 }
 

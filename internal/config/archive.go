@@ -24,13 +24,11 @@ type BlobStore struct {
 func (b *BlobStore) IsS3() bool { return strings.HasPrefix(b.URL, "s3://") }
 
 // ResolvePaths makes the paths that are relative to directory absolute.
-func (b *BlobStore) ResolvePaths(directory string) {
-	if b.URL != "" && !strings.Contains(b.URL, "://") && !filepath.IsAbs(b.URL) {
-		b.URL = filepath.Join(directory, b.URL)
+func (b *BlobStore) ResolvePaths(directory string) error {
+	if strings.Contains(b.URL, "://") {
+		return resolvePathFields(directory, &b.KeyFile)
 	}
-	if b.KeyFile != "" && !filepath.IsAbs(b.KeyFile) {
-		b.KeyFile = filepath.Join(directory, b.KeyFile)
-	}
+	return resolvePathFields(directory, &b.URL, &b.KeyFile)
 }
 
 // Validate returns an error that names the first invalid field.

@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"strings"
 	"syscall"
 )
 
@@ -41,7 +40,7 @@ func WriteFileAtomically(path string, content []byte) error {
 // ResolveLinkTarget returns the absolute path of the file that path names, which need not exist.
 func ResolveLinkTarget(path string) (string, error) {
 	for range maxLinkCount {
-		absolutePath, err := makeAbsolutePath(path)
+		absolutePath, err := MakeAbsolutePath(path)
 		if err != nil {
 			return "", fmt.Errorf("resolve %s: %w", path, err)
 		}
@@ -58,24 +57,6 @@ func ResolveLinkTarget(path string) (string, error) {
 		}
 	}
 	return "", fmt.Errorf("resolve the link %s: %w", path, syscall.ELOOP)
-}
-
-// makeAbsolutePath is filepath.Abs, except that ".." after a link names the parent of the link's target, as it
-// does for the kernel. The links of a path without ".." remain in the result.
-func makeAbsolutePath(path string) (string, error) {
-	directory, name := filepath.Split(path)
-	if !strings.Contains("/"+directory, "/../") {
-		return filepath.Abs(path)
-	}
-	if !filepath.IsAbs(directory) {
-		workingDirectory, err := os.Getwd()
-		if err != nil {
-			return "", err
-		}
-		directory = workingDirectory + "/" + directory
-	}
-	directory, err := filepath.EvalSymlinks(directory)
-	return filepath.Join(directory, name), err
 }
 
 // CopyOwner gives file the owner of model if root has created it, so that a command

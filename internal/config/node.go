@@ -77,7 +77,7 @@ func HashToken(token string) string {
 
 // LoadNode reads and validates the config file at path, and makes its paths absolute.
 func LoadNode(path string) (*Node, error) {
-	path, err := filepath.Abs(path)
+	path, err := MakeAbsolutePath(path)
 	if err != nil {
 		return nil, fmt.Errorf("resolve node config path: %w", err)
 	}
@@ -89,15 +89,13 @@ func LoadNode(path string) (*Node, error) {
 	pathFields := node.Cluster.listGatewayPaths()
 	pathFields = append(pathFields, &node.DataDirectory, &node.CacheDirectory, &node.WallOffsetFile, &node.DiskFaultFile,
 		&node.RowFaultDirectory, &node.TLS.CertificateFile, &node.TLS.AuthorityFile)
-	for _, field := range pathFields {
-		if *field != "" && !filepath.IsAbs(*field) {
-			*field = filepath.Join(filepath.Dir(path), *field)
-		}
+	directory := filepath.Dir(path)
+	if err := errors.Join(resolvePathFields(directory, pathFields...), node.Archive.ResolvePaths(directory)); err != nil {
+		return nil, fmt.Errorf("node config %s: %w", path, err)
 	}
 	if relativePath, err := filepath.Rel(node.DataDirectory, path); err == nil && filepath.IsLocal(relativePath) {
 		return nil, fmt.Errorf("node config %s is inside its data_directory %s, expected it outside", path, node.DataDirectory)
 	}
-	node.Archive.ResolvePaths(filepath.Dir(path))
 	if err := node.checkArchivePaths(); err != nil {
 		return nil, fmt.Errorf("node config %s: %w", path, err)
 	}

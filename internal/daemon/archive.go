@@ -37,7 +37,9 @@ func applyArchiveDefaults(archive config.Archive) config.Archive {
 
 // createArchiveKey keeps an existing key file.
 func createArchiveKey(directory string, archive config.Archive) error {
-	archive.ResolvePaths(directory)
+	if err := archive.ResolvePaths(directory); err != nil {
+		return err
+	}
 	_, err := os.Stat(archive.KeyFile)
 	if errors.Is(err, fs.ErrNotExist) {
 		_, err = blobstore.AddKey(archive.KeyFile)

@@ -91,7 +91,7 @@ func CreateCluster(options ClusterOptions) (*CreatedCluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	directory, err := filepath.Abs(options.Directory)
+	directory, err := config.MakeAbsolutePath(options.Directory)
 	if err != nil {
 		return nil, fmt.Errorf("resolve cluster directory: %w", err)
 	}

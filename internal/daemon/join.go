@@ -61,7 +61,7 @@ func BuildJoiningNode(directory string, self config.Peer, seeds []config.Peer) (
 
 // SaveJoiningNode writes the node's certificate and config to directory, unless the config exists.
 func SaveJoiningNode(directory string, node *config.Node) (CreatedNode, error) {
-	directory, err := filepath.Abs(directory)
+	directory, err := config.MakeAbsolutePath(directory)
 	if err != nil {
 		return CreatedNode{}, err
 	}

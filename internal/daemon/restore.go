@@ -58,7 +58,7 @@ func RestoreCluster(ctx context.Context, options RestoreOptions) (*CreatedCluste
 	if err := checkAuditAuthority(options.Cluster.AuditAuthorityKey, original); err != nil {
 		return nil, nil, err
 	}
-	directory, err := filepath.Abs(options.Cluster.Directory)
+	directory, err := config.MakeAbsolutePath(options.Cluster.Directory)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -153,7 +153,7 @@ func installCluster(ctx context.Context, options RestoreOptions, cut *backup.Cut
 		err = config.WriteFileAtomically(filepath.Join(options.Cluster.Directory, defaultArchiveKeysName), archiveKeys)
 	}
 	if options.Cluster.Archive.URL = options.Archive.URL; err == nil && !options.Archive.IsS3() {
-		options.Cluster.Archive.URL, err = filepath.Abs(options.Archive.URL)
+		options.Cluster.Archive.URL, err = config.MakeAbsolutePath(options.Archive.URL)
 	}
 	if err != nil {
 		return nil, err

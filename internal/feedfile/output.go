@@ -26,7 +26,7 @@ var errOtherWriter = errors.New("each cursor file needs an output of its own; re
 
 // openOutput removes the records that the last run wrote after its last save, and opens path for appending.
 func (f *cursorFile) openOutput(path string) (err error) {
-	if path, err = filepath.Abs(path); err != nil {
+	if path, err = config.MakeAbsolutePath(path); err != nil {
 		return err
 	}
 	if f.path == path {

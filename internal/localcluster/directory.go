@@ -59,7 +59,7 @@ func (c *Cluster) lockDirectory() (err error) {
 		c.Directory = c.options.Directory
 	}
 	if err == nil {
-		c.Directory, err = filepath.Abs(c.Directory)
+		c.Directory, err = config.MakeAbsolutePath(c.Directory)
 	}
 	if err == nil {
 		err = os.MkdirAll(c.getPath(logDirectoryName), 0o700)

@@ -23,7 +23,7 @@ func (r *Restoration) ConfigureCluster(options *daemon.ClusterOptions) (err erro
 	if err := (&Options{NodeCount: r.NodeCount, BasePort: r.BasePort}).validatePorts(); err != nil {
 		return err
 	}
-	if r.GatewayDirectory, err = filepath.Abs(r.GatewayDirectory); err == nil {
+	if r.GatewayDirectory, err = config.MakeAbsolutePath(r.GatewayDirectory); err == nil {
 		_, err = os.Stat(filepath.Join(r.GatewayDirectory, gatewaystub.CallLogName))
 	}
 	if err != nil {
