@@ -27,7 +27,18 @@ at a load average of 60 to 100, for 5 s at 30,000 a second:
 
 It helps, but thousands remain. Besides timeouts, they came from nodes that sent nothing for 800 ms, or lost their leadership, which no admission prevents.
 It was discarded: a fixed window also refuses below capacity, since 512 requests are 20 ms at 25,000 a second, and the requests that wait for one dead partition would fill it for all others.
-A window that adapts to the node's capacity was not built.
+
+**Third attempt** (4ac1f9d, reverted). A node admitted as many unanswered requests as it had answered in the last 700 ms, at least 4,096, and always 16 of each partition.
+In the model, the slowest request fell from 2.47 s to 0.87 s, so the expected failure passed. Real processes did not follow. These are the `outcome_unknown` of alternating runs of
+`quorate bench --nodes 3 --replicas 3 --rate 30000 --duration 2s --warmup 1s --members 20000 --providers 4000` on two cores, at a load average of 54 to 144:
+
+| Partitions | Without the window | With it |
+|---|---|---|
+| 8 | 4,592; 4,234; 2,861 | 4,752; 4,170; 4,000 |
+| 64 | 75,110; 76,329; 73,514 | 60,965; 90,046; 25,883 |
+
+With a minimum of 1,024, three later runs with 8 partitions had 2,877, 3,943 and 2,317. That window also refused 198 requests in `TestNothingIsRefusedBelowCapacity`.
+It was reverted: it would have removed the test and left the bug, and it refuses a burst that an idle node could serve.
 
 **No rule removes them all.** A leader must propose some command. Its node may then get no CPU time until the answer is due, and the command may still commit, so a refusal would be false.
 
