@@ -1,6 +1,8 @@
 package transport
 
 import (
+	"fmt"
+	"reflect"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -18,6 +20,12 @@ func hasQueuedMessages(transport *Transport, to group.NodeID) bool {
 	return sender.queuedBytes > 0
 }
 
+func addRunningTime(transport *Transport, duration time.Duration) {
+	transport.absences.mutex.Lock()
+	defer transport.absences.mutex.Unlock()
+	transport.absences.runningTime += duration
+}
+
 func TestAbsenceIsCountedBeforeANewConnectionCarriesAMessage(t *testing.T) {
 	for _, isDialer := range []bool{true, false} {
 		reverted, other := startPair(t, func(config *Config) { config.MaxAbsence = 2 * time.Minute })
@@ -29,9 +37,7 @@ func TestAbsenceIsCountedBeforeANewConnectionCarriesAMessage(t *testing.T) {
 		receiveValue(t, to.messages)
 		require.Zero(t, reverted.GetAbsenceCount())
 
-		other.absences.mutex.Lock()
-		other.absences.runningTime += time.Hour
-		other.absences.mutex.Unlock()
+		addRunningTime(other.Transport, time.Hour)
 		if isDialer {
 			require.True(t, from.Send(to.config.NodeID, network.LaneUrgent, newMessage("from the reverted state")))
 			require.Eventually(t, func() bool { return !hasQueuedMessages(from.Transport, to.config.NodeID) }, testTimeout, pollInterval)
@@ -44,9 +50,37 @@ func TestAbsenceIsCountedBeforeANewConnectionCarriesAMessage(t *testing.T) {
 	}
 }
 
+func TestRevertToBeforeTheFirstHandshakeIsAnAbsence(t *testing.T) {
+	for _, isDialer := range []bool{true, false} {
+		reverted, other := startPair(t, func(config *Config) { config.MaxAbsence = 2 * time.Minute })
+		from, to := other, reverted
+		if isDialer {
+			from, to = reverted, other
+		}
+		deliverMessage := func(lane network.Lane) {
+			require.Eventually(t, func() bool {
+				from.Send(to.config.NodeID, lane, newMessage(fmt.Sprint(lane)))
+				return len(to.messages) > 0 && reflect.DeepEqual(<-to.messages, newMessage(fmt.Sprint(lane)))
+			}, testTimeout, pollInterval)
+		}
+		deliverMessage(network.LaneBulk)
+
+		reverted.absences.mutex.Lock()
+		clear(reverted.absences.samples)
+		clear(reverted.absences.firstSamples)
+		reverted.absences.mutex.Unlock()
+		addRunningTime(other.Transport, time.Hour)
+		for _, lane := range []network.Lane{network.LaneUrgent, network.LaneNormal} {
+			deliverMessage(lane)
+			require.EqualValues(t, 1, reverted.GetAbsenceCount(), "isDialer: %t", isDialer)
+			require.Zero(t, other.GetAbsenceCount())
+		}
+	}
+}
+
 func TestOnlyTimeThatOnePeerProcessRanAloneIsAnAbsence(t *testing.T) {
 	const hour, year = time.Hour, 365 * 24 * time.Hour
-	detector := absenceDetector{samples: map[group.NodeID]runningTimeSample{}}
+	detector := newAbsenceDetector()
 	for _, step := range []struct {
 		name     string
 		id       group.NodeID
@@ -61,7 +95,18 @@ func TestOnlyTimeThatOnePeerProcessRanAloneIsAnAbsence(t *testing.T) {
 		{"absence", 2, runningTimeSample{"b", year, year + hour}, hour / 2},
 		{"same absence", 3, runningTimeSample{"c", year, hour}, 0},
 	} {
-		require.Equal(t, step.expected, detector.recordSample(step.id, step.sample, time.Minute), step.name)
+		require.Equal(t, step.expected, detector.recordSample(step.id, step.sample, runningTimeSample{}, time.Minute), step.name)
+	}
+}
+
+func TestPeerRecordShowsNoAbsenceThatWasCounted(t *testing.T) {
+	detector, first := newAbsenceDetector(), runningTimeSample{"a", time.Second, time.Second}
+	for _, id := range []group.NodeID{2, 3} {
+		detector.recordSample(id, first, runningTimeSample{}, time.Minute)
+	}
+	for _, id := range []group.NodeID{2, 3} {
+		detector.recordSample(id, runningTimeSample{"a", time.Minute, time.Hour}, first, time.Minute)
+		require.EqualValues(t, 1, detector.absenceCount.Load())
 	}
 }
 

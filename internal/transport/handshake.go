@@ -24,32 +24,33 @@ import (
 // The handshake is an HTTP Upgrade in which each side proves, over both sides'
 // nonces, that it knows the cluster secret. The secret is never sent:
 //
-//	dialer:   GET /v1/peer?cluster=&from=&to=&lane=&nonce=&versions=&process=&running=
-//	acceptor: 101 with its nonce, proof, process ID and running time
+//	dialer:   GET /v1/peer?cluster=&from=&to=&lane=&nonce=&versions=&process=&running=&first=
+//	acceptor: 101 with its nonce, proof, process ID, running time and record of their first handshake
 //	dialer:   its proof, then frames
 const (
-	upgradeProtocol = "quorate-peer/1"
-	nonceHeader     = "Quorate-Nonce"
-	proofHeader     = "Quorate-Proof"
-	processHeader   = "Quorate-Process"
-	runningHeader   = "Quorate-Running-Time"
-	dialerRole      = "dialer"
-	acceptorRole    = "acceptor"
+	upgradeProtocol   = "quorate-peer/1"
+	nonceHeader       = "Quorate-Nonce"
+	proofHeader       = "Quorate-Proof"
+	processHeader     = "Quorate-Process"
+	runningHeader     = "Quorate-Running-Time"
+	firstSampleHeader = "Quorate-First-Sample"
+	dialerRole        = "dialer"
+	acceptorRole      = "acceptor"
 	// maxHandshakeResponseBytes bounds what a dialer reads from an unauthenticated acceptor.
 	maxHandshakeResponseBytes = 4 << 10
 )
 
 var errHandshakeRefused = errors.New("handshake refused")
 
-// handshake holds everything that a proof covers, the process IDs and the dialer's running time.
+// handshake holds everything that a proof covers, the process IDs and the dialer's running times.
 type handshake struct {
 	clusterID                  string
 	from, to                   group.NodeID
 	lane                       network.Lane
 	dialerNonce, acceptorNonce string
 
-	dialerProcessID, acceptorProcessID string
-	dialerRunningTime                  string
+	dialerProcessID, acceptorProcessID   string
+	dialerRunningTime, dialerFirstSample string
 }
 
 func (h *handshake) computeProof(secret []byte, role string) []byte {
@@ -101,7 +102,7 @@ func (t *Transport) requestUpgrade(connection net.Conn, peer *peer, exchange *ha
 		"cluster": {exchange.clusterID}, "nonce": {exchange.dialerNonce}, "versions": {t.getVersions().String()},
 		"from": {strconv.Itoa(int(exchange.from))}, "to": {strconv.Itoa(int(exchange.to))},
 		"lane": {strconv.Itoa(int(exchange.lane))}, "process": {t.processID}, "placement": {t.config.PlacementDigest},
-		"running": {t.absences.readRunningTime().String()},
+		"running": {t.absences.readRunningTime().String()}, "first": {t.absences.formatFirstSample(peer.id)},
 	}
 	request := &http.Request{
 		Method: http.MethodGet,
@@ -126,7 +127,7 @@ func (t *Transport) requestUpgrade(connection net.Conn, peer *peer, exchange *ha
 	if !hmac.Equal(proof, exchange.computeProof(t.config.Secret, acceptorRole)) {
 		return fmt.Errorf("%w: the peer has a different cluster_secret", errHandshakeRefused)
 	}
-	t.checkAbsence(peer.id, exchange.acceptorProcessID, response.Header.Get(runningHeader))
+	t.checkAbsence(peer.id, exchange.acceptorProcessID, response.Header.Get(runningHeader), response.Header.Get(firstSampleHeader))
 	return nil
 }
 
@@ -151,7 +152,7 @@ func (t *Transport) parseUpgradeRequest(request *http.Request) (*handshake, erro
 	return &handshake{
 		clusterID: t.config.ClusterID, from: group.NodeID(from), to: t.config.NodeID, lane: network.Lane(lane),
 		dialerNonce: query.Get("nonce"), acceptorNonce: rand.Text(), dialerProcessID: query.Get("process"),
-		dialerRunningTime: query.Get("running"),
+		dialerRunningTime: query.Get("running"), dialerFirstSample: query.Get("first"),
 	}, nil
 }
 
@@ -161,8 +162,9 @@ func (t *Transport) acceptUpgrade(connection net.Conn, exchange *handshake) erro
 		return err
 	}
 	_, err := fmt.Fprintf(connection, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: %s\r\n"+
-		"%s: %s\r\n%s: %s\r\n%s: %s\r\n%s: %x\r\n\r\n",
+		"%s: %s\r\n%s: %s\r\n%s: %s\r\n%s: %s\r\n%s: %x\r\n\r\n",
 		upgradeProtocol, processHeader, t.processID, nonceHeader, exchange.acceptorNonce,
+		firstSampleHeader, t.absences.formatFirstSample(exchange.from),
 		runningHeader, t.absences.readRunningTime(), proofHeader, exchange.computeProof(t.config.Secret, acceptorRole))
 	if err != nil {
 		return err
@@ -174,6 +176,6 @@ func (t *Transport) acceptUpgrade(connection net.Conn, exchange *handshake) erro
 	if !hmac.Equal(proof, exchange.computeProof(t.config.Secret, dialerRole)) {
 		return errHandshakeRefused
 	}
-	t.checkAbsence(exchange.from, exchange.dialerProcessID, exchange.dialerRunningTime)
+	t.checkAbsence(exchange.from, exchange.dialerProcessID, exchange.dialerRunningTime, exchange.dialerFirstSample)
 	return connection.SetDeadline(time.Time{})
 }

@@ -115,8 +115,8 @@ func New(config Config) *Transport {
 	}
 	t := &Transport{config: config, processID: rand.Text(), writeLoop: config.Runtime.NewSharedLoop("write")}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
+	t.absences = newAbsenceDetector()
 	t.SetAddresses(config.Addresses)
-	t.absences.samples = map[group.NodeID]runningTimeSample{}
 	t.startGoroutine(func() { t.absences.trackRunningTime(t.ctx) })
 	return t
 }

@@ -26,10 +26,14 @@ Each handshake now carries both processes' running times, to which a gap adds at
 has run 2 minutes longer than this one since their last handshake, each replica drops its Raft ID before it takes or sends another message, and rejoins. The queued messages are dropped,
 because a reverted leader could send a second content for a position.
 
+A snapshot from before the first handshake with a peer's process, as in a node's first second, held nothing to compare with, so its revert was missed. Each handshake therefore
+also carries the sender's record of their first one. That also covers a peer that restarted after the snapshot and reached the process before the revert.
+`TestRevertToBeforeTheFirstHandshakeIsAnAbsence` fails without this.
+
 **Cost:** A pause of that length looks the same, and now costs a rejoin, or a cold start if it hit a majority. If one of three machines is down and a second was paused, the group waits for the first.
 A pause of all nodes costs neither.
 
 **Tests:** `TestDetectedRevertOfMemoryLosesNoAcknowledgedEntry`, `TestLeaderReplicatesNothingAfterADetectedAbsence` and `internal/transport/absence_test.go`. No virtual machine was reverted.
 
-**Still open:** a shorter revert, and one after which the node meets only peers that have restarted since the snapshot, or run an earlier release. Wall clocks could show the second,
+**Still open:** a shorter revert, and one after which the node meets only peers whose processes had never reached it, or that run an earlier release. Wall clocks could show the second,
 but one peer with a wrong clock must not end every other node's votes. That has not been tried.
