@@ -53,9 +53,6 @@ func (r *Retention) ReleaseLog() {
 // GetRetainedIndex returns the lowest index after which the receiver of a snapshot
 // needs the log, or 0, and the most bytes that a receiver has acknowledged.
 func (s *Sender) GetRetainedIndex() (index, receivedBytes uint64) {
-	if s.fallback != nil {
-		index = s.fallback.retainedIndex
-	}
 	for _, peer := range s.peers {
 		if peer.retainedIndex != 0 && (index == 0 || peer.retainedIndex < index) {
 			index = peer.retainedIndex

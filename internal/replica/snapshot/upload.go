@@ -72,7 +72,6 @@ type Sender struct {
 	minorityTicks int
 	// isFormer is true after EndLeadership.
 	isFormer bool
-	fallback *fallback
 }
 
 type peer struct {
@@ -105,9 +104,7 @@ func (s *Sender) SetPeers(nodes []group.NodeID) {
 			previous.endRetention()
 		}
 	}
-	if s.peers = peers; len(peers) == 0 {
-		s.dropFallback()
-	}
+	s.peers = peers
 }
 
 func (s *Sender) getPeer(node group.NodeID) *peer {
@@ -162,8 +159,6 @@ type upload struct {
 	// comparison takes this replica's digest from the chunks. heldChunk, the last one, waits for its outcome.
 	comparison *comparison
 	heldChunk  *replicapb.SnapshotChunk
-	// fallback is set if snapshot was confirmed before the upload began.
-	fallback *fallback
 	// isForced is true once an operator has waived the comparison.
 	isForced bool
 	// probeID changes with each chunk sent, which invalidates the probes in flight.
@@ -260,7 +255,6 @@ func (s *Sender) Tick(currentCount int) {
 	if s.minorityTicks++; 2*currentCount > len(s.peers)+1 {
 		s.minorityTicks = 0
 	}
-	s.tickFallback()
 	for _, peer := range s.peers {
 		if s.tickRetention(peer); peer.upload != nil {
 			s.tickUpload(peer)
@@ -275,8 +269,6 @@ func (s *Sender) tickUpload(peer *peer) {
 	case !u.comparison.isOwned() || u.isForced:
 	case outcome == outcomeMissed, outcome == outcomeBlocked && s.isFormer:
 		s.finishUpload(peer, raft.SnapshotFailure)
-		return
-	case outcome == outcomeBlocked && u.comparison.ageTicks > absentWitnessTicks && s.sendFallback(peer, status):
 		return
 	case outcome == outcomeBlocked && u.comparison.ageTicks%comparisonWarningTicks == 0:
 		s.config.Logger.Warn("snapshot waits for replicas that are silent or differ",
@@ -384,10 +376,7 @@ func (u *upload) readChunk(maxBytes int) (chunk *replicapb.SnapshotChunk, err er
 }
 
 func (s *Sender) addChunk(u *upload, chunk *replicapb.SnapshotChunk) {
-	if u.readingCount--; chunk.IsLast && u.fallback != nil && chunk.StateDigest != u.fallback.digest {
-		s.abandonUpload(u)
-		return
-	} else if chunk.IsLast && u.fallback == nil {
+	if u.readingCount--; chunk.IsLast {
 		u.heldChunk, u.hasReadAll = chunk, true
 		s.comparer.setOwnReport(u.comparison, statusHashed, chunk.StateDigest)
 		return
