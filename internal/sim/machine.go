@@ -54,6 +54,8 @@ type machine struct {
 	disk        *simdisk.Disk
 	syncDelay   time.Duration
 	isCreated   bool
+	// pendingDeploymentCount counts the deployments that the process has not answered. They outlive a client's timeout.
+	pendingDeploymentCount int
 	// markerRegion is the memory of the restart marker. A change of disks leaves it alone.
 	markerRegion []byte
 
@@ -214,6 +216,7 @@ func (m *machine) endProcess() {
 		m.process.Kill()
 	}
 	m.process, m.node, m.heldInputs, m.isPaused, m.hasLatentCorruption = nil, nil, nil, false, false
+	m.pendingDeploymentCount = 0
 }
 
 // killProcess also closes the process's connections.

@@ -1,12 +1,14 @@
 package sim
 
 import (
+	"maps"
 	"math"
 	"slices"
 	"time"
 
 	"github.com/nivara-health/quorate/internal/group"
 	"github.com/nivara-health/quorate/internal/loop/simloop"
+	"github.com/nivara-health/quorate/internal/session"
 	"github.com/nivara-health/quorate/internal/storage/simdisk"
 	"github.com/nivara-health/quorate/internal/wire"
 )
@@ -49,6 +51,14 @@ type rollback struct {
 	isKept map[*claim]bool
 	// epochs holds each group's newest epoch just before the copies were installed.
 	epochs map[group.ID]uint64
+	// keptIndexes holds the index that each partition had committed at firstBackupTime.
+	keptIndexes map[group.ID]uint64
+}
+
+// mayDiscardPosition reports whether position was committed between the first copy and the rollback.
+func (r *rollback) mayDiscardPosition(position session.Position) bool {
+	_, logIndex := session.UnpackIndex(position.Index)
+	return position.Epoch <= r.epochs[position.Partition] && logIndex > r.keptIndexes[position.Partition]
 }
 
 func (n *nemesis) recordRollback(record rollback) {
@@ -177,7 +187,10 @@ func (n *nemesis) rollBackAllDisks() {
 			return m.damage != damageNone
 		})
 	})
-	record := rollback{firstBackupTime: n.GetElapsed()}
+	for _, m := range n.machines {
+		m.recordCommittedIndexes()
+	}
+	record := rollback{firstBackupTime: n.GetElapsed(), keptIndexes: maps.Clone(n.release.committedIndexes)}
 	copies, isCorrupt := make([]*simdisk.Disk, len(n.machines)), make([]bool, len(n.machines))
 	for _, index := range n.random.Perm(len(n.machines)) {
 		copies[index], isCorrupt[index] = n.machines[index].disk.Clone(), n.machines[index].isCorrupt

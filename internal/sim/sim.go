@@ -100,9 +100,7 @@ type simulation struct {
 	feedConsumers []*feedConsumer
 }
 
-// Run executes seed. If logOutput is not nil, it receives the faults, the
-// responses and the nodes' logs. Run is safe for concurrent use.
-func Run(module *Module, seed uint64, logOutput io.Writer) (result Result) {
+func newSimulation(module *Module, seed uint64, logOutput io.Writer) *simulation {
 	scheduler := simloop.NewScheduler(seed)
 	s := &simulation{
 		Scheduler: scheduler, random: scheduler.GetRandom(), mode: GetMode(seed), module: module,
@@ -119,6 +117,13 @@ func Run(module *Module, seed uint64, logOutput io.Writer) (result Result) {
 		warnings := slog.NewTextHandler(&s.operator.upgradeNotice, &slog.HandlerOptions{Level: slog.LevelWarn})
 		s.logger = slog.New(slog.NewMultiHandler(s.logger.Handler(), warnings))
 	}
+	return s
+}
+
+// Run executes seed. If logOutput is not nil, it receives the faults, the
+// responses and the nodes' logs. Run is safe for concurrent use.
+func Run(module *Module, seed uint64, logOutput io.Writer) (result Result) {
+	s := newSimulation(module, seed, logOutput)
 	defer func() {
 		result = Result{Seed: seed, Digest: s.digest.Sum64(), Elapsed: s.GetElapsed(), Counts: s.counts}
 		switch cause := recover().(type) {

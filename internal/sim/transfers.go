@@ -116,6 +116,10 @@ func (t *transferWorkload) encodeTransferRequest(request transferload.Request) *
 // send that is in a channel, so it repeats until the state is right, and once more later.
 func (t *transferWorkload) verifyTransfers() {
 	t.forgetDiscardedReceipts()
+	// A node still retries a deployment whose client has timed out, so a faulty receiver could follow the correct one.
+	t.waitUntil("the answers to all deployments", func() bool {
+		return !slices.ContainsFunc(t.machines, func(m *machine) bool { return m.pendingDeploymentCount > 0 })
+	})
 	t.waitForSuccess(t.createDeploymentOf(t.module.examples[transferload.StatementsModule]))
 	for deadline := t.GetElapsed() + recoveryTimeout; t.GetElapsed() < deadline && t.checkTransfers() != nil; {
 		t.runFor(time.Second)

@@ -80,7 +80,13 @@ func (s *simulation) sendRequest(m *machine, request *wire.Request, done func(*w
 		}
 	}
 	m.deliverInput(func() {
+		if request.GetDeploy() != nil {
+			m.pendingDeploymentCount++
+		}
 		m.node.Handle(request.CloneVT(), func(response *wire.Response) {
+			if request.GetDeploy() != nil {
+				m.pendingDeploymentCount--
+			}
 			s.require(!isAnswered, "node %s responded twice to %T", m.id, request.Operation)
 			isAnswered, response = true, response.CloneVT()
 			s.addToDigest(fmt.Append(nil, int32(response.Code), response.Result, response.Receipt.GetAuditRoot()))
@@ -316,6 +322,13 @@ func (w *workload) mayHaveLostSession(r *read) bool {
 		slices.ContainsFunc(r.sessionTokenTimes, func(tokenTime time.Duration) bool { return w.nemesis.mayBeDiscarded(tokenTime, 0) })
 }
 
+// mayNameLostHalf reports whether token has a position that an uneven rollback may have discarded. A partition
+// that has kept its epoch issues such tokens after the rollback too, until it halts (known issue K14).
+func (w *workload) mayNameLostHalf(token []byte) bool {
+	positions, _ := session.Decode(token) // mergeToken has checked it.
+	return w.nemesis.mayHalt() && slices.ContainsFunc(positions, w.nemesis.rollback.mayDiscardPosition)
+}
+
 func (w *workload) sendReadTo(target *machine, send sendFunc, r *read, c *client, done func(*wire.Response)) {
 	handlerName, fields, destination := "get_family", fmt.Sprintf(`"family_id":%q`, r.member.getFamilyID()), any(&r.summary.Family)
 	if r.isSummary {
@@ -339,7 +352,8 @@ func (w *workload) sendReadTo(target *machine, send sendFunc, r *read, c *client
 				c.tokenTimes = append(c.tokenTimes, w.nemesis.rollback.restoreTime)
 			}
 		case wire.Code_CODE_SESSION_LOST:
-			w.require(w.mayHaveLostSession(r), "P5: a session was lost without a rollback of its history: %s", response.Message)
+			w.require(w.mayHaveLostSession(r) || w.mayNameLostHalf(request.SessionToken),
+				"P5: a session was lost without a rollback of its history: %s", response.Message)
 			*c = client{positions: w.setupClient.positions}
 		case wire.Code_CODE_UNAVAILABLE, wire.Code_CODE_OVERLOADED, wire.Code_CODE_OUTCOME_UNKNOWN:
 		default:

@@ -24,5 +24,10 @@ Neither would save the lost half. The loss is not silent: both partitions halt o
 
 `TestKnownBugPartitionServesItsHalfOfALostTransaction` is an expected failure.
 
-Simulator seed 7000459 failed at `0f41240`, as the only one of 800. Partition 2 answered a session read 10 ms before it halted, and a later session read got `session_lost` for partition 1's discarded
-history. That looks like this bug, but the token was not traced. The check has no exemption for it.
+## Simulator seed 7000459
+
+It failed at `0f41240`, as the only one of 800, and is this bug. Partition 1 began a new epoch at index 190. Partition 2 kept its own, and 10 ms before it halted, gave a new
+session a token with index 232 of partition 1's old epoch. That session's next read on partition 1 got `session_lost`, which is the right answer.
+
+The check was wrong: it judged by the time at which a token was received whether it could name discarded history. After an uneven rollback it now also reads the token, and accepts `session_lost` if a
+position is of an old epoch and was committed after the first copy. With that change alone, the seed passes at `0f41240`.
