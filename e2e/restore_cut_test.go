@@ -158,7 +158,7 @@ func TestUndecryptableScopeRecordBlocksNeitherRestoreNorRekey(t *testing.T) {
 	l.waitUntilArchived()
 	l.createBackup(l.old.GetClusterFilePath())
 	other := blobtest.Open(t, config.BlobStore{URL: l.location.URL, KeyFile: blobtest.NewDirectory(t).KeyFile})
-	require.NoError(t, other.Write(t.Context(), fmt.Sprintf("ledger/scopes/%016x", time.Now().UnixNano()), []byte("{}")))
+	require.NoError(t, other.Write(t.Context(), fmt.Sprintf("ledger/scopes/%016x-%020x", time.Now().UnixNano(), 1), []byte("{}")))
 	node, err := config.LoadNode(filepath.Join(filepath.Dir(l.restoreToNode().clusterFilePath), "n1.json"))
 	require.NoError(t, err)
 	require.Less(t, node.Cluster.Gateways[0].LostScopes.Uses[0].Scope, uint64(1<<63), "expected no fingerprint")

@@ -226,6 +226,7 @@ func (i *instance) serve(ctx context.Context, listener net.Listener) error {
 	defer stopWatching()
 	go i.watchURLs(watchContext)
 	go i.recordKeyScopes(watchContext)
+	go i.endRemovedKeyScopes(watchContext, i.getTopology)
 	go i.recordServing(watchContext)
 	go i.initializeUpgradedArchive(watchContext, host.execute)
 	self, _ := i.config.Cluster.GetPeer(i.config.ID)

@@ -16,7 +16,9 @@ import (
 	"github.com/nivara-health/quorate/internal/core"
 	"github.com/nivara-health/quorate/internal/delay"
 	"github.com/nivara-health/quorate/internal/executor/httpgateway"
+	"github.com/nivara-health/quorate/internal/group"
 	"github.com/nivara-health/quorate/internal/ledger"
+	"github.com/nivara-health/quorate/internal/wire"
 )
 
 // keyScopeCheckInterval is how often a node compares its key scopes, in memory, with those that it has recorded.
@@ -34,11 +36,21 @@ func (i *instance) recordKeyScopes(ctx context.Context) {
 		if interval = keyScopeCheckInterval; maps.Equal(scopes, recorded) {
 			continue
 		}
-		if err := i.ledgerArchive.RecordKeyScopes(ctx, &i.config.Cluster, scopes, time.Now().UnixNano()); err != nil {
+		if err := i.ledgerArchive.RecordKeyScopes(ctx, &i.config.Cluster, i.config.ID, scopes, time.Now().UnixNano()); err != nil {
 			i.logger.Debug("cannot record the key scopes in the archive", "error", err)
 			interval = archiveRetryInterval
 		} else {
 			recorded = scopes
+		}
+	}
+}
+
+// endRemovedKeyScopes ends the record of each removed node until ctx ends. Its scopes would otherwise count in every later loss.
+func (i *instance) endRemovedKeyScopes(ctx context.Context, getTopology func() *wire.Topology) {
+	isEnded := map[group.NodeID]bool{}
+	for delay.SleepFor(ctx, archiveRetryInterval) {
+		for _, id := range listRemovedIDs(getTopology()) {
+			isEnded[id] = isEnded[id] || i.ledgerArchive.EndKeyScopes(ctx, &i.config.Cluster, id, time.Now().UnixNano()) == nil
 		}
 	}
 }

@@ -56,12 +56,7 @@ func (i *instance) loadRemovedIDs() error {
 func (i *instance) newRemovalRecorder(getTopology func() *wire.Topology) func(context.Context) error {
 	var savedIDs []group.NodeID
 	return func(context.Context) error {
-		removed := removedNodes{Owner: i.getFileOwner()}
-		for _, node := range getTopology().GetNodes() {
-			if node.State == wire.NodeState_NODE_STATE_REMOVED {
-				removed.IDs = append(removed.IDs, group.NodeID(node.Id))
-			}
-		}
+		removed := removedNodes{Owner: i.getFileOwner(), IDs: listRemovedIDs(getTopology())}
 		if slices.Equal(removed.IDs, savedIDs) {
 			return nil
 		}
@@ -71,4 +66,13 @@ func (i *instance) newRemovalRecorder(getTopology func() *wire.Topology) func(co
 		}
 		return err
 	}
+}
+
+func listRemovedIDs(topology *wire.Topology) (ids []group.NodeID) {
+	for _, node := range topology.GetNodes() {
+		if node.State == wire.NodeState_NODE_STATE_REMOVED {
+			ids = append(ids, group.NodeID(node.Id))
+		}
+	}
+	return ids
 }

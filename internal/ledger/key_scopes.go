@@ -2,7 +2,7 @@ package ledger
 
 // A partition logs a key scope just before it pays in it, so a restore can lose the record with the payments.
 // Nodes therefore also record their scopes here, as soon as they have them. The records also show which
-// gateways the lost history had, and for how long its calls may be in flight.
+// gateways the lost history had, and for how long its calls may be in flight. Configs can differ, so each node has its own sequence.
 
 import (
 	"context"
@@ -10,16 +10,22 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/nivara-health/quorate/internal/blobstore"
 	"github.com/nivara-health/quorate/internal/config"
+	"github.com/nivara-health/quorate/internal/group"
 	"github.com/nivara-health/quorate/internal/wire"
 )
 
-const keyScopePrefix = "ledger/scopes/"
+const (
+	keyScopePrefix = "ledger/scopes/"
+	// keyScopeNameFormat takes the fields of a recordName.
+	keyScopeNameFormat = keyScopePrefix + "%016x-%016x%04x"
+)
 
 // KeyScopes maps the names of gateways to their key scopes.
 type KeyScopes map[string]uint64
@@ -43,12 +49,42 @@ func isUndecryptable(err error) bool {
 	return errors.Is(err, blobstore.ErrUnknownKey) || errors.Is(err, blobstore.ErrDamaged)
 }
 
-func getKeyScopesName(unixNanos uint64) string {
-	return fmt.Sprintf("%s%016x", keyScopePrefix, unixNanos)
+// recordName identifies a gatewayRecord. restoreTime tells the nodes of a restored cluster from its predecessor's.
+type recordName struct {
+	unixNanos, restoreTime int64
+	node                   group.NodeID
 }
 
-func (a *Archive) readGatewayRecord(ctx context.Context, unixNanos uint64) (record gatewayRecord, _ error) {
-	encoded, err := a.store.Read(ctx, getKeyScopesName(unixNanos))
+func (n recordName) String() string {
+	return fmt.Sprintf(keyScopeNameFormat, n.unixNanos, n.restoreTime, uint16(n.node))
+}
+
+// listRecordNames returns the records that were a node's last one at some time from sinceUnixNanos on, newest first.
+// A record of another cluster of the lineage ends all earlier ones.
+func (a *Archive) listRecordNames(ctx context.Context, sinceUnixNanos int64) (names []recordName, _ error) {
+	objectNames, err := a.store.List(ctx, keyScopePrefix)
+	slices.Sort(objectNames)
+	hasEarlierRecord, restoreTime := map[group.NodeID]bool{}, int64(0)
+	for _, objectName := range slices.Backward(objectNames) {
+		var name recordName
+		if _, err := fmt.Sscanf(objectName, keyScopeNameFormat, &name.unixNanos, &name.restoreTime, &name.node); err != nil || name.String() != objectName {
+			continue
+		}
+		if len(hasEarlierRecord) > 0 && name.restoreTime != restoreTime {
+			break
+		}
+		if !hasEarlierRecord[name.node] {
+			names = append(names, name)
+		}
+		if name.unixNanos < sinceUnixNanos {
+			hasEarlierRecord[name.node], restoreTime = true, name.restoreTime
+		}
+	}
+	return names, err
+}
+
+func (a *Archive) readGatewayRecord(ctx context.Context, name recordName) (record gatewayRecord, _ error) {
+	encoded, err := a.store.Read(ctx, name.String())
 	if isUndecryptable(err) {
 		return record, nil
 	} else if err == nil {
@@ -57,47 +93,62 @@ func (a *Archive) readGatewayRecord(ctx context.Context, unixNanos uint64) (reco
 	return record, err
 }
 
-// RecordKeyScopes records that a node of cluster has scopes and the request timeouts of cluster at unixNanos,
-// unless the last record is equal.
-func (a *Archive) RecordKeyScopes(ctx context.Context, cluster *config.Cluster, scopes KeyScopes, unixNanos int64) error {
+// RecordKeyScopes records that node has scopes and the request timeouts of cluster at unixNanos, unless its last record is equal.
+func (a *Archive) RecordKeyScopes(ctx context.Context, cluster *config.Cluster, node group.NodeID, scopes KeyScopes, unixNanos int64) error {
 	record := gatewayRecord{Scopes: scopes, RequestTimeouts: map[string]config.Duration{}}
 	for _, gateway := range cluster.Gateways {
 		record.RequestTimeouts[gateway.Name] = gateway.RequestTimeout
 	}
+	return a.writeGatewayRecord(ctx, cluster, node, record, unixNanos)
+}
+
+// EndKeyScopes records that node, which has been removed, has no gateway from unixNanos on.
+func (a *Archive) EndKeyScopes(ctx context.Context, cluster *config.Cluster, node group.NodeID, unixNanos int64) error {
+	return a.writeGatewayRecord(ctx, cluster, node, gatewayRecord{Scopes: KeyScopes{}}, unixNanos)
+}
+
+func (a *Archive) writeGatewayRecord(ctx context.Context, cluster *config.Cluster, node group.NodeID, record gatewayRecord, unixNanos int64) error {
 	encoded, err := json.Marshal(record)
 	if err != nil {
 		return err
 	}
+	name := recordName{unixNanos: unixNanos, node: node}
+	_, name.restoreTime = config.SplitClusterID(cluster.ID)
 	return a.usePinned(ctx, func(pinned *Archive) error {
 		if err := pinned.CheckOwner(ctx, cluster); err != nil {
 			return err
 		}
-		recordTimes, err := pinned.listNumbers(ctx, keyScopePrefix, "")
+		lastNames, err := pinned.listRecordNames(ctx, math.MaxInt64)
 		if err != nil {
 			return err
 		}
-		lastTime := slices.Max(append(recordTimes, 0))
-		last, err := pinned.readGatewayRecord(ctx, lastTime)
-		if err == nil && maps.Equal(last.Scopes, scopes) && maps.Equal(last.RequestTimeouts, record.RequestTimeouts) {
-			return nil
+		for _, lastName := range lastNames {
+			if name.unixNanos = max(name.unixNanos, lastName.unixNanos+1); lastName.node != node || lastName.restoreTime != name.restoreTime {
+				continue
+			}
+			last, err := pinned.readGatewayRecord(ctx, lastName)
+			if err == nil && last.Scopes != nil && maps.Equal(last.Scopes, record.Scopes) && maps.Equal(last.RequestTimeouts, record.RequestTimeouts) {
+				return nil
+			}
 		}
-		return pinned.store.Write(ctx, getKeyScopesName(max(uint64(unixNanos), lastTime+1)), encoded)
+		return pinned.store.Write(ctx, name.String(), encoded)
 	})
 }
 
-// visitGatewayRecords visits the records that were the last one at some time from sinceUnixNanos on, newest first.
+// visitGatewayRecords visits the records that listRecordNames returns.
 func (a *Archive) visitGatewayRecords(ctx context.Context, sinceUnixNanos int64, visit func(gatewayRecord)) error {
-	recordTimes, err := a.listNumbers(ctx, keyScopePrefix, "")
-	for _, recordTime := range slices.Backward(recordTimes) {
-		record, err := a.readGatewayRecord(ctx, recordTime)
-		if err != nil {
-			return err
-		}
-		if visit(record); recordTime < uint64(max(sinceUnixNanos, 0)) {
-			break
-		}
+	names, err := a.listRecordNames(ctx, sinceUnixNanos)
+	if err != nil {
+		return err
 	}
-	return err
+	records, err := readConcurrently(ctx, names, a.readGatewayRecord)
+	if err != nil {
+		return err
+	}
+	for _, record := range records {
+		visit(record)
+	}
+	return nil
 }
 
 // ListGatewayScopes returns the distinct scopes of gateway from sinceUnixNanos on. A record

@@ -16,8 +16,8 @@ import (
 )
 
 const (
-	resolutionPrefix         = "ledger/resolutions/"
-	maxResolutionReaderCount = 32
+	resolutionPrefix     = "ledger/resolutions/"
+	maxRecordReaderCount = 32
 )
 
 // Resolution says that an operator may have resolved an intent as applied or declined.
@@ -83,16 +83,10 @@ func (a *Archive) ListResolutions(ctx context.Context, cluster *config.Cluster, 
 		}
 		firstName := getResolutionTimePrefix(sinceUnixNanos)
 		names = slices.DeleteFunc(names, func(name string) bool { return name < firstName || !IsArchiveName(name) })
-		records = make([][]Resolution, len(names))
-		readers, readContext := errgroup.WithContext(ctx)
-		readers.SetLimit(maxResolutionReaderCount)
-		for index, name := range names {
-			readers.Go(func() (err error) {
-				records[index], err = pinned.readResolution(readContext, name, cluster.Placement.PartitionCount)
-				return err
-			})
-		}
-		return readers.Wait()
+		records, err = readConcurrently(ctx, names, func(ctx context.Context, name string) ([]Resolution, error) {
+			return pinned.readResolution(ctx, name, cluster.Placement.PartitionCount)
+		})
+		return err
 	})
 	return slices.Concat(records...), err
 }
@@ -110,4 +104,18 @@ func (a *Archive) readResolution(ctx context.Context, name string, partitionCoun
 		err = json.Unmarshal(encoded, &resolution)
 	}
 	return []Resolution{resolution}, err
+}
+
+// readConcurrently returns the record of each name, in the order of names.
+func readConcurrently[Name, Record any](ctx context.Context, names []Name, read func(context.Context, Name) (Record, error)) ([]Record, error) {
+	records := make([]Record, len(names))
+	readers, readContext := errgroup.WithContext(ctx)
+	readers.SetLimit(maxRecordReaderCount)
+	for index, name := range names {
+		readers.Go(func() (err error) {
+			records[index], err = read(readContext, name)
+			return err
+		})
+	}
+	return records, readers.Wait()
 }

@@ -161,7 +161,7 @@ func TestColdStartThatLostOnlyUnarchivedEntriesHoldsPayments(t *testing.T) {
 func (c *archivedCluster) recordScopes(scopes ...uint64) {
 	for index, scope := range scopes {
 		record, unixNanos := ledger.KeyScopes{c.config.Gateways[0].Name: scope}, c.GetUnixNanos()+int64(index)
-		require.NoError(c.t, c.archive.Client.(*ledger.Archive).RecordKeyScopes(c.t.Context(), c.config, record, unixNanos))
+		require.NoError(c.t, c.archive.Client.(*ledger.Archive).RecordKeyScopes(c.t.Context(), c.config, 1, record, unixNanos))
 	}
 }
 

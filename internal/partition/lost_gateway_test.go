@@ -21,7 +21,7 @@ func (c matchedCluster) recordGateways(gateways ...config.Gateway) {
 	for _, gateway := range gateways {
 		scopes[gateway.Name] = simgateway.DefaultScope
 	}
-	require.NoError(c.t, c.archive.Client.(*ledger.Archive).RecordKeyScopes(c.t.Context(), &cluster, scopes, c.GetUnixNanos()))
+	require.NoError(c.t, c.archive.Client.(*ledger.Archive).RecordKeyScopes(c.t.Context(), &cluster, 1, scopes, c.GetUnixNanos()))
 }
 
 // acknowledgeUnlistedSource requires that one open record, with expectedDetail, keeps the hold.
