@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"context"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -57,4 +58,16 @@ func TestKeyScopeCountsUntilItsNodeChangesItOrIsGone(t *testing.T) {
 		requireScopes(0, 100)
 		requireScopes(90*time.Second, 200, 100)
 	})
+}
+
+func TestRequestTimeoutOfHoursIsRefusedBeforeItIsRecorded(t *testing.T) {
+	node := createNodes(t, 1, func(node *config.Node) {
+		node.Cluster.Gateways = []config.Gateway{{
+			Name: "bank", URL: "http://127.0.0.1", KeyRetention: config.Duration(48 * time.Hour),
+			RequestTimeout: config.Duration(10 * time.Hour), RequestsPerSecond: 1, MaxConcurrency: 1,
+		}}
+	})[0]
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+	defer cancel()
+	require.ErrorContains(t, node.run(ctx), "gateways[0].request_timeout is 10h0m0s, expected at most 10m0s")
 }

@@ -68,12 +68,12 @@ func (l *leader) checkLostScopes() {
 }
 
 // markUncheckedScopes keeps matching from trusting a listing until the committed outboxes show any lost change
-// of scope, and the hold covers any longer request timeout.
+// of scope, and the hold covers any longer request timeout and the time of the lost entries.
 func (l *leader) markUncheckedScopes(outboxes []*wire.OutboxState) {
 	l.checkLostScopes()
 	for _, outbox := range outboxes {
 		if hold := outbox.Hold; hold != nil {
-			hold.IsScopeUnchecked = !l.extendForLostTimeout(hold) ||
+			hold.IsScopeUnchecked = !l.extendForLostTimeout(hold) || !hold.IsForPeer && l.awaitsLostTime() ||
 				outbox.ScopeChangedUnixNanos < hold.SinceUnixNanos && l.mayHaveLostScopes(hold.Gateway)
 			hold.IsLossKnown = l.isLossKnown(hold.Gateway)
 		}

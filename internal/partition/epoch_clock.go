@@ -28,6 +28,9 @@ const (
 	lostTimeTimeout = 5 * time.Second
 	// maxLostTimeRetryDelay bounds the doubling delay after a failed read of the archive.
 	maxLostTimeRetryDelay = 30 * time.Second
+	// maxHoldReadCount bounds the reads for which a payment hold waits while the rest of the archive can be read.
+	// A damaged segment of lost history would otherwise hold payments for good.
+	maxHoldReadCount = 10
 	// unarchivedPeriod exceeds the time by which a working archive trails the log.
 	unarchivedPeriod = 3 * time.Second
 )
@@ -48,6 +51,11 @@ type epochClock struct {
 	hasAskedArchive, hasArchiveResult bool
 	// lostUntilUnixNanos is the end of the lost history, if the archive shows that it is after the cold start's time.
 	lostUntilUnixNanos int64
+	// hasLostTime is true after a read without an error.
+	hasLostTime bool
+	// holdReadCount counts the finished reads of awaitsLostTime.
+	holdReadCount    int
+	isReadingForHold bool
 }
 
 func (p *Partition) hasFence() bool { return p.machine.GetDedup().GetFenceUnixNanos() != 0 }
@@ -171,6 +179,41 @@ func (p *Partition) receiveEpochAge(from group.NodeID, message *corepb.EpochAge)
 // findLostTime reads the archive until it succeeds, or the last of epochs has ended.
 func (p *Partition) findLostTime(epochs []*corepb.Epoch, retryDelay time.Duration) {
 	c, askerID := &p.epochClock, p.epochClock.askerID
+	p.readLostTime(epochs, func() {
+		if c.hasLostTime {
+			return
+		}
+		p.loop.PostAfter(retryDelay, func() {
+			if c.askerID == askerID {
+				p.findLostTime(epochs, min(2*retryDelay, maxLostTimeRetryDelay))
+			}
+		})
+	})
+}
+
+// awaitsLostTime reports whether a payment hold's period may still be too short. It does not wait for findLostTime's next retry.
+func (p *Partition) awaitsLostTime() bool {
+	if p.config.Archive == nil || !p.mayCorrectFence() {
+		return false
+	}
+	if !p.hasEpochClock() {
+		return true
+	}
+	c := &p.epochClock
+	if c.hasLostTime || c.holdReadCount == maxHoldReadCount {
+		// The holds are derived again with the entry that moves the fence.
+		return c.lostUntilUnixNanos > p.machine.GetFenceBase()+minClockStepNanos
+	}
+	if !c.isReadingForHold {
+		c.isReadingForHold = true
+		p.readLostTime(p.machine.GetLineage().ListEpochs(), func() { c.isReadingForHold, c.holdReadCount = false, c.holdReadCount+1 })
+	}
+	return true
+}
+
+// readLostTime reads the archive once. It calls done unless the last of epochs has ended.
+func (p *Partition) readLostTime(epochs []*corepb.Epoch, done func()) {
+	c, askerID := &p.epochClock, p.epochClock.askerID
 	p.config.Archive.RunTask(lossCheckTimeout, func(ctx context.Context) {
 		unixNanos, err := p.config.Archive.Client.FindLostTime(ctx, p.config.ID, epochs, p.config.Cluster)
 		p.loop.Post(func() {
@@ -180,16 +223,10 @@ func (p *Partition) findLostTime(epochs []*corepb.Epoch, retryDelay time.Duratio
 			if err != nil && !c.hasArchiveResult {
 				p.config.Logger.Warn("cannot compare the time of the cold start with the archive", "partition", p.config.ID, "error", err)
 			}
-			if c.hasArchiveResult = true; unixNanos != 0 {
+			if c.hasArchiveResult, c.hasLostTime = true, c.hasLostTime || err == nil; unixNanos != 0 {
 				c.lostUntilUnixNanos = max(c.lostUntilUnixNanos, unixNanos+int64(unarchivedPeriod))
 			}
-			if err != nil {
-				p.loop.PostAfter(retryDelay, func() {
-					if c.askerID == askerID {
-						p.findLostTime(epochs, min(2*retryDelay, maxLostTimeRetryDelay))
-					}
-				})
-			}
+			done()
 		})
 	})
 }

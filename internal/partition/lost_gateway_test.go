@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"github.com/nivara-health/quorate/internal/executor"
 	"github.com/nivara-health/quorate/internal/executor/simgateway"
 	"github.com/nivara-health/quorate/internal/ledger"
+	"github.com/nivara-health/quorate/internal/wire"
 )
 
 // recordGateways writes the record of a node whose config has gateways.
@@ -76,4 +78,20 @@ func TestListingWaitsForTheLongerRequestTimeoutOfLostHistory(t *testing.T) {
 	require.Equal(t, 1, c.countPayments())
 	require.True(t, c.group.getLeader().paymentHolds.isHeld(coretest.Gateway))
 	require.Len(t, c.listLostPayments(), 1)
+}
+
+func TestHoldCoversTheLostTimeAsSoonAsTheArchiveReturns(t *testing.T) {
+	c := newArchivedCluster(t)
+	c.loseCommandsWithSlowClocks(30 * time.Second)
+	lossUnixNanos := c.GetUnixNanos()
+	c.archiveErr = errors.New("outage")
+	c.RunFor(35 * time.Second)
+	c.archiveErr = nil
+	var hold *wire.PaymentHold
+	for deadline := c.GetElapsed() + 10*time.Second; hold == nil || hold.IsScopeUnchecked; c.RunFor(100 * time.Millisecond) {
+		require.Less(t, c.GetElapsed(), deadline)
+		request := &wire.Request{Operation: &wire.Request_PartitionStatus{PartitionStatus: &wire.PartitionStatusRequest{}}}
+		hold = c.call(request).GetPartitionStatus().Outboxes[0].Hold
+	}
+	require.Greater(t, hold.StatementUntilUnixNanos, lossUnixNanos)
 }
