@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -93,4 +94,23 @@ func TestNodeWithAnEarlierCatalogExecutesARequestOfALaterVersion(t *testing.T) {
 	cluster, connection, earlier := connectAfterDeployment(t)
 	cluster.Nodes[0].Catalog.Store(earlier)
 	mustSubmit(t, connection, sampleCommand)
+}
+
+func TestCommandIsRetriedDuringTheFirstDeployment(t *testing.T) {
+	cluster := servertest.StartCluster(t, 1)
+	source := cluster.Catalog.Load().GetWireCatalog().CloneVT()
+	for _, module := range source.Modules {
+		module.ActiveCodeHash = nil
+	}
+	inactive, err := catalog.Compile(source)
+	require.NoError(t, err)
+	cluster.Catalog.Store(inactive)
+	cluster.Nodes[0].Catalog.Store(inactive)
+
+	// Only a call that is retried lasts until its timeout.
+	ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
+	defer cancel()
+	_, err = newClient(t, cluster, client.Config{}).Submit(ctx, sampleCommand)
+	require.Equal(t, client.CodeUnavailable, client.GetCode(err), err)
+	require.ErrorIs(t, err, context.DeadlineExceeded)
 }

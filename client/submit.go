@@ -190,6 +190,9 @@ func (c *Client) buildWithRefresh(ctx context.Context, pending *call, text []byt
 			return newError(CodeUnavailable, "the control group has not confirmed the catalog that refuses the request: %v", err)
 		}
 		if refusal, ok := errors.AsType[*catalog.Error](err); ok {
+			if refusal.Code == wire.Code_CODE_UNAVAILABLE {
+				return newError(CodeUnavailable, "%s", refusal.Message)
+			}
 			failure = pending.convertRefusal(current, refusal)
 		}
 		return nil
