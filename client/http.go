@@ -56,7 +56,7 @@ func (c *Client) runAttempts(ctx context.Context, id CommandID, timeout time.Dur
 		}
 		history.attemptCount++
 		// An attempt that the timeout interrupted says less than the one before it.
-		if ctx.Err() == nil || history.lastFailure == nil || failure.Code != CodeUnavailable {
+		if ctx.Err() == nil || history.lastFailure == nil || failure.Code != CodeUnavailable && failure.Code != history.lastFailure.Code {
 			history.recordFailure(failure)
 		}
 		if !canRetry || !failure.Code.IsRetryable() || !delay.SleepFor(ctx, getBackoff(history.attemptCount, failure.Code)) {

@@ -84,3 +84,20 @@ func TestRestoreOntoANewArchiveNoticesAScopeThatChangesBeforeTheFirstStart(t *te
 	require.Equal(t, changedScopeText,
 		waitForLogLine(t, restored.Process, "payments are matched and resume", "lost payments are open", changedScopeText))
 }
+
+func TestRestoreKeepsAKeyRetentionThatWasLoweredAfterTheBackup(t *testing.T) {
+	const lowered = config.Duration(time.Minute)
+	l := startSingleNodeLineage(t)
+	original := l.old.Nodes[0]
+	original.Stop()
+	editGateways(t, original.ConfigPath, func(gateways []config.Gateway) []config.Gateway {
+		gateways[0].KeyRetention = lowered
+		return gateways
+	})
+	require.NoError(t, original.Start())
+	l.registerAndArchive(l.old.Client, 0)
+	original.Kill()
+	node, err := config.ReadNode(l.restoreToNode().getConfigPath())
+	require.NoError(t, err)
+	require.Equal(t, lowered, node.Cluster.Gateways[0].KeyRetention)
+}

@@ -34,7 +34,8 @@ func TestPauseInAnArchiveOutageIsInForceButNotConfirmed(t *testing.T) {
 	l.enrollEntities()
 	l.waitUntilArchived()
 	require.NoError(t, errors.Join(os.Remove(l.mountPath), os.Mkdir(l.mountPath, 0o700)))
-	runCommand(t, 1, "effects", "pause", "--timeout", "10s", "--cluster", l.old.GetClusterFilePath())
+	result := runCommand(t, 1, "effects", "pause", "--timeout", "10s", "--cluster", l.old.GetClusterFilePath())
+	require.Contains(t, result.stderr, "the archive has not recorded it")
 	for partition := range 2 {
 		l.waitForStatus(l.old.Client, partition, func(status client.PartitionStatus) bool {
 			return len(status.Outboxes) > 0 && status.Outboxes[0].Paused

@@ -70,6 +70,11 @@ func TestRetryThatALostVersionMayHaveRunIsNotRefusedAsInvalid(t *testing.T) {
 	restartAfter(t, l.old, (*localcluster.Node).CopyData, copyPath)
 	restartAfter(t, l.old, (*localcluster.Node).RollBackData, copyPath)
 	requireRefusals(t, clusterFilePath, id, client.CodeOutcomeUnknown, client.CodeOutcomeUnknown)
+	pipe := newCommand(t, "submit", "claims", "register_provider", "--file", "-", "--with-ids", "--concurrency", "1", "--cluster", clusterFilePath)
+	pipe.Stdin = strings.NewReader(strings.Repeat(fmt.Sprintf(`{"command_id": %q, "request": {}}`+"\n", id), 2))
+	output, err := pipe.Output()
+	require.Error(t, err)
+	require.Contains(t, string(output), `{"line":2,"error":{"code":"outcome_unknown"`, "the first line must not stop the pipe")
 
 	l.registerAndArchive(l.old.Client, 0)
 	l.createBackup(clusterFilePath)

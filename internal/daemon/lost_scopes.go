@@ -56,6 +56,7 @@ func (i *instance) endRemovedKeyScopes(ctx context.Context, getTopology func() *
 }
 
 // addLostScopes extends the LostScopes of each gateway in options by those of the history after cut, and lists its other gateways.
+// It also keeps a key retention that was lowered after the backup.
 func addLostScopes(ctx context.Context, archive *ledger.Archive, options *ClusterOptions, cut *backup.Cut) error {
 	sinceUnixNanos := cut.LossSinceUnixNanos - core.MaxClockSkewNanos
 	timeouts, err := archive.ListRequestTimeouts(ctx, options.Original, sinceUnixNanos)
@@ -89,7 +90,7 @@ func addLostScopes(ctx context.Context, archive *ledger.Archive, options *Cluste
 		options.Gateways[index].LostScopes = lostByName[gateway.Name]
 		delete(lostByName, gateway.Name)
 	}
-	return nil
+	return archive.LowerKeyRetentions(ctx, options.Gateways, sinceUnixNanos)
 }
 
 // appendScopesOfCut adds the scopes of the gateway name that the log and the backup's config show.

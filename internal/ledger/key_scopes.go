@@ -34,6 +34,7 @@ type KeyScopes map[string]uint64
 type gatewayRecord struct {
 	Scopes          KeyScopes                  `json:"scopes"`
 	RequestTimeouts map[string]config.Duration `json:"request_timeouts"`
+	KeyRetentions   map[string]config.Duration `json:"key_retentions"`
 }
 
 // IsLostKeyScopes reports whether name is a record that no current or retired key decrypts. Older releases skip them in a rekey.
@@ -93,11 +94,11 @@ func (a *Archive) readGatewayRecord(ctx context.Context, name recordName) (recor
 	return record, err
 }
 
-// RecordKeyScopes records that node has scopes and the request timeouts of cluster at unixNanos, unless its last record is equal.
+// RecordKeyScopes records that node has scopes and the gateway settings of cluster at unixNanos, unless its last record is equal.
 func (a *Archive) RecordKeyScopes(ctx context.Context, cluster *config.Cluster, node group.NodeID, scopes KeyScopes, unixNanos int64) error {
-	record := gatewayRecord{Scopes: scopes, RequestTimeouts: map[string]config.Duration{}}
+	record := gatewayRecord{Scopes: scopes, RequestTimeouts: map[string]config.Duration{}, KeyRetentions: map[string]config.Duration{}}
 	for _, gateway := range cluster.Gateways {
-		record.RequestTimeouts[gateway.Name] = gateway.RequestTimeout
+		record.RequestTimeouts[gateway.Name], record.KeyRetentions[gateway.Name] = gateway.RequestTimeout, gateway.KeyRetention
 	}
 	return a.writeGatewayRecord(ctx, cluster, node, record, unixNanos)
 }
@@ -127,7 +128,8 @@ func (a *Archive) writeGatewayRecord(ctx context.Context, cluster *config.Cluste
 				continue
 			}
 			last, err := pinned.readGatewayRecord(ctx, lastName)
-			if err == nil && last.Scopes != nil && maps.Equal(last.Scopes, record.Scopes) && maps.Equal(last.RequestTimeouts, record.RequestTimeouts) {
+			if err == nil && last.Scopes != nil && maps.Equal(last.Scopes, record.Scopes) &&
+				maps.Equal(last.RequestTimeouts, record.RequestTimeouts) && maps.Equal(last.KeyRetentions, record.KeyRetentions) {
 				return nil
 			}
 		}
@@ -179,4 +181,15 @@ func (a *Archive) ListRequestTimeouts(ctx context.Context, cluster *config.Clust
 		})
 	})
 	return timeouts, err
+}
+
+// LowerKeyRetentions lowers the KeyRetention of each of gateways to the shortest that a node had from sinceUnixNanos on.
+func (a *Archive) LowerKeyRetentions(ctx context.Context, gateways []config.Gateway, sinceUnixNanos int64) error {
+	return a.visitGatewayRecords(ctx, sinceUnixNanos, func(record gatewayRecord) {
+		for index, gateway := range gateways {
+			if retention := record.KeyRetentions[gateway.Name]; retention > 0 {
+				gateways[index].KeyRetention = min(gateway.KeyRetention, retention)
+			}
+		}
+	})
 }

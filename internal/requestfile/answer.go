@@ -59,7 +59,9 @@ func (a Answer) AffectsAllLines() bool {
 }
 
 // stopsJob reports whether the answer is an error that is not final for its line.
-func (a Answer) stopsJob() bool { return a.AffectsAllLines() || a.getErrorCode().IsRetryable() }
+func (a Answer) stopsJob() bool {
+	return a.AffectsAllLines() || client.GetCode(unwrapCatalogRefusal(a.Err)).IsRetryable()
+}
 
 // FormatJSON returns one line of JSON, with its line ending: the document of the HTTP API, or one with "error".
 func (a Answer) FormatJSON() (document []byte, err error) {

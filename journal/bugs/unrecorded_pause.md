@@ -9,6 +9,7 @@ An old copy of the archive and `--new-archive` lack the record too.
 
 **Fix.** The pause still commits at once, since [it must work in an archive outage](pause_refused_in_archive_outage.md). The leader holds its answer, also that of a retry, until it has written the record.
 After 1 s it answers `outcome_unknown` with the cause, so the command line, the console and HTTP callers all learn of it. `effects pause` now addresses all partitions at once: otherwise the first one's retries would delay the others' pauses.
+A model tester found that the client's timeout replaced that cause in the message, and that the console hid its Pause button while the pause had to be repeated. Both now stay.
 
 After `--new-archive` or `archive accept-gap`, no payment leaves until an operator acknowledges the unrecorded period, and that record now asks for the pause. Pausing every outbox there was not built:
 the nodes cannot know whether there was a pause, so a required `resume` would put the same question to the same operator a second time.

@@ -178,7 +178,8 @@ function createGatewayTable(api, status, allOutboxes, declaredGateways) {
       gateway, createDeliveryState(outboxes, status.partitions),
       ...COUNT_FIELDS.map((field) => formatSum(computeSum(outboxes, (outbox) => outbox[field]), isPartial)),
       api.hasRole("admin") && createGroup(
-        outboxes.filter((outbox) => outbox.paused).length < status.partitions.length && createActionButton("pause", "Pause", "Every partition stops making new calls to this gateway. Commands continue."),
+        // A pause that is in force must be repeated until the archive has recorded it.
+        createActionButton("pause", "Pause", "Every partition stops making new calls to this gateway. Commands continue."),
         (isPartial || outboxes.some((outbox) => outbox.paused)) && createActionButton("resume", "Resume", "Every partition delivers its pending intents to this gateway."),
         outboxes.some((outbox) => outbox.reconcile_since) && createActionButton("end_reconciliation", "End reconciliation",
           "Intents are then sent without a look-up first. Confirm only once every command that may have been lost has been submitted again.")),
