@@ -512,3 +512,24 @@ It found no edit that hides a bug. It ran only what the table says.
 
 It declined an intent during a hold, which [is now refused](bugs/decline_during_hold_ignores_lost_resolution.md). A model that did not write the edit finds it as strict: it requires
 the refusal, declines after the statement, and keeps every assertion on ledgers and payments. Its loop would also pass over an unrelated error of one attempt.
+
+## The edits after `cc073af`
+
+A model that wrote none of them read every edit of an existing test and simulator check, and two earlier ones. **One check of the simulator is weaker**, and one test had lost a case.
+It found no edit that hides a bug. It ran only what the table says.
+
+| Change | Verdict |
+|---|---|
+| `session_lost` is accepted for a token that names an uneven rollback's lost history (`c1354c7`) | **Weaker**, for [K14](bugs/K14.md); the answer in seed 7000459 is right. It also excused positions of a partition that had kept its epoch, and is narrowed to epochs that have ended. At `0f41240` the seed fails with the old check, and passes with the narrowed one. A position between the first copy and the epoch's kept end is still excused. |
+| `verifyTransfers` waits for the answers to all deployments (`c1354c7`) | As strict: the wait is bounded, and the manual says that a deployment goes on after its timeout. |
+| The simulated operator ignores the new error of `SupplyStatement` (`2e98617`) | As strict: the hold must still end. The partition tests require success. |
+| The expected failure `statement_payment_is_sent_again` is replaced (`2e98617`) | Stricter: its case is one of six, which also require the review and one payment after `resend`. |
+| `TestPauseIsAcceptedWhileTheArchiveBacklogIsFull` and `TestPauseIsRecordedOnceTheArchiveReturns` no longer require success (`4b54284`) | Right: that answer changed, and the changelog has the cost. The first now checks the outbox, the second still counts payments, and a new test requires the code. |
+| The expected failure `unrecorded_pause` has an old archive instead of an outage (`4b54284`) | Right. A pause in an outage that lasts until the loss **is still undone**, but is no longer confirmed. |
+| The tests of `K1` and `K5` make the original unreachable (`35071ff`) | Necessary, and the README is narrowed to match. Their assertions are unchanged, and `restore_predecessor_test.go` has the reachable original. |
+| The fixtures' restores pass `--old-node-url` (`35071ff`) | As strict. These restores do not try the addresses in a released backup. |
+| `TestLostLineageOfASingleSegmentOfAnOlderRelease` downgrades its segment, and asserts (`54cd0e4`) | Stricter, but it had lost the case of a new segment with a lineage and no marker. That is restored. The loss of both objects of a new segment still looks like a crash. |
+| The hazard tests use `assert`; the names of scope records; helpers extracted in three tests | As strict: every case and expectation is kept. |
+| The attempts at K19, K26, K29 and the second receipt | Each revert restores the code and tests exactly. |
+| Earlier: the decline in `TestReleasedClusterOpensAndContinues` (`3683f52`) | As strict, as the previous section says. |
+| Earlier: the variant that expects `hasTwoEpochs` (`cd08f8c`) | Right. With the same bounds, the model passes with the safeguard (99,766 states) and breaks that assertion without it. The search for a lost entry alone passes (115,521 states), so the first expectation was false. |

@@ -56,9 +56,10 @@ func TestLostLineageOfASingleSegmentOfAnOlderRelease(t *testing.T) {
 	p.beginEpoch(2)
 	p.runCommands(10)
 	p.applyMark(p.writeSegment())
+	require.NoError(t, p.blobs.Delete(t.Context(), "ledger/00000/markers/0000000000000002"))
+	p.requireCurrentEpoch(2)
 	segmentName := slices.Max(p.listSegmentNames())
 	p.downgradeSegment(segmentName)
-	require.NoError(t, p.blobs.Delete(t.Context(), "ledger/00000/markers/0000000000000002"))
 	p.requireCurrentEpoch(2)
 
 	require.NoError(t, p.blobs.Delete(t.Context(), secondLineageName))

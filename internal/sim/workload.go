@@ -326,7 +326,19 @@ func (w *workload) mayHaveLostSession(r *read) bool {
 // that has kept its epoch issues such tokens after the rollback too, until it halts (known issue K14).
 func (w *workload) mayNameLostHalf(token []byte) bool {
 	positions, _ := session.Decode(token) // mergeToken has checked it.
-	return w.nemesis.mayHalt() && slices.ContainsFunc(positions, w.nemesis.rollback.mayDiscardPosition)
+	return w.nemesis.mayHalt() && slices.ContainsFunc(positions, func(position session.Position) bool {
+		return w.nemesis.rollback.mayDiscardPosition(position) && w.hasEpochEnded(position)
+	})
+}
+
+// hasEpochEnded reports whether a running replica of position's partition is in a later epoch.
+func (w *workload) hasEpochEnded(position session.Position) bool {
+	for _, report := range w.listReplicas() {
+		if report.Group == position.Partition && report.Details.Epoch > position.Epoch {
+			return true
+		}
+	}
+	return false
 }
 
 func (w *workload) sendReadTo(target *machine, send sendFunc, r *read, c *client, done func(*wire.Response)) {

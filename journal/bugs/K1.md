@@ -4,7 +4,7 @@
 
 **Symptom.** On real processes, an original without its archive mount issued a receipt and paid while its restored successor served.
 
-**Cause.** The archive is the only channel from a restored cluster to its original, and an unreadable archive, an empty
+**Cause.** The archive was the only channel from a restored cluster to its original, and an unreadable archive, an empty
 mount point and a pause all counted as "no restore".
 
 ## Payments (fixed)
@@ -16,7 +16,7 @@ A restored cluster's hold, and the period that it matches, end after the lease a
 **Cost.** If no node reads the archive for 16 s, intents queue until one does. An operator who can rule out a restore sets
 `archive.assume_current_until`, which expires so that it cannot be forgotten. The lease first had 30 s, which
 lengthened the period that a statement must cover after a restore; 16 s fit into the existing waits. Each check also reads the archive's identity. The released builds need no lease, and a restore onto
-another copy of the archive fences nothing (K5).
+another copy of the archive ends no lease (K5).
 
 **Tests.** `TestOriginalWithoutItsArchivePaysNothingAfterTheMatchedPeriod` and `TestOneNodeWithTheArchiveRenewsTheLeaseOfAll` (e2e/archive_lease_test.go),
 `TestOnlyTheArchiveOrAnOperatorRenewsTheLease` and `TestSharedArchiveLeaseEndsOnTime`.

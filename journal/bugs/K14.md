@@ -30,4 +30,4 @@ It failed at `0f41240`, as the only one of 800, and is this bug. Partition 1 beg
 session a token with index 232 of partition 1's old epoch. That session's next read on partition 1 got `session_lost`, which is the right answer.
 
 The check was wrong: it judged by the time at which a token was received whether it could name discarded history. After an uneven rollback it now also reads the token, and accepts `session_lost` if a
-position is of an old epoch and was committed after the first copy. With that change alone, the seed passes at `0f41240`.
+position is of an epoch that has ended, and was committed after the first copy. With that change alone, the seed passes at `0f41240`.

@@ -7,8 +7,8 @@
 **Fix.** The main package is refused like any other, unless it has `//quorate:allow-reset main`. The analysis also reports two forms that are usual there: a variable of `init` that a handler
 captures, and the receiver of a handler that is a method.
 
-**Cost and limits.** A module that uses a package-level variable as scratch space needs the directive. The analysis still does not follow pointers through the heap or reflection; the replay
-of tests covers those. Artifacts that are already built are not analyzed.
+**Cost and limits.** A module that uses a package-level variable as scratch space needs the directive. The analysis [does not follow every pointer](library_write_passes_build.md); the replay
+of tests covers the others. Artifacts that are already built are not analyzed.
 
 **Test.** `TestBuildRefusesStateOfTheMainPackageWithoutATest` in `internal/modulebuild` failed before the fix.
 The second release's `quorate module build` accepted a new project with an untested counter, and today's refuses it.

@@ -11,7 +11,7 @@ partition never archived again, and refused commands at the backlog limit.
 Letting `cluster create` write the identity was rejected: its machine need not reach the archive, and configs may be
 edited before the first start.
 
-**Cost.** Archiving begins only once most founding nodes have started. Nodes on one machine share their mount point, so
+**Cost.** The cluster [is founded](restored_bootstrap_markers.md) only once most founding nodes have reached one location. Nodes on one machine share their mount point, so
 a mount that all of them lack is still not noticed.
 
 **Test.** `TestOneEmptyMountPointDoesNotBecomeAnArchive` fails without the fix. The script passes.

@@ -8,6 +8,6 @@
 
 **Fix.** Operations on a gateway are exempt from that limit.
 
-**Cost.** Each adds a leaf to the backlog.
+**Cost.** Each adds a leaf to the backlog. The pause is in force, but [is not confirmed](unrecorded_pause.md) until the archive records it.
 
 **Test.** `TestPauseIsAcceptedWhileTheArchiveBacklogIsFull` fails without the fix. The script now has 0 later payments.

@@ -8,6 +8,6 @@
 
 **Fix.** A check begins in every interval, whether or not earlier ones have ended.
 
-**Cost.** An original whose checks all fail during the restored nodes' wait is K1.
+**Cost.** An original whose checks all fail during the restored nodes' wait, and which they cannot reach, is K1.
 
 **Test.** `TestStalledCheckDoesNotDelayTheStop` fails without the fix. The script passes.
