@@ -44,7 +44,11 @@ func (q *SendQueue) discardSends(target string) Result {
 
 // GetDiscardTime returns the time of the last discard of target, or 0. Check Err afterwards.
 func (q *SendQueue) GetDiscardTime(target string) int64 {
-	if stored := q.store.Get(makeDiscardKey(target)); len(stored) == 8 {
+	return decodeDiscardTime(q.store.Get(makeDiscardKey(target)))
+}
+
+func decodeDiscardTime(stored []byte) int64 {
+	if len(stored) == 8 {
 		return int64(binary.BigEndian.Uint64(stored))
 	}
 	return 0
@@ -69,6 +73,11 @@ func (q *SendQueue) isDiscarded(command *wire.Command, sinceUnixNanos int64) boo
 		unixNanos := q.GetDiscardTime(marked)
 		return unixNanos != 0 && sinceUnixNanos <= unixNanos
 	})
+}
+
+// MayAcceptDiscard is false if target names one send, which has not failed or no longer exists. Check Err afterwards.
+func (q *SendQueue) MayAcceptDiscard(target string) bool {
+	return q.checkDiscard(target).Code != wire.Code_CODE_NOT_FOUND
 }
 
 // checkDiscard returns the refusal of a discard of target, or the zero Result.

@@ -20,7 +20,7 @@ const (
 	maxRecordReaderCount = 32
 )
 
-// Resolution says that an operator may have resolved an intent as applied or declined.
+// Resolution says that an operator may have resolved an intent as applied or declined, or discarded sends.
 type Resolution struct {
 	Partition group.ID `json:"partition"`
 	// Gateway and Key are empty if the archive has lost earlier records, so that any intent may have been resolved.
@@ -28,6 +28,10 @@ type Resolution struct {
 	Key     string `json:"key,omitempty"`
 	// AppliedBody is the intent's payload as JSON if the outcome is applied, and otherwise empty.
 	AppliedBody string `json:"applied_body,omitempty"`
+	// DiscardID is set if an operation with that hexadecimal ID discards the sends to the target Key.
+	DiscardID string `json:"discard_id,omitempty"`
+	// PreviousDiscardUnixNanos is the time of the target's last discard when this one was recorded, or 0.
+	PreviousDiscardUnixNanos int64 `json:"previous_discard_unix_nanos,omitempty"`
 }
 
 func getResolutionTimePrefix(unixNanos int64) string {

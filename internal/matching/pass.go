@@ -47,6 +47,8 @@ type pass struct {
 	isOtherGatewayHeld bool
 	// resolutions are the archive's records of the period, for all gateways.
 	resolutions []ledger.Resolution
+	// lostDiscardTargets are those of the period's discards that a partition lacks.
+	lostDiscardTargets []string
 	// pauseTimes has the time of the last recorded pause that applies to each partition.
 	pauseTimes map[group.ID]int64
 	// recordedGateways has the gateways that the archive records in the period, as its keys.

@@ -21,8 +21,10 @@ const (
 		"if it was paid, add it to a statement for 'quorate effects match', and otherwise acknowledge it"
 )
 
-// readArchive sets p.resolutions and p.recordedGateways.
-func (p *pass) readArchive(done func(error)) { runSteps(done, p.readResolutions, p.readGateways) }
+// readArchive sets p.resolutions, p.lostDiscardTargets and p.recordedGateways.
+func (p *pass) readArchive(done func(error)) {
+	runSteps(done, p.readResolutions, p.findLostDiscards, p.readGateways)
+}
 
 func (p *pass) readResolutions(done func(error)) {
 	readArchiveRecords(p, "operators' resolutions", &p.resolutions, done, func(ctx context.Context, sinceUnixNanos int64) ([]ledger.Resolution, error) {

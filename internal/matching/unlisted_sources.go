@@ -56,6 +56,9 @@ func (r *listingReader) addUnlistedSources() {
 	addSource := func(name, detail string) {
 		r.kept[fmt.Sprintf("%s@%d", name, slices.Max(r.epochs))] = &candidate{body: []byte("{}"), operatorDetail: detail}
 	}
+	for _, target := range r.lostDiscardTargets {
+		addSource("discard:"+target, lostDiscardDetail)
+	}
 	for _, name := range r.listLostGateways() {
 		addSource("gateway:"+name, fmt.Sprintf(lostGatewayDetail, name))
 	}

@@ -103,7 +103,7 @@ func (o *operator) operateHold(hold *wire.PaymentHold) {
 	step := &wire.LostPaymentAcknowledgement{Overrides: true}
 	for _, payment := range o.verifier.listLostPayments() {
 		if payment.State == wire.LostPaymentState_LOST_PAYMENT_STATE_OPEN &&
-			strings.HasSuffix(payment.Detail, "has no lost-payment handler") {
+			(strings.HasSuffix(payment.Detail, "has no lost-payment handler") || strings.HasPrefix(payment.Key, "discard:")) {
 			o.counts[counterLostOverridden]++
 			step.Keys = append(step.Keys, payment.Key)
 		}

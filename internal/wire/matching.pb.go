@@ -141,6 +141,8 @@ const (
 	// The pending intents, and then the others.
 	MatchingScanKind_MATCHING_SCAN_KIND_INTENTS       MatchingScanKind = 1
 	MatchingScanKind_MATCHING_SCAN_KIND_LOST_PAYMENTS MatchingScanKind = 2
+	// The last discard of each target of sends. From protocol 3.
+	MatchingScanKind_MATCHING_SCAN_KIND_DISCARDS MatchingScanKind = 3
 )
 
 // Enum value maps for MatchingScanKind.
@@ -149,11 +151,13 @@ var (
 		0: "MATCHING_SCAN_KIND_KEYS",
 		1: "MATCHING_SCAN_KIND_INTENTS",
 		2: "MATCHING_SCAN_KIND_LOST_PAYMENTS",
+		3: "MATCHING_SCAN_KIND_DISCARDS",
 	}
 	MatchingScanKind_value = map[string]int32{
 		"MATCHING_SCAN_KIND_KEYS":          0,
 		"MATCHING_SCAN_KIND_INTENTS":       1,
 		"MATCHING_SCAN_KIND_LOST_PAYMENTS": 2,
+		"MATCHING_SCAN_KIND_DISCARDS":      3,
 	}
 )
 
@@ -1471,10 +1475,11 @@ func (x *MatchingScan) GetCursor() []byte {
 type MatchingPage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty on the last page.
-	NextCursor    []byte           `protobuf:"bytes,1,opt,name=next_cursor,json=nextCursor,proto3" json:"next_cursor,omitempty"`
-	Keys          []string         `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
-	Intents       []*ScannedIntent `protobuf:"bytes,3,rep,name=intents,proto3" json:"intents,omitempty"`
-	LostPayments  []*LostPayment   `protobuf:"bytes,4,rep,name=lost_payments,json=lostPayments,proto3" json:"lost_payments,omitempty"`
+	NextCursor    []byte            `protobuf:"bytes,1,opt,name=next_cursor,json=nextCursor,proto3" json:"next_cursor,omitempty"`
+	Keys          []string          `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
+	Intents       []*ScannedIntent  `protobuf:"bytes,3,rep,name=intents,proto3" json:"intents,omitempty"`
+	LostPayments  []*LostPayment    `protobuf:"bytes,4,rep,name=lost_payments,json=lostPayments,proto3" json:"lost_payments,omitempty"`
+	Discards      []*ScannedDiscard `protobuf:"bytes,5,rep,name=discards,proto3" json:"discards,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1537,6 +1542,65 @@ func (x *MatchingPage) GetLostPayments() []*LostPayment {
 	return nil
 }
 
+func (x *MatchingPage) GetDiscards() []*ScannedDiscard {
+	if x != nil {
+		return x.Discards
+	}
+	return nil
+}
+
+type ScannedDiscard struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Target        string                 `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
+	UnixNanos     int64                  `protobuf:"varint,2,opt,name=unix_nanos,json=unixNanos,proto3" json:"unix_nanos,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ScannedDiscard) Reset() {
+	*x = ScannedDiscard{}
+	mi := &file_internal_wire_matching_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ScannedDiscard) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ScannedDiscard) ProtoMessage() {}
+
+func (x *ScannedDiscard) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_matching_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ScannedDiscard.ProtoReflect.Descriptor instead.
+func (*ScannedDiscard) Descriptor() ([]byte, []int) {
+	return file_internal_wire_matching_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *ScannedDiscard) GetTarget() string {
+	if x != nil {
+		return x.Target
+	}
+	return ""
+}
+
+func (x *ScannedDiscard) GetUnixNanos() int64 {
+	if x != nil {
+		return x.UnixNanos
+	}
+	return 0
+}
+
 type ScannedIntent struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Sequence uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
@@ -1552,7 +1616,7 @@ type ScannedIntent struct {
 
 func (x *ScannedIntent) Reset() {
 	*x = ScannedIntent{}
-	mi := &file_internal_wire_matching_proto_msgTypes[16]
+	mi := &file_internal_wire_matching_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1564,7 +1628,7 @@ func (x *ScannedIntent) String() string {
 func (*ScannedIntent) ProtoMessage() {}
 
 func (x *ScannedIntent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_matching_proto_msgTypes[16]
+	mi := &file_internal_wire_matching_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1577,7 +1641,7 @@ func (x *ScannedIntent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScannedIntent.ProtoReflect.Descriptor instead.
 func (*ScannedIntent) Descriptor() ([]byte, []int) {
-	return file_internal_wire_matching_proto_rawDescGZIP(), []int{16}
+	return file_internal_wire_matching_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ScannedIntent) GetSequence() uint64 {
@@ -1726,13 +1790,18 @@ const file_internal_wire_matching_proto_rawDesc = "" +
 	"\rdeclines_held\x18\x03 \x01(\bR\fdeclinesHeld\"X\n" +
 	"\fMatchingScan\x120\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1c.quorate.v1.MatchingScanKindR\x04kind\x12\x16\n" +
-	"\x06cursor\x18\x02 \x01(\fR\x06cursor\"\xb6\x01\n" +
+	"\x06cursor\x18\x02 \x01(\fR\x06cursor\"\xee\x01\n" +
 	"\fMatchingPage\x12\x1f\n" +
 	"\vnext_cursor\x18\x01 \x01(\fR\n" +
 	"nextCursor\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\tR\x04keys\x123\n" +
 	"\aintents\x18\x03 \x03(\v2\x19.quorate.v1.ScannedIntentR\aintents\x12<\n" +
-	"\rlost_payments\x18\x04 \x03(\v2\x17.quorate.v1.LostPaymentR\flostPayments\"\xb6\x01\n" +
+	"\rlost_payments\x18\x04 \x03(\v2\x17.quorate.v1.LostPaymentR\flostPayments\x126\n" +
+	"\bdiscards\x18\x05 \x03(\v2\x1a.quorate.v1.ScannedDiscardR\bdiscards\"G\n" +
+	"\x0eScannedDiscard\x12\x16\n" +
+	"\x06target\x18\x01 \x01(\tR\x06target\x12\x1d\n" +
+	"\n" +
+	"unix_nanos\x18\x02 \x01(\x03R\tunixNanos\"\xb6\x01\n" +
 	"\rScannedIntent\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x16\n" +
@@ -1750,11 +1819,12 @@ const file_internal_wire_matching_proto_rawDesc = "" +
 	"\x1cINTENT_MARK_KIND_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15INTENT_MARK_KIND_PAID\x10\x01\x12\x1d\n" +
 	"\x19INTENT_MARK_KIND_RESOLVED\x10\x02\x12!\n" +
-	"\x1dINTENT_MARK_KIND_SAME_SUBJECT\x10\x03*u\n" +
+	"\x1dINTENT_MARK_KIND_SAME_SUBJECT\x10\x03*\x96\x01\n" +
 	"\x10MatchingScanKind\x12\x1b\n" +
 	"\x17MATCHING_SCAN_KIND_KEYS\x10\x00\x12\x1e\n" +
 	"\x1aMATCHING_SCAN_KIND_INTENTS\x10\x01\x12$\n" +
-	" MATCHING_SCAN_KIND_LOST_PAYMENTS\x10\x02B0Z.github.com/nivara-health/quorate/internal/wireb\x06proto3"
+	" MATCHING_SCAN_KIND_LOST_PAYMENTS\x10\x02\x12\x1f\n" +
+	"\x1bMATCHING_SCAN_KIND_DISCARDS\x10\x03B0Z.github.com/nivara-health/quorate/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_matching_proto_rawDescOnce sync.Once
@@ -1769,7 +1839,7 @@ func file_internal_wire_matching_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_matching_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_wire_matching_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_internal_wire_matching_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_internal_wire_matching_proto_goTypes = []any{
 	(LostPaymentState)(0),              // 0: quorate.v1.LostPaymentState
 	(IntentMarkKind)(0),                // 1: quorate.v1.IntentMarkKind
@@ -1790,7 +1860,8 @@ var file_internal_wire_matching_proto_goTypes = []any{
 	(*LostPaymentAcknowledgement)(nil), // 16: quorate.v1.LostPaymentAcknowledgement
 	(*MatchingScan)(nil),               // 17: quorate.v1.MatchingScan
 	(*MatchingPage)(nil),               // 18: quorate.v1.MatchingPage
-	(*ScannedIntent)(nil),              // 19: quorate.v1.ScannedIntent
+	(*ScannedDiscard)(nil),             // 19: quorate.v1.ScannedDiscard
+	(*ScannedIntent)(nil),              // 20: quorate.v1.ScannedIntent
 }
 var file_internal_wire_matching_proto_depIdxs = []int32{
 	10, // 0: quorate.v1.MatchingState.marks:type_name -> quorate.v1.IntentMarkState
@@ -1807,15 +1878,16 @@ var file_internal_wire_matching_proto_depIdxs = []int32{
 	12, // 11: quorate.v1.MatchingStep.reopen:type_name -> quorate.v1.LostPaymentList
 	9,  // 12: quorate.v1.MatchingStep.mark:type_name -> quorate.v1.IntentMarkList
 	5,  // 13: quorate.v1.LostPaymentList.payments:type_name -> quorate.v1.LostPayment
-	19, // 14: quorate.v1.HeldIntentList.intents:type_name -> quorate.v1.ScannedIntent
+	20, // 14: quorate.v1.HeldIntentList.intents:type_name -> quorate.v1.ScannedIntent
 	2,  // 15: quorate.v1.MatchingScan.kind:type_name -> quorate.v1.MatchingScanKind
-	19, // 16: quorate.v1.MatchingPage.intents:type_name -> quorate.v1.ScannedIntent
+	20, // 16: quorate.v1.MatchingPage.intents:type_name -> quorate.v1.ScannedIntent
 	5,  // 17: quorate.v1.MatchingPage.lost_payments:type_name -> quorate.v1.LostPayment
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	19, // 18: quorate.v1.MatchingPage.discards:type_name -> quorate.v1.ScannedDiscard
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_matching_proto_init() }
@@ -1839,7 +1911,7 @@ func file_internal_wire_matching_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_matching_proto_rawDesc), len(file_internal_wire_matching_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -7,12 +7,19 @@ The operator acknowledges `unrecorded-period` without adding the payment to a st
 
 **Cause.** The review of unknown resolutions covers the intents from before the restore and those of its timers, sends and callbacks. This intent is newer.
 
-**Why it is open.** The gateway answers `not_found` for a refused key and omits it from the listing, and the backup and the new archive have no trace of it.
-A resubmission with a new command ID is therefore equal to a first submission, which must be paid, at any time after the restore.
+**What is fixed.** The hold waits for an operator, and a key that the operator then [lists in a statement](statement_payment_is_sent_again.md) is never sent unaided, whenever it is emitted.
+
+**Why no fix exists for the rest.** Take one backup, and two executions that lose their disks and archive at the same time:
+
+1. No command follows the backup. After the restore, a client submits command C for the first time. Its intent must be paid.
+2. C follows the backup, the gateway refuses its key, and an operator resolves it. After the restore, a client submits C with a new ID. Its intent must not be sent.
+
+The nodes read the backup, the new archive, the request, the operator's acknowledgement and the gateway, which answers `not_found` for a refused key and omits it from the listing.
+All are equal in both executions, and C can come at any time. So the nodes act alike in both, and are wrong in one.
 
 | Option | Result |
 |---|---|
 | Review every intent after such a restore | Not built. No time bounds a resubmission, so no intent would be sent unaided again. |
-| Review the intents of commands whose IDs precede the restore | Not built. It misses a resubmission with a new ID. |
+| Review the intents of commands whose IDs precede the restore | It would change nothing: such a command is already `too_old`. |
 
 **Test.** `TestResubmittedKeyWhoseResolutionANewArchiveLacksIsNotSent` in `internal/partition` is the expected failure.
