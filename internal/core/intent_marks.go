@@ -68,14 +68,15 @@ func (o *OutboxTable) readMark(gateway, key string) *wire.IntentMark {
 	return mark
 }
 
-// findGatewayMark returns the mark that gateway, whose state is marks, has for the key or else the subject of intent, or nil.
+// findGatewayMark returns the mark that gateway, whose state is marks, has for the key and the subject of intent, or nil.
 func (o *OutboxTable) findGatewayMark(intent *wire.Intent, gateway string, marks *wire.IntentMarkState) *wire.IntentMark {
 	mark := o.readMark(gateway, intent.Key)
 	// Under the lost payment's own key, the gateway recognizes the repeat.
+	isKeyPaid := mark.Kind == wire.IntentMarkKind_INTENT_MARK_KIND_PAID || mark.SinceUnixNanos != 0
 	for _, subject := range marks.Subjects {
-		if mark.Kind == wire.IntentMarkKind_INTENT_MARK_KIND_UNSPECIFIED && subject.Effect == intent.Effect {
+		if !isKeyPaid && subject.Effect == intent.Effect {
 			if body, err := o.EncodePayload(intent); err == nil && o.modules.getVersion(intent.CodeHash).Manifest.Module == subject.Module {
-				mark = o.readMark(gateway, subject.MakeMarkKey(body))
+				mark.Kind = max(mark.Kind, o.readMark(gateway, subject.MakeMarkKey(body)).Kind)
 			}
 		}
 	}

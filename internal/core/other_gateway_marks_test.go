@@ -47,3 +47,13 @@ func TestSameSubjectMarkHidesNoReasonOfTheKey(t *testing.T) {
 		require.Equal(t, sameSubjectReason+"; "+expectedReason, intent.ReviewReason)
 	}
 }
+
+func TestResolvedKeyDoesNotHideAPaymentOfItsSubject(t *testing.T) {
+	c, intent := newClusterWithIntent(t)
+	subject := &wire.PaymentSubject{Module: "script", Effect: "payout", Fields: []string{"id"}}
+	c.applyMarkList(intent.Gateway, &wire.IntentMarkList{Subjects: []*wire.PaymentSubject{subject}, Marks: []*wire.IntentMark{
+		{Key: intent.Key, Kind: wire.IntentMarkKind_INTENT_MARK_KIND_RESOLVED},
+		{Key: subject.MakeMarkKey([]byte("{}")), Kind: wire.IntentMarkKind_INTENT_MARK_KIND_SAME_SUBJECT},
+	}})
+	require.Equal(t, sameSubjectReason, c.partitions[0].GetOutboxes().findResendConflict(intent))
+}

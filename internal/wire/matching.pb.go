@@ -86,7 +86,7 @@ const (
 	IntentMarkKind_INTENT_MARK_KIND_PAID IntentMarkKind = 1
 	// An operator may have resolved the key. The intent needs review unless a look-up finds it.
 	IntentMarkKind_INTENT_MARK_KIND_RESOLVED IntentMarkKind = 2
-	// It has paid for the same subject. The intent needs review likewise, unless its key has a mark.
+	// It has paid for the same subject. The intent needs review likewise, unless its key was paid.
 	IntentMarkKind_INTENT_MARK_KIND_SAME_SUBJECT IntentMarkKind = 3
 )
 
