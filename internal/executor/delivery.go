@@ -187,6 +187,9 @@ func (w *window) handleVerdict(d *delivery, result *verdict) {
 	case result.signal == signalFailure && w.limiter.isOutageLikely():
 		// A gateway that refuses every body has an outage.
 		w.retryDelivery(d, result)
+	case result.outcome == wire.EffectOutcome_EFFECT_OUTCOME_DECLINED && d.reviewReason != "":
+		// Lost history may have paid by other means, which the module would repeat after a decline.
+		w.requestReview(d, d.reviewReason)
 	case result.outcome != wire.EffectOutcome_EFFECT_OUTCOME_UNSPECIFIED:
 		w.resolveDelivery(d, result)
 	case result.isCancelled:

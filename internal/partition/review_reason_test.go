@@ -2,12 +2,14 @@ package partition
 
 import (
 	"fmt"
+	"net/http"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/nivara-health/quorate/internal/core/coretest"
+	"github.com/nivara-health/quorate/internal/executor"
 	"github.com/nivara-health/quorate/internal/ledger"
 	"github.com/nivara-health/quorate/internal/wire"
 )
@@ -75,4 +77,20 @@ func TestFirstDeclineIsRefusedIfMatchingHasAddedAReason(t *testing.T) {
 	c.RunFor(time.Second)
 	require.EqualValues(t, 1, c.getOutbox().NeedsReviewCount)
 	require.Equal(t, wire.Code_CODE_OK, c.resolveFirstIntent(decline.Action))
+}
+
+func TestDeclineThatALookupFindsDoesNotOverrideALostResolution(t *testing.T) {
+	c := newMatchedCluster(t)
+	entryCount := c.emitRefusedIntent()
+	require.Equal(t, wire.Code_CODE_OK, c.resolveFirstIntent(wire.EffectAction_EFFECT_ACTION_RESOLVE_APPLIED))
+	c.gateway.InterceptCall = func(call executor.Call) *executor.Reply {
+		if call.ListQuery != "" {
+			return nil
+		}
+		const format = `{"idempotency_key": %q, "status": "declined", "body": %s}`
+		return &executor.Reply{Status: http.StatusOK, Body: fmt.Appendf(nil, format, call.Key, c.gateway.Log.Calls[0].Body)}
+	}
+	c.loseHistory(entryCount)
+	require.Zero(t, c.getOutbox().DeclinedCount)
+	require.Contains(t, c.listParkedIntents()[0].Detail, "resolved it in lost history")
 }

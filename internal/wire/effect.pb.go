@@ -247,7 +247,7 @@ type Intent struct {
 	ResendLeafIndex uint64 `protobuf:"varint,22,opt,name=resend_leaf_index,json=resendLeafIndex,proto3" json:"resend_leaf_index,omitempty"`
 	// From protocol 3. Empty if a client's command emitted the intent outside an ended reconciliation.
 	CausePeriods []*CausePeriod `protobuf:"bytes,24,rep,name=cause_periods,json=causePeriods,proto3" json:"cause_periods,omitempty"`
-	// Why the intent needs review unless a look-up finds it. Stored only by a resend that precedes that review.
+	// Why the intent needs review unless a look-up finds it applied. Stored only by a resend that precedes that review.
 	ReviewReason  string `protobuf:"bytes,25,opt,name=review_reason,json=reviewReason,proto3" json:"review_reason,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

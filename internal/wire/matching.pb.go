@@ -84,7 +84,7 @@ const (
 	IntentMarkKind_INTENT_MARK_KIND_UNSPECIFIED IntentMarkKind = 0
 	// It has paid under the key. The intent is under reconciliation.
 	IntentMarkKind_INTENT_MARK_KIND_PAID IntentMarkKind = 1
-	// An operator may have resolved the key. The intent needs review unless a look-up finds it.
+	// An operator may have resolved the key. The intent needs review unless a look-up finds it applied.
 	IntentMarkKind_INTENT_MARK_KIND_RESOLVED IntentMarkKind = 2
 	// It has paid for the same subject. The intent needs review likewise, unless its key was paid.
 	IntentMarkKind_INTENT_MARK_KIND_SAME_SUBJECT IntentMarkKind = 3
@@ -683,7 +683,7 @@ type IntentMark struct {
 	Kind IntentMarkKind `protobuf:"varint,2,opt,name=kind,proto3,enum=quorate.v1.IntentMarkKind" json:"kind,omitempty"`
 	// The start of the loss in which the key was paid, or 0.
 	SinceUnixNanos int64 `protobuf:"varint,3,opt,name=since_unix_nanos,json=sinceUnixNanos,proto3" json:"since_unix_nanos,omitempty"`
-	// An operator's statement lists the key. The gateway may not know it, so the intent needs review unless a look-up finds it.
+	// An operator's statement lists the key. The gateway may not know it, so the intent needs review unless a look-up finds it applied.
 	IsInStatement bool `protobuf:"varint,4,opt,name=is_in_statement,json=isInStatement,proto3" json:"is_in_statement,omitempty"`
 	// The key has had INTENT_MARK_KIND_RESOLVED, which a greater kind must not hide. Set only in the store.
 	IsResolved bool `protobuf:"varint,5,opt,name=is_resolved,json=isResolved,proto3" json:"is_resolved,omitempty"`
