@@ -10,8 +10,8 @@ Replicas do not diverge, since each resets the variable.
 **Fix.** A standard method now counts as a write to its receiver unless it is a known reader, and output parameters are recognized (`hazard/standard.go`). Aliases are followed through
 declarations, assignments, `range`, type switches, conversions, fields, copies of structs, results of functions and method values (`hazard/aliases.go`). Sends and receives on a channel are writes.
 
-**Cost and limits.** Such modules no longer build without `//quorate:allow-reset`. Branches are ignored, so a variable that has once referred to package state always counts as doing so.
-A module that computes with `shopspring/decimal`, `cockroachdb/apd`, `go-money` and `x/text` still builds. A pointer that passes through a local collection, a function value or reflection
+**Cost and limits.** Such modules no longer build without `//quorate:allow-reset`. Conditions are not evaluated, so a variable that may refer to package state counts as doing so.
+A module that computes with `shopspring/decimal`, `cockroachdb/apd`, `go-money` and `x/text` still builds. A pointer that a callee stores in its argument, or that passes through a function value or reflection,
 is still left to the replay of tests.
 
 **Tests.** `TestFindReportsWritesByTheStandardLibrary` and `TestFindReportsWritesThroughAliases` in `internal/modulebuild/hazard`. 35 of their sources fail without the fix. The module above is now refused.

@@ -1,6 +1,6 @@
 package hazard
 
-// This file finds the variables from which an expression is reached. It reads assignments in source order, and ignores branches.
+// This file finds the variables from which some memory is reached. It reads assignments in source order, and assumes that any branch may run.
 
 import (
 	"go/ast"
@@ -9,214 +9,225 @@ import (
 	"slices"
 )
 
-// root is a variable from which some memory is reached.
+// maxPathCount bounds the roots of one variable in a set.
+const maxPathCount = 32
+
+// root is the memory at path of variable. The path of a package-level variable is empty, since all its memory is package state.
 type root struct {
 	variable *types.Var
-	// isIndirect is true if a copy of variable shares that memory.
-	isIndirect bool
+	path     accessPath
 }
 
-// aliasKey identifies a local variable by its declaration or, if field is not empty, a field of it.
-type aliasKey struct {
-	declaration token.Pos
-	field       string
-}
-
-// resultKey identifies a result of an analyzed function.
-type resultKey struct {
-	function *function
-	index    int
+// aliasQuery identifies the memory at path of an expression or, if that is nil, of the function's result at resultIndex.
+type aliasQuery struct {
+	expression  ast.Expr
+	resultIndex int
+	path        accessPath
 }
 
 // aliasTable resolves the expressions of one piece of code.
 type aliasTable struct {
 	*analysis
 	owner *Package
-	// aliases gives the roots of the memory to which a local variable refers.
-	aliases map[aliasKey][]root
+	// bindings is indexed by the position of a variable's declaration.
+	bindings map[token.Pos][]binding
+	cache    map[aliasQuery][]root
+}
+
+func (a *analysis) getAliasTable(owner *Package, code ast.Node) *aliasTable {
+	if a.aliasTables[code] == nil {
+		a.aliasTables[code] = &aliasTable{a, owner, map[token.Pos][]binding{}, map[aliasQuery][]root{}}
+		ast.PreorderStack(code, nil, a.aliasTables[code].recordBindings)
+	}
+	return a.aliasTables[code]
 }
 
 func mergeRoots(roots, added []root) []root {
 	for _, current := range added {
-		if !slices.Contains(roots, current) {
+		pathCount := 0
+		for _, known := range roots {
+			if known.variable == current.variable {
+				pathCount++
+			}
+		}
+		if pathCount < maxPathCount && !slices.Contains(roots, current) {
 			roots = append(slices.Clip(roots), current)
 		}
 	}
 	return roots
 }
 
-func (t *aliasTable) recordAliases(node ast.Node) {
-	switch node := node.(type) {
-	case *ast.AssignStmt:
-		for index, target := range node.Lhs {
-			t.recordAssignment(target, node.Rhs, index)
-		}
-	case *ast.ValueSpec:
-		for index, name := range node.Names {
-			t.recordAssignment(name, node.Values, index)
-		}
-	case *ast.RangeStmt:
-		t.recordAlias(node.Key, t.findRoots(node.X, true))
-		t.recordAlias(node.Value, t.findRoots(node.X, true))
+// resolveOnce caches the result of resolve. A recursive query has no roots.
+func (t *aliasTable) resolveOnce(query aliasQuery, resolve func(accessPath) []root) []root {
+	query.path = query.path.truncateSteps()
+	if _, isCached := t.cache[query]; !isCached {
+		t.cache[query] = nil
+		t.cache[query] = resolve(query.path)
 	}
+	return t.cache[query]
 }
 
-func (t *aliasTable) recordAssignment(target ast.Expr, values []ast.Expr, index int) {
-	t.recordAlias(target, t.findValueRoots(values, index))
-	if index >= len(values) {
-		return
-	}
-	value := values[index]
-	if address, isUnary := value.(*ast.UnaryExpr); isUnary {
-		value = address.X
-	}
-	if literal, isLiteral := value.(*ast.CompositeLit); isLiteral {
-		for _, element := range literal.Elts {
-			if pair, isPair := element.(*ast.KeyValueExpr); isPair && getName(pair.Key) != nil {
-				t.recordAlias(&ast.SelectorExpr{X: target, Sel: getName(pair.Key)}, t.findRoots(pair.Value, true))
-			}
-		}
-	}
-}
-
-func (t *aliasTable) recordAlias(target ast.Expr, roots []root) {
-	if key := t.getAliasKey(target); key.declaration.IsValid() {
-		t.aliases[key] = mergeRoots(t.aliases[key], roots)
-	}
-}
-
-// getAliasKey returns a key without a declaration unless expression is a local variable or a field of one.
-func (t *aliasTable) getAliasKey(expression ast.Expr) (key aliasKey) {
-	if selector, isSelector := expression.(*ast.SelectorExpr); isSelector {
-		expression, key.field = selector.X, selector.Sel.Name
-	}
-	if name, isName := expression.(*ast.Ident); isName {
-		// The variable of a type switch has no object of its own.
-		if object := t.owner.Info.ObjectOf(name); object == nil {
-			key.declaration = name.Pos()
-		} else if !isPackageLevel(object) {
-			key.declaration = object.Pos()
-		}
-	}
-	return key
-}
-
-// findValueRoots returns the roots of what the value at index refers to. One expression may supply all values.
-func (t *aliasTable) findValueRoots(values []ast.Expr, index int) []root {
-	if len(values) == 1 {
-		if call, isCall := ast.Unparen(values[0]).(*ast.CallExpr); isCall {
-			return t.findResultRoots(call, index)
-		}
-	}
-	if index >= len(values) {
+// findRoots returns the roots of the memory at path of expression, which may be nil.
+func (t *aliasTable) findRoots(expression ast.Expr, path accessPath) []root {
+	if path.isIndirect() && !containsReference(t.owner.Info.TypeOf(expression)) {
 		return nil
 	}
-	return t.findRoots(values[index], true)
+	return t.resolveOnce(aliasQuery{expression: expression, path: path}, func(path accessPath) []root { return t.resolveExpression(expression, path) })
 }
 
-// findRoots returns the roots of expression or, if isIndirect, of what it refers to.
-func (t *aliasTable) findRoots(expression ast.Expr, isIndirect bool) []root {
-	if isIndirect && !containsReference(t.owner.Info.TypeOf(expression)) {
+// findSharedRoots is findRoots for a copy of expression.
+func (t *aliasTable) findSharedRoots(expression ast.Expr, path accessPath) []root {
+	if !path.isIndirect() {
 		return nil
 	}
-	var operand ast.Expr
+	return t.findRoots(expression, path)
+}
+
+func (t *aliasTable) resolveExpression(expression ast.Expr, path accessPath) []root {
+	info := t.owner.Info
 	switch expression := ast.Unparen(expression).(type) {
 	case *ast.Ident:
-		variable, _ := t.owner.Info.Uses[expression].(*types.Var)
-		return t.findVariableRoots(variable, isIndirect)
+		variable, _ := info.Uses[expression].(*types.Var)
+		return t.findVariableRoots(variable, path, expression.Pos())
 	case *ast.SelectorExpr:
-		if object := t.owner.Info.Uses[expression.Sel]; object != nil && isPackageLevel(object) {
-			return t.findRoots(expression.Sel, isIndirect)
+		if object := info.Uses[expression.Sel]; object != nil && isPackageLevel(object) {
+			return t.findRoots(expression.Sel, path)
 		}
-		if roots, isAssigned := t.aliases[t.getAliasKey(expression)]; isAssigned && isIndirect {
-			return roots
-		}
-		operand = expression.X
+		return t.findRoots(expression.X, t.owner.extendBySelector(expression, path))
 	case *ast.IndexExpr:
-		operand = expression.X
+		return t.findRoots(expression.X, getElementPath(info.TypeOf(expression.X))+path)
 	case *ast.SliceExpr:
-		operand, isIndirect = expression.X, false
+		return t.findRoots(expression.X, getElementPath(info.TypeOf(expression.X))+path.removeDereference())
 	case *ast.StarExpr:
-		operand = expression.X
+		return t.findRoots(expression.X, dereference+path)
 	case *ast.TypeAssertExpr:
-		operand = expression.X
+		return t.findRoots(expression.X, path)
 	case *ast.UnaryExpr:
-		return t.findRoots(expression.X, false)
+		return t.findRoots(expression.X, path.removeDereference())
+	case *ast.CompositeLit:
+		return t.findElementRoots(expression, path)
 	case *ast.CallExpr:
-		return t.findResultRoots(expression, 0)
-	default:
-		return nil
+		return t.findCallRoots(expression, 0, path)
 	}
-	return t.findRoots(operand, isIndirect || isReference(t.owner.Info.TypeOf(operand)))
+	return nil
 }
 
-func (t *aliasTable) findVariableRoots(variable *types.Var, isIndirect bool) []root {
+// findVariableRoots resolves a use of variable, which may be nil, at position.
+func (t *aliasTable) findVariableRoots(variable *types.Var, path accessPath, position token.Pos) (roots []root) {
 	switch {
 	case variable == nil || isStandardStream(variable):
 		return nil
-	case isIndirect && !isPackageLevel(variable):
-		return mergeRoots(t.aliases[aliasKey{declaration: variable.Pos()}], []root{{variable, true}})
+	case isPackageLevel(variable):
+		return []root{{variable: variable}}
 	}
-	return []root{{variable, isIndirect}}
+	for _, assigned := range slices.Backward(t.bindings[variable.Pos()]) {
+		if remainder, isCovered := path.cutPrefix(assigned.targetPath); isCovered && remainder.isIndirect() && assigned.mayHoldAt(position) {
+			roots = mergeRoots(roots, t.findValueRoots(assigned.values, assigned.index, assigned.valuePath+remainder))
+			if position < assigned.dominanceEnd {
+				return roots
+			}
+		}
+	}
+	return mergeRoots(roots, []root{{variable, path}})
 }
 
-func (t *aliasTable) findResultRoots(call *ast.CallExpr, index int) (roots []root) {
-	callee, operands := t.owner.getCallee(call), t.owner.listOperands(call)
+// findValueRoots is findSharedRoots for the value at index. One call may supply all values.
+func (t *aliasTable) findValueRoots(values []ast.Expr, index int, path accessPath) []root {
+	if len(values) == 1 {
+		if call, isCall := ast.Unparen(values[0]).(*ast.CallExpr); isCall {
+			return t.findCallRoots(call, index, path)
+		}
+	}
+	if index >= len(values) {
+		return nil
+	}
+	return t.findSharedRoots(values[index], path)
+}
+
+func (t *aliasTable) findElementRoots(literal *ast.CompositeLit, path accessPath) (roots []root) {
+	literalType := t.owner.Info.TypeOf(literal)
+	if literalType == nil {
+		return nil
+	}
+	fields := getStruct(literalType)
+	for index, element := range literal.Elts {
+		prefix := getElementPath(literalType)
+		if pair, isPair := element.(*ast.KeyValueExpr); isPair {
+			if element = pair.Value; fields != nil {
+				prefix += accessPath(types.ExprString(pair.Key) + " ")
+			}
+		} else if fields != nil && index < fields.NumFields() {
+			prefix += accessPath(fields.Field(index).Name() + " ")
+		}
+		if remainder, isCovered := path.cutPrefix(prefix); isCovered {
+			roots = mergeRoots(roots, t.findSharedRoots(element, remainder))
+		}
+	}
+	return roots
+}
+
+func (t *aliasTable) findCallRoots(call *ast.CallExpr, resultIndex int, path accessPath) (roots []root) {
 	if variable, isVariable := t.owner.Info.Uses[getName(call.Fun)].(*types.Var); isVariable && t.isOnceValue[variable] {
-		return []root{{variable, true}}
+		return []root{{variable: variable}}
 	}
-	if len(operands) > 0 && (t.owner.Info.Types[call.Fun].IsType() || callee != nil && viewPattern.MatchString(callee.FullName())) {
-		return t.findRoots(operands[0], true)
+	operands := t.owner.listOperands(call)
+	if len(operands) > 0 && t.owner.returnsView(call) {
+		return t.findSharedRoots(operands[0], path)
 	}
-	for _, called := range t.getImplementations(callee) {
-		for _, returned := range t.resultRoots[resultKey{called, index}] {
+	for _, called := range t.getImplementations(t.owner.getCallee(call)) {
+		for _, returned := range t.findResultRoots(called, resultIndex, path) {
 			if isPackageLevel(returned.variable) {
 				roots = mergeRoots(roots, []root{returned})
-			} else if operandIndex := slices.Index(called.parameters, returned.variable); operandIndex < len(operands) {
-				roots = mergeRoots(roots, t.findRoots(operands[operandIndex], isReference(t.owner.Info.TypeOf(operands[operandIndex]))))
+			} else {
+				roots = mergeRoots(roots, t.findOperandRoots(called, returned, operands, call.Ellipsis.IsValid()))
 			}
 		}
 	}
 	return roots
 }
 
-// recordResults takes a return statement of current, and reports whether it has found a new root of a result.
-func (t *aliasTable) recordResults(current *function, statement *ast.ReturnStmt) (hasChanged bool) {
-	for index := range current.results.Len() {
-		roots := slices.Concat(t.findValueRoots(statement.Results, index), t.findVariableRoots(current.results.At(index), true))
-		key := resultKey{current, index}
-		knownCount := len(t.resultRoots[key])
-		t.resultRoots[key] = mergeRoots(t.resultRoots[key], slices.DeleteFunc(roots, func(found root) bool {
-			return !isPackageLevel(found.variable) && current.getSharedParameterIndex(found) < 0
-		}))
-		hasChanged = hasChanged || len(t.resultRoots[key]) > knownCount
+// returnsView reports whether the result of call, which has an operand, may refer to the memory of the first.
+func (p *Package) returnsView(call *ast.CallExpr) bool {
+	if p.Info.Uses[getName(call.Fun)] == types.Universe.Lookup("append") {
+		// A limit on the capacity is the idiom that forces a copy.
+		slice, isSlice := call.Args[0].(*ast.SliceExpr)
+		return !isSlice || !slice.Slice3
 	}
-	return hasChanged
+	callee := p.getCallee(call)
+	return p.Info.Types[call.Fun].IsType() || callee != nil && viewPattern.MatchString(callee.FullName())
 }
 
-func isReference(valueType types.Type) bool {
-	if valueType == nil {
-		return false
+// findOperandRoots translates a root in called to the roots in a caller. isSpread is true if the last operand is followed by "...".
+func (t *aliasTable) findOperandRoots(called *function, found root, operands []ast.Expr, isSpread bool) (roots []root) {
+	index := called.getSharedParameterIndex(found)
+	if index < 0 || index >= len(operands) {
+		return nil
 	}
-	switch valueType.Underlying().(type) {
-	case *types.Pointer, *types.Map, *types.Slice, *types.Interface, *types.Chan:
-		return true
+	if !called.signature.Variadic() || isSpread || index < len(called.parameters)-1 {
+		return t.findRoots(operands[index], found.path)
 	}
-	return false
+	for _, operand := range operands[index:] {
+		roots = mergeRoots(roots, t.findSharedRoots(operand, found.path.removeDereference()))
+	}
+	return roots
 }
 
-// containsReference reports whether the copies of a value may share memory that can change. valueType may be nil.
-func containsReference(valueType types.Type) bool {
-	if valueType == nil {
-		return true
+// findResultRoots ignores an error, since a function may return either a sentinel or a new one that its caller completes.
+func (a *analysis) findResultRoots(called *function, index int, path accessPath) []root {
+	results, table := called.signature.Results(), a.getAliasTable(called.owner, called.declaration.Body)
+	if index >= results.Len() || results.At(index).Type() == types.Universe.Lookup("error").Type() {
+		return nil
 	}
-	switch valueType := valueType.Underlying().(type) {
-	case *types.Basic:
-		return false
-	case *types.Array:
-		return containsReference(valueType.Elem())
-	case *types.Struct:
-		return slices.ContainsFunc(slices.Collect(valueType.Fields()), func(field *types.Var) bool { return containsReference(field.Type()) })
-	}
-	return true
+	return table.resolveOnce(aliasQuery{resultIndex: index, path: path}, func(path accessPath) (roots []root) {
+		ast.Inspect(called.declaration.Body, func(node ast.Node) bool {
+			if statement, isReturn := node.(*ast.ReturnStmt); isReturn && len(statement.Results) == 0 {
+				roots = mergeRoots(roots, table.findVariableRoots(results.At(index), path, statement.Pos()))
+			} else if isReturn {
+				roots = mergeRoots(roots, table.findValueRoots(statement.Results, index, path))
+			}
+			_, isClosure := node.(*ast.FuncLit)
+			return !isClosure
+		})
+		return roots
+	})
 }

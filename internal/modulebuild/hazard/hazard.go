@@ -64,8 +64,7 @@ type analysis struct {
 	isAnalyzed map[*types.Package]bool
 	// isOnceValue marks the variables that hold a function of sync.OnceValue or sync.OnceValues.
 	isOnceValue map[types.Object]bool
-	// resultRoots holds the package-level variables and the parameters to whose memory a result may refer.
-	resultRoots map[resultKey][]root
+	aliasTables map[ast.Node]*aliasTable
 }
 
 type function struct {
@@ -73,9 +72,9 @@ type function struct {
 	owner       *Package
 	// parameters begins with the receiver, if there is one.
 	parameters []*types.Var
-	// isMutated reports, for each of parameters, whether the function writes through it.
-	isMutated []bool
-	results   *types.Tuple
+	// mutatedRoots is the memory that the function changes through its parameters.
+	mutatedRoots []root
+	signature    *types.Signature
 }
 
 // Find returns the findings in packages, ordered by position.
@@ -84,7 +83,7 @@ func Find(positions *token.FileSet, packages []*Package) []Finding {
 		positions: positions, functions: map[*types.Func]*function{}, methods: map[string][]*function{},
 		visited:  map[visit]bool{},
 		closures: map[types.Object][]visit{}, findings: map[Finding]bool{},
-		isAnalyzed: map[*types.Package]bool{}, isOnceValue: map[types.Object]bool{}, resultRoots: map[resultKey][]root{},
+		isAnalyzed: map[*types.Package]bool{}, isOnceValue: map[types.Object]bool{}, aliasTables: map[ast.Node]*aliasTable{},
 	}
 	for _, owner := range packages {
 		a.isAnalyzed[owner.Types] = true
@@ -136,11 +135,10 @@ func (a *analysis) addFunction(owner *Package, declaration ast.Decl) {
 	if !found {
 		return
 	}
-	added := &function{declaration: declared, owner: owner, parameters: listParameters(object), results: object.Signature().Results()}
+	added := &function{declaration: declared, owner: owner, parameters: listParameters(object), signature: object.Signature()}
 	if object.Signature().Recv() != nil {
 		a.methods[object.Name()] = append(a.methods[object.Name()], added)
 	}
-	added.isMutated = make([]bool, len(added.parameters))
 	a.functions[object] = added
 }
 
@@ -207,10 +205,10 @@ func (p *Package) getBoundMethod(selector *ast.SelectorExpr) *types.Func {
 	return nil
 }
 
-// listOperands begins with the receiver, if there is one.
+// listOperands begins with the selector of a bound method, which stands for its receiver.
 func (p *Package) listOperands(call *ast.CallExpr) []ast.Expr {
 	if selector, isSelector := ast.Unparen(call.Fun).(*ast.SelectorExpr); isSelector && p.getBoundMethod(selector) != nil {
-		return append([]ast.Expr{selector.X}, call.Args...)
+		return append([]ast.Expr{selector}, call.Args...)
 	}
 	return call.Args
 }

@@ -132,6 +132,29 @@ func TestFindReportsWritesThroughAliases(t *testing.T) {
 	})
 }
 
+func TestFindDistinguishesFieldsAndConditionalAssignments(t *testing.T) {
+	const holder = `holder; type holder struct{ n, other *node }; func (h *holder) step() { h.n.next() }`
+	checkHandlerBodies(t, []string{
+		holder + `; func (h holder) add() { if h.n == nil { h.n = new(node) }; h.n.next() }: state.add()`,
+		holder + `: local := &holder{n: state.n}; local.step()`,
+		holder + `; func create() *holder { return &holder{state.n, nil} }: create().step()`,
+		holder + `: local := struct{ holder }{state}; local.step()`,
+		`struct{ all []int }: copied := state; copied.all = append(copied.all, 1); copied.all[0]++`,
+		`*big.Int: alias := state; alias = alias.Add(alias, one)`,
+		`*node: local := []*node{state, nil}; local[1] = new(node); local[0].next()`,
+		`*node: for alias := state; alias != nil; alias = nil { alias.next() }`,
+		`*tree; type tree struct{ left, right *tree; size int }; func (t *tree) grow() { t.size++; t.left.grow(); t.right.grow() }: state.grow()`,
+	}, []string{
+		`[]int; func sortCopy(all []int) { all = slices.Clone(all); slices.Sort(all) }: sortCopy(state)`,
+		`[]int: copied := append(state[:0:0], state...); copied[0]++`,
+		holder + `; func (h holder) clone() holder { h.n = new(node); return h }: copied := state.clone(); copied.step()`,
+		holder + `: copied := state; copied.n = new(node); (*holder).step(&copied)`,
+		holder + `: local := &holder{n: new(node), other: state.n}; local.step()`,
+		`*node: alias := new(node); if state == nil { alias = state; return }; alias.next()`,
+		`error; func check() error { return state }: check().(*url.Error).Op = "a"`,
+	})
+}
+
 func checkFindings(t *testing.T, expectedNames map[string][]string) {
 	positions := token.NewFileSet()
 	config := types.Config{Importer: importer.ForCompiler(positions, "gc", nil), DisableUnusedImportCheck: true}

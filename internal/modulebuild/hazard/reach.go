@@ -5,6 +5,7 @@ import (
 	"go/token"
 	"go/types"
 	"regexp"
+	"slices"
 	"strings"
 )
 
@@ -185,7 +186,8 @@ func hasHandlerSignature(functionType types.Type) bool {
 // recordReceiverWrite takes a function that initialization uses as a value. If that is a handler, its receiver is package state.
 func (a *analysis) recordReceiverWrite(name *ast.Ident, used *types.Func) {
 	for _, reached := range a.getImplementations(used) {
-		if reached.declaration.Recv != nil && reached.isMutated[0] && hasHandlerSignature(used.Type()) {
+		isReceiver := func(mutated root) bool { return mutated.variable == reached.signature.Recv() }
+		if slices.ContainsFunc(reached.mutatedRoots, isReceiver) && hasHandlerSignature(used.Type()) {
 			receiverType := strings.TrimPrefix(reached.parameters[0].Type().String(), "*")
 			a.findings[Finding{StateWrite, a.positions.Position(name.Pos()), reached.owner.Types.Path(), receiverType}] = true
 		}
@@ -193,7 +195,7 @@ func (a *analysis) recordReceiverWrite(name *ast.Ident, used *types.Func) {
 }
 
 func (a *analysis) recordStateWrites(current visit) {
-	for _, found := range a.findWrites(current.owner, current.code).writes {
+	for _, found := range a.findWrites(current.owner, current.code) {
 		position := found.variable.Pos()
 		isCaptured := current.outlivesCreator && (position < current.code.Pos() || position >= current.code.End())
 		if isPackageLevel(found.variable) || isCaptured {

@@ -29,7 +29,7 @@ var (
 		`^\(\*math/big\.\w+\)\.(\w+ z|QuoRem r|DivMod m|GCD [xy]|MantExp mant) `)
 	// viewPattern matches the functions whose result refers to the memory of their receiver or first argument.
 	viewPattern = regexp.MustCompile(`^(\(\*sync(/atomic)?\..*\)\.Load|\(\*container/|\(\*math/big\.\w+\)\.(Num|Denom|Bits)$|` +
-		`\(\*bytes\.Buffer\)\.Bytes|sort\.Reverse|slices\.(Clip|Grow|All|Values|Backward)|maps\.(All|Values))`)
+		`\(\*bytes\.Buffer\)\.Bytes|sort\.Reverse|slices\.(Grow|All|Values|Backward)|maps\.(All|Values))`)
 )
 
 // isStandard reports whether object belongs to neither an analyzed package nor the SDK.
