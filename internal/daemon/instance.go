@@ -227,6 +227,7 @@ func (i *instance) serve(ctx context.Context, listener net.Listener) error {
 	go i.watchURLs(watchContext)
 	go i.recordKeyScopes(watchContext)
 	go i.endRemovedKeyScopes(watchContext, i.getTopology)
+	go i.recordRequiredVersions(watchContext)
 	go i.recordServing(watchContext)
 	go i.initializeUpgradedArchive(watchContext, host.execute)
 	self, _ := i.config.Cluster.GetPeer(i.config.ID)

@@ -142,6 +142,9 @@ func (p *pass) findReceiver(record *wire.LostPayment) (*receiver, error) {
 	if effect.LostPaymentHandler == "" {
 		return nil, fmt.Errorf("effect %s of module %s has no lost-payment handler", effect.Name, owner.Name)
 	}
+	if err := p.checkReceiverVersion(owner, modules.GetVersion(owner.ActiveCodeHash).Manifest); err != nil {
+		return nil, err
+	}
 	handler := modules.GetVersion(owner.ActiveCodeHash).GetHandler(effect.LostPaymentHandler)
 	request, entity, err := encodeRequest(handler, record)
 	if err != nil {

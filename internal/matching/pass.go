@@ -55,6 +55,8 @@ type pass struct {
 	recordedGateways map[string]time.Duration
 	// subjectMarks are those of the payments that modules have accepted in this pass.
 	subjectMarks wire.IntentMarkList
+	// recordedVersions were deployed in the period of the holds, and have Module.Required.
+	recordedVersions []*wire.ModuleVersion
 }
 
 func (p *pass) run(done func(error)) {
@@ -66,7 +68,7 @@ func (p *pass) run(done func(error)) {
 	}
 	// A payment is recorded before its module is told, so that the operator sees it whatever happens next.
 	runSteps(finish, p.readHolds, p.selectComparison, p.compareListing, p.readRecords, p.reopenRecords,
-		p.recordPayments, p.deliverPayments, p.readRecords, p.requireAllClosed, p.readArchive, p.markKeys,
+		p.recordPayments, p.readRecordedVersions, p.deliverPayments, p.readRecords, p.requireAllClosed, p.readArchive, p.markKeys,
 		p.confirmPeriod, p.declineHeldIntents, p.readPauses, p.confirmEpochs, p.releaseHolds)
 }
 
@@ -87,7 +89,8 @@ func (p *pass) readStatuses(done func(error)) {
 	p.runForEach(partitionCount, func(partition int, done func(error)) {
 		p.sendWithRetries(
 			func() *wire.Request {
-				operation := &wire.Request_PartitionStatus{PartitionStatus: &wire.PartitionStatusRequest{}}
+				// A leader from before a cold start can outlive it, and would report no hold.
+				operation := &wire.Request_PartitionStatus{PartitionStatus: &wire.PartitionStatusRequest{ConfirmLeadership: true}}
 				return &wire.Request{Group: uint32(partition), Operation: operation}
 			},
 			done,

@@ -9,6 +9,14 @@ import (
 )
 
 func (p *Partition) serveStatus(r *request, operation *wire.PartitionStatusRequest) {
+	if operation.ConfirmLeadership {
+		p.runWhenCurrent(r, func() { p.answerStatus(r, operation) })
+	} else {
+		p.answerStatus(r, operation)
+	}
+}
+
+func (p *Partition) answerStatus(r *request, operation *wire.PartitionStatusRequest) {
 	if p.leader == nil && !operation.Local {
 		p.requests.redirect(r)
 		return

@@ -805,8 +805,10 @@ type PartitionStatusRequest struct {
 	// True asks the receiving node's own replica instead of the leader.
 	Local           bool `protobuf:"varint,1,opt,name=local,proto3" json:"local,omitempty"`
 	IncludeActivity bool `protobuf:"varint,2,opt,name=include_activity,json=includeActivity,proto3" json:"include_activity,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// True makes the leader confirm with a majority that it still leads. Older releases ignore it.
+	ConfirmLeadership bool `protobuf:"varint,3,opt,name=confirm_leadership,json=confirmLeadership,proto3" json:"confirm_leadership,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *PartitionStatusRequest) Reset() {
@@ -849,6 +851,13 @@ func (x *PartitionStatusRequest) GetLocal() bool {
 func (x *PartitionStatusRequest) GetIncludeActivity() bool {
 	if x != nil {
 		return x.IncludeActivity
+	}
+	return false
+}
+
+func (x *PartitionStatusRequest) GetConfirmLeadership() bool {
+	if x != nil {
+		return x.ConfirmLeadership
 	}
 	return false
 }
@@ -2844,10 +2853,11 @@ const file_internal_wire_api_proto_rawDesc = "" +
 	"command_id\x18\x01 \x01(\fR\tcommandId\x12\x12\n" +
 	"\x04home\x18\x02 \x01(\tR\x04home\"*\n" +
 	"\vRootRequest\x12\x1b\n" +
-	"\ttree_size\x18\x01 \x01(\x04R\btreeSize\"Y\n" +
+	"\ttree_size\x18\x01 \x01(\x04R\btreeSize\"\x88\x01\n" +
 	"\x16PartitionStatusRequest\x12\x14\n" +
 	"\x05local\x18\x01 \x01(\bR\x05local\x12)\n" +
-	"\x10include_activity\x18\x02 \x01(\bR\x0fincludeActivity\"[\n" +
+	"\x10include_activity\x18\x02 \x01(\bR\x0fincludeActivity\x12-\n" +
+	"\x12confirm_leadership\x18\x03 \x01(\bR\x11confirmLeadership\"[\n" +
 	"\vStageModule\x12/\n" +
 	"\x13compressed_artifact\x18\x01 \x01(\fR\x12compressedArtifact\x12\x1b\n" +
 	"\tcode_hash\x18\x02 \x01(\fR\bcodeHash\"w\n" +

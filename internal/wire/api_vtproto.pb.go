@@ -325,6 +325,7 @@ func (m *PartitionStatusRequest) CloneVT() *PartitionStatusRequest {
 	r := new(PartitionStatusRequest)
 	r.Local = m.Local
 	r.IncludeActivity = m.IncludeActivity
+	r.ConfirmLeadership = m.ConfirmLeadership
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1803,6 +1804,16 @@ func (m *PartitionStatusRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ConfirmLeadership {
+		i--
+		if m.ConfirmLeadership {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.IncludeActivity {
 		i--
@@ -4015,6 +4026,9 @@ func (m *PartitionStatusRequest) SizeVT() (n int) {
 		n += 2
 	}
 	if m.IncludeActivity {
+		n += 2
+	}
+	if m.ConfirmLeadership {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -6487,6 +6501,26 @@ func (m *PartitionStatusRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IncludeActivity = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfirmLeadership", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ConfirmLeadership = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13122,6 +13156,26 @@ func (m *PartitionStatusRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IncludeActivity = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfirmLeadership", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ConfirmLeadership = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -13,6 +13,7 @@ import (
 	"github.com/nivara-health/quorate/internal/ledger"
 	"github.com/nivara-health/quorate/internal/loop"
 	"github.com/nivara-health/quorate/internal/probe"
+	"github.com/nivara-health/quorate/internal/wire"
 )
 
 const (
@@ -47,6 +48,7 @@ type ArchiveClient interface {
 	ListResolutions(ctx context.Context, cluster *config.Cluster, sinceUnixNanos int64) ([]ledger.Resolution, error)
 	RecordPauseChange(ctx context.Context, cluster *config.Cluster, change ledger.PauseChange) error
 	ListActivePauses(ctx context.Context, cluster *config.Cluster, sinceUnixNanos int64) ([]ledger.PauseChange, error)
+	ListVersions(ctx context.Context, cluster *config.Cluster, sinceUnixNanos int64) ([]*wire.ModuleVersion, error)
 	FindDiscardingEpoch(
 		ctx context.Context, partition group.ID, epochs []*corepb.Epoch, cluster *config.Cluster,
 	) (uint64, error)
