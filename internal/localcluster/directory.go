@@ -13,6 +13,7 @@ import (
 	"github.com/nivara-health/quorate/internal/daemon"
 	"github.com/nivara-health/quorate/internal/gatewaystub"
 	"github.com/nivara-health/quorate/internal/jsonfile"
+	"github.com/nivara-health/quorate/internal/portrange"
 )
 
 // The files of a cluster's directory, besides those of daemon.CreateCluster.
@@ -105,7 +106,7 @@ func (c *Cluster) createFiles() (err error) {
 		}
 		options.BasePort = c.ports.BasePort
 	}
-	if err := checkPortsFree(options.BasePort-1, options.NodeCount+1); err != nil {
+	if err := portrange.CheckPortsFree(options.BasePort-1, options.NodeCount+1); err != nil {
 		return fmt.Errorf("%w; choose another --base-port", err)
 	}
 	c.state = savedState{FormatVersion: stateFormatVersion, BasePort: options.BasePort}
@@ -161,7 +162,7 @@ func (c *Cluster) resumeFiles() error {
 	if err := c.options.checkConflicts(&nodeConfigs[0].Cluster, len(nodeConfigs), c.state.BasePort); err != nil {
 		return err
 	}
-	if err := checkPortsFree(c.state.BasePort-1, len(c.Nodes)+1); err != nil {
+	if err := portrange.CheckPortsFree(c.state.BasePort-1, len(c.Nodes)+1); err != nil {
 		return fmt.Errorf("%w; stop the process that uses it, which may be a node of this cluster", err)
 	}
 	for index, nodeConfig := range nodeConfigs {

@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -18,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nivara-health/quorate/internal/blobstore"
+	"github.com/nivara-health/quorate/internal/portrange"
 )
 
 // serverVariable names the environment variable that holds the path of SeaweedFS's weed executable.
@@ -119,12 +119,13 @@ func startServer(t testing.TB, executable string, configuration blobstore.Config
 	return fmt.Sprintf("http://127.0.0.1:%d", ports[0]), logPath
 }
 
+// findFreePorts avoids ephemeral ports, which any connection can take before the server listens.
 func findFreePorts(t testing.TB, count int) (ports []int) {
-	for range count {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		require.NoError(t, err)
-		defer listener.Close()
-		ports = append(ports, listener.Addr().(*net.TCPAddr).Port)
+	reservation, err := portrange.ReservePorts(count)
+	require.NoError(t, err)
+	t.Cleanup(reservation.Release)
+	for index := range count {
+		ports = append(ports, reservation.BasePort+index)
 	}
 	return ports
 }
