@@ -63,3 +63,26 @@ func TestRestoreComparesTheArchiveWithARunningOriginal(t *testing.T) {
 	l.requireKept(l.restoreToNode().report, archived)
 	l.registerProvider(l.old.Client, 0)
 }
+
+func TestRestoreComparesTheArchiveWithAMinorityOfTheOriginal(t *testing.T) {
+	l := startLineageTest(t, localcluster.Options{NodeCount: 3, PartitionCount: 1})
+	l.createBackup(l.old.GetClusterFilePath())
+	l.registerAndArchive(l.old.Client, 0)
+	copyPath, survivor := l.copyArchive(), l.old.Nodes[0]
+	l.registerAndArchive(l.old.Client, 0)
+	// The survivor has then applied the first command's mark, even if it trails by seconds.
+	l.registerAndArchive(l.old.Client, 0)
+	l.registerAndArchive(l.old.Client, 0)
+	requireRefusal := func() {
+		refusal := l.runRestore(1, filepath.Join(t.TempDir(), "restored"), "--archive", copyPath, "--node-url", "http://"+reserveAddress(t))
+		require.Contains(t, refusal.stderr, "compare the archive with the running old node")
+	}
+	localcluster.KillNodes(l.old.Nodes[1:]...)
+	requireRefusal()
+
+	survivor.Stop()
+	require.NoError(t, errors.Join(os.Remove(survivor.LogPath), survivor.Start()))
+	waitForLogLine(t, survivor.Process, servingLogText)
+	requireRefusal()
+	l.restoreToNode()
+}

@@ -88,7 +88,7 @@ func (c *backupRestoreCommand) addRemedy(err error) error {
 	case errors.Is(err, backup.ErrArchive) && c.NoRollForward:
 		return fmt.Errorf("%w; check --archive or, if it is lost for good, add --new-archive", err)
 	case errors.Is(err, backup.ErrArchive) || errors.Is(err, backup.ErrNoConsistentCut):
-		return fmt.Errorf("%w; check --archive, or restore less history with --until or --no-roll-forward", err)
+		return fmt.Errorf("%w; repeat the command, since a read may fail once; if the error stays, check --archive, or restore less history with --until or --no-roll-forward", err)
 	}
 	return err
 }

@@ -279,7 +279,7 @@ func (i *instance) createHandler(clientServer *server.Server, nodeURL string, ex
 	mux.Handle("GET "+predecessor.ArchivedEndsPath, predecessor.EndsHandler{
 		NodeURL: nodeURL, KeyFile: i.config.Archive.KeyFile,
 		ListEnds: func(ctx context.Context) []ledger.RequiredEnd {
-			return listArchivedEnds(ctx, execute, i.config.Cluster.Placement.PartitionCount)
+			return i.listArchivedEnds(ctx, execute)
 		},
 	})
 	mux.HandleFunc(newClusterPath, i.serveNewCluster)

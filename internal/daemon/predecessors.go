@@ -4,6 +4,7 @@ package daemon
 // they answer. A restore therefore compares the archive with them, and a restored node waits until none of them answers.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,12 +14,15 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/nivara-health/quorate/internal/blobstore"
 	"github.com/nivara-health/quorate/internal/config"
 	"github.com/nivara-health/quorate/internal/delay"
 	"github.com/nivara-health/quorate/internal/group"
 	"github.com/nivara-health/quorate/internal/ledger"
 	"github.com/nivara-health/quorate/internal/predecessor"
+	"github.com/nivara-health/quorate/internal/wire"
 )
 
 const predecessorPollInterval = time.Second
@@ -54,40 +58,79 @@ func checkArchiveIsCurrent(ctx context.Context, archive *ledger.Archive, options
 		return err
 	}
 	clusterIDByURL := predecessor.FindRunning(ctx, options.PredecessorURLs, options.Cut.Manifest.Cluster.ID)
-	isComparedByClusterID := map[string]bool{}
-	for _, nodeURL := range slices.Sorted(maps.Keys(clusterIDByURL)) {
-		if isComparedByClusterID[clusterIDByURL[nodeURL]] {
-			continue
-		}
-		ends, err := predecessor.FetchArchivedEnds(ctx, nodeURL, keys)
-		if err != nil && !errors.Is(err, predecessor.ErrTokenRefused) {
-			slog.Warn("an old node still runs, and does not say how far it has archived", "url", nodeURL, "error", err)
-			continue
-		}
-		for partition := 0; partition < len(ends) && err == nil; partition++ {
-			err = archive.CheckReached(ctx, group.ID(partition), ends[partition])
-		}
-		if err != nil {
-			return fmt.Errorf("compare the archive with the running old node %s: %w; name that cluster's archive and keys or, "+
-				"to accept the loss of what this one lacks, stop the old nodes first", nodeURL, err)
-		}
-		isComparedByClusterID[clusterIDByURL[nodeURL]] = !slices.Contains(ends, ledger.RequiredEnd{})
+	nodeURLs := slices.Sorted(maps.Keys(clusterIDByURL))
+	answers, err := fetchAllArchivedEnds(ctx, nodeURLs, keys)
+	partitionCount := options.Cut.Manifest.Cluster.Placement.PartitionCount
+	for partition := 0; partition < partitionCount && len(nodeURLs) > 0 && err == nil; partition++ {
+		err = checkPartitionIsCurrent(ctx, archive, group.ID(partition), answers)
+	}
+	if err != nil {
+		return fmt.Errorf("compare the archive with the running old nodes %v: %w; name that cluster's archive and keys or, "+
+			"to accept the loss of what this one lacks, stop the old nodes first", nodeURLs, err)
 	}
 	return ctx.Err()
 }
 
+// fetchAllArchivedEnds asks every node, since one without a leader knows only its own replicas.
+func fetchAllArchivedEnds(ctx context.Context, nodeURLs []string, keys []blobstore.Key) ([][]ledger.RequiredEnd, error) {
+	answers := make([][]ledger.RequiredEnd, len(nodeURLs))
+	var requests errgroup.Group
+	for index, nodeURL := range nodeURLs {
+		requests.Go(func() (err error) {
+			if answers[index], err = predecessor.FetchArchivedEnds(ctx, nodeURL, keys); errors.Is(err, predecessor.ErrTokenRefused) {
+				return fmt.Errorf("%s: %w", nodeURL, err)
+			} else if err != nil {
+				slog.Warn("an old node still runs, and does not say how far it has archived", "url", nodeURL, "error", err)
+			}
+			return nil
+		})
+	}
+	return answers, requests.Wait()
+}
+
+func checkPartitionIsCurrent(ctx context.Context, archive *ledger.Archive, partition group.ID, answers [][]ledger.RequiredEnd) error {
+	isChecked := map[ledger.RequiredEnd]bool{}
+	for _, ends := range answers {
+		if int(partition) >= len(ends) || ends[partition].Index == 0 || isChecked[ends[partition]] {
+			continue
+		}
+		isChecked[ends[partition]] = true
+		if err := archive.CheckReached(ctx, partition, ends[partition]); err != nil {
+			return err
+		}
+	}
+	if len(isChecked) == 0 {
+		slog.Warn("no running old node knows how far a partition has archived; check its lost_after", "partition", partition)
+	}
+	return nil
+}
+
 // listArchivedEnds implements predecessor.EndsHandler.ListEnds.
-func listArchivedEnds(ctx context.Context, execute executeFunc, partitionCount int) []ledger.RequiredEnd {
-	ends := make([]ledger.RequiredEnd, partitionCount)
+func (i *instance) listArchivedEnds(ctx context.Context, execute executeFunc) []ledger.RequiredEnd {
+	ends := make([]ledger.RequiredEnd, i.config.Cluster.Placement.PartitionCount)
 	var requests sync.WaitGroup
 	for partition := range ends {
-		requests.Go(func() {
-			status := fetchPartitionStatus(ctx, execute, uint32(partition))
-			ends[partition] = ledger.RequiredEnd{EpochID: status.GetArchivedEpoch(), Index: status.GetArchivedIndex()}
-		})
+		requests.Go(func() { ends[partition] = i.findArchivedEnd(ctx, execute, group.ID(partition)) })
 	}
 	requests.Wait()
 	return ends
+}
+
+// findArchivedEnd asks the leader, or else the node's replica and its archive: a restarted replica has applied only part of its log.
+func (i *instance) findArchivedEnd(ctx context.Context, execute executeFunc, partition group.ID) ledger.RequiredEnd {
+	fetchEnd := func(isLocal bool) ledger.RequiredEnd {
+		status := fetchPartitionStatus(ctx, execute, uint32(partition), &wire.PartitionStatusRequest{Local: isLocal})
+		return ledger.RequiredEnd{EpochID: status.GetArchivedEpoch(), Index: status.GetArchivedIndex()}
+	}
+	localEnd := fetchEnd(true)
+	if leaderEnd := fetchEnd(false); leaderEnd.Index > 0 {
+		return leaderEnd
+	}
+	lineage, err := i.ledgerArchive.ReadLineage(ctx, partition, 0)
+	if err == nil && cmp.Or(cmp.Compare(lineage.GetEpochID(), localEnd.EpochID), cmp.Compare(lineage.LastIndex, localEnd.Index)) > 0 {
+		return ledger.RequiredEnd{EpochID: lineage.GetEpochID(), Index: lineage.LastIndex}
+	}
+	return localEnd
 }
 
 // waitForPredecessors returns once findRunning has named no other cluster for config.PredecessorStopTime.

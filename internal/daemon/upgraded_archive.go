@@ -47,7 +47,7 @@ type executeFunc func(context.Context, *wire.Request) (*wire.Response, error)
 // may be empty or old. isKnown is false if a leader does not serve, or runs a release that does not report this.
 func checkArchived(ctx context.Context, execute executeFunc, partitionCount int) (hasArchived, isKnown bool) {
 	for partition := range uint32(partitionCount) {
-		if status := fetchPartitionStatus(ctx, execute, partition); status.GetArchivedIndex() > 0 {
+		if status := fetchPartitionStatus(ctx, execute, partition, &wire.PartitionStatusRequest{}); status.GetArchivedIndex() > 0 {
 			return true, true
 		} else if !status.GetServing() || !status.ReportsArchivedIndex {
 			return false, false
@@ -57,8 +57,10 @@ func checkArchived(ctx context.Context, execute executeFunc, partitionCount int)
 }
 
 // fetchPartitionStatus returns nil if the partition does not answer.
-func fetchPartitionStatus(ctx context.Context, execute executeFunc, partition uint32) *wire.PartitionStatus {
-	operation := &wire.Request_PartitionStatus{PartitionStatus: &wire.PartitionStatusRequest{}}
+func fetchPartitionStatus(
+	ctx context.Context, execute executeFunc, partition uint32, request *wire.PartitionStatusRequest,
+) *wire.PartitionStatus {
+	operation := &wire.Request_PartitionStatus{PartitionStatus: request}
 	response, _ := execute(ctx, &wire.Request{Group: partition, Operation: operation})
 	return response.GetPartitionStatus()
 }

@@ -57,16 +57,23 @@ type RequiredEnd struct {
 
 // CheckReached returns ErrGap unless a segment or an accepted gap of partition reaches end. It reads only names.
 func (a *Archive) CheckReached(ctx context.Context, partition group.ID, end RequiredEnd) error {
-	last, err := a.findLastSegment(ctx, getEpochPrefix(partition, end.EpochID))
-	if err != nil || last.lastIndex >= end.Index {
+	epochIDs, err := a.listNumbers(ctx, getPartitionPrefix(partition), "/")
+	if err != nil {
 		return err
+	}
+	for _, epochID := range slices.Backward(epochIDs) {
+		if end.EpochID != 0 && epochID != end.EpochID {
+			continue
+		}
+		if last, err := a.findLastSegment(ctx, getEpochPrefix(partition, epochID)); err != nil || last.lastIndex >= end.Index {
+			return err
+		}
 	}
 	gapIndexes, err := a.listNumbers(ctx, getGapPrefix(partition), "")
-	if err != nil || slices.Contains(gapIndexes, end.Index) {
+	if err != nil || slices.Max(append(gapIndexes, 0)) >= end.Index {
 		return err
 	}
-	return fmt.Errorf("%w: epoch %d of partition %d ends at log index %d, expected at least %d",
-		ErrGap, end.EpochID, partition, last.lastIndex, end.Index)
+	return fmt.Errorf("%w: expected partition %d up to log index %d", ErrGap, partition, end.Index)
 }
 
 // CheckEpoch returns ErrGap if l is from before the epoch of end. Log indexes

@@ -105,3 +105,12 @@ func TestArchiveOfAnotherClusterReceivesNothing(t *testing.T) {
 		require.Equal(t, expectedNames, names)
 	}
 }
+
+func TestEndWithoutAnEpochMayBeInAnyEpoch(t *testing.T) {
+	p := newArchivedPartition(t, blobtest.NewDirectory(t))
+	index := p.GetLedger().GetArchiveState().ArchivedIndex
+	require.NoError(t, p.archive.CheckReached(t.Context(), 0, ledger.RequiredEnd{Index: index}))
+	for _, end := range []ledger.RequiredEnd{{Index: index + 1}, {EpochID: 2, Index: index}} {
+		require.ErrorIs(t, p.archive.CheckReached(t.Context(), 0, end), ledger.ErrGap)
+	}
+}
