@@ -35,6 +35,12 @@ func TestCommandsResolveParentPathsAfterALink(t *testing.T) {
 		require.DirExists(t, volume+"/backups")
 		runCommand(t, 0, "archive", "rekey", "--archive", linkPath+"/../backups", "--archive-keys", linkPath+"/../keys")
 	})
+	t.Run("location that was recorded through the link", func(t *testing.T) {
+		require.NoError(t, os.WriteFile(volume+"/old-keys.locations", []byte(linkPath+"/mount/backups\n"), 0o600))
+		require.Contains(t, runCommand(t, 1, "backup", "create", "--cluster", cluster.GetClusterFilePath(),
+			"--url", linkPath+"/../target/mount/backups", "--key-file", volume+"/old-keys", "--new-key").stderr, "mount/backups")
+		require.NoDirExists(t, linkPath+"/mount")
+	})
 	t.Run("existing file", func(t *testing.T) {
 		require.NoError(t, os.WriteFile(volume+"/empty.json", nil, 0o600))
 		require.Contains(t, runCommand(t, 1, "archive", "rekey", "--config", linkPath+"/../empty.json").stderr, volume)

@@ -11,6 +11,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nivara-health/quorate/client"
+	"github.com/nivara-health/quorate/internal/daemon"
+	"github.com/nivara-health/quorate/internal/knownbug"
 	"github.com/nivara-health/quorate/internal/localcluster"
 )
 
@@ -85,4 +87,24 @@ func TestRestoreComparesTheArchiveWithAMinorityOfTheOriginal(t *testing.T) {
 	waitForLogLine(t, survivor.Process, servingLogText)
 	requireRefusal()
 	l.restoreToNode()
+}
+
+func TestOriginalRestartsAfterARestoreOnACopyOfTheArchive(t *testing.T) {
+	l := startLineageTest(t, localcluster.Options{NodeCount: 1, PartitionCount: 1})
+	original := l.old.Nodes[0]
+	l.waitUntilArchived()
+	l.createBackup(l.old.GetClusterFilePath())
+	copyPath := l.copyArchive()
+	original.Kill()
+	restored := l.restoreToNode("--archive", copyPath)
+	require.NoError(t, restored.Start())
+	l.registerAndArchive(restored.client, 0)
+	require.NoError(t, errors.Join(os.Remove(original.LogPath), original.Start()))
+	logText := waitForLogLine(t, original.Process, servingLogText, daemon.ErrSuperseded.Error())
+	knownbug.ExpectFailure(t, "K5", func() error {
+		if logText == servingLogText {
+			return errors.New("the original serves beside its successor")
+		}
+		return nil
+	})
 }

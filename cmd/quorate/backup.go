@@ -84,6 +84,21 @@ func (c *backupCreateCommand) Run(ctx context.Context) error {
 	})
 }
 
+// isSameLocation resolves links only if the last names are equal, because another location's mount may not answer.
+func isSameLocation(firstURL, secondURL string) bool {
+	return firstURL == secondURL || filepath.IsAbs(firstURL) && filepath.Base(firstURL) == filepath.Base(secondURL) &&
+		resolveExistingLinks(filepath.Clean(firstURL)) == resolveExistingLinks(filepath.Clean(secondURL))
+}
+
+// resolveExistingLinks is filepath.EvalSymlinks for the longest prefix of path that exists.
+func resolveExistingLinks(path string) string {
+	resolvedPath, err := filepath.EvalSymlinks(path)
+	if err == nil || filepath.Dir(path) == path {
+		return resolvedPath
+	}
+	return filepath.Join(resolveExistingLinks(filepath.Dir(path)), filepath.Base(path))
+}
+
 // useWritableStore initializes an empty location, unless a file beside the key file records that it has held backups.
 func (c *backupCreateCommand) useWritableStore(ctx context.Context, action func(*blobstore.Store) error) error {
 	location, err := archiveFlags{c.URL, c.KeyFile}.getBlobStore()
@@ -96,7 +111,7 @@ func (c *backupCreateCommand) useWritableStore(ctx context.Context, action func(
 		return err
 	}
 	isKnown := slices.ContainsFunc(strings.Split(string(record), "\n"), func(knownURL string) bool {
-		return filepath.Clean(knownURL) == filepath.Clean(location.URL)
+		return isSameLocation(knownURL, location.URL)
 	})
 	mayBeEmpty := c.NewLocation || !isKnown
 	return usePinnedStore(ctx, location, mayBeEmpty, func(store *blobstore.Store) error {
