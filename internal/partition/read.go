@@ -125,7 +125,9 @@ func (p *Partition) runQuery(r *request) *wire.Response {
 	}
 	unixNanos, trusted := p.config.ReadTrustedClock()
 	if !trusted {
-		unixNanos = 0 // The machine then uses log time.
+		// Log time is no substitute: it can precede the time of an earlier query. After a follower's refusal, the router asks the leader.
+		p.requests.refuse(r, wire.Code_CODE_UNAVAILABLE, "the clock of node %d is not trusted", p.config.NodeID)
+		return nil
 	}
 	startTime := p.loop.GetElapsed()
 	var result core.Result

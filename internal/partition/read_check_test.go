@@ -3,6 +3,7 @@ package partition
 import (
 	"bytes"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -67,12 +68,16 @@ func TestReadCheckSurvivesLostMessagesAndLogsNothing(t *testing.T) {
 	c := newTestCluster(t, 1, 1, 3)
 	c.call(c.newCommand("add:a/1:a", "a/1"))
 	c.RunFor(busyTickInterval)
-	c.isClockUntrusted, c.isLinkCut = true, func(_, _ group.NodeID) bool { return true }
+	c.isLinkCut = func(_, _ group.NodeID) bool { return true }
+	entryCount := len(c.groups[0].log)
 	read := c.start(newQuery("get:a/1:a", "a/1"))
+	c.RunFor(time.Millisecond)
+	c.isClockUntrusted = true // The query has run, and no entry can be proposed.
 	c.RunFor(busyTickInterval)
 	require.Nil(t, read.Response)
 	c.isLinkCut = nil
 	c.requireResult("1", read.waitForResponse())
+	require.Len(t, c.groups[0].log, entryCount)
 }
 
 func TestLaggingFollowerIsNotOutvotedByLaterWrites(t *testing.T) {

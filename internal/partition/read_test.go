@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/nivara-health/quorate/internal/wire"
@@ -127,4 +128,23 @@ func TestLeaderBehindAFollowerLosesNoSession(t *testing.T) {
 	c.RunFor(transitDelay / 2)
 	c.groups[0].getLeader().applyCommitted()
 	c.requireResult("1", read.waitForResponse())
+}
+
+func TestQueryIsRefusedWithoutATrustedClock(t *testing.T) {
+	c := newTestCluster(t, 1, 1, 3)
+	leader, follower := c.groups[0].getLeader(), c.groups[0].replicas[2]
+	c.call(c.newCommand("add:a/1:a", "a/1"))
+	c.RunFor(50 * time.Second)
+	token := c.call(newQuery("get:a/1:a", "a/1")).SessionToken
+
+	follower.setClock(0, false)
+	assert.Equal(t, wire.Code_CODE_UNAVAILABLE, follower.call(newSessionQuery(token, "get:a/1:a", "a/1")).Code)
+	c.requireResult("1", leader.call(newSessionQuery(token, "get:a/1:a", "a/1")))
+
+	leader.setClock(0, false)
+	assert.Equal(t, wire.Code_CODE_UNAVAILABLE, leader.call(newSessionQuery(token, "get:a/1:a", "a/1")).Code)
+	assert.Equal(t, wire.Code_CODE_UNAVAILABLE, leader.call(newQuery("get:a/1:a", "a/1")).Code)
+
+	leader.setClock(0, true)
+	c.requireResult("1", leader.call(newQuery("get:a/1:a", "a/1")))
 }

@@ -133,8 +133,8 @@ func TestCommandsWaitForATrustedClockAndTheFence(t *testing.T) {
 	c := newTestCluster(t, 1, 1, 1)
 	c.isClockUntrusted = true
 	require.Equal(t, wire.Code_CODE_UNAVAILABLE, c.call(c.newCommand("add:a/1:a", "a/1")).Code)
-	c.requireResult("-", c.call(newQuery("get:a/1:a", "a/1")))
 	c.isClockUntrusted = false
+	c.requireResult("-", c.call(newQuery("get:a/1:a", "a/1")))
 
 	c.groups[0].beginEpoch(2)
 	require.Equal(t, wire.Code_CODE_UNAVAILABLE, c.call(c.newCommand("add:a/1:a", "a/1")).Code)

@@ -12,6 +12,6 @@ declarations, assignments, `range`, type switches, conversions, fields, copies o
 
 **Cost and limits.** Such modules no longer build without `//quorate:allow-reset`. Conditions are not evaluated, so a variable that may refer to package state counts as doing so.
 A module that computes with `shopspring/decimal`, `cockroachdb/apd`, `go-money` and `x/text` still builds. A pointer that a callee stores in its argument, or that passes through a function value or reflection,
-is still left to the replay of tests.
+is still left to the replay of tests: see [indirect_write_passes_build](indirect_write_passes_build.md).
 
 **Tests.** `TestFindReportsWritesByTheStandardLibrary` and `TestFindReportsWritesThroughAliases` in `internal/modulebuild/hazard`. 35 of their sources fail without the fix. The module above is now refused.

@@ -1,6 +1,7 @@
 package hazard
 
 import (
+	"fmt"
 	"go/ast"
 	"go/importer"
 	"go/parser"
@@ -12,11 +13,13 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/nivara-health/quorate/internal/knownbug"
 )
 
 const preamble = `package p
 import ("bytes"; "encoding/binary"; "encoding/json"; "fmt"; "hash/crc32"; "math/big"; "math/rand"; "net/url")
-import ("os"; "regexp"; "slices"; "sort"; "sync"; "sync/atomic"; "time")
+import ("os"; "reflect"; "regexp"; "slices"; "sort"; "sync"; "sync/atomic"; "time")
 var one = big.NewInt(1)
 type node struct{ step int }
 func (n *node) next() { n.advance() }
@@ -155,10 +158,36 @@ func TestFindDistinguishesFieldsAndConditionalAssignments(t *testing.T) {
 	})
 }
 
+func TestFindReportsWritesThroughFunctionValuesReflectionAndOutputParameters(t *testing.T) {
+	findNames := newNameFinder(t)
+	for _, source := range []string{
+		`var step = func(n *node) { n.next() }; func run() { step(state) }`,
+		`func apply(step func(*node)) { step(state) }; func run() { apply((*node).next) }`,
+		`func run() { reflect.ValueOf(state).Elem().SetZero() }`,
+		`func store(target **node) { *target = state }; func run() { var alias *node; store(&alias); alias.next() }`,
+	} {
+		names := findNames("var state *node; " + source)
+		knownbug.ExpectFailure(t, "indirect_write_passes_build", func() error {
+			if !slices.Contains(names, "p.state") {
+				return fmt.Errorf("the findings of %q are %v, expected p.state", source, names)
+			}
+			return nil
+		})
+	}
+}
+
 func checkFindings(t *testing.T, expectedNames map[string][]string) {
+	findNames := newNameFinder(t)
+	for source, expected := range expectedNames {
+		assert.Equal(t, expected, findNames(source), source)
+	}
+}
+
+// newNameFinder returns a function that lists the names of the findings in source. Its calls share one importer.
+func newNameFinder(t *testing.T) func(source string) []string {
 	positions := token.NewFileSet()
 	config := types.Config{Importer: importer.ForCompiler(positions, "gc", nil), DisableUnusedImportCheck: true}
-	for source, expected := range expectedNames {
+	return func(source string) (names []string) {
 		file, err := parser.ParseFile(positions, "p.go", preamble+source, 0)
 		require.NoError(t, err)
 		checked := &Package{Files: []*ast.File{file}, Info: &types.Info{
@@ -166,10 +195,9 @@ func checkFindings(t *testing.T, expectedNames map[string][]string) {
 		}}
 		checked.Types, err = config.Check("p", positions, checked.Files, checked.Info)
 		require.NoError(t, err)
-		var names []string
 		for _, finding := range Find(positions, []*Package{checked}) {
 			names = append(names, finding.Name)
 		}
-		assert.Equal(t, expected, names, source)
+		return names
 	}
 }
