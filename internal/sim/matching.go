@@ -85,7 +85,8 @@ func (o *operator) operateHold(hold *wire.PaymentHold) {
 		o.waitForSuccess(createUpgradeRequest())
 	}
 	hasNewCredential := slices.ContainsFunc(o.machines, func(m *machine) bool { return m.credentialIndex > 0 })
-	if hold.NeedsStatement || hasNewCredential {
+	// A bank that is down lists nothing. The operator asks again while the hold lasts.
+	if (hold.NeedsStatement || hasNewCredential) && !o.gateway.Bank.Settings.Down {
 		query := url.Values{"since": {"2000-01-01T00:00:00Z"}}
 		now := time.Unix(0, o.GetUnixNanos())
 		query.Set("until", now.Add(-1).Format(time.RFC3339Nano))
