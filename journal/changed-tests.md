@@ -515,7 +515,7 @@ the refusal, declines after the statement, and keeps every assertion on ledgers 
 
 ## The edits after `cc073af`
 
-A model that wrote none of them read every edit of an existing test and simulator check, and two earlier ones. **One check of the simulator is weaker**, and one test had lost a case.
+A model that wrote none of them read every edit of an existing test and simulator check, and two earlier ones. **One check of the simulator is weaker.** One of its counters was too, and one test had lost a case.
 It found no edit that hides a bug. It ran only what the table says.
 
 | Change | Verdict |
@@ -529,7 +529,8 @@ It found no edit that hides a bug. It ran only what the table says.
 | The tests of `K1` and `K5` make the original unreachable (`35071ff`) | Necessary, and the README is narrowed to match. Their assertions are unchanged, and `restore_predecessor_test.go` has the reachable original. |
 | The fixtures' restores pass `--old-node-url` (`35071ff`) | As strict. These restores do not try the addresses in a released backup. |
 | `TestLostLineageOfASingleSegmentOfAnOlderRelease` downgrades its segment, and asserts (`54cd0e4`) | Stricter, but it had lost the case of a new segment with a lineage and no marker. That is restored. The loss of both objects of a new segment still looks like a crash. |
-| The hazard tests use `assert`; the names of scope records; helpers extracted in three tests | As strict: every case and expectation is kept. |
+| The simulated operator acknowledges lost discards (`0e7ad9c`) | Necessary, since the hold now waits for that. It counted them as overridden payments, so they could satisfy the rule that seeds reach that step; it no longer does. Nothing there checks that the discard was really lost. |
+| The hazard tests use `assert`; the names of scope records; the ports of the S3 server; functions extracted in three tests; added assertions | As strict or stricter: every case and expectation is kept. |
 | The attempts at K19, K26, K29 and the second receipt | Each revert restores the code and tests exactly. |
 | Earlier: the decline in `TestReleasedClusterOpensAndContinues` (`3683f52`) | As strict, as the previous section says. |
 | Earlier: the variant that expects `hasTwoEpochs` (`cd08f8c`) | Right. With the same bounds, the model passes with the safeguard (99,766 states) and breaks that assertion without it. The search for a lost entry alone passes (115,521 states), so the first expectation was false. |

@@ -103,8 +103,11 @@ func (o *operator) operateHold(hold *wire.PaymentHold) {
 	}
 	step := &wire.LostPaymentAcknowledgement{Overrides: true}
 	for _, payment := range o.verifier.listLostPayments() {
-		if payment.State == wire.LostPaymentState_LOST_PAYMENT_STATE_OPEN &&
-			(strings.HasSuffix(payment.Detail, "has no lost-payment handler") || strings.HasPrefix(payment.Key, "discard:")) {
+		switch {
+		case payment.State != wire.LostPaymentState_LOST_PAYMENT_STATE_OPEN:
+		case strings.HasPrefix(payment.Key, "discard:"):
+			step.Keys = append(step.Keys, payment.Key)
+		case strings.HasSuffix(payment.Detail, "has no lost-payment handler"):
 			o.counts[counterLostOverridden]++
 			step.Keys = append(step.Keys, payment.Key)
 		}

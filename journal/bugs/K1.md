@@ -31,7 +31,7 @@ It asks again before each response. **Cost:** a command in flight across such a 
 
 A notice that stops the original cannot be made safe. An original in an archive outage receives the same notice from a real restore and from a test on a copy
 of the archive: both have the same backup and keys, and a directory's path identifies nothing. So the roles are reversed. At its first start, a restored node asks each old address for
-`/healthz` every second, and opens its port only once no node of a related cluster has answered for 11 s. The two clusters then never serve together, and every
+`/healthz` every second, and opens its port only once no node of a related cluster has answered for 11 s. Unless the original returns, the two clusters then never serve together, and every
 receipt of the original precedes the restored cluster's fence. The requests change nothing, so a test can only block itself.
 
 The cluster's ID tells an old node from a new owner of its address. Older releases have it only in their certificate. The addresses are those at the time of the

@@ -7,7 +7,7 @@
 **Cause.** The gateway does not know an operator's decision, so no look-up or listing shows it. The same held for `applied` after a payment by other means.
 
 **Fix.** A leader writes each `applied` or `declined` resolution to the archive before it proposes it. Before a hold ends, matching reads the records of its period and marks their keys.
-An intent with such a key, pending or emitted later, needs review unless a look-up finds it. That covers restores with any cut, forced recoveries and old disks.
+An intent with such a key, pending or emitted later, needs review unless a look-up [finds it applied](lookup_decline_overrides_applied.md). That covers restores with any cut, forced recoveries and old disks.
 `--new-archive` and `archive accept-gap` record that resolutions are unknown, and every intent from before the loss is then treated so.
 An intent that a lost payment may have replaced [needs review too](lost_reissue.md).
 

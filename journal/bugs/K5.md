@@ -35,6 +35,6 @@ lost ones are. An unreachable original that still runs on the real archive never
 
 ## An original that starts again (open)
 
-An independent model tester stopped the original, restored on a current copy of the archive, and then restarted the old nodes. They acknowledged a claim and paid it.
+An independent model tester (`stopped_original_restarts_beside_successor`) stopped the original, restored on a current copy of the archive, and then restarted the old nodes. They acknowledged a claim and paid it.
 Their disks and archive are those of an ordinary restart, so only a notice could stop them. A test of a restore on that copy, made while they were down, would send the same notice,
 and stop the real cluster. `TestOriginalRestartsAfterARestoreOnACopyOfTheArchive` is an expected failure.

@@ -9,7 +9,7 @@ The operator adds the key to a statement and acknowledges `unrecorded-period`. T
 The gateway never saw this payment, nor would it find one under another URL or credential. Also, only one node knew of the statement,
 so the leader's pass over the fetched listing, or another node's over an earlier statement, could end the hold without it.
 
-**Fix.** A pass over a statement marks each of its lost or unfinished keys. Such an intent needs review unless a look-up finds it.
+**Fix.** A pass over a statement marks each of its lost or unfinished keys. Such an intent needs review unless a look-up finds it applied.
 Before `effects match` is accepted, each held partition logs the statement's digest, and then refuses the declines and the release of any other pass.
 
 **Cost.** Without `lookup_url`, each pending key of a statement needs review. If the statement's node restarts, the hold waits for the statement even with a `list_url`.
