@@ -531,6 +531,8 @@ It found no edit that hides a bug. It ran only what the table says.
 | `TestLostLineageOfASingleSegmentOfAnOlderRelease` downgrades its segment, and asserts (`54cd0e4`) | Stricter, but it had lost the case of a new segment with a lineage and no marker. That is restored. The loss of both objects of a new segment still looks like a crash. |
 | The simulated operator acknowledges lost discards (`0e7ad9c`) | Necessary, since the hold now waits for that. It counted them as overridden payments, so they could satisfy the rule that seeds reach that step; it no longer does. Nothing there checks that the discard was really lost. |
 | The hazard tests use `assert`; the names of scope records; the ports of the S3 server; functions extracted in three tests; added assertions | As strict or stricter: every case and expectation is kept. |
+| The simulated operator asks for no statement while the bank is down (`d86bafa`) | As strict: the step had parsed an error response, and the hold must still end. |
+| `TestCommandsWaitForATrustedClockAndTheFence` and `TestReadCheckSurvivesLostMessagesAndLogsNothing` run their query with a trusted clock (`d3afe46`) | As strict for results; the second now also counts entries. They had shown that queries are answered without a trusted clock. That **availability is given up**, as the changelog and the guarantees say. |
 | The attempts at K19, K26, K29 and the second receipt | Each revert restores the code and tests exactly. |
 | Earlier: the decline in `TestReleasedClusterOpensAndContinues` (`3683f52`) | As strict, as the previous section says. |
 | Earlier: the variant that expects `hasTwoEpochs` (`cd08f8c`) | Right. With the same bounds, the model passes with the safeguard (99,766 states) and breaks that assertion without it. The search for a lost entry alone passes (115,521 states), so the first expectation was false. |
