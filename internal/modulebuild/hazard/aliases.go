@@ -120,15 +120,35 @@ func (t *aliasTable) findVariableRoots(variable *types.Var, path accessPath, pos
 	case isPackageLevel(variable):
 		return []root{{variable: variable}}
 	}
+	var laterBinding binding
+	var emptyRoots []root
+	addRoots := func(added ...root) {
+		roots = mergeRoots(roots, slices.DeleteFunc(slices.Clone(added), func(found root) bool { return slices.Contains(emptyRoots, found) }))
+	}
 	for _, assigned := range slices.Backward(t.bindings[variable.Pos()]) {
-		if remainder, isCovered := path.cutPrefix(assigned.targetPath); isCovered && remainder.isIndirect() && assigned.mayHoldAt(position) {
-			roots = mergeRoots(roots, t.findValueRoots(assigned.values, assigned.index, assigned.valuePath+remainder))
-			if position < assigned.dominanceEnd {
-				return roots
-			}
+		remainder, isCovered := path.cutPrefix(assigned.targetPath)
+		if !isCovered || !remainder.isIndirect() || !assigned.mayHoldAt(position) || assigned.hasFieldReplacedBy(laterBinding) {
+			continue
+		}
+		addRoots(t.findValueRoots(assigned.values, assigned.index, assigned.valuePath+remainder)...)
+		if position < assigned.dominanceEnd {
+			return roots
+		}
+		laterBinding = assigned
+		emptyRoots = mergeRoots(emptyRoots, t.findEmptyRoots(assigned, remainder, position))
+	}
+	addRoots(root{variable, path})
+	return roots
+}
+
+// findAssignedRoots resolves variable after each assignment to it within code.
+func (t *aliasTable) findAssignedRoots(variable *types.Var, path accessPath, code ast.Node) (roots []root) {
+	for _, assigned := range t.bindings[variable.Pos()] {
+		if code.Pos() <= assigned.start && assigned.start < code.End() {
+			roots = mergeRoots(roots, t.findVariableRoots(variable, path, assigned.start))
 		}
 	}
-	return mergeRoots(roots, []root{{variable, path}})
+	return roots
 }
 
 // findValueRoots is findSharedRoots for the value at index. One call may supply all values.
@@ -171,7 +191,7 @@ func (t *aliasTable) findCallRoots(call *ast.CallExpr, resultIndex int, path acc
 		return []root{{variable: variable}}
 	}
 	operands := t.owner.listOperands(call)
-	if len(operands) > 0 && t.owner.returnsView(call) {
+	if len(operands) > 0 && t.owner.returnsView(call, path) {
 		return t.findSharedRoots(operands[0], path)
 	}
 	for _, called := range t.getImplementations(t.owner.getCallee(call)) {
@@ -186,12 +206,15 @@ func (t *aliasTable) findCallRoots(call *ast.CallExpr, resultIndex int, path acc
 	return roots
 }
 
-// returnsView reports whether the result of call, which has an operand, may refer to the memory of the first.
-func (p *Package) returnsView(call *ast.CallExpr) bool {
+// returnsView reports whether the result of call, which has an operand, shares the memory at path with the first.
+func (p *Package) returnsView(call *ast.CallExpr, path accessPath) bool {
 	if p.Info.Uses[getName(call.Fun)] == types.Universe.Lookup("append") {
 		// A limit on the capacity is the idiom that forces a copy.
-		slice, isSlice := call.Args[0].(*ast.SliceExpr)
-		return !isSlice || !slice.Slice3
+		if slice, isSlice := call.Args[0].(*ast.SliceExpr); isSlice {
+			return !slice.Slice3
+		}
+		// Any other slice counts as full. Its copy still shares what the elements refer to.
+		return path.removeDereference().isIndirect()
 	}
 	callee := p.getCallee(call)
 	return p.Info.Types[call.Fun].IsType() || callee != nil && viewPattern.MatchString(callee.FullName())
@@ -224,6 +247,9 @@ func (a *analysis) findResultRoots(called *function, index int, path accessPath)
 				roots = mergeRoots(roots, table.findVariableRoots(results.At(index), path, statement.Pos()))
 			} else if isReturn {
 				roots = mergeRoots(roots, table.findValueRoots(statement.Results, index, path))
+			}
+			if _, isDeferred := node.(*ast.DeferStmt); isDeferred {
+				roots = mergeRoots(roots, table.findAssignedRoots(results.At(index), path, node))
 			}
 			_, isClosure := node.(*ast.FuncLit)
 			return !isClosure

@@ -3,11 +3,14 @@ package hazard
 import (
 	"go/ast"
 	"go/token"
+	"go/types"
 	"slices"
+	"strings"
 )
 
 // binding is an assignment to the memory at targetPath of a local variable.
 type binding struct {
+	target     ast.Expr
 	targetPath accessPath
 	// The assigned value is at valuePath of the one that index selects from values.
 	values    []ast.Expr
@@ -15,13 +18,23 @@ type binding struct {
 	valuePath accessPath
 	// The binding may hold from start to end, if that is valid. Until dominanceEnd it has certainly replaced the earlier ones.
 	start, end, dominanceEnd token.Pos
+	// block contains the assignment. Until guardEnd, either block has run or guardOperand was empty.
+	block        ast.Node
+	guardOperand ast.Expr
+	guardEnd     token.Pos
+}
+
+// hasFieldReplacedBy reports whether later assigns to a field of b's target, in the same block.
+func (b *binding) hasFieldReplacedBy(later binding) bool {
+	return b.block != nil && b.block == later.block && strings.HasPrefix(types.ExprString(later.target), types.ExprString(b.target)+".") &&
+		!containsJump(b.block)
 }
 
 func (b *binding) mayHoldAt(position token.Pos) bool {
 	return b.start <= position && (!b.end.IsValid() || position < b.end)
 }
 
-// findReturnEnd returns the end of the innermost block among ancestors, within one function, that ends with a return statement.
+// findReturnEnd returns the end of the innermost block among ancestors, within one function, that only a return statement leaves.
 func findReturnEnd(ancestors []ast.Node) token.Pos {
 	// The assignments of a closure outlast its return.
 	if slices.ContainsFunc(ancestors[1:], func(node ast.Node) bool { _, isClosure := node.(*ast.FuncLit); return isClosure }) {
@@ -29,7 +42,7 @@ func findReturnEnd(ancestors []ast.Node) token.Pos {
 	}
 	for _, ancestor := range slices.Backward(ancestors) {
 		if block, isBlock := ancestor.(*ast.BlockStmt); isBlock {
-			if _, isReturn := block.List[len(block.List)-1].(*ast.ReturnStmt); isReturn {
+			if _, isReturn := block.List[len(block.List)-1].(*ast.ReturnStmt); isReturn && !containsJump(block) {
 				return block.End()
 			}
 		}
@@ -41,15 +54,22 @@ func findReturnEnd(ancestors []ast.Node) token.Pos {
 func (t *aliasTable) recordBindings(node ast.Node, ancestors []ast.Node) bool {
 	switch node := node.(type) {
 	case *ast.AssignStmt:
-		added := binding{values: node.Rhs, start: node.End(), end: findReturnEnd(ancestors)}
-		switch parent := ancestors[len(ancestors)-1]; parent.(type) {
-		case *ast.BlockStmt, *ast.CaseClause:
-			added.dominanceEnd = parent.End()
+		block := ancestors[len(ancestors)-1]
+		added := binding{
+			values: node.Rhs, start: node.End(), end: findReturnEnd(ancestors), dominanceEnd: getBlockEnd(block),
+			block: block, guardOperand: findGuardOperand(ancestors),
+		}
+		if added.guardOperand != nil && !containsJump(block) {
+			added.guardEnd = getBlockEnd(ancestors[len(ancestors)-3])
 		}
 		for index, target := range node.Lhs {
-			added.index = index
+			added.index, added.target = index, target
 			t.addBinding(target, added)
 		}
+	case *ast.IfStmt:
+		t.addJoinBindings(node, ancestors[len(ancestors)-1])
+	case *ast.SwitchStmt:
+		t.addJoinBindings(node, ancestors[len(ancestors)-1])
 	case *ast.ValueSpec:
 		for index, name := range node.Names {
 			t.addBinding(name, binding{values: node.Values, index: index, start: node.End()})
@@ -60,6 +80,22 @@ func (t *aliasTable) recordBindings(node ast.Node, ancestors []ast.Node) bool {
 		t.addBinding(node.Value, added)
 	}
 	return true
+}
+
+// addJoinBindings ends the values that each branch of statement replaces, by a binding without a value before those of the branches.
+func (t *aliasTable) addJoinBindings(statement ast.Stmt, parent ast.Node) {
+	for _, target := range listReplacedTargets(statement) {
+		t.addBinding(target, binding{start: statement.End(), dominanceEnd: getBlockEnd(parent)})
+	}
+}
+
+// findEmptyRoots returns the roots at path that are empty at position unless assigned has run, as after "if p.x != nil { c.x = clone(p.x) }".
+func (t *aliasTable) findEmptyRoots(assigned binding, path accessPath, position token.Pos) []root {
+	uses := t.owner.Info.Uses
+	if position >= assigned.guardEnd || uses[getName(assigned.guardOperand)] != uses[getName(assigned.target)] {
+		return nil
+	}
+	return t.findRoots(assigned.guardOperand, path)
 }
 
 func (t *aliasTable) addBinding(target ast.Expr, added binding) {

@@ -142,7 +142,6 @@ func TestFindDistinguishesFieldsAndConditionalAssignments(t *testing.T) {
 		holder + `: local := &holder{n: state.n}; local.step()`,
 		holder + `; func create() *holder { return &holder{state.n, nil} }: create().step()`,
 		holder + `: local := struct{ holder }{state}; local.step()`,
-		`struct{ all []int }: copied := state; copied.all = append(copied.all, 1); copied.all[0]++`,
 		`*big.Int: alias := state; alias = alias.Add(alias, one)`,
 		`*node: local := []*node{state, nil}; local[1] = new(node); local[0].next()`,
 		`*node: for alias := state; alias != nil; alias = nil { alias.next() }`,
@@ -158,18 +157,65 @@ func TestFindDistinguishesFieldsAndConditionalAssignments(t *testing.T) {
 	})
 }
 
-func TestFindReportsWritesThroughFunctionValuesReflectionAndOutputParameters(t *testing.T) {
+func TestFindAcceptsCopiesOfATemplate(t *testing.T) {
+	const plan = `plan; type plan struct{ all, other []int }`
+	checkHandlerBodies(t, []string{
+		`[]int: alias := append(state[:0], 1); alias[0]++`,
+		`[]*node: copied := append(state, nil); copied[0].next()`,
+		plan + `: c := state; var p plan; if p.all != nil { c.all = p.all }; c.all[0]++`,
+		plan + `: c := state; if c.other != nil { c.all = nil }; c.all[0]++`,
+		plan + `: c := state; if c.all != nil { c.all = c.all[1:] }; c.all[0]++`,
+		plan + `: c := state; if one == nil { if c.all != nil { c.all = nil } }; c.all[0]++`,
+		plan + `: c := state; if one == nil { c.all = nil } else { c.all = c.all[1:] }; c.all[0]++`,
+		plan + `: c := state; if one == nil { c.all = nil } else { c.all[0]++; c.all = nil }`,
+		plan + `: c := state; switch { case one == nil: c.all = nil }; c.all[0]++`,
+		plan + `: c := state; switch { default: if one == nil { break }; c.all = nil }; c.all[0]++`,
+		plan + `: c := make([]plan, 2); c[0] = state; c[1].all = nil; c[0].all[0]++`,
+	}, []string{
+		plan + `: c := state; c.all = append(c.all, 2, 1); slices.Sort(c.all)`,
+		`= []int{2, 1}: slices.Sort(append(state, 3))`,
+		plan + `; func (p *plan) clone() *plan { c := *p; if p.all != nil { c.all = slices.Clone(p.all) }; return &c }: state.clone().all[0]++`,
+		plan + `: c := state; if len(c.all) > 0 { c.all = slices.Clone(c.all) }; c.all[0]++`,
+		plan + `: c := state; if one == nil { c.all = slices.Clone(c.all) } else { c.all = []int{1} }; c.all[0]++`,
+		plan + `: c := state; switch { case one == nil: return; default: c.all = []int{1} }; c.all[0]++`,
+		plan + `: c := make([]plan, 2); for i := range c { c[i] = state; c[i].all = slices.Clone(state.all) }; c[0].all[0]++`,
+	})
+}
+
+func TestFindFollowsAssignmentsPastABreakOrAReturn(t *testing.T) {
+	checkHandlerBodies(t, []string{
+		`[]*node: var alias *node; for _, n := range state { alias = n; if n != nil { break }; return }; alias.next()`,
+		`*node; func get() (n *node) { defer func() { if n == nil { n = state } }(); return nil }: get().next()`,
+	}, nil)
+}
+
+func TestFindDistinguishesElements(t *testing.T) {
+	names := newNameFinder(t)(`var state []int; func run() { rows := [][]int{state, {1}}; rows[1][0]++ }`)
+	knownbug.ExpectFailure(t, "build_refuses_other_element", func() error {
+		if len(names) > 0 {
+			return fmt.Errorf("the findings are %v, expected none", names)
+		}
+		return nil
+	})
+}
+
+func TestFindReportsIndirectWrites(t *testing.T) {
 	findNames := newNameFinder(t)
 	for _, source := range []string{
 		`var step = func(n *node) { n.next() }; func run() { step(state) }`,
 		`func apply(step func(*node)) { step(state) }; func run() { apply((*node).next) }`,
 		`func run() { reflect.ValueOf(state).Elem().SetZero() }`,
 		`func store(target **node) { *target = state }; func run() { var alias *node; store(&alias); alias.next() }`,
+		`type service struct{ *node }; func run() { var source interface{ next() } = &service{state}; source.next() }`,
+		`func run() { previous := new(node); for range 2 { previous.next(); previous = state } }`,
+		`type tree struct{ child *tree; n *node }; func run() { findLeaf(&tree{child: &tree{n: state}}).n.next() }
+		func findLeaf(t *tree) *tree { if t.child == nil { return t }; return findLeaf(t.child) }`,
+		`var spare = make([]int, 1, 2); func run() { append(spare, 1)[0]++ }`,
 	} {
 		names := findNames("var state *node; " + source)
 		knownbug.ExpectFailure(t, "indirect_write_passes_build", func() error {
-			if !slices.Contains(names, "p.state") {
-				return fmt.Errorf("the findings of %q are %v, expected p.state", source, names)
+			if len(names) == 0 {
+				return fmt.Errorf("the source %q has no finding, expected a write", source)
 			}
 			return nil
 		})

@@ -1,0 +1,18 @@
+# The build refused copies of a package-level template (partly open)
+
+`modules/build_refuses_template_copy`. **Found by** an independent model tester, as a regression of [field_assignment_hides_package_state](field_assignment_hides_package_state.md).
+
+**How it showed.** Seven handlers that write only their own memory were refused, among them an `append` to a nil slice of a copied struct, a `Clone` with a nil check, and a field that both branches of an `if` replace.
+The second release builds all seven.
+
+**Cause.** The result of `append` counted as its first operand, branches were not joined, and all elements of a slice or map share one access path.
+
+**Fix.** `append` counts as a copy, unless it reslices its operand. A value ends if every branch of an `if` or `switch` replaces it, or if it is replaced whenever it is not empty (`hazard/branches.go`).
+An assignment to an element's field overrides the preceding one to that element. Five of the seven now build.
+
+**Cost.** As in the second release, a write to the result of an `append` that had spare capacity is [missed](indirect_write_passes_build.md).
+
+**Open** (`build_refuses_other_element`). A write through one element of a local slice or map is refused if another refers to package state. No fix was attempted: it needs indexes and keys in access paths.
+Ignoring elements again would accept real writes, which is worse than a refusal.
+
+**Tests.** `TestFindAcceptsCopiesOfATemplate` in `internal/modulebuild/hazard` fails without the fix. `TestFindDistinguishesElements` is the expected failure.
