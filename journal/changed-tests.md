@@ -513,10 +513,10 @@ It found no edit that hides a bug. It ran only what the table says.
 It declined an intent during a hold, which [is now refused](bugs/decline_during_hold_ignores_lost_resolution.md). A model that did not write the edit finds it as strict: it requires
 the refusal, declines after the statement, and keeps every assertion on ledgers and payments. Its loop would also pass over an unrelated error of one attempt.
 
-## The edits after `cc073af`
+## The edits from `cc073af` to `91a9eb8`
 
-A model that wrote none of them read every edit of an existing test and simulator check, and two earlier ones. **One check of the simulator is weaker.** One of its counters was too, and one test had lost a case.
-It found no edit that hides a bug. It ran only what the table says.
+A model that wrote none of them read every edit of an existing test and simulator check, and two earlier ones. **One check of the simulator and one test of the build are weaker**, each for a known issue.
+A counter of the simulator and a lost case are restored. It ran only what the table says.
 
 | Change | Verdict |
 |---|---|
@@ -533,6 +533,7 @@ It found no edit that hides a bug. It ran only what the table says.
 | The hazard tests use `assert`; the names of scope records; the ports of the S3 server; functions extracted in three tests; added assertions | As strict or stricter: every case and expectation is kept. |
 | The simulated operator asks for no statement while the bank is down (`d86bafa`) | As strict: the step had parsed an error response, and the hold must still end. |
 | `TestCommandsWaitForATrustedClockAndTheFence` and `TestReadCheckSurvivesLostMessagesAndLogsNothing` run their query with a trusted clock (`d3afe46`) | As strict for results; the second now also counts entries. They had shown that queries are answered without a trusted clock. That **availability is given up**, as the changelog and the guarantees say. |
+| `TestFindDistinguishesFieldsAndConditionalAssignments` loses its write to the result of an `append` (`f7b7255`) | **Weaker.** With spare capacity that changes package state, and the build accepts it again, as the second release does. A needless refusal was exchanged for a possible wrong answer. A like case is now an expected failure of [indirect_write_passes_build](bugs/indirect_write_passes_build.md). |
 | The attempts at K19, K26, K29 and the second receipt | Each revert restores the code and tests exactly. |
 | Earlier: the decline in `TestReleasedClusterOpensAndContinues` (`3683f52`) | As strict, as the previous section says. |
 | Earlier: the variant that expects `hasTwoEpochs` (`cd08f8c`) | Right. With the same bounds, the model passes with the safeguard (99,766 states) and breaks that assertion without it. The search for a lost entry alone passes (115,521 states), so the first expectation was false. |
