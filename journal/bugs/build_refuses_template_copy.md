@@ -8,11 +8,13 @@ The second release builds all seven.
 **Cause.** The result of `append` counted as its first operand, branches were not joined, and all elements of a slice or map share one access path.
 
 **Fix.** `append` counts as a copy, unless it reslices its operand. A value ends if every branch of an `if` or `switch` replaces it, or if it is replaced whenever it is not empty (`hazard/branches.go`).
-An assignment to an element's field overrides the preceding one to that element. Five of the seven now build.
+An assignment to an element's field overrides the preceding one to that element. A constant index into a local literal selects its own element, if none can have moved (`hazard/elements.go`). All seven now build.
 
 **Cost.** As in the second release, a write to the result of an `append` that had spare capacity is [missed](indirect_write_passes_build.md).
 
-**Open** (`build_refuses_other_element`). A write through one element of a local slice or map is refused if another refers to package state. No fix was attempted: it needs indexes and keys in access paths.
+**Open** (`build_refuses_other_element`). A write through one element is still refused if another refers to package state and the index is computed, an element is assigned, or the slice or map was passed on.
+Constant indexes do not suffice there: after `slices.Reverse(rows)`, `rows[1]` is the shared element. The value of a computed index is undecidable in general.
+So is a write that only a run-time value keeps from package state: a template's nil map that the copy creates, a `Clone` that returns its nil receiver, or a copy-on-write flag. Those were not attempted.
 Ignoring elements again would accept real writes, which is worse than a refusal.
 
-**Tests.** `TestFindAcceptsCopiesOfATemplate` in `internal/modulebuild/hazard` fails without the fix. `TestFindDistinguishesElements` is the expected failure.
+**Tests.** `TestFindAcceptsCopiesOfATemplate` and `TestFindDistinguishesElements` in `internal/modulebuild/hazard` fail without the fix. `TestFindAcceptsWritesThatValuesKeepLocal` is the expected failure.

@@ -1,8 +1,8 @@
-# The build accepts an indirect write to package state (open)
+# The build accepts an indirect write to package state (partly open)
 
 **Found by** a model developer, as what [library_write_passes_build](library_write_passes_build.md) left open, and by an independent model tester (`modules/build_misses_indirect_state`).
 
-**How it shows.** The analysis reports nothing if a pointer to package state reaches its writer through a function value, reflection, or a callee's store into its argument.
+**How it showed.** The analysis reported nothing if a pointer to package state reached its writer through a function value, reflection, or a callee's store into its argument.
 The tester added an embedded pointer behind an interface, a variable from a loop's previous iteration, and a recursive function's result: three real nodes answered 1, 2, 3 instead of 1, 3, 6.
 The fix of [build_refuses_template_copy](build_refuses_template_copy.md) added a write to the result of an `append` that had spare capacity.
 Unless the replay of a test shows a difference, the module builds, and each run discards the write. Replicas do not diverge, since each resets the variable.
@@ -10,12 +10,26 @@ Unless the replay of a test shows a difference, the module builds, and each run 
 **Promise.** The build refuses a package whose state a handler can change. The second release excepted pointers "through the heap or through reflection", but not function values.
 Its analysis misses those too, so this is no regression.
 
-**Cause.** A call is resolved only if it names a function or a method. A function's summary has the memory that it changes and returns, but not the pointers that it stores.
-A call through an interface omits the step to an embedded field, assignments are read in source order, and a recursive query has no roots.
+**Cause.** A call was resolved only if it named a function or a method. A function's summary had the memory that it changes and returns, but not the pointers that it stores.
+A call through an interface omitted the step to an embedded field, assignments were read in source order, and a recursive query had no roots.
 
-**Fixed.** Two of the tester's five cases were regressions: an assignment before a `break`, and a deferred one to a named result. `TestFindFollowsAssignmentsPastABreakOrAReturn` fails without their fix.
+**Fixed.** Two of the tester's five cases were regressions: an assignment before a `break`, and a deferred one to a named result. The analysis now also follows
+a function variable or field with one assignment, a callback (for each call site), an unconditional store by a callee, the dynamic types of an interface, one previous iteration,
+one level of recursion, and the elements of a local slice or map that come from one `append` or `Clone`.
 
-**Why the others are open.** No fix was attempted, and none is shown to be impossible. Function values and stores need a points-to analysis across functions.
-Treating each argument of an unresolved call as written would refuse a module that passes a constant table to a callback that only reads it.
+**Attempts that failed.** Each refused legitimate code, and was narrowed.
 
-**Test.** `TestFindReportsIndirectWrites` in `internal/modulebuild/hazard` is an expected failure for eight sources.
+| Attempt | What it refused |
+|---|---|
+| Conditional stores by a callee | `cockroachdb/apd/v3`, which stores a sentinel pointer and compares with it before each write |
+| A callee's stores to elements | A write to one key of a map after a helper has put a constant table at another |
+| Elements from a previous iteration | A loop that fills some elements with new slices and the others with a default |
+| Elements of any `append` or `Clone` | A write to an element that precedes the appended one, or that was replaced through its address |
+
+**Cost.** Of 94 programs, 17 with third-party libraries, no legitimate one has a newly refused package. The analysis of a module with protobuf took 4.9 s instead of 3.5 s, in one run each on a shared machine.
+
+**Open.** [The manual](../../docs/modules/writing.md#differences-from-go-test) lists what is missed. Reflection, function values with several targets, forwarded callbacks, late assignments to a captured variable,
+`error` results and empty maps were not attempted.
+
+**Tests.** In `internal/modulebuild/hazard`, `TestFindFollowsAssignmentsPastABreakOrAReturn`, `TestFindFollowsFunctionValues`, `TestFindFollowsStoresInterfacesLoopsAndRecursion` and `TestFindDistinguishesElements`
+fail without their fixes. `TestFindReportsIndirectWrites` is an expected failure for eleven sources.

@@ -48,12 +48,16 @@ func getElementPath(valueType types.Type) accessPath {
 }
 
 // extendBySelector turns a path from the field, or the method's receiver, that selector selects into one from selector.X.
-func (p *Package) extendBySelector(selector *ast.SelectorExpr, path accessPath) (extended accessPath) {
-	current := p.Info.TypeOf(selector.X)
+func (p *Package) extendBySelector(selector *ast.SelectorExpr, path accessPath) accessPath {
+	return p.extendByName(p.Info.TypeOf(selector.X), selector.Sel.Name, path)
+}
+
+// extendByName is extendBySelector for the field or method name of the type current, which may be nil.
+func (p *Package) extendByName(current types.Type, name string, path accessPath) (extended accessPath) {
 	if current == nil {
 		return path
 	}
-	selected, indexes, _ := types.LookupFieldOrMethod(current, true, p.Types, selector.Sel.Name)
+	selected, indexes, _ := types.LookupFieldOrMethod(current, true, p.Types, name)
 	method, isMethod := selected.(*types.Func)
 	if isMethod {
 		indexes = indexes[:len(indexes)-1]

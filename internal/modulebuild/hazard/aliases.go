@@ -32,14 +32,29 @@ type aliasTable struct {
 	// bindings is indexed by the position of a variable's declaration.
 	bindings map[token.Pos][]binding
 	cache    map[aliasQuery][]root
+	code     ast.Node
+	// isDirect omits earlier iterations and the stores of callees. Both are resolved in such a table, which bounds their depth at one.
+	isDirect        bool
+	loops           []ast.Node
+	returnPositions []token.Pos
 }
 
 func (a *analysis) getAliasTable(owner *Package, code ast.Node) *aliasTable {
-	if a.aliasTables[code] == nil {
-		a.aliasTables[code] = &aliasTable{a, owner, map[token.Pos][]binding{}, map[aliasQuery][]root{}}
-		ast.PreorderStack(code, nil, a.aliasTables[code].recordBindings)
+	return a.getTable(a.aliasTables, owner, code, false)
+}
+
+func (a *analysis) getDirectTable(owner *Package, code ast.Node) *aliasTable {
+	return a.getTable(a.directTables, owner, code, true)
+}
+
+func (a *analysis) getTable(tables map[ast.Node]*aliasTable, owner *Package, code ast.Node, isDirect bool) *aliasTable {
+	if tables[code] == nil {
+		tables[code] = &aliasTable{
+			analysis: a, owner: owner, code: code, isDirect: isDirect, bindings: map[token.Pos][]binding{}, cache: map[aliasQuery][]root{},
+		}
+		ast.PreorderStack(code, nil, tables[code].recordBindings)
 	}
-	return a.aliasTables[code]
+	return tables[code]
 }
 
 func mergeRoots(roots, added []root) []root {
@@ -63,6 +78,10 @@ func (t *aliasTable) resolveOnce(query aliasQuery, resolve func(accessPath) []ro
 	if _, isCached := t.cache[query]; !isCached {
 		t.cache[query] = nil
 		t.cache[query] = resolve(query.path)
+		if query.expression == nil && len(t.cache[query]) > 0 {
+			// In the second pass, a recursive call returns the roots of the first.
+			t.cache[query] = mergeRoots(t.cache[query], resolve(query.path))
+		}
 	}
 	return t.cache[query]
 }
@@ -95,7 +114,7 @@ func (t *aliasTable) resolveExpression(expression ast.Expr, path accessPath) []r
 		}
 		return t.findRoots(expression.X, t.owner.extendBySelector(expression, path))
 	case *ast.IndexExpr:
-		return t.findRoots(expression.X, getElementPath(info.TypeOf(expression.X))+path)
+		return t.findIndexRoots(expression, path)
 	case *ast.SliceExpr:
 		return t.findRoots(expression.X, getElementPath(info.TypeOf(expression.X))+path.removeDereference())
 	case *ast.StarExpr:
@@ -130,14 +149,45 @@ func (t *aliasTable) findVariableRoots(variable *types.Var, path accessPath, pos
 		if !isCovered || !remainder.isIndirect() || !assigned.mayHoldAt(position) || assigned.hasFieldReplacedBy(laterBinding) {
 			continue
 		}
-		addRoots(t.findValueRoots(assigned.values, assigned.index, assigned.valuePath+remainder)...)
-		if position < assigned.dominanceEnd {
+		assignedRoots, isReplaced := t.findBindingRoots(variable, assigned, assigned.valuePath+remainder, position)
+		addRoots(assignedRoots...)
+		if isReplaced && position < assigned.dominanceEnd {
+			addRoots(t.findPreviousIterationRoots(variable, path, assigned.start, position)...)
 			return roots
 		}
 		laterBinding = assigned
 		emptyRoots = mergeRoots(emptyRoots, t.findEmptyRoots(assigned, remainder, position))
 	}
 	addRoots(root{variable, path})
+	addRoots(t.findPreviousIterationRoots(variable, path, variable.Pos(), position)...)
+	return roots
+}
+
+// findBindingRoots resolves the value that assigned gives to variable. isReplaced is false if the earlier value may remain.
+func (t *aliasTable) findBindingRoots(variable *types.Var, assigned binding, path accessPath, position token.Pos) (roots []root, isReplaced bool) {
+	if assigned.call != nil {
+		return t.findStoredRoots(assigned, path)
+	}
+	return mergeRoots(t.findValueRoots(assigned.values, assigned.index, path), t.findSoleSourceRoots(variable, assigned.getValue(), path, position)), true
+}
+
+// findPreviousIterationRoots resolves variable at the end of each loop body that begins after start and contains position.
+func (t *aliasTable) findPreviousIterationRoots(variable *types.Var, path accessPath, start, position token.Pos) (roots []root) {
+	isAssigned := func(rangeStart, rangeEnd token.Pos) bool {
+		return slices.ContainsFunc(t.bindings[variable.Pos()], func(assigned binding) bool {
+			remainder, isCovered := path.cutPrefix(assigned.targetPath)
+			return isCovered && remainder.isIndirect() && assigned.call == nil && !assigned.isElement && rangeStart < assigned.start && assigned.start <= rangeEnd
+		})
+	}
+	for _, loop := range t.loops {
+		body := getLoopBody(loop)
+		if start > loop.Pos() || !containsPosition(body, position) {
+			continue
+		}
+		if isAssigned(position, body.End()) && !isAssigned(loop.Pos(), body.Pos()) {
+			roots = mergeRoots(roots, t.getDirectTable(t.owner, t.code).findVariableRoots(variable, path, body.Rbrace))
+		}
+	}
 	return roots
 }
 
@@ -194,13 +244,38 @@ func (t *aliasTable) findCallRoots(call *ast.CallExpr, resultIndex int, path acc
 	if len(operands) > 0 && t.owner.returnsView(call, path) {
 		return t.findSharedRoots(operands[0], path)
 	}
-	for _, called := range t.getImplementations(t.owner.getCallee(call)) {
-		for _, returned := range t.findResultRoots(called, resultIndex, path) {
-			if isPackageLevel(returned.variable) {
-				roots = mergeRoots(roots, []root{returned})
-			} else {
-				roots = mergeRoots(roots, t.findOperandRoots(called, returned, operands, call.Ellipsis.IsValid()))
-			}
+	implementations := t.getImplementations(t.owner.getCallee(call))
+	if called, calledOperands := t.findSingleCallee(call); called != nil {
+		implementations, operands = []*function{called}, calledOperands
+	}
+	for _, called := range implementations {
+		roots = mergeRoots(roots, t.translateRoots(called, t.findResultRoots(called, resultIndex, path), operands, call))
+	}
+	return roots
+}
+
+// translateRoots turns calleeRoots, which are roots in called, into roots at call.
+func (t *aliasTable) translateRoots(called *function, calleeRoots []root, operands []ast.Expr, call *ast.CallExpr) (roots []root) {
+	for _, found := range calleeRoots {
+		if isPackageLevel(found.variable) {
+			roots = mergeRoots(roots, []root{found})
+		} else {
+			roots = mergeRoots(roots, t.findOperandRoots(called, found, operands, call.Ellipsis.IsValid()))
+		}
+	}
+	return roots
+}
+
+// findDynamicReceiverRoots resolves the receiver of called within the value of an interface, if operand selects a method from one.
+func (t *aliasTable) findDynamicReceiverRoots(called *function, operand ast.Expr, path accessPath) (roots []root) {
+	selector, isSelector := operand.(*ast.SelectorExpr)
+	if !isSelector || t.owner.getBoundMethod(selector) == nil {
+		return nil
+	}
+	required, isInterface := t.owner.getBoundMethod(selector).Signature().Recv().Type().Underlying().(*types.Interface)
+	for _, receiverType := range called.receiverTypes {
+		if isInterface && types.Implements(receiverType, required) {
+			roots = mergeRoots(roots, t.findSharedRoots(selector, called.owner.extendByName(receiverType, selector.Sel.Name, path)))
 		}
 	}
 	return roots
@@ -227,7 +302,7 @@ func (t *aliasTable) findOperandRoots(called *function, found root, operands []a
 		return nil
 	}
 	if !called.signature.Variadic() || isSpread || index < len(called.parameters)-1 {
-		return t.findRoots(operands[index], found.path)
+		return mergeRoots(t.findRoots(operands[index], found.path), t.findDynamicReceiverRoots(called, operands[index], found.path))
 	}
 	for _, operand := range operands[index:] {
 		roots = mergeRoots(roots, t.findSharedRoots(operand, found.path.removeDereference()))
@@ -237,12 +312,12 @@ func (t *aliasTable) findOperandRoots(called *function, found root, operands []a
 
 // findResultRoots ignores an error, since a function may return either a sentinel or a new one that its caller completes.
 func (a *analysis) findResultRoots(called *function, index int, path accessPath) []root {
-	results, table := called.signature.Results(), a.getAliasTable(called.owner, called.declaration.Body)
+	results, table := called.signature.Results(), a.getAliasTable(called.owner, called.body)
 	if index >= results.Len() || results.At(index).Type() == types.Universe.Lookup("error").Type() {
 		return nil
 	}
 	return table.resolveOnce(aliasQuery{resultIndex: index, path: path}, func(path accessPath) (roots []root) {
-		ast.Inspect(called.declaration.Body, func(node ast.Node) bool {
+		ast.Inspect(called.body, func(node ast.Node) bool {
 			if statement, isReturn := node.(*ast.ReturnStmt); isReturn && len(statement.Results) == 0 {
 				roots = mergeRoots(roots, table.findVariableRoots(results.At(index), path, statement.Pos()))
 			} else if isReturn {

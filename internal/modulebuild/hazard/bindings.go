@@ -12,6 +12,8 @@ import (
 type binding struct {
 	target     ast.Expr
 	targetPath accessPath
+	// isElement is true if target contains an index expression.
+	isElement bool
 	// The assigned value is at valuePath of the one that index selects from values.
 	values    []ast.Expr
 	index     int
@@ -22,6 +24,25 @@ type binding struct {
 	block        ast.Node
 	guardOperand ast.Expr
 	guardEnd     token.Pos
+	// A break that follows the assignment skips the code from skipStart to skipEnd.
+	skipStart, skipEnd token.Pos
+	// call is set instead of values if its callee assigns through the operand at index.
+	call *ast.CallExpr
+}
+
+// newBinding returns a binding without a value that may hold after node.
+func newBinding(node ast.Node, ancestors []ast.Node) binding {
+	added := binding{start: node.End(), end: findReturnEnd(ancestors)}
+	added.skipStart, added.skipEnd = findSkippedRange(ancestors)
+	return added
+}
+
+// getValue returns the expression that b assigns to a whole variable, or nil.
+func (b *binding) getValue() ast.Expr {
+	if b.targetPath != "" || b.valuePath != "" || b.index >= len(b.values) {
+		return nil
+	}
+	return b.values[b.index]
 }
 
 // hasFieldReplacedBy reports whether later assigns to a field of b's target, in the same block.
@@ -31,7 +52,7 @@ func (b *binding) hasFieldReplacedBy(later binding) bool {
 }
 
 func (b *binding) mayHoldAt(position token.Pos) bool {
-	return b.start <= position && (!b.end.IsValid() || position < b.end)
+	return b.start <= position && (!b.end.IsValid() || position < b.end) && (position < b.skipStart || position >= b.skipEnd)
 }
 
 // findReturnEnd returns the end of the innermost block among ancestors, within one function, that only a return statement leaves.
@@ -52,13 +73,14 @@ func findReturnEnd(ancestors []ast.Node) token.Pos {
 
 // recordBindings takes each node of the table's code, in source order.
 func (t *aliasTable) recordBindings(node ast.Node, ancestors []ast.Node) bool {
+	if getLoopBody(node) != nil && !t.isDirect {
+		t.loops = append(t.loops, node)
+	}
 	switch node := node.(type) {
 	case *ast.AssignStmt:
 		block := ancestors[len(ancestors)-1]
-		added := binding{
-			values: node.Rhs, start: node.End(), end: findReturnEnd(ancestors), dominanceEnd: getBlockEnd(block),
-			block: block, guardOperand: findGuardOperand(ancestors),
-		}
+		added := newBinding(node, ancestors)
+		added.values, added.dominanceEnd, added.block, added.guardOperand = node.Rhs, getBlockEnd(block), block, findGuardOperand(ancestors)
 		if added.guardOperand != nil && !containsJump(block) {
 			added.guardEnd = getBlockEnd(ancestors[len(ancestors)-3])
 		}
@@ -66,6 +88,12 @@ func (t *aliasTable) recordBindings(node ast.Node, ancestors []ast.Node) bool {
 			added.index, added.target = index, target
 			t.addBinding(target, added)
 		}
+	case *ast.CallExpr:
+		if !t.isDirect {
+			t.addCallBindings(node, ancestors)
+		}
+	case *ast.ReturnStmt:
+		t.returnPositions = append(t.returnPositions, node.Pos())
 	case *ast.IfStmt:
 		t.addJoinBindings(node, ancestors[len(ancestors)-1])
 	case *ast.SwitchStmt:
@@ -115,6 +143,7 @@ func (t *aliasTable) addBinding(target ast.Expr, added binding) {
 		t.addBinding(target.X, added)
 	case *ast.IndexExpr:
 		// The other elements keep their values.
+		added.isElement = true
 		added.targetPath, added.dominanceEnd = getElementPath(t.owner.Info.TypeOf(target.X))+added.targetPath, token.NoPos
 		t.addBinding(target.X, added)
 	}

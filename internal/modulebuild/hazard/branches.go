@@ -91,3 +91,37 @@ func getBlockEnd(parent ast.Node) token.Pos {
 	}
 	return token.NoPos
 }
+
+// getLoopBody returns nil unless node is a loop.
+func getLoopBody(node ast.Node) *ast.BlockStmt {
+	switch node := node.(type) {
+	case *ast.ForStmt:
+		return node.Body
+	case *ast.RangeStmt:
+		return node.Body
+	}
+	return nil
+}
+
+func containsPosition(node ast.Node, position token.Pos) bool {
+	return node.Pos() <= position && position < node.End()
+}
+
+// findSkippedRange returns the remainder of the innermost loop among ancestors if a block within it ends with its only jump, a break.
+func findSkippedRange(ancestors []ast.Node) (start, end token.Pos) {
+	for _, ancestor := range slices.Backward(ancestors) {
+		switch ancestor := ancestor.(type) {
+		case *ast.BlockStmt:
+			if index := slices.IndexFunc(ancestor.List, containsJump); index >= 0 && !start.IsValid() {
+				if jump, isJump := ancestor.List[index].(*ast.BranchStmt); isJump && jump.Tok == token.BREAK {
+					start = jump.End()
+				}
+			}
+		case *ast.ForStmt, *ast.RangeStmt, *ast.CaseClause, *ast.CommClause:
+			if start.IsValid() {
+				return start, ancestor.End()
+			}
+		}
+	}
+	return token.NoPos, token.NoPos
+}

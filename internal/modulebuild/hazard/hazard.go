@@ -63,18 +63,24 @@ type analysis struct {
 	findings   map[Finding]bool
 	isAnalyzed map[*types.Package]bool
 	// isOnceValue marks the variables that hold a function of sync.OnceValue or sync.OnceValues.
-	isOnceValue map[types.Object]bool
-	aliasTables map[ast.Node]*aliasTable
+	isOnceValue               map[types.Object]bool
+	aliasTables, directTables map[ast.Node]*aliasTable
+	literals                  map[*ast.FuncLit]*function
+	// functionValues and indirectCalls hold the assigned values and the calls of each variable or field of a function type.
+	functionValues map[types.Object][]ownedExpression
+	indirectCalls  map[*types.Var][]*ast.CallExpr
 }
 
 type function struct {
-	declaration *ast.FuncDecl
-	owner       *Package
+	body  *ast.BlockStmt
+	owner *Package
 	// parameters begins with the receiver, if there is one.
 	parameters []*types.Var
 	// mutatedRoots is the memory that the function changes through its parameters.
 	mutatedRoots []root
 	signature    *types.Signature
+	// receiverTypes holds the struct types, and the pointers to them, whose method sets include the function.
+	receiverTypes []types.Type
 }
 
 // Find returns the findings in packages, ordered by position.
@@ -84,12 +90,16 @@ func Find(positions *token.FileSet, packages []*Package) []Finding {
 		visited:  map[visit]bool{},
 		closures: map[types.Object][]visit{}, findings: map[Finding]bool{},
 		isAnalyzed: map[*types.Package]bool{}, isOnceValue: map[types.Object]bool{}, aliasTables: map[ast.Node]*aliasTable{},
+		directTables: map[ast.Node]*aliasTable{}, literals: map[*ast.FuncLit]*function{},
+		functionValues: map[types.Object][]ownedExpression{}, indirectCalls: map[*types.Var][]*ast.CallExpr{},
 	}
 	for _, owner := range packages {
 		a.isAnalyzed[owner.Types] = true
 	}
 	forEachDeclaration(packages, a.addOnceValues)
 	forEachDeclaration(packages, a.addFunction)
+	forEachDeclaration(packages, a.addFunctionValues)
+	forEachDeclaration(packages, a.addReceiverTypes)
 	a.summarizeFunctions()
 	a.findTimeZoneLookups(packages)
 	forEachDeclaration(packages, func(owner *Package, declaration ast.Decl) {
@@ -135,11 +145,32 @@ func (a *analysis) addFunction(owner *Package, declaration ast.Decl) {
 	if !found {
 		return
 	}
-	added := &function{declaration: declared, owner: owner, parameters: listParameters(object), signature: object.Signature()}
+	added := &function{body: declared.Body, owner: owner, parameters: listParameters(object), signature: object.Signature()}
 	if object.Signature().Recv() != nil {
 		a.methods[object.Name()] = append(a.methods[object.Name()], added)
 	}
 	a.functions[object] = added
+}
+
+func (a *analysis) addReceiverTypes(owner *Package, declaration ast.Decl) {
+	for node := range ast.Preorder(declaration) {
+		specification, isType := node.(*ast.TypeSpec)
+		if !isType {
+			continue
+		}
+		declared := owner.Info.TypeOf(specification.Name)
+		if declared == nil || getStruct(declared) == nil {
+			continue
+		}
+		for _, receiverType := range []types.Type{declared, types.NewPointer(declared)} {
+			for selection := range types.NewMethodSet(receiverType).Methods() {
+				if method, isMethod := selection.Obj().(*types.Func); isMethod && a.functions[method.Origin()] != nil {
+					found := a.functions[method.Origin()]
+					found.receiverTypes = append(found.receiverTypes, receiverType)
+				}
+			}
+		}
+	}
 }
 
 func (a *analysis) addOnceValues(owner *Package, declaration ast.Decl) {

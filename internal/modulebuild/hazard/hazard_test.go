@@ -190,26 +190,103 @@ func TestFindFollowsAssignmentsPastABreakOrAReturn(t *testing.T) {
 }
 
 func TestFindDistinguishesElements(t *testing.T) {
-	names := newNameFinder(t)(`var state []int; func run() { rows := [][]int{state, {1}}; rows[1][0]++ }`)
-	knownbug.ExpectFailure(t, "build_refuses_other_element", func() error {
-		if len(names) > 0 {
-			return fmt.Errorf("the findings are %v, expected none", names)
-		}
-		return nil
+	const rows = `[]int: rows := [][]int{state, {1}}; `
+	checkHandlerBodies(t, []string{
+		rows + `rows[0][0]++`,
+		rows + `slices.Reverse(rows); rows[1][0]++`,
+		rows + `for range 2 { rows[1][0]++; slices.Reverse(rows) }`,
+		rows + `defer func() { rows[1][0]++ }(); slices.Reverse(rows)`,
+		rows + `rows[1] = rows[0]; rows[1][0]++`,
+		rows + `second := &rows[1]; *second = state; rows[1][0]++`,
+		rows + `rows = append(rows, state); rows[2][0]++`,
+		`[]*node: var open []*node; for _, n := range state { open = append(open, n) }; open[0].next()`,
+		`[]*node: copied := slices.Clone(state); for _, n := range copied { n.next() }`,
+		`[]*node: slices.Clone(state)[0].next()`,
+	}, []string{
+		rows + `rows[1][0]++; fmt.Sprint(rows)`,
+		rows + `rows = append(rows, []int{1}); rows[2][0]++`,
+		`[]int: document := map[string]any{"a": state, "b": []int{1}}; document["b"].([]int)[0]++`,
+		`[]int: var rows [][]int; rows = append(rows, state); rows = append(rows, []int{1}); rows[1][0]++`,
+		`[]int: rows := append([][]int{{1}}, state); rows[0][0]++`,
+		`[][]int: copied := slices.Clone(state); row := &copied[0]; *row = slices.Clone(*row); copied[0][0]++`,
+		`[]node: var open []node; for _, n := range state { open = append(open, n) }; open[0].next()`,
+		`[][]int: copied := slices.Clone(state); for i := range copied { copied[i] = slices.Clone(copied[i]) }; copied[0][0]++`,
+	})
+}
+
+func TestFindAcceptsWritesThatValuesKeepLocal(t *testing.T) {
+	findNames := newNameFinder(t)
+	for _, source := range []string{
+		`var state []int; func run() { rows := [][]int{state, {1}}; rows[len(rows)-1][0]++ }`,
+		`var state struct{ m map[int]int }; func run() { c := state; if c.m == nil { c.m = map[int]int{} }; c.m[1]++ }`,
+		`var state *node; func clone(n *node) *node { if n == nil { return n }; c := *n; return &c }; func run() { clone(state).next() }`,
+	} {
+		names := findNames(source)
+		knownbug.ExpectFailure(t, "build_refuses_other_element", func() error {
+			if len(names) > 0 {
+				return fmt.Errorf("the source %q has the findings %v, expected none", source, names)
+			}
+			return nil
+		})
+	}
+}
+
+func TestFindFollowsFunctionValues(t *testing.T) {
+	const apply = `*node; func apply(n *node, step func(*node)) { step(n) }: `
+	checkHandlerBodies(t, []string{
+		`*node; var step = func(n *node) { n.next() }: step(state)`,
+		`*node: get := func() *node { return state }; get().next()`,
+		`*node: func(n *node) { n.next() }(state)`,
+		`*node: hooks := struct{ step func(*node) }{step: (*node).next}; hooks.step(state)`,
+		`*node; func (node) advanceOther(n *node) { n.next() }: step := node{}.advanceOther; step(state)`,
+		`*node; func apply(step func(*node)) { step(state) }: apply((*node).next)`,
+		apply + `apply(state, func(n *node) { n.step++ })`,
+	}, []string{
+		apply + `apply(state, func(n *node) { n.plusOne() }); apply(new(node), (*node).next)`,
+		`*node: step := func(*node) {}; step(state); step = (*node).next; step(new(node))`,
+		`node: step := func(n node) { n.next() }; step(state)`,
+	})
+}
+
+func TestFindFollowsStoresInterfacesLoopsAndRecursion(t *testing.T) {
+	const service = `*node; type service struct{ *node }; func (s *service) set(n *node) { s.node = n }: `
+	checkHandlerBodies(t, []string{
+		`*node; func store(target **node) { *target = state }: var alias *node; store(&alias); alias.next()`,
+		`*node; func fill(target **node) { if *target != nil { return }; *target = new(node) }: alias := state; fill(&alias); alias.next()`,
+		service + `var s service; s.set(state); s.next()`,
+		service + `s := &service{state}; defer s.set(nil); s.next()`,
+		service + `var source interface{ next() } = &service{state}; source.next()`,
+		`*node: previous := new(node); for range 2 { previous.next(); previous = state }`,
+		`*node; type tree struct{ child *tree; n *node }
+		func findLeaf(t *tree) *tree { if t.child == nil { return t }; return findLeaf(t.child) }: findLeaf(&tree{child: &tree{n: state}}).n.next()`,
+	}, []string{
+		`*node; func mark(n **node) { if one == nil { *n = state } }: n := new(node); mark(&n); if n != state { n.next() }`,
+		service + `s := service{state}; s.set(new(node)); s.next()`,
+		service + `var first, second service; first.set(state); second.set(new(node)); second.next()`,
+		service + `var source interface{ next() } = &service{new(node)}; source.next()`,
+		`*node: var alias *node; for range 2 { alias = new(node); alias.next(); alias = state }`,
+		`*node: alias := new(node); for range 2 { alias.next(); if one != nil { alias = state; break } }`,
+		`[]int: rows := map[int][]int{}; for i := range 2 { if i > 0 { rows[i] = []int{1}; rows[i][0]++ } else { rows[i] = state } }`,
+		`[]int: for _, row := range [][]int{{1}} { row[0]++; row = state }`,
+		`[]int: row := []int{1}; for ; one != nil; row = []int{1} { row[0]++; row = state }`,
+		`[]int; func put(rows map[int][]int) { rows[0] = state }: rows := map[int][]int{1: {1}}; put(rows); rows[1][0]++`,
+		`[]int: all := []int{1}; for range 2 { all[0]++; all = state; all = slices.Clone(all) }`,
 	})
 }
 
 func TestFindReportsIndirectWrites(t *testing.T) {
 	findNames := newNameFinder(t)
 	for _, source := range []string{
-		`var step = func(n *node) { n.next() }; func run() { step(state) }`,
-		`func apply(step func(*node)) { step(state) }; func run() { apply((*node).next) }`,
+		`var steps = []func(*node){(*node).next}; func run() { steps[0](state) }`,
+		`func run() { step := func(*node) {}; if one != nil { step = (*node).next }; step(state) }`,
+		`func apply(step func(*node)) { step(state) }; func forward(step func(*node)) { apply(step) }; func run() { forward((*node).next) }`,
 		`func run() { reflect.ValueOf(state).Elem().SetZero() }`,
-		`func store(target **node) { *target = state }; func run() { var alias *node; store(&alias); alias.next() }`,
-		`type service struct{ *node }; func run() { var source interface{ next() } = &service{state}; source.next() }`,
-		`func run() { previous := new(node); for range 2 { previous.next(); previous = state } }`,
-		`type tree struct{ child *tree; n *node }; func run() { findLeaf(&tree{child: &tree{n: state}}).n.next() }
-		func findLeaf(t *tree) *tree { if t.child == nil { return t }; return findLeaf(t.child) }`,
+		`func store(n **node) { *n = state }; func forward(n **node) { store(n) }; func run() { var alias *node; forward(&alias); alias.next() }`,
+		`func run() { first, second := new(node), new(node); for range 3 { first.next(); first = second; second = state } }`,
+		`func run() { all := []*node{{}}; all = append(all, state); all[1].next() }`,
+		`func run() { var alias *node; step := func() { alias.next() }; alias = state; step() }`,
+		`var counts = map[int]int{}; func run() { own := counts; if len(own) > 0 { own = map[int]int{} }; own[1]++ }`,
+		`var failure = &url.Error{}; func check() error { return failure }; func run() { check().(*url.Error).Op = "a" }`,
 		`var spare = make([]int, 1, 2); func run() { append(spare, 1)[0]++ }`,
 	} {
 		names := findNames("var state *node; " + source)

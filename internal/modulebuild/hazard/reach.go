@@ -153,7 +153,7 @@ func (a *analysis) visitName(owner *Package, name *ast.Ident, isHandler bool) {
 	}
 	used, isFunction := object.(*types.Func)
 	for _, reached := range a.getImplementations(used) {
-		a.visitCode(visit{owner: reached.owner, code: reached.declaration.Body, isHandler: isHandler})
+		a.visitCode(visit{owner: reached.owner, code: reached.body, isHandler: isHandler})
 	}
 	if _, isVariable := object.(*types.Var); !isFunction && !isVariable || !isPackageLevel(object) {
 		return
@@ -171,7 +171,7 @@ func (a *analysis) visitImplicitMethods(name *types.TypeName) {
 	}
 	for method := range named.Methods() {
 		if reached := a.functions[method.Origin()]; reached != nil && implicitMethodPattern.MatchString(method.Name()) {
-			a.visitCode(visit{owner: reached.owner, code: reached.declaration.Body, isHandler: true})
+			a.visitCode(visit{owner: reached.owner, code: reached.body, isHandler: true})
 		}
 	}
 }

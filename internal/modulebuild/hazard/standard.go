@@ -27,6 +27,8 @@ var (
 		`^sort\.(Sort|Stable|Slice|SliceStable|Ints|Strings|Float64s) (x|data) |^errors\.As target |^fmt\.[SF]scan\w* a |` +
 		`\.(Unmarshal|Decode|Read)\w* \w+ (any|interface\{\})$|\.(Read|ReadAt|PutUint\d+) \w* \[\]byte$|^unicode/utf8\.EncodeRune p |` +
 		`^\(\*math/big\.\w+\)\.(\w+ z|QuoRem r|DivMod m|GCD [xy]|MantExp mant) `)
+	// shallowClonePattern matches the functions whose result has the elements of their argument.
+	shallowClonePattern = regexp.MustCompile(`^(slices|maps)\.Clone$`)
 	// viewPattern matches the functions whose result refers to the memory of their receiver or first argument.
 	viewPattern = regexp.MustCompile(`^(\(\*sync(/atomic)?\..*\)\.Load|\(\*container/|\(\*math/big\.\w+\)\.(Num|Denom|Bits)$|` +
 		`\(\*bytes\.Buffer\)\.Bytes|sort\.Reverse|slices\.(Grow|All|Values|Backward)|maps\.(All|Values))`)

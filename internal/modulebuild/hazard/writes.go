@@ -18,12 +18,13 @@ type write struct {
 
 // summarizeFunctions iterates to a fixed point, in a fixed order. Each pass but the last adds to a mutatedRoots.
 func (a *analysis) summarizeFunctions() {
-	functions := slices.SortedFunc(maps.Values(a.functions), func(a, b *function) int { return int(a.declaration.Pos() - b.declaration.Pos()) })
+	functions := slices.AppendSeq(slices.Collect(maps.Values(a.functions)), maps.Values(a.literals))
+	slices.SortFunc(functions, func(a, b *function) int { return int(a.body.Pos() - b.body.Pos()) })
 	for hasChanged := true; hasChanged; {
 		hasChanged = false
 		for _, current := range functions {
 			knownCount := len(current.mutatedRoots)
-			for _, found := range a.findWrites(current.owner, current.declaration.Body) {
+			for _, found := range a.findWrites(current.owner, current.body) {
 				if current.getSharedParameterIndex(found.root) >= 0 {
 					current.mutatedRoots = mergeRoots(current.mutatedRoots, []root{found.root})
 				}
@@ -84,7 +85,10 @@ func (f *writeFinder) addCall(call *ast.CallExpr) bool {
 	}
 	if callee := f.owner.getCallee(call); callee != nil {
 		f.addOperands(callee, f.owner.listOperands(call), call.Ellipsis.IsValid())
+	} else {
+		f.addRoots(f.findMutatedArgumentRoots(f.findFunctionValue(f.owner, call.Fun), call), call, f.owner)
 	}
+	f.addRoots(f.findCallbackRoots(call), call, f.owner)
 	return !f.owner.isOnceCall(call)
 }
 
@@ -100,8 +104,8 @@ func (f *writeFinder) addOperands(callee *types.Func, operands []ast.Expr, isSpr
 	}
 	for _, called := range f.getImplementations(callee) {
 		for _, mutated := range called.mutatedRoots {
-			for _, found := range f.findOperandRoots(called, mutated, operands, isSpread) {
-				f.writes = append(f.writes, write{found, operands[0].Pos(), called.owner})
+			if len(operands) > 0 {
+				f.addRoots(f.findOperandRoots(called, mutated, operands, isSpread), operands[0], called.owner)
 			}
 		}
 	}
@@ -110,8 +114,12 @@ func (f *writeFinder) addOperands(callee *types.Func, operands []ast.Expr, isSpr
 // addTargets records a write to the memory at path of each of targets. A target may be nil.
 func (f *writeFinder) addTargets(path accessPath, targets ...ast.Expr) {
 	for _, target := range targets {
-		for _, found := range f.findRoots(target, path) {
-			f.writes = append(f.writes, write{found, target.Pos(), f.owner})
-		}
+		f.addRoots(f.findRoots(target, path), target, f.owner)
+	}
+}
+
+func (f *writeFinder) addRoots(roots []root, location ast.Expr, writer *Package) {
+	for _, found := range roots {
+		f.writes = append(f.writes, write{found, location.Pos(), writer})
 	}
 }
