@@ -79,6 +79,16 @@ func (o *operator) scheduleNightlyCommand(number int) {
 	})
 }
 
+// matchTimeout is how long the operator waits for the pass over one statement.
+const matchTimeout = 20 * time.Second
+
+// isAwaitingMatch reports whether a node may still be matching a statement that covers hold.
+// Another statement, with later payments, would invalidate that pass.
+func (o *operator) isAwaitingMatch(hold *wire.PaymentHold) bool {
+	return len(hold.StatementDigest) > 0 && o.statementNode == o.machines[0].node &&
+		o.convertToElapsed(hold.StatementUntilUnixNanos) < o.statementTime && o.GetElapsed() < o.statementTime+matchTimeout
+}
+
 // operateHold acts as the operator of docs/operating/matching.md.
 func (o *operator) operateHold(hold *wire.PaymentHold) {
 	if o.upgradeNotice.isLogged {
@@ -86,7 +96,7 @@ func (o *operator) operateHold(hold *wire.PaymentHold) {
 	}
 	hasNewCredential := slices.ContainsFunc(o.machines, func(m *machine) bool { return m.credentialIndex > 0 })
 	// A bank that is down lists nothing. The operator asks again while the hold lasts.
-	if (hold.NeedsStatement || hasNewCredential) && !o.gateway.Bank.Settings.Down {
+	if (hold.NeedsStatement || hasNewCredential) && !o.gateway.Bank.Settings.Down && !o.isAwaitingMatch(hold) {
 		query := url.Values{"since": {"2000-01-01T00:00:00Z"}}
 		now := time.Unix(0, o.GetUnixNanos())
 		query.Set("until", now.Add(-1).Format(time.RFC3339Nano))
@@ -97,6 +107,7 @@ func (o *operator) operateHold(hold *wire.PaymentHold) {
 		// The first machine keeps the statement, so that two do not scan at once.
 		if target := o.machines[0].node; target != nil {
 			o.counts[counterStatementSupplied]++
+			o.statementNode, o.statementTime = target, o.GetElapsed()
 			target.SupplyStatement(gatewayName, statement, func(error) {}) // The operator repeats it while the hold lasts.
 			o.runFor(2 * time.Second)
 		}

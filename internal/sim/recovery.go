@@ -21,6 +21,9 @@ type operator struct {
 	// areEffectsPaused is true from the return of a pause until the first request to resume.
 	areEffectsPaused bool
 	upgradeNotice    upgradeNotice
+	// statementNode received the last statement, at statementTime.
+	statementNode *node.Node
+	statementTime time.Duration
 }
 
 // waitForRecovery waits until every replica has caught up and no work is left.
