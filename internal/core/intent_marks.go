@@ -5,6 +5,7 @@ package core
 // mark for each such key, and the leader reads the marks of an intent before it sends it.
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/nivara-health/quorate/internal/version"
@@ -88,20 +89,22 @@ func (o *OutboxTable) findGatewayMark(intent *wire.Intent, gateway string, marks
 
 // findOtherGatewayMark covers an effect that has moved, also to a gateway that was added after the matching. That
 // gateway would not recognize a paid key.
-func (o *OutboxTable) findOtherGatewayMark(intent *wire.Intent) *wire.IntentMark {
+// resolved is nil, or the RESOLVED mark of the intent's own gateway. No such mark hides a payment at another.
+func (o *OutboxTable) findOtherGatewayMark(intent *wire.Intent, resolved *wire.IntentMark) *wire.IntentMark {
 	for _, outbox := range o.states {
 		marks := outbox.GetMatching().GetMarks()
 		if marks == nil || outbox.Gateway == intent.Gateway {
 			continue
 		}
 		if mark := o.findGatewayMark(intent, outbox.Gateway, marks); mark.GetKind() == wire.IntentMarkKind_INTENT_MARK_KIND_RESOLVED {
-			return mark
+			resolved = cmp.Or(resolved, mark)
 		} else if mark != nil {
+			mark = cmp.Or(resolved, mark)
 			mark.Kind, mark.SinceUnixNanos = wire.IntentMarkKind_INTENT_MARK_KIND_SAME_SUBJECT, 0
 			return mark
 		}
 	}
-	return nil
+	return resolved
 }
 
 // findMark returns the mark of the key or else of the subject of intent, and whether lost history may have
@@ -112,10 +115,11 @@ func (o *OutboxTable) findMark(intent *wire.Intent) (mark *wire.IntentMark, isRe
 		return nil, false
 	}
 	if marks == nil {
-		return o.findOtherGatewayMark(intent), false
+		return o.findOtherGatewayMark(intent, nil), false
 	}
-	if mark = o.findGatewayMark(intent, intent.Gateway, marks); mark == nil {
-		mark = o.findOtherGatewayMark(intent)
+	mark = o.findGatewayMark(intent, intent.Gateway, marks)
+	if mark == nil || mark.Kind == wire.IntentMarkKind_INTENT_MARK_KIND_RESOLVED && mark.SinceUnixNanos == 0 {
+		mark = o.findOtherGatewayMark(intent, mark)
 	}
 	// Lost history has also run the kept timers, sends and callbacks, and may have resolved the keys that they emit.
 	overlapsUnknownPeriod := func(cause *wire.CausePeriod) bool {

@@ -3,6 +3,7 @@ package core
 import (
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/nivara-health/quorate/internal/wire"
@@ -56,4 +57,26 @@ func TestResolvedKeyDoesNotHideAPaymentOfItsSubject(t *testing.T) {
 		{Key: subject.MakeMarkKey([]byte("{}")), Kind: wire.IntentMarkKind_INTENT_MARK_KIND_SAME_SUBJECT},
 	}})
 	require.Equal(t, sameSubjectReason, c.partitions[0].GetOutboxes().findResendConflict(intent))
+}
+
+// Every gateway marks a resolved key, but only the one that has paid marks the subject.
+func TestResolvedKeyDoesNotHideAPaymentOfItsSubjectAtAnotherGateway(t *testing.T) {
+	subject := &wire.PaymentSubject{Module: "script", Effect: "payout", Fields: []string{"id"}}
+	for _, isResolvedAtOwnGateway := range []bool{true, false} {
+		c, intent := newClusterWithIntent(t)
+		resolvedGateway := "earlier"
+		if isResolvedAtOwnGateway {
+			resolvedGateway = intent.Gateway
+		}
+		c.applyMarkList(resolvedGateway, &wire.IntentMarkList{Marks: []*wire.IntentMark{
+			{Key: intent.Key, Kind: wire.IntentMarkKind_INTENT_MARK_KIND_RESOLVED},
+		}})
+		c.applyMarkList("former", &wire.IntentMarkList{Subjects: []*wire.PaymentSubject{subject}, Marks: []*wire.IntentMark{
+			{Key: subject.MakeMarkKey([]byte("{}")), Kind: wire.IntentMarkKind_INTENT_MARK_KIND_SAME_SUBJECT},
+		}})
+		outboxes := c.partitions[0].GetOutboxes()
+		assert.Equal(t, sameSubjectReason, outboxes.findResendConflict(intent), resolvedGateway)
+		outboxes.ApplyMarks(intent)
+		assert.Equal(t, sameSubjectReason+"; "+resolvedReason, intent.ReviewReason, resolvedGateway)
+	}
 }
