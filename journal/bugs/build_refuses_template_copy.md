@@ -10,7 +10,7 @@ The second release builds all seven.
 **Fix.** `append` counts as a copy, unless it reslices its operand. A value ends if every branch of an `if` or `switch` replaces it, or if it is replaced whenever it is not empty (`hazard/branches.go`).
 An assignment to an element's field overrides the preceding one to that element. A constant index into a local literal selects its own element, if none can have moved (`hazard/elements.go`). All seven now build.
 
-**Cost.** As in the second release, a write to the result of an `append` that had spare capacity is [missed](indirect_write_passes_build.md).
+**Cost.** This fix accepted writes to an empty map and to the result of an `append` with spare capacity. [length_guard_hides_map_write](length_guard_hides_map_write.md) refuses the first again, and part of the second.
 
 **Open** (`build_refuses_other_element`). A write through one element is still refused if another refers to package state and the index is computed, an element is assigned, or the slice or map was passed on.
 Constant indexes do not suffice there: after `slices.Reverse(rows)`, `rows[1]` is the shared element. The value of a computed index is undecidable in general.

@@ -91,6 +91,15 @@ func isPointer(valueType types.Type) bool {
 	return isFound
 }
 
+func (p *Package) isSlice(expression ast.Expr) bool {
+	valueType := p.Info.TypeOf(expression)
+	if valueType == nil {
+		return false
+	}
+	_, isFound := valueType.Underlying().(*types.Slice)
+	return isFound
+}
+
 func isReference(valueType types.Type) bool {
 	if valueType == nil {
 		return false

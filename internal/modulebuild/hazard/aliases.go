@@ -244,6 +244,7 @@ func (t *aliasTable) findCallRoots(call *ast.CallExpr, resultIndex int, path acc
 	if len(operands) > 0 && t.owner.returnsView(call, path) {
 		return t.findSharedRoots(operands[0], path)
 	}
+	roots = t.findSpareCapacityRoots(call, path)
 	implementations := t.getImplementations(t.owner.getCallee(call))
 	if called, calledOperands := t.findSingleCallee(call); called != nil {
 		implementations, operands = []*function{called}, calledOperands
@@ -283,7 +284,7 @@ func (t *aliasTable) findDynamicReceiverRoots(called *function, operand ast.Expr
 
 // returnsView reports whether the result of call, which has an operand, shares the memory at path with the first.
 func (p *Package) returnsView(call *ast.CallExpr, path accessPath) bool {
-	if p.Info.Uses[getName(call.Fun)] == types.Universe.Lookup("append") {
+	if p.getBuiltinCall(call, "append") != nil {
 		// A limit on the capacity is the idiom that forces a copy.
 		if slice, isSlice := call.Args[0].(*ast.SliceExpr); isSlice {
 			return !slice.Slice3

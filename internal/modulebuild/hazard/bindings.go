@@ -80,7 +80,8 @@ func (t *aliasTable) recordBindings(node ast.Node, ancestors []ast.Node) bool {
 	case *ast.AssignStmt:
 		block := ancestors[len(ancestors)-1]
 		added := newBinding(node, ancestors)
-		added.values, added.dominanceEnd, added.block, added.guardOperand = node.Rhs, getBlockEnd(block), block, findGuardOperand(ancestors)
+		added.values, added.dominanceEnd, added.block = node.Rhs, getBlockEnd(block), block
+		added.guardOperand = t.owner.findGuardOperand(ancestors)
 		if added.guardOperand != nil && !containsJump(block) {
 			added.guardEnd = getBlockEnd(ancestors[len(ancestors)-3])
 		}

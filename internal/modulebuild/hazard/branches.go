@@ -63,8 +63,9 @@ func containsJump[Node ast.Node](statement Node) bool {
 	return false
 }
 
-// findGuardOperand returns x if ancestors end with the body of "if x != nil" or "if len(x) > 0".
-func findGuardOperand(ancestors []ast.Node) ast.Expr {
+// findGuardOperand returns x if ancestors end with the body of "if x != nil" or, for a slice, "if len(x) > 0".
+// An empty map or channel can still be written.
+func (p *Package) findGuardOperand(ancestors []ast.Node) ast.Expr {
 	statement, isConditional := ancestors[max(len(ancestors)-2, 0)].(*ast.IfStmt)
 	if !isConditional || statement.Body != ancestors[len(ancestors)-1] {
 		return nil
@@ -77,7 +78,7 @@ func findGuardOperand(ancestors []ast.Node) ast.Expr {
 		return comparison.X
 	}
 	if call, isCall := comparison.X.(*ast.CallExpr); isCall && len(call.Args) == 1 &&
-		types.ExprString(call.Fun) == "len" && types.ExprString(comparison.Y) == "0" {
+		types.ExprString(call.Fun) == "len" && types.ExprString(comparison.Y) == "0" && p.isSlice(call.Args[0]) {
 		return call.Args[0]
 	}
 	return nil

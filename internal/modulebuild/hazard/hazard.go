@@ -69,6 +69,8 @@ type analysis struct {
 	// functionValues and indirectCalls hold the assigned values and the calls of each variable or field of a function type.
 	functionValues map[types.Object][]ownedExpression
 	indirectCalls  map[*types.Var][]*ast.CallExpr
+	// hasSpareCapacity marks the package-level variables with a slice that append may extend without a copy.
+	hasSpareCapacity map[types.Object]bool
 }
 
 type function struct {
@@ -92,6 +94,7 @@ func Find(positions *token.FileSet, packages []*Package) []Finding {
 		isAnalyzed: map[*types.Package]bool{}, isOnceValue: map[types.Object]bool{}, aliasTables: map[ast.Node]*aliasTable{},
 		directTables: map[ast.Node]*aliasTable{}, literals: map[*ast.FuncLit]*function{},
 		functionValues: map[types.Object][]ownedExpression{}, indirectCalls: map[*types.Var][]*ast.CallExpr{},
+		hasSpareCapacity: map[types.Object]bool{},
 	}
 	for _, owner := range packages {
 		a.isAnalyzed[owner.Types] = true
@@ -100,6 +103,7 @@ func Find(positions *token.FileSet, packages []*Package) []Finding {
 	forEachDeclaration(packages, a.addFunction)
 	forEachDeclaration(packages, a.addFunctionValues)
 	forEachDeclaration(packages, a.addReceiverTypes)
+	forEachDeclaration(packages, a.addSpareCapacities)
 	a.summarizeFunctions()
 	a.findTimeZoneLookups(packages)
 	forEachDeclaration(packages, func(owner *Package, declaration ast.Decl) {

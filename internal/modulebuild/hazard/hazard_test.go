@@ -19,7 +19,7 @@ import (
 
 const preamble = `package p
 import ("bytes"; "encoding/binary"; "encoding/json"; "fmt"; "hash/crc32"; "math/big"; "math/rand"; "net/url")
-import ("os"; "reflect"; "regexp"; "slices"; "sort"; "sync"; "sync/atomic"; "time")
+import ("maps"; "os"; "reflect"; "regexp"; "slices"; "sort"; "sync"; "sync/atomic"; "time")
 var one = big.NewInt(1)
 type node struct{ step int }
 func (n *node) next() { n.advance() }
@@ -182,6 +182,37 @@ func TestFindAcceptsCopiesOfATemplate(t *testing.T) {
 	})
 }
 
+func TestFindReportsWritesToAnEmptyMap(t *testing.T) {
+	checkHandlerBodies(t, []string{
+		`= map[int]int{}: m := state; if len(m) > 0 { m = maps.Clone(m) }; m[1]++`,
+		`= map[int]int{}: m := state; if len(m) > 0 { m = map[int]int{} }; m[1]++`,
+		`struct{ m url.Values }: c := state; if len(c.m) != 0 { c.m = maps.Clone(c.m) }; c.m.Set("a", "b")`,
+		`map[int]int; func add[M ~map[int]int](m M) { if len(m) > 0 { m = M{} }; m[1]++ }: add(state)`,
+		`chan int: c := state; if len(c) > 0 { c = make(chan int, 1) }; c <- 1`,
+	}, []string{
+		`= map[int]int{}: m := state; if m != nil { m = maps.Clone(m) }; m[1]++`,
+		`= map[int]int{}: m := maps.Clone(state); m[1]++`,
+	})
+}
+
+func TestFindReportsWritesAfterAnAppendToSpareCapacity(t *testing.T) {
+	checkHandlerBodies(t, []string{
+		`= make([]int, 1, 2): append(state, 1)[0]++`,
+		`= struct{ all []int }{make([]int, 1, 2)}: copied := state; copied.all = append(copied.all, 1); copied.all[0]++`,
+		`= []int{3, 2, 1}[:2]: slices.Sort(append(state, 1))`,
+		`struct{ all []int }; func init() { for i := range 3 { state.all = append(state.all, i) } }: slices.Sort(append(state.all, 1))`,
+	}, []string{
+		`= make([]int, 0, 2): append(state, 1)[0]++`,
+		`= make([]int, 1, 1): append(state, 1)[0]++`,
+		`= make([]int, 1): append(state, 1)[0]++`,
+		`= make([]int, 1, 2): append(state[:1:1], 1)[0]++`,
+		`= make([]int, 1, 2): append(slices.Clone(state), 1)[0]++`,
+		`= make([]int, 1, 2): append(slices.Clip(state), 1)[0]++`,
+		`= slices.Clip(make([]int, 1, 2)): append(state, 1)[0]++`,
+		`= []string{"ab"[:1]}: slices.Sort(append(state, "c"))`,
+	})
+}
+
 func TestFindFollowsAssignmentsPastABreakOrAReturn(t *testing.T) {
 	checkHandlerBodies(t, []string{
 		`[]*node: var alias *node; for _, n := range state { alias = n; if n != nil { break }; return }; alias.next()`,
@@ -285,9 +316,9 @@ func TestFindReportsIndirectWrites(t *testing.T) {
 		`func run() { first, second := new(node), new(node); for range 3 { first.next(); first = second; second = state } }`,
 		`func run() { all := []*node{{}}; all = append(all, state); all[1].next() }`,
 		`func run() { var alias *node; step := func() { alias.next() }; alias = state; step() }`,
-		`var counts = map[int]int{}; func run() { own := counts; if len(own) > 0 { own = map[int]int{} }; own[1]++ }`,
 		`var failure = &url.Error{}; func check() error { return failure }; func run() { check().(*url.Error).Op = "a" }`,
-		`var spare = make([]int, 1, 2); func run() { append(spare, 1)[0]++ }`,
+		`var spare = create(); func create() []int { return make([]int, 1, 2) }; func run() { append(spare, 1)[0]++ }`,
+		`var spare = make([]int, 1, 2); func add(all []int) { append(all, 1)[0]++ }; func run() { add(spare) }`,
 	} {
 		names := findNames("var state *node; " + source)
 		knownbug.ExpectFailure(t, "indirect_write_passes_build", func() error {
