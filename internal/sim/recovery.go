@@ -85,7 +85,7 @@ func (o *operator) isIdle(status *wire.PartitionStatus) bool {
 		if outbox.NeedsReviewCount > 0 && status.Serving {
 			o.resolveIntents(group.ID(status.Partition), maxClockError)
 		}
-		if outbox.Paused && o.mode != ModeMinority { // The end of a pause was lost, or the archive had not recorded it.
+		if outbox.Paused && status.Serving && o.mode != ModeMinority { // The end of a pause was lost, or the archive had not recorded it.
 			o.resumeEffects()
 		}
 	}
