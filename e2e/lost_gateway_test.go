@@ -99,5 +99,7 @@ func TestRestoreKeepsAKeyRetentionThatWasLoweredAfterTheBackup(t *testing.T) {
 	original.Kill()
 	node, err := config.ReadNode(l.restoreToNode().getConfigPath())
 	require.NoError(t, err)
-	require.Equal(t, lowered, node.Cluster.Gateways[0].KeyRetention)
+	gateway := node.Cluster.Gateways[0]
+	require.Equal(t, lowered, gateway.KeyRetention)
+	require.Equal(t, gateway.RequestTimeout, gateway.LostScopes.GetRequestTimeout(0))
 }

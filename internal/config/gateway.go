@@ -118,19 +118,6 @@ func (c *Cluster) validateGateways() error {
 	return nil
 }
 
-// maxRequestTimeout bounds a payment hold, which must outlast the longest request timeout that any node had.
-const maxRequestTimeout = 10 * time.Minute
-
-// CheckRequestTimeouts precedes a node's start. It is no part of Validate, so that an earlier release's backup stays restorable.
-func (c *Cluster) CheckRequestTimeouts() error {
-	for index, gateway := range c.Gateways {
-		if timeout := time.Duration(gateway.RequestTimeout); timeout > maxRequestTimeout {
-			return fmt.Errorf("gateways[%d].request_timeout is %s, expected at most %s", index, timeout, maxRequestTimeout)
-		}
-	}
-	return nil
-}
-
 func validateOutcome(outcome GatewayOutcome) error {
 	if slices.Contains(strings.Split(outcome.Field, "."), "") {
 		return fmt.Errorf("outcome.field is %q, expected names joined by single dots", outcome.Field)

@@ -51,9 +51,6 @@ func Run(ctx context.Context, options Options) error {
 	if err != nil {
 		return err
 	}
-	if err := nodeConfig.Cluster.CheckRequestTimeouts(); err != nil {
-		return fmt.Errorf("node config %s: %w", options.ConfigPath, err)
-	}
 	if fieldNames := nodeConfig.ListFaultInjectors(); len(fieldNames) > 0 && !options.AllowFaultInjection {
 		return fmt.Errorf("node config %s sets %s, which only fault tests may use: remove that from the config, "+
 			"or pass --allow-fault-injection on a test cluster", options.ConfigPath, strings.Join(fieldNames, " and "))

@@ -72,6 +72,10 @@ func addLostScopes(ctx context.Context, archive *ledger.Archive, options *Cluste
 	for _, gateway := range options.Gateways {
 		names, lostByName[gateway.Name] = append(names, gateway.Name), gateway.LostScopes
 	}
+	backupTimeouts := map[string]config.Duration{}
+	for _, gateway := range options.Original.Gateways {
+		backupTimeouts[gateway.Name] = gateway.RequestTimeout
+	}
 	slices.Sort(names)
 	for _, name := range slices.Compact(names) {
 		scopes, err := archive.ListGatewayScopes(ctx, name, sinceUnixNanos)
@@ -82,7 +86,9 @@ func addLostScopes(ctx context.Context, archive *ledger.Archive, options *Cluste
 			return fmt.Errorf("read the key scopes: %w", err)
 		}
 		for _, scope := range scopes {
-			lostByName[name] = lostByName[name].AddScope(config.LostScope{Scope: scope, CutUnixNanos: cut.LogUnixNanos})
+			lostByName[name] = lostByName[name].AddScope(config.LostScope{
+				Scope: scope, CutUnixNanos: cut.LogUnixNanos, RequestTimeout: backupTimeouts[name],
+			})
 		}
 	}
 	options.Gateways, options.lostGateways = slices.Clone(options.Gateways), lostByName

@@ -1,7 +1,6 @@
 package daemon
 
 import (
-	"context"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -60,14 +59,13 @@ func TestKeyScopeCountsUntilItsNodeChangesItOrIsGone(t *testing.T) {
 	})
 }
 
-func TestRequestTimeoutOfHoursIsRefusedBeforeItIsRecorded(t *testing.T) {
+func TestRequestTimeoutOfHoursIsAccepted(t *testing.T) {
 	node := createNodes(t, 1, func(node *config.Node) {
 		node.Cluster.Gateways = []config.Gateway{{
 			Name: "bank", URL: "http://127.0.0.1", KeyRetention: config.Duration(48 * time.Hour),
 			RequestTimeout: config.Duration(10 * time.Hour), RequestsPerSecond: 1, MaxConcurrency: 1,
 		}}
 	})[0]
-	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
-	defer cancel()
-	require.ErrorContains(t, node.run(ctx), "gateways[0].request_timeout is 10h0m0s, expected at most 10m0s")
+	node.start()
+	node.waitForMetric("quorate_ready 1")
 }

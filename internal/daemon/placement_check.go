@@ -30,11 +30,8 @@ func (i *instance) checkPlacement() error {
 
 // checkStoredConfig refuses a restart that checkPlacement would end. A file that this build cannot read may suit the next one.
 func (i *instance) checkStoredConfig() error {
-	if stored, err := config.ReadNode(i.configPath); err == nil {
-		if stored.Cluster.Placement.ComputeDigest() != i.config.Cluster.Placement.ComputeDigest() {
-			return errPlacementEdited
-		}
-		return stored.Cluster.CheckRequestTimeouts()
+	if stored, err := config.ReadNode(i.configPath); err == nil && stored.Cluster.Placement.ComputeDigest() != i.config.Cluster.Placement.ComputeDigest() {
+		return errPlacementEdited
 	}
 	return nil
 }

@@ -1,6 +1,7 @@
 package feedfile
 
 import (
+	"errors"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -16,6 +17,7 @@ import (
 
 	"github.com/nivara-health/quorate/client"
 	"github.com/nivara-health/quorate/internal/feed"
+	"github.com/nivara-health/quorate/internal/knownbug"
 	"github.com/nivara-health/quorate/internal/server"
 )
 
@@ -108,6 +110,22 @@ func TestRecordsOfAnotherPartitionOrTableAreNeverTruncated(t *testing.T) {
 		require.NoError(t, f.readChanges(cursorName, "own.jsonl", 0, "account/total"))
 		require.Equal(t, expected, f.readFile(outputName))
 	}
+}
+
+// The second consumer's table filter produces the records that a token of another module would select.
+func TestKnownBugUnfilteredConsumerTruncatesASharedOutput(t *testing.T) {
+	f := newConsumerFixture(t, 0)
+	require.NoError(t, f.readChanges(cursorName, outputName, 0))
+	f.treeSize.Store(2)
+	require.NoError(t, f.readChanges("other.json", outputName, 0, "provider/ledger"))
+	require.Contains(t, f.readFile(outputName), "provider")
+	err := f.readChanges(cursorName, outputName, 0)
+	knownbug.ExpectFailure(t, "shared_output_is_truncated", func() error {
+		if !strings.Contains(f.readFile(outputName), "provider") {
+			return errors.Join(errors.New("the output has lost the records of the other cursor file"), err)
+		}
+		return nil
+	})
 }
 
 func TestAppendedRowsAreNeverTruncated(t *testing.T) {

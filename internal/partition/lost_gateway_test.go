@@ -95,3 +95,15 @@ func TestHoldCoversTheLostTimeAsSoonAsTheArchiveReturns(t *testing.T) {
 	}
 	require.Greater(t, hold.StatementUntilUnixNanos, lossUnixNanos)
 }
+
+func TestHoldOfARestoreOutlastsTheRequestTimeoutOfItsBackup(t *testing.T) {
+	for cutOffset, expectedHold := range map[time.Duration]bool{0: true, -24 * time.Hour: false} {
+		c := newMatchedCluster(t)
+		c.call(c.newCommand("add:a/1:a", "a/1"))
+		c.config.Gateways[0].LostScopes = &config.LostScopes{Uses: []config.LostScope{{
+			Scope: simgateway.DefaultScope, CutUnixNanos: c.GetUnixNanos() + int64(cutOffset), RequestTimeout: config.Duration(time.Hour),
+		}}}
+		c.loseHistory(len(c.group.log))
+		require.Equal(t, expectedHold, c.group.getLeader().IsHoldingPayments(), "cut offset %s", cutOffset)
+	}
+}

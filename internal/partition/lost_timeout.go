@@ -1,7 +1,7 @@
 package partition
 
 // A listing must follow the Not-After of every call of the lost history, whose configs
-// may have had a longer request timeout than this node's. The archive has recorded it.
+// may have had a longer request timeout than this node's. The archive or a restore has recorded it.
 
 import (
 	"context"
@@ -29,7 +29,8 @@ func (p *Partition) extendForLostTimeout(hold *wire.PaymentHold) bool {
 	}
 	for _, gateway := range p.config.Cluster.Gateways {
 		if gateway.Name == hold.Gateway {
-			hold.StatementUntilUnixNanos += int64(max(check.longestTimeout-time.Duration(gateway.RequestTimeout), 0))
+			lostTimeout := max(check.longestTimeout, time.Duration(gateway.LostScopes.GetRequestTimeout(hold.SinceUnixNanos)))
+			hold.StatementUntilUnixNanos += int64(max(lostTimeout-time.Duration(gateway.RequestTimeout), 0))
 		}
 	}
 	return check.isDone

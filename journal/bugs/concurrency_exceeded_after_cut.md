@@ -11,3 +11,5 @@
 **Cost.** A killed node cannot be told from a cut one. If its calls filled the limit, payouts wait for `request_timeout` after its death.
 
 **Test.** `TestCallsOfAnIsolatedNodeCountUntilTheyEnd` fails without the fix. The script now has at most 100 calls.
+
+**Still open.** By reading, only the last reported calls keep their share. The README lists it without a test.

@@ -19,3 +19,5 @@ lost archive, is still not detected.
 
 **Test.** `TestRestoreNoticesALostChangeOfTheGatewayURL` (e2e/restore_cut_test.go) fails without the fix;
 `TestLostScopeAppliesOnlyToTheReconciliationOfItsRestore` covers the executor. The script pays 100,000 of 100,000 cents.
+
+**Still open.** A lost archive now keeps payments held as `unrecorded-period`. By reading, a scope that never reached the archive is still not detected, since nodes record it in the background. The README lists it without a test.

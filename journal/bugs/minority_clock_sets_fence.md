@@ -20,3 +20,5 @@ After a power loss of all nodes, no cold start begins until half of some node's 
 ## Test
 
 `TestZoneThatBootsFirstWithAWrongTimeIsNotTrusted` fails without the fix. The script now finds 0 fenced partitions.
+
+**Still open.** Wrong neighbors are a case of [K4](K4.md), whose README line names them.

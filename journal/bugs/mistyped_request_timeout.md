@@ -4,10 +4,8 @@
 
 **How it showed.** A node started with `10h` instead of `10s`. A [hold waits for the longest timeout](lost_request_timeout.md) that the archive records, also after the config is corrected.
 
-**Cause.** The field had no limit.
+**Not a bug.** That node's calls really had such a `Not-After`, so a hold that outlasts the configured timeout is correct.
 
-**Fix.** A node does not start, and `cluster restart` does not stop it, with more than 10 minutes. Shortening the hold instead was rejected: that node's calls really had such a `Not-After`.
+**Failed attempt.** 1f3e32a limited the field to 10 minutes. That [allowed a second payment](timeout_limit_shortens_hold.md), and was undone.
 
-**Cost.** A longer timeout must be lowered before the upgrade, or after the restore of a backup that has it. `10m` instead of `10s` still holds payments for 10 minutes.
-
-**Test.** `TestRequestTimeoutOfHoursIsRefusedBeforeItIsRecorded` in `internal/daemon` fails without the fix.
+**Test.** `TestRequestTimeoutOfHoursIsAccepted` in `internal/daemon`.

@@ -17,3 +17,5 @@ location within the same moment can still both write the identity; the loser the
 
 **Test.** `TestNewClusterRefusesAnArchiveInUse` fails without the fix; `TestArchiveOfAnotherClusterReceivesNothing`
 covers empty identities. The script passes.
+
+**Still open.** By reading, `initializeIfChosen` still reads and writes the identity in two steps. The README lists it without a test.

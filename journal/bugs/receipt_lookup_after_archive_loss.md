@@ -12,3 +12,5 @@ that the command may be submitted again.
 **Cost.** In an accepted gap, an ID that was used on two homes can still return the other one's receipt.
 
 **Test.** `TestReceiptSearchCrossesAnAcceptedGap` fails without the fix. The script passes.
+
+**Still open.** By reading, `compareHome` still accepts an unknown home. The README lists it without a test.

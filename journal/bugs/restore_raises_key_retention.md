@@ -11,3 +11,5 @@
 **Cost.** One more map in `ledger/scopes/`. A change under an earlier release, or before `--new-archive`, has no record: edit the restored configs.
 
 **Test.** `TestRestoreKeepsAKeyRetentionThatWasLoweredAfterTheBackup` fails without the fix.
+
+**Still open.** By reading, `LowerKeyRetentions` still has only the archive's records. The README lists it without a test.

@@ -14,3 +14,5 @@ Not detected: two consumers with tokens of different modules, the same partition
 
 **Test:** `TestOutputOfAnotherCursorFileIsRefused`, `TestRecordsOfAnotherPartitionOrTableAreNeverTruncated` and `TestAppendedRowsAreNeverTruncated` in
 `internal/feedfile`.
+
+**Still open.** `TestKnownBugUnfilteredConsumerTruncatesASharedOutput` shows the undetected case. Only the first consumer needs to lack a filter.

@@ -11,3 +11,5 @@ control group. Each row is scanned once more. The script now finds 0 of 7,260 an
 lost still has no name, and is omitted.
 
 **Test:** `TestRowWithAnUnknownFieldNeedsTheCurrentCatalog` in `internal/server`.
+
+**Still open.** By reading, a field that no version in the catalog declares is still omitted. The README lists it without a test.
