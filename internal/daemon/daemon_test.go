@@ -4,7 +4,6 @@ import (
 	"context"
 	"io"
 	"log/slog"
-	"net"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -17,6 +16,7 @@ import (
 
 	"github.com/nivara-health/quorate/client"
 	"github.com/nivara-health/quorate/internal/config"
+	"github.com/nivara-health/quorate/internal/portrange/porttest"
 )
 
 const (
@@ -41,11 +41,8 @@ func createNodes(t *testing.T, nodeCount int, configure func(*config.Node)) []*t
 func createNodesWithScheme(t *testing.T, scheme string, nodeCount int, configure func(*config.Node)) []*testNode {
 	options := newClusterOptions(t, nodeCount, 2, nodeCount)
 	options.ConfigureNode = configure
-	for index := range options.NodeURLs {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		require.NoError(t, err)
-		defer listener.Close()
-		options.NodeURLs[index] = scheme + "://" + listener.Addr().String()
+	for index, address := range porttest.ReserveAddresses(t, len(options.NodeURLs)) {
+		options.NodeURLs[index] = scheme + "://" + address
 	}
 	created, err := CreateCluster(options)
 	require.NoError(t, err)

@@ -17,6 +17,7 @@ import (
 	"github.com/nivara-health/quorate/internal/group"
 	"github.com/nivara-health/quorate/internal/loop/systemloop"
 	"github.com/nivara-health/quorate/internal/network"
+	"github.com/nivara-health/quorate/internal/portrange/porttest"
 )
 
 const (
@@ -80,9 +81,10 @@ func startNode(t testing.TB, listener net.Listener, config Config) *testNode {
 	return node
 }
 
-// startPair starts nodes 1 and 2; configure edits the config of node 1.
+// startPair starts nodes 1 and 2; configure edits the config of node 1. Their ports are reserved, so that a test can restart them.
 func startPair(t testing.TB, configure func(*Config)) (first, second *testNode) {
-	firstListener, secondListener := openListener(t, "127.0.0.1:0"), openListener(t, "127.0.0.1:0")
+	addresses := porttest.ReserveAddresses(t, 2)
+	firstListener, secondListener := openListener(t, addresses[0]), openListener(t, addresses[1])
 	config := newConfig(1, secondListener.Addr().String())
 	if configure != nil {
 		configure(&config)

@@ -17,7 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nivara-health/quorate/internal/blobstore"
-	"github.com/nivara-health/quorate/internal/portrange"
+	"github.com/nivara-health/quorate/internal/portrange/porttest"
 )
 
 // serverVariable names the environment variable that holds the path of SeaweedFS's weed executable.
@@ -96,7 +96,7 @@ func startServer(t testing.TB, executable string, configuration blobstore.Config
 		"-master.volumeSizeLimitMB=256", "-volume.max=64", "-s3", "-s3.config=" + identitiesPath, "-s3.port.iceberg=0",
 	}
 	portFlags := []string{"s3.port", "s3.port.grpc", "master.port", "master.port.grpc", "volume.port", "volume.port.grpc", "filer.port", "filer.port.grpc"}
-	ports := findFreePorts(t, len(portFlags))
+	ports := porttest.ReservePorts(t, len(portFlags))
 	for index, flag := range portFlags {
 		arguments = append(arguments, fmt.Sprintf("-%s=%d", flag, ports[index]))
 	}
@@ -117,15 +117,4 @@ func startServer(t testing.TB, executable string, configuration blobstore.Config
 		}
 	})
 	return fmt.Sprintf("http://127.0.0.1:%d", ports[0]), logPath
-}
-
-// findFreePorts avoids ephemeral ports, which any connection can take before the server listens.
-func findFreePorts(t testing.TB, count int) (ports []int) {
-	reservation, err := portrange.ReservePorts(count)
-	require.NoError(t, err)
-	t.Cleanup(reservation.Release)
-	for index := range count {
-		ports = append(ports, reservation.BasePort+index)
-	}
-	return ports
 }
