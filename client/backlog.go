@@ -30,6 +30,9 @@ type backlog struct {
 	mutex sync.Mutex
 	// refused precedes unsent. Each is in order of arrival.
 	refused, unsent []*call
+	// released precedes both. Only the goroutine that set isStarting starts their attempts, which keeps the order.
+	released   []*call
+	isStarting bool
 	// credit is the number of calls that may be released.
 	credit           float64
 	isProbeScheduled bool
@@ -89,7 +92,6 @@ func (b *backlog) scheduleProbe() {
 }
 
 func (b *backlog) releaseCalls(isAnswer bool) {
-	var released []*call
 	b.mutex.Lock()
 	queue := b.findFirstQueue()
 	if isAnswer && queue != nil {
@@ -102,18 +104,38 @@ func (b *backlog) releaseCalls(isAnswer bool) {
 	// After Close, an attempt fails at once and ends its call.
 	for ; queue != nil && (b.credit >= 1 || (*queue)[0].client.getClosedError() != nil); queue = b.findFirstQueue() {
 		b.credit--
-		released = append(released, b.takeCall(queue))
+		b.released = append(b.released, b.takeCall(queue))
 	}
 	if queue == nil {
+		b.credit = 0
+	}
+	if b.isStarting {
+		b.mutex.Unlock()
+		return
+	}
+	b.startReleasedCalls()
+	if b.findFirstQueue() == nil {
 		b.credit = 0
 		b.isActive.Store(false)
 	} else {
 		b.scheduleProbe()
 	}
 	b.mutex.Unlock()
-	for _, next := range released {
-		next.startAttempt()
+}
+
+// startReleasedCalls requires the mutex. It unlocks it for each attempt, which may call done.
+func (b *backlog) startReleasedCalls() {
+	b.isStarting = true
+	for len(b.released) > 0 {
+		released := b.released
+		b.released = nil
+		b.mutex.Unlock()
+		for _, next := range released {
+			next.startAttempt()
+		}
+		b.mutex.Lock()
 	}
+	b.isStarting = false
 }
 
 // findFirstQueue returns the queue that begins with the first unfinished call, or nil.

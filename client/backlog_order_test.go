@@ -4,7 +4,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/nivara-health/quorate/internal/wire"
 )
 
 // No answer follows a finished call, so releasing one would leave the others to the probes.
@@ -20,5 +23,38 @@ func TestNewestFirstOrderSkipsFinishedCalls(t *testing.T) {
 		require.Same(t, newest, b.takeCall(b.findFirstQueue()), name)
 		require.Same(t, oldest, b.takeCall(b.findFirstQueue()), name)
 		require.Nil(t, b.findFirstQueue(), name)
+	}
+}
+
+// With no reachable node, startAttempt calls done. So the first call's done runs between two attempts of one release.
+func TestReleasedCallsPrecedeProbesAndNewCalls(t *testing.T) {
+	for name, heldCount := range map[string]int{"probe": 3, "new call": 2} {
+		connection := &Client{config: Config{DisableRetries: true}, lifetime: t.Context(), slots: make(chan struct{}, 4)}
+		connection.router.seeds = []*node{{}}
+		connection.router.isDirectRoutingDisabled = true
+		connection.router.topology.Store(&topology{pacers: make([]partitionPacer, 1)})
+		b := &connection.router.topology.Load().pacers[0].backlog
+		b.isActive.Store(true)
+		b.credit, b.isProbeScheduled = 1, true
+
+		var order []int
+		var startCall func(index int)
+		startCall = func(index int) {
+			connection.slots <- struct{}{}
+			pending := &call{client: connection, request: &wire.Request{}, done: func(*Result, error) {
+				if order = append(order, index); index == 0 {
+					startCall(heldCount)
+					b.releaseCalls(false)
+					b.releaseCalls(false)
+				}
+			}}
+			pending.start(t.Context(), time.Hour)
+		}
+		for index := range heldCount {
+			startCall(index)
+		}
+		b.releaseCalls(false)
+		assert.Equal(t, []int{0, 1, 2, 3}[:heldCount+1], order, name)
+		assert.False(t, b.isActive.Load(), name)
 	}
 }
