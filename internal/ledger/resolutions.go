@@ -32,6 +32,8 @@ type Resolution struct {
 	DiscardID string `json:"discard_id,omitempty"`
 	// PreviousDiscardUnixNanos is the time of the target's last discard when this one was recorded, or 0.
 	PreviousDiscardUnixNanos int64 `json:"previous_discard_unix_nanos,omitempty"`
+	// DiscardEpoch is the partition's epoch when the discard was recorded.
+	DiscardEpoch uint64 `json:"discard_epoch,omitempty"`
 }
 
 func getResolutionTimePrefix(unixNanos int64) string {

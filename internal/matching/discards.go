@@ -15,40 +15,57 @@ const lostDiscardDetail = operatorDetailPrefix + "lost history may have discarde
 
 // findLostDiscards removes the discards from p.resolutions, and sets p.lostDiscardTargets.
 func (p *pass) findLostDiscards(done func(error)) {
-	discardsByPartition := map[int][]ledger.Resolution{}
-	for _, record := range p.resolutions {
-		if partition := int(record.Partition); record.DiscardID != "" {
-			discardsByPartition[partition] = append(discardsByPartition[partition], record)
-		}
+	discards := slices.DeleteFunc(slices.Clone(p.resolutions), func(record ledger.Resolution) bool { return record.DiscardID == "" })
+	if p.lostDiscardTargets = nil; len(discards) == 0 {
+		done(nil)
+		return
 	}
-	p.resolutions = slices.DeleteFunc(p.resolutions, func(record ledger.Resolution) bool { return record.DiscardID != "" })
-	p.lostDiscardTargets = nil
+	storedTimes := map[discardTarget]int64{}
 	var steps []step
 	for partition := range p.holds {
-		if discards := discardsByPartition[partition]; len(discards) > 0 {
-			steps = append(steps, func(done func(error)) { p.compareDiscards(partition, discards, done) })
+		if slices.ContainsFunc(discards, func(record ledger.Resolution) bool { return int(record.Partition) == partition }) {
+			steps = append(steps, func(done func(error)) { p.readDiscardTimes(partition, storedTimes, done) })
 		}
 	}
-	runSteps(done, steps...)
-}
-
-func (p *pass) compareDiscards(partition int, discards []ledger.Resolution, done func(error)) {
-	timeByTarget := map[string]int64{}
-	p.scanPartition(partition, wire.MatchingScanKind_MATCHING_SCAN_KIND_DISCARDS, func(page *wire.MatchingPage) {
-		for _, discard := range page.Discards {
-			timeByTarget[discard.Target] = discard.UnixNanos
-		}
-	}, func(err error) {
-		// The retry of a committed discard leaves a second record, whose previous time is that discard's own.
-		isKept := map[string]bool{}
+	// A record precedes its commit, so the second reading has the record of every discard in storedTimes.
+	runSteps(done, append(steps, p.readResolutions, func(done func(error)) {
 		for _, discard := range discards {
-			isKept[discard.DiscardID] = isKept[discard.DiscardID] || timeByTarget[discard.Key] > discard.PreviousDiscardUnixNanos
-		}
-		for _, discard := range discards {
-			if !isKept[discard.DiscardID] {
+			if mayBeLost(discard, p.resolutions, storedTimes[discardTarget{int(discard.Partition), discard.Key}]) {
 				p.lostDiscardTargets = append(p.lostDiscardTargets, discard.Key)
 			}
 		}
-		done(err)
-	})
+		p.resolutions = slices.DeleteFunc(p.resolutions, func(record ledger.Resolution) bool { return record.DiscardID != "" })
+		done(nil)
+	})...)
+}
+
+type discardTarget struct {
+	partition int
+	target    string
+}
+
+func (p *pass) readDiscardTimes(partition int, storedTimes map[discardTarget]int64, done func(error)) {
+	p.scanPartition(partition, wire.MatchingScanKind_MATCHING_SCAN_KIND_DISCARDS, func(page *wire.MatchingPage) {
+		for _, discard := range page.Discards {
+			storedTimes[discardTarget{partition, discard.Target}] = discard.UnixNanos
+		}
+	}, done)
+}
+
+// mayBeLost reports whether the history may lack discard. storedUnixNanos is the time of its target's last discard.
+// That may be a repeat from after the loss, which the sends can have preceded. The
+// first such repeat has a record from another epoch with the same previous time.
+func mayBeLost(discard ledger.Resolution, records []ledger.Resolution, storedUnixNanos int64) bool {
+	isRepeated := false
+	for _, other := range records {
+		if other.DiscardID == "" || other.Partition != discard.Partition || other.Key != discard.Key {
+			continue
+		}
+		// The retry of a committed discard leaves a second record, whose previous time is that discard's own.
+		if other.DiscardID == discard.DiscardID && other.PreviousDiscardUnixNanos < discard.PreviousDiscardUnixNanos {
+			return false // The first record decides.
+		}
+		isRepeated = isRepeated || other.DiscardEpoch != discard.DiscardEpoch && other.PreviousDiscardUnixNanos == discard.PreviousDiscardUnixNanos
+	}
+	return isRepeated || storedUnixNanos <= discard.PreviousDiscardUnixNanos
 }

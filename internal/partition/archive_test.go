@@ -27,7 +27,11 @@ type archivedCluster struct {
 }
 
 func newArchivedCluster(t *testing.T) *archivedCluster {
-	c := &archivedCluster{testCluster: newTestCluster(t, 1, 1, 1), latency: time.Millisecond}
+	return attachArchive(t, newTestCluster(t, 1, 1, 1))
+}
+
+func attachArchive(t *testing.T, cluster *testCluster) *archivedCluster {
+	c := &archivedCluster{testCluster: cluster, latency: time.Millisecond}
 	c.store = blobstore.New(memblob.OpenBucket(nil), func() ([]blobstore.Key, error) {
 		return []blobstore.Key{{}}, c.archiveErr
 	})

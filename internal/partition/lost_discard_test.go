@@ -9,6 +9,7 @@ import (
 
 	"github.com/nivara-health/quorate/internal/core/coretest"
 	"github.com/nivara-health/quorate/internal/knownbug"
+	"github.com/nivara-health/quorate/internal/version"
 	"github.com/nivara-health/quorate/internal/wire"
 )
 
@@ -69,4 +70,33 @@ func TestKeptOrRefusedDiscardIsNotReported(t *testing.T) {
 	require.Equal(t, wire.Code_CODE_NOT_FOUND, c.sendOperation(unknown).Code)
 	c.loseHistory(len(c.group.log))
 	require.False(t, c.group.getLeader().IsHoldingPayments())
+}
+
+func TestDiscardBeforeMatchingDoesNotHideALostOne(t *testing.T) {
+	c := matchedCluster{newArchivedCluster(t)}
+	c.config.Gateways[0].ListURL, c.config.Gateways[0].LookupURL = "simulated", "simulated"
+	entryCount := c.queueBlockedPayout()
+	c.discardBlockedPayout()
+	c.loseHistory(entryCount)
+	c.deployReceiver()
+	c.discardBlockedPayout()
+	c.startMatcher()
+	c.RunFor(time.Minute)
+	require.NoError(t, c.checkNoPayment())
+	require.Equal(t, "discard:receiver/run1@2", c.listLostPayments()[0].Key)
+}
+
+func TestLostDiscardOfProtocolTwoKeepsPaymentsHeld(t *testing.T) {
+	for _, laterVersion := range []uint32{version.Second, version.Third} {
+		c := matchedCluster{attachArchive(t, newTestClusterAtVersion(t, 1, 1, 1, version.Second))}
+		c.config.Gateways[0].ListURL, c.config.Gateways[0].LookupURL = "simulated", "simulated"
+		c.startMatcher()
+		entryCount := c.queueBlockedPayout()
+		c.discardBlockedPayout()
+		c.protocolVersion = laterVersion
+		c.loseHistory(entryCount)
+		c.deployReceiver()
+		require.NoError(t, c.checkNoPayment())
+		require.Equal(t, "discard:receiver/run1@2", c.listLostPayments()[0].Key)
+	}
 }

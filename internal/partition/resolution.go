@@ -13,7 +13,6 @@ import (
 
 	"github.com/nivara-health/quorate/internal/ledger"
 	"github.com/nivara-health/quorate/internal/matching"
-	"github.com/nivara-health/quorate/internal/version"
 	"github.com/nivara-health/quorate/internal/wire"
 )
 
@@ -37,7 +36,8 @@ func (l *leader) createResolution(operation *wire.EffectOperation) (resolution l
 	case wire.EffectAction_EFFECT_ACTION_DISCARD_SENDS:
 		sends := l.machine.GetSends()
 		resolution.DiscardID, resolution.PreviousDiscardUnixNanos = hex.EncodeToString(operation.OperationId), sends.GetDiscardTime(operation.Key)
-		return resolution, max(l.getProtocolVersion(), l.machine.GetProtocolVersion()) >= version.Third && sends.MayAcceptDiscard(operation.Key)
+		resolution.DiscardEpoch = l.machine.GetLineage().GetEpoch()
+		return resolution, sends.MayAcceptDiscard(operation.Key)
 	default:
 		return resolution, false
 	}

@@ -7,8 +7,8 @@ When the receiver was deployed, the send ran and its intent was paid.
 
 **Cause.** Only the log had the discard.
 
-**Fix, in part.** From protocol 3 a leader records a discard in the archive before it proposes it, with the time of the target's previous discard.
-If the partition has no later one, matching opens the record `discard:TARGET@EPOCH`, so nothing is paid until an operator acknowledges it.
+**Fix, in part.** [Under every protocol](unfinalized_discard_is_unrecorded.md), a leader records a discard in the archive before it proposes it, with the time of the target's previous discard.
+If the partition has no later one, or only [a repeat from after the loss](repeated_discard_hides_loss.md), matching opens the record `discard:TARGET@EPOCH`, so nothing is paid until an operator acknowledges it.
 
 **Cost.** A discard fails during an archive outage. One that was recorded but never committed needs a needless acknowledgement if a cold start follows.
 
