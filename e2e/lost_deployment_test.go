@@ -13,6 +13,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nivara-health/quorate/client"
+	"github.com/nivara-health/quorate/internal/knownbug"
+	"github.com/nivara-health/quorate/internal/localcluster"
 )
 
 // buildVersionWithRequiredField returns the path of a nightly module that bars a rollback to the plain one.
@@ -35,13 +37,34 @@ func (n *nightlyTest) buildVersionWithRequiredField() string {
 	return path
 }
 
-func TestVersionThatALostDeploymentBarsGetsNoLostPayment(t *testing.T) {
+// startTestWithTransferAfterDeployment takes its backup before it deploys the artifact whose path it returns.
+func startTestWithTransferAfterDeployment(t *testing.T) (*nightlyTest, string) {
 	n := startNightlyTest(t, true)
 	artifactPath := n.buildVersionWithRequiredField()
 	n.createBackup()
 	n.run(0, "module", "deploy", artifactPath)
 	n.runTransfer("2027-01-01")
 	n.requirePaid(8000)
+	return n, artifactPath
+}
+
+// waitForOfferedTransfer returns the lost transfer once matching has delivered or withheld it.
+func (n *nightlyTest) waitForOfferedTransfer() (lost client.LostPayment) {
+	waitUntil(n.T, func() error {
+		for line := range strings.Lines(n.run(0, "effects", "lost", "--json").stdout) {
+			lost = client.LostPayment{}
+			require.NoError(n, json.Unmarshal([]byte(line), &lost))
+			if lost.State != "open" || strings.Contains(lost.Detail, "Module.Required") {
+				return nil
+			}
+		}
+		return errors.New("the payment has not been offered yet")
+	})
+	return lost
+}
+
+func TestVersionThatALostDeploymentBarsGetsNoLostPayment(t *testing.T) {
+	n, artifactPath := startTestWithTransferAfterDeployment(t)
 	modules, err := n.old.Client.ListModules(t.Context())
 	require.NoError(t, err)
 	waitUntil(t, func() error {
@@ -55,17 +78,23 @@ func TestVersionThatALostDeploymentBarsGetsNoLostPayment(t *testing.T) {
 	})
 
 	n.restoreToOwnNodes()
-	var lost client.LostPayment
-	waitUntil(t, func() error {
-		err := json.Unmarshal([]byte(n.run(0, "effects", "lost", "--json").stdout), &lost)
-		if err == nil && lost.State == "open" && !strings.Contains(lost.Detail, "Module.Required") {
-			return errors.New("the payment has not been offered yet")
-		}
-		return err
-	})
-	require.Equal(t, "open", lost.State)
+	require.Equal(t, "open", n.waitForOfferedTransfer().State)
 	n.run(0, "module", "deploy", artifactPath)
 	n.runTransfer("2027-01-02")
 	n.requirePaid(8000)
 	n.requireLostTransfer(false)
+}
+
+func TestVersionThatAnUnrecordedDeploymentBarsGetsNoLostPayment(t *testing.T) {
+	n, _ := startTestWithTransferAfterDeployment(t)
+	localcluster.KillNodes(n.old.Nodes...)
+	require.NoError(t, os.RemoveAll(filepath.Join(n.directory, "archive")))
+	n.restoreToOwnNodes("--new-archive")
+	lost := n.waitForOfferedTransfer()
+	knownbug.ExpectFailure(t, "restore_activates_unbooking_version", func() error {
+		if lost.State == "accepted" {
+			return errors.New("the version that the lost deployment bars has accepted the lost payment")
+		}
+		return nil
+	})
 }

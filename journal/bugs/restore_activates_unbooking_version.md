@@ -14,3 +14,7 @@ required name. The next deployment receives it. Reading the restore's discarded 
 got or has lost, as with `--new-archive`, leaves no trace from which a node could learn the requirement.
 
 **Test:** `TestVersionThatALostDeploymentBarsGetsNoLostPayment` in `e2e` fails without the check.
+
+**Open with `--new-archive`:** Neither the backup nor the new archive differs from that of a cluster without the deployment, so only an operator can know of it.
+Withholding every payment until `unrecorded-period` is acknowledged was considered, and not built: `effects acknowledge --all` would then close the withheld payments
+unbooked, also where no deployment was lost. `TestVersionThatAnUnrecordedDeploymentBarsGetsNoLostPayment` is the expected failure.
