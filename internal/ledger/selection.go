@@ -68,7 +68,9 @@ func (a *Archive) selectLineage(ctx context.Context, partition group.ID) (*Linea
 		if err := a.inferUnconfirmedEpoch(ctx, partition, lineage, selected); err != nil {
 			return nil, err
 		}
-		if selected == nil || !lineage.isUnconfirmedTruncationOf(selected) {
+		if isSkipped, err := a.checkUnconfirmedTruncation(ctx, partition, lineage, selected); err != nil {
+			return nil, err
+		} else if !isSkipped {
 			selected = lineage
 			continue
 		}

@@ -19,13 +19,20 @@ func (a *Archive) inferUnconfirmedEpoch(ctx context.Context, partition group.ID,
 	if index < 0 || lineage.Epochs[index].Genesis || lineage.Placement.PartitionCount == 1 {
 		return nil
 	}
-	isConfirmed, err := a.findConfirmation(ctx, partition, lineage, lineage.Epochs[index])
-	if errors.Is(err, ErrGap) {
-		return nil // The entries in an accepted gap may have been served.
-	} else if err == nil && !isConfirmed {
+	isUnconfirmed, err := a.checkUnconfirmed(ctx, partition, lineage, lineage.Epochs[index])
+	if isUnconfirmed {
 		lineage.firstUnconfirmedEpochID = lineage.Epochs[index].Id
 	}
 	return err
+}
+
+// checkUnconfirmed reports whether the archived entries of lineage show that it has served nothing from epoch on.
+func (a *Archive) checkUnconfirmed(ctx context.Context, partition group.ID, lineage *Lineage, epoch *corepb.Epoch) (bool, error) {
+	isConfirmed, err := a.findConfirmation(ctx, partition, lineage, epoch)
+	if errors.Is(err, ErrGap) {
+		return false, nil // The entries in an accepted gap may have been served.
+	}
+	return err == nil && !isConfirmed, err
 }
 
 func isWorkItem(item *corepb.Item) bool {
