@@ -537,3 +537,35 @@ A counter of the simulator and a lost case are restored. It ran only what the ta
 | The attempts at K19, K26, K29 and the second receipt | Each revert restores the code and tests exactly. |
 | Earlier: the decline in `TestReleasedClusterOpensAndContinues` (`3683f52`) | As strict, as the previous section says. |
 | Earlier: the variant that expects `hasTwoEpochs` (`cd08f8c`) | Right. With the same bounds, the model passes with the safeguard (99,766 states) and breaks that assertion without it. The search for a lost entry alone passes (115,521 states), so the first expectation was false. |
+
+## The simulated operator waits for the matching of a statement (`18db88b`)
+
+A model that did not write the edit finds it **as strict**: every check and the limit of 3 minutes are kept, and the product gets fewer statements.
+
+Seed 8000340 timed out at `87753b3`. One statement arrived between the releases of two partitions. The released ones paid again, so each later statement, one every 2 s, had another digest
+and invalidated the pass for partition 3. That refusal is required, since a later statement may add a payment.
+
+The seed passes with the edit, but that proves little: its schedule changes before the race. So it was also replayed at `87753b3`, with the wait enabled only after the first releases.
+
+| The operator | Partition 3, refused at 101 s, resumes at | Result |
+|---|---|---|
+| Never waits | Never | The same timeout and digest |
+| Waits 20 s, from 97 s on | 130 s | Passes |
+| Waits 60 s, from 97 s on | 147 s | Passes |
+| Stops repeating at 130 s | 183 s | Not run to its end |
+
+So the hold ends once the statement stops changing. A real operator whose script supplies a growing statement faster than it is matched prolongs the hold in the same way; the log names the cause, and the manual states the restart.
+The wait of 20 s is below the matcher's longest rest, 30 s, so another seed may still time out. The simulator now replaces statements during a pass less often; `TestHoldEndsOnlyWithTheLastAcceptedStatement` covers that refusal.
+
+## The other edits after `35bf2b7`, up to `255bb92`
+
+A model that wrote none of them read them, and ran only the hazard tests.
+
+| Change | Verdict |
+|---|---|
+| Seven expected failures of the hazard tests are replaced (`9e33b70`) | Stricter: each is now an ordinary assertion. |
+| The simulated operator resumes only if the paused partition serves (`82e5998`, seed 8001254) | As strict: a partition that does not serve is not idle, and a halt still fails outside uneven rollbacks. Incomplete: `resumeEffects` addresses all partitions, so a paused one that serves still sends the resume to a halted one. |
+| `TestRequestTimeoutOfHoursIsRefusedBeforeItIsRecorded` now requires acceptance (`001d8aa`) | Right, since the limit is removed. **That guard is given up**: a mistyped timeout of hours is recorded again, and lengthens a later hold. |
+| Daemon, transport and S3 tests reserve their ports (`0b4fe16`) | As strict: no assertion changes. |
+| Functions extracted in `TestVersionThatALostDeploymentBarsGetsNoLostPayment` (`4bae979`) and `newArchivedCluster` (`42856a6`) | As strict: the payment must still be open, and be paid once. |
+| Added tests and assertions (`7433ecc`, `a17215b`, `001d8aa`, `42856a6`) | Stricter. |
