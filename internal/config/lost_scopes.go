@@ -36,11 +36,13 @@ func (l *LostScopes) GetRequestTimeout(sinceUnixNanos int64) (timeout Duration) 
 	return timeout
 }
 
-// AddScope returns a copy of l, which may be nil, in which added replaces any use of the same scope.
+// AddScope returns a copy of l, which may be nil, in which added replaces any use of the same scope without a longer RequestTimeout.
 func (l *LostScopes) AddScope(added LostScope) *LostScopes {
 	result := &LostScopes{}
 	if l != nil {
-		result.Uses = slices.DeleteFunc(slices.Clone(l.Uses), func(use LostScope) bool { return use.Scope == added.Scope })
+		result.Uses = slices.DeleteFunc(slices.Clone(l.Uses), func(use LostScope) bool {
+			return use.Scope == added.Scope && use.RequestTimeout <= added.RequestTimeout
+		})
 	}
 	result.Uses = append(result.Uses, added)
 	return result
