@@ -72,8 +72,8 @@ func (o *OutboxTable) readMark(gateway, key string) *wire.IntentMark {
 // findGatewayMark returns the mark that gateway, whose state is marks, has for the key and the subject of intent, or nil.
 func (o *OutboxTable) findGatewayMark(intent *wire.Intent, gateway string, marks *wire.IntentMarkState) *wire.IntentMark {
 	mark := o.readMark(gateway, intent.Key)
-	// Under the lost payment's own key, the gateway recognizes the repeat.
-	isKeyPaid := mark.Kind == wire.IntentMarkKind_INTENT_MARK_KIND_PAID || mark.SinceUnixNanos != 0
+	// Under the lost payment's own key, the gateway recognizes the repeat. It may not know a key that an operator has resolved.
+	isKeyPaid := !mark.IsResolved && (mark.Kind == wire.IntentMarkKind_INTENT_MARK_KIND_PAID || mark.SinceUnixNanos != 0)
 	for _, subject := range marks.Subjects {
 		if !isKeyPaid && subject.Effect == intent.Effect {
 			if body, err := o.EncodePayload(intent); err == nil && o.modules.getVersion(intent.CodeHash).Manifest.Module == subject.Module {
@@ -99,8 +99,9 @@ func (o *OutboxTable) findOtherGatewayMark(intent *wire.Intent, resolved *wire.I
 		if mark := o.findGatewayMark(intent, outbox.Gateway, marks); mark.GetKind() == wire.IntentMarkKind_INTENT_MARK_KIND_RESOLVED {
 			resolved = cmp.Or(resolved, mark)
 		} else if mark != nil {
+			mark.SinceUnixNanos = 0
 			mark = cmp.Or(resolved, mark)
-			mark.Kind, mark.SinceUnixNanos = wire.IntentMarkKind_INTENT_MARK_KIND_SAME_SUBJECT, 0
+			mark.Kind = wire.IntentMarkKind_INTENT_MARK_KIND_SAME_SUBJECT
 			return mark
 		}
 	}
@@ -118,7 +119,7 @@ func (o *OutboxTable) findMark(intent *wire.Intent) (mark *wire.IntentMark, isRe
 		return o.findOtherGatewayMark(intent, nil), false
 	}
 	mark = o.findGatewayMark(intent, intent.Gateway, marks)
-	if mark == nil || mark.Kind == wire.IntentMarkKind_INTENT_MARK_KIND_RESOLVED && mark.SinceUnixNanos == 0 {
+	if mark == nil || mark.Kind == wire.IntentMarkKind_INTENT_MARK_KIND_RESOLVED {
 		mark = o.findOtherGatewayMark(intent, mark)
 	}
 	// Lost history has also run the kept timers, sends and callbacks, and may have resolved the keys that they emit.

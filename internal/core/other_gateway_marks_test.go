@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -78,5 +79,21 @@ func TestResolvedKeyDoesNotHideAPaymentOfItsSubjectAtAnotherGateway(t *testing.T
 		assert.Equal(t, sameSubjectReason, outboxes.findResendConflict(intent), resolvedGateway)
 		outboxes.ApplyMarks(intent)
 		assert.Equal(t, sameSubjectReason+"; "+resolvedReason, intent.ReviewReason, resolvedGateway)
+	}
+}
+
+// Matching marks the key of a lost resolution as paid, also if an operator then closes its record as not paid.
+func TestKeyResolvedAsAppliedDoesNotHideAPaymentOfItsSubject(t *testing.T) {
+	subject := &wire.PaymentSubject{Module: "script", Effect: "payout", Fields: []string{"id"}}
+	for _, otherGateway := range []string{"", "former"} {
+		c, intent := newClusterWithIntent(t)
+		c.applyMarkList(intent.Gateway, &wire.IntentMarkList{Marks: []*wire.IntentMark{
+			{Key: intent.Key, Kind: wire.IntentMarkKind_INTENT_MARK_KIND_PAID, SinceUnixNanos: 1},
+			{Key: intent.Key, Kind: wire.IntentMarkKind_INTENT_MARK_KIND_RESOLVED},
+		}})
+		c.applyMarkList(cmp.Or(otherGateway, intent.Gateway), &wire.IntentMarkList{Subjects: []*wire.PaymentSubject{subject}, Marks: []*wire.IntentMark{
+			{Key: subject.MakeMarkKey([]byte("{}")), Kind: wire.IntentMarkKind_INTENT_MARK_KIND_SAME_SUBJECT},
+		}})
+		assert.Equal(t, sameSubjectReason, c.partitions[0].GetOutboxes().findResendConflict(intent), otherGateway)
 	}
 }
