@@ -6,11 +6,14 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/nivara-health/quorate/internal/config"
 	"github.com/nivara-health/quorate/internal/daemon"
+	"github.com/nivara-health/quorate/internal/delay"
 	"github.com/nivara-health/quorate/internal/gatewaystub"
 	"github.com/nivara-health/quorate/internal/localcluster"
 )
@@ -39,6 +42,25 @@ func TestBenchAndCheckUseAnExistingCluster(t *testing.T) {
 
 	leader, err := cluster.GetLeader(t.Context(), 0)
 	require.NoError(t, err)
-	require.NoError(t, os.WriteFile(daemon.GetRowFaultPath(filepath.Join(faultDirectory, leader.Name), 0), nil, 0o600))
+	corruptRowsUntilDivergence(t, cluster, leader, daemon.GetRowFaultPath(filepath.Join(faultDirectory, leader.Name), 0))
 	require.Contains(t, runOnCluster(1, "check", "--rate", "100", "--duration", "3s", "--data-dir", t.TempDir()), "diverged from the majority")
+}
+
+// corruptRowsUntilDivergence repeats the fault in the background, since a replica diverges only if a later entry reads a corrupt row.
+func corruptRowsUntilDivergence(t *testing.T, cluster *localcluster.Cluster, node *localcluster.Node, faultPath string) {
+	require.NoError(t, os.WriteFile(faultPath, nil, 0o600))
+	var injector errgroup.Group
+	injector.Go(func() error {
+		for delay.SleepFor(t.Context(), 250*time.Millisecond) {
+			// After a failed read, counts is nil and the fault repeats.
+			if counts, _ := cluster.ReadDivergenceCounts(t.Context(), node); counts["0"] > 0 {
+				break
+			}
+			if err := os.WriteFile(faultPath, nil, 0o600); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	t.Cleanup(func() { require.NoError(t, injector.Wait()) })
 }

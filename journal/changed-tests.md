@@ -569,3 +569,9 @@ A model that wrote none of them read them, and ran only the hazard tests.
 | Daemon, transport and S3 tests reserve their ports (`0b4fe16`) | As strict: no assertion changes. |
 | Functions extracted in `TestVersionThatALostDeploymentBarsGetsNoLostPayment` (`4bae979`) and `newArchivedCluster` (`42856a6`) | As strict: the payment must still be open, and be paid once. |
 | Added tests and assertions (`7433ecc`, `a17215b`, `001d8aa`, `42856a6`) | Stricter. |
+
+## The corruption in `TestBenchAndCheckUseAnExistingCluster`
+
+The test failed once, because its one corruption caused no divergence within 3 s and `quorate check` passed. Probably no later entry read those rows; the log cannot show that.
+The fault now repeats until the replica diverges, and the test passed 12 of 12 runs. A model that did not write the edit finds the old test wrong, since detection is promised only
+on a read, a scrub or a comparison, and the new one as strict for the checker. All of about 12 faults could still stay unread. It also finds the edit of `TestFindReportsIndirectWrites` in `aec9144` stricter.
