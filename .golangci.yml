@@ -20,30 +20,30 @@ linters:
       rules:
         # The layers of docs/internals/architecture.md. A pkg matches as a prefix.
         contracts:
-          files: ["**/internal/{execution,group,kv,loop,network,wire}/*.go", "!$test"]
+          files: ["**/internal/contract/*/*.go", "!$test"]
           list-mode: lax
           allow:
-            - github.com/nivara-health/quorate/internal/group
-            - github.com/nivara-health/quorate/internal/wire
+            - github.com/nivara-health/quorate/internal/contract/group
+            - github.com/nivara-health/quorate/internal/contract/wire
           deny:
             - {pkg: github.com/nivara-health/quorate/internal/, desc: a contract imports no implementation}
         deterministic-core:
           files: ["**/internal/core/*.go", "!$test"]
           list-mode: lax
           allow:
-            - github.com/nivara-health/quorate/internal/audit$
+            - github.com/nivara-health/quorate/internal/library/audit$
             - github.com/nivara-health/quorate/internal/core/corepb$
-            - github.com/nivara-health/quorate/internal/execution$
-            - github.com/nivara-health/quorate/internal/feed$
-            - github.com/nivara-health/quorate/internal/group$
-            - github.com/nivara-health/quorate/internal/kv$
-            - github.com/nivara-health/quorate/internal/placement$
-            - github.com/nivara-health/quorate/internal/prefetch$
-            - github.com/nivara-health/quorate/internal/probe$
-            - github.com/nivara-health/quorate/internal/schema$
-            - github.com/nivara-health/quorate/internal/session$
-            - github.com/nivara-health/quorate/internal/version$
-            - github.com/nivara-health/quorate/internal/wire$
+            - github.com/nivara-health/quorate/internal/contract/execution$
+            - github.com/nivara-health/quorate/internal/library/feed$
+            - github.com/nivara-health/quorate/internal/contract/group$
+            - github.com/nivara-health/quorate/internal/contract/kv$
+            - github.com/nivara-health/quorate/internal/library/placement$
+            - github.com/nivara-health/quorate/internal/library/prefetch$
+            - github.com/nivara-health/quorate/internal/library/probe$
+            - github.com/nivara-health/quorate/internal/library/schema$
+            - github.com/nivara-health/quorate/internal/library/session$
+            - github.com/nivara-health/quorate/internal/library/version$
+            - github.com/nivara-health/quorate/internal/contract/wire$
           deny:
             - {pkg: net, desc: the state machine has no network}
             - {pkg: os, desc: the state machine has no disk}
@@ -53,50 +53,43 @@ linters:
             - {pkg: github.com/nivara-health/quorate/internal/, desc: the state machine imports only packages without I/O}
         simulated-protocols:
           files:
-            - "**/internal/{backup/export,clockguard,control,executor,node,partition,replica,topology}/*.go"
-            - "**/internal/partition/{channel,checkpoint,confirm,flow}/*.go"
-            - "**/internal/replica/*/*.go"
+            - "**/internal/protocol/{clockguard,control,executor,node,partition,replica,topology}/*.go"
+            - "**/internal/process/backup/export/*.go"
+            - "**/internal/protocol/partition/{channel,checkpoint,confirm,flow}/*.go"
+            - "**/internal/protocol/replica/*/*.go"
             - "!$test"
           deny:
             - {pkg: os, desc: protocol code gets its I/O and randomness by injection}
             - {pkg: net$, desc: protocol code gets its I/O and randomness by injection}
             - {pkg: crypto/rand, desc: protocol code gets its I/O and randomness by injection}
-            - {pkg: github.com/nivara-health/quorate/internal/loop/systemloop, desc: protocol code gets its I/O and randomness by injection}
-            - {pkg: github.com/nivara-health/quorate/internal/storage/osdisk, desc: protocol code gets its I/O and randomness by injection}
-            - {pkg: github.com/nivara-health/quorate/internal/transport, desc: protocol code gets its I/O and randomness by injection}
-            - {pkg: github.com/nivara-health/quorate/internal/daemon, desc: protocol code does not import its callers}
-            - {pkg: github.com/nivara-health/quorate/internal/server, desc: protocol code does not import its callers}
+            - {pkg: github.com/nivara-health/quorate/internal/contract/loop/systemloop, desc: protocol code gets its I/O and randomness by injection}
+            - {pkg: github.com/nivara-health/quorate/internal/protocol/storage/osdisk, desc: protocol code gets its I/O and randomness by injection}
+            - {pkg: github.com/nivara-health/quorate/internal/process/transport, desc: protocol code gets its I/O and randomness by injection}
+            - {pkg: github.com/nivara-health/quorate/internal/process/daemon, desc: protocol code does not import its callers}
+            - {pkg: github.com/nivara-health/quorate/internal/process/server, desc: protocol code does not import its callers}
             - {pkg: github.com/nivara-health/quorate/client, desc: protocol code does not import its callers}
         production:
           files:
             - "**/{client,sdk,internal}/**"
-            - "!**/internal/{bench,callload,checker,demo,gatewaystub,localcluster,sim,testmodules,transferload,workload}/**"
+            - "!**/internal/{verify,testmodules}/**"
             - "!**/{simdisk,simgateway,simloop,*test}/*.go"
             - "!$test"
           deny:
-            - {pkg: github.com/nivara-health/quorate/internal/bench, desc: production code imports no test harness}
-            - {pkg: github.com/nivara-health/quorate/internal/callload, desc: production code imports no test harness}
-            - {pkg: github.com/nivara-health/quorate/internal/checker, desc: production code imports no test harness}
-            - {pkg: github.com/nivara-health/quorate/internal/demo, desc: production code imports no test harness}
-            - {pkg: github.com/nivara-health/quorate/internal/gatewaystub, desc: production code imports no test harness}
-            - {pkg: github.com/nivara-health/quorate/internal/localcluster, desc: production code imports no test harness}
-            - {pkg: github.com/nivara-health/quorate/internal/sim, desc: production code imports no test harness}
-            - {pkg: github.com/nivara-health/quorate/internal/transferload, desc: production code imports no test harness}
-            - {pkg: github.com/nivara-health/quorate/internal/workload, desc: production code imports no test harness}
-            - {pkg: github.com/nivara-health/quorate/internal/executor/simgateway, desc: production code imports no test harness}
-            - {pkg: github.com/nivara-health/quorate/internal/loop/simloop, desc: production code imports no test harness}
-            - {pkg: github.com/nivara-health/quorate/internal/storage/simdisk, desc: production code imports no test harness}
+            - {pkg: github.com/nivara-health/quorate/internal/verify/, desc: production code imports no test harness}
+            - {pkg: github.com/nivara-health/quorate/internal/protocol/executor/simgateway, desc: production code imports no test harness}
+            - {pkg: github.com/nivara-health/quorate/internal/contract/loop/simloop, desc: production code imports no test harness}
+            - {pkg: github.com/nivara-health/quorate/internal/protocol/storage/simdisk, desc: production code imports no test harness}
         test-support:
           files: ["!**/{sim,*test}/*.go", "!$test"]
           deny:
             - {pkg: testing, desc: only tests and the simulator import test support}
-            - {pkg: github.com/nivara-health/quorate/internal/audit/audittest, desc: only tests and the simulator import test support}
-            - {pkg: github.com/nivara-health/quorate/internal/blobstore/blobtest, desc: only tests and the simulator import test support}
+            - {pkg: github.com/nivara-health/quorate/internal/library/audit/audittest, desc: only tests and the simulator import test support}
+            - {pkg: github.com/nivara-health/quorate/internal/process/blobstore/blobtest, desc: only tests and the simulator import test support}
             - {pkg: github.com/nivara-health/quorate/internal/core/coretest, desc: only tests and the simulator import test support}
-            - {pkg: github.com/nivara-health/quorate/internal/gatewaystub/stubtest, desc: only tests and the simulator import test support}
-            - {pkg: github.com/nivara-health/quorate/internal/kv/kvtest, desc: only tests and the simulator import test support}
-            - {pkg: github.com/nivara-health/quorate/internal/schema/schematest, desc: only tests and the simulator import test support}
-            - {pkg: github.com/nivara-health/quorate/internal/server/servertest, desc: only tests and the simulator import test support}
+            - {pkg: github.com/nivara-health/quorate/internal/verify/gatewaystub/stubtest, desc: only tests and the simulator import test support}
+            - {pkg: github.com/nivara-health/quorate/internal/contract/kv/kvtest, desc: only tests and the simulator import test support}
+            - {pkg: github.com/nivara-health/quorate/internal/library/schema/schematest, desc: only tests and the simulator import test support}
+            - {pkg: github.com/nivara-health/quorate/internal/process/server/servertest, desc: only tests and the simulator import test support}
         sdk:
           files: ["**/sdk/**", "!$test"]
           deny:

@@ -4,7 +4,7 @@ import (
 	"maps"
 	"time"
 
-	"github.com/nivara-health/quorate/internal/wire"
+	"github.com/nivara-health/quorate/internal/contract/wire"
 )
 
 // abandonedAttemptLifetime is how long the answer to an abandoned attempt is awaited.

@@ -5,11 +5,11 @@ import (
 	"testing"
 
 	"github.com/nivara-health/quorate/client"
-	"github.com/nivara-health/quorate/internal/group"
-	"github.com/nivara-health/quorate/internal/schema/schematest"
-	"github.com/nivara-health/quorate/internal/server/servertest"
-	"github.com/nivara-health/quorate/internal/session"
-	"github.com/nivara-health/quorate/internal/wire"
+	"github.com/nivara-health/quorate/internal/contract/group"
+	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/library/schema/schematest"
+	"github.com/nivara-health/quorate/internal/library/session"
+	"github.com/nivara-health/quorate/internal/process/server/servertest"
 )
 
 // startBenchmarkNode starts a node that answers at once, with a 64-partition

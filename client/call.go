@@ -6,8 +6,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/nivara-health/quorate/internal/server/protocol"
-	"github.com/nivara-health/quorate/internal/wire"
+	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/contract/wire/protocol"
 )
 
 const (

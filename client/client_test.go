@@ -16,13 +16,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nivara-health/quorate/client"
-	"github.com/nivara-health/quorate/internal/group"
-	"github.com/nivara-health/quorate/internal/schema"
-	"github.com/nivara-health/quorate/internal/schema/schematest"
-	"github.com/nivara-health/quorate/internal/server/protocol"
-	"github.com/nivara-health/quorate/internal/server/servertest"
-	"github.com/nivara-health/quorate/internal/session"
-	"github.com/nivara-health/quorate/internal/wire"
+	"github.com/nivara-health/quorate/internal/contract/group"
+	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/contract/wire/protocol"
+	"github.com/nivara-health/quorate/internal/library/schema"
+	"github.com/nivara-health/quorate/internal/library/schema/schematest"
+	"github.com/nivara-health/quorate/internal/library/session"
+	"github.com/nivara-health/quorate/internal/process/server/servertest"
 )
 
 // sampleCommand has its home on partition 1.

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"path/filepath"
 
-	"github.com/nivara-health/quorate/internal/jsonfile"
+	"github.com/nivara-health/quorate/internal/library/jsonfile"
 )
 
 // ClusterFile is the cluster.json that "quorate dev" writes.

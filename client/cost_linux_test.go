@@ -13,9 +13,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nivara-health/quorate/client"
-	"github.com/nivara-health/quorate/internal/schema/schematest"
-	"github.com/nivara-health/quorate/internal/server/servertest"
-	"github.com/nivara-health/quorate/internal/wire"
+	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/library/schema/schematest"
+	"github.com/nivara-health/quorate/internal/process/server/servertest"
 )
 
 // readProcessCounts returns this process's counters, by the unit under which they are reported.

@@ -8,7 +8,7 @@ import (
 
 	"github.com/google/uuid"
 
-	"github.com/nivara-health/quorate/internal/server/protocol"
+	"github.com/nivara-health/quorate/internal/contract/wire/protocol"
 )
 
 // The types in this file are also the JSON documents of the HTTP API.

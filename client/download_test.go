@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nivara-health/quorate/client"
-	"github.com/nivara-health/quorate/internal/server"
+	"github.com/nivara-health/quorate/internal/process/server"
 )
 
 func TestPageTimesOutOnlyIfItsBodyStopsArriving(t *testing.T) {

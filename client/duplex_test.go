@@ -9,10 +9,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nivara-health/quorate/client"
-	"github.com/nivara-health/quorate/internal/schema/schematest"
-	"github.com/nivara-health/quorate/internal/server"
-	"github.com/nivara-health/quorate/internal/server/servertest"
-	"github.com/nivara-health/quorate/internal/wire/wireconnect"
+	"github.com/nivara-health/quorate/internal/contract/wire/wireconnect"
+	"github.com/nivara-health/quorate/internal/library/schema/schematest"
+	"github.com/nivara-health/quorate/internal/process/server"
+	"github.com/nivara-health/quorate/internal/process/server/servertest"
 )
 
 func TestStreamUsesHTTP1OnlyWithANodeThatAcceptsIt(t *testing.T) {

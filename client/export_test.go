@@ -3,7 +3,7 @@ package client
 import (
 	"net"
 
-	"github.com/nivara-health/quorate/internal/wire"
+	"github.com/nivara-health/quorate/internal/contract/wire"
 )
 
 // CountBackloggedCalls includes the finished calls that a backlog still holds.

@@ -14,7 +14,7 @@ import (
 	jsonv2 "github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
-	"github.com/nivara-health/quorate/internal/delay"
+	"github.com/nivara-health/quorate/internal/library/delay"
 )
 
 const (

@@ -5,7 +5,7 @@ import (
 	"net/http"
 	"slices"
 
-	"github.com/nivara-health/quorate/internal/catalog"
+	"github.com/nivara-health/quorate/internal/library/catalog"
 )
 
 // newFirstReleaseCheck returns an httpCall.checkNode that keeps an artifact from a node of the first release, which would

@@ -10,8 +10,8 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/nivara-health/quorate/internal/delay"
-	"github.com/nivara-health/quorate/internal/server/protocol"
+	"github.com/nivara-health/quorate/internal/contract/wire/protocol"
+	"github.com/nivara-health/quorate/internal/library/delay"
 )
 
 // readAttemptTimeout bounds a read that can be repeated at another node. It doubles with each attempt.

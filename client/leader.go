@@ -3,7 +3,7 @@ package client
 import (
 	"time"
 
-	"github.com/nivara-health/quorate/internal/wire"
+	"github.com/nivara-health/quorate/internal/contract/wire"
 )
 
 // deposedAttemptTimeout is how long a former leader may take to forward an attempt and answer it.

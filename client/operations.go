@@ -9,7 +9,7 @@ import (
 	"net/url"
 	"time"
 
-	"github.com/nivara-health/quorate/internal/server/protocol"
+	"github.com/nivara-health/quorate/internal/contract/wire/protocol"
 )
 
 // deployTimeout covers staging and compiling a module on every partition.

@@ -7,9 +7,9 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/encoding/protowire"
 
-	"github.com/nivara-health/quorate/internal/catalog"
-	"github.com/nivara-health/quorate/internal/schema/schematest"
-	"github.com/nivara-health/quorate/internal/wire"
+	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/library/catalog"
+	"github.com/nivara-health/quorate/internal/library/schema/schematest"
 )
 
 func newCommittedResult(t *testing.T, value []byte) *Result {

@@ -7,10 +7,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nivara-health/quorate/client"
-	"github.com/nivara-health/quorate/internal/access"
-	"github.com/nivara-health/quorate/internal/catalog"
-	"github.com/nivara-health/quorate/internal/server/servertest"
-	"github.com/nivara-health/quorate/internal/wire"
+	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/library/access"
+	"github.com/nivara-health/quorate/internal/library/catalog"
+	"github.com/nivara-health/quorate/internal/process/server/servertest"
 )
 
 func TestCompleteRevocationNeedsOnlyOneReachableNode(t *testing.T) {

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"net/url"
 
-	"github.com/nivara-health/quorate/internal/schema"
+	"github.com/nivara-health/quorate/internal/library/schema"
 )
 
 // RollBack activates, on every partition, a version of module that has been

@@ -6,8 +6,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/nivara-health/quorate/internal/server/protocol"
-	"github.com/nivara-health/quorate/internal/session"
+	"github.com/nivara-health/quorate/internal/contract/wire/protocol"
+	"github.com/nivara-health/quorate/internal/library/session"
 )
 
 // Session remembers what its requests have seen, so that its session reads

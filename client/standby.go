@@ -9,7 +9,7 @@ import (
 	"net"
 	"time"
 
-	"github.com/nivara-health/quorate/internal/delay"
+	"github.com/nivara-health/quorate/internal/library/delay"
 )
 
 const (

@@ -12,12 +12,12 @@ import (
 
 	"connectrpc.com/connect"
 
-	"github.com/nivara-health/quorate/internal/catalog"
-	"github.com/nivara-health/quorate/internal/group"
-	"github.com/nivara-health/quorate/internal/placement"
-	"github.com/nivara-health/quorate/internal/server/protocol"
-	"github.com/nivara-health/quorate/internal/wire"
-	"github.com/nivara-health/quorate/internal/wire/wireconnect"
+	"github.com/nivara-health/quorate/internal/contract/group"
+	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/contract/wire/protocol"
+	"github.com/nivara-health/quorate/internal/contract/wire/wireconnect"
+	"github.com/nivara-health/quorate/internal/library/catalog"
+	"github.com/nivara-health/quorate/internal/library/placement"
 )
 
 const (

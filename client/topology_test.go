@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nivara-health/quorate/client"
-	"github.com/nivara-health/quorate/internal/server/servertest"
+	"github.com/nivara-health/quorate/internal/process/server/servertest"
 )
 
 func TestRequestsReachALeaderThatWasAddedLater(t *testing.T) {

@@ -9,8 +9,8 @@ import (
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
-	"github.com/nivara-health/quorate/internal/audit"
-	"github.com/nivara-health/quorate/internal/wire"
+	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/library/audit"
 )
 
 // TrustRoot verifies a cluster's proofs offline. It stays the same when nodes are replaced or the cluster is restored.

@@ -17,11 +17,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nivara-health/quorate/client"
-	"github.com/nivara-health/quorate/internal/blobstore"
-	"github.com/nivara-health/quorate/internal/blobstore/blobtest"
-	"github.com/nivara-health/quorate/internal/config"
-	"github.com/nivara-health/quorate/internal/localcluster"
-	"github.com/nivara-health/quorate/internal/replay"
+	"github.com/nivara-health/quorate/internal/library/config"
+	"github.com/nivara-health/quorate/internal/process/blobstore"
+	"github.com/nivara-health/quorate/internal/process/blobstore/blobtest"
+	"github.com/nivara-health/quorate/internal/process/replay"
+	"github.com/nivara-health/quorate/internal/verify/localcluster"
 )
 
 // archiveFixture submits claims for a member on partition 0 and a provider on partition 1.

@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nivara-health/quorate/internal/config"
+	"github.com/nivara-health/quorate/internal/library/config"
 )
 
 func TestAmbiguousSettingsCreateNoCluster(t *testing.T) {

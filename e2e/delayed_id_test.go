@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nivara-health/quorate/client"
-	"github.com/nivara-health/quorate/internal/localcluster"
+	"github.com/nivara-health/quorate/internal/verify/localcluster"
 )
 
 // The store of a renewed ID takes as long as a whole cold start, so the ID arrives behind the fence.

@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nivara-health/quorate/internal/bench"
+	"github.com/nivara-health/quorate/internal/verify/bench"
 )
 
 // startWithTemporaryDirectory starts quorate outside the repository, and returns the directory of its temporary files.

@@ -23,11 +23,11 @@ import (
 
 	"github.com/nivara-health/quorate"
 	"github.com/nivara-health/quorate/client"
-	"github.com/nivara-health/quorate/internal/execution"
-	"github.com/nivara-health/quorate/internal/gatewaystub"
-	"github.com/nivara-health/quorate/internal/localcluster"
-	"github.com/nivara-health/quorate/internal/modulebuild"
-	"github.com/nivara-health/quorate/internal/workload"
+	"github.com/nivara-health/quorate/internal/command/modulebuild"
+	"github.com/nivara-health/quorate/internal/contract/execution"
+	"github.com/nivara-health/quorate/internal/verify/gatewaystub"
+	"github.com/nivara-health/quorate/internal/verify/localcluster"
+	"github.com/nivara-health/quorate/internal/verify/workload"
 )
 
 // bonusSource adds an effect with a callback to the claims module. Its file sorts before main.go, which registers the module.

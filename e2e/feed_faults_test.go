@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nivara-health/quorate/internal/checker"
+	"github.com/nivara-health/quorate/internal/verify/checker"
 )
 
 func TestFeedStaysGaplessUnderFaults(t *testing.T) {

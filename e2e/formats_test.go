@@ -23,7 +23,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nivara-health/quorate/client"
-	"github.com/nivara-health/quorate/internal/config"
+	"github.com/nivara-health/quorate/internal/library/config"
 )
 
 var fixtureName = flag.String("write-format-fixture", "", "name of a new file in testdata/formats, without its extension")

@@ -16,8 +16,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nivara-health/quorate/client"
-	"github.com/nivara-health/quorate/internal/localcluster"
-	"github.com/nivara-health/quorate/internal/storage/faultdisk"
+	"github.com/nivara-health/quorate/internal/protocol/storage/faultdisk"
+	"github.com/nivara-health/quorate/internal/verify/localcluster"
 )
 
 // inboxSource is a module whose handlers "poll" and "spin" never return while their inbox is empty.

@@ -13,8 +13,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nivara-health/quorate/client"
-	"github.com/nivara-health/quorate/internal/knownbug"
-	"github.com/nivara-health/quorate/internal/localcluster"
+	"github.com/nivara-health/quorate/internal/verify/knownbug"
+	"github.com/nivara-health/quorate/internal/verify/localcluster"
 )
 
 // buildVersionWithRequiredField returns the path of a nightly module that bars a rollback to the plain one.

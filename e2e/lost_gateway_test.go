@@ -10,9 +10,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nivara-health/quorate/client"
-	"github.com/nivara-health/quorate/internal/config"
-	"github.com/nivara-health/quorate/internal/daemon"
-	"github.com/nivara-health/quorate/internal/localcluster"
+	"github.com/nivara-health/quorate/internal/library/config"
+	"github.com/nivara-health/quorate/internal/process/daemon"
+	"github.com/nivara-health/quorate/internal/verify/localcluster"
 )
 
 const changedScopeText = "URL or credential has changed"

@@ -14,8 +14,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nivara-health/quorate/client"
-	"github.com/nivara-health/quorate/internal/config"
-	"github.com/nivara-health/quorate/internal/localcluster"
+	"github.com/nivara-health/quorate/internal/library/config"
+	"github.com/nivara-health/quorate/internal/verify/localcluster"
 )
 
 func (n *nightlyTest) submitToClaims(handler, request string) {

@@ -19,10 +19,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nivara-health/quorate/client"
-	"github.com/nivara-health/quorate/internal/config"
-	"github.com/nivara-health/quorate/internal/daemon"
-	"github.com/nivara-health/quorate/internal/gatewaystub"
-	"github.com/nivara-health/quorate/internal/localcluster"
+	"github.com/nivara-health/quorate/internal/library/config"
+	"github.com/nivara-health/quorate/internal/process/daemon"
+	"github.com/nivara-health/quorate/internal/verify/gatewaystub"
+	"github.com/nivara-health/quorate/internal/verify/localcluster"
 )
 
 // nightlyTest has a provider with claims of $50 and $30, which one transfer pays.

@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nivara-health/quorate/client"
-	"github.com/nivara-health/quorate/internal/localcluster"
+	"github.com/nivara-health/quorate/internal/verify/localcluster"
 )
 
 func TestNodeChangesUpgradeAndResolutionRunOnceAfterALostReply(t *testing.T) {

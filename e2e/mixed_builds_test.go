@@ -14,9 +14,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nivara-health/quorate/client"
-	"github.com/nivara-health/quorate/internal/callload"
-	"github.com/nivara-health/quorate/internal/referenceload"
-	"github.com/nivara-health/quorate/internal/transferload"
+	"github.com/nivara-health/quorate/internal/verify/callload"
+	"github.com/nivara-health/quorate/internal/verify/referenceload"
+	"github.com/nivara-health/quorate/internal/verify/transferload"
 )
 
 // featureLoad draws commands that use transactions, sends, timers, calls and reference tables.

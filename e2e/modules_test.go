@@ -9,10 +9,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/nivara-health/quorate/client"
-	"github.com/nivara-health/quorate/internal/localcluster"
+	"github.com/nivara-health/quorate/internal/verify/localcluster"
 )
 
-const nondeterministicDirectory = "../internal/sandbox/testdata/nondeterministic"
+const nondeterministicDirectory = "../internal/process/sandbox/testdata/nondeterministic"
 
 func submitCommand(t *testing.T, cluster *localcluster.Cluster, command client.Command) *client.Result {
 	t.Helper()

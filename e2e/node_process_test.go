@@ -16,7 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nivara-health/quorate/client"
-	"github.com/nivara-health/quorate/internal/config"
+	"github.com/nivara-health/quorate/internal/library/config"
 )
 
 // createClusterFiles returns the path of the cluster file of nodeCount nodes, and an unused URL.

@@ -10,9 +10,9 @@ import (
 	"testing"
 
 	"github.com/nivara-health/quorate/client"
-	"github.com/nivara-health/quorate/internal/blobstore/blobtest"
-	"github.com/nivara-health/quorate/internal/config"
-	"github.com/nivara-health/quorate/internal/localcluster"
+	"github.com/nivara-health/quorate/internal/library/config"
+	"github.com/nivara-health/quorate/internal/process/blobstore/blobtest"
+	"github.com/nivara-health/quorate/internal/verify/localcluster"
 )
 
 func TestFeesSurviveARestoreAndReplay(t *testing.T) {

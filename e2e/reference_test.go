@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nivara-health/quorate/client"
-	"github.com/nivara-health/quorate/internal/version"
+	"github.com/nivara-health/quorate/internal/library/version"
 )
 
 // formatFees sets TEST to testFeeCents, and each code "C" + index below otherCount to index cents.

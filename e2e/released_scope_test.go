@@ -16,8 +16,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nivara-health/quorate/client"
-	"github.com/nivara-health/quorate/internal/gatewaystub"
-	"github.com/nivara-health/quorate/internal/localcluster"
+	"github.com/nivara-health/quorate/internal/verify/gatewaystub"
+	"github.com/nivara-health/quorate/internal/verify/localcluster"
 )
 
 func replaceInConfigs(t *testing.T, cluster *devCluster, old, replacement string) {

@@ -16,9 +16,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nivara-health/quorate/client"
-	"github.com/nivara-health/quorate/internal/localcluster"
-	"github.com/nivara-health/quorate/internal/version"
-	"github.com/nivara-health/quorate/internal/workload"
+	"github.com/nivara-health/quorate/internal/library/version"
+	"github.com/nivara-health/quorate/internal/verify/localcluster"
+	"github.com/nivara-health/quorate/internal/verify/workload"
 )
 
 func buildReleasedCommit(t *testing.T) string { return buildRelease(t, firstRelease) }

@@ -16,15 +16,15 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nivara-health/quorate/client"
-	"github.com/nivara-health/quorate/internal/backup"
-	"github.com/nivara-health/quorate/internal/blobstore/blobtest"
-	"github.com/nivara-health/quorate/internal/config"
-	"github.com/nivara-health/quorate/internal/daemon"
-	"github.com/nivara-health/quorate/internal/group"
-	"github.com/nivara-health/quorate/internal/ledger"
-	"github.com/nivara-health/quorate/internal/ledger/ledgerpb"
-	"github.com/nivara-health/quorate/internal/localcluster"
-	"github.com/nivara-health/quorate/internal/wire"
+	"github.com/nivara-health/quorate/internal/contract/group"
+	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/library/config"
+	"github.com/nivara-health/quorate/internal/process/backup"
+	"github.com/nivara-health/quorate/internal/process/blobstore/blobtest"
+	"github.com/nivara-health/quorate/internal/process/daemon"
+	"github.com/nivara-health/quorate/internal/process/ledger"
+	"github.com/nivara-health/quorate/internal/process/ledger/ledgerpb"
+	"github.com/nivara-health/quorate/internal/verify/localcluster"
 )
 
 // lineageTest has an original cluster that reaches its archive through a symbolic link, which stands for a mount.

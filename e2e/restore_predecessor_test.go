@@ -11,9 +11,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nivara-health/quorate/client"
-	"github.com/nivara-health/quorate/internal/daemon"
-	"github.com/nivara-health/quorate/internal/knownbug"
-	"github.com/nivara-health/quorate/internal/localcluster"
+	"github.com/nivara-health/quorate/internal/process/daemon"
+	"github.com/nivara-health/quorate/internal/verify/knownbug"
+	"github.com/nivara-health/quorate/internal/verify/localcluster"
 )
 
 // requireWaitsFor requires that restored serves only after old has stopped, and then runs none of its commands again.

@@ -13,7 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nivara-health/quorate/client"
-	"github.com/nivara-health/quorate/internal/localcluster"
+	"github.com/nivara-health/quorate/internal/verify/localcluster"
 )
 
 // restoreStaleBackup loses the original, and returns the stopped nodes of a restore that has discarded archived.

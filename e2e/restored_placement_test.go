@@ -8,8 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nivara-health/quorate/internal/config"
-	"github.com/nivara-health/quorate/internal/group"
+	"github.com/nivara-health/quorate/internal/contract/group"
+	"github.com/nivara-health/quorate/internal/library/config"
 )
 
 func TestRestoredNodeRefusesAPlacementThatWasEditedBeforeItsFirstStart(t *testing.T) {

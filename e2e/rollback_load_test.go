@@ -16,10 +16,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nivara-health/quorate/client"
-	"github.com/nivara-health/quorate/internal/gatewaystub"
-	"github.com/nivara-health/quorate/internal/localcluster"
-	"github.com/nivara-health/quorate/internal/workload"
-	"github.com/nivara-health/quorate/internal/workload/model"
+	"github.com/nivara-health/quorate/internal/verify/gatewaystub"
+	"github.com/nivara-health/quorate/internal/verify/localcluster"
+	"github.com/nivara-health/quorate/internal/verify/workload"
+	"github.com/nivara-health/quorate/internal/verify/workload/model"
 )
 
 const (

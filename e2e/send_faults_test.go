@@ -16,9 +16,9 @@ import (
 
 	"github.com/nivara-health/quorate"
 	"github.com/nivara-health/quorate/client"
-	"github.com/nivara-health/quorate/internal/execution"
-	"github.com/nivara-health/quorate/internal/localcluster"
-	"github.com/nivara-health/quorate/internal/modulebuild"
+	"github.com/nivara-health/quorate/internal/command/modulebuild"
+	"github.com/nivara-health/quorate/internal/contract/execution"
+	"github.com/nivara-health/quorate/internal/verify/localcluster"
 )
 
 // counterSource is a module whose sent command "increment" first runs the statement FAULT.

@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nivara-health/quorate/client"
-	"github.com/nivara-health/quorate/internal/localcluster"
+	"github.com/nivara-health/quorate/internal/verify/localcluster"
 )
 
 // timerBurstSource is a module that sets 12 timers for one time. Each writes 4.1 MB, which is within a run's limit.

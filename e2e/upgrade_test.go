@@ -16,14 +16,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nivara-health/quorate/client"
-	"github.com/nivara-health/quorate/internal/localcluster"
-	"github.com/nivara-health/quorate/internal/workload"
+	"github.com/nivara-health/quorate/internal/verify/localcluster"
+	"github.com/nivara-health/quorate/internal/verify/workload"
 )
 
 // buildWithProtocolVersions links a binary that claims another range of protocol versions.
 func buildWithProtocolVersions(t *testing.T, versions string) string {
 	path := filepath.Join(t.TempDir(), "quorate")
-	flag := "-ldflags=-X github.com/nivara-health/quorate/internal/version.supportedText=" + versions
+	flag := "-ldflags=-X github.com/nivara-health/quorate/internal/library/version.supportedText=" + versions
 	output, err := exec.Command("go", "build", flag, "-o", path, "../cmd/quorate").CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	return path

@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nivara-health/quorate/client"
-	"github.com/nivara-health/quorate/internal/workload"
+	"github.com/nivara-health/quorate/internal/verify/workload"
 )
 
 type workloadSize struct {

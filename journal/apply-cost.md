@@ -21,7 +21,7 @@ a thousandth of a claim's whole budget on five replicas, which the first rooflin
 
 ## Method
 
-`BenchmarkApply` in `internal/bench` runs the standard workload through eight machines on one loop, with the real sandbox and
+`BenchmarkApply` in `internal/verify/bench` runs the standard workload through eight machines on one loop, with the real sandbox and
 storage. It prints an output digest, which was the same for every variant. Variants ran side by side, three times.
 
 | Change | Before, µs a command | After | Machine |

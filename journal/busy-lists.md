@@ -1,6 +1,6 @@
 # Lists over busy rows do not starve
 
-A list of intents or failed sends is repeated when a replica that has passed its entry reads other values (`internal/partition/read_check.go`). Unlike a query, it cannot go through the log,
+A list of intents or failed sends is repeated when a replica that has passed its entry reads other values (`internal/protocol/partition/read_check.go`). Unlike a query, it cannot go through the log,
 so a model that read the code suspected that a busy outbox would repeat it until its timeout.
 
 On three real processes with one partition, `quorate effects list --pending --limit 1000 --timeout 2s` ran in a loop beside `quorate bench`, with payouts delivered:

@@ -430,7 +430,7 @@ No existing seed's faults or workload changed. The corrections for seeds 1006173
 | A lost claim's retry may get a receipt of the new epoch | Kept: `retry_returns_second_receipt`. It must be marked as replayed. |
 | A rejection's proof binds only its request; a failed poll of divergences is ignored | Kept, as gaps. The final poll must succeed. |
 
-The same reader finds **no weaker check** from `fc25118` to `19a0720` in these files. `internal/node/cluster_test.go` only extracts helpers and adds a query. `.ci/run` runs the models and the
+The same reader finds **no weaker check** from `fc25118` to `19a0720` in these files. `internal/protocol/node/cluster_test.go` only extracts helpers and adds a query. `.ci/run` runs the models and the
 fixed seeds in the background, and still fails with their exit codes. `models/README.md` adds an invariant and three planted faults, narrows who may show half a transaction, and names three more cases as not modelled.
 
 ## Planted faults for the new steps

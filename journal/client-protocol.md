@@ -9,7 +9,7 @@ nodes, and never call a command "not executed" when it may have run.
 ## Choice
 
 - JSON is converted once, at the edge, to a canonical binary form. Node and client share that code
-  (`internal/catalog`), so they accept the same requests and produce the same dedup hash.
+  (`internal/library/catalog`), so they accept the same requests and produce the same dedup hash.
 - One Connect stream per node carries batches in both directions. A batch is whatever is waiting, at the pace described below.
 - A call is a small state machine advanced by responses and timers, not a goroutine.
 - The node sends a heartbeat every 200 ms. Request timeouts cannot tell a paused node from a slow commit; silence can.
@@ -34,7 +34,7 @@ submit. Variants ran alternately.
 
 One synchronous `Submit` at a time took 225 to 252 µs a round trip.
 
-`go test ./internal/schema -bench .`, for a claim of two lines:
+`go test ./internal/library/schema -bench .`, for a claim of two lines:
 
 | Step | Time | Allocations |
 |---|---|---|

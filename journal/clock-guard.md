@@ -22,7 +22,7 @@ A node whose clock is untrusted tells clients no time. Otherwise a client would 
 
 ## Measured
 
-`go test ./internal/daemon -run XXX -bench ReadTrustedClock`, on a shared AMD EPYC VM at a load average of 17: 856, 859 and 831 ns a call. I had guessed 100 to 300 ns for each of its two `clock_gettime` system calls, which do not use the vDSO. The leader pays that once per entry, not per command, so it stays.
+`go test ./internal/process/daemon -run XXX -bench ReadTrustedClock`, on a shared AMD EPYC VM at a load average of 17: 856, 859 and 831 ns a call. I had guessed 100 to 300 ns for each of its two `clock_gettime` system calls, which do not use the vDSO. The leader pays that once per entry, not per command, so it stays.
 
 ## Fault injection
 

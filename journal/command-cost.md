@@ -9,7 +9,7 @@ buffer, and had not touched them since its last entry.
 
 ## Method
 
-`go test ./internal/bench -run '^$' -bench 'Apply$' -benchtime 1x` records the entries of 100,000 claims with their
+`go test ./internal/verify/bench -run '^$' -bench 'Apply$' -benchtime 1x` records the entries of 100,000 claims with their
 payout results, and replays them as a follower does. It prints the thread's CPU time and the counts for each claim.
 One binary for each commit ran side by side, four times, on a 32-core VM with a load average of 45 to 75. The counts
 repeat exactly, and the bytes within 10%. Most single steps in time are smaller than the spread.

@@ -7,7 +7,7 @@ decoded four kinds of file with `encoding/json`, which matches keys in any case,
 |---|---|
 | Pointer fields and `DisallowUnknownFields` | Tells 0 from absent, but not `null` from absent, and misses repeats. No lines. |
 | The v2 JSON decoder alone | Refuses exact repeats and unknown keys with an offset, but accepts `null`, and map keys that differ in case. |
-| **One pass over the tokens, then the v2 decoder** (`internal/jsonfile`) | Chosen. The pass refuses `null` and repeats, and records each value's offset. |
+| **One pass over the tokens, then the v2 decoder** (`internal/library/jsonfile`) | Chosen. The pass refuses `null` and repeats, and records each value's offset. |
 
 Validators run on structs, also for flags and restores, so they know no lines. Their messages already began with the
 field's path, and `Locate` looks that path up. A typed error would be safer against a message that breaks the

@@ -1,6 +1,6 @@
 # Review of the state machine and the partition
 
-`internal/core` and `internal/partition` ran the demo before they had one test. A model read both against the promises,
+`internal/core` and `internal/protocol/partition` ran the demo before they had one test. A model read both against the promises,
 then wrote the tests. Each bug below has a test that fails when its fix alone is reverted.
 
 ## Bugs

@@ -112,7 +112,7 @@ measured column divides the 270 µs of one run by the shares of a 10 s CPU profi
 
 | Stage | Minimum, µs | Measured, µs | Ratio |
 |---|---|---|---|
-| Handler in Wasm, with fuel and reset (`go test ./internal/modulebuild -bench ClaimsInSandbox`) | 5 × 8 | 78: guest code 31; host calls, codec and reset 47 | 1.9 |
+| Handler in Wasm, with fuel and reset (`go test ./internal/command/modulebuild -bench ClaimsInSandbox`) | 5 × 8 | 78: guest code 31; host calls, codec and reset 47 | 1.9 |
 | Storage, ordered and batched (prototype) | 5 × 3 | 63: row reads and writes 33; writing and compacting tables 30 | 4.2 |
 | Hashing, Raft and transport (estimate) | 5 × 4 | 51: audit tree, signatures and archive 23; transport 16; log 7; Raft 5 | 2.6 |
 | Requests, receipts and output confirmation (estimate) | 10 | 15 | 1.5 |
@@ -130,7 +130,7 @@ measured column divides the 270 µs of one run by the shares of a 10 s CPU profi
 The CPU target is 90 µs, a third of `postgres-batched`'s 271 µs, and so only 5 µs above the minimum. Two costs keep it out of reach:
 
 - **Every replica executes every command.** The apply loop alone takes 21 to 22 µs a command on an idle machine (`0ad04cd`,
-  `go test ./internal/bench -run '^$' -bench Apply -benchtime 300000x`), or at least 105 µs on five replicas. It is slower when all cores work:
+  `go test ./internal/verify/bench -run '^$' -bench Apply -benchtime 300000x`), or at least 105 µs on five replicas. It is slower when all cores work:
   a load that misses the 1 MiB second-level cache then takes 190 to 575 ns.
 - **Each log entry has a fixed cost.** Saved time goes into more and smaller entries, so the nodes use 8 to 11 cores in all of
   Quorate's results on this page, and CPU a claim falls only as batches grow.
@@ -370,7 +370,7 @@ The read cache holds 3.1 million members, and about a tenth of 31 million.
 ### A claim's rows
 
 ```sh
-go test ./internal/storage -run '^$' -cpu 8 -bench Claim -benchtime 3000000x
+go test ./internal/protocol/storage -run '^$' -cpu 8 -bench Claim -benchtime 3000000x
 ```
 
 CPU time of one replica's reads, writes and compactions, on 8 cores beside other work:
@@ -387,7 +387,7 @@ Verifying 400 MB of cached tables took about 0.7 s on two cores.
 ### The log
 
 ```sh
-go test ./internal/storage -run '^$' -cpu 3 -bench Append -count 3
+go test ./internal/protocol/storage -run '^$' -cpu 3 -bench Append -count 3
 ```
 
 On commit `4cf4edd`, at a load average of about 70:
@@ -400,7 +400,7 @@ On commit `4cf4edd`, at a load average of about 70:
 
 ## Sandbox
 
-`go test ./internal/sandbox -run '^$' -bench . -benchtime 0.5s`, with the claims module and rows in a map. Ranges of three runs on
+`go test ./internal/process/sandbox -run '^$' -bench . -benchtime 0.5s`, with the claims module and rows in a map. Ranges of three runs on
 commit `35e6824`, on a 32-core AMD EPYC VM that ran nothing else.
 
 | Operation | Time | Fuel |
@@ -414,7 +414,7 @@ commit `35e6824`, on a 32-core AMD EPYC VM that ran nothing else.
 
 ## Effect delivery
 
-`go test ./internal/executor -run '^$' -bench SimulatedDrain -benchtime 1x` drains 2 million payouts in simulated
+`go test ./internal/protocol/executor -run '^$' -bench SimulatedDrain -benchtime 1x` drains 2 million payouts in simulated
 time, with the real executors and a modelled log. They are spread over 64 partitions by Zipf 1.5, one of five nodes
 is killed every 5 s, and the gateway allows 10,000 calls/s at 200 ms. Ranges are over three seeds, on commit `163b474`; none paid twice.
 
@@ -423,7 +423,7 @@ is killed every 5 s, and the gateway allows 10,000 calls/s at 200 ms. Ranges are
 | 0% | 95.1% to 96.0% | 93.9% to 95.0% |
 | 10% | 94.0% to 94.5% | 83.3% to 84.0%; the ceiling is 90%, since each dropped reply costs another call |
 
-`go test ./internal/executor/httpgateway -run '^$' -bench Payouts -benchtime 500000x` runs the HTTP client and the
+`go test ./internal/protocol/executor/httpgateway -run '^$' -bench Payouts -benchtime 500000x` runs the HTTP client and the
 stub in one process: 82,000 to 87,000 payouts/s in three runs on commit `35e6824`, on an otherwise idle 32-core AMD EPYC VM.
 
 ## Archive, replay and proofs
@@ -443,7 +443,7 @@ Five nodes, 8 partitions, a directory as archive, 97,000 claims with payouts del
 | Replay, with compilation and payout callbacks | 74,000 to 81,000 claims/s; 65 to 71 µs of CPU a claim |
 
 ```sh
-QUORATE_TEST_SEAWEEDFS=/path/to/weed go test ./internal/ledger -run '^$' -bench Proof -benchtime 500x -leaves 1000000
+QUORATE_TEST_SEAWEEDFS=/path/to/weed go test ./internal/process/ledger -run '^$' -bench Proof -benchtime 500x -leaves 1000000
 ```
 
 Inclusion proofs of random leaves at random later sizes, in one partition of 1 million leaves, with a warm page cache. The three
@@ -476,7 +476,7 @@ In the second run, the VM's processors waited for its host.
 ## Recovery on the simulator
 
 Five replicas on the simulator, with a 2 ms round trip and syncs of 0.3 to 0.6 ms, from
-`go test ./internal/replica -v` on commit `e7d8c30`. CPU time is not simulated.
+`go test ./internal/protocol/replica -v` on commit `e7d8c30`. CPU time is not simulated.
 
 | Event | Simulated time |
 |---|---|
@@ -497,7 +497,7 @@ TLS adds 1% to the nodes' CPU time a claim: the median of nine pairs of runs, wh
 ## Gossip in a large cluster
 
 On the simulator, with 1 ms between nodes and no gateway
-(`go test ./internal/node -run TestLargeCluster -v -node-count N`, commit `163b474`):
+(`go test ./internal/protocol/node -run TestLargeCluster -v -node-count N`, commit `163b474`):
 
 | Nodes, partitions | Peers that an idle node hears, at most | Its messages a second | The control leader's | Until all know a new leader |
 |---|---|---|---|---|

@@ -61,7 +61,7 @@ The guest figure includes metering and marks. With all 32 cores the benchmark co
 
 ## Checks
 
-- Fresh and reused instances, both resets and both engines agree on outcome, fuel and every byte of memory, for each handler in `internal/sandbox/testdata/nondeterministic`.
+- Fresh and reused instances, both resets and both engines agree on outcome, fuel and every byte of memory, for each handler in `internal/process/sandbox/testdata/nondeterministic`.
 - Property tests compare rewritten code with the original. The fuzzer ran 558,000 inputs without a finding.
 - Once, the short tests of 17 standard library packages ran through the rewriter. After each, the card reset restored memory exactly. The failures seen were file access and `reflect`'s test of NaN payloads. `fmt` and `regexp` stopped at the call depth limit, and `math/big` at a fuel limit of 3 x 10^11.
 

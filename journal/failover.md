@@ -16,7 +16,7 @@ A single failed leader hides most of what follows.
 |---|---|
 | Machines | 18 processes on nine two-core VMs, three zones, TLS, 9 partitions, 2,000/s, provider skew 0.5, payouts delivered. Round trip 2.1 to 3.9 ms at p50. `128a0d1` and `dba24d6` alternately, three runs each, every answer checked. |
 | Local | 60 processes, 24 partitions, TLS, 3,000/s, 1.5 ms added to accepted connections. The machine was saturated by builds, so only its counts are reported. One run each. |
-| Simulated | `go test ./internal/replica -run 'ElectionTimes\|ReturnOfAQuorum' -v -election-seed-count 300`. Messages take 3 ms at p50 and 9 ms at p99. |
+| Simulated | `go test ./internal/protocol/replica -run 'ElectionTimes\|ReturnOfAQuorum' -v -election-seed-count 300`. Messages take 3 ms at p50 and 9 ms at p99. |
 
 A temporary patch logged each stage. The VMs' clocks differed by up to about 50 ms, so only differences within one process are exact.
 
@@ -113,7 +113,7 @@ Compiled code and row caches need nothing, because every follower executes every
 ## Gossip
 
 Each new leader made every node send a full heartbeat to every neighbor, which replied with its clock. Nodes now relay only the changed claims.
-300 simulated nodes, in the second after the loss of a zone (`go test ./internal/node -run OfAZone -v -node-count 300`):
+300 simulated nodes, in the second after the loss of a zone (`go test ./internal/protocol/node -run OfAZone -v -node-count 300`):
 
 | | Messages | Bytes |
 |---|---|---|

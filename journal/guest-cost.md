@@ -11,7 +11,7 @@ one claim touched 85 KB of code, with a 32 KB instruction cache. So the aim beca
 
 ## Method
 
-`go test ./internal/modulebuild -bench ClaimsInSandbox`, one binary for each variant, on a shared 32-core AMD EPYC VM at a
+`go test ./internal/command/modulebuild -bench ClaimsInSandbox`, one binary for each variant, on a shared 32-core AMD EPYC VM at a
 load average of 70 to 150. Side by side on different cores, the medians of variants that differ by 5% came out in any order. So
 all variants ran at once on **one** core, and each one's time was scaled by its share of that core. Two processes of one
 binary still differed by up to 13%, so each figure is the mean of six such sets, with their range.

@@ -18,7 +18,7 @@ The first two were rejected on paper. Nodes on one machine all measure the same 
 ## Why it settles
 
 A move must leave its destination 15 points below its source's present load. Each rule was removed in turn, under the tests of
-`internal/topology/load_test.go`, whose measurements have 25% noise.
+`internal/protocol/topology/load_test.go`, whose measurements have 25% noise.
 
 | Without | Result |
 |---|---|

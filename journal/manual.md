@@ -26,7 +26,7 @@ upgrade steps, since the package has no sources. Moving the examples' pages out 
 | Requests and results of the examples | `quorate module openapi` |
 | The claims example's rows, ledger invariant, reissue keys and duplicate scans | Comments in `examples/claims` |
 | Guest ABI and struct layouts | New comments in `sdk/internal/guest/*_wasip1.go` and on `structcodec.ParseLayout` |
-| Fuel schedule, debts, pacing of the compiler | `internal/sandbox`, `core/run_throttle.go`, `core/send_budget.go` |
+| Fuel schedule, debts, pacing of the compiler | `internal/process/sandbox`, `core/run_throttle.go`, `core/send_budget.go` |
 | State keys; layouts of the log, frames, ballots and the log of command IDs | Comments in the sources that `docs/reference/formats.md` names, and `replica/recovery/proposer.go` |
 | Constants of routing, admission, replication, elections, snapshots, delegation, breakers, placement and storage | Their declarations in `node`, `partition`, `replica`, `executor`, `topology` and `storage` |
 | The job of each package | Package comments |

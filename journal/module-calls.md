@@ -92,6 +92,6 @@ The figures are thread CPU time on each replica, measured on a busy AMD EPYC.
 Applying a claim and its payout costs the three modules 1.27 times the CPU of the linked module (median of seven runs, 1.19 to 1.34), with as many rows written.
 
 ```sh
-go test ./internal/sandbox -run '^$' -bench 'Call$' -benchtime 1500x
-go test ./internal/bench -run '^$' -bench ThreeModules -benchtime 1x
+go test ./internal/process/sandbox -run '^$' -bench 'Call$' -benchtime 1500x
+go test ./internal/verify/bench -run '^$' -bench ThreeModules -benchtime 1x
 ```

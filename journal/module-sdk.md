@@ -21,7 +21,7 @@ read, needs no embedded field, but cannot tell which element of a list is which 
 
 ## Guest cost
 
-`go test ./internal/modulebuild -run xxx -bench .`, which includes metering, host calls and the memory reset. One host
+`go test ./internal/command/modulebuild -run xxx -bench .`, which includes metering, host calls and the memory reset. One host
 binary ran all variants side by side, in three rounds of eight samples, on a shared 32-core AMD EPYC VM at a load average
 of about 15. Samples of one variant differ by 2x or more, so a difference below 1 µs means nothing. Figures are
 microseconds: minimum / median / maximum. Each of the first five rows adds one change to the row above.

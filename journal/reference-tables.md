@@ -73,7 +73,7 @@ The simulator's updates are too small to fill the window of 4 MiB; a unit test a
 ## Measured cost of the final design
 
 Thread CPU time of the apply loop, on an AMD EPYC that was busy with other work; ranges over three runs of
-`go test ./internal/bench -run none -benchtime 1x -bench Reference`.
+`go test ./internal/verify/bench -run none -benchtime 1x -bench Reference`.
 
 | A claim with its payout on one replica; 5.4 look-ups, uniform over the table | µs | Against the first row, in the same run |
 |---|---|---|

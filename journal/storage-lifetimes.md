@@ -115,7 +115,7 @@ static and cross-compiles. Published figures must come from that build, and `quo
 
 ## Counts afterwards
 
-`CGO_ENABLED=0 go test ./internal/storage -run '^$' -cpu 6 -bench Claim -benchtime 3000000x`, for each claim. The load average was
+`CGO_ENABLED=0 go test ./internal/protocol/storage -run '^$' -cpu 6 -bench Claim -benchtime 3000000x`, for each claim. The load average was
 above 100, so compaction lagged, which flatters its bytes. Less than one byte came from the memtable.
 
 | Groups | Members, millions | Ingested bytes | Compacted bytes | Pebble reads | CPU µs, with reads and writes |

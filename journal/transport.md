@@ -19,7 +19,7 @@ For mutual TLS, `Config.Dial` returns a `*tls.Conn` and the listener is wrapped;
 
 ## Measured
 
-`go test ./internal/transport -run XXX -bench Send`: 256-byte messages over loopback, on a shared 32-core AMD EPYC VM at a load average of 17. Three runs, wall time.
+`go test ./internal/process/transport -run XXX -bench Send`: 256-byte messages over loopback, on a shared 32-core AMD EPYC VM at a load average of 17. Three runs, wall time.
 
 | Messages in flight | Per message | Messages per flush |
 |---|---|---|

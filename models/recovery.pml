@@ -1,5 +1,5 @@
 /*
- * Replica recovery: rejoin and cold start (internal/replica). models/README.md
+ * Replica recovery: rejoin and cold start (internal/protocol/replica). models/README.md
  * gives the bounds and the argument for each abstraction.
  *
  * Raft is abstracted to one history for each epoch. Epoch 0 runs at the start,

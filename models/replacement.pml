@@ -1,6 +1,6 @@
 /*
  * The choice of machines for a cold start while a group replaces them
- * (internal/replica/recovery/machines.go). recovery.pml covers the cold start itself.
+ * (internal/protocol/replica/recovery/machines.go). recovery.pml covers the cold start itself.
  *
  * Set k holds the machines k to k + VOTER_COUNT - 1. For each k the log has a
  * command, the entry that makes sets k and k + 1 joint, and the one that leaves.

@@ -1,5 +1,5 @@
 /*
- * Restarts within one boot (internal/restartmarker, internal/replica/recovery/resume.go).
+ * Restarts within one boot (internal/protocol/restartmarker, internal/protocol/replica/recovery/resume.go).
  * models/README.md gives the bounds and the argument for each abstraction.
  *
  * Three machines run Raft in terms 1 and 2. WITH_COLD_START, term 2 is a new epoch instead.

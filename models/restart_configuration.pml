@@ -1,5 +1,5 @@
 /*
- * The configuration with which a member resumes (internal/replica/recovery/restart_record.go).
+ * The configuration with which a member resumes (internal/protocol/replica/recovery/restart_record.go).
  * models/README.md gives the bounds.
  *
  * One leader appends two configuration entries, each of which adds a voter, and then a command.

@@ -1,5 +1,5 @@
 /*
- * Execution on append (internal/replica/speculation.go, internal/partition/release.go).
+ * Execution on append (internal/protocol/replica/speculation.go, internal/protocol/partition/release.go).
  * models/README.md gives the bounds.
  *
  * Three replicas execute entries before their commit. An entry is identified by its index and term.

@@ -12,8 +12,8 @@ import (
 	"github.com/google/uuid"
 
 	"github.com/nivara-health/quorate/client"
-	"github.com/nivara-health/quorate/internal/workload"
-	"github.com/nivara-health/quorate/internal/workload/model"
+	"github.com/nivara-health/quorate/internal/verify/workload"
+	"github.com/nivara-health/quorate/internal/verify/workload/model"
 )
 
 // queueCapacity bounds the requests that wait for a worker. Their wait counts as latency.

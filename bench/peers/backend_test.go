@@ -9,9 +9,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nivara-health/quorate/client"
-	"github.com/nivara-health/quorate/internal/bench"
-	"github.com/nivara-health/quorate/internal/workload"
-	"github.com/nivara-health/quorate/internal/workload/model"
+	"github.com/nivara-health/quorate/internal/verify/bench"
+	"github.com/nivara-health/quorate/internal/verify/workload"
+	"github.com/nivara-health/quorate/internal/verify/workload/model"
 )
 
 // memorySystem runs the Go rules on maps.

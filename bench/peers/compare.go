@@ -13,8 +13,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/nivara-health/quorate/internal/bench"
-	"github.com/nivara-health/quorate/internal/workload"
+	"github.com/nivara-health/quorate/internal/verify/bench"
+	"github.com/nivara-health/quorate/internal/verify/workload"
 )
 
 // peer describes one way to run another system.

@@ -10,8 +10,8 @@ import (
 	etcdclient "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
 
-	"github.com/nivara-health/quorate/internal/workload"
-	"github.com/nivara-health/quorate/internal/workload/model"
+	"github.com/nivara-health/quorate/internal/verify/workload"
+	"github.com/nivara-health/quorate/internal/verify/workload/model"
 )
 
 // etcd is five members. A command is one read of the leader's local state, then one

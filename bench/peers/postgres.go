@@ -18,7 +18,7 @@ import (
 	"github.com/jackc/pgx/v5/pgxpool"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/nivara-health/quorate/internal/workload"
+	"github.com/nivara-health/quorate/internal/verify/workload"
 )
 
 const (

@@ -13,7 +13,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/nivara-health/quorate/internal/gatewaystub"
+	"github.com/nivara-health/quorate/internal/verify/gatewaystub"
 )
 
 const (

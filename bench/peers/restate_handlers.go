@@ -8,8 +8,8 @@ import (
 	restate "github.com/restatedev/sdk-go"
 	"github.com/restatedev/sdk-go/server"
 
-	"github.com/nivara-health/quorate/internal/workload"
-	"github.com/nivara-health/quorate/internal/workload/model"
+	"github.com/nivara-health/quorate/internal/verify/workload"
+	"github.com/nivara-health/quorate/internal/verify/workload/model"
 )
 
 // payoutDelay keeps a payout queued, as a delayed invocation, beyond the end of a run.

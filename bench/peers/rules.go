@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/nivara-health/quorate/internal/workload/model"
+	"github.com/nivara-health/quorate/internal/verify/workload/model"
 )
 
 // The rules of the claims module for the peers that run them in Go. They omit the validation of

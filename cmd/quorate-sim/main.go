@@ -16,8 +16,8 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"github.com/nivara-health/quorate/internal/probe"
-	"github.com/nivara-health/quorate/internal/sim"
+	"github.com/nivara-health/quorate/internal/library/probe"
+	"github.com/nivara-health/quorate/internal/verify/sim"
 )
 
 // garbagePercent trades memory for time: the live heap is small, and executions allocate constantly.

@@ -14,11 +14,11 @@ import (
 	"time"
 
 	"github.com/nivara-health/quorate/client"
-	"github.com/nivara-health/quorate/internal/backup"
-	"github.com/nivara-health/quorate/internal/blobstore"
-	"github.com/nivara-health/quorate/internal/config"
-	"github.com/nivara-health/quorate/internal/group"
-	"github.com/nivara-health/quorate/internal/ledger"
+	"github.com/nivara-health/quorate/internal/contract/group"
+	"github.com/nivara-health/quorate/internal/library/config"
+	"github.com/nivara-health/quorate/internal/process/backup"
+	"github.com/nivara-health/quorate/internal/process/blobstore"
+	"github.com/nivara-health/quorate/internal/process/ledger"
 )
 
 // clusterStatusTimeout is short, because the commands that read an archive also serve a cluster that is down.

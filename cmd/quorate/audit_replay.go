@@ -8,13 +8,13 @@ import (
 	"slices"
 	"time"
 
-	"github.com/nivara-health/quorate/internal/audit"
-	"github.com/nivara-health/quorate/internal/blobstore"
-	"github.com/nivara-health/quorate/internal/group"
-	"github.com/nivara-health/quorate/internal/ledger"
-	"github.com/nivara-health/quorate/internal/modulebuild"
-	"github.com/nivara-health/quorate/internal/replay"
-	"github.com/nivara-health/quorate/internal/sandbox"
+	"github.com/nivara-health/quorate/internal/command/modulebuild"
+	"github.com/nivara-health/quorate/internal/contract/group"
+	"github.com/nivara-health/quorate/internal/library/audit"
+	"github.com/nivara-health/quorate/internal/process/blobstore"
+	"github.com/nivara-health/quorate/internal/process/ledger"
+	"github.com/nivara-health/quorate/internal/process/replay"
+	"github.com/nivara-health/quorate/internal/process/sandbox"
 )
 
 type auditReplayCommand struct {

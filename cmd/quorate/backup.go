@@ -11,9 +11,9 @@ import (
 	"strings"
 	"time"
 
-	"github.com/nivara-health/quorate/internal/backup"
-	"github.com/nivara-health/quorate/internal/blobstore"
-	"github.com/nivara-health/quorate/internal/config"
+	"github.com/nivara-health/quorate/internal/library/config"
+	"github.com/nivara-health/quorate/internal/process/backup"
+	"github.com/nivara-health/quorate/internal/process/blobstore"
 )
 
 const (

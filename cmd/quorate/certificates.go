@@ -7,9 +7,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/nivara-health/quorate/internal/certificate"
-	"github.com/nivara-health/quorate/internal/config"
-	"github.com/nivara-health/quorate/internal/daemon"
+	"github.com/nivara-health/quorate/internal/library/config"
+	"github.com/nivara-health/quorate/internal/process/certificate"
+	"github.com/nivara-health/quorate/internal/process/daemon"
 )
 
 type clusterCertificatesCommand struct {

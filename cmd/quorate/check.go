@@ -10,7 +10,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/nivara-health/quorate/internal/checker"
+	"github.com/nivara-health/quorate/internal/verify/checker"
 )
 
 const historyFileName = "history.jsonl.gz"

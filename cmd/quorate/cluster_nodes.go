@@ -7,7 +7,7 @@ import (
 	"strings"
 
 	"github.com/nivara-health/quorate/client"
-	"github.com/nivara-health/quorate/internal/membership"
+	"github.com/nivara-health/quorate/internal/command/membership"
 )
 
 type clusterNodesCommand struct {

@@ -6,7 +6,7 @@ import (
 
 	"golang.org/x/term"
 
-	"github.com/nivara-health/quorate/internal/demo"
+	"github.com/nivara-health/quorate/internal/verify/demo"
 )
 
 type demoCommand struct {

@@ -8,10 +8,10 @@ import (
 	"strings"
 	"time"
 
-	"github.com/nivara-health/quorate/internal/console"
-	"github.com/nivara-health/quorate/internal/handlerlog"
-	"github.com/nivara-health/quorate/internal/localcluster"
-	"github.com/nivara-health/quorate/internal/modulebuild"
+	"github.com/nivara-health/quorate/internal/command/modulebuild"
+	"github.com/nivara-health/quorate/internal/library/handlerlog"
+	"github.com/nivara-health/quorate/internal/process/console"
+	"github.com/nivara-health/quorate/internal/verify/localcluster"
 )
 
 type devCommand struct {

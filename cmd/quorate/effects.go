@@ -12,8 +12,8 @@ import (
 	"time"
 
 	"github.com/nivara-health/quorate/client"
-	"github.com/nivara-health/quorate/internal/delay"
-	"github.com/nivara-health/quorate/internal/executor"
+	"github.com/nivara-health/quorate/internal/library/delay"
+	"github.com/nivara-health/quorate/internal/protocol/executor"
 )
 
 const effectPageSize = 1000

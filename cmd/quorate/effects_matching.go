@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/nivara-health/quorate/client"
-	"github.com/nivara-health/quorate/internal/delay"
+	"github.com/nivara-health/quorate/internal/library/delay"
 )
 
 const (

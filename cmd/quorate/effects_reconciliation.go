@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/nivara-health/quorate/client"
-	"github.com/nivara-health/quorate/internal/delay"
+	"github.com/nivara-health/quorate/internal/library/delay"
 )
 
 // sendGenerationCount is how many generations of sends, each sent by the previous one, waitForOverdueSends awaits.

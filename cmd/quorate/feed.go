@@ -8,7 +8,7 @@ import (
 	"slices"
 
 	"github.com/nivara-health/quorate/client"
-	"github.com/nivara-health/quorate/internal/feedfile"
+	"github.com/nivara-health/quorate/internal/command/feedfile"
 )
 
 type feedCommand struct {

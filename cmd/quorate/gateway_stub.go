@@ -3,7 +3,7 @@ package main
 import (
 	"context"
 
-	"github.com/nivara-health/quorate/internal/gatewaystub"
+	"github.com/nivara-health/quorate/internal/verify/gatewaystub"
 )
 
 type gatewayStubCommand struct {

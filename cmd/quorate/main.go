@@ -13,7 +13,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"github.com/nivara-health/quorate/internal/daemon"
+	"github.com/nivara-health/quorate/internal/process/daemon"
 )
 
 // Exit codes.

@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"github.com/nivara-health/quorate/client"
-	"github.com/nivara-health/quorate/internal/execution"
-	"github.com/nivara-health/quorate/internal/modulebuild"
-	"github.com/nivara-health/quorate/internal/wire"
+	"github.com/nivara-health/quorate/internal/command/modulebuild"
+	"github.com/nivara-health/quorate/internal/contract/execution"
+	"github.com/nivara-health/quorate/internal/contract/wire"
 )
 
 type moduleCommand struct {

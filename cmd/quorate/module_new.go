@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"path/filepath"
 
-	"github.com/nivara-health/quorate/internal/modulebuild"
+	"github.com/nivara-health/quorate/internal/command/modulebuild"
 )
 
 type moduleNewCommand struct {

@@ -9,9 +9,9 @@ import (
 	"os/signal"
 	"syscall"
 
-	"github.com/nivara-health/quorate/internal/daemon"
-	"github.com/nivara-health/quorate/internal/handlerlog"
-	"github.com/nivara-health/quorate/internal/sandbox"
+	"github.com/nivara-health/quorate/internal/library/handlerlog"
+	"github.com/nivara-health/quorate/internal/process/daemon"
+	"github.com/nivara-health/quorate/internal/process/sandbox"
 )
 
 type nodeCommand struct {

@@ -10,7 +10,7 @@ import (
 	"text/tabwriter"
 	"unicode"
 
-	"github.com/nivara-health/quorate/internal/logqueue"
+	"github.com/nivara-health/quorate/internal/process/logqueue"
 )
 
 // printJSON prints value as one line.

@@ -9,7 +9,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"github.com/nivara-health/quorate/internal/config"
+	"github.com/nivara-health/quorate/internal/library/config"
 )
 
 // The flags with pathPlaceholders and the arguments with pathArgumentNames are paths.

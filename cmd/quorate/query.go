@@ -4,7 +4,7 @@ import (
 	"context"
 
 	"github.com/nivara-health/quorate/client"
-	"github.com/nivara-health/quorate/internal/requestfile"
+	"github.com/nivara-health/quorate/internal/command/requestfile"
 )
 
 type queryCommand struct {

@@ -8,7 +8,7 @@ import (
 	"os"
 
 	"github.com/nivara-health/quorate/client"
-	"github.com/nivara-health/quorate/internal/requestfile"
+	"github.com/nivara-health/quorate/internal/command/requestfile"
 )
 
 // requestFlags are what submit and query share.

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/nivara-health/quorate/client"
-	"github.com/nivara-health/quorate/internal/rolling"
-	"github.com/nivara-health/quorate/internal/version"
+	"github.com/nivara-health/quorate/internal/command/rolling"
+	"github.com/nivara-health/quorate/internal/library/version"
 )
 
 type versionCommand struct {

@@ -12,8 +12,8 @@ import (
 	"golang.org/x/term"
 
 	"github.com/nivara-health/quorate/client"
-	"github.com/nivara-health/quorate/internal/progress"
-	"github.com/nivara-health/quorate/internal/requestfile"
+	"github.com/nivara-health/quorate/internal/command/progress"
+	"github.com/nivara-health/quorate/internal/command/requestfile"
 )
 
 type submitCommand struct {

@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"github.com/nivara-health/quorate/internal/core/corepb"
-	"github.com/nivara-health/quorate/internal/version"
+	"github.com/nivara-health/quorate/internal/library/version"
 )
 
 // Declared rows are hints, which a handler may never read. Once an attempt has

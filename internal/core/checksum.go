@@ -10,8 +10,8 @@ import (
 	"errors"
 	"hash/crc32"
 
-	"github.com/nivara-health/quorate/internal/kv"
-	"github.com/nivara-health/quorate/internal/probe"
+	"github.com/nivara-health/quorate/internal/contract/kv"
+	"github.com/nivara-health/quorate/internal/library/probe"
 )
 
 const (

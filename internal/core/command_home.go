@@ -3,8 +3,8 @@ package core
 import (
 	"bytes"
 
-	"github.com/nivara-health/quorate/internal/audit"
 	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/library/audit"
 )
 
 // FindCommandHome returns the home of the command in an encoded entry whose run leaf records, or "".

@@ -1,9 +1,9 @@
 package core
 
 import (
+	"github.com/nivara-health/quorate/internal/contract/group"
+	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
-	"github.com/nivara-health/quorate/internal/group"
-	"github.com/nivara-health/quorate/internal/wire"
 )
 
 // committer gives each outcome its leaf, and passes its changes to the components that store them.

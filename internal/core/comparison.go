@@ -10,9 +10,9 @@ package core
 //     halted. If the next partition of a route lost the attempt too, the mismatch is on one of those.
 
 import (
+	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/core/corepb"
-	"github.com/nivara-health/quorate/internal/group"
-	"github.com/nivara-health/quorate/internal/probe"
+	"github.com/nivara-health/quorate/internal/library/probe"
 )
 
 // ComparisonStage is how far the comparison with one peer has come in the current epoch.

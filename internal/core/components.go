@@ -1,8 +1,8 @@
 package core
 
 import (
+	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
-	"github.com/nivara-health/quorate/internal/wire"
 )
 
 // Each component of a Machine owns its state in memory, and refers only to components that newMachine initializes

@@ -6,10 +6,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nivara-health/quorate/internal/contract/kv"
+	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
-	"github.com/nivara-health/quorate/internal/kv"
-	"github.com/nivara-health/quorate/internal/version"
-	"github.com/nivara-health/quorate/internal/wire"
+	"github.com/nivara-health/quorate/internal/library/version"
 )
 
 // scanCounter counts the keys that scans visit.

@@ -1,6 +1,6 @@
 package core
 
-import "github.com/nivara-health/quorate/internal/audit"
+import "github.com/nivara-health/quorate/internal/library/audit"
 
 // entryState describes the entry that is being applied, and after Apply the last one.
 type entryState struct {

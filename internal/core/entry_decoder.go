@@ -3,8 +3,8 @@ package core
 import (
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
-	"github.com/nivara-health/quorate/internal/wire"
 )
 
 // The tags of Entry.items and of the frequent operations of Item.

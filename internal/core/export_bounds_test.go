@@ -7,11 +7,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nivara-health/quorate/internal/contract/kv/kvtest"
+	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
-	"github.com/nivara-health/quorate/internal/feed"
-	"github.com/nivara-health/quorate/internal/kv/kvtest"
-	"github.com/nivara-health/quorate/internal/schema/schematest"
-	"github.com/nivara-health/quorate/internal/wire"
+	"github.com/nivara-health/quorate/internal/library/feed"
+	"github.com/nivara-health/quorate/internal/library/schema/schematest"
 )
 
 // countExportedRows returns the number of rows of a/t on each page, whose entities must be consecutive.

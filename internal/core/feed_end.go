@@ -5,8 +5,8 @@ package core
 import (
 	"slices"
 
-	"github.com/nivara-health/quorate/internal/feed"
-	"github.com/nivara-health/quorate/internal/wire"
+	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/library/feed"
 )
 
 // GetEndPosition names the entry of the last leaf, so that the loss of later entries without leaves keeps the position

@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/nivara-health/quorate/internal/knownbug"
-	"github.com/nivara-health/quorate/internal/version"
+	"github.com/nivara-health/quorate/internal/library/version"
+	"github.com/nivara-health/quorate/internal/verify/knownbug"
 )
 
 func TestKnownBugSendThatFailsBeforeTheUpgradeIsFinalizedIsLost(t *testing.T) {

@@ -3,8 +3,8 @@ package core
 import (
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/nivara-health/quorate/internal/contract/kv"
 	"github.com/nivara-health/quorate/internal/core/corepb"
-	"github.com/nivara-health/quorate/internal/kv"
 )
 
 // One step of a full scrub ends after this many keys or bytes.

@@ -5,11 +5,11 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/nivara-health/quorate/internal/contract/group"
+	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
-	"github.com/nivara-health/quorate/internal/group"
-	"github.com/nivara-health/quorate/internal/placement"
-	"github.com/nivara-health/quorate/internal/probe"
-	"github.com/nivara-health/quorate/internal/wire"
+	"github.com/nivara-health/quorate/internal/library/placement"
+	"github.com/nivara-health/quorate/internal/library/probe"
 )
 
 // Bounds on the undecided attempts of one home, and so on its locks.

@@ -8,8 +8,8 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/nivara-health/quorate/internal/version"
-	"github.com/nivara-health/quorate/internal/wire"
+	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/library/version"
 )
 
 const (

@@ -4,8 +4,8 @@ import (
 	"bytes"
 	"encoding/binary"
 
-	"github.com/nivara-health/quorate/internal/group"
-	"github.com/nivara-health/quorate/internal/kv"
+	"github.com/nivara-health/quorate/internal/contract/group"
+	"github.com/nivara-health/quorate/internal/contract/kv"
 )
 
 // The first byte of each key, followed by: the rest of the key -> the value.

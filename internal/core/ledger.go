@@ -6,11 +6,11 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/nivara-health/quorate/internal/audit"
+	"github.com/nivara-health/quorate/internal/contract/group"
+	"github.com/nivara-health/quorate/internal/contract/kv"
+	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
-	"github.com/nivara-health/quorate/internal/group"
-	"github.com/nivara-health/quorate/internal/kv"
-	"github.com/nivara-health/quorate/internal/wire"
+	"github.com/nivara-health/quorate/internal/library/audit"
 )
 
 // A Segment takes no further entry once it has MaxSegmentLeafCount leaves or maxSegmentEntryBytes of entries.

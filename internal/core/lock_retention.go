@@ -12,9 +12,9 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/core/corepb"
-	"github.com/nivara-health/quorate/internal/group"
-	"github.com/nivara-health/quorate/internal/version"
+	"github.com/nivara-health/quorate/internal/library/version"
 )
 
 // A request starves if it has minObsoleteReadCount obsolete reads after starvationNanos, or maxObsoleteReadCount.

@@ -7,11 +7,11 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/nivara-health/quorate/internal/audit"
+	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
-	"github.com/nivara-health/quorate/internal/schema"
-	"github.com/nivara-health/quorate/internal/version"
-	"github.com/nivara-health/quorate/internal/wire"
+	"github.com/nivara-health/quorate/internal/library/audit"
+	"github.com/nivara-health/quorate/internal/library/schema"
+	"github.com/nivara-health/quorate/internal/library/version"
 )
 
 const heldIntentDetail = "never sent: it was emitted before the module knew of a lost payment"

@@ -3,9 +3,9 @@ package core
 import (
 	"bytes"
 
-	"github.com/nivara-health/quorate/internal/audit"
-	"github.com/nivara-health/quorate/internal/kv"
-	"github.com/nivara-health/quorate/internal/wire"
+	"github.com/nivara-health/quorate/internal/contract/kv"
+	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/library/audit"
 )
 
 // A page ends at either bound, so that it delays the apply loop by a few milliseconds at most.

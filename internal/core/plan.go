@@ -2,7 +2,7 @@ package core
 
 import (
 	"github.com/nivara-health/quorate/internal/core/corepb"
-	"github.com/nivara-health/quorate/internal/schema"
+	"github.com/nivara-health/quorate/internal/library/schema"
 )
 
 // plannedCommand is what follows from a command and the active module versions alone.

@@ -1,6 +1,6 @@
 package core
 
-import "github.com/nivara-health/quorate/internal/prefetch"
+import "github.com/nivara-health/quorate/internal/library/prefetch"
 
 // prefetchState overlaps the cache misses on what nearly every entry uses.
 // Other partitions have run since the last entry, which may also have run on another processor.

@@ -6,9 +6,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/core/coretest"
-	"github.com/nivara-health/quorate/internal/group"
-	"github.com/nivara-health/quorate/internal/version"
+	"github.com/nivara-health/quorate/internal/library/version"
 )
 
 // coldStartWithSlowClock returns the kept log time. The cluster's clock is a minute later afterwards.

@@ -5,8 +5,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nivara-health/quorate/internal/contract/kv/kvtest"
 	"github.com/nivara-health/quorate/internal/core/corepb"
-	"github.com/nivara-health/quorate/internal/kv/kvtest"
 )
 
 func TestRepeatedScanDiffersExactlyIfItsRowsDo(t *testing.T) {

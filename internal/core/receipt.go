@@ -1,6 +1,6 @@
 package core
 
-import "github.com/nivara-health/quorate/internal/wire"
+import "github.com/nivara-health/quorate/internal/contract/wire"
 
 // FindReceipt returns the answer to the command with id and home, without running
 // anything. It has a PendingAttempt if the command is undecided. Check Err afterwards.

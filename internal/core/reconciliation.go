@@ -7,8 +7,8 @@ package core
 import (
 	"slices"
 
-	"github.com/nivara-health/quorate/internal/version"
-	"github.com/nivara-health/quorate/internal/wire"
+	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/library/version"
 )
 
 // maxEndedReconciliationCount bounds OutboxState.EndedReconciliations. Beyond it, the two oldest are merged.

@@ -3,9 +3,9 @@ package core
 import (
 	"fmt"
 
+	"github.com/nivara-health/quorate/internal/contract/kv"
+	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
-	"github.com/nivara-health/quorate/internal/kv"
-	"github.com/nivara-health/quorate/internal/wire"
 )
 
 // recordStore encodes and decodes the records in a partition's store, and holds the first fault of the host.

@@ -16,7 +16,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"google.golang.org/protobuf/encoding/protowire"
 
-	"github.com/nivara-health/quorate/internal/kv"
+	"github.com/nivara-health/quorate/internal/contract/kv"
 )
 
 const (

@@ -1,11 +1,11 @@
 package core
 
 import (
-	"github.com/nivara-health/quorate/internal/audit"
+	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
-	"github.com/nivara-health/quorate/internal/schema"
-	"github.com/nivara-health/quorate/internal/version"
-	"github.com/nivara-health/quorate/internal/wire"
+	"github.com/nivara-health/quorate/internal/library/audit"
+	"github.com/nivara-health/quorate/internal/library/schema"
+	"github.com/nivara-health/quorate/internal/library/version"
 )
 
 // isReferenceWriter reports whether c is a command whose home is a reference table.

@@ -3,7 +3,7 @@ package core
 import (
 	"bytes"
 
-	"github.com/nivara-health/quorate/internal/wire"
+	"github.com/nivara-health/quorate/internal/contract/wire"
 )
 
 // ListStagedVersions returns every staged version, in order of code hash. Check Err afterwards.

@@ -6,8 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
-	"github.com/nivara-health/quorate/internal/wire"
 )
 
 func TestEachResultOfABatchHasOneCallbackRunAndOneLeaf(t *testing.T) {

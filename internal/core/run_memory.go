@@ -1,8 +1,8 @@
 package core
 
 import (
-	"github.com/nivara-health/quorate/internal/audit"
 	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/library/audit"
 )
 
 // largeRunBytes is the size of a run's writes above which their buffer is kept only with a permit.

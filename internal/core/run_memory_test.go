@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nivara-health/quorate/internal/kv/kvtest"
+	"github.com/nivara-health/quorate/internal/contract/kv/kvtest"
 )
 
 // busyMemory grants a permit only through waitForPermit.

@@ -3,9 +3,9 @@ package core
 import (
 	"sync"
 
-	"github.com/nivara-health/quorate/internal/audit"
 	"github.com/nivara-health/quorate/internal/core/corepb"
-	"github.com/nivara-health/quorate/internal/feed"
+	"github.com/nivara-health/quorate/internal/library/audit"
+	"github.com/nivara-health/quorate/internal/library/feed"
 )
 
 // scratch is working memory. Nothing in it is state, and nothing that points into it may outlive one call of a Machine.

@@ -13,12 +13,12 @@ import (
 	"fmt"
 	"math"
 
-	"github.com/nivara-health/quorate/internal/audit"
+	"github.com/nivara-health/quorate/internal/contract/group"
+	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
-	"github.com/nivara-health/quorate/internal/group"
-	"github.com/nivara-health/quorate/internal/probe"
-	"github.com/nivara-health/quorate/internal/version"
-	"github.com/nivara-health/quorate/internal/wire"
+	"github.com/nivara-health/quorate/internal/library/audit"
+	"github.com/nivara-health/quorate/internal/library/probe"
+	"github.com/nivara-health/quorate/internal/library/version"
 )
 
 const (

@@ -9,10 +9,10 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/nivara-health/quorate/internal/contract/group"
+	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
-	"github.com/nivara-health/quorate/internal/group"
-	"github.com/nivara-health/quorate/internal/version"
-	"github.com/nivara-health/quorate/internal/wire"
+	"github.com/nivara-health/quorate/internal/library/version"
 )
 
 func matchBacklog(peer uint32, senderModule string) func(*corepb.SendBacklog) bool {

@@ -9,8 +9,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
-	"github.com/nivara-health/quorate/internal/wire"
 )
 
 const (

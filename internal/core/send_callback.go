@@ -4,9 +4,9 @@ package core
 // or that the runtime has ended, stays in the outbox, and the send queue holds a reference to it.
 
 import (
+	"github.com/nivara-health/quorate/internal/contract/execution"
+	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
-	"github.com/nivara-health/quorate/internal/execution"
-	"github.com/nivara-health/quorate/internal/wire"
 )
 
 // newCallbackReference requires that intent is in the outbox.

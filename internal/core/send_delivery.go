@@ -5,10 +5,10 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
-	"github.com/nivara-health/quorate/internal/schema"
-	"github.com/nivara-health/quorate/internal/version"
-	"github.com/nivara-health/quorate/internal/wire"
+	"github.com/nivara-health/quorate/internal/library/schema"
+	"github.com/nivara-health/quorate/internal/library/version"
 )
 
 // Delivery takes due sends from the SendQueue, and runs or forwards them.

@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nivara-health/quorate/internal/wire"
+	"github.com/nivara-health/quorate/internal/contract/wire"
 )
 
 func TestDiscardKeepsAnOverdueSendThatIsBlockedOnlyAfterwards(t *testing.T) {

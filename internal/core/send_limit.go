@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/nivara-health/quorate/internal/contract/execution"
+	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
-	"github.com/nivara-health/quorate/internal/execution"
-	"github.com/nivara-health/quorate/internal/wire"
 )
 
 // A run that would add to its module's share of a send queue at this size is not committed.

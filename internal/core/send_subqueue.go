@@ -9,9 +9,9 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/nivara-health/quorate/internal/contract/kv"
+	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
-	"github.com/nivara-health/quorate/internal/kv"
-	"github.com/nivara-health/quorate/internal/wire"
 )
 
 // subqueueSuffixBytes is the size of a key's generation, due time and command ID.

@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nivara-health/quorate/internal/wire"
+	"github.com/nivara-health/quorate/internal/contract/wire"
 )
 
 func TestTimerFallsBackIfTheActiveVersionCannotExpandItsDeclarations(t *testing.T) {

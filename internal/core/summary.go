@@ -4,10 +4,10 @@ package core
 // is therefore built from these copies, which are taken after an entry and never change.
 
 import (
+	"github.com/nivara-health/quorate/internal/contract/group"
+	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
-	"github.com/nivara-health/quorate/internal/group"
-	"github.com/nivara-health/quorate/internal/session"
-	"github.com/nivara-health/quorate/internal/wire"
+	"github.com/nivara-health/quorate/internal/library/session"
 )
 
 // Summary describes a Machine after one entry.

@@ -6,10 +6,10 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/nivara-health/quorate/internal/feed"
-	"github.com/nivara-health/quorate/internal/kv"
-	"github.com/nivara-health/quorate/internal/schema"
-	"github.com/nivara-health/quorate/internal/wire"
+	"github.com/nivara-health/quorate/internal/contract/kv"
+	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/library/feed"
+	"github.com/nivara-health/quorate/internal/library/schema"
 )
 
 const (

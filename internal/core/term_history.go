@@ -10,7 +10,7 @@ import (
 	"encoding/binary"
 
 	"github.com/nivara-health/quorate/internal/core/corepb"
-	"github.com/nivara-health/quorate/internal/session"
+	"github.com/nivara-health/quorate/internal/library/session"
 )
 
 type termID struct {

@@ -13,4 +13,4 @@ without a receipt.
 current replica must still answer, and all roots must be equal. `too_old` is a violation unless the ID has expired or is no later than the latest
 fence. That does not catch a wrong `too_old` before the run's last cold start.
 
-**Test:** `TestReadRootsFollowsAReplicaThatHasMoved` and `TestTooOldNeedsAFenceOrAnExpiredID` in `internal/checker`.
+**Test:** `TestReadRootsFollowsAReplicaThatHasMoved` and `TestTooOldNeedsAFenceOrAnExpiredID` in `internal/verify/checker`.

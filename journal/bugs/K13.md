@@ -9,7 +9,7 @@
 **Cause:** A query runs on one replica, and a checksum finds only a changed value. Receipt look-ups, payment matching and the lists of intents and failed sends
 had the same fault: a lost dedup record read as "never committed".
 
-**Fix:** From protocol 3, a majority repeats the reads before the answer leaves (`internal/partition/read_check.go`). A replica that it contradicts rebuilds at once.
+**Fix:** From protocol 3, a majority repeats the reads before the answer leaves (`internal/protocol/partition/read_check.go`). A replica that it contradicts rebuilds at once.
 
 | Option | Verdict |
 |---|---|

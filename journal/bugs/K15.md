@@ -10,4 +10,4 @@
 can use only what its manifest declares. The same run now gets `forbidden`. Keeping the active version's dependencies lets existing pipelines work,
 and so also keeps any that were added before this check. Effects are not limited: gateways belong to no module.
 
-**Test:** `TestScopedTokenAddsNoSendOrCallToAnotherModule` in `internal/server`.
+**Test:** `TestScopedTokenAddsNoSendOrCallToAnotherModule` in `internal/process/server`.

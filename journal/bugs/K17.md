@@ -17,5 +17,5 @@ refuses both, also at its first contact, if the token lease confirms its URLs. R
 Two cases stay open, because the node sees exactly what it sees in a run in which it must accept. A machine that has only an old config cannot know of
 a later removal. A peer without a renewed lease may have missed its peers' new URLs, and learns them only from processes that it cannot dial.
 
-**Test:** `TestRemovedNodeIsNoPeerAfterTheLossOfTheDataDirectory` in `internal/daemon`. `TestCloneIsRefusedWhileItsUnreachableOriginalIsHeard`,
-`TestProcessThatItsCurrentAddressDoesNotConfirmIsRefused` and the expected failure `TestKnownBugCloneOfACutOffNodeIsAccepted` in `internal/transport`.
+**Test:** `TestRemovedNodeIsNoPeerAfterTheLossOfTheDataDirectory` in `internal/process/daemon`. `TestCloneIsRefusedWhileItsUnreachableOriginalIsHeard`,
+`TestProcessThatItsCurrentAddressDoesNotConfirmIsRefused` and the expected failure `TestKnownBugCloneOfACutOffNodeIsAccepted` in `internal/process/transport`.

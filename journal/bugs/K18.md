@@ -12,5 +12,5 @@ resumed ignored it. The two texts claimed more than the page knew.
 known. The missing intents of the first item are `effects/trace_omits_resent_intent`. Of K33, the console now also warns of a silent node after 3 s,
 counts a note in bytes, keeps its token after a failed request, closes a dialog on navigation and reports an invalid address.
 
-**Test:** Four tests in `internal/console/browsertest/console.test.js`, from "a double click confirms nothing" on. No test covers the state `unknown`
+**Test:** Four tests in `internal/process/console/browsertest/console.test.js`, from "a double click confirms nothing" on. No test covers the state `unknown`
 or the closing on navigation.

@@ -19,7 +19,7 @@ That adds no risk: after the cold start it needed a snapshot too, and the same d
 Its digest was needed, and it applied nothing before its admission, so the leader began a cold start after 3 s.
 
 A comparison's position is committed, so a log that holds that index and term is committed up to it. The replica now applies those entries and hashes its state without a
-membership (`internal/replica/witness.go`). It appends nothing and casts no vote. Its reports say that it needs no admission, so the leader waits for a long hash too.
+membership (`internal/protocol/replica/witness.go`). It appends nothing and casts no vote. Its reports say that it needs no admission, so the leader waits for a long hash too.
 An older build does neither, and gets the cold start as before.
 
 `TestRebootedWitnessConfirmsASnapshotWithoutAColdStart` fails without the fix. Three real processes now keep their epoch, and began a new one without it.
@@ -36,4 +36,4 @@ term rests on a log that has not changed since the request. It replaces no appli
 **Cost:** One new message, which an older build ignores. The cold start remains for such a build, and for a log that is from another history.
 
 **Tests:** `TestOldDiskOfTheOnlyWitnessCausesNoColdStart` and `TestWitnessWithEntriesThatNeverCommittedCausesNoColdStart` fail without the fix, and the other tests of
-`internal/replica/witness_test.go` cover its guards. The simulator's exemption is gone: it compares the epochs of every group after a restart with an old disk. 400 new seeds never reached the new message, so only these tests and the model cover it.
+`internal/protocol/replica/witness_test.go` cover its guards. The simulator's exemption is gone: it compares the epochs of every group after a restart with an old disk. 400 new seeds never reached the new message, so only these tests and the model cover it.

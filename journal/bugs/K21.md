@@ -13,7 +13,7 @@ A cold start cannot tell a power loss from old copies of its disks, and old copi
 Serving without one would return, and build on, a state that lacks half of an acknowledged transaction: `TestLostHalfIsNotReadableWhileThePeerIsUnreachable` has that case, with the same local state.
 Waiting loses nothing. Starting the missing machines or forcing the other partition's recovery ends it; a halted partition needs a restore.
 
-Two relaxations were built and run against `internal/partition`. Each served without a committed half, so neither was kept:
+Two relaxations were built and run against `internal/protocol/partition`. Each served without a committed half, so neither was kept:
 
 | Relaxation | What fails |
 |---|---|

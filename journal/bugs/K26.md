@@ -11,7 +11,7 @@ machine whose load average was about 70. No command failed finally.
 
 The two runs of one build differ by more than the builds do.
 
-**Cause,** by reading and by the model in `internal/partition/flow`. Each partition bounds the wait before its own proposals. The time after a proposal depends on
+**Cause,** by reading and by the model in `internal/protocol/partition/flow`. Each partition bounds the wait before its own proposals. The time after a proposal depends on
 all partitions of the node and on other processes, and a logged request can no longer be refused.
 
 **Attempt.** The leader refused commands that had used a third of their timeout before their proposal. The timeouts remained, so it was discarded.

@@ -17,5 +17,5 @@ Naming an unknown field compiled and retained every staged manifest. It now deco
 The payout trace covers only the home and the decider, as the page says. The untraced stalls on 300 machines and the agreement of amd64 with arm64
 need machines that were not available. The locks of failed sends' retries, which 60 seeds did not reproduce, were not tried again.
 
-**Test:** Two tests in `internal/console/browsertest/console.test.js`, from "a paused or failing gateway" on, and a check of the review queue's width.
+**Test:** Two tests in `internal/process/console/browsertest/console.test.js`, from "a paused or failing gateway" on, and a check of the review queue's width.
 "a gateway is paused before its first intent" covers Pause, and `TestNamingAnUnknownFieldLoadsNoVersion` in `internal/core` the manifests.

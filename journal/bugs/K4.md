@@ -24,7 +24,7 @@ delayed the cold start itself and [caused a regression](future_log_time_blocks_c
 
 At the cold start, that equals a correct boot. But a lost command's ID is then ahead of the log time, and is refused until the clocks are corrected. A running process sees
 the correction as a step against its monotonic clock. Under protocol 3, the leader's next entry moves the fence by that step, before its commands
-(`internal/partition/epoch_clock.go`). A payment hold that is still open then asks for a later statement too.
+(`internal/protocol/partition/epoch_clock.go`). A payment hold that is still open then asks for a later statement too.
 
 Deriving the step in apply, from the entries' stamps and elapsed times, fails: the restart of an idle partition looks the same, and would refuse fresh commands.
 

@@ -33,7 +33,7 @@ also carries the sender's record of their first one. That also covers a peer tha
 **Cost:** A pause of that length looks the same, and now costs a rejoin, or a cold start if it hit a majority. If one of three machines is down and a second was paused, the group waits for the first.
 A pause of all nodes costs neither.
 
-**Tests:** `TestDetectedRevertOfMemoryLosesNoAcknowledgedEntry`, `TestLeaderReplicatesNothingAfterADetectedAbsence` and `internal/transport/absence_test.go`. No virtual machine was reverted.
+**Tests:** `TestDetectedRevertOfMemoryLosesNoAcknowledgedEntry`, `TestLeaderReplicatesNothingAfterADetectedAbsence` and `internal/process/transport/absence_test.go`. No virtual machine was reverted.
 
 **Still open:** a shorter revert, and one after which the node meets only peers whose processes had never reached it, or that run an earlier release. Wall clocks could show the second,
 but one peer with a wrong clock must not end every other node's votes. That has not been tried.

@@ -10,5 +10,5 @@ captures, and the receiver of a handler that is a method.
 **Cost and limits.** A module that uses a package-level variable as scratch space needs the directive. The analysis [does not follow every pointer](library_write_passes_build.md); the replay
 of tests covers the others. Artifacts that are already built are not analyzed.
 
-**Test.** `TestBuildRefusesStateOfTheMainPackageWithoutATest` in `internal/modulebuild` failed before the fix.
+**Test.** `TestBuildRefusesStateOfTheMainPackageWithoutATest` in `internal/command/modulebuild` failed before the fix.
 The second release's `quorate module build` accepted a new project with an untested counter, and today's refuses it.

@@ -9,4 +9,4 @@
 **Fix:** Under protocol 3 the control group orders records by the index at which it stored them. Earlier records keep their order and come first. A
 new cluster's version is only in its configs, so a node logs it in the control group before its first record.
 
-**Test:** `TestActionCursorReachesActionsThatAreStoredLate` in `internal/control`.
+**Test:** `TestActionCursorReachesActionsThatAreStoredLate` in `internal/protocol/control`.

@@ -10,4 +10,4 @@
 **Fix:** `AddKey` holds a `flock` on the directory of the file, or of a link's target. `archive add-key` requires an existing file; `cluster create` creates it.
 The lock may not exclude another machine that mounts the same directory.
 
-**Tests:** `TestConcurrentAddKeyCallsKeepEveryKey` in `internal/blobstore` and `TestAddKeyRefusesAMissingKeyFile` in `cmd/quorate` fail without the fix.
+**Tests:** `TestConcurrentAddKeyCallsKeepEveryKey` in `internal/process/blobstore` and `TestAddKeyRefusesAMissingKeyFile` in `cmd/quorate` fail without the fix.

@@ -8,4 +8,4 @@
 
 **Fix:** Clock replies pass that on.
 
-**Test:** `TestNewNodeOfARestoredClusterServesDuringAnArchiveOutage` in `internal/daemon` fails without the fix.
+**Test:** `TestNewNodeOfARestoredClusterServesDuringAnArchiveOutage` in `internal/process/daemon` fails without the fix.

@@ -9,4 +9,4 @@ logs no channel message at all, under any protocol.
 
 **Cost.** At twice the limit, the partition strands its peers' undecided attempts as a dead one does, until the archive recovers.
 
-**Test.** `TestFullArchiveBacklogOfADeciderRefusesCommandsAndStaysBounded` in `internal/partition` failed before the fix. The script passes with 1,223,893 bytes.
+**Test.** `TestFullArchiveBacklogOfADeciderRefusesCommandsAndStaysBounded` in `internal/protocol/partition` failed before the fix. The script passes with 1,223,893 bytes.

@@ -8,4 +8,4 @@
 
 **Fix.** That of [field_assignment_hides_package_state](field_assignment_hides_package_state.md). A result of type `error` is not followed, since it may be a sentinel or a new value.
 
-**Test.** `TestFindDistinguishesFieldsAndConditionalAssignments` in `internal/modulebuild/hazard` fails without the fix. The script passes.
+**Test.** `TestFindDistinguishesFieldsAndConditionalAssignments` in `internal/command/modulebuild/hazard` fails without the fix. The script passes.

@@ -17,4 +17,4 @@ Constant indexes do not suffice there: after `slices.Reverse(rows)`, `rows[1]` i
 So is a write that only a run-time value keeps from package state: a template's nil map that the copy creates, a `Clone` that returns its nil receiver, or a copy-on-write flag. Those were not attempted.
 Ignoring elements again would accept real writes, which is worse than a refusal.
 
-**Tests.** `TestFindAcceptsCopiesOfATemplate` and `TestFindDistinguishesElements` in `internal/modulebuild/hazard` fail without the fix. `TestFindAcceptsWritesThatValuesKeepLocal` is the expected failure.
+**Tests.** `TestFindAcceptsCopiesOfATemplate` and `TestFindDistinguishesElements` in `internal/command/modulebuild/hazard` fail without the fix. `TestFindAcceptsWritesThatValuesKeepLocal` is the expected failure.

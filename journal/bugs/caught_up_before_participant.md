@@ -14,5 +14,5 @@ Later holds do not count, so load cannot starve a request. The script now misses
 The cost is availability: while such a transaction waits for a partition that is down, these requests are `unavailable`. Existing records are still
 returned.
 
-**Test:** `TestParticipantsFeedEndsAfterItsShareOfAnAcknowledgedCommand` in `internal/partition`, for a delayed outcome and for one that is executed
+**Test:** `TestParticipantsFeedEndsAfterItsShareOfAnAcknowledgedCommand` in `internal/protocol/partition`, for a delayed outcome and for one that is executed
 but not committed.

@@ -8,4 +8,4 @@
 
 **Fix:** `readBody`, which knows the limit, makes the reservation before it allocates.
 
-**Test:** `TestUnfinishedBodiesAreChargedTheLimitOfTheirRoute` in `internal/server`.
+**Test:** `TestUnfinishedBodiesAreChargedTheLimitOfTheirRoute` in `internal/process/server`.

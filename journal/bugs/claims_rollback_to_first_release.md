@@ -14,5 +14,5 @@ version is active. The claims module requires a field that came with `update_mem
 
 **Cost and limits.** That rollback is no longer possible. The refusal begins once today's claims module has been deployed, and needs a control leader of this release.
 
-**Tests.** `TestRollbackMustKeepEveryRequiredName` and `TestRequiredNameMustBeDeclared` in `internal/schema` failed before the fix. The script passes: the rollback is
+**Tests.** `TestRollbackMustKeepEveryRequiredName` and `TestRequiredNameMustBeDeclared` in `internal/library/schema` failed before the fix. The script passes: the rollback is
 refused, and the claim pays 8,000 cents.

@@ -8,4 +8,4 @@
 
 **Fix:** Closing releases the charge.
 
-**Test:** `TestEndedStreamKeepsNoCharge` in `internal/server`.
+**Test:** `TestEndedStreamKeepsNoCharge` in `internal/process/server`.

@@ -9,4 +9,4 @@ No other can be lost: a partition serves in a new epoch only once every home has
 
 **Cost.** After a cold start, a session that still names the earlier epoch logs those positions with each command.
 
-**Test.** `TestCommandOverTwoPartitionsDetectsASessionThatTheSecondHasLost` in `internal/partition` fails without the fix.
+**Test.** `TestCommandOverTwoPartitionsDetectsASessionThatTheSecondHasLost` in `internal/protocol/partition` fails without the fix.

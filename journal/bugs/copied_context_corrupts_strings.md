@@ -6,4 +6,4 @@
 
 **Fix.** The context holds a pointer to that state, at the cost of one more load for each call. It takes effect when a module is rebuilt with this SDK.
 
-**Test.** `TestCopyOfTheContextSharesItsMemoryAndGenerator` in `internal/modulebuild`, which runs natively and in the sandbox, failed before the fix. The script passes.
+**Test.** `TestCopyOfTheContextSharesItsMemoryAndGenerator` in `internal/command/modulebuild`, which runs natively and in the sandbox, failed before the fix. The script passes.

@@ -8,4 +8,4 @@
 
 **Fix.** The age is at least 0, so the correction moves the fence once, to the process's first reading at the latest.
 
-**Test.** `TestCorrectionOfAClockThatWasBeforeTheColdStartMovesTheFenceOnce` in `internal/partition` fails without the fix. The script passes with `--restarts` and with `--rolling`.
+**Test.** `TestCorrectionOfAClockThatWasBeforeTheColdStartMovesTheFenceOnce` in `internal/protocol/partition` fails without the fix. The script passes with `--restarts` and with `--rolling`.

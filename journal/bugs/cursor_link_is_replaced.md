@@ -8,4 +8,4 @@
 
 **Fix.** The link is resolved first, also if its target does not exist yet. The lock is beside the target.
 
-**Test.** `TestCursorsAreSavedInTheTargetOfALink` in `internal/feedfile`.
+**Test.** `TestCursorsAreSavedInTheTargetOfALink` in `internal/command/feedfile`.

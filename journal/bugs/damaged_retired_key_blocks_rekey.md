@@ -8,4 +8,4 @@
 
 **Fix:** A damaged object yields no key, and is replaced if the key file has its key. An object that needs a lost key still fails the rekey, except a scope record, which counts as unknown.
 
-**Test:** `TestSaveRetiredKeysReplacesADamagedObject` in `internal/blobstore`.
+**Test:** `TestSaveRetiredKeysReplacesADamagedObject` in `internal/process/blobstore`.

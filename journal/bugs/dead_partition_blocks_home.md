@@ -9,4 +9,4 @@ and the entry refuses attempts toward them as `overloaded`, after the check of t
 
 **Cost.** A live peer that is as slow is refused too. A new leader measures afresh.
 
-**Test.** `TestDeadPartitionStrandsNoAttemptOnANewRoute` in `internal/partition` failed before the fix. The script passes: 240 attempts are stranded, and 20 of 20 healthy transfers commit.
+**Test.** `TestDeadPartitionStrandsNoAttemptOnANewRoute` in `internal/protocol/partition` failed before the fix. The script passes: 240 attempts are stranded, and 20 of 20 healthy transfers commit.

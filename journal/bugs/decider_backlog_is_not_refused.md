@@ -7,4 +7,4 @@ queries stopped commands for 15 s.
 
 **Fix.** The entry budget of `large_entry_crash_loop.md`, with its cost and tests. A query that has waited beyond its timeout is refused without a run.
 
-**Test.** `TestQueryThatHasWaitedBeyondItsTimeoutDoesNotRun` in `internal/partition` failed before the fix. The script passes: 3 receipts, 1,397 refusals, and no outage.
+**Test.** `TestQueryThatHasWaitedBeyondItsTimeoutDoesNotRun` in `internal/protocol/partition` failed before the fix. The script passes: 3 receipts, 1,397 refusals, and no outage.

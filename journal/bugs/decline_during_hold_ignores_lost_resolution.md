@@ -10,6 +10,6 @@
 
 **Cost.** No intent can be resolved as declined during a hold.
 
-**Test.** `TestDeclineWaitsForTheEndOfAHold` in `internal/partition` fails without the fix.
+**Test.** `TestDeclineWaitsForTheEndOfAHold` in `internal/protocol/partition` fails without the fix.
 `TestRetryOfACommittedDeclineSucceedsDuringAHold` shows that the refusal spares the retry of a committed decline.
 `TestReleasedClusterOpensAndContinues` declined an intent during a hold; it now expects the refusal, and declines it afterwards.

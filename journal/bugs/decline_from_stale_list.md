@@ -11,4 +11,4 @@ A field for the expected detail was rejected: the command line lists the intent 
 
 **Cost.** Such a decline must be repeated once for each leader, even after a current list.
 
-**Test.** `TestFirstDeclineIsRefusedIfMatchingHasAddedAReason` in `internal/partition` fails without the fix.
+**Test.** `TestFirstDeclineIsRefusedIfMatchingHasAddedAReason` in `internal/protocol/partition` fails without the fix.

@@ -12,4 +12,4 @@ Waiting for the other gateway was rejected, since two gateways with lost payment
 
 **Cost.** With several gateways, an operator may have to decline those intents.
 
-**Test.** `TestHeldIntentIsNotDeclinedBeforeAnotherGatewayIsMatched` in `internal/partition` fails without the fix.
+**Test.** `TestHeldIntentIsNotDeclinedBeforeAnotherGatewayIsMatched` in `internal/protocol/partition` fails without the fix.

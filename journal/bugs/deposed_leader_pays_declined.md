@@ -6,7 +6,7 @@
 
 **Cause.** Nothing bounded the age of the state from which a leader sent. A detected stall only asked for a look-up, and the gateway does not know an operator's decision.
 
-**Fix.** A send lease (`internal/executor/send_lease.go`): a call starts only within 2 s, on both clocks, of the start of a ReadIndex round whose index has been released.
+**Fix.** A send lease (`internal/protocol/executor/send_lease.go`): a call starts only within 2 s, on both clocks, of the start of a ReadIndex round whose index has been released.
 It counts from the start because acknowledgements can wait in a socket during a pause. The expiry travels with single, bulk and delegated sends, and is checked just before the socket write.
 The documented wait before `declined` or `resend`, and the settling time of a payment hold, include the lease. A pause between that check and the write, or a delayed packet,
 cannot be stopped locally; `Not-After` covers those.

@@ -10,5 +10,5 @@ dropped.
 **Fix:** The feed and exports use the fields of all versions of the module. A dropped field thus stays visible in the rows that still store it. The
 script now finds 0 of 20 different.
 
-**Test:** `TestRowKeepsTheFieldsOfLaterVersionsThatItsWriterPreserved` in `internal/feed`. Its last case had required the loss, and now requires the
+**Test:** `TestRowKeepsTheFieldsOfLaterVersionsThatItsWriterPreserved` in `internal/library/feed`. Its last case had required the loss, and now requires the
 field.

@@ -10,4 +10,4 @@ acknowledged write, and its retry got a second receipt.
 **Fix:** The store keeps the table's digest from its first start, and a node with another table exits; `cluster restart` is refused before that. A node with an empty data directory has no digest, so
 peers compare theirs in the handshake too. Earlier releases stored none, so an edit that precedes the first start of this build on all nodes is not found.
 
-**Test:** `TestRefusesAnEditedPlacement` in `internal/daemon`, and a row of `TestRefusesWrongIdentity` in `internal/transport`.
+**Test:** `TestRefusesAnEditedPlacement` in `internal/process/daemon`, and a row of `TestRefusesWrongIdentity` in `internal/process/transport`.

@@ -8,4 +8,4 @@
 
 **Fix:** The request is invalid.
 
-**Test:** `TestEmptyListOfModulesGrantsNoToken` in `internal/server`.
+**Test:** `TestEmptyListOfModulesGrantsNoToken` in `internal/process/server`.

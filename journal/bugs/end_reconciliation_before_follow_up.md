@@ -15,7 +15,7 @@ A mark that the sender sets was rejected: it knows neither the gateway nor the p
 
 **Long chains.** Only five periods of six hours or more are kept, or a recurring timer would need a look-up for good. A chain that ran in lost history
 for more than five steps and 24 hours was therefore not covered to its end. But matching knows each key that lost history has paid. It now marks those keys on every held partition
-(`internal/matching/marks.go`), and an intent with a marked key is under reconciliation whenever it is emitted.
+(`internal/protocol/matching/marks.go`), and an intent with a marked key is under reconciliation whenever it is emitted.
 
 That costs one row for each lost payment on each held partition, and one read for each later intent there. Under protocol 2, a hold with lost payments waits for `finalize-upgrade`.
 `TestLostKeyIsLookedUpAfterTheReconciliationHasEnded` and, on real processes, `TestLostKeyThatIsEmittedAfterTheReconciliationIsNotPaidAgain` fail without it.

@@ -10,5 +10,5 @@ archived.
 **Fix:** They name the entry of the last leaf, from its change block, or the last archived entry if that block is pruned. Accepting a cursor by its
 leaf index was rejected: another history can have as many leaves. The script's consumer now continues.
 
-**Test:** `TestEndCursorsSurviveTheLossOfEntriesWithoutLeaves` in `internal/partition`, and `TestEndOfAPrunedFeedIsItsLastArchivedEntry` in
+**Test:** `TestEndCursorsSurviveTheLossOfEntriesWithoutLeaves` in `internal/protocol/partition`, and `TestEndOfAPrunedFeedIsItsLastArchivedEntry` in
 `internal/core`.

@@ -10,5 +10,5 @@ snapshot's node for failed.
 **Fix:** The router leaves such a request where it is, and a leader without that list answers `unavailable`. The script now has no refusal in 10
 failovers.
 
-**Test:** `TestPageOfAnExportStaysWithItsHolderAtAChangeOfLeader` in `internal/node`, and `TestNewLeaderTakesNoHolderForFailed` in
-`internal/partition`.
+**Test:** `TestPageOfAnExportStaysWithItsHolderAtAChangeOfLeader` in `internal/protocol/node`, and `TestNewLeaderTakesNoHolderForFailed` in
+`internal/protocol/partition`.

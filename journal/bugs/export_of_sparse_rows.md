@@ -9,4 +9,4 @@
 **Fix:** The limit applies to each exported row, and the snapshot's node ends a page at 4 MiB of JSON. That converts each exported row twice. The
 limit is now 40 MiB, close to what the released clients accept, and is documented. The script now gets 20,000 rows.
 
-**Test:** `TestExportPageCountsTheJSONOfZeroValues` in `internal/core`, and `TestManySparseRowsAreAllConverted` in `internal/feed`.
+**Test:** `TestExportPageCountsTheJSONOfZeroValues` in `internal/core`, and `TestManySparseRowsAreAllConverted` in `internal/library/feed`.

@@ -9,4 +9,4 @@
 **Fix:** `feed export --replace-cursors` skips the check, and the error names it. Answering `cursor_lost` was rejected, because a missing mount looks
 like a gap too. The script passes once its last export has that flag.
 
-**Test:** `TestExportReplacesOnlyLostCursors` in `internal/feedfile`.
+**Test:** `TestExportReplacesOnlyLostCursors` in `internal/command/feedfile`.

@@ -9,4 +9,4 @@
 **Fix.** The export releases its snapshot and keeps the error. Each request gets it as `unavailable`, or as `not_found` if a deployment has removed a table, and begins another comparison unless one runs.
 Empty pages during those repetitions were rejected: a client would poll for six hours without an error. A failed export gives way to a new one at the limit of eight.
 
-**Test.** `TestExportReportsAFailedComparisonAndRepeatsIt` in `internal/partition` fails without the fix. `TestExportWaitsForAComparison` required `cursor_lost`, and now requires `unavailable`.
+**Test.** `TestExportReportsAFailedComparisonAndRepeatsIt` in `internal/protocol/partition` fails without the fix. `TestExportWaitsForAComparison` required `cursor_lost`, and now requires `unavailable`.

@@ -10,4 +10,4 @@ A package-level map in a field of a local struct passed too, if a method wrote t
 **Fix.** Each write has an access path, which is followed back through assignments, literals, arguments and results (`hazard/access_path.go`).
 An assignment replaces earlier ones only for the rest of its block (`hazard/bindings.go`). A path keeps six steps, and a variable 32 paths.
 
-**Test.** `TestFindDistinguishesFieldsAndConditionalAssignments` in `internal/modulebuild/hazard` fails without the fix. The script passes, also with `--method`.
+**Test.** `TestFindDistinguishesFieldsAndConditionalAssignments` in `internal/command/modulebuild/hazard` fails without the fix. The script passes, also with `--method`.

@@ -11,4 +11,4 @@ Repeating it without the token was rejected: `too_old` does not tell a lost comm
 
 **Cost.** One more pass over the input, and one request for each partition and epoch. A run fails while one of those partitions is down. After a loss, a line that is older than the dedup retention gets `too_old`; its receipt stays in the earlier results.
 
-**Tests.** `TestResumedJobChecksItsSavedReceipts` in `internal/requestfile` and, on real processes, `TestFileJobReportsTheLinesThatAnOldDiskHasLost` fail without the fix.
+**Tests.** `TestResumedJobChecksItsSavedReceipts` in `internal/command/requestfile` and, on real processes, `TestFileJobReportsTheLinesThatAnOldDiskHasLost` fail without the fix.

@@ -6,4 +6,4 @@
 
 **Fix.** Housekeeping proposes an empty entry while the cluster's version is ahead of the partition's. It costs one entry for each partition and upgrade.
 
-**Test.** `TestIdlePartitionLogsAFinalizedUpgradeOnce` in `internal/partition` failed before the fix. The script passes with 60 of 60 payments.
+**Test.** `TestIdlePartitionLogsAFinalizedUpgradeOnce` in `internal/protocol/partition` failed before the fix. The script passes with 60 of 60 payments.

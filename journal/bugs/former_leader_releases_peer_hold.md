@@ -11,4 +11,4 @@ released partition 0, which paid before partition 1's lost payments were matched
 
 **Cost.** One round trip within each partition for each such request, and one field in the request.
 
-**Test.** `TestStatusOfALeaderFromBeforeAColdStartReleasesNoHold` in `internal/partition` fails without the fix.
+**Test.** `TestStatusOfALeaderFromBeforeAColdStartReleasesNoHold` in `internal/protocol/partition` fails without the fix.

@@ -8,4 +8,4 @@
 
 **Fix:** Such a node still refuses a second process, but does not tell it to exit.
 
-**Test:** `TestProcessAtAnUnconfirmedAddressMakesNoOtherExit` in `internal/transport`.
+**Test:** `TestProcessAtAnUnconfirmedAddressMakesNoOtherExit` in `internal/process/transport`.

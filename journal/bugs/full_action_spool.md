@@ -8,4 +8,4 @@
 
 **Fix:** The role `admin` has 1,000 further records.
 
-**Test:** `TestFullActionSpoolKeepsAReserveForAdministrators` in `internal/daemon`.
+**Test:** `TestFullActionSpoolKeepsAReserveForAdministrators` in `internal/process/daemon`.

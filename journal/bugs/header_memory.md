@@ -14,4 +14,4 @@ The script then still failed now and then, with up to 1,561 MiB. A first guess, 
 bug: while a starting node populated its huge pages, their reserve of 1,280 MiB counted as live, so it collected no garbage. The reserve is now freed first.
 Six runs on a loaded machine then added 62 to 467 MiB, the huge pages included. In its first seconds a node can now take the page faults on any goroutine.
 
-**Test:** `TestLargeUnfinishedHeadersCloseOnlyTheOldestOfTheirKind` in `internal/connlimit`, and `TestHugeHeapDoesNotPostponeCollections` in `internal/daemon`.
+**Test:** `TestLargeUnfinishedHeadersCloseOnlyTheOldestOfTheirKind` in `internal/process/connlimit`, and `TestHugeHeapDoesNotPostponeCollections` in `internal/process/daemon`.

@@ -11,4 +11,4 @@
 **Cost and limit.** If it fails ten times although the hold's other read has succeeded, the hold goes on without it. A damaged segment of lost history would otherwise hold payments for good.
 With slow clocks, that is [K4](K4.md): the archive does not show the loss.
 
-**Test.** `TestHoldCoversTheLostTimeAsSoonAsTheArchiveReturns` in `internal/partition` fails without the fix.
+**Test.** `TestHoldCoversTheLostTimeAsSoonAsTheArchiveReturns` in `internal/protocol/partition` fails without the fix.

@@ -8,4 +8,4 @@
 
 **Fix:** It reads one segment at a time, and the saved search keeps each result, also one that arrives after its request's timeout.
 
-**Test:** `TestRetryContinuesTheSearchForACommandsHome` in `internal/partition` fails without the fix.
+**Test:** `TestRetryContinuesTheSearchForACommandsHome` in `internal/protocol/partition` fails without the fix.

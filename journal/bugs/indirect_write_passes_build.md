@@ -31,5 +31,5 @@ one level of recursion, and the elements of a local slice or map that come from 
 **Open.** [The manual](../../docs/modules/writing.md#differences-from-go-test) lists what is missed. Reflection, function values with several targets, forwarded callbacks, late assignments to a captured variable
 and `error` results were not attempted. [length_guard_hides_map_write](length_guard_hides_map_write.md) has the partial fix for spare capacity.
 
-**Tests.** In `internal/modulebuild/hazard`, `TestFindFollowsAssignmentsPastABreakOrAReturn`, `TestFindFollowsFunctionValues`, `TestFindFollowsStoresInterfacesLoopsAndRecursion` and `TestFindDistinguishesElements`
+**Tests.** In `internal/command/modulebuild/hazard`, `TestFindFollowsAssignmentsPastABreakOrAReturn`, `TestFindFollowsFunctionValues`, `TestFindFollowsStoresInterfacesLoopsAndRecursion` and `TestFindDistinguishesElements`
 fail without their fixes. `TestFindReportsIndirectWrites` is an expected failure for eleven sources.

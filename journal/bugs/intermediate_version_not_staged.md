@@ -9,4 +9,4 @@ version can take would stay blocked there.
 
 **Cost.** A lagging partition activates the newest version only after those transfers.
 
-**Test.** `TestRestoreStagesIntermediateVersionsOnALaggingPartition` in `internal/control` fails without the fix.
+**Test.** `TestRestoreStagesIntermediateVersionsOnALaggingPartition` in `internal/protocol/control` fails without the fix.

@@ -11,4 +11,4 @@ run again without its results file, then executed it too: a balance of 200 for 1
 
 **Cost:** Invalid lines share three syncs. A repeated refusal does not name the field. An earlier release refuses to resume a log with that flag.
 
-**Test:** `TestLineThatWasReportedAsInvalidNeverRuns` in `internal/requestfile`. The last line of `TestJobStoresOnlyFinalAnswers` required the bug, and now requires the refusal.
+**Test:** `TestLineThatWasReportedAsInvalidNeverRuns` in `internal/command/requestfile`. The last line of `TestJobStoresOnlyFinalAnswers` required the bug, and now requires the refusal.

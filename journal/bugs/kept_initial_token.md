@@ -8,4 +8,4 @@
 
 **Fix:** It is revoked. Its successor is an ordinary token, and is kept.
 
-**Test:** `TestRestoreKeepsNoTokenOfTheOldConfigsValid` in `internal/control` fails without the fix.
+**Test:** `TestRestoreKeepsNoTokenOfTheOldConfigsValid` in `internal/protocol/control` fails without the fix.

@@ -10,4 +10,4 @@
 
 **Cost:** The target's directory must be writable.
 
-**Test:** `TestAddKeyWritesTheTargetOfALink` in `internal/blobstore` fails without the fix.
+**Test:** `TestAddKeyWritesTheTargetOfALink` in `internal/process/blobstore` fails without the fix.

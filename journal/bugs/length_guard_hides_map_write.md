@@ -15,4 +15,4 @@ from `append`, a slice expression with an upper bound, or `make` with elements a
 
 **Open** ([indirect_write_passes_build](indirect_write_passes_build.md)). Spare capacity is missed if it comes from a function or another variable, or if the `append` is to a parameter.
 
-**Tests.** `TestFindReportsWritesToAnEmptyMap` and `TestFindReportsWritesAfterAnAppendToSpareCapacity` in `internal/modulebuild/hazard` fail without the fix.
+**Tests.** `TestFindReportsWritesToAnEmptyMap` and `TestFindReportsWritesAfterAnAppendToSpareCapacity` in `internal/command/modulebuild/hazard` fail without the fix.

@@ -8,4 +8,4 @@
 
 **Fix:** It refuses repeated keys, another letter case and `null`.
 
-**Test:** `TestTokenRequestIsParsedStrictly` in `internal/server`.
+**Test:** `TestTokenRequestIsParsedStrictly` in `internal/process/server`.

@@ -14,4 +14,4 @@ declarations, assignments, `range`, type switches, conversions, fields, copies o
 A module that computes with `shopspring/decimal`, `cockroachdb/apd`, `go-money` and `x/text` still builds. A pointer that a callee stores in its argument, or that passes through a function value or reflection,
 is still left to the replay of tests: see [indirect_write_passes_build](indirect_write_passes_build.md).
 
-**Tests.** `TestFindReportsWritesByTheStandardLibrary` and `TestFindReportsWritesThroughAliases` in `internal/modulebuild/hazard`. 35 of their sources fail without the fix. The module above is now refused.
+**Tests.** `TestFindReportsWritesByTheStandardLibrary` and `TestFindReportsWritesThroughAliases` in `internal/command/modulebuild/hazard`. 35 of their sources fail without the fix. The module above is now refused.

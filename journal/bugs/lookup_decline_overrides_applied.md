@@ -11,4 +11,4 @@ The resubmitted intent was settled as declined, also if a statement listed it, a
 
 **Cost.** Such an intent needs review even if the gateway's decline is the whole truth.
 
-**Test.** `TestDeclineThatALookupFindsDoesNotOverrideALostResolution` in `internal/partition` fails without the fix.
+**Test.** `TestDeclineThatALookupFindsDoesNotOverrideALostResolution` in `internal/protocol/partition` fails without the fix.

@@ -9,4 +9,4 @@
 **Fix:** Each node gives its config's token to the control group. Such a token therefore stays valid after the config has changed, until it is
 revoked; the procedure now says so. A restore drops it, as before, also with the other tokens kept.
 
-**Test:** `TestEveryNodeListsAndRevokesTheTokensOfAllConfigs` in `internal/daemon`.
+**Test:** `TestEveryNodeListsAndRevokesTheTokensOfAllConfigs` in `internal/process/daemon`.

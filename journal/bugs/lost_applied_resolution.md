@@ -13,5 +13,5 @@ An intent that survives with the same body needs review, as before, and does not
 
 **Cost.** The encrypted archive holds that payload. Such a hold needs an operator. Each comparison reads the resolutions once more.
 
-**Test.** `TestAppliedResolutionOfALostCommandKeepsPaymentsHeld` and `TestAppliedResolutionIsRecordedAfterADeclineThatDidNotCommit` in `internal/partition` fail without the fix,
+**Test.** `TestAppliedResolutionOfALostCommandKeepsPaymentsHeld` and `TestAppliedResolutionIsRecordedAfterADeclineThatDidNotCommit` in `internal/protocol/partition` fail without the fix,
 as does `TestRestoreDoesNotRepeatATransferThatWasPaidByOtherMeans` on real processes.

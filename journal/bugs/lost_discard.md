@@ -19,4 +19,4 @@ If the partition has no later one, or only [a repeat from after the loss](repeat
 | Apply the recorded discard again | Not built. It would also drop the sends whose retries committed in lost history before the discard, and those must run. It also comes after the first retries. |
 | Stop all retries from a cold start until the archive is compared | Not built, for lack of time. It needs a replicated hold for sends, and a discarded send that had not failed by the cut would need it too. |
 
-**Test.** `TestLostDiscardKeepsPaymentsHeld` in `internal/partition` pays without the fix, and ends with the expected failure. `TestRestoreReportsALostDiscard` runs on real processes.
+**Test.** `TestLostDiscardKeepsPaymentsHeld` in `internal/protocol/partition` pays without the fix, and ends with the expected failure. `TestRestoreReportsALostDiscard` runs on real processes.

@@ -11,4 +11,4 @@ The lineage is not rebuilt: the segment need not contain the epoch's first entry
 
 **Cost:** If an earlier release crashed between the two writes and never archived again, a restore needs one manual step: moving that segment away.
 
-**Test:** `TestLostLineageOfASingleSegmentOfAnOlderRelease` in `internal/ledger` fails without the fix.
+**Test:** `TestLostLineageOfASingleSegmentOfAnOlderRelease` in `internal/process/ledger` fails without the fix.

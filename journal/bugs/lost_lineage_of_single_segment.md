@@ -12,5 +12,5 @@ Readers refuse a segment without a lineage if the marker exists. They only list 
 
 **Cost:** One write for each epoch of each partition.
 
-**Tests:** `TestLostLineageOfASingleSegmentIsRefused` in `internal/ledger` and `TestRestoreAndReplayRefuseALostLineage` in `e2e` fail without the fix.
+**Tests:** `TestLostLineageOfASingleSegmentIsRefused` in `internal/process/ledger` and `TestRestoreAndReplayRefuseALostLineage` in `e2e` fail without the fix.
 `TestFailedWriteOfAFirstLineageLeavesThePreviousEpochCurrent` covers the crash.

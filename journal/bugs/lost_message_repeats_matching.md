@@ -10,4 +10,4 @@ loss after 30 s, which hid the stall.
 **Fix:** Both repeat a request up to five times after `unavailable` or `outcome_unknown`. Each attempt has a new ID, so a partition cannot tell it from a step of
 another pass. A refusal still ends the pass. The simulator's limit on the loss of messages is deleted.
 
-**Test:** `TestHoldEndsAlthoughEverySecondRequestFails` in `internal/matching`.
+**Test:** `TestHoldEndsAlthoughEverySecondRequestFails` in `internal/protocol/matching`.

@@ -15,5 +15,5 @@ Searching the discarded entries was rejected too, since they are archived up to 
 **Cost.** One object for each partition and change, which each later leader writes again, and one listing for each hold. If the resume's record is lost and the pause's is not, the operator resumes again.
 A pause whose record the archive has lost [is undone](unrecorded_pause.md).
 
-**Test.** `TestLostPauseIsInForceAfterTheHold` and `TestPauseIsRecordedOnceTheArchiveReturns` in `internal/partition` and, on real processes, `TestRestoreKeepsAPauseOfTheLostHistory` fail without the fix.
+**Test.** `TestLostPauseIsInForceAfterTheHold` and `TestPauseIsRecordedOnceTheArchiveReturns` in `internal/protocol/partition` and, on real processes, `TestRestoreKeepsAPauseOfTheLostHistory` fail without the fix.
 `TestResumeEndsALostPause` covers the release without one.

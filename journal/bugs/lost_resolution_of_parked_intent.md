@@ -12,4 +12,4 @@ Otherwise the intent keeps the reason, is looked up, and returns to review. A la
 
 **Cost.** Such an intent needs two `resend`s to be sent.
 
-**Test.** `TestIntentThatAlreadyNeededReviewIsReviewedForItsLostResolution` in `internal/partition` fails without either part of the fix.
+**Test.** `TestIntentThatAlreadyNeededReviewIsReviewedForItsLostResolution` in `internal/protocol/partition` fails without either part of the fix.

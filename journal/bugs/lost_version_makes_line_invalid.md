@@ -15,5 +15,5 @@ The clients and the HTTP API had [the same fault](lost_version_makes_retry_inval
 
 **Cost.** A line that was never valid also gets `too_old`, if it was in flight when the job was killed, and a cold start followed. An earlier release refuses to resume a log with that flag.
 
-**Tests.** `TestLineThatALostVersionMayHaveRunIsNotReportedAsInvalid` and `TestLineThatARestoreMadeInvalidGetsItsReceiptAfterAnother` in `internal/requestfile` fail without the fix.
+**Tests.** `TestLineThatALostVersionMayHaveRunIsNotReportedAsInvalid` and `TestLineThatARestoreMadeInvalidGetsItsReceiptAfterAnother` in `internal/command/requestfile` fail without the fix.
 On three real processes, the line got its receipt after a rollback. After a return to disks from before the deployment, it got `invalid_request` without the fix, and `too_old` with it.

@@ -9,7 +9,7 @@ write buffers, 350 MB in the runs' own buffers, and 320 MB in hash inputs that e
 
 **Fix.** No result changes, so it applies under every protocol, and to the replay at a start.
 
-- An entry needs one of four permits before it writes over 1 MiB (`internal/storage/entry_memory.go`). Small entries never wait, so a slow handler does not stop them.
+- An entry needs one of four permits before it writes over 1 MiB (`internal/protocol/storage/entry_memory.go`). Small entries never wait, so a slow handler does not stop them.
 - A run cannot wait, because it occupies an instance of its module, which the permits' holders need. If it has written over 256 KiB and no permit is free, its outcome is
   discarded, and it runs again after the wait.
 - An uncommitted large entry stays charged, and its replica leaves the following entries until their commit. So no holder of memory waits for more.

@@ -8,4 +8,4 @@
 
 **Failed attempt.** 1f3e32a limited the field to 10 minutes. That [allowed a second payment](timeout_limit_shortens_hold.md), and was undone.
 
-**Test.** `TestRequestTimeoutOfHoursIsAccepted` in `internal/daemon`.
+**Test.** `TestRequestTimeoutOfHoursIsAccepted` in `internal/process/daemon`.

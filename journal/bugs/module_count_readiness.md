@@ -8,4 +8,4 @@
 
 **Cost.** Memory grows with the number of modules. The cache of native code on disk keeps its size, so a node with more modules than it holds compiles some of them at each start.
 
-**Test.** `TestLoaderKeepsAProgramOfEveryModule` in `internal/sandbox` failed before the fix. The script passes: ready 3.8 s after the restart.
+**Test.** `TestLoaderKeepsAProgramOfEveryModule` in `internal/process/sandbox` failed before the fix. The script passes: ready 3.8 s after the restart.

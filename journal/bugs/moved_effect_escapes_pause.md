@@ -11,4 +11,4 @@ A pause in the kept history, or during the hold, still covers only its gateway.
 
 **Cost.** After a lost pause, each gateway needs a `resume`.
 
-**Test.** `TestLostPauseOfAnotherGatewayStopsAMovedEffect` in `internal/partition` fails without the fix.
+**Test.** `TestLostPauseOfAnotherGatewayStopsAMovedEffect` in `internal/protocol/partition` fails without the fix.

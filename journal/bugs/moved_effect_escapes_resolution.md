@@ -10,4 +10,4 @@
 
 **Cost.** One small row for each resolution of the period and each gateway.
 
-**Test.** `TestKeyThatLostHistoryResolvedAtAnotherGatewayIsNotSent` in `internal/partition` fails without the fix.
+**Test.** `TestKeyThatLostHistoryResolvedAtAnotherGatewayIsNotSent` in `internal/protocol/partition` fails without the fix.

@@ -19,5 +19,5 @@ every invocation was tried first, and allocated 12 KB each time; the claims modu
 Frame sizes belong to the engine's compiler, so such a module can still end at different depths on amd64 and arm64. That could not be tried. The comparison of
 output digests then releases only a majority's result.
 
-**Tests.** `TestDeploymentRefusesMoreLocalsThanTheGoToolchainEmits` and `TestNativeStackOverflowOfALoggedVersionIsARejection` in `internal/sandbox` failed before the fix. The script
+**Tests.** `TestDeploymentRefusesMoreLocalsThanTheGoToolchainEmits` and `TestNativeStackOverflowOfALoggedVersionIsARejection` in `internal/process/sandbox` failed before the fix. The script
 passes: the deployment is refused. `TestNativeStackLimitDoesNotDependOnEarlierInvocations` failed before the second fix.

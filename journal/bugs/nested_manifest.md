@@ -8,4 +8,4 @@
 token that is limited to one module, and for a replay's candidate. A check in `DecompressArtifact` would also have applied to logged entries. The cost is one more
 pass over at most 1 MiB.
 
-**Test.** `TestDeeplyNestedManifestIsRefusedBeforeItIsDecoded` in `internal/control` overflowed the stack before the fix. The script passes: status 400, no exit.
+**Test.** `TestDeeplyNestedManifestIsRefusedBeforeItIsDecoded` in `internal/protocol/control` overflowed the stack before the fix. The script passes: status 400, no exit.

@@ -7,4 +7,4 @@ After `backup restore --new-archive`, it was paid without review: 10,000 cents f
 
 **Fix.** The mark for unknown resolutions extends to the partition's last cold start. `archive accept-gap` uses the same mark.
 
-**Test.** `TestUnknownResolutionsCoverAnIntentCreatedDuringAnEarlierHold` in `internal/partition`.
+**Test.** `TestUnknownResolutionsCoverAnIntentCreatedDuringAnEarlierHold` in `internal/protocol/partition`.

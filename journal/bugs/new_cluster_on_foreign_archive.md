@@ -7,7 +7,7 @@ neither restored nor replayed.
 
 **Cause.** Every first start wrote `ledger/identity` without looking, and the object named no cluster.
 
-**Fix.** The identity holds the first cluster's ID and is written only if absent (`internal/ledger/identity.go`).
+**Fix.** The identity holds the first cluster's ID and is written only if absent (`internal/process/ledger/identity.go`).
 Segments, restore markers and `--new-archive` check it. With an older release's empty identity, a first segment needs a
 lineage with its own founding membership, or no lineage at all. A node that finds a foreign archive at its first start
 exits with an error.

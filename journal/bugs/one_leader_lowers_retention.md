@@ -10,5 +10,5 @@ A restarted node logs nothing before it trusts its clock, so it has those replie
 **Cost.** A lower retention applies only once the leader's neighbors have it too. A neighbor that stays down keeps the old value in force until the leader restarts or the neighbor is removed.
 Released builds state no value.
 
-**Test.** `TestLowerDedupRetentionAppliesOnlyOnceEveryNodeHasIt` in `internal/node`. It replaces the expected failure in `internal/core`, which built the leader's entry by hand
+**Test.** `TestLowerDedupRetentionAppliesOnlyOnceEveryNodeHasIt` in `internal/protocol/node`. It replaces the expected failure in `internal/core`, which built the leader's entry by hand
 and so cannot see a fix in the leader.

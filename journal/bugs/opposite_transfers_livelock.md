@@ -17,7 +17,7 @@ Two alternatives were not built. Wound-wait cannot abort a holder, whose decider
 
 **Cost.** 31 bytes in each prepare and hold. A waiter keeps its own locks, and a route without other traffic can refuse new requests meanwhile. Throughput without contention was not measured.
 
-**Tests.** `TestOlderOfTwoOppositeTransfersCommits` in `internal/core` and `TestEveryClientProgressesUnderContention` in `internal/partition`
+**Tests.** `TestOlderOfTwoOppositeTransfersCommits` in `internal/core` and `TestEveryClientProgressesUnderContention` in `internal/protocol/partition`
 (0 receipts before, 753 after) failed before the fix. The script passes with 205 receipts, against 247 in one direction.
 `models/transaction.pml` passes with waiters and a lost log suffix, and fails without the wait, its order or the second check of the fence.
 550 new simulator seeds passed; the first 40 stored 4,482 waiters.

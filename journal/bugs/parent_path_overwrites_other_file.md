@@ -8,4 +8,4 @@
 
 **Fix:** If a path has `..`, the links of its directory are resolved before it is cleaned. This covers every atomic write and the feed's cursor files.
 
-**Test:** `TestAtomicWriteResolvesParentDirectoriesAsTheKernelDoes` in `internal/config` fails without the fix.
+**Test:** `TestAtomicWriteResolvesParentDirectoriesAsTheKernelDoes` in `internal/library/config` fails without the fix.

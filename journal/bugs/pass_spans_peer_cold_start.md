@@ -11,4 +11,4 @@ The pass saw no hold on partition 1, and released partition 0, which paid before
 
 **Cost.** One more status request to each partition before such a release.
 
-**Test.** `TestPassThatSpansAPeersColdStartKeepsTheHold` in `internal/partition` fails without the fix.
+**Test.** `TestPassThatSpansAPeersColdStartKeepsTheHold` in `internal/protocol/partition` fails without the fix.

@@ -8,4 +8,4 @@
 
 **Fix:** A node tells a process to exit only after it has renewed its lease for 2 s without a gap. Until then it only refuses the connection.
 
-**Test:** `TestPeersAreNotCurrentJustAfterAnInterruptionWithinTheTokenLease` in `internal/node`.
+**Test:** `TestPeersAreNotCurrentJustAfterAnInterruptionWithinTheTokenLease` in `internal/protocol/node`.

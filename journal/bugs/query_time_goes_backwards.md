@@ -7,8 +7,8 @@ While no replica's clock is trusted, nothing is logged, and the difference has n
 
 **Cause.** A query gets its replica's clock. Without a trusted one it got the time of the last log entry.
 
-**Fix** (`internal/partition/read.go`). Such a replica refuses the query as `unavailable`. After a follower's refusal the router asks the leader, and a leader hands over to a replica with a trusted clock.
+**Fix** (`internal/protocol/partition/read.go`). Such a replica refuses the query as `unavailable`. After a follower's refusal the router asks the leader, and a leader hands over to a replica with a trusted clock.
 
 **Cost and limits.** A partition without any trusted clock answers no query, even one that ignores the time. Two trusted clocks can still differ within the clock guard's tolerance, and so can the times of their queries.
 
-**Test.** `TestQueryIsRefusedWithoutATrustedClock` in `internal/partition` fails without the fix. Two tests that ran a query without a trusted clock now run it with one.
+**Test.** `TestQueryIsRefusedWithoutATrustedClock` in `internal/protocol/partition` fails without the fix. Two tests that ran a query without a trusted clock now run it with one.

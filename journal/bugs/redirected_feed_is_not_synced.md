@@ -8,4 +8,4 @@
 
 **Fix.** Each save of the cursors first syncs an output that is a regular file. What a pipe's reader does with a record remains that reader's duty.
 
-**Test.** `TestCursorsAreNotSavedBeforeARedirectedOutputIsDurable` in `internal/feedfile` fails without the fix.
+**Test.** `TestCursorsAreNotSavedBeforeARedirectedOutputIsDurable` in `internal/command/feedfile` fails without the fix.

@@ -10,4 +10,4 @@
 
 **Cost:** Bytes after a partition's last segment now stop its archiving until they are removed, as a truncation does.
 
-**Test:** `TestRekeyRefusesAppendedBytesUnderAnyKey` in `internal/blobstore` fails without the fix.
+**Test:** `TestRekeyRefusesAppendedBytesUnderAnyKey` in `internal/process/blobstore` fails without the fix.

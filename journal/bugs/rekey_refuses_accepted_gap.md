@@ -8,4 +8,4 @@
 
 **Fix:** The missing end of an earlier epoch is judged at the next segment that exists. A replay and a restore still cross no gap.
 
-**Test:** `TestAcceptedGapMaySpanEpochs` in `internal/ledger` fails without the fix.
+**Test:** `TestAcceptedGapMaySpanEpochs` in `internal/process/ledger` fails without the fix.

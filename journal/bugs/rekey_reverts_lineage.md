@@ -13,4 +13,4 @@ That also covers a late write, and a crash between a segment and its lineage. Co
 **Cost and limits:** Up to two more searches for a last segment for each unconfirmed epoch, and a read of its entries if its lineage is stale. `rekey` can still lower `last_index` until the next segment.
 Meanwhile the archive alone does not show a loss of the segments after it.
 
-**Test:** `TestLineageThatRekeyRevertsHidesNoTruncation` and `TestLineageThatRekeyRevertsHidesNoConfirmation` in `internal/ledger` fail without the fix.
+**Test:** `TestLineageThatRekeyRevertsHidesNoTruncation` and `TestLineageThatRekeyRevertsHidesNoConfirmation` in `internal/process/ledger` fail without the fix.

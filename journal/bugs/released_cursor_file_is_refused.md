@@ -9,4 +9,4 @@ save.
 
 **Fix:** The partitions that the resumed run reads from their start count too.
 
-**Test:** `TestReleasedConsumerThatWasKilledBeforeItsFirstCursorResumes` in `internal/feedfile`.
+**Test:** `TestReleasedConsumerThatWasKilledBeforeItsFirstCursorResumes` in `internal/command/feedfile`.

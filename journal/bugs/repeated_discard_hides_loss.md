@@ -14,4 +14,4 @@ Matching reads the records again after the partitions' discards, so that it miss
 
 **Cost.** A second reading of the records if the period has a discard. A cold start within a minute of a lost discard can report it again.
 
-**Test.** `TestDiscardBeforeMatchingDoesNotHideALostOne` in `internal/partition` pays without the fix. `TestOnlyARepeatInAnotherEpochShowsALostDiscard` in `internal/matching` has the boundaries.
+**Test.** `TestDiscardBeforeMatchingDoesNotHideALostOne` in `internal/protocol/partition` pays without the fix. `TestOnlyARepeatInAnotherEpochShowsALostDiscard` in `internal/protocol/matching` has the boundaries.

@@ -9,4 +9,4 @@ The record went to the module's lost-payment handler instead of waiting for an o
 
 **Fix.** The record has that detail from its first commit.
 
-**Test.** `TestRepeatedPaymentOfAnInterruptedPassReachesNoModule` in `internal/matching` fails without the fix.
+**Test.** `TestRepeatedPaymentOfAnInterruptedPassReachesNoModule` in `internal/protocol/matching` fails without the fix.

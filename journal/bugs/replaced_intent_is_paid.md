@@ -20,5 +20,5 @@ A search for the same mistake found three more ways to send such an intent:
 **Cost.** An intent that was not replaced, but shares a lost payment's entity, is paid by the module's reissue and not by `resend`. After `--held decline`, an operator must resolve every unpaid intent from before the loss.
 
 **Test.** These fail without the fix: `TestIntentThatALostPaymentMayHaveCoveredCannotBeResent` and `TestLostPaymentAtAnotherGatewayMayHaveReplacedAnIntentOfItsEffect` in `internal/core`;
-`TestDeclineOfHeldIntentsStopsTheOlderOnesThatALostPaymentMayHaveReplaced` and `TestResendWaitsForTheEndOfAHold` in `internal/partition`;
+`TestDeclineOfHeldIntentsStopsTheOlderOnesThatALostPaymentMayHaveReplaced` and `TestResendWaitsForTheEndOfAHold` in `internal/protocol/partition`;
 and, on real processes, `TestPayoutThatALostReissueHasReplacedCannotBeResent`. The seed now passes.

@@ -10,5 +10,5 @@
 
 **Cost.** Those intents can only be resolved as `declined` or `applied`.
 
-**Test.** `TestResendIsRefusedForAHeldIntentThatWasNotDeclined` and `TestResendIsRefusedForAHeldIntentWhoseResolutionIsUnknown` in `internal/partition` fail without the fix.
+**Test.** `TestResendIsRefusedForAHeldIntentThatWasNotDeclined` and `TestResendIsRefusedForAHeldIntentWhoseResolutionIsUnknown` in `internal/protocol/partition` fail without the fix.
 The new mark first hid the reason that lost history may have settled the intent; `TestHeldIntentThatIsLeftToReviewStillShowsItsUnknownResolution` in `internal/core` requires both.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `TestResendIsSentUnderAReconciliationThatIsOlderThanTheKeyRetention` in `internal/partition` fails without the fix.
+**Test.** `TestResendIsSentUnderAReconciliationThatIsOlderThanTheKeyRetention` in `internal/protocol/partition` fails without the fix.

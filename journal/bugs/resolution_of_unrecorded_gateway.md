@@ -8,4 +8,4 @@
 
 **Fix.** Such a resolution also opens the `gateway:NAME@EPOCH` record.
 
-**Test.** `TestAppliedResolutionRevealsAGatewayThatNoOtherRecordHas` in `internal/partition` fails without the fix.
+**Test.** `TestAppliedResolutionRevealsAGatewayThatNoOtherRecordHas` in `internal/protocol/partition` fails without the fix.

@@ -12,4 +12,4 @@ So is that of a resolved intent that would otherwise have been declined with the
 
 **Cost.** 34 bytes in each such mark.
 
-**Test.** `TestReviewShowsThatTheKeyWasPaidWithAnotherBody` and `TestDeclineOfHeldIntentsKeepsTheReasonOfAKey` in `internal/partition` fail without the fix.
+**Test.** `TestReviewShowsThatTheKeyWasPaidWithAnotherBody` and `TestDeclineOfHeldIntentsKeepsTheReasonOfAKey` in `internal/protocol/partition` fail without the fix.

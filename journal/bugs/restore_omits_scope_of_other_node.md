@@ -12,4 +12,4 @@ Writing each node's record again periodically was rejected: it misses a node tha
 
 **Cost.** One object for each node and change, under a new form of name that no release has written, and one read for each node in each check. A stopped node's record counts until the node is removed.
 
-**Test.** `TestKeyScopeCountsUntilItsNodeChangesItOrIsGone` in `internal/daemon` fails without the fix. The script now has one payment, and the hold stays, after a restore and after old disks.
+**Test.** `TestKeyScopeCountsUntilItsNodeChangesItOrIsGone` in `internal/process/daemon` fails without the fix. The script now has one payment, and the hold stays, after a restore and after old disks.

@@ -8,4 +8,4 @@
 
 **Fix:** Without an epoch, a segment of any epoch may reach that index.
 
-**Test:** `TestEndWithoutAnEpochMayBeInAnyEpoch` in `internal/ledger` fails without the fix.
+**Test:** `TestEndWithoutAnEpochMayBeInAnyEpoch` in `internal/process/ledger` fails without the fix.

@@ -8,4 +8,4 @@
 
 **Fix.** It has the longest retention of that node and its neighbors, as a leader's entries do.
 
-**Test.** `TestBackupOfANodeWithALowerDedupRetentionHasTheLongest` in `internal/node` fails without the fix.
+**Test.** `TestBackupOfANodeWithALowerDedupRetentionHasTheLongest` in `internal/protocol/node` fails without the fix.

@@ -22,4 +22,4 @@ All are equal in both executions, and C can come at any time. So the nodes act a
 | Review every intent after such a restore | Not built. No time bounds a resubmission, so no intent would be sent unaided again. |
 | Review the intents of commands whose IDs precede the restore | It would change nothing: such a command is already `too_old`. |
 
-**Test.** `TestResubmittedKeyWhoseResolutionANewArchiveLacksIsNotSent` in `internal/partition` is the expected failure.
+**Test.** `TestResubmittedKeyWhoseResolutionANewArchiveLacksIsNotSent` in `internal/protocol/partition` is the expected failure.

@@ -8,4 +8,4 @@
 
 **Fix:** The list is `nN.json.removed-peers`. No release has written the former name.
 
-**Test:** `TestRetiredConfigIsNotReadAsTheListOfRemovedNodes` in `internal/daemon`.
+**Test:** `TestRetiredConfigIsNotReadAsTheListOfRemovedNodes` in `internal/process/daemon`.

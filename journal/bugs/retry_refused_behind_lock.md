@@ -6,4 +6,4 @@
 
 **Fix.** A command that dedup will answer bypasses the queue. It costs one look-up for each command whose home has a queue.
 
-**Test.** `TestRetryGetsItsReceiptWhileRequestsWaitForItsHome` in `internal/partition` failed before the fix. The script passes with 20 receipts.
+**Test.** `TestRetryGetsItsReceiptWhileRequestsWaitForItsHome` in `internal/protocol/partition` failed before the fix. The script passes with 20 receipts.

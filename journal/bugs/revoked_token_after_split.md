@@ -18,4 +18,4 @@ revocation. Every half overlaps those. `token revoke` fails unless a majority, o
 still fails.
 
 **Test:** `TestDistributionIsConfirmedOnlyByMoreThanHalfOfTheNodes` and the expected failure `TestKnownBugLargerSideOfASplitAcceptsARevokedToken`, in
-`internal/node`.
+`internal/protocol/node`.

@@ -10,4 +10,4 @@
 Allowing only the config's own token was rejected: that is the initial one, which can leak and be revoked too. The script now gets 503. The cost is
 that an operator needs a node's config for such a recovery.
 
-**Test:** `TestNodeWithoutTokenLeaseAllowsOnlyMonitoringAndRecovery` in `internal/server`, which had required the exemption.
+**Test:** `TestNodeWithoutTokenLeaseAllowsOnlyMonitoringAndRecovery` in `internal/process/server`, which had required the exemption.

@@ -8,4 +8,4 @@
 
 **Fix:** Each heartbeat checks the token. The stream ends 5 s after it has become invalid, so that requests in flight still get a definite refusal.
 
-**Test:** `TestRevocationEndsAnIdleStream` in `internal/server`.
+**Test:** `TestRevocationEndsAnIdleStream` in `internal/process/server`.

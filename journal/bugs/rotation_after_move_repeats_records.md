@@ -8,4 +8,4 @@
 
 **Fix:** It is a copy only while a cursor file at the earlier path still names the same output. The script now finds no record twice.
 
-**Test:** `TestRotationInAMovedDirectoryRepeatsNoRecord` in `internal/feedfile`.
+**Test:** `TestRotationInAMovedDirectoryRepeatsNoRecord` in `internal/command/feedfile`.

@@ -8,4 +8,4 @@ majority includes that node, and only its old key can certify the new one.
 **Why it stays open:** The old private key is then on no machine, and a verifier that accepted a membership without its signature would accept a forged one.
 Commands continue, the node logs an error, and one start with the old key gives every receipt its proof.
 
-**Test:** `TestKnownBugGroupOfTwoHasNoProofsUntilAReplacedKeyReturns` in `internal/partition` has the expected failure, and asserts that remedy.
+**Test:** `TestKnownBugGroupOfTwoHasNoProofsUntilAReplacedKeyReturns` in `internal/protocol/partition` has the expected failure, and asserts that remedy.

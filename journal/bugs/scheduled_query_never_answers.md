@@ -4,7 +4,7 @@
 
 **Cause.** A scheduled query takes 2.5 times its discovery, or more if it is late and is scheduled again. A retry got only the saved reads, which suit a past time, so it began anew.
 
-**Fix** (protocol 3). A query's first schedule allows up to 50 ms a restart. If it still outlasts its request, the leader hands its attempts over to the retry (`internal/partition/query_handover.go`).
+**Fix** (protocol 3). A query's first schedule allows up to 50 ms a restart. If it still outlasts its request, the leader hands its attempts over to the retry (`internal/protocol/partition/query_handover.go`).
 
 | Option | Result |
 |---|---|
@@ -18,5 +18,5 @@ The retry must have the same session token, and the attempt must run under the a
 **Cost.** Under contention, a scheduled query holds its locks for up to 50 ms a restart longer. A retry that has missed the last attempt waits up to 0.7 s, and then discovers all reads again.
 
 **Tests.** `TestQueryWithSlowRestartsIsScheduledOnce` in `internal/core`; `TestRetriesOfAScheduledQueryGetAnAnswerWithEveryEarlierWrite` and `TestRetryIsNotAnsweredByARunThatPrecededIt`
-in `internal/partition`, which fail without the fix. They replace an expected failure that counted the restarts of a retry with saved reads, and required no answer.
+in `internal/protocol/partition`, which fail without the fix. They replace an expected failure that counted the restarts of a retry with saved reads, and required no answer.
 On three real processes with a round trip of 20 ms, a query of 14 such entities failed after 30 s. It is now answered in about 4 s, with the latest write, four times in four.

@@ -7,7 +7,7 @@ A query of those entities and of one named after the time got 2 answers.
 
 **Cause.** A command gains priority with the age of its ID, but every try of a query counted as 500 ms old. Once transfers waited for longer, one of them ended each try at a restart.
 
-**Fix** (protocol 3, `internal/partition/query_waits.go`). The home's leader remembers since when a query has lost conflicts, and logs that wait with each try. It adds to the query's age,
+**Fix** (protocol 3, `internal/protocol/partition/query_waits.go`). The home's leader remembers since when a query has lost conflicts, and logs that wait with each try. It adds to the query's age,
 until an equal query is answered. No check of an attempt depends on its priority.
 
 **Cost and limits.** A new field in a query's item. A leader remembers 256 queries, each for 10 s after its last conflict, and a new leader none.
@@ -16,4 +16,4 @@ until an equal query is answered. No check of an attempt depends on its priority
 11 got all results for 40 s, and 22 none. With scheduled commands, 11 of 33 got none. This is left as it is: the promises are an answer within 2 s, refusal under overload, and service once that ends, but no fair share.
 `TestExcessScheduledQueriesAreRefusedUntilTheLoadEnds` checks those three for the queries: 941 tries are `overloaded`, each within 2 s, none has another error, and every client has its result 4.5 s after the load ends.
 
-**Test.** `TestScheduledQueryProgressesAmongTransfersThatWaitLong` in `internal/partition` fails without the fix. The query now gets 22 answers.
+**Test.** `TestScheduledQueryProgressesAmongTransfersThatWaitLong` in `internal/protocol/partition` fails without the fix. The query now gets 22 answers.

@@ -10,4 +10,4 @@
 before it replaces their cursors. Keeping valid cursors was rejected: a consumer that adds results to exported totals would count some twice. A job
 that repeats a whole export must now add `--replace-cursors`.
 
-**Test:** `TestExportReplacesOnlyLostCursors` in `internal/feedfile`.
+**Test:** `TestExportReplacesOnlyLostCursors` in `internal/command/feedfile`.

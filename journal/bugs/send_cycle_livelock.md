@@ -9,4 +9,4 @@ would outrank every client of another home. For clients of the same home, the le
 
 **Cost.** While clients wait, an entity alternates between them and the sends.
 
-**Test.** `TestCycleOfSendsDrainsAndAdmitsClients` in `internal/partition` failed before the fix. The script passes.
+**Test.** `TestCycleOfSendsDrainsAndAdmitsClients` in `internal/protocol/partition` failed before the fix. The script passes.

@@ -13,6 +13,6 @@ filter is used. The script's second cursor file is now refused.
 Not detected: two consumers with tokens of different modules, the same partitions and no filter, if the second begins while the output is still empty.
 
 **Test:** `TestOutputOfAnotherCursorFileIsRefused`, `TestRecordsOfAnotherPartitionOrTableAreNeverTruncated` and `TestAppendedRowsAreNeverTruncated` in
-`internal/feedfile`.
+`internal/command/feedfile`.
 
 **Still open.** `TestKnownBugUnfilteredConsumerTruncatesASharedOutput` shows the undetected case. Only the first consumer needs to lack a filter.

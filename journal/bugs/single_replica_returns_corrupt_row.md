@@ -8,4 +8,4 @@
 
 **Cost.** If the value is corrupt on disk, the node stops at each start, also when only the scrub has read it, and a backup must be restored. A sole replica that had read a corrupt value before the upgrade stops too.
 
-**Test.** `TestSoleReplicaReleasesNothingThatItComputedFromACorruptRow` in `internal/partition` failed before the fix. The script passes: neither request is answered.
+**Test.** `TestSoleReplicaReleasesNothingThatItComputedFromACorruptRow` in `internal/protocol/partition` failed before the fix. The script passes: neither request is answered.

@@ -10,6 +10,6 @@
 control group. Each row is scanned once more. The script now finds 0 of 7,260 answers wrong. A field of a version that the control group itself has
 lost still has no name, and is omitted.
 
-**Test:** `TestRowWithAnUnknownFieldNeedsTheCurrentCatalog` in `internal/server`.
+**Test:** `TestRowWithAnUnknownFieldNeedsTheCurrentCatalog` in `internal/process/server`.
 
 **Still open.** By reading, a field that no version in the catalog declares is still omitted. The README lists it without a test.

@@ -15,4 +15,4 @@ Before `effects match` is accepted, each held partition logs the statement's dig
 **Cost.** Without `lookup_url`, each pending key of a statement needs review. If the statement's node restarts, the hold waits for the statement even with a `list_url`.
 Both parts need protocol 3; under protocol 2, a statement that lists an unfinished intent waits for `finalize-upgrade`.
 
-**Test.** `TestKeyThatAStatementListsIsSentOnlyByAnOperator` fails without the marks, and `TestHoldEndsOnlyWithTheLastAcceptedStatement` without the digest. Both are in `internal/partition`.
+**Test.** `TestKeyThatAStatementListsIsSentOnlyByAnOperator` fails without the marks, and `TestHoldEndsOnlyWithTheLastAcceptedStatement` without the digest. Both are in `internal/protocol/partition`.

@@ -10,4 +10,4 @@
 unfinished requests and unread responses to the node. Streams over HTTP/2 get the write deadline too. That costs one more pass over each batch, which
 was not timed. The script now peaks at 122 MiB.
 
-**Test:** `TestBatchOfManyEmptyMessagesIsNotDecoded` and `TestStreamsShareOneMemoryLimit` in `internal/server`.
+**Test:** `TestBatchOfManyEmptyMessagesIsNotDecoded` and `TestStreamsShareOneMemoryLimit` in `internal/process/server`.

@@ -9,7 +9,7 @@ returned. The restored cluster's backups were then refused, and a roll-forward k
 at the restore markers.
 
 **Fix.** A lineage names its cluster, and every reader orders by restore time, then epoch
-(`internal/ledger/selection.go`). A lineage of an older release inherits the cluster of one with the same founding
+(`internal/process/ledger/selection.go`). A lineage of an older release inherits the cluster of one with the same founding
 membership, or else that of the last marker before its first epoch. A writer checks the markers before an epoch's first
 segment. A restore gives its cluster a time after every recorded one.
 

@@ -8,4 +8,4 @@
 
 **Cost.** The leader decodes each message once more. Transactions with a partition whose log time is further ahead wait for the excess, however long, and keep their locks.
 
-**Tests.** `TestMessageFromAClockFarAheadWaitsAndThenOrdersLaterRuns` in `internal/core`, and `TestLeaderLogsNoMessageFromAClockFarAhead` in `internal/partition`.
+**Tests.** `TestMessageFromAClockFarAheadWaitsAndThenOrdersLaterRuns` in `internal/core`, and `TestLeaderLogsNoMessageFromAClockFarAhead` in `internal/protocol/partition`.

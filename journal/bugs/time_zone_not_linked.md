@@ -7,4 +7,4 @@
 **Fix.** Any reference to `time.LoadLocation` outside the standard library links the database, so a module that never calls it may be larger than before. The analysis of package state had
 the same gap: it now also visits the methods of a used type that the standard library's interfaces name.
 
-**Test.** `TestTimeZonesAreLinkedForAMethodThatOnlyTheStandardLibraryCalls` in `internal/modulebuild` failed before the fix. The script passes.
+**Test.** `TestTimeZonesAreLinkedForAMethodThatOnlyTheStandardLibraryCalls` in `internal/command/modulebuild` failed before the fix. The script passes.

@@ -10,5 +10,5 @@
 
 **Cost and limit.** An edit no longer shortens that hold. Under an earlier release, a longer timeout that the restored backup lacks still has no record, nor does one that is lowered before a cold start without a restore. The README lists that.
 
-**Test.** `TestHoldOfARestoreOutlastsTheRequestTimeoutOfItsBackup` in `internal/partition` fails without the fix. `TestRequestTimeoutOfHoursIsAccepted` covers the limit's removal.
+**Test.** `TestHoldOfARestoreOutlastsTheRequestTimeoutOfItsBackup` in `internal/protocol/partition` fails without the fix. `TestRequestTimeoutOfHoursIsAccepted` covers the limit's removal.
 On real processes, with the restored timeout lowered to `5s` before the first start, the script paid 20,000 of 10,000 cents with only the limit removed, and pays 10,000 with the fix.

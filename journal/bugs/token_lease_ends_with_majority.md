@@ -11,4 +11,4 @@ There they must refuse the token. They do not know which token it is, so they re
 confirmed a revocation as complete, the two still had a lease without the revocation 90 s later. It was discarded. Confirming a revocation only with a majority of every partition
 would make that answer true, but such nodes would still accept the token for as long as they are cut off, against the promised 30 s.
 
-**Test:** `TestKnownBugPartitionWithAMajorityLosesItsTokenLease` in `internal/node` is the expected failure.
+**Test:** `TestKnownBugPartitionWithAMajorityLosesItsTokenLease` in `internal/protocol/node` is the expected failure.

@@ -9,4 +9,4 @@ request.
 
 **Fix:** New tokens go in a request of their own, which also works with a leader of an earlier release.
 
-**Test:** `TestRefusedTokenHoldsBackNoRevocationOrExpiry` in `internal/daemon`.
+**Test:** `TestRefusedTokenHoldsBackNoRevocationOrExpiry` in `internal/process/daemon`.

@@ -9,4 +9,4 @@
 **Fix:** It counts valid tokens, and both commands of the script now succeed. All tokens together are bounded by 12 MiB, since every catalog carries
 them. A cluster near that bound was not tried.
 
-**Test:** `TestOnlyValidTokensCountTowardTheLimit` in `internal/control`.
+**Test:** `TestOnlyValidTokensCountTowardTheLimit` in `internal/protocol/control`.

@@ -6,4 +6,4 @@
 
 **Fix.** The target is also compared with every version that was deployed after it.
 
-**Tests.** `TestTwoRollbacksDoNotUndoARename` in `internal/schema`.
+**Tests.** `TestTwoRollbacksDoNotUndoARename` in `internal/library/schema`.

@@ -9,4 +9,4 @@
 **Fix:** A store in which no group has logged or applied an entry takes the config's digest, as an empty directory does. Peers refuse a node with
 another table, so it receives no entry. For a store that has entries, the error names the remedy, which is to delete that data directory.
 
-**Test:** `TestEmptyNodeAcceptsThePlacementAfterARefusedEdit` in `internal/daemon`.
+**Test:** `TestEmptyNodeAcceptsThePlacementAfterARefusedEdit` in `internal/process/daemon`.

@@ -10,4 +10,4 @@
 
 **Cost.** A discard fails during an archive outage under the old protocols too.
 
-**Test.** `TestLostDiscardOfProtocolTwoKeepsPaymentsHeld` in `internal/partition` pays without the fix.
+**Test.** `TestLostDiscardOfProtocolTwoKeepsPaymentsHeld` in `internal/protocol/partition` pays without the fix.

@@ -10,4 +10,4 @@
 size is known only once it exists, so at most four large results are converted at once. Each 64 KiB must be read within a minute. The script now ends
 with 634 MiB.
 
-**Test:** `TestUnreadResponsesAreChargedAndHaveADeadline` in `internal/server`.
+**Test:** `TestUnreadResponsesAreChargedAndHaveADeadline` in `internal/process/server`.

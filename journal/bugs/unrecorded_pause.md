@@ -20,5 +20,5 @@ the nodes cannot know whether there was a pause, so a required `resume` would pu
 A pause makes no gateway call, so the disks, the archive and the gateway are now equal in both, and the nodes act alike. The second execution is also equal to a power loss at the time of the copy,
 after which payments must resume unaided. So they resume in the first too. Only a record outside the disks and the archive could tell them apart, and the gateway's contract stores nothing but payments.
 
-**Tests.** `TestPauseIsConfirmedOnlyOnceTheArchiveHasRecordedIt` in `internal/partition` and, on real processes, `TestPauseInAnArchiveOutageIsInForceButNotConfirmed` fail without the fix.
+**Tests.** `TestPauseIsConfirmedOnlyOnceTheArchiveHasRecordedIt` in `internal/protocol/partition` and, on real processes, `TestPauseInAnArchiveOutageIsInForceButNotConfirmed` fail without the fix.
 `TestPauseThatAnOldArchiveLacksIsInForceAfterTheHold` is the expected failure.

@@ -10,4 +10,4 @@ connect.
 **Fix:** It also checks what clients check, and keeps the previous certificate if that one passed. A start is not refused for it, because clients may
 use another name for the node.
 
-**Test:** `TestReloadKeepsACertificateThatClientsAccept` in `internal/certificate`.
+**Test:** `TestReloadKeepsACertificateThatClientsAccept` in `internal/process/certificate`.

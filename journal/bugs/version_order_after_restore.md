@@ -7,7 +7,7 @@ field.
 
 **Cause.** The catalog took them in the order of the partitions' store keys.
 
-**Fix.** The roll-forward records the order and time of each staging (`internal/backup/modules.go`).
+**Fix.** The roll-forward records the order and time of each staging (`internal/process/backup/modules.go`).
 
 **Cost.** None. Two versions that are both deployed between the control group's snapshot and the first partition's still
 have no known order.

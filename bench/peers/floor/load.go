@@ -9,7 +9,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/nivara-health/quorate/internal/workload"
+	"github.com/nivara-health/quorate/internal/verify/workload"
 )
 
 const (

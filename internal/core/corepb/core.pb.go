@@ -7,7 +7,7 @@
 package corepb
 
 import (
-	wire "github.com/nivara-health/quorate/internal/wire"
+	wire "github.com/nivara-health/quorate/internal/contract/wire"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -4053,7 +4053,7 @@ var File_internal_core_corepb_core_proto protoreflect.FileDescriptor
 
 const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/core/corepb/core.proto\x12\x0fquorate.core.v1\x1a\x17internal/wire/api.proto\x1a\x1binternal/wire/archive.proto\x1a\x1ainternal/wire/effect.proto\x1a\x18internal/wire/send.proto\"\xe4\x03\n" +
+	"\x1finternal/core/corepb/core.proto\x12\x0fquorate.core.v1\x1a internal/contract/wire/api.proto\x1a$internal/contract/wire/archive.proto\x1a#internal/contract/wire/effect.proto\x1a!internal/contract/wire/send.proto\"\xe4\x03\n" +
 	"\x05Entry\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1d\n" +
 	"\n" +

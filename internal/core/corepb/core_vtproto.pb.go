@@ -7,7 +7,7 @@ package corepb
 import (
 	binary "encoding/binary"
 	fmt "fmt"
-	wirepb "github.com/nivara-health/quorate/internal/wire"
+	wirepb "github.com/nivara-health/quorate/internal/contract/wire"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	proto "google.golang.org/protobuf/proto"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"

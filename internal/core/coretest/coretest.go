@@ -19,11 +19,11 @@ import (
 
 	"google.golang.org/protobuf/encoding/protowire"
 
-	"github.com/nivara-health/quorate/internal/execution"
-	"github.com/nivara-health/quorate/internal/group"
-	"github.com/nivara-health/quorate/internal/placement"
-	"github.com/nivara-health/quorate/internal/schema/schematest"
-	"github.com/nivara-health/quorate/internal/wire"
+	"github.com/nivara-health/quorate/internal/contract/execution"
+	"github.com/nivara-health/quorate/internal/contract/group"
+	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/library/placement"
+	"github.com/nivara-health/quorate/internal/library/schema/schematest"
 )
 
 // Gateway receives the module's intents.

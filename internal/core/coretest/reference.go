@@ -3,9 +3,9 @@ package coretest
 import (
 	"strings"
 
-	"github.com/nivara-health/quorate/internal/placement"
-	"github.com/nivara-health/quorate/internal/schema"
-	"github.com/nivara-health/quorate/internal/wire"
+	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/library/placement"
+	"github.com/nivara-health/quorate/internal/library/schema"
 )
 
 const publishHandler = "publish"

@@ -8,10 +8,10 @@ import (
 
 	"google.golang.org/protobuf/encoding/protowire"
 
-	"github.com/nivara-health/quorate/internal/execution"
-	"github.com/nivara-health/quorate/internal/placement"
-	"github.com/nivara-health/quorate/internal/schema/schematest"
-	"github.com/nivara-health/quorate/internal/wire"
+	"github.com/nivara-health/quorate/internal/contract/execution"
+	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/library/placement"
+	"github.com/nivara-health/quorate/internal/library/schema/schematest"
 )
 
 // AddTargets lets the module of manifest send the commands run1 and run2 of receiver, with these steps:

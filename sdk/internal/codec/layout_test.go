@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
-	"github.com/nivara-health/quorate/internal/sandbox/structcodec"
+	"github.com/nivara-health/quorate/internal/process/sandbox/structcodec"
 )
 
 // fakeGuest holds copies of Go values as a guest's memory would, for the sandbox's codec.

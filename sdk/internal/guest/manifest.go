@@ -3,7 +3,7 @@ package guest
 import "github.com/nivara-health/quorate/sdk/internal/codec"
 
 // message is an encoded Protocol Buffers message. The field numbers in this
-// file are those of internal/wire/module.proto.
+// file are those of internal/contract/wire/module.proto.
 type message []byte
 
 func (m message) addNumber(fieldNumber, value uint64) message {

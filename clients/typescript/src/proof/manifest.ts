@@ -1,4 +1,4 @@
-// The part of a module's manifest that converts JSON. Field numbers are those of internal/wire/module.proto.
+// The part of a module's manifest that converts JSON. Field numbers are those of internal/contract/wire/module.proto.
 import { BinaryReader, WireType } from "@bufbuild/protobuf/wire";
 import type { Proof } from "../documents.js";
 import { ProofError } from "../errors.js";

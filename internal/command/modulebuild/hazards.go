@@ -1,0 +1,146 @@
+package modulebuild
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"go/ast"
+	"go/importer"
+	"go/parser"
+	"go/token"
+	"go/types"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/nivara-health/quorate/internal/command/modulebuild/hazard"
+)
+
+const (
+	// allowResetDirective, with an import path or "main", accepts that the package's state is reset after each command.
+	allowResetDirective = "//quorate:allow-reset "
+	maxFindingCount     = 20
+)
+
+// hazardReport is the static analysis of a module.
+type hazardReport struct {
+	findings []hazard.Finding
+	// resettablePaths holds the packages that the main package exempts.
+	resettablePaths []string
+}
+
+// analyzeHazards leaves errors in the sources to the compiler.
+func analyzeHazards(ctx context.Context, directory string) (*hazardReport, error) {
+	listed, err := runGoList(ctx, directory, append([]string{"-export", listFieldsFlag + ",Export"}, buildFlags...)...)
+	if err != nil {
+		return nil, err
+	}
+	positions := token.NewFileSet()
+	imports := &packageImporter{checked: map[string]*types.Package{}, exportFiles: map[string]string{}}
+	imports.compiled = importer.ForCompiler(positions, "gc", imports.openExportFile)
+	var packages []*hazard.Package
+	for _, current := range listed {
+		if current.Standard || current.isSDK() {
+			imports.exportFiles[current.ImportPath] = current.Export
+			continue
+		}
+		checked := current.checkTypes(positions, imports)
+		imports.checked[current.ImportPath], packages = checked.Types, append(packages, checked)
+	}
+	report := &hazardReport{findings: hazard.Find(positions, packages)}
+	if len(packages) > 0 {
+		report.resettablePaths = listResettablePaths(packages[len(packages)-1])
+	}
+	return report, imports.err
+}
+
+func listResettablePaths(main *hazard.Package) (paths []string) {
+	for _, file := range main.Files {
+		for _, group := range file.Comments {
+			for _, comment := range group.List {
+				if path, found := strings.CutPrefix(comment.Text, allowResetDirective); found {
+					if path = strings.TrimSpace(path); path == "main" {
+						path = main.Types.Path()
+					}
+					paths = append(paths, path)
+				}
+			}
+		}
+	}
+	return paths
+}
+
+// checkPackageState refuses a package that relies on state between commands.
+func (r *hazardReport) checkPackageState() error {
+	refused := slices.DeleteFunc(slices.Clone(r.findings), func(finding hazard.Finding) bool {
+		return finding.Kind != hazard.StateWrite || slices.Contains(r.resettablePaths, finding.PackagePath)
+	})
+	if len(refused) == 0 {
+		return nil
+	}
+	return fmt.Errorf("%s\nThe cluster resets package state after each command, so a counter, generator or cache "+
+		"starts again. Use ctx.NewID, ctx.GetRandom or a table. If no result depends on that state, "+
+		"add this line to the main package:\n%s%s", formatFindings(refused), allowResetDirective, refused[0].PackagePath)
+}
+
+// getBuildTags links the time zone database, which the sandbox has no files for, into a module that uses it.
+func (r *hazardReport) getBuildTags() string {
+	if slices.ContainsFunc(r.findings, func(finding hazard.Finding) bool { return finding.Kind == hazard.TimeZoneLookup }) {
+		return "timetzdata"
+	}
+	return ""
+}
+
+func formatFindings(findings []hazard.Finding) string {
+	var lines []string
+	for _, finding := range findings[:min(len(findings), maxFindingCount)] {
+		lines = append(lines, finding.String())
+	}
+	if len(findings) > maxFindingCount {
+		lines = append(lines, fmt.Sprintf("and %d more", len(findings)-maxFindingCount))
+	}
+	return strings.Join(lines, "\n")
+}
+
+func (p *goPackage) checkTypes(positions *token.FileSet, imports types.Importer) *hazard.Package {
+	checked := &hazard.Package{Info: &types.Info{
+		Types: map[ast.Expr]types.TypeAndValue{}, Defs: map[*ast.Ident]types.Object{}, Uses: map[*ast.Ident]types.Object{},
+	}}
+	for _, name := range p.GoFiles {
+		if file, err := parser.ParseFile(positions, filepath.Join(p.Dir, name), nil, parser.ParseComments); err == nil {
+			checked.Files = append(checked.Files, file)
+		}
+	}
+	config := types.Config{Importer: imports, Sizes: types.SizesFor("gc", "wasm"), Error: func(error) {}}
+	checked.Types, _ = config.Check(p.ImportPath, positions, checked.Files, checked.Info)
+	return checked
+}
+
+// packageImporter takes the analyzed packages from their sources, and the others from the compiler's output.
+type packageImporter struct {
+	checked     map[string]*types.Package
+	exportFiles map[string]string
+	compiled    types.Importer
+	// err is the first failure to read the compiler's output, without which findings would be missed.
+	err error
+}
+
+func (i *packageImporter) Import(path string) (*types.Package, error) {
+	if checked := i.checked[path]; checked != nil {
+		return checked, nil
+	}
+	imported, err := i.compiled.Import(path)
+	if err != nil && i.exportFiles[path] != "" && i.err == nil {
+		i.err = fmt.Errorf("read the types of package %s; the Go toolchain may be newer than this binary: %w", path, err)
+	}
+	return imported, err
+}
+
+func (i *packageImporter) openExportFile(path string) (io.ReadCloser, error) {
+	if i.exportFiles[path] == "" {
+		return nil, errors.New("the package does not compile")
+	}
+	return os.Open(i.exportFiles[path])
+}

@@ -1,0 +1,23 @@
+package schema
+
+import (
+	"fmt"
+
+	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/library/version"
+)
+
+// CheckProtocolFeatures refuses a manifest with a handler that protocolVersion would never run.
+func CheckProtocolFeatures(manifest *wire.Manifest, protocolVersion uint32) error {
+	if len(manifest.Imports) > 0 && protocolVersion < version.Second {
+		return fmt.Errorf("module %s calls other modules, which needs protocol version %d; "+
+			"run 'quorate cluster finalize-upgrade' first", manifest.Module, version.Second)
+	}
+	for _, handler := range manifest.Handlers {
+		if handler.RejectedTarget != "" && protocolVersion < version.Second {
+			return fmt.Errorf("handler %s uses OnRejection, which needs protocol version %d; "+
+				"run 'quorate cluster finalize-upgrade' first", handler.Name, version.Second)
+		}
+	}
+	return nil
+}

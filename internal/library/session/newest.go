@@ -1,0 +1,57 @@
+package session
+
+import (
+	"sync"
+
+	"github.com/nivara-health/quorate/internal/contract/group"
+)
+
+// mergeBuffers hold the vectors that exist only during one merge. With 64 partitions each has 1.5 KB.
+type mergeBuffers struct{ decoded, merged Vector }
+
+var mergeBufferPool = sync.Pool{New: func() any { return &mergeBuffers{} }}
+
+// NewestPositions is the greatest position of each partition in a sequence of tokens. The zero value is empty.
+type NewestPositions struct {
+	// vector changes in place, so it is never returned.
+	vector Vector
+	// token caches the encoding of vector; nil after a merge.
+	token []byte
+}
+
+// MergeToken reports whether token has any position. After an error, nothing has changed.
+func (n *NewestPositions) MergeToken(token []byte) (bool, error) {
+	buffers := mergeBufferPool.Get().(*mergeBuffers)
+	defer mergeBufferPool.Put(buffers)
+	decoded, err := decodeInto(buffers.decoded, token)
+	if len(decoded) == 0 {
+		return false, err
+	}
+	buffers.decoded, buffers.merged = decoded, mergeInto(buffers.merged, n.vector, decoded, 1)
+	n.vector, n.token = append(n.vector[:0], buffers.merged...), nil
+	return true, nil
+}
+
+// HasEpochBefore reports whether the position of partition is in an epoch before epoch.
+func (n *NewestPositions) HasEpochBefore(partition group.ID, epoch uint64) bool {
+	positions := n.vector.GetPositions(partition)
+	return len(positions) > 0 && positions[0].Epoch < epoch
+}
+
+// GetToken returns the positions, in bytes that never change.
+func (n *NewestPositions) GetToken() []byte {
+	if n.token == nil {
+		n.token = n.vector.Encode()
+	}
+	return n.token
+}
+
+// AddNewestPosition returns a token with position and the newest epoch of each partition.
+// token must be empty or a result of Encode.
+func AddNewestPosition(token []byte, position Position) []byte {
+	buffers := mergeBufferPool.Get().(*mergeBuffers)
+	defer mergeBufferPool.Put(buffers)
+	buffers.decoded, _ = decodeInto(buffers.decoded, token)
+	buffers.merged = mergeInto(buffers.merged, buffers.decoded, Vector{position}, 1)
+	return buffers.merged.Encode()
+}

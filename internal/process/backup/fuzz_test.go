@@ -1,0 +1,59 @@
+package backup
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nivara-health/quorate/internal/contract/group"
+	"github.com/nivara-health/quorate/internal/contract/loop/simloop"
+	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/process/backup/backuppb"
+	"github.com/nivara-health/quorate/internal/protocol/storage"
+	"github.com/nivara-health/quorate/internal/protocol/storage/simdisk"
+)
+
+func FuzzParseManifest(f *testing.F) {
+	describeGroup := func(id group.ID) *backuppb.GroupManifest {
+		return &backuppb.GroupManifest{Group: uint32(id), Snapshot: &backuppb.Position{}, End: &backuppb.Position{}, PartHashes: [][]byte{{1}}}
+	}
+	valid := wire.Marshal(&backuppb.Manifest{
+		Version: formatVersion, Name: "name", ClusterConfig: []byte(`{"placement":{"partition_count":1}}`),
+		Groups: []*backuppb.GroupManifest{describeGroup(group.ControlID), describeGroup(0)},
+	})
+	_, err := parseManifest(valid, "name")
+	require.NoError(f, err)
+	f.Add(valid)
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		if manifest, err := parseManifest(encoded, "name"); err == nil {
+			require.Len(t, manifest.Groups, manifest.Cluster.Placement.PartitionCount+1)
+			for _, described := range manifest.Groups {
+				require.NotNil(t, described.Snapshot)
+				require.NotNil(t, described.End)
+			}
+		}
+	})
+}
+
+func openEmptyState(t testing.TB) *storage.State {
+	scheduler := simloop.NewScheduler(0)
+	store, err := storage.Open(storage.Options{Disk: simdisk.New(scheduler), Runtime: scheduler.NewProcess(), Limits: storage.GetSmallLimits()})
+	require.NoError(t, err)
+	return store.OpenOfflineState(0)
+}
+
+func FuzzLoadPart(f *testing.F) {
+	snapshot, err := openEmptyState(f).NewSnapshot()
+	require.NoError(f, err)
+	chunk, _, err := snapshot.ReadChunk(1)
+	require.NoError(f, err)
+	f.Add(wire.Marshal(&backuppb.Part{Blocks: []*backuppb.Block{{StateChunk: chunk, Entries: []*backuppb.Entry{{Position: &backuppb.Position{Index: 1}}}}}}))
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		g := &loadedGroup{manifest: &backuppb.GroupManifest{Snapshot: &backuppb.Position{}}, state: openEmptyState(t)}
+		if g.loadPart(g.state.BeginInstall(), encoded) == nil {
+			for offset, entry := range g.entries {
+				require.EqualValues(t, offset+1, convertEntry(entry).Index)
+			}
+		}
+	})
+}

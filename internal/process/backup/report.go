@@ -1,0 +1,164 @@
+package backup
+
+import (
+	"encoding/hex"
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/google/uuid"
+
+	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/core"
+	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/process/ledger"
+)
+
+const (
+	// ReportFileName is the name of the Report in a restored cluster's directory.
+	ReportFileName = "restore-report.json"
+
+	reportFormatVersion = 1
+	// maxReportedCommandIDs bounds the IDs of discarded commands, for each partition.
+	maxReportedCommandIDs = 10_000
+)
+
+// Report says what a restore has kept, and so what it may have lost.
+type Report struct {
+	FormatVersion int    `json:"format_version"`
+	ClusterID     string `json:"cluster_id"`
+	Backup        string `json:"backup"`
+	// BackupTime is also the age of the control group's state.
+	BackupTime time.Time `json:"backup_time"`
+	// LostAfter is the earliest LostAfter of the partitions.
+	LostAfter  time.Time          `json:"lost_after"`
+	Partitions []*PartitionReport `json:"partitions"`
+}
+
+// PartitionReport describes the end of one partition's restored history.
+// Receipts of the old cluster with a log_index above LogIndex are void.
+type PartitionReport struct {
+	Partition int    `json:"partition"`
+	Epoch     uint64 `json:"epoch"`
+	LogIndex  uint64 `json:"log_index"`
+	TreeSize  uint64 `json:"tree_size"`
+	AuditRoot string `json:"audit_root"`
+	// KeptEpochs decides about every receipt, also those that an earlier restore or cold start has voided.
+	KeptEpochs []ledger.KeptEpoch `json:"kept_epochs"`
+	// LostAfter is a time before which no lost command was acknowledged.
+	LostAfter time.Time `json:"lost_after"`
+	// RolledForwardLeafCount counts the leaves after the backup's last entry.
+	RolledForwardLeafCount uint64 `json:"rolled_forward_leaf_count"`
+	// PendingAttemptCount counts the transactions in flight whose home is this partition.
+	PendingAttemptCount uint64 `json:"pending_attempt_count"`
+	// DecidedCommandIDs are those of them that have committed. They are kept, and get a receipt of the new epoch.
+	DecidedCommandIDs []uuid.UUID `json:"decided_command_ids"`
+	// PendingIntentCount counts the intents that reconciliation will look up.
+	PendingIntentCount uint64 `json:"pending_intent_count"`
+
+	// DiscardedLeafCount counts the leaves after the cut that the backup or the archive holds.
+	DiscardedLeafCount uint64 `json:"discarded_leaf_count"`
+	// DiscardedCommandIDs were submitted in those entries, or are undecided at the cut.
+	// Only an ID that is older than the dedup retention may be a retry of a command that was kept.
+	DiscardedCommandIDs []uuid.UUID `json:"discarded_command_ids"`
+	// DiscardedIsIncomplete is true if there were too many IDs, or the rest of the archive could not be read.
+	DiscardedIsIncomplete bool `json:"discarded_is_incomplete"`
+
+	// newestEpoch includes the discarded entries.
+	newestEpoch uint64
+}
+
+// ReadReport returns the report in a restored cluster's directory.
+func ReadReport(directory string) (*Report, error) {
+	encoded, err := os.ReadFile(filepath.Join(directory, ReportFileName))
+	if err != nil {
+		return nil, err
+	}
+	report := &Report{}
+	return report, json.Unmarshal(encoded, report)
+}
+
+func buildReport(manifest *Manifest, partitions []*partitionReplay) *Report {
+	report := &Report{FormatVersion: reportFormatVersion, ClusterID: manifest.Cluster.ID, Backup: manifest.Name, BackupTime: manifest.GetCutTime()}
+	var machines []*core.Machine
+	for _, p := range partitions {
+		machines = append(machines, p.machine)
+	}
+	for _, p := range partitions {
+		added := describePartition(p.machine.GetStatus(), manifest.CutUnixNanos, p.manifest.End.TreeSize)
+		if added.newestEpoch = added.Epoch; p.lineage != nil {
+			added.newestEpoch = max(added.Epoch, p.lineage.GreatestEpochID)
+		}
+		added.DiscardedIsIncomplete = p.lineage == nil || p.isArchiveUnreadable
+		added.addKeptEpochs(p.machine.GetLineage().ListEpochs())
+		decidedIDs, undecidedIDs := p.machine.ListPendingCommandIDs(machines)
+		for _, id := range decidedIDs {
+			added.DecidedCommandIDs = append(added.DecidedCommandIDs, uuid.UUID(id))
+		}
+		added.addDiscardedEntries(p, undecidedIDs)
+		if report.LostAfter.IsZero() || added.LostAfter.Before(report.LostAfter) {
+			report.LostAfter = added.LostAfter
+		}
+		report.Partitions = append(report.Partitions, added)
+	}
+	return report
+}
+
+func describePartition(status *wire.PartitionStatus, cutUnixNanos int64, backupTreeSize uint64) *PartitionReport {
+	report := &PartitionReport{
+		Partition: int(status.Partition), Epoch: status.Epoch, LogIndex: status.AppliedIndex,
+		TreeSize: status.TreeSize, AuditRoot: hex.EncodeToString(status.AuditRoot),
+		LostAfter:              convertTime(max(status.LogUnixNanos, cutUnixNanos)),
+		RolledForwardLeafCount: status.TreeSize - min(status.TreeSize, backupTreeSize),
+		PendingAttemptCount:    status.PendingAttemptCount, DecidedCommandIDs: []uuid.UUID{}, DiscardedCommandIDs: []uuid.UUID{},
+	}
+	for _, outbox := range status.Outboxes {
+		report.PendingIntentCount += outbox.PendingCount
+	}
+	return report
+}
+
+func (r *PartitionReport) addKeptEpochs(epochs []*corepb.Epoch) {
+	for index, epoch := range epochs {
+		kept := ledger.KeptEpoch{Epoch: epoch.Id, LastLogIndex: r.LogIndex}
+		if index+1 < len(epochs) {
+			kept.LastLogIndex = epochs[index+1].FirstIndex - 1
+		}
+		r.KeptEpochs = append(r.KeptEpochs, kept)
+	}
+}
+
+// addDiscardedEntries reads the entries of p that were not applied.
+func (r *PartitionReport) addDiscardedEntries(p *partitionReplay, undecidedIDs [][]byte) {
+	isListed := map[uuid.UUID]bool{}
+	for _, id := range r.DecidedCommandIDs {
+		isListed[id] = true
+	}
+	addCommandID := func(encoded []byte) {
+		switch id, err := uuid.FromBytes(encoded); {
+		case err != nil || isListed[id]:
+		case len(r.DiscardedCommandIDs) == maxReportedCommandIDs:
+			r.DiscardedIsIncomplete = true
+		default:
+			r.DiscardedCommandIDs, isListed[id] = append(r.DiscardedCommandIDs, id), true
+		}
+	}
+	// These were submitted before the cut, and any receipt of theirs is after it.
+	for _, id := range undecidedIDs {
+		addCommandID(id)
+	}
+	var err error
+	for entry := p.next; entry != nil && err == nil; entry, err, _ = p.readEntry() {
+		r.DiscardedLeafCount = entry.getTreeSize() - min(entry.getTreeSize(), r.TreeSize)
+		for _, item := range entry.decoded.Items {
+			if command := item.GetCommand(); command != nil && p.machine.GetDedup().FindReceipt(command.Id, command.Home).Record == nil {
+				addCommandID(command.Id)
+			}
+			if change := item.GetScopeChange(); change != nil {
+				p.discardedScopes = append(p.discardedScopes, ledger.KeyScopes{change.Gateway: change.KeyScope})
+			}
+		}
+	}
+	r.DiscardedIsIncomplete = r.DiscardedIsIncomplete || err != nil
+}

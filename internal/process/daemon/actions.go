@@ -1,0 +1,163 @@
+package daemon
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+
+	"github.com/google/uuid"
+
+	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/library/config"
+	"github.com/nivara-health/quorate/internal/library/version"
+)
+
+const (
+	maxSpooledActionCount = 10000
+	// reservedActionCount is the further room for administrators, so that no other role can block a revocation or a recovery.
+	reservedActionCount = 1000
+	// actionFileSuffix carries the version of the files' format.
+	actionFileSuffix = ".v1"
+)
+
+// actionSpool keeps each operator action in a file until the cluster has recorded
+// it. Recovery actions happen exactly when no group can commit a record.
+type actionSpool struct {
+	directory string
+	logger    *slog.Logger
+	// running holds the paths of the actions that have begun and not ended in this process.
+	running sync.Map
+}
+
+func newActionSpool(directory string, logger *slog.Logger) *actionSpool {
+	return &actionSpool{directory: directory, logger: logger}
+}
+
+func (s *actionSpool) getPath(action *wire.OperatorAction) string {
+	return filepath.Join(s.directory, hex.EncodeToString(action.Id)+actionFileSuffix)
+}
+
+// listActionFiles returns the spooled actions' paths, oldest first.
+func (s *actionSpool) listActionFiles() (paths []string, err error) {
+	entries, err := os.ReadDir(s.directory)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	for _, entry := range entries {
+		if strings.HasSuffix(entry.Name(), actionFileSuffix) {
+			paths = append(paths, filepath.Join(s.directory, entry.Name()))
+		}
+	}
+	return paths, err
+}
+
+// BeginAction returns once action is durable.
+func (s *actionSpool) BeginAction(action *wire.OperatorAction, isAdmin bool) error {
+	limit := maxSpooledActionCount
+	if isAdmin {
+		limit += reservedActionCount
+	}
+	if paths, _ := s.listActionFiles(); len(paths) >= limit {
+		return fmt.Errorf("%d actions in %s wait for partition 0 and the control group", len(paths), s.directory)
+	}
+	if err := os.Mkdir(s.directory, 0o700); !errors.Is(err, fs.ErrExist) {
+		if err = errors.Join(err, config.SyncDirectory(filepath.Dir(s.directory))); err != nil {
+			return err
+		}
+	}
+	s.running.Store(s.getPath(action), true)
+	err := config.WriteFileAtomically(s.getPath(action), wire.Marshal(action))
+	if err != nil {
+		s.running.Delete(s.getPath(action))
+	}
+	return err
+}
+
+// EndAction implements server.Host.
+func (s *actionSpool) EndAction(action *wire.OperatorAction) {
+	defer s.running.Delete(s.getPath(action))
+	if err := config.WriteFileAtomically(s.getPath(action), wire.Marshal(action)); err != nil {
+		s.logger.Error("cannot store the outcome of an operator action", "error", err)
+	}
+}
+
+// BeginAction implements server.Host.
+func (h *host) BeginAction(action *wire.OperatorAction, isAdmin bool) error {
+	h.removalMutex.RLock()
+	defer h.removalMutex.RUnlock()
+	if h.IsAwaitingRemoval() {
+		return errors.New("it is being removed from the cluster")
+	}
+	h.SetRemovalBlocked(true)
+	return h.actionSpool.BeginAction(action, isAdmin)
+}
+
+// updateRemovalBlock allows the node's removal once it has no action, and can begin none.
+func (h *host) updateRemovalBlock(unreadableCount int) {
+	h.removalMutex.Lock()
+	defer h.removalMutex.Unlock()
+	paths, _ := h.listActionFiles()
+	h.SetRemovalBlocked(!h.IsAwaitingRemoval() || len(paths) > unreadableCount)
+}
+
+func (h *host) forwardActions(ctx context.Context) error {
+	unreadableCount := 0
+	defer func() { h.updateRemovalBlock(unreadableCount) }()
+	paths, err := h.listActionFiles()
+	for _, path := range paths {
+		if _, isRunning := h.running.Load(path); isRunning {
+			continue
+		}
+		action := &wire.OperatorAction{}
+		content, readErr := os.ReadFile(path)
+		if readErr = errors.Join(readErr, action.UnmarshalVT(content)); readErr != nil || h.getPath(action) != path {
+			unreadableCount++
+			err = errors.Join(fmt.Errorf("%s is not a readable operator action", path), readErr)
+		} else if err := h.forwardAction(ctx, action); err != nil {
+			return err
+		}
+	}
+	return err
+}
+
+// forwardAction adds a leaf with the action's hash to partition 0, and then the action to the control group.
+func (h *host) forwardAction(ctx context.Context, action *wire.OperatorAction) error {
+	// A new ID for each attempt, because a cold start makes earlier IDs too old. A repeated leaf is harmless.
+	operationID, hash := uuid.Must(uuid.NewV7()), sha256.Sum256(wire.Marshal(action))
+	// The index is stored, so that retries while the control group is down add no further leaves.
+	if action.LeafIndex == nil {
+		response, err := h.execute(ctx, &wire.Request{Operation: &wire.Request_EffectOperation{EffectOperation: &wire.EffectOperation{
+			OperationId: operationID[:], Action: wire.EffectAction_EFFECT_ACTION_RECORD, Note: hex.EncodeToString(hash[:]),
+		}}})
+		if err != nil {
+			return fmt.Errorf("add the action's leaf to partition 0: %w", err)
+		}
+		action.LeafIndex = new(response.Receipt.GetLeafIndex())
+		h.EndAction(action)
+	}
+	if err := h.recordProtocolVersion(ctx); err != nil {
+		return err
+	}
+	if err := h.administer(ctx, &wire.AdministrationRequest{Operation: &wire.AdministrationRequest_RecordAction{RecordAction: action}}); err != nil {
+		return fmt.Errorf("store the action in the control group: %w", err)
+	}
+	return os.Remove(h.getPath(action))
+}
+
+// recordProtocolVersion tells the control group the version with which the cluster was created, since it
+// orders actions by version and may not read a node's config.
+func (h *host) recordProtocolVersion(ctx context.Context) error {
+	active, current := h.GetProtocolVersion(), h.GetCatalog()
+	if active < version.Third || current != nil && current.GetWireCatalog().GetProtocolVersion() >= active {
+		return nil
+	}
+	return h.administer(ctx, &wire.AdministrationRequest{Operation: &wire.AdministrationRequest_RaiseProtocolVersion{RaiseProtocolVersion: active}})
+}

@@ -1,0 +1,94 @@
+package daemon
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/nivara-health/quorate/internal/contract/group"
+	"github.com/nivara-health/quorate/internal/library/audit"
+	"github.com/nivara-health/quorate/internal/library/config"
+	"github.com/nivara-health/quorate/internal/process/certificate"
+)
+
+// ListNodeConfigs returns the paths of the node configs in directory, in ascending order of node ID. There is at least one.
+func ListNodeConfigs(directory string) ([]string, error) {
+	entries, err := os.ReadDir(directory)
+	if err != nil {
+		return nil, err
+	}
+	var paths []string
+	for _, entry := range entries {
+		if nodeConfigName.MatchString(entry.Name()) {
+			paths = append(paths, filepath.Join(directory, entry.Name()))
+		}
+	}
+	if len(paths) == 0 {
+		return nil, fmt.Errorf("%s has no node config such as n1.json", directory)
+	}
+	slices.SortStableFunc(paths, func(a, b string) int { return cmp.Compare(len(a), len(b)) })
+	return paths, nil
+}
+
+// BuildJoiningNode returns the config of a node that joins through seeds. It takes the
+// cluster's settings and secrets from a config in directory, with its paths as they are written there.
+func BuildJoiningNode(directory string, self config.Peer, seeds []config.Peer) (*config.Node, error) {
+	paths, err := ListNodeConfigs(directory)
+	if err != nil {
+		return nil, err
+	}
+	node, err := config.ReadNode(paths[0])
+	if err != nil {
+		return nil, err
+	}
+	if node.DataDirectory == node.ID.String() {
+		node.DataDirectory = self.ID.String()
+	}
+	node.ID, node.SigningKey = self.ID, audit.GenerateNodeKey(self.ID)
+	node.ListenAddress, node.DialAddresses = "", nil
+	node.WallOffsetFile, node.DiskFaultFile, node.RowFaultDirectory = "", "", ""
+	node.Cluster.Nodes, node.Cluster.PartitionReplicas, node.Cluster.ControlReplicas = append([]config.Peer{self}, seeds...), nil, nil
+	ConfigureTLS(node, self)
+	if err := node.Validate(); err != nil {
+		return nil, fmt.Errorf("config of %s: %w", self.ID, err)
+	}
+	return node, nil
+}
+
+// SaveJoiningNode writes the node's certificate and config to directory, unless the config exists.
+func SaveJoiningNode(directory string, node *config.Node) (CreatedNode, error) {
+	directory, err := config.MakeAbsolutePath(directory)
+	if err != nil {
+		return CreatedNode{}, err
+	}
+	self, path := node.Cluster.Nodes[0], GetConfigPath(directory, node.ID)
+	if _, err := os.Lstat(path); errors.Is(err, fs.ErrNotExist) {
+		if err := IssueCertificates(directory, node.Cluster.ID, []config.Peer{self}, certificate.DefaultValidity); err != nil {
+			return CreatedNode{}, err
+		}
+		if err := node.Save(path); err != nil {
+			return CreatedNode{}, err
+		}
+	}
+	saved, err := config.LoadNode(path)
+	if err != nil {
+		return CreatedNode{}, err
+	}
+	if existing, _ := saved.Cluster.GetPeer(node.ID); existing.URL != self.URL {
+		return CreatedNode{}, fmt.Errorf("%s has the url %s, expected %s", path, existing.URL, self.URL)
+	}
+	return CreatedNode{ID: node.ID, URL: self.URL, ConfigPath: path, DataDirectory: saved.DataDirectory}, nil
+}
+
+// RetireNodeConfig renames a removed node's config, so that it is neither started nor given a new certificate.
+func RetireNodeConfig(directory string, id group.NodeID) error {
+	path := GetConfigPath(directory, id)
+	if err := os.Rename(path, path+".removed"); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}

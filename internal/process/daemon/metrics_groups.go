@@ -1,0 +1,82 @@
+package daemon
+
+import (
+	"time"
+
+	"github.com/nivara-health/quorate/internal/contract/group"
+	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/protocol/node"
+)
+
+// partitionStatusTimeout keeps a stalled partition from stalling a scrape.
+const partitionStatusTimeout = time.Second
+
+// collectGroups emits each group's metrics on its leader only, so that the cluster has one series for it.
+func (m *metrics) collectGroups(emit emitter) {
+	description := m.Describe()
+	for _, described := range append([]*wire.GroupDescription{description.Control}, description.Partitions...) {
+		if described.LeaderNode == 0 {
+			emit("group_without_leader", "Present while this node knows no leader of the group.", 1, "group", node.FormatGroupID(group.ID(described.Id)))
+		}
+	}
+	reports := m.ListReplicas()
+	responses, requestCount := make(chan *wire.Response, len(reports)), 0
+	for _, report := range reports {
+		name := node.FormatGroupID(report.Group)
+		emit("replica_apply_delay_seconds", "How long the apply loop has been blocked.", report.ApplyDelay.Seconds(), "group", name)
+		if !report.Status.Leading {
+			continue
+		}
+		emit("group_voters", "Machines that hold a vote.", float64(len(report.Status.Voters)), "group", name)
+		emit("group_current_voters", "Voters whose replica is running and current.", float64(len(report.Status.CurrentNodes)), "group", name)
+		if report.Group != group.ControlID {
+			requestCount++
+			operation := &wire.Request_PartitionStatus{PartitionStatus: &wire.PartitionStatusRequest{Local: true}}
+			m.Node.Handle(&wire.Request{Group: uint32(report.Group), Operation: operation}, func(response *wire.Response) { responses <- response })
+		}
+	}
+	timeout := time.After(partitionStatusTimeout)
+	for range requestCount {
+		select {
+		case response := <-responses:
+			if status := response.GetPartitionStatus(); status != nil {
+				collectPartition(emit, status)
+			}
+		case <-timeout:
+			return
+		}
+	}
+}
+
+func collectPartition(emit emitter, status *wire.PartitionStatus) {
+	name := node.FormatGroupID(group.ID(status.Partition))
+	emit("partition_serving", "1 if the leader admits commands.", convertBool(status.Serving), "group", name)
+	emit("partition_halted", "1 if the partition has halted and needs a restore.", convertBool(status.HaltReason != ""), "group", name)
+	emit("partition_audit_leaves", "Size of the audit tree.", float64(status.TreeSize), "group", name)
+	emit("partition_locks", "Entities locked by undecided transactions.", float64(status.LockCount), "group", name)
+	emit("partition_dedup_records", "Command IDs that are remembered.", float64(status.DedupRecordCount), "group", name)
+	sends := status.Sends // Nil before the first send. The alerts need these series from the start.
+	emit("sends_queued", "Sends and timers in the queue.", float64(sends.GetQueuedCount()), "group", name)
+	emit("sends_queued_bytes", "Size of the send queue.", float64(sends.GetQueuedBytes()), "group", name)
+	emit("sends_discarded_total", "Sends that an operator has discarded.",
+		float64(sends.GetDiscardedCount()), "group", name)
+	emit("sends_failed", "Sends that wait for a retry after a failed run.",
+		float64(sends.GetFailedCount()), "group", name)
+	emit("sends_blocked", "Sends that no deployed version can run.", float64(sends.GetBlockedCount()), "group", name)
+	emit("sends_executed_total", "Sent commands that have run.", float64(sends.GetExecutedCount()), "group", name)
+	emit("sends_rejected_total", "Sent commands that their handler has rejected.",
+		float64(sends.GetRejectedCount()), "group", name)
+	for _, outbox := range status.Outboxes {
+		emitOutbox := func(metric, help string, value float64) {
+			emit(metric, help, value, "group", "gateway", name, outbox.Gateway)
+		}
+		emitOutbox("effects_pending", "Intents without a result.", float64(outbox.PendingCount))
+		emitOutbox("effects_needing_review", "Intents that wait for an operator.", float64(outbox.NeedsReviewCount))
+		emitOutbox("effects_failed_callbacks", "Results whose callback has failed.", float64(outbox.CallbackFailedCount))
+		emitOutbox("effects_completed_total", "Intents that the gateway has applied or declined.", float64(outbox.AppliedCount+outbox.DeclinedCount))
+		emitOutbox("effects_paused", "1 if an operator has paused delivery.", convertBool(outbox.Paused))
+		emitOutbox("effects_held", "1 while no call is made because payments have not been matched.", convertBool(outbox.Hold != nil))
+		emitOutbox("effects_lost_payments", "Payments that the history lacks and no operator has acknowledged.",
+			float64(outbox.Matching.GetUnacknowledgedCount()))
+	}
+}

@@ -1,0 +1,45 @@
+package daemon
+
+import (
+	"strconv"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sys/unix"
+
+	"github.com/nivara-health/quorate/internal/library/version"
+	"github.com/nivara-health/quorate/internal/process/server"
+)
+
+// collectHost emits the metrics of the machine and the process, as opposed to those of the replicas.
+func (i *instance) collectHost(emit emitter, host *host, clientServer *server.Server) {
+	build := version.GetBuild()
+	emit("build_info", "The build, and the newest protocol version that it implements.", 1,
+		"version", "newest_protocol_version", build.Version, strconv.Itoa(int(build.ProtocolVersions.Newest)))
+	emit("protocol_version", "The cluster's protocol version.", float64(host.GetProtocolVersion()))
+	emit("archive_lease_held", "0 while no node can read the archive, so that no effect is sent.", convertBool(i.node.HasArchiveLease()))
+
+	var statistics unix.Statfs_t
+	if unix.Statfs(i.config.DataDirectory, &statistics) == nil {
+		emit("disk_free_bytes", "Free space on the data directory's file system.", float64(statistics.Bavail)*float64(statistics.Bsize))
+		emit("disk_size_bytes", "Size of the data directory's file system.", float64(statistics.Blocks)*float64(statistics.Bsize))
+	}
+	if i.certificates != nil {
+		emit("certificate_expiry_timestamp_seconds", "When the node's certificate expires.", float64(i.certificates.GetExpiry().Unix()))
+		emit("certificate_reload_failed", "1 if the certificate files are invalid, and earlier ones are in use.", convertBool(i.certificates.HasReloadFailed()))
+	}
+
+	const refusalHelp = "Requests refused because of their token."
+	unauthenticatedCount, forbiddenCount := clientServer.GetRefusalCounts()
+	emit("token_refusals_total", refusalHelp, float64(unauthenticatedCount), "code", "unauthenticated")
+	emit("token_refusals_total", refusalHelp, float64(forbiddenCount), "code", "forbidden")
+	if paths, err := host.listActionFiles(); err == nil {
+		emit("operator_actions_pending", "Operator actions that this node holds until the cluster records them.", float64(len(paths)))
+	}
+}
+
+// durationBuckets run from 1 ms to the 2 s within which a node answers.
+var durationBuckets = []float64{.001, .002, .004, .007, .01, .015, .025, .05, .1, .25, .5, 1, 2}
+
+func newDurationHistogram(name, help string) prometheus.Histogram {
+	return prometheus.NewHistogram(prometheus.HistogramOpts{Namespace: "quorate", Name: name, Help: help, Buckets: durationBuckets})
+}

@@ -1,0 +1,90 @@
+package daemon
+
+// A node listens at the URL in its config, and its peers dial the one that the control group has registered.
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/nivara-health/quorate/internal/contract/group"
+	"github.com/nivara-health/quorate/internal/library/config"
+	"github.com/nivara-health/quorate/internal/library/delay"
+	"github.com/nivara-health/quorate/internal/process/certificate"
+)
+
+// urlCheckInterval lets a node whose cached topology is outdated fetch the current one before the first check.
+const urlCheckInterval = 3 * time.Second
+
+// watchURLs logs each URL of the config that differs from the registered one. If that is
+// the node's own and the peers do not reach it, it reports a fault. It returns when ctx ends.
+func (i *instance) watchURLs(ctx context.Context) {
+	loggedURLs := map[group.NodeID]string{}
+	for delay.SleepFor(ctx, urlCheckInterval) {
+		for _, registered := range i.node.Describe().Nodes {
+			configured, found := i.config.Cluster.GetPeer(group.NodeID(registered.Id))
+			if !found || configured.URL == registered.Url {
+				continue
+			}
+			err := fmt.Errorf("the config has url %s for %s, but the newest registration that this node knows is %s", configured.URL, configured.ID, registered.Url)
+			if configured.ID == i.config.ID && !i.node.HasTokenLease() && !i.isReachedByPeer() {
+				i.reportFault(fmt.Errorf("%w, and no peer reaches it; correct the config, or run 'quorate cluster set-url %s %s'", err, configured.ID, configured.URL))
+			} else if loggedURLs[configured.ID] != registered.Url {
+				loggedURLs[configured.ID] = registered.Url
+				i.logger.Error("peers dial the registered URL; update the config if it is outdated", "error", err)
+			}
+		}
+	}
+}
+
+func (i *instance) isReachedByPeer() bool {
+	for id, isUp := range i.node.GetLiveness() {
+		if isUp && id != i.config.ID {
+			return true
+		}
+	}
+	return false
+}
+
+// SaveNodeURL writes changed's URL to each config in directory that lists it, and issues its certificate again.
+func SaveNodeURL(directory string, changed config.Peer) error {
+	paths, err := ListNodeConfigs(directory)
+	if err != nil {
+		return err
+	}
+	for _, path := range paths {
+		if err := editNodeURL(path, changed); err != nil {
+			return fmt.Errorf("update %s: %w", path, err)
+		}
+	}
+	return nil
+}
+
+// editNodeURL keeps the config's relative paths, which config.LoadNode would resolve.
+func editNodeURL(path string, changed config.Peer) error {
+	node := &config.Node{}
+	content, err := os.ReadFile(path)
+	if err == nil {
+		err = json.Unmarshal([]byte(strings.TrimPrefix(string(content), "\uFEFF")), node)
+	}
+	index := slices.IndexFunc(node.Cluster.Nodes, func(peer config.Peer) bool { return peer.ID == changed.ID })
+	if err != nil || index < 0 {
+		return err
+	}
+	node.Cluster.Nodes[index].URL = changed.URL
+	if node.ID != changed.ID {
+		return node.Save(path)
+	}
+	defaults := &config.Node{}
+	ConfigureTLS(defaults, changed)
+	node.ListenAddress = defaults.ListenAddress
+	if err := node.Save(path); err != nil || node.TLS != defaults.TLS {
+		return err // Certificates at other paths are those of the operator's own authority.
+	}
+	return IssueCertificates(filepath.Dir(path), node.Cluster.ID, []config.Peer{changed}, certificate.DefaultValidity)
+}

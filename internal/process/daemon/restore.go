@@ -1,0 +1,222 @@
+package daemon
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/nivara-health/quorate/internal/contract/loop/systemloop"
+	"github.com/nivara-health/quorate/internal/library/audit"
+	"github.com/nivara-health/quorate/internal/library/config"
+	"github.com/nivara-health/quorate/internal/process/backup"
+	"github.com/nivara-health/quorate/internal/process/blobstore"
+	"github.com/nivara-health/quorate/internal/process/ledger"
+	"github.com/nivara-health/quorate/internal/process/sandbox"
+	"github.com/nivara-health/quorate/internal/protocol/storage"
+	"github.com/nivara-health/quorate/internal/protocol/storage/osdisk"
+)
+
+// maxInstallConcurrency bounds the stores that are written at a time, since each has its own caches.
+const maxInstallConcurrency = 5
+
+// RestoreOptions is the argument of RestoreCluster.
+type RestoreOptions struct {
+	// Cut selects the history. RestoreCluster sets all but its Store, Manifest, Until and KeepTokens.
+	Cut backup.CutOptions
+	// Cluster describes the new nodes. Its Directory must not exist.
+	// The partitions and the dedup retention are those of the backup.
+	Cluster ClusterOptions
+	// Archive is the old cluster's, which the new nodes continue. With RollForward it also extends the backup.
+	Archive     config.BlobStore
+	RollForward bool
+	// NewArchive permits an Archive that lacks the history before the backup.
+	NewArchive bool
+	// PredecessorURLs are those of the old nodes. If it is empty, they are taken from the backup and the archive.
+	PredecessorURLs []string
+	// DryRun ends once the cut is verified. It creates no cluster, and contacts none.
+	DryRun bool
+}
+
+// RestoreCluster writes the files and the data directories of a new cluster that
+// continues a backup. It creates Cluster.Directory only once the whole backup has
+// been verified and rolled forward, in a temporary directory beside it.
+// After a dry run the CreatedCluster is nil.
+func RestoreCluster(ctx context.Context, options RestoreOptions) (*CreatedCluster, *backup.Report, error) {
+	original := options.Cut.Manifest.Cluster
+	options.Cluster.Original = original
+	options.Cluster.PartitionCount, options.Cluster.DedupRetention = original.Placement.PartitionCount, time.Duration(original.DedupRetention)
+	options.Cluster.ReplaceAfter = time.Duration(original.ReplaceAfter)
+	if err := checkAuditAuthority(options.Cluster.AuditAuthorityKey, original); err != nil {
+		return nil, nil, err
+	}
+	directory, err := config.MakeAbsolutePath(options.Cluster.Directory)
+	if err != nil {
+		return nil, nil, err
+	}
+	archiveStore, err := blobstore.Open(ctx, options.Archive)
+	if err != nil {
+		return nil, nil, fmt.Errorf("open the archive: %w", err)
+	}
+	defer archiveStore.Close()
+	if !options.DryRun {
+		if _, err := os.Lstat(directory); !errors.Is(err, fs.ErrNotExist) {
+			return nil, nil, errors.Join(fmt.Errorf("%s exists or is not accessible, expected a new directory", directory), err)
+		}
+		if _, err := buildCluster(&options.Cluster); err != nil {
+			return nil, nil, err
+		}
+	}
+	archive := ledger.NewArchive(archiveStore)
+	if options.RollForward {
+		if err := archive.CheckBegun(ctx, original.Placement.PartitionCount); err != nil {
+			return nil, nil, fmt.Errorf("%w: %w", backup.ErrArchive, err)
+		}
+	}
+	if len(options.PredecessorURLs) == 0 {
+		options.PredecessorURLs = listPredecessorURLs(ctx, archive, &options)
+	}
+	if !options.DryRun && !options.NewArchive {
+		if err := checkArchiveIsCurrent(ctx, archive, &options); err != nil {
+			return nil, nil, err
+		}
+	}
+	options.Cut.Archive, options.Cut.NoRollForward, options.Cut.NewArchive = archive, !options.RollForward, options.NewArchive
+	scratchDirectory, err := os.MkdirTemp(filepath.Dir(directory), ".quorate-restore-")
+	if err != nil {
+		return nil, nil, fmt.Errorf("create the scratch directory: %w", err)
+	}
+	defer os.RemoveAll(scratchDirectory)
+	loader := sandbox.NewLoader(sandbox.Options{CacheDirectory: filepath.Join(scratchDirectory, "cache"), Logger: slog.Default()})
+	defer loader.Close()
+
+	var (
+		created *CreatedCluster
+		cut     *backup.Cut
+	)
+	err = useOfflineStore(scratchDirectory, func(scratch *storage.Store) (err error) {
+		options.Cut.Scratch, options.Cut.Loader, options.Cut.Concurrency = scratch, loader, runtime.GOMAXPROCS(0)
+		if cut, err = backup.BuildCut(ctx, options.Cut); err != nil || options.DryRun {
+			return err
+		}
+		if err := continueArchive(ctx, archive, options, cut); err != nil {
+			return err
+		}
+		lastRestoreTime, err := archive.ReadLastRestoreTime(ctx, original.ID)
+		if err != nil {
+			return fmt.Errorf("read the earlier restores: %w", err)
+		}
+		options.Cluster.restoreTime = time.UnixMicro(max(time.Now().UnixMicro(), lastRestoreTime+1))
+		if err := addLostScopes(ctx, archive, &options.Cluster, cut); err != nil {
+			return err
+		}
+		if err := os.Mkdir(directory, 0o700); err != nil {
+			return err
+		}
+		if created, err = installCluster(ctx, options, cut); err != nil {
+			return errors.Join(err, os.RemoveAll(directory))
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	return created, cut.Report, nil
+}
+
+// checkAuditAuthority accepts an empty key, which selects a new authority.
+func checkAuditAuthority(authorityKey string, original *config.Cluster) error {
+	if authorityKey == "" {
+		return nil
+	}
+	authority, err := audit.NewSigner(authorityKey)
+	if err != nil {
+		return fmt.Errorf("audit authority key: %w", err)
+	}
+	if len(original.AuditMemberships) == 0 || !authority.HasCertified(original.AuditMemberships[0]) {
+		return fmt.Errorf("the audit authority key is not that of cluster %s", original.ID)
+	}
+	return nil
+}
+
+func installCluster(ctx context.Context, options RestoreOptions, cut *backup.Cut) (*CreatedCluster, error) {
+	archiveKeys, err := os.ReadFile(options.Archive.KeyFile)
+	if err == nil {
+		err = config.WriteFileAtomically(filepath.Join(options.Cluster.Directory, defaultArchiveKeysName), archiveKeys)
+	}
+	if options.Cluster.Archive.URL = options.Archive.URL; err == nil && !options.Archive.IsS3() {
+		options.Cluster.Archive.URL, err = config.MakeAbsolutePath(options.Archive.URL)
+	}
+	if err != nil {
+		return nil, err
+	}
+	// The first release refuses a config with this field.
+	options.Cluster.Gateways = slices.Clone(options.Cluster.Gateways)
+	for index := range options.Cluster.Gateways {
+		options.Cluster.Gateways[index].FirstProtocolScope = 0
+	}
+	created, err := CreateCluster(options.Cluster)
+	if err != nil {
+		return nil, err
+	}
+	tasks, ctx := errgroup.WithContext(ctx)
+	tasks.SetLimit(maxInstallConcurrency)
+	for _, node := range created.Nodes {
+		tasks.Go(func() error {
+			if err := installNode(ctx, node.ConfigPath, cut, &options); err != nil {
+				return fmt.Errorf("write the data directory of %s: %w", node.ID, err)
+			}
+			return nil
+		})
+	}
+	return created, tasks.Wait()
+}
+
+// installNode writes the identity last. Without it, a node sets the data aside.
+func installNode(ctx context.Context, configPath string, cut *backup.Cut, options *RestoreOptions) error {
+	node, err := config.LoadNode(configPath)
+	if err != nil {
+		return err
+	}
+	if _, err := writeFirstScopes(configPath, node, options.Cluster.Original.Gateways); err != nil {
+		return err
+	}
+	err = useOfflineStore(node.DataDirectory, func(store *storage.Store) error {
+		store.SetNodeValue(placementValueName, []byte(node.Cluster.Placement.ComputeDigest()), nil)
+		return cut.Install(ctx, store, node.Cluster.ListHostedGroups(node.ID))
+	})
+	if err == nil {
+		restored := restoredFile{cut.Restore, options.PredecessorURLs}
+		restored.NodeURLs = listNodeURLs(&node.Cluster)
+		err = config.WriteJSONFile(getRestoredFilePath(node), restored)
+	}
+	if err != nil {
+		return err
+	}
+	return writeIdentity(node)
+}
+
+// useOfflineStore opens the store in dataDirectory for action, and then makes it durable.
+func useOfflineStore(dataDirectory string, action func(*storage.Store) error) error {
+	disk, err := osdisk.Open(dataDirectory, osdisk.Options{Logger: slog.Default()})
+	if err != nil {
+		return err
+	}
+	defer disk.Close()
+	loops := systemloop.New()
+	defer loops.Stop()
+	store, err := storage.Open(storage.Options{Disk: disk, Runtime: loops, Logger: slog.Default()})
+	if err != nil {
+		return err
+	}
+	err = action(store)
+	return errors.Join(err, store.Close(), store.Err())
+}

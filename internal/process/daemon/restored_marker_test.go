@@ -1,0 +1,146 @@
+package daemon
+
+import (
+	"errors"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nivara-health/quorate/internal/library/config"
+	"github.com/nivara-health/quorate/internal/process/blobstore"
+	"github.com/nivara-health/quorate/internal/process/blobstore/blobtest"
+	"github.com/nivara-health/quorate/internal/process/ledger"
+	"github.com/nivara-health/quorate/internal/verify/knownbug"
+)
+
+// restoreMarkerOnEmptyDisk returns the stopped only node of a cluster whose archive has a history.
+func restoreMarkerOnEmptyDisk(t *testing.T) *testNode {
+	node := createNodes(t, 1, nil)[0]
+	markerPath := getBootstrapMarkerPath(node.ConfigPath)
+	marker, err := os.ReadFile(markerPath)
+	require.NoError(t, err)
+	startNodes(node)
+	nodeConfig, err := config.LoadNode(node.ConfigPath)
+	require.NoError(t, err)
+	store, err := blobstore.Open(t.Context(), nodeConfig.Archive.BlobStore)
+	require.NoError(t, err)
+	defer store.Close()
+	require.Eventually(t, func() bool {
+		_, err := ledger.NewArchive(store).ReadLineage(t.Context(), 0, 0)
+		return err == nil
+	}, testTimeout, pollInterval)
+	node.stop()
+	require.NoError(t, os.RemoveAll(node.DataDirectory))
+	require.NoError(t, os.WriteFile(markerPath, marker, 0o600))
+	return node
+}
+
+func (n *testNode) becomesReady(timeout time.Duration) bool {
+	for deadline := time.Now().Add(timeout); time.Now().Before(deadline); time.Sleep(pollInterval) {
+		if statusCode, _ := n.sendRequest(http.MethodGet, "/readyz", ""); statusCode == http.StatusOK {
+			return true
+		}
+	}
+	return false
+}
+
+func TestRestoredBootstrapMarkerFoundsNoGroup(t *testing.T) {
+	node := restoreMarkerOnEmptyDisk(t)
+	node.start()
+	require.False(t, node.becomesReady(3*time.Second))
+	node.waitForMetric("quorate_ready 0")
+	require.NoFileExists(t, getBootstrapMarkerPath(node.ConfigPath))
+}
+
+func TestRestoredBootstrapMarkerWaitsForAnUnreachableArchive(t *testing.T) {
+	node := restoreMarkerOnEmptyDisk(t)
+	path := filepath.Join(filepath.Dir(node.ConfigPath), defaultArchiveName)
+	require.NoError(t, errors.Join(os.Rename(path, path+".hidden"), os.WriteFile(path, nil, 0o600)))
+	node.start()
+	require.False(t, node.becomesReady(3*time.Second))
+	node.stop()
+	require.NoError(t, errors.Join(os.Remove(path), os.Rename(path+".hidden", path)))
+	node.start()
+	node.waitForMetric("quorate_ready 0")
+	require.False(t, node.becomesReady(time.Second))
+}
+
+func TestKnownBugRestoredBootstrapMarkerFoundsGroupsWithoutTheArchive(t *testing.T) {
+	node := restoreMarkerOnEmptyDisk(t)
+	require.NoError(t, os.RemoveAll(filepath.Join(filepath.Dir(node.ConfigPath), defaultArchiveName)))
+	node.start()
+	knownbug.ExpectFailure(t, "restored_bootstrap_markers", func() error {
+		if node.becomesReady(testTimeout) {
+			return errors.New("the node is ready with empty groups")
+		}
+		return nil
+	})
+}
+
+func TestRestoredBootstrapMarkersOnSeparateMountPointsFoundNoGroup(t *testing.T) {
+	location, mountPaths := blobtest.NewDirectory(t), []string{}
+	require.NoError(t, os.MkdirAll(location.URL, 0o700))
+	nodes := createNodes(t, 3, func(node *config.Node) {
+		node.Archive.URL, node.Archive.KeyFile = filepath.Join(t.TempDir(), "mount"), location.KeyFile
+		mountPaths = append(mountPaths, node.Archive.URL)
+		require.NoError(t, os.Symlink(location.URL, node.Archive.URL))
+	})
+	marker, err := os.ReadFile(getBootstrapMarkerPath(nodes[0].ConfigPath))
+	require.NoError(t, err)
+	startNodes(nodes...)
+	archive := ledger.NewArchive(blobtest.Open(t, location))
+	for _, node := range nodes {
+		nodeConfig, err := config.LoadNode(node.ConfigPath)
+		require.NoError(t, err)
+		require.Eventually(t, func() bool {
+			hasFounded, _ := archive.HasFounded(t.Context(), &nodeConfig.Cluster, node.ID)
+			return hasFounded
+		}, testTimeout, pollInterval)
+	}
+	for index, node := range nodes {
+		node.stop()
+		require.NoError(t, errors.Join(os.RemoveAll(node.DataDirectory), os.Remove(mountPaths[index]),
+			os.WriteFile(getBootstrapMarkerPath(node.ConfigPath), marker, 0o600)))
+	}
+	for _, node := range nodes {
+		node.start()
+	}
+	require.False(t, nodes[0].becomesReady(4*time.Second))
+	for index, node := range nodes {
+		require.Eventually(t, func() bool {
+			statusCode, body := node.sendRequest(http.MethodGet, "/readyz", "")
+			return statusCode == http.StatusServiceUnavailable && strings.Contains(body, "first start")
+		}, testTimeout, pollInterval)
+		node.requireStatus(http.StatusOK, http.MethodGet, "/healthz", "")
+		node.waitForMetric("quorate_ready 0")
+		node.requireStatus(http.StatusServiceUnavailable, http.MethodGet, "/metrics", "")
+		// The node may create the directory again between the two calls.
+		require.Eventually(t, func() bool {
+			return errors.Join(os.RemoveAll(mountPaths[index]), os.Symlink(location.URL, mountPaths[index])) == nil
+		}, testTimeout, time.Millisecond)
+		node.waitForMetric(`quorate_replica_leading{group="0"} 0`)
+		require.NoFileExists(t, getBootstrapMarkerPath(node.ConfigPath))
+	}
+	require.False(t, nodes[0].becomesReady(2*time.Second))
+}
+
+func TestFounderWithoutItsMountFollowsItsPeersOverTLS(t *testing.T) {
+	nodes := createNodesWithScheme(t, "https", 3, func(node *config.Node) {
+		if node.ID == 1 {
+			node.Archive.URL = t.TempDir()
+		}
+	})
+	// A tool may start the next node only once the first one answers.
+	nodes[0].start()
+	require.Eventually(t, func() bool {
+		statusCode, _ := nodes[0].sendRequest(http.MethodGet, "/healthz", "")
+		return statusCode == http.StatusOK
+	}, testTimeout, pollInterval)
+	startNodes(nodes[1:]...)
+	nodes[0].waitForMetric("quorate_ready 1")
+}

@@ -1,0 +1,69 @@
+package daemon
+
+// Only a majority of a membership's keys can certify its successor. A node therefore keeps the keys that its config
+// had before, so that no order or speed of rotation loses that majority. They are stored under a key
+// that is derived from cluster_secret: a copy of the data directory alone signs nothing.
+
+import (
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/hkdf"
+	"crypto/sha256"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/nivara-health/quorate/internal/library/audit"
+)
+
+const (
+	signingKeysValueName = "signing-keys/1"
+	// maxSigningKeyCount includes the current key.
+	maxSigningKeyCount  = 8
+	signingKeySeparator = "\x00"
+)
+
+// loadSigner returns the config's key with the previous ones, and stores it for later starts.
+func (i *instance) loadSigner() (*audit.Signer, error) {
+	stored, err := i.store.GetNodeValue(signingKeysValueName)
+	if err != nil {
+		return nil, fmt.Errorf("read the previous keys: %w", err)
+	}
+	signer, updated, err := addSigningKey(stored, i.config.SigningKey, i.config.ClusterSecret)
+	if err == nil {
+		i.store.SetNodeValue(signingKeysValueName, updated, nil)
+	}
+	return signer, err
+}
+
+// addSigningKey puts privateKey first in the encrypted list stored. It drops a list of another clusterSecret.
+func addSigningKey(stored []byte, privateKey string, clusterSecret []byte) (signer *audit.Signer, updated []byte, err error) {
+	if signer, err = audit.NewSigner(privateKey); err != nil {
+		return nil, nil, err
+	}
+	sealer, err := newSigningKeyCipher(clusterSecret)
+	if err != nil {
+		return nil, nil, err
+	}
+	plaintext, _ := sealer.Open(nil, nil, stored, nil)
+	privateKeys := []string{privateKey}
+	var previous []*audit.Signer
+	for storedKey := range strings.SplitSeq(string(plaintext), signingKeySeparator) {
+		if parsed, err := audit.NewSigner(storedKey); err == nil && !slices.Contains(privateKeys, storedKey) && len(privateKeys) < maxSigningKeyCount {
+			privateKeys, previous = append(privateKeys, storedKey), append(previous, parsed)
+		}
+	}
+	return signer.WithPreviousKeys(previous...), sealer.Seal(nil, nil, []byte(strings.Join(privateKeys, signingKeySeparator)), nil), nil
+}
+
+func newSigningKeyCipher(clusterSecret []byte) (cipher.AEAD, error) {
+	key, err := hkdf.Key(sha256.New, clusterSecret, nil, signingKeysValueName, sha256.Size)
+	if err != nil {
+		return nil, err
+	}
+	block, err := aes.NewCipher(key)
+	if err != nil {
+		return nil, err
+	}
+	return cipher.NewGCMWithRandomNonce(block)
+}

@@ -1,0 +1,101 @@
+package daemon
+
+import (
+	"context"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nivara-health/quorate/internal/library/config"
+	"github.com/nivara-health/quorate/internal/process/blobstore"
+	"github.com/nivara-health/quorate/internal/process/blobstore/blobtest"
+	"github.com/nivara-health/quorate/internal/process/ledger"
+)
+
+// stallingBackend leaves its first listing unanswered, and then lists a restore.
+type stallingBackend struct {
+	blobstore.Backend
+	hasStalled atomic.Bool
+}
+
+func (b *stallingBackend) Pin(context.Context) (blobstore.Backend, error) { return b, nil }
+
+func (b *stallingBackend) Close() error { return nil }
+
+func (b *stallingBackend) List(ctx context.Context, prefix string, _ bool) ([]string, error) {
+	if !b.hasStalled.Swap(true) {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
+	return []string{prefix + "1"}, nil
+}
+
+func newTestWatch(archive *ledger.Archive, node *config.Node, configPath string) *successorWatch {
+	start := time.Now()
+	return &successorWatch{
+		archive: archive, node: node, configPath: configPath, logger: slog.Default(),
+		getUptime: func() time.Duration { return time.Since(start) },
+	}
+}
+
+func TestOnlyTheArchiveOrAnOperatorRenewsTheLease(t *testing.T) {
+	configPath := createNodes(t, 1, nil)[0].ConfigPath
+	node, err := config.LoadNode(configPath)
+	require.NoError(t, err)
+	require.NoError(t, os.MkdirAll(node.Archive.URL, 0o700))
+	synctest.Test(t, func(t *testing.T) {
+		archive := ledger.NewArchive(blobtest.Open(t, node.Archive.BlobStore))
+		watch := newTestWatch(archive, node, configPath)
+		requireLease := func(expected time.Duration) {
+			t.Helper()
+			require.NoError(t, watch.check(t.Context()))
+			require.Equal(t, expected, max(watch.leaseExpiry.getUptime()-watch.getUptime(), 0))
+			time.Sleep(time.Minute)
+		}
+		requireLease(0) // The mount point is empty.
+		node.Archive.AssumeCurrentUntil = time.Now().Add(time.Minute + time.Second)
+		require.NoError(t, node.Save(configPath))
+		requireLease(config.ArchiveLeaseDuration)
+		requireLease(time.Second)
+		requireLease(0)
+		require.NoError(t, archive.Initialize(t.Context(), &node.Cluster))
+		requireLease(config.ArchiveLeaseDuration)
+	})
+}
+
+func TestStalledCheckDoesNotDelayTheStop(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		archive := ledger.NewArchive(blobstore.NewWithBackend(&stallingBackend{}, nil))
+		node := &config.Node{Cluster: config.Cluster{ID: "original"}}
+		watch := newTestWatch(archive, node, filepath.Join(t.TempDir(), "n1.json"))
+		watch.leaseExpiry.advanceTo(time.Hour)
+		ctx, cancel := context.WithTimeout(t.Context(), config.PredecessorStopTime)
+		defer cancel()
+		var fault error
+		watch.poll(ctx, func(err error) { fault = err })
+		require.ErrorIs(t, fault, ErrSuperseded)
+	})
+}
+
+func TestResumedNodeAwaitsACheckButNoSilentArchive(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		archive := ledger.NewArchive(blobstore.NewWithBackend(&stallingBackend{}, nil))
+		watch := newTestWatch(archive, &config.Node{Cluster: config.Cluster{ID: "original"}}, filepath.Join(t.TempDir(), "n1.json"))
+		time.Sleep(config.PredecessorStopTime)
+		go func() { _ = watch.check(t.Context()) }()
+		time.Sleep(successorCheckTimeout - time.Millisecond)
+		require.True(t, watch.isAwaitingCheck())
+		time.Sleep(2 * time.Millisecond)
+		require.False(t, watch.isAwaitingCheck())
+
+		time.Sleep(config.PredecessorStopTime)
+		require.ErrorIs(t, watch.check(t.Context()), ErrSuperseded)
+		require.True(t, watch.isAwaitingCheck())
+	})
+}

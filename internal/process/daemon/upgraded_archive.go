@@ -1,0 +1,66 @@
+package daemon
+
+// The first release creates its archive with the first segment, so a cluster that is upgraded earlier has none.
+// Its location looks like a lost mount. Only the partitions' logs tell the two apart.
+
+import (
+	"context"
+
+	"github.com/nivara-health/quorate/internal/contract/group"
+	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/library/delay"
+	"github.com/nivara-health/quorate/internal/library/version"
+)
+
+// initializeUpgradedArchive votes for the node's location while no partition has archived anything.
+// It returns once the location is the archive, a partition has archived, or ctx ends.
+func (i *instance) initializeUpgradedArchive(ctx context.Context, execute executeFunc) {
+	cluster := &i.config.Cluster
+	if cluster.ProtocolVersion > version.First || cluster.IsRestored {
+		return
+	}
+	for i.ledgerArchive.CheckOwner(ctx, cluster) != nil {
+		hasArchived, isKnown := checkArchived(ctx, execute, cluster.Placement.PartitionCount)
+		if hasArchived {
+			return
+		}
+		if isKnown {
+			var voterIDs []group.NodeID
+			for _, member := range i.node.Describe().Nodes {
+				voterIDs = append(voterIDs, group.NodeID(member.Id))
+			}
+			// A leader logs the failure of its first segment.
+			if isInitialized, _ := i.ledgerArchive.VoteAfterUpgrade(ctx, cluster, i.config.ID, voterIDs); isInitialized {
+				return
+			}
+		}
+		if !delay.SleepFor(ctx, archiveRetryInterval) {
+			return
+		}
+	}
+}
+
+// executeFunc is host.execute.
+type executeFunc func(context.Context, *wire.Request) (*wire.Response, error)
+
+// checkArchived reports whether any partition has archived an entry. It asks the leaders, since a local replica
+// may be empty or old. isKnown is false if a leader does not serve, or runs a release that does not report this.
+func checkArchived(ctx context.Context, execute executeFunc, partitionCount int) (hasArchived, isKnown bool) {
+	for partition := range uint32(partitionCount) {
+		if status := fetchPartitionStatus(ctx, execute, partition, &wire.PartitionStatusRequest{}); status.GetArchivedIndex() > 0 {
+			return true, true
+		} else if !status.GetServing() || !status.ReportsArchivedIndex {
+			return false, false
+		}
+	}
+	return false, true
+}
+
+// fetchPartitionStatus returns nil if the partition does not answer.
+func fetchPartitionStatus(
+	ctx context.Context, execute executeFunc, partition uint32, request *wire.PartitionStatusRequest,
+) *wire.PartitionStatus {
+	operation := &wire.Request_PartitionStatus{PartitionStatus: request}
+	response, _ := execute(ctx, &wire.Request{Group: partition, Operation: operation})
+	return response.GetPartitionStatus()
+}

@@ -1,0 +1,160 @@
+package ledger
+
+// This file finds the archived entries that a running cluster has lost in its cold starts, or by its restore.
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/nivara-health/quorate/internal/contract/group"
+	"github.com/nivara-health/quorate/internal/core"
+	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/library/config"
+)
+
+// maxDiscardedTimeLead bounds how far a stamp that a restore has discarded may be ahead of every clock, and still count.
+// It is also the longest wait of a cluster that was restored to leave a future log time.
+const maxDiscardedTimeLead = 5 * time.Minute
+
+// discardedEpoch has archived entries without which successor began.
+type discardedEpoch struct {
+	id        uint64
+	successor *corepb.Epoch
+}
+
+// listDiscardedEpochs returns the epochs of cluster with archived entries that the history of epochs lacks,
+// and the IDs of such epochs of its predecessors.
+func (a *Archive) listDiscardedEpochs(
+	ctx context.Context, partition group.ID, epochs []*corepb.Epoch, cluster *config.Cluster,
+) (discarded []discardedEpoch, predecessorEpochIDs []uint64, _ error) {
+	var lineages []*Lineage
+	err := a.usePinned(ctx, func(pinned *Archive) (err error) {
+		if lineages, err = pinned.readAllLineages(ctx, partition); err != nil {
+			return err
+		}
+		return pinned.CheckOwner(ctx, cluster)
+	})
+	_, restoreTime := config.SplitClusterID(cluster.ID)
+	for _, lineage := range lineages {
+		if lineage.RestoreTime > restoreTime || !lineage.isDiscardedBy(epochs) {
+			continue
+		}
+		if lineage.RestoreTime < restoreTime {
+			predecessorEpochIDs = append(predecessorEpochIDs, lineage.GetEpochID())
+			continue
+		}
+		// A lost epoch can have a greater ID than any that followed it.
+		index := slices.IndexFunc(epochs, func(epoch *corepb.Epoch) bool { return epoch.Id > lineage.GetEpochID() })
+		if index < 0 {
+			index = len(epochs) - 1
+		}
+		discarded = append(discarded, discardedEpoch{lineage.GetEpochID(), epochs[index]})
+	}
+	return discarded, predecessorEpochIDs, err
+}
+
+// FindDiscardingEpoch returns the last of epochs that began without entries that cluster has archived, or 0.
+func (a *Archive) FindDiscardingEpoch(
+	ctx context.Context, partition group.ID, epochs []*corepb.Epoch, cluster *config.Cluster,
+) (discardingID uint64, _ error) {
+	discarded, _, err := a.listDiscardedEpochs(ctx, partition, epochs, cluster)
+	for _, epoch := range discarded {
+		discardingID = max(discardingID, epoch.successor.Id)
+	}
+	return discardingID, err
+}
+
+// FindLostTime returns the latest stamp of a lost entry that is after the time of the cold start that lost it, or 0.
+// Such a stamp proves that the clocks of one of the two were wrong.
+func (a *Archive) FindLostTime(
+	ctx context.Context, partition group.ID, epochs []*corepb.Epoch, cluster *config.Cluster,
+) (lostUnixNanos int64, _ error) {
+	discarded, predecessorEpochIDs, err := a.listDiscardedEpochs(ctx, partition, epochs, cluster)
+	if err != nil {
+		return 0, err
+	}
+	for _, epoch := range discarded {
+		unixNanos, err := a.readLastStamp(ctx, getEpochPrefix(partition, epoch.id))
+		if err != nil {
+			return lostUnixNanos, err
+		}
+		if unixNanos > epoch.successor.UnixNanos+core.MaxClockSkewNanos {
+			lostUnixNanos = max(lostUnixNanos, unixNanos)
+		}
+	}
+	if len(predecessorEpochIDs) == 0 {
+		return lostUnixNanos, nil
+	}
+	unixNanos, err := a.findDiscardedTime(ctx, partition, predecessorEpochIDs, epochs[len(epochs)-1].UnixNanos, cluster.ID)
+	return max(lostUnixNanos, unixNanos), err
+}
+
+// findDiscardedTime is FindLostTime for the epochs of a cluster's predecessors. A restore is the way out of a future log
+// time, so a stamp counts only if the clock of the cold start, or that of the restore command, makes it plausible.
+func (a *Archive) findDiscardedTime(
+	ctx context.Context, partition group.ID, epochIDs []uint64, coldStartUnixNanos int64, clusterID string,
+) (discardedUnixNanos int64, _ error) {
+	restoreUnixNanos, err := a.readRestoreClock(ctx, clusterID)
+	maxUnixNanos := max(coldStartUnixNanos, restoreUnixNanos) + int64(maxDiscardedTimeLead)
+	for _, epochID := range slices.Backward(epochIDs) {
+		unixNanos, readErr := a.readLastStamp(ctx, getEpochPrefix(partition, epochID))
+		if unixNanos > coldStartUnixNanos+core.MaxClockSkewNanos && unixNanos <= maxUnixNanos {
+			discardedUnixNanos = max(discardedUnixNanos, unixNanos)
+		}
+		err = cmp.Or(err, readErr)
+	}
+	return discardedUnixNanos, err
+}
+
+// readRestoreClock returns the time at which clusterID was restored, or 0 if its
+// restore time is no reading of a clock, because it had to follow a later one.
+func (a *Archive) readRestoreClock(ctx context.Context, clusterID string) (unixNanos int64, _ error) {
+	originalID, restoreTime := config.SplitClusterID(clusterID)
+	restoreTimes, err := a.listRestoreTimes(ctx, originalID+"-")
+	if err != nil || slices.Contains(restoreTimes, restoreTime-1) {
+		return 0, err
+	}
+	return time.UnixMicro(restoreTime).UnixNano(), nil
+}
+
+// readLastStamp returns the latest stamp in an epoch's last segment, or 0 if it has no segment.
+func (a *Archive) readLastStamp(ctx context.Context, epochPrefix string) (unixNanos int64, _ error) {
+	extent, err := a.findLastSegment(ctx, epochPrefix)
+	if err != nil || extent.lastIndex == 0 {
+		return 0, err
+	}
+	segment, err := openSegment(ctx, a.store.LoadObject, epochPrefix, extent)
+	if err != nil {
+		return 0, err
+	}
+	entries, err := segment.readEntries(ctx)
+	for _, entry := range entries {
+		decoded := &corepb.Entry{}
+		if err := decoded.UnmarshalVTUnsafe(entry.Data); err != nil {
+			return 0, err
+		}
+		unixNanos = max(unixNanos, decoded.UnixNanos)
+	}
+	return unixNanos, err
+}
+
+// findLastSegment returns the zero segmentRange if the epoch has no segment.
+func (a *Archive) findLastSegment(ctx context.Context, epochPrefix string) (segmentRange, error) {
+	directories, err := a.store.ListDirectories(ctx, epochPrefix)
+	if err != nil {
+		return segmentRange{}, err
+	}
+	for _, directory := range slices.Backward(slices.DeleteFunc(directories, func(name string) bool { return !IsArchiveName(name) })) {
+		segments, err := a.listSegments(ctx, epochPrefix, directory)
+		if err != nil {
+			return segmentRange{}, err
+		}
+		if len(segments) > 0 {
+			// Segments can overlap, so the last name need not reach furthest.
+			return slices.MaxFunc(segments, func(a, b segmentRange) int { return cmp.Compare(a.lastIndex, b.lastIndex) }), nil
+		}
+	}
+	return segmentRange{}, nil
+}

@@ -1,0 +1,200 @@
+package ledger
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/transparency-dev/merkle/compact"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/nivara-health/quorate/internal/contract/group"
+	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/library/audit"
+)
+
+const (
+	// maxSearchedDirectories bounds the search for the segment of a leaf. One entry would need 256,000 leaves to exceed it.
+	maxSearchedDirectories = 64
+	maxParallelReadCount   = 8
+)
+
+type segmentLocation struct {
+	epochPrefix string
+	segmentRange
+}
+
+// treeFetcher performs one FetchTree.
+type treeFetcher struct {
+	segmentFinder
+	partition group.ID
+	epochs    []*corepb.Epoch
+	// mutex guards archived while segments are read.
+	mutex    sync.Mutex
+	archived *audit.Archived
+}
+
+// FetchTree reads the leaves and nodes that archived marks as missing, from the history that epochs describes.
+func (a *Archive) FetchTree(ctx context.Context, partition group.ID, epochs []*corepb.Epoch, archived *audit.Archived) error {
+	var missing []compact.NodeID
+	for id, hash := range archived.Nodes {
+		if hash == nil {
+			missing = append(missing, id)
+		}
+	}
+	for index, leaf := range archived.Leaves {
+		if leaf == nil {
+			missing = append(missing, compact.NewNodeID(0, index))
+		}
+	}
+	f := &treeFetcher{partition: partition, epochs: epochs, archived: archived}
+	f.segmentFinder = segmentFinder{a, map[string][]segmentRange{}}
+	idsBySegment := map[segmentLocation][]compact.NodeID{}
+	for _, id := range missing {
+		location, err := f.findSegment(ctx, getLastLeafIndex(id))
+		if _, needsLeaf := archived.Leaves[id.Index]; errors.Is(err, ErrGap) && (id.Level > 0 || !needsLeaf) {
+			location, err = f.findSegmentWithFrontier(ctx, id, err)
+		}
+		if err != nil {
+			return err
+		}
+		idsBySegment[location] = append(idsBySegment[location], id)
+	}
+	var readers errgroup.Group
+	readers.SetLimit(maxParallelReadCount)
+	for location, ids := range idsBySegment {
+		readers.Go(func() error { return f.readNodes(ctx, location, ids) })
+	}
+	return readers.Wait()
+}
+
+func getLastLeafIndex(id compact.NodeID) uint64 {
+	_, end := id.Coverage()
+	return end - 1
+}
+
+func (f *treeFetcher) findSegment(ctx context.Context, leafIndex uint64) (segmentLocation, error) {
+	epoch := f.epochs[0]
+	for _, candidate := range f.epochs {
+		if candidate.ArchivedTreeSize <= leafIndex {
+			epoch = candidate
+		}
+	}
+	return f.searchSegments(ctx, getEpochPrefix(f.partition, epoch.Id), leafIndex, func(r segmentRange) bool {
+		return r.beginLeaf <= leafIndex && leafIndex < r.endLeaf
+	})
+}
+
+// findSegmentWithFrontier returns the first segment after the gap in which id ends, if its frontier has id, or else
+// gapErr. That frontier has every node in the gap that the proof of a later leaf needs.
+func (f *treeFetcher) findSegmentWithFrontier(ctx context.Context, id compact.NodeID, gapErr error) (segmentLocation, error) {
+	leafIndex := getLastLeafIndex(id)
+	for index, epoch := range f.epochs {
+		epochPrefix := getEpochPrefix(f.partition, epoch.Id)
+		for extent, err := range f.archive.scanSegments(ctx, epochPrefix, leafIndex) {
+			if err != nil {
+				return segmentLocation{}, err
+			}
+			// What an epoch has archived beyond its successor's ArchivedTreeSize may have been discarded.
+			if index+1 < len(f.epochs) && extent.beginLeaf > f.epochs[index+1].ArchivedTreeSize {
+				break
+			}
+			if slices.Contains(compact.RangeNodes(0, extent.beginLeaf, nil), id) {
+				return segmentLocation{epochPrefix, extent}, nil
+			} else if extent.beginLeaf > leafIndex {
+				return segmentLocation{}, gapErr
+			}
+		}
+	}
+	return segmentLocation{}, gapErr
+}
+
+// segmentFinder lists each directory at most once.
+type segmentFinder struct {
+	archive  *Archive
+	listings map[string][]segmentRange
+}
+
+// searchSegments returns a matching segment from the directory of leafIndex or an earlier one.
+func (f segmentFinder) searchSegments(
+	ctx context.Context, epochPrefix string, leafIndex uint64, isMatch func(segmentRange) bool,
+) (segmentLocation, error) {
+	for distance := range min(leafIndex>>directoryLevel+1, maxSearchedDirectories) {
+		directory := getDirectory(epochPrefix, leafIndex-distance<<directoryLevel)
+		segments, isListed := f.listings[directory]
+		if !isListed {
+			var err error
+			if segments, err = f.archive.listSegments(ctx, epochPrefix, directory); err != nil {
+				return segmentLocation{}, err
+			}
+			f.listings[directory] = segments
+		}
+		if index := slices.IndexFunc(segments, isMatch); index >= 0 {
+			return segmentLocation{epochPrefix, segments[index]}, nil
+		}
+	}
+	return segmentLocation{}, fmt.Errorf("%w: no segment under %s has leaf %d", ErrGap, epochPrefix, leafIndex)
+}
+
+// readNodes fetches the nodes with ids, which all end in one segment or are in its frontier.
+func (f *treeFetcher) readNodes(ctx context.Context, location segmentLocation, ids []compact.NodeID) error {
+	segment, err := openSegment(ctx, f.archive.store.OpenObject, location.epochPrefix, location.segmentRange)
+	if err != nil {
+		return err
+	}
+	hashes, leaves := map[compact.NodeID][]byte{}, map[uint64][]byte{}
+	if frontier := compact.RangeNodes(0, segment.beginLeaf, nil); len(frontier) == len(segment.header.Frontier) {
+		for index, id := range frontier {
+			hashes[id] = segment.header.Frontier[index]
+		}
+	}
+	for _, node := range segment.header.Nodes {
+		hashes[compact.NewNodeID(uint(node.Level), node.Index)] = node.Hash
+	}
+	for _, id := range ids {
+		if _, isInHeader := hashes[id]; !isInHeader {
+			hashes[id] = nil
+		}
+	}
+	for _, id := range ids {
+		if hashes[id] == nil && getLastLeafIndex(id) >= segment.beginLeaf {
+			if err := segment.hashLeafBlock(ctx, getLastLeafIndex(id), hashes, leaves); err != nil {
+				return err
+			}
+		}
+		if hashes[id] == nil {
+			return fmt.Errorf("%s lacks the node at level %d, index %d", segment.name, id.Level, id.Index)
+		}
+	}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for _, id := range ids {
+		if f.archived.Nodes[id] = hashes[id]; id.Level == 0 && leaves[id.Index] != nil {
+			f.archived.Leaves[id.Index] = leaves[id.Index]
+		}
+	}
+	return nil
+}
+
+// hashLeafBlock fills in the nodes that are keys of hashes, and their leaves, if they end in the block of leafIndex.
+func (s *segmentReader) hashLeafBlock(ctx context.Context, leafIndex uint64, hashes map[compact.NodeID][]byte, leaves map[uint64][]byte) error {
+	block, err := s.readLeafBlock(ctx, leafIndex)
+	if err != nil {
+		return err
+	}
+	begin, _ := s.getBlockRange(leafIndex)
+	var frontier [][]byte
+	if begin == s.beginLeaf {
+		frontier = s.header.Frontier
+	}
+	_, err = audit.HashLeaves(begin, frontier, block, func(id compact.NodeID, hash []byte) {
+		if _, isRequested := hashes[id]; isRequested {
+			if hashes[id] = hash; id.Level == 0 {
+				leaves[id.Index] = block[id.Index-begin]
+			}
+		}
+	})
+	return err
+}

@@ -1,0 +1,144 @@
+package ledger
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"path"
+	"regexp"
+	"slices"
+	"time"
+
+	"github.com/nivara-health/quorate/internal/library/config"
+)
+
+const restoreMarkerPrefix = "restores/"
+
+// ErrSuperseded means that a cluster has been restored on other nodes.
+var ErrSuperseded = errors.New("a restored cluster has replaced this one")
+
+var restoreMarkerPattern = regexp.MustCompile(`^` + restoreMarkerPrefix + `(\w+-\d+)?$`)
+
+// IsRestoreMarkerName reports whether name is that of a restore marker in the archive, or of their directory.
+func IsRestoreMarkerName(name string) bool { return restoreMarkerPattern.MatchString(name) }
+
+// listRestoreTimes returns the restore times of the clusters whose IDs begin with idPrefix and that have started.
+func (a *Archive) listRestoreTimes(ctx context.Context, idPrefix string) (restoreTimes []int64, _ error) {
+	names, err := a.store.List(ctx, restoreMarkerPrefix+idPrefix)
+	for _, name := range names {
+		_, restoreTime := config.SplitClusterID(path.Base(name))
+		restoreTimes = append(restoreTimes, restoreTime)
+	}
+	return restoreTimes, err
+}
+
+// ReadLastRestoreTime returns the greatest restore time, in microseconds, that is recorded
+// for the original of clusterID and its successors, or 0.
+func (a *Archive) ReadLastRestoreTime(ctx context.Context, clusterID string) (int64, error) {
+	originalID, _ := config.SplitClusterID(clusterID)
+	restoreTimes, err := a.listRestoreTimes(ctx, originalID+"-")
+	return slices.Max(append(restoreTimes, 0)), err
+}
+
+// CheckCurrent returns ErrSuperseded if the archive records a later restore than that of clusterID.
+// isRecorded is false if clusterID is of a restored cluster whose own marker is missing.
+func (a *Archive) CheckCurrent(ctx context.Context, clusterID string) (isRecorded bool, _ error) {
+	_, ownTime := config.SplitClusterID(clusterID)
+	lastTime, err := a.ReadLastRestoreTime(ctx, clusterID)
+	if lastTime > ownTime {
+		return false, fmt.Errorf("%w: the archive records a restore at %s",
+			ErrSuperseded, time.UnixMicro(lastTime).UTC().Format(time.RFC3339))
+	}
+	return lastTime == ownTime, err
+}
+
+// ConfirmCurrent returns nil only if the location is the archive of cluster, and records no later restore.
+// An empty mount point records none either.
+func (a *Archive) ConfirmCurrent(ctx context.Context, cluster *config.Cluster) error {
+	return a.usePinned(ctx, func(pinned *Archive) error {
+		if isRecorded, err := pinned.CheckCurrent(ctx, cluster.ID); err != nil {
+			return err
+		} else if !isRecorded {
+			// The archive has moved without its markers, or an older release has restored the cluster.
+			return pinned.RecordRestore(ctx, cluster, Restore{})
+		}
+		return pinned.CheckOwner(ctx, cluster)
+	})
+}
+
+// KeptEpoch says that a restore has kept the entries of Epoch up to LastLogIndex.
+type KeptEpoch struct {
+	Epoch        uint64 `json:"epoch"`
+	LastLogIndex uint64 `json:"last_log_index"`
+}
+
+// Restore is the content of a marker. It defines a partition's history until the restored cluster has archived that.
+type Restore struct {
+	// KeptEpochs is indexed by partition, and begins with the oldest. It is empty if the cut is unknown.
+	KeptEpochs [][]KeptEpoch `json:"kept_epochs"`
+	// NodeURLs are those of the restored cluster's founders.
+	NodeURLs []string `json:"node_urls,omitempty"`
+	// Time is in the marker's name.
+	Time int64 `json:"-"`
+}
+
+func getServingName(clusterID string) string { return FounderPrefix + clusterID + "/serving" }
+
+// RecordServing precedes the first answer and the first segment of a restored cluster, and makes its cut final.
+func (a *Archive) RecordServing(ctx context.Context, cluster *config.Cluster) error {
+	return a.writeOwned(ctx, cluster, getServingName(cluster.ID))
+}
+
+// HasServed reports whether RecordServing was called for clusterID.
+func (a *Archive) HasServed(ctx context.Context, clusterID string) (bool, error) {
+	names, err := a.store.List(ctx, getServingName(clusterID))
+	return slices.Contains(names, getServingName(clusterID)), err
+}
+
+// ReadLastRestore returns the newest marker of clusterID's original whose cluster has served, or a zero
+// Restore. A restore that was abandoned has stopped its predecessor, but has discarded nothing.
+// Older releases recorded no cut, so only their lineages count.
+func (a *Archive) ReadLastRestore(ctx context.Context, clusterID string) (restore Restore, _ error) {
+	originalID, _ := config.SplitClusterID(clusterID)
+	restoreTimes, err := a.listRestoreTimes(ctx, originalID+"-")
+	if err != nil {
+		return restore, err
+	}
+	slices.Sort(restoreTimes)
+	for _, restoreTime := range slices.Backward(restoreTimes) {
+		restoredID := config.MakeSuccessorID(originalID, time.UnixMicro(restoreTime))
+		if hasServed, err := a.HasServed(ctx, restoredID); err != nil {
+			return restore, err
+		} else if !hasServed {
+			continue
+		}
+		content, err := a.store.Read(ctx, restoreMarkerPrefix+restoredID)
+		if restore.Time = restoreTime; err == nil {
+			err = json.Unmarshal(content, &restore)
+		}
+		return restore, err
+	}
+	return restore, nil
+}
+
+// RecordRestore supersedes the predecessors of cluster. It writes nothing to a location that fails CheckOwner.
+func (a *Archive) RecordRestore(ctx context.Context, cluster *config.Cluster, restore Restore) error {
+	content, err := json.Marshal(restore)
+	if err != nil {
+		return err
+	}
+	return a.usePinned(ctx, func(pinned *Archive) error {
+		if err := pinned.CheckOwner(ctx, cluster); err != nil {
+			return err
+		}
+		if isRecorded, err := pinned.CheckCurrent(ctx, cluster.ID); isRecorded || err != nil {
+			return err
+		}
+		if err := pinned.store.Write(ctx, restoreMarkerPrefix+cluster.ID, content); err != nil {
+			return err
+		}
+		// An endpoint cannot be pinned.
+		return pinned.CheckOwner(ctx, cluster)
+	})
+}

@@ -1,0 +1,175 @@
+package ledger
+
+// A location proves that it is the archive by holding the segment that ends where
+// the next begins, with the root that the partition had there. An empty mount
+// point, an old copy and another cluster's archive all fail that test. It must
+// also pass checkIdentity, which is all that a partition's first segment can ask.
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/transparency-dev/merkle/compact"
+
+	"github.com/nivara-health/quorate/internal/contract/group"
+	"github.com/nivara-health/quorate/internal/core"
+	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/library/audit"
+	"github.com/nivara-health/quorate/internal/library/config"
+	"github.com/nivara-health/quorate/internal/process/blobstore"
+)
+
+// ErrNotContinued means that a location lacks what a partition has archived last.
+var ErrNotContinued = errors.New("the location is not this cluster's archive, or has lost its end")
+
+// End is how far a partition has archived the history that Epochs describes.
+type End struct {
+	Partition group.ID
+	Epochs    []*corepb.Epoch
+	Position
+	AuditRoot []byte
+}
+
+func getGapPrefix(partition group.ID) string { return getPartitionPrefix(partition) + "gaps/" }
+
+func getGapName(partition group.ID, lastIndex uint64) string {
+	return fmt.Sprintf("%s%016x", getGapPrefix(partition), lastIndex)
+}
+
+// AcceptGap records an operator's decision that the entries of partition up to lastIndex are lost for good.
+func (a *Archive) AcceptGap(ctx context.Context, partition group.ID, lastIndex uint64) error {
+	return a.store.Write(ctx, getGapName(partition, lastIndex), nil)
+}
+
+// WriteSegment returns once the archive durably has segment, beside its predecessor.
+// It writes nothing to a location that fails CheckEnd.
+func (a *Archive) WriteSegment(ctx context.Context, segment *core.Segment, cluster *config.Cluster) error {
+	mark := segment.Mark
+	location := segmentLocation{
+		getEpochPrefix(segment.Partition, segment.Epochs[len(segment.Epochs)-1].Id),
+		segmentRange{mark.AfterIndex, mark.LastIndex, segment.FirstLeafIndex, mark.TreeSize},
+	}
+	blocks, err := encodeSegment(segment, location.segmentRange)
+	if err != nil {
+		return err
+	}
+	end := End{Partition: segment.Partition, Epochs: segment.Epochs}
+	end.Position = Position{mark.AfterIndex, location.beginLeaf}
+	end.AuditRoot, err = audit.HashLeaves(end.TreeSize, segment.Frontier, nil, func(compact.NodeID, []byte) {})
+	if err != nil {
+		return err
+	}
+	err = a.usePinned(ctx, func(pinned *Archive) error {
+		name := location.formatName(location.epochPrefix)
+		return pinned.writeChecked(ctx, cluster, end, name, func() error {
+			if err := pinned.store.Write(ctx, name, blocks...); err != nil {
+				return err
+			}
+			return pinned.writeLineage(ctx, segment, cluster)
+		})
+	})
+	if err == nil {
+		a.lastSegments.Store(segment.Partition, location)
+	}
+	return err
+}
+
+// writeChecked calls write, which stores segmentName and its lineage, if the location continues end.
+func (a *Archive) writeChecked(
+	ctx context.Context, cluster *config.Cluster, end End, segmentName string, write func() error,
+) error {
+	// A later segment proves the owner by the root of its predecessor.
+	hasIdentity, err := a.refuseForeign(ctx, cluster, end.Index == 0)
+	if err = cmp.Or(a.CheckEnd(ctx, end), err); err != nil {
+		return err
+	}
+	epoch := end.Epochs[len(end.Epochs)-1]
+	isFirstSegment := end.Index == epoch.ArchivedIndex
+	// A superseded cluster begins no epoch in the archive: its successor could have one with the same ID.
+	if isFirstSegment {
+		if _, err := a.CheckCurrent(ctx, cluster.ID); err != nil {
+			return err
+		}
+	}
+	if err := write(); err != nil {
+		return err
+	}
+	// An endpoint cannot be pinned. If it has changed, or has changed and returned, one of these reads fails.
+	if err := a.CheckEnd(ctx, end); err != nil {
+		return err
+	}
+	for _, name := range []string{segmentName, getLineageName(end.Partition, epoch.Id)} {
+		if _, err := a.store.OpenObject(ctx, name); err != nil {
+			return err
+		}
+	}
+	if !hasIdentity {
+		if err := a.writeIdentity(ctx, cluster); err != nil {
+			return err
+		}
+	}
+	if isFirstSegment {
+		return a.writeLineageMarker(ctx, end.Partition, epoch.Id)
+	}
+	return nil
+}
+
+// CheckEnd returns ErrNotContinued unless the location has the segment that ends at end, or an accepted gap there.
+func (a *Archive) CheckEnd(ctx context.Context, end End) error {
+	err := a.checkIdentity(ctx)
+	if err == nil && end.Index > 0 {
+		err = a.checkLastSegment(ctx, end)
+	}
+	if err == nil {
+		return nil
+	}
+	if _, gapErr := a.store.OpenObject(ctx, getGapName(end.Partition, end.Index)); gapErr == nil {
+		return nil
+	}
+	if errors.Is(err, ErrGap) || errors.Is(err, blobstore.ErrNotFound) || errors.Is(err, blobstore.ErrDamaged) {
+		return fmt.Errorf("%w: expected partition %d up to log index %d: %w",
+			ErrNotContinued, end.Partition, end.Index, err)
+	}
+	return err
+}
+
+// FindArchivingEpoch returns the ID of the one of epochs that has archived the entry at index, or 0.
+func FindArchivingEpoch(epochs []*corepb.Epoch, index uint64) (epochID uint64) {
+	for _, epoch := range epochs {
+		if epoch.ArchivedIndex < index {
+			epochID = epoch.Id
+		}
+	}
+	return epochID
+}
+
+// findEpochPrefix returns the prefix under which the history that epochs describes has archived the entry at index.
+func findEpochPrefix(partition group.ID, epochs []*corepb.Epoch, index uint64) string {
+	return getEpochPrefix(partition, FindArchivingEpoch(epochs, index))
+}
+
+func (a *Archive) checkLastSegment(ctx context.Context, end End) error {
+	epochPrefix := findEpochPrefix(end.Partition, end.Epochs, end.Index)
+	isMatch := func(r segmentRange) bool { return r.lastIndex == end.Index && r.endLeaf == end.TreeSize }
+	cached, _ := a.lastSegments.Load(end.Partition)
+	location, _ := cached.(segmentLocation)
+	if location.epochPrefix != epochPrefix || !isMatch(location.segmentRange) {
+		var err error
+		finder := segmentFinder{a, map[string][]segmentRange{}}
+		if location, err = finder.searchSegments(ctx, epochPrefix, end.TreeSize, isMatch); err != nil {
+			return err
+		}
+	}
+	segment, err := openSegment(ctx, a.store.OpenObject, epochPrefix, location.segmentRange)
+	if err == nil {
+		err = segment.object.CheckLength(ctx)
+	}
+	if err == nil && !bytes.Equal(segment.header.AuditRoot, end.AuditRoot) {
+		err = fmt.Errorf("%w: %s ends with root %x, expected %x",
+			ErrGap, segment.name, segment.header.AuditRoot, end.AuditRoot)
+	}
+	return err
+}

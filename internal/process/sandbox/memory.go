@@ -1,0 +1,126 @@
+package sandbox
+
+import (
+	"bytes"
+	"fmt"
+
+	"github.com/tetratelabs/wazero/api"
+	"github.com/tetratelabs/wazero/experimental"
+	"golang.org/x/sys/unix"
+
+	"github.com/nivara-health/quorate/internal/process/sandbox/rewrite"
+)
+
+// linearMemory backs one instance. It maps the whole memory limit at once,
+// outside the Go heap, so it never moves and only written pages are resident.
+//
+// Between invocations the cards are zero, guest equals the image, and the rest
+// of the mapping is zero.
+type linearMemory struct {
+	mapping []byte
+	// cards is the card table, at the start of mapping.
+	cards []byte
+	// guest is the memory that the guest can address now. It follows cards.
+	guest []byte
+	// isResizing makes Reallocate keep the length of guest.
+	isResizing bool
+}
+
+func newLinearMemory(reservedBytes int, limitPages uint32) (*linearMemory, error) {
+	length := reservedBytes + int(limitPages)*rewrite.PageBytes
+	mapping, err := unix.Mmap(-1, 0, length, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
+	if err != nil {
+		return nil, fmt.Errorf("map %d bytes of guest memory: %w", length, err)
+	}
+	return &linearMemory{mapping: mapping, cards: mapping[:reservedBytes]}, nil
+}
+
+// Allocate implements experimental.MemoryAllocator.
+func (m *linearMemory) Allocate(_, _ uint64) experimental.LinearMemory {
+	return m
+}
+
+// Reallocate implements experimental.LinearMemory. It enforces the memory limit.
+func (m *linearMemory) Reallocate(size uint64) []byte {
+	if m.isResizing {
+		size = uint64(len(m.cards) + len(m.guest))
+	} else if size > uint64(len(m.mapping)) {
+		return nil
+	}
+	m.guest = m.mapping[len(m.cards):size]
+	return m.mapping[:size:size]
+}
+
+// Free implements experimental.LinearMemory. The instance calls unmap itself,
+// because wazero does not call Free after every failed instantiation.
+func (m *linearMemory) Free() {}
+
+func (m *linearMemory) unmap() {
+	// Munmap fails only for a slice that Mmap did not return.
+	_ = unix.Munmap(m.mapping)
+	*m = linearMemory{}
+}
+
+// resize sets the length of guest memory and reports whether the engine adopted
+// it. Wasm has no instruction to shrink memory, but wazero takes the length of
+// whatever slice Reallocate returns.
+func (m *linearMemory) resize(engineMemory api.Memory, length int) bool {
+	if length == len(m.guest) {
+		return true
+	}
+	m.guest, m.isResizing = m.mapping[len(m.cards):][:length], true
+	engineMemory.Grow(1)
+	m.isResizing = false
+	return int(engineMemory.Size()) == len(m.cards)+length
+}
+
+// load copies image into zeroed memory, leaving its zero pages untouched.
+func (m *linearMemory) load(image []byte) {
+	var zeroPage [4096]byte
+	for start := 0; start < len(image); start += len(zeroPage) {
+		if page := image[start:][:len(zeroPage)]; !bytes.Equal(page, zeroPage[:]) {
+			copy(m.guest[start:], page)
+		}
+	}
+}
+
+// markWritten records a write by the host.
+func (m *linearMemory) markWritten(address, length int) {
+	for card := address / rewrite.CardBytes; card*rewrite.CardBytes < address+length; card++ {
+		m.cards[card] = rewrite.CardMark
+	}
+}
+
+// restoreMarked undoes every write since memory last equalled image.
+func (m *linearMemory) restoreMarked(image []byte) {
+	cards := m.getActiveCards()
+	for end := 0; ; {
+		distance := bytes.IndexByte(cards[end:], rewrite.CardMark)
+		if distance < 0 {
+			return
+		}
+		first := end + distance
+		for end = first; end < len(cards) && cards[end] != 0; end++ {
+			cards[end] = 0
+		}
+		m.restoreRange(image, first*rewrite.CardBytes-rewrite.CardPrefixBytes, end*rewrite.CardBytes+rewrite.CardSuffixBytes)
+	}
+}
+
+// restoreAll has the effect of restoreMarked, without relying on the card table.
+func (m *linearMemory) restoreAll(image []byte) {
+	clear(m.getActiveCards())
+	m.restoreRange(image, 0, len(m.guest))
+}
+
+func (m *linearMemory) getActiveCards() []byte {
+	return m.cards[:len(m.guest)/rewrite.CardBytes]
+}
+
+func (m *linearMemory) restoreRange(image []byte, start, end int) {
+	start, end = max(start, 0), min(end, len(m.guest))
+	if start < len(image) {
+		start += copy(m.guest[start:end], image[start:])
+	}
+	clear(m.guest[start:end])
+}

@@ -1,0 +1,277 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/nivara-health/quorate/internal/contract/execution"
+	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/library/access"
+	"github.com/nivara-health/quorate/internal/library/feed"
+	"github.com/nivara-health/quorate/internal/library/schema"
+	"github.com/nivara-health/quorate/internal/library/version"
+)
+
+// maxFeedRequestCount bounds a node's unfinished requests for pages. Most of them wait for a record.
+const maxFeedRequestCount = 1024
+
+// feedLimiter keeps the consumers of a node from taking the CPU time and the memory that its commands need.
+type feedLimiter struct {
+	mutex        sync.Mutex
+	requestCount int
+	// conversionMutex limits the conversion to JSON to one core.
+	conversionMutex sync.Mutex
+}
+
+// addRequests reports whether the count stays within the limit, and otherwise leaves it unchanged.
+func (l *feedLimiter) addRequests(count int) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.requestCount+count > maxFeedRequestCount {
+		return false
+	}
+	l.requestCount += count
+	return true
+}
+
+func (s *Server) limitFeedRequests(serve endpoint) endpoint {
+	return func(w http.ResponseWriter, r *http.Request) (any, *problem) {
+		if !s.feedLimiter.addRequests(1) {
+			return nil, newProblem(wire.Code_CODE_OVERLOADED,
+				"node %v has %d unfinished requests for the change feed", s.nodeID, maxFeedRequestCount)
+		}
+		defer s.feedLimiter.addRequests(-1)
+		return serve(w, r)
+	}
+}
+
+// checkNames fails for a malformed, unknown or repeated query parameter, since such a filter must not read as none.
+func (p *parameters) checkNames(names ...string) {
+	query, err := url.ParseQuery(p.request.URL.RawQuery)
+	if err != nil {
+		p.fail("the query string is malformed: %v", err)
+	}
+	for name, values := range query {
+		if !slices.Contains(names, name) {
+			p.fail("parameter %.32q is unknown, expected one of %v", name, names)
+		} else if len(values) > 1 && name != "table" {
+			p.fail("parameter %s appears %d times", name, len(values))
+		}
+	}
+}
+
+func (p *parameters) getTables() (tables []*wire.ExportedTable) {
+	names := p.request.URL.Query()["table"]
+	if len(names) > feed.MaxTableCount {
+		p.fail("parameter table appears %d times, limit is %d", len(names), feed.MaxTableCount)
+	}
+	for _, name := range names {
+		entityType, table, _ := strings.Cut(name, "/")
+		if min(len(entityType), len(table)) == 0 || max(len(entityType), len(table)) > schema.MaxNameBytes {
+			p.fail("parameter table must be ENTITY_TYPE/TABLE, each of 1 to %d bytes", schema.MaxNameBytes)
+		}
+		tables = append(tables, &wire.ExportedTable{EntityType: entityType, Name: table})
+	}
+	return tables
+}
+
+// authorizeTables requires that some version declares each table, so that a misspelled one does not read as empty.
+func (s *Server) authorizeTables(ctx context.Context, tables []*wire.ExportedTable) *problem {
+	for _, table := range tables {
+		module := s.backend.GetCatalog().FindTableModule(table.EntityType, table.Name)
+		if module == "" {
+			if failure := confirmCatalog(ctx, s.backend); failure != nil {
+				return failure
+			}
+			module = s.backend.GetCatalog().FindTableModule(table.EntityType, table.Name)
+		}
+		if module == "" {
+			return newProblem(wire.Code_CODE_NOT_FOUND, "no module has the table %q", table.EntityType+"/"+table.Name)
+		}
+		if failure := s.authorizer.authorizeModule(getCredential(ctx), module); failure != nil {
+			return failure
+		}
+	}
+	return nil
+}
+
+// partitionFeed performs the steps of one HTTP request.
+type partitionFeed struct {
+	server    *Server
+	ctx       context.Context
+	partition uint32
+}
+
+func (f partitionFeed) executeRequest(message *wire.FeedRequest) (*wire.FeedResponse, *problem) {
+	request := &wire.Request{Group: f.partition, Operation: &wire.Request_Feed{Feed: message}}
+	response, failure := f.server.execute(f.ctx, request, requestTimeout)
+	return response.GetFeed(), failure
+}
+
+// convertPage omits a field of a row only if the current catalog has no version that declares it.
+func (f partitionFeed) convertPage(format func(*feed.Converter) ([]byte, error)) (any, *problem) {
+	page, hasOmittedField, failure := f.convertWithCatalog(format)
+	if hasOmittedField {
+		if failure = confirmCatalog(f.ctx, f.server.backend); failure == nil {
+			page, _, failure = f.convertWithCatalog(format)
+		}
+	}
+	if failure != nil {
+		return nil, failure
+	}
+	return page, nil
+}
+
+// convertWithCatalog calls format with the node's turn to convert.
+func (f partitionFeed) convertWithCatalog(
+	format func(*feed.Converter) ([]byte, error),
+) (page []byte, hasOmittedField bool, _ *problem) {
+	mutex, modules := &f.server.feedLimiter.conversionMutex, f.server.backend.GetCatalog()
+	fetched := map[execution.CodeHash]*schema.Module{}
+	getVersion := func(codeHash []byte) (_ *schema.Module, err error) {
+		if found := cmp.Or(modules.GetVersion(codeHash), fetched[execution.CodeHash(codeHash)]); found != nil {
+			return found, nil
+		}
+		mutex.Unlock()
+		defer mutex.Lock()
+		fetched[execution.CodeHash(codeHash)], err = f.fetchVersion(codeHash)
+		return fetched[execution.CodeHash(codeHash)], err
+	}
+	mutex.Lock()
+	defer mutex.Unlock()
+	if err := f.ctx.Err(); err != nil {
+		return nil, false, newProblem(wire.Code_CODE_UNAVAILABLE, "%v", err)
+	}
+	converter := &feed.Converter{
+		Partition: f.partition, GetVersion: getVersion, ListVersions: modules.ListVersions,
+		Modules: getCredential(f.ctx).Modules,
+	}
+	page, err := format(converter)
+	if err != nil {
+		return nil, false, newProblem(wire.Code_CODE_UNAVAILABLE, "partition %d: %v", f.partition, err)
+	}
+	return page, converter.HasOmittedField, nil
+}
+
+// fetchVersion serves a catalog that lags or has been rolled back. A partition keeps every version that it has run.
+func (f partitionFeed) fetchVersion(codeHash []byte) (*schema.Module, error) {
+	response, failure := f.executeRequest(&wire.FeedRequest{Operation: &wire.FeedRequest_ReadManifest{ReadManifest: codeHash}})
+	if failure != nil {
+		return nil, errors.New(failure.detail)
+	}
+	return schema.CompileShared(response.GetManifest())
+}
+
+func (s *Server) getChanges(_ http.ResponseWriter, r *http.Request) (any, *problem) {
+	input, query := parameters{request: r}, r.URL.Query()
+	input.checkNames("cursor", "from", "limit", "wait_ms", "table")
+	source := partitionFeed{s, r.Context(), input.getPartition(s.backend)}
+	isFromEnd, tables := input.getChoice("from", "start", "end"), input.getTables()
+	read := &wire.ReadFeedRequest{
+		WaitMillis:     uint32(input.getNumber("wait_ms", 0, feed.MaxWaitMillis)),
+		MaxRecordCount: uint32(cmp.Or(input.getNumber("limit", 1, feed.MaxRecordCount), feed.DefaultRecordCount)),
+	}
+	if query.Has("cursor") == (query.Get("from") != "") {
+		input.fail(`exactly one of the parameters cursor and from ("start" or "end") is required`)
+	} else if query.Has("cursor") {
+		position, err := feed.ParseCursor(query.Get("cursor"), source.partition)
+		if read.After = feed.EncodePosition(position); err != nil {
+			input.fail("parameter cursor: %v", err)
+		}
+	}
+	if failure := source.checkInput(&input, tables); failure != nil {
+		return nil, failure
+	}
+	if read.After == nil {
+		locate := &wire.FeedRequest_Locate{Locate: &wire.LocateFeedRequest{IsEnd: isFromEnd}}
+		located, failure := source.executeRequest(&wire.FeedRequest{Operation: locate})
+		if read.After = located.GetPosition(); failure != nil {
+			return nil, failure
+		}
+	}
+	response, failure := source.executeRequest(&wire.FeedRequest{Operation: &wire.FeedRequest_Read{Read: read}})
+	if failure != nil {
+		return nil, failure
+	}
+	return source.convertPage(func(converter *feed.Converter) ([]byte, error) {
+		converter.Tables = tables
+		return converter.FormatChangePage(read, response)
+	})
+}
+
+func (f partitionFeed) checkInput(input *parameters, tables []*wire.ExportedTable) *problem {
+	if input.failure != nil {
+		return input.failure
+	}
+	if failure := f.server.checkFeedProtocol(); failure != nil {
+		return failure
+	}
+	return f.server.authorizeTables(f.ctx, tables)
+}
+
+// checkFeedProtocol keeps from the nodes of an earlier release what they would refuse with an unrelated message.
+func (s *Server) checkFeedProtocol() *problem {
+	if current := s.host.GetProtocolVersion(); current < version.Second {
+		return newInvalidRequest("the change feed, its role and exports need protocol version %d, and the cluster has %d",
+			version.Second, current)
+	}
+	return nil
+}
+
+// checkFeedRole refuses a token that the nodes of an earlier release would find invalid.
+func (s *Server) checkFeedRole(credential *wire.Credential) *problem {
+	if slices.Contains(credential.Roles, string(access.RoleFeed)) {
+		return s.checkFeedProtocol()
+	}
+	return nil
+}
+
+func (s *Server) getRows(_ http.ResponseWriter, r *http.Request) (any, *problem) {
+	input, query := parameters{request: r}, r.URL.Query()
+	input.checkNames("table", "page_token")
+	source, tables := partitionFeed{s, r.Context(), input.getPartition(s.backend)}, input.getTables()
+	token, err := feed.ParsePageToken(query.Get("page_token"), source.partition)
+	if query.Has("page_token") == query.Has("table") {
+		input.fail("exactly one of the parameters table and page_token is required")
+	} else if query.Has("page_token") && err != nil {
+		input.fail("parameter page_token: %v", err)
+	}
+	if failure := source.checkInput(&input, tables); failure != nil {
+		return nil, failure
+	}
+	message := &wire.FeedRequest{Operation: &wire.FeedRequest_ReadExport{ReadExport: token}}
+	if len(tables) > 0 {
+		message.Operation = &wire.FeedRequest_BeginExport{BeginExport: &wire.BeginExportRequest{Tables: tables}}
+	}
+	response, failure := source.executeRequest(message)
+	if failure == nil && access.IsScoped(getCredential(r.Context())) {
+		// Another token may have begun the export.
+		failure = s.authorizeTables(r.Context(), response.GetTables())
+	}
+	if failure != nil {
+		return nil, failure
+	}
+	return source.convertPage(func(converter *feed.Converter) ([]byte, error) { return converter.FormatRowPage(response) })
+}
+
+func (s *Server) postFeedAction(action wire.EffectAction) endpoint {
+	return func(w http.ResponseWriter, r *http.Request) (any, *problem) {
+		if failure := s.checkFeedProtocol(); failure != nil {
+			return nil, failure
+		}
+		input := parameters{request: r}
+		operation := &wire.EffectOperation{OperationId: input.getIdempotencyKey(), Action: action}
+		request := &wire.Request{Operation: &wire.Request_EffectOperation{EffectOperation: operation}}
+		response, failure := s.executeOnPartition(&input, request)
+		if failure != nil {
+			return nil, failure
+		}
+		return formatResponse(w, response, []byte("{}")), nil
+	}
+}

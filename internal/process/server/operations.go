@@ -1,0 +1,202 @@
+package server
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/sha256"
+	"encoding/json"
+	"math"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/nivara-health/quorate/client"
+	"github.com/nivara-health/quorate/internal/contract/execution"
+	"github.com/nivara-health/quorate/internal/contract/group"
+	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/library/catalog"
+	"github.com/nivara-health/quorate/internal/library/schema"
+	"github.com/nivara-health/quorate/internal/library/version"
+)
+
+const (
+	deployTimeout           = 5*time.Minute + requestTimeout
+	maxEffectListLimit      = 1000
+	maxEffectOperationBytes = 4 << 10
+)
+
+func (s *Server) getModules(_ http.ResponseWriter, r *http.Request) (any, *problem) {
+	if failure := confirmCatalog(r.Context(), s.backend); failure != nil {
+		return nil, failure
+	}
+	modules := s.backend.GetCatalog()
+	if modules == nil || modules.GetWireCatalog() == nil {
+		return nil, newProblem(wire.Code_CODE_UNAVAILABLE, "the module catalog is not loaded yet")
+	}
+	return map[string]any{"modules": convertSlice(modules.GetWireCatalog().Modules, func(module *wire.CatalogModule) client.Module {
+		return client.Module{Name: module.Name, ActiveCodeHash: convertHash(module.ActiveCodeHash), Versions: convertSlice(module.Versions, convertVersion)}
+	})}, nil
+}
+
+func convertVersion(source *wire.ModuleVersion) client.ModuleVersion {
+	version := client.ModuleVersion{
+		CodeHash: convertHash(source.CodeHash), DeployedAt: convertTime(source.DeployedUnixNanos),
+		Commands: []string{}, Queries: []string{},
+	}
+	for _, effect := range source.Manifest.Effects {
+		if !slices.Contains(version.Gateways, effect.Gateway) {
+			version.Gateways = append(version.Gateways, effect.Gateway)
+		}
+	}
+	for _, handler := range source.Manifest.Handlers {
+		switch handler.Kind {
+		case wire.HandlerKind_HANDLER_KIND_COMMAND:
+			version.Commands = append(version.Commands, handler.Name)
+		case wire.HandlerKind_HANDLER_KIND_QUERY:
+			version.Queries = append(version.Queries, handler.Name)
+		}
+	}
+	return version
+}
+
+func (s *Server) postModule(w http.ResponseWriter, r *http.Request) (any, *problem) {
+	artifact, failure := readBody(w, r, execution.MaxCompressedArtifactBytes)
+	if failure != nil {
+		return nil, failure
+	}
+	input := parameters{request: r}
+	deploy := &wire.DeployRequest{OperationId: input.getIdempotencyKey(), CompressedArtifact: artifact}
+	if input.failure != nil {
+		return nil, input.failure
+	}
+	if failure := s.authorizer.authorizeArtifact(r.Context(), artifact); failure != nil {
+		return nil, failure
+	}
+	describeAction(r, "artifact with SHA-256 %x", sha256.Sum256(artifact))
+	if s.checkProtocolFeatures(artifact) != nil {
+		if failure := cmp.Or(confirmCatalog(r.Context(), s.backend), s.checkProtocolFeatures(artifact)); failure != nil {
+			return nil, failure
+		}
+	}
+	return s.runDeployment(r, deploy)
+}
+
+// checkProtocolFeatures repeats a check of the control group's leader, which lacks it if it runs the first release.
+func (s *Server) checkProtocolFeatures(compressedArtifact []byte) *problem {
+	if s.host.GetProtocolVersion() == version.First {
+		if err := catalog.CheckFirstProtocolFeatures(compressedArtifact); err != nil {
+			return newInvalidRequest("%v", err)
+		}
+	}
+	return nil
+}
+
+func (s *Server) runDeployment(r *http.Request, deploy *wire.DeployRequest) (any, *problem) {
+	request := &wire.Request{Group: uint32(group.ControlID), Operation: &wire.Request_Deploy{Deploy: deploy}}
+	response, failure := s.execute(r.Context(), request, deployTimeout)
+	if failure != nil {
+		return nil, failure
+	}
+	describeAction(r, "code hash %x", response.CodeHash)
+	refreshCatalog(r.Context(), s.backend)
+	return map[string]any{"code_hash": convertHash(response.CodeHash)}, nil
+}
+
+func (s *Server) getEffects(_ http.ResponseWriter, r *http.Request) (any, *problem) {
+	input := parameters{request: r}
+	list := &wire.ListEffectsRequest{
+		Gateway:       r.URL.Query().Get("gateway"),
+		Pending:       input.getChoice("pending", "false", "true"),
+		FirstSequence: input.getNumber("first_sequence", 0, math.MaxInt64),
+		Limit:         uint32(input.getNumber("limit", 0, maxEffectListLimit)),
+	}
+	if list.Gateway == "" || len(list.Gateway) > schema.MaxNameBytes {
+		input.fail("parameter gateway must have 1 to %d bytes", schema.MaxNameBytes)
+	}
+	request := &wire.Request{Operation: &wire.Request_ListEffects{ListEffects: list}}
+	response, failure := s.executeOnPartition(&input, request)
+	if failure != nil {
+		return nil, failure
+	}
+	return map[string]any{"intents": convertSlice(response.GetEffects().GetIntents(), func(intent *wire.Intent) client.Intent {
+		return convertIntent(int(request.Group), intent)
+	})}, nil
+}
+
+func convertIntent(partition int, source *wire.Intent) client.Intent {
+	intent := client.Intent{
+		Partition: partition, Gateway: source.Gateway, Sequence: source.Sequence, Key: source.Key,
+		Effect: source.Effect, Entity: source.Entity, CodeHash: convertHash(source.CodeHash),
+		CreatedAt: convertTime(source.CreatedUnixNanos), LeafIndex: source.LeafIndex,
+		State:  strings.ToLower(strings.TrimPrefix(source.State.String(), "INTENT_STATE_")),
+		Detail: source.Detail, CallbackError: source.CallbackError,
+	}
+	if source.Outcome != wire.EffectOutcome_EFFECT_OUTCOME_UNSPECIFIED {
+		intent.Outcome = formatOutcome(source.Outcome)
+	}
+	return intent
+}
+
+func formatOutcome(outcome wire.EffectOutcome) string {
+	return strings.ToLower(strings.TrimPrefix(outcome.String(), "EFFECT_OUTCOME_"))
+}
+
+// effectOperationFields validates a client.EffectOperation as strictly as a command.
+var effectOperationFields = []*wire.Field{
+	{Number: 1, Name: "action", Kind: wire.FieldKind_FIELD_KIND_STRING},
+	{Number: 2, Name: "gateway", Kind: wire.FieldKind_FIELD_KIND_STRING},
+	{Number: 3, Name: "sequence", Kind: wire.FieldKind_FIELD_KIND_UINT, BitSize: 64, Optional: true},
+	{Number: 4, Name: "key", Kind: wire.FieldKind_FIELD_KIND_STRING, Optional: true},
+	{Number: 5, Name: "note", Kind: wire.FieldKind_FIELD_KIND_STRING, Optional: true},
+}
+
+func (s *Server) postEffectOperation(w http.ResponseWriter, r *http.Request) (any, *problem) {
+	body, failure := readBody(w, r, maxEffectOperationBytes)
+	if failure != nil {
+		return nil, failure
+	}
+	var document client.EffectOperation
+	if _, err := schema.EncodeJSON(effectOperationFields, body); err != nil {
+		return nil, newInvalidRequest("%v", err)
+	}
+	if err := json.Unmarshal(bytes.TrimPrefix(body, []byte("\uFEFF")), &document); err != nil {
+		return nil, newInvalidRequest("body is not an effect operation")
+	}
+	input := parameters{request: r}
+	operation := &wire.EffectOperation{
+		OperationId: input.getIdempotencyKey(),
+		Action:      wire.EffectAction(wire.EffectAction_value["EFFECT_ACTION_"+strings.ToUpper(string(document.Action))]),
+		Gateway:     document.Gateway, Sequence: document.Sequence, Key: document.Key, Note: document.Note,
+	}
+	if operation.Action == wire.EffectAction_EFFECT_ACTION_UNSPECIFIED || operation.Action >= wire.EffectAction_EFFECT_ACTION_RECORD {
+		input.fail("field action: expected pause, resume, end_reconciliation, resolve_applied, resolve_declined, resend or retry_callback")
+	}
+	describeAction(r, "%s, gateway %s, sequence %d", operation.Action, operation.Gateway, operation.Sequence)
+	response, failure := s.executeOnPartition(&input, &wire.Request{Operation: &wire.Request_EffectOperation{EffectOperation: operation}})
+	if failure != nil {
+		return nil, failure
+	}
+	return formatResponse(w, response, []byte("{}")), nil
+}
+
+func (s *Server) postForceRecovery(_ http.ResponseWriter, r *http.Request) (any, *problem) {
+	input, id := parameters{request: r}, group.ControlID
+	if r.PathValue("partition") != "control" {
+		id = group.ID(input.getPartition(s.backend))
+	}
+	if input.failure != nil {
+		return nil, input.failure
+	}
+	if err := s.backend.ForceRecovery(id); err != nil {
+		return nil, newInvalidRequest("%v", err)
+	}
+	return struct{}{}, nil
+}
+
+func (s *Server) postConfirmClock(http.ResponseWriter, *http.Request) (any, *problem) {
+	if err := s.backend.ConfirmClock(); err != nil {
+		return nil, newInvalidRequest("%v", err)
+	}
+	return struct{}{}, nil
+}

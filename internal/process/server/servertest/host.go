@@ -1,0 +1,44 @@
+package servertest
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+
+	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/library/version"
+)
+
+// Host is a server.Host that stores nothing.
+type Host struct {
+	// IsDiskFull makes BeginAction fail.
+	IsDiskFull atomic.Bool
+	// LastAction is the newest action that has ended.
+	LastAction   atomic.Pointer[wire.OperatorAction]
+	RestartCount atomic.Int64
+	// ProtocolVersion is version.First if it is 0.
+	ProtocolVersion atomic.Uint32
+}
+
+// BeginAction implements server.Host.
+func (h *Host) BeginAction(*wire.OperatorAction, bool) error {
+	if h.IsDiskFull.Load() {
+		return errors.New("the disk is full")
+	}
+	return nil
+}
+
+// EndAction implements server.Host.
+func (h *Host) EndAction(action *wire.OperatorAction) { h.LastAction.Store(action) }
+
+// SaveCredentials implements server.Host.
+func (*Host) SaveCredentials() error { return nil }
+
+// GetProtocolVersion implements server.Host.
+func (h *Host) GetProtocolVersion() uint32 { return max(h.ProtocolVersion.Load(), version.First) }
+
+// Restart implements server.Host.
+func (h *Host) Restart(context.Context) error {
+	h.RestartCount.Add(1)
+	return nil
+}

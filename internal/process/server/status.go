@@ -1,0 +1,194 @@
+package server
+
+import (
+	"context"
+	"math"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/nivara-health/quorate/client"
+	"github.com/nivara-health/quorate/internal/contract/group"
+	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/contract/wire/protocol"
+	"github.com/nivara-health/quorate/internal/protocol/topology"
+)
+
+// statusTimeout bounds the wait for all partitions, which are asked at once.
+const statusTimeout = 500 * time.Millisecond
+
+func (s *Server) getStatus(_ http.ResponseWriter, r *http.Request) (any, *problem) {
+	input := parameters{request: r}
+	isLocal := input.getChoice("local", "false", "true")
+	if input.failure != nil {
+		return nil, input.failure
+	}
+	description := s.backend.Describe()
+	status := client.Status{
+		Node:  s.nodeID.String(),
+		Ready: s.backend.IsReady(),
+		Nodes: convertSlice(description.Nodes, s.getNodeStatus),
+		Control: client.GroupStatus{
+			Leader:   formatNode(description.Control.GetLeaderNode()),
+			Replicas: convertSlice(description.Control.GetReplicaNodes(), formatNode),
+		},
+		Partitions: make([]client.PartitionStatus, len(description.Partitions)),
+	}
+	var requests sync.WaitGroup
+	for index, partition := range description.Partitions {
+		requests.Go(func() { status.Partitions[index] = s.getPartitionStatus(r.Context(), partition, isLocal) })
+	}
+	if !isLocal {
+		requests.Go(func() { status.Activations = s.fetchActivations(r.Context()) })
+	}
+	requests.Wait()
+	return status, nil
+}
+
+func (s *Server) getNodeStatus(node *wire.NodeDescription) client.NodeStatus {
+	status := client.NodeStatus{ID: formatNode(node.Id), URL: node.Url, Liveness: s.getLiveness(node.Id)}
+	if loaded := s.backend.GetCatalog(); loaded != nil {
+		recorded := topology.FindNode(loaded.GetWireCatalog().GetTopology(), node.Id)
+		status.RelievedAtBusyPercent = int(recorded.GetRelievedAtBusyPercent())
+	}
+	return status
+}
+
+func (s *Server) getLiveness(id uint32) client.Liveness {
+	switch isUp, isKnown := s.backend.GetLiveness()[group.NodeID(id)]; {
+	case !isKnown:
+		return client.LivenessUnknown
+	case isUp:
+		return client.LivenessUp
+	}
+	return client.LivenessDown
+}
+
+// fetchActivations returns nil unless the control group's leader lists them.
+func (s *Server) fetchActivations(ctx context.Context) []client.Activation {
+	administration := &wire.AdministrationRequest{Operation: &wire.AdministrationRequest_GetStatus{GetStatus: true}}
+	request := &wire.Request{Group: uint32(group.ControlID), Operation: &wire.Request_Administration{Administration: administration}}
+	response, _ := s.execute(ctx, request, statusTimeout)
+	list := response.GetPartitionStatus().GetActivations()
+	if list == nil {
+		return nil
+	}
+	return convertSlice(list.Activations, func(source *wire.PendingActivation) client.Activation {
+		return client.Activation{
+			Module: source.Module, CodeHash: convertHash(source.CodeHash), Reason: source.Reason,
+			WaitingPartitions: convertSlice(source.WaitingPartitions, func(id uint32) int { return int(id) }),
+		}
+	})
+}
+
+func (s *Server) getPartitionStatus(ctx context.Context, partition *wire.GroupDescription, isLocal bool) client.PartitionStatus {
+	operation := &wire.Request_PartitionStatus{PartitionStatus: &wire.PartitionStatusRequest{Local: isLocal}}
+	response, failure := s.execute(ctx, &wire.Request{Group: partition.Id, Operation: operation}, statusTimeout)
+	status := convertPartitionStatus(response.GetPartitionStatus())
+	status.ID, status.Leader = int(partition.Id), formatNode(partition.LeaderNode)
+	status.Replicas = convertSlice(partition.ReplicaNodes, formatNode)
+	if failure != nil {
+		status.Error = protocol.FormatCode(failure.code) + ": " + failure.detail
+	} else if response.LeaderNode != 0 {
+		status.Leader = formatNode(response.LeaderNode)
+	}
+	return status
+}
+
+func convertPartitionStatus(report *wire.PartitionStatus) client.PartitionStatus {
+	if report == nil {
+		report = &wire.PartitionStatus{}
+	}
+	status := client.PartitionStatus{
+		Serving:             report.Serving,
+		HaltReason:          report.HaltReason,
+		Epoch:               report.Epoch,
+		AppliedIndex:        report.AppliedIndex,
+		ArchivedIndex:       report.ArchivedIndex,
+		ArchivedEpoch:       report.ArchivedEpoch,
+		TreeSize:            report.TreeSize,
+		AuditRoot:           convertHash(report.AuditRoot),
+		LogTime:             convertTime(report.LogUnixNanos),
+		DedupFloor:          convertTime(report.DedupFloorUnixNanos),
+		Fence:               convertTime(report.FenceUnixNanos),
+		DedupRecordCount:    report.DedupRecordCount,
+		LockCount:           report.LockCount,
+		LockedEntityTypes:   report.LockedEntityTypes,
+		PendingAttemptCount: report.PendingAttemptCount,
+		CurrentReplicas:     convertSlice(report.CurrentNodes, formatNode),
+		ActiveCodeHashes:    map[string]client.Hash{},
+		Outboxes:            convertSlice(report.Outboxes, convertOutbox),
+	}
+	if sends := report.Sends; sends != nil {
+		status.Sends = client.SendQueue{
+			QueuedCount: sends.QueuedCount, BlockedCount: sends.BlockedCount, BlockedReason: sends.BlockedReason,
+			ExecutedCount: sends.ExecutedCount, RejectedCount: sends.RejectedCount,
+			QueuedBytes: sends.QueuedBytes, DiscardedCount: sends.DiscardedCount, FailedCount: sends.FailedCount,
+			NextDue: findNextDueTime(sends),
+		}
+	}
+	for _, last := range report.GatewayErrors {
+		if index := slices.IndexFunc(status.Outboxes, func(outbox client.Outbox) bool { return outbox.Gateway == last.Gateway }); index >= 0 {
+			status.Outboxes[index].LastError, status.Outboxes[index].LastErrorAt = last.Text, convertTime(last.UnixNanos)
+		}
+	}
+	for module, codeHash := range report.ActiveCodeHashes {
+		status.ActiveCodeHashes[module] = convertHash(codeHash)
+	}
+	return status
+}
+
+func findNextDueTime(sends *wire.SendQueueState) time.Time {
+	dueUnixNanos := sends.NextDueUnixNanos
+	for _, subqueue := range sends.Subqueues {
+		if !subqueue.IsRetry {
+			dueUnixNanos = min(dueUnixNanos, subqueue.FirstDueUnixNanos)
+		}
+	}
+	if sends.QueuedCount == 0 || dueUnixNanos == math.MaxInt64 {
+		return time.Time{}
+	}
+	return convertTime(dueUnixNanos)
+}
+
+func convertOutbox(outbox *wire.OutboxState) client.Outbox {
+	return client.Outbox{
+		Gateway:              outbox.Gateway,
+		LastSequence:         outbox.LastSequence,
+		PendingCount:         outbox.PendingCount,
+		NeedsReviewCount:     outbox.NeedsReviewCount,
+		CallbackPendingCount: outbox.CallbackPendingCount,
+		CallbackFailedCount:  outbox.CallbackFailedCount,
+		AppliedCount:         outbox.AppliedCount,
+		DeclinedCount:        outbox.DeclinedCount,
+		Paused:               outbox.Paused,
+		ReconcileSince:       convertTime(outbox.ReconcileSinceUnixNanos),
+		Hold:                 convertPaymentHold(outbox.Hold),
+		LostPaymentCount:     outbox.Matching.GetUnacknowledgedCount(),
+		OpenLostPaymentCount: outbox.Matching.GetOpenCount(),
+	}
+}
+
+func formatNode(id uint32) string {
+	if id == 0 {
+		return ""
+	}
+	return group.NodeID(id).String()
+}
+
+func convertTime(unixNanos int64) time.Time {
+	if unixNanos == 0 {
+		return time.Time{}
+	}
+	return time.Unix(0, unixNanos).UTC()
+}
+
+// convertSlice never returns nil, so that JSON has [] instead of null.
+func convertSlice[From, To any](source []From, convert func(From) To) []To {
+	converted := make([]To, len(source))
+	for index, element := range source {
+		converted[index] = convert(element)
+	}
+	return converted
+}

@@ -1,0 +1,176 @@
+package server
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/go-json-experiment/json"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"github.com/nivara-health/quorate/client"
+	"github.com/nivara-health/quorate/internal/contract/group"
+	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/library/access"
+)
+
+const maxTokenRequestBytes = 8 << 10
+
+func (s *Server) administer(ctx context.Context, request *wire.AdministrationRequest) (*wire.Response, *problem) {
+	return s.execute(ctx, &wire.Request{Group: uint32(group.ControlID), Operation: &wire.Request_Administration{Administration: request}}, requestTimeout)
+}
+
+func (s *Server) replicateCredentials(ctx context.Context, updates ...*wire.Credential) *problem {
+	set := &wire.CredentialSet{Credentials: updates}
+	_, failure := s.administer(ctx, &wire.AdministrationRequest{Operation: &wire.AdministrationRequest_MergeCredentials{MergeCredentials: set}})
+	return failure
+}
+
+func (s *Server) listCredentials(ctx context.Context) []*wire.Credential {
+	refreshCatalog(ctx, s.backend)
+	s.authorizer.mergeCatalogCredentials()
+	return s.authorizer.credentials.List()
+}
+
+func findCredential(credentials []*wire.Credential, tokenID string) (*wire.Credential, *problem) {
+	for _, credential := range credentials {
+		if access.GetTokenID(credential) == tokenID {
+			return credential, nil
+		}
+	}
+	return nil, newProblem(wire.Code_CODE_NOT_FOUND, "no token has that ID; GET /v1/tokens lists them")
+}
+
+func convertCredential(credential *wire.Credential) client.Token {
+	return client.Token{
+		ID: access.GetTokenID(credential), Name: credential.Name, Roles: credential.Roles, Modules: credential.Modules,
+		CreatedAt: convertTime(credential.CreatedUnixNanos), ExpiresAt: convertTime(credential.ExpiresUnixNanos), Revoked: credential.Revoked,
+	}
+}
+
+func (s *Server) getTokens(_ http.ResponseWriter, r *http.Request) (any, *problem) {
+	tokens := convertSlice(s.listCredentials(r.Context()), convertCredential)
+	slices.SortStableFunc(tokens, func(a, b client.Token) int { return a.CreatedAt.Compare(b.CreatedAt) })
+	return map[string]any{"tokens": tokens}, nil
+}
+
+func (s *Server) postToken(w http.ResponseWriter, r *http.Request) (any, *problem) {
+	body, failure := readBody(w, r, maxTokenRequestBytes)
+	if failure != nil {
+		return nil, failure
+	}
+	var request client.TokenRequest
+	var fields map[string]any
+	body = bytes.TrimPrefix(body, []byte("\uFEFF"))
+	if err := cmp.Or(json.Unmarshal(body, &request, json.RejectUnknownMembers(true)), json.Unmarshal(body, &fields)); err != nil {
+		return nil, newInvalidRequest("body is not a token request: %v", err)
+	}
+	for name, value := range fields {
+		if value == nil { // It would select the default: all modules, or no expiry.
+			return nil, newInvalidRequest("field %s is null, expected a value", name)
+		}
+	}
+	if request.Modules != nil && len(request.Modules) == 0 {
+		return nil, newInvalidRequest("field modules is empty, expected a module; omit it for all modules")
+	}
+	updates, failure := buildCredentials(&request, s.listCredentials(r.Context()), time.Now())
+	if failure != nil {
+		return nil, failure
+	}
+	created := updates[0]
+	if failure := s.checkFeedRole(created); failure != nil {
+		return nil, failure
+	}
+	describeAction(r, "token %s (%s), roles %v, modules %v, replaces %q", access.GetTokenID(created), created.Name, created.Roles, created.Modules, request.Replaces)
+	if failure := s.replicateCredentials(r.Context(), updates...); failure != nil {
+		return nil, failure
+	}
+	s.authorizer.credentials.Merge(updates)
+	return convertCredential(s.authorizer.credentials.Find(created.TokenHash)), nil
+}
+
+// buildCredentials returns the new credential and, for a rotation, the one that it replaces.
+func buildCredentials(request *client.TokenRequest, existing []*wire.Credential, now time.Time) ([]*wire.Credential, *problem) {
+	created := &wire.Credential{
+		TokenHash: request.TokenHash[:], Name: request.Name, Roles: request.Roles, Modules: request.Modules, CreatedUnixNanos: now.UnixNano(),
+	}
+	updates := []*wire.Credential{created}
+	if !request.ExpiresAt.IsZero() {
+		if !request.ExpiresAt.After(now) || request.ExpiresAt.After(now.AddDate(100, 0, 0)) {
+			return nil, newInvalidRequest("expires_at is not within the next 100 years")
+		}
+		created.ExpiresUnixNanos = request.ExpiresAt.UnixNano()
+	}
+	if request.Replaces != "" {
+		replaced, failure := findCredential(existing, request.Replaces)
+		if failure != nil {
+			return nil, failure
+		}
+		if request.Name != "" || len(request.Roles)+len(request.Modules) > 0 || bytes.Equal(replaced.TokenHash, created.TokenHash) {
+			return nil, newInvalidRequest("with replaces, token_hash must be new, and name, roles and modules must be absent")
+		}
+		created.Name, created.Roles, created.Modules = replaced.Name, replaced.Roles, replaced.Modules
+		replaced = access.Clone(replaced)
+		replaced.ExpiresUnixNanos = now.Add(time.Duration(request.GraceSeconds) * time.Second).UnixNano()
+		updates = append(updates, replaced)
+	}
+	if request.TokenHash == (client.Hash{}) {
+		return nil, newInvalidRequest("token_hash is missing")
+	}
+	if err := access.Validate(created); err != nil {
+		return nil, newInvalidRequest("%v", err)
+	}
+	earlier, _ := findCredential(existing, access.GetTokenID(created))
+	if earlier != nil && (earlier.Name != created.Name || !bytes.Equal(earlier.TokenHash, created.TokenHash) ||
+		!slices.Equal(earlier.Roles, created.Roles) || !slices.Equal(earlier.Modules, created.Modules)) {
+		return nil, newProblem(wire.Code_CODE_ID_CONFLICT, "token_hash belongs to a token with another name, roles or modules")
+	}
+	return updates, nil
+}
+
+// postRevocation takes effect on this node before it asks the control group, which may be down.
+func (s *Server) postRevocation(_ http.ResponseWriter, r *http.Request) (any, *problem) {
+	credentials := s.listCredentials(r.Context())
+	credential, failure := findCredential(credentials, r.PathValue("token_id"))
+	if failure != nil {
+		return nil, failure
+	}
+	if bytes.Equal(credential.TokenHash, getCredential(r.Context()).TokenHash) {
+		// This also keeps the last administrator from being locked out.
+		return nil, newInvalidRequest("a token cannot revoke itself; use another token with role %s", access.RoleAdmin)
+	}
+	describeAction(r, "token %s (%s)", access.GetTokenID(credential), credential.Name)
+	revoked := access.Clone(credential)
+	revoked.Revoked = true
+	s.authorizer.credentials.Merge([]*wire.Credential{revoked})
+	if err := s.host.SaveCredentials(); err != nil {
+		return nil, newProblem(wire.Code_CODE_OUTCOME_UNKNOWN, "node %v refuses the token, but cannot store that: %v", s.nodeID, err)
+	}
+	isReplicated := access.Find(s.backend.GetCatalog().GetCredentials(), revoked.TokenHash).GetRevoked()
+	isReplicated = isReplicated || s.replicateCredentials(r.Context(), revoked) == nil
+	return client.Revocation{Replicated: isReplicated, Complete: isReplicated && s.isRevokedOnMajority(r.Context(), revoked)}, nil
+}
+
+func (s *Server) isRevokedOnMajority(ctx context.Context, revoked *wire.Credential) bool {
+	if !access.Find(refreshCatalog(ctx, s.backend).GetCredentials(), revoked.TokenHash).GetRevoked() {
+		return false
+	}
+	return waitForConfirmation(ctx, s.backend.ConfirmDistribution)
+}
+
+// removeCredentials returns a shallow copy of source for clients.
+func removeCredentials(source *wire.Catalog) *wire.Catalog {
+	if len(source.GetCredentials()) == 0 {
+		return source
+	}
+	copied := &wire.Catalog{}
+	source.ProtoReflect().Range(func(field protoreflect.FieldDescriptor, value protoreflect.Value) bool {
+		copied.ProtoReflect().Set(field, value)
+		return true
+	})
+	copied.Credentials = nil
+	return copied
+}

@@ -1,0 +1,89 @@
+package executor_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nivara-health/quorate/internal/contract/group"
+	"github.com/nivara-health/quorate/internal/library/config"
+)
+
+// limitConcurrency leaves the nodes no concurrency without a lease.
+func limitConcurrency(gateway *config.Gateway) { gateway.MaxConcurrency = 50 }
+
+func TestNodeThatCannotReachTheCoordinatorGetsALease(t *testing.T) {
+	for _, nodeCount := range []group.NodeID{3, 5} {
+		c := newTestCluster(t, 1, int(nodeCount), limitConcurrency)
+		c.settings.LatencyMilliseconds = 200
+		c.isLinkDown = func(from, to group.NodeID) bool { return max(from, to) == nodeCount && min(from, to) <= nodeCount/2 }
+		c.RunFor(2 * time.Second)
+		for _, node := range c.nodes {
+			c.addPartition(500).electLeader(node)
+		}
+		c.drainAndVerify(time.Minute)
+		require.Equal(t, 50, c.peakInFlightCount)
+	}
+}
+
+func TestStoppedNodesWithoutReplicasStopNoLease(t *testing.T) {
+	c := newTestCluster(t, 1, 6, limitConcurrency)
+	for _, node := range c.nodes {
+		node.dispatcher.SetNodes([]group.NodeID{4, 5, 6}, map[group.NodeID]int{1: 0, 2: 0, 3: 0, 4: 2, 5: 2, 6: 2})
+	}
+	for _, node := range c.nodes[:4] {
+		node.killProcess()
+	}
+	c.RunFor(2 * time.Second)
+	c.addPartition(20).electLeader(c.nodes[5])
+	c.drainAndVerify(time.Second)
+}
+
+func TestBlockedExecutorsKeepNoPermits(t *testing.T) {
+	c := newTestCluster(t, 1, 3, limitConcurrency)
+	c.settings.LatencyMilliseconds = 200
+	// This copy shares the node's dispatcher, but its loops can be paused alone.
+	blocked := *c.nodes[0]
+	blocked.Process = c.NewProcess()
+	for range 8 {
+		p := c.addPartition(20_000)
+		p.reservedSequence = 20_000
+		p.electLeader(&blocked)
+	}
+	c.RunFor(2 * time.Second)
+	blocked.Pause()
+	c.RunFor(10 * time.Second)
+	c.partitions = c.partitions[:1]
+	c.partitions[0].deposeLeader()
+	c.partitions[0].electLeader(c.nodes[1])
+	require.Greater(t, c.measureCallRate(10*time.Second), 200.0)
+}
+
+func TestCallsOfAnIsolatedNodeCountUntilTheyEnd(t *testing.T) {
+	for _, isolated := range []group.NodeID{1, 5} {
+		c := newBusyCluster(t, 1000, 50)
+		c.settings.LatencyMilliseconds = 4000
+		c.RunFor(9 * time.Second)
+		c.isLinkDown = func(from, to group.NodeID) bool { return from == isolated || to == isolated }
+		c.RunFor(20 * time.Second)
+		require.Equal(t, []int{50, 50}, []int{c.peakInFlightCount, c.inFlightCount}, "node %s", isolated)
+	}
+}
+
+func TestDrainedNodeKeepsNoConcurrencyAfterItsStop(t *testing.T) {
+	for _, stoppedIndex := range []int{0, 2} {
+		c := newTestCluster(t, 1, 3, limitConcurrency)
+		c.settings.LatencyMilliseconds = 200
+		p, stopped, isDrained := c.addPartition(20_000), c.nodes[stoppedIndex], false
+		p.electLeader(stopped)
+		c.RunFor(3 * time.Second)
+		stopped.dispatcher.DrainCalls(func() { isDrained = true })
+		require.True(t, c.RunUntil(time.Second, func() bool { return isDrained }))
+		stopped.killProcess()
+		p.deposeLeader()
+		p.electLeader(c.nodes[1])
+		require.Greater(t, c.measureCallRate(3*time.Second), 100.0, "node index %d", stoppedIndex)
+		require.Equal(t, 50, c.peakInFlightCount)
+	}
+}

@@ -1,0 +1,118 @@
+// Package executor delivers committed intents to gateways: at least once, and
+// applied at most once.
+//
+// An Executor serves one partition while this node leads it. A Dispatcher holds
+// what the executors of a node share: the client, each gateway's circuit breaker,
+// and the node's lease on each gateway's cluster-wide limits.
+//
+// Safety never depends on there being one executor. A gateway deduplicates a key
+// for its retention, so a send is safe if it takes effect less than one retention
+// after a time at which the key was certainly unused: the intent's creation, or
+// the start of a look-up that found nothing. Every send carries a Not-After
+// within that period.
+//
+// Both hold only within one key scope: a URL and credential. scope.go keeps an
+// intent from being sent in two. Neither covers an operator's decision, which
+// the gateway does not know. send_lease.go bounds how long a leader can miss one.
+package executor
+
+import (
+	"errors"
+	"time"
+
+	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/library/config"
+)
+
+// Outbox is a partition's applied state. Its methods run on the apply loop.
+type Outbox interface {
+	// ListOutboxes returns one summary per gateway, in a deterministic order.
+	ListOutboxes() []*wire.OutboxState
+	// ScanPendingIntents visits pending intents in ascending order from
+	// firstSequence until visit returns false. visit retains no reference to the
+	// intent, and may call EncodePayload.
+	ScanPendingIntents(gateway string, firstSequence uint64, visit func(*wire.Intent) bool)
+	// GetConfirmedTreeSize returns the greatest tree size at which a majority of
+	// replicas has computed this replica's root.
+	GetConfirmedTreeSize() uint64
+	// EncodePayload returns the JSON body of intent, which the caller then owns.
+	EncodePayload(intent *wire.Intent) ([]byte, error)
+	// ProposeResults takes ownership of results and commits them, unless leadership ends.
+	ProposeResults(results []*wire.EffectResult)
+	// GetReservedSequence returns the greatest committed reservation, or 0.
+	GetReservedSequence(gateway string) uint64
+	// ProposeReservation commits, unless leadership ends, that intents up to
+	// sequence may be sent. It tells later leaders which intents to look up.
+	ProposeReservation(gateway string, sequence uint64)
+	// HasKeyScopes reports whether the log may hold scope changes and response bodies. It never returns to false.
+	HasKeyScopes() bool
+	// ProposeScopeChange commits change, unless leadership ends.
+	ProposeScopeChange(change *wire.ScopeChange)
+	// ConfirmLeadership calls done(true) once a majority has confirmed this leader after the call, and
+	// ListOutboxes reflects every entry that was committed before it. Unless leadership ends, it calls done once.
+	ConfirmLeadership(done func(isConfirmed bool))
+}
+
+// Call is one request to a gateway.
+type Call struct {
+	Gateway *config.Gateway
+	// Scope, unless it is 0, is a result of Client.GetScope. The call is made in that scope or not at all.
+	Scope uint64
+	// IsLookup selects a GET of Gateway.LookupURL instead of a POST of Body to Gateway.URL.
+	IsLookup bool
+	// ListQuery, if set with IsLookup, selects a GET of Gateway.ListURL with this encoded query instead.
+	ListQuery string
+	Key       string
+	Body      []byte
+	// ReceiveLines, if set, selects a POST of Body to Gateway.BulkURL. If the status is 200, it receives the answer
+	// as it arrives, in whole lines except at the end, before done and never concurrently. It retains no argument.
+	ReceiveLines func(lines []byte)
+	// NotAfterUnixNanos is the wall time after which the call must have no effect.
+	NotAfterUnixNanos int64
+	// SendByUnixNanos, unless it is 0, is the wall time after which no transmission of the call may begin.
+	SendByUnixNanos int64
+	// Timeout bounds the whole call.
+	Timeout time.Duration
+}
+
+// ErrSendLeaseExpired is the Reply.Err of a call that was not sent because its SendByUnixNanos had passed.
+var ErrSendLeaseExpired = errors.New("the leader's send lease expired before the call was transmitted")
+
+// IsSendLeaseExpired reports whether nowUnixNanos is too late to transmit c.
+func (c *Call) IsSendLeaseExpired(nowUnixNanos int64) bool {
+	return c.SendByUnixNanos != 0 && nowUnixNanos >= c.SendByUnixNanos
+}
+
+// Reply is the result of a Call.
+type Reply struct {
+	// Status is the HTTP status, or 0 if no complete response arrived.
+	Status int
+	// NotSent is true if no byte of the request left this process.
+	NotSent bool
+	// Replayed is true if the gateway marked the response as a stored one.
+	Replayed bool
+	// RetryAfter is the gateway's Retry-After, or 0.
+	RetryAfter time.Duration
+	// Body is the response body.
+	Body []byte
+	// Err is the cause of Status 0.
+	Err error
+}
+
+// Client makes calls to gateways.
+type Client interface {
+	// GetScope returns the fingerprint of the URLs and credentials of a call to gateway, which is
+	// above wire.ScopeUnused. It never blocks and is safe for concurrent use.
+	GetScope(gateway *config.Gateway) uint64
+	// StartCall never blocks and is safe for concurrent use. It transmits call at
+	// most once, and calls done exactly once within call.Timeout, from any
+	// goroutine. done must not block.
+	StartCall(call Call, done func(Reply))
+}
+
+// CredentialReloader is implemented by a Client whose credentials are in files.
+type CredentialReloader interface {
+	// ReloadCredentials never blocks. It calls done, from any goroutine, once GetScope
+	// reflects a reading of the files of gateway that began after the call.
+	ReloadCredentials(gateway *config.Gateway, done func())
+}

@@ -1,0 +1,109 @@
+package executor
+
+// A gateway may keep idempotency keys apart by URL or credential: by scope. Outside the scope of an
+// earlier send, a repeat pays again, and a look-up that finds nothing proves nothing. So a leader sends
+// only in the scope that its log records, and a change of that record names the intents that may have been
+// sent before it. Such a foreign intent is never sent: a look-up finds it, or it needs review.
+//
+// Protocol 1 records no scope, and a leader of the first release repeats any intent in its own. So under
+// protocol 1 there is no call outside config.Gateway.FirstProtocolScope, and all of its sends had that scope.
+
+import (
+	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/library/config"
+)
+
+const (
+	foreignScopeReason = "it may have been sent under another URL or credential; check the gateway's records of those"
+	firstScopeError    = "nothing is sent until \"quorate cluster finalize-upgrade\": " +
+		"this node's config may have another URL or credential than before the upgrade"
+)
+
+// scopeTracker knows in which scope each intent of an outbox may have been sent.
+type scopeTracker struct {
+	gateway *config.Gateway
+	// initial and current are the client's scope at the start of the term and now.
+	initial, current uint64
+	// proposed is the scope of this leader's change that has yet to commit, or 0.
+	proposed uint64
+	// An earlier leader may have sent intents up to inheritedSequence, and up to
+	// inheritedForeignSequence it may have done so in a scope other than initial.
+	inheritedSequence, inheritedForeignSequence uint64
+	// Any leader may have sent intents up to sentSequence, and up to foreignSequence in a scope other than current.
+	sentSequence, foreignSequence uint64
+}
+
+func newScopeTracker(gateway *config.Gateway, scope uint64) scopeTracker {
+	return scopeTracker{gateway: gateway, initial: scope, current: scope}
+}
+
+// inheritIntents starts the term from state, in which intents up to reservedSequence were free to be sent.
+func (t *scopeTracker) inheritIntents(state *wire.OutboxState, reservedSequence uint64) {
+	t.inheritedSequence = reservedSequence
+	if state.FirstPausedSequence != 0 {
+		t.inheritedSequence = min(reservedSequence, state.FirstPausedSequence-1)
+	}
+	if state.KeyScope != wire.ScopeUnused {
+		t.sentSequence = t.inheritedSequence
+	}
+	t.foreignSequence = t.sentSequence
+	if state.KeyScope == t.initial || state.KeyScope == wire.ScopeUnrecorded && t.gateway.FirstProtocolScope == t.initial {
+		t.foreignSequence = state.ForeignSequence
+	}
+	t.inheritedForeignSequence = t.foreignSequence
+}
+
+// getInheritedScope returns the delivery.scope of an intent up to inheritedSequence.
+func (t *scopeTracker) getInheritedScope(sequence uint64) uint64 {
+	if sequence <= t.inheritedForeignSequence {
+		return wire.ScopeUnrecorded
+	}
+	return t.initial
+}
+
+// recordScope makes scope the current one, and reports whether the log permits calls in it.
+func (t *scopeTracker) recordScope(outbox Outbox, state *wire.OutboxState, scope uint64) bool {
+	if scope != t.current {
+		t.current, t.foreignSequence = scope, t.sentSequence
+	}
+	if t.isWaitingForUpgrade(outbox) {
+		return false
+	}
+	if t.proposed == state.KeyScope {
+		t.proposed = 0
+	}
+	// No send may follow the proposal of a change before it commits, since its foreign sequence would omit that send.
+	if t.proposed == 0 && state.KeyScope != scope && outbox.HasKeyScopes() {
+		t.proposed = t.selectNextScope(state)
+		outbox.ProposeScopeChange(&wire.ScopeChange{
+			Gateway: t.gateway.Name, KeyScope: t.proposed, ForeignSequence: t.foreignSequence,
+		})
+	}
+	return t.proposed == 0
+}
+
+// selectNextScope returns the scope to log. After a loss under protocol 1, that protocol's
+// scope precedes a different current one, so that the log shows a change during reconciliation.
+func (t *scopeTracker) selectNextScope(state *wire.OutboxState) uint64 {
+	if state.KeyScope != wire.ScopeUnrecorded || state.ReconcileSinceUnixNanos == 0 {
+		return t.current
+	}
+	return max(t.gateway.FirstProtocolScope, wire.ScopeUnknown)
+}
+
+func (t *scopeTracker) isWaitingForUpgrade(outbox Outbox) bool {
+	return t.current != t.gateway.FirstProtocolScope && !outbox.HasKeyScopes()
+}
+
+func (t *scopeTracker) recordSend(sequence uint64) { t.sentSequence = max(t.sentSequence, sequence) }
+
+// isForeign reports whether d may have been applied in a scope other than the current one.
+func (t *scopeTracker) isForeign(d *delivery, state *wire.OutboxState, reconcileSinceUnixNanos int64) bool {
+	if (d.mayBeApplied || d.isBoundToScope) && d.scope != t.current {
+		return true
+	}
+	// Under reconciliation, a lost command may have sent any key in the scope of that time.
+	isChangeUnrecorded := state.KeyScope == wire.ScopeUnrecorded && t.current != t.initial
+	return reconcileSinceUnixNanos != 0 && (state.ScopeChangedUnixNanos >= reconcileSinceUnixNanos || isChangeUnrecorded ||
+		t.gateway.LostScopes.HasOtherScope(t.current, reconcileSinceUnixNanos))
+}

@@ -1,0 +1,200 @@
+package matching
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"net/http"
+	"net/url"
+	"time"
+
+	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/protocol/executor"
+)
+
+// A listing is compared in batches of comparisonBatchCount payments, and only
+// those that may be lost stay in memory: at most maxCandidateCount.
+const (
+	comparisonBatchCount = 500_000
+	maxCandidateCount    = 2_000_000
+)
+
+// comparison is what a listing says about one set of epochs.
+type comparison struct {
+	// epochs has one element for each partition. A new epoch may have lost a key that was seen.
+	epochs   []uint64
+	period   period
+	supplied *Statement
+	// candidates is nil until the whole listing has been compared.
+	candidates map[string]*candidate
+}
+
+// candidate is a payment that no finished intent accounts for.
+type candidate struct {
+	body []byte
+	// isEmitted is true if a partition has emitted the key.
+	isEmitted bool
+	// An intent has been seen with the key, and with the same or another body.
+	hasSameBody, hasOtherBody bool
+	// intentPartition has that intent.
+	intentPartition int
+	// isRepeated is true if the gateway has paid the key more than once, or an operator has resolved it with another body.
+	isRepeated bool
+	// operatorDetail is set if the listing lacks the key. It begins with operatorDetailPrefix.
+	operatorDetail string
+
+	// rejectedCodeHash is the version that last rejected the payment; it is asked again at retryTime.
+	rejectedCodeHash string
+	retryTime        time.Duration
+}
+
+// listingReader compares one listing.
+type listingReader struct {
+	*pass
+	// batch has the payments that have not been compared, and kept the candidates among the others.
+	batch, kept map[string]*candidate
+	count       int
+	// expectedCount is the first page's PaymentCount.
+	expectedCount *int
+}
+
+func (p *pass) compareListing(done func(error)) {
+	c := p.comparison
+	if c.candidates != nil {
+		p.scanIntents(c.candidates, done)
+		return
+	}
+	reader := &listingReader{pass: p, batch: map[string]*candidate{}, kept: map[string]*candidate{}}
+	finish := func(err error) {
+		if err != nil {
+			done(fmt.Errorf("compare the gateway's listing: %w", err))
+			return
+		}
+		c.candidates = reader.kept
+		p.scanIntents(c.candidates, done)
+	}
+	switch {
+	case c.supplied != nil:
+		runSteps(finish, p.readArchive, func(done func(error)) { reader.addPage(c.supplied, done) })
+	case p.Loop.GetUnixNanos() < c.period.untilUnixNanos:
+		done(errNothingToDo)
+	default:
+		runSteps(finish, p.readArchive, func(done func(error)) { reader.fetchPage("", done) })
+	}
+}
+
+func (r *listingReader) fetchPage(cursor string, done func(error)) {
+	requested, timeout := r.comparison.period, time.Duration(r.gateway.RequestTimeout)
+	query := url.Values{
+		"since": {formatTime(requested.sinceUnixNanos)},
+		"until": {formatTime(requested.untilUnixNanos)},
+	}
+	if cursor != "" {
+		query.Set("cursor", cursor)
+	}
+	call := executor.Call{
+		Gateway: r.gateway, Scope: r.scope, IsLookup: true, ListQuery: query.Encode(),
+		Timeout: timeout, NotAfterUnixNanos: r.Loop.GetUnixNanos() + int64(timeout),
+	}
+	r.Client.StartCall(call, func(reply executor.Reply) {
+		r.Loop.Post(func() {
+			if reply.Status != http.StatusOK {
+				done(cmp.Or(reply.Err, fmt.Errorf("list_url answered status %d, expected 200", reply.Status)))
+			} else if page, err := parsePage(reply.Body); err != nil {
+				done(err)
+			} else {
+				r.addPage(page, done)
+			}
+		})
+	})
+}
+
+func (r *listingReader) checkPage(page *Statement) error {
+	if r.expectedCount = cmp.Or(r.expectedCount, page.PaymentCount); *r.expectedCount != *page.PaymentCount {
+		return fmt.Errorf("payment_count has changed from %d to %d between pages", *r.expectedCount, *page.PaymentCount)
+	}
+	return cmp.Or(page.checkPeriod(r.comparison.period, r.Loop.GetUnixNanos()), page.checkCount(r.count))
+}
+
+func (r *listingReader) addPage(page *Statement, done func(error)) {
+	r.count += len(page.Payments)
+	if err := r.checkPage(page); err != nil {
+		done(err)
+		return
+	}
+	for _, payment := range page.Payments {
+		if earlier := cmp.Or(r.batch[payment.Key], r.kept[payment.Key]); earlier != nil {
+			earlier.isRepeated = true
+		} else {
+			r.batch[payment.Key] = &candidate{body: payment.Body}
+		}
+	}
+	fetchNext := func(done func(error)) { r.fetchPage(page.NextCursor, done) }
+	switch {
+	case page.NextCursor == "":
+		r.addAppliedResolutions()
+		r.addUnlistedSources()
+		r.compareBatch(done)
+	case len(r.batch) >= comparisonBatchCount:
+		runSteps(done, r.compareBatch, fetchNext)
+	default:
+		fetchNext(done)
+	}
+}
+
+// compareBatch reads the keys before the intents. So if an emitted key has no
+// intent, that intent had finished, under its own body or after a look-up of it.
+func (r *listingReader) compareBatch(done func(error)) {
+	if len(r.batch) == 0 {
+		done(nil)
+		return
+	}
+	scanKeys := func(done func(error)) {
+		r.runForEach(len(r.holds), func(partition int, done func(error)) {
+			r.scanPartition(partition, wire.MatchingScanKind_MATCHING_SCAN_KIND_KEYS, r.markEmitted, done)
+		}, done)
+	}
+	runSteps(done, scanKeys, func(done func(error)) { r.scanIntents(r.batch, done) }, r.keepCandidates)
+}
+
+func (r *listingReader) markEmitted(page *wire.MatchingPage) {
+	for _, key := range page.Keys {
+		if payment := r.batch[key]; payment != nil {
+			payment.isEmitted = true
+		}
+	}
+}
+
+func (r *listingReader) keepCandidates(done func(error)) {
+	maps.DeleteFunc(r.batch, func(_ string, payment *candidate) bool {
+		return payment.isEmitted && !payment.hasSameBody && !payment.hasOtherBody && !payment.isRepeated
+	})
+	maps.Copy(r.kept, r.batch)
+	if clear(r.batch); len(r.kept) > maxCandidateCount {
+		done(fmt.Errorf("%d payments are lost or pending, limit is %d", len(r.kept), maxCandidateCount))
+		return
+	}
+	done(nil)
+}
+
+// scanIntents compares the bodies of every partition's intents with those of payments.
+func (p *pass) scanIntents(payments map[string]*candidate, done func(error)) {
+	if len(payments) == 0 {
+		done(nil)
+		return
+	}
+	gateways := p.ClusterConfig.Gateways
+	p.runForEach(len(p.holds)*len(gateways), func(index int, done func(error)) {
+		gateway := gateways[index%len(gateways)].Name
+		compareBodies := func(page *wire.MatchingPage) {
+			for _, intent := range page.Intents {
+				if payment := payments[intent.Key]; payment != nil {
+					// Another gateway would not recognize the repeat.
+					payment.hasSameBody = gateway == p.gateway.Name && executor.IsEqualJSON(payment.body, intent.Body)
+					payment.hasOtherBody, payment.intentPartition = !payment.hasSameBody, index/len(gateways)
+				}
+			}
+		}
+		p.scanOutbox(gateway, index/len(gateways), wire.MatchingScanKind_MATCHING_SCAN_KIND_INTENTS, compareBodies, done)
+	}, done)
+}

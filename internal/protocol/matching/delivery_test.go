@@ -1,0 +1,52 @@
+package matching
+
+import (
+	"bytes"
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/library/schema/schematest"
+	"github.com/nivara-health/quorate/internal/protocol/executor/simgateway"
+)
+
+func newCatalogWithLostPaymentHandler() *wire.Catalog {
+	payload, codeHash := []*wire.Field{schematest.NewString(1, "id")}, bytes.Repeat([]byte{1}, 32)
+	manifest := &wire.Manifest{
+		Module: "payer", EntityTypes: []*wire.EntityType{{Name: "account"}},
+		Effects: []*wire.Effect{{Name: "payout", Gateway: "bank", Payload: payload, LostPaymentHandler: "book"}},
+		Handlers: []*wire.Handler{{
+			Name: "book", Kind: wire.HandlerKind_HANDLER_KIND_COMMAND, HiddenFromClients: true,
+			Request: []*wire.Field{
+				schematest.NewString(1, "key"), {Number: 2, Name: "payload", Kind: wire.FieldKind_FIELD_KIND_STRUCT, Fields: payload},
+			},
+			Entities: []*wire.EntityDeclaration{{EntityType: "account", IdTemplate: "{payload.id}"}},
+		}},
+	}
+	return &wire.Catalog{Modules: []*wire.CatalogModule{{
+		Name: manifest.Module, ActiveCodeHash: codeHash, Versions: []*wire.ModuleVersion{{CodeHash: codeHash, Manifest: manifest}},
+	}}}
+}
+
+func TestLockedEntityDelaysOnlyItsOwnLostPayment(t *testing.T) {
+	p := newHeldPartition()
+	bank := simgateway.New(p.Scheduler)
+	p.modules = newCatalogWithLostPaymentHandler()
+	for index := range 4 * maxConcurrency {
+		p.pay(bank, fmt.Sprint(index), `{"id": "1"}`, 0)
+	}
+	p.interceptRequest = func(request *wire.Request) *wire.Response {
+		if request.GetEffectOperation().GetMatching().GetDeliver().GetKey() == "0" {
+			return &wire.Response{Code: wire.Code_CODE_OVERLOADED}
+		} else if request.GetPartitionStatus() != nil && len(p.records) > 0 {
+			return &wire.Response{Code: wire.Code_CODE_UNAVAILABLE} // Only one pass delivers.
+		}
+		return nil
+	}
+	p.startMatcher(bank)
+	require.Len(t, p.records, 4*maxConcurrency)
+	require.Len(t, (&pass{records: p.records}).listOpenRecords(), 1)
+	require.NotNil(t, p.hold)
+}

@@ -1,0 +1,31 @@
+package matching
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nivara-health/quorate/internal/contract/wire"
+)
+
+func TestRepeatedPaymentOfAnInterruptedPassReachesNoModule(t *testing.T) {
+	const payment = `{"idempotency_key":"K","body":{"id":"1"}}`
+	p := newHeldPartition()
+	p.modules = newCatalogWithLostPaymentHandler()
+	p.interceptRequest = func(*wire.Request) *wire.Response {
+		if len(p.records) > 0 {
+			return &wire.Response{Code: wire.Code_CODE_UNAVAILABLE}
+		}
+		return nil
+	}
+	p.startMatcher(scriptedGateway{"": `{PERIOD,"payment_count":2,"payments":[` + payment + `,` + payment + `]}`})
+	require.Len(t, p.records, 1)
+
+	// The next leader has the record, and a listing in which a finished intent accounts for the key.
+	next := newHeldPartition()
+	next.modules, next.records, next.keys = p.modules, p.records, []string{"K"}
+	next.startMatcher(scriptedGateway{"": `{PERIOD,"payment_count":1,"payments":[` + payment + `]}`})
+	require.Equal(t, wire.LostPaymentState_LOST_PAYMENT_STATE_OPEN, next.records["K"].State)
+	require.Equal(t, repeatedDetail, next.records["K"].Detail)
+	require.NotNil(t, next.hold)
+}

@@ -1,0 +1,278 @@
+// Package matching compares a gateway's payments with the cluster's history after
+// a cold start, which may have lost commands that had paid.
+//
+// A partition's leader holds its payments from the cold start on. The node that
+// leads the lowest held partition, or one that an operator gives a statement, then
+// repeats a pass until it can release the holds:
+//
+//  1. List the gateway's payments, once every call of the lost history has expired, and add
+//     those that operators have resolved as applied (resolutions.go), and what no listing can show (unlisted_sources.go).
+//  2. Find those whose key no partition has emitted, or has pending with another body.
+//  3. Record each as a lost payment on RecordPartition, and give it to its module.
+//  4. If none is open, mark the keys that lost history has paid or resolved (marks.go).
+//  5. Decline the intents that a module or an operator chose to, and release. A lost pause then applies again.
+//
+// Every step is idempotent and checks its epoch, so any number of nodes may run
+// passes at once. The package is deterministic, and all its work runs on one loop.
+package matching
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/nivara-health/quorate/internal/contract/group"
+	"github.com/nivara-health/quorate/internal/contract/loop"
+	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/library/catalog"
+	"github.com/nivara-health/quorate/internal/library/config"
+	"github.com/nivara-health/quorate/internal/protocol/executor"
+	"github.com/nivara-health/quorate/internal/protocol/partition/checkpoint"
+)
+
+const (
+	// RecordPartition stores the lost payments of the whole cluster.
+	RecordPartition = 0
+
+	tickPeriod = 500 * time.Millisecond
+	// A node spends at most one part in restFactor+1 of its time in passes, unless that would rest for over maxRest.
+	restFactor = 4
+	maxRest    = 30 * time.Second
+	// maxConcurrency bounds the requests of one pass that are in flight.
+	maxConcurrency = 32
+	// maxPageRetryCount lets a long scan outlast a change of leader. The release checks that the epochs are the same.
+	maxPageRetryCount = 20
+	// maxRequestRetryCount lets a pass outlast lost messages, and still end with a warning if a partition is down.
+	maxRequestRetryCount = 5
+)
+
+// Cluster is the part of a node that a Matcher uses. It must be safe for concurrent use.
+type Cluster interface {
+	Handle(request *wire.Request, respond func(*wire.Response))
+	GetCatalog() *catalog.Catalog
+	// GetUnixNanos returns 0 while the clock is not trusted.
+	GetUnixNanos() int64
+}
+
+// Config holds the dependencies of a Matcher.
+type Config struct {
+	Cluster       Cluster
+	ClusterConfig *config.Cluster
+	Loop          loop.Loop
+	Client        executor.Client
+	// Archive may be nil; no resolution is then recorded.
+	Archive *checkpoint.Archive
+	// ListHoldingPartitions returns the partitions that this node leads and that have a hold.
+	ListHoldingPartitions func() []group.ID
+	Logger                *slog.Logger
+}
+
+// Matcher runs the passes of one node. It is safe for concurrent use.
+type Matcher struct {
+	config   Config
+	gateways []*gatewayMatcher
+}
+
+// New returns a Matcher that does nothing until Start.
+func New(configuration Config) *Matcher {
+	m := &Matcher{config: configuration}
+	for index := range configuration.ClusterConfig.Gateways {
+		m.gateways = append(
+			m.gateways,
+			&gatewayMatcher{Config: configuration, gateway: &configuration.ClusterConfig.Gateways[index]},
+		)
+	}
+	return m
+}
+
+// Start runs the Matcher until its loop stops.
+func (m *Matcher) Start() {
+	for _, g := range m.gateways {
+		loop.PostEvery(m.config.Loop, tickPeriod, g.runTick)
+	}
+}
+
+// gatewayMatcher belongs to the loop.
+type gatewayMatcher struct {
+	Config
+	gateway *config.Gateway
+	// supplied is nil unless an operator has given this node a statement.
+	supplied *Statement
+	// comparison outlives a pass, so that the gateway's listing and the keys are read once.
+	comparison *comparison
+
+	isRunning    bool
+	nextPassTime time.Duration
+	lastError    string
+}
+
+func (g *gatewayMatcher) runTick() {
+	if g.isRunning || g.Loop.GetElapsed() < g.nextPassTime || g.Cluster.GetUnixNanos() == 0 {
+		return
+	}
+	if g.supplied == nil && len(g.ListHoldingPartitions()) == 0 {
+		g.comparison = nil
+		return
+	}
+	g.isRunning = true
+	startTime := g.Loop.GetElapsed()
+	(&pass{gatewayMatcher: g}).run(func(err error) {
+		now := g.Loop.GetElapsed()
+		g.isRunning, g.nextPassTime = false, now+min(restFactor*(now-startTime), maxRest)
+		if err != nil && err.Error() != g.lastError {
+			g.lastError = err.Error()
+			g.Logger.Warn("payments are held until they are matched", "gateway", g.gateway.Name, "reason", err)
+		}
+	})
+}
+
+// step is an asynchronous action. It calls done once, on the loop.
+type step func(done func(error))
+
+// runSteps stops at the first error.
+func runSteps(done func(error), steps ...step) {
+	if len(steps) == 0 {
+		done(nil)
+		return
+	}
+	steps[0](func(err error) {
+		if err != nil {
+			done(err)
+		} else {
+			runSteps(done, steps[1:]...)
+		}
+	})
+}
+
+// runForEach runs action for the indexes below count, maxConcurrency at a time. It begins none after an error.
+func (g *gatewayMatcher) runForEach(count int, action func(index int, done func(error)), done func(error)) {
+	var firstErr error
+	nextIndex, workerCount := 0, max(min(count, maxConcurrency), 1)
+	var runNext func(error)
+	runNext = func(err error) {
+		if firstErr == nil {
+			firstErr = err
+		}
+		if index := nextIndex; firstErr == nil && index < count {
+			nextIndex++
+			g.Loop.Post(func() { action(index, runNext) })
+		} else if workerCount--; workerCount == 0 {
+			done(firstErr)
+		}
+	}
+	for range workerCount {
+		runNext(nil)
+	}
+}
+
+// sendRequest calls accept with a successful response, and otherwise fail.
+func (g *gatewayMatcher) sendRequest(request *wire.Request, fail func(error), accept func(*wire.Response)) {
+	partition := request.Group
+	g.Cluster.Handle(request, func(response *wire.Response) {
+		response = response.CloneVT()
+		g.Loop.Post(func() {
+			switch response.Code {
+			case wire.Code_CODE_OK:
+				accept(response)
+			case wire.Code_CODE_OVERLOADED:
+				fail(fmt.Errorf("partition %d %w: %s", partition, errBusy, response.Message))
+			case wire.Code_CODE_UNAVAILABLE, wire.Code_CODE_OUTCOME_UNKNOWN:
+				fail(fmt.Errorf("partition %d %w: %s", partition, errUnanswered, response.Message))
+			default:
+				fail(fmt.Errorf("partition %d answered %s: %s", partition, response.Code, response.Message))
+			}
+		})
+	})
+}
+
+// sendWithRetries is sendRequest for an idempotent request. It calls createRequest for each attempt.
+func (g *gatewayMatcher) sendWithRetries(createRequest func() *wire.Request, fail func(error), accept func(*wire.Response)) {
+	var sendAttempt func(retryCount int)
+	sendAttempt = func(retryCount int) {
+		g.sendRequest(createRequest(), func(err error) {
+			if errors.Is(err, errUnanswered) && retryCount < maxRequestRetryCount {
+				g.Loop.PostAfter(tickPeriod, func() { sendAttempt(retryCount + 1) })
+			} else {
+				fail(err)
+			}
+		}, accept)
+	}
+	sendAttempt(0)
+}
+
+func (g *gatewayMatcher) commitStep(partition int, step *wire.MatchingStep, fail func(error), accept func(*wire.Response)) {
+	g.commitOutboxStep(g.gateway.Name, partition, step, fail, accept)
+}
+
+func (g *gatewayMatcher) commitOutboxStep(
+	gateway string,
+	partition int,
+	step *wire.MatchingStep,
+	fail func(error),
+	accept func(*wire.Response),
+) {
+	// Each attempt has its own ID, as in another pass, so the partition checks the step against its current state.
+	g.sendWithRetries(func() *wire.Request {
+		random := g.Loop.GetRandom()
+		id := binary.BigEndian.AppendUint64(nil, uint64(g.Loop.GetUnixNanos()/1e6)<<16|0x7000|random.Uint64N(1<<12))
+		operation := &wire.EffectOperation{
+			OperationId: binary.BigEndian.AppendUint64(id, 1<<63|random.Uint64()>>2),
+			Action:      wire.EffectAction_EFFECT_ACTION_MATCH, Gateway: gateway, Matching: step,
+		}
+		return &wire.Request{Group: uint32(partition), Operation: &wire.Request_EffectOperation{EffectOperation: operation}}
+	}, fail, accept)
+}
+
+// scanPartition visits every page of one kind.
+func (g *gatewayMatcher) scanPartition(partition int, kind wire.MatchingScanKind, visit func(*wire.MatchingPage), done func(error)) {
+	g.scanOutbox(g.gateway.Name, partition, kind, visit, done)
+}
+
+func (g *gatewayMatcher) scanOutbox(
+	gateway string,
+	partition int,
+	kind wire.MatchingScanKind,
+	visit func(*wire.MatchingPage),
+	done func(error),
+) {
+	var readPage func(cursor []byte)
+	retryCount := 0
+	readPage = func(cursor []byte) {
+		list := &wire.ListEffectsRequest{Gateway: gateway, Scan: &wire.MatchingScan{Kind: kind, Cursor: cursor}}
+		request := &wire.Request{Group: uint32(partition), Operation: &wire.Request_ListEffects{ListEffects: list}}
+		retryPage := func(err error) {
+			if retryCount++; retryCount > maxPageRetryCount {
+				done(err)
+				return
+			}
+			g.Loop.PostAfter(tickPeriod, func() { readPage(cursor) })
+		}
+		g.sendRequest(request, retryPage, func(response *wire.Response) {
+			retryCount = 0
+			page := response.GetEffects().GetPage()
+			if page == nil {
+				done(fmt.Errorf("partition %d answered a scan without a page", partition))
+			} else if visit(page); len(page.NextCursor) == 0 {
+				done(nil)
+			} else {
+				readPage(page.NextCursor)
+			}
+		})
+	}
+	readPage(nil)
+}
+
+// splitBatches returns batches of at most maxBatchCount elements, which end once they have maxBatchBytes.
+func splitBatches[T interface{ SizeVT() int }](elements []T) (batches [][]T) {
+	const maxBatchCount, maxBatchBytes = 128, 256 << 10
+	byteCount := 0
+	for _, element := range elements {
+		if len(batches) == 0 || len(batches[len(batches)-1]) == maxBatchCount || byteCount >= maxBatchBytes {
+			batches, byteCount = append(batches, nil), 0
+		}
+		batches[len(batches)-1], byteCount = append(batches[len(batches)-1], element), byteCount+element.SizeVT()
+	}
+	return batches
+}

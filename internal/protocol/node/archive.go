@@ -1,0 +1,32 @@
+package node
+
+import (
+	"time"
+
+	"github.com/nivara-health/quorate/internal/contract/group"
+)
+
+// ArchiveBacklog describes the part of a hosted partition's ledger that the archive lacks.
+type ArchiveBacklog struct {
+	Partition group.ID
+	ByteCount uint64
+	// Lag is the age of the oldest entry that waits, or 0.
+	Lag time.Duration
+}
+
+// ListArchiveBacklogs returns one element for each hosted partition.
+func (n *Node) ListArchiveBacklogs() []ArchiveBacklog {
+	var backlogs []ArchiveBacklog
+	for hosted := range n.listHosted {
+		if hosted.partition == nil {
+			continue
+		}
+		byteCount, sinceUnixNanos := hosted.partition.GetArchiveBacklog()
+		backlog := ArchiveBacklog{Partition: hosted.entry.id, ByteCount: byteCount}
+		if sinceUnixNanos != 0 {
+			backlog.Lag = time.Duration(max(n.config.Runtime.GetUnixNanos()-sinceUnixNanos, 0))
+		}
+		backlogs = append(backlogs, backlog)
+	}
+	return backlogs
+}

@@ -1,0 +1,201 @@
+package node_test
+
+import (
+	"encoding/binary"
+	"log/slog"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nivara-health/quorate/internal/contract/execution"
+	"github.com/nivara-health/quorate/internal/contract/group"
+	"github.com/nivara-health/quorate/internal/contract/loop/simloop"
+	"github.com/nivara-health/quorate/internal/contract/network"
+	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/library/config"
+	"github.com/nivara-health/quorate/internal/library/placement"
+	"github.com/nivara-health/quorate/internal/protocol/node"
+	"github.com/nivara-health/quorate/internal/protocol/storage"
+	"github.com/nivara-health/quorate/internal/protocol/storage/simdisk"
+)
+
+const simulatedTimeout = time.Minute
+
+// emptyModule is a loader, and a program whose handlers succeed without touching a row.
+type emptyModule struct{}
+
+func (emptyModule) Preload(execution.CodeHash, *wire.Artifact) {}
+
+func (emptyModule) IsLoaded(execution.CodeHash) bool { return true }
+
+func (m emptyModule) Load(execution.CodeHash, func() (*wire.Artifact, error)) (execution.Program, error) {
+	return m, nil
+}
+
+func (emptyModule) Invoke(*execution.Invocation, execution.Host) (execution.Outcome, error) {
+	return execution.Outcome{}, nil
+}
+
+type machine struct {
+	*node.Node
+	cluster *testCluster
+	id      group.NodeID
+	disk    *simdisk.Disk
+	store   *storage.Store
+	process *simloop.Process
+	// isConnected is false before creation is durable, after a kill, and during an isolation.
+	isConnected, isCreated bool
+	// archiveLeaseExpiry is an uptime. If it is 0 at the start of the process, the node needs no lease.
+	archiveLeaseExpiry     time.Duration
+	isAwaitingArchiveCheck bool
+}
+
+// testCluster has five nodes. Nodes 1 to 3 host partition 0, nodes 2 to 4 host
+// partition 1, and nodes 1, 2 and 5 host the control group.
+type testCluster struct {
+	t         *testing.T
+	scheduler *simloop.Scheduler
+	config    *config.Cluster
+	// machines is indexed by node ID.
+	machines []*machine
+	// addedDelay lengthens the transit of each message.
+	addedDelay time.Duration
+	// isDropped, if set, selects messages to lose.
+	isDropped func(to group.NodeID, message network.Message) bool
+	// observeMessage, if set, sees each message that is not lost.
+	observeMessage func(from, to group.NodeID, message network.Message)
+}
+
+func startCluster(t *testing.T, seed uint64) *testCluster {
+	return startConfiguredCluster(t, seed, newClusterConfig())
+}
+
+func newClusterConfig() *config.Cluster {
+	return &config.Cluster{
+		Nodes:             []config.Peer{{ID: 1}, {ID: 2}, {ID: 3}, {ID: 4}, {ID: 5}},
+		ID:                "test",
+		Placement:         placement.Table{PartitionCount: 2, NamedGroups: map[string]group.ID{"home": 0}},
+		PartitionReplicas: [][]group.NodeID{{1, 2, 3}, {4, 2, 3}},
+		DisableBalancing:  true,
+		ControlReplicas:   []group.NodeID{5, 1, 2},
+		DedupRetention:    config.Duration(time.Hour),
+	}
+}
+
+// startConfiguredCluster requires node IDs from 1 without gaps.
+func startConfiguredCluster(t *testing.T, seed uint64, cluster *config.Cluster) *testCluster {
+	c := &testCluster{t: t, scheduler: simloop.NewScheduler(seed), config: cluster, machines: []*machine{nil}}
+	for _, peer := range cluster.Nodes {
+		c.machines = append(c.machines, &machine{cluster: c, id: peer.ID, disk: simdisk.New(c.scheduler)})
+	}
+	for _, m := range c.machines[1:] {
+		m.startProcess()
+	}
+	c.waitUntil(func() bool {
+		return !slices.ContainsFunc(c.machines[1:], func(m *machine) bool { return !m.IsReady() })
+	})
+	return c
+}
+
+func (m *machine) startProcess() {
+	c := m.cluster
+	m.process = c.scheduler.NewProcess()
+	store, err := storage.Open(storage.Options{Disk: m.disk, Runtime: m.process, Limits: storage.GetSmallLimits()})
+	require.NoError(c.t, err)
+	m.store, m.isConnected = store, m.isCreated
+	var getArchiveLeaseExpiry func() time.Duration
+	if m.archiveLeaseExpiry != 0 {
+		getArchiveLeaseExpiry = func() time.Duration { return m.archiveLeaseExpiry }
+	}
+	m.Node, err = node.New(node.Config{
+		ID: m.id, Cluster: c.config, Runtime: m.process, Network: m, Store: store, Logger: slog.New(slog.DiscardHandler),
+		Loader: emptyModule{}, VerifyArtifact: func(*wire.Artifact) error { return nil },
+		Create: !m.isCreated, OnCreated: func() { m.isCreated, m.isConnected = true, true },
+		OnFault: func(err error) { c.t.Errorf("node %s: %v", m.id, err) }, GetArchiveLeaseExpiry: getArchiveLeaseExpiry,
+		IsAwaitingArchiveCheck: func() bool { return m.isAwaitingArchiveCheck },
+	})
+	require.NoError(c.t, err)
+	m.Start()
+}
+
+func (m *machine) killProcess() {
+	m.process.Kill()
+	m.isConnected = false
+}
+
+func (m *machine) Send(to group.NodeID, _ network.Lane, message network.Message) bool {
+	c := m.cluster
+	if to != m.id && !m.isConnected || c.isDropped != nil && c.isDropped(to, message) {
+		return true
+	}
+	if c.observeMessage != nil {
+		c.observeMessage(m.id, to, message)
+	}
+	c.scheduler.Schedule(time.Millisecond+c.addedDelay, func() {
+		if destination := c.machines[to]; destination.isConnected || to == m.id {
+			destination.Receive(m.id, message)
+		}
+	})
+	return true
+}
+
+func (c *testCluster) waitUntil(condition func() bool) {
+	c.t.Helper()
+	require.True(c.t, c.scheduler.RunUntil(simulatedTimeout, condition), "the condition did not hold within %s", simulatedTimeout)
+}
+
+func (m *machine) sendRequest(request *wire.Request) (response *wire.Response) {
+	m.cluster.t.Helper()
+	start := m.cluster.scheduler.GetElapsed()
+	m.Handle(request, func(received *wire.Response) { response = received })
+	m.cluster.waitUntil(func() bool { return response != nil })
+	if request.GetDeploy() == nil {
+		require.Less(m.cluster.t, m.cluster.scheduler.GetElapsed()-start, 2*time.Second)
+	}
+	return response
+}
+
+func (m *machine) requireSuccess(request *wire.Request) *wire.Response {
+	m.cluster.t.Helper()
+	response := m.sendRequest(request)
+	require.Equal(m.cluster.t, wire.Code_CODE_OK, response.Code, response.Message)
+	return response
+}
+
+func (c *testCluster) generateID() []byte {
+	const versionBits, variantBit = 0x7000, 1 << 63
+	id := binary.BigEndian.AppendUint64(nil, uint64(c.scheduler.GetUnixNanos()/1e6)<<16|versionBits)
+	return binary.BigEndian.AppendUint64(id, variantBit|c.scheduler.GetRandom().Uint64()>>2)
+}
+
+func (c *testCluster) newDeployment(requestFields ...*wire.Field) *wire.Request {
+	artifact := execution.CompressArtifact(&wire.Artifact{Wasm: c.generateID(), Manifest: wire.Marshal(&wire.Manifest{
+		Module: "empty", EntityTypes: []*wire.EntityType{{Name: "account"}},
+		Handlers: []*wire.Handler{{
+			Name: "run", Kind: wire.HandlerKind_HANDLER_KIND_COMMAND, Request: requestFields,
+			Entities: []*wire.EntityDeclaration{{EntityType: "account", IdTemplate: "home"}},
+		}, {
+			Name: "read", Kind: wire.HandlerKind_HANDLER_KIND_QUERY,
+			Entities: []*wire.EntityDeclaration{{EntityType: "account", IdTemplate: "home"}},
+		}},
+	})})
+	return &wire.Request{Operation: &wire.Request_Deploy{Deploy: &wire.DeployRequest{OperationId: c.generateID(), CompressedArtifact: artifact}}}
+}
+
+// newCommand returns a command for partition 0.
+func (c *testCluster) newCommand() *wire.Request {
+	command := &wire.Command{Id: c.generateID(), Module: "empty", Handler: "run", Home: "account:home"}
+	return &wire.Request{Operation: &wire.Request_Command{Command: command}}
+}
+
+func startDeployedCluster(t *testing.T, seed uint64) *testCluster {
+	return startCluster(t, seed).deployModule()
+}
+
+func (c *testCluster) deployModule() *testCluster {
+	c.machines[3].requireSuccess(c.newDeployment())
+	c.scheduler.RunFor(5 * time.Second)
+	return c
+}

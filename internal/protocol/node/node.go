@@ -1,0 +1,293 @@
+// Package node assembles one node: its replicas, their applications, and the
+// routing of requests and messages. It is deterministic, and the same in a real
+// process and in a simulation: everything else is injected.
+package node
+
+import (
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/nivara-health/quorate/internal/contract/execution"
+	"github.com/nivara-health/quorate/internal/contract/group"
+	"github.com/nivara-health/quorate/internal/contract/kv"
+	"github.com/nivara-health/quorate/internal/contract/loop"
+	"github.com/nivara-health/quorate/internal/contract/network"
+	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/core"
+	"github.com/nivara-health/quorate/internal/library/audit"
+	"github.com/nivara-health/quorate/internal/library/config"
+	"github.com/nivara-health/quorate/internal/process/backup/export"
+	"github.com/nivara-health/quorate/internal/protocol/clockguard"
+	"github.com/nivara-health/quorate/internal/protocol/executor"
+	"github.com/nivara-health/quorate/internal/protocol/matching"
+	"github.com/nivara-health/quorate/internal/protocol/partition/checkpoint"
+	"github.com/nivara-health/quorate/internal/protocol/partition/flow"
+	"github.com/nivara-health/quorate/internal/protocol/replica"
+	"github.com/nivara-health/quorate/internal/protocol/replica/snapshot"
+	"github.com/nivara-health/quorate/internal/protocol/storage"
+	"github.com/nivara-health/quorate/internal/protocol/topology"
+)
+
+// catalogValueName names the cached catalog in the store, and the version of its format.
+const catalogValueName = "catalog/1"
+
+// Config holds a node's identity and dependencies. Its functions must be safe
+// for concurrent use, and only VerifyArtifact may block.
+type Config struct {
+	ID      group.NodeID
+	Cluster *config.Cluster
+	Runtime loop.Runtime
+	Network network.Network
+	// Store must have been opened with Runtime.
+	Store          *storage.Store
+	Loader         execution.Loader
+	VerifyArtifact func(artifact *wire.Artifact) error
+	Signer         *audit.Signer
+	GatewayClient  executor.Client
+	Logger         *slog.Logger
+
+	// Create bootstraps the hosted groups. OnCreated is then called once their
+	// initial state is durable. Until the caller has durably recorded never to
+	// set Create again, it must deliver no message or request to the node.
+	Create    bool
+	OnCreated func()
+	// OnFault reports that a replica has stopped for good. The caller should stop the node.
+	OnFault func(err error)
+
+	// The remaining fields are optional.
+
+	// SetPeers receives the nodes that have not been removed, from New on and after each change.
+	SetPeers func(peers []config.Peer)
+	// GetUptime, SavedClockBaseline and SaveClockBaseline let the clock guard
+	// see a step across a restart. See clockguard.Config.
+	GetUptime          func() time.Duration
+	SavedClockBaseline int64
+	SaveClockBaseline  func(baseline int64)
+	SnapshotChunkBytes int
+	// ProcessorCount and Workers are those of partition.Config. Without either, handlers run serially.
+	ProcessorCount int
+	Workers        core.Workers
+	// ReadIdleShare is that of replica.Throttle. Without it, snapshots run at full speed.
+	ReadIdleShare func() float64
+	// GetAbsenceCount is that of replica.Config.
+	GetAbsenceCount func() uint64
+	// ReadCPUShares returns the shares of the processors that all processes, and this one, have
+	// used since its last call. Without it, no work moves by load.
+	ReadCPUShares func() (busyShare, processShare float64)
+	// LoadSettleCount is that of control.Config.
+	LoadSettleCount int
+	// WrapState lets a fault test intercept the store of each partition.
+	WrapState func(group.ID, kv.Store) kv.Store
+	Archive   *checkpoint.Archive
+	// GetArchiveLeaseExpiry returns the uptime until which this node's own checks of the
+	// archive exclude that a restored cluster pays. Without it, the node needs no such lease.
+	GetArchiveLeaseExpiry func() time.Duration
+	// IsAwaitingArchiveCheck makes the node refuse commands and reads while it returns true.
+	IsAwaitingArchiveCheck func() bool
+	// HasServingRecord, if set, is passed on to the peers; see HasPeerServingRecord.
+	HasServingRecord func() bool
+	// WrapOutbox, if set, lets a simulation intercept each executor's calls to its partition.
+	WrapOutbox func(executor.Outbox) executor.Outbox
+}
+
+// Node implements network.Receiver and server.Backend. It is safe for
+// concurrent use, and runs until its Runtime stops.
+type Node struct {
+	pacer       flow.Pacer
+	load        loadMeter
+	config      Config
+	directory   directory
+	router      *router
+	gossiper    *gossiper
+	catalogs    *catalogKeeper
+	guard       *clockguard.Guard
+	dispatcher  *executor.Dispatcher
+	matcher     *matching.Matcher
+	exports     *export.Service
+	digestLoop  loop.Loop
+	exportLoop  loop.Loop
+	uploadLimit snapshot.UploadLimit
+	// throttle is nil without Config.ReadIdleShare.
+	throttle                          *replica.Throttle
+	isRemovalBlocked, arePeersCurrent atomic.Bool
+	// topology is the catalog's, or else that of the config.
+	topology atomic.Pointer[wire.Topology]
+
+	// These three belong to the gossiper's loop. peers is the last argument of Config.SetPeers.
+	confirmations       confirmationQueue
+	peers               []config.Peer
+	usesConfiguredPeers bool
+
+	uncreatedCount atomic.Int32
+	// isStarted publishes hosted and dispatcher, whose loops may send before Start has stored them.
+	isStarted, isStopping atomic.Bool
+}
+
+// New returns a Node that sends nothing until Start.
+func New(configuration Config) (*Node, error) {
+	if configuration.GetUptime == nil {
+		configuration.GetUptime = configuration.Runtime.GetElapsed
+	}
+	cachedCatalog, err := configuration.Store.GetNodeValue(catalogValueName)
+	if err != nil {
+		return nil, fmt.Errorf("read the cached catalog: %w", err)
+	}
+	n := &Node{config: configuration, directory: newDirectory(configuration.Cluster.Placement.PartitionCount)}
+	if n.config.ReadIdleShare != nil {
+		isLoaded := func() bool { return n.pacer.GetDelay(0, 0) > 0 }
+		n.throttle = &replica.Throttle{IsLoaded: isLoaded, ReadIdleShare: n.config.ReadIdleShare}
+	}
+	n.router = newRouter(n.config.ID, n.config.Runtime.NewLoop("router"), n.config.Network, n.directory)
+	n.exports, n.digestLoop = n.createExportService(), n.config.Runtime.NewLoop("digest")
+	n.createGossiper()
+	n.matcher = n.createMatcher()
+	n.adoptTopology(topology.ConvertConfig(configuration.Cluster))
+	n.catalogs.adopt(cachedCatalog)
+	n.guard.Evaluate()
+	return n, nil
+}
+
+func (n *Node) createGossiper() {
+	n.guard = clockguard.New(clockguard.Config{
+		GetUnixNanos: n.config.Runtime.GetUnixNanos, GetUptime: n.config.GetUptime,
+		// The config of a founder omits the added nodes, so only the cached topology shows that it has no peer.
+		PeerCount:     max(len(n.config.Cluster.Nodes)-1, 1),
+		SavedBaseline: n.config.SavedClockBaseline, SaveBaseline: n.config.SaveClockBaseline, Logger: n.config.Logger,
+	})
+	// A write to the store can stall, and gossip must not.
+	gossipLoop, cacheLoop := n.config.Runtime.NewLoop("gossip"), n.config.Runtime.NewLoop("catalog-cache")
+	n.catalogs = &catalogKeeper{
+		loop: gossipLoop, network: n.config.Network, control: n.directory.getControl(), logger: n.config.Logger,
+		onTopology: n.adoptTopology,
+		save: func(encoded []byte) {
+			cacheLoop.Post(func() { n.config.Store.SetNodeValue(catalogValueName, encoded, nil) })
+		},
+	}
+	n.gossiper = &gossiper{
+		nodeID: n.config.ID, loop: gossipLoop, network: n.config.Network, directory: n.directory, guard: n.guard, catalogs: n.catalogs,
+		getUptime: n.config.GetUptime, onLeaderChange: n.router.notifyLeaderChange, onReport: n.handleReport,
+		hasServingRecord:         n.config.HasServingRecord,
+		getOwnArchiveLeaseExpiry: n.config.GetArchiveLeaseExpiry, ownRetention: time.Duration(n.config.Cluster.DedupRetention),
+	}
+	n.gossiper.onStalling = func() {
+		n.config.Logger.Warn("the process stalls repeatedly; it declines leadership while its peers do not stall")
+		n.updateLeaderEligibility()
+	}
+	n.gossiper.onTick = func() {
+		n.updateLeaderEligibility()
+		n.reportPlacement()
+		n.searchConfiguredPeers()
+		n.router.isInMinority.Store(n.gossiper.isInMinority())
+	}
+	n.gossiper.leaderTable.Store(wire.NewLeaderTable(len(n.directory.getPartitions())))
+	n.gossiper.triggerBroadcast = loop.NewTrigger(gossipLoop, func() { n.gossiper.sendHeartbeats(len(n.gossiper.peers)) })
+}
+
+// Start starts the replicas. Call it once, before any request. Earlier messages are dropped.
+func (n *Node) Start() {
+	n.dispatcher = executor.NewDispatcher(executor.DispatcherConfig{
+		WrapOutbox: n.config.WrapOutbox,
+		NodeID:     n.config.ID, Cluster: n.config.Cluster, Loop: n.gossiper.loop, Network: n.config.Network,
+		Client: n.config.GatewayClient, IsClockTrusted: n.guard.IsTrusted, Logger: n.config.Logger,
+		GetBusyShare: n.GetBusyShare, ListFollowers: n.listFollowers, HasArchiveLease: n.HasArchiveLease,
+	})
+	n.dispatcher.SetNodes(topology.ListCoordinators(n.topology.Load()), topology.CountVotes(n.topology.Load()))
+	n.uncreatedCount.Store(1)
+	storedGroups := n.config.Store.GetGroups()
+	for _, entry := range n.directory {
+		isFounder := n.config.Create && slices.Contains(n.config.Cluster.GetReplicas(entry.id), n.config.ID)
+		if isFounder {
+			n.uncreatedCount.Add(1)
+		}
+		if isFounder || entry.isPlacedOn(n.config.ID) || slices.Contains(storedGroups, entry.id) {
+			n.createGroup(entry, isFounder)
+		}
+	}
+	// Replicas that the gossiper's loop creates from here on start there.
+	initial := slices.Collect(n.listHosted)
+	n.isStarted.Store(true)
+	n.gossiper.loop.Post(n.gossiper.start)
+	n.matcher.Start()
+	for _, hosted := range initial {
+		hosted.replica.Start(hosted.application)
+	}
+	if n.config.Create {
+		n.recordCreation()
+	}
+}
+
+func (n *Node) recordCreation() {
+	if n.uncreatedCount.Add(-1) == 0 && n.config.OnCreated != nil {
+		n.config.OnCreated()
+	}
+}
+
+// Receive implements network.Receiver.
+func (n *Node) Receive(from group.NodeID, message network.Message) {
+	if !n.isStarted.Load() {
+		return
+	}
+	var err error
+	switch message.Kind {
+	case network.KindReplica:
+		if hosted := n.findHosted(message.Group); hosted != nil {
+			hosted.replica.Receive(from, message.Payload)
+		} else {
+			n.receiveForUnhostedGroup(message.Group)
+		}
+	case network.KindPartition:
+		if hosted := n.findHosted(message.Group); hosted != nil && hosted.partition != nil {
+			hosted.partition.Receive(from, message.Payload)
+		}
+	case network.KindRequest:
+		err = n.router.serveForwards(from, message.Payload)
+	case network.KindResponse:
+		err = n.router.receiveResponse(from, message.Payload)
+	case network.KindGossip:
+		err = n.gossiper.receive(from, message.Payload)
+	case network.KindGatewayBudget:
+		n.dispatcher.Receive(from, message.Payload)
+	case network.KindDelegation:
+		err = n.dispatcher.ReceiveDelegation(from, message.Payload)
+	}
+	if err != nil {
+		n.config.Logger.Error("dropping a malformed message", "peer", from.String(), "kind", int(message.Kind), "error", err)
+	}
+}
+
+// NotifyDisconnect implements network.Receiver.
+func (n *Node) NotifyDisconnect(peer group.NodeID) {
+	if !n.isStarted.Load() {
+		return
+	}
+	for hosted := range n.listHosted {
+		hosted.replica.NotifyDisconnect(peer)
+	}
+	n.gossiper.notifyDisconnect(peer)
+	n.router.notifyDisconnect(peer)
+	n.dispatcher.NotifyDisconnect(peer)
+}
+
+// DrainGatewayCalls follows HandOver. See executor.Dispatcher.DrainCalls.
+func (n *Node) DrainGatewayCalls(done func()) { n.dispatcher.DrainCalls(done) }
+
+// HandOver prepares a shutdown. The node is no longer ready, but goes on routing
+// requests. It calls done, on any loop, once each group has another leader or can have none.
+func (n *Node) HandOver(done func()) {
+	n.isStopping.Store(true)
+	var remainingCount atomic.Int32
+	countDown := func() {
+		if remainingCount.Add(-1) == 0 {
+			done()
+		}
+	}
+	remainingCount.Store(1)
+	for hosted := range n.listHosted {
+		remainingCount.Add(1)
+		hosted.replica.HandOver(countDown)
+	}
+	countDown()
+}

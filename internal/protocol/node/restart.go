@@ -1,0 +1,66 @@
+package node
+
+// Two nodes must not each count the other as a spare voter. A node therefore first marks itself as restarting, and
+// then counts only the peers that afterwards reply that they are not. Of two nodes, at least one sees the other's mark.
+
+import (
+	"slices"
+	"time"
+
+	"github.com/nivara-health/quorate/internal/contract/group"
+	"github.com/nivara-health/quorate/internal/protocol/node/nodepb"
+)
+
+const restartPollTimeout = time.Second
+
+// restartPoll runs on the gossiper's loop.
+type restartPoll struct {
+	startUptime                time.Duration
+	awaitedNodes, stayingNodes []group.NodeID
+	done                       func(stayingNodes []group.NodeID)
+}
+
+// AnnounceRestart marks this node as restarting until WithdrawRestart. It calls done, which must
+// not block, with the other replicas of its groups that are certain to see the mark before they restart.
+func (n *Node) AnnounceRestart(done func(stayingNodes []group.NodeID)) {
+	g := n.gossiper
+	g.loop.Post(func() {
+		g.restartCount++
+		poll := &restartPoll{startUptime: g.getUptime(), done: done}
+		for _, entry := range g.directory {
+			if entry.isPlacedOn(g.nodeID) {
+				poll.awaitedNodes = append(poll.awaitedNodes, entry.getReplicas()...)
+			}
+		}
+		poll.awaitedNodes = slices.DeleteFunc(poll.awaitedNodes, func(id group.NodeID) bool { return g.getHeartbeat(id) == nil })
+		g.restartPolls = append(g.restartPolls, poll)
+		g.loop.PostAfter(time.Millisecond, g.triggerBroadcast)
+		g.loop.PostAfter(restartPollTimeout, func() { g.endRestartPoll(poll) })
+	})
+}
+
+// WithdrawRestart undoes one AnnounceRestart.
+func (n *Node) WithdrawRestart() { n.gossiper.loop.Post(func() { n.gossiper.restartCount-- }) }
+
+func (g *gossiper) recordRestartReply(from group.NodeID, reply *nodepb.ClockReply) {
+	for _, poll := range slices.Clone(g.restartPolls) {
+		if time.Duration(reply.UptimeNanos) <= poll.startUptime || !slices.Contains(poll.awaitedNodes, from) {
+			continue
+		}
+		if !reply.IsRestarting {
+			poll.stayingNodes = append(poll.stayingNodes, from)
+			poll.awaitedNodes = slices.DeleteFunc(poll.awaitedNodes, func(id group.NodeID) bool { return id == from })
+		}
+		// Of two nodes that poll at once, the one with the lower ID waits for the other to withdraw.
+		if len(poll.awaitedNodes) == 0 || reply.IsRestarting && from < g.nodeID {
+			g.endRestartPoll(poll)
+		}
+	}
+}
+
+func (g *gossiper) endRestartPoll(poll *restartPoll) {
+	if index := slices.Index(g.restartPolls, poll); index >= 0 {
+		g.restartPolls = slices.Delete(g.restartPolls, index, index+1)
+		poll.done(poll.stayingNodes)
+	}
+}

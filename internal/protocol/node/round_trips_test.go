@@ -1,0 +1,71 @@
+package node_test
+
+import (
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nivara-health/quorate/internal/contract/execution"
+	"github.com/nivara-health/quorate/internal/contract/group"
+	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/library/config"
+	"github.com/nivara-health/quorate/internal/library/placement"
+	"github.com/nivara-health/quorate/internal/library/version"
+)
+
+// countRoundTrips returns the median number of round trips between nodes for each handler of a module on five replicas.
+func countRoundTrips(t *testing.T, protocolVersion uint32) map[string]float64 {
+	const oneWayDelay, requestCount = 20 * time.Millisecond, 21
+	c := startConfiguredCluster(t, 1, &config.Cluster{
+		ID: "test", ProtocolVersion: protocolVersion, DisableBalancing: true, DedupRetention: config.Duration(time.Hour),
+		Nodes:             []config.Peer{{ID: 1}, {ID: 2}, {ID: 3}, {ID: 4}, {ID: 5}},
+		Placement:         placement.Table{PartitionCount: 2, NamedGroups: map[string]group.ID{"home": 0, "other": 1}},
+		PartitionReplicas: [][]group.NodeID{{1, 2, 3, 4, 5}, {2, 1, 3, 4, 5}}, ControlReplicas: []group.NodeID{5, 1, 2},
+	})
+	home := &wire.EntityDeclaration{EntityType: "account", IdTemplate: "home"}
+	other := &wire.EntityDeclaration{EntityType: "account", IdTemplate: "other"}
+	artifact := execution.CompressArtifact(&wire.Artifact{Wasm: c.generateID(), Manifest: wire.Marshal(&wire.Manifest{
+		Module: "empty", EntityTypes: []*wire.EntityType{{Name: "account"}},
+		Handlers: []*wire.Handler{
+			{Name: "single", Kind: wire.HandlerKind_HANDLER_KIND_COMMAND, Entities: []*wire.EntityDeclaration{home}},
+			{Name: "cross", Kind: wire.HandlerKind_HANDLER_KIND_COMMAND, Entities: []*wire.EntityDeclaration{home, other}},
+			{Name: "read", Kind: wire.HandlerKind_HANDLER_KIND_QUERY, Entities: []*wire.EntityDeclaration{home}},
+		},
+	})})
+	leader := c.machines[1]
+	leader.requireSuccess(&wire.Request{Operation: &wire.Request_Deploy{
+		Deploy: &wire.DeployRequest{OperationId: c.generateID(), CompressedArtifact: artifact},
+	}})
+	c.addedDelay = oneWayDelay - time.Millisecond
+	c.scheduler.RunFor(5 * time.Second)
+
+	counts := map[string]float64{}
+	for _, handler := range []string{"single", "cross", "read"} {
+		var samples []float64
+		for range requestCount {
+			request := c.newCommand()
+			if request.GetCommand().Handler = handler; handler == "read" {
+				request.Operation = &wire.Request_Query{Query: &wire.Query{Module: "empty", Handler: handler, Home: "account:home"}}
+			}
+			startTime := c.scheduler.GetElapsed()
+			leader.requireSuccess(request)
+			// Syncs and timers take less than a one-way delay together.
+			samples = append(samples, math.Floor(float64(c.scheduler.GetElapsed()-startTime)/float64(oneWayDelay))/2)
+			c.scheduler.RunFor(7 * oneWayDelay)
+		}
+		slices.Sort(samples)
+		counts[handler] = samples[requestCount/2]
+	}
+	return counts
+}
+
+func TestClaimTakesOneRoundTripAndFourAcrossPartitions(t *testing.T) {
+	require.Equal(t, map[string]float64{"single": 1, "cross": 4, "read": 1}, countRoundTrips(t, version.Second))
+}
+
+func TestProtocol1ConfirmsInASecondRound(t *testing.T) {
+	require.Equal(t, map[string]float64{"single": 2, "cross": 7, "read": 1}, countRoundTrips(t, version.First))
+}

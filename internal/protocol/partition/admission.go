@@ -1,0 +1,90 @@
+package partition
+
+// This file connects a leader to package flow.
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/library/config"
+	"github.com/nivara-health/quorate/internal/protocol/partition/flow"
+)
+
+const maxOperationNoteBytes = 256
+
+func getPriority(message *wire.Request) flow.Priority {
+	switch {
+	case message.GetCommand() == nil && message.GetQuery() == nil:
+		return flow.PriorityOperator
+	case message.BatchPriority:
+		return flow.PriorityBatch
+	}
+	return flow.PriorityNormal
+}
+
+func newCapacityRefusal(retryDelay time.Duration) *wire.Response {
+	return &wire.Response{
+		Code: wire.Code_CODE_OVERLOADED, AtCapacity: true, RetryDelayMillis: uint32(retryDelay.Milliseconds()),
+		Message: "too many requests wait for the partition's log",
+	}
+}
+
+// admit queues r for the next entry, or refuses it.
+func (l *leader) admit(r *request) {
+	if l.refuseForMatching(r) || l.refuseUnwarnedDecline(r) {
+		return
+	}
+	if operation := r.GetEffectOperation(); operation != nil && operation.Action < wire.EffectAction_EFFECT_ACTION_RECORD && !l.hasGateway(operation.Gateway) {
+		l.requests.refuse(r, wire.Code_CODE_NOT_FOUND, "gateway is not configured")
+		return
+	}
+	if noteBytes := len(r.GetEffectOperation().GetNote()); noteBytes > maxOperationNoteBytes {
+		l.requests.refuse(r, wire.Code_CODE_INVALID_REQUEST, "note has %d bytes, limit is %d", noteBytes, maxOperationNoteBytes)
+		return
+	}
+	if stage := r.GetStageModule(); stage != nil && len(stage.CompressedArtifact) == 0 {
+		l.requests.refuse(r, wire.Code_CODE_NOT_FOUND, "version %x is not staged", stage.CodeHash)
+		return
+	}
+	if l.deferUntilRecorded(r) {
+		return
+	}
+	l.waitStartTime = cmp.Or(l.waitStartTime, r.arrival)
+	l.requests.flow.Enqueue(r, getPriority(r.Request), l.loop.GetElapsed())
+	l.triggerPropose()
+}
+
+// refuseQueuedIfUnavailable refuses the queued requests while none may be proposed.
+func (l *leader) refuseQueuedIfUnavailable() {
+	if _, queuedCount := l.requests.flow.CountQueued(); queuedCount == 0 {
+		return
+	}
+	if reason := l.getUnavailableReason(); reason != "" {
+		// Payouts continue while the archive's backlog is full, so an operator must be able to pause and resend them.
+		admitsOperations := l.isArchiveBacklogFull() && l.getUnreadableReason() == ""
+		var admitted []*request
+		for r, isFound := l.requests.flow.Dequeue(); isFound; r, isFound = l.requests.flow.Dequeue() {
+			if admitsOperations && r.GetEffectOperation().GetGateway() != "" {
+				admitted = append(admitted, r)
+			} else {
+				l.requests.refuse(r, wire.Code_CODE_UNAVAILABLE, "partition %d: %s", l.config.ID, reason)
+			}
+		}
+		for _, r := range admitted {
+			l.requests.flow.Enqueue(r, getPriority(r.Request), r.arrival)
+		}
+	}
+}
+
+// redirectQueued sends every request that has not been proposed to the next leader.
+func (l *leader) redirectQueued() {
+	for r, isFound := l.requests.flow.Dequeue(); isFound; r, isFound = l.requests.flow.Dequeue() {
+		l.requests.redirect(r)
+	}
+}
+
+func (p *Partition) hasGateway(name string) bool {
+	return slices.ContainsFunc(p.config.Cluster.Gateways, func(gateway config.Gateway) bool { return gateway.Name == name })
+}

@@ -1,0 +1,203 @@
+package partition
+
+// This file takes entries from the replica to the machine.
+
+import (
+	"cmp"
+	"errors"
+
+	"github.com/nivara-health/quorate/internal/contract/group"
+	"github.com/nivara-health/quorate/internal/contract/kv"
+	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/core"
+	"github.com/nivara-health/quorate/internal/library/version"
+	"github.com/nivara-health/quorate/internal/protocol/partition/confirm"
+)
+
+var _ group.Speculator = (*Partition)(nil)
+
+// Restore implements group.Application.
+func (p *Partition) Restore(appliedIndex uint64) error {
+	p.dropMachine()
+	if err := p.reopenMachine(appliedIndex); p.machine == nil {
+		return err
+	}
+	p.publishFence()
+	p.outputs.committed = p.machine.Summarize()
+	p.digests.tracker = confirm.NewTracker(p.config.NodeID, p.status.Voters, appliedIndex, p.machine.GetOutputDigest())
+	return nil
+}
+
+func (p *Partition) openMachine(store kv.Store, appliedIndex uint64) (*core.Machine, error) {
+	return core.Open(core.Config{
+		Partition: p.config.ID,
+		Placement: &p.config.Cluster.Placement,
+		Store:     store,
+		Loader:    p.config.Loader,
+		Memory:    p.config.Memory,
+		Workers:   cmp.Or[core.Workers](p.config.Workers, &p.workers),
+	}, appliedIndex)
+}
+
+// reopenMachine leaves machine nil after an error or a corrupt value.
+func (p *Partition) reopenMachine(appliedIndex uint64) (err error) {
+	if p.machine, err = p.openMachine(p.config.Store, appliedIndex); err == nil {
+		p.machine.GetModules().PreloadActiveVersions()
+		p.verifier, err = p.newVerifier(), p.machine.Err()
+	}
+	p.lastEntryTime = p.loop.GetElapsed()
+	p.busyTick.armAtMultiple(busyTickInterval)
+	return p.dropMachineOnError(err)
+}
+
+// dropMachineOnError rebuilds the replica after a corrupt value, and returns any other fault of the host.
+func (p *Partition) dropMachineOnError(err error) error {
+	switch {
+	case errors.Is(err, core.ErrCorruptValue):
+		p.rebuildReplica(p.machine.Summarize().Position.Index, "diverged from its checksums")
+		return nil
+	case err != nil:
+		p.dropMachine()
+	}
+	return err
+}
+
+// dropMachine forgets the state, and with it the fate of everything proposed.
+func (p *Partition) dropMachine() {
+	p.stopLeading()
+	p.machine, p.digests.tracker, p.digests.reportedIndex, p.outputs, p.verifier = nil, nil, 0, outputQueue{}, nil
+	p.requests.sessionToken = nil
+	p.certifiedVoters.Store(nil)
+	p.ready.Store(false)
+	for _, pending := range p.requests.unanswered {
+		p.requests.abandon(pending, wire.Code_CODE_NOT_LEADER, "the replica's state is being replaced")
+	}
+	p.requests.unanswered, p.proposals, p.sessionWaiters, p.lockWaiters = nil, nil, nil, lockWaiters{}
+	clear(p.attemptWaiters)
+}
+
+// checkSoleVoter returns an error if an entry has read a corrupt value, and no other voter's digest can show that.
+func (p *Partition) checkSoleVoter() error {
+	if len(p.status.Voters) == 1 && p.machine.GetScrubber().HasReadCorruptValue() {
+		return core.ErrCorruptValue
+	}
+	return nil
+}
+
+// checkMachine reports whether what the machine has returned outside an entry may be used.
+func (p *Partition) checkMachine() bool { return p.checkRead(nil) }
+
+// checkRead is checkMachine after a read that returned readErr.
+func (p *Partition) checkRead(readErr error) bool {
+	if p.machine == nil {
+		return false
+	}
+	err := cmp.Or(p.machine.Err(), readErr)
+	if fault := p.dropMachineOnError(err); fault != nil {
+		p.config.OnFault(fault)
+	}
+	return err == nil
+}
+
+// Apply implements group.Application.
+func (p *Partition) Apply(entry group.Entry) error {
+	if entry.Epoch != nil && p.machine != nil {
+		p.discardOutputs("a cold start has ended the epoch of the request")
+	}
+	if _, err := p.Execute(entry); p.machine == nil {
+		return err
+	}
+	if entry.Epoch != nil {
+		// Digests of the last epoch confirm nothing in this one.
+		p.digests.tracker = confirm.NewTracker(p.config.NodeID, p.status.Voters, entry.Index-1, p.outputs.committed.OutputDigest)
+		p.digests.tracker.RecordExecution(p.machine.GetOutputDigest())
+		p.digests.reportedIndex = entry.Index - 1
+	}
+	if p.recordCommit(); p.leader == nil {
+		p.digests.triggerReport()
+	}
+	return nil
+}
+
+// MayExecuteOnAppend implements group.Speculator.
+func (p *Partition) MayExecuteOnAppend() bool { return p.getProtocolVersion() >= version.Second }
+
+// Execute implements group.Speculator.
+func (p *Partition) Execute(entry group.Entry) (digest uint64, err error) {
+	if p.machine == nil {
+		return 0, errStopped
+	}
+	startTime := p.loop.GetElapsed()
+	applied, err := p.machine.Apply(entry)
+	if err = cmp.Or(err, p.checkSoleVoter()); err != nil {
+		return 0, p.dropMachineOnError(err)
+	}
+	digest = p.machine.GetOutputDigest()
+	if len(entry.Data) > 0 {
+		p.lastEntryTime = p.loop.GetElapsed()
+		p.config.Pacer.RecordItems(len(applied.Results), p.lastEntryTime)
+		p.workers.recordItems(len(applied.Results), startTime, p.lastEntryTime)
+	}
+	if entry.Epoch != nil || p.machine.GetChannels().IsHalted() {
+		p.ready.Store(false)
+	}
+	if p.leader != nil && (entry.Term > p.leader.term || entry.Epoch != nil) {
+		p.stopLeading() // Its further proposals would be dropped, and no entry might follow to show that.
+	}
+	if p.machine.GetDedup().GetFenceUnixNanos() != p.GetFenceUnixNanos() {
+		p.publishFence()
+	}
+	p.recordExecution(entry, applied)
+	p.wakeLockWaiters()
+	p.wakeSessionWaiters()
+	if p.leader != nil {
+		p.leader.notifyExecuted(entry)
+	}
+	p.updateArchive()
+	if !p.IsReady() {
+		p.busyTick.armAtMultiple(busyTickInterval)
+	} else if p.leader != nil {
+		p.armBusyTick()
+	}
+	return digest, nil
+}
+
+// CommitExecuted implements group.Speculator.
+func (p *Partition) CommitExecuted() {
+	if p.machine == nil {
+		return
+	}
+	// The digest has left with an acknowledgement.
+	p.digests.reportedIndex = p.outputs.uncommitted[0].Index
+	p.recordCommit()
+}
+
+// RollBack implements group.Speculator. The proposals stay: only a committed entry of a later term shows that one is lost.
+func (p *Partition) RollBack(committedIndex uint64) error {
+	if p.machine == nil {
+		return nil
+	}
+	p.stopLeading()
+	p.outputs.uncommitted, p.outputs.requestedIndex, p.requests.sessionToken = nil, 0, nil
+	p.digests.tracker.RollBack()
+	p.certifiedVoters.Store(nil)
+	for _, pending := range p.requests.unanswered {
+		if !pending.inLog {
+			p.requests.redirect(pending)
+		}
+	}
+	return p.reopenMachine(committedIndex)
+}
+
+// getCommittedMachine returns a Machine at the last committed entry, for reading, or nil after a fault.
+// It costs as much as a few dozen commands unless that entry is also the last executed one.
+func (p *Partition) getCommittedMachine() *core.Machine {
+	if len(p.outputs.uncommitted) == 0 {
+		return p.machine
+	}
+	machine, err := p.openMachine(p.config.CommittedStore, p.outputs.committed.Position.Index)
+	if !p.checkRead(err) {
+		return nil
+	}
+	return machine
+}

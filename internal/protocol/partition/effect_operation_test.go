@@ -1,0 +1,29 @@
+package partition
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/protocol/partition/checkpoint"
+)
+
+func TestPauseIsAcceptedWhileTheArchiveBacklogIsFull(t *testing.T) {
+	c := newTestCluster(t, 1, 1, 3)
+	c.call(c.newCommand("add:a/1:a", "a/1"))
+	c.groups[0].getLeader().config.Archive = &checkpoint.Archive{MaxBacklogBytes: 1, RunTask: func(time.Duration, func(context.Context)) {}}
+	require.Contains(t, c.call(c.newCommand("add:a/1:a", "a/1")).Message, "max_backlog_bytes")
+	require.Contains(t, c.operateOutbox(wire.EffectAction_EFFECT_ACTION_PAUSE).Message, "the pause has committed")
+	require.True(t, c.groups[0].getLeader().machine.GetOutboxes().ListOutboxes()[0].Paused)
+}
+
+func TestListsOfAnUnknownGatewayAreRefused(t *testing.T) {
+	leader := newTestCluster(t, 1, 1, 3).groups[0].getLeader()
+	for _, scan := range []*wire.MatchingScan{nil, {Kind: wire.MatchingScanKind_MATCHING_SCAN_KIND_LOST_PAYMENTS}} {
+		list := &wire.Request_ListEffects{ListEffects: &wire.ListEffectsRequest{Gateway: "other", Scan: scan}}
+		require.Equal(t, wire.Code_CODE_NOT_FOUND, leader.call(&wire.Request{Operation: list}).Code)
+	}
+}

@@ -1,0 +1,208 @@
+// Package flow is a partition's admission and batching: which requests may wait for
+// the log, and when those that wait become an entry.
+//
+// The window of entries in flight turns every bottleneck (CPU, disk or network) into a
+// wait before the proposal. Admission bounds that wait and nothing else, because it is
+// the only part of the latency that fewer requests reduce. See journal/admission.md.
+package flow
+
+import (
+	"sync"
+	"time"
+
+	"github.com/nivara-health/quorate/internal/library/probe"
+)
+
+const (
+	// MaxEntryItems is the number of requests in a full entry.
+	MaxEntryItems = 128
+	// MaxPartialEntries may be in flight whatever their size.
+	MaxPartialEntries = 2
+	// maxEntries may be in flight if the later ones are full.
+	maxEntries = 4
+	// MaxUnansweredCount and maxUnansweredBytes bound the requests that have been admitted and not answered.
+	MaxUnansweredCount = 16_384
+	maxUnansweredBytes = 64 << 20
+
+	// waitBudget and batchWaitBudget are the waits before a proposal above which a request is refused.
+	waitBudget      = 100 * time.Millisecond
+	batchWaitBudget = 10 * time.Millisecond
+	// smoothingDivisor is the inverse weight of a sample in the moving average of an entry's latency.
+	smoothingDivisor = 4
+)
+
+var stepRefuseRequest = probe.NewStep("flow.refuse_request")
+
+// Priority orders requests. Batch requests are proposed only when no other waits.
+type Priority int
+
+// The priorities. An operator's request has PriorityNormal's queue, and is refused only by the memory bounds.
+const (
+	PriorityNormal Priority = iota
+	PriorityBatch
+	PriorityOperator
+)
+
+// Request is what a Controller queues.
+type Request interface {
+	// IsAnswered reports whether the request no longer needs an entry.
+	IsAnswered() bool
+}
+
+type waiter[R Request] struct {
+	request R
+	since   time.Duration
+}
+
+// Controller holds the requests of one partition from their arrival to their proposal.
+// Admit is safe for concurrent use; the other methods belong to the apply loop. Times are monotonic.
+type Controller[R Request] struct {
+	mutex sync.Mutex
+	// arrived have been admitted since arrivalTime, and wait for the apply loop.
+	arrived     []R
+	arrivalTime time.Duration
+	// normal and batch wait for an entry, oldest first.
+	normal, batch                    []waiter[R]
+	unansweredCount, unansweredBytes int
+	// entryLatency is the moving average of the time from a proposal to its release.
+	entryLatency time.Duration
+}
+
+// Verdict is the result of Admit.
+type Verdict struct {
+	IsAdmitted bool
+	// IsFirst asks the caller to have the apply loop call TakeArrived.
+	IsFirst bool
+	// RetryDelay estimates, for a refusal, how long the waiting requests need to leave the queue.
+	RetryDelay time.Duration
+}
+
+// Admit accepts or refuses request at once, so that a refusal never waits for the apply loop.
+func (c *Controller[R]) Admit(request R, priority Priority, byteCount int, now time.Duration) Verdict {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	budget := waitBudget
+	if priority == PriorityBatch {
+		budget = batchWaitBudget
+	}
+	wait, waitingCount := c.estimateWait(priority, now)
+	isLate := wait > budget && waitingCount >= c.getReservedCount(budget) && priority != PriorityOperator
+	if isLate || c.unansweredCount >= MaxUnansweredCount || c.unansweredBytes+byteCount > maxUnansweredBytes {
+		stepRefuseRequest.Record()
+		return Verdict{RetryDelay: max(wait, budget)}
+	}
+	if len(c.arrived) == 0 {
+		c.arrivalTime = now
+	}
+	c.arrived, c.unansweredCount, c.unansweredBytes = append(c.arrived, request), c.unansweredCount+1, c.unansweredBytes+byteCount
+	return Verdict{IsAdmitted: true, IsFirst: len(c.arrived) == 1}
+}
+
+// estimateWait returns the greater of the oldest waiting request's age and the time that the
+// window needs to carry all of them. It counts the requests that would precede one of priority.
+func (c *Controller[R]) estimateWait(priority Priority, now time.Duration) (wait time.Duration, waitingCount int) {
+	if waitingCount = len(c.arrived); waitingCount > 0 {
+		wait = now - c.arrivalTime
+	}
+	addQueue := func(queue []waiter[R]) {
+		if len(queue) > 0 {
+			wait, waitingCount = max(wait, now-queue[0].since), waitingCount+len(queue)
+		}
+	}
+	if addQueue(c.normal); priority == PriorityBatch {
+		addQueue(c.batch)
+	}
+	return max(wait, c.entryLatency*time.Duration(waitingCount)/(maxEntries*MaxEntryItems)), waitingCount
+}
+
+// getReservedCount returns how many requests may wait however long: a full entry, so that a stall refuses
+// nobody. It shrinks while entries take longer than budget, since one from each of many partitions can exceed any timeout.
+func (c *Controller[R]) getReservedCount(budget time.Duration) int {
+	return int(MaxEntryItems * budget / max(c.entryLatency, budget))
+}
+
+// TakeArrived returns the requests that have been admitted since the last call.
+func (c *Controller[R]) TakeArrived() []R {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	arrived := c.arrived
+	c.arrived = nil
+	return arrived
+}
+
+// RecordAnswer must follow the answer to each admitted request.
+func (c *Controller[R]) RecordAnswer(byteCount int) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.unansweredCount, c.unansweredBytes = c.unansweredCount-1, c.unansweredBytes-byteCount
+}
+
+// GetUnansweredBytes sums the sizes of the admitted requests without a RecordAnswer.
+func (c *Controller[R]) GetUnansweredBytes() int {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.unansweredBytes
+}
+
+// GetUnansweredCount counts the admitted requests without a RecordAnswer.
+func (c *Controller[R]) GetUnansweredCount() int {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.unansweredCount
+}
+
+// Enqueue makes an admitted request wait for an entry.
+func (c *Controller[R]) Enqueue(request R, priority Priority, now time.Duration) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if priority == PriorityBatch {
+		c.batch = append(c.batch, waiter[R]{request, now})
+	} else {
+		c.normal = append(c.normal, waiter[R]{request, now})
+	}
+}
+
+// Dequeue returns the next request to propose, and whether there is one.
+func (c *Controller[R]) Dequeue() (request R, isFound bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, queue := range []*[]waiter[R]{&c.normal, &c.batch} {
+		if dropAnswered(queue); len(*queue) > 0 {
+			return removeFirst(queue), true
+		}
+	}
+	return request, false
+}
+
+// CountQueued counts the requests that wait for an entry: those of normal priority, and all.
+func (c *Controller[R]) CountQueued() (normalCount, totalCount int) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	dropAnswered(&c.normal)
+	dropAnswered(&c.batch)
+	return len(c.normal), len(c.normal) + len(c.batch)
+}
+
+func dropAnswered[R Request](queue *[]waiter[R]) {
+	for len(*queue) > 0 && (*queue)[0].request.IsAnswered() {
+		removeFirst(queue)
+	}
+}
+
+func removeFirst[R Request](queue *[]waiter[R]) R {
+	first := (*queue)[0]
+	(*queue)[0], *queue = waiter[R]{}, (*queue)[1:]
+	return first.request
+}
+
+// RecordRelease takes the time from an entry's proposal to its release.
+func (c *Controller[R]) RecordRelease(latency time.Duration) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.entryLatency += (latency - c.entryLatency) / smoothingDivisor
+}
+
+// HasWindow reports whether an entry of itemCount items may join inFlightCount others.
+func HasWindow(inFlightCount, itemCount int) bool {
+	return inFlightCount < MaxPartialEntries || inFlightCount < maxEntries && itemCount >= MaxEntryItems
+}

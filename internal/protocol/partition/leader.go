@@ -1,0 +1,311 @@
+package partition
+
+import (
+	"encoding/binary"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/nivara-health/quorate/internal/contract/group"
+	"github.com/nivara-health/quorate/internal/contract/loop"
+	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/core"
+	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/library/version"
+	"github.com/nivara-health/quorate/internal/process/ledger"
+	"github.com/nivara-health/quorate/internal/protocol/executor"
+	"github.com/nivara-health/quorate/internal/protocol/partition/channel"
+	"github.com/nivara-health/quorate/internal/protocol/partition/checkpoint"
+	"github.com/nivara-health/quorate/internal/protocol/partition/flow"
+)
+
+// An entry takes up to flow.MaxEntryItems internal items and as many requests, and no more of either once it has maxEntryBytes.
+const maxEntryBytes = 1 << 20
+
+// leader is a Partition's state for one term of leadership.
+type leader struct {
+	*Partition
+	term uint64
+
+	// internalItems finish work that has been admitted, so they precede new
+	// requests and are never refused. Their senders' windows bound them.
+	internalItems []*corepb.Item
+	deferral      itemDeferral
+	pacing        backgroundPacing
+	// lastStampTime is the monotonic time of this term's last proposal.
+	lastStampTime time.Duration
+	// lastStampUnixNanos is the wall-clock time of the last proposal that emptied the queues.
+	lastStampUnixNanos int64
+	// waitStartTime is the monotonic time since which an item has waited for an entry, or 0.
+	waitStartTime    time.Duration
+	isWaitingForSlot bool
+	triggerPropose   func()
+	selection        followerSelection
+	queryReads       queryReadCache
+	queryWaits       queryWaitTable
+	slowQueries      []*slowQuery
+
+	// preloadReplies are the newest replies of followers that have compiled a version.
+	preloadReplies []preloadReply
+
+	channels     *channel.Table
+	collector    *checkpoint.Collector
+	proofWaiters []proofWaiter
+	archiver     *checkpoint.Archiver
+	// released describes the last released entry. It has no AuditRoot until the first release in the term.
+	released         core.Summary
+	releasedOutboxes []*wire.OutboxState
+	releaseWaiters   []releaseWaiter
+	barrier          readBarrier
+	// reads wait for a round that begins after their arrival: the next entry or, without one, a ReadIndex request.
+	reads                  []heldAnswer
+	nextLostEpochCheckTime time.Duration
+	// executor is nil while the partition is halted.
+	executor *executor.Executor
+	// refusedDeclineIDs has the ID of the operation that was refused with each warning.
+	refusedDeclineIDs map[declineWarning]string
+	// resolutionExpiries has the elapsed time until which the archive's record admits each resolution.
+	resolutionExpiries map[ledger.Resolution]time.Duration
+	// pauseRecords has the last one of each gateway. pauseAnswers wait for them.
+	pauseRecords map[string]pauseRecord
+	pauseAnswers []heldAnswer
+}
+
+func newLeader(p *Partition) *leader {
+	l := &leader{Partition: p, term: p.status.Term, pauseRecords: map[string]pauseRecord{}}
+	l.triggerPropose = loop.NewTrigger(p.loop, l.proposeEntries)
+	l.channels = channel.NewTable(channel.Config{
+		PartitionCount: p.config.Cluster.Placement.PartitionCount, Loop: p.loop, Machine: p.machine, Router: &p.router,
+		CheckMachine: p.checkMachine, Propose: l.addInternalItem, CountProposed: func() int { return len(l.internalItems) },
+		OnLaterEpoch: l.checkLostEpoch, ArmTick: p.armBusyTick, AcceptsMessages: p.acceptsMessages,
+		ReadTrustedClock: p.config.ReadTrustedClock,
+	})
+	l.collector, l.pacing.firstIndex = l.newCollector(), p.outputs.getExecutedIndex()
+	l.archiver = checkpoint.NewArchiver(checkpoint.ArchiverConfig{
+		Archive: p.config.Archive, Cluster: p.config.Cluster, Loop: p.loop, Machine: p.machine, CheckRead: p.checkRead,
+		Propose: l.addDeferrableItem, Logger: p.config.Logger.With("partition", p.config.ID),
+	})
+	// A term begins with committed state, which the first confirmation releases.
+	initial := &executedEntry{Entry: group.Entry{Index: p.outputs.getExecutedIndex()}, summary: p.machine.Summarize(), leader: l}
+	l.copyOutputs(initial, l.channels.ListPeers(), true)
+	initial.commitTime, l.releasedOutboxes = p.loop.GetElapsed(), initial.outboxes
+	p.outputs.unconfirmed = append(p.outputs.unconfirmed, initial)
+	p.paymentHolds.replace(initial.paymentHolds)
+	if !p.machine.GetChannels().IsHalted() {
+		l.executor = p.config.NewExecutor(p.loop, l)
+	}
+	return l
+}
+
+func (l *leader) isStopped() bool { return l.leader != l }
+
+func (l *leader) stop() {
+	l.paymentHolds.replace(nil)
+	l.channels.Stop()
+	l.collector.Stop()
+	l.archiver.Stop()
+	l.stopExecutor()
+	l.redirectQueued()
+	l.redirectWaitingRetries()
+	for _, read := range l.barrier.reads {
+		l.requests.redirect(read.request)
+	}
+	l.requests.redirectReads(l.reads)
+	l.requests.redirectReads(l.outputs.answers) // They are not confirmed, which a follower would not wait for.
+	l.serveWaitingProofs()
+}
+
+func (l *leader) stopExecutor() {
+	if l.executor != nil {
+		l.executor.Stop()
+		l.executor = nil
+	}
+}
+
+func (l *leader) notifyExecuted(entry group.Entry) {
+	if l.machine.GetChannels().IsHalted() {
+		l.stopExecutor()
+	}
+	if len(entry.Data) > 0 {
+		for _, read := range l.barrier.recordExecution() {
+			l.dispatchRequest(read.request)
+		}
+	}
+	l.triggerPropose()
+}
+
+// runTick reports whether there is work for another tick.
+func (l *leader) runTick() bool {
+	l.refuseQueuedIfUnavailable()
+	if l.deferral.expireItems(l.loop.GetElapsed()); l.deferral.itemCount > 0 {
+		l.armBusyTick()
+	}
+	l.triggerPropose()
+	isSigning := l.collector.Tick()
+	return l.channels.Tick() || isSigning || len(l.internalItems) > l.deferral.itemCount
+}
+
+func (l *leader) addInternalItem(item *corepb.Item) {
+	l.internalItems = append(l.internalItems, item)
+	l.triggerPropose()
+	l.armBusyTick()
+}
+
+// addDeferrableItem adds an item that no client waits for. While requests arrive, it joins their next entry.
+func (l *leader) addDeferrableItem(item *corepb.Item) {
+	l.deferral.deferItems(1, l.loop.GetElapsed())
+	l.addInternalItem(item)
+}
+
+func (l *leader) proposeEntries() {
+	defer l.proposeDueSends()
+	for !l.isStopped() {
+		l.refuseQueuedIfUnavailable()
+		// Batch requests never open the wider window, in which they would delay the others.
+		normalCount, queuedCount := l.requests.flow.CountQueued()
+		hasItems := len(l.internalItems) > l.deferral.itemCount || queuedCount > 0
+		itemCount := len(l.internalItems) + normalCount
+		if hasItems && !l.status.HandingOver &&
+			(!l.hasWindow(itemCount) || l.waitForSlot(itemCount)) {
+			return
+		}
+		if !hasItems || l.status.HandingOver || !l.proposeEntry() {
+			l.confirmReads()
+			return
+		}
+	}
+}
+
+func (l *leader) getDedupRetentionNanos() int64 {
+	retention := time.Duration(l.config.Cluster.DedupRetention)
+	if l.config.GetPeerDedupRetention != nil {
+		retention = max(retention, l.config.GetPeerDedupRetention())
+	}
+	return int64(retention)
+}
+
+// proposeEntry proposes whatever waits, if the clock permits it.
+func (l *leader) proposeEntry() bool {
+	l.refuseQueuedIfUnavailable() // An entry for housekeeping or for due sends takes queued requests too.
+	unixNanos, trusted := l.config.ReadTrustedClock()
+	if !trusted {
+		return false
+	}
+	now, seed := l.loop.GetElapsed(), generateSeed(l.loop.GetRandom())
+	entry := &corepb.Entry{
+		Version:             l.getProtocolVersion(),
+		UnixNanos:           unixNanos,
+		DedupRetentionNanos: l.getDedupRetentionNanos(),
+		Seed:                seed[:],
+		Term:                l.getEntryTerm(),
+		CreatedUnixNanos:    l.getEntryCreationTime(),
+	}
+	// A new leader counts from when it applied its predecessor's last entry, which is later than that entry's stamp.
+	if l.lastStampTime == 0 {
+		l.lastStampTime = l.lastEntryTime
+	}
+	entry.ElapsedNanos, l.lastStampTime = int64(now-l.lastStampTime), now
+
+	if entry.Version >= version.Third {
+		entry.IsArchiveBacklogFull = l.isArchiveBacklogFull()
+		entry.CorrectedEpochUnixNanos = l.getCorrectedEpochTime()
+		entry.OverduePeers, entry.AwaitedEntities = l.channels.ListOverduePeers(), l.listAwaitedEntities()
+	}
+
+	byteCount, itemWeight := 0, 0
+	for len(entry.Items) < len(l.internalItems) && itemWeight < flow.MaxEntryItems && byteCount < maxEntryBytes {
+		item := l.internalItems[len(entry.Items)]
+		entry.Items = append(entry.Items, item)
+		byteCount, itemWeight = byteCount+item.SizeVT(), itemWeight+getItemWeight(item, entry.Version)
+	}
+	l.internalItems = slices.Delete(l.internalItems, 0, len(entry.Items))
+
+	proposed := &proposal{term: l.term, proposeTime: now, reads: l.reads}
+	l.reads = nil
+	for len(proposed.requests) < flow.MaxEntryItems && byteCount < maxEntryBytes {
+		r, isFound := l.requests.flow.Dequeue()
+		if !isFound {
+			break
+		}
+		r.inLog = true
+		item := makeItem(r.Request)
+		item.SessionToken = l.getItemSessionToken(r)
+		item.MayPrecedePeerFence = r.HasRenewableId && l.machine.GetChannels().MayPrecedePeerFence(r.GetCommand().GetId()) && l.canLogPositions()
+		if r.GetEffectOperation().GetAction() == wire.EffectAction_EFFECT_ACTION_END_RECONCILIATION && entry.Version >= version.Third {
+			item.KnownGateways = listKnownGateways(l.config.Cluster)
+		}
+		if query := r.GetQuery(); query != nil && entry.Version >= version.Third {
+			item.Discovered, item.QueryWaitNanos = l.queryReads.findReads(query, now), int64(l.queryWaits.getWait(query, now))
+		}
+		proposed.requests, entry.Items = append(proposed.requests, r), append(entry.Items, item)
+		byteCount += r.byteCount
+	}
+	if _, queuedCount := l.requests.flow.CountQueued(); len(l.internalItems)+queuedCount == 0 {
+		l.lastStampUnixNanos, l.waitStartTime = unixNanos, 0
+	}
+	l.deferral.recordEntry(len(proposed.requests) > 0, now)
+	proposed.data = wire.Marshal(entry)
+	l.proposals = append(l.proposals, proposed)
+	l.barrier.recordProposal()
+	l.config.Replica.Propose(l.term, proposed.data)
+	l.detectLateEntry()
+	return true
+}
+
+func makeItem(message *wire.Request) *corepb.Item {
+	item := &corepb.Item{}
+	switch operation := message.Operation.(type) {
+	case *wire.Request_Command:
+		item.Operation = &corepb.Item_Command{Command: operation.Command}
+	case *wire.Request_Query:
+		item.Operation = &corepb.Item_Query{Query: operation.Query}
+	case *wire.Request_EffectOperation:
+		item.Operation = &corepb.Item_EffectOperation{EffectOperation: operation.EffectOperation}
+	case *wire.Request_StageModule:
+		item.Operation = &corepb.Item_StageModule{StageModule: operation.StageModule}
+	case *wire.Request_ActivateModule:
+		item.Operation = &corepb.Item_ActivateModule{ActivateModule: operation.ActivateModule}
+	}
+	return item
+}
+
+// proposeHousekeeping deletes acknowledged messages, scrubs, and lets an idle
+// partition delete expired dedup records and adopt a finalized upgrade.
+func (l *leader) proposeHousekeeping() {
+	if l.status.HandingOver || l.machine.GetChannels().IsHalted() {
+		return
+	}
+	itemCount := len(l.internalItems)
+	l.channels.ProposeAcknowledgements()
+	if l.isScrubStepDue() {
+		l.addInternalItem(&corepb.Item{Operation: &corepb.Item_ScrubStep{ScrubStep: &corepb.ScrubStep{}}})
+	}
+	l.deferral.deferItems(len(l.internalItems)-itemCount, l.loop.GetElapsed())
+	l.proposeDueSends()
+	collectionInterval := time.Duration(core.GetCollectionIntervalNanos(l.getDedupRetentionNanos()))
+	isCollectionDue := l.machine.GetDedup().HasDedupRecords() &&
+		l.loop.GetElapsed()-l.lastEntryTime > collectionInterval
+	// The partition's protocol version rises only with an entry.
+	isUpgradeDue := l.getProtocolVersion() > max(l.machine.GetProtocolVersion(), version.First)
+	unixNanos, _ := l.config.ReadTrustedClock() // proposeEntry requires the trust.
+	isFenceDue := l.machine.CanFinalizeFence(unixNanos) || l.getCorrectedEpochTime() != 0
+	if len(l.proposals) == 0 && (isUpgradeDue || isFenceDue || isCollectionDue || l.machine.GetDedup().IsCollectingDedupRecords()) {
+		l.proposeEntry()
+	}
+}
+
+func (l *leader) isScrubStepDue() bool {
+	replicaCount := 1
+	if l.config.CountReplicas != nil {
+		replicaCount = l.config.CountReplicas()
+	}
+	return l.machine.GetScrubber().HasScrubSteps() && l.getUnavailableReason() == "" &&
+		l.pacing.takeScrubStep(l.released.TreeSize, replicaCount)
+}
+
+func generateSeed(random *rand.Rand) (seed [32]byte) {
+	for offset := 0; offset < len(seed); offset += 8 {
+		binary.LittleEndian.PutUint64(seed[offset:], random.Uint64())
+	}
+	return seed
+}

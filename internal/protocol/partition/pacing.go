@@ -1,0 +1,85 @@
+package partition
+
+// This file decides when a leader does work that no client waits for. See journal/background-pacing.md.
+
+import (
+	"time"
+
+	"github.com/nivara-health/quorate/internal/protocol/partition/flow"
+)
+
+const (
+	// maxDeferral is how long an item waits for a request's entry. It is checked at each busy tick.
+	maxDeferral = 200 * time.Millisecond
+	// maxRequestGap is the longest time between two entries with requests at which the next is worth waiting for.
+	maxRequestGap = 500 * time.Millisecond
+	// scrubStepsPerTick bounds the scrub steps of all the partitions of a node in each idleTickInterval.
+	scrubStepsPerTick = 8
+	// minSampleDistance entries separate two samples of the followers, each of which costs three entries to all.
+	minSampleDistance = 64
+)
+
+// itemDeferral counts the internal items that wait for an entry that something else causes:
+// an entry of their own costs each replica more than applying them. Its times are monotonic.
+type itemDeferral struct {
+	itemCount int
+	// deadline is that of the oldest of them.
+	deadline time.Duration
+	// requestTimes are those of the last two proposals with a request, the newest first.
+	requestTimes [2]time.Duration
+}
+
+// recordEntry follows each proposal, which takes the oldest items.
+func (d *itemDeferral) recordEntry(hasRequests bool, now time.Duration) {
+	if d.itemCount = 0; hasRequests {
+		d.requestTimes = [2]time.Duration{now, d.requestTimes[0]}
+	}
+}
+
+// deferItems counts itemCount new items as deferred, if requests are arriving and the items fit into one entry.
+func (d *itemDeferral) deferItems(itemCount int, now time.Duration) {
+	last, previous := d.requestTimes[0], d.requestTimes[1]
+	if previous == 0 || max(now-last, last-previous) > maxRequestGap || d.itemCount+itemCount > flow.MaxEntryItems {
+		return
+	}
+	if d.itemCount == 0 {
+		d.deadline = now + maxDeferral
+	}
+	d.itemCount += itemCount
+}
+
+func (d *itemDeferral) expireItems(now time.Duration) {
+	if now >= d.deadline {
+		d.itemCount = 0
+	}
+}
+
+// backgroundPacing belongs to one term of leadership.
+type backgroundPacing struct {
+	// scrubCredit grows by scrubStepsPerTick at each idle tick, and a step costs the number of hosted replicas.
+	scrubCredit int
+	// scrubbedTreeSize is the tree size at the last scrub step, and sampledIndex the log index at the last sample.
+	scrubbedTreeSize, sampledIndex uint64
+	// firstIndex is the log index at the start of the term.
+	firstIndex uint64
+}
+
+// takeScrubStep runs at each idle tick, and reports whether a step is due. An idle partition is not scrubbed.
+func (b *backgroundPacing) takeScrubStep(treeSize uint64, replicaCount int) bool {
+	b.scrubCredit = min(b.scrubCredit, replicaCount) + scrubStepsPerTick
+	if b.scrubCredit < replicaCount || treeSize <= b.scrubbedTreeSize {
+		return false
+	}
+	b.scrubCredit, b.scrubbedTreeSize = b.scrubCredit-replicaCount, treeSize
+	return true
+}
+
+// takeSample reports whether the followers are to be measured again at logIndex.
+// The first entries of a term, when little is known of them, have no minimum distance.
+func (b *backgroundPacing) takeSample(logIndex uint64) bool {
+	if logIndex >= b.firstIndex+minSampleDistance && logIndex < b.sampledIndex+minSampleDistance {
+		return false
+	}
+	b.sampledIndex = logIndex
+	return true
+}

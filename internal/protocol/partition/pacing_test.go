@@ -1,0 +1,76 @@
+package partition
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/library/version"
+)
+
+type itemCounts struct{ entriesWithoutCommand, checkpoints, scrubSteps, results int }
+
+// runSteadyLoad submits a command with a payout every 100 ms for 20 s, and counts what is logged meanwhile.
+func (c *testCluster) runSteadyLoad() (counts itemCounts) {
+	g := c.groups[0]
+	var firstIndex int
+	for index := range 210 {
+		if index == 10 {
+			firstIndex = len(g.log)
+		}
+		c.start(c.newCommand(fmt.Sprintf("emit:a/1:claim%d", index), "a/1"))
+		c.RunFor(100 * time.Millisecond)
+	}
+	for _, logged := range g.log[firstIndex:] {
+		entry := &corepb.Entry{}
+		require.NoError(c.t, entry.UnmarshalVT(logged.Data))
+		counts.entriesWithoutCommand++
+		for _, item := range entry.Items {
+			switch item.Operation.(type) {
+			case *corepb.Item_Command:
+				counts.entriesWithoutCommand--
+			case *corepb.Item_SignedNote:
+				counts.checkpoints++
+			case *corepb.Item_ScrubStep:
+				counts.scrubSteps++
+			case *corepb.Item_EffectResult:
+				counts.results++
+			}
+		}
+	}
+	return counts
+}
+
+func TestBackgroundItemsJoinTheEntriesOfCommands(t *testing.T) {
+	c := newTestCluster(t, 1, 1, 3)
+	require.Equal(t, itemCounts{checkpoints: 10, scrubSteps: 40, results: 200}, c.runSteadyLoad())
+
+	c.RunFor(maxDeferral + nodeTickInterval)
+	c.requireResult("210", c.call(newQuery("get:a/1:applied", "a/1")))
+	c.RunFor(3 * idleTickInterval)
+	g := c.groups[0]
+	signed, _ := g.replicas[2].verifier.FindCheckpoint(1 << 40)
+	require.Equal(t, g.getLeader().machine.GetTree().GetSize(), signed.TreeSize, "a follower has the last checkpoint")
+}
+
+func TestScrubStepsAreSharedByTheReplicasOfANode(t *testing.T) {
+	c := newTestCluster(t, 1, 1, 3)
+	c.groups[0].getLeader().config.CountReplicas = func() int { return 64 }
+	require.Equal(t, 5, c.runSteadyLoad().scrubSteps)
+}
+
+func TestProtocolOneScrubsWithTwoCheckpointsASecond(t *testing.T) {
+	counts := newTestClusterAtVersion(t, 1, 1, 3, version.First).runSteadyLoad()
+	require.Equal(t, itemCounts{checkpoints: 40, results: 200}, counts)
+}
+
+func TestResultOfALoneCommandIsNotDeferred(t *testing.T) {
+	c := newTestCluster(t, 1, 1, 3)
+	require.Equal(t, wire.Code_CODE_OK, c.call(c.newCommand("emit:a/1:claim", "a/1")).Code)
+	c.RunFor(maxDeferral / 2)
+	c.requireResult("1", c.call(newQuery("get:a/1:applied", "a/1")))
+}

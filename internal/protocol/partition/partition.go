@@ -1,0 +1,273 @@
+// Package partition serves one replica of a partition. It runs the state
+// machine and, while it leads, admits and batches requests, feeds the
+// channels and drives the executor.
+//
+// Nothing here is replicated: a new leader starts from the machine's state alone.
+package partition
+
+import (
+	"cmp"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"github.com/nivara-health/quorate/internal/contract/execution"
+	"github.com/nivara-health/quorate/internal/contract/group"
+	"github.com/nivara-health/quorate/internal/contract/kv"
+	"github.com/nivara-health/quorate/internal/contract/loop"
+	"github.com/nivara-health/quorate/internal/contract/network"
+	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/core"
+	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/library/audit"
+	"github.com/nivara-health/quorate/internal/library/config"
+	"github.com/nivara-health/quorate/internal/protocol/executor"
+	"github.com/nivara-health/quorate/internal/protocol/partition/channel"
+	"github.com/nivara-health/quorate/internal/protocol/partition/checkpoint"
+	"github.com/nivara-health/quorate/internal/protocol/partition/flow"
+)
+
+// maxQueuedPeerBytes bounds the peer messages that wait for the apply loop.
+const maxQueuedPeerBytes = 2 * network.MaxPayloadBytes
+
+// Config holds the dependencies of a Partition.
+type Config struct {
+	ID      group.ID
+	NodeID  group.NodeID
+	Cluster *config.Cluster
+	// Loop is the group's apply loop.
+	Loop loop.Loop
+	// Store has the writes of the executed entries, and CommittedStore those of the committed ones.
+	Store, CommittedStore kv.Store
+	Replica               group.Replica
+	Network               network.Network
+	Loader                execution.Loader
+	// ReadTrustedClock returns the wall clock, and whether entries may be stamped with it.
+	ReadTrustedClock func() (unixNanos int64, trusted bool)
+	// GetPeerDedupRetention, if set, returns the longest dedup retention in the configs of other nodes.
+	GetPeerDedupRetention func() time.Duration
+	// GetLeader returns the node that leads a partition, or 0 if it is unknown.
+	// GetProtocolVersion returns the cluster's version. If it is nil, that is version.First.
+	GetProtocolVersion func() uint32
+	GetLeader          func(group.ID) group.NodeID
+	NewExecutor        func(loop.Loop, executor.Outbox) *executor.Executor
+	// Pacer is shared by the partitions of a node. If it is nil, the Partition has its own.
+	Pacer *flow.Pacer
+	// CountReplicas counts the replicas on this node, which share its scrub budget. It may be nil.
+	CountReplicas func() int
+	// ProcessorCount is the number of CPUs that the node may use for handlers.
+	ProcessorCount int
+	// Workers, if set, replaces the goroutines that execute handlers in parallel.
+	Workers core.Workers
+	// Memory may be nil. It belongs to Store.
+	Memory core.Memory
+	// Archive may be nil; the ledger then stays in Store.
+	Archive *checkpoint.Archive
+	// Exports may be nil; exports of tables are then refused.
+	Exports *ExportSource
+	// FeedPageBytes is the size of a page of the change feed or of an export; 0 selects the default.
+	FeedPageBytes int
+	// Signer is the node's key. Without one, the replica signs nothing and serves no proof.
+	Signer *audit.Signer
+	// OnFault reports a fault of the host that occurred outside Apply.
+	OnFault func(error)
+	Logger  *slog.Logger
+}
+
+// Partition implements group.Application and group.Service.
+type Partition struct {
+	config Config
+	loop   loop.Loop
+
+	// Any goroutine may use these.
+	paymentHolds    paymentHolds
+	ready           atomic.Bool
+	fenceUnixNanos  atomic.Int64
+	queuedPeerBytes atomic.Int64
+	leaderFence     atomic.Pointer[int64]
+	divergence      atomic.Pointer[Divergence]
+	certifiedVoters atomic.Pointer[[]group.NodeID]
+	archiveGauges   archiveGauges
+
+	// machine is nil before the first Restore and after a fault.
+	machine *core.Machine
+	workers parallelWorkers
+	status  group.Status
+	// leader is nil unless status.Leading.
+	leader *leader
+	// lastEntryTime is the monotonic time at which the last entry with a stamp was applied.
+	lastEntryTime time.Duration
+	// keyCertificationDeadline is 0 unless readiness waits for the certification of the node's key.
+	keyCertificationDeadline time.Duration
+	// isSharingSlots is true while the node hosts MinSharingReplicas.
+	isSharingSlots bool
+
+	requests requestTable
+	// proposals are the entries that this replica has proposed and not yet answered.
+	// They outlive its leadership, because they may still commit.
+	proposals []*proposal
+	// attemptWaiters are the requests that wait for each undecided attempt.
+	attemptWaiters map[uint64][]*request
+	lockWaiters    lockWaiters
+	// sessionWaiters wait for this replica to reach their session's position.
+	sessionWaiters []*request
+
+	epochClock  epochClock
+	readChecker readChecker
+	readWitness readWitness
+
+	digests digestExchange
+	outputs outputQueue
+	// verifier is nil while machine is.
+	verifier *checkpoint.Verifier
+	router   channel.Router
+
+	auditReader auditReader
+	feedReader  feedReader
+	exports     exportTable
+	busyTick    tickTimer
+}
+
+// New returns a Partition that serves once its replica has restored it.
+func New(configuration Config) *Partition {
+	configuration.Pacer = cmp.Or(configuration.Pacer, &flow.Pacer{})
+	p := &Partition{config: configuration, loop: configuration.Loop, attemptWaiters: map[uint64][]*request{}}
+	p.requests.partition, p.requests.clock, p.auditReader.partition, p.digests.partition = configuration.ID, p.loop, p, p
+	p.feedReader.partition, p.exports.partition, p.readWitness.partition = p, p, p
+	p.readChecker = readChecker{partition: p, byID: map[uint64]*readCheck{}}
+	p.digests.triggerReport = loop.NewTrigger(p.loop, p.digests.reportDigests)
+	p.router = channel.Router{
+		ID: configuration.ID, NodeID: configuration.NodeID, GetLeader: configuration.GetLeader,
+		GetStatus: func() *group.Status { return &p.status }, Send: p.sendPeerMessage,
+	}
+	p.workers = parallelWorkers{pacer: configuration.Pacer, processorCount: configuration.ProcessorCount}
+	p.busyTick = tickTimer{loop: p.loop, task: p.runBusyTick}
+	p.startIdleTicks()
+	return p
+}
+
+// IsReady reports whether this replica is current and could serve a new
+// command if it led. It is safe for concurrent use.
+func (p *Partition) IsReady() bool { return p.ready.Load() }
+
+// UpdateStatus implements group.Application.
+func (p *Partition) UpdateStatus(status group.Status) {
+	if p.leader != nil && (!status.Leading || status.Term != p.leader.term) {
+		p.stopLeading()
+	}
+	if status.Leader != p.status.Leader || status.Term != p.status.Term {
+		p.digests.reportedIndex = 0
+		p.digests.triggerReport()
+	}
+	p.status = status
+	if !status.CaughtUp {
+		p.ready.Store(false)
+	}
+	if status.Leading && p.leader == nil && p.machine != nil {
+		p.leader = newLeader(p)
+	}
+	p.publishFence()
+	if p.leader != nil && status.HandingOver {
+		p.leader.redirectQueued()
+	}
+	if p.machine != nil {
+		p.digests.tracker.SetVoters(status.Voters)
+		p.digests.compareDigests()
+	}
+	if p.leader == nil && len(p.outputs.unconfirmed) > 0 {
+		p.digests.pollDigests(status.Voters)
+	}
+	p.busyTick.armAtMultiple(busyTickInterval)
+}
+
+func (p *Partition) stopLeading() {
+	if stopped := p.leader; stopped != nil {
+		p.leader = nil
+		p.publishFence()
+		stopped.stop()
+		p.feedReader.redirectWaiters()
+	}
+}
+
+// Receive accepts the payload of a network.KindPartition message. It is safe for concurrent use.
+func (p *Partition) Receive(from group.NodeID, payload []byte) {
+	byteCount := int64(len(payload))
+	if p.queuedPeerBytes.Add(byteCount) > maxQueuedPeerBytes {
+		p.queuedPeerBytes.Add(-byteCount)
+		return
+	}
+	p.loop.Post(func() {
+		p.queuedPeerBytes.Add(-byteCount)
+		message := &corepb.PeerMessage{}
+		if message.UnmarshalVTUnsafe(payload) != nil || p.router.RelayMessage(message) {
+			return
+		}
+		if p.receivePreloadMessage(from, message); p.machine == nil {
+			return
+		}
+		switch {
+		case message.ChannelBatch != nil && p.leader != nil:
+			p.leader.channels.ReceiveBatch(from, message)
+		case message.EndedEpoch != 0:
+			p.leaveEpoch(message.EndedEpoch)
+		case message.DigestReport != nil:
+			p.digests.receiveDigestReport(from, message.DigestReport, message.ReplyRequested)
+		case message.EpochAge != nil:
+			p.receiveEpochAge(from, message.EpochAge)
+		case message.ReadCheckRequest != nil:
+			p.readWitness.receiveRequest(from, message.ReadCheckRequest)
+		case message.ReadCheckReply != nil:
+			p.readChecker.receiveReply(from, message.ReadCheckReply)
+		case message.CommitRequested && p.leader != nil:
+			p.leader.updateFollowers()
+		case message.SignatureRequest != nil:
+			p.verifier.ReceiveRequest(from, message.SignatureRequest.Text)
+		case message.SignatureReply != nil:
+			if p.verifier.RecordKey(from, message.SignatureReply); p.leader != nil {
+				p.leader.collector.ReceiveSignature(from, message.SignatureReply)
+			}
+		}
+	})
+}
+
+func (p *Partition) sendPeerMessage(node group.NodeID, partition group.ID, message *corepb.PeerMessage) bool {
+	return p.config.Network.Send(node, network.LaneNormal, network.Message{Kind: network.KindPartition, Group: partition, Payload: wire.Marshal(message)})
+}
+
+// sendReplicaMessage sends to another replica of this partition, on the lane of Raft's heartbeats.
+func (p *Partition) sendReplicaMessage(node group.NodeID, message *corepb.PeerMessage) {
+	p.config.Network.Send(node, network.LaneUrgent, network.Message{Kind: network.KindPartition, Group: p.config.ID, Payload: wire.Marshal(message)})
+}
+
+// updateReadiness ignores a full archive backlog, whose repair may be a rolling restart.
+func (p *Partition) updateReadiness() {
+	if !p.IsReady() && p.status.CaughtUp && p.getUnreadyReason() == "" &&
+		p.machine.GetModules().PreloadActiveVersions() && !p.awaitsKeyCertification() {
+		p.ready.Store(true)
+		p.listPaymentHolds() // A follower asks the archive now, so that a later outage does not hold its payments.
+	}
+}
+
+// getUnavailableReason says why this replica may not stamp a new command, or is empty.
+func (p *Partition) getUnavailableReason() string {
+	reason := p.getUnreadyReason()
+	if reason == "" && p.isArchiveBacklogFull() {
+		return "the ledger that waits for the archive has reached archive.max_backlog_bytes"
+	}
+	return reason
+}
+
+func (p *Partition) getUnreadyReason() string {
+	unixNanos, trusted := p.config.ReadTrustedClock()
+	switch reason := p.getUnreadableReason(); {
+	case reason != "":
+		return reason
+	case !trusted:
+		return "the leader's clock is not trusted"
+	case p.getEpochClockReason() != "":
+		return p.getEpochClockReason()
+	case unixNanos <= p.machine.GetDedup().GetFenceUnixNanos() || p.machine.HasProvisionalFence():
+		return "the partition has had a cold start and waits for its fence to pass"
+	}
+	return ""
+}

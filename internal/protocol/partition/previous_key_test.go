@@ -1,0 +1,45 @@
+package partition
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/library/audit/audittest"
+	"github.com/nivara-health/quorate/internal/verify/knownbug"
+)
+
+func TestPreviousKeysCertifyARotationOfAllNodesAtOnce(t *testing.T) {
+	for _, nodeCount := range []int{1, 2, 5} {
+		c := newTestCluster(t, 1, 1, nodeCount)
+		g, rotated := c.groups[0], audittest.NewKeys("rotated")
+		for _, replica := range g.replicas {
+			replica.replaceSigner(rotated.GetSigner(replica.config.NodeID).WithPreviousKeys(replica.config.Signer))
+		}
+		g.getLeader().requireProof(g.submitCommand())
+		c.RunFor(10 * idleTickInterval)
+		_, verified := g.getLeader().requireProof(g.submitCommand())
+		for _, member := range verified.Checkpoint.Membership.Members {
+			require.Equal(t, rotated.GetSigner(member.Node).GetVerifierKey(), member.VerifierKey)
+		}
+	}
+}
+
+func TestKnownBugGroupOfTwoHasNoProofsUntilAReplacedKeyReturns(t *testing.T) {
+	c := newTestCluster(t, 1, 1, 2)
+	g := c.groups[0]
+	replica := g.replicas[1]
+	previous, rotated := replica.config.Signer, audittest.DeriveSigner("n2", "rotated")
+	replica.replaceSigner(rotated)
+	receipt := g.submitCommand()
+	knownbug.ExpectFailure(t, "rotation_in_upgrade_restart", func() error {
+		if response := g.getLeader().call(newProofRequest(receipt)); response.Code != wire.Code_CODE_OK {
+			return errors.New(response.Message)
+		}
+		return nil
+	})
+	replica.replaceSigner(rotated.WithPreviousKeys(previous))
+	g.getLeader().requireProof(receipt)
+}

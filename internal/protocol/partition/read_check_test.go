@@ -1,0 +1,102 @@
+package partition
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nivara-health/quorate/internal/contract/group"
+	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/library/version"
+)
+
+func TestQueryReturnsNoLostOrRevertedRow(t *testing.T) {
+	for _, isReverted := range []bool{false, true} {
+		c := newTestCluster(t, 1, 1, 5)
+		g := c.groups[0]
+		leader, follower := g.getLeader(), g.replicas[1]
+		c.call(c.newCommand("add:a/1:a", "a/1"))
+		oldValue := bytes.Clone(leader.store.Get([]byte(rowKey)))
+		token := c.call(c.newCommand("add:a/1:a", "a/1")).SessionToken
+		c.RunFor(busyTickInterval)
+		// The two replicas agree with each other.
+		for _, replica := range []*testReplica{leader, follower} {
+			if replica.store.Delete([]byte(rowKey)); isReverted {
+				replica.store.Set([]byte(rowKey), oldValue)
+			}
+		}
+		c.requireResult("2", g.replicas[2].call(newSessionQuery(token, "get:a/1:a", "a/1")))
+		leader.mayRebuild, follower.mayRebuild = true, true
+		require.Equal(t, wire.Code_CODE_NOT_LEADER, follower.call(newSessionQuery(token, "get:a/1:a", "a/1")).Code)
+		require.Equal(t, wire.Code_CODE_NOT_LEADER, leader.call(newQuery("get:a/1:a", "a/1")).Code)
+		require.Contains(t, follower.rebuildReason, "diverged from nodes [n3 n4 n5]")
+		require.Contains(t, leader.rebuildReason, "diverged from nodes [n3 n4 n5]")
+		g.elect(3, true)
+		c.requireResult("2", c.call(newQuery("get:a/1:a", "a/1")))
+	}
+}
+
+func TestReceiptLookupDeniesNoRecordThatItsReplicaHasLost(t *testing.T) {
+	c := newTestCluster(t, 1, 1, 3)
+	leader, command := c.groups[0].getLeader(), c.newCommand("add:a/1:a", "a/1")
+	c.call(command)
+	c.RunFor(busyTickInterval)
+	lookup := &wire.Request{Operation: &wire.Request_FindReceipt{
+		FindReceipt: &wire.ReceiptRequest{CommandId: command.GetCommand().Id, Home: command.GetCommand().Home},
+	}}
+	require.NotNil(t, leader.call(lookup).Receipt)
+	leader.store.DeleteRange([]byte("d"), []byte("e"))
+	leader.mayRebuild = true
+	require.Equal(t, wire.Code_CODE_NOT_LEADER, leader.call(lookup).Code)
+}
+
+func TestQueryIsRefusedWhileNoMajorityAgrees(t *testing.T) {
+	c := newTestCluster(t, 1, 1, 3)
+	g := c.groups[0]
+	c.call(c.newCommand("add:a/1:a", "a/1"))
+	c.RunFor(busyTickInterval)
+	c.isLinkCut = func(from, to group.NodeID) bool { return from == 3 || to == 3 }
+	require.Equal(t, wire.Code_CODE_NOT_LEADER, g.replicas[2].call(newSessionQuery(nil, "get:a/1:a", "a/1")).Code)
+	c.requireResult("1", g.replicas[1].call(newSessionQuery(nil, "get:a/1:a", "a/1")))
+	g.getLeader().store.Delete([]byte(rowKey))
+	require.Equal(t, wire.Code_CODE_UNAVAILABLE, c.call(newQuery("get:a/1:a", "a/1")).Code)
+}
+
+func TestReadCheckSurvivesLostMessagesAndLogsNothing(t *testing.T) {
+	c := newTestCluster(t, 1, 1, 3)
+	c.call(c.newCommand("add:a/1:a", "a/1"))
+	c.RunFor(busyTickInterval)
+	c.isLinkCut = func(_, _ group.NodeID) bool { return true }
+	entryCount := len(c.groups[0].log)
+	read := c.start(newQuery("get:a/1:a", "a/1"))
+	c.RunFor(time.Millisecond)
+	c.isClockUntrusted = true // The query has run, and no entry can be proposed.
+	c.RunFor(busyTickInterval)
+	require.Nil(t, read.Response)
+	c.isLinkCut = nil
+	c.requireResult("1", read.waitForResponse())
+	require.Len(t, c.groups[0].log, entryCount)
+}
+
+func TestLaggingFollowerIsNotOutvotedByLaterWrites(t *testing.T) {
+	c := newTestCluster(t, 1, 1, 3)
+	follower := c.groups[0].replicas[2]
+	c.call(c.newCommand("add:a/1:a add:a/1:b", "a/1"))
+	c.RunFor(busyTickInterval)
+	follower.isIsolated = true
+	c.call(c.newCommand("add:a/1:a", "a/1"))
+	require.Equal(t, wire.Code_CODE_NOT_LEADER, follower.call(newSessionQuery(nil, "get:a/1:a", "a/1")).Code)
+	unchanged := follower.call(newSessionQuery(nil, "get:a/1:b", "a/1"))
+	c.requireResult("1", unchanged)
+	require.Equal(t, wire.Code_CODE_NOT_LEADER, follower.call(newSessionQuery(unchanged.SessionToken, "get:a/1:b", "a/1")).Code,
+		"the token does not cover the state that confirmed the read")
+}
+
+func TestQueryOfProtocol2WaitsForNoReadCheck(t *testing.T) {
+	c := newTestClusterAtVersion(t, 1, 1, 3, version.Second)
+	c.call(c.newCommand("add:a/1:a", "a/1"))
+	c.isLinkCut = func(_, _ group.NodeID) bool { return true }
+	c.requireResult("1", c.call(newQuery("get:a/1:a", "a/1")))
+}

@@ -1,0 +1,132 @@
+package partition
+
+// A leaf does not name its home entity, and one ID may have run on several. A search
+// therefore reads the home of each leaf that it finds from the entry that logged the command.
+
+import (
+	"context"
+
+	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/core"
+	"github.com/nivara-health/quorate/internal/library/audit"
+	"github.com/nivara-health/quorate/internal/process/ledger"
+)
+
+// maxSavedSearchCount bounds the unfinished searches that a replica keeps for their retries.
+const maxSavedSearchCount = 256
+
+type searchKey struct{ commandID, home string }
+
+type savedSearch struct {
+	leaves *audit.ReceiptSearch
+	// receipt is that of a leaf whose home is not yet compared, or nil. homeScan is valid while it is set.
+	receipt  *wire.Receipt
+	homeScan ledger.HomeScan
+}
+
+// savedSearches lets a retry continue a search that is longer than one request's timeout.
+type savedSearches struct {
+	// machine is the one whose tree the searches have read.
+	machine *core.Machine
+	byKey   map[searchKey]*savedSearch
+}
+
+func (s *savedSearches) openSearch(machine *core.Machine, key searchKey) *savedSearch {
+	if s.machine != machine {
+		s.machine, s.byKey = machine, map[searchKey]*savedSearch{}
+	}
+	if s.byKey[key] == nil {
+		for evictedKey := range s.byKey {
+			if len(s.byKey) < maxSavedSearchCount {
+				break
+			}
+			delete(s.byKey, evictedKey)
+		}
+		commandID := []byte(key.commandID)
+		s.byKey[key] = &savedSearch{leaves: machine.GetTree().NewReceiptSearch(commandID, core.GetEarliestRunUnixNanos(commandID))}
+	}
+	return s.byKey[key]
+}
+
+// searchReceipt looks in the audit tree for a command whose dedup record may have been collected.
+func (a *auditReader) searchReceipt(r *request, key searchKey) {
+	tree, search := a.partition.machine.GetTree(), a.searches.openSearch(a.partition.machine, key)
+	if search.receipt != nil {
+		a.compareHome(r, key, search)
+		return
+	}
+	a.readFromTree(r, audit.NewArchived(), func() (*wire.Response, error) {
+		receipt, isDone, err := tree.AdvanceSearch(search.leaves)
+		if !isDone || err != nil {
+			return nil, err
+		}
+		return &wire.Response{Receipt: receipt}, nil
+	}, func(response *wire.Response) {
+		if response.Receipt == nil {
+			a.finishSearch(r, key, wire.NewErrorResponse(wire.Code_CODE_TOO_OLD, "command ID is older than the dedup "+
+				"retention, and is not among the first %d leaves after its time", audit.MaxSearchedLeaves))
+			return
+		}
+		// A concurrent request may have found the same leaf.
+		if search.receipt != nil || a.beginHomeScan(search, response.Receipt) {
+			a.compareHome(r, key, search)
+		}
+	})
+}
+
+func (a *auditReader) finishSearch(r *request, key searchKey, response *wire.Response) {
+	delete(a.searches.byKey, key)
+	a.partition.holdAnswer(r, response)
+}
+
+// beginHomeScan searches the entries that are not archived. It returns false if they cannot be read.
+func (a *auditReader) beginHomeScan(search *savedSearch, receipt *wire.Receipt) bool {
+	local, match := a.partition.machine.GetLedger(), search.leaves.GetMatch()
+	home, err := local.FindCommandHome(match)
+	if !a.partition.checkRead(err) {
+		return false
+	}
+	state := local.GetArchiveState()
+	search.homeScan = ledger.NewHomeScan(match, ledger.Position{Index: state.ArchivedIndex, TreeSize: state.ArchivedTreeSize})
+	search.homeScan.Home, search.receipt = home, receipt
+	return true
+}
+
+// compareHome answers r with search.receipt if its command has the home of key, and otherwise goes on to the next leaf.
+func (a *auditReader) compareHome(r *request, key searchKey, search *savedSearch) {
+	switch scan := search.homeScan; {
+	case !scan.IsDone():
+		a.advanceHomeScan(r, key, search)
+	// A sent command has no logged request. The runtime derives its ID, which is unique.
+	// A request in an accepted gap is unknown too. To deny its receipt would invite a second run.
+	case scan.Home == "" || scan.Home == key.home:
+		a.finishSearch(r, key, &wire.Response{Receipt: search.receipt.CloneVT()})
+	default:
+		search.leaves.SkipLeaf(search.receipt.LeafIndex)
+		search.receipt = nil
+		a.searchReceipt(r, key)
+	}
+}
+
+// advanceHomeScan keeps the result of its read also if r has timed out.
+func (a *auditReader) advanceHomeScan(r *request, key searchKey, search *savedSearch) {
+	p := a.partition
+	epochs, started := p.machine.GetLineage().ListEpochs(), search.homeScan
+	var advanced ledger.HomeScan
+	a.readArchive(r, func(ctx context.Context) (err error) {
+		advanced, err = p.config.Archive.Client.AdvanceHomeScan(ctx, p.config.ID, epochs, started)
+		return err
+	}, func() {
+		// A concurrent request may have advanced further.
+		if search.homeScan == started {
+			search.homeScan = advanced
+		}
+		switch {
+		case r.IsAnswered():
+		case search.receipt == nil:
+			a.searchReceipt(r, key)
+		default:
+			a.compareHome(r, key, search)
+		}
+	})
+}

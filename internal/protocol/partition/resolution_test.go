@@ -1,0 +1,258 @@
+package partition
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nivara-health/quorate/internal/contract/group"
+	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/core/coretest"
+	"github.com/nivara-health/quorate/internal/library/catalog"
+	"github.com/nivara-health/quorate/internal/library/config"
+	"github.com/nivara-health/quorate/internal/process/ledger"
+	"github.com/nivara-health/quorate/internal/protocol/executor"
+	"github.com/nivara-health/quorate/internal/protocol/executor/simgateway"
+	"github.com/nivara-health/quorate/internal/protocol/matching"
+	"github.com/nivara-health/quorate/internal/verify/gatewaystub"
+	"github.com/nivara-health/quorate/internal/verify/knownbug"
+)
+
+// matchedCluster is an archivedCluster with a gateway that lists and looks up its payments, and a Matcher.
+type matchedCluster struct{ *archivedCluster }
+
+func newMatchedCluster(t *testing.T) matchedCluster {
+	c := matchedCluster{newArchivedCluster(t)}
+	c.config.Gateways[0].ListURL, c.config.Gateways[0].LookupURL = "simulated", "simulated"
+	c.startMatcher()
+	return c
+}
+
+func (c matchedCluster) startMatcher() *matching.Matcher { return c.startMatcherOn(c) }
+
+func (c matchedCluster) startMatcherOn(cluster matching.Cluster) *matching.Matcher {
+	matcher := matching.New(matching.Config{
+		Cluster: cluster, ClusterConfig: c.config, Loop: c.NewProcess().NewLoop("matching"), Client: c.gateway, Archive: c.archive,
+		ListHoldingPartitions: func() []group.ID { return []group.ID{0} }, Logger: slog.New(slog.DiscardHandler),
+	})
+	matcher.Start()
+	return matcher
+}
+
+func (c matchedCluster) supplyStatement(matcher *matching.Matcher, gateway string, payments ...string) {
+	statement, err := matching.ParseStatement(fmt.Appendf(nil, `{"since": "2000-01-01T00:00:00Z", "until": %q, "payment_count": %d, "payments": [%s]}`,
+		time.Unix(0, c.GetUnixNanos()).Format(time.RFC3339), len(payments), strings.Join(payments, ",")))
+	require.NoError(c.t, err)
+	matcher.SupplyStatement(gateway, statement, func(err error) { require.NoError(c.t, err) })
+	c.RunFor(5 * time.Second)
+}
+
+func (c matchedCluster) Handle(request *wire.Request, respond func(*wire.Response)) {
+	c.groups[request.Group].getLeader().Handle(request, respond)
+}
+
+func (matchedCluster) GetCatalog() *catalog.Catalog {
+	compiled, _ := catalog.Compile(&wire.Catalog{})
+	return compiled
+}
+
+func (c matchedCluster) getOutbox() *wire.OutboxState {
+	return c.group.getLeader().machine.GetOutboxes().CopyOutboxes()[0]
+}
+
+func (c matchedCluster) countPayments() (count int) {
+	for _, call := range c.gateway.Log.Calls {
+		if call.Outcome == gatewaystub.OutcomeApplied {
+			count++
+		}
+	}
+	return count
+}
+
+// emitRefusedIntent returns a count of entries after which the intent is pending. It needs review afterwards.
+func (c matchedCluster) emitRefusedIntent() (entryCount int) {
+	c.gateway.Bank.Settings.Down = true
+	c.call(c.newCommand("emit:a/1:claim", "a/1"))
+	c.RunFor(time.Second)
+	entryCount = len(c.group.log)
+	c.refusePendingIntents()
+	return entryCount
+}
+
+// refusePendingIntents ends an outage of the gateway, which then answers the pending intents with status 400.
+func (c matchedCluster) refusePendingIntents() {
+	c.gateway.Bank.Settings.Down = false
+	c.gateway.InterceptCall = func(call executor.Call) *executor.Reply {
+		if call.IsLookup {
+			return nil
+		}
+		return &executor.Reply{Status: http.StatusBadRequest}
+	}
+	c.RunFor(10 * time.Second)
+	c.gateway.InterceptCall = nil
+}
+
+func (c matchedCluster) resolveFirstIntent(action wire.EffectAction) wire.Code {
+	return c.sendOperation(&wire.EffectOperation{Action: action, Sequence: 1, Key: c.gateway.Log.Calls[0].Key}).Code
+}
+
+func (c matchedCluster) loseHistory(keptEntryCount int) {
+	c.group.rollBack(keptEntryCount)
+	c.group.beginEpoch(2)
+	c.RunFor(time.Minute)
+}
+
+func TestIntentResolvedInLostHistoryIsSentOnlyByAnOperator(t *testing.T) {
+	for _, action := range []wire.EffectAction{wire.EffectAction_EFFECT_ACTION_RESOLVE_DECLINED, wire.EffectAction_EFFECT_ACTION_RESOLVE_APPLIED} {
+		for _, losesCommand := range []bool{false, true} {
+			c := newMatchedCluster(t)
+			initialCount := len(c.group.log)
+			pendingCount := c.emitRefusedIntent()
+			require.Equal(t, wire.Code_CODE_OK, c.resolveFirstIntent(action))
+			if losesCommand {
+				c.loseHistory(initialCount)
+				c.operateOutbox(wire.EffectAction_EFFECT_ACTION_END_RECONCILIATION)
+				c.call(c.newCommand("emit:a/1:claim", "a/1"))
+			} else {
+				c.loseHistory(pendingCount)
+			}
+			c.call(c.newCommand("emit:a/1:other", "a/1"))
+			c.RunFor(time.Second)
+			require.Equal(t, 1, c.countPayments())
+			require.EqualValues(t, 1, c.getOutbox().NeedsReviewCount)
+
+			require.Equal(t, wire.Code_CODE_OK, c.resolveFirstIntent(wire.EffectAction_EFFECT_ACTION_RESEND))
+			c.RunFor(time.Second)
+			require.Equal(t, 2, c.countPayments())
+		}
+	}
+}
+
+func TestResolutionAndReleaseWaitForTheArchive(t *testing.T) {
+	const decline = wire.EffectAction_EFFECT_ACTION_RESOLVE_DECLINED
+	c := newMatchedCluster(t)
+	entryCount := c.emitRefusedIntent()
+	c.archiveErr = errors.New("outage")
+	require.Equal(t, wire.Code_CODE_UNAVAILABLE, c.resolveFirstIntent(decline))
+	c.archiveErr, c.latency = nil, 2*requestTimeout
+	require.NotEqual(t, wire.Code_CODE_OK, c.resolveFirstIntent(decline))
+	c.RunFor(c.latency)
+	require.Zero(t, c.getOutbox().DeclinedCount)
+	require.Equal(t, wire.Code_CODE_OK, c.resolveFirstIntent(decline))
+
+	c.archiveErr = errors.New("outage")
+	c.loseHistory(entryCount)
+	require.True(t, c.group.getLeader().IsHoldingPayments())
+	c.archiveErr = nil
+	c.RunFor(time.Minute)
+	require.EqualValues(t, 1, c.getOutbox().NeedsReviewCount)
+}
+
+func TestIntentDeclinedInHistoryThatTheArchiveHasLostTooIsNotSent(t *testing.T) {
+	c := newMatchedCluster(t)
+	entryCount := c.emitRefusedIntent()
+	require.Equal(t, wire.Code_CODE_OK, c.resolveFirstIntent(wire.EffectAction_EFFECT_ACTION_RESOLVE_DECLINED))
+	names, err := c.store.List(t.Context(), "ledger/resolutions/")
+	require.NoError(t, errors.Join(err, c.store.Delete(t.Context(), names[0])))
+	c.loseHistory(entryCount)
+	knownbug.ExpectFailure(t, "K2", func() error {
+		if c.countPayments() > 0 {
+			return errors.New("the declined intent was sent")
+		}
+		return nil
+	})
+}
+
+func TestUnknownResolutionsCoverAnIntentCreatedDuringAnEarlierHold(t *testing.T) {
+	c := matchedCluster{newArchivedCluster(t)}
+	c.config.Gateways[0].LookupURL = "simulated"
+	matcher := c.startMatcher()
+	c.call(c.newCommand("add:a/1:a", "a/1"))
+	c.loseHistory(len(c.group.log))
+	c.call(c.newCommand("emit:a/1:held", "a/1"))
+	c.RunFor(time.Second)
+	require.NoError(t, c.archive.Client.RecordResolution(t.Context(), c.config, ledger.Resolution{}, c.GetUnixNanos(), nil))
+	c.loseHistory(len(c.group.log))
+	c.call(c.newCommand("emit:a/1:new", "a/1"))
+	c.supplyStatement(matcher, coretest.Gateway)
+	c.acknowledgeUnlistedSource("no record of the lost period")
+	require.Equal(t, 1, c.countPayments())
+	require.EqualValues(t, 1, c.getOutbox().NeedsReviewCount)
+}
+
+func TestLostKeyIsLookedUpAfterTheReconciliationHasEnded(t *testing.T) {
+	c := newMatchedCluster(t)
+	c.gateway.Bank.Settings.KeyRetentionMilliseconds = 30_000
+	c.loseAPayment(time.Second)
+	c.RunFor(time.Minute)
+	override := &wire.LostPaymentAcknowledgement{Keys: []string{c.gateway.Log.Calls[0].Key}, Overrides: true}
+	c.sendMatchingStep(&wire.MatchingStep{Step: &wire.MatchingStep_Acknowledge{Acknowledge: override}})
+	c.RunFor(5 * time.Second)
+	require.Equal(t, wire.Code_CODE_OK, c.operateOutbox(wire.EffectAction_EFFECT_ACTION_END_RECONCILIATION).Code)
+	c.call(c.newCommand("emit:a/1:lost", "a/1"))
+	c.RunFor(time.Second)
+	require.EqualValues(t, 1, c.getOutbox().AppliedCount)
+	require.Equal(t, 1, c.countPayments())
+}
+
+func TestListingIsNotTrustedUntilTheArchiveHasShownTheLostScopes(t *testing.T) {
+	c := newMatchedCluster(t)
+	c.RunFor(time.Minute)
+	entryCount := len(c.group.log)
+	c.call(c.newCommand("add:a/1:a", "a/1"))
+	c.RunFor(5 * time.Second)
+	c.recordScopes(simgateway.DefaultScope, simgateway.DefaultScope+1)
+	// The matcher's own reads of the archive stay fast.
+	slowArchive := *c.archive
+	slowArchive.RunTask = func(_ time.Duration, task func(context.Context)) {
+		c.Schedule(20*time.Second, func() { task(t.Context()) })
+	}
+	c.group.getLeader().config.Archive = &slowArchive
+	c.loseHistory(entryCount)
+	require.True(t, c.group.getLeader().IsHoldingPayments())
+	require.NotZero(t, c.getOutbox().ScopeChangedUnixNanos)
+}
+
+func TestColdStartOfOnePartitionHoldsThePaymentsOfItsPeers(t *testing.T) {
+	c := matchedCluster{&archivedCluster{testCluster: newTestCluster(t, 1, 2, 1)}}
+	matcher := c.startMatcher()
+	for epochID := uint64(2); epochID <= 3; epochID++ {
+		paymentCount := c.countPayments()
+		c.groups[1].beginEpoch(epochID)
+		c.RunFor(5 * time.Second)
+		require.NotNil(t, c.call(c.newCommand("emit:a/1:$time", "a/1")).Receipt)
+		c.RunFor(time.Minute)
+		require.Equal(t, paymentCount, c.countPayments())
+		c.supplyStatement(matcher, coretest.Gateway)
+		require.Equal(t, paymentCount+1, c.countPayments())
+	}
+}
+
+func TestKeyThatLostHistoryPaidAtAnotherGatewayIsNotSent(t *testing.T) {
+	c := matchedCluster{newArchivedCluster(t)}
+	c.config.Gateways = append(c.config.Gateways, config.Gateway{Name: "second"})
+	matcher := c.startMatcher()
+	c.loseHistory(len(c.group.log))
+	c.call(c.newCommand("emit:a/1:claim", "a/1"))
+	scan := &wire.MatchingScan{Kind: wire.MatchingScanKind_MATCHING_SCAN_KIND_INTENTS}
+	intent := c.group.getLeader().machine.GetOutboxes().ScanForMatching(coretest.Gateway, scan).Intents[0]
+	c.supplyStatement(matcher, coretest.Gateway)
+	c.supplyStatement(matcher, "second", fmt.Sprintf(`{"idempotency_key": %q, "body": %s}`, intent.Key, intent.Body))
+	require.Zero(t, c.countPayments())
+	override := &wire.LostPaymentAcknowledgement{Keys: []string{intent.Key}, Overrides: true}
+	response := c.sendOperation(&wire.EffectOperation{
+		Action: wire.EffectAction_EFFECT_ACTION_MATCH, Gateway: "second",
+		Matching: &wire.MatchingStep{Step: &wire.MatchingStep_Acknowledge{Acknowledge: override}},
+	})
+	require.Equal(t, wire.Code_CODE_OK, response.Code, response.Message)
+	c.RunFor(time.Minute)
+	require.Zero(t, c.countPayments())
+	require.EqualValues(t, 1, c.getOutbox().NeedsReviewCount)
+}

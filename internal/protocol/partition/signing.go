@@ -1,0 +1,81 @@
+package partition
+
+// This file connects a partition to the signing of package checkpoint.
+
+import (
+	"slices"
+	"time"
+
+	"github.com/nivara-health/quorate/internal/contract/group"
+	"github.com/nivara-health/quorate/internal/protocol/partition/checkpoint"
+)
+
+// keyCertificationTimeout lets a partition that has lost its majority of keys go on serving commands.
+const keyCertificationTimeout = 30 * time.Second
+
+// awaitsKeyCertification keeps a replica that cannot sign from being ready, so that a rolling restart does not take the next key too.
+func (p *Partition) awaitsKeyCertification() bool {
+	switch now := p.loop.GetElapsed(); {
+	case !p.verifier.LacksCertifiedKey():
+		p.keyCertificationDeadline = 0
+		return false
+	case p.keyCertificationDeadline == 0:
+		p.keyCertificationDeadline = now + keyCertificationTimeout
+	case now >= p.keyCertificationDeadline && p.verifier.HasUsableKey():
+		p.config.Logger.Error("no majority has certified signing_key; restore the nodes' previous keys, and rotate no other", "partition", p.config.ID)
+		p.keyCertificationDeadline = 0
+		return false
+	}
+	return true
+}
+
+func (p *Partition) newVerifier() *checkpoint.Verifier {
+	configuration := checkpoint.Config{
+		NodeID: p.config.NodeID, Signer: p.config.Signer, Machine: p.machine, CheckMachine: p.checkMachine,
+		GetVoters: func() []group.NodeID { return p.status.Voters }, Send: p.sendReplicaMessage,
+		Logger: p.config.Logger.With("partition", p.config.ID),
+	}
+	if founding := p.config.Cluster.AuditMemberships; int(p.config.ID) < len(founding) {
+		configuration.FoundingMembership = founding[p.config.ID]
+	}
+	return checkpoint.NewVerifier(configuration)
+}
+
+func (l *leader) newCollector() *checkpoint.Collector {
+	return checkpoint.NewCollector(l.verifier, checkpoint.CollectorConfig{
+		Loop: l.loop, ResendInterval: busyTickInterval, OnCheckpoint: l.serveWaitingProofs,
+		Propose: l.addInternalItem, ProposeDeferred: l.addDeferrableItem,
+		IsRequested: func() bool { return len(l.proofWaiters) > 0 },
+		OnRound: func() {
+			if l.armBusyTick(); len(l.proofWaiters) > 0 {
+				l.busyTick.armAtMultiple(busyTickInterval)
+			}
+			l.config.Replica.AnnounceCommit() // A follower signs only what it knows to be committed.
+		},
+		// That membership may not have committed, but the change of voters follows it in the log.
+		OnCertified: func(voters []group.NodeID) { l.certifiedVoters.Store(&voters) },
+	})
+}
+
+// advanceSigning runs on each idle tick.
+func (l *leader) advanceSigning() {
+	if !l.isStopped() && !l.status.HandingOver {
+		l.proofWaiters = slices.DeleteFunc(l.proofWaiters, proofWaiter.IsAnswered)
+		l.collector.Advance(l.getUnavailableReason() == "")
+	}
+}
+
+// MayChangeVoters implements group.VoterGate. It reports whether the log holds a certified membership of
+// nextVoters, and otherwise works toward one: a node that has left can no longer sign for its successor.
+func (p *Partition) MayChangeVoters(nextVoters []group.NodeID) bool {
+	if certified := p.certifiedVoters.Load(); certified != nil && slices.Equal(*certified, nextVoters) {
+		return true
+	}
+	nextVoters = slices.Clone(nextVoters)
+	p.loop.Post(func() {
+		if p.leader != nil {
+			p.leader.collector.PrepareVoters(nextVoters)
+		}
+	})
+	return p.config.Signer == nil
+}

@@ -1,0 +1,108 @@
+package partition
+
+// On a lightly loaded node, waking a thread costs more than the work that it does. Ticks therefore
+// fall on multiples of nodeTickInterval, when the node is awake for its heartbeats, unless work is overdue.
+
+import (
+	"time"
+
+	"github.com/nivara-health/quorate/internal/contract/loop"
+)
+
+const (
+	// busyTickInterval is the period of timeouts, resends and digest polls while any is due.
+	busyTickInterval = 20 * time.Millisecond
+	// nodeTickInterval is the period of Raft's and gossip's heartbeats.
+	nodeTickInterval = 100 * time.Millisecond
+	// idleTickInterval is the period of background work.
+	idleTickInterval = 500 * time.Millisecond
+)
+
+// tickTimer runs a task at the earliest of the times that have been asked for since its last run.
+type tickTimer struct {
+	loop loop.Loop
+	task func()
+	// dueTime is 0 unless the timer is armed.
+	dueTime time.Duration
+}
+
+// armAtMultiple asks for a run at the next multiple of interval.
+func (t *tickTimer) armAtMultiple(interval time.Duration) {
+	now := t.loop.GetElapsed()
+	dueTime := now - now%interval + interval
+	if t.dueTime != 0 && t.dueTime <= dueTime {
+		return
+	}
+	t.dueTime = dueTime
+	t.loop.PostAfter(dueTime-now, func() {
+		if t.dueTime == dueTime {
+			t.dueTime = 0
+			t.task()
+		}
+	})
+}
+
+// armBusyTick follows the start of work that normally ends without a tick.
+func (p *Partition) armBusyTick() {
+	if isLoaded := p.config.Pacer.GetDelay(0, 0) > 0; isLoaded {
+		p.busyTick.armAtMultiple(busyTickInterval)
+	} else {
+		p.busyTick.armAtMultiple(nodeTickInterval)
+	}
+}
+
+// startIdleTicks lets the partitions of a node take turns, so that their background work does not add up to a pause.
+func (p *Partition) startIdleTicks() {
+	offset := nodeTickInterval * time.Duration(p.config.ID) % idleTickInterval
+	var runTick func()
+	scheduleTick := func() {
+		p.loop.PostAfter(idleTickInterval-(p.loop.GetElapsed()+offset)%idleTickInterval, runTick)
+	}
+	runTick = func() {
+		p.runIdleTick()
+		scheduleTick()
+	}
+	scheduleTick()
+}
+
+func (p *Partition) runBusyTick() {
+	p.requests.expireRequests()
+	p.readChecker.tickChecks()
+	if p.machine == nil {
+		return
+	}
+	p.checkEpochClock()
+	p.updateReadiness()
+	p.wakeLockWaiters()
+	p.wakeSessionWaiters()
+	leaderIsBusy := p.leader != nil && p.leader.runTick()
+	awaitsAgreement := p.digests.tickAgreement()
+	if !p.checkMachine() {
+		return
+	}
+	awaitsReadiness := p.status.CaughtUp && !p.IsReady() && !p.machine.GetChannels().IsHalted()
+	if leaderIsBusy || awaitsAgreement || len(p.requests.unanswered) > 0 || awaitsReadiness {
+		p.busyTick.armAtMultiple(busyTickInterval)
+	}
+}
+
+func (p *Partition) runIdleTick() {
+	p.updateSlotSharing()
+	p.readWitness.serveWaiting()
+	if p.machine == nil {
+		return
+	}
+	p.checkEpochClock()
+	p.digests.pollDigests(p.digests.tracker.ListDifferingPeers()) // A diverged peer then polls the others.
+	if p.status.CaughtUp && p.machine != nil {
+		p.verifier.AnnounceKey(p.status.Leader)
+	}
+	if l := p.leader; l != nil {
+		if l.pacing.takeSample(l.released.Position.Index) {
+			l.selectAllFollowers()
+		}
+		l.proposeHousekeeping()
+		l.advanceSigning()
+	}
+	p.updateArchive()
+}

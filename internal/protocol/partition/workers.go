@@ -1,0 +1,66 @@
+package partition
+
+import (
+	"sync"
+	"time"
+
+	"github.com/nivara-health/quorate/internal/protocol/partition/flow"
+)
+
+const (
+	// minCommandsPerWorker keeps the cost of waking a worker below a tenth of its work.
+	minCommandsPerWorker = 8
+	// maxWorkerCount is where the serial part of a command, about half, leaves little to gain.
+	maxWorkerCount = 4
+	// minUtilization is the share of time in Apply from which one core begins to delay entries.
+	minUtilization = 0.5
+)
+
+// parallelWorkers implements core.Workers with goroutines. Speculation costs CPU time, so only
+// a partition with a busy apply loop gets workers, and only its share of the node's processors.
+type parallelWorkers struct {
+	pacer          *flow.Pacer
+	processorCount int
+	// itemCount and nodeItemCount are the items that this replica and its node have applied lately.
+	itemCount, nodeItemCount float64
+	lastNodeTotal            uint64
+	// busySeconds of the last elapsedSeconds were spent in Apply.
+	busySeconds, elapsedSeconds float64
+	lastEndTime                 time.Duration
+	work                        workMeter
+}
+
+// recordItems follows flow.Pacer.RecordItems for each entry of this replica, which was applied from startTime to endTime.
+func (w *parallelWorkers) recordItems(itemCount int, startTime, endTime time.Duration) {
+	const decay = 0.98
+	busyTime := endTime - startTime
+	w.work.addItems(itemCount, busyTime)
+	w.busySeconds = decay*w.busySeconds + busyTime.Seconds()
+	// A long idle period must not hide the burst after it.
+	w.elapsedSeconds, w.lastEndTime = decay*w.elapsedSeconds+(busyTime+min(startTime-w.lastEndTime, busyTickInterval)).Seconds(), endTime
+	nodeTotal := w.pacer.GetTotalItemCount()
+	w.itemCount = decay*w.itemCount + float64(itemCount)
+	w.nodeItemCount, w.lastNodeTotal = decay*w.nodeItemCount+float64(nodeTotal-w.lastNodeTotal), nodeTotal
+}
+
+// getNodeShare returns this replica's share of the items that its node has applied lately.
+func (w *parallelWorkers) getNodeShare() float64 { return w.itemCount / max(w.nodeItemCount, 1) }
+
+// GetWorkerCount implements core.Workers.
+func (w *parallelWorkers) GetWorkerCount(commandCount int) int {
+	const roundingMargin = 0.25
+	if w.busySeconds < minUtilization*w.elapsedSeconds {
+		return 1
+	}
+	return min(int(w.getNodeShare()*float64(w.processorCount)+roundingMargin), commandCount/minCommandsPerWorker, maxWorkerCount)
+}
+
+// RunWorkers implements core.Workers.
+func (w *parallelWorkers) RunWorkers(workerCount int, run func(workerIndex int)) {
+	var running sync.WaitGroup
+	for index := 1; index < workerCount; index++ {
+		running.Go(func() { run(index) })
+	}
+	run(0)
+	running.Wait()
+}

@@ -1,0 +1,70 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/nivara-health/quorate/internal/contract/group"
+	"github.com/nivara-health/quorate/internal/protocol/replica/replicapb"
+)
+
+// startIdleCluster returns a group of five without load, and the number of appends that each machine is sent from now on.
+func startIdleCluster(t *testing.T) (*testCluster, map[group.NodeID]int) {
+	c, appendCounts := startCluster(t, 5), map[group.NodeID]int{}
+	c.isLoadPaused = true
+	c.RunFor(time.Second - c.GetElapsed()%tickPeriod + 5*time.Millisecond)
+	c.dropMessage = func(_, to group.NodeID, envelope *replicapb.Envelope) bool {
+		if envelope.Raft.GetType() == int32(raftpb.MsgApp) {
+			appendCounts[to]++
+		}
+		return false
+	}
+	return c, appendCounts
+}
+
+// proposeAndRead returns once the leader has applied the entry.
+func (c *testCluster) proposeAndRead() {
+	application := c.getLeader().application
+	c.isLoadPaused = false
+	application.generateLoad()
+	c.isLoadPaused = true
+	c.waitUntil("the commit", func() bool { return len(application.pending) == 0 })
+}
+
+func TestUnselectedFollowersGetOneAppendForSeveralEntries(t *testing.T) {
+	c, appendCounts := startIdleCluster(t)
+	leader := c.machines[0]
+	leader.replica.SelectFollowers(leader.getStatus().Term, []group.NodeID{2, 3})
+	for range 4 {
+		c.proposeAndRead()
+		c.RunFor(2 * time.Millisecond)
+	}
+	require.Equal(t, map[group.NodeID]int{2: 8, 3: 8}, appendCounts)
+	c.RunFor(maxAppendDelay)
+	require.Equal(t, map[group.NodeID]int{2: 8, 3: 8, 4: 1, 5: 1}, appendCounts)
+	require.Equal(t, leader.application.applied, c.machines[4].application.applied)
+}
+
+func TestEntryCommitsWithoutTheSelectedFollowers(t *testing.T) {
+	c, _ := startIdleCluster(t)
+	leader, startTime := c.machines[0], c.GetElapsed()
+	leader.replica.SelectFollowers(leader.getStatus().Term, []group.NodeID{2, 3})
+	killMachines(c.machines[1:3]...)
+	c.proposeAndRead()
+	require.Less(t, c.GetElapsed()-startTime, 2*maxAppendDelay)
+}
+
+func TestSingleEntryWaitsForTheTickOfUnselectedFollowers(t *testing.T) {
+	c, appendCounts := startIdleCluster(t)
+	leader := c.machines[0]
+	leader.replica.SelectFollowers(leader.getStatus().Term, []group.NodeID{2, 3})
+	c.proposeAndRead()
+	c.RunFor(2 * maxAppendDelay)
+	require.Equal(t, map[group.NodeID]int{2: 2, 3: 2}, appendCounts)
+	c.RunFor(tickPeriod)
+	require.Equal(t, map[group.NodeID]int{2: 2, 3: 2, 4: 1, 5: 1}, appendCounts)
+	require.Equal(t, leader.application.applied, c.machines[4].application.applied)
+}

@@ -1,0 +1,89 @@
+package replica
+
+// This file hands committed entries to the apply loop, and tells Raft when they have been applied.
+
+import (
+	"slices"
+	"sync/atomic"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/nivara-health/quorate/internal/protocol/storage"
+)
+
+// entryOverheadBytes is at least what Raft counts for an entry besides its data.
+const entryOverheadBytes = 64
+
+// dispatchedBatch holds the entries of one MsgStorageApply of node.
+type dispatchedBatch struct {
+	node      *raft.RawNode
+	position  storage.Position
+	responses []*raftpb.Message
+	byteCount int
+}
+
+// dispatchQueue holds the batches that the raft loop does not know to be applied. It learns that at its next
+// Ready or tick, because a task for each batch would cost every entry two more turns of the loops.
+type dispatchQueue struct {
+	// appliedCount is the number of batches, from the first, that the apply loop has finished.
+	appliedCount atomic.Int64
+	// These belong to the raft loop. byteCount sums that of batches.
+	batches   []dispatchedBatch
+	byteCount int
+}
+
+// dispatchEntries hands committed entries to the apply loop. Configuration
+// changes take effect here, without waiting for the application.
+func (r *Replica) dispatchEntries(m *member, request *raftpb.Message) {
+	entries := request.Entries
+	// A handover waits for all entries, and Raft may be holding back further ones.
+	isAwaited := m.leadership != nil && m.leadership.handover != nil || entries[len(entries)-1].GetIndex() < m.commitIndex
+	r.postBatch(dispatchedBatch{node: m.node, responses: request.Responses}, entries, isAwaited)
+	r.postDigests(m, true) // After the entries, which the leader may not have executed on append.
+	for _, entry := range entries {
+		if entry.GetType() != raftpb.EntryNormal && entry.GetIndex() > m.configuration.Index && m.node != nil {
+			r.applyConfiguration(m, entry)
+		}
+	}
+}
+
+// postBatch completes batch from entries, and applies them. If isAwaited, the raft loop learns of that at once.
+func (r *Replica) postBatch(batch dispatchedBatch, entries []*raftpb.Entry, isAwaited bool) {
+	q, last := &r.dispatches, entries[len(entries)-1]
+	r.dispatched = storage.Position{Index: last.GetIndex(), Term: last.GetTerm()}
+	batch.position = r.dispatched
+	for _, entry := range entries {
+		batch.byteCount += entryOverheadBytes + len(entry.Data)
+		// Changes of configuration wait for the replica's own entries.
+		isAwaited = isAwaited || entry.GetType() != raftpb.EntryNormal || len(entry.Data) == 0
+	}
+	q.batches, q.byteCount = append(q.batches, batch), q.byteCount+batch.byteCount
+	// Raft holds back committed entries once it has reached maxApplyingBytes.
+	mustReport := isAwaited || q.byteCount >= maxApplyingBytes
+	r.config.ApplyLoop.Post(func() {
+		r.applier.applyEntries(entries)
+		if q.appliedCount.Add(1); mustReport {
+			r.tasks.post(r.queueReady)
+		}
+	})
+}
+
+// collectApplied advances r.applied. The caller then drains the RawNode, if there is one.
+func (r *Replica) collectApplied() {
+	q := &r.dispatches
+	if q.appliedCount.Load() == 0 {
+		return
+	}
+	appliedCount := int(q.appliedCount.Swap(0))
+	for _, batch := range q.batches[:appliedCount] {
+		r.applied, q.byteCount = batch.position, q.byteCount-batch.byteCount
+		for _, response := range batch.responses {
+			if m := r.member; m != nil && m.node != nil && m.node == batch.node {
+				_ = m.node.Step(response) // Fails only for a message from a peer.
+			}
+		}
+	}
+	q.batches = slices.Delete(q.batches, 0, appliedCount)
+	r.config.Log.AllowCompaction(r.applied.Index)
+}

@@ -1,0 +1,54 @@
+package replica
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/nivara-health/quorate/internal/contract/loop"
+)
+
+// guardedLoop is the raft loop of one replica. It runs no task after a failure.
+type guardedLoop struct {
+	loop      loop.Loop
+	runInline func(post func())
+	// onLogFault must set hasFailed.
+	onLogFault func(error)
+	hasFailed  bool
+}
+
+// logFault is the panic value that carries a log read error through the Raft library.
+type logFault struct{ err error }
+
+// runGuarded runs task unless the replica has failed, and turns a logFault into a failure.
+func (g *guardedLoop) runGuarded(task func()) {
+	if g.hasFailed {
+		return
+	}
+	defer func() {
+		switch value := recover().(type) {
+		case nil:
+		case logFault:
+			g.onLogFault(fmt.Errorf("read log: %w", value.err))
+		default:
+			panic(value)
+		}
+	}()
+	task()
+}
+
+func (g *guardedLoop) post(task func()) {
+	g.loop.Post(func() { g.runGuarded(task) })
+}
+
+// postInline is post from the end of a task of the apply loop, whose thread may then run task itself.
+func (g *guardedLoop) postInline(task func()) {
+	if g.runInline == nil {
+		g.post(task)
+	} else {
+		g.runInline(func() { g.post(task) })
+	}
+}
+
+func (g *guardedLoop) postAfter(delay time.Duration, task func()) {
+	g.loop.PostAfter(delay, func() { g.runGuarded(task) })
+}

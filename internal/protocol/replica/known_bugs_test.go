@@ -1,0 +1,50 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/nivara-health/quorate/internal/verify/knownbug"
+)
+
+func TestKnownBugRevertedMemoryLosesAnAcknowledgedEntry(t *testing.T) {
+	c := startClusterWithMarkers(t, 3)
+	c.history.mayFork = true
+	leader, reverted, lagging := c.machines[0], c.machines[1], c.machines[2]
+	c.isolateMachines(lagging)
+	reverted.killProcess()
+	oldDisk, oldMarker := reverted.disk.Clone(), slices.Clone(reverted.markerRegion)
+	reverted.startProcess()
+	c.waitForCommit()
+	acknowledged := c.history.lastAcknowledged
+
+	leader.killProcess()
+	reverted.replaceDisk(oldDisk)
+	c.RunFor(time.Second)
+	reverted.markerRegion = oldMarker
+	reverted.startProcess()
+	c.healNetwork()
+	c.RunFor(15 * time.Second)
+	knownbug.ExpectFailure(t, "K6", func() error {
+		if term := c.history.terms[acknowledged.Index]; term != acknowledged.Term {
+			return fmt.Errorf("acknowledged entry %d has term %d, expected %d", acknowledged.Index, term, acknowledged.Term)
+		}
+		return nil
+	})
+}
+
+func TestKnownBugRunningMajorityWaitsForASecondWitness(t *testing.T) {
+	c, _, _ := startLaggingCluster(t, 3, 1)
+	c.machines[1].killProcess()
+	c.healNetwork()
+	startTime := c.GetElapsed()
+	knownbug.ExpectFailure(t, "K19", func() error {
+		if !c.RunUntil(recoveryTimeout, func() bool { return c.history.lastAcknowledgedProposalTime > startTime }) {
+			return errors.New("two of three machines run, and commit nothing")
+		}
+		return nil
+	})
+}

@@ -1,0 +1,211 @@
+package replica
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/nivara-health/quorate/internal/contract/group"
+	"github.com/nivara-health/quorate/internal/contract/network"
+	"github.com/nivara-health/quorate/internal/protocol/replica/membership"
+	"github.com/nivara-health/quorate/internal/protocol/replica/replicapb"
+)
+
+// sendToNode sends envelope to whichever replica runs on node.
+func (r *Replica) sendToNode(node group.NodeID, lane network.Lane, envelope *replicapb.Envelope) bool {
+	if r.hasUnhandledAbsence() {
+		// A reverted leader could otherwise send a second content for a position.
+		r.tasks.post(r.rejoinAfterAbsence)
+		return false
+	}
+	envelope.From = r.recovery.GetRaftID()
+	if r.member != nil {
+		envelope.Epoch = r.member.epoch
+	}
+	payload := replicapb.Encode(envelope)
+	if node == r.config.NodeID {
+		r.tasks.post(func() { r.handlePayload(node, payload) })
+		return true
+	}
+	message := network.Message{Kind: network.KindReplica, Group: r.config.Group, Payload: payload}
+	return r.config.Network.Send(node, lane, message)
+}
+
+// send sends envelope to the Raft ID to.
+func (r *Replica) send(to uint64, lane network.Lane, envelope *replicapb.Envelope) bool {
+	envelope.To = to
+	return r.sendToNode(membership.GetNodeID(to), lane, envelope)
+}
+
+func (r *Replica) handlePayload(from group.NodeID, payload []byte) {
+	envelope := &replicapb.Envelope{}
+	if r.recovery.GetRaftID() == 0 || envelope.UnmarshalVTUnsafe(payload) != nil ||
+		membership.GetNodeID(envelope.From) != from {
+		return
+	}
+	r.rejoinAfterAbsence()
+	m := r.member
+	isForMember := m != nil && envelope.To == r.recovery.GetRaftID() && envelope.Epoch == m.epoch
+	executed := envelope.ExecutedEntry
+	if isForMember && executed != nil && m.leadership != nil && executed.Term == m.term {
+		m.leadership.digests = append(m.leadership.digests,
+			group.FollowerDigest{Node: from, Index: executed.Index, Digest: executed.Digest})
+		r.queueReady()
+	}
+	switch {
+	case isForMember && envelope.Raft != nil:
+		r.handleRaftMessage(m, envelope)
+	case isForMember && envelope.SnapshotChunk != nil:
+		m.receiver.HandleChunk(envelope.From, envelope.SnapshotChunk)
+	case isForMember && envelope.SnapshotAck != nil:
+		m.handleSnapshotAck(from, envelope.SnapshotAck)
+	case isForMember && envelope.Resignation.GetTerm() == m.term:
+		r.suspectNode(from)
+	case envelope.DigestReport != nil:
+		r.comparer.HandleReport(envelope.From, envelope.DigestReport)
+	case envelope.CommittedEntries.GetAppend() != nil && envelope.To == r.recovery.GetRaftID():
+		r.appendCommittedEntries(envelope.CommittedEntries)
+	case envelope.JoinRequest != nil:
+		r.handleJoinRequest(envelope.From, envelope.JoinRequest)
+	default:
+		r.recovery.HandleMessage(envelope)
+	}
+}
+
+// rejoinAfterAbsence ends a Raft ID whose later votes and acknowledgements this process may have forgotten.
+func (r *Replica) rejoinAfterAbsence() {
+	if r.hasUnhandledAbsence() {
+		r.absenceCount = r.config.GetAbsenceCount()
+		r.recovery.Restart()
+	}
+}
+
+func (r *Replica) hasUnhandledAbsence() bool {
+	return r.config.GetAbsenceCount != nil && r.config.GetAbsenceCount() != r.absenceCount
+}
+
+// getLane returns the lane of a type of Raft message, and false if peers never exchange it.
+func getLane(messageType raftpb.MessageType) (network.Lane, bool) {
+	switch messageType {
+	case raftpb.MsgApp, raftpb.MsgAppResp:
+		return network.LaneNormal, true
+	case raftpb.MsgHeartbeat, raftpb.MsgHeartbeatResp, raftpb.MsgPreVote, raftpb.MsgPreVoteResp,
+		raftpb.MsgVote, raftpb.MsgVoteResp, raftpb.MsgTimeoutNow, raftpb.MsgReadIndex, raftpb.MsgReadIndexResp:
+		return network.LaneUrgent, true
+	default:
+		return 0, false
+	}
+}
+
+// sendRaftMessages sends those of messages that are for peers and tell them something new.
+func (r *Replica) sendRaftMessages(m *member, messages []*raftpb.Message) {
+	for index, message := range messages {
+		if message.GetType() == raftpb.MsgSnap && m.leadership != nil {
+			m.leadership.sender.StartUpload(message.GetTo())
+			m.transfers.retention.ObserveIndex(m.leadership.sender.GetRetainedIndex())
+		}
+		lane, isForPeer := getLane(message.GetType())
+		if !isForPeer || message.GetTo() == m.raftID || isSuperseded(message, messages[index+1:]) ||
+			m.isRepeatedAck(message) {
+			continue
+		}
+		if l := m.leadership; l != nil && message.GetType() == raftpb.MsgApp && message.GetTerm() == m.term {
+			if peer := l.getPeer(membership.GetNodeID(message.GetTo())); peer != nil {
+				peer.appends.addAppend(message)
+				continue
+			}
+		}
+		if message.GetType() == raftpb.MsgHeartbeatResp && m.transfers.installedIndex != 0 {
+			// A leader that has not sent the snapshot would otherwise react to message with another one.
+			r.sendRaftMessage(m, lane, m.transfers.newInstallAck(message.GetTo(), message.GetTerm()))
+		}
+		r.sendRaftMessage(m, lane, message)
+	}
+}
+
+func (r *Replica) sendRaftMessage(m *member, lane network.Lane, message *raftpb.Message) {
+	buffer := envelopeBuffers.Get().(*envelopeBuffer)
+	defer buffer.releaseMemory()
+	envelope := buffer.wrapMessage(message)
+	envelope.Raft.AcceptsLeadership = r.acceptsLeadership(m)
+	m.describeTransfers(envelope.Raft)
+	isAck := message.GetType() == raftpb.MsgAppResp && !message.GetReject()
+	if s := m.speculation; s != nil && isAck && message.GetTerm() == s.term {
+		envelope.ExecutedEntry = s.takeDigest(message.GetIndex())
+	}
+	if !r.send(message.GetTo(), lane, envelope) && message.GetType() == raftpb.MsgApp {
+		m.node.ReportUnreachable(message.GetTo())
+	}
+}
+
+// isSuperseded reports whether one of later makes message, an acknowledgement, redundant.
+func isSuperseded(message *raftpb.Message, later []*raftpb.Message) bool {
+	messageType := message.GetType()
+	if messageType != raftpb.MsgAppResp || message.GetReject() {
+		return false
+	}
+	return slices.ContainsFunc(later, func(other *raftpb.Message) bool {
+		return other.GetType() == messageType && other.GetTo() == message.GetTo() && !other.GetReject() &&
+			other.GetTerm() == message.GetTerm() && other.GetIndex() >= message.GetIndex()
+	})
+}
+
+// isRepeatedAck reports whether message repeats the last acknowledgement, as the
+// answer to each commit notice does. A heartbeat clears the record, so a lost
+// acknowledgement is sent again when the leader next asks.
+func (m *member) isRepeatedAck(message *raftpb.Message) bool {
+	if message.GetType() != raftpb.MsgAppResp || message.GetReject() || message.GetIndex() == 0 {
+		return false
+	}
+	isRepeated := message.GetTerm() == m.lastAckTerm && message.GetIndex() == m.lastAckIndex
+	m.lastAckTerm, m.lastAckIndex = message.GetTerm(), message.GetIndex()
+	return isRepeated
+}
+
+func (r *Replica) handleRaftMessage(m *member, envelope *replicapb.Envelope) {
+	message := decodeRaftMessage(envelope)
+	if _, isForPeer := getLane(message.GetType()); !isForPeer || m.node == nil {
+		return
+	}
+	isCurrent := message.GetTerm() >= m.term
+	switch message.GetType() {
+	case raftpb.MsgApp:
+		if isCurrent && !r.verifyPrefix(m, message.GetIndex(), message.GetLogTerm()) {
+			return
+		}
+		if isCurrent {
+			m.election.ObserveLeaderContact()
+		}
+		if isCurrent && message.GetIndex() == m.transfers.installedIndex {
+			m.transfers.installedIndex = 0
+		}
+	case raftpb.MsgHeartbeat:
+		m.lastAckIndex = 0
+		if isCurrent {
+			m.transfers.retention.ObserveIndex(envelope.Raft.RetainedIndex, envelope.Raft.DownloadBytes)
+			m.election.ObserveLeaderContact()
+		}
+	case raftpb.MsgPreVote:
+		r.handlePreVote(m, message)
+		return
+	case raftpb.MsgPreVoteResp:
+		r.handlePreVoteResponse(m, message)
+		return
+	case raftpb.MsgVote:
+		if message.GetTerm() > m.term {
+			m.election.ObserveCandidate()
+		}
+	case raftpb.MsgTimeoutNow:
+		if !r.canCampaign(m) {
+			return
+		}
+	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
+		if m.leadership != nil && message.GetTerm() == m.term {
+			m.leadership.recordResponse(envelope.From, envelope.Raft.AcceptsLeadership)
+			m.leadership.sender.ObserveDownload(
+				membership.GetNodeID(envelope.From), envelope.Raft.DownloadIndex, envelope.Raft.DownloadBytes)
+		}
+	default:
+	}
+	r.stepMessage(m, message)
+}

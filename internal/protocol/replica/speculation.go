@@ -1,0 +1,149 @@
+package replica
+
+// Execution on append. Every replica executes an entry while its log syncs, and a
+// follower's acknowledgement carries the resulting digest. Commit never waits for
+// execution: a digest that misses its acknowledgement travels alone.
+//
+// Only entries of the current leader are executed early, and only after one of its
+// entries has committed. No log is truncated under one leader, so it is enough to roll
+// back whenever the term or the leader changes.
+
+import (
+	"math"
+	"slices"
+	"sync"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/nivara-health/quorate/internal/contract/network"
+	"github.com/nivara-health/quorate/internal/library/probe"
+	"github.com/nivara-health/quorate/internal/protocol/replica/replicapb"
+)
+
+// maxUncommittedEntries bounds the layers of the overlay. A follower that is further behind executes at commit.
+const maxUncommittedEntries = 8
+
+var (
+	stepExecuteOnAppend = probe.NewStep("replica.execute_on_append")
+	stepRollBack        = probe.NewStep("replica.roll_back")
+)
+
+// speculation is the state of execution on append under one leader in one term.
+type speculation struct {
+	term uint64
+	// The entries from firstIndex to postedIndex were posted for execution before their commit.
+	// These belong to the raft loop.
+	firstIndex, postedIndex uint64
+
+	// mutex guards the fields below, which pass a follower's digest from the apply loop to its acknowledgement.
+	mutex                 sync.Mutex
+	executedIndex, digest uint64
+	// sentIndex is that of the last digest sent, and acknowledgedIndex that of the last acknowledgement.
+	sentIndex, acknowledgedIndex uint64
+}
+
+func (s *speculation) covers(index uint64) bool {
+	return s.firstIndex <= index && index <= s.postedIndex
+}
+
+// storeDigest reports whether an acknowledgement has left without its digest.
+func (s *speculation) storeDigest(index, digest uint64) (isLate bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	isLate = s.acknowledgedIndex > s.executedIndex
+	s.executedIndex, s.digest = index, digest
+	return isLate
+}
+
+// takeDigest returns the newest digest, or nil if it has been sent.
+func (s *speculation) takeDigest(acknowledgedIndex uint64) *replicapb.ExecutedEntry {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.acknowledgedIndex = max(s.acknowledgedIndex, acknowledgedIndex)
+	if s.sentIndex == s.executedIndex {
+		return nil
+	}
+	s.sentIndex = s.executedIndex
+	return &replicapb.ExecutedEntry{Term: s.term, Index: s.executedIndex, Digest: s.digest}
+}
+
+// executeAppended posts the appended entries to the apply loop, up to the first change of configuration.
+func (r *Replica) executeAppended(m *member) {
+	firstIndex, lastIndex := r.dispatched.Index+1, r.config.Log.GetLastPosition().Index
+	if m.speculation != nil {
+		firstIndex = max(firstIndex, m.speculation.postedIndex+1)
+	}
+	// A follower that trails the commit index is not awaited, and saves the overlay's second copy of each write.
+	isTrailing := firstIndex < m.commitIndex
+	if firstIndex > lastIndex || isTrailing || lastIndex-r.dispatched.Index > maxUncommittedEntries ||
+		m.node == nil || m.leaderID == 0 || !m.isCaughtUp || r.dispatched.Term != m.term ||
+		r.speculator == nil || !r.speculator.MayExecuteOnAppend() {
+		return
+	}
+	entries, _ := raftStorage{r.config.Log, r}.Entries(firstIndex, lastIndex+1, math.MaxUint64) // None is compacted.
+	index := slices.IndexFunc(entries, func(entry *raftpb.Entry) bool { return entry.GetType() != raftpb.EntryNormal })
+	if index >= 0 {
+		entries = entries[:index]
+	}
+	if len(entries) == 0 {
+		return
+	}
+	stepExecuteOnAppend.Record()
+	if m.speculation == nil {
+		m.speculation = &speculation{term: m.term}
+	}
+	s, postedIndex, isFollower := m.speculation, entries[len(entries)-1].GetIndex(), m.leadership == nil
+	if s.postedIndex+1 != firstIndex {
+		s.firstIndex = firstIndex
+	}
+	s.postedIndex = postedIndex
+	r.config.ApplyLoop.Post(func() {
+		executedIndex, digest := r.applier.executeEntries(entries)
+		if executedIndex != 0 && isFollower && s.storeDigest(executedIndex, digest) {
+			r.tasks.postInline(func() { r.sendLateDigest(m, s) })
+		}
+	})
+}
+
+func (r *Replica) sendLateDigest(m *member, s *speculation) {
+	if m.speculation != s {
+		return
+	}
+	if executed := s.takeDigest(0); executed != nil {
+		r.send(m.leaderID, network.LaneNormal, &replicapb.Envelope{ExecutedEntry: executed})
+	}
+}
+
+// endSpeculation must precede the dispatch of any entry of another leader.
+func (r *Replica) endSpeculation(m *member) {
+	if m.speculation != nil {
+		m.speculation = nil
+		r.config.ApplyLoop.Post(r.applier.rollBack)
+	}
+}
+
+// postDigests passes the followers' digests to a leader's application. Unless isForced, it
+// wakes the apply loop only if a committed entry lacks a majority's digests.
+func (r *Replica) postDigests(m *member, isForced bool) {
+	l := m.leadership
+	if l == nil || len(l.digests) == 0 || r.speculator == nil {
+		return
+	}
+	reportedCount := 1
+	for _, peer := range l.peers {
+		if peer.postedDigestIndex >= r.dispatched.Index && slices.Contains(m.voterNodes, peer.node) {
+			reportedCount++
+		}
+	}
+	if !isForced && reportedCount > len(m.voterNodes)/2 {
+		return
+	}
+	term, digests := m.term, l.digests
+	l.digests = nil
+	for _, digest := range digests {
+		if peer := l.getPeer(digest.Node); peer != nil {
+			peer.postedDigestIndex = max(peer.postedDigestIndex, digest.Index)
+		}
+	}
+	r.config.ApplyLoop.Post(func() { r.speculator.ReceiveDigests(term, digests) })
+}

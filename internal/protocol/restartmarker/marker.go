@@ -1,0 +1,172 @@
+// Package restartmarker lets a process prove that its disk is the one that its predecessor left.
+//
+// A marker lies in memory that outlives the process but not the boot, outside the data directory.
+// It holds the digest of the log, and one record for each group. A record that exists is current:
+// its writer stores it before sending anything that depends on it. Any record may be lost at any time.
+// No method makes a system call, because acknowledgements wait for them. See docs/internals/recovery.md.
+package restartmarker
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"hash/crc32"
+	"sync"
+
+	"github.com/nivara-health/quorate/internal/contract/group"
+)
+
+// A marker is a sequence of cells: the header, the log's, the control group's, and one for each partition.
+// The header begins with the SHA-256 of formatName and the owner. Every other cell has two slots.
+// A slot is: checksum (4), length (2), record. It is empty if the length is 0.
+const (
+	formatName      = "quorate-restart-marker 1\n"
+	slotBytes       = 512
+	slotHeaderBytes = 6
+	cellBytes       = 2 * slotBytes
+
+	logCell            = 1
+	controlCell        = 2
+	firstPartitionCell = 3
+
+	// MaxRecordBytes is the size above which a record is erased instead of stored.
+	MaxRecordBytes = slotBytes - slotHeaderBytes
+	// HeaderBytes is the length of the prefix in which any change invalidates the whole marker.
+	HeaderBytes = sha256.Size
+)
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// Marker is safe for concurrent use. A nil Marker stores nothing.
+type Marker struct {
+	mutex sync.Mutex
+	// region is nil after Close.
+	region []byte
+}
+
+// GetSize returns the size in bytes of a marker for partitionCount partitions.
+func GetSize(partitionCount int) int { return (firstPartitionCell + partitionCount) * cellBytes }
+
+// Open returns the marker in region, which it empties unless it was last opened
+// by owner and is still valid. owner must name the boot, the cluster and the node.
+func Open(region []byte, owner string) *Marker {
+	if header := sha256.Sum256([]byte(formatName + owner)); !bytes.HasPrefix(region, header[:]) {
+		clear(region)
+		copy(region, header[:])
+	}
+	return &Marker{region: region}
+}
+
+// Invalidate makes the next Open find an empty marker, whatever is stored until then.
+func (m *Marker) Invalidate() {
+	m.useRegion(func(region []byte) { clear(region[:HeaderBytes]) })
+}
+
+// Close ends the use of the region. Call it only once the node can send nothing.
+func (m *Marker) Close() {
+	m.useRegion(func([]byte) { m.region = nil })
+}
+
+// RecordLog stores the digests that the log can have after a crash: that of its synced
+// frames, and that with the frame which is about to be written. Between writes they are equal.
+func (m *Marker) RecordLog(syncedDigest, nextDigest uint64) {
+	var record [16]byte
+	binary.LittleEndian.PutUint64(record[:], syncedDigest)
+	binary.LittleEndian.PutUint64(record[8:], nextDigest)
+	m.useRegion(func(region []byte) { getCell(region, logCell).storeRecord(record[:]) })
+}
+
+// VerifyLog erases every group's record unless the log, which has just been opened, has a digest
+// that RecordLog was last given. An older log, a longer one and another history all differ.
+// It reports whether it erased a record of the log.
+func (m *Marker) VerifyLog(digest uint64) (isMismatch bool) {
+	m.useRegion(func(region []byte) {
+		record := getCell(region, logCell).loadRecord()
+		if len(record) != 16 ||
+			binary.LittleEndian.Uint64(record) != digest && binary.LittleEndian.Uint64(record[8:]) != digest {
+			isMismatch = record != nil
+			clear(region[controlCell*cellBytes:])
+		}
+	})
+	m.RecordLog(digest, digest)
+	return isMismatch
+}
+
+// LoadGroup returns a copy of the record of group id, or nil.
+func (m *Marker) LoadGroup(id group.ID) (record []byte) {
+	m.useRegion(func(region []byte) { record = bytes.Clone(getGroupCell(region, id).loadRecord()) })
+	return record
+}
+
+// StoreGroup replaces the record of group id. An empty record erases it.
+func (m *Marker) StoreGroup(id group.ID, record []byte) {
+	m.useRegion(func(region []byte) { getGroupCell(region, id).storeRecord(record) })
+}
+
+func (m *Marker) useRegion(use func(region []byte)) {
+	if m == nil {
+		return
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.region != nil {
+		use(m.region)
+	}
+}
+
+// cell is two slots, or nil for a group that the marker has no room for. Both slots
+// are valid only in the middle of storeRecord, when nothing depends on the new record yet.
+type cell []byte
+
+func getCell(region []byte, index int) cell {
+	if (index+1)*cellBytes > len(region) {
+		return nil
+	}
+	return region[index*cellBytes:][:cellBytes]
+}
+
+func getGroupCell(region []byte, id group.ID) cell {
+	if id == group.ControlID {
+		return getCell(region, controlCell)
+	}
+	return getCell(region, firstPartitionCell+int(id))
+}
+
+func (c cell) loadRecord() []byte {
+	if c == nil {
+		return nil
+	}
+	if record := decodeSlot(c[:slotBytes]); record != nil {
+		return record
+	}
+	return decodeSlot(c[slotBytes:])
+}
+
+// storeRecord empties the old slot, so that later damage to the new one cannot bring the old record back.
+func (c cell) storeRecord(record []byte) {
+	if c == nil {
+		return
+	}
+	oldSlot, newSlot := c[:slotBytes], c[slotBytes:]
+	if decodeSlot(oldSlot) == nil {
+		oldSlot, newSlot = newSlot, oldSlot
+	}
+	if len(record) > MaxRecordBytes {
+		record = nil
+	}
+	copy(newSlot[slotHeaderBytes:], record)
+	binary.LittleEndian.PutUint16(newSlot[4:], uint16(len(record)))
+	binary.LittleEndian.PutUint32(newSlot, crc32.Checksum(newSlot[4:slotHeaderBytes+len(record)], castagnoli))
+	clear(oldSlot[:slotHeaderBytes])
+}
+
+// decodeSlot returns nil if slot is empty or torn.
+func decodeSlot(slot []byte) []byte {
+	length := int(binary.LittleEndian.Uint16(slot[4:]))
+	end := slotHeaderBytes + length
+	if length == 0 || length > MaxRecordBytes ||
+		binary.LittleEndian.Uint32(slot) != crc32.Checksum(slot[4:end], castagnoli) {
+		return nil
+	}
+	return slot[slotHeaderBytes:end]
+}

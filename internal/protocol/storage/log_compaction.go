@@ -1,0 +1,149 @@
+package storage
+
+import (
+	"cmp"
+	"math"
+	"sort"
+
+	"github.com/nivara-health/quorate/internal/library/probe"
+	"github.com/nivara-health/quorate/internal/protocol/storage/storagepb"
+)
+
+// maxRelocationBytes bounds the log that one group copies forward in one task.
+const maxRelocationBytes = 128 << 20
+
+var (
+	stepCompactLog      = probe.NewStep("storage.compact_log")
+	stepForceStateFlush = probe.NewStep("storage.force_state_flush")
+	stepRelocateLog     = probe.NewStep("storage.relocate_log")
+)
+
+// AllowCompaction permits the Store to drop the entries up to index, which it
+// does in a task of the raft loop when the node's log is full and the state is
+// durable. The limit may be lowered. It is 0 after OpenGroup and after a Reset.
+func (l *Log) AllowCompaction(index uint64) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.compactionLimit = index
+}
+
+// RetainEntriesAfter overrides AllowCompaction for the entries after index, or for none if that is 0. It is for
+// a limited time, so they are not relocated: that copy would delay the appends of every group.
+func (l *Log) RetainEntriesAfter(index uint64) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.retainedIndex = index
+}
+
+// GetRetainedBytes returns how far RetainEntriesAfter(index) holds the node's log above Limits.LogBytes.
+// It is safe for concurrent use.
+func (l *Log) GetRetainedBytes(index uint64) uint64 {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if index = max(index, l.base.Index); index >= min(l.compactionLimit, l.getLastIndex()) {
+		return 0
+	}
+	limit := l.slots[index-l.base.Index].position + uint64(l.store.limits.LogBytes)
+	return max(l.store.wal.GetSyncedEnd(), limit) - limit
+}
+
+// Compact drops the entries up to index now, as far as the state is durable.
+// They may be present again after a restart.
+func (l *Log) Compact(index uint64) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.compactPrefix(index)
+}
+
+func (l *Log) compactPrefix(index uint64) {
+	index = min(index, l.state.GetDurableIndex(), l.getLastIndex())
+	if index <= l.base.Index {
+		return
+	}
+	stepCompactLog.Record()
+	count := int(index - l.base.Index)
+	l.base = Position{Index: index, Term: l.slots[count-1].term}
+	clear(l.slots[:count])
+	l.slots, l.evictedCount = l.slots[count:], max(l.evictedCount-count, 0)
+	l.checkpointPosition = 0
+}
+
+// evictEntries drops the cached entries that are synced and no longer in the log's tail.
+func (l *Log) evictEntries() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	syncedEnd, tailBytes := l.store.wal.GetSyncedEnd(), uint64(l.store.limits.EntryCacheBytes)
+	for ; l.evictedCount < len(l.slots) && l.slots[l.evictedCount].position+tailBytes < syncedEnd; l.evictedCount++ {
+		l.slots[l.evictedCount].cached = nil
+	}
+}
+
+// hasReleased reports whether replay needs none of the group's records below walPosition.
+func (l *Log) hasReleased(walPosition uint64) bool {
+	return !l.hasRecords || l.checkpointPosition >= walPosition && l.countSlotsBelow(walPosition) == 0
+}
+
+func (l *Log) countSlotsBelow(walPosition uint64) int {
+	return sort.Search(len(l.slots), func(i int) bool { return l.slots[i].position >= walPosition })
+}
+
+// requestRelease starts to release the records below walPosition, and reports
+// whether that is complete. excessBytes is how far the node's log is above its limit.
+func (l *Log) requestRelease(walPosition, excessBytes uint64) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	switch {
+	case l.hasReleased(walPosition):
+		return true
+	case l.loop == nil:
+		return l.releaseRecords(walPosition, excessBytes)
+	case !l.isReleaseQueued:
+		l.isReleaseQueued = true
+		l.loop.Post(func() {
+			l.mutex.Lock()
+			defer l.mutex.Unlock()
+			if l.isReleaseQueued = false; l.releaseRecords(walPosition, excessBytes) {
+				l.store.fileLoop.Post(l.store.trimLog)
+			}
+		})
+	}
+	return false
+}
+
+func (l *Log) releaseRecords(walPosition, excessBytes uint64) (isReleased bool) {
+	limit := min(l.compactionLimit, cmp.Or(l.retainedIndex, math.MaxUint64))
+	if count := l.countSlotsBelow(walPosition); count > 0 {
+		target := min(l.base.Index+uint64(count), limit)
+		l.compactPrefix(target)
+		if l.base.Index < target && l.state.forceFlush() {
+			stepForceStateFlush.Record()
+		}
+	}
+	if l.countSlotsBelow(walPosition) > 0 {
+		return limit == l.compactionLimit && l.relocateEntries(excessBytes)
+	}
+	if l.checkpointPosition < walPosition {
+		l.writeRecord(&storagepb.LogRecord{Base: storagepb.LogRecord_BASE_COMPACTED}, nil)
+	}
+	return true
+}
+
+// relocateEntries copies a log that cannot be compacted to the end of the
+// write-ahead log. It waits until the excess is twice the copy, so that
+// copying stays proportional to the space that it frees.
+func (l *Log) relocateEntries(excessBytes uint64) (isRelocated bool) {
+	budget := int(min(excessBytes/2, maxRelocationBytes))
+	for _, slot := range l.slots {
+		if budget -= slot.size; budget < 0 {
+			return false
+		}
+	}
+	entries, err := l.readEntries(l.base.Index+1, l.getLastIndex()+1, math.MaxUint64)
+	if err != nil {
+		return false
+	}
+	stepRelocateLog.Record()
+	l.slots, l.evictedCount = nil, 0
+	l.writeRecord(&storagepb.LogRecord{Base: storagepb.LogRecord_BASE_RESET}, entries)
+	return true
+}

@@ -1,0 +1,29 @@
+package storage
+
+import "github.com/nivara-health/quorate/internal/contract/group"
+
+// OpenOfflineState returns a group's state without a loop, for a process that
+// runs no replica. One goroutine at a time may use it. Flush takes no callback,
+// and what it has flushed is durable once Store.Close returns.
+func (s *Store) OpenOfflineState(id group.ID) *State { return s.getOrCreateGroup(id).state }
+
+// copyChunkBytes is the size of the batches that CopySnapshot writes.
+const copyChunkBytes = 4 << 20
+
+// CopySnapshot replaces an offline state with the unread snapshot of another
+// Store, as of position. The next Open makes the group's log continue from there.
+func (s *State) CopySnapshot(snapshot *Snapshot, position Position) error {
+	install := s.BeginInstall()
+	defer install.Abort()
+	for !install.IsComplete() {
+		chunk, _, err := snapshot.ReadChunk(copyChunkBytes)
+		if err != nil {
+			return err
+		}
+		if err := install.WriteChunk(chunk); err != nil {
+			return err
+		}
+	}
+	s.FinishInstall(install, position, nil)
+	return s.Err()
+}

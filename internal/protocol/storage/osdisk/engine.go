@@ -1,0 +1,201 @@
+package osdisk
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/nivara-health/quorate/internal/protocol/storage/disk"
+)
+
+// engine implements disk.Engine.
+type engine struct {
+	db      *pebble.DB
+	options *pebble.Options
+	faults  *faultReporter
+	pacer   *compactionPacer
+
+	tableDirectory string
+	tableCount     atomic.Uint64
+	isReadingAhead atomic.Bool
+	// bulkBlockSlots has an element for each block of a bulk batch that waits for its writer.
+	bulkBlockSlots chan struct{}
+
+	mutex     sync.Mutex
+	snapshots map[*snapshot]struct{}
+}
+
+// OpenEngine implements disk.Disk.
+func (d *Disk) OpenEngine(mayCreate bool, onFault func(error)) (disk.Engine, error) {
+	faults := &faultReporter{logger: d.options.Logger, onFault: onFault, failed: make(chan struct{})}
+	pacer := &compactionPacer{}
+	options := newPebbleOptions(d.options, faults, pacer)
+	options.ErrorIfNotExists = !mayCreate
+	e := &engine{options: options, faults: faults, pacer: pacer, bulkBlockSlots: newBulkBlockSlots(), snapshots: map[*snapshot]struct{}{}}
+	err := faults.runToCompletion(func() (err error) {
+		if e.db, err = openVerified(d.getPath(engineName), options); err != nil {
+			return err
+		}
+		if err := e.resetTableDirectory(d.getPath(engineName)); err != nil {
+			return errors.Join(err, e.db.Close())
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, classifyError(err)
+	}
+	pacer.db.Store(e.db)
+	return e, nil
+}
+
+func (e *engine) Get(key []byte) ([]byte, error) {
+	value, closer, err := e.db.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil, nil
+	}
+	if err != nil {
+		return nil, classifyError(err)
+	}
+	return bytes.Clone(value), classifyError(closer.Close())
+}
+
+func (e *engine) EstimateKeyCount(start, end []byte) (int, error) {
+	levels, err := e.db.SSTables(pebble.WithKeyRangeFilter(start, end), pebble.WithProperties(), pebble.WithApproximateSpanBytes())
+	var keyCount float64
+	for _, table := range slices.Concat(levels...) {
+		keyCount += float64(table.Properties.NumEntries) * float64(table.ApproximateSpanBytes) / float64(table.Size)
+	}
+	return int(keyCount), classifyError(err)
+}
+
+func (e *engine) Scan(start, end []byte, visit func(key, value []byte) bool) error {
+	return scanReader(e.db, start, end, visit)
+}
+
+func (e *engine) ScanCounting(start, end []byte, skippedCount *int, visit func(key, value []byte) bool) error {
+	iterator, err := e.db.NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: end})
+	if err != nil {
+		return classifyError(err)
+	}
+	countSkipped := func(visitedCount int) {
+		*skippedCount += max(int(iterator.Stats().InternalStats.PointCount)-visitedCount, 0)
+		iterator.ResetStats()
+	}
+	err = visitRows(iterator, func(key, value []byte) bool {
+		countSkipped(1)
+		return visit(key, value)
+	})
+	countSkipped(0)
+	return classifyError(errors.Join(err, iterator.Close()))
+}
+
+func scanReader(reader pebble.Reader, start, end []byte, visit func(key, value []byte) bool) error {
+	iterator, err := reader.NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: end})
+	if err != nil {
+		return classifyError(err)
+	}
+	return classifyError(errors.Join(visitRows(iterator, visit), iterator.Close()))
+}
+
+func visitRows(iterator *pebble.Iterator, visit func(key, value []byte) bool) error {
+	for isValid := iterator.First(); isValid; isValid = iterator.Next() {
+		if value, err := iterator.ValueAndErr(); err != nil || !visit(iterator.Key(), value) {
+			return err
+		}
+	}
+	return nil
+}
+
+// WrittenBytes counts the bytes of the tables that an engine has written since it was opened.
+type WrittenBytes struct{ Ingested, Flushed, Compacted uint64 }
+
+// GetWrittenBytes counts a compaction once it has finished.
+func (e *engine) GetWrittenBytes() (written WrittenBytes) {
+	for _, level := range e.db.Metrics().Levels {
+		written.Ingested += level.TableBytesIngested
+		written.Flushed += level.TableBytesFlushed
+		written.Compacted += level.TableBytesCompacted
+	}
+	return written
+}
+
+func (e *engine) Flush() error { return classifyError(e.faults.runInterruptibly(e.db.Flush)) }
+
+func (e *engine) Close() error {
+	e.pacer.db.Store(nil)
+	return e.faults.runToCompletion(func() error {
+		e.mutex.Lock()
+		defer e.mutex.Unlock()
+		var err error
+		for s := range e.snapshots {
+			err = errors.Join(err, s.closeView())
+		}
+		clear(e.snapshots)
+		return errors.Join(err, e.db.Close())
+	})
+}
+
+func (e *engine) NewBatch(sizeHint int) disk.Batch {
+	return &batch{writes: e.db.NewBatchWithSize(sizeHint), faults: e.faults}
+}
+
+// batch ignores the errors of Pebble's write methods, which only an indexed batch returns.
+type batch struct {
+	writes *pebble.Batch
+	faults *faultReporter
+}
+
+func (b *batch) Set(key, value []byte) { _ = b.writes.Set(key, value, nil) }
+
+func (b *batch) Delete(key []byte) { _ = b.writes.Delete(key, nil) }
+
+func (b *batch) DeleteRange(start, end []byte) { _ = b.writes.DeleteRange(start, end, nil) }
+
+func (*batch) MarkBoundary([]byte) {}
+
+func (b *batch) Commit() error {
+	err := b.faults.runInterruptibly(func() error { return errors.Join(b.writes.Commit(pebble.NoSync), b.writes.Close()) })
+	if err != nil {
+		return fmt.Errorf("commit batch: %w", classifyError(err))
+	}
+	return nil
+}
+
+func (e *engine) NewSnapshot() disk.Snapshot {
+	s := &snapshot{engine: e, view: e.db.NewSnapshot()}
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.snapshots[s] = struct{}{}
+	return s
+}
+
+type snapshot struct {
+	engine *engine
+	view   *pebble.Snapshot
+
+	mutex sync.Mutex
+	// The last Scan had the argument end, and stopped at stopKey unless that is nil. ahead may be nil.
+	stopKey, end []byte
+	ahead        *readAhead
+}
+
+func (s *snapshot) closeView() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.endReadAhead()
+	return s.view.Close()
+}
+
+func (s *snapshot) Close() {
+	s.engine.mutex.Lock()
+	defer s.engine.mutex.Unlock()
+	if _, isOpen := s.engine.snapshots[s]; isOpen {
+		delete(s.engine.snapshots, s)
+		_ = s.closeView() // Never fails.
+	}
+}

@@ -1,0 +1,243 @@
+package storage
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/nivara-health/quorate/internal/contract/group"
+	"github.com/nivara-health/quorate/internal/contract/kv"
+	"github.com/nivara-health/quorate/internal/contract/kv/kvtest"
+	"github.com/nivara-health/quorate/internal/contract/loop/systemloop"
+	"github.com/nivara-health/quorate/internal/protocol/storage/osdisk"
+)
+
+// stateChecker runs random operations on a State and on a model. It has enough
+// keys to fill filters, to resize and evict caches, and to reuse buffer memory.
+type stateChecker struct {
+	state *State
+	// uncommitted holds the model before each layer of the overlay.
+	uncommitted []*kvtest.Store
+	expected    *kvtest.Store
+	random      *rand.Rand
+	keyCount    int
+	// hintedKeys is the argument of the last PrefetchKeys.
+	hintedKeys [][]byte
+	// keptValues are results of Get, each with a copy that was made at once.
+	keptValues [][2][]byte
+}
+
+func (c *stateChecker) makeKey() []byte {
+	number := c.random.IntN(1 + c.random.IntN(c.keyCount))
+	return fmt.Appendf(nil, []string{"rentity%d\x00", "rentity%d\x00row", "d%05d", "L%d", "\xFF%d"}[number%5], number/5)
+}
+
+func (c *stateChecker) applyEntry(t require.TestingT) {
+	c.runOperations(t, c.state)
+	c.finishEntry()
+}
+
+// executeEntries adds and merges layers at random, and drops those that remain.
+func (c *stateChecker) executeEntries(t require.TestingT, stepCount int) {
+	overlay := c.state.GetOverlay()
+	for range stepCount {
+		if len(c.uncommitted) == 0 || c.random.IntN(2) == 0 {
+			c.uncommitted = append(c.uncommitted, c.expected.Clone())
+			overlay.AddLayer()
+			c.runOperations(t, overlay)
+		} else {
+			c.uncommitted = c.uncommitted[1:]
+			overlay.MergeOldestLayer()
+			c.finishEntry()
+		}
+	}
+	require.Equal(t, scanAllRows(c.expected), scanAllRows(overlay))
+	if overlay.DropLayers(); len(c.uncommitted) > 0 {
+		c.expected, c.uncommitted = c.uncommitted[0], nil
+	}
+}
+
+func (c *stateChecker) finishEntry() {
+	c.state.FinishEntry(Position{c.state.GetApplied().Index + 1, 1})
+}
+
+func (c *stateChecker) runOperations(t require.TestingT, store kv.Store) {
+	for range c.random.IntN(100) {
+		// The hinted keys are written, deleted and read in this entry and in later ones.
+		if len(c.hintedKeys) == 0 || c.random.IntN(200) == 0 {
+			c.hintedKeys = c.hintedKeys[:0]
+			for range 1 + c.random.IntN(80) {
+				c.hintedKeys = append(c.hintedKeys, c.makeKey())
+			}
+			store.PrefetchKeys(c.hintedKeys)
+		}
+		key := c.makeKey()
+		if c.random.IntN(3) == 0 {
+			key = bytes.Clone(c.hintedKeys[c.random.IntN(len(c.hintedKeys))])
+		}
+		switch operation := c.random.IntN(200); {
+		case operation < 80:
+			maxBytes := 40
+			if operation == 0 {
+				maxBytes = 1 << c.random.IntN(17)
+			} else if operation < 20 {
+				maxBytes = 2 * minReusedValueBytes
+			}
+			value := fmt.Appendf(nil, "%*d", c.random.IntN(maxBytes), c.random.Uint32())
+			store.Set(key, value)
+			c.expected.Set(key, value)
+			clear(value)
+		case operation < 100:
+			store.Delete(key)
+			c.expected.Delete(key)
+		case operation < 195:
+			value := store.Get(key)
+			require.Equal(t, c.expected.Get(key), value, "key %q", key)
+			c.keptValues = append(c.keptValues, [2][]byte{value, bytes.Clone(value)})
+		case operation < 199:
+			end, limit := c.makeKey(), 1<<c.random.IntN(10)
+			require.Equal(t, scanRows(c.expected, key, end, limit), scanRows(store, key, end, limit))
+		default:
+			end := append(bytes.Clone(key[:len(key)-1]), '9')
+			if c.random.IntN(8) == 0 {
+				end = c.makeKey()
+			}
+			store.DeleteRange(key, end)
+			c.expected.DeleteRange(key, end)
+		}
+		clear(key)
+	}
+}
+
+func (c *stateChecker) checkAllRows(t require.TestingT) {
+	require.NoError(t, c.state.Err())
+	require.Equal(t, scanAllRows(c.expected), scanAllRows(c.state))
+	for _, kept := range c.keptValues {
+		require.Equal(t, kept[1], kept[0], "a result of Get has changed")
+	}
+}
+
+func TestManyKeysMatchModel(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		seed := rapid.Uint64().Draw(t, "seed")
+		f := newSimulatedFixture(t, seed)
+		f.limits.ReadCacheBytes = 1 << rapid.IntRange(10, 20).Draw(t, "cacheBits")
+		f.limits.FilterBytes = 1 << rapid.IntRange(6, 16).Draw(t, "filterBits")
+		f.limits.DirtyBytes = 1 << rapid.IntRange(10, 20).Draw(t, "dirtyBits")
+		f.limits.NodeDirtyBytes = f.limits.DirtyBytes
+		var checkers [2]*stateChecker
+		for id := range checkers {
+			keyCount := 1 << rapid.IntRange(4, 12).Draw(t, "keyBits")
+			checkers[id] = &stateChecker{expected: kvtest.NewStore(), random: rand.New(rand.NewPCG(seed, uint64(id))), keyCount: keyCount}
+		}
+		openStates := func() {
+			f.openStore()
+			for id, c := range checkers {
+				_, c.state = f.openGroup(group.ID(id))
+			}
+		}
+		openStates()
+		drawChecker := func(t *rapid.T) *stateChecker { return checkers[rapid.IntRange(0, 1).Draw(t, "group")] }
+		applyEntries := func(t *rapid.T) {
+			c := drawChecker(t)
+			for range rapid.IntRange(1, 40).Draw(t, "entryCount") {
+				c.applyEntry(t)
+				f.scheduler.RunFor(time.Duration(c.random.IntN(3)) * filterLoadPause)
+			}
+		}
+		t.Repeat(map[string]func(*rapid.T){
+			"apply": applyEntries, "applyMore": applyEntries,
+			"execute": func(t *rapid.T) { drawChecker(t).executeEntries(t, rapid.IntRange(1, 20).Draw(t, "stepCount")) },
+			"flush":   func(t *rapid.T) { drawChecker(t).state.Flush(nil) },
+			"restart": func(*rapid.T) {
+				f.closeStore()
+				openStates()
+			},
+			"install": func(t *rapid.T) {
+				source, target := drawChecker(t), drawChecker(t)
+				snapshot, err := source.state.NewSnapshot()
+				require.NoError(t, err)
+				target.state.FinishInstall(copyState(t, snapshot, target.state, 4096), Position{target.state.GetApplied().Index + 1, 1}, nil)
+				target.expected = source.expected.Clone()
+			},
+		})
+		for _, c := range checkers {
+			c.checkAllRows(t)
+		}
+	})
+}
+
+// With real loops, batches are written and filters are loaded while entries are applied.
+func TestManyKeysMatchModelConcurrently(t *testing.T) {
+	device, err := osdisk.Open(t.TempDir(), osdisk.Options{})
+	require.NoError(t, err)
+	defer device.Close()
+	limits := GetSmallLimits()
+	limits.FilterLoadRows, limits.FilterBytes = 256, 4<<10
+	c := &stateChecker{expected: kvtest.NewStore(), random: rand.New(rand.NewPCG(1, 0)), keyCount: 8000}
+	for range 3 {
+		runtime := systemloop.New()
+		store, err := Open(Options{Disk: device, Runtime: runtime, Limits: limits})
+		require.NoError(t, err)
+		c.state = store.OpenOfflineState(1)
+		for range 500 {
+			c.applyEntry(t)
+		}
+		c.checkAllRows(t)
+		c.state.Flush(nil)
+		runtime.Stop()
+		require.NoError(t, store.Close())
+	}
+}
+
+func TestFilterSizeFollowsLiveKeys(t *testing.T) {
+	const keysPerEntry, liveEntryCount, entryCount = 100, 10, 1000
+	f := newSimulatedFixture(t, 1)
+	f.limits = Limits{MinFilterBytes: 64, DirtyBytes: 1}
+	f.openStore()
+	_, state := f.openGroup(0)
+	for entry := range uint64(entryCount) {
+		for index := range keysPerEntry {
+			key := fmt.Appendf(nil, "d%06d/%d", entry+liveEntryCount, index)
+			require.Nil(t, state.Get(key))
+			state.Set(key, []byte("receipt"))
+		}
+		state.DeleteRange([]byte("d"), fmt.Appendf(nil, "d%06d", entry+1))
+		state.FinishEntry(Position{entry + 1, 1})
+		f.scheduler.RunFor(filterLoadPause)
+	}
+	statistics := f.store.GetStatistics()
+	require.LessOrEqual(t, statistics.FilterBytes, uint64(maxFilterGrowth*keysPerEntry*(liveEntryCount+1)*cacheLineBytes/keysPerFilterBlock))
+	require.Less(t, statistics.EngineReadCount, uint64(keysPerEntry*entryCount/100))
+}
+
+func TestCachesShareTheirBudgetAndKeepHotRows(t *testing.T) {
+	const hotKeyCount = 1000
+	budget := &cacheBudget{limitBytes: 8 << 20}
+	idle, busy := &readCache{budget: budget}, &readCache{budget: budget}
+	for _, cache := range []*readCache{idle, busy} {
+		missCount := 0
+		for index := range 500_000 {
+			for _, key := range [][]byte{fmt.Appendf(nil, "hot%d", index%hotKeyCount), fmt.Appendf(nil, "cold%d", index)} {
+				if value, isCached := cache.getValue(key, hashKey(key)); !isCached {
+					cache.writeRow(key, hashKey(key), key, true)
+					missCount += bytes.Count(key, []byte("hot"))
+				} else if !bytes.Equal(key, value) {
+					t.Fatalf("key %q has value %q", key, value)
+				}
+			}
+		}
+		require.Less(t, missCount, 2*hotKeyCount)
+	}
+	idle.evictExpiredChunks()
+	require.LessOrEqual(t, idle.index.bucketCount, hotKeyCount+1)
+	busy.evictExpiredChunks()
+	usedBytes := int64((len(idle.chunks)+len(busy.chunks))*maxCacheChunkBytes) + budget.indexBytes.Load()
+	require.LessOrEqual(t, usedBytes, budget.limitBytes)
+	require.Greater(t, usedBytes, budget.limitBytes/2)
+}

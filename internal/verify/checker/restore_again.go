@@ -1,0 +1,94 @@
+package checker
+
+// After the other restores, the first cluster returns without its archive and then
+// finds it. The current cluster is lost before its first backup, and is restored from its predecessor's.
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/nivara-health/quorate/client"
+	"github.com/nivara-health/quorate/internal/library/config"
+	"github.com/nivara-health/quorate/internal/verify/localcluster"
+)
+
+func (r *restoreRun) restoreAgain(ctx context.Context) (detail string, err error) {
+	if err := r.restartOriginal(ctx); err != nil {
+		return "", err
+	}
+	archivedTime, err := r.archiveAndLoseCluster(ctx)
+	if err != nil {
+		return "", err
+	}
+	report, err := r.restoreCluster(ctx, r.getPath("restored-again"), true)
+	if err == nil {
+		err = r.startNodes(ctx)
+	}
+	if err != nil {
+		return "", err
+	}
+	lostCount, err := r.verifyRetries(ctx, report, archivedTime)
+	if err == nil {
+		err = r.resubmitClaims(ctx)
+	}
+	if err == nil {
+		err = r.verifyPayouts(ctx)
+	}
+	return fmt.Sprintf("after the original returned; %d of %d claims lost their receipt", lostCount, len(r.claims.list)), err
+}
+
+// restartOriginal lets the original begin later epochs than the current cluster's, and then requires it to stop.
+func (r *restoreRun) restartOriginal(ctx context.Context) error {
+	// The first node already knows that it is superseded.
+	nodes, mountPath := r.original.Nodes[1:], r.getPath("mount")
+	defer localcluster.KillNodes(nodes...)
+	for _, node := range nodes {
+		nodeConfig, err := config.ReadNode(node.ConfigPath)
+		if err != nil {
+			return err
+		}
+		nodeConfig.Archive.URL = mountPath
+		node.Kill() // This deletes its restart marker, as a reboot does.
+		if err := errors.Join(nodeConfig.Save(node.ConfigPath), node.Start()); err != nil {
+			return err
+		}
+	}
+	oldClient, err := client.New(r.original.GetClusterFile().GetConfig())
+	if err != nil {
+		return err
+	}
+	defer oldClient.Close()
+	if err := waitUntilServing(ctx, oldClient); err != nil {
+		return fmt.Errorf("start the original without its archive: %w", err)
+	}
+	err = os.Symlink(r.archive.URL, mountPath)
+	for index := 0; index < len(nodes) && err == nil; index++ {
+		err = waitUntilSuperseded(ctx, nodes[index].Process)
+	}
+	return err
+}
+
+// archiveAndLoseCluster kills every node under load, once the archive has what was acknowledged before archivedTime.
+func (r *restoreRun) archiveAndLoseCluster(ctx context.Context) (archivedTime time.Time, _ error) {
+	defer r.startLoad(ctx)()
+	defer r.killNodes()
+	archivedTime, requiredIndexes := time.Now(), map[int]uint64{}
+	return archivedTime, retryUntilRecovered(ctx, func() error {
+		status, err := r.client.GetStatus(ctx)
+		if err != nil {
+			return err
+		}
+		for _, partition := range status.Partitions {
+			if requiredIndexes[partition.ID] == 0 && partition.Serving {
+				requiredIndexes[partition.ID] = partition.AppliedIndex
+			}
+			if required := requiredIndexes[partition.ID]; required == 0 || partition.ArchivedIndex < required {
+				err = fmt.Errorf("partition %d has archived index %d, expected %d", partition.ID, partition.ArchivedIndex, required)
+			}
+		}
+		return err
+	})
+}

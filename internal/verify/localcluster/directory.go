@@ -1,0 +1,239 @@
+package localcluster
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"syscall"
+
+	"github.com/nivara-health/quorate/internal/library/config"
+	"github.com/nivara-health/quorate/internal/library/jsonfile"
+	"github.com/nivara-health/quorate/internal/process/daemon"
+	"github.com/nivara-health/quorate/internal/verify/gatewaystub"
+	"github.com/nivara-health/quorate/internal/verify/portrange"
+)
+
+// The files of a cluster's directory, besides those of daemon.CreateCluster.
+const (
+	ClusterFileName      = daemon.ClusterFileName
+	stateFileName        = "dev.json"
+	lockFileName         = "dev.lock"
+	logDirectoryName     = "logs"
+	cacheDirectoryName   = "cache"
+	gatewayDirectoryName = "gateway"
+
+	stateFormatVersion = 1
+)
+
+// savedState is what a later start needs and the nodes' config files do not hold.
+type savedState struct {
+	FormatVersion int    `json:"format_version"`
+	Token         string `json:"token"`
+	BasePort      int    `json:"base_port"`
+}
+
+func (s *savedState) validate() error {
+	switch {
+	case s.FormatVersion != stateFormatVersion:
+		return fmt.Errorf("format_version is %d, expected %d", s.FormatVersion, stateFormatVersion)
+	case s.Token == "":
+		return errors.New("token is empty")
+	case s.BasePort < 2 || s.BasePort > maxPort:
+		return fmt.Errorf("base_port is %d, expected 2 to %d", s.BasePort, maxPort)
+	}
+	return nil
+}
+
+func (c *Cluster) getPath(elements ...string) string {
+	return filepath.Join(c.Directory, filepath.Join(elements...))
+}
+
+// lockDirectory creates the directory and keeps other processes from starting a cluster in it.
+func (c *Cluster) lockDirectory() (err error) {
+	if c.options.Directory == "" {
+		c.Directory, err = os.MkdirTemp("", "quorate-")
+		c.isTemporary = err == nil
+	} else {
+		c.Directory = c.options.Directory
+	}
+	if err == nil {
+		c.Directory, err = config.MakeAbsolutePath(c.Directory)
+	}
+	if err == nil {
+		err = os.MkdirAll(c.getPath(logDirectoryName), 0o700)
+	}
+	if err != nil {
+		return fmt.Errorf("create the cluster's directory: %w", err)
+	}
+	lockFile, err := os.OpenFile(c.getPath(lockFileName), os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return fmt.Errorf("lock the cluster's directory: %w", err)
+	}
+	if err := syscall.Flock(int(lockFile.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+		return errors.Join(fmt.Errorf("another process runs a cluster in %s: %w", c.Directory, err), lockFile.Close())
+	}
+	c.lockFile = lockFile
+	return nil
+}
+
+// prepareFiles creates the cluster's files or loads the existing ones, and checks that its ports are free.
+func (c *Cluster) prepareFiles() error {
+	if err := os.Remove(c.GetClusterFilePath()); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	err := jsonfile.Load(c.getPath(stateFileName), &c.state, c.state.validate)
+	if errors.Is(err, fs.ErrNotExist) {
+		return c.createFiles()
+	}
+	if err != nil {
+		return err
+	}
+	return c.resumeFiles()
+}
+
+func (c *Cluster) createFiles() (err error) {
+	options := c.options
+	options.applyDefaults()
+	if err := options.validatePorts(); err != nil {
+		return err
+	}
+	if options.BasePort == 0 {
+		if c.ports, err = ReservePorts(options.NodeCount); err != nil {
+			return err
+		}
+		options.BasePort = c.ports.BasePort
+	}
+	if err := portrange.CheckPortsFree(options.BasePort-1, options.NodeCount+1); err != nil {
+		return fmt.Errorf("%w; choose another --base-port", err)
+	}
+	c.state = savedState{FormatVersion: stateFormatVersion, BasePort: options.BasePort}
+	options.Gateway.URL = c.GetGatewayURL() + gatewaystub.PayoutsPath
+	options.Gateway.LookupURL = options.Gateway.URL
+	options.Gateway.ListURL = c.GetGatewayURL() + gatewaystub.PaymentsPath
+	if options.Gateway.BulkURL = ""; options.UseBulkCalls {
+		options.Gateway.BulkURL = c.GetGatewayURL() + gatewaystub.BulkPath
+	}
+	var nodeURLs, nodeZones []string
+	scheme := "http://"
+	if options.UseTLS {
+		scheme = "https://"
+	}
+	for index := range options.NodeCount {
+		nodeURLs = append(nodeURLs, scheme+formatAddress(options.BasePort+index))
+		if options.ZoneCount > 0 {
+			nodeZones = append(nodeZones, fmt.Sprintf("z%d", 1+index%options.ZoneCount))
+		}
+	}
+	created, err := daemon.CreateCluster(daemon.ClusterOptions{
+		Directory:      c.Directory,
+		NodeURLs:       nodeURLs,
+		NodeZones:      nodeZones,
+		ReplaceAfter:   options.ReplaceAfter,
+		PartitionCount: options.PartitionCount,
+		ReplicaCount:   options.ReplicaCount,
+		DedupRetention: options.DedupRetention,
+		Gateways:       []config.Gateway{CompleteGateway(options.Gateway)},
+		ConfigureNode: func(node *config.Node) {
+			node.CacheDirectory = cacheDirectoryName
+			if options.ConfigureNode != nil {
+				options.ConfigureNode(node)
+			}
+		},
+	})
+	if err != nil {
+		return err
+	}
+	c.state.Token = created.Token
+	if err := config.WriteJSONFile(c.getPath(stateFileName), c.state); err != nil {
+		return err
+	}
+	_, err = c.loadNodeConfigs()
+	return err
+}
+
+func (c *Cluster) resumeFiles() error {
+	nodeConfigs, err := c.loadNodeConfigs()
+	if err != nil {
+		return err
+	}
+	if err := c.options.checkConflicts(&nodeConfigs[0].Cluster, len(nodeConfigs), c.state.BasePort); err != nil {
+		return err
+	}
+	if err := portrange.CheckPortsFree(c.state.BasePort-1, len(c.Nodes)+1); err != nil {
+		return fmt.Errorf("%w; stop the process that uses it, which may be a node of this cluster", err)
+	}
+	for index, nodeConfig := range nodeConfigs {
+		if err := c.updateNodeConfig(c.Nodes[index].ConfigPath, nodeConfig); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// updateNodeConfig saves the settings that the options change. The gateway's name is fixed, since queued effects refer to it.
+func (c *Cluster) updateNodeConfig(configPath string, nodeConfig *config.Node) error {
+	if len(nodeConfig.Cluster.Gateways) == 0 {
+		return fmt.Errorf("%s has no gateway, expected the stub", configPath)
+	}
+	gateway := &nodeConfig.Cluster.Gateways[0]
+	if err := checkConflict("gateway-name", c.options.Gateway.Name, gateway.Name); err != nil {
+		return err
+	}
+	// The stub has one set of keys, so its own URL is evidence even in a copy of the directory.
+	isStub := gateway.URL == c.GetGatewayURL()+gatewaystub.PayoutsPath
+	if err := daemon.RecordFirstScopes(configPath, nodeConfig, isStub); err != nil {
+		return err
+	}
+	updated := mergeGateway(c.options.Gateway, *gateway)
+	replaceAfter := cmp.Or(config.Duration(c.options.ReplaceAfter), nodeConfig.Cluster.ReplaceAfter)
+	if updated == *gateway && replaceAfter == nodeConfig.Cluster.ReplaceAfter {
+		return nil
+	}
+	*gateway, nodeConfig.Cluster.ReplaceAfter = updated, replaceAfter
+	if err := nodeConfig.Validate(); err != nil {
+		return err
+	}
+	// LoadNode made the paths absolute; relative ones keep the directory movable.
+	for _, path := range []*string{&nodeConfig.DataDirectory, &nodeConfig.CacheDirectory, &nodeConfig.TLS.CertificateFile, &nodeConfig.TLS.AuthorityFile} {
+		if relativePath, err := filepath.Rel(c.Directory, *path); err == nil && filepath.IsLocal(relativePath) {
+			*path = relativePath
+		}
+	}
+	return nodeConfig.Save(configPath)
+}
+
+// loadNodeConfigs fills c.Nodes and c.PartitionCount from the nodes' config files.
+func (c *Cluster) loadNodeConfigs() ([]*config.Node, error) {
+	var nodeConfigs []*config.Node
+	configPaths, err := daemon.ListNodeConfigs(c.Directory)
+	if err != nil {
+		return nil, err
+	}
+	for _, configPath := range configPaths {
+		nodeConfig, err := config.LoadNode(configPath)
+		if err != nil {
+			return nil, err
+		}
+		peer, _ := nodeConfig.Cluster.GetPeer(nodeConfig.ID)
+		node := &Node{URL: peer.URL, ConfigPath: configPath, DataDirectory: nodeConfig.DataDirectory}
+		node.RestartMarkerPath = daemon.GetRestartMarkerPath(nodeConfig)
+		node.Process = c.newProcess(nodeConfig.ID.String(), "node", "--config", configPath)
+		if len(nodeConfig.ListFaultInjectors()) > 0 {
+			node.Command = append(node.Command, "--allow-fault-injection")
+		}
+		if c.options.LogHandlers {
+			if err := c.enableHandlerLog(node); err != nil {
+				return nil, err
+			}
+		}
+		node.cpus = c.options.NodeCPUs
+		c.Nodes = append(c.Nodes, node)
+		nodeConfigs = append(nodeConfigs, nodeConfig)
+	}
+	c.authorityPath = nodeConfigs[0].TLS.AuthorityFile
+	c.PartitionCount = nodeConfigs[0].Cluster.Placement.PartitionCount
+	return nodeConfigs, nil
+}

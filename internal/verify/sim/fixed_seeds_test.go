@@ -1,0 +1,82 @@
+//go:build long && !race
+
+package sim
+
+import (
+	"maps"
+	"runtime"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/nivara-health/quorate/internal/library/probe"
+)
+
+// Any change to protocol code changes what each seed does. Seeds beyond
+// minSeedCount therefore run, in order, while a count is still zero.
+const (
+	minSeedCount  = 50
+	seedCountStep = 10
+	maxSeedCount  = 400
+
+	minRestoreSeedCount = 6
+	minFeedSeedCount    = 10
+	referenceSeedCount  = 8
+	callSeedCount       = 8
+	procedureSeedCount  = 16
+	refundSeedCount     = 2
+)
+
+func TestFixedSeedsKeepPromisesAndReachEveryStep(t *testing.T) {
+	module := buildTestModule(t)
+	counts := map[string]uint64{}
+	runSeeds := func(firstSeed, seedCount uint64) {
+		for name, count := range RunSeeds(t.Context(), module, firstSeed, seedCount, runtime.GOMAXPROCS(0), func(result Result) {
+			assert.NoError(t, result.Err, "replay with: go run ./cmd/quorate-sim replay %d", result.Seed)
+		}) {
+			counts[name] += count
+		}
+		maps.Copy(counts, probe.GetCounts())
+	}
+	runSeeds(0, minSeedCount)
+	for index := uint64(0); index < minRestoreSeedCount || index < maxSeedCount && !t.Failed() && hasUnreachedRestoreCounter(counts); index++ {
+		runSeeds(firstRestoreSeed+index*restoreSeedInterval, 1)
+	}
+	for index := range uint64(referenceSeedCount) {
+		runSeeds(firstReferenceSeed+index*referenceSeedInterval, 1)
+	}
+	runSeeds(firstRefundSeed, refundSeedCount)
+	runSeeds(firstCallSeed, callSeedCount)
+	for seed := uint64(firstCallSeed + callSeedCount); seed < firstCallSeed+maxSeedCount && !t.Failed() &&
+		counts[counterCalleeReplaced] == 0; seed++ {
+		runSeeds(seed, 1)
+	}
+	for index := uint64(0); index < minFeedSeedCount || index < maxSeedCount && !t.Failed() && hasUnreachedFeedCounter(counts); index++ {
+		runSeeds(firstFeedSeed+index*feedSeedPeriod, 1)
+	}
+	for offset := uint64(0); offset < maxSeedCount && !t.Failed() && hasUnreachedProcedureCounter(counts); offset += procedureSeedCount {
+		runSeeds(firstProcedureSeed+offset, procedureSeedCount)
+	}
+	for seed := uint64(minSeedCount); seed < maxSeedCount && !t.Failed() && len(listUnreached(counts)) > 0; seed += seedCountStep {
+		runSeeds(seed, seedCountStep)
+	}
+	require.Empty(t, listUnreached(counts), "faults and steps with a count of zero")
+}
+
+func hasUnreachedRestoreCounter(counts map[string]uint64) bool {
+	return slices.ContainsFunc(append(restoreCounterNames, "backup.apply_archived_entry"), func(name string) bool { return counts[name] == 0 })
+}
+
+func hasUnreachedProcedureCounter(counts map[string]uint64) bool {
+	return slices.ContainsFunc(listProcedureCounterNames(), func(name string) bool { return counts[name] == 0 })
+}
+
+func hasUnreachedFeedCounter(counts map[string]uint64) bool {
+	return slices.ContainsFunc(feedCounterNames, func(name string) bool { return counts[name] == 0 })
+}
+
+func listUnreached(counts map[string]uint64) []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(counts)), func(name string) bool { return counts[name] > 0 })
+}

@@ -1,0 +1,149 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/nivara-health/quorate/internal/contract/group"
+	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/protocol/node"
+	"github.com/nivara-health/quorate/internal/verify/gatewaystub"
+)
+
+// forcedRecoveryDelay is how long the operator waits for a leader after an uneven rollback.
+const forcedRecoveryDelay = 20 * time.Second
+
+const counterIntentResent = "outcome.intent_resent"
+
+// operator performs the administrative procedures: recovery, matching, backup, upgrade and placement.
+type operator struct {
+	*simulation
+	// areEffectsPaused is true from the return of a pause until the first request to resume.
+	areEffectsPaused bool
+	upgradeNotice    upgradeNotice
+	// statementNode received the last statement, at statementTime.
+	statementNode *node.Node
+	statementTime time.Duration
+}
+
+// waitForRecovery waits until every replica has caught up and no work is left.
+// It reports whether a partition has halted; locks may then remain.
+func (o *operator) waitForRecovery() (isHalted bool) {
+	forceTime := o.GetElapsed() + forcedRecoveryDelay
+	o.waitUntil("every replica to catch up", func() bool {
+		if o.mode == ModeUnevenRollback && o.GetElapsed() > forceTime {
+			forceTime += 2 * forcedRecoveryDelay
+			o.forceRecovery()
+		}
+		return !slices.ContainsFunc(o.machines, func(m *machine) bool {
+			return m.node == nil || slices.ContainsFunc(m.node.ListReplicas(), func(report node.ReplicaReport) bool { return !report.Status.CaughtUp })
+		})
+	})
+	o.waitUntil("the release of all locks and the delivery of all intents", func() bool {
+		isIdle := true
+		for partition := range o.cluster.PartitionReplicas {
+			status := o.getPartitionStatus(partition)
+			o.logger.Debug("status", "status", status)
+			isHalted = isHalted || status.HaltReason != ""
+			isIdle = o.isIdle(status) && isIdle
+		}
+		return isHalted || isIdle && o.areAllReady()
+	})
+	o.require(!isHalted || o.mode == ModeUnevenRollback, "P4: a partition halted in mode %s", o.mode)
+	return isHalted
+}
+
+// forceRecovery is the operator's action when most replicas of a group have found that their data diverged.
+func (o *operator) forceRecovery() {
+	for _, m := range o.machines {
+		if m.node == nil {
+			continue
+		}
+		for _, report := range m.node.ListReplicas() {
+			if report.Status.Leader == 0 && o.cluster.GetReplicas(report.Group)[0] == m.id {
+				o.require(m.node.ForceRecovery(report.Group) == nil, "node %s refused to recover group %d", m.id, report.Group)
+			}
+		}
+	}
+}
+
+func (s *simulation) getPartitionStatus(partition int) *wire.PartitionStatus {
+	return s.waitForSuccess(&wire.Request{
+		Group: uint32(partition), Operation: &wire.Request_PartitionStatus{PartitionStatus: &wire.PartitionStatusRequest{}},
+	}).GetPartitionStatus()
+}
+
+// isIdle also resolves the intents that need review.
+func (o *operator) isIdle(status *wire.PartitionStatus) bool {
+	workCount := status.LockCount + status.PendingAttemptCount
+	for _, outbox := range status.Outboxes {
+		workCount += outbox.PendingCount + outbox.NeedsReviewCount + outbox.CallbackPendingCount + outbox.CallbackFailedCount
+		if outbox.Hold != nil {
+			workCount++
+			o.operateHold(outbox.Hold)
+		}
+		if outbox.NeedsReviewCount > 0 && status.Serving {
+			o.resolveIntents(group.ID(status.Partition), maxClockError)
+		}
+		if outbox.Paused && status.Serving && o.mode != ModeMinority { // The end of a pause was lost, or the archive had not recorded it.
+			o.resumeEffects()
+		}
+	}
+	return status.Serving && workCount == 0
+}
+
+// resolveIntents acts as the operator of docs/concepts/effects.md, who consults the gateway's records.
+func (o *operator) resolveIntents(partition group.ID, margin time.Duration) {
+	list := o.waitForResponse(o.drawMachine(), &wire.Request{
+		Group: uint32(partition), Operation: &wire.Request_ListEffects{ListEffects: &wire.ListEffectsRequest{Gateway: gatewayName}},
+	})
+	o.runFor(time.Duration(o.cluster.Gateways[0].RequestTimeout) + margin)
+	for _, intent := range list.GetEffects().GetIntents() {
+		if intent.State != wire.IntentState_INTENT_STATE_NEEDS_REVIEW {
+			continue
+		}
+		action := wire.EffectAction_EFFECT_ACTION_RESOLVE_DECLINED
+		if slices.ContainsFunc(o.gateway.Log.Calls, func(call gatewaystub.Call) bool {
+			return call.Key == intent.Key && call.Outcome == gatewaystub.OutcomeApplied
+		}) {
+			action = wire.EffectAction_EFFECT_ACTION_RESOLVE_APPLIED
+		} else if o.hasProcedures && !o.keepsOldestProtocol && o.drawChance(0.3) {
+			action = wire.EffectAction_EFFECT_ACTION_RESEND
+			o.counts[counterIntentResent]++
+		}
+		o.counts[counterIntentResolved]++
+		if c := o.workload.findClaim(intent); c != nil {
+			c.isResolved = c.isResolved || action != wire.EffectAction_EFFECT_ACTION_RESEND
+		}
+		o.waitForResponse(o.drawMachine(), wrapOperation(partition, &wire.EffectOperation{
+			OperationId: o.generateID(0), Action: action, Gateway: gatewayName, Sequence: intent.Sequence, Key: intent.Key,
+		}))
+	}
+}
+
+// requireService requires that a new claim of each member succeeds. It starts the
+// machines in down only if a group cannot commit without them.
+func (v *verifier) requireService(down ...*machine) {
+	for m := range member(memberCount) {
+		v.waitUntil("a new claim to succeed", func() bool {
+			created, isDone := v.workload.createClaimFor(m, 0), false
+			v.workload.sendClaim(created, &client{}, func(*wire.Response) { isDone = true })
+			v.runUntil(recoveryTimeout, func() bool { return isDone })
+			if created.receipt == nil && len(down) > 0 {
+				v.startMissingWitnesses(down)
+			}
+			return created.receipt != nil || v.mode == ModeUnevenRollback && v.operator.waitForRecovery()
+		})
+	}
+}
+
+// startMissingWitnesses starts the machines in down if lacksSnapshotWitness holds throughout
+// forcedRecoveryDelay. It also holds briefly in states from which a group must recover unaided.
+func (v *verifier) startMissingWitnesses(down []*machine) {
+	v.runUntil(forcedRecoveryDelay, func() bool { return !v.nemesis.lacksSnapshotWitness() })
+	if v.nemesis.lacksSnapshotWitness() {
+		for _, stopped := range down {
+			stopped.startProcess()
+		}
+	}
+}

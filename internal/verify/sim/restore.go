@@ -1,0 +1,315 @@
+package sim
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/nivara-health/quorate/internal/contract/group"
+	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/core"
+	"github.com/nivara-health/quorate/internal/library/audit"
+	"github.com/nivara-health/quorate/internal/library/config"
+	"github.com/nivara-health/quorate/internal/library/version"
+	"github.com/nivara-health/quorate/internal/process/backup"
+	"github.com/nivara-health/quorate/internal/process/backup/backuppb"
+	"github.com/nivara-health/quorate/internal/process/blobstore"
+	"github.com/nivara-health/quorate/internal/process/ledger"
+	"github.com/nivara-health/quorate/internal/protocol/executor/simgateway"
+	"github.com/nivara-health/quorate/internal/protocol/storage"
+	"github.com/nivara-health/quorate/internal/protocol/storage/simdisk"
+)
+
+const (
+	// ModeRestore takes a backup under faults, later loses every disk, and restores the cluster.
+	ModeRestore Mode = "restore"
+	// From firstRestoreSeed on, one seed in restoreSeedInterval has ModeRestore.
+	firstRestoreSeed    = 1000
+	restoreSeedInterval = 4
+
+	// faultyBackupCount attempts at a backup have faults injected between their steps.
+	faultyBackupCount = 2
+	exportTimeout     = 6 * time.Second
+
+	counterBackupFailed          = "outcome.backup_failed"
+	counterBackupReplyLost       = "fault.backup_reply_lost"
+	counterRestoredInFlight      = "outcome.restored_transaction_in_flight"
+	counterRestoreLostClaim      = "outcome.restore_lost_claim"
+	counterRestoreAfterKeyExpiry = "outcome.restore_after_key_expiry"
+	counterSecondRestore         = "fault.second_restore"
+)
+
+var restoreCounterNames = []string{
+	faultCounterPrefix + string(ModeRestore), counterBackupFailed, counterBackupReplyLost,
+	counterRestoredInFlight, counterRestoreLostClaim, counterRestoreAfterKeyExpiry,
+	counterStatementSupplied,
+}
+
+// backupSource implements backup.Source. Its calls run the simulation.
+type backupSource struct {
+	*simulation
+	faultRate float64
+}
+
+func (b *backupSource) Sleep(_ context.Context, duration time.Duration) { b.runFor(duration) }
+
+func (b *backupSource) Export(_ context.Context, node *wire.NodeDescription, request *backuppb.ExportRequest) (*backuppb.ExportResponse, error) {
+	s, target := b.simulation, drawElement(b.random, b.machines...)
+	if node != nil {
+		target = s.machines[node.Id-1]
+	}
+	if s.drawChance(b.faultRate) {
+		s.nemesis.injectFaultsFor(time.Millisecond)
+	}
+	// The long delays separate the snapshots by many transactions.
+	if s.runFor(s.drawLatency()); request.Step != backuppb.ExportRequest_STEP_READ {
+		s.runFor(s.drawDuration(drawElement(s.random, 0, 20*time.Millisecond, 300*time.Millisecond)))
+	}
+	var response *backuppb.ExportResponse
+	process := target.process
+	target.deliverInput(func() {
+		target.node.Export(request.CloneVT(), func(received *backuppb.ExportResponse) { response = received.CloneVT() })
+	})
+	s.runUntil(exportTimeout, func() bool { return response != nil || target.node == nil || target.process != process })
+	if response == nil {
+		return nil, errors.New("no response")
+	}
+	if s.drawChance(b.faultRate) {
+		s.counts[counterBackupReplyLost]++
+		return nil, errors.New("the response was lost")
+	}
+	return response, nil
+}
+
+// storedBackup has the simulated times at which its successful attempt began and ended.
+type storedBackup struct {
+	store              *blobstore.Store
+	manifest           *backup.Manifest
+	startTime, endTime time.Duration
+}
+
+func (o *operator) createBackup() *storedBackup {
+	store := blobstore.NewWithBackend(createEmptyBackend(), func() ([]blobstore.Key, error) { return []blobstore.Key{{1}}, nil })
+	created, attemptCount := &storedBackup{store: store}, 0
+	o.waitUntil("a backup", func() bool {
+		source := &backupSource{simulation: o.simulation}
+		if attemptCount++; attemptCount <= faultyBackupCount {
+			source.faultRate = 0.03
+		}
+		var err error
+		created.startTime = o.GetElapsed()
+		created.manifest, err = backup.Create(context.Background(),
+			backup.CreateOptions{Source: source, Store: store, ExportID: o.random.Uint64(), PartBytes: 64 << 10})
+		if o.logger.Info("backup", "error", err); err != nil {
+			o.counts[counterBackupFailed]++
+		}
+		return err == nil
+	})
+	complete, incomplete, err := backup.ListNames(context.Background(), store)
+	o.require(err == nil && len(complete) == 1 && len(incomplete) == 0, "%d attempts left the backups %v and the incomplete %v: %v", attemptCount, complete, incomplete, err)
+	created.endTime = o.GetElapsed()
+	return created
+}
+
+// restoreAllDisks injects faults before the backup, during it, until the loss of the cluster, and afterwards.
+func (n *nemesis) restoreAllDisks() {
+	n.injectFaultsFor(n.drawDuration(faultPeriod / 4))
+	stored := n.operator.createBackup()
+	n.injectFaultsFor(n.drawDuration(faultPeriod / 4))
+	original := n.loseAndRestoreCluster(stored)
+	if n.hasProcedures && n.drawChance(0.8) {
+		n.counts[counterSecondRestore]++
+		if n.drawChance(0.4) {
+			n.restoreAgainBeforeArchiving(stored)
+		} else {
+			n.restoreAgain(original, stored)
+		}
+	}
+	n.runFor(n.drawDuration(maxFaultDuration))
+	n.injectFaultsFor(faultPeriod / 2)
+}
+
+// restoreAgainBeforeArchiving loses the restored cluster while only its marker tells where its history begins.
+func (n *nemesis) restoreAgainBeforeArchiving(stored *storedBackup) {
+	mount := n.archive.mount
+	mount.Backend = mount.mountPoint
+	n.injectFaultsFor(n.drawDuration(faultPeriod / 2))
+	n.loseAndRestoreCluster(stored)
+	mount.Backend = mount.mounted
+}
+
+// restoreAgain loses the restored cluster, sometimes after resubmissions, the return of the original or a backup of its own.
+func (n *nemesis) restoreAgain(original *originalCluster, stored *storedBackup) {
+	if n.drawChance(0.3) {
+		n.operator.resubmitLostClaims()
+	}
+	if n.drawChance(0.3) {
+		stored = n.operator.createBackup()
+	}
+	if n.drawChance(0.5) {
+		original.startNodes()
+		n.injectFaultsFor(coldStartDuration + n.drawDuration(successorPollInterval))
+	}
+	n.injectFaultsFor(n.drawDuration(faultPeriod))
+	n.loseAndRestoreCluster(stored)
+}
+
+// loseAndRestoreCluster returns the lost cluster.
+func (n *nemesis) loseAndRestoreCluster(stored *storedBackup) *originalCluster {
+	// The gateway forgets its keys only if no pending repair starts a node.
+	outlastsKeys := n.drawChance(0.3)
+	n.waitUntil("the repair of all faults", func() bool { return !outlastsKeys || n.activeCount == 0 })
+	for _, m := range n.machines {
+		m.endProcess()
+	}
+	original := n.saveOriginalCluster()
+	options := backup.CutOptions{Store: stored.store, Manifest: stored.manifest, Loader: n.module}
+	record := rollback{firstBackupTime: stored.startTime, lastBackupTime: stored.endTime, restoreTime: n.GetElapsed()}
+	rollsForward := n.drawChance(0.6) && n.hasArchivedPartition()
+	if rollsForward {
+		options.Archive, record.lastBackupTime = n.archive.Archive, record.restoreTime
+	} else if n.hasProcedures {
+		options.Archive, options.NoRollForward = n.archive.Archive, true
+	}
+	n.logger.Info("fault", "name", n.mode, "rolls_forward", rollsForward, "backup_time", record.firstBackupTime)
+	n.operator.useOfflineStore(simdisk.New(n.Scheduler), func(scratch *storage.Store) {
+		options.Scratch = scratch
+		cut, err := backup.BuildCut(context.Background(), options)
+		n.require(err == nil, "restore: %v", err)
+		n.operator.installCut(cut)
+		record.isKept = n.verifier.classifyClaims(cut.Report, record.firstBackupTime)
+	})
+	n.recordRollback(record)
+	n.counts[faultCounterPrefix+string(n.mode)]++
+	if outlastsKeys {
+		n.counts[counterRestoreAfterKeyExpiry]++
+		n.runFor(gatewayKeyRetention)
+	}
+	for _, m := range n.machines {
+		n.scheduleRepair(m.startProcess)
+	}
+	return original
+}
+
+func (o *operator) installCut(cut *backup.Cut) {
+	for _, m := range o.machines {
+		m.installDisk(simdisk.New(o.Scheduler))
+		m.backups, m.damage, m.isCorrupt = nil, damageNone, false
+		o.useOfflineStore(m.disk, func(nodeStore *storage.Store) {
+			err := cut.Install(context.Background(), nodeStore, o.cluster.ListHostedGroups(m.id))
+			o.require(err == nil, "restore node %s: %v", m.id, err)
+		})
+		m.disk.LosePower()
+	}
+	if o.hasProcedures {
+		o.foundSuccessor(cut)
+	}
+	o.cluster.IsRestored = true
+}
+
+// foundSuccessor gives the restored cluster its own ID and keys, and makes its cut final in the archive.
+// Package daemon does the latter only after the cold starts, so no simulated restore is abandoned.
+func (o *operator) foundSuccessor(cut *backup.Cut) {
+	ctx, successor := context.Background(), *o.cluster
+	successor.ID = config.MakeSuccessorID(o.cluster.ID, time.Unix(0, o.GetUnixNanos()))
+	successor.ProtocolVersion, successor.Gateways = version.Supported.Newest, slices.Clone(successor.Gateways)
+	gateway := &successor.Gateways[0]
+	gateway.LostScopes = gateway.LostScopes.AddScope(config.LostScope{Scope: simgateway.DefaultScope, CutUnixNanos: cut.LogUnixNanos})
+	for _, m := range o.machines {
+		m.signers = nil
+		m.addSigningKey()
+	}
+	successor.AuditMemberships = o.keys.Authority.CertifyPartitions(successor.PartitionReplicas,
+		func(id group.NodeID) *audit.Signer { return o.machines[id-1].getSigner() })
+	o.cluster = &successor
+	var err error
+	for _, end := range cut.ArchiveEnds {
+		err = errors.Join(err, o.archive.CheckEnd(ctx, end))
+	}
+	err = errors.Join(err, o.archive.RecordRestore(ctx, o.cluster, cut.Restore), o.archive.RecordServing(ctx, o.cluster))
+	o.require(err == nil, "restore: continue the archive: %v", err)
+}
+
+func (s *simulation) hasArchivedPartition() bool {
+	for partition := range group.ID(s.cluster.Placement.PartitionCount) {
+		if _, err := s.archive.ReadLineage(context.Background(), partition, 0); err == nil {
+			return true
+		}
+	}
+	return false
+}
+
+func (o *operator) useOfflineStore(disk *simdisk.Disk, action func(*storage.Store)) {
+	process := o.NewProcess()
+	defer process.Kill()
+	store, err := storage.Open(storage.Options{Disk: disk, Runtime: process, Limits: storage.GetSmallLimits()})
+	o.require(err == nil, "open an offline store: %v", err)
+	action(store)
+	err = store.Close()
+	o.require(err == nil, "close an offline store: %v", err)
+}
+
+// classifyClaims returns, for each claim with a receipt, whether report says that the receipt is still valid.
+func (v *verifier) classifyClaims(report *backup.Report, backupTime time.Duration) map[*claim]bool {
+	for _, partition := range report.Partitions {
+		v.counts[counterRestoredInFlight] += partition.PendingAttemptCount
+	}
+	isKept := map[*claim]bool{}
+	for _, c := range v.workload.claims {
+		if c.receipt == nil {
+			continue
+		}
+		partition := report.Partitions[c.receipt.Partition]
+		isKept[c] = slices.ContainsFunc(partition.KeptEpochs, func(kept ledger.KeptEpoch) bool {
+			return kept.Epoch == c.receipt.Epoch && c.receipt.LogIndex <= kept.LastLogIndex
+		})
+		if v.workload.mayBeLost(c) {
+			v.require(!isKept[c], "P2: the restore revives claim %d, which an earlier restore has discarded", c.index)
+			continue
+		}
+		v.require(isKept[c] || c.receipt.LogIndex > partition.LogIndex || len(v.nemesis.rollbacks) > 0,
+			"P1: the report ends at log index %d, but omits the receipt at %s", partition.LogIndex, receiptPosition{c.receipt})
+		if isKept[c] {
+			continue
+		}
+		c.discardTime = cmp.Or(c.discardTime, v.GetElapsed())
+		v.counts[counterRestoreLostClaim]++
+		receiptUnixNanos := v.GetUnixNanos() - int64(v.GetElapsed()-c.currentReceiptTime)
+		v.require(c.currentReceiptTime >= backupTime, "P1: the restore lost claim %d, which was acknowledged before the backup", c.index)
+		v.require(receiptUnixNanos+core.MaxClockSkewNanos >= partition.LostAfter.UnixNano(),
+			"P1: the restore lost claim %d, which was acknowledged before the reported time %s", c.index, partition.LostAfter)
+	}
+	return isKept
+}
+
+// verifyDiscardedClaims requires that the audit trees have been read. A
+// transaction may have been decided in the kept history, but no other claim returns.
+func (v *verifier) verifyDiscardedClaims() {
+	for _, c := range v.workload.claims {
+		if isKept, hadReceipt := v.nemesis.rollback.isKept[c]; hadReceipt && !isKept && !v.workload.isCrossPartition(c.member) {
+			v.require(!c.isExecuted, "P2: claim %d is reported as lost, but is in the audit tree", c.index)
+		}
+	}
+}
+
+// waitForCatalog requires that the catalog learns of the deployments that only the archive had.
+func (s *simulation) waitForCatalog() {
+	s.waitUntil("the catalog to name the partitions' active versions", func() bool {
+		activeCodeHashes := map[string][]byte{}
+		for _, module := range s.machines[0].node.GetCatalog().GetWireCatalog().Modules {
+			if module.ActiveCodeHash != nil {
+				activeCodeHashes[module.Name] = module.ActiveCodeHash
+			}
+		}
+		for partition := range s.cluster.Placement.PartitionCount {
+			if !maps.EqualFunc(activeCodeHashes, s.getPartitionStatus(partition).ActiveCodeHashes, bytes.Equal) {
+				return false
+			}
+		}
+		return true
+	})
+}

@@ -1,0 +1,118 @@
+package sim
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/nivara-health/quorate/internal/contract/group"
+	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/library/version"
+)
+
+const (
+	// upgradeSeedInterval selects the seeds whose cluster is created at an older protocol version.
+	upgradeSeedInterval = 7
+
+	counterUpgradeDuringFault = "outcome.upgrade_during_fault"
+	counterSecondProtocolKept = "outcome.protocol_2_kept"
+)
+
+// upgradeTiming says when the operator finalizes the upgrade. A restore also upgrades the cluster.
+type upgradeTiming int
+
+const (
+	upgradeNever upgradeTiming = iota
+	upgradeBeforeFaults
+	upgradeDuringFault
+)
+
+type upgradePlan struct {
+	initialVersion uint32
+	timing         upgradeTiming
+}
+
+func getUpgradePlan(seed uint64) upgradePlan {
+	switch remainder := seed % upgradeSeedInterval; {
+	case remainder == 6 && seed%2 == 1:
+		return upgradePlan{version.First, upgradeNever}
+	case remainder == 6:
+		return upgradePlan{version.First, upgradeBeforeFaults}
+	case remainder == 5 && isProcedureSeed(seed):
+		return upgradePlan{version.Second, upgradeNever}
+	case remainder == 4 && isProcedureSeed(seed):
+		return upgradePlan{[...]uint32{version.First, version.Second, version.Second}[seed%13%3], upgradeDuringFault}
+	default:
+		return upgradePlan{version.Supported.Newest, upgradeNever}
+	}
+}
+
+// getOldestFaultedVersion returns the oldest protocol version that meets faults.
+func (p upgradePlan) getOldestFaultedVersion() uint32 {
+	if p.timing == upgradeBeforeFaults {
+		return version.Supported.Newest
+	}
+	return p.initialVersion
+}
+
+func hasFaultsAtOldestProtocol(seed uint64) bool {
+	return getUpgradePlan(seed).getOldestFaultedVersion() == version.First
+}
+
+func createUpgradeRequest() *wire.Request {
+	raise := &wire.AdministrationRequest_RaiseProtocolVersion{RaiseProtocolVersion: version.Supported.Newest}
+	return &wire.Request{
+		Group: uint32(group.ControlID), Operation: &wire.Request_Administration{Administration: &wire.AdministrationRequest{Operation: raise}},
+	}
+}
+
+// startUpgrade raises the protocol version under load, so that the faults meet state and history of both versions.
+func (o *operator) startUpgrade() {
+	switch o.upgradePlan.timing {
+	case upgradeBeforeFaults:
+		o.runFor(o.drawDuration(2 * time.Second))
+		o.finalizeUpgrade()
+	case upgradeDuringFault:
+		o.Schedule(o.drawDuration(faultPeriod/2), o.finalizeDuringFault)
+	case upgradeNever:
+		if o.upgradePlan.initialVersion == version.Second && o.mode != ModeRestore {
+			o.counts[counterSecondProtocolKept]++
+		}
+	}
+}
+
+func (o *operator) finalizeUpgrade() {
+	o.waitForSuccess(createUpgradeRequest())
+	o.waitUntil("the upgrade of every node", func() bool {
+		return !slices.ContainsFunc(o.machines, func(m *machine) bool {
+			return m.node == nil || m.node.GetProtocolVersion() != version.Supported.Newest
+		})
+	})
+}
+
+// finalizeDuringFault sends the request only while a fault is in effect, and repeats it until it succeeds.
+func (o *operator) finalizeDuringFault() {
+	if o.workload.isStopped {
+		return
+	}
+	if o.nemesis.activeCount == 0 {
+		o.Schedule(10*time.Millisecond, o.finalizeDuringFault)
+		return
+	}
+	o.sendRequest(drawElement(o.random, o.machines...), createUpgradeRequest(), func(response *wire.Response) {
+		if o.logger.Info("finalize the upgrade", "code", response.Code); response.Code == wire.Code_CODE_OK {
+			o.counts[counterUpgradeDuringFault]++
+		} else {
+			o.Schedule(maxThinkTime, o.finalizeDuringFault)
+		}
+	})
+}
+
+// upgradeNotice receives the nodes' warnings. Under protocol 2, some holds wait for the upgrade.
+type upgradeNotice struct{ isLogged bool }
+
+// Write implements io.Writer.
+func (n *upgradeNotice) Write(line []byte) (int, error) {
+	n.isLogged = n.isLogged || bytes.Contains(line, []byte("only after 'quorate cluster finalize-upgrade'"))
+	return len(line), nil
+}
