@@ -19,10 +19,11 @@ const (
 	First  = 1
 	Second = 2
 	Third  = 3
+	Fourth = 4
 )
 
 // supportedText is a string so that the upgrade test can link a build with another range.
-var supportedText = "1-3"
+var supportedText = "1-4"
 
 // Supported is the range of protocol versions that this build implements.
 var Supported = mustParseRange(supportedText)
