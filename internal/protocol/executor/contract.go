@@ -35,6 +35,8 @@ type Outbox interface {
 	// GetConfirmedTreeSize returns the greatest tree size at which a majority of
 	// replicas has computed this replica's root.
 	GetConfirmedTreeSize() uint64
+	// GetStableOutbox returns the summary of gateway after an entry that no restore can lose, or nil if none is known yet.
+	GetStableOutbox(gateway string) *wire.OutboxState
 	// EncodePayload returns the JSON body of intent, which the caller then owns.
 	EncodePayload(intent *wire.Intent) ([]byte, error)
 	// ProposeResults takes ownership of results and commits them, unless leadership ends.

@@ -313,6 +313,8 @@ func (l *testLeader) GetConfirmedTreeSize() uint64 {
 	return l.view.state.LastSequence - l.view.unconfirmedCount
 }
 
+func (l *testLeader) GetStableOutbox(string) *wire.OutboxState { return l.view.state }
+
 func (l *testLeader) ScanPendingIntents(_ string, firstSequence uint64, visit func(*wire.Intent) bool) {
 	for sequence := firstSequence; sequence <= l.view.state.LastSequence; sequence++ {
 		if l.view.outcomes[sequence-1] != pending {

@@ -171,8 +171,10 @@ func (w *window) loadIntent(intent *wire.Intent) {
 
 func (w *window) countRetries() int { return w.retries.getLength() + len(w.due) }
 
-// countSendable returns the length of the prefix of unsent that is confirmed and reserved.
+// countSendable returns the length of the prefix of unsent that is confirmed, reserved and stable.
+// Every call for an intent follows its removal from unsent, so this is the one gate of output commit.
 func (w *window) countSendable(sendLimit uint64) int {
+	sendLimit = min(sendLimit, w.executor.outbox.GetStableOutbox(w.limiter.gateway.Name).GetLastSequence())
 	treeSize := w.executor.outbox.GetConfirmedTreeSize()
 	return sort.Search(len(w.unsent), func(index int) bool {
 		return w.unsent[index].sequence > sendLimit || w.unsent[index].leafIndex >= treeSize

@@ -5,15 +5,11 @@ import (
 	"log/slog"
 	"time"
 
-	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/loop"
-	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core"
 	"github.com/nivara-health/quorate/internal/core/corepb"
-	"github.com/nivara-health/quorate/internal/library/audit"
 	"github.com/nivara-health/quorate/internal/library/config"
 	"github.com/nivara-health/quorate/internal/library/probe"
-	"github.com/nivara-health/quorate/internal/process/ledger"
 )
 
 const (
@@ -31,38 +27,6 @@ var (
 	stepArchiveSegment = probe.NewStep("partition.archive_segment")
 	stepArchiveFailure = probe.NewStep("partition.archive_write_failure")
 )
-
-// ArchiveClient is the blocking interface of ledger.Archive.
-type ArchiveClient interface {
-	WriteSegment(ctx context.Context, segment *core.Segment, cluster *config.Cluster) error
-	FetchTree(ctx context.Context, partition group.ID, epochs []*corepb.Epoch, archived *audit.Archived) error
-	FetchChanges(ctx context.Context, partition group.ID, epochs []*corepb.Epoch, leafIndex uint64) ([][]byte, error)
-	AdvanceHomeScan(
-		ctx context.Context, partition group.ID, epochs []*corepb.Epoch, scan ledger.HomeScan,
-	) (ledger.HomeScan, error)
-	ListGatewayScopes(ctx context.Context, gateway string, sinceUnixNanos int64) ([]uint64, error)
-	ListRequestTimeouts(ctx context.Context, cluster *config.Cluster, sinceUnixNanos int64) (map[string]time.Duration, error)
-	RecordResolution(
-		ctx context.Context, cluster *config.Cluster, resolution ledger.Resolution, unixNanos int64, operationID []byte,
-	) error
-	ListResolutions(ctx context.Context, cluster *config.Cluster, sinceUnixNanos int64) ([]ledger.Resolution, error)
-	RecordPauseChange(ctx context.Context, cluster *config.Cluster, change ledger.PauseChange) error
-	ListActivePauses(ctx context.Context, cluster *config.Cluster, sinceUnixNanos int64) ([]ledger.PauseChange, error)
-	ListVersions(ctx context.Context, cluster *config.Cluster, sinceUnixNanos int64) ([]*wire.ModuleVersion, error)
-	FindDiscardingEpoch(
-		ctx context.Context, partition group.ID, epochs []*corepb.Epoch, cluster *config.Cluster,
-	) (uint64, error)
-	FindLostTime(ctx context.Context, partition group.ID, epochs []*corepb.Epoch, cluster *config.Cluster) (int64, error)
-}
-
-// Archive is where a node's partitions keep their ledgers.
-type Archive struct {
-	Client ArchiveClient
-	// RunTask returns at once, and runs task outside all loops with a context that ends after timeout.
-	RunTask func(timeout time.Duration, task func(context.Context))
-	// See config.Archive for these.
-	LocalLeafCount, MaxBacklogBytes uint64
-}
 
 // ArchiverConfig holds the dependencies of an Archiver.
 type ArchiverConfig struct {
