@@ -10,9 +10,7 @@
 only records that follow its own cursors and match its last table filter, so it will write them again. The cursor file has the new field `tables` if a
 filter is used. The script's second cursor file is now refused.
 
-Not detected: two consumers with tokens of different modules, the same partitions and no filter, if the second begins while the output is still empty.
-
-**Test:** `TestOutputOfAnotherCursorFileIsRefused`, `TestRecordsOfAnotherPartitionOrTableAreNeverTruncated` and `TestAppendedRowsAreNeverTruncated` in
-`internal/command/feedfile`.
-
-**Still open.** `TestKnownBugUnfilteredConsumerTruncatesASharedOutput` shows the undetected case. Only the first consumer needs to lack a filter.
+That left one case: two consumers of the same partitions that begin on one empty output, the first without a filter. Their records look alike, so no
+inspection of the lines can tell them apart. A hidden file beside the output now names the cursor file that opened it last, and no other truncates it.
+Creating that file exclusively was rejected: it would outlive a deleted output, and refuse a new consumer of the same path.
+`TestUnfilteredConsumerNeverTruncatesASharedOutput` was the expected failure of this case.

@@ -1,7 +1,6 @@
 package feedfile
 
 import (
-	"errors"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -18,7 +17,6 @@ import (
 	"github.com/nivara-health/quorate/client"
 	"github.com/nivara-health/quorate/internal/library/feed"
 	"github.com/nivara-health/quorate/internal/process/server"
-	"github.com/nivara-health/quorate/internal/verify/knownbug"
 )
 
 // consumerFixture serves treeSize records for every partition. A cursor of another epoch is lost.
@@ -113,19 +111,29 @@ func TestRecordsOfAnotherPartitionOrTableAreNeverTruncated(t *testing.T) {
 }
 
 // The second consumer's table filter produces the records that a token of another module would select.
-func TestKnownBugUnfilteredConsumerTruncatesASharedOutput(t *testing.T) {
+func TestUnfilteredConsumerNeverTruncatesASharedOutput(t *testing.T) {
 	f := newConsumerFixture(t, 0)
 	require.NoError(t, f.readChanges(cursorName, outputName, 0))
 	f.treeSize.Store(2)
 	require.NoError(t, f.readChanges("other.json", outputName, 0, "provider/ledger"))
-	require.Contains(t, f.readFile(outputName), "provider")
-	err := f.readChanges(cursorName, outputName, 0)
-	knownbug.ExpectFailure(t, "shared_output_is_truncated", func() error {
-		if !strings.Contains(f.readFile(outputName), "provider") {
-			return errors.Join(errors.New("the output has lost the records of the other cursor file"), err)
-		}
-		return nil
-	})
+	expected := f.readFile(outputName)
+	require.Contains(t, expected, "provider")
+	require.ErrorContains(t, f.readChanges(cursorName, outputName, 0), "other.json")
+
+	// The records also outlast their owner's rotation, and that of the first consumer.
+	require.NoError(t, f.readChanges("other.json", "rotated.jsonl", 0, "provider/ledger"))
+	require.ErrorContains(t, f.readChanges(cursorName, outputName, 0), "needs an output of its own")
+	require.NoError(t, f.readChanges(cursorName, "own.jsonl", 0))
+	require.Equal(t, expected, f.readFile(outputName))
+	require.Equal(t, 2, strings.Count(f.readFile("own.jsonl"), "\n"))
+}
+
+func TestOutputWithoutAnOwnerFileResumes(t *testing.T) {
+	f := newConsumerFixture(t, 2)
+	f.appendUnsavedRecords()
+	require.NoError(t, os.Remove(filepath.Join(f.directory, "."+outputName+".owner")))
+	require.NoError(t, f.readChanges(cursorName, outputName, 0))
+	require.Equal(t, 4, strings.Count(f.readFile(outputName), "\n"))
 }
 
 func TestAppendedRowsAreNeverTruncated(t *testing.T) {

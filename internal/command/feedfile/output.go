@@ -35,13 +35,20 @@ func (f *cursorFile) openOutput(path string) (err error) {
 	if f.output, err = os.OpenFile(path, os.O_CREATE|os.O_WRONLY|os.O_APPEND, fileMode); err != nil {
 		return err
 	}
-	if info, _ := statFile(path); info != nil && info.Mode().IsRegular() {
+	info, _ := statFile(path)
+	isRegular := info != nil && info.Mode().IsRegular()
+	if isRegular {
 		if err = syscall.Flock(int(f.output.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
 			return fmt.Errorf("another process uses the output %s: %w", path, err)
 		}
 	}
 	if err := f.truncatePreviousOutput(path); err != nil {
 		return err
+	}
+	if isRegular {
+		if err := f.recordOutputOwner(path); err != nil {
+			return err
+		}
 	}
 	f.OwnerPath = f.path
 	if f.OutputPath, err = filepath.Rel(filepath.Dir(f.path), path); err != nil {
@@ -84,6 +91,9 @@ func (f *cursorFile) removeUnsavedRecords() error {
 	_, byteCount := statFile(path)
 	if byteCount <= f.OutputBytes {
 		return nil
+	}
+	if err := f.checkOutputOwner(path); err != nil {
+		return err
 	}
 	file, err := os.OpenFile(path, os.O_RDWR, 0)
 	if err != nil {
