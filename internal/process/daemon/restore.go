@@ -102,7 +102,7 @@ func RestoreCluster(ctx context.Context, options RestoreOptions) (*CreatedCluste
 		created *CreatedCluster
 		cut     *backup.Cut
 	)
-	err = useOfflineStore(scratchDirectory, func(scratch *storage.Store) (err error) {
+	err = useOfflineStore(scratchDirectory, osdisk.Options{IsScratch: true}, func(scratch *storage.Store) (err error) {
 		options.Cut.Scratch, options.Cut.Loader, options.Cut.Concurrency = scratch, loader, runtime.GOMAXPROCS(0)
 		if cut, err = backup.BuildCut(ctx, options.Cut); err != nil || options.DryRun {
 			return err
@@ -189,7 +189,7 @@ func installNode(ctx context.Context, configPath string, cut *backup.Cut, option
 	if _, err := writeFirstScopes(configPath, node, options.Cluster.Original.Gateways); err != nil {
 		return err
 	}
-	err = useOfflineStore(node.DataDirectory, func(store *storage.Store) error {
+	err = useOfflineStore(node.DataDirectory, osdisk.Options{}, func(store *storage.Store) error {
 		store.SetNodeValue(placementValueName, []byte(node.Cluster.Placement.ComputeDigest()), nil)
 		return cut.Install(ctx, store, node.Cluster.ListHostedGroups(node.ID))
 	})
@@ -205,8 +205,9 @@ func installNode(ctx context.Context, configPath string, cut *backup.Cut, option
 }
 
 // useOfflineStore opens the store in dataDirectory for action, and then makes it durable.
-func useOfflineStore(dataDirectory string, action func(*storage.Store) error) error {
-	disk, err := osdisk.Open(dataDirectory, osdisk.Options{Logger: slog.Default()})
+func useOfflineStore(dataDirectory string, options osdisk.Options, action func(*storage.Store) error) error {
+	options.Logger = slog.Default()
+	disk, err := osdisk.Open(dataDirectory, options)
 	if err != nil {
 		return err
 	}

@@ -84,7 +84,7 @@ func Run(ctx context.Context, options Options) (reports []Report, err error) {
 		return nil, err
 	}
 	defer os.RemoveAll(directory)
-	disk, err := osdisk.Open(directory, osdisk.Options{})
+	disk, err := osdisk.Open(directory, osdisk.Options{IsScratch: true})
 	if err != nil {
 		return nil, err
 	}

@@ -32,9 +32,9 @@ const maxAbandonedOperationCount = 10_000
 
 var errAbandoned = errors.New("the engine was abandoned after a fault")
 
-func newEngineFileSystem(faults *faultReporter, pacer *compactionPacer) vfs.FS {
+func newEngineFileSystem(base vfs.FS, faults *faultReporter, pacer *compactionPacer) vfs.FS {
 	var refusedCount atomic.Int64
-	return engineFileSystem{errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(errorfs.Op) error {
+	return engineFileSystem{errorfs.Wrap(base, errorfs.InjectorFunc(func(errorfs.Op) error {
 		if !faults.isAbandoned.Load() {
 			return nil
 		}

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 )
 
@@ -29,8 +30,12 @@ const (
 
 func newPebbleOptions(settings Options, faults *faultReporter, pacer *compactionPacer) *pebble.Options {
 	memTableBytes := cmp.Or(settings.MemTableBytes, defaultMemTableBytes)
+	fileSystem := vfs.Default
+	if settings.IsScratch {
+		fileSystem = &scratchFileSystem{FS: fileSystem}
+	}
 	options := &pebble.Options{
-		FS:                 newEngineFileSystem(faults, pacer),
+		FS:                 newEngineFileSystem(fileSystem, faults, pacer),
 		DisableWAL:         true,
 		FormatMajorVersion: pebble.FormatValueSeparation,
 		// Pebble charges its memtables, and one that it recycles, to the block cache.

@@ -33,6 +33,8 @@ type Options struct {
 	BlockCacheBytes int64
 	// MemTableBytes is the size of each of Pebble's memtables.
 	MemTableBytes uint64
+	// IsScratch encrypts the Engine's files with keys that are never stored, so it cannot be opened again. Log files stay unencrypted.
+	IsScratch bool
 }
 
 // Disk implements disk.Disk.
