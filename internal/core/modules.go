@@ -161,6 +161,15 @@ func (t *ModuleTable) setActiveVersion(version *moduleVersion, activation *wire.
 	return true
 }
 
+// ListCodeHashes returns the code hash of every staged version.
+func (t *ModuleTable) ListCodeHashes() (codeHashes [][]byte) {
+	t.store.Scan([]byte{manifestPrefix}, []byte{manifestPrefix + 1}, func(key, _ []byte) bool {
+		codeHashes = append(codeHashes, bytes.Clone(key[1:]))
+		return true
+	})
+	return codeHashes
+}
+
 // IsStaged reports whether the partition stores the version with codeHash.
 func (t *ModuleTable) IsStaged(codeHash []byte) bool { return t.getVersion(codeHash) != nil }
 

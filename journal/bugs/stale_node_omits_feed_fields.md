@@ -7,9 +7,9 @@
 **Cause:** The conversion skipped field numbers that the node's cached catalog did not declare.
 
 **Fix:** Such a number makes the node confirm its catalog with the control group and convert again, or answer `unavailable`. Other pages need no
-control group. Each row is scanned once more. The script now finds 0 of 7,260 answers wrong. A field of a version that the control group itself has
-lost still has no name, and is omitted.
+control group. Each row is scanned once more. The script now finds 0 of 7,260 answers wrong.
 
-**Test:** `TestRowWithAnUnknownFieldNeedsTheCurrentCatalog` in `internal/process/server`.
+A field of a version that the control group itself had lost was still omitted. The node now also reads the partition's staged versions. If none of
+those declares the field either, the row has `row_error` and its bytes. Refusing the page instead would stop every consumer at that row.
 
-**Still open.** By reading, a field that no version in the catalog declares is still omitted. The README lists it without a test.
+**Tests:** `TestRowWithAnUnknownFieldNeedsTheCurrentCatalog` and `TestFieldOfADeploymentThatTheControlGroupLostIsNeverOmitted` in `internal/process/server`.

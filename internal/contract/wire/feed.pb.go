@@ -184,6 +184,7 @@ type FeedRequest struct {
 	//	*FeedRequest_ReadManifest
 	//	*FeedRequest_BeginExport
 	//	*FeedRequest_ReadExport
+	//	*FeedRequest_ListVersions
 	Operation     isFeedRequest_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -271,6 +272,15 @@ func (x *FeedRequest) GetReadExport() *ExportToken {
 	return nil
 }
 
+func (x *FeedRequest) GetListVersions() bool {
+	if x != nil {
+		if x, ok := x.Operation.(*FeedRequest_ListVersions); ok {
+			return x.ListVersions
+		}
+	}
+	return false
+}
+
 type isFeedRequest_Operation interface {
 	isFeedRequest_Operation()
 }
@@ -296,6 +306,10 @@ type FeedRequest_ReadExport struct {
 	ReadExport *ExportToken `protobuf:"bytes,5,opt,name=read_export,json=readExport,proto3,oneof"`
 }
 
+type FeedRequest_ListVersions struct {
+	ListVersions bool `protobuf:"varint,6,opt,name=list_versions,json=listVersions,proto3,oneof"`
+}
+
 func (*FeedRequest_Locate) isFeedRequest_Operation() {}
 
 func (*FeedRequest_Read) isFeedRequest_Operation() {}
@@ -305,6 +319,8 @@ func (*FeedRequest_ReadManifest) isFeedRequest_Operation() {}
 func (*FeedRequest_BeginExport) isFeedRequest_Operation() {}
 
 func (*FeedRequest_ReadExport) isFeedRequest_Operation() {}
+
+func (*FeedRequest_ListVersions) isFeedRequest_Operation() {}
 
 type LocateFeedRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -592,6 +608,8 @@ type FeedResponse struct {
 	IsCaughtUp bool `protobuf:"varint,4,opt,name=is_caught_up,json=isCaughtUp,proto3" json:"is_caught_up,omitempty"`
 	// For read_manifest: an encoded Manifest.
 	Manifest []byte `protobuf:"bytes,5,opt,name=manifest,proto3" json:"manifest,omitempty"`
+	// For list_versions: every staged version.
+	CodeHashes [][]byte `protobuf:"bytes,10,rep,name=code_hashes,json=codeHashes,proto3" json:"code_hashes,omitempty"`
 	// For begin_export and read_export. Unset on the last page.
 	NextPage *ExportToken     `protobuf:"bytes,6,opt,name=next_page,json=nextPage,proto3" json:"next_page,omitempty"`
 	Tables   []*ExportedTable `protobuf:"bytes,7,rep,name=tables,proto3" json:"tables,omitempty"`
@@ -668,6 +686,13 @@ func (x *FeedResponse) GetManifest() []byte {
 	return nil
 }
 
+func (x *FeedResponse) GetCodeHashes() [][]byte {
+	if x != nil {
+		return x.CodeHashes
+	}
+	return nil
+}
+
 func (x *FeedResponse) GetNextPage() *ExportToken {
 	if x != nil {
 		return x.NextPage
@@ -714,14 +739,15 @@ const file_internal_contract_wire_feed_proto_rawDesc = "" +
 	"\x05start\x18\x02 \x01(\v2\x18.quorate.v1.FeedPositionR\x05start\x12\"\n" +
 	"\rend_tree_size\x18\x03 \x01(\x04R\vendTreeSize\x12(\n" +
 	"\x10pruned_tree_size\x18\x04 \x01(\x04R\x0eprunedTreeSize\x12,\n" +
-	"\x12has_unchecked_rows\x18\x05 \x01(\bR\x10hasUncheckedRows\"\xae\x02\n" +
+	"\x12has_unchecked_rows\x18\x05 \x01(\bR\x10hasUncheckedRows\"\xd5\x02\n" +
 	"\vFeedRequest\x127\n" +
 	"\x06locate\x18\x01 \x01(\v2\x1d.quorate.v1.LocateFeedRequestH\x00R\x06locate\x121\n" +
 	"\x04read\x18\x02 \x01(\v2\x1b.quorate.v1.ReadFeedRequestH\x00R\x04read\x12%\n" +
 	"\rread_manifest\x18\x03 \x01(\fH\x00R\freadManifest\x12C\n" +
 	"\fbegin_export\x18\x04 \x01(\v2\x1e.quorate.v1.BeginExportRequestH\x00R\vbeginExport\x12:\n" +
 	"\vread_export\x18\x05 \x01(\v2\x17.quorate.v1.ExportTokenH\x00R\n" +
-	"readExportB\v\n" +
+	"readExport\x12%\n" +
+	"\rlist_versions\x18\x06 \x01(\bH\x00R\flistVersionsB\v\n" +
 	"\toperation\"*\n" +
 	"\x11LocateFeedRequest\x12\x15\n" +
 	"\x06is_end\x18\x01 \x01(\bR\x05isEnd\"\x8c\x01\n" +
@@ -741,14 +767,17 @@ const file_internal_contract_wire_feed_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x1b\n" +
 	"\texport_id\x18\x02 \x01(\x06R\bexportId\x12\x1d\n" +
 	"\n" +
-	"page_index\x18\x03 \x01(\x04R\tpageIndex\"\xd3\x02\n" +
+	"page_index\x18\x03 \x01(\x04R\tpageIndex\"\xf4\x02\n" +
 	"\fFeedResponse\x124\n" +
 	"\bposition\x18\x01 \x01(\v2\x18.quorate.v1.FeedPositionR\bposition\x12\x16\n" +
 	"\x06blocks\x18\x02 \x03(\fR\x06blocks\x12\x1b\n" +
 	"\ttree_size\x18\x03 \x01(\x04R\btreeSize\x12 \n" +
 	"\fis_caught_up\x18\x04 \x01(\bR\n" +
 	"isCaughtUp\x12\x1a\n" +
-	"\bmanifest\x18\x05 \x01(\fR\bmanifest\x124\n" +
+	"\bmanifest\x18\x05 \x01(\fR\bmanifest\x12\x1f\n" +
+	"\vcode_hashes\x18\n" +
+	" \x03(\fR\n" +
+	"codeHashes\x124\n" +
 	"\tnext_page\x18\x06 \x01(\v2\x17.quorate.v1.ExportTokenR\bnextPage\x121\n" +
 	"\x06tables\x18\a \x03(\v2\x19.quorate.v1.ExportedTableR\x06tables\x12\x12\n" +
 	"\x04rows\x18\b \x01(\fR\x04rows\x12\x1d\n" +
@@ -808,6 +837,7 @@ func file_internal_contract_wire_feed_proto_init() {
 		(*FeedRequest_ReadManifest)(nil),
 		(*FeedRequest_BeginExport)(nil),
 		(*FeedRequest_ReadExport)(nil),
+		(*FeedRequest_ListVersions)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -35,8 +35,8 @@ type Converter struct {
 	GetVersion func(codeHash []byte) (*schema.Module, error)
 	// ListVersions, unless it is nil, returns the known versions of a module.
 	ListVersions func(module string) []*schema.Module
-	// HasOmittedField is set once a row has had a field that none of those versions declares.
-	HasOmittedField bool
+	// HasUndeclaredField is set once a row has had a field that none of those versions declares.
+	HasUndeclaredField bool
 	// Modules, unless it is empty, lists the modules whose data the consumer may see.
 	Modules []string
 	// Tables, unless it is empty, selects the changes of these tables, and the records that have one.
@@ -312,6 +312,10 @@ func (c *Converter) appendChange(output []byte, change Change) ([]byte, error) {
 		return append(appendName(output, "is_deleted"), "true}"...), nil
 	}
 	fields := c.getRowFields(owner, entityType, table)
-	c.HasOmittedField = c.HasOmittedField || hasUndeclaredField(fields, change.Row)
+	if hasUndeclaredField(fields, change.Row) {
+		c.HasUndeclaredField = true
+		output = appendText(output, "row_error", "the row has a field that no known version of its module declares")
+		return append(appendBase64(output, "row_base64", change.Row), '}'), nil
+	}
 	return append(c.appendValue(output, "row", fields, change.Row), '}'), nil
 }

@@ -3,14 +3,12 @@ package server
 import (
 	"cmp"
 	"context"
-	"errors"
 	"net/http"
 	"net/url"
 	"slices"
 	"strings"
 	"sync"
 
-	"github.com/nivara-health/quorate/internal/contract/execution"
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/library/access"
 	"github.com/nivara-health/quorate/internal/library/feed"
@@ -112,60 +110,6 @@ func (f partitionFeed) executeRequest(message *wire.FeedRequest) (*wire.FeedResp
 	request := &wire.Request{Group: f.partition, Operation: &wire.Request_Feed{Feed: message}}
 	response, failure := f.server.execute(f.ctx, request, requestTimeout)
 	return response.GetFeed(), failure
-}
-
-// convertPage omits a field of a row only if the current catalog has no version that declares it.
-func (f partitionFeed) convertPage(format func(*feed.Converter) ([]byte, error)) (any, *problem) {
-	page, hasOmittedField, failure := f.convertWithCatalog(format)
-	if hasOmittedField {
-		if failure = confirmCatalog(f.ctx, f.server.backend); failure == nil {
-			page, _, failure = f.convertWithCatalog(format)
-		}
-	}
-	if failure != nil {
-		return nil, failure
-	}
-	return page, nil
-}
-
-// convertWithCatalog calls format with the node's turn to convert.
-func (f partitionFeed) convertWithCatalog(
-	format func(*feed.Converter) ([]byte, error),
-) (page []byte, hasOmittedField bool, _ *problem) {
-	mutex, modules := &f.server.feedLimiter.conversionMutex, f.server.backend.GetCatalog()
-	fetched := map[execution.CodeHash]*schema.Module{}
-	getVersion := func(codeHash []byte) (_ *schema.Module, err error) {
-		if found := cmp.Or(modules.GetVersion(codeHash), fetched[execution.CodeHash(codeHash)]); found != nil {
-			return found, nil
-		}
-		mutex.Unlock()
-		defer mutex.Lock()
-		fetched[execution.CodeHash(codeHash)], err = f.fetchVersion(codeHash)
-		return fetched[execution.CodeHash(codeHash)], err
-	}
-	mutex.Lock()
-	defer mutex.Unlock()
-	if err := f.ctx.Err(); err != nil {
-		return nil, false, newProblem(wire.Code_CODE_UNAVAILABLE, "%v", err)
-	}
-	converter := &feed.Converter{
-		Partition: f.partition, GetVersion: getVersion, ListVersions: modules.ListVersions,
-		Modules: getCredential(f.ctx).Modules,
-	}
-	page, err := format(converter)
-	if err != nil {
-		return nil, false, newProblem(wire.Code_CODE_UNAVAILABLE, "partition %d: %v", f.partition, err)
-	}
-	return page, converter.HasOmittedField, nil
-}
-
-// fetchVersion serves a catalog that lags or has been rolled back. A partition keeps every version that it has run.
-func (f partitionFeed) fetchVersion(codeHash []byte) (*schema.Module, error) {
-	response, failure := f.executeRequest(&wire.FeedRequest{Operation: &wire.FeedRequest_ReadManifest{ReadManifest: codeHash}})
-	if failure != nil {
-		return nil, errors.New(failure.detail)
-	}
-	return schema.CompileShared(response.GetManifest())
 }
 
 func (s *Server) getChanges(_ http.ResponseWriter, r *http.Request) (any, *problem) {

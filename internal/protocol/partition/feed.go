@@ -66,6 +66,8 @@ func (p *Partition) serveFeedRequest(r *request, message *wire.FeedRequest) {
 		p.feedReader.serveRead(r)
 	case *wire.FeedRequest_ReadManifest:
 		p.runWhenCurrent(r, func() { p.feedReader.serveManifest(r, operation.ReadManifest) })
+	case *wire.FeedRequest_ListVersions:
+		p.runWhenCurrent(r, func() { p.feedReader.serveVersions(r) })
 	case *wire.FeedRequest_BeginExport:
 		p.runWhenReadable(r, func() {
 			p.feedReader.runAfterOutcomes(r, func() { p.exports.beginExport(r, operation.BeginExport.GetTables()) })
@@ -348,6 +350,13 @@ func (f *feedReader) serveManifest(r *request, codeHash []byte) {
 		p.requests.refuse(r, wire.Code_CODE_UNAVAILABLE, "partition %d lacks version %x", p.config.ID, codeHash)
 	default:
 		p.requests.answer(r, newFeedResponse(&wire.FeedResponse{Manifest: description.Manifest}))
+	}
+}
+
+func (f *feedReader) serveVersions(r *request) {
+	p := f.partition
+	if codeHashes := p.machine.GetModules().ListCodeHashes(); p.checkMachine() {
+		p.requests.answer(r, newFeedResponse(&wire.FeedResponse{CodeHashes: codeHashes}))
 	}
 }
 
