@@ -1840,8 +1840,12 @@ type PartitionStatus struct {
 	ReportsArchivedIndex bool `protobuf:"varint,130,opt,name=reports_archived_index,json=reportsArchivedIndex,proto3" json:"reports_archived_index,omitempty"`
 	// The epoch that has archived archived_index, or 0.
 	ArchivedEpoch uint64 `protobuf:"varint,131,opt,name=archived_epoch,json=archivedEpoch,proto3" json:"archived_epoch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// These two are set only by a partition's leader, from protocol 4. The first is how long its oldest released entry that
+	// is not stable has waited. The second lists the partitions whose archived ledger lacks that entry or one of its causes.
+	FrontierLagNanos  int64    `protobuf:"varint,140,opt,name=frontier_lag_nanos,json=frontierLagNanos,proto3" json:"frontier_lag_nanos,omitempty"`
+	AwaitedPartitions []uint32 `protobuf:"varint,141,rep,packed,name=awaited_partitions,json=awaitedPartitions,proto3" json:"awaited_partitions,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *PartitionStatus) Reset() {
@@ -2040,6 +2044,20 @@ func (x *PartitionStatus) GetArchivedEpoch() uint64 {
 		return x.ArchivedEpoch
 	}
 	return 0
+}
+
+func (x *PartitionStatus) GetFrontierLagNanos() int64 {
+	if x != nil {
+		return x.FrontierLagNanos
+	}
+	return 0
+}
+
+func (x *PartitionStatus) GetAwaitedPartitions() []uint32 {
+	if x != nil {
+		return x.AwaitedPartitions
+	}
+	return nil
 }
 
 // SendQueueState is the replicated summary of a partition's send queue.
@@ -2940,7 +2958,7 @@ const file_internal_contract_wire_api_proto_rawDesc = "" +
 	"\x04Root\x12\x1b\n" +
 	"\ttree_size\x18\x01 \x01(\x04R\btreeSize\x12\x1d\n" +
 	"\n" +
-	"audit_root\x18\x02 \x01(\fR\tauditRoot\"\x89\t\n" +
+	"audit_root\x18\x02 \x01(\fR\tauditRoot\"\xe8\t\n" +
 	"\x0fPartitionStatus\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12#\n" +
@@ -2969,7 +2987,9 @@ const file_internal_contract_wire_api_proto_rawDesc = "" +
 	"\x0egateway_errors\x18G \x03(\v2\x18.quorate.v1.GatewayErrorR\rgatewayErrors\x12%\n" +
 	"\x0earchived_index\x18M \x01(\x04R\rarchivedIndex\x125\n" +
 	"\x16reports_archived_index\x18\x82\x01 \x01(\bR\x14reportsArchivedIndex\x12&\n" +
-	"\x0earchived_epoch\x18\x83\x01 \x01(\x04R\rarchivedEpoch\x1aC\n" +
+	"\x0earchived_epoch\x18\x83\x01 \x01(\x04R\rarchivedEpoch\x12-\n" +
+	"\x12frontier_lag_nanos\x18\x8c\x01 \x01(\x03R\x10frontierLagNanos\x12.\n" +
+	"\x12awaited_partitions\x18\x8d\x01 \x03(\rR\x11awaitedPartitions\x1aC\n" +
 	"\x15ActiveCodeHashesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xd9\x03\n" +

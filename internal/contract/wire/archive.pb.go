@@ -32,8 +32,10 @@ type ArchiveState struct {
 	BacklogBytes uint64 `protobuf:"varint,4,opt,name=backlog_bytes,json=backlogBytes,proto3" json:"backlog_bytes,omitempty"`
 	// No entry after archived_index that needs archiving is stamped earlier.
 	BacklogSinceUnixNanos int64 `protobuf:"varint,5,opt,name=backlog_since_unix_nanos,json=backlogSinceUnixNanos,proto3" json:"backlog_since_unix_nanos,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// The first entry of protocol 4, or 0.
+	OutputCommitIndex uint64 `protobuf:"varint,6,opt,name=output_commit_index,json=outputCommitIndex,proto3" json:"output_commit_index,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ArchiveState) Reset() {
@@ -101,18 +103,26 @@ func (x *ArchiveState) GetBacklogSinceUnixNanos() int64 {
 	return 0
 }
 
+func (x *ArchiveState) GetOutputCommitIndex() uint64 {
+	if x != nil {
+		return x.OutputCommitIndex
+	}
+	return 0
+}
+
 var File_internal_contract_wire_archive_proto protoreflect.FileDescriptor
 
 const file_internal_contract_wire_archive_proto_rawDesc = "" +
 	"\n" +
 	"$internal/contract/wire/archive.proto\x12\n" +
-	"quorate.v1\"\xe8\x01\n" +
+	"quorate.v1\"\x98\x02\n" +
 	"\fArchiveState\x12%\n" +
 	"\x0earchived_index\x18\x01 \x01(\x04R\rarchivedIndex\x12,\n" +
 	"\x12archived_tree_size\x18\x02 \x01(\x04R\x10archivedTreeSize\x12%\n" +
 	"\x0erequired_index\x18\x03 \x01(\x04R\rrequiredIndex\x12#\n" +
 	"\rbacklog_bytes\x18\x04 \x01(\x04R\fbacklogBytes\x127\n" +
-	"\x18backlog_since_unix_nanos\x18\x05 \x01(\x03R\x15backlogSinceUnixNanosB9Z7github.com/nivara-health/quorate/internal/contract/wireb\x06proto3"
+	"\x18backlog_since_unix_nanos\x18\x05 \x01(\x03R\x15backlogSinceUnixNanos\x12.\n" +
+	"\x13output_commit_index\x18\x06 \x01(\x04R\x11outputCommitIndexB9Z7github.com/nivara-health/quorate/internal/contract/wireb\x06proto3"
 
 var (
 	file_internal_contract_wire_archive_proto_rawDescOnce sync.Once

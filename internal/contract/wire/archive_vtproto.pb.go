@@ -29,6 +29,7 @@ func (m *ArchiveState) CloneVT() *ArchiveState {
 	r.RequiredIndex = m.RequiredIndex
 	r.BacklogBytes = m.BacklogBytes
 	r.BacklogSinceUnixNanos = m.BacklogSinceUnixNanos
+	r.OutputCommitIndex = m.OutputCommitIndex
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -69,6 +70,11 @@ func (m *ArchiveState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OutputCommitIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OutputCommitIndex))
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.BacklogSinceUnixNanos != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BacklogSinceUnixNanos))
@@ -118,6 +124,9 @@ func (m *ArchiveState) SizeVT() (n int) {
 	}
 	if m.BacklogSinceUnixNanos != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.BacklogSinceUnixNanos))
+	}
+	if m.OutputCommitIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.OutputCommitIndex))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -243,6 +252,25 @@ func (m *ArchiveState) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.BacklogSinceUnixNanos |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OutputCommitIndex", wireType)
+			}
+			m.OutputCommitIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OutputCommitIndex |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -389,6 +417,25 @@ func (m *ArchiveState) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.BacklogSinceUnixNanos |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OutputCommitIndex", wireType)
+			}
+			m.OutputCommitIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OutputCommitIndex |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -945,6 +945,9 @@ type ChannelBatch struct {
 	ComparisonRequested bool `protobuf:"varint,10,opt,name=comparison_requested,json=comparisonRequested,proto3" json:"comparison_requested,omitempty"`
 	// Set if the sender has not halted, and has compared all its channels since its last cold start.
 	AllChannelsAgree bool `protobuf:"varint,11,opt,name=all_channels_agree,json=allChannelsAgree,proto3" json:"all_channels_agree,omitempty"`
+	// From protocol 4: ArchiveRequest.index and root_prefix of the released entry from which the sender built the batch.
+	SenderIndex      uint64 `protobuf:"varint,14,opt,name=sender_index,json=senderIndex,proto3" json:"sender_index,omitempty"`
+	SenderRootPrefix uint64 `protobuf:"fixed64,15,opt,name=sender_root_prefix,json=senderRootPrefix,proto3" json:"sender_root_prefix,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -1054,6 +1057,20 @@ func (x *ChannelBatch) GetAllChannelsAgree() bool {
 		return x.AllChannelsAgree
 	}
 	return false
+}
+
+func (x *ChannelBatch) GetSenderIndex() uint64 {
+	if x != nil {
+		return x.SenderIndex
+	}
+	return 0
+}
+
+func (x *ChannelBatch) GetSenderRootPrefix() uint64 {
+	if x != nil {
+		return x.SenderRootPrefix
+	}
+	return 0
 }
 
 type ChannelMessage struct {
@@ -3306,6 +3323,9 @@ type Channel struct {
 	ComparedEpoch uint64 `protobuf:"varint,7,opt,name=compared_epoch,json=comparedEpoch,proto3" json:"compared_epoch,omitempty"`
 	// Its last epoch in which the peer also reported that all its channels agree.
 	ConfirmedEpoch uint64 `protobuf:"varint,8,opt,name=confirmed_epoch,json=confirmedEpoch,proto3" json:"confirmed_epoch,omitempty"`
+	// From protocol 4: the greatest ChannelBatch.sender_index of peer_epoch in the log, and its sender_root_prefix.
+	PeerIndex      uint64 `protobuf:"varint,14,opt,name=peer_index,json=peerIndex,proto3" json:"peer_index,omitempty"`
+	PeerRootPrefix uint64 `protobuf:"fixed64,15,opt,name=peer_root_prefix,json=peerRootPrefix,proto3" json:"peer_root_prefix,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -3396,6 +3416,20 @@ func (x *Channel) GetConfirmedEpoch() uint64 {
 	return 0
 }
 
+func (x *Channel) GetPeerIndex() uint64 {
+	if x != nil {
+		return x.PeerIndex
+	}
+	return 0
+}
+
+func (x *Channel) GetPeerRootPrefix() uint64 {
+	if x != nil {
+		return x.PeerRootPrefix
+	}
+	return 0
+}
+
 // StoredMessage is an encoded ChannelMessage and the running hash after it.
 type StoredMessage struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -3481,6 +3515,7 @@ type PeerMessage struct {
 	ReadCheckRequest *ReadCheckRequest `protobuf:"bytes,50,opt,name=read_check_request,json=readCheckRequest,proto3" json:"read_check_request,omitempty"`
 	ReadCheckReply   *ReadCheckReply   `protobuf:"bytes,51,opt,name=read_check_reply,json=readCheckReply,proto3" json:"read_check_reply,omitempty"`
 	EpochAge         *EpochAge         `protobuf:"bytes,53,opt,name=epoch_age,json=epochAge,proto3" json:"epoch_age,omitempty"`
+	ArchiveRequest   *ArchiveRequest   `protobuf:"bytes,70,opt,name=archive_request,json=archiveRequest,proto3" json:"archive_request,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -3620,6 +3655,76 @@ func (x *PeerMessage) GetEpochAge() *EpochAge {
 	return nil
 }
 
+func (x *PeerMessage) GetArchiveRequest() *ArchiveRequest {
+	if x != nil {
+		return x.ArchiveRequest
+	}
+	return nil
+}
+
+// ArchiveRequest asks a replica to archive its partition's ledger now, up to a released entry. Protocol 4.
+type ArchiveRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// A packed index, as in a session token.
+	Index uint64 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	// The first 8 bytes of the audit root after the entry. A leader does not need them.
+	RootPrefix    uint64 `protobuf:"fixed64,3,opt,name=root_prefix,json=rootPrefix,proto3" json:"root_prefix,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ArchiveRequest) Reset() {
+	*x = ArchiveRequest{}
+	mi := &file_internal_core_corepb_core_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArchiveRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArchiveRequest) ProtoMessage() {}
+
+func (x *ArchiveRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_corepb_core_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArchiveRequest.ProtoReflect.Descriptor instead.
+func (*ArchiveRequest) Descriptor() ([]byte, []int) {
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *ArchiveRequest) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *ArchiveRequest) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *ArchiveRequest) GetRootPrefix() uint64 {
+	if x != nil {
+		return x.RootPrefix
+	}
+	return 0
+}
+
 // EpochAge asks a replica how long ago its epoch began, or with is_reply answers that. Protocol 3.
 type EpochAge struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3636,7 +3741,7 @@ type EpochAge struct {
 
 func (x *EpochAge) Reset() {
 	*x = EpochAge{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[34]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3648,7 +3753,7 @@ func (x *EpochAge) String() string {
 func (*EpochAge) ProtoMessage() {}
 
 func (x *EpochAge) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[34]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3661,7 +3766,7 @@ func (x *EpochAge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochAge.ProtoReflect.Descriptor instead.
 func (*EpochAge) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{34}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *EpochAge) GetEpoch() uint64 {
@@ -3710,7 +3815,7 @@ type ReadSet struct {
 
 func (x *ReadSet) Reset() {
 	*x = ReadSet{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[35]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3722,7 +3827,7 @@ func (x *ReadSet) String() string {
 func (*ReadSet) ProtoMessage() {}
 
 func (x *ReadSet) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[35]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3735,7 +3840,7 @@ func (x *ReadSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadSet.ProtoReflect.Descriptor instead.
 func (*ReadSet) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{35}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ReadSet) GetReads() []*Read {
@@ -3765,7 +3870,7 @@ type ReadCheckRequest struct {
 
 func (x *ReadCheckRequest) Reset() {
 	*x = ReadCheckRequest{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[36]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3777,7 +3882,7 @@ func (x *ReadCheckRequest) String() string {
 func (*ReadCheckRequest) ProtoMessage() {}
 
 func (x *ReadCheckRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[36]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3790,7 +3895,7 @@ func (x *ReadCheckRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadCheckRequest.ProtoReflect.Descriptor instead.
 func (*ReadCheckRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{36}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ReadCheckRequest) GetId() uint64 {
@@ -3833,7 +3938,7 @@ type ReadCheckReply struct {
 
 func (x *ReadCheckReply) Reset() {
 	*x = ReadCheckReply{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[37]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3845,7 +3950,7 @@ func (x *ReadCheckReply) String() string {
 func (*ReadCheckReply) ProtoMessage() {}
 
 func (x *ReadCheckReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[37]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3858,7 +3963,7 @@ func (x *ReadCheckReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadCheckReply.ProtoReflect.Descriptor instead.
 func (*ReadCheckReply) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{37}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ReadCheckReply) GetId() uint64 {
@@ -3892,7 +3997,7 @@ type SignatureRequest struct {
 
 func (x *SignatureRequest) Reset() {
 	*x = SignatureRequest{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[38]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3904,7 +4009,7 @@ func (x *SignatureRequest) String() string {
 func (*SignatureRequest) ProtoMessage() {}
 
 func (x *SignatureRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[38]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3917,7 +4022,7 @@ func (x *SignatureRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignatureRequest.ProtoReflect.Descriptor instead.
 func (*SignatureRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{38}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *SignatureRequest) GetText() string {
@@ -3939,7 +4044,7 @@ type SignatureReply struct {
 
 func (x *SignatureReply) Reset() {
 	*x = SignatureReply{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[39]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3951,7 +4056,7 @@ func (x *SignatureReply) String() string {
 func (*SignatureReply) ProtoMessage() {}
 
 func (x *SignatureReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[39]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3964,7 +4069,7 @@ func (x *SignatureReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignatureReply.ProtoReflect.Descriptor instead.
 func (*SignatureReply) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{39}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *SignatureReply) GetVerifierKey() string {
@@ -4000,7 +4105,7 @@ type DigestReport struct {
 
 func (x *DigestReport) Reset() {
 	*x = DigestReport{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[40]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4012,7 +4117,7 @@ func (x *DigestReport) String() string {
 func (*DigestReport) ProtoMessage() {}
 
 func (x *DigestReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[40]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4025,7 +4130,7 @@ func (x *DigestReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DigestReport.ProtoReflect.Descriptor instead.
 func (*DigestReport) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{40}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *DigestReport) GetEpoch() uint64 {
@@ -4114,7 +4219,7 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\"?\n" +
 	"\rChannelCursor\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x12\n" +
-	"\x04hash\x18\x02 \x01(\fR\x04hash\"\xdb\x03\n" +
+	"\x04hash\x18\x02 \x01(\fR\x04hash\"\xac\x04\n" +
 	"\fChannelBatch\x12\x16\n" +
 	"\x06sender\x18\x01 \x01(\rR\x06sender\x12!\n" +
 	"\fsender_epoch\x18\x02 \x01(\x04R\vsenderEpoch\x124\n" +
@@ -4127,7 +4232,9 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\x15logged_receiver_epoch\x18\t \x01(\x04R\x13loggedReceiverEpoch\x121\n" +
 	"\x14comparison_requested\x18\n" +
 	" \x01(\bR\x13comparisonRequested\x12,\n" +
-	"\x12all_channels_agree\x18\v \x01(\bR\x10allChannelsAgree\"\xc0\x03\n" +
+	"\x12all_channels_agree\x18\v \x01(\bR\x10allChannelsAgree\x12!\n" +
+	"\fsender_index\x18\x0e \x01(\x04R\vsenderIndex\x12,\n" +
+	"\x12sender_root_prefix\x18\x0f \x01(\x06R\x10senderRootPrefix\"\xc0\x03\n" +
 	"\x0eChannelMessage\x124\n" +
 	"\aprepare\x18\x01 \x01(\v2\x18.quorate.core.v1.AttemptH\x00R\aprepare\x124\n" +
 	"\aoutcome\x18\x02 \x01(\v2\x18.quorate.core.v1.OutcomeH\x00R\aoutcome\x12+\n" +
@@ -4329,7 +4436,7 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\x06entity\x18\x04 \x01(\tR\x06entity\x12.\n" +
 	"\x13deadline_unix_nanos\x18\x05 \x01(\x03R\x11deadlineUnixNanos\x129\n" +
 	"\amessage\x18\x06 \x01(\v2\x1f.quorate.core.v1.ChannelMessageR\amessage\x12-\n" +
-	"\x12scheduled_entities\x18\a \x03(\tR\x11scheduledEntities\"\xdc\x02\n" +
+	"\x12scheduled_entities\x18\a \x03(\tR\x11scheduledEntities\"\xa5\x03\n" +
 	"\aChannel\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\rR\x04peer\x12\x1d\n" +
 	"\n" +
@@ -4339,11 +4446,14 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\breceived\x18\x05 \x01(\v2\x1e.quorate.core.v1.ChannelCursorR\breceived\x12\x1a\n" +
 	"\bmismatch\x18\x06 \x01(\bR\bmismatch\x12%\n" +
 	"\x0ecompared_epoch\x18\a \x01(\x04R\rcomparedEpoch\x12'\n" +
-	"\x0fconfirmed_epoch\x18\b \x01(\x04R\x0econfirmedEpoch\"b\n" +
+	"\x0fconfirmed_epoch\x18\b \x01(\x04R\x0econfirmedEpoch\x12\x1d\n" +
+	"\n" +
+	"peer_index\x18\x0e \x01(\x04R\tpeerIndex\x12(\n" +
+	"\x10peer_root_prefix\x18\x0f \x01(\x06R\x0epeerRootPrefix\"b\n" +
 	"\rStoredMessage\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\fR\amessage\x12#\n" +
-	"\rsender_module\x18Z \x01(\tR\fsenderModule\"\xbe\x06\n" +
+	"\rsender_module\x18Z \x01(\tR\fsenderModule\"\x88\a\n" +
 	"\vPeerMessage\x12B\n" +
 	"\rchannel_batch\x18\x01 \x01(\v2\x1d.quorate.core.v1.ChannelBatchR\fchannelBatch\x12%\n" +
 	"\x0ereceiver_epoch\x18\x02 \x01(\x04R\rreceiverEpoch\x12'\n" +
@@ -4361,7 +4471,13 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\x10commit_requested\x18# \x01(\bR\x0fcommitRequested\x12O\n" +
 	"\x12read_check_request\x182 \x01(\v2!.quorate.core.v1.ReadCheckRequestR\x10readCheckRequest\x12I\n" +
 	"\x10read_check_reply\x183 \x01(\v2\x1f.quorate.core.v1.ReadCheckReplyR\x0ereadCheckReply\x126\n" +
-	"\tepoch_age\x185 \x01(\v2\x19.quorate.core.v1.EpochAgeR\bepochAge\"\xa7\x01\n" +
+	"\tepoch_age\x185 \x01(\v2\x19.quorate.core.v1.EpochAgeR\bepochAge\x12H\n" +
+	"\x0farchive_request\x18F \x01(\v2\x1f.quorate.core.v1.ArchiveRequestR\x0earchiveRequest\"]\n" +
+	"\x0eArchiveRequest\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x1f\n" +
+	"\vroot_prefix\x18\x03 \x01(\x06R\n" +
+	"rootPrefix\"\xa7\x01\n" +
 	"\bEpochAge\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x19\n" +
 	"\basker_id\x18\x02 \x01(\x06R\aaskerId\x122\n" +
@@ -4426,7 +4542,7 @@ func file_internal_core_corepb_core_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_core_corepb_core_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_core_corepb_core_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
+var file_internal_core_corepb_core_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
 var file_internal_core_corepb_core_proto_goTypes = []any{
 	(ReferenceNotice)(0),         // 0: quorate.core.v1.ReferenceNotice
 	(OutcomeStatus)(0),           // 1: quorate.core.v1.OutcomeStatus
@@ -4465,39 +4581,40 @@ var file_internal_core_corepb_core_proto_goTypes = []any{
 	(*Channel)(nil),              // 34: quorate.core.v1.Channel
 	(*StoredMessage)(nil),        // 35: quorate.core.v1.StoredMessage
 	(*PeerMessage)(nil),          // 36: quorate.core.v1.PeerMessage
-	(*EpochAge)(nil),             // 37: quorate.core.v1.EpochAge
-	(*ReadSet)(nil),              // 38: quorate.core.v1.ReadSet
-	(*ReadCheckRequest)(nil),     // 39: quorate.core.v1.ReadCheckRequest
-	(*ReadCheckReply)(nil),       // 40: quorate.core.v1.ReadCheckReply
-	(*SignatureRequest)(nil),     // 41: quorate.core.v1.SignatureRequest
-	(*SignatureReply)(nil),       // 42: quorate.core.v1.SignatureReply
-	(*DigestReport)(nil),         // 43: quorate.core.v1.DigestReport
-	(*wire.Command)(nil),         // 44: quorate.v1.Command
-	(*wire.Query)(nil),           // 45: quorate.v1.Query
-	(*wire.EffectResult)(nil),    // 46: quorate.v1.EffectResult
-	(*wire.EffectOperation)(nil), // 47: quorate.v1.EffectOperation
-	(*wire.StageModule)(nil),     // 48: quorate.v1.StageModule
-	(*wire.ActivateModule)(nil),  // 49: quorate.v1.ActivateModule
-	(*wire.ScopeChange)(nil),     // 50: quorate.v1.ScopeChange
-	(*wire.SendFailure)(nil),     // 51: quorate.v1.SendFailure
-	(*wire.CausePeriod)(nil),     // 52: quorate.v1.CausePeriod
-	(*wire.Rejection)(nil),       // 53: quorate.v1.Rejection
-	(*wire.Intent)(nil),          // 54: quorate.v1.Intent
-	(*wire.SendQueueState)(nil),  // 55: quorate.v1.SendQueueState
-	(*wire.ArchiveState)(nil),    // 56: quorate.v1.ArchiveState
-	(*wire.Receipt)(nil),         // 57: quorate.v1.Receipt
+	(*ArchiveRequest)(nil),       // 37: quorate.core.v1.ArchiveRequest
+	(*EpochAge)(nil),             // 38: quorate.core.v1.EpochAge
+	(*ReadSet)(nil),              // 39: quorate.core.v1.ReadSet
+	(*ReadCheckRequest)(nil),     // 40: quorate.core.v1.ReadCheckRequest
+	(*ReadCheckReply)(nil),       // 41: quorate.core.v1.ReadCheckReply
+	(*SignatureRequest)(nil),     // 42: quorate.core.v1.SignatureRequest
+	(*SignatureReply)(nil),       // 43: quorate.core.v1.SignatureReply
+	(*DigestReport)(nil),         // 44: quorate.core.v1.DigestReport
+	(*wire.Command)(nil),         // 45: quorate.v1.Command
+	(*wire.Query)(nil),           // 46: quorate.v1.Query
+	(*wire.EffectResult)(nil),    // 47: quorate.v1.EffectResult
+	(*wire.EffectOperation)(nil), // 48: quorate.v1.EffectOperation
+	(*wire.StageModule)(nil),     // 49: quorate.v1.StageModule
+	(*wire.ActivateModule)(nil),  // 50: quorate.v1.ActivateModule
+	(*wire.ScopeChange)(nil),     // 51: quorate.v1.ScopeChange
+	(*wire.SendFailure)(nil),     // 52: quorate.v1.SendFailure
+	(*wire.CausePeriod)(nil),     // 53: quorate.v1.CausePeriod
+	(*wire.Rejection)(nil),       // 54: quorate.v1.Rejection
+	(*wire.Intent)(nil),          // 55: quorate.v1.Intent
+	(*wire.SendQueueState)(nil),  // 56: quorate.v1.SendQueueState
+	(*wire.ArchiveState)(nil),    // 57: quorate.v1.ArchiveState
+	(*wire.Receipt)(nil),         // 58: quorate.v1.Receipt
 }
 var file_internal_core_corepb_core_proto_depIdxs = []int32{
 	4,  // 0: quorate.core.v1.Entry.items:type_name -> quorate.core.v1.Item
-	44, // 1: quorate.core.v1.Item.command:type_name -> quorate.v1.Command
-	45, // 2: quorate.core.v1.Item.query:type_name -> quorate.v1.Query
+	45, // 1: quorate.core.v1.Item.command:type_name -> quorate.v1.Command
+	46, // 2: quorate.core.v1.Item.query:type_name -> quorate.v1.Query
 	9,  // 3: quorate.core.v1.Item.channel_batch:type_name -> quorate.core.v1.ChannelBatch
-	46, // 4: quorate.core.v1.Item.effect_result:type_name -> quorate.v1.EffectResult
-	47, // 5: quorate.core.v1.Item.effect_operation:type_name -> quorate.v1.EffectOperation
-	48, // 6: quorate.core.v1.Item.stage_module:type_name -> quorate.v1.StageModule
-	49, // 7: quorate.core.v1.Item.activate_module:type_name -> quorate.v1.ActivateModule
+	47, // 4: quorate.core.v1.Item.effect_result:type_name -> quorate.v1.EffectResult
+	48, // 5: quorate.core.v1.Item.effect_operation:type_name -> quorate.v1.EffectOperation
+	49, // 6: quorate.core.v1.Item.stage_module:type_name -> quorate.v1.StageModule
+	50, // 7: quorate.core.v1.Item.activate_module:type_name -> quorate.v1.ActivateModule
 	7,  // 8: quorate.core.v1.Item.reservation:type_name -> quorate.core.v1.Reservation
-	50, // 9: quorate.core.v1.Item.scope_change:type_name -> quorate.v1.ScopeChange
+	51, // 9: quorate.core.v1.Item.scope_change:type_name -> quorate.v1.ScopeChange
 	6,  // 10: quorate.core.v1.Item.signed_note:type_name -> quorate.core.v1.SignedNote
 	5,  // 11: quorate.core.v1.Item.archive_mark:type_name -> quorate.core.v1.ArchiveMark
 	27, // 12: quorate.core.v1.Item.full_scrub_step:type_name -> quorate.core.v1.FullScrubStep
@@ -4512,12 +4629,12 @@ var file_internal_core_corepb_core_proto_depIdxs = []int32{
 	0,  // 21: quorate.core.v1.ChannelMessage.reference_notice:type_name -> quorate.core.v1.ReferenceNotice
 	20, // 22: quorate.core.v1.ChannelMessage.send_backlog:type_name -> quorate.core.v1.SendBacklog
 	17, // 23: quorate.core.v1.ReferenceUpdate.rows:type_name -> quorate.core.v1.Row
-	44, // 24: quorate.core.v1.Send.command:type_name -> quorate.v1.Command
-	51, // 25: quorate.core.v1.Send.failure:type_name -> quorate.v1.SendFailure
+	45, // 24: quorate.core.v1.Send.command:type_name -> quorate.v1.Command
+	52, // 25: quorate.core.v1.Send.failure:type_name -> quorate.v1.SendFailure
 	12, // 26: quorate.core.v1.Send.rejection_notice:type_name -> quorate.core.v1.Send
 	13, // 27: quorate.core.v1.Send.throttled_attempt:type_name -> quorate.core.v1.Attempt
-	52, // 28: quorate.core.v1.Send.cause_periods:type_name -> quorate.v1.CausePeriod
-	44, // 29: quorate.core.v1.Attempt.command:type_name -> quorate.v1.Command
+	53, // 28: quorate.core.v1.Send.cause_periods:type_name -> quorate.v1.CausePeriod
+	45, // 29: quorate.core.v1.Attempt.command:type_name -> quorate.v1.Command
 	16, // 30: quorate.core.v1.Attempt.discovered:type_name -> quorate.core.v1.Read
 	16, // 31: quorate.core.v1.Attempt.fetched:type_name -> quorate.core.v1.Read
 	15, // 32: quorate.core.v1.Attempt.first_run:type_name -> quorate.core.v1.RunInputs
@@ -4526,21 +4643,21 @@ var file_internal_core_corepb_core_proto_depIdxs = []int32{
 	17, // 35: quorate.core.v1.Read.rows:type_name -> quorate.core.v1.Row
 	1,  // 36: quorate.core.v1.Outcome.status:type_name -> quorate.core.v1.OutcomeStatus
 	16, // 37: quorate.core.v1.Outcome.missing_read:type_name -> quorate.core.v1.Read
-	53, // 38: quorate.core.v1.Outcome.rejection:type_name -> quorate.v1.Rejection
+	54, // 38: quorate.core.v1.Outcome.rejection:type_name -> quorate.v1.Rejection
 	17, // 39: quorate.core.v1.Outcome.writes:type_name -> quorate.core.v1.Row
-	54, // 40: quorate.core.v1.Outcome.intents:type_name -> quorate.v1.Intent
+	55, // 40: quorate.core.v1.Outcome.intents:type_name -> quorate.v1.Intent
 	15, // 41: quorate.core.v1.Outcome.missing_read_run:type_name -> quorate.core.v1.RunInputs
 	12, // 42: quorate.core.v1.Outcome.sends:type_name -> quorate.core.v1.Send
-	55, // 43: quorate.core.v1.Metadata.sends:type_name -> quorate.v1.SendQueueState
-	56, // 44: quorate.core.v1.Metadata.archive:type_name -> quorate.v1.ArchiveState
+	56, // 43: quorate.core.v1.Metadata.sends:type_name -> quorate.v1.SendQueueState
+	57, // 44: quorate.core.v1.Metadata.archive:type_name -> quorate.v1.ArchiveState
 	23, // 45: quorate.core.v1.Metadata.run_debts:type_name -> quorate.core.v1.RunDebt
 	24, // 46: quorate.core.v1.Metadata.dedup_collection:type_name -> quorate.core.v1.DedupCollection
 	22, // 47: quorate.core.v1.Metadata.references:type_name -> quorate.core.v1.ReferenceState
 	21, // 48: quorate.core.v1.Metadata.forwarded_sends:type_name -> quorate.core.v1.ForwardedSends
 	20, // 49: quorate.core.v1.Metadata.reported_backlogs:type_name -> quorate.core.v1.SendBacklog
 	20, // 50: quorate.core.v1.Metadata.peer_backlogs:type_name -> quorate.core.v1.SendBacklog
-	57, // 51: quorate.core.v1.DedupRecord.receipt:type_name -> quorate.v1.Receipt
-	53, // 52: quorate.core.v1.DedupRecord.rejection:type_name -> quorate.v1.Rejection
+	58, // 51: quorate.core.v1.DedupRecord.receipt:type_name -> quorate.v1.Receipt
+	54, // 52: quorate.core.v1.DedupRecord.rejection:type_name -> quorate.v1.Rejection
 	13, // 53: quorate.core.v1.Hold.attempt:type_name -> quorate.core.v1.Attempt
 	10, // 54: quorate.core.v1.Waiter.message:type_name -> quorate.core.v1.ChannelMessage
 	8,  // 55: quorate.core.v1.Channel.sent:type_name -> quorate.core.v1.ChannelCursor
@@ -4548,19 +4665,20 @@ var file_internal_core_corepb_core_proto_depIdxs = []int32{
 	8,  // 57: quorate.core.v1.Channel.received:type_name -> quorate.core.v1.ChannelCursor
 	9,  // 58: quorate.core.v1.PeerMessage.channel_batch:type_name -> quorate.core.v1.ChannelBatch
 	2,  // 59: quorate.core.v1.PeerMessage.hop:type_name -> quorate.core.v1.Hop
-	43, // 60: quorate.core.v1.PeerMessage.digest_report:type_name -> quorate.core.v1.DigestReport
-	41, // 61: quorate.core.v1.PeerMessage.signature_request:type_name -> quorate.core.v1.SignatureRequest
-	42, // 62: quorate.core.v1.PeerMessage.signature_reply:type_name -> quorate.core.v1.SignatureReply
-	39, // 63: quorate.core.v1.PeerMessage.read_check_request:type_name -> quorate.core.v1.ReadCheckRequest
-	40, // 64: quorate.core.v1.PeerMessage.read_check_reply:type_name -> quorate.core.v1.ReadCheckReply
-	37, // 65: quorate.core.v1.PeerMessage.epoch_age:type_name -> quorate.core.v1.EpochAge
-	16, // 66: quorate.core.v1.ReadSet.reads:type_name -> quorate.core.v1.Read
-	38, // 67: quorate.core.v1.ReadCheckRequest.read_set:type_name -> quorate.core.v1.ReadSet
-	68, // [68:68] is the sub-list for method output_type
-	68, // [68:68] is the sub-list for method input_type
-	68, // [68:68] is the sub-list for extension type_name
-	68, // [68:68] is the sub-list for extension extendee
-	0,  // [0:68] is the sub-list for field type_name
+	44, // 60: quorate.core.v1.PeerMessage.digest_report:type_name -> quorate.core.v1.DigestReport
+	42, // 61: quorate.core.v1.PeerMessage.signature_request:type_name -> quorate.core.v1.SignatureRequest
+	43, // 62: quorate.core.v1.PeerMessage.signature_reply:type_name -> quorate.core.v1.SignatureReply
+	40, // 63: quorate.core.v1.PeerMessage.read_check_request:type_name -> quorate.core.v1.ReadCheckRequest
+	41, // 64: quorate.core.v1.PeerMessage.read_check_reply:type_name -> quorate.core.v1.ReadCheckReply
+	38, // 65: quorate.core.v1.PeerMessage.epoch_age:type_name -> quorate.core.v1.EpochAge
+	37, // 66: quorate.core.v1.PeerMessage.archive_request:type_name -> quorate.core.v1.ArchiveRequest
+	16, // 67: quorate.core.v1.ReadSet.reads:type_name -> quorate.core.v1.Read
+	39, // 68: quorate.core.v1.ReadCheckRequest.read_set:type_name -> quorate.core.v1.ReadSet
+	69, // [69:69] is the sub-list for method output_type
+	69, // [69:69] is the sub-list for method input_type
+	69, // [69:69] is the sub-list for extension type_name
+	69, // [69:69] is the sub-list for extension extendee
+	0,  // [0:69] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_corepb_core_proto_init() }
@@ -4597,7 +4715,7 @@ func file_internal_core_corepb_core_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_corepb_core_proto_rawDesc), len(file_internal_core_corepb_core_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   41,
+			NumMessages:   42,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -283,10 +283,14 @@ type Heartbeat struct {
 	// The sender's timers have recently been punctual.
 	StallFree bool `protobuf:"varint,11,opt,name=stall_free,json=stallFree,proto3" json:"stall_free,omitempty"`
 	// The members that the sender counts as up, itself included, and the gossip intervals since its contact with each.
-	ContactNodes  []uint32 `protobuf:"varint,20,rep,packed,name=contact_nodes,json=contactNodes,proto3" json:"contact_nodes,omitempty"`
-	ContactAges   []uint32 `protobuf:"varint,21,rep,packed,name=contact_ages,json=contactAges,proto3" json:"contact_ages,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ContactNodes []uint32 `protobuf:"varint,20,rep,packed,name=contact_nodes,json=contactNodes,proto3" json:"contact_nodes,omitempty"`
+	ContactAges  []uint32 `protobuf:"varint,21,rep,packed,name=contact_ages,json=contactAges,proto3" json:"contact_ages,omitempty"`
+	// A part of the sender's archive frontier, encoded like a session token.
+	ArchivedPositions []byte `protobuf:"bytes,30,opt,name=archived_positions,json=archivedPositions,proto3" json:"archived_positions,omitempty"`
+	// The sender has lately read the archive, and none of its segment writes is stalled.
+	HasArchiveAccess bool `protobuf:"varint,31,opt,name=has_archive_access,json=hasArchiveAccess,proto3" json:"has_archive_access,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Heartbeat) Reset() {
@@ -380,6 +384,20 @@ func (x *Heartbeat) GetContactAges() []uint32 {
 		return x.ContactAges
 	}
 	return nil
+}
+
+func (x *Heartbeat) GetArchivedPositions() []byte {
+	if x != nil {
+		return x.ArchivedPositions
+	}
+	return nil
+}
+
+func (x *Heartbeat) GetHasArchiveAccess() bool {
+	if x != nil {
+		return x.HasArchiveAccess
+	}
+	return false
 }
 
 // LeaderChanges relays the claims of new leaders at once, and has no reply.
@@ -1095,7 +1113,7 @@ const file_internal_protocol_node_nodepb_node_proto_rawDesc = "" +
 	" \x01(\v2\x1b.quorate.node.v1.NodeReportH\x00R\n" +
 	"nodeReport\x12G\n" +
 	"\x0eleader_changes\x18n \x01(\v2\x1e.quorate.node.v1.LeaderChangesH\x00R\rleaderChangesB\t\n" +
-	"\acontent\"\x90\x03\n" +
+	"\acontent\"\xed\x03\n" +
 	"\tHeartbeat\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x01 \x01(\x06R\tprocessId\x12!\n" +
@@ -1108,7 +1126,9 @@ const file_internal_protocol_node_nodepb_node_proto_rawDesc = "" +
 	"\n" +
 	"stall_free\x18\v \x01(\bR\tstallFree\x12#\n" +
 	"\rcontact_nodes\x18\x14 \x03(\rR\fcontactNodes\x12!\n" +
-	"\fcontact_ages\x18\x15 \x03(\rR\vcontactAges\"E\n" +
+	"\fcontact_ages\x18\x15 \x03(\rR\vcontactAges\x12-\n" +
+	"\x12archived_positions\x18\x1e \x01(\fR\x11archivedPositions\x12,\n" +
+	"\x12has_archive_access\x18\x1f \x01(\bR\x10hasArchiveAccess\"E\n" +
 	"\rLeaderChanges\x124\n" +
 	"\x06claims\x18\x01 \x03(\v2\x1c.quorate.node.v1.LeaderClaimR\x06claims\"|\n" +
 	"\vLeaderClaim\x12\x14\n" +
