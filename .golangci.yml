@@ -38,6 +38,7 @@ linters:
             - github.com/nivara-health/quorate/internal/contract/group$
             - github.com/nivara-health/quorate/internal/contract/kv$
             - github.com/nivara-health/quorate/internal/library/placement$
+            - github.com/nivara-health/quorate/internal/library/policy$
             - github.com/nivara-health/quorate/internal/library/prefetch$
             - github.com/nivara-health/quorate/internal/library/probe$
             - github.com/nivara-health/quorate/internal/library/schema$

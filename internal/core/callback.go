@@ -46,6 +46,9 @@ func (c *callbackRunner) applyEffectResult(result *wire.EffectResult, intent *wi
 	if c.outboxes.HasKeyScopes() {
 		intent.ResponseBody = result.ResponseBody
 	}
+	if c.outboxes.HasReviewReasons() {
+		intent.ReviewReasons = result.ReviewReasons
+	}
 	c.recordEffectOutcome(intent, result.Outcome, result.Detail)
 }
 

@@ -29,6 +29,7 @@ func (c *testCluster) reportResult(id group.ID, intent *wire.Intent, outcome wir
 func (c *testCluster) newOperation(action wire.EffectAction, intent *wire.Intent) *corepb.Item {
 	return &corepb.Item{Operation: &corepb.Item_EffectOperation{EffectOperation: &wire.EffectOperation{
 		OperationId: c.makeID(), Action: action, Gateway: coretest.Gateway, Sequence: intent.GetSequence(), Key: intent.GetKey(),
+		Revision: intent.GetRevision(),
 	}}}
 }
 

@@ -9,17 +9,8 @@ import (
 	"slices"
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/library/policy"
 	"github.com/nivara-health/quorate/internal/library/version"
-)
-
-const (
-	resolvedReason          = "an operator has resolved it in lost history; repeat that decision"
-	sameSubjectReason       = "a lost payment under another key or gateway paid for the same; see 'quorate effects lost --all'"
-	statementReason         = "a statement lists it as paid, but the gateway has not confirmed that; resolve it as applied"
-	otherBodyReason         = "lost history has paid its key with another body, so it is not that payment; see 'quorate effects lost --all'"
-	replacedReason          = "a lost payment may have replaced it; see 'quorate effects lost --all'"
-	unknownResolutionReason = "lost history may have settled it: the archive has no record of that period, " +
-		"or another gateway's held intents were declined"
 )
 
 func (g gatewayMatching) markIntents(step *wire.IntentMarkList) Result {
@@ -139,38 +130,32 @@ func (o *OutboxTable) ApplyMarks(intent *wire.Intent) {
 	}
 	mark, isResolutionUnknown := o.findMark(intent)
 	intent.ReconcileSinceUnixNanos = wire.SelectEarlierStart(intent.ReconcileSinceUnixNanos, mark.GetSinceUnixNanos())
-	intent.ReviewReason = o.selectReviewReason(intent, mark, isResolutionUnknown)
+	intent.ReviewReasons = (o.selectLostHistoryReasons(intent, mark, isResolutionUnknown) | getLegacyResendReasons(intent)).ListReasons()
 }
 
-// selectReviewReason takes the results of findMark. It returns "" if lost history permits a send of intent.
-func (o *OutboxTable) selectReviewReason(intent *wire.Intent, mark *wire.IntentMark, isResolutionUnknown bool) string {
-	keyReason := o.selectKeyReason(intent, mark, isResolutionUnknown)
-	switch hasSameSubject := mark.GetKind() == wire.IntentMarkKind_INTENT_MARK_KIND_SAME_SUBJECT; {
-	case hasSameSubject && keyReason != "":
-		return sameSubjectReason + "; " + keyReason
-	case hasSameSubject:
-		return sameSubjectReason
-	case keyReason != "":
-		return keyReason
-	case o.MayBeReplaced(intent):
-		return replacedReason
-	}
-	return intent.ReviewReason
+// findLostHistoryReasons returns what lost history may have done with intent that no look-up shows.
+func (o *OutboxTable) findLostHistoryReasons(intent *wire.Intent) policy.ReasonSet {
+	mark, isResolutionUnknown := o.findMark(intent)
+	return o.selectLostHistoryReasons(intent, mark, isResolutionUnknown)
 }
 
-// selectKeyReason returns what lost history may have done with the key of intent that no look-up shows, or "".
-func (o *OutboxTable) selectKeyReason(intent *wire.Intent, mark *wire.IntentMark, isResolutionUnknown bool) string {
-	switch {
-	case o.wasPaidWithOtherBody(intent, mark):
-		return otherBodyReason
-	case mark.GetIsResolved() || mark.GetKind() == wire.IntentMarkKind_INTENT_MARK_KIND_RESOLVED:
-		return resolvedReason
-	case mark.GetIsInStatement():
-		return statementReason
-	case isResolutionUnknown:
-		return unknownResolutionReason
+// selectLostHistoryReasons takes the results of findMark.
+func (o *OutboxTable) selectLostHistoryReasons(intent *wire.Intent, mark *wire.IntentMark, isResolutionUnknown bool) (reasons policy.ReasonSet) {
+	addReason := func(reason wire.ReviewReason, applies bool) {
+		if applies {
+			reasons |= policy.NewReasonSet(reason)
+		}
 	}
-	return ""
+	// A resolution or a statement with another body is about another payment, so its advice does not apply.
+	kind, hasOtherBody := mark.GetKind(), o.wasPaidWithOtherBody(intent, mark)
+	isResolved := mark.GetIsResolved() || kind == wire.IntentMarkKind_INTENT_MARK_KIND_RESOLVED
+	addReason(wire.ReviewReason_REVIEW_REASON_SAME_SUBJECT_PAID, kind == wire.IntentMarkKind_INTENT_MARK_KIND_SAME_SUBJECT)
+	addReason(wire.ReviewReason_REVIEW_REASON_OTHER_BODY_PAID, hasOtherBody)
+	addReason(wire.ReviewReason_REVIEW_REASON_LOST_RESOLUTION, isResolved && !hasOtherBody)
+	addReason(wire.ReviewReason_REVIEW_REASON_PAID_IN_STATEMENT, mark.GetIsInStatement() && !hasOtherBody)
+	addReason(wire.ReviewReason_REVIEW_REASON_UNKNOWN_RESOLUTION, isResolutionUnknown)
+	addReason(wire.ReviewReason_REVIEW_REASON_POSSIBLY_REPLACED, o.MayBeReplaced(intent))
+	return reasons
 }
 
 func (o *OutboxTable) wasPaidWithOtherBody(intent *wire.Intent, mark *wire.IntentMark) bool {
@@ -179,49 +164,6 @@ func (o *OutboxTable) wasPaidWithOtherBody(intent *wire.Intent, mark *wire.Inten
 	}
 	body, err := o.EncodePayload(intent)
 	return err == nil && !slices.Contains(mark.BodyDigests, wire.DigestPaymentBody(body))
-}
-
-// findUnreviewedReason returns the review reason of an intent that went to review for another reason, or else "".
-func (o *OutboxTable) findUnreviewedReason(intent *wire.Intent) string {
-	mark, isResolutionUnknown := o.findMark(intent)
-	if reason := o.selectReviewReason(intent, mark, isResolutionUnknown); reason != intent.Detail {
-		return reason
-	}
-	return ""
-}
-
-// AddReviewReasonToDetail completes the detail of an intent that needed review before it was marked. Check Err afterwards.
-func (o *OutboxTable) AddReviewReasonToDetail(intent *wire.Intent) {
-	if intent.State != wire.IntentState_INTENT_STATE_NEEDS_REVIEW {
-		return
-	}
-	if reason := o.findUnreviewedReason(intent); reason != "" {
-		intent.Detail = reason + "; earlier: " + intent.Detail
-	}
-}
-
-// FindDeclineWarning returns the reason against a decline that an operator has not seen who listed intent, which
-// may be nil, before it was marked. It returns "" if there is none. Check Err afterwards.
-func (o *OutboxTable) FindDeclineWarning(intent *wire.Intent) string {
-	if intent.GetState() == wire.IntentState_INTENT_STATE_NEEDS_REVIEW {
-		if reason := o.findUnreviewedReason(intent); reason != replacedReason {
-			return reason
-		}
-	}
-	return ""
-}
-
-// findResendConflict returns "" unless a lost payment under another key or body may have paid for the same things as intent.
-func (o *OutboxTable) findResendConflict(intent *wire.Intent) string {
-	switch mark, _ := o.findMark(intent); {
-	case mark.GetKind() == wire.IntentMarkKind_INTENT_MARK_KIND_SAME_SUBJECT:
-		return sameSubjectReason
-	case o.wasPaidWithOtherBody(intent, mark):
-		return otherBodyReason
-	case o.MayBeReplaced(intent):
-		return replacedReason
-	}
-	return ""
 }
 
 // isUnsafeToDecline reports whether lost history may have paid for the same things as intent without the knowledge of

@@ -46,7 +46,7 @@ func (c *testCluster) addSubjectMark() {
 func (c *testCluster) listReviewRequirements() (requirements []bool) {
 	for _, intent := range c.listIntents(0, true) {
 		c.partitions[0].outboxes.ApplyMarks(intent)
-		requirements = append(requirements, intent.ReviewReason != "")
+		requirements = append(requirements, len(intent.ReviewReasons) > 0)
 	}
 	return requirements
 }
@@ -65,7 +65,7 @@ func TestIntentThatALostPaymentMayHaveCoveredCannotBeResent(t *testing.T) {
 			require.Equal(t, wire.Code_CODE_INVALID_REQUEST, result.Code)
 			require.Contains(t, result.Message, "could pay twice")
 			require.Empty(t, c.listIntents(0, true))
-			result = c.applyItems(0, c.newOperation(wire.EffectAction_EFFECT_ACTION_RESOLVE_DECLINED, intent))[0]
+			result = c.applyItems(0, c.newOperation(wire.EffectAction_EFFECT_ACTION_RESOLVE_DECLINED, c.describeParkedIntent()))[0]
 			require.Equal(t, wire.Code_CODE_OK, result.Code)
 		})
 	}
@@ -129,5 +129,5 @@ func TestHeldIntentThatIsLeftToReviewStillShowsItsUnknownResolution(t *testing.T
 	held := &wire.HeldIntentList{Epoch: 2, Intents: []*wire.ScannedIntent{{Sequence: intent.Sequence, Key: intent.Key}}}
 	require.Equal(t, wire.Code_CODE_OK, c.applyMatchingStep(&wire.MatchingStep{Step: &wire.MatchingStep_Decline{Decline: held}}))
 	c.partitions[0].outboxes.ApplyMarks(intent)
-	require.Contains(t, intent.ReviewReason, "lost history may have settled it")
+	require.Contains(t, intent.ReviewReasons, wire.ReviewReason_REVIEW_REASON_UNKNOWN_RESOLUTION)
 }

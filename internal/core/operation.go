@@ -75,6 +75,16 @@ func (o *operationRunner) resolveParkedIntent(operation *wire.EffectOperation) R
 			"no intent with sequence %d and that key awaits an operator", operation.Sequence)
 	}
 	needsReview := intent.State == wire.IntentState_INTENT_STATE_NEEDS_REVIEW
+	isResend := needsReview && operation.Action == wire.EffectAction_EFFECT_ACTION_RESEND && o.outboxes.HasKeyScopes()
+	if conflicts := o.outboxes.findLostHistoryReasons(intent).SelectResendConflicts(); isResend && conflicts != 0 {
+		return newRefusal(wire.Code_CODE_INVALID_REQUEST, "a resend could pay twice, so resolve the intent as "+
+			"declined, or as applied if its own key was paid: %s", conflicts.Describe(""))
+	}
+	if o.outboxes.HasReviewReasons() {
+		if refusal := o.outboxes.CheckRevision(intent, operation.Revision); refusal.Code != wire.Code_CODE_OK {
+			return refusal
+		}
+	}
 	switch {
 	case needsReview && operation.Action == wire.EffectAction_EFFECT_ACTION_RESOLVE_APPLIED:
 		o.outboxes.removeIntent(intent)
@@ -82,16 +92,9 @@ func (o *operationRunner) resolveParkedIntent(operation *wire.EffectOperation) R
 	case needsReview && operation.Action == wire.EffectAction_EFFECT_ACTION_RESOLVE_DECLINED:
 		o.outboxes.removeIntent(intent)
 		o.callbacks.recordEffectOutcome(intent, wire.EffectOutcome_EFFECT_OUTCOME_DECLINED, operation.Note)
-	case needsReview && operation.Action == wire.EffectAction_EFFECT_ACTION_RESEND && o.outboxes.HasKeyScopes():
-		if conflict := o.outboxes.findResendConflict(intent); conflict != "" {
-			return newRefusal(wire.Code_CODE_INVALID_REQUEST, "a resend could pay twice, so resolve the intent as "+
-				"declined, or as applied if its own key was paid: %s", conflict)
-		}
+	case isResend:
 		o.outboxes.removeIntent(intent)
-		// The operator may have listed the intent before it was marked, so only a review for the mark overrides it.
-		intent.ReviewReason = o.outboxes.findUnreviewedReason(intent)
-		intent.State, intent.Outcome, intent.Detail = wire.IntentState_INTENT_STATE_PENDING, 0, ""
-		intent.ReconcileSinceUnixNanos = 0
+		o.outboxes.resetForResend(intent)
 		if o.metadata.Version >= version.Third {
 			intent.ResendLeafIndex = o.committer.ledger.tree.GetSize()
 		}

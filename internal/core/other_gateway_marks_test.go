@@ -10,6 +10,16 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/wire"
 )
 
+const (
+	sameSubjectReason = wire.ReviewReason_REVIEW_REASON_SAME_SUBJECT_PAID
+	resolvedReason    = wire.ReviewReason_REVIEW_REASON_LOST_RESOLUTION
+	statementReason   = wire.ReviewReason_REVIEW_REASON_PAID_IN_STATEMENT
+)
+
+func (c *testCluster) listResendConflicts(intent *wire.Intent) []wire.ReviewReason {
+	return c.partitions[0].GetOutboxes().findLostHistoryReasons(intent).SelectResendConflicts().ListReasons()
+}
+
 func (c *testCluster) applyMarkList(gateway string, list *wire.IntentMarkList) {
 	item := c.newOperation(wire.EffectAction_EFFECT_ACTION_MATCH, nil)
 	item.GetEffectOperation().Gateway = gateway
@@ -36,7 +46,7 @@ func TestMarksOfAnotherGatewayApplyToAMovedEffect(t *testing.T) {
 }
 
 func TestSameSubjectMarkHidesNoReasonOfTheKey(t *testing.T) {
-	for expectedReason, mark := range map[string]*wire.IntentMark{
+	for expectedReason, mark := range map[wire.ReviewReason]*wire.IntentMark{
 		resolvedReason:  {Kind: wire.IntentMarkKind_INTENT_MARK_KIND_RESOLVED},
 		statementReason: {Kind: wire.IntentMarkKind_INTENT_MARK_KIND_PAID, IsInStatement: true},
 	} {
@@ -46,7 +56,7 @@ func TestSameSubjectMarkHidesNoReasonOfTheKey(t *testing.T) {
 			mark, {Key: intent.Key, Kind: wire.IntentMarkKind_INTENT_MARK_KIND_SAME_SUBJECT},
 		}})
 		c.partitions[0].GetOutboxes().ApplyMarks(intent)
-		require.Equal(t, sameSubjectReason+"; "+expectedReason, intent.ReviewReason)
+		require.Equal(t, []wire.ReviewReason{sameSubjectReason, expectedReason}, intent.ReviewReasons)
 	}
 }
 
@@ -57,7 +67,7 @@ func TestResolvedKeyDoesNotHideAPaymentOfItsSubject(t *testing.T) {
 		{Key: intent.Key, Kind: wire.IntentMarkKind_INTENT_MARK_KIND_RESOLVED},
 		{Key: subject.MakeMarkKey([]byte("{}")), Kind: wire.IntentMarkKind_INTENT_MARK_KIND_SAME_SUBJECT},
 	}})
-	require.Equal(t, sameSubjectReason, c.partitions[0].GetOutboxes().findResendConflict(intent))
+	require.Equal(t, []wire.ReviewReason{sameSubjectReason}, c.listResendConflicts(intent))
 }
 
 // Every gateway marks a resolved key, but only the one that has paid marks the subject.
@@ -76,9 +86,9 @@ func TestResolvedKeyDoesNotHideAPaymentOfItsSubjectAtAnotherGateway(t *testing.T
 			{Key: subject.MakeMarkKey([]byte("{}")), Kind: wire.IntentMarkKind_INTENT_MARK_KIND_SAME_SUBJECT},
 		}})
 		outboxes := c.partitions[0].GetOutboxes()
-		assert.Equal(t, sameSubjectReason, outboxes.findResendConflict(intent), resolvedGateway)
+		assert.Equal(t, []wire.ReviewReason{sameSubjectReason}, c.listResendConflicts(intent), resolvedGateway)
 		outboxes.ApplyMarks(intent)
-		assert.Equal(t, sameSubjectReason+"; "+resolvedReason, intent.ReviewReason, resolvedGateway)
+		assert.Equal(t, []wire.ReviewReason{sameSubjectReason, resolvedReason}, intent.ReviewReasons, resolvedGateway)
 	}
 }
 
@@ -94,6 +104,6 @@ func TestKeyResolvedAsAppliedDoesNotHideAPaymentOfItsSubject(t *testing.T) {
 		c.applyMarkList(cmp.Or(otherGateway, intent.Gateway), &wire.IntentMarkList{Subjects: []*wire.PaymentSubject{subject}, Marks: []*wire.IntentMark{
 			{Key: subject.MakeMarkKey([]byte("{}")), Kind: wire.IntentMarkKind_INTENT_MARK_KIND_SAME_SUBJECT},
 		}})
-		assert.Equal(t, sameSubjectReason, c.partitions[0].GetOutboxes().findResendConflict(intent), otherGateway)
+		assert.Equal(t, []wire.ReviewReason{sameSubjectReason}, c.listResendConflicts(intent), otherGateway)
 	}
 }

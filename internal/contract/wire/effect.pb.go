@@ -77,6 +77,101 @@ func (IntentState) EnumDescriptor() ([]byte, []int) {
 	return file_internal_contract_wire_effect_proto_rawDescGZIP(), []int{0}
 }
 
+// ReviewReason is why an intent needs an operator. Package policy has the sentence of each.
+type ReviewReason int32
+
+const (
+	ReviewReason_REVIEW_REASON_UNSPECIFIED ReviewReason = 0
+	// These come from lost history. An intent that has one is never sent, and only an operator declines it.
+	// A lost payment under another key or gateway has the same subject.
+	ReviewReason_REVIEW_REASON_SAME_SUBJECT_PAID ReviewReason = 1
+	// A lost payment has the same key and another body.
+	ReviewReason_REVIEW_REASON_OTHER_BODY_PAID ReviewReason = 2
+	// An operator has resolved the key in lost history.
+	ReviewReason_REVIEW_REASON_LOST_RESOLUTION ReviewReason = 3
+	// An operator's statement lists the key, which the gateway may not know.
+	ReviewReason_REVIEW_REASON_PAID_IN_STATEMENT ReviewReason = 4
+	// Lost history may have resolved the key without a record.
+	ReviewReason_REVIEW_REASON_UNKNOWN_RESOLUTION ReviewReason = 5
+	// Lost history may have declined the intent, and paid under another key.
+	ReviewReason_REVIEW_REASON_POSSIBLY_REPLACED ReviewReason = 6
+	// The intent was unfinished when an operator released a manual hold.
+	ReviewReason_REVIEW_REASON_MANUAL_HOLD ReviewReason = 7
+	// These come from the delivery.
+	ReviewReason_REVIEW_REASON_MALFORMED_PAYLOAD ReviewReason = 16
+	// The intent may have been sent under another URL or credential.
+	ReviewReason_REVIEW_REASON_OTHER_KEY_SCOPE ReviewReason = 17
+	// The gateway has no look-up, and may have expired the key.
+	ReviewReason_REVIEW_REASON_KEY_EXPIRED       ReviewReason = 18
+	ReviewReason_REVIEW_REASON_REPEATED_FAILURES ReviewReason = 19
+	ReviewReason_REVIEW_REASON_REQUEST_REFUSED   ReviewReason = 20
+	// A look-up has found the key with another body.
+	ReviewReason_REVIEW_REASON_OTHER_BODY_AT_GATEWAY ReviewReason = 21
+)
+
+// Enum value maps for ReviewReason.
+var (
+	ReviewReason_name = map[int32]string{
+		0:  "REVIEW_REASON_UNSPECIFIED",
+		1:  "REVIEW_REASON_SAME_SUBJECT_PAID",
+		2:  "REVIEW_REASON_OTHER_BODY_PAID",
+		3:  "REVIEW_REASON_LOST_RESOLUTION",
+		4:  "REVIEW_REASON_PAID_IN_STATEMENT",
+		5:  "REVIEW_REASON_UNKNOWN_RESOLUTION",
+		6:  "REVIEW_REASON_POSSIBLY_REPLACED",
+		7:  "REVIEW_REASON_MANUAL_HOLD",
+		16: "REVIEW_REASON_MALFORMED_PAYLOAD",
+		17: "REVIEW_REASON_OTHER_KEY_SCOPE",
+		18: "REVIEW_REASON_KEY_EXPIRED",
+		19: "REVIEW_REASON_REPEATED_FAILURES",
+		20: "REVIEW_REASON_REQUEST_REFUSED",
+		21: "REVIEW_REASON_OTHER_BODY_AT_GATEWAY",
+	}
+	ReviewReason_value = map[string]int32{
+		"REVIEW_REASON_UNSPECIFIED":           0,
+		"REVIEW_REASON_SAME_SUBJECT_PAID":     1,
+		"REVIEW_REASON_OTHER_BODY_PAID":       2,
+		"REVIEW_REASON_LOST_RESOLUTION":       3,
+		"REVIEW_REASON_PAID_IN_STATEMENT":     4,
+		"REVIEW_REASON_UNKNOWN_RESOLUTION":    5,
+		"REVIEW_REASON_POSSIBLY_REPLACED":     6,
+		"REVIEW_REASON_MANUAL_HOLD":           7,
+		"REVIEW_REASON_MALFORMED_PAYLOAD":     16,
+		"REVIEW_REASON_OTHER_KEY_SCOPE":       17,
+		"REVIEW_REASON_KEY_EXPIRED":           18,
+		"REVIEW_REASON_REPEATED_FAILURES":     19,
+		"REVIEW_REASON_REQUEST_REFUSED":       20,
+		"REVIEW_REASON_OTHER_BODY_AT_GATEWAY": 21,
+	}
+)
+
+func (x ReviewReason) Enum() *ReviewReason {
+	p := new(ReviewReason)
+	*p = x
+	return p
+}
+
+func (x ReviewReason) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ReviewReason) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_contract_wire_effect_proto_enumTypes[1].Descriptor()
+}
+
+func (ReviewReason) Type() protoreflect.EnumType {
+	return &file_internal_contract_wire_effect_proto_enumTypes[1]
+}
+
+func (x ReviewReason) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ReviewReason.Descriptor instead.
+func (ReviewReason) EnumDescriptor() ([]byte, []int) {
+	return file_internal_contract_wire_effect_proto_rawDescGZIP(), []int{1}
+}
+
 type EffectOutcome int32
 
 const (
@@ -113,11 +208,11 @@ func (x EffectOutcome) String() string {
 }
 
 func (EffectOutcome) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_contract_wire_effect_proto_enumTypes[1].Descriptor()
+	return file_internal_contract_wire_effect_proto_enumTypes[2].Descriptor()
 }
 
 func (EffectOutcome) Type() protoreflect.EnumType {
-	return &file_internal_contract_wire_effect_proto_enumTypes[1]
+	return &file_internal_contract_wire_effect_proto_enumTypes[2]
 }
 
 func (x EffectOutcome) Number() protoreflect.EnumNumber {
@@ -126,7 +221,7 @@ func (x EffectOutcome) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use EffectOutcome.Descriptor instead.
 func (EffectOutcome) EnumDescriptor() ([]byte, []int) {
-	return file_internal_contract_wire_effect_proto_rawDescGZIP(), []int{1}
+	return file_internal_contract_wire_effect_proto_rawDescGZIP(), []int{2}
 }
 
 type EffectAction int32
@@ -199,11 +294,11 @@ func (x EffectAction) String() string {
 }
 
 func (EffectAction) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_contract_wire_effect_proto_enumTypes[2].Descriptor()
+	return file_internal_contract_wire_effect_proto_enumTypes[3].Descriptor()
 }
 
 func (EffectAction) Type() protoreflect.EnumType {
-	return &file_internal_contract_wire_effect_proto_enumTypes[2]
+	return &file_internal_contract_wire_effect_proto_enumTypes[3]
 }
 
 func (x EffectAction) Number() protoreflect.EnumNumber {
@@ -212,7 +307,7 @@ func (x EffectAction) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use EffectAction.Descriptor instead.
 func (EffectAction) EnumDescriptor() ([]byte, []int) {
-	return file_internal_contract_wire_effect_proto_rawDescGZIP(), []int{2}
+	return file_internal_contract_wire_effect_proto_rawDescGZIP(), []int{3}
 }
 
 // Intent is one row of a partition's outbox.
@@ -235,7 +330,7 @@ type Intent struct {
 	State     IntentState `protobuf:"varint,10,opt,name=state,proto3,enum=quorate.v1.IntentState" json:"state,omitempty"`
 	// Set in the two callback states.
 	Outcome EffectOutcome `protobuf:"varint,11,opt,name=outcome,proto3,enum=quorate.v1.EffectOutcome" json:"outcome,omitempty"`
-	// The gateway's detail, or the reason for the review.
+	// The gateway's detail or the operator's note. In a listing, and before protocol 4, it also describes the review reasons.
 	Detail string `protobuf:"bytes,12,opt,name=detail,proto3" json:"detail,omitempty"`
 	// Why the callback failed.
 	CallbackError string `protobuf:"bytes,13,opt,name=callback_error,json=callbackError,proto3" json:"callback_error,omitempty"`
@@ -247,8 +342,13 @@ type Intent struct {
 	ResendLeafIndex uint64 `protobuf:"varint,22,opt,name=resend_leaf_index,json=resendLeafIndex,proto3" json:"resend_leaf_index,omitempty"`
 	// From protocol 3. Empty if a client's command emitted the intent outside an ended reconciliation.
 	CausePeriods []*CausePeriod `protobuf:"bytes,24,rep,name=cause_periods,json=causePeriods,proto3" json:"cause_periods,omitempty"`
-	// Why the intent needs review unless a look-up finds it applied. Stored only by a resend that precedes that review.
-	ReviewReason  string `protobuf:"bytes,25,opt,name=review_reason,json=reviewReason,proto3" json:"review_reason,omitempty"`
+	// The sentence of the reasons that a resend under protocol 3 did not override. Read it with policy.ParseLegacyText.
+	LegacyReviewReason string `protobuf:"bytes,25,opt,name=legacy_review_reason,json=legacyReviewReason,proto3" json:"legacy_review_reason,omitempty"`
+	// Stored from protocol 4: those with which the intent went to review. A listing adds those of later marks.
+	// For the executor, they are those that lost history gives a pending intent.
+	ReviewReasons []ReviewReason `protobuf:"varint,26,rep,packed,name=review_reasons,json=reviewReasons,proto3,enum=quorate.v1.ReviewReason" json:"review_reasons,omitempty"`
+	// Set only in a listing of intents that are not pending. It changes with anything that bears on a resolution.
+	Revision      string `protobuf:"bytes,27,opt,name=revision,proto3" json:"revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -402,9 +502,23 @@ func (x *Intent) GetCausePeriods() []*CausePeriod {
 	return nil
 }
 
-func (x *Intent) GetReviewReason() string {
+func (x *Intent) GetLegacyReviewReason() string {
 	if x != nil {
-		return x.ReviewReason
+		return x.LegacyReviewReason
+	}
+	return ""
+}
+
+func (x *Intent) GetReviewReasons() []ReviewReason {
+	if x != nil {
+		return x.ReviewReasons
+	}
+	return nil
+}
+
+func (x *Intent) GetRevision() string {
+	if x != nil {
+		return x.Revision
 	}
 	return ""
 }
@@ -472,7 +586,9 @@ type EffectResult struct {
 	// At most 256 bytes.
 	Detail string `protobuf:"bytes,5,opt,name=detail,proto3" json:"detail,omitempty"`
 	// The answer that stated the outcome; at most 64 KiB. From protocol 2.
-	ResponseBody  []byte `protobuf:"bytes,20,opt,name=response_body,json=responseBody,proto3" json:"response_body,omitempty"`
+	ResponseBody []byte `protobuf:"bytes,20,opt,name=response_body,json=responseBody,proto3" json:"response_body,omitempty"`
+	// Set with EFFECT_OUTCOME_NEEDS_REVIEW. From protocol 4.
+	ReviewReasons []ReviewReason `protobuf:"varint,26,rep,packed,name=review_reasons,json=reviewReasons,proto3,enum=quorate.v1.ReviewReason" json:"review_reasons,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -549,6 +665,13 @@ func (x *EffectResult) GetResponseBody() []byte {
 	return nil
 }
 
+func (x *EffectResult) GetReviewReasons() []ReviewReason {
+	if x != nil {
+		return x.ReviewReasons
+	}
+	return nil
+}
+
 // OutboxState is the replicated summary of one partition's outbox for one gateway.
 type OutboxState struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -583,8 +706,15 @@ type OutboxState struct {
 	EndedReconciliations []*EndedReconciliation `protobuf:"bytes,40,rep,name=ended_reconciliations,json=endedReconciliations,proto3" json:"ended_reconciliations,omitempty"`
 	// The log time of the last pause or resume. Each one raises it by at least 1. From protocol 3.
 	PauseChangedUnixNanos int64 `protobuf:"varint,41,opt,name=pause_changed_unix_nanos,json=pauseChangedUnixNanos,proto3" json:"pause_changed_unix_nanos,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// The only settings with which a leader may send, or 0 until one has logged them. From protocol 4.
+	KeyRetentionNanos   int64 `protobuf:"varint,50,opt,name=key_retention_nanos,json=keyRetentionNanos,proto3" json:"key_retention_nanos,omitempty"`
+	RequestTimeoutNanos int64 `protobuf:"varint,51,opt,name=request_timeout_nanos,json=requestTimeoutNanos,proto3" json:"request_timeout_nanos,omitempty"`
+	// The greatest request_timeout_nanos that was ever logged.
+	LongestRequestTimeoutNanos int64 `protobuf:"varint,52,opt,name=longest_request_timeout_nanos,json=longestRequestTimeoutNanos,proto3" json:"longest_request_timeout_nanos,omitempty"`
+	// The log time at which key_scope or one of the settings last changed.
+	SettingsChangedUnixNanos int64 `protobuf:"varint,53,opt,name=settings_changed_unix_nanos,json=settingsChangedUnixNanos,proto3" json:"settings_changed_unix_nanos,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *OutboxState) Reset() {
@@ -750,6 +880,34 @@ func (x *OutboxState) GetPauseChangedUnixNanos() int64 {
 	return 0
 }
 
+func (x *OutboxState) GetKeyRetentionNanos() int64 {
+	if x != nil {
+		return x.KeyRetentionNanos
+	}
+	return 0
+}
+
+func (x *OutboxState) GetRequestTimeoutNanos() int64 {
+	if x != nil {
+		return x.RequestTimeoutNanos
+	}
+	return 0
+}
+
+func (x *OutboxState) GetLongestRequestTimeoutNanos() int64 {
+	if x != nil {
+		return x.LongestRequestTimeoutNanos
+	}
+	return 0
+}
+
+func (x *OutboxState) GetSettingsChangedUnixNanos() int64 {
+	if x != nil {
+		return x.SettingsChangedUnixNanos
+	}
+	return 0
+}
+
 // EndedReconciliation still applies to the intents that were emitted or caused before its end.
 type EndedReconciliation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -819,8 +977,11 @@ type ScopeChange struct {
 	Gateway         string                 `protobuf:"bytes,1,opt,name=gateway,proto3" json:"gateway,omitempty"`
 	KeyScope        uint64                 `protobuf:"fixed64,2,opt,name=key_scope,json=keyScope,proto3" json:"key_scope,omitempty"`
 	ForeignSequence uint64                 `protobuf:"varint,3,opt,name=foreign_sequence,json=foreignSequence,proto3" json:"foreign_sequence,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// From protocol 4.
+	KeyRetentionNanos   int64 `protobuf:"varint,4,opt,name=key_retention_nanos,json=keyRetentionNanos,proto3" json:"key_retention_nanos,omitempty"`
+	RequestTimeoutNanos int64 `protobuf:"varint,5,opt,name=request_timeout_nanos,json=requestTimeoutNanos,proto3" json:"request_timeout_nanos,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ScopeChange) Reset() {
@@ -874,16 +1035,32 @@ func (x *ScopeChange) GetForeignSequence() uint64 {
 	return 0
 }
 
+func (x *ScopeChange) GetKeyRetentionNanos() int64 {
+	if x != nil {
+		return x.KeyRetentionNanos
+	}
+	return 0
+}
+
+func (x *ScopeChange) GetRequestTimeoutNanos() int64 {
+	if x != nil {
+		return x.RequestTimeoutNanos
+	}
+	return 0
+}
+
 // EffectOperation is an operator's action. It is deduplicated and audited like a command.
 type EffectOperation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A UUIDv7.
-	OperationId   []byte        `protobuf:"bytes,1,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
-	Action        EffectAction  `protobuf:"varint,2,opt,name=action,proto3,enum=quorate.v1.EffectAction" json:"action,omitempty"`
-	Gateway       string        `protobuf:"bytes,3,opt,name=gateway,proto3" json:"gateway,omitempty"`
-	Sequence      uint64        `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	Key           string        `protobuf:"bytes,5,opt,name=key,proto3" json:"key,omitempty"`
-	Note          string        `protobuf:"bytes,6,opt,name=note,proto3" json:"note,omitempty"`
+	OperationId []byte       `protobuf:"bytes,1,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
+	Action      EffectAction `protobuf:"varint,2,opt,name=action,proto3,enum=quorate.v1.EffectAction" json:"action,omitempty"`
+	Gateway     string       `protobuf:"bytes,3,opt,name=gateway,proto3" json:"gateway,omitempty"`
+	Sequence    uint64       `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Key         string       `protobuf:"bytes,5,opt,name=key,proto3" json:"key,omitempty"`
+	Note        string       `protobuf:"bytes,6,opt,name=note,proto3" json:"note,omitempty"`
+	// The Intent.revision that the operator has read. Empty stands for the one with which the intent went to review.
+	Revision      string        `protobuf:"bytes,7,opt,name=revision,proto3" json:"revision,omitempty"`
 	Matching      *MatchingStep `protobuf:"bytes,30,opt,name=matching,proto3" json:"matching,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -957,6 +1134,13 @@ func (x *EffectOperation) GetKey() string {
 func (x *EffectOperation) GetNote() string {
 	if x != nil {
 		return x.Note
+	}
+	return ""
+}
+
+func (x *EffectOperation) GetRevision() string {
+	if x != nil {
+		return x.Revision
 	}
 	return ""
 }
@@ -1104,7 +1288,7 @@ var File_internal_contract_wire_effect_proto protoreflect.FileDescriptor
 const file_internal_contract_wire_effect_proto_rawDesc = "" +
 	"\n" +
 	"#internal/contract/wire/effect.proto\x12\n" +
-	"quorate.v1\x1a%internal/contract/wire/matching.proto\"\x98\x05\n" +
+	"quorate.v1\x1a%internal/contract/wire/matching.proto\"\x82\x06\n" +
 	"\x06Intent\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x10\n" +
@@ -1124,18 +1308,21 @@ const file_internal_contract_wire_effect_proto_rawDesc = "" +
 	"\rresponse_body\x18\x14 \x01(\fR\fresponseBody\x12;\n" +
 	"\x1areconcile_since_unix_nanos\x18\x15 \x01(\x03R\x17reconcileSinceUnixNanos\x12*\n" +
 	"\x11resend_leaf_index\x18\x16 \x01(\x04R\x0fresendLeafIndex\x12<\n" +
-	"\rcause_periods\x18\x18 \x03(\v2\x17.quorate.v1.CausePeriodR\fcausePeriods\x12#\n" +
-	"\rreview_reason\x18\x19 \x01(\tR\freviewReason\"^\n" +
+	"\rcause_periods\x18\x18 \x03(\v2\x17.quorate.v1.CausePeriodR\fcausePeriods\x120\n" +
+	"\x14legacy_review_reason\x18\x19 \x01(\tR\x12legacyReviewReason\x12?\n" +
+	"\x0ereview_reasons\x18\x1a \x03(\x0e2\x18.quorate.v1.ReviewReasonR\rreviewReasons\x12\x1a\n" +
+	"\brevision\x18\x1b \x01(\tR\brevision\"^\n" +
 	"\vCausePeriod\x12(\n" +
 	"\x10start_unix_nanos\x18\x01 \x01(\x03R\x0estartUnixNanos\x12%\n" +
-	"\x0eduration_nanos\x18\x02 \x01(\x03R\rdurationNanos\"\xc8\x01\n" +
+	"\x0eduration_nanos\x18\x02 \x01(\x03R\rdurationNanos\"\x89\x02\n" +
 	"\fEffectResult\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x10\n" +
 	"\x03key\x18\x03 \x01(\tR\x03key\x123\n" +
 	"\aoutcome\x18\x04 \x01(\x0e2\x19.quorate.v1.EffectOutcomeR\aoutcome\x12\x16\n" +
 	"\x06detail\x18\x05 \x01(\tR\x06detail\x12#\n" +
-	"\rresponse_body\x18\x14 \x01(\fR\fresponseBody\"\xff\x06\n" +
+	"\rresponse_body\x18\x14 \x01(\fR\fresponseBody\x12?\n" +
+	"\x0ereview_reasons\x18\x1a \x03(\x0e2\x18.quorate.v1.ReviewReasonR\rreviewReasons\"\xe5\b\n" +
 	"\vOutboxState\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12#\n" +
 	"\rlast_sequence\x18\x02 \x01(\x04R\flastSequence\x12#\n" +
@@ -1156,22 +1343,29 @@ const file_internal_contract_wire_effect_proto_rawDesc = "" +
 	"\bmatching\x18\x1e \x01(\v2\x19.quorate.v1.MatchingStateR\bmatching\x12+\n" +
 	"\x04hold\x18\x1f \x01(\v2\x17.quorate.v1.PaymentHoldR\x04hold\x12T\n" +
 	"\x15ended_reconciliations\x18( \x03(\v2\x1f.quorate.v1.EndedReconciliationR\x14endedReconciliations\x127\n" +
-	"\x18pause_changed_unix_nanos\x18) \x01(\x03R\x15pauseChangedUnixNanos\"\x8a\x01\n" +
+	"\x18pause_changed_unix_nanos\x18) \x01(\x03R\x15pauseChangedUnixNanos\x12.\n" +
+	"\x13key_retention_nanos\x182 \x01(\x03R\x11keyRetentionNanos\x122\n" +
+	"\x15request_timeout_nanos\x183 \x01(\x03R\x13requestTimeoutNanos\x12A\n" +
+	"\x1dlongest_request_timeout_nanos\x184 \x01(\x03R\x1alongestRequestTimeoutNanos\x12=\n" +
+	"\x1bsettings_changed_unix_nanos\x185 \x01(\x03R\x18settingsChangedUnixNanos\"\x8a\x01\n" +
 	"\x13EndedReconciliation\x12(\n" +
 	"\x10since_unix_nanos\x18\x01 \x01(\x03R\x0esinceUnixNanos\x12$\n" +
 	"\x0eend_unix_nanos\x18\x02 \x01(\x03R\fendUnixNanos\x12#\n" +
-	"\rlast_sequence\x18\x03 \x01(\x04R\flastSequence\"o\n" +
+	"\rlast_sequence\x18\x03 \x01(\x04R\flastSequence\"\xd3\x01\n" +
 	"\vScopeChange\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12\x1b\n" +
 	"\tkey_scope\x18\x02 \x01(\x06R\bkeyScope\x12)\n" +
-	"\x10foreign_sequence\x18\x03 \x01(\x04R\x0fforeignSequence\"\xf8\x01\n" +
+	"\x10foreign_sequence\x18\x03 \x01(\x04R\x0fforeignSequence\x12.\n" +
+	"\x13key_retention_nanos\x18\x04 \x01(\x03R\x11keyRetentionNanos\x122\n" +
+	"\x15request_timeout_nanos\x18\x05 \x01(\x03R\x13requestTimeoutNanos\"\x94\x02\n" +
 	"\x0fEffectOperation\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\fR\voperationId\x120\n" +
 	"\x06action\x18\x02 \x01(\x0e2\x18.quorate.v1.EffectActionR\x06action\x12\x18\n" +
 	"\agateway\x18\x03 \x01(\tR\agateway\x12\x1a\n" +
 	"\bsequence\x18\x04 \x01(\x04R\bsequence\x12\x10\n" +
 	"\x03key\x18\x05 \x01(\tR\x03key\x12\x12\n" +
-	"\x04note\x18\x06 \x01(\tR\x04note\x124\n" +
+	"\x04note\x18\x06 \x01(\tR\x04note\x12\x1a\n" +
+	"\brevision\x18\a \x01(\tR\brevision\x124\n" +
 	"\bmatching\x18\x1e \x01(\v2\x18.quorate.v1.MatchingStepR\bmatching\"\xb3\x01\n" +
 	"\x12ListEffectsRequest\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12\x18\n" +
@@ -1187,7 +1381,22 @@ const file_internal_contract_wire_effect_proto_rawDesc = "" +
 	"\x14INTENT_STATE_PENDING\x10\x00\x12\x1d\n" +
 	"\x19INTENT_STATE_NEEDS_REVIEW\x10\x01\x12!\n" +
 	"\x1dINTENT_STATE_CALLBACK_PENDING\x10\x02\x12 \n" +
-	"\x1cINTENT_STATE_CALLBACK_FAILED\x10\x03*\x89\x01\n" +
+	"\x1cINTENT_STATE_CALLBACK_FAILED\x10\x03*\xff\x03\n" +
+	"\fReviewReason\x12\x1d\n" +
+	"\x19REVIEW_REASON_UNSPECIFIED\x10\x00\x12#\n" +
+	"\x1fREVIEW_REASON_SAME_SUBJECT_PAID\x10\x01\x12!\n" +
+	"\x1dREVIEW_REASON_OTHER_BODY_PAID\x10\x02\x12!\n" +
+	"\x1dREVIEW_REASON_LOST_RESOLUTION\x10\x03\x12#\n" +
+	"\x1fREVIEW_REASON_PAID_IN_STATEMENT\x10\x04\x12$\n" +
+	" REVIEW_REASON_UNKNOWN_RESOLUTION\x10\x05\x12#\n" +
+	"\x1fREVIEW_REASON_POSSIBLY_REPLACED\x10\x06\x12\x1d\n" +
+	"\x19REVIEW_REASON_MANUAL_HOLD\x10\a\x12#\n" +
+	"\x1fREVIEW_REASON_MALFORMED_PAYLOAD\x10\x10\x12!\n" +
+	"\x1dREVIEW_REASON_OTHER_KEY_SCOPE\x10\x11\x12\x1d\n" +
+	"\x19REVIEW_REASON_KEY_EXPIRED\x10\x12\x12#\n" +
+	"\x1fREVIEW_REASON_REPEATED_FAILURES\x10\x13\x12!\n" +
+	"\x1dREVIEW_REASON_REQUEST_REFUSED\x10\x14\x12'\n" +
+	"#REVIEW_REASON_OTHER_BODY_AT_GATEWAY\x10\x15*\x89\x01\n" +
 	"\rEffectOutcome\x12\x1e\n" +
 	"\x1aEFFECT_OUTCOME_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16EFFECT_OUTCOME_APPLIED\x10\x01\x12\x1b\n" +
@@ -1220,45 +1429,48 @@ func file_internal_contract_wire_effect_proto_rawDescGZIP() []byte {
 	return file_internal_contract_wire_effect_proto_rawDescData
 }
 
-var file_internal_contract_wire_effect_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_internal_contract_wire_effect_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
 var file_internal_contract_wire_effect_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_internal_contract_wire_effect_proto_goTypes = []any{
 	(IntentState)(0),            // 0: quorate.v1.IntentState
-	(EffectOutcome)(0),          // 1: quorate.v1.EffectOutcome
-	(EffectAction)(0),           // 2: quorate.v1.EffectAction
-	(*Intent)(nil),              // 3: quorate.v1.Intent
-	(*CausePeriod)(nil),         // 4: quorate.v1.CausePeriod
-	(*EffectResult)(nil),        // 5: quorate.v1.EffectResult
-	(*OutboxState)(nil),         // 6: quorate.v1.OutboxState
-	(*EndedReconciliation)(nil), // 7: quorate.v1.EndedReconciliation
-	(*ScopeChange)(nil),         // 8: quorate.v1.ScopeChange
-	(*EffectOperation)(nil),     // 9: quorate.v1.EffectOperation
-	(*ListEffectsRequest)(nil),  // 10: quorate.v1.ListEffectsRequest
-	(*EffectList)(nil),          // 11: quorate.v1.EffectList
-	(*MatchingState)(nil),       // 12: quorate.v1.MatchingState
-	(*PaymentHold)(nil),         // 13: quorate.v1.PaymentHold
-	(*MatchingStep)(nil),        // 14: quorate.v1.MatchingStep
-	(*MatchingScan)(nil),        // 15: quorate.v1.MatchingScan
-	(*MatchingPage)(nil),        // 16: quorate.v1.MatchingPage
+	(ReviewReason)(0),           // 1: quorate.v1.ReviewReason
+	(EffectOutcome)(0),          // 2: quorate.v1.EffectOutcome
+	(EffectAction)(0),           // 3: quorate.v1.EffectAction
+	(*Intent)(nil),              // 4: quorate.v1.Intent
+	(*CausePeriod)(nil),         // 5: quorate.v1.CausePeriod
+	(*EffectResult)(nil),        // 6: quorate.v1.EffectResult
+	(*OutboxState)(nil),         // 7: quorate.v1.OutboxState
+	(*EndedReconciliation)(nil), // 8: quorate.v1.EndedReconciliation
+	(*ScopeChange)(nil),         // 9: quorate.v1.ScopeChange
+	(*EffectOperation)(nil),     // 10: quorate.v1.EffectOperation
+	(*ListEffectsRequest)(nil),  // 11: quorate.v1.ListEffectsRequest
+	(*EffectList)(nil),          // 12: quorate.v1.EffectList
+	(*MatchingState)(nil),       // 13: quorate.v1.MatchingState
+	(*PaymentHold)(nil),         // 14: quorate.v1.PaymentHold
+	(*MatchingStep)(nil),        // 15: quorate.v1.MatchingStep
+	(*MatchingScan)(nil),        // 16: quorate.v1.MatchingScan
+	(*MatchingPage)(nil),        // 17: quorate.v1.MatchingPage
 }
 var file_internal_contract_wire_effect_proto_depIdxs = []int32{
 	0,  // 0: quorate.v1.Intent.state:type_name -> quorate.v1.IntentState
-	1,  // 1: quorate.v1.Intent.outcome:type_name -> quorate.v1.EffectOutcome
-	4,  // 2: quorate.v1.Intent.cause_periods:type_name -> quorate.v1.CausePeriod
-	1,  // 3: quorate.v1.EffectResult.outcome:type_name -> quorate.v1.EffectOutcome
-	12, // 4: quorate.v1.OutboxState.matching:type_name -> quorate.v1.MatchingState
-	13, // 5: quorate.v1.OutboxState.hold:type_name -> quorate.v1.PaymentHold
-	7,  // 6: quorate.v1.OutboxState.ended_reconciliations:type_name -> quorate.v1.EndedReconciliation
-	2,  // 7: quorate.v1.EffectOperation.action:type_name -> quorate.v1.EffectAction
-	14, // 8: quorate.v1.EffectOperation.matching:type_name -> quorate.v1.MatchingStep
-	15, // 9: quorate.v1.ListEffectsRequest.scan:type_name -> quorate.v1.MatchingScan
-	3,  // 10: quorate.v1.EffectList.intents:type_name -> quorate.v1.Intent
-	16, // 11: quorate.v1.EffectList.page:type_name -> quorate.v1.MatchingPage
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	2,  // 1: quorate.v1.Intent.outcome:type_name -> quorate.v1.EffectOutcome
+	5,  // 2: quorate.v1.Intent.cause_periods:type_name -> quorate.v1.CausePeriod
+	1,  // 3: quorate.v1.Intent.review_reasons:type_name -> quorate.v1.ReviewReason
+	2,  // 4: quorate.v1.EffectResult.outcome:type_name -> quorate.v1.EffectOutcome
+	1,  // 5: quorate.v1.EffectResult.review_reasons:type_name -> quorate.v1.ReviewReason
+	13, // 6: quorate.v1.OutboxState.matching:type_name -> quorate.v1.MatchingState
+	14, // 7: quorate.v1.OutboxState.hold:type_name -> quorate.v1.PaymentHold
+	8,  // 8: quorate.v1.OutboxState.ended_reconciliations:type_name -> quorate.v1.EndedReconciliation
+	3,  // 9: quorate.v1.EffectOperation.action:type_name -> quorate.v1.EffectAction
+	15, // 10: quorate.v1.EffectOperation.matching:type_name -> quorate.v1.MatchingStep
+	16, // 11: quorate.v1.ListEffectsRequest.scan:type_name -> quorate.v1.MatchingScan
+	4,  // 12: quorate.v1.EffectList.intents:type_name -> quorate.v1.Intent
+	17, // 13: quorate.v1.EffectList.page:type_name -> quorate.v1.MatchingPage
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_internal_contract_wire_effect_proto_init() }
@@ -1272,7 +1484,7 @@ func file_internal_contract_wire_effect_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_contract_wire_effect_proto_rawDesc), len(file_internal_contract_wire_effect_proto_rawDesc)),
-			NumEnums:      3,
+			NumEnums:      4,
 			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,

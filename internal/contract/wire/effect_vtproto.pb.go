@@ -39,7 +39,8 @@ func (m *Intent) CloneVT() *Intent {
 	r.CallbackError = m.CallbackError
 	r.ReconcileSinceUnixNanos = m.ReconcileSinceUnixNanos
 	r.ResendLeafIndex = m.ResendLeafIndex
-	r.ReviewReason = m.ReviewReason
+	r.LegacyReviewReason = m.LegacyReviewReason
+	r.Revision = m.Revision
 	if rhs := m.CodeHash; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -61,6 +62,11 @@ func (m *Intent) CloneVT() *Intent {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.CausePeriods = tmpContainer
+	}
+	if rhs := m.ReviewReasons; rhs != nil {
+		tmpContainer := make([]ReviewReason, len(rhs))
+		copy(tmpContainer, rhs)
+		r.ReviewReasons = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -106,6 +112,11 @@ func (m *EffectResult) CloneVT() *EffectResult {
 		copy(tmpBytes, rhs)
 		r.ResponseBody = tmpBytes
 	}
+	if rhs := m.ReviewReasons; rhs != nil {
+		tmpContainer := make([]ReviewReason, len(rhs))
+		copy(tmpContainer, rhs)
+		r.ReviewReasons = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -140,6 +151,10 @@ func (m *OutboxState) CloneVT() *OutboxState {
 	r.Matching = m.Matching.CloneVT()
 	r.Hold = m.Hold.CloneVT()
 	r.PauseChangedUnixNanos = m.PauseChangedUnixNanos
+	r.KeyRetentionNanos = m.KeyRetentionNanos
+	r.RequestTimeoutNanos = m.RequestTimeoutNanos
+	r.LongestRequestTimeoutNanos = m.LongestRequestTimeoutNanos
+	r.SettingsChangedUnixNanos = m.SettingsChangedUnixNanos
 	if rhs := m.EndedReconciliations; rhs != nil {
 		tmpContainer := make([]*EndedReconciliation, len(rhs))
 		for k, v := range rhs {
@@ -185,6 +200,8 @@ func (m *ScopeChange) CloneVT() *ScopeChange {
 	r.Gateway = m.Gateway
 	r.KeyScope = m.KeyScope
 	r.ForeignSequence = m.ForeignSequence
+	r.KeyRetentionNanos = m.KeyRetentionNanos
+	r.RequestTimeoutNanos = m.RequestTimeoutNanos
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -206,6 +223,7 @@ func (m *EffectOperation) CloneVT() *EffectOperation {
 	r.Sequence = m.Sequence
 	r.Key = m.Key
 	r.Note = m.Note
+	r.Revision = m.Revision
 	r.Matching = m.Matching.CloneVT()
 	if rhs := m.OperationId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -298,10 +316,42 @@ func (m *Intent) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.ReviewReason) > 0 {
-		i -= len(m.ReviewReason)
-		copy(dAtA[i:], m.ReviewReason)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ReviewReason)))
+	if len(m.Revision) > 0 {
+		i -= len(m.Revision)
+		copy(dAtA[i:], m.Revision)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Revision)))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xda
+	}
+	if len(m.ReviewReasons) > 0 {
+		var pksize2 int
+		for _, num := range m.ReviewReasons {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num1 := range m.ReviewReasons {
+			num := uint64(num1)
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xd2
+	}
+	if len(m.LegacyReviewReason) > 0 {
+		i -= len(m.LegacyReviewReason)
+		copy(dAtA[i:], m.LegacyReviewReason)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.LegacyReviewReason)))
 		i--
 		dAtA[i] = 0x1
 		i--
@@ -501,6 +551,29 @@ func (m *EffectResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.ReviewReasons) > 0 {
+		var pksize2 int
+		for _, num := range m.ReviewReasons {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num1 := range m.ReviewReasons {
+			num := uint64(num1)
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xd2
+	}
 	if len(m.ResponseBody) > 0 {
 		i -= len(m.ResponseBody)
 		copy(dAtA[i:], m.ResponseBody)
@@ -573,6 +646,34 @@ func (m *OutboxState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SettingsChangedUnixNanos != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SettingsChangedUnixNanos))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xa8
+	}
+	if m.LongestRequestTimeoutNanos != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LongestRequestTimeoutNanos))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xa0
+	}
+	if m.RequestTimeoutNanos != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RequestTimeoutNanos))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x98
+	}
+	if m.KeyRetentionNanos != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeyRetentionNanos))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.PauseChangedUnixNanos != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PauseChangedUnixNanos))
@@ -791,6 +892,16 @@ func (m *ScopeChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RequestTimeoutNanos != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RequestTimeoutNanos))
+		i--
+		dAtA[i] = 0x28
+	}
+	if m.KeyRetentionNanos != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeyRetentionNanos))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.ForeignSequence != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ForeignSequence))
 		i--
@@ -853,6 +964,13 @@ func (m *EffectOperation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xf2
+	}
+	if len(m.Revision) > 0 {
+		i -= len(m.Revision)
+		copy(dAtA[i:], m.Revision)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Revision)))
+		i--
+		dAtA[i] = 0x3a
 	}
 	if len(m.Note) > 0 {
 		i -= len(m.Note)
@@ -1093,7 +1211,18 @@ func (m *Intent) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	l = len(m.ReviewReason)
+	l = len(m.LegacyReviewReason)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.ReviewReasons) > 0 {
+		l = 0
+		for _, e := range m.ReviewReasons {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	l = len(m.Revision)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -1144,6 +1273,13 @@ func (m *EffectResult) SizeVT() (n int) {
 	l = len(m.ResponseBody)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.ReviewReasons) > 0 {
+		l = 0
+		for _, e := range m.ReviewReasons {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1218,6 +1354,18 @@ func (m *OutboxState) SizeVT() (n int) {
 	if m.PauseChangedUnixNanos != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.PauseChangedUnixNanos))
 	}
+	if m.KeyRetentionNanos != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.KeyRetentionNanos))
+	}
+	if m.RequestTimeoutNanos != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RequestTimeoutNanos))
+	}
+	if m.LongestRequestTimeoutNanos != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LongestRequestTimeoutNanos))
+	}
+	if m.SettingsChangedUnixNanos != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SettingsChangedUnixNanos))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1257,6 +1405,12 @@ func (m *ScopeChange) SizeVT() (n int) {
 	if m.ForeignSequence != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ForeignSequence))
 	}
+	if m.KeyRetentionNanos != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.KeyRetentionNanos))
+	}
+	if m.RequestTimeoutNanos != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RequestTimeoutNanos))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1286,6 +1440,10 @@ func (m *EffectOperation) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	l = len(m.Note)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.Revision)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -1836,7 +1994,7 @@ func (m *Intent) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 25:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ReviewReason", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field LegacyReviewReason", wireType)
 			}
 			var stringLen uint64
 			for shift := uint(0); ; shift += 7 {
@@ -1864,7 +2022,108 @@ func (m *Intent) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.ReviewReason = string(dAtA[iNdEx:postIndex])
+			m.LegacyReviewReason = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 26:
+			if wireType == 0 {
+				var v ReviewReason
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= ReviewReason(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.ReviewReasons = append(m.ReviewReasons, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				if elementCount != 0 && len(m.ReviewReasons) == 0 {
+					m.ReviewReasons = make([]ReviewReason, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v ReviewReason
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= ReviewReason(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.ReviewReasons = append(m.ReviewReasons, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReviewReasons", wireType)
+			}
+		case 27:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Revision", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Revision = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -2174,6 +2433,75 @@ func (m *EffectResult) UnmarshalVT(dAtA []byte) error {
 				m.ResponseBody = []byte{}
 			}
 			iNdEx = postIndex
+		case 26:
+			if wireType == 0 {
+				var v ReviewReason
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= ReviewReason(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.ReviewReasons = append(m.ReviewReasons, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				if elementCount != 0 && len(m.ReviewReasons) == 0 {
+					m.ReviewReasons = make([]ReviewReason, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v ReviewReason
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= ReviewReason(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.ReviewReasons = append(m.ReviewReasons, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReviewReasons", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2640,6 +2968,82 @@ func (m *OutboxState) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeyRetentionNanos", wireType)
+			}
+			m.KeyRetentionNanos = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KeyRetentionNanos |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 51:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequestTimeoutNanos", wireType)
+			}
+			m.RequestTimeoutNanos = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RequestTimeoutNanos |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 52:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LongestRequestTimeoutNanos", wireType)
+			}
+			m.LongestRequestTimeoutNanos = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LongestRequestTimeoutNanos |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 53:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SettingsChangedUnixNanos", wireType)
+			}
+			m.SettingsChangedUnixNanos = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SettingsChangedUnixNanos |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2856,6 +3260,44 @@ func (m *ScopeChange) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ForeignSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeyRetentionNanos", wireType)
+			}
+			m.KeyRetentionNanos = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KeyRetentionNanos |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequestTimeoutNanos", wireType)
+			}
+			m.RequestTimeoutNanos = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RequestTimeoutNanos |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3078,6 +3520,38 @@ func (m *EffectOperation) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Note = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Revision", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Revision = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		case 30:
 			if wireType != 2 {
@@ -3942,7 +4416,7 @@ func (m *Intent) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 25:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ReviewReason", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field LegacyReviewReason", wireType)
 			}
 			var stringLen uint64
 			for shift := uint(0); ; shift += 7 {
@@ -3974,7 +4448,112 @@ func (m *Intent) UnmarshalVTUnsafe(dAtA []byte) error {
 			if intStringLen > 0 {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
-			m.ReviewReason = stringValue
+			m.LegacyReviewReason = stringValue
+			iNdEx = postIndex
+		case 26:
+			if wireType == 0 {
+				var v ReviewReason
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= ReviewReason(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.ReviewReasons = append(m.ReviewReasons, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				if elementCount != 0 && len(m.ReviewReasons) == 0 {
+					m.ReviewReasons = make([]ReviewReason, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v ReviewReason
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= ReviewReason(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.ReviewReasons = append(m.ReviewReasons, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReviewReasons", wireType)
+			}
+		case 27:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Revision", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.Revision = stringValue
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -4293,6 +4872,75 @@ func (m *EffectResult) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.ResponseBody = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 26:
+			if wireType == 0 {
+				var v ReviewReason
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= ReviewReason(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.ReviewReasons = append(m.ReviewReasons, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				if elementCount != 0 && len(m.ReviewReasons) == 0 {
+					m.ReviewReasons = make([]ReviewReason, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v ReviewReason
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= ReviewReason(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.ReviewReasons = append(m.ReviewReasons, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReviewReasons", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4763,6 +5411,82 @@ func (m *OutboxState) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeyRetentionNanos", wireType)
+			}
+			m.KeyRetentionNanos = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KeyRetentionNanos |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 51:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequestTimeoutNanos", wireType)
+			}
+			m.RequestTimeoutNanos = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RequestTimeoutNanos |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 52:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LongestRequestTimeoutNanos", wireType)
+			}
+			m.LongestRequestTimeoutNanos = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LongestRequestTimeoutNanos |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 53:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SettingsChangedUnixNanos", wireType)
+			}
+			m.SettingsChangedUnixNanos = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SettingsChangedUnixNanos |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4983,6 +5707,44 @@ func (m *ScopeChange) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ForeignSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeyRetentionNanos", wireType)
+			}
+			m.KeyRetentionNanos = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KeyRetentionNanos |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequestTimeoutNanos", wireType)
+			}
+			m.RequestTimeoutNanos = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RequestTimeoutNanos |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5214,6 +5976,42 @@ func (m *EffectOperation) UnmarshalVTUnsafe(dAtA []byte) error {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
 			m.Note = stringValue
+			iNdEx = postIndex
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Revision", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.Revision = stringValue
 			iNdEx = postIndex
 		case 30:
 			if wireType != 2 {

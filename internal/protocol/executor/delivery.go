@@ -1,23 +1,16 @@
 package executor
 
 import (
-	"cmp"
 	"net/http"
 	"strings"
 	"time"
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/library/policy"
 )
 
-const (
-	// retentionMarginDivisor leaves a quarter of the key retention for clock
-	// error and, if the gateway ignores Not-After, for delayed requests.
-	retentionMarginDivisor = 4
-	// authorizationSlack is how long a send that a look-up has authorized may wait for a permit.
-	authorizationSlack = 20 * time.Second
-	// maxDetailBytes bounds wire.EffectResult.Detail.
-	maxDetailBytes = 256
-)
+// maxDetailBytes leaves room for a legacy sentence in wire.EffectResult.Detail.
+const maxDetailBytes = 200
 
 // delivery is a pending intent in memory.
 type delivery struct {
@@ -27,109 +20,61 @@ type delivery struct {
 	// evictedBytes is the size of body while that is not in memory, and otherwise 0.
 	evictedBytes int
 	isMalformed  bool
-	// createdTime is a time before which no kept history has sent the key.
-	createdTime instant
+	// unusedTime is a time before which no kept history has sent the key.
+	unusedTime instant
 	// reconcileSinceUnixNanos is that of the wire.Intent.
 	reconcileSinceUnixNanos int64
 	// resendUnixNanos is 0, or the log time at which an operator found that no history had applied the key.
 	resendUnixNanos int64
 
-	// mayBeApplied is true once a send by any leader may have had an effect.
-	mayBeApplied bool
+	earlierSend policy.EarlierSend
 	// scope is that of every send that may have had an effect, or wire.ScopeUnrecorded if it is unknown.
-	scope uint64
-	// isBoundToScope is true once a send was refused by a status that a retrying proxy can give after an applied copy.
-	isBoundToScope bool
-	// reviewReason, unless it is empty, is why lost history forbids every send.
-	reviewReason string
-	// isForeign is true if the latest call was a look-up that cannot authorize a send:
-	// it was outside that scope, or the payment may have been made under another key.
-	isForeign bool
-	// isAuthorized is true from a look-up that found nothing until the next send with an unknown outcome.
-	isAuthorized bool
-	lookupTime   instant
+	scope       uint64
+	lostHistory policy.ReasonSet
+	lastLookup  lookup
 
 	failures  failureHistory
 	retryTime time.Duration
 }
 
-func (d *delivery) getForeignReason() string { return cmp.Or(d.reviewReason, foreignScopeReason) }
-
-// getSendTimeout returns how long from now a send of d cannot apply it a second
-// time, or 0 if that is too short and d needs a look-up or a review.
-func (w *window) getSendTimeout(d *delivery, reconcileSinceUnixNanos int64) time.Duration {
-	gateway, e := w.limiter.gateway, w.executor
-	requestTimeout, retention := time.Duration(gateway.RequestTimeout), time.Duration(gateway.KeyRetention)
-	margin := retention / retentionMarginDivisor
-	safePeriod := retention - margin
-	// The real retention may be below the configured one, so any doubt is worth a look-up.
-	isOutcomeUnknown := d.mayBeApplied || reconcileSinceUnixNanos != 0 || e.now.elapsed < e.stallTime+stallRecoveryPeriod
-
-	var remaining time.Duration
-	switch {
-	case d.isForeign:
-	case d.isAuthorized && d.lookupTime.elapsed >= e.stallTime:
-		remaining = e.now.getTimeUntil(d.lookupTime.addDuration(min(safePeriod, 2*requestTimeout+authorizationSlack)))
-	case isOutcomeUnknown && gateway.LookupURL != "":
-	case d.createdTime.elapsed > e.now.elapsed+margin/2:
-		// A clock was wrong when the intent was created or loaded, so its age is unknown.
-	default:
-		unusedTime := d.createdTime
-		if reconcileSinceUnixNanos != 0 && reconcileSinceUnixNanos < unusedTime.unixNanos {
-			unusedTime = unusedTime.addDuration(time.Duration(reconcileSinceUnixNanos - unusedTime.unixNanos))
-		}
-		remaining = e.now.getTimeUntil(unusedTime.addDuration(safePeriod))
-	}
-	if remaining < min(requestTimeout, safePeriod/2) {
-		return 0
-	}
-	return min(remaining, requestTimeout)
+// lookup is the latest look-up of a delivery.
+type lookup struct {
+	startTime instant
+	scope     uint64
+	// answer is policy.AnswerAbsent from the reply until the next send with an unknown outcome.
+	answer policy.Answer
 }
 
 // startCall spends one permit on d.
-func (w *window) startCall(d *delivery, state *wire.OutboxState) {
+func (w *window) startCall(d *delivery) {
 	e, gateway := w.executor, w.limiter.gateway
 	isBodyLoaded := w.reloadBody(d)
 	e.readClocks()
-	reconcileSinceUnixNanos := state.FindReconciliationStart(d.sequence, d.reconcileSinceUnixNanos)
-	if reconcileSinceUnixNanos != 0 {
-		reconcileSinceUnixNanos = max(reconcileSinceUnixNanos, d.resendUnixNanos)
-	}
-	d.isForeign = d.reviewReason != "" || w.scopes.isForeign(d, state, reconcileSinceUnixNanos)
-	call := Call{Gateway: gateway, Scope: w.scopes.current, Key: d.key}
-	if gateway.LookupURL == "" && !d.mayBeApplied && !d.isBoundToScope && reconcileSinceUnixNanos == 0 {
-		// Only a later leader can have sent the key, and there was none when the lease began.
-		if leaseStart := e.lease.expiry.addDuration(-SendLeaseDuration); d.createdTime.getTimeUntil(leaseStart) > 0 {
-			d.createdTime = leaseStart
-		}
-	}
-	call.Timeout = w.getSendTimeout(d, reconcileSinceUnixNanos)
-	switch {
-	case !e.hasSendLease() || !e.isClockTrusted():
-		w.limiter.releasePermit(&callReport{})
-		w.due = append(w.due, d)
-		return
-	case !isBodyLoaded:
+	if !isBodyLoaded {
 		w.limiter.releasePermit(&callReport{})
 		d.retryTime = e.now.elapsed + maxBackoff
 		w.retries.addDelivery(d)
 		return
-	case d.isMalformed:
-		w.cancelCall(d, "the payload cannot be encoded as JSON")
-		return
-	case call.Timeout > 0:
+	}
+	w.advanceUnusedTime(d)
+	facts, sendTimeout := w.collectFacts(d)
+	call := Call{Gateway: gateway, Scope: w.scopes.current, Key: d.key}
+	switch action, reasons := policy.DecideAction(facts); action {
+	case policy.Send:
 		stepSent.Record()
-		call.Body, call.SendByUnixNanos, d.scope = d.body, e.lease.expiry.unixNanos, call.Scope
+		call.Body, call.Timeout, call.SendByUnixNanos, d.scope = d.body, sendTimeout, e.lease.expiry.unixNanos, call.Scope
 		w.scopes.recordSend(d.sequence)
-	case gateway.LookupURL == "" && d.isForeign:
-		w.cancelCall(d, d.getForeignReason())
-		return
-	case gateway.LookupURL == "":
-		w.cancelCall(d, "the gateway may have expired the key and has no lookup_url")
+	case policy.LookUp:
+		call.IsLookup, call.Timeout = true, time.Duration(gateway.RequestTimeout)
+		d.lastLookup = lookup{startTime: e.now, scope: call.Scope}
+	case policy.Review:
+		w.limiter.releasePermit(&callReport{})
+		w.requestReview(d, reasons, "")
 		return
 	default:
-		call.IsLookup, call.Timeout = true, time.Duration(gateway.RequestTimeout)
-		d.isAuthorized, d.lookupTime = false, e.now
+		w.limiter.releasePermit(&callReport{})
+		w.due = append(w.due, d)
+		return
 	}
 	call.NotAfterUnixNanos = e.now.unixNanos + int64(call.Timeout)
 	w.transmitCall(d, call)
@@ -173,11 +118,6 @@ func (w *window) transmitCall(d *delivery, call Call) {
 	})
 }
 
-func (w *window) cancelCall(d *delivery, reason string) {
-	w.limiter.releasePermit(&callReport{})
-	w.requestReview(d, reason)
-}
-
 func (w *window) handleVerdict(d *delivery, result *verdict) {
 	w.isUnreachable = result.signal == signalUnreachable
 	if result.failure != "" {
@@ -187,28 +127,42 @@ func (w *window) handleVerdict(d *delivery, result *verdict) {
 	case result.signal == signalFailure && w.limiter.isOutageLikely():
 		// A gateway that refuses every body has an outage.
 		w.retryDelivery(d, result)
-	case result.outcome == wire.EffectOutcome_EFFECT_OUTCOME_DECLINED && d.reviewReason != "":
-		// Lost history may have paid by other means, which the module would repeat after a decline.
-		w.requestReview(d, d.reviewReason)
-	case result.outcome != wire.EffectOutcome_EFFECT_OUTCOME_UNSPECIFIED:
-		w.resolveDelivery(d, result)
+	case result.reviewReasons != 0:
+		w.requestReview(d, result.reviewReasons, result.detail)
 	case result.isCancelled:
 		w.due = append(w.due, d)
-	case result.isAbsent && d.isForeign:
-		w.requestReview(d, d.getForeignReason())
-	case result.isAbsent:
-		d.isAuthorized = true
-		w.authorized = append(w.authorized, d)
+	case result.getAnswer() != policy.AnswerNone:
+		w.handleAnswer(d, result)
 	default:
 		w.retryDelivery(d, result)
 	}
 }
 
+// handleAnswer takes a result that states what the gateway has under the key of d, in the scope of that call.
+func (w *window) handleAnswer(d *delivery, result *verdict) {
+	callScope := d.scope
+	if result.isLookup {
+		callScope = d.lastLookup.scope
+	}
+	facts := w.collectHistory(d, callScope)
+	facts.Answer = result.getAnswer()
+	switch action, reasons := policy.DecideAction(facts); action {
+	case policy.Settle:
+		w.resolveDelivery(d, result)
+	case policy.Review:
+		w.requestReview(d, reasons, "")
+	default:
+		d.lastLookup.answer = facts.Answer
+		w.authorized = append(w.authorized, d)
+	}
+}
+
 func (w *window) retryDelivery(d *delivery, result *verdict) {
 	e := w.executor
-	d.isBoundToScope = d.isBoundToScope || result.bindsToScope
 	if result.mayBeApplied {
-		d.mayBeApplied, d.isAuthorized = true, false
+		d.earlierSend, d.lastLookup = policy.SendUnknown, lookup{}
+	} else if result.bindsToScope {
+		d.earlierSend = max(d.earlierSend, policy.SendRefused)
 	}
 	evidence := w.limiter.getEvidence()
 	symptom := entitySymptom{d.entity, result.status}
@@ -217,7 +171,7 @@ func (w *window) retryDelivery(d *delivery, result *verdict) {
 		w.ownSymptom = &symptom
 	}
 	if d.failures.needsReview() {
-		w.requestReview(d, "calls for this key keep failing; "+result.failure)
+		w.requestReview(d, policy.NewReasonSet(wire.ReviewReason_REVIEW_REASON_REPEATED_FAILURES), result.failure)
 		return
 	}
 	stepRetried.Record()
@@ -227,19 +181,20 @@ func (w *window) retryDelivery(d *delivery, result *verdict) {
 	w.evictBody(d)
 }
 
-func (w *window) requestReview(d *delivery, reason string) {
-	w.resolveDelivery(d, &verdict{outcome: wire.EffectOutcome_EFFECT_OUTCOME_NEEDS_REVIEW, detail: reason})
+// requestReview adds every other reason that the operator must know before a resolution.
+func (w *window) requestReview(d *delivery, reasons policy.ReasonSet, detail string) {
+	reasons |= w.collectHistory(d, w.scopes.current).FindSendBlockers()
+	w.limiter.logger.Warn("intent needs review", "key", d.key, "reason", reasons.Describe(detail))
+	w.resolveDelivery(d, &verdict{outcome: wire.EffectOutcome_EFFECT_OUTCOME_NEEDS_REVIEW, reviewReasons: reasons, detail: detail})
 }
 
 func (w *window) resolveDelivery(d *delivery, result *verdict) {
-	if result.outcome == wire.EffectOutcome_EFFECT_OUTCOME_NEEDS_REVIEW {
-		w.limiter.logger.Warn("intent needs review", "key", d.key, "reason", result.detail)
-	}
 	w.byteCount -= len(d.body)
 	w.resultCount++
 	resolved := &wire.EffectResult{
 		Gateway: w.limiter.gateway.Name, Sequence: d.sequence, Key: d.key, Outcome: result.outcome,
-		Detail: strings.ToValidUTF8(result.detail[:min(len(result.detail), maxDetailBytes)], ""),
+		Detail:        strings.ToValidUTF8(result.detail[:min(len(result.detail), maxDetailBytes)], ""),
+		ReviewReasons: result.reviewReasons.ListReasons(),
 	}
 	if w.executor.outbox.HasKeyScopes() {
 		resolved.ResponseBody = result.body

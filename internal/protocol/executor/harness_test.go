@@ -326,8 +326,9 @@ func (l *testLeader) ScanPendingIntents(_ string, firstSequence uint64, visit fu
 			entity = l.view.getEntity(sequence)
 		}
 		if !visit(&wire.Intent{
-			Entity: entity, ReviewReason: map[uint64]string{l.view.replacedSequence: "replaced"}[sequence],
-			Sequence: sequence, Key: l.view.getKey(sequence), LeafIndex: sequence - 1, CreatedUnixNanos: l.view.createdUnixNanos[sequence-1],
+			Entity:        entity,
+			ReviewReasons: map[uint64][]wire.ReviewReason{l.view.replacedSequence: {wire.ReviewReason_REVIEW_REASON_POSSIBLY_REPLACED}}[sequence],
+			Sequence:      sequence, Key: l.view.getKey(sequence), LeafIndex: sequence - 1, CreatedUnixNanos: l.view.createdUnixNanos[sequence-1],
 		}) {
 			return
 		}

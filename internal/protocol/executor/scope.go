@@ -11,13 +11,11 @@ package executor
 import (
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/library/config"
+	"github.com/nivara-health/quorate/internal/library/policy"
 )
 
-const (
-	foreignScopeReason = "it may have been sent under another URL or credential; check the gateway's records of those"
-	firstScopeError    = "nothing is sent until \"quorate cluster finalize-upgrade\": " +
-		"this node's config may have another URL or credential than before the upgrade"
-)
+const firstScopeError = "nothing is sent until \"quorate cluster finalize-upgrade\": " +
+	"this node's config may have another URL or credential than before the upgrade"
 
 // scopeTracker knows in which scope each intent of an outbox may have been sent.
 type scopeTracker struct {
@@ -97,13 +95,14 @@ func (t *scopeTracker) isWaitingForUpgrade(outbox Outbox) bool {
 
 func (t *scopeTracker) recordSend(sequence uint64) { t.sentSequence = max(t.sentSequence, sequence) }
 
-// isForeign reports whether d may have been applied in a scope other than the current one.
-func (t *scopeTracker) isForeign(d *delivery, state *wire.OutboxState, reconcileSinceUnixNanos int64) bool {
-	if (d.mayBeApplied || d.isBoundToScope) && d.scope != t.current {
-		return true
+// classifyReconciliation says whether the history that was lost from sinceUnixNanos on, unless that is 0, had only scope.
+func (t *scopeTracker) classifyReconciliation(state *wire.OutboxState, scope uint64, sinceUnixNanos int64) policy.Reconciliation {
+	switch isChangeUnrecorded := state.KeyScope == wire.ScopeUnrecorded && scope != t.initial; {
+	case sinceUnixNanos == 0:
+		return policy.ReconcileNone
+	case state.ScopeChangedUnixNanos >= sinceUnixNanos || isChangeUnrecorded || t.gateway.LostScopes.HasOtherScope(scope, sinceUnixNanos):
+		return policy.ReconcileOtherScope
+	default:
+		return policy.ReconcileCurrentScope
 	}
-	// Under reconciliation, a lost command may have sent any key in the scope of that time.
-	isChangeUnrecorded := state.KeyScope == wire.ScopeUnrecorded && t.current != t.initial
-	return reconcileSinceUnixNanos != 0 && (state.ScopeChangedUnixNanos >= reconcileSinceUnixNanos || isChangeUnrecorded ||
-		t.gateway.LostScopes.HasOtherScope(t.current, reconcileSinceUnixNanos))
 }

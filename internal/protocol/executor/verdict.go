@@ -12,6 +12,7 @@ import (
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/library/config"
+	"github.com/nivara-health/quorate/internal/library/policy"
 )
 
 // maxCallbackBodyBytes bounds the answer that the log holds for a callback. A longer one is left out.
@@ -23,6 +24,8 @@ type verdict struct {
 	// gateway, whose response may contain patient data.
 	outcome wire.EffectOutcome
 	detail  string
+	// reviewReasons is set with wire.EffectOutcome_EFFECT_OUTCOME_NEEDS_REVIEW.
+	reviewReasons policy.ReasonSet
 	// body is the answer that stated the outcome.
 	body []byte
 	// isCancelled is true if the call was not made.
@@ -74,6 +77,19 @@ func classifyReply(outcome *config.GatewayOutcome, reply *Reply, d *delivery, is
 	return result
 }
 
+func (v *verdict) getAnswer() policy.Answer {
+	switch {
+	case v.outcome == wire.EffectOutcome_EFFECT_OUTCOME_APPLIED:
+		return policy.AnswerApplied
+	case v.outcome == wire.EffectOutcome_EFFECT_OUTCOME_DECLINED:
+		return policy.AnswerDeclined
+	case v.isAbsent:
+		return policy.AnswerAbsent
+	default:
+		return policy.AnswerNone
+	}
+}
+
 func (v *verdict) setOutcome(stated statement) {
 	v.outcome, v.signal = wire.EffectOutcome_EFFECT_OUTCOME_APPLIED, signalSuccess
 	if stated == statementDeclined {
@@ -101,7 +117,7 @@ func (v *verdict) classifySend(stated *answer, isReplayed bool) {
 		v.setOutcome(stated.statement)
 	case isRefusal && v.status != http.StatusPaymentRequired:
 		v.outcome = wire.EffectOutcome_EFFECT_OUTCOME_NEEDS_REVIEW
-		v.detail = fmt.Sprintf("the gateway refused the request with status %d", v.status)
+		v.reviewReasons, v.detail = policy.NewReasonSet(wire.ReviewReason_REVIEW_REASON_REQUEST_REFUSED), fmt.Sprintf("status %d", v.status)
 	case v.status == http.StatusAccepted:
 		v.mayBeApplied, v.isAboutKey, v.signal = true, true, signalAccepted
 	case isReplayed:
@@ -124,7 +140,7 @@ func (v *verdict) classifyLookup(stated *answer, body []byte) {
 		v.isAboutKey, v.signal = true, signalNeutral
 	case !IsEqualJSON(stated.body, body):
 		v.outcome, v.signal = wire.EffectOutcome_EFFECT_OUTCOME_NEEDS_REVIEW, signalNeutral
-		v.detail = "the gateway has another body under this key"
+		v.reviewReasons = policy.NewReasonSet(wire.ReviewReason_REVIEW_REASON_OTHER_BODY_AT_GATEWAY)
 	default:
 		stepLookupFound.Record()
 		v.setOutcome(stated.statement)

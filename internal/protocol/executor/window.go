@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/library/policy"
 )
 
 const (
@@ -54,6 +55,11 @@ type window struct {
 	// then show nothing new, and its reservation would make it doubtful to the next leader.
 	isUnreachable bool
 
+	// state, gate and stableSequence are those of the latest run. A restore cannot lose the intents up to stableSequence.
+	state          *wire.OutboxState
+	gate           policy.Gate
+	stableSequence uint64
+
 	scopes scopeTracker
 	// reload is nil until the first run outside a pause.
 	reload *credentialReload
@@ -100,7 +106,9 @@ func (w *window) startCalls(state *wire.OutboxState) {
 	if hasWork {
 		e.renewSendLease()
 	}
-	if !isScopeRecorded || !hasWork || !e.hasSendLease() || !e.isClockTrusted() {
+	w.state, w.stableSequence = state, state.LastSequence
+	w.gate = policy.Gate{IsPaused: state.Paused, AreSettingsStable: isScopeRecorded, HasLease: hasWork && e.hasSendLease() && e.isClockTrusted()}
+	if !w.gate.IsOpen() {
 		if w.hasBacklog {
 			w.limiter.acquirePermits(&w.consumer, 0, 0, 0)
 		}
@@ -117,7 +125,7 @@ func (w *window) startCalls(state *wire.OutboxState) {
 	w.consumer.retryCount.Store(uint64(w.countRetries()))
 	permitCount := w.limiter.acquirePermits(&w.consumer, requestedCount, len(w.authorized), state.PendingCount)
 	for range permitCount {
-		w.startCall(w.popDelivery(&dueCount, &unsentCount), state)
+		w.startCall(w.popDelivery(&dueCount, &unsentCount))
 	}
 	w.extendReservation(state, sendLimit)
 	if permitCount > 0 && len(w.unsent) < readAheadCount/2 && w.nextSequence <= state.LastSequence {
@@ -148,15 +156,15 @@ func (w *window) loadIntent(intent *wire.Intent) {
 	loaded := &delivery{
 		sequence: intent.Sequence, leafIndex: w.lastLeafIndex, key: strings.Clone(intent.Key),
 		entity: strings.Clone(intent.Entity), reconcileSinceUnixNanos: intent.ReconcileSinceUnixNanos,
-		reviewReason: intent.ReviewReason,
-		createdTime:  now.addDuration(time.Duration(intent.CreatedUnixNanos - now.unixNanos)),
+		lostHistory: policy.NewReasonSet(intent.ReviewReasons...),
+		unusedTime:  now.addDuration(time.Duration(intent.CreatedUnixNanos - now.unixNanos)),
 	}
 	if intent.ResendLeafIndex != 0 {
 		loaded.resendUnixNanos = intent.CreatedUnixNanos
 	}
 	if intent.Sequence <= w.scopes.inheritedSequence {
 		stepInherited.Record()
-		loaded.mayBeApplied, loaded.scope = true, w.scopes.getInheritedScope(intent.Sequence)
+		loaded.earlierSend, loaded.scope = policy.SendUnknown, w.scopes.getInheritedScope(intent.Sequence)
 	}
 	body, err := w.executor.outbox.EncodePayload(intent)
 	loaded.body, loaded.isMalformed = body, err != nil

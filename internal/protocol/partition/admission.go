@@ -33,7 +33,7 @@ func newCapacityRefusal(retryDelay time.Duration) *wire.Response {
 
 // admit queues r for the next entry, or refuses it.
 func (l *leader) admit(r *request) {
-	if l.refuseForMatching(r) || l.refuseUnwarnedDecline(r) {
+	if l.refuseForMatching(r) || l.refuseStaleRevision(r) {
 		return
 	}
 	if operation := r.GetEffectOperation(); operation != nil && operation.Action < wire.EffectAction_EFFECT_ACTION_RECORD && !l.hasGateway(operation.Gateway) {

@@ -62,8 +62,6 @@ type leader struct {
 	nextLostEpochCheckTime time.Duration
 	// executor is nil while the partition is halted.
 	executor *executor.Executor
-	// refusedDeclineIDs has the ID of the operation that was refused with each warning.
-	refusedDeclineIDs map[declineWarning]string
 	// resolutionExpiries has the elapsed time until which the archive's record admits each resolution.
 	resolutionExpiries map[ledger.Resolution]time.Duration
 	// pauseRecords has the last one of each gateway. pauseAnswers wait for them.

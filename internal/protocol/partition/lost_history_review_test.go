@@ -27,12 +27,12 @@ func TestIntentThatAlreadyNeededReviewIsReviewedForItsLostResolution(t *testing.
 	c.loseHistory(entryCount)
 	require.Contains(t, c.listParkedIntents()[0].Detail, detail)
 
-	for expectedPaymentCount := range 2 {
-		intent := c.listParkedIntents()[0]
-		require.Contains(t, intent.Detail, "resolved it in lost history")
-		resend := &wire.EffectOperation{Action: wire.EffectAction_EFFECT_ACTION_RESEND, Sequence: intent.Sequence, Key: intent.Key}
-		require.Equal(t, wire.Code_CODE_OK, c.sendOperation(resend).Code)
-		c.RunFor(5 * time.Second)
+	intent := c.listParkedIntents()[0]
+	require.Contains(t, intent.Detail, "resolved it in lost history")
+	for expectedPaymentCount, revision := range []string{"", intent.Revision} {
+		resend := &wire.EffectOperation{Action: wire.EffectAction_EFFECT_ACTION_RESEND, Sequence: intent.Sequence, Key: intent.Key, Revision: revision}
+		require.Equal(t, revision != "", c.sendOperation(resend).Code == wire.Code_CODE_OK)
+		c.RunFor(time.Minute)
 		require.Equal(t, expectedPaymentCount, c.countPayments())
 	}
 }

@@ -39,6 +39,7 @@ func (l *leader) EncodePayload(intent *wire.Intent) ([]byte, error) {
 // ProposeResults implements executor.Outbox.
 func (l *leader) ProposeResults(results []*wire.EffectResult) {
 	for _, result := range results {
+		l.convertToLegacyResult(result)
 		l.addDeferrableItem(&corepb.Item{Operation: &corepb.Item_EffectResult{EffectResult: result}})
 	}
 }

@@ -178,7 +178,7 @@ func (p *Partition) serveEffectList(r *request, operation *wire.ListEffectsReque
 		outboxes, firstSequence := p.machine.GetOutboxes(), operation.FirstSequence
 		reads := p.machine.RecordReads(func() {
 			outboxes.ScanIntents(operation.Gateway, operation.Pending, firstSequence, func(intent *wire.Intent) bool {
-				outboxes.AddReviewReasonToDetail(intent)
+				outboxes.DescribeForOperator(intent)
 				list.Intents = append(list.Intents, intent)
 				byteCount += len(intent.Payload)
 				return len(list.Intents) < limit && byteCount < maxListedEffectBytes

@@ -62,7 +62,7 @@ func TestDeclineOfHeldIntentsKeepsTheReasonOfAKey(t *testing.T) {
 	}
 }
 
-func TestFirstDeclineIsRefusedIfMatchingHasAddedAReason(t *testing.T) {
+func TestDeclineNeedsTheRevisionIfMatchingHasAddedAReason(t *testing.T) {
 	c := newMatchedCluster(t)
 	c.emitRefusedIntent()
 	entryCount, intent := len(c.group.log), c.listParkedIntents()[0]
@@ -76,7 +76,9 @@ func TestFirstDeclineIsRefusedIfMatchingHasAddedAReason(t *testing.T) {
 	require.Equal(t, wire.Code_CODE_INVALID_REQUEST, retry.Code)
 	c.RunFor(time.Second)
 	require.EqualValues(t, 1, c.getOutbox().NeedsReviewCount)
-	require.Equal(t, wire.Code_CODE_OK, c.resolveFirstIntent(decline.Action))
+	require.Equal(t, wire.Code_CODE_INVALID_REQUEST, c.sendOperation(decline).Code)
+	decline.Revision = c.listParkedIntents()[0].Revision
+	require.Equal(t, wire.Code_CODE_OK, c.sendOperation(decline).Code)
 }
 
 func TestDeclineThatALookupFindsDoesNotOverrideALostResolution(t *testing.T) {
