@@ -11,6 +11,7 @@ import (
 // The first byte of each key, followed by: the rest of the key -> the value.
 // Integers are big-endian, and 0 is a NUL separator.
 const (
+	gatewayConfigsKey = 'G'          // -> log time, Entry.gateway_configs
 	intentMarkPrefix  = 'M'          // gateway, 0, IntentMark.key -> IntentMark
 	endedTermPrefix   = 'T'          // epoch ID, term -> EndedTerm
 	lostPaymentPrefix = 'U'          // gateway, 0, idempotency key -> LostPayment

@@ -174,6 +174,7 @@ func (m *Machine) applyItems(data []byte) {
 	m.entry.seed = entry.Seed
 	m.entry.overduePeers, m.entry.awaitedEntities = entry.OverduePeers, entry.AwaitedEntities
 	m.dedup.adoptRetention(entry)
+	m.storeGatewayConfigs(entry.GatewayConfigs)
 	m.dedup.advanceFloor(entry.ElapsedNanos, entry.DedupRetentionNanos)
 	m.entry.seedNumber = getFirstSeedNumber(len(entry.Items) + 1) // No item or due send has this range.
 	m.advanceRunClock(m.metadata.LogUnixNanos)

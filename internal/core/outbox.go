@@ -68,6 +68,12 @@ func (o *OutboxTable) applyScopeChange(change *wire.ScopeChange) {
 		outbox.ScopeChangedUnixNanos = o.metadata.LogUnixNanos
 	}
 	outbox.KeyScope, outbox.ForeignSequence = change.KeyScope, max(outbox.ForeignSequence, change.ForeignSequence)
+	if o.HasLoggedSettings() {
+		changedUnixNanos := max(outbox.SettingsChangedUnixNanos+1, o.metadata.LogUnixNanos)
+		outbox.LongestRequestTimeoutNanos = int64(outbox.GetLongestRequestTimeout(changedUnixNanos))
+		outbox.KeyRetentionNanos, outbox.RequestTimeoutNanos = change.KeyRetentionNanos, change.RequestTimeoutNanos
+		outbox.SettingsChangedUnixNanos = changedUnixNanos
+	}
 }
 
 func (o *OutboxTable) setPaused(gateway string, isPaused bool) {

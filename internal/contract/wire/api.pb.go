@@ -2431,8 +2431,10 @@ type ClusterDescription struct {
 	ClusterId string `protobuf:"bytes,15,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// The request asked for a current catalog, and the control group's leader has not confirmed this one.
 	IsCatalogUnconfirmed bool `protobuf:"varint,120,opt,name=is_catalog_unconfirmed,json=isCatalogUnconfirmed,proto3" json:"is_catalog_unconfirmed,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The names of the gateways in the node's config.
+	Gateways      []string `protobuf:"bytes,130,rep,name=gateways,proto3" json:"gateways,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClusterDescription) Reset() {
@@ -2526,6 +2528,13 @@ func (x *ClusterDescription) GetIsCatalogUnconfirmed() bool {
 		return x.IsCatalogUnconfirmed
 	}
 	return false
+}
+
+func (x *ClusterDescription) GetGateways() []string {
+	if x != nil {
+		return x.Gateways
+	}
+	return nil
 }
 
 // GatewayError is a leader's newest call to a gateway that gave no definite answer.
@@ -3019,7 +3028,7 @@ const file_internal_contract_wire_api_proto_rawDesc = "" +
 	"\vleader_node\x18\x02 \x01(\rR\n" +
 	"leaderNode\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\"\x11\n" +
-	"\x0fDescribeRequest\"\xba\x04\n" +
+	"\x0fDescribeRequest\"\xd7\x04\n" +
 	"\x12ClusterDescription\x12-\n" +
 	"\acatalog\x18\x01 \x01(\v2\x13.quorate.v1.CatalogR\acatalog\x12'\n" +
 	"\x0fpartition_count\x18\x02 \x01(\rR\x0epartitionCount\x12^\n" +
@@ -3032,7 +3041,8 @@ const file_internal_contract_wire_api_proto_rawDesc = "" +
 	"\x11server_unix_nanos\x18\a \x01(\x03R\x0fserverUnixNanos\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x0f \x01(\tR\tclusterId\x124\n" +
-	"\x16is_catalog_unconfirmed\x18x \x01(\bR\x14isCatalogUnconfirmed\x1aB\n" +
+	"\x16is_catalog_unconfirmed\x18x \x01(\bR\x14isCatalogUnconfirmed\x12\x1b\n" +
+	"\bgateways\x18\x82\x01 \x03(\tR\bgateways\x1aB\n" +
 	"\x14PlacementGroupsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"[\n" +

@@ -709,9 +709,9 @@ type OutboxState struct {
 	// The only settings with which a leader may send, or 0 until one has logged them. From protocol 4.
 	KeyRetentionNanos   int64 `protobuf:"varint,50,opt,name=key_retention_nanos,json=keyRetentionNanos,proto3" json:"key_retention_nanos,omitempty"`
 	RequestTimeoutNanos int64 `protobuf:"varint,51,opt,name=request_timeout_nanos,json=requestTimeoutNanos,proto3" json:"request_timeout_nanos,omitempty"`
-	// The greatest request_timeout_nanos that was ever logged.
+	// For how long after settings_changed_unix_nanos a call with earlier settings can be in flight.
 	LongestRequestTimeoutNanos int64 `protobuf:"varint,52,opt,name=longest_request_timeout_nanos,json=longestRequestTimeoutNanos,proto3" json:"longest_request_timeout_nanos,omitempty"`
-	// The log time at which key_scope or one of the settings last changed.
+	// The log time of the last ScopeChange. Each one raises it by at least 1.
 	SettingsChangedUnixNanos int64 `protobuf:"varint,53,opt,name=settings_changed_unix_nanos,json=settingsChangedUnixNanos,proto3" json:"settings_changed_unix_nanos,omitempty"`
 	unknownFields            protoimpl.UnknownFields
 	sizeCache                protoimpl.SizeCache

@@ -235,8 +235,10 @@ type Entry struct {
 	AwaitedEntities []string `protobuf:"bytes,201,rep,name=awaited_entities,json=awaitedEntities,proto3" json:"awaited_entities,omitempty"`
 	// From protocol 3: the time of the last cold start by clocks that have stepped forward since, or 0. It raises the fence.
 	CorrectedEpochUnixNanos int64 `protobuf:"varint,250,opt,name=corrected_epoch_unix_nanos,json=correctedEpochUnixNanos,proto3" json:"corrected_epoch_unix_nanos,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// From protocol 4: the gateways of the leader's config as JSON, if they differ from the last logged ones.
+	GatewayConfigs []byte `protobuf:"bytes,270,opt,name=gateway_configs,json=gatewayConfigs,proto3" json:"gateway_configs,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Entry) Reset() {
@@ -351,6 +353,13 @@ func (x *Entry) GetCorrectedEpochUnixNanos() int64 {
 		return x.CorrectedEpochUnixNanos
 	}
 	return 0
+}
+
+func (x *Entry) GetGatewayConfigs() []byte {
+	if x != nil {
+		return x.GatewayConfigs
+	}
+	return nil
 }
 
 type Item struct {
@@ -4158,7 +4167,7 @@ var File_internal_core_corepb_core_proto protoreflect.FileDescriptor
 
 const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/core/corepb/core.proto\x12\x0fquorate.core.v1\x1a internal/contract/wire/api.proto\x1a$internal/contract/wire/archive.proto\x1a#internal/contract/wire/effect.proto\x1a!internal/contract/wire/send.proto\"\xe4\x03\n" +
+	"\x1finternal/core/corepb/core.proto\x12\x0fquorate.core.v1\x1a internal/contract/wire/api.proto\x1a$internal/contract/wire/archive.proto\x1a#internal/contract/wire/effect.proto\x1a!internal/contract/wire/send.proto\"\x8e\x04\n" +
 	"\x05Entry\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1d\n" +
 	"\n" +
@@ -4172,7 +4181,8 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\x17is_archive_backlog_full\x18Z \x01(\bR\x14isArchiveBacklogFull\x12$\n" +
 	"\roverdue_peers\x18\xc8\x01 \x03(\rR\foverduePeers\x12*\n" +
 	"\x10awaited_entities\x18\xc9\x01 \x03(\tR\x0fawaitedEntities\x12<\n" +
-	"\x1acorrected_epoch_unix_nanos\x18\xfa\x01 \x01(\x03R\x17correctedEpochUnixNanos\"\xb6\b\n" +
+	"\x1acorrected_epoch_unix_nanos\x18\xfa\x01 \x01(\x03R\x17correctedEpochUnixNanos\x12(\n" +
+	"\x0fgateway_configs\x18\x8e\x02 \x01(\fR\x0egatewayConfigs\"\xb6\b\n" +
 	"\x04Item\x12/\n" +
 	"\acommand\x18\x01 \x01(\v2\x13.quorate.v1.CommandH\x00R\acommand\x12)\n" +
 	"\x05query\x18\x02 \x01(\v2\x11.quorate.v1.QueryH\x00R\x05query\x12D\n" +

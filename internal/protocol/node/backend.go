@@ -66,6 +66,9 @@ func (n *Node) Describe() *wire.ClusterDescription {
 	if current := n.GetCatalog(); current != nil {
 		description.Catalog = current.GetWireCatalog()
 	}
+	for _, gateway := range cluster.Gateways {
+		description.Gateways = append(description.Gateways, gateway.Name)
+	}
 	for name, partition := range cluster.Placement.NamedGroups {
 		description.PlacementGroups[name] = uint32(partition)
 	}
