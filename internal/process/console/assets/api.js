@@ -55,9 +55,13 @@ export class Api {
     await this.#sendRequest(path, options, { "Idempotency-Key": operationId });
   }
 
-  /** Returns a UUIDv7 with the node's time, since the browser's clock may be wrong. */
+  /** Returns the node's time to within a second. The browser's clock may be wrong. */
+  getNodeTimeMs() {
+    return Date.now() + this.#clockOffsetMs;
+  }
+
   createOperationId() {
-    return createUuidV7(Date.now() + this.#clockOffsetMs);
+    return createUuidV7(this.getNodeTimeMs());
   }
 
   /** @template T @param {string} path @param {RequestInit} options @param {Record<string, string>} headers @returns {Promise<T>} */

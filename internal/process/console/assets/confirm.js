@@ -60,3 +60,17 @@ export function confirmAction(api, action) {
   };
   showDialog();
 }
+
+/** @type {Element | null} */
+let firstClickedButton = null;
+
+// The first click of a double click may close a dialog or move a row. The second must not reach the button that is then under the pointer.
+document.addEventListener("click", (event) => {
+  const button = event.target instanceof Element ? event.target.closest("button") : null;
+  if (event.detail <= 1) {
+    firstClickedButton = button;
+  } else if (button && button !== firstClickedButton) {
+    event.preventDefault();
+    event.stopPropagation();
+  }
+}, { capture: true });

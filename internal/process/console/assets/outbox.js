@@ -55,13 +55,13 @@ export function openOutbox(container, api, [partition, gateway, firstSequence = 
       return;
     }
     updateChildren(container, createMissingWarning(status.partitions), ...(selected ? [
-      createSection("Outbox", createOutboxTable([selected]), createNote(createLink("All outboxes", "#outbox"))),
+      createSection("Outbox", createOutboxTable(api, [selected]), createNote(createLink("All outboxes", "#outbox"))),
       await createIntentSection("Review queue", () => createOutboxPage(api, selected, firstSequence)),
       await createIntentSection("Oldest pending intents", async () => [createIntentTable(api, await fetchIntents(api, selected, true), "No intent is pending.")]),
     ] : [
       createSection("Gateways", createGatewayTable(api, status, outboxes, declaredGateways)),
       await createIntentSection("Review queue", () => createReviewQueue(api, outboxes, isPartial)),
-      outboxes.length > 0 && createSection("Outboxes", createOutboxTable(outboxes)),
+      outboxes.length > 0 && createSection("Outboxes", createOutboxTable(api, outboxes)),
     ]));
   };
 }
@@ -131,13 +131,13 @@ function createIntentButtons(api, { partition, gateway, sequence, key, entity, s
 
 /**
  * A partition that has answered without an outbox is not paused.
- * @param {PartitionOutbox[]} outboxes @param {{error?: string}[]} partitions Those that the badges cover.
+ * @param {Api} api @param {PartitionOutbox[]} outboxes @param {{error?: string}[]} partitions Those that the badges cover.
  */
-function createDeliveryState(outboxes, partitions) {
+function createDeliveryState(api, outboxes, partitions) {
   const pausedCount = outboxes.filter((outbox) => outbox.paused).length;
   const heldCount = outboxes.filter((outbox) => outbox.hold && !outbox.paused).length;
   const retryingCount = outboxes.filter((outbox) =>
-    !outbox.paused && !outbox.hold && outbox.pending_count > 0 && Date.now() - Date.parse(outbox.last_error_at ?? "") < RECENT_ERROR_MS).length;
+    !outbox.paused && !outbox.hold && outbox.pending_count > 0 && api.getNodeTimeMs() - Date.parse(outbox.last_error_at ?? "") < RECENT_ERROR_MS).length;
   const lostCount = computeSum(outboxes, (outbox) => outbox.lost_payment_count ?? 0);
   const unknownCount = countUnanswered(partitions);
   const counts = /** @type {const} */ ([
@@ -153,11 +153,11 @@ function createDeliveryState(outboxes, partitions) {
     failed && createElement("p", { className: "note wrap" }, `Last error at ${formatTime(failed.last_error_at ?? 0)}: ${failed.last_error}`));
 }
 
-/** @param {PartitionOutbox[]} outboxes */
-function createOutboxTable(outboxes) {
+/** @param {Api} api @param {PartitionOutbox[]} outboxes */
+function createOutboxTable(api, outboxes) {
   return createTable(["Outbox", "Delivery", ...COUNT_HEADINGS], outboxes.map((outbox) => [
     createLink(`${outbox.gateway}, partition ${outbox.partition}`, buildPath`#outbox/${outbox.partition}/${outbox.gateway}`),
-    createDeliveryState([outbox], [{}]), ...COUNT_FIELDS.map((field) => outbox[field]),
+    createDeliveryState(api, [outbox], [{}]), ...COUNT_FIELDS.map((field) => outbox[field]),
   ]));
 }
 
@@ -175,7 +175,7 @@ function createGatewayTable(api, status, allOutboxes, declaredGateways) {
       perform: (operationId) => operateEveryPartition(api, status, operationId, { action, gateway }),
     }));
     return [
-      gateway, createDeliveryState(outboxes, status.partitions),
+      gateway, createDeliveryState(api, outboxes, status.partitions),
       ...COUNT_FIELDS.map((field) => formatSum(computeSum(outboxes, (outbox) => outbox[field]), isPartial)),
       api.hasRole("admin") && createGroup(
         // A pause that is in force must be repeated until the archive has recorded it.

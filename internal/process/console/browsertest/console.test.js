@@ -261,6 +261,20 @@ test("a double click confirms nothing, and a failure after Close is reported", a
   await waitUntil(async () => queryLedger("r01/double-click").payout_settled_cents === 1234);
 });
 
+test("the second click of a double click on Confirm opens no other dialog", async (t) => {
+  const [firstKey, secondKey] = [await createIntentForReview("narrow-first"), await createIntentForReview("narrow-second")];
+  const page = await openConsole(t);
+  await page.setViewportSize({ width: 880, height: 800 });
+  await openPage(page, "Outbox");
+  await performAction(page, `Resolve as applied ${firstKey}`);
+  await page.getByText(firstKey).waitFor({ state: "detached" });
+  await page.getByRole("button", { name: `Resolve as applied ${secondKey}` }).hover();
+  await page.mouse.down({ clickCount: 2 });
+  await page.mouse.up({ clickCount: 2 });
+  assert.equal(await page.getByRole("dialog").count(), 0);
+  await performAction(page, `Resolve as applied ${secondKey}`);
+});
+
 test("a retried pause is in force although another operator has resumed", async (t) => {
   t.after(() => runQuorate("effects", "resume"));
   submitCommand("submit_claim", prepareClaim("retried-pause"));
@@ -318,6 +332,10 @@ test("a paused or failing gateway and a partial sample are marked", async (t) =>
   await page.getByText("Delivery to bank is paused").waitFor();
   await page.locator(".chart line.partial").first().waitFor({ state: "attached" });
   await openPage(page, "Outbox");
+  await waitForText(page, "Gateways", "retrying on 1 of 3");
+
+  await page.clock.setSystemTime(Date.now() + 90_000);
+  await page.reload();
   await waitForText(page, "Gateways", "retrying on 1 of 3");
 });
 
