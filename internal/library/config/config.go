@@ -45,6 +45,8 @@ type Cluster struct {
 	CreatedAt time.Time `json:"created_at,omitzero"`
 	// IsRestored holds each gateway's payments until they have been matched once under this ID.
 	IsRestored bool `json:"restored,omitempty"`
+	// HoldCauses is set by a restore. Unless it is empty, only an operator ends that hold.
+	HoldCauses []HoldCause `json:"hold_causes,omitempty"`
 	// LostGateways is set by a restore, for the gateways that its lost history may have had and its backup lacks.
 	LostGateways map[string]*LostScopes `json:"lost_gateways,omitempty"`
 	// ReplaceAfter is the silence after which a node's replicas are rebuilt on other nodes.

@@ -1,0 +1,16 @@
+package config
+
+// HoldCause is a reason why a restored history may lack intents that a gateway has received.
+type HoldCause string
+
+// The values are stored in configs and restore markers.
+const (
+	// HoldCauseEarlierCut means that --until or --no-roll-forward has omitted part of the latest consistent cut.
+	HoldCauseEarlierCut HoldCause = "earlier_cut"
+	// HoldCauseNewArchive means that --new-archive was used, or that the archive has an accepted gap after the cut.
+	HoldCauseNewArchive HoldCause = "new_archive"
+	// HoldCauseAcceptedLoss means that a cold start has continued behind the archive.
+	HoldCauseAcceptedLoss HoldCause = "accepted_loss"
+	// HoldCauseEarlierProtocol means that the history ends below protocol 4, which sends intents before it archives them.
+	HoldCauseEarlierProtocol HoldCause = "earlier_protocol"
+)
