@@ -1536,6 +1536,9 @@ type Attempt struct {
 	// The lesser is the older. Restarts keep it.
 	Priority      []byte         `protobuf:"bytes,200,opt,name=priority,proto3" json:"priority,omitempty"`
 	LockRetention *LockRetention `protobuf:"bytes,202,opt,name=lock_retention,json=lockRetention,proto3" json:"lock_retention,omitempty"`
+	// From protocol 4, for a command: the size of the home's tree when the attempt began. It is never 0, so it also
+	// tells the decider that the home takes its leaf as the receipt.
+	HomeSequence  uint64 `protobuf:"varint,230,opt,name=home_sequence,json=homeSequence,proto3" json:"home_sequence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1680,6 +1683,13 @@ func (x *Attempt) GetLockRetention() *LockRetention {
 		return x.LockRetention
 	}
 	return nil
+}
+
+func (x *Attempt) GetHomeSequence() uint64 {
+	if x != nil {
+		return x.HomeSequence
+	}
+	return 0
 }
 
 // LockRetention marks the attempts of a starving request, whose locks outlast each restart. From protocol 3.
@@ -1959,6 +1969,8 @@ type Outcome struct {
 	RetainsLocks bool `protobuf:"varint,202,opt,name=retains_locks,json=retainsLocks,proto3" json:"retains_locks,omitempty"`
 	// With missing_read: missing_read_run has a new time, so the next attempt drops the discovered reads.
 	IsRescheduled bool `protobuf:"varint,203,opt,name=is_rescheduled,json=isRescheduled,proto3" json:"is_rescheduled,omitempty"`
+	// From protocol 4, for the home: set if the decider's leaf is the receipt.
+	DecidingEntry *DecidingEntry `protobuf:"bytes,230,opt,name=deciding_entry,json=decidingEntry,proto3" json:"deciding_entry,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2126,6 +2138,82 @@ func (x *Outcome) GetIsRescheduled() bool {
 	return false
 }
 
+func (x *Outcome) GetDecidingEntry() *DecidingEntry {
+	if x != nil {
+		return x.DecidingEntry
+	}
+	return nil
+}
+
+// DecidingEntry is the entry that has committed a command on its decider, with the tree at its end.
+type DecidingEntry struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	LogIndex      uint64                 `protobuf:"varint,2,opt,name=log_index,json=logIndex,proto3" json:"log_index,omitempty"`
+	TreeSize      uint64                 `protobuf:"varint,3,opt,name=tree_size,json=treeSize,proto3" json:"tree_size,omitempty"`
+	AuditRoot     []byte                 `protobuf:"bytes,4,opt,name=audit_root,json=auditRoot,proto3" json:"audit_root,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DecidingEntry) Reset() {
+	*x = DecidingEntry{}
+	mi := &file_internal_core_corepb_core_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DecidingEntry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DecidingEntry) ProtoMessage() {}
+
+func (x *DecidingEntry) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_corepb_core_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DecidingEntry.ProtoReflect.Descriptor instead.
+func (*DecidingEntry) Descriptor() ([]byte, []int) {
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *DecidingEntry) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *DecidingEntry) GetLogIndex() uint64 {
+	if x != nil {
+		return x.LogIndex
+	}
+	return 0
+}
+
+func (x *DecidingEntry) GetTreeSize() uint64 {
+	if x != nil {
+		return x.TreeSize
+	}
+	return 0
+}
+
+func (x *DecidingEntry) GetAuditRoot() []byte {
+	if x != nil {
+		return x.AuditRoot
+	}
+	return nil
+}
+
 type Metadata struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Version        uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
@@ -2177,7 +2265,7 @@ type Metadata struct {
 
 func (x *Metadata) Reset() {
 	*x = Metadata{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[16]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2189,7 +2277,7 @@ func (x *Metadata) String() string {
 func (*Metadata) ProtoMessage() {}
 
 func (x *Metadata) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[16]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2202,7 +2290,7 @@ func (x *Metadata) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Metadata.ProtoReflect.Descriptor instead.
 func (*Metadata) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{16}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Metadata) GetVersion() uint32 {
@@ -2421,7 +2509,7 @@ type SendBacklog struct {
 
 func (x *SendBacklog) Reset() {
 	*x = SendBacklog{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[17]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2433,7 +2521,7 @@ func (x *SendBacklog) String() string {
 func (*SendBacklog) ProtoMessage() {}
 
 func (x *SendBacklog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[17]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2446,7 +2534,7 @@ func (x *SendBacklog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SendBacklog.ProtoReflect.Descriptor instead.
 func (*SendBacklog) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{17}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SendBacklog) GetSenderModule() string {
@@ -2482,7 +2570,7 @@ type ForwardedSends struct {
 
 func (x *ForwardedSends) Reset() {
 	*x = ForwardedSends{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[18]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2494,7 +2582,7 @@ func (x *ForwardedSends) String() string {
 func (*ForwardedSends) ProtoMessage() {}
 
 func (x *ForwardedSends) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[18]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2507,7 +2595,7 @@ func (x *ForwardedSends) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardedSends.ProtoReflect.Descriptor instead.
 func (*ForwardedSends) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{18}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ForwardedSends) GetSenderModule() string {
@@ -2547,7 +2635,7 @@ type ReferenceState struct {
 
 func (x *ReferenceState) Reset() {
 	*x = ReferenceState{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[19]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2559,7 +2647,7 @@ func (x *ReferenceState) String() string {
 func (*ReferenceState) ProtoMessage() {}
 
 func (x *ReferenceState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[19]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2572,7 +2660,7 @@ func (x *ReferenceState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReferenceState.ProtoReflect.Descriptor instead.
 func (*ReferenceState) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{19}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ReferenceState) GetVersion() uint64 {
@@ -2621,7 +2709,7 @@ type RunDebt struct {
 
 func (x *RunDebt) Reset() {
 	*x = RunDebt{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[20]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2633,7 +2721,7 @@ func (x *RunDebt) String() string {
 func (*RunDebt) ProtoMessage() {}
 
 func (x *RunDebt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[20]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2646,7 +2734,7 @@ func (x *RunDebt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunDebt.ProtoReflect.Descriptor instead.
 func (*RunDebt) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{20}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RunDebt) GetCodeHash() []byte {
@@ -2695,7 +2783,7 @@ type DedupCollection struct {
 
 func (x *DedupCollection) Reset() {
 	*x = DedupCollection{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[21]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2707,7 +2795,7 @@ func (x *DedupCollection) String() string {
 func (*DedupCollection) ProtoMessage() {}
 
 func (x *DedupCollection) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[21]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2720,7 +2808,7 @@ func (x *DedupCollection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DedupCollection.ProtoReflect.Descriptor instead.
 func (*DedupCollection) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{21}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *DedupCollection) GetStartUnixNanos() int64 {
@@ -2748,7 +2836,7 @@ type ScrubProgress struct {
 
 func (x *ScrubProgress) Reset() {
 	*x = ScrubProgress{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[22]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2760,7 +2848,7 @@ func (x *ScrubProgress) String() string {
 func (*ScrubProgress) ProtoMessage() {}
 
 func (x *ScrubProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[22]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2773,7 +2861,7 @@ func (x *ScrubProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScrubProgress.ProtoReflect.Descriptor instead.
 func (*ScrubProgress) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{22}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ScrubProgress) GetStepCount() uint64 {
@@ -2799,7 +2887,7 @@ type ScrubStep struct {
 
 func (x *ScrubStep) Reset() {
 	*x = ScrubStep{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[23]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2811,7 +2899,7 @@ func (x *ScrubStep) String() string {
 func (*ScrubStep) ProtoMessage() {}
 
 func (x *ScrubStep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[23]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2824,7 +2912,7 @@ func (x *ScrubStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScrubStep.ProtoReflect.Descriptor instead.
 func (*ScrubStep) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{23}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{24}
 }
 
 // FullScrubStep hashes the next keys of a FullScrub into the output digest.
@@ -2836,7 +2924,7 @@ type FullScrubStep struct {
 
 func (x *FullScrubStep) Reset() {
 	*x = FullScrubStep{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[24]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2848,7 +2936,7 @@ func (x *FullScrubStep) String() string {
 func (*FullScrubStep) ProtoMessage() {}
 
 func (x *FullScrubStep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[24]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2861,7 +2949,7 @@ func (x *FullScrubStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FullScrubStep.ProtoReflect.Descriptor instead.
 func (*FullScrubStep) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{24}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{25}
 }
 
 // FullScrub is a pass over the whole state, which precedes the installation of a snapshot.
@@ -2877,7 +2965,7 @@ type FullScrub struct {
 
 func (x *FullScrub) Reset() {
 	*x = FullScrub{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[25]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2889,7 +2977,7 @@ func (x *FullScrub) String() string {
 func (*FullScrub) ProtoMessage() {}
 
 func (x *FullScrub) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[25]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2902,7 +2990,7 @@ func (x *FullScrub) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FullScrub.ProtoReflect.Descriptor instead.
 func (*FullScrub) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{25}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *FullScrub) GetFirstIndex() uint64 {
@@ -2943,7 +3031,7 @@ type Epoch struct {
 
 func (x *Epoch) Reset() {
 	*x = Epoch{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[26]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2955,7 +3043,7 @@ func (x *Epoch) String() string {
 func (*Epoch) ProtoMessage() {}
 
 func (x *Epoch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[26]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2968,7 +3056,7 @@ func (x *Epoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Epoch.ProtoReflect.Descriptor instead.
 func (*Epoch) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{26}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Epoch) GetId() uint64 {
@@ -3032,7 +3120,7 @@ type EndedTerm struct {
 
 func (x *EndedTerm) Reset() {
 	*x = EndedTerm{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[27]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3044,7 +3132,7 @@ func (x *EndedTerm) String() string {
 func (*EndedTerm) ProtoMessage() {}
 
 func (x *EndedTerm) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[27]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3057,7 +3145,7 @@ func (x *EndedTerm) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndedTerm.ProtoReflect.Descriptor instead.
 func (*EndedTerm) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{27}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *EndedTerm) GetEpoch() uint64 {
@@ -3086,16 +3174,18 @@ type DedupRecord struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	RequestHash []byte                 `protobuf:"bytes,1,opt,name=request_hash,json=requestHash,proto3" json:"request_hash,omitempty"`
 	// Without command_id, which is in the key. Absent if the command ended as too old.
-	Receipt       *wire.Receipt   `protobuf:"bytes,2,opt,name=receipt,proto3" json:"receipt,omitempty"`
-	Result        []byte          `protobuf:"bytes,3,opt,name=result,proto3" json:"result,omitempty"`
-	Rejection     *wire.Rejection `protobuf:"bytes,4,opt,name=rejection,proto3" json:"rejection,omitempty"`
+	Receipt   *wire.Receipt   `protobuf:"bytes,2,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	Result    []byte          `protobuf:"bytes,3,opt,name=result,proto3" json:"result,omitempty"`
+	Rejection *wire.Rejection `protobuf:"bytes,4,opt,name=rejection,proto3" json:"rejection,omitempty"`
+	// From protocol 4: Attempt.home_sequence, if the receipt comes from Outcome.deciding_entry.
+	HomeSequence  uint64 `protobuf:"varint,5,opt,name=home_sequence,json=homeSequence,proto3" json:"home_sequence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DedupRecord) Reset() {
 	*x = DedupRecord{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[28]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3107,7 +3197,7 @@ func (x *DedupRecord) String() string {
 func (*DedupRecord) ProtoMessage() {}
 
 func (x *DedupRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[28]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3120,7 +3210,7 @@ func (x *DedupRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DedupRecord.ProtoReflect.Descriptor instead.
 func (*DedupRecord) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{28}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *DedupRecord) GetRequestHash() []byte {
@@ -3151,6 +3241,13 @@ func (x *DedupRecord) GetRejection() *wire.Rejection {
 	return nil
 }
 
+func (x *DedupRecord) GetHomeSequence() uint64 {
+	if x != nil {
+		return x.HomeSequence
+	}
+	return 0
+}
+
 // Hold is a partition's part in an undecided attempt.
 type Hold struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3167,7 +3264,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[29]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3179,7 +3276,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[29]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3192,7 +3289,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{29}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Hold) GetAttempt() *Attempt {
@@ -3241,7 +3338,7 @@ type Waiter struct {
 
 func (x *Waiter) Reset() {
 	*x = Waiter{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[30]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3253,7 +3350,7 @@ func (x *Waiter) String() string {
 func (*Waiter) ProtoMessage() {}
 
 func (x *Waiter) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[30]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3266,7 +3363,7 @@ func (x *Waiter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Waiter.ProtoReflect.Descriptor instead.
 func (*Waiter) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{30}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Waiter) GetHome() uint32 {
@@ -3341,7 +3438,7 @@ type Channel struct {
 
 func (x *Channel) Reset() {
 	*x = Channel{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[31]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3353,7 +3450,7 @@ func (x *Channel) String() string {
 func (*Channel) ProtoMessage() {}
 
 func (x *Channel) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[31]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3366,7 +3463,7 @@ func (x *Channel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Channel.ProtoReflect.Descriptor instead.
 func (*Channel) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{31}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Channel) GetPeer() uint32 {
@@ -3452,7 +3549,7 @@ type StoredMessage struct {
 
 func (x *StoredMessage) Reset() {
 	*x = StoredMessage{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[32]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3464,7 +3561,7 @@ func (x *StoredMessage) String() string {
 func (*StoredMessage) ProtoMessage() {}
 
 func (x *StoredMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[32]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3477,7 +3574,7 @@ func (x *StoredMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredMessage.ProtoReflect.Descriptor instead.
 func (*StoredMessage) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{32}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *StoredMessage) GetHash() []byte {
@@ -3531,7 +3628,7 @@ type PeerMessage struct {
 
 func (x *PeerMessage) Reset() {
 	*x = PeerMessage{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[33]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3543,7 +3640,7 @@ func (x *PeerMessage) String() string {
 func (*PeerMessage) ProtoMessage() {}
 
 func (x *PeerMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[33]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3556,7 +3653,7 @@ func (x *PeerMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerMessage.ProtoReflect.Descriptor instead.
 func (*PeerMessage) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{33}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *PeerMessage) GetChannelBatch() *ChannelBatch {
@@ -3685,7 +3782,7 @@ type ArchiveRequest struct {
 
 func (x *ArchiveRequest) Reset() {
 	*x = ArchiveRequest{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[34]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3697,7 +3794,7 @@ func (x *ArchiveRequest) String() string {
 func (*ArchiveRequest) ProtoMessage() {}
 
 func (x *ArchiveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[34]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3710,7 +3807,7 @@ func (x *ArchiveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveRequest.ProtoReflect.Descriptor instead.
 func (*ArchiveRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{34}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ArchiveRequest) GetEpoch() uint64 {
@@ -3750,7 +3847,7 @@ type EpochAge struct {
 
 func (x *EpochAge) Reset() {
 	*x = EpochAge{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[35]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3762,7 +3859,7 @@ func (x *EpochAge) String() string {
 func (*EpochAge) ProtoMessage() {}
 
 func (x *EpochAge) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[35]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3775,7 +3872,7 @@ func (x *EpochAge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochAge.ProtoReflect.Descriptor instead.
 func (*EpochAge) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{35}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *EpochAge) GetEpoch() uint64 {
@@ -3824,7 +3921,7 @@ type ReadSet struct {
 
 func (x *ReadSet) Reset() {
 	*x = ReadSet{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[36]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3836,7 +3933,7 @@ func (x *ReadSet) String() string {
 func (*ReadSet) ProtoMessage() {}
 
 func (x *ReadSet) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[36]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3849,7 +3946,7 @@ func (x *ReadSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadSet.ProtoReflect.Descriptor instead.
 func (*ReadSet) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{36}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ReadSet) GetReads() []*Read {
@@ -3879,7 +3976,7 @@ type ReadCheckRequest struct {
 
 func (x *ReadCheckRequest) Reset() {
 	*x = ReadCheckRequest{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[37]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3891,7 +3988,7 @@ func (x *ReadCheckRequest) String() string {
 func (*ReadCheckRequest) ProtoMessage() {}
 
 func (x *ReadCheckRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[37]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3904,7 +4001,7 @@ func (x *ReadCheckRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadCheckRequest.ProtoReflect.Descriptor instead.
 func (*ReadCheckRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{37}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ReadCheckRequest) GetId() uint64 {
@@ -3947,7 +4044,7 @@ type ReadCheckReply struct {
 
 func (x *ReadCheckReply) Reset() {
 	*x = ReadCheckReply{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[38]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3959,7 +4056,7 @@ func (x *ReadCheckReply) String() string {
 func (*ReadCheckReply) ProtoMessage() {}
 
 func (x *ReadCheckReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[38]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3972,7 +4069,7 @@ func (x *ReadCheckReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadCheckReply.ProtoReflect.Descriptor instead.
 func (*ReadCheckReply) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{38}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ReadCheckReply) GetId() uint64 {
@@ -4006,7 +4103,7 @@ type SignatureRequest struct {
 
 func (x *SignatureRequest) Reset() {
 	*x = SignatureRequest{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[39]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4018,7 +4115,7 @@ func (x *SignatureRequest) String() string {
 func (*SignatureRequest) ProtoMessage() {}
 
 func (x *SignatureRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[39]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4031,7 +4128,7 @@ func (x *SignatureRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignatureRequest.ProtoReflect.Descriptor instead.
 func (*SignatureRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{39}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *SignatureRequest) GetText() string {
@@ -4053,7 +4150,7 @@ type SignatureReply struct {
 
 func (x *SignatureReply) Reset() {
 	*x = SignatureReply{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[40]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4065,7 +4162,7 @@ func (x *SignatureReply) String() string {
 func (*SignatureReply) ProtoMessage() {}
 
 func (x *SignatureReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[40]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4078,7 +4175,7 @@ func (x *SignatureReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignatureReply.ProtoReflect.Descriptor instead.
 func (*SignatureReply) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{40}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *SignatureReply) GetVerifierKey() string {
@@ -4114,7 +4211,7 @@ type DigestReport struct {
 
 func (x *DigestReport) Reset() {
 	*x = DigestReport{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[41]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4126,7 +4223,7 @@ func (x *DigestReport) String() string {
 func (*DigestReport) ProtoMessage() {}
 
 func (x *DigestReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[41]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4139,7 +4236,7 @@ func (x *DigestReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DigestReport.ProtoReflect.Descriptor instead.
 func (*DigestReport) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{41}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *DigestReport) GetEpoch() uint64 {
@@ -4281,7 +4378,7 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"intent_key\x18\v \x01(\fR\tintentKey\x12E\n" +
 	"\x11throttled_attempt\x18\f \x01(\v2\x18.quorate.core.v1.AttemptR\x10throttledAttempt\x12(\n" +
 	"\x10active_code_hash\x18\r \x01(\fR\x0eactiveCodeHash\x12<\n" +
-	"\rcause_periods\x18\x0e \x03(\v2\x17.quorate.v1.CausePeriodR\fcausePeriods\"\x9c\x05\n" +
+	"\rcause_periods\x18\x0e \x03(\v2\x17.quorate.v1.CausePeriodR\fcausePeriods\"\xc2\x05\n" +
 	"\aAttempt\x12\x14\n" +
 	"\x05route\x18\x01 \x03(\rR\x05route\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12-\n" +
@@ -4303,7 +4400,8 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\x12callee_code_hashes\x18F \x01(\fR\x10calleeCodeHashes\x12$\n" +
 	"\rsession_token\x18\xaa\x01 \x01(\fR\fsessionToken\x12\x1b\n" +
 	"\bpriority\x18\xc8\x01 \x01(\fR\bpriority\x12F\n" +
-	"\x0elock_retention\x18\xca\x01 \x01(\v2\x1e.quorate.core.v1.LockRetentionR\rlockRetentionJ\x06\b\xc9\x01\x10\xca\x01\"[\n" +
+	"\x0elock_retention\x18\xca\x01 \x01(\v2\x1e.quorate.core.v1.LockRetentionR\rlockRetention\x12$\n" +
+	"\rhome_sequence\x18\xe6\x01 \x01(\x04R\fhomeSequenceJ\x06\b\xc9\x01\x10\xca\x01\"[\n" +
 	"\rLockRetention\x12%\n" +
 	"\x0eattempt_number\x18\x01 \x01(\x04R\rattemptNumber\x12#\n" +
 	"\rrestart_count\x18\x02 \x01(\rR\frestartCount\"^\n" +
@@ -4321,7 +4419,7 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\fis_lookahead\x18Z \x01(\bR\visLookahead\"-\n" +
 	"\x03Row\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\xb6\x06\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\xfe\x06\n" +
 	"\aOutcome\x12\x12\n" +
 	"\x04home\x18\x01 \x01(\rR\x04home\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x126\n" +
@@ -4343,7 +4441,14 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\x12callee_code_hashes\x18F \x01(\fR\x10calleeCodeHashes\x12+\n" +
 	"\x11reference_version\x18P \x01(\x04R\x10referenceVersion\x12$\n" +
 	"\rretains_locks\x18\xca\x01 \x01(\bR\fretainsLocks\x12&\n" +
-	"\x0eis_rescheduled\x18\xcb\x01 \x01(\bR\risRescheduledJ\x06\b\xc8\x01\x10\xc9\x01J\x06\b\xc9\x01\x10\xca\x01\"\x85\v\n" +
+	"\x0eis_rescheduled\x18\xcb\x01 \x01(\bR\risRescheduled\x12F\n" +
+	"\x0edeciding_entry\x18\xe6\x01 \x01(\v2\x1e.quorate.core.v1.DecidingEntryR\rdecidingEntryJ\x06\b\xc8\x01\x10\xc9\x01J\x06\b\xc9\x01\x10\xca\x01\"~\n" +
+	"\rDecidingEntry\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1b\n" +
+	"\tlog_index\x18\x02 \x01(\x04R\blogIndex\x12\x1b\n" +
+	"\ttree_size\x18\x03 \x01(\x04R\btreeSize\x12\x1d\n" +
+	"\n" +
+	"audit_root\x18\x04 \x01(\fR\tauditRoot\"\x85\v\n" +
 	"\bMetadata\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12$\n" +
 	"\x0elog_unix_nanos\x18\x02 \x01(\x03R\flogUnixNanos\x12(\n" +
@@ -4428,12 +4533,13 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\rR\x04term\x12\x1d\n" +
 	"\n" +
-	"last_index\x18\x03 \x01(\x04R\tlastIndex\"\xac\x01\n" +
+	"last_index\x18\x03 \x01(\x04R\tlastIndex\"\xd1\x01\n" +
 	"\vDedupRecord\x12!\n" +
 	"\frequest_hash\x18\x01 \x01(\fR\vrequestHash\x12-\n" +
 	"\areceipt\x18\x02 \x01(\v2\x13.quorate.v1.ReceiptR\areceipt\x12\x16\n" +
 	"\x06result\x18\x03 \x01(\fR\x06result\x123\n" +
-	"\trejection\x18\x04 \x01(\v2\x15.quorate.v1.RejectionR\trejection\"\xb4\x01\n" +
+	"\trejection\x18\x04 \x01(\v2\x15.quorate.v1.RejectionR\trejection\x12#\n" +
+	"\rhome_sequence\x18\x05 \x01(\x04R\fhomeSequence\"\xb4\x01\n" +
 	"\x04Hold\x122\n" +
 	"\aattempt\x18\x01 \x01(\v2\x18.quorate.core.v1.AttemptR\aattempt\x12'\n" +
 	"\x0flocked_entities\x18\x02 \x03(\tR\x0elockedEntities\x12\"\n" +
@@ -4552,7 +4658,7 @@ func file_internal_core_corepb_core_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_core_corepb_core_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_core_corepb_core_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
+var file_internal_core_corepb_core_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
 var file_internal_core_corepb_core_proto_goTypes = []any{
 	(ReferenceNotice)(0),         // 0: quorate.core.v1.ReferenceNotice
 	(OutcomeStatus)(0),           // 1: quorate.core.v1.OutcomeStatus
@@ -4573,62 +4679,63 @@ var file_internal_core_corepb_core_proto_goTypes = []any{
 	(*Read)(nil),                 // 16: quorate.core.v1.Read
 	(*Row)(nil),                  // 17: quorate.core.v1.Row
 	(*Outcome)(nil),              // 18: quorate.core.v1.Outcome
-	(*Metadata)(nil),             // 19: quorate.core.v1.Metadata
-	(*SendBacklog)(nil),          // 20: quorate.core.v1.SendBacklog
-	(*ForwardedSends)(nil),       // 21: quorate.core.v1.ForwardedSends
-	(*ReferenceState)(nil),       // 22: quorate.core.v1.ReferenceState
-	(*RunDebt)(nil),              // 23: quorate.core.v1.RunDebt
-	(*DedupCollection)(nil),      // 24: quorate.core.v1.DedupCollection
-	(*ScrubProgress)(nil),        // 25: quorate.core.v1.ScrubProgress
-	(*ScrubStep)(nil),            // 26: quorate.core.v1.ScrubStep
-	(*FullScrubStep)(nil),        // 27: quorate.core.v1.FullScrubStep
-	(*FullScrub)(nil),            // 28: quorate.core.v1.FullScrub
-	(*Epoch)(nil),                // 29: quorate.core.v1.Epoch
-	(*EndedTerm)(nil),            // 30: quorate.core.v1.EndedTerm
-	(*DedupRecord)(nil),          // 31: quorate.core.v1.DedupRecord
-	(*Hold)(nil),                 // 32: quorate.core.v1.Hold
-	(*Waiter)(nil),               // 33: quorate.core.v1.Waiter
-	(*Channel)(nil),              // 34: quorate.core.v1.Channel
-	(*StoredMessage)(nil),        // 35: quorate.core.v1.StoredMessage
-	(*PeerMessage)(nil),          // 36: quorate.core.v1.PeerMessage
-	(*ArchiveRequest)(nil),       // 37: quorate.core.v1.ArchiveRequest
-	(*EpochAge)(nil),             // 38: quorate.core.v1.EpochAge
-	(*ReadSet)(nil),              // 39: quorate.core.v1.ReadSet
-	(*ReadCheckRequest)(nil),     // 40: quorate.core.v1.ReadCheckRequest
-	(*ReadCheckReply)(nil),       // 41: quorate.core.v1.ReadCheckReply
-	(*SignatureRequest)(nil),     // 42: quorate.core.v1.SignatureRequest
-	(*SignatureReply)(nil),       // 43: quorate.core.v1.SignatureReply
-	(*DigestReport)(nil),         // 44: quorate.core.v1.DigestReport
-	(*wire.Command)(nil),         // 45: quorate.v1.Command
-	(*wire.Query)(nil),           // 46: quorate.v1.Query
-	(*wire.EffectResult)(nil),    // 47: quorate.v1.EffectResult
-	(*wire.EffectOperation)(nil), // 48: quorate.v1.EffectOperation
-	(*wire.StageModule)(nil),     // 49: quorate.v1.StageModule
-	(*wire.ActivateModule)(nil),  // 50: quorate.v1.ActivateModule
-	(*wire.ScopeChange)(nil),     // 51: quorate.v1.ScopeChange
-	(*wire.SendFailure)(nil),     // 52: quorate.v1.SendFailure
-	(*wire.CausePeriod)(nil),     // 53: quorate.v1.CausePeriod
-	(*wire.Rejection)(nil),       // 54: quorate.v1.Rejection
-	(*wire.Intent)(nil),          // 55: quorate.v1.Intent
-	(*wire.SendQueueState)(nil),  // 56: quorate.v1.SendQueueState
-	(*wire.ArchiveState)(nil),    // 57: quorate.v1.ArchiveState
-	(*wire.Receipt)(nil),         // 58: quorate.v1.Receipt
+	(*DecidingEntry)(nil),        // 19: quorate.core.v1.DecidingEntry
+	(*Metadata)(nil),             // 20: quorate.core.v1.Metadata
+	(*SendBacklog)(nil),          // 21: quorate.core.v1.SendBacklog
+	(*ForwardedSends)(nil),       // 22: quorate.core.v1.ForwardedSends
+	(*ReferenceState)(nil),       // 23: quorate.core.v1.ReferenceState
+	(*RunDebt)(nil),              // 24: quorate.core.v1.RunDebt
+	(*DedupCollection)(nil),      // 25: quorate.core.v1.DedupCollection
+	(*ScrubProgress)(nil),        // 26: quorate.core.v1.ScrubProgress
+	(*ScrubStep)(nil),            // 27: quorate.core.v1.ScrubStep
+	(*FullScrubStep)(nil),        // 28: quorate.core.v1.FullScrubStep
+	(*FullScrub)(nil),            // 29: quorate.core.v1.FullScrub
+	(*Epoch)(nil),                // 30: quorate.core.v1.Epoch
+	(*EndedTerm)(nil),            // 31: quorate.core.v1.EndedTerm
+	(*DedupRecord)(nil),          // 32: quorate.core.v1.DedupRecord
+	(*Hold)(nil),                 // 33: quorate.core.v1.Hold
+	(*Waiter)(nil),               // 34: quorate.core.v1.Waiter
+	(*Channel)(nil),              // 35: quorate.core.v1.Channel
+	(*StoredMessage)(nil),        // 36: quorate.core.v1.StoredMessage
+	(*PeerMessage)(nil),          // 37: quorate.core.v1.PeerMessage
+	(*ArchiveRequest)(nil),       // 38: quorate.core.v1.ArchiveRequest
+	(*EpochAge)(nil),             // 39: quorate.core.v1.EpochAge
+	(*ReadSet)(nil),              // 40: quorate.core.v1.ReadSet
+	(*ReadCheckRequest)(nil),     // 41: quorate.core.v1.ReadCheckRequest
+	(*ReadCheckReply)(nil),       // 42: quorate.core.v1.ReadCheckReply
+	(*SignatureRequest)(nil),     // 43: quorate.core.v1.SignatureRequest
+	(*SignatureReply)(nil),       // 44: quorate.core.v1.SignatureReply
+	(*DigestReport)(nil),         // 45: quorate.core.v1.DigestReport
+	(*wire.Command)(nil),         // 46: quorate.v1.Command
+	(*wire.Query)(nil),           // 47: quorate.v1.Query
+	(*wire.EffectResult)(nil),    // 48: quorate.v1.EffectResult
+	(*wire.EffectOperation)(nil), // 49: quorate.v1.EffectOperation
+	(*wire.StageModule)(nil),     // 50: quorate.v1.StageModule
+	(*wire.ActivateModule)(nil),  // 51: quorate.v1.ActivateModule
+	(*wire.ScopeChange)(nil),     // 52: quorate.v1.ScopeChange
+	(*wire.SendFailure)(nil),     // 53: quorate.v1.SendFailure
+	(*wire.CausePeriod)(nil),     // 54: quorate.v1.CausePeriod
+	(*wire.Rejection)(nil),       // 55: quorate.v1.Rejection
+	(*wire.Intent)(nil),          // 56: quorate.v1.Intent
+	(*wire.SendQueueState)(nil),  // 57: quorate.v1.SendQueueState
+	(*wire.ArchiveState)(nil),    // 58: quorate.v1.ArchiveState
+	(*wire.Receipt)(nil),         // 59: quorate.v1.Receipt
 }
 var file_internal_core_corepb_core_proto_depIdxs = []int32{
 	4,  // 0: quorate.core.v1.Entry.items:type_name -> quorate.core.v1.Item
-	45, // 1: quorate.core.v1.Item.command:type_name -> quorate.v1.Command
-	46, // 2: quorate.core.v1.Item.query:type_name -> quorate.v1.Query
+	46, // 1: quorate.core.v1.Item.command:type_name -> quorate.v1.Command
+	47, // 2: quorate.core.v1.Item.query:type_name -> quorate.v1.Query
 	9,  // 3: quorate.core.v1.Item.channel_batch:type_name -> quorate.core.v1.ChannelBatch
-	47, // 4: quorate.core.v1.Item.effect_result:type_name -> quorate.v1.EffectResult
-	48, // 5: quorate.core.v1.Item.effect_operation:type_name -> quorate.v1.EffectOperation
-	49, // 6: quorate.core.v1.Item.stage_module:type_name -> quorate.v1.StageModule
-	50, // 7: quorate.core.v1.Item.activate_module:type_name -> quorate.v1.ActivateModule
+	48, // 4: quorate.core.v1.Item.effect_result:type_name -> quorate.v1.EffectResult
+	49, // 5: quorate.core.v1.Item.effect_operation:type_name -> quorate.v1.EffectOperation
+	50, // 6: quorate.core.v1.Item.stage_module:type_name -> quorate.v1.StageModule
+	51, // 7: quorate.core.v1.Item.activate_module:type_name -> quorate.v1.ActivateModule
 	7,  // 8: quorate.core.v1.Item.reservation:type_name -> quorate.core.v1.Reservation
-	51, // 9: quorate.core.v1.Item.scope_change:type_name -> quorate.v1.ScopeChange
+	52, // 9: quorate.core.v1.Item.scope_change:type_name -> quorate.v1.ScopeChange
 	6,  // 10: quorate.core.v1.Item.signed_note:type_name -> quorate.core.v1.SignedNote
 	5,  // 11: quorate.core.v1.Item.archive_mark:type_name -> quorate.core.v1.ArchiveMark
-	27, // 12: quorate.core.v1.Item.full_scrub_step:type_name -> quorate.core.v1.FullScrubStep
-	26, // 13: quorate.core.v1.Item.scrub_step:type_name -> quorate.core.v1.ScrubStep
+	28, // 12: quorate.core.v1.Item.full_scrub_step:type_name -> quorate.core.v1.FullScrubStep
+	27, // 13: quorate.core.v1.Item.scrub_step:type_name -> quorate.core.v1.ScrubStep
 	16, // 14: quorate.core.v1.Item.discovered:type_name -> quorate.core.v1.Read
 	8,  // 15: quorate.core.v1.ChannelBatch.start:type_name -> quorate.core.v1.ChannelCursor
 	8,  // 16: quorate.core.v1.ChannelBatch.received:type_name -> quorate.core.v1.ChannelCursor
@@ -4637,14 +4744,14 @@ var file_internal_core_corepb_core_proto_depIdxs = []int32{
 	12, // 19: quorate.core.v1.ChannelMessage.send:type_name -> quorate.core.v1.Send
 	11, // 20: quorate.core.v1.ChannelMessage.reference_update:type_name -> quorate.core.v1.ReferenceUpdate
 	0,  // 21: quorate.core.v1.ChannelMessage.reference_notice:type_name -> quorate.core.v1.ReferenceNotice
-	20, // 22: quorate.core.v1.ChannelMessage.send_backlog:type_name -> quorate.core.v1.SendBacklog
+	21, // 22: quorate.core.v1.ChannelMessage.send_backlog:type_name -> quorate.core.v1.SendBacklog
 	17, // 23: quorate.core.v1.ReferenceUpdate.rows:type_name -> quorate.core.v1.Row
-	45, // 24: quorate.core.v1.Send.command:type_name -> quorate.v1.Command
-	52, // 25: quorate.core.v1.Send.failure:type_name -> quorate.v1.SendFailure
+	46, // 24: quorate.core.v1.Send.command:type_name -> quorate.v1.Command
+	53, // 25: quorate.core.v1.Send.failure:type_name -> quorate.v1.SendFailure
 	12, // 26: quorate.core.v1.Send.rejection_notice:type_name -> quorate.core.v1.Send
 	13, // 27: quorate.core.v1.Send.throttled_attempt:type_name -> quorate.core.v1.Attempt
-	53, // 28: quorate.core.v1.Send.cause_periods:type_name -> quorate.v1.CausePeriod
-	45, // 29: quorate.core.v1.Attempt.command:type_name -> quorate.v1.Command
+	54, // 28: quorate.core.v1.Send.cause_periods:type_name -> quorate.v1.CausePeriod
+	46, // 29: quorate.core.v1.Attempt.command:type_name -> quorate.v1.Command
 	16, // 30: quorate.core.v1.Attempt.discovered:type_name -> quorate.core.v1.Read
 	16, // 31: quorate.core.v1.Attempt.fetched:type_name -> quorate.core.v1.Read
 	15, // 32: quorate.core.v1.Attempt.first_run:type_name -> quorate.core.v1.RunInputs
@@ -4653,42 +4760,43 @@ var file_internal_core_corepb_core_proto_depIdxs = []int32{
 	17, // 35: quorate.core.v1.Read.rows:type_name -> quorate.core.v1.Row
 	1,  // 36: quorate.core.v1.Outcome.status:type_name -> quorate.core.v1.OutcomeStatus
 	16, // 37: quorate.core.v1.Outcome.missing_read:type_name -> quorate.core.v1.Read
-	54, // 38: quorate.core.v1.Outcome.rejection:type_name -> quorate.v1.Rejection
+	55, // 38: quorate.core.v1.Outcome.rejection:type_name -> quorate.v1.Rejection
 	17, // 39: quorate.core.v1.Outcome.writes:type_name -> quorate.core.v1.Row
-	55, // 40: quorate.core.v1.Outcome.intents:type_name -> quorate.v1.Intent
+	56, // 40: quorate.core.v1.Outcome.intents:type_name -> quorate.v1.Intent
 	15, // 41: quorate.core.v1.Outcome.missing_read_run:type_name -> quorate.core.v1.RunInputs
 	12, // 42: quorate.core.v1.Outcome.sends:type_name -> quorate.core.v1.Send
-	56, // 43: quorate.core.v1.Metadata.sends:type_name -> quorate.v1.SendQueueState
-	57, // 44: quorate.core.v1.Metadata.archive:type_name -> quorate.v1.ArchiveState
-	23, // 45: quorate.core.v1.Metadata.run_debts:type_name -> quorate.core.v1.RunDebt
-	24, // 46: quorate.core.v1.Metadata.dedup_collection:type_name -> quorate.core.v1.DedupCollection
-	22, // 47: quorate.core.v1.Metadata.references:type_name -> quorate.core.v1.ReferenceState
-	21, // 48: quorate.core.v1.Metadata.forwarded_sends:type_name -> quorate.core.v1.ForwardedSends
-	20, // 49: quorate.core.v1.Metadata.reported_backlogs:type_name -> quorate.core.v1.SendBacklog
-	20, // 50: quorate.core.v1.Metadata.peer_backlogs:type_name -> quorate.core.v1.SendBacklog
-	58, // 51: quorate.core.v1.DedupRecord.receipt:type_name -> quorate.v1.Receipt
-	54, // 52: quorate.core.v1.DedupRecord.rejection:type_name -> quorate.v1.Rejection
-	13, // 53: quorate.core.v1.Hold.attempt:type_name -> quorate.core.v1.Attempt
-	10, // 54: quorate.core.v1.Waiter.message:type_name -> quorate.core.v1.ChannelMessage
-	8,  // 55: quorate.core.v1.Channel.sent:type_name -> quorate.core.v1.ChannelCursor
-	8,  // 56: quorate.core.v1.Channel.acknowledged:type_name -> quorate.core.v1.ChannelCursor
-	8,  // 57: quorate.core.v1.Channel.received:type_name -> quorate.core.v1.ChannelCursor
-	9,  // 58: quorate.core.v1.PeerMessage.channel_batch:type_name -> quorate.core.v1.ChannelBatch
-	2,  // 59: quorate.core.v1.PeerMessage.hop:type_name -> quorate.core.v1.Hop
-	44, // 60: quorate.core.v1.PeerMessage.digest_report:type_name -> quorate.core.v1.DigestReport
-	42, // 61: quorate.core.v1.PeerMessage.signature_request:type_name -> quorate.core.v1.SignatureRequest
-	43, // 62: quorate.core.v1.PeerMessage.signature_reply:type_name -> quorate.core.v1.SignatureReply
-	40, // 63: quorate.core.v1.PeerMessage.read_check_request:type_name -> quorate.core.v1.ReadCheckRequest
-	41, // 64: quorate.core.v1.PeerMessage.read_check_reply:type_name -> quorate.core.v1.ReadCheckReply
-	38, // 65: quorate.core.v1.PeerMessage.epoch_age:type_name -> quorate.core.v1.EpochAge
-	37, // 66: quorate.core.v1.PeerMessage.archive_request:type_name -> quorate.core.v1.ArchiveRequest
-	16, // 67: quorate.core.v1.ReadSet.reads:type_name -> quorate.core.v1.Read
-	39, // 68: quorate.core.v1.ReadCheckRequest.read_set:type_name -> quorate.core.v1.ReadSet
-	69, // [69:69] is the sub-list for method output_type
-	69, // [69:69] is the sub-list for method input_type
-	69, // [69:69] is the sub-list for extension type_name
-	69, // [69:69] is the sub-list for extension extendee
-	0,  // [0:69] is the sub-list for field type_name
+	19, // 43: quorate.core.v1.Outcome.deciding_entry:type_name -> quorate.core.v1.DecidingEntry
+	57, // 44: quorate.core.v1.Metadata.sends:type_name -> quorate.v1.SendQueueState
+	58, // 45: quorate.core.v1.Metadata.archive:type_name -> quorate.v1.ArchiveState
+	24, // 46: quorate.core.v1.Metadata.run_debts:type_name -> quorate.core.v1.RunDebt
+	25, // 47: quorate.core.v1.Metadata.dedup_collection:type_name -> quorate.core.v1.DedupCollection
+	23, // 48: quorate.core.v1.Metadata.references:type_name -> quorate.core.v1.ReferenceState
+	22, // 49: quorate.core.v1.Metadata.forwarded_sends:type_name -> quorate.core.v1.ForwardedSends
+	21, // 50: quorate.core.v1.Metadata.reported_backlogs:type_name -> quorate.core.v1.SendBacklog
+	21, // 51: quorate.core.v1.Metadata.peer_backlogs:type_name -> quorate.core.v1.SendBacklog
+	59, // 52: quorate.core.v1.DedupRecord.receipt:type_name -> quorate.v1.Receipt
+	55, // 53: quorate.core.v1.DedupRecord.rejection:type_name -> quorate.v1.Rejection
+	13, // 54: quorate.core.v1.Hold.attempt:type_name -> quorate.core.v1.Attempt
+	10, // 55: quorate.core.v1.Waiter.message:type_name -> quorate.core.v1.ChannelMessage
+	8,  // 56: quorate.core.v1.Channel.sent:type_name -> quorate.core.v1.ChannelCursor
+	8,  // 57: quorate.core.v1.Channel.acknowledged:type_name -> quorate.core.v1.ChannelCursor
+	8,  // 58: quorate.core.v1.Channel.received:type_name -> quorate.core.v1.ChannelCursor
+	9,  // 59: quorate.core.v1.PeerMessage.channel_batch:type_name -> quorate.core.v1.ChannelBatch
+	2,  // 60: quorate.core.v1.PeerMessage.hop:type_name -> quorate.core.v1.Hop
+	45, // 61: quorate.core.v1.PeerMessage.digest_report:type_name -> quorate.core.v1.DigestReport
+	43, // 62: quorate.core.v1.PeerMessage.signature_request:type_name -> quorate.core.v1.SignatureRequest
+	44, // 63: quorate.core.v1.PeerMessage.signature_reply:type_name -> quorate.core.v1.SignatureReply
+	41, // 64: quorate.core.v1.PeerMessage.read_check_request:type_name -> quorate.core.v1.ReadCheckRequest
+	42, // 65: quorate.core.v1.PeerMessage.read_check_reply:type_name -> quorate.core.v1.ReadCheckReply
+	39, // 66: quorate.core.v1.PeerMessage.epoch_age:type_name -> quorate.core.v1.EpochAge
+	38, // 67: quorate.core.v1.PeerMessage.archive_request:type_name -> quorate.core.v1.ArchiveRequest
+	16, // 68: quorate.core.v1.ReadSet.reads:type_name -> quorate.core.v1.Read
+	40, // 69: quorate.core.v1.ReadCheckRequest.read_set:type_name -> quorate.core.v1.ReadSet
+	70, // [70:70] is the sub-list for method output_type
+	70, // [70:70] is the sub-list for method input_type
+	70, // [70:70] is the sub-list for extension type_name
+	70, // [70:70] is the sub-list for extension extendee
+	0,  // [0:70] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_corepb_core_proto_init() }
@@ -4725,7 +4833,7 @@ func file_internal_core_corepb_core_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_corepb_core_proto_rawDesc), len(file_internal_core_corepb_core_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   42,
+			NumMessages:   43,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
