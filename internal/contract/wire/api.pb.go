@@ -139,7 +139,6 @@ type Request struct {
 	//	*Request_Deploy
 	//	*Request_FindReceipt
 	//	*Request_TraceEffects
-	//	*Request_CheckSession
 	//	*Request_ListFailedSends
 	//	*Request_Administration
 	//	*Request_ChangeNode
@@ -336,15 +335,6 @@ func (x *Request) GetTraceEffects() *TraceEffectsRequest {
 	return nil
 }
 
-func (x *Request) GetCheckSession() *SessionCheck {
-	if x != nil {
-		if x, ok := x.Operation.(*Request_CheckSession); ok {
-			return x.CheckSession
-		}
-	}
-	return nil
-}
-
 func (x *Request) GetListFailedSends() *ListFailedSendsRequest {
 	if x != nil {
 		if x, ok := x.Operation.(*Request_ListFailedSends); ok {
@@ -436,10 +426,6 @@ type Request_TraceEffects struct {
 	TraceEffects *TraceEffectsRequest `protobuf:"bytes,26,opt,name=trace_effects,json=traceEffects,proto3,oneof"`
 }
 
-type Request_CheckSession struct {
-	CheckSession *SessionCheck `protobuf:"bytes,230,opt,name=check_session,json=checkSession,proto3,oneof"`
-}
-
 type Request_ListFailedSends struct {
 	ListFailedSends *ListFailedSendsRequest `protobuf:"bytes,50,opt,name=list_failed_sends,json=listFailedSends,proto3,oneof"`
 }
@@ -479,8 +465,6 @@ func (*Request_Deploy) isRequest_Operation() {}
 func (*Request_FindReceipt) isRequest_Operation() {}
 
 func (*Request_TraceEffects) isRequest_Operation() {}
-
-func (*Request_CheckSession) isRequest_Operation() {}
 
 func (*Request_ListFailedSends) isRequest_Operation() {}
 
@@ -780,43 +764,6 @@ func (x *ReceiptRequest) GetDeciderLeafIndex() uint64 {
 	return 0
 }
 
-// SessionCheck asks whether a partition has kept the positions of Request.session_token.
-type SessionCheck struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *SessionCheck) Reset() {
-	*x = SessionCheck{}
-	mi := &file_internal_contract_wire_api_proto_msgTypes[5]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *SessionCheck) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*SessionCheck) ProtoMessage() {}
-
-func (x *SessionCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_contract_wire_api_proto_msgTypes[5]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use SessionCheck.ProtoReflect.Descriptor instead.
-func (*SessionCheck) Descriptor() ([]byte, []int) {
-	return file_internal_contract_wire_api_proto_rawDescGZIP(), []int{5}
-}
-
 type RootRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 0 selects the current size.
@@ -827,7 +774,7 @@ type RootRequest struct {
 
 func (x *RootRequest) Reset() {
 	*x = RootRequest{}
-	mi := &file_internal_contract_wire_api_proto_msgTypes[6]
+	mi := &file_internal_contract_wire_api_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -839,7 +786,7 @@ func (x *RootRequest) String() string {
 func (*RootRequest) ProtoMessage() {}
 
 func (x *RootRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_contract_wire_api_proto_msgTypes[6]
+	mi := &file_internal_contract_wire_api_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -852,7 +799,7 @@ func (x *RootRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RootRequest.ProtoReflect.Descriptor instead.
 func (*RootRequest) Descriptor() ([]byte, []int) {
-	return file_internal_contract_wire_api_proto_rawDescGZIP(), []int{6}
+	return file_internal_contract_wire_api_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RootRequest) GetTreeSize() uint64 {
@@ -875,7 +822,7 @@ type PartitionStatusRequest struct {
 
 func (x *PartitionStatusRequest) Reset() {
 	*x = PartitionStatusRequest{}
-	mi := &file_internal_contract_wire_api_proto_msgTypes[7]
+	mi := &file_internal_contract_wire_api_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -887,7 +834,7 @@ func (x *PartitionStatusRequest) String() string {
 func (*PartitionStatusRequest) ProtoMessage() {}
 
 func (x *PartitionStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_contract_wire_api_proto_msgTypes[7]
+	mi := &file_internal_contract_wire_api_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -900,7 +847,7 @@ func (x *PartitionStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionStatusRequest.ProtoReflect.Descriptor instead.
 func (*PartitionStatusRequest) Descriptor() ([]byte, []int) {
-	return file_internal_contract_wire_api_proto_rawDescGZIP(), []int{7}
+	return file_internal_contract_wire_api_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PartitionStatusRequest) GetLocal() bool {
@@ -937,7 +884,7 @@ type StageModule struct {
 
 func (x *StageModule) Reset() {
 	*x = StageModule{}
-	mi := &file_internal_contract_wire_api_proto_msgTypes[8]
+	mi := &file_internal_contract_wire_api_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -949,7 +896,7 @@ func (x *StageModule) String() string {
 func (*StageModule) ProtoMessage() {}
 
 func (x *StageModule) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_contract_wire_api_proto_msgTypes[8]
+	mi := &file_internal_contract_wire_api_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -962,7 +909,7 @@ func (x *StageModule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageModule.ProtoReflect.Descriptor instead.
 func (*StageModule) Descriptor() ([]byte, []int) {
-	return file_internal_contract_wire_api_proto_rawDescGZIP(), []int{8}
+	return file_internal_contract_wire_api_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *StageModule) GetCompressedArtifact() []byte {
@@ -992,7 +939,7 @@ type ActivateModule struct {
 
 func (x *ActivateModule) Reset() {
 	*x = ActivateModule{}
-	mi := &file_internal_contract_wire_api_proto_msgTypes[9]
+	mi := &file_internal_contract_wire_api_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1004,7 +951,7 @@ func (x *ActivateModule) String() string {
 func (*ActivateModule) ProtoMessage() {}
 
 func (x *ActivateModule) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_contract_wire_api_proto_msgTypes[9]
+	mi := &file_internal_contract_wire_api_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1017,7 +964,7 @@ func (x *ActivateModule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivateModule.ProtoReflect.Descriptor instead.
 func (*ActivateModule) Descriptor() ([]byte, []int) {
-	return file_internal_contract_wire_api_proto_rawDescGZIP(), []int{9}
+	return file_internal_contract_wire_api_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ActivateModule) GetCodeHash() []byte {
@@ -1055,7 +1002,7 @@ type DeployRequest struct {
 
 func (x *DeployRequest) Reset() {
 	*x = DeployRequest{}
-	mi := &file_internal_contract_wire_api_proto_msgTypes[10]
+	mi := &file_internal_contract_wire_api_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1067,7 +1014,7 @@ func (x *DeployRequest) String() string {
 func (*DeployRequest) ProtoMessage() {}
 
 func (x *DeployRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_contract_wire_api_proto_msgTypes[10]
+	mi := &file_internal_contract_wire_api_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1080,7 +1027,7 @@ func (x *DeployRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeployRequest.ProtoReflect.Descriptor instead.
 func (*DeployRequest) Descriptor() ([]byte, []int) {
-	return file_internal_contract_wire_api_proto_rawDescGZIP(), []int{10}
+	return file_internal_contract_wire_api_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *DeployRequest) GetOperationId() []byte {
@@ -1149,7 +1096,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_internal_contract_wire_api_proto_msgTypes[11]
+	mi := &file_internal_contract_wire_api_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1161,7 +1108,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_contract_wire_api_proto_msgTypes[11]
+	mi := &file_internal_contract_wire_api_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1174,7 +1121,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_internal_contract_wire_api_proto_rawDescGZIP(), []int{11}
+	return file_internal_contract_wire_api_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Response) GetTag() uint64 {
@@ -1437,7 +1384,7 @@ type Rejection struct {
 
 func (x *Rejection) Reset() {
 	*x = Rejection{}
-	mi := &file_internal_contract_wire_api_proto_msgTypes[12]
+	mi := &file_internal_contract_wire_api_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1449,7 +1396,7 @@ func (x *Rejection) String() string {
 func (*Rejection) ProtoMessage() {}
 
 func (x *Rejection) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_contract_wire_api_proto_msgTypes[12]
+	mi := &file_internal_contract_wire_api_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1462,7 +1409,7 @@ func (x *Rejection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rejection.ProtoReflect.Descriptor instead.
 func (*Rejection) Descriptor() ([]byte, []int) {
-	return file_internal_contract_wire_api_proto_rawDescGZIP(), []int{12}
+	return file_internal_contract_wire_api_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Rejection) GetCode() string {
@@ -1495,7 +1442,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_internal_contract_wire_api_proto_msgTypes[13]
+	mi := &file_internal_contract_wire_api_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1507,7 +1454,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_contract_wire_api_proto_msgTypes[13]
+	mi := &file_internal_contract_wire_api_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1520,7 +1467,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_internal_contract_wire_api_proto_rawDescGZIP(), []int{13}
+	return file_internal_contract_wire_api_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Receipt) GetCommandId() []byte {
@@ -1604,7 +1551,7 @@ type Proof struct {
 
 func (x *Proof) Reset() {
 	*x = Proof{}
-	mi := &file_internal_contract_wire_api_proto_msgTypes[14]
+	mi := &file_internal_contract_wire_api_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1616,7 +1563,7 @@ func (x *Proof) String() string {
 func (*Proof) ProtoMessage() {}
 
 func (x *Proof) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_contract_wire_api_proto_msgTypes[14]
+	mi := &file_internal_contract_wire_api_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1629,7 +1576,7 @@ func (x *Proof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proof.ProtoReflect.Descriptor instead.
 func (*Proof) Descriptor() ([]byte, []int) {
-	return file_internal_contract_wire_api_proto_rawDescGZIP(), []int{14}
+	return file_internal_contract_wire_api_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Proof) GetPartition() uint32 {
@@ -1728,7 +1675,7 @@ type ProofCallee struct {
 
 func (x *ProofCallee) Reset() {
 	*x = ProofCallee{}
-	mi := &file_internal_contract_wire_api_proto_msgTypes[15]
+	mi := &file_internal_contract_wire_api_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1740,7 +1687,7 @@ func (x *ProofCallee) String() string {
 func (*ProofCallee) ProtoMessage() {}
 
 func (x *ProofCallee) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_contract_wire_api_proto_msgTypes[15]
+	mi := &file_internal_contract_wire_api_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1753,7 +1700,7 @@ func (x *ProofCallee) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProofCallee.ProtoReflect.Descriptor instead.
 func (*ProofCallee) Descriptor() ([]byte, []int) {
-	return file_internal_contract_wire_api_proto_rawDescGZIP(), []int{15}
+	return file_internal_contract_wire_api_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ProofCallee) GetModule() string {
@@ -1789,7 +1736,7 @@ type CodeDescription struct {
 
 func (x *CodeDescription) Reset() {
 	*x = CodeDescription{}
-	mi := &file_internal_contract_wire_api_proto_msgTypes[16]
+	mi := &file_internal_contract_wire_api_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1801,7 +1748,7 @@ func (x *CodeDescription) String() string {
 func (*CodeDescription) ProtoMessage() {}
 
 func (x *CodeDescription) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_contract_wire_api_proto_msgTypes[16]
+	mi := &file_internal_contract_wire_api_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1814,7 +1761,7 @@ func (x *CodeDescription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CodeDescription.ProtoReflect.Descriptor instead.
 func (*CodeDescription) Descriptor() ([]byte, []int) {
-	return file_internal_contract_wire_api_proto_rawDescGZIP(), []int{16}
+	return file_internal_contract_wire_api_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CodeDescription) GetPreimage() []byte {
@@ -1841,7 +1788,7 @@ type Root struct {
 
 func (x *Root) Reset() {
 	*x = Root{}
-	mi := &file_internal_contract_wire_api_proto_msgTypes[17]
+	mi := &file_internal_contract_wire_api_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1853,7 +1800,7 @@ func (x *Root) String() string {
 func (*Root) ProtoMessage() {}
 
 func (x *Root) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_contract_wire_api_proto_msgTypes[17]
+	mi := &file_internal_contract_wire_api_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1866,7 +1813,7 @@ func (x *Root) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Root.ProtoReflect.Descriptor instead.
 func (*Root) Descriptor() ([]byte, []int) {
-	return file_internal_contract_wire_api_proto_rawDescGZIP(), []int{17}
+	return file_internal_contract_wire_api_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Root) GetTreeSize() uint64 {
@@ -1930,7 +1877,7 @@ type PartitionStatus struct {
 
 func (x *PartitionStatus) Reset() {
 	*x = PartitionStatus{}
-	mi := &file_internal_contract_wire_api_proto_msgTypes[18]
+	mi := &file_internal_contract_wire_api_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1942,7 +1889,7 @@ func (x *PartitionStatus) String() string {
 func (*PartitionStatus) ProtoMessage() {}
 
 func (x *PartitionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_contract_wire_api_proto_msgTypes[18]
+	mi := &file_internal_contract_wire_api_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1955,7 +1902,7 @@ func (x *PartitionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionStatus.ProtoReflect.Descriptor instead.
 func (*PartitionStatus) Descriptor() ([]byte, []int) {
-	return file_internal_contract_wire_api_proto_rawDescGZIP(), []int{18}
+	return file_internal_contract_wire_api_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PartitionStatus) GetPartition() uint32 {
@@ -2168,7 +2115,7 @@ type SendQueueState struct {
 
 func (x *SendQueueState) Reset() {
 	*x = SendQueueState{}
-	mi := &file_internal_contract_wire_api_proto_msgTypes[19]
+	mi := &file_internal_contract_wire_api_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2180,7 +2127,7 @@ func (x *SendQueueState) String() string {
 func (*SendQueueState) ProtoMessage() {}
 
 func (x *SendQueueState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_contract_wire_api_proto_msgTypes[19]
+	mi := &file_internal_contract_wire_api_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2193,7 +2140,7 @@ func (x *SendQueueState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SendQueueState.ProtoReflect.Descriptor instead.
 func (*SendQueueState) Descriptor() ([]byte, []int) {
-	return file_internal_contract_wire_api_proto_rawDescGZIP(), []int{19}
+	return file_internal_contract_wire_api_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SendQueueState) GetQueuedCount() uint64 {
@@ -2282,7 +2229,7 @@ type RequestBatch struct {
 
 func (x *RequestBatch) Reset() {
 	*x = RequestBatch{}
-	mi := &file_internal_contract_wire_api_proto_msgTypes[20]
+	mi := &file_internal_contract_wire_api_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2294,7 +2241,7 @@ func (x *RequestBatch) String() string {
 func (*RequestBatch) ProtoMessage() {}
 
 func (x *RequestBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_contract_wire_api_proto_msgTypes[20]
+	mi := &file_internal_contract_wire_api_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2307,7 +2254,7 @@ func (x *RequestBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestBatch.ProtoReflect.Descriptor instead.
 func (*RequestBatch) Descriptor() ([]byte, []int) {
-	return file_internal_contract_wire_api_proto_rawDescGZIP(), []int{20}
+	return file_internal_contract_wire_api_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RequestBatch) GetRequests() []*Request {
@@ -2336,7 +2283,7 @@ type ResponseBatch struct {
 
 func (x *ResponseBatch) Reset() {
 	*x = ResponseBatch{}
-	mi := &file_internal_contract_wire_api_proto_msgTypes[21]
+	mi := &file_internal_contract_wire_api_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2348,7 +2295,7 @@ func (x *ResponseBatch) String() string {
 func (*ResponseBatch) ProtoMessage() {}
 
 func (x *ResponseBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_contract_wire_api_proto_msgTypes[21]
+	mi := &file_internal_contract_wire_api_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2361,7 +2308,7 @@ func (x *ResponseBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResponseBatch.ProtoReflect.Descriptor instead.
 func (*ResponseBatch) Descriptor() ([]byte, []int) {
-	return file_internal_contract_wire_api_proto_rawDescGZIP(), []int{21}
+	return file_internal_contract_wire_api_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ResponseBatch) GetResponses() []*Response {
@@ -2411,7 +2358,7 @@ type LeaderNotice struct {
 
 func (x *LeaderNotice) Reset() {
 	*x = LeaderNotice{}
-	mi := &file_internal_contract_wire_api_proto_msgTypes[22]
+	mi := &file_internal_contract_wire_api_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2423,7 +2370,7 @@ func (x *LeaderNotice) String() string {
 func (*LeaderNotice) ProtoMessage() {}
 
 func (x *LeaderNotice) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_contract_wire_api_proto_msgTypes[22]
+	mi := &file_internal_contract_wire_api_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2436,7 +2383,7 @@ func (x *LeaderNotice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderNotice.ProtoReflect.Descriptor instead.
 func (*LeaderNotice) Descriptor() ([]byte, []int) {
-	return file_internal_contract_wire_api_proto_rawDescGZIP(), []int{22}
+	return file_internal_contract_wire_api_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *LeaderNotice) GetPartition() uint32 {
@@ -2468,7 +2415,7 @@ type DescribeRequest struct {
 
 func (x *DescribeRequest) Reset() {
 	*x = DescribeRequest{}
-	mi := &file_internal_contract_wire_api_proto_msgTypes[23]
+	mi := &file_internal_contract_wire_api_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2480,7 +2427,7 @@ func (x *DescribeRequest) String() string {
 func (*DescribeRequest) ProtoMessage() {}
 
 func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_contract_wire_api_proto_msgTypes[23]
+	mi := &file_internal_contract_wire_api_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2493,7 +2440,7 @@ func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeRequest.ProtoReflect.Descriptor instead.
 func (*DescribeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_contract_wire_api_proto_rawDescGZIP(), []int{23}
+	return file_internal_contract_wire_api_proto_rawDescGZIP(), []int{22}
 }
 
 // ClusterDescription lets a client convert requests and send them to leaders.
@@ -2519,7 +2466,7 @@ type ClusterDescription struct {
 
 func (x *ClusterDescription) Reset() {
 	*x = ClusterDescription{}
-	mi := &file_internal_contract_wire_api_proto_msgTypes[24]
+	mi := &file_internal_contract_wire_api_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2531,7 +2478,7 @@ func (x *ClusterDescription) String() string {
 func (*ClusterDescription) ProtoMessage() {}
 
 func (x *ClusterDescription) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_contract_wire_api_proto_msgTypes[24]
+	mi := &file_internal_contract_wire_api_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2544,7 +2491,7 @@ func (x *ClusterDescription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterDescription.ProtoReflect.Descriptor instead.
 func (*ClusterDescription) Descriptor() ([]byte, []int) {
-	return file_internal_contract_wire_api_proto_rawDescGZIP(), []int{24}
+	return file_internal_contract_wire_api_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ClusterDescription) GetCatalog() *Catalog {
@@ -2629,7 +2576,7 @@ type GatewayError struct {
 
 func (x *GatewayError) Reset() {
 	*x = GatewayError{}
-	mi := &file_internal_contract_wire_api_proto_msgTypes[25]
+	mi := &file_internal_contract_wire_api_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2641,7 +2588,7 @@ func (x *GatewayError) String() string {
 func (*GatewayError) ProtoMessage() {}
 
 func (x *GatewayError) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_contract_wire_api_proto_msgTypes[25]
+	mi := &file_internal_contract_wire_api_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2654,7 +2601,7 @@ func (x *GatewayError) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayError.ProtoReflect.Descriptor instead.
 func (*GatewayError) Descriptor() ([]byte, []int) {
-	return file_internal_contract_wire_api_proto_rawDescGZIP(), []int{25}
+	return file_internal_contract_wire_api_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GatewayError) GetGateway() string {
@@ -2687,7 +2634,7 @@ type ActivationList struct {
 
 func (x *ActivationList) Reset() {
 	*x = ActivationList{}
-	mi := &file_internal_contract_wire_api_proto_msgTypes[26]
+	mi := &file_internal_contract_wire_api_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2699,7 +2646,7 @@ func (x *ActivationList) String() string {
 func (*ActivationList) ProtoMessage() {}
 
 func (x *ActivationList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_contract_wire_api_proto_msgTypes[26]
+	mi := &file_internal_contract_wire_api_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2712,7 +2659,7 @@ func (x *ActivationList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivationList.ProtoReflect.Descriptor instead.
 func (*ActivationList) Descriptor() ([]byte, []int) {
-	return file_internal_contract_wire_api_proto_rawDescGZIP(), []int{26}
+	return file_internal_contract_wire_api_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ActivationList) GetActivations() []*PendingActivation {
@@ -2736,7 +2683,7 @@ type PendingActivation struct {
 
 func (x *PendingActivation) Reset() {
 	*x = PendingActivation{}
-	mi := &file_internal_contract_wire_api_proto_msgTypes[27]
+	mi := &file_internal_contract_wire_api_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2748,7 +2695,7 @@ func (x *PendingActivation) String() string {
 func (*PendingActivation) ProtoMessage() {}
 
 func (x *PendingActivation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_contract_wire_api_proto_msgTypes[27]
+	mi := &file_internal_contract_wire_api_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2761,7 +2708,7 @@ func (x *PendingActivation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingActivation.ProtoReflect.Descriptor instead.
 func (*PendingActivation) Descriptor() ([]byte, []int) {
-	return file_internal_contract_wire_api_proto_rawDescGZIP(), []int{27}
+	return file_internal_contract_wire_api_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *PendingActivation) GetModule() string {
@@ -2802,7 +2749,7 @@ type NodeDescription struct {
 
 func (x *NodeDescription) Reset() {
 	*x = NodeDescription{}
-	mi := &file_internal_contract_wire_api_proto_msgTypes[28]
+	mi := &file_internal_contract_wire_api_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2814,7 +2761,7 @@ func (x *NodeDescription) String() string {
 func (*NodeDescription) ProtoMessage() {}
 
 func (x *NodeDescription) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_contract_wire_api_proto_msgTypes[28]
+	mi := &file_internal_contract_wire_api_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2827,7 +2774,7 @@ func (x *NodeDescription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeDescription.ProtoReflect.Descriptor instead.
 func (*NodeDescription) Descriptor() ([]byte, []int) {
-	return file_internal_contract_wire_api_proto_rawDescGZIP(), []int{28}
+	return file_internal_contract_wire_api_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *NodeDescription) GetId() uint32 {
@@ -2856,7 +2803,7 @@ type GroupDescription struct {
 
 func (x *GroupDescription) Reset() {
 	*x = GroupDescription{}
-	mi := &file_internal_contract_wire_api_proto_msgTypes[29]
+	mi := &file_internal_contract_wire_api_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2868,7 +2815,7 @@ func (x *GroupDescription) String() string {
 func (*GroupDescription) ProtoMessage() {}
 
 func (x *GroupDescription) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_contract_wire_api_proto_msgTypes[29]
+	mi := &file_internal_contract_wire_api_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2881,7 +2828,7 @@ func (x *GroupDescription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupDescription.ProtoReflect.Descriptor instead.
 func (*GroupDescription) Descriptor() ([]byte, []int) {
-	return file_internal_contract_wire_api_proto_rawDescGZIP(), []int{29}
+	return file_internal_contract_wire_api_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *GroupDescription) GetId() uint32 {
@@ -2910,8 +2857,7 @@ var File_internal_contract_wire_api_proto protoreflect.FileDescriptor
 const file_internal_contract_wire_api_proto_rawDesc = "" +
 	"\n" +
 	" internal/contract/wire/api.proto\x12\n" +
-	"quorate.v1\x1a+internal/contract/wire/administration.proto\x1a#internal/contract/wire/effect.proto\x1a!internal/contract/wire/feed.proto\x1a'internal/contract/wire/inspection.proto\x1a#internal/contract/wire/module.proto\x1a!internal/contract/wire/send.proto\x1a%internal/contract/wire/topology.proto\"\x8d\n" +
-	"\n" +
+	"quorate.v1\x1a+internal/contract/wire/administration.proto\x1a#internal/contract/wire/effect.proto\x1a!internal/contract/wire/feed.proto\x1a'internal/contract/wire/inspection.proto\x1a#internal/contract/wire/module.proto\x1a!internal/contract/wire/send.proto\x1a%internal/contract/wire/topology.proto\"\xcb\t\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12#\n" +
@@ -2931,8 +2877,7 @@ const file_internal_contract_wire_api_proto_rawDesc = "" +
 	"\x0factivate_module\x18\x12 \x01(\v2\x1a.quorate.v1.ActivateModuleH\x00R\x0eactivateModule\x123\n" +
 	"\x06deploy\x18\x13 \x01(\v2\x19.quorate.v1.DeployRequestH\x00R\x06deploy\x12?\n" +
 	"\ffind_receipt\x18\x19 \x01(\v2\x1a.quorate.v1.ReceiptRequestH\x00R\vfindReceipt\x12F\n" +
-	"\rtrace_effects\x18\x1a \x01(\v2\x1f.quorate.v1.TraceEffectsRequestH\x00R\ftraceEffects\x12@\n" +
-	"\rcheck_session\x18\xe6\x01 \x01(\v2\x18.quorate.v1.SessionCheckH\x00R\fcheckSession\x12P\n" +
+	"\rtrace_effects\x18\x1a \x01(\v2\x1f.quorate.v1.TraceEffectsRequestH\x00R\ftraceEffects\x12P\n" +
 	"\x11list_failed_sends\x182 \x01(\v2\".quorate.v1.ListFailedSendsRequestH\x00R\x0flistFailedSends\x12K\n" +
 	"\x0eadministration\x18( \x01(\v2!.quorate.v1.AdministrationRequestH\x00R\x0eadministration\x129\n" +
 	"\vchange_node\x18\x1e \x01(\v2\x16.quorate.v1.NodeChangeH\x00R\n" +
@@ -2961,8 +2906,7 @@ const file_internal_contract_wire_api_proto_rawDesc = "" +
 	"\n" +
 	"command_id\x18\x01 \x01(\fR\tcommandId\x12\x12\n" +
 	"\x04home\x18\x02 \x01(\tR\x04home\x12,\n" +
-	"\x12decider_leaf_index\x18\x03 \x01(\x04R\x10deciderLeafIndex\"\x0e\n" +
-	"\fSessionCheck\"*\n" +
+	"\x12decider_leaf_index\x18\x03 \x01(\x04R\x10deciderLeafIndex\"*\n" +
 	"\vRootRequest\x12\x1b\n" +
 	"\ttree_size\x18\x01 \x01(\x04R\btreeSize\"\x88\x01\n" +
 	"\x16PartitionStatusRequest\x12\x14\n" +
@@ -3186,7 +3130,7 @@ func file_internal_contract_wire_api_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_contract_wire_api_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_contract_wire_api_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_internal_contract_wire_api_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_internal_contract_wire_api_proto_goTypes = []any{
 	(Code)(0),                      // 0: quorate.v1.Code
 	(*Request)(nil),                // 1: quorate.v1.Request
@@ -3194,109 +3138,107 @@ var file_internal_contract_wire_api_proto_goTypes = []any{
 	(*Query)(nil),                  // 3: quorate.v1.Query
 	(*ProofRequest)(nil),           // 4: quorate.v1.ProofRequest
 	(*ReceiptRequest)(nil),         // 5: quorate.v1.ReceiptRequest
-	(*SessionCheck)(nil),           // 6: quorate.v1.SessionCheck
-	(*RootRequest)(nil),            // 7: quorate.v1.RootRequest
-	(*PartitionStatusRequest)(nil), // 8: quorate.v1.PartitionStatusRequest
-	(*StageModule)(nil),            // 9: quorate.v1.StageModule
-	(*ActivateModule)(nil),         // 10: quorate.v1.ActivateModule
-	(*DeployRequest)(nil),          // 11: quorate.v1.DeployRequest
-	(*Response)(nil),               // 12: quorate.v1.Response
-	(*Rejection)(nil),              // 13: quorate.v1.Rejection
-	(*Receipt)(nil),                // 14: quorate.v1.Receipt
-	(*Proof)(nil),                  // 15: quorate.v1.Proof
-	(*ProofCallee)(nil),            // 16: quorate.v1.ProofCallee
-	(*CodeDescription)(nil),        // 17: quorate.v1.CodeDescription
-	(*Root)(nil),                   // 18: quorate.v1.Root
-	(*PartitionStatus)(nil),        // 19: quorate.v1.PartitionStatus
-	(*SendQueueState)(nil),         // 20: quorate.v1.SendQueueState
-	(*RequestBatch)(nil),           // 21: quorate.v1.RequestBatch
-	(*ResponseBatch)(nil),          // 22: quorate.v1.ResponseBatch
-	(*LeaderNotice)(nil),           // 23: quorate.v1.LeaderNotice
-	(*DescribeRequest)(nil),        // 24: quorate.v1.DescribeRequest
-	(*ClusterDescription)(nil),     // 25: quorate.v1.ClusterDescription
-	(*GatewayError)(nil),           // 26: quorate.v1.GatewayError
-	(*ActivationList)(nil),         // 27: quorate.v1.ActivationList
-	(*PendingActivation)(nil),      // 28: quorate.v1.PendingActivation
-	(*NodeDescription)(nil),        // 29: quorate.v1.NodeDescription
-	(*GroupDescription)(nil),       // 30: quorate.v1.GroupDescription
-	nil,                            // 31: quorate.v1.PartitionStatus.ActiveCodeHashesEntry
-	nil,                            // 32: quorate.v1.ClusterDescription.PlacementGroupsEntry
-	(*ListEffectsRequest)(nil),     // 33: quorate.v1.ListEffectsRequest
-	(*EffectOperation)(nil),        // 34: quorate.v1.EffectOperation
-	(*TraceEffectsRequest)(nil),    // 35: quorate.v1.TraceEffectsRequest
-	(*ListFailedSendsRequest)(nil), // 36: quorate.v1.ListFailedSendsRequest
-	(*AdministrationRequest)(nil),  // 37: quorate.v1.AdministrationRequest
-	(*NodeChange)(nil),             // 38: quorate.v1.NodeChange
-	(*FeedRequest)(nil),            // 39: quorate.v1.FeedRequest
-	(*EffectList)(nil),             // 40: quorate.v1.EffectList
-	(*EffectTrace)(nil),            // 41: quorate.v1.EffectTrace
-	(*FailedSendList)(nil),         // 42: quorate.v1.FailedSendList
-	(*OperatorActionList)(nil),     // 43: quorate.v1.OperatorActionList
-	(*FeedResponse)(nil),           // 44: quorate.v1.FeedResponse
-	(*OutboxState)(nil),            // 45: quorate.v1.OutboxState
-	(*PartitionActivity)(nil),      // 46: quorate.v1.PartitionActivity
-	(*Subqueue)(nil),               // 47: quorate.v1.Subqueue
-	(*ModuleThrottle)(nil),         // 48: quorate.v1.ModuleThrottle
-	(*Catalog)(nil),                // 49: quorate.v1.Catalog
+	(*RootRequest)(nil),            // 6: quorate.v1.RootRequest
+	(*PartitionStatusRequest)(nil), // 7: quorate.v1.PartitionStatusRequest
+	(*StageModule)(nil),            // 8: quorate.v1.StageModule
+	(*ActivateModule)(nil),         // 9: quorate.v1.ActivateModule
+	(*DeployRequest)(nil),          // 10: quorate.v1.DeployRequest
+	(*Response)(nil),               // 11: quorate.v1.Response
+	(*Rejection)(nil),              // 12: quorate.v1.Rejection
+	(*Receipt)(nil),                // 13: quorate.v1.Receipt
+	(*Proof)(nil),                  // 14: quorate.v1.Proof
+	(*ProofCallee)(nil),            // 15: quorate.v1.ProofCallee
+	(*CodeDescription)(nil),        // 16: quorate.v1.CodeDescription
+	(*Root)(nil),                   // 17: quorate.v1.Root
+	(*PartitionStatus)(nil),        // 18: quorate.v1.PartitionStatus
+	(*SendQueueState)(nil),         // 19: quorate.v1.SendQueueState
+	(*RequestBatch)(nil),           // 20: quorate.v1.RequestBatch
+	(*ResponseBatch)(nil),          // 21: quorate.v1.ResponseBatch
+	(*LeaderNotice)(nil),           // 22: quorate.v1.LeaderNotice
+	(*DescribeRequest)(nil),        // 23: quorate.v1.DescribeRequest
+	(*ClusterDescription)(nil),     // 24: quorate.v1.ClusterDescription
+	(*GatewayError)(nil),           // 25: quorate.v1.GatewayError
+	(*ActivationList)(nil),         // 26: quorate.v1.ActivationList
+	(*PendingActivation)(nil),      // 27: quorate.v1.PendingActivation
+	(*NodeDescription)(nil),        // 28: quorate.v1.NodeDescription
+	(*GroupDescription)(nil),       // 29: quorate.v1.GroupDescription
+	nil,                            // 30: quorate.v1.PartitionStatus.ActiveCodeHashesEntry
+	nil,                            // 31: quorate.v1.ClusterDescription.PlacementGroupsEntry
+	(*ListEffectsRequest)(nil),     // 32: quorate.v1.ListEffectsRequest
+	(*EffectOperation)(nil),        // 33: quorate.v1.EffectOperation
+	(*TraceEffectsRequest)(nil),    // 34: quorate.v1.TraceEffectsRequest
+	(*ListFailedSendsRequest)(nil), // 35: quorate.v1.ListFailedSendsRequest
+	(*AdministrationRequest)(nil),  // 36: quorate.v1.AdministrationRequest
+	(*NodeChange)(nil),             // 37: quorate.v1.NodeChange
+	(*FeedRequest)(nil),            // 38: quorate.v1.FeedRequest
+	(*EffectList)(nil),             // 39: quorate.v1.EffectList
+	(*EffectTrace)(nil),            // 40: quorate.v1.EffectTrace
+	(*FailedSendList)(nil),         // 41: quorate.v1.FailedSendList
+	(*OperatorActionList)(nil),     // 42: quorate.v1.OperatorActionList
+	(*FeedResponse)(nil),           // 43: quorate.v1.FeedResponse
+	(*OutboxState)(nil),            // 44: quorate.v1.OutboxState
+	(*PartitionActivity)(nil),      // 45: quorate.v1.PartitionActivity
+	(*Subqueue)(nil),               // 46: quorate.v1.Subqueue
+	(*ModuleThrottle)(nil),         // 47: quorate.v1.ModuleThrottle
+	(*Catalog)(nil),                // 48: quorate.v1.Catalog
 }
 var file_internal_contract_wire_api_proto_depIdxs = []int32{
 	2,  // 0: quorate.v1.Request.command:type_name -> quorate.v1.Command
 	3,  // 1: quorate.v1.Request.query:type_name -> quorate.v1.Query
 	4,  // 2: quorate.v1.Request.proof:type_name -> quorate.v1.ProofRequest
-	7,  // 3: quorate.v1.Request.root:type_name -> quorate.v1.RootRequest
-	8,  // 4: quorate.v1.Request.partition_status:type_name -> quorate.v1.PartitionStatusRequest
-	33, // 5: quorate.v1.Request.list_effects:type_name -> quorate.v1.ListEffectsRequest
-	34, // 6: quorate.v1.Request.effect_operation:type_name -> quorate.v1.EffectOperation
-	9,  // 7: quorate.v1.Request.stage_module:type_name -> quorate.v1.StageModule
-	10, // 8: quorate.v1.Request.activate_module:type_name -> quorate.v1.ActivateModule
-	11, // 9: quorate.v1.Request.deploy:type_name -> quorate.v1.DeployRequest
+	6,  // 3: quorate.v1.Request.root:type_name -> quorate.v1.RootRequest
+	7,  // 4: quorate.v1.Request.partition_status:type_name -> quorate.v1.PartitionStatusRequest
+	32, // 5: quorate.v1.Request.list_effects:type_name -> quorate.v1.ListEffectsRequest
+	33, // 6: quorate.v1.Request.effect_operation:type_name -> quorate.v1.EffectOperation
+	8,  // 7: quorate.v1.Request.stage_module:type_name -> quorate.v1.StageModule
+	9,  // 8: quorate.v1.Request.activate_module:type_name -> quorate.v1.ActivateModule
+	10, // 9: quorate.v1.Request.deploy:type_name -> quorate.v1.DeployRequest
 	5,  // 10: quorate.v1.Request.find_receipt:type_name -> quorate.v1.ReceiptRequest
-	35, // 11: quorate.v1.Request.trace_effects:type_name -> quorate.v1.TraceEffectsRequest
-	6,  // 12: quorate.v1.Request.check_session:type_name -> quorate.v1.SessionCheck
-	36, // 13: quorate.v1.Request.list_failed_sends:type_name -> quorate.v1.ListFailedSendsRequest
-	37, // 14: quorate.v1.Request.administration:type_name -> quorate.v1.AdministrationRequest
-	38, // 15: quorate.v1.Request.change_node:type_name -> quorate.v1.NodeChange
-	39, // 16: quorate.v1.Request.feed:type_name -> quorate.v1.FeedRequest
-	0,  // 17: quorate.v1.Response.code:type_name -> quorate.v1.Code
-	13, // 18: quorate.v1.Response.rejection:type_name -> quorate.v1.Rejection
-	14, // 19: quorate.v1.Response.receipt:type_name -> quorate.v1.Receipt
-	15, // 20: quorate.v1.Response.proof:type_name -> quorate.v1.Proof
-	18, // 21: quorate.v1.Response.root:type_name -> quorate.v1.Root
-	19, // 22: quorate.v1.Response.partition_status:type_name -> quorate.v1.PartitionStatus
-	40, // 23: quorate.v1.Response.effects:type_name -> quorate.v1.EffectList
-	41, // 24: quorate.v1.Response.effect_trace:type_name -> quorate.v1.EffectTrace
-	42, // 25: quorate.v1.Response.failed_sends:type_name -> quorate.v1.FailedSendList
-	43, // 26: quorate.v1.Response.operator_actions:type_name -> quorate.v1.OperatorActionList
-	44, // 27: quorate.v1.Response.feed:type_name -> quorate.v1.FeedResponse
-	17, // 28: quorate.v1.Proof.code:type_name -> quorate.v1.CodeDescription
-	16, // 29: quorate.v1.Proof.callees:type_name -> quorate.v1.ProofCallee
-	17, // 30: quorate.v1.ProofCallee.code:type_name -> quorate.v1.CodeDescription
-	45, // 31: quorate.v1.PartitionStatus.outboxes:type_name -> quorate.v1.OutboxState
-	31, // 32: quorate.v1.PartitionStatus.active_code_hashes:type_name -> quorate.v1.PartitionStatus.ActiveCodeHashesEntry
-	46, // 33: quorate.v1.PartitionStatus.activity:type_name -> quorate.v1.PartitionActivity
-	20, // 34: quorate.v1.PartitionStatus.sends:type_name -> quorate.v1.SendQueueState
-	27, // 35: quorate.v1.PartitionStatus.activations:type_name -> quorate.v1.ActivationList
-	26, // 36: quorate.v1.PartitionStatus.gateway_errors:type_name -> quorate.v1.GatewayError
-	47, // 37: quorate.v1.SendQueueState.subqueues:type_name -> quorate.v1.Subqueue
-	48, // 38: quorate.v1.SendQueueState.throttles:type_name -> quorate.v1.ModuleThrottle
-	1,  // 39: quorate.v1.RequestBatch.requests:type_name -> quorate.v1.Request
-	12, // 40: quorate.v1.ResponseBatch.responses:type_name -> quorate.v1.Response
-	23, // 41: quorate.v1.ResponseBatch.leader_notices:type_name -> quorate.v1.LeaderNotice
-	49, // 42: quorate.v1.ClusterDescription.catalog:type_name -> quorate.v1.Catalog
-	32, // 43: quorate.v1.ClusterDescription.placement_groups:type_name -> quorate.v1.ClusterDescription.PlacementGroupsEntry
-	29, // 44: quorate.v1.ClusterDescription.nodes:type_name -> quorate.v1.NodeDescription
-	30, // 45: quorate.v1.ClusterDescription.partitions:type_name -> quorate.v1.GroupDescription
-	30, // 46: quorate.v1.ClusterDescription.control:type_name -> quorate.v1.GroupDescription
-	28, // 47: quorate.v1.ActivationList.activations:type_name -> quorate.v1.PendingActivation
-	24, // 48: quorate.v1.QuorateService.Describe:input_type -> quorate.v1.DescribeRequest
-	21, // 49: quorate.v1.QuorateService.Stream:input_type -> quorate.v1.RequestBatch
-	25, // 50: quorate.v1.QuorateService.Describe:output_type -> quorate.v1.ClusterDescription
-	22, // 51: quorate.v1.QuorateService.Stream:output_type -> quorate.v1.ResponseBatch
-	50, // [50:52] is the sub-list for method output_type
-	48, // [48:50] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	34, // 11: quorate.v1.Request.trace_effects:type_name -> quorate.v1.TraceEffectsRequest
+	35, // 12: quorate.v1.Request.list_failed_sends:type_name -> quorate.v1.ListFailedSendsRequest
+	36, // 13: quorate.v1.Request.administration:type_name -> quorate.v1.AdministrationRequest
+	37, // 14: quorate.v1.Request.change_node:type_name -> quorate.v1.NodeChange
+	38, // 15: quorate.v1.Request.feed:type_name -> quorate.v1.FeedRequest
+	0,  // 16: quorate.v1.Response.code:type_name -> quorate.v1.Code
+	12, // 17: quorate.v1.Response.rejection:type_name -> quorate.v1.Rejection
+	13, // 18: quorate.v1.Response.receipt:type_name -> quorate.v1.Receipt
+	14, // 19: quorate.v1.Response.proof:type_name -> quorate.v1.Proof
+	17, // 20: quorate.v1.Response.root:type_name -> quorate.v1.Root
+	18, // 21: quorate.v1.Response.partition_status:type_name -> quorate.v1.PartitionStatus
+	39, // 22: quorate.v1.Response.effects:type_name -> quorate.v1.EffectList
+	40, // 23: quorate.v1.Response.effect_trace:type_name -> quorate.v1.EffectTrace
+	41, // 24: quorate.v1.Response.failed_sends:type_name -> quorate.v1.FailedSendList
+	42, // 25: quorate.v1.Response.operator_actions:type_name -> quorate.v1.OperatorActionList
+	43, // 26: quorate.v1.Response.feed:type_name -> quorate.v1.FeedResponse
+	16, // 27: quorate.v1.Proof.code:type_name -> quorate.v1.CodeDescription
+	15, // 28: quorate.v1.Proof.callees:type_name -> quorate.v1.ProofCallee
+	16, // 29: quorate.v1.ProofCallee.code:type_name -> quorate.v1.CodeDescription
+	44, // 30: quorate.v1.PartitionStatus.outboxes:type_name -> quorate.v1.OutboxState
+	30, // 31: quorate.v1.PartitionStatus.active_code_hashes:type_name -> quorate.v1.PartitionStatus.ActiveCodeHashesEntry
+	45, // 32: quorate.v1.PartitionStatus.activity:type_name -> quorate.v1.PartitionActivity
+	19, // 33: quorate.v1.PartitionStatus.sends:type_name -> quorate.v1.SendQueueState
+	26, // 34: quorate.v1.PartitionStatus.activations:type_name -> quorate.v1.ActivationList
+	25, // 35: quorate.v1.PartitionStatus.gateway_errors:type_name -> quorate.v1.GatewayError
+	46, // 36: quorate.v1.SendQueueState.subqueues:type_name -> quorate.v1.Subqueue
+	47, // 37: quorate.v1.SendQueueState.throttles:type_name -> quorate.v1.ModuleThrottle
+	1,  // 38: quorate.v1.RequestBatch.requests:type_name -> quorate.v1.Request
+	11, // 39: quorate.v1.ResponseBatch.responses:type_name -> quorate.v1.Response
+	22, // 40: quorate.v1.ResponseBatch.leader_notices:type_name -> quorate.v1.LeaderNotice
+	48, // 41: quorate.v1.ClusterDescription.catalog:type_name -> quorate.v1.Catalog
+	31, // 42: quorate.v1.ClusterDescription.placement_groups:type_name -> quorate.v1.ClusterDescription.PlacementGroupsEntry
+	28, // 43: quorate.v1.ClusterDescription.nodes:type_name -> quorate.v1.NodeDescription
+	29, // 44: quorate.v1.ClusterDescription.partitions:type_name -> quorate.v1.GroupDescription
+	29, // 45: quorate.v1.ClusterDescription.control:type_name -> quorate.v1.GroupDescription
+	27, // 46: quorate.v1.ActivationList.activations:type_name -> quorate.v1.PendingActivation
+	23, // 47: quorate.v1.QuorateService.Describe:input_type -> quorate.v1.DescribeRequest
+	20, // 48: quorate.v1.QuorateService.Stream:input_type -> quorate.v1.RequestBatch
+	24, // 49: quorate.v1.QuorateService.Describe:output_type -> quorate.v1.ClusterDescription
+	21, // 50: quorate.v1.QuorateService.Stream:output_type -> quorate.v1.ResponseBatch
+	49, // [49:51] is the sub-list for method output_type
+	47, // [47:49] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_internal_contract_wire_api_proto_init() }
@@ -3324,13 +3266,12 @@ func file_internal_contract_wire_api_proto_init() {
 		(*Request_Deploy)(nil),
 		(*Request_FindReceipt)(nil),
 		(*Request_TraceEffects)(nil),
-		(*Request_CheckSession)(nil),
 		(*Request_ListFailedSends)(nil),
 		(*Request_Administration)(nil),
 		(*Request_ChangeNode)(nil),
 		(*Request_Feed)(nil),
 	}
-	file_internal_contract_wire_api_proto_msgTypes[11].OneofWrappers = []any{
+	file_internal_contract_wire_api_proto_msgTypes[10].OneofWrappers = []any{
 		(*Response_Proof)(nil),
 		(*Response_Root)(nil),
 		(*Response_PartitionStatus)(nil),
@@ -3346,7 +3287,7 @@ func file_internal_contract_wire_api_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_contract_wire_api_proto_rawDesc), len(file_internal_contract_wire_api_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   32,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -954,6 +954,8 @@ type ChannelBatch struct {
 	ComparisonRequested bool `protobuf:"varint,10,opt,name=comparison_requested,json=comparisonRequested,proto3" json:"comparison_requested,omitempty"`
 	// Set if the sender has not halted, and has compared all its channels since its last cold start.
 	AllChannelsAgree bool `protobuf:"varint,11,opt,name=all_channels_agree,json=allChannelsAgree,proto3" json:"all_channels_agree,omitempty"`
+	// From protocol 4, after a cold start: a session vector with the last position of each ended epoch of the sender.
+	EpochEnds []byte `protobuf:"bytes,230,opt,name=epoch_ends,json=epochEnds,proto3" json:"epoch_ends,omitempty"`
 	// From protocol 4: ArchiveRequest.index and root_prefix of the released entry from which the sender built the batch.
 	SenderIndex      uint64 `protobuf:"varint,14,opt,name=sender_index,json=senderIndex,proto3" json:"sender_index,omitempty"`
 	SenderRootPrefix uint64 `protobuf:"fixed64,15,opt,name=sender_root_prefix,json=senderRootPrefix,proto3" json:"sender_root_prefix,omitempty"`
@@ -1066,6 +1068,13 @@ func (x *ChannelBatch) GetAllChannelsAgree() bool {
 		return x.AllChannelsAgree
 	}
 	return false
+}
+
+func (x *ChannelBatch) GetEpochEnds() []byte {
+	if x != nil {
+		return x.EpochEnds
+	}
+	return nil
 }
 
 func (x *ChannelBatch) GetSenderIndex() uint64 {
@@ -4326,7 +4335,7 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\"?\n" +
 	"\rChannelCursor\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x12\n" +
-	"\x04hash\x18\x02 \x01(\fR\x04hash\"\xac\x04\n" +
+	"\x04hash\x18\x02 \x01(\fR\x04hash\"\xcc\x04\n" +
 	"\fChannelBatch\x12\x16\n" +
 	"\x06sender\x18\x01 \x01(\rR\x06sender\x12!\n" +
 	"\fsender_epoch\x18\x02 \x01(\x04R\vsenderEpoch\x124\n" +
@@ -4339,7 +4348,9 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\x15logged_receiver_epoch\x18\t \x01(\x04R\x13loggedReceiverEpoch\x121\n" +
 	"\x14comparison_requested\x18\n" +
 	" \x01(\bR\x13comparisonRequested\x12,\n" +
-	"\x12all_channels_agree\x18\v \x01(\bR\x10allChannelsAgree\x12!\n" +
+	"\x12all_channels_agree\x18\v \x01(\bR\x10allChannelsAgree\x12\x1e\n" +
+	"\n" +
+	"epoch_ends\x18\xe6\x01 \x01(\fR\tepochEnds\x12!\n" +
 	"\fsender_index\x18\x0e \x01(\x04R\vsenderIndex\x12,\n" +
 	"\x12sender_root_prefix\x18\x0f \x01(\x06R\x10senderRootPrefix\"\xc0\x03\n" +
 	"\x0eChannelMessage\x124\n" +
