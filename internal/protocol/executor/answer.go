@@ -37,8 +37,9 @@ func parseAnswer(outcome *config.GatewayOutcome, body []byte, key string) answer
 	name, rest, isNested := strings.Cut(outcome.Field, ".")
 	var members [3][]byte
 	findMembers(trimByteOrderMark(body), members[:], name, "idempotency_key", "body")
-	result := answer{hasKey: members[1] != nil, body: members[2]}
-	if result.hasKey && string(decodeScalar(members[1])) != key {
+	statedKey := decodeScalar(members[1])
+	result := answer{hasKey: len(statedKey) > 0, body: members[2]}
+	if result.hasKey && string(statedKey) != key {
 		return answer{}
 	}
 	for isNested {
@@ -59,11 +60,11 @@ func parseAnswer(outcome *config.GatewayOutcome, body []byte, key string) answer
 	return result
 }
 
-// HasOtherKey reports whether body is an answer about an idempotency key other than key.
-func HasOtherKey(body []byte, key string) bool {
+// FindAnswerKey returns the idempotency key that the response body names, or nothing.
+func FindAnswerKey(body []byte) []byte {
 	var members [1][]byte
 	findMembers(trimByteOrderMark(body), members[:], "idempotency_key")
-	return members[0] != nil && string(decodeScalar(members[0])) != key
+	return decodeScalar(members[0])
 }
 
 func trimByteOrderMark(text []byte) []byte { return bytes.TrimPrefix(text, []byte("\uFEFF")) }
@@ -79,8 +80,8 @@ var (
 	allowInvalidUTF8 = jsontext.AllowInvalidUTF8(true)
 )
 
-// findMembers sets each of values to the part of encoded that is the member with the name at its index, or to nil.
-// All are nil unless encoded is one JSON object without a repeated name, which would be ambiguous.
+// findMembers sets each of values to the part of encoded that is the member with the name at its index, or to nil
+// if that is absent or null. All are nil unless encoded is one JSON object without a repeated name, which would be ambiguous.
 func findMembers(encoded []byte, values [][]byte, names ...string) {
 	reader, _ := objectReaders.Get().(*objectReader)
 	defer objectReaders.Put(reader)
@@ -104,7 +105,7 @@ func findMembers(encoded []byte, values [][]byte, names ...string) {
 		}
 		name = decodeScalar(name)
 		for index := range names {
-			if names[index] == string(name) {
+			if names[index] == string(name) && string(value) != "null" {
 				values[index] = value
 			}
 		}
@@ -117,12 +118,10 @@ func findMembers(encoded []byte, values [][]byte, names ...string) {
 	}
 }
 
-// decodeScalar returns the content of a JSON string, nothing for null, and the text of any other value.
+// decodeScalar returns the content of a JSON string, and the text of any other value.
 func decodeScalar(encoded []byte) []byte {
 	switch {
-	case len(encoded) == 0 || encoded[0] == 'n':
-		return nil
-	case encoded[0] != '"':
+	case len(encoded) == 0 || encoded[0] != '"':
 		return encoded
 	case bytes.IndexByte(encoded, '\\') < 0:
 		return encoded[1 : len(encoded)-1]

@@ -32,6 +32,9 @@ func TestOnlyAnAnswerThatStatesTheOutcomeSettles(t *testing.T) {
 	}{
 		{nil, 200, `{"status":"applied","reference":7}`, applied},
 		{nil, 201, `{"idempotency_key":"p0-1","status":"applied"}`, applied},
+		{nil, 200, `{"idempotency_key":null,"status":"applied"}`, applied},
+		{nil, 402, `{"idempotency_key":"","status":"declined","body":null}`, declined},
+		{nil, 200, `{"idempotency_key":"p0-1","status":null}`, pending},
 		{nil, 200, `{"status":"declined"}`, declined},
 		{nil, 402, `{"status":"declined"}`, declined},
 		{nil, 422, `{"status":"declined"}`, declined},
@@ -74,6 +77,29 @@ func TestOversizedAnswerSettlesWithoutItsBody(t *testing.T) {
 	p := answerAlways(t, nil, 200, `{"status":"applied"}`+strings.Repeat(" ", 64<<10))
 	require.Equal(t, applied, p.outcomes[0])
 	require.Empty(t, p.lastResult.ResponseBody)
+	require.Equal(t, "body omitted: the answer has 65556 bytes, limit is 65536", p.lastResult.Detail)
+
+	p = answerAlways(t, nil, 402, `{"status":"declined"}`+strings.Repeat(" ", 64<<10))
+	require.Equal(t, "declined by the gateway; body omitted: the answer has 65557 bytes, limit is 65536", p.lastResult.Detail)
+}
+
+func TestUnattributedAnswerLeavesTheOutcomeUnknown(t *testing.T) {
+	for _, status := range []int{200, 400, 401, 402, 404, 429, 503} {
+		c, p := newLedPartition(t, nil)
+		var calls []executor.Call
+		c.interceptCall = func(call executor.Call) *executor.Reply {
+			if calls = append(calls, call); len(calls) > 1 {
+				return nil
+			}
+			return &executor.Reply{Status: status, IsUnattributed: true}
+		}
+		p.addIntents(1)
+		c.drainAndVerify(time.Minute)
+		require.Equal(t, applied, p.outcomes[0], "status %d", status)
+		require.Len(t, calls, 3, "status %d", status)
+		require.True(t, calls[1].IsLookup, "status %d", status)
+		require.Equal(t, status < 429, calls[2].NeedsNewConnection, "status %d", status)
+	}
 }
 
 func TestProtocolOneLogsNoResponseBody(t *testing.T) {

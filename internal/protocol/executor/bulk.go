@@ -14,6 +14,8 @@ import (
 	"time"
 
 	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/nivara-health/quorate/internal/library/policy"
 )
 
 const (
@@ -56,6 +58,8 @@ type bulkCall struct {
 	maxCount        int
 	body            []byte
 	sends           []attempt
+	// mayRepeatKey is true if an earlier bulk call may have had one of the keys, so that a line could answer either.
+	mayRepeatKey bool
 	// unansweredIndexes maps a key to its index in sends, until its line arrives.
 	unansweredIndexes map[string]int
 }
@@ -107,6 +111,7 @@ func (c *bulkCall) appendSend(send *attempt, call *Call, now instant) bool {
 	line = time.Unix(0, call.NotAfterUnixNanos).UTC().AppendFormat(append(line, `,"not_after":"`...), time.RFC3339Nano)
 	c.body = append(append(append(line, `","body":`...), call.Body...), "}\n"...)
 	c.unansweredIndexes[call.Key], c.sends = len(c.sends), append(c.sends, *send)
+	c.mayRepeatKey = c.mayRepeatKey || send.delivery.earlierSend != policy.SendNone || send.delivery.resendUnixNanos != 0
 	deadline := now.addDuration(call.Timeout)
 	c.deadline = instant{min(c.deadline.unixNanos, deadline.unixNanos), min(c.deadline.elapsed, deadline.elapsed)}
 	c.sendByUnixNanos = min(c.sendByUnixNanos, call.SendByUnixNanos)
@@ -137,6 +142,7 @@ func (s *bulkSender) flushCall(call *bulkCall) {
 	s.config.Client.StartCall(Call{
 		Gateway: s.limiter.gateway, Scope: call.scope, Body: call.body, ReceiveLines: call.receiveLines,
 		NotAfterUnixNanos: call.deadline.unixNanos, SendByUnixNanos: call.sendByUnixNanos, Timeout: timeout,
+		NeedsNewConnection: call.mayRepeatKey,
 	}, call.finishCall)
 }
 

@@ -69,6 +69,8 @@ type Call struct {
 	// ReceiveLines, if set, selects a POST of Body to Gateway.BulkURL. If the status is 200, it receives the answer
 	// as it arrives, in whole lines except at the end, before done and never concurrently. It retains no argument.
 	ReceiveLines func(lines []byte)
+	// NeedsNewConnection forbids a connection that has carried another call.
+	NeedsNewConnection bool
 	// NotAfterUnixNanos is the wall time after which the call must have no effect.
 	NotAfterUnixNanos int64
 	// SendByUnixNanos, unless it is 0, is the wall time after which no transmission of the call may begin.
@@ -91,6 +93,9 @@ type Reply struct {
 	Status int
 	// NotSent is true if no byte of the request left this process.
 	NotSent bool
+	// IsUnattributed is true if the response may belong to another call. Only Status and RetryAfter are then
+	// set, which describe the gateway and say nothing about this call.
+	IsUnattributed bool
 	// Replayed is true if the gateway marked the response as a stored one.
 	Replayed bool
 	// RetryAfter is the gateway's Retry-After, or 0.

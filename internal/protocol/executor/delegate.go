@@ -98,6 +98,9 @@ func (g *delegate) startSend(leaderIncarnation uint64, send *budgetpb.DelegatedS
 			RetryAfterNanos: int64(reply.RetryAfter), Body: reply.Body,
 			Refused: errors.Is(reply.Err, ErrSendLeaseExpired),
 		}
+		if reply.IsUnattributed {
+			encoded.Status, encoded.UnattributedStatus = 0, encoded.Status
+		}
 		if reply.Err != nil {
 			encoded.Error = reply.Err.Error()
 		}

@@ -149,13 +149,13 @@ func (g *delegator) finishSend(f *follower, send *delegatedSend, reply *budgetpb
 	case reply.Refused:
 		g.suspendFollower(f, refusalSuspension)
 		send.finishCall(&verdict{isCancelled: true})
-	case reply.Status == 0:
+	case reply.Status == 0 && reply.UnattributedStatus == 0:
 		g.suspendFollower(f, failureTimeoutCount*time.Duration(send.call.Gateway.RequestTimeout))
 		send.failCall(&Reply{NotSent: reply.NotSent, Err: fmt.Errorf("on delegate %s: %s", f.id, reply.Error)})
 	default:
 		result := send.classifyReply(&Reply{
-			Status: int(reply.Status), Replayed: reply.Replayed,
-			RetryAfter: time.Duration(reply.RetryAfterNanos), Body: reply.Body,
+			Status: int(max(reply.Status, reply.UnattributedStatus)), IsUnattributed: reply.UnattributedStatus != 0,
+			Replayed: reply.Replayed, RetryAfter: time.Duration(reply.RetryAfterNanos), Body: reply.Body,
 		})
 		send.finishCall(&result)
 	}

@@ -35,6 +35,8 @@ type delivery struct {
 
 	failures  failureHistory
 	retryTime time.Duration
+	// needsNewConnection is true once that of a verdict was.
+	needsNewConnection bool
 }
 
 // lookup is the latest look-up of a delivery.
@@ -63,6 +65,7 @@ func (w *window) startCall(d *delivery) {
 	case policy.Send:
 		stepSent.Record()
 		call.Body, call.Timeout, call.SendByUnixNanos, d.scope = d.body, sendTimeout, e.lease.expiry.unixNanos, call.Scope
+		call.NeedsNewConnection = d.needsNewConnection
 		w.scopes.recordSend(d.sequence)
 	case policy.LookUp:
 		call.IsLookup, call.Timeout = true, time.Duration(gateway.RequestTimeout)
@@ -164,6 +167,7 @@ func (w *window) retryDelivery(d *delivery, result *verdict) {
 	} else if result.bindsToScope {
 		d.earlierSend = max(d.earlierSend, policy.SendRefused)
 	}
+	d.needsNewConnection = d.needsNewConnection || result.needsNewConnection
 	evidence := w.limiter.getEvidence()
 	symptom := entitySymptom{d.entity, result.status}
 	d.failures.recordFailure(result, &evidence, w.limiter.isOutageLikely(), w.ownSymptom != nil && *w.ownSymptom == symptom)

@@ -37,6 +37,8 @@ func describeFailure(reply *Reply, isLookup bool) string {
 	switch {
 	case reply.Status == 0:
 		return fmt.Sprintf("%s: no response: %v", kind, reply.Err)
+	case reply.IsUnattributed && reply.Status < http.StatusInternalServerError:
+		return fmt.Sprintf("%s: status %d in a response that lacks the call's idempotency key, and may belong to another call", kind, reply.Status)
 	case reply.Status/100 == 2 || reply.Status == http.StatusPaymentRequired:
 		return fmt.Sprintf("%s: status %d with a body that does not settle the intent", kind, reply.Status)
 	default:

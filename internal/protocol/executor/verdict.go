@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"reflect"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
@@ -15,7 +16,7 @@ import (
 	"github.com/nivara-health/quorate/internal/library/policy"
 )
 
-// maxCallbackBodyBytes bounds the answer that the log holds for a callback. A longer one is left out.
+// maxCallbackBodyBytes bounds the answer that the log holds for a callback. The detail reports a longer one.
 const maxCallbackBodyBytes = 64 << 10
 
 // verdict is the meaning of a Reply.
@@ -36,6 +37,8 @@ type verdict struct {
 	mayBeApplied bool
 	// bindsToScope is true if a send was transmitted and authenticated, so that some copy of it may have had an effect.
 	bindsToScope bool
+	// needsNewConnection is true if a send's answer might have been definite on a connection of its own.
+	needsNewConnection bool
 	// isAboutKey is true if the failure concerns this key, whatever happens to others.
 	isAboutKey bool
 	status     int
@@ -57,7 +60,9 @@ func classifyReply(outcome *config.GatewayOutcome, reply *Reply, d *delivery, is
 	stated := parseAnswer(outcome, reply.Body, d.key)
 	switch status := reply.Status; {
 	case status == http.StatusTooManyRequests:
-		result.signal = signalThrottled
+		result.mayBeApplied, result.signal = reply.IsUnattributed && !isLookup, signalThrottled
+	case reply.IsUnattributed && !isLookup && status < http.StatusInternalServerError:
+		result.mayBeApplied, result.needsNewConnection, result.signal = true, true, signalNeutral
 	case status == http.StatusConflict:
 		result.mayBeApplied, result.isAboutKey, result.signal = !isLookup, stated.hasKey, signalNeutral
 	case status == http.StatusUnauthorized || reply.NotSent:
@@ -71,7 +76,10 @@ func classifyReply(outcome *config.GatewayOutcome, reply *Reply, d *delivery, is
 	switch {
 	case result.signal == signalSuccess && len(reply.Body) <= maxCallbackBodyBytes:
 		result.body = reply.Body
-	case result.signal != signalSuccess && !result.isAbsent:
+	case result.signal == signalSuccess:
+		omission := fmt.Sprintf("body omitted: the answer has %d bytes, limit is %d", len(reply.Body), maxCallbackBodyBytes)
+		result.detail = strings.TrimPrefix(result.detail+"; "+omission, "; ")
+	case !result.isAbsent:
 		result.failure = describeFailure(reply, isLookup)
 	}
 	return result

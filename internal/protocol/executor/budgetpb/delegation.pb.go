@@ -359,8 +359,10 @@ type DelegatedReply struct {
 	RetryAfterNanos int64  `protobuf:"varint,6,opt,name=retry_after_nanos,json=retryAfterNanos,proto3" json:"retry_after_nanos,omitempty"`
 	Body            []byte `protobuf:"bytes,7,opt,name=body,proto3" json:"body,omitempty"`
 	Error           string `protobuf:"bytes,8,opt,name=error,proto3" json:"error,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Replaces status if the response may belong to another call. A leader that ignores it sees no response.
+	UnattributedStatus uint32 `protobuf:"varint,9,opt,name=unattributed_status,json=unattributedStatus,proto3" json:"unattributed_status,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *DelegatedReply) Reset() {
@@ -449,6 +451,13 @@ func (x *DelegatedReply) GetError() string {
 	return ""
 }
 
+func (x *DelegatedReply) GetUnattributedStatus() uint32 {
+	if x != nil {
+		return x.UnattributedStatus
+	}
+	return 0
+}
+
 var File_internal_protocol_executor_budgetpb_delegation_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_executor_budgetpb_delegation_proto_rawDesc = "" +
@@ -477,7 +486,7 @@ const file_internal_protocol_executor_budgetpb_delegation_proto_rawDesc = "" +
 	"\n" +
 	"busy_share\x18\x03 \x01(\x01R\tbusyShare\x12\x16\n" +
 	"\x06scopes\x18\x04 \x03(\x06R\x06scopes\x12;\n" +
-	"\areplies\x18\x05 \x03(\v2!.quorate.budget.v1.DelegatedReplyR\areplies\"\xdf\x01\n" +
+	"\areplies\x18\x05 \x03(\v2!.quorate.budget.v1.DelegatedReplyR\areplies\"\x90\x02\n" +
 	"\x0eDelegatedReply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\arefused\x18\x02 \x01(\bR\arefused\x12\x16\n" +
@@ -486,7 +495,8 @@ const file_internal_protocol_executor_budgetpb_delegation_proto_rawDesc = "" +
 	"\breplayed\x18\x05 \x01(\bR\breplayed\x12*\n" +
 	"\x11retry_after_nanos\x18\x06 \x01(\x03R\x0fretryAfterNanos\x12\x12\n" +
 	"\x04body\x18\a \x01(\fR\x04body\x12\x14\n" +
-	"\x05error\x18\b \x01(\tR\x05errorBFZDgithub.com/nivara-health/quorate/internal/protocol/executor/budgetpbb\x06proto3"
+	"\x05error\x18\b \x01(\tR\x05error\x12/\n" +
+	"\x13unattributed_status\x18\t \x01(\rR\x12unattributedStatusBFZDgithub.com/nivara-health/quorate/internal/protocol/executor/budgetpbb\x06proto3"
 
 var (
 	file_internal_protocol_executor_budgetpb_delegation_proto_rawDescOnce sync.Once

@@ -157,6 +157,7 @@ func (m *DelegatedReply) CloneVT() *DelegatedReply {
 	r.Replayed = m.Replayed
 	r.RetryAfterNanos = m.RetryAfterNanos
 	r.Error = m.Error
+	r.UnattributedStatus = m.UnattributedStatus
 	if rhs := m.Body; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -491,6 +492,11 @@ func (m *DelegatedReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UnattributedStatus != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnattributedStatus))
+		i--
+		dAtA[i] = 0x48
+	}
 	if len(m.Error) > 0 {
 		i -= len(m.Error)
 		copy(dAtA[i:], m.Error)
@@ -708,6 +714,9 @@ func (m *DelegatedReply) SizeVT() (n int) {
 	l = len(m.Error)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.UnattributedStatus != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnattributedStatus))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1575,6 +1584,25 @@ func (m *DelegatedReply) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Error = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnattributedStatus", wireType)
+			}
+			m.UnattributedStatus = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnattributedStatus |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2465,6 +2493,25 @@ func (m *DelegatedReply) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Error = stringValue
 			iNdEx = postIndex
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnattributedStatus", wireType)
+			}
+			m.UnattributedStatus = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnattributedStatus |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

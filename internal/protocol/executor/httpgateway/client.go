@@ -51,8 +51,11 @@ type Client struct {
 // job is a call with its callback.
 type job struct {
 	call     executor.Call
+	keyHash  keyHash
 	deadline time.Time
 	done     func(executor.Reply)
+	// mustDial is true if dispatchJobs has counted a dial for the job.
+	mustDial bool
 }
 
 // New returns a Client without connections.
@@ -168,7 +171,7 @@ func (c *Client) GetScope(gateway *config.Gateway) uint64 { return c.getProfile(
 
 // StartCall implements executor.Client.
 func (c *Client) StartCall(call executor.Call, done func(executor.Reply)) {
-	next := job{call: call, deadline: time.Now().Add(call.Timeout), done: done}
+	next := job{call: call, keyHash: hashKey(call.Key), deadline: time.Now().Add(call.Timeout), done: done}
 	if err := c.assignJob(next); err != nil {
 		done(executor.Reply{NotSent: true, Err: err})
 	}

@@ -91,13 +91,15 @@ func TestConnectionIsReusedAndRedirectsAreNotFollowed(t *testing.T) {
 		addresses <- request.RemoteAddr
 		writer.WriteHeader(http.StatusEarlyHints)
 		writer.Header().Set("Retry-After", "7")
-		http.Redirect(writer, request, "/other", http.StatusTemporaryRedirect)
+		writer.Header().Set("Idempotency-Key", request.FormValue("idempotency_key"))
+		writer.Header().Set("Location", "/other")
+		writer.WriteHeader(http.StatusTemporaryRedirect)
 		_, _ = io.WriteString(writer, strings.Repeat("chunked ", 10_000))
 	})
 	client := newClient(t, url)
-	for range 2 {
+	for _, key := range []string{"first", "second"} {
 		expected := executor.Reply{Status: 307, RetryAfter: 7 * time.Second, Body: []byte(strings.Repeat("chunked ", 10_000))}
-		require.Equal(t, expected, makeCall(client, newSend(url, "k")))
+		require.Equal(t, expected, makeCall(client, newLookup(url, key)))
 	}
 	require.Len(t, addresses, 2)
 	require.Equal(t, <-addresses, <-addresses)

@@ -16,6 +16,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/nivara-health/quorate/internal/protocol/executor"
@@ -37,12 +38,16 @@ type endpoint struct {
 	commonHeaders string
 	// hasIrregularQuery is true if the query has a semicolon or a malformed escape. It is then sent as written.
 	hasIrregularQuery bool
+	// echoesSendKeys is true if the latest 2xx response to a single send has named a key.
+	echoesSendKeys atomic.Bool
 
 	// Client.mutex guards the remaining fields. idle is a stack, so that surplus connections time out.
 	// Each of its workers has a connection.
 	idle []*worker
 	// waiting is oldest first. It is empty unless idle is empty and dialCount or workerCount is at its limit.
 	waiting []job
+	// waitingForDial has the jobs that no idle connection could carry, oldest first.
+	waitingForDial []job
 	// dialCount counts the workers that have not yet returned from openConnection.
 	dialCount                   int
 	workerCount, maxWorkerCount int
@@ -117,7 +122,7 @@ func (e *endpoint) appendRequest(request []byte, call *executor.Call) []byte {
 	return append(request, call.Body...)
 }
 
-// worker dials once, for its first job, and ends with that connection.
+// worker owns one connection at a time, and ends when a call leaves it without one.
 type worker struct {
 	client   *Client
 	endpoint *endpoint
@@ -126,8 +131,9 @@ type worker struct {
 	// connection is socket, or a TLS connection over it.
 	connection net.Conn
 	socket     *pollableSocket
-	// hasReceivedData is true once an earlier call on the connection has had a response.
-	hasReceivedData bool
+	// responseCount and usedKeys describe the earlier calls on the connection. usedKeys is nil if none had a key.
+	responseCount int
+	usedKeys      *keyFilter
 	// stopAbort unregisters the function that closes connection when the client closes.
 	stopAbort     func() bool
 	limitedReader io.LimitedReader
@@ -139,7 +145,8 @@ type worker struct {
 // prepareCall leaves w with a connection, unless next must not be sent.
 func (w *worker) prepareCall(ctx context.Context, next *job) error {
 	switch {
-	case w.connection == nil:
+	case next.mustDial:
+		w.discardConnection()
 		return w.openConnection(ctx, next.deadline)
 	case time.Now().After(next.deadline):
 		return errors.New("the call's timeout expired while it waited for a connection")
@@ -162,23 +169,20 @@ func (w *worker) makeCall(ctx context.Context, next *job) executor.Reply {
 	}
 	var reply executor.Reply
 	if err == nil {
-		reply, err = w.readReply(next.call.ReceiveLines)
+		reply, err = w.readReply(next)
 	}
 	if err != nil {
 		defer w.closeConnection()
-		return executor.Reply{Err: err, NotSent: !w.hasReceivedData && w.limitedReader.N == maxResponseBytes && isCertificateRefusal(err)}
+		return executor.Reply{Err: err, NotSent: w.responseCount == 0 && w.limitedReader.N == maxResponseBytes && isCertificateRefusal(err)}
 	}
-	w.hasReceivedData = true
-	if mayPrecedeAnotherResponse(&reply, next.call.Key) {
-		w.closeConnection()
-	}
+	w.responseCount++
 	return reply
 }
 
 // writeRequest returns the server's refusal of the certificate if the reset that follows it has interrupted the write.
 func (w *worker) writeRequest() error {
 	_, err := w.connection.Write(w.request)
-	if err != nil && !w.hasReceivedData {
+	if err != nil && w.responseCount == 0 {
 		w.socket.isPolling, w.limitedReader.N = true, maxResponseBytes
 		if _, readErr := w.reader.Peek(1); isCertificateRefusal(readErr) {
 			return readErr
@@ -205,7 +209,7 @@ func (w *worker) openConnection(ctx context.Context, deadline time.Time) error {
 		}
 		connection = secured
 	}
-	w.socket = socket
+	w.socket, w.responseCount, w.usedKeys = socket, 0, nil
 	w.connection, w.limitedReader.R = connection, connection
 	w.reader = bufio.NewReaderSize(&w.limitedReader, 1024)
 	w.stopAbort = context.AfterFunc(ctx, func() { _ = connection.Close() })
@@ -220,7 +224,15 @@ func (w *worker) closeConnection() {
 	}
 }
 
-func (w *worker) readReply(receiveLines func([]byte)) (executor.Reply, error) {
+// discardConnection closes a connection that has no call in flight.
+func (w *worker) discardConnection() {
+	if w.connection != nil {
+		w.socket.skipTimeWait()
+		w.closeConnection()
+	}
+}
+
+func (w *worker) readReply(next *job) (executor.Reply, error) {
 	w.limitedReader.N = maxResponseBytes
 	// Closing a body would drain it. Each is read to its end here, or its connection is closed.
 	response, err := http.ReadResponse(w.reader, nil) //nolint:bodyclose // See above.
@@ -235,7 +247,7 @@ func (w *worker) readReply(receiveLines func([]byte)) (executor.Reply, error) {
 		Replayed:   response.Header.Get("Idempotent-Replayed") == "true",
 		RetryAfter: parseRetryAfter(response.Header.Get("Retry-After")),
 	}
-	if receiveLines != nil && reply.Status == http.StatusOK {
+	if receiveLines := next.call.ReceiveLines; receiveLines != nil && reply.Status == http.StatusOK {
 		err = w.readLines(response.Body, receiveLines)
 	} else {
 		reply.Body, err = io.ReadAll(response.Body)
@@ -243,8 +255,8 @@ func (w *worker) readReply(receiveLines func([]byte)) (executor.Reply, error) {
 	if err != nil {
 		return executor.Reply{}, redactReadError(err)
 	}
-	if response.Close {
-		w.closeConnection()
+	if !w.attributeReply(next, &reply, response.Header.Get("Idempotency-Key")) || response.Close {
+		w.discardConnection()
 	}
 	return reply, nil
 }

@@ -17,23 +17,58 @@ const maxDialCount = 32
 
 // dispatchJobs gives the waiting jobs of target to idle or new workers. The caller holds c.mutex.
 func (c *Client) dispatchJobs(target *endpoint) {
-	for len(target.waiting) > 0 {
-		var w *worker
-		switch lastIndex := len(target.idle) - 1; {
-		case lastIndex >= 0:
-			w, target.idle = target.idle[lastIndex], target.idle[:lastIndex]
-		case target.dialCount < maxDialCount && target.workerCount < target.maxWorkerCount:
-			target.dialCount++
-			target.workerCount++
-			w = &worker{client: c, endpoint: target, jobs: make(chan job, 1)}
-			c.running.Go(w.runJobs)
+	for {
+		canDial := target.dialCount < maxDialCount && (target.workerCount < target.maxWorkerCount || len(target.idle) > 0)
+		switch {
+		case canDial && len(target.waitingForDial) > 0:
+			c.startDial(target, removeOldestJob(&target.waitingForDial))
+		case len(target.waiting) > 0 && (canDial || len(target.idle) > 0):
+			next := removeOldestJob(&target.waiting)
+			if w := target.takeIdleWorker(&next); w != nil {
+				w.jobs <- next
+			} else {
+				target.waitingForDial = append(target.waitingForDial, next)
+			}
 		default:
 			return
 		}
-		w.jobs <- target.waiting[0]
-		target.waiting[0] = job{}
-		target.waiting = target.waiting[1:]
 	}
+}
+
+func removeOldestJob(queue *[]job) job {
+	oldest := (*queue)[0]
+	(*queue)[0], *queue = job{}, (*queue)[1:]
+	return oldest
+}
+
+// takeIdleWorker returns the most recently used worker on whose connection a response can be attributed to next, or nil.
+func (e *endpoint) takeIdleWorker(next *job) *worker {
+	if e.needsNewConnection(&next.call) {
+		return nil
+	}
+	for index, w := range slices.Backward(e.idle) {
+		if w.canCarryJob(next) {
+			e.idle = slices.Delete(e.idle, index, index+1)
+			return w
+		}
+	}
+	return nil
+}
+
+// startDial gives next a new connection. In a full pool, it replaces the one that has been idle the longest.
+func (c *Client) startDial(target *endpoint, next job) {
+	var w *worker
+	if target.workerCount < target.maxWorkerCount {
+		target.workerCount++
+		w = &worker{client: c, endpoint: target, jobs: make(chan job, 1)}
+		c.running.Go(w.runJobs)
+	} else {
+		w = target.idle[0]
+		target.idle = slices.Delete(target.idle, 0, 1)
+	}
+	target.dialCount++
+	next.mustDial = true
+	w.jobs <- next
 }
 
 // finishDial lets another worker start.
@@ -55,7 +90,7 @@ func (w *worker) runJobs() {
 	for {
 		select {
 		case next := <-w.jobs:
-			if w.connection != nil && !w.isConnectionIdle() {
+			if !next.mustDial && !w.isConnectionIdle() {
 				w.returnJob(next)
 				return
 			}

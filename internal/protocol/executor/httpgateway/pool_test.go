@@ -4,6 +4,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"strconv"
 	"sync"
 	"testing"
 	"time"
@@ -19,8 +20,8 @@ const burstCallCount = 200
 
 func startBurst(client *httpgateway.Client, url string) <-chan executor.Reply {
 	replies := make(chan executor.Reply, burstCallCount)
-	for range burstCallCount {
-		client.StartCall(newSend(url, "key"), func(reply executor.Reply) { replies <- reply })
+	for index := range burstCallCount {
+		client.StartCall(newSend(url, strconv.Itoa(index)), func(reply executor.Reply) { replies <- reply })
 	}
 	return replies
 }
@@ -85,7 +86,8 @@ func TestPoolGrowsUntilAllCallsOfASlowGatewayAreInFlight(t *testing.T) {
 func TestSlowGatewayGetsAtMostMaxConnectionCount(t *testing.T) {
 	const maxConnectionCount = 8
 	var remoteAddresses sync.Map
-	url := startServer(t, func(_ http.ResponseWriter, request *http.Request) {
+	url := startServer(t, func(writer http.ResponseWriter, request *http.Request) {
+		writer.Header().Set("Idempotency-Key", request.Header.Get("Idempotency-Key"))
 		remoteAddresses.Store(request.RemoteAddr, nil)
 		time.Sleep(5 * time.Millisecond)
 	})

@@ -1,19 +1,14 @@
 package httpgateway
 
-// HTTP/1.1 pairs a response with its request only by order. One surplus response would therefore be read as the
-// answer to the next call, and shift every later answer on its connection (RFC 9112, section 9.2).
+// A connection that was closed, or received data, while it was idle would give its next call an unknown outcome.
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"io"
 	"net"
-	"net/http"
 	"os"
 	"syscall"
-
-	"github.com/nivara-health/quorate/internal/protocol/executor"
 )
 
 // pollableSocket is a TCP connection that can be read without blocking. An expired
@@ -35,6 +30,14 @@ func dialSocket(ctx context.Context, address string) (*pollableSocket, error) {
 		return nil, errors.Join(err, connection.Close())
 	}
 	return &pollableSocket{Conn: connection, raw: raw}, nil
+}
+
+// skipTimeWait makes Close reset the connection. A port in TIME_WAIT is unusable for 60 s,
+// so 470 connections a second to one address would exhaust Linux's default range.
+func (s *pollableSocket) skipTimeWait() {
+	if connection, isTCP := s.Conn.(*net.TCPConn); isTCP {
+		_ = connection.SetLinger(0) // After an error, Close is an ordinary one.
+	}
 }
 
 func (s *pollableSocket) Read(buffer []byte) (int, error) {
@@ -63,11 +66,4 @@ func (w *worker) isConnectionIdle() bool {
 	_, err := w.reader.Peek(1)
 	w.socket.isPolling = false
 	return errors.Is(err, os.ErrDeadlineExceeded)
-}
-
-// mayPrecedeAnotherResponse reports whether the real answer to the call for key may still follow reply: if a front
-// end has given up on the call, or if reply names another key. It could arrive after the next request was written.
-func mayPrecedeAnotherResponse(reply *executor.Reply, key string) bool {
-	return reply.Status >= http.StatusInternalServerError || reply.Status == http.StatusRequestTimeout ||
-		key != "" && !bytes.Contains(reply.Body, []byte(key)) && executor.HasOtherKey(reply.Body, key)
 }

@@ -26,11 +26,23 @@ func writeResponse(connection net.Conn, status int, body string) error {
 	return err
 }
 
-func writeServerAuthority(t *testing.T, server *httptest.Server) (path string) {
+func writeServerAuthority(t testing.TB, server *httptest.Server) (path string) {
 	path = filepath.Join(t.TempDir(), "authority.pem")
 	certificate := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw})
 	require.NoError(t, os.WriteFile(path, certificate, 0o600))
 	return path
+}
+
+func startGateway(t testing.TB, server *httptest.Server, usesTLS bool) (gateway config.Gateway) {
+	t.Cleanup(server.Close)
+	if usesTLS {
+		server.StartTLS()
+		gateway.AuthorityFile = writeServerAuthority(t, server)
+	} else {
+		server.Start()
+	}
+	gateway.URL = server.URL
+	return gateway
 }
 
 // answerFirstCall makes one call to a new server, which answers it with status and body and declines calls
@@ -46,16 +58,7 @@ func answerFirstCall(t *testing.T, usesTLS bool, status int, body string) (*http
 			connections <- connection
 		}
 	}))
-	t.Cleanup(server.Close)
-	var gateway config.Gateway
-	if usesTLS {
-		server.StartTLS()
-		gateway.AuthorityFile = writeServerAuthority(t, server)
-	} else {
-		server.Start()
-	}
-	gateway.URL = server.URL
-	client, err := openClient(t, gateway)
+	client, err := openClient(t, startGateway(t, server, usesTLS))
 	require.NoError(t, err)
 	require.Equal(t, status, makeCall(client, newSend("", "first")).Status)
 	connection := <-connections
@@ -70,7 +73,7 @@ func TestIdleConnectionThatReceivedDataOrWasClosedIsNotReused(t *testing.T) {
 	} {
 		for _, usesTLS := range []bool{false, true} {
 			t.Run(fmt.Sprintf("%s, TLS %v", name, usesTLS), func(t *testing.T) {
-				client, connection := answerFirstCall(t, usesTLS, http.StatusOK, appliedBody)
+				client, connection := answerFirstCall(t, usesTLS, http.StatusOK, `{"idempotency_key":"first"}`)
 				require.NoError(t, injectFault(connection))
 				time.Sleep(200 * time.Millisecond) // The kernel may defer the delivery of a loopback packet.
 				require.JSONEq(t, declinedBody, string(makeCall(client, newSend("", "second")).Body))
