@@ -155,6 +155,7 @@ func (t *ChannelTable) readSentCursor(peer group.ID, sequence uint64) *corepb.Ch
 
 // BuildEarlierBatch is Machine.BuildChannelBatch as of the entry that summary and channel describe. It leaves
 // out the messages whose acknowledgement a later entry holds: the peer has committed that anyway.
+// The caller adds the positions, which all batches of one entry share.
 func (t *ChannelTable) BuildEarlierBatch(
 	summary *Summary, channel ChannelSummary, afterSequence, lastSequence uint64, maxBytes int,
 ) *corepb.ChannelBatch {
@@ -177,9 +178,6 @@ func (t *ChannelTable) BuildEarlierBatch(
 		message := t.readMessage(peer, sequence).Message
 		batch.Messages = append(batch.Messages, message)
 		byteCount += len(message)
-	}
-	if len(batch.Messages) > 0 {
-		batch.Positions = summary.EncodePositions()
 	}
 	return batch
 }
@@ -220,6 +218,7 @@ func (t *ChannelTable) applyChannelBatch(batch *corepb.ChannelBatch, applyMessag
 		return
 	}
 	t.estimatePeerFence(channel, batch)
+	t.recordPeerEntry(channel, batch)
 	channel.PeerEpoch = batch.SenderEpoch
 	if t.HasPositionBefore(peer, batch.SenderEpoch) {
 		// The peer may have lost that position, and would then refuse every token of

@@ -111,13 +111,22 @@ func (l *Ledger) applyArchiveMark(mark *corepb.ArchiveMark) {
 // ReadSegment returns a copy of the oldest part of the ledger that is not
 // archived. It requires GetArchiveState().HasBacklog(). Check Err afterwards.
 func (l *Ledger) ReadSegment() (*Segment, error) {
-	archive := l.metadata.Archive
-	segment := &Segment{
-		Partition: l.partition, Epochs: l.lineage.ListEpochs(), FirstLeafIndex: archive.ArchivedTreeSize,
-		Mark: &corepb.ArchiveMark{AfterIndex: archive.ArchivedIndex, TreeSize: archive.ArchivedTreeSize},
+	return l.ReadSegmentAfter(nil, l.entry.index)
+}
+
+// ReadSegmentAfter is ReadSegment for the entries up to lastIndex that also follow written,
+// which is nil or the mark of a segment that the archive has. There must be such an entry.
+func (l *Ledger) ReadSegmentAfter(written *corepb.ArchiveMark, lastIndex uint64) (*Segment, error) {
+	afterIndex, treeSize := l.metadata.Archive.ArchivedIndex, l.metadata.Archive.ArchivedTreeSize
+	if written.GetLastIndex() > afterIndex {
+		afterIndex, treeSize = written.LastIndex, written.TreeSize
 	}
-	if l.readSegmentEntries(segment); len(segment.Entries) == 0 {
-		return nil, fmt.Errorf("the ledger has no entry after index %d", archive.ArchivedIndex)
+	segment := &Segment{
+		Partition: l.partition, Epochs: l.lineage.ListEpochs(), FirstLeafIndex: treeSize,
+		Mark: &corepb.ArchiveMark{AfterIndex: afterIndex, TreeSize: treeSize},
+	}
+	if l.readSegmentEntries(segment, lastIndex); len(segment.Entries) == 0 {
+		return nil, fmt.Errorf("the ledger has no entry after index %d", afterIndex)
 	}
 	l.changes.readSegmentChanges(segment)
 	l.readSegmentLeaves(segment)
@@ -139,9 +148,9 @@ func (l *Ledger) ReadSegment() (*Segment, error) {
 	return segment, err
 }
 
-func (l *Ledger) readSegmentEntries(segment *Segment) {
+func (l *Ledger) readSegmentEntries(segment *Segment, lastIndex uint64) {
 	byteCount := 0
-	start, end := makeLedgerKey(segment.Mark.AfterIndex+1, 0), []byte{kv.LedgerPrefix, ledgerEntryPrefix + 1}
+	start, end := makeLedgerKey(segment.Mark.AfterIndex+1, 0), makeLedgerKey(lastIndex+1, 0)
 	l.store.Scan(start, end, func(key, value []byte) bool {
 		entry := group.Entry{Index: binary.BigEndian.Uint64(key[2:])}
 		if key[len(key)-1] == ledgerItemsSuffix {

@@ -260,6 +260,7 @@ func (m *Machine) finishEntry() {
 	m.channels.storeChannels()
 	m.entry.applied.OutboxesChanged = m.outboxes.storeOutboxes()
 	m.channels.storePositions()
+	m.ledger.requireOutputArchiving()
 	m.scrubber.digestCorruptReads()
 	m.advanceOutputDigest()
 	m.metadata.TreeSize = m.ledger.tree.GetSize()

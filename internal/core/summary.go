@@ -21,6 +21,7 @@ type Summary struct {
 	AuditRoot     []byte
 	// HaltReason is empty unless the partition has halted.
 	HaltReason string
+	Archive    ArchiveProgress
 
 	// peerPositions is a session token.
 	peerPositions    []byte
@@ -37,6 +38,7 @@ func (m *Machine) Summarize() Summary {
 		TreeSize:         m.ledger.tree.GetSize(),
 		AuditRoot:        m.ledger.tree.GetRoot(),
 		HaltReason:       m.channels.GetHaltReason(),
+		Archive:          m.getArchiveProgress(),
 		peerPositions:    m.channels.positions.GetToken(),
 		allChannelsAgree: !m.channels.IsHalted() && !m.channels.comparison.hasUncomparedPeer,
 	}
@@ -59,7 +61,11 @@ func (m *Machine) BuildChannelBatch(
 	peer group.ID, afterSequence, lastSequence uint64, maxBytes int,
 ) *corepb.ChannelBatch {
 	summary, channel := m.Summarize(), m.channels.SummarizeChannel(peer)
-	return m.channels.BuildEarlierBatch(&summary, channel, afterSequence, lastSequence, maxBytes)
+	batch := m.channels.BuildEarlierBatch(&summary, channel, afterSequence, lastSequence, maxBytes)
+	if len(batch.Messages) > 0 {
+		batch.Positions = summary.EncodePositions()
+	}
+	return batch
 }
 
 // ChannelSummary describes one channel after one entry.

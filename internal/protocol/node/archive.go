@@ -12,6 +12,8 @@ type ArchiveBacklog struct {
 	ByteCount uint64
 	// Lag is the age of the oldest entry that waits, or 0.
 	Lag time.Duration
+	// FrontierLag is that of partition.Partition.GetFrontierLag.
+	FrontierLag time.Duration
 }
 
 // ListArchiveBacklogs returns one element for each hosted partition.
@@ -22,7 +24,7 @@ func (n *Node) ListArchiveBacklogs() []ArchiveBacklog {
 			continue
 		}
 		byteCount, sinceUnixNanos := hosted.partition.GetArchiveBacklog()
-		backlog := ArchiveBacklog{Partition: hosted.entry.id, ByteCount: byteCount}
+		backlog := ArchiveBacklog{Partition: hosted.entry.id, ByteCount: byteCount, FrontierLag: hosted.partition.GetFrontierLag()}
 		if sinceUnixNanos != 0 {
 			backlog.Lag = time.Duration(max(n.config.Runtime.GetUnixNanos()-sinceUnixNanos, 0))
 		}

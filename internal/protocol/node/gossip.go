@@ -74,6 +74,8 @@ type gossiper struct {
 	// hasServingRecord may be nil. Any goroutine may read hasPeerServingRecord.
 	hasServingRecord     func() bool
 	hasPeerServingRecord atomic.Bool
+	hasArchiveAccess     func() bool
+	frontierGossip
 	// ownRetention is the dedup retention of this node's config.
 	ownRetention time.Duration
 	// maxPeerRetentionNanos is the longest dedup retention among peers. Any goroutine may read it.
@@ -118,6 +120,7 @@ func (g *gossiper) sendHeartbeats(peerCount int) {
 	heartbeat := &nodepb.Heartbeat{
 		ProcessId: g.processID, UptimeNanos: int64(g.getUptime()), ClockTrusted: g.guard.IsTrusted(), Catalog: g.catalogs.getPosition(),
 		RelayedClaims: g.listRelayedClaims(), StallFree: g.stalls.IsStallFree(g.loop.GetElapsed()),
+		ArchivedPositions: g.encodeFrontier(), HasArchiveAccess: g.hasArchiveAccess(),
 	}
 	for _, entry := range g.directory {
 		if status := entry.status.Load(); status.Leading {
@@ -189,6 +192,7 @@ func (g *gossiper) handleHeartbeat(from group.NodeID, heartbeat *nodepb.Heartbea
 	for _, relayed := range heartbeat.RelayedClaims {
 		g.recordClaim(relayed, true)
 	}
+	g.mergeFrontier(heartbeat.ArchivedPositions)
 	g.liveness.recordHeartbeat(from, heartbeat, g.loop.GetElapsed())
 	if !g.liveness.hasLease(g.loop.GetElapsed()) {
 		g.updateLiveness()

@@ -29,6 +29,8 @@ type hostedGroup struct {
 	partition *partition.Partition
 	// The remaining fields belong to the gossiper's loop.
 	isIneligible bool
+	// isArchiveStalledAlone is true while the replica cannot write a segment, although another has reached the archive.
+	isArchiveStalledAlone bool
 	// settledCatalog is nodepb.GroupReport.SettledCatalog during settledTerm.
 	settledCatalog *nodepb.CatalogPosition
 	settledTerm    uint64
@@ -86,6 +88,8 @@ func (n *Node) createPartition(id group.ID, applyLoop loop.Loop, state *storage.
 	return partition.New(partition.Config{
 		ID: id, NodeID: n.config.ID, Cluster: n.config.Cluster, Loop: applyLoop, Store: store, CommittedStore: state, Replica: owner,
 		Network: n.config.Network, Loader: n.config.Loader, Archive: n.config.Archive, ReadTrustedClock: n.guard.ReadTrustedClock,
+		Frontier: n.gossiper.frontier, ReadLog: owner.ReadLog, NewScratchStore: state.NewScratchStore,
+		ListReplicas:          func(peer group.ID) []group.NodeID { return n.directory[peer].getReplicas() },
 		GetPeerDedupRetention: n.gossiper.getPeerRetention,
 		Exports:               n.createExportSource(state, owner), FeedPageBytes: n.config.SnapshotChunkBytes, Memory: state.GetMemoryCharge(),
 		Pacer: &n.pacer, CountReplicas: n.countPartitionReplicas, ProcessorCount: n.config.ProcessorCount, Workers: n.config.Workers,
@@ -114,12 +118,14 @@ func (n *Node) publishCatalog(encoded []byte) {
 	})
 }
 
-// updateLeaderEligibility moves leadership away from an untrusted clock or a stalling process.
+// updateLeaderEligibility moves leadership away from an untrusted clock, a stalling process or stalled archive writes.
 // If no replica's clock is trusted the leader stays, because it can still serve reads.
 func (n *Node) updateLeaderEligibility() {
 	isTrusted := n.guard.IsTrusted()
 	for hosted := range n.listHosted {
-		isIneligible := !isTrusted && n.gossiper.hasPeerWithTrustedClock(hosted.entry) || n.gossiper.isStallingAlone(hosted.entry)
+		n.updateArchiveStall(hosted)
+		isIneligible := !isTrusted && n.gossiper.hasPeerWithTrustedClock(hosted.entry) || n.gossiper.isStallingAlone(hosted.entry) ||
+			hosted.isArchiveStalledAlone
 		if isIneligible != hosted.isIneligible {
 			hosted.isIneligible = isIneligible
 			hosted.replica.SetLeaderEligible(!isIneligible)

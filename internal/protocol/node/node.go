@@ -172,6 +172,9 @@ func (n *Node) createGossiper() {
 		hasServingRecord:         n.config.HasServingRecord,
 		getOwnArchiveLeaseExpiry: n.config.GetArchiveLeaseExpiry, ownRetention: time.Duration(n.config.Cluster.DedupRetention),
 	}
+	partitionCount := len(n.directory.getPartitions())
+	n.gossiper.frontierGossip = frontierGossip{checkpoint.NewFrontier(partitionCount), make([]uint64, partitionCount)}
+	n.gossiper.hasArchiveAccess = n.hasArchiveAccess
 	n.gossiper.onStalling = func() {
 		n.config.Logger.Warn("the process stalls repeatedly; it declines leadership while its peers do not stall")
 		n.updateLeaderEligibility()
@@ -182,7 +185,7 @@ func (n *Node) createGossiper() {
 		n.searchConfiguredPeers()
 		n.router.isInMinority.Store(n.gossiper.isInMinority())
 	}
-	n.gossiper.leaderTable.Store(wire.NewLeaderTable(len(n.directory.getPartitions())))
+	n.gossiper.leaderTable.Store(wire.NewLeaderTable(partitionCount))
 	n.gossiper.triggerBroadcast = loop.NewTrigger(gossipLoop, func() { n.gossiper.sendHeartbeats(len(n.gossiper.peers)) })
 }
 

@@ -66,7 +66,8 @@ func (p *Partition) dropMachineOnError(err error) error {
 func (p *Partition) dropMachine() {
 	p.stopLeading()
 	p.machine, p.digests.tracker, p.digests.reportedIndex, p.outputs, p.verifier = nil, nil, 0, outputQueue{}, nil
-	p.requests.sessionToken = nil
+	p.requests.sessionToken, p.leaderless = nil, leaderlessState{startTime: p.loop.GetElapsed()}
+	p.replaceArchiver(nil)
 	p.certifiedVoters.Store(nil)
 	p.ready.Store(false)
 	for _, pending := range p.requests.unanswered {
@@ -143,6 +144,9 @@ func (p *Partition) Execute(entry group.Entry) (digest uint64, err error) {
 	}
 	if p.leader != nil && (entry.Term > p.leader.term || entry.Epoch != nil) {
 		p.stopLeading() // Its further proposals would be dropped, and no entry might follow to show that.
+	}
+	if entry.Epoch != nil {
+		p.replaceArchiver(nil)
 	}
 	if p.machine.GetDedup().GetFenceUnixNanos() != p.GetFenceUnixNanos() {
 		p.publishFence()

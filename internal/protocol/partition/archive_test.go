@@ -10,6 +10,7 @@ import (
 	"gocloud.dev/blob/memblob"
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/library/version"
 	"github.com/nivara-health/quorate/internal/process/blobstore"
 	"github.com/nivara-health/quorate/internal/process/ledger"
 	"github.com/nivara-health/quorate/internal/protocol/partition/checkpoint"
@@ -44,6 +45,13 @@ func attachArchive(t *testing.T, cluster *testCluster) *archivedCluster {
 	c.group.getLeader().config.Archive = c.archive
 	c.group.elect(1, true)
 	return c
+}
+
+// waitUntilStable returns once the entries that partition 0 has released are stable.
+func (c *archivedCluster) waitUntilStable() {
+	l := c.group.getLeader().leader
+	index := l.released.Position.Index
+	require.True(c.t, c.RunUntil(5*time.Second, func() bool { return l.getStableIndex() >= index }), "entry %d is not stable", index)
 }
 
 func (c *archivedCluster) lookUpReceipt(command *wire.Request) *wire.Response {
@@ -154,7 +162,7 @@ func TestColdStartThatLostArchivedEntriesHoldsPayments(t *testing.T) {
 }
 
 func TestColdStartThatLostOnlyUnarchivedEntriesHoldsPayments(t *testing.T) {
-	c := newArchivedCluster(t)
+	c := attachArchive(t, newTestClusterAtVersion(t, 1, 1, 1, version.Third)) // Later protocols pay only what is archived.
 	c.loseAPayment(time.Second)
 	require.False(t, c.isNextIntentPaid())
 	c.releaseHold()

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nivara-health/quorate/internal/contract/group"
+	"github.com/nivara-health/quorate/internal/contract/kv"
 	"github.com/nivara-health/quorate/internal/contract/kv/kvtest"
 	"github.com/nivara-health/quorate/internal/contract/loop/simloop"
 	"github.com/nivara-health/quorate/internal/contract/network"
@@ -20,6 +21,7 @@ import (
 	"github.com/nivara-health/quorate/internal/library/version"
 	"github.com/nivara-health/quorate/internal/protocol/executor"
 	"github.com/nivara-health/quorate/internal/protocol/executor/simgateway"
+	"github.com/nivara-health/quorate/internal/protocol/partition/checkpoint"
 )
 
 const transitDelay = 200 * time.Microsecond
@@ -33,6 +35,8 @@ type testCluster struct {
 	groups      []*testGroup
 	dispatchers []*executor.Dispatcher
 	gateway     *simgateway.Gateway
+	// frontier is shared by all nodes, instead of gossip.
+	frontier *checkpoint.Frontier
 	// getDelays returns the delay of each copy of a channel message that is delivered.
 	getDelays func(from group.NodeID, to group.ID) []time.Duration
 	isLinkCut func(from, to group.NodeID) bool
@@ -70,6 +74,8 @@ type testReplica struct {
 	committedStore kvtest.Store
 	// isIsolated keeps entries and status changes from the replica.
 	isIsolated bool
+	// isolatedLog is what the replica had appended when it lost its leader.
+	isolatedLog []group.Entry
 	// mayRebuild permits one call of Rebuild, which isolates the replica and sets rebuildReason.
 	mayRebuild     bool
 	rebuildReason  string
@@ -114,6 +120,7 @@ func newTestCluster(t *testing.T, seed uint64, partitionCount, nodeCount int) *t
 func newTestClusterAtVersion(t *testing.T, seed uint64, partitionCount, nodeCount int, protocolVersion uint32) *testCluster {
 	c := &testCluster{Scheduler: simloop.NewScheduler(seed), t: t, getDelays: getDefaultDelays, getReplicaDelays: getDefaultDelays}
 	c.gateway, c.protocolVersion = simgateway.New(c.Scheduler), protocolVersion
+	c.frontier = checkpoint.NewFrontier(partitionCount)
 	c.config = &config.Cluster{
 		Placement:      coretest.NewPlacement(partitionCount, []group.ID{0, 1, 2}[:partitionCount]...),
 		DedupRetention: config.Duration(time.Minute),
@@ -161,6 +168,8 @@ func (c *testCluster) startNode(node group.NodeID) {
 			ID: group.ID(id), NodeID: node, Cluster: c.config, Loop: process.NewLoop("apply"), Store: replica.store, CommittedStore: &replica.committedStore, Replica: replica,
 			Signer:  c.keys.GetSigner(node),
 			Network: testNetwork{c, node}, Loader: coretest.Loader{}, NewExecutor: dispatcher.NewExecutor, Logger: logger,
+			Frontier: c.frontier, ListReplicas: func(id group.ID) []group.NodeID { return c.groups[id].status.Voters },
+			ReadLog: replica.readLog, NewScratchStore: func() kv.Store { return replica.store.Clone() },
 			ReadTrustedClock:   func() (int64, bool) { return c.GetUnixNanos(), !c.isClockUntrusted },
 			GetProtocolVersion: func() uint32 { return c.protocolVersion },
 			GetLeader:          func(id group.ID) group.NodeID { return c.groups[id].status.Leader },
@@ -272,6 +281,15 @@ func (r *testReplica) Propose(term uint64, data []byte) {
 			g.updateReplicas()
 		}
 	})
+}
+
+func (r *testReplica) readLog(firstIndex, lastIndex uint64, done func([]group.Entry)) {
+	var entries []group.Entry
+	for index := firstIndex; index <= lastIndex && lastIndex <= uint64(len(r.isolatedLog)); index++ {
+		entries = append(entries, r.isolatedLog[index-1])
+		entries[len(entries)-1].Index = index
+	}
+	r.loop.Post(func() { done(entries) })
 }
 
 // SelectFollowers implements group.Replica.

@@ -51,7 +51,7 @@ type leader struct {
 	channels     *channel.Table
 	collector    *checkpoint.Collector
 	proofWaiters []proofWaiter
-	archiver     *checkpoint.Archiver
+	stability    stabilityState
 	// released describes the last released entry. It has no AuditRoot until the first release in the term.
 	released         core.Summary
 	releasedOutboxes []*wire.OutboxState
@@ -79,10 +79,8 @@ func newLeader(p *Partition) *leader {
 		ReadTrustedClock: p.config.ReadTrustedClock,
 	})
 	l.collector, l.pacing.firstIndex = l.newCollector(), p.outputs.getExecutedIndex()
-	l.archiver = checkpoint.NewArchiver(checkpoint.ArchiverConfig{
-		Archive: p.config.Archive, Cluster: p.config.Cluster, Loop: p.loop, Machine: p.machine, CheckRead: p.checkRead,
-		Propose: l.addDeferrableItem, Logger: p.config.Logger.With("partition", p.config.ID),
-	})
+	p.replaceArchiver(l.addDeferrableItem)
+	l.stability = stabilityState{sampler: checkpoint.NewSampler(p.config.Frontier), tick: tickTimer{loop: p.loop, task: l.advanceStability}}
 	// A term begins with committed state, which the first confirmation releases.
 	initial := &executedEntry{Entry: group.Entry{Index: p.outputs.getExecutedIndex()}, summary: p.machine.Summarize(), leader: l}
 	l.copyOutputs(initial, l.channels.ListPeers(), true)
@@ -101,7 +99,8 @@ func (l *leader) stop() {
 	l.paymentHolds.replace(nil)
 	l.channels.Stop()
 	l.collector.Stop()
-	l.archiver.Stop()
+	l.archiver.EndTerm()
+	l.stopSampling()
 	l.stopExecutor()
 	l.redirectQueued()
 	l.redirectWaitingRetries()

@@ -53,6 +53,7 @@ func TestDeclineOfHeldIntentsStopsTheOlderOnesThatALostPaymentMayHaveReplaced(t 
 	c := newMatchedCluster(t)
 	c.gateway.Bank.Settings.Down = true
 	c.call(c.newCommand("emit:a/1:claim", "a/1"))
+	c.waitUntilStable()
 	c.RunFor(time.Second)
 	c.call(c.newCommand("add:a/1:a", "a/1"))
 	entryCount := len(c.group.log)
@@ -68,6 +69,7 @@ func TestDeclineOfHeldIntentsStopsTheOlderOnesThatALostPaymentMayHaveReplaced(t 
 	require.EqualValues(t, 1, c.getOutbox().DeclinedCount)
 	c.gateway.InterceptCall = nil
 	c.call(c.newCommand("emit:a/1:reissue", "a/1"))
+	c.waitUntilStable()
 	c.RunFor(time.Second)
 	reissueKey := c.gateway.Log.Calls[len(c.gateway.Log.Calls)-1].Key
 
@@ -80,6 +82,7 @@ func TestDeclineOfHeldIntentsStopsTheOlderOnesThatALostPaymentMayHaveReplaced(t 
 	require.Equal(t, wire.Code_CODE_INVALID_REQUEST, c.resolveFirstIntent(wire.EffectAction_EFFECT_ACTION_RESEND))
 	require.Equal(t, wire.Code_CODE_OK, c.resolveFirstIntent(wire.EffectAction_EFFECT_ACTION_RESOLVE_DECLINED))
 	c.call(c.newCommand("emit:a/1:new", "a/1"))
+	c.waitUntilStable()
 	c.RunFor(time.Second)
 	require.Equal(t, 2, c.countPayments())
 

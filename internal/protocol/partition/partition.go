@@ -61,8 +61,16 @@ type Config struct {
 	Workers core.Workers
 	// Memory may be nil. It belongs to Store.
 	Memory core.Memory
-	// Archive may be nil; the ledger then stays in Store.
+	// Archive may be nil; the ledger then stays in Store, and every released entry is stable. Only tests run without one.
 	Archive *checkpoint.Archive
+	// An Archive requires the next four. Frontier is shared by the partitions of a node.
+	Frontier *checkpoint.Frontier
+	// ListReplicas returns the nodes that host a partition.
+	ListReplicas func(group.ID) []group.NodeID
+	// ReadLog is replica.Replica.ReadLog.
+	ReadLog func(firstIndex, lastIndex uint64, done func([]group.Entry))
+	// NewScratchStore returns a view of CommittedStore that keeps its writes to itself. It is valid until the next commit.
+	NewScratchStore func() kv.Store
 	// Exports may be nil; exports of tables are then refused.
 	Exports *ExportSource
 	// FeedPageBytes is the size of a page of the change feed or of an export; 0 selects the default.
@@ -122,6 +130,9 @@ type Partition struct {
 	verifier *checkpoint.Verifier
 	router   channel.Router
 
+	archiver   *checkpoint.Archiver
+	leaderless leaderlessState
+
 	auditReader auditReader
 	feedReader  feedReader
 	exports     exportTable
@@ -142,6 +153,7 @@ func New(configuration Config) *Partition {
 	}
 	p.workers = parallelWorkers{pacer: configuration.Pacer, processorCount: configuration.ProcessorCount}
 	p.busyTick = tickTimer{loop: p.loop, task: p.runBusyTick}
+	p.replaceArchiver(nil)
 	p.startIdleTicks()
 	return p
 }
@@ -159,6 +171,7 @@ func (p *Partition) UpdateStatus(status group.Status) {
 		p.digests.reportedIndex = 0
 		p.digests.triggerReport()
 	}
+	p.recordLeaderStatus(status)
 	p.status = status
 	if !status.CaughtUp {
 		p.ready.Store(false)
@@ -208,6 +221,8 @@ func (p *Partition) Receive(from group.NodeID, payload []byte) {
 		switch {
 		case message.ChannelBatch != nil && p.leader != nil:
 			p.leader.channels.ReceiveBatch(from, message)
+		case message.ArchiveRequest != nil:
+			p.receiveArchiveRequest(message.ArchiveRequest)
 		case message.EndedEpoch != 0:
 			p.leaveEpoch(message.EndedEpoch)
 		case message.DigestReport != nil:

@@ -82,6 +82,7 @@ func (p *Partition) recordCommit() {
 		q.unconfirmed = append(q.unconfirmed, entry)
 		p.armBusyTick()
 	}
+	p.dropTail()
 	p.digests.tracker.RecordCommit()
 	p.readWitness.serveWaiting()
 	p.verifier.RecordCommit(entry.summary.TreeSize)
@@ -173,6 +174,7 @@ func (l *leader) releaseEntry(entry *executedEntry) {
 		l.recordPauseChanges()
 	}
 	l.answerRecordedPauses()
+	l.sampleRelease()
 	l.updatePaymentHolds(entry.paymentHolds)
 	l.wakeReleaseWaiters()
 	if l.executor != nil {

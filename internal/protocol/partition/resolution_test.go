@@ -80,6 +80,7 @@ func (c matchedCluster) countPayments() (count int) {
 func (c matchedCluster) emitRefusedIntent() (entryCount int) {
 	c.gateway.Bank.Settings.Down = true
 	c.call(c.newCommand("emit:a/1:claim", "a/1"))
+	c.waitUntilStable()
 	c.RunFor(time.Second)
 	entryCount = len(c.group.log)
 	c.refusePendingIntents()
@@ -124,11 +125,13 @@ func TestIntentResolvedInLostHistoryIsSentOnlyByAnOperator(t *testing.T) {
 				c.loseHistory(pendingCount)
 			}
 			c.call(c.newCommand("emit:a/1:other", "a/1"))
+			c.waitUntilStable()
 			c.RunFor(time.Second)
 			require.Equal(t, 1, c.countPayments())
 			require.EqualValues(t, 1, c.getOutbox().NeedsReviewCount)
 
 			require.Equal(t, wire.Code_CODE_OK, c.resolveFirstIntent(wire.EffectAction_EFFECT_ACTION_RESEND))
+			c.waitUntilStable()
 			c.RunFor(time.Second)
 			require.Equal(t, 2, c.countPayments())
 		}
@@ -190,13 +193,14 @@ func TestUnknownResolutionsCoverAnIntentCreatedDuringAnEarlierHold(t *testing.T)
 func TestLostKeyIsLookedUpAfterTheReconciliationHasEnded(t *testing.T) {
 	c := newMatchedCluster(t)
 	c.gateway.Bank.Settings.KeyRetentionMilliseconds = 30_000
-	c.loseAPayment(time.Second)
+	c.loseAPayment(5 * time.Second)
 	c.RunFor(time.Minute)
 	override := &wire.LostPaymentAcknowledgement{Keys: []string{c.gateway.Log.Calls[0].Key}, Overrides: true}
 	c.sendMatchingStep(&wire.MatchingStep{Step: &wire.MatchingStep_Acknowledge{Acknowledge: override}})
 	c.RunFor(5 * time.Second)
 	require.Equal(t, wire.Code_CODE_OK, c.operateOutbox(wire.EffectAction_EFFECT_ACTION_END_RECONCILIATION).Code)
 	c.call(c.newCommand("emit:a/1:lost", "a/1"))
+	c.waitUntilStable()
 	c.RunFor(time.Second)
 	require.EqualValues(t, 1, c.getOutbox().AppliedCount)
 	require.Equal(t, 1, c.countPayments())

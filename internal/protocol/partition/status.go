@@ -30,6 +30,7 @@ func (p *Partition) answerStatus(r *request, operation *wire.PartitionStatusRequ
 	status.ArchivedEpoch = ledger.FindArchivingEpoch(machine.GetLineage().ListEpochs(), status.ArchivedIndex)
 	p.paymentHolds.addToStatus(status)
 	if p.leader != nil {
+		p.leader.addFrontierToStatus(status)
 		p.leader.markUncheckedScopes(status.Outboxes)
 	}
 	status.Serving = p.leader != nil && p.IsReady() && p.getUnavailableReason() == ""

@@ -105,4 +105,5 @@ func (p *Partition) runIdleTick() {
 		l.advanceSigning()
 	}
 	p.updateArchive()
+	p.requestPeerTails()
 }

@@ -128,21 +128,29 @@ func (a *applier) applyEntries(entries []*raftpb.Entry) {
 	}
 }
 
-func (a *applier) applyEntry(entry *raftpb.Entry) error {
-	committed := group.Entry{Index: entry.GetIndex(), Term: entry.GetTerm()}
+func convertEntry(entry *raftpb.Entry) (group.Entry, error) {
+	converted := group.Entry{Index: entry.GetIndex(), Term: entry.GetTerm()}
 	if entry.GetType() != raftpb.EntryNormal {
 		_, record, err := membership.DecodeEntry(entry)
 		if err != nil {
-			return err
+			return converted, err
 		}
 		if epoch := record.Epoch; epoch != nil {
-			committed.Epoch = &group.Epoch{
-				ID: epoch.Id, FirstIndex: committed.Index, UnixNanos: epoch.UnixNanos,
+			converted.Epoch = &group.Epoch{
+				ID: epoch.Id, FirstIndex: converted.Index, UnixNanos: epoch.UnixNanos,
 				Genesis: epoch.Genesis, Forced: epoch.Forced,
 			}
 		}
 	} else if len(entry.Data) > 0 {
-		committed.Data = entry.Data
+		converted.Data = entry.Data
+	}
+	return converted, nil
+}
+
+func (a *applier) applyEntry(entry *raftpb.Entry) error {
+	committed, err := convertEntry(entry)
+	if err != nil {
+		return err
 	}
 	state, position := a.replica.config.State, storage.Position{Index: committed.Index, Term: committed.Term}
 	switch {

@@ -54,6 +54,8 @@ type peerChannel struct {
 	sentSequence uint64
 	// acknowledgement is the newest batch from the peer, without its messages.
 	acknowledgement *corepb.ChannelBatch
+	// acknowledgementOrigin is that of the first batch that acknowledged as much.
+	acknowledgementOrigin batchOrigin
 	// progressTime is when the peer last acknowledged something, or the wait for that began.
 	progressTime time.Duration
 	// waitStartTime is like progressTime, but no resend renews it.
@@ -105,6 +107,8 @@ type Table struct {
 	router  *Router
 	// released describes the last released entry. It has no AuditRoot until the first Release.
 	released core.Summary
+	// origin describes released. Its positions are nil until a batch needs them.
+	origin batchOrigin
 	// peers is indexed by partition; this partition's own element is nil.
 	peers    []*peerChannel
 	loopback loopbackChannel
@@ -146,7 +150,7 @@ func (t *Table) ListPeers() (peers []group.ID) {
 
 // Release takes a released entry, and the channels that it has changed.
 func (t *Table) Release(summary *core.Summary, channels []core.ChannelSummary) {
-	t.released = *summary
+	t.released, t.origin = *summary, batchOrigin{}
 	for _, channel := range channels {
 		if channel.Peer != t.router.ID {
 			state := t.peers[channel.Peer]
@@ -231,6 +235,7 @@ func (t *Table) sendBatch(channel *peerChannel, node group.NodeID, replyRequeste
 	}
 	batch := t.machine.GetChannels().BuildEarlierBatch(
 		&t.released, channel.released, channel.sentSequence, t.getSendLimit(channel), maxChannelBatchBytes)
+	t.getOrigin().addToBatch(batch)
 	message := &corepb.PeerMessage{ChannelBatch: batch, ReceiverEpoch: channel.epoch, ReplyRequested: replyRequested}
 	if !t.config.CheckMachine() || !t.sendOnPath(channel, node, message) {
 		return false
@@ -349,6 +354,9 @@ func (t *Table) acceptChannelBatch(channel *peerChannel, batch *corepb.ChannelBa
 			channel.progressTime = t.config.Loop.GetElapsed()
 			channel.waitStartTime = channel.progressTime
 		}
+		if batch.Received.GetSequence() > acknowledged || channel.acknowledgement == nil {
+			channel.acknowledgementOrigin.copyFromBatch(batch)
+		}
 		channel.acknowledgement = &corepb.ChannelBatch{
 			Sender: batch.Sender, SenderEpoch: batch.SenderEpoch, Received: batch.Received.CloneVT(), Mismatch: batch.Mismatch,
 		}
@@ -371,7 +379,7 @@ func (t *Table) ProposeAcknowledgements() {
 		if channel.getAcknowledgedSequence() > logged ||
 			t.config.CountProposed() == 0 && t.machine.GetChannels().HasPositionBefore(channel.peer, channel.epoch) {
 			channel.proposedAcknowledgement = channel.getAcknowledgedSequence()
-			t.proposeBatch(channel.acknowledgement)
+			t.proposeBatch(channel.copyAcknowledgement())
 		}
 	}
 }
@@ -387,6 +395,6 @@ func (t *Table) proposeComparison(channel *peerChannel, batch *corepb.ChannelBat
 	channel.proposedEpoch = batch.SenderEpoch
 	channel.proposedStage = max(channel.proposedStage, stage)
 	cursors := batch.CloneVT()
-	cursors.Messages, cursors.Positions = nil, nil
+	cursors.Messages = nil
 	t.proposeBatch(cursors)
 }

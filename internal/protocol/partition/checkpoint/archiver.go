@@ -1,6 +1,7 @@
 package checkpoint
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/library/config"
 	"github.com/nivara-health/quorate/internal/library/probe"
+	"github.com/nivara-health/quorate/internal/library/session"
 )
 
 const (
@@ -21,81 +23,175 @@ const (
 	// archiveRetryDelay follows a failed write.
 	archiveRetryDelay   = time.Second
 	archiveWriteTimeout = time.Minute
+	// StallTimeout is how long the writes of a segment may fail or hang before another replica should lead.
+	StallTimeout = 5 * time.Second
+	// probeDuration bounds how long a deposed leader repeats a write only to learn whether it can lead again.
+	probeDuration = 10 * time.Minute
 )
 
 var (
-	stepArchiveSegment = probe.NewStep("partition.archive_segment")
-	stepArchiveFailure = probe.NewStep("partition.archive_write_failure")
+	stepArchiveSegment       = probe.NewStep("partition.archive_segment")
+	stepArchiveWithoutLeader = probe.NewStep("partition.archive_without_leader")
+	stepArchiveFailure       = probe.NewStep("partition.archive_write_failure")
 )
 
 // ArchiverConfig holds the dependencies of an Archiver.
 type ArchiverConfig struct {
 	// Archive may be nil; nothing is then archived.
-	Archive *Archive
-	Cluster *config.Cluster
-	Loop    loop.Loop
-	Machine *core.Machine
-	// CheckRead reports whether what Machine has returned with readErr may be used.
+	Archive  *Archive
+	Frontier *Frontier
+	Cluster  *config.Cluster
+	Loop     loop.Loop
+	// CheckRead reports whether what a Machine has returned with readErr may be used.
 	CheckRead func(readErr error) bool
-	// Propose queues item for the log.
+	// Propose queues item for the log. It is nil unless the replica leads.
 	Propose func(item *corepb.Item)
 	Logger  *slog.Logger
 }
 
-// Archiver is a leader's progress with one segment at a time: read, confirmed by a majority, written, marked in the log.
+// Archiver writes a replica's released entries of one epoch to the archive, one segment at a time, and publishes
+// how far that reaches. A leader also marks each segment in the log. Segments of several replicas may overlap, and agree.
 type Archiver struct {
-	config    ArchiverConfig
-	isStopped bool
+	config ArchiverConfig
+	// released is the last entry that is known to be released, and progress belongs to it.
+	released session.Position
+	progress core.ArchiveProgress
 	// segment has been read and not yet written, or is nil.
 	segment   *core.Segment
 	isWriting bool
 	isFailing bool
-	// markedIndex is the LastIndex of the last mark proposed.
-	markedIndex uint64
-	// Monotonic times.
-	lastReadTime, retryTime time.Duration
+	// written is the mark of the last segment that this Archiver has written, or nil.
+	written        *corepb.ArchiveMark
+	publishedIndex uint64
+	// The entries up to urgentIndex do not wait for segmentInterval.
+	urgentIndex uint64
+	// Monotonic times. firstWriteTime is that of the first attempt to write segment.
+	lastReadTime, firstWriteTime, retryTime, probeEndTime time.Duration
 }
 
-// NewArchiver returns the Archiver of one term.
+// NewArchiver returns an Archiver that knows no released entry.
 func NewArchiver(configuration ArchiverConfig) *Archiver { return &Archiver{config: configuration} }
 
-// Stop ends the term.
-func (a *Archiver) Stop() { a.isStopped = true }
+// EndTerm follows the end of leadership.
+func (a *Archiver) EndTerm() {
+	a.config.Propose, a.probeEndTime = nil, a.config.Loop.GetElapsed()+probeDuration
+	if !a.isWriting && !a.isFailing {
+		a.segment = nil // Its last entries may never commit.
+	}
+}
 
-// Advance takes the next step that is due. It writes only entries up to releasedIndex.
-func (a *Archiver) Advance(releasedIndex uint64) {
-	state, now := a.config.Machine.GetLedger().GetArchiveState(), a.config.Loop.GetElapsed()
-	if a.config.Archive == nil || a.isWriting || !state.HasBacklog() || state.ArchivedIndex < a.markedIndex || now < a.retryTime {
+// RecordRelease takes a released entry.
+func (a *Archiver) RecordRelease(position session.Position, progress core.ArchiveProgress) {
+	a.released, a.progress = position, progress
+	a.publishReleased()
+}
+
+// GetReleasedIndex returns the index of the last RecordRelease, or 0.
+func (a *Archiver) GetReleasedIndex() uint64 { return a.released.Index }
+
+// GetPublishedIndex returns the last index that this Archiver has published, or 0.
+func (a *Archiver) GetPublishedIndex() uint64 { return a.publishedIndex }
+
+// RequestSegment makes a leader archive the entries up to index without delay.
+func (a *Archiver) RequestSegment(index uint64) { a.urgentIndex = max(a.urgentIndex, index) }
+
+// IsStalled reports whether the current segment has exceeded StallTimeout.
+func (a *Archiver) IsStalled() bool {
+	return (a.isWriting || a.isFailing) && a.config.Loop.GetElapsed()-a.firstWriteTime >= StallTimeout
+}
+
+func (a *Archiver) publishReleased() {
+	position := a.released
+	// Peers can name an entry after RequiredIndex. It has no output, and an idle partition never archives it.
+	if index := max(a.progress.ArchivedIndex, a.written.GetLastIndex()); index < a.progress.RequiredIndex {
+		position.Index = index
+	}
+	a.publishPosition(position, a.progress)
+}
+
+// PublishMarked publishes what the log has marked as archived up to a committed entry.
+func (a *Archiver) PublishMarked(committed *core.Summary) {
+	position := committed.Position
+	position.Index = committed.Archive.ArchivedIndex
+	a.publishPosition(position, committed.Archive)
+}
+
+func (a *Archiver) publishPosition(position session.Position, progress core.ArchiveProgress) {
+	firstIndex := progress.FirstPublishableIndex
+	if a.config.Archive != nil && firstIndex != 0 && position.Index >= firstIndex && position.Index > a.publishedIndex {
+		a.publishedIndex = position.Index
+		a.config.Frontier.PublishPositions(position)
+	}
+}
+
+// AdvanceAsLeader takes the next step that is due. machine is at the last executed entry.
+func (a *Archiver) AdvanceAsLeader(machine *core.Machine) {
+	state, now := machine.GetLedger().GetArchiveState(), a.config.Loop.GetElapsed()
+	if a.config.Archive == nil || !state.HasBacklog() || state.ArchivedIndex < a.written.GetLastIndex() {
 		return
 	}
-	if a.segment == nil {
-		if state.BacklogBytes < min(segmentBytes, a.config.Archive.MaxBacklogBytes/2) && now-a.lastReadTime < segmentInterval {
-			return
-		}
-		segment, err := a.config.Machine.GetLedger().ReadSegment()
-		if !a.config.CheckRead(err) {
-			return
-		}
-		segment.Mark.LocalLeafCount = a.config.Archive.LocalLeafCount
-		segment.FirstUnconfirmedEpoch = a.config.Machine.GetChannels().FindFirstUnconfirmedEpoch()
-		a.segment, a.lastReadTime = segment, now
+	isDue := state.BacklogBytes >= min(segmentBytes, a.config.Archive.MaxBacklogBytes/2) ||
+		now-a.lastReadTime >= segmentInterval || a.urgentIndex > max(state.ArchivedIndex, a.publishedIndex)
+	if a.segment == nil && isDue {
+		segment, err := machine.GetLedger().ReadSegment()
+		a.adoptSegment(machine, segment, err)
 	}
-	// The segment may end with entries that are uncommitted, or on which this leader has diverged.
-	if segment := a.segment; releasedIndex >= segment.Mark.LastIndex {
-		a.isWriting = true
-		a.config.Archive.RunTask(archiveWriteTimeout, func(ctx context.Context) {
-			err := a.config.Archive.Client.WriteSegment(ctx, segment, a.config.Cluster)
-			a.config.Loop.Post(func() { a.finishWrite(err) })
-		})
+	a.startWrite()
+}
+
+// AdvanceWithoutLeader archives the released entries that no replica has published. machine must have applied them.
+func (a *Archiver) AdvanceWithoutLeader(machine *core.Machine) {
+	archivedIndex := max(machine.GetLedger().GetArchiveState().ArchivedIndex, a.written.GetLastIndex())
+	if a.config.Archive != nil && a.segment == nil && a.progress.FirstPublishableIndex != 0 &&
+		archivedIndex < a.progress.RequiredIndex && !a.config.Frontier.CoversPosition(a.released) {
+		stepArchiveWithoutLeader.Record()
+		segment, err := machine.GetLedger().ReadSegmentAfter(a.written, a.released.Index)
+		a.adoptSegment(machine, segment, err)
 	}
+	a.progress.ArchivedIndex = archivedIndex // A mark is proposed only after its write, so it holds even if it never commits.
+	a.publishReleased()
+	if a.progress.HasOutputCommit {
+		a.startWrite()
+	}
+}
+
+// AdvanceAsFollower only repeats a failed write, so that IsStalled ends when the fault does.
+func (a *Archiver) AdvanceAsFollower() {
+	if a.progress.HasOutputCommit && a.config.Loop.GetElapsed() < a.probeEndTime {
+		a.startWrite()
+	} else if !a.isWriting {
+		a.segment, a.isFailing = nil, false
+	}
+}
+
+func (a *Archiver) adoptSegment(machine *core.Machine, segment *core.Segment, readErr error) {
+	if !a.config.CheckRead(cmp.Or(machine.Err(), readErr)) {
+		return
+	}
+	segment.Mark.LocalLeafCount = a.config.Archive.LocalLeafCount
+	segment.FirstUnconfirmedEpoch = machine.GetChannels().FindFirstUnconfirmedEpoch()
+	a.segment, a.lastReadTime = segment, a.config.Loop.GetElapsed()
+}
+
+func (a *Archiver) startWrite() {
+	segment, now := a.segment, a.config.Loop.GetElapsed()
+	// A leader's segment may end with entries that are uncommitted, or on which it has diverged.
+	if segment == nil || a.isWriting || now < a.retryTime || a.released.Index < segment.Mark.LastIndex {
+		return
+	}
+	if a.isWriting = true; !a.isFailing {
+		a.firstWriteTime = now
+	}
+	archive, cluster, applyLoop := a.config.Archive, a.config.Cluster, a.config.Loop
+	archive.RunTask(archiveWriteTimeout, func(ctx context.Context) {
+		err := archive.Client.WriteSegment(ctx, segment, cluster)
+		applyLoop.Post(func() { a.finishWrite(err) })
+	})
 }
 
 func (a *Archiver) finishWrite(err error) {
-	if a.isWriting = false; a.isStopped {
-		return
-	}
 	wasFailing := a.isFailing
-	if a.isFailing = err != nil; a.isFailing {
+	if a.isWriting, a.isFailing = false, err != nil; a.isFailing {
 		stepArchiveFailure.Record()
 		if a.retryTime = a.config.Loop.GetElapsed() + archiveRetryDelay; !wasFailing {
 			a.config.Logger.Error("cannot write to the archive; the ledger stays on local disk", "error", err)
@@ -106,6 +202,9 @@ func (a *Archiver) finishWrite(err error) {
 		a.config.Logger.Info("writing to the archive again")
 	}
 	stepArchiveSegment.Record()
-	a.config.Propose(&corepb.Item{Operation: &corepb.Item_ArchiveMark{ArchiveMark: a.segment.Mark}})
-	a.segment, a.markedIndex = nil, a.segment.Mark.LastIndex
+	a.segment, a.written = nil, a.segment.Mark
+	a.publishReleased()
+	if a.config.Propose != nil {
+		a.config.Propose(&corepb.Item{Operation: &corepb.Item_ArchiveMark{ArchiveMark: a.written}})
+	}
 }

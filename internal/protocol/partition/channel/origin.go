@@ -1,0 +1,41 @@
+package channel
+
+// A restore keeps a logged batch only if it keeps the entry that built it, even if the batch has no message.
+// Every batch therefore names that entry and its causes. It does so under every protocol version,
+// because a partition that has not logged an upgrade yet can pass on a dependency on one that has.
+
+import (
+	"github.com/nivara-health/quorate/internal/core"
+	"github.com/nivara-health/quorate/internal/core/corepb"
+)
+
+// batchOrigin describes the released entry from which a batch was built.
+type batchOrigin struct {
+	positions         []byte
+	index, rootPrefix uint64
+}
+
+func (o *batchOrigin) addToBatch(batch *corepb.ChannelBatch) {
+	batch.Positions, batch.SenderIndex, batch.SenderRootPrefix = o.positions, o.index, o.rootPrefix
+}
+
+// copyFromBatch overwrites the bytes of o.positions.
+func (o *batchOrigin) copyFromBatch(batch *corepb.ChannelBatch) {
+	*o = batchOrigin{append(o.positions[:0], batch.Positions...), batch.SenderIndex, batch.SenderRootPrefix}
+}
+
+func (t *Table) getOrigin() *batchOrigin {
+	if t.origin.positions == nil {
+		t.origin.positions = t.released.EncodePositions()
+		if t.released.Archive.HasOutputCommit {
+			t.origin.index, t.origin.rootPrefix = t.released.TokenPosition.Index, core.GetRootPrefix(t.released.AuditRoot)
+		}
+	}
+	return &t.origin
+}
+
+// copyAcknowledgement returns the acknowledgement, with its origin, for the log.
+func (c *peerChannel) copyAcknowledgement() *corepb.ChannelBatch {
+	c.acknowledgementOrigin.addToBatch(c.acknowledgement)
+	return c.acknowledgement.CloneVT()
+}

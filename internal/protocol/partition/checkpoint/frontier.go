@@ -1,0 +1,83 @@
+package checkpoint
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/nivara-health/quorate/internal/contract/group"
+	"github.com/nivara-health/quorate/internal/library/session"
+)
+
+// Frontier is a node's knowledge of how far the archive holds each partition. Its positions only advance,
+// and nodes exchange them by gossip. It is not stored: after a restart, each replica publishes what its log
+// has marked as archived. A Frontier is safe for concurrent use.
+type Frontier struct {
+	mutex sync.RWMutex
+	// positions and isChanged are indexed by partition. Indexes are unpacked, and epoch 0 is an unknown position.
+	positions []session.Position
+	isChanged []bool
+}
+
+// NewFrontier returns a Frontier in which every position is unknown.
+func NewFrontier(partitionCount int) *Frontier {
+	return &Frontier{positions: make([]session.Position, partitionCount), isChanged: make([]bool, partitionCount)}
+}
+
+// isCovered lets a later epoch cover all of an earlier one. An epoch is published only once
+// the archive has all that it has kept, and every peer has confirmed that it depends on nothing else.
+func isCovered(position, published session.Position) bool {
+	_, index := session.UnpackIndex(position.Index)
+	return published.Epoch > position.Epoch || published.Epoch == position.Epoch && published.Index >= index
+}
+
+// PublishPositions merges positions, whose indexes must be unpacked.
+func (f *Frontier) PublishPositions(positions ...session.Position) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for _, position := range positions {
+		if id := position.Partition; int(id) < len(f.positions) && !isCovered(position, f.positions[id]) {
+			f.positions[id], f.isChanged[id] = position, true
+		}
+	}
+}
+
+// CoversPosition reports whether the archive is known to hold the ledger up to position, whose index may be packed.
+func (f *Frontier) CoversPosition(position session.Position) bool {
+	f.mutex.RLock()
+	defer f.mutex.RUnlock()
+	return isCovered(position, f.positions[position.Partition])
+}
+
+// deleteCovered is slices.DeleteFunc with CoversPosition.
+func (f *Frontier) deleteCovered(positions []session.Position) []session.Position {
+	f.mutex.RLock()
+	defer f.mutex.RUnlock()
+	return slices.DeleteFunc(positions, func(position session.Position) bool {
+		return isCovered(position, f.positions[position.Partition])
+	})
+}
+
+// TakeChanges returns the partitions whose position has advanced since the last call.
+func (f *Frontier) TakeChanges() (partitions []group.ID) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for index, isChanged := range f.isChanged {
+		if isChanged {
+			partitions = append(partitions, group.ID(index))
+		}
+	}
+	clear(f.isChanged)
+	return partitions
+}
+
+// ListPositions returns the known positions of the partitions for which isListed is true.
+func (f *Frontier) ListPositions(isListed func(group.ID) bool) (positions session.Vector) {
+	f.mutex.RLock()
+	defer f.mutex.RUnlock()
+	for _, position := range f.positions {
+		if position.Epoch != 0 && isListed(position.Partition) {
+			positions = append(positions, position)
+		}
+	}
+	return positions
+}
