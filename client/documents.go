@@ -87,6 +87,8 @@ type Status struct {
 	Nodes      []NodeStatus      `json:"nodes"`
 	Control    GroupStatus       `json:"control"`
 	Partitions []PartitionStatus `json:"partitions"`
+	// Gateways are the names in the config of the node that answered.
+	Gateways []string `json:"gateways,omitempty"`
 	// Activations is nil if it is unknown: the control group's leader did not answer, or the status is local.
 	Activations []Activation `json:"activations"`
 }
@@ -219,6 +221,12 @@ type Intent struct {
 	Outcome       string `json:"outcome,omitempty"`
 	Detail        string `json:"detail,omitempty"`
 	CallbackError string `json:"callback_error,omitempty"`
+	// Reasons are the codes of what Detail says about an intent that needs review, such as "key_expired".
+	Reasons []string `json:"reasons,omitempty"`
+	// Revision is set unless the intent is pending. Pass it in the EffectOperation that is based on this row.
+	Revision string `json:"revision,omitempty"`
+	// Resent is true if an operator has made the intent pending again, so that it had another Sequence before.
+	Resent bool `json:"resent,omitempty"`
 }
 
 // EffectAction is an operator's action on an outbox or on one of its intents.
@@ -238,12 +246,16 @@ const (
 // EffectOperation is deduplicated and audited like a command.
 type EffectOperation struct {
 	// ID is stamped by the client if it is zero.
-	ID        CommandID    `json:"-"`
-	Partition int          `json:"-"`
-	Gateway   string       `json:"gateway"`
-	Action    EffectAction `json:"action"`
+	ID        CommandID `json:"-"`
+	Partition int       `json:"-"`
+	// Gateway may be empty for EffectPause, which then covers every gateway, and in a cluster with one gateway.
+	Gateway string       `json:"gateway,omitempty"`
+	Action  EffectAction `json:"action"`
 	// Sequence and Key identify an intent.
 	Sequence uint64 `json:"sequence,omitempty"`
 	Key      string `json:"key,omitempty"`
+	// Revision is the Intent.Revision that the operator has read. The operation is refused if the intent has changed
+	// since, or, without a Revision, if it has gained a reason since it went to review.
+	Revision string `json:"revision,omitempty"`
 	Note     string `json:"note,omitempty"`
 }

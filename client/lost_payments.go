@@ -22,7 +22,8 @@ type PaymentHold struct {
 
 // LostPayment is a payment at a gateway that the cluster's history lacks, or has with another body.
 type LostPayment struct {
-	Key string `json:"key"`
+	Gateway string `json:"gateway"`
+	Key     string `json:"key"`
 	// Body is the gateway's.
 	Body         json.RawMessage `json:"body"`
 	HasOtherBody bool            `json:"has_other_body"`
@@ -55,9 +56,12 @@ func formatGatewayPath(gateway, suffix string) string {
 	return "/v1/gateways/" + url.PathEscape(gateway) + suffix
 }
 
-// ListLostPayments returns the page at cursor, which is empty for the first.
+// ListLostPayments returns the page at cursor, which is empty for the first. An empty gateway selects all.
 func (c *Client) ListLostPayments(ctx context.Context, gateway, cursor string) (page LostPaymentPage, err error) {
 	path := formatGatewayPath(gateway, "/lost-payments?cursor="+url.QueryEscape(cursor))
+	if gateway == "" {
+		path = "/v1/lost-payments?cursor=" + url.QueryEscape(cursor)
+	}
 	err = c.callHTTP(ctx, httpCall{method: http.MethodGet, path: path}, &page)
 	return page, err
 }

@@ -71,10 +71,11 @@ func (c *Client) ListModules(ctx context.Context) ([]Module, error) {
 	return list.Modules, err
 }
 
-// EffectFilter selects a page of one outbox.
+// EffectFilter selects a page of a partition's intents.
 type EffectFilter struct {
 	Partition int
-	Gateway   string
+	// Gateway is empty for all gateways. Limit then applies to each.
+	Gateway string
 	// Pending selects the pending intents instead of those in any other state.
 	Pending       bool
 	FirstSequence uint64
@@ -91,7 +92,8 @@ func (c *Client) ListEffects(ctx context.Context, filter EffectFilter) ([]Intent
 	return list.Intents, err
 }
 
-// OperateEffects commits an operator's action on an outbox. Retries run it once.
+// OperateEffects commits an operator's action on an outbox. Retries run it once. A pause, resume, resolution or resend
+// succeeds only once a restore would keep it. While the archive lacks it, the error has CodeOutcomeUnknown.
 func (c *Client) OperateEffects(ctx context.Context, operation EffectOperation) error {
 	if err := c.Connect(ctx); err != nil {
 		return err

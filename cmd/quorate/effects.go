@@ -31,49 +31,58 @@ type effectsCommand struct {
 
 // outboxFlags select outboxes.
 type outboxFlags struct {
-	Gateway   string `default:"${gateway_name}" help:"Name of the gateway."`
-	Partition *int   `placeholder:"N" help:"Only this partition."`
-	clientFlags
+	Partition *int `placeholder:"N" help:"Only this partition."`
+	gatewayNameFlags
 }
 
-// useOutboxes calls action with the selected partitions.
-func (f *outboxFlags) useOutboxes(ctx context.Context, action func(*client.Client, []int) error) error {
+// outboxSelection is the result of outboxFlags.
+type outboxSelection struct {
+	client     *client.Client
+	partitions []client.PartitionStatus
+	gateways   []string
+	// isGatewayNamed is false if the outboxes of gateways that were removed from the config are selected too.
+	isGatewayNamed bool
+}
+
+func (f *outboxFlags) useOutboxes(ctx context.Context, action func(*outboxSelection) error) error {
 	return f.useClient(func(clusterClient *client.Client) error {
 		status, err := clusterClient.GetStatus(ctx)
 		if err != nil {
 			return err
 		}
-		var partitions []int
-		for _, partition := range status.Partitions {
-			if f.Partition == nil || *f.Partition == partition.ID {
-				partitions = append(partitions, partition.ID)
+		selection := &outboxSelection{client: clusterClient, partitions: status.Partitions, isGatewayNamed: f.Gateway != ""}
+		if f.Partition != nil {
+			if *f.Partition < 0 || *f.Partition >= len(status.Partitions) {
+				return newUsageError("--partition is %d, expected 0 to %d", *f.Partition, len(status.Partitions)-1)
 			}
+			selection.partitions = status.Partitions[*f.Partition:][:1]
 		}
-		if len(partitions) == 0 {
-			return newUsageError("--partition is %d, expected 0 to %d", *f.Partition, len(status.Partitions)-1)
+		if selection.gateways, err = f.listGateways(ctx, clusterClient, status); err != nil {
+			return err
 		}
-		return action(clusterClient, partitions)
+		return action(selection)
 	})
 }
 
 // iterateIntents yields an error for each partition that does not answer, and continues with the next.
-func (f *outboxFlags) iterateIntents(ctx context.Context, clusterClient *client.Client, partitions []int, pending bool) iter.Seq2[client.Intent, error] {
+func (s *outboxSelection) iterateIntents(ctx context.Context, pending bool) iter.Seq2[client.Intent, error] {
 	return func(yield func(client.Intent, error) bool) {
 		// status is fetched after the first failure, so that one timeout covers all partitions that are down.
 		var status *client.Status
-		for _, partition := range partitions {
+		for _, partition := range s.partitions {
 			var err error
-			if status != nil && status.Partitions[partition].Error != "" {
-				err = errors.New(status.Partitions[partition].Error)
+			if status != nil && status.Partitions[partition.ID].Error != "" {
+				err = errors.New(status.Partitions[partition.ID].Error)
 			}
-			filter := client.EffectFilter{Partition: partition, Gateway: f.Gateway, Pending: pending, Limit: effectPageSize}
-			for err == nil {
+			filter := client.EffectFilter{Partition: partition.ID, Pending: pending, Limit: effectPageSize}
+			for gateways := s.listOutboxGateways(partition); len(gateways) > 0 && err == nil; {
 				var intents []client.Intent
-				if intents, err = clusterClient.ListEffects(ctx, filter); err != nil {
-					status, _ = clusterClient.GetStatus(ctx)
+				filter.Gateway = gateways[0]
+				if intents, err = s.client.ListEffects(ctx, filter); err != nil {
+					status, _ = s.client.GetStatus(ctx)
 				}
 				if len(intents) == 0 {
-					break
+					gateways, filter.FirstSequence = gateways[1:], 0
 				}
 				for _, intent := range intents {
 					if !yield(intent, nil) {
@@ -82,11 +91,47 @@ func (f *outboxFlags) iterateIntents(ctx context.Context, clusterClient *client.
 					filter.FirstSequence = intent.Sequence + 1
 				}
 			}
-			if err != nil && !yield(client.Intent{}, fmt.Errorf("the effects of partition %d are unknown: %w", partition, err)) {
+			if err != nil && !yield(client.Intent{}, fmt.Errorf("the effects of partition %d are unknown: %w", partition.ID, err)) {
 				return
 			}
 		}
 	}
+}
+
+func (s *outboxSelection) listOutboxGateways(partition client.PartitionStatus) []string {
+	gateways := slices.Clone(s.gateways)
+	for _, outbox := range partition.Outboxes {
+		if !s.isGatewayNamed && !slices.Contains(gateways, outbox.Gateway) {
+			gateways = append(gateways, outbox.Gateway)
+		}
+	}
+	return gateways
+}
+
+// operatePartitions calls operate for all partitions at once, so that one's retries delay no other. It returns the failures.
+func operatePartitions(partitions []client.PartitionStatus, operate func(partition int) error) []error {
+	failures := make([]error, len(partitions))
+	var operations sync.WaitGroup
+	for index, partition := range partitions {
+		operations.Go(func() {
+			if err := operate(partition.ID); err != nil {
+				failures[index] = fmt.Errorf("partition %d: %w", partition.ID, err)
+			}
+		})
+	}
+	operations.Wait()
+	return slices.DeleteFunc(failures, func(err error) bool { return err == nil })
+}
+
+func isNotFound(err error) bool { return client.GetCode(err) == client.CodeNotFound }
+
+// confirmAbsence returns absence once no restore can bring back what a listing lacks, which an earlier decision with an
+// unknown outcome may have removed. A partition answers decide, which addresses nothing, with not_found only then.
+func confirmAbsence(partitions []client.PartitionStatus, absence error, decide func(partition int) error) error {
+	if failures := slices.DeleteFunc(operatePartitions(partitions, decide), isNotFound); len(failures) > 0 {
+		return fmt.Errorf("an earlier decision may have committed, but is not confirmed, so do not act on it yet: %w", failures[0])
+	}
+	return fmt.Errorf("%w; any earlier decision on it is final", absence)
 }
 
 type effectsListCommand struct {
@@ -97,16 +142,16 @@ type effectsListCommand struct {
 }
 
 func (c *effectsListCommand) Run(ctx context.Context) error {
-	return c.useOutboxes(ctx, func(clusterClient *client.Client, partitions []int) (err error) {
+	return c.useOutboxes(ctx, func(selection *outboxSelection) (err error) {
 		var intents table
 		if !c.JSON {
-			intents = newTable("PARTITION", "SEQUENCE", "KEY", "EFFECT", "CREATED", "STATE", "DETAIL")
+			intents = newTable("PARTITION", "SEQUENCE", "KEY", "EFFECT", "GATEWAY", "CREATED", "REVISION", "STATE", "DETAIL")
 			defer func() { err = errors.Join(err, intents.Flush()) }()
 		}
 		var count uint
 		var failures []error
 		defer func() { err = errors.Join(append(failures, err)...) }()
-		for intent, err := range c.iterateIntents(ctx, clusterClient, partitions, c.Pending) {
+		for intent, err := range selection.iterateIntents(ctx, c.Pending) {
 			if err != nil {
 				failures = append(failures, err)
 				continue
@@ -118,8 +163,8 @@ func (c *effectsListCommand) Run(ctx context.Context) error {
 			case c.JSON:
 				err = printJSON(intent)
 			default:
-				intents.addRow(intent.Partition, intent.Sequence, intent.Key, intent.Effect,
-					intent.CreatedAt.Format(time.RFC3339), intent.State, cmp.Or(intent.CallbackError, intent.Detail))
+				intents.addRow(intent.Partition, intent.Sequence, intent.Key, intent.Effect, intent.Gateway,
+					intent.CreatedAt.Format(time.RFC3339), cmp.Or(intent.Revision, "-"), intent.State, cmp.Or(intent.CallbackError, intent.Detail))
 			}
 			if err != nil {
 				return err
@@ -135,22 +180,26 @@ type operationFlags struct {
 	outboxFlags
 }
 
-// operateOutboxes applies action on all selected partitions at once, so that one's retries do not delay another's pause.
+// operateOutboxes applies action to all selected outboxes at once. Only a pause may cover several gateways.
 func (f *operationFlags) operateOutboxes(ctx context.Context, action client.EffectAction, description string) error {
-	return f.useOutboxes(ctx, func(clusterClient *client.Client, partitions []int) error {
-		failures := make([]error, len(partitions))
+	return f.useOutboxes(ctx, func(selection *outboxSelection) error {
+		if err := checkOneGateway(selection.gateways); err != nil && action != client.EffectPause {
+			return err
+		}
+		failuresByIndex := make([][]error, len(selection.gateways))
 		var operations sync.WaitGroup
-		for index, partition := range partitions {
+		for index, gateway := range selection.gateways {
 			operations.Go(func() {
-				operation := client.EffectOperation{Partition: partition, Gateway: f.Gateway, Action: action, Note: f.Note}
-				if err := clusterClient.OperateEffects(ctx, operation); err != nil {
-					failures[index] = fmt.Errorf("partition %d: %w", partition, err)
-				}
+				failuresByIndex[index] = operatePartitions(selection.partitions, func(partition int) error {
+					return selection.client.OperateEffects(ctx, client.EffectOperation{Partition: partition, Gateway: gateway, Action: action, Note: f.Note})
+				})
 			})
 		}
 		operations.Wait()
-		failures = slices.DeleteFunc(failures, func(err error) bool { return err == nil })
-		fmt.Printf("%s gateway %s on %d of %d partitions.\n", description, f.Gateway, len(partitions)-len(failures), len(partitions))
+		partitionCount, failures := len(selection.partitions), slices.Concat(failuresByIndex...)
+		for index, gateway := range selection.gateways {
+			fmt.Printf("%s gateway %s on %d of %d partitions.\n", description, gateway, partitionCount-len(failuresByIndex[index]), partitionCount)
+		}
 		if slices.ContainsFunc(failures, func(err error) bool { return client.GetCode(err) == client.CodeOutcomeUnknown }) {
 			fmt.Println("It may be in force on others, which have not confirmed it; see 'quorate status'.")
 		}
@@ -178,7 +227,7 @@ func (c *effectsResumeCommand) Run(ctx context.Context) error {
 type effectsEndReconciliationCommand struct{ operationFlags }
 
 func (c *effectsEndReconciliationCommand) Run(ctx context.Context) error {
-	err := c.useClient(func(clusterClient *client.Client) error {
+	err := c.useOneGateway(ctx, func(clusterClient *client.Client) error {
 		if err := waitForUnaidedRelease(ctx, clusterClient, c.Gateway); err != nil {
 			return err
 		}
@@ -193,6 +242,7 @@ func (c *effectsEndReconciliationCommand) Run(ctx context.Context) error {
 type effectsResolveCommand struct {
 	Key        string `arg:"" help:"Idempotency key, as 'effects list' shows it."`
 	Resolution string `arg:"" enum:"applied,declined,resend,retry-callback" help:"applied or declined, as the gateway's records show; resend, if they lack the key; or retry-callback."`
+	Revision   string `placeholder:"REVISION" help:"The revision that 'effects list' showed. Required if the effect was resent, or has gained a reason since it went to review."`
 	operationFlags
 }
 
@@ -201,24 +251,52 @@ func (c *effectsResolveCommand) Run(ctx context.Context) error {
 		"applied": client.EffectResolveApplied, "declined": client.EffectResolveDeclined, "retry-callback": client.EffectRetryCallback,
 		"resend": client.EffectResend,
 	}[c.Resolution]
-	return c.useOutboxes(ctx, func(clusterClient *client.Client, partitions []int) error {
-		var failures []error
-		for intent, err := range c.iterateIntents(ctx, clusterClient, partitions, false) {
-			if err != nil {
-				failures = append(failures, err)
-				continue
-			}
-			if intent.Key != c.Key {
-				continue
-			}
-			if err := clusterClient.OperateEffects(ctx, client.EffectOperation{
-				Partition: intent.Partition, Gateway: c.Gateway, Action: action, Sequence: intent.Sequence, Key: c.Key, Note: c.Note,
-			}); err != nil {
-				return err
-			}
-			fmt.Printf("Recorded %s for effect %s on partition %d.\n", c.Resolution, c.Key, intent.Partition)
-			return nil
+	return c.useOutboxes(ctx, func(selection *outboxSelection) error {
+		intent, err := selection.findIntent(ctx, c.Key)
+		switch {
+		case err != nil:
+			return err
+		case intent == nil:
+			absence := fmt.Errorf("no effect with key %q needs an operator; see 'quorate effects list'", c.Key)
+			return confirmAbsence(selection.partitions, absence, func(partition int) error {
+				// No intent has sequence 0.
+				return selection.client.OperateEffects(ctx, client.EffectOperation{
+					Partition: partition, Gateway: selection.gateways[0], Action: action, Key: c.Key,
+				})
+			})
+		case intent.Resent && c.Revision == "" && action != client.EffectRetryCallback:
+			// The key alone does not say which of its reviews the operator has read.
+			return newUsageError("--revision is missing, and the effect was resent, so it may have been paid since you checked the " +
+				"gateway's records; read 'quorate effects list' and those records again")
 		}
-		return cmp.Or(errors.Join(failures...), fmt.Errorf("no effect with key %q needs an operator; see 'quorate effects list'", c.Key))
+		if err := selection.client.OperateEffects(ctx, client.EffectOperation{
+			Partition: intent.Partition, Gateway: intent.Gateway, Action: action,
+			Sequence: intent.Sequence, Key: c.Key, Revision: c.Revision, Note: c.Note,
+		}); err != nil {
+			return err
+		}
+		fmt.Printf("Recorded %s for effect %s on partition %d.\n", c.Resolution, c.Key, intent.Partition)
+		return nil
 	})
+}
+
+// findIntent returns the intent with key that is not pending, or nil if every partition has answered without one.
+func (s *outboxSelection) findIntent(ctx context.Context, key string) (found *client.Intent, failures error) {
+	for intent, err := range s.iterateIntents(ctx, false) {
+		switch {
+		case found != nil && (err != nil || intent.Partition != found.Partition):
+			return found, nil // A key belongs to one entity, and so to one partition.
+		case err != nil:
+			failures = errors.Join(failures, err)
+		case intent.Key != key:
+		case found != nil && found.Gateway != intent.Gateway:
+			return nil, checkOneGateway([]string{found.Gateway, intent.Gateway})
+		default:
+			found = &intent
+		}
+	}
+	if found != nil {
+		return found, nil
+	}
+	return nil, failures
 }

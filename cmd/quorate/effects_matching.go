@@ -18,12 +18,6 @@ const (
 	holdPollPeriod  = 250 * time.Millisecond
 )
 
-// gatewayNameFlags select a gateway on all partitions.
-type gatewayNameFlags struct {
-	Gateway string `default:"${gateway_name}" help:"Name of the gateway."`
-	clientFlags
-}
-
 // holdSummary combines the holds of one gateway. Its hold is nil if there is none.
 type holdSummary struct {
 	hold           *client.PaymentHold
@@ -146,19 +140,26 @@ type effectsLostCommand struct {
 }
 
 func (c *effectsLostCommand) Run(ctx context.Context) error {
-	return c.useClient(func(clusterClient *client.Client) error {
-		payments, err := listLostPayments(ctx, clusterClient, c.Gateway, c.All)
-		if err == nil {
-			err = c.printPayments(payments)
+	return c.useGateways(ctx, func(clusterClient *client.Client, gateways []string) error {
+		var payments []client.LostPayment
+		for _, gateway := range gateways {
+			listed, err := listLostPayments(ctx, clusterClient, gateway, c.All)
+			if err != nil {
+				return err
+			}
+			payments = append(payments, listed...)
 		}
-		if err != nil {
+		if err := c.printPayments(payments); err != nil {
 			return err
 		}
-		summary, err := readHolds(ctx, clusterClient, c.Gateway)
-		if err == nil {
-			fmt.Fprintf(os.Stderr, "Gateway %s: %s.\n", c.Gateway, summary.describe())
+		for _, gateway := range gateways {
+			summary, err := readHolds(ctx, clusterClient, gateway)
+			if err != nil {
+				return err
+			}
+			fmt.Fprintf(os.Stderr, "Gateway %s: %s.\n", gateway, summary.describe())
 		}
-		return err
+		return nil
 	})
 }
 
@@ -171,13 +172,13 @@ func (c *effectsLostCommand) printPayments(payments []client.LostPayment) error 
 		}
 		return nil
 	}
-	rows := newTable("KEY", "HISTORY HAS", "STATE", "DETAIL", "BODY")
+	rows := newTable("KEY", "GATEWAY", "HISTORY HAS", "STATE", "DETAIL", "BODY")
 	for _, payment := range payments {
 		history := "nothing"
 		if payment.HasOtherBody {
 			history = "another body"
 		}
-		rows.addRow(fmt.Sprintf("%q", payment.Key), history, payment.State, payment.Detail, string(payment.Body))
+		rows.addRow(fmt.Sprintf("%q", payment.Key), payment.Gateway, history, payment.State, payment.Detail, string(payment.Body))
 	}
 	return rows.Flush()
 }
@@ -194,7 +195,7 @@ func (c *effectsAcknowledgeCommand) Run(ctx context.Context) error {
 	if c.All == (len(c.Keys) > 0) {
 		return newUsageError("expected either keys or --all")
 	}
-	return c.useClient(func(clusterClient *client.Client) error {
+	return c.useOneGateway(ctx, func(clusterClient *client.Client) error {
 		if c.All {
 			payments, err := listLostPayments(ctx, clusterClient, c.Gateway, false)
 			if err != nil {
@@ -225,7 +226,7 @@ func (c *effectsMatchCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return c.useClient(func(clusterClient *client.Client) error {
+	return c.useOneGateway(ctx, func(clusterClient *client.Client) error {
 		if err := clusterClient.SupplyStatement(ctx, c.Gateway, statement); err != nil {
 			return err
 		}

@@ -109,7 +109,16 @@ func (c *sendsDiscardCommand) discardOneSend(ctx context.Context, clusterClient 
 			return nil
 		}
 	}
-	return fmt.Errorf("no failed or blocked send to %s/%s has ID %s", c.Module, c.Handler, c.ID)
+	status, err := clusterClient.GetStatus(ctx)
+	if err != nil {
+		return err
+	}
+	absence := fmt.Errorf("no failed or blocked send to %s/%s has ID %s", c.Module, c.Handler, c.ID)
+	return confirmAbsence(status.Partitions, absence, func(partition int) error {
+		// No send has a new ID.
+		unknown := client.FailedSend{Partition: partition, Module: c.Module, Handler: c.Handler, CommandID: clusterClient.NewCommandID()}
+		return clusterClient.DiscardFailedSend(ctx, unknown)
+	})
 }
 
 // checkReceiver returns an error unless a deployed version or a failed send has the handler, whose name may be misspelled.
@@ -140,15 +149,11 @@ func (c *sendsDiscardCommand) discardAllSends(ctx context.Context, clusterClient
 	}
 	// The discard is recorded even for an unknown receiver, because a send may be on the way to its home.
 	receiverErr := c.checkReceiver(ctx, clusterClient)
-	var failures []error
-	partitionCount := 0
-	for _, partition := range status.Partitions {
-		if err := clusterClient.DiscardBlockedSends(ctx, partition.ID, c.Module, c.Handler); err == nil {
-			partitionCount++
-		} else if client.GetCode(err) != client.CodeNotFound {
-			failures = append(failures, fmt.Errorf("partition %d: %w", partition.ID, err))
-		}
-	}
+	failures := operatePartitions(status.Partitions, func(partition int) error {
+		return clusterClient.DiscardBlockedSends(ctx, partition, c.Module, c.Handler)
+	})
+	partitionCount := len(status.Partitions) - len(failures)
+	failures = slices.DeleteFunc(failures, isNotFound)
 	if receiverErr != nil {
 		return errors.Join(append(failures, receiverErr)...)
 	}

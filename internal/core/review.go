@@ -54,10 +54,10 @@ func (o *OutboxTable) DescribeForOperator(intent *wire.Intent) {
 		return
 	}
 	reasons := o.findCurrentReasons(intent)
-	if intent.Revision = o.computeRevision(intent, reasons); reasons != 0 {
-		_, detail := getInitialReasons(intent)
-		intent.ReviewReasons, intent.Detail = reasons.ListReasons(), reasons.Describe(detail)
+	if _, detail := getInitialReasons(intent); reasons != 0 {
+		intent.Detail = reasons.Describe(detail)
 	}
+	intent.ReviewReasons, intent.Revision = reasons.ListReasons(), o.computeRevision(intent, reasons)
 }
 
 // CheckRevision returns the refusal of a resolution whose operator has read revision of intent, or the zero Result.

@@ -47,12 +47,16 @@ func convertLostPayment(payment *wire.LostPayment) client.LostPayment {
 }
 
 func (s *Server) getLostPayments(_ http.ResponseWriter, r *http.Request) (any, *problem) {
-	cursor, err := base64.RawURLEncoding.DecodeString(r.URL.Query().Get("cursor"))
+	return s.fetchLostPayments(r, r.PathValue("gateway"), r.URL.Query().Get("cursor"))
+}
+
+func (s *Server) fetchLostPayments(r *http.Request, gateway, encodedCursor string) (*client.LostPaymentPage, *problem) {
+	cursor, err := base64.RawURLEncoding.DecodeString(encodedCursor)
 	if err != nil {
 		return nil, newInvalidRequest("parameter cursor is not the next_cursor of a page")
 	}
 	list := &wire.ListEffectsRequest{
-		Gateway: r.PathValue("gateway"),
+		Gateway: gateway,
 		Scan:    &wire.MatchingScan{Kind: wire.MatchingScanKind_MATCHING_SCAN_KIND_LOST_PAYMENTS, Cursor: cursor},
 	}
 	request := &wire.Request{Group: matching.RecordPartition, Operation: &wire.Request_ListEffects{ListEffects: list}}
@@ -61,10 +65,14 @@ func (s *Server) getLostPayments(_ http.ResponseWriter, r *http.Request) (any, *
 		return nil, failure
 	}
 	page := response.GetEffects().GetPage()
-	return client.LostPaymentPage{
+	converted := &client.LostPaymentPage{
 		Payments:   convertSlice(page.GetLostPayments(), convertLostPayment),
 		NextCursor: base64.RawURLEncoding.EncodeToString(page.GetNextCursor()),
-	}, nil
+	}
+	for index := range converted.Payments {
+		converted.Payments[index].Gateway = gateway
+	}
+	return converted, nil
 }
 
 // acknowledgementFields validates a client.Acknowledgement as strictly as a command.

@@ -111,8 +111,8 @@ func (s *Server) getEffects(_ http.ResponseWriter, r *http.Request) (any, *probl
 		FirstSequence: input.getNumber("first_sequence", 0, math.MaxInt64),
 		Limit:         uint32(input.getNumber("limit", 0, maxEffectListLimit)),
 	}
-	if list.Gateway == "" || len(list.Gateway) > schema.MaxNameBytes {
-		input.fail("parameter gateway must have 1 to %d bytes", schema.MaxNameBytes)
+	if len(list.Gateway) > schema.MaxNameBytes {
+		input.fail("parameter gateway has %d bytes, limit is %d", len(list.Gateway), schema.MaxNameBytes)
 	}
 	request := &wire.Request{Operation: &wire.Request_ListEffects{ListEffects: list}}
 	response, failure := s.executeOnPartition(&input, request)
@@ -130,7 +130,10 @@ func convertIntent(partition int, source *wire.Intent) client.Intent {
 		Effect: source.Effect, Entity: source.Entity, CodeHash: convertHash(source.CodeHash),
 		CreatedAt: convertTime(source.CreatedUnixNanos), LeafIndex: source.LeafIndex,
 		State:  strings.ToLower(strings.TrimPrefix(source.State.String(), "INTENT_STATE_")),
-		Detail: source.Detail, CallbackError: source.CallbackError,
+		Detail: source.Detail, CallbackError: source.CallbackError, Revision: source.Revision, Resent: source.ResendLeafIndex != 0,
+	}
+	for _, reason := range source.ReviewReasons {
+		intent.Reasons = append(intent.Reasons, strings.ToLower(strings.TrimPrefix(reason.String(), "REVIEW_REASON_")))
 	}
 	if source.Outcome != wire.EffectOutcome_EFFECT_OUTCOME_UNSPECIFIED {
 		intent.Outcome = formatOutcome(source.Outcome)
@@ -145,10 +148,11 @@ func formatOutcome(outcome wire.EffectOutcome) string {
 // effectOperationFields validates a client.EffectOperation as strictly as a command.
 var effectOperationFields = []*wire.Field{
 	{Number: 1, Name: "action", Kind: wire.FieldKind_FIELD_KIND_STRING},
-	{Number: 2, Name: "gateway", Kind: wire.FieldKind_FIELD_KIND_STRING},
+	{Number: 2, Name: "gateway", Kind: wire.FieldKind_FIELD_KIND_STRING, Optional: true},
 	{Number: 3, Name: "sequence", Kind: wire.FieldKind_FIELD_KIND_UINT, BitSize: 64, Optional: true},
 	{Number: 4, Name: "key", Kind: wire.FieldKind_FIELD_KIND_STRING, Optional: true},
 	{Number: 5, Name: "note", Kind: wire.FieldKind_FIELD_KIND_STRING, Optional: true},
+	{Number: 6, Name: "revision", Kind: wire.FieldKind_FIELD_KIND_STRING, Optional: true},
 }
 
 func (s *Server) postEffectOperation(w http.ResponseWriter, r *http.Request) (any, *problem) {
@@ -167,13 +171,17 @@ func (s *Server) postEffectOperation(w http.ResponseWriter, r *http.Request) (an
 	operation := &wire.EffectOperation{
 		OperationId: input.getIdempotencyKey(),
 		Action:      wire.EffectAction(wire.EffectAction_value["EFFECT_ACTION_"+strings.ToUpper(string(document.Action))]),
-		Gateway:     document.Gateway, Sequence: document.Sequence, Key: document.Key, Note: document.Note,
+		Gateway:     document.Gateway, Sequence: document.Sequence, Key: document.Key, Note: document.Note, Revision: document.Revision,
 	}
 	if operation.Action == wire.EffectAction_EFFECT_ACTION_UNSPECIFIED || operation.Action >= wire.EffectAction_EFFECT_ACTION_RECORD {
 		input.fail("field action: expected pause, resume, end_reconciliation, resolve_applied, resolve_declined, resend or retry_callback")
 	}
-	describeAction(r, "%s, gateway %s, sequence %d", operation.Action, operation.Gateway, operation.Sequence)
-	response, failure := s.executeOnPartition(&input, &wire.Request{Operation: &wire.Request_EffectOperation{EffectOperation: operation}})
+	partition, gateways := input.getPartition(s.backend), s.selectGateways(&input, operation)
+	describeAction(r, "%s, gateway %s, sequence %d", operation.Action, strings.Join(gateways, " and "), operation.Sequence)
+	if input.failure != nil {
+		return nil, input.failure
+	}
+	response, failure := s.operateGateways(r.Context(), partition, gateways, operation)
 	if failure != nil {
 		return nil, failure
 	}

@@ -43,6 +43,7 @@ func (s *Server) listClusterRoutes() []route {
 			access.RoleAdmin, s.postSendDiscard},
 		// A failure's message can quote the request.
 		{"GET /v1/partitions/{partition}/sends", access.RoleAdmin, s.getFailedSends},
+		{"GET /v1/lost-payments", access.RoleAdmin, s.getAllLostPayments},
 		{"GET /v1/gateways/{gateway}/lost-payments", access.RoleAdmin, s.getLostPayments},
 		{"POST /v1/gateways/{gateway}/lost-payments/acknowledge", access.RoleAdmin, s.postAcknowledgement},
 		{"POST /v1/gateways/{gateway}/statement", access.RoleAdmin, s.postStatement},

@@ -34,6 +34,7 @@ func (s *Server) getStatus(_ http.ResponseWriter, r *http.Request) (any, *proble
 			Replicas: convertSlice(description.Control.GetReplicaNodes(), formatNode),
 		},
 		Partitions: make([]client.PartitionStatus, len(description.Partitions)),
+		Gateways:   description.Gateways,
 	}
 	var requests sync.WaitGroup
 	for index, partition := range description.Partitions {

@@ -157,7 +157,7 @@ func (p *Partition) runQuery(r *request) *wire.Response {
 }
 
 func (p *Partition) serveEffectList(r *request, operation *wire.ListEffectsRequest) {
-	if p.leader != nil && !p.hasGateway(operation.Gateway) && p.leader.findOutbox(operation.Gateway) == nil {
+	if p.leader != nil && operation.Gateway != "" && !p.hasGateway(operation.Gateway) && p.leader.findOutbox(operation.Gateway) == nil {
 		p.requests.refuse(r, wire.Code_CODE_NOT_FOUND, "gateway is not configured")
 		return
 	}
@@ -174,16 +174,8 @@ func (p *Partition) serveEffectList(r *request, operation *wire.ListEffectsReque
 		limit = defaultListedEffects
 	}
 	p.runWhenCurrent(r, func() {
-		list, byteCount := &wire.EffectList{}, 0
-		outboxes, firstSequence := p.machine.GetOutboxes(), operation.FirstSequence
-		reads := p.machine.RecordReads(func() {
-			outboxes.ScanIntents(operation.Gateway, operation.Pending, firstSequence, func(intent *wire.Intent) bool {
-				outboxes.DescribeForOperator(intent)
-				list.Intents = append(list.Intents, intent)
-				byteCount += len(intent.Payload)
-				return len(list.Intents) < limit && byteCount < maxListedEffectBytes
-			})
-		})
+		list := &wire.EffectList{}
+		reads := p.machine.RecordReads(func() { list.Intents = listIntents(p.machine.GetOutboxes(), operation, limit) })
 		if p.checkMachine() {
 			p.holdCheckedAnswer(r, &wire.Response{Detail: &wire.Response_Effects{Effects: list}}, reads)
 		}

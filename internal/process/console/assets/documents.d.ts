@@ -68,6 +68,8 @@ export interface LockHolder {
 }
 
 export interface Intent {
+  /** Absent while the intent is pending. */
+  revision?: string;
   partition: number;
   gateway: string;
   sequence: number;

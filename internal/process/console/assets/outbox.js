@@ -120,12 +120,12 @@ export function createEffectBadge(state) {
 }
 
 /** @param {Api} api @param {Intent} intent */
-function createIntentButtons(api, { partition, gateway, sequence, key, entity, state }) {
+function createIntentButtons(api, { partition, gateway, sequence, key, revision, entity, state, detail }) {
   return createGroup(...(ACTIONS_BY_STATE[state] ?? []).map(({ action, title, description }) => createButton(title, key, () => confirmAction(api, {
     title,
-    description: [createFieldList({ Key: createCode(key), Gateway: gateway, Entity: entity }), createElement("p", {}, description)],
+    description: [createFieldList({ Key: createCode(key), Gateway: gateway, Entity: entity, Detail: detail ?? "" }), createElement("p", {}, description)],
     hasNote: state === "needs_review",
-    perform: (operationId, note) => api.postOperation(buildPath`/v1/partitions/${partition}/effects`, operationId, { action, gateway, sequence, key, note }),
+    perform: (operationId, note) => api.postOperation(buildPath`/v1/partitions/${partition}/effects`, operationId, { action, gateway, sequence, key, revision, note }),
   }))));
 }
 

@@ -77,6 +77,7 @@ func (n *Node) Handle(request *wire.Request, respond func(*wire.Response)) {
 // Describe implements server.Backend.
 func (n *Node) Describe() *wire.ClusterDescription {
 	description := &wire.ClusterDescription{PartitionCount: PartitionCount, PlacementGroups: map[string]uint32{}, ServerUnixNanos: n.GetUnixNanos()}
+	description.Gateways = []string{"card", "bank", "ach"}
 	if current := n.GetCatalog(); current != nil {
 		description.Catalog = current.GetWireCatalog()
 	}

@@ -1,0 +1,82 @@
+package server
+
+// A request that names no gateway covers all of them if it only reads or restricts. Any other needs a single one.
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/nivara-health/quorate/client"
+	"github.com/nivara-health/quorate/internal/contract/wire"
+)
+
+// randomIDOffset is the index of the first byte of a UUIDv7 that follows its time, version and variant.
+const randomIDOffset = 9
+
+func (s *Server) listGateways() []string {
+	return slices.Sorted(slices.Values(s.backend.Describe().Gateways))
+}
+
+// selectGateways returns the gateways that operation addresses, or records a failure in input.
+func (s *Server) selectGateways(input *parameters, operation *wire.EffectOperation) []string {
+	if operation.Gateway != "" {
+		return []string{operation.Gateway}
+	}
+	gateways := s.listGateways()
+	if len(gateways) == 0 || len(gateways) > 1 && operation.Action != wire.EffectAction_EFFECT_ACTION_PAUSE {
+		input.fail("field gateway is missing, expected one of %q", gateways)
+	}
+	return gateways
+}
+
+// operateGateways applies operation to all gateways at once, and returns the response for the first if all have succeeded.
+func (s *Server) operateGateways(
+	ctx context.Context, partition uint32, gateways []string, operation *wire.EffectOperation,
+) (*wire.Response, *problem) {
+	responses, failures := make([]*wire.Response, len(gateways)), make([]*problem, len(gateways))
+	var requests sync.WaitGroup
+	for index, gateway := range gateways {
+		single := operation.CloneVT()
+		if single.Gateway = gateway; index > 0 {
+			// A retry derives the same ID.
+			digest := sha256.Sum256(slices.Concat(operation.OperationId, []byte(gateway)))
+			copy(single.OperationId[randomIDOffset:], digest[:])
+		}
+		request := &wire.Request{Group: partition, Operation: &wire.Request_EffectOperation{EffectOperation: single}}
+		requests.Go(func() { responses[index], failures[index] = s.execute(ctx, request, requestTimeout) })
+	}
+	requests.Wait()
+	failure := cmp.Or(failures...)
+	isDifferent := func(other *problem) bool { return other == nil || other.code != failure.code }
+	if failure != nil && slices.ContainsFunc(failures, isDifferent) {
+		return nil, newProblem(wire.Code_CODE_OUTCOME_UNKNOWN, "not every gateway has confirmed the operation; gateway %s: %s",
+			gateways[slices.Index(failures, failure)], failure.detail)
+	}
+	return responses[0], failure
+}
+
+// getAllLostPayments pages through one gateway after another. Its cursor is that of a gateway, a dot, and that gateway.
+func (s *Server) getAllLostPayments(_ http.ResponseWriter, r *http.Request) (any, *problem) {
+	cursor, firstGateway, _ := strings.Cut(r.URL.Query().Get("cursor"), ".")
+	gateways := slices.DeleteFunc(s.listGateways(), func(gateway string) bool { return gateway < firstGateway })
+	for index, gateway := range gateways {
+		page, failure := s.fetchLostPayments(r, gateway, cursor)
+		switch cursor = ""; {
+		case failure != nil:
+			return nil, failure
+		case page.NextCursor != "":
+			page.NextCursor += "." + gateway
+		case len(page.Payments) == 0:
+			continue
+		case index+1 < len(gateways):
+			page.NextCursor = "." + gateways[index+1]
+		}
+		return page, nil
+	}
+	return client.LostPaymentPage{Payments: []client.LostPayment{}}, nil
+}
