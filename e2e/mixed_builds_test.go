@@ -52,8 +52,14 @@ func (l *featureLoad) submitBurst(t *testing.T, connection *client.Client) {
 
 // A change to the result of an entry that lacks its protocol gate makes the replicas of one build diverge here.
 func TestMixedBuildsApplyEntriesAlike(t *testing.T) {
+	for _, source := range []release{secondRelease, thirdRelease} {
+		t.Run(source.commit, func(t *testing.T) { verifyMixedBuilds(t, source) })
+	}
+}
+
+func verifyMixedBuilds(t *testing.T, source release) {
 	const burstsPerPhase = 60
-	released, installedPath, directory := buildRelease(t, secondRelease), filepath.Join(t.TempDir(), "quorate"), t.TempDir()
+	released, installedPath, directory := buildRelease(t, source), filepath.Join(t.TempDir(), "quorate"), t.TempDir()
 	installBinary(t, released, installedPath)
 	cluster, connection := startDevBinary(t, installedPath, directory,
 		"--base-port", strconv.Itoa(reserveBasePort(t)), "--partitions", "4", "--dedup-retention", "1m")

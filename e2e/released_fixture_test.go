@@ -37,6 +37,7 @@ type release struct {
 var (
 	firstRelease        = release{"10794c2", version.First, "X1 ", "99213-25"}
 	secondRelease       = release{"fc25118", version.Second, "X1", "TEST-25"}
+	thirdRelease        = release{"9722a29", version.Third, "X1", "TEST-25"}
 	releasedFixturePath = firstRelease.getFixturePath()
 )
 
@@ -45,7 +46,7 @@ func (r release) getFixturePath() string {
 }
 
 func runForEachRelease(t *testing.T, test func(*testing.T, release)) {
-	for _, source := range []release{firstRelease, secondRelease} {
+	for _, source := range []release{firstRelease, secondRelease, thirdRelease} {
 		t.Run(source.commit, func(t *testing.T) { test(t, source) })
 	}
 }

@@ -88,19 +88,28 @@ func (w *fixtureWriter) writeAnsweredPayouts(stubURL string) {
 	w.submitClaim("aB1", "r00/P", "TEST", 3000)
 	w.submitClaim(w.source.largeClaimID, "r01/P", w.source.largeClaimCode, 50000)
 	w.submitClaim("R1", "r01/P", "TEST", 700)
-	w.submitClaim("REVIEW", "r01/P", "TEST", 500)
 	ledgers := [2]model.Ledger{
 		{ClaimCount: 1, PayableCents: 2000, PayoutIssuedCents: 2000, PayoutSettledCents: 2000},
-		{ClaimCount: 3, PayableCents: 51200, PayoutIssuedCents: 51200, PayoutSettledCents: 50700},
+		{ClaimCount: 2, PayableCents: 50700, PayoutIssuedCents: 50700, PayoutSettledCents: 50700},
 	}
 	w.waitForLedgers(w.connection, ledgers)
-	w.waitForReview(w.connection)
-	require.NoError(w, gatewaystub.UpdateSettings(w.Context(), stubURL, map[string]any{"decline_percent": 100}))
-	w.submitClaim("DECLINED", "r01/P", "TEST", 400)
-	ledgers[1] = model.Ledger{ClaimCount: 4, PayableCents: 51600, PayoutIssuedCents: 51600, PayoutSettledCents: 50700, PayoutFailedCents: 400}
+	if w.source.hasDecisionRecords() {
+		w.submitClaim("DECLINED_IN_REVIEW", "r01/P", "TEST", 400)
+		intent := w.waitForReview(w.connection)
+		w.runRelease("effects", "resolve", intent.Key, "declined")
+	} else {
+		require.NoError(w, gatewaystub.UpdateSettings(w.Context(), stubURL, map[string]any{"decline_percent": 100}))
+		w.submitClaim("DECLINED", "r01/P", "TEST", 400)
+	}
+	ledgers[1] = model.Ledger{ClaimCount: 3, PayableCents: 51100, PayoutIssuedCents: 51100, PayoutSettledCents: 50700, PayoutFailedCents: 400}
 	w.waitForLedgers(w.connection, ledgers)
 	require.NoError(w, gatewaystub.UpdateSettings(w.Context(), stubURL, map[string]any{"decline_percent": 0}))
+	w.submitClaim("REVIEW", "r01/P", "TEST", 500)
+	w.waitForReview(w.connection)
 }
+
+// hasDecisionRecords reports whether the release writes pauses, resolutions and key scopes as objects of the archive.
+func (r release) hasDecisionRecords() bool { return r == thirdRelease }
 
 func (w *fixtureWriter) writeTokens() {
 	for _, name := range []string{"reader", "revoked"} {
@@ -153,6 +162,10 @@ func writeReleasedFixture(t *testing.T, source release) {
 	// The restart flushes the state, and the kill leaves a log to replay.
 	w.runRelease("cluster", "restart")
 	w.writeTransfers()
+	if source.hasDecisionRecords() {
+		w.runRelease("effects", "pause")
+		w.runRelease("effects", "resume")
+	}
 	w.submitCommand("member:r00/M", "claims", "reverse_claim", `{"claim_id": "R1", "member_id": "r00/M", "provider_id": "r01/P"}`)
 	w.submitClaim("LOST_REPLY", "r01/P", "TEST", 1000)
 	waitUntil(t, func() error {
