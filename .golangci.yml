@@ -1,6 +1,6 @@
 version: "2"
 run:
-  build-tags: [long, browser]
+  build-tags: [long, browser, fixture]
 linters:
   default: standard
   enable:

@@ -76,6 +76,7 @@ func TestBenchLoadsItsStateBeforeTheSteadyTrial(t *testing.T) {
 	require.Regexp(t, "with(out)? cgo$", result.Environment.Build)
 }
 
+//ci:cpus 4
 func TestBenchTimesEachRequestOfTheGoClient(t *testing.T) {
 	t.Parallel()
 	output := runCommand(t, 0, "bench", "--scenario", "interfaces", "--nodes", "3", "--partitions", "2", "--rate", "100",

@@ -17,8 +17,8 @@ import (
 )
 
 var (
-	catalogueRate = flag.Int("fault-rate", 200, "operations a second in TestFaultCatalogue")
-	catalogueSeed = flag.Uint64("fault-seed", 1, "seed of TestFaultCatalogue")
+	catalogueRate = flag.Int("fault-rate", 200, "operations a second in TestFaultCatalogue*")
+	catalogueSeed = flag.Uint64("fault-seed", 1, "seed of TestFaultCatalogue*")
 )
 
 func requireGatewayOutcomes(outcomes ...gatewaystub.Outcome) func(*testing.T, *checker.History) {
@@ -38,54 +38,89 @@ func requireExpiredRetry(t *testing.T, history *checker.History) {
 	}), "no retry of an acknowledged command got too_old")
 }
 
-// TestFaultCatalogue runs quorate check with each of these sets of faults.
-func TestFaultCatalogue(t *testing.T) {
+// faultScenario is one run of quorate check. Each is a top-level test, so that .ci/run can give it CPUs of its own.
+type faultScenario struct {
+	faults         []string
+	dedupRetention time.Duration
+	// requireEvidence, if set, checks that the faults had their intended effect.
+	requireEvidence func(*testing.T, *checker.History)
+}
+
+func runFaultScenario(t *testing.T, scenario faultScenario) {
 	registerSources()
-	for _, scenario := range []struct {
-		name           string
-		faults         []string
-		dedupRetention time.Duration
-		// requireEvidence, if set, checks that the faults had their intended effect.
-		requireEvidence func(*testing.T, *checker.History)
-	}{
-		{name: "PowerLoss", faults: []string{"power-loss"}},
-		{name: "OldDiskWithLaggingPeers", faults: []string{"rollback-lagging"}},
-		{name: "ImpairedDisks", faults: []string{"slow-disk", "stuck-disk", "stuck-state", "full-disk"}},
-		{
-			name: "DeploymentsSendsAndTimers", faults: []string{"deploy", "kill", "pause", "kill-all"}, dedupRetention: 4 * time.Second,
-			requireEvidence: func(t *testing.T, history *checker.History) { require.Positive(t, history.Header.SentCommandCount) },
-		},
-		{name: "TruncatedEntries", faults: []string{"truncate", "deploy", "gateway-limit"}},
-		{name: "ReferenceTables", faults: []string{"reference", "deploy", "kill", "partition", "wipe", "kill-all"}},
-		{name: "Restore", faults: []string{"restore"}},
-		{name: "OperatorCommands", faults: []string{"effects-pause", "restore-backlog"}},
-		{name: "Snapshots", faults: []string{"snapshot", "rollback-state"}},
-		{name: "RestartsDuringRecovery", faults: []string{"restart-rejoin", "restart-cold-start"}},
-		{name: "RestartsWithinOneBoot", faults: []string{"restart-processes"}},
-		{name: "DedupExpiryAndClocks", faults: []string{"clock", "clock-all", "kill"}, dedupRetention: 4 * time.Second, requireEvidence: requireExpiredRetry},
-		{
-			name: "GatewayWithPausedLeader", faults: []string{"gateway-forget", "gateway-limit", "gateway-drop", "gateway-errors"},
-			requireEvidence: requireGatewayOutcomes(gatewaystub.OutcomeRateLimited, gatewaystub.OutcomeFound, gatewaystub.OutcomeNotFound),
-		},
-	} {
-		t.Run(scenario.name, func(t *testing.T) {
-			directory := t.TempDir()
-			printLogsOnFailure(t, directory)
-			history, err := checker.Run(t.Context(), checker.Options{
-				Seed: *catalogueSeed, Duration: 10 * time.Second, Rate: *catalogueRate, Faults: scenario.faults, FaultDuration: 2 * time.Second,
-				// This requires an explicit answer; quorate check applies the 2 s target.
-				RefusalTimeout: 30 * time.Second, DedupRetention: scenario.dedupRetention,
-				Directory: directory, Executable: executable, Output: t.Output(),
-			})
-			require.NoError(t, err)
-			report := checker.Check(history)
-			checker.PrintSummary(t.Output(), history, report)
-			require.Empty(t, report.GetFailedChecks())
-			if scenario.requireEvidence != nil {
-				scenario.requireEvidence(t, history)
-			}
-		})
+	directory := t.TempDir()
+	printLogsOnFailure(t, directory)
+	history, err := checker.Run(t.Context(), checker.Options{
+		Seed: *catalogueSeed, Duration: 10 * time.Second, Rate: *catalogueRate, Faults: scenario.faults, FaultDuration: 2 * time.Second,
+		// This requires an explicit answer; quorate check applies the 2 s target.
+		RefusalTimeout: 30 * time.Second, DedupRetention: scenario.dedupRetention,
+		Directory: directory, Executable: executable, Output: t.Output(),
+	})
+	require.NoError(t, err)
+	report := checker.Check(history)
+	checker.PrintSummary(t.Output(), history, report)
+	require.Empty(t, report.GetFailedChecks())
+	if scenario.requireEvidence != nil {
+		scenario.requireEvidence(t, history)
 	}
+}
+
+func TestFaultCataloguePowerLoss(t *testing.T) {
+	runFaultScenario(t, faultScenario{faults: []string{"power-loss"}})
+}
+
+func TestFaultCatalogueOldDiskWithLaggingPeers(t *testing.T) {
+	runFaultScenario(t, faultScenario{faults: []string{"rollback-lagging"}})
+}
+
+func TestFaultCatalogueImpairedDisks(t *testing.T) {
+	runFaultScenario(t, faultScenario{faults: []string{"slow-disk", "stuck-disk", "stuck-state", "full-disk"}})
+}
+
+func TestFaultCatalogueDeploymentsSendsAndTimers(t *testing.T) {
+	runFaultScenario(t, faultScenario{
+		faults: []string{"deploy", "kill", "pause", "kill-all"}, dedupRetention: 4 * time.Second,
+		requireEvidence: func(t *testing.T, history *checker.History) { require.Positive(t, history.Header.SentCommandCount) },
+	})
+}
+
+func TestFaultCatalogueTruncatedEntries(t *testing.T) {
+	runFaultScenario(t, faultScenario{faults: []string{"truncate", "deploy", "gateway-limit"}})
+}
+
+func TestFaultCatalogueReferenceTables(t *testing.T) {
+	runFaultScenario(t, faultScenario{faults: []string{"reference", "deploy", "kill", "partition", "wipe", "kill-all"}})
+}
+
+func TestFaultCatalogueRestore(t *testing.T) {
+	runFaultScenario(t, faultScenario{faults: []string{"restore"}})
+}
+
+func TestFaultCatalogueOperatorCommands(t *testing.T) {
+	runFaultScenario(t, faultScenario{faults: []string{"effects-pause", "restore-backlog"}})
+}
+
+func TestFaultCatalogueSnapshots(t *testing.T) {
+	runFaultScenario(t, faultScenario{faults: []string{"snapshot", "rollback-state"}})
+}
+
+func TestFaultCatalogueRestartsDuringRecovery(t *testing.T) {
+	runFaultScenario(t, faultScenario{faults: []string{"restart-rejoin", "restart-cold-start"}})
+}
+
+func TestFaultCatalogueRestartsWithinOneBoot(t *testing.T) {
+	runFaultScenario(t, faultScenario{faults: []string{"restart-processes"}})
+}
+
+func TestFaultCatalogueDedupExpiryAndClocks(t *testing.T) {
+	runFaultScenario(t, faultScenario{faults: []string{"clock", "clock-all", "kill"}, dedupRetention: 4 * time.Second, requireEvidence: requireExpiredRetry})
+}
+
+func TestFaultCatalogueGatewayWithPausedLeader(t *testing.T) {
+	runFaultScenario(t, faultScenario{
+		faults:          []string{"gateway-forget", "gateway-limit", "gateway-drop", "gateway-errors"},
+		requireEvidence: requireGatewayOutcomes(gatewaystub.OutcomeRateLimited, gatewaystub.OutcomeFound, gatewaystub.OutcomeNotFound),
+	})
 }
 
 func TestNondeterministicHandlersUnderLoad(t *testing.T) {

@@ -1,5 +1,7 @@
 //go:build long
 
+//ci:race
+
 package e2e
 
 import (

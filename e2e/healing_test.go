@@ -31,6 +31,7 @@ type healingCluster struct {
 	answerCount atomic.Int64
 }
 
+//ci:cpus 4
 func TestThirtyNodesHealAfterLosingNodesAndAZone(t *testing.T) {
 	c := &healingCluster{t: t, Cluster: startLocalCluster(t, localcluster.Options{
 		NodeCount: 30, ZoneCount: 3, PartitionCount: 16, ReplaceAfter: healingReplaceAfter, UseTLS: true,

@@ -187,6 +187,7 @@ func TestEntryThatBlocksTheReleasedBuildEndsAfterAnUpgrade(t *testing.T) {
 	require.Equal(t, "fuel_exhausted", result.Rejection.Code)
 }
 
+//ci:cpus 4
 func TestLoopingRequestsLeaveOtherModulesTheirLatency(t *testing.T) {
 	cluster := startInboxCluster(t)
 	baseline := measureHolds(t, cluster, "baseline", func() { time.Sleep(3 * time.Second) })

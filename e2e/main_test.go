@@ -21,6 +21,7 @@ import (
 
 	"github.com/nivara-health/quorate/client"
 	"github.com/nivara-health/quorate/internal/verify/localcluster"
+	"github.com/nivara-health/quorate/internal/verify/testbinary"
 )
 
 const (
@@ -31,18 +32,7 @@ const (
 
 var executable string
 
-func TestMain(m *testing.M) {
-	directory, err := os.MkdirTemp("", "quorate-e2e-")
-	if err != nil {
-		panic(err)
-	}
-	defer os.RemoveAll(directory)
-	executable = filepath.Join(directory, "quorate")
-	if output, err := exec.Command("go", "build", "-o", executable, "../cmd/quorate").CombinedOutput(); err != nil {
-		panic(fmt.Sprintf("build quorate: %v\n%s", err, output))
-	}
-	m.Run()
-}
+func TestMain(m *testing.M) { os.Exit(testbinary.RunTests(m.Run, &executable)) }
 
 // registerSources lists the binary's source directories, so that go test does not reuse a result after they change.
 var registerSources = sync.OnceFunc(func() {

@@ -1,4 +1,4 @@
-//go:build long
+//go:build fixture
 
 package e2e
 
@@ -135,9 +135,7 @@ func (w *fixtureWriter) writeTransfers() {
 }
 
 func TestWriteReleasedFixture(t *testing.T) {
-	if *releaseDirectory == "" {
-		t.Skip("-release is not set")
-	}
+	require.NotEmpty(t, *releaseDirectory, "-release is not set")
 	runForEachRelease(t, writeReleasedFixture)
 }
 

@@ -178,6 +178,7 @@ func TestSendsToAPanickingReceiverRunOnceAfterARollback(t *testing.T) {
 	waitForCounter(t, cluster, "total", 199)
 }
 
+//ci:cpus 4
 func TestLoopingAndMultiplyingSendsLeaveOtherModulesServed(t *testing.T) {
 	cluster := startLocalCluster(t,
 		localcluster.Options{NodeCount: 3, PartitionCount: 2, ModuleDirectory: "../examples/transfers"})

@@ -82,6 +82,7 @@ func init() {
 func main() {}
 `
 
+//ci:cpus 4
 func TestLargeTimersOfManyPartitionsStayWithinTheMemoryLimit(t *testing.T) {
 	const partitionCount, maxResidentBytes = 100, 2 << 30
 	cluster := startLocalCluster(t, localcluster.Options{NodeCount: 1, PartitionCount: partitionCount, ModuleDirectory: "../examples/transfers"})

@@ -31,10 +31,10 @@ export async function waitUntil(description: string, isSatisfied: () => boolean 
   }
 }
 
-/** Returns the first of portCount free ports, below the ephemeral range. */
+/** Returns the first of portCount free ports, below the ephemeral range and that of the Go tests. */
 export async function findFreePorts(portCount: number): Promise<number> {
   for (;;) {
-    const firstPort = randomInt(10_000, 30_000);
+    const firstPort = randomInt(10_000, 12_000 - portCount);
     const servers = Array.from({ length: portCount }, (_, index) => createServer().listen(firstPort + index, "127.0.0.1"));
     const outcomes = await Promise.allSettled(servers.map((server) => once(server, "listening")));
     await Promise.all(servers.map((server) => new Promise((done) => server.close(done))));

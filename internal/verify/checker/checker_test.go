@@ -3,7 +3,7 @@ package checker
 import (
 	"bytes"
 	"encoding/json"
-	"os/exec"
+	"os"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -13,6 +13,7 @@ import (
 
 	"github.com/nivara-health/quorate/client"
 	"github.com/nivara-health/quorate/internal/verify/gatewaystub"
+	"github.com/nivara-health/quorate/internal/verify/testbinary"
 )
 
 func findAttempt(h *History, matches func(*Attempt) bool) *Attempt {
@@ -87,10 +88,11 @@ func refuseAttempts(h *History, id client.CommandID) {
 	}
 }
 
+var executable string
+
+func TestMain(m *testing.M) { os.Exit(testbinary.RunTests(m.Run, &executable)) }
+
 func TestRunPassesAndEachCheckFailsOnAModifiedHistory(t *testing.T) {
-	executable := filepath.Join(t.TempDir(), "quorate")
-	output, err := exec.Command("go", "build", "-o", executable, "../../../cmd/quorate").CombinedOutput()
-	require.NoError(t, err, "%s", output)
 	history, err := Run(t.Context(), Options{
 		Seed: 1, Duration: 10 * time.Second, Rate: 100, Faults: quickFaults, FaultDuration: 800 * time.Millisecond,
 		// This requires an explicit answer; quorate check applies the 2 s target.
