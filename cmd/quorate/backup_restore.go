@@ -68,14 +68,11 @@ func (c *backupRestoreCommand) Run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if err := setListURLs(manifest.Cluster.Gateways, c.GatewayListURL); err != nil {
-			return err
-		}
 		options := daemon.RestoreOptions{
 			Cut:     backup.CutOptions{Store: store, Manifest: manifest, Until: c.Until, KeepTokens: c.KeepTokens},
 			Cluster: daemon.ClusterOptions{Directory: c.Directory, NodeURLs: c.NodeURL, NodeZones: c.NodeZone, Gateways: manifest.Cluster.Gateways, AuditAuthorityKey: string(authorityKey)},
 			Archive: config.BlobStore{URL: c.Archive, KeyFile: c.ArchiveKeys}, RollForward: !c.NoRollForward, DryRun: c.DryRun,
-			NewArchive: c.NewArchive, PredecessorURLs: c.OldNodeURL,
+			NewArchive: c.NewArchive, PredecessorURLs: c.OldNodeURL, ListURLByGateway: c.GatewayListURL,
 		}
 		return c.addRemedy(c.restoreCluster(ctx, options))
 	})
@@ -105,7 +102,9 @@ func (c *backupRestoreCommand) restoreCluster(ctx context.Context, options daemo
 	}
 	options.Cluster.ReplicaCount = cmp.Or(options.Cluster.ReplicaCount, min(len(options.Cluster.NodeURLs), localcluster.DefaultReplicaCount))
 	created, report, err := daemon.RestoreCluster(ctx, options)
-	if err != nil {
+	if errors.Is(err, daemon.ErrUnknownGateway) {
+		return newUsageError("--gateway-list-url: %v", err)
+	} else if err != nil {
 		return err
 	}
 	if err := printRestoreReport(report); err != nil || c.DryRun {
@@ -122,17 +121,6 @@ func (c *backupRestoreCommand) restoreCluster(ctx context.Context, options daemo
 	}
 	fmt.Printf("Start the cluster with: quorate dev --data-dir %s\n", c.Directory)
 	return dev.WriteFiles(c.Directory, created.Token)
-}
-
-func setListURLs(gateways []config.Gateway, listURLs map[string]string) error {
-	for name, listURL := range listURLs {
-		index := slices.IndexFunc(gateways, func(gateway config.Gateway) bool { return gateway.Name == name })
-		if index < 0 {
-			return newUsageError("--gateway-list-url names the gateway %.64q, which the backup does not have", name)
-		}
-		gateways[index].ListURL = listURL
-	}
-	return nil
 }
 
 func printRestoreReport(report *backup.Report) error {

@@ -14,6 +14,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core"
+	"github.com/nivara-health/quorate/internal/library/config"
 	"github.com/nivara-health/quorate/internal/library/version"
 	"github.com/nivara-health/quorate/internal/process/ledger"
 	"github.com/nivara-health/quorate/internal/protocol/control"
@@ -62,6 +63,8 @@ type Cut struct {
 	Report *Report
 	// ArchiveEnds has, for each partition, where the restored cluster continues the archive.
 	ArchiveEnds []ledger.End
+	// Gateways are those that were in force at the cut.
+	Gateways []config.Gateway
 	// Restore is what the restored nodes record in the archive.
 	Restore ledger.Restore
 	// LogUnixNanos is the latest log time of the partitions.
@@ -128,6 +131,9 @@ func BuildCut(ctx context.Context, options CutOptions) (*Cut, error) {
 		return nil, err
 	}
 	if cut.ArchiveEnds, err = checkArchiveEnds(ctx, partitions, requiredArchive); err != nil {
+		return nil, err
+	}
+	if cut.Gateways, err = readCurrentGateways(manifest, partitions); err != nil {
 		return nil, err
 	}
 	cut.Report = buildReport(manifest, partitions)

@@ -52,6 +52,8 @@ type ClusterOptions struct {
 	AuditAuthorityKey string
 	// UseHugePages is copied to each node's config.
 	UseHugePages bool
+	// ConfigureGateway, if set, edits each gateway that RestoreCluster takes from the restored history.
+	ConfigureGateway func(gateway *config.Gateway)
 	// ConfigureNode, if set, edits each node's config before it is written.
 	ConfigureNode func(node *config.Node)
 }

@@ -33,8 +33,10 @@ type RestoreOptions struct {
 	// Cut selects the history. RestoreCluster sets all but its Store, Manifest, Until and KeepTokens.
 	Cut backup.CutOptions
 	// Cluster describes the new nodes. Its Directory must not exist.
-	// The partitions and the dedup retention are those of the backup.
+	// The partitions and the dedup retention are those of the backup, and the gateways those of the cut.
 	Cluster ClusterOptions
+	// ListURLByGateway replaces the ListURL of the gateways that it names.
+	ListURLByGateway map[string]string
 	// Archive is the old cluster's, which the new nodes continue. With RollForward it also extends the backup.
 	Archive     config.BlobStore
 	RollForward bool
@@ -104,7 +106,10 @@ func RestoreCluster(ctx context.Context, options RestoreOptions) (*CreatedCluste
 	)
 	err = useOfflineStore(scratchDirectory, osdisk.Options{IsScratch: true}, func(scratch *storage.Store) (err error) {
 		options.Cut.Scratch, options.Cut.Loader, options.Cut.Concurrency = scratch, loader, runtime.GOMAXPROCS(0)
-		if cut, err = backup.BuildCut(ctx, options.Cut); err != nil || options.DryRun {
+		if cut, err = backup.BuildCut(ctx, options.Cut); err != nil {
+			return err
+		}
+		if options.Cluster.Gateways, err = configureGateways(cut.Gateways, &options); err != nil || options.DryRun {
 			return err
 		}
 		if err := continueArchive(ctx, archive, options, cut); err != nil {

@@ -48,6 +48,8 @@ type Outbox interface {
 	ProposeReservation(gateway string, sequence uint64)
 	// HasKeyScopes reports whether the log may hold scope changes and response bodies. It never returns to false.
 	HasKeyScopes() bool
+	// HasLoggedSettings reports whether a scope change records the key retention and the request timeout. It never returns to false.
+	HasLoggedSettings() bool
 	// ProposeScopeChange commits change, unless leadership ends.
 	ProposeScopeChange(change *wire.ScopeChange)
 	// ConfirmLeadership calls done(true) once a majority has confirmed this leader after the call, and

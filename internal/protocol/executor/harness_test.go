@@ -2,6 +2,7 @@ package executor_test
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -219,9 +220,11 @@ func (n *testNode) Send(to group.NodeID, _ network.Lane, message network.Message
 
 // testPartition is the committed state of an outbox. Intent n has leaf index n-1.
 type testPartition struct {
-	cluster          *testCluster
-	id               int
-	state            *wire.OutboxState
+	cluster *testCluster
+	id      int
+	state   *wire.OutboxState
+	// stableState is nil while all of state is stable.
+	stableState      *wire.OutboxState
 	createdUnixNanos []int64
 	outcomes         []wire.EffectOutcome
 	reservedSequence uint64
@@ -244,6 +247,7 @@ type testPartition struct {
 // addPartition returns a partition with intentCount intents and no leader.
 func (c *testCluster) addPartition(intentCount int) *testPartition {
 	p := &testPartition{cluster: c, id: len(c.partitions), state: &wire.OutboxState{Gateway: gatewayName, KeyScope: simgateway.DefaultScope}}
+	p.state.KeyRetentionNanos, p.state.RequestTimeoutNanos = int64(c.config.Gateways[0].KeyRetention), int64(c.config.Gateways[0].RequestTimeout)
 	c.partitions = append(c.partitions, p)
 	p.addIntents(intentCount)
 	return p
@@ -313,7 +317,11 @@ func (l *testLeader) GetConfirmedTreeSize() uint64 {
 	return l.view.state.LastSequence - l.view.unconfirmedCount
 }
 
-func (l *testLeader) GetStableOutbox(string) *wire.OutboxState { return l.view.state }
+func (l *testLeader) GetStableOutbox(string) *wire.OutboxState {
+	return cmp.Or(l.view.stableState, l.view.state)
+}
+
+func (l *testLeader) HasLoggedSettings() bool { return !l.view.isProtocolOne }
 
 func (l *testLeader) ScanPendingIntents(_ string, firstSequence uint64, visit func(*wire.Intent) bool) {
 	for sequence := firstSequence; sequence <= l.view.state.LastSequence; sequence++ {
@@ -371,7 +379,9 @@ func (l *testLeader) HasKeyScopes() bool { return !l.view.isProtocolOne }
 func (l *testLeader) ProposeScopeChange(change *wire.ScopeChange) {
 	l.proposeChange(func(p *testPartition) {
 		require.False(p.cluster.t, p.isProtocolOne, "protocol 1 has no scope changes")
-		if p.state.KeyScope > wire.ScopeUnused {
+		p.state.KeyRetentionNanos, p.state.RequestTimeoutNanos = change.KeyRetentionNanos, change.RequestTimeoutNanos
+		p.state.SettingsChangedUnixNanos++
+		if p.state.KeyScope > wire.ScopeUnused && p.state.KeyScope != change.KeyScope {
 			p.state.ScopeChangedUnixNanos = p.cluster.GetUnixNanos()
 		}
 		p.state.KeyScope, p.state.ForeignSequence = change.KeyScope, max(p.state.ForeignSequence, change.ForeignSequence)

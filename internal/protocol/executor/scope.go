@@ -22,8 +22,8 @@ type scopeTracker struct {
 	gateway *config.Gateway
 	// initial and current are the client's scope at the start of the term and now.
 	initial, current uint64
-	// proposed is the scope of this leader's change that has yet to commit, or 0.
-	proposed uint64
+	// proposed is this leader's change that has yet to commit, or nil.
+	proposed *wire.ScopeChange
 	// An earlier leader may have sent intents up to inheritedSequence, and up to
 	// inheritedForeignSequence it may have done so in a scope other than initial.
 	inheritedSequence, inheritedForeignSequence uint64
@@ -59,7 +59,7 @@ func (t *scopeTracker) getInheritedScope(sequence uint64) uint64 {
 	return t.initial
 }
 
-// recordScope makes scope the current one, and reports whether the log permits calls in it.
+// recordScope makes scope the current one, and reports whether the log permits calls in it, with the gateway's settings.
 func (t *scopeTracker) recordScope(outbox Outbox, state *wire.OutboxState, scope uint64) bool {
 	if scope != t.current {
 		t.current, t.foreignSequence = scope, t.sentSequence
@@ -67,17 +67,27 @@ func (t *scopeTracker) recordScope(outbox Outbox, state *wire.OutboxState, scope
 	if t.isWaitingForUpgrade(outbox) {
 		return false
 	}
-	if t.proposed == state.KeyScope {
-		t.proposed = 0
+	if t.proposed != nil && isChangeLogged(t.proposed, state) {
+		t.proposed = nil
+	}
+	required := wire.ScopeChange{KeyScope: scope}
+	if outbox.HasLoggedSettings() {
+		required.KeyRetentionNanos, required.RequestTimeoutNanos = int64(t.gateway.KeyRetention), int64(t.gateway.RequestTimeout)
 	}
 	// No send may follow the proposal of a change before it commits, since its foreign sequence would omit that send.
-	if t.proposed == 0 && state.KeyScope != scope && outbox.HasKeyScopes() {
-		t.proposed = t.selectNextScope(state)
-		outbox.ProposeScopeChange(&wire.ScopeChange{
-			Gateway: t.gateway.Name, KeyScope: t.proposed, ForeignSequence: t.foreignSequence,
-		})
+	if t.proposed == nil && !isChangeLogged(&required, state) && outbox.HasKeyScopes() {
+		t.proposed = &wire.ScopeChange{
+			Gateway: t.gateway.Name, KeyScope: t.selectNextScope(state), ForeignSequence: t.foreignSequence,
+			KeyRetentionNanos: required.KeyRetentionNanos, RequestTimeoutNanos: required.RequestTimeoutNanos,
+		}
+		outbox.ProposeScopeChange(t.proposed)
 	}
-	return t.proposed == 0
+	return t.proposed == nil
+}
+
+func isChangeLogged(change *wire.ScopeChange, state *wire.OutboxState) bool {
+	return change.KeyScope == state.KeyScope &&
+		change.KeyRetentionNanos == state.KeyRetentionNanos && change.RequestTimeoutNanos == state.RequestTimeoutNanos
 }
 
 // selectNextScope returns the scope to log. After a loss under protocol 1, that protocol's

@@ -106,8 +106,14 @@ func (w *window) startCalls(state *wire.OutboxState) {
 	if hasWork {
 		e.renewSendLease()
 	}
-	w.state, w.stableSequence = state, state.LastSequence
-	w.gate = policy.Gate{IsPaused: state.Paused, AreSettingsStable: isScopeRecorded, HasLease: hasWork && e.hasSendLease() && e.isClockTrusted()}
+	// A restriction applies from its commit, but a permission only once no restore can lose it.
+	stable := e.outbox.GetStableOutbox(state.Gateway)
+	w.state, w.stableSequence = state, stable.GetLastSequence()
+	w.gate = policy.Gate{
+		IsPaused:          state.Paused || stable.GetPauseChangedUnixNanos() != state.PauseChangedUnixNanos,
+		AreSettingsStable: isScopeRecorded && stable.GetSettingsChangedUnixNanos() == state.SettingsChangedUnixNanos,
+		HasLease:          hasWork && e.hasSendLease() && e.isClockTrusted(),
+	}
 	if !w.gate.IsOpen() {
 		if w.hasBacklog {
 			w.limiter.acquirePermits(&w.consumer, 0, 0, 0)

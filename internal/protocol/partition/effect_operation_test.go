@@ -16,7 +16,7 @@ func TestPauseIsAcceptedWhileTheArchiveBacklogIsFull(t *testing.T) {
 	c.call(c.newCommand("add:a/1:a", "a/1"))
 	c.groups[0].getLeader().config.Archive = &checkpoint.Archive{MaxBacklogBytes: 1, RunTask: func(time.Duration, func(context.Context)) {}}
 	require.Contains(t, c.call(c.newCommand("add:a/1:a", "a/1")).Message, "max_backlog_bytes")
-	require.Contains(t, c.operateOutbox(wire.EffectAction_EFFECT_ACTION_PAUSE).Message, "the pause has committed")
+	require.Contains(t, c.operateOutbox(wire.EffectAction_EFFECT_ACTION_PAUSE).Message, "the decision has committed")
 	require.True(t, c.groups[0].getLeader().machine.GetOutboxes().ListOutboxes()[0].Paused)
 }
 

@@ -60,18 +60,20 @@ type leader struct {
 	// reads wait for a round that begins after their arrival: the next entry or, without one, a ReadIndex request.
 	reads                  []heldAnswer
 	nextLostEpochCheckTime time.Duration
+	decisions              map[decisionKey]*committedDecision
+	gatewayConfigs         gatewayConfigRecord
 	// executor is nil while the partition is halted.
 	executor *executor.Executor
 	// resolutionExpiries has the elapsed time until which the archive's record admits each resolution.
 	resolutionExpiries map[ledger.Resolution]time.Duration
-	// pauseRecords has the last one of each gateway. pauseAnswers wait for them.
+	// pauseRecords has the last one of each gateway.
 	pauseRecords map[string]pauseRecord
-	pauseAnswers []heldAnswer
 }
 
 func newLeader(p *Partition) *leader {
 	l := &leader{Partition: p, term: p.status.Term, pauseRecords: map[string]pauseRecord{}}
 	l.triggerPropose = loop.NewTrigger(p.loop, l.proposeEntries)
+	l.decisions, l.gatewayConfigs = map[decisionKey]*committedDecision{}, newGatewayConfigRecord(p.machine, p.config.Cluster.Gateways)
 	l.channels = channel.NewTable(channel.Config{
 		PartitionCount: p.config.Cluster.Placement.PartitionCount, Loop: p.loop, Machine: p.machine, Router: &p.router,
 		CheckMachine: p.checkMachine, Propose: l.addInternalItem, CountProposed: func() int { return len(l.internalItems) },
@@ -203,6 +205,7 @@ func (l *leader) proposeEntry() bool {
 	}
 	entry.ElapsedNanos, l.lastStampTime = int64(now-l.lastStampTime), now
 
+	entry.GatewayConfigs = l.gatewayConfigs.takeUnlogged(entry.Version)
 	if entry.Version >= version.Third {
 		entry.IsArchiveBacklogFull = l.isArchiveBacklogFull()
 		entry.CorrectedEpochUnixNanos = l.getCorrectedEpochTime()
@@ -286,7 +289,7 @@ func (l *leader) proposeHousekeeping() {
 	isUpgradeDue := l.getProtocolVersion() > max(l.machine.GetProtocolVersion(), version.First)
 	unixNanos, _ := l.config.ReadTrustedClock() // proposeEntry requires the trust.
 	isFenceDue := l.machine.CanFinalizeFence(unixNanos) || l.getCorrectedEpochTime() != 0
-	if len(l.proposals) == 0 && (isUpgradeDue || isFenceDue || isCollectionDue || l.machine.GetDedup().IsCollectingDedupRecords()) {
+	if len(l.proposals) == 0 && (isUpgradeDue || l.gatewayConfigs.isChanged || isFenceDue || isCollectionDue || l.machine.GetDedup().IsCollectingDedupRecords()) {
 		l.proposeEntry()
 	}
 }

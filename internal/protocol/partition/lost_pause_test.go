@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
-	"github.com/nivara-health/quorate/internal/core/coretest"
 	"github.com/nivara-health/quorate/internal/process/ledger"
 )
 
@@ -77,34 +76,6 @@ func TestResumeEndsALostPause(t *testing.T) {
 	c.losePauseChanges(c.pauseEffects)
 	c.resumeEffects()
 	c.requirePaymentsAfterHold(1)
-}
-
-func TestPauseIsConfirmedOnlyOnceTheArchiveHasRecordedIt(t *testing.T) {
-	for _, changesLeader := range []bool{false, true} {
-		c := newMatchedCluster(t)
-		pause := &wire.Request{Operation: &wire.Request_EffectOperation{EffectOperation: &wire.EffectOperation{
-			OperationId: coretest.MakeID(c.GetUnixNanos(), 1000), Action: wire.EffectAction_EFFECT_ACTION_PAUSE, Gateway: coretest.Gateway,
-		}}}
-		c.archiveErr = errors.New("outage")
-		for range 2 {
-			response := c.call(pause.CloneVT())
-			require.Equal(t, wire.Code_CODE_OUTCOME_UNKNOWN, response.Code)
-			require.Contains(t, response.Message, "the archive has not recorded it")
-			if changesLeader {
-				c.group.beginTerm(1, nil)
-			}
-			c.RunFor(time.Second)
-		}
-		require.NotNil(t, c.call(c.newCommand("emit:a/1:claim", "a/1")).Receipt)
-		c.RunFor(5 * time.Second)
-		require.Zero(t, c.countPayments())
-
-		c.archiveErr = nil
-		c.RunFor(pauseRecordRetryDelay)
-		response := c.call(pause)
-		require.Equal(t, wire.Code_CODE_OK, response.Code)
-		require.True(t, response.Replayed)
-	}
 }
 
 func TestLostPauseOfAnotherGatewayStopsAMovedEffect(t *testing.T) {

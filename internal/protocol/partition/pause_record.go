@@ -5,18 +5,14 @@ package partition
 
 import (
 	"context"
-	"slices"
 	"time"
 
-	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/process/ledger"
 )
 
 const (
 	pauseRecordTimeout    = 30 * time.Second
 	pauseRecordRetryDelay = time.Second
-	// pauseAnswerTimeout is below requestTimeout, so that the answer names the archive as its cause.
-	pauseAnswerTimeout = time.Second
 )
 
 // pauseRecord is a pause or resume that a leader has begun to record.
@@ -62,40 +58,5 @@ func (l *leader) writePauseChange(change ledger.PauseChange, isFirstAttempt bool
 func (l *leader) finishPauseRecord(change ledger.PauseChange) {
 	if !l.isStopped() && l.pauseRecords[change.Gateway].unixNanos == change.UnixNanos {
 		l.pauseRecords[change.Gateway] = pauseRecord{unixNanos: change.UnixNanos, isWritten: true}
-		l.answerRecordedPauses()
 	}
-}
-
-// holdPauseAnswer reports whether response confirms a pause, and then keeps it until the archive has that pause.
-// The release of the pause's entry, or of the term's first one, follows.
-func (p *Partition) holdPauseAnswer(r *request, response *wire.Response) bool {
-	if p.config.Archive == nil || response.Code != wire.Code_CODE_OK ||
-		r.GetEffectOperation().GetAction() != wire.EffectAction_EFFECT_ACTION_PAUSE {
-		return false
-	}
-	if p.leader != nil {
-		p.leader.pauseAnswers = append(p.leader.pauseAnswers, heldAnswer{request: r, response: response})
-	}
-	p.loop.PostAfter(pauseAnswerTimeout, func() {
-		p.requests.refuse(r, wire.Code_CODE_OUTCOME_UNKNOWN, "the pause has committed, but the archive has not recorded it yet, "+
-			"so a loss of history would undo it; repeat it until it succeeds")
-	})
-	return true
-}
-
-// answerRecordedPauses also answers a pause that a resume has followed, and one that has no time, as before protocol 3.
-func (l *leader) answerRecordedPauses() {
-	l.pauseAnswers = slices.DeleteFunc(l.pauseAnswers, func(held heldAnswer) bool {
-		if !held.request.IsAnswered() && !l.hasUnrecordedPause(held.request.GetEffectOperation().Gateway) {
-			l.requests.answer(held.request, held.response)
-		}
-		return held.request.IsAnswered()
-	})
-}
-
-func (l *leader) hasUnrecordedPause(gateway string) bool {
-	return slices.ContainsFunc(l.releasedOutboxes, func(outbox *wire.OutboxState) bool {
-		return outbox.Gateway == gateway && outbox.Paused && outbox.PauseChangedUnixNanos != 0 &&
-			l.pauseRecords[gateway] != pauseRecord{unixNanos: outbox.PauseChangedUnixNanos, isWritten: true}
-	})
 }

@@ -173,7 +173,6 @@ func (l *leader) releaseEntry(entry *executedEntry) {
 		l.releasedOutboxes = entry.outboxes
 		l.recordPauseChanges()
 	}
-	l.answerRecordedPauses()
 	l.sampleRelease()
 	l.updatePaymentHolds(entry.paymentHolds)
 	l.wakeReleaseWaiters()

@@ -131,7 +131,7 @@ func (p *Partition) answerResult(r *request, result core.Result, summary *core.S
 			LeafIndex: stored.LeafIndex, TreeSize: stored.TreeSize, AuditRoot: stored.AuditRoot, CodeHash: stored.CodeHash,
 		}
 	}
-	if !p.holdPauseAnswer(r, response) {
+	if !p.holdUntilStable(r, response, summary.Position.Index) {
 		p.requests.answer(r, response)
 	}
 }

@@ -148,7 +148,8 @@ func TestResolutionAndReleaseWaitForTheArchive(t *testing.T) {
 	require.NotEqual(t, wire.Code_CODE_OK, c.resolveFirstIntent(decline))
 	c.RunFor(c.latency)
 	require.Zero(t, c.getOutbox().DeclinedCount)
-	require.Equal(t, wire.Code_CODE_OK, c.resolveFirstIntent(decline))
+	require.Equal(t, wire.Code_CODE_OUTCOME_UNKNOWN, c.resolveFirstIntent(decline))
+	require.EqualValues(t, 1, c.getOutbox().DeclinedCount)
 
 	c.archiveErr = errors.New("outage")
 	c.loseHistory(entryCount)

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 
 	"github.com/nivara-health/quorate/internal/library/config"
 	"github.com/nivara-health/quorate/internal/process/daemon"
@@ -33,9 +32,8 @@ func (r *Restoration) ConfigureCluster(options *daemon.ClusterOptions) (err erro
 	for index := range r.NodeCount {
 		options.NodeURLs = append(options.NodeURLs, "http://"+formatAddress(r.BasePort+index))
 	}
-	options.Gateways = slices.Clone(options.Gateways)
-	for index := range options.Gateways {
-		gateway, stubURL := &options.Gateways[index], "http://"+formatAddress(r.BasePort-1)
+	options.ConfigureGateway = func(gateway *config.Gateway) {
+		stubURL := "http://" + formatAddress(r.BasePort-1)
 		payoutsURL := stubURL + gatewaystub.PayoutsPath
 		if gateway.ScopeURLs[0] == "" && gateway.URL != payoutsURL {
 			// The stub keeps its keys at the new address.

@@ -1,0 +1,38 @@
+package backup
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/nivara-health/quorate/internal/library/config"
+)
+
+// readCurrentGateways returns the gateways that were in force at the cut of partitions: those that a leader has logged
+// last, or else those of the backup. The cut may fall into a rolling change, so a key retention is the shortest of any partition.
+func readCurrentGateways(manifest *Manifest, partitions []*partitionReplay) ([]config.Gateway, error) {
+	current, currentUnixNanos := slices.Clone(manifest.Cluster.Gateways), int64(0)
+	retentionByName := map[string]config.Duration{}
+	for _, p := range partitions {
+		encoded, unixNanos := p.machine.GetGatewayConfigs()
+		if err := p.machine.Err(); err != nil {
+			return nil, err
+		} else if encoded == nil {
+			continue
+		}
+		logged, err := config.DecodeGateways(encoded)
+		if err != nil {
+			return nil, fmt.Errorf("decode the logged gateways: %w", err)
+		}
+		if unixNanos > currentUnixNanos {
+			current, currentUnixNanos = logged, unixNanos
+		}
+		for _, gateway := range logged {
+			retentionByName[gateway.Name] = min(cmp.Or(retentionByName[gateway.Name], gateway.KeyRetention), gateway.KeyRetention)
+		}
+	}
+	for index, gateway := range current {
+		current[index].KeyRetention = cmp.Or(retentionByName[gateway.Name], gateway.KeyRetention)
+	}
+	return current, nil
+}

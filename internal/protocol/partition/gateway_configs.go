@@ -1,0 +1,36 @@
+package partition
+
+import (
+	"bytes"
+
+	"github.com/nivara-health/quorate/internal/core"
+	"github.com/nivara-health/quorate/internal/library/config"
+)
+
+// gatewayConfigRecord has the node's gateways until the leader has proposed them. A config changes only with a restart.
+type gatewayConfigRecord struct {
+	// unlogged is nil if the log has them.
+	unlogged []byte
+	// isChanged is true if the log has others. The first record joins any entry, but a change needs one at once.
+	isChanged bool
+}
+
+func newGatewayConfigRecord(machine *core.Machine, gateways []config.Gateway) gatewayConfigRecord {
+	current := config.EncodeGateways(gateways)
+	logged, _ := machine.GetGatewayConfigs()
+	if bytes.Equal(current, logged) {
+		return gatewayConfigRecord{}
+	}
+	return gatewayConfigRecord{unlogged: current, isChanged: logged != nil}
+}
+
+// takeUnlogged returns Entry.GatewayConfigs for the next entry, which has protocolVersion.
+func (r *gatewayConfigRecord) takeUnlogged(protocolVersion uint32) (configs []byte) {
+	if core.LogsGatewaySettings(protocolVersion) {
+		configs, *r = r.unlogged, gatewayConfigRecord{}
+	}
+	return configs
+}
+
+// HasLoggedSettings implements executor.Outbox.
+func (l *leader) HasLoggedSettings() bool { return l.machine.GetOutboxes().HasLoggedSettings() }

@@ -1,0 +1,92 @@
+package partition
+
+// An operator acts on the answer to a decision, for instance by paying by other means. So a decision, which is in force
+// from its commit, is acknowledged only once no restore can lose it. The same holds for the answer that nothing is left
+// to decide, because a repeat under a new ID gets that one.
+
+import (
+	"slices"
+	"time"
+
+	"github.com/nivara-health/quorate/internal/contract/wire"
+)
+
+const (
+	// stableAnswerTimeout is below requestTimeout, so that the answer names the archive as its cause.
+	stableAnswerTimeout = requestTimeout - 200*time.Millisecond
+	// stableDecisionRetention is how long a retry of a stable decision is answered without a wait for its own entry.
+	stableDecisionRetention = time.Minute
+)
+
+// decisionKey identifies one answer to one operation.
+type decisionKey struct {
+	operationID string
+	code        wire.Code
+}
+
+// committedDecision follows the first entry that has computed an answer. A retry does not wait
+// for its own entry, or it could never succeed with an archive that is slower than stableAnswerTimeout.
+type committedDecision struct {
+	isStable bool
+	answers  []heldAnswer
+}
+
+func needsStableAnswer(action wire.EffectAction) bool {
+	switch action {
+	case wire.EffectAction_EFFECT_ACTION_PAUSE, wire.EffectAction_EFFECT_ACTION_RESUME,
+		wire.EffectAction_EFFECT_ACTION_RESOLVE_APPLIED, wire.EffectAction_EFFECT_ACTION_RESOLVE_DECLINED,
+		wire.EffectAction_EFFECT_ACTION_RESEND, wire.EffectAction_EFFECT_ACTION_DISCARD_SENDS:
+		return true
+	default:
+		return false
+	}
+}
+
+// holdUntilStable reports whether it has taken over response, which the released entry at index has computed for r.
+func (p *Partition) holdUntilStable(r *request, response *wire.Response, index uint64) bool {
+	operation := r.GetEffectOperation()
+	if !needsStableAnswer(operation.GetAction()) || p.config.Archive == nil ||
+		response.Code != wire.Code_CODE_OK && response.Code != wire.Code_CODE_NOT_FOUND {
+		return false
+	}
+	if p.leader != nil {
+		p.leader.answerWhenStable(decisionKey{string(operation.OperationId), response.Code}, heldAnswer{r, response, index})
+	}
+	code, state := wire.Code_CODE_OUTCOME_UNKNOWN, "the decision has committed"
+	if response.Code == wire.Code_CODE_NOT_FOUND {
+		code, state = wire.Code_CODE_UNAVAILABLE, "nothing is left to decide" // This operation has not executed.
+	}
+	p.loop.PostAfter(max(r.arrival+stableAnswerTimeout-p.loop.GetElapsed(), 0), func() {
+		p.requests.refuse(r, code, "partition %d: %s, but the archive does not hold that yet, "+
+			"so a restore would undo it; repeat the operation before you act on it", p.config.ID, state)
+	})
+	return true
+}
+
+func (l *leader) answerWhenStable(key decisionKey, held heldAnswer) {
+	decision, isRetry := l.decisions[key]
+	switch {
+	case isRetry && decision.isStable:
+		l.requests.answer(held.request, held.response)
+	case isRetry:
+		decision.answers = append(slices.DeleteFunc(decision.answers, func(earlier heldAnswer) bool { return earlier.request.IsAnswered() }), held)
+	default:
+		l.decisions[key] = &committedDecision{answers: []heldAnswer{held}}
+		l.waitUntilStable(held.index, func(isStable bool) {
+			if isStable {
+				l.answerStableDecision(key)
+			} else {
+				delete(l.decisions, key)
+			}
+		})
+	}
+}
+
+func (l *leader) answerStableDecision(key decisionKey) {
+	answers := l.decisions[key].answers
+	l.decisions[key] = &committedDecision{isStable: true}
+	for _, held := range answers {
+		l.requests.answer(held.request, held.response)
+	}
+	l.loop.PostAfter(stableDecisionRetention, func() { delete(l.decisions, key) })
+}
