@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -169,6 +170,8 @@ func describeType(expected reflect.Type) string {
 		return "another value"
 	case expected.Name() == "Duration":
 		return `a duration such as "90s" or "168h"`
+	case expected == reflect.TypeFor[time.Time]():
+		return `an RFC 3339 time such as "2027-01-31T18:00:00Z"`
 	case expected == reflect.TypeFor[[]byte]():
 		return "a base64 string"
 	case expected.Kind() == reflect.Slice:

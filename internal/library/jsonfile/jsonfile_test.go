@@ -4,6 +4,7 @@ import (
 	"errors"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -74,4 +75,9 @@ func FuzzDecode(f *testing.F) {
 			require.True(t, document.Has("count"))
 		}
 	})
+}
+
+func TestInvalidTimeNamesItsFormat(t *testing.T) {
+	_, err := Decode([]byte(`{"created_at": "2020-01-10 18:00"}`), &map[string]time.Time{})
+	require.ErrorContains(t, err, "created_at is invalid, expected an RFC 3339 time")
 }

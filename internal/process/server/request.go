@@ -3,6 +3,7 @@ package server
 import (
 	"bytes"
 	"context"
+	"errors"
 	"io"
 	"net/http"
 	"strconv"
@@ -179,6 +180,9 @@ func (s *Server) execute(ctx context.Context, request *wire.Request, timeout tim
 		}
 	case <-timer.C:
 	case <-ctx.Done():
+		if errors.Is(ctx.Err(), context.Canceled) {
+			return nil, newUnknownOutcome(request, "the client has cancelled the request, or closed its side of the connection")
+		}
 	}
 	return nil, newUnknownOutcome(request, "no response within "+timeout.String())
 }
