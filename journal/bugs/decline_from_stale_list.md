@@ -6,9 +6,8 @@
 
 **Cause.** A decline does not state which detail it rests on.
 
-**Fix.** If the intent went to review before it got its present reason, a leader refuses the first decline, and each retry of that operation, with the reason.
-A field for the expected detail was rejected: the command line lists the intent itself right before it resolves it, and earlier clients would omit the field.
+**First fix.** A leader refused the first decline with the new reason, and accepted the second. That depended on its memory, and a second operator or a script that retried got through.
 
-**Cost.** Such a decline must be repeated once for each leader, even after a current list.
+**Fix.** A resolution names the [revision](../payment-policy.md#revisions) that its operator has read, and the state machine checks it.
 
-**Test.** `TestFirstDeclineIsRefusedIfMatchingHasAddedAReason` in `internal/protocol/partition` fails without the fix.
+**Test.** `TestResolutionIsRefusedUnlessItsOperatorHasReadEveryReason` in `internal/core`.
