@@ -91,6 +91,8 @@ type Status struct {
 	Gateways []string `json:"gateways,omitempty"`
 	// Activations is nil if it is unknown: the control group's leader did not answer, or the status is local.
 	Activations []Activation `json:"activations"`
+	// AwaitedPartitions are those whose entries effects have awaited in the archive for more than 5 s, in ascending order.
+	AwaitedPartitions []int `json:"awaited_partitions,omitempty"`
 }
 
 // Activation is a deployment or rollback that has not completed.
@@ -159,6 +161,8 @@ type PartitionStatus struct {
 	ActiveCodeHashes map[string]Hash `json:"active_code_hashes"`
 	Outboxes         []Outbox        `json:"outboxes"`
 	Sends            SendQueue       `json:"sends"`
+	// FrontierLagSeconds is how long the leader's oldest entry that a restore could lose has been committed.
+	FrontierLagSeconds float64 `json:"frontier_lag_seconds,omitempty"`
 }
 
 // Outbox counts one partition's intents for one gateway.

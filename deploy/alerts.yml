@@ -181,6 +181,13 @@ groups:
         annotations:
           summary: "The ledger of partition {{ $labels.group }} does not reach the archive."
           runbook: docs/operating/runbook.md#archive-lag
+      - alert: QuorateFrontierLagging
+        expr: max by (job) (quorate_archive_frontier_lag_seconds) > 15
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Effects wait for the archive. 'quorate status' names the partitions whose entries it lacks."
+          runbook: docs/operating/runbook.md#frontier-lag
       - alert: QuorateArchiveLeaseExpired
         expr: min by (job) (quorate_archive_lease_held) == 0
         for: 1m

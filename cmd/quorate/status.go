@@ -72,6 +72,7 @@ func printStatus(status *client.Status, isLocal bool) error {
 			formatCount(pendingCount), describePartitionState(partition))
 	}
 	err := partitions.Flush()
+	printAwaitedPartitions(status.AwaitedPartitions)
 	for _, node := range status.Nodes {
 		printRelief(node.ID, node.RelievedAtBusyPercent)
 	}
@@ -79,6 +80,14 @@ func printStatus(status *client.Status, isLocal bool) error {
 		printActivations(status.Activations)
 	}
 	return err
+}
+
+func printAwaitedPartitions(partitions []int) {
+	if len(partitions) == 1 {
+		fmt.Printf("Effects wait for partition %d, whose last entries the archive lacks.\n", partitions[0])
+	} else if len(partitions) > 1 {
+		fmt.Printf("Effects wait for partitions %v, whose last entries the archive lacks.\n", partitions)
+	}
 }
 
 func printRelief(node string, busyPercent int) {

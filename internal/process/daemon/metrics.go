@@ -133,6 +133,8 @@ func (m *metrics) collect(emit emitter) {
 		name := node.FormatGroupID(backlog.Partition)
 		emit("archive_backlog_bytes", "Size of the ledger that the archive lacks.", float64(backlog.ByteCount), "group", name)
 		emit("archive_lag_seconds", "Age of the oldest entry that the archive lacks.", backlog.Lag.Seconds(), "group", name)
+		emit("archive_frontier_lag_seconds", "How long the leader's new effects have waited for the archive; 0 on a follower.",
+			backlog.FrontierLag.Seconds(), "group", name)
 	}
 	traffic := m.transport.GetStatistics()
 	emit("peer_sent_messages_total", "Messages written to peers.", float64(traffic.SentMessageCount))

@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"maps"
 	"math"
 	"net/http"
 	"slices"
@@ -17,6 +18,9 @@ import (
 
 // statusTimeout bounds the wait for all partitions, which are asked at once.
 const statusTimeout = 500 * time.Millisecond
+
+// maxNormalFrontierLag exceeds the time in which every healthy partition archives an entry.
+const maxNormalFrontierLag = 5 * time.Second
 
 func (s *Server) getStatus(_ http.ResponseWriter, r *http.Request) (any, *problem) {
 	input := parameters{request: r}
@@ -37,14 +41,30 @@ func (s *Server) getStatus(_ http.ResponseWriter, r *http.Request) (any, *proble
 		Gateways:   description.Gateways,
 	}
 	var requests sync.WaitGroup
+	reports := make([]*wire.PartitionStatus, len(description.Partitions))
 	for index, partition := range description.Partitions {
-		requests.Go(func() { status.Partitions[index] = s.getPartitionStatus(r.Context(), partition, isLocal) })
+		requests.Go(func() {
+			status.Partitions[index], reports[index] = s.getPartitionStatus(r.Context(), partition, isLocal)
+		})
 	}
 	if !isLocal {
 		requests.Go(func() { status.Activations = s.fetchActivations(r.Context()) })
 	}
 	requests.Wait()
+	status.AwaitedPartitions = listAwaitedPartitions(reports)
 	return status, nil
+}
+
+func listAwaitedPartitions(reports []*wire.PartitionStatus) []int {
+	isAwaited := map[int]bool{}
+	for _, report := range reports {
+		if time.Duration(report.GetFrontierLagNanos()) > maxNormalFrontierLag {
+			for _, id := range report.AwaitedPartitions {
+				isAwaited[int(id)] = true
+			}
+		}
+	}
+	return slices.Sorted(maps.Keys(isAwaited))
 }
 
 func (s *Server) getNodeStatus(node *wire.NodeDescription) client.NodeStatus {
@@ -83,7 +103,10 @@ func (s *Server) fetchActivations(ctx context.Context) []client.Activation {
 	})
 }
 
-func (s *Server) getPartitionStatus(ctx context.Context, partition *wire.GroupDescription, isLocal bool) client.PartitionStatus {
+// getPartitionStatus also returns the replica's report, or nil if none answered.
+func (s *Server) getPartitionStatus(
+	ctx context.Context, partition *wire.GroupDescription, isLocal bool,
+) (client.PartitionStatus, *wire.PartitionStatus) {
 	operation := &wire.Request_PartitionStatus{PartitionStatus: &wire.PartitionStatusRequest{Local: isLocal}}
 	response, failure := s.execute(ctx, &wire.Request{Group: partition.Id, Operation: operation}, statusTimeout)
 	status := convertPartitionStatus(response.GetPartitionStatus())
@@ -94,7 +117,7 @@ func (s *Server) getPartitionStatus(ctx context.Context, partition *wire.GroupDe
 	} else if response.LeaderNode != 0 {
 		status.Leader = formatNode(response.LeaderNode)
 	}
-	return status
+	return status, response.GetPartitionStatus()
 }
 
 func convertPartitionStatus(report *wire.PartitionStatus) client.PartitionStatus {
@@ -108,6 +131,7 @@ func convertPartitionStatus(report *wire.PartitionStatus) client.PartitionStatus
 		AppliedIndex:        report.AppliedIndex,
 		ArchivedIndex:       report.ArchivedIndex,
 		ArchivedEpoch:       report.ArchivedEpoch,
+		FrontierLagSeconds:  time.Duration(report.FrontierLagNanos).Round(time.Millisecond).Seconds(),
 		TreeSize:            report.TreeSize,
 		AuditRoot:           convertHash(report.AuditRoot),
 		LogTime:             convertTime(report.LogUnixNanos),

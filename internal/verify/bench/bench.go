@@ -135,7 +135,10 @@ func (h *Harness) measureAndVerify(ctx context.Context, result *Result) (_ *Resu
 	}
 	result.Trials, result.Summary, result.PreloadedCount = h.trials, h.summary, h.preloadedCount
 	h.options.ReportProgress("Checking every answer")
-	result.Checks, err = h.run.Verify(ctx, h.getVerifyOptions())
+	verifyOptions := h.getVerifyOptions()
+	verifyOptions.ObserveFirstCall = h.recordFirstCall
+	result.Checks, err = h.run.Verify(ctx, verifyOptions)
+	h.fillPayoutDelays()
 	result.ChecksPassed = err == nil
 	return result, err
 }

@@ -103,6 +103,9 @@ func (t *Trial) writeRows(writeRow rowWriter) {
 		writeRow("Memory", "%d MiB resident on the largest node", t.MaxNodeResidentBytes>>20)
 	}
 	writeRow("Payouts", "%d without a result at the end", t.PayoutBacklog)
+	if delay := t.PayoutDelay; delay.Count > 0 {
+		writeRow("", "from receipt to gateway call p50/p99/max %.0f/%.0f/%.0f ms", delay.P50, delay.P99, delay.Max)
+	}
 	if len(t.FailedAttemptCounts) > 0 {
 		writeRow("Errors", "%d final; failed attempts: %s", t.ErrorCount, formatCodeCounts(t.FailedAttemptCounts))
 	}

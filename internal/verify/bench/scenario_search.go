@@ -14,7 +14,8 @@ const (
 	// searchTolerance is the relative distance between a passing and a failing rate at which a search ends.
 	searchTolerance = 0.05
 	// maxPayoutDelay is the payout backlog, in time at the offered rate, up to which delivery counts as keeping up.
-	maxPayoutDelay = time.Second
+	// About half of it is the wait for the archive.
+	maxPayoutDelay = 5 * time.Second
 )
 
 // NewSearchScenario finds the highest rate at which the p99 of commands is at most

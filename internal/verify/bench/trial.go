@@ -73,11 +73,15 @@ type Trial struct {
 	ErrorCount int `json:"errors"`
 	// PayoutBacklog is the number of payouts without a result at the end of the measured period.
 	PayoutBacklog uint64 `json:"payout_backlog"`
+	// PayoutDelay is the time from a claim's receipt to its payout's first call, for an even sample of the claims.
+	PayoutDelay Latency `json:"payout_delay"`
 	// ServerCPUPerClaim is the CPU time of all nodes for each claim; 0 if they cannot be measured.
 	ServerCPUPerClaim    float64 `json:"server_cpu_microseconds_per_claim"`
 	ServerCores          float64 `json:"server_cores"`
 	GeneratorCores       float64 `json:"generator_cores"`
 	MaxNodeResidentBytes int64   `json:"max_node_resident_bytes"`
+
+	payoutDelays *payoutDelayRecorder
 }
 
 // usageSample is the resource use of the nodes and of this process. Processes that cannot be read count as zero.
@@ -104,6 +108,7 @@ func (h *Harness) RunTrial(ctx context.Context, options TrialOptions) (*Trial, e
 	start := time.Now()
 	windowStart := start.Add(warmup)
 	recorder := newRecorder(h.run.GetGenerator().GetPartitionCount(), windowStart, windowStart.Add(duration))
+	trial.payoutDelays = newPayoutDelayRecorder(windowStart, int(float64(options.Rate)*duration.Seconds()))
 
 	// requestContext bounds the requests, and sendContext the generation of new ones.
 	requestContext, cancelRequests := context.WithCancelCause(ctx)
@@ -129,6 +134,7 @@ func (h *Harness) RunTrial(ctx context.Context, options TrialOptions) (*Trial, e
 
 	observe := func(completion workload.Completion) {
 		recorder.recordCompletion(completion)
+		trial.payoutDelays.recordCompletion(completion)
 		if options.Observe != nil {
 			options.Observe(completion)
 		}

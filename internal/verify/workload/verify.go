@@ -24,6 +24,8 @@ type VerifyOptions struct {
 	HasNoAuditTree bool
 	// DeliveryTimeout bounds the time in which no payout of the run gets a result. The default is two minutes.
 	DeliveryTimeout time.Duration
+	// ObserveFirstCall, if set, receives the time of each payout's first call in the call log.
+	ObserveFirstCall func(claimIndex int, callTime time.Time)
 }
 
 // Report counts what Verify checked.

@@ -21,6 +21,7 @@ const (
 
 // gatewayCall is one line of the stub's call log.
 type gatewayCall struct {
+	Time    time.Time
 	Key     string
 	Body    payoutRequest
 	Outcome gatewaystub.Outcome
@@ -124,6 +125,9 @@ func (v *verifier) checkCall(call *gatewayCall, payouts []payoutState) error {
 	payout, callDigest := &payouts[index], uint32(computeDigest(gatewayCall{Key: call.Key, Body: call.Body}))
 	if payout.amountCents != 0 && payout.callDigest != callDigest {
 		return fmt.Errorf("the payout of operation %d was sent with two different keys or amounts", index)
+	}
+	if payout.amountCents == 0 && v.options.ObserveFirstCall != nil {
+		v.options.ObserveFirstCall(index, call.Time)
 	}
 	payout.callDigest, payout.amountCents = callDigest, uint32(call.Body.AmountCents)
 	if call.Outcome != gatewaystub.OutcomeApplied && call.Outcome != gatewaystub.OutcomeDeclined {

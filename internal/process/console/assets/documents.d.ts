@@ -7,6 +7,7 @@ export interface Status {
   nodes: { id: string; url: string; liveness: "up" | "down" | "unknown" }[];
   control: { leader: string };
   partitions: PartitionStatus[];
+  awaited_partitions?: number[];
   /** Null if unknown. */
   activations: Activation[] | null;
 }

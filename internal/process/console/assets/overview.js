@@ -77,12 +77,15 @@ function createSummary({ nodes, partitions }) {
 }
 
 /** Names what waits for an operator although every partition serves. @param {Status} status */
-function createQueueNotes({ partitions }) {
+function createQueueNotes({ partitions, awaited_partitions }) {
   const answered = listAnswered(partitions);
   const texts = answered.flatMap(({ outboxes }) => outboxes).filter((outbox) => outbox.paused || outbox.hold)
     .map((outbox) => `Delivery to ${outbox.gateway} is ${outbox.paused ? "paused" : "held"} on at least one partition.`);
   if (answered.some(({ sends }) => sends.blocked_count > 0 || sends.failed_count)) {
     texts.push("Some sends have failed or are blocked. 'quorate status' has the details.");
+  }
+  if (awaited_partitions) {
+    texts.push(`Effects wait until the archive has the last entries of these partitions: ${awaited_partitions.join(", ")}.`);
   }
   return [...new Set(texts)].map((text) => createElement("p", { className: "warning" }, text));
 }
