@@ -48,10 +48,18 @@ func (c *moduleBuildCommand) Run(ctx context.Context) error {
 
 func buildModule(ctx context.Context, directory string) (*wire.Artifact, error) {
 	artifact, replayedCount, err := modulebuild.BuildAndReplayTests(ctx, directory)
-	if err == nil {
-		fmt.Fprintf(os.Stderr, "Checked %d invocations of the module's tests in the sandbox.\n", replayedCount)
+	if err != nil {
+		return nil, err
 	}
-	return artifact, err
+	isOutdated, err := modulebuild.CheckLinkedSDK(ctx, directory)
+	if err != nil {
+		return nil, err
+	}
+	if isOutdated {
+		fmt.Fprintln(os.Stderr, "The module's SDK differs from this binary's; 'quorate module update-sdk' in the project replaces it.")
+	}
+	fmt.Fprintf(os.Stderr, "Checked %d invocations of the module's tests in the sandbox.\n", replayedCount)
+	return artifact, nil
 }
 
 type moduleDeployCommand struct {

@@ -87,8 +87,10 @@ func UpdateSDK(directory string) error {
 	if err := os.RemoveAll(filepath.Join(sdkDirectory, "sdk")); err != nil {
 		return err
 	}
-	_, err = writeSDK(sdkDirectory)
-	return err
+	if _, err = writeSDK(sdkDirectory); err != nil {
+		return err
+	}
+	return checkVendoredSDK(directory)
 }
 
 // writeSDK returns the go.mod that it has written.
