@@ -1,6 +1,8 @@
 package main
 
 import (
+	"cmp"
+
 	"github.com/nivara-health/quorate/examples/claims/adjudication"
 	"github.com/nivara-health/quorate/examples/claims/eligibility"
 	"github.com/nivara-health/quorate/examples/claims/identifier"
@@ -16,7 +18,8 @@ var (
 // SubmitClaim adjudicates a claim, charges the member's share and pays the provider.
 func SubmitClaim(ctx *sdk.Context, request adjudication.SubmitClaimRequest) (result adjudication.Result, err error) {
 	var claim adjudication.Claim
-	if err := claim.PriceRequest(ctx, &request); err != nil {
+	serviceDate, err := claim.PriceRequest(ctx, &request)
+	if err != nil {
 		return result, err
 	}
 	member, err := eligibility.LoadMember(ctx, request.MemberID)
@@ -27,23 +30,53 @@ func SubmitClaim(ctx *sdk.Context, request adjudication.SubmitClaimRequest) (res
 	if err != nil {
 		return result, err
 	}
-	if !member.IsCovered(request.ServiceDate) {
-		return result, eligibility.ErrNotCovered
+	share, accumulatorKey, err := member.ChargeShare(request.ServiceDate, serviceDate, claim.AllowedCents)
+	if err != nil {
+		return result, err
 	}
 	if !adjudication.ReserveClaimID(ctx, claimTable, request.MemberID, &member.ClaimIDCases, request.ClaimID) ||
 		lostClaims.WasPaidToAnotherProvider(ctx, &request) {
 		return result, adjudication.ErrDuplicateClaim
 	}
 
-	claim.ShareCost(member.GetRemainingBenefits(claim.Year))
-	member.AddSpending(claim.Year, claim.DeductibleCents, claim.CoinsuranceCents)
+	claim.SetCharge(share, accumulatorKey)
 	eligibility.Members.Put(ctx, request.MemberID, member)
 	claimTable.Put(ctx, request.MemberID, request.ClaimID, claim)
 	reference := payout.ClaimReference{ClaimID: request.ClaimID, MemberID: request.MemberID, ProviderID: request.ProviderID}
-	if err := payout.PayClaim(ctx, provider, reference, claim.GetPlanPaidCents()); err != nil {
+	if err := payout.PayClaim(ctx, &provider, reference, claim.GetPlanPaidCents()); err != nil {
 		return result, err // A rejection discards the writes above.
 	}
 	return claim.BuildResult(), nil
+}
+
+// ReplaceClaim reverses a claim and adjudicates it again. Only the difference is paid or recovered.
+func ReplaceClaim(ctx *sdk.Context, request adjudication.SubmitClaimRequest) (result adjudication.Result, err error) {
+	var claim adjudication.Claim
+	serviceDate, err := claim.PriceRequest(ctx, &request)
+	if err != nil {
+		return result, err
+	}
+	member, memberErr := eligibility.LoadMember(ctx, request.MemberID)
+	provider, providerErr := payout.LoadProvider(ctx, request.ProviderID)
+	replaced, claimErr := adjudication.LoadClaim(ctx, claimTable, request.MemberID, request.ClaimID)
+	if err := cmp.Or(memberErr, providerErr, claimErr, replaced.MarkReversed(request.ProviderID)); err != nil {
+		return result, err
+	}
+	member.RefundShare(replaced.GetCharge())
+	share, accumulatorKey, err := member.ChargeShare(request.ServiceDate, serviceDate, claim.AllowedCents)
+	if err != nil {
+		return result, err
+	}
+	if lostClaims.WasPaidToAnotherProvider(ctx, &request) {
+		return result, adjudication.ErrDuplicateClaim
+	}
+
+	claim.SetCharge(share, accumulatorKey)
+	claim.UnknownFields = replaced.UnknownFields
+	eligibility.Members.Put(ctx, request.MemberID, member)
+	claimTable.Put(ctx, request.MemberID, request.ClaimID, claim)
+	reference := payout.ClaimReference{ClaimID: request.ClaimID, MemberID: request.MemberID, ProviderID: request.ProviderID}
+	return claim.BuildResult(), payout.ReplaceClaim(ctx, &provider, reference, claim.GetPlanPaidCents())
 }
 
 // ReverseClaim restores the member's totals and records the plan's payment as an overpayment.
@@ -57,7 +90,7 @@ func ReverseClaim(ctx *sdk.Context, request payout.ClaimReference) (result adjud
 	}
 
 	claimTable.Put(ctx, request.MemberID, request.ClaimID, claim)
-	member.AddSpending(claim.Year, -claim.DeductibleCents, -claim.CoinsuranceCents)
+	member.RefundShare(claim.GetCharge())
 	eligibility.Members.Put(ctx, request.MemberID, member)
 	payout.ReverseClaim(ctx, request, claim.GetPlanPaidCents())
 	return claim.BuildResult(), nil

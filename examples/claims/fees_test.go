@@ -1,6 +1,8 @@
 package main
 
 import (
+	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -42,4 +44,48 @@ func TestSetFeesRejectsAnInvalidFeeAndChangesNothing(t *testing.T) {
 		requireRejection[sdk.Empty](f, "invalid_claim", "set_fees", newFeeRequest(newFee("A", 1), fee))
 	}
 	requireRejection[sdk.Empty](f, "invalid_claim", "set_fees", newFeeRequest())
+}
+
+func newDatedFeeRequest(procedureCode string, feeCents int64, effectiveDate string) adjudication.SetFeesRequest {
+	request := newFeeRequest(newFee(procedureCode, feeCents))
+	request.EffectiveDate = effectiveDate
+	return request
+}
+
+func (f *fixture) getFeeCents(procedureCode, serviceDate string) int64 {
+	f.t.Helper()
+	request := adjudication.GetFeeRequest{ProcedureCode: procedureCode, ServiceDate: serviceDate}
+	return requireResult[adjudication.ProcedureFee](f, "get_fee", request).FeeCents
+}
+
+func TestServiceDateSelectsTheFee(t *testing.T) {
+	f := newFixture(t, newPlan(0, 0, 0))
+	requireResult[sdk.Empty](f, "set_fees", newDatedFeeRequest("99213", 300, "2028-01-01"))
+	requireResult[sdk.Empty](f, "set_fees", newDatedFeeRequest("99213", 400, "2030-01-02"))
+	requireResult[sdk.Empty](f, "set_fees", newDatedFeeRequest("99213", 100, "2027-07-01"))
+	requireResult[sdk.Empty](f, "set_fees", newDatedFeeRequest("99213", 200, "2027-07-01"))
+	for serviceDate, expectedCents := range map[string]int64{"2027-06-30": 9200, "2027-07-01": 200, "2027-12-31": 200, "2028-01-01": 300} {
+		f.requireVisitPayment(serviceDate, expectedCents)
+		require.Equal(t, expectedCents, f.getFeeCents("99213", serviceDate))
+	}
+	require.EqualValues(t, 300, f.getFeeCents("99213", ""), "the clock reads 2030-01-01")
+
+	requireResult[sdk.Empty](f, "set_fees", newFeeRequest(newFee("99213", 0)))
+	requireResult[sdk.Empty](f, "set_fees", newDatedFeeRequest("99213", 600, "2028-06-01"))
+	f.requireVisitPayment("2028-05-31", 0)
+	f.requireVisitPayment("2028-06-01", 600)
+	requireRejection[sdk.Empty](f, "invalid_claim", "set_fees", newDatedFeeRequest("99213", 1, "2027-02-29"))
+}
+
+func TestNewCodeHasNoFeeBeforeItsFirstOfAtMost240Dates(t *testing.T) {
+	f := newFixture(t, newPlan(0, 0, 0))
+	for index := range 240 {
+		requireResult[sdk.Empty](f, "set_fees", newDatedFeeRequest("NEW", 70, fmt.Sprint(2028+index, "-01-01")))
+	}
+	requireRejection[sdk.Empty](f, "invalid_claim", "set_fees", newDatedFeeRequest("NEW", 70, "2027-01-01"))
+	claim := newVisit("2027-12-31")
+	claim.Lines[0].ProcedureCode = "NEW"
+	requireRejection[adjudication.Result](f, "unknown_procedure", "submit_claim", claim)
+	claim.ServiceDate, claim.Lines = "2028-01-01", slices.Repeat(claim.Lines, adjudication.MaxLineCount)
+	require.EqualValues(t, 999*70, f.submitClaim(claim).AllowedCents)
 }

@@ -31,10 +31,12 @@ var module = &sdk.Module{
 	Handlers: append([]sdk.Handler{
 		sdk.Command("enroll_member", eligibility.EnrollMember, member),
 		sdk.Command("update_member", eligibility.UpdateMember, member),
+		sdk.Command("renew_member", eligibility.RenewMember, member),
 		sdk.Query("check_eligibility", eligibility.CheckEligibility, member),
 
 		// The provider is the contended entity, so it comes last and is never locked across a network hop.
 		sdk.Command("submit_claim", SubmitClaim, memberWithNewClaim, provider),
+		sdk.Command("replace_claim", ReplaceClaim, memberWithNewClaim, provider),
 		sdk.Command("reverse_claim", ReverseClaim, memberWithClaim, provider),
 		sdk.Query("get_claim", GetClaim, memberWithClaim),
 		sdk.Command("record_lost_claim", lostClaims.RecordClaim, eligibility.MemberEntity.Declare("{member_id}")).HideFromClients(),
@@ -42,9 +44,12 @@ var module = &sdk.Module{
 		sdk.Command("set_fees", adjudication.SetFees, adjudication.Fees.Declare()),
 		sdk.Query("get_fee", adjudication.GetFee, adjudication.Fees.Declare()),
 	}, payout.ListHandlers(recordLostClaim)...),
-	// A version without this field stores claims that the member's ClaimIDCases does not cover. It
-	// also assumes that spending never exceeds the plan's limits, which update_member can lower.
-	Required: []string{"field member/member/claim_id_cases_generation", payout.RequiredField},
+	Required: append([]string{
+		// A version without this field stores claims that the member's ClaimIDCases does not cover. It
+		// also assumes that spending never exceeds the plan's limits, which update_member can lower.
+		"field member/member/claim_id_cases_generation",
+		eligibility.RequiredField, adjudication.RequiredField,
+	}, payout.RequiredFields...),
 }
 
 func init() { sdk.Register(module) }

@@ -13,6 +13,12 @@ import (
 // MaxLineCount bounds the lines of a claim.
 const MaxLineCount = 999
 
+// maxUnitCount bounds the units of a line.
+const maxUnitCount = 9999
+
+// maxAllowedCents bounds a claim's payment, so that no claim can fill a provider's ledger.
+const maxAllowedCents = 1_000_000_000_000
+
 // maxCodeBytes bounds a procedure code with its modifiers.
 const maxCodeBytes = 64
 
@@ -24,14 +30,18 @@ type Claim struct {
 	sdk.UnknownFields
 	Amounts
 	ProviderID string `quorate:"5,provider_id"`
-	Year       int    `quorate:"6,year"`
-	IsReversed bool   `quorate:"7,is_reversed"`
+	// Year and Sequence are the key of the member's accumulator that holds the claim's share.
+	Year       int  `quorate:"6,year"`
+	Sequence   int  `quorate:"8,sequence,optional"`
+	IsReversed bool `quorate:"7,is_reversed"`
 }
 
 // Line is one billed procedure.
 type Line struct {
 	ProcedureCode string `quorate:"1,procedure_code"`
 	BilledCents   int64  `quorate:"2,billed_cents"`
+	// Units is 0 if it is absent, which means 1.
+	Units int64 `quorate:"3,units,optional"`
 }
 
 // Amounts satisfy 0 <= DeductibleCents + CoinsuranceCents <= AllowedCents <= BilledCents.
@@ -57,29 +67,37 @@ type Adjustment struct {
 	AmountCents int64  `quorate:"2,amount_cents"`
 }
 
-// PriceLines returns the billed and allowed amounts. A line is allowed up to the fee of its base code.
-// An invalid line takes precedence over an unknown procedure.
-func PriceLines(ctx *sdk.Context, lines []Line) (amounts Amounts, err error) {
+// PriceLines returns the billed and allowed amounts. A line is allowed up to its units times the
+// fee of its base code on serviceDate. An invalid line takes precedence over an unknown procedure.
+func PriceLines(ctx *sdk.Context, lines []Line, serviceDate eligibility.Date) (amounts Amounts, err error) {
 	if len(lines) == 0 || len(lines) > MaxLineCount {
 		return amounts, sdk.Reject("invalid_claim", "lines has "+strconv.Itoa(len(lines))+" elements, expected 1 to 999")
 	}
-	for index, line := range lines {
+	for index := range lines {
+		line := &lines[index]
 		if len(line.ProcedureCode) > maxCodeBytes {
 			return amounts, rejectLine("invalid_claim", index, "procedure_code has more than 64 bytes")
 		}
-		feeCents, found := findFee(ctx, trimModifiers(line.ProcedureCode))
+		baseCode := trimModifiers(line.ProcedureCode)
+		feeCents, found := findFee(ctx, baseCode, serviceDate)
+		isListed := found && len(baseCode) == len(line.ProcedureCode) // Only valid codes have fees.
 		switch {
-		case !identifier.IsValid(line.ProcedureCode):
+		case !isListed && !identifier.IsValid(line.ProcedureCode):
 			return amounts, rejectLine("invalid_claim", index, "procedure_code must be printable ASCII without spaces")
 		case line.BilledCents < 0:
 			return amounts, rejectLine("invalid_claim", index, "billed_cents is negative")
 		case line.BilledCents > math.MaxInt64-amounts.BilledCents:
 			return amounts, rejectLine("invalid_claim", index, "billed_cents overflows the claim's total")
+		case uint64(line.Units) > maxUnitCount:
+			return amounts, rejectLine("invalid_claim", index, "units must be from 1 to 9999")
 		case !found && err == nil:
 			err = rejectLine("unknown_procedure", index, "procedure_code has no fee")
 		}
 		amounts.BilledCents += line.BilledCents
-		amounts.AllowedCents += min(line.BilledCents, feeCents)
+		amounts.AllowedCents += min(line.BilledCents, max(line.Units, 1)*feeCents)
+	}
+	if amounts.AllowedCents > maxAllowedCents {
+		return amounts, sdk.Reject("invalid_claim", "lines are allowed more than 1000000000000 cents in total")
 	}
 	return amounts, err
 }
@@ -94,11 +112,6 @@ func trimModifiers(code string) string {
 
 func rejectLine(code string, index int, fault string) error {
 	return sdk.Reject(code, "lines["+strconv.Itoa(index)+"]."+fault)
-}
-
-// ShareCost sets the member's share.
-func (a *Amounts) ShareCost(remaining eligibility.RemainingBenefits) {
-	a.DeductibleCents, a.CoinsuranceCents = remaining.ComputeShare(a.AllowedCents)
 }
 
 // GetPlanPaidCents returns the plan's share.

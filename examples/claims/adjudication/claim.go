@@ -15,7 +15,7 @@ var ErrDuplicateClaim = sdk.Reject("duplicate_claim",
 
 var errUnknownClaim = sdk.Reject("unknown_claim", "the member has no such claim")
 
-// SubmitClaimRequest is the request of submit_claim.
+// SubmitClaimRequest is the request of submit_claim and replace_claim.
 type SubmitClaimRequest struct {
 	ClaimID     string `quorate:"1,claim_id"`
 	MemberID    string `quorate:"2,member_id"`
@@ -36,26 +36,38 @@ type GetClaimResult struct {
 	Status string `quorate:"15,status"`
 }
 
-// PriceRequest validates request, and fills the zero claim c with all but the member's share.
-func (c *Claim) PriceRequest(ctx *sdk.Context, request *SubmitClaimRequest) (err error) {
+// PriceRequest validates request, fills the zero claim c with all but the member's share, and returns the service date.
+func (c *Claim) PriceRequest(ctx *sdk.Context, request *SubmitClaimRequest) (serviceDate eligibility.Date, err error) {
 	if err := ValidateClaimIDLength(request.ClaimID); err != nil {
-		return err
+		return 0, err
 	}
 	if err := identifier.Validate("claim_id", request.ClaimID); err != nil {
-		return err
+		return 0, err
 	}
 	if err := identifier.Validate("member_id", request.MemberID); err != nil {
-		return err
+		return 0, err
 	}
 	if err := identifier.Validate("provider_id", request.ProviderID); err != nil {
-		return err
+		return 0, err
 	}
-	if c.Year, err = eligibility.ParseServiceYear(request.ServiceDate, ctx.Now()); err != nil {
-		return err
+	if serviceDate, err = eligibility.ParseServiceDate(request.ServiceDate, ctx.Now()); err != nil {
+		return 0, err
 	}
 	c.ProviderID = request.ProviderID
-	c.Amounts, err = PriceLines(ctx, request.Lines)
-	return err
+	c.Amounts, err = PriceLines(ctx, request.Lines, serviceDate)
+	return serviceDate, err
+}
+
+// SetCharge stores the results of Member.ChargeShare.
+func (c *Claim) SetCharge(share eligibility.Share, key eligibility.AccumulatorKey) {
+	c.DeductibleCents, c.CoinsuranceCents = share.DeductibleCents, share.CoinsuranceCents
+	c.Year, c.Sequence = key.Year, key.Sequence
+}
+
+// GetCharge returns the arguments of Member.RefundShare.
+func (c *Claim) GetCharge() (eligibility.Share, eligibility.AccumulatorKey) {
+	return eligibility.Share{DeductibleCents: c.DeductibleCents, CoinsuranceCents: c.CoinsuranceCents},
+		eligibility.AccumulatorKey{Year: c.Year, Sequence: c.Sequence}
 }
 
 // ValidateClaimIDLength is the only check of a claim ID that an earlier version may have stored.

@@ -8,7 +8,7 @@ import (
 	"github.com/nivara-health/quorate/examples/claims/identifier"
 )
 
-// maxFeeCents bounds a claim's payment to 10^12 cents, so that no claim can fill a provider's ledger.
+// maxFeeCents bounds a fee, so that no line's units times its fee can overflow.
 const maxFeeCents = 1_000_000_000
 
 // feeScheduleCSV has sample fees, for the codes that Fees lacks. The code hash covers it.

@@ -48,7 +48,9 @@ func formatCaselessID(claimID string) string { return strings.ToUpper(identifier
 func (l LostClaims) RecordClaim(ctx *sdk.Context, claim LostClaim) (sdk.Empty, error) {
 	key := formatCaselessID(claim.ClaimID)
 	paid, _ := l.providers.Get(ctx, claim.MemberID, key)
-	paid.ProviderIDs = append(paid.ProviderIDs, claim.ProviderID)
+	if !slices.Contains(paid.ProviderIDs, claim.ProviderID) {
+		paid.ProviderIDs = append(paid.ProviderIDs, claim.ProviderID)
+	}
 	l.providers.Put(ctx, claim.MemberID, key, paid)
 	l.Summary.Put(ctx, claim.MemberID, lostClaimSummary{HasLostClaims: true})
 	return sdk.Empty{}, nil

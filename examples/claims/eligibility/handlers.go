@@ -5,7 +5,7 @@ import (
 	"github.com/nivara-health/quorate/sdk"
 )
 
-// EnrollMemberRequest is the request of enroll_member and update_member.
+// EnrollMemberRequest is the request of enroll_member, update_member and renew_member.
 type EnrollMemberRequest struct {
 	MemberID string `quorate:"1,member_id"`
 	Plan
@@ -27,8 +27,17 @@ func EnrollMember(ctx *sdk.Context, request EnrollMemberRequest) (sdk.Empty, err
 	return sdk.Empty{}, nil
 }
 
-// UpdateMember replaces the plan and coverage for later claims, and keeps each year's spending.
+// UpdateMember replaces one coverage period and its plan for later claims, and keeps each year's spending.
 func UpdateMember(ctx *sdk.Context, request EnrollMemberRequest) (sdk.Empty, error) {
+	return changeCoverage(ctx, &request, (*Member).replacePeriod)
+}
+
+// RenewMember adds a later coverage period with its own plan.
+func RenewMember(ctx *sdk.Context, request EnrollMemberRequest) (sdk.Empty, error) {
+	return changeCoverage(ctx, &request, (*Member).addPeriod)
+}
+
+func changeCoverage(ctx *sdk.Context, request *EnrollMemberRequest, applyPlan func(*Member, Plan) error) (sdk.Empty, error) {
 	if err := validatePlan(request.Plan); err != nil {
 		return sdk.Empty{}, err
 	}
@@ -36,16 +45,18 @@ func UpdateMember(ctx *sdk.Context, request EnrollMemberRequest) (sdk.Empty, err
 	if err != nil {
 		return sdk.Empty{}, err
 	}
-	member.Plan = request.Plan
+	if err := applyPlan(&member, request.Plan); err != nil {
+		return sdk.Empty{}, err
+	}
 	Members.Put(ctx, request.MemberID, member)
 	return sdk.Empty{}, nil
 }
 
 func validatePlan(plan Plan) error {
-	if _, err := ParseYear("coverage_start", plan.CoverageStart); err != nil {
+	if _, err := ParseDate("coverage_start", plan.CoverageStart); err != nil {
 		return err
 	}
-	if _, err := ParseYear("coverage_end", plan.CoverageEnd); err != nil {
+	if _, err := ParseDate("coverage_end", plan.CoverageEnd); err != nil {
 		return err
 	}
 	switch {
@@ -57,6 +68,8 @@ func validatePlan(plan Plan) error {
 		return sdk.Reject("invalid_claim", "out_of_pocket_max_cents is negative")
 	case plan.CoinsurancePercent < 0 || plan.CoinsurancePercent > 100:
 		return sdk.Reject("invalid_claim", "coinsurance_percent must be from 0 to 100")
+	case plan.PlanYearStartMonth < 0 || plan.PlanYearStartMonth > 12:
+		return sdk.Reject("invalid_claim", "plan_year_start_month must be from 1 to 12")
 	}
 	return nil
 }
@@ -74,9 +87,9 @@ type CheckEligibilityResult struct {
 	OutOfPocketCents   int64 `quorate:"3,out_of_pocket_cents"`
 }
 
-// CheckEligibility reports coverage on a date, and the spending in its calendar year.
+// CheckEligibility reports coverage on a date, and the spending in its plan year.
 func CheckEligibility(ctx *sdk.Context, request CheckEligibilityRequest) (CheckEligibilityResult, error) {
-	year, err := ParseYear("service_date", request.ServiceDate)
+	date, err := ParseDate("service_date", request.ServiceDate)
 	if err != nil {
 		return CheckEligibilityResult{}, err
 	}
@@ -84,10 +97,7 @@ func CheckEligibility(ctx *sdk.Context, request CheckEligibilityRequest) (CheckE
 	if err != nil {
 		return CheckEligibilityResult{}, err
 	}
-	spent := member.getAccumulator(year)
-	return CheckEligibilityResult{
-		Eligible:           member.IsCovered(request.ServiceDate),
-		DeductibleMetCents: spent.DeductibleMetCents,
-		OutOfPocketCents:   spent.OutOfPocketCents,
-	}, nil
+	plan := member.findPlan(request.ServiceDate)
+	deductibleMetCents, outOfPocketCents, _ := member.sumSpending(plan.getPlanYear(date.getMonthIndex()))
+	return CheckEligibilityResult{plan.coversDate(request.ServiceDate), deductibleMetCents, outOfPocketCents}, nil
 }

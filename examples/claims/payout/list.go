@@ -14,12 +14,23 @@ const (
 // providerClaim is the provider's copy of a claim, so that list_claims and the callback touch no member.
 type providerClaim struct {
 	sdk.UnknownFields
-	ClaimID       string     `quorate:"1,claim_id"`
-	MemberID      string     `quorate:"2,member_id"`
-	PlanPaidCents int64      `quorate:"3,plan_paid_cents"`
-	PayoutCents   int64      `quorate:"4,payout_cents"`
-	IsReversed    bool       `quorate:"5,is_reversed"`
-	Answer        bankAnswer `quorate:"6,answer"`
+	ClaimID       string `quorate:"1,claim_id"`
+	MemberID      string `quorate:"2,member_id"`
+	PlanPaidCents int64  `quorate:"3,plan_paid_cents"`
+	IsReversed    bool   `quorate:"5,is_reversed"`
+	// payoutState is that of revision 0.
+	payoutState
+	// Revision rises with each replacement.
+	Revision    int64        `quorate:"8,revision,optional"`
+	Corrections []correction `quorate:"9,corrections,optional"`
+	// ExcessCents is what the claim has added to the overpayment. Other claims may have recovered it since.
+	ExcessCents int64 `quorate:"10,excess_cents,optional"`
+}
+
+// payoutState is the payout of one revision of a claim. PayoutCents is 0 if it has none.
+type payoutState struct {
+	PayoutCents int64      `quorate:"4,payout_cents"`
+	Answer      bankAnswer `quorate:"6,answer"`
 	// ReissueCountAtAnswer lets a reissue cover any number of failed payouts without rewriting their rows.
 	ReissueCountAtAnswer int64 `quorate:"7,reissue_count_at_answer"`
 }
@@ -45,6 +56,7 @@ type ClaimSummary struct {
 	PlanPaidCents int64  `quorate:"4,plan_paid_cents"`
 	PayoutCents   int64  `quorate:"5,payout_cents"`
 	PayoutStatus  string `quorate:"6,payout_status"`
+	Revision      int64  `quorate:"7,revision,optional"`
 }
 
 // ListClaims returns a page of a provider's claims, grouped by member.
@@ -63,10 +75,14 @@ func ListClaims(ctx *sdk.Context, request ListClaimsRequest) (ClaimPage, error) 
 	claims := make([]ClaimSummary, len(page.Entries))
 	for index := range page.Entries {
 		row := &page.Entries[index].Row
+		payoutCents, status := row.PayoutCents, row.getStatus(provider.ReissueCount)
+		for _, payout := range row.Corrections {
+			payoutCents, status = payoutCents+payout.PayoutCents, max(status, payout.getStatus(provider.ReissueCount))
+		}
 		claims[index] = ClaimSummary{
 			ClaimID: row.ClaimID, MemberID: row.MemberID, Status: FormatClaimStatus(row.IsReversed),
-			PlanPaidCents: row.PlanPaidCents, PayoutCents: row.PayoutCents,
-			PayoutStatus: row.formatPayoutStatus(provider.ReissueCount),
+			PlanPaidCents: row.PlanPaidCents, PayoutCents: payoutCents,
+			PayoutStatus: payoutStatusNames[status], Revision: row.Revision,
 		}
 	}
 	return ClaimPage{Claims: claims, NextCursor: page.NextStart}, nil
@@ -80,16 +96,29 @@ func FormatClaimStatus(isReversed bool) string {
 	return "adjudicated"
 }
 
-func (c *providerClaim) formatPayoutStatus(reissueCount int64) string {
+// payoutStatus is ordered: a claim with several payouts reports the greatest.
+type payoutStatus uint8
+
+const (
+	statusNone payoutStatus = iota
+	statusSettled
+	statusReissued
+	statusPending
+	statusFailed
+)
+
+var payoutStatusNames = [...]string{"none", "settled", "reissued", "pending", "failed"}
+
+func (s *payoutState) getStatus(reissueCount int64) payoutStatus {
 	switch {
-	case c.PayoutCents == 0:
-		return "none"
-	case c.Answer == answerPending:
-		return "pending"
-	case c.Answer == answerSettled:
-		return "settled"
-	case c.ReissueCountAtAnswer < reissueCount:
-		return "reissued"
+	case s.PayoutCents == 0:
+		return statusNone
+	case s.Answer == answerPending:
+		return statusPending
+	case s.Answer == answerSettled:
+		return statusSettled
+	case s.ReissueCountAtAnswer < reissueCount:
+		return statusReissued
 	}
-	return "failed"
+	return statusFailed
 }

@@ -2,6 +2,7 @@ package payout
 
 import (
 	"math"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -34,10 +35,6 @@ func (r *ClaimReference) formatCaselessKey() string {
 func AcceptLostPayout(ctx *sdk.Context, lost sdk.LostPayment[Payout]) (sdk.LostPaymentResult, error) {
 	providerID, amountCents, key := lost.Payload.ProviderID, lost.Payload.AmountCents, lost.Payload.formatKey()
 	result, record := sdk.LostPaymentResult{SendsHeld: true}, Providers
-	if lost.Payload.MemberID != "" {
-		// Until record_lost_claim has run, the claim can be resubmitted with another provider, and so with another key.
-		result.SubjectFields = []string{"member_id", "claim_id"}
-	}
 	provider, isRegistered := record.Get(ctx, providerID)
 	if !isRegistered {
 		record = unregisteredProviders
@@ -47,31 +44,59 @@ func AcceptLostPayout(ctx *sdk.Context, lost sdk.LostPayment[Payout]) (sdk.LostP
 		return result, sdk.Reject("invalid_claim", "amount_cents is not positive, or overflows the provider's ledger")
 	}
 	claim, hasClaim := providerClaims.Get(ctx, providerID, key)
-	if claim.Answer == answerSettled {
-		return result, nil // RecordPayoutResult has booked it.
-	}
-	provider.PayoutIssuedCents += amountCents
-	provider.PayoutSettledCents += amountCents
-	provider.OverpaymentCents += amountCents
-	provider.LostPayoutCount++
-	row := lostPayout{AmountCents: amountCents}
-	switch {
-	case lost.Payload.MemberID == "":
+	hasPendingVariant := false
+	if lost.Payload.MemberID == "" {
 		number, _ := strconv.ParseInt(strings.TrimPrefix(lost.Payload.ClaimID, formatReissuePrefix(providerID)), 10, 64)
 		provider.ReissuePayoutCount = max(provider.ReissuePayoutCount, number)
 		// A payout that lost history declined may be pending here. The amount
 		// cannot rule that out, since it is net of overpayments that may be lost too.
 		result.ReplacesEarlier = true
-	case !hasClaim && provider.mayHavePendingVariant(ctx, &lost.Payload.ClaimReference):
-		result.ReplacesEarlier = true
+	} else {
+		hasPendingVariant = !hasClaim && provider.mayHavePendingVariant(ctx, &lost.Payload.ClaimReference)
+		result.ReplacesEarlier = hasPendingVariant
+		result.SubjectFields = claim.listSubjectFields(lost.Payload.Revision, hasPendingVariant)
+	}
+	if payout := claim.findPayout(lost.Payload.Revision); payout != nil && payout.Answer == answerSettled {
+		return result, nil // RecordPayoutResult has booked it.
+	}
+	provider.PayoutIssuedCents += amountCents
+	provider.PayoutSettledCents += amountCents
+	provider.OverpaymentCents += amountCents
+	row := lostPayout{AmountCents: amountCents}
+	switch {
+	case lost.Payload.Revision != 0:
+		provider.reserveLostCorrection(ctx, &lost.Payload)
+		provider.releaseLostCorrections(ctx, &lost.Payload.ClaimReference, &claim)
+	case lost.Payload.MemberID == "" || hasPendingVariant:
 	case !hasClaim || claim.PayoutCents > 0 && claim.Answer == answerPending:
 		row.IsReserved = true
 		provider.ReservedCents += amountCents
 		lostClaims.Put(ctx, providerID, lost.Payload.formatCaselessKey(), lostClaim{ClaimID: lost.Payload.ClaimID})
+	default:
+		claim.ExcessCents += amountCents
 	}
-	lostPayouts.Put(ctx, providerID, key, row)
+	if lost.Payload.Revision == 0 {
+		provider.LostPayoutCount++
+		lostPayouts.Put(ctx, providerID, key, row)
+	}
+	if hasClaim {
+		providerClaims.Put(ctx, providerID, key, claim)
+	}
 	record.Put(ctx, providerID, provider)
 	return result, nil
+}
+
+// listSubjectFields returns the subject of the claim's lost payout of lostRevision. Until record_lost_claim
+// has run, the claim can be resubmitted with another provider, and so with another key.
+//
+// Later revisions deduct the lost payout, so they may be sent. A payout that is already
+// pending under another key has not deducted it, and then the subject is the whole claim.
+func (c *providerClaim) listSubjectFields(lostRevision int64, hasPendingVariant bool) []string {
+	isOtherRevision := func(revision int64) bool { return revision != lostRevision }
+	if hasPendingVariant || slices.ContainsFunc(c.listRevisions(answerPending), isOtherRevision) {
+		return []string{"member_id", "claim_id"}
+	}
+	return []string{"member_id", "claim_id", "revision"}
 }
 
 // mayHavePendingVariant reports whether a payout is pending, and claim was resubmitted in another letter case.
@@ -91,29 +116,40 @@ func (p *Provider) findLostClaim(ctx *sdk.Context, claim ClaimReference) ClaimRe
 	return claim
 }
 
-// offsetLostPayout answers an issued payout of payoutCents if the bank has already paid under its key. That payout
-// moves no money, so it is offset against the lost one, and any remainder fails. Otherwise it returns answerPending.
-func (p *Provider) offsetLostPayout(ctx *sdk.Context, reference *ClaimReference, payoutCents int64) bankAnswer {
-	if p.LostPayoutCount == 0 {
-		return answerPending
-	}
+// offsetLostPayout reports whether the bank has already paid under the key of row's revision 0, or of a reissue.
+// That payout then moves no money, so it is offset against the lost one, and answered.
+func (p *Provider) offsetLostPayout(ctx *sdk.Context, reference *ClaimReference, row *providerClaim) bool {
 	key := reference.formatKey()
 	lost, found := lostPayouts.Get(ctx, reference.ProviderID, key)
 	if !found {
-		return answerPending
+		return false
 	}
 	lostPayouts.Delete(ctx, reference.ProviderID, key)
 	if p.LostPayoutCount--; lost.IsReserved {
 		p.ReservedCents -= lost.AmountCents
 	}
-	offsetCents := min(payoutCents, lost.AmountCents, p.getRecoverableCents())
+	offsetCents := min(row.PayoutCents, lost.AmountCents, p.getRecoverableCents())
 	p.PayoutIssuedCents -= offsetCents
 	p.OverpaymentCents -= offsetCents
-	p.PayoutFailedCents += payoutCents - offsetCents
-	if offsetCents < payoutCents {
-		return answerFailed
+	row.ExcessCents += lost.AmountCents - offsetCents
+	p.recordUnpaidPayout(ctx, reference, &row.payoutState, row.PayoutCents-offsetCents)
+	return true
+}
+
+// recoverLostSurplus applies while the claim's lost payout is reserved for its pending revision 0 of pendingCents.
+// It removes up to owedCents of their difference from the overpayment, and returns that amount.
+func (p *Provider) recoverLostSurplus(ctx *sdk.Context, claim *ClaimReference, pendingCents, owedCents int64) int64 {
+	key := claim.formatKey()
+	lost, _ := lostPayouts.Get(ctx, claim.ProviderID, key)
+	if !lost.IsReserved || lost.AmountCents <= pendingCents {
+		return 0
 	}
-	return answerSettled
+	recoveredCents := min(owedCents, lost.AmountCents-pendingCents)
+	lost.AmountCents -= recoveredCents
+	p.ReservedCents -= recoveredCents
+	p.OverpaymentCents -= recoveredCents
+	lostPayouts.Put(ctx, claim.ProviderID, key, lost)
+	return recoveredCents
 }
 
 // getRecoverableCents returns the part of the overpayment that any claim or reissue may recover.

@@ -2,9 +2,14 @@ package payout
 
 import "github.com/nivara-health/quorate/sdk"
 
-// RequiredField belongs in sdk.Module.Required. A version without it lets another claim
-// recover a lost payout, and then books that payout again when its own claim is resubmitted.
-const RequiredField = "field provider/provider/reserved_cents"
+// RequiredFields belong in sdk.Module.Required.
+var RequiredFields = []string{
+	// A version without it lets another claim recover a lost payout,
+	// and then books that payout again when its own claim is resubmitted.
+	"field provider/provider/reserved_cents",
+	// A version without it takes the payout of a replacement, lost or answered, for that of revision 0.
+	"field provider/claims/corrections",
+}
 
 // NewLostClaimTarget declares the command by which claimsModule, which stores the claims, learns of a lost one.
 func NewLostClaimTarget(claimsModule string) *sdk.Target[ClaimReference] {
@@ -43,11 +48,12 @@ func NewModule() *sdk.Module {
 	return &sdk.Module{
 		Name:        "payout",
 		EntityTypes: []*sdk.EntityType{ProviderEntity},
-		Required:    []string{RequiredField},
+		Required:    RequiredFields,
 		Targets:     []sdk.AnyTarget{recordLostClaim},
 		Handlers: append(ListHandlers(recordLostClaim),
 			sdk.Query("check_provider", checkProvider, DeclareProvider()).Export(),
 			sdk.Command("pay_claim", payClaim, DeclareProvider()).Export().HideFromClients(),
+			sdk.Command("replace_payment", replacePayment, DeclareProvider()).Export().HideFromClients(),
 			sdk.Command("reverse_payment", reversePayment, DeclareProvider()).Export().HideFromClients()),
 	}
 }
@@ -63,13 +69,25 @@ func checkProvider(ctx *sdk.Context, request ProviderRequest) (sdk.Empty, error)
 	return sdk.Empty{}, err
 }
 
-func payClaim(ctx *sdk.Context, request PaymentRequest) (sdk.Empty, error) {
+func loadPayee(ctx *sdk.Context, request *PaymentRequest) (Provider, error) {
 	if request.PlanPaidCents < 0 || request.MemberID == "" {
-		return sdk.Empty{}, sdk.Reject("invalid_claim", "plan_paid_cents is negative, or member_id is empty")
+		return Provider{}, sdk.Reject("invalid_claim", "plan_paid_cents is negative, or member_id is empty")
 	}
-	provider, err := LoadProvider(ctx, request.ProviderID)
+	return LoadProvider(ctx, request.ProviderID)
+}
+
+func payClaim(ctx *sdk.Context, request PaymentRequest) (sdk.Empty, error) {
+	provider, err := loadPayee(ctx, &request)
 	if err == nil {
-		err = PayClaim(ctx, provider, request.ClaimReference, request.PlanPaidCents)
+		err = PayClaim(ctx, &provider, request.ClaimReference, request.PlanPaidCents)
+	}
+	return sdk.Empty{}, err
+}
+
+func replacePayment(ctx *sdk.Context, request PaymentRequest) (sdk.Empty, error) {
+	provider, err := loadPayee(ctx, &request)
+	if err == nil {
+		err = ReplaceClaim(ctx, &provider, request.ClaimReference, request.PlanPaidCents)
 	}
 	return sdk.Empty{}, err
 }
@@ -78,7 +96,7 @@ func payClaim(ctx *sdk.Context, request PaymentRequest) (sdk.Empty, error) {
 func reversePayment(ctx *sdk.Context, claim ClaimReference) (sdk.Empty, error) {
 	row, found := providerClaims.Get(ctx, claim.ProviderID, claim.formatKey())
 	if !found || row.IsReversed {
-		return sdk.Empty{}, sdk.Reject("unknown_claim", "the provider has no such claim that is not reversed")
+		return sdk.Empty{}, errUnknownClaim
 	}
 	ReverseClaim(ctx, claim, row.PlanPaidCents)
 	return sdk.Empty{}, nil

@@ -2,6 +2,7 @@ package payout
 
 import (
 	"math"
+	"slices"
 	"strconv"
 
 	"github.com/nivara-health/quorate/sdk"
@@ -19,37 +20,51 @@ type Payout struct {
 	ClaimReference
 	BankAccount string `quorate:"4,bank_account"`
 	AmountCents int64  `quorate:"5,amount_cents"`
+	// Revision is optional, so the body of revision 0 lacks it.
+	Revision int64 `quorate:"6,revision,optional"`
 }
 
 // formatKey returns the payout's business key. A claim that is lost in a restore
 // and resubmitted gets the same key, so the bank does not pay it again.
 func (r *ClaimReference) formatKey() string { return sdk.EffectKey(r.MemberID, r.ClaimID) }
 
+// formatRevisionKey returns the business key of the payout of a revision above 0.
+func (r *ClaimReference) formatRevisionKey(revision int64) string {
+	return sdk.EffectKey(r.MemberID, r.ClaimID, strconv.FormatInt(revision, 10))
+}
+
 // PayClaim adds a claim to the ledger of provider, and pays planPaidCents less the overpayment that it recovers.
-func PayClaim(ctx *sdk.Context, provider Provider, claim ClaimReference, planPaidCents int64) error {
+func PayClaim(ctx *sdk.Context, provider *Provider, claim ClaimReference, planPaidCents int64) error {
+	original, owedCents := claim, planPaidCents
+	if provider.LostPayoutCount > 0 || provider.ReservedCents > 0 {
+		// A lost claim may be resubmitted with the lines of its last replacement.
+		original = provider.findLostClaim(ctx, claim)
+		lost, _ := lostPayouts.Get(ctx, claim.ProviderID, original.formatKey())
+		owedCents -= provider.recoverLostCorrections(ctx, &claim, owedCents-lost.AmountCents)
+	}
 	// An overpayment that a failed payout offsets never reached the provider.
-	recoveredCents := min(planPaidCents, max(provider.getRecoverableCents()-provider.PayoutFailedCents, 0))
-	payoutCents := planPaidCents - recoveredCents
+	recoveredCents := min(owedCents, max(provider.getRecoverableCents()-provider.PayoutFailedCents, 0))
+	payoutCents := owedCents - recoveredCents
 	if payoutCents > math.MaxInt64-provider.PayoutIssuedCents {
-		return sdk.Reject("invalid_claim", "plan_paid_cents overflows the provider's ledger")
+		return errLedgerOverflow
 	}
 	provider.ClaimCount++
 	provider.PayableCents += planPaidCents
 	provider.OverpaymentCents -= recoveredCents
 	provider.PayoutIssuedCents += payoutCents
 	row := providerClaim{
-		ClaimID: claim.ClaimID, MemberID: claim.MemberID, PlanPaidCents: planPaidCents, PayoutCents: payoutCents,
+		ClaimID: claim.ClaimID, MemberID: claim.MemberID, PlanPaidCents: planPaidCents,
+		payoutState: payoutState{PayoutCents: payoutCents},
 	}
-	original := provider.findLostClaim(ctx, claim)
-	if row.Answer = provider.offsetLostPayout(ctx, &original, payoutCents); row.Answer != answerPending {
-		row.ReissueCountAtAnswer = provider.ReissueCount
+	if provider.LostPayoutCount > 0 {
+		provider.offsetLostPayout(ctx, &original, &row)
 	}
-	Providers.Put(ctx, claim.ProviderID, provider)
+	Providers.Put(ctx, claim.ProviderID, *provider)
 
 	key := claim.formatKey()
 	providerClaims.Put(ctx, claim.ProviderID, key, row)
 	if payoutCents > 0 && row.Answer == answerPending {
-		Payouts.Emit(ctx, claim.ProviderID, key, Payout{claim, provider.BankAccount, payoutCents})
+		Payouts.Emit(ctx, claim.ProviderID, key, Payout{claim, provider.BankAccount, payoutCents, 0})
 	}
 	return nil
 }
@@ -60,37 +75,50 @@ func ReverseClaim(ctx *sdk.Context, claim ClaimReference, planPaidCents int64) {
 	provider.ClaimCount--
 	provider.PayableCents -= planPaidCents
 	provider.OverpaymentCents += planPaidCents
-	Providers.Put(ctx, claim.ProviderID, provider)
 
 	key := claim.formatKey()
 	row, _ := providerClaims.Get(ctx, claim.ProviderID, key)
 	row.IsReversed = true
+	provider.releaseLostCorrections(ctx, &claim, &row)
+	Providers.Put(ctx, claim.ProviderID, provider)
 	providerClaims.Put(ctx, claim.ProviderID, key, row)
 }
 
 // RecordPayoutResult adds a payout to the settled or the failed total.
 func RecordPayoutResult(ctx *sdk.Context, result sdk.EffectResult[Payout]) error {
 	provider, _ := Providers.Get(ctx, result.EntityID)
-	answer := provider.offsetLostPayout(ctx, &result.Payload.ClaimReference, result.Payload.AmountCents)
-	switch {
-	case answer != answerPending:
-	case result.Applied:
-		provider.PayoutSettledCents += result.Payload.AmountCents
-		answer = answerSettled
-	default:
-		provider.PayoutFailedCents += result.Payload.AmountCents
-		answer = answerFailed
+	claim, revision := &result.Payload.ClaimReference, result.Payload.Revision
+	key := claim.formatKey()
+	row, isClaim := providerClaims.Get(ctx, result.EntityID, key)
+	if !isClaim {
+		provider.IsReissuePending, row.PayoutCents = false, result.Payload.AmountCents
 	}
-	if result.Payload.MemberID == "" {
-		provider.IsReissuePending = false
-	} else {
-		key := result.Payload.formatKey()
-		row, _ := providerClaims.Get(ctx, result.EntityID, key)
-		row.Answer, row.ReissueCountAtAnswer = answer, provider.ReissueCount
+	switch payout := row.findPayout(revision); {
+	case revision == 0 && provider.LostPayoutCount > 0 && provider.offsetLostPayout(ctx, claim, &row):
+	case !result.Applied || revision > 0 && slices.Contains(loadLostCorrections(ctx, claim).Revisions, revision):
+		provider.recordUnpaidPayout(ctx, claim, payout, payout.PayoutCents)
+	default:
+		provider.PayoutSettledCents += payout.PayoutCents
+		payout.Answer, payout.ReissueCountAtAnswer = answerSettled, provider.ReissueCount
+	}
+	if isClaim {
+		provider.releaseLostCorrections(ctx, claim, &row)
 		providerClaims.Put(ctx, result.EntityID, key, row)
 	}
 	Providers.Put(ctx, result.EntityID, provider)
 	return nil
+}
+
+// recordUnpaidPayout answers an issued payout of which unpaidCents have moved no money.
+// They are offset against the claim's lost corrections, and any remainder fails.
+func (p *Provider) recordUnpaidPayout(ctx *sdk.Context, claim *ClaimReference, payout *payoutState, unpaidCents int64) {
+	offsetCents := p.recoverLostCorrections(ctx, claim, unpaidCents)
+	p.PayoutIssuedCents -= offsetCents
+	p.PayoutFailedCents += unpaidCents - offsetCents
+	payout.Answer, payout.ReissueCountAtAnswer = answerSettled, p.ReissueCount
+	if offsetCents < unpaidCents {
+		payout.Answer = answerFailed
+	}
 }
 
 func formatReissuePrefix(providerID string) string { return "reissue/" + providerID + "/" }
@@ -129,7 +157,7 @@ func ReissuePayouts(ctx *sdk.Context, request ProviderRequest) (ReissueResult, e
 			ClaimID:    formatReissuePrefix(request.ProviderID) + strconv.FormatInt(provider.ReissuePayoutCount, 10),
 			ProviderID: request.ProviderID,
 		}
-		Payouts.Emit(ctx, request.ProviderID, reference.formatKey(), Payout{reference, provider.BankAccount, reissuedCents})
+		Payouts.Emit(ctx, request.ProviderID, reference.formatKey(), Payout{reference, provider.BankAccount, reissuedCents, 0})
 	}
 	provider.ReissueCount++
 	provider.PayoutFailedCents = 0

@@ -19,11 +19,17 @@ var (
 	lostPayouts = sdk.NewTable[lostPayout](ProviderEntity, "lost_payouts")
 	// lostClaims finds the claim of a lost payout by formatCaselessKey.
 	lostClaims = sdk.NewTable[lostClaim](ProviderEntity, "lost_claims")
+	// lostCorrectionTable is keyed by formatCaselessKey.
+	lostCorrectionTable = sdk.NewTable[lostCorrections](ProviderEntity, "lost_corrections")
 	// unregisteredProviders holds the ledger of a provider whose registration was lost with its payouts.
 	unregisteredProviders = sdk.NewRecord[Provider](ProviderEntity, "unregistered_provider")
 )
 
-var errUnknownProvider = sdk.Reject("unknown_provider", "no provider has this provider_id")
+var (
+	errUnknownProvider = sdk.Reject("unknown_provider", "no provider has this provider_id")
+	errUnknownClaim    = sdk.Reject("unknown_claim", "the provider has no such claim that is not reversed")
+	errLedgerOverflow  = sdk.Reject("invalid_claim", "plan_paid_cents overflows the provider's ledger")
+)
 
 // LoadProvider returns the row of a registered provider.
 func LoadProvider(ctx *sdk.Context, providerID string) (Provider, error) {

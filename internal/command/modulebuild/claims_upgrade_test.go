@@ -31,19 +31,26 @@ func TestMemberOfAnEarlierVersionWithManyLongClaimIDsCanSubmitClaims(t *testing.
 	}
 }
 
-func TestRollbackToAVersionThatReservesNoLostPayoutIsRefused(t *testing.T) {
-	for _, directory := range []string{"../../../examples/claims", "../../../examples/claims/modules/payout"} {
-		artifact, err := Build(t.Context(), directory)
+func TestRollbackToAVersionThatWouldPayWronglyIsRefused(t *testing.T) {
+	for directory, fieldNames := range map[string][]string{
+		"":                     {"earlier_periods", "dated_fees", "corrections", "reserved_cents"},
+		"modules/eligibility":  {"earlier_periods"},
+		"modules/adjudication": {"dated_fees"},
+		"modules/payout":       {"corrections", "reserved_cents"},
+	} {
+		artifact, err := Build(t.Context(), "../../../examples/claims/"+directory)
 		require.NoError(t, err)
 		current := &wire.Manifest{}
 		require.NoError(t, current.UnmarshalVT(artifact.Manifest))
-		earlier := current.CloneVT()
-		earlier.Required = nil
-		for _, entityType := range earlier.EntityTypes {
-			for _, table := range entityType.Tables {
-				table.Row = slices.DeleteFunc(table.Row, func(field *wire.Field) bool { return field.Name == "reserved_cents" })
+		for _, fieldName := range fieldNames {
+			earlier := current.CloneVT()
+			earlier.Required = nil
+			for _, entityType := range earlier.EntityTypes {
+				for _, table := range entityType.Tables {
+					table.Row = slices.DeleteFunc(table.Row, func(field *wire.Field) bool { return field.Name == fieldName })
+				}
 			}
+			require.ErrorContains(t, schema.CheckRollback(schematest.NewCatalog(earlier, current), earlier), fieldName, directory)
 		}
-		require.ErrorContains(t, schema.CheckRollback(schematest.NewCatalog(earlier, current), earlier), "reserved_cents", directory)
 	}
 }

@@ -17,12 +17,12 @@ type memberRequest struct {
 // submitClaim returns every rejection of a callee, which discards the changes of all three modules.
 func submitClaim(ctx *sdk.Context, request adjudication.SubmitClaimRequest) (result adjudication.Result, err error) {
 	var claim adjudication.Claim
-	if err := claim.PriceRequest(ctx, &request); err != nil {
+	if _, err := claim.PriceRequest(ctx, &request); err != nil {
 		return result, err
 	}
 	upperMask, lowerMask := adjudication.ComputeCaseMasks(request.ClaimID)
 	charge, err := chargeMember.Call(ctx, eligibility.ChargeRequest{
-		MemberID: request.MemberID, Year: claim.Year, ServiceDate: request.ServiceDate, AllowedCents: claim.AllowedCents,
+		MemberID: request.MemberID, ServiceDate: request.ServiceDate, AllowedCents: claim.AllowedCents,
 		UpperMask: upperMask, LowerMask: lowerMask,
 	})
 	// Every claim of this module has passed through charge_member, so the masks of any generation are complete.
@@ -32,17 +32,61 @@ func submitClaim(ctx *sdk.Context, request adjudication.SubmitClaimRequest) (res
 		err = adjudication.ErrDuplicateClaim
 	}
 	if err != nil {
-		// An unknown member, and then an unknown provider, take precedence.
-		_, memberErr := checkMember.Call(ctx, memberRequest{request.MemberID})
-		_, providerErr := checkProvider.Call(ctx, payout.ProviderRequest{ProviderID: request.ProviderID})
-		return result, cmp.Or(memberErr, providerErr, err)
+		return result, selectRejection(ctx, &request, err)
 	}
-	claim.DeductibleCents, claim.CoinsuranceCents = charge.DeductibleCents, charge.CoinsuranceCents
-	claimTable.Put(ctx, request.MemberID, request.ClaimID, claim)
+	_, err = payClaim.Call(ctx, storeClaim(ctx, &request, &claim, &charge))
+	return claim.BuildResult(), err
+}
+
+func replaceClaim(ctx *sdk.Context, request adjudication.SubmitClaimRequest) (result adjudication.Result, err error) {
+	var claim adjudication.Claim
+	if _, err := claim.PriceRequest(ctx, &request); err != nil {
+		return result, err
+	}
+	replaced, err := adjudication.LoadClaim(ctx, claimTable, request.MemberID, request.ClaimID)
+	if err = cmp.Or(err, replaced.MarkReversed(request.ProviderID)); err != nil {
+		return result, selectRejection(ctx, &request, err)
+	}
+	if err := refundShare(ctx, request.MemberID, &replaced); err != nil {
+		return result, err
+	}
+	charge, err := chargeMember.Call(ctx, eligibility.ChargeRequest{
+		MemberID: request.MemberID, ServiceDate: request.ServiceDate, AllowedCents: claim.AllowedCents,
+	})
+	if err != nil {
+		return result, err
+	}
+	if lostClaims.WasPaidToAnotherProvider(ctx, &request) {
+		return result, adjudication.ErrDuplicateClaim
+	}
+	claim.UnknownFields = replaced.UnknownFields
+	_, err = replacePayment.Call(ctx, storeClaim(ctx, &request, &claim, &charge))
+	return claim.BuildResult(), err
+}
+
+// selectRejection lets an unknown member, and then an unknown provider, take precedence over err.
+func selectRejection(ctx *sdk.Context, request *adjudication.SubmitClaimRequest, err error) error {
+	_, memberErr := checkMember.Call(ctx, memberRequest{request.MemberID})
+	_, providerErr := checkProvider.Call(ctx, payout.ProviderRequest{ProviderID: request.ProviderID})
+	return cmp.Or(memberErr, providerErr, err)
+}
+
+// storeClaim completes claim with charge, stores it, and returns its payment.
+func storeClaim(
+	ctx *sdk.Context, request *adjudication.SubmitClaimRequest, claim *adjudication.Claim, charge *eligibility.ChargeResult,
+) payout.PaymentRequest {
+	claim.SetCharge(charge.Share, eligibility.AccumulatorKey{Year: charge.Year, Sequence: charge.Sequence})
+	claimTable.Put(ctx, request.MemberID, request.ClaimID, *claim)
 	payment := payout.PaymentRequest{PlanPaidCents: claim.GetPlanPaidCents()}
 	payment.ClaimID, payment.MemberID, payment.ProviderID = request.ClaimID, request.MemberID, request.ProviderID
-	_, err = payClaim.Call(ctx, payment)
-	return claim.BuildResult(), err
+	return payment
+}
+
+func refundShare(ctx *sdk.Context, memberID string, claim *adjudication.Claim) error {
+	share, key := claim.GetCharge()
+	_, err := refundMember.Call(ctx,
+		eligibility.RefundRequest{MemberID: memberID, Year: key.Year, Sequence: key.Sequence, Share: share})
+	return err
 }
 
 func reverseClaim(ctx *sdk.Context, request payout.ClaimReference) (adjudication.Result, error) {
@@ -51,9 +95,7 @@ func reverseClaim(ctx *sdk.Context, request payout.ClaimReference) (adjudication
 		return adjudication.Result{}, err
 	}
 	claimTable.Put(ctx, request.MemberID, request.ClaimID, claim)
-	refund := eligibility.RefundRequest{MemberID: request.MemberID, Year: claim.Year}
-	refund.DeductibleCents, refund.CoinsuranceCents = claim.DeductibleCents, claim.CoinsuranceCents
-	if _, err = refundMember.Call(ctx, refund); err == nil {
+	if err = refundShare(ctx, request.MemberID, &claim); err == nil {
 		_, err = reversePayment.Call(ctx, request)
 	}
 	return claim.BuildResult(), err

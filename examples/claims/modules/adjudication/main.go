@@ -22,6 +22,7 @@ var (
 	refundMember   = sdk.NewImport[eligibility.RefundRequest, sdk.Empty]("eligibility", "refund_member")
 	checkProvider  = sdk.NewImport[payout.ProviderRequest, sdk.Empty]("payout", "check_provider")
 	payClaim       = sdk.NewImport[payout.PaymentRequest, sdk.Empty]("payout", "pay_claim")
+	replacePayment = sdk.NewImport[payout.PaymentRequest, sdk.Empty]("payout", "replace_payment")
 	reversePayment = sdk.NewImport[payout.ClaimReference, sdk.Empty]("payout", "reverse_payment")
 )
 
@@ -31,10 +32,15 @@ var module = &sdk.Module{
 	Name:            "adjudication",
 	EntityTypes:     []*sdk.EntityType{claimantEntity},
 	ReferenceTables: []sdk.AnyReferenceTable{adjudication.Fees},
-	Imports:         []sdk.AnyImport{checkMember, chargeMember, refundMember, checkProvider, payClaim, reversePayment},
+	Imports: []sdk.AnyImport{
+		checkMember, chargeMember, refundMember, checkProvider, payClaim, replacePayment, reversePayment,
+	},
+	Required: []string{adjudication.RequiredField},
 	Handlers: []sdk.Handler{
 		// The provider is the contended entity, so the call of payout comes last.
 		sdk.Command("submit_claim", submitClaim, home, chargeMember.Declare("member_id"), payClaim.Declare("provider_id")),
+		sdk.Command("replace_claim", replaceClaim, home,
+			refundMember.Declare("member_id"), chargeMember.Declare("member_id"), replacePayment.Declare("provider_id")),
 		sdk.Command("reverse_claim", reverseClaim, home,
 			refundMember.Declare("member_id"), reversePayment.Declare("provider_id")),
 		sdk.Query("get_claim", getClaim, home, checkMember.Declare("member_id")),

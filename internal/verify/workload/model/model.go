@@ -4,9 +4,9 @@
 package model
 
 import (
+	"cmp"
 	"math"
 	"math/bits"
-	"regexp"
 	"strings"
 	"time"
 )
@@ -30,42 +30,21 @@ const (
 // MaxLineCount is the greatest number of lines in a claim.
 const MaxLineCount = 999
 
-const maxCodeBytes = 64
-
-// FeeSchedule gives the fee in cents of each listed procedure code.
-type FeeSchedule map[string]int64
-
-var modifiedCodePattern = regexp.MustCompile(`^([^-]+)(-[^-]{2})+$`)
-
-// GetFee returns the fee of a procedure code, which may have modifiers.
-func (f FeeSchedule) GetFee(code string) (feeCents int64, isListed bool) {
-	if feeCents, isListed = f[code]; isListed {
-		return feeCents, true
-	}
-	if match := modifiedCodePattern.FindStringSubmatch(code); match != nil {
-		feeCents, isListed = f[match[1]]
-	}
-	return feeCents, isListed
-}
+const (
+	maxCodeBytes    = 64
+	maxUnitCount    = 9999
+	maxAllowedCents = 1_000_000_000_000
+)
 
 func isValidID(id string) bool {
 	return id != "" && !strings.ContainsFunc(id, func(character rune) bool { return character < '!' || character > '~' })
-}
-
-// Enrollment is the request of enroll_member and update_member.
-type Enrollment struct {
-	MemberID            string `json:"member_id"`
-	DeductibleCents     int64  `json:"deductible_cents"`
-	CoinsurancePercent  int64  `json:"coinsurance_percent"`
-	OutOfPocketMaxCents int64  `json:"out_of_pocket_max_cents"`
-	CoverageStart       string `json:"coverage_start"`
-	CoverageEnd         string `json:"coverage_end"`
 }
 
 // Line is one billed procedure.
 type Line struct {
 	ProcedureCode string `json:"procedure_code"`
 	BilledCents   int64  `json:"billed_cents"`
+	Units         int64  `json:"units,omitempty"`
 }
 
 // Claim is the request of submit_claim.
@@ -87,12 +66,6 @@ type Amounts struct {
 	ContractualCents int64
 }
 
-// Totals is what a member has paid in one calendar year.
-type Totals struct {
-	DeductibleMetCents int64 `json:"deductible_met_cents"`
-	OutOfPocketCents   int64 `json:"out_of_pocket_cents"`
-}
-
 // Ledger is the result of get_ledger.
 type Ledger struct {
 	ClaimCount         int64 `json:"claim_count"`
@@ -106,12 +79,12 @@ type Ledger struct {
 type claimState struct {
 	claimID    string
 	providerID string
-	year       string
+	totals     *planYearTotals
 	amounts    Amounts
-	reversed   bool
+	// highestPaidCents is the greatest plan payment of the claim's revisions.
+	highestPaidCents int64
+	reversed         bool
 }
-
-type memberYear struct{ memberID, year string }
 
 type memberClaim struct{ memberID, upperCaseClaimID string }
 
@@ -124,11 +97,11 @@ type Model struct {
 	// LogTime is the time at which claims are submitted. New sets the present, which no earlier claim exceeds.
 	LogTime time.Time
 
-	fees    FeeSchedule
-	members map[string]Enrollment
-	totals  map[memberYear]Totals
-	claims  map[memberClaim]claimState
-	ledgers map[string]*Ledger
+	fees       FeeSchedule
+	feeChanges []FeeChange
+	members    map[string]*member
+	claims     map[memberClaim]claimState
+	ledgers    map[string]*Ledger
 }
 
 // New returns a Model without members or providers.
@@ -136,35 +109,10 @@ func New(fees FeeSchedule) *Model {
 	return &Model{
 		LogTime: time.Now(),
 		fees:    fees,
-		members: map[string]Enrollment{},
-		totals:  map[memberYear]Totals{},
+		members: map[string]*member{},
 		claims:  map[memberClaim]claimState{},
 		ledgers: map[string]*Ledger{},
 	}
-}
-
-// EnrollMember models enroll_member.
-func (m *Model) EnrollMember(enrollment Enrollment) Rejection {
-	if !isValidID(enrollment.MemberID) {
-		return InvalidClaim
-	}
-	if _, found := m.members[enrollment.MemberID]; found {
-		return AlreadyExists
-	}
-	m.members[enrollment.MemberID] = enrollment
-	return ""
-}
-
-// UpdateMember models update_member.
-func (m *Model) UpdateMember(enrollment Enrollment) Rejection {
-	if !isValidID(enrollment.MemberID) {
-		return InvalidClaim
-	}
-	if _, found := m.members[enrollment.MemberID]; !found {
-		return UnknownMember
-	}
-	m.members[enrollment.MemberID] = enrollment
-	return ""
 }
 
 // RegisterProvider models register_provider.
@@ -191,17 +139,17 @@ func (m *Model) AdjudicateClaim(claim *Claim) (Amounts, Rejection) {
 		return Amounts{}, UnknownMember
 	case m.ledgers[claim.ProviderID] == nil:
 		return Amounts{}, UnknownProvider
-	case claim.ServiceDate < member.CoverageStart || claim.ServiceDate > member.CoverageEnd:
+	case !m.IsCovered(claim.MemberID, claim.ServiceDate):
 		return Amounts{}, NotCovered
 	case duplicate:
 		return Amounts{}, DuplicateClaim
 	}
-	totals := m.GetTotals(claim.MemberID, claim.ServiceDate)
-	deductible := min(amounts.AllowedCents, max(0, member.DeductibleCents-totals.DeductibleMetCents))
-	high, low := bits.Mul64(uint64(amounts.AllowedCents-deductible), uint64(member.CoinsurancePercent))
+	plan, totals := member.findPeriod(claim.ServiceDate), m.GetTotals(claim.MemberID, claim.ServiceDate)
+	deductible := min(amounts.AllowedCents, max(0, plan.DeductibleCents-totals.DeductibleMetCents))
+	high, low := bits.Mul64(uint64(amounts.AllowedCents-deductible), uint64(plan.CoinsurancePercent))
 	coinsurance, _ := bits.Div64(high, low, 100)
 
-	remainingMaximum := max(0, member.OutOfPocketMaxCents-totals.OutOfPocketCents)
+	remainingMaximum := max(0, plan.OutOfPocketMaxCents-totals.OutOfPocketCents)
 	amounts.DeductibleCents = min(deductible, remainingMaximum)
 	amounts.CoinsuranceCents = min(int64(coinsurance), remainingMaximum-amounts.DeductibleCents)
 	amounts.PlanPaidCents = amounts.AllowedCents - amounts.DeductibleCents - amounts.CoinsuranceCents
@@ -218,15 +166,19 @@ func (m *Model) priceClaim(claim *Claim) (amounts Amounts, rejection Rejection) 
 	var billedCents int64
 	for _, line := range claim.Lines {
 		if line.BilledCents < 0 || line.BilledCents > math.MaxInt64-billedCents ||
+			line.Units < 0 || line.Units > maxUnitCount ||
 			!isValidID(line.ProcedureCode) || len(line.ProcedureCode) > maxCodeBytes {
 			return Amounts{}, InvalidClaim
 		}
 		billedCents += line.BilledCents
-		feeCents, isListed := m.fees.GetFee(line.ProcedureCode)
+		feeCents, isListed := m.findFee(line.ProcedureCode, claim.ServiceDate)
 		if !isListed {
 			rejection = UnknownProcedure
 		}
-		amounts.AllowedCents += min(feeCents, line.BilledCents)
+		amounts.AllowedCents += min(feeCents*cmp.Or(line.Units, 1), line.BilledCents)
+	}
+	if amounts.AllowedCents > maxAllowedCents {
+		return Amounts{}, InvalidClaim
 	}
 	amounts.ContractualCents = billedCents - amounts.AllowedCents
 	return amounts, rejection
@@ -234,18 +186,56 @@ func (m *Model) priceClaim(claim *Claim) (amounts Amounts, rejection Rejection) 
 
 // CommitClaim records an accepted claim with amounts, and returns the amount of its payout; 0 if it emits none.
 func (m *Model) CommitClaim(claim *Claim, amounts Amounts) (payoutCents int64) {
-	state := claimState{claimID: claim.ClaimID, providerID: claim.ProviderID, year: getYear(claim.ServiceDate), amounts: amounts}
-	m.claims[newMemberClaim(claim.MemberID, claim.ClaimID)] = state
-	m.addTotals(claim.MemberID, state, 1)
-
+	m.storeClaim(claim, amounts, 0)
 	ledger := m.ledgers[claim.ProviderID]
-	recoveredCents := min(amounts.PlanPaidCents, max(0, ledger.OverpaymentCents-ledger.PayoutFailedCents))
-	payoutCents = amounts.PlanPaidCents - recoveredCents
 	ledger.ClaimCount++
 	ledger.PayableCents += amounts.PlanPaidCents
-	ledger.OverpaymentCents -= recoveredCents
-	ledger.PayoutIssuedCents += payoutCents
-	return payoutCents
+	return ledger.issuePayout(amounts.PlanPaidCents)
+}
+
+func (m *Model) storeClaim(claim *Claim, amounts Amounts, earlierPaidCents int64) {
+	state := claimState{
+		claimID: claim.ClaimID, providerID: claim.ProviderID, amounts: amounts,
+		totals:           m.members[claim.MemberID].openTotals(claim.ServiceDate),
+		highestPaidCents: max(earlierPaidCents, amounts.PlanPaidCents),
+	}
+	m.claims[newMemberClaim(claim.MemberID, claim.ClaimID)] = state
+	state.totals.addShare(amounts, 1)
+}
+
+// ReplaceClaim models replace_claim. payoutCents is 0 if it emits no payout.
+func (m *Model) ReplaceClaim(claim *Claim) (amounts Amounts, payoutCents int64, rejection Rejection) {
+	key := newMemberClaim(claim.MemberID, claim.ClaimID)
+	state, found := m.claims[key]
+	switch _, rejection = m.AdjudicateClaim(claim); {
+	case rejection != "" && rejection != DuplicateClaim && rejection != NotCovered:
+		return Amounts{}, 0, rejection
+	case !found || state.claimID != claim.ClaimID || state.providerID != claim.ProviderID:
+		return Amounts{}, 0, UnknownClaim
+	case state.reversed:
+		return Amounts{}, 0, AlreadyReversed
+	case rejection == NotCovered:
+		return Amounts{}, 0, NotCovered
+	}
+	delete(m.claims, key)
+	state.totals.addShare(state.amounts, -1)
+	amounts, _ = m.AdjudicateClaim(claim)
+	m.storeClaim(claim, amounts, state.highestPaidCents)
+
+	// The reversal's overpayment, and that of earlier revisions, pay for the claim first.
+	ledger := m.ledgers[claim.ProviderID]
+	ledger.PayableCents += amounts.PlanPaidCents - state.amounts.PlanPaidCents
+	ledger.OverpaymentCents += state.amounts.PlanPaidCents
+	issuedCents := min(amounts.PlanPaidCents, state.highestPaidCents, ledger.OverpaymentCents)
+	ledger.OverpaymentCents -= issuedCents
+	return amounts, ledger.issuePayout(amounts.PlanPaidCents - issuedCents), ""
+}
+
+func (l *Ledger) issuePayout(owedCents int64) (payoutCents int64) {
+	recoveredCents := min(owedCents, max(0, l.OverpaymentCents-l.PayoutFailedCents))
+	l.OverpaymentCents -= recoveredCents
+	l.PayoutIssuedCents += owedCents - recoveredCents
+	return owedCents - recoveredCents
 }
 
 // ReverseClaim models reverse_claim.
@@ -263,21 +253,13 @@ func (m *Model) ReverseClaim(claimID, memberID, providerID string) (Amounts, Rej
 	}
 	state.reversed = true
 	m.claims[key] = state
-	m.addTotals(memberID, state, -1)
+	state.totals.addShare(state.amounts, -1)
 
 	ledger := m.ledgers[providerID]
 	ledger.ClaimCount--
 	ledger.PayableCents -= state.amounts.PlanPaidCents
 	ledger.OverpaymentCents += state.amounts.PlanPaidCents
 	return state.amounts, ""
-}
-
-func (m *Model) addTotals(memberID string, state claimState, sign int64) {
-	key := memberYear{memberID, state.year}
-	totals := m.totals[key]
-	totals.DeductibleMetCents += sign * state.amounts.DeductibleCents
-	totals.OutOfPocketCents += sign * (state.amounts.DeductibleCents + state.amounts.CoinsuranceCents)
-	m.totals[key] = totals
 }
 
 // RecordPayoutResult models the bank's answer to one payout.
@@ -294,12 +276,5 @@ func (m *Model) ForgetClaim(claimID, memberID string) {
 	delete(m.claims, newMemberClaim(memberID, claimID))
 }
 
-// GetTotals returns a member's totals for the calendar year of date.
-func (m *Model) GetTotals(memberID, date string) Totals {
-	return m.totals[memberYear{memberID, getYear(date)}]
-}
-
 // GetLedger returns the ledger of a registered provider.
 func (m *Model) GetLedger(providerID string) Ledger { return *m.ledgers[providerID] }
-
-func getYear(date string) string { return date[:len("2006")] }
