@@ -303,7 +303,7 @@ func testOldDataDirectories(t *testing.T, canList bool) {
 			require.NoError(t, errors.Join(os.RemoveAll(archiveTarget), os.CopyFS(archiveTarget, os.DirFS(archiveSource))))
 			archiveSource, archiveTarget = archiveTarget, archiveSource
 		}
-		require.NoError(t, errors.Join(localcluster.StartNodes(n.old.Nodes...), n.old.WaitUntilServing(t.Context())))
+		require.NoError(t, errors.Join(localcluster.StartNodes(n.old.Nodes...), n.old.WaitUntilServingAfterLoss(t.Context())))
 	}
 	settleTransfer := func(date string) {
 		n.runTransfer(date)

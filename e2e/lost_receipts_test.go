@@ -21,7 +21,7 @@ import (
 func restartAfter(t *testing.T, cluster *localcluster.Cluster, action func(*localcluster.Node, string) error, copyPath string) {
 	node := cluster.Nodes[0]
 	node.Kill()
-	require.NoError(t, errors.Join(action(node, copyPath), localcluster.StartNodes(node), cluster.WaitUntilServing(t.Context())))
+	require.NoError(t, errors.Join(action(node, copyPath), localcluster.StartNodes(node), cluster.WaitUntilServingAfterLoss(t.Context())))
 }
 
 func TestFileJobReportsTheLinesThatAnOldDiskHasLost(t *testing.T) {

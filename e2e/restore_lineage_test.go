@@ -258,7 +258,8 @@ func (l *lineageTest) downgradeLineages(partition int) {
 	}
 }
 
-// Each partition has one node. Partition 1 returns with an old disk and halts with 0, while 2 goes on.
+// Each partition has one node. Partition 1 returns with an old disk and halts: alone at first, and with 0
+// once its loss is accepted. Partition 2 goes on.
 func TestRestoreAfterAHaltKeepsTheArchivedHistory(t *testing.T) {
 	l := startLineageTest(t, localcluster.Options{
 		NodeCount: 3, PartitionCount: 3, ReplicaCount: 1, ConfigureNode: func(node *config.Node) {
@@ -276,6 +277,10 @@ func TestRestoreAfterAHaltKeepsTheArchivedHistory(t *testing.T) {
 
 	node.Kill()
 	require.NoError(t, errors.Join(node.RollBackData(copyPath), node.Start()))
+	l.waitForStatus(l.old.Client, 1, isBehindArchive)
+	receipts = append(receipts, l.registerAndArchive(l.old.Client, 0))
+	l.requireKept(l.restoreToNode().report, receipts...)
+	runCommand(t, 0, "cluster", "recover", "1", "--node", node.Name, "--accept-data-loss", "--cluster", l.old.GetClusterFilePath())
 	l.waitForStatus(l.old.Client, 1, func(status client.PartitionStatus) bool {
 		_, err := l.store.Read(t.Context(), fmt.Sprintf("ledger/00001/epochs/%016x", status.Epoch))
 		return status.HaltReason != "" && err == nil

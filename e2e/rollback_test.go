@@ -39,15 +39,21 @@ func (l *pairLoad) requireNoService(halves ...int) {
 	}
 }
 
-// requireHalt requires that both partitions halt, and neither run nor pay one of lostClaims again.
+// requireHalt requires that both partitions halt although their loss is accepted, and neither run nor pay one of lostClaims again.
 func (l *pairLoad) requireHalt(lostClaims []*sentClaim) {
-	l.waitForStatus(func(partition client.PartitionStatus) bool { return partition.HaltReason != "" })
+	l.waitForStatus(func(partition client.PartitionStatus) bool {
+		return l.cluster.AcceptDataLoss(l.t.Context()) == nil && strings.Contains(partition.HaltReason, "disagree about their transactions")
+	})
 	for _, claim := range lostClaims[:pairCount] {
 		_, err := l.singleClient.Submit(l.t.Context(), claim.command)
 		require.Error(l.t, err)
 	}
 	l.requireNoService(0, 1)
 	require.Positive(l.t, l.countPaidClaims())
+}
+
+func isBehindArchive(partition client.PartitionStatus) bool {
+	return strings.Contains(partition.HaltReason, "the disks are older than the archive")
 }
 
 func TestRollbackOfAllNodesToOneMoment(t *testing.T) {
@@ -66,7 +72,11 @@ func TestRollbackOfAllNodesToOneMoment(t *testing.T) {
 
 	rollBack()
 	time.Sleep(keyRetention)
-	require.NoError(t, errors.Join(localcluster.StartNodes(l.cluster.Nodes...), l.cluster.WaitUntilServing(t.Context())))
+	require.NoError(t, localcluster.StartNodes(l.cluster.Nodes...))
+	l.waitForStatus(isBehindArchive)
+	_, err := l.readHalf(0, 0, client.ConsistencyStrong)
+	require.ErrorContains(t, err, "--accept-data-loss")
+	require.NoError(t, l.cluster.WaitUntilServingAfterLoss(t.Context()))
 	l.waitForStatus(isIdle)
 	keptCount := l.countExecutedClaims()
 	require.LessOrEqual(t, keptCount, paidCount-len(lostClaims))
@@ -118,7 +128,7 @@ func TestRollbackOfOnePartitionWhileItsPeerIsPaused(t *testing.T) {
 			waitUntil(t, func() error {
 				_, err := l.readHalf(0, half, client.ConsistencyStrong)
 				require.Error(t, err)
-				if !strings.Contains(err.Error(), "to confirm that no transaction was lost") {
+				if !strings.Contains(err.Error(), "to confirm that no transaction was lost") && !strings.Contains(err.Error(), "older than the archive") {
 					return err
 				}
 				return nil

@@ -273,17 +273,11 @@ func rollForward(ctx context.Context, partitions []*partitionReplay, untilUnixNa
 func checkArchiveEnds(ctx context.Context, partitions []*partitionReplay, archive Archive) ([]ledger.End, error) {
 	ends := make([]ledger.End, len(partitions))
 	for index, p := range partitions {
-		state := p.machine.GetLedger().GetArchiveState()
-		position := ledger.Position{Index: state.ArchivedIndex, TreeSize: state.ArchivedTreeSize}
-		ends[index] = ledger.End{Partition: p.id, Epochs: p.machine.GetLineage().ListEpochs(), Position: position}
-		if position.Index == 0 {
-			continue
-		}
 		var err error
-		if ends[index].AuditRoot, err = p.machine.GetTree().ReadRoot(position.TreeSize); err != nil {
+		if ends[index], err = ledger.ReadEnd(p.id, p.machine); err != nil {
 			return nil, describeGroupError(p.id, err)
 		}
-		if archive != nil {
+		if archive != nil && ends[index].Index > 0 {
 			if err := archive.CheckEnd(ctx, ends[index]); err != nil {
 				return nil, fmt.Errorf("%w: %w", ErrArchive, err)
 			}

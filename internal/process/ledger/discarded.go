@@ -38,7 +38,7 @@ func (a *Archive) listDiscardedEpochs(
 	})
 	_, restoreTime := config.SplitClusterID(cluster.ID)
 	for _, lineage := range lineages {
-		if lineage.RestoreTime > restoreTime || !lineage.isDiscardedBy(epochs) {
+		if lineage.RestoreTime > restoreTime || !lineage.IsDiscardedBy(epochs) {
 			continue
 		}
 		if lineage.RestoreTime < restoreTime {
@@ -60,6 +60,10 @@ func (a *Archive) FindDiscardingEpoch(
 	ctx context.Context, partition group.ID, epochs []*corepb.Epoch, cluster *config.Cluster,
 ) (discardingID uint64, _ error) {
 	discarded, _, err := a.listDiscardedEpochs(ctx, partition, epochs, cluster)
+	if err == nil {
+		// A lineage's LastIndex may be stale, and does not show replaced entries.
+		discardingID, err = a.FindAcceptedLoss(ctx, partition, epochs)
+	}
 	for _, epoch := range discarded {
 		discardingID = max(discardingID, epoch.successor.Id)
 	}

@@ -18,7 +18,7 @@ import (
 var ErrIncomplete = errors.New("the archive is incomplete")
 
 var archiveNamePattern = regexp.MustCompile(strings.ReplaceAll(
-	`^ledger/(identity|(scopes|resolutions|pauses|versions)/(HEX-[0-9a-f]+)?|\d{5}/((epochs|gaps|markers)/(HEX)?|HEX/([0-9a-f]{13}/(HEX-HEX-HEX-HEX)?)?)?)?$`,
+	`^ledger/(identity|(scopes|resolutions|pauses|versions)/(HEX-[0-9a-f]+)?|\d{5}/((epochs|gaps|losses|markers)/(HEX)?|HEX/([0-9a-f]{13}/(HEX-HEX-HEX-HEX)?)?)?)?$`,
 	"HEX", "[0-9a-f]{16}"))
 
 // IsArchiveName reports whether name is that of an object of the ledger or, ending with "/", of a directory of them.

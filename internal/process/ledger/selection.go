@@ -18,8 +18,8 @@ import (
 // GetEpochID returns the ID of the last epoch.
 func (l *Lineage) GetEpochID() uint64 { return l.Epochs[len(l.Epochs)-1].Id }
 
-// isDiscardedBy reports whether the history that epochs describes lacks entries that l has archived.
-func (l *Lineage) isDiscardedBy(epochs []*corepb.Epoch) bool {
+// IsDiscardedBy reports whether the history that epochs describes lacks entries that l has archived.
+func (l *Lineage) IsDiscardedBy(epochs []*corepb.Epoch) bool {
 	index := slices.IndexFunc(epochs, func(epoch *corepb.Epoch) bool { return epoch.Id == l.GetEpochID() })
 	return index < 0 || index+1 < len(epochs) && epochs[index+1].FirstIndex <= l.LastIndex
 }
@@ -27,7 +27,7 @@ func (l *Lineage) isDiscardedBy(epochs []*corepb.Epoch) bool {
 // isUnconfirmedTruncationOf reports whether l has lost archived entries of its own cluster, and has served nothing
 // since. That is the history of a partition that halts, and a restore must not repeat its loss.
 func (l *Lineage) isUnconfirmedTruncationOf(earlier *Lineage) bool {
-	if l.firstUnconfirmedEpochID == 0 || l.RestoreTime != earlier.RestoreTime || !earlier.isDiscardedBy(l.Epochs) {
+	if l.firstUnconfirmedEpochID == 0 || l.RestoreTime != earlier.RestoreTime || !earlier.IsDiscardedBy(l.Epochs) {
 		return false
 	}
 	return !slices.ContainsFunc(l.Epochs, func(epoch *corepb.Epoch) bool {

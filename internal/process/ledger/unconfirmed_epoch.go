@@ -12,7 +12,7 @@ import (
 // inferUnconfirmedEpoch completes a lineage of an older release if it has lost entries of earlier, which may be nil.
 func (a *Archive) inferUnconfirmedEpoch(ctx context.Context, partition group.ID, lineage, earlier *Lineage) error {
 	if lineage.clusterID != "" || earlier == nil || earlier.FoundingMembership != lineage.FoundingMembership ||
-		!earlier.isDiscardedBy(lineage.Epochs) {
+		!earlier.IsDiscardedBy(lineage.Epochs) {
 		return nil
 	}
 	index := slices.IndexFunc(lineage.Epochs, func(epoch *corepb.Epoch) bool { return epoch.Id > earlier.GetEpochID() })

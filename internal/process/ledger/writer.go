@@ -33,6 +33,16 @@ type End struct {
 	AuditRoot []byte
 }
 
+// ReadEnd returns how far machine counts partition as archived.
+func ReadEnd(partition group.ID, machine *core.Machine) (end End, err error) {
+	state := machine.GetLedger().GetArchiveState()
+	end = End{Partition: partition, Epochs: machine.GetLineage().ListEpochs(), Position: Position{state.ArchivedIndex, state.ArchivedTreeSize}}
+	if end.Index > 0 {
+		end.AuditRoot, err = machine.GetTree().ReadRoot(end.TreeSize)
+	}
+	return end, err
+}
+
 func getGapPrefix(partition group.ID) string { return getPartitionPrefix(partition) + "gaps/" }
 
 func getGapName(partition group.ID, lastIndex uint64) string {

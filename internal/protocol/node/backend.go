@@ -126,13 +126,18 @@ func (n *Node) ConfirmClock() error {
 	return nil
 }
 
-// ForceRecovery lets this node's replica cold-start its group with a bare majority.
+// ForceRecovery lets this node's replica continue behind the archive if that has halted it,
+// and otherwise cold-start its group with a bare majority.
 func (n *Node) ForceRecovery(id group.ID) error {
 	hosted := n.findHosted(id)
 	if hosted == nil {
 		return fmt.Errorf("node %s hosts no replica of %s", n.config.ID, describeGroup(id))
 	}
-	hosted.replica.ForceRecovery()
+	if hosted.partition != nil && hosted.partition.IsBehindArchive() {
+		hosted.partition.AcceptDataLoss()
+	} else {
+		hosted.replica.ForceRecovery()
+	}
 	return nil
 }
 
@@ -143,6 +148,8 @@ type ReplicaReport struct {
 	Details    replica.Details
 	Divergence partition.Divergence
 	ApplyDelay time.Duration
+	// IsBehindArchive is true while the replica is halted because the archive holds entries that it lacks.
+	IsBehindArchive bool
 }
 
 // ListReplicas describes the hosted replicas that are not retired, in order of group.
@@ -152,7 +159,7 @@ func (n *Node) ListReplicas() []ReplicaReport {
 		report := ReplicaReport{Group: hosted.entry.id, Status: *hosted.entry.status.Load(), Details: hosted.replica.GetDetails()}
 		report.ApplyDelay = hosted.replica.GetApplyDelay()
 		if hosted.partition != nil {
-			report.Divergence = hosted.partition.GetDivergence()
+			report.Divergence, report.IsBehindArchive = hosted.partition.GetDivergence(), hosted.partition.IsBehindArchive()
 		}
 		if report.Details.Phase != replica.PhaseRetired {
 			reports = append(reports, report)

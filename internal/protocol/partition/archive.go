@@ -54,6 +54,7 @@ func (p *Partition) updateArchive() {
 	p.archiveGauges.isStalled.Store(p.outputs.committed.Archive.HasOutputCommit && p.archiver.IsStalled())
 	p.archiver.PublishMarked(&p.outputs.committed)
 	switch {
+	case !p.mayArchiveEpoch():
 	case p.leader != nil:
 		p.archiver.AdvanceAsLeader(p.machine)
 	case p.isLeaderless():

@@ -201,8 +201,8 @@ func (g *testGroup) beginTerm(node group.NodeID, epoch *group.Epoch) {
 	g.updateReplicas()
 }
 
-// rollBack leaves every replica with the first entryCount entries, as after a restart from old disks.
-func (g *testGroup) rollBack(entryCount int) {
+// installOldDisks leaves every replica with the first entryCount entries, as after a restart from old disks.
+func (g *testGroup) installOldDisks(entryCount int) {
 	g.log = g.log[:entryCount]
 	for _, replica := range g.replicas {
 		replica.store.DeleteRange(nil, []byte{0xFF})

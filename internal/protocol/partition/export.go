@@ -1,6 +1,10 @@
 package partition
 
-import "github.com/nivara-health/quorate/internal/contract/wire"
+import (
+	"cmp"
+
+	"github.com/nivara-health/quorate/internal/contract/wire"
+)
 
 // GetMachineStatus returns the audit root and halt reason of the last committed entry, or nil
 // if there is no state. It runs on the apply loop.
@@ -9,5 +13,6 @@ func (p *Partition) GetMachineStatus() *wire.PartitionStatus {
 		return nil
 	}
 	committed := &p.outputs.committed
-	return &wire.PartitionStatus{TreeSize: committed.TreeSize, AuditRoot: committed.AuditRoot, HaltReason: committed.HaltReason}
+	haltReason := cmp.Or(committed.HaltReason, p.getArchiveHaltReason())
+	return &wire.PartitionStatus{TreeSize: committed.TreeSize, AuditRoot: committed.AuditRoot, HaltReason: haltReason}
 }

@@ -23,7 +23,7 @@ func (l *leader) checkLostEpoch(laterEpoch uint64) {
 		if !isConfirmed || l.isStopped() {
 			return
 		}
-		l.config.Logger.Warn("a peer has logged a lost epoch with a greater ID; beginning another epoch",
+		l.config.Logger.Warn("a peer or the archive has a lost epoch with a greater ID; beginning another epoch",
 			"partition", l.config.ID, "epoch", l.machine.GetLineage().GetEpoch(), "lost_epoch", laterEpoch)
 		for _, node := range l.status.Voters {
 			if node != l.config.NodeID {

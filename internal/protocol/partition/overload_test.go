@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"context"
 	"fmt"
 	"testing"
 	"time"
@@ -35,7 +36,7 @@ func TestFullArchiveBacklogOfADeciderRefusesCommandsAndStaysBounded(t *testing.T
 		decider := c.groups[1].getLeader()
 		maxBytes, _ := decider.GetArchiveBacklog()
 		// The leader's archiver was created without an archive, so the backlog never shrinks.
-		decider.config.Archive = &checkpoint.Archive{MaxBacklogBytes: maxBytes}
+		decider.config.Archive = &checkpoint.Archive{MaxBacklogBytes: maxBytes, RunTask: func(time.Duration, func(context.Context)) {}}
 		for index := range 60 {
 			response := c.call(c.newCommand("add:b/1:a", fmt.Sprint("a/", index), "b/1"))
 			require.True(t, response.Code != wire.Code_CODE_OK || protocolVersion < version.Third)

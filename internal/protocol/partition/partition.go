@@ -120,6 +120,8 @@ type Partition struct {
 	// sessionWaiters wait for this replica to reach their session's position.
 	sessionWaiters []*request
 
+	coldStartCheck coldStartCheck
+
 	epochClock  epochClock
 	readChecker readChecker
 	readWitness readWitness
@@ -149,7 +151,7 @@ func New(configuration Config) *Partition {
 	p.digests.triggerReport = loop.NewTrigger(p.loop, p.digests.reportDigests)
 	p.router = channel.Router{
 		ID: configuration.ID, NodeID: configuration.NodeID, GetLeader: configuration.GetLeader,
-		GetStatus: func() *group.Status { return &p.status }, Send: p.sendPeerMessage,
+		GetStatus: func() *group.Status { return &p.status }, Send: p.sendChannelMessage,
 	}
 	p.workers = parallelWorkers{pacer: configuration.Pacer, processorCount: configuration.ProcessorCount}
 	p.busyTick = tickTimer{loop: p.loop, task: p.runBusyTick}
@@ -219,7 +221,7 @@ func (p *Partition) Receive(from group.NodeID, payload []byte) {
 			return
 		}
 		switch {
-		case message.ChannelBatch != nil && p.leader != nil:
+		case message.ChannelBatch != nil && p.leader != nil && p.getColdStartReason() == "":
 			p.leader.channels.ReceiveBatch(from, message)
 		case message.ArchiveRequest != nil:
 			p.receiveArchiveRequest(message.ArchiveRequest)

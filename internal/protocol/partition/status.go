@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
@@ -27,6 +28,7 @@ func (p *Partition) answerStatus(r *request, operation *wire.PartitionStatusRequ
 	}
 	status := machine.GetStatus()
 	status.ReportsArchivedIndex = true
+	status.HaltReason = cmp.Or(status.HaltReason, p.getArchiveHaltReason())
 	status.ArchivedEpoch = ledger.FindArchivingEpoch(machine.GetLineage().ListEpochs(), status.ArchivedIndex)
 	p.paymentHolds.addToStatus(status)
 	if p.leader != nil {

@@ -68,7 +68,7 @@ func (p *Partition) startIdleTicks() {
 func (p *Partition) runBusyTick() {
 	p.requests.expireRequests()
 	p.readChecker.tickChecks()
-	if p.machine == nil {
+	if p.advanceColdStartCheck(); p.machine == nil {
 		return
 	}
 	p.checkEpochClock()
@@ -80,7 +80,7 @@ func (p *Partition) runBusyTick() {
 	if !p.checkMachine() {
 		return
 	}
-	awaitsReadiness := p.status.CaughtUp && !p.IsReady() && !p.machine.GetChannels().IsHalted()
+	awaitsReadiness := p.status.CaughtUp && !p.IsReady() && !p.machine.GetChannels().IsHalted() && !p.IsBehindArchive()
 	if leaderIsBusy || awaitsAgreement || len(p.requests.unanswered) > 0 || awaitsReadiness {
 		p.busyTick.armAtMultiple(busyTickInterval)
 	}
@@ -89,7 +89,7 @@ func (p *Partition) runBusyTick() {
 func (p *Partition) runIdleTick() {
 	p.updateSlotSharing()
 	p.readWitness.serveWaiting()
-	if p.machine == nil {
+	if p.advanceColdStartCheck(); p.machine == nil {
 		return
 	}
 	p.checkEpochClock()

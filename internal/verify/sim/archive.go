@@ -99,6 +99,7 @@ func (a *archive) runTask(_ time.Duration, task func(context.Context)) {
 // WriteSegment implements checkpoint.ArchiveClient.
 func (a *archive) WriteSegment(ctx context.Context, segment *core.Segment, cluster *config.Cluster) error {
 	a.simulation.release.requireCommitted("an archive segment", segment.Partition, segment.Mark.LastIndex)
+	a.simulation.operator.requireAcceptedLoss(segment)
 	if a.outageCount == 0 || a.simulation.drawChance(0.3) {
 		err := a.nodeView.WriteSegment(ctx, segment, cluster)
 		if err != nil && a.mount.isDropped() || errors.Is(err, ledger.ErrSuperseded) && cluster.ID != a.simulation.cluster.ID {

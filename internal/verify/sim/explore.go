@@ -27,7 +27,7 @@ func ListCounterNames() []string {
 	names := []string{
 		counterMessageLost, counterMessageReordered, counterMessageDuplicated, counterLoopStalled,
 		counterPowerLossAfterReceipt, counterQuarantine, counterDivergedLeader, counterUndecidedDivergence,
-		counterNondeterministicReceipt, counterIntentResolved, counterHalt, counterBlockedSend, counterModuleRollback,
+		counterNondeterministicReceipt, counterIntentResolved, counterHalt, counterLossAccepted, counterBlockedSend, counterModuleRollback,
 		faultCounterPrefix + string(ModeRollback), faultCounterPrefix + string(ModeUnevenRollback),
 	}
 	names = append(append(names, restoreCounterNames...), feedCounterNames...)

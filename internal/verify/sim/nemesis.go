@@ -222,6 +222,7 @@ func (n *nemesis) rollBackAllDisks() {
 	}
 	record.restoreTime = n.GetElapsed()
 	n.recordRollback(record)
+	n.operator.expectHaltsBehindArchive()
 	n.runFor(n.drawDuration(maxFaultDuration))
 	if survivor != nil {
 		n.runFor(maxFaultDuration / 2)

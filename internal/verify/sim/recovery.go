@@ -21,6 +21,7 @@ type operator struct {
 	// areEffectsPaused is true from the return of a pause until the first request to resume.
 	areEffectsPaused bool
 	upgradeNotice    upgradeNotice
+	archivedHistory  archivedHistory
 	// statementNode received the last statement, at statementTime.
 	statementNode *node.Node
 	statementTime time.Duration
@@ -44,7 +45,7 @@ func (o *operator) waitForRecovery() (isHalted bool) {
 		for partition := range o.cluster.PartitionReplicas {
 			status := o.getPartitionStatus(partition)
 			o.logger.Debug("status", "status", status)
-			isHalted = isHalted || status.HaltReason != ""
+			isHalted = isHalted || o.isHaltFinal(status)
 			isIdle = o.isIdle(status) && isIdle
 		}
 		return isHalted || isIdle && o.areAllReady()

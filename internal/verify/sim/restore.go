@@ -172,7 +172,7 @@ func (n *nemesis) loseAndRestoreCluster(stored *storedBackup) *originalCluster {
 	rollsForward := n.drawChance(0.6) && n.hasArchivedPartition()
 	if rollsForward {
 		options.Archive, record.lastBackupTime = n.archive.Archive, record.restoreTime
-	} else if n.hasProcedures {
+	} else {
 		options.Archive, options.NoRollForward = n.archive.Archive, true
 	}
 	n.logger.Info("fault", "name", n.mode, "rolls_forward", rollsForward, "backup_time", record.firstBackupTime)
@@ -205,9 +205,7 @@ func (o *operator) installCut(cut *backup.Cut) {
 		})
 		m.disk.LosePower()
 	}
-	if o.hasProcedures {
-		o.foundSuccessor(cut)
-	}
+	o.foundSuccessor(cut)
 	o.cluster.IsRestored = true
 }
 

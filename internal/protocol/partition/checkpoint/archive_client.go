@@ -16,6 +16,8 @@ import (
 // ArchiveClient is the blocking interface of ledger.Archive.
 type ArchiveClient interface {
 	WriteSegment(ctx context.Context, segment *core.Segment, cluster *config.Cluster) error
+	ListTails(ctx context.Context, end ledger.End, cluster *config.Cluster) ([]ledger.Tail, error)
+	RecordAcceptedLoss(ctx context.Context, partition group.ID, epochID uint64, cluster *config.Cluster) error
 	FetchTree(ctx context.Context, partition group.ID, epochs []*corepb.Epoch, archived *audit.Archived) error
 	FetchChanges(ctx context.Context, partition group.ID, epochs []*corepb.Epoch, leafIndex uint64) ([][]byte, error)
 	AdvanceHomeScan(

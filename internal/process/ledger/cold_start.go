@@ -1,0 +1,135 @@
+package ledger
+
+// A cold start cannot tell old disks from current ones, but the archive can: it then holds entries that the log
+// lacks. Those may have paid. The new epoch therefore writes no segment, which would make its history the current
+// one, until an operator has accepted the loss and the archive records that. See journal/restore-fence.md.
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/nivara-health/quorate/internal/contract/group"
+	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/library/config"
+	"github.com/nivara-health/quorate/internal/process/blobstore"
+)
+
+// Tail is the last entry that an epoch has archived.
+type Tail struct {
+	EpochID, Index uint64
+	// Entry is nil if the history cannot contain it. Otherwise the history does exactly if its own entry at Index is equal.
+	Entry *group.Entry
+}
+
+func getLossPrefix(partition group.ID) string { return getPartitionPrefix(partition) + "losses/" }
+
+// RecordAcceptedLoss records an operator's decision that epochID continues without archived entries of earlier epochs.
+func (a *Archive) RecordAcceptedLoss(ctx context.Context, partition group.ID, epochID uint64, cluster *config.Cluster) error {
+	return a.writeOwned(ctx, cluster, fmt.Sprintf("%s%016x", getLossPrefix(partition), epochID))
+}
+
+// FindAcceptedLoss returns the last of epochs for which RecordAcceptedLoss was called, or 0.
+func (a *Archive) FindAcceptedLoss(ctx context.Context, partition group.ID, epochs []*corepb.Epoch) (epochID uint64, _ error) {
+	acceptedIDs, err := a.listNumbers(ctx, getLossPrefix(partition), "")
+	for _, epoch := range epochs {
+		if slices.Contains(acceptedIDs, epoch.Id) {
+			epochID = epoch.Id
+		}
+	}
+	return epochID, err
+}
+
+// ListTails returns what other epochs of cluster have archived beyond end, unless an operator has accepted its loss,
+// in ascending order of epoch. It fails for a location that lacks end, unless that proves a loss all the same.
+func (a *Archive) ListTails(ctx context.Context, end End, cluster *config.Cluster) (tails []Tail, _ error) {
+	err := a.usePinned(ctx, func(pinned *Archive) error {
+		if _, err := pinned.refuseForeign(ctx, cluster, end.Index == 0); err != nil {
+			return err
+		}
+		acceptedID, err := pinned.FindAcceptedLoss(ctx, end.Partition, end.Epochs)
+		if err != nil {
+			return err
+		}
+		epochIDs, err := pinned.listNumbers(ctx, getPartitionPrefix(end.Partition), "/")
+		if err != nil {
+			return err
+		}
+		// The epoch that has archived end has passed this comparison with all earlier ones.
+		firstID := max(FindArchivingEpoch(end.Epochs, end.Index), acceptedID)
+		for _, epochID := range epochIDs {
+			if epochID < firstID || epochID == end.Epochs[len(end.Epochs)-1].Id {
+				continue
+			}
+			if tail, found, err := pinned.findTail(ctx, end, epochID, cluster); err != nil {
+				return err
+			} else if found {
+				tails = append(tails, tail)
+			}
+		}
+		if slices.ContainsFunc(tails, func(tail Tail) bool { return tail.Entry == nil }) {
+			return nil
+		}
+		return pinned.CheckEnd(ctx, end)
+	})
+	return tails, err
+}
+
+// findTail reads no object unless the segments' names reach beyond end.
+func (a *Archive) findTail(ctx context.Context, end End, epochID uint64, cluster *config.Cluster) (_ Tail, found bool, _ error) {
+	epochPrefix := getEpochPrefix(end.Partition, epochID)
+	last, err := a.findLastSegment(ctx, epochPrefix)
+	position := slices.IndexFunc(end.Epochs, func(epoch *corepb.Epoch) bool { return epoch.Id == epochID })
+	if err != nil || last.lastIndex == 0 || position >= 0 && last.lastIndex <= end.Index {
+		return Tail{}, false, err
+	}
+	if isOwn, err := a.isEpochOfCluster(ctx, end.Partition, epochID, cluster); !isOwn || err != nil {
+		return Tail{}, false, err
+	}
+	tail := Tail{EpochID: epochID, Index: last.lastIndex}
+	if position < 0 || last.lastIndex >= end.Epochs[position+1].FirstIndex {
+		return tail, true, nil
+	}
+	// An old disk may hold uncommitted entries at the indexes of archived ones.
+	if tail.Entry, err = a.readEntry(ctx, epochPrefix, last, last.lastIndex); errors.Is(err, blobstore.ErrDamaged) {
+		err = nil // No retry can decide, so an operator must.
+	}
+	return tail, true, err
+}
+
+// isEpochOfCluster is false for an epoch of a predecessor or successor, which a restore's own check covers.
+func (a *Archive) isEpochOfCluster(ctx context.Context, partition group.ID, epochID uint64, cluster *config.Cluster) (bool, error) {
+	lineage, err := a.readEpochLineage(ctx, partition, epochID)
+	_, restoreTime := config.SplitClusterID(cluster.ID)
+	switch {
+	case errors.Is(err, blobstore.ErrNotFound):
+		// Without its lineage, a first segment is neither stable nor restorable.
+		if err = a.checkLineageIsNotLost(ctx, partition, epochID); errors.Is(err, blobstore.ErrNotFound) {
+			return true, nil
+		}
+		return false, err
+	case errors.Is(err, blobstore.ErrDamaged):
+		return true, nil
+	case err != nil:
+		return false, err
+	case lineage.clusterID == "":
+		return lineage.FoundingMembership == getFoundingMembership(cluster, partition), nil
+	}
+	return lineage.RestoreTime == restoreTime, nil
+}
+
+// readEntry returns the entry at index from one segment, or nil if that has none.
+func (a *Archive) readEntry(ctx context.Context, epochPrefix string, extent segmentRange, index uint64) (*group.Entry, error) {
+	segment, err := openSegment(ctx, a.store.LoadObject, epochPrefix, extent)
+	if err != nil {
+		return nil, err
+	}
+	entries, err := segment.readEntries(ctx)
+	for _, entry := range entries {
+		if entry.Index == index {
+			return &entry.Entry, nil
+		}
+	}
+	return nil, err
+}
