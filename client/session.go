@@ -3,6 +3,7 @@ package client
 import (
 	"bytes"
 	"encoding/base64"
+	"slices"
 	"sync"
 	"time"
 
@@ -19,7 +20,7 @@ type Session struct {
 	encoded []byte
 	// lastMerged spares the merge for a run of equal tokens.
 	lastMerged []byte
-	// advanceTime is that of the last new token that no session read has returned.
+	// advanceTime is that of the last new position that no session read has returned.
 	advanceTime time.Time
 }
 
@@ -54,8 +55,9 @@ func (s *Session) merge(token []byte, isFromSessionRead bool) error {
 	if err != nil {
 		return err
 	}
-	s.vector, s.encoded, s.lastMerged = s.vector.Merge(vector), nil, token
-	if !isFromSessionRead {
+	previous := s.vector
+	s.vector, s.encoded, s.lastMerged = previous.Merge(vector), nil, token
+	if !isFromSessionRead && !slices.Equal(previous.GetLogPositions(), s.vector.GetLogPositions()) {
 		s.advanceTime = time.Now()
 	}
 	return nil

@@ -19,6 +19,8 @@ type Summary struct {
 	OutputDigest  uint64
 	TreeSize      uint64
 	AuditRoot     []byte
+	// RunUnixNanos is not before the time of any run whose result the state has.
+	RunUnixNanos int64
 	// HaltReason is empty unless the partition has halted.
 	HaltReason string
 	Archive    ArchiveProgress
@@ -37,6 +39,7 @@ func (m *Machine) Summarize() Summary {
 		OutputDigest:     m.metadata.OutputDigest,
 		TreeSize:         m.ledger.tree.GetSize(),
 		AuditRoot:        m.ledger.tree.GetRoot(),
+		RunUnixNanos:     m.GetRunUnixNanos(),
 		HaltReason:       m.channels.GetHaltReason(),
 		Archive:          m.getArchiveProgress(),
 		peerPositions:    m.channels.positions.GetToken(),
@@ -46,7 +49,12 @@ func (m *Machine) Summarize() Summary {
 
 // EncodePositions returns a token with the partition's position, and every position of another that it has seen.
 func (s Summary) EncodePositions() []byte {
-	return session.AddNewestPosition(s.peerPositions, s.TokenPosition)
+	return session.AddNewestPositions(s.peerPositions, s.TokenPosition)
+}
+
+// EncodeSessionToken is EncodePositions with unixNanos as the session's time.
+func (s Summary) EncodeSessionToken(unixNanos int64) []byte {
+	return session.AddNewestPositions(s.peerPositions, s.TokenPosition, session.NewTimePosition(unixNanos))
 }
 
 // GetPositions is EncodePositions, decoded.
@@ -94,6 +102,9 @@ func (o *OutboxTable) CopyOutboxes() (outboxes []*wire.OutboxState) {
 	}
 	return outboxes
 }
+
+// GetRunUnixNanos returns the earliest time at which a handler can still run.
+func (m *Machine) GetRunUnixNanos() int64 { return getRunTime(m.metadata) }
 
 // GetLogUnixNanos returns the latest timestamp of an applied entry, or 0.
 func (m *Machine) GetLogUnixNanos() int64 { return m.metadata.LogUnixNanos }

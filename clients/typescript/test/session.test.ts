@@ -21,3 +21,16 @@ test("a session merges the largest tokens, whose packed indexes exceed 53 bits",
     assert.equal(session.getToken(), later);
   }
 });
+
+test("a session keeps its latest time to the nanosecond, also past a token without one", () => {
+  const encodeToken = (index: number, unixNanos?: bigint): string => {
+    const writer = new BinaryWriter().uint32(1).uint32(5).sint64(7).uint64(index);
+    if (unixNanos !== undefined) writer.uint32(0xfffe - 5).sint64(-7).uint64(unixNanos);
+    return Buffer.from(writer.finish()).toString("base64url");
+  };
+  const unixNanos = 1_798_761_600_000_000_001n;
+  const session = new Session(encodeToken(1, unixNanos));
+  session.mergeToken(encodeToken(2, unixNanos - 1n));
+  session.mergeToken(encodeToken(3));
+  assert.equal(session.getToken(), encodeToken(3, unixNanos));
+});

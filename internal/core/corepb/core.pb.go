@@ -3630,6 +3630,7 @@ type PeerMessage struct {
 	ReadCheckRequest *ReadCheckRequest `protobuf:"bytes,50,opt,name=read_check_request,json=readCheckRequest,proto3" json:"read_check_request,omitempty"`
 	ReadCheckReply   *ReadCheckReply   `protobuf:"bytes,51,opt,name=read_check_reply,json=readCheckReply,proto3" json:"read_check_reply,omitempty"`
 	EpochAge         *EpochAge         `protobuf:"bytes,53,opt,name=epoch_age,json=epochAge,proto3" json:"epoch_age,omitempty"`
+	TimeFloor        *TimeFloor        `protobuf:"bytes,57,opt,name=time_floor,json=timeFloor,proto3" json:"time_floor,omitempty"`
 	ArchiveRequest   *ArchiveRequest   `protobuf:"bytes,70,opt,name=archive_request,json=archiveRequest,proto3" json:"archive_request,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
@@ -3766,6 +3767,13 @@ func (x *PeerMessage) GetReadCheckReply() *ReadCheckReply {
 func (x *PeerMessage) GetEpochAge() *EpochAge {
 	if x != nil {
 		return x.EpochAge
+	}
+	return nil
+}
+
+func (x *PeerMessage) GetTimeFloor() *TimeFloor {
+	if x != nil {
+		return x.TimeFloor
 	}
 	return nil
 }
@@ -3974,11 +3982,14 @@ func (x *ReadSet) GetDigest() uint64 {
 
 // ReadCheckRequest asks a replica to repeat read_set once it has committed the entry at index. Protocol 3.
 type ReadCheckRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
-	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Index         uint64                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
-	ReadSet       *ReadSet               `protobuf:"bytes,4,opt,name=read_set,json=readSet,proto3" json:"read_set,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Id      uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Epoch   uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Index   uint64                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	ReadSet *ReadSet               `protobuf:"bytes,4,opt,name=read_set,json=readSet,proto3" json:"read_set,omitempty"`
+	// For a leader's strong read: its term, and a time that is not before the query's.
+	Term          uint64 `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
+	UnixNanos     int64  `protobuf:"fixed64,6,opt,name=unix_nanos,json=unixNanos,proto3" json:"unix_nanos,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4041,6 +4052,82 @@ func (x *ReadCheckRequest) GetReadSet() *ReadSet {
 	return nil
 }
 
+func (x *ReadCheckRequest) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *ReadCheckRequest) GetUnixNanos() int64 {
+	if x != nil {
+		return x.UnixNanos
+	}
+	return 0
+}
+
+// TimeFloor asks a replica for the latest time of a query that it has run or checked. Protocol 4.
+type TimeFloor struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The term of the leader that asks.
+	Term          uint64 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	IsReply       bool   `protobuf:"varint,2,opt,name=is_reply,json=isReply,proto3" json:"is_reply,omitempty"`
+	UnixNanos     int64  `protobuf:"fixed64,3,opt,name=unix_nanos,json=unixNanos,proto3" json:"unix_nanos,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TimeFloor) Reset() {
+	*x = TimeFloor{}
+	mi := &file_internal_core_corepb_core_proto_msgTypes[39]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TimeFloor) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TimeFloor) ProtoMessage() {}
+
+func (x *TimeFloor) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_corepb_core_proto_msgTypes[39]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TimeFloor.ProtoReflect.Descriptor instead.
+func (*TimeFloor) Descriptor() ([]byte, []int) {
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{39}
+}
+
+func (x *TimeFloor) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *TimeFloor) GetIsReply() bool {
+	if x != nil {
+		return x.IsReply
+	}
+	return false
+}
+
+func (x *TimeFloor) GetUnixNanos() int64 {
+	if x != nil {
+		return x.UnixNanos
+	}
+	return 0
+}
+
 type ReadCheckReply struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Id     uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -4053,7 +4140,7 @@ type ReadCheckReply struct {
 
 func (x *ReadCheckReply) Reset() {
 	*x = ReadCheckReply{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[39]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4065,7 +4152,7 @@ func (x *ReadCheckReply) String() string {
 func (*ReadCheckReply) ProtoMessage() {}
 
 func (x *ReadCheckReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[39]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4078,7 +4165,7 @@ func (x *ReadCheckReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadCheckReply.ProtoReflect.Descriptor instead.
 func (*ReadCheckReply) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{39}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ReadCheckReply) GetId() uint64 {
@@ -4112,7 +4199,7 @@ type SignatureRequest struct {
 
 func (x *SignatureRequest) Reset() {
 	*x = SignatureRequest{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[40]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4124,7 +4211,7 @@ func (x *SignatureRequest) String() string {
 func (*SignatureRequest) ProtoMessage() {}
 
 func (x *SignatureRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[40]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4137,7 +4224,7 @@ func (x *SignatureRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignatureRequest.ProtoReflect.Descriptor instead.
 func (*SignatureRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{40}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *SignatureRequest) GetText() string {
@@ -4159,7 +4246,7 @@ type SignatureReply struct {
 
 func (x *SignatureReply) Reset() {
 	*x = SignatureReply{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[41]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4171,7 +4258,7 @@ func (x *SignatureReply) String() string {
 func (*SignatureReply) ProtoMessage() {}
 
 func (x *SignatureReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[41]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4184,7 +4271,7 @@ func (x *SignatureReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignatureReply.ProtoReflect.Descriptor instead.
 func (*SignatureReply) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{41}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *SignatureReply) GetVerifierKey() string {
@@ -4220,7 +4307,7 @@ type DigestReport struct {
 
 func (x *DigestReport) Reset() {
 	*x = DigestReport{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[42]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4232,7 +4319,7 @@ func (x *DigestReport) String() string {
 func (*DigestReport) ProtoMessage() {}
 
 func (x *DigestReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[42]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4245,7 +4332,7 @@ func (x *DigestReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DigestReport.ProtoReflect.Descriptor instead.
 func (*DigestReport) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{42}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *DigestReport) GetEpoch() uint64 {
@@ -4580,7 +4667,7 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\rStoredMessage\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\fR\amessage\x12#\n" +
-	"\rsender_module\x18Z \x01(\tR\fsenderModule\"\x88\a\n" +
+	"\rsender_module\x18Z \x01(\tR\fsenderModule\"\xc3\a\n" +
 	"\vPeerMessage\x12B\n" +
 	"\rchannel_batch\x18\x01 \x01(\v2\x1d.quorate.core.v1.ChannelBatchR\fchannelBatch\x12%\n" +
 	"\x0ereceiver_epoch\x18\x02 \x01(\x04R\rreceiverEpoch\x12'\n" +
@@ -4598,7 +4685,9 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\x10commit_requested\x18# \x01(\bR\x0fcommitRequested\x12O\n" +
 	"\x12read_check_request\x182 \x01(\v2!.quorate.core.v1.ReadCheckRequestR\x10readCheckRequest\x12I\n" +
 	"\x10read_check_reply\x183 \x01(\v2\x1f.quorate.core.v1.ReadCheckReplyR\x0ereadCheckReply\x126\n" +
-	"\tepoch_age\x185 \x01(\v2\x19.quorate.core.v1.EpochAgeR\bepochAge\x12H\n" +
+	"\tepoch_age\x185 \x01(\v2\x19.quorate.core.v1.EpochAgeR\bepochAge\x129\n" +
+	"\n" +
+	"time_floor\x189 \x01(\v2\x1a.quorate.core.v1.TimeFloorR\ttimeFloor\x12H\n" +
 	"\x0farchive_request\x18F \x01(\v2\x1f.quorate.core.v1.ArchiveRequestR\x0earchiveRequest\"]\n" +
 	"\x0eArchiveRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
@@ -4613,12 +4702,20 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\tage_nanos\x18\x05 \x01(\x03R\bageNanos\"N\n" +
 	"\aReadSet\x12+\n" +
 	"\x05reads\x18\x01 \x03(\v2\x15.quorate.core.v1.ReadR\x05reads\x12\x16\n" +
-	"\x06digest\x18\x02 \x01(\x06R\x06digest\"\x83\x01\n" +
+	"\x06digest\x18\x02 \x01(\x06R\x06digest\"\xb6\x01\n" +
 	"\x10ReadCheckRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x123\n" +
-	"\bread_set\x18\x04 \x01(\v2\x18.quorate.core.v1.ReadSetR\areadSet\"]\n" +
+	"\bread_set\x18\x04 \x01(\v2\x18.quorate.core.v1.ReadSetR\areadSet\x12\x12\n" +
+	"\x04term\x18\x05 \x01(\x04R\x04term\x12\x1d\n" +
+	"\n" +
+	"unix_nanos\x18\x06 \x01(\x10R\tunixNanos\"Y\n" +
+	"\tTimeFloor\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x19\n" +
+	"\bis_reply\x18\x02 \x01(\bR\aisReply\x12\x1d\n" +
+	"\n" +
+	"unix_nanos\x18\x03 \x01(\x10R\tunixNanos\"]\n" +
 	"\x0eReadCheckReply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\x06R\x06digest\x12#\n" +
@@ -4669,7 +4766,7 @@ func file_internal_core_corepb_core_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_core_corepb_core_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_core_corepb_core_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
+var file_internal_core_corepb_core_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
 var file_internal_core_corepb_core_proto_goTypes = []any{
 	(ReferenceNotice)(0),         // 0: quorate.core.v1.ReferenceNotice
 	(OutcomeStatus)(0),           // 1: quorate.core.v1.OutcomeStatus
@@ -4713,36 +4810,37 @@ var file_internal_core_corepb_core_proto_goTypes = []any{
 	(*EpochAge)(nil),             // 39: quorate.core.v1.EpochAge
 	(*ReadSet)(nil),              // 40: quorate.core.v1.ReadSet
 	(*ReadCheckRequest)(nil),     // 41: quorate.core.v1.ReadCheckRequest
-	(*ReadCheckReply)(nil),       // 42: quorate.core.v1.ReadCheckReply
-	(*SignatureRequest)(nil),     // 43: quorate.core.v1.SignatureRequest
-	(*SignatureReply)(nil),       // 44: quorate.core.v1.SignatureReply
-	(*DigestReport)(nil),         // 45: quorate.core.v1.DigestReport
-	(*wire.Command)(nil),         // 46: quorate.v1.Command
-	(*wire.Query)(nil),           // 47: quorate.v1.Query
-	(*wire.EffectResult)(nil),    // 48: quorate.v1.EffectResult
-	(*wire.EffectOperation)(nil), // 49: quorate.v1.EffectOperation
-	(*wire.StageModule)(nil),     // 50: quorate.v1.StageModule
-	(*wire.ActivateModule)(nil),  // 51: quorate.v1.ActivateModule
-	(*wire.ScopeChange)(nil),     // 52: quorate.v1.ScopeChange
-	(*wire.SendFailure)(nil),     // 53: quorate.v1.SendFailure
-	(*wire.CausePeriod)(nil),     // 54: quorate.v1.CausePeriod
-	(*wire.Rejection)(nil),       // 55: quorate.v1.Rejection
-	(*wire.Intent)(nil),          // 56: quorate.v1.Intent
-	(*wire.SendQueueState)(nil),  // 57: quorate.v1.SendQueueState
-	(*wire.ArchiveState)(nil),    // 58: quorate.v1.ArchiveState
-	(*wire.Receipt)(nil),         // 59: quorate.v1.Receipt
+	(*TimeFloor)(nil),            // 42: quorate.core.v1.TimeFloor
+	(*ReadCheckReply)(nil),       // 43: quorate.core.v1.ReadCheckReply
+	(*SignatureRequest)(nil),     // 44: quorate.core.v1.SignatureRequest
+	(*SignatureReply)(nil),       // 45: quorate.core.v1.SignatureReply
+	(*DigestReport)(nil),         // 46: quorate.core.v1.DigestReport
+	(*wire.Command)(nil),         // 47: quorate.v1.Command
+	(*wire.Query)(nil),           // 48: quorate.v1.Query
+	(*wire.EffectResult)(nil),    // 49: quorate.v1.EffectResult
+	(*wire.EffectOperation)(nil), // 50: quorate.v1.EffectOperation
+	(*wire.StageModule)(nil),     // 51: quorate.v1.StageModule
+	(*wire.ActivateModule)(nil),  // 52: quorate.v1.ActivateModule
+	(*wire.ScopeChange)(nil),     // 53: quorate.v1.ScopeChange
+	(*wire.SendFailure)(nil),     // 54: quorate.v1.SendFailure
+	(*wire.CausePeriod)(nil),     // 55: quorate.v1.CausePeriod
+	(*wire.Rejection)(nil),       // 56: quorate.v1.Rejection
+	(*wire.Intent)(nil),          // 57: quorate.v1.Intent
+	(*wire.SendQueueState)(nil),  // 58: quorate.v1.SendQueueState
+	(*wire.ArchiveState)(nil),    // 59: quorate.v1.ArchiveState
+	(*wire.Receipt)(nil),         // 60: quorate.v1.Receipt
 }
 var file_internal_core_corepb_core_proto_depIdxs = []int32{
 	4,  // 0: quorate.core.v1.Entry.items:type_name -> quorate.core.v1.Item
-	46, // 1: quorate.core.v1.Item.command:type_name -> quorate.v1.Command
-	47, // 2: quorate.core.v1.Item.query:type_name -> quorate.v1.Query
+	47, // 1: quorate.core.v1.Item.command:type_name -> quorate.v1.Command
+	48, // 2: quorate.core.v1.Item.query:type_name -> quorate.v1.Query
 	9,  // 3: quorate.core.v1.Item.channel_batch:type_name -> quorate.core.v1.ChannelBatch
-	48, // 4: quorate.core.v1.Item.effect_result:type_name -> quorate.v1.EffectResult
-	49, // 5: quorate.core.v1.Item.effect_operation:type_name -> quorate.v1.EffectOperation
-	50, // 6: quorate.core.v1.Item.stage_module:type_name -> quorate.v1.StageModule
-	51, // 7: quorate.core.v1.Item.activate_module:type_name -> quorate.v1.ActivateModule
+	49, // 4: quorate.core.v1.Item.effect_result:type_name -> quorate.v1.EffectResult
+	50, // 5: quorate.core.v1.Item.effect_operation:type_name -> quorate.v1.EffectOperation
+	51, // 6: quorate.core.v1.Item.stage_module:type_name -> quorate.v1.StageModule
+	52, // 7: quorate.core.v1.Item.activate_module:type_name -> quorate.v1.ActivateModule
 	7,  // 8: quorate.core.v1.Item.reservation:type_name -> quorate.core.v1.Reservation
-	52, // 9: quorate.core.v1.Item.scope_change:type_name -> quorate.v1.ScopeChange
+	53, // 9: quorate.core.v1.Item.scope_change:type_name -> quorate.v1.ScopeChange
 	6,  // 10: quorate.core.v1.Item.signed_note:type_name -> quorate.core.v1.SignedNote
 	5,  // 11: quorate.core.v1.Item.archive_mark:type_name -> quorate.core.v1.ArchiveMark
 	28, // 12: quorate.core.v1.Item.full_scrub_step:type_name -> quorate.core.v1.FullScrubStep
@@ -4757,12 +4855,12 @@ var file_internal_core_corepb_core_proto_depIdxs = []int32{
 	0,  // 21: quorate.core.v1.ChannelMessage.reference_notice:type_name -> quorate.core.v1.ReferenceNotice
 	21, // 22: quorate.core.v1.ChannelMessage.send_backlog:type_name -> quorate.core.v1.SendBacklog
 	17, // 23: quorate.core.v1.ReferenceUpdate.rows:type_name -> quorate.core.v1.Row
-	46, // 24: quorate.core.v1.Send.command:type_name -> quorate.v1.Command
-	53, // 25: quorate.core.v1.Send.failure:type_name -> quorate.v1.SendFailure
+	47, // 24: quorate.core.v1.Send.command:type_name -> quorate.v1.Command
+	54, // 25: quorate.core.v1.Send.failure:type_name -> quorate.v1.SendFailure
 	12, // 26: quorate.core.v1.Send.rejection_notice:type_name -> quorate.core.v1.Send
 	13, // 27: quorate.core.v1.Send.throttled_attempt:type_name -> quorate.core.v1.Attempt
-	54, // 28: quorate.core.v1.Send.cause_periods:type_name -> quorate.v1.CausePeriod
-	46, // 29: quorate.core.v1.Attempt.command:type_name -> quorate.v1.Command
+	55, // 28: quorate.core.v1.Send.cause_periods:type_name -> quorate.v1.CausePeriod
+	47, // 29: quorate.core.v1.Attempt.command:type_name -> quorate.v1.Command
 	16, // 30: quorate.core.v1.Attempt.discovered:type_name -> quorate.core.v1.Read
 	16, // 31: quorate.core.v1.Attempt.fetched:type_name -> quorate.core.v1.Read
 	15, // 32: quorate.core.v1.Attempt.first_run:type_name -> quorate.core.v1.RunInputs
@@ -4771,22 +4869,22 @@ var file_internal_core_corepb_core_proto_depIdxs = []int32{
 	17, // 35: quorate.core.v1.Read.rows:type_name -> quorate.core.v1.Row
 	1,  // 36: quorate.core.v1.Outcome.status:type_name -> quorate.core.v1.OutcomeStatus
 	16, // 37: quorate.core.v1.Outcome.missing_read:type_name -> quorate.core.v1.Read
-	55, // 38: quorate.core.v1.Outcome.rejection:type_name -> quorate.v1.Rejection
+	56, // 38: quorate.core.v1.Outcome.rejection:type_name -> quorate.v1.Rejection
 	17, // 39: quorate.core.v1.Outcome.writes:type_name -> quorate.core.v1.Row
-	56, // 40: quorate.core.v1.Outcome.intents:type_name -> quorate.v1.Intent
+	57, // 40: quorate.core.v1.Outcome.intents:type_name -> quorate.v1.Intent
 	15, // 41: quorate.core.v1.Outcome.missing_read_run:type_name -> quorate.core.v1.RunInputs
 	12, // 42: quorate.core.v1.Outcome.sends:type_name -> quorate.core.v1.Send
 	19, // 43: quorate.core.v1.Outcome.deciding_entry:type_name -> quorate.core.v1.DecidingEntry
-	57, // 44: quorate.core.v1.Metadata.sends:type_name -> quorate.v1.SendQueueState
-	58, // 45: quorate.core.v1.Metadata.archive:type_name -> quorate.v1.ArchiveState
+	58, // 44: quorate.core.v1.Metadata.sends:type_name -> quorate.v1.SendQueueState
+	59, // 45: quorate.core.v1.Metadata.archive:type_name -> quorate.v1.ArchiveState
 	24, // 46: quorate.core.v1.Metadata.run_debts:type_name -> quorate.core.v1.RunDebt
 	25, // 47: quorate.core.v1.Metadata.dedup_collection:type_name -> quorate.core.v1.DedupCollection
 	23, // 48: quorate.core.v1.Metadata.references:type_name -> quorate.core.v1.ReferenceState
 	22, // 49: quorate.core.v1.Metadata.forwarded_sends:type_name -> quorate.core.v1.ForwardedSends
 	21, // 50: quorate.core.v1.Metadata.reported_backlogs:type_name -> quorate.core.v1.SendBacklog
 	21, // 51: quorate.core.v1.Metadata.peer_backlogs:type_name -> quorate.core.v1.SendBacklog
-	59, // 52: quorate.core.v1.DedupRecord.receipt:type_name -> quorate.v1.Receipt
-	55, // 53: quorate.core.v1.DedupRecord.rejection:type_name -> quorate.v1.Rejection
+	60, // 52: quorate.core.v1.DedupRecord.receipt:type_name -> quorate.v1.Receipt
+	56, // 53: quorate.core.v1.DedupRecord.rejection:type_name -> quorate.v1.Rejection
 	13, // 54: quorate.core.v1.Hold.attempt:type_name -> quorate.core.v1.Attempt
 	10, // 55: quorate.core.v1.Waiter.message:type_name -> quorate.core.v1.ChannelMessage
 	8,  // 56: quorate.core.v1.Channel.sent:type_name -> quorate.core.v1.ChannelCursor
@@ -4794,20 +4892,21 @@ var file_internal_core_corepb_core_proto_depIdxs = []int32{
 	8,  // 58: quorate.core.v1.Channel.received:type_name -> quorate.core.v1.ChannelCursor
 	9,  // 59: quorate.core.v1.PeerMessage.channel_batch:type_name -> quorate.core.v1.ChannelBatch
 	2,  // 60: quorate.core.v1.PeerMessage.hop:type_name -> quorate.core.v1.Hop
-	45, // 61: quorate.core.v1.PeerMessage.digest_report:type_name -> quorate.core.v1.DigestReport
-	43, // 62: quorate.core.v1.PeerMessage.signature_request:type_name -> quorate.core.v1.SignatureRequest
-	44, // 63: quorate.core.v1.PeerMessage.signature_reply:type_name -> quorate.core.v1.SignatureReply
+	46, // 61: quorate.core.v1.PeerMessage.digest_report:type_name -> quorate.core.v1.DigestReport
+	44, // 62: quorate.core.v1.PeerMessage.signature_request:type_name -> quorate.core.v1.SignatureRequest
+	45, // 63: quorate.core.v1.PeerMessage.signature_reply:type_name -> quorate.core.v1.SignatureReply
 	41, // 64: quorate.core.v1.PeerMessage.read_check_request:type_name -> quorate.core.v1.ReadCheckRequest
-	42, // 65: quorate.core.v1.PeerMessage.read_check_reply:type_name -> quorate.core.v1.ReadCheckReply
+	43, // 65: quorate.core.v1.PeerMessage.read_check_reply:type_name -> quorate.core.v1.ReadCheckReply
 	39, // 66: quorate.core.v1.PeerMessage.epoch_age:type_name -> quorate.core.v1.EpochAge
-	38, // 67: quorate.core.v1.PeerMessage.archive_request:type_name -> quorate.core.v1.ArchiveRequest
-	16, // 68: quorate.core.v1.ReadSet.reads:type_name -> quorate.core.v1.Read
-	40, // 69: quorate.core.v1.ReadCheckRequest.read_set:type_name -> quorate.core.v1.ReadSet
-	70, // [70:70] is the sub-list for method output_type
-	70, // [70:70] is the sub-list for method input_type
-	70, // [70:70] is the sub-list for extension type_name
-	70, // [70:70] is the sub-list for extension extendee
-	0,  // [0:70] is the sub-list for field type_name
+	42, // 67: quorate.core.v1.PeerMessage.time_floor:type_name -> quorate.core.v1.TimeFloor
+	38, // 68: quorate.core.v1.PeerMessage.archive_request:type_name -> quorate.core.v1.ArchiveRequest
+	16, // 69: quorate.core.v1.ReadSet.reads:type_name -> quorate.core.v1.Read
+	40, // 70: quorate.core.v1.ReadCheckRequest.read_set:type_name -> quorate.core.v1.ReadSet
+	71, // [71:71] is the sub-list for method output_type
+	71, // [71:71] is the sub-list for method input_type
+	71, // [71:71] is the sub-list for extension type_name
+	71, // [71:71] is the sub-list for extension extendee
+	0,  // [0:71] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_corepb_core_proto_init() }
@@ -4844,7 +4943,7 @@ func file_internal_core_corepb_core_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_corepb_core_proto_rawDesc), len(file_internal_core_corepb_core_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   43,
+			NumMessages:   44,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

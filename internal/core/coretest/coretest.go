@@ -4,7 +4,7 @@
 // each "verb:entityID:arguments". The result joins what the steps have read.
 //
 //	get:ID:KEY   put:ID:KEY:VALUE   fill:ID:KEY:BYTES   add:ID:KEY   delete:ID:KEY
-//	scan:ID:START:END:LIMIT   follow:ID:KEY   emit:ID:KEY   fail:ID   version:ID   copy:ID:KEY:TO_ID
+//	scan:ID:START:END:LIMIT   follow:ID:KEY   emit:ID:KEY   fail:ID   version:ID   copy:ID:KEY:TO_ID   echo:TEXT
 //
 // follow increments row "a" of the entity that KEY's value names, and copy writes that value to row "a". In KEY,
 // $seed and $time stand for the inputs of the run.
@@ -196,6 +196,8 @@ func (p program) runStep(host execution.Host, step []string) ([]string, error) {
 		return runCallStep(host.(execution.CallHost), step)
 	case "fail":
 		return nil, errRejected
+	case "echo":
+		return step[1:2], nil
 	case "version":
 		return []string{p.version}, nil
 	case "scan":

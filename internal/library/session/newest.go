@@ -46,12 +46,12 @@ func (n *NewestPositions) GetToken() []byte {
 	return n.token
 }
 
-// AddNewestPosition returns a token with position and the newest epoch of each partition.
+// AddNewestPositions returns a token with positions, which are sorted, and the newest epoch of each partition.
 // token must be empty or a result of Encode.
-func AddNewestPosition(token []byte, position Position) []byte {
+func AddNewestPositions(token []byte, positions ...Position) []byte {
 	buffers := mergeBufferPool.Get().(*mergeBuffers)
 	defer mergeBufferPool.Put(buffers)
 	buffers.decoded, _ = decodeInto(buffers.decoded, token)
-	buffers.merged = mergeInto(buffers.merged, buffers.decoded, Vector{position}, 1)
+	buffers.merged = mergeInto(buffers.merged, buffers.decoded, positions, 1)
 	return buffers.merged.Encode()
 }

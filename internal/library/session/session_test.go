@@ -53,7 +53,7 @@ func TestNewestPositionsKeepOneEpochAndLeaveEarlierTokensUnchanged(t *testing.T)
 	require.False(t, newest.HasEpochBefore(4, 11))
 
 	expected[2] = session.Position{Partition: 2, Epoch: 12, Index: 1}
-	require.Equal(t, expected.Encode(), session.AddNewestPosition(newest.GetToken(), expected[2]))
+	require.Equal(t, expected.Encode(), session.AddNewestPositions(newest.GetToken(), expected[2]))
 }
 
 func TestMergeBoundsTheEpochsOfOnePartition(t *testing.T) {

@@ -57,6 +57,8 @@ type leader struct {
 	releasedOutboxes []*wire.OutboxState
 	releaseWaiters   []releaseWaiter
 	barrier          readBarrier
+	// floorCollection is nil once this leader knows the time of its predecessors' reads.
+	floorCollection *floorCollection
 	// reads wait for a round that begins after their arrival: the next entry or, without one, a ReadIndex request.
 	reads                  []heldAnswer
 	nextLostEpochCheckTime time.Duration
@@ -106,6 +108,7 @@ func (l *leader) stop() {
 	l.stopExecutor()
 	l.redirectQueued()
 	l.redirectWaitingRetries()
+	l.redirectFloorWaiters()
 	for _, read := range l.barrier.reads {
 		l.requests.redirect(read.request)
 	}
@@ -187,13 +190,13 @@ func (l *leader) getDedupRetentionNanos() int64 {
 func (l *leader) proposeEntry() bool {
 	l.refuseQueuedIfUnavailable() // An entry for housekeeping or for due sends takes queued requests too.
 	unixNanos, trusted := l.config.ReadTrustedClock()
-	if !trusted {
+	if !trusted || l.floorCollection != nil {
 		return false
 	}
 	now, seed := l.loop.GetElapsed(), generateSeed(l.loop.GetRandom())
 	entry := &corepb.Entry{
 		Version:             l.getProtocolVersion(),
-		UnixNanos:           unixNanos,
+		UnixNanos:           l.timeFloor.adjustReading(unixNanos),
 		DedupRetentionNanos: l.getDedupRetentionNanos(),
 		Seed:                seed[:],
 		Term:                l.getEntryTerm(),

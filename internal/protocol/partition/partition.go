@@ -119,9 +119,12 @@ type Partition struct {
 	lockWaiters    lockWaiters
 	// sessionWaiters wait for this replica to reach their session's position.
 	sessionWaiters []*request
+	// clockWaiterBytes counts the requests that wait for the clock to reach their session's time.
+	clockWaiterBytes int
 
 	coldStartCheck coldStartCheck
 
+	timeFloor   timeFloor
 	epochClock  epochClock
 	readChecker readChecker
 	readWitness readWitness
@@ -156,6 +159,7 @@ func New(configuration Config) *Partition {
 	p.workers = parallelWorkers{pacer: configuration.Pacer, processorCount: configuration.ProcessorCount}
 	p.busyTick = tickTimer{loop: p.loop, task: p.runBusyTick}
 	p.replaceArchiver(nil)
+	p.timeFloor.startTime, p.requests.readTrustedClock = p.loop.GetElapsed(), configuration.ReadTrustedClock
 	p.startIdleTicks()
 	return p
 }
@@ -174,12 +178,14 @@ func (p *Partition) UpdateStatus(status group.Status) {
 		p.digests.triggerReport()
 	}
 	p.recordLeaderStatus(status)
+	p.timeFloor.recordVoters(p.status.Voters, status.Voters, p.loop.GetElapsed())
 	p.status = status
 	if !status.CaughtUp {
 		p.ready.Store(false)
 	}
 	if status.Leading && p.leader == nil && p.machine != nil {
 		p.leader = newLeader(p)
+		p.leader.beginFloorCollection()
 	}
 	p.publishFence()
 	if p.leader != nil && status.HandingOver {
@@ -231,6 +237,8 @@ func (p *Partition) Receive(from group.NodeID, payload []byte) {
 			p.digests.receiveDigestReport(from, message.DigestReport, message.ReplyRequested)
 		case message.EpochAge != nil:
 			p.receiveEpochAge(from, message.EpochAge)
+		case message.TimeFloor != nil:
+			p.receiveTimeFloor(from, message.TimeFloor)
 		case message.ReadCheckRequest != nil:
 			p.readWitness.receiveRequest(from, message.ReadCheckRequest)
 		case message.ReadCheckReply != nil:

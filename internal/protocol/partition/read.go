@@ -60,6 +60,8 @@ func (p *Partition) beginQuery(r *request) {
 				p.requests.answer(r, newLostSessionResponse(p.config.ID))
 			}
 		})
+	case p.leader.floorCollection != nil:
+		p.leader.floorCollection.reads = append(p.leader.floorCollection.reads, r)
 	case p.leader.barrier.holdRead(r):
 	default:
 		stepStrongRead.Record()
@@ -123,13 +125,14 @@ func (p *Partition) runQuery(r *request) *wire.Response {
 		p.requests.refuse(r, wire.Code_CODE_UNAVAILABLE, "%s", reason)
 		return nil
 	}
+	startTime := p.loop.GetElapsed()
 	unixNanos, trusted := p.config.ReadTrustedClock()
 	if !trusted {
-		// Log time is no substitute: it can precede the time of an earlier query. After a follower's refusal, the router asks the leader.
-		p.requests.refuse(r, wire.Code_CODE_UNAVAILABLE, "the clock of node %d is not trusted", p.config.NodeID)
+		// Log time is no substitute: it can precede the time of an earlier query.
+		p.refuseUntrustedClock(r)
 		return nil
 	}
-	startTime := p.loop.GetElapsed()
+	unixNanos = p.timeFloor.selectQueryTime(r, unixNanos, startTime)
 	var result core.Result
 	var isLocal bool
 	reads := p.machine.RecordReads(func() {
@@ -149,6 +152,7 @@ func (p *Partition) runQuery(r *request) *wire.Response {
 		p.retryAfterConflict(r, result.LockedEntity)
 	default:
 		summary := p.machine.Summarize()
+		summary.RunUnixNanos = max(summary.RunUnixNanos, unixNanos)
 		response := p.requests.makeResponse(r, result, &summary)
 		p.readChecker.beginCheck(r, response, reads)
 		return response

@@ -68,6 +68,9 @@ func (k *readChecker) beginCheck(r *request, response *wire.Response, reads *cor
 			Id: p.loop.GetRandom().Uint64(), Epoch: p.machine.GetLineage().GetEpoch(), Index: p.outputs.getExecutedIndex(), ReadSet: reads,
 		},
 	}
+	if query := r.GetQuery(); query != nil && !query.SessionConsistency {
+		r.check.message.Term, r.check.message.UnixNanos = p.status.Term, p.timeFloor.unixNanos
+	}
 	k.byID[r.check.message.Id], k.checks = r.check, append(k.checks, r.check)
 	k.sendRequests(r.check)
 	p.announceCommit()

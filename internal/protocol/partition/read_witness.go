@@ -33,6 +33,9 @@ type readWitness struct {
 
 func (w *readWitness) receiveRequest(from group.NodeID, message *corepb.ReadCheckRequest) {
 	p := w.partition
+	if !p.timeFloor.admitReadCheck(message, p.loop.GetElapsed()) {
+		return
+	}
 	p.announceCommit()
 	check := waitingCheck{message, from, p.loop.GetElapsed(), message.SizeVT()}
 	if !w.replyIfCommitted(check) && len(w.waiting) < maxWaitingCheckCount && w.waitingBytes < maxWaitingCheckBytes {

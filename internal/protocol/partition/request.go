@@ -83,6 +83,9 @@ func (p *Partition) dispatchRequest(r *request) {
 		p.requests.answer(r, newLostSessionResponse(p.config.ID))
 		return
 	}
+	if p.awaitSessionTime(r) {
+		return
+	}
 	switch operation := r.Operation.(type) {
 	case *wire.Request_Command, *wire.Request_EffectOperation, *wire.Request_StageModule, *wire.Request_ActivateModule:
 		p.submit(r)

@@ -17,11 +17,14 @@ type requestTable struct {
 	clock     loop.Clock
 	flow      flow.Controller[*request]
 	counters  commandCounters
+	// readTrustedClock is Config.ReadTrustedClock.
+	readTrustedClock func() (unixNanos int64, isTrusted bool)
 	// unanswered holds every dispatched request in order of arrival, and some answered ones.
 	unanswered []*request
-	// sessionToken caches the token of the entry at tokenPosition.
-	sessionToken  []byte
-	tokenPosition session.Position
+	// sessionToken caches the token of the entry at tokenPosition, for a run at tokenUnixNanos.
+	sessionToken   []byte
+	tokenPosition  session.Position
+	tokenUnixNanos int64
 }
 
 // commandCounters counts the commands that this replica has answered.
@@ -98,13 +101,19 @@ func (t *requestTable) makeResponse(r *request, result core.Result, summary *cor
 
 // makeSessionToken covers r's session and the entry that summary describes, never a later one, which may not commit.
 func (t *requestTable) makeSessionToken(r *request, summary *core.Summary) []byte {
-	if len(r.session) > 0 {
-		return r.session.Merge(summary.GetPositions()).Encode()
+	if t.sessionToken == nil || t.tokenPosition != summary.Position || t.tokenUnixNanos != summary.RunUnixNanos {
+		unixNanos := summary.RunUnixNanos
+		if clockUnixNanos, isTrusted := t.readTrustedClock(); isTrusted && unixNanos > clockUnixNanos+int64(maxSessionLead) {
+			// An operator has confirmed clocks that are behind the log time, with which no other partition would serve the session.
+			unixNanos = clockUnixNanos
+		}
+		t.sessionToken, t.tokenPosition, t.tokenUnixNanos = summary.EncodeSessionToken(unixNanos), summary.Position, summary.RunUnixNanos
 	}
-	if t.sessionToken == nil || t.tokenPosition != summary.Position {
-		t.sessionToken, t.tokenPosition = summary.EncodePositions(), summary.Position
+	if len(r.session) == 0 {
+		return t.sessionToken
 	}
-	return t.sessionToken
+	positions, _ := session.Decode(t.sessionToken) // Encode has written the token.
+	return r.session.Merge(positions).Encode()
 }
 
 // countAnswer runs on the apply loop.

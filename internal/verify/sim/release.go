@@ -82,7 +82,7 @@ func (h *releaseHistory) requireCommitted(output string, partition group.ID, ind
 func (h *releaseHistory) verifyCommittedPositions(output string, token []byte) {
 	positions, err := session.Decode(token)
 	h.require(err == nil, "decode %s: %v", output, err)
-	for _, position := range positions {
+	for _, position := range positions.GetLogPositions() {
 		_, logIndex := session.UnpackIndex(position.Index)
 		h.requireCommitted(output, position.Partition, logIndex)
 	}

@@ -326,7 +326,7 @@ func (w *workload) mayHaveLostSession(r *read) bool {
 // that has kept its epoch issues such tokens after the rollback too, until it halts (known issue K14).
 func (w *workload) mayNameLostHalf(token []byte) bool {
 	positions, _ := session.Decode(token) // mergeToken has checked it.
-	return w.nemesis.mayHalt() && slices.ContainsFunc(positions, func(position session.Position) bool {
+	return w.nemesis.mayHalt() && slices.ContainsFunc(positions.GetLogPositions(), func(position session.Position) bool {
 		return w.nemesis.rollback.mayDiscardPosition(position) && w.hasEpochEnded(position)
 	})
 }
