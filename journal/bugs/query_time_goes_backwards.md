@@ -9,6 +9,8 @@ While no replica's clock is trusted, nothing is logged, and the difference has n
 
 **Fix** (`internal/protocol/partition/read.go`). Such a replica refuses the query as `unavailable`. After a follower's refusal the router asks the leader, and a leader hands over to a replica with a trusted clock.
 
-**Cost and limits.** A partition without any trusted clock answers no query, even one that ignores the time. Two trusted clocks can still differ within the clock guard's tolerance, and so can the times of their queries.
+**Cost and limits.** A partition without any trusted clock answers no query, even one that ignores the time.
+
+**The remainder.** That fix left the difference between two trusted clocks: a follower that was 200 ms slow showed as valid a row that the same session had seen expired. [Session time](../session-time.md) removes it.
 
 **Test.** `TestQueryIsRefusedWithoutATrustedClock` in `internal/protocol/partition` fails without the fix. Two tests that ran a query without a trusted clock now run it with one.

@@ -78,6 +78,8 @@ func (w *worker) attributeReply(next *job, reply *executor.Reply, headerKey stri
 	}
 	if hasOtherKey || !hasKey && w.responseCount > 0 {
 		*reply = executor.Reply{Status: reply.Status, RetryAfter: reply.RetryAfter, IsUnattributed: true}
+		// An expired credential would otherwise give an unknown outcome to one send on every idle connection.
+		w.endpoint.echoesSendKeys.Store(false)
 		return false
 	}
 	if !hasKey {

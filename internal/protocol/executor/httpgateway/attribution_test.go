@@ -83,6 +83,22 @@ func TestAnswerOnAUsedConnectionMustNameTheKey(t *testing.T) {
 	}
 }
 
+func TestSendsUseNewConnectionsAfterAnUnattributedRefusal(t *testing.T) {
+	url := startServer(t, func(writer http.ResponseWriter, request *http.Request) {
+		if key := request.Header.Get("Idempotency-Key"); key == "paid" {
+			writer.Header().Set("Idempotency-Key", key)
+		} else {
+			writer.WriteHeader(http.StatusUnauthorized)
+		}
+	})
+	client := newClient(t, url)
+	for range 3 {
+		makeCall(client, newSend(url, "paid")) // Each leaves an idle connection.
+	}
+	require.Equal(t, executor.Reply{Status: 401, IsUnattributed: true}, makeCall(client, newSend(url, "first")))
+	require.False(t, makeCall(client, newSend(url, "second")).IsUnattributed)
+}
+
 func TestHeaderWithAnotherKeyIsUnattributed(t *testing.T) {
 	url := startServer(t, func(writer http.ResponseWriter, _ *http.Request) {
 		writer.Header().Set("Idempotency-Key", "other")

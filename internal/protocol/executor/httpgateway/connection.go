@@ -38,7 +38,7 @@ type endpoint struct {
 	commonHeaders string
 	// hasIrregularQuery is true if the query has a semicolon or a malformed escape. It is then sent as written.
 	hasIrregularQuery bool
-	// echoesSendKeys is true if the latest 2xx response to a single send has named a key.
+	// echoesSendKeys is true if the latest 2xx response to a single send has named a key, and no unattributed response has followed.
 	echoesSendKeys atomic.Bool
 
 	// Client.mutex guards the remaining fields. idle is a stack, so that surplus connections time out.

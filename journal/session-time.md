@@ -1,0 +1,48 @@
+# Time within a session and between strong reads
+
+## Problem
+
+A query that is not logged ran at its replica's clock. In the partition harness, the leader showed a row as expired, and a follower that
+was 200 ms slow then showed it as valid to the same session. The same held for a slower new leader, for a session's next partition, for a command
+after a read, and for a clock that stepped back by less than the guard's 250 ms.
+
+## Options
+
+The rejected ones were judged by reasoning, and not built.
+
+| Option | Verdict |
+|---|---|
+| Queries run at the log time | An idle partition's time stands still. Keeping it fresh makes reads write entries, with a sync and an archive write. |
+| Log only the queries that read the clock | The host cannot tell: every module gets the time with its input. Running each query at two times doubles its cost. |
+| Hold each answer until every clock has passed its time | It also orders partitions without a session, but adds 500 ms to every read and command. |
+| Queries run at the clock less 500 ms | With perfect clocks, an idle partition would then be 500 ms behind a busy one. |
+| A new leader waits 500 ms | Every planned handover would stall. It remains as the fallback. |
+| Replicas adopt the token's time, as in a hybrid logical clock | A forged token would move the log time and fire others' timers early. |
+| **The time travels with what orders the requests** | Chosen. |
+
+## The rule
+
+No handler runs at an earlier time than a run that its request follows. A time from a client is waited for. A time from a replica's trusted clock is adopted,
+which is no different from that replica having stamped an entry.
+
+- **Sessions.** The time is the position of partition 65534, which no group has. Released nodes and clients already keep the greatest index for each partition and
+  epoch, so they carry it without a new token version, and neither client's merge changed. A token grows by about 13 bytes, plus the length of an epoch ID.
+  Waiting requests may hold a quarter of a partition's admission limits: without that bound, 16,384 forged requests got the others refused.
+- **Strong reads.** The read check already reaches a majority, so it carries the time, and reads send no more messages than before. A new leader asks a majority, which
+  adds one round trip to a change of leader. Three cases needed more:
+  - A replica that has reported refuses later checks of an older term, whose time the new leader would never learn.
+  - The floor is in memory, so a replica does not report in its first 500 ms.
+  - Two quick membership changes can leave majorities disjoint, so the leader also covers the voter sets of the last 500 ms.
+
+Queries that arrived before one clock reading share it. Otherwise each response of a burst would have its own token, which the stream could not elide.
+
+## Limits
+
+- Requests to different partitions that share no session can still differ by the skew. Only the 500 ms wait, or a central clock, would order them.
+- If an operator confirms clocks that were set back, a partition's log time can be hours ahead. Its tokens would make every other partition refuse the session, so a token gets the
+  clock's time when the run is over 1 s ahead of it. The guarantee excludes that case.
+- A session that moves from a fast clock to a slow one waits for their difference.
+
+## Tests
+
+`session_time_test.go` and `time_floor_test.go` in `internal/protocol/partition`. Eight mechanisms were disabled one at a time, and each made a test fail. The simulator's workload does not check `ctx.Now`.
