@@ -65,6 +65,9 @@ type Receipt struct {
 	TreeSize  uint64    `json:"tree_size"`
 	AuditRoot Hash      `json:"audit_root"`
 	CodeHash  Hash      `json:"code_hash"`
+	// IsHomeUnverified is set only by FindReceipt, if the archive has lost the entry that names the command's home.
+	// The receipt may then be that of another entity's command with the same ID. Its proof can confirm the request.
+	IsHomeUnverified bool `json:"is_home_unverified,omitzero"`
 }
 
 // Rejection is a handler's refusal. A rejected command is committed and changes no rows.

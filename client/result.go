@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"encoding/base64"
 	"errors"
@@ -21,6 +22,8 @@ type Result struct {
 	Receipt Receipt
 	// Replayed is true if an earlier attempt ran the command.
 	Replayed bool
+	// HomeSequence ascends with the commands of one home entity, whose receipts may name different partitions.
+	HomeSequence uint64
 
 	client       *Client
 	handler      string
@@ -43,7 +46,7 @@ func newResult(client *Client, handler string, response *wire.Response) *Result 
 		copy(receipt.CommandID[:], source.CommandId)
 		copy(receipt.AuditRoot[:], source.AuditRoot)
 		copy(receipt.CodeHash[:], source.CodeHash)
-		result.codeHash = source.CodeHash
+		result.codeHash, result.HomeSequence = source.CodeHash, cmp.Or(response.HomeSequence, source.LeafIndex)
 	}
 	return result
 }

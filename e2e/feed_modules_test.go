@@ -56,11 +56,11 @@ func TestFeedHasTheRowsOfCalledModulesAndReferenceTables(t *testing.T) {
 	c.runCommand(0, "submit", "adjudication", "submit_claim", formatClaim("C1", "r00/M1", "r01/P1", 50000))
 
 	claimRecords, callback := c.readRecords("submit_claim"), c.waitForRecord("record_payout_result")
-	require.Subset(t, describeChanges(claimRecords...), []string{"command on 0: eligibility member/member", "decision on 1: payout provider/provider"})
+	require.Subset(t, describeChanges(claimRecords...), []string{"participant on 0: eligibility member/member", "command on 1: payout provider/provider"})
 	for _, record := range claimRecords {
 		require.Len(t, record.Callees, 2)
 		require.EqualValues(t, 1, record.ReferenceVersion)
-		if record.Kind == "decision" {
+		if record.Kind == "command" {
 			require.Equal(t, record.Effects[0].Key, callback.EffectResult.Key)
 		}
 	}

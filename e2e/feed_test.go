@@ -146,7 +146,7 @@ func TestResumedConsumerRebuildsEveryLedgerAcrossFailovers(t *testing.T) {
 		}
 	}
 	t.Logf("records by kind: %v", kinds)
-	require.Positive(t, min(kinds["command"], kinds["decision"], kinds["effect_result"]))
+	require.Positive(t, min(kinds["command"], kinds["participant"], kinds["effect_result"]))
 	require.Len(t, providers, providerCount)
 	for providerID, row := range providers {
 		requireEqualLedger(t, c.Client, providerID, row)

@@ -9,11 +9,12 @@ import (
 	"github.com/google/uuid"
 	"github.com/stretchr/testify/require"
 
+	"github.com/nivara-health/quorate/client"
 	"github.com/nivara-health/quorate/internal/library/audit"
 	"github.com/nivara-health/quorate/internal/verify/localcluster"
 )
 
-func TestReportListsNoKeptCommandAsDiscarded(t *testing.T) {
+func TestRestoreKeepsADecisionWithItsReceipt(t *testing.T) {
 	l := startLineageTest(t, localcluster.Options{NodeCount: 1, PartitionCount: 2})
 	l.enrollEntities()
 	l.createBackup(l.old.GetClusterFilePath())
@@ -29,11 +30,24 @@ func TestReportListsNoKeptCommandAsDiscarded(t *testing.T) {
 	require.NoError(t, err)
 	l.old.Nodes[0].Kill()
 
-	// The home's leaf has the time of the decision, which precedes that of its own entry.
-	home := l.restoreToNode("--until", time.Unix(0, leaf.UnixNanos).Format(time.RFC3339Nano)).report.Partitions[0]
-	require.Less(t, home.LogIndex, decided.receipt.LogIndex)
+	// The time of the decision precedes that of the home's entry with the outcome.
+	restored := l.restoreToNode("--until", time.Unix(0, leaf.UnixNanos).Format(time.RFC3339Nano))
+	home := restored.report.Partitions[0]
+	require.EqualValues(t, 1, home.PendingAttemptCount)
 	require.NotContains(t, home.DiscardedCommandIDs, uuid.UUID(kept.ID))
 	require.NotContains(t, home.DiscardedCommandIDs, uuid.UUID(decided.ID))
 	require.Contains(t, home.DiscardedCommandIDs, uuid.UUID(lost.ID))
-	require.Equal(t, []uuid.UUID{uuid.UUID(decided.ID)}, home.DecidedCommandIDs)
+	l.requireKept(restored.report, kept.receipt, decided.receipt)
+
+	require.NoError(t, restored.Start())
+	for _, retried := range []acknowledgedCommand{kept, decided} {
+		result, err := restored.client.Submit(t.Context(), retried.Command)
+		require.NoError(t, err)
+		require.Equal(t, retried.receipt, result.Receipt)
+		proof, err := restored.client.GetProof(t.Context(), retried.receipt)
+		require.NoError(t, err)
+		require.NoError(t, proof.Verify(retried.receipt))
+	}
+	_, err = restored.client.Submit(t.Context(), lost.Command)
+	require.Equal(t, client.CodeTooOld, client.GetCode(err))
 }

@@ -84,12 +84,21 @@ type auditReceiptCommand struct {
 
 func (c *auditReceiptCommand) Run(ctx context.Context) error {
 	return c.useClient(func(clusterClient *client.Client) error {
-		receipt, err := clusterClient.FindReceipt(ctx, c.ID, c.Home)
+		receipt, err := findReceipt(ctx, clusterClient, c.ID, c.Home)
 		if err != nil {
 			return err
 		}
 		return printJSON(receipt)
 	})
+}
+
+func findReceipt(ctx context.Context, clusterClient *client.Client, id client.CommandID, home string) (*client.Receipt, error) {
+	receipt, err := clusterClient.FindReceipt(ctx, id, home)
+	if err == nil && receipt.IsHomeUnverified {
+		fmt.Fprintln(os.Stderr, "The archive has lost this command's entry, so only its ID is verified, and not --home. "+
+			"Confirm its request with 'quorate audit verify --request'.")
+	}
+	return receipt, err
 }
 
 type auditProofCommand struct {
@@ -121,7 +130,7 @@ func (c *auditProofCommand) Run(ctx context.Context) error {
 
 func (c *auditProofCommand) getReceipt(ctx context.Context, clusterClient *client.Client) (*client.Receipt, error) {
 	if c.ReceiptFile == "" {
-		return clusterClient.FindReceipt(ctx, c.ID, c.Home)
+		return findReceipt(ctx, clusterClient, c.ID, c.Home)
 	}
 	content, err := readDocument(c.ReceiptFile)
 	if err != nil {

@@ -135,8 +135,5 @@ func printRestoreReport(report *backup.Report) error {
 		fmt.Println("The discarded commands are too many to list, or the archive after the cut cannot be read.")
 	}
 	fmt.Printf("Receipts with a log_index above their partition's last index are void. None was issued before %s.\n", report.LostAfter.Format(time.RFC3339Nano))
-	if slices.ContainsFunc(report.Partitions, func(kept *backup.PartitionReport) bool { return len(kept.DecidedCommandIDs) > 0 }) {
-		fmt.Println("The commands in the report's decided_command_ids are kept without their receipts. Do not resubmit them: a retry returns a new receipt.")
-	}
 	return err
 }

@@ -99,8 +99,8 @@ func (c *ChangeLog) recordLeaf(leafIndex uint64, input *leafInput) {
 	if referenceVersion := outcome.GetReferenceVersion(); referenceVersion != 0 {
 		encoder.AddReferenceVersion(referenceVersion)
 	}
-	// The home's record has the answer of a cross-partition command.
-	if rejection := outcome.GetRejection(); rejection != nil && input.kind != audit.KindDecision {
+	// Only the record that its receipt names has the answer of a cross-partition command.
+	if rejection := outcome.GetRejection(); rejection != nil && input.kind != audit.KindDecision && input.kind != audit.KindParticipant {
 		encoder.AddRejection(rejection)
 	} else if input.kind == audit.KindCommand {
 		encoder.AddResult(outcome.GetResult())

@@ -120,16 +120,30 @@ func (t *ChannelTable) advanceCursor(cursor *corepb.ChannelCursor, message []byt
 }
 
 func (t *ChannelTable) sendMessage(peer group.ID, message *corepb.ChannelMessage) {
+	t.queueMessage(peer, message, false)
+}
+
+// queueMessage is sendMessage. If needsDecidingEntry, the outcome in message gets the current entry as its deciding entry.
+func (t *ChannelTable) queueMessage(peer group.ID, message *corepb.ChannelMessage, needsDecidingEntry bool) {
 	message.ReferenceVersion = t.metadata.References.GetVersion()
 	t.scratch.messageBuffer = wire.MarshalInto(resetBuffer(t.scratch.messageBuffer), message)
 	channel, encoded := t.changeChannel(peer), t.scratch.messageBuffer
-	channel.Sent = t.advanceCursor(channel.Sent, encoded)
-	stored := &corepb.StoredMessage{Hash: channel.Sent.Hash, Message: encoded}
+	countedModule := ""
 	if senderModule := message.GetSend().GetSenderModule(); senderModule != "" && t.metadata.Version >= version.Third {
-		stored.SenderModule = senderModule
+		countedModule = senderModule
 		t.addForwardedBytes(peer, senderModule, len(encoded))
 	}
-	t.store.writeRecord(t.scratch.buildSequenceKey(messagePrefix, peer, channel.Sent.Sequence), stored)
+	if deferred := &t.scratch.deferredMessages; needsDecidingEntry || len(deferred.messages) > 0 {
+		deferred.addMessage(channel, encoded, countedModule, needsDecidingEntry)
+	} else {
+		t.storeMessage(channel, encoded, countedModule)
+	}
+}
+
+func (t *ChannelTable) storeMessage(channel *corepb.Channel, encoded []byte, senderModule string) {
+	channel.Sent = t.advanceCursor(channel.Sent, encoded)
+	stored := &corepb.StoredMessage{Hash: channel.Sent.Hash, Message: encoded, SenderModule: senderModule}
+	t.store.writeRecord(t.scratch.buildSequenceKey(messagePrefix, group.ID(channel.Peer), channel.Sent.Sequence), stored)
 }
 
 func (t *ChannelTable) readMessage(peer group.ID, sequence uint64) *corepb.StoredMessage {
@@ -179,6 +193,10 @@ func (t *ChannelTable) BuildEarlierBatch(
 		batch.Messages = append(batch.Messages, message)
 		byteCount += len(message)
 	}
+	// A peer's first batch of an epoch is one of these, also after its own cold start.
+	if (len(batch.Messages) == 0 || batch.ComparisonRequested) && batch.SenderEpoch == t.lineage.GetEpoch() {
+		batch.EpochEnds = t.lineage.encodeEpochEnds()
+	}
 	return batch
 }
 
@@ -220,6 +238,7 @@ func (t *ChannelTable) applyChannelBatch(batch *corepb.ChannelBatch, applyMessag
 	t.estimatePeerFence(channel, batch)
 	t.recordPeerEntry(channel, batch)
 	channel.PeerEpoch = batch.SenderEpoch
+	t.lineage.recordPeerEpochEnds(batch)
 	if t.HasPositionBefore(peer, batch.SenderEpoch) {
 		// The peer may have lost that position, and would then refuse every token of
 		// this partition. The beginning of its new epoch covers all that it has kept.

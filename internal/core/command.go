@@ -27,8 +27,9 @@ type call struct {
 	send *corepb.Send
 	// fuelLimit is 0 unless the module is throttled. A run that reaches it is aborted.
 	fuelLimit uint64
-	// priority is that of the attempt, if there is one.
-	priority []byte
+	// priority and homeSequence are those of the attempt, if there is one.
+	priority     []byte
+	homeSequence uint64
 	// queryWaitNanos, sessionToken and mayPrecedePeerFence are those of the request's Item.
 	queryWaitNanos      int64
 	sessionToken        []byte
@@ -199,10 +200,14 @@ func (m *Machine) finishCall(
 		record := &corepb.DedupRecord{Result: outcome.Result, Rejection: outcome.Rejection, Receipt: receipt}
 		return Result{Record: record}
 	}
-	return m.committer.commitRequest(identity, &leafInput{
+	input := &leafInput{
 		kind: audit.KindCommand, codeHash: c.version.codeHash[:], seed: seed, unixNanos: outcome.UnixNanos,
 		outcome: outcome, handler: c.handler.Name, home: c.command.Home, send: c.send,
-	})
+	}
+	if outcome.DecidingEntry != nil {
+		return m.committer.commitDecidedRequest(identity, input, c.homeSequence)
+	}
+	return m.committer.commitRequest(identity, input)
 }
 
 // RunQuery runs query on this replica's state, which it does not change. Of the

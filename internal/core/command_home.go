@@ -3,6 +3,7 @@ package core
 import (
 	"bytes"
 
+	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/library/audit"
 )
@@ -16,17 +17,37 @@ func FindCommandHome(entryData []byte, leaf *audit.Leaf) (string, error) {
 	if err := entry.UnmarshalVT(entryData); err != nil {
 		return "", err
 	}
-	var digester audit.Digester
 	for _, item := range entry.Items {
-		if command := item.GetCommand(); bytes.Equal(command.GetId(), leaf.CommandID[:]) {
-			requestHash := digester.HashCommand(command.Module, command.Handler, command.Payload)
-			if digester.DigestRequest(leaf, &requestHash) == leaf.RequestDigest {
+		if command := item.GetCommand(); isCommandOfLeaf(command, leaf) {
+			return command.Home, nil
+		}
+		for _, encoded := range item.GetChannelBatch().GetMessages() {
+			message := &corepb.ChannelMessage{}
+			if err := message.UnmarshalVTUnsafe(encoded); err != nil {
+				return "", err
+			}
+			if command := message.GetPrepare().GetCommand(); isCommandOfLeaf(command, leaf) {
 				return command.Home, nil
+			}
+			if update := message.GetReferenceUpdate(); isRequestOfLeaf(update.GetCommandId(), convertToHash(update.GetRequestHash()), leaf) {
+				return referenceOwnerEntity, nil // The home is on the owner, and this partition is not.
 			}
 		}
 	}
 	return "", nil
 }
+
+func isCommandOfLeaf(command *wire.Command, leaf *audit.Leaf) bool {
+	return bytes.Equal(command.GetId(), leaf.CommandID[:]) &&
+		isRequestOfLeaf(command.Id, new(audit.Digester).HashCommand(command.Module, command.Handler, command.Payload), leaf)
+}
+
+func isRequestOfLeaf(id []byte, requestHash audit.Hash, leaf *audit.Leaf) bool {
+	return bytes.Equal(id, leaf.CommandID[:]) && new(audit.Digester).DigestRequest(leaf, &requestHash) == leaf.RequestDigest
+}
+
+// IsUniqueID reports whether the runtime has derived the command ID id, which no other home then has.
+func IsUniqueID(id []byte) bool { return isSent(id) }
 
 // FindCommandHome looks for the command of match in the entries that are not archived. Check Err afterwards.
 func (l *Ledger) FindCommandHome(match audit.SearchMatch) (home string, err error) {

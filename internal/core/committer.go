@@ -4,6 +4,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/library/audit"
 )
 
 // committer gives each outcome its leaf, and passes its changes to the components that store them.
@@ -57,4 +58,13 @@ func (c *committer) commitRequest(identity requestIdentity, input *leafInput) Re
 	added.Result, added.Rejection = input.outcome.GetResult(), input.outcome.GetRejection()
 	added.Receipt = &added.receipt
 	return Result{Record: &added.DedupRecord, RequestID: [commandIDBytes]byte(identity.id)}
+}
+
+// commitDecidedRequest is commitRequest for an outcome that brings its receipt.
+func (c *committer) commitDecidedRequest(identity requestIdentity, input *leafInput, homeSequence uint64) Result {
+	input.kind = audit.KindParticipant
+	result := c.commitRequest(identity, input)
+	fillDeciderReceipt(result.Record.Receipt, input.outcome, input.codeHash)
+	result.Record.HomeSequence = homeSequence
+	return result
 }

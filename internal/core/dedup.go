@@ -178,7 +178,7 @@ func (d *DedupTable) discardRecords() { d.records = slices.Delete(d.records, 0, 
 func (d *DedupTable) storeDedupRecords() {
 	clear(d.scratch.recordsByKey)
 	for _, record := range d.records {
-		if record.Receipt != nil {
+		if record.Receipt != nil && record.Receipt.TreeSize == 0 { // A decider's receipt is complete.
 			record.Receipt.TreeSize, record.Receipt.AuditRoot = d.ledger.tree.GetSize(), d.ledger.tree.GetRoot()
 		}
 		// A record below the floor would never be read or collected.

@@ -56,6 +56,9 @@ type Lineage struct {
 	epochs []*corepb.Epoch
 	// lastIndexByTerm holds each EndedTerm: at most one for each election.
 	lastIndexByTerm map[termID]uint64
+	// encodedEpochEnds caches encodeEpochEnds. peerEpochEnds has the last that each peer has sent.
+	encodedEpochEnds []byte
+	peerEpochEnds    map[group.ID]session.Vector
 
 	partition group.ID
 	metadata  *corepb.Metadata
@@ -65,10 +68,11 @@ type Lineage struct {
 
 func (l *Lineage) loadEpochs() {
 	l.epochs = readAll[corepb.Epoch](l.store, epochPrefix)
+	l.loadPeerEpochEnds()
 }
 
 func (l *Lineage) addEpoch(epoch *corepb.Epoch) {
-	l.epochs = append(l.epochs, epoch)
+	l.epochs, l.encodedEpochEnds = append(l.epochs, epoch), nil
 	l.store.writeRecord(binary.BigEndian.AppendUint64([]byte{epochPrefix}, epoch.Id), epoch)
 }
 
@@ -95,8 +99,11 @@ const (
 	SessionLost
 )
 
-// CheckSession compares the positions that vector has for this partition.
+// CheckSession compares the positions that vector has for this partition, and those in epochs whose end a peer has reported.
 func (l *Lineage) CheckSession(vector session.Vector) SessionState {
+	if len(l.peerEpochEnds) > 0 && slices.ContainsFunc(vector, l.isLostOnPeer) {
+		return SessionLost
+	}
 	for _, position := range vector.GetPositions(l.partition) {
 		term, positionIndex := session.UnpackIndex(position.Index)
 		if position.Epoch >= l.GetEpoch() {

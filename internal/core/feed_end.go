@@ -39,14 +39,16 @@ func (l *Lineage) findTerm(logIndex uint64) uint32 {
 	return term
 }
 
-// ParticipantHolds are holds of commands whose home is another partition, which may have acknowledged them already.
+// ParticipantHolds are holds of commands that may have been acknowledged already.
 type ParticipantHolds struct{ ids []attemptID }
 
 // ListParticipantHolds returns the current ones.
 func (t *HoldTable) ListParticipantHolds() *ParticipantHolds {
 	holds := &ParticipantHolds{}
 	for id, held := range t.byAttempt {
-		if id.home != t.partition && len(held.Attempt.Command.Id) > 0 {
+		// A route without another partition is that of a change to the reference tables, which is acknowledged after its hold.
+		attempt := held.Attempt
+		if id.home != t.partition && len(attempt.Command.Id) > 0 || attempt.HomeSequence != 0 && len(attempt.Route) > 1 {
 			holds.ids = append(holds.ids, id)
 		}
 	}

@@ -11,35 +11,36 @@ import (
 // The first byte of each key, followed by: the rest of the key -> the value.
 // Integers are big-endian, and 0 is a NUL separator.
 const (
-	gatewayConfigsKey = 'G'          // -> log time, Entry.gateway_configs
-	intentMarkPrefix  = 'M'          // gateway, 0, IntentMark.key -> IntentMark
-	endedTermPrefix   = 'T'          // epoch ID, term -> EndedTerm
-	lostPaymentPrefix = 'U'          // gateway, 0, idempotency key -> LostPayment
-	deliveredPrefix   = 'V'          // gateway, 0, idempotency key -> rowFormat, result of the lost-payment handler
-	replacedPrefix    = 'W'          // gateway, 0, effect or nothing, 0, entity -> rowFormat, last sequence that a lost payment may have replaced
-	resentPrefix      = 'X'          // emitting leaf index, key of a resent intent -> that key
-	activePrefix      = 'a'          // module -> ActivateModule
-	channelPrefix     = 'c'          // peer -> Channel
-	dedupPrefix       = 'd'          // command ID, home entity -> DedupRecord
-	epochPrefix       = 'e'          // epoch ID -> Epoch
-	manifestPrefix    = 'f'          // code hash -> Manifest
-	feedStateKey      = 'g'          // -> FeedState
-	holdPrefix        = 'h'          // home partition, attempt number -> Hold
-	pendingPrefix     = 'i'          // gateway, 0, sequence -> pending Intent
-	parkedPrefix      = 'j'          // gateway, 0, sequence -> Intent in any other state
-	signedNotePrefix  = 'k'          // see signed_notes.go
-	metadataKey       = 'm'          // -> Metadata
-	outboxPrefix      = 'o'          // gateway -> OutboxState
-	positionsKey      = 'p'          // -> session vector
-	messagePrefix     = 'q'          // peer, sequence -> StoredMessage
-	rowPrefix         = kv.RowPrefix // entity, 0, table, 0, row key -> rowFormat, row
-	sendPrefix        = 's'          // due time, command ID -> Send
-	discardPrefix     = 't'          // module, '/', handler and optionally '/', command ID -> log time of the discard
-	subqueuePrefix    = 'u'          // 1 for a retry or else 0, receiver, 0, sender, 0, generation, due time, command ID -> Send
-	waiterPrefix      = 'v'          // home partition, attempt number -> Waiter
-	callbackPrefix    = 'w'          // entity, 0, key of a parked intent -> that key
-	referencePrefix   = 'x'          // reference table, 0, row key -> rowFormat, row
-	publicationPrefix = 'y'          // see reference.go
+	gatewayConfigsKey   = 'G'          // -> log time, Entry.gateway_configs
+	intentMarkPrefix    = 'M'          // gateway, 0, IntentMark.key -> IntentMark
+	peerEpochEndsPrefix = 'P'          // peer -> ChannelBatch.epoch_ends
+	endedTermPrefix     = 'T'          // epoch ID, term -> EndedTerm
+	lostPaymentPrefix   = 'U'          // gateway, 0, idempotency key -> LostPayment
+	deliveredPrefix     = 'V'          // gateway, 0, idempotency key -> rowFormat, result of the lost-payment handler
+	replacedPrefix      = 'W'          // gateway, 0, effect or nothing, 0, entity -> rowFormat, last sequence that a lost payment may have replaced
+	resentPrefix        = 'X'          // emitting leaf index, key of a resent intent -> that key
+	activePrefix        = 'a'          // module -> ActivateModule
+	channelPrefix       = 'c'          // peer -> Channel
+	dedupPrefix         = 'd'          // command ID, home entity -> DedupRecord
+	epochPrefix         = 'e'          // epoch ID -> Epoch
+	manifestPrefix      = 'f'          // code hash -> Manifest
+	feedStateKey        = 'g'          // -> FeedState
+	holdPrefix          = 'h'          // home partition, attempt number -> Hold
+	pendingPrefix       = 'i'          // gateway, 0, sequence -> pending Intent
+	parkedPrefix        = 'j'          // gateway, 0, sequence -> Intent in any other state
+	signedNotePrefix    = 'k'          // see signed_notes.go
+	metadataKey         = 'm'          // -> Metadata
+	outboxPrefix        = 'o'          // gateway -> OutboxState
+	positionsKey        = 'p'          // -> session vector
+	messagePrefix       = 'q'          // peer, sequence -> StoredMessage
+	rowPrefix           = kv.RowPrefix // entity, 0, table, 0, row key -> rowFormat, row
+	sendPrefix          = 's'          // due time, command ID -> Send
+	discardPrefix       = 't'          // module, '/', handler and optionally '/', command ID -> log time of the discard
+	subqueuePrefix      = 'u'          // 1 for a retry or else 0, receiver, 0, sender, 0, generation, due time, command ID -> Send
+	waiterPrefix        = 'v'          // home partition, attempt number -> Waiter
+	callbackPrefix      = 'w'          // entity, 0, key of a parked intent -> that key
+	referencePrefix     = 'x'          // reference table, 0, row key -> rowFormat, row
+	publicationPrefix   = 'y'          // see reference.go
 )
 
 // The second byte of keys under kv.LedgerPrefix, besides the audit tree's.

@@ -256,6 +256,7 @@ func (m *Machine) applyItem(item *corepb.Item, planned *plannedCommand, intent *
 func (m *Machine) finishEntry() {
 	m.ledger.commitLeaves()
 	m.ledger.changes.finishEntry(m.ledger.tree.GetSize())
+	m.completeDecisions()
 	m.dedup.storeDedupRecords()
 	m.channels.storeChannels()
 	m.entry.applied.OutboxesChanged = m.outboxes.storeOutboxes()

@@ -30,15 +30,18 @@ func (m *Machine) advanceOutputDigest() {
 	m.scratch.keyBuffer, m.metadata.OutputDigest = input, xxhash.Sum64(input)
 }
 
-// appendResult appends what the audit root does not cover: a replayed record comes from
-// the store and has no new leaf, and a query's has no leaf and no tree size.
+// appendResult appends what the audit root does not cover: a replayed record comes from the store and has
+// no new leaf, a query's has no leaf and no tree size, and a decider's receipt names another root.
 func appendResult(input []byte, result *Result) []byte {
 	input = binary.AppendUvarint(append(input, byte(result.Code)), result.PendingAttempt)
 	if result.Conflict {
 		input = append(input, 1)
 	}
-	if record := result.Record; record != nil && (result.Replayed || record.Receipt.GetTreeSize() == 0) {
+	if record := result.Record; record != nil && (result.Replayed || record.Receipt.GetTreeSize() == 0 || record.HomeSequence != 0) {
 		receipt := record.Receipt
+		if record.HomeSequence != 0 {
+			input = binary.AppendUvarint(binary.AppendUvarint(input, record.HomeSequence), uint64(receipt.GetPartition()))
+		}
 		for _, number := range []uint64{
 			xxhash.Sum64(record.Result),
 			receipt.GetEpoch(), receipt.GetLogIndex(), receipt.GetLeafIndex(), receipt.GetTreeSize(),

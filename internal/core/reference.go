@@ -7,7 +7,7 @@ package core
 //
 //  1. The owner sends the changed rows to each partition, which stages them. No handler sees them.
 //  2. Once all have staged them, the owner activates the version, and tells the others.
-//  3. Once all have activated it, the command commits and has its receipt.
+//  3. Once all have activated it, the command commits, and its receipt is returned.
 //
 // Every channel message names its sender's version, and the receiver activates that version before it applies
 // the message. It can always do so, because of step 1. No handler therefore combines an old version with a row that was
@@ -54,6 +54,9 @@ var (
 
 // referencePublisher stages and activates versions of the reference tables. It writes Metadata.references.
 type referencePublisher struct {
+	// needsDecidingEntry is true from a decision whose leaf is the receipt until the end of its entry.
+	needsDecidingEntry bool
+
 	partition group.ID
 	metadata  *corepb.Metadata
 	store     *recordStore
@@ -116,6 +119,7 @@ func (p *referencePublisher) findChanges(writes []*corepb.Row) (referenceChanges
 // beginPublication runs on the owner, with a decided outcome that names its attempt and the next version.
 func (p *referencePublisher) beginPublication(decision *leafInput, changes referenceChanges) {
 	outcome := decision.outcome
+	p.needsDecidingEntry = decision.kind == audit.KindCommand
 	p.store.writeRecord([]byte{publicationPrefix, decidedOutcomeSuffix}, outcome)
 	for _, table := range slices.Sorted(maps.Keys(changes.bytesByTable)) {
 		p.store.Set(makeTableSizeKey(table), binary.AppendVarint([]byte{rowFormat}, changes.bytesByTable[table]))
@@ -127,6 +131,16 @@ func (p *referencePublisher) beginPublication(decision *leafInput, changes refer
 	}
 	p.stageUpdate(update)
 	p.sendUpdate(update, max(1, maxStagingBytes/update.SizeVT()))
+}
+
+// storeDecidingEntry completes the outcome of a publication that the current entry has begun.
+func (p *referencePublisher) storeDecidingEntry(entry *corepb.DecidingEntry) {
+	if p.needsDecidingEntry {
+		outcome := &corepb.Outcome{DecidingEntry: entry}
+		p.readPublicationRecord(decidedOutcomeSuffix, outcome)
+		p.store.writeRecord([]byte{publicationPrefix, decidedOutcomeSuffix}, outcome)
+	}
+	p.needsDecidingEntry = false
 }
 
 func (p *referencePublisher) getOwner() group.ID { return p.locator.getPartition(referenceOwnerEntity) }

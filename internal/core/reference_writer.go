@@ -3,7 +3,6 @@ package core
 import (
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
-	"github.com/nivara-health/quorate/internal/library/audit"
 	"github.com/nivara-health/quorate/internal/library/schema"
 	"github.com/nivara-health/quorate/internal/library/version"
 )
@@ -40,10 +39,13 @@ func (m *Machine) runReferenceWriter(c *call, identity requestIdentity) Result {
 		Route: []uint32{uint32(m.partition)}, Number: m.metadata.LastAttemptNumber, Command: c.command.CloneVT(),
 		CodeHash: c.version.codeHash[:], UnixNanos: outcome.UnixNanos, Send: c.send,
 	}
+	if m.references.getPeerCount() > 0 { // The publication then ends in a later entry.
+		attempt.HomeSequence = m.getHomeSequence()
+	}
 	m.holds.addHold(&hold{&corepb.Hold{Attempt: attempt, LockedEntities: []string{referenceOwnerEntity}}, identity})
 	outcome.ReferenceVersion = m.metadata.References.GetVersion() + 1
 	decision := &leafInput{
-		kind: audit.KindDecision, commandID: identity.id, codeHash: attempt.CodeHash, requestHash: identity.requestHash,
+		kind: m.getDecidingLeafKind(attempt), commandID: identity.id, codeHash: attempt.CodeHash, requestHash: identity.requestHash,
 		seed: seed, unixNanos: outcome.UnixNanos, outcome: outcome, handler: c.handler.Name, home: c.command.Home,
 	}
 	leafIndex, leafHash := m.ledger.appendLeaf(decision)

@@ -19,6 +19,7 @@ type scratch struct {
 	checksumBuffer                        []byte
 	codeHashes                            []audit.Hash
 	changeEncoder                         feed.Encoder
+	deferredMessages                      deferredMessageQueue
 	// recordsByKey holds the dedup records of the current entry.
 	recordsByKey map[dedupKey]*corepb.DedupRecord
 }

@@ -63,6 +63,9 @@ func (m *Machine) beginAttempt(c *call, identity requestIdentity, attempt *corep
 	if !isRestart {
 		attempt.Priority = m.makePriority(attempt, c.queryWaitNanos)
 	}
+	if attempt.HomeSequence = 0; !c.isQuery() && attempt.Route[len(attempt.Route)-1] != attempt.Route[0] {
+		attempt.HomeSequence = m.getHomeSequence()
+	}
 	if passed, lockedEntity := m.passAttempt(attempt, 0, c, identity); !passed {
 		return Result{Conflict: true, LockedEntity: lockedEntity}
 	}
@@ -212,7 +215,7 @@ func (m *Machine) decideAttempt(attempt *corepb.Attempt, c *call, identity reque
 	}
 	stepDecide.Record()
 	leafIndex, leafHash := m.ledger.appendLeaf(&leafInput{
-		kind: audit.KindDecision, commandID: identity.id, codeHash: attempt.CodeHash, requestHash: identity.requestHash,
+		kind: m.getDecidingLeafKind(attempt), commandID: identity.id, codeHash: attempt.CodeHash, requestHash: identity.requestHash,
 		seed: seed, unixNanos: outcome.UnixNanos, outcome: outcome, handler: c.handler.Name, home: c.command.Home,
 		send: attempt.Send,
 	})
@@ -267,7 +270,8 @@ func (m *Machine) distributeOutcome(attempt *corepb.Attempt, holders []uint32, o
 			m.applyOutcome(share, nil)
 		} else {
 			message := &corepb.ChannelMessage{Body: &corepb.ChannelMessage_Outcome{Outcome: share}}
-			m.channels.sendMessage(group.ID(holder), message)
+			hasReceipt := index == 0 && len(outcome.DeciderLeafHash) > 0 && m.isDecisionTheReceipt(attempt)
+			m.channels.queueMessage(group.ID(holder), message, hasReceipt)
 		}
 	}
 }
@@ -343,7 +347,7 @@ func (m *Machine) finishAttempt(held *hold, outcome *corepb.Outcome, overload *w
 		m.store.recordFault(fmt.Errorf("attempt %d no longer resolves: %s", attempt.Number, refusal.Message))
 		return refusal
 	}
-	resolved.send = attempt.Send
+	resolved.send, resolved.homeSequence = attempt.Send, attempt.HomeSequence
 	switch {
 	case !needsRestart:
 	case !resolved.isQuery() && m.dedup.isBeforeFence(attempt.Command.Id):

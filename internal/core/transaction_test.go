@@ -37,15 +37,11 @@ func TestDeciderHoldsNoLockAndTheHomeHidesItsHalf(t *testing.T) {
 	c.requireIdle()
 
 	receipt := c.getFinalResult(command.Home, pending).Record.Receipt
-	proof, err := c.partitions[0].GetTree().Prove(receipt.LeafIndex, receipt.TreeSize)
-	require.NoError(t, err)
-	homeLeaf, err := audit.ParseLeaf(proof.Leaf)
-	require.NoError(t, err)
-	proof, err = c.partitions[1].GetTree().Prove(homeLeaf.Decision.LeafIndex, c.partitions[1].GetTree().GetSize())
-	require.NoError(t, err)
-	deciderLeaf, err := audit.ParseLeaf(proof.Leaf)
-	require.NoError(t, err)
-	require.Equal(t, audit.KindDecision, deciderLeaf.Kind)
+	homeLeaf := c.readLeafAt(0, c.partitions[0].GetTree().GetSize()-1)
+	require.Equal(t, audit.KindParticipant, homeLeaf.Kind)
+	require.Equal(t, []uint64{1, receipt.LeafIndex}, []uint64{uint64(receipt.Partition), homeLeaf.Decision.LeafIndex})
+	deciderLeaf := c.readLeafAt(1, receipt.LeafIndex)
+	require.Equal(t, audit.KindCommand, deciderLeaf.Kind)
 	require.Equal(t, command.Id, deciderLeaf.CommandID[:])
 }
 

@@ -11,6 +11,8 @@ export interface Receipt {
   tree_size: number;
   audit_root: string;
   code_hash: string;
+  /** Only from `findReceipt`: the archive has lost the command's home, so this may be another entity's receipt for the same ID. */
+  is_home_unverified?: boolean;
 }
 
 /** A handler's refusal of a request. It changes no state. */

@@ -15,9 +15,10 @@ type Hash = [sha256.Size]byte
 type LeafKind uint8
 
 const (
-	// KindCommand is a command on its home partition. Receipts name these leaves.
+	// KindCommand is the one leaf of a command that its receipt names: on the partition that ran its handler or,
+	// below protocol 4, on its home.
 	KindCommand LeafKind = 1
-	// KindDecision is a cross-partition command on the partition that ran its handler.
+	// KindDecision is a cross-partition command on the partition that ran its handler, if another leaf has KindCommand.
 	KindDecision LeafKind = 2
 	// KindParticipant is a cross-partition command on any other partition.
 	KindParticipant LeafKind = 3

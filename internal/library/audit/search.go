@@ -21,6 +21,8 @@ const (
 type ReceiptSearch struct {
 	commandID         []byte
 	earliestUnixNanos int64
+	// matchesParticipants lets a participant's leaf match too. isExact ends the search at the leaf at low.
+	matchesParticipants, isExact bool
 	// The scan begins in [low, high]. Once the two have met, next is the next leaf to scan.
 	low, high, next uint64
 	// probedCount leaves from the middle on have been read, and earlyCount of them date it before the command.
@@ -43,8 +45,17 @@ type SearchMatch struct {
 // GetMatch returns the leaf of the receipt that AdvanceSearch has returned last.
 func (s *ReceiptSearch) GetMatch() SearchMatch { return s.match }
 
-// SkipLeaf continues the search after a match that is of another command with the same ID.
-func (s *ReceiptSearch) SkipLeaf(leafIndex uint64) { s.receipt, s.next = nil, leafIndex+1 }
+// SkipMatch continues the search after a match that is of another command with the same ID.
+func (s *ReceiptSearch) SkipMatch() { s.receipt, s.next = nil, s.match.LeafIndex+1 }
+
+// IncludeParticipants also finds a command whose receipt is on its decider. The receipt for such a match
+// has no tree size. Its partition and leaf index are the arguments of a NewExactReceiptSearch.
+func (s *ReceiptSearch) IncludeParticipants() { s.matchesParticipants = true }
+
+// NewExactReceiptSearch begins a search that matches only the leaf at leafIndex, which must be in the tree.
+func NewExactReceiptSearch(commandID []byte, leafIndex uint64) *ReceiptSearch {
+	return &ReceiptSearch{commandID: commandID, low: leafIndex, high: leafIndex, isExact: true}
+}
 
 // NewReceiptSearch begins a search for a command that cannot have run before earliestUnixNanos.
 func (t *Tree) NewReceiptSearch(commandID []byte, earliestUnixNanos int64) *ReceiptSearch {
@@ -71,11 +82,18 @@ func (t *Tree) AdvanceSearch(s *ReceiptSearch) (receipt *wire.Receipt, isDone bo
 			leaf.Decision == (LeafReference{}) {
 			s.match.FirstLogIndex = leaf.LogIndex
 		}
-		if found == nil && leaf.Kind == KindCommand && bytes.Equal(leaf.CommandID[:], s.commandID) {
+		switch hasID := bytes.Equal(leaf.CommandID[:], s.commandID); {
+		case found != nil:
+		case hasID && leaf.Kind == KindCommand:
 			s.match.Leaf, s.match.LeafIndex = leaf, end
 			found = &wire.Receipt{
 				CommandId: s.commandID, Partition: uint32(leaf.Partition), Epoch: leaf.Epoch, LogIndex: leaf.LogIndex, LeafIndex: end, CodeHash: leaf.CodeHash[:],
 			}
+		case hasID && leaf.Kind == KindParticipant && s.matchesParticipants:
+			s.match.Leaf, s.match.LeafIndex = leaf, end
+			return &wire.Receipt{CommandId: s.commandID, Partition: uint32(leaf.Decision.Partition), LeafIndex: leaf.Decision.LeafIndex}, true, nil
+		case s.isExact:
+			return nil, true, nil
 		}
 		end++
 	}

@@ -52,8 +52,6 @@ type PartitionReport struct {
 	RolledForwardLeafCount uint64 `json:"rolled_forward_leaf_count"`
 	// PendingAttemptCount counts the transactions in flight whose home is this partition.
 	PendingAttemptCount uint64 `json:"pending_attempt_count"`
-	// DecidedCommandIDs are those of them that have committed. They are kept, and get a receipt of the new epoch.
-	DecidedCommandIDs []uuid.UUID `json:"decided_command_ids"`
 	// PendingIntentCount counts the intents that reconciliation will look up.
 	PendingIntentCount uint64 `json:"pending_intent_count"`
 
@@ -93,10 +91,7 @@ func buildReport(manifest *Manifest, partitions []*partitionReplay) *Report {
 		added.DiscardedIsIncomplete = p.lineage == nil || p.isArchiveUnreadable
 		added.addKeptEpochs(p.machine.GetLineage().ListEpochs())
 		decidedIDs, undecidedIDs := p.machine.ListPendingCommandIDs(machines)
-		for _, id := range decidedIDs {
-			added.DecidedCommandIDs = append(added.DecidedCommandIDs, uuid.UUID(id))
-		}
-		added.addDiscardedEntries(p, undecidedIDs)
+		added.addDiscardedEntries(p, decidedIDs, undecidedIDs)
 		if report.LostAfter.IsZero() || added.LostAfter.Before(report.LostAfter) {
 			report.LostAfter = added.LostAfter
 		}
@@ -111,7 +106,7 @@ func describePartition(status *wire.PartitionStatus, cutUnixNanos int64, backupT
 		TreeSize: status.TreeSize, AuditRoot: hex.EncodeToString(status.AuditRoot),
 		LostAfter:              convertTime(max(status.LogUnixNanos, cutUnixNanos)),
 		RolledForwardLeafCount: status.TreeSize - min(status.TreeSize, backupTreeSize),
-		PendingAttemptCount:    status.PendingAttemptCount, DecidedCommandIDs: []uuid.UUID{}, DiscardedCommandIDs: []uuid.UUID{},
+		PendingAttemptCount:    status.PendingAttemptCount, DiscardedCommandIDs: []uuid.UUID{},
 	}
 	for _, outbox := range status.Outboxes {
 		report.PendingIntentCount += outbox.PendingCount
@@ -129,11 +124,11 @@ func (r *PartitionReport) addKeptEpochs(epochs []*corepb.Epoch) {
 	}
 }
 
-// addDiscardedEntries reads the entries of p that were not applied.
-func (r *PartitionReport) addDiscardedEntries(p *partitionReplay, undecidedIDs [][]byte) {
+// addDiscardedEntries reads the entries of p that were not applied. Those may have retries of decidedIDs, which are kept.
+func (r *PartitionReport) addDiscardedEntries(p *partitionReplay, decidedIDs, undecidedIDs [][]byte) {
 	isListed := map[uuid.UUID]bool{}
-	for _, id := range r.DecidedCommandIDs {
-		isListed[id] = true
+	for _, id := range decidedIDs {
+		isListed[uuid.UUID(id)] = true
 	}
 	addCommandID := func(encoded []byte) {
 		switch id, err := uuid.FromBytes(encoded); {

@@ -72,7 +72,9 @@ func (s *Server) getReceipt(_ http.ResponseWriter, r *http.Request) (any, *probl
 	if failure := s.authorizer.authorizeCodeHash(r.Context(), response.Receipt.CodeHash); failure != nil {
 		return nil, failure
 	}
-	return convertReceipt(response.Receipt), nil
+	receipt := convertReceipt(response.Receipt)
+	receipt.IsHomeUnverified = response.IsHomeUnverified
+	return receipt, nil
 }
 
 func (s *Server) getRoot(_ http.ResponseWriter, r *http.Request) (any, *problem) {

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"encoding/base64"
 	"errors"
@@ -144,6 +145,7 @@ func formatAnswer(w http.ResponseWriter, response *wire.Response, resultName str
 	document = append(document, `,"session_token":"`...)
 	document = append(base64.RawURLEncoding.AppendEncode(document, response.SessionToken), '"')
 	if response.Receipt != nil {
+		w.Header().Set(protocol.HeaderHomeSequence, strconv.FormatUint(cmp.Or(response.HomeSequence, response.Receipt.LeafIndex), 10))
 		document = append(append(document, `,"receipt":`...), mustMarshal(convertReceipt(response.Receipt))...)
 	}
 	return append(document, '}')

@@ -21,7 +21,8 @@ func (n *Node) Handle(request *wire.Request, respond func(*wire.Response)) {
 	case *wire.Request_Command:
 		request.Group = uint32(n.config.Cluster.Placement.GetPartition(operation.Command.GetHome()))
 	case *wire.Request_FindReceipt:
-		request.Group = uint32(n.config.Cluster.Placement.GetPartition(operation.FindReceipt.GetHome()))
+		n.findReceipt(request, respond)
+		return
 	case *wire.Request_Query:
 		request.Group = uint32(n.config.Cluster.Placement.GetPartition(operation.Query.GetHome()))
 	case *wire.Request_Administration, *wire.Request_ChangeNode, *wire.Request_Deploy:

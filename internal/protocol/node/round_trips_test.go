@@ -16,11 +16,10 @@ import (
 	"github.com/nivara-health/quorate/internal/library/version"
 )
 
-// countRoundTrips returns the median number of round trips between nodes for each handler of a module on five replicas.
-func countRoundTrips(t *testing.T, protocolVersion uint32) map[string]float64 {
-	const oneWayDelay, requestCount = 20 * time.Millisecond, 21
+// startTwoPartitionCluster has five replicas, and a module with the commands "single" and "cross" and the query "read".
+func startTwoPartitionCluster(t *testing.T, protocolVersion uint32, dedupRetention time.Duration) *testCluster {
 	c := startConfiguredCluster(t, 1, &config.Cluster{
-		ID: "test", ProtocolVersion: protocolVersion, DisableBalancing: true, DedupRetention: config.Duration(time.Hour),
+		ID: "test", ProtocolVersion: protocolVersion, DisableBalancing: true, DedupRetention: config.Duration(dedupRetention),
 		Nodes:             []config.Peer{{ID: 1}, {ID: 2}, {ID: 3}, {ID: 4}, {ID: 5}},
 		Placement:         placement.Table{PartitionCount: 2, NamedGroups: map[string]group.ID{"home": 0, "other": 1}},
 		PartitionReplicas: [][]group.NodeID{{1, 2, 3, 4, 5}, {2, 1, 3, 4, 5}}, ControlReplicas: []group.NodeID{5, 1, 2},
@@ -35,10 +34,17 @@ func countRoundTrips(t *testing.T, protocolVersion uint32) map[string]float64 {
 			{Name: "read", Kind: wire.HandlerKind_HANDLER_KIND_QUERY, Entities: []*wire.EntityDeclaration{home}},
 		},
 	})})
-	leader := c.machines[1]
-	leader.requireSuccess(&wire.Request{Operation: &wire.Request_Deploy{
+	c.machines[1].requireSuccess(&wire.Request{Operation: &wire.Request_Deploy{
 		Deploy: &wire.DeployRequest{OperationId: c.generateID(), CompressedArtifact: artifact},
 	}})
+	return c
+}
+
+// countRoundTrips returns the median number of round trips between nodes for each handler.
+func countRoundTrips(t *testing.T, protocolVersion uint32) map[string]float64 {
+	const oneWayDelay, requestCount = 20 * time.Millisecond, 21
+	c := startTwoPartitionCluster(t, protocolVersion, time.Hour)
+	leader := c.machines[1]
 	c.addedDelay = oneWayDelay - time.Millisecond
 	c.scheduler.RunFor(5 * time.Second)
 
@@ -62,8 +68,14 @@ func countRoundTrips(t *testing.T, protocolVersion uint32) map[string]float64 {
 	return counts
 }
 
-func TestClaimTakesOneRoundTripAndFourAcrossPartitions(t *testing.T) {
-	require.Equal(t, map[string]float64{"single": 1, "cross": 4, "read": 1}, countRoundTrips(t, version.Second))
+func TestClaimTakesOneRoundTripAndThreeAcrossPartitions(t *testing.T) {
+	require.Equal(t, map[string]float64{"single": 1, "cross": 3, "read": 1}, countRoundTrips(t, version.Fourth))
+}
+
+func TestHomeLogsTheOutcomeBeforeItAnswersBelowProtocol4(t *testing.T) {
+	for _, protocolVersion := range []uint32{version.Second, version.Third} {
+		require.Equal(t, map[string]float64{"single": 1, "cross": 4, "read": 1}, countRoundTrips(t, protocolVersion))
+	}
 }
 
 func TestProtocol1ConfirmsInASecondRound(t *testing.T) {

@@ -92,6 +92,7 @@ func TestReceiptSearchIgnoresOtherHomes(t *testing.T) {
 		c.waitForExpiry(commands[0])
 		for index, receipt := range receipts {
 			require.Equal(t, receipt.AuditRoot, c.lookUpReceipt(commands[index]).Receipt.GetAuditRoot())
+			require.False(t, c.lookUpReceipt(commands[index]).IsHomeUnverified)
 		}
 		require.Equal(t, wire.Code_CODE_TOO_OLD, c.lookUpReceipt(commands[2]).Code)
 	}
@@ -202,6 +203,7 @@ func TestReceiptSearchCrossesAnAcceptedGap(t *testing.T) {
 	archivedIndex := c.group.getLeader().machine.GetLedger().GetArchiveState().ArchivedIndex
 	require.NoError(t, ledger.NewArchive(c.store).AcceptGap(t.Context(), 0, archivedIndex))
 	require.Equal(t, receipt.AuditRoot, c.lookUpReceipt(command).Receipt.GetAuditRoot())
+	require.True(t, c.lookUpReceipt(command).IsHomeUnverified)
 }
 
 func TestRetryContinuesTheSearchForACommandsHome(t *testing.T) {

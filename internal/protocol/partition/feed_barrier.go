@@ -1,7 +1,7 @@
 package partition
 
-// A home acknowledges a command once it has applied its own share, which may be before a participant has the outcome.
-// The participant then still has the command's hold, so its feed ends only after the holds that a request has found.
+// A home acknowledges a command once it is decided, which may be before the home or another participant has logged the outcome.
+// That partition then still has the command's hold, so its feed ends only after the holds that a request has found.
 
 import (
 	"slices"

@@ -76,9 +76,9 @@ func TestEachPartitionsFeedHasItsOwnShareOfATransaction(t *testing.T) {
 	c.call(command)
 	c.call(c.newCommand("put:a/2:a:y put:b/1:a:z", "a/2", "b/1", "a/3"))
 	c.RunFor(time.Second)
-	require.Equal(t, []string{"command(1) account:a/1/a=1", "decision()", "command() account:a/2/a=y"}, c.groups[0].readFeed(starts[0]))
+	require.Equal(t, []string{"participant() account:a/1/a=1", "decision()", "command() account:a/2/a=y"}, c.groups[0].readFeed(starts[0]))
 	require.Equal(t, []string{"participant() account:b/1/a=x", "participant() account:b/1/a=z"}, c.groups[1].readFeed(starts[1]))
-	require.Equal(t, []string{"decision() account:c/1/a deleted"}, c.groups[2].readFeed(starts[2]))
+	require.Equal(t, []string{"command(1) account:c/1/a deleted"}, c.groups[2].readFeed(starts[2]))
 }
 
 func TestFeedOmitsAnEntryUntilAMajorityHasComputedIt(t *testing.T) {

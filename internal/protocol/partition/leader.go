@@ -80,7 +80,7 @@ func newLeader(p *Partition) *leader {
 		PartitionCount: p.config.Cluster.Placement.PartitionCount, Loop: p.loop, Machine: p.machine, Router: &p.router,
 		CheckMachine: p.checkMachine, Propose: l.addInternalItem, CountProposed: func() int { return len(l.internalItems) },
 		OnLaterEpoch: l.checkLostEpoch, ArmTick: p.armBusyTick, AcceptsMessages: p.acceptsMessages,
-		ReadTrustedClock: p.config.ReadTrustedClock,
+		ReadTrustedClock: p.config.ReadTrustedClock, OnMessages: l.answerDecidedCommands,
 	})
 	l.collector, l.pacing.firstIndex = l.newCollector(), p.outputs.getExecutedIndex()
 	p.replaceArchiver(l.addDeferrableItem)

@@ -135,17 +135,22 @@ func (p *Partition) answerEntry(entry *executedEntry) {
 		if p.leader != nil {
 			p.leader.advanceSlowQuery(completion, entry, proposeTime)
 		}
-		waiters := p.attemptWaiters[completion.Attempt]
-		delete(p.attemptWaiters, completion.Attempt)
-		waiters = slices.DeleteFunc(waiters, (*request).IsAnswered)
-		if completion.QueryAttempt != nil && len(waiters) == 0 && p.leader != nil {
-			p.leader.queryReads.recordAttempt(completion.QueryAttempt, p.loop.GetElapsed())
-		}
-		for _, r := range waiters {
-			result := completion.Result
-			result.Replayed = r.joinedAttempt
-			p.handleResult(r, result, &entry.summary)
-		}
+		p.answerAttemptWaiters(completion, &entry.summary)
+	}
+}
+
+// answerAttemptWaiters takes a completion that the released entry of summary has fixed.
+func (p *Partition) answerAttemptWaiters(completion core.Completion, summary *core.Summary) {
+	waiters := p.attemptWaiters[completion.Attempt]
+	delete(p.attemptWaiters, completion.Attempt)
+	waiters = slices.DeleteFunc(waiters, (*request).IsAnswered)
+	if completion.QueryAttempt != nil && len(waiters) == 0 && p.leader != nil {
+		p.leader.queryReads.recordAttempt(completion.QueryAttempt, p.loop.GetElapsed())
+	}
+	for _, r := range waiters {
+		result := completion.Result
+		result.Replayed = r.joinedAttempt
+		p.handleResult(r, result, summary)
 	}
 }
 
@@ -182,10 +187,18 @@ func (p *Partition) retryAfterConflict(r *request, lockedEntity string) {
 	if lockedEntity != "" {
 		stepWaitForLock.Record()
 		p.lockWaiters.add(lockedEntity, r)
+		p.requestUnlockingEntry()
 		return
 	}
 	backoff := min(baseConflictBackoff<<min(r.conflictCount, 16), maxConflictBackoff)
 	p.loop.PostAfter(time.Duration(p.loop.GetRandom().Int64N(int64(backoff))), func() { p.enqueue(r) })
+}
+
+// requestUnlockingEntry keeps a follower's session read, whose token may cover only a prepare, from waiting for a delayed outcome.
+func (p *Partition) requestUnlockingEntry() {
+	if p.leader == nil && len(p.lockWaiters.entities) > 0 {
+		p.requestCommit(p.outputs.getExecutedIndex() + 1)
+	}
 }
 
 // lockWaiters holds, for each locked entity, its requests in order of arrival.
@@ -227,6 +240,9 @@ func (p *Partition) wakeLockWaiters() {
 	waiting.entities = slices.DeleteFunc(waiting.entities, func(entity string) bool {
 		locked, commandCount := p.machine.GetHolds().IsLocked(entity), 0
 		remaining := slices.DeleteFunc(waiting.byEntity[entity], func(r *request) bool {
+			if locked && p.leader == nil && p.loop.GetElapsed()-r.arrival > sessionWaitTimeout {
+				p.requests.redirect(r) // The leader may have the outcome.
+			}
 			if r.IsAnswered() {
 				return true
 			}
@@ -244,6 +260,7 @@ func (p *Partition) wakeLockWaiters() {
 		}
 		return len(remaining) == 0
 	})
+	p.requestUnlockingEntry()
 	for _, r := range woken {
 		if r.GetQuery() != nil {
 			p.dispatchRequest(r)

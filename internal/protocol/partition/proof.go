@@ -75,10 +75,17 @@ func (a *auditReader) readProof(leafIndex, treeSize uint64, signed checkpoint.Si
 func (a *auditReader) serveReceipt(r *request, operation *wire.ReceiptRequest) {
 	p := a.partition
 	p.runWhenCurrent(r, func() {
+		if operation.DeciderLeafIndex != 0 {
+			a.serveDeciderReceipt(r, operation)
+			return
+		}
 		var result core.Result
 		reads := p.machine.RecordReads(func() { result = p.machine.GetDedup().FindReceipt(operation.CommandId, operation.Home) })
 		switch {
 		case !p.checkMachine():
+		case result.PendingAttempt != 0 && p.loop.GetElapsed()-r.arrival < requestTimeout/2:
+			// The command may have been acknowledged, and its outcome not be logged yet.
+			p.loop.PostAfter(busyTickInterval, func() { p.dispatchRequest(r) })
 		case result.PendingAttempt != 0:
 			p.requests.refuse(r, wire.Code_CODE_UNAVAILABLE, "the command is part of an undecided transaction")
 		// Above the floor, the lack of a record proves that this history has no such command.

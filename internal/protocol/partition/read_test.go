@@ -19,7 +19,8 @@ func TestReadsAndCommandsWaitForALock(t *testing.T) {
 	c.requireResult("1", deciderRead)
 
 	strongRead := c.start(newQuery("get:a/1:a", "a/1"))
-	sessionRead := c.groups[0].replicas[1].start(newSessionQuery(deciderRead.SessionToken, "get:a/1:a", "a/1"))
+	sessionRead := c.start(newSessionQuery(deciderRead.SessionToken, "get:a/1:a", "a/1"))
+	followerRead := c.groups[0].replicas[1].start(newSessionQuery(deciderRead.SessionToken, "get:a/1:a", "a/1"))
 	var commands []*pendingCall
 	for range 9 {
 		commands = append(commands, c.start(c.newCommand("add:a/1:a", "a/1")))
@@ -29,6 +30,7 @@ func TestReadsAndCommandsWaitForALock(t *testing.T) {
 	c.getDelays = getDefaultDelays
 	c.requireResult("1", strongRead.waitForResponse())
 	c.requireResult("1", sessionRead.waitForResponse())
+	require.Equal(t, wire.Code_CODE_NOT_LEADER, followerRead.waitForResponse().Code, "the lock has outlasted sessionWaitTimeout")
 	for index, expected := range []string{"2", "3", "4", "5", "6", "7", "8", "9", "10"} {
 		c.requireResult(expected, commands[index].waitForResponse())
 	}

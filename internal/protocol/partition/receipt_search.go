@@ -2,6 +2,7 @@ package partition
 
 // A leaf does not name its home entity, and one ID may have run on several. A search
 // therefore reads the home of each leaf that it finds from the entry that logged the command.
+// If that leaf is a participant's, the node that has the request asks the decider for the receipt.
 
 import (
 	"context"
@@ -44,24 +45,21 @@ func (s *savedSearches) openSearch(machine *core.Machine, key searchKey) *savedS
 		}
 		commandID := []byte(key.commandID)
 		s.byKey[key] = &savedSearch{leaves: machine.GetTree().NewReceiptSearch(commandID, core.GetEarliestRunUnixNanos(commandID))}
+		if machine.HasDeciderReceipts() {
+			s.byKey[key].leaves.IncludeParticipants()
+		}
 	}
 	return s.byKey[key]
 }
 
 // searchReceipt looks in the audit tree for a command whose dedup record may have been collected.
 func (a *auditReader) searchReceipt(r *request, key searchKey) {
-	tree, search := a.partition.machine.GetTree(), a.searches.openSearch(a.partition.machine, key)
+	search := a.searches.openSearch(a.partition.machine, key)
 	if search.receipt != nil {
 		a.compareHome(r, key, search)
 		return
 	}
-	a.readFromTree(r, audit.NewArchived(), func() (*wire.Response, error) {
-		receipt, isDone, err := tree.AdvanceSearch(search.leaves)
-		if !isDone || err != nil {
-			return nil, err
-		}
-		return &wire.Response{Receipt: receipt}, nil
-	}, func(response *wire.Response) {
+	a.runSearch(r, search.leaves, func(response *wire.Response) {
 		if response.Receipt == nil {
 			a.finishSearch(r, key, wire.NewErrorResponse(wire.Code_CODE_TOO_OLD, "command ID is older than the dedup "+
 				"retention, and is not among the first %d leaves after its time", audit.MaxSearchedLeaves))
@@ -72,6 +70,36 @@ func (a *auditReader) searchReceipt(r *request, key searchKey) {
 			a.compareHome(r, key, search)
 		}
 	})
+}
+
+// runSearch calls done with a response that has the receipt of the next match, if there is one.
+func (a *auditReader) runSearch(r *request, search *audit.ReceiptSearch, done func(*wire.Response)) {
+	tree := a.partition.machine.GetTree()
+	a.readFromTree(r, audit.NewArchived(), func() (*wire.Response, error) {
+		receipt, isDone, err := tree.AdvanceSearch(search)
+		if !isDone || err != nil {
+			return nil, err
+		}
+		return &wire.Response{Receipt: receipt}, nil
+	}, done)
+}
+
+// serveDeciderReceipt rebuilds the receipt of the leaf that a participant's leaf names.
+func (a *auditReader) serveDeciderReceipt(r *request, operation *wire.ReceiptRequest) {
+	p := a.partition
+	answer := func(response *wire.Response) {
+		if response.GetReceipt() == nil {
+			// The command has run, so too_old would invite a second run.
+			response = wire.NewErrorResponse(wire.Code_CODE_UNAVAILABLE, "a leaf with the command ID names leaf %d of partition %d, "+
+				"which is not its receipt: the ID has another home, or that partition has lost history", operation.DeciderLeafIndex, p.config.ID)
+		}
+		p.holdAnswer(r, response)
+	}
+	if operation.DeciderLeafIndex >= p.machine.GetTree().GetSize() {
+		answer(nil)
+		return
+	}
+	a.runSearch(r, audit.NewExactReceiptSearch(operation.CommandId, operation.DeciderLeafIndex), answer)
 }
 
 func (a *auditReader) finishSearch(r *request, key searchKey, response *wire.Response) {
@@ -98,11 +126,12 @@ func (a *auditReader) compareHome(r *request, key searchKey, search *savedSearch
 	case !scan.IsDone():
 		a.advanceHomeScan(r, key, search)
 	// A sent command has no logged request. The runtime derives its ID, which is unique.
-	// A request in an accepted gap is unknown too. To deny its receipt would invite a second run.
+	// A request in an accepted gap is unknown too. To deny its receipt would invite a second run, so the answer says that.
 	case scan.Home == "" || scan.Home == key.home:
-		a.finishSearch(r, key, &wire.Response{Receipt: search.receipt.CloneVT()})
+		isUnverified := scan.Home == "" && !core.IsUniqueID(search.receipt.CommandId)
+		a.finishSearch(r, key, &wire.Response{Receipt: search.receipt.CloneVT(), IsHomeUnverified: isUnverified})
 	default:
-		search.leaves.SkipLeaf(search.receipt.LeafIndex)
+		search.leaves.SkipMatch()
 		search.receipt = nil
 		a.searchReceipt(r, key)
 	}

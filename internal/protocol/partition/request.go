@@ -129,6 +129,7 @@ func (p *Partition) answerResult(r *request, result core.Result, summary *core.S
 			return
 		}
 		stored := result.Record.Receipt
+		response.HomeSequence = result.Record.HomeSequence
 		response.Receipt = &wire.Receipt{
 			CommandId: commandID, Partition: stored.Partition, Epoch: stored.Epoch, LogIndex: stored.LogIndex,
 			LeafIndex: stored.LeafIndex, TreeSize: stored.TreeSize, AuditRoot: stored.AuditRoot, CodeHash: stored.CodeHash,

@@ -128,7 +128,7 @@ func fillAttempt(attempt *Attempt, result *client.Result, err error) (workload.A
 	} else {
 		attempt.Result, err = result.GetJSON()
 	}
-	return workload.Answer{Receipt: result.Receipt, Rejection: attempt.Rejection, Result: result}, err
+	return workload.Answer{Receipt: result.Receipt, HomeSequence: result.HomeSequence, Rejection: attempt.Rejection, Result: result}, err
 }
 
 // VerifyProof implements workload.Backend. It only records the proof; Check verifies it.

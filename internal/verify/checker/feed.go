@@ -233,7 +233,7 @@ func (r *runner) compareDecisions(consumer *feedConsumer) error {
 	for _, record := range consumer.records {
 		if location := record.decision; location != nil {
 			decision := r.feedConsumers[location.Partition].getRecord(location.LeafIndex)
-			if !decision.isDecision || decision.commandID != record.commandID {
+			if !decision.isDecision && !decision.isCommand || decision.decision != nil || decision.commandID != record.commandID {
 				return fmt.Errorf("command %s has no decision at %+v", record.commandID, *location)
 			}
 		}

@@ -190,8 +190,7 @@ func (r *restoreRun) verifyRetries(ctx context.Context, report *backup.Report, b
 		if c.receiptTime.Before(backupTime) || c.receiptTime.Before(lostAfter) {
 			return fmt.Errorf("claim %d was acknowledged at %s and is lost, but the backup began at %s and the reported loss at %s", index, c.receiptTime, backupTime, lostAfter)
 		}
-		// A transaction that was decided before the cut ends with a receipt of the new epoch.
-		if retried != nil && retried.Receipt.Epoch <= original.Receipt.Epoch {
+		if retried != nil {
 			return fmt.Errorf("claim %d is reported as lost, but its retry got the receipt %+v", index, retried.Receipt)
 		}
 		if err := r.readInSession(ctx, c, original); client.GetCode(err) != client.CodeSessionLost {

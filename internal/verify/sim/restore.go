@@ -284,11 +284,10 @@ func (v *verifier) classifyClaims(report *backup.Report, backupTime time.Duratio
 	return isKept
 }
 
-// verifyDiscardedClaims requires that the audit trees have been read. A
-// transaction may have been decided in the kept history, but no other claim returns.
+// verifyDiscardedClaims requires that the audit trees have been read.
 func (v *verifier) verifyDiscardedClaims() {
 	for _, c := range v.workload.claims {
-		if isKept, hadReceipt := v.nemesis.rollback.isKept[c]; hadReceipt && !isKept && !v.workload.isCrossPartition(c.member) {
+		if isKept, hadReceipt := v.nemesis.rollback.isKept[c]; hadReceipt && !isKept && !v.workload.mayOutliveReceipt(c) {
 			v.require(!c.isExecuted, "P2: claim %d is reported as lost, but is in the audit tree", c.index)
 		}
 	}

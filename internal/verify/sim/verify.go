@@ -180,7 +180,7 @@ func (v *verifier) verifyRead(r *read, isHalted bool) {
 	isBeforeRollback := r.endTime <= restoreTime || hasKeptEpoch
 	isDiscarded := func(c *claim) bool { return c.discardTime != 0 && c.discardTime < r.endTime }
 	upperBound := computeSummary(r.member, claims, func(c *claim) bool {
-		mayBeDecided := c.unrefusedCount > 0 && (!isDiscarded(c) || v.workload.isCrossPartition(c.member))
+		mayBeDecided := c.unrefusedCount > 0 && (!isDiscarded(c) || v.workload.mayOutliveReceipt(c))
 		return c.startTime <= r.endTime && (c.isExecuted || isBeforeRollback && mayBeDecided)
 	})
 	v.require(r.isAtMost(r.summary, upperBound), "P5: the read of member %d at %s returned %+v, expected at most %+v", r.member, r.startTime, r.summary, upperBound)

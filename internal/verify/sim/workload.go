@@ -14,6 +14,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/library/session"
+	"github.com/nivara-health/quorate/internal/library/version"
 )
 
 const (
@@ -271,13 +272,13 @@ func (w *workload) recordReceipt(c *claim, response *wire.Response) {
 		c.lastReceiptTime = w.GetElapsed()
 		return
 	}
-	// A rollback may keep a transaction's decision and discard the home's record of it, which the home then writes again.
-	w.require(c.receipt == nil || w.mayBeLost(c) && c.startTime <= w.findRollback(c).lastBackupTime && w.isCrossPartition(c.member),
+	w.require(c.receipt == nil || w.mayBeLost(c) && c.startTime <= w.findRollback(c).lastBackupTime && w.mayOutliveReceipt(c),
 		"P2: claim %d got a receipt at %s, and earlier one at %s", c.index, receiptPosition{response.Receipt}, receiptPosition{c.receipt})
 	if c.receipt == nil {
 		c.firstReceiptTime = w.GetElapsed()
 	}
 	c.receipt, c.currentReceiptTime, c.lastReceiptTime = response.Receipt, w.GetElapsed(), w.GetElapsed()
+	c.hasDeciderReceipt = response.HomeSequence != 0
 	if onReceipt := w.nemesis.onReceipt; onReceipt != nil {
 		w.nemesis.onReceipt = nil
 		onReceipt()
@@ -287,6 +288,11 @@ func (w *workload) recordReceipt(c *claim, response *wire.Response) {
 func (w *workload) isCrossPartition(m member) bool {
 	partitions := w.cluster.Placement.NamedGroups
 	return partitions[m.getID()] != partitions[m.getFamilyID()] || partitions[m.getID()] != partitions[m.getProviderID()]
+}
+
+// mayOutliveReceipt reports whether the receipt of c may name a later entry than its decision, as it does below protocol 4.
+func (w *workload) mayOutliveReceipt(c *claim) bool {
+	return w.upgradePlan.getOldestFaultedVersion() < version.Fourth && !c.hasDeciderReceipt && w.isCrossPartition(c.member)
 }
 
 // mayBeLost reports whether a rollback of all disks may have discarded c after its last receipt.

@@ -25,6 +25,8 @@ type Request struct {
 // Answer is the final answer to a Request.
 type Answer struct {
 	Receipt client.Receipt
+	// HomeSequence orders the commands of one member. 0 stands for Receipt.LeafIndex.
+	HomeSequence uint64
 	// Rejection is the handler's rejection code; empty if there is a result.
 	Rejection string
 	Result    interface{ Decode(value any) error }

@@ -74,7 +74,7 @@ func SendToModule(ctx context.Context, sender *client.Client, module string, req
 			done(Answer{}, err)
 			return
 		}
-		answer := Answer{Receipt: result.Receipt, Result: result}
+		answer := Answer{Receipt: result.Receipt, HomeSequence: result.HomeSequence, Result: result}
 		if result.Rejection != nil {
 			answer.Rejection = result.Rejection.Code
 		}

@@ -223,6 +223,11 @@ func (g *Generator) generateClaim(index int) Operation {
 	return operation
 }
 
+// getDecider returns the partition of operation's provider.
+func (g *Generator) getDecider(operation Operation) int {
+	return operation.ProviderIndex % g.GetPartitionCount()
+}
+
 // appendLines appends the lines of operation's claim. Providers bill 80% to 200% of the fee.
 func (g *Generator) appendLines(lines []model.Line, operation Operation) []model.Line {
 	random := operation.lineRandom

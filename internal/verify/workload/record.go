@@ -48,13 +48,18 @@ type outcome struct {
 // record is what a run keeps of one operation: 64 bytes without pointers.
 type record struct {
 	commandID client.CommandID
-	// leafIndex is the receipt's. For an eligibility read, it is one above the
-	// member's latest leaf that was acknowledged before the read was sent.
-	leafIndex     uint64
+	// homeSequence is the answer's. For an eligibility read, it is one above that of
+	// the member's latest command that was acknowledged before the read was sent.
+	homeSequence  uint64
 	receiptDigest uint64
 	outcome       outcome
-	state         recordState
+	// leafOffset is the receipt's leaf index minus homeSequence. isLeafRemote is set if that leaf is on the provider's partition, and not on the home.
+	leafOffset   int32
+	isLeafRemote bool
+	state        recordState
 }
+
+func (r *record) getLeafIndex() uint64 { return r.homeSequence + uint64(r.leafOffset) }
 
 // recordTable grows without moving records. Its methods are safe for concurrent use.
 type recordTable struct {

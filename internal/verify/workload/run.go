@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/json"
@@ -40,13 +41,13 @@ type Run struct {
 	answerQueue taskQueue
 	inFlight    sync.WaitGroup
 	records     recordTable
-	// memberLeafBounds holds, for each member, one above its latest acknowledged leaf.
-	memberLeafBounds []atomic.Uint64
+	// memberSequenceBounds holds, for each member, one above the home sequence of its latest acknowledged command.
+	memberSequenceBounds []atomic.Uint64
 	// identicalRetryCount and expiredRetryCount count the answers to commands that already had a receipt.
 	identicalRetryCount atomic.Int64
 	expiredRetryCount   atomic.Int64
 
-	// receiptMutex guards the fields below, and orders the writes to memberLeafBounds.
+	// receiptMutex guards the fields below, and orders the writes to memberSequenceBounds.
 	receiptMutex sync.Mutex
 	// latestReceipts holds each partition's receipt with the greatest tree size.
 	latestReceipts []client.Receipt
@@ -68,10 +69,10 @@ func NewRun(backend Backend, parameters Parameters) (*Run, error) {
 		return nil, err
 	}
 	return &Run{
-		backend:          backend,
-		generator:        generator,
-		memberLeafBounds: make([]atomic.Uint64, parameters.MemberCount),
-		latestReceipts:   make([]client.Receipt, placement.PartitionCount),
+		backend:              backend,
+		generator:            generator,
+		memberSequenceBounds: make([]atomic.Uint64, parameters.MemberCount),
+		latestReceipts:       make([]client.Receipt, placement.PartitionCount),
 	}, nil
 }
 
@@ -162,7 +163,7 @@ func (r *Run) prepareRequest(index int, operation Operation) (request Request) {
 	record, mutex := r.records.lockRecord(index)
 	defer mutex.Unlock()
 	if operation.Kind.IsRead() {
-		record.leafIndex = r.memberLeafBounds[operation.MemberIndex].Load()
+		record.homeSequence = r.memberSequenceBounds[operation.MemberIndex].Load()
 	} else if record.commandID.IsZero() {
 		record.commandID = r.backend.NewCommandID()
 	}
@@ -180,7 +181,7 @@ func (r *Run) recordAnswer(index int, operation Operation, answer Answer, err er
 		r.violations.addf("operation %d: %v", index, err)
 		return
 	}
-	receiptDigest := computeDigest(answer.Receipt)
+	receiptDigest, homeSequence := computeDigest(answer.Receipt), cmp.Or(answer.HomeSequence, answer.Receipt.LeafIndex)
 
 	record, mutex := r.records.lockRecord(index)
 	defer mutex.Unlock()
@@ -193,11 +194,12 @@ func (r *Run) recordAnswer(index int, operation Operation, answer Answer, err er
 		record.state = stateTooOld
 	case record.state != stateAnswered:
 		record.outcome, record.state = decoded, stateAnswered
-		record.leafIndex, record.receiptDigest = answer.Receipt.LeafIndex, receiptDigest
+		record.homeSequence, record.receiptDigest = homeSequence, receiptDigest
+		record.leafOffset, record.isLeafRemote = int32(answer.Receipt.LeafIndex-homeSequence), answer.Receipt.Partition != operation.HomePartition
 		r.recordReceipt(index, operation, answer.Receipt)
-	case record.receiptDigest != receiptDigest || record.outcome != decoded:
+	case record.receiptDigest != receiptDigest || record.homeSequence != homeSequence || record.outcome != decoded:
 		r.violations.addf("operation %d: a retry returned another receipt or result: leaf %d, then leaf %d; %+v, then %+v",
-			index, record.leafIndex, answer.Receipt.LeafIndex, record.outcome, decoded)
+			index, record.getLeafIndex(), answer.Receipt.LeafIndex, record.outcome, decoded)
 	default:
 		r.identicalRetryCount.Add(1)
 	}
@@ -205,16 +207,18 @@ func (r *Run) recordAnswer(index int, operation Operation, answer Answer, err er
 
 // recordReceipt checks and notes a command's first receipt. The caller holds the record's mutex.
 func (r *Run) recordReceipt(index int, operation Operation, receipt client.Receipt) {
-	commandID := r.records.getRecord(index).commandID
-	if receipt.CommandID != commandID || receipt.Partition != operation.HomePartition || receipt.LeafIndex >= receipt.TreeSize {
-		r.violations.addf("operation %d: its receipt is %+v, expected command ID %s, partition %d and a leaf inside the tree",
-			index, receipt, commandID, operation.HomePartition)
+	record, decider := r.records.getRecord(index), r.generator.getDecider(operation)
+	// Below protocol 4, a receipt names the home.
+	isOnRoute := receipt.Partition == decider || receipt.Partition == operation.HomePartition
+	if receipt.CommandID != record.commandID || !isOnRoute || receipt.LeafIndex >= receipt.TreeSize {
+		r.violations.addf("operation %d: its receipt is %+v, expected command ID %s, partition %d or %d and a leaf inside the tree",
+			index, receipt, record.commandID, operation.HomePartition, decider)
 		return
 	}
 	r.receiptMutex.Lock()
 	defer r.receiptMutex.Unlock()
-	leafBound := &r.memberLeafBounds[operation.MemberIndex]
-	leafBound.Store(max(leafBound.Load(), receipt.LeafIndex+1))
+	sequenceBound := &r.memberSequenceBounds[operation.MemberIndex]
+	sequenceBound.Store(max(sequenceBound.Load(), record.homeSequence+1))
 	if receipt.TreeSize > r.latestReceipts[receipt.Partition].TreeSize {
 		r.latestReceipts[receipt.Partition] = receipt
 	}

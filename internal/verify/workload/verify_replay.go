@@ -78,8 +78,7 @@ func (v *verifier) resolveTooOldCommand(index int, result *claimResult, reversed
 	v.report.RanWithoutReceiptCount++
 }
 
-// replayCommands runs the commands through the model. A member's commands all
-// have leaves on its home partition, so the leaf index orders them.
+// replayCommands runs the commands through the model, in the order of their home sequences.
 func (v *verifier) replayCommands(ctx context.Context) error {
 	for index := range v.generator.parameters.MemberCount {
 		v.model.EnrollMember(v.generator.GenerateEnrollment(index))
@@ -88,13 +87,11 @@ func (v *verifier) replayCommands(ctx context.Context) error {
 		v.model.RegisterProvider(v.generator.FormatProviderID(index))
 	}
 	partitionCommands, unorderedCommands, reads := v.groupOperations()
-	for partition, indexes := range partitionCommands {
-		getLeafIndex := func(index int) uint64 { return v.records.getRecord(index).leafIndex }
-		slices.SortFunc(indexes, func(a, b int) int { return cmp.Compare(getLeafIndex(a), getLeafIndex(b)) })
-		for position, index := range indexes {
-			if position > 0 && getLeafIndex(index) == getLeafIndex(indexes[position-1]) {
-				v.violations.addf("operations %d and %d have the same leaf %d on partition %d", indexes[position-1], index, getLeafIndex(index), partition)
-			}
+	v.checkDistinctLeaves(partitionCommands)
+	for _, indexes := range partitionCommands {
+		getSequence := func(index int) uint64 { return v.records.getRecord(index).homeSequence }
+		slices.SortFunc(indexes, func(a, b int) int { return cmp.Compare(getSequence(a), getSequence(b)) })
+		for _, index := range indexes {
 			v.replayCommand(index)
 		}
 		if ctx.Err() != nil {
@@ -109,6 +106,29 @@ func (v *verifier) replayCommands(ctx context.Context) error {
 		v.checkEligibilityRead(index)
 	}
 	return nil
+}
+
+// checkDistinctLeaves takes the commands of each home.
+func (v *verifier) checkDistinctLeaves(partitionCommands [][]int) {
+	commandsByTree := make([][]int, len(partitionCommands))
+	for home, indexes := range partitionCommands {
+		for _, index := range indexes {
+			partition := home
+			if v.records.getRecord(index).isLeafRemote {
+				partition = v.generator.getDecider(v.generator.GenerateOperation(index))
+			}
+			commandsByTree[partition] = append(commandsByTree[partition], index)
+		}
+	}
+	getLeafIndex := func(index int) uint64 { return v.records.getRecord(index).getLeafIndex() }
+	for partition, indexes := range commandsByTree {
+		slices.SortFunc(indexes, func(a, b int) int { return cmp.Compare(getLeafIndex(a), getLeafIndex(b)) })
+		for position, index := range indexes {
+			if position > 0 && getLeafIndex(index) == getLeafIndex(indexes[position-1]) {
+				v.violations.addf("operations %d and %d have the same leaf %d on partition %d", indexes[position-1], index, getLeafIndex(index), partition)
+			}
+		}
+	}
 }
 
 // groupOperations returns the indexes of the operations that ran.
@@ -154,7 +174,7 @@ func (v *verifier) replayCommand(index int) {
 	if len(v.readStateEnds) > 0 {
 		state := memberState{getMemberYear(operation), v.model.GetTotals(claim.MemberID, claim.ServiceDate)}
 		if _, wasRead := v.readStateEnds[state]; wasRead {
-			v.readStateEnds[state] = record.leafIndex + 1
+			v.readStateEnds[state] = record.homeSequence + 1
 		}
 	}
 	var expected model.Amounts
@@ -169,7 +189,7 @@ func (v *verifier) replayCommand(index int) {
 	}
 	if record.outcome.getRejection() != expectedRejection || record.outcome.getAmounts() != expected {
 		v.violations.addf("operation %d (member %d, leaf %d): its result is %+v with rejection %q, expected %+v with rejection %q",
-			index, operation.MemberIndex, record.leafIndex, record.outcome.getAmounts(), record.outcome.getRejection(), expected, expectedRejection)
+			index, operation.MemberIndex, record.getLeafIndex(), record.outcome.getAmounts(), record.outcome.getRejection(), expected, expectedRejection)
 	}
 }
 
@@ -217,7 +237,7 @@ func (v *verifier) checkEligibilityRead(index int) {
 	if observed == v.model.GetTotals(v.generator.FormatMemberID(operation.MemberIndex), operation.ServiceDate) {
 		return
 	}
-	if v.readStateEnds[memberState{getMemberYear(operation), observed}] <= record.leafIndex {
+	if v.readStateEnds[memberState{getMemberYear(operation), observed}] <= record.homeSequence {
 		v.violations.addf("operation %d: a strong read of member %d returned %+v, which is stale or never existed",
 			index, operation.MemberIndex, observed)
 	}

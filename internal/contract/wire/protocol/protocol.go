@@ -16,6 +16,7 @@ import (
 // HTTP headers.
 const (
 	HeaderIdempotencyKey = "Idempotency-Key"
+	HeaderHomeSequence   = "Quorate-Home-Sequence"
 	HeaderReplayed       = "Idempotent-Replayed"
 	HeaderSessionToken   = "Session-Token"
 	HeaderPriority       = "Quorate-Priority"

@@ -94,6 +94,8 @@ type Config struct {
 	AcceptsMessages func() bool
 	// ReadTrustedClock returns the wall clock, and whether entries may be stamped with it.
 	ReadTrustedClock func() (unixNanos int64, isTrusted bool)
+	// OnMessages follows the proposal of a batch with new messages, unless it is a mismatch. It may stop the Table.
+	OnMessages func(batch *corepb.ChannelBatch)
 	// OnLaterEpoch reports a batch for an epoch that this partition has not reached, or has lost.
 	OnLaterEpoch func(epoch uint64)
 	// ArmTick asks for a call of Tick.
@@ -338,6 +340,7 @@ func (t *Table) acceptChannelBatch(channel *peerChannel, batch *corepb.ChannelBa
 		len(t.machine.GetChannels().ListUnconfirmedPeers()) == 0:
 		channel.proposedSequence = end
 		t.proposeBatch(batch)
+		t.config.OnMessages(batch)
 	case mismatch && !state.GetMismatch() && t.config.Loop.GetElapsed() >= channel.nextMismatchTime:
 		// Only apply decides: a deposed leader's state may merely be stale.
 		channel.nextMismatchTime = t.config.Loop.GetElapsed() + resendTimeout

@@ -1,0 +1,105 @@
+package core
+
+// From protocol 4, a receipt names the leaf of the entry in which the handler ran, so a restore keeps or loses a
+// command and its receipt together. The home's leaf of a transaction is in a later entry, which a restore may cut off
+// while it keeps the decision. The home could then only answer with another receipt. models/receipt.pml checks both.
+//
+// The deciding leaf has the kind audit.KindCommand, and the home's that of a participant. A home that also decides
+// appends both its leaves in one entry, and keeps the kinds of the earlier protocols.
+
+import (
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/nivara-health/quorate/internal/contract/group"
+	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/library/audit"
+	"github.com/nivara-health/quorate/internal/library/session"
+	"github.com/nivara-health/quorate/internal/library/version"
+)
+
+// outcomeFieldNumber is that of ChannelMessage.outcome.
+const outcomeFieldNumber = 2
+
+func hasDeciderReceipts(metadata *corepb.Metadata) bool { return metadata.Version >= version.Fourth }
+
+// HasDeciderReceipts reports whether the receipt of a command of this home may name another partition.
+func (m *Machine) HasDeciderReceipts() bool { return hasDeciderReceipts(m.metadata) }
+
+// getHomeSequence returns Attempt.home_sequence for a command that this home commits in another entry than the deciding one.
+// The home's leaf of the command lies above it, and those of the entity's earlier commands below.
+func (m *Machine) getHomeSequence() uint64 {
+	if !hasDeciderReceipts(m.metadata) {
+		return 0
+	}
+	return m.ledger.tree.GetSize()
+}
+
+// isDecisionTheReceipt runs on the decider. Partitions adopt an upgrade one by one, so it requires protocol 4 on the home and here.
+func (m *Machine) isDecisionTheReceipt(attempt *corepb.Attempt) bool {
+	return attempt.HomeSequence != 0 && hasDeciderReceipts(m.metadata)
+}
+
+func (m *Machine) getDecidingLeafKind(attempt *corepb.Attempt) audit.LeafKind {
+	if m.isDecisionTheReceipt(attempt) {
+		return audit.KindCommand
+	}
+	return audit.KindDecision
+}
+
+// completeDecisions adds the current entry to the outcomes that it has decided. It requires that the entry's root has been computed.
+func (m *Machine) completeDecisions() {
+	if len(m.scratch.deferredMessages.messages) == 0 && !m.references.needsDecidingEntry {
+		return
+	}
+	entry := &corepb.DecidingEntry{
+		Epoch: m.lineage.GetEpoch(), LogIndex: m.entry.index, TreeSize: m.ledger.tree.GetSize(), AuditRoot: m.ledger.tree.GetRoot(),
+	}
+	m.channels.storeDeferredMessages(entry)
+	m.references.storeDecidingEntry(entry)
+}
+
+// fillDeciderReceipt requires that outcome has a deciding entry.
+func fillDeciderReceipt(receipt *wire.Receipt, outcome *corepb.Outcome, codeHash []byte) {
+	entry := outcome.DecidingEntry
+	*receipt = wire.Receipt{
+		Partition: outcome.Decider, Epoch: entry.Epoch, LogIndex: entry.LogIndex, LeafIndex: outcome.DeciderLeafIndex,
+		TreeSize: entry.TreeSize, AuditRoot: entry.AuditRoot, CodeHash: codeHash,
+	}
+}
+
+// ListDecidedCompletions returns the completions that an entry with batch will report, and that batch alone fixes. They alias it.
+// sender has what their session token needs: the decider has merged the positions of the prepares along the route.
+func (t *HoldTable) ListDecidedCompletions(batch *corepb.ChannelBatch) (completions []Completion, sender Summary) {
+	position := session.Position{Partition: group.ID(batch.Sender), Epoch: batch.SenderEpoch}
+	sender = Summary{Position: position, TokenPosition: position, peerPositions: batch.Positions}
+	for _, encoded := range batch.Messages {
+		var message corepb.ChannelMessage
+		if !hasOutcomeField(encoded) || message.UnmarshalVTUnsafe(encoded) != nil || message.GetOutcome().GetDecidingEntry() == nil {
+			continue
+		}
+		outcome := message.GetOutcome()
+		held := t.byAttempt[attemptID{group.ID(outcome.Home), outcome.Number}]
+		if held == nil {
+			continue
+		}
+		record := &newRecord{}
+		fillDeciderReceipt(&record.receipt, outcome, held.Attempt.CodeHash)
+		record.Receipt, record.HomeSequence = &record.receipt, held.Attempt.HomeSequence
+		record.Result, record.Rejection = outcome.Result, outcome.Rejection
+		result := Result{Record: &record.DedupRecord, RequestID: held.identity.dedupKey.id}
+		completions = append(completions, Completion{Attempt: outcome.Number, Result: result})
+	}
+	return completions, sender
+}
+
+// hasOutcomeField takes an encoded ChannelMessage. It spares the decoding of a prepare, which would allocate its rows.
+func hasOutcomeField(encoded []byte) bool {
+	for {
+		number, _, length := protowire.ConsumeField(encoded)
+		if length < 0 || number == outcomeFieldNumber {
+			return length >= 0
+		}
+		encoded = encoded[length:]
+	}
+}
