@@ -709,8 +709,10 @@ type ReceiptRequest struct {
 	Home string `protobuf:"bytes,2,opt,name=home,proto3" json:"home,omitempty"`
 	// Set by a node, for the decider: the index of the command's leaf, which the home's leaf has named.
 	DeciderLeafIndex uint64 `protobuf:"varint,3,opt,name=decider_leaf_index,json=deciderLeafIndex,proto3" json:"decider_leaf_index,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Asks for the command's leaf on its home. The answer's receipt has only its partition, leaf index and code hash.
+	SelectsHomeLeaf bool `protobuf:"varint,4,opt,name=selects_home_leaf,json=selectsHomeLeaf,proto3" json:"selects_home_leaf,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ReceiptRequest) Reset() {
@@ -762,6 +764,13 @@ func (x *ReceiptRequest) GetDeciderLeafIndex() uint64 {
 		return x.DeciderLeafIndex
 	}
 	return 0
+}
+
+func (x *ReceiptRequest) GetSelectsHomeLeaf() bool {
+	if x != nil {
+		return x.SelectsHomeLeaf
+	}
+	return false
 }
 
 type RootRequest struct {
@@ -2901,12 +2910,13 @@ const file_internal_contract_wire_api_proto_rawDesc = "" +
 	"\fProofRequest\x12\x1d\n" +
 	"\n" +
 	"leaf_index\x18\x01 \x01(\x04R\tleafIndex\x12\x1b\n" +
-	"\ttree_size\x18\x02 \x01(\x04R\btreeSize\"q\n" +
+	"\ttree_size\x18\x02 \x01(\x04R\btreeSize\"\x9d\x01\n" +
 	"\x0eReceiptRequest\x12\x1d\n" +
 	"\n" +
 	"command_id\x18\x01 \x01(\fR\tcommandId\x12\x12\n" +
 	"\x04home\x18\x02 \x01(\tR\x04home\x12,\n" +
-	"\x12decider_leaf_index\x18\x03 \x01(\x04R\x10deciderLeafIndex\"*\n" +
+	"\x12decider_leaf_index\x18\x03 \x01(\x04R\x10deciderLeafIndex\x12*\n" +
+	"\x11selects_home_leaf\x18\x04 \x01(\bR\x0fselectsHomeLeaf\"*\n" +
 	"\vRootRequest\x12\x1b\n" +
 	"\ttree_size\x18\x01 \x01(\x04R\btreeSize\"\x88\x01\n" +
 	"\x16PartitionStatusRequest\x12\x14\n" +

@@ -286,6 +286,7 @@ func (m *ReceiptRequest) CloneVT() *ReceiptRequest {
 	r := new(ReceiptRequest)
 	r.Home = m.Home
 	r.DeciderLeafIndex = m.DeciderLeafIndex
+	r.SelectsHomeLeaf = m.SelectsHomeLeaf
 	if rhs := m.CommandId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1733,6 +1734,16 @@ func (m *ReceiptRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SelectsHomeLeaf {
+		i--
+		if m.SelectsHomeLeaf {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.DeciderLeafIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeciderLeafIndex))
@@ -4077,6 +4088,9 @@ func (m *ReceiptRequest) SizeVT() (n int) {
 	}
 	if m.DeciderLeafIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DeciderLeafIndex))
+	}
+	if m.SelectsHomeLeaf {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6460,6 +6474,26 @@ func (m *ReceiptRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SelectsHomeLeaf", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SelectsHomeLeaf = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13300,6 +13334,26 @@ func (m *ReceiptRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SelectsHomeLeaf", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SelectsHomeLeaf = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

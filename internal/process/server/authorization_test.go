@@ -34,6 +34,7 @@ var expectedRoles = map[string]access.Role{
 	"GET /v1/partitions/{partition}/feed":                         access.RoleFeed,
 	"GET /v1/partitions/{partition}/rows":                         access.RoleFeed,
 	"GET /v1/operator-actions":                                    access.RoleAudit,
+	"GET /v1/receipts/{command_id}/home-leaf":                     access.RoleAudit,
 	"GET /v1/receipts/{command_id}":                               access.RoleAudit,
 	"GET /metrics":                                                access.RoleMonitor,
 	"GET /v1/process":                                             access.RoleMonitor,

@@ -83,6 +83,7 @@ func (s *Server) listModuleRoutes() []route {
 		{"GET /v1/partitions/{partition}/proofs/{leaf_index}", access.RoleAudit, s.getProof},
 		{confirmOutcomeRoute, access.RoleAudit, s.postOutcomeConfirmation},
 		{"GET /v1/receipts/{command_id}", access.RoleAudit, s.getReceipt},
+		{"GET /v1/receipts/{command_id}/home-leaf", access.RoleAudit, s.getHomeLeaf},
 		{"GET /v1/partitions/{partition}/feed", access.RoleFeed, s.limitFeedRequests(s.getChanges)},
 		{"GET /v1/partitions/{partition}/rows", access.RoleFeed, s.limitFeedRequests(s.getRows)},
 		// A root covers all modules, and reveals nothing about any.

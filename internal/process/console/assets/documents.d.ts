@@ -102,6 +102,7 @@ export interface Receipt {
   tree_size: number;
   audit_root: string;
   code_hash: string;
+  is_home_unverified?: boolean;
 }
 
 export interface Proof {
