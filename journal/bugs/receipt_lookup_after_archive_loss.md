@@ -9,8 +9,8 @@
 **Fix.** There the receipt is returned by its ID alone. Answering `too_old` was rejected: that answer tells an operator
 that the command may be submitted again.
 
-**Cost.** In an accepted gap, an ID that was used on two homes can still return the other one's receipt.
+**Second fault.** In an accepted gap, an ID that was used on two homes then returned the other one's receipt as if it were verified.
+The answer now has `is_home_unverified`, and the command line and the console say what that means. An error was rejected: it would withhold
+the proof, with which the holder of the request can settle the question.
 
-**Test.** `TestReceiptSearchCrossesAnAcceptedGap` fails without the fix. The script passes.
-
-**Still open.** By reading, `compareHome` still accepts an unknown home. The README lists it without a test.
+**Test.** `TestReceiptSearchCrossesAnAcceptedGap` fails without either fix.

@@ -1,4 +1,4 @@
-# After a restore, a retry can return a different receipt (open)
+# After a restore, a retry could return a different receipt
 
 **Found by:** An independent model tester (`backup/retry_returns_second_receipt`).
 
@@ -8,10 +8,10 @@ has this too. The report also listed its ID as discarded, which invited a resubm
 **Cause:** The cut kept the decider's commit, but not the home's entry with the outcome, which holds the receipt. The restored home applies that
 outcome in its new epoch.
 
-**Fixed: the report.** It looks for each pending command's outcome in the deciders' channels, and lists those that have one under `decided_command_ids`.
+**Fixed: the report.** It looks for each pending command's outcome in the deciders' channels, and does not list those that have one.
 It had the same mistake for the retry of a kept command after the cut, and now omits IDs that have a receipt.
 
-**Open: the receipt.** Take two executions. In one, the home logs the outcome, answers, and is lost before it archives that entry. In the other, it is lost
+**No restore can fix the receipt.** Take two executions. In one, the home logs the outcome, answers, and is lost before it archives that entry. In the other, it is lost
 just before that entry. Their archives are equal, so a restore must treat them alike:
 
 | Answer | Why not |
@@ -24,7 +24,7 @@ just before that entry. Their archives are equal, so a restore must treat them a
 resubmitted after that answer, as the runbook says, left a balance of 200; without the change it is 100. A cold start that lost nothing also withheld the receipts of its transactions in flight
 (`TestColdStartWithoutLossFinishesTransactions`).
 
-So no restore can fix it. Two changes before the loss could, and neither was built. The home could answer only once its entry is archived, which makes every transaction wait for the archive,
-and does not help with `--until`. Or the receipt could name the decider's entry, which changes what every client and proof verifier takes a receipt to be.
+**Fixed: the receipt.** From protocol 4 it [names the decider's entry](../decider-receipt.md). The report's `decided_command_ids`, which listed the receipts to replace, is gone.
+A transaction that ran below protocol 4 keeps the home's receipt, and with it this fault.
 
-**Tests:** `TestReportListsNoKeptCommandAsDiscarded` (e2e) fails without the fix. `e2e/knownbugs/backup/retry_returns_second_receipt.py` is the expected failure.
+**Tests:** `TestRetryAfterEveryCutReturnsTheFirstReceiptOrTooOld` (core) and `TestRestoreKeepsADecisionWithItsReceipt` (e2e). The simulator accepts a second receipt only below protocol 4, and `quorate check` never.
