@@ -83,6 +83,7 @@ func (t *HoldTable) ListDecidedCompletions(batch *corepb.ChannelBatch) (completi
 		if held == nil {
 			continue
 		}
+		sender.RunUnixNanos = max(sender.RunUnixNanos, outcome.UnixNanos)
 		record := &newRecord{}
 		fillDeciderReceipt(&record.receipt, outcome, held.Attempt.CodeHash)
 		record.Receipt, record.HomeSequence = &record.receipt, held.Attempt.HomeSequence

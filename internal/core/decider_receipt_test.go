@@ -115,9 +115,11 @@ func TestReceiptHasTheTreeAtTheEndOfTheDecidingEntry(t *testing.T) {
 	}
 	prepares := &corepb.Item{Operation: &corepb.Item_ChannelBatch{ChannelBatch: c.buildBatch(0, 1)}}
 	local := c.applyItems(1, prepares, makeCommandItem(c.newCommand("add:b/2:a", "b/2")))[1].Record.Receipt
+	runUnixNanos := c.unixNanos
 	require.NotNil(t, c.submit(c.newCommand("add:b/2:a", "b/2")).Record)
 
-	completions, _ := c.partitions[0].holds.ListDecidedCompletions(c.buildBatch(1, 0))
+	completions, sender := c.partitions[0].holds.ListDecidedCompletions(c.buildBatch(1, 0))
+	require.Equal(t, runUnixNanos, sender.RunUnixNanos)
 	require.Len(t, completions, 2, "the second command restarts")
 	c.deliverAll()
 	for index, completion := range completions {
