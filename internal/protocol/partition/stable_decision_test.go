@@ -102,6 +102,7 @@ func TestRetriedDecisionSucceedsWithAnArchiveThatIsSlowerThanARequest(t *testing
 
 func TestIdleLeaderLogsAChangeOfItsGateways(t *testing.T) {
 	c := newArchivedCluster(t)
+	c.RunFor(3 * time.Duration(c.config.DedupRetention)) // No housekeeping entry follows.
 	c.config.Gateways[0].URL += "?account=second"
 	c.group.beginTerm(1, nil)
 	c.RunFor(10 * time.Second)
