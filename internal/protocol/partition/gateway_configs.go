@@ -7,12 +7,11 @@ import (
 	"github.com/nivara-health/quorate/internal/library/config"
 )
 
-// gatewayConfigRecord has the node's gateways until the leader has proposed them. A config changes only with a restart.
+// gatewayConfigRecord has the node's gateways until the leader has proposed them. A config changes only
+// with a restart, and even an idle leader begins its term with an entry, for a scrub step.
 type gatewayConfigRecord struct {
 	// unlogged is nil if the log has them.
 	unlogged []byte
-	// isChanged is true if the log has others. The first record joins any entry, but a change needs one at once.
-	isChanged bool
 }
 
 func newGatewayConfigRecord(machine *core.Machine, gateways []config.Gateway) gatewayConfigRecord {
@@ -21,7 +20,7 @@ func newGatewayConfigRecord(machine *core.Machine, gateways []config.Gateway) ga
 	if bytes.Equal(current, logged) {
 		return gatewayConfigRecord{}
 	}
-	return gatewayConfigRecord{unlogged: current, isChanged: logged != nil}
+	return gatewayConfigRecord{unlogged: current}
 }
 
 // takeUnlogged returns Entry.GatewayConfigs for the next entry, which has protocolVersion.

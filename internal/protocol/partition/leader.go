@@ -292,7 +292,7 @@ func (l *leader) proposeHousekeeping() {
 	isUpgradeDue := l.getProtocolVersion() > max(l.machine.GetProtocolVersion(), version.First)
 	unixNanos, _ := l.config.ReadTrustedClock() // proposeEntry requires the trust.
 	isFenceDue := l.machine.CanFinalizeFence(unixNanos) || l.getCorrectedEpochTime() != 0
-	if len(l.proposals) == 0 && (isUpgradeDue || l.gatewayConfigs.isChanged || isFenceDue || isCollectionDue || l.machine.GetDedup().IsCollectingDedupRecords()) {
+	if len(l.proposals) == 0 && (isUpgradeDue || isFenceDue || isCollectionDue || l.machine.GetDedup().IsCollectingDedupRecords()) {
 		l.proposeEntry()
 	}
 }

@@ -39,7 +39,7 @@ var procedures = []fault{
 
 func listProcedureCounterNames() []string {
 	names := []string{
-		counterUpgradeDuringFault, counterSecondProtocolKept, counterIntentResent, counterSendDiscarded,
+		counterUpgradeDuringFault, counterSecondProtocolKept, counterIntentResent, counterSendDiscarded, counterDecisionRestored,
 		counterClaimResubmitted, counterReconciliationEnded, counterSecondRestore, counterOriginalReturned,
 	}
 	for _, procedure := range procedures {
@@ -68,7 +68,7 @@ func wrapOperation(partition group.ID, operation *wire.EffectOperation) *wire.Re
 func (o *operator) applyOperation(partition group.ID, operation *wire.EffectOperation) {
 	operation.OperationId = o.generateID(0)
 	o.waitUntil(operation.Action.String(), func() bool {
-		response := o.waitForResponse(o.drawMachine(), wrapOperation(partition, operation.CloneVT()))
+		response := o.sendOperation(partition, operation)
 		o.logger.Info("operation", "action", operation.Action, "group", partition, "code", response.Code, "message", response.Message)
 		if response.Code == wire.Code_CODE_TOO_OLD {
 			operation.OperationId = o.generateID(0)

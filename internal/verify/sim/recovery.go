@@ -25,6 +25,8 @@ type operator struct {
 	// statementNode received the last statement, at statementTime.
 	statementNode *node.Node
 	statementTime time.Duration
+	// decisionReceipts were acknowledged since the last restore.
+	decisionReceipts []*wire.Receipt
 }
 
 // waitForRecovery waits until every replica has caught up and no work is left.
@@ -116,9 +118,10 @@ func (o *operator) resolveIntents(partition group.ID, margin time.Duration) {
 		if c := o.workload.findClaim(intent); c != nil {
 			c.isResolved = c.isResolved || action != wire.EffectAction_EFFECT_ACTION_RESEND
 		}
-		o.waitForResponse(o.drawMachine(), wrapOperation(partition, &wire.EffectOperation{
-			OperationId: o.generateID(0), Action: action, Gateway: gatewayName, Sequence: intent.Sequence, Key: intent.Key,
-		}))
+		o.sendOperation(partition, &wire.EffectOperation{
+			OperationId: o.generateID(0), Action: action, Gateway: gatewayName,
+			Sequence: intent.Sequence, Key: intent.Key, Revision: intent.Revision,
+		})
 	}
 }
 

@@ -163,6 +163,7 @@ func (n *nemesis) loseAndRestoreCluster(stored *storedBackup) *originalCluster {
 	// The gateway forgets its keys only if no pending repair starts a node.
 	outlastsKeys := n.drawChance(0.3)
 	n.waitUntil("the repair of all faults", func() bool { return !outlastsKeys || n.activeCount == 0 })
+	n.operator.decideBeforeLoss()
 	for _, m := range n.machines {
 		m.endProcess()
 	}
@@ -180,6 +181,7 @@ func (n *nemesis) loseAndRestoreCluster(stored *storedBackup) *originalCluster {
 		options.Scratch = scratch
 		cut, err := backup.BuildCut(context.Background(), options)
 		n.require(err == nil, "restore: %v", err)
+		n.operator.verifyDecisionsAreKept(cut.Report, rollsForward)
 		n.operator.installCut(cut)
 		record.isKept = n.verifier.classifyClaims(cut.Report, record.firstBackupTime)
 	})
