@@ -98,7 +98,12 @@ func startInBackground(t *testing.T, command *exec.Cmd) *backgroundProcess {
 		_ = command.Wait()
 		close(process.exited)
 	}()
-	t.Cleanup(func() { process.stopWithSignal(syscall.SIGTERM) })
+	t.Cleanup(func() {
+		process.stopWithSignal(syscall.SIGTERM)
+		if t.Failed() {
+			t.Logf("the end of the output of %v:\n%s", command.Args[1:], (&localcluster.Process{LogPath: process.logPath}).ReadLogTail())
+		}
+	})
 	return process
 }
 

@@ -15,9 +15,17 @@ import (
 // executableVariable names a binary that replaces the build, so that many test processes can share one.
 const executableVariable = "QUORATE_TEST_EXECUTABLE"
 
-// RaceFlags are the flags of go build for the race detector. They exempt wazero's compiler, which would
-// otherwise take most of each test's time; the unit tests of the sandbox instrument it.
-var RaceFlags = []string{"-race", "-gcflags=github.com/tetratelabs/wazero/...=-race=false"}
+const wasmCompilerPath = "github.com/tetratelabs/wazero/internal/engine/wazevo"
+
+// RaceFlags are the flags of go build for the race detector. They exempt the passes of wazero's compiler, which
+// would otherwise take most of each test's time. An exempt package must instantiate no generic code of package
+// sync: the linker may pick that copy for the whole program, and the detector then reports false races.
+var RaceFlags = []string{
+	"-race",
+	"-gcflags=" + wasmCompilerPath + "/frontend=-race=false",
+	"-gcflags=" + wasmCompilerPath + "/ssa=-race=false",
+	"-gcflags=" + wasmCompilerPath + "/backend/...=-race=false",
+}
 
 // RunTests is for TestMain. It sets *executable, calls runTests, and returns the exit code.
 func RunTests(runTests func() int, executable *string) (exitCode int) {
