@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/wire"
@@ -49,4 +50,9 @@ func (o *operator) verifyDecisionsAreKept(report *backup.Report, isLatestCut boo
 		}), "the restore lost the acknowledged decision at %s", receiptPosition{receipt})
 	}
 	o.decisionReceipts = nil
+}
+
+// isCommittedInFinalOutage reports whether a decision is in force, and cannot be acknowledged before the cluster is lost.
+func (o *operator) isCommittedInFinalOutage(response *wire.Response) bool {
+	return o.isArchiveDownUntilLoss && strings.Contains(response.Message, "the archive does not hold that yet")
 }

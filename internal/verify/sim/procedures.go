@@ -73,7 +73,7 @@ func (o *operator) applyOperation(partition group.ID, operation *wire.EffectOper
 		if response.Code == wire.Code_CODE_TOO_OLD {
 			operation.OperationId = o.generateID(0)
 		}
-		return response.Code == wire.Code_CODE_OK || response.Code == wire.Code_CODE_NOT_FOUND
+		return response.Code == wire.Code_CODE_OK || response.Code == wire.Code_CODE_NOT_FOUND || o.isCommittedInFinalOutage(response)
 	})
 }
 

@@ -26,7 +26,8 @@ type operator struct {
 	statementNode *node.Node
 	statementTime time.Duration
 	// decisionReceipts were acknowledged since the last restore.
-	decisionReceipts []*wire.Receipt
+	decisionReceipts       []*wire.Receipt
+	isArchiveDownUntilLoss bool
 }
 
 // waitForRecovery waits until every replica has caught up and no work is left.

@@ -136,10 +136,10 @@ func (n *nemesis) restoreAllDisks() {
 // restoreAgainBeforeArchiving loses the restored cluster while only its marker tells where its history begins.
 func (n *nemesis) restoreAgainBeforeArchiving(stored *storedBackup) {
 	mount := n.archive.mount
-	mount.Backend = mount.mountPoint
+	mount.Backend, n.operator.isArchiveDownUntilLoss = mount.mountPoint, true
 	n.injectFaultsFor(n.drawDuration(faultPeriod / 2))
 	n.loseAndRestoreCluster(stored)
-	mount.Backend = mount.mounted
+	mount.Backend, n.operator.isArchiveDownUntilLoss = mount.mounted, false
 }
 
 // restoreAgain loses the restored cluster, sometimes after resubmissions, the return of the original or a backup of its own.
