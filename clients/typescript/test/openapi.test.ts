@@ -63,6 +63,8 @@ test("every operation of claims answers as its document says", async () => {
     enroll_member: { ...plan, coverage_start: "2020-01-01", coverage_end: "2020-12-31" },
     update_member: { ...plan, coverage_start: "2020-01-01", coverage_end: "2099-12-31" },
     submit_claim: { ...claim, ...provider, service_date: "2026-03-01", lines: [{ procedure_code: "TEST", billed_cents: 5000 }] },
+    replace_claim: { ...claim, ...provider, service_date: "2026-03-01", lines: [{ procedure_code: "TEST", billed_cents: 6000, units: 2 }] },
+    renew_member: { ...plan, coverage_start: "2100-07-01", coverage_end: "2101-06-30", plan_year_start_month: 7 },
     check_eligibility: { member_id: "r00/M", service_date: "2026-03-01" },
     get_claim: claim,
     list_claims: provider,

@@ -41,7 +41,7 @@ type Line struct {
 	ProcedureCode string `quorate:"1,procedure_code"`
 	BilledCents   int64  `quorate:"2,billed_cents"`
 	// Units is 0 if it is absent, which means 1.
-	Units int64 `quorate:"3,units,optional"`
+	Units int64 `quorate:"3,units,nonzero"`
 }
 
 // Amounts satisfy 0 <= DeductibleCents + CoinsuranceCents <= AllowedCents <= BilledCents.

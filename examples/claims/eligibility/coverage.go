@@ -13,7 +13,7 @@ type Plan struct {
 	CoverageStart       string `quorate:"5,coverage_start"`
 	CoverageEnd         string `quorate:"6,coverage_end"`
 	// PlanYearStartMonth is 1 to 12, or 0 if it is absent, which means January.
-	PlanYearStartMonth int `quorate:"12,plan_year_start_month,optional"`
+	PlanYearStartMonth int `quorate:"12,plan_year_start_month,nonzero"`
 }
 
 // Period is a Plan that a renewal has followed.

@@ -1077,7 +1077,10 @@ type Field struct {
 	// 8, 16, 32 or 64 for numbers.
 	BitSize uint32 `protobuf:"varint,6,opt,name=bit_size,json=bitSize,proto3" json:"bit_size,omitempty"`
 	// The fields of a struct.
-	Fields        []*Field `protobuf:"bytes,7,rep,name=fields,proto3" json:"fields,omitempty"`
+	Fields []*Field `protobuf:"bytes,7,rep,name=fields,proto3" json:"fields,omitempty"`
+	// Whether JSON must omit this optional field instead of stating its zero value. Only the conversion from JSON
+	// checks it, so it is no part of applying an entry.
+	Nonzero       bool `protobuf:"varint,8,opt,name=nonzero,proto3" json:"nonzero,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1159,6 +1162,13 @@ func (x *Field) GetFields() []*Field {
 		return x.Fields
 	}
 	return nil
+}
+
+func (x *Field) GetNonzero() bool {
+	if x != nil {
+		return x.Nonzero
+	}
+	return false
 }
 
 // CallbackRequest is the request of a callback handler.
@@ -1547,7 +1557,7 @@ const file_internal_contract_wire_module_proto_rawDesc = "" +
 	"\agateway\x18\x02 \x01(\tR\agateway\x12+\n" +
 	"\apayload\x18\x03 \x03(\v2\x11.quorate.v1.FieldR\apayload\x12\x1a\n" +
 	"\bcallback\x18\x04 \x01(\tR\bcallback\x120\n" +
-	"\x14lost_payment_handler\x18\x1e \x01(\tR\x12lostPaymentHandler\"\xdc\x01\n" +
+	"\x14lost_payment_handler\x18\x1e \x01(\tR\x12lostPaymentHandler\"\xf6\x01\n" +
 	"\x05Field\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12)\n" +
@@ -1555,7 +1565,8 @@ const file_internal_contract_wire_module_proto_rawDesc = "" +
 	"\brepeated\x18\x04 \x01(\bR\brepeated\x12\x1a\n" +
 	"\boptional\x18\x05 \x01(\bR\boptional\x12\x19\n" +
 	"\bbit_size\x18\x06 \x01(\rR\abitSize\x12)\n" +
-	"\x06fields\x18\a \x03(\v2\x11.quorate.v1.FieldR\x06fields\"\xa0\x01\n" +
+	"\x06fields\x18\a \x03(\v2\x11.quorate.v1.FieldR\x06fields\x12\x18\n" +
+	"\anonzero\x18\b \x01(\bR\anonzero\"\xa0\x01\n" +
 	"\x0fCallbackRequest\x12\x18\n" +
 	"\apayload\x18\x01 \x01(\fR\apayload\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x18\n" +

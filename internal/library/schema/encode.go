@@ -155,6 +155,9 @@ func (e *encoder) encodeField(field *wire.Field) error {
 		start := len(e.output)
 		isZero, err := e.encodeValue(field)
 		if isZero {
+			if field.Nonzero && err == nil {
+				return errors.New("must not be 0; omit it for its default")
+			}
 			e.output = e.output[:start]
 		}
 		return err

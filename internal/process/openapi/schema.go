@@ -21,6 +21,9 @@ func describeStruct(fields []*wire.Field, use direction) object {
 	properties, required := orderedObject{}, []string{}
 	for _, field := range fields {
 		property := describeElement(field, use)
+		if field.Nonzero {
+			property["description"] = "Must not be 0. Omit it for its default."
+		}
 		if field.Repeated {
 			property = object{"type": "array", "items": property}
 		}

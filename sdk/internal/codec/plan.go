@@ -51,6 +51,8 @@ type Field struct {
 	Kind     Kind
 	Repeated bool
 	Optional bool
+	// Nonzero implies Optional. A JSON request must not state the field's zero value.
+	Nonzero bool
 	// Offset is the field's position in its struct, and Size the size of one value, in bytes.
 	Offset, Size uintptr
 	// Struct is set for KindStruct.
@@ -155,6 +157,9 @@ func (p *Plan) addField(fieldType reflect.Type, tag string, offset uintptr, dept
 	if err := field.setType(fieldType); err != nil {
 		return err
 	}
+	if field.Nonzero && (field.Repeated || field.Kind != KindInt && field.Kind != KindUint) {
+		return errors.New("type " + fieldType.String() + " has the option nonzero, expected an integer")
+	}
 	if field.Kind == KindStruct {
 		if field.Repeated {
 			fieldType = fieldType.Elem()
@@ -181,11 +186,11 @@ func parseTag(tag string) (Field, error) {
 	numberText, rest, _ := strings.Cut(tag, ",")
 	name, option, hasOption := strings.Cut(rest, ",")
 	number, err := strconv.Atoi(numberText)
-	if err != nil || number < 1 || number > MaxFieldNumber || hasOption && option != "optional" {
+	if err != nil || number < 1 || number > MaxFieldNumber || hasOption && option != "optional" && option != "nonzero" {
 		return Field{}, errors.New(`tag "` + tag + `" is invalid, expected quorate:"NUMBER,NAME", ` +
-			`quorate:"NUMBER,NAME,optional" or quorate:"-", with NUMBER from 1 to 536870911`)
+			`quorate:"NUMBER,NAME,optional", quorate:"NUMBER,NAME,nonzero" or quorate:"-", with NUMBER from 1 to 536870911`)
 	}
-	return Field{Number: uint64(number), Name: name, Optional: hasOption}, ValidateName(name)
+	return Field{Number: uint64(number), Name: name, Optional: hasOption, Nonzero: option == "nonzero"}, ValidateName(name)
 }
 
 func (f *Field) setType(fieldType reflect.Type) error {

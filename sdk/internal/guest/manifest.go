@@ -41,7 +41,7 @@ func (m message) addFields(fieldNumber uint64, plan *codec.Plan) message {
 		if field.Kind == codec.KindInt || field.Kind == codec.KindUint || field.Kind == codec.KindFloat {
 			encoded = encoded.addNumber(6, 8*uint64(field.Size))
 		}
-		m = m.addMessage(fieldNumber, encoded.addFields(7, field.Struct))
+		m = m.addMessage(fieldNumber, encoded.addFields(7, field.Struct).addBool(8, field.Nonzero))
 	}
 	return m
 }
