@@ -185,6 +185,8 @@ func (f fixtureCluster) verifyTodaysClaimsModule(connection *client.Client, sour
 		fmt.Sprintf(`{"claim_id": %q, "member_id": "r00/M", "provider_id": "r01/P"}`, source.largeClaimID))
 	submitAccepted(f.T, connection, "claims", "submit_claim", formatFixtureClaim("n1", "r01/P", "99213-25", 50000))
 	submitAccepted(f.T, connection, "claims", "submit_claim", formatFixtureClaim("N2", "r00/P", "TEST", 50))
+	// An unchanged replacement pays nothing.
+	submitAccepted(f.T, connection, "claims", "replace_claim", formatFixtureClaim("aB1", "r00/P", "TEST", 3000))
 }
 
 func TestReleasedClusterOpensAndContinues(t *testing.T) {

@@ -28,6 +28,14 @@ func (p *Provider) reserveLostCorrection(ctx *sdk.Context, payout *Payout) {
 	p.changeReservation(ctx, &payout.ClaimReference, lost, payout.AmountCents)
 }
 
+// deductLostCorrections returns what a new claim is owed. It may be a lost
+// one that is resubmitted with the lines of a replacement, and so exceeds its lost revision 0.
+func (p *Provider) deductLostCorrections(ctx *sdk.Context, claim *ClaimReference, planPaidCents int64) int64 {
+	original := p.findLostClaim(ctx, *claim)
+	lost, _ := lostPayouts.Get(ctx, claim.ProviderID, original.formatKey())
+	return planPaidCents - p.recoverLostCorrections(ctx, claim, planPaidCents-lost.AmountCents)
+}
+
 // recoverLostCorrections removes up to owedCents of the claim's reservation from the overpayment, and returns that amount.
 func (p *Provider) recoverLostCorrections(ctx *sdk.Context, claim *ClaimReference, owedCents int64) int64 {
 	if p.ReservedCents == 0 || owedCents <= 0 {

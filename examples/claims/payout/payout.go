@@ -35,12 +35,9 @@ func (r *ClaimReference) formatRevisionKey(revision int64) string {
 
 // PayClaim adds a claim to the ledger of provider, and pays planPaidCents less the overpayment that it recovers.
 func PayClaim(ctx *sdk.Context, provider *Provider, claim ClaimReference, planPaidCents int64) error {
-	original, owedCents := claim, planPaidCents
-	if provider.LostPayoutCount > 0 || provider.ReservedCents > 0 {
-		// A lost claim may be resubmitted with the lines of its last replacement.
-		original = provider.findLostClaim(ctx, claim)
-		lost, _ := lostPayouts.Get(ctx, claim.ProviderID, original.formatKey())
-		owedCents -= provider.recoverLostCorrections(ctx, &claim, owedCents-lost.AmountCents)
+	owedCents := planPaidCents
+	if provider.hasLostPayouts() {
+		owedCents = provider.deductLostCorrections(ctx, &claim, owedCents)
 	}
 	// An overpayment that a failed payout offsets never reached the provider.
 	recoveredCents := min(owedCents, max(provider.getRecoverableCents()-provider.PayoutFailedCents, 0))
@@ -57,6 +54,7 @@ func PayClaim(ctx *sdk.Context, provider *Provider, claim ClaimReference, planPa
 		payoutState: payoutState{PayoutCents: payoutCents},
 	}
 	if provider.LostPayoutCount > 0 {
+		original := provider.findLostClaim(ctx, claim)
 		provider.offsetLostPayout(ctx, &original, &row)
 	}
 	Providers.Put(ctx, claim.ProviderID, *provider)
@@ -87,26 +85,41 @@ func ReverseClaim(ctx *sdk.Context, claim ClaimReference, planPaidCents int64) {
 // RecordPayoutResult adds a payout to the settled or the failed total.
 func RecordPayoutResult(ctx *sdk.Context, result sdk.EffectResult[Payout]) error {
 	provider, _ := Providers.Get(ctx, result.EntityID)
-	claim, revision := &result.Payload.ClaimReference, result.Payload.Revision
-	key := claim.formatKey()
+	key := result.Payload.formatKey()
 	row, isClaim := providerClaims.Get(ctx, result.EntityID, key)
 	if !isClaim {
 		provider.IsReissuePending, row.PayoutCents = false, result.Payload.AmountCents
 	}
-	switch payout := row.findPayout(revision); {
-	case revision == 0 && provider.LostPayoutCount > 0 && provider.offsetLostPayout(ctx, claim, &row):
-	case !result.Applied || revision > 0 && slices.Contains(loadLostCorrections(ctx, claim).Revisions, revision):
-		provider.recordUnpaidPayout(ctx, claim, payout, payout.PayoutCents)
-	default:
-		provider.PayoutSettledCents += payout.PayoutCents
-		payout.Answer, payout.ReissueCountAtAnswer = answerSettled, provider.ReissueCount
+	if result.Applied && result.Payload.Revision == 0 && !provider.hasLostPayouts() {
+		provider.recordSettledPayout(&row.payoutState) // The usual case saves the fuel of a call.
+	} else {
+		provider.recordAnswer(ctx, &result, &row)
 	}
 	if isClaim {
-		provider.releaseLostCorrections(ctx, claim, &row)
 		providerClaims.Put(ctx, result.EntityID, key, row)
 	}
 	Providers.Put(ctx, result.EntityID, provider)
 	return nil
+}
+
+func (p *Provider) hasLostPayouts() bool { return p.LostPayoutCount > 0 || p.ReservedCents > 0 }
+
+// recordAnswer treats a payout under a lost key as unpaid whatever its result, since AcceptLostPayout has booked that key.
+func (p *Provider) recordAnswer(ctx *sdk.Context, result *sdk.EffectResult[Payout], row *providerClaim) {
+	claim, revision := &result.Payload.ClaimReference, result.Payload.Revision
+	switch payout := row.findPayout(revision); {
+	case revision == 0 && p.LostPayoutCount > 0 && p.offsetLostPayout(ctx, claim, row):
+	case !result.Applied || revision > 0 && slices.Contains(loadLostCorrections(ctx, claim).Revisions, revision):
+		p.recordUnpaidPayout(ctx, claim, payout, payout.PayoutCents)
+	default:
+		p.recordSettledPayout(payout)
+	}
+	p.releaseLostCorrections(ctx, claim, row)
+}
+
+func (p *Provider) recordSettledPayout(payout *payoutState) {
+	p.PayoutSettledCents += payout.PayoutCents
+	payout.Answer, payout.ReissueCountAtAnswer = answerSettled, p.ReissueCount
 }
 
 // recordUnpaidPayout answers an issued payout of which unpaidCents have moved no money.
