@@ -12,6 +12,7 @@ import (
 	"github.com/nivara-health/quorate/internal/verify/workload"
 )
 
+//ci:cpus 6
 func TestReceiptsSurviveKillingTwoNodesAndThenAll(t *testing.T) {
 	t.Parallel()
 	const concurrency, receiptsPerPhase = 64, 1000

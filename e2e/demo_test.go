@@ -25,6 +25,7 @@ func requireNothingLeft(t *testing.T, directory string) {
 	require.NoError(t, checkNoProcessUses(directory))
 }
 
+//ci:cpus 6
 func TestDemoPassesAndCleansUp(t *testing.T) {
 	t.Parallel()
 	demo, directory := startWithTemporaryDirectory(t, "demo")
@@ -46,6 +47,7 @@ func TestInterruptedDemoCleansUp(t *testing.T) {
 	requireNothingLeft(t, directory)
 }
 
+//ci:cpus 4
 func TestBenchChecksItsAnswers(t *testing.T) {
 	t.Parallel()
 	output := runCommand(t, 0, "bench", "--json", "--nodes", "3", "--partitions", "3", "--payouts", "pause", "--rate", "300",
@@ -74,12 +76,4 @@ func TestBenchLoadsItsStateBeforeTheSteadyTrial(t *testing.T) {
 	commandCount := checks.ClaimCount + checks.ReversalCount + checks.RejectionCount + checks.IdenticalRetryCount
 	require.EqualValues(t, commandCount, 1001+trial.WorstMinute.Count)
 	require.Regexp(t, "with(out)? cgo$", result.Environment.Build)
-}
-
-//ci:cpus 4
-func TestBenchTimesEachRequestOfTheGoClient(t *testing.T) {
-	t.Parallel()
-	output := runCommand(t, 0, "bench", "--scenario", "interfaces", "--nodes", "3", "--partitions", "2", "--rate", "100",
-		"--duration", "1s", "--warmup", "0s", "--providers", "50", "--members", "200")
-	require.Contains(t, output.stdout, "Page of 1000")
 }

@@ -120,6 +120,7 @@ func (c feedCluster) killConsumersAndLeaders(run *workload.Run) (exported []clie
 	return exported
 }
 
+//ci:cpus 4
 func TestResumedConsumerRebuildsEveryLedgerAcrossFailovers(t *testing.T) {
 	t.Parallel()
 	const providerCount = 100

@@ -15,6 +15,7 @@ import (
 	"github.com/transparency-dev/merkle/rfc6962"
 )
 
+//ci:cpus 6
 func TestDevWith64Partitions(t *testing.T) {
 	t.Parallel()
 	cluster := createDevCluster(t, "--partitions", "64")

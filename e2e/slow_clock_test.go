@@ -31,7 +31,9 @@ func TestRollbackWithUncorrectedSlowClocksRunsNoLostCommandAgain(t *testing.T) {
 		require.NoError(t, errors.Join(node.SetClockOffset(-clockError), os.Remove(node.ConfigPath+".clock")))
 	}
 	require.NoError(t, localcluster.StartNodes(l.cluster.Nodes...))
-	l.waitForStatus(func(partition client.PartitionStatus) bool { return isBehindArchive(partition) && partition.Leader != "" })
+	l.waitForStatus(func(partition client.PartitionStatus) bool {
+		return isBehindArchive(partition) && partition.Leader != ""
+	})
 	l.waitForStatus(func(partition client.PartitionStatus) bool {
 		return l.cluster.AcceptDataLoss(t.Context()) == nil && partition.Epoch != 0 && partition.ArchivedEpoch == partition.Epoch
 	})

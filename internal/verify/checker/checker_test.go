@@ -92,6 +92,7 @@ var executable string
 
 func TestMain(m *testing.M) { os.Exit(testbinary.RunTests(m.Run, &executable)) }
 
+//ci:cpus 6
 func TestRunPassesAndEachCheckFailsOnAModifiedHistory(t *testing.T) {
 	history, err := Run(t.Context(), Options{
 		Seed: 1, Duration: 10 * time.Second, Rate: 100, Faults: quickFaults, FaultDuration: 800 * time.Millisecond,
@@ -107,6 +108,7 @@ func TestRunPassesAndEachCheckFailsOnAModifiedHistory(t *testing.T) {
 
 	for _, edit := range furtherEdits {
 		t.Run(edit.name, func(t *testing.T) {
+			t.Parallel()
 			saved, err := ReadHistory(path)
 			require.NoError(t, err)
 			edit.editHistory(saved)
@@ -115,6 +117,7 @@ func TestRunPassesAndEachCheckFailsOnAModifiedHistory(t *testing.T) {
 	}
 	for _, result := range report {
 		t.Run(result.Name, func(t *testing.T) {
+			t.Parallel()
 			require.Positive(t, result.SubjectCount)
 			saved, err := ReadHistory(path)
 			require.NoError(t, err)

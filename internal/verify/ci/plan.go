@@ -16,9 +16,11 @@ const (
 	raceTestCPUCount  = 3
 	simulatorCPUCount = 4
 
-	endToEndDirectory  = "e2e"
 	simulatorDirectory = "internal/verify/sim"
 )
+
+// processTestDirectories hold the packages whose tests start nodes. The job race/packages of .ci/run omits them.
+var processTestDirectories = []string{"e2e", "internal/verify/checker"}
 
 // job is a bash script that runs in the repository's root, with the directory for its products in $OUTPUT.
 type job struct {
@@ -71,7 +73,7 @@ func planJobs(table string, tests map[buildMode][]testFunction) ([]job, error) {
 	}
 	for _, test := range tests[modeLongRace] {
 		isShort := slices.Contains(tests[modeRace], test)
-		if isShort && test.directory == endToEndDirectory || !isShort && test.hasRaceDirective {
+		if isShort && slices.Contains(processTestDirectories, test.directory) || !isShort && test.hasRaceDirective {
 			jobs = raceStage.appendTest(jobs, test)
 		}
 	}

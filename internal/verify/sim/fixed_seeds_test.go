@@ -6,10 +6,12 @@ import (
 	"maps"
 	"runtime"
 	"slices"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/nivara-health/quorate/internal/library/probe"
 )
@@ -32,28 +34,43 @@ const (
 func TestFixedSeedsKeepPromisesAndReachEveryStep(t *testing.T) {
 	module := buildTestModule(t)
 	counts := map[string]uint64{}
+	var countsMutex sync.Mutex
 	runSeeds := func(firstSeed, seedCount uint64) {
-		for name, count := range RunSeeds(t.Context(), module, firstSeed, seedCount, runtime.GOMAXPROCS(0), func(result Result) {
+		seedCounts := RunSeeds(t.Context(), module, firstSeed, seedCount, runtime.GOMAXPROCS(0), func(result Result) {
 			assert.NoError(t, result.Err, "replay with: go run ./cmd/quorate-sim replay %d", result.Seed)
-		}) {
+		})
+		countsMutex.Lock()
+		defer countsMutex.Unlock()
+		for name, count := range seedCounts {
 			counts[name] += count
 		}
 		maps.Copy(counts, probe.GetCounts())
 	}
+	runSpacedSeeds := func(firstSeed, seedInterval, seedCount uint64) {
+		var workers errgroup.Group
+		workers.SetLimit(runtime.GOMAXPROCS(0))
+		for index := range seedCount {
+			workers.Go(func() error {
+				runSeeds(firstSeed+index*seedInterval, 1)
+				return nil
+			})
+		}
+		require.NoError(t, workers.Wait())
+	}
 	runSeeds(0, minSeedCount)
-	for index := uint64(0); index < minRestoreSeedCount || index < maxSeedCount && !t.Failed() && hasUnreachedRestoreCounter(counts); index++ {
+	runSpacedSeeds(firstRestoreSeed, restoreSeedInterval, minRestoreSeedCount)
+	for index := uint64(minRestoreSeedCount); index < maxSeedCount && !t.Failed() && hasUnreachedRestoreCounter(counts); index++ {
 		runSeeds(firstRestoreSeed+index*restoreSeedInterval, 1)
 	}
-	for index := range uint64(referenceSeedCount) {
-		runSeeds(firstReferenceSeed+index*referenceSeedInterval, 1)
-	}
+	runSpacedSeeds(firstReferenceSeed, referenceSeedInterval, referenceSeedCount)
 	runSeeds(firstRefundSeed, refundSeedCount)
 	runSeeds(firstCallSeed, callSeedCount)
 	for seed := uint64(firstCallSeed + callSeedCount); seed < firstCallSeed+maxSeedCount && !t.Failed() &&
 		counts[counterCalleeReplaced] == 0; seed++ {
 		runSeeds(seed, 1)
 	}
-	for index := uint64(0); index < minFeedSeedCount || index < maxSeedCount && !t.Failed() && hasUnreachedFeedCounter(counts); index++ {
+	runSpacedSeeds(firstFeedSeed, feedSeedPeriod, minFeedSeedCount)
+	for index := uint64(minFeedSeedCount); index < maxSeedCount && !t.Failed() && hasUnreachedFeedCounter(counts); index++ {
 		runSeeds(firstFeedSeed+index*feedSeedPeriod, 1)
 	}
 	for offset := uint64(0); offset < maxSeedCount && !t.Failed() && hasUnreachedProcedureCounter(counts); offset += procedureSeedCount {
