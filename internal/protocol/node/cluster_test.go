@@ -17,6 +17,7 @@ import (
 	"github.com/nivara-health/quorate/internal/library/config"
 	"github.com/nivara-health/quorate/internal/library/placement"
 	"github.com/nivara-health/quorate/internal/protocol/node"
+	"github.com/nivara-health/quorate/internal/protocol/partition/checkpoint"
 	"github.com/nivara-health/quorate/internal/protocol/storage"
 	"github.com/nivara-health/quorate/internal/protocol/storage/simdisk"
 )
@@ -60,6 +61,8 @@ type testCluster struct {
 	config    *config.Cluster
 	// machines is indexed by node ID.
 	machines []*machine
+	// newArchive, if set, returns the archive of each process that starts.
+	newArchive func(*machine) *checkpoint.Archive
 	// addedDelay lengthens the transit of each message.
 	addedDelay time.Duration
 	// isDropped, if set, selects messages to lose.
@@ -86,8 +89,12 @@ func newClusterConfig() *config.Cluster {
 
 // startConfiguredCluster requires node IDs from 1 without gaps.
 func startConfiguredCluster(t *testing.T, seed uint64, cluster *config.Cluster) *testCluster {
-	c := &testCluster{t: t, scheduler: simloop.NewScheduler(seed), config: cluster, machines: []*machine{nil}}
-	for _, peer := range cluster.Nodes {
+	return (&testCluster{t: t, scheduler: simloop.NewScheduler(seed), config: cluster}).startMachines()
+}
+
+func (c *testCluster) startMachines() *testCluster {
+	c.machines = []*machine{nil}
+	for _, peer := range c.config.Nodes {
 		c.machines = append(c.machines, &machine{cluster: c, id: peer.ID, disk: simdisk.New(c.scheduler)})
 	}
 	for _, m := range c.machines[1:] {
@@ -109,12 +116,16 @@ func (m *machine) startProcess() {
 	if m.archiveLeaseExpiry != 0 {
 		getArchiveLeaseExpiry = func() time.Duration { return m.archiveLeaseExpiry }
 	}
+	var archive *checkpoint.Archive
+	if c.newArchive != nil {
+		archive = c.newArchive(m)
+	}
 	m.Node, err = node.New(node.Config{
 		ID: m.id, Cluster: c.config, Runtime: m.process, Network: m, Store: store, Logger: slog.New(slog.DiscardHandler),
 		Loader: emptyModule{}, VerifyArtifact: func(*wire.Artifact) error { return nil },
 		Create: !m.isCreated, OnCreated: func() { m.isCreated, m.isConnected = true, true },
 		OnFault: func(err error) { c.t.Errorf("node %s: %v", m.id, err) }, GetArchiveLeaseExpiry: getArchiveLeaseExpiry,
-		IsAwaitingArchiveCheck: func() bool { return m.isAwaitingArchiveCheck },
+		IsAwaitingArchiveCheck: func() bool { return m.isAwaitingArchiveCheck }, Archive: archive,
 	})
 	require.NoError(c.t, err)
 	m.Start()

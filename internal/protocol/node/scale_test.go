@@ -18,12 +18,17 @@ import (
 
 var nodeCount = flag.Int("node-count", 60, "number of simulated nodes of TestLargeCluster")
 
-func startLargeCluster(t *testing.T) (*testCluster, *config.Cluster) {
+func newLargeClusterConfig() *config.Cluster {
 	cluster := &config.Cluster{ID: "test", Placement: placement.Table{PartitionCount: *nodeCount * 64 / 300}, DedupRetention: config.Duration(time.Hour)}
 	for index := range *nodeCount {
 		cluster.Nodes = append(cluster.Nodes, config.Peer{ID: group.NodeID(index + 1), Zone: fmt.Sprint(index % 3)})
 	}
 	topology.PlaceReplicas(cluster, 5, 5)
+	return cluster
+}
+
+func startLargeCluster(t *testing.T) (*testCluster, *config.Cluster) {
+	cluster := newLargeClusterConfig()
 	c := startConfiguredCluster(t, 1, cluster)
 	c.scheduler.RunFor(time.Second)
 	return c, cluster

@@ -1,0 +1,146 @@
+package node_test
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nivara-health/quorate/internal/contract/group"
+	"github.com/nivara-health/quorate/internal/contract/loop/simloop"
+	"github.com/nivara-health/quorate/internal/contract/network"
+	"github.com/nivara-health/quorate/internal/core"
+	"github.com/nivara-health/quorate/internal/library/config"
+	"github.com/nivara-health/quorate/internal/library/version"
+	"github.com/nivara-health/quorate/internal/process/ledger"
+	"github.com/nivara-health/quorate/internal/protocol/node"
+	"github.com/nivara-health/quorate/internal/protocol/node/nodepb"
+	"github.com/nivara-health/quorate/internal/protocol/partition/checkpoint"
+)
+
+// archivedCluster has an archive that accepts segments, and stores nothing.
+type archivedCluster struct {
+	*testCluster
+	isFailing func(group.NodeID) bool
+}
+
+type archiveClient struct {
+	checkpoint.ArchiveClient
+	cluster *archivedCluster
+	nodeID  group.NodeID
+}
+
+func (a archiveClient) WriteSegment(context.Context, *core.Segment, *config.Cluster) error {
+	if isFailing := a.cluster.isFailing; isFailing != nil && isFailing(a.nodeID) {
+		return errors.New("outage")
+	}
+	return nil
+}
+
+func (archiveClient) ListTails(context.Context, ledger.End, *config.Cluster) ([]ledger.Tail, error) {
+	return nil, nil
+}
+
+func (c *archivedCluster) startWithArchive(t *testing.T, cluster *config.Cluster) {
+	cluster.ProtocolVersion = version.Fourth
+	c.testCluster = &testCluster{t: t, scheduler: simloop.NewScheduler(1), config: cluster}
+	c.newArchive = func(m *machine) *checkpoint.Archive {
+		return &checkpoint.Archive{
+			Client: archiveClient{cluster: c, nodeID: m.id}, LocalLeafCount: 1000, MaxBacklogBytes: 1 << 30,
+			RunTask: func(_ time.Duration, task func(context.Context)) {
+				c.scheduler.Schedule(time.Millisecond, func() { task(t.Context()) })
+			},
+		}
+	}
+	c.startMachines()
+}
+
+func (c *archivedCluster) countLaggingLeaders() (count int) {
+	for _, m := range c.machines[1:] {
+		count += len(slices.DeleteFunc(m.ListArchiveBacklogs(), func(backlog node.ArchiveBacklog) bool {
+			return backlog.FrontierLag == 0 || !m.isConnected
+		}))
+	}
+	return count
+}
+
+func TestFrontierReachesEveryLeaderOfALargeClusterWithLittleGossip(t *testing.T) {
+	c := &archivedCluster{isFailing: func(group.NodeID) bool { return true }}
+	c.startWithArchive(t, newLargeClusterConfig())
+	c.scheduler.RunFor(time.Second)
+	require.Equal(t, c.config.Placement.PartitionCount, c.countLaggingLeaders())
+
+	var frontierBytes, gossipBytes int
+	c.observeMessage = func(_, _ group.NodeID, message network.Message) {
+		if gossip := (&nodepb.Gossip{}); message.Kind == network.KindGossip && gossip.UnmarshalVT(message.Payload) == nil {
+			frontierBytes += len(gossip.GetHeartbeat().GetArchivedPositions())
+			gossipBytes += len(message.Payload)
+		}
+	}
+	var lastWriteTime time.Duration
+	c.isFailing = func(group.NodeID) bool {
+		lastWriteTime = c.scheduler.GetElapsed()
+		return false
+	}
+	for deadline := c.scheduler.GetElapsed() + simulatedTimeout; c.countLaggingLeaders() > 0; c.scheduler.RunFor(10 * time.Millisecond) {
+		require.Less(t, c.scheduler.GetElapsed(), deadline)
+	}
+	t.Logf("stable %s after the last segment; the frontier took %d of %d bytes", c.scheduler.GetElapsed()-lastWriteTime, frontierBytes, gossipBytes)
+	require.Less(t, frontierBytes, gossipBytes/5)
+}
+
+func TestRestartedNodeLearnsThePositionsOfIdlePartitions(t *testing.T) {
+	c := &archivedCluster{}
+	c.startWithArchive(t, newClusterConfig())
+	c.deployModule()
+	c.scheduler.RunFor(10 * time.Second)
+	// Partition 1 loses its majority, so its position no longer changes. Node 1 has no replica of it.
+	c.machines[4].killProcess()
+	c.isDropped = func(_ group.NodeID, message network.Message) bool {
+		return message.Kind == network.KindReplica && message.Group == 1
+	}
+	c.scheduler.RunFor(10 * time.Second)
+	restarted := c.machines[1]
+	restarted.killProcess()
+	restarted.startProcess()
+	c.waitUntil(func() bool { return restarted.GetLeader(0) == 1 })
+	restarted.requireSuccess(c.newCommand())
+	c.scheduler.RunFor(10 * time.Second)
+	require.Less(t, restarted.ListArchiveBacklogs()[0].FrontierLag, 3*time.Second)
+}
+
+func TestLeaderHandsOverOnlyIfAnotherReplicaReachesTheArchive(t *testing.T) {
+	c := &archivedCluster{}
+	c.startWithArchive(t, newClusterConfig())
+	c.deployModule()
+	for _, m := range c.machines[1:4] {
+		m.killProcess()
+		m.archiveLeaseExpiry = 1
+		m.startProcess()
+		c.scheduler.RunFor(10 * time.Second)
+	}
+	requireLeader := func(duration time.Duration, expected group.NodeID) {
+		t.Helper()
+		require.False(t, c.scheduler.RunUntil(duration, func() bool { return c.machines[3].GetLeader(0) != expected }))
+	}
+	renewLease := func() {
+		c.machines[2].archiveLeaseExpiry = c.machines[2].process.GetElapsed() + config.ArchiveLeaseDuration
+	}
+
+	renewLease()
+	c.isFailing = func(group.NodeID) bool { return true }
+	c.machines[1].requireSuccess(c.newCommand())
+	requireLeader(time.Minute, 1)
+
+	renewLease()
+	c.isFailing = func(id group.NodeID) bool { return id == 1 }
+	c.scheduler.RunFor(time.Second)
+	requireLeader(time.Minute, 2)
+	require.Zero(t, c.machines[2].ListArchiveBacklogs()[0].Lag)
+
+	c.isFailing = nil
+	c.waitUntil(func() bool { return c.machines[3].GetLeader(0) == 1 })
+}
