@@ -94,6 +94,7 @@ func TestAcknowledgedDecisionsAndGatewayChangesSurviveARestore(t *testing.T) {
 	node, err = config.ReadNode(restored.getConfigPath())
 	require.NoError(t, errors.Join(err, restored.Start()))
 	require.Equal(t, loweredRetention, node.Cluster.Gateways[0].KeyRetention)
+	require.Equal(t, config.Duration(time.Second), node.Cluster.PredecessorRequestTimeout)
 	d.waitForOutbox(restored.client, func(outbox client.Outbox) bool {
 		return outbox.Hold == nil && outbox.Paused && outbox.AppliedCount == 1 && outbox.PendingCount+outbox.NeedsReviewCount == 0
 	})

@@ -8,16 +8,9 @@ nothing, and paid 10 resubmitted claims again.
 **Cause.** Only the log recorded key scopes, just before the first payment in each, so the record was lost with the
 payments.
 
-**Fix.** Each node records its scopes in the archive at its start and when they change. A restore writes every scope
-that was in use after its cut, by those records and by the discarded entries, into the configs as `lost_scopes`. If one
-differs from a node's own, the hold needs a statement, and an intent that a look-up does not find needs review, until
-that reconciliation ends. Reading only the discarded entries was rejected: they are archived up to 2 s after the
-payment.
+**First fix, in part.** Nodes recorded their scopes in the archive, in the background. A scope that had paid before its record was written stayed undetected.
 
-**Cost.** One listing and one read of the archive at each start of a node. A scope that never reached the archive, or a
-lost archive, is still not detected.
+**Fix.** Nothing is sent in a scope until its log entry is [stable](../stable-decisions.md#gateways), and a restore takes the gateways from the log.
 
-**Test.** `TestRestoreNoticesALostChangeOfTheGatewayURL` (e2e/restore_cut_test.go) fails without the fix;
-`TestLostScopeAppliesOnlyToTheReconciliationOfItsRestore` covers the executor. The script pays 100,000 of 100,000 cents.
-
-**Still open.** A lost archive now keeps payments held as `unrecorded-period`. By reading, a scope that never reached the archive is still not detected, since nodes record it in the background. The README lists it without a test.
+**Test.** `TestPermissionTakesEffectOnlyOnceItIsStable` in `internal/protocol/executor` fails without the fix, and `TestColdStartWithAnEarlierCredentialRepeatsNoPayment` covers the cold start.
+`TestAcknowledgedDecisionsAndGatewayChangesSurviveARestore` runs on real processes.

@@ -6,10 +6,8 @@
 
 **Cause.** Only the backup's config supplied the value.
 
-**Fix.** Nodes record it with their key scopes. A restore takes the lowest of the backup's and of those that a node had at the cut or later.
+**First fix, in part.** Nodes recorded it in the archive, in the background, so a change could be lost.
 
-**Cost.** One more map in `ledger/scopes/`. A change under an earlier release, or before `--new-archive`, has no record: edit the restored configs.
+**Fix.** Leaders [log their gateways](../stable-decisions.md#gateways), and a restore takes the shortest retention that a partition has logged last. History of an earlier protocol has no such entry, and gets the manual hold.
 
-**Test.** `TestRestoreKeepsAKeyRetentionThatWasLoweredAfterTheBackup` fails without the fix.
-
-**Still open.** By reading, `LowerKeyRetentions` still has only the archive's records. The README lists it without a test.
+**Test.** `TestAcknowledgedDecisionsAndGatewayChangesSurviveARestore` runs on real processes.

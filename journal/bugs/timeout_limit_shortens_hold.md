@@ -6,9 +6,9 @@
 
 **Cause.** The [limit of 10 minutes](mistyped_request_timeout.md) forced the edit. Only the archive's records extended a hold, and fc25118 wrote none.
 
-**Fix.** The limit is gone. A restore also writes the backup's timeout into `lost_scopes`, and that restore's hold covers it whatever `request_timeout` says.
+**Fix.** The limit is gone. A leader [logs its timeout](../stable-decisions.md#gateways) before it sends, and a hold covers every call that the logged timeouts allow.
+A restore also writes the timeout of its cut into the configs as `predecessor_request_timeout`, which covers a backup of an earlier release.
 
-**Cost and limit.** An edit no longer shortens that hold. Under an earlier release, a longer timeout that the restored backup lacks still has no record, nor does one that is lowered before a cold start without a restore. The README lists that.
+**Limit.** Below protocol 4 nothing is logged, so a timeout that is lowered before a cold start, or a longer one that the backup lacks, is unknown. Those losses get the manual hold: release it only after that timeout.
 
-**Test.** `TestHoldOfARestoreOutlastsTheRequestTimeoutOfItsBackup` in `internal/protocol/partition` fails without the fix. `TestRequestTimeoutOfHoursIsAccepted` covers the limit's removal.
-On real processes, with the restored timeout lowered to `5s` before the first start, the script paid 20,000 of 10,000 cents with only the limit removed, and pays 10,000 with the fix.
+**Test.** `TestLoweringTheRequestTimeoutDoesNotShortenAHold` in `internal/protocol/partition`.

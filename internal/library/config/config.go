@@ -49,6 +49,8 @@ type Cluster struct {
 	HoldCauses []HoldCause `json:"hold_causes,omitempty"`
 	// LostGateways is set by a restore, for the gateways that its lost history may have had and its backup lacks.
 	LostGateways map[string]*LostScopes `json:"lost_gateways,omitempty"`
+	// PredecessorRequestTimeout is set by a restore. Its hold outlasts a call with this timeout, whatever Gateways say.
+	PredecessorRequestTimeout Duration `json:"predecessor_request_timeout,omitzero"`
 	// ReplaceAfter is the silence after which a node's replicas are rebuilt on other nodes.
 	ReplaceAfter Duration `json:"replace_after,omitzero"`
 	// DisableBalancing keeps replicas and preferred leaders where they are, unless a node is

@@ -65,6 +65,8 @@ type Cut struct {
 	ArchiveEnds []ledger.End
 	// Gateways are those that were in force at the cut.
 	Gateways []config.Gateway
+	// RequestTimeout is the longest that the configs give a call which may be in flight.
+	RequestTimeout config.Duration
 	// Restore is what the restored nodes record in the archive.
 	Restore ledger.Restore
 	// LogUnixNanos is the latest log time of the partitions.
@@ -136,6 +138,7 @@ func BuildCut(ctx context.Context, options CutOptions) (*Cut, error) {
 	if cut.Gateways, err = readCurrentGateways(manifest, partitions); err != nil {
 		return nil, err
 	}
+	cut.RequestTimeout = findLongestRequestTimeout(cut.Gateways, manifest.Cluster, partitions)
 	cut.Report = buildReport(manifest, partitions)
 	cut.LossSinceUnixNanos = cut.Report.LostAfter.UnixNano()
 	for _, p := range partitions {

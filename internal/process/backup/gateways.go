@@ -36,3 +36,20 @@ func readCurrentGateways(manifest *Manifest, partitions []*partitionReplay) ([]c
 	}
 	return current, nil
 }
+
+// findLongestRequestTimeout also covers history that has logged no timeout: that of an earlier protocol, or before its first intent.
+func findLongestRequestTimeout(current []config.Gateway, original *config.Cluster, partitions []*partitionReplay) (longest config.Duration) {
+	for _, gateway := range current {
+		longest = max(longest, gateway.RequestTimeout)
+	}
+	for _, gateway := range original.Gateways {
+		// If the cut is within a hold, the calls from before that hold are not accounted for yet.
+		if slices.ContainsFunc(partitions, func(p *partitionReplay) bool {
+			_, isHeld := p.machine.GetOutboxes().FindPossibleLoss(gateway.Name)
+			return isHeld
+		}) {
+			longest = max(longest, gateway.RequestTimeout, original.PredecessorRequestTimeout)
+		}
+	}
+	return longest
+}

@@ -50,6 +50,8 @@ type ClusterOptions struct {
 	lostGateways map[string]*config.LostScopes
 	// AuditAuthorityKey continues the trust root of a restored cluster. If it is empty, a new key is written to Directory.
 	AuditAuthorityKey string
+	// predecessorRequestTimeout is set with Original.
+	predecessorRequestTimeout config.Duration
 	// UseHugePages is copied to each node's config.
 	UseHugePages bool
 	// ConfigureGateway, if set, edits each gateway that RestoreCluster takes from the restored history.
@@ -175,6 +177,7 @@ func buildCluster(options *ClusterOptions) (*config.Cluster, error) {
 		cluster.ID, cluster.Placement = config.MakeSuccessorID(original.ID, options.restoreTime), original.Placement
 		cluster.IsRestored, cluster.CreatedAt, cluster.LostGateways = true, original.CreatedAt, options.lostGateways
 	}
+	cluster.PredecessorRequestTimeout = options.predecessorRequestTimeout
 	topology.PlaceReplicas(cluster, options.ReplicaCount, max(options.ReplicaCount, min(nodeCount, maxControlReplicaCount)))
 	return cluster, cluster.Validate()
 }

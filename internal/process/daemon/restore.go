@@ -168,6 +168,7 @@ func installCluster(ctx context.Context, options RestoreOptions, cut *backup.Cut
 	for index := range options.Cluster.Gateways {
 		options.Cluster.Gateways[index].FirstProtocolScope = 0
 	}
+	options.Cluster.predecessorRequestTimeout = cut.RequestTimeout
 	created, err := CreateCluster(options.Cluster)
 	if err != nil {
 		return nil, err
