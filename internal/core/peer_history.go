@@ -15,6 +15,9 @@ import (
 	"github.com/nivara-health/quorate/internal/library/session"
 )
 
+// maxEpochEndCount bounds ChannelBatch.epoch_ends. Peers take a position in an older epoch for lost.
+const maxEpochEndCount = 256
+
 // encodeEpochEnds returns ChannelBatch.epoch_ends, in bytes that never change. Its last position is the beginning of the current epoch.
 func (l *Lineage) encodeEpochEnds() []byte {
 	if l.encodedEpochEnds != nil || len(l.epochs) < 2 || !hasDeciderReceipts(l.metadata) {
@@ -28,7 +31,7 @@ func (l *Lineage) encodeEpochEnds() []byte {
 		lastIndexByEpoch[id.epoch] = max(lastIndexByEpoch[id.epoch], session.PackIndex(id.term, lastIndex))
 	}
 	var ends session.Vector
-	for _, epoch := range l.epochs {
+	for _, epoch := range l.epochs[max(len(l.epochs)-maxEpochEndCount, 0):] {
 		ends = append(ends, session.Position{Partition: l.partition, Epoch: epoch.Id, Index: lastIndexByEpoch[epoch.Id]})
 	}
 	l.encodedEpochEnds = ends.Encode()
