@@ -175,7 +175,8 @@ func TestArchiveKeepsProofsAndReplays(t *testing.T) {
 		f.rotateKey()
 		f.requireProofsFromRebuiltNode()
 
-		last := f.receipts[len(f.receipts)-1]
+		// A claim's receipt is on partition 1, where the results of payouts follow it.
+		last := submitCommand(t, f.cluster, client.Command{Module: "claims", Name: "enroll_member", Request: formatEnrollment("r00/M2")}).Receipt
 		waitUntil(t, func() error {
 			output := f.replayArchive(0, "--trust-root", f.cluster.GetClusterFile().TrustRoot).stdout
 			if !strings.Contains(output, fmt.Sprintf("root %s\nPartition 0: a majority has signed the first %d leaves", last.AuditRoot, last.TreeSize)) {

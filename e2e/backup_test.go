@@ -215,9 +215,9 @@ func (b *backupTest) verifyRestoreUntil(until time.Time, kept, discarded acknowl
 	b.runRestore(0, directory, "--until", until.Format(time.RFC3339Nano), "--node-url", "http://127.0.0.1:1")
 	report, err := backup.ReadReport(directory)
 	require.NoError(b, err)
-	home := report.Partitions[kept.receipt.Partition]
-	require.LessOrEqual(b, kept.receipt.LogIndex, home.LogIndex)
-	require.Less(b, home.LogIndex, discarded.receipt.LogIndex)
+	home, decider := report.Partitions[0], report.Partitions[kept.receipt.Partition]
+	require.LessOrEqual(b, kept.receipt.LogIndex, decider.LogIndex)
+	require.Less(b, decider.LogIndex, discarded.receipt.LogIndex)
 	require.Contains(b, fmt.Sprint(home.DiscardedCommandIDs), discarded.ID.String())
 	require.Contains(b, b.runRestore(1, directory, "--node-url", "http://127.0.0.1:1").stderr, "expected a new directory")
 }

@@ -89,9 +89,9 @@ func TestReportListsATransactionThatOnlyItsHomeHasArchived(t *testing.T) {
 	l.old.Nodes[0].Kill()
 	deciderPath := l.location.URL + "/ledger/00001"
 	require.NoError(t, errors.Join(os.RemoveAll(deciderPath), os.Rename(copyPath+"/ledger/00001", deciderPath)))
-	home := l.restoreToNode().report.Partitions[0]
-	require.Less(t, home.LogIndex, lost.receipt.LogIndex)
-	require.Contains(t, fmt.Sprint(home.DiscardedCommandIDs), lost.ID.String())
+	partitions := l.restoreToNode().report.Partitions
+	require.Less(t, partitions[lost.receipt.Partition].LogIndex, lost.receipt.LogIndex)
+	require.Contains(t, fmt.Sprint(partitions[0].DiscardedCommandIDs), lost.ID.String())
 }
 
 func TestRestoreFromAnOldCopyOfTheArchive(t *testing.T) {
