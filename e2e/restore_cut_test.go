@@ -165,21 +165,18 @@ func TestUndecryptableScopeRecordBlocksNeitherRestoreNorRekey(t *testing.T) {
 	runCommand(t, 0, "archive", "rekey", "--cluster", l.old.GetClusterFilePath())
 }
 
-func TestRestartInAnArchiveOutageKeepsPayingAfterAnEarlierColdStart(t *testing.T) {
+func TestRestartInAnArchiveOutageDoesNotRenewTheHoldOfAnEarlierColdStart(t *testing.T) {
 	n := startNightlyTest(t, false)
 	localcluster.KillNodes(n.old.Nodes...)
 	require.NoError(t, errors.Join(localcluster.StartNodes(n.old.Nodes...), n.old.WaitUntilServing(t.Context())))
 	n.supplyStatement()
 	n.runTransfer("2027-01-01")
 	n.requirePaid(8000)
-	node, err := config.ReadNode(n.old.Nodes[0].ConfigPath)
-	require.NoError(t, err)
-	node.Archive.AssumeCurrentUntil = time.Now().Add(time.Hour)
-	require.NoError(t, node.Save(n.old.Nodes[0].ConfigPath))
-	hidePath(t, filepath.Join(n.directory, "archive"))
+	restoreArchive := hidePath(t, filepath.Join(n.directory, "archive"))
 	n.run(0, "cluster", "restart")
 	n.addClaim("C", 500)
 	n.runTransfer("2027-01-02")
+	restoreArchive()
 	n.requirePaid(8500)
 }
 

@@ -44,6 +44,7 @@ type window struct {
 
 	// unsent is in sequence order, and this executor has made no call for them.
 	unsent []*delivery
+	pacer  sendPacer
 	// authorized were not found by a look-up, and must be sent soon.
 	authorized []*delivery
 	// retries wait for their backoff, and then move to due.
@@ -185,13 +186,18 @@ func (w *window) loadIntent(intent *wire.Intent) {
 
 func (w *window) countRetries() int { return w.retries.getLength() + len(w.due) }
 
-// countSendable returns the length of the prefix of unsent that is confirmed, reserved and stable.
+// countSendable returns the length of the prefix of unsent that is confirmed, reserved, stable and due.
 // Every call for an intent follows its removal from unsent, so this is the one gate of output commit.
 func (w *window) countSendable(sendLimit uint64) int {
-	sendLimit = min(sendLimit, w.executor.outbox.GetStableOutbox(w.limiter.gateway.Name).GetLastSequence())
+	now := w.executor.now.elapsed
+	if len(w.unsent) > 0 && w.unsent[0].sequence > w.stableSequence {
+		w.pacer = sendPacer{waitTime: now, createdTime: w.unsent[0].unusedTime.elapsed}
+	}
+	sendLimit = min(sendLimit, w.stableSequence)
 	treeSize := w.executor.outbox.GetConfirmedTreeSize()
 	return sort.Search(len(w.unsent), func(index int) bool {
-		return w.unsent[index].sequence > sendLimit || w.unsent[index].leafIndex >= treeSize
+		d := w.unsent[index]
+		return d.sequence > sendLimit || d.leafIndex >= treeSize || !w.pacer.isDue(d.unusedTime.elapsed, now)
 	})
 }
 

@@ -3,6 +3,9 @@ package partition
 import (
 	"context"
 	"errors"
+	"fmt"
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -198,4 +201,24 @@ func TestStabilityWaiterHasItsCausesArchivedAtOnce(t *testing.T) {
 	require.Equal(t, []bool{true, true}, results)
 	c.group.elect(2, true)
 	require.Equal(t, []bool{true, true, false}, results)
+}
+
+func TestIntentsOfOneSegmentAreNotSentInABurst(t *testing.T) {
+	const intentCount, intentsPerTick = 1000, 10
+	c := newGatedCluster(t, version.Fourth)
+	c.commitCommand("emit:a/1:first", "a/1")
+	c.requireCallCount(1)
+	startTime := c.GetElapsed()
+	for index := range intentCount {
+		c.commitCommand(fmt.Sprint("emit:a/1:", index), "a/1")
+		c.RunFor(startTime + time.Duration(index+1)*nodeTickInterval/intentsPerTick - c.GetElapsed())
+	}
+	c.requireCallCount(1 + intentCount)
+	callCounts := map[time.Time]int{}
+	for _, call := range c.gateway.Log.Calls {
+		callCounts[call.Time.Truncate(nodeTickInterval)]++
+	}
+	maxCallCount := slices.Max(slices.Collect(maps.Values(callCounts)))
+	t.Logf("at most %d calls in %s", maxCallCount, nodeTickInterval)
+	require.LessOrEqual(t, maxCallCount, 3*intentsPerTick)
 }

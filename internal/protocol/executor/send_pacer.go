@@ -1,0 +1,27 @@
+package executor
+
+// Intents become stable in steps of up to one segment interval, on all partitions at the same moment. Sent at once, each step would
+// occupy the processors that receipts need. Its intents therefore leave at slightly above the rate of their creation
+// (journal/output-commit.md). The oldest one leaves at once, so the longest delay stays the same.
+
+import "time"
+
+const (
+	// pacingSpeedup is the rate of first sends, relative to the rate at which their intents were created.
+	pacingSpeedup = 1.25
+	// maxPacedAge exceeds the normal wait for the archive. An older intent is part of a backlog, which drains at full speed.
+	maxPacedAge = 3 * time.Second
+)
+
+// sendPacer spreads the first sends of one window. Its zero value delays nothing.
+type sendPacer struct {
+	// waitTime is when the oldest unsent intent was last found unstable, or 0. createdTime is that intent's. Both are monotonic.
+	waitTime, createdTime time.Duration
+}
+
+// isDue reports whether an intent that was created at createdTime may be sent now.
+func (p sendPacer) isDue(createdTime, now time.Duration) bool {
+	age := now - createdTime
+	return p.waitTime == 0 || age < 0 || age >= maxPacedAge ||
+		float64(createdTime-p.createdTime) <= pacingSpeedup*float64(now-p.waitTime)
+}
