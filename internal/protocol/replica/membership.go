@@ -126,6 +126,9 @@ func (r *Replica) applyConfiguration(m *member, entry *raftpb.Entry) {
 	if m.leadership == nil {
 		return
 	}
+	if len(next.Voters) == 1 && len(next.OutgoingVoters) == 0 {
+		m.leadership.reads.requeueRounds()
+	}
 	r.updatePeers(m)
 	for _, peer := range m.leadership.peers {
 		if membership.HasRaftID(next, peer.joiningID) {

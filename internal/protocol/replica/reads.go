@@ -67,6 +67,16 @@ func (q *readQueue) releaseReads(states []raft.ReadState, dispatchedIndex uint64
 	}
 }
 
+// requeueRounds gives the reads of all rounds to the next one. Raft completes a pending round only on a
+// heartbeat response, which a leader that has become the only replica never gets.
+func (q *readQueue) requeueRounds() {
+	var reads []func(confirmed bool)
+	for _, round := range q.rounds {
+		reads = append(reads, round.reads...)
+	}
+	q.waiting, q.rounds = append(reads, q.waiting...), nil
+}
+
 func (q *readQueue) refuseReads() {
 	for _, round := range q.rounds {
 		q.finish(round.reads, false)
