@@ -14,7 +14,7 @@ type Enrollment struct {
 	OutOfPocketMaxCents int64  `json:"out_of_pocket_max_cents"`
 	CoverageStart       string `json:"coverage_start"`
 	CoverageEnd         string `json:"coverage_end"`
-	PlanYearStartMonth  int    `json:"plan_year_start_month,omitempty"`
+	PlanYearStartMonth  int    `json:"plan_year_start_month,omitzero"`
 }
 
 // Totals is what a member has paid in one plan year.

@@ -44,7 +44,7 @@ func isValidID(id string) bool {
 type Line struct {
 	ProcedureCode string `json:"procedure_code"`
 	BilledCents   int64  `json:"billed_cents"`
-	Units         int64  `json:"units,omitempty"`
+	Units         int64  `json:"units,omitzero"`
 }
 
 // Claim is the request of submit_claim.
