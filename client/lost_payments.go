@@ -13,14 +13,39 @@ import (
 type PaymentHold struct {
 	// Since is the time after which commands may have paid and then been lost.
 	Since time.Time `json:"since"`
-	// NeedsStatement is true if the gateway has no list_url, or a supplied statement has yet to be matched. See [Client.SupplyStatement].
+	// Causes is empty unless the hold is manual: it then ends only after [Client.ReleaseHold]. A cause is
+	// "earlier_cut", "new_archive", "accepted_loss", "earlier_protocol" or "lost_payment".
+	Causes []string `json:"causes,omitempty"`
+	Stage HoldStage `json:"stage"`
+	// NeedsUpgrade is true if the hold cannot advance until the cluster's upgrade is finalized.
+	NeedsUpgrade bool `json:"needs_upgrade"`
+	// NeedsStatement is true if the comparison cannot use the gateway's listing. See [Client.SupplyStatement].
 	NeedsStatement bool `json:"needs_statement"`
 	// A statement must cover the period from StatementSince to StatementUntil.
 	StatementSince time.Time `json:"statement_since"`
 	StatementUntil time.Time `json:"statement_until"`
 }
 
-// LostPayment is a payment at a gateway that the cluster's history lacks, or has with another body.
+// HoldStage is the progress of a hold. Only a manual hold leaves the first.
+type HoldStage string
+
+const (
+	// HoldComparing means that the gateway's payments have not been compared with the history yet.
+	HoldComparing HoldStage = "comparing"
+	// HoldAwaitingRelease means that [Client.ListLostPayments] is complete.
+	HoldAwaitingRelease HoldStage = "awaiting_release"
+	// HoldReleasing means that lost-payment handlers run. The hold ends once no lost payment is open.
+	HoldReleasing HoldStage = "releasing"
+)
+
+// HoldRelease is an operator's request to end a hold.
+type HoldRelease struct {
+	// OriginalArchive attests that the archive is no older copy. It replaces a statement, unless the hold is manual.
+	OriginalArchive bool `json:"original_archive,omitempty"`
+	Note string `json:"note,omitempty"`
+}
+
+// LostPayment is a payment at a gateway that the cluster's history lacks, has with another body, or has declined.
 type LostPayment struct {
 	Gateway string `json:"gateway"`
 	Key     string `json:"key"`
@@ -28,6 +53,7 @@ type LostPayment struct {
 	Body         json.RawMessage `json:"body"`
 	HasOtherBody bool            `json:"has_other_body"`
 	// State is "open", which keeps payments held, "accepted" by the module, "resubmitted" or "overridden".
+	// In the state "decision", the record is no payment, and Body describes an operator's decision that the history lacks.
 	State string `json:"state"`
 	// Detail says why an open payment has not been accepted.
 	Detail       string `json:"detail,omitempty"`
@@ -46,9 +72,8 @@ const MaxAcknowledgedKeyCount = 1000
 // Acknowledgement is an operator's statement to have dealt with lost payments.
 type Acknowledgement struct {
 	Keys []string `json:"keys"`
-	// HeldIntents is required if one of the payments is open. It is "send" or "decline",
-	// and decides about the intents that were emitted since the loss.
-	HeldIntents string `json:"held_intents,omitempty"`
+	// Booked is required if one of the payments is open. It states that the module's state already accounts for it.
+	Booked bool `json:"booked,omitempty"`
 	Note        string `json:"note,omitempty"`
 }
 
@@ -73,6 +98,15 @@ func (c *Client) AcknowledgeLostPayments(ctx context.Context, gateway string, ac
 		return err
 	}
 	return c.postToGateway(ctx, formatGatewayPath(gateway, "/lost-payments/acknowledge"), body)
+}
+
+// ReleaseHold returns once the request is recorded, or if there is no hold. The lost-payment handlers and the release follow.
+func (c *Client) ReleaseHold(ctx context.Context, gateway string, release HoldRelease) error {
+	body, err := json.Marshal(release)
+	if err != nil {
+		return err
+	}
+	return c.postToGateway(ctx, formatGatewayPath(gateway, "/release"), body)
 }
 
 // SupplyStatement gives one node the complete JSON listing of a gateway whose payments

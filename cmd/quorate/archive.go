@@ -226,9 +226,6 @@ type archiveAcceptGapCommand struct {
 func (c *archiveAcceptGapCommand) Run(ctx context.Context) error {
 	return c.useStore(ctx, func(store *blobstore.Store) error {
 		archive := ledger.NewArchive(store)
-		if err := archive.RecordUnknownResolutions(ctx, c.Partition, time.Now().UnixNano()); err != nil {
-			return err
-		}
 		if err := archive.AcceptGap(ctx, c.Partition, c.LogIndex); err != nil {
 			return err
 		}

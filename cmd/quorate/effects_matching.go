@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/nivara-health/quorate/client"
@@ -56,6 +57,12 @@ func (s *holdSummary) addOutbox(outbox client.Outbox) {
 	if outbox.Hold.StatementUntil.After(s.hold.StatementUntil) {
 		s.hold.StatementUntil = outbox.Hold.StatementUntil
 	}
+	stages := []client.HoldStage{client.HoldComparing, client.HoldAwaitingRelease, client.HoldReleasing}
+	if slices.Index(stages, outbox.Hold.Stage) < slices.Index(stages, s.hold.Stage) {
+		s.hold.Stage = outbox.Hold.Stage
+	}
+	s.hold.Causes = slices.Compact(slices.Sorted(slices.Values(slices.Concat(s.hold.Causes, outbox.Hold.Causes))))
+	s.hold.NeedsStatement, s.hold.NeedsUpgrade = s.hold.NeedsStatement || outbox.Hold.NeedsStatement, s.hold.NeedsUpgrade || outbox.Hold.NeedsUpgrade
 }
 
 func (s *holdSummary) describe() string {
@@ -63,39 +70,57 @@ func (s *holdSummary) describe() string {
 		return "payments are not held"
 	}
 	reason := "the gateway's listing has not been matched yet; the nodes log why"
-	if s.openCount > 0 {
-		reason = fmt.Sprintf("%d lost payments are open; see 'quorate effects lost'", s.openCount)
-	} else if s.hold.NeedsStatement {
+	switch {
+	case s.hold.NeedsUpgrade:
+		reason = "run 'quorate cluster finalize-upgrade', and then 'quorate effects release'"
+	case s.hold.NeedsStatement:
 		reason = fmt.Sprintf("'quorate effects match' needs the gateway's statement from %s to %s",
 			s.hold.StatementSince.Format(time.RFC3339Nano), s.hold.StatementUntil.Format(time.RFC3339Nano))
+	case s.hold.Stage == client.HoldAwaitingRelease:
+		reason = "check 'quorate effects lost', repeat what was lost, and then run 'quorate effects release'"
+	case s.hold.Stage == client.HoldReleasing && s.openCount > 0:
+		reason = fmt.Sprintf("%d lost payments are open; see 'quorate effects lost'", s.openCount)
+	case s.hold.Stage == client.HoldReleasing:
+		reason = "the release is in progress; the nodes log any delay"
 	}
-	return fmt.Sprintf("payments are held on %d partitions: %s", s.partitionCount, reason)
+	return fmt.Sprintf("payments are held on %d partitions%s: %s", s.partitionCount, describeCauses(s.hold), reason)
 }
 
-// waitForRelease returns an error that describes the hold if isFinal accepts it, or after holdWaitTimeout.
-func waitForRelease(
-	ctx context.Context,
-	clusterClient *client.Client,
-	gateway string,
-	isFinal func(holdSummary) bool,
-) error {
+func (s *holdSummary) needsOperator() bool {
+	return s.hold.NeedsUpgrade || s.hold.NeedsStatement || s.hold.Stage == client.HoldAwaitingRelease
+}
+
+func describeCauses(hold *client.PaymentHold) string {
+	if len(hold.Causes) == 0 {
+		return ""
+	}
+	return " (" + strings.Join(hold.Causes, ", ") + ")"
+}
+
+// waitForHold returns once the hold has ended or isFinal accepts it, or after holdWaitTimeout.
+func waitForHold(ctx context.Context, clusterClient *client.Client, gateway string, isFinal func(holdSummary) bool) (holdSummary, error) {
 	for deadline := time.Now().Add(holdWaitTimeout); ; {
 		summary, err := readHolds(ctx, clusterClient, gateway)
-		if err != nil || summary.hold == nil {
-			return err
-		}
-		if isFinal(summary) || time.Now().After(deadline) || !delay.SleepFor(ctx, holdPollPeriod) {
-			return errors.New(summary.describe())
+		if err != nil || summary.hold == nil || isFinal(summary) || time.Now().After(deadline) || !delay.SleepFor(ctx, holdPollPeriod) {
+			return summary, err
 		}
 	}
+}
+
+// requireNoHold takes the results of waitForHold. Its error describes a hold that remains.
+func requireNoHold(summary holdSummary, err error) error {
+	if err == nil && summary.hold != nil {
+		return errors.New(summary.describe())
+	}
+	return err
 }
 
 // newOpenDetector reports that payments have stayed open for longer than a module needs to accept them.
 func newOpenDetector() func(holdSummary) bool {
-	const stableTime = 5 * time.Second
+	const stableTime = 10 * time.Second
 	openCount, changeTime := uint64(0), time.Now()
 	return func(summary holdSummary) bool {
-		if summary.openCount != openCount {
+		if summary.openCount != openCount || summary.hold.Stage != client.HoldReleasing {
 			openCount, changeTime = summary.openCount, time.Now()
 		}
 		return openCount > 0 && time.Since(changeTime) > stableTime
@@ -105,9 +130,9 @@ func newOpenDetector() func(holdSummary) bool {
 // waitForUnaidedRelease returns an error if the release needs an operator.
 func waitForUnaidedRelease(ctx context.Context, clusterClient *client.Client, gateway string) error {
 	staysOpen := newOpenDetector()
-	return waitForRelease(ctx, clusterClient, gateway, func(summary holdSummary) bool {
-		return summary.hold.NeedsStatement || staysOpen(summary)
-	})
+	return requireNoHold(waitForHold(ctx, clusterClient, gateway, func(summary holdSummary) bool {
+		return summary.needsOperator() || staysOpen(summary)
+	}))
 }
 
 func listLostPayments(
@@ -186,7 +211,7 @@ func (c *effectsLostCommand) printPayments(payments []client.LostPayment) error 
 type effectsAcknowledgeCommand struct {
 	Keys []string `arg:"" optional:"" help:"Keys, as 'effects lost' shows them."`
 	All  bool     `help:"Acknowledge every lost payment."`
-	Held string   `placeholder:"send|decline" help:"For an open payment: what to do with the held effects."`
+	Booked bool `help:"Close the open payments, which you have booked with the module's own commands."`
 	Note string   `placeholder:"TEXT" help:"Reason, which the audit log records."`
 	gatewayNameFlags
 }
@@ -206,7 +231,7 @@ func (c *effectsAcknowledgeCommand) Run(ctx context.Context) error {
 			}
 		}
 		for keys := range slices.Chunk(c.Keys, client.MaxAcknowledgedKeyCount) {
-			acknowledgement := client.Acknowledgement{Keys: keys, HeldIntents: c.Held, Note: c.Note}
+			acknowledgement := client.Acknowledgement{Keys: keys, Booked: c.Booked, Note: c.Note}
 			if err := clusterClient.AcknowledgeLostPayments(ctx, c.Gateway, acknowledgement); err != nil {
 				return err
 			}
@@ -230,7 +255,12 @@ func (c *effectsMatchCommand) Run(ctx context.Context) error {
 		if err := clusterClient.SupplyStatement(ctx, c.Gateway, statement); err != nil {
 			return err
 		}
-		if err := waitForRelease(ctx, clusterClient, c.Gateway, newOpenDetector()); err != nil {
+		summary, err := waitForHold(ctx, clusterClient, c.Gateway, func(summary holdSummary) bool { return summary.hold.Stage != client.HoldComparing })
+		if err == nil && summary.hold != nil && summary.hold.Stage != client.HoldComparing {
+			fmt.Printf("Matched the statement. Gateway %s: %s.\n", c.Gateway, summary.describe())
+			return nil
+		}
+		if err := requireNoHold(summary, err); err != nil {
 			return err
 		}
 		fmt.Printf("Matched the statement. Payments through gateway %s resume.\n", c.Gateway)
@@ -240,7 +270,9 @@ func (c *effectsMatchCommand) Run(ctx context.Context) error {
 
 // describeMatching returns the parts of a partition's state that concern the matching of outbox.
 func describeMatching(outbox client.Outbox) (description string) {
-	if outbox.Hold != nil {
+	if hold := outbox.Hold; hold != nil && len(hold.Causes) > 0 {
+		description = fmt.Sprintf("; %s is held until 'quorate effects release'%s", outbox.Gateway, describeCauses(hold))
+	} else if hold != nil {
 		description = fmt.Sprintf("; %s is held until its payments are matched", outbox.Gateway)
 	}
 	if outbox.LostPaymentCount > 0 {

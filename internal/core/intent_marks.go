@@ -155,6 +155,7 @@ func (o *OutboxTable) selectLostHistoryReasons(intent *wire.Intent, mark *wire.I
 	addReason(wire.ReviewReason_REVIEW_REASON_PAID_IN_STATEMENT, mark.GetIsInStatement() && !hasOtherBody)
 	addReason(wire.ReviewReason_REVIEW_REASON_UNKNOWN_RESOLUTION, isResolutionUnknown)
 	addReason(wire.ReviewReason_REVIEW_REASON_POSSIBLY_REPLACED, o.MayBeReplaced(intent))
+	addReason(wire.ReviewReason_REVIEW_REASON_MANUAL_HOLD, intent.Sequence <= o.findOutbox(intent.Gateway).GetMatching().GetLastHeldSequence())
 	return reasons
 }
 

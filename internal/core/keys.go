@@ -11,6 +11,7 @@ import (
 // The first byte of each key, followed by: the rest of the key -> the value.
 // Integers are big-endian, and 0 is a NUL separator.
 const (
+	declinedPrefix      = 'D'          // idempotency key that an operator has resolved as declined -> rowFormat
 	gatewayConfigsKey   = 'G'          // -> log time, Entry.gateway_configs
 	intentMarkPrefix    = 'M'          // gateway, 0, IntentMark.key -> IntentMark
 	peerEpochEndsPrefix = 'P'          // peer -> ChannelBatch.epoch_ends

@@ -27,8 +27,6 @@ type PossibleLoss struct {
 	SinceUnixNanos, UntilUnixNanos int64
 	// ReleasedClusterID is empty if no hold was ever released.
 	ReleasedClusterID string
-	// ReleasedEpoch is the epoch of the last release, or 0.
-	ReleasedEpoch uint64
 	// PeerFenceUnixNanos grows with each cold start of a peer, from protocol 3.
 	PeerFenceUnixNanos int64
 	// IsOfPeer is true if only a peer has had a cold start. A command that it has lost can be resubmitted so that
@@ -36,17 +34,38 @@ type PossibleLoss struct {
 	IsOfPeer bool
 	// StatementDigest is empty unless an operator has supplied a statement, which must then be matched.
 	StatementDigest []byte
+	// RequestTimeoutNanos is the longest that the kept or the lost history has logged for a call of the period.
+	RequestTimeoutNanos int64
+	// ManualHold is nil unless the log has one. The caller must not modify it. Stage is its current stage.
+	ManualHold *wire.ManualHold
+	Stage      wire.ManualHoldStage
 }
 
-// FindPossibleLoss reports whether any partition has had a cold start since the payments of gateway were last matched.
+// FindPossibleLoss reports whether the payments of gateway are held.
 func (o *OutboxTable) FindPossibleLoss(gateway string) (loss PossibleLoss, found bool) {
+	loss, found = o.findUnmatchedColdStart(gateway)
+	outbox := o.findOutbox(gateway)
+	state := outbox.GetMatching()
+	loss.RequestTimeoutNanos = max(int64(outbox.GetLongestRequestTimeout(loss.UntilUnixNanos)), state.GetManualHold().GetRequestTimeoutNanos())
+	if loss.ManualHold = state.GetManualHold(); loss.ManualHold == nil {
+		return loss, found
+	}
+	loss.IsOfPeer, loss.PeerFenceUnixNanos, loss.StatementDigest = false, o.metadata.PeerFenceUnixNanos, state.StatementDigest
+	loss.SinceUnixNanos = wire.SelectEarlierStart(loss.SinceUnixNanos, loss.ManualHold.SinceUnixNanos)
+	loss.UntilUnixNanos = max(loss.UntilUnixNanos, loss.SinceUnixNanos)
+	loss.Stage = o.getManualHoldStage(loss.ManualHold)
+	return loss, true
+}
+
+// findUnmatchedColdStart reports whether any partition has had a cold start since the payments of gateway were last matched.
+func (o *OutboxTable) findUnmatchedColdStart(gateway string) (loss PossibleLoss, found bool) {
 	since, state := o.metadata.ReconcileSinceUnixNanos, (*wire.MatchingState)(nil)
 	for _, outbox := range o.states {
 		if outbox.Gateway == gateway {
 			since, state = outbox.ReconcileSinceUnixNanos, outbox.Matching
 		}
 	}
-	loss.ReleasedClusterID, loss.ReleasedEpoch = state.GetReleasedClusterId(), state.GetReleasedEpoch()
+	loss.ReleasedClusterID = state.GetReleasedClusterId()
 	loss.PeerFenceUnixNanos, loss.StatementDigest = o.metadata.PeerFenceUnixNanos, state.GetStatementDigest()
 	if since == 0 || state.GetReleasedEpoch() == o.lineage.GetEpoch() {
 		if loss.PeerFenceUnixNanos <= state.GetReleasedPeerFenceUnixNanos() {
@@ -64,12 +83,13 @@ func (o *OutboxTable) FindPossibleLoss(gateway string) (loss PossibleLoss, found
 	return loss, true
 }
 
-// recordHoldUpgrade precedes the change of the version. Matching declines the pending intents that
-// its listing lacks, so the listing must cover every call that a released build has made since the cold start.
+// recordHoldUpgrade precedes the change of the version. A listing must
+// cover every call that a released build has made since the cold start.
 func (o *OutboxTable) recordHoldUpgrade(entry *corepb.Entry) {
 	if o.metadata.Version < version.Third && entry.Version >= version.Third && len(o.lineage.epochs) > 1 {
 		o.metadata.HoldUpgradeUnixNanos = max(o.metadata.LogUnixNanos, entry.UnixNanos)
 	}
+	o.recordEarlierProtocolLoss(entry.Version)
 }
 
 // recordMatchedTime runs before an epoch begins. If the last one was released, its kept history is all matched.
@@ -77,6 +97,9 @@ func (o *OutboxTable) recordMatchedTime() {
 	for _, outbox := range o.states {
 		if state := outbox.Matching; state != nil && state.ReleasedEpoch == o.lineage.GetEpoch() {
 			state.MatchedUnixNanos, o.isChanged = o.metadata.LogUnixNanos, true
+		}
+		if outbox.Matching.GetUnmatchedStatementCount() > 0 { // No statement covers this cold start.
+			outbox.Matching.UnmatchedStatementCount, o.isChanged = 0, true
 		}
 	}
 }
@@ -113,6 +136,10 @@ func (o *operationRunner) applyMatchingStep(identity requestIdentity, operation 
 		refusal = g.markIntents(step.Mark)
 	case *wire.MatchingStep_RequireStatement:
 		refusal = g.requireStatement(step.RequireStatement)
+	case *wire.MatchingStep_ReserveStatement:
+		refusal = g.reserveStatement(step.ReserveStatement)
+	case *wire.MatchingStep_ChangeManualHold:
+		refusal = g.changeManualHold(step.ChangeManualHold)
 	default:
 		refusal = newRefusal(wire.Code_CODE_INVALID_REQUEST, "the operation has no matching step")
 	}
@@ -191,11 +218,16 @@ func (g gatewayMatching) reopenPayments(payments []*wire.LostPayment) Result {
 
 func (g gatewayMatching) acknowledgePayments(step *wire.LostPaymentAcknowledgement) Result {
 	for _, key := range step.Keys {
-		if payment := g.readPayment(key); payment == nil {
+		switch payment := g.readPayment(key); {
+		case payment == nil:
 			return newRefusal(wire.Code_CODE_NOT_FOUND, "no lost payment has the key %.64q", key)
-		} else if payment.State == wire.LostPaymentState_LOST_PAYMENT_STATE_OPEN && !step.Overrides {
+		case payment.State != wire.LostPaymentState_LOST_PAYMENT_STATE_OPEN:
+		case payment.Detail == "" && g.operations.outboxes.HasManualHolds():
 			return newRefusal(wire.Code_CODE_INVALID_REQUEST,
-				"no module has accepted the lost payment %.64q, so held_intents must be send or decline", key)
+				"the lost payment %.64q has not been offered to its module yet; run 'quorate effects release' first", key)
+		case !step.Overrides:
+			return newRefusal(wire.Code_CODE_INVALID_REQUEST,
+				"no module has accepted the lost payment %.64q; book it with the module's commands, and acknowledge it as booked", key)
 		}
 	}
 	for _, key := range step.Keys {
@@ -239,6 +271,9 @@ func (g gatewayMatching) deliverPayment(step *wire.LostPaymentDelivery, operatio
 			handler.Name,
 		)
 	}
+	if refusal := g.checkDelivery(step, declared[0].Entity); refusal.Code != wire.Code_CODE_OK {
+		return refusal
+	}
 	// As a callback, it may access only its entity.
 	handler.Handler = &wire.Handler{Name: handler.Name, Kind: wire.HandlerKind_HANDLER_KIND_CALLBACK}
 	command := &wire.Command{Id: operationID, Payload: step.Request, Home: declared[0].Entity}
@@ -261,30 +296,10 @@ func (g gatewayMatching) deliverPayment(step *wire.LostPaymentDelivery, operatio
 	return Result{}
 }
 
-// requireStatement keeps the passes over other listings, which may lack a payment by other means, from ending the hold.
-func (g gatewayMatching) requireStatement(digest []byte) Result {
-	if g.operations.metadata.Version < version.Third {
-		return newRefusal(wire.Code_CODE_INVALID_REQUEST, "the operation has no matching step")
-	}
-	if _, isHeld := g.operations.outboxes.FindPossibleLoss(g.gateway); !isHeld {
-		return newRefusal(wire.Code_CODE_INVALID_REQUEST, "the hold has ended before the statement arrived")
-	}
-	g.changeState().StatementDigest = bytes.Clone(digest)
-	return Result{}
-}
-
-// checkStatement returns the refusal of a step whose pass has matched the statement with digest, or the zero Result.
-func (g gatewayMatching) checkStatement(digest []byte) Result {
-	required := g.operations.outboxes.findOutbox(g.gateway).GetMatching().GetStatementDigest()
-	if len(required) > 0 && !bytes.Equal(required, digest) {
-		return newRefusal(wire.Code_CODE_INVALID_REQUEST, "an operator has supplied a statement that this pass has not matched")
-	}
-	return Result{}
-}
-
+// declineIntents replays the automatic declines of protocols 2 and 3.
 func (g gatewayMatching) declineIntents(step *wire.HeldIntentList) Result {
 	o := g.operations
-	if _, isHeld := o.outboxes.FindPossibleLoss(g.gateway); !isHeld || step.Epoch != o.lineage.GetEpoch() {
+	if _, isHeld := o.outboxes.FindPossibleLoss(g.gateway); !isHeld || step.Epoch != o.lineage.GetEpoch() || o.outboxes.HasManualHolds() {
 		return newRefusal(wire.Code_CODE_UNAVAILABLE, "the hold of epoch %d has ended", step.Epoch)
 	}
 	if refusal := g.checkStatement(step.StatementDigest); refusal.Code != wire.Code_CODE_OK {
@@ -309,11 +324,12 @@ func (g gatewayMatching) releaseHold(step *wire.HoldRelease) Result {
 	if step.Epoch != g.operations.lineage.GetEpoch() {
 		return newRefusal(wire.Code_CODE_UNAVAILABLE, "the hold of epoch %d has ended", step.Epoch)
 	}
-	if refusal := g.checkStatement(step.StatementDigest); refusal.Code != wire.Code_CODE_OK {
+	if refusal := g.checkRelease(step); refusal.Code != wire.Code_CODE_OK {
 		return refusal
 	}
+	g.endHold()
 	state := g.changeState()
-	state.StatementDigest = nil
+	state.StatementDigest, state.UnmatchedStatementCount = nil, 0
 	state.ReleasedEpoch, state.ReleasedClusterId = step.Epoch, strings.Clone(step.ClusterId)
 	state.ReleasedPeerFenceUnixNanos = max(state.ReleasedPeerFenceUnixNanos, step.PeerFenceUnixNanos)
 	g.operations.outboxes.restorePause(g.gateway, step.PauseUnixNanos)

@@ -20,8 +20,8 @@ func (o *OutboxTable) ScanForMatching(gateway string, scan *wire.MatchingScan) *
 	switch scan.Kind {
 	case wire.MatchingScanKind_MATCHING_SCAN_KIND_LOST_PAYMENTS:
 		prefix = makePaymentKey(lostPaymentPrefix, gateway, "")
-	case wire.MatchingScanKind_MATCHING_SCAN_KIND_DISCARDS:
-		prefix = makeDiscardKey("")
+	case wire.MatchingScanKind_MATCHING_SCAN_KIND_DECLINED_KEYS:
+		prefix = []byte{declinedPrefix}
 	case wire.MatchingScanKind_MATCHING_SCAN_KIND_INTENTS:
 		// Only an operator moves an intent from parkedPrefix to pendingPrefix, so this order misses no other.
 		if prefix = makePaymentKey(parkedPrefix, gateway, ""); !bytes.HasPrefix(scan.Cursor, prefix) {
@@ -46,8 +46,8 @@ func (o *OutboxTable) ScanForMatching(gateway string, scan *wire.MatchingScan) *
 			if rest := key[bytes.IndexByte(key, 0)+1:]; len(rest) == 1+effectKeyHashBytes && rest[0] == 0 {
 				page.Keys = append(page.Keys, audit.EffectKeyEncoding.EncodeToString(rest[1:]))
 			}
-		case discardPrefix:
-			page.Discards = append(page.Discards, &wire.ScannedDiscard{Target: string(key[1:]), UnixNanos: decodeDiscardTime(value)})
+		case declinedPrefix:
+			page.Keys = append(page.Keys, string(key[1:]))
 		case lostPaymentPrefix:
 			o.store.decodeRecord(key, value, extendList(&page.LostPayments))
 		default:

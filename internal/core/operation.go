@@ -91,6 +91,7 @@ func (o *operationRunner) resolveParkedIntent(operation *wire.EffectOperation) R
 		o.callbacks.recordEffectOutcome(intent, wire.EffectOutcome_EFFECT_OUTCOME_APPLIED, operation.Note)
 	case needsReview && operation.Action == wire.EffectAction_EFFECT_ACTION_RESOLVE_DECLINED:
 		o.outboxes.removeIntent(intent)
+		o.outboxes.recordOperatorDecline(intent.Key)
 		o.callbacks.recordEffectOutcome(intent, wire.EffectOutcome_EFFECT_OUTCOME_DECLINED, operation.Note)
 	case isResend:
 		o.outboxes.removeIntent(intent)

@@ -16,12 +16,12 @@ func makeReplacedKey(gateway, entity, effect string) []byte {
 	return makePaymentKey(replacedPrefix, gateway, effect+"\x00"+entity)
 }
 
-// recordReplacement marks the present intents of entity, unless the result of its lost-payment handler says that the
-// payment has replaced none of them. At other gateways, from which effect may have moved, it marks only those of effect.
+// recordReplacement marks the present intents of entity. Under protocol 3, the result of its lost-payment handler can say
+// that the payment has replaced none. At other gateways, from which effect may have moved, it marks only those of effect.
 func (g gatewayMatching) recordReplacement(entity, effect string, encodedResult []byte) {
 	o, result := g.operations, &wire.LostPaymentResult{}
 	if o.metadata.Version < version.Third ||
-		result.UnmarshalVT(encodedResult) == nil && result.SendsHeld && !result.ReplacesEarlier {
+		!o.outboxes.HasManualHolds() && result.UnmarshalVT(encodedResult) == nil && result.SendsHeld && !result.ReplacesEarlier {
 		return
 	}
 	for _, outbox := range o.outboxes.states {

@@ -21,6 +21,57 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type ManualHoldStage int32
+
+const (
+	ManualHoldStage_MANUAL_HOLD_STAGE_COMPARING ManualHoldStage = 0
+	// The lost payments and decisions are recorded, and their keys are marked.
+	ManualHoldStage_MANUAL_HOLD_STAGE_AWAITING_RELEASE ManualHoldStage = 1
+	// An operator has asked for the release, so lost-payment handlers may run.
+	ManualHoldStage_MANUAL_HOLD_STAGE_RELEASING ManualHoldStage = 2
+)
+
+// Enum value maps for ManualHoldStage.
+var (
+	ManualHoldStage_name = map[int32]string{
+		0: "MANUAL_HOLD_STAGE_COMPARING",
+		1: "MANUAL_HOLD_STAGE_AWAITING_RELEASE",
+		2: "MANUAL_HOLD_STAGE_RELEASING",
+	}
+	ManualHoldStage_value = map[string]int32{
+		"MANUAL_HOLD_STAGE_COMPARING":        0,
+		"MANUAL_HOLD_STAGE_AWAITING_RELEASE": 1,
+		"MANUAL_HOLD_STAGE_RELEASING":        2,
+	}
+)
+
+func (x ManualHoldStage) Enum() *ManualHoldStage {
+	p := new(ManualHoldStage)
+	*p = x
+	return p
+}
+
+func (x ManualHoldStage) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ManualHoldStage) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_contract_wire_matching_proto_enumTypes[0].Descriptor()
+}
+
+func (ManualHoldStage) Type() protoreflect.EnumType {
+	return &file_internal_contract_wire_matching_proto_enumTypes[0]
+}
+
+func (x ManualHoldStage) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ManualHoldStage.Descriptor instead.
+func (ManualHoldStage) EnumDescriptor() ([]byte, []int) {
+	return file_internal_contract_wire_matching_proto_rawDescGZIP(), []int{0}
+}
+
 type LostPaymentState int32
 
 const (
@@ -32,6 +83,8 @@ const (
 	LostPaymentState_LOST_PAYMENT_STATE_RESUBMITTED LostPaymentState = 2
 	// An operator has closed it without the module.
 	LostPaymentState_LOST_PAYMENT_STATE_OVERRIDDEN LostPaymentState = 3
+	// The record is no payment, but an operator's decision that the history lacks. From protocol 4.
+	LostPaymentState_LOST_PAYMENT_STATE_DECISION LostPaymentState = 4
 )
 
 // Enum value maps for LostPaymentState.
@@ -41,12 +94,14 @@ var (
 		1: "LOST_PAYMENT_STATE_ACCEPTED",
 		2: "LOST_PAYMENT_STATE_RESUBMITTED",
 		3: "LOST_PAYMENT_STATE_OVERRIDDEN",
+		4: "LOST_PAYMENT_STATE_DECISION",
 	}
 	LostPaymentState_value = map[string]int32{
 		"LOST_PAYMENT_STATE_OPEN":        0,
 		"LOST_PAYMENT_STATE_ACCEPTED":    1,
 		"LOST_PAYMENT_STATE_RESUBMITTED": 2,
 		"LOST_PAYMENT_STATE_OVERRIDDEN":  3,
+		"LOST_PAYMENT_STATE_DECISION":    4,
 	}
 )
 
@@ -61,11 +116,11 @@ func (x LostPaymentState) String() string {
 }
 
 func (LostPaymentState) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_contract_wire_matching_proto_enumTypes[0].Descriptor()
+	return file_internal_contract_wire_matching_proto_enumTypes[1].Descriptor()
 }
 
 func (LostPaymentState) Type() protoreflect.EnumType {
-	return &file_internal_contract_wire_matching_proto_enumTypes[0]
+	return &file_internal_contract_wire_matching_proto_enumTypes[1]
 }
 
 func (x LostPaymentState) Number() protoreflect.EnumNumber {
@@ -74,7 +129,64 @@ func (x LostPaymentState) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use LostPaymentState.Descriptor instead.
 func (LostPaymentState) EnumDescriptor() ([]byte, []int) {
-	return file_internal_contract_wire_matching_proto_rawDescGZIP(), []int{0}
+	return file_internal_contract_wire_matching_proto_rawDescGZIP(), []int{1}
+}
+
+// LostPaymentKind is what a listing shows of a lost payment.
+type LostPaymentKind int32
+
+const (
+	// No listing under protocol 4 has had its key. No module gets it.
+	LostPaymentKind_LOST_PAYMENT_KIND_UNLISTED LostPaymentKind = 0
+	// The history lacks its key, or has it with another body.
+	LostPaymentKind_LOST_PAYMENT_KIND_MISSING LostPaymentKind = 1
+	// An operator has resolved its key as declined.
+	LostPaymentKind_LOST_PAYMENT_KIND_DECLINED LostPaymentKind = 2
+	// The gateway has paid its key more than once. No module gets it.
+	LostPaymentKind_LOST_PAYMENT_KIND_REPEATED LostPaymentKind = 3
+)
+
+// Enum value maps for LostPaymentKind.
+var (
+	LostPaymentKind_name = map[int32]string{
+		0: "LOST_PAYMENT_KIND_UNLISTED",
+		1: "LOST_PAYMENT_KIND_MISSING",
+		2: "LOST_PAYMENT_KIND_DECLINED",
+		3: "LOST_PAYMENT_KIND_REPEATED",
+	}
+	LostPaymentKind_value = map[string]int32{
+		"LOST_PAYMENT_KIND_UNLISTED": 0,
+		"LOST_PAYMENT_KIND_MISSING":  1,
+		"LOST_PAYMENT_KIND_DECLINED": 2,
+		"LOST_PAYMENT_KIND_REPEATED": 3,
+	}
+)
+
+func (x LostPaymentKind) Enum() *LostPaymentKind {
+	p := new(LostPaymentKind)
+	*p = x
+	return p
+}
+
+func (x LostPaymentKind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (LostPaymentKind) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_contract_wire_matching_proto_enumTypes[2].Descriptor()
+}
+
+func (LostPaymentKind) Type() protoreflect.EnumType {
+	return &file_internal_contract_wire_matching_proto_enumTypes[2]
+}
+
+func (x LostPaymentKind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use LostPaymentKind.Descriptor instead.
+func (LostPaymentKind) EnumDescriptor() ([]byte, []int) {
+	return file_internal_contract_wire_matching_proto_rawDescGZIP(), []int{2}
 }
 
 // IntentMarkKind is what lost history has done. Of two kinds for one key, the greater applies.
@@ -117,11 +229,11 @@ func (x IntentMarkKind) String() string {
 }
 
 func (IntentMarkKind) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_contract_wire_matching_proto_enumTypes[1].Descriptor()
+	return file_internal_contract_wire_matching_proto_enumTypes[3].Descriptor()
 }
 
 func (IntentMarkKind) Type() protoreflect.EnumType {
-	return &file_internal_contract_wire_matching_proto_enumTypes[1]
+	return &file_internal_contract_wire_matching_proto_enumTypes[3]
 }
 
 func (x IntentMarkKind) Number() protoreflect.EnumNumber {
@@ -130,7 +242,7 @@ func (x IntentMarkKind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use IntentMarkKind.Descriptor instead.
 func (IntentMarkKind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_contract_wire_matching_proto_rawDescGZIP(), []int{1}
+	return file_internal_contract_wire_matching_proto_rawDescGZIP(), []int{3}
 }
 
 type MatchingScanKind int32
@@ -141,8 +253,8 @@ const (
 	// The pending intents, and then the others.
 	MatchingScanKind_MATCHING_SCAN_KIND_INTENTS       MatchingScanKind = 1
 	MatchingScanKind_MATCHING_SCAN_KIND_LOST_PAYMENTS MatchingScanKind = 2
-	// The last discard of each target of sends. From protocol 3.
-	MatchingScanKind_MATCHING_SCAN_KIND_DISCARDS MatchingScanKind = 3
+	// The keys that operators have resolved as declined, for any gateway. From protocol 4.
+	MatchingScanKind_MATCHING_SCAN_KIND_DECLINED_KEYS MatchingScanKind = 4
 )
 
 // Enum value maps for MatchingScanKind.
@@ -151,13 +263,13 @@ var (
 		0: "MATCHING_SCAN_KIND_KEYS",
 		1: "MATCHING_SCAN_KIND_INTENTS",
 		2: "MATCHING_SCAN_KIND_LOST_PAYMENTS",
-		3: "MATCHING_SCAN_KIND_DISCARDS",
+		4: "MATCHING_SCAN_KIND_DECLINED_KEYS",
 	}
 	MatchingScanKind_value = map[string]int32{
 		"MATCHING_SCAN_KIND_KEYS":          0,
 		"MATCHING_SCAN_KIND_INTENTS":       1,
 		"MATCHING_SCAN_KIND_LOST_PAYMENTS": 2,
-		"MATCHING_SCAN_KIND_DISCARDS":      3,
+		"MATCHING_SCAN_KIND_DECLINED_KEYS": 4,
 	}
 )
 
@@ -172,11 +284,11 @@ func (x MatchingScanKind) String() string {
 }
 
 func (MatchingScanKind) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_contract_wire_matching_proto_enumTypes[2].Descriptor()
+	return file_internal_contract_wire_matching_proto_enumTypes[4].Descriptor()
 }
 
 func (MatchingScanKind) Type() protoreflect.EnumType {
-	return &file_internal_contract_wire_matching_proto_enumTypes[2]
+	return &file_internal_contract_wire_matching_proto_enumTypes[4]
 }
 
 func (x MatchingScanKind) Number() protoreflect.EnumNumber {
@@ -185,7 +297,7 @@ func (x MatchingScanKind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use MatchingScanKind.Descriptor instead.
 func (MatchingScanKind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_contract_wire_matching_proto_rawDescGZIP(), []int{2}
+	return file_internal_contract_wire_matching_proto_rawDescGZIP(), []int{4}
 }
 
 // MatchingState is an outbox's replicated record of payment matching. Protocol version 1 has none.
@@ -208,8 +320,18 @@ type MatchingState struct {
 	ReleasedPeerFenceUnixNanos int64 `protobuf:"varint,12,opt,name=released_peer_fence_unix_nanos,json=releasedPeerFenceUnixNanos,proto3" json:"released_peer_fence_unix_nanos,omitempty"`
 	// That of the last statement that was supplied during the present hold, or empty. From protocol 3.
 	StatementDigest []byte `protobuf:"bytes,30,opt,name=statement_digest,json=statementDigest,proto3" json:"statement_digest,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The remaining fields are set from protocol 4.
+	// Unset unless only an operator can end the present hold.
+	ManualHold *ManualHold `protobuf:"bytes,40,opt,name=manual_hold,json=manualHold,proto3" json:"manual_hold,omitempty"`
+	// The last release ended a manual hold.
+	IsManuallyReleased bool `protobuf:"varint,41,opt,name=is_manually_released,json=isManuallyReleased,proto3" json:"is_manually_released,omitempty"`
+	// Intents up to this sequence preceded the release of a manual hold, and are never sent.
+	LastHeldSequence uint64 `protobuf:"varint,42,opt,name=last_held_sequence,json=lastHeldSequence,proto3" json:"last_held_sequence,omitempty"`
+	// The number of statements since the last completed comparison, and the log time of the last one.
+	UnmatchedStatementCount uint32 `protobuf:"varint,43,opt,name=unmatched_statement_count,json=unmatchedStatementCount,proto3" json:"unmatched_statement_count,omitempty"`
+	StatementUnixNanos      int64  `protobuf:"varint,44,opt,name=statement_unix_nanos,json=statementUnixNanos,proto3" json:"statement_unix_nanos,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *MatchingState) Reset() {
@@ -305,6 +427,202 @@ func (x *MatchingState) GetStatementDigest() []byte {
 	return nil
 }
 
+func (x *MatchingState) GetManualHold() *ManualHold {
+	if x != nil {
+		return x.ManualHold
+	}
+	return nil
+}
+
+func (x *MatchingState) GetIsManuallyReleased() bool {
+	if x != nil {
+		return x.IsManuallyReleased
+	}
+	return false
+}
+
+func (x *MatchingState) GetLastHeldSequence() uint64 {
+	if x != nil {
+		return x.LastHeldSequence
+	}
+	return 0
+}
+
+func (x *MatchingState) GetUnmatchedStatementCount() uint32 {
+	if x != nil {
+		return x.UnmatchedStatementCount
+	}
+	return 0
+}
+
+func (x *MatchingState) GetStatementUnixNanos() int64 {
+	if x != nil {
+		return x.StatementUnixNanos
+	}
+	return 0
+}
+
+// ManualHold is a hold after a loss of history that may have paid.
+type ManualHold struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Sorted values of config.HoldCause.
+	Causes []string `protobuf:"bytes,1,rep,name=causes,proto3" json:"causes,omitempty"`
+	// The earliest start of the loss on any partition.
+	SinceUnixNanos int64 `protobuf:"varint,2,opt,name=since_unix_nanos,json=sinceUnixNanos,proto3" json:"since_unix_nanos,omitempty"`
+	// Applies only while the partition has this epoch and this bound of its peers' fences: until any cold start.
+	Stage              ManualHoldStage `protobuf:"varint,3,opt,name=stage,proto3,enum=quorate.v1.ManualHoldStage" json:"stage,omitempty"`
+	Epoch              uint64          `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	PeerFenceUnixNanos int64           `protobuf:"varint,5,opt,name=peer_fence_unix_nanos,json=peerFenceUnixNanos,proto3" json:"peer_fence_unix_nanos,omitempty"`
+	// The lost history has logged another key scope, so the gateway's listing may omit its payments.
+	HasOtherScope bool `protobuf:"varint,6,opt,name=has_other_scope,json=hasOtherScope,proto3" json:"has_other_scope,omitempty"`
+	// The longest request timeout that the lost history has logged.
+	RequestTimeoutNanos int64 `protobuf:"varint,7,opt,name=request_timeout_nanos,json=requestTimeoutNanos,proto3" json:"request_timeout_nanos,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *ManualHold) Reset() {
+	*x = ManualHold{}
+	mi := &file_internal_contract_wire_matching_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ManualHold) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ManualHold) ProtoMessage() {}
+
+func (x *ManualHold) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_contract_wire_matching_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ManualHold.ProtoReflect.Descriptor instead.
+func (*ManualHold) Descriptor() ([]byte, []int) {
+	return file_internal_contract_wire_matching_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ManualHold) GetCauses() []string {
+	if x != nil {
+		return x.Causes
+	}
+	return nil
+}
+
+func (x *ManualHold) GetSinceUnixNanos() int64 {
+	if x != nil {
+		return x.SinceUnixNanos
+	}
+	return 0
+}
+
+func (x *ManualHold) GetStage() ManualHoldStage {
+	if x != nil {
+		return x.Stage
+	}
+	return ManualHoldStage_MANUAL_HOLD_STAGE_COMPARING
+}
+
+func (x *ManualHold) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *ManualHold) GetPeerFenceUnixNanos() int64 {
+	if x != nil {
+		return x.PeerFenceUnixNanos
+	}
+	return 0
+}
+
+func (x *ManualHold) GetHasOtherScope() bool {
+	if x != nil {
+		return x.HasOtherScope
+	}
+	return false
+}
+
+func (x *ManualHold) GetRequestTimeoutNanos() int64 {
+	if x != nil {
+		return x.RequestTimeoutNanos
+	}
+	return 0
+}
+
+// ManualHoldChange begins a manual hold, merges hold into it, or advances it to the next stage.
+type ManualHoldChange struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Hold  *ManualHold            `protobuf:"bytes,1,opt,name=hold,proto3" json:"hold,omitempty"`
+	// As in HoldRelease, for MANUAL_HOLD_STAGE_AWAITING_RELEASE.
+	StatementDigest []byte `protobuf:"bytes,2,opt,name=statement_digest,json=statementDigest,proto3" json:"statement_digest,omitempty"`
+	// The step also holds an outbox that an operator has released since the last cold start.
+	HasNewLostPayment bool `protobuf:"varint,3,opt,name=has_new_lost_payment,json=hasNewLostPayment,proto3" json:"has_new_lost_payment,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *ManualHoldChange) Reset() {
+	*x = ManualHoldChange{}
+	mi := &file_internal_contract_wire_matching_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ManualHoldChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ManualHoldChange) ProtoMessage() {}
+
+func (x *ManualHoldChange) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_contract_wire_matching_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ManualHoldChange.ProtoReflect.Descriptor instead.
+func (*ManualHoldChange) Descriptor() ([]byte, []int) {
+	return file_internal_contract_wire_matching_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ManualHoldChange) GetHold() *ManualHold {
+	if x != nil {
+		return x.Hold
+	}
+	return nil
+}
+
+func (x *ManualHoldChange) GetStatementDigest() []byte {
+	if x != nil {
+		return x.StatementDigest
+	}
+	return nil
+}
+
+func (x *ManualHoldChange) GetHasNewLostPayment() bool {
+	if x != nil {
+		return x.HasNewLostPayment
+	}
+	return false
+}
+
 // PaymentHold says that a partition makes no call to a gateway until its payments have been matched.
 type PaymentHold struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -314,27 +632,30 @@ type PaymentHold struct {
 	// A statement must cover this period.
 	StatementSinceUnixNanos int64 `protobuf:"varint,3,opt,name=statement_since_unix_nanos,json=statementSinceUnixNanos,proto3" json:"statement_since_unix_nanos,omitempty"`
 	StatementUntilUnixNanos int64 `protobuf:"varint,4,opt,name=statement_until_unix_nanos,json=statementUntilUnixNanos,proto3" json:"statement_until_unix_nanos,omitempty"`
-	// The gateway has no list_url, or statement_digest is set.
+	// The comparison is outstanding, and cannot use the gateway's listing.
 	NeedsStatement bool `protobuf:"varint,5,opt,name=needs_statement,json=needsStatement,proto3" json:"needs_statement,omitempty"`
-	// The leader has yet to learn from the archive, and to log, whether the lost history had another key scope.
-	IsScopeUnchecked bool `protobuf:"varint,6,opt,name=is_scope_unchecked,json=isScopeUnchecked,proto3" json:"is_scope_unchecked,omitempty"`
+	// The leader has yet to compare its cold start with the archive.
+	IsArchiveUnchecked bool `protobuf:"varint,6,opt,name=is_archive_unchecked,json=isArchiveUnchecked,proto3" json:"is_archive_unchecked,omitempty"`
 	// The partition's bound of its peers' fences, which grows with each of their cold starts. From protocol 3.
 	PeerFenceUnixNanos int64 `protobuf:"varint,7,opt,name=peer_fence_unix_nanos,json=peerFenceUnixNanos,proto3" json:"peer_fence_unix_nanos,omitempty"`
 	// Only a peer has had a cold start.
 	IsForPeer bool `protobuf:"varint,8,opt,name=is_for_peer,json=isForPeer,proto3" json:"is_for_peer,omitempty"`
-	// The partition was restored, or the archive is known to have entries that its cold start has lost.
-	IsLossKnown bool `protobuf:"varint,20,opt,name=is_loss_known,json=isLossKnown,proto3" json:"is_loss_known,omitempty"`
 	// That of the MatchingState.
 	StatementDigest []byte `protobuf:"bytes,30,opt,name=statement_digest,json=statementDigest,proto3" json:"statement_digest,omitempty"`
-	// The partition accepts MatchingStep.require_statement.
-	CanRequireStatement bool `protobuf:"varint,31,opt,name=can_require_statement,json=canRequireStatement,proto3" json:"can_require_statement,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Empty unless the hold is manual. It includes the causes that the leader has derived but not logged.
+	Causes []string        `protobuf:"bytes,40,rep,name=causes,proto3" json:"causes,omitempty"`
+	Stage  ManualHoldStage `protobuf:"varint,41,opt,name=stage,proto3,enum=quorate.v1.ManualHoldStage" json:"stage,omitempty"`
+	// A restore would keep MANUAL_HOLD_STAGE_RELEASING.
+	IsStageStable bool `protobuf:"varint,42,opt,name=is_stage_stable,json=isStageStable,proto3" json:"is_stage_stable,omitempty"`
+	// The partition is at protocol 4 or later. Otherwise no node of this build ends the hold.
+	IsReleasable  bool `protobuf:"varint,43,opt,name=is_releasable,json=isReleasable,proto3" json:"is_releasable,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PaymentHold) Reset() {
 	*x = PaymentHold{}
-	mi := &file_internal_contract_wire_matching_proto_msgTypes[1]
+	mi := &file_internal_contract_wire_matching_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -346,7 +667,7 @@ func (x *PaymentHold) String() string {
 func (*PaymentHold) ProtoMessage() {}
 
 func (x *PaymentHold) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_contract_wire_matching_proto_msgTypes[1]
+	mi := &file_internal_contract_wire_matching_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -359,7 +680,7 @@ func (x *PaymentHold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PaymentHold.ProtoReflect.Descriptor instead.
 func (*PaymentHold) Descriptor() ([]byte, []int) {
-	return file_internal_contract_wire_matching_proto_rawDescGZIP(), []int{1}
+	return file_internal_contract_wire_matching_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *PaymentHold) GetGateway() string {
@@ -397,9 +718,9 @@ func (x *PaymentHold) GetNeedsStatement() bool {
 	return false
 }
 
-func (x *PaymentHold) GetIsScopeUnchecked() bool {
+func (x *PaymentHold) GetIsArchiveUnchecked() bool {
 	if x != nil {
-		return x.IsScopeUnchecked
+		return x.IsArchiveUnchecked
 	}
 	return false
 }
@@ -418,13 +739,6 @@ func (x *PaymentHold) GetIsForPeer() bool {
 	return false
 }
 
-func (x *PaymentHold) GetIsLossKnown() bool {
-	if x != nil {
-		return x.IsLossKnown
-	}
-	return false
-}
-
 func (x *PaymentHold) GetStatementDigest() []byte {
 	if x != nil {
 		return x.StatementDigest
@@ -432,9 +746,30 @@ func (x *PaymentHold) GetStatementDigest() []byte {
 	return nil
 }
 
-func (x *PaymentHold) GetCanRequireStatement() bool {
+func (x *PaymentHold) GetCauses() []string {
 	if x != nil {
-		return x.CanRequireStatement
+		return x.Causes
+	}
+	return nil
+}
+
+func (x *PaymentHold) GetStage() ManualHoldStage {
+	if x != nil {
+		return x.Stage
+	}
+	return ManualHoldStage_MANUAL_HOLD_STAGE_COMPARING
+}
+
+func (x *PaymentHold) GetIsStageStable() bool {
+	if x != nil {
+		return x.IsStageStable
+	}
+	return false
+}
+
+func (x *PaymentHold) GetIsReleasable() bool {
+	if x != nil {
+		return x.IsReleasable
 	}
 	return false
 }
@@ -450,19 +785,20 @@ type LostPayment struct {
 	State LostPaymentState `protobuf:"varint,4,opt,name=state,proto3,enum=quorate.v1.LostPaymentState" json:"state,omitempty"`
 	// Why the module has not accepted it.
 	Detail string `protobuf:"bytes,5,opt,name=detail,proto3" json:"detail,omitempty"`
-	// Whether the held intents of effect, or of every effect if that is empty, are declined.
+	// Whether the held intents of effect, or of every effect if that is empty, are declined. Set only below protocol 4.
 	DeclinesHeld bool   `protobuf:"varint,6,opt,name=declines_held,json=declinesHeld,proto3" json:"declines_held,omitempty"`
 	Effect       string `protobuf:"bytes,7,opt,name=effect,proto3" json:"effect,omitempty"`
 	// The log time at which it left LOST_PAYMENT_STATE_OPEN.
-	ClosedUnixNanos int64 `protobuf:"varint,8,opt,name=closed_unix_nanos,json=closedUnixNanos,proto3" json:"closed_unix_nanos,omitempty"`
-	IsAcknowledged  bool  `protobuf:"varint,9,opt,name=is_acknowledged,json=isAcknowledged,proto3" json:"is_acknowledged,omitempty"`
+	ClosedUnixNanos int64           `protobuf:"varint,8,opt,name=closed_unix_nanos,json=closedUnixNanos,proto3" json:"closed_unix_nanos,omitempty"`
+	IsAcknowledged  bool            `protobuf:"varint,9,opt,name=is_acknowledged,json=isAcknowledged,proto3" json:"is_acknowledged,omitempty"`
+	Kind            LostPaymentKind `protobuf:"varint,40,opt,name=kind,proto3,enum=quorate.v1.LostPaymentKind" json:"kind,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
 
 func (x *LostPayment) Reset() {
 	*x = LostPayment{}
-	mi := &file_internal_contract_wire_matching_proto_msgTypes[2]
+	mi := &file_internal_contract_wire_matching_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -474,7 +810,7 @@ func (x *LostPayment) String() string {
 func (*LostPayment) ProtoMessage() {}
 
 func (x *LostPayment) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_contract_wire_matching_proto_msgTypes[2]
+	mi := &file_internal_contract_wire_matching_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -487,7 +823,7 @@ func (x *LostPayment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostPayment.ProtoReflect.Descriptor instead.
 func (*LostPayment) Descriptor() ([]byte, []int) {
-	return file_internal_contract_wire_matching_proto_rawDescGZIP(), []int{2}
+	return file_internal_contract_wire_matching_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *LostPayment) GetKey() string {
@@ -553,19 +889,27 @@ func (x *LostPayment) GetIsAcknowledged() bool {
 	return false
 }
 
+func (x *LostPayment) GetKind() LostPaymentKind {
+	if x != nil {
+		return x.Kind
+	}
+	return LostPaymentKind_LOST_PAYMENT_KIND_UNLISTED
+}
+
 // LostPaymentResult is the result of a module's lost-payment handler.
 type LostPaymentResult struct {
-	state           protoimpl.MessageState `protogen:"open.v1"`
-	SendsHeld       bool                   `protobuf:"varint,1,opt,name=sends_held,json=sendsHeld,proto3" json:"sends_held,omitempty"`
-	ReplacesEarlier bool                   `protobuf:"varint,2,opt,name=replaces_earlier,json=replacesEarlier,proto3" json:"replaces_earlier,omitempty"`
-	SubjectFields   []string               `protobuf:"bytes,3,rep,name=subject_fields,json=subjectFields,proto3" json:"subject_fields,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// These two apply only below protocol 4.
+	SendsHeld       bool     `protobuf:"varint,1,opt,name=sends_held,json=sendsHeld,proto3" json:"sends_held,omitempty"`
+	ReplacesEarlier bool     `protobuf:"varint,2,opt,name=replaces_earlier,json=replacesEarlier,proto3" json:"replaces_earlier,omitempty"`
+	SubjectFields   []string `protobuf:"bytes,3,rep,name=subject_fields,json=subjectFields,proto3" json:"subject_fields,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
 
 func (x *LostPaymentResult) Reset() {
 	*x = LostPaymentResult{}
-	mi := &file_internal_contract_wire_matching_proto_msgTypes[3]
+	mi := &file_internal_contract_wire_matching_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -577,7 +921,7 @@ func (x *LostPaymentResult) String() string {
 func (*LostPaymentResult) ProtoMessage() {}
 
 func (x *LostPaymentResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_contract_wire_matching_proto_msgTypes[3]
+	mi := &file_internal_contract_wire_matching_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -590,7 +934,7 @@ func (x *LostPaymentResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostPaymentResult.ProtoReflect.Descriptor instead.
 func (*LostPaymentResult) Descriptor() ([]byte, []int) {
-	return file_internal_contract_wire_matching_proto_rawDescGZIP(), []int{3}
+	return file_internal_contract_wire_matching_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *LostPaymentResult) GetSendsHeld() bool {
@@ -626,7 +970,7 @@ type PaymentSubject struct {
 
 func (x *PaymentSubject) Reset() {
 	*x = PaymentSubject{}
-	mi := &file_internal_contract_wire_matching_proto_msgTypes[4]
+	mi := &file_internal_contract_wire_matching_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -638,7 +982,7 @@ func (x *PaymentSubject) String() string {
 func (*PaymentSubject) ProtoMessage() {}
 
 func (x *PaymentSubject) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_contract_wire_matching_proto_msgTypes[4]
+	mi := &file_internal_contract_wire_matching_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -651,7 +995,7 @@ func (x *PaymentSubject) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PaymentSubject.ProtoReflect.Descriptor instead.
 func (*PaymentSubject) Descriptor() ([]byte, []int) {
-	return file_internal_contract_wire_matching_proto_rawDescGZIP(), []int{4}
+	return file_internal_contract_wire_matching_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PaymentSubject) GetModule() string {
@@ -695,7 +1039,7 @@ type IntentMark struct {
 
 func (x *IntentMark) Reset() {
 	*x = IntentMark{}
-	mi := &file_internal_contract_wire_matching_proto_msgTypes[5]
+	mi := &file_internal_contract_wire_matching_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -707,7 +1051,7 @@ func (x *IntentMark) String() string {
 func (*IntentMark) ProtoMessage() {}
 
 func (x *IntentMark) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_contract_wire_matching_proto_msgTypes[5]
+	mi := &file_internal_contract_wire_matching_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -720,7 +1064,7 @@ func (x *IntentMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IntentMark.ProtoReflect.Descriptor instead.
 func (*IntentMark) Descriptor() ([]byte, []int) {
-	return file_internal_contract_wire_matching_proto_rawDescGZIP(), []int{5}
+	return file_internal_contract_wire_matching_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *IntentMark) GetKey() string {
@@ -778,7 +1122,7 @@ type IntentMarkList struct {
 
 func (x *IntentMarkList) Reset() {
 	*x = IntentMarkList{}
-	mi := &file_internal_contract_wire_matching_proto_msgTypes[6]
+	mi := &file_internal_contract_wire_matching_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -790,7 +1134,7 @@ func (x *IntentMarkList) String() string {
 func (*IntentMarkList) ProtoMessage() {}
 
 func (x *IntentMarkList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_contract_wire_matching_proto_msgTypes[6]
+	mi := &file_internal_contract_wire_matching_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -803,7 +1147,7 @@ func (x *IntentMarkList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IntentMarkList.ProtoReflect.Descriptor instead.
 func (*IntentMarkList) Descriptor() ([]byte, []int) {
-	return file_internal_contract_wire_matching_proto_rawDescGZIP(), []int{6}
+	return file_internal_contract_wire_matching_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *IntentMarkList) GetMarks() []*IntentMark {
@@ -854,7 +1198,7 @@ type IntentMarkState struct {
 
 func (x *IntentMarkState) Reset() {
 	*x = IntentMarkState{}
-	mi := &file_internal_contract_wire_matching_proto_msgTypes[7]
+	mi := &file_internal_contract_wire_matching_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -866,7 +1210,7 @@ func (x *IntentMarkState) String() string {
 func (*IntentMarkState) ProtoMessage() {}
 
 func (x *IntentMarkState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_contract_wire_matching_proto_msgTypes[7]
+	mi := &file_internal_contract_wire_matching_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -879,7 +1223,7 @@ func (x *IntentMarkState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IntentMarkState.ProtoReflect.Descriptor instead.
 func (*IntentMarkState) Descriptor() ([]byte, []int) {
-	return file_internal_contract_wire_matching_proto_rawDescGZIP(), []int{7}
+	return file_internal_contract_wire_matching_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *IntentMarkState) GetLastSequence() uint64 {
@@ -930,6 +1274,8 @@ type MatchingStep struct {
 	//	*MatchingStep_Reopen
 	//	*MatchingStep_Mark
 	//	*MatchingStep_RequireStatement
+	//	*MatchingStep_ChangeManualHold
+	//	*MatchingStep_ReserveStatement
 	Step          isMatchingStep_Step `protobuf_oneof:"step"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -937,7 +1283,7 @@ type MatchingStep struct {
 
 func (x *MatchingStep) Reset() {
 	*x = MatchingStep{}
-	mi := &file_internal_contract_wire_matching_proto_msgTypes[8]
+	mi := &file_internal_contract_wire_matching_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -949,7 +1295,7 @@ func (x *MatchingStep) String() string {
 func (*MatchingStep) ProtoMessage() {}
 
 func (x *MatchingStep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_contract_wire_matching_proto_msgTypes[8]
+	mi := &file_internal_contract_wire_matching_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -962,7 +1308,7 @@ func (x *MatchingStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MatchingStep.ProtoReflect.Descriptor instead.
 func (*MatchingStep) Descriptor() ([]byte, []int) {
-	return file_internal_contract_wire_matching_proto_rawDescGZIP(), []int{8}
+	return file_internal_contract_wire_matching_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *MatchingStep) GetStep() isMatchingStep_Step {
@@ -1044,6 +1390,24 @@ func (x *MatchingStep) GetRequireStatement() []byte {
 	return nil
 }
 
+func (x *MatchingStep) GetChangeManualHold() *ManualHoldChange {
+	if x != nil {
+		if x, ok := x.Step.(*MatchingStep_ChangeManualHold); ok {
+			return x.ChangeManualHold
+		}
+	}
+	return nil
+}
+
+func (x *MatchingStep) GetReserveStatement() []byte {
+	if x != nil {
+		if x, ok := x.Step.(*MatchingStep_ReserveStatement); ok {
+			return x.ReserveStatement
+		}
+	}
+	return nil
+}
+
 type isMatchingStep_Step interface {
 	isMatchingStep_Step()
 }
@@ -1058,6 +1422,7 @@ type MatchingStep_Deliver struct {
 }
 
 type MatchingStep_Decline struct {
+	// Only below protocol 4.
 	Decline *HeldIntentList `protobuf:"bytes,3,opt,name=decline,proto3,oneof"`
 }
 
@@ -1084,6 +1449,16 @@ type MatchingStep_RequireStatement struct {
 	RequireStatement []byte `protobuf:"bytes,30,opt,name=require_statement,json=requireStatement,proto3,oneof"`
 }
 
+type MatchingStep_ChangeManualHold struct {
+	// From protocol 4.
+	ChangeManualHold *ManualHoldChange `protobuf:"bytes,40,opt,name=change_manual_hold,json=changeManualHold,proto3,oneof"`
+}
+
+type MatchingStep_ReserveStatement struct {
+	// As require_statement, but refused while another statement is being matched. From protocol 4.
+	ReserveStatement []byte `protobuf:"bytes,41,opt,name=reserve_statement,json=reserveStatement,proto3,oneof"`
+}
+
 func (*MatchingStep_Record) isMatchingStep_Step() {}
 
 func (*MatchingStep_Deliver) isMatchingStep_Step() {}
@@ -1100,6 +1475,10 @@ func (*MatchingStep_Mark) isMatchingStep_Step() {}
 
 func (*MatchingStep_RequireStatement) isMatchingStep_Step() {}
 
+func (*MatchingStep_ChangeManualHold) isMatchingStep_Step() {}
+
+func (*MatchingStep_ReserveStatement) isMatchingStep_Step() {}
+
 type LostPaymentList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Payments      []*LostPayment         `protobuf:"bytes,1,rep,name=payments,proto3" json:"payments,omitempty"`
@@ -1109,7 +1488,7 @@ type LostPaymentList struct {
 
 func (x *LostPaymentList) Reset() {
 	*x = LostPaymentList{}
-	mi := &file_internal_contract_wire_matching_proto_msgTypes[9]
+	mi := &file_internal_contract_wire_matching_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1121,7 +1500,7 @@ func (x *LostPaymentList) String() string {
 func (*LostPaymentList) ProtoMessage() {}
 
 func (x *LostPaymentList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_contract_wire_matching_proto_msgTypes[9]
+	mi := &file_internal_contract_wire_matching_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1134,7 +1513,7 @@ func (x *LostPaymentList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostPaymentList.ProtoReflect.Descriptor instead.
 func (*LostPaymentList) Descriptor() ([]byte, []int) {
-	return file_internal_contract_wire_matching_proto_rawDescGZIP(), []int{9}
+	return file_internal_contract_wire_matching_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *LostPaymentList) GetPayments() []*LostPayment {
@@ -1151,14 +1530,16 @@ type LostPaymentDelivery struct {
 	Module string                 `protobuf:"bytes,2,opt,name=module,proto3" json:"module,omitempty"`
 	Effect string                 `protobuf:"bytes,3,opt,name=effect,proto3" json:"effect,omitempty"`
 	// The handler's request in canonical binary form.
-	Request       []byte `protobuf:"bytes,4,opt,name=request,proto3" json:"request,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Request []byte `protobuf:"bytes,4,opt,name=request,proto3" json:"request,omitempty"`
+	// The pass has seen no intent with the key. The step is refused if the handler's entity has emitted it since. From protocol 4.
+	RequiresUnusedKey bool `protobuf:"varint,40,opt,name=requires_unused_key,json=requiresUnusedKey,proto3" json:"requires_unused_key,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *LostPaymentDelivery) Reset() {
 	*x = LostPaymentDelivery{}
-	mi := &file_internal_contract_wire_matching_proto_msgTypes[10]
+	mi := &file_internal_contract_wire_matching_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1170,7 +1551,7 @@ func (x *LostPaymentDelivery) String() string {
 func (*LostPaymentDelivery) ProtoMessage() {}
 
 func (x *LostPaymentDelivery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_contract_wire_matching_proto_msgTypes[10]
+	mi := &file_internal_contract_wire_matching_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1183,7 +1564,7 @@ func (x *LostPaymentDelivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostPaymentDelivery.ProtoReflect.Descriptor instead.
 func (*LostPaymentDelivery) Descriptor() ([]byte, []int) {
-	return file_internal_contract_wire_matching_proto_rawDescGZIP(), []int{10}
+	return file_internal_contract_wire_matching_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LostPaymentDelivery) GetKey() string {
@@ -1214,6 +1595,13 @@ func (x *LostPaymentDelivery) GetRequest() []byte {
 	return nil
 }
 
+func (x *LostPaymentDelivery) GetRequiresUnusedKey() bool {
+	if x != nil {
+		return x.RequiresUnusedKey
+	}
+	return false
+}
+
 type HeldIntentList struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The step is refused in another epoch, and after the release.
@@ -1228,7 +1616,7 @@ type HeldIntentList struct {
 
 func (x *HeldIntentList) Reset() {
 	*x = HeldIntentList{}
-	mi := &file_internal_contract_wire_matching_proto_msgTypes[11]
+	mi := &file_internal_contract_wire_matching_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1240,7 +1628,7 @@ func (x *HeldIntentList) String() string {
 func (*HeldIntentList) ProtoMessage() {}
 
 func (x *HeldIntentList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_contract_wire_matching_proto_msgTypes[11]
+	mi := &file_internal_contract_wire_matching_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1253,7 +1641,7 @@ func (x *HeldIntentList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldIntentList.ProtoReflect.Descriptor instead.
 func (*HeldIntentList) Descriptor() ([]byte, []int) {
-	return file_internal_contract_wire_matching_proto_rawDescGZIP(), []int{11}
+	return file_internal_contract_wire_matching_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *HeldIntentList) GetEpoch() uint64 {
@@ -1285,7 +1673,7 @@ type HoldRelease struct {
 	// That of the PaymentHold.
 	PeerFenceUnixNanos int64 `protobuf:"varint,3,opt,name=peer_fence_unix_nanos,json=peerFenceUnixNanos,proto3" json:"peer_fence_unix_nanos,omitempty"`
 	// The time of the archive's last record for the outbox, if that is a pause. It
-	// pauses the outbox if it is after OutboxState.pause_changed_unix_nanos. From protocol 3.
+	// pauses the outbox if it is after OutboxState.pause_changed_unix_nanos. Only under protocol 3.
 	PauseUnixNanos int64 `protobuf:"varint,4,opt,name=pause_unix_nanos,json=pauseUnixNanos,proto3" json:"pause_unix_nanos,omitempty"`
 	// That of the matched statement, or empty for a fetched listing. The step is refused if the MatchingState has another.
 	StatementDigest []byte `protobuf:"bytes,30,opt,name=statement_digest,json=statementDigest,proto3" json:"statement_digest,omitempty"`
@@ -1295,7 +1683,7 @@ type HoldRelease struct {
 
 func (x *HoldRelease) Reset() {
 	*x = HoldRelease{}
-	mi := &file_internal_contract_wire_matching_proto_msgTypes[12]
+	mi := &file_internal_contract_wire_matching_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1307,7 +1695,7 @@ func (x *HoldRelease) String() string {
 func (*HoldRelease) ProtoMessage() {}
 
 func (x *HoldRelease) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_contract_wire_matching_proto_msgTypes[12]
+	mi := &file_internal_contract_wire_matching_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1320,7 +1708,7 @@ func (x *HoldRelease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldRelease.ProtoReflect.Descriptor instead.
 func (*HoldRelease) Descriptor() ([]byte, []int) {
-	return file_internal_contract_wire_matching_proto_rawDescGZIP(), []int{12}
+	return file_internal_contract_wire_matching_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *HoldRelease) GetEpoch() uint64 {
@@ -1370,7 +1758,7 @@ type LostPaymentAcknowledgement struct {
 
 func (x *LostPaymentAcknowledgement) Reset() {
 	*x = LostPaymentAcknowledgement{}
-	mi := &file_internal_contract_wire_matching_proto_msgTypes[13]
+	mi := &file_internal_contract_wire_matching_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1382,7 +1770,7 @@ func (x *LostPaymentAcknowledgement) String() string {
 func (*LostPaymentAcknowledgement) ProtoMessage() {}
 
 func (x *LostPaymentAcknowledgement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_contract_wire_matching_proto_msgTypes[13]
+	mi := &file_internal_contract_wire_matching_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1395,7 +1783,7 @@ func (x *LostPaymentAcknowledgement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostPaymentAcknowledgement.ProtoReflect.Descriptor instead.
 func (*LostPaymentAcknowledgement) Descriptor() ([]byte, []int) {
-	return file_internal_contract_wire_matching_proto_rawDescGZIP(), []int{13}
+	return file_internal_contract_wire_matching_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *LostPaymentAcknowledgement) GetKeys() []string {
@@ -1430,7 +1818,7 @@ type MatchingScan struct {
 
 func (x *MatchingScan) Reset() {
 	*x = MatchingScan{}
-	mi := &file_internal_contract_wire_matching_proto_msgTypes[14]
+	mi := &file_internal_contract_wire_matching_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1442,7 +1830,7 @@ func (x *MatchingScan) String() string {
 func (*MatchingScan) ProtoMessage() {}
 
 func (x *MatchingScan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_contract_wire_matching_proto_msgTypes[14]
+	mi := &file_internal_contract_wire_matching_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1455,7 +1843,7 @@ func (x *MatchingScan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MatchingScan.ProtoReflect.Descriptor instead.
 func (*MatchingScan) Descriptor() ([]byte, []int) {
-	return file_internal_contract_wire_matching_proto_rawDescGZIP(), []int{14}
+	return file_internal_contract_wire_matching_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *MatchingScan) GetKind() MatchingScanKind {
@@ -1475,18 +1863,17 @@ func (x *MatchingScan) GetCursor() []byte {
 type MatchingPage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty on the last page.
-	NextCursor    []byte            `protobuf:"bytes,1,opt,name=next_cursor,json=nextCursor,proto3" json:"next_cursor,omitempty"`
-	Keys          []string          `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
-	Intents       []*ScannedIntent  `protobuf:"bytes,3,rep,name=intents,proto3" json:"intents,omitempty"`
-	LostPayments  []*LostPayment    `protobuf:"bytes,4,rep,name=lost_payments,json=lostPayments,proto3" json:"lost_payments,omitempty"`
-	Discards      []*ScannedDiscard `protobuf:"bytes,5,rep,name=discards,proto3" json:"discards,omitempty"`
+	NextCursor    []byte           `protobuf:"bytes,1,opt,name=next_cursor,json=nextCursor,proto3" json:"next_cursor,omitempty"`
+	Keys          []string         `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
+	Intents       []*ScannedIntent `protobuf:"bytes,3,rep,name=intents,proto3" json:"intents,omitempty"`
+	LostPayments  []*LostPayment   `protobuf:"bytes,4,rep,name=lost_payments,json=lostPayments,proto3" json:"lost_payments,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MatchingPage) Reset() {
 	*x = MatchingPage{}
-	mi := &file_internal_contract_wire_matching_proto_msgTypes[15]
+	mi := &file_internal_contract_wire_matching_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1498,7 +1885,7 @@ func (x *MatchingPage) String() string {
 func (*MatchingPage) ProtoMessage() {}
 
 func (x *MatchingPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_contract_wire_matching_proto_msgTypes[15]
+	mi := &file_internal_contract_wire_matching_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1511,7 +1898,7 @@ func (x *MatchingPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MatchingPage.ProtoReflect.Descriptor instead.
 func (*MatchingPage) Descriptor() ([]byte, []int) {
-	return file_internal_contract_wire_matching_proto_rawDescGZIP(), []int{15}
+	return file_internal_contract_wire_matching_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *MatchingPage) GetNextCursor() []byte {
@@ -1542,65 +1929,6 @@ func (x *MatchingPage) GetLostPayments() []*LostPayment {
 	return nil
 }
 
-func (x *MatchingPage) GetDiscards() []*ScannedDiscard {
-	if x != nil {
-		return x.Discards
-	}
-	return nil
-}
-
-type ScannedDiscard struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Target        string                 `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
-	UnixNanos     int64                  `protobuf:"varint,2,opt,name=unix_nanos,json=unixNanos,proto3" json:"unix_nanos,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ScannedDiscard) Reset() {
-	*x = ScannedDiscard{}
-	mi := &file_internal_contract_wire_matching_proto_msgTypes[16]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ScannedDiscard) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ScannedDiscard) ProtoMessage() {}
-
-func (x *ScannedDiscard) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_contract_wire_matching_proto_msgTypes[16]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ScannedDiscard.ProtoReflect.Descriptor instead.
-func (*ScannedDiscard) Descriptor() ([]byte, []int) {
-	return file_internal_contract_wire_matching_proto_rawDescGZIP(), []int{16}
-}
-
-func (x *ScannedDiscard) GetTarget() string {
-	if x != nil {
-		return x.Target
-	}
-	return ""
-}
-
-func (x *ScannedDiscard) GetUnixNanos() int64 {
-	if x != nil {
-		return x.UnixNanos
-	}
-	return 0
-}
-
 type ScannedIntent struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Sequence uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
@@ -1616,7 +1944,7 @@ type ScannedIntent struct {
 
 func (x *ScannedIntent) Reset() {
 	*x = ScannedIntent{}
-	mi := &file_internal_contract_wire_matching_proto_msgTypes[17]
+	mi := &file_internal_contract_wire_matching_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1628,7 +1956,7 @@ func (x *ScannedIntent) String() string {
 func (*ScannedIntent) ProtoMessage() {}
 
 func (x *ScannedIntent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_contract_wire_matching_proto_msgTypes[17]
+	mi := &file_internal_contract_wire_matching_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1641,7 +1969,7 @@ func (x *ScannedIntent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScannedIntent.ProtoReflect.Descriptor instead.
 func (*ScannedIntent) Descriptor() ([]byte, []int) {
-	return file_internal_contract_wire_matching_proto_rawDescGZIP(), []int{17}
+	return file_internal_contract_wire_matching_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ScannedIntent) GetSequence() uint64 {
@@ -1691,7 +2019,7 @@ var File_internal_contract_wire_matching_proto protoreflect.FileDescriptor
 const file_internal_contract_wire_matching_proto_rawDesc = "" +
 	"\n" +
 	"%internal/contract/wire/matching.proto\x12\n" +
-	"quorate.v1\"\xc4\x03\n" +
+	"quorate.v1\"\xcb\x05\n" +
 	"\rMatchingState\x12%\n" +
 	"\x0ereleased_epoch\x18\x01 \x01(\x04R\rreleasedEpoch\x12.\n" +
 	"\x13released_cluster_id\x18\x02 \x01(\tR\x11releasedClusterId\x12,\n" +
@@ -1703,19 +2031,40 @@ const file_internal_contract_wire_matching_proto_rawDesc = "" +
 	" \x01(\x04R\x17lastReplaceableSequence\x121\n" +
 	"\x05marks\x18\v \x01(\v2\x1b.quorate.v1.IntentMarkStateR\x05marks\x12B\n" +
 	"\x1ereleased_peer_fence_unix_nanos\x18\f \x01(\x03R\x1areleasedPeerFenceUnixNanos\x12)\n" +
-	"\x10statement_digest\x18\x1e \x01(\fR\x0fstatementDigest\"\xf8\x03\n" +
+	"\x10statement_digest\x18\x1e \x01(\fR\x0fstatementDigest\x127\n" +
+	"\vmanual_hold\x18( \x01(\v2\x16.quorate.v1.ManualHoldR\n" +
+	"manualHold\x120\n" +
+	"\x14is_manually_released\x18) \x01(\bR\x12isManuallyReleased\x12,\n" +
+	"\x12last_held_sequence\x18* \x01(\x04R\x10lastHeldSequence\x12:\n" +
+	"\x19unmatched_statement_count\x18+ \x01(\rR\x17unmatchedStatementCount\x120\n" +
+	"\x14statement_unix_nanos\x18, \x01(\x03R\x12statementUnixNanos\"\xa6\x02\n" +
+	"\n" +
+	"ManualHold\x12\x16\n" +
+	"\x06causes\x18\x01 \x03(\tR\x06causes\x12(\n" +
+	"\x10since_unix_nanos\x18\x02 \x01(\x03R\x0esinceUnixNanos\x121\n" +
+	"\x05stage\x18\x03 \x01(\x0e2\x1b.quorate.v1.ManualHoldStageR\x05stage\x12\x14\n" +
+	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x121\n" +
+	"\x15peer_fence_unix_nanos\x18\x05 \x01(\x03R\x12peerFenceUnixNanos\x12&\n" +
+	"\x0fhas_other_scope\x18\x06 \x01(\bR\rhasOtherScope\x122\n" +
+	"\x15request_timeout_nanos\x18\a \x01(\x03R\x13requestTimeoutNanos\"\x9a\x01\n" +
+	"\x10ManualHoldChange\x12*\n" +
+	"\x04hold\x18\x01 \x01(\v2\x16.quorate.v1.ManualHoldR\x04hold\x12)\n" +
+	"\x10statement_digest\x18\x02 \x01(\fR\x0fstatementDigest\x12/\n" +
+	"\x14has_new_lost_payment\x18\x03 \x01(\bR\x11hasNewLostPayment\"\xc8\x04\n" +
 	"\vPaymentHold\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12(\n" +
 	"\x10since_unix_nanos\x18\x02 \x01(\x03R\x0esinceUnixNanos\x12;\n" +
 	"\x1astatement_since_unix_nanos\x18\x03 \x01(\x03R\x17statementSinceUnixNanos\x12;\n" +
 	"\x1astatement_until_unix_nanos\x18\x04 \x01(\x03R\x17statementUntilUnixNanos\x12'\n" +
-	"\x0fneeds_statement\x18\x05 \x01(\bR\x0eneedsStatement\x12,\n" +
-	"\x12is_scope_unchecked\x18\x06 \x01(\bR\x10isScopeUnchecked\x121\n" +
+	"\x0fneeds_statement\x18\x05 \x01(\bR\x0eneedsStatement\x120\n" +
+	"\x14is_archive_unchecked\x18\x06 \x01(\bR\x12isArchiveUnchecked\x121\n" +
 	"\x15peer_fence_unix_nanos\x18\a \x01(\x03R\x12peerFenceUnixNanos\x12\x1e\n" +
-	"\vis_for_peer\x18\b \x01(\bR\tisForPeer\x12\"\n" +
-	"\ris_loss_known\x18\x14 \x01(\bR\visLossKnown\x12)\n" +
-	"\x10statement_digest\x18\x1e \x01(\fR\x0fstatementDigest\x122\n" +
-	"\x15can_require_statement\x18\x1f \x01(\bR\x13canRequireStatement\"\xb7\x02\n" +
+	"\vis_for_peer\x18\b \x01(\bR\tisForPeer\x12)\n" +
+	"\x10statement_digest\x18\x1e \x01(\fR\x0fstatementDigest\x12\x16\n" +
+	"\x06causes\x18( \x03(\tR\x06causes\x121\n" +
+	"\x05stage\x18) \x01(\x0e2\x1b.quorate.v1.ManualHoldStageR\x05stage\x12&\n" +
+	"\x0fis_stage_stable\x18* \x01(\bR\risStageStable\x12#\n" +
+	"\ris_releasable\x18+ \x01(\bR\fisReleasableJ\x04\b\x14\x10\x15J\x04\b\x1f\x10 \"\xe8\x02\n" +
 	"\vLostPayment\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x12\n" +
 	"\x04body\x18\x02 \x01(\fR\x04body\x12$\n" +
@@ -1725,7 +2074,8 @@ const file_internal_contract_wire_matching_proto_rawDesc = "" +
 	"\rdeclines_held\x18\x06 \x01(\bR\fdeclinesHeld\x12\x16\n" +
 	"\x06effect\x18\a \x01(\tR\x06effect\x12*\n" +
 	"\x11closed_unix_nanos\x18\b \x01(\x03R\x0fclosedUnixNanos\x12'\n" +
-	"\x0fis_acknowledged\x18\t \x01(\bR\x0eisAcknowledged\"\x84\x01\n" +
+	"\x0fis_acknowledged\x18\t \x01(\bR\x0eisAcknowledged\x12/\n" +
+	"\x04kind\x18( \x01(\x0e2\x1b.quorate.v1.LostPaymentKindR\x04kind\"\x84\x01\n" +
 	"\x11LostPaymentResult\x12\x1d\n" +
 	"\n" +
 	"sends_held\x18\x01 \x01(\bR\tsendsHeld\x12)\n" +
@@ -1754,7 +2104,7 @@ const file_internal_contract_wire_matching_proto_rawDesc = "" +
 	"\bsubjects\x18\x02 \x03(\v2\x1a.quorate.v1.PaymentSubjectR\bsubjects\x127\n" +
 	"\x18unknown_until_unix_nanos\x18\x03 \x01(\x03R\x15unknownUntilUnixNanos\x12?\n" +
 	"\x1creplaceable_until_unix_nanos\x18\x04 \x01(\x03R\x19replaceableUntilUnixNanos\x127\n" +
-	"\x18unknown_since_unix_nanos\x18\x05 \x01(\x03R\x15unknownSinceUnixNanos\"\xdb\x03\n" +
+	"\x18unknown_since_unix_nanos\x18\x05 \x01(\x03R\x15unknownSinceUnixNanos\"\xd8\x04\n" +
 	"\fMatchingStep\x125\n" +
 	"\x06record\x18\x01 \x01(\v2\x1b.quorate.v1.LostPaymentListH\x00R\x06record\x12;\n" +
 	"\adeliver\x18\x02 \x01(\v2\x1f.quorate.v1.LostPaymentDeliveryH\x00R\adeliver\x126\n" +
@@ -1764,15 +2114,18 @@ const file_internal_contract_wire_matching_proto_rawDesc = "" +
 	"\x06reopen\x18\n" +
 	" \x01(\v2\x1b.quorate.v1.LostPaymentListH\x00R\x06reopen\x120\n" +
 	"\x04mark\x18\v \x01(\v2\x1a.quorate.v1.IntentMarkListH\x00R\x04mark\x12-\n" +
-	"\x11require_statement\x18\x1e \x01(\fH\x00R\x10requireStatementB\x06\n" +
+	"\x11require_statement\x18\x1e \x01(\fH\x00R\x10requireStatement\x12L\n" +
+	"\x12change_manual_hold\x18( \x01(\v2\x1c.quorate.v1.ManualHoldChangeH\x00R\x10changeManualHold\x12-\n" +
+	"\x11reserve_statement\x18) \x01(\fH\x00R\x10reserveStatementB\x06\n" +
 	"\x04step\"F\n" +
 	"\x0fLostPaymentList\x123\n" +
-	"\bpayments\x18\x01 \x03(\v2\x17.quorate.v1.LostPaymentR\bpayments\"q\n" +
+	"\bpayments\x18\x01 \x03(\v2\x17.quorate.v1.LostPaymentR\bpayments\"\xa1\x01\n" +
 	"\x13LostPaymentDelivery\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x16\n" +
 	"\x06module\x18\x02 \x01(\tR\x06module\x12\x16\n" +
 	"\x06effect\x18\x03 \x01(\tR\x06effect\x12\x18\n" +
-	"\arequest\x18\x04 \x01(\fR\arequest\"\x86\x01\n" +
+	"\arequest\x18\x04 \x01(\fR\arequest\x12.\n" +
+	"\x13requires_unused_key\x18( \x01(\bR\x11requiresUnusedKey\"\x86\x01\n" +
 	"\x0eHeldIntentList\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x123\n" +
 	"\aintents\x18\x02 \x03(\v2\x19.quorate.v1.ScannedIntentR\aintents\x12)\n" +
@@ -1790,18 +2143,13 @@ const file_internal_contract_wire_matching_proto_rawDesc = "" +
 	"\rdeclines_held\x18\x03 \x01(\bR\fdeclinesHeld\"X\n" +
 	"\fMatchingScan\x120\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1c.quorate.v1.MatchingScanKindR\x04kind\x12\x16\n" +
-	"\x06cursor\x18\x02 \x01(\fR\x06cursor\"\xee\x01\n" +
+	"\x06cursor\x18\x02 \x01(\fR\x06cursor\"\xbc\x01\n" +
 	"\fMatchingPage\x12\x1f\n" +
 	"\vnext_cursor\x18\x01 \x01(\fR\n" +
 	"nextCursor\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\tR\x04keys\x123\n" +
 	"\aintents\x18\x03 \x03(\v2\x19.quorate.v1.ScannedIntentR\aintents\x12<\n" +
-	"\rlost_payments\x18\x04 \x03(\v2\x17.quorate.v1.LostPaymentR\flostPayments\x126\n" +
-	"\bdiscards\x18\x05 \x03(\v2\x1a.quorate.v1.ScannedDiscardR\bdiscards\"G\n" +
-	"\x0eScannedDiscard\x12\x16\n" +
-	"\x06target\x18\x01 \x01(\tR\x06target\x12\x1d\n" +
-	"\n" +
-	"unix_nanos\x18\x02 \x01(\x03R\tunixNanos\"\xb6\x01\n" +
+	"\rlost_payments\x18\x04 \x03(\v2\x17.quorate.v1.LostPaymentR\flostPaymentsJ\x04\b\x05\x10\x06\"\xb6\x01\n" +
 	"\rScannedIntent\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x16\n" +
@@ -1809,22 +2157,32 @@ const file_internal_contract_wire_matching_proto_rawDesc = "" +
 	"\x04body\x18\x04 \x01(\fR\x04body\x12,\n" +
 	"\x12created_unix_nanos\x18\x05 \x01(\x03R\x10createdUnixNanos\x12\x1d\n" +
 	"\n" +
-	"is_pending\x18\x06 \x01(\bR\tisPending*\x97\x01\n" +
+	"is_pending\x18\x06 \x01(\bR\tisPending*{\n" +
+	"\x0fManualHoldStage\x12\x1f\n" +
+	"\x1bMANUAL_HOLD_STAGE_COMPARING\x10\x00\x12&\n" +
+	"\"MANUAL_HOLD_STAGE_AWAITING_RELEASE\x10\x01\x12\x1f\n" +
+	"\x1bMANUAL_HOLD_STAGE_RELEASING\x10\x02*\xb8\x01\n" +
 	"\x10LostPaymentState\x12\x1b\n" +
 	"\x17LOST_PAYMENT_STATE_OPEN\x10\x00\x12\x1f\n" +
 	"\x1bLOST_PAYMENT_STATE_ACCEPTED\x10\x01\x12\"\n" +
 	"\x1eLOST_PAYMENT_STATE_RESUBMITTED\x10\x02\x12!\n" +
-	"\x1dLOST_PAYMENT_STATE_OVERRIDDEN\x10\x03*\x8f\x01\n" +
+	"\x1dLOST_PAYMENT_STATE_OVERRIDDEN\x10\x03\x12\x1f\n" +
+	"\x1bLOST_PAYMENT_STATE_DECISION\x10\x04*\x90\x01\n" +
+	"\x0fLostPaymentKind\x12\x1e\n" +
+	"\x1aLOST_PAYMENT_KIND_UNLISTED\x10\x00\x12\x1d\n" +
+	"\x19LOST_PAYMENT_KIND_MISSING\x10\x01\x12\x1e\n" +
+	"\x1aLOST_PAYMENT_KIND_DECLINED\x10\x02\x12\x1e\n" +
+	"\x1aLOST_PAYMENT_KIND_REPEATED\x10\x03*\x8f\x01\n" +
 	"\x0eIntentMarkKind\x12 \n" +
 	"\x1cINTENT_MARK_KIND_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15INTENT_MARK_KIND_PAID\x10\x01\x12\x1d\n" +
 	"\x19INTENT_MARK_KIND_RESOLVED\x10\x02\x12!\n" +
-	"\x1dINTENT_MARK_KIND_SAME_SUBJECT\x10\x03*\x96\x01\n" +
+	"\x1dINTENT_MARK_KIND_SAME_SUBJECT\x10\x03*\xa1\x01\n" +
 	"\x10MatchingScanKind\x12\x1b\n" +
 	"\x17MATCHING_SCAN_KIND_KEYS\x10\x00\x12\x1e\n" +
 	"\x1aMATCHING_SCAN_KIND_INTENTS\x10\x01\x12$\n" +
-	" MATCHING_SCAN_KIND_LOST_PAYMENTS\x10\x02\x12\x1f\n" +
-	"\x1bMATCHING_SCAN_KIND_DISCARDS\x10\x03B9Z7github.com/nivara-health/quorate/internal/contract/wireb\x06proto3"
+	" MATCHING_SCAN_KIND_LOST_PAYMENTS\x10\x02\x12$\n" +
+	" MATCHING_SCAN_KIND_DECLINED_KEYS\x10\x04\"\x04\b\x03\x10\x03B9Z7github.com/nivara-health/quorate/internal/contract/wireb\x06proto3"
 
 var (
 	file_internal_contract_wire_matching_proto_rawDescOnce sync.Once
@@ -1838,56 +2196,64 @@ func file_internal_contract_wire_matching_proto_rawDescGZIP() []byte {
 	return file_internal_contract_wire_matching_proto_rawDescData
 }
 
-var file_internal_contract_wire_matching_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_contract_wire_matching_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_internal_contract_wire_matching_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
+var file_internal_contract_wire_matching_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_internal_contract_wire_matching_proto_goTypes = []any{
-	(LostPaymentState)(0),              // 0: quorate.v1.LostPaymentState
-	(IntentMarkKind)(0),                // 1: quorate.v1.IntentMarkKind
-	(MatchingScanKind)(0),              // 2: quorate.v1.MatchingScanKind
-	(*MatchingState)(nil),              // 3: quorate.v1.MatchingState
-	(*PaymentHold)(nil),                // 4: quorate.v1.PaymentHold
-	(*LostPayment)(nil),                // 5: quorate.v1.LostPayment
-	(*LostPaymentResult)(nil),          // 6: quorate.v1.LostPaymentResult
-	(*PaymentSubject)(nil),             // 7: quorate.v1.PaymentSubject
-	(*IntentMark)(nil),                 // 8: quorate.v1.IntentMark
-	(*IntentMarkList)(nil),             // 9: quorate.v1.IntentMarkList
-	(*IntentMarkState)(nil),            // 10: quorate.v1.IntentMarkState
-	(*MatchingStep)(nil),               // 11: quorate.v1.MatchingStep
-	(*LostPaymentList)(nil),            // 12: quorate.v1.LostPaymentList
-	(*LostPaymentDelivery)(nil),        // 13: quorate.v1.LostPaymentDelivery
-	(*HeldIntentList)(nil),             // 14: quorate.v1.HeldIntentList
-	(*HoldRelease)(nil),                // 15: quorate.v1.HoldRelease
-	(*LostPaymentAcknowledgement)(nil), // 16: quorate.v1.LostPaymentAcknowledgement
-	(*MatchingScan)(nil),               // 17: quorate.v1.MatchingScan
-	(*MatchingPage)(nil),               // 18: quorate.v1.MatchingPage
-	(*ScannedDiscard)(nil),             // 19: quorate.v1.ScannedDiscard
-	(*ScannedIntent)(nil),              // 20: quorate.v1.ScannedIntent
+	(ManualHoldStage)(0),               // 0: quorate.v1.ManualHoldStage
+	(LostPaymentState)(0),              // 1: quorate.v1.LostPaymentState
+	(LostPaymentKind)(0),               // 2: quorate.v1.LostPaymentKind
+	(IntentMarkKind)(0),                // 3: quorate.v1.IntentMarkKind
+	(MatchingScanKind)(0),              // 4: quorate.v1.MatchingScanKind
+	(*MatchingState)(nil),              // 5: quorate.v1.MatchingState
+	(*ManualHold)(nil),                 // 6: quorate.v1.ManualHold
+	(*ManualHoldChange)(nil),           // 7: quorate.v1.ManualHoldChange
+	(*PaymentHold)(nil),                // 8: quorate.v1.PaymentHold
+	(*LostPayment)(nil),                // 9: quorate.v1.LostPayment
+	(*LostPaymentResult)(nil),          // 10: quorate.v1.LostPaymentResult
+	(*PaymentSubject)(nil),             // 11: quorate.v1.PaymentSubject
+	(*IntentMark)(nil),                 // 12: quorate.v1.IntentMark
+	(*IntentMarkList)(nil),             // 13: quorate.v1.IntentMarkList
+	(*IntentMarkState)(nil),            // 14: quorate.v1.IntentMarkState
+	(*MatchingStep)(nil),               // 15: quorate.v1.MatchingStep
+	(*LostPaymentList)(nil),            // 16: quorate.v1.LostPaymentList
+	(*LostPaymentDelivery)(nil),        // 17: quorate.v1.LostPaymentDelivery
+	(*HeldIntentList)(nil),             // 18: quorate.v1.HeldIntentList
+	(*HoldRelease)(nil),                // 19: quorate.v1.HoldRelease
+	(*LostPaymentAcknowledgement)(nil), // 20: quorate.v1.LostPaymentAcknowledgement
+	(*MatchingScan)(nil),               // 21: quorate.v1.MatchingScan
+	(*MatchingPage)(nil),               // 22: quorate.v1.MatchingPage
+	(*ScannedIntent)(nil),              // 23: quorate.v1.ScannedIntent
 }
 var file_internal_contract_wire_matching_proto_depIdxs = []int32{
-	10, // 0: quorate.v1.MatchingState.marks:type_name -> quorate.v1.IntentMarkState
-	0,  // 1: quorate.v1.LostPayment.state:type_name -> quorate.v1.LostPaymentState
-	1,  // 2: quorate.v1.IntentMark.kind:type_name -> quorate.v1.IntentMarkKind
-	8,  // 3: quorate.v1.IntentMarkList.marks:type_name -> quorate.v1.IntentMark
-	7,  // 4: quorate.v1.IntentMarkList.subjects:type_name -> quorate.v1.PaymentSubject
-	7,  // 5: quorate.v1.IntentMarkState.subjects:type_name -> quorate.v1.PaymentSubject
-	12, // 6: quorate.v1.MatchingStep.record:type_name -> quorate.v1.LostPaymentList
-	13, // 7: quorate.v1.MatchingStep.deliver:type_name -> quorate.v1.LostPaymentDelivery
-	14, // 8: quorate.v1.MatchingStep.decline:type_name -> quorate.v1.HeldIntentList
-	15, // 9: quorate.v1.MatchingStep.release:type_name -> quorate.v1.HoldRelease
-	16, // 10: quorate.v1.MatchingStep.acknowledge:type_name -> quorate.v1.LostPaymentAcknowledgement
-	12, // 11: quorate.v1.MatchingStep.reopen:type_name -> quorate.v1.LostPaymentList
-	9,  // 12: quorate.v1.MatchingStep.mark:type_name -> quorate.v1.IntentMarkList
-	5,  // 13: quorate.v1.LostPaymentList.payments:type_name -> quorate.v1.LostPayment
-	20, // 14: quorate.v1.HeldIntentList.intents:type_name -> quorate.v1.ScannedIntent
-	2,  // 15: quorate.v1.MatchingScan.kind:type_name -> quorate.v1.MatchingScanKind
-	20, // 16: quorate.v1.MatchingPage.intents:type_name -> quorate.v1.ScannedIntent
-	5,  // 17: quorate.v1.MatchingPage.lost_payments:type_name -> quorate.v1.LostPayment
-	19, // 18: quorate.v1.MatchingPage.discards:type_name -> quorate.v1.ScannedDiscard
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	14, // 0: quorate.v1.MatchingState.marks:type_name -> quorate.v1.IntentMarkState
+	6,  // 1: quorate.v1.MatchingState.manual_hold:type_name -> quorate.v1.ManualHold
+	0,  // 2: quorate.v1.ManualHold.stage:type_name -> quorate.v1.ManualHoldStage
+	6,  // 3: quorate.v1.ManualHoldChange.hold:type_name -> quorate.v1.ManualHold
+	0,  // 4: quorate.v1.PaymentHold.stage:type_name -> quorate.v1.ManualHoldStage
+	1,  // 5: quorate.v1.LostPayment.state:type_name -> quorate.v1.LostPaymentState
+	2,  // 6: quorate.v1.LostPayment.kind:type_name -> quorate.v1.LostPaymentKind
+	3,  // 7: quorate.v1.IntentMark.kind:type_name -> quorate.v1.IntentMarkKind
+	12, // 8: quorate.v1.IntentMarkList.marks:type_name -> quorate.v1.IntentMark
+	11, // 9: quorate.v1.IntentMarkList.subjects:type_name -> quorate.v1.PaymentSubject
+	11, // 10: quorate.v1.IntentMarkState.subjects:type_name -> quorate.v1.PaymentSubject
+	16, // 11: quorate.v1.MatchingStep.record:type_name -> quorate.v1.LostPaymentList
+	17, // 12: quorate.v1.MatchingStep.deliver:type_name -> quorate.v1.LostPaymentDelivery
+	18, // 13: quorate.v1.MatchingStep.decline:type_name -> quorate.v1.HeldIntentList
+	19, // 14: quorate.v1.MatchingStep.release:type_name -> quorate.v1.HoldRelease
+	20, // 15: quorate.v1.MatchingStep.acknowledge:type_name -> quorate.v1.LostPaymentAcknowledgement
+	16, // 16: quorate.v1.MatchingStep.reopen:type_name -> quorate.v1.LostPaymentList
+	13, // 17: quorate.v1.MatchingStep.mark:type_name -> quorate.v1.IntentMarkList
+	7,  // 18: quorate.v1.MatchingStep.change_manual_hold:type_name -> quorate.v1.ManualHoldChange
+	9,  // 19: quorate.v1.LostPaymentList.payments:type_name -> quorate.v1.LostPayment
+	23, // 20: quorate.v1.HeldIntentList.intents:type_name -> quorate.v1.ScannedIntent
+	4,  // 21: quorate.v1.MatchingScan.kind:type_name -> quorate.v1.MatchingScanKind
+	23, // 22: quorate.v1.MatchingPage.intents:type_name -> quorate.v1.ScannedIntent
+	9,  // 23: quorate.v1.MatchingPage.lost_payments:type_name -> quorate.v1.LostPayment
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_internal_contract_wire_matching_proto_init() }
@@ -1895,7 +2261,7 @@ func file_internal_contract_wire_matching_proto_init() {
 	if File_internal_contract_wire_matching_proto != nil {
 		return
 	}
-	file_internal_contract_wire_matching_proto_msgTypes[8].OneofWrappers = []any{
+	file_internal_contract_wire_matching_proto_msgTypes[10].OneofWrappers = []any{
 		(*MatchingStep_Record)(nil),
 		(*MatchingStep_Deliver)(nil),
 		(*MatchingStep_Decline)(nil),
@@ -1904,14 +2270,16 @@ func file_internal_contract_wire_matching_proto_init() {
 		(*MatchingStep_Reopen)(nil),
 		(*MatchingStep_Mark)(nil),
 		(*MatchingStep_RequireStatement)(nil),
+		(*MatchingStep_ChangeManualHold)(nil),
+		(*MatchingStep_ReserveStatement)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_contract_wire_matching_proto_rawDesc), len(file_internal_contract_wire_matching_proto_rawDesc)),
-			NumEnums:      3,
-			NumMessages:   18,
+			NumEnums:      5,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -2268,8 +2268,10 @@ type Metadata struct {
 	PeerBacklogs     []*SendBacklog `protobuf:"bytes,223,rep,name=peer_backlogs,json=peerBacklogs,proto3" json:"peer_backlogs,omitempty"`
 	// The time of the first entry of protocol 3, if a cold start preceded it. An earlier release may have paid until then without a hold.
 	HoldUpgradeUnixNanos int64 `protobuf:"varint,260,opt,name=hold_upgrade_unix_nanos,json=holdUpgradeUnixNanos,proto3" json:"hold_upgrade_unix_nanos,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// A payment hold was in force at the upgrade to protocol 4, and no manual hold has been released since.
+	HasEarlierProtocolLoss bool `protobuf:"varint,340,opt,name=has_earlier_protocol_loss,json=hasEarlierProtocolLoss,proto3" json:"has_earlier_protocol_loss,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *Metadata) Reset() {
@@ -2503,6 +2505,13 @@ func (x *Metadata) GetHoldUpgradeUnixNanos() int64 {
 		return x.HoldUpgradeUnixNanos
 	}
 	return 0
+}
+
+func (x *Metadata) GetHasEarlierProtocolLoss() bool {
+	if x != nil {
+		return x.HasEarlierProtocolLoss
+	}
+	return false
 }
 
 // SendBacklog reports a module's share of a home's send queue, rounded down to 0 or to one of its limits.
@@ -4546,7 +4555,7 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\tlog_index\x18\x02 \x01(\x04R\blogIndex\x12\x1b\n" +
 	"\ttree_size\x18\x03 \x01(\x04R\btreeSize\x12\x1d\n" +
 	"\n" +
-	"audit_root\x18\x04 \x01(\fR\tauditRoot\"\x85\v\n" +
+	"audit_root\x18\x04 \x01(\fR\tauditRoot\"\xc1\v\n" +
 	"\bMetadata\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12$\n" +
 	"\x0elog_unix_nanos\x18\x02 \x01(\x03R\flogUnixNanos\x12(\n" +
@@ -4579,7 +4588,8 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\x0erun_unix_nanos\x18\xdd\x01 \x01(\x03R\frunUnixNanos\x12J\n" +
 	"\x11reported_backlogs\x18\xde\x01 \x03(\v2\x1c.quorate.core.v1.SendBacklogR\x10reportedBacklogs\x12B\n" +
 	"\rpeer_backlogs\x18\xdf\x01 \x03(\v2\x1c.quorate.core.v1.SendBacklogR\fpeerBacklogs\x126\n" +
-	"\x17hold_upgrade_unix_nanos\x18\x84\x02 \x01(\x03R\x14holdUpgradeUnixNanos\"e\n" +
+	"\x17hold_upgrade_unix_nanos\x18\x84\x02 \x01(\x03R\x14holdUpgradeUnixNanos\x12:\n" +
+	"\x19has_earlier_protocol_loss\x18\xd4\x02 \x01(\bR\x16hasEarlierProtocolLoss\"e\n" +
 	"\vSendBacklog\x12#\n" +
 	"\rsender_module\x18\x01 \x01(\tR\fsenderModule\x12\x12\n" +
 	"\x04peer\x18\x02 \x01(\rR\x04peer\x12\x1d\n" +

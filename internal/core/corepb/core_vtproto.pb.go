@@ -903,6 +903,7 @@ func (m *Metadata) CloneVT() *Metadata {
 	r.PeerFenceUnixNanos = m.PeerFenceUnixNanos
 	r.RunUnixNanos = m.RunUnixNanos
 	r.HoldUpgradeUnixNanos = m.HoldUpgradeUnixNanos
+	r.HasEarlierProtocolLoss = m.HasEarlierProtocolLoss
 	if rhs := m.Sends; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *wirepb.SendQueueState }); ok {
 			r.Sends = vtpb.CloneVT()
@@ -3700,6 +3701,18 @@ func (m *Metadata) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasEarlierProtocolLoss {
+		i--
+		if m.HasEarlierProtocolLoss {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x15
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.HoldUpgradeUnixNanos != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HoldUpgradeUnixNanos))
@@ -6690,6 +6703,9 @@ func (m *Metadata) SizeVT() (n int) {
 	}
 	if m.HoldUpgradeUnixNanos != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.HoldUpgradeUnixNanos))
+	}
+	if m.HasEarlierProtocolLoss {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -13342,6 +13358,26 @@ func (m *Metadata) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 340:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasEarlierProtocolLoss", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasEarlierProtocolLoss = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -23266,6 +23302,26 @@ func (m *Metadata) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 340:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasEarlierProtocolLoss", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasEarlierProtocolLoss = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

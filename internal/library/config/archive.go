@@ -72,13 +72,15 @@ type Archive struct {
 	LocalLeafCount uint64 `json:"local_leaf_count,omitempty"`
 	// MaxBacklogBytes is the size of a partition's unarchived ledger at which it refuses commands. 0 selects 4 GiB.
 	MaxBacklogBytes uint64 `json:"max_backlog_bytes,omitempty"`
-	// AssumeCurrentUntil is an operator's statement that no restored cluster starts before that time.
-	// Until then, the node renews the archive lease without the archive. A change needs no restart.
+	// AssumeCurrentUntil is parsed only to refuse it.
 	AssumeCurrentUntil time.Time `json:"assume_current_until,omitzero"`
 }
 
-// checkArchivePaths refuses an archive that would be lost with the data directory. It requires absolute paths.
-func (n *Node) checkArchivePaths() error {
+// checkArchive refuses an archive that would be lost with the data directory. It requires absolute paths.
+func (n *Node) checkArchive() error {
+	if !n.Archive.AssumeCurrentUntil.IsZero() {
+		return errors.New("archive: assume_current_until is no longer supported, because an effect is sent only once the archive has it; remove the field")
+	}
 	for _, path := range []string{n.Archive.URL, n.Archive.KeyFile} {
 		if relativePath, err := filepath.Rel(n.DataDirectory, path); err == nil && filepath.IsLocal(relativePath) {
 			return fmt.Errorf("archive: %s is inside data_directory, expected it outside", path)

@@ -13,4 +13,6 @@ const (
 	HoldCauseAcceptedLoss HoldCause = "accepted_loss"
 	// HoldCauseEarlierProtocol means that the history ends below protocol 4, which sends intents before it archives them.
 	HoldCauseEarlierProtocol HoldCause = "earlier_protocol"
+	// HoldCauseLostPayment means that a gateway has paid a key that the history lacks, has with another body, or has declined.
+	HoldCauseLostPayment HoldCause = "lost_payment"
 )

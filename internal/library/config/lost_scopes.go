@@ -1,8 +1,12 @@
 package config
 
-import "slices"
+import (
+"cmp"
+"maps"
+"slices"
+)
 
-// LostScopes lists the key scopes in which history that a restore has lost may have paid.
+// LostScopes lists the key scopes in which history that a restore has lost may have paid. Only the restores of earlier releases write it.
 type LostScopes struct {
 	Uses []LostScope `json:"uses"`
 }
@@ -12,7 +16,7 @@ type LostScope struct {
 	Scope uint64 `json:"scope,string"`
 	// CutUnixNanos is the latest log time of the restore's cut. A loss that begins after it is another one.
 	CutUnixNanos int64 `json:"cut_unix_nanos,string"`
-	// RequestTimeout is that of the backup's config. Earlier releases recorded none in the archive.
+	// RequestTimeout is only parsed.
 	RequestTimeout Duration `json:"request_timeout,omitzero"`
 }
 
@@ -23,29 +27,13 @@ func (l *LostScopes) HasOtherScope(scope uint64, sinceUnixNanos int64) bool {
 	})
 }
 
-// GetRequestTimeout returns the longest RequestTimeout of a loss that began at sinceUnixNanos, or 0. l may be nil.
-func (l *LostScopes) GetRequestTimeout(sinceUnixNanos int64) (timeout Duration) {
-	if l == nil {
-		return 0
+// HasLostScopes reports whether c lists a scope for a loss that began at sinceUnixNanos.
+func (c *Cluster) HasLostScopes(sinceUnixNanos int64) bool {
+	all := slices.Collect(maps.Values(c.LostGateways))
+	for index := range c.Gateways {
+		all = append(all, c.Gateways[index].LostScopes)
 	}
-	for _, use := range l.Uses {
-		if sinceUnixNanos <= use.CutUnixNanos {
-			timeout = max(timeout, use.RequestTimeout)
-		}
-	}
-	return timeout
-}
-
-// AddScope returns a copy of l, which may be nil, in which added replaces any use of the same scope without a longer RequestTimeout.
-func (l *LostScopes) AddScope(added LostScope) *LostScopes {
-	result := &LostScopes{}
-	if l != nil {
-		result.Uses = slices.DeleteFunc(slices.Clone(l.Uses), func(use LostScope) bool {
-			return use.Scope == added.Scope && use.RequestTimeout <= added.RequestTimeout
-		})
-	}
-	result.Uses = append(result.Uses, added)
-	return result
+	return slices.ContainsFunc(all, func(scopes *LostScopes) bool { return scopes.HasOtherScope(0, sinceUnixNanos) })
 }
 
 // attachLostScopes gives a gateway that was added again after a restore the scopes that it had in the lost history.
@@ -53,9 +41,7 @@ func (c *Cluster) attachLostScopes() {
 	for index := range c.Gateways {
 		gateway := &c.Gateways[index]
 		if lost := c.LostGateways[gateway.Name]; lost != nil {
-			for _, use := range lost.Uses {
-				gateway.LostScopes = gateway.LostScopes.AddScope(use)
-			}
+			gateway.LostScopes = &LostScopes{Uses: slices.Concat(cmp.Or(gateway.LostScopes, &LostScopes{}).Uses, lost.Uses)}
 		}
 	}
 }

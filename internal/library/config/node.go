@@ -96,7 +96,7 @@ func LoadNode(path string) (*Node, error) {
 	if relativePath, err := filepath.Rel(node.DataDirectory, path); err == nil && filepath.IsLocal(relativePath) {
 		return nil, fmt.Errorf("node config %s is inside its data_directory %s, expected it outside", path, node.DataDirectory)
 	}
-	if err := node.checkArchivePaths(); err != nil {
+	if err := node.checkArchive(); err != nil {
 		return nil, fmt.Errorf("node config %s: %w", path, err)
 	}
 	return node, nil

@@ -40,15 +40,6 @@ func CheckFallback(versions []*wire.ModuleVersion, fallback *wire.Manifest) erro
 	return nil
 }
 
-// CheckLostPaymentReceiver returns an error if one of versions, which may be of any module, bars a rollback to active.
-func CheckLostPaymentReceiver(versions []*wire.ModuleVersion, active *wire.Manifest) error {
-	if version, missing := findUnmetRequirement(versions, active); version != nil {
-		return fmt.Errorf("deploy module %s again: its active version lacks %.100q, which version %.6x lists in Module.Required",
-			active.Module, missing[0], version.CodeHash)
-	}
-	return nil
-}
-
 // findUnmetRequirement returns the first version of target's module that requires names that target lacks, or nil.
 func findUnmetRequirement(versions []*wire.ModuleVersion, target *wire.Manifest) (requiring *wire.ModuleVersion, missing []string) {
 	set := newNameSet(target)

@@ -109,9 +109,6 @@ func continueArchive(ctx context.Context, archive *ledger.Archive, options Resto
 		if options.NewArchive && errors.Is(err, ledger.ErrNotContinued) {
 			err = archive.AcceptGap(ctx, end.Partition, end.Index)
 		}
-		if options.NewArchive && err == nil {
-			err = archive.RecordUnknownResolutions(ctx, end.Partition, time.Now().UnixNano())
-		}
 		if err != nil {
 			return fmt.Errorf("continue the archive (if it is lost for good, add --new-archive): %w", err)
 		}

@@ -47,7 +47,6 @@ type ClusterOptions struct {
 	Original *config.Cluster
 	// restoreTime is set with Original, and follows that of every restore that the archive records.
 	restoreTime  time.Time
-	lostGateways map[string]*config.LostScopes
 	// AuditAuthorityKey continues the trust root of a restored cluster. If it is empty, a new key is written to Directory.
 	AuditAuthorityKey string
 	// predecessorRequestTimeout is set with Original.
@@ -175,7 +174,7 @@ func buildCluster(options *ClusterOptions) (*config.Cluster, error) {
 	}
 	if original := options.Original; original != nil {
 		cluster.ID, cluster.Placement = config.MakeSuccessorID(original.ID, options.restoreTime), original.Placement
-		cluster.IsRestored, cluster.CreatedAt, cluster.LostGateways = true, original.CreatedAt, options.lostGateways
+		cluster.IsRestored, cluster.CreatedAt, cluster.LostGateways = true, original.CreatedAt, original.LostGateways
 	}
 	cluster.PredecessorRequestTimeout = options.predecessorRequestTimeout
 	topology.PlaceReplicas(cluster, options.ReplicaCount, max(options.ReplicaCount, min(nodeCount, maxControlReplicaCount)))

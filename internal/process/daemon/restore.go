@@ -120,9 +120,6 @@ func RestoreCluster(ctx context.Context, options RestoreOptions) (*CreatedCluste
 			return fmt.Errorf("read the earlier restores: %w", err)
 		}
 		options.Cluster.restoreTime = time.UnixMicro(max(time.Now().UnixMicro(), lastRestoreTime+1))
-		if err := addLostScopes(ctx, archive, &options.Cluster, cut); err != nil {
-			return err
-		}
 		if err := os.Mkdir(directory, 0o700); err != nil {
 			return err
 		}

@@ -77,16 +77,6 @@ func (w *successorWatch) isRenewalOverdue() bool {
 	return w.leaseExpiry.getUptime()-w.getUptime() < config.ArchiveLeaseDuration/2
 }
 
-// applyAssumedLease extends the lease as far as archive.assume_current_until in the config file permits.
-func (w *successorWatch) applyAssumedLease() error {
-	uptime := w.getUptime()
-	node, err := config.ReadNode(w.configPath)
-	if err == nil && !node.Archive.AssumeCurrentUntil.IsZero() {
-		w.leaseExpiry.advanceTo(uptime + min(time.Until(node.Archive.AssumeCurrentUntil), config.ArchiveLeaseDuration))
-	}
-	return err
-}
-
 func getRestoredFilePath(node *config.Node) string {
 	return filepath.Join(node.DataDirectory, restoredFileName)
 }
@@ -115,10 +105,6 @@ func (w *successorWatch) check(ctx context.Context) error {
 	start := w.getUptime()
 	endCheck := func() { w.lastCheckStart.advanceTo(start) }
 	defer time.AfterFunc(successorCheckTimeout, endCheck).Stop()
-	var configErr error
-	if w.isRenewalOverdue() {
-		configErr = w.applyAssumedLease()
-	}
 	switch err := w.archive.ConfirmCurrent(ctx, &w.node.Cluster); {
 	case errors.Is(err, ErrSuperseded):
 		return w.storeVerdict(err)
@@ -127,7 +113,7 @@ func (w *successorWatch) check(ctx context.Context) error {
 	case !errors.Is(err, context.Canceled) && w.getUptime() >= w.nextLogTime.getUptime():
 		w.nextLogTime.advanceTo(w.getUptime() + config.ArchiveLeaseDuration)
 		w.logger.Warn("cannot renew the archive lease; the cluster stops sending effects unless another node can",
-			"lease_duration", config.ArchiveLeaseDuration, "error", errors.Join(err, configErr))
+			"lease_duration", config.ArchiveLeaseDuration, "error", err)
 	}
 	endCheck()
 	return nil

@@ -44,7 +44,7 @@ func newTestWatch(archive *ledger.Archive, node *config.Node, configPath string)
 	}
 }
 
-func TestOnlyTheArchiveOrAnOperatorRenewsTheLease(t *testing.T) {
+func TestOnlyTheArchiveRenewsTheLease(t *testing.T) {
 	configPath := createNodes(t, 1, nil)[0].ConfigPath
 	node, err := config.LoadNode(configPath)
 	require.NoError(t, err)
@@ -61,8 +61,8 @@ func TestOnlyTheArchiveOrAnOperatorRenewsTheLease(t *testing.T) {
 		requireLease(0) // The mount point is empty.
 		node.Archive.AssumeCurrentUntil = time.Now().Add(time.Minute + time.Second)
 		require.NoError(t, node.Save(configPath))
-		requireLease(config.ArchiveLeaseDuration)
-		requireLease(time.Second)
+		_, err = config.LoadNode(configPath)
+		require.ErrorContains(t, err, "assume_current_until is no longer supported")
 		requireLease(0)
 		require.NoError(t, archive.Initialize(t.Context(), &node.Cluster))
 		requireLease(config.ArchiveLeaseDuration)

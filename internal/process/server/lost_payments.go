@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/base64"
 	"encoding/json"
+	"errors"
 	"net/http"
 	"strings"
 
@@ -19,9 +20,9 @@ const (
 	maxAcknowledgementBytes = 512 << 10
 )
 
-// StatementMatcher is the part of a Backend that takes an operator's statement.
-type StatementMatcher interface {
-	SupplyStatement(gateway string, statement *matching.Statement, done func(error))
+// MatchingBackend is the part of a Backend that takes an operator's statement or release.
+type MatchingBackend interface {
+	GetMatcher() *matching.Matcher
 }
 
 func convertPaymentHold(hold *wire.PaymentHold) *client.PaymentHold {
@@ -29,12 +30,9 @@ func convertPaymentHold(hold *wire.PaymentHold) *client.PaymentHold {
 		return nil
 	}
 	return &client.PaymentHold{
-		Since:          convertTime(hold.SinceUnixNanos),
-		NeedsStatement: hold.NeedsStatement,
-		StatementSince: convertTime(
-			hold.StatementSinceUnixNanos,
-		),
-		StatementUntil: convertTime(hold.StatementUntilUnixNanos),
+		Since: convertTime(hold.SinceUnixNanos), NeedsStatement: hold.NeedsStatement, NeedsUpgrade: !hold.IsReleasable && len(hold.Causes) > 0,
+		StatementSince: convertTime(hold.StatementSinceUnixNanos), StatementUntil: convertTime(hold.StatementUntilUnixNanos),
+		Causes: hold.Causes, Stage: client.HoldStage(strings.ToLower(strings.TrimPrefix(hold.Stage.String(), "MANUAL_HOLD_STAGE_"))),
 	}
 }
 
@@ -78,38 +76,45 @@ func (s *Server) fetchLostPayments(r *http.Request, gateway, encodedCursor strin
 // acknowledgementFields validates a client.Acknowledgement as strictly as a command.
 var acknowledgementFields = []*wire.Field{
 	{Number: 1, Name: "keys", Kind: wire.FieldKind_FIELD_KIND_STRING, Repeated: true},
-	{Number: 2, Name: "held_intents", Kind: wire.FieldKind_FIELD_KIND_STRING, Optional: true},
+	{Number: 2, Name: "booked", Kind: wire.FieldKind_FIELD_KIND_BOOL, Optional: true},
 	{Number: 3, Name: "note", Kind: wire.FieldKind_FIELD_KIND_STRING, Optional: true},
 }
 
-func (s *Server) postAcknowledgement(w http.ResponseWriter, r *http.Request) (any, *problem) {
+// readDocument validates the body against fields, and decodes it into document.
+func readDocument(w http.ResponseWriter, r *http.Request, fields []*wire.Field, document any) *problem {
 	body, failure := readBody(w, r, maxAcknowledgementBytes)
 	if failure != nil {
+		return failure
+	}
+	_, err := schema.EncodeJSON(fields, body)
+	if err == nil {
+		err = json.Unmarshal(bytes.TrimPrefix(body, []byte("\uFEFF")), document)
+	}
+	if err != nil {
+		return newInvalidRequest("%v", err)
+	}
+	return nil
+}
+
+func (s *Server) postAcknowledgement(w http.ResponseWriter, r *http.Request) (any, *problem) {
+	input, document := parameters{request: r}, client.Acknowledgement{}
+	if failure := readDocument(w, r, acknowledgementFields, &document); failure != nil {
 		return nil, failure
 	}
-	if _, err := schema.EncodeJSON(acknowledgementFields, body); err != nil {
-		return nil, newInvalidRequest("%v", err)
-	}
-	input, document := parameters{request: r}, client.Acknowledgement{}
-	switch err := json.Unmarshal(bytes.TrimPrefix(body, []byte("\uFEFF")), &document); {
-	case err != nil:
-		input.fail("body is not an acknowledgement")
-	case len(document.Keys) == 0 || len(document.Keys) > client.MaxAcknowledgedKeyCount:
+	if len(document.Keys) == 0 || len(document.Keys) > client.MaxAcknowledgedKeyCount {
 		input.fail("field keys has %d elements, expected 1 to %d", len(document.Keys), client.MaxAcknowledgedKeyCount)
-	case document.HeldIntents != "" && document.HeldIntents != "send" && document.HeldIntents != "decline":
-		input.fail("field held_intents: expected send or decline")
 	}
 	operation := &wire.EffectOperation{
 		OperationId: input.getIdempotencyKey(), Action: wire.EffectAction_EFFECT_ACTION_MATCH,
 		Gateway: r.PathValue("gateway"), Note: document.Note,
 		Matching: &wire.MatchingStep{Step: &wire.MatchingStep_Acknowledge{Acknowledge: &wire.LostPaymentAcknowledgement{
-			Keys: document.Keys, Overrides: document.HeldIntents != "", DeclinesHeld: document.HeldIntents == "decline",
+			Keys: document.Keys, Overrides: document.Booked,
 		}}},
 	}
 	if input.failure != nil {
 		return nil, input.failure
 	}
-	describeAction(r, "%d lost payments, held_intents %q", len(document.Keys), document.HeldIntents)
+	describeAction(r, "%d lost payments, booked %t", len(document.Keys), document.Booked)
 	request := &wire.Request{
 		Group:     matching.RecordPartition,
 		Operation: &wire.Request_EffectOperation{EffectOperation: operation},
@@ -135,46 +140,48 @@ func (s *Server) postStatement(w http.ResponseWriter, r *http.Request) (any, *pr
 		return struct{}{}, nil
 	}
 	describeAction(r, "statement of %d payments with SHA-256 %x", len(statement.Payments), sha256.Sum256(body))
-	holds, failure := s.listPaymentHolds(r)
-	if failure != nil {
+	return s.callMatcher(r, func(matcher *matching.Matcher, gateway string, done func(error)) {
+		matcher.SupplyStatement(gateway, statement, done)
+	})
+}
+
+var releaseFields = []*wire.Field{
+	{Number: 1, Name: "original_archive", Kind: wire.FieldKind_FIELD_KIND_BOOL, Optional: true},
+	{Number: 2, Name: "note", Kind: wire.FieldKind_FIELD_KIND_STRING, Optional: true},
+}
+
+func (s *Server) postRelease(w http.ResponseWriter, r *http.Request) (any, *problem) {
+	var document client.HoldRelease
+	if failure := readDocument(w, r, releaseFields, &document); failure != nil {
 		return nil, failure
 	}
-	matcher, canMatch := s.backend.(StatementMatcher)
-	if len(holds) == 0 || !canMatch {
+	describeAction(r, "original_archive %t, note %.256q", document.OriginalArchive, document.Note)
+	if document.OriginalArchive {
+		return s.callMatcher(r, (*matching.Matcher).AttestArchive)
+	}
+	return s.callMatcher(r, (*matching.Matcher).ReleaseManualHold)
+}
+
+func (s *Server) callMatcher(r *http.Request, call func(matcher *matching.Matcher, gateway string, done func(error))) (any, *problem) {
+	backend, canMatch := s.backend.(MatchingBackend)
+	if !canMatch {
 		return nil, newInvalidRequest("no partition holds the payments of this gateway")
 	}
-	if err := statement.CheckHolds(holds, s.backend.GetUnixNanos()); err != nil {
-		return nil, newInvalidRequest("statement: %v", err)
-	}
 	results := make(chan error, 1)
-	matcher.SupplyStatement(r.PathValue("gateway"), statement, func(err error) { results <- err })
+	call(backend.GetMatcher(), r.PathValue("gateway"), func(err error) { results <- err })
+	var err error
 	select {
 	case err = <-results:
 	case <-r.Context().Done():
 		err = r.Context().Err()
 	}
-	if err != nil {
-		return nil, newProblem(wire.Code_CODE_OUTCOME_UNKNOWN, "not every held partition has recorded the statement: %v", err)
+	switch _, isRefusal := errors.AsType[matching.RefusalError](err); {
+	case err == nil:
+		return struct{}{}, nil
+	case isRefusal:
+		return nil, newInvalidRequest("%v", err)
+	case errors.Is(err, matching.ErrBusy):
+		return nil, newProblem(wire.Code_CODE_OVERLOADED, "%v", err)
 	}
-	return struct{}{}, nil
-}
-
-func (s *Server) listPaymentHolds(r *http.Request) (holds []*wire.PaymentHold, _ *problem) {
-	for partition := range s.backend.Describe().PartitionCount {
-		operation := &wire.Request_PartitionStatus{PartitionStatus: &wire.PartitionStatusRequest{}}
-		response, failure := s.execute(
-			r.Context(),
-			&wire.Request{Group: partition, Operation: operation},
-			statusTimeout,
-		)
-		if failure != nil {
-			return nil, failure
-		}
-		for _, outbox := range response.GetPartitionStatus().GetOutboxes() {
-			if outbox.Hold != nil && outbox.Gateway == r.PathValue("gateway") {
-				holds = append(holds, outbox.Hold)
-			}
-		}
-	}
-	return holds, nil
+	return nil, newProblem(wire.Code_CODE_OUTCOME_UNKNOWN, "not every held partition has recorded the request: %v", err)
 }

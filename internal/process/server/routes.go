@@ -47,6 +47,7 @@ func (s *Server) listClusterRoutes() []route {
 		{"GET /v1/gateways/{gateway}/lost-payments", access.RoleAdmin, s.getLostPayments},
 		{"POST /v1/gateways/{gateway}/lost-payments/acknowledge", access.RoleAdmin, s.postAcknowledgement},
 		{"POST /v1/gateways/{gateway}/statement", access.RoleAdmin, s.postStatement},
+		{"POST /v1/gateways/{gateway}/release", access.RoleAdmin, s.postRelease},
 		{"POST /v1/partitions/{partition}/feed/enable",
 			access.RoleAdmin, s.postFeedAction(wire.EffectAction_EFFECT_ACTION_ENABLE_FEED)},
 		{"POST /v1/partitions/{partition}/feed/disable",

@@ -2,10 +2,12 @@ package matching
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"net/http"
 	"net/url"
+	"slices"
 	"time"
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
@@ -38,14 +40,49 @@ type candidate struct {
 	hasSameBody, hasOtherBody bool
 	// intentPartition has that intent.
 	intentPartition int
-	// isRepeated is true if the gateway has paid the key more than once, or an operator has resolved it with another body.
-	isRepeated bool
-	// operatorDetail is set if the listing lacks the key. It begins with operatorDetailPrefix.
-	operatorDetail string
+	// isEmittedDuringHold is true if that intent follows its partition's cold start, so that only lost history can have sent the key.
+	isEmittedDuringHold bool
+	// isRepeated is true if the gateway has paid the key more than once, and isDeclined if an operator has resolved it as declined.
+	isRepeated, isDeclined bool
+}
 
-	// rejectedCodeHash is the version that last rejected the payment; it is asked again at retryTime.
-	rejectedCodeHash string
-	retryTime        time.Duration
+func (c *candidate) isLost() bool { return !c.hasSameBody || c.isRepeated || c.isDeclined }
+
+func (c *candidate) getKind() wire.LostPaymentKind {
+	switch {
+	case c.isRepeated:
+		return wire.LostPaymentKind_LOST_PAYMENT_KIND_REPEATED
+	case c.isDeclined:
+		return wire.LostPaymentKind_LOST_PAYMENT_KIND_DECLINED
+	}
+	return wire.LostPaymentKind_LOST_PAYMENT_KIND_MISSING
+}
+
+func (p *pass) selectComparison(done func(error)) {
+	required, previous := getRequiredPeriod(p.holds), p.comparison
+	var err error
+	switch p.comparison = nil; {
+	case previous != nil && previous.supplied == p.supplied && slices.Equal(previous.epochs, p.epochs) &&
+		previous.period.sinceUnixNanos <= required.sinceUnixNanos && previous.period.untilUnixNanos >= required.untilUnixNanos &&
+		(!p.hasOtherScope || p.supplied != nil):
+		p.comparison = previous
+	case p.supplied != nil:
+		if err = p.supplied.checkPeriod(required, p.Loop.GetUnixNanos()); err != nil {
+			p.supplied, err = nil, fmt.Errorf("discarded the supplied statement: %w", err)
+		} else {
+			p.comparison = &comparison{epochs: p.epochs, period: required, supplied: p.supplied}
+		}
+	case p.gateway.ListURL == "":
+		err = errors.New("the gateway has no list_url; supply its statement with 'quorate effects match'")
+	case p.hasOtherScope:
+		err = errors.New("the gateway's URL or credential has changed, so its listing may omit payments; " +
+			"supply a statement that covers the earlier ones with 'quorate effects match'")
+	default:
+		// The hold may be younger than its epoch, as after an upgrade, so calls may have begun until now.
+		required.untilUnixNanos = max(required.untilUnixNanos, p.Loop.GetUnixNanos()+int64(GetSettlingTime(p.gateway)))
+		p.comparison = &comparison{epochs: p.epochs, period: required}
+	}
+	done(err)
 }
 
 // listingReader compares one listing.
@@ -75,11 +112,11 @@ func (p *pass) compareListing(done func(error)) {
 	}
 	switch {
 	case c.supplied != nil:
-		runSteps(finish, p.readArchive, func(done func(error)) { reader.addPage(c.supplied, done) })
+		reader.addPage(c.supplied, finish)
 	case p.Loop.GetUnixNanos() < c.period.untilUnixNanos:
 		done(errNothingToDo)
 	default:
-		runSteps(finish, p.readArchive, func(done func(error)) { reader.fetchPage("", done) })
+		reader.fetchPage("", finish)
 	}
 }
 
@@ -132,8 +169,6 @@ func (r *listingReader) addPage(page *Statement, done func(error)) {
 	fetchNext := func(done func(error)) { r.fetchPage(page.NextCursor, done) }
 	switch {
 	case page.NextCursor == "":
-		r.addAppliedResolutions()
-		r.addUnlistedSources()
 		r.compareBatch(done)
 	case len(r.batch) >= comparisonBatchCount:
 		runSteps(done, r.compareBatch, fetchNext)
@@ -149,25 +184,30 @@ func (r *listingReader) compareBatch(done func(error)) {
 		done(nil)
 		return
 	}
-	scanKeys := func(done func(error)) {
-		r.runForEach(len(r.holds), func(partition int, done func(error)) {
-			r.scanPartition(partition, wire.MatchingScanKind_MATCHING_SCAN_KIND_KEYS, r.markEmitted, done)
-		}, done)
-	}
-	runSteps(done, scanKeys, func(done func(error)) { r.scanIntents(r.batch, done) }, r.keepCandidates)
+	runSteps(done,
+		r.createKeyScan(wire.MatchingScanKind_MATCHING_SCAN_KIND_KEYS, func(payment *candidate) { payment.isEmitted = true }),
+		func(done func(error)) { r.scanIntents(r.batch, done) },
+		r.createKeyScan(wire.MatchingScanKind_MATCHING_SCAN_KIND_DECLINED_KEYS, func(payment *candidate) { payment.isDeclined = true }),
+		r.keepCandidates)
 }
 
-func (r *listingReader) markEmitted(page *wire.MatchingPage) {
-	for _, key := range page.Keys {
-		if payment := r.batch[key]; payment != nil {
-			payment.isEmitted = true
+// createKeyScan returns a step that visits each payment of the batch whose key any partition's scan of kind has.
+func (r *listingReader) createKeyScan(kind wire.MatchingScanKind, visit func(*candidate)) step {
+	visitPage := func(page *wire.MatchingPage) {
+		for _, key := range page.Keys {
+			if payment := r.batch[key]; payment != nil {
+				visit(payment)
+			}
 		}
+	}
+	return func(done func(error)) {
+		r.runForEach(len(r.holds), func(partition int, done func(error)) { r.scanPartition(partition, kind, visitPage, done) }, done)
 	}
 }
 
 func (r *listingReader) keepCandidates(done func(error)) {
 	maps.DeleteFunc(r.batch, func(_ string, payment *candidate) bool {
-		return payment.isEmitted && !payment.hasSameBody && !payment.hasOtherBody && !payment.isRepeated
+		return payment.isEmitted && !payment.hasSameBody && !payment.hasOtherBody && !payment.isRepeated && !payment.isDeclined
 	})
 	maps.Copy(r.kept, r.batch)
 	if clear(r.batch); len(r.kept) > maxCandidateCount {
@@ -192,6 +232,8 @@ func (p *pass) scanIntents(payments map[string]*candidate, done func(error)) {
 					// Another gateway would not recognize the repeat.
 					payment.hasSameBody = gateway == p.gateway.Name && executor.IsEqualJSON(payment.body, intent.Body)
 					payment.hasOtherBody, payment.intentPartition = !payment.hasSameBody, index/len(gateways)
+					hold := p.holds[payment.intentPartition]
+					payment.isEmittedDuringHold = hold != nil && !hold.IsForPeer && intent.CreatedUnixNanos > hold.SinceUnixNanos
 				}
 			}
 		}

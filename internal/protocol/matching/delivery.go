@@ -1,10 +1,12 @@
 package matching
 
 import (
+	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"strings"
+	"maps"
 	"time"
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
@@ -15,11 +17,11 @@ import (
 // changed its answer.
 const rejectionRetryPeriod = 15 * time.Second
 
-const (
-	repeatedDetail = "the gateway lists this key more than once, or an operator has resolved it with another body"
-	// operatorDetailPrefix keeps a record from the modules, also if a later comparison lacks it, until a listing has its key.
-	operatorDetailPrefix = "not in the gateway's listing: "
-)
+// rejection is a version's last refusal of a lost payment. That version is asked again at retryTime.
+type rejection struct {
+	codeHash  string
+	retryTime time.Duration
+}
 
 // receiver is the handler that can take a lost payment.
 type receiver struct {
@@ -34,85 +36,84 @@ func (p *pass) deliverPayments(done func(error)) {
 		done(errors.New("the module catalog is not loaded yet"))
 		return
 	}
-	open := p.listOpenRecords()
-	var changed []*wire.LostPayment
-	// A locked entity delays only its own payments, which stay open for the next pass.
+	open, payments := p.listOpenRecords(), map[string]*candidate{}
+	for _, record := range open {
+		payments[record.Key] = &candidate{body: record.Body}
+	}
+	maps.DeleteFunc(p.rejectionByKey, func(key string, _ rejection) bool { return payments[key] == nil })
+	var (
+		changed      []*wire.LostPayment
+		subjectMarks wire.IntentMarkList
+		deliveryErr  error
+	)
 	deliverAll := func(done func(error)) {
 		p.runForEach(len(open), func(index int, done func(error)) {
-			record, previousDetail := open[index], open[index].Detail
-			p.deliverPayment(record, func(err error) {
-				if record.State != wire.LostPaymentState_LOST_PAYMENT_STATE_OPEN || record.Detail != previousDetail {
+			record, previous := open[index], wire.Marshal(open[index])
+			p.deliverPayment(record, payments[record.Key], &subjectMarks, func(err error) {
+				if !bytes.Equal(previous, wire.Marshal(record)) {
 					changed = append(changed, record)
 				}
 				done(err)
 			})
-		}, done)
-	}
-	// The progress is recorded even if one entity was locked.
-	deliverAll(func(deliveryErr error) {
-		runSteps(
-			done,
-			p.markSubjects,
-			func(done func(error)) { p.writeRecords(changed, done) },
-			func(done func(error)) { done(deliveryErr) },
-		)
-	})
-}
-
-// deliverPayment updates record. The module is asked before a resubmission
-// counts, because an earlier delivery may have committed without an answer.
-func (p *pass) deliverPayment(record *wire.LostPayment, done func(error)) {
-	payment := p.comparison.candidates[record.Key]
-	if payment == nil {
-		// The record is from an earlier listing.
-		payment = &candidate{body: record.Body, isRepeated: record.Detail == repeatedDetail}
-		if strings.HasPrefix(record.Detail, operatorDetailPrefix) {
-			payment.operatorDetail = record.Detail
-		}
-	}
-	keepOpen := func(detail string) {
-		if record.Detail = detail; payment.hasSameBody && !payment.isRepeated {
-			record.State, record.Detail = wire.LostPaymentState_LOST_PAYMENT_STATE_RESUBMITTED, ""
-		}
-		done(nil)
-	}
-	target, err := p.findReceiver(record)
-	switch {
-	case payment.isRepeated:
-		keepOpen(repeatedDetail)
-	case payment.operatorDetail != "":
-		keepOpen(payment.operatorDetail)
-	case err != nil:
-		keepOpen(err.Error())
-	case payment.rejectedCodeHash == target.codeHash && p.Loop.GetElapsed() < payment.retryTime && !payment.hasSameBody:
-		done(nil)
-	default:
-		step := &wire.MatchingStep{Step: &wire.MatchingStep_Deliver{Deliver: target.delivery}}
-		skipIfBusy := func(err error) {
-			if errors.Is(err, errBusy) {
-				err = nil
-			}
-			done(err)
-		}
-		p.commitStep(target.partition, step, skipIfBusy, func(response *wire.Response) {
-			if response.Rejection != nil {
-				payment.rejectedCodeHash, payment.retryTime = target.codeHash, p.Loop.GetElapsed()+rejectionRetryPeriod
-				keepOpen(
-					fmt.Sprintf("module %s rejected it with %.64s", target.delivery.Module, response.Rejection.Code),
-				)
-				return
-			}
-			result := &wire.LostPaymentResult{}
-			err := result.UnmarshalVT(response.Result)
-			if err == nil {
-				record.State, record.Detail = wire.LostPaymentState_LOST_PAYMENT_STATE_ACCEPTED, ""
-				record.Effect, record.DeclinesHeld = target.delivery.Effect, !result.SendsHeld
-				subject := &wire.PaymentSubject{Module: target.delivery.Module, Effect: record.Effect, Fields: result.SubjectFields}
-				p.addSubjectMark(subject, record.Body)
-			}
-			done(err)
+		}, func(err error) {
+			deliveryErr = err // The other deliveries are recorded first.
+			done(nil)
 		})
 	}
+	// The marks precede the closing of the records, because no later pass asks the module again.
+	markSubjects := func(done func(error)) {
+		p.runForEach(len(p.holds), func(partition int, done func(error)) { p.writeMarks(partition, &subjectMarks, done) }, done)
+	}
+	runSteps(func(err error) { done(cmp.Or(err, deliveryErr)) },
+		func(done func(error)) { p.scanIntents(payments, done) }, deliverAll, markSubjects,
+		func(done func(error)) { p.writeRecords(changed, done) })
+}
+
+// deliverPayment updates record, and adds its subject to subjectMarks. payment describes the present intents with its key.
+func (p *pass) deliverPayment(record *wire.LostPayment, payment *candidate, subjectMarks *wire.IntentMarkList, done func(error)) {
+	target, err := p.findReceiver(record)
+	isMissing, rejected := record.Kind == wire.LostPaymentKind_LOST_PAYMENT_KIND_MISSING, p.rejectionByKey[record.Key]
+	switch {
+	case record.Kind == wire.LostPaymentKind_LOST_PAYMENT_KIND_UNLISTED:
+		record.Detail = cmp.Or(record.Detail, "the last listing or statement lacks this key")
+	case record.Kind == wire.LostPaymentKind_LOST_PAYMENT_KIND_REPEATED:
+		record.Detail = "the gateway lists this key more than once"
+	case isMissing && payment.hasSameBody: // The intent's callback books it.
+		record.State, record.Detail = wire.LostPaymentState_LOST_PAYMENT_STATE_RESUBMITTED, ""
+	case err != nil:
+		record.Detail = err.Error()
+	case rejected.codeHash != target.codeHash || p.Loop.GetElapsed() >= rejected.retryTime:
+		target.delivery.RequiresUnusedKey = isMissing && !payment.hasOtherBody && !record.HasOtherBody
+		p.runHandler(record, target, subjectMarks, done)
+		return
+	}
+	done(nil)
+}
+
+func (p *pass) runHandler(record *wire.LostPayment, target *receiver, subjectMarks *wire.IntentMarkList, done func(error)) {
+	// A locked entity delays only its own payments, which stay open for the next pass.
+	skipIfBusy := func(err error) {
+		if errors.Is(err, ErrBusy) {
+			record.Detail, err = err.Error(), nil
+		}
+		done(err)
+	}
+	step := &wire.MatchingStep{Step: &wire.MatchingStep_Deliver{Deliver: target.delivery}}
+	p.commitStep(target.partition, step, skipIfBusy, func(response *wire.Response) {
+		if response.Rejection != nil {
+			p.rejectionByKey[record.Key] = rejection{target.codeHash, p.Loop.GetElapsed() + rejectionRetryPeriod}
+			record.Detail = fmt.Sprintf("module %s rejected it with %.64s", target.delivery.Module, response.Rejection.Code)
+			done(nil)
+			return
+		}
+		result := &wire.LostPaymentResult{}
+		err := result.UnmarshalVT(response.Result)
+		if err == nil {
+			record.State, record.Detail, record.Effect = wire.LostPaymentState_LOST_PAYMENT_STATE_ACCEPTED, "", target.delivery.Effect
+			addSubjectMark(subjectMarks, &wire.PaymentSubject{Module: target.delivery.Module, Effect: record.Effect, Fields: result.SubjectFields}, record.Body)
+		}
+		done(err)
+	})
 }
 
 // findReceiver requires that exactly one deployed effect of the gateway has the payment's fields.
@@ -141,9 +142,6 @@ func (p *pass) findReceiver(record *wire.LostPayment) (*receiver, error) {
 	}
 	if effect.LostPaymentHandler == "" {
 		return nil, fmt.Errorf("effect %s of module %s has no lost-payment handler", effect.Name, owner.Name)
-	}
-	if err := p.checkReceiverVersion(owner, modules.GetVersion(owner.ActiveCodeHash).Manifest); err != nil {
-		return nil, err
 	}
 	handler := modules.GetVersion(owner.ActiveCodeHash).GetHandler(effect.LostPaymentHandler)
 	request, entity, err := encodeRequest(handler, record)

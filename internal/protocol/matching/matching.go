@@ -1,16 +1,13 @@
-// Package matching compares a gateway's payments with the cluster's history after
-// a cold start, which may have lost commands that had paid.
+// Package matching compares a gateway's payments with the cluster's history after a cold start or a restore.
 //
-// A partition's leader holds its payments from the cold start on. The node that
-// leads the lowest held partition, or one that an operator gives a statement, then
-// repeats a pass until it can release the holds:
+// A partition's leader holds its payments from the cold start on. The node that leads the lowest held partition,
+// or one that an operator gives a statement, repeats a pass until the holds end. It lists the gateway's payments, once
+// every earlier call has expired. If the history has them all, and no loss is known, it releases the holds.
+// Otherwise the hold is manual (manual_hold.go):
 //
-//  1. List the gateway's payments, once every call of the lost history has expired, and add
-//     those that operators have resolved as applied (resolutions.go), and what no listing can show (unlisted_sources.go).
-//  2. Find those whose key no partition has emitted, or has pending with another body.
-//  3. Record each as a lost payment on RecordPartition, and give it to its module.
-//  4. If none is open, mark the keys that lost history has paid or resolved (marks.go).
-//  5. Decline the intents that a module or an operator chose to, and release. A lost pause then applies again.
+//  1. Record the lost payments and the lost decisions of operators on RecordPartition, and mark their keys.
+//  2. Wait for an operator's release.
+//  3. Give each lost payment to its module, and release the holds once none is open.
 //
 // Every step is idempotent and checks its epoch, so any number of nodes may run
 // passes at once. The package is deterministic, and all its work runs on one loop.
@@ -62,7 +59,7 @@ type Config struct {
 	ClusterConfig *config.Cluster
 	Loop          loop.Loop
 	Client        executor.Client
-	// Archive may be nil; no resolution is then recorded.
+	// Archive may be nil; no lost decision is then reported.
 	Archive *checkpoint.Archive
 	// ListHoldingPartitions returns the partitions that this node leads and that have a hold.
 	ListHoldingPartitions func() []group.ID
@@ -79,10 +76,9 @@ type Matcher struct {
 func New(configuration Config) *Matcher {
 	m := &Matcher{config: configuration}
 	for index := range configuration.ClusterConfig.Gateways {
-		m.gateways = append(
-			m.gateways,
-			&gatewayMatcher{Config: configuration, gateway: &configuration.ClusterConfig.Gateways[index]},
-		)
+		m.gateways = append(m.gateways, &gatewayMatcher{
+			Config: configuration, gateway: &configuration.ClusterConfig.Gateways[index], rejectionByKey: map[string]rejection{},
+		})
 	}
 	return m
 }
@@ -98,10 +94,13 @@ func (m *Matcher) Start() {
 type gatewayMatcher struct {
 	Config
 	gateway *config.Gateway
-	// supplied is nil unless an operator has given this node a statement.
-	supplied *Statement
-	// comparison outlives a pass, so that the gateway's listing and the keys are read once.
+	// operatorInput is constant during a pass. nextInput, unless nil, replaces it before the next one.
+	operatorInput
+	nextInput *operatorInput
+	// comparison and decisions outlive a pass, so that the gateway's listing, the keys and the archive are read once.
 	comparison *comparison
+	decisions  *lostDecisions
+	rejectionByKey map[string]rejection
 
 	isRunning    bool
 	nextPassTime time.Duration
@@ -112,8 +111,11 @@ func (g *gatewayMatcher) runTick() {
 	if g.isRunning || g.Loop.GetElapsed() < g.nextPassTime || g.Cluster.GetUnixNanos() == 0 {
 		return
 	}
-	if g.supplied == nil && len(g.ListHoldingPartitions()) == 0 {
-		g.comparison = nil
+	if g.nextInput != nil {
+		g.operatorInput, g.nextInput = *g.nextInput, nil
+	}
+	if g.supplied == nil && g.attestedEpochs == nil && len(g.ListHoldingPartitions()) == 0 {
+		g.comparison, g.decisions = nil, nil
 		return
 	}
 	g.isRunning = true
@@ -177,7 +179,7 @@ func (g *gatewayMatcher) sendRequest(request *wire.Request, fail func(error), ac
 			case wire.Code_CODE_OK:
 				accept(response)
 			case wire.Code_CODE_OVERLOADED:
-				fail(fmt.Errorf("partition %d %w: %s", partition, errBusy, response.Message))
+				fail(fmt.Errorf("partition %d %w: %s", partition, ErrBusy, response.Message))
 			case wire.Code_CODE_UNAVAILABLE, wire.Code_CODE_OUTCOME_UNKNOWN:
 				fail(fmt.Errorf("partition %d %w: %s", partition, errUnanswered, response.Message))
 			default:

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/library/config"
 	"github.com/nivara-health/quorate/internal/protocol/executor"
 )
@@ -103,11 +102,6 @@ func (s *Statement) checkCount(count int) error {
 		return errors.New("a page without payments has a next_cursor")
 	}
 	return nil
-}
-
-// CheckHolds returns an error unless s covers the period of every hold that is not nil.
-func (s *Statement) CheckHolds(holds []*wire.PaymentHold, nowUnixNanos int64) error {
-	return s.checkPeriod(getRequiredPeriod(holds), nowUnixNanos)
 }
 
 func (s *Statement) checkPeriod(required period, nowUnixNanos int64) error {

@@ -22,7 +22,5 @@ func (n *Node) listHoldingPartitions() (partitions []group.ID) {
 	return partitions
 }
 
-// SupplyStatement makes this node match the payments of gateway against statement.
-func (n *Node) SupplyStatement(gateway string, statement *matching.Statement, done func(error)) {
-	n.matcher.SupplyStatement(gateway, statement, done)
-}
+// GetMatcher returns the receiver of operators' statements and releases.
+func (n *Node) GetMatcher() *matching.Matcher { return n.matcher }

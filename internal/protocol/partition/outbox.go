@@ -9,9 +9,7 @@ import (
 func (l *leader) GetConfirmedTreeSize() uint64 { return l.released.TreeSize }
 
 // ListOutboxes implements executor.Outbox.
-func (l *leader) ListOutboxes() []*wire.OutboxState {
-	return l.appendHeldWithoutScope(l.paymentHolds.omitHeld(l.releasedOutboxes))
-}
+func (l *leader) ListOutboxes() []*wire.OutboxState { return l.omitHeld(l.releasedOutboxes) }
 
 func (l *leader) findOutbox(gateway string) *wire.OutboxState {
 	for _, outbox := range l.releasedOutboxes {

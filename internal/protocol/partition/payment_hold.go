@@ -17,7 +17,8 @@ type paymentHolds struct {
 	// isHolding publishes whether list has elements.
 	isHolding             atomic.Bool
 	archivedLoss          archivedLoss
-	timeoutCheckByGateway map[string]*timeoutCheck
+	// The last hold ended with the entry at releaseIndex, while this replica led in releaseTerm.
+	releaseTerm, releaseIndex uint64
 }
 
 // IsHoldingPayments reports whether this replica leads and has a payment hold. It is safe for concurrent use.
@@ -33,23 +34,18 @@ func (p *Partition) listPaymentHolds() (holds []*wire.PaymentHold) {
 		if !found {
 			continue
 		}
-		until := max(loss.UntilUnixNanos, p.epochClock.lostUntilUnixNanos) + int64(matching.GetSettlingTime(gateway))
-		if p.isHoldOfRestore(loss) {
+		until := max(loss.UntilUnixNanos, p.epochClock.lostUntilUnixNanos) + int64(matching.GetSettlingTime(gateway)) +
+			max(loss.RequestTimeoutNanos-int64(gateway.RequestTimeout), 0)
+		if cluster.IsRestored && loss.ReleasedClusterID != cluster.ID {
 			until += int64(supersededStopTime)
 		}
 		holds = append(holds, &wire.PaymentHold{
-			Gateway:        gateway.Name,
-			SinceUnixNanos: loss.SinceUnixNanos,
-			NeedsStatement: gateway.ListURL == "" || len(loss.StatementDigest) > 0,
-			StatementSinceUnixNanos: max(
-				loss.SinceUnixNanos-int64(matching.ClockMargin),
-				1,
-			),
-			StatementUntilUnixNanos: until,
-			PeerFenceUnixNanos:      loss.PeerFenceUnixNanos,
-			IsForPeer:               loss.IsOfPeer,
-			StatementDigest:         loss.StatementDigest,
-			CanRequireStatement:     max(p.getProtocolVersion(), machine.GetProtocolVersion()) >= version.Third,
+			Gateway: gateway.Name, SinceUnixNanos: loss.SinceUnixNanos,
+			NeedsStatement: loss.Stage == wire.ManualHoldStage_MANUAL_HOLD_STAGE_COMPARING &&
+				(gateway.ListURL == "" || len(loss.StatementDigest) > 0 || loss.ManualHold.GetHasOtherScope()),
+			StatementSinceUnixNanos: max(loss.SinceUnixNanos-int64(matching.ClockMargin), 1), StatementUntilUnixNanos: until,
+			PeerFenceUnixNanos: loss.PeerFenceUnixNanos, IsForPeer: loss.IsOfPeer,
+			StatementDigest: loss.StatementDigest, Stage: loss.Stage,
 		})
 	}
 	return holds
@@ -71,27 +67,33 @@ func (h *paymentHolds) isHeld(gateway string) bool {
 	return slices.ContainsFunc(h.list, func(hold *wire.PaymentHold) bool { return hold.Gateway == gateway })
 }
 
-// omitHeld hides every outbox from the executor while one is held: the lost history may have moved an effect between gateways.
-func (h *paymentHolds) omitHeld(outboxes []*wire.OutboxState) []*wire.OutboxState {
-	if len(h.list) == 0 {
-		return outboxes
-	}
-	return nil
-}
-
-// appendHeldWithoutScope shows the executor each held outbox that has no key scope yet, empty and paused, so that it
-// logs one. The lost history may have paid in that scope, and a change during the hold would otherwise leave no record.
-// After a restore, the config lists the lost history's scopes instead.
-func (l *leader) appendHeldWithoutScope(outboxes []*wire.OutboxState) []*wire.OutboxState {
-	for _, hold := range l.paymentHolds.list {
-		hasLostScopes := slices.ContainsFunc(l.config.Cluster.Gateways, func(gateway config.Gateway) bool {
-			return gateway.Name == hold.Gateway && gateway.LostScopes.HasOtherScope(wire.ScopeUnused, hold.SinceUnixNanos)
-		})
-		if outbox := l.findOutbox(hold.Gateway); !hasLostScopes && (outbox == nil || outbox.KeyScope == wire.ScopeUnused) {
-			outboxes = append(outboxes, &wire.OutboxState{Gateway: hold.Gateway, KeyScope: wire.ScopeUnused, Paused: true})
-		}
+// omitHeld hides every outbox from the executor while one is held, since the lost history may have moved
+// an effect between gateways, and until the release is stable. A later term has nothing stable before it.
+func (l *leader) omitHeld(outboxes []*wire.OutboxState) []*wire.OutboxState {
+	if holds := &l.paymentHolds; len(holds.list) > 0 || holds.releaseTerm == l.term && l.getStableIndex() < holds.releaseIndex {
+		return nil
 	}
 	return outboxes
+}
+
+// completeHolds sets the fields of a status's holds that can change without an entry.
+func (l *leader) completeHolds(outboxes []*wire.OutboxState) {
+	for _, outbox := range outboxes {
+		hold := outbox.Hold
+		if hold == nil {
+			continue
+		}
+		loss, _ := l.machine.GetOutboxes().FindPossibleLoss(hold.Gateway)
+		hold.IsArchiveUnchecked = !hold.IsForPeer && (!l.checkArchivedLoss() || l.awaitsLostTime())
+		hold.Causes, hold.IsReleasable = l.listHoldCauses(loss), l.canReleaseHolds()
+		stable := l.GetStableOutbox(hold.Gateway).GetMatching().GetManualHold()
+		hold.IsStageStable = stable.GetStageAt(l.machine.GetLineage().GetEpoch(), hold.PeerFenceUnixNanos) == hold.Stage
+	}
+}
+
+// canReleaseHolds reports whether the next entry has a protocol with manual holds.
+func (p *Partition) canReleaseHolds() bool {
+	return max(p.getProtocolVersion(), p.machine.GetProtocolVersion()) >= version.Fourth
 }
 
 // addToStatus also adds the held outboxes that have never had an intent.
@@ -114,9 +116,12 @@ func (h *paymentHolds) addToStatus(status *wire.PartitionStatus) {
 
 // updatePaymentHolds replaces the executor if the holds change, so that none keeps a held intent in memory.
 func (l *leader) updatePaymentHolds(holds []*wire.PaymentHold) {
-	hasChanged := l.paymentHolds.replace(holds)
-	if l.checkLostScopes(); !hasChanged || l.executor == nil {
+	if !l.paymentHolds.replace(holds) || l.executor == nil {
 		return
+	}
+	if len(holds) == 0 {
+		l.paymentHolds.releaseTerm, l.paymentHolds.releaseIndex = l.term, l.released.Position.Index
+		l.waitUntilStable(l.released.Position.Index, func(bool) {}) // It archives the entry at once.
 	}
 	l.stopExecutor()
 	l.executor = l.config.NewExecutor(l.loop, l)
@@ -163,16 +168,9 @@ func (l *leader) refuseForMatching(r *request) bool {
 	case action == wire.EffectAction_EFFECT_ACTION_END_RECONCILIATION && l.wouldEndForPendingIntents(operation.Gateway):
 		l.requests.refuse(r, wire.Code_CODE_INVALID_REQUEST, "gateway %s has pending intents that lost history may have "+
 			"paid; repeat this once they are settled, or after 'quorate cluster finalize-upgrade'", operation.Gateway)
-	case action == wire.EffectAction_EFFECT_ACTION_MATCH && l.getProtocolVersion() < version.Second:
-		l.requests.refuse(
-			r,
-			wire.Code_CODE_UNAVAILABLE,
-			"the protocol version is %d, expected %d",
-			l.getProtocolVersion(),
-			version.Second,
-		)
-	case (operation.GetMatching().GetMark() != nil || operation.GetMatching().GetRelease().GetPauseUnixNanos() != 0) &&
-		max(l.getProtocolVersion(), l.machine.GetProtocolVersion()) < version.Third:
+	// A node of an earlier build would match against records of the archive that this build does not write.
+	case action == wire.EffectAction_EFFECT_ACTION_MATCH && !l.canReleaseHolds() &&
+		(l.IsHoldingPayments() || l.getProtocolVersion() < version.Second):
 		l.requests.refuse(r, wire.Code_CODE_INVALID_REQUEST, "the hold can end only after 'quorate cluster finalize-upgrade'")
 	default:
 		return false

@@ -33,7 +33,7 @@ func (p *Partition) answerStatus(r *request, operation *wire.PartitionStatusRequ
 	p.paymentHolds.addToStatus(status)
 	if p.leader != nil {
 		p.leader.addFrontierToStatus(status)
-		p.leader.markUncheckedScopes(status.Outboxes)
+		p.leader.completeHolds(status.Outboxes)
 	}
 	status.Serving = p.leader != nil && p.IsReady() && p.getUnavailableReason() == ""
 	if p.leader != nil && p.leader.executor != nil {

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/nivara-health/quorate/internal/contract/group"
-	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core"
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/library/audit"
@@ -23,15 +22,11 @@ type ArchiveClient interface {
 	AdvanceHomeScan(
 		ctx context.Context, partition group.ID, epochs []*corepb.Epoch, scan ledger.HomeScan,
 	) (ledger.HomeScan, error)
-	ListGatewayScopes(ctx context.Context, gateway string, sinceUnixNanos int64) ([]uint64, error)
-	ListRequestTimeouts(ctx context.Context, cluster *config.Cluster, sinceUnixNanos int64) (map[string]time.Duration, error)
 	RecordResolution(
 		ctx context.Context, cluster *config.Cluster, resolution ledger.Resolution, unixNanos int64, operationID []byte,
 	) error
-	ListResolutions(ctx context.Context, cluster *config.Cluster, sinceUnixNanos int64) ([]ledger.Resolution, error)
 	RecordPauseChange(ctx context.Context, cluster *config.Cluster, change ledger.PauseChange) error
-	ListActivePauses(ctx context.Context, cluster *config.Cluster, sinceUnixNanos int64) ([]ledger.PauseChange, error)
-	ListVersions(ctx context.Context, cluster *config.Cluster, sinceUnixNanos int64) ([]*wire.ModuleVersion, error)
+	ListLostDecisions(ctx context.Context, partition group.ID, epochID uint64, sinceUnixNanos int64) ([]ledger.LostDecision, error)
 	FindDiscardingEpoch(
 		ctx context.Context, partition group.ID, epochs []*corepb.Epoch, cluster *config.Cluster,
 	) (uint64, error)

@@ -1,0 +1,42 @@
+package main
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/nivara-health/quorate/client"
+)
+
+type effectsReleaseCommand struct {
+	OriginalArchive bool   `help:"Instead of a statement: attest that the archive is the original, not an older copy. A manual hold refuses it."`
+	Note            string `placeholder:"TEXT" help:"Reason, which the audit log records."`
+	gatewayNameFlags
+}
+
+func (c *effectsReleaseCommand) Run(ctx context.Context) error {
+	return c.useClient(func(clusterClient *client.Client) error {
+		summary, err := waitForHold(ctx, clusterClient, c.Gateway, func(summary holdSummary) bool {
+			return c.OriginalArchive || summary.needsOperator() || summary.hold.Stage == client.HoldReleasing
+		})
+		switch {
+		case err != nil:
+			return err
+		case summary.hold == nil:
+			fmt.Printf("Payments through gateway %s are not held.\n", c.Gateway)
+			return nil
+		case summary.hold.Stage == client.HoldComparing && !c.OriginalArchive:
+			return requireNoHold(summary, nil)
+		}
+		if err := clusterClient.ReleaseHold(ctx, c.Gateway, client.HoldRelease{OriginalArchive: c.OriginalArchive, Note: c.Note}); err != nil {
+			return err
+		}
+		if err := requireNoHold(waitForHold(ctx, clusterClient, c.Gateway, newOpenDetector())); err != nil {
+			return err
+		}
+		fmt.Printf("Released the hold. Payments through gateway %s resume.\n", c.Gateway)
+		if !c.OriginalArchive {
+			fmt.Println("Each effect that was unfinished needs review unless the gateway has applied it; see 'quorate effects list'.")
+		}
+		return nil
+	})
+}

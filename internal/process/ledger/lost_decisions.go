@@ -1,0 +1,124 @@
+package ledger
+
+import (
+	"cmp"
+	"context"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/nivara-health/quorate/internal/contract/group"
+	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/core"
+	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/process/blobstore"
+)
+
+// LostDecision is an operator's request in an archived entry that a restore or a cold start has discarded.
+// The entry may have refused it.
+type LostDecision struct {
+	// Action is a wire.EffectAction in lower case, "deploy", "change_settings", or "unreadable" for entries that are damaged.
+	Action string `json:"action"`
+	// Target is an idempotency key, a target of sends, a code hash, a gateway, or the prefix of the damaged objects.
+	Target  string    `json:"target"`
+	Gateway string    `json:"gateway,omitempty"`
+	Note    string    `json:"note,omitempty"`
+	Time    time.Time `json:"time"`
+	// IsResolution is true if the request settled the intent with the key Target.
+	IsResolution bool `json:"-"`
+	// Settings is set for "change_settings".
+	Settings *wire.ScopeChange `json:"-"`
+}
+
+// ListLostDecisions returns those with a time from sinceUnixNanos on that the history of epochID lacks. It may return
+// one more than once. It fails until the archive has a segment of that epoch.
+func (a *Archive) ListLostDecisions(ctx context.Context, partition group.ID, epochID uint64, sinceUnixNanos int64) ([]LostDecision, error) {
+	lineages, err := a.readAllLineages(ctx, partition)
+	keptIndex := slices.IndexFunc(lineages, func(lineage *Lineage) bool { return lineage.GetEpochID() == epochID })
+	if err != nil || keptIndex < 0 {
+		return nil, cmp.Or(err, fmt.Errorf("partition %d has not archived epoch %d yet", partition, epochID))
+	}
+	var decisions []LostDecision
+	for _, lineage := range lineages {
+		fork := findFork(lineages[keptIndex].Epochs, lineage.Epochs)
+		if fork == nil {
+			continue
+		}
+		prefix := getEpochPrefix(partition, lineage.GetEpochID())
+		if unixNanos, err := a.readLastStamp(ctx, prefix); err == nil && unixNanos != 0 && unixNanos < sinceUnixNanos {
+			continue
+		}
+		for extent, err := range a.scanSegments(ctx, prefix, fork.ArchivedTreeSize-min(fork.ArchivedTreeSize, core.MaxSegmentLeafCount)) {
+			if err == nil && extent.lastIndex >= fork.FirstIndex {
+				decisions, err = a.appendDecisions(ctx, decisions, prefix, extent, fork.FirstIndex)
+			}
+			// Damage is a reason to restore to an earlier cut, so it must not prevent that restore's release.
+			if errors.Is(err, blobstore.ErrDamaged) || errors.Is(err, blobstore.ErrUnknownKey) {
+				decisions = append(decisions, LostDecision{Action: "unreadable", Target: prefix, Time: time.Unix(0, fork.UnixNanos).UTC()})
+			} else if err != nil {
+				return nil, err
+			}
+		}
+	}
+	return slices.DeleteFunc(decisions, func(decision LostDecision) bool { return decision.Time.UnixNano() < sinceUnixNanos }), nil
+}
+
+// findFork returns the epoch, of either lineage, with whose first index other leaves kept. It returns nil if other contains kept.
+func findFork(kept, other []*corepb.Epoch) *corepb.Epoch {
+	for index, epoch := range kept {
+		switch {
+		case index < len(other) && other[index].Id == epoch.Id:
+		case index < len(other) && other[index].FirstIndex < epoch.FirstIndex:
+			return other[index]
+		default:
+			return epoch
+		}
+	}
+	return nil
+}
+
+func (a *Archive) appendDecisions(
+	ctx context.Context, decisions []LostDecision, epochPrefix string, extent segmentRange, firstIndex uint64,
+) ([]LostDecision, error) {
+	segment, err := openSegment(ctx, a.store.LoadObject, epochPrefix, extent)
+	if err != nil {
+		return decisions, err
+	}
+	entries, err := segment.readEntries(ctx)
+	for _, entry := range slices.DeleteFunc(entries, func(entry *Entry) bool { return entry.Index < firstIndex }) {
+		decoded := &corepb.Entry{}
+		if err := decoded.UnmarshalVT(entry.Data); err != nil {
+			return decisions, err
+		}
+		for _, item := range decoded.Items {
+			if decision := describeDecision(item); decision.Action != "" {
+				decision.Time = time.Unix(0, decoded.UnixNanos).UTC()
+				decisions = append(decisions, decision)
+			}
+		}
+	}
+	return decisions, err
+}
+
+// describeDecision returns the zero LostDecision unless item is an operator's decision that concerns payments.
+func describeDecision(item *corepb.Item) LostDecision {
+	operation := item.GetEffectOperation()
+	action := operation.GetAction()
+	isResolution := action == wire.EffectAction_EFFECT_ACTION_RESOLVE_APPLIED || action == wire.EffectAction_EFFECT_ACTION_RESOLVE_DECLINED
+	switch settings := item.GetScopeChange(); {
+	case settings != nil:
+		return LostDecision{Action: "change_settings", Target: settings.Gateway, Gateway: settings.Gateway, Settings: settings}
+	case item.GetActivateModule() != nil:
+		return LostDecision{Action: "deploy", Target: hex.EncodeToString(item.GetActivateModule().CodeHash)}
+	case isResolution, action == wire.EffectAction_EFFECT_ACTION_DISCARD_SENDS,
+		action == wire.EffectAction_EFFECT_ACTION_PAUSE, action == wire.EffectAction_EFFECT_ACTION_RESUME:
+		return LostDecision{
+			Action: strings.ToLower(strings.TrimPrefix(action.String(), "EFFECT_ACTION_")), Target: cmp.Or(operation.Key, operation.Gateway),
+			Gateway: operation.Gateway, Note: operation.Note, IsResolution: isResolution,
+		}
+	}
+	return LostDecision{}
+}
