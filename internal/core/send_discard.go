@@ -75,11 +75,6 @@ func (q *SendQueue) isDiscarded(command *wire.Command, sinceUnixNanos int64) boo
 	})
 }
 
-// MayAcceptDiscard is false if target names one send, which has not failed or no longer exists. Check Err afterwards.
-func (q *SendQueue) MayAcceptDiscard(target string) bool {
-	return q.checkDiscard(target).Code != wire.Code_CODE_NOT_FOUND
-}
-
 // checkDiscard returns the refusal of a discard of target, or the zero Result.
 func (q *SendQueue) checkDiscard(target string) Result {
 	segments := strings.Split(target, "/")

@@ -48,9 +48,6 @@ func (l *leader) admit(r *request) {
 		l.requests.refuse(r, wire.Code_CODE_NOT_FOUND, "version %x is not staged", stage.CodeHash)
 		return
 	}
-	if l.deferUntilRecorded(r) {
-		return
-	}
 	l.waitStartTime = cmp.Or(l.waitStartTime, r.arrival)
 	l.requests.flow.Enqueue(r, getPriority(r.Request), l.loop.GetElapsed())
 	l.triggerPropose()

@@ -12,7 +12,6 @@ import (
 	"github.com/nivara-health/quorate/internal/core"
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/library/version"
-	"github.com/nivara-health/quorate/internal/process/ledger"
 	"github.com/nivara-health/quorate/internal/protocol/executor"
 	"github.com/nivara-health/quorate/internal/protocol/partition/channel"
 	"github.com/nivara-health/quorate/internal/protocol/partition/checkpoint"
@@ -66,14 +65,10 @@ type leader struct {
 	gatewayConfigs         gatewayConfigRecord
 	// executor is nil while the partition is halted.
 	executor *executor.Executor
-	// resolutionExpiries has the elapsed time until which the archive's record admits each resolution.
-	resolutionExpiries map[ledger.Resolution]time.Duration
-	// pauseRecords has the last one of each gateway.
-	pauseRecords map[string]pauseRecord
 }
 
 func newLeader(p *Partition) *leader {
-	l := &leader{Partition: p, term: p.status.Term, pauseRecords: map[string]pauseRecord{}}
+	l := &leader{Partition: p, term: p.status.Term}
 	l.triggerPropose = loop.NewTrigger(p.loop, l.proposeEntries)
 	l.decisions, l.gatewayConfigs = map[decisionKey]*committedDecision{}, newGatewayConfigRecord(p.machine, p.config.Cluster.Gateways)
 	l.channels = channel.NewTable(channel.Config{

@@ -171,7 +171,6 @@ func (l *leader) releaseEntry(entry *executedEntry) {
 	l.channels.Release(&entry.summary, entry.channels)
 	if entry.outboxes != nil {
 		l.releasedOutboxes = entry.outboxes
-		l.recordPauseChanges()
 	}
 	l.sampleRelease()
 	l.updatePaymentHolds(entry.paymentHolds)

@@ -48,7 +48,7 @@ func (c *archivedCluster) loseUnarchivedEntries() {
 }
 
 func TestDecisionActsInAnArchiveOutageAndIsAcknowledgedAfterIt(t *testing.T) {
-	for _, name := range []string{"pause"} {
+	for _, name := range []string{"pause", "applied", "declined", "discard"} {
 		t.Run(name, func(t *testing.T) {
 			c, decisionByName := newClusterAwaitingDecisions(t)
 			decision := decisionByName[name]
