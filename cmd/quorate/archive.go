@@ -181,7 +181,7 @@ func (c *archiveRekeyCommand) Run(ctx context.Context) error {
 			if !isOwned && name != ledger.FounderPrefix && name != blobstore.RetiredKeyPrefix {
 				fmt.Fprintf(os.Stderr, "Skipping %s, which is not part of an archive or a backup.\n", name)
 			}
-			return isOwned && !ledger.NewArchive(store).IsLostKeyScopes(ctx, name)
+			return isOwned && !ledger.NewArchive(store).IsUnreadableObsoleteRecord(ctx, name)
 		})
 		fmt.Printf("Rewrote %d of %d objects.\n", rewrittenCount, objectCount)
 		if err == nil {

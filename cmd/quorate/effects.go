@@ -23,9 +23,11 @@ type effectsCommand struct {
 	Pause             effectsPauseCommand             `cmd:"" help:"Stop sending effects. Commands continue, and their effects queue."`
 	Resume            effectsResumeCommand            `cmd:"" help:"Send effects again."`
 	Resolve           effectsResolveCommand           `cmd:"" help:"Record the outcome of an effect that needs review, or run its failed callback again."`
-	Lost              effectsLostCommand              `cmd:"" help:"List the gateway's payments that the history lacks, and say why payments are held."`
+	ResolveList       effectsResolveListCommand       `cmd:"" help:"Resolve every effect in a file from 'effects list --json' in the same way."`
+	Lost              effectsLostCommand              `cmd:"" help:"List the payments and operators' decisions that the history lacks, and say why payments are held."`
 	Acknowledge       effectsAcknowledgeCommand       `cmd:"" help:"Record that lost payments have been dealt with."`
 	Match             effectsMatchCommand             `cmd:"" help:"Match held payments against a statement file of the gateway."`
+	Release           effectsReleaseCommand           `cmd:"" help:"End a manual hold: run the lost-payment handlers, and resume payments."`
 	EndReconciliation effectsEndReconciliationCommand `cmd:"" help:"Stop looking up every effect before it is sent, after a cold start."`
 }
 
@@ -247,10 +249,7 @@ type effectsResolveCommand struct {
 }
 
 func (c *effectsResolveCommand) Run(ctx context.Context) error {
-	action := map[string]client.EffectAction{
-		"applied": client.EffectResolveApplied, "declined": client.EffectResolveDeclined, "retry-callback": client.EffectRetryCallback,
-		"resend": client.EffectResend,
-	}[c.Resolution]
+	action := actionByResolution[c.Resolution]
 	return c.useOutboxes(ctx, func(selection *outboxSelection) error {
 		intent, err := selection.findIntent(ctx, c.Key)
 		switch {

@@ -14,7 +14,7 @@ type effectsReleaseCommand struct {
 }
 
 func (c *effectsReleaseCommand) Run(ctx context.Context) error {
-	return c.useClient(func(clusterClient *client.Client) error {
+	return c.useOneGateway(ctx, func(clusterClient *client.Client) error {
 		summary, err := waitForHold(ctx, clusterClient, c.Gateway, func(summary holdSummary) bool {
 			return c.OriginalArchive || summary.needsOperator() || summary.hold.Stage == client.HoldReleasing
 		})

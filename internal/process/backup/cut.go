@@ -12,10 +12,8 @@ import (
 
 	"github.com/nivara-health/quorate/internal/contract/execution"
 	"github.com/nivara-health/quorate/internal/contract/group"
-	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core"
 	"github.com/nivara-health/quorate/internal/library/config"
-	"github.com/nivara-health/quorate/internal/library/version"
 	"github.com/nivara-health/quorate/internal/process/ledger"
 	"github.com/nivara-health/quorate/internal/protocol/control"
 	"github.com/nivara-health/quorate/internal/protocol/replica"
@@ -71,12 +69,6 @@ type Cut struct {
 	Restore ledger.Restore
 	// LogUnixNanos is the latest log time of the partitions.
 	LogUnixNanos int64
-	// LossSinceUnixNanos is the start of this loss, or of an earlier one that is still under reconciliation.
-	LossSinceUnixNanos int64
-	// HasFirstProtocol is true if a partition is at protocol 1, which logs no key scope.
-	HasFirstProtocol bool
-	// LoggedScopes are the key scopes of the outboxes at the cut, and those that the discarded entries have logged.
-	LoggedScopes []ledger.KeyScopes
 
 	// mutex guards the states of groups.
 	mutex  sync.Mutex
@@ -140,37 +132,14 @@ func BuildCut(ctx context.Context, options CutOptions) (*Cut, error) {
 	}
 	cut.RequestTimeout = findLongestRequestTimeout(cut.Gateways, manifest.Cluster, partitions)
 	cut.Report = buildReport(manifest, partitions)
-	cut.LossSinceUnixNanos = cut.Report.LostAfter.UnixNano()
 	for _, p := range partitions {
-		cut.addEarlierLosses(p.machine.GetOutboxes(), manifest)
 		cut.LogUnixNanos = max(cut.LogUnixNanos, p.machine.GetStatus().LogUnixNanos, 1)
-		cut.HasFirstProtocol = cut.HasFirstProtocol ||
-			max(p.machine.GetProtocolVersion(), manifest.Cluster.ProtocolVersion) <= version.First
-		cut.LoggedScopes = append(cut.LoggedScopes, p.discardedScopes...)
-		for _, outbox := range p.machine.GetOutboxes().ListOutboxes() {
-			if outbox.KeyScope > wire.ScopeUnused {
-				cut.LoggedScopes = append(cut.LoggedScopes, ledger.KeyScopes{outbox.Gateway: outbox.KeyScope})
-			}
-		}
 	}
 	for _, partition := range cut.Report.Partitions {
 		cut.Restore.KeptEpochs = append(cut.Restore.KeptEpochs, partition.KeptEpochs)
 		cut.term = max(cut.term, replica.GetFirstTerm(partition.newestEpoch))
 	}
 	return cut, errors.Join(describeGroupError(group.ControlID, restoreControl(groups[0], partitions, &options)), ctx.Err())
-}
-
-func (c *Cut) addEarlierLosses(outboxes *core.OutboxTable, manifest *Manifest) {
-	for _, gateway := range manifest.Cluster.Gateways {
-		if loss, found := outboxes.FindPossibleLoss(gateway.Name); found {
-			c.LossSinceUnixNanos = min(c.LossSinceUnixNanos, loss.SinceUnixNanos)
-		}
-	}
-	for _, outbox := range outboxes.CopyOutboxes() {
-		if since := outbox.ReconcileSinceUnixNanos; since != 0 {
-			c.LossSinceUnixNanos = min(c.LossSinceUnixNanos, since)
-		}
-	}
 }
 
 func openPartition(ctx context.Context, g *loadedGroup, options *CutOptions) (*partitionReplay, error) {

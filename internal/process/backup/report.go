@@ -150,9 +150,6 @@ func (r *PartitionReport) addDiscardedEntries(p *partitionReplay, decidedIDs, un
 			if command := item.GetCommand(); command != nil && p.machine.GetDedup().FindReceipt(command.Id, command.Home).Record == nil {
 				addCommandID(command.Id)
 			}
-			if change := item.GetScopeChange(); change != nil {
-				p.discardedScopes = append(p.discardedScopes, ledger.KeyScopes{change.Gateway: change.KeyScope})
-			}
 		}
 	}
 	r.DiscardedIsIncomplete = r.DiscardedIsIncomplete || err != nil

@@ -78,8 +78,6 @@ type partitionReplay struct {
 	isArchiveExcluded, isArchiveUnreadable bool
 	// next has been read and not applied; nil if there is none.
 	next *pendingEntry
-	// discardedScopes is set with the report.
-	discardedScopes []ledger.KeyScopes
 
 	epoch          atomic.Uint64
 	lastEpochStart atomic.Pointer[epochStart]

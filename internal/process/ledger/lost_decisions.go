@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/hex"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -14,7 +13,6 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core"
 	"github.com/nivara-health/quorate/internal/core/corepb"
-	"github.com/nivara-health/quorate/internal/process/blobstore"
 )
 
 // LostDecision is an operator's request in an archived entry that a restore or a cold start has discarded.
@@ -56,7 +54,7 @@ func (a *Archive) ListLostDecisions(ctx context.Context, partition group.ID, epo
 				decisions, err = a.appendDecisions(ctx, decisions, prefix, extent, fork.FirstIndex)
 			}
 			// Damage is a reason to restore to an earlier cut, so it must not prevent that restore's release.
-			if errors.Is(err, blobstore.ErrDamaged) || errors.Is(err, blobstore.ErrUnknownKey) {
+			if isUndecryptable(err) {
 				decisions = append(decisions, LostDecision{Action: "unreadable", Target: prefix, Time: time.Unix(0, fork.UnixNanos).UTC()})
 			} else if err != nil {
 				return nil, err

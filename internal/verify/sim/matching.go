@@ -13,6 +13,7 @@ import (
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/library/schema"
+	"github.com/nivara-health/quorate/internal/library/version"
 	"github.com/nivara-health/quorate/internal/protocol/matching"
 	"github.com/nivara-health/quorate/internal/verify/gatewaystub"
 )
@@ -79,24 +80,20 @@ func (o *operator) scheduleNightlyCommand(number int) {
 	})
 }
 
-// matchTimeout is how long the operator waits for the pass over one statement.
-const matchTimeout = 20 * time.Second
-
-// isAwaitingMatch reports whether a node may still be matching a statement that covers hold.
-// Another statement, with later payments, would invalidate that pass.
-func (o *operator) isAwaitingMatch(hold *wire.PaymentHold) bool {
-	return len(hold.StatementDigest) > 0 && o.statementNode == o.machines[0].node &&
-		o.convertToElapsed(hold.StatementUntilUnixNanos) < o.statementTime && o.GetElapsed() < o.statementTime+matchTimeout
-}
-
-// operateHold acts as the operator of docs/operating/matching.md.
+// operateHold acts as the operator of docs/operating/matching.md, who repeats each request while the hold needs it.
 func (o *operator) operateHold(hold *wire.PaymentHold) {
-	if o.upgradeNotice.isLogged {
-		o.waitForSuccess(createUpgradeRequest())
-	}
+	o.hasSeenManualHold = o.hasSeenManualHold || len(hold.Causes) > 0
+	o.require(o.mode != ModeMinority || len(hold.Causes) == 0 || o.upgradePlan.initialVersion < version.Fourth,
+		"the hold is manual for %v, but no history was lost", hold.Causes)
 	hasNewCredential := slices.ContainsFunc(o.machines, func(m *machine) bool { return m.credentialIndex > 0 })
-	// A bank that is down lists nothing. The operator asks again while the hold lasts.
-	if (hold.NeedsStatement || hasNewCredential) && !o.gateway.Bank.Settings.Down && !o.isAwaitingMatch(hold) {
+	switch target := drawElement(o.random, o.machines...).node; {
+	case !hold.IsReleasable:
+		o.waitForSuccess(createUpgradeRequest())
+	case target == nil:
+	case hold.Stage > wire.ManualHoldStage_MANUAL_HOLD_STAGE_COMPARING:
+		target.GetMatcher().ReleaseManualHold(gatewayName, func(error) {})
+		o.acknowledgeUnhandledPayments()
+	case (hold.NeedsStatement || hasNewCredential) && !o.gateway.Bank.Settings.Down: // A bank that is down lists nothing.
 		query := url.Values{"since": {"2000-01-01T00:00:00Z"}}
 		now := time.Unix(0, o.GetUnixNanos())
 		query.Set("until", now.Add(-1).Format(time.RFC3339Nano))
@@ -104,21 +101,17 @@ func (o *operator) operateHold(hold *wire.PaymentHold) {
 		o.require(err == nil, "list the payments: %v", err)
 		statement, err := matching.ParseStatement(response.Body)
 		o.require(err == nil, "parse the statement: %v", err)
-		// The first machine keeps the statement, so that two do not scan at once.
-		if target := o.machines[0].node; target != nil {
-			o.counts[counterStatementSupplied]++
-			o.statementNode, o.statementTime = target, o.GetElapsed()
-			target.SupplyStatement(gatewayName, statement, func(error) {}) // The operator repeats it while the hold lasts.
-			o.runFor(2 * time.Second)
-		}
+		o.counts[counterStatementSupplied]++
+		target.GetMatcher().SupplyStatement(gatewayName, statement, func(error) {})
+		o.runFor(2 * time.Second)
 	}
+}
+
+// acknowledgeUnhandledPayments closes the lost payments of the effects without a handler.
+func (o *operator) acknowledgeUnhandledPayments() {
 	step := &wire.LostPaymentAcknowledgement{Overrides: true}
 	for _, payment := range o.verifier.listLostPayments() {
-		switch {
-		case payment.State != wire.LostPaymentState_LOST_PAYMENT_STATE_OPEN:
-		case strings.HasPrefix(payment.Key, "discard:"):
-			step.Keys = append(step.Keys, payment.Key)
-		case strings.HasSuffix(payment.Detail, "has no lost-payment handler"):
+		if payment.State == wire.LostPaymentState_LOST_PAYMENT_STATE_OPEN && strings.HasSuffix(payment.Detail, "has no lost-payment handler") {
 			o.counts[counterLostOverridden]++
 			step.Keys = append(step.Keys, payment.Key)
 		}

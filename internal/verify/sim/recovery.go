@@ -20,14 +20,8 @@ type operator struct {
 	*simulation
 	// areEffectsPaused is true from the return of a pause until the first request to resume.
 	areEffectsPaused bool
-	upgradeNotice    upgradeNotice
-	archivedHistory  archivedHistory
-	// statementNode received the last statement, at statementTime.
-	statementNode *node.Node
-	statementTime time.Duration
-	// decisionReceipts were acknowledged since the last restore.
-	decisionReceipts       []*wire.Receipt
-	isArchiveDownUntilLoss bool
+	// hasSeenManualHold is true once the operator knows that history, and so a resume, may be lost.
+	hasSeenManualHold bool
 }
 
 // waitForRecovery waits until every replica has caught up and no work is left.
@@ -86,10 +80,10 @@ func (o *operator) isIdle(status *wire.PartitionStatus) bool {
 			workCount++
 			o.operateHold(outbox.Hold)
 		}
-		if outbox.NeedsReviewCount > 0 && status.Serving {
+		if outbox.NeedsReviewCount > 0 && status.Serving && outbox.Hold == nil {
 			o.resolveIntents(group.ID(status.Partition), maxClockError)
 		}
-		if outbox.Paused && status.Serving && o.mode != ModeMinority { // The end of a pause was lost, or the archive had not recorded it.
+		if outbox.Paused && status.Serving && (o.hasSeenManualHold || !o.verifier.isEveryLossMatched()) {
 			o.resumeEffects()
 		}
 	}

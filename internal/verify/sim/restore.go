@@ -19,7 +19,6 @@ import (
 	"github.com/nivara-health/quorate/internal/process/backup/backuppb"
 	"github.com/nivara-health/quorate/internal/process/blobstore"
 	"github.com/nivara-health/quorate/internal/process/ledger"
-	"github.com/nivara-health/quorate/internal/protocol/executor/simgateway"
 	"github.com/nivara-health/quorate/internal/protocol/storage"
 	"github.com/nivara-health/quorate/internal/protocol/storage/simdisk"
 )
@@ -217,8 +216,6 @@ func (o *operator) foundSuccessor(cut *backup.Cut) {
 	ctx, successor := context.Background(), *o.cluster
 	successor.ID = config.MakeSuccessorID(o.cluster.ID, time.Unix(0, o.GetUnixNanos()))
 	successor.ProtocolVersion, successor.Gateways = version.Supported.Newest, slices.Clone(successor.Gateways)
-	gateway := &successor.Gateways[0]
-	gateway.LostScopes = gateway.LostScopes.AddScope(config.LostScope{Scope: simgateway.DefaultScope, CutUnixNanos: cut.LogUnixNanos})
 	for _, m := range o.machines {
 		m.signers = nil
 		m.addSigningKey()

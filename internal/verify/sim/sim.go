@@ -18,7 +18,6 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/loop/simloop"
 	"github.com/nivara-health/quorate/internal/library/audit/audittest"
 	"github.com/nivara-health/quorate/internal/library/config"
-	"github.com/nivara-health/quorate/internal/library/version"
 	"github.com/nivara-health/quorate/internal/protocol/executor/simgateway"
 )
 
@@ -113,10 +112,6 @@ func newSimulation(module *Module, seed uint64, logOutput io.Writer) *simulation
 	s.release, s.verifier = newReleaseHistory(s), &verifier{simulation: s, attemptCommands: map[attemptKey][]byte{}}
 	s.reference = &referenceWorkload{simulation: s}
 	s.logger = s.createLogger(logOutput)
-	if s.upgradePlan.initialVersion == version.Second {
-		warnings := slog.NewTextHandler(&s.operator.upgradeNotice, &slog.HandlerOptions{Level: slog.LevelWarn})
-		s.logger = slog.New(slog.NewMultiHandler(s.logger.Handler(), warnings))
-	}
 	return s
 }
 

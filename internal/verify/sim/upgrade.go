@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"bytes"
 	"slices"
 	"time"
 
@@ -106,13 +105,4 @@ func (o *operator) finalizeDuringFault() {
 			o.Schedule(maxThinkTime, o.finalizeDuringFault)
 		}
 	})
-}
-
-// upgradeNotice receives the nodes' warnings. Under protocol 2, some holds wait for the upgrade.
-type upgradeNotice struct{ isLogged bool }
-
-// Write implements io.Writer.
-func (n *upgradeNotice) Write(line []byte) (int, error) {
-	n.isLogged = n.isLogged || bytes.Contains(line, []byte("only after 'quorate cluster finalize-upgrade'"))
-	return len(line), nil
 }

@@ -22,10 +22,6 @@ type ArchiveClient interface {
 	AdvanceHomeScan(
 		ctx context.Context, partition group.ID, epochs []*corepb.Epoch, scan ledger.HomeScan,
 	) (ledger.HomeScan, error)
-	RecordResolution(
-		ctx context.Context, cluster *config.Cluster, resolution ledger.Resolution, unixNanos int64, operationID []byte,
-	) error
-	RecordPauseChange(ctx context.Context, cluster *config.Cluster, change ledger.PauseChange) error
 	ListLostDecisions(ctx context.Context, partition group.ID, epochID uint64, sinceUnixNanos int64) ([]ledger.LostDecision, error)
 	FindDiscardingEpoch(
 		ctx context.Context, partition group.ID, epochs []*corepb.Epoch, cluster *config.Cluster,

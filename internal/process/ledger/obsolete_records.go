@@ -1,0 +1,25 @@
+package ledger
+
+import (
+	"context"
+	"errors"
+	"regexp"
+
+	"github.com/nivara-health/quorate/internal/process/blobstore"
+)
+
+// obsoleteRecordPattern matches the records that earlier releases kept beside the ledger. Nothing reads them.
+var obsoleteRecordPattern = regexp.MustCompile(`^ledger/(scopes|resolutions|pauses|versions)/.`)
+
+// IsUnreadableObsoleteRecord reports whether name is such a record that no current or retired key decrypts.
+func (a *Archive) IsUnreadableObsoleteRecord(ctx context.Context, name string) bool {
+	if !obsoleteRecordPattern.MatchString(name) {
+		return false
+	}
+	_, err := a.store.Read(ctx, name)
+	return isUndecryptable(err) && !errors.Is(err, blobstore.ErrRetiredKey)
+}
+
+func isUndecryptable(err error) bool {
+	return errors.Is(err, blobstore.ErrUnknownKey) || errors.Is(err, blobstore.ErrDamaged)
+}
