@@ -15,8 +15,8 @@ type PaymentHold struct {
 	Since time.Time `json:"since"`
 	// Causes is empty unless the hold is manual: it then ends only after [Client.ReleaseHold]. A cause is
 	// "earlier_cut", "new_archive", "accepted_loss", "earlier_protocol" or "lost_payment".
-	Causes []string `json:"causes,omitempty"`
-	Stage HoldStage `json:"stage"`
+	Causes []string  `json:"causes,omitempty"`
+	Stage  HoldStage `json:"stage"`
 	// NeedsUpgrade is true if the hold cannot advance until the cluster's upgrade is finalized.
 	NeedsUpgrade bool `json:"needs_upgrade"`
 	// NeedsStatement is true if the comparison cannot use the gateway's listing. See [Client.SupplyStatement].
@@ -41,8 +41,8 @@ const (
 // HoldRelease is an operator's request to end a hold.
 type HoldRelease struct {
 	// OriginalArchive attests that the archive is no older copy. It replaces a statement, unless the hold is manual.
-	OriginalArchive bool `json:"original_archive,omitempty"`
-	Note string `json:"note,omitempty"`
+	OriginalArchive bool   `json:"original_archive,omitempty"`
+	Note            string `json:"note,omitempty"`
 }
 
 // LostPayment is a payment at a gateway that the cluster's history lacks, has with another body, or has declined.
@@ -73,8 +73,8 @@ const MaxAcknowledgedKeyCount = 1000
 type Acknowledgement struct {
 	Keys []string `json:"keys"`
 	// Booked is required if one of the payments is open. It states that the module's state already accounts for it.
-	Booked bool `json:"booked,omitempty"`
-	Note        string `json:"note,omitempty"`
+	Booked bool   `json:"booked,omitempty"`
+	Note   string `json:"note,omitempty"`
 }
 
 func formatGatewayPath(gateway, suffix string) string {

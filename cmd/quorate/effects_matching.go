@@ -209,10 +209,10 @@ func (c *effectsLostCommand) printPayments(payments []client.LostPayment) error 
 }
 
 type effectsAcknowledgeCommand struct {
-	Keys []string `arg:"" optional:"" help:"Keys, as 'effects lost' shows them."`
-	All  bool     `help:"Acknowledge every lost payment."`
-	Booked bool `help:"Close the open payments, which you have booked with the module's own commands."`
-	Note string   `placeholder:"TEXT" help:"Reason, which the audit log records."`
+	Keys   []string `arg:"" optional:"" help:"Keys, as 'effects lost' shows them."`
+	All    bool     `help:"Acknowledge every lost payment."`
+	Booked bool     `help:"Close the open payments, which you have booked with the module's own commands."`
+	Note   string   `placeholder:"TEXT" help:"Reason, which the audit log records."`
 	gatewayNameFlags
 }
 

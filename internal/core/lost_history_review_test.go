@@ -9,6 +9,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/coretest"
+	"github.com/nivara-health/quorate/internal/library/version"
 )
 
 // deployLostPaymentHandler deploys a version whose effect has gateway and the lost-payment handler "book".
@@ -23,6 +24,9 @@ func (c *testCluster) deployLostPaymentHandler(gateway string) {
 
 // deliverLostPayment books a lost payment of entity a/1.
 func (c *testCluster) deliverLostPayment(gateway string) {
+	if c.partitions[0].outboxes.HasManualHolds() {
+		c.advanceManualHold(gateway, wire.ManualHoldStage_MANUAL_HOLD_STAGE_RELEASING)
+	}
 	item := c.newOperation(wire.EffectAction_EFFECT_ACTION_MATCH, nil)
 	item.GetEffectOperation().Gateway = gateway
 	item.GetEffectOperation().Matching = &wire.MatchingStep{Step: &wire.MatchingStep_Deliver{Deliver: &wire.LostPaymentDelivery{
@@ -80,7 +84,7 @@ func TestLostPaymentAtAnotherGatewayMayHaveReplacedAnIntentOfItsEffect(t *testin
 }
 
 func TestHeldIntentWithTheSubjectOfALostPaymentIsNotDeclined(t *testing.T) {
-	c := newTestCluster(t, 0)
+	c := newTestClusterAtVersion(t, version.Third, 0)
 	c.run("emit:a/1:earlier", "a/1")
 	c.reportResult(0, c.listIntents(0, true)[0], wire.EffectOutcome_EFFECT_OUTCOME_APPLIED)
 	since := c.coldStartWithoutLoss(false)
@@ -119,7 +123,7 @@ func TestUnknownResolutionsCoverWhatFollowsFromWorkThatWasDueInLostHistory(t *te
 }
 
 func TestHeldIntentThatIsLeftToReviewStillShowsItsUnknownResolution(t *testing.T) {
-	c := newTestCluster(t, 0)
+	c := newTestClusterAtVersion(t, version.Third, 0)
 	c.run("emit:a/1:earlier", "a/1")
 	c.reportResult(0, c.listIntents(0, true)[0], wire.EffectOutcome_EFFECT_OUTCOME_APPLIED)
 	c.coldStartWithoutLoss(false)

@@ -1,9 +1,9 @@
 package config
 
 import (
-"cmp"
-"maps"
-"slices"
+	"cmp"
+	"maps"
+	"slices"
 )
 
 // LostScopes lists the key scopes in which history that a restore has lost may have paid. Only the restores of earlier releases write it.

@@ -46,7 +46,7 @@ type ClusterOptions struct {
 	// Original is set by RestoreCluster to the cluster that the new one continues.
 	Original *config.Cluster
 	// restoreTime is set with Original, and follows that of every restore that the archive records.
-	restoreTime  time.Time
+	restoreTime time.Time
 	// AuditAuthorityKey continues the trust root of a restored cluster. If it is empty, a new key is written to Directory.
 	AuditAuthorityKey string
 	// predecessorRequestTimeout is set with Original.

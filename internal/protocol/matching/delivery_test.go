@@ -40,7 +40,7 @@ func TestLockedEntityDelaysOnlyItsOwnLostPayment(t *testing.T) {
 	p.interceptRequest = func(request *wire.Request) *wire.Response {
 		if request.GetEffectOperation().GetMatching().GetDeliver().GetKey() == "0" {
 			return &wire.Response{Code: wire.Code_CODE_OVERLOADED}
-		} else if request.GetPartitionStatus() != nil && len(p.records) > 0 {
+		} else if request.GetPartitionStatus() != nil && p.records["0"].GetDetail() != "" {
 			return &wire.Response{Code: wire.Code_CODE_UNAVAILABLE} // Only one pass delivers.
 		}
 		return nil

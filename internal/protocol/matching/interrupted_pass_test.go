@@ -26,6 +26,6 @@ func TestRepeatedPaymentOfAnInterruptedPassReachesNoModule(t *testing.T) {
 	next.modules, next.records, next.keys = p.modules, p.records, []string{"K"}
 	next.startMatcher(scriptedGateway{"": `{PERIOD,"payment_count":1,"payments":[` + payment + `]}`})
 	require.Equal(t, wire.LostPaymentState_LOST_PAYMENT_STATE_OPEN, next.records["K"].State)
-	require.Equal(t, repeatedDetail, next.records["K"].Detail)
+	require.Equal(t, wire.LostPaymentKind_LOST_PAYMENT_KIND_REPEATED, next.records["K"].Kind)
 	require.NotNil(t, next.hold)
 }

@@ -98,8 +98,8 @@ type gatewayMatcher struct {
 	operatorInput
 	nextInput *operatorInput
 	// comparison and decisions outlive a pass, so that the gateway's listing, the keys and the archive are read once.
-	comparison *comparison
-	decisions  *lostDecisions
+	comparison     *comparison
+	decisions      *lostDecisions
 	rejectionByKey map[string]rejection
 
 	isRunning    bool

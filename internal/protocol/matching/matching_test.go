@@ -32,10 +32,9 @@ type heldPartition struct {
 	intents  []*wire.ScannedIntent
 	records  map[string]*wire.LostPayment
 	keyScope uint64
+	// manualHold is nil unless the hold is manual. Its operator asks for the release at once.
+	manualHold *wire.ManualHold
 
-	// otherGateways are configured, but not held.
-	otherGateways []config.Gateway
-	declinedCount int
 	// modules may be nil. interceptRequest, if set, may answer in place of the partition.
 	modules          *wire.Catalog
 	interceptRequest func(*wire.Request) *wire.Response
@@ -51,7 +50,7 @@ func newHeldPartition() *heldPartition {
 			RequestTimeout: config.Duration(testRequestTimeout),
 		},
 	}
-	p.hold = &wire.PaymentHold{StatementSinceUnixNanos: p.GetUnixNanos(), StatementUntilUnixNanos: p.GetUnixNanos()}
+	p.hold = &wire.PaymentHold{IsReleasable: true, StatementSinceUnixNanos: p.GetUnixNanos(), StatementUntilUnixNanos: p.GetUnixNanos()}
 	return p
 }
 
@@ -72,9 +71,11 @@ func (p *heldPartition) Handle(request *wire.Request, respond func(*wire.Respons
 	case request.GetPartitionStatus() != nil:
 		status := &wire.PartitionStatus{
 			Serving:  true,
-			Outboxes: []*wire.OutboxState{{Gateway: p.gateway.Name, Hold: p.hold, KeyScope: p.keyScope}},
+			Outboxes: []*wire.OutboxState{{Gateway: p.gateway.Name, Hold: p.hold, KeyScope: p.keyScope, Matching: &wire.MatchingState{ManualHold: p.manualHold}}},
 		}
 		response.Detail = &wire.Response_PartitionStatus{PartitionStatus: status}
+	case request.GetListEffects().GetScan().GetKind() == wire.MatchingScanKind_MATCHING_SCAN_KIND_DECLINED_KEYS:
+		response.Detail = &wire.Response_Effects{Effects: &wire.EffectList{Page: &wire.MatchingPage{}}}
 	case request.GetListEffects() != nil:
 		page := &wire.MatchingPage{Keys: p.keys, Intents: p.intents}
 		for _, record := range p.records {
@@ -83,8 +84,12 @@ func (p *heldPartition) Handle(request *wire.Request, respond func(*wire.Respons
 		response.Detail = &wire.Response_Effects{Effects: &wire.EffectList{Page: page}}
 	case step.GetRelease() != nil:
 		p.hold = nil
+	case step.GetChangeManualHold().GetHold().GetStage() == wire.ManualHoldStage_MANUAL_HOLD_STAGE_AWAITING_RELEASE:
+		p.hold.Stage, p.hold.IsStageStable = wire.ManualHoldStage_MANUAL_HOLD_STAGE_RELEASING, true
+	case step.GetChangeManualHold() != nil:
+		p.manualHold = step.GetChangeManualHold().Hold
+		p.hold.Causes = p.manualHold.Causes
 	}
-	p.declinedCount += len(step.GetDecline().GetIntents())
 	for _, record := range step.GetReopen().GetPayments() {
 		p.records[record.Key].State = wire.LostPaymentState_LOST_PAYMENT_STATE_OPEN
 	}
@@ -102,7 +107,7 @@ func (p *heldPartition) startMatcher(client executor.Client) {
 		Logger:  slog.New(slog.DiscardHandler),
 		ClusterConfig: &config.Cluster{
 			Placement: placement.Table{PartitionCount: 1},
-			Gateways:  append([]config.Gateway{p.gateway}, p.otherGateways...),
+			Gateways:  []config.Gateway{p.gateway},
 		},
 		ListHoldingPartitions: func() []group.ID { return []group.ID{0} },
 	}).Start()

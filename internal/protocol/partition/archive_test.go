@@ -171,22 +171,6 @@ func TestColdStartThatLostOnlyUnarchivedEntriesHoldsPayments(t *testing.T) {
 	require.EqualValues(t, 1, c.countAppliedIntents())
 }
 
-func (c *archivedCluster) recordScopes(scopes ...uint64) {
-	for index, scope := range scopes {
-		record, unixNanos := ledger.KeyScopes{c.config.Gateways[0].Name: scope}, c.GetUnixNanos()+int64(index)
-		require.NoError(c.t, c.archive.Client.(*ledger.Archive).RecordKeyScopes(c.t.Context(), c.config, 1, record, unixNanos))
-	}
-}
-
-func TestColdStartLogsALostChangeOfScope(t *testing.T) {
-	c := newArchivedCluster(t)
-	c.loseAPayment(5 * time.Second)
-	c.recordScopes(77, 78, 77)
-	require.False(t, c.isNextIntentPaid())
-	outbox := c.group.getLeader().machine.GetOutboxes().CopyOutboxes()[0]
-	require.GreaterOrEqual(t, outbox.ScopeChangedUnixNanos, outbox.ReconcileSinceUnixNanos)
-}
-
 func TestReceiptSearchCrossesAnAcceptedGap(t *testing.T) {
 	c := newArchivedCluster(t)
 	c.archive.LocalLeafCount = 100

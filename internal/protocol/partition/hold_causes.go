@@ -34,7 +34,7 @@ func (p *Partition) listHoldCauses(loss core.PossibleLoss) []string {
 			causes = append(causes, string(cause))
 		}
 	}
-	isFirstHold := !outboxes.HasRelease(func(_ uint64, clusterID string) bool { return clusterID == cluster.ID })
+	isFirstHold := !outboxes.HasRelease(func(epoch uint64, clusterID string) bool { return epoch != 0 && clusterID == cluster.ID })
 	for _, cause := range cluster.HoldCauses {
 		addCause(cause, isFirstHold)
 	}

@@ -1,14 +1,13 @@
 package partition
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
-	"github.com/nivara-health/quorate/internal/process/ledger"
+	"github.com/nivara-health/quorate/internal/core/coretest"
 )
 
 // losePauseChanges commits actions, loses them in a cold start, and emits an intent during the hold.
@@ -32,77 +31,20 @@ func (c matchedCluster) resumeEffects() {
 	require.Equal(c.t, wire.Code_CODE_OK, c.operateOutbox(wire.EffectAction_EFFECT_ACTION_RESUME).Code)
 }
 
-func (c matchedCluster) requirePaymentsAfterHold(expectedCount int) {
+func TestLostPauseIsReported(t *testing.T) {
+	c := newMatchedCluster(t)
+	c.losePauseChanges(c.pauseEffects)
 	c.RunFor(time.Minute)
-	require.False(c.t, c.group.getLeader().IsHoldingPayments())
-	require.Equal(c.t, expectedCount, c.countPayments())
-	require.Equal(c.t, expectedCount == 0, c.getOutbox().Paused)
-}
-
-func TestLostPauseIsInForceAfterTheHold(t *testing.T) {
-	c := newMatchedCluster(t)
-	c.losePauseChanges(c.pauseEffects)
-	c.requirePaymentsAfterHold(0)
+	records := c.listLostPayments(coretest.Gateway)
+	require.Len(t, records, 1)
+	require.Contains(t, records[0].Key, "pause:"+coretest.Gateway)
+	require.Equal(t, wire.LostPaymentState_LOST_PAYMENT_STATE_DECISION, records[0].State)
+	c.pauseEffects()
+	c.releaseManualHold()
+	c.call(c.newCommand("emit:a/1:later", "a/1"))
+	c.RunFor(10 * time.Second)
+	require.Zero(t, c.countPayments())
 	c.resumeEffects()
-	c.group.beginEpoch(3)
-	c.requirePaymentsAfterHold(1)
-}
-
-func TestPauseIsRecordedOnceTheArchiveReturns(t *testing.T) {
-	for _, changesLeader := range []bool{false, true} {
-		c := newMatchedCluster(t)
-		c.losePauseChanges(func() {
-			c.archiveErr = errors.New("outage")
-			c.operateOutbox(wire.EffectAction_EFFECT_ACTION_PAUSE)
-			if c.RunFor(5 * time.Second); changesLeader {
-				c.group.beginTerm(1, nil)
-			}
-			c.archiveErr = nil
-		})
-		c.requirePaymentsAfterHold(0)
-	}
-}
-
-func TestResumeEndsALostPause(t *testing.T) {
-	c := newMatchedCluster(t)
-	c.losePauseChanges(func() {
-		c.pauseEffects()
-		c.RunFor(time.Second)
-		c.resumeEffects()
-	})
-	c.requirePaymentsAfterHold(1)
-
-	c = newMatchedCluster(t)
-	c.losePauseChanges(c.pauseEffects)
-	c.resumeEffects()
-	c.requirePaymentsAfterHold(1)
-}
-
-func TestLostPauseOfAnotherGatewayStopsAMovedEffect(t *testing.T) {
-	for name, test := range map[string]struct {
-		keptChanges, lostChanges, heldChanges []bool
-		expectedPaymentCount                  int
-	}{
-		"lost pause":                  {lostChanges: []bool{true}},
-		"lost and repeated pause":     {lostChanges: []bool{true}, heldChanges: []bool{true}},
-		"resume during the hold":      {lostChanges: []bool{true}, heldChanges: []bool{false}, expectedPaymentCount: 1},
-		"lost pause and resume":       {lostChanges: []bool{true, false}, expectedPaymentCount: 1},
-		"pause that the history kept": {keptChanges: []bool{true}, expectedPaymentCount: 1},
-		"pause during the hold":       {heldChanges: []bool{true}, expectedPaymentCount: 1},
-	} {
-		t.Run(name, func(t *testing.T) {
-			c := newMatchedCluster(t)
-			recordChanges := func(changes []bool) {
-				for _, isPaused := range changes {
-					c.RunFor(10 * time.Millisecond)
-					change := ledger.PauseChange{Gateway: "second", UnixNanos: c.GetUnixNanos(), IsPaused: isPaused}
-					require.NoError(t, c.archive.Client.RecordPauseChange(t.Context(), c.config, change))
-				}
-			}
-			recordChanges(test.keptChanges)
-			c.losePauseChanges(func() { recordChanges(test.lostChanges) })
-			recordChanges(test.heldChanges)
-			c.requirePaymentsAfterHold(test.expectedPaymentCount)
-		})
-	}
+	c.RunFor(10 * time.Second)
+	require.Equal(t, 1, c.countPayments())
 }

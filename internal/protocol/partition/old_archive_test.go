@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/verify/knownbug"
 )
 
 // copyArchive returns a function that returns the archive to its present objects.
@@ -32,29 +33,26 @@ func (c matchedCluster) copyArchive() (rollBack func()) {
 	}
 }
 
-func TestLostPaymentThatTheArchiveLacksShowsThatItMayLackResolutions(t *testing.T) {
-	for _, losesArchive := range []bool{true, false} {
+func TestOldArchiveLacksADecline(t *testing.T) {
+	for _, hasLostPayment := range []bool{true, false} {
 		c := newMatchedCluster(t)
 		c.gateway.Bank.Settings.Down = true
 		c.call(c.newCommand("emit:a/1:claim", "a/1"))
 		c.RunFor(5 * time.Second)
 		entryCount, rollBackArchive := len(c.group.log), c.copyArchive()
-		if c.refusePendingIntents(); losesArchive {
-			require.Equal(t, wire.Code_CODE_OK, c.resolveFirstIntent(wire.EffectAction_EFFECT_ACTION_RESOLVE_DECLINED))
+		c.refusePendingIntents()
+		require.Equal(t, wire.Code_CODE_OK, c.resolveFirstIntent(wire.EffectAction_EFFECT_ACTION_RESOLVE_DECLINED))
+		if hasLostPayment {
+			c.call(c.newCommand("emit:a/2:unrelated", "a/2"))
+			c.RunFor(time.Minute)
 		}
-		c.call(c.newCommand("emit:a/2:unrelated", "a/2"))
-		c.RunFor(time.Minute)
-		lostKey := c.gateway.Log.Calls[len(c.gateway.Log.Calls)-1].Key
-		if losesArchive {
-			rollBackArchive()
+		rollBackArchive()
+		if c.loseHistory(entryCount); !hasLostPayment {
+			knownbug.ExpectFailure(t, "K2", c.checkNoPayment)
+			continue
 		}
-		c.loseHistory(entryCount)
-		override := &wire.LostPaymentAcknowledgement{Keys: []string{lostKey}, Overrides: true}
-		response := c.sendMatchingStep(&wire.MatchingStep{Step: &wire.MatchingStep_Acknowledge{Acknowledge: override}})
-		require.Equal(t, wire.Code_CODE_OK, response.Code, response.Message)
-		c.RunFor(time.Minute)
-		// With a current archive, nobody has declined the intent, and it needs no review.
-		require.Equal(t, map[bool]int{true: 1, false: 2}[losesArchive], c.countPayments())
-		require.Equal(t, losesArchive, c.getOutbox().NeedsReviewCount == 1)
+		c.releaseManualHold()
+		require.Equal(t, 1, c.countPayments())
+		require.EqualValues(t, 1, c.getOutbox().NeedsReviewCount)
 	}
 }

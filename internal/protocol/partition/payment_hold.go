@@ -15,8 +15,8 @@ type paymentHolds struct {
 	// list is empty unless this replica leads.
 	list []*wire.PaymentHold
 	// isHolding publishes whether list has elements.
-	isHolding             atomic.Bool
-	archivedLoss          archivedLoss
+	isHolding    atomic.Bool
+	archivedLoss archivedLoss
 	// The last hold ended with the entry at releaseIndex, while this replica led in releaseTerm.
 	releaseTerm, releaseIndex uint64
 }

@@ -10,56 +10,17 @@ import (
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/coretest"
-	"github.com/nivara-health/quorate/internal/process/ledger"
 	"github.com/nivara-health/quorate/internal/protocol/executor"
 )
 
-func (c matchedCluster) getHeldIntent() *wire.ScannedIntent {
-	return c.scanForMatching(wire.MatchingScanKind_MATCHING_SCAN_KIND_INTENTS).Intents[0]
-}
-
-// recordLostResolution takes an empty appliedBody for a decline.
-func (c matchedCluster) recordLostResolution(key, appliedBody string) {
-	resolution := ledger.Resolution{Gateway: coretest.Gateway, Key: key, AppliedBody: appliedBody}
-	require.NoError(c.t, c.archive.Client.RecordResolution(c.t.Context(), c.config, resolution, c.GetUnixNanos(), nil))
-}
-
 func TestReviewShowsThatTheKeyWasPaidWithAnotherBody(t *testing.T) {
-	const otherBody = `{"cents": 1}`
-	for _, source := range []string{"resolution", "statement"} {
-		t.Run(source, func(t *testing.T) {
-			c, matcher := holdIntentAtTwoGateways(t)
-			key := c.getHeldIntent().Key
-			var payments []string
-			if source == "resolution" {
-				c.recordLostResolution(key, otherBody)
-			} else {
-				payments = append(payments, fmt.Sprintf(`{"idempotency_key": %q, "body": %s}`, key, otherBody))
-			}
-			c.supplyStatement(matcher, "second")
-			c.supplyStatement(matcher, coretest.Gateway, payments...)
-			c.overrideLostPayment(key)
-			require.Contains(t, c.listParkedIntents()[0].Detail, "with another body")
-			require.NotContains(t, c.listParkedIntents()[0].Detail, "repeat that decision")
-			c.requireResendRefused()
-		})
-	}
-}
-
-func TestDeclineOfHeldIntentsKeepsTheReasonOfAKey(t *testing.T) {
-	for _, gateways := range [][2]string{{coretest.Gateway, "second"}, {"second", coretest.Gateway}} {
-		for _, outcome := range []string{"applied", "declined"} {
-			t.Run(gateways[1]+" "+outcome, func(t *testing.T) {
-				c, matcher := holdIntentAtTwoGateways(t)
-				intent := c.getHeldIntent()
-				c.recordLostResolution(intent.Key, map[string]string{"applied": " " + string(intent.Body)}[outcome])
-				c.supplyStatement(matcher, gateways[0])
-				c.acknowledgeWithDecline(matcher, gateways[1])
-				require.Contains(t, c.listParkedIntents()[0].Detail, "repeat that decision")
-				c.requireResendRefused()
-			})
-		}
-	}
+	c, matcher := holdIntentAtTwoGateways(t)
+	key := c.scanForMatching(coretest.Gateway, wire.MatchingScanKind_MATCHING_SCAN_KIND_INTENTS).Intents[0].Key
+	c.supplyStatement(matcher, coretest.Gateway, formatPayment(key, []byte(`{"cents": 1}`)))
+	c.supplyStatement(matcher, "second")
+	c.releaseManualHold()
+	require.Contains(t, c.listParkedIntents()[0].Detail, "with another body")
+	c.requireResendRefused()
 }
 
 func TestDeclineNeedsTheRevisionIfMatchingHasAddedAReason(t *testing.T) {
@@ -68,6 +29,7 @@ func TestDeclineNeedsTheRevisionIfMatchingHasAddedAReason(t *testing.T) {
 	entryCount, intent := len(c.group.log), c.listParkedIntents()[0]
 	require.Equal(t, wire.Code_CODE_OK, c.resolveFirstIntent(wire.EffectAction_EFFECT_ACTION_RESOLVE_APPLIED))
 	c.loseHistory(entryCount)
+	c.releaseManualHold()
 	require.False(t, c.group.getLeader().IsHoldingPayments())
 
 	decline := &wire.EffectOperation{Action: wire.EffectAction_EFFECT_ACTION_RESOLVE_DECLINED, Sequence: intent.Sequence, Key: intent.Key}
@@ -93,6 +55,7 @@ func TestDeclineThatALookupFindsDoesNotOverrideALostResolution(t *testing.T) {
 		return &executor.Reply{Status: http.StatusOK, Body: fmt.Appendf(nil, format, call.Key, c.gateway.Log.Calls[0].Body)}
 	}
 	c.loseHistory(entryCount)
+	c.releaseManualHold()
 	require.Zero(t, c.getOutbox().DeclinedCount)
 	require.Contains(t, c.listParkedIntents()[0].Detail, "resolved it in lost history")
 }

@@ -8,17 +8,18 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/library/config"
 	"github.com/nivara-health/quorate/internal/core/coretest"
-	"github.com/nivara-health/quorate/internal/process/ledger"
+	"github.com/nivara-health/quorate/internal/protocol/matching"
 )
 
 // losePaymentByOtherMeans acts like a restore with --new-archive. It returns the payment as an element of a statement.
 func (c matchedCluster) losePaymentByOtherMeans() string {
 	entryCount := c.removeAppliedResolutionFromArchive()
-	require.NoError(c.t, c.archive.Client.(*ledger.Archive).RecordUnknownResolutions(c.t.Context(), 0, c.GetUnixNanos()))
+	c.config.HoldCauses = []config.HoldCause{config.HoldCauseNewArchive}
 	c.loseHistory(entryCount)
 	call := c.gateway.Log.Calls[0]
-	return fmt.Sprintf(`{"idempotency_key": %q, "body": %s}`, call.Key, call.Body)
+	return formatPayment(call.Key, call.Body)
 }
 
 func (c matchedCluster) resubmitClaim() {
@@ -35,11 +36,7 @@ func TestKeyThatAStatementListsIsSentOnlyByAnOperator(t *testing.T) {
 				payment := c.losePaymentByOtherMeans()
 				for index, runStep := range []func(){
 					func() { c.supplyStatement(c.startMatcher(), coretest.Gateway, payment) },
-					func() {
-						for _, lost := range c.listLostPayments() {
-							c.overrideLostPayment(lost.Key)
-						}
-					},
+					c.releaseManualHold,
 					func() { require.False(t, c.group.getLeader().IsHoldingPayments()) },
 				} {
 					if index == resubmissionIndex {
@@ -76,26 +73,49 @@ func TestHoldEndsOnlyWithTheLastAcceptedStatement(t *testing.T) {
 			c.supplyStatement(c.startMatcher(), coretest.Gateway)
 		}
 		c.supplyStatement(c.startMatcherOn(clusterWithoutScans{c}), coretest.Gateway, payment)
-		c.overrideLostPayment(c.listLostPayments()[0].Key)
-		require.NoError(t, c.checkNoPayment())
+		require.ErrorContains(t, c.callMatcher(coretest.Gateway, (*matching.Matcher).ReleaseManualHold), "has not been compared")
 
-		// These are the steps of a pass that began before the statement.
-		for _, step := range []*wire.MatchingStep{
-			{Step: &wire.MatchingStep_Decline{Decline: &wire.HeldIntentList{Epoch: 2}}},
-			{Step: &wire.MatchingStep_Release{Release: &wire.HoldRelease{Epoch: 2}}},
-		} {
-			response := c.sendOperation(&wire.EffectOperation{Action: wire.EffectAction_EFFECT_ACTION_MATCH, Matching: step})
-			require.Contains(t, response.Message, "has supplied a statement")
-		}
-		require.True(t, c.group.getLeader().IsHoldingPayments())
+		// This is the step of a pass that began before the statement.
+		change := &wire.ManualHoldChange{Hold: &wire.ManualHold{Epoch: 2, Stage: wire.ManualHoldStage_MANUAL_HOLD_STAGE_AWAITING_RELEASE}}
+		step := &wire.MatchingStep{Step: &wire.MatchingStep_ChangeManualHold{ChangeManualHold: change}}
+		response := c.sendOperation(&wire.EffectOperation{Action: wire.EffectAction_EFFECT_ACTION_MATCH, Matching: step})
+		require.Contains(t, response.Message, "has supplied a statement")
 
 		c.supplyStatement(c.startMatcher(), coretest.Gateway, payment)
-		require.False(t, c.group.getLeader().IsHoldingPayments())
+		c.releaseManualHold()
 		c.RunFor(2 * time.Minute)
 		c.call(c.newCommand("add:a/1:a", "a/1"))
 		c.group.restartInEpoch(3)
 		c.RunFor(time.Minute)
 		require.False(t, c.group.getLeader().IsHoldingPayments(), "a later hold needs no statement")
 		require.NoError(t, c.checkNoPayment())
+	}
+}
+
+// clusterWithSlowScans makes a comparison outlast a statement's first reservation.
+type clusterWithSlowScans struct{ matchedCluster }
+
+func (c clusterWithSlowScans) Handle(request *wire.Request, respond func(*wire.Response)) {
+	var delay time.Duration
+	if request.GetListEffects() != nil {
+		delay = 5 * time.Second
+	}
+	c.Schedule(delay, func() { c.matchedCluster.Handle(request, respond) })
+}
+
+func TestHoldEndsAlthoughStatementsArriveFasterThanTheyAreMatched(t *testing.T) {
+	c := matchedCluster{newArchivedCluster(t)}
+	for index := range 2 {
+		c.call(c.newCommand(fmt.Sprint("emit:a/1:", index), "a/1"))
+	}
+	c.RunFor(10 * time.Second)
+	c.loseHistory(len(c.group.log))
+	matchers := []*matching.Matcher{c.startMatcherOf(clusterWithSlowScans{c}, nil), c.startMatcherOf(clusterWithSlowScans{c}, nil)}
+	for index := 0; c.group.getLeader().IsHoldingPayments(); index++ {
+		require.Less(t, index, 600)
+		call := c.gateway.Log.Calls[index%2]
+		statement := c.createStatement(formatPayment(call.Key, fmt.Appendf(nil, `{"index": %d}`, index)))
+		matchers[index%2].SupplyStatement(coretest.Gateway, statement, func(error) {})
+		c.RunFor(time.Second)
 	}
 }

@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
-	"github.com/nivara-health/quorate/internal/process/ledger"
+	"github.com/nivara-health/quorate/internal/library/config"
 	"github.com/nivara-health/quorate/internal/verify/knownbug"
 )
 
@@ -48,10 +48,9 @@ func TestPauseThatAnOldArchiveLacksIsInForceAfterTheHold(t *testing.T) {
 func TestResubmittedKeyWhoseResolutionANewArchiveLacksIsNotSent(t *testing.T) {
 	c := newMatchedCluster(t)
 	entryCount := c.removeAppliedResolutionFromArchive()
-	// A restore with --new-archive has no resolutions, and records that they are unknown.
-	require.NoError(t, c.archive.Client.(*ledger.Archive).RecordUnknownResolutions(t.Context(), 0, c.GetUnixNanos()))
+	c.config.HoldCauses = []config.HoldCause{config.HoldCauseNewArchive}
 	c.loseHistory(entryCount)
-	c.acknowledgeUnlistedSource("no record of the lost period")
+	c.releaseManualHold()
 	require.NotNil(t, c.call(c.newCommand("emit:a/1:claim", "a/1")).Receipt)
 	c.RunFor(10 * time.Second)
 	knownbug.ExpectFailure(t, "resubmission_after_new_archive", c.checkNoPayment)

@@ -20,6 +20,10 @@ type operator struct {
 	*simulation
 	// areEffectsPaused is true from the return of a pause until the first request to resume.
 	areEffectsPaused bool
+	archivedHistory  archivedHistory
+	// decisionReceipts were acknowledged since the last restore.
+	decisionReceipts       []*wire.Receipt
+	isArchiveDownUntilLoss bool
 	// hasSeenManualHold is true once the operator knows that history, and so a resume, may be lost.
 	hasSeenManualHold bool
 }

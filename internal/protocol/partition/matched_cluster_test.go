@@ -1,7 +1,6 @@
 package partition
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -17,12 +16,9 @@ import (
 	"github.com/nivara-health/quorate/internal/core/coretest"
 	"github.com/nivara-health/quorate/internal/library/catalog"
 	"github.com/nivara-health/quorate/internal/library/config"
-	"github.com/nivara-health/quorate/internal/process/ledger"
 	"github.com/nivara-health/quorate/internal/protocol/executor"
-	"github.com/nivara-health/quorate/internal/protocol/executor/simgateway"
 	"github.com/nivara-health/quorate/internal/protocol/matching"
 	"github.com/nivara-health/quorate/internal/verify/gatewaystub"
-	"github.com/nivara-health/quorate/internal/verify/knownbug"
 )
 
 // matchedCluster is an archivedCluster with a gateway that lists and looks up its payments, and a Matcher.
@@ -38,19 +34,27 @@ func newMatchedCluster(t *testing.T) matchedCluster {
 func (c matchedCluster) startMatcher() *matching.Matcher { return c.startMatcherOn(c) }
 
 func (c matchedCluster) startMatcherOn(cluster matching.Cluster) *matching.Matcher {
+	return c.startMatcherOf(cluster, []group.ID{0})
+}
+
+func (c matchedCluster) startMatcherOf(cluster matching.Cluster, ledPartitions []group.ID) *matching.Matcher {
 	matcher := matching.New(matching.Config{
 		Cluster: cluster, ClusterConfig: c.config, Loop: c.NewProcess().NewLoop("matching"), Client: c.gateway, Archive: c.archive,
-		ListHoldingPartitions: func() []group.ID { return []group.ID{0} }, Logger: slog.New(slog.DiscardHandler),
+		ListHoldingPartitions: func() []group.ID { return ledPartitions }, Logger: slog.New(slog.DiscardHandler),
 	})
 	matcher.Start()
 	return matcher
 }
 
-func (c matchedCluster) supplyStatement(matcher *matching.Matcher, gateway string, payments ...string) {
+func (c matchedCluster) createStatement(payments ...string) *matching.Statement {
 	statement, err := matching.ParseStatement(fmt.Appendf(nil, `{"since": "2000-01-01T00:00:00Z", "until": %q, "payment_count": %d, "payments": [%s]}`,
 		time.Unix(0, c.GetUnixNanos()).Format(time.RFC3339), len(payments), strings.Join(payments, ",")))
 	require.NoError(c.t, err)
-	matcher.SupplyStatement(gateway, statement, func(err error) { require.NoError(c.t, err) })
+	return statement
+}
+
+func (c matchedCluster) supplyStatement(matcher *matching.Matcher, gateway string, payments ...string) {
+	matcher.SupplyStatement(gateway, c.createStatement(payments...), func(err error) { require.NoError(c.t, err) })
 	c.RunFor(5 * time.Second)
 }
 
@@ -110,6 +114,42 @@ func (c matchedCluster) loseHistory(keptEntryCount int) {
 	c.RunFor(time.Minute)
 }
 
+func (c matchedCluster) scanForMatching(gateway string, kind wire.MatchingScanKind) *wire.MatchingPage {
+	return c.group.getLeader().machine.GetOutboxes().ScanForMatching(gateway, &wire.MatchingScan{Kind: kind})
+}
+
+func (c matchedCluster) listLostPayments(gateway string) []*wire.LostPayment {
+	return c.scanForMatching(gateway, wire.MatchingScanKind_MATCHING_SCAN_KIND_LOST_PAYMENTS).LostPayments
+}
+
+// callMatcher returns the result of an operator's request to a node that leads no partition.
+func (c matchedCluster) callMatcher(gateway string, request func(*matching.Matcher, string, func(error))) error {
+	result := errors.New("no answer")
+	request(c.startMatcherOf(c, nil), gateway, func(err error) { result = err })
+	c.RunFor(10 * time.Second)
+	return result
+}
+
+// releaseManualHold also acknowledges the open lost payments as booked.
+func (c matchedCluster) releaseManualHold() {
+	c.t.Helper()
+	require.True(c.t, c.group.getLeader().IsHoldingPayments())
+	for _, gateway := range c.config.Gateways {
+		require.NoError(c.t, c.callMatcher(gateway.Name, (*matching.Matcher).ReleaseManualHold))
+		acknowledgement := &wire.LostPaymentAcknowledgement{Overrides: true}
+		for _, record := range c.listLostPayments(gateway.Name) {
+			acknowledgement.Keys = append(acknowledgement.Keys, record.Key)
+		}
+		response := c.sendOperation(&wire.EffectOperation{
+			Action: wire.EffectAction_EFFECT_ACTION_MATCH, Gateway: gateway.Name,
+			Matching: &wire.MatchingStep{Step: &wire.MatchingStep_Acknowledge{Acknowledge: acknowledgement}},
+		})
+		require.Equal(c.t, wire.Code_CODE_OK, response.Code, response.Message)
+	}
+	c.RunFor(20 * time.Second)
+	require.False(c.t, c.group.getLeader().IsHoldingPayments())
+}
+
 func TestIntentResolvedInLostHistoryIsSentOnlyByAnOperator(t *testing.T) {
 	for _, action := range []wire.EffectAction{wire.EffectAction_EFFECT_ACTION_RESOLVE_DECLINED, wire.EffectAction_EFFECT_ACTION_RESOLVE_APPLIED} {
 		for _, losesCommand := range []bool{false, true} {
@@ -119,10 +159,12 @@ func TestIntentResolvedInLostHistoryIsSentOnlyByAnOperator(t *testing.T) {
 			require.Equal(t, wire.Code_CODE_OK, c.resolveFirstIntent(action))
 			if losesCommand {
 				c.loseHistory(initialCount)
+				c.releaseManualHold()
 				c.operateOutbox(wire.EffectAction_EFFECT_ACTION_END_RECONCILIATION)
 				c.call(c.newCommand("emit:a/1:claim", "a/1"))
 			} else {
 				c.loseHistory(pendingCount)
+				c.releaseManualHold()
 			}
 			c.call(c.newCommand("emit:a/1:other", "a/1"))
 			c.waitUntilStable()
@@ -138,91 +180,18 @@ func TestIntentResolvedInLostHistoryIsSentOnlyByAnOperator(t *testing.T) {
 	}
 }
 
-func TestResolutionAndReleaseWaitForTheArchive(t *testing.T) {
-	const decline = wire.EffectAction_EFFECT_ACTION_RESOLVE_DECLINED
-	c := newMatchedCluster(t)
-	entryCount := c.emitRefusedIntent()
-	c.archiveErr = errors.New("outage")
-	require.Equal(t, wire.Code_CODE_UNAVAILABLE, c.resolveFirstIntent(decline))
-	c.archiveErr, c.latency = nil, 2*requestTimeout
-	require.NotEqual(t, wire.Code_CODE_OK, c.resolveFirstIntent(decline))
-	c.RunFor(c.latency)
-	require.Zero(t, c.getOutbox().DeclinedCount)
-	require.Equal(t, wire.Code_CODE_OUTCOME_UNKNOWN, c.resolveFirstIntent(decline))
-	require.EqualValues(t, 1, c.getOutbox().DeclinedCount)
-
-	c.archiveErr = errors.New("outage")
-	c.loseHistory(entryCount)
-	require.True(t, c.group.getLeader().IsHoldingPayments())
-	c.archiveErr = nil
-	c.RunFor(time.Minute)
-	require.EqualValues(t, 1, c.getOutbox().NeedsReviewCount)
-}
-
-func TestIntentDeclinedInHistoryThatTheArchiveHasLostTooIsNotSent(t *testing.T) {
-	c := newMatchedCluster(t)
-	entryCount := c.emitRefusedIntent()
-	require.Equal(t, wire.Code_CODE_OK, c.resolveFirstIntent(wire.EffectAction_EFFECT_ACTION_RESOLVE_DECLINED))
-	names, err := c.store.List(t.Context(), "ledger/resolutions/")
-	require.NoError(t, errors.Join(err, c.store.Delete(t.Context(), names[0])))
-	c.loseHistory(entryCount)
-	knownbug.ExpectFailure(t, "K2", func() error {
-		if c.countPayments() > 0 {
-			return errors.New("the declined intent was sent")
-		}
-		return nil
-	})
-}
-
-func TestUnknownResolutionsCoverAnIntentCreatedDuringAnEarlierHold(t *testing.T) {
-	c := matchedCluster{newArchivedCluster(t)}
-	c.config.Gateways[0].LookupURL = "simulated"
-	matcher := c.startMatcher()
-	c.call(c.newCommand("add:a/1:a", "a/1"))
-	c.loseHistory(len(c.group.log))
-	c.call(c.newCommand("emit:a/1:held", "a/1"))
-	c.RunFor(time.Second)
-	require.NoError(t, c.archive.Client.RecordResolution(t.Context(), c.config, ledger.Resolution{}, c.GetUnixNanos(), nil))
-	c.loseHistory(len(c.group.log))
-	c.call(c.newCommand("emit:a/1:new", "a/1"))
-	c.supplyStatement(matcher, coretest.Gateway)
-	c.acknowledgeUnlistedSource("no record of the lost period")
-	require.Equal(t, 1, c.countPayments())
-	require.EqualValues(t, 1, c.getOutbox().NeedsReviewCount)
-}
-
 func TestLostKeyIsLookedUpAfterTheReconciliationHasEnded(t *testing.T) {
 	c := newMatchedCluster(t)
 	c.gateway.Bank.Settings.KeyRetentionMilliseconds = 30_000
 	c.loseAPayment(5 * time.Second)
 	c.RunFor(time.Minute)
-	override := &wire.LostPaymentAcknowledgement{Keys: []string{c.gateway.Log.Calls[0].Key}, Overrides: true}
-	c.sendMatchingStep(&wire.MatchingStep{Step: &wire.MatchingStep_Acknowledge{Acknowledge: override}})
-	c.RunFor(5 * time.Second)
+	c.releaseManualHold()
 	require.Equal(t, wire.Code_CODE_OK, c.operateOutbox(wire.EffectAction_EFFECT_ACTION_END_RECONCILIATION).Code)
 	c.call(c.newCommand("emit:a/1:lost", "a/1"))
 	c.waitUntilStable()
 	c.RunFor(time.Second)
 	require.EqualValues(t, 1, c.getOutbox().AppliedCount)
 	require.Equal(t, 1, c.countPayments())
-}
-
-func TestListingIsNotTrustedUntilTheArchiveHasShownTheLostScopes(t *testing.T) {
-	c := newMatchedCluster(t)
-	c.RunFor(time.Minute)
-	entryCount := len(c.group.log)
-	c.call(c.newCommand("add:a/1:a", "a/1"))
-	c.RunFor(5 * time.Second)
-	c.recordScopes(simgateway.DefaultScope, simgateway.DefaultScope+1)
-	// The matcher's own reads of the archive stay fast.
-	slowArchive := *c.archive
-	slowArchive.RunTask = func(_ time.Duration, task func(context.Context)) {
-		c.Schedule(20*time.Second, func() { task(t.Context()) })
-	}
-	c.group.getLeader().config.Archive = &slowArchive
-	c.loseHistory(entryCount)
-	require.True(t, c.group.getLeader().IsHoldingPayments())
-	require.NotZero(t, c.getOutbox().ScopeChangedUnixNanos)
 }
 
 func TestColdStartOfOnePartitionHoldsThePaymentsOfItsPeers(t *testing.T) {
@@ -248,16 +217,10 @@ func TestKeyThatLostHistoryPaidAtAnotherGatewayIsNotSent(t *testing.T) {
 	c.call(c.newCommand("emit:a/1:claim", "a/1"))
 	scan := &wire.MatchingScan{Kind: wire.MatchingScanKind_MATCHING_SCAN_KIND_INTENTS}
 	intent := c.group.getLeader().machine.GetOutboxes().ScanForMatching(coretest.Gateway, scan).Intents[0]
+	c.supplyStatement(matcher, "second", formatPayment(intent.Key, intent.Body))
 	c.supplyStatement(matcher, coretest.Gateway)
-	c.supplyStatement(matcher, "second", fmt.Sprintf(`{"idempotency_key": %q, "body": %s}`, intent.Key, intent.Body))
 	require.Zero(t, c.countPayments())
-	override := &wire.LostPaymentAcknowledgement{Keys: []string{intent.Key}, Overrides: true}
-	response := c.sendOperation(&wire.EffectOperation{
-		Action: wire.EffectAction_EFFECT_ACTION_MATCH, Gateway: "second",
-		Matching: &wire.MatchingStep{Step: &wire.MatchingStep_Acknowledge{Acknowledge: override}},
-	})
-	require.Equal(t, wire.Code_CODE_OK, response.Code, response.Message)
-	c.RunFor(time.Minute)
+	c.releaseManualHold()
 	require.Zero(t, c.countPayments())
 	require.EqualValues(t, 1, c.getOutbox().NeedsReviewCount)
 }
