@@ -66,7 +66,7 @@ func TestRestoreReportsAGatewayThatOnlyLostHistoryHad(t *testing.T) {
 	addGateway(restored.getConfigPath(), "?account=third")
 	require.NoError(t, restored.Start())
 	require.Equal(t, changedScopeText, waitForLogLine(t, restored.Process, "payments are matched and resume", changedScopeText))
-	acknowledgement := client.Acknowledgement{Keys: []string{page.Payments[0].Key}, HeldIntents: "send"}
+	acknowledgement := client.Acknowledgement{Keys: []string{page.Payments[0].Key}, Booked: true}
 	require.NoError(t, restored.client.AcknowledgeLostPayments(t.Context(), "bank", acknowledgement))
 	waitForLogLine(t, restored.Process, "payments are matched and resume")
 	require.Contains(t, runCommand(t, 0, "status", "--cluster", restored.clusterFilePath).stdout, "second is held")

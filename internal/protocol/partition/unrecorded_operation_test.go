@@ -33,9 +33,10 @@ func (c matchedCluster) removeAppliedResolutionFromArchive() (entryCount int) {
 
 func TestPauseThatAnOldArchiveLacksIsInForceAfterTheHold(t *testing.T) {
 	c := newMatchedCluster(t)
+	c.call(c.newCommand("add:a/1:a", "a/1"))
+	c.RunFor(5 * time.Second)
+	rollBackArchive := c.copyArchive()
 	c.losePauseChanges(func() {
-		c.RunFor(5 * time.Second)
-		rollBackArchive := c.copyArchive()
 		c.pauseEffects()
 		c.RunFor(5 * time.Second)
 		rollBackArchive()
