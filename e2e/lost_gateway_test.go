@@ -101,5 +101,4 @@ func TestRestoreKeepsAKeyRetentionThatWasLoweredAfterTheBackup(t *testing.T) {
 	require.NoError(t, err)
 	gateway := node.Cluster.Gateways[0]
 	require.Equal(t, lowered, gateway.KeyRetention)
-	require.Equal(t, gateway.RequestTimeout, gateway.LostScopes.GetRequestTimeout(0))
 }

@@ -19,14 +19,19 @@ func (c *testCluster) sendOperation(operation *wire.EffectOperation) *wire.Respo
 	return c.groups[0].getLeader().call(&wire.Request{Operation: &wire.Request_EffectOperation{EffectOperation: operation}})
 }
 
-func (c *testCluster) sendMatchingStep(step *wire.MatchingStep) *wire.Response {
-	return c.sendOperation(&wire.EffectOperation{Action: wire.EffectAction_EFFECT_ACTION_MATCH, Matching: step})
-}
-
+// releaseHold acts like a leader of an earlier build, since this one refuses the step below protocol 4.
 func (c *testCluster) releaseHold() {
-	release := &wire.HoldRelease{Epoch: c.groups[0].getLeader().machine.GetLineage().GetEpoch()}
-	response := c.sendMatchingStep(&wire.MatchingStep{Step: &wire.MatchingStep_Release{Release: release}})
-	require.Equal(c.t, wire.Code_CODE_OK, response.Code, response.Message)
+	leader := c.groups[0].getLeader()
+	release := &wire.MatchingStep_Release{Release: &wire.HoldRelease{Epoch: leader.machine.GetLineage().GetEpoch()}}
+	operation := &wire.EffectOperation{Action: wire.EffectAction_EFFECT_ACTION_MATCH, Matching: &wire.MatchingStep{Step: release}}
+	response := c.sendOperation(operation)
+	if leader.canReleaseHolds() {
+		require.Equal(c.t, wire.Code_CODE_OK, response.Code, response.Message)
+		return
+	}
+	require.Contains(c.t, response.Message, "finalize-upgrade")
+	leader.leader.addInternalItem(makeItem(&wire.Request{Operation: &wire.Request_EffectOperation{EffectOperation: operation}}))
+	c.RunFor(time.Second)
 }
 
 func TestProtocolTwoEndsNoReconciliationWithPendingIntents(t *testing.T) {
