@@ -10,7 +10,7 @@ const (
 	// pacingSpeedup is the rate of first sends, relative to the rate at which their intents were created.
 	pacingSpeedup = 1.25
 	// maxPacedAge exceeds the normal wait for the archive. An older intent is part of a backlog, which drains at full speed.
-	maxPacedAge = 3 * time.Second
+	maxPacedAge = 4 * time.Second
 )
 
 // sendPacer spreads the first sends of one window. Its zero value delays nothing.

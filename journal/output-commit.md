@@ -1,0 +1,77 @@
+# Output commit
+
+## Problem
+
+A payout reached the gateway before its history reached the archive, so a restore lost commands that had paid: 670 of 19,864 in one run on real
+processes, and some in 150 of 200 simulated restores. Every repair after the fact left another way to pay twice.
+
+## Which gate
+
+A prototype ran 200 simulated restores for each variant, with one shared table instead of gossip.
+
+| An intent waits for | Restores that lost a sent intent | Restores that lost a stable entry |
+|---|---|---|
+| Nothing | 150 | |
+| Its own partition's segment | 108 | 175 |
+| The session vector, which only batches with messages carried | 0 | 2 |
+| A vector on every logged batch (chosen) | 0 | 0 |
+
+A restore also waits for the cause of an acknowledgement, so the third variant is not enough.
+
+## What the prototype missed
+
+- **An entry without items can send a message,** such as a send that was blocked. It was no reason for a segment, so "without a backlog, publish the released
+  index" would have published a cause that the archive lacked. From protocol 4, an entry that changes a channel or an outbox requires archiving.
+- **The upgrade.** Earlier releases logged acknowledgements without positions. The first entry of protocol 4 therefore requires archiving, nothing before it is published, and
+  a sample needs a position of every partition. The price: after a restart of all nodes, a partition without any running replica holds up even partitions that never depended on it.
+  Storing the frontier would avoid that. It was not built, because a cold start needs every partition anyway.
+- **"A later epoch covers an earlier one" is false for a leader's own entries,** which that epoch may have lost. A leader trusts only its own archiver for them.
+- **A restored replica holds its predecessor's epoch until its cold start.** Archiving without a leader would rewrite that epoch's lineage. Only a replica
+  that has caught up in this process, in a confirmed epoch, asks others to archive.
+
+## Gossip
+
+Positions ride in the heartbeats, so there is no new message. Three forms were considered, and only the last was built:
+
+| Form | Positions in a heartbeat, with 64 and 1,024 partitions that each change every 2 s (computed) |
+|---|---|
+| The whole table | 64; 1,024 |
+| What each neighbor has not been sent | About 10; 500, because with some 80 neighbors a turn takes 1 s. It also needs state for each neighbor, and a repair of losses. |
+| Each change for up to three intervals, and a random sixteenth of the table | About 18; 220 |
+
+The same heartbeats already relay one leader claim for each partition. With 300 simulated nodes and 64 partitions, every leader was stable 599 ms after
+the last segment, and positions were 2.4% of the gossip's bytes meanwhile (`go test ./internal/protocol/node -v -run FrontierReaches -node-count 300`). 1,024 partitions were not run.
+
+## A partition without a majority
+
+A follower learns of a commit with the next entry, so it usually holds the last released entries without knowing that they are committed.
+
+| Option | Verdict |
+|---|---|
+| Raise Raft's commit index on a receiver's evidence | The library has no such call, and a restarted replica has no Raft node until it rejoins. |
+| Execute the log on a scratch store | Chosen. It changes neither Raft nor the replica's state. |
+| Compare the output digest | A replica has the digests of only its last 1,024 entries, and no earlier one after a restart. |
+| Compare the audit root | Chosen. It can be read for any entry that is not archived, and covers the segment's leaves. |
+| Keep the evidence in the receiving leader's memory | The same failure often ends that leader too. It is in the channel's record instead. |
+
+## Handover
+
+The first rule was "hand over after 5 s of failures while other partitions publish". But idle partitions publish without writing, so a full outage would move
+every leader; and with one busy partition, nobody else publishes. The evidence is now a replica's node that has renewed its archive lease within 4 s and has no stalled write.
+
+## Bursts
+
+The gate opens in steps of up to one segment interval, on all partitions together. With 10 intents in each 100 ms, a simulated gateway got up to 50 calls in 100 ms,
+and 19 once first sends were paced at 1.25 times their rate of creation. That factor was not tuned.
+
+`quorate bench --rate 4000 --duration 8s --warmup 3s --members 10000 --providers 500`, alternating, with five nodes and the generator on four cores that also ran tests
+(load average 60 to 130 on 32 cores). That noise is as large as the differences, so the table shows a direction only. Times are in ms.
+
+| Build | Receipt p50 | Receipt p99 | Receipt to call, p50 | Receipt to call, p99 |
+|---|---|---|---|---|
+| `9722a29` | 21; 23; 17 | 139; 111; 62 | Not reported | Not reported |
+| Gate | 14; 81; 11 | 123; 622; 103 | 1,564; 2,099; 1,521 | 2,599; 3,615; 2,478 |
+| Gate and pacing | 22; 31; 17 | 79; 109; 60 | 2,006; 2,024; 1,998 | 2,623; 2,290; 2,697 |
+
+At 140 claims a second, one run of 15 s had 1,896 and 2,423 ms from receipt to call. Segments keep their interval of 2 s. Only an operator's decision, the
+upgrade and a lost majority add one.
