@@ -3,8 +3,6 @@
 package e2e
 
 import (
-	"encoding/json"
-	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -12,9 +10,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nivara-health/quorate/client"
-	"github.com/nivara-health/quorate/internal/verify/knownbug"
-	"github.com/nivara-health/quorate/internal/verify/localcluster"
 )
 
 // buildVersionWithRequiredField returns the path of a nightly module that bars a rollback to the plain one.
@@ -48,53 +43,15 @@ func startTestWithTransferAfterDeployment(t *testing.T) (*nightlyTest, string) {
 	return n, artifactPath
 }
 
-// waitForOfferedTransfer returns the lost transfer once matching has delivered or withheld it.
-func (n *nightlyTest) waitForOfferedTransfer() (lost client.LostPayment) {
-	waitUntil(n.T, func() error {
-		for line := range strings.Lines(n.run(0, "effects", "lost", "--json").stdout) {
-			lost = client.LostPayment{}
-			require.NoError(n, json.Unmarshal([]byte(line), &lost))
-			if lost.State != "open" || strings.Contains(lost.Detail, "Module.Required") {
-				return nil
-			}
-		}
-		return errors.New("the payment has not been offered yet")
-	})
-	return lost
-}
-
-func TestVersionThatALostDeploymentBarsGetsNoLostPayment(t *testing.T) {
+func TestLostPaymentWaitsForTheRepeatOfALostDeployment(t *testing.T) {
 	n, artifactPath := startTestWithTransferAfterDeployment(t)
-	modules, err := n.old.Client.ListModules(t.Context())
-	require.NoError(t, err)
-	waitUntil(t, func() error {
-		for _, module := range modules {
-			pattern := n.directory + "/archive/ledger/versions/*-" + module.ActiveCodeHash.String()
-			if paths, _ := filepath.Glob(pattern); module.Name == "nightly" && len(paths) > 0 {
-				return nil
-			}
-		}
-		return errors.New("the archive lacks the version")
-	})
-
 	n.restoreToOwnNodes()
-	require.Equal(t, "open", n.waitForOfferedTransfer().State)
+	require.Equal(t, "open", n.waitForLostRecord("claim_ids").State)
+	require.Equal(t, "decision", n.waitForLostRecord("deploy:").State)
+	require.Contains(t, n.run(1, "effects", "acknowledge", "--all", "--booked").stderr, "has not been offered")
 	n.run(0, "module", "deploy", artifactPath)
+	n.run(0, "effects", "release")
+	require.Equal(t, "accepted", n.waitForLostRecord("claim_ids").State)
 	n.runTransfer("2027-01-02")
 	n.requirePaid(8000)
-	n.requireLostTransfer(false)
-}
-
-func TestVersionThatAnUnrecordedDeploymentBarsGetsNoLostPayment(t *testing.T) {
-	n, _ := startTestWithTransferAfterDeployment(t)
-	localcluster.KillNodes(n.old.Nodes...)
-	require.NoError(t, os.RemoveAll(filepath.Join(n.directory, "archive")))
-	n.restoreToOwnNodes("--new-archive")
-	lost := n.waitForOfferedTransfer()
-	knownbug.ExpectFailure(t, "restore_activates_unbooking_version", func() error {
-		if lost.State == "accepted" {
-			return errors.New("the version that the lost deployment bars has accepted the lost payment")
-		}
-		return nil
-	})
 }

@@ -35,7 +35,7 @@ func (n *nightlyTest) waitForReviews() string {
 
 func TestRestoreDoesNotSendAnIntentThatWasDeclinedInLostHistory(t *testing.T) {
 	t.Parallel()
-	for reason, losesArchive := range map[string]bool{"has resolved it in lost history": false, "archive has no record": true} {
+	for reason, losesArchive := range map[string]bool{"has resolved it in lost history": false, "manual hold": true} {
 		t.Run(reason, func(t *testing.T) {
 			t.Parallel()
 			f := startBankFixture(t, func(gateway *config.Gateway) { gateway.RequestTimeout = config.Duration(2 * time.Second) })
@@ -57,9 +57,7 @@ func TestRestoreDoesNotSendAnIntentThatWasDeclinedInLostHistory(t *testing.T) {
 				flags = []string{"--new-archive"}
 			}
 			n.restoreToOwnNodes(flags...)
-			if losesArchive {
-				n.run(0, "effects", "acknowledge", n.waitForLostPayment("no record of the lost period").Key, "--held", "send")
-			}
+			n.run(0, "effects", "release")
 			n.run(0, "effects", "resume")
 			require.Contains(t, n.waitForReviews(), reason)
 			_, paymentCount := f.getCounts("refused")
@@ -88,11 +86,14 @@ func TestLostClaimResubmittedForAnotherProviderBeforeMatchingIsNotPaidAgain(t *t
 		n.submitToClaims("submit_claim", formatClaim(claimID, "r00/M", "r01/P", 20_000))
 	}
 	n.supplyStatement()
-	reviews := n.waitForReviews()
+	n.run(0, "effects", "release")
+	path := filepath.Join(t.TempDir(), "reviews.jsonl")
+	require.NoError(t, os.WriteFile(path, []byte(n.waitForReviews()), 0o600))
+	require.Contains(t, n.run(1, "effects", "resolve-list", path, "resend").stdout, "1 of 2")
+	require.Contains(t, n.waitForReviews(), "a lost payment under another key")
 	payments, _ := n.listPayments()
 	require.Len(t, payments, 2)
 	require.Contains(t, fmt.Sprintf("%s", payments[1]["body"]), `"new"`)
-	require.Contains(t, reviews, "a lost payment under another key")
 }
 
 func TestLostKeyThatIsEmittedAfterTheReconciliationIsNotPaidAgain(t *testing.T) {
@@ -104,13 +105,8 @@ func TestLostKeyThatIsEmittedAfterTheReconciliationIsNotPaidAgain(t *testing.T) 
 	n.waitForReviews()
 
 	n.restoreToOwnNodes() // This outlasts the key.
-	waitUntil(t, func() error {
-		if lost := n.run(0, "effects", "lost").stdout; !strings.Contains(lost, "open") {
-			return fmt.Errorf("no lost payment is open: %s", lost)
-		}
-		return nil
-	})
-	n.run(0, "effects", "acknowledge", "--all", "--held", "send")
+	require.Contains(t, n.run(1, "effects", "release").stderr, "1 lost payments are open")
+	n.run(0, "effects", "acknowledge", "--all", "--booked")
 	n.run(0, "effects", "end-reconciliation")
 	n.run(0, "submit", "answers", "emit_payment", `{"id": "1"}`)
 	require.NotContains(t, n.waitForReviews(), `"key"`)

@@ -35,6 +35,8 @@ type nightlyTest struct {
 	clusterFilePath string
 	// dev is set if the current cluster runs under "quorate dev".
 	dev *devCluster
+	// rollsForward lets a restore take history from the archive.
+	rollsForward bool
 }
 
 func startNightlyTest(t *testing.T, canList bool) *nightlyTest {
@@ -160,7 +162,7 @@ func (n *nightlyTest) createBackup() {
 	n.run(0, append([]string{"backup", "create", "--new-key"}, n.getBackupFlags()...)...)
 }
 
-// restoreBackup loses the current cluster and whatever followed the newest backup.
+// restoreBackup loses the current cluster and, unless rollsForward is set, whatever followed the newest backup.
 func (n *nightlyTest) restoreBackup(flags ...string) string {
 	nodeConfig, err := config.LoadNode(daemon.GetConfigPath(n.directory, 1))
 	require.NoError(n, err)
@@ -171,7 +173,10 @@ func (n *nightlyTest) restoreBackup(flags ...string) string {
 		require.Zero(n, n.dev.stopWithSignal(syscall.SIGTERM))
 	}
 	directory := filepath.Join(n.TempDir(), "restored")
-	runCommand(n.T, 0, append(append([]string{"backup", "restore", directory, "--no-roll-forward",
+	if !n.rollsForward {
+		flags = append(flags, "--no-roll-forward")
+	}
+	runCommand(n.T, 0, append(append([]string{"backup", "restore", directory,
 		"--archive", nodeConfig.Archive.URL, "--archive-keys", nodeConfig.Archive.KeyFile,
 		"--audit-authority-key", daemon.GetAuditAuthorityKeyPath(n.directory)}, n.getBackupFlags()...), flags...)...)
 	n.clusterFilePath = filepath.Join(directory, localcluster.ClusterFileName)
@@ -219,6 +224,19 @@ func (n *nightlyTest) requireLostTransfer(hasOtherBody bool) {
 	require.Empty(n, n.run(0, "effects", "lost", "--json").stdout)
 }
 
+// resolveAll applies resolution to every intent that needs review.
+func (n *nightlyTest) resolveAll(resolution string) {
+	path := filepath.Join(n.TempDir(), "reviews.jsonl")
+	require.NoError(n, os.WriteFile(path, []byte(n.waitForReviews()), 0o600))
+	n.run(0, "effects", "resolve-list", path, resolution)
+}
+
+// releaseAndDecline ends a manual hold, and declines the intents that the bank has not applied.
+func (n *nightlyTest) releaseAndDecline() {
+	require.Contains(n, n.run(0, "effects", "release").stdout, "Released")
+	n.resolveAll("declined")
+}
+
 func TestRestoreDoesNotRepeatALostTransfer(t *testing.T) {
 	n := startNightlyTest(t, true)
 	n.createBackup()
@@ -227,6 +245,7 @@ func TestRestoreDoesNotRepeatALostTransfer(t *testing.T) {
 
 	n.restoreToDevCluster()
 	n.runTransfer("2027-01-02")
+	n.releaseAndDecline()
 	n.requirePaid(8000)
 	n.runTransfer("2027-01-03")
 	n.requirePaid(8000)
@@ -240,6 +259,7 @@ func TestRestoreDoesNotRepeatALostTransfer(t *testing.T) {
 	// This backup records the scope of its payments, which moving the stub to another port must keep.
 	n.createBackup()
 	n.restoreToDevCluster()
+	n.run(0, "effects", "release")
 	n.addClaim("D", 1)
 	n.runTransfer("2027-01-05")
 	n.requirePaid(8501)
@@ -258,6 +278,7 @@ func TestSecondRestoreMatchesTheFirstLoss(t *testing.T) {
 	n.createBackup()
 
 	n.restoreToDevCluster()
+	n.releaseAndDecline()
 	n.requirePaid(8000)
 	n.requireLostTransfer(true)
 	n.runTransfer("2027-01-02")
@@ -279,6 +300,7 @@ func TestRestoreWithoutListURLNeedsACompleteStatement(t *testing.T) {
 	path = n.writeStatement(time.Now(), 1, payments)
 	require.Contains(t, n.run(1, "effects", "match", path).stderr, "expected at least")
 	n.supplyStatement()
+	n.releaseAndDecline()
 	n.requirePaid(8000)
 	n.requireLostTransfer(false)
 }
@@ -310,12 +332,14 @@ func testOldDataDirectories(t *testing.T, canList bool) {
 		if !canList && strings.Contains(n.run(0, "status").stdout, "bank is held") {
 			n.supplyStatement()
 		}
-		n.requirePaid(8000)
 	}
 	restartNodes((*localcluster.Node).CopyData)
 	settleTransfer("2027-01-01")
+	n.requirePaid(8000)
 	restartNodes((*localcluster.Node).RollBackData)
 	settleTransfer("2027-01-02")
+	n.releaseAndDecline()
+	n.requirePaid(8000)
 	n.requireLostTransfer(false)
 }
 
@@ -415,11 +439,12 @@ func TestRestoreOfAReleasedBackupHoldsPayments(t *testing.T) {
 	n.restoreToDevCluster()
 	submitClaim("new")
 	submitClaim("resubmitted")
-	require.Contains(t, n.run(1, "effects", "end-reconciliation").stderr, "1 lost payments are open")
+	require.Contains(t, n.run(1, "effects", "release").stderr, "1 lost payments are open")
 	require.Contains(t, n.run(0, "effects", "lost").stdout, "has no lost-payment handler")
-	require.Contains(t, n.run(1, "effects", "acknowledge", "--all").stderr, "held_intents must be send or decline")
+	require.Contains(t, n.run(1, "effects", "acknowledge", "--all").stderr, "acknowledge it as booked")
 	waitForBankTotal(300)
-	n.run(0, "effects", "acknowledge", "--all", "--held", "send")
+	n.run(0, "effects", "acknowledge", "--all", "--booked")
+	n.resolveAll("resend")
 	waitUntil(t, func() error {
 		if ledger := n.run(
 			0,

@@ -20,14 +20,16 @@ import (
 	"github.com/nivara-health/quorate/internal/library/config"
 )
 
-// waitForLostPayment waits until there is exactly one, whose detail contains expectedDetail.
-func (n *nightlyTest) waitForLostPayment(expectedDetail string) (lost client.LostPayment) {
+// waitForLostRecord waits for the end of the comparison, and returns the line of "effects lost" that contains text.
+func (n *nightlyTest) waitForLostRecord(text string) (lost client.LostPayment) {
 	waitUntil(n.T, func() error {
-		output := n.run(0, "effects", "lost", "--json").stdout
-		if json.Unmarshal([]byte(output), &lost) != nil || !strings.Contains(lost.Detail, expectedDetail) {
-			return fmt.Errorf("the lost payments are %q, expected one with detail %q", output, expectedDetail)
+		result := n.run(0, "effects", "lost", "--json")
+		for line := range strings.Lines(result.stdout) {
+			if strings.Contains(line, text) && !strings.Contains(result.stderr, "has not been matched") {
+				return json.Unmarshal([]byte(line), &lost)
+			}
 		}
-		return nil
+		return fmt.Errorf("the output is %q, expected a line with %q", result.stdout+result.stderr, text)
 	})
 	return lost
 }
@@ -64,13 +66,14 @@ func TestRestoreDoesNotRepeatATransferThatWasPaidByOtherMeans(t *testing.T) {
 	n.restoreToOwnNodes()
 	n.addClaim("C", 500)
 	n.runTransfer("2027-01-02")
-	lost := n.waitForLostPayment("resolved it as applied")
-	require.Equal(t, intent.Key, lost.Key)
-	require.Equal(t, "open", lost.State)
+	decision := n.waitForLostRecord("resolve_applied:" + intent.Key)
+	n.run(0, "effects", "acknowledge", decision.Key)
 	require.Contains(t, n.run(0, "status").stdout, "bank is held")
 
-	payments := []map[string]any{{"idempotency_key": lost.Key, "body": lost.Body}}
+	body := json.RawMessage(`{"provider_id": "r01/P", "claim_ids": ["A", "B"], "amount_cents": 8000}`)
+	payments := []map[string]any{{"idempotency_key": intent.Key, "body": body}}
 	n.run(0, "effects", "match", n.writeStatement(time.Now().Add(-time.Hour), 1, payments))
+	n.releaseAndDecline()
 	n.requireLostTransfer(false)
 	n.runTransfer("2027-01-03")
 	n.waitForReviews()

@@ -44,6 +44,7 @@ func TestPayoutThatALostReissueHasReplacedCannotBeResent(t *testing.T) {
 	n.restoreToOwnNodes()
 	n.run(0, "effects", "resume")
 	f.supplyStatement(n)
+	n.run(0, "effects", "release")
 	var intent client.Intent
 	require.NoError(t, json.Unmarshal([]byte(n.waitForReviews()), &intent))
 	require.Contains(t, n.run(1, "effects", "resolve", intent.Key, "resend").stderr, "could pay twice")

@@ -48,6 +48,8 @@ type restoreRun struct {
 	client          *client.Client
 
 	claims restoreClaims
+	// declineCountByEntity counts the unpaid payouts that the operator has declined after a manual hold.
+	declineCountByEntity map[string]int64
 }
 
 func isRestore(fault *Fault) bool {
@@ -186,7 +188,11 @@ func (r *restoreRun) loseAndRestore(ctx context.Context, round int) (detail stri
 	if err == nil && rollsForward && !slices.ContainsFunc(report.Partitions, func(p *backup.PartitionReport) bool { return p.RolledForwardLeafCount > 0 }) {
 		err = errors.New("the restore took no leaf from the archive")
 	}
-	for _, verify := range []func(context.Context) error{r.resubmitClaims, r.verifyPayouts} {
+	steps := []func(context.Context) error{r.resubmitClaims, r.verifyPayouts}
+	if !rollsForward {
+		steps = slices.Insert(steps, 1, r.releaseHold, r.reviewHeldIntents)
+	}
+	for _, verify := range steps {
 		if err == nil {
 			err = verify(ctx)
 		}

@@ -50,10 +50,9 @@ func (r *restoreRun) restoreWithBacklog(ctx context.Context) (detail string, err
 		return "", err
 	}
 	delay.SleepFor(ctx, time.Until(keyExpiry))
-	// The command is refused until the payments have been matched.
-	err = retryUntilRecovered(ctx, func() error {
-		return r.runCommand(ctx, "effects", "end-reconciliation", "--cluster", r.clusterFilePath)
-	})
+	if err = r.releaseHold(ctx); err == nil {
+		err = r.runCommand(ctx, "effects", "end-reconciliation", "--cluster", r.clusterFilePath)
+	}
 	if err == nil {
 		err = r.payBacklogAndPairs(ctx, 1, 0)
 	}

@@ -243,20 +243,30 @@ func (r *restoreRun) resubmitClaims(ctx context.Context) error {
 
 // verifyPayouts requires that every claim is in its provider's ledger once, and was paid once.
 func (r *restoreRun) verifyPayouts(ctx context.Context) error {
-	claimCount := len(r.claims.list)
+	claimCount, unpaidCount := len(r.claims.list), int64(0)
 	for provider := range restoreProviderCount {
 		expectedCount := int64((claimCount - provider + restoreProviderCount - 1) / restoreProviderCount)
 		cents := expectedCount * restoreClaimCents
-		expected := model.Ledger{ClaimCount: expectedCount, PayableCents: cents, PayoutIssuedCents: cents, PayoutSettledCents: cents}
+		declineCount := r.declineCountByEntity["provider:"+formatRestoreProvider(provider)]
+		unpaidCount += declineCount
+		expected := model.Ledger{
+			ClaimCount: expectedCount, PayableCents: cents, PayoutIssuedCents: cents,
+			PayoutSettledCents: cents - declineCount*restoreClaimCents, PayoutFailedCents: declineCount * restoreClaimCents,
+		}
 		if err := r.waitForLedger(ctx, formatRestoreProvider(provider), expected); err != nil {
 			return err
 		}
 	}
 	paymentCounts, err := r.countPayments()
 	for index := 0; err == nil && index < claimCount; index++ {
-		if paymentCounts[index] != 1 {
+		if paymentCounts[index] == 0 && unpaidCount > 0 {
+			unpaidCount--
+		} else if paymentCounts[index] != 1 {
 			err = fmt.Errorf("claim %d was paid %d times, expected once", index, paymentCounts[index])
 		}
+	}
+	if err == nil && unpaidCount > 0 {
+		err = fmt.Errorf("the gateway has paid %d payouts that are booked as failed", unpaidCount)
 	}
 	return err
 }
