@@ -15,15 +15,11 @@ type LostPayment[Payload any] struct {
 	Payload Payload `quorate:"2,payload"`
 }
 
-// LostPaymentResult decides what becomes of the effect's held intents: those, of
-// any entity, that were emitted after the loss and before the handler ran.
+// LostPaymentResult says what else a lost payment covers.
 type LostPaymentResult struct {
-	// SendsHeld is false to decline them without a call to the gateway, since they
-	// may pay for the same things under another key. Their callbacks then run.
-	// Set it only if whatever the lost payment covered would get the same key again.
-	SendsHeld bool `quorate:"1,sends_held"`
-	// ReplacesEarlier says that the lost payment may have replaced an intent that the lost history had declined.
-	// The entity's pending intents are then never sent; an operator settles them. It is implied unless SendsHeld is set.
+	// SendsHeld and ReplacesEarlier are ignored from protocol 4: an operator reviews every
+	// intent that is unfinished when the hold ends, and cannot resend those of the handler's entity.
+	SendsHeld       bool `quorate:"1,sends_held"`
 	ReplacesEarlier bool `quorate:"2,replaces_earlier"`
 	// SubjectFields are the names, as in their tags, of the payload's top-level fields that together say what it
 	// pays for. An intent of the effect with the same values under another key, of any entity and at any later
@@ -34,7 +30,7 @@ type LostPaymentResult struct {
 // LostPaymentHandler declares the handler that books a lost payment of the
 // effect, so that the module never pays for the same things again.
 //
-// It commits once for each lost payment, before the gateway is called again. It may
+// It commits once for each lost payment, after an operator's release and before the gateway is called again. It may
 // access only entity, whose templates name fields as in "{payload.provider_id}".
 // While it returns an error, or if the effect has no such handler, payments are
 // held until the same intent is emitted again or an operator decides.

@@ -9,7 +9,7 @@ import (
 
 // ReportLostPayment runs the lost-payment handler of the named effect, as a cluster
 // does after a restore. The effect's pending intents count as held: unless the
-// handler's result has SendsHeld, they are then declined. After an error of the
+// handler's result has SendsHeld, they are then declined, as an operator would in their review. After an error of the
 // handler, nothing has changed.
 func ReportLostPayment[Payload any](h *Harness, effectName string, payment sdk.LostPayment[Payload]) error {
 	h.t.Helper()

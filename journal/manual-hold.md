@@ -1,0 +1,36 @@
+# One manual hold
+
+## Problem
+
+Payments used to precede their history's archiving, so every restore could lose some. Matching repaired that unaided, with a rule and a record beside the ledger for each thing
+that lost history might have done: resolutions, pauses, discards, key scopes, timeouts, gateways and required versions. Each test of those rules found another second payment.
+With output commit an ordinary restore loses no payment, and the remaining losses are rare and mostly chosen by an operator.
+
+## Choice
+
+Every known or detected loss begins the same hold on all outboxes. It has three stages, stored in each outbox: comparing, awaiting the release, and releasing.
+A stage counts only for the epoch and peer fence at which it was logged, so any cold start withdraws a release without a further rule.
+
+| Question | Options | Choice |
+|---|---|---|
+| Where does a cause live? | A log entry before the first segment; the restore's marker and the archive's loss record | The latter. A consistent cut can end between an epoch entry and the entry after it. |
+| How are lost decisions found? | Separate records; the restore's report; the discarded segments, read during the hold | The segments. They also cover an accepted loss and a second restore. |
+| Are they applied again? | Yes, as pauses were; only listed | Listed, because `--until` may be meant to undo one. A resolved key is also marked. |
+| When do handlers run? | At once, behind a check of required versions; after the release | After the release. The check could not see a deployment that a new archive lacks (`restore_activates_unbooking_version`). |
+| What if a handler's commit is lost after another partition's release? | Order them by the position vector; wait until the releasing stage is stable everywhere | The wait. The partition that loses a handler's commit then still has its hold. |
+| What about held intents? | Decline or send, as the module says; review all | Review all. `resend` is refused for the entity of a lost payment, which costs the claims example a reissue where `SendsHeld` used to send. |
+| Does a resubmitted key reach the handler? | Yes, and decline the intent; no | No. Without automatic declines, the handler and the callback would both book it. |
+| Bulk resolution | By filter; from a listed file | A file, whose revisions the operator has read. |
+
+An automatic release also ends the reconciliation, since the listing has shown that no lost command paid. Otherwise a gateway without a look-up would send every intent to review after its key retention.
+
+## Statements that replace each other
+
+Each new statement invalidated the pass over the previous one, so frequent ones prolonged the hold without end. The simulator showed it at seed 8000340, and its operator was then made to wait 20 s.
+A queue on the node does not cover statements sent to several nodes. Refusing until the comparison ends blocks for good if that node restarts. A fixed timeout fails for a long comparison.
+So the lowest held partition reserves a statement for 10 s, and doubles that with each replacement. The simulator's operator no longer waits, and uses any node.
+
+## Wrong guesses
+
+- A listed key with a pending intent of the same body seemed harmless. If that intent was emitted during the hold, only lost history can have paid it, so it reveals an old copy too.
+- Reopening records seemed removable. A loss can still keep a closed record on partition 0 and lose the handler's commit on another, so a short form of it stays.
