@@ -35,6 +35,8 @@ type testCluster struct {
 	groups      []*testGroup
 	dispatchers []*executor.Dispatcher
 	gateway     *simgateway.Gateway
+	// credentialIndex selects the key scope of every node.
+	credentialIndex uint64
 	// frontier is shared by all nodes, instead of gossip.
 	frontier *checkpoint.Frontier
 	// getDelays returns the delay of each copy of a channel message that is delivered.
@@ -158,7 +160,8 @@ func newTestClusterAtVersion(t *testing.T, seed uint64, partitionCount, nodeCoun
 func (c *testCluster) startNode(node group.NodeID) {
 	process, logger := c.NewProcess(), slog.New(slog.DiscardHandler)
 	dispatcher := executor.NewDispatcher(executor.DispatcherConfig{
-		NodeID: node, Cluster: c.config, Loop: process.NewLoop("dispatcher"), Network: testNetwork{c, node}, Client: c.gateway,
+		NodeID: node, Cluster: c.config, Loop: process.NewLoop("dispatcher"), Network: testNetwork{c, node},
+		Client:         simgateway.ScopedClient{Gateway: c.gateway, CredentialIndex: &c.credentialIndex},
 		IsClockTrusted: func() bool { return true }, Logger: logger,
 	})
 	c.dispatchers = append(c.dispatchers, dispatcher)

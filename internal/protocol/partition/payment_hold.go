@@ -37,7 +37,7 @@ func (p *Partition) listPaymentHolds() (holds []*wire.PaymentHold) {
 		until := max(loss.UntilUnixNanos, p.epochClock.lostUntilUnixNanos) + int64(matching.GetSettlingTime(gateway)) +
 			max(loss.RequestTimeoutNanos-int64(gateway.RequestTimeout), 0)
 		if cluster.IsRestored && loss.ReleasedClusterID != cluster.ID {
-			until += int64(supersededStopTime)
+			until += int64(supersededStopTime) + int64(max(cluster.PredecessorRequestTimeout-gateway.RequestTimeout, 0))
 		}
 		holds = append(holds, &wire.PaymentHold{
 			Gateway: gateway.Name, SinceUnixNanos: loss.SinceUnixNanos,
