@@ -15,8 +15,6 @@ import (
 	"github.com/nivara-health/quorate/internal/verify/localcluster"
 )
 
-const changedScopeText = "URL or credential has changed"
-
 func startSingleNodeLineage(t *testing.T) *lineageTest {
 	l := startLineageTest(t, localcluster.Options{
 		NodeCount: 1, PartitionCount: 1, Gateway: config.Gateway{RequestTimeout: config.Duration(time.Second)},
@@ -37,43 +35,44 @@ func editGateways(t *testing.T, configPath string, edit func([]config.Gateway) [
 	require.NoError(t, node.Save(configPath))
 }
 
-func TestRestoreReportsAGatewayThatOnlyLostHistoryHad(t *testing.T) {
+// payClaim returns once the original cluster of one partition has paid a claim.
+func (l *lineageTest) payClaim() {
+	require.NoError(l, l.old.WaitUntilServing(l.Context()))
+	l.enrollEntities()
+	l.submitClaim("paid")
+	l.waitForStatus(l.old.Client, 0, func(status client.PartitionStatus) bool {
+		return len(status.Outboxes) > 0 && status.Outboxes[0].AppliedCount == 1
+	})
+}
+
+// waitForHoldThatNeedsAStatement returns once restored has rejected the gateway's listing as evidence.
+func (l *lineageTest) waitForHoldThatNeedsAStatement(restored *restoredNode) {
+	const holdText = "URL or credential has changed"
+	require.Equal(l, holdText, waitForLogLine(l.T, restored.Process, "payments are matched and resume", holdText))
+}
+
+func TestRestoreKeepsAGatewayThatWasAddedAfterTheBackup(t *testing.T) {
 	l := startSingleNodeLineage(t)
-	addGateway := func(configPath, query string) {
-		editGateways(t, configPath, func(gateways []config.Gateway) []config.Gateway {
-			added := gateways[0]
-			added.Name, added.URL, added.LostScopes = "second", added.URL+query, nil
-			return append(gateways, added)
-		})
-	}
 	original := l.old.Nodes[0]
 	original.Stop()
-	addGateway(original.ConfigPath, "?account=second")
+	var added config.Gateway
+	editGateways(t, original.ConfigPath, func(gateways []config.Gateway) []config.Gateway {
+		added = gateways[0]
+		added.Name, added.URL = "second", added.URL+"?account=second"
+		return append(gateways, added)
+	})
 	require.NoError(t, original.Start())
 	l.registerAndArchive(l.old.Client, 0)
 	original.Kill()
-
-	restored := l.restoreToNode("--no-roll-forward")
-	require.NoError(t, restored.Start())
-	const holdText = "1 lost payments are open"
-	require.Equal(t, holdText, waitForLogLine(t, restored.Process, "payments are matched and resume", holdText))
-	page, err := restored.client.ListLostPayments(t.Context(), "bank", "")
+	node, err := config.ReadNode(l.restoreToNode().getConfigPath())
 	require.NoError(t, err)
-	require.Contains(t, page.Payments[0].Detail, `gateway "second"`)
-
-	// The listing of another account does not show the lost history's payments.
-	restored.Stop()
-	addGateway(restored.getConfigPath(), "?account=third")
-	require.NoError(t, restored.Start())
-	require.Equal(t, changedScopeText, waitForLogLine(t, restored.Process, "payments are matched and resume", changedScopeText))
-	acknowledgement := client.Acknowledgement{Keys: []string{page.Payments[0].Key}, Booked: true}
-	require.NoError(t, restored.client.AcknowledgeLostPayments(t.Context(), "bank", acknowledgement))
-	waitForLogLine(t, restored.Process, "payments are matched and resume")
-	require.Contains(t, runCommand(t, 0, "status", "--cluster", restored.clusterFilePath).stdout, "second is held")
+	require.Equal(t, added, node.Cluster.Gateways[1])
 }
 
 func TestRestoreOntoANewArchiveNoticesAScopeThatChangesBeforeTheFirstStart(t *testing.T) {
 	l := startSingleNodeLineage(t)
+	l.payClaim()
+	l.createBackup(l.old.GetClusterFilePath())
 	l.old.Nodes[0].Kill()
 	restored := l.restoreToNode("--no-roll-forward", "--new-archive", "--archive", filepath.Join(t.TempDir(), "new"))
 	editGateways(t, restored.getConfigPath(), func(gateways []config.Gateway) []config.Gateway {
@@ -81,8 +80,7 @@ func TestRestoreOntoANewArchiveNoticesAScopeThatChangesBeforeTheFirstStart(t *te
 		return gateways
 	})
 	require.NoError(t, restored.Start())
-	require.Equal(t, changedScopeText,
-		waitForLogLine(t, restored.Process, "payments are matched and resume", "lost payments are open", changedScopeText))
+	l.waitForHoldThatNeedsAStatement(restored)
 }
 
 func TestRestoreKeepsAKeyRetentionThatWasLoweredAfterTheBackup(t *testing.T) {

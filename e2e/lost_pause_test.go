@@ -4,7 +4,9 @@ package e2e
 
 import (
 	"errors"
+	"fmt"
 	"os"
+	"strings"
 	"testing"
 	"time"
 
@@ -14,15 +16,27 @@ import (
 	"github.com/nivara-health/quorate/internal/verify/localcluster"
 )
 
-func TestRestoreKeepsAPauseOfTheLostHistory(t *testing.T) {
+func TestRestoreThatOmitsAPauseHoldsPaymentsAndListsIt(t *testing.T) {
 	n := startNightlyTest(t, false)
 	n.createBackup()
 	n.run(0, "effects", "pause")
 
 	n.restoreToOwnNodes()
+	waitUntil(t, func() error {
+		if lost := n.run(0, "effects", "lost").stdout; !strings.Contains(lost, "pause") {
+			return fmt.Errorf("the lost history is %q, expected a pause", lost)
+		}
+		return nil
+	})
+	n.run(0, "effects", "pause")
+	waitUntil(t, func() error {
+		// A statement is refused until the calls of the lost history have expired, and alone ends no manual hold.
+		statementPath := n.writeStatement(time.Now().Add(-time.Hour), 0, []map[string]any{})
+		_ = newCommand(t, "effects", "match", statementPath, "--cluster", n.clusterFilePath).Run()
+		return newCommand(t, "effects", "release", "--cluster", n.clusterFilePath).Run()
+	})
 	n.runTransfer("2027-01-01")
-	n.supplyStatement()
-	time.Sleep(2 * time.Second)
+	time.Sleep(5 * time.Second)
 	payments, _ := n.listPayments()
 	require.Empty(t, payments)
 	n.run(0, "effects", "resume")
@@ -35,7 +49,7 @@ func TestPauseInAnArchiveOutageIsInForceButNotConfirmed(t *testing.T) {
 	l.waitUntilArchived()
 	require.NoError(t, errors.Join(os.Remove(l.mountPath), os.Mkdir(l.mountPath, 0o700)))
 	result := runCommand(t, 1, "effects", "pause", "--timeout", "10s", "--cluster", l.old.GetClusterFilePath())
-	require.Contains(t, result.stderr, "the archive has not recorded it")
+	require.Contains(t, result.stderr, "the archive does not hold that yet")
 	for partition := range 2 {
 		l.waitForStatus(l.old.Client, partition, func(status client.PartitionStatus) bool {
 			return len(status.Outboxes) > 0 && status.Outboxes[0].Paused

@@ -39,7 +39,9 @@ func startOutputCommitTest(t *testing.T) *outputCommitTest {
 	o.enrollEntities()
 	o.submitClaim("first")
 	o.waitForPayouts(1)
-	o.waitForStatus(o.old.Client, 0, func(status client.PartitionStatus) bool { return status.Leader == "n1" && len(status.CurrentReplicas) == 3 })
+	o.waitForStatus(o.old.Client, 0, func(status client.PartitionStatus) bool {
+		return status.Leader == "n1" && len(status.CurrentReplicas) == 3
+	})
 	return o
 }
 

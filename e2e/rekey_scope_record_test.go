@@ -3,17 +3,23 @@
 package e2e
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/nivara-health/quorate/internal/process/blobstore/blobtest"
 )
 
 func TestRekeyReportsAScopeRecordUnderARetiredKey(t *testing.T) {
 	t.Parallel()
 	f := newArchiveFaultTest(t)
 	f.cluster.KillAll()
+	// Only earlier releases write such a record.
+	name := fmt.Sprintf("ledger/scopes/%016x-%020x", 1, 1)
+	require.NoError(t, blobtest.Open(t, f.location).Write(t.Context(), name, []byte("{}")))
 	paths, err := filepath.Glob(filepath.Join(f.location.URL, "ledger", "scopes", "????????????????-????????????????????"))
 	require.NoError(t, err)
 	require.NotEmpty(t, paths)

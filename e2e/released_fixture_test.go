@@ -211,7 +211,25 @@ func verifyClusterOpensAndContinues(t *testing.T, source release) {
 	}
 	require.ErrorContains(t, connection.OperateEffects(t.Context(), decline), "payments are held")
 	f.supplyStatement(connection) // The fixture has no restart markers, so its start is a cold start.
-	waitUntil(t, func() error { return connection.OperateEffects(t.Context(), decline) })
+	waitUntil(t, func() error { return connection.ReleaseHold(t.Context(), "bank", client.HoldRelease{}) })
+	// A loss below protocol 4 gets the manual hold, so UNSENT and N2 need review too. A look-up settles LOST_REPLY.
+	var intents []client.Intent
+	waitUntil(t, func() (err error) {
+		intents, err = connection.ListEffects(t.Context(), client.EffectFilter{})
+		if err == nil && len(intents) != 2 {
+			err = fmt.Errorf("partition 0 has %d intents in review, expected 2", len(intents))
+		}
+		return err
+	})
+	for _, intent := range intents {
+		require.NoError(t, connection.OperateEffects(t.Context(), client.EffectOperation{
+			Sequence: intent.Sequence, Key: intent.Key, Revision: intent.Revision, Action: client.EffectResend,
+		}))
+	}
+	waitUntil(t, func() error {
+		decline.Revision = f.waitForReview(connection).Revision
+		return connection.OperateEffects(t.Context(), decline)
+	})
 	// The 9,200 cents of n1 are recovered from the 50,000 of the reversed claim.
 	f.waitForLedgers(connection, [2]model.Ledger{
 		{ClaimCount: 3, PayableCents: 2350, PayoutIssuedCents: 2350, PayoutSettledCents: 2350},

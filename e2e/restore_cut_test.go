@@ -51,15 +51,14 @@ func TestRestoreNoticesALostChangeOfTheGatewayURL(t *testing.T) {
 	require.NoError(t, err)
 	node.Cluster.Gateways[0].URL += "?account=second"
 	require.NoError(t, errors.Join(node.Save(original.ConfigPath), original.Start()))
-	l.registerAndArchive(l.old.Client, 0)
+	l.payClaim()
 	original.Kill()
 
 	// The second restore loses nothing, but continues the hold of the first.
 	for _, flags := range [][]string{{"--no-roll-forward"}, nil} {
 		restored := l.restoreToNode(flags...)
 		require.NoError(t, restored.Start())
-		const holdText = "URL or credential has changed"
-		require.Equal(t, holdText, waitForLogLine(t, restored.Process, "payments are matched and resume", holdText))
+		l.waitForHoldThatNeedsAStatement(restored)
 		l.registerAndArchive(restored.client, 0)
 		restored.Kill()
 	}
@@ -159,9 +158,7 @@ func TestUndecryptableScopeRecordBlocksNeitherRestoreNorRekey(t *testing.T) {
 	l.createBackup(l.old.GetClusterFilePath())
 	other := blobtest.Open(t, config.BlobStore{URL: l.location.URL, KeyFile: blobtest.NewDirectory(t).KeyFile})
 	require.NoError(t, other.Write(t.Context(), fmt.Sprintf("ledger/scopes/%016x-%020x", time.Now().UnixNano(), 1), []byte("{}")))
-	node, err := config.LoadNode(filepath.Join(filepath.Dir(l.restoreToNode().clusterFilePath), "n1.json"))
-	require.NoError(t, err)
-	require.Less(t, node.Cluster.Gateways[0].LostScopes.Uses[0].Scope, uint64(1<<63), "expected no fingerprint")
+	l.restoreToNode()
 	runCommand(t, 0, "archive", "rekey", "--cluster", l.old.GetClusterFilePath())
 }
 
