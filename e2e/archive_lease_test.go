@@ -32,18 +32,28 @@ func (l *lineageTest) countGatewayCalls() (callCount, appliedCount int) {
 	return callCount, appliedCount
 }
 
-// queuePayout leaves the original's effects paused, with one pending intent.
+func (l *lineageTest) setGatewayDown(isDown bool) {
+	require.NoError(l, gatewaystub.UpdateSettings(l.Context(), l.old.GetClusterFile().Gateway.URL, map[string]any{"down": isDown}))
+}
+
+// queuePayout leaves the gateway down, and the original with one pending intent that is stable, so that only the lease can stop it.
 func (l *lineageTest) queuePayout() {
 	l.enrollEntities()
-	runCommand(l.T, 0, "effects", "pause", "--cluster", l.old.GetClusterFilePath())
+	l.setGatewayDown(true)
 	l.submitClaim("queued")
+	l.waitForStatus(l.old.Client, 1, func(status client.PartitionStatus) bool {
+		return len(status.Outboxes) > 0 && strings.HasPrefix(status.Outboxes[0].LastError, "send") ||
+			strings.Contains(fmt.Sprint(status.Outboxes), "look-up: ")
+	})
 }
 
 func (l *lineageTest) requireNoPayout() {
-	runCommand(l.T, 0, "effects", "resume", "--cluster", l.old.GetClusterFilePath())
-	time.Sleep(2 * time.Second)
-	callCount, _ := l.countGatewayCalls()
-	require.Zero(l, callCount)
+	earlierCallCount, _ := l.countGatewayCalls()
+	l.setGatewayDown(false)
+	time.Sleep(3 * time.Second) // The circuit breaker makes a trial every 2 s.
+	callCount, appliedCount := l.countGatewayCalls()
+	require.Equal(l, earlierCallCount, callCount)
+	require.Zero(l, appliedCount)
 	l.waitForStatus(l.old.Client, 1, func(status client.PartitionStatus) bool {
 		return strings.Contains(fmt.Sprint(status.Outboxes), "without the archive lease")
 	})

@@ -4,9 +4,7 @@ package e2e
 
 import (
 	"errors"
-	"fmt"
 	"os"
-	"strings"
 	"testing"
 	"time"
 
@@ -22,19 +20,10 @@ func TestRestoreThatOmitsAPauseHoldsPaymentsAndListsIt(t *testing.T) {
 	n.run(0, "effects", "pause")
 
 	n.restoreToOwnNodes()
-	waitUntil(t, func() error {
-		if lost := n.run(0, "effects", "lost").stdout; !strings.Contains(lost, "pause") {
-			return fmt.Errorf("the lost history is %q, expected a pause", lost)
-		}
-		return nil
-	})
+	n.supplyStatement()
+	require.Contains(t, n.run(0, "effects", "lost").stdout, "pause")
 	n.run(0, "effects", "pause")
-	waitUntil(t, func() error {
-		// A statement is refused until the calls of the lost history have expired, and alone ends no manual hold.
-		statementPath := n.writeStatement(time.Now().Add(-time.Hour), 0, []map[string]any{})
-		_ = newCommand(t, "effects", "match", statementPath, "--cluster", n.clusterFilePath).Run()
-		return newCommand(t, "effects", "release", "--cluster", n.clusterFilePath).Run()
-	})
+	require.Contains(t, n.run(0, "effects", "release").stdout, "Released")
 	n.runTransfer("2027-01-01")
 	time.Sleep(5 * time.Second)
 	payments, _ := n.listPayments()
