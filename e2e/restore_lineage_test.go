@@ -184,12 +184,22 @@ func TestRestoredNodeServesOnlyAfterTheOriginalHasStoppedForGood(t *testing.T) {
 		require.NoError(t, errors.Join(os.RemoveAll(mountPath), os.Symlink(l.location.URL, mountPath)))
 		// The original checks the archive at its start, so its next check is a whole interval away.
 		original.Stop()
-		require.NoError(t, errors.Join(original.Start(), l.old.WaitUntilServing(t.Context()), restored.Start()))
+		require.NoError(t, errors.Join(original.Start(), l.old.WaitUntilServing(t.Context())))
+		archived := l.registerAndArchive(l.old.Client, 0)
+		require.NoError(t, restored.Start())
 		commands := l.registerUntilStopped(original)
+		require.NotEqual(t, servingLogText, waitForLogLine(t, restored.Process, servingLogText, "the restore is stale"))
+		restored = l.restoreToNode()
+		l.requireKept(restored.report, archived)
+		require.Empty(t, restored.report.HoldCauses)
+		require.NoError(t, restored.Start())
 		l.waitForStatus(restored.client, 0, func(status client.PartitionStatus) bool { return status.Serving })
 		for _, command := range slices.Backward(commands) {
-			_, err := restored.client.Submit(t.Context(), command)
-			require.Equal(t, client.CodeTooOld, client.GetCode(err))
+			if result, err := restored.client.Submit(t.Context(), command); err == nil {
+				l.requireKept(restored.report, result.Receipt)
+			} else {
+				require.Equal(t, client.CodeTooOld, client.GetCode(err))
+			}
 		}
 	})
 	t.Run("the original loses its mount", func(t *testing.T) {
@@ -236,6 +246,8 @@ func TestRestoreWithoutRollForwardConsultsTheArchive(t *testing.T) {
 	}
 	second := l.restoreToNode("--name", firstBackup).report
 	l.requireKept(second, kept)
+	require.Equal(t, []config.HoldCause{config.HoldCauseEarlierCut}, first.report.HoldCauses)
+	require.Equal(t, first.report.HoldCauses, second.HoldCauses, "a second restore inherits an unreleased hold")
 	require.Equal(t, []ledger.KeptEpoch{
 		{Epoch: voided.Epoch, LastLogIndex: first.report.Partitions[0].LogIndex},
 		{Epoch: kept.Epoch, LastLogIndex: second.Partitions[0].LogIndex},
@@ -243,6 +255,19 @@ func TestRestoreWithoutRollForwardConsultsTheArchive(t *testing.T) {
 
 	report := l.restoreToNode("--no-roll-forward", "--new-archive", "--archive", filepath.Join(t.TempDir(), "new")).report
 	require.True(t, report.Partitions[0].DiscardedIsIncomplete)
+	require.Contains(t, report.HoldCauses, config.HoldCauseNewArchive)
+}
+
+func TestRestoreInheritsTheHoldOfAnAcceptedLoss(t *testing.T) {
+	l := startLineageTest(t, localcluster.Options{NodeCount: 1, PartitionCount: 1})
+	copyPath := filepath.Join(t.TempDir(), "copy")
+	l.createBackup(l.old.GetClusterFilePath())
+	restartAfter(t, l.old, (*localcluster.Node).CopyData, copyPath)
+	l.registerAndArchive(l.old.Client, 0)
+	require.Empty(t, l.restoreToNode("--until", time.Now().Add(time.Hour).Format(time.RFC3339)).report.HoldCauses)
+	restartAfter(t, l.old, (*localcluster.Node).RollBackData, copyPath)
+	l.registerAndArchive(l.old.Client, 0)
+	require.Equal(t, []config.HoldCause{config.HoldCauseAcceptedLoss}, l.restoreToNode().report.HoldCauses)
 }
 
 // downgradeLineages removes the fields that the first two releases do not write.

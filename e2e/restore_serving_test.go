@@ -40,8 +40,12 @@ func TestRestoreCountsExactlyIfItHasServed(t *testing.T) {
 	t.Run("forced recovery", func(t *testing.T) {
 		l := startLineageTest(t, localcluster.Options{NodeCount: 1, PartitionCount: 1})
 		nodes, _ := l.restoreStaleBackup(3)
+		require.NoError(t, errors.Join(nodes[0].Start(), nodes[1].Start()))
+		for _, node := range nodes[:2] {
+			waitForLogLine(t, node.Process, servingLogText)
+		}
 		restoreLedger := hidePath(t, l.location.URL+"/ledger/00000")
-		require.NoError(t, errors.Join(os.WriteFile(l.location.URL+"/ledger/00000", nil, 0o600), nodes[0].Start(), nodes[1].Start()))
+		require.NoError(t, os.WriteFile(l.location.URL+"/ledger/00000", nil, 0o600))
 		waitUntil(t, func() error {
 			for _, name := range []string{"control", "0"} {
 				_ = newCommand(t, "cluster", "recover", name, "--node", "n1", "--accept-data-loss", "--cluster", nodes[0].clusterFilePath).Run()

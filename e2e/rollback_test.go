@@ -24,6 +24,12 @@ func startSplitLoad(t *testing.T) (l *pairLoad, replicas [2][]*localcluster.Node
 	l = startPairLoad(t, localcluster.Options{NodeCount: 6, PartitionCount: 2, ReplicaCount: 3})
 	replicas = [2][]*localcluster.Node{l.getReplicas(0), l.getReplicas(1)}
 	require.False(t, slices.ContainsFunc(replicas[0], func(node *localcluster.Node) bool { return slices.Contains(replicas[1], node) }))
+	waitUntil(t, func() error {
+		if l.countPaidClaims() == 0 {
+			return errors.New("no claim has been paid")
+		}
+		return nil
+	})
 	return l, replicas
 }
 

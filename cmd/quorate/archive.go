@@ -185,6 +185,9 @@ func (c *archiveRekeyCommand) Run(ctx context.Context) error {
 		})
 		fmt.Printf("Rewrote %d of %d objects.\n", rewrittenCount, objectCount)
 		if err == nil {
+			err = ledger.NewArchive(store).AdvanceLineages(ctx)
+		}
+		if err == nil {
 			err = c.checkComplete(ctx, store)
 		}
 		if err == nil {

@@ -134,6 +134,9 @@ func printRestoreReport(report *backup.Report) error {
 	if slices.ContainsFunc(report.Partitions, func(kept *backup.PartitionReport) bool { return kept.DiscardedIsIncomplete }) {
 		fmt.Println("The discarded commands are too many to list, or the archive after the cut cannot be read.")
 	}
+	if len(report.HoldCauses) > 0 {
+		fmt.Printf("The history may lack commands that have paid %v. Nothing is sent until 'quorate effects release'.\n", report.HoldCauses)
+	}
 	fmt.Printf("Receipts with a log_index above their partition's last index are void. None was issued before %s.\n", report.LostAfter.Format(time.RFC3339Nano))
 	return err
 }

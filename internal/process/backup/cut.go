@@ -13,6 +13,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/execution"
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/core"
+	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/library/config"
 	"github.com/nivara-health/quorate/internal/process/ledger"
 	"github.com/nivara-health/quorate/internal/protocol/control"
@@ -30,6 +31,8 @@ var (
 // Archive is the part of ledger.Archive that a restore uses.
 type Archive interface {
 	CheckEnd(ctx context.Context, end ledger.End) error
+	FindAcceptedLoss(ctx context.Context, partition group.ID, epochs []*corepb.Epoch) (uint64, error)
+	FindLastGap(ctx context.Context, partition group.ID) (uint64, error)
 	ReadLastRestore(ctx context.Context, clusterID string) (ledger.Restore, error)
 	ReadLineage(ctx context.Context, partition group.ID, epoch uint64) (*ledger.Lineage, error)
 	ReadEntries(ctx context.Context, partition group.ID, epoch uint64, after ledger.Position) iter.Seq2[*ledger.Entry, error]
@@ -131,7 +134,11 @@ func BuildCut(ctx context.Context, options CutOptions) (*Cut, error) {
 		return nil, err
 	}
 	cut.RequestTimeout = findLongestRequestTimeout(cut.Gateways, manifest.Cluster, partitions)
+	if cut.Restore.HoldCauses, err = listHoldCauses(ctx, partitions, cut.Gateways, &options); err != nil {
+		return nil, err
+	}
 	cut.Report = buildReport(manifest, partitions)
+	cut.Report.HoldCauses = cut.Restore.HoldCauses
 	for _, p := range partitions {
 		cut.LogUnixNanos = max(cut.LogUnixNanos, p.machine.GetStatus().LogUnixNanos, 1)
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core"
 	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/library/config"
 	"github.com/nivara-health/quorate/internal/process/ledger"
 )
 
@@ -34,6 +35,8 @@ type Report struct {
 	// LostAfter is the earliest LostAfter of the partitions.
 	LostAfter  time.Time          `json:"lost_after"`
 	Partitions []*PartitionReport `json:"partitions"`
+	// HoldCauses is empty if the restored history has every intent that a gateway has received.
+	HoldCauses []config.HoldCause `json:"hold_causes,omitempty"`
 }
 
 // PartitionReport describes the end of one partition's restored history.

@@ -183,12 +183,16 @@ func (p *partitionReplay) recordEpochStart(epochID uint64) {
 }
 
 func (p *partitionReplay) isNextExcluded(untilUnixNanos int64) bool {
+	return p.next.archived != nil && p.isArchiveExcluded || p.next.getUnixNanos() > untilUnixNanos || !p.wasNextKept()
+}
+
+// wasNextKept is false if an earlier restore has discarded the next entry.
+func (p *partitionReplay) wasNextKept() bool {
 	epochID := p.epoch.Load()
 	if p.next.Epoch != nil {
 		epochID = p.next.Epoch.ID
 	}
-	return p.next.archived != nil && p.isArchiveExcluded || p.next.getUnixNanos() > untilUnixNanos ||
-		!p.wasKept(epochID, p.next.Index)
+	return p.wasKept(epochID, p.next.Index)
 }
 
 // advance applies entries until one lacks its causes, is excluded, or none is left.

@@ -16,6 +16,8 @@ var (
 	ErrNotFound = errors.New("object does not exist")
 	// ErrDamaged means that an object is truncated, altered or stored under another object's name.
 	ErrDamaged = errors.New("object is damaged")
+	// ErrColdStorage means that an object exists, but that a lifecycle rule has made it unreadable.
+	ErrColdStorage = errors.New("object is in cold storage; restore it to a readable storage class")
 	// ErrUnknownKey means that the key file lacks an object's key.
 	ErrUnknownKey = errors.New("not in the key file")
 )

@@ -2,6 +2,7 @@ package blobstore
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/url"
@@ -11,6 +12,7 @@ import (
 	awsconfig "github.com/aws/aws-sdk-go-v2/config"
 	"github.com/aws/aws-sdk-go-v2/credentials"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"gocloud.dev/blob"
 	"gocloud.dev/blob/s3blob"
 	"gocloud.dev/gcerrors"
@@ -49,6 +51,8 @@ func (b bucketBackend) ReadRange(ctx context.Context, name string, offset, lengt
 	reader, err := b.bucket.NewRangeReader(ctx, name, offset, length, nil)
 	if gcerrors.Code(err) == gcerrors.NotFound {
 		return nil, ErrNotFound
+	} else if _, isCold := errors.AsType[*types.InvalidObjectState](err); isCold {
+		return nil, ErrColdStorage
 	} else if err != nil {
 		return nil, err
 	}
@@ -89,14 +93,17 @@ func openS3(ctx context.Context, configuration Config) (*blob.Bucket, error) {
 	if err != nil {
 		return nil, err
 	}
-	awsConfig := aws.Config{Credentials: credentials.NewStaticCredentialsProvider(configuration.AccessKeyID, configuration.SecretAccessKey, "")}
-	if configuration.AccessKeyID == "" {
-		if awsConfig, err = awsconfig.LoadDefaultConfig(ctx); err != nil {
-			return nil, fmt.Errorf("load the AWS configuration: %w", err)
-		}
-		if isStatic(awsConfig.Credentials) {
-			awsConfig.Credentials = &reloadingCredentials{current: awsConfig.Credentials}
-		}
+	var loadOptions []func(*awsconfig.LoadOptions) error
+	if configuration.AccessKeyID != "" {
+		provider := credentials.NewStaticCredentialsProvider(configuration.AccessKeyID, configuration.SecretAccessKey, "")
+		loadOptions = append(loadOptions, awsconfig.WithCredentialsProvider(provider))
+	}
+	awsConfig, err := awsconfig.LoadDefaultConfig(ctx, loadOptions...)
+	if err != nil {
+		return nil, fmt.Errorf("load the AWS configuration: %w", err)
+	}
+	if configuration.AccessKeyID == "" && isStatic(awsConfig.Credentials) {
+		awsConfig.Credentials = &reloadingCredentials{current: awsConfig.Credentials}
 	}
 	client := s3.NewFromConfig(awsConfig, func(options *s3.Options) {
 		if region := location.Query().Get("region"); region != "" {
@@ -110,7 +117,7 @@ func openS3(ctx context.Context, configuration Config) (*blob.Bucket, error) {
 		// Every block is authenticated when it is decrypted.
 		options.ResponseChecksumValidation = aws.ResponseChecksumValidationWhenRequired
 	})
-	bucket, err := s3blob.OpenBucket(ctx, client, location.Host, nil)
+	bucket, err := s3blob.OpenBucket(ctx, client, location.Host, &s3blob.Options{RequestChecksumCalculation: awsConfig.RequestChecksumCalculation})
 	if prefix := strings.Trim(location.Path, "/"); err == nil && prefix != "" {
 		bucket = blob.PrefixedBucket(bucket, prefix+"/")
 	}

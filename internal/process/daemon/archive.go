@@ -47,10 +47,12 @@ func createArchiveKey(directory string, archive config.Archive) error {
 	return err
 }
 
-// refuseForeignArchive returns nil unless err shows that the location of a new cluster is in use.
-func refuseForeignArchive(node *config.Node, err error) error {
+// refuseUnusableArchive returns nil unless err shows that the location of a new cluster is in use, or cannot be an archive.
+func refuseUnusableArchive(node *config.Node, err error) error {
 	if errors.Is(err, ledger.ErrForeign) || errors.Is(err, blobstore.ErrUnknownKey) {
 		return fmt.Errorf("archive.url is %s, expected an empty location for a new cluster: %w", node.Archive.URL, err)
+	} else if errors.Is(err, blobstore.ErrStaleListing) {
+		return fmt.Errorf("archive.url is %s: %w", node.Archive.URL, err)
 	}
 	return nil
 }

@@ -47,6 +47,7 @@ type ClusterOptions struct {
 	Original *config.Cluster
 	// restoreTime is set with Original, and follows that of every restore that the archive records.
 	restoreTime time.Time
+	holdCauses  []config.HoldCause
 	// AuditAuthorityKey continues the trust root of a restored cluster. If it is empty, a new key is written to Directory.
 	AuditAuthorityKey string
 	// predecessorRequestTimeout is set with Original.
@@ -174,6 +175,7 @@ func buildCluster(options *ClusterOptions) (*config.Cluster, error) {
 	}
 	if original := options.Original; original != nil {
 		cluster.ID, cluster.Placement = config.MakeSuccessorID(original.ID, options.restoreTime), original.Placement
+		cluster.HoldCauses = options.holdCauses
 		cluster.IsRestored, cluster.CreatedAt, cluster.LostGateways = true, original.CreatedAt, original.LostGateways
 	}
 	cluster.PredecessorRequestTimeout = options.predecessorRequestTimeout

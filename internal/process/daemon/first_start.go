@@ -52,7 +52,7 @@ func (i *instance) waitForChosenLocation(ctx context.Context) error {
 		var state ledger.LocationState
 		switch state, voteErr = archive.VoteAtFirstStart(ctx, &i.config.Cluster, i.config.ID); state {
 		case ledger.LocationUnchosen:
-			return false, refuseForeignArchive(i.config, voteErr)
+			return false, refuseUnusableArchive(i.config, voteErr)
 		case ledger.LocationShowsEarlierStart:
 			return true, discardRestoredMarker(i.configPath, i.logger)
 		case ledger.LocationWithoutHistory:

@@ -31,6 +31,14 @@ const predecessorPollInterval = time.Second
 type restoredFile struct {
 	ledger.Restore
 	PredecessorURLs []string `json:"predecessor_urls"`
+	restoreFence
+}
+
+// restoreFence is what a first start verifies. An older release has written neither field.
+type restoreFence struct {
+	// Nonce tells apart two restores that have chosen the same cluster ID.
+	Nonce       string              `json:"nonce"`
+	Observation *ledger.Observation `json:"observation"`
 }
 
 // listPredecessorURLs returns the URLs of the nodes of the backup, and of the cluster that was restored last.

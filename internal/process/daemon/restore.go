@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -10,6 +11,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -46,6 +48,8 @@ type RestoreOptions struct {
 	PredecessorURLs []string
 	// DryRun ends once the cut is verified. It creates no cluster, and contacts none.
 	DryRun bool
+
+	fence restoreFence
 }
 
 // RestoreCluster writes the files and the data directories of a new cluster that
@@ -91,6 +95,8 @@ func RestoreCluster(ctx context.Context, options RestoreOptions) (*CreatedCluste
 			return nil, nil, err
 		}
 	}
+	// A location that cannot be listed yet has a better error below, or is a new archive.
+	observation, observationErr := archive.ReadObservation(ctx, original)
 	options.Cut.Archive, options.Cut.NoRollForward, options.Cut.NewArchive = archive, !options.RollForward, options.NewArchive
 	scratchDirectory, err := os.MkdirTemp(filepath.Dir(directory), ".quorate-restore-")
 	if err != nil {
@@ -115,6 +121,10 @@ func RestoreCluster(ctx context.Context, options RestoreOptions) (*CreatedCluste
 		if err := continueArchive(ctx, archive, options, cut); err != nil {
 			return err
 		}
+		if observationErr != nil && !options.NewArchive {
+			return fmt.Errorf("list the archive: %w", observationErr)
+		}
+		options.fence, options.Cluster.holdCauses = restoreFence{strings.ToLower(rand.Text()), observation}, cut.Restore.HoldCauses
 		lastRestoreTime, err := archive.ReadLastRestoreTime(ctx, original.ID)
 		if err != nil {
 			return fmt.Errorf("read the earlier restores: %w", err)
@@ -197,7 +207,7 @@ func installNode(ctx context.Context, configPath string, cut *backup.Cut, option
 		return cut.Install(ctx, store, node.Cluster.ListHostedGroups(node.ID))
 	})
 	if err == nil {
-		restored := restoredFile{cut.Restore, options.PredecessorURLs}
+		restored := restoredFile{cut.Restore, options.PredecessorURLs, options.fence}
 		restored.NodeURLs = listNodeURLs(&node.Cluster)
 		err = config.WriteJSONFile(getRestoredFilePath(node), restored)
 	}

@@ -45,7 +45,7 @@ func waitForArchive(
 		if err == nil {
 			hasFounded, err = ledger.NewArchive(store).HasFounded(ctx, &node.Cluster, node.ID)
 		}
-		if foreignErr := refuseForeignArchive(node, err); err == nil || foreignErr != nil {
+		if foreignErr := refuseUnusableArchive(node, err); err == nil || foreignErr != nil {
 			return hasFounded, foreignErr
 		}
 		if isFirstAttempt {

@@ -130,7 +130,12 @@ func (w *successorWatch) fencePredecessors(ctx context.Context) error {
 	if err := cmp.Or(err, json.Unmarshal(content, &restored)); err != nil {
 		return fmt.Errorf("read %s, which another node's copy can replace: %w", path, err)
 	}
-	err = w.retryRecord(ctx, func() error { return w.archive.RecordRestore(ctx, &w.node.Cluster, restored.Restore) })
+	err = w.retryRecord(ctx, func() error {
+		if err := w.archive.ClaimRestoreID(ctx, &w.node.Cluster, restored.Nonce); err != nil {
+			return err
+		}
+		return w.archive.RecordRestore(ctx, &w.node.Cluster, restored.Restore)
+	})
 	if err != nil {
 		return err
 	}
@@ -138,6 +143,9 @@ func (w *successorWatch) fencePredecessors(ctx context.Context) error {
 	err = w.waitForPredecessors(ctx, func() map[string]string {
 		return predecessor.FindRunning(ctx, restored.PredecessorURLs, w.node.Cluster.ID)
 	})
+	if err == nil {
+		err = w.retryRecord(ctx, func() error { return w.archive.VerifyRestore(ctx, &w.node.Cluster, restored.Observation) })
+	}
 	if err != nil {
 		return err
 	}
@@ -147,12 +155,12 @@ func (w *successorWatch) fencePredecessors(ctx context.Context) error {
 	return config.SyncDirectory(w.node.DataDirectory)
 }
 
-// retryRecord repeats record until it succeeds, or finds the cluster superseded.
+// retryRecord repeats record until it succeeds, or finds that the cluster must not start.
 func (w *successorWatch) retryRecord(ctx context.Context, record func() error) error {
 	for isFirstAttempt := true; ; isFirstAttempt = false {
 		err := record()
-		if err == nil {
-			return nil
+		if err == nil || errors.Is(err, ledger.ErrStaleRestore) || errors.Is(err, blobstore.ErrStaleListing) {
+			return err
 		} else if errors.Is(err, ErrSuperseded) {
 			return w.storeVerdict(err)
 		}

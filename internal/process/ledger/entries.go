@@ -82,7 +82,7 @@ func (r *entryReader) readLineage(ctx context.Context, lineage *Lineage) error {
 			return err
 		}
 	}
-	return nil
+	return r.readInheritedEntries(ctx, lineage)
 }
 
 // skipGap requires the position to have reached index, unless the gap up to there is accepted.

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/library/config"
@@ -19,6 +20,8 @@ const (
 	identityName = "ledger/identity"
 	// FounderPrefix begins the names of the votes of VoteForLocation. Their content is never read.
 	FounderPrefix = "founders/"
+	ownerPrefix   = FounderPrefix + "owner-"
+	probePrefix   = FounderPrefix + "probe-"
 )
 
 // ErrForeign means that a location belongs to a cluster that is neither this one nor related to it by restores.
@@ -160,9 +163,44 @@ func (a *Archive) initializeIfChosen(
 		if isInitialized, err = isChosen(pinned.store); !isInitialized || err != nil {
 			return err
 		}
+		if err := pinned.claimLocation(ctx, cluster); err != nil {
+			return err
+		}
 		return pinned.writeIdentity(ctx, cluster)
 	})
 	return isInitialized && err == nil, err
+}
+
+// claimLocation lets at most one of the clusters that have found no identity write it.
+func (a *Archive) claimLocation(ctx context.Context, cluster *config.Cluster) error {
+	originalID, _ := config.SplitClusterID(cluster.ID)
+	otherID, err := a.claimExclusively(ctx, ownerPrefix, originalID)
+	if otherID != "" {
+		return fmt.Errorf("%w: cluster %.64q has claimed it", ErrForeign, otherID)
+	}
+	return err
+}
+
+// refuseForeignByNames replaces an identity in cold storage. Older releases have left no claim, but votes or a serving record.
+func (a *Archive) refuseForeignByNames(ctx context.Context, originalID string) error {
+	names, err := a.store.ListDirectories(ctx, FounderPrefix)
+	if err == nil && !slices.Contains(names, ownerPrefix+originalID) &&
+		(hasNameWithPrefix(names, ownerPrefix) || !hasNameWithPrefix(names, FounderPrefix+originalID)) {
+		return fmt.Errorf("%w: %s is in cold storage, and %s does not name cluster %q", ErrForeign, identityName, FounderPrefix, originalID)
+	}
+	return err
+}
+
+func hasNameWithPrefix(names []string, prefix string) bool {
+	return slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, prefix) })
+}
+
+// checkExists returns nil for a valid object, and for one in cold storage.
+func (a *Archive) checkExists(ctx context.Context, name string) error {
+	if _, err := a.store.OpenObject(ctx, name); !errors.Is(err, blobstore.ErrColdStorage) {
+		return err
+	}
+	return nil
 }
 
 func (a *Archive) writeIdentity(ctx context.Context, cluster *config.Cluster) error {
@@ -184,11 +222,13 @@ func (a *Archive) CheckOwner(ctx context.Context, cluster *config.Cluster) error
 func (a *Archive) refuseForeign(
 	ctx context.Context, cluster *config.Cluster, mayReadLineages bool,
 ) (hasIdentity bool, _ error) {
+	originalID, restoreTime := config.SplitClusterID(cluster.ID)
 	ownerID, err := a.store.Read(ctx, identityName)
-	if err != nil && !errors.Is(err, blobstore.ErrNotFound) {
+	if errors.Is(err, blobstore.ErrColdStorage) {
+		return true, a.refuseForeignByNames(ctx, originalID)
+	} else if err != nil && !errors.Is(err, blobstore.ErrNotFound) {
 		return false, err
 	}
-	originalID, restoreTime := config.SplitClusterID(cluster.ID)
 	switch {
 	case len(ownerID) > 0 && string(ownerID) != originalID:
 		return true, fmt.Errorf("%w: %s names cluster %.64q, expected %q", ErrForeign, identityName, ownerID, originalID)
@@ -227,7 +267,7 @@ func getFoundingMembership(cluster *config.Cluster, partition group.ID) string {
 // checkIdentity also accepts an archive from before the identity object: one with a lineage of the first release, or
 // with consecutive segments. A write that a change of endpoint has sent to an empty location leaves neither.
 func (a *Archive) checkIdentity(ctx context.Context) error {
-	_, identityErr := a.store.OpenObject(ctx, identityName)
+	identityErr := a.checkExists(ctx, identityName)
 	if !errors.Is(identityErr, blobstore.ErrNotFound) {
 		return identityErr
 	}

@@ -69,8 +69,7 @@ func (a *Archive) CheckReached(ctx context.Context, partition group.ID, end Requ
 			return err
 		}
 	}
-	gapIndexes, err := a.listNumbers(ctx, getGapPrefix(partition), "")
-	if err != nil || slices.Max(append(gapIndexes, 0)) >= end.Index {
+	if gapIndex, err := a.FindLastGap(ctx, partition); err != nil || gapIndex >= end.Index {
 		return err
 	}
 	return fmt.Errorf("%w: expected partition %d up to log index %d", ErrGap, partition, end.Index)

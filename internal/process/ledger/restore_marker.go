@@ -79,6 +79,8 @@ type Restore struct {
 	KeptEpochs [][]KeptEpoch `json:"kept_epochs"`
 	// NodeURLs are those of the restored cluster's founders.
 	NodeURLs []string `json:"node_urls,omitempty"`
+	// HoldCauses are those of the restored cluster. A later restore inherits them unless its cut has their release.
+	HoldCauses []config.HoldCause `json:"hold_causes,omitempty"`
 	// Time is in the marker's name.
 	Time int64 `json:"-"`
 }
@@ -87,7 +89,15 @@ func getServingName(clusterID string) string { return FounderPrefix + clusterID 
 
 // RecordServing precedes the first answer and the first segment of a restored cluster, and makes its cut final.
 func (a *Archive) RecordServing(ctx context.Context, cluster *config.Cluster) error {
-	return a.writeOwned(ctx, cluster, getServingName(cluster.ID))
+	// The first check keeps an abandoned restore from making a later one stale.
+	_, err := a.CheckCurrent(ctx, cluster.ID)
+	if err == nil {
+		err = a.writeOwned(ctx, cluster, getServingName(cluster.ID))
+	}
+	if err == nil {
+		_, err = a.CheckCurrent(ctx, cluster.ID)
+	}
+	return err
 }
 
 // HasServed reports whether RecordServing was called for clusterID.
@@ -100,30 +110,21 @@ func (a *Archive) HasServed(ctx context.Context, clusterID string) (bool, error)
 // Restore. A restore that was abandoned has stopped its predecessor, but has discarded nothing.
 // Older releases recorded no cut, so only their lineages count.
 func (a *Archive) ReadLastRestore(ctx context.Context, clusterID string) (restore Restore, _ error) {
-	originalID, _ := config.SplitClusterID(clusterID)
-	restoreTimes, err := a.listRestoreTimes(ctx, originalID+"-")
-	if err != nil {
+	servedIDs, err := a.listServedClusters(ctx, clusterID)
+	if err != nil || len(servedIDs) == 0 {
 		return restore, err
 	}
-	slices.Sort(restoreTimes)
-	for _, restoreTime := range slices.Backward(restoreTimes) {
-		restoredID := config.MakeSuccessorID(originalID, time.UnixMicro(restoreTime))
-		if hasServed, err := a.HasServed(ctx, restoredID); err != nil {
-			return restore, err
-		} else if !hasServed {
-			continue
-		}
-		content, err := a.store.Read(ctx, restoreMarkerPrefix+restoredID)
-		if restore.Time = restoreTime; err == nil {
-			err = json.Unmarshal(content, &restore)
-		}
-		return restore, err
+	restoredID := servedIDs[len(servedIDs)-1]
+	content, err := a.store.Read(ctx, restoreMarkerPrefix+restoredID)
+	if _, restore.Time = config.SplitClusterID(restoredID); err == nil {
+		err = json.Unmarshal(content, &restore)
 	}
-	return restore, nil
+	return restore, err
 }
 
 // RecordRestore supersedes the predecessors of cluster. It writes nothing to a location that fails CheckOwner.
 func (a *Archive) RecordRestore(ctx context.Context, cluster *config.Cluster, restore Restore) error {
+	restore.HoldCauses = cluster.HoldCauses
 	content, err := json.Marshal(restore)
 	if err != nil {
 		return err

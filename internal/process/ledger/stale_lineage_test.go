@@ -72,3 +72,15 @@ func TestLineageThatRekeyRevertsHidesNoConfirmation(t *testing.T) {
 		complete.requireCurrentEpoch(expectedEpochID)
 	}
 }
+
+func TestRekeyLeavesNoLineageBehindItsSegments(t *testing.T) {
+	p, rekeyObject := newRekeyedPartition(t)
+	rekeyObject("ledger/00000/epochs/0000000000000001", func() {
+		p.runCommands(5)
+		p.archiveBacklog(0)
+	})
+	require.NoError(t, p.archive.AdvanceLineages(t.Context()))
+	lineage, err := p.archive.ReadLineage(t.Context(), 0, 0)
+	require.NoError(t, err)
+	require.Equal(t, p.GetLedger().GetArchiveState().ArchivedIndex, lineage.LastIndex)
+}

@@ -54,7 +54,7 @@ func (a *Archive) AcceptGap(ctx context.Context, partition group.ID, lastIndex u
 	return a.store.Write(ctx, getGapName(partition, lastIndex), nil)
 }
 
-// WriteSegment returns once the archive durably has segment, beside its predecessor.
+// WriteSegment returns once the archive durably has segment, beside its predecessor, and every later restore must read it.
 // It writes nothing to a location that fails CheckEnd.
 func (a *Archive) WriteSegment(ctx context.Context, segment *core.Segment, cluster *config.Cluster) error {
 	mark := segment.Mark
@@ -107,6 +107,10 @@ func (a *Archive) writeChecked(
 	if err := write(); err != nil {
 		return err
 	}
+	// See restore_fence.go.
+	if _, err := a.CheckCurrent(ctx, cluster.ID); err != nil {
+		return err
+	}
 	// An endpoint cannot be pinned. If it has changed, or has changed and returned, one of these reads fails.
 	if err := a.CheckEnd(ctx, end); err != nil {
 		return err
@@ -136,7 +140,7 @@ func (a *Archive) CheckEnd(ctx context.Context, end End) error {
 	if err == nil {
 		return nil
 	}
-	if _, gapErr := a.store.OpenObject(ctx, getGapName(end.Partition, end.Index)); gapErr == nil {
+	if a.checkExists(ctx, getGapName(end.Partition, end.Index)) == nil {
 		return nil
 	}
 	if errors.Is(err, ErrGap) || errors.Is(err, blobstore.ErrNotFound) || errors.Is(err, blobstore.ErrDamaged) {
@@ -174,7 +178,9 @@ func (a *Archive) checkLastSegment(ctx context.Context, end End) error {
 		}
 	}
 	segment, err := openSegment(ctx, a.store.OpenObject, epochPrefix, location.segmentRange)
-	if err == nil {
+	if errors.Is(err, blobstore.ErrColdStorage) {
+		return nil // Its name has the end's position, and the random bits of its epoch.
+	} else if err == nil {
 		err = segment.object.CheckLength(ctx)
 	}
 	if err == nil && !bytes.Equal(segment.header.AuditRoot, end.AuditRoot) {

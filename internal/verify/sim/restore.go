@@ -222,6 +222,7 @@ func (o *operator) foundSuccessor(cut *backup.Cut) {
 	}
 	successor.AuditMemberships = o.keys.Authority.CertifyPartitions(successor.PartitionReplicas,
 		func(id group.NodeID) *audit.Signer { return o.machines[id-1].getSigner() })
+	successor.HoldCauses = cut.Restore.HoldCauses
 	o.cluster = &successor
 	var err error
 	for _, end := range cut.ArchiveEnds {

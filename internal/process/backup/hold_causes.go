@@ -1,0 +1,86 @@
+package backup
+
+// Under protocol 4 the latest consistent cut of the original archive holds every intent that a gateway has received.
+// This file finds the reasons why another cut may not. Its cluster then pays only after an operator's release.
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/library/config"
+	"github.com/nivara-health/quorate/internal/library/version"
+)
+
+// listHoldCauses requires that no partition can advance, and that each still has its next entry.
+func listHoldCauses(
+	ctx context.Context, partitions []*partitionReplay, gateways []config.Gateway, options *CutOptions,
+) (causes []config.HoldCause, _ error) {
+	cluster := options.Manifest.Cluster
+	inheritCauses := func(restoreTime int64, earlierCauses []config.HoldCause) {
+		isOfLaterCluster := func(state *wire.MatchingState) bool {
+			_, releasedTime := config.SplitClusterID(state.GetReleasedClusterId())
+			return releasedTime >= restoreTime
+		}
+		if slices.ContainsFunc(partitions, func(p *partitionReplay) bool { return !p.hasRelease(gateways, isOfLaterCluster) }) {
+			causes = append(causes, earlierCauses...)
+		}
+	}
+	_, restoreTime := config.SplitClusterID(cluster.ID)
+	inheritCauses(restoreTime, cluster.HoldCauses)
+	hasArchive := options.Archive != nil && !options.NewArchive
+	if !hasArchive {
+		causes = append(causes, config.HoldCauseNewArchive)
+	} else if last, err := options.Archive.ReadLastRestore(ctx, cluster.ID); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrArchive, err)
+	} else {
+		inheritCauses(last.Time, last.HoldCauses)
+	}
+	for _, p := range partitions {
+		if max(p.machine.GetProtocolVersion(), cluster.ProtocolVersion) < version.Fourth {
+			causes = append(causes, config.HoldCauseEarlierProtocol)
+		}
+		if p.isArchiveUnreadable || p.next != nil && p.wasNextKept() && p.hasCauses(partitions) {
+			causes = append(causes, config.HoldCauseEarlierCut)
+		}
+		if hasArchive {
+			archiveCauses, err := p.listAcceptedLosses(ctx, options.Archive, gateways)
+			if err != nil {
+				return nil, fmt.Errorf("%w: %w", ErrArchive, err)
+			}
+			causes = append(causes, archiveCauses...)
+		}
+	}
+	slices.Sort(causes)
+	return slices.Compact(causes), nil
+}
+
+// listAcceptedLosses returns the causes that operators have recorded in the archive, unless the cut is past them.
+func (p *partitionReplay) listAcceptedLosses(ctx context.Context, archive Archive, gateways []config.Gateway) (causes []config.HoldCause, _ error) {
+	gapIndex, err := archive.FindLastGap(ctx, p.id)
+	if gapIndex > p.machine.Summarize().Position.Index {
+		causes = append(causes, config.HoldCauseNewArchive)
+	}
+	if err != nil {
+		return nil, err
+	}
+	epochs := p.machine.GetLineage().ListEpochs()
+	if p.archiveEpoch != 0 {
+		epochs = p.lineage.Epochs // The cut may end before the epoch that has discarded the entries.
+	}
+	epochID, err := archive.FindAcceptedLoss(ctx, p.id, epochs)
+	if !p.hasRelease(gateways, func(state *wire.MatchingState) bool { return state.GetReleasedEpoch() >= epochID }) {
+		causes = append(causes, config.HoldCauseAcceptedLoss)
+	}
+	return causes, err
+}
+
+// hasRelease reports whether isReleased holds for the state of each of gateways, which may be nil.
+func (p *partitionReplay) hasRelease(gateways []config.Gateway, isReleased func(*wire.MatchingState) bool) bool {
+	states := map[string]*wire.MatchingState{}
+	for _, outbox := range p.machine.GetOutboxes().ListOutboxes() {
+		states[outbox.Gateway] = outbox.Matching
+	}
+	return !slices.ContainsFunc(gateways, func(gateway config.Gateway) bool { return !isReleased(states[gateway.Name]) })
+}
