@@ -69,7 +69,8 @@ func testClaimRetryAndProof(t *testing.T, cluster *devCluster) {
 	first := cluster.postCommand(t, "submit_claim", claim, "Idempotency-Key", id, "Quorate-Priority", "batch").requireResult(t,
 		`{`+amounts+`, "adjustments": [{"code": "PR-1", "amount_cents": 10000}, {"code": "PR-2", "amount_cents": 4000}]}`)
 	require.Equal(t, id, first.Receipt.CommandID)
-	require.Equal(t, 5, first.Receipt.Partition)
+	require.Equal(t, 41, first.Receipt.Partition)
+	require.NotEmpty(t, first.header.Get("Quorate-Home-Sequence"))
 	require.NotEmpty(t, first.Receipt.Epoch)
 
 	var fields map[string]any
@@ -79,6 +80,7 @@ func testClaimRetryAndProof(t *testing.T, cluster *devCluster) {
 	for index := range cluster.Nodes {
 		retry := cluster.callNode(t, index, http.MethodPost, "/v1/commands/claims/submit_claim", string(reorderedClaim), "Idempotency-Key", id)
 		require.Equal(t, "true", retry.header.Get("Idempotent-Replayed"))
+		require.Equal(t, first.header.Get("Quorate-Home-Sequence"), retry.header.Get("Quorate-Home-Sequence"))
 		require.Equal(t, removeSessionToken(t, first.body), removeSessionToken(t, retry.body))
 	}
 	cluster.postCommand(t, "submit_claim", formatClaim("C1", "r05/M17", "r41/P1", 1), "Idempotency-Key", id).requireProblem(t, 422, "id_conflict")
