@@ -1,5 +1,7 @@
 //go:build long
 
+//ci:cpus 3
+
 package e2e
 
 import (
@@ -77,6 +79,7 @@ func TestFaultCatalogueImpairedDisks(t *testing.T) {
 	runFaultScenario(t, faultScenario{faults: []string{"slow-disk", "stuck-disk", "stuck-state", "full-disk"}})
 }
 
+//ci:cpus 4
 func TestFaultCatalogueDeploymentsSendsAndTimers(t *testing.T) {
 	runFaultScenario(t, faultScenario{
 		faults: []string{"deploy", "kill", "pause", "kill-all"}, dedupRetention: 4 * time.Second,
@@ -84,10 +87,12 @@ func TestFaultCatalogueDeploymentsSendsAndTimers(t *testing.T) {
 	})
 }
 
+//ci:cpus 4
 func TestFaultCatalogueTruncatedEntries(t *testing.T) {
 	runFaultScenario(t, faultScenario{faults: []string{"truncate", "deploy", "gateway-limit"}})
 }
 
+//ci:cpus 4
 func TestFaultCatalogueReferenceTables(t *testing.T) {
 	runFaultScenario(t, faultScenario{faults: []string{"reference", "deploy", "kill", "partition", "wipe", "kill-all"}})
 }

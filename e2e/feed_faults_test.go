@@ -11,6 +11,7 @@ import (
 	"github.com/nivara-health/quorate/internal/verify/checker"
 )
 
+//ci:cpus 3
 func TestFeedStaysGaplessUnderFaults(t *testing.T) {
 	t.Parallel()
 	registerSources()

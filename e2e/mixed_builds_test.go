@@ -51,6 +51,8 @@ func (l *featureLoad) submitBurst(t *testing.T, connection *client.Client) {
 }
 
 // A change to the result of an entry that lacks its protocol gate makes the replicas of one build diverge here.
+//
+//ci:cpus 4
 func TestMixedBuildsApplyEntriesAlike(t *testing.T) {
 	for _, source := range []release{secondRelease, thirdRelease} {
 		t.Run(source.commit, func(t *testing.T) { verifyMixedBuilds(t, source) })

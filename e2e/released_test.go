@@ -45,6 +45,7 @@ func installBinary(t *testing.T, sourcePath, installedPath string) {
 	require.NoError(t, os.Rename(installedPath+".new", installedPath))
 }
 
+//ci:cpus 4
 func TestUpgradeFromReleasedBuildUnderLoad(t *testing.T) {
 	runForEachRelease(t, verifyUpgradeUnderLoad)
 }
