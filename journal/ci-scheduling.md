@@ -37,6 +37,7 @@ During the second run the whole machine used at most 27 GiB of memory, 11 GiB mo
 - Tests that deploy several modules on five nodes are bound by compilation. On two shared CPUs each module took 30 s, and the three upgrades under load took 519 s, so they get four.
 - With instrumented nodes, a claim took 7 to 11 ms of CPU time at 300 a second. The demo took 132 s on three CPUs and 34 s on six, and the test that kills all nodes 183 s and 67 s. The runs also differ in the exemptions below.
 - The race run of the packages took 855 s on eight CPUs, 643 s of it in the checker's test, whose history edits ran serially. Without that test it took 423 s and used four CPUs on average, so it gets six.
+- Alone on four CPUs, the checker's test saturated its instrumented nodes: its faults took 100 s, and the history grows with them. It gets ten. Below four CPUs, which was not tried, the load tests keep uninstrumented nodes.
 
 ## The race detector in the servers
 

@@ -92,7 +92,7 @@ var executable string
 
 func TestMain(m *testing.M) { os.Exit(testbinary.RunTests(m.Run, &executable)) }
 
-//ci:cpus 6
+//ci:cpus 10
 func TestRunPassesAndEachCheckFailsOnAModifiedHistory(t *testing.T) {
 	history, err := Run(t.Context(), Options{
 		Seed: 1, Duration: 10 * time.Second, Rate: 100, Faults: quickFaults, FaultDuration: 800 * time.Millisecond,

@@ -40,7 +40,7 @@ func runChecks(patterns []string, isListing bool) error {
 	if err := errors.Join(pathErr, tableErr, discoveryErr, cpuErr, durationErr); err != nil {
 		return err
 	}
-	jobs, err := planJobs(string(table), tests)
+	jobs, err := planJobs(string(table), tests, len(cpus))
 	if err == nil {
 		jobs, err = selectJobs(jobs, patterns)
 	}

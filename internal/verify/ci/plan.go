@@ -15,6 +15,8 @@ const (
 	testCPUCount      = 2
 	raceTestCPUCount  = 3
 	simulatorCPUCount = 4
+	// On a machine with fewer CPUs, the load of a test with "//ci:cpus" would overload nodes that have the race detector.
+	minRaceLoadCPUCount = 4
 
 	simulatorDirectory = "internal/verify/sim"
 )
@@ -61,7 +63,7 @@ func parseJobs(table string) (jobs []job, err error) {
 }
 
 // planJobs returns the jobs of table, and one for each test that those omit.
-func planJobs(table string, tests map[buildMode][]testFunction) ([]job, error) {
+func planJobs(table string, tests map[buildMode][]testFunction, machineCPUCount int) ([]job, error) {
 	jobs, err := parseJobs(table)
 	if err != nil {
 		return nil, err
@@ -74,7 +76,11 @@ func planJobs(table string, tests map[buildMode][]testFunction) ([]job, error) {
 	for _, test := range tests[modeLongRace] {
 		isShort := slices.Contains(tests[modeRace], test)
 		if isShort && slices.Contains(processTestDirectories, test.directory) || !isShort && test.hasRaceDirective {
-			jobs = raceStage.appendTest(jobs, test)
+			stage := raceStage
+			if test.cpuCount > 0 && machineCPUCount < minRaceLoadCPUCount {
+				stage.executable, stage.buildJob = longStage.executable, longStage.buildJob
+			}
+			jobs = stage.appendTest(jobs, test)
 		}
 	}
 	for _, test := range tests[modeBrowser] {
@@ -143,6 +149,6 @@ func (s testStage) appendTest(jobs []job, test testFunction) []job {
 		name: name, testName: test.name, cpuCount: cmp.Or(test.cpuCount, s.cpuCount),
 		script: fmt.Sprintf(`cd %s && QUORATE_TEST_EXECUTABLE="$OUTPUT/%s" %s -test.v -test.timeout 30m -test.run '^%s$'`,
 			test.directory, s.executable, binary, test.name),
-		prerequisites: append([]string{link.name}, s.prerequisites...),
+		prerequisites: append([]string{link.name, s.buildJob}, s.prerequisites...),
 	})
 }

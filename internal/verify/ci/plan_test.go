@@ -18,6 +18,24 @@ func discoverSources(t *testing.T, sources map[string]string) (map[buildMode][]t
 	return discoverTests(t.Context(), directory)
 }
 
+func planProject(t *testing.T, tests map[buildMode][]testFunction, machineCPUCount int) []job {
+	script, err := os.ReadFile("../../../.ci/run")
+	require.NoError(t, err)
+	_, table, _ := strings.Cut(strings.TrimSuffix(string(script), "END\n"), "<<'END'\n")
+	jobs, err := planJobs(table, tests, machineCPUCount)
+	require.NoError(t, err)
+	return jobs
+}
+
+func TestOnlyLoadTestsOnASmallMachineGetUninstrumentedNodes(t *testing.T) {
+	raced := []testFunction{{directory: "e2e", name: "TestLight"}, {directory: "e2e", name: "TestLoad", cpuCount: 6}}
+	for machineCPUCount, expectedExecutable := range map[int]string{2: longStage.executable, 4: raceStage.executable} {
+		jobs := planProject(t, map[buildMode][]testFunction{modeRace: raced, modeLongRace: raced}, machineCPUCount)
+		require.Contains(t, jobs[len(jobs)-2].script, raceStage.executable)
+		require.Contains(t, jobs[len(jobs)-1].script, expectedExecutable)
+	}
+}
+
 func TestPlanHasAJobForEachTestThatTheTableOmits(t *testing.T) {
 	tests, err := discoverSources(t, map[string]string{
 		"e2e/short_test.go":   "package e2e\nfunc TestMain() {}\nfunc TestShort() {}\nfunc Testify() {}\nfunc (x) TestMethod() {}",
@@ -30,13 +48,8 @@ func TestPlanHasAJobForEachTestThatTheTableOmits(t *testing.T) {
 		simulatorDirectory + "/seeds_test.go": "//go:build long && !race\n\npackage sim\nfunc TestSeeds() {}",
 	})
 	require.NoError(t, err)
-	script, err := os.ReadFile("../../../.ci/run")
-	require.NoError(t, err)
-	_, table, _ := strings.Cut(strings.TrimSuffix(string(script), "END\n"), "<<'END'\n")
-	jobs, err := planJobs(table, tests)
-	require.NoError(t, err)
 	cpuCounts := map[string]int{}
-	for _, j := range jobs {
+	for _, j := range planProject(t, tests, 32) {
 		if j.testName != "" {
 			cpuCounts[j.name] = j.cpuCount
 		}
@@ -55,7 +68,7 @@ func TestInvalidPlansAreRefused(t *testing.T) {
 		"a 1 - true\na 1 - true": "two jobs have the name a",
 		"a 1 b true\nb 1 a true": "the prerequisite b of a is not an earlier job",
 	} {
-		_, err := planJobs(table, nil)
+		_, err := planJobs(table, nil, 1)
 		require.ErrorContains(t, err, expectedError)
 	}
 	_, err := discoverSources(t, map[string]string{"a_test.go": "package a\n//ci:cpu 4\nfunc TestA() {}"})

@@ -15,7 +15,7 @@ import (
 )
 
 func planTable(t *testing.T, table string) []job {
-	jobs, err := planJobs(table, nil)
+	jobs, err := planJobs(table, nil, 1)
 	require.NoError(t, err)
 	return jobs
 }
