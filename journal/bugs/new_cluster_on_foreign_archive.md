@@ -12,10 +12,9 @@ Segments, restore markers and `--new-archive` check it. With an older release's 
 lineage with its own founding membership, or no lineage at all. A node that finds a foreign archive at its first start
 exits with an error.
 
-**Cost.** None: the identity was already read for each segment. Two new clusters that reach a majority in one empty
-location within the same moment can still both write the identity; the loser then stops archiving.
+**Cost.** None: the identity was already read for each segment.
 
 **Test.** `TestNewClusterRefusesAnArchiveInUse` fails without the fix; `TestArchiveOfAnotherClusterReceivesNothing`
 covers empty identities. The script passes.
 
-**Still open.** By reading, `initializeIfChosen` still reads and writes the identity in two steps. The README lists it without a test.
+**The race.** Two new clusters could both find no identity. Each now writes `founders/owner-CLUSTER`, lists those claims, and exits if there is another. `TestOnlyOneOfTwoNewClustersGetsAnEmptyLocation` covers it.
