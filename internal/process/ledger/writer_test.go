@@ -105,7 +105,7 @@ func TestLostLineageDoesNotSelectAnOlderEpoch(t *testing.T) {
 func TestForeignFilesDoNoHarm(t *testing.T) {
 	location := blobtest.NewDirectory(t)
 	p := newArchivedPartition(t, location)
-	names, err := p.blobs.List(t.Context(), "")
+	names, err := p.blobs.List(t.Context(), "ledger/")
 	require.NoError(t, err)
 	for _, name := range names {
 		path := filepath.Join(location.URL, name)

@@ -51,7 +51,7 @@ func (p *Partition) updateArchive() {
 	}
 	p.archiveGauges.backlogBytes.Store(state.BacklogBytes)
 	p.archiveGauges.backlogSinceUnixNanos.Store(sinceUnixNanos)
-	p.archiveGauges.isStalled.Store(p.outputs.committed.Archive.HasOutputCommit && p.archiver.IsStalled())
+	p.archiveGauges.isStalled.Store(p.outputs.committed.Archive.HasOutputCommit && (p.archiver.IsStalled() || p.isComparisonStalled()))
 	p.archiver.PublishMarked(&p.outputs.committed)
 	switch {
 	case !p.mayArchiveEpoch():

@@ -20,6 +20,7 @@ import (
 	"github.com/nivara-health/quorate/internal/library/probe"
 	"github.com/nivara-health/quorate/internal/process/ledger"
 	"github.com/nivara-health/quorate/internal/protocol/executor"
+	"github.com/nivara-health/quorate/internal/protocol/partition/checkpoint"
 )
 
 const (
@@ -76,6 +77,12 @@ func (p *Partition) findPendingComparison() *archiveComparison {
 
 // mayArchiveEpoch reports whether this replica may write a segment of the current epoch.
 func (p *Partition) mayArchiveEpoch() bool { return p.findPendingComparison() == nil }
+
+// isComparisonStalled reports whether this replica cannot read the archive, so that another should lead.
+func (p *Partition) isComparisonStalled() bool {
+	c := p.findPendingComparison()
+	return c != nil && c.lostTail == nil && p.loop.GetElapsed()-c.startTime >= finalComparisonDelay+checkpoint.StallTimeout
+}
 
 // getColdStartReason says why the replica may neither answer nor exchange channel batches, or is empty.
 func (p *Partition) getColdStartReason() string {

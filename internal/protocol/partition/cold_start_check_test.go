@@ -96,6 +96,7 @@ func TestColdStartDuringAnArchiveOutageServesAndHaltsLater(t *testing.T) {
 	c.RunFor(3 * time.Second)
 	require.NotNil(t, c.call(c.newCommand("emit:a/1:claim", "a/1")).Receipt)
 	c.RunFor(time.Minute)
+	require.True(t, c.group.getLeader().IsArchiveStalled(), "a replica with access should lead")
 	c.archiveErr = nil
 	require.Contains(t, c.requireHaltBehindArchive(), "a restore discards")
 	require.Empty(t, c.gateway.Log.Calls)
