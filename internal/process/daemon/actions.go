@@ -12,20 +12,25 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/google/uuid"
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/library/config"
+	"github.com/nivara-health/quorate/internal/library/delay"
 	"github.com/nivara-health/quorate/internal/library/version"
+	"github.com/nivara-health/quorate/internal/process/server"
 )
 
 const (
 	maxSpooledActionCount = 10000
-	// reservedActionCount is the further room for administrators, so that no other role can block a revocation or a recovery.
+	// reservedActionCount is the further room for each server.ActionPriority above the default.
 	reservedActionCount = 1000
 	// actionFileSuffix carries the version of the files' format.
 	actionFileSuffix = ".v1"
+	// actionRetryInterval separates the attempts to replicate a record whose request awaits its answer.
+	actionRetryInterval = 100 * time.Millisecond
 )
 
 // actionSpool keeps each operator action in a file until the cluster has recorded
@@ -60,11 +65,8 @@ func (s *actionSpool) listActionFiles() (paths []string, err error) {
 }
 
 // BeginAction returns once action is durable.
-func (s *actionSpool) BeginAction(action *wire.OperatorAction, isAdmin bool) error {
-	limit := maxSpooledActionCount
-	if isAdmin {
-		limit += reservedActionCount
-	}
+func (s *actionSpool) BeginAction(action *wire.OperatorAction, priority server.ActionPriority) error {
+	limit := maxSpooledActionCount + int(priority)*reservedActionCount
 	if paths, _ := s.listActionFiles(); len(paths) >= limit {
 		return fmt.Errorf("%d actions in %s wait for partition 0 and the control group", len(paths), s.directory)
 	}
@@ -81,23 +83,35 @@ func (s *actionSpool) BeginAction(action *wire.OperatorAction, isAdmin bool) err
 	return err
 }
 
-// EndAction implements server.Host.
-func (s *actionSpool) EndAction(action *wire.OperatorAction) {
-	defer s.running.Delete(s.getPath(action))
+func (s *actionSpool) updateAction(action *wire.OperatorAction) {
 	if err := config.WriteFileAtomically(s.getPath(action), wire.Marshal(action)); err != nil {
 		s.logger.Error("cannot store the outcome of an operator action", "error", err)
 	}
 }
 
 // BeginAction implements server.Host.
-func (h *host) BeginAction(action *wire.OperatorAction, isAdmin bool) error {
+func (h *host) BeginAction(action *wire.OperatorAction, priority server.ActionPriority) error {
 	h.removalMutex.RLock()
 	defer h.removalMutex.RUnlock()
 	if h.IsAwaitingRemoval() {
 		return errors.New("it is being removed from the cluster")
 	}
 	h.SetRemovalBlocked(true)
-	return h.actionSpool.BeginAction(action, isAdmin)
+	return h.actionSpool.BeginAction(action, priority)
+}
+
+// EndAction implements server.Host. After an error, the action's file remains for forwardActions.
+func (h *host) EndAction(ctx context.Context, action *wire.OperatorAction) error {
+	defer h.running.Delete(h.getPath(action))
+	h.updateAction(action)
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	for {
+		if err := h.forwardAction(ctx, action); err == nil || !delay.SleepFor(ctx, actionRetryInterval) {
+			return err
+		}
+	}
 }
 
 // updateRemovalBlock allows the node's removal once it has no action, and can begin none.
@@ -118,6 +132,9 @@ func (h *host) forwardActions(ctx context.Context) error {
 		}
 		action := &wire.OperatorAction{}
 		content, readErr := os.ReadFile(path)
+		if errors.Is(readErr, fs.ErrNotExist) { // EndAction has replicated it since the listing.
+			continue
+		}
 		if readErr = errors.Join(readErr, action.UnmarshalVT(content)); readErr != nil || h.getPath(action) != path {
 			unreadableCount++
 			err = errors.Join(fmt.Errorf("%s is not a readable operator action", path), readErr)
@@ -141,7 +158,7 @@ func (h *host) forwardAction(ctx context.Context, action *wire.OperatorAction) e
 			return fmt.Errorf("add the action's leaf to partition 0: %w", err)
 		}
 		action.LeafIndex = new(response.Receipt.GetLeafIndex())
-		h.EndAction(action)
+		h.updateAction(action)
 	}
 	if err := h.recordProtocolVersion(ctx); err != nil {
 		return err

@@ -12,6 +12,7 @@ import (
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/library/config"
+	"github.com/nivara-health/quorate/internal/process/server"
 )
 
 func TestEveryNodeListsAndRevokesTheTokensOfAllConfigs(t *testing.T) {
@@ -43,8 +44,9 @@ func TestFullActionSpoolKeepsAReserveForAdministrators(t *testing.T) {
 		}
 	}
 	addFiles("deploy", maxSpooledActionCount)
-	require.ErrorContains(t, spool.BeginAction(&wire.OperatorAction{Id: []byte{1}}, false), "10000 actions")
-	require.NoError(t, spool.BeginAction(&wire.OperatorAction{Id: []byte{2}}, true))
+	require.ErrorContains(t, spool.BeginAction(&wire.OperatorAction{Id: []byte{1}}, server.ActionPriorityDefault), "10000 actions")
+	require.NoError(t, spool.BeginAction(&wire.OperatorAction{Id: []byte{2}}, server.ActionPriorityAdmin))
 	addFiles("admin", reservedActionCount-1)
-	require.ErrorContains(t, spool.BeginAction(&wire.OperatorAction{Id: []byte{3}}, true), "11000 actions")
+	require.ErrorContains(t, spool.BeginAction(&wire.OperatorAction{Id: []byte{3}}, server.ActionPriorityAdmin), "11000 actions")
+	require.NoError(t, spool.BeginAction(&wire.OperatorAction{Id: []byte{4}}, server.ActionPriorityRecovery))
 }

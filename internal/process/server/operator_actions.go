@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -17,7 +18,33 @@ import (
 const (
 	maxActionTextBytes = 300
 	actionPageSize     = 1000
+	// recordTimeout bounds the wait for a record's replication, and leaves room in a client's attempt of 5 s.
+	recordTimeout = 2 * time.Second
 )
+
+// ActionPriority selects how many unreplicated records a node may hold when it begins an action.
+type ActionPriority int
+
+// A backlog of actions never blocks an action of a higher priority.
+const (
+	ActionPriorityDefault ActionPriority = iota
+	ActionPriorityAdmin
+	ActionPriorityRecovery
+)
+
+// recoveryRoutes may be needed while partition 0 or the control group cannot commit a record.
+// They alone are acknowledged with a record that is only on the node's disk.
+var recoveryRoutes = []string{
+	forceRecoveryRoute,
+	"POST /v1/clock/confirm",
+	"POST /v1/nodes/{node}",
+	"POST /v1/nodes/{node}/url",
+	"POST /v1/nodes/{node}/drain",
+	"POST /v1/nodes/{node}/remove",
+	"POST /v1/nodes/{node}/activate",
+	"POST /v1/tokens/{token_id}/revoke",
+	"POST /v1/process/{process_id}/restart",
+}
 
 type actionKey struct{}
 
@@ -30,19 +57,41 @@ func truncateText(text string) string {
 	return strings.ToValidUTF8(text[:min(len(text), maxActionTextBytes)], "")
 }
 
-// auditEndpoint records an action before serve runs, so that none takes effect without a record.
-func (s *Server) auditEndpoint(serve endpoint) endpoint {
-	return func(w http.ResponseWriter, r *http.Request) (any, *problem) {
+// auditEndpoint records an action before it runs, so that none takes effect without a record, and acknowledges
+// it once the record is replicated. The action itself never waits for that, so a pause acts during any outage.
+func (s *Server) auditEndpoint(audited route) endpoint {
+	isRecovery := slices.Contains(recoveryRoutes, audited.pattern)
+	return func(w http.ResponseWriter, r *http.Request) (document any, failure *problem) {
 		credential, id := getCredential(r.Context()), uuid.Must(uuid.NewV7())
 		action := &wire.OperatorAction{
 			Id: id[:], UnixNanos: time.Now().UnixNano(), Node: uint32(s.nodeID),
 			TokenId: access.GetTokenID(credential), TokenName: credential.Name, Request: truncateText(r.Method + " " + r.URL.EscapedPath()),
 		}
-		if err := s.host.BeginAction(action, access.HasRole(credential, access.RoleAdmin)); err != nil {
+		priority := ActionPriorityDefault
+		if isRecovery {
+			priority = ActionPriorityRecovery
+		} else if access.HasRole(credential, access.RoleAdmin) {
+			priority = ActionPriorityAdmin
+		}
+		requestDeadline := time.Now().Add(recordTimeout)
+		if err := s.host.BeginAction(action, priority); err != nil {
 			return nil, newProblem(wire.Code_CODE_UNAVAILABLE, "node %v cannot record the action: %v", s.nodeID, err)
 		}
-		defer s.host.EndAction(action)
-		document, failure := serve(w, r.WithContext(context.WithValue(r.Context(), actionKey{}, action)))
+		defer func() {
+			deadline := time.Now().Add(recordTimeout)
+			if isRecovery || failure != nil {
+				// The answer does not depend on the record, and the action may have spent the client's attempt on an outage.
+				deadline = requestDeadline
+			}
+			ctx, cancel := context.WithDeadline(r.Context(), deadline)
+			defer cancel()
+			defer context.AfterFunc(s.lifetime, cancel)()
+			if err := s.host.EndAction(ctx, action); err != nil && failure == nil && !isRecovery {
+				document, failure = nil, newProblem(wire.Code_CODE_OUTCOME_UNKNOWN,
+					"the action has taken effect, but node %v has not replicated its record: %v", s.nodeID, err)
+			}
+		}()
+		document, failure = audited.serve(w, r.WithContext(context.WithValue(r.Context(), actionKey{}, action)))
 		if action.Status = http.StatusOK; failure != nil {
 			action.Status = uint32(failure.status)
 		}

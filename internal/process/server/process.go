@@ -19,9 +19,10 @@ import (
 // Host is the process around a Server. Its methods are safe for concurrent use, and may block on the disk.
 type Host interface {
 	// BeginAction returns once action is durable.
-	BeginAction(action *wire.OperatorAction, isAdmin bool) error
-	// EndAction adds the detail and the status to an action that has begun.
-	EndAction(action *wire.OperatorAction)
+	BeginAction(action *wire.OperatorAction, priority ActionPriority) error
+	// EndAction adds the detail and the status to an action that has begun, and returns nil once the cluster has
+	// replicated the record. If ctx ends first, the Host replicates it in the background.
+	EndAction(ctx context.Context, action *wire.OperatorAction) error
 	// SaveCredentials returns once Config.Credentials is durable.
 	SaveCredentials() error
 	GetProtocolVersion() uint32

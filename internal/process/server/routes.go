@@ -140,7 +140,7 @@ func (s *Server) guardRoute(guarded route, allowsScopedToken bool) endpoint {
 	}
 	serve := guarded.serve
 	if !isRead && guarded.role != access.RoleSubmit && guarded.role != access.RoleRead {
-		serve = s.auditEndpoint(serve)
+		serve = s.auditEndpoint(guarded)
 	}
 	return func(w http.ResponseWriter, r *http.Request) (any, *problem) {
 		if failure := s.authorizer.authorizeRequest(r, guarded.role, allowsScopedToken); failure != nil {

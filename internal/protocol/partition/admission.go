@@ -60,10 +60,12 @@ func (l *leader) refuseQueuedIfUnavailable() {
 	}
 	if reason := l.getUnavailableReason(); reason != "" {
 		// Payouts continue while the archive's backlog is full, so an operator must be able to pause and resend them.
+		// No action, not even a backup, is acknowledged without its record.
 		admitsOperations := l.isArchiveBacklogFull() && l.getUnreadableReason() == ""
 		var admitted []*request
 		for r, isFound := l.requests.flow.Dequeue(); isFound; r, isFound = l.requests.flow.Dequeue() {
-			if admitsOperations && r.GetEffectOperation().GetGateway() != "" {
+			operation := r.GetEffectOperation()
+			if admitsOperations && (operation.GetGateway() != "" || operation.GetAction() == wire.EffectAction_EFFECT_ACTION_RECORD) {
 				admitted = append(admitted, r)
 			} else {
 				l.requests.refuse(r, wire.Code_CODE_UNAVAILABLE, "partition %d: %s", l.config.ID, reason)

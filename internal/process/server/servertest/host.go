@@ -7,12 +7,15 @@ import (
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/library/version"
+	"github.com/nivara-health/quorate/internal/process/server"
 )
 
 // Host is a server.Host that stores nothing.
 type Host struct {
 	// IsDiskFull makes BeginAction fail.
 	IsDiskFull atomic.Bool
+	// IsReplicationDown makes EndAction fail.
+	IsReplicationDown atomic.Bool
 	// LastAction is the newest action that has ended.
 	LastAction   atomic.Pointer[wire.OperatorAction]
 	RestartCount atomic.Int64
@@ -21,7 +24,7 @@ type Host struct {
 }
 
 // BeginAction implements server.Host.
-func (h *Host) BeginAction(*wire.OperatorAction, bool) error {
+func (h *Host) BeginAction(*wire.OperatorAction, server.ActionPriority) error {
 	if h.IsDiskFull.Load() {
 		return errors.New("the disk is full")
 	}
@@ -29,7 +32,13 @@ func (h *Host) BeginAction(*wire.OperatorAction, bool) error {
 }
 
 // EndAction implements server.Host.
-func (h *Host) EndAction(action *wire.OperatorAction) { h.LastAction.Store(action) }
+func (h *Host) EndAction(_ context.Context, action *wire.OperatorAction) error {
+	h.LastAction.Store(action)
+	if h.IsReplicationDown.Load() {
+		return errors.New("the control group has no leader")
+	}
+	return nil
+}
 
 // SaveCredentials implements server.Host.
 func (*Host) SaveCredentials() error { return nil }
