@@ -234,6 +234,8 @@ type Intent struct {
 	Revision string `json:"revision,omitempty"`
 	// Resent is true if an operator has made the intent pending again, so that it had another Sequence before.
 	Resent bool `json:"resent,omitempty"`
+	// ResendNote is the operator's note for the last resend.
+	ResendNote string `json:"resend_note,omitempty"`
 }
 
 // EffectAction is an operator's action on an outbox or on one of its intents.

@@ -49,7 +49,11 @@ func (c *callbackRunner) applyEffectResult(result *wire.EffectResult, intent *wi
 	if c.outboxes.HasReviewReasons() {
 		intent.ReviewReasons = result.ReviewReasons
 	}
-	c.recordEffectOutcome(intent, result.Outcome, result.Detail)
+	detail := result.Detail
+	if detail == "" && result.Outcome != wire.EffectOutcome_EFFECT_OUTCOME_NEEDS_REVIEW {
+		detail = intent.ResendNote
+	}
+	c.recordEffectOutcome(intent, result.Outcome, detail)
 }
 
 // recordEffectOutcome continues with an intent that has been removed from the outbox.

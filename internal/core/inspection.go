@@ -13,6 +13,16 @@ import (
 
 const maxListedLockHolders = 20
 
+// HasAttempt reports whether the partition waits for the outcome of a command with commandID.
+func (t *HoldTable) HasAttempt(commandID []byte) bool {
+	for _, held := range t.byAttempt {
+		if slices.Equal(held.Attempt.GetCommand().GetId(), commandID) {
+			return true
+		}
+	}
+	return false
+}
+
 // ListLockHolders returns the oldest undecided attempts that lock an entity, and the count of all that do.
 func (t *HoldTable) ListLockHolders() (holders []*wire.LockHolder, holderCount int) {
 	var locking []*hold

@@ -95,7 +95,7 @@ func (o *operationRunner) resolveParkedIntent(operation *wire.EffectOperation) R
 		o.callbacks.recordEffectOutcome(intent, wire.EffectOutcome_EFFECT_OUTCOME_DECLINED, operation.Note)
 	case isResend:
 		o.outboxes.removeIntent(intent)
-		o.outboxes.resetForResend(intent)
+		o.outboxes.resetForResend(intent, operation.Note)
 		if o.metadata.Version >= version.Third {
 			intent.ResendLeafIndex = o.committer.ledger.tree.GetSize()
 		}

@@ -7,6 +7,7 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
+	"strings"
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/library/policy"
@@ -75,8 +76,13 @@ func (o *OutboxTable) CheckRevision(intent *wire.Intent, revision string) Result
 	return Result{}
 }
 
+func (o *OutboxTable) hasResendNotes() bool { return o.metadata.Version >= version.Fourth }
+
 // resetForResend makes a removed intent pending. CheckRevision has shown that the operator overrides every reason.
-func (o *OutboxTable) resetForResend(intent *wire.Intent) {
+func (o *OutboxTable) resetForResend(intent *wire.Intent, note string) {
+	if o.hasResendNotes() {
+		intent.ResendNote = strings.Clone(note)
+	}
 	var remaining policy.ReasonSet
 	if !o.HasReviewReasons() {
 		remaining = o.findUnreviewedLegacyReasons(intent)

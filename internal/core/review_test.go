@@ -82,3 +82,18 @@ func TestResendOfProtocol3OverridesOnlyAReviewForTheSameReason(t *testing.T) {
 		require.Equal(t, step.expected, c.listIntents(0, true)[0].LegacyReviewReason)
 	}
 }
+
+func TestResendKeepsItsNoteForTheCallback(t *testing.T) {
+	c, intent := newClusterWithIntent(t)
+	c.run("add:a/1:broken", "a/1") // The failed callback keeps the intent, with the detail that it received.
+	c.reportResult(0, intent, wire.EffectOutcome_EFFECT_OUTCOME_NEEDS_REVIEW)
+	resend := c.newOperation(wire.EffectAction_EFFECT_ACTION_RESEND, intent)
+	resend.GetEffectOperation().Note = "ticket 17"
+	c.applyItems(0, resend)
+	resent := c.listIntents(0, true)[0]
+	require.Equal(t, "ticket 17", resent.ResendNote)
+	c.applyItems(0, &corepb.Item{Operation: &corepb.Item_EffectResult{EffectResult: &wire.EffectResult{
+		Gateway: resent.Gateway, Sequence: resent.Sequence, Key: resent.Key, Outcome: wire.EffectOutcome_EFFECT_OUTCOME_APPLIED,
+	}}})
+	require.Equal(t, "ticket 17", c.listIntents(0, false)[0].Detail)
+}

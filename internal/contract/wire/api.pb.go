@@ -139,6 +139,8 @@ type Request struct {
 	//	*Request_Deploy
 	//	*Request_FindReceipt
 	//	*Request_TraceEffects
+	//	*Request_FindDecidedLeaf
+	//	*Request_FindEffectKey
 	//	*Request_ListFailedSends
 	//	*Request_Administration
 	//	*Request_ChangeNode
@@ -335,6 +337,24 @@ func (x *Request) GetTraceEffects() *TraceEffectsRequest {
 	return nil
 }
 
+func (x *Request) GetFindDecidedLeaf() *DecidedLeafRequest {
+	if x != nil {
+		if x, ok := x.Operation.(*Request_FindDecidedLeaf); ok {
+			return x.FindDecidedLeaf
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetFindEffectKey() *EffectKeyRequest {
+	if x != nil {
+		if x, ok := x.Operation.(*Request_FindEffectKey); ok {
+			return x.FindEffectKey
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetListFailedSends() *ListFailedSendsRequest {
 	if x != nil {
 		if x, ok := x.Operation.(*Request_ListFailedSends); ok {
@@ -426,6 +446,14 @@ type Request_TraceEffects struct {
 	TraceEffects *TraceEffectsRequest `protobuf:"bytes,26,opt,name=trace_effects,json=traceEffects,proto3,oneof"`
 }
 
+type Request_FindDecidedLeaf struct {
+	FindDecidedLeaf *DecidedLeafRequest `protobuf:"bytes,27,opt,name=find_decided_leaf,json=findDecidedLeaf,proto3,oneof"`
+}
+
+type Request_FindEffectKey struct {
+	FindEffectKey *EffectKeyRequest `protobuf:"bytes,28,opt,name=find_effect_key,json=findEffectKey,proto3,oneof"`
+}
+
 type Request_ListFailedSends struct {
 	ListFailedSends *ListFailedSendsRequest `protobuf:"bytes,50,opt,name=list_failed_sends,json=listFailedSends,proto3,oneof"`
 }
@@ -465,6 +493,10 @@ func (*Request_Deploy) isRequest_Operation() {}
 func (*Request_FindReceipt) isRequest_Operation() {}
 
 func (*Request_TraceEffects) isRequest_Operation() {}
+
+func (*Request_FindDecidedLeaf) isRequest_Operation() {}
+
+func (*Request_FindEffectKey) isRequest_Operation() {}
 
 func (*Request_ListFailedSends) isRequest_Operation() {}
 
@@ -709,10 +741,8 @@ type ReceiptRequest struct {
 	Home string `protobuf:"bytes,2,opt,name=home,proto3" json:"home,omitempty"`
 	// Set by a node, for the decider: the index of the command's leaf, which the home's leaf has named.
 	DeciderLeafIndex uint64 `protobuf:"varint,3,opt,name=decider_leaf_index,json=deciderLeafIndex,proto3" json:"decider_leaf_index,omitempty"`
-	// Asks for the command's leaf on its home. The answer's receipt has only its partition, leaf index and code hash.
-	SelectsHomeLeaf bool `protobuf:"varint,4,opt,name=selects_home_leaf,json=selectsHomeLeaf,proto3" json:"selects_home_leaf,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ReceiptRequest) Reset() {
@@ -764,13 +794,6 @@ func (x *ReceiptRequest) GetDeciderLeafIndex() uint64 {
 		return x.DeciderLeafIndex
 	}
 	return 0
-}
-
-func (x *ReceiptRequest) GetSelectsHomeLeaf() bool {
-	if x != nil {
-		return x.SelectsHomeLeaf
-	}
-	return false
 }
 
 type RootRequest struct {
@@ -1095,6 +1118,8 @@ type Response struct {
 	//	*Response_PartitionStatus
 	//	*Response_Effects
 	//	*Response_EffectTrace
+	//	*Response_DecidedLeaf
+	//	*Response_EffectKey
 	//	*Response_FailedSends
 	//	*Response_OperatorActions
 	//	*Response_Feed
@@ -1304,6 +1329,24 @@ func (x *Response) GetEffectTrace() *EffectTrace {
 	return nil
 }
 
+func (x *Response) GetDecidedLeaf() *DecidedLeaf {
+	if x != nil {
+		if x, ok := x.Detail.(*Response_DecidedLeaf); ok {
+			return x.DecidedLeaf
+		}
+	}
+	return nil
+}
+
+func (x *Response) GetEffectKey() string {
+	if x != nil {
+		if x, ok := x.Detail.(*Response_EffectKey); ok {
+			return x.EffectKey
+		}
+	}
+	return ""
+}
+
 func (x *Response) GetFailedSends() *FailedSendList {
 	if x != nil {
 		if x, ok := x.Detail.(*Response_FailedSends); ok {
@@ -1355,6 +1398,14 @@ type Response_EffectTrace struct {
 	EffectTrace *EffectTrace `protobuf:"bytes,24,opt,name=effect_trace,json=effectTrace,proto3,oneof"`
 }
 
+type Response_DecidedLeaf struct {
+	DecidedLeaf *DecidedLeaf `protobuf:"bytes,25,opt,name=decided_leaf,json=decidedLeaf,proto3,oneof"`
+}
+
+type Response_EffectKey struct {
+	EffectKey string `protobuf:"bytes,26,opt,name=effect_key,json=effectKey,proto3,oneof"`
+}
+
 type Response_FailedSends struct {
 	FailedSends *FailedSendList `protobuf:"bytes,50,opt,name=failed_sends,json=failedSends,proto3,oneof"`
 }
@@ -1376,6 +1427,10 @@ func (*Response_PartitionStatus) isResponse_Detail() {}
 func (*Response_Effects) isResponse_Detail() {}
 
 func (*Response_EffectTrace) isResponse_Detail() {}
+
+func (*Response_DecidedLeaf) isResponse_Detail() {}
+
+func (*Response_EffectKey) isResponse_Detail() {}
 
 func (*Response_FailedSends) isResponse_Detail() {}
 
@@ -2866,7 +2921,8 @@ var File_internal_contract_wire_api_proto protoreflect.FileDescriptor
 const file_internal_contract_wire_api_proto_rawDesc = "" +
 	"\n" +
 	" internal/contract/wire/api.proto\x12\n" +
-	"quorate.v1\x1a+internal/contract/wire/administration.proto\x1a#internal/contract/wire/effect.proto\x1a!internal/contract/wire/feed.proto\x1a'internal/contract/wire/inspection.proto\x1a#internal/contract/wire/module.proto\x1a!internal/contract/wire/send.proto\x1a%internal/contract/wire/topology.proto\"\xcb\t\n" +
+	"quorate.v1\x1a+internal/contract/wire/administration.proto\x1a#internal/contract/wire/effect.proto\x1a!internal/contract/wire/feed.proto\x1a'internal/contract/wire/inspection.proto\x1a#internal/contract/wire/module.proto\x1a!internal/contract/wire/send.proto\x1a%internal/contract/wire/topology.proto\"\xe1\n" +
+	"\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12#\n" +
@@ -2886,7 +2942,9 @@ const file_internal_contract_wire_api_proto_rawDesc = "" +
 	"\x0factivate_module\x18\x12 \x01(\v2\x1a.quorate.v1.ActivateModuleH\x00R\x0eactivateModule\x123\n" +
 	"\x06deploy\x18\x13 \x01(\v2\x19.quorate.v1.DeployRequestH\x00R\x06deploy\x12?\n" +
 	"\ffind_receipt\x18\x19 \x01(\v2\x1a.quorate.v1.ReceiptRequestH\x00R\vfindReceipt\x12F\n" +
-	"\rtrace_effects\x18\x1a \x01(\v2\x1f.quorate.v1.TraceEffectsRequestH\x00R\ftraceEffects\x12P\n" +
+	"\rtrace_effects\x18\x1a \x01(\v2\x1f.quorate.v1.TraceEffectsRequestH\x00R\ftraceEffects\x12L\n" +
+	"\x11find_decided_leaf\x18\x1b \x01(\v2\x1e.quorate.v1.DecidedLeafRequestH\x00R\x0ffindDecidedLeaf\x12F\n" +
+	"\x0ffind_effect_key\x18\x1c \x01(\v2\x1c.quorate.v1.EffectKeyRequestH\x00R\rfindEffectKey\x12P\n" +
 	"\x11list_failed_sends\x182 \x01(\v2\".quorate.v1.ListFailedSendsRequestH\x00R\x0flistFailedSends\x12K\n" +
 	"\x0eadministration\x18( \x01(\v2!.quorate.v1.AdministrationRequestH\x00R\x0eadministration\x129\n" +
 	"\vchange_node\x18\x1e \x01(\v2\x16.quorate.v1.NodeChangeH\x00R\n" +
@@ -2910,13 +2968,12 @@ const file_internal_contract_wire_api_proto_rawDesc = "" +
 	"\fProofRequest\x12\x1d\n" +
 	"\n" +
 	"leaf_index\x18\x01 \x01(\x04R\tleafIndex\x12\x1b\n" +
-	"\ttree_size\x18\x02 \x01(\x04R\btreeSize\"\x9d\x01\n" +
+	"\ttree_size\x18\x02 \x01(\x04R\btreeSize\"q\n" +
 	"\x0eReceiptRequest\x12\x1d\n" +
 	"\n" +
 	"command_id\x18\x01 \x01(\fR\tcommandId\x12\x12\n" +
 	"\x04home\x18\x02 \x01(\tR\x04home\x12,\n" +
-	"\x12decider_leaf_index\x18\x03 \x01(\x04R\x10deciderLeafIndex\x12*\n" +
-	"\x11selects_home_leaf\x18\x04 \x01(\bR\x0fselectsHomeLeaf\"*\n" +
+	"\x12decider_leaf_index\x18\x03 \x01(\x04R\x10deciderLeafIndex\"*\n" +
 	"\vRootRequest\x12\x1b\n" +
 	"\ttree_size\x18\x01 \x01(\x04R\btreeSize\"\x88\x01\n" +
 	"\x16PartitionStatusRequest\x12\x14\n" +
@@ -2933,7 +2990,7 @@ const file_internal_contract_wire_api_proto_rawDesc = "" +
 	"\rDeployRequest\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\fR\voperationId\x12/\n" +
 	"\x13compressed_artifact\x18\x02 \x01(\fR\x12compressedArtifact\x12\x1b\n" +
-	"\tcode_hash\x18\x03 \x01(\fR\bcodeHash\"\xd2\b\n" +
+	"\tcode_hash\x18\x03 \x01(\fR\bcodeHash\"\xb1\t\n" +
 	"\bResponse\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12$\n" +
 	"\x04code\x18\x02 \x01(\x0e2\x10.quorate.v1.CodeR\x04code\x12\x18\n" +
@@ -2959,7 +3016,10 @@ const file_internal_contract_wire_api_proto_rawDesc = "" +
 	"\x04root\x18\x15 \x01(\v2\x10.quorate.v1.RootH\x00R\x04root\x12H\n" +
 	"\x10partition_status\x18\x16 \x01(\v2\x1b.quorate.v1.PartitionStatusH\x00R\x0fpartitionStatus\x122\n" +
 	"\aeffects\x18\x17 \x01(\v2\x16.quorate.v1.EffectListH\x00R\aeffects\x12<\n" +
-	"\feffect_trace\x18\x18 \x01(\v2\x17.quorate.v1.EffectTraceH\x00R\veffectTrace\x12?\n" +
+	"\feffect_trace\x18\x18 \x01(\v2\x17.quorate.v1.EffectTraceH\x00R\veffectTrace\x12<\n" +
+	"\fdecided_leaf\x18\x19 \x01(\v2\x17.quorate.v1.DecidedLeafH\x00R\vdecidedLeaf\x12\x1f\n" +
+	"\n" +
+	"effect_key\x18\x1a \x01(\tH\x00R\teffectKey\x12?\n" +
 	"\ffailed_sends\x182 \x01(\v2\x1a.quorate.v1.FailedSendListH\x00R\vfailedSends\x12K\n" +
 	"\x10operator_actions\x18( \x01(\v2\x1e.quorate.v1.OperatorActionListH\x00R\x0foperatorActions\x12.\n" +
 	"\x04feed\x18Z \x01(\v2\x18.quorate.v1.FeedResponseH\x00R\x04feedB\b\n" +
@@ -3177,20 +3237,23 @@ var file_internal_contract_wire_api_proto_goTypes = []any{
 	(*ListEffectsRequest)(nil),     // 32: quorate.v1.ListEffectsRequest
 	(*EffectOperation)(nil),        // 33: quorate.v1.EffectOperation
 	(*TraceEffectsRequest)(nil),    // 34: quorate.v1.TraceEffectsRequest
-	(*ListFailedSendsRequest)(nil), // 35: quorate.v1.ListFailedSendsRequest
-	(*AdministrationRequest)(nil),  // 36: quorate.v1.AdministrationRequest
-	(*NodeChange)(nil),             // 37: quorate.v1.NodeChange
-	(*FeedRequest)(nil),            // 38: quorate.v1.FeedRequest
-	(*EffectList)(nil),             // 39: quorate.v1.EffectList
-	(*EffectTrace)(nil),            // 40: quorate.v1.EffectTrace
-	(*FailedSendList)(nil),         // 41: quorate.v1.FailedSendList
-	(*OperatorActionList)(nil),     // 42: quorate.v1.OperatorActionList
-	(*FeedResponse)(nil),           // 43: quorate.v1.FeedResponse
-	(*OutboxState)(nil),            // 44: quorate.v1.OutboxState
-	(*PartitionActivity)(nil),      // 45: quorate.v1.PartitionActivity
-	(*Subqueue)(nil),               // 46: quorate.v1.Subqueue
-	(*ModuleThrottle)(nil),         // 47: quorate.v1.ModuleThrottle
-	(*Catalog)(nil),                // 48: quorate.v1.Catalog
+	(*DecidedLeafRequest)(nil),     // 35: quorate.v1.DecidedLeafRequest
+	(*EffectKeyRequest)(nil),       // 36: quorate.v1.EffectKeyRequest
+	(*ListFailedSendsRequest)(nil), // 37: quorate.v1.ListFailedSendsRequest
+	(*AdministrationRequest)(nil),  // 38: quorate.v1.AdministrationRequest
+	(*NodeChange)(nil),             // 39: quorate.v1.NodeChange
+	(*FeedRequest)(nil),            // 40: quorate.v1.FeedRequest
+	(*EffectList)(nil),             // 41: quorate.v1.EffectList
+	(*EffectTrace)(nil),            // 42: quorate.v1.EffectTrace
+	(*DecidedLeaf)(nil),            // 43: quorate.v1.DecidedLeaf
+	(*FailedSendList)(nil),         // 44: quorate.v1.FailedSendList
+	(*OperatorActionList)(nil),     // 45: quorate.v1.OperatorActionList
+	(*FeedResponse)(nil),           // 46: quorate.v1.FeedResponse
+	(*OutboxState)(nil),            // 47: quorate.v1.OutboxState
+	(*PartitionActivity)(nil),      // 48: quorate.v1.PartitionActivity
+	(*Subqueue)(nil),               // 49: quorate.v1.Subqueue
+	(*ModuleThrottle)(nil),         // 50: quorate.v1.ModuleThrottle
+	(*Catalog)(nil),                // 51: quorate.v1.Catalog
 }
 var file_internal_contract_wire_api_proto_depIdxs = []int32{
 	2,  // 0: quorate.v1.Request.command:type_name -> quorate.v1.Command
@@ -3205,50 +3268,53 @@ var file_internal_contract_wire_api_proto_depIdxs = []int32{
 	10, // 9: quorate.v1.Request.deploy:type_name -> quorate.v1.DeployRequest
 	5,  // 10: quorate.v1.Request.find_receipt:type_name -> quorate.v1.ReceiptRequest
 	34, // 11: quorate.v1.Request.trace_effects:type_name -> quorate.v1.TraceEffectsRequest
-	35, // 12: quorate.v1.Request.list_failed_sends:type_name -> quorate.v1.ListFailedSendsRequest
-	36, // 13: quorate.v1.Request.administration:type_name -> quorate.v1.AdministrationRequest
-	37, // 14: quorate.v1.Request.change_node:type_name -> quorate.v1.NodeChange
-	38, // 15: quorate.v1.Request.feed:type_name -> quorate.v1.FeedRequest
-	0,  // 16: quorate.v1.Response.code:type_name -> quorate.v1.Code
-	12, // 17: quorate.v1.Response.rejection:type_name -> quorate.v1.Rejection
-	13, // 18: quorate.v1.Response.receipt:type_name -> quorate.v1.Receipt
-	14, // 19: quorate.v1.Response.proof:type_name -> quorate.v1.Proof
-	17, // 20: quorate.v1.Response.root:type_name -> quorate.v1.Root
-	18, // 21: quorate.v1.Response.partition_status:type_name -> quorate.v1.PartitionStatus
-	39, // 22: quorate.v1.Response.effects:type_name -> quorate.v1.EffectList
-	40, // 23: quorate.v1.Response.effect_trace:type_name -> quorate.v1.EffectTrace
-	41, // 24: quorate.v1.Response.failed_sends:type_name -> quorate.v1.FailedSendList
-	42, // 25: quorate.v1.Response.operator_actions:type_name -> quorate.v1.OperatorActionList
-	43, // 26: quorate.v1.Response.feed:type_name -> quorate.v1.FeedResponse
-	16, // 27: quorate.v1.Proof.code:type_name -> quorate.v1.CodeDescription
-	15, // 28: quorate.v1.Proof.callees:type_name -> quorate.v1.ProofCallee
-	16, // 29: quorate.v1.ProofCallee.code:type_name -> quorate.v1.CodeDescription
-	44, // 30: quorate.v1.PartitionStatus.outboxes:type_name -> quorate.v1.OutboxState
-	30, // 31: quorate.v1.PartitionStatus.active_code_hashes:type_name -> quorate.v1.PartitionStatus.ActiveCodeHashesEntry
-	45, // 32: quorate.v1.PartitionStatus.activity:type_name -> quorate.v1.PartitionActivity
-	19, // 33: quorate.v1.PartitionStatus.sends:type_name -> quorate.v1.SendQueueState
-	26, // 34: quorate.v1.PartitionStatus.activations:type_name -> quorate.v1.ActivationList
-	25, // 35: quorate.v1.PartitionStatus.gateway_errors:type_name -> quorate.v1.GatewayError
-	46, // 36: quorate.v1.SendQueueState.subqueues:type_name -> quorate.v1.Subqueue
-	47, // 37: quorate.v1.SendQueueState.throttles:type_name -> quorate.v1.ModuleThrottle
-	1,  // 38: quorate.v1.RequestBatch.requests:type_name -> quorate.v1.Request
-	11, // 39: quorate.v1.ResponseBatch.responses:type_name -> quorate.v1.Response
-	22, // 40: quorate.v1.ResponseBatch.leader_notices:type_name -> quorate.v1.LeaderNotice
-	48, // 41: quorate.v1.ClusterDescription.catalog:type_name -> quorate.v1.Catalog
-	31, // 42: quorate.v1.ClusterDescription.placement_groups:type_name -> quorate.v1.ClusterDescription.PlacementGroupsEntry
-	28, // 43: quorate.v1.ClusterDescription.nodes:type_name -> quorate.v1.NodeDescription
-	29, // 44: quorate.v1.ClusterDescription.partitions:type_name -> quorate.v1.GroupDescription
-	29, // 45: quorate.v1.ClusterDescription.control:type_name -> quorate.v1.GroupDescription
-	27, // 46: quorate.v1.ActivationList.activations:type_name -> quorate.v1.PendingActivation
-	23, // 47: quorate.v1.QuorateService.Describe:input_type -> quorate.v1.DescribeRequest
-	20, // 48: quorate.v1.QuorateService.Stream:input_type -> quorate.v1.RequestBatch
-	24, // 49: quorate.v1.QuorateService.Describe:output_type -> quorate.v1.ClusterDescription
-	21, // 50: quorate.v1.QuorateService.Stream:output_type -> quorate.v1.ResponseBatch
-	49, // [49:51] is the sub-list for method output_type
-	47, // [47:49] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	35, // 12: quorate.v1.Request.find_decided_leaf:type_name -> quorate.v1.DecidedLeafRequest
+	36, // 13: quorate.v1.Request.find_effect_key:type_name -> quorate.v1.EffectKeyRequest
+	37, // 14: quorate.v1.Request.list_failed_sends:type_name -> quorate.v1.ListFailedSendsRequest
+	38, // 15: quorate.v1.Request.administration:type_name -> quorate.v1.AdministrationRequest
+	39, // 16: quorate.v1.Request.change_node:type_name -> quorate.v1.NodeChange
+	40, // 17: quorate.v1.Request.feed:type_name -> quorate.v1.FeedRequest
+	0,  // 18: quorate.v1.Response.code:type_name -> quorate.v1.Code
+	12, // 19: quorate.v1.Response.rejection:type_name -> quorate.v1.Rejection
+	13, // 20: quorate.v1.Response.receipt:type_name -> quorate.v1.Receipt
+	14, // 21: quorate.v1.Response.proof:type_name -> quorate.v1.Proof
+	17, // 22: quorate.v1.Response.root:type_name -> quorate.v1.Root
+	18, // 23: quorate.v1.Response.partition_status:type_name -> quorate.v1.PartitionStatus
+	41, // 24: quorate.v1.Response.effects:type_name -> quorate.v1.EffectList
+	42, // 25: quorate.v1.Response.effect_trace:type_name -> quorate.v1.EffectTrace
+	43, // 26: quorate.v1.Response.decided_leaf:type_name -> quorate.v1.DecidedLeaf
+	44, // 27: quorate.v1.Response.failed_sends:type_name -> quorate.v1.FailedSendList
+	45, // 28: quorate.v1.Response.operator_actions:type_name -> quorate.v1.OperatorActionList
+	46, // 29: quorate.v1.Response.feed:type_name -> quorate.v1.FeedResponse
+	16, // 30: quorate.v1.Proof.code:type_name -> quorate.v1.CodeDescription
+	15, // 31: quorate.v1.Proof.callees:type_name -> quorate.v1.ProofCallee
+	16, // 32: quorate.v1.ProofCallee.code:type_name -> quorate.v1.CodeDescription
+	47, // 33: quorate.v1.PartitionStatus.outboxes:type_name -> quorate.v1.OutboxState
+	30, // 34: quorate.v1.PartitionStatus.active_code_hashes:type_name -> quorate.v1.PartitionStatus.ActiveCodeHashesEntry
+	48, // 35: quorate.v1.PartitionStatus.activity:type_name -> quorate.v1.PartitionActivity
+	19, // 36: quorate.v1.PartitionStatus.sends:type_name -> quorate.v1.SendQueueState
+	26, // 37: quorate.v1.PartitionStatus.activations:type_name -> quorate.v1.ActivationList
+	25, // 38: quorate.v1.PartitionStatus.gateway_errors:type_name -> quorate.v1.GatewayError
+	49, // 39: quorate.v1.SendQueueState.subqueues:type_name -> quorate.v1.Subqueue
+	50, // 40: quorate.v1.SendQueueState.throttles:type_name -> quorate.v1.ModuleThrottle
+	1,  // 41: quorate.v1.RequestBatch.requests:type_name -> quorate.v1.Request
+	11, // 42: quorate.v1.ResponseBatch.responses:type_name -> quorate.v1.Response
+	22, // 43: quorate.v1.ResponseBatch.leader_notices:type_name -> quorate.v1.LeaderNotice
+	51, // 44: quorate.v1.ClusterDescription.catalog:type_name -> quorate.v1.Catalog
+	31, // 45: quorate.v1.ClusterDescription.placement_groups:type_name -> quorate.v1.ClusterDescription.PlacementGroupsEntry
+	28, // 46: quorate.v1.ClusterDescription.nodes:type_name -> quorate.v1.NodeDescription
+	29, // 47: quorate.v1.ClusterDescription.partitions:type_name -> quorate.v1.GroupDescription
+	29, // 48: quorate.v1.ClusterDescription.control:type_name -> quorate.v1.GroupDescription
+	27, // 49: quorate.v1.ActivationList.activations:type_name -> quorate.v1.PendingActivation
+	23, // 50: quorate.v1.QuorateService.Describe:input_type -> quorate.v1.DescribeRequest
+	20, // 51: quorate.v1.QuorateService.Stream:input_type -> quorate.v1.RequestBatch
+	24, // 52: quorate.v1.QuorateService.Describe:output_type -> quorate.v1.ClusterDescription
+	21, // 53: quorate.v1.QuorateService.Stream:output_type -> quorate.v1.ResponseBatch
+	52, // [52:54] is the sub-list for method output_type
+	50, // [50:52] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_internal_contract_wire_api_proto_init() }
@@ -3276,6 +3342,8 @@ func file_internal_contract_wire_api_proto_init() {
 		(*Request_Deploy)(nil),
 		(*Request_FindReceipt)(nil),
 		(*Request_TraceEffects)(nil),
+		(*Request_FindDecidedLeaf)(nil),
+		(*Request_FindEffectKey)(nil),
 		(*Request_ListFailedSends)(nil),
 		(*Request_Administration)(nil),
 		(*Request_ChangeNode)(nil),
@@ -3287,6 +3355,8 @@ func file_internal_contract_wire_api_proto_init() {
 		(*Response_PartitionStatus)(nil),
 		(*Response_Effects)(nil),
 		(*Response_EffectTrace)(nil),
+		(*Response_DecidedLeaf)(nil),
+		(*Response_EffectKey)(nil),
 		(*Response_FailedSends)(nil),
 		(*Response_OperatorActions)(nil),
 		(*Response_Feed)(nil),

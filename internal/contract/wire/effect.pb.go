@@ -348,7 +348,9 @@ type Intent struct {
 	// For the executor, they are those that lost history gives a pending intent.
 	ReviewReasons []ReviewReason `protobuf:"varint,26,rep,packed,name=review_reasons,json=reviewReasons,proto3,enum=quorate.v1.ReviewReason" json:"review_reasons,omitempty"`
 	// Set only in a listing of intents that are not pending. It changes with anything that bears on a resolution.
-	Revision      string `protobuf:"bytes,27,opt,name=revision,proto3" json:"revision,omitempty"`
+	Revision string `protobuf:"bytes,27,opt,name=revision,proto3" json:"revision,omitempty"`
+	// The note of the operation that last resent the intent. From protocol 4.
+	ResendNote    string `protobuf:"bytes,40,opt,name=resend_note,json=resendNote,proto3" json:"resend_note,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -519,6 +521,13 @@ func (x *Intent) GetReviewReasons() []ReviewReason {
 func (x *Intent) GetRevision() string {
 	if x != nil {
 		return x.Revision
+	}
+	return ""
+}
+
+func (x *Intent) GetResendNote() string {
+	if x != nil {
+		return x.ResendNote
 	}
 	return ""
 }
@@ -1288,7 +1297,7 @@ var File_internal_contract_wire_effect_proto protoreflect.FileDescriptor
 const file_internal_contract_wire_effect_proto_rawDesc = "" +
 	"\n" +
 	"#internal/contract/wire/effect.proto\x12\n" +
-	"quorate.v1\x1a%internal/contract/wire/matching.proto\"\x82\x06\n" +
+	"quorate.v1\x1a%internal/contract/wire/matching.proto\"\xa3\x06\n" +
 	"\x06Intent\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x10\n" +
@@ -1311,7 +1320,9 @@ const file_internal_contract_wire_effect_proto_rawDesc = "" +
 	"\rcause_periods\x18\x18 \x03(\v2\x17.quorate.v1.CausePeriodR\fcausePeriods\x120\n" +
 	"\x14legacy_review_reason\x18\x19 \x01(\tR\x12legacyReviewReason\x12?\n" +
 	"\x0ereview_reasons\x18\x1a \x03(\x0e2\x18.quorate.v1.ReviewReasonR\rreviewReasons\x12\x1a\n" +
-	"\brevision\x18\x1b \x01(\tR\brevision\"^\n" +
+	"\brevision\x18\x1b \x01(\tR\brevision\x12\x1f\n" +
+	"\vresend_note\x18( \x01(\tR\n" +
+	"resendNote\"^\n" +
 	"\vCausePeriod\x12(\n" +
 	"\x10start_unix_nanos\x18\x01 \x01(\x03R\x0estartUnixNanos\x12%\n" +
 	"\x0eduration_nanos\x18\x02 \x01(\x03R\rdurationNanos\"\x89\x02\n" +

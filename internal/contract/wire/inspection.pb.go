@@ -385,6 +385,191 @@ func (x *RecordedEffectResult) GetKeyPrefix() string {
 	return ""
 }
 
+// DecidedLeafRequest asks for the leaf with which a partition applied its share of a command that another leaf decided.
+type DecidedLeafRequest struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	CommandId        []byte                 `protobuf:"bytes,1,opt,name=command_id,json=commandId,proto3" json:"command_id,omitempty"`
+	Decider          uint32                 `protobuf:"varint,2,opt,name=decider,proto3" json:"decider,omitempty"`
+	DeciderLeafIndex uint64                 `protobuf:"varint,3,opt,name=decider_leaf_index,json=deciderLeafIndex,proto3" json:"decider_leaf_index,omitempty"`
+	// Where the scan begins. 0 selects the command's time.
+	FirstLeafIndex uint64 `protobuf:"varint,4,opt,name=first_leaf_index,json=firstLeafIndex,proto3" json:"first_leaf_index,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *DecidedLeafRequest) Reset() {
+	*x = DecidedLeafRequest{}
+	mi := &file_internal_contract_wire_inspection_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DecidedLeafRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DecidedLeafRequest) ProtoMessage() {}
+
+func (x *DecidedLeafRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_contract_wire_inspection_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DecidedLeafRequest.ProtoReflect.Descriptor instead.
+func (*DecidedLeafRequest) Descriptor() ([]byte, []int) {
+	return file_internal_contract_wire_inspection_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *DecidedLeafRequest) GetCommandId() []byte {
+	if x != nil {
+		return x.CommandId
+	}
+	return nil
+}
+
+func (x *DecidedLeafRequest) GetDecider() uint32 {
+	if x != nil {
+		return x.Decider
+	}
+	return 0
+}
+
+func (x *DecidedLeafRequest) GetDeciderLeafIndex() uint64 {
+	if x != nil {
+		return x.DeciderLeafIndex
+	}
+	return 0
+}
+
+func (x *DecidedLeafRequest) GetFirstLeafIndex() uint64 {
+	if x != nil {
+		return x.FirstLeafIndex
+	}
+	return 0
+}
+
+type DecidedLeaf struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Absent if it is not among the leaves before next_leaf_index.
+	LeafIndex *uint64 `protobuf:"varint,1,opt,name=leaf_index,json=leafIndex,proto3,oneof" json:"leaf_index,omitempty"`
+	// At tree_size, the partition still waited for the outcome of a command with that ID.
+	IsPending     bool   `protobuf:"varint,2,opt,name=is_pending,json=isPending,proto3" json:"is_pending,omitempty"`
+	NextLeafIndex uint64 `protobuf:"varint,3,opt,name=next_leaf_index,json=nextLeafIndex,proto3" json:"next_leaf_index,omitempty"`
+	TreeSize      uint64 `protobuf:"varint,4,opt,name=tree_size,json=treeSize,proto3" json:"tree_size,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DecidedLeaf) Reset() {
+	*x = DecidedLeaf{}
+	mi := &file_internal_contract_wire_inspection_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DecidedLeaf) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DecidedLeaf) ProtoMessage() {}
+
+func (x *DecidedLeaf) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_contract_wire_inspection_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DecidedLeaf.ProtoReflect.Descriptor instead.
+func (*DecidedLeaf) Descriptor() ([]byte, []int) {
+	return file_internal_contract_wire_inspection_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *DecidedLeaf) GetLeafIndex() uint64 {
+	if x != nil && x.LeafIndex != nil {
+		return *x.LeafIndex
+	}
+	return 0
+}
+
+func (x *DecidedLeaf) GetIsPending() bool {
+	if x != nil {
+		return x.IsPending
+	}
+	return false
+}
+
+func (x *DecidedLeaf) GetNextLeafIndex() uint64 {
+	if x != nil {
+		return x.NextLeafIndex
+	}
+	return 0
+}
+
+func (x *DecidedLeaf) GetTreeSize() uint64 {
+	if x != nil {
+		return x.TreeSize
+	}
+	return 0
+}
+
+// EffectKeyRequest asks for the whole idempotency key of the effect result that a leaf records.
+type EffectKeyRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	LeafIndex     uint64                 `protobuf:"varint,1,opt,name=leaf_index,json=leafIndex,proto3" json:"leaf_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EffectKeyRequest) Reset() {
+	*x = EffectKeyRequest{}
+	mi := &file_internal_contract_wire_inspection_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EffectKeyRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EffectKeyRequest) ProtoMessage() {}
+
+func (x *EffectKeyRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_contract_wire_inspection_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EffectKeyRequest.ProtoReflect.Descriptor instead.
+func (*EffectKeyRequest) Descriptor() ([]byte, []int) {
+	return file_internal_contract_wire_inspection_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *EffectKeyRequest) GetLeafIndex() uint64 {
+	if x != nil {
+		return x.LeafIndex
+	}
+	return 0
+}
+
 var File_internal_contract_wire_inspection_proto protoreflect.FileDescriptor
 
 const file_internal_contract_wire_inspection_proto_rawDesc = "" +
@@ -424,7 +609,24 @@ const file_internal_contract_wire_inspection_proto_rawDesc = "" +
 	"unix_nanos\x18\x02 \x01(\x03R\tunixNanos\x123\n" +
 	"\aoutcome\x18\x03 \x01(\x0e2\x19.quorate.v1.EffectOutcomeR\aoutcome\x12\x1d\n" +
 	"\n" +
-	"key_prefix\x18\x04 \x01(\tR\tkeyPrefixB9Z7github.com/nivara-health/quorate/internal/contract/wireb\x06proto3"
+	"key_prefix\x18\x04 \x01(\tR\tkeyPrefix\"\xa5\x01\n" +
+	"\x12DecidedLeafRequest\x12\x1d\n" +
+	"\n" +
+	"command_id\x18\x01 \x01(\fR\tcommandId\x12\x18\n" +
+	"\adecider\x18\x02 \x01(\rR\adecider\x12,\n" +
+	"\x12decider_leaf_index\x18\x03 \x01(\x04R\x10deciderLeafIndex\x12(\n" +
+	"\x10first_leaf_index\x18\x04 \x01(\x04R\x0efirstLeafIndex\"\xa4\x01\n" +
+	"\vDecidedLeaf\x12\"\n" +
+	"\n" +
+	"leaf_index\x18\x01 \x01(\x04H\x00R\tleafIndex\x88\x01\x01\x12\x1d\n" +
+	"\n" +
+	"is_pending\x18\x02 \x01(\bR\tisPending\x12&\n" +
+	"\x0fnext_leaf_index\x18\x03 \x01(\x04R\rnextLeafIndex\x12\x1b\n" +
+	"\ttree_size\x18\x04 \x01(\x04R\btreeSizeB\r\n" +
+	"\v_leaf_index\"1\n" +
+	"\x10EffectKeyRequest\x12\x1d\n" +
+	"\n" +
+	"leaf_index\x18\x01 \x01(\x04R\tleafIndexB9Z7github.com/nivara-health/quorate/internal/contract/wireb\x06proto3"
 
 var (
 	file_internal_contract_wire_inspection_proto_rawDescOnce sync.Once
@@ -438,21 +640,24 @@ func file_internal_contract_wire_inspection_proto_rawDescGZIP() []byte {
 	return file_internal_contract_wire_inspection_proto_rawDescData
 }
 
-var file_internal_contract_wire_inspection_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_internal_contract_wire_inspection_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_contract_wire_inspection_proto_goTypes = []any{
 	(*PartitionActivity)(nil),    // 0: quorate.v1.PartitionActivity
 	(*LockHolder)(nil),           // 1: quorate.v1.LockHolder
 	(*TraceEffectsRequest)(nil),  // 2: quorate.v1.TraceEffectsRequest
 	(*EffectTrace)(nil),          // 3: quorate.v1.EffectTrace
 	(*RecordedEffectResult)(nil), // 4: quorate.v1.RecordedEffectResult
-	(*Intent)(nil),               // 5: quorate.v1.Intent
-	(EffectOutcome)(0),           // 6: quorate.v1.EffectOutcome
+	(*DecidedLeafRequest)(nil),   // 5: quorate.v1.DecidedLeafRequest
+	(*DecidedLeaf)(nil),          // 6: quorate.v1.DecidedLeaf
+	(*EffectKeyRequest)(nil),     // 7: quorate.v1.EffectKeyRequest
+	(*Intent)(nil),               // 8: quorate.v1.Intent
+	(EffectOutcome)(0),           // 9: quorate.v1.EffectOutcome
 }
 var file_internal_contract_wire_inspection_proto_depIdxs = []int32{
 	1, // 0: quorate.v1.PartitionActivity.lock_holders:type_name -> quorate.v1.LockHolder
-	5, // 1: quorate.v1.EffectTrace.intents:type_name -> quorate.v1.Intent
+	8, // 1: quorate.v1.EffectTrace.intents:type_name -> quorate.v1.Intent
 	4, // 2: quorate.v1.EffectTrace.results:type_name -> quorate.v1.RecordedEffectResult
-	6, // 3: quorate.v1.RecordedEffectResult.outcome:type_name -> quorate.v1.EffectOutcome
+	9, // 3: quorate.v1.RecordedEffectResult.outcome:type_name -> quorate.v1.EffectOutcome
 	4, // [4:4] is the sub-list for method output_type
 	4, // [4:4] is the sub-list for method input_type
 	4, // [4:4] is the sub-list for extension type_name
@@ -466,13 +671,14 @@ func file_internal_contract_wire_inspection_proto_init() {
 		return
 	}
 	file_internal_contract_wire_effect_proto_init()
+	file_internal_contract_wire_inspection_proto_msgTypes[6].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_contract_wire_inspection_proto_rawDesc), len(file_internal_contract_wire_inspection_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -28,6 +28,11 @@ func MakeEffectResultID(intent *wire.Intent) (id [16]byte) {
 	return id
 }
 
+// GetEffectKeyPrefix returns the beginning of the idempotency key in a leaf of KindEffectResult.
+func (l *Leaf) GetEffectKeyPrefix() string {
+	return EffectKeyEncoding.EncodeToString(l.CommandID[8:])[:keyPrefixLength]
+}
+
 // AdvanceEffectTrace adds to trace the results, in the next leaves, of the intents that request's leaf committed.
 // It changes nothing if the tree lacks archived leaves for the step (see ReadWithArchived).
 func (t *Tree) AdvanceEffectTrace(request *wire.TraceEffectsRequest, trace *wire.EffectTrace) (isDone bool, err error) {
@@ -42,7 +47,7 @@ func (t *Tree) AdvanceEffectTrace(request *wire.TraceEffectsRequest, trace *wire
 		if leaf.Kind == KindEffectResult && binary.BigEndian.Uint64(leaf.CommandID[:])>>8 == request.LeafIndex {
 			trace.Results = append(trace.Results, &wire.RecordedEffectResult{
 				LeafIndex: begin + uint64(offset), UnixNanos: leaf.UnixNanos, Outcome: wire.EffectOutcome(leaf.CommandID[7]),
-				KeyPrefix: EffectKeyEncoding.EncodeToString(leaf.CommandID[8:])[:keyPrefixLength],
+				KeyPrefix: leaf.GetEffectKeyPrefix(),
 			})
 		}
 	}

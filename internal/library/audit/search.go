@@ -136,6 +136,15 @@ func (t *Tree) bisectLeaves(s *ReceiptSearch) error {
 	return nil
 }
 
+// ReadParsedLeaf returns the leaf at leafIndex, which must be in the tree.
+func (t *Tree) ReadParsedLeaf(leafIndex uint64) (*Leaf, error) {
+	leaves, err := t.readParsedLeaves(leafIndex, leafIndex+1)
+	if err != nil || t.hasUsedPlaceholder {
+		return nil, err
+	}
+	return leaves[0], nil
+}
+
 func (t *Tree) readParsedLeaves(begin, end uint64) ([]*Leaf, error) {
 	encodedLeaves, err := t.readLeaves(begin, end)
 	leaves := make([]*Leaf, len(encodedLeaves))

@@ -32,23 +32,13 @@ func (s HomeScan) IsDone() bool { return s.Home != "" || s.next.Index < max(s.Ma
 func (a *Archive) AdvanceHomeScan(
 	ctx context.Context, partition group.ID, epochs []*corepb.Epoch, scan HomeScan,
 ) (HomeScan, error) {
-	finder, index := segmentFinder{a, map[string][]segmentRange{}}, scan.next.Index
-	location, err := finder.searchSegments(ctx, findEpochPrefix(partition, epochs, index), scan.next.TreeSize,
-		func(r segmentRange) bool { return r.afterIndex < index && index <= r.lastIndex })
+	entries, start, err := a.readSegmentAround(ctx, partition, epochs, scan.next)
 	if errors.Is(err, ErrGap) {
 		// The command is lost for good if an operator has accepted the gap.
-		if gapEnds, _ := a.listNumbers(ctx, getGapPrefix(partition), ""); slices.Max(append(gapEnds, 0)) >= index {
+		if gapEnds, _ := a.listNumbers(ctx, getGapPrefix(partition), ""); slices.Max(append(gapEnds, 0)) >= scan.next.Index {
 			return HomeScan{Match: scan.Match}, nil
 		}
 	}
-	if err != nil {
-		return scan, err
-	}
-	segment, err := openSegment(ctx, a.store.LoadObject, location.epochPrefix, location.segmentRange)
-	if err != nil {
-		return scan, err
-	}
-	entries, err := segment.readEntries(ctx)
 	if err != nil {
 		return scan, err
 	}
@@ -57,6 +47,6 @@ func (a *Archive) AdvanceHomeScan(
 			return scan, err
 		}
 	}
-	scan.next = Position{location.afterIndex, location.beginLeaf}
+	scan.next = start
 	return scan, nil
 }

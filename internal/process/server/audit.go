@@ -55,8 +55,7 @@ func (s *Server) getProof(_ http.ResponseWriter, r *http.Request) (any, *problem
 	return document, nil
 }
 
-// findCommand returns the answer to a ReceiptRequest for the command that the path and query name, if the token may see it.
-func (s *Server) findCommand(r *http.Request, selectsHomeLeaf bool) (*wire.Response, *problem) {
+func (s *Server) getReceipt(_ http.ResponseWriter, r *http.Request) (any, *problem) {
 	var id client.CommandID // That of a sent command is no UUIDv7.
 	if id.UnmarshalText([]byte(r.PathValue("command_id"))) != nil {
 		return nil, newInvalidRequest("parameter command_id must be a UUID")
@@ -65,29 +64,12 @@ func (s *Server) findCommand(r *http.Request, selectsHomeLeaf bool) (*wire.Respo
 	if entityType, entityID, _ := strings.Cut(home, ":"); entityType == "" || placement.ValidateEntityID(entityID) != nil {
 		return nil, newInvalidRequest("parameter home must be an entity of the form type:id")
 	}
-	lookup := &wire.ReceiptRequest{CommandId: id[:], Home: home, SelectsHomeLeaf: selectsHomeLeaf}
-	request := &wire.Request{Operation: &wire.Request_FindReceipt{FindReceipt: lookup}}
+	request := &wire.Request{Operation: &wire.Request_FindReceipt{FindReceipt: &wire.ReceiptRequest{CommandId: id[:], Home: home}}}
 	response, failure := s.execute(r.Context(), request, requestTimeout)
 	if failure != nil {
 		return nil, failure
 	}
-	return response, s.authorizer.authorizeCodeHash(r.Context(), response.Receipt.CodeHash)
-}
-
-func (s *Server) getHomeLeaf(_ http.ResponseWriter, r *http.Request) (any, *problem) {
-	response, failure := s.findCommand(r, true)
-	if failure != nil {
-		return nil, failure
-	}
-	return struct {
-		Partition uint32 `json:"partition"`
-		LeafIndex uint64 `json:"leaf_index"`
-	}{response.Receipt.Partition, response.Receipt.LeafIndex}, nil
-}
-
-func (s *Server) getReceipt(_ http.ResponseWriter, r *http.Request) (any, *problem) {
-	response, failure := s.findCommand(r, false)
-	if failure != nil {
+	if failure := s.authorizer.authorizeCodeHash(r.Context(), response.Receipt.CodeHash); failure != nil {
 		return nil, failure
 	}
 	receipt := convertReceipt(response.Receipt)

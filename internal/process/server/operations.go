@@ -131,6 +131,7 @@ func convertIntent(partition int, source *wire.Intent) client.Intent {
 		CreatedAt: convertTime(source.CreatedUnixNanos), LeafIndex: source.LeafIndex,
 		State:  strings.ToLower(strings.TrimPrefix(source.State.String(), "INTENT_STATE_")),
 		Detail: source.Detail, CallbackError: source.CallbackError, Revision: source.Revision, Resent: source.ResendLeafIndex != 0,
+		ResendNote: source.ResendNote,
 	}
 	for _, reason := range source.ReviewReasons {
 		intent.Reasons = append(intent.Reasons, strings.ToLower(strings.TrimPrefix(reason.String(), "REVIEW_REASON_")))

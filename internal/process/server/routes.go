@@ -36,6 +36,8 @@ func (s *Server) listClusterRoutes() []route {
 		{"GET /v1/token", access.RoleAny, getOwnToken},
 		{"GET /v1/activity", access.RoleMonitor, s.getActivity},
 		{"GET /v1/partitions/{partition}/leaves/{leaf_index}/effects", access.RoleAudit, s.getEffectTrace},
+		{"GET /v1/partitions/{partition}/leaves/{leaf_index}/effect-key", access.RoleAudit, s.getEffectKey},
+		{"GET /v1/partitions/{partition}/decisions/{decider}/{decider_leaf_index}", access.RoleAudit, s.getDecidedLeaf},
 		{"GET /v1/partitions/{partition}/effects", access.RoleAudit, s.getEffects},
 		{"POST /v1/partitions/{partition}/effects", access.RoleAdmin, s.postEffectOperation},
 		{"POST /v1/partitions/{partition}/sends/{target_module}/{handler}/discard", access.RoleAdmin, s.postSendDiscard},
@@ -84,7 +86,6 @@ func (s *Server) listModuleRoutes() []route {
 		{"GET /v1/partitions/{partition}/proofs/{leaf_index}", access.RoleAudit, s.getProof},
 		{confirmOutcomeRoute, access.RoleAudit, s.postOutcomeConfirmation},
 		{"GET /v1/receipts/{command_id}", access.RoleAudit, s.getReceipt},
-		{"GET /v1/receipts/{command_id}/home-leaf", access.RoleAudit, s.getHomeLeaf},
 		{"GET /v1/partitions/{partition}/feed", access.RoleFeed, s.limitFeedRequests(s.getChanges)},
 		{"GET /v1/partitions/{partition}/rows", access.RoleFeed, s.limitFeedRequests(s.getRows)},
 		// A root covers all modules, and reveals nothing about any.

@@ -8,7 +8,7 @@ func (n *Node) findReceipt(request *wire.Request, respond func(*wire.Response)) 
 	operation, tag := request.GetFindReceipt(), request.Tag
 	request.Group = uint32(n.config.Cluster.Placement.GetPartition(operation.GetHome()))
 	n.routeAfterArchiveCheck(request, func(found *wire.Response) {
-		if found.Receipt == nil || found.Receipt.TreeSize != 0 || operation.SelectsHomeLeaf {
+		if found.Receipt == nil || found.Receipt.TreeSize != 0 {
 			respond(found)
 			return
 		}

@@ -1,7 +1,6 @@
 package node_test
 
 import (
-	"cmp"
 	"testing"
 	"time"
 
@@ -16,8 +15,7 @@ func TestLookupFindsTheReceiptOfATransactionPastTheDedupRetention(t *testing.T) 
 		c := startTwoPartitionCluster(t, protocolVersion, 2*time.Second)
 		command := c.newCommand()
 		command.GetCommand().Handler = "cross"
-		first := c.machines[1].requireSuccess(command.CloneVT())
-		receipt := first.Receipt
+		receipt := c.machines[1].requireSuccess(command.CloneVT()).Receipt
 		require.Equal(t, expectedPartition, receipt.Partition)
 		c.scheduler.RunFor(5 * time.Second)
 		require.Equal(t, wire.Code_CODE_TOO_OLD, c.machines[1].sendRequest(command.CloneVT()).Code)
@@ -32,12 +30,5 @@ func TestLookupFindsTheReceiptOfATransactionPastTheDedupRetention(t *testing.T) 
 		require.Equal(t, wire.Marshal(receipt), wire.Marshal(found.Receipt), found.Message)
 		require.False(t, found.IsHomeUnverified)
 		require.Equal(t, wire.Code_CODE_TOO_OLD, findReceipt("account:other").Code, "the decider's leaf has another home")
-
-		for index, id := range [][]byte{receipt.CommandId, command.GetCommand().Id} {
-			lookup := &wire.ReceiptRequest{CommandId: id, Home: "account:home", SelectsHomeLeaf: true}
-			location := c.machines[3].requireSuccess(&wire.Request{Operation: &wire.Request_FindReceipt{FindReceipt: lookup}}).Receipt
-			require.Zero(t, location.Partition)
-			require.Equal(t, cmp.Or(first.HomeSequence, receipt.LeafIndex)+uint64(index), location.LeafIndex, "the home has no other new leaves")
-		}
 	}
 }

@@ -159,9 +159,7 @@ func (a *auditReader) serveEffectTrace(r *request, operation *wire.TraceEffectsR
 	p := a.partition
 	p.runWhenCurrent(r, func() {
 		tree := p.machine.GetTree()
-		if leafCount := p.outputs.committed.TreeSize; operation.LeafIndex >= leafCount {
-			p.requests.refuse(r, wire.Code_CODE_NOT_FOUND, "leaf_index is %d, but partition %d has %d leaves",
-				operation.LeafIndex, p.config.ID, leafCount)
+		if !a.checkLeafIndex(r, operation.LeafIndex) {
 			return
 		}
 		trace := &wire.EffectTrace{
@@ -172,8 +170,7 @@ func (a *auditReader) serveEffectTrace(r *request, operation *wire.TraceEffectsR
 		}
 		a.answerFromTree(r, audit.NewArchived(), func() (*wire.Response, error) {
 			isDone, err := tree.AdvanceEffectTrace(operation, trace)
-			// A slow archive shortens the page, which would otherwise time out on every retry.
-			if err != nil || !isDone && p.loop.GetElapsed()-r.arrival < requestTimeout/4 {
+			if err != nil || !isDone && a.mayExtendPage(r) {
 				return nil, err
 			}
 			return &wire.Response{Detail: &wire.Response_EffectTrace{EffectTrace: trace}}, nil

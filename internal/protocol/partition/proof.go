@@ -79,7 +79,6 @@ func (a *auditReader) serveReceipt(r *request, operation *wire.ReceiptRequest) {
 			a.serveDeciderReceipt(r, operation)
 			return
 		}
-		key := searchKey{string(operation.CommandId), strings.Clone(operation.Home)}
 		var result core.Result
 		reads := p.machine.RecordReads(func() { result = p.machine.GetDedup().FindReceipt(operation.CommandId, operation.Home) })
 		switch {
@@ -90,9 +89,8 @@ func (a *auditReader) serveReceipt(r *request, operation *wire.ReceiptRequest) {
 		case result.PendingAttempt != 0:
 			p.requests.refuse(r, wire.Code_CODE_UNAVAILABLE, "the command is part of an undecided transaction")
 		// Above the floor, the lack of a record proves that this history has no such command.
-		case result.Code == wire.Code_CODE_TOO_OLD && p.machine.GetDedup().IsBelowFloor(operation.CommandId),
-			operation.SelectsHomeLeaf && result.Record.GetHomeSequence() != 0:
-			a.searchReceipt(r, key)
+		case result.Code == wire.Code_CODE_TOO_OLD && p.machine.GetDedup().IsBelowFloor(operation.CommandId):
+			a.searchReceipt(r, searchKey{string(operation.CommandId), strings.Clone(operation.Home)})
 		case result.Code != wire.Code_CODE_OK:
 			p.holdCheckedAnswer(r, wire.NewErrorResponse(result.Code, "%s", result.Message), reads)
 		default:

@@ -129,11 +129,7 @@ func (a *auditReader) compareHome(r *request, key searchKey, search *savedSearch
 	// A request in an accepted gap is unknown too. To deny its receipt would invite a second run, so the answer says that.
 	case scan.Home == "" || scan.Home == key.home:
 		isUnverified := scan.Home == "" && !core.IsUniqueID(search.receipt.CommandId)
-		receipt := search.receipt.CloneVT()
-		if match := search.leaves.GetMatch(); r.GetFindReceipt().SelectsHomeLeaf {
-			receipt = &wire.Receipt{Partition: uint32(match.Leaf.Partition), LeafIndex: match.LeafIndex, CodeHash: match.Leaf.CodeHash[:]}
-		}
-		a.finishSearch(r, key, &wire.Response{Receipt: receipt, IsHomeUnverified: isUnverified})
+		a.finishSearch(r, key, &wire.Response{Receipt: search.receipt.CloneVT(), IsHomeUnverified: isUnverified})
 	default:
 		search.leaves.SkipMatch()
 		search.receipt = nil

@@ -101,6 +101,10 @@ func (p *Partition) dispatchRequest(r *request) {
 		p.serveStatus(r, operation.PartitionStatus)
 	case *wire.Request_TraceEffects:
 		p.auditReader.serveEffectTrace(r, operation.TraceEffects)
+	case *wire.Request_FindDecidedLeaf:
+		p.auditReader.serveDecidedLeaf(r, operation.FindDecidedLeaf)
+	case *wire.Request_FindEffectKey:
+		p.auditReader.serveEffectKey(r, operation.FindEffectKey)
 	case *wire.Request_ListFailedSends:
 		p.serveFailedSendList(r, operation.ListFailedSends)
 	case *wire.Request_Feed:

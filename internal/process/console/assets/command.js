@@ -42,15 +42,15 @@ export function openCommand(container, api, [partition, leafIndex]) {
       history.pushState(null, "", "#command");
     }
   };
-  /** @param {() => Promise<[Receipt, PastedText?, LeafLocation?]>} loadReceipt @param {string} buttonText @param {...HTMLElement} fields */
+  /** @param {() => Promise<[Receipt, PastedText?]>} loadReceipt @param {string} buttonText @param {...HTMLElement} fields */
   const createForm = (loadReceipt, buttonText, ...fields) => createElement("form", {
     oninput: clearCommand,
     onsubmit: (event) => {
       event.preventDefault();
       clearCommand();
       void showSteps(async () => {
-        const [receipt, pastedText, homeLeaf] = await loadReceipt();
-        return createSteps(api, buildPath`/v1/partitions/${receipt.partition}/proofs/${receipt.leaf_index}?tree_size=${receipt.tree_size}`, receipt, pastedText, homeLeaf);
+        const [receipt, pastedText] = await loadReceipt();
+        return createSteps(api, buildPath`/v1/partitions/${receipt.partition}/proofs/${receipt.leaf_index}?tree_size=${receipt.tree_size}`, receipt, pastedText);
       });
     },
   }, ...fields, createElement("button", { className: "primary" }, buttonText));
@@ -67,23 +67,13 @@ export function openCommand(container, api, [partition, leafIndex]) {
     createSection("Follow a command", createElement("div", { className: "columns" },
       createForm(async () => [parseReceipt(pasted.value), { response: pasted.value.trim(), request: request.value.trim() }], "Follow receipt",
         createElement("label", {}, "Receipt, or the whole response", pasted), createElement("label", {}, "Request (optional)", request)),
-      createForm(() => findCommand(api, commandId.value.trim(), home.value.trim()), "Find receipt",
+      createForm(async () => [await api.fetchDocument(buildPath`/v1/receipts/${commandId.value.trim()}?home=${home.value.trim()}`)], "Find receipt",
         createElement("label", {}, "Command ID", commandId), createElement("label", {}, "Home entity", home)))),
     steps);
   if (partition && leafIndex) {
     void showSteps(() => createSteps(api, buildPath`/v1/partitions/${partition}/proofs/${leafIndex}`));
   }
   return () => {};
-}
-
-/** @typedef {{partition: number, leaf_index: number}} LeafLocation */
-
-/** @param {Api} api @param {string} commandId @param {string} home @returns {Promise<[Receipt, undefined, LeafLocation?]>} */
-async function findCommand(api, commandId, home) {
-  const receipt = await api.fetchDocument(buildPath`/v1/receipts/${commandId}?home=${home}`);
-  // Without the home's leaf, the section of effects names the partitions that it covers.
-  const homeLeaf = await api.fetchDocument(buildPath`/v1/receipts/${commandId}/home-leaf?home=${home}`).catch(() => undefined);
-  return [receipt, undefined, homeLeaf?.partition === receipt.partition ? undefined : homeLeaf];
 }
 
 /** @param {string} text @returns {Receipt} */
@@ -103,8 +93,8 @@ function parseReceipt(text) {
   return receipt;
 }
 
-/** @param {Api} api @param {string} proofPath @param {Receipt} [receipt] @param {PastedText} [pastedText] @param {LeafLocation} [homeLeaf] */
-async function createSteps(api, proofPath, receipt, pastedText, homeLeaf) {
+/** @param {Api} api @param {string} proofPath @param {Receipt} [receipt] @param {PastedText} [pastedText] */
+async function createSteps(api, proofPath, receipt, pastedText) {
   /** @type {Proof} */
   const proof = await api.fetchDocument(proofPath);
   const mismatches = await listMismatches(proof, receipt);
@@ -113,7 +103,6 @@ async function createSteps(api, proofPath, receipt, pastedText, homeLeaf) {
   }
   const leaf = parseLeaf(proof.leaf);
   const outcome = (leaf.kind === "command" || leaf.kind === "decision") && await describeOutcome(api, proof, pastedText);
-  const otherLeaf = leaf.decision ?? homeLeaf;
   const sections = [
     ...receipt?.is_home_unverified ? [createNote("The archive has lost this command's entry, so only its ID is verified, and not its home entity.")] : [],
     createReceiptSection(leaf, proof, receipt !== undefined),
@@ -121,7 +110,7 @@ async function createSteps(api, proofPath, receipt, pastedText, homeLeaf) {
     ...await Promise.all(leaf.callee_code_hashes.map(async (codeHash, index) =>
       createSection(`Called module ${index + 1}`, await describeCode(api, codeHash).catch(createAlert)))),
     createProofSection(proof, outcome),
-    createEffectSection(api, otherLeaf ? [proof, otherLeaf] : [proof], leaf.kind === "effect result" ? "Effects that this result's callback emitted" : "Payouts and other effects"),
+    createEffectSection(api, proof, leaf, leaf.kind === "effect result" ? "Effects that this result's callback emitted" : "Payouts and other effects"),
   ];
   return { address: buildPath`#command/${proof.partition}/${proof.leaf_index}`, sections };
 }

@@ -12,7 +12,7 @@ const MAX_NOTE_BYTES = 256;
  * @typedef {object} Action
  * @property {string} title
  * @property {Child[]} description
- * @property {boolean} [hasNote]
+ * @property {string} [noteLabel] Without it, the dialog asks for no note.
  * @property {boolean} [isIdempotent] A retry then gets a new ID, and so also applies where another operator has since undone the action.
  * @property {(operationId: string, note: string) => Promise<unknown>} perform Otherwise gets the same arguments on a retry.
  */
@@ -47,7 +47,7 @@ export function confirmAction(api, action) {
   };
   const dialog = createElement("dialog", { ariaLabel: action.title, onclose: () => dialog.open || dialog.remove() },
     createElement("form", { onsubmit }, createElement("h2", {}, action.title), ...action.description,
-      action.hasNote && createElement("label", {}, "Note, which the callback receives as its detail", note),
+      action.noteLabel && createElement("label", {}, action.noteLabel, note),
       outcome, createElement("div", { className: "buttons" }, cancel, submit)));
   const showDialog = () => {
     submit.disabled = true;

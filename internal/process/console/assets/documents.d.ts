@@ -83,9 +83,12 @@ export interface Intent {
   outcome?: string;
   detail?: string;
   callback_error?: string;
+  resend_note?: string;
 }
 
 export interface EffectResult { leaf_index: number; time: string; outcome: string; key_prefix: string }
+
+export interface DecidedLeaf { leaf_index?: number; is_pending: boolean; next_leaf_index: number; tree_size: number }
 
 export interface EffectTrace { intents: Intent[]; results: EffectResult[]; next_leaf_index: number; tree_size: number }
 

@@ -108,7 +108,8 @@ function createIntentTable(api, intents, emptyText) {
     createElement("div", {}, createCode(intent.key), createNote(`${intent.effect} to ${intent.gateway} · `,
       createLink("command", buildPath`#command/${intent.partition}/${intent.leaf_index}`))),
     createElement("span", { className: "wrap" }, intent.entity),
-    createElement("div", { className: "wrap" }, createEffectBadge(intent.state), createNote([intent.outcome, intent.detail, intent.callback_error].filter(Boolean).join(": ").replace(/^needs_review: /, ""))),
+    createElement("div", { className: "wrap" }, createEffectBadge(intent.state), createNote([intent.outcome, intent.detail, intent.callback_error].filter(Boolean).join(": ").replace(/^needs_review: /, "")),
+      intent.resend_note && createNote(`Sent again: ${intent.resend_note}`)),
     formatTime(intent.created_at),
     api.hasRole("admin") && createIntentButtons(api, intent),
   ]), emptyText);
@@ -124,7 +125,7 @@ function createIntentButtons(api, { partition, gateway, sequence, key, revision,
   return createGroup(...(ACTIONS_BY_STATE[state] ?? []).map(({ action, title, description }) => createButton(title, key, () => confirmAction(api, {
     title,
     description: [createFieldList({ Key: createCode(key), Gateway: gateway, Entity: entity, Detail: detail ?? "" }), createElement("p", {}, description)],
-    hasNote: state === "needs_review",
+    noteLabel: state !== "needs_review" ? "" : `Note, which the callback receives as its detail${action === "resend" ? " unless the gateway gives one" : ""}`,
     perform: (operationId, note) => api.postOperation(buildPath`/v1/partitions/${partition}/effects`, operationId, { action, gateway, sequence, key, revision, note }),
   }))));
 }

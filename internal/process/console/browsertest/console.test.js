@@ -69,7 +69,7 @@ test("a receipt leads to its code, proof and payout", async (t) => {
   await waitForText(page, "Receipt", response.receipt.command_id);
   await waitForText(page, "Code version", new RegExp(`claimsversion 2active.*${response.receipt.code_hash}`));
   await waitForText(page, "Proof", new RegExp(`verified.*${response.receipt.audit_root}`));
-  await waitForText(page, EFFECTS, /[a-z2-7]{12}…1appliedapplied at/);
+  await waitForText(page, EFFECTS, /[a-z2-7]{13,}1appliedapplied at/);
   assert.equal(await page.getByRole("region", { name: EFFECTS }).locator("tbody tr").count(), 1);
 
   const download = page.waitForEvent("download");
@@ -196,7 +196,7 @@ test("an operator pauses, resumes and resolves, and markup in an ID stays text",
   await page.setViewportSize({ width: 1280, height: 800 });
   assert.equal(await page.getByRole("region", { name: "Review queue" }).locator(".scroll").evaluate((element) => element.scrollWidth - element.clientWidth), 0);
   await page.getByRole("link", { name: "command", exact: true }).click();
-  await waitForText(page, "Audit leaf: decision", response.receipt.command_id);
+  await waitForText(page, "Audit leaf: command", response.receipt.command_id);
   await waitForText(page, EFFECTS, `${key}1needs review`);
 
   // The response to the first attempt is lost. A retry with a new ID would get not_found.
@@ -212,7 +212,41 @@ test("an operator pauses, resumes and resolves, and markup in an ID stays text",
   await waitForText(page, "Review queue", "No intent waits");
   assert.equal(queryLedger(claim.provider_id).payout_failed_cents, 1234);
   await followReceipt(page, response);
-  await waitForText(page, EFFECTS, new RegExp(`${key.slice(0, 12)}…1declinedneeds review at.*declined at`));
+  await waitForText(page, EFFECTS, new RegExp(`${key}1declinedneeds review at.*declined at`));
+});
+
+test("the note of a resend is shown with the intent", async (t) => {
+  const key = await createIntentForReview("resent");
+  const page = await openConsole(t);
+  await openPage(page, "Outbox");
+  await page.getByRole("button", { name: `Send again ${key}` }).click();
+  await page.getByLabel("Note").fill("ticket 17");
+  await page.getByRole("button", { name: "Confirm" }).click();
+  await page.getByRole("dialog").waitFor({ state: "detached" });
+  await waitForText(page, "Review queue", "Sent again: ticket 17");
+  await performAction(page, `Resolve as declined ${key}`);
+});
+
+test("the search for payouts covers every partition, or names those that it lacks", async (t) => {
+  const claim = prepareClaim("third", 2);
+  const thirdReceipt = submitCommand("submit_claim", claim).receipt;
+  const response = submitCommand("submit_claim", prepareClaim("searched"));
+  await waitUntil(async () => queryLedger(claim.provider_id).payout_settled_cents === 1234);
+  const page = await openConsole(t);
+  const thirdSearch = "**/v1/partitions/2/decisions/**";
+  await page.route(thirdSearch, (route) => route.abort());
+  const homeTrace = page.waitForResponse(/partitions\/0\/leaves\/\d+\/effects/);
+  await followReceipt(page, response);
+  assert.equal((await homeTrace).status(), 200);
+  await waitForText(page, EFFECTS, "Partition 2 is not searched.");
+
+  // No claim spans three partitions, so another claim's leaf stands in for the third share.
+  await page.route(thirdSearch, (route) => route.fulfill({ json: { is_pending: true, next_leaf_index: 1, tree_size: 1 } }));
+  await page.getByRole("button", { name: "Retry" }).click();
+  await waitForText(page, EFFECTS, "have not applied the command yet: 2.");
+  await page.route(thirdSearch, (route) => route.fulfill({ json: { leaf_index: thirdReceipt.leaf_index } }));
+  await page.getByRole("button", { name: "Refresh" }).click();
+  await waitForText(page, EFFECTS, /[a-z2-7]{13,}2appliedapplied at/);
 });
 
 test("each token gets only what its role allows", async (t) => {
