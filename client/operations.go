@@ -132,6 +132,12 @@ func (c *Client) ConfirmClock(ctx context.Context, nodeURL string) error {
 	return c.operateNode(ctx, nodeURL, "/v1/clock/confirm")
 }
 
+// Bootstrap allows the node at nodeURL to found its groups although its bootstrap marker has expired.
+// It returns CodeNotFound if the node does not wait for its first start.
+func (c *Client) Bootstrap(ctx context.Context, nodeURL string) error {
+	return c.operateNode(ctx, nodeURL, "/v1/bootstrap")
+}
+
 // operateNode makes one attempt: these actions are not deduplicated, and an operator decides on a repeat.
 func (c *Client) operateNode(ctx context.Context, nodeURL, path string) error {
 	return c.postOnce(ctx, httpCall{nodeURL: nodeURL, path: path})

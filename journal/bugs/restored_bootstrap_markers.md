@@ -31,8 +31,23 @@ A new cluster does not start while its archive is unreachable, or while its node
 - The second served no metrics, so `TestNodeWithoutTokensAllowsOnlyMonitoring` failed. The present fix is that attempt with metrics.
 - Refusing requests after founding the groups was rejected by reasoning: a node that has its mount joins the empty groups, and can lead them.
 
+## One shared empty location
+
+If most nodes shared one empty location, restored markers still founded empty groups. Their configs, markers, disks and archive are then byte for byte those
+of the first start. Only the time differs, and what the operator knows.
+
+| Option | Result |
+|---|---|
+| Found groups only on a request | It closes the case, but `cluster create` followed by `node` would no longer start a cluster, as the released manual promises. |
+| A flag of `quorate node` | It would stay in a service's unit, and be restored with it. |
+| Bind the marker to its inode or machine | Markers are written on the operator's machine, and copied. |
+| The marker expires, and a request replaces it | Chosen. |
+
+A marker founds a cluster by itself only within 24 hours of `created_at`, in either direction, so a clock that was reset does not renew it. The period is a
+judgement: enough to distribute the files, and short against a cluster's life. Later the nodes wait for `quorate cluster bootstrap`, whose permission exists only in their
+memory. `TestExpiredBootstrapMarkerFoundsNoGroupWithoutTheArchive` fails without this.
+
 ## What remains
 
-If most nodes share one empty location, the restored markers still found empty groups, which answer until an operator notices a stopped node.
-No copy is deleted. Their configs, markers, disks and archive are then byte for byte those of the first start, so a rule that refused them
-would refuse every new cluster. `TestKnownBugRestoredBootstrapMarkerFoundsGroupsWithoutTheArchive` shows it.
+A cluster that loses most disks and its archive on its first day, and has its markers restored on that day, still founds empty groups. No copy is deleted.
+`TestKnownBugBootstrapMarkerRestoredOnTheFirstDayFoundsGroupsWithoutTheArchive` shows it.

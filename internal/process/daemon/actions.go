@@ -42,8 +42,8 @@ type actionSpool struct {
 	running sync.Map
 }
 
-func newActionSpool(directory string, logger *slog.Logger) *actionSpool {
-	return &actionSpool{directory: directory, logger: logger}
+func (i *instance) newActionSpool() *actionSpool {
+	return &actionSpool{directory: i.configPath + ".actions", logger: i.logger}
 }
 
 func (s *actionSpool) getPath(action *wire.OperatorAction) string {

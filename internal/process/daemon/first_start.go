@@ -3,6 +3,9 @@ package daemon
 // Restored bootstrap markers on machines without the archive's mount look like a new cluster to each node. But each
 // then has its own empty mount point, so a node founds its groups only once its location has the votes of most
 // nodes. A node whose mount is missing at a true first start learns that from a peer instead.
+//
+// Machines that share one empty location differ from a new cluster only in the time. So a marker founds a
+// cluster by itself only for bootstrapMarkerLifetime after the cluster's creation, and later on an operator's request.
 
 import (
 	"cmp"
@@ -15,6 +18,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/library/config"
 	"github.com/nivara-health/quorate/internal/library/delay"
 	"github.com/nivara-health/quorate/internal/process/blobstore"
@@ -32,6 +36,11 @@ const (
 	quietVotePeriod, quietVoteInterval = time.Second, 25 * time.Millisecond
 	peerQueryTimeout                   = time.Second
 
+	bootstrapMarkerLifetime = 24 * time.Hour
+	waitingShutdownTimeout  = 100 * time.Millisecond
+
+	expiredMarkerReason = "the bootstrap marker is over 24 hours old, and the archive has no history; if the cluster has never run, " +
+		"run 'quorate cluster bootstrap'; otherwise stop the node, delete its marker, and check archive.url"
 	waitingReason = "a first start waits until most nodes have reached the same archive; " +
 		"start the other nodes, and check the mount at archive.url"
 )
@@ -47,6 +56,12 @@ func (i *instance) waitForChosenLocation(ctx context.Context) error {
 	}
 	defer store.Close()
 	archive := ledger.NewArchive(store)
+	reason := waitingReason
+	var isExpired atomic.Bool
+	if time.Since(i.config.Cluster.CreatedAt).Abs() > bootstrapMarkerLifetime {
+		reason = expiredMarkerReason
+		isExpired.Store(true)
+	}
 	var voteErr error
 	vote := func() (isDone bool, _ error) {
 		var state ledger.LocationState
@@ -56,6 +71,9 @@ func (i *instance) waitForChosenLocation(ctx context.Context) error {
 		case ledger.LocationShowsEarlierStart:
 			return true, discardRestoredMarker(i.configPath, i.logger)
 		case ledger.LocationWithoutHistory:
+			if isExpired.Load() {
+				return false, nil
+			}
 			i.newClusterExpiry = readUptime() + newClusterPeriod
 		}
 		return true, nil
@@ -69,8 +87,15 @@ func (i *instance) waitForChosenLocation(ctx context.Context) error {
 		return ctx.Err()
 	}
 
-	i.logger.Warn(waitingReason, "archive", i.config.Archive.URL, "error", voteErr)
-	closePort, err := i.serveWhileWaiting()
+	i.logger.Warn(reason, "archive", i.config.Archive.URL, "error", voteErr)
+	closePort, err := i.serveWhileWaiting(reason, func(action *wire.OperatorAction) error {
+		if err := i.newActionSpool().BeginAction(action, server.ActionPriorityRecovery); err != nil {
+			return err
+		}
+		isExpired.Store(false)
+		i.logger.Warn("an operator has requested the bootstrap; " + waitingReason)
+		return nil
+	})
 	if err != nil {
 		return err
 	}
@@ -98,7 +123,7 @@ func repeatUntilDone(ctx context.Context, interval time.Duration, attempt func()
 }
 
 // serveWhileWaiting opens the node's port, for monitoring and for a tool that starts one node at a time.
-func (i *instance) serveWhileWaiting() (closePort func(), _ error) {
+func (i *instance) serveWhileWaiting(reason string, bootstrap func(*wire.OperatorAction) error) (closePort func(), _ error) {
 	credentials, err := i.openCredentials()
 	if err != nil {
 		return nil, err
@@ -109,14 +134,19 @@ func (i *instance) serveWhileWaiting() (closePort func(), _ error) {
 		return nil, err
 	}
 	httpServer := &http.Server{
-		Handler:  server.NewWaitingHandler(waitingReason, credentials.registry, newWaitingMetricsHandler()),
+		Handler: server.NewWaitingHandler(server.WaitingConfig{
+			NodeID: i.config.ID, Reason: reason, Credentials: credentials.registry, Metrics: newWaitingMetricsHandler(), Bootstrap: bootstrap,
+		}),
 		ErrorLog: slog.NewLogLogger(i.logger.Handler(), slog.LevelWarn),
 	}
 	server.ConfigureHTTPServer(httpServer)
 	var serving sync.WaitGroup
 	serving.Go(func() { _ = httpServer.Serve(listener) }) // It ends with Close.
 	return func() {
-		_ = httpServer.Close()
+		// The answer to a bootstrap request may be in flight.
+		ctx, cancel := context.WithTimeout(context.Background(), waitingShutdownTimeout)
+		defer cancel()
+		_, _ = httpServer.Shutdown(ctx), httpServer.Close()
 		serving.Wait()
 	}, nil
 }

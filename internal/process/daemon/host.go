@@ -59,7 +59,7 @@ func (i *instance) openHost() (*host, error) {
 		return nil, err
 	}
 	return &host{
-		Node: i.node, actionSpool: newActionSpool(i.configPath+".actions", i.logger), credentialFile: credentials,
+		Node: i.node, actionSpool: i.newActionSpool(), credentialFile: credentials,
 		executable: i.executable, logger: i.logger, restarts: make(chan struct{}, 1),
 		recordRemovals: i.newRemovalRecorder(i.getTopology), checkConfig: i.checkStoredConfig,
 	}, nil

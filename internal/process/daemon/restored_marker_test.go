@@ -70,7 +70,51 @@ func TestRestoredBootstrapMarkerWaitsForAnUnreachableArchive(t *testing.T) {
 	require.False(t, node.becomesReady(time.Second))
 }
 
-func TestKnownBugRestoredBootstrapMarkerFoundsGroupsWithoutTheArchive(t *testing.T) {
+func expireBootstrapMarker(node *config.Node) {
+	node.Cluster.CreatedAt = node.Cluster.CreatedAt.Add(-bootstrapMarkerLifetime - time.Minute)
+}
+
+func (n *testNode) waitForExpiredMarker() {
+	require.Eventually(n.t, func() bool {
+		_, body := n.sendRequest(http.MethodGet, "/readyz", "")
+		return strings.Contains(body, "cluster bootstrap")
+	}, testTimeout, pollInterval)
+}
+
+func TestExpiredBootstrapMarkerFoundsNoGroupWithoutTheArchive(t *testing.T) {
+	node := restoreMarkerOnEmptyDisk(t)
+	require.NoError(t, os.RemoveAll(filepath.Join(filepath.Dir(node.ConfigPath), defaultArchiveName)))
+	nodeConfig, err := config.LoadNode(node.ConfigPath)
+	require.NoError(t, err)
+	expireBootstrapMarker(nodeConfig)
+	require.NoError(t, nodeConfig.Save(node.ConfigPath))
+	node.start()
+	require.False(t, node.becomesReady(3*time.Second))
+	node.waitForExpiredMarker()
+}
+
+func TestOneRequestFoundsAClusterWithExpiredMarkers(t *testing.T) {
+	nodes := createNodes(t, 3, expireBootstrapMarker)
+	for _, node := range nodes {
+		node.start()
+	}
+	for _, node := range nodes {
+		node.waitForExpiredMarker()
+	}
+	nodes[0].requireStatus(http.StatusUnauthorized, http.MethodPost, "/v1/bootstrap", "wrong")
+	admin := nodes[0].newClient(nodes[0].token)
+	require.NoError(t, admin.Bootstrap(t.Context(), nodes[0].URL))
+	for _, node := range nodes {
+		node.waitForMetric("quorate_ready 1")
+	}
+	require.Eventually(t, func() bool {
+		actions, _ := admin.ListOperatorActions(t.Context(), "")
+		return len(actions) == 1 && actions[0].Request == "POST /v1/bootstrap"
+	}, testTimeout, pollInterval)
+	nodes[0].requireStatus(http.StatusNotFound, http.MethodPost, "/v1/bootstrap", nodes[0].token)
+}
+
+func TestKnownBugBootstrapMarkerRestoredOnTheFirstDayFoundsGroupsWithoutTheArchive(t *testing.T) {
 	node := restoreMarkerOnEmptyDisk(t)
 	require.NoError(t, os.RemoveAll(filepath.Join(filepath.Dir(node.ConfigPath), defaultArchiveName)))
 	node.start()

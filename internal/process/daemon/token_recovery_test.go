@@ -37,7 +37,7 @@ func TestEveryNodeListsAndRevokesTheTokensOfAllConfigs(t *testing.T) {
 }
 
 func TestFullActionSpoolKeepsAReserveForAdministrators(t *testing.T) {
-	spool := newActionSpool(t.TempDir(), slog.New(slog.DiscardHandler))
+	spool := &actionSpool{directory: t.TempDir(), logger: slog.New(slog.DiscardHandler)}
 	addFiles := func(prefix string, count int) {
 		for index := range count {
 			require.NoError(t, os.WriteFile(filepath.Join(spool.directory, fmt.Sprint(prefix, index, actionFileSuffix)), nil, 0o600))

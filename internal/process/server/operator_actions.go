@@ -11,6 +11,7 @@ import (
 	"github.com/google/uuid"
 
 	"github.com/nivara-health/quorate/client"
+	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/library/access"
 )
@@ -57,16 +58,21 @@ func truncateText(text string) string {
 	return strings.ToValidUTF8(text[:min(len(text), maxActionTextBytes)], "")
 }
 
+func newOperatorAction(r *http.Request, credential *wire.Credential, nodeID group.NodeID) *wire.OperatorAction {
+	id := uuid.Must(uuid.NewV7())
+	return &wire.OperatorAction{
+		Id: id[:], UnixNanos: time.Now().UnixNano(), Node: uint32(nodeID),
+		TokenId: access.GetTokenID(credential), TokenName: credential.Name, Request: truncateText(r.Method + " " + r.URL.EscapedPath()),
+	}
+}
+
 // auditEndpoint records an action before it runs, so that none takes effect without a record, and acknowledges
 // it once the record is replicated. The action itself never waits for that, so a pause acts during any outage.
 func (s *Server) auditEndpoint(audited route) endpoint {
 	isRecovery := slices.Contains(recoveryRoutes, audited.pattern)
 	return func(w http.ResponseWriter, r *http.Request) (document any, failure *problem) {
-		credential, id := getCredential(r.Context()), uuid.Must(uuid.NewV7())
-		action := &wire.OperatorAction{
-			Id: id[:], UnixNanos: time.Now().UnixNano(), Node: uint32(s.nodeID),
-			TokenId: access.GetTokenID(credential), TokenName: credential.Name, Request: truncateText(r.Method + " " + r.URL.EscapedPath()),
-		}
+		credential := getCredential(r.Context())
+		action := newOperatorAction(r, credential, s.nodeID)
 		priority := ActionPriorityDefault
 		if isRecovery {
 			priority = ActionPriorityRecovery
@@ -95,7 +101,7 @@ func (s *Server) auditEndpoint(audited route) endpoint {
 		if action.Status = http.StatusOK; failure != nil {
 			action.Status = uint32(failure.status)
 		}
-		s.logger.Info("operator action", "action_id", id.String(), "token_id", action.TokenId, "token_name", action.TokenName,
+		s.logger.Info("operator action", "action_id", uuid.UUID(action.Id).String(), "token_id", action.TokenId, "token_name", action.TokenName,
 			"request", action.Request, "detail", action.Detail, "status", action.Status)
 		return document, failure
 	}

@@ -4,30 +4,59 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/library/access"
 )
 
-// NewWaitingHandler serves the port of a node that has not started its replicas. It answers /healthz, and /metrics
-// for a token that credentials allow to monitor. It refuses every other request as unavailable, with reason.
-func NewWaitingHandler(reason string, credentials *access.Registry, metrics http.Handler) http.Handler {
-	refuseRequest := func(w http.ResponseWriter, _ *http.Request) {
-		newProblem(wire.Code_CODE_UNAVAILABLE, "%s", reason).write(w)
-	}
+// WaitingConfig describes a node that has not started its replicas.
+type WaitingConfig struct {
+	NodeID      group.NodeID
+	Reason      string
+	Credentials *access.Registry
+	Metrics     http.Handler
+	// Bootstrap records action, and then allows the node to found its groups.
+	Bootstrap func(action *wire.OperatorAction) error
+}
+
+// NewWaitingHandler serves the port of a waiting node. It answers /healthz, /metrics for the role monitor,
+// and /v1/bootstrap for the role admin. It refuses every other request as unavailable, with config.Reason.
+func NewWaitingHandler(config WaitingConfig) http.Handler {
+	refusal := newProblem(wire.Code_CODE_UNAVAILABLE, "%s", config.Reason)
 	mux := http.NewServeMux()
 	mux.Handle("/healthz", methods{http.MethodGet: getHealth})
 	mux.HandleFunc("/metrics", func(w http.ResponseWriter, r *http.Request) {
-		if hash, hasToken := hashBearerToken(r); hasToken && mayMonitor(credentials.Find(hash[:])) {
-			metrics.ServeHTTP(w, r)
+		if config.findCredential(r, access.RoleMonitor) != nil {
+			config.Metrics.ServeHTTP(w, r)
 		} else {
-			refuseRequest(w, r)
+			refusal.write(w)
 		}
 	})
-	mux.HandleFunc("/", refuseRequest)
+	mux.HandleFunc("POST /v1/bootstrap", func(w http.ResponseWriter, r *http.Request) {
+		credential := config.findCredential(r, access.RoleAdmin)
+		if credential == nil {
+			newProblem(wire.Code_CODE_UNAUTHENTICATED, "expected the token of the cluster's creation").write(w)
+			return
+		}
+		action := newOperatorAction(r, credential, config.NodeID)
+		action.Status = http.StatusOK
+		if err := config.Bootstrap(action); err != nil {
+			newProblem(wire.Code_CODE_UNAVAILABLE, "node %v cannot record the action: %v", config.NodeID, err).write(w)
+			return
+		}
+		writeResponse(w, http.StatusOK, "application/json", encodeJSON(struct{}{}))
+	})
+	mux.HandleFunc("/", func(w http.ResponseWriter, _ *http.Request) { refusal.write(w) })
 	return mux
 }
 
-func mayMonitor(credential *wire.Credential) bool {
-	return credential != nil && access.IsValidAt(credential, time.Now().UnixNano()) &&
-		access.HasRole(credential, access.RoleMonitor) && !access.IsScoped(credential)
+// findCredential returns nil unless the token of r has role for the whole cluster.
+func (c *WaitingConfig) findCredential(r *http.Request, role access.Role) *wire.Credential {
+	hash, hasToken := hashBearerToken(r)
+	credential := c.Credentials.Find(hash[:])
+	if hasToken && credential != nil && access.IsValidAt(credential, time.Now().UnixNano()) &&
+		access.HasRole(credential, role) && !access.IsScoped(credential) {
+		return credential
+	}
+	return nil
 }
