@@ -10,6 +10,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
 // Role is what a connection has authenticated as.
@@ -43,6 +44,8 @@ type connection struct {
 	element  *list.Element
 	role     Role
 	isClosed bool
+	// budgetWait is how long the current request has waited for a headerBudget.
+	budgetWait time.Duration
 }
 
 // NewListener returns a listener that keeps at most limit connections open.

@@ -1,12 +1,15 @@
 package connlimit
 
 import (
+	"bytes"
 	"io"
 	"net"
 	"net/http"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 )
 
 func TestLargeUnfinishedHeadersCloseOnlyTheOldestOfTheirKind(t *testing.T) {
@@ -43,4 +46,33 @@ func TestLargeUnfinishedHeadersCloseOnlyTheOldestOfTheirKind(t *testing.T) {
 		}
 	}
 	require.False(t, handshake.isClosed || body.isClosed)
+}
+
+func TestBodiesThatAreReadBeforeTheirHandlersRunCloseNoConnection(t *testing.T) {
+	const bodyBytes = 47 << 10
+	inner, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	require.NoError(t, err)
+	protocols := &http.Protocols{}
+	protocols.SetUnencryptedHTTP2(true)
+	server := &http.Server{Protocols: protocols, ConnContext: AddConnection, ConnState: RecordState}
+	server.Handler = http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		time.Sleep(100 * time.Millisecond) // A busy scheduler starts the handler late.
+		MarkAuthenticated(r.Context(), RoleClient)
+		_, _ = io.Copy(io.Discard, r.Body)
+	})
+	go func() { _ = server.Serve(NewListener(inner, 1000)) }()
+	defer server.Close()
+
+	var requests errgroup.Group
+	for range 3 * largeHeaderBudgetBytes / bodyBytes {
+		requests.Go(func() error {
+			httpClient := &http.Client{Transport: &http.Transport{Protocols: protocols}}
+			response, err := httpClient.Post("http://"+inner.Addr().String(), "text/plain", bytes.NewReader(make([]byte, bodyBytes)))
+			if err != nil {
+				return err
+			}
+			return response.Body.Close()
+		})
+	}
+	require.NoError(t, requests.Wait())
 }
