@@ -29,12 +29,13 @@ func (c *devCommand) Run(ctx context.Context) error {
 		return newUsageError("--data-dir is empty, expected a directory")
 	}
 	options := localcluster.Options{
-		Directory:        c.DataDir,
-		DefaultBasePort:  defaultBasePort,
-		UseTLS:           c.TLS,
-		ModuleDirectory:  c.Module,
-		LogHandlers:      c.Module != "",
-		OnUnexpectedExit: func(err error) { fmt.Fprintln(os.Stderr, err) },
+		Directory:         c.DataDir,
+		DefaultBasePort:   defaultBasePort,
+		UseTLS:            c.TLS,
+		ModuleDirectory:   c.Module,
+		LogHandlers:       c.Module != "",
+		AddModuleGateways: c.Module != "",
+		OnUnexpectedExit:  func(err error) { fmt.Fprintln(os.Stderr, err) },
 	}
 	if err := errors.Join(c.fillOptions(&options), c.fillGateway(&options.Gateway), copyPositive("base-port", c.BasePort, &options.BasePort)); err != nil {
 		return err

@@ -40,6 +40,8 @@ type Cluster struct {
 	isTemporary   bool
 	lockFile      *os.File
 	ports         *PortReservation
+	// initialArtifact is built before the nodes start if Options.AddModuleGateways is set, and is otherwise nil.
+	initialArtifact *wire.Artifact
 }
 
 // Start creates or resumes a cluster, and returns once every partition serves,
@@ -63,6 +65,11 @@ func (c *Cluster) startAll(ctx context.Context) (err error) {
 		return err
 	}
 	isNew := !c.hasSavedState()
+	if c.options.AddModuleGateways {
+		if c.initialArtifact, err = c.buildModule(ctx); err != nil {
+			return err
+		}
+	}
 	if err := c.prepareFiles(); err != nil {
 		return err
 	}
@@ -85,10 +92,10 @@ func (c *Cluster) startAll(ctx context.Context) (err error) {
 // ensureModule builds the module while the cluster starts, and deploys it. A
 // resumed cluster keeps its modules unless Options.ModuleDirectory is set.
 func (c *Cluster) ensureModule(ctx context.Context, isNew bool) error {
-	var artifact *wire.Artifact
+	artifact := c.initialArtifact
 	tasks, tasksContext := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return c.WaitUntilServing(tasksContext) })
-	if isNew || c.options.ModuleDirectory != "" {
+	if artifact == nil && (isNew || c.options.ModuleDirectory != "") {
 		tasks.Go(func() (err error) {
 			artifact, err = c.buildModule(tasksContext)
 			return err

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 
 	"github.com/nivara-health/quorate/internal/library/config"
@@ -110,12 +111,6 @@ func (c *Cluster) createFiles() (err error) {
 		return fmt.Errorf("%w; choose another --base-port", err)
 	}
 	c.state = savedState{FormatVersion: stateFormatVersion, BasePort: options.BasePort}
-	options.Gateway.URL = c.GetGatewayURL() + gatewaystub.PayoutsPath
-	options.Gateway.LookupURL = options.Gateway.URL
-	options.Gateway.ListURL = c.GetGatewayURL() + gatewaystub.PaymentsPath
-	if options.Gateway.BulkURL = ""; options.UseBulkCalls {
-		options.Gateway.BulkURL = c.GetGatewayURL() + gatewaystub.BulkPath
-	}
 	var nodeURLs, nodeZones []string
 	scheme := "http://"
 	if options.UseTLS {
@@ -127,6 +122,10 @@ func (c *Cluster) createFiles() (err error) {
 			nodeZones = append(nodeZones, fmt.Sprintf("z%d", 1+index%options.ZoneCount))
 		}
 	}
+	gateways, err := c.addModuleGateways([]config.Gateway{c.makeStubGateway()})
+	if err != nil {
+		return err
+	}
 	created, err := daemon.CreateCluster(daemon.ClusterOptions{
 		Directory:      c.Directory,
 		NodeURLs:       nodeURLs,
@@ -135,7 +134,7 @@ func (c *Cluster) createFiles() (err error) {
 		PartitionCount: options.PartitionCount,
 		ReplicaCount:   options.ReplicaCount,
 		DedupRetention: options.DedupRetention,
-		Gateways:       []config.Gateway{CompleteGateway(options.Gateway)},
+		Gateways:       gateways,
 		ConfigureNode: func(node *config.Node) {
 			node.CacheDirectory = cacheDirectoryName
 			if options.ConfigureNode != nil {
@@ -189,10 +188,11 @@ func (c *Cluster) updateNodeConfig(configPath string, nodeConfig *config.Node) e
 	}
 	updated := mergeGateway(c.options.Gateway, *gateway)
 	replaceAfter := cmp.Or(config.Duration(c.options.ReplaceAfter), nodeConfig.Cluster.ReplaceAfter)
-	if updated == *gateway && replaceAfter == nodeConfig.Cluster.ReplaceAfter {
-		return nil
+	gateways, err := c.addModuleGateways(append([]config.Gateway{updated}, nodeConfig.Cluster.Gateways[1:]...))
+	if err != nil || slices.Equal(gateways, nodeConfig.Cluster.Gateways) && replaceAfter == nodeConfig.Cluster.ReplaceAfter {
+		return err
 	}
-	*gateway, nodeConfig.Cluster.ReplaceAfter = updated, replaceAfter
+	nodeConfig.Cluster.Gateways, nodeConfig.Cluster.ReplaceAfter = gateways, replaceAfter
 	if err := nodeConfig.Validate(); err != nil {
 		return err
 	}

@@ -53,6 +53,8 @@ type Options struct {
 
 	// Gateway is how nodes call the stub. Its URLs are ignored.
 	Gateway config.Gateway
+	// AddModuleGateways lets the stub also stand in for each other gateway that the module in ModuleDirectory names.
+	AddModuleGateways bool
 	// UseBulkCalls gives the gateway of a new cluster the stub's bulk URL.
 	UseBulkCalls bool
 	// ModuleDirectory is a module to build and deploy. If it is empty, the
