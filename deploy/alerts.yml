@@ -115,6 +115,14 @@ groups:
         annotations:
           summary: "Sends on partition {{ $labels.group }} have failed or are blocked."
           runbook: docs/operating/runbook.md#failed-sends
+      - alert: QuorateSendQueueFilling
+        # Half of one module's limit.
+        expr: max by (job, group) (quorate_sends_queued_bytes) >= 512 * 1024 * 1024
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Sends and timers on partition {{ $labels.group }} take over half of a module's limit."
+          runbook: docs/operating/runbook.md#full-send-queue
       - alert: QuoratePaymentsHeld
         expr: max by (job, gateway) (quorate_effects_held) > 0
         for: 2m

@@ -71,6 +71,16 @@ tests:
         eval_time: 7m
         exp_samples: [{labels: '{alertname="QuorateSendsNeedOperator"}', value: 1}]
 
+  - name: a send queue alerts before it is full
+    interval: 1m
+    input_series:
+      - {series: 'quorate_sends_queued_bytes{job="quorate", instance="n1", group="0"}', values: 0+100000000x8}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 5m, exp_samples: []}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 8m
+        exp_samples: [{labels: '{alertname="QuorateSendQueueFilling"}', value: 1}]
+
   - name: one refusal of a cloned node alerts
     interval: 1m
     input_series:

@@ -185,7 +185,7 @@ func (m *Machine) finishCall(
 		return refuseBeforeFence()
 	case outcome.Status == corepb.OutcomeStatus_OUTCOME_STATUS_SEND_QUEUE_FULL:
 		return newRefusal(wire.Code_CODE_OVERLOADED,
-			"the command adds to a send queue that has reached its limit of %d bytes", maxQueuedSendBytesForClients)
+			"the command adds to a send queue that has reached its limit of %d bytes", MaxQueuedSendBytesForClients)
 	case outcome.Status == corepb.OutcomeStatus_OUTCOME_STATUS_SESSION_LOST:
 		return newRefusal(wire.Code_CODE_SESSION_LOST,
 			"session token names history that another partition of the request has discarded")

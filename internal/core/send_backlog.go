@@ -26,8 +26,8 @@ func (q *SendQueue) measureBacklog(senderModule string) uint64 {
 	switch queuedBytes := q.countQueuedBytes(senderModule); {
 	case queuedBytes >= maxQueuedSendBytes:
 		return maxQueuedSendBytes
-	case queuedBytes >= maxQueuedSendBytesForClients:
-		return maxQueuedSendBytesForClients
+	case queuedBytes >= MaxQueuedSendBytesForClients:
+		return MaxQueuedSendBytesForClients
 	}
 	return 0
 }

@@ -12,7 +12,7 @@ import (
 // A run that would add to its module's share of a send queue at this size is not committed.
 // Sent commands have a higher limit, so that a share which clients have filled can still drain.
 const (
-	maxQueuedSendBytesForClients = 1 << 30
+	MaxQueuedSendBytesForClients = 1 << 30
 	maxQueuedSendBytes           = 2 << 30
 )
 
@@ -54,7 +54,7 @@ func (q *SendQueue) isSendQueueFull(command *wire.Command, senderModule string) 
 }
 
 func reachesSendLimit(command *wire.Command, queuedBytes uint64) bool {
-	return queuedBytes >= maxQueuedSendBytes || queuedBytes >= maxQueuedSendBytesForClients && !isSent(command.Id)
+	return queuedBytes >= maxQueuedSendBytes || queuedBytes >= MaxQueuedSendBytesForClients && !isSent(command.Id)
 }
 
 // limitSends returns outcome unless it must not commit: it has a send for this partition's

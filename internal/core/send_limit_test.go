@@ -18,12 +18,12 @@ func TestFullSendQueueRefusesOnlyCommandsThatAddToIt(t *testing.T) {
 		for _, entityIDs := range [][]string{{"a/1", "b/1"}, {"b/1", "a/1"}} {
 			c := newSendingCluster(t, partitions...)
 			queue := changeSendQueue(c.partitions[0].metadata)
-			queue.QueuedBytes += maxQueuedSendBytesForClients
+			queue.QueuedBytes += MaxQueuedSendBytesForClients
 			command := c.newCommand("add:b/1:b timer:a/1:key:100:add.a/1.fired", entityIDs...)
 			require.Equal(t, wire.Code_CODE_OVERLOADED, c.execute(command).Code)
 			require.Equal(t, "1 1", c.run("add:a/1:a add:b/1:b", entityIDs...))
 
-			queue.QueuedBytes -= maxQueuedSendBytesForClients
+			queue.QueuedBytes -= MaxQueuedSendBytesForClients
 			require.Equal(t, "2", c.formatResult(c.execute(command)))
 			require.Positive(t, queue.QueuedBytes)
 			c.runSendsFor(time.Second)
@@ -74,7 +74,7 @@ func TestDiscardDropsOnlyEarlierBlockedSendsToItsTarget(t *testing.T) {
 func TestFullShareOfAHomeLimitsThePartitionsThatForwardToIt(t *testing.T) {
 	c := newSendingCluster(t, 0, 1, 2)
 	queue := changeSendQueue(c.partitions[0].metadata)
-	queue.QueuedBytes += maxQueuedSendBytesForClients
+	queue.QueuedBytes += MaxQueuedSendBytesForClients
 	const script = "send:a/1:script:add.a/1.a"
 	c.run(script, "b/1")
 	c.reopen(1)
@@ -85,7 +85,7 @@ func TestFullShareOfAHomeLimitsThePartitionsThatForwardToIt(t *testing.T) {
 
 	sent := &wire.Command{Id: makeSentID(audit.Hash{}, c.unixNanos)}
 	require.Empty(t, c.partitions[1].sends.appendFullHomes(nil, sent, "script"))
-	queue.QueuedBytes += maxQueuedSendBytes - maxQueuedSendBytesForClients
+	queue.QueuedBytes += maxQueuedSendBytes - MaxQueuedSendBytesForClients
 	c.runSendsFor(0)
 	require.Equal(t, []uint32{0}, c.partitions[1].sends.appendFullHomes(nil, sent, "script"))
 	require.Empty(t, c.partitions[1].sends.appendFullHomes(nil, sent, "other"))
@@ -99,7 +99,7 @@ func TestFullShareOfAHomeLimitsThePartitionsThatForwardToIt(t *testing.T) {
 
 func TestFullShareOfAHomeLimitsOnlyTheSendsToIt(t *testing.T) {
 	c := newSendingCluster(t, 0, 1, 2)
-	changeSendQueue(c.partitions[0].metadata).QueuedBytes += maxQueuedSendBytesForClients
+	changeSendQueue(c.partitions[0].metadata).QueuedBytes += MaxQueuedSendBytesForClients
 	c.run("send:a/1:script:add.a/1.a", "b/1")
 	// Partition 1 knows of the full home. It is the only partition, the home, or the decider.
 	for _, entityIDs := range [][]string{{"b/1"}, {"b/1", "c/1"}, {"c/1", "b/1"}} {

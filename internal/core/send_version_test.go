@@ -48,7 +48,7 @@ func TestUnacknowledgedSendsCountTowardTheirModulesLimit(t *testing.T) {
 	require.NotNil(t, submitSend().Record)
 	c.reopen(0)
 	// Stands for other sends that leave room for one byte.
-	c.partitions[0].metadata.Sends.QueuedBytes += maxQueuedSendBytesForClients - 1
+	c.partitions[0].metadata.Sends.QueuedBytes += MaxQueuedSendBytesForClients - 1
 	require.Equal(t, wire.Code_CODE_OVERLOADED, submitSend().Code)
 	c.deliverAll()
 	require.Empty(t, c.partitions[0].metadata.ForwardedSends)
