@@ -53,4 +53,4 @@ These came from reading what depended on the home's entry.
 - **A follower** used to ask the leader after 100 ms if it was behind a token. It now reaches the token and meets the lock, so that wait has the same limit.
 - **Past the dedup retention,** the home finds its participant's leaf, and the node asks the decider for the rest. Adding the receipt to that leaf would have saved a request, for a new leaf section.
   The search on a decider must read prepares too, or it takes another home's command for one without a known home.
-- **The console** followed the home's leaf to the decider's. No link leads back, so it asks for the home's leaf by ID and home. A pasted receipt alone no longer shows the intents of the home.
+- **The console** followed the home's leaf to the decider's. No link leads back, so it searches every partition (`effect-search.md`).
