@@ -83,6 +83,7 @@ func TestRollbackOfAllNodesToOneMoment(t *testing.T) {
 	_, err := l.readHalf(0, 0, client.ConsistencyStrong)
 	require.ErrorContains(t, err, "--accept-data-loss")
 	require.NoError(t, l.cluster.WaitUntilServingAfterLoss(t.Context()))
+	require.Contains(t, runCommand(t, 0, "effects", "release", "--cluster", l.cluster.GetClusterFilePath()).stdout, "Released")
 	l.waitForStatus(isIdle)
 	keptCount := l.countExecutedClaims()
 	require.LessOrEqual(t, keptCount, paidCount-len(lostClaims))
