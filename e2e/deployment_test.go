@@ -295,10 +295,15 @@ func TestAdminOperationsRunOnceAfterALostReply(t *testing.T) {
 	require.NoError(t, admin.RestartProcess(ctx, cluster.Nodes[0].URL, stopped.ProcessID))
 
 	// These two have no operation ID: a repeat finds nothing to do.
-	epoch := l.listReceipts()[0].receipt.Epoch
+	firstEpochs := map[int]uint64{}
+	for _, claim := range slices.Backward(l.listReceipts()) {
+		firstEpochs[claim.receipt.Partition] = claim.receipt.Epoch
+	}
 	for range 2 {
 		require.NoError(t, errors.Join(admin.ForceRecovery(ctx, l.getReplicas(0)[0].URL, "0"), admin.ConfirmClock(ctx, cluster.Nodes[0].URL)))
-		require.Equal(t, epoch, l.requireReceiptsOf(firstHash)[0].receipt.Epoch)
+		for _, claim := range l.requireReceiptsOf(firstHash) {
+			require.Equal(t, firstEpochs[claim.receipt.Partition], claim.receipt.Epoch)
+		}
 	}
 	current, err := admin.GetProcess(ctx, cluster.Nodes[0].URL)
 	require.NoError(t, err)
