@@ -81,7 +81,7 @@ func TestOriginalWithoutItsArchivePaysNothingAfterTheMatchedPeriod(t *testing.T)
 			})
 			require.NoError(t, original.Resume())
 			l.requireNoPayout()
-			knownbug.ExpectFailure(t, "K1", func() error {
+			knownbug.ExpectLimit(t, "K1", func() error {
 				result, err := l.old.Client.Submit(t.Context(), l.buildRegistration(l.old.Client, 0))
 				if err == nil {
 					return fmt.Errorf("the original issued the receipt %+v beside its successor", result.Receipt)

@@ -102,7 +102,7 @@ func TestRestoreFromAnOldCopyOfTheArchive(t *testing.T) {
 	l.old.Nodes[0].Kill()
 	report := l.restoreToNode("--archive", copyPath).report
 	require.True(t, report.LostAfter.Before(copyTime), "the report must show where the copy ends")
-	knownbug.ExpectFailure(t, "K5", func() error {
+	knownbug.ExpectLimit(t, "K5", func() error {
 		if report.Partitions[0].LogIndex < archived.LogIndex {
 			return errors.New("the restore succeeded without a command that the real archive holds")
 		}

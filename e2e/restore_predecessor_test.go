@@ -101,7 +101,7 @@ func TestOriginalRestartsAfterARestoreOnACopyOfTheArchive(t *testing.T) {
 	l.registerAndArchive(restored.client, 0)
 	require.NoError(t, errors.Join(os.Remove(original.LogPath), original.Start()))
 	logText := waitForLogLine(t, original.Process, servingLogText, daemon.ErrSuperseded.Error())
-	knownbug.ExpectFailure(t, "K5", func() error {
+	knownbug.ExpectLimit(t, "K5", func() error {
 		if logText == servingLogText {
 			return errors.New("the original serves beside its successor")
 		}

@@ -22,7 +22,7 @@ Neither would save the lost half. The loss is not silent: both partitions halt o
 
 ## Test
 
-`TestKnownBugPartitionServesItsHalfOfALostTransaction` is an expected failure.
+`TestLimitPartitionServesItsHalfOfALostTransaction` is an expected failure.
 
 ## Simulator seed 7000459
 

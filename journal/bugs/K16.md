@@ -22,4 +22,4 @@ These designs were considered, and none was built:
 | The authority signs each checkpoint | Its key would have to be online, where one node could forge alone. |
 
 Destroy a removed node's config and data directory. To check a doubtful proof, fetch its receipt's proof from the cluster.
-`TestKnownBugKeysOfAFormerMembershipSignACheckpoint` is an expected failure.
+`TestLimitKeysOfAFormerMembershipSignACheckpoint` is an expected failure.

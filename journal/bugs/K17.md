@@ -18,4 +18,4 @@ Two cases stay open, because the node sees exactly what it sees in a run in whic
 a later removal. A peer without a renewed lease may have missed its peers' new URLs, and learns them only from processes that it cannot dial.
 
 **Test:** `TestRemovedNodeIsNoPeerAfterTheLossOfTheDataDirectory` in `internal/process/daemon`. `TestCloneIsRefusedWhileItsUnreachableOriginalIsHeard`,
-`TestProcessThatItsCurrentAddressDoesNotConfirmIsRefused` and the expected failure `TestKnownBugCloneOfACutOffNodeIsAccepted` in `internal/process/transport`.
+`TestProcessThatItsCurrentAddressDoesNotConfirmIsRefused` and the expected failure `TestLimitCloneOfACutOffNodeIsAccepted` in `internal/process/transport`.

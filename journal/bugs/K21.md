@@ -25,4 +25,4 @@ each transaction is acknowledged, could; every transaction would then stop with 
 
 ## Test
 
-`TestKnownBugUnreachablePartitionKeepsAColdStartedOneDown` is an expected failure.
+`TestLimitUnreachablePartitionKeepsAColdStartedOneDown` is an expected failure.

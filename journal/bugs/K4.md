@@ -69,11 +69,11 @@ that the epoch has run, and refuses only IDs that have no receipt.
 ## What remains
 
 - Slow clocks admit a second run if no replica's process runs both before and after their correction, and the archive is absent, unreadable or without a lost entry after the cold start's time. The nodes
-  then have the disks, clocks, archive and requests of a correct boot followed by a new command, so no rule of theirs can differ. `TestKnownBugSlowClocksThatAreNeverCorrectedAdmitASecondRun` shows it.
+  then have the disks, clocks, archive and requests of a correct boot followed by a new command, so no rule of theirs can differ. `TestLimitSlowClocksThatAreNeverCorrectedAdmitASecondRun` shows it.
 - The same holds for lost commands that an archive's backlog lacked, and while the only replica that knows the epoch's age is unreachable.
 - Discarded entries that are over 5 minutes ahead of both the restore command and the restored nodes do not move the fence. That equals a restore out of a future log time.
 - A common fast time equals a long outage in the same way. Requiring an operator after every outage would end unattended recovery, and lowering a fence later would admit the
-  commands that it has refused. `TestKnownBugCommonFastClockStaysInTheFence` shows it.
+  commands that it has refused. `TestLimitCommonFastClockStaysInTheFence` shows it.
 - While the fence is provisional and the archive shows no loss, a payment hold still asks for a statement that ends at the slow time.
 
 Starting the nodes only after the machine has synchronized its clock avoids both.

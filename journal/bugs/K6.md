@@ -16,7 +16,7 @@ count 1 after count 2, before and after these changes.
 
 No fix exists with majority quorums. n2 and n3 have the same memory, disks and messages as in a run in which n2 was only paused and n1 died before the command, and in that run
 they must serve. Dropping the marker would not help, because a snapshot of a running machine restores the process too.
-`TestKnownBugRevertedMemoryLosesAnAcknowledgedEntry` shows it.
+`TestLimitRevertedMemoryLosesAnAcknowledgedEntry` shows it.
 
 Refusing in both runs would mean that three replicas survive no failure of a leader while a follower lags.
 

@@ -13,4 +13,4 @@ payments until `finalize-upgrade` would end the rolling upgrade and its rollback
 
 **Avoid it:** Empty the payout backlog and pause effects before upgrading from the first release, deploy nothing during the upgrade, and finalize it promptly.
 
-**Test:** `TestKnownBugSendThatFailsBeforeTheUpgradeIsFinalizedIsLost` is an expected failure. With protocol 2 in its set-up, the bug does not show.
+**Test:** `TestLimitSendThatFailsBeforeTheUpgradeIsFinalizedIsLost` is an expected failure. With protocol 2 in its set-up, the bug does not show.

@@ -17,5 +17,5 @@ What can be right is the answer. It now has `complete`, which is true only once 
 revocation. Every half overlaps those. `token revoke` fails unless a majority, or every node that it tells itself, has the revocation. The script
 still fails.
 
-**Test:** `TestDistributionIsConfirmedOnlyByMoreThanHalfOfTheNodes` and the expected failure `TestKnownBugLargerSideOfASplitAcceptsARevokedToken`, in
+**Test:** `TestDistributionIsConfirmedOnlyByMoreThanHalfOfTheNodes` and the expected failure `TestLimitLargerSideOfASplitAcceptsARevokedToken`, in
 `internal/protocol/node`.

@@ -35,10 +35,10 @@ func TestCheckpointVerifiesAfterThousandsOfMoves(t *testing.T) {
 	require.NoError(t, err)
 }
 
-func TestKnownBugKeysOfAFormerMembershipSignACheckpoint(t *testing.T) {
+func TestLimitKeysOfAFormerMembershipSignACheckpoint(t *testing.T) {
 	keys := audittest.NewKeys("cluster")
 	chain, text := buildChain(t, keys, 2)
-	knownbug.ExpectFailure(t, "K16", func() error {
+	knownbug.ExpectLimit(t, "K16", func() error {
 		if _, err := keys.TrustRoot.VerifyCheckpoint(signNote(keys, text, 1), chain[:1], 0); err == nil {
 			return errors.New("a checkpoint that node 1 signed after its replacement verifies")
 		}

@@ -58,8 +58,8 @@ func TestProcessThatItsCurrentAddressDoesNotConfirmIsRefused(t *testing.T) {
 	}
 }
 
-func TestKnownBugCloneOfACutOffNodeIsAccepted(t *testing.T) {
-	knownbug.ExpectFailure(t, "K17", func() error { return checkCloneIsRefused(t, false) })
+func TestLimitCloneOfACutOffNodeIsAccepted(t *testing.T) {
+	knownbug.ExpectLimit(t, "K17", func() error { return checkCloneIsRefused(t, false) })
 }
 
 func TestProcessAtAnUnconfirmedAddressMakesNoOtherExit(t *testing.T) {

@@ -85,12 +85,12 @@ func TestCorrectionOfSlowClocksRaisesTheFence(t *testing.T) {
 	require.Equal(t, wire.Code_CODE_TOO_OLD, retryLostCommand(t, -time.Minute))
 }
 
-func TestKnownBugSlowClocksThatAreNeverCorrectedAdmitASecondRun(t *testing.T) {
+func TestLimitSlowClocksThatAreNeverCorrectedAdmitASecondRun(t *testing.T) {
 	c := startThirdProtocolCluster(t)
 	lost := c.loseCommand(-time.Minute)
 	c.scheduler.RunFor(time.Minute)
 	code := c.machines[1].sendRequest(lost).Code
-	knownbug.ExpectFailure(t, "K4", func() error {
+	knownbug.ExpectLimit(t, "K4", func() error {
 		if code == wire.Code_CODE_OK {
 			return fmt.Errorf("the retry of a lost command got %s, expected %s", code, wire.Code_CODE_TOO_OLD)
 		}
@@ -98,11 +98,11 @@ func TestKnownBugSlowClocksThatAreNeverCorrectedAdmitASecondRun(t *testing.T) {
 	})
 }
 
-func TestKnownBugCommonFastClockStaysInTheFence(t *testing.T) {
+func TestLimitCommonFastClockStaysInTheFence(t *testing.T) {
 	c := startThirdProtocolCluster(t)
 	c.rebootAll(8 * time.Hour)
 	c.rebootAll(0)
-	knownbug.ExpectFailure(t, "K4", func() error {
+	knownbug.ExpectLimit(t, "K4", func() error {
 		if response := c.machines[1].sendRequest(c.newCommand()); response.Code != wire.Code_CODE_OK {
 			return fmt.Errorf("a command got %s after every clock was corrected: %s", response.Code, response.Message)
 		}

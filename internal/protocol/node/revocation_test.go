@@ -37,12 +37,12 @@ func TestDistributionIsConfirmedOnlyByMoreThanHalfOfTheNodes(t *testing.T) {
 	}
 }
 
-func TestKnownBugLargerSideOfASplitAcceptsARevokedToken(t *testing.T) {
+func TestLimitLargerSideOfASplitAcceptsARevokedToken(t *testing.T) {
 	c := revokeOnTwoOfFiveNodes(t)
 	c.machines[1].isConnected, c.machines[5].isConnected = false, false
 	c.machines[2].isConnected, c.machines[3].isConnected, c.machines[4].isConnected = true, true, true
 	c.scheduler.RunFor(2 * node.TokenLease)
-	knownbug.ExpectFailure(t, "contracts/revoked_token_after_split", func() error {
+	knownbug.ExpectLimit(t, "revoked_token_after_split", func() error {
 		if m := c.machines[3]; m.HasTokenLease() && len(m.GetCatalog().GetCredentials()) == 0 {
 			return errors.New("node 3 has a token lease, but not the revocation")
 		}

@@ -48,7 +48,7 @@ func TestOldArchiveLacksADecline(t *testing.T) {
 		}
 		rollBackArchive()
 		if c.loseHistory(entryCount); !hasLostPayment {
-			knownbug.ExpectFailure(t, "K2", c.checkNoPayment)
+			knownbug.ExpectLimit(t, "K2", c.checkNoPayment)
 			continue
 		}
 		c.releaseManualHold()

@@ -43,7 +43,7 @@ func TestPauseThatAnOldArchiveLacksIsInForceAfterTheHold(t *testing.T) {
 	})
 	c.RunFor(time.Minute)
 	require.False(t, c.group.getLeader().IsHoldingPayments())
-	knownbug.ExpectFailure(t, "unrecorded_pause", c.checkNoPayment)
+	knownbug.ExpectLimit(t, "unrecorded_pause", c.checkNoPayment)
 }
 
 func TestResubmittedKeyWhoseResolutionANewArchiveLacksIsNotSent(t *testing.T) {
@@ -54,7 +54,7 @@ func TestResubmittedKeyWhoseResolutionANewArchiveLacksIsNotSent(t *testing.T) {
 	c.releaseManualHold()
 	require.NotNil(t, c.call(c.newCommand("emit:a/1:claim", "a/1")).Receipt)
 	c.RunFor(10 * time.Second)
-	knownbug.ExpectFailure(t, "resubmission_after_new_archive", c.checkNoPayment)
+	knownbug.ExpectLimit(t, "resubmission_after_new_archive", c.checkNoPayment)
 }
 
 func TestAppliedResolutionThatAnOldArchiveLacksIsNotPaidAgain(t *testing.T) {
@@ -63,5 +63,5 @@ func TestAppliedResolutionThatAnOldArchiveLacksIsNotPaidAgain(t *testing.T) {
 	c.loseHistory(entryCount)
 	require.NotNil(t, c.call(c.newCommand("emit:a/1:claim", "a/1")).Receipt)
 	c.RunFor(10 * time.Second)
-	knownbug.ExpectFailure(t, "K2", c.checkNoPayment)
+	knownbug.ExpectLimit(t, "K2", c.checkNoPayment)
 }

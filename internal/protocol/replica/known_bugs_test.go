@@ -10,7 +10,7 @@ import (
 	"github.com/nivara-health/quorate/internal/verify/knownbug"
 )
 
-func TestKnownBugRevertedMemoryLosesAnAcknowledgedEntry(t *testing.T) {
+func TestLimitRevertedMemoryLosesAnAcknowledgedEntry(t *testing.T) {
 	c := startClusterWithMarkers(t, 3)
 	c.history.mayFork = true
 	leader, reverted, lagging := c.machines[0], c.machines[1], c.machines[2]
@@ -28,7 +28,7 @@ func TestKnownBugRevertedMemoryLosesAnAcknowledgedEntry(t *testing.T) {
 	reverted.startProcess()
 	c.healNetwork()
 	c.RunFor(15 * time.Second)
-	knownbug.ExpectFailure(t, "K6", func() error {
+	knownbug.ExpectLimit(t, "K6", func() error {
 		if term := c.history.terms[acknowledged.Index]; term != acknowledged.Term {
 			return fmt.Errorf("acknowledged entry %d has term %d, expected %d", acknowledged.Index, term, acknowledged.Term)
 		}

@@ -1,4 +1,4 @@
-// Package knownbug marks the tests of open bugs as expected failures. The README's known issues describe each bug.
+// Package knownbug marks the tests of open bugs, and of the limits of the fault model, as expected failures.
 package knownbug
 
 // Reporter is the part of testing.TB that ExpectFailure uses.
@@ -16,5 +16,13 @@ func ExpectFailure(t Reporter, bugName string, check func() error) {
 		t.Logf("expected failure of the known bug %s: %v", bugName, err)
 		return
 	}
-	t.Errorf("the known bug %s did not show; if it is fixed, assert the result and remove it from the README's known issues", bugName)
+	t.Errorf("the known bug %s did not show; if it is fixed, assert the result and remove it from docs/known-issues.md", bugName)
+}
+
+// ExpectLimit is ExpectFailure for a limit that docs/concepts/guarantees.md states. check returns an error beyond that boundary.
+func ExpectLimit(t Reporter, limitName string, check func() error) {
+	t.Helper()
+	if check() == nil {
+		t.Errorf("the limit %s did not show; if it is removed, assert the result and remove it from the fault model", limitName)
+	}
 }

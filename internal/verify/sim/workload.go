@@ -329,7 +329,7 @@ func (w *workload) mayHaveLostSession(r *read) bool {
 }
 
 // mayNameLostHalf reports whether token has a position that an uneven rollback may have discarded. A partition
-// that has kept its epoch issues such tokens after the rollback too, until it halts (known issue K14).
+// that has kept its epoch issues such tokens after the rollback too, until it halts (the limit K14).
 func (w *workload) mayNameLostHalf(token []byte) bool {
 	positions, _ := session.Decode(token) // mergeToken has checked it.
 	return w.nemesis.mayHalt() && slices.ContainsFunc(positions.GetLogPositions(), func(position session.Position) bool {

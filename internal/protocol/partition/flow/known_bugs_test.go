@@ -20,7 +20,7 @@ func TestSuddenOverloadOfManyPartitionsIsRefusedBeforeTheTimeout(t *testing.T) {
 			s.runPartition(p, now)
 		}
 	}
-	knownbug.ExpectFailure(t, "K26", func() error {
+	knownbug.ExpectLimit(t, "K26", func() error {
 		if s.maxLatency > requestTimeout {
 			return fmt.Errorf("an admitted request took %v, expected at most %v", s.maxLatency, requestTimeout)
 		}
