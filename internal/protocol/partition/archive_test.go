@@ -128,6 +128,8 @@ func TestReplicaWithAFullArchiveBacklogBecomesReady(t *testing.T) {
 	c.RunFor(3 * time.Second)
 	require.Contains(t, c.call(c.newCommand("add:a/1:a", "a/1")).Message, "max_backlog_bytes")
 	require.True(t, c.group.getLeader().IsReady())
+	record := c.sendOperation(&wire.EffectOperation{Action: wire.EffectAction_EFFECT_ACTION_RECORD})
+	require.Equal(t, wire.Code_CODE_OK, record.Code, "a backup needs its operator record: %s", record.Message)
 }
 
 // loseAPayment rolls the disks back to before a command that has paid, lossDelay after that command.
