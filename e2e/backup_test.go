@@ -91,9 +91,7 @@ func (b *backupTest) waitUntilArchived() {
 func TestBackupAndRestore(t *testing.T) {
 	blobtest.ForEachBackend(t, func(t *testing.T, location blobstore.Config) {
 		// The commands use the default credential chain, which must end at these variables.
-		t.Setenv("AWS_ACCESS_KEY_ID", location.AccessKeyID)
-		t.Setenv("AWS_SECRET_ACCESS_KEY", location.SecretAccessKey)
-		t.Setenv("AWS_EC2_METADATA_DISABLED", "true")
+		exportCredentials(t, location)
 		b := &backupTest{T: t, location: location, store: blobtest.Open(t, location)}
 		b.old = startLocalCluster(t, localcluster.Options{NodeCount: 3, PartitionCount: 2, ConfigureNode: func(node *config.Node) {
 			node.Archive.BlobStore, node.Archive.LocalLeafCount = location, 1
@@ -255,4 +253,11 @@ func (b *backupTest) verifyRestoredCluster(restored *devCluster, oldToken string
 		require.NoError(b, config.WriteJSONFile(path, proof))
 		runCommand(b.T, 0, "audit", "verify", "--trust-root", b.old.GetClusterFile().TrustRoot, path)
 	}
+}
+
+// exportCredentials gives the processes that the test starts access to location.
+func exportCredentials(t *testing.T, location config.BlobStore) {
+	t.Setenv("AWS_ACCESS_KEY_ID", location.AccessKeyID)
+	t.Setenv("AWS_SECRET_ACCESS_KEY", location.SecretAccessKey)
+	t.Setenv("AWS_EC2_METADATA_DISABLED", "true")
 }

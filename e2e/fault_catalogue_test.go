@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nivara-health/quorate/client"
+	"github.com/nivara-health/quorate/internal/process/blobstore/blobtest"
 	"github.com/nivara-health/quorate/internal/verify/checker"
 	"github.com/nivara-health/quorate/internal/verify/gatewaystub"
 	"github.com/nivara-health/quorate/internal/verify/localcluster"
@@ -21,6 +22,7 @@ import (
 var (
 	catalogueRate = flag.Int("fault-rate", 200, "operations a second in TestFaultCatalogue*")
 	catalogueSeed = flag.Uint64("fault-seed", 1, "seed of TestFaultCatalogue*")
+	restoreCount  = flag.Int("restore-count", 2, "successive restores in TestFaultCatalogueLatestCutOnS3")
 )
 
 func requireGatewayOutcomes(outcomes ...gatewaystub.Outcome) func(*testing.T, *checker.History) {
@@ -44,6 +46,7 @@ func requireExpiredRetry(t *testing.T, history *checker.History) {
 type faultScenario struct {
 	faults         []string
 	dedupRetention time.Duration
+	archiveURL     string
 	// requireEvidence, if set, checks that the faults had their intended effect.
 	requireEvidence func(*testing.T, *checker.History)
 }
@@ -56,6 +59,7 @@ func runFaultScenario(t *testing.T, scenario faultScenario) {
 		Seed: *catalogueSeed, Duration: 10 * time.Second, Rate: *catalogueRate, Faults: scenario.faults, FaultDuration: 2 * time.Second,
 		// This requires an explicit answer; quorate check applies the 2 s target.
 		RefusalTimeout: 30 * time.Second, DedupRetention: scenario.dedupRetention,
+		RestoreCount: *restoreCount, RestoreArchiveURL: scenario.archiveURL,
 		Directory: directory, Executable: executable, Output: t.Output(),
 	})
 	require.NoError(t, err)
@@ -99,6 +103,12 @@ func TestFaultCatalogueReferenceTables(t *testing.T) {
 
 func TestFaultCatalogueRestore(t *testing.T) {
 	runFaultScenario(t, faultScenario{faults: []string{"restore"}})
+}
+
+func TestFaultCatalogueLatestCutOnS3(t *testing.T) {
+	location := blobtest.NewS3(t)
+	exportCredentials(t, location)
+	runFaultScenario(t, faultScenario{faults: []string{"restore-latest"}, archiveURL: location.URL})
 }
 
 func TestFaultCatalogueOperatorCommands(t *testing.T) {

@@ -25,6 +25,8 @@ type checkCommand struct {
 	DataDirectory  string        `name:"data-dir" placeholder:"DIR" help:"Empty directory that keeps the history, logs and data. By default a temporary one, which is kept only if a check fails."`
 	History        string        `placeholder:"FILE" help:"Check this saved history instead of running a cluster."`
 	Feed           bool          `default:"true" negatable:"" help:"Enable the change feed and check it. Not with --cluster."`
+	RestoreCount   int           `default:"1" help:"Successive restores of the fault restore-latest."`
+	RestoreArchive string        `placeholder:"URL" help:"Empty s3:// location for the archive of that fault. By default a local directory."`
 	seedFlag
 	existingClusterFlags
 }
@@ -43,7 +45,7 @@ func (c *checkCommand) Run(ctx context.Context) (err error) {
 		return checkHistory(history)
 	}
 	options := c.buildOptions()
-	options.ChecksFeed = c.Feed
+	options.ChecksFeed, options.RestoreCount, options.RestoreArchiveURL = c.Feed, c.RestoreCount, c.RestoreArchive
 	if c.Cluster != "" {
 		if options.ClusterFile, err = c.loadClusterFile(); err != nil {
 			return err

@@ -67,7 +67,7 @@ func GetFaultNames() (names []string) {
 	for _, kind := range faultKinds {
 		names = append(names, kind.name)
 	}
-	return append(names, faultReference, faultRestore, faultRestoreBacklog)
+	return append(names, faultReference, faultRestore, faultRestoreBacklog, faultRestoreLatest)
 }
 
 // injection is one occurrence of a fault.

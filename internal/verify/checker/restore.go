@@ -4,6 +4,7 @@ package checker
 // therefore runs last, on a cluster of its own, and through the command line.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -53,7 +54,7 @@ type restoreRun struct {
 }
 
 func isRestore(fault *Fault) bool {
-	return fault.Name == faultRestore || fault.Name == faultRestoreBacklog
+	return fault.Name == faultRestore || fault.Name == faultRestoreBacklog || fault.Name == faultRestoreLatest
 }
 
 func (x *index) hasRestore() bool {
@@ -80,6 +81,7 @@ func (r *runner) runRestores(ctx context.Context) {
 	}
 	r.runRestoreFault(ctx, faultRestore, restoreKeyRetention, createRound(0), createRound(1), (*restoreRun).restoreAgain)
 	r.runRestoreFault(ctx, faultRestoreBacklog, backlogKeyRetention, (*restoreRun).restoreWithBacklog)
+	r.runRestoreFault(ctx, faultRestoreLatest, restoreKeyRetention, r.listLatestRestores()...)
 }
 
 // runRestoreFault runs steps on a new cluster, if faultName is selected.
@@ -87,9 +89,12 @@ func (r *runner) runRestoreFault(ctx context.Context, faultName string, keyReten
 	if !slices.Contains(r.Faults, faultName) {
 		return
 	}
-	ctx, cancel := context.WithTimeout(ctx, finalStateTimeout)
+	ctx, cancel := context.WithTimeout(ctx, max(finalStateTimeout, time.Duration(len(steps))*recoveryTimeout))
 	defer cancel()
 	run := &restoreRun{runner: r, directory: filepath.Join(r.cluster.Directory, faultName), keyRetention: keyRetention}
+	if faultName == faultRestoreLatest {
+		run.archive.URL = r.RestoreArchiveURL
+	}
 	defer run.close()
 	err := run.setUp(ctx)
 	for index := 0; err == nil && index < len(steps); index++ {
@@ -107,7 +112,8 @@ func (r *restoreRun) getPath(name string) string { return filepath.Join(r.direct
 func (r *restoreRun) setUp(ctx context.Context) (err error) {
 	r.original, err = localcluster.Start(ctx, localcluster.Options{
 		Directory: r.getPath("original"), Executable: r.Executable,
-		Gateway: config.Gateway{KeyRetention: config.Duration(r.keyRetention), RequestTimeout: config.Duration(time.Second)},
+		Gateway:       config.Gateway{KeyRetention: config.Duration(r.keyRetention), RequestTimeout: config.Duration(time.Second)},
+		ConfigureNode: func(node *config.Node) { node.Archive.URL = cmp.Or(r.archive.URL, node.Archive.URL) },
 	})
 	if err != nil {
 		return err

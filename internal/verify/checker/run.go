@@ -57,6 +57,10 @@ type Options struct {
 	DedupRetention time.Duration
 	// ChecksFeed enables the change feed, and adds a consumer. It does not apply to an existing cluster.
 	ChecksFeed bool
+	// RestoreCount is the number of successive restores of the fault restore-latest. The default is 1.
+	RestoreCount int
+	// RestoreArchiveURL is the empty archive of that fault. The default is in Directory.
+	RestoreArchiveURL string
 	// Directory receives the cluster's files. It must be empty.
 	Directory string
 	// ClusterFile, if set, names a running cluster with the claims module, whose faults come from another tool.
@@ -77,6 +81,12 @@ func (o *Options) Validate() error {
 	}
 	if o.DedupRetention < 0 {
 		return fmt.Errorf("dedup retention is %s, expected a positive duration", o.DedupRetention)
+	}
+	if o.RestoreCount < 0 || o.RestoreCount > MaxRestoreCount {
+		return fmt.Errorf("restore count is %d, expected 1 to %d", o.RestoreCount, MaxRestoreCount)
+	}
+	if archive := (config.BlobStore{URL: o.RestoreArchiveURL}); archive.URL != "" && !archive.IsS3() {
+		return errors.New("restore archive does not begin with s3://")
 	}
 	if o.Rate < 1 || o.Rate > MaxRate {
 		return fmt.Errorf("rate is %d, expected 1 to %d", o.Rate, MaxRate)
