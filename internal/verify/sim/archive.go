@@ -31,6 +31,8 @@ type archiveMount struct {
 	mounted, mountPoint blobstore.Backend
 	// writeCountUntilDrop, if positive, counts down to the write before which the mount drops.
 	writeCountUntilDrop int
+	// beforeWrite, if set, runs between a writer's checks and its write.
+	beforeWrite func()
 }
 
 func (m *archiveMount) Pin(context.Context) (blobstore.Backend, error) { return m, nil }
@@ -38,6 +40,9 @@ func (m *archiveMount) Pin(context.Context) (blobstore.Backend, error) { return 
 func (*archiveMount) Close() error { return nil }
 
 func (m *archiveMount) Write(ctx context.Context, name string, content []byte) error {
+	if m.beforeWrite != nil {
+		m.beforeWrite()
+	}
 	if m.writeCountUntilDrop > 0 {
 		if m.writeCountUntilDrop--; m.writeCountUntilDrop == 0 {
 			m.Backend = m.mountPoint
@@ -100,9 +105,10 @@ func (a *archive) runTask(_ time.Duration, task func(context.Context)) {
 func (a *archive) WriteSegment(ctx context.Context, segment *core.Segment, cluster *config.Cluster) error {
 	a.simulation.release.requireCommitted("an archive segment", segment.Partition, segment.Mark.LastIndex)
 	a.simulation.operator.requireAcceptedLoss(segment)
+	a.simulation.outputs.probeBeforeWrite()
 	if a.outageCount == 0 || a.simulation.drawChance(0.3) {
 		err := a.nodeView.WriteSegment(ctx, segment, cluster)
-		if err != nil && a.mount.isDropped() || errors.Is(err, ledger.ErrSuperseded) && cluster.ID != a.simulation.cluster.ID {
+		if err != nil && a.mount.isDropped() || errors.Is(err, ledger.ErrSuperseded) && a.simulation.operator.isSealed(cluster.ID) {
 			return err
 		}
 		a.simulation.require(err == nil, "P6: archive a segment of partition %d: %v", segment.Partition, err)

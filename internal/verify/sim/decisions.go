@@ -7,11 +7,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/library/version"
-	"github.com/nivara-health/quorate/internal/process/backup"
-	"github.com/nivara-health/quorate/internal/process/ledger"
 )
-
-const counterDecisionRestored = "outcome.decision_restored"
 
 // sendOperation returns the response to operation, and records the receipt of a decision that a restore must keep.
 func (o *operator) sendOperation(partition group.ID, operation *wire.EffectOperation) *wire.Response {
@@ -22,7 +18,7 @@ func (o *operator) sendOperation(partition group.ID, operation *wire.EffectOpera
 		wire.EffectAction_EFFECT_ACTION_RESEND, wire.EffectAction_EFFECT_ACTION_DISCARD_SENDS,
 	}, operation.Action)
 	if isDecision && response.Code == wire.Code_CODE_OK && o.cluster.ProtocolVersion >= version.Fourth {
-		o.decisionReceipts = append(o.decisionReceipts, response.Receipt)
+		o.outputs.recordDecision(response.Receipt)
 	}
 	return response
 }
@@ -31,25 +27,14 @@ func (o *operator) sendOperation(partition group.ID, operation *wire.EffectOpera
 // It does not always, because a decision has the ledger's tail archived.
 func (o *operator) decideBeforeLoss() {
 	if o.hasProcedures && o.drawChance(0.25) {
-		partition := group.ID(o.random.IntN(o.cluster.Placement.PartitionCount))
-		o.sendOperation(partition, &wire.EffectOperation{
-			OperationId: o.generateID(0), Action: wire.EffectAction_EFFECT_ACTION_RESUME, Gateway: gatewayName,
-		})
+		o.sendRedundantResume(o.drawPartition())
 	}
 }
 
-// verifyDecisionsAreKept requires that a restore to the latest cut keeps the decisions since the previous restore.
-func (o *operator) verifyDecisionsAreKept(report *backup.Report, isLatestCut bool) {
-	for _, receipt := range o.decisionReceipts {
-		if !isLatestCut {
-			break
-		}
-		o.counts[counterDecisionRestored]++
-		o.require(slices.ContainsFunc(report.Partitions[receipt.Partition].KeptEpochs, func(kept ledger.KeptEpoch) bool {
-			return kept.Epoch == receipt.Epoch && receipt.LogIndex <= kept.LastLogIndex
-		}), "the restore lost the acknowledged decision at %s", receiptPosition{receipt})
-	}
-	o.decisionReceipts = nil
+func (o *operator) sendRedundantResume(partition group.ID) {
+	o.sendOperation(partition, &wire.EffectOperation{
+		OperationId: o.generateID(0), Action: wire.EffectAction_EFFECT_ACTION_RESUME, Gateway: gatewayName,
+	})
 }
 
 // isCommittedInFinalOutage reports whether a decision is in force, and cannot be acknowledged before the cluster is lost.

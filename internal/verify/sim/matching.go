@@ -91,6 +91,7 @@ func (o *operator) operateHold(hold *wire.PaymentHold) {
 		o.waitForSuccess(createUpgradeRequest())
 	case target == nil:
 	case hold.Stage > wire.ManualHoldStage_MANUAL_HOLD_STAGE_COMPARING:
+		o.outputs.forgetOutputs()
 		target.GetMatcher().ReleaseManualHold(gatewayName, func(error) {})
 		o.acknowledgeUnhandledPayments()
 	case (hold.NeedsStatement || hasNewCredential) && !o.gateway.Bank.Settings.Down: // A bank that is down lists nothing.

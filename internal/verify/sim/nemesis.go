@@ -47,6 +47,8 @@ type nemesis struct {
 type rollback struct {
 	// The copies were taken from firstBackupTime to lastBackupTime, and installed at restoreTime.
 	firstBackupTime, lastBackupTime, restoreTime time.Duration
+	// keepsOutputs is true for a restore without a manual hold, which loses no sent intent and no acknowledged decision.
+	keepsOutputs bool
 	// isKept tells, after a restore, whether its report keeps each earlier receipt.
 	isKept map[*claim]bool
 	// epochs holds each group's newest epoch just before the copies were installed.
@@ -63,6 +65,10 @@ func (r *rollback) mayDiscardPosition(position session.Position) bool {
 
 func (n *nemesis) recordRollback(record rollback) {
 	n.rollback, n.rollbacks = record, append(n.rollbacks, record)
+	n.outputs.probeCount = 0
+	if !record.keepsOutputs && n.operator.lastResumeTime >= record.firstBackupTime {
+		n.operator.mayHaveLostResume = true
+	}
 }
 
 // mayBeDiscarded reports whether a rollback may have discarded a commit that was seen at seenTime, up to maxDelay late.

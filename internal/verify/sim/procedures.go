@@ -35,12 +35,15 @@ var procedures = []fault{
 	{"feed_disable", (*nemesis).disableFeed},
 	{procedureSendsDiscard, (*nemesis).discardFailedSends},
 	{"signing_key_rotation", (*nemesis).rotateSigningKeys},
+	{"majority_loss_with_unarchived_tail", (*nemesis).killMajorityWithUnarchivedTail},
 }
 
 func listProcedureCounterNames() []string {
 	names := []string{
 		counterUpgradeDuringFault, counterSecondProtocolKept, counterIntentResent, counterSendDiscarded, counterDecisionRestored,
 		counterClaimResubmitted, counterReconciliationEnded, counterSecondRestore, counterOriginalReturned,
+		counterCutProbed, counterSendRestorable, counterOutputBeyondCut,
+		counterRestoreUntil, counterRestoreDuringWrite, counterStaleRestore, counterRacingRestore,
 	}
 	for _, procedure := range procedures {
 		names = append(names, faultCounterPrefix+procedure.name)
@@ -93,6 +96,7 @@ func (o *operator) pauseEffects() {
 func (o *operator) resumeEffects() {
 	o.areEffectsPaused = false
 	o.applyToAllPartitions(&wire.EffectOperation{Action: wire.EffectAction_EFFECT_ACTION_RESUME, Gateway: gatewayName})
+	o.mayHaveLostResume, o.lastResumeTime = false, o.GetElapsed()
 }
 
 // runDuringLeaderPause calls action while a leader with pending intents is paused. The gateway
@@ -134,9 +138,9 @@ func (n *nemesis) pauseEffectsDuringLeaderPause(*machine) bool {
 	return isPaused
 }
 
-// resolveDuringLeaderPause omits the modes that can lose the resolution.
+// resolveDuringLeaderPause omits the executions that can lose the resolution under protocol 1, which has no payment hold.
 func (n *nemesis) resolveDuringLeaderPause(*machine) bool {
-	return n.mode == ModeMinority && n.runDuringLeaderPause(func(partition group.ID) {
+	return n.verifier.isEveryLossMatched() && n.runDuringLeaderPause(func(partition group.ID) {
 		n.forcedSendStatus = http.StatusUnprocessableEntity
 		n.runFor(time.Second)
 		n.operator.resolveIntents(partition, reviewMargin)

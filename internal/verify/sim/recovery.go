@@ -21,8 +21,12 @@ type operator struct {
 	// areEffectsPaused is true from the return of a pause until the first request to resume.
 	areEffectsPaused bool
 	archivedHistory  archivedHistory
-	// decisionReceipts were acknowledged since the last restore.
-	decisionReceipts       []*wire.Receipt
+	// mayHaveLostResume is true from a loss of history that includes lastResumeTime until the next resume.
+	mayHaveLostResume bool
+	lastResumeTime    time.Duration
+	// servedRestore has founded the current cluster, or is nil. lastRestoreUnixNanos names the newest marker.
+	servedRestore          *preparedRestore
+	lastRestoreUnixNanos   int64
 	isArchiveDownUntilLoss bool
 	// hasSeenManualHold is true once the operator knows that history, and so a resume, may be lost.
 	hasSeenManualHold bool
@@ -87,7 +91,8 @@ func (o *operator) isIdle(status *wire.PartitionStatus) bool {
 		if outbox.NeedsReviewCount > 0 && status.Serving && outbox.Hold == nil {
 			o.resolveIntents(group.ID(status.Partition), maxClockError)
 		}
-		if outbox.Paused && status.Serving && (o.hasSeenManualHold || !o.verifier.isEveryLossMatched()) {
+		if outbox.Paused && status.Serving {
+			o.require(o.mayHaveLostResume, "P3: partition %d is paused, although no resume was lost", status.Partition)
 			o.resumeEffects()
 		}
 	}

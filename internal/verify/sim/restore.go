@@ -13,12 +13,10 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core"
 	"github.com/nivara-health/quorate/internal/library/audit"
-	"github.com/nivara-health/quorate/internal/library/config"
 	"github.com/nivara-health/quorate/internal/library/version"
 	"github.com/nivara-health/quorate/internal/process/backup"
 	"github.com/nivara-health/quorate/internal/process/backup/backuppb"
 	"github.com/nivara-health/quorate/internal/process/blobstore"
-	"github.com/nivara-health/quorate/internal/process/ledger"
 	"github.com/nivara-health/quorate/internal/protocol/storage"
 	"github.com/nivara-health/quorate/internal/protocol/storage/simdisk"
 )
@@ -91,12 +89,13 @@ type storedBackup struct {
 	startTime, endTime time.Duration
 }
 
-func (o *operator) createBackup() *storedBackup {
+// createBackup injects faults between the steps of the first faultyAttemptCount attempts.
+func (o *operator) createBackup(faultyAttemptCount int) *storedBackup {
 	store := blobstore.NewWithBackend(createEmptyBackend(), func() ([]blobstore.Key, error) { return []blobstore.Key{{1}}, nil })
 	created, attemptCount := &storedBackup{store: store}, 0
 	o.waitUntil("a backup", func() bool {
 		source := &backupSource{simulation: o.simulation}
-		if attemptCount++; attemptCount <= faultyBackupCount {
+		if attemptCount++; attemptCount <= faultyAttemptCount {
 			source.faultRate = 0.03
 		}
 		var err error
@@ -117,7 +116,7 @@ func (o *operator) createBackup() *storedBackup {
 // restoreAllDisks injects faults before the backup, during it, until the loss of the cluster, and afterwards.
 func (n *nemesis) restoreAllDisks() {
 	n.injectFaultsFor(n.drawDuration(faultPeriod / 4))
-	stored := n.operator.createBackup()
+	stored := n.operator.createBackup(faultyBackupCount)
 	n.injectFaultsFor(n.drawDuration(faultPeriod / 4))
 	original := n.loseAndRestoreCluster(stored)
 	if n.hasProcedures && n.drawChance(0.8) {
@@ -147,7 +146,7 @@ func (n *nemesis) restoreAgain(original *originalCluster, stored *storedBackup) 
 		n.operator.resubmitLostClaims()
 	}
 	if n.drawChance(0.3) {
-		stored = n.operator.createBackup()
+		stored = n.operator.createBackup(faultyBackupCount)
 	}
 	if n.drawChance(0.5) {
 		original.startNodes()
@@ -163,27 +162,16 @@ func (n *nemesis) loseAndRestoreCluster(stored *storedBackup) *originalCluster {
 	outlastsKeys := n.drawChance(0.3)
 	n.waitUntil("the repair of all faults", func() bool { return !outlastsKeys || n.activeCount == 0 })
 	n.operator.decideBeforeLoss()
-	for _, m := range n.machines {
-		m.endProcess()
-	}
-	original := n.saveOriginalCluster()
-	options := backup.CutOptions{Store: stored.store, Manifest: stored.manifest, Loader: n.module}
+	prepared := n.operator.endClusterAndFence(stored)
+	original, report := n.saveOriginalCluster(), prepared.cut.Report
 	record := rollback{firstBackupTime: stored.startTime, lastBackupTime: stored.endTime, restoreTime: n.GetElapsed()}
-	rollsForward := n.drawChance(0.6) && n.hasArchivedPartition()
-	if rollsForward {
-		options.Archive, record.lastBackupTime = n.archive.Archive, record.restoreTime
-	} else {
-		options.Archive, options.NoRollForward = n.archive.Archive, true
+	if record.keepsOutputs = len(report.HoldCauses) == 0; prepared.rollsForward {
+		record.lastBackupTime = record.restoreTime
 	}
-	n.logger.Info("fault", "name", n.mode, "rolls_forward", rollsForward, "backup_time", record.firstBackupTime)
-	n.operator.useOfflineStore(simdisk.New(n.Scheduler), func(scratch *storage.Store) {
-		options.Scratch = scratch
-		cut, err := backup.BuildCut(context.Background(), options)
-		n.require(err == nil, "restore: %v", err)
-		n.operator.verifyDecisionsAreKept(cut.Report, rollsForward)
-		n.operator.installCut(cut)
-		record.isKept = n.verifier.classifyClaims(cut.Report, record.firstBackupTime)
-	})
+	n.logger.Info("fault", "name", n.mode, "hold_causes", report.HoldCauses, "backup_time", record.firstBackupTime)
+	n.outputs.verifyCut(prepared)
+	n.operator.installCut(prepared)
+	record.isKept = n.verifier.classifyClaims(report, record.firstBackupTime)
 	n.recordRollback(record)
 	n.counts[faultCounterPrefix+string(n.mode)]++
 	if outlastsKeys {
@@ -196,25 +184,25 @@ func (n *nemesis) loseAndRestoreCluster(stored *storedBackup) *originalCluster {
 	return original
 }
 
-func (o *operator) installCut(cut *backup.Cut) {
+func (o *operator) installCut(prepared *preparedRestore) {
 	for _, m := range o.machines {
 		m.installDisk(simdisk.New(o.Scheduler))
 		m.backups, m.damage, m.isCorrupt = nil, damageNone, false
 		o.useOfflineStore(m.disk, func(nodeStore *storage.Store) {
-			err := cut.Install(context.Background(), nodeStore, o.cluster.ListHostedGroups(m.id))
+			err := prepared.cut.Install(context.Background(), nodeStore, o.cluster.ListHostedGroups(m.id))
 			o.require(err == nil, "restore node %s: %v", m.id, err)
 		})
 		m.disk.LosePower()
 	}
-	o.foundSuccessor(cut)
-	o.cluster.IsRestored = true
+	o.foundSuccessor(prepared.cut, prepared.clusterID)
+	o.cluster.IsRestored, o.servedRestore = true, prepared
 }
 
 // foundSuccessor gives the restored cluster its own ID and keys, and makes its cut final in the archive.
-// Package daemon does the latter only after the cold starts, so no simulated restore is abandoned.
-func (o *operator) foundSuccessor(cut *backup.Cut) {
+// Package daemon does the latter only after the cold starts.
+func (o *operator) foundSuccessor(cut *backup.Cut, clusterID string) {
 	ctx, successor := context.Background(), *o.cluster
-	successor.ID = config.MakeSuccessorID(o.cluster.ID, time.Unix(0, o.GetUnixNanos()))
+	successor.ID = clusterID
 	successor.ProtocolVersion, successor.Gateways = version.Supported.Newest, slices.Clone(successor.Gateways)
 	for _, m := range o.machines {
 		m.signers = nil
@@ -228,7 +216,7 @@ func (o *operator) foundSuccessor(cut *backup.Cut) {
 	for _, end := range cut.ArchiveEnds {
 		err = errors.Join(err, o.archive.CheckEnd(ctx, end))
 	}
-	err = errors.Join(err, o.archive.RecordRestore(ctx, o.cluster, cut.Restore), o.archive.RecordServing(ctx, o.cluster))
+	err = errors.Join(err, o.archive.RecordServing(ctx, o.cluster))
 	o.require(err == nil, "restore: continue the archive: %v", err)
 }
 
@@ -262,9 +250,7 @@ func (v *verifier) classifyClaims(report *backup.Report, backupTime time.Duratio
 			continue
 		}
 		partition := report.Partitions[c.receipt.Partition]
-		isKept[c] = slices.ContainsFunc(partition.KeptEpochs, func(kept ledger.KeptEpoch) bool {
-			return kept.Epoch == c.receipt.Epoch && c.receipt.LogIndex <= kept.LastLogIndex
-		})
+		isKept[c] = isReceiptKept(report, c.receipt)
 		if v.workload.mayBeLost(c) {
 			v.require(!isKept[c], "P2: the restore revives claim %d, which an earlier restore has discarded", c.index)
 			continue

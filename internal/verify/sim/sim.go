@@ -93,6 +93,7 @@ type simulation struct {
 	calls     *callWorkload
 	reference *referenceWorkload
 	release   *releaseHistory
+	outputs   *outputHistory
 	verifier  *verifier
 	operator  *operator
 	// feedConsumers is empty unless isFeedSeed.
@@ -110,7 +111,7 @@ func newSimulation(module *Module, seed uint64, logOutput io.Writer) *simulation
 	s.workload, s.transfers = &workload{simulation: s}, &transferWorkload{simulation: s}
 	s.calls = &callWorkload{simulation: s, pinnedCodeHashes: map[attemptKey][]byte{}}
 	s.release, s.verifier = newReleaseHistory(s), &verifier{simulation: s, attemptCommands: map[attemptKey][]byte{}}
-	s.reference = &referenceWorkload{simulation: s}
+	s.reference, s.outputs = &referenceWorkload{simulation: s}, &outputHistory{simulation: s}
 	s.logger = s.createLogger(logOutput)
 	return s
 }
@@ -132,6 +133,9 @@ func Run(module *Module, seed uint64, logOutput io.Writer) (result Result) {
 	s.createCluster(s.upgradePlan.initialVersion)
 	s.workload.createEntities()
 	s.transfers.startTransfers()
+	if s.hasProcedures {
+		s.outputs.initialBackup = s.operator.createBackup(0)
+	}
 	s.workload.startClients()
 	s.operator.startUpgrade()
 	s.operator.startNightlyTransfers()

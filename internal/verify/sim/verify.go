@@ -38,6 +38,9 @@ func (v *verifier) verifyPromises() {
 	}
 	if !isHalted {
 		v.requireService()
+		if v.hasProcedures {
+			v.operator.decideAfterAcknowledgements()
+		}
 		isHalted = v.operator.waitForRecovery()
 	}
 	claimsByID := map[string]*claim{}
