@@ -58,7 +58,9 @@ func TestSendsAndTimersSurviveARestoreAndReplay(t *testing.T) {
 	require.Contains(t, runCommand(t, 1, "sends", "discard", "statements", "record_entries", clusterFlag).stderr, "statements/record_entries")
 	runCommand(t, 0, "sends", "discard", "statements", "record_entry", clusterFlag)
 	waitForSendQueues(t, old, client.SendQueue{DiscardedCount: 1})
-	runCommand(t, 1, "sends", "discard", "statements", "record_entry", clusterFlag) // It must drop none of the later sends.
+	// The repeat must drop none of the later sends.
+	require.Contains(t, runCommand(t, 1, "sends", "discard", "statements", "record_entry", clusterFlag).stderr,
+		"no failed or blocked send to statements/record_entry is listed")
 
 	// The backup has two blocked sends and two timers. The archive adds two sends, a cancellation and a timer that has fired.
 	const holdDuration = 15 * time.Second
