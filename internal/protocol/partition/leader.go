@@ -225,6 +225,9 @@ func (l *leader) proposeEntry() bool {
 		if !isFound {
 			break
 		}
+		if l.refuseLostSession(r) {
+			continue
+		}
 		r.inLog = true
 		item := makeItem(r.Request)
 		item.SessionToken = l.getItemSessionToken(r)

@@ -2,7 +2,9 @@ package partition
 
 import (
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
@@ -40,5 +42,33 @@ func TestCommandOverTwoPartitionsDetectsASessionThatTheSecondHasLost(t *testing.
 		require.Equal(t, wire.Code_CODE_SESSION_LOST, c.call(command).Code, declared)
 		command.SessionToken = keptToken
 		c.requireResult("kept 1", c.call(command))
+	}
+}
+
+func TestRequestThatWaitsForALostDecisionDetectsItsLostSession(t *testing.T) {
+	c := newTestCluster(t, 1, 2, 3)
+	home, decider := c.groups[0], c.groups[1]
+	keptCount, transaction := len(decider.log), c.newCommand("add:a/1:a add:b/1:a", "a/1", "b/1")
+	first := c.start(transaction)
+	// The home answers, but never logs the outcome.
+	home.getLeader().config.ReadTrustedClock = func() (int64, bool) {
+		return c.GetUnixNanos(), !home.getLeader().machine.GetHolds().IsLocked("account:a/1")
+	}
+	c.requireResult("1 1", first.waitForResponse())
+	c.blockMessagesTo(0)
+	home.elect(2, false)
+	c.RunFor(10 * time.Millisecond)
+
+	var calls []*pendingCall
+	for _, request := range []*wire.Request{transaction, c.newCommand("add:a/1:a", "a/1"), newSessionQuery(nil, "get:a/1:a", "a/1")} {
+		request.SessionToken = first.SessionToken
+		calls = append(calls, c.start(request))
+	}
+	c.RunFor(10 * time.Millisecond)
+	decider.log = decider.log[:keptCount]
+	c.getDelays = getDefaultDelays
+	decider.restartInEpoch(2)
+	for index, call := range calls {
+		assert.Equal(t, wire.Code_CODE_SESSION_LOST, call.waitForResponse().Code, "request %d: %v", index, call.Response)
 	}
 }

@@ -79,11 +79,7 @@ func (p *Partition) dispatchRequest(r *request) {
 		p.requests.redirect(r)
 		return
 	}
-	if p.machine.GetLineage().CheckSession(r.session) == core.SessionLost {
-		p.requests.answer(r, newLostSessionResponse(p.config.ID))
-		return
-	}
-	if p.awaitSessionTime(r) {
+	if p.refuseLostSession(r) || p.awaitSessionTime(r) {
 		return
 	}
 	switch operation := r.Operation.(type) {
@@ -116,12 +112,25 @@ func (p *Partition) dispatchRequest(r *request) {
 	}
 }
 
+// refuseLostSession reports whether it has refused r, which must not have run. A peer can report its loss while
+// r waits, for example for the lock of the lost transaction, so the check is repeated at the end of each wait.
+func (p *Partition) refuseLostSession(r *request) bool {
+	isLost := len(r.session) > 0 && p.machine != nil && p.machine.GetLineage().CheckSession(r.session) == core.SessionLost
+	if isLost {
+		p.requests.answer(r, newLostSessionResponse(p.config.ID))
+	}
+	return isLost
+}
+
 func newLostSessionResponse(partition group.ID) *wire.Response {
 	return wire.NewErrorResponse(wire.Code_CODE_SESSION_LOST, "session token names history that partition %d has discarded", partition)
 }
 
 // answerResult responds with a final result of the released entry that summary describes.
 func (p *Partition) answerResult(r *request, result core.Result, summary *core.Summary) {
+	if r.joinedAttempt && p.refuseLostSession(r) {
+		return
+	}
 	commandID := r.GetCommand().GetId()
 	if operation := r.GetEffectOperation(); operation != nil {
 		commandID = operation.OperationId

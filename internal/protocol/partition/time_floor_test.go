@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"bytes"
 	"fmt"
 	"testing"
 	"time"
@@ -77,4 +78,29 @@ func TestQueryOnAWronglyConfirmedClockMovesNoLaterTime(t *testing.T) {
 	leader.setClock(0, true)
 	require.LessOrEqual(t, parseRunTime(t, c.call(newQuery(timeScript, "a/1"))), c.GetUnixNanos())
 	require.LessOrEqual(t, parseRunTime(t, c.call(c.newCommand(timeScript, "a/1"))), c.GetUnixNanos())
+}
+
+func TestNoRunPrecedesAStrongReadOfItsRowsByAnotherHome(t *testing.T) {
+	const script = "get:b/1:a " + timeScript
+	c := newTestCluster(t, 1, 3, 3)
+	waitForRunTime := func(call *pendingCall) int64 {
+		response := call.waitForResponse()
+		response.Result = bytes.TrimPrefix(response.Result, []byte("- "))
+		return parseRunTime(t, response)
+	}
+	c.groups[0].getLeader().setClock(slowClockOffset, true)
+	c.groups[1].getLeader().setClock(slowClockOffset, true)
+	first := c.start(newQuery(script, "a/1", "b/1", "c/1"))
+	c.blockMessagesTo(2)
+	c.RunFor(20 * time.Millisecond)
+	c.blockMessagesTo(1) // The middle partition gets no outcome.
+	firstUnixNanos := waitForRunTime(first)
+	calls := []*pendingCall{c.start(newQuery(script, "b/1")), c.start(c.newCommand(script, "b/1")), c.start(newQuery(timeScript, "a/2"))}
+	c.RunFor(20 * time.Millisecond)
+	c.getDelays = getDefaultDelays
+	c.groups[2].elect(2, true) // A new leader resends at once.
+	for _, call := range calls {
+		require.GreaterOrEqual(t, waitForRunTime(call), firstUnixNanos)
+	}
+	require.Less(t, c.GetUnixNanos()+int64(slowClockOffset), firstUnixNanos)
 }
