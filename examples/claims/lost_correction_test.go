@@ -161,3 +161,9 @@ func TestNoResubmissionOfLostRevisionsIsPaidAgain(t *testing.T) {
 		})
 	}
 }
+
+// Its revision 0 may have paid nothing, and so have no subject that stops a resubmission with another provider.
+func TestLostCorrectionOfALostClaimBlocksEveryRevision(t *testing.T) {
+	f := newFixture(t, newPlan(0, 0, 0))
+	require.Equal(t, []string{"member_id", "claim_id"}, f.acceptLostPayouts(newPayout(1, 50)))
+}

@@ -54,7 +54,9 @@ func AcceptLostPayout(ctx *sdk.Context, lost sdk.LostPayment[Payout]) (sdk.LostP
 	} else {
 		hasPendingVariant = !hasClaim && provider.mayHavePendingVariant(ctx, &lost.Payload.ClaimReference)
 		result.ReplacesEarlier = hasPendingVariant
-		result.SubjectFields = claim.listSubjectFields(lost.Payload.Revision, hasPendingVariant)
+		// A lost claim is resubmitted as revision 0, which has no subject of its own if it paid nothing.
+		isCorrectionOfLostClaim := !hasClaim && lost.Payload.Revision != 0
+		result.SubjectFields = claim.listSubjectFields(lost.Payload.Revision, hasPendingVariant || isCorrectionOfLostClaim)
 	}
 	if payout := claim.findPayout(lost.Payload.Revision); payout != nil && payout.Answer == answerSettled {
 		return result, nil // RecordPayoutResult has booked it.
@@ -91,9 +93,9 @@ func AcceptLostPayout(ctx *sdk.Context, lost sdk.LostPayment[Payout]) (sdk.LostP
 //
 // Later revisions deduct the lost payout, so they may be sent. A payout that is already
 // pending under another key has not deducted it, and then the subject is the whole claim.
-func (c *providerClaim) listSubjectFields(lostRevision int64, hasPendingVariant bool) []string {
+func (c *providerClaim) listSubjectFields(lostRevision int64, mayHaveOtherKey bool) []string {
 	isOtherRevision := func(revision int64) bool { return revision != lostRevision }
-	if hasPendingVariant || slices.ContainsFunc(c.listRevisions(answerPending), isOtherRevision) {
+	if mayHaveOtherKey || slices.ContainsFunc(c.listRevisions(answerPending), isOtherRevision) {
 		return []string{"member_id", "claim_id"}
 	}
 	return []string{"member_id", "claim_id", "revision"}
