@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -13,6 +14,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core"
 	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/process/blobstore"
 )
 
 // LostDecision is an operator's request in an archived entry that a restore or a cold start has discarded.
@@ -46,7 +48,11 @@ func (a *Archive) ListLostDecisions(ctx context.Context, partition group.ID, epo
 			continue
 		}
 		prefix := getEpochPrefix(partition, lineage.GetEpochID())
-		if unixNanos, err := a.readLastStamp(ctx, prefix); err == nil && unixNanos != 0 && unixNanos < sinceUnixNanos {
+		unixNanos, err := a.readLastStamp(ctx, prefix)
+		if errors.Is(err, blobstore.ErrColdStorage) {
+			unixNanos = fork.UnixNanos
+		}
+		if unixNanos != 0 && unixNanos < sinceUnixNanos {
 			continue
 		}
 		for extent, err := range a.scanSegments(ctx, prefix, fork.ArchivedTreeSize-min(fork.ArchivedTreeSize, core.MaxSegmentLeafCount)) {

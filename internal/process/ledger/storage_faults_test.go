@@ -3,7 +3,9 @@ package ledger_test
 import (
 	"context"
 	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -65,5 +67,22 @@ func TestLeaseAndSegmentsNeedNoObjectInColdStorage(t *testing.T) {
 	p.runCommands(600)
 	p.archiveBacklog(0)
 	_, err = p.proveLeaf(0, p.GetTree().GetSize())
+	require.ErrorIs(t, err, blobstore.ErrColdStorage)
+}
+
+func TestLostDecisionsNeedNoColdSegmentOfAnEarlierLoss(t *testing.T) {
+	p, backend := newHookedPartition(t)
+	kept := p.clonePartition()
+	p.runCommands(1)
+	p.writeSegment()
+	names, err := p.blobs.List(t.Context(), "")
+	require.NoError(t, err)
+	kept.beginEpoch(2)
+	kept.writeSegment()
+	backend.Backend = &coldStorageBackend{backend.Backend, slices.DeleteFunc(names, func(name string) bool { return strings.Contains(name, "/epochs/") })}
+
+	_, err = p.archive.ListLostDecisions(t.Context(), 0, 2, kept.unixNanos+int64(time.Hour))
+	require.NoError(t, err)
+	_, err = p.archive.ListLostDecisions(t.Context(), 0, 2, 0)
 	require.ErrorIs(t, err, blobstore.ErrColdStorage)
 }
