@@ -52,7 +52,8 @@ func (o *OutboxTable) FindPossibleLoss(gateway string) (loss PossibleLoss, found
 	}
 	loss.IsOfPeer, loss.PeerFenceUnixNanos, loss.StatementDigest = false, o.metadata.PeerFenceUnixNanos, state.StatementDigest
 	loss.SinceUnixNanos = wire.SelectEarlierStart(loss.SinceUnixNanos, loss.ManualHold.SinceUnixNanos)
-	loss.UntilUnixNanos = max(loss.UntilUnixNanos, loss.SinceUnixNanos)
+	// Another gateway can reveal the loss after this one was released without a listing.
+	loss.UntilUnixNanos = max(loss.UntilUnixNanos, loss.SinceUnixNanos, o.getColdStartTime())
 	loss.Stage = o.getManualHoldStage(loss.ManualHold)
 	return loss, true
 }
@@ -75,12 +76,17 @@ func (o *OutboxTable) findUnmatchedColdStart(gateway string) (loss PossibleLoss,
 		loss.IsOfPeer, loss.SinceUnixNanos, loss.UntilUnixNanos = true, reportUnixNanos, reportUnixNanos
 		return loss, true
 	}
-	loss.SinceUnixNanos = max(since, state.GetMatchedUnixNanos())
-	loss.UntilUnixNanos = max(o.lineage.epochs[len(o.lineage.epochs)-1].UnixNanos, o.metadata.HoldUpgradeUnixNanos)
-	if baseUnixNanos := getFenceBase(o.metadata); baseUnixNanos < o.metadata.LogUnixNanos {
-		loss.UntilUnixNanos = max(loss.UntilUnixNanos, baseUnixNanos) // The epoch's clock may have been slow.
-	}
+	loss.SinceUnixNanos, loss.UntilUnixNanos = max(since, state.GetMatchedUnixNanos()), o.getColdStartTime()
 	return loss, true
+}
+
+// getColdStartTime returns PossibleLoss.UntilUnixNanos for the partition's own last epoch.
+func (o *OutboxTable) getColdStartTime() int64 {
+	unixNanos := max(o.lineage.epochs[len(o.lineage.epochs)-1].UnixNanos, o.metadata.HoldUpgradeUnixNanos)
+	if baseUnixNanos := getFenceBase(o.metadata); baseUnixNanos < o.metadata.LogUnixNanos {
+		return max(unixNanos, baseUnixNanos) // The epoch's clock may have been slow.
+	}
+	return unixNanos
 }
 
 // recordHoldUpgrade precedes the change of the version. A listing must

@@ -24,7 +24,8 @@ func (p *pass) markKeys(done func(error)) {
 	}
 	ownMarks := make([][]*wire.IntentMark, len(p.holds))
 	// The unfinished intents of a fetched listing need no mark: the gateway has paid them in the present key scope.
-	if p.comparison.supplied != nil {
+	// A manual hold sends them to review, though, where only the mark tells them from those to resend.
+	if p.comparison.supplied != nil || len(p.causes) > 0 {
 		for _, key := range slices.Sorted(maps.Keys(p.comparison.candidates)) {
 			if payment := p.comparison.candidates[key]; !payment.isLost() {
 				ownMarks[payment.intentPartition] = append(ownMarks[payment.intentPartition], createPaidMark(key, payment.body, sinceUnixNanos))

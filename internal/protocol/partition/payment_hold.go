@@ -86,9 +86,25 @@ func (l *leader) completeHolds(outboxes []*wire.OutboxState) {
 		loss, _ := l.machine.GetOutboxes().FindPossibleLoss(hold.Gateway)
 		hold.IsArchiveUnchecked = !hold.IsForPeer && (!l.checkArchivedLoss() || l.awaitsLostTime())
 		hold.Causes, hold.IsReleasable = l.listHoldCauses(loss), l.canReleaseHolds()
+		if len(hold.Causes) > 0 {
+			l.coverPendingIntents(hold)
+		}
 		stable := l.GetStableOutbox(hold.Gateway).GetMatching().GetManualHold()
 		hold.IsStageStable = stable.GetStageAt(l.machine.GetLineage().GetEpoch(), hold.PeerFenceUnixNanos) == hold.Stage
 	}
+}
+
+// coverPendingIntents extends the period of a manual hold to the first send of any pending intent. At a
+// gateway without a look-up, only the listing shows the operator which of them must not be resent.
+func (l *leader) coverPendingIntents(hold *wire.PaymentHold) {
+	hasLookup := func(gateway config.Gateway) bool { return gateway.Name == hold.Gateway && gateway.LookupURL != "" }
+	if slices.ContainsFunc(l.config.Cluster.Gateways, hasLookup) {
+		return
+	}
+	l.machine.GetOutboxes().ScanIntents(hold.Gateway, true, 0, func(oldest *wire.Intent) bool {
+		hold.StatementSinceUnixNanos = min(hold.StatementSinceUnixNanos, max(oldest.CreatedUnixNanos-int64(matching.ClockMargin), 1))
+		return false
+	})
 }
 
 // canReleaseHolds reports whether the next entry has a protocol with manual holds.
