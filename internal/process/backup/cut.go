@@ -33,6 +33,7 @@ type Archive interface {
 	CheckEnd(ctx context.Context, end ledger.End) error
 	FindAcceptedLoss(ctx context.Context, partition group.ID, epochs []*corepb.Epoch) (uint64, error)
 	FindLastGap(ctx context.Context, partition group.ID) (uint64, error)
+	ListTails(ctx context.Context, end ledger.End, cluster *config.Cluster) ([]ledger.Tail, error)
 	ReadLastRestore(ctx context.Context, clusterID string) (ledger.Restore, error)
 	ReadLineage(ctx context.Context, partition group.ID, epoch uint64) (*ledger.Lineage, error)
 	ReadEntries(ctx context.Context, partition group.ID, epoch uint64, after ledger.Position) iter.Seq2[*ledger.Entry, error]

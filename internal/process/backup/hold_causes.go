@@ -5,6 +5,7 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -50,6 +51,11 @@ func listHoldCauses(
 				return nil, fmt.Errorf("%w: %w", ErrArchive, err)
 			}
 			causes = append(causes, archiveCauses...)
+			if err := p.checkUnarchivedEpoch(ctx, options); errors.Is(err, ErrDiscardedBackup) && options.NoRollForward {
+				causes = append(causes, config.HoldCauseEarlierCut)
+			} else if err != nil {
+				return nil, describeGroupError(p.id, err)
+			}
 		}
 	}
 	slices.Sort(causes)

@@ -45,7 +45,7 @@ func (p *partitionReplay) selectLineage(ctx context.Context, options *CutOptions
 	}
 	_, restoreTime := config.SplitClusterID(options.Manifest.Cluster.ID)
 	if lastEpochID > lineage.GetEpochID() && restoreTime >= lineage.RestoreTime {
-		return nil // The backup is ahead of the archive.
+		return nil // The backup's epoch has archived nothing; see checkUnarchivedEpoch.
 	}
 	getEpochAt := func(index uint64) (epochID uint64) {
 		for _, epoch := range lineage.Epochs {
@@ -66,6 +66,29 @@ func (p *partitionReplay) selectLineage(ctx context.Context, options *CutOptions
 		p.entries = p.entries[:index]
 	}
 	p.archiveEpoch = lineage.GetEpochID()
+	return nil
+}
+
+// checkUnarchivedEpoch repeats a cold start's comparison with the archive, for a backup whose epoch has archived nothing.
+// Old disks serve, and can be backed up, while the archive is unreadable. The restored cluster compares only its own epochs.
+func (p *partitionReplay) checkUnarchivedEpoch(ctx context.Context, options *CutOptions) error {
+	if p.lineage == nil || p.archiveEpoch != 0 {
+		return nil
+	}
+	end, err := ledger.ReadEnd(p.id, p.machine)
+	if err != nil {
+		return err
+	}
+	tails, err := options.Archive.ListTails(ctx, end, options.Manifest.Cluster)
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrArchive, err)
+	}
+	for _, tail := range tails {
+		if tail.Entry == nil || !p.machine.GetLedger().HasUnarchivedEntry(tail.Entry) {
+			return fmt.Errorf("%w: it was taken from disks older than the archive, which has log index %d of epoch %d; "+
+				"name an earlier backup or, to discard those acknowledged commands, add --no-roll-forward", ErrDiscardedBackup, tail.Index, tail.EpochID)
+		}
+	}
 	return nil
 }
 

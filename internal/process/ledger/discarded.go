@@ -56,6 +56,7 @@ func (a *Archive) listDiscardedEpochs(
 }
 
 // FindDiscardingEpoch returns the last of epochs that began without entries that cluster has archived, or 0.
+// An epoch that began at an accepted gap counts too, since the archive could not show whether its disks were old.
 func (a *Archive) FindDiscardingEpoch(
 	ctx context.Context, partition group.ID, epochs []*corepb.Epoch, cluster *config.Cluster,
 ) (discardingID uint64, _ error) {
@@ -67,7 +68,13 @@ func (a *Archive) FindDiscardingEpoch(
 	for _, epoch := range discarded {
 		discardingID = max(discardingID, epoch.successor.Id)
 	}
-	return discardingID, err
+	gapIndexes, gapErr := a.listNumbers(ctx, getGapPrefix(partition), "")
+	for _, epoch := range epochs {
+		if !epoch.Genesis && slices.Contains(gapIndexes, epoch.ArchivedIndex) {
+			discardingID = max(discardingID, epoch.Id)
+		}
+	}
+	return discardingID, cmp.Or(err, gapErr)
 }
 
 // FindLostTime returns the latest stamp of a lost entry that is after the time of the cold start that lost it, or 0.

@@ -40,8 +40,8 @@ func (p *Partition) listHoldCauses(loss core.PossibleLoss) []string {
 	}
 	addCause(config.HoldCauseEarlierProtocol, outboxes.HasEarlierProtocolLoss() || isFirstHold && cluster.HasLostScopes(loss.SinceUnixNanos))
 	discardingEpoch := p.paymentHolds.archivedLoss.discardingEpoch
-	addCause(config.HoldCauseAcceptedLoss,
-		discardingEpoch != 0 && !outboxes.HasRelease(func(epoch uint64, _ string) bool { return epoch >= discardingEpoch }))
+	addCause(config.HoldCauseAcceptedLoss, discardingEpoch != 0 && !slices.Contains(causes, string(config.HoldCauseNewArchive)) &&
+		!outboxes.HasRelease(func(epoch uint64, _ string) bool { return epoch >= discardingEpoch }))
 	return causes
 }
 
