@@ -1,0 +1,161 @@
+# Journal
+
+Each file records one design decision: the problem, the options with their measurements, the choice, and what failed. A file describes the code of its time, and
+the [manual](../README.md#documentation) describes the present. "Reverted" marks work that is wholly or partly not in the product; the file's first lines say which part.
+
+[`bugs/`](bugs) has the cause and the fix of each bug, or the argument that no design can fix it.
+
+## Execution and modules
+
+- [execution-model](execution-model.md): Running ordinary Go deterministically
+- [module-sdk](module-sdk.md): The module SDK and the claims module
+- [module-calls](module-calls.md): Calls between modules (partly reverted)
+- [module-fidelity](module-fidelity.md): Making a module's tests predict the cluster
+- [module-features-review](module-features-review.md): Review of calls, reference tables and the change feed
+- [reference-tables](reference-tables.md): Data that every partition reads without a lock
+- [sends-and-deployment](sends-and-deployment.md): Sends, timers and changes of version
+- [failed-sends](failed-sends.md): Failed sends, and each module's share
+- [permanent-names](permanent-names.md): Refusing deployments that orphan data
+- [unrepresentable-values](unrepresentable-values.md): Values that JSON cannot carry
+- [host-work](host-work.md): Host work and a module's share
+- [author-loop](author-loop.md): The author's loop, and resumable files
+- [deployment-cost](deployment-cost.md): The cost of a deployment
+- [claim-pricing](claim-pricing.md): Pricing claims by their service date
+- [claim-id-case](claim-id-case.md): Claim IDs that differ in letter case
+
+## Transactions and reads
+
+- [commit-protocol](commit-protocol.md): The protocol of cross-partition commits
+- [commit-comparison](commit-comparison.md): Linear commit against timestamp order
+- [decider-receipt](decider-receipt.md): The decider's leaf is the receipt
+- [stranded](stranded.md): Stranded transactions, and a slow leader
+- [hot-provider](hot-provider.md): One provider that receives only cross-partition claims (reverted)
+- [execute-on-append](execute-on-append.md): Execution on append (partly reverted)
+- [execute-on-append-review](execute-on-append-review.md): Review of execution on append
+- [strong-reads](strong-reads.md): Strong reads beside execution on append (reverted)
+- [session-time](session-time.md): Time within a session and between strong reads
+- [busy-lists](busy-lists.md): Lists over busy rows do not starve
+- [change-feed](change-feed.md): Publishing results and row changes to other systems (partly reverted)
+
+## Effects and payments
+
+- [effect-delivery](effect-delivery.md): Applying a payout once despite lost replies and changes of leader
+- [output-commit](output-commit.md): Sending an intent only once the archive has its causes
+- [payment-policy](payment-policy.md): One function decides what happens to an intent
+- [stable-decisions](stable-decisions.md): Operators' decisions are acknowledged once a restore keeps them
+- [manual-hold](manual-hold.md): One manual hold in place of automatic repairs of lost history
+- [payment-matching](payment-matching.md): Payment matching after a loss of history
+- [key-scope](key-scope.md): Key scopes, and answers that settle
+- [answer-attribution](answer-attribution.md): Which call a gateway's answer belongs to
+- [failing-intents](failing-intents.md): Intents that fail by themselves
+- [bulk-gateway-calls](bulk-gateway-calls.md): Bulk gateway calls
+- [payout-results](payout-results.md): Applying payout results
+
+## Archive, backups and proofs
+
+- [audit-ledger](audit-ledger.md): The audit ledger and its archive
+- [archive-identity](archive-identity.md): The archive's identity, and storage that counts as empty
+- [archive-read-ahead](archive-read-ahead.md): Reading the archive ahead (reverted)
+- [backup](backup.md): A consistent backup of partitions that exchange messages
+- [restore-fence](restore-fence.md): Fencing a restore's predecessors, and halting on old disks
+- [signed-checkpoints](signed-checkpoints.md): Signed checkpoints and the membership chain
+
+## Replication and recovery
+
+- [replica-recovery](replica-recovery.md): Recovering a replica whose disk may be an old copy
+- [restart-marker](restart-marker.md): Keeping a vote across a restart
+- [stale-configuration](stale-configuration.md): A configuration from a history that no disk had
+- [adopted-suffix](adopted-suffix.md): Positions in a suffix that a cold start adopts (reverted)
+- [failover](failover.md): The gap after the loss of a leader (partly reverted)
+- [silent-voters](silent-voters.md): Snapshots while a voter is dead
+- [rebuild](rebuild.md): Rebuilding and starting a large replica
+- [catch-up-throttle](catch-up-throttle.md): Throttling catch-up and snapshots (partly reverted)
+- [divergence](divergence.md): Divergence detection
+- [value-checksums](value-checksums.md): Checksums on stored values
+- [clock-guard](clock-guard.md): Keeping a wrong clock out of the log
+- [fault-model-limits](fault-model-limits.md): Limits of the fault model
+
+## Storage
+
+- [storage-layout](storage-layout.md): Storage layout
+- [storage-lifetimes](storage-lifetimes.md): Storing rows by their lifetime (partly reverted)
+- [state-size](state-size.md): A large partition and its rebuild
+- [state-memory](state-memory.md): The state's memory, stalls and CPU (partly reverted)
+- [large-state](large-state.md): A large state on five machines (partly reverted)
+- [point-reads](point-reads.md): Cheaper cache misses and fewer rewrites (reverted)
+- [reads-and-storage-review](reads-and-storage-review.md): Review of committed reads, transfers and point reads (reverted)
+
+## Network, placement and overload
+
+- [transport](transport.md): Transport and request routing
+- [node-identity-and-connections](node-identity-and-connections.md): Connections, clones and URLs
+- [placement](placement.md): Moving replicas, and gossip at 300 nodes
+- [load-placement](load-placement.md): Placement by load
+- [hot-leader](hot-leader.md): Taking work off a hot leader
+- [admission](admission.md): One bound for admission
+- [overload](overload.md): Overload and failover
+
+## Clients and operations
+
+- [client-protocol](client-protocol.md): The Go client's streaming protocol
+- [client-retries](client-retries.md): Retries in the Go client
+- [command-id-renewal](command-id-renewal.md): Renewing command IDs
+- [typescript-client](typescript-client.md): The TypeScript client, OpenAPI, and the time of one request
+- [config-files](config-files.md): Config files with one reading
+- [security](security.md): TLS, tokens, operator actions and upgrades
+- [liveness-and-token-lease](liveness-and-token-lease.md): Liveness and the token lease
+- [operator-records](operator-records.md): An action is acknowledged only with a replicated record
+- [console](console.md): Web console
+- [effect-search](effect-search.md): The console searches every partition for a command's intents
+
+## CPU cost and latency
+
+- [apply-cost](apply-cost.md): The cost of a command on the apply loop
+- [command-cost](command-cost.md): The cost of a command with many partitions
+- [entry-cost](entry-cost.md): The cost and latency of a log entry
+- [guest-cost](guest-cost.md): The cost of a claim inside the guest
+- [host-cost](host-cost.md): The cost of a claim outside the guest
+- [call-and-fee-cost](call-and-fee-cost.md): The cost of calls and of loaded fees (reverted)
+- [colocated-partitions](colocated-partitions.md): The cost of many partitions on one node (partly reverted)
+- [parallel-execution](parallel-execution.md): Parallel execution on a hot partition
+- [short-path](short-path.md): The short path for an entry, and where the milliseconds remain
+- [claim-tail](claim-tail.md): Which of a claim's milliseconds are waits by design (reverted)
+- [wake-ups](wake-ups.md): Wake-ups, and the cost outside the apply loop (reverted)
+- [background-pacing](background-pacing.md): Pacing background work for the node (partly reverted)
+
+## Measurements
+
+- [baseline](baseline.md): The commit against which later versions are measured
+- [load-generator](load-generator.md): Load generator and verifier
+- [gateway-stubs](gateway-stubs.md): Several stubs, and several generators
+- [steady-state-benchmark](steady-state-benchmark.md): A benchmark of the steady state
+- [interfaces](interfaces.md): Timing the other interfaces
+- [peers](peers.md): Comparing with other systems
+- [peer-comparison](peer-comparison.md): Comparison with 10794c2 and PostgreSQL on 12 cores (partly reverted)
+- [scale](scale.md): Runs on separate machines
+- [cluster-runs](cluster-runs.md): Protocol 2 on 300 machines (partly reverted)
+- [five-machine-latency](five-machine-latency.md): Latency on five machines, against the floor and `10794c2` (reverted)
+- [earlier-cluster-runs](earlier-cluster-runs.md): Earlier runs on separate machines
+- [earlier-measurements](earlier-measurements.md): Earlier measurements on one machine
+
+## Verification
+
+- [simulator](simulator.md): The cluster simulator
+- [model-checking](model-checking.md): Models of replica recovery and cross-partition commit
+- [restorable-cut-invariant](restorable-cut-invariant.md): Checking that no output lies beyond the restorable cut
+- [promise-check](promise-check.md): Checking the guarantees on real processes (partly reverted)
+- [fault-catalogue](fault-catalogue.md): Every fault on real processes
+- [power-loss](power-loss.md): Power loss on real disks
+- [integration](integration.md): What the first run of all components together found
+- [core-review](core-review.md): Review of the state machine and the partition
+- [data-loss-review](data-loss-review.md): Review of the fixes for lost data and wrong payments
+- [changed-tests](changed-tests.md): Tests that were changed after they failed (partly reverted)
+- [ci-scheduling](ci-scheduling.md): Scheduling CI
+
+## Structure of the code and the manual
+
+- [core-components](core-components.md): Components of the state machine
+- [replica-structure](replica-structure.md): Components of a replica (partly reverted)
+- [method-limit](method-limit.md): Keeping types below 70 methods (reverted)
+- [tuning-constants](tuning-constants.md): Counting tuning constants (reverted)
+- [manual](manual.md): Shortening the manual
