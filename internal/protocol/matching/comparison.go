@@ -42,6 +42,8 @@ type candidate struct {
 	intentPartition int
 	// isEmittedDuringHold is true if that intent follows its partition's cold start, so that only lost history can have sent the key.
 	isEmittedDuringHold bool
+	// isPending is true if the executor, and not an operator, acts on that intent next.
+	isPending bool
 	// isRepeated is true if the gateway has paid the key more than once, and isDeclined if an operator has resolved it as declined.
 	isRepeated, isDeclined bool
 }
@@ -232,6 +234,7 @@ func (p *pass) scanIntents(payments map[string]*candidate, done func(error)) {
 					// Another gateway would not recognize the repeat.
 					payment.hasSameBody = gateway == p.gateway.Name && executor.IsEqualJSON(payment.body, intent.Body)
 					payment.hasOtherBody, payment.intentPartition = !payment.hasSameBody, index/len(gateways)
+					payment.isPending = intent.IsPending
 					hold := p.holds[payment.intentPartition]
 					payment.isEmittedDuringHold = hold != nil && !hold.IsForPeer && intent.CreatedUnixNanos > hold.SinceUnixNanos
 				}

@@ -23,13 +23,11 @@ func (p *pass) markKeys(done func(error)) {
 		}
 	}
 	ownMarks := make([][]*wire.IntentMark, len(p.holds))
-	// The unfinished intents of a fetched listing need no mark: the gateway has paid them in the present key scope.
-	// A manual hold sends them to review, though, where only the mark tells them from those to resend.
-	if p.comparison.supplied != nil || len(p.causes) > 0 {
-		for _, key := range slices.Sorted(maps.Keys(p.comparison.candidates)) {
-			if payment := p.comparison.candidates[key]; !payment.isLost() {
-				ownMarks[payment.intentPartition] = append(ownMarks[payment.intentPartition], createPaidMark(key, payment.body, sinceUnixNanos))
-			}
+	// Only an intent that the executor settles needs no mark: the gateway has paid it in the present key scope.
+	areSettledUnaided := p.comparison.supplied == nil && len(p.causes) == 0
+	for _, key := range slices.Sorted(maps.Keys(p.comparison.candidates)) {
+		if payment := p.comparison.candidates[key]; !payment.isLost() && (!payment.isPending || !areSettledUnaided) {
+			ownMarks[payment.intentPartition] = append(ownMarks[payment.intentPartition], createPaidMark(key, payment.body, sinceUnixNanos))
 		}
 	}
 	// One partition at a time, which bounds the memory.

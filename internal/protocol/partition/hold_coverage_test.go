@@ -91,3 +91,16 @@ func TestPaidIntentHasAnotherReasonThanTheHoldAtAGatewayWithoutALookUp(t *testin
 		})
 	}
 }
+
+func TestReviewShowsThePaymentOfAResendThatAnOldArchiveLacks(t *testing.T) {
+	c := newMatchedCluster(t)
+	c.emitRefusedIntent()
+	entryCount, rollBackArchive := len(c.group.log), c.copyArchive()
+	require.Equal(t, wire.Code_CODE_OK, c.resolveFirstIntent(wire.EffectAction_EFFECT_ACTION_RESEND))
+	c.RunFor(10 * time.Second)
+	require.Equal(t, 1, c.countPayments())
+	rollBackArchive()
+	c.loseHistory(entryCount)
+	require.False(t, c.group.getLeader().IsHoldingPayments())
+	require.Contains(t, c.listParkedIntents()[0].ReviewReasons, wire.ReviewReason_REVIEW_REASON_PAID_IN_STATEMENT)
+}
