@@ -39,7 +39,7 @@ The binary form omits zero values, so the handler cannot tell `"units": 0` from 
 would change the hash of retried requests, and a released node would ignore it. The tag option `nonzero` refuses the 0 in the conversion from JSON, before
 anything is logged. A released node ignores the option, and still reads 0 as absent.
 
-With units, one claim could reach 10^16 cents, and about 900 such claims would fill a ledger. The earlier bound of 10^12 cents is now checked explicitly.
+With units, one claim could reach 10^16 cents, and about 900 such claims would fill a ledger. A bound of 10^12 cents [rejected valid claims](bugs/valid_claim_exceeds_cap.md), so only an overflow is rejected.
 
 ## Lost corrections
 

@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"math"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -28,9 +29,19 @@ func TestLineIsAllowedUpToItsUnitsTimesTheFee(t *testing.T) {
 	}
 }
 
-func TestUnitsCannotFillALedger(t *testing.T) {
+func TestLargestClaimsArePaidUntilTheLedgerWouldOverflow(t *testing.T) {
 	f := newFixture(t, newPlan(0, 0, 0))
 	requireResult[sdk.Empty](f, "set_fees", newFeeRequest(newFee("97110", 1_000_000_000)))
-	require.EqualValues(t, 1_000_000_000_000, f.submitClaim(newTherapyClaim(1000, math.MaxInt64)).AllowedCents)
-	requireRejection[adjudication.Result](f, "invalid_claim", "submit_claim", newTherapyClaim(1001, math.MaxInt64))
+	const lineCents, claimCents = 9999 * 1_000_000_000, 999 * 9999 * 1_000_000_000
+	claim := newTherapyClaim(9999, lineCents+1)
+	claim.Lines = slices.Repeat(claim.Lines, 999)
+	for index := range math.MaxInt64 / claimCents {
+		claim.ClaimID = fmt.Sprint(index)
+		require.EqualValues(t, claimCents, f.submitClaim(claim).PlanPaidCents)
+	}
+	small := newTherapyClaim(1, 1)
+	claim.ClaimID = small.ClaimID
+	requireRejection[adjudication.Result](f, "invalid_claim", "submit_claim", claim)
+	f.submitClaim(small)
+	requireRejection[adjudication.Result](f, "invalid_claim", "replace_claim", claim)
 }

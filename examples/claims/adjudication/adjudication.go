@@ -16,9 +16,6 @@ const MaxLineCount = 999
 // maxUnitCount bounds the units of a line.
 const maxUnitCount = 9999
 
-// maxAllowedCents bounds a claim's payment, so that no claim can fill a provider's ledger.
-const maxAllowedCents = 1_000_000_000_000
-
 // maxCodeBytes bounds a procedure code with its modifiers.
 const maxCodeBytes = 64
 
@@ -95,9 +92,6 @@ func PriceLines(ctx *sdk.Context, lines []Line, serviceDate eligibility.Date) (a
 		}
 		amounts.BilledCents += line.BilledCents
 		amounts.AllowedCents += min(line.BilledCents, max(line.Units, 1)*feeCents)
-	}
-	if amounts.AllowedCents > maxAllowedCents {
-		return amounts, sdk.Reject("invalid_claim", "lines are allowed more than 1000000000000 cents in total")
 	}
 	return amounts, err
 }

@@ -31,9 +31,8 @@ const (
 const MaxLineCount = 999
 
 const (
-	maxCodeBytes    = 64
-	maxUnitCount    = 9999
-	maxAllowedCents = 1_000_000_000_000
+	maxCodeBytes = 64
+	maxUnitCount = 9999
 )
 
 func isValidID(id string) bool {
@@ -176,9 +175,6 @@ func (m *Model) priceClaim(claim *Claim) (amounts Amounts, rejection Rejection) 
 			rejection = UnknownProcedure
 		}
 		amounts.AllowedCents += min(feeCents*cmp.Or(line.Units, 1), line.BilledCents)
-	}
-	if amounts.AllowedCents > maxAllowedCents {
-		return Amounts{}, InvalidClaim
 	}
 	amounts.ContractualCents = billedCents - amounts.AllowedCents
 	return amounts, rejection
