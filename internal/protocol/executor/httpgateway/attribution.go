@@ -12,6 +12,7 @@ package httpgateway
 import (
 	"hash/maphash"
 	"net/http"
+	"strconv"
 
 	"github.com/nivara-health/quorate/internal/protocol/executor"
 )
@@ -72,7 +73,9 @@ func (w *worker) attributeReply(next *job, reply *executor.Reply, headerKey stri
 	}
 	bodyKey := executor.FindAnswerKey(reply.Body)
 	hasKey := headerKey != "" || len(bodyKey) > 0
-	hasOtherKey := headerKey != "" && headerKey != call.Key || len(bodyKey) > 0 && string(bodyKey) != call.Key
+	// The header's draft standard defines its value as a quoted string.
+	hasOtherKey := headerKey != "" && headerKey != call.Key && headerKey != strconv.Quote(call.Key) ||
+		len(bodyKey) > 0 && string(bodyKey) != call.Key
 	if !call.IsLookup && reply.Status/100 == 2 && w.endpoint.echoesSendKeys.Load() != hasKey {
 		w.endpoint.echoesSendKeys.Store(hasKey)
 	}

@@ -178,3 +178,13 @@ func BenchmarkAttribution(b *testing.B) {
 		}
 	}
 }
+
+func TestHeaderMayQuoteTheKey(t *testing.T) {
+	url := startServer(t, func(writer http.ResponseWriter, request *http.Request) {
+		writer.Header().Set("Idempotency-Key", strconv.Quote(request.Header.Get("Idempotency-Key")))
+	})
+	client := newClient(t, url)
+	for _, key := range []string{"first", "second"} {
+		require.False(t, makeCall(client, newSend(url, key)).IsUnattributed)
+	}
+}
