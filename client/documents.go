@@ -92,6 +92,8 @@ type Status struct {
 	Partitions []PartitionStatus `json:"partitions"`
 	// Gateways are the names in the config of the node that answered.
 	Gateways []string `json:"gateways,omitempty"`
+	// ModuleGateways are those that deployed versions name, as far as that node knows. Other nodes may have them in their configs.
+	ModuleGateways []string `json:"module_gateways,omitempty"`
 	// Activations is nil if it is unknown: the control group's leader did not answer, or the status is local.
 	Activations []Activation `json:"activations"`
 	// AwaitedPartitions are those whose entries effects have awaited in the archive for more than 5 s, in ascending order.

@@ -44,6 +44,7 @@ type outboxSelection struct {
 	gateways   []string
 	// isGatewayNamed is false if the outboxes of gateways that were removed from the config are selected too.
 	isGatewayNamed bool
+	moduleGateways []string
 }
 
 func (f *outboxFlags) useOutboxes(ctx context.Context, action func(*outboxSelection) error) error {
@@ -52,7 +53,9 @@ func (f *outboxFlags) useOutboxes(ctx context.Context, action func(*outboxSelect
 		if err != nil {
 			return err
 		}
-		selection := &outboxSelection{client: clusterClient, partitions: status.Partitions, isGatewayNamed: f.Gateway != ""}
+		selection := &outboxSelection{
+			client: clusterClient, partitions: status.Partitions, isGatewayNamed: f.Gateway != "", moduleGateways: status.ModuleGateways,
+		}
 		if f.Partition != nil {
 			if *f.Partition < 0 || *f.Partition >= len(status.Partitions) {
 				return newUsageError("--partition is %d, expected 0 to %d", *f.Partition, len(status.Partitions)-1)
@@ -185,7 +188,9 @@ type operationFlags struct {
 // operateOutboxes applies action to all selected outboxes at once. Only a pause may cover several gateways.
 func (f *operationFlags) operateOutboxes(ctx context.Context, action client.EffectAction, description string) error {
 	return f.useOutboxes(ctx, func(selection *outboxSelection) error {
-		if err := checkOneGateway(selection.gateways); err != nil && action != client.EffectPause {
+		if action == client.EffectPause {
+			selection.addUnconfiguredGateways()
+		} else if err := checkOneGateway(selection.gateways); err != nil {
 			return err
 		}
 		failuresByIndex := make([][]error, len(selection.gateways))

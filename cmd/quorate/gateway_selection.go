@@ -39,6 +39,19 @@ func (f *gatewayNameFlags) listGateways(ctx context.Context, clusterClient *clie
 	return slices.Compact(gateways), nil
 }
 
+// addUnconfiguredGateways adds those that another node may call, although the config of the one that answered lacks them.
+func (s *outboxSelection) addUnconfiguredGateways() {
+	if s.isGatewayNamed {
+		return
+	}
+	s.gateways = append(s.gateways, s.moduleGateways...)
+	for _, partition := range s.partitions {
+		s.gateways = s.listOutboxGateways(partition)
+	}
+	slices.Sort(s.gateways)
+	s.gateways = slices.Compact(s.gateways)
+}
+
 // useGateways calls action with the result of listGateways.
 func (f *gatewayNameFlags) useGateways(ctx context.Context, action func(*client.Client, []string) error) error {
 	return f.useClient(func(clusterClient *client.Client) error {

@@ -20,7 +20,7 @@ func readCurrentGateways(manifest *Manifest, partitions []*partitionReplay) ([]c
 		} else if encoded == nil {
 			continue
 		}
-		logged, err := config.DecodeGateways(encoded)
+		logged, err := config.DecodeGateways(encoded, manifest.Cluster.Gateways)
 		if err != nil {
 			return nil, fmt.Errorf("decode the logged gateways: %w", err)
 		}

@@ -22,12 +22,30 @@ func (s *Server) listGateways() []string {
 	return slices.Sorted(slices.Values(s.backend.Describe().Gateways))
 }
 
+// listModuleGateways uses the node's own catalog, so that a pause does not depend on the control group.
+func listModuleGateways(description *wire.ClusterDescription) (gateways []string) {
+	for _, module := range description.GetCatalog().GetModules() {
+		for _, version := range module.Versions {
+			for _, effect := range version.GetManifest().GetEffects() {
+				gateways = append(gateways, effect.Gateway)
+			}
+		}
+	}
+	slices.Sort(gateways)
+	return slices.Compact(gateways)
+}
+
 // selectGateways returns the gateways that operation addresses, or records a failure in input.
 func (s *Server) selectGateways(input *parameters, operation *wire.EffectOperation) []string {
 	if operation.Gateway != "" {
 		return []string{operation.Gateway}
 	}
 	gateways := s.listGateways()
+	if operation.Action == wire.EffectAction_EFFECT_ACTION_PAUSE {
+		gateways = append(gateways, listModuleGateways(s.backend.Describe())...)
+		slices.Sort(gateways)
+		gateways = slices.Compact(gateways)
+	}
 	if len(gateways) == 0 || len(gateways) > 1 && operation.Action != wire.EffectAction_EFFECT_ACTION_PAUSE {
 		input.fail("field gateway is missing, expected one of %q", gateways)
 	}

@@ -38,7 +38,7 @@ func (s *Server) getStatus(_ http.ResponseWriter, r *http.Request) (any, *proble
 			Replicas: convertSlice(description.Control.GetReplicaNodes(), formatNode),
 		},
 		Partitions: make([]client.PartitionStatus, len(description.Partitions)),
-		Gateways:   description.Gateways,
+		Gateways:   description.Gateways, ModuleGateways: listModuleGateways(description),
 	}
 	var requests sync.WaitGroup
 	reports := make([]*wire.PartitionStatus, len(description.Partitions))

@@ -4,11 +4,9 @@ package partition
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
-	"github.com/nivara-health/quorate/internal/library/config"
 	"github.com/nivara-health/quorate/internal/protocol/partition/flow"
 )
 
@@ -33,11 +31,7 @@ func newCapacityRefusal(retryDelay time.Duration) *wire.Response {
 
 // admit queues r for the next entry, or refuses it.
 func (l *leader) admit(r *request) {
-	if l.refuseForMatching(r) || l.refuseStaleRevision(r) {
-		return
-	}
-	if operation := r.GetEffectOperation(); operation != nil && operation.Action < wire.EffectAction_EFFECT_ACTION_RECORD && !l.hasGateway(operation.Gateway) {
-		l.requests.refuse(r, wire.Code_CODE_NOT_FOUND, "gateway is not configured")
+	if l.refuseForMatching(r) || l.refuseStaleRevision(r) || l.refuseUnconfiguredGateway(r) {
 		return
 	}
 	if noteBytes := len(r.GetEffectOperation().GetNote()); noteBytes > maxOperationNoteBytes {
@@ -82,8 +76,4 @@ func (l *leader) redirectQueued() {
 	for r, isFound := l.requests.flow.Dequeue(); isFound; r, isFound = l.requests.flow.Dequeue() {
 		l.requests.redirect(r)
 	}
-}
-
-func (p *Partition) hasGateway(name string) bool {
-	return slices.ContainsFunc(p.config.Cluster.Gateways, func(gateway config.Gateway) bool { return gateway.Name == name })
 }

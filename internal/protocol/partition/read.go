@@ -161,7 +161,7 @@ func (p *Partition) runQuery(r *request) *wire.Response {
 }
 
 func (p *Partition) serveEffectList(r *request, operation *wire.ListEffectsRequest) {
-	if p.leader != nil && operation.Gateway != "" && !p.hasGateway(operation.Gateway) && p.leader.findOutbox(operation.Gateway) == nil {
+	if p.leader != nil && operation.Gateway != "" && !p.leader.knowsGateway(operation.Gateway) {
 		p.requests.refuse(r, wire.Code_CODE_NOT_FOUND, "gateway is not configured")
 		return
 	}

@@ -19,6 +19,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/nivara-health/quorate/internal/library/config"
 	"github.com/nivara-health/quorate/internal/protocol/executor"
 )
 
@@ -84,6 +85,9 @@ func parseEndpoint(rawURL, headers string, tlsConfig *tls.Config) (*endpoint, er
 	parsed.RawQuery = strings.TrimPrefix(parsed.RawQuery+"&idempotency_key=", "&")
 	result.lookupTarget = parsed.RequestURI()
 	if parsed.User != nil {
+		if parsed.User.String() == config.OmittedUserInfo {
+			return nil, fmt.Errorf("gateway URL has %s, because the backup lacks its user information; put that into the config", config.OmittedUserInfo)
+		}
 		if strings.Contains("\n"+headers, "\nAuthorization:") {
 			return nil, errors.New("gateway URL has user information, and a file gives another Authorization header")
 		}

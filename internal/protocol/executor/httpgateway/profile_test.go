@@ -5,6 +5,7 @@ import (
 	"crypto/x509"
 	"encoding/pem"
 	"io"
+	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -15,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nivara-health/quorate/internal/library/config"
+	"github.com/nivara-health/quorate/internal/protocol/executor/httpgateway"
 )
 
 func writeFile(t *testing.T, content string) string {
@@ -115,4 +117,11 @@ func TestInvalidFilesAreRefusedWithoutQuotingThem(t *testing.T) {
 		require.ErrorContains(t, err, expected)
 		require.NotContains(t, err.Error(), "secret")
 	}
+}
+
+func TestURLWithAnOmittedCredentialIsRefused(t *testing.T) {
+	client := httpgateway.New()
+	defer client.Close()
+	gateway := config.Gateway{Name: "bank", URL: "http://" + config.OmittedUserInfo + "@127.0.0.1"}
+	require.ErrorContains(t, client.AddGateways([]config.Gateway{gateway}, slog.New(slog.DiscardHandler)), config.OmittedUserInfo)
 }

@@ -1,0 +1,31 @@
+package config_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nivara-health/quorate/internal/library/config"
+)
+
+func TestLoggedURLsGetACredentialOnlyFromTheSameOrigin(t *testing.T) {
+	for _, rawURL := range []string{"https://secret:secret@bank/a?to=a@b", "HTTPS://secret@bank", "https://secret:%73@secret@bank?a"} {
+		gateways := []config.Gateway{
+			{Name: "bank", URL: rawURL, BulkURL: rawURL, LookupURL: rawURL, ListURL: rawURL, ScopeURLs: [3]string{rawURL, rawURL, rawURL}},
+			{Name: "other", URL: "https://bank/a@b"},
+		}
+		encoded := config.EncodeGateways(gateways)
+		require.NotContains(t, string(encoded), "secret")
+		decoded, err := config.DecodeGateways(encoded, gateways)
+		require.NoError(t, err)
+		require.Equal(t, gateways, decoded)
+
+		for _, original := range []config.Gateway{
+			{Name: "other", URL: rawURL}, {Name: "bank", URL: "https://secret@other"}, {Name: "bank", URL: "https://bank"},
+		} {
+			decoded, err = config.DecodeGateways(encoded, []config.Gateway{original})
+			require.NoError(t, err)
+			require.Contains(t, decoded[0].URL, config.OmittedUserInfo)
+		}
+	}
+}
