@@ -9,7 +9,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
 )
 
 // buildVersionWithRequiredField returns the path of a nightly module that bars a rollback to the plain one.

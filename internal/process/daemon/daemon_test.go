@@ -209,7 +209,14 @@ func TestClockStepOutlivesRestartUntilConfirmed(t *testing.T) {
 		node.start()
 		node.waitForMetric("quorate_clock_trusted 0")
 	}
-	node.requireStatus(http.StatusOK, http.MethodPost, "/v1/clock/confirm", node.token)
+	// A node serves metrics before it has its token lease, and refuses other requests until then.
+	var statusCode int
+	require.Eventually(t, func() bool {
+		var body string
+		statusCode, body = node.sendRequest(http.MethodPost, "/v1/clock/confirm", node.token)
+		return statusCode != http.StatusServiceUnavailable || !strings.Contains(body, "token")
+	}, testTimeout, pollInterval)
+	require.Equal(t, http.StatusOK, statusCode)
 	node.waitForMetric("quorate_clock_trusted 1")
 	node.waitForMetric("quorate_ready 1")
 }

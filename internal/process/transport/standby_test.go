@@ -36,12 +36,16 @@ func TestFirstMessagesUseTheStandbyConnections(t *testing.T) {
 		}
 	})
 	openStandbyPair(t, first, second)
-	reverseConnection := first.getInboundConnection(2)
+	forwardConnection, reverseConnection := second.getInboundConnection(1), first.getInboundConnection(2)
+	// If the peer dials back before the first handshake has returned its process ID, refuseDuplicate probes it once.
+	standbyDialCount := dialCount.Load()
+	require.LessOrEqual(t, standbyDialCount, int32(2))
 	require.True(t, first.Send(2, network.LaneNormal, newMessage("request")))
 	require.Equal(t, newMessage("request"), receiveValue(t, second.messages))
 	require.True(t, second.Send(1, network.LaneNormal, newMessage("reply")))
 	require.Equal(t, newMessage("reply"), receiveValue(t, first.messages))
-	require.EqualValues(t, 1, dialCount.Load())
+	require.Equal(t, standbyDialCount, dialCount.Load())
+	require.Same(t, forwardConnection, second.getInboundConnection(1))
 	require.Same(t, reverseConnection, first.getInboundConnection(2))
 }
 
