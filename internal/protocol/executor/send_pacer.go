@@ -7,8 +7,9 @@ package executor
 import "time"
 
 const (
-	// pacingSpeedup is the rate of first sends, relative to the rate at which their intents were created.
-	pacingSpeedup = 1.25
+	// pacingSpeedup is the rate of first sends, relative to the rate at which their intents were created. Its excess
+	// over 1 shortens the delay after a slow segment, but is also the share of each segment interval in which nothing is sent.
+	pacingSpeedup = 1.02
 	// maxPacedAge exceeds the normal wait for the archive. An older intent is part of a backlog, which drains at full speed.
 	maxPacedAge = 4 * time.Second
 )
@@ -17,6 +18,14 @@ const (
 type sendPacer struct {
 	// waitTime is when the oldest unsent intent was last found unstable, or 0. createdTime is that intent's. Both are monotonic.
 	waitTime, createdTime time.Duration
+}
+
+// recordWait takes the createdTime of the oldest unsent intent, which is still unstable.
+// A wait of maxPacedAge is an outage of the archive, and must not delay the intents that follow it.
+func (p *sendPacer) recordWait(createdTime, now time.Duration) {
+	if *p = (sendPacer{}); now-createdTime < maxPacedAge {
+		p.waitTime, p.createdTime = now, createdTime
+	}
 }
 
 // isDue reports whether an intent that was created at createdTime may be sent now.

@@ -191,7 +191,7 @@ func (w *window) countRetries() int { return w.retries.getLength() + len(w.due) 
 func (w *window) countSendable(sendLimit uint64) int {
 	now := w.executor.now.elapsed
 	if len(w.unsent) > 0 && w.unsent[0].sequence > w.stableSequence {
-		w.pacer = sendPacer{waitTime: now, createdTime: w.unsent[0].unusedTime.elapsed}
+		w.pacer.recordWait(w.unsent[0].unusedTime.elapsed, now)
 	}
 	sendLimit = min(sendLimit, w.stableSequence)
 	treeSize := w.executor.outbox.GetConfirmedTreeSize()

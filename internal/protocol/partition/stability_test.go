@@ -213,6 +213,8 @@ func TestIntentsOfOneSegmentAreNotSentInABurst(t *testing.T) {
 		c.commitCommand(fmt.Sprint("emit:a/1:", index), "a/1")
 		c.RunFor(startTime + time.Duration(index+1)*nodeTickInterval/intentsPerTick - c.GetElapsed())
 	}
+	callsUnderLoad := c.gateway.Log.Calls[1:]
+	require.Greater(t, len(callsUnderLoad), intentCount/2)
 	c.requireCallCount(1 + intentCount)
 	callCounts := map[time.Time]int{}
 	for _, call := range c.gateway.Log.Calls {
@@ -221,4 +223,10 @@ func TestIntentsOfOneSegmentAreNotSentInABurst(t *testing.T) {
 	maxCallCount := slices.Max(slices.Collect(maps.Values(callCounts)))
 	t.Logf("at most %d calls in %s", maxCallCount, nodeTickInterval)
 	require.LessOrEqual(t, maxCallCount, 3*intentsPerTick)
+	var longestGap time.Duration
+	for index, call := range callsUnderLoad[1:] {
+		longestGap = max(longestGap, call.Time.Sub(callsUnderLoad[index].Time))
+	}
+	t.Logf("at most %s between two calls", longestGap)
+	require.LessOrEqual(t, longestGap, 2*nodeTickInterval, "the calls of one segment last until the next segment")
 }

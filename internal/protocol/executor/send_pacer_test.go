@@ -1,0 +1,23 @@
+package executor
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestPacerDelaysNothingAfterAnArchiveOutage(t *testing.T) {
+	const outageEndTime = 10 * time.Minute
+	var pacer sendPacer
+	pacer.recordWait(0, time.Second)
+	pacer.recordWait(0, outageEndTime)
+	require.True(t, pacer.isDue(outageEndTime, outageEndTime))
+}
+
+func TestPacerShortensTheDelayOfASlowSegment(t *testing.T) {
+	var pacer sendPacer
+	pacer.recordWait(0, 3*time.Second)
+	require.False(t, pacer.isDue(2*time.Second, 4*time.Second))
+	require.True(t, pacer.isDue(time.Minute, time.Minute+2*time.Second))
+}
