@@ -38,6 +38,8 @@ func TestClaimsArePricedByServiceDateAfterADeploymentOverTheReleasedModule(t *te
 	changeCoverage("renew_member", 8000, "2021-07-01", "2022-06-30", `,"plan_year_start_month":7`)
 	cluster.postCommand(t, "set_fees", `{"effective_date":"2021-01-01","fees":[`+
 		`{"procedure_code":"99213","fee_cents":10000},{"procedure_code":"G0008","fee_cents":1}]}`).requireResult(t, `{}`)
+	cluster.postCommand(t, "set_fees", `{"effective_date":"","fees":[{"procedure_code":"G0008","fee_cents":1}]}`).
+		requireProblem(t, http.StatusBadRequest, "invalid_request")
 	cluster.postQuery(t, "get_fee", `{"procedure_code":"G0008","service_date":"2020-12-31"}`).requireResult(t, `{"fee_cents":3000}`)
 	postVisit("submit_claim", "2020-12-20", "").requireResult(t, `{"plan_paid_cents":9200}`)
 	postVisit("submit_claim", "2021-12-01", "").requireResult(t, `{"plan_paid_cents":2000}`)

@@ -14,7 +14,7 @@
 //
 // A field is a bool, integer, float, string, []byte, tagged struct, or a slice
 // of these. Requests must contain every field that is not optional. A handler
-// reads an absent field as zero, so "nonzero" makes an integer optional and refuses a stated 0. The tag
+// reads an absent field as zero, so "nonzero" makes an integer or string optional and refuses a stated 0 or "". The tag
 // "-" skips a field, and an embedded struct without a tag adds its fields to
 // the outer struct. Package sdktest runs handlers in ordinary Go tests.
 package sdk

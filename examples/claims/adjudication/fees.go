@@ -44,7 +44,7 @@ type ProcedureFee struct {
 // SetFeesRequest is the request of set_fees.
 type SetFeesRequest struct {
 	Fees          []ProcedureFee `quorate:"1,fees"`
-	EffectiveDate string         `quorate:"2,effective_date,optional"`
+	EffectiveDate string         `quorate:"2,effective_date,nonzero"`
 }
 
 // SetFees adds or replaces fees for later claims. A fee without a date replaces the code's dated fees too.

@@ -156,7 +156,7 @@ func (e *encoder) encodeField(field *wire.Field) error {
 		isZero, err := e.encodeValue(field)
 		if isZero {
 			if field.Nonzero && err == nil {
-				return errors.New("must not be 0; omit it for its default")
+				return errors.New("must not be 0 or empty; omit it for its default")
 			}
 			e.output = e.output[:start]
 		}

@@ -22,7 +22,7 @@ func describeStruct(fields []*wire.Field, use direction) object {
 	for _, field := range fields {
 		property := describeElement(field, use)
 		if field.Nonzero {
-			property["description"] = "Must not be 0. Omit it for its default."
+			property["description"] = "Must not be 0 or empty. Omit it for its default."
 		}
 		if field.Repeated {
 			property = object{"type": "array", "items": property}

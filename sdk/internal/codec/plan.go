@@ -157,8 +157,8 @@ func (p *Plan) addField(fieldType reflect.Type, tag string, offset uintptr, dept
 	if err := field.setType(fieldType); err != nil {
 		return err
 	}
-	if field.Nonzero && (field.Repeated || field.Kind != KindInt && field.Kind != KindUint) {
-		return errors.New("type " + fieldType.String() + " has the option nonzero, expected an integer")
+	if field.Nonzero && (field.Repeated || field.Kind != KindInt && field.Kind != KindUint && field.Kind != KindString) {
+		return errors.New("type " + fieldType.String() + " has the option nonzero, expected an integer or a string")
 	}
 	if field.Kind == KindStruct {
 		if field.Repeated {
