@@ -62,7 +62,7 @@ every leader; and with one busy partition, nobody else publishes. The evidence i
 ## Bursts
 
 The gate opens in steps of up to one segment interval, on all partitions together. With 10 intents in each 100 ms, a simulated gateway got up to 50 calls in 100 ms,
-and 19 once first sends were paced at 1.25 times their rate of creation. That factor was not tuned.
+and 19 once first sends were paced at 1.25 times their rate of creation. That factor was too high, as the next section shows.
 
 `quorate bench --rate 4000 --duration 8s --warmup 3s --members 10000 --providers 500`, alternating, with five nodes and the generator on four cores that also ran tests
 (load average 60 to 130 on 32 cores). That noise is as large as the differences, so the table shows a direction only. Times are in ms.
@@ -75,3 +75,34 @@ and 19 once first sends were paced at 1.25 times their rate of creation. That fa
 
 At 140 claims a second, one run of 15 s had 1,896 and 2,423 ms from receipt to call. Segments keep their interval of 2 s. Only an operator's decision, the
 upgrade and a lost majority add one.
+
+## Receipt latency at 20,000 claims a second
+
+On a quiet 32-core AMD EPYC, receipts had become slower. Cells list three alternating runs of `taskset -c 12-23 quorate bench --node-cpus 0-11 --rate 20000 --duration 60s`,
+in ms. The first run of `9722a29` had a noisy host.
+
+| Build | p99 | Single p50 | Single p99 | Cross p99 | CPU a claim, µs |
+|---|---|---|---|---|---|
+| `9722a29` | 51.0; 27.8; 26.9 | 11.0; 7.1; 6.8 | 36.0; 18.0; 17.3 | 87.2; 43.1; 40.3 | 550; 513; 509 |
+| `4c5d5452` | 34.7; 31.6; 39.3 | 8.3; 8.5; 8.9 | 29.1; 26.4; 33.3 | 54.0; 47.6; 63.4 | 530; 528; 537 |
+
+There were two suspects:
+
+- **Uneven load.** At 1.25 times the rate of creation, a partition sends nothing for a fifth of each interval, and a quarter more in the rest, while the nodes already use 10.3 of 12 cores.
+  At 1.02, the pacer is a jitter buffer: it holds the longest recent wait as a constant delay, and shortens that by 20 ms a second.
+- **Older intents.** An intent is now beyond the newest 256 when it is loaded, which takes an ordered scan, and may have left the write buffer when its result is applied.
+  In a profile at 4,000 claims a second, the scan took 0.6% of the CPU time. The variant read the newest 32,768 intents by key, and admitted intents to the read cache.
+
+The same command with `--duration 18s`, on a noisier host, with the variants in turn. Every run passed its checks.
+
+| Build | Calls in 20 ms: p1 | p10 | p99 | Receipt p99 | Single p99 | CPU a claim, µs |
+|---|---|---|---|---|---|---|
+| `9722a29` | Not counted | | | 76.7; 35.5; 46.2 | 58.1; 22.9; 29.5 | 555; 529; 543 |
+| Factor 1.25 | 0; 0; 0 | 117; 117; 116 | 482; 459; 477 | 50.1; 28.0; 35.4 | 41.8; 22.9; 29.6 | 546; 534; 536 |
+| Factor 1.02 (chosen) | 141; 182; 171 | 239; 242; 241 | 403; 404; 393 | 34.2; 40.8; 23.8 | 28.7; 34.8; 19.2 | 537; 547; 521 |
+| Factor 1.02 and cached intents | 190; 172; 188 | 239; 238; 247 | 405; 392; 380 | 36.4; 28.8; 21.5 | 29.7; 23.6; 17.3 | 551; 535; 521 |
+
+The factor evens out the calls in every run, and adds 17 to 84 ms to the median delay from receipt to call. In a simulation, the longest time without a call fell from 402 to 45 ms.
+Its gain in receipt latency is within the spread of these runs, and one run was worse. The cache's gain is within the spread too, and it needs a special case in the storage layer, so it was dropped.
+
+The pacer also kept the delay of an archive outage, up to its limit of 4 s, for four times the outage's length, which the new factor would have made 50 times. A wait of 4 s now resets it.
