@@ -41,6 +41,7 @@ the [manual](../README.md#documentation) describes the present. "Reverted" marks
 
 - [effect-delivery](effect-delivery.md): Applying a payout once despite lost replies and changes of leader
 - [output-commit](output-commit.md): Sending an intent only once the archive has its causes
+- [payment-gate-review](payment-gate-review.md): An independent test of the payment gate
 - [payment-policy](payment-policy.md): One function decides what happens to an intent
 - [stable-decisions](stable-decisions.md): Operators' decisions are acknowledged once a restore keeps them
 - [manual-hold](manual-hold.md): One manual hold in place of automatic repairs of lost history
