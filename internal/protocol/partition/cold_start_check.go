@@ -9,6 +9,7 @@ package partition
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -52,6 +53,8 @@ type archiveComparison struct {
 	startTime, requestTime, retryTime time.Duration
 	// hasResult is true after the first answer or error.
 	isRunning, hasResult, hasPassed bool
+	// hasLoggedGap is true once the log has the arguments of 'quorate archive accept-gap'.
+	hasLoggedGap bool
 	// lostTail is the last archived entry that the log is known to lack, or nil.
 	lostTail *ledger.Tail
 }
@@ -183,7 +186,8 @@ func (p *Partition) compareWithArchive(c *archiveComparison, recordsLoss bool) {
 }
 
 func (p *Partition) finishComparison(c *archiveComparison, tails []ledger.Tail, err error) {
-	if err != nil && !c.hasResult {
+	if isNewGap := errors.Is(err, ledger.ErrNotContinued) && !c.hasLoggedGap; isNewGap || err != nil && !c.hasResult {
+		c.hasLoggedGap = isNewGap
 		p.config.Logger.Warn("cannot compare the log with the archive; commands continue, and nothing is archived or paid",
 			"partition", p.config.ID, "error", err)
 	}

@@ -2,7 +2,9 @@ package partition
 
 import (
 	"errors"
+	"log/slog"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -170,4 +172,18 @@ func TestForcedColdStartRecordsItsLossWithoutASecondConsent(t *testing.T) {
 	c.loseArchivedCommand()
 	c.group.beginTerm(1, &group.Epoch{ID: 2, FirstIndex: uint64(len(c.group.log) + 1), UnixNanos: c.GetUnixNanos(), Forced: true})
 	c.requireServiceAfterLoss(2)
+}
+
+func TestColdStartLogsTheIndexOfAGapThatFollowsAnOutage(t *testing.T) {
+	c, log := matchedCluster{newArchivedCluster(t)}, &strings.Builder{}
+	rollBackArchive := c.copyArchive()
+	c.call(c.newCommand("add:a/1:a", "a/1"))
+	c.RunFor(time.Minute)
+	rollBackArchive()
+	c.archiveErr, c.group.getLeader().config.Logger = errors.New("outage"), slog.New(slog.NewTextHandler(log, nil))
+	c.group.beginEpoch(2)
+	c.RunFor(5 * time.Second)
+	c.archiveErr = nil
+	c.RunFor(5 * time.Second)
+	require.Equal(t, 1, strings.Count(log.String(), "expected partition 0 up to log index"))
 }
