@@ -128,13 +128,13 @@ groups:
         for: 2m
         labels: {severity: critical}
         annotations:
-          summary: "No payment goes to gateway {{ $labels.gateway }} until its payments are matched."
+          summary: "No payment goes to gateway {{ $labels.gateway }} until its hold ends. 'quorate effects lost' says what that needs."
           runbook: docs/operating/runbook.md#held-payments
       - alert: QuorateLostPayments
         expr: max by (job, gateway) (quorate_effects_lost_payments) > 0
         labels: {severity: critical}
         annotations:
-          summary: "Gateway {{ $labels.gateway }} has made payments that the history lacks."
+          summary: "The history lacks payments of gateway {{ $labels.gateway }}, or operators' decisions."
           runbook: docs/operating/runbook.md#held-payments
       - alert: QuorateEffectsNeedOperator
         expr: sum by (job, gateway) (quorate_effects_needing_review + quorate_effects_failed_callbacks) > 0

@@ -115,7 +115,6 @@ func (c *backupRestoreCommand) restoreCluster(ctx context.Context, options daemo
 		return err
 	}
 	fmt.Printf("Wrote %s. Payments are held until they are matched; 'quorate effects lost' says if that needs you.\n", reportPath)
-	fmt.Println("No money moves until the gateways' payments have been matched; see 'quorate effects lost'.")
 	if c.DevGatewayDir == "" {
 		return writeClusterFile(c.Directory, created, "")
 	}

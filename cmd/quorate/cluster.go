@@ -30,7 +30,7 @@ type clusterCommand struct {
 	Restart         clusterRestartCommand         `cmd:"" help:"Restart the nodes in turn, with the binary that is installed."`
 	FinalizeUpgrade clusterFinalizeUpgradeCommand `cmd:"" help:"Move to the newest protocol version that every node implements."`
 	Actions         clusterActionsCommand         `cmd:"" help:"List the operator actions."`
-	Recover         clusterRecoverCommand         `cmd:"" help:"Recover a group from a bare majority of its replicas."`
+	Recover         clusterRecoverCommand         `cmd:"" help:"Recover a group from a bare majority of its replicas, or from disks that are older than the archive."`
 	ConfirmClock    clusterConfirmClockCommand    `cmd:"" help:"Tell a node that its clock is correct after a step."`
 }
 
@@ -148,8 +148,8 @@ type clusterRecoverCommand struct {
 
 func (c *clusterRecoverCommand) Run(ctx context.Context) error {
 	if !c.AcceptDataLoss {
-		return newUsageError("recovery from a bare majority loses acknowledged commands if one of those replicas has an old disk; " +
-			"start another replica instead, or add --accept-data-loss")
+		return newUsageError("a forced recovery loses acknowledged commands if a remaining replica has an old disk; " +
+			"start another replica instead, restore a backup if the partition has halted, or add --accept-data-loss")
 	}
 	nodeURL, err := c.findNodeURL(c.Node)
 	if err != nil {

@@ -28,7 +28,7 @@ type effectsCommand struct {
 	Acknowledge       effectsAcknowledgeCommand       `cmd:"" help:"Record that lost payments have been dealt with."`
 	Match             effectsMatchCommand             `cmd:"" help:"Match held payments against a statement file of the gateway."`
 	Release           effectsReleaseCommand           `cmd:"" help:"End a manual hold: run the lost-payment handlers, and resume payments."`
-	EndReconciliation effectsEndReconciliationCommand `cmd:"" help:"Stop looking up every effect before it is sent, after a cold start."`
+	EndReconciliation effectsEndReconciliationCommand `cmd:"" help:"Stop looking up every effect before it is sent, after a manual hold."`
 }
 
 // outboxFlags select outboxes.

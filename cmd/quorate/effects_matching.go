@@ -24,6 +24,8 @@ type holdSummary struct {
 	hold           *client.PaymentHold
 	partitionCount int
 	openCount      uint64
+	// isPaused is true if any partition has paused the gateway.
+	isPaused bool
 }
 
 func readHolds(ctx context.Context, clusterClient *client.Client, gateway string) (summary holdSummary, err error) {
@@ -45,6 +47,7 @@ func readHolds(ctx context.Context, clusterClient *client.Client, gateway string
 }
 
 func (s *holdSummary) addOutbox(outbox client.Outbox) {
+	s.isPaused = s.isPaused || outbox.Paused
 	if s.openCount += outbox.OpenLostPaymentCount; outbox.Hold == nil {
 		return
 	}
@@ -69,7 +72,7 @@ func (s *holdSummary) describe() string {
 	if s.hold == nil {
 		return "payments are not held"
 	}
-	reason := "the gateway's listing has not been matched yet; the nodes log why"
+	reason := "the gateway's listing has not been matched yet; that waits for request_timeout, and the nodes log any further delay"
 	switch {
 	case s.hold.NeedsUpgrade:
 		reason = "run 'quorate cluster finalize-upgrade', and then 'quorate effects release'"
@@ -84,6 +87,14 @@ func (s *holdSummary) describe() string {
 		reason = "the release is in progress; the nodes log any delay"
 	}
 	return fmt.Sprintf("payments are held on %d partitions%s: %s", s.partitionCount, describeCauses(s.hold), reason)
+}
+
+// describeEnd says what follows the end of gateway's hold.
+func (s *holdSummary) describeEnd(gateway string) string {
+	if s.isPaused {
+		return fmt.Sprintf("Gateway %s is still paused: no effect is sent, looked up or listed for review until 'quorate effects resume'.", gateway)
+	}
+	return fmt.Sprintf("Payments through gateway %s resume.", gateway)
 }
 
 func (s *holdSummary) needsOperator() bool {
@@ -210,7 +221,7 @@ func (c *effectsLostCommand) printPayments(payments []client.LostPayment) error 
 
 type effectsAcknowledgeCommand struct {
 	Keys   []string `arg:"" optional:"" help:"Keys, as 'effects lost' shows them."`
-	All    bool     `help:"Acknowledge every lost payment."`
+	All    bool     `help:"Acknowledge every lost payment and decision."`
 	Booked bool     `help:"Close the open payments, which you have booked with the module's own commands."`
 	Note   string   `placeholder:"TEXT" help:"Reason, which the audit log records."`
 	gatewayNameFlags
@@ -236,7 +247,7 @@ func (c *effectsAcknowledgeCommand) Run(ctx context.Context) error {
 				return err
 			}
 		}
-		fmt.Printf("Acknowledged %d lost payments of gateway %s.\n", len(c.Keys), c.Gateway)
+		fmt.Printf("Acknowledged %d lost payments or decisions of gateway %s.\n", len(c.Keys), c.Gateway)
 		return nil
 	})
 }
@@ -263,7 +274,7 @@ func (c *effectsMatchCommand) Run(ctx context.Context) error {
 		if err := requireNoHold(summary, err); err != nil {
 			return err
 		}
-		fmt.Printf("Matched the statement. Payments through gateway %s resume.\n", c.Gateway)
+		fmt.Println("Matched the statement.", summary.describeEnd(c.Gateway))
 		return nil
 	})
 }
@@ -276,7 +287,7 @@ func describeMatching(outbox client.Outbox) (description string) {
 		description = fmt.Sprintf("; %s is held until its payments are matched", outbox.Gateway)
 	}
 	if outbox.LostPaymentCount > 0 {
-		description += fmt.Sprintf("; %d lost payments need an operator", outbox.LostPaymentCount)
+		description += fmt.Sprintf("; %d lost payments or decisions need an operator", outbox.LostPaymentCount)
 	}
 	return description
 }

@@ -30,10 +30,11 @@ func (c *effectsReleaseCommand) Run(ctx context.Context) error {
 		if err := clusterClient.ReleaseHold(ctx, c.Gateway, client.HoldRelease{OriginalArchive: c.OriginalArchive, Note: c.Note}); err != nil {
 			return err
 		}
-		if err := requireNoHold(waitForHold(ctx, clusterClient, c.Gateway, newOpenDetector())); err != nil {
+		summary, err = waitForHold(ctx, clusterClient, c.Gateway, newOpenDetector())
+		if err := requireNoHold(summary, err); err != nil {
 			return err
 		}
-		fmt.Printf("Released the hold. Payments through gateway %s resume.\n", c.Gateway)
+		fmt.Println("Released the hold.", summary.describeEnd(c.Gateway))
 		if !c.OriginalArchive {
 			fmt.Println("Each effect that was unfinished needs review unless the gateway has applied it; see 'quorate effects list'.")
 		}

@@ -47,7 +47,7 @@ type Cluster struct {
 	IsRestored bool `json:"restored,omitempty"`
 	// HoldCauses is set by a restore. Unless it is empty, only an operator ends that hold.
 	HoldCauses []HoldCause `json:"hold_causes,omitempty"`
-	// LostGateways is set by a restore, for the gateways that its lost history may have had and its backup lacks.
+	// LostGateways was set by a restore of an earlier release, for the gateways that its lost history may have had and its backup lacks.
 	LostGateways map[string]*LostScopes `json:"lost_gateways,omitempty"`
 	// PredecessorRequestTimeout is set by a restore. Its hold outlasts a call with this timeout, whatever Gateways say.
 	PredecessorRequestTimeout Duration `json:"predecessor_request_timeout,omitzero"`
