@@ -150,6 +150,7 @@ the [manual](../README.md#documentation) describes the present. "Reverted" marks
 - [integration](integration.md): What the first run of all components together found
 - [core-review](core-review.md): Review of the state machine and the partition
 - [data-loss-review](data-loss-review.md): Review of the fixes for lost data and wrong payments
+- [payment-gate-review](payment-gate-review.md): An independent test of the payment gate
 - [changed-tests](changed-tests.md): Tests that were changed after they failed (partly reverted)
 - [ci-scheduling](ci-scheduling.md): Scheduling CI
 
