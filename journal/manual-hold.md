@@ -18,7 +18,7 @@ A stage counts only for the epoch and peer fence at which it was logged, so any 
 | Are they applied again? | Yes, as pauses were; only listed | Listed, because `--until` may be meant to undo one. A resolved key is also marked. |
 | When do handlers run? | At once, behind a check of required versions; after the release | After the release. The check could not see a deployment that a new archive lacks (`restore_activates_unbooking_version`). |
 | What if a handler's commit is lost after another partition's release? | Order them by the position vector; wait until the releasing stage is stable everywhere | The wait. The partition that loses a handler's commit then still has its hold. |
-| What about held intents? | Decline or send, as the module says; review all | Review all. `resend` is refused for the entity of a lost payment, which costs the claims example a reissue where `SendsHeld` used to send. |
+| What about held intents? | Decline or send, as the module says; review all | Review all. `resend` is refused for the entity of a lost payment, which costs the claims example a reissue where `SendsHeld` used to send. Without `SendsHeld` it is also refused for the effect's held intents of [other entities](changed-tests.md). |
 | Does a resubmitted key reach the handler? | Yes, and decline the intent; no | No. Without automatic declines, the handler and the callback would both book it. |
 | Bulk resolution | By filter; from a listed file | A file, whose revisions the operator has read. |
 

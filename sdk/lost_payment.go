@@ -17,9 +17,11 @@ type LostPayment[Payload any] struct {
 
 // LostPaymentResult says what else a lost payment covers.
 type LostPaymentResult struct {
-	// SendsHeld and ReplacesEarlier are ignored from protocol 4: an operator reviews every
-	// intent that is unfinished when the hold ends, and cannot resend those of the handler's entity.
-	SendsHeld       bool `quorate:"1,sends_held"`
+	// SendsHeld lets an operator resend the effect's intents that other entities have emitted since the loss. Set it only if
+	// whatever the lost payment covered would get the same key or subject again. The unfinished intents of the handler's
+	// entity are never sent, whatever its value: unless the gateway has applied them, an operator declines them.
+	SendsHeld bool `quorate:"1,sends_held"`
+	// ReplacesEarlier is ignored from protocol 4, which always acts as if it were set.
 	ReplacesEarlier bool `quorate:"2,replaces_earlier"`
 	// SubjectFields are the names, as in their tags, of the payload's top-level fields that together say what it
 	// pays for. An intent of the effect with the same values under another key, of any entity and at any later

@@ -32,6 +32,9 @@ func (g gatewayMatching) markIntents(step *wire.IntentMarkList) Result {
 		marks.UnknownSinceUnixNanos = wire.SelectEarlierStart(marks.UnknownSinceUnixNanos, step.UnknownUntilUnixNanos)
 	}
 	marks.ReplaceableUntilUnixNanos = max(marks.ReplaceableUntilUnixNanos, step.ReplaceableUntilUnixNanos)
+	if o.outboxes.HasManualHolds() {
+		g.recordReplacedEffects(step.ReplacedEffects, step.HeldSinceUnixNanos)
+	}
 	for _, subject := range step.Subjects {
 		if !slices.ContainsFunc(marks.Subjects, subject.IsEqual) {
 			_ = extendList(&marks.Subjects).UnmarshalVT(wire.Marshal(subject)) // Its strings may alias the log entry.

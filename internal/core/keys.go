@@ -18,7 +18,7 @@ const (
 	endedTermPrefix     = 'T'          // epoch ID, term -> EndedTerm
 	lostPaymentPrefix   = 'U'          // gateway, 0, idempotency key -> LostPayment
 	deliveredPrefix     = 'V'          // gateway, 0, idempotency key -> rowFormat, result of the lost-payment handler
-	replacedPrefix      = 'W'          // gateway, 0, effect or nothing, 0, entity -> rowFormat, last sequence that a lost payment may have replaced
+	replacedPrefix      = 'W'          // gateway, 0, effect or nothing, 0, entity or nothing -> rowFormat, last sequence that a lost payment may have replaced, and without an entity the start of the loss
 	resentPrefix        = 'X'          // emitting leaf index, key of a resent intent -> that key
 	activePrefix        = 'a'          // module -> ActivateModule
 	channelPrefix       = 'c'          // peer -> Channel

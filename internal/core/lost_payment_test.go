@@ -2,6 +2,7 @@ package core
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -41,5 +42,25 @@ func TestLostPaymentMayHaveReplacedTheEarlierIntentsOfItsEntity(t *testing.T) {
 			marks = append(marks, c.partitions[0].outboxes.MayBeReplaced(intent))
 		}
 		require.Equal(t, []bool{isMarked, false, false}, marks)
+	}
+}
+
+func TestLostPaymentMayHaveReplacedTheHeldIntentsOfItsEffect(t *testing.T) {
+	for _, gateway := range []string{coretest.Gateway, "second"} {
+		c := newTestCluster(t, 0)
+		c.run("emit:a/2:earlier", "a/2")
+		c.unixNanos += int64(time.Second)
+		sinceUnixNanos := c.unixNanos
+		c.run("emit:a/2:held", "a/2")
+		c.applyMarkList(gateway, &wire.IntentMarkList{ReplacedEffects: []string{"refund"}, HeldSinceUnixNanos: sinceUnixNanos})
+		require.Equal(t, []bool{false, false}, c.listReviewRequirements())
+		c.applyMarkList(gateway, &wire.IntentMarkList{ReplacedEffects: []string{"payout"}, HeldSinceUnixNanos: sinceUnixNanos})
+		c.run("emit:a/2:later", "a/2")
+		c.reopen(0)
+		require.Equal(t, []bool{false, true, false}, c.listReviewRequirements())
+
+		c.applyMarkList(gateway, &wire.IntentMarkList{ReplacedEffects: []string{"payout"}, HeldSinceUnixNanos: c.unixNanos + 1})
+		expected := []wire.ReviewReason{wire.ReviewReason_REVIEW_REASON_POSSIBLY_REPLACED}
+		require.Equal(t, expected, c.listResendConflicts(c.listIntents(0, true)[1]), "a second loss keeps the mark of the first")
 	}
 }

@@ -8,9 +8,12 @@ import (
 )
 
 // ReportLostPayment runs the lost-payment handler of the named effect, as a cluster
-// does after a restore. The effect's pending intents count as held: unless the
-// handler's result has SendsHeld, they are then declined, as an operator would in their review. After an error of the
-// handler, nothing has changed.
+// does after a restore that has lost history. After an error of the handler, nothing has changed.
+//
+// The effect's pending intents count as emitted since the loss. A cluster sends none of them without an operator's review.
+// Unless the handler's result has SendsHeld, they are declined, as that operator would. With SendsHeld they stay pending, and
+// the test acts as the operator: call [Harness.Apply] for one with the lost payment's key and payload, and [Harness.Decline]
+// for the others of the handler's entity or of the payment's subject, which a cluster refuses to send.
 func ReportLostPayment[Payload any](h *Harness, effectName string, payment sdk.LostPayment[Payload]) error {
 	h.t.Helper()
 	declaredHandler := h.getHandler(h.requireEffect(Intent{Effect: effectName}).LostPaymentHandler)

@@ -645,7 +645,7 @@ type PaymentHold struct {
 	// Empty unless the hold is manual. It includes the causes that the leader has derived but not logged.
 	Causes []string        `protobuf:"bytes,40,rep,name=causes,proto3" json:"causes,omitempty"`
 	Stage  ManualHoldStage `protobuf:"varint,41,opt,name=stage,proto3,enum=quorate.v1.ManualHoldStage" json:"stage,omitempty"`
-	// A restore would keep MANUAL_HOLD_STAGE_RELEASING.
+	// A restore would keep the stage.
 	IsStageStable bool `protobuf:"varint,42,opt,name=is_stage_stable,json=isStageStable,proto3" json:"is_stage_stable,omitempty"`
 	// The partition is at protocol 4 or later. Otherwise no node of this build ends the hold.
 	IsReleasable  bool `protobuf:"varint,43,opt,name=is_releasable,json=isReleasable,proto3" json:"is_releasable,omitempty"`
@@ -898,9 +898,9 @@ func (x *LostPayment) GetKind() LostPaymentKind {
 
 // LostPaymentResult is the result of a module's lost-payment handler.
 type LostPaymentResult struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// These two apply only below protocol 4.
-	SendsHeld       bool     `protobuf:"varint,1,opt,name=sends_held,json=sendsHeld,proto3" json:"sends_held,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	SendsHeld bool                   `protobuf:"varint,1,opt,name=sends_held,json=sendsHeld,proto3" json:"sends_held,omitempty"`
+	// From protocol 4 this is implied.
 	ReplacesEarlier bool     `protobuf:"varint,2,opt,name=replaces_earlier,json=replacesEarlier,proto3" json:"replaces_earlier,omitempty"`
 	SubjectFields   []string `protobuf:"bytes,3,rep,name=subject_fields,json=subjectFields,proto3" json:"subject_fields,omitempty"`
 	unknownFields   protoimpl.UnknownFields
@@ -1116,8 +1116,12 @@ type IntentMarkList struct {
 	Subjects                  []*PaymentSubject      `protobuf:"bytes,2,rep,name=subjects,proto3" json:"subjects,omitempty"`
 	UnknownUntilUnixNanos     int64                  `protobuf:"varint,3,opt,name=unknown_until_unix_nanos,json=unknownUntilUnixNanos,proto3" json:"unknown_until_unix_nanos,omitempty"`
 	ReplaceableUntilUnixNanos int64                  `protobuf:"varint,4,opt,name=replaceable_until_unix_nanos,json=replaceableUntilUnixNanos,proto3" json:"replaceable_until_unix_nanos,omitempty"`
-	unknownFields             protoimpl.UnknownFields
-	sizeCache                 protoimpl.SizeCache
+	// A lost payment may have replaced any present intent of these effects, at any gateway, that
+	// was created from held_since_unix_nanos on. From protocol 4.
+	ReplacedEffects    []string `protobuf:"bytes,40,rep,name=replaced_effects,json=replacedEffects,proto3" json:"replaced_effects,omitempty"`
+	HeldSinceUnixNanos int64    `protobuf:"varint,41,opt,name=held_since_unix_nanos,json=heldSinceUnixNanos,proto3" json:"held_since_unix_nanos,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *IntentMarkList) Reset() {
@@ -1174,6 +1178,20 @@ func (x *IntentMarkList) GetUnknownUntilUnixNanos() int64 {
 func (x *IntentMarkList) GetReplaceableUntilUnixNanos() int64 {
 	if x != nil {
 		return x.ReplaceableUntilUnixNanos
+	}
+	return 0
+}
+
+func (x *IntentMarkList) GetReplacedEffects() []string {
+	if x != nil {
+		return x.ReplacedEffects
+	}
+	return nil
+}
+
+func (x *IntentMarkList) GetHeldSinceUnixNanos() int64 {
+	if x != nil {
+		return x.HeldSinceUnixNanos
 	}
 	return 0
 }
@@ -2093,12 +2111,14 @@ const file_internal_contract_wire_matching_proto_rawDesc = "" +
 	"\x0fis_in_statement\x18\x04 \x01(\bR\risInStatement\x12\x1f\n" +
 	"\vis_resolved\x18\x05 \x01(\bR\n" +
 	"isResolved\x12!\n" +
-	"\fbody_digests\x18\x06 \x03(\tR\vbodyDigests\"\xf0\x01\n" +
+	"\fbody_digests\x18\x06 \x03(\tR\vbodyDigests\"\xce\x02\n" +
 	"\x0eIntentMarkList\x12,\n" +
 	"\x05marks\x18\x01 \x03(\v2\x16.quorate.v1.IntentMarkR\x05marks\x126\n" +
 	"\bsubjects\x18\x02 \x03(\v2\x1a.quorate.v1.PaymentSubjectR\bsubjects\x127\n" +
 	"\x18unknown_until_unix_nanos\x18\x03 \x01(\x03R\x15unknownUntilUnixNanos\x12?\n" +
-	"\x1creplaceable_until_unix_nanos\x18\x04 \x01(\x03R\x19replaceableUntilUnixNanos\"\xa1\x02\n" +
+	"\x1creplaceable_until_unix_nanos\x18\x04 \x01(\x03R\x19replaceableUntilUnixNanos\x12)\n" +
+	"\x10replaced_effects\x18( \x03(\tR\x0freplacedEffects\x121\n" +
+	"\x15held_since_unix_nanos\x18) \x01(\x03R\x12heldSinceUnixNanos\"\xa1\x02\n" +
 	"\x0fIntentMarkState\x12#\n" +
 	"\rlast_sequence\x18\x01 \x01(\x04R\flastSequence\x126\n" +
 	"\bsubjects\x18\x02 \x03(\v2\x1a.quorate.v1.PaymentSubjectR\bsubjects\x127\n" +

@@ -250,6 +250,7 @@ func (m *IntentMarkList) CloneVT() *IntentMarkList {
 	r := new(IntentMarkList)
 	r.UnknownUntilUnixNanos = m.UnknownUntilUnixNanos
 	r.ReplaceableUntilUnixNanos = m.ReplaceableUntilUnixNanos
+	r.HeldSinceUnixNanos = m.HeldSinceUnixNanos
 	if rhs := m.Marks; rhs != nil {
 		tmpContainer := make([]*IntentMark, len(rhs))
 		for k, v := range rhs {
@@ -263,6 +264,11 @@ func (m *IntentMarkList) CloneVT() *IntentMarkList {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Subjects = tmpContainer
+	}
+	if rhs := m.ReplacedEffects; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.ReplacedEffects = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1378,6 +1384,24 @@ func (m *IntentMarkList) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HeldSinceUnixNanos != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HeldSinceUnixNanos))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc8
+	}
+	if len(m.ReplacedEffects) > 0 {
+		for iNdEx := len(m.ReplacedEffects) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.ReplacedEffects[iNdEx])
+			copy(dAtA[i:], m.ReplacedEffects[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ReplacedEffects[iNdEx])))
+			i--
+			dAtA[i] = 0x2
+			i--
+			dAtA[i] = 0xc2
+		}
 	}
 	if m.ReplaceableUntilUnixNanos != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReplaceableUntilUnixNanos))
@@ -2514,6 +2538,15 @@ func (m *IntentMarkList) SizeVT() (n int) {
 	}
 	if m.ReplaceableUntilUnixNanos != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReplaceableUntilUnixNanos))
+	}
+	if len(m.ReplacedEffects) > 0 {
+		for _, s := range m.ReplacedEffects {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.HeldSinceUnixNanos != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.HeldSinceUnixNanos))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4828,6 +4861,57 @@ func (m *IntentMarkList) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ReplaceableUntilUnixNanos |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 40:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplacedEffects", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ReplacedEffects = append(m.ReplacedEffects, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeldSinceUnixNanos", wireType)
+			}
+			m.HeldSinceUnixNanos = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HeldSinceUnixNanos |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -8672,6 +8756,61 @@ func (m *IntentMarkList) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ReplaceableUntilUnixNanos |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 40:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplacedEffects", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.ReplacedEffects = append(m.ReplacedEffects, stringValue)
+			iNdEx = postIndex
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeldSinceUnixNanos", wireType)
+			}
+			m.HeldSinceUnixNanos = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HeldSinceUnixNanos |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

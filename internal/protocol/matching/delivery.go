@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
@@ -42,14 +43,14 @@ func (p *pass) deliverPayments(done func(error)) {
 	}
 	maps.DeleteFunc(p.rejectionByKey, func(key string, _ rejection) bool { return payments[key] == nil })
 	var (
-		changed      []*wire.LostPayment
-		subjectMarks wire.IntentMarkList
-		deliveryErr  error
+		changed     []*wire.LostPayment
+		marks       = wire.IntentMarkList{HeldSinceUnixNanos: p.getLossStart()}
+		deliveryErr error
 	)
 	deliverAll := func(done func(error)) {
 		p.runForEach(len(open), func(index int, done func(error)) {
 			record, previous := open[index], wire.Marshal(open[index])
-			p.deliverPayment(record, payments[record.Key], &subjectMarks, func(err error) {
+			p.deliverPayment(record, payments[record.Key], &marks, func(err error) {
 				if !bytes.Equal(previous, wire.Marshal(record)) {
 					changed = append(changed, record)
 				}
@@ -61,16 +62,17 @@ func (p *pass) deliverPayments(done func(error)) {
 		})
 	}
 	// The marks precede the closing of the records, because no later pass asks the module again.
-	markSubjects := func(done func(error)) {
-		p.runForEach(len(p.holds), func(partition int, done func(error)) { p.writeMarks(partition, &subjectMarks, done) }, done)
+	markPartitions := func(done func(error)) {
+		p.runForEach(len(p.holds), func(partition int, done func(error)) { p.writeMarks(partition, &marks, done) }, done)
 	}
 	runSteps(func(err error) { done(cmp.Or(err, deliveryErr)) },
-		func(done func(error)) { p.scanIntents(payments, done) }, deliverAll, markSubjects,
+		func(done func(error)) { p.scanIntents(payments, done) }, deliverAll, markPartitions,
 		func(done func(error)) { p.writeRecords(changed, done) })
 }
 
-// deliverPayment updates record, and adds its subject to subjectMarks. payment describes the present intents with its key.
-func (p *pass) deliverPayment(record *wire.LostPayment, payment *candidate, subjectMarks *wire.IntentMarkList, done func(error)) {
+// deliverPayment updates record, and adds what its handler says that it covers to marks.
+// payment describes the present intents with its key.
+func (p *pass) deliverPayment(record *wire.LostPayment, payment *candidate, marks *wire.IntentMarkList, done func(error)) {
 	target, err := p.findReceiver(record)
 	isMissing, rejected := record.Kind == wire.LostPaymentKind_LOST_PAYMENT_KIND_MISSING, p.rejectionByKey[record.Key]
 	switch {
@@ -84,13 +86,13 @@ func (p *pass) deliverPayment(record *wire.LostPayment, payment *candidate, subj
 		record.Detail = err.Error()
 	case rejected.codeHash != target.codeHash || p.Loop.GetElapsed() >= rejected.retryTime:
 		target.delivery.RequiresUnusedKey = isMissing && !payment.hasOtherBody && !record.HasOtherBody
-		p.runHandler(record, target, subjectMarks, done)
+		p.runHandler(record, target, marks, done)
 		return
 	}
 	done(nil)
 }
 
-func (p *pass) runHandler(record *wire.LostPayment, target *receiver, subjectMarks *wire.IntentMarkList, done func(error)) {
+func (p *pass) runHandler(record *wire.LostPayment, target *receiver, marks *wire.IntentMarkList, done func(error)) {
 	// A locked entity delays only its own payments, which stay open for the next pass.
 	skipIfBusy := func(err error) {
 		if errors.Is(err, ErrBusy) {
@@ -110,7 +112,10 @@ func (p *pass) runHandler(record *wire.LostPayment, target *receiver, subjectMar
 		err := result.UnmarshalVT(response.Result)
 		if err == nil {
 			record.State, record.Detail, record.Effect = wire.LostPaymentState_LOST_PAYMENT_STATE_ACCEPTED, "", target.delivery.Effect
-			addSubjectMark(subjectMarks, &wire.PaymentSubject{Module: target.delivery.Module, Effect: record.Effect, Fields: result.SubjectFields}, record.Body)
+			addSubjectMark(marks, &wire.PaymentSubject{Module: target.delivery.Module, Effect: record.Effect, Fields: result.SubjectFields}, record.Body)
+			if !result.SendsHeld && !slices.Contains(marks.ReplacedEffects, record.Effect) {
+				marks.ReplacedEffects = append(marks.ReplacedEffects, record.Effect)
+			}
 		}
 		done(err)
 	})

@@ -50,3 +50,27 @@ func TestLockedEntityDelaysOnlyItsOwnLostPayment(t *testing.T) {
 	require.Len(t, (&pass{records: p.records}).listOpenRecords(), 1)
 	require.NotNil(t, p.hold)
 }
+
+func TestHeldIntentsOfEveryEntityAreMarkedUnlessTheHandlerSendsThem(t *testing.T) {
+	for sendsHeld, expectedEffects := range map[bool][]string{false: {"payout"}, true: nil} {
+		p := newHeldPartition()
+		bank, sinceUnixNanos := simgateway.New(p.Scheduler), p.GetUnixNanos()
+		p.modules, p.hold.SinceUnixNanos = newCatalogWithLostPaymentHandler(), sinceUnixNanos
+		p.pay(bank, "first", `{"id": "1"}`, 0)
+		p.pay(bank, "second", `{"id": "2"}`, 0)
+		var replacedEffects []string
+		p.interceptRequest = func(request *wire.Request) *wire.Response {
+			step := request.GetEffectOperation().GetMatching()
+			if step.GetDeliver() != nil {
+				return &wire.Response{Result: wire.Marshal(&wire.LostPaymentResult{SendsHeld: sendsHeld})}
+			}
+			if step.GetMark().GetHeldSinceUnixNanos() == sinceUnixNanos {
+				replacedEffects = append(replacedEffects, step.GetMark().ReplacedEffects...)
+			}
+			return nil
+		}
+		p.startMatcher(bank)
+		require.Nil(t, p.hold)
+		require.Equal(t, expectedEffects, replacedEffects)
+	}
+}

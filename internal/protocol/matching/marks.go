@@ -72,8 +72,14 @@ func addSubjectMark(list *wire.IntentMarkList, subject *wire.PaymentSubject, bod
 
 func (p *pass) writeMarks(partition int, list *wire.IntentMarkList, done func(error)) {
 	batches := splitBatches(list.Marks)
+	if len(batches) == 0 && len(list.ReplacedEffects) > 0 {
+		batches = append(batches, nil)
+	}
 	p.runForEach(len(batches), func(index int, done func(error)) {
-		batch := &wire.IntentMarkList{Marks: batches[index], Subjects: list.Subjects, ReplaceableUntilUnixNanos: list.ReplaceableUntilUnixNanos}
+		batch := &wire.IntentMarkList{
+			Marks: batches[index], Subjects: list.Subjects, ReplaceableUntilUnixNanos: list.ReplaceableUntilUnixNanos,
+			ReplacedEffects: list.ReplacedEffects, HeldSinceUnixNanos: list.HeldSinceUnixNanos,
+		}
 		p.commitStep(partition, &wire.MatchingStep{Step: &wire.MatchingStep_Mark{Mark: batch}}, done, func(*wire.Response) { done(nil) })
 	}, done)
 }

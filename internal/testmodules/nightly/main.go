@@ -117,7 +117,7 @@ func recordTransferResult(ctx *sdk.Context, result sdk.EffectResult[transfer]) e
 	return nil
 }
 
-// bookLostTransfer has the held transfers declined. The next run then pays those of their claims that are still unpaid.
+// bookLostTransfer lets an operator only decline the held transfers. The next run then pays those of their claims that are still unpaid.
 func bookLostTransfer(ctx *sdk.Context, lost sdk.LostPayment[transfer]) (sdk.LostPaymentResult, error) {
 	row, _ := accounts.Get(ctx, lost.Payload.ProviderID)
 	row.addPayment(lost.Payload)
