@@ -106,3 +106,6 @@ The factor evens out the calls in every run, and adds 17 to 84 ms to the median 
 Its gain in receipt latency is within the spread of these runs, and one run was worse. The cache's gain is within the spread too, and it needs a special case in the storage layer, so it was dropped.
 
 The pacer also kept the delay of an archive outage, up to its limit of 4 s, for four times the outage's length, which the new factor would have made 50 times. A wait of 4 s now resets it.
+
+The [final comparison](../docs/performance.md#cost-of-output-commit) had a receipt p99 of 28.8, 29.9 and 23.1 ms, against 66.1, 31.7 and 32.5 ms for `9722a29`.
+The single-partition p99 was 23.6, 24.8 and 19.2 ms, against 50.8, 20.0 and 20.6 ms. No cause of that remainder was established; the older intents are still a suspect.
