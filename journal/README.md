@@ -59,6 +59,7 @@ the [manual](../README.md#documentation) describes the present. "Reverted" marks
 - [archive-read-ahead](archive-read-ahead.md): Reading the archive ahead (reverted)
 - [backup](backup.md): A consistent backup of partitions that exchange messages
 - [restore-fence](restore-fence.md): Fencing a restore's predecessors, and halting on old disks
+- [output-commit-review](output-commit-review.md): An independent test of restores under output commit
 - [signed-checkpoints](signed-checkpoints.md): Signed checkpoints and the membership chain
 
 ## Replication and recovery
