@@ -81,6 +81,7 @@ func (r *handlerRunner) invokeHandler(c *call, fetched []*corepb.Read, unixNanos
 	space.invocation = execution.Invocation{
 		HandlerIndex: c.handler.Index, Request: c.command.Payload, UnixNanos: unixNanos,
 		Seed: r.getHandlerSeed(c, seed), FuelLimit: c.fuelLimit,
+		ChecksPackageState: r.hasSandboxChecks(), LimitsInstructions: r.hasSandboxChecks(),
 	}
 	copy(space.invocation.CommandID[:], c.command.Id)
 	space.prepareReferences()

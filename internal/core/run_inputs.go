@@ -104,3 +104,6 @@ func readLookahead(lookahead, read *corepb.Read) (rows []*corepb.Row, isCovered 
 	}
 	return lookahead.Rows[start:end], end < len(lookahead.Rows) || len(lookahead.Rows) < int(lookahead.Limit)
 }
+
+// hasSandboxChecks reports whether every replica enforces a module's instruction limit and checks its package state.
+func (r *handlerRunner) hasSandboxChecks() bool { return r.metadata.Version >= version.Fourth }

@@ -28,9 +28,8 @@ const (
 	maxWaiterCount         = 256
 	maxWaiterBytes         = 2 * maxAttemptBytes
 	// A client's command is as old as its ID, so it gains priority with each retry. The age of a send is
-	// bounded, so that a backlog does not outrank clients. A query has no ID, and gets a constant age plus the wait in its Item.
+	// bounded, so that a backlog does not outrank clients. A query has no ID, and is as old as the wait in its Item.
 	maxSendAgeNanos = 250 * nanosPerMillisecond
-	queryAgeNanos   = 500 * nanosPerMillisecond
 	idStampBytes    = 6
 )
 
@@ -39,12 +38,20 @@ var (
 	stepExpireWaiter = probe.NewStep("core.expire_waiter")
 )
 
+// getInitialQueryAgeNanos exceeds maxSendAgeNanos under protocol 3, where each new query therefore outranks every send.
+func getInitialQueryAgeNanos(protocolVersion uint32) int64 {
+	if protocolVersion >= version.Fourth {
+		return 0
+	}
+	return 500 * nanosPerMillisecond
+}
+
 // makePriority returns the Attempt.priority of a first attempt, or nil below protocol 3.
 func (m *Machine) makePriority(attempt *corepb.Attempt, queryWaitNanos int64) []byte {
 	if m.metadata.Version < version.Third {
 		return nil
 	}
-	id, unixNanos := attempt.Command.Id, m.metadata.LogUnixNanos-queryAgeNanos-queryWaitNanos
+	id, unixNanos := attempt.Command.Id, m.metadata.LogUnixNanos-getInitialQueryAgeNanos(m.metadata.Version)-queryWaitNanos
 	if len(id) > 0 {
 		unixNanos = getIDMillis(id) * nanosPerMillisecond
 	}

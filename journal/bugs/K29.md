@@ -1,4 +1,4 @@
-# K29: long loops, and a tie between two replicas (open)
+# K29: long loops, and a tie between two replicas
 
 **Found in** the journal.
 
@@ -38,8 +38,9 @@ The ranges are of three runs, at a load average of about 100:
 It ends the stall, but rejects the histogram, a valid command that commits today. A CPU overlaps independent misses, and the model cannot tell them from dependent ones.
 The price has little room: the histogram needs one below about 260, and at 400 the loop already takes about the test's second.
 It was reverted, since a committed rejection of a valid command is worse than a stall behind an endless loop. The choice of the version by the cluster's protocol was not built, nor was a larger model tried.
-`TestDefaultFuelEndsALoopOfCacheMissesWithinASecond` in `internal/process/sandbox` is the expected failure.
+
+**Fix.** An [instruction limit](../instruction-limit.md) ends the loop after 0.6 s, unless its [input is large](loop_over_large_input.md).
 
 **Two replicas that disagree** while the third needs a snapshot. This was not repeated on real processes. Two different digests are the same evidence
 whichever replica is wrong, so a rule that chooses by them alone sometimes releases the wrong result. The partition stops instead; five replicas avoid the tie.
-`TestGroupOfThreeServesWhileItsTwoCurrentReplicasDisagree` in `internal/protocol/partition` is the expected failure, with the third replica cut off.
+`TestGroupOfThreeServesWhileItsTwoCurrentReplicasDisagree` in `internal/protocol/partition` tests that limit, with the third replica cut off.

@@ -16,5 +16,7 @@ An assignment to an element's field overrides the preceding one to that element.
 Constant indexes do not suffice there: after `slices.Reverse(rows)`, `rows[1]` is the shared element. The value of a computed index is undecidable in general.
 So is a write that only a run-time value keeps from package state: a template's nil map that the copy creates, a `Clone` that returns its nil receiver, or a copy-on-write flag. Those were not attempted.
 Ignoring elements again would accept real writes, which is worse than a refusal.
+All of these now build if the [check at run time](../package-state-check.md) covers the variable.
 
-**Tests.** `TestFindAcceptsCopiesOfATemplate` and `TestFindDistinguishesElements` in `internal/command/modulebuild/hazard` fail without the fix. `TestFindAcceptsWritesThatValuesKeepLocal` is the expected failure.
+**Tests.** `TestFindAcceptsCopiesOfATemplate` and `TestFindDistinguishesElements` in `internal/command/modulebuild/hazard` fail without the fix.
+In `modulebuild`, `TestBuildAcceptsWritesThatValuesKeepLocal` has the three sources, and `TestBuildAcceptsAWriteToAnotherElementBesideUncheckedState` is the expected failure.

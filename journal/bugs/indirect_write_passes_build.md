@@ -28,8 +28,11 @@ one level of recursion, and the elements of a local slice or map that come from 
 
 **Cost.** Of 94 programs, 17 with third-party libraries, no legitimate one has a newly refused package. The analysis of a module with protobuf took 4.9 s instead of 3.5 s, in one run each on a shared machine.
 
-**Open.** [The manual](../../docs/modules/writing.md#differences-from-go-test) lists what is missed. Reflection, function values with several targets, forwarded callbacks, late assignments to a captured variable
+**Check at run time.** The sandbox now [rejects a run](../package-state-check.md) that changes a variable of the author's packages, however it reaches it.
+
+**Open** for the state that this check [omits](../../docs/modules/writing.md#package-state). In the analysis, reflection, function values with several targets, forwarded callbacks, late assignments to a captured variable
 and `error` results were not attempted. [length_guard_hides_map_write](length_guard_hides_map_write.md) has the partial fix for spare capacity.
 
 **Tests.** In `internal/command/modulebuild/hazard`, `TestFindFollowsAssignmentsPastABreakOrAReturn`, `TestFindFollowsFunctionValues`, `TestFindFollowsStoresInterfacesLoopsAndRecursion` and `TestFindDistinguishesElements`
-fail without their fixes. `TestFindReportsIndirectWrites` is an expected failure for eleven sources.
+fail without their fixes. In `internal/process/sandbox`, `TestRunThatChangesPackageStateIsRejected` has the forms that the analysis misses,
+and `TestIndirectWriteToACapturedVariableIsRejected` is the expected failure.

@@ -105,8 +105,8 @@ func extractSources(ctx context.Context, directory string) (cacheKey []byte, err
 	if err != nil {
 		return nil, err
 	}
-	fmt.Fprintln(hash, toolchain, buildEnvironment, buildFlags,
-		sandbox.Version, sandbox.DefaultFuelLimit, sandbox.DefaultMemoryLimitPages)
+	fmt.Fprintln(hash, toolchain, buildEnvironment, buildFlags, stateWalkSource, registrationSource,
+		sandbox.Version, sandbox.DefaultFuelLimit, sandbox.DefaultInstructionLimit, sandbox.DefaultMemoryLimitPages)
 	return hash.Sum(nil), nil
 }
 

@@ -13,6 +13,8 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+
+	"github.com/nivara-health/quorate/internal/process/sandbox"
 )
 
 // buildEnvironment overrides every setting that changes the output. The go
@@ -53,11 +55,19 @@ func CompileWasm(ctx context.Context, directory string) ([]byte, error) {
 	if err != nil {
 		return nil, fmt.Errorf("resolve output path: %w", err)
 	}
-	arguments := append([]string{"build", "-o", outputPath, "-tags=" + hazards.getBuildTags()}, buildFlags...)
+	overlayPath, err := writeOverlay(filepath.Dir(outputPath), hazards.generateStateSources())
+	if err != nil {
+		return nil, fmt.Errorf("write the generated sources: %w", err)
+	}
+	arguments := append([]string{"build", "-o", outputPath, "-overlay", overlayPath, "-tags=" + hazards.getBuildTags()}, buildFlags...)
 	if _, err := runGo(ctx, directory, append(arguments, ".")...); err != nil {
 		return nil, err
 	}
-	return os.ReadFile(outputPath)
+	wasm, err := os.ReadFile(outputPath)
+	if err != nil {
+		return nil, err
+	}
+	return sandbox.AppendInstructionLimit(wasm, hazards.instructionLimit), nil
 }
 
 // runGo runs the go command in directory and returns its trimmed standard output.

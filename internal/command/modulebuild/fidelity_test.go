@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/nivara-health/quorate/internal/verify/knownbug"
 )
 
 func TestCopyOfTheContextSharesItsMemoryAndGenerator(t *testing.T) {
@@ -53,5 +55,54 @@ func TestBuildRefusesStateOfTheMainPackageWithoutATest(t *testing.T) {
 		directory := writeKeyedModule(t, "strconv", declarations, "return strconv.Itoa(1)")
 		_, err := CompileWasm(t.Context(), directory)
 		require.ErrorContains(t, err, "changes the package-level state example.com/"+expected)
+	}
+}
+
+func TestBuildAcceptsWritesThatValuesKeepLocal(t *testing.T) {
+	t.Parallel()
+	directory := writeKeyedModule(t, "strconv", `var shared = []int{1}
+		var template struct{ counts map[int]int }
+		var original = &Row{}
+		func cloneRow(row *Row) *Row { if row == nil { return row }; copied := *row; return &copied }`,
+		`lists := [][]int{shared, {1}}
+		lists[len(lists)-1][0]++
+		copied := template
+		if copied.counts == nil { copied.counts = map[int]int{} }
+		copied.counts[1]++
+		cloneRow(original).Key = "a"
+		return strconv.Itoa(lists[1][0])`)
+	_, replayedCount, err := BuildAndReplayTests(t.Context(), directory)
+	require.NoError(t, err)
+	require.Equal(t, 3, replayedCount)
+}
+
+func TestBuildAcceptsAWriteToAnotherElementBesideUncheckedState(t *testing.T) {
+	t.Parallel()
+	directory := writeKeyedModule(t, "sync", "var shared = []int{1}; var _ = sync.OnceFunc(main)",
+		`lists := [][]int{shared, {1}}; lists[len(lists)-1][0]++; return ""`)
+	_, err := CompileWasm(t.Context(), directory)
+	if err != nil {
+		require.ErrorContains(t, err, "changes the package-level state example.com/external.shared")
+	}
+	knownbug.ExpectFailure(t, "build_refuses_other_element", func() error { return err })
+}
+
+func TestBuildRefusesAnIndirectWriteThatNoResultOfATestShows(t *testing.T) {
+	t.Parallel()
+	directory := writeKeyedModule(t, "reflect", "var count int", `reflect.ValueOf(&count).Elem().SetInt(1); return "a"`)
+	_, _, err := BuildAndReplayTests(t.Context(), directory)
+	require.ErrorContains(t, err, "handler changed the package-level state example.com/external.count")
+}
+
+func TestBuildRefusesAnIndirectWriteThatTheSandboxWouldMiss(t *testing.T) {
+	t.Parallel()
+	for declarations, statement := range map[string]string{
+		"var state = new(int); var _ = sync.OnceFunc(main)": "*alias++",
+		"var state = new(sync.Map)":                         "alias.Store(1, 1)",
+		"var state = make(chan *sync.Mutex, 1)":             "alias <- nil",
+		"var state any = new(sync.Map)":                     "alias.(*sync.Map).Store(1, 1)",
+	} {
+		_, err := CompileWasm(t.Context(), writeKeyedModule(t, "sync", declarations, "alias := state; "+statement+`; return ""`))
+		require.ErrorContains(t, err, "changes the package-level state example.com/external.state", declarations)
 	}
 }

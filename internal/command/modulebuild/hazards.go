@@ -18,17 +18,22 @@ import (
 	"github.com/nivara-health/quorate/internal/command/modulebuild/hazard"
 )
 
-const (
-	// allowResetDirective, with an import path or "main", accepts that the package's state is reset after each command.
-	allowResetDirective = "//quorate:allow-reset "
-	maxFindingCount     = 20
-)
+const maxFindingCount = 20
 
 // hazardReport is the static analysis of a module.
 type hazardReport struct {
 	findings []hazard.Finding
 	// resettablePaths holds the packages that the main package exempts.
-	resettablePaths []string
+	resettablePaths  []string
+	ownPackages      []ownPackage
+	coverage         *hazard.Coverage
+	instructionLimit uint64
+}
+
+// ownPackage is a package of the author's Go module.
+type ownPackage struct {
+	goPackage
+	scope *types.Scope
 }
 
 // analyzeHazards leaves errors in the sources to the compiler.
@@ -41,6 +46,8 @@ func analyzeHazards(ctx context.Context, directory string) (*hazardReport, error
 	imports := &packageImporter{checked: map[string]*types.Package{}, exportFiles: map[string]string{}}
 	imports.compiled = importer.ForCompiler(positions, "gc", imports.openExportFile)
 	var packages []*hazard.Package
+	var ownPaths []string
+	report := &hazardReport{}
 	for _, current := range listed {
 		if current.Standard || current.isSDK() {
 			imports.exportFiles[current.ImportPath] = current.Export
@@ -48,34 +55,27 @@ func analyzeHazards(ctx context.Context, directory string) (*hazardReport, error
 		}
 		checked := current.checkTypes(positions, imports)
 		imports.checked[current.ImportPath], packages = checked.Types, append(packages, checked)
-	}
-	report := &hazardReport{findings: hazard.Find(positions, packages)}
-	if len(packages) > 0 {
-		report.resettablePaths = listResettablePaths(packages[len(packages)-1])
-	}
-	return report, imports.err
-}
-
-func listResettablePaths(main *hazard.Package) (paths []string) {
-	for _, file := range main.Files {
-		for _, group := range file.Comments {
-			for _, comment := range group.List {
-				if path, found := strings.CutPrefix(comment.Text, allowResetDirective); found {
-					if path = strings.TrimSpace(path); path == "main" {
-						path = main.Types.Path()
-					}
-					paths = append(paths, path)
-				}
-			}
+		if current.Module.Main {
+			report.ownPackages = append(report.ownPackages, ownPackage{current, checked.Types.Scope()})
+			ownPaths = append(ownPaths, current.ImportPath)
 		}
 	}
-	return paths
+	report.findings = hazard.Find(positions, packages)
+	if len(packages) > 0 {
+		report.resettablePaths = listResettablePaths(packages[len(packages)-1])
+		if report.instructionLimit, err = parseInstructionLimit(packages[len(packages)-1]); err != nil {
+			return nil, err
+		}
+	}
+	report.coverage = hazard.NewCoverage(packages, report.findings, ownPaths, report.resettablePaths)
+	return report, imports.err
 }
 
 // checkPackageState refuses a package that relies on state between commands.
 func (r *hazardReport) checkPackageState() error {
 	refused := slices.DeleteFunc(slices.Clone(r.findings), func(finding hazard.Finding) bool {
-		return finding.Kind != hazard.StateWrite || slices.Contains(r.resettablePaths, finding.PackagePath)
+		return finding.Kind != hazard.StateWrite || slices.Contains(r.resettablePaths, finding.PackagePath) ||
+			r.coverage.IsLeftToSandbox(finding)
 	})
 	if len(refused) == 0 {
 		return nil

@@ -29,8 +29,8 @@ type goPackage struct {
 	// Export is the path of the compiler's output.
 	Export string
 	Module struct {
-		GoMod string
-		Main  bool
+		Path, Dir, GoMod string
+		Main             bool
 	}
 }
 

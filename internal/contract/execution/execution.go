@@ -39,6 +39,10 @@ type Invocation struct {
 	CommandID    [16]byte
 	// FuelLimit, unless it is 0, lowers the module's limit for this run.
 	FuelLimit uint64
+	// ChecksPackageState rejects a run that changes the package state which the module lists.
+	ChecksPackageState bool
+	// LimitsInstructions enforces the module's instruction limit, if it has one.
+	LimitsInstructions bool
 	// IsCall is set if another invocation waits for this one. It changes no result.
 	IsCall bool
 	// ReferenceAccess reaches only a module that has reference tables.
@@ -52,6 +56,9 @@ type Outcome struct {
 	// ConsumedFuel is the same on every replica. It is also set beside an error of the Host.
 	// It includes the cost of grown memory, which does not count toward the fuel limit.
 	ConsumedFuel uint64
+	// ExcessInstructionCount is what counts toward an instruction limit: the instructions of the module and
+	// of its callees, beyond those that their input allows.
+	ExcessInstructionCount uint64
 }
 
 // Row is one result of Host.Scan.

@@ -67,6 +67,11 @@ func BenchmarkSubmitClaim(b *testing.B) {
 			}
 		})
 	})
+	b.Run("unchecked_state", func(b *testing.B) {
+		invocation := newClaim(b, module, 5, "99213")
+		invocation.ChecksPackageState = false
+		benchmarkInvoke(b, module, invocation, setUpClaims(b, module))
+	})
 	b.Run("full_reset", func(b *testing.B) {
 		module := loadModule(b, newLoader(b, sandbox.Options{}.WithFullReset()), buildClaims)
 		benchmarkInvoke(b, module, newClaim(b, module, 5, "99213"), setUpClaims(b, module))

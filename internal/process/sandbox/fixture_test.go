@@ -114,7 +114,9 @@ func (m testModule) newInvocation(t testing.TB, handlerName, requestJSON string)
 	require.NotNil(t, handler, handlerName)
 	request, err := schema.EncodeJSON(handler.Request, []byte(requestJSON))
 	require.NoError(t, err)
-	return &execution.Invocation{HandlerIndex: handler.Index, Request: request, UnixNanos: testUnixNanos}
+	return &execution.Invocation{
+		HandlerIndex: handler.Index, Request: request, UnixNanos: testUnixNanos, ChecksPackageState: true, LimitsInstructions: true,
+	}
 }
 
 const testUnixNanos = 1_800_000_000_000_000_000

@@ -13,7 +13,9 @@ import (
 func (in *instance) handleLog(stack []uint64) {
 	message := in.readPair(stack, 0)
 	in.chargeFuel(rowFuel)
-	if in.module.options.WriteHandlerLog != nil && in.host != nil {
+	if in.listedState != nil {
+		in.addStateRanges(message)
+	} else if in.module.options.WriteHandlerLog != nil && in.host != nil {
 		in.writeHandlerLog(convertText(message, maxMessageBytes))
 	}
 }

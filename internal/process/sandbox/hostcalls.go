@@ -144,6 +144,7 @@ func (in *instance) handleScan(stack []uint64) {
 			in.abort(execution.RejectionMemoryExhausted, "scan result exceeds the module's memory limit")
 		}
 	}
+	in.addInputAllowance(len(answer))
 	stack[0] = in.deliverAnswer(answer, stack[9], stack[10])
 }
 

@@ -33,8 +33,10 @@ type callState struct {
 	host execution.Host
 	// fuelReserve plus the guest's fuel global is the remaining fuel.
 	fuelReserve int64
-	outcome     execution.Outcome
-	isFinished  bool
+	// guestFuel is the fuel limit minus the charges of host functions and the allowances for input.
+	guestFuel  int64
+	outcome    execution.Outcome
+	isFinished bool
 	// failure or hostError is set when a host function aborts the call.
 	failure        *wire.Rejection
 	hostError      error
@@ -59,6 +61,8 @@ type instance struct {
 	arguments    [2]uint64
 	// pending is the last answer that did not fit the guest's buffer.
 	pending []byte
+	// listedState is nil except in the call of exportListState.
+	listedState *packageState
 }
 
 // newInstance returns an instance with zeroed memory.
@@ -98,8 +102,9 @@ func (in *instance) close() {
 // call runs an export until it returns or fails. It leaves the instance dirty.
 func (in *instance) call(export api.Function, invocation *execution.Invocation, host execution.Host, fuelLimit uint64) (execution.Outcome, error) {
 	slice := min(fuelLimit, fuelSlice)
-	in.callState = callState{invocation: *invocation, host: host, fuelReserve: int64(fuelLimit - slice)}
+	in.callState = callState{invocation: *invocation, host: host, fuelReserve: int64(fuelLimit - slice), guestFuel: int64(fuelLimit)}
 	in.fuel.Set(slice)
+	in.addInputAllowance(len(invocation.Request))
 	in.pending, in.fatalOutput = in.pending[:0], in.fatalOutput[:0]
 	in.arguments = [2]uint64{uint64(uint32(invocation.HandlerIndex)), uint64(len(invocation.Request))}
 	err := export.CallWithStack(in, in.arguments[:])
@@ -183,6 +188,7 @@ func (in *instance) abortOnError(err error) {
 
 // chargeFuel subtracts the cost of work that the host does for the guest.
 func (in *instance) chargeFuel(amount int) {
+	in.guestFuel -= int64(amount)
 	if in.fuelReserve -= int64(amount); in.fuelReserve < 0 {
 		in.refillFuel()
 	}
@@ -194,6 +200,7 @@ func (in *instance) refillFuel() {
 	if remaining < 0 {
 		in.abort(execution.RejectionFuelExhausted, "module exceeded its fuel limit")
 	}
+	in.checkInstructionLimit()
 	slice := min(remaining, fuelSlice)
 	in.fuelReserve = remaining - slice
 	in.fuel.Set(uint64(slice))

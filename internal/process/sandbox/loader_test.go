@@ -72,7 +72,7 @@ func TestHostFailureIsAnError(t *testing.T) {
 		host.err = errTestHost
 		outcome, err := module.Invoke(module.newInvocation(t, handler, formatRequest(0)), host)
 		require.Same(t, errTestHost, err)
-		require.Equal(t, execution.Outcome{ConsumedFuel: outcome.ConsumedFuel}, outcome)
+		require.Equal(t, execution.Outcome{ConsumedFuel: outcome.ConsumedFuel, ExcessInstructionCount: outcome.ExcessInstructionCount}, outcome)
 		require.Positive(t, outcome.ConsumedFuel)
 		requireWorkingModule(t, module)
 	}
@@ -113,6 +113,7 @@ func TestGuestLoopDoesNotBlockGarbageCollector(t *testing.T) {
 	module := loadModule(t, sharedLoader, build)
 	requireWorkingModule(t, module)
 	invocation := module.newInvocation(t, "loop_forever", formatRequest(0))
+	invocation.LimitsInstructions = false
 	var isFinished atomic.Bool
 	go func() {
 		defer isFinished.Store(true)

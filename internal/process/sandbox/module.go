@@ -50,10 +50,14 @@ type compiledModule struct {
 	reservedBytes    int
 	memoryLimitPages uint32
 	fuelLimit        uint64
+	instructionLimit uint64
 	manifest         []byte
 	name             string
 	handlerNames     []string
 	image            image
+	state            packageState
+	// listingFailure is set if the guest failed to list its package state, which is then not checked.
+	listingFailure *wire.Rejection
 	// definitions holds the results of define_struct, whose arguments had definitionBytes.
 	definitions     []definition
 	definitionBytes int
@@ -74,6 +78,7 @@ func compileModule(ctx context.Context, artifact *wire.Artifact, instrumented *r
 		reservedBytes:    instrumented.ReservedBytes,
 		memoryLimitPages: artifact.MemoryLimitPages,
 		fuelLimit:        artifact.FuelLimit,
+		instructionLimit: parseInstructionLimit(artifact.Wasm),
 	}
 	if err := m.compileWithCache(ctx, instrumented.Wasm); err != nil {
 		return nil, err
@@ -210,7 +215,7 @@ func (m *compiledModule) captureImage(ctx context.Context, data []rewrite.DataSe
 	for _, global := range in.globals {
 		m.image.globals = append(m.image.globals, global.Get())
 	}
-	return nil
+	return m.listPackageState(in)
 }
 
 // instantiate returns an instance in the state of the image.

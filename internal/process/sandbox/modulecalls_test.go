@@ -35,15 +35,16 @@ var (
 
 // echoPartition is a state machine with the modules of package echo in the sandbox.
 type echoPartition struct {
-	t        testing.TB
-	machine  *core.Machine
-	store    *kvtest.Store
-	handler  *schema.Handler
-	logIndex uint64
+	t               testing.TB
+	machine         *core.Machine
+	store           *kvtest.Store
+	handler         *schema.Handler
+	logIndex        uint64
+	protocolVersion uint32
 }
 
 func newEchoPartition(t testing.TB) *echoPartition {
-	p := &echoPartition{t: t, store: kvtest.NewStore()}
+	p := &echoPartition{t: t, store: kvtest.NewStore(), protocolVersion: version.Second}
 	p.handler = loadModule(t, sharedLoader, buildCaller).schema.GetHandler("echo")
 	config := core.Config{Placement: &placement.Table{PartitionCount: 1}, Store: p.store, Loader: sharedLoader}
 	var err error
@@ -65,7 +66,7 @@ func newEchoPartition(t testing.TB) *echoPartition {
 func (p *echoPartition) getUnixNanos() int64 { return testUnixNanos + int64(p.logIndex)*120e9 }
 
 func (p *echoPartition) applyItem(item *corepb.Item) core.Result {
-	entry := &corepb.Entry{Version: version.Second, UnixNanos: p.getUnixNanos(), Items: []*corepb.Item{item}}
+	entry := &corepb.Entry{Version: p.protocolVersion, UnixNanos: p.getUnixNanos(), Items: []*corepb.Item{item}}
 	p.logIndex++
 	applied, err := p.machine.Apply(group.Entry{Index: p.logIndex, Data: wire.Marshal(entry)})
 	require.NoError(p.t, err)

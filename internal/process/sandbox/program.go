@@ -96,8 +96,14 @@ func (p *instancePool) invokeInSlot(
 	outcome, err := in.call(in.invokeExport, invocation, host, fuelLimit)
 	outcome.ConsumedFuel = fuelLimit - uint64(max(in.fuelReserve+int64(in.fuel.Get()), 0))
 	outcome.ConsumedFuel += uint64(len(in.memory.guest)-len(in.module.image.memory)) * grownByteFuel
+	outcome.ExcessInstructionCount = in.countExcessInstructions()
 	if err == nil && outcome.Rejection == nil && !in.isFinished {
 		outcome.Rejection = &wire.Rejection{Code: execution.RejectionHandlerError, Message: "module returned without calling finish"}
+	}
+	if invocation.ChecksPackageState && err == nil && in.isFinished && outcome.Rejection.GetCode() != execution.RejectionPanic {
+		if rejection := in.module.state.findChange(in.memory, in.module.image.memory); rejection != nil {
+			outcome.Result, outcome.Rejection = nil, rejection
+		}
 	}
 	if outcome.Rejection != nil && in.module.options.WriteHandlerLog != nil {
 		in.logRuntimeRejection(outcome.Rejection)

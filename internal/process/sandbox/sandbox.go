@@ -51,6 +51,10 @@ func BuildArtifact(ctx context.Context, wasm []byte, limits Limits) (*wire.Artif
 		return nil, err
 	}
 	defer module.close()
+	if module.listingFailure != nil {
+		return nil, newModuleError("the package-level variables are too large to check for writes (%s): exempt their package with //quorate:allow-reset",
+			module.listingFailure.Message)
+	}
 	artifact.Manifest = module.manifest
 	return artifact, nil
 }

@@ -78,6 +78,7 @@ func (in *instance) handleGetStruct(stack []uint64) {
 		stack[0] = math.MaxUint32
 		return
 	}
+	in.addInputAllowance(len(value))
 	length := in.deliverAnswer(value, stack[6], stack[7])
 	stack[0] = length << 1
 	if length <= uint64(uint32(stack[7])) && in.decodeStruct(bound, stack[5], stack[6], length) == decodeComplete {

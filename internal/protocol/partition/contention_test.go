@@ -160,3 +160,23 @@ func TestRetryGetsItsReceiptWhileRequestsWaitForItsHome(t *testing.T) {
 	c.RunFor(2 * maxLockQueueDelay)
 	c.requireResult("1", c.call(committed))
 }
+
+func TestSendCommitsWhileAQueryPollsItsEntities(t *testing.T) {
+	c := newTestCluster(t, 1, 3, 1)
+	c.deploySendingModule()
+	c.setChannelDelay(2 * time.Millisecond)
+	var steps []string
+	for index := range 12 {
+		steps = append(steps, fmt.Sprintf("add.%c/%d.a", 'a'+index%3, index/3))
+	}
+	c.start(c.newCommand("send:a/0:script:"+strings.Join(steps, ","), "a/9"))
+	var queries []*pendingCall
+	for range 100 {
+		queries = append(queries, c.start(newQuery("get:a/0:a get:b/9:a", "a/0", "b/9")))
+		c.RunFor(10 * time.Millisecond)
+	}
+	require.EqualValues(t, 1, c.groups[0].getLeader().machine.GetStatus().Sends.ExecutedCount)
+	for _, query := range queries {
+		require.Equal(t, wire.Code_CODE_OK, query.waitForResponse().Code)
+	}
+}

@@ -13,7 +13,7 @@ func TestGroupOfThreeServesWhileItsTwoCurrentReplicasDisagree(t *testing.T) {
 	c.groups[0].replicas[2].isIsolated = true
 	c.groups[0].replicas[1].corruptRow("a/1")
 	response := c.call(c.newCommand("add:a/1:a", "a/1"))
-	knownbug.ExpectFailure(t, "K29", func() error {
+	knownbug.ExpectLimit(t, "K29", func() error {
 		if response.Code != wire.Code_CODE_OK {
 			return fmt.Errorf("expected a receipt, got %s", response.Code)
 		}

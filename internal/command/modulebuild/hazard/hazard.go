@@ -42,6 +42,9 @@ type Finding struct {
 	PackagePath string
 	// Name is the variable or the function.
 	Name string
+	// variable is nil unless a StateWrite changes a variable. isDirect is set if the written expression names it.
+	variable *types.Var
+	isDirect bool
 }
 
 func (f Finding) String() string {
@@ -119,12 +122,16 @@ func Find(positions *token.FileSet, packages []*Package) []Finding {
 	})
 }
 
+func (a *analysis) newFinding(kind Kind, position token.Pos, owner *Package, name string) Finding {
+	return Finding{Kind: kind, Position: a.positions.Position(position), PackagePath: owner.Types.Path(), Name: name}
+}
+
 // findTimeZoneLookups includes code that seems unreachable: a needless database costs only size.
 func (a *analysis) findTimeZoneLookups(packages []*Package) {
 	for _, owner := range packages {
 		for name, object := range owner.Info.Uses {
 			if object.Name() == "LoadLocation" && getPackagePath(object) == "time" {
-				a.findings[Finding{TimeZoneLookup, a.positions.Position(name.Pos()), owner.Types.Path(), formatName(object)}] = true
+				a.findings[a.newFinding(TimeZoneLookup, name.Pos(), owner, formatName(object))] = true
 			}
 		}
 	}

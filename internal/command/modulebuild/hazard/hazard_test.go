@@ -1,7 +1,6 @@
 package hazard
 
 import (
-	"fmt"
 	"go/ast"
 	"go/importer"
 	"go/parser"
@@ -13,8 +12,6 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"github.com/nivara-health/quorate/internal/verify/knownbug"
 )
 
 const preamble = `package p
@@ -245,23 +242,6 @@ func TestFindDistinguishesElements(t *testing.T) {
 	})
 }
 
-func TestFindAcceptsWritesThatValuesKeepLocal(t *testing.T) {
-	findNames := newNameFinder(t)
-	for _, source := range []string{
-		`var state []int; func run() { rows := [][]int{state, {1}}; rows[len(rows)-1][0]++ }`,
-		`var state struct{ m map[int]int }; func run() { c := state; if c.m == nil { c.m = map[int]int{} }; c.m[1]++ }`,
-		`var state *node; func clone(n *node) *node { if n == nil { return n }; c := *n; return &c }; func run() { clone(state).next() }`,
-	} {
-		names := findNames(source)
-		knownbug.ExpectFailure(t, "build_refuses_other_element", func() error {
-			if len(names) > 0 {
-				return fmt.Errorf("the source %q has the findings %v, expected none", source, names)
-			}
-			return nil
-		})
-	}
-}
-
 func TestFindFollowsFunctionValues(t *testing.T) {
 	const apply = `*node; func apply(n *node, step func(*node)) { step(n) }: `
 	checkHandlerBodies(t, []string{
@@ -303,31 +283,6 @@ func TestFindFollowsStoresInterfacesLoopsAndRecursion(t *testing.T) {
 		`[]int; func put(rows map[int][]int) { rows[0] = state }: rows := map[int][]int{1: {1}}; put(rows); rows[1][0]++`,
 		`[]int: all := []int{1}; for range 2 { all[0]++; all = state; all = slices.Clone(all) }`,
 	})
-}
-
-func TestFindReportsIndirectWrites(t *testing.T) {
-	findNames := newNameFinder(t)
-	for _, source := range []string{
-		`var steps = []func(*node){(*node).next}; func run() { steps[0](state) }`,
-		`func run() { step := func(*node) {}; if one != nil { step = (*node).next }; step(state) }`,
-		`func apply(step func(*node)) { step(state) }; func forward(step func(*node)) { apply(step) }; func run() { forward((*node).next) }`,
-		`func run() { reflect.ValueOf(state).Elem().SetZero() }`,
-		`func store(n **node) { *n = state }; func forward(n **node) { store(n) }; func run() { var alias *node; forward(&alias); alias.next() }`,
-		`func run() { first, second := new(node), new(node); for range 3 { first.next(); first = second; second = state } }`,
-		`func run() { all := []*node{{}}; all = append(all, state); all[1].next() }`,
-		`func run() { var alias *node; step := func() { alias.next() }; alias = state; step() }`,
-		`var failure = &url.Error{}; func check() error { return failure }; func run() { check().(*url.Error).Op = "a" }`,
-		`var spare = create(); func create() []int { return make([]int, 1, 2) }; func run() { append(spare, 1)[0]++ }`,
-		`var spare = make([]int, 1, 2); func add(all []int) { append(all, 1)[0]++ }; func run() { add(spare) }`,
-	} {
-		names := findNames("var state *node; " + source)
-		knownbug.ExpectFailure(t, "indirect_write_passes_build", func() error {
-			if len(names) == 0 {
-				return fmt.Errorf("the source %q has no finding, expected a write", source)
-			}
-			return nil
-		})
-	}
 }
 
 func checkFindings(t *testing.T, expectedNames map[string][]string) {

@@ -159,7 +159,7 @@ func (a *analysis) visitName(owner *Package, name *ast.Ident, isHandler bool) {
 		return
 	}
 	if ambientPattern.MatchString(formatName(object)) {
-		a.findings[Finding{AmbientRead, a.positions.Position(name.Pos()), owner.Types.Path(), formatName(object)}] = true
+		a.findings[a.newFinding(AmbientRead, name.Pos(), owner, formatName(object))] = true
 	}
 }
 
@@ -189,7 +189,7 @@ func (a *analysis) recordReceiverWrite(name *ast.Ident, used *types.Func) {
 		isReceiver := func(mutated root) bool { return mutated.variable == reached.signature.Recv() }
 		if slices.ContainsFunc(reached.mutatedRoots, isReceiver) && hasHandlerSignature(used.Type()) {
 			receiverType := strings.TrimPrefix(reached.parameters[0].Type().String(), "*")
-			a.findings[Finding{StateWrite, a.positions.Position(name.Pos()), reached.owner.Types.Path(), receiverType}] = true
+			a.findings[a.newFinding(StateWrite, name.Pos(), reached.owner, receiverType)] = true
 		}
 	}
 }
@@ -199,9 +199,9 @@ func (a *analysis) recordStateWrites(current visit) {
 		position := found.variable.Pos()
 		isCaptured := current.outlivesCreator && (position < current.code.Pos() || position >= current.code.End())
 		if isPackageLevel(found.variable) || isCaptured {
-			a.findings[Finding{
-				StateWrite, a.positions.Position(found.position), found.writer.Types.Path(), formatName(found.variable),
-			}] = true
+			finding := a.newFinding(StateWrite, found.position, found.writer, formatName(found.variable))
+			finding.variable, finding.isDirect = found.variable, found.isDirect
+			a.findings[finding] = true
 		}
 	}
 }

@@ -14,6 +14,8 @@ type write struct {
 	position token.Pos
 	// writer is the package of the statement or, for a call, of the analyzed function that it runs.
 	writer *Package
+	// isDirect is set if the statement or the standard library writes an expression that names the variable.
+	isDirect bool
 }
 
 // summarizeFunctions iterates to a fixed point, in a fixed order. Each pass but the last adds to a mutatedRoots.
@@ -114,12 +116,14 @@ func (f *writeFinder) addOperands(callee *types.Func, operands []ast.Expr, isSpr
 // addTargets records a write to the memory at path of each of targets. A target may be nil.
 func (f *writeFinder) addTargets(path accessPath, targets ...ast.Expr) {
 	for _, target := range targets {
-		f.addRoots(f.findRoots(target, path), target, f.owner)
+		for _, found := range f.findRoots(target, path) {
+			f.writes = append(f.writes, write{found, target.Pos(), f.owner, f.owner.isRootedAt(target, found.variable)})
+		}
 	}
 }
 
 func (f *writeFinder) addRoots(roots []root, location ast.Expr, writer *Package) {
 	for _, found := range roots {
-		f.writes = append(f.writes, write{found, location.Pos(), writer})
+		f.writes = append(f.writes, write{found, location.Pos(), writer, false})
 	}
 }

@@ -5,15 +5,22 @@ import "github.com/nivara-health/quorate/sdk"
 
 // Request is the request and the result of the handler.
 type Request struct {
-	ID string `quorate:"1,id"`
+	ID      string `quorate:"1,id"`
+	Padding string `quorate:"2,padding,optional"`
 }
 
-func followIndexes(_ *sdk.Context, request Request) (Request, error) {
-	const indexCount = 1 << 22
-	next := make([]uint32, indexCount)
+const indexCount = 1 << 22
+
+// next is filled during initialization, so that every instruction of a run belongs to the loop.
+var next = make([]uint32, indexCount)
+
+func init() {
 	for index := range next {
 		next[index] = (uint32(index)*1664525 + 1013904223) % indexCount
 	}
+}
+
+func followIndexes(_ *sdk.Context, request Request) (Request, error) {
 	for index := uint32(0); index < indexCount; {
 		index = next[next[next[next[index]]]]
 	}

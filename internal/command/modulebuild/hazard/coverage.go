@@ -1,0 +1,125 @@
+package hazard
+
+// The sandbox rejects a run that has changed the memory of a checked variable. That check is exact, so the build
+// leaves to it each write that the analysis only suspects. This file determines what the check covers.
+
+import (
+	"go/ast"
+	"go/types"
+	"maps"
+	"slices"
+	"strings"
+)
+
+// transparentStandardPaths lists the standard packages whose structs change only when their user changes them.
+var transparentStandardPaths = []string{
+	"bytes", "container/list", "hash/crc32", "hash/fnv", "internal/chacha8rand",
+	"math/big", "math/rand", "math/rand/v2", "net/url", "strings", "sync/atomic",
+}
+
+// Coverage is the state that the sandbox checks.
+type Coverage struct {
+	// isTransparent marks the packages whose variables and struct types are checked. Unnamed types have the path "".
+	isTransparent map[string]bool
+	isExempt      map[types.Object]bool
+}
+
+// NewCoverage checks the packages of ownPaths, except for resettablePaths and for the variables that those write.
+// It also exempts a package that uses sync.Once, and its imports: in memory, lazy initialization is like any other write.
+// Each of packages follows its imports.
+func NewCoverage(packages []*Package, findings []Finding, ownPaths, resettablePaths []string) *Coverage {
+	c := &Coverage{isTransparent: map[string]bool{"": true}, isExempt: map[types.Object]bool{}}
+	for _, path := range transparentStandardPaths {
+		c.isTransparent[path] = true
+	}
+	isLazy := map[*types.Package]bool{}
+	for _, current := range slices.Backward(packages) {
+		if path := current.Types.Path(); isLazy[current.Types] || current.usesOnce() {
+			for _, imported := range current.Types.Imports() {
+				isLazy[imported] = true
+			}
+		} else if slices.Contains(ownPaths, path) && !slices.Contains(resettablePaths, path) {
+			c.isTransparent[path] = true
+			if current.Types.Name() == "main" {
+				c.isTransparent["main"] = true // Its path in package reflect.
+			}
+		}
+	}
+	for _, finding := range findings {
+		if finding.variable != nil && slices.Contains(resettablePaths, finding.PackagePath) {
+			c.isExempt[finding.variable] = true
+		}
+	}
+	return c
+}
+
+func (p *Package) usesOnce() bool {
+	for _, object := range p.Info.Uses {
+		if used, isFunction := object.(*types.Func); isFunction && getPackagePath(used) == "sync" && oncePattern.MatchString(used.FullName()) {
+			return true
+		}
+	}
+	return false
+}
+
+// ListTransparentPaths returns the packages whose struct types the check enters.
+func (c *Coverage) ListTransparentPaths() []string { return slices.Sorted(maps.Keys(c.isTransparent)) }
+
+// IsChecked reports whether the check begins at variable.
+func (c *Coverage) IsChecked(variable *types.Var) bool {
+	path := getPackagePath(variable)
+	return isPackageLevel(variable) && c.isTransparent[path] && !slices.Contains(transparentStandardPaths, path) && !c.isExempt[variable]
+}
+
+// IsLeftToSandbox reports whether finding is an indirect write that the check detects if it happens.
+func (c *Coverage) IsLeftToSandbox(finding Finding) bool {
+	return !finding.isDirect && finding.variable != nil && c.IsChecked(finding.variable) &&
+		c.coversType(finding.variable.Type(), map[types.Type]bool{})
+}
+
+// coversType reports whether the check is certain to reach all memory that a value of valueType refers to.
+func (c *Coverage) coversType(valueType types.Type, isVisited map[types.Type]bool) bool {
+	valueType = types.Unalias(valueType)
+	if isVisited[valueType] {
+		return true
+	}
+	isVisited[valueType] = true
+	switch underlying := valueType.Underlying().(type) {
+	case *types.Basic:
+		return underlying.Kind() != types.UnsafePointer
+	case *types.Chan:
+		return false
+	case *types.Map:
+		return c.coversType(underlying.Key(), isVisited) && c.coversType(underlying.Elem(), isVisited)
+	case interface{ Elem() types.Type }:
+		return c.coversType(underlying.Elem(), isVisited)
+	case *types.Struct:
+		if named, isNamed := valueType.(*types.Named); isNamed && !c.isTransparent[getPackagePath(named.Obj())] {
+			// Every row embeds this type, and only the SDK sets it.
+			return strings.Contains(named.String(), "/quorate/sdk") && named.Obj().Name() == "UnknownFields"
+		}
+		return !slices.ContainsFunc(slices.Collect(underlying.Fields()), func(field *types.Var) bool {
+			return !field.Exported() && !c.isTransparent[getPackagePath(field)] || !c.coversType(field.Type(), isVisited)
+		})
+	}
+	return false
+}
+
+// isRootedAt reports whether expression selects from variable, without a call or another variable between them.
+func (p *Package) isRootedAt(expression ast.Expr, variable *types.Var) bool {
+	switch expression := ast.Unparen(expression).(type) {
+	case *ast.Ident:
+		return p.Info.Uses[expression] == variable
+	case *ast.SelectorExpr:
+		return p.Info.Uses[expression.Sel] == variable || p.isRootedAt(expression.X, variable)
+	case *ast.IndexExpr:
+		return p.isRootedAt(expression.X, variable)
+	case *ast.SliceExpr:
+		return p.isRootedAt(expression.X, variable)
+	case *ast.StarExpr:
+		return p.isRootedAt(expression.X, variable)
+	case *ast.UnaryExpr:
+		return p.isRootedAt(expression.X, variable)
+	}
+	return false
+}

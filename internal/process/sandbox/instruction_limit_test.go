@@ -1,0 +1,112 @@
+package sandbox_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nivara-health/quorate/internal/contract/execution"
+	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/library/version"
+	"github.com/nivara-health/quorate/internal/process/sandbox"
+	"github.com/nivara-health/quorate/internal/testmodules/echo"
+	"github.com/nivara-health/quorate/internal/verify/knownbug"
+)
+
+var buildCacheMiss = buildOnce("testdata/cachemiss", sandbox.Limits{})
+
+// runCacheMissLoop lowers the fuel limit, so that a run without an instruction limit is short too.
+func runCacheMissLoop(t testing.TB, module testModule, limitsInstructions bool) execution.Outcome {
+	invocation := module.newInvocation(t, "follow_indexes", `{"id": "s1"}`)
+	invocation.FuelLimit, invocation.LimitsInstructions = sandbox.DefaultInstructionLimit*3/2, limitsInstructions
+	outcome, err := module.Invoke(invocation, newMemoryHost())
+	require.NoError(t, err)
+	require.Equal(t, execution.RejectionFuelExhausted, outcome.Rejection.GetCode())
+	require.GreaterOrEqual(t, outcome.ConsumedFuel, invocation.FuelLimit)
+	return outcome
+}
+
+func TestInstructionLimitEndsALoopAndChargesItsWholeFuel(t *testing.T) {
+	outcome := runCacheMissLoop(t, loadModule(t, sharedLoader, buildCacheMiss), true)
+	require.InEpsilon(t, sandbox.DefaultInstructionLimit, outcome.ExcessInstructionCount, 0.02)
+	require.Contains(t, outcome.Rejection.Message, "//quorate:instruction-limit")
+}
+
+func TestInstructionLimitNeedsBothItsSectionAndItsProtocol(t *testing.T) {
+	withoutSection := loadModule(t, sharedLoader, func() (*wire.Artifact, error) {
+		artifact, err := buildCacheMiss()
+		require.NoError(t, err)
+		artifact = artifact.CloneVT()
+		artifact.Wasm = artifact.Wasm[:len(artifact.Wasm)-len(sandbox.AppendInstructionLimit(nil, 0))]
+		return artifact, nil
+	})
+	expected := runCacheMissLoop(t, withoutSection, true)
+	require.Equal(t, "module exceeded its fuel limit", expected.Rejection.Message)
+	require.Equal(t, expected, runCacheMissLoop(t, loadModule(t, sharedLoader, buildCacheMiss), false))
+}
+
+func TestLargestFeeScheduleFitsTheDefaultInstructionLimit(t *testing.T) {
+	module, host := loadModule(t, sharedLoader, buildClaims), newMemoryHost()
+	for _, date := range []string{"", `,"effective_date":"2027-01-01"`, `,"effective_date":"2027-02-01"`, `,"effective_date":"2027-03-01"`} {
+		var fees strings.Builder
+		for code := 0; fees.Len() < 1<<20; code++ {
+			fmt.Fprintf(&fees, `,{"procedure_code":"%05d","fee_cents":1}`, code)
+		}
+		invocation := module.newInvocation(t, "set_fees", `{"fees":[`+fees.String()[1:]+`]`+date+`}`)
+		invocation.ReferenceAccess = execution.ReferenceAccessFull
+		outcome, err := module.Invoke(invocation, host)
+		require.NoError(t, err)
+		require.Nil(t, outcome.Rejection)
+		require.Zero(t, outcome.ExcessInstructionCount)
+	}
+}
+
+func TestInstructionLimitEndsALoopOverALargeInput(t *testing.T) {
+	module := loadModule(t, sharedLoader, buildCacheMiss)
+	invocation := module.newInvocation(t, "follow_indexes", `{"id": "s1", "padding": "`+strings.Repeat("x", 500_000)+`"}`)
+	invocation.FuelLimit = sandbox.DefaultInstructionLimit * 2
+	outcome, err := module.Invoke(invocation, newMemoryHost())
+	require.NoError(t, err)
+	require.Equal(t, execution.RejectionFuelExhausted, outcome.Rejection.GetCode())
+	knownbug.ExpectFailure(t, "loop_over_large_input", func() error {
+		if !strings.Contains(outcome.Rejection.Message, "instruction-limit") {
+			return fmt.Errorf("the loop consumed %d fuel without reaching its instruction limit", outcome.ConsumedFuel)
+		}
+		return nil
+	})
+}
+
+// busyCalleeHost answers each call as if the callee had used 30% of the default instruction limit.
+type busyCalleeHost struct{ memoryHost }
+
+func (*busyCalleeHost) Call(_, request []byte, _ uint64) (execution.Outcome, error) {
+	const count = sandbox.DefaultInstructionLimit * 3 / 10
+	return execution.Outcome{Result: request, ConsumedFuel: 2 * count, ExcessInstructionCount: count}, nil
+}
+
+func TestInstructionLimitIncludesCallees(t *testing.T) {
+	module := loadModule(t, sharedLoader, buildCaller)
+	for callCount, expectedCode := range map[int]string{3: "", 4: execution.RejectionFuelExhausted} {
+		outcome, err := module.Invoke(module.newInvocation(t, "echo", fmt.Sprintf(`{"id":"1","call_count":%d}`, callCount)), &busyCalleeHost{})
+		require.NoError(t, err)
+		require.Equal(t, expectedCode, outcome.Rejection.GetCode())
+	}
+}
+
+func TestInstructionLimitAppliesFromProtocol4(t *testing.T) {
+	for protocolVersion, expectedCode := range map[uint32]string{version.Third: "", version.Fourth: execution.RejectionFuelExhausted} {
+		p := newEchoPartition(t)
+		p.protocolVersion = protocolVersion
+		require.Equal(t, expectedCode, p.runCommand(p.encodeRequest(echo.Message{Fault: "loop", CallCount: 2})).Rejection.GetCode())
+	}
+}
+
+// BenchmarkLoopOfCacheMisses times the slowest known loop over a small input. Its target is 1 s.
+func BenchmarkLoopOfCacheMisses(b *testing.B) {
+	module := loadModule(b, sharedLoader, buildCacheMiss)
+	for b.Loop() {
+		runCacheMissLoop(b, module, true)
+	}
+}

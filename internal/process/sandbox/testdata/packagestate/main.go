@@ -1,0 +1,175 @@
+// Command packagestate is a test module whose handler runs the function that its request names.
+//
+//quorate:allow-reset github.com/nivara-health/quorate/internal/process/sandbox/testdata/packagestate/cache
+package main
+
+import (
+	"errors"
+	"math/big"
+	"math/rand/v2"
+	"net/url"
+	"reflect"
+	"regexp"
+	"runtime"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/nivara-health/quorate/internal/process/sandbox/testdata/packagestate/cache"
+	"github.com/nivara-health/quorate/internal/process/sandbox/testdata/packagestate/lazy"
+	"github.com/nivara-health/quorate/internal/process/sandbox/testdata/packagestate/sequence"
+	"github.com/nivara-health/quorate/sdk"
+)
+
+// Request is the request and the result of the handler.
+type Request struct {
+	ID string `quorate:"1,id"`
+}
+
+type node struct {
+	step int
+	peer *node
+}
+
+func (n *node) advance() { n.step++ }
+
+var (
+	state           = newCycle()
+	steps           = []func(*node){(*node).advance}
+	failure   error = &url.Error{}
+	spare           = make([]int, 1, 2)
+	sequences       = [][]int{{2, 1}}
+	empty           = map[string]int{}
+	fees            = newFees()
+	document        = map[string]any{"boxed": []int{1}, "direct": struct{ n *node }{new(node)}}
+	total           = big.NewInt(1)
+	seeded          = rand.New(rand.NewPCG(1, 2))
+	table     [1 << 20]byte
+	template  struct{ counts map[int]int }
+
+	pattern  = regexp.MustCompile(`(a|b)*c`)
+	replacer = strings.NewReplacer("ab", "c")
+	epoch    = time.Unix(0, 0)
+	guarded  struct {
+		sync.RWMutex
+		pool  sync.Pool
+		known sync.Map
+	}
+	caches = []any{new(cache.Cache), cache.Shared}
+)
+
+func newCycle() *node {
+	first := &node{step: 1}
+	first.peer = &node{peer: first}
+	return first
+}
+
+func newFees() map[int]*node {
+	created := map[int]*node{}
+	for code := range 5000 {
+		created[code] = new(node)
+	}
+	return created
+}
+
+func applyStep(step func(*node))   { step(state) }
+func forwardStep(step func(*node)) { applyStep(step) }
+func storeState(target **node)     { *target = state }
+func forwardStore(target **node)   { storeState(target) }
+func getFailure() error            { return failure }
+func incrementFirst(all []int)     { append(all, 1)[0]++ }
+func getAlias[T any](value T) T    { return value }
+
+func cloneNode(original *node) *node {
+	if original == nil {
+		return original
+	}
+	copied := *original
+	return &copied
+}
+
+func newCapturingFunction() func() {
+	captured := new(node)
+	return func() { steps[0](captured) }
+}
+
+var functions = map[string]func(){
+	"function_slice":     func() { steps[0](state) },
+	"forwarded_callback": func() { forwardStep((*node).advance) },
+	"reflection":         func() { reflect.ValueOf(state).Elem().SetZero() },
+	"forwarded_store":    func() { var alias *node; forwardStore(&alias); alias.advance() },
+	"appended_element":   func() { all := []*node{{}}; all = append(all, state); all[1].advance() },
+	"late_assignment":    func() { var alias *node; step := func() { alias.advance() }; alias = state; step() },
+	"two_targets": func() {
+		step := func(*node) {}
+		if total != nil {
+			step = (*node).advance
+		}
+		step(state)
+	},
+	"third_iteration": func() {
+		first, second := new(node), new(node)
+		for range 3 {
+			first.advance()
+			first, second = second, state
+		}
+	},
+	"cycle":            func() { steps[0](state.peer) },
+	"error_result":     func() { getFailure().(*url.Error).Op = "a" },
+	"spare_capacity":   func() { incrementFirst(spare) },
+	"nested_slice":     func() { slices.Sort(getAlias(sequences)[0]) },
+	"map_insertion":    func() { getAlias(empty)["a"] = 0 },
+	"map_deletion":     func() { delete(getAlias(fees), 4000) },
+	"map_element":      func() { getAlias(fees)[4000] = nil },
+	"map_pointer":      func() { fees[4000].advance() },
+	"boxed_interface":  func() { reflect.ValueOf(document["boxed"]).Index(0).SetInt(2) },
+	"direct_interface": func() { steps[0](document["direct"].(struct{ n *node }).n) },
+	"big_integer":      func() { getAlias(total).SetInt64(2) },
+	"generator":        func() { reflect.ValueOf(seeded).Interface().(*rand.Rand).Int() },
+	"array_end":        func() { getAlias(&table)[len(table)-1] = 1 },
+	"other_package":    sequence.Advance,
+	"rejection":        func() { steps[0](state) },
+	"captured":         newCapturingFunction(),
+
+	"computed_index":   func() { rows := [][]int{spare, {1}}; rows[len(rows)-1][0]++ },
+	"clone":            func() { cloneNode(state).advance() },
+	"append":           func() { _ = append(getAlias(spare), 5) },
+	"undone_write":     func() { alias := getAlias(state); alias.step++; alias.step-- },
+	"collection":       func() { newFees(); runtime.GC() },
+	"exempted_package": func() { reflect.ValueOf(caches[0]).Interface().(*cache.Cache).Use() },
+	"once":             func() { lazy.GetRate() },
+	"template_copy": func() {
+		copied := template
+		if copied.counts == nil {
+			copied.counts = map[int]int{}
+		}
+		for code := range fees {
+			copied.counts[code]++
+		}
+	},
+	"standard_library": func() {
+		guarded.Lock()
+		defer guarded.Unlock()
+		guarded.known.Load(1)
+		guarded.pool.Put(pattern.FindString(replacer.Replace("abab" + epoch.String() + total.String())))
+	},
+}
+
+func runFunction(_ *sdk.Context, request Request) (Request, error) {
+	if functions[request.ID](); request.ID == "rejection" {
+		return request, errors.New("rejected")
+	}
+	return request, nil
+}
+
+var subject = sdk.NewEntityType("subject")
+
+func init() {
+	sdk.Register(&sdk.Module{
+		Name: "packagestate", EntityTypes: []*sdk.EntityType{subject},
+		Handlers: []sdk.Handler{sdk.Command("run_function", runFunction, subject.Declare("{id}"))},
+	})
+}
+
+func main() {}

@@ -1,0 +1,32 @@
+# Checking package state at run time
+
+**Problem.** The sandbox resets a module's memory after each run, so a write to package state is silently lost. The build's static analysis missed eleven known forms of write
+([indirect_write_passes_build](bugs/indirect_write_passes_build.md)), and refused three valid programs ([build_refuses_other_element](bugs/build_refuses_template_copy.md)). Each earlier fix of one kind had caused the other.
+
+**Options.** Only the last was built; the others were rejected by argument.
+
+| Option | Result |
+|---|---|
+| Reject any change to the image | The allocator, the stack and the SDK's arena are in the image. A claim marks 20 cards. |
+| The guest compares its state with a copy | It needs no protocol version, but its fuel grows with the state, so an embedded table would no longer be free. |
+| The guest lists its state's memory once, and the host compares the ranges on marked cards | Chosen. |
+
+**Design.** The build overlays each package of the author's Go module with a file that registers its variables, and adds `modulebuild/statewalk`, which follows them by their types.
+The host calls that export after it has captured the image. A node of an earlier release never calls it and has the same image, so builds can be mixed; the comparison begins with protocol 4.
+The ranges pass through the existing import `log`, since such a node refuses a new import. An artifact without the export is not checked.
+
+A false rejection is committed, so the walk enters only structs that cannot initialize themselves lazily: the author's, and a list of standard ones. It omits a slice's spare capacity,
+which a harmless `append` writes. Exempt variables are walked first, so memory that they share is exempt too.
+
+**Result.** All eleven missed forms are rejected, and the three programs build. `testdata/packagestate` has 23 writers, all rejected, and nine other handlers, none rejected:
+among them a garbage collection, `regexp`, `sync.Pool`, `sync.Map` and `strings.Replacer`. The check costs no fuel: a claim of 5 lines takes 142,516 with and without it.
+Its time was below the noise of a loaded machine: 6.6 µs with it and 7.1 µs without, one run each.
+
+**What did not work: deleting the static analysis.** Three kinds of state are beyond the check, and the analysis protects them today.
+
+- A closure's captured variables have no type at run time. The collector's pointer maps would find them, but a captured `sync.Once` and a counter are both an integer that goes from 0 to 1.
+- The body of a `sync.Once` runs again in every run, and may write any variable of its package or its imports. Those packages are therefore exempt.
+- The go command refuses an overlay in its module cache, and a dependency may initialize itself lazily without `sync.Once`.
+
+The build now ignores a finding only if it is indirect and the check is certain to cover the variable's type (`hazard/coverage.go`). So no write that was refused is now lost, under protocol 4.
+Both bugs remain for unchecked state, each with an expected failure. Marking the writes made inside `sync.Once` and `sync.Pool` in the rewriter might close the first two gaps. It was not tried.
