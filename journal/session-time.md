@@ -39,6 +39,8 @@ Queries that arrived before one clock reading share it. Otherwise each response 
 ## Limits
 
 - Requests to different partitions that share no session can still differ by the skew. Only the 500 ms wait, or a central clock, would order them.
+- A query over three partitions is answered before the middle one has logged its outcome. Only its locks order later requests there, so one that reads none of its entities ran 198 ms
+  earlier in the harness, with a skew of 200 ms. The guarantee first said "the same partition", and now names the home and the entities. Waiting for the middle partition would add a round trip to such queries.
 - If an operator confirms clocks that were set back, a partition's log time can be hours ahead. Its tokens would make every other partition refuse the session, so a token gets the
   clock's time when the run is over 1 s ahead of it. The guarantee excludes that case.
 - A session that moves from a fast clock to a slow one waits for their difference.
