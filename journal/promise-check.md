@@ -508,3 +508,29 @@ A minority's slowest answer to a write took 1.28 s there, and 1.82 s on the shar
 The previous check's omissions apply. These runs found no regression from the three fixes, but none aims at their bugs. The recorder never cold-starts from old disks that hold
 a deposed leader's entries, and it merges no tokens, so it exercises neither a released client's merge nor the 80 KiB limit. No cursor crosses the rollback, because the feed is enabled after `finalize-upgrade`.
 `audit replay`, the edited histories and the builds with defects were not repeated.
+
+## Independent check of protocol 4
+
+A model that wrote none of the new code read the decider's receipt and session time, and recorded plain HTTP histories on five node processes. The recorder is outside the repository.
+Each entity is a list to which a command appends, so every answer names a version. Beside P1 to P7, sends, timers, reference tables, the feed and exports, it checks:
+
+- `ctx.Now` within sessions and after strong reads, `Quorate-Home-Sequence`, and one `command` record for each command;
+- a proof, a look-up, the feed and an export that are requested as soon as a receipt over three entities arrives;
+- after a restore: no gateway call belongs to a lost command, no command with a void receipt has run, and a session that is still served has lost nothing.
+
+It detected each of 39 edits of a history. On its four cores, which other tests shared, the cluster answered 715 to 820 operations a second at offered rates of 800 to 2,000.
+
+| Run | Offered rate | Faults | Acknowledged commands | Strong reads | Gateway calls | Proofs |
+|---|---|---|---|---|---|---|
+| Faults | 600/s | Kills, pauses, cuts, a wipe, a cold start, a power loss | 19,558 | 7,057 | 9,504 | 1,475 |
+| Upgrade from `9722a29` | 500/s | A pause and a cut in mixed builds; `finalize-upgrade` under link delays; a kill, a wipe, a cold start | 11,080 | 4,902 | 3,390 | 1,347 |
+| Restore | 500/s | A kill of all nodes; 128 sessions ended with `session_lost` | 5,591 | 1,663 | 3,961 | 1,190 |
+| Clocks up to 200 ms apart, 4 s of dedup retention | 400/s | Flapping links, pauses | 3,957 | 2,394 | 2,086 | 1,171 |
+
+Each run passed at its first attempt, with one seed. The released command line, with its Go client, and the released TypeScript client accepted and verified receipts that name the decider.
+
+Reading found what these runs did not: [a waiting command that missed its lost session](bugs/waiting_request_misses_lost_session.md), and a [time guarantee](session-time.md#limits) that was stated too widely.
+
+An earlier cold-start run had left payouts pending because its gateway has no `list_url`. `9722a29` holds them in the same way, as documented, and passes once the gateway has `list_url` and `bulk_url`.
+
+**Not checked.** These runs precede the last fixes to restores and to the payment gate, and only the first includes the fix above. They leave out separate machines, 64 partitions and manual holds.
