@@ -18,6 +18,8 @@ the [manual](../README.md#documentation) describes the present. "Reverted" marks
 - [permanent-names](permanent-names.md): Refusing deployments that orphan data
 - [unrepresentable-values](unrepresentable-values.md): Values that JSON cannot carry
 - [host-work](host-work.md): Host work and a module's share
+- [instruction-limit](instruction-limit.md): An instruction limit that grows with the input
+- [package-state-check](package-state-check.md): Checking package state at run time
 - [author-loop](author-loop.md): The author's loop, and resumable files
 - [deployment-cost](deployment-cost.md): The cost of a deployment
 - [claim-pricing](claim-pricing.md): Pricing claims by their service date
