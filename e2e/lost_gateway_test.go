@@ -70,9 +70,18 @@ func TestRestoreKeepsAGatewayThatWasAddedAfterTheBackup(t *testing.T) {
 }
 
 func TestRestoreOntoANewArchiveNoticesAScopeThatChangesBeforeTheFirstStart(t *testing.T) {
-	l := startSingleNodeLineage(t)
-	l.payClaim()
-	l.createBackup(l.old.GetClusterFilePath())
+	t.Run("backup before the first payment", func(t *testing.T) {
+		verifyScopeChangeOnANewArchive(t, startSingleNodeLineage(t))
+	})
+	t.Run("backup after it", func(t *testing.T) {
+		l := startSingleNodeLineage(t)
+		l.payClaim()
+		l.createBackup(l.old.GetClusterFilePath())
+		verifyScopeChangeOnANewArchive(t, l)
+	})
+}
+
+func verifyScopeChangeOnANewArchive(t *testing.T, l *lineageTest) {
 	l.old.Nodes[0].Kill()
 	restored := l.restoreToNode("--no-roll-forward", "--new-archive", "--archive", filepath.Join(t.TempDir(), "new"))
 	editGateways(t, restored.getConfigPath(), func(gateways []config.Gateway) []config.Gateway {

@@ -6,7 +6,8 @@ import (
 	"slices"
 )
 
-// LostScopes lists the key scopes in which history that a restore has lost may have paid. Only the restores of earlier releases write it.
+// LostScopes lists the key scopes in which history that a restore has lost may have paid.
+// Only the restores of earlier releases, and those onto a new archive, write it.
 type LostScopes struct {
 	Uses []LostScope `json:"uses"`
 }

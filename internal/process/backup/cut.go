@@ -67,6 +67,8 @@ type Cut struct {
 	ArchiveEnds []ledger.End
 	// Gateways are those that were in force at the cut.
 	Gateways []config.Gateway
+	// GatewaysWithScope names those for which a partition shows the key scope of its payments.
+	GatewaysWithScope map[string]bool
 	// RequestTimeout is the longest that the configs give a call which may be in flight.
 	RequestTimeout config.Duration
 	// Restore is what the restored nodes record in the archive.
@@ -134,6 +136,7 @@ func BuildCut(ctx context.Context, options CutOptions) (*Cut, error) {
 	if cut.Gateways, err = readCurrentGateways(manifest, partitions); err != nil {
 		return nil, err
 	}
+	cut.GatewaysWithScope = findGatewaysWithScope(partitions)
 	cut.RequestTimeout = findLongestRequestTimeout(cut.Gateways, manifest.Cluster, partitions)
 	if cut.Restore.HoldCauses, err = listHoldCauses(ctx, partitions, cut.Gateways, &options); err != nil {
 		return nil, err

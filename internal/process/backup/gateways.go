@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/library/config"
 )
 
@@ -52,4 +53,17 @@ func findLongestRequestTimeout(current []config.Gateway, original *config.Cluste
 		}
 	}
 	return longest
+}
+
+func findGatewaysWithScope(partitions []*partitionReplay) map[string]bool {
+	hasScope := map[string]bool{}
+	for _, p := range partitions {
+		for _, outbox := range p.machine.GetOutboxes().ListOutboxes() {
+			// Intents of protocol 1 have config.Gateway.FirstProtocolScope.
+			if outbox.KeyScope > wire.ScopeUnused || outbox.KeyScope == wire.ScopeUnrecorded && outbox.LastSequence > 0 {
+				hasScope[outbox.Gateway] = true
+			}
+		}
+	}
+	return hasScope
 }

@@ -115,6 +115,9 @@ func RestoreCluster(ctx context.Context, options RestoreOptions) (*CreatedCluste
 		if cut, err = backup.BuildCut(ctx, options.Cut); err != nil {
 			return err
 		}
+		if err := recordUnloggedScopes(cut, &options); err != nil {
+			return err
+		}
 		if options.Cluster.Gateways, err = configureGateways(cut.Gateways, &options); err != nil || options.DryRun {
 			return err
 		}

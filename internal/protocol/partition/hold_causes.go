@@ -38,7 +38,8 @@ func (p *Partition) listHoldCauses(loss core.PossibleLoss) []string {
 	for _, cause := range cluster.HoldCauses {
 		addCause(cause, isFirstHold)
 	}
-	addCause(config.HoldCauseEarlierProtocol, outboxes.HasEarlierProtocolLoss() || isFirstHold && cluster.HasLostScopes(loss.SinceUnixNanos))
+	isRestoreOfEarlierRelease := len(cluster.HoldCauses) == 0 && cluster.HasLostScopes(loss.SinceUnixNanos)
+	addCause(config.HoldCauseEarlierProtocol, outboxes.HasEarlierProtocolLoss() || isFirstHold && isRestoreOfEarlierRelease)
 	discardingEpoch := p.paymentHolds.archivedLoss.discardingEpoch
 	addCause(config.HoldCauseAcceptedLoss, discardingEpoch != 0 && !slices.Contains(causes, string(config.HoldCauseNewArchive)) &&
 		!outboxes.HasRelease(func(epoch uint64, _ string) bool { return epoch >= discardingEpoch }))
