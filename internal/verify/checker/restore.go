@@ -49,8 +49,9 @@ type restoreRun struct {
 	client          *client.Client
 
 	claims restoreClaims
-	// declineCountByEntity counts the unpaid payouts that the operator has declined after a manual hold.
-	declineCountByEntity map[string]int64
+	// These describe the unpaid payouts that the operator has declined after a manual hold.
+	declinedKeys            map[string]bool
+	declinedCentsByProvider map[string]int64
 }
 
 func isRestore(fault *Fault) bool {
@@ -196,7 +197,7 @@ func (r *restoreRun) loseAndRestore(ctx context.Context, round int) (detail stri
 	}
 	steps := []func(context.Context) error{r.resubmitClaims, r.verifyPayouts}
 	if !rollsForward {
-		steps = slices.Insert(steps, 1, r.releaseHold, r.reviewHeldIntents)
+		steps = slices.Insert(steps, 1, r.releaseHold, r.reviewHeldIntents, r.reissueDeclinedPayouts)
 	}
 	for _, verify := range steps {
 		if err == nil {

@@ -144,7 +144,7 @@ func (r *restoreRun) startLoad(ctx context.Context) (stop func()) {
 func (r *restoreRun) countPayments() (map[int]int, error) {
 	paymentCounts := map[int]int{}
 	return paymentCounts, gatewaystub.ReadCallLog(r.original.GetClusterFile().Gateway.CallLog, func(call *gatewaystub.Call) error {
-		if call.Outcome != gatewaystub.OutcomeApplied {
+		if call.Outcome != gatewaystub.OutcomeApplied || isReissue(call) {
 			return nil
 		}
 		index, err := strconv.Atoi(parseClaimKey(call.Body).ClaimID)
@@ -241,34 +241,32 @@ func (r *restoreRun) resubmitClaims(ctx context.Context) error {
 	})
 }
 
-// verifyPayouts requires that every claim is in its provider's ledger once, and was paid once.
+// verifyPayouts requires that every claim is in its provider's ledger once, and was paid once: by a reissue if the operator has declined its payout.
 func (r *restoreRun) verifyPayouts(ctx context.Context) error {
-	claimCount, unpaidCount := len(r.claims.list), int64(0)
 	for provider := range restoreProviderCount {
-		expectedCount := int64((claimCount - provider + restoreProviderCount - 1) / restoreProviderCount)
-		cents := expectedCount * restoreClaimCents
-		declineCount := r.declineCountByEntity["provider:"+formatRestoreProvider(provider)]
-		unpaidCount += declineCount
-		expected := model.Ledger{
-			ClaimCount: expectedCount, PayableCents: cents, PayoutIssuedCents: cents,
-			PayoutSettledCents: cents - declineCount*restoreClaimCents, PayoutFailedCents: declineCount * restoreClaimCents,
-		}
-		if err := r.waitForLedger(ctx, formatRestoreProvider(provider), expected); err != nil {
+		if err := r.waitForLedger(ctx, formatRestoreProvider(provider), r.computeSettledLedger(provider)); err != nil {
 			return err
 		}
 	}
 	paymentCounts, err := r.countPayments()
-	for index := 0; err == nil && index < claimCount; index++ {
-		if paymentCounts[index] == 0 && unpaidCount > 0 {
-			unpaidCount--
-		} else if paymentCounts[index] != 1 {
-			err = fmt.Errorf("claim %d was paid %d times, expected once", index, paymentCounts[index])
+	if err != nil {
+		return err
+	}
+	unpaidCentsByProvider := map[string]int64{}
+	for index := range r.claims.list {
+		if paymentCounts[index] > 1 || paymentCounts[index] == 0 && len(r.declinedKeys) == 0 {
+			return fmt.Errorf("claim %d was paid %d times, expected once", index, paymentCounts[index])
+		} else if paymentCounts[index] == 0 {
+			unpaidCentsByProvider[formatRestoreProvider(index)] += restoreClaimCents
 		}
 	}
-	if err == nil && unpaidCount > 0 {
-		err = fmt.Errorf("the gateway has paid %d payouts that are booked as failed", unpaidCount)
-	}
-	return err
+	return r.verifyReissues(unpaidCentsByProvider)
+}
+
+func (r *restoreRun) computeSettledLedger(provider int) model.Ledger {
+	claimCount := int64((len(r.claims.list) - provider + restoreProviderCount - 1) / restoreProviderCount)
+	cents := claimCount * restoreClaimCents
+	return model.Ledger{ClaimCount: claimCount, PayableCents: cents, PayoutIssuedCents: cents, PayoutSettledCents: cents}
 }
 
 func (r *restoreRun) waitForLedger(ctx context.Context, providerID string, expected model.Ledger) error {

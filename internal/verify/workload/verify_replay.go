@@ -91,7 +91,13 @@ func (v *verifier) replayCommands(ctx context.Context) error {
 	for _, indexes := range partitionCommands {
 		getSequence := func(index int) uint64 { return v.records.getRecord(index).homeSequence }
 		slices.SortFunc(indexes, func(a, b int) int { return cmp.Compare(getSequence(a), getSequence(b)) })
+		lastIndexByMember := map[int]int{}
 		for _, index := range indexes {
+			member := v.generator.GenerateOperation(index).MemberIndex
+			if last, found := lastIndexByMember[member]; found && getSequence(last) == getSequence(index) {
+				v.violations.addf("operations %d and %d of member %d have the same home sequence %d", last, index, member, getSequence(index))
+			}
+			lastIndexByMember[member] = index
 			v.replayCommand(index)
 		}
 		if ctx.Err() != nil {

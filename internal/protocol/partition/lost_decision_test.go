@@ -1,0 +1,82 @@
+package partition
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/core/coretest"
+	"github.com/nivara-health/quorate/internal/library/config"
+	"github.com/nivara-health/quorate/internal/library/version"
+)
+
+func TestLostDiscardIsReportedAndItsPayoutIsHeld(t *testing.T) {
+	for _, protocolVersion := range []uint32{version.Second, version.Third, version.Fourth} {
+		c := matchedCluster{attachArchive(t, newTestClusterAtVersion(t, 1, 1, 1, protocolVersion))}
+		c.config.Gateways[0].ListURL, c.config.Gateways[0].LookupURL = "simulated", "simulated"
+		c.startMatcher()
+		c.activateChangedManifest(func(manifest *wire.Manifest) { coretest.AddTargets(manifest, "receiver") })
+		c.requireResult("", c.call(c.newCommand("send:a/2:receiver:emit.a/2.claim", "a/1")))
+		c.RunFor(time.Second)
+		entryCount := len(c.group.log)
+		discard := &wire.EffectOperation{Action: wire.EffectAction_EFFECT_ACTION_DISCARD_SENDS, Key: "receiver/run1"}
+		require.Equal(t, wire.Code_CODE_OK, c.sendOperation(discard).Code)
+		c.protocolVersion = version.Fourth
+		c.loseHistory(entryCount)
+		c.activateChangedManifest(func(manifest *wire.Manifest) { manifest.Module = "receiver" })
+		c.RunFor(time.Minute)
+		if protocolVersion >= version.Fourth { // Earlier protocols acknowledge a discard before the archive has it.
+			records := c.listLostPayments(coretest.Gateway)
+			require.Len(t, records, 1)
+			require.Contains(t, records[0].Key, "discard_sends:receiver/run1")
+		}
+		c.releaseManualHold()
+		require.NoError(t, c.checkNoPayment())
+		require.EqualValues(t, 1, c.getOutbox().NeedsReviewCount)
+	}
+}
+
+func TestKeptResolutionIsNotReported(t *testing.T) {
+	c := newMatchedCluster(t)
+	c.emitRefusedIntent()
+	require.Equal(t, wire.Code_CODE_OK, c.resolveFirstIntent(wire.EffectAction_EFFECT_ACTION_RESOLVE_APPLIED))
+	c.loseHistory(len(c.group.log))
+	require.False(t, c.group.getLeader().IsHoldingPayments())
+	require.Empty(t, c.listLostPayments(coretest.Gateway))
+}
+
+func TestListingIsNotTrustedBeforeASlowArchiveHasShownTheLoss(t *testing.T) {
+	c := newMatchedCluster(t)
+	c.call(c.newCommand("add:a/1:a", "a/1"))
+	entryCount := len(c.group.log)
+	c.call(c.newCommand("add:a/1:a", "a/1"))
+	c.waitUntilStable()
+	// The matcher's own reads of the archive stay fast.
+	slowArchive := *c.archive
+	slowArchive.RunTask = func(_ time.Duration, task func(context.Context)) {
+		c.Schedule(20*time.Second, func() { task(t.Context()) })
+	}
+	c.group.getLeader().config.Archive = &slowArchive
+	c.loseHistory(entryCount)
+	c.RunFor(3 * time.Minute)
+	c.requireHoldCause(config.HoldCauseAcceptedLoss)
+}
+
+func TestLostPaymentOfAnEarlierHoldStopsNoLaterIntent(t *testing.T) {
+	c := newMatchedCluster(t)
+	c.loseAPayment(5 * time.Second)
+	c.RunFor(time.Minute)
+	c.releaseManualHold()
+	c.pauseEffects()
+	c.call(c.newCommand("emit:a/1:later", "a/1"))
+	c.config.Gateways[0].ListURL = ""
+	c.group.beginEpoch(3)
+	c.RunFor(time.Minute)
+	c.resumeEffects()
+	c.supplyStatement(c.startMatcher(), coretest.Gateway, formatPayment(c.gateway.Log.Calls[0].Key, c.gateway.Log.Calls[0].Body))
+	c.RunFor(time.Minute)
+	require.Equal(t, 2, c.countPayments())
+}
