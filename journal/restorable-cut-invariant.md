@@ -18,6 +18,9 @@ One rule covers restores, rollbacks and old protocols: a cut that lacks an outpu
 Seeds 3000001 to 3000061 passed. They compared 33,886 sends and 9,460 decisions with a cut, counting each once for every probe, and found 1,231 beyond cuts that were held.
 Their 28 restores included 10 during a write of the original and 7 preparations with `--until`. 5 stale and 13 racing restores were refused, and replicas without a leader read 147 segments to archive.
 
+Changes of the gateway's credential were then enabled in the modes that lose history. Of 213 seeds from 3000004, with 92 restores, one failed:
+in 3000184 the simulated operator chose an `--until` before a snapshot of the backup, which the restore rightly refuses. It now chooses a time after the backup's end.
+
 ## Mutations
 
 Each was built with `go build -overlay`, and run from seed 3000004 until its first failure. The last two ran only restoring seeds.
@@ -31,7 +34,9 @@ Each was built with `go build -overlay`, and run from seed 3000004 until its fir
 | The listing after a segment's write | 3000004 | A sent intent |
 | The first start's comparison of segments | 3000024 | A sent intent |
 
-Two of these have aimed scenarios. Under load, the next message soon repeats an acknowledgement's dependency, so `decideAfterAcknowledgements` uses an idle cluster.
+Without the gate, `quorate check --faults restore-latest` also failed in its first round.
+
+Two of the mutations have aimed scenarios. Under load, the next message soon repeats an acknowledgement's dependency, so `decideAfterAcknowledgements` uses an idle cluster.
 The listing matters only if a whole restore fits between a writer's checks and its write, so `restoreDuringWrite` runs one inside that write.
 
 ## Real processes

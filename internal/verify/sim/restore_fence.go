@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/nivara-health/quorate/internal/contract/loop/simloop"
+	"github.com/nivara-health/quorate/internal/core"
 	"github.com/nivara-health/quorate/internal/library/config"
 	"github.com/nivara-health/quorate/internal/process/backup"
 	"github.com/nivara-health/quorate/internal/process/ledger"
@@ -58,7 +59,9 @@ func (o *operator) prepareRandomRestore(stored *storedBackup) *preparedRestore {
 	options := backup.CutOptions{NoRollForward: !o.drawChance(0.6) || !o.hasArchivedPartition()}
 	if o.hasProcedures && options.NoRollForward && o.hasArchivedPartition() && o.drawChance(0.5) {
 		o.counts[counterRestoreUntil]++
-		options = backup.CutOptions{Until: stored.manifest.GetCutTime().Add(o.drawDuration(o.GetElapsed() - stored.startTime))}
+		// A restore refuses a time before any snapshot of its backup.
+		untilUnixNanos := o.GetUnixNanos() - int64(o.drawDuration(o.GetElapsed()-stored.endTime)) + core.MaxClockSkewNanos
+		options = backup.CutOptions{Until: time.Unix(0, max(untilUnixNanos, stored.manifest.CutUnixNanos))}
 	}
 	o.logger.Info("prepare a restore", "no_roll_forward", options.NoRollForward, "until", options.Until)
 	prepared, err := o.prepareRestore(stored, options)
