@@ -5,16 +5,16 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/nivara-health/quorate/internal/library/version"
 	"github.com/nivara-health/quorate/internal/protocol/executor"
 	"github.com/nivara-health/quorate/internal/verify/gatewaystub"
 )
 
 // changeCredential loses replies, and meanwhile gives the nodes a new credential, each at its own time.
-// The other modes can lose the record of a credential together with the commands that it paid.
-// The archive's record of it, which then applies, is written by the daemon.
+// Below protocol 4, a loss of history can take the record of a credential together with the commands that it paid.
 // Under protocol 1, a new credential stops all payments until the upgrade.
 func (n *nemesis) changeCredential(target *machine) bool {
-	if n.mode != ModeMinority || n.keepsOldestProtocol {
+	if n.mode != ModeMinority && n.upgradePlan.getOldestFaultedVersion() < version.Fourth || n.keepsOldestProtocol {
 		return false
 	}
 	credentialIndex := target.credentialIndex + 1
