@@ -13,7 +13,7 @@ import (
 	"github.com/nivara-health/quorate/internal/library/version"
 )
 
-func hasOutputCommit(protocolVersion uint32) bool { return protocolVersion >= version.Fourth }
+func hasOutputCommit(protocolVersion uint32) bool { return version.OutputCommit.AppliesAt(protocolVersion) }
 
 // ArchiveProgress relates an entry to the archive.
 type ArchiveProgress struct {

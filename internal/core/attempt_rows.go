@@ -87,7 +87,7 @@ func (r *handlerRunner) fetchLocalRows(attempt *corepb.Attempt, c *call) (entiti
 		isHint := index < local.hintCount || read.IsLookahead
 		if size := read.SizeVT(); !isHint || size <= maxSmallRowBytes || byteCount < maxHintBytes {
 			attempt.Fetched, byteCount = append(attempt.Fetched, read), byteCount+size
-		} else if index < local.hintCount && r.metadata.Version >= version.Third {
+		} else if index < local.hintCount && version.LargeRowHints.AppliesAt(r.metadata.Version) {
 			omittedIndexes = append(omittedIndexes, index)
 		}
 	}

@@ -62,14 +62,14 @@ func (o *OutboxTable) recordCause(intent *wire.Intent, cause *leafCause) {
 		intent.ReconcileSinceUnixNanos = outbox.FindEndedReconciliationStart(append([]*wire.CausePeriod{own}, cause.inherited...))
 	}
 	// For a client's other intents, the time of their creation suffices.
-	if o.metadata.Version >= version.Third && (!cause.isFromClient || intent.ReconcileSinceUnixNanos != 0) {
+	if version.CausePeriods.AppliesAt(o.metadata.Version) && (!cause.isFromClient || intent.ReconcileSinceUnixNanos != 0) {
 		intent.CausePeriods = cause.listPeriods(now)
 	}
 }
 
 // queueNewSend queues a send that follows from the last leaf.
 func (q *SendQueue) queueNewSend(send *corepb.Send) {
-	if q.metadata.Version >= version.Third {
+	if version.CausePeriods.AppliesAt(q.metadata.Version) {
 		send.CausePeriods = q.entry.lastLeafCause.listPeriods(q.metadata.LogUnixNanos)
 	}
 	q.queueSend(send)

@@ -75,7 +75,7 @@ func (c *ChangeLog) applyFeedAction(action wire.EffectAction) {
 
 // recordVersion precedes the change of Metadata.version to that of an entry.
 func (c *ChangeLog) recordVersion(entryVersion uint32) {
-	if c.metadata.Version == version.First && entryVersion > version.First {
+	if c.metadata.Version != 0 && version.RowChecksums.BeginsBetween(c.metadata.Version, entryVersion) {
 		c.state.HasUncheckedRows, c.isStateChanged = true, true
 	}
 }

@@ -129,7 +129,7 @@ func (t *ChannelTable) queueMessage(peer group.ID, message *corepb.ChannelMessag
 	t.scratch.messageBuffer = wire.MarshalInto(resetBuffer(t.scratch.messageBuffer), message)
 	channel, encoded := t.changeChannel(peer), t.scratch.messageBuffer
 	countedModule := ""
-	if senderModule := message.GetSend().GetSenderModule(); senderModule != "" && t.metadata.Version >= version.Third {
+	if senderModule := message.GetSend().GetSenderModule(); senderModule != "" && version.SendBacklogLimit.AppliesAt(t.metadata.Version) {
 		countedModule = senderModule
 		t.addForwardedBytes(peer, senderModule, len(encoded))
 	}

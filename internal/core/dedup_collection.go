@@ -67,7 +67,7 @@ func (d *DedupTable) collectDedupRecords(retentionNanos int64) {
 
 // countDedupRecords counts one entry's share of [start, end). nextKey is that of the first uncounted record, or nil.
 func (d *DedupTable) countDedupRecords(start, end []byte) (recordCount uint64, nextKey []byte) {
-	isBounded, byteCount := d.metadata.Version >= version.Second, 0
+	isBounded, byteCount := version.BoundedDedupCount.AppliesAt(d.metadata.Version), 0
 	d.store.Scan(start, end, func(key, value []byte) bool {
 		if isBounded && (recordCount == maxCountedRecordsPerEntry || byteCount >= maxCountedBytesPerEntry) {
 			nextKey = bytes.Clone(key)
@@ -82,7 +82,7 @@ func (d *DedupTable) countDedupRecords(start, end []byte) (recordCount uint64, n
 // adoptRetention raises the floor by a decrease of the retention, which advanceFloor would never make up for.
 func (d *DedupTable) adoptRetention(entry *corepb.Entry) {
 	metadata := d.metadata
-	if metadata.Version < version.Third {
+	if !version.RetentionDecrease.AppliesAt(metadata.Version) {
 		return
 	}
 	if decreaseNanos := metadata.DedupRetentionNanos - entry.DedupRetentionNanos; decreaseNanos > 0 {

@@ -50,7 +50,7 @@ type entryBudget struct {
 }
 
 func newEntryBudget(protocolVersion uint32, entry *corepb.Entry) entryBudget {
-	isEnabled := protocolVersion >= version.Third
+	isEnabled := version.EntryBudgets.AppliesAt(protocolVersion)
 	return entryBudget{isEnabled: isEnabled, isArchiveBacklogFull: isEnabled && entry.IsArchiveBacklogFull}
 }
 

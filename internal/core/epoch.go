@@ -22,7 +22,7 @@ const (
 // beginEpoch assumes that any suffix of the log may have been lost, unless the epoch is the genesis.
 func (m *Machine) beginEpoch(epoch *group.Epoch) {
 	record := EncodeEpoch(epoch)
-	record.Forced = record.Forced && m.metadata.Version >= version.Second
+	record.Forced = record.Forced && version.ForcedEpochs.AppliesAt(m.metadata.Version)
 	m.outboxes.recordMatchedTime()
 	encoded := wire.Marshal(record)
 	m.ledger.recordEntry(ledgerEpochSuffix, encoded)

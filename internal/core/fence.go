@@ -22,7 +22,7 @@ func getFenceBase(metadata *corepb.Metadata) int64 { return metadata.FenceUnixNa
 // the latter since. One of the two times is wrong, so the end of the lost history is unknown.
 func (m *Machine) HasProvisionalFence() bool {
 	baseUnixNanos, epochs := getFenceBase(m.metadata), m.lineage.epochs
-	return m.metadata.Version >= version.Third && m.metadata.LogUnixNanos <= baseUnixNanos &&
+	return version.FenceCorrection.AppliesAt(m.metadata.Version) && m.metadata.LogUnixNanos <= baseUnixNanos &&
 		epochs[len(epochs)-1].UnixNanos < baseUnixNanos
 }
 
@@ -78,7 +78,7 @@ func (t *ChannelTable) MayPrecedePeerFence(id []byte) bool {
 func (t *ChannelTable) estimatePeerFence(channel *corepb.Channel, batch *corepb.ChannelBatch) {
 	if batch.SenderEpoch > channel.PeerEpoch && batch.ComparisonRequested {
 		t.maxPeerFenceUnixNanos = t.metadata.LogUnixNanos + MaxClockSkewNanos + fenceMarginNanos
-		if t.metadata.Version >= version.Third {
+		if version.FenceCorrection.AppliesAt(t.metadata.Version) {
 			t.metadata.PeerFenceUnixNanos = t.maxPeerFenceUnixNanos
 		}
 	}

@@ -15,7 +15,7 @@ import (
 
 func (g gatewayMatching) markIntents(step *wire.IntentMarkList) Result {
 	o := g.operations
-	if o.metadata.Version < version.Third {
+	if !version.IntentMarks.AppliesAt(o.metadata.Version) {
 		return newRefusal(wire.Code_CODE_INVALID_REQUEST, "the operation has no matching step")
 	}
 	state := g.changeState()

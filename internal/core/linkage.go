@@ -59,7 +59,7 @@ func newLinkage(root *moduleVersion, findVersion func(module string) *moduleVers
 // checkImports returns an error, from protocol 3, if a call of linked would reject a valid command for good. Deployments
 // rule that out, but a restore skips to the newest version of each module, one module at a time.
 func (t *ModuleTable) checkImports(linked *linkage) error {
-	if linked == nil || t.metadata.Version < version.Third {
+	if linked == nil || !version.ImportChecks.AppliesAt(t.metadata.Version) {
 		return nil
 	}
 	return linked.importError

@@ -30,7 +30,7 @@ const (
 // planRetention takes the outcome of the last run, which has missed a read of attempt, on the decider.
 func (m *Machine) planRetention(attempt *corepb.Attempt, outcome *corepb.Outcome) {
 	switch {
-	case m.metadata.Version < version.Third:
+	case !version.LockPriorities.AppliesAt(m.metadata.Version):
 	case attempt.LockRetention.GetRestartCount() >= maxRetainingRestartCount:
 		// The locks have not helped, and must not block the busy entity for longer.
 		*outcome = corepb.Outcome{Status: corepb.OutcomeStatus_OUTCOME_STATUS_CONFLICT}

@@ -103,7 +103,7 @@ func Open(config Config, appliedIndex uint64) (*Machine, error) {
 	m := newMachine(config)
 	m.entry.index = appliedIndex
 	m.store.readRecord([]byte{metadataKey}, m.metadata)
-	m.store.checksums.isEnabled = m.metadata.Version >= version.Second
+	m.store.checksums.isEnabled = version.RowChecksums.AppliesAt(m.metadata.Version)
 	if err := version.CheckSupported(m.metadata.Version); err != nil && m.metadata.Version != 0 {
 		return nil, fmt.Errorf("partition state: %w", err)
 	}
@@ -162,7 +162,7 @@ func (m *Machine) applyItems(data []byte) {
 		m.store.recordFault(fmt.Errorf("entry %d: %w", m.entry.index, err))
 		return
 	}
-	m.store.checksums.isEnabled = m.metadata.Version >= version.Second
+	m.store.checksums.isEnabled = version.RowChecksums.AppliesAt(m.metadata.Version)
 	m.lineage.recordTerm(entry.Term)
 	m.ledger.recordEntry(ledgerItemsSuffix, data)
 	m.boundFirstReconciliation(entry)

@@ -14,7 +14,7 @@ import (
 )
 
 // HasManualHolds reports whether the partition's protocol version has manual holds.
-func (o *OutboxTable) HasManualHolds() bool { return o.metadata.Version >= version.Fourth }
+func (o *OutboxTable) HasManualHolds() bool { return version.ManualHolds.AppliesAt(o.metadata.Version) }
 
 // HasEarlierProtocolLoss reports whether a present hold is for history that sent intents before it archived them.
 func (o *OutboxTable) HasEarlierProtocolLoss() bool {
@@ -23,7 +23,7 @@ func (o *OutboxTable) HasEarlierProtocolLoss() bool {
 
 // recordEarlierProtocolLoss precedes the change of the partition's version to entryVersion.
 func (o *OutboxTable) recordEarlierProtocolLoss(entryVersion uint32) {
-	if o.HasManualHolds() || entryVersion < version.Fourth || o.metadata.LogUnixNanos == 0 {
+	if !version.ManualHolds.BeginsBetween(o.metadata.Version, entryVersion) || o.metadata.LogUnixNanos == 0 {
 		return
 	}
 	isHeld := func(outbox *wire.OutboxState) bool {

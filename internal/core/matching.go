@@ -92,7 +92,7 @@ func (o *OutboxTable) getColdStartTime() int64 {
 // recordHoldUpgrade precedes the change of the version. A listing must
 // cover every call that a released build has made since the cold start.
 func (o *OutboxTable) recordHoldUpgrade(entry *corepb.Entry) {
-	if o.metadata.Version < version.Third && entry.Version >= version.Third && len(o.lineage.epochs) > 1 {
+	if version.IntentMarks.BeginsBetween(o.metadata.Version, entry.Version) && len(o.lineage.epochs) > 1 {
 		o.metadata.HoldUpgradeUnixNanos = max(o.metadata.LogUnixNanos, entry.UnixNanos)
 	}
 	o.recordEarlierProtocolLoss(entry.Version)
@@ -204,7 +204,7 @@ func (g gatewayMatching) recordPayments(payments []*wire.LostPayment) {
 
 // reopenPayments skips a record that has been closed again since the pass read it.
 func (g gatewayMatching) reopenPayments(payments []*wire.LostPayment) Result {
-	if g.operations.metadata.Version < version.Third {
+	if !version.IntentMarks.AppliesAt(g.operations.metadata.Version) {
 		return newRefusal(wire.Code_CODE_INVALID_REQUEST,
 			"a lost payment can be matched again only after 'quorate cluster finalize-upgrade'")
 	}

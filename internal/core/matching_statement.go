@@ -42,7 +42,7 @@ func (g gatewayMatching) reserveStatement(digest []byte) Result {
 }
 
 func (g gatewayMatching) requireStatement(digest []byte) Result {
-	if g.operations.metadata.Version < version.Third {
+	if !version.IntentMarks.AppliesAt(g.operations.metadata.Version) {
 		return newRefusal(wire.Code_CODE_INVALID_REQUEST, "the operation has no matching step")
 	}
 	if _, isHeld := g.operations.outboxes.FindPossibleLoss(g.gateway); !isHeld {

@@ -32,14 +32,14 @@ func (o *operationRunner) applyEffectOperation(operation *wire.EffectOperation, 
 		requestHash: o.scratch.digester.AddUint64(uint64(operation.Action)).AddString(operation.Gateway).
 			AddUint64(operation.Sequence).AddString(operation.Key).AddString(operation.Note).Sum(),
 	}
-	if operation.Matching != nil && o.metadata.Version >= version.Second {
+	if operation.Matching != nil && version.PaymentMatching.AppliesAt(o.metadata.Version) {
 		identity.requestHash = o.scratch.digester.AddBytes(identity.requestHash[:]).
 			AddBytes(wire.Marshal(operation.Matching)).Sum()
 	}
 	if result, found := o.dedup.findEarlierResult(identity); found {
 		return result
 	}
-	if operation.Action == wire.EffectAction_EFFECT_ACTION_MATCH && o.metadata.Version >= version.Second {
+	if operation.Action == wire.EffectAction_EFFECT_ACTION_MATCH && version.PaymentMatching.AppliesAt(o.metadata.Version) {
 		return o.applyMatchingStep(identity, operation)
 	}
 	switch operation.Action {
@@ -56,7 +56,7 @@ func (o *operationRunner) applyEffectOperation(operation *wire.EffectOperation, 
 			return refusal
 		}
 	default:
-		if isFeedAction(operation.Action) && o.metadata.Version >= version.Second {
+		if isFeedAction(operation.Action) && version.ChangeFeed.AppliesAt(o.metadata.Version) {
 			o.committer.ledger.changes.applyFeedAction(operation.Action)
 		} else if refusal := o.resolveParkedIntent(operation); refusal.Code != wire.Code_CODE_OK {
 			return refusal
@@ -96,7 +96,7 @@ func (o *operationRunner) resolveParkedIntent(operation *wire.EffectOperation) R
 	case isResend:
 		o.outboxes.removeIntent(intent)
 		o.outboxes.resetForResend(intent, operation.Note)
-		if o.metadata.Version >= version.Third {
+		if version.ResendLeaves.AppliesAt(o.metadata.Version) {
 			intent.ResendLeafIndex = o.committer.ledger.tree.GetSize()
 		}
 		o.outboxes.addIntent(intent, intent.CodeHash, intent.LeafIndex)

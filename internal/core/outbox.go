@@ -60,7 +60,7 @@ func (o *OutboxTable) changeOutbox(gateway string) *wire.OutboxState {
 }
 
 // HasKeyScopes reports whether the partition's protocol version has key scopes, response bodies and resending.
-func (o *OutboxTable) HasKeyScopes() bool { return o.metadata.Version >= version.Second }
+func (o *OutboxTable) HasKeyScopes() bool { return version.KeyScopes.AppliesAt(o.metadata.Version) }
 
 func (o *OutboxTable) applyScopeChange(change *wire.ScopeChange) {
 	outbox := o.changeOutbox(change.Gateway)
@@ -81,14 +81,14 @@ func (o *OutboxTable) setPaused(gateway string, isPaused bool) {
 	if outbox.Paused = isPaused; !isPaused {
 		outbox.FirstPausedSequence = 0
 	}
-	if o.metadata.Version >= version.Third {
+	if version.PauseTimes.AppliesAt(o.metadata.Version) {
 		outbox.PauseChangedUnixNanos = max(outbox.PauseChangedUnixNanos+1, o.metadata.LogUnixNanos)
 	}
 }
 
 // restorePause applies a pause of pauseUnixNanos that lost history has committed, unless a pause or resume has followed.
 func (o *OutboxTable) restorePause(gateway string, pauseUnixNanos int64) {
-	if outbox := o.changeOutbox(gateway); o.metadata.Version >= version.Third && pauseUnixNanos > outbox.PauseChangedUnixNanos {
+	if outbox := o.changeOutbox(gateway); version.PauseTimes.AppliesAt(o.metadata.Version) && pauseUnixNanos > outbox.PauseChangedUnixNanos {
 		outbox.PauseChangedUnixNanos = pauseUnixNanos
 		o.setPaused(gateway, true)
 	}

@@ -17,7 +17,7 @@ const maxEndedReconciliationCount = 4
 func (o *OutboxTable) endReconciliation(gateway string) {
 	outbox := o.changeOutbox(gateway)
 	since := outbox.ReconcileSinceUnixNanos
-	if outbox.ReconcileSinceUnixNanos = 0; since == 0 || o.metadata.Version < version.Third {
+	if outbox.ReconcileSinceUnixNanos = 0; since == 0 || !version.CausePeriods.AppliesAt(o.metadata.Version) {
 		return
 	}
 	outbox.EndedReconciliations = append(outbox.EndedReconciliations, &wire.EndedReconciliation{

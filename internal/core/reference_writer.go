@@ -10,7 +10,7 @@ import (
 // isReferenceWriter reports whether c is a command whose home is a reference table.
 func (c *call) isReferenceWriter(metadata *corepb.Metadata) bool {
 	return schema.IsReferenceEntity(c.version.Module, c.command.Home) &&
-		c.handler.Kind == wire.HandlerKind_HANDLER_KIND_COMMAND && metadata.Version >= version.Second
+		c.handler.Kind == wire.HandlerKind_HANDLER_KIND_COMMAND && version.ReferenceTables.AppliesAt(metadata.Version)
 }
 
 // runReferenceWriter is runCall for a command that may write reference tables. One that changes no row commits at

@@ -20,7 +20,7 @@ func makeReplacedKey(gateway, entity, effect string) []byte {
 // that the payment has replaced none. At other gateways, from which effect may have moved, it marks only those of effect.
 func (g gatewayMatching) recordReplacement(entity, effect string, encodedResult []byte) {
 	o, result := g.operations, &wire.LostPaymentResult{}
-	if o.metadata.Version < version.Third ||
+	if !version.IntentMarks.AppliesAt(o.metadata.Version) ||
 		!o.outboxes.HasManualHolds() && result.UnmarshalVT(encodedResult) == nil && result.SendsHeld && !result.ReplacesEarlier {
 		return
 	}

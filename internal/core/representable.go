@@ -11,7 +11,7 @@ import (
 // checkRepresentable refuses a result or a payload that JSON would change, while the handler's writes can
 // still be discarded. It skips the intents of callees, which have been checked on their return.
 func (w *workspace) checkRepresentable(result []byte, intents []*wire.Intent) error {
-	if w.runner.metadata.Version < version.Second {
+	if !version.RepresentableResults.AppliesAt(w.runner.metadata.Version) {
 		return nil
 	}
 	if err := schema.CheckRepresentable(w.call.handler.Result, result); err != nil {

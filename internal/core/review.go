@@ -18,7 +18,7 @@ import (
 const revisionBytes = 5
 
 // HasReviewReasons reports whether the partition's protocol version stores review reasons as enums, and checks revisions.
-func (o *OutboxTable) HasReviewReasons() bool { return o.metadata.Version >= version.Fourth }
+func (o *OutboxTable) HasReviewReasons() bool { return version.ReviewReasons.AppliesAt(o.metadata.Version) }
 
 // getInitialReasons returns the reasons and the detail with which intent went to review.
 func getInitialReasons(intent *wire.Intent) (reasons policy.ReasonSet, detail string) {
@@ -76,7 +76,7 @@ func (o *OutboxTable) CheckRevision(intent *wire.Intent, revision string) Result
 	return Result{}
 }
 
-func (o *OutboxTable) hasResendNotes() bool { return o.metadata.Version >= version.Fourth }
+func (o *OutboxTable) hasResendNotes() bool { return version.ResendNotes.AppliesAt(o.metadata.Version) }
 
 // resetForResend makes a removed intent pending. CheckRevision has shown that the operator overrides every reason.
 func (o *OutboxTable) resetForResend(intent *wire.Intent, note string) {

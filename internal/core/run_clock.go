@@ -42,7 +42,7 @@ func getRunTime(metadata *corepb.Metadata) int64 {
 
 // advanceRunClock applies the runs that are scheduled until unixNanos.
 func (m *Machine) advanceRunClock(unixNanos int64) {
-	for m.metadata.Version >= version.Third && m.metadata.RunUnixNanos < unixNanos {
+	for version.RunClock.AppliesAt(m.metadata.Version) && m.metadata.RunUnixNanos < unixNanos {
 		nextUnixNanos, isScheduled := unixNanos, false
 		for _, pending := range m.waiters.waiters {
 			if deadline := pending.DeadlineUnixNanos; pending.isScheduled() && m.metadata.RunUnixNanos < deadline && deadline <= nextUnixNanos {
@@ -65,7 +65,7 @@ func getWriteTime(message *corepb.ChannelMessage) int64 {
 
 // CountDueMessages returns the length of the prefix of messages that a leader whose clock reads unixNanos may log.
 func (m *Machine) CountDueMessages(messages [][]byte, unixNanos int64) int {
-	if m.metadata.Version < version.Third {
+	if !version.RunClock.AppliesAt(m.metadata.Version) {
 		return len(messages)
 	}
 	maxUnixNanos := max(unixNanos, m.metadata.LogUnixNanos) + maxMessageLeadNanos
@@ -94,7 +94,7 @@ func (r *handlerRunner) runOnSchedule(attempt *corepb.Attempt, c *call, seed *au
 	} else {
 		outcome = runScheduled()
 	}
-	if r.metadata.Version < version.Third || outcome.Status != corepb.OutcomeStatus_OUTCOME_STATUS_COMMITTED ||
+	if !version.RunClock.AppliesAt(r.metadata.Version) || outcome.Status != corepb.OutcomeStatus_OUTCOME_STATUS_COMMITTED ||
 		now <= outcome.UnixNanos && outcome.UnixNanos <= now+maxScheduleWaitNanos {
 		return outcome
 	}

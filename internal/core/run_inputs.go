@@ -25,7 +25,7 @@ const (
 // renewCommandSeed precedes the change of the log time to that of entry.
 func (m *Machine) renewCommandSeed(entry *corepb.Entry) {
 	isExpired := entry.UnixNanos/commandSeedPeriodNanos > m.metadata.LogUnixNanos/commandSeedPeriodNanos
-	if m.metadata.Version >= version.Third && (isExpired || len(m.metadata.CommandSeed) == 0) {
+	if version.StableRunInputs.AppliesAt(m.metadata.Version) && (isExpired || len(m.metadata.CommandSeed) == 0) {
 		seed := m.scratch.digester.AddString("command seed").AddBytes(entry.Seed).Sum()
 		m.metadata.CommandSeed = seed[:]
 	}
@@ -106,4 +106,4 @@ func readLookahead(lookahead, read *corepb.Read) (rows []*corepb.Row, isCovered 
 }
 
 // hasSandboxChecks reports whether every replica enforces a module's instruction limit and checks its package state.
-func (r *handlerRunner) hasSandboxChecks() bool { return r.metadata.Version >= version.Fourth }
+func (r *handlerRunner) hasSandboxChecks() bool { return version.SandboxChecks.AppliesAt(r.metadata.Version) }

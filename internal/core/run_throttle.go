@@ -48,10 +48,10 @@ var unknownPriority = []byte{0}
 // getEntryThrottle returns the replicated throttle. Its debts are nil under
 // protocol 1, and for a send, which has a sendBudget.
 func (r *handlerRunner) getEntryThrottle(c *call) runThrottle {
-	if r.metadata.Version < version.Second || c.send != nil {
+	if !version.FuelThrottle.AppliesAt(r.metadata.Version) || c.send != nil {
 		return runThrottle{}
 	}
-	return runThrottle{&r.metadata.RunDebts, r.metadata.LogUnixNanos, len(r.modules.active) > 1, r.metadata.Version >= version.Third}
+	return runThrottle{&r.metadata.RunDebts, r.metadata.LogUnixNanos, len(r.modules.active) > 1, version.ThrottlePriorities.AppliesAt(r.metadata.Version)}
 }
 
 // getQueryThrottle returns this replica's own throttle, for the queries that take no entry.

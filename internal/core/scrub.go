@@ -38,7 +38,7 @@ type Scrubber struct {
 }
 
 // HasScrubSteps reports whether the scrub advances by ScrubStep items, which the leader paces.
-func (s *Scrubber) HasScrubSteps() bool { return s.metadata.Version >= version.Second }
+func (s *Scrubber) HasScrubSteps() bool { return version.ScrubSteps.AppliesAt(s.metadata.Version) }
 
 // scrubState mixes the next rows, and the next keys of one other range, into the
 // output digest. State that differs is thus found before a command depends on it.

@@ -60,7 +60,7 @@ func makeSendKey(dueUnixNanos int64, id []byte) []byte {
 }
 
 // hasSubqueues is false under protocol 1, which has one queue and no budget, and commits a send's failure.
-func hasSubqueues(metadata *corepb.Metadata) bool { return metadata.Version >= version.Second }
+func hasSubqueues(metadata *corepb.Metadata) bool { return version.SendSubqueues.AppliesAt(metadata.Version) }
 
 // SendQueue stores the sends that wait for their due time or for a retry. It writes Metadata.sends.
 type SendQueue struct {
@@ -181,7 +181,7 @@ func (q *SendQueue) fireTimer(reference *corepb.Send) *corepb.Send {
 func (q *SendQueue) blockSend(send *corepb.Send, cause error) {
 	command := send.Command
 	// From protocol 3, only dispatchSend discards, by the time of the first failure: a send may be long overdue before that.
-	if q.metadata.Version < version.Third && q.isDiscarded(command, getIDMillis(command.Id)*nanosPerMillisecond) {
+	if !version.DiscardByFailureTime.AppliesAt(q.metadata.Version) && q.isDiscarded(command, getIDMillis(command.Id)*nanosPerMillisecond) {
 		q.metadata.Sends.DiscardedCount++
 		return
 	}
@@ -203,7 +203,7 @@ func (q *SendQueue) settleSendAttempt(attempt *corepb.Attempt, outcome *corepb.O
 		send.ThrottledAttempt = &corepb.Attempt{
 			Discovered: attempt.Discovered, FirstRun: attempt.FirstRun, RestartCount: attempt.RestartCount,
 		}
-		if q.metadata.Version >= version.Third {
+		if version.SendFallback.AppliesAt(q.metadata.Version) {
 			send.ThrottledAttempt.CodeHash = attempt.CodeHash
 		}
 	}

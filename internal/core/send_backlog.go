@@ -35,7 +35,7 @@ func (q *SendQueue) measureBacklog(senderModule string) uint64 {
 func (q *SendQueue) queueForwardedSend(send *corepb.Send, peer uint32) {
 	q.queueSend(send)
 	reported := &q.metadata.ReportedBacklogs
-	if q.metadata.Version >= version.Third && q.measureBacklog(send.SenderModule) > 0 &&
+	if version.SendBacklogLimit.AppliesAt(q.metadata.Version) && q.measureBacklog(send.SenderModule) > 0 &&
 		!slices.ContainsFunc(*reported, matchBacklog(peer, send.SenderModule)) {
 		*reported = append(*reported, &corepb.SendBacklog{SenderModule: strings.Clone(send.SenderModule), Peer: peer})
 	}

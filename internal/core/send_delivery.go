@@ -88,7 +88,7 @@ func findReceivingHandler(command *wire.Command, receiver *moduleVersion) (*sche
 func (t *ModuleTable) resolveSend(send *corepb.Send, protocolVersion uint32) (call, error) {
 	resolved, err := t.resolveSentCommand(send.Command, t.getActiveVersion(send.Command.Module))
 	accepting := t.getVersion(send.AcceptingCodeHash)
-	if err != nil && accepting != nil && (resolved.handler == nil || protocolVersion >= version.Third) {
+	if err != nil && accepting != nil && (resolved.handler == nil || version.SendFallback.AppliesAt(protocolVersion)) {
 		if err = t.checkFallback(accepting); err == nil {
 			resolved, err = t.resolveSentCommand(send.Command, accepting)
 		}
@@ -98,7 +98,7 @@ func (t *ModuleTable) resolveSend(send *corepb.Send, protocolVersion uint32) (ca
 	}
 	// Below protocol 3, the last version that has tried the send counts as the accepting one.
 	throttledCodeHash := send.ThrottledAttempt.GetCodeHash()
-	if accepting == nil || protocolVersion < version.Third {
+	if accepting == nil || !version.SendFallback.AppliesAt(protocolVersion) {
 		throttledCodeHash, send.AcceptingCodeHash = send.AcceptingCodeHash, resolved.version.codeHash[:]
 	}
 	if !bytes.Equal(throttledCodeHash, resolved.version.codeHash[:]) {
@@ -110,7 +110,7 @@ func (t *ModuleTable) resolveSend(send *corepb.Send, protocolVersion uint32) (ca
 
 // checkFallback returns an error, from protocol 3, if fallback is inactive and Module.Required bars a rollback to it.
 func (t *ModuleTable) checkFallback(fallback *moduleVersion) error {
-	if t.metadata.Version < version.Third || fallback == t.getActiveVersion(fallback.Manifest.Module) {
+	if !version.SendFallback.AppliesAt(t.metadata.Version) || fallback == t.getActiveVersion(fallback.Manifest.Module) {
 		return nil
 	}
 	err, isCached := t.fallbackErrors[fallback]
@@ -143,12 +143,12 @@ func (m *Machine) deliverSend(send *corepb.Send) {
 		return
 	}
 	// From protocol 3, an unblocked send keeps its failure, so that a discard covers it until it commits.
-	if send.Failure.GetCode() == failureBlocked && m.metadata.Version < version.Third {
+	if send.Failure.GetCode() == failureBlocked && !version.DiscardByFailureTime.AppliesAt(m.metadata.Version) {
 		send.Failure = nil
 	}
 	if home := send.Command.Home; !m.locator.isLocal(home) {
 		stepForwardSend.Record()
-		if send.Entity = ""; m.metadata.Version >= version.Third {
+		if send.Entity = ""; version.SendFallback.AppliesAt(m.metadata.Version) {
 			// A deployment may have ended its backoff.
 			send.DueUnixNanos = min(send.DueUnixNanos, m.metadata.LogUnixNanos)
 		}
@@ -169,7 +169,7 @@ func (m *Machine) runSend(send *corepb.Send, resolved *call) Result {
 		SenderModule: send.SenderModule, Failure: send.Failure, RejectionNotice: send.RejectionNotice,
 		ActiveCodeHash: m.modules.joinActiveCodeHashes(send.Command.Module), CausePeriods: send.CausePeriods,
 	}
-	if m.metadata.Version >= version.Third {
+	if version.SendFallback.AppliesAt(m.metadata.Version) {
 		resolved.send.AcceptingCodeHash = send.AcceptingCodeHash
 	}
 	send.ActiveCodeHash = nil

@@ -33,7 +33,7 @@ func (q *SendQueue) discardSends(target string) Result {
 	}
 	module, rest, _ := strings.Cut(target, "/")
 	unixNanos := q.metadata.LogUnixNanos
-	if q.metadata.Version >= version.Third {
+	if version.DiscardByFailureTime.AppliesAt(q.metadata.Version) {
 		handler, _, _ := strings.Cut(rest, "/")
 		unixNanos = q.getFailureTime(module, handler) + 1
 	}
@@ -57,7 +57,7 @@ func decodeDiscardTime(stored []byte) int64 {
 // getFailureTime returns the time of a failure of handler in this entry. Entries can share a log time, so from
 // protocol 3 each discard advances it by 1 ns.
 func (q *SendQueue) getFailureTime(module, handler string) int64 {
-	if q.metadata.Version < version.Third {
+	if !version.DiscardByFailureTime.AppliesAt(q.metadata.Version) {
 		return q.metadata.LogUnixNanos
 	}
 	return max(q.metadata.LogUnixNanos, q.GetDiscardTime(module+"/"+handler))
@@ -79,7 +79,7 @@ func (q *SendQueue) isDiscarded(command *wire.Command, sinceUnixNanos int64) boo
 func (q *SendQueue) checkDiscard(target string) Result {
 	segments := strings.Split(target, "/")
 	switch queue := q.metadata.Sends; {
-	case q.metadata.Version < version.Third:
+	case !version.DiscardByFailureTime.AppliesAt(q.metadata.Version):
 		if queue.GetBlockedCount()+queue.GetFailedCount() == 0 {
 			return newRefusal(wire.Code_CODE_NOT_FOUND, "partition %d has no blocked or failed send", q.partition)
 		}

@@ -126,7 +126,7 @@ func describeFailedSend(send *corepb.Send, command *wire.Command, dueUnixNanos i
 
 // listRetriesInFlight returns this home's attempts of failed sends, oldest first, and none below protocol 3, whose discard ignores them.
 func (q *SendQueue) listRetriesInFlight() (attempts []*corepb.Attempt) {
-	if q.metadata.Version < version.Third {
+	if !version.DiscardByFailureTime.AppliesAt(q.metadata.Version) {
 		return nil
 	}
 	for _, held := range q.holds.byDedupKey {

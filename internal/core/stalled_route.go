@@ -71,7 +71,7 @@ func (t *HoldTable) isStalled(undecided []*hold) bool {
 // markOvertaken takes an attempt of this home whose handler has run. The earlier ones on its route then wait
 // for a lock, not for a partition, and must not cause the refusal of commands on other entities.
 func (t *HoldTable) markOvertaken(decided *corepb.Attempt) {
-	if t.metadata.Version < version.Third {
+	if !version.StalledRoutes.AppliesAt(t.metadata.Version) {
 		return
 	}
 	for _, held := range t.byRoute[formatRoute(decided.Route)] {

@@ -104,7 +104,7 @@ func (m *Machine) passAttempt(
 	attempt.UnixNanos = max(attempt.UnixNanos, getRunTime(m.metadata))
 	m.sends.recordFullShares(attempt, c)
 	byteCount := attempt.SizeVT()
-	if byteCount > maxAttemptBytes && m.metadata.Version >= version.Third {
+	if byteCount > maxAttemptBytes && version.LargeRowHints.AppliesAt(m.metadata.Version) {
 		dropLargeHints(attempt)
 		byteCount = attempt.SizeVT()
 	}
@@ -168,7 +168,7 @@ func (m *Machine) applyPrepare(attempt *corepb.Attempt, overload *wire.Rejection
 
 // runAttempt runs the handler on the decider. It replaces seed if the run used another.
 func (r *handlerRunner) runAttempt(attempt *corepb.Attempt, c *call, seed *audit.Hash) *corepb.Outcome {
-	first, hasStableInputs := attempt.FirstRun, r.metadata.Version >= version.Third
+	first, hasStableInputs := attempt.FirstRun, version.StableRunInputs.AppliesAt(r.metadata.Version)
 	if first != nil && hasStableInputs {
 		copy(seed[:], first.Seed)
 	}

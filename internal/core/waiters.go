@@ -40,7 +40,7 @@ var (
 
 // getInitialQueryAgeNanos exceeds maxSendAgeNanos under protocol 3, where each new query therefore outranks every send.
 func getInitialQueryAgeNanos(protocolVersion uint32) int64 {
-	if protocolVersion >= version.Fourth {
+	if version.QueriesStartAtAgeZero.AppliesAt(protocolVersion) {
 		return 0
 	}
 	return 500 * nanosPerMillisecond
@@ -48,7 +48,7 @@ func getInitialQueryAgeNanos(protocolVersion uint32) int64 {
 
 // makePriority returns the Attempt.priority of a first attempt, or nil below protocol 3.
 func (m *Machine) makePriority(attempt *corepb.Attempt, queryWaitNanos int64) []byte {
-	if m.metadata.Version < version.Third {
+	if !version.LockPriorities.AppliesAt(m.metadata.Version) {
 		return nil
 	}
 	id, unixNanos := attempt.Command.Id, m.metadata.LogUnixNanos-getInitialQueryAgeNanos(m.metadata.Version)-queryWaitNanos
@@ -116,7 +116,7 @@ func (t *waiterTable) findYoungerHolder(entity string, priority []byte) *hold {
 // addWaiter stores message, which continues attempt, if that may wait for the lock on entity. It reports whether it has.
 func (t *waiterTable) addWaiter(message *corepb.ChannelMessage, attempt *corepb.Attempt, entity string) bool {
 	holder, now := t.findYoungerHolder(entity, attempt.Priority), t.metadata.LogUnixNanos
-	if holder == nil || t.metadata.Version < version.Third || getAttemptID(holder.Attempt) == getAttemptID(attempt) {
+	if holder == nil || !version.LockPriorities.AppliesAt(t.metadata.Version) || getAttemptID(holder.Attempt) == getAttemptID(attempt) {
 		return false
 	}
 	stored := newWaiter(message, attempt, min(holder.Attempt.UnixNanos, now)+maxAwaitedLockAgeNanos)

@@ -36,7 +36,7 @@ func (w *workspace) prepareReferences() {
 	case state != nil || w.references.isWriter:
 		// The owner can publish before this partition's leader has heard of the upgrade.
 		w.invocation.ReferenceAccess = execution.ReferenceAccessFull
-	case metadata.Version >= version.Second:
+	case version.ReferenceTables.AppliesAt(metadata.Version):
 		w.invocation.ReferenceAccess = execution.ReferenceAccessEmpty
 	}
 }

@@ -9,12 +9,12 @@ import (
 
 // CheckProtocolFeatures refuses a manifest with a handler that protocolVersion would never run.
 func CheckProtocolFeatures(manifest *wire.Manifest, protocolVersion uint32) error {
-	if len(manifest.Imports) > 0 && protocolVersion < version.Second {
+	if len(manifest.Imports) > 0 && !version.ModuleImports.AppliesAt(protocolVersion) {
 		return fmt.Errorf("module %s calls other modules, which needs protocol version %d; "+
 			"run 'quorate cluster finalize-upgrade' first", manifest.Module, version.Second)
 	}
 	for _, handler := range manifest.Handlers {
-		if handler.RejectedTarget != "" && protocolVersion < version.Second {
+		if handler.RejectedTarget != "" && !version.RejectionHandlers.AppliesAt(protocolVersion) {
 			return fmt.Errorf("handler %s uses OnRejection, which needs protocol version %d; "+
 				"run 'quorate cluster finalize-upgrade' first", handler.Name, version.Second)
 		}

@@ -2,7 +2,7 @@
 //
 // A protocol version fixes how log entries are applied, and every stored and
 // peer format. A cluster runs one version at a time, which its leaders write into
-// each entry. A change to any of those takes a new version: raise Newest, and keep
+// each entry. A change to any of those takes a Rule of an unreleased version: keep
 // the old behavior for entries of older versions until Oldest passes them.
 package version
 

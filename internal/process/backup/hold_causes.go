@@ -39,7 +39,7 @@ func listHoldCauses(
 		inheritCauses(last.Time, last.HoldCauses)
 	}
 	for _, p := range partitions {
-		if max(p.machine.GetProtocolVersion(), cluster.ProtocolVersion) < version.Fourth {
+		if !version.ManualHolds.AppliesAt(max(p.machine.GetProtocolVersion(), cluster.ProtocolVersion)) {
 			causes = append(causes, config.HoldCauseEarlierProtocol)
 		}
 		if p.isArchiveUnreadable || p.next != nil && p.wasNextKept() && p.hasCauses(partitions) {

@@ -173,7 +173,7 @@ func (h *host) forwardAction(ctx context.Context, action *wire.OperatorAction) e
 // orders actions by version and may not read a node's config.
 func (h *host) recordProtocolVersion(ctx context.Context) error {
 	active, current := h.GetProtocolVersion(), h.GetCatalog()
-	if active < version.Third || current != nil && current.GetWireCatalog().GetProtocolVersion() >= active {
+	if !version.OrderedActions.AppliesAt(active) || current != nil && current.GetWireCatalog().GetProtocolVersion() >= active {
 		return nil
 	}
 	return h.administer(ctx, &wire.AdministrationRequest{Operation: &wire.AdministrationRequest_RaiseProtocolVersion{RaiseProtocolVersion: active}})

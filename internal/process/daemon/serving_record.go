@@ -30,7 +30,7 @@ const (
 // needsServingRecord is false for a cluster that an older release has restored, since its marker has no cut.
 func needsServingRecord(configPath string, cluster *config.Cluster) bool {
 	content, _ := os.ReadFile(configPath + servedSuffix) // Without a valid file, the record is repeated.
-	return cluster.IsRestored && cluster.ProtocolVersion >= version.Third && string(content) != cluster.ID
+	return cluster.IsRestored && version.ServingRecords.AppliesAt(cluster.ProtocolVersion) && string(content) != cluster.ID
 }
 
 func (i *instance) knowsAllLeaders() bool {

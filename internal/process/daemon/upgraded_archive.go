@@ -16,7 +16,7 @@ import (
 // It returns once the location is the archive, a partition has archived, or ctx ends.
 func (i *instance) initializeUpgradedArchive(ctx context.Context, execute executeFunc) {
 	cluster := &i.config.Cluster
-	if cluster.ProtocolVersion > version.First || cluster.IsRestored {
+	if version.ArchiveOwners.AppliesAt(cluster.ProtocolVersion) || cluster.IsRestored {
 		return
 	}
 	for i.ledgerArchive.CheckOwner(ctx, cluster) != nil {

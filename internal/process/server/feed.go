@@ -161,7 +161,7 @@ func (f partitionFeed) checkInput(input *parameters, tables []*wire.ExportedTabl
 
 // checkFeedProtocol keeps from the nodes of an earlier release what they would refuse with an unrelated message.
 func (s *Server) checkFeedProtocol() *problem {
-	if current := s.host.GetProtocolVersion(); current < version.Second {
+	if current := s.host.GetProtocolVersion(); !version.ChangeFeed.AppliesAt(current) {
 		return newInvalidRequest("the change feed, its role and exports need protocol version %d, and the cluster has %d",
 			version.Second, current)
 	}

@@ -84,7 +84,7 @@ func (s *Server) postModule(w http.ResponseWriter, r *http.Request) (any, *probl
 
 // checkProtocolFeatures repeats a check of the control group's leader, which lacks it if it runs the first release.
 func (s *Server) checkProtocolFeatures(compressedArtifact []byte) *problem {
-	if s.host.GetProtocolVersion() == version.First {
+	if !version.SecondReleasePeers.AppliesAt(s.host.GetProtocolVersion()) {
 		if err := catalog.CheckFirstProtocolFeatures(compressedArtifact); err != nil {
 			return newInvalidRequest("%v", err)
 		}

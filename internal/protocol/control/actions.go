@@ -35,7 +35,7 @@ func (m *machine) getActionKey(actionID []byte) []byte {
 
 // storeAction keeps the key of an action that is stored again.
 func (m *machine) storeAction(action *wire.OperatorAction) {
-	if m.catalog.ProtocolVersion >= version.Third && m.store.Get(m.getActionKey(action.Id)) == nil {
+	if version.OrderedActions.AppliesAt(m.catalog.ProtocolVersion) && m.store.Get(m.getActionKey(action.Id)) == nil {
 		actionCount, _ := binary.Uvarint(m.store.Get(actionCountKey))
 		m.store.Set(getActionIndexKey(action.Id), binary.BigEndian.AppendUint64(nil, actionCount))
 		m.store.Set(actionCountKey, binary.AppendUvarint(nil, actionCount+1))

@@ -51,7 +51,7 @@ func (m *machine) load() error {
 func (m *machine) apply(entry group.Entry) error {
 	if entry.Epoch != nil {
 		m.beginEpoch(entry.Epoch.ID, entry.Index)
-		if !entry.Epoch.Genesis && max(m.initialProtocolVersion, m.catalog.ProtocolVersion) >= version.Third {
+		if !entry.Epoch.Genesis && version.ColdStartRecord.AppliesAt(max(m.initialProtocolVersion, m.catalog.ProtocolVersion)) {
 			m.catalog.HasColdStart = true
 		}
 	} else if err := m.applyData(entry); err != nil {

@@ -59,7 +59,7 @@ func (n *Node) createGroup(entry *groupEntry, isFounder bool) *hostedGroup {
 		SnapshotLoop: n.config.Runtime.NewLoop("snapshot-" + name), SnapshotChunkBytes: n.config.SnapshotChunkBytes,
 		RunInline:  runInline,
 		DigestLoop: n.digestLoop, UploadLimit: &n.uploadLimit, Throttle: n.throttle, ReadTrustedClock: n.guard.ReadTrustedClock,
-		OnCreated: n.recordCreation, OnFault: n.config.OnFault, MayResume: n.GetProtocolVersion() >= version.Second,
+		OnCreated: n.recordCreation, OnFault: n.config.OnFault, MayResume: version.SecondReleasePeers.AppliesAt(n.GetProtocolVersion()),
 		GetAbsenceCount: n.config.GetAbsenceCount,
 		OnStatus:        func(status group.Status) { n.updateStatus(entry, status) },
 	})}

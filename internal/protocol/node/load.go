@@ -65,7 +65,7 @@ func (n *Node) sampleLoad() *nodepb.LoadReport {
 		}
 	}
 	// A control leader of the first release would undo every move by its counts.
-	if n.GetProtocolVersion() < version.Second {
+	if !version.SecondReleasePeers.AppliesAt(n.GetProtocolVersion()) {
 		return nil
 	}
 	return report
@@ -91,7 +91,7 @@ func (n *Node) decodeLoad(report *nodepb.LoadReport) *topology.LoadReport {
 
 // listFollowers implements executor.DispatcherConfig.ListFollowers. Protocol 1 has no delegation.
 func (n *Node) listFollowers() (followers []group.NodeID) {
-	if n.GetProtocolVersion() < version.Second {
+	if !version.SecondReleasePeers.AppliesAt(n.GetProtocolVersion()) {
 		return nil
 	}
 	for _, entry := range n.directory.getPartitions() {

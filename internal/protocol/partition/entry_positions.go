@@ -10,7 +10,7 @@ import (
 
 // canLogPositions counts the state's version too: this node may not have heard of an upgrade that is in the log.
 func (l *leader) canLogPositions() bool {
-	return max(l.getProtocolVersion(), l.machine.GetProtocolVersion()) >= version.Third
+	return version.EntryPositions.AppliesAt(max(l.getProtocolVersion(), l.machine.GetProtocolVersion()))
 }
 
 // getEntryTerm returns Entry.term for a new entry.

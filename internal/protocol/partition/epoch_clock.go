@@ -61,7 +61,7 @@ type epochClock struct {
 func (p *Partition) hasFence() bool { return p.machine.GetDedup().GetFenceUnixNanos() != 0 }
 
 func (p *Partition) mayCorrectFence() bool {
-	return p.hasFence() && p.getProtocolVersion() >= version.Third
+	return p.hasFence() && version.FenceCorrection.AppliesAt(p.getProtocolVersion())
 }
 
 // readClocks returns the trusted and the monotonic clock at one moment.

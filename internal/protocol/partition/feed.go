@@ -82,11 +82,11 @@ func (p *Partition) serveFeedRequest(r *request, message *wire.FeedRequest) {
 // refuseFeedUnderFirstProtocol reports whether it has refused r.
 func (p *Partition) refuseFeedUnderFirstProtocol(r *request) bool {
 	current := max(p.getProtocolVersion(), p.machine.GetProtocolVersion())
-	if current < version.Second {
+	if !version.ChangeFeed.AppliesAt(current) {
 		p.requests.refuse(r, wire.Code_CODE_INVALID_REQUEST,
 			"the change feed and exports need protocol version %d, and the cluster has %d", version.Second, current)
 	}
-	return current < version.Second
+	return !version.ChangeFeed.AppliesAt(current)
 }
 
 // runWhenReadable is runWhenCurrent for a partition that would answer a query.

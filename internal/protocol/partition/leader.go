@@ -204,7 +204,7 @@ func (l *leader) proposeEntry() bool {
 	entry.ElapsedNanos, l.lastStampTime = int64(now-l.lastStampTime), now
 
 	entry.GatewayConfigs = l.gatewayConfigs.takeUnlogged(entry.Version)
-	if entry.Version >= version.Third {
+	if version.LeaderObservations.AppliesAt(entry.Version) {
 		entry.IsArchiveBacklogFull = l.isArchiveBacklogFull()
 		entry.CorrectedEpochUnixNanos = l.getCorrectedEpochTime()
 		entry.OverduePeers, entry.AwaitedEntities = l.channels.ListOverduePeers(), l.listAwaitedEntities()
@@ -232,10 +232,10 @@ func (l *leader) proposeEntry() bool {
 		item := makeItem(r.Request)
 		item.SessionToken = l.getItemSessionToken(r)
 		item.MayPrecedePeerFence = r.HasRenewableId && l.machine.GetChannels().MayPrecedePeerFence(r.GetCommand().GetId()) && l.canLogPositions()
-		if r.GetEffectOperation().GetAction() == wire.EffectAction_EFFECT_ACTION_END_RECONCILIATION && entry.Version >= version.Third {
+		if r.GetEffectOperation().GetAction() == wire.EffectAction_EFFECT_ACTION_END_RECONCILIATION && version.LeaderObservations.AppliesAt(entry.Version) {
 			item.KnownGateways = listKnownGateways(l.config.Cluster)
 		}
-		if query := r.GetQuery(); query != nil && entry.Version >= version.Third {
+		if query := r.GetQuery(); query != nil && version.LockPriorities.AppliesAt(entry.Version) {
 			item.Discovered, item.QueryWaitNanos = l.queryReads.findReads(query, now), int64(l.queryWaits.getWait(query, now))
 		}
 		proposed.requests, entry.Items = append(proposed.requests, r), append(entry.Items, item)

@@ -20,7 +20,7 @@ func (l *leader) hasWindow(itemCount int) bool {
 
 // getItemWeight counts each message of a batch as an item while entries have no budget.
 func getItemWeight(item *corepb.Item, protocolVersion uint32) int {
-	if protocolVersion >= version.Third {
+	if version.EntryBudgets.AppliesAt(protocolVersion) {
 		return 1
 	}
 	return max(len(item.GetChannelBatch().GetMessages()), 1)

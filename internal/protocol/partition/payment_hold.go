@@ -109,7 +109,7 @@ func (l *leader) coverPendingIntents(hold *wire.PaymentHold) {
 
 // canReleaseHolds reports whether the next entry has a protocol with manual holds.
 func (p *Partition) canReleaseHolds() bool {
-	return max(p.getProtocolVersion(), p.machine.GetProtocolVersion()) >= version.Fourth
+	return version.ManualHolds.AppliesAt(max(p.getProtocolVersion(), p.machine.GetProtocolVersion()))
 }
 
 // addToStatus also adds the held outboxes that have never had an intent.
@@ -146,7 +146,7 @@ func (l *leader) updatePaymentHolds(holds []*wire.PaymentHold) {
 // listCurrentHolds returns none under protocol version 1, which cannot release one.
 func (p *Partition) listCurrentHolds() []*wire.PaymentHold {
 	holds := p.listPaymentHolds()
-	if len(holds) > 0 && max(p.getProtocolVersion(), p.machine.GetProtocolVersion()) < version.Second {
+	if len(holds) > 0 && !version.PaymentMatching.AppliesAt(max(p.getProtocolVersion(), p.machine.GetProtocolVersion())) {
 		return nil
 	}
 	return holds
@@ -186,7 +186,7 @@ func (l *leader) refuseForMatching(r *request) bool {
 			"paid; repeat this once they are settled, or after 'quorate cluster finalize-upgrade'", operation.Gateway)
 	// A node of an earlier build would match against records of the archive that this build does not write.
 	case action == wire.EffectAction_EFFECT_ACTION_MATCH && !l.canReleaseHolds() &&
-		(l.IsHoldingPayments() || l.getProtocolVersion() < version.Second):
+		(l.IsHoldingPayments() || !version.PaymentMatching.AppliesAt(l.getProtocolVersion())):
 		l.requests.refuse(r, wire.Code_CODE_INVALID_REQUEST, "the hold can end only after 'quorate cluster finalize-upgrade'")
 	default:
 		return false
@@ -197,7 +197,7 @@ func (l *leader) refuseForMatching(r *request) bool {
 // wouldEndForPendingIntents reports whether ending the reconciliation of gateway
 // would let pending intents be sent without a look-up, as it does before protocol 3.
 func (l *leader) wouldEndForPendingIntents(gateway string) bool {
-	return max(l.getProtocolVersion(), l.machine.GetProtocolVersion()) < version.Third &&
+	return !version.CausePeriods.AppliesAt(max(l.getProtocolVersion(), l.machine.GetProtocolVersion())) &&
 		slices.ContainsFunc(l.machine.GetOutboxes().ListOutboxes(), func(outbox *wire.OutboxState) bool {
 			return outbox.Gateway == gateway && outbox.ReconcileSinceUnixNanos != 0 && outbox.PendingCount > 0
 		})

@@ -30,7 +30,7 @@ func (q *slowQuery) hasRetry() bool { return q.retry != nil && !q.retry.IsAnswer
 // trackSlowQuery takes a request that now waits for attempt.
 func (l *leader) trackSlowQuery(r *request, attempt uint64) {
 	query, now := r.GetQuery(), l.loop.GetElapsed()
-	if query == nil || now-r.arrival < requestTimeout/2 || l.machine.GetProtocolVersion() < version.Third {
+	if query == nil || now-r.arrival < requestTimeout/2 || !version.LockPriorities.AppliesAt(l.machine.GetProtocolVersion()) {
 		return
 	}
 	l.forgetStalledQueries()

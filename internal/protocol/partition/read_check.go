@@ -57,7 +57,7 @@ func (p *Partition) holdCheckedAnswer(r *request, response *wire.Response, reads
 func (k *readChecker) beginCheck(r *request, response *wire.Response, reads *corepb.ReadSet) {
 	p := k.partition
 	// A build without protocol 3 would not reply.
-	r.needsCheck = r.needsCheck || max(p.getProtocolVersion(), p.machine.GetProtocolVersion()) >= version.Third
+	r.needsCheck = r.needsCheck || version.CheckedReads.AppliesAt(max(p.getProtocolVersion(), p.machine.GetProtocolVersion()))
 	if !r.needsCheck {
 		return
 	}

@@ -98,7 +98,7 @@ type floorCollection struct {
 
 // canCollectTimeFloors is false while a replica may run a build that would not reply.
 func (p *Partition) canCollectTimeFloors() bool {
-	return max(p.getProtocolVersion(), p.machine.GetProtocolVersion()) >= version.Fourth
+	return version.TimeFloors.AppliesAt(max(p.getProtocolVersion(), p.machine.GetProtocolVersion()))
 }
 
 func (l *leader) beginFloorCollection() {

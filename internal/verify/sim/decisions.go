@@ -17,7 +17,7 @@ func (o *operator) sendOperation(partition group.ID, operation *wire.EffectOpera
 		wire.EffectAction_EFFECT_ACTION_RESOLVE_APPLIED, wire.EffectAction_EFFECT_ACTION_RESOLVE_DECLINED,
 		wire.EffectAction_EFFECT_ACTION_RESEND, wire.EffectAction_EFFECT_ACTION_DISCARD_SENDS,
 	}, operation.Action)
-	if isDecision && response.Code == wire.Code_CODE_OK && o.cluster.ProtocolVersion >= version.Fourth {
+	if isDecision && response.Code == wire.Code_CODE_OK && version.StableDecisions.AppliesAt(o.cluster.ProtocolVersion) {
 		o.outputs.recordDecision(response.Receipt)
 	}
 	return response

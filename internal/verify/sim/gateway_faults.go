@@ -14,7 +14,7 @@ import (
 // Below protocol 4, a loss of history can take the record of a credential together with the commands that it paid.
 // Under protocol 1, a new credential stops all payments until the upgrade.
 func (n *nemesis) changeCredential(target *machine) bool {
-	if n.mode != ModeMinority && n.upgradePlan.getOldestFaultedVersion() < version.Fourth || n.keepsOldestProtocol {
+	if n.mode != ModeMinority && !version.LoggedGatewaySettings.AppliesAt(n.upgradePlan.getOldestFaultedVersion()) || n.keepsOldestProtocol {
 		return false
 	}
 	credentialIndex := target.credentialIndex + 1

@@ -83,7 +83,7 @@ func (o *operator) scheduleNightlyCommand(number int) {
 // operateHold acts as the operator of docs/operating/matching.md, who repeats each request while the hold needs it.
 func (o *operator) operateHold(hold *wire.PaymentHold) {
 	o.hasSeenManualHold = o.hasSeenManualHold || len(hold.Causes) > 0
-	o.require(o.mode != ModeMinority || len(hold.Causes) == 0 || o.upgradePlan.initialVersion < version.Fourth,
+	o.require(o.mode != ModeMinority || len(hold.Causes) == 0 || !version.OutputCommit.AppliesAt(o.upgradePlan.initialVersion),
 		"the hold is manual for %v, but no history was lost", hold.Causes)
 	hasNewCredential := slices.ContainsFunc(o.machines, func(m *machine) bool { return m.credentialIndex > 0 })
 	switch target := drawElement(o.random, o.machines...).node; {

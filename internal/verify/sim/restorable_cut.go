@@ -78,7 +78,7 @@ func (h *outputHistory) probeBeforeWrite() {
 // probeLatestCut verifies what a restore would keep if every disk were lost now. It changes nothing.
 func (h *outputHistory) probeLatestCut() {
 	prepared, err := h.prepareRestore(h.initialBackup, backup.CutOptions{})
-	if errors.Is(err, ledger.ErrEmpty) && (len(h.sentKeys) == 0 || h.upgradePlan.initialVersion < version.Fourth) {
+	if errors.Is(err, ledger.ErrEmpty) && (len(h.sentKeys) == 0 || !version.OutputCommit.AppliesAt(h.upgradePlan.initialVersion)) {
 		return
 	}
 	h.require(err == nil, "compute the latest cut: %v", err)
@@ -89,7 +89,7 @@ func (h *outputHistory) probeLatestCut() {
 func (h *outputHistory) verifyCut(prepared *preparedRestore) {
 	report := prepared.cut.Report
 	isHeld := len(report.HoldCauses) > 0
-	h.require(!isHeld || !prepared.isLatestCut || h.upgradePlan.initialVersion < version.Fourth ||
+	h.require(!isHeld || !prepared.isLatestCut || !version.OutputCommit.AppliesAt(h.upgradePlan.initialVersion) ||
 		slices.ContainsFunc(h.nemesis.rollbacks, func(r rollback) bool { return !r.keepsOutputs }),
 		"the latest cut has the hold causes %v, but no operator has discarded history", report.HoldCauses)
 	verifyOutput := func(isKept bool, counterName, format string, output any) {

@@ -55,7 +55,7 @@ func (p upgradePlan) getOldestFaultedVersion() uint32 {
 }
 
 func hasFaultsAtOldestProtocol(seed uint64) bool {
-	return getUpgradePlan(seed).getOldestFaultedVersion() == version.First
+	return !version.RowChecksums.AppliesAt(getUpgradePlan(seed).getOldestFaultedVersion())
 }
 
 func createUpgradeRequest() *wire.Request {

@@ -200,7 +200,7 @@ func (v *verifier) verifyRead(r *read, isHalted bool) {
 		r.member, r.startTime, r.isSessionRead, r.summary, lowerBound)
 	for _, earlier := range earlierReads {
 		// Before protocol 3, only the home of a query can tell that a rollback has discarded the session's history.
-		detectsLoss := r.isSessionRead && (v.upgradePlan.getOldestFaultedVersion() >= version.Third || !r.isSummary && !earlier.isSummary)
+		detectsLoss := r.isSessionRead && (version.EntryPositions.AppliesAt(v.upgradePlan.getOldestFaultedVersion()) || !r.isSummary && !earlier.isSummary)
 		isComparable := hasKeptEpoch || !v.nemesis.hasRollbackBetween(earlier.endTime, r.endTime) || detectsLoss
 		if isComparable && earlier.endTime < r.startTime && earlier.member.getFamily() == r.member.getFamily() &&
 			earlier.summary.Family.ClaimCount > r.summary.Family.ClaimCount {

@@ -292,7 +292,7 @@ func (w *workload) isCrossPartition(m member) bool {
 
 // mayOutliveReceipt reports whether the receipt of c may name a later entry than its decision, as it does below protocol 4.
 func (w *workload) mayOutliveReceipt(c *claim) bool {
-	return w.upgradePlan.getOldestFaultedVersion() < version.Fourth && !c.hasDeciderReceipt && w.isCrossPartition(c.member)
+	return !version.DeciderReceipts.AppliesAt(w.upgradePlan.getOldestFaultedVersion()) && !c.hasDeciderReceipt && w.isCrossPartition(c.member)
 }
 
 // mayBeLost reports whether a rollback of all disks may have discarded c after its last receipt.
