@@ -13,7 +13,9 @@ import (
 	"github.com/nivara-health/quorate/internal/library/version"
 )
 
-func hasOutputCommit(protocolVersion uint32) bool { return version.OutputCommit.AppliesAt(protocolVersion) }
+func hasOutputCommit(protocolVersion uint32) bool {
+	return version.OutputCommit.AppliesAt(protocolVersion)
+}
 
 // ArchiveProgress relates an entry to the archive.
 type ArchiveProgress struct {

@@ -21,7 +21,9 @@ import (
 // outcomeFieldNumber is that of ChannelMessage.outcome.
 const outcomeFieldNumber = 2
 
-func hasDeciderReceipts(metadata *corepb.Metadata) bool { return version.DeciderReceipts.AppliesAt(metadata.Version) }
+func hasDeciderReceipts(metadata *corepb.Metadata) bool {
+	return version.DeciderReceipts.AppliesAt(metadata.Version)
+}
 
 // HasDeciderReceipts reports whether the receipt of a command of this home may name another partition.
 func (m *Machine) HasDeciderReceipts() bool { return hasDeciderReceipts(m.metadata) }

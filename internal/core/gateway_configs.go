@@ -11,7 +11,9 @@ import (
 )
 
 // LogsGatewaySettings reports whether entries of protocolVersion record the settings and the configs of gateways.
-func LogsGatewaySettings(protocolVersion uint32) bool { return version.LoggedGatewaySettings.AppliesAt(protocolVersion) }
+func LogsGatewaySettings(protocolVersion uint32) bool {
+	return version.LoggedGatewaySettings.AppliesAt(protocolVersion)
+}
 
 // HasLoggedSettings is LogsGatewaySettings for the partition's protocol version.
 func (o *OutboxTable) HasLoggedSettings() bool { return LogsGatewaySettings(o.metadata.Version) }

@@ -18,7 +18,9 @@ import (
 const revisionBytes = 5
 
 // HasReviewReasons reports whether the partition's protocol version stores review reasons as enums, and checks revisions.
-func (o *OutboxTable) HasReviewReasons() bool { return version.ReviewReasons.AppliesAt(o.metadata.Version) }
+func (o *OutboxTable) HasReviewReasons() bool {
+	return version.ReviewReasons.AppliesAt(o.metadata.Version)
+}
 
 // getInitialReasons returns the reasons and the detail with which intent went to review.
 func getInitialReasons(intent *wire.Intent) (reasons policy.ReasonSet, detail string) {

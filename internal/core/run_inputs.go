@@ -106,4 +106,6 @@ func readLookahead(lookahead, read *corepb.Read) (rows []*corepb.Row, isCovered 
 }
 
 // hasSandboxChecks reports whether every replica enforces a module's instruction limit and checks its package state.
-func (r *handlerRunner) hasSandboxChecks() bool { return version.SandboxChecks.AppliesAt(r.metadata.Version) }
+func (r *handlerRunner) hasSandboxChecks() bool {
+	return version.SandboxChecks.AppliesAt(r.metadata.Version)
+}

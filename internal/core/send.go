@@ -60,7 +60,9 @@ func makeSendKey(dueUnixNanos int64, id []byte) []byte {
 }
 
 // hasSubqueues is false under protocol 1, which has one queue and no budget, and commits a send's failure.
-func hasSubqueues(metadata *corepb.Metadata) bool { return version.SendSubqueues.AppliesAt(metadata.Version) }
+func hasSubqueues(metadata *corepb.Metadata) bool {
+	return version.SendSubqueues.AppliesAt(metadata.Version)
+}
 
 // SendQueue stores the sends that wait for their due time or for a retry. It writes Metadata.sends.
 type SendQueue struct {

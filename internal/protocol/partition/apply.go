@@ -121,7 +121,9 @@ func (p *Partition) Apply(entry group.Entry) error {
 }
 
 // MayExecuteOnAppend implements group.Speculator.
-func (p *Partition) MayExecuteOnAppend() bool { return version.SecondReleasePeers.AppliesAt(p.getProtocolVersion()) }
+func (p *Partition) MayExecuteOnAppend() bool {
+	return version.SecondReleasePeers.AppliesAt(p.getProtocolVersion())
+}
 
 // Execute implements group.Speculator.
 func (p *Partition) Execute(entry group.Entry) (digest uint64, err error) {

@@ -40,7 +40,9 @@ func (s *simulation) drawExampleVersion(name string) *compiledModule {
 }
 
 // permitsFaultyReceiver is false for a cluster that began with protocol 1, which commits a send's failure.
-func (s *simulation) permitsFaultyReceiver() bool { return version.SendSubqueues.AppliesAt(s.cluster.ProtocolVersion) }
+func (s *simulation) permitsFaultyReceiver() bool {
+	return version.SendSubqueues.AppliesAt(s.cluster.ProtocolVersion)
+}
 
 func createFaultyReceiver(correct *compiledModule) *compiledModule {
 	faulty := *correct
