@@ -21,6 +21,9 @@ const (
 	statePrefixBytes = 7
 )
 
+// keySpaceEnd is above every key of a state, since kv.Store reserves those that begin with 0xFF.
+var keySpaceEnd = []byte{0xFF, 0xFF, 0xFF, 0xFF, 0xFF, 0xFF, 0xFF, 0xFF}
+
 func encodeNodeKey(name string) []byte { return append([]byte{nodeTag}, name...) }
 
 // statePrefix begins the engine keys of one generation of a group's state.

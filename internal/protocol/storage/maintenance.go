@@ -71,15 +71,18 @@ func (s *Store) flushEngine() {
 	s.flushWaiters, s.isFlushQueued = nil, false
 	s.mutex.Unlock()
 
-	markers := make([]stateMarker, len(groups))
+	markers, checkpoints := make([]stateMarker, len(groups)), make([][]classCheckpoint, len(groups))
 	for index, g := range groups {
-		markers[index] = g.state.getCommittedMarker()
+		markers[index], checkpoints[index] = g.state.takeUnflushed()
 	}
 	if s.Err() != nil || s.recordFault(s.engine.Flush()) != nil {
 		return
 	}
 	for index, g := range groups {
 		g.state.setDurableMarker(markers[index])
+		for _, checkpoint := range checkpoints[index] {
+			checkpoint.MarkDurable()
+		}
 	}
 	for _, waiter := range waiters {
 		waiter()

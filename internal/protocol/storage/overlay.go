@@ -1,7 +1,6 @@
 package storage
 
 import (
-	"bytes"
 	"slices"
 	"sync"
 
@@ -49,6 +48,9 @@ func (s *State) GetOverlay() *Overlay { return &s.overlay }
 func (o *Overlay) AddLayer() {
 	o.state.charge.writtenBytes = o.countLayerBytes()
 	o.layers = append(o.layers, spareLayers.Get().(*writeBuffer))
+	for _, store := range o.state.classes.stores {
+		store.BeginEntry()
+	}
 }
 
 // FinishLayer ends those writes.
@@ -72,8 +74,11 @@ func (o *Overlay) countLayerBytes() (byteCount int) {
 func (o *Overlay) MergeOldestLayer() {
 	layer := o.layers[0]
 	o.layers = slices.Delete(o.layers, 0, 1)
+	for _, store := range o.state.classes.stores {
+		store.CommitEntry()
+	}
 	for _, deleted := range layer.ranges {
-		o.state.DeleteRange(deleted.start, deleted.end)
+		o.state.deleteCommittedRows(deleted.start, deleted.end)
 	}
 	if len(layer.hashedRows) > 0 {
 		// Other groups have run since the layer was written, perhaps on another processor.
@@ -116,18 +121,23 @@ func (o *Overlay) CountLayers() int { return len(o.layers) }
 // DropLayers discards the writes of every uncommitted entry.
 func (o *Overlay) DropLayers() {
 	o.layers = nil
+	for _, store := range o.state.classes.stores {
+		store.RollBack()
+	}
 	o.state.charge.releaseAll()
 }
 
 // Get implements kv.Store.
-func (o *Overlay) Get(key []byte) []byte {
+func (o *Overlay) Get(key []byte) []byte { return o.state.getValue(key, false) }
+
+func readLayers(state *State, layers []*writeBuffer, key []byte) []byte {
 	hash := hashKey(key)
-	for _, layer := range slices.Backward(o.layers) {
+	for _, layer := range slices.Backward(layers) {
 		if value, isDecided := layer.getValue(key, hash); isDecided {
-			return o.state.copyValue(value)
+			return state.copyValue(value)
 		}
 	}
-	return o.state.readValue(key, hash)
+	return state.readValue(key, hash)
 }
 
 // PrefetchKeys implements kv.Store.
@@ -135,20 +145,18 @@ func (o *Overlay) PrefetchKeys(keys [][]byte) { o.state.PrefetchKeys(keys) }
 
 // Scan implements kv.Store.
 func (o *Overlay) Scan(start, end []byte, visit func(key, value []byte) bool) {
-	if bytes.Compare(start, end) < 0 {
-		o.scanLayers(o.layers, start, end, visit)
-	}
+	o.state.scanRange(start, end, false, visit)
 }
 
-func (o *Overlay) scanLayers(layers []*writeBuffer, start, end []byte, visit visitFunc) {
+func scanLayers(layers []*writeBuffer, start, end []byte, visit visitFunc, scanBase func(start, end []byte, visit visitFunc)) {
 	if len(layers) == 0 {
-		o.state.Scan(start, end, visit)
+		scanBase(start, end, visit)
 		return
 	}
 	last := len(layers) - 1
-	// State.Scan reports its own errors.
+	// scanBase reports its own errors.
 	_ = layers[last].scanOver(start, end, visit, func(start, end []byte, visit visitFunc) error {
-		o.scanLayers(layers[:last], start, end, visit)
+		scanLayers(layers[:last], start, end, visit, scanBase)
 		return nil
 	})
 }
@@ -156,24 +164,14 @@ func (o *Overlay) scanLayers(layers []*writeBuffer, start, end []byte, visit vis
 // Set implements kv.Store.
 func (o *Overlay) Set(key, value []byte) {
 	o.state.charge.chargeWrite(len(key) + len(value) + dirtyRowOverheadBytes)
-	if len(o.layers) == 0 {
-		o.state.writeRow(key, value)
-		return
-	}
-	o.layers[len(o.layers)-1].writeRow(key, hashKey(key), value, false)
+	o.state.setValue(key, value)
 }
 
 // Delete implements kv.Store.
 func (o *Overlay) Delete(key []byte) { o.Set(key, nil) }
 
 // DeleteRange implements kv.Store.
-func (o *Overlay) DeleteRange(start, end []byte) {
-	if len(o.layers) == 0 {
-		o.state.DeleteRange(start, end)
-	} else if bytes.Compare(start, end) < 0 {
-		o.layers[len(o.layers)-1].deleteRange(start, end)
-	}
-}
+func (o *Overlay) DeleteRange(start, end []byte) { o.state.DeleteRange(start, end) }
 
 // Err implements kv.Store.
 func (o *Overlay) Err() error { return o.state.Err() }

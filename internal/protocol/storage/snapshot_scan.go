@@ -9,6 +9,15 @@ func (s *Snapshot) Scan(start, end []byte, visit func(key, value []byte) bool) e
 		}
 		s.isScanned = true
 	}
-	return s.state.store.recordFault(s.view.Scan(s.prefix.encodeKey(nil, start), s.prefix.encodeKey(nil, end),
-		func(engineKey, value []byte) bool { return visit(engineKey[statePrefixBytes:], value) }))
+	return s.state.store.recordFault(s.classes.scanParts(start, end, visit, func(storeIndex int, start, end []byte, visit visitFunc) error {
+		if storeIndex < 0 {
+			return s.scanRows(start, end, visit)
+		}
+		return s.classViews[storeIndex].Scan(start, end, s.scanRows, visit)
+	}))
+}
+
+func (s *Snapshot) scanRows(start, end []byte, visit visitFunc) error {
+	return s.view.Scan(s.prefix.encodeKey(nil, start), s.prefix.encodeKey(nil, end),
+		func(engineKey, value []byte) bool { return visit(engineKey[statePrefixBytes:], value) })
 }

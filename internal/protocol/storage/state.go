@@ -41,6 +41,7 @@ type State struct {
 	filter     keyFilter
 	cache      readCache
 	overlay    Overlay
+	classes    classRouter
 	charge     MemoryCharge
 	// parallelReads is nil, or belongs to the last PrefetchKeys. uncachedIndexes is that method's buffer.
 	parallelReads   *parallelReads
@@ -59,8 +60,9 @@ type State struct {
 	// mutex guards the fields below.
 	mutex sync.Mutex
 	// attachment is nil while the group is not open.
-	attachment         *attachment
-	committed, durable stateMarker
+	attachment           *attachment
+	committed, durable   stateMarker
+	unflushedCheckpoints []classCheckpoint
 	// pendingSnapshots get their view of the engine in the next commitFrozen.
 	pendingSnapshots []*Snapshot
 }
@@ -130,7 +132,7 @@ func (s *State) PrefetchKeys(keys [][]byte) {
 }
 
 // Get implements kv.Store.
-func (s *State) Get(key []byte) []byte { return s.readValue(key, hashKey(key)) }
+func (s *State) Get(key []byte) []byte { return s.getValue(key, true) }
 
 func (s *State) readValue(key []byte, hash uint64) []byte {
 	if isLedgerKey(key) {
@@ -191,6 +193,10 @@ func (s *State) readUncachedValue(key []byte, hash uint64) []byte {
 
 // Scan implements kv.Store.
 func (s *State) Scan(start, end []byte, visit func(key, value []byte) bool) {
+	s.scanRange(start, end, true, visit)
+}
+
+func (s *State) scanCommittedRows(start, end []byte, visit visitFunc) {
 	if bytes.Compare(start, end) >= 0 {
 		return
 	}
@@ -212,12 +218,16 @@ func (s *State) scanEngine(start, end []byte, skippedCount *int, visit visitFunc
 }
 
 // Set implements kv.Store.
-func (s *State) Set(key, value []byte) { s.writeRow(key, value) }
+func (s *State) Set(key, value []byte) { s.setValue(key, value) }
 
 // Delete implements kv.Store.
-func (s *State) Delete(key []byte) { s.writeRow(key, nil) }
+func (s *State) Delete(key []byte) { s.setValue(key, nil) }
 
 func (s *State) writeRow(key, value []byte) {
+	if layers := s.overlay.layers; len(layers) > 0 {
+		layers[len(layers)-1].writeRow(key, hashKey(key), value, false)
+		return
+	}
 	hash := hashKey(key)
 	s.prefetchIndexes(hash)
 	s.writeHashedRow(key, hash, value)
@@ -239,6 +249,66 @@ func (s *State) writeHashedRow(key []byte, hash uint64, value []byte) {
 
 // DeleteRange implements kv.Store.
 func (s *State) DeleteRange(start, end []byte) {
+	s.classes.splitRange(start, end, func(storeIndex int, start, end []byte) bool {
+		if s.isInEntry = s.isInEntry || len(s.overlay.layers) == 0; storeIndex < 0 {
+			s.deleteRows(start, end)
+		} else {
+			s.classes.stores[storeIndex].DeleteRange(start, end)
+		}
+		return true
+	})
+}
+
+func (s *State) getValue(key []byte, isCommitted bool) []byte {
+	if store := s.classes.findStore(key); store != nil {
+		return s.copyValue(store.Get(key, isCommitted))
+	}
+	return s.readRow(key, isCommitted)
+}
+
+func (s *State) readRow(key []byte, isCommitted bool) []byte {
+	if isCommitted {
+		return s.readValue(key, hashKey(key))
+	}
+	return readLayers(s, s.overlay.layers, key)
+}
+
+func (s *State) scanRange(start, end []byte, isCommitted bool, visit visitFunc) {
+	_ = s.store.recordFault(s.classes.scanParts(start, end, visit, func(storeIndex int, start, end []byte, visit visitFunc) error {
+		if storeIndex < 0 {
+			return s.scanRows(start, end, isCommitted, visit)
+		}
+		return s.classes.stores[storeIndex].Scan(start, end, isCommitted, visit)
+	}))
+}
+
+func (s *State) scanRows(start, end []byte, isCommitted bool, visit visitFunc) error {
+	layers := s.overlay.layers
+	if isCommitted {
+		layers = nil
+	}
+	scanLayers(layers, start, end, visit, s.scanCommittedRows)
+	return s.Err()
+}
+
+func (s *State) setValue(key, value []byte) {
+	if store := s.classes.findStore(key); store != nil {
+		s.isInEntry = s.isInEntry || len(s.overlay.layers) == 0
+		store.Set(key, value)
+		return
+	}
+	s.writeRow(key, value)
+}
+
+func (s *State) deleteRows(start, end []byte) {
+	if layers := s.overlay.layers; len(layers) > 0 {
+		layers[len(layers)-1].deleteRange(start, end)
+		return
+	}
+	s.deleteCommittedRows(start, end)
+}
+
+func (s *State) deleteCommittedRows(start, end []byte) {
 	if bytes.Compare(start, end) < 0 {
 		s.isInEntry = true
 		s.dirty.deleteRange(start, end)

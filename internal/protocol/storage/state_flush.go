@@ -181,6 +181,9 @@ func (s *State) freezeDirty() {
 	s.releaseFrozen()
 	s.cancelParallelReads()
 	s.dirty.marker, s.frozenMarker = s.stateMarker, s.stateMarker
+	for _, store := range s.classes.stores {
+		s.dirty.classCheckpoints = append(s.dirty.classCheckpoints, store.BeginCheckpoint())
+	}
 	s.setFrozen(s.dirty)
 	s.dirty, s.spare, s.keptIntervalCount = s.spare, nil, 0
 	if s.dirty == nil {
@@ -204,10 +207,15 @@ func (s *State) commitFrozen() {
 	stepCommitState.Record()
 	batch, prefix := s.store.engine.NewSortedBatch(buffer.size), newStatePrefix(s.id, buffer.marker.generation)
 	buffer.addRangesToBatch(batch, prefix)
+	for _, checkpoint := range buffer.classCheckpoints {
+		if s.Err() == nil {
+			_ = s.store.recordFault(checkpoint.Write(batch))
+		}
+	}
 	buffer.marker.addToBatch(batch, s.id)
 	buffer.addRowsToBatch(batch, prefix)
 	if s.store.commitBatch(batch) == nil {
-		s.setCommittedMarker(buffer.marker)
+		s.setCommittedMarker(buffer.marker, buffer.classCheckpoints...)
 		buffer.isCommitted.Store(true)
 	}
 }
@@ -252,9 +260,19 @@ func (s *State) getCommittedMarker() stateMarker {
 	return s.committed
 }
 
-func (s *State) setCommittedMarker(marker stateMarker) {
+// takeUnflushed returns what the next flush of the engine makes durable.
+func (s *State) takeUnflushed() (stateMarker, []classCheckpoint) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	checkpoints := s.unflushedCheckpoints
+	s.unflushedCheckpoints = nil
+	return s.committed, checkpoints
+}
+
+func (s *State) setCommittedMarker(marker stateMarker, checkpoints ...classCheckpoint) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.unflushedCheckpoints = append(s.unflushedCheckpoints, checkpoints...)
 	s.committed = marker
 	s.durableIndex.Store(min(s.durableIndex.Load(), marker.applied.Index))
 }
@@ -262,7 +280,7 @@ func (s *State) setCommittedMarker(marker stateMarker) {
 func (s *State) hasUnflushedBatch() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.committed != s.durable
+	return s.committed != s.durable || len(s.unflushedCheckpoints) > 0
 }
 
 // setDurableMarker ignores a generation that was replaced during the flush.

@@ -91,8 +91,9 @@ type writeBuffer struct {
 	emptyRanges   emptyRanges
 
 	// marker is set when the buffer is frozen.
-	marker      stateMarker
-	isCommitted atomic.Bool
+	marker           stateMarker
+	classCheckpoints []classCheckpoint
+	isCommitted      atomic.Bool
 }
 
 func newWriteBuffer() *writeBuffer { return &writeBuffer{table: make([]tableSlot, minTableSlots)} }
@@ -112,7 +113,7 @@ func (b *writeBuffer) reset() {
 	}
 	b.usedClasses, b.valueRegion, b.ranges, b.rowCount, b.size = b.usedClasses[:0], arenaRegion{}, nil, 0, 0
 	b.pivotKey, b.marker, b.deletionCount, b.emptyRanges = nil, stateMarker{}, 0, emptyRanges{}
-	b.freeValues, b.hashedRows = nil, b.hashedRows[:0]
+	b.freeValues, b.hashedRows, b.classCheckpoints = nil, b.hashedRows[:0], nil
 	b.isCommitted.Store(false)
 }
 

@@ -113,11 +113,6 @@ func (c *rowCursor) selectFromOrder(class *rowClass) (isComplete bool) {
 	return len(c.selected) < batchRows
 }
 
-type (
-	visitFunc = func(key, value []byte) bool
-	scanFunc  = func(start, end []byte, visit visitFunc) error
-)
-
 // scanOver visits [start, end) of the buffer merged over the older rows that scanOlder visits.
 func (b *writeBuffer) scanOver(start, end []byte, visit visitFunc, scanOlder scanFunc) error {
 	if b.deletionCount < minSkippedRowCount {
