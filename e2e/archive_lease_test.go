@@ -16,7 +16,7 @@ import (
 
 	"github.com/nivara-health/quorate/client"
 	"github.com/nivara-health/quorate/internal/library/config"
-	"github.com/nivara-health/quorate/internal/process/daemon"
+	"github.com/nivara-health/quorate/internal/process/successor"
 	"github.com/nivara-health/quorate/internal/verify/gatewaystub"
 	"github.com/nivara-health/quorate/internal/verify/knownbug"
 	"github.com/nivara-health/quorate/internal/verify/localcluster"
@@ -89,7 +89,7 @@ func TestOriginalWithoutItsArchivePaysNothingAfterTheMatchedPeriod(t *testing.T)
 				return nil
 			})
 			require.NoError(t, errors.Join(os.Remove(l.mountPath), os.Symlink(l.location.URL, l.mountPath)))
-			waitForLogLine(t, original.Process, daemon.ErrSuperseded.Error())
+			waitForLogLine(t, original.Process, successor.ErrSuperseded.Error())
 		})
 	}
 }

@@ -23,8 +23,9 @@ import (
 	"github.com/nivara-health/quorate/internal/process/backup"
 	"github.com/nivara-health/quorate/internal/process/blobstore"
 	"github.com/nivara-health/quorate/internal/process/blobstore/blobtest"
-	"github.com/nivara-health/quorate/internal/process/daemon"
 	"github.com/nivara-health/quorate/internal/process/ledger"
+	"github.com/nivara-health/quorate/internal/process/provision"
+	"github.com/nivara-health/quorate/internal/process/successor"
 	"github.com/nivara-health/quorate/internal/verify/localcluster"
 )
 
@@ -68,7 +69,7 @@ func addDefaultFlags(arguments []string, defaults ...string) []string {
 func (b *backupTest) runRestore(expectedExitCode int, directory string, flags ...string) commandResult {
 	b.Helper()
 	flags = addDefaultFlags(flags, "--archive", b.location.URL, "--archive-keys", b.location.KeyFile,
-		"--audit-authority-key", daemon.GetAuditAuthorityKeyPath(b.old.Directory))
+		"--audit-authority-key", provision.GetAuditAuthorityKeyPath(b.old.Directory))
 	return b.runBackupCommand(expectedExitCode, append([]string{"restore", directory}, flags...)...)
 }
 
@@ -138,7 +139,7 @@ func (b *backupTest) testBackupAndRestore() {
 		}
 		return nil
 	})
-	require.Contains(b, survivor.ReadLogTail(), daemon.ErrSuperseded.Error())
+	require.Contains(b, survivor.ReadLogTail(), successor.ErrSuperseded.Error())
 	survivor.Kill()
 
 	b.verifyRestoredCluster(restored, oldToken, backedUp, archived, last)

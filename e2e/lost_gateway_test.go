@@ -11,7 +11,7 @@ import (
 
 	"github.com/nivara-health/quorate/client"
 	"github.com/nivara-health/quorate/internal/library/config"
-	"github.com/nivara-health/quorate/internal/process/daemon"
+	"github.com/nivara-health/quorate/internal/process/provision"
 	"github.com/nivara-health/quorate/internal/verify/localcluster"
 )
 
@@ -25,7 +25,7 @@ func startSingleNodeLineage(t *testing.T) *lineageTest {
 }
 
 func (n *restoredNode) getConfigPath() string {
-	return daemon.GetConfigPath(filepath.Dir(n.clusterFilePath), 1)
+	return provision.GetConfigPath(filepath.Dir(n.clusterFilePath), 1)
 }
 
 func editGateways(t *testing.T, configPath string, edit func([]config.Gateway) []config.Gateway) {

@@ -20,7 +20,7 @@ import (
 
 	"github.com/nivara-health/quorate/client"
 	"github.com/nivara-health/quorate/internal/library/config"
-	"github.com/nivara-health/quorate/internal/process/daemon"
+	"github.com/nivara-health/quorate/internal/process/provision"
 	"github.com/nivara-health/quorate/internal/verify/gatewaystub"
 	"github.com/nivara-health/quorate/internal/verify/localcluster"
 )
@@ -164,7 +164,7 @@ func (n *nightlyTest) createBackup() {
 
 // restoreBackup loses the current cluster and, unless rollsForward is set, whatever followed the newest backup.
 func (n *nightlyTest) restoreBackup(flags ...string) string {
-	nodeConfig, err := config.LoadNode(daemon.GetConfigPath(n.directory, 1))
+	nodeConfig, err := config.LoadNode(provision.GetConfigPath(n.directory, 1))
 	require.NoError(n, err)
 	if n.old != nil {
 		localcluster.KillNodes(n.old.Nodes...)
@@ -178,7 +178,7 @@ func (n *nightlyTest) restoreBackup(flags ...string) string {
 	}
 	runCommand(n.T, 0, append(append([]string{"backup", "restore", directory,
 		"--archive", nodeConfig.Archive.URL, "--archive-keys", nodeConfig.Archive.KeyFile,
-		"--audit-authority-key", daemon.GetAuditAuthorityKeyPath(n.directory)}, n.getBackupFlags()...), flags...)...)
+		"--audit-authority-key", provision.GetAuditAuthorityKeyPath(n.directory)}, n.getBackupFlags()...), flags...)...)
 	n.clusterFilePath = filepath.Join(directory, localcluster.ClusterFileName)
 	return directory
 }

@@ -14,7 +14,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nivara-health/quorate/internal/process/daemon"
+	"github.com/nivara-health/quorate/internal/process/provision"
 	"github.com/nivara-health/quorate/internal/verify/localcluster"
 )
 
@@ -64,7 +64,7 @@ func TestRestoreRefusesABackupOfDisksOlderThanTheArchive(t *testing.T) {
 	dryRun := append([]string{
 		"backup", "restore", filepath.Join(t.TempDir(), "restored"), "--dry-run",
 		"--archive", filepath.Join(n.directory, "archive"), "--archive-keys", filepath.Join(n.directory, "archive-keys"),
-		"--audit-authority-key", daemon.GetAuditAuthorityKeyPath(n.directory),
+		"--audit-authority-key", provision.GetAuditAuthorityKeyPath(n.directory),
 	}, n.getBackupFlags()...)
 	require.Contains(t, runCommand(t, 1, dryRun...).stderr, "disks older than the archive")
 	require.Contains(t, runCommand(t, 0, append(dryRun, "--no-roll-forward")...).stdout, "earlier_cut")

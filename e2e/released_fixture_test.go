@@ -21,7 +21,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/execution"
 	"github.com/nivara-health/quorate/internal/library/config"
 	"github.com/nivara-health/quorate/internal/library/version"
-	"github.com/nivara-health/quorate/internal/process/daemon"
+	"github.com/nivara-health/quorate/internal/process/provision"
 	"github.com/nivara-health/quorate/internal/verify/gatewaystub"
 	"github.com/nivara-health/quorate/internal/verify/workload/model"
 )
@@ -98,7 +98,7 @@ func (f fixtureCluster) startNodes(binaryPath string, addresses []string, gatewa
 			// The node's first start on the unedited config, whose ports may be in use, would record this.
 			node, err := config.LoadNode(path)
 			require.NoError(f, err)
-			require.NoError(f, daemon.RecordFirstScopes(path, node, false))
+			require.NoError(f, provision.RecordFirstScopes(path, node, false))
 			gateway["scope_urls"] = []any{gateway["url"], gateway["lookup_url"], ""} // The stub moves with its keys.
 		}
 		gateway["url"], gateway["lookup_url"] = gatewayURL+gatewaystub.PayoutsPath, gatewayURL+gatewaystub.PayoutsPath

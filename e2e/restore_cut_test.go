@@ -20,7 +20,7 @@ import (
 	"github.com/nivara-health/quorate/internal/library/config"
 	"github.com/nivara-health/quorate/internal/process/backup"
 	"github.com/nivara-health/quorate/internal/process/blobstore/blobtest"
-	"github.com/nivara-health/quorate/internal/process/daemon"
+	"github.com/nivara-health/quorate/internal/process/provision"
 	"github.com/nivara-health/quorate/internal/verify/knownbug"
 	"github.com/nivara-health/quorate/internal/verify/localcluster"
 )
@@ -189,7 +189,7 @@ func TestNewArchiveRefusesAnotherClustersWithoutAnIdentity(t *testing.T) {
 	manifest.ClusterConfig = bytes.Replace(manifest.ClusterConfig, []byte(id+`"`), []byte(id+`-1"`), 1)
 	require.NoError(t, l.store.Write(t.Context(), "backups/manifests/"+manifest.Name, wire.Marshal(manifest.Manifest)))
 	result := l.runRestore(1, filepath.Join(t.TempDir(), "restored"), "--no-roll-forward", "--new-archive",
-		"--node-url", "http://127.0.0.1:1", "--audit-authority-key", daemon.GetAuditAuthorityKeyPath(other.Directory))
+		"--node-url", "http://127.0.0.1:1", "--audit-authority-key", provision.GetAuditAuthorityKeyPath(other.Directory))
 	require.Contains(t, result.stderr, "archive of another cluster")
 }
 

@@ -21,9 +21,9 @@ import (
 	"github.com/nivara-health/quorate/internal/library/config"
 	"github.com/nivara-health/quorate/internal/process/backup"
 	"github.com/nivara-health/quorate/internal/process/blobstore/blobtest"
-	"github.com/nivara-health/quorate/internal/process/daemon"
 	"github.com/nivara-health/quorate/internal/process/ledger"
 	"github.com/nivara-health/quorate/internal/process/ledger/ledgerpb"
+	"github.com/nivara-health/quorate/internal/process/successor"
 	"github.com/nivara-health/quorate/internal/verify/localcluster"
 )
 
@@ -156,7 +156,7 @@ func TestReturningOriginalDoesNotDisplaceItsSuccessor(t *testing.T) {
 	// The original has a cold start without its mount, and so begins a later epoch than its successor's.
 	require.NoError(t, errors.Join(os.Remove(l.mountPath), original.Start(), l.old.WaitUntilServing(t.Context())))
 	require.NoError(t, os.Symlink(l.location.URL, l.mountPath))
-	waitForLogLine(t, original.Process, daemon.ErrSuperseded.Error())
+	waitForLogLine(t, original.Process, successor.ErrSuperseded.Error())
 	original.Kill()
 
 	last := l.registerAndArchive(restored.client, 0)
@@ -205,7 +205,7 @@ func TestRestoredNodeServesOnlyAfterTheOriginalHasStoppedForGood(t *testing.T) {
 	t.Run("the original loses its mount", func(t *testing.T) {
 		original.Kill()
 		require.NoError(t, errors.Join(os.Remove(l.mountPath), os.Remove(original.LogPath), original.Start()))
-		require.NotEqual(t, servingLogText, waitForLogLine(t, original.Process, servingLogText, daemon.ErrSuperseded.Error()))
+		require.NotEqual(t, servingLogText, waitForLogLine(t, original.Process, servingLogText, successor.ErrSuperseded.Error()))
 	})
 }
 

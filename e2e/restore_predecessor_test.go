@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nivara-health/quorate/client"
-	"github.com/nivara-health/quorate/internal/process/daemon"
+	"github.com/nivara-health/quorate/internal/process/successor"
 	"github.com/nivara-health/quorate/internal/verify/knownbug"
 	"github.com/nivara-health/quorate/internal/verify/localcluster"
 )
@@ -100,7 +100,7 @@ func TestOriginalRestartsAfterARestoreOnACopyOfTheArchive(t *testing.T) {
 	require.NoError(t, restored.Start())
 	l.registerAndArchive(restored.client, 0)
 	require.NoError(t, errors.Join(os.Remove(original.LogPath), original.Start()))
-	logText := waitForLogLine(t, original.Process, servingLogText, daemon.ErrSuperseded.Error())
+	logText := waitForLogLine(t, original.Process, servingLogText, successor.ErrSuperseded.Error())
 	knownbug.ExpectLimit(t, "K5", func() error {
 		if logText == servingLogText {
 			return errors.New("the original serves beside its successor")

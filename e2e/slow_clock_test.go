@@ -13,7 +13,7 @@ import (
 
 	"github.com/nivara-health/quorate/client"
 	"github.com/nivara-health/quorate/internal/library/config"
-	"github.com/nivara-health/quorate/internal/process/daemon"
+	"github.com/nivara-health/quorate/internal/process/provision"
 	"github.com/nivara-health/quorate/internal/verify/localcluster"
 )
 
@@ -55,7 +55,7 @@ func TestRestoreWithUncorrectedSlowClocksRunsNoDiscardedCommandAgain(t *testing.
 	l.old.Nodes[0].Kill()
 
 	restored := l.restoreToNode("--no-roll-forward")
-	configPath := daemon.GetConfigPath(filepath.Dir(restored.clusterFilePath), 1)
+	configPath := provision.GetConfigPath(filepath.Dir(restored.clusterFilePath), 1)
 	node, err := config.ReadNode(configPath)
 	require.NoError(t, err)
 	node.WallOffsetFile, restored.Command = configPath+".offset", append(restored.Command, "--allow-fault-injection")

@@ -13,7 +13,8 @@ import (
 	"github.com/nivara-health/quorate/internal/library/config"
 	"github.com/nivara-health/quorate/internal/process/backup"
 	"github.com/nivara-health/quorate/internal/process/blobstore"
-	"github.com/nivara-health/quorate/internal/process/daemon"
+	"github.com/nivara-health/quorate/internal/process/provision"
+	"github.com/nivara-health/quorate/internal/process/restore"
 	"github.com/nivara-health/quorate/internal/verify/localcluster"
 )
 
@@ -68,9 +69,9 @@ func (c *backupRestoreCommand) Run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		options := daemon.RestoreOptions{
+		options := restore.Options{
 			Cut:     backup.CutOptions{Store: store, Manifest: manifest, Until: c.Until, KeepTokens: c.KeepTokens},
-			Cluster: daemon.ClusterOptions{Directory: c.Directory, NodeURLs: c.NodeURL, NodeZones: c.NodeZone, Gateways: manifest.Cluster.Gateways, AuditAuthorityKey: string(authorityKey)},
+			Cluster: provision.ClusterOptions{Directory: c.Directory, NodeURLs: c.NodeURL, NodeZones: c.NodeZone, Gateways: manifest.Cluster.Gateways, AuditAuthorityKey: string(authorityKey)},
 			Archive: config.BlobStore{URL: c.Archive, KeyFile: c.ArchiveKeys}, RollForward: !c.NoRollForward, DryRun: c.DryRun,
 			NewArchive: c.NewArchive, PredecessorURLs: c.OldNodeURL, ListURLByGateway: c.GatewayListURL,
 		}
@@ -90,7 +91,7 @@ func (c *backupRestoreCommand) addRemedy(err error) error {
 	return err
 }
 
-func (c *backupRestoreCommand) restoreCluster(ctx context.Context, options daemon.RestoreOptions) error {
+func (c *backupRestoreCommand) restoreCluster(ctx context.Context, options restore.Options) error {
 	dev := localcluster.Restoration{NodeCount: c.Nodes, BasePort: c.BasePort, GatewayDirectory: c.DevGatewayDir}
 	if c.DevGatewayDir != "" {
 		if err := dev.ConfigureCluster(&options.Cluster); err != nil {
@@ -101,8 +102,8 @@ func (c *backupRestoreCommand) restoreCluster(ctx context.Context, options daemo
 		return err
 	}
 	options.Cluster.ReplicaCount = cmp.Or(options.Cluster.ReplicaCount, min(len(options.Cluster.NodeURLs), localcluster.DefaultReplicaCount))
-	created, report, err := daemon.RestoreCluster(ctx, options)
-	if errors.Is(err, daemon.ErrUnknownGateway) {
+	created, report, err := restore.CreateFromBackup(ctx, options)
+	if errors.Is(err, restore.ErrUnknownGateway) {
 		return newUsageError("--gateway-list-url: %v", err)
 	} else if err != nil {
 		return err

@@ -9,7 +9,7 @@ import (
 
 	"github.com/nivara-health/quorate/internal/library/config"
 	"github.com/nivara-health/quorate/internal/process/certificate"
-	"github.com/nivara-health/quorate/internal/process/daemon"
+	"github.com/nivara-health/quorate/internal/process/provision"
 )
 
 type clusterCertificatesCommand struct {
@@ -21,7 +21,7 @@ type clusterCertificatesCommand struct {
 }
 
 func (c *clusterCertificatesCommand) Run() error {
-	directory := filepath.Join(c.Directory, daemon.CertificateDirectoryName)
+	directory := filepath.Join(c.Directory, provision.CertificateDirectoryName)
 	authorityPath := filepath.Join(directory, certificate.AuthorityFileName)
 	if c.RemoveOldAuthorities {
 		if err := certificate.RemoveOldAuthorities(directory); err != nil {
@@ -30,7 +30,7 @@ func (c *clusterCertificatesCommand) Run() error {
 		fmt.Printf("Wrote %s. Copy it to every node and client.\n", authorityPath)
 		return nil
 	}
-	clusterID, peers, err := daemon.ListTLSNodes(c.Directory)
+	clusterID, peers, err := provision.ListTLSNodes(c.Directory)
 	if err != nil {
 		return err
 	}
@@ -51,7 +51,7 @@ func (c *clusterCertificatesCommand) Run() error {
 		}
 		fmt.Printf("Wrote %s. Copy it to every node and client before any node's certificate.\n", authorityPath)
 	}
-	if err := daemon.IssueCertificates(c.Directory, clusterID, peers, cmp.Or(c.Validity, certificate.DefaultValidity)); err != nil {
+	if err := provision.IssueCertificates(c.Directory, clusterID, peers, cmp.Or(c.Validity, certificate.DefaultValidity)); err != nil {
 		return err
 	}
 	fmt.Printf("Wrote the certificates of %d nodes to %s. Copy nN.pem to node nN, which reloads it within a second.\n", len(peers), directory)

@@ -13,7 +13,7 @@ import (
 
 	"github.com/nivara-health/quorate/client"
 	"github.com/nivara-health/quorate/internal/library/config"
-	"github.com/nivara-health/quorate/internal/process/daemon"
+	"github.com/nivara-health/quorate/internal/process/provision"
 	"github.com/nivara-health/quorate/internal/verify/localcluster"
 )
 
@@ -55,7 +55,7 @@ func (c *clusterCreateCommand) Run() error {
 	if !reflect.DeepEqual(*c, clusterCreateCommand{Directory: c.Directory, Config: c.Config}) {
 		return newUsageError("--config excludes all other flags")
 	}
-	options, err := daemon.LoadClusterOptions(c.Config)
+	options, err := provision.LoadClusterOptions(c.Config)
 	if err != nil {
 		return err
 	}
@@ -82,14 +82,14 @@ func (c *clusterCreateCommand) createFromFlags() error {
 	if err != nil {
 		return err
 	}
-	return c.createCluster(daemon.ClusterOptions{
+	return c.createCluster(provision.ClusterOptions{
 		NodeURLs: c.NodeURL, NodeZones: c.NodeZone, PartitionCount: options.PartitionCount, ReplicaCount: options.ReplicaCount,
 		DedupRetention: options.DedupRetention, ReplaceAfter: options.ReplaceAfter, Gateways: gateways,
 		Archive: config.Archive{BlobStore: archive},
 	})
 }
 
-func (c *clusterCreateCommand) createCluster(options daemon.ClusterOptions) error {
+func (c *clusterCreateCommand) createCluster(options provision.ClusterOptions) error {
 	options.UseHugePages = true
 	if options.Archive.URL == "" && countHosts(options.NodeURLs) > 1 {
 		return newUsageError("nodes on several hosts require --archive, or archive.url in --config: an S3 bucket, or a directory that all of them mount")
@@ -98,7 +98,7 @@ func (c *clusterCreateCommand) createCluster(options daemon.ClusterOptions) erro
 	options.PartitionCount = cmp.Or(options.PartitionCount, localcluster.DefaultPartitionCount)
 	options.ReplicaCount = cmp.Or(options.ReplicaCount, min(len(options.NodeURLs), localcluster.DefaultReplicaCount))
 	options.DedupRetention = cmp.Or(options.DedupRetention, localcluster.DefaultDedupRetention)
-	created, err := daemon.CreateCluster(options)
+	created, err := provision.CreateCluster(options)
 	if err != nil {
 		return err
 	}
@@ -112,7 +112,7 @@ func (c *clusterCreateCommand) createCluster(options daemon.ClusterOptions) erro
 }
 
 // writeClusterFile writes cluster.json, and prints the nodes' commands.
-func writeClusterFile(directory string, created *daemon.CreatedCluster, gatewayURL string) error {
+func writeClusterFile(directory string, created *provision.CreatedCluster, gatewayURL string) error {
 	executable, err := os.Executable()
 	if err != nil {
 		return err
@@ -120,7 +120,7 @@ func writeClusterFile(directory string, created *daemon.CreatedCluster, gatewayU
 	file := client.ClusterFile{Token: created.Token, TrustRoot: created.TrustRootPath, Gateway: client.ClusterGateway{URL: gatewayURL}}
 	if created.AuthorityPath != "" {
 		// A relative path stays valid when the directory is copied to another machine.
-		file.CertificateAuthority = filepath.Join(daemon.CertificateDirectoryName, filepath.Base(created.AuthorityPath))
+		file.CertificateAuthority = filepath.Join(provision.CertificateDirectoryName, filepath.Base(created.AuthorityPath))
 	}
 	for _, node := range created.Nodes {
 		file.Nodes = append(file.Nodes, client.ClusterNode{

@@ -17,7 +17,7 @@ import (
 	"github.com/nivara-health/quorate/internal/library/config"
 	"github.com/nivara-health/quorate/internal/library/delay"
 	"github.com/nivara-health/quorate/internal/library/jsonfile"
-	"github.com/nivara-health/quorate/internal/process/daemon"
+	"github.com/nivara-health/quorate/internal/process/provision"
 )
 
 const (
@@ -37,14 +37,14 @@ func AddNode(ctx context.Context, clusterClient *client.Client, clusterFilePath 
 		return client.ClusterNode{}, err
 	}
 	directory := filepath.Dir(clusterFilePath)
-	nodeConfig, err := daemon.BuildJoiningNode(directory, self, seeds)
+	nodeConfig, err := provision.BuildJoiningNode(directory, self, seeds)
 	if err != nil {
 		return client.ClusterNode{}, err
 	}
 	if err := clusterClient.AddNode(ctx, self.ID.String(), address); err != nil {
 		return client.ClusterNode{}, err
 	}
-	created, err := daemon.SaveJoiningNode(directory, nodeConfig)
+	created, err := provision.SaveJoiningNode(directory, nodeConfig)
 	executable, executableErr := os.Executable()
 	if err := errors.Join(err, executableErr); err != nil {
 		return client.ClusterNode{}, fmt.Errorf("%s is registered, but its files are incomplete; repeat the command: %w", self.ID, err)
@@ -124,7 +124,7 @@ func ForgetNodes(clusterFilePath string, names []string) error {
 	for _, name := range names {
 		id, err := group.ParseNodeID(name)
 		if err == nil {
-			err = daemon.RetireNodeConfig(filepath.Dir(clusterFilePath), id)
+			err = provision.RetireNodeConfig(filepath.Dir(clusterFilePath), id)
 		}
 		if err != nil {
 			return err

@@ -12,7 +12,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/library/config"
 	"github.com/nivara-health/quorate/internal/library/delay"
-	"github.com/nivara-health/quorate/internal/process/daemon"
+	"github.com/nivara-health/quorate/internal/process/provision"
 )
 
 // stopDetectionTimeout exceeds the time for which a node that has stopped still counts as up.
@@ -31,7 +31,7 @@ func SetNodeURL(ctx context.Context, clusterClient *client.Client, clusterFilePa
 	if err := registerURL(ctx, clusterClient, changed); err != nil {
 		return err
 	}
-	if err := daemon.SaveNodeURL(filepath.Dir(clusterFilePath), changed); err != nil {
+	if err := provision.SaveNodeURL(filepath.Dir(clusterFilePath), changed); err != nil {
 		return fmt.Errorf("the URL of %s is registered, but its files are incomplete; repeat the command: %w", name, err)
 	}
 	return editClusterFile(clusterFilePath, func(file *client.ClusterFile) {

@@ -16,7 +16,9 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/library/config"
 	"github.com/nivara-health/quorate/internal/process/blobstore/blobtest"
+	"github.com/nivara-health/quorate/internal/process/bootstrap"
 	"github.com/nivara-health/quorate/internal/process/ledger"
+	"github.com/nivara-health/quorate/internal/process/provision"
 )
 
 func TestNewClusterRefusesAnArchiveInUse(t *testing.T) {
@@ -69,6 +71,6 @@ func TestFailedFirstStartKeepsItsBootstrapMarker(t *testing.T) {
 	require.Eventually(t, func() bool { return archive.CheckBegun(t.Context(), 2) == nil }, testTimeout, pollInterval)
 	node, err := config.LoadNode(nodes[0].ConfigPath)
 	require.NoError(t, err)
-	require.NoError(t, removeRestoredBootstrapMarker(t.Context(), nodes[0].ConfigPath, node, slog.Default()))
-	require.FileExists(t, getBootstrapMarkerPath(nodes[0].ConfigPath))
+	require.NoError(t, bootstrap.RemoveRestoredMarker(t.Context(), nodes[0].ConfigPath, node, slog.Default()))
+	require.FileExists(t, provision.GetBootstrapMarkerPath(nodes[0].ConfigPath))
 }

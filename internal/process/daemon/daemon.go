@@ -1,5 +1,4 @@
-// Package daemon creates clusters, and runs a node as a process with real
-// sockets, disks and clocks.
+// Package daemon runs a node as a process with real sockets, disks and clocks.
 package daemon
 
 import (
@@ -15,6 +14,8 @@ import (
 
 	"github.com/nivara-health/quorate/internal/library/config"
 	"github.com/nivara-health/quorate/internal/library/handlerlog"
+	"github.com/nivara-health/quorate/internal/process/bootstrap"
+	"github.com/nivara-health/quorate/internal/process/provision"
 	"github.com/nivara-health/quorate/internal/protocol/storage"
 	storagedisk "github.com/nivara-health/quorate/internal/protocol/storage/disk"
 	"github.com/nivara-health/quorate/internal/protocol/storage/faultdisk"
@@ -90,19 +91,26 @@ func Run(ctx context.Context, options Options) error {
 
 	var quarantineTimes []time.Time
 	for {
-		next := &instance{configPath: options.ConfigPath, executable: options.Executable, compilerArguments: options.CompilerArguments, config: nodeConfig, disk: nodeDisk, logger: logger, certificates: certificates, writeHandlerLog: options.WriteHandlerLog}
-		err := checkIdentity(nodeConfig, disk)
+		next := &instance{
+			configPath: options.ConfigPath, executable: options.Executable, compilerArguments: options.CompilerArguments,
+			config: nodeConfig, disk: nodeDisk, logger: logger, certificates: certificates, writeHandlerLog: options.WriteHandlerLog,
+		}
+		next.firstStart = &bootstrap.FirstStart{
+			Node: nodeConfig, ConfigPath: options.ConfigPath, Logger: logger, Certificates: certificates, GetUptime: readUptime,
+			PeerAddresses: next.listAddresses(nodeConfig.Cluster.Nodes), ServeWhileWaiting: next.serveWhileWaiting,
+		}
+		err := provision.CheckIdentity(nodeConfig, disk)
 		if err == nil {
-			err = removeRestoredBootstrapMarker(ctx, options.ConfigPath, nodeConfig, logger)
+			err = bootstrap.RemoveRestoredMarker(ctx, options.ConfigPath, nodeConfig, logger)
 		}
 		if err == nil {
-			err = next.waitForChosenLocation(ctx)
+			err = next.firstStart.WaitForChosenLocation(ctx)
 		}
 		if errors.Is(err, context.Canceled) {
 			return nil
 		}
 		if err == nil {
-			err = loadFirstScopes(options.ConfigPath, nodeConfig)
+			err = provision.LoadFirstScopes(options.ConfigPath, nodeConfig)
 		}
 		if err == nil {
 			err = next.run(ctx)
@@ -125,7 +133,7 @@ func Run(ctx context.Context, options Options) error {
 		if err := disk.Quarantine(); err != nil {
 			return fmt.Errorf("set the corrupt data aside: %w", err)
 		}
-		if err := writeIdentity(nodeConfig); err != nil || ctx.Err() != nil {
+		if err := provision.WriteIdentity(nodeConfig); err != nil || ctx.Err() != nil {
 			return err
 		}
 	}

@@ -16,6 +16,7 @@ import (
 
 	"github.com/nivara-health/quorate/client"
 	"github.com/nivara-health/quorate/internal/library/config"
+	"github.com/nivara-health/quorate/internal/process/provision"
 	"github.com/nivara-health/quorate/internal/verify/portrange/porttest"
 )
 
@@ -25,7 +26,7 @@ const (
 )
 
 type testNode struct {
-	CreatedNode
+	provision.CreatedNode
 	t     *testing.T
 	token string
 	// authorityPath is empty without TLS.
@@ -39,12 +40,13 @@ func createNodes(t *testing.T, nodeCount int, configure func(*config.Node)) []*t
 }
 
 func createNodesWithScheme(t *testing.T, scheme string, nodeCount int, configure func(*config.Node)) []*testNode {
-	options := newClusterOptions(t, nodeCount, 2, nodeCount)
-	options.ConfigureNode = configure
-	for index, address := range porttest.ReserveAddresses(t, len(options.NodeURLs)) {
-		options.NodeURLs[index] = scheme + "://" + address
+	options := provision.ClusterOptions{
+		Directory: t.TempDir(), PartitionCount: 2, ReplicaCount: nodeCount, DedupRetention: time.Hour, ConfigureNode: configure,
 	}
-	created, err := CreateCluster(options)
+	for _, address := range porttest.ReserveAddresses(t, nodeCount) {
+		options.NodeURLs = append(options.NodeURLs, scheme+"://"+address)
+	}
+	created, err := provision.CreateCluster(options)
 	require.NoError(t, err)
 	var nodes []*testNode
 	for _, node := range created.Nodes {
@@ -124,7 +126,7 @@ func TestNodeRestartsFromAnyDataDirectory(t *testing.T) {
 	nodes := createNodes(t, 3, nil)
 	startNodes(nodes...)
 	node, oldCopy := nodes[0], filepath.Join(t.TempDir(), "old")
-	require.NoFileExists(t, getBootstrapMarkerPath(node.ConfigPath))
+	require.NoFileExists(t, provision.GetBootstrapMarkerPath(node.ConfigPath))
 	restartAfter := func(change func(directory string) error) {
 		node.stop()
 		require.NoError(t, change(node.DataDirectory))
@@ -138,7 +140,7 @@ func TestNodeRestartsFromAnyDataDirectory(t *testing.T) {
 		return os.CopyFS(directory, os.DirFS(oldCopy))
 	})
 	require.NoDirExists(t, filepath.Join(node.DataDirectory, "damaged"))
-	for _, name := range []string{"store/FORMAT", identityFileName} {
+	for _, name := range []string{"store/FORMAT", provision.IdentityFileName} {
 		restartAfter(func(directory string) error {
 			require.NoError(t, os.RemoveAll(filepath.Join(directory, "damaged")))
 			return os.WriteFile(filepath.Join(directory, name), []byte("garbage"), 0o600)

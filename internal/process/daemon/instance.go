@@ -19,11 +19,14 @@ import (
 	"github.com/nivara-health/quorate/internal/library/config"
 	"github.com/nivara-health/quorate/internal/library/handlerlog"
 	"github.com/nivara-health/quorate/internal/library/version"
+	"github.com/nivara-health/quorate/internal/process/bootstrap"
 	"github.com/nivara-health/quorate/internal/process/certificate"
 	"github.com/nivara-health/quorate/internal/process/ledger"
 	"github.com/nivara-health/quorate/internal/process/predecessor"
+	"github.com/nivara-health/quorate/internal/process/provision"
 	"github.com/nivara-health/quorate/internal/process/sandbox"
 	"github.com/nivara-health/quorate/internal/process/server"
+	"github.com/nivara-health/quorate/internal/process/successor"
 	"github.com/nivara-health/quorate/internal/process/transport"
 	"github.com/nivara-health/quorate/internal/protocol/executor/httpgateway"
 	"github.com/nivara-health/quorate/internal/protocol/node"
@@ -67,12 +70,11 @@ type instance struct {
 	gatewayClient *httpgateway.Client
 	archive       *checkpoint.Archive
 	ledgerArchive *ledger.Archive
-	// recordFounded returns once the archive has the record, or is closed.
+	// RecordFounded returns once the archive has the record, or is closed.
 	recordFounded func()
-	successors    *successorWatch
+	successors    *successor.Watch
 	node          *node.Node
-	// newClusterExpiry is the uptime until which the node answers newClusterPath.
-	newClusterExpiry time.Duration
+	firstStart    *bootstrap.FirstStart
 	// removedIDs is set before the node starts.
 	removedIDs []group.NodeID
 }
@@ -91,7 +93,10 @@ func (i *instance) run(ctx context.Context) (err error) {
 	}
 	defer closeArchive()
 	i.faults = make(chan error, 1)
-	stopWatching, err := i.watchForSuccessor(ctx)
+	var stopWatching func()
+	i.successors, stopWatching, err = successor.StartWatch(ctx, successor.WatchConfig{
+		Node: i.config, ConfigPath: i.configPath, Logger: i.logger, GetUptime: readUptime, OnFault: i.reportFault,
+	})
 	if errors.Is(err, context.Canceled) {
 		return nil
 	} else if err != nil {
@@ -165,7 +170,7 @@ func (i *instance) listAddresses(peers []config.Peer) map[group.NodeID]string {
 
 // startNode returns once the node may receive messages.
 func (i *instance) startNode() error {
-	isFirstStart, err := hasBootstrapMarker(i.configPath, i.config)
+	isFirstStart, err := provision.HasBootstrapMarker(i.configPath, i.config)
 	if err != nil {
 		return err
 	}
@@ -183,8 +188,8 @@ func (i *instance) startNode() error {
 		SetPeers: func(peers []config.Peer) { i.transport.SetAddresses(i.listAddresses(peers)) },
 		Signer:   signer, Create: isFirstStart, OnCreated: func() { close(created) }, OnFault: i.reportFault, Archive: i.archive,
 		ReadIdleShare: newIdleShareReader(), ReadCPUShares: newCPUSharesReader(), GetAbsenceCount: i.transport.GetAbsenceCount,
-		GetArchiveLeaseExpiry: i.successors.leaseExpiry.getUptime, IsAwaitingArchiveCheck: i.successors.isAwaitingCheck,
-		HasServingRecord: func() bool { return !i.successors.isUnserved.Load() },
+		GetArchiveLeaseExpiry: i.successors.GetLeaseExpiry, IsAwaitingArchiveCheck: i.successors.IsAwaitingCheck,
+		HasServingRecord: i.successors.HasServingRecord,
 	}
 	i.configureClock(&nodeConfig)
 	i.configureRowFaults(&nodeConfig)
@@ -205,7 +210,7 @@ func (i *instance) startNode() error {
 	}
 	select {
 	case <-created:
-		if err := removeBootstrapMarker(i.configPath); err != nil {
+		if err := provision.RemoveBootstrapMarker(i.configPath); err != nil {
 			return err
 		}
 		go i.recordFounded()
@@ -225,7 +230,7 @@ func (i *instance) serve(ctx context.Context, listener net.Listener) error {
 	watchContext, stopWatching := context.WithCancel(ctx)
 	defer stopWatching()
 	go i.watchURLs(watchContext)
-	go i.recordServing(watchContext)
+	go i.successors.RecordServing(watchContext, i.node)
 	go i.initializeUpgradedArchive(watchContext, host.execute)
 	self, _ := i.config.Cluster.GetPeer(i.config.ID)
 	var clientServer *server.Server
@@ -279,7 +284,7 @@ func (i *instance) createHandler(clientServer *server.Server, nodeURL string, ex
 			return i.listArchivedEnds(ctx, execute)
 		},
 	})
-	mux.HandleFunc(newClusterPath, i.serveNewCluster)
+	mux.HandleFunc(bootstrap.NewClusterPath, i.firstStart.ServeNewCluster)
 	return mux
 }
 

@@ -4,18 +4,11 @@ package daemon
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
-	"os"
-	"path/filepath"
-	"slices"
-	"strings"
 	"time"
 
 	"github.com/nivara-health/quorate/internal/contract/group"
-	"github.com/nivara-health/quorate/internal/library/config"
 	"github.com/nivara-health/quorate/internal/library/delay"
-	"github.com/nivara-health/quorate/internal/process/certificate"
 )
 
 // urlCheckInterval lets a node whose cached topology is outdated fetch the current one before the first check.
@@ -49,42 +42,4 @@ func (i *instance) isReachedByPeer() bool {
 		}
 	}
 	return false
-}
-
-// SaveNodeURL writes changed's URL to each config in directory that lists it, and issues its certificate again.
-func SaveNodeURL(directory string, changed config.Peer) error {
-	paths, err := ListNodeConfigs(directory)
-	if err != nil {
-		return err
-	}
-	for _, path := range paths {
-		if err := editNodeURL(path, changed); err != nil {
-			return fmt.Errorf("update %s: %w", path, err)
-		}
-	}
-	return nil
-}
-
-// editNodeURL keeps the config's relative paths, which config.LoadNode would resolve.
-func editNodeURL(path string, changed config.Peer) error {
-	node := &config.Node{}
-	content, err := os.ReadFile(path)
-	if err == nil {
-		err = json.Unmarshal([]byte(strings.TrimPrefix(string(content), "\uFEFF")), node)
-	}
-	index := slices.IndexFunc(node.Cluster.Nodes, func(peer config.Peer) bool { return peer.ID == changed.ID })
-	if err != nil || index < 0 {
-		return err
-	}
-	node.Cluster.Nodes[index].URL = changed.URL
-	if node.ID != changed.ID {
-		return node.Save(path)
-	}
-	defaults := &config.Node{}
-	ConfigureTLS(defaults, changed)
-	node.ListenAddress = defaults.ListenAddress
-	if err := node.Save(path); err != nil || node.TLS != defaults.TLS {
-		return err // Certificates at other paths are those of the operator's own authority.
-	}
-	return IssueCertificates(filepath.Dir(path), node.Cluster.ID, []config.Peer{changed}, certificate.DefaultValidity)
 }

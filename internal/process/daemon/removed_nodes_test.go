@@ -8,6 +8,7 @@ import (
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/library/config"
+	"github.com/nivara-health/quorate/internal/process/provision"
 )
 
 func TestRemovedNodeIsNoPeerAfterTheLossOfTheDataDirectory(t *testing.T) {
@@ -29,8 +30,8 @@ func TestRemovedNodeIsNoPeerAfterTheLossOfTheDataDirectory(t *testing.T) {
 
 func TestRetiredConfigIsNotReadAsTheListOfRemovedNodes(t *testing.T) {
 	directory := t.TempDir()
-	i := &instance{configPath: GetConfigPath(directory, 3), config: &config.Node{ID: 3}}
+	i := &instance{configPath: provision.GetConfigPath(directory, 3), config: &config.Node{ID: 3}}
 	require.NoError(t, config.WriteJSONFile(i.configPath, i.config))
-	require.NoError(t, RetireNodeConfig(directory, 3))
+	require.NoError(t, provision.RetireNodeConfig(directory, 3))
 	require.NoError(t, i.loadRemovedIDs())
 }

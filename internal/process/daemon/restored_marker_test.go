@@ -14,14 +14,16 @@ import (
 	"github.com/nivara-health/quorate/internal/library/config"
 	"github.com/nivara-health/quorate/internal/process/blobstore"
 	"github.com/nivara-health/quorate/internal/process/blobstore/blobtest"
+	"github.com/nivara-health/quorate/internal/process/bootstrap"
 	"github.com/nivara-health/quorate/internal/process/ledger"
+	"github.com/nivara-health/quorate/internal/process/provision"
 	"github.com/nivara-health/quorate/internal/verify/knownbug"
 )
 
 // restoreMarkerOnEmptyDisk returns the stopped only node of a cluster whose archive has a history.
 func restoreMarkerOnEmptyDisk(t *testing.T) *testNode {
 	node := createNodes(t, 1, nil)[0]
-	markerPath := getBootstrapMarkerPath(node.ConfigPath)
+	markerPath := provision.GetBootstrapMarkerPath(node.ConfigPath)
 	marker, err := os.ReadFile(markerPath)
 	require.NoError(t, err)
 	startNodes(node)
@@ -54,12 +56,12 @@ func TestRestoredBootstrapMarkerFoundsNoGroup(t *testing.T) {
 	node.start()
 	require.False(t, node.becomesReady(3*time.Second))
 	node.waitForMetric("quorate_ready 0")
-	require.NoFileExists(t, getBootstrapMarkerPath(node.ConfigPath))
+	require.NoFileExists(t, provision.GetBootstrapMarkerPath(node.ConfigPath))
 }
 
 func TestRestoredBootstrapMarkerWaitsForAnUnreachableArchive(t *testing.T) {
 	node := restoreMarkerOnEmptyDisk(t)
-	path := filepath.Join(filepath.Dir(node.ConfigPath), defaultArchiveName)
+	path := filepath.Join(filepath.Dir(node.ConfigPath), provision.DefaultArchiveName)
 	require.NoError(t, errors.Join(os.Rename(path, path+".hidden"), os.WriteFile(path, nil, 0o600)))
 	node.start()
 	require.False(t, node.becomesReady(3*time.Second))
@@ -71,7 +73,7 @@ func TestRestoredBootstrapMarkerWaitsForAnUnreachableArchive(t *testing.T) {
 }
 
 func expireBootstrapMarker(node *config.Node) {
-	node.Cluster.CreatedAt = node.Cluster.CreatedAt.Add(-bootstrapMarkerLifetime - time.Minute)
+	node.Cluster.CreatedAt = node.Cluster.CreatedAt.Add(-bootstrap.MarkerLifetime - time.Minute)
 }
 
 func (n *testNode) waitForExpiredMarker() {
@@ -83,7 +85,7 @@ func (n *testNode) waitForExpiredMarker() {
 
 func TestExpiredBootstrapMarkerFoundsNoGroupWithoutTheArchive(t *testing.T) {
 	node := restoreMarkerOnEmptyDisk(t)
-	require.NoError(t, os.RemoveAll(filepath.Join(filepath.Dir(node.ConfigPath), defaultArchiveName)))
+	require.NoError(t, os.RemoveAll(filepath.Join(filepath.Dir(node.ConfigPath), provision.DefaultArchiveName)))
 	nodeConfig, err := config.LoadNode(node.ConfigPath)
 	require.NoError(t, err)
 	expireBootstrapMarker(nodeConfig)
@@ -116,7 +118,7 @@ func TestOneRequestFoundsAClusterWithExpiredMarkers(t *testing.T) {
 
 func TestKnownBugBootstrapMarkerRestoredOnTheFirstDayFoundsGroupsWithoutTheArchive(t *testing.T) {
 	node := restoreMarkerOnEmptyDisk(t)
-	require.NoError(t, os.RemoveAll(filepath.Join(filepath.Dir(node.ConfigPath), defaultArchiveName)))
+	require.NoError(t, os.RemoveAll(filepath.Join(filepath.Dir(node.ConfigPath), provision.DefaultArchiveName)))
 	node.start()
 	knownbug.ExpectFailure(t, "restored_bootstrap_markers", func() error {
 		if node.becomesReady(testTimeout) {
@@ -134,7 +136,7 @@ func TestRestoredBootstrapMarkersOnSeparateMountPointsFoundNoGroup(t *testing.T)
 		mountPaths = append(mountPaths, node.Archive.URL)
 		require.NoError(t, os.Symlink(location.URL, node.Archive.URL))
 	})
-	marker, err := os.ReadFile(getBootstrapMarkerPath(nodes[0].ConfigPath))
+	marker, err := os.ReadFile(provision.GetBootstrapMarkerPath(nodes[0].ConfigPath))
 	require.NoError(t, err)
 	startNodes(nodes...)
 	archive := ledger.NewArchive(blobtest.Open(t, location))
@@ -149,7 +151,7 @@ func TestRestoredBootstrapMarkersOnSeparateMountPointsFoundNoGroup(t *testing.T)
 	for index, node := range nodes {
 		node.stop()
 		require.NoError(t, errors.Join(os.RemoveAll(node.DataDirectory), os.Remove(mountPaths[index]),
-			os.WriteFile(getBootstrapMarkerPath(node.ConfigPath), marker, 0o600)))
+			os.WriteFile(provision.GetBootstrapMarkerPath(node.ConfigPath), marker, 0o600)))
 	}
 	for _, node := range nodes {
 		node.start()
@@ -168,7 +170,7 @@ func TestRestoredBootstrapMarkersOnSeparateMountPointsFoundNoGroup(t *testing.T)
 			return errors.Join(os.RemoveAll(mountPaths[index]), os.Symlink(location.URL, mountPaths[index])) == nil
 		}, testTimeout, time.Millisecond)
 		node.waitForMetric(`quorate_replica_leading{group="0"} 0`)
-		require.NoFileExists(t, getBootstrapMarkerPath(node.ConfigPath))
+		require.NoFileExists(t, provision.GetBootstrapMarkerPath(node.ConfigPath))
 	}
 	require.False(t, nodes[0].becomesReady(2*time.Second))
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/nivara-health/quorate/internal/library/config"
 	"github.com/nivara-health/quorate/internal/process/blobstore/blobtest"
+	"github.com/nivara-health/quorate/internal/process/successor"
 )
 
 func TestNewNodeOfARestoredClusterServesDuringAnArchiveOutage(t *testing.T) {
@@ -19,8 +20,8 @@ func TestNewNodeOfARestoredClusterServesDuringAnArchiveOutage(t *testing.T) {
 	added := nodes[2]
 	added.stop()
 	require.NoError(t, errors.Join(
-		os.RemoveAll(added.DataDirectory), os.Remove(added.ConfigPath+servedSuffix), os.Rename(location.URL, location.URL+".hidden")))
+		os.RemoveAll(added.DataDirectory), os.Remove(added.ConfigPath+successor.ServedSuffix), os.Rename(location.URL, location.URL+".hidden")))
 	added.start()
 	require.True(t, added.becomesReady(testTimeout))
-	require.FileExists(t, added.ConfigPath+servedSuffix)
+	require.FileExists(t, added.ConfigPath+successor.ServedSuffix)
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/nivara-health/quorate/client"
 	"github.com/nivara-health/quorate/internal/library/config"
 	"github.com/nivara-health/quorate/internal/process/certificate"
+	"github.com/nivara-health/quorate/internal/process/provision"
 )
 
 func (n *testNode) getCertificateExpiry() time.Time {
@@ -46,11 +47,11 @@ func TestTLSClusterServesAndReloadsCertificates(t *testing.T) {
 	require.Equal(t, http.StatusBadRequest, response.StatusCode)
 
 	// Replace the authority and every certificate, then make the peers dial again.
-	clusterID, peers, err := ListTLSNodes(directory)
+	clusterID, peers, err := provision.ListTLSNodes(directory)
 	require.NoError(t, err)
-	certificateDirectory := filepath.Join(directory, CertificateDirectoryName)
+	certificateDirectory := filepath.Join(directory, provision.CertificateDirectoryName)
 	require.NoError(t, certificate.AddAuthority(certificateDirectory, clusterID))
-	require.NoError(t, IssueCertificates(directory, clusterID, peers, time.Hour))
+	require.NoError(t, provision.IssueCertificates(directory, clusterID, peers, time.Hour))
 	require.NoError(t, certificate.RemoveOldAuthorities(certificateDirectory))
 	for _, reloading := range nodes {
 		require.Eventually(t, func() bool {
@@ -67,14 +68,18 @@ func TestTLSClusterServesAndReloadsCertificates(t *testing.T) {
 }
 
 func TestNodeRefusesUnsafeListenerOrWrongCertificate(t *testing.T) {
-	options := newClusterOptions(t, 1, 1, 1)
+	options := provision.ClusterOptions{
+		Directory: t.TempDir(), NodeURLs: []string{"http://127.0.0.1:7100"}, PartitionCount: 1, ReplicaCount: 1, DedupRetention: time.Hour,
+	}
 	options.ConfigureNode = func(node *config.Node) { node.ListenAddress = ":7100" }
-	_, err := CreateCluster(options)
+	_, err := provision.CreateCluster(options)
 	require.ErrorContains(t, err, "listen_address: host is \"\", expected a loopback")
 
-	options = newClusterOptions(t, 2, 1, 1)
+	options = provision.ClusterOptions{
+		Directory: t.TempDir(), NodeURLs: []string{"http://127.0.0.1:7100"}, PartitionCount: 1, ReplicaCount: 1, DedupRetention: time.Hour,
+	}
 	options.NodeURLs[1] = "https://127.0.0.1:7101"
-	_, err = CreateCluster(options)
+	_, err = provision.CreateCluster(options)
 	require.ErrorContains(t, err, "expected https:// for all nodes")
 
 	node := createNodesWithScheme(t, "https", 2, func(node *config.Node) { node.TLS.CertificateFile = "tls/n2.pem" })[0]

@@ -10,6 +10,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/library/delay"
 	"github.com/nivara-health/quorate/internal/library/version"
+	"github.com/nivara-health/quorate/internal/process/ledger"
 )
 
 // initializeUpgradedArchive votes for the node's location while no partition has archived anything.
@@ -34,14 +35,11 @@ func (i *instance) initializeUpgradedArchive(ctx context.Context, execute execut
 				return
 			}
 		}
-		if !delay.SleepFor(ctx, archiveRetryInterval) {
+		if !delay.SleepFor(ctx, ledger.RetryInterval) {
 			return
 		}
 	}
 }
-
-// executeFunc is host.execute.
-type executeFunc func(context.Context, *wire.Request) (*wire.Response, error)
 
 // checkArchived reports whether any partition has archived an entry. It asks the leaders, since a local replica
 // may be empty or old. isKnown is false if a leader does not serve, or runs a release that does not report this.
@@ -54,13 +52,4 @@ func checkArchived(ctx context.Context, execute executeFunc, partitionCount int)
 		}
 	}
 	return false, true
-}
-
-// fetchPartitionStatus returns nil if the partition does not answer.
-func fetchPartitionStatus(
-	ctx context.Context, execute executeFunc, partition uint32, request *wire.PartitionStatusRequest,
-) *wire.PartitionStatus {
-	operation := &wire.Request_PartitionStatus{PartitionStatus: request}
-	response, _ := execute(ctx, &wire.Request{Group: partition, Operation: operation})
-	return response.GetPartitionStatus()
 }

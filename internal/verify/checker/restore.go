@@ -19,7 +19,8 @@ import (
 	"github.com/nivara-health/quorate/internal/library/delay"
 	"github.com/nivara-health/quorate/internal/process/backup"
 	"github.com/nivara-health/quorate/internal/process/blobstore"
-	"github.com/nivara-health/quorate/internal/process/daemon"
+	"github.com/nivara-health/quorate/internal/process/provision"
+	"github.com/nivara-health/quorate/internal/process/successor"
 	"github.com/nivara-health/quorate/internal/verify/localcluster"
 )
 
@@ -243,7 +244,7 @@ func (r *restoreRun) restoreCluster(ctx context.Context, directory string, rolls
 	}
 	r.ports = append(r.ports, ports)
 	arguments := []string{"backup", "restore", directory, "--archive", r.archive.URL, "--archive-keys", r.archive.KeyFile,
-		"--audit-authority-key", daemon.GetAuditAuthorityKeyPath(r.original.Directory)}
+		"--audit-authority-key", provision.GetAuditAuthorityKeyPath(r.original.Directory)}
 	for index := range r.nodes {
 		arguments = append(arguments, "--node-url", fmt.Sprintf("http://127.0.0.1:%d", ports.BasePort+index))
 	}
@@ -263,7 +264,7 @@ func (r *restoreRun) startNodes(ctx context.Context) error {
 		return err
 	}
 	r.client.Close()
-	file.TrustRoot = daemon.GetTrustRootPath(r.original.Directory)
+	file.TrustRoot = provision.GetTrustRootPath(r.original.Directory)
 	if r.client, err = client.New(file.GetConfig()); err != nil {
 		return err
 	}
@@ -306,7 +307,7 @@ func verifySuperseded(ctx context.Context, oldNode *localcluster.Process) error 
 
 func waitUntilSuperseded(ctx context.Context, oldNode *localcluster.Process) error {
 	return retryUntilRecovered(ctx, func() error {
-		if oldNode.IsRunning() || !strings.Contains(oldNode.ReadLogTail(), daemon.ErrSuperseded.Error()) {
+		if oldNode.IsRunning() || !strings.Contains(oldNode.ReadLogTail(), successor.ErrSuperseded.Error()) {
 			return fmt.Errorf("node %s of the old cluster has not stopped as superseded: %s", oldNode.Name, oldNode.ReadLogTail())
 		}
 		return nil

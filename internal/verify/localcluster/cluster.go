@@ -18,7 +18,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/execution"
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/library/config"
-	"github.com/nivara-health/quorate/internal/process/daemon"
+	"github.com/nivara-health/quorate/internal/process/provision"
 	"github.com/nivara-health/quorate/internal/verify/gatewaystub"
 )
 
@@ -196,7 +196,7 @@ func (c *Cluster) GetClusterFile() *client.ClusterFile {
 		CertificateAuthority: c.authorityPath,
 
 		Token:     c.state.Token,
-		TrustRoot: daemon.GetTrustRootPath(c.Directory),
+		TrustRoot: provision.GetTrustRootPath(c.Directory),
 		Gateway:   client.ClusterGateway{URL: c.GetGatewayURL(), CallLog: c.getPath(gatewayDirectoryName, gatewaystub.CallLogName)},
 	}
 	for _, node := range c.Nodes {

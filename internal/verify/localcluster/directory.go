@@ -13,13 +13,14 @@ import (
 	"github.com/nivara-health/quorate/internal/library/config"
 	"github.com/nivara-health/quorate/internal/library/jsonfile"
 	"github.com/nivara-health/quorate/internal/process/daemon"
+	"github.com/nivara-health/quorate/internal/process/provision"
 	"github.com/nivara-health/quorate/internal/verify/gatewaystub"
 	"github.com/nivara-health/quorate/internal/verify/portrange"
 )
 
 // The files of a cluster's directory, besides those of daemon.CreateCluster.
 const (
-	ClusterFileName      = daemon.ClusterFileName
+	ClusterFileName      = provision.ClusterFileName
 	stateFileName        = "dev.json"
 	lockFileName         = "dev.lock"
 	logDirectoryName     = "logs"
@@ -126,7 +127,7 @@ func (c *Cluster) createFiles() (err error) {
 	if err != nil {
 		return err
 	}
-	created, err := daemon.CreateCluster(daemon.ClusterOptions{
+	created, err := provision.CreateCluster(provision.ClusterOptions{
 		Directory:      c.Directory,
 		NodeURLs:       nodeURLs,
 		NodeZones:      nodeZones,
@@ -183,7 +184,7 @@ func (c *Cluster) updateNodeConfig(configPath string, nodeConfig *config.Node) e
 	}
 	// The stub has one set of keys, so its own URL is evidence even in a copy of the directory.
 	isStub := gateway.URL == c.GetGatewayURL()+gatewaystub.PayoutsPath
-	if err := daemon.RecordFirstScopes(configPath, nodeConfig, isStub); err != nil {
+	if err := provision.RecordFirstScopes(configPath, nodeConfig, isStub); err != nil {
 		return err
 	}
 	updated := mergeGateway(c.options.Gateway, *gateway)
@@ -208,7 +209,7 @@ func (c *Cluster) updateNodeConfig(configPath string, nodeConfig *config.Node) e
 // loadNodeConfigs fills c.Nodes and c.PartitionCount from the nodes' config files.
 func (c *Cluster) loadNodeConfigs() ([]*config.Node, error) {
 	var nodeConfigs []*config.Node
-	configPaths, err := daemon.ListNodeConfigs(c.Directory)
+	configPaths, err := provision.ListNodeConfigs(c.Directory)
 	if err != nil {
 		return nil, err
 	}

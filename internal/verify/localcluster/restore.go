@@ -6,7 +6,7 @@ import (
 	"path/filepath"
 
 	"github.com/nivara-health/quorate/internal/library/config"
-	"github.com/nivara-health/quorate/internal/process/daemon"
+	"github.com/nivara-health/quorate/internal/process/provision"
 	"github.com/nivara-health/quorate/internal/verify/gatewaystub"
 )
 
@@ -18,7 +18,7 @@ type Restoration struct {
 }
 
 // ConfigureCluster sets the addresses of the nodes and of the gateways in options.
-func (r *Restoration) ConfigureCluster(options *daemon.ClusterOptions) (err error) {
+func (r *Restoration) ConfigureCluster(options *provision.ClusterOptions) (err error) {
 	if err := (&Options{NodeCount: r.NodeCount, BasePort: r.BasePort}).validatePorts(); err != nil {
 		return err
 	}

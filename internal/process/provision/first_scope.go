@@ -1,4 +1,4 @@
-package daemon
+package provision
 
 // Protocol 1 keeps no key scope in its log, so each node keeps the scopes of the first release in a file beside
 // its config. The evidence is that the first release read the config only at its start: a config that has not
@@ -32,15 +32,15 @@ type firstScopes struct {
 	Scopes    map[string]uint64 `json:"scopes"`
 }
 
-// loadFirstScopes sets FirstProtocolScope in each gateway of node. It must precede the opening of the store.
-func loadFirstScopes(configPath string, node *config.Node) error {
+// LoadFirstScopes sets FirstProtocolScope in each gateway of node. It must precede the opening of the store.
+func LoadFirstScopes(configPath string, node *config.Node) error {
 	saved, err := readFirstScopes(configPath, node)
 	if saved == nil && err == nil {
 		var gateways []config.Gateway
-		if isFirstStart, _ := hasBootstrapMarker(configPath, node); isFirstStart || isConfigUnchanged(configPath, node) {
+		if isFirstStart, _ := HasBootstrapMarker(configPath, node); isFirstStart || isConfigUnchanged(configPath, node) {
 			gateways = node.Cluster.Gateways
 		}
-		saved, err = writeFirstScopes(configPath, node, gateways)
+		saved, err = WriteFirstScopes(configPath, node, gateways)
 	}
 	if err != nil {
 		return err
@@ -57,7 +57,7 @@ func loadFirstScopes(configPath string, node *config.Node) error {
 func RecordFirstScopes(configPath string, node *config.Node, isKnown bool) error {
 	saved, err := readFirstScopes(configPath, node)
 	if saved == nil && err == nil && (isKnown || isConfigUnchanged(configPath, node)) {
-		_, err = writeFirstScopes(configPath, node, node.Cluster.Gateways)
+		_, err = WriteFirstScopes(configPath, node, node.Cluster.Gateways)
 	}
 	return err
 }
@@ -81,8 +81,8 @@ func readFirstScopes(configPath string, node *config.Node) (*firstScopes, error)
 	return saved, nil
 }
 
-// writeFirstScopes records gateways, as the first release used them or as a backup reports them.
-func writeFirstScopes(configPath string, node *config.Node, gateways []config.Gateway) (_ *firstScopes, err error) {
+// WriteFirstScopes records gateways, as the first release used them or as a backup reports them.
+func WriteFirstScopes(configPath string, node *config.Node, gateways []config.Gateway) (_ *firstScopes, err error) {
 	saved := &firstScopes{ClusterID: node.Cluster.ID, Scopes: map[string]uint64{}}
 	for _, gateway := range gateways {
 		if saved.Scopes[gateway.Name], err = getFirstScope(&gateway); err != nil {

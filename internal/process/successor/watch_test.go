@@ -1,4 +1,4 @@
-package daemon
+package successor
 
 import (
 	"context"
@@ -16,6 +16,7 @@ import (
 	"github.com/nivara-health/quorate/internal/process/blobstore"
 	"github.com/nivara-health/quorate/internal/process/blobstore/blobtest"
 	"github.com/nivara-health/quorate/internal/process/ledger"
+	"github.com/nivara-health/quorate/internal/process/provision"
 )
 
 // stallingBackend leaves its first listing unanswered, and then lists a restore.
@@ -36,16 +37,20 @@ func (b *stallingBackend) List(ctx context.Context, prefix string, _ bool) ([]st
 	return []string{prefix + "1"}, nil
 }
 
-func newTestWatch(archive *ledger.Archive, node *config.Node, configPath string) *successorWatch {
+func newTestWatch(archive *ledger.Archive, node *config.Node, configPath string) *Watch {
 	start := time.Now()
-	return &successorWatch{
+	return &Watch{
 		archive: archive, node: node, configPath: configPath, logger: slog.Default(),
 		getUptime: func() time.Duration { return time.Since(start) },
 	}
 }
 
 func TestOnlyTheArchiveRenewsTheLease(t *testing.T) {
-	configPath := createNodes(t, 1, nil)[0].ConfigPath
+	created, err := provision.CreateCluster(provision.ClusterOptions{
+		Directory: t.TempDir(), NodeURLs: []string{"http://127.0.0.1:7100"}, PartitionCount: 2, ReplicaCount: 1, DedupRetention: time.Hour,
+	})
+	require.NoError(t, err)
+	configPath := created.Nodes[0].ConfigPath
 	node, err := config.LoadNode(configPath)
 	require.NoError(t, err)
 	require.NoError(t, os.MkdirAll(node.Archive.URL, 0o700))
@@ -90,12 +95,12 @@ func TestResumedNodeAwaitsACheckButNoSilentArchive(t *testing.T) {
 		time.Sleep(config.PredecessorStopTime)
 		go func() { _ = watch.check(t.Context()) }()
 		time.Sleep(successorCheckTimeout - time.Millisecond)
-		require.True(t, watch.isAwaitingCheck())
+		require.True(t, watch.IsAwaitingCheck())
 		time.Sleep(2 * time.Millisecond)
-		require.False(t, watch.isAwaitingCheck())
+		require.False(t, watch.IsAwaitingCheck())
 
 		time.Sleep(config.PredecessorStopTime)
 		require.ErrorIs(t, watch.check(t.Context()), ErrSuperseded)
-		require.True(t, watch.isAwaitingCheck())
+		require.True(t, watch.IsAwaitingCheck())
 	})
 }

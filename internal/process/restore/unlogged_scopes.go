@@ -1,4 +1,4 @@
-package daemon
+package restore
 
 import (
 	"fmt"
@@ -10,7 +10,7 @@ import (
 
 // recordUnloggedScopes covers a backup from before a gateway's first payment. A new archive lacks the only record
 // of that payment's key scope, so matching would trust the listing of any URL that the restored configs are given.
-func recordUnloggedScopes(cut *backup.Cut, options *RestoreOptions) error {
+func recordUnloggedScopes(cut *backup.Cut, options *Options) error {
 	for index := range cut.Gateways {
 		gateway := &cut.Gateways[index]
 		if !options.NewArchive || cut.GatewaysWithScope[gateway.Name] {

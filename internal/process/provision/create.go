@@ -1,4 +1,6 @@
-package daemon
+// Package provision writes and reads the files of a cluster and of its nodes: configs, keys, certificates,
+// the identity of a data directory and the bootstrap marker.
+package provision
 
 import (
 	"cmp"
@@ -43,18 +45,19 @@ type ClusterOptions struct {
 	Gateways       []config.Gateway
 	// Archive defaults to the directory archive and the key file archive-keys in Directory. A missing key file is created.
 	Archive config.Archive
-	// Original is set by RestoreCluster to the cluster that the new one continues.
+	// Original is set by a restore to the cluster that the new one continues.
 	Original *config.Cluster
-	// restoreTime is set with Original, and follows that of every restore that the archive records.
-	restoreTime time.Time
-	holdCauses  []config.HoldCause
+	// RestoreTime is set with Original, and follows that of every restore that the archive records.
+	RestoreTime time.Time
+	// HoldCauses is set with Original.
+	HoldCauses []config.HoldCause
 	// AuditAuthorityKey continues the trust root of a restored cluster. If it is empty, a new key is written to Directory.
 	AuditAuthorityKey string
-	// predecessorRequestTimeout is set with Original.
-	predecessorRequestTimeout config.Duration
+	// PredecessorRequestTimeout is set with Original.
+	PredecessorRequestTimeout config.Duration
 	// UseHugePages is copied to each node's config.
 	UseHugePages bool
-	// ConfigureGateway, if set, edits each gateway that RestoreCluster takes from the restored history.
+	// ConfigureGateway, if set, edits each gateway that a restore takes from the restored history.
 	ConfigureGateway func(gateway *config.Gateway)
 	// ConfigureNode, if set, edits each node's config before it is written.
 	ConfigureNode func(node *config.Node)
@@ -86,8 +89,6 @@ func GetConfigPath(directory string, id group.NodeID) string {
 
 // GetTrustRootPath returns the path to which CreateCluster writes the trust root.
 func GetTrustRootPath(directory string) string { return filepath.Join(directory, "trust-root") }
-
-func getBootstrapMarkerPath(configPath string) string { return configPath + ".bootstrap" }
 
 // CreateCluster writes the files of a new cluster. It refuses to overwrite those of an existing one.
 func CreateCluster(options ClusterOptions) (*CreatedCluster, error) {
@@ -141,6 +142,12 @@ func CreateCluster(options ClusterOptions) (*CreatedCluster, error) {
 	return created, nil
 }
 
+// Validate returns the error of CreateCluster for a cluster that cannot be built.
+func (o *ClusterOptions) Validate() error {
+	_, err := buildCluster(o)
+	return err
+}
+
 func buildCluster(options *ClusterOptions) (*config.Cluster, error) {
 	nodeCount, partitionCount := len(options.NodeURLs), options.PartitionCount
 	switch {
@@ -174,11 +181,11 @@ func buildCluster(options *ClusterOptions) (*config.Cluster, error) {
 		cluster.Placement.NamedGroups[fmt.Sprintf("r%02d", index)] = group.ID(index % partitionCount)
 	}
 	if original := options.Original; original != nil {
-		cluster.ID, cluster.Placement = config.MakeSuccessorID(original.ID, options.restoreTime), original.Placement
-		cluster.HoldCauses = options.holdCauses
+		cluster.ID, cluster.Placement = config.MakeSuccessorID(original.ID, options.RestoreTime), original.Placement
+		cluster.HoldCauses = options.HoldCauses
 		cluster.IsRestored, cluster.CreatedAt, cluster.LostGateways = true, original.CreatedAt, original.LostGateways
 	}
-	cluster.PredecessorRequestTimeout = options.predecessorRequestTimeout
+	cluster.PredecessorRequestTimeout = options.PredecessorRequestTimeout
 	topology.PlaceReplicas(cluster, options.ReplicaCount, max(options.ReplicaCount, min(nodeCount, maxControlReplicaCount)))
 	return cluster, cluster.Validate()
 }
@@ -236,7 +243,7 @@ func writeClusterFiles(created *CreatedCluster, nodes []*config.Node, trustRoot 
 		configPath := created.Nodes[index].ConfigPath
 		// A restored node must never found an empty group.
 		if _, restoreTime := config.SplitClusterID(node.Cluster.ID); restoreTime == 0 {
-			if err := config.WriteFileAtomically(getBootstrapMarkerPath(configPath), []byte(node.Cluster.ID+"\n")); err != nil {
+			if err := config.WriteFileAtomically(GetBootstrapMarkerPath(configPath), []byte(node.Cluster.ID+"\n")); err != nil {
 				return err
 			}
 		}

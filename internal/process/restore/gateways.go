@@ -1,4 +1,4 @@
-package daemon
+package restore
 
 import (
 	"errors"
@@ -8,11 +8,11 @@ import (
 	"github.com/nivara-health/quorate/internal/library/config"
 )
 
-// ErrUnknownGateway means that RestoreOptions.ListURLByGateway has a name that the restored history lacks.
+// ErrUnknownGateway means that Options.ListURLByGateway has a name that the restored history lacks.
 var ErrUnknownGateway = errors.New("the restored cluster does not have this gateway")
 
 // configureGateways returns a copy of the gateways of a cut, with the changes that options ask for.
-func configureGateways(gateways []config.Gateway, options *RestoreOptions) ([]config.Gateway, error) {
+func configureGateways(gateways []config.Gateway, options *Options) ([]config.Gateway, error) {
 	gateways = slices.Clone(gateways)
 	for name, listURL := range options.ListURLByGateway {
 		index := slices.IndexFunc(gateways, func(gateway config.Gateway) bool { return gateway.Name == name })

@@ -1,6 +1,8 @@
-package daemon
+// Package restore creates a new cluster from a backup and the archive.
+package restore
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -22,7 +24,9 @@ import (
 	"github.com/nivara-health/quorate/internal/process/backup"
 	"github.com/nivara-health/quorate/internal/process/blobstore"
 	"github.com/nivara-health/quorate/internal/process/ledger"
+	"github.com/nivara-health/quorate/internal/process/provision"
 	"github.com/nivara-health/quorate/internal/process/sandbox"
+	"github.com/nivara-health/quorate/internal/process/successor"
 	"github.com/nivara-health/quorate/internal/protocol/storage"
 	"github.com/nivara-health/quorate/internal/protocol/storage/osdisk"
 )
@@ -30,13 +34,13 @@ import (
 // maxInstallConcurrency bounds the stores that are written at a time, since each has its own caches.
 const maxInstallConcurrency = 5
 
-// RestoreOptions is the argument of RestoreCluster.
-type RestoreOptions struct {
-	// Cut selects the history. RestoreCluster sets all but its Store, Manifest, Until and KeepTokens.
+// Options is the argument of CreateFromBackup.
+type Options struct {
+	// Cut selects the history. CreateFromBackup sets all but its Store, Manifest, Until and KeepTokens.
 	Cut backup.CutOptions
 	// Cluster describes the new nodes. Its Directory must not exist.
 	// The partitions and the dedup retention are those of the backup, and the gateways those of the cut.
-	Cluster ClusterOptions
+	Cluster provision.ClusterOptions
 	// ListURLByGateway replaces the ListURL of the gateways that it names.
 	ListURLByGateway map[string]string
 	// Archive is the old cluster's, which the new nodes continue. With RollForward it also extends the backup.
@@ -49,14 +53,14 @@ type RestoreOptions struct {
 	// DryRun ends once the cut is verified. It creates no cluster, and contacts none.
 	DryRun bool
 
-	fence restoreFence
+	fence successor.RestoreFence
 }
 
-// RestoreCluster writes the files and the data directories of a new cluster that
+// CreateFromBackup writes the files and the data directories of a new cluster that
 // continues a backup. It creates Cluster.Directory only once the whole backup has
 // been verified and rolled forward, in a temporary directory beside it.
 // After a dry run the CreatedCluster is nil.
-func RestoreCluster(ctx context.Context, options RestoreOptions) (*CreatedCluster, *backup.Report, error) {
+func CreateFromBackup(ctx context.Context, options Options) (*provision.CreatedCluster, *backup.Report, error) {
 	original := options.Cut.Manifest.Cluster
 	options.Cluster.Original = original
 	options.Cluster.PartitionCount, options.Cluster.DedupRetention = original.Placement.PartitionCount, time.Duration(original.DedupRetention)
@@ -77,7 +81,7 @@ func RestoreCluster(ctx context.Context, options RestoreOptions) (*CreatedCluste
 		if _, err := os.Lstat(directory); !errors.Is(err, fs.ErrNotExist) {
 			return nil, nil, errors.Join(fmt.Errorf("%s exists or is not accessible, expected a new directory", directory), err)
 		}
-		if _, err := buildCluster(&options.Cluster); err != nil {
+		if err := options.Cluster.Validate(); err != nil {
 			return nil, nil, err
 		}
 	}
@@ -107,7 +111,7 @@ func RestoreCluster(ctx context.Context, options RestoreOptions) (*CreatedCluste
 	defer loader.Close()
 
 	var (
-		created *CreatedCluster
+		created *provision.CreatedCluster
 		cut     *backup.Cut
 	)
 	err = useOfflineStore(scratchDirectory, osdisk.Options{IsScratch: true}, func(scratch *storage.Store) (err error) {
@@ -127,12 +131,13 @@ func RestoreCluster(ctx context.Context, options RestoreOptions) (*CreatedCluste
 		if observationErr != nil && !options.NewArchive {
 			return fmt.Errorf("list the archive: %w", observationErr)
 		}
-		options.fence, options.Cluster.holdCauses = restoreFence{strings.ToLower(rand.Text()), observation}, cut.Restore.HoldCauses
+		options.fence = successor.RestoreFence{Nonce: strings.ToLower(rand.Text()), Observation: observation}
+		options.Cluster.HoldCauses = cut.Restore.HoldCauses
 		lastRestoreTime, err := archive.ReadLastRestoreTime(ctx, original.ID)
 		if err != nil {
 			return fmt.Errorf("read the earlier restores: %w", err)
 		}
-		options.Cluster.restoreTime = time.UnixMicro(max(time.Now().UnixMicro(), lastRestoreTime+1))
+		options.Cluster.RestoreTime = time.UnixMicro(max(time.Now().UnixMicro(), lastRestoreTime+1))
 		if err := os.Mkdir(directory, 0o700); err != nil {
 			return err
 		}
@@ -162,10 +167,10 @@ func checkAuditAuthority(authorityKey string, original *config.Cluster) error {
 	return nil
 }
 
-func installCluster(ctx context.Context, options RestoreOptions, cut *backup.Cut) (*CreatedCluster, error) {
+func installCluster(ctx context.Context, options Options, cut *backup.Cut) (*provision.CreatedCluster, error) {
 	archiveKeys, err := os.ReadFile(options.Archive.KeyFile)
 	if err == nil {
-		err = config.WriteFileAtomically(filepath.Join(options.Cluster.Directory, defaultArchiveKeysName), archiveKeys)
+		err = config.WriteFileAtomically(filepath.Join(options.Cluster.Directory, provision.DefaultArchiveKeysName), archiveKeys)
 	}
 	if options.Cluster.Archive.URL = options.Archive.URL; err == nil && !options.Archive.IsS3() {
 		options.Cluster.Archive.URL, err = config.MakeAbsolutePath(options.Archive.URL)
@@ -178,8 +183,8 @@ func installCluster(ctx context.Context, options RestoreOptions, cut *backup.Cut
 	for index := range options.Cluster.Gateways {
 		options.Cluster.Gateways[index].FirstProtocolScope = 0
 	}
-	options.Cluster.predecessorRequestTimeout = cut.RequestTimeout
-	created, err := CreateCluster(options.Cluster)
+	options.Cluster.PredecessorRequestTimeout = cut.RequestTimeout
+	created, err := provision.CreateCluster(options.Cluster)
 	if err != nil {
 		return nil, err
 	}
@@ -197,27 +202,27 @@ func installCluster(ctx context.Context, options RestoreOptions, cut *backup.Cut
 }
 
 // installNode writes the identity last. Without it, a node sets the data aside.
-func installNode(ctx context.Context, configPath string, cut *backup.Cut, options *RestoreOptions) error {
+func installNode(ctx context.Context, configPath string, cut *backup.Cut, options *Options) error {
 	node, err := config.LoadNode(configPath)
 	if err != nil {
 		return err
 	}
-	if _, err := writeFirstScopes(configPath, node, options.Cluster.Original.Gateways); err != nil {
+	if _, err := provision.WriteFirstScopes(configPath, node, options.Cluster.Original.Gateways); err != nil {
 		return err
 	}
 	err = useOfflineStore(node.DataDirectory, osdisk.Options{}, func(store *storage.Store) error {
-		store.SetNodeValue(placementValueName, []byte(node.Cluster.Placement.ComputeDigest()), nil)
+		store.SetNodeValue(provision.PlacementValueName, []byte(node.Cluster.Placement.ComputeDigest()), nil)
 		return cut.Install(ctx, store, node.Cluster.ListHostedGroups(node.ID))
 	})
 	if err == nil {
-		restored := restoredFile{cut.Restore, options.PredecessorURLs, options.fence}
+		restored := successor.RestoredFile{Restore: cut.Restore, PredecessorURLs: options.PredecessorURLs, RestoreFence: options.fence}
 		restored.NodeURLs = listNodeURLs(&node.Cluster)
-		err = config.WriteJSONFile(getRestoredFilePath(node), restored)
+		err = config.WriteJSONFile(successor.GetRestoredFilePath(node), restored)
 	}
 	if err != nil {
 		return err
 	}
-	return writeIdentity(node)
+	return provision.WriteIdentity(node)
 }
 
 // useOfflineStore opens the store in dataDirectory for action, and then makes it durable.
@@ -236,4 +241,25 @@ func useOfflineStore(dataDirectory string, options osdisk.Options, action func(*
 	}
 	err = action(store)
 	return errors.Join(err, store.Close(), store.Err())
+}
+
+// continueArchive requires that the restored cluster can write to the archive. With
+// options.NewArchive it records a gap for each partition whose history the location lacks.
+func continueArchive(ctx context.Context, archive *ledger.Archive, options Options, cut *backup.Cut) error {
+	if options.NewArchive {
+		if err := archive.Initialize(ctx, options.Cluster.Original); err != nil {
+			return fmt.Errorf("create the archive: %w", err)
+		}
+	}
+	ownerErr := archive.CheckOwner(ctx, options.Cluster.Original)
+	for _, end := range cut.ArchiveEnds {
+		err := cmp.Or(ownerErr, archive.CheckEnd(ctx, end))
+		if options.NewArchive && errors.Is(err, ledger.ErrNotContinued) {
+			err = archive.AcceptGap(ctx, end.Partition, end.Index)
+		}
+		if err != nil {
+			return fmt.Errorf("continue the archive (if it is lost for good, add --new-archive): %w", err)
+		}
+	}
+	return nil
 }

@@ -1,4 +1,4 @@
-package daemon
+package provision
 
 import (
 	"testing"
@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nivara-health/quorate/internal/library/config"
+	"github.com/nivara-health/quorate/internal/process/certificate"
 )
 
 const exampleSpecification = `{"partitions": 4, "replicas": 3, "dedup_retention": "1h", "replace_after": "90s", "data_directory": "/var/lib/quorate",
@@ -33,8 +34,8 @@ func TestSpecificationCreatesAClusterThatANodeCanJoin(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "/var/lib/quorate", joining.DataDirectory)
 	require.NotEqual(t, founder.SigningKey, joining.SigningKey)
-	require.NoFileExists(t, getBootstrapMarkerPath(saved.ConfigPath))
-	_, err = loadCertificates(joining)
+	require.NoFileExists(t, GetBootstrapMarkerPath(saved.ConfigPath))
+	_, err = certificate.Load(joining.TLS, joining.Cluster.ID, certificate.Node{ID: 4, Host: "d.example"})
 	require.NoError(t, err)
 
 	_, err = parseSpecification([]byte(`{"replica": 3}`))

@@ -1,13 +1,16 @@
-package daemon
+package provision
 
 import (
 	"cmp"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
+	"strings"
 
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/library/audit"
@@ -91,4 +94,44 @@ func RetireNodeConfig(directory string, id group.NodeID) error {
 		return err
 	}
 	return nil
+}
+
+var nodeConfigName = regexp.MustCompile(`^n[0-9]+\.json$`)
+
+// SaveNodeURL writes changed's URL to each config in directory that lists it, and issues its certificate again.
+func SaveNodeURL(directory string, changed config.Peer) error {
+	paths, err := ListNodeConfigs(directory)
+	if err != nil {
+		return err
+	}
+	for _, path := range paths {
+		if err := editNodeURL(path, changed); err != nil {
+			return fmt.Errorf("update %s: %w", path, err)
+		}
+	}
+	return nil
+}
+
+// editNodeURL keeps the config's relative paths, which config.LoadNode would resolve.
+func editNodeURL(path string, changed config.Peer) error {
+	node := &config.Node{}
+	content, err := os.ReadFile(path)
+	if err == nil {
+		err = json.Unmarshal([]byte(strings.TrimPrefix(string(content), "\uFEFF")), node)
+	}
+	index := slices.IndexFunc(node.Cluster.Nodes, func(peer config.Peer) bool { return peer.ID == changed.ID })
+	if err != nil || index < 0 {
+		return err
+	}
+	node.Cluster.Nodes[index].URL = changed.URL
+	if node.ID != changed.ID {
+		return node.Save(path)
+	}
+	defaults := &config.Node{}
+	ConfigureTLS(defaults, changed)
+	node.ListenAddress = defaults.ListenAddress
+	if err := node.Save(path); err != nil || node.TLS != defaults.TLS {
+		return err // Certificates at other paths are those of the operator's own authority.
+	}
+	return IssueCertificates(filepath.Dir(path), node.Cluster.ID, []config.Peer{changed}, certificate.DefaultValidity)
 }

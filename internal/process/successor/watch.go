@@ -1,4 +1,5 @@
-package daemon
+// Package successor keeps a cluster and one that was restored from it from serving at the same time.
+package successor
 
 // A restored cluster has a new ID and new credentials, so the old cluster's nodes cannot
 // reach it. They can still reach each other, their clients and the gateway.
@@ -8,15 +9,12 @@ package daemon
 // a pause, answers nothing until it has. Payments need more: a check that has succeeded.
 
 import (
-	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
 	"log/slog"
 	"os"
-	"path/filepath"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -26,7 +24,6 @@ import (
 	"github.com/nivara-health/quorate/internal/library/delay"
 	"github.com/nivara-health/quorate/internal/process/blobstore"
 	"github.com/nivara-health/quorate/internal/process/ledger"
-	"github.com/nivara-health/quorate/internal/process/predecessor"
 )
 
 const (
@@ -37,14 +34,15 @@ const (
 
 	// supersededSuffix extends the config's path. The file holds the ID of a cluster that must not run again.
 	supersededSuffix = ".superseded"
-	// restoredFileName holds a restoredFile, in a data directory, until its node has waited for the old cluster to stop.
+	// restoredFileName holds a RestoredFile, in a data directory, until its node has waited for the old cluster to stop.
 	restoredFileName = "RESTORED"
 )
 
 // ErrSuperseded means that the node's cluster has been restored on other nodes.
 var ErrSuperseded = ledger.ErrSuperseded
 
-type successorWatch struct {
+// Watch holds the archive lease of a node, and finds a later restore of its cluster. It is safe for concurrent use.
+type Watch struct {
 	archive    *ledger.Archive
 	node       *config.Node
 	configPath string
@@ -52,7 +50,7 @@ type successorWatch struct {
 	getUptime  func() time.Duration
 	// lastCheckStart is that of the newest check that has ended, or has exceeded successorCheckTimeout.
 	lastCheckStart, leaseExpiry, nextLogTime latestUptime
-	// isUnserved is true until recordServing has succeeded.
+	// isUnserved is true until RecordServing has succeeded.
 	isUnserved atomic.Bool
 }
 
@@ -67,22 +65,22 @@ func (l *latestUptime) advanceTo(uptime time.Duration) {
 	}
 }
 
-func (w *successorWatch) getSupersededPath() string { return w.configPath + supersededSuffix }
+func (w *Watch) getSupersededPath() string { return w.configPath + supersededSuffix }
 
-func (w *successorWatch) isAwaitingCheck() bool {
+// GetLeaseExpiry returns the uptime at which the archive lease ends.
+func (w *Watch) GetLeaseExpiry() time.Duration { return w.leaseExpiry.getUptime() }
+
+// IsAwaitingCheck reports whether the node must answer nothing.
+func (w *Watch) IsAwaitingCheck() bool {
 	return w.isUnserved.Load() || w.getUptime()-w.lastCheckStart.getUptime() >= config.PredecessorStopTime
 }
 
-func (w *successorWatch) isRenewalOverdue() bool {
+func (w *Watch) isRenewalOverdue() bool {
 	return w.leaseExpiry.getUptime()-w.getUptime() < config.ArchiveLeaseDuration/2
 }
 
-func getRestoredFilePath(node *config.Node) string {
-	return filepath.Join(node.DataDirectory, restoredFileName)
-}
-
 // checkStoredVerdict ignores the file of another cluster: a restored node may take over the path of an old config.
-func (w *successorWatch) checkStoredVerdict() error {
+func (w *Watch) checkStoredVerdict() error {
 	content, err := os.ReadFile(w.getSupersededPath())
 	if strings.TrimSpace(string(content)) == w.node.Cluster.ID {
 		return fmt.Errorf("%w, as %s records", ErrSuperseded, w.getSupersededPath())
@@ -93,7 +91,7 @@ func (w *successorWatch) checkStoredVerdict() error {
 }
 
 // storeVerdict returns verdict, which is ErrSuperseded.
-func (w *successorWatch) storeVerdict(verdict error) error {
+func (w *Watch) storeVerdict(verdict error) error {
 	if err := config.WriteFileAtomically(w.getSupersededPath(), []byte(w.node.Cluster.ID+"\n")); err != nil {
 		w.logger.Error("cannot record that the cluster is superseded; do not start this node again", "error", err)
 	}
@@ -101,7 +99,7 @@ func (w *successorWatch) storeVerdict(verdict error) error {
 }
 
 // check renews the lease, and returns only ErrSuperseded. A node must run while its archive is unreachable.
-func (w *successorWatch) check(ctx context.Context) error {
+func (w *Watch) check(ctx context.Context) error {
 	start := w.getUptime()
 	endCheck := func() { w.lastCheckStart.advanceTo(start) }
 	defer time.AfterFunc(successorCheckTimeout, endCheck).Stop()
@@ -119,44 +117,8 @@ func (w *successorWatch) check(ctx context.Context) error {
 	return nil
 }
 
-// fencePredecessors returns at once unless this is the first start of a restored data directory.
-func (w *successorWatch) fencePredecessors(ctx context.Context) error {
-	path := getRestoredFilePath(w.node)
-	content, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
-	var restored restoredFile
-	if err := cmp.Or(err, json.Unmarshal(content, &restored)); err != nil {
-		return fmt.Errorf("read %s, which another node's copy can replace: %w", path, err)
-	}
-	err = w.retryRecord(ctx, func() error {
-		if err := w.archive.ClaimRestoreID(ctx, &w.node.Cluster, restored.Nonce); err != nil {
-			return err
-		}
-		return w.archive.RecordRestore(ctx, &w.node.Cluster, restored.Restore)
-	})
-	if err != nil {
-		return err
-	}
-	w.logger.Info("recorded the restore; waiting for the old cluster to stop", "duration", config.PredecessorStopTime)
-	err = w.waitForPredecessors(ctx, func() map[string]string {
-		return predecessor.FindRunning(ctx, restored.PredecessorURLs, w.node.Cluster.ID)
-	})
-	if err == nil {
-		err = w.retryRecord(ctx, func() error { return w.archive.VerifyRestore(ctx, &w.node.Cluster, restored.Observation) })
-	}
-	if err != nil {
-		return err
-	}
-	if err := os.Remove(path); err != nil {
-		return err
-	}
-	return config.SyncDirectory(w.node.DataDirectory)
-}
-
 // retryRecord repeats record until it succeeds, or finds that the cluster must not start.
-func (w *successorWatch) retryRecord(ctx context.Context, record func() error) error {
+func (w *Watch) retryRecord(ctx context.Context, record func() error) error {
 	for isFirstAttempt := true; ; isFirstAttempt = false {
 		err := record()
 		if err == nil || errors.Is(err, ledger.ErrStaleRestore) || errors.Is(err, blobstore.ErrStaleListing) {
@@ -168,14 +130,14 @@ func (w *successorWatch) retryRecord(ctx context.Context, record func() error) e
 			w.logger.Error("cannot record the restore in the archive; the node waits until it can",
 				"archive", w.node.Archive.URL, "error", err)
 		}
-		if !delay.SleepFor(ctx, archiveRetryInterval) {
+		if !delay.SleepFor(ctx, ledger.RetryInterval) {
 			return ctx.Err()
 		}
 	}
 }
 
 // permitStart returns nil once the node may start its replicas.
-func (w *successorWatch) permitStart(ctx context.Context) error {
+func (w *Watch) permitStart(ctx context.Context) error {
 	if err := w.checkStoredVerdict(); err != nil {
 		return err
 	}
@@ -188,16 +150,27 @@ func (w *successorWatch) permitStart(ctx context.Context) error {
 	return w.check(ctx)
 }
 
-// watchForSuccessor returns ErrSuperseded, or else goes on to watch until stop is called.
-func (i *instance) watchForSuccessor(ctx context.Context) (stop func(), err error) {
-	store, err := blobstore.Open(ctx, i.config.Archive.BlobStore)
+// WatchConfig is the argument of StartWatch.
+type WatchConfig struct {
+	Node       *config.Node
+	ConfigPath string
+	Logger     *slog.Logger
+	// GetUptime includes the time for which the machine was suspended.
+	GetUptime func() time.Duration
+	// OnFault receives ErrSuperseded.
+	OnFault func(error)
+}
+
+// StartWatch returns ErrSuperseded, or else goes on to watch until stop is called.
+func StartWatch(ctx context.Context, options WatchConfig) (_ *Watch, stop func(), err error) {
+	store, err := blobstore.Open(ctx, options.Node.Archive.BlobStore)
 	if err != nil {
-		return nil, fmt.Errorf("open the archive: %w", err)
+		return nil, nil, fmt.Errorf("open the archive: %w", err)
 	}
-	watch := &successorWatch{
-		archive: ledger.NewArchive(store), node: i.config, configPath: i.configPath, logger: i.logger, getUptime: readUptime,
+	watch := &Watch{
+		archive: ledger.NewArchive(store), node: options.Node, configPath: options.ConfigPath,
+		logger: options.Logger, getUptime: options.GetUptime,
 	}
-	i.successors = watch
 	ctx, cancel := context.WithCancel(ctx)
 	var poller sync.WaitGroup
 	stop = func() {
@@ -207,18 +180,18 @@ func (i *instance) watchForSuccessor(ctx context.Context) (stop func(), err erro
 	}
 	if err := watch.permitStart(ctx); err != nil {
 		stop()
-		return nil, err
+		return nil, nil, err
 	}
-	poller.Go(func() { watch.poll(ctx, i.reportFault) })
-	return stop, nil
+	poller.Go(func() { watch.poll(ctx, options.OnFault) })
+	return watch, stop, nil
 }
 
 // poll reports ErrSuperseded to onFault until ctx ends. Its checks have only the store's timeout, so that
 // a slow archive still stops the node. They overlap, so that one without an answer does not delay the next.
-func (w *successorWatch) poll(ctx context.Context, onFault func(error)) {
+func (w *Watch) poll(ctx context.Context, onFault func(error)) {
 	var checks sync.WaitGroup
 	defer checks.Wait()
-	for lastStart := w.lastCheckStart.getUptime(); delay.SleepFor(ctx, archiveRetryInterval); {
+	for lastStart := w.lastCheckStart.getUptime(); delay.SleepFor(ctx, ledger.RetryInterval); {
 		if w.getUptime()-lastStart < successorPollInterval && !w.isRenewalOverdue() {
 			continue
 		}

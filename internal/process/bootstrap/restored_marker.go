@@ -1,7 +1,8 @@
-package daemon
+package bootstrap
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 
@@ -9,14 +10,15 @@ import (
 	"github.com/nivara-health/quorate/internal/library/delay"
 	"github.com/nivara-health/quorate/internal/process/blobstore"
 	"github.com/nivara-health/quorate/internal/process/ledger"
+	"github.com/nivara-health/quorate/internal/process/provision"
 )
 
-// removeRestoredBootstrapMarker deletes a marker that the archive shows to have been used before. With
+// RemoveRestoredMarker deletes a marker that the archive shows to have been used before. With
 // an empty disk, the node would otherwise found its groups again, and answer as if they had no history.
-func removeRestoredBootstrapMarker(
+func RemoveRestoredMarker(
 	ctx context.Context, configPath string, node *config.Node, logger *slog.Logger,
 ) error {
-	if hasMarker, err := hasBootstrapMarker(configPath, node); !hasMarker {
+	if hasMarker, err := provision.HasBootstrapMarker(configPath, node); !hasMarker {
 		return err
 	}
 	store, err := blobstore.Open(ctx, node.Archive.BlobStore)
@@ -32,8 +34,8 @@ func removeRestoredBootstrapMarker(
 
 func discardRestoredMarker(configPath string, logger *slog.Logger) error {
 	logger.Error("ignoring a restored bootstrap marker, because the archive shows that this node has run before",
-		"path", getBootstrapMarkerPath(configPath))
-	return removeBootstrapMarker(configPath)
+		"path", provision.GetBootstrapMarkerPath(configPath))
+	return provision.RemoveBootstrapMarker(configPath)
 }
 
 // waitForArchive reports whether the node has run before, once its archive can be read.
@@ -52,8 +54,27 @@ func waitForArchive(
 			logger.Error("cannot read the archive; a start with a bootstrap marker waits until it can",
 				"archive", node.Archive.URL, "error", err)
 		}
-		if !delay.SleepFor(ctx, archiveRetryInterval) {
+		if !delay.SleepFor(ctx, ledger.RetryInterval) {
 			return false, ctx.Err()
+		}
+	}
+}
+
+// refuseUnusableArchive returns nil unless err shows that the location of a new cluster is in use, or cannot be an archive.
+func refuseUnusableArchive(node *config.Node, err error) error {
+	if errors.Is(err, ledger.ErrForeign) || errors.Is(err, blobstore.ErrUnknownKey) {
+		return fmt.Errorf("archive.url is %s, expected an empty location for a new cluster: %w", node.Archive.URL, err)
+	} else if errors.Is(err, blobstore.ErrStaleListing) {
+		return fmt.Errorf("archive.url is %s: %w", node.Archive.URL, err)
+	}
+	return nil
+}
+
+// RecordFounded returns once the archive has the record of the node's first start, or ctx ends.
+func RecordFounded(ctx context.Context, archive *ledger.Archive, node *config.Node) {
+	for archive.RecordFounded(ctx, &node.Cluster, node.ID) != nil {
+		if !delay.SleepFor(ctx, ledger.RetryInterval) {
+			return
 		}
 	}
 }

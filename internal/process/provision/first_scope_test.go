@@ -1,4 +1,4 @@
-package daemon
+package provision
 
 import (
 	"os"
@@ -43,13 +43,13 @@ func TestFirstScopeIsKnownOnlyFromAConfigOlderThanTheLastStart(t *testing.T) {
 			writeFile(configPath)
 			writeFile(openingPath)
 			require.NoError(t, test.change(configPath, openingPath))
-			require.NoError(t, loadFirstScopes(configPath, node))
+			require.NoError(t, LoadFirstScopes(configPath, node))
 			scope := node.Cluster.Gateways[0].FirstProtocolScope
 			require.Equal(t, test.isKnown, scope > wire.ScopeUnused)
 
 			writeFile(openingPath)
 			node.Cluster.Gateways[0].URL += "2"
-			require.NoError(t, loadFirstScopes(configPath, node))
+			require.NoError(t, LoadFirstScopes(configPath, node))
 			require.Equal(t, scope, node.Cluster.Gateways[0].FirstProtocolScope, "a later start keeps the first one's record")
 		})
 	}

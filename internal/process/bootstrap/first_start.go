@@ -1,0 +1,186 @@
+// Package bootstrap decides whether a node with a bootstrap marker may found its groups.
+package bootstrap
+
+// Restored bootstrap markers on machines without the archive's mount look like a new cluster to each node. But each
+// then has its own empty mount point, so a node founds its groups only once its location has the votes of most
+// nodes. A node whose mount is missing at a true first start learns that from a peer instead.
+//
+// Machines that share one empty location differ from a new cluster only in the time. So a marker founds a
+// cluster by itself only for MarkerLifetime after the cluster's creation, and later on an operator's request.
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/nivara-health/quorate/internal/contract/group"
+	"github.com/nivara-health/quorate/internal/library/config"
+	"github.com/nivara-health/quorate/internal/library/delay"
+	"github.com/nivara-health/quorate/internal/process/blobstore"
+	"github.com/nivara-health/quorate/internal/process/certificate"
+	"github.com/nivara-health/quorate/internal/process/ledger"
+	"github.com/nivara-health/quorate/internal/process/provision"
+	"github.com/nivara-health/quorate/internal/process/transport"
+)
+
+const (
+	// NewClusterPath answers with the cluster's ID for newClusterPeriod after the node has found a chosen
+	// location without a history. Later, the asking node could have run before and lost its disk.
+	NewClusterPath   = transport.Path + "/new-cluster"
+	newClusterPeriod = time.Minute
+	// Nodes that start together agree within quietVotePeriod, before any logs an error or asks a peer.
+	quietVotePeriod, quietVoteInterval = time.Second, 25 * time.Millisecond
+	peerQueryTimeout                   = time.Second
+
+	// MarkerLifetime counts from the cluster's creation.
+	MarkerLifetime = 24 * time.Hour
+
+	expiredMarkerReason = "the bootstrap marker is over 24 hours old, and the archive has no history; if the cluster has never run, " +
+		"run 'quorate cluster bootstrap'; otherwise stop the node, delete its marker, and check archive.url"
+	waitingReason = "a first start waits until most nodes have reached the same archive; " +
+		"start the other nodes, and check the mount at archive.url"
+)
+
+// FirstStart decides whether a node may found its groups. Its exported fields are set before the first call.
+type FirstStart struct {
+	Node       *config.Node
+	ConfigPath string
+	Logger     *slog.Logger
+	// Certificates is nil without TLS.
+	Certificates *certificate.Store
+	// PeerAddresses holds the address at which this node dials each peer.
+	PeerAddresses map[group.NodeID]string
+	// GetUptime includes the time for which the machine was suspended.
+	GetUptime func() time.Duration
+	// ServeWhileWaiting opens the node's port and reports reason there. It calls onRequest when an operator requests the bootstrap.
+	ServeWhileWaiting func(reason string, onRequest func()) (closePort func(), _ error)
+
+	// newClusterExpiry is the uptime until which the node answers NewClusterPath.
+	newClusterExpiry time.Duration
+}
+
+// WaitForChosenLocation returns once the node has no bootstrap marker, or may use it.
+func (s *FirstStart) WaitForChosenLocation(ctx context.Context) error {
+	if hasMarker, err := provision.HasBootstrapMarker(s.ConfigPath, s.Node); !hasMarker {
+		return err
+	}
+	store, err := blobstore.Open(ctx, s.Node.Archive.BlobStore)
+	if err != nil {
+		return fmt.Errorf("open the archive: %w", err)
+	}
+	defer store.Close()
+	archive := ledger.NewArchive(store)
+	reason := waitingReason
+	var isExpired atomic.Bool
+	if time.Since(s.Node.Cluster.CreatedAt).Abs() > MarkerLifetime {
+		reason = expiredMarkerReason
+		isExpired.Store(true)
+	}
+	var voteErr error
+	vote := func() (isDone bool, _ error) {
+		var state ledger.LocationState
+		switch state, voteErr = archive.VoteAtFirstStart(ctx, &s.Node.Cluster, s.Node.ID); state {
+		case ledger.LocationUnchosen:
+			return false, refuseUnusableArchive(s.Node, voteErr)
+		case ledger.LocationShowsEarlierStart:
+			return true, discardRestoredMarker(s.ConfigPath, s.Logger)
+		case ledger.LocationWithoutHistory:
+			if isExpired.Load() {
+				return false, nil
+			}
+			s.newClusterExpiry = s.GetUptime() + newClusterPeriod
+		}
+		return true, nil
+	}
+	quietContext, cancel := context.WithTimeout(ctx, quietVotePeriod)
+	defer cancel()
+	if isDone, err := repeatUntilDone(quietContext, quietVoteInterval, vote); isDone || err != nil {
+		return err
+	}
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+
+	s.Logger.Warn(reason, "archive", s.Node.Archive.URL, "error", voteErr)
+	closePort, err := s.ServeWhileWaiting(reason, func() {
+		isExpired.Store(false)
+		s.Logger.Warn("an operator has requested the bootstrap; " + waitingReason)
+	})
+	if err != nil {
+		return err
+	}
+	defer closePort()
+	var isConfirmedByPeer atomic.Bool
+	var asking sync.WaitGroup
+	askContext, stopAsking := context.WithCancel(ctx)
+	defer asking.Wait()
+	defer stopAsking()
+	asking.Go(func() { isConfirmedByPeer.Store(s.waitForPeerOfNewCluster(askContext)) })
+	_, err = repeatUntilDone(ctx, ledger.RetryInterval, func() (bool, error) {
+		isDone, err := vote()
+		return isDone || isConfirmedByPeer.Load(), err
+	})
+	return cmp.Or(err, ctx.Err())
+}
+
+// repeatUntilDone calls attempt until it is done or fails, or ctx ends.
+func repeatUntilDone(ctx context.Context, interval time.Duration, attempt func() (bool, error)) (isDone bool, err error) {
+	for {
+		if isDone, err = attempt(); isDone || err != nil || !delay.SleepFor(ctx, interval) {
+			return isDone, err
+		}
+	}
+}
+
+// ServeNewCluster needs no token: it reveals only the ID that a peer's handshake names too.
+func (s *FirstStart) ServeNewCluster(w http.ResponseWriter, r *http.Request) {
+	if s.GetUptime() >= s.newClusterExpiry {
+		http.NotFound(w, r)
+		return
+	}
+	_, _ = io.WriteString(w, s.Node.Cluster.ID) // The peer asks again.
+}
+
+// waitForPeerOfNewCluster returns false if ctx ends first.
+func (s *FirstStart) waitForPeerOfNewCluster(ctx context.Context) bool {
+	isConfirmed, _ := repeatUntilDone(ctx, ledger.RetryInterval, func() (bool, error) {
+		for _, peer := range s.Node.Cluster.Nodes {
+			if peer.ID != s.Node.ID && s.fetchNewClusterID(ctx, peer) == s.Node.Cluster.ID {
+				return true, nil
+			}
+		}
+		return false, nil
+	})
+	return isConfirmed
+}
+
+// fetchNewClusterID returns "" unless peer answers NewClusterPath.
+func (s *FirstStart) fetchNewClusterID(ctx context.Context, peer config.Peer) string {
+	ctx, cancel := context.WithTimeout(ctx, peerQueryTimeout)
+	defer cancel()
+	scheme, connections := "http://", &http.Transport{DisableKeepAlives: true}
+	if s.Certificates != nil {
+		scheme, connections.TLSClientConfig = "https://", s.Certificates.NewPeerConfig(peer.ID)
+	}
+	address := s.PeerAddresses[peer.ID]
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, scheme+address+NewClusterPath, nil)
+	if err != nil {
+		return ""
+	}
+	response, err := connections.RoundTrip(request)
+	if err != nil {
+		return ""
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(io.LimitReader(response.Body, int64(len(s.Node.Cluster.ID))+1))
+	if err != nil || response.StatusCode != http.StatusOK {
+		return ""
+	}
+	return string(body)
+}
