@@ -37,8 +37,8 @@ import (
 const (
 	applyClaimCount  = 100_000
 	applyMemberCount = 100_000
-	// commandsPerRound are spread over at most one entry of each partition.
-	commandsPerRound = 160
+	// The commands of a round are spread over at most one entry of each partition.
+	defaultCommandsPerRound = 160
 	// roundsPerResultBatch of 4 ms are the executor's interval between batches.
 	roundsPerResultBatch = 12
 )
@@ -158,6 +158,7 @@ type logRecorder struct {
 	leaders []recordingLeader
 	entries []partitionEntry
 
+	commandsPerRound         uint64
 	commandCount, roundCount uint64
 	isGatewayDown            bool
 }
@@ -173,6 +174,7 @@ type recordingLeader struct {
 // newLogRecorder deploys the embedded examples in directories.
 func newLogRecorder(b *testing.B, table *placement.Table, loader execution.Loader, directories ...string) *logRecorder {
 	r := &logRecorder{applyNode: newApplyNode(b, table, loader), table: table, modules: map[string]*schema.Module{}}
+	r.commandsPerRound = defaultCommandsPerRound
 	for range table.PartitionCount {
 		r.leaders = append(r.leaders, recordingLeader{sentSequences: map[group.ID]uint64{}})
 	}
@@ -220,7 +222,7 @@ func (r *logRecorder) submitCommand(handlerName string, request []byte) {
 		Payload: payload, Home: accesses[0].Entity, FieldPresence: presence,
 	}
 	r.addItem(r.table.GetPartition(command.Home), &corepb.Item{Operation: &corepb.Item_Command{Command: command}})
-	if r.commandCount%commandsPerRound == 0 {
+	if r.commandCount%r.commandsPerRound == 0 {
 		r.applyRound()
 	}
 }
@@ -244,7 +246,7 @@ func (r *logRecorder) proposeEntry(partition group.ID) error {
 	leader := &r.leaders[partition]
 	leader.logIndex++
 	data := wire.Marshal(&corepb.Entry{
-		Version: version.Second, UnixNanos: int64(r.getUnixMillis()) * 1e6, DedupRetentionNanos: int64(time.Hour),
+		Version: version.Supported.Newest, UnixNanos: int64(r.getUnixMillis()) * 1e6, DedupRetentionNanos: int64(time.Hour),
 		Seed: binary.BigEndian.AppendUint64(make([]byte, 24), r.roundCount), Items: leader.items,
 	})
 	entry := partitionEntry{group.Entry{Index: leader.logIndex, Term: 1, Data: data}, partition}
