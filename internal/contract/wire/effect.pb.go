@@ -350,7 +350,9 @@ type Intent struct {
 	// Set only in a listing of intents that are not pending. It changes with anything that bears on a resolution.
 	Revision string `protobuf:"bytes,27,opt,name=revision,proto3" json:"revision,omitempty"`
 	// The note of the operation that last resent the intent. From protocol 4.
-	ResendNote    string `protobuf:"bytes,40,opt,name=resend_note,json=resendNote,proto3" json:"resend_note,omitempty"`
+	ResendNote string `protobuf:"bytes,40,opt,name=resend_note,json=resendNote,proto3" json:"resend_note,omitempty"`
+	// From protocol 4, for the first intent of a leaf: audit.Leaf.GetKeyMask. Without it, a result shares no leaf.
+	KeyMask       uint64 `protobuf:"fixed64,41,opt,name=key_mask,json=keyMask,proto3" json:"key_mask,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -530,6 +532,13 @@ func (x *Intent) GetResendNote() string {
 		return x.ResendNote
 	}
 	return ""
+}
+
+func (x *Intent) GetKeyMask() uint64 {
+	if x != nil {
+		return x.KeyMask
+	}
+	return 0
 }
 
 // CausePeriod is the log time in which consecutive steps that led to a send or an intent were due or ran.
@@ -1297,7 +1306,7 @@ var File_internal_contract_wire_effect_proto protoreflect.FileDescriptor
 const file_internal_contract_wire_effect_proto_rawDesc = "" +
 	"\n" +
 	"#internal/contract/wire/effect.proto\x12\n" +
-	"quorate.v1\x1a%internal/contract/wire/matching.proto\"\xa3\x06\n" +
+	"quorate.v1\x1a%internal/contract/wire/matching.proto\"\xbe\x06\n" +
 	"\x06Intent\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x10\n" +
@@ -1322,7 +1331,8 @@ const file_internal_contract_wire_effect_proto_rawDesc = "" +
 	"\x0ereview_reasons\x18\x1a \x03(\x0e2\x18.quorate.v1.ReviewReasonR\rreviewReasons\x12\x1a\n" +
 	"\brevision\x18\x1b \x01(\tR\brevision\x12\x1f\n" +
 	"\vresend_note\x18( \x01(\tR\n" +
-	"resendNote\"^\n" +
+	"resendNote\x12\x19\n" +
+	"\bkey_mask\x18) \x01(\x06R\akeyMask\"^\n" +
 	"\vCausePeriod\x12(\n" +
 	"\x10start_unix_nanos\x18\x01 \x01(\x03R\x0estartUnixNanos\x12%\n" +
 	"\x0eduration_nanos\x18\x02 \x01(\x03R\rdurationNanos\"\x89\x02\n" +

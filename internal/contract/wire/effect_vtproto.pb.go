@@ -42,6 +42,7 @@ func (m *Intent) CloneVT() *Intent {
 	r.LegacyReviewReason = m.LegacyReviewReason
 	r.Revision = m.Revision
 	r.ResendNote = m.ResendNote
+	r.KeyMask = m.KeyMask
 	if rhs := m.CodeHash; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -316,6 +317,14 @@ func (m *Intent) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.KeyMask != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.KeyMask))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc9
 	}
 	if len(m.ResendNote) > 0 {
 		i -= len(m.ResendNote)
@@ -1239,6 +1248,9 @@ func (m *Intent) SizeVT() (n int) {
 	l = len(m.ResendNote)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.KeyMask != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2171,6 +2183,16 @@ func (m *Intent) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ResendNote = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 41:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeyMask", wireType)
+			}
+			m.KeyMask = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.KeyMask = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4637,6 +4659,16 @@ func (m *Intent) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.ResendNote = stringValue
 			iNdEx = postIndex
+		case 41:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeyMask", wireType)
+			}
+			m.KeyMask = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.KeyMask = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

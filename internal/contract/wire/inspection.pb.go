@@ -527,8 +527,10 @@ func (x *DecidedLeaf) GetTreeSize() uint64 {
 
 // EffectKeyRequest asks for the whole idempotency key of the effect result that a leaf records.
 type EffectKeyRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	LeafIndex     uint64                 `protobuf:"varint,1,opt,name=leaf_index,json=leafIndex,proto3" json:"leaf_index,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	LeafIndex uint64                 `protobuf:"varint,1,opt,name=leaf_index,json=leafIndex,proto3" json:"leaf_index,omitempty"`
+	// RecordedEffectResult.key_prefix. It is required for a leaf that records several results.
+	KeyPrefix     string `protobuf:"bytes,2,opt,name=key_prefix,json=keyPrefix,proto3" json:"key_prefix,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -568,6 +570,13 @@ func (x *EffectKeyRequest) GetLeafIndex() uint64 {
 		return x.LeafIndex
 	}
 	return 0
+}
+
+func (x *EffectKeyRequest) GetKeyPrefix() string {
+	if x != nil {
+		return x.KeyPrefix
+	}
+	return ""
 }
 
 var File_internal_contract_wire_inspection_proto protoreflect.FileDescriptor
@@ -623,10 +632,12 @@ const file_internal_contract_wire_inspection_proto_rawDesc = "" +
 	"is_pending\x18\x02 \x01(\bR\tisPending\x12&\n" +
 	"\x0fnext_leaf_index\x18\x03 \x01(\x04R\rnextLeafIndex\x12\x1b\n" +
 	"\ttree_size\x18\x04 \x01(\x04R\btreeSizeB\r\n" +
-	"\v_leaf_index\"1\n" +
+	"\v_leaf_index\"P\n" +
 	"\x10EffectKeyRequest\x12\x1d\n" +
 	"\n" +
-	"leaf_index\x18\x01 \x01(\x04R\tleafIndexB9Z7github.com/nivara-health/quorate/internal/contract/wireb\x06proto3"
+	"leaf_index\x18\x01 \x01(\x04R\tleafIndex\x12\x1d\n" +
+	"\n" +
+	"key_prefix\x18\x02 \x01(\tR\tkeyPrefixB9Z7github.com/nivara-health/quorate/internal/contract/wireb\x06proto3"
 
 var (
 	file_internal_contract_wire_inspection_proto_rawDescOnce sync.Once

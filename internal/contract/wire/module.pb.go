@@ -990,8 +990,11 @@ type Effect struct {
 	Callback string `protobuf:"bytes,4,opt,name=callback,proto3" json:"callback,omitempty"`
 	// Name of the hidden command that books a lost payment; empty if there is none.
 	LostPaymentHandler string `protobuf:"bytes,30,opt,name=lost_payment_handler,json=lostPaymentHandler,proto3" json:"lost_payment_handler,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// From protocol 4, it replaces the run of callback for an applied intent. Earlier releases keep it as an unknown
+	// field, which they encode last, so it has the greatest number.
+	AppliedUpdate *RowUpdate `protobuf:"bytes,40,opt,name=applied_update,json=appliedUpdate,proto3" json:"applied_update,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Effect) Reset() {
@@ -1059,6 +1062,74 @@ func (x *Effect) GetLostPaymentHandler() string {
 	return ""
 }
 
+func (x *Effect) GetAppliedUpdate() *RowUpdate {
+	if x != nil {
+		return x.AppliedUpdate
+	}
+	return nil
+}
+
+// RowUpdate is what a callback does in its ordinary case. Package sdk/rowupdate defines the syntax.
+type RowUpdate struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Rows          []*RowDeclaration      `protobuf:"bytes,1,rep,name=rows,proto3" json:"rows,omitempty"`
+	Conditions    []string               `protobuf:"bytes,2,rep,name=conditions,proto3" json:"conditions,omitempty"`
+	Assignments   []string               `protobuf:"bytes,3,rep,name=assignments,proto3" json:"assignments,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RowUpdate) Reset() {
+	*x = RowUpdate{}
+	mi := &file_internal_contract_wire_module_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RowUpdate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RowUpdate) ProtoMessage() {}
+
+func (x *RowUpdate) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_contract_wire_module_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RowUpdate.ProtoReflect.Descriptor instead.
+func (*RowUpdate) Descriptor() ([]byte, []int) {
+	return file_internal_contract_wire_module_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *RowUpdate) GetRows() []*RowDeclaration {
+	if x != nil {
+		return x.Rows
+	}
+	return nil
+}
+
+func (x *RowUpdate) GetConditions() []string {
+	if x != nil {
+		return x.Conditions
+	}
+	return nil
+}
+
+func (x *RowUpdate) GetAssignments() []string {
+	if x != nil {
+		return x.Assignments
+	}
+	return nil
+}
+
 // Field is one numbered field of a request, result, row or payload.
 //
 // Values use the Protocol Buffers wire format (bool, sint64, uint64, double,
@@ -1087,7 +1158,7 @@ type Field struct {
 
 func (x *Field) Reset() {
 	*x = Field{}
-	mi := &file_internal_contract_wire_module_proto_msgTypes[12]
+	mi := &file_internal_contract_wire_module_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1099,7 +1170,7 @@ func (x *Field) String() string {
 func (*Field) ProtoMessage() {}
 
 func (x *Field) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_contract_wire_module_proto_msgTypes[12]
+	mi := &file_internal_contract_wire_module_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1112,7 +1183,7 @@ func (x *Field) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Field.ProtoReflect.Descriptor instead.
 func (*Field) Descriptor() ([]byte, []int) {
-	return file_internal_contract_wire_module_proto_rawDescGZIP(), []int{12}
+	return file_internal_contract_wire_module_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Field) GetNumber() uint32 {
@@ -1190,7 +1261,7 @@ type CallbackRequest struct {
 
 func (x *CallbackRequest) Reset() {
 	*x = CallbackRequest{}
-	mi := &file_internal_contract_wire_module_proto_msgTypes[13]
+	mi := &file_internal_contract_wire_module_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1202,7 +1273,7 @@ func (x *CallbackRequest) String() string {
 func (*CallbackRequest) ProtoMessage() {}
 
 func (x *CallbackRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_contract_wire_module_proto_msgTypes[13]
+	mi := &file_internal_contract_wire_module_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1215,7 +1286,7 @@ func (x *CallbackRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallbackRequest.ProtoReflect.Descriptor instead.
 func (*CallbackRequest) Descriptor() ([]byte, []int) {
-	return file_internal_contract_wire_module_proto_rawDescGZIP(), []int{13}
+	return file_internal_contract_wire_module_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CallbackRequest) GetPayload() []byte {
@@ -1272,7 +1343,7 @@ type ModuleVersion struct {
 
 func (x *ModuleVersion) Reset() {
 	*x = ModuleVersion{}
-	mi := &file_internal_contract_wire_module_proto_msgTypes[14]
+	mi := &file_internal_contract_wire_module_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1284,7 +1355,7 @@ func (x *ModuleVersion) String() string {
 func (*ModuleVersion) ProtoMessage() {}
 
 func (x *ModuleVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_contract_wire_module_proto_msgTypes[14]
+	mi := &file_internal_contract_wire_module_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1297,7 +1368,7 @@ func (x *ModuleVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModuleVersion.ProtoReflect.Descriptor instead.
 func (*ModuleVersion) Descriptor() ([]byte, []int) {
-	return file_internal_contract_wire_module_proto_rawDescGZIP(), []int{14}
+	return file_internal_contract_wire_module_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ModuleVersion) GetCodeHash() []byte {
@@ -1334,7 +1405,7 @@ type CatalogModule struct {
 
 func (x *CatalogModule) Reset() {
 	*x = CatalogModule{}
-	mi := &file_internal_contract_wire_module_proto_msgTypes[15]
+	mi := &file_internal_contract_wire_module_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1346,7 +1417,7 @@ func (x *CatalogModule) String() string {
 func (*CatalogModule) ProtoMessage() {}
 
 func (x *CatalogModule) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_contract_wire_module_proto_msgTypes[15]
+	mi := &file_internal_contract_wire_module_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1359,7 +1430,7 @@ func (x *CatalogModule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogModule.ProtoReflect.Descriptor instead.
 func (*CatalogModule) Descriptor() ([]byte, []int) {
-	return file_internal_contract_wire_module_proto_rawDescGZIP(), []int{15}
+	return file_internal_contract_wire_module_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CatalogModule) GetName() string {
@@ -1404,7 +1475,7 @@ type Catalog struct {
 
 func (x *Catalog) Reset() {
 	*x = Catalog{}
-	mi := &file_internal_contract_wire_module_proto_msgTypes[16]
+	mi := &file_internal_contract_wire_module_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1416,7 +1487,7 @@ func (x *Catalog) String() string {
 func (*Catalog) ProtoMessage() {}
 
 func (x *Catalog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_contract_wire_module_proto_msgTypes[16]
+	mi := &file_internal_contract_wire_module_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1429,7 +1500,7 @@ func (x *Catalog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Catalog.ProtoReflect.Descriptor instead.
 func (*Catalog) Descriptor() ([]byte, []int) {
-	return file_internal_contract_wire_module_proto_rawDescGZIP(), []int{16}
+	return file_internal_contract_wire_module_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Catalog) GetEpoch() uint64 {
@@ -1551,13 +1622,20 @@ const file_internal_contract_wire_module_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12#\n" +
 	"\x03row\x18\x02 \x03(\v2\x11.quorate.v1.FieldR\x03row\x12)\n" +
 	"\x04kind\x18\n" +
-	" \x01(\x0e2\x15.quorate.v1.TableKindR\x04kind\"\xb1\x01\n" +
+	" \x01(\x0e2\x15.quorate.v1.TableKindR\x04kind\"\xef\x01\n" +
 	"\x06Effect\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\agateway\x18\x02 \x01(\tR\agateway\x12+\n" +
 	"\apayload\x18\x03 \x03(\v2\x11.quorate.v1.FieldR\apayload\x12\x1a\n" +
 	"\bcallback\x18\x04 \x01(\tR\bcallback\x120\n" +
-	"\x14lost_payment_handler\x18\x1e \x01(\tR\x12lostPaymentHandler\"\xf6\x01\n" +
+	"\x14lost_payment_handler\x18\x1e \x01(\tR\x12lostPaymentHandler\x12<\n" +
+	"\x0eapplied_update\x18( \x01(\v2\x15.quorate.v1.RowUpdateR\rappliedUpdate\"}\n" +
+	"\tRowUpdate\x12.\n" +
+	"\x04rows\x18\x01 \x03(\v2\x1a.quorate.v1.RowDeclarationR\x04rows\x12\x1e\n" +
+	"\n" +
+	"conditions\x18\x02 \x03(\tR\n" +
+	"conditions\x12 \n" +
+	"\vassignments\x18\x03 \x03(\tR\vassignments\"\xf6\x01\n" +
 	"\x05Field\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12)\n" +
@@ -1623,7 +1701,7 @@ func file_internal_contract_wire_module_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_contract_wire_module_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_contract_wire_module_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_internal_contract_wire_module_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_internal_contract_wire_module_proto_goTypes = []any{
 	(HandlerKind)(0),          // 0: quorate.v1.HandlerKind
 	(TableKind)(0),            // 1: quorate.v1.TableKind
@@ -1640,13 +1718,14 @@ var file_internal_contract_wire_module_proto_goTypes = []any{
 	(*EntityType)(nil),        // 12: quorate.v1.EntityType
 	(*Table)(nil),             // 13: quorate.v1.Table
 	(*Effect)(nil),            // 14: quorate.v1.Effect
-	(*Field)(nil),             // 15: quorate.v1.Field
-	(*CallbackRequest)(nil),   // 16: quorate.v1.CallbackRequest
-	(*ModuleVersion)(nil),     // 17: quorate.v1.ModuleVersion
-	(*CatalogModule)(nil),     // 18: quorate.v1.CatalogModule
-	(*Catalog)(nil),           // 19: quorate.v1.Catalog
-	(*Credential)(nil),        // 20: quorate.v1.Credential
-	(*Topology)(nil),          // 21: quorate.v1.Topology
+	(*RowUpdate)(nil),         // 15: quorate.v1.RowUpdate
+	(*Field)(nil),             // 16: quorate.v1.Field
+	(*CallbackRequest)(nil),   // 17: quorate.v1.CallbackRequest
+	(*ModuleVersion)(nil),     // 18: quorate.v1.ModuleVersion
+	(*CatalogModule)(nil),     // 19: quorate.v1.CatalogModule
+	(*Catalog)(nil),           // 20: quorate.v1.Catalog
+	(*Credential)(nil),        // 21: quorate.v1.Credential
+	(*Topology)(nil),          // 22: quorate.v1.Topology
 }
 var file_internal_contract_wire_module_proto_depIdxs = []int32{
 	9,  // 0: quorate.v1.Manifest.handlers:type_name -> quorate.v1.Handler
@@ -1654,32 +1733,34 @@ var file_internal_contract_wire_module_proto_depIdxs = []int32{
 	14, // 2: quorate.v1.Manifest.effects:type_name -> quorate.v1.Effect
 	5,  // 3: quorate.v1.Manifest.targets:type_name -> quorate.v1.Target
 	6,  // 4: quorate.v1.Manifest.imports:type_name -> quorate.v1.Import
-	15, // 5: quorate.v1.Target.request:type_name -> quorate.v1.Field
-	15, // 6: quorate.v1.Import.request:type_name -> quorate.v1.Field
-	15, // 7: quorate.v1.Import.result:type_name -> quorate.v1.Field
+	16, // 5: quorate.v1.Target.request:type_name -> quorate.v1.Field
+	16, // 6: quorate.v1.Import.request:type_name -> quorate.v1.Field
+	16, // 7: quorate.v1.Import.result:type_name -> quorate.v1.Field
 	8,  // 8: quorate.v1.CallDeclaration.arguments:type_name -> quorate.v1.CallArgument
 	0,  // 9: quorate.v1.Handler.kind:type_name -> quorate.v1.HandlerKind
-	15, // 10: quorate.v1.Handler.request:type_name -> quorate.v1.Field
-	15, // 11: quorate.v1.Handler.result:type_name -> quorate.v1.Field
+	16, // 10: quorate.v1.Handler.request:type_name -> quorate.v1.Field
+	16, // 11: quorate.v1.Handler.result:type_name -> quorate.v1.Field
 	10, // 12: quorate.v1.Handler.entities:type_name -> quorate.v1.EntityDeclaration
 	7,  // 13: quorate.v1.Handler.calls:type_name -> quorate.v1.CallDeclaration
 	11, // 14: quorate.v1.EntityDeclaration.rows:type_name -> quorate.v1.RowDeclaration
 	13, // 15: quorate.v1.EntityType.tables:type_name -> quorate.v1.Table
-	15, // 16: quorate.v1.Table.row:type_name -> quorate.v1.Field
+	16, // 16: quorate.v1.Table.row:type_name -> quorate.v1.Field
 	1,  // 17: quorate.v1.Table.kind:type_name -> quorate.v1.TableKind
-	15, // 18: quorate.v1.Effect.payload:type_name -> quorate.v1.Field
-	2,  // 19: quorate.v1.Field.kind:type_name -> quorate.v1.FieldKind
-	15, // 20: quorate.v1.Field.fields:type_name -> quorate.v1.Field
-	4,  // 21: quorate.v1.ModuleVersion.manifest:type_name -> quorate.v1.Manifest
-	17, // 22: quorate.v1.CatalogModule.versions:type_name -> quorate.v1.ModuleVersion
-	18, // 23: quorate.v1.Catalog.modules:type_name -> quorate.v1.CatalogModule
-	20, // 24: quorate.v1.Catalog.credentials:type_name -> quorate.v1.Credential
-	21, // 25: quorate.v1.Catalog.topology:type_name -> quorate.v1.Topology
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	16, // 18: quorate.v1.Effect.payload:type_name -> quorate.v1.Field
+	15, // 19: quorate.v1.Effect.applied_update:type_name -> quorate.v1.RowUpdate
+	11, // 20: quorate.v1.RowUpdate.rows:type_name -> quorate.v1.RowDeclaration
+	2,  // 21: quorate.v1.Field.kind:type_name -> quorate.v1.FieldKind
+	16, // 22: quorate.v1.Field.fields:type_name -> quorate.v1.Field
+	4,  // 23: quorate.v1.ModuleVersion.manifest:type_name -> quorate.v1.Manifest
+	18, // 24: quorate.v1.CatalogModule.versions:type_name -> quorate.v1.ModuleVersion
+	19, // 25: quorate.v1.Catalog.modules:type_name -> quorate.v1.CatalogModule
+	21, // 26: quorate.v1.Catalog.credentials:type_name -> quorate.v1.Credential
+	22, // 27: quorate.v1.Catalog.topology:type_name -> quorate.v1.Topology
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_internal_contract_wire_module_proto_init() }
@@ -1695,7 +1776,7 @@ func file_internal_contract_wire_module_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_contract_wire_module_proto_rawDesc), len(file_internal_contract_wire_module_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -370,6 +370,7 @@ type Item struct {
 	//	*Item_Query
 	//	*Item_ChannelBatch
 	//	*Item_EffectResult
+	//	*Item_EffectResults
 	//	*Item_EffectOperation
 	//	*Item_StageModule
 	//	*Item_ActivateModule
@@ -462,6 +463,15 @@ func (x *Item) GetEffectResult() *wire.EffectResult {
 	if x != nil {
 		if x, ok := x.Operation.(*Item_EffectResult); ok {
 			return x.EffectResult
+		}
+	}
+	return nil
+}
+
+func (x *Item) GetEffectResults() []byte {
+	if x != nil {
+		if x, ok := x.Operation.(*Item_EffectResults); ok {
+			return x.EffectResults
 		}
 	}
 	return nil
@@ -601,7 +611,13 @@ type Item_ChannelBatch struct {
 }
 
 type Item_EffectResult struct {
+	// Below protocol 4.
 	EffectResult *wire.EffectResult `protobuf:"bytes,4,opt,name=effect_result,json=effectResult,proto3,oneof"`
+}
+
+type Item_EffectResults struct {
+	// From protocol 4: results of one gateway, as wire.ResultBatchEncoder writes them.
+	EffectResults []byte `protobuf:"bytes,9,opt,name=effect_results,json=effectResults,proto3,oneof"`
 }
 
 type Item_EffectOperation struct {
@@ -648,6 +664,8 @@ func (*Item_Query) isItem_Operation() {}
 func (*Item_ChannelBatch) isItem_Operation() {}
 
 func (*Item_EffectResult) isItem_Operation() {}
+
+func (*Item_EffectResults) isItem_Operation() {}
 
 func (*Item_EffectOperation) isItem_Operation() {}
 
@@ -4384,12 +4402,13 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\roverdue_peers\x18\xc8\x01 \x03(\rR\foverduePeers\x12*\n" +
 	"\x10awaited_entities\x18\xc9\x01 \x03(\tR\x0fawaitedEntities\x12<\n" +
 	"\x1acorrected_epoch_unix_nanos\x18\xfa\x01 \x01(\x03R\x17correctedEpochUnixNanos\x12(\n" +
-	"\x0fgateway_configs\x18\x8e\x02 \x01(\fR\x0egatewayConfigs\"\xb6\b\n" +
+	"\x0fgateway_configs\x18\x8e\x02 \x01(\fR\x0egatewayConfigs\"\xdf\b\n" +
 	"\x04Item\x12/\n" +
 	"\acommand\x18\x01 \x01(\v2\x13.quorate.v1.CommandH\x00R\acommand\x12)\n" +
 	"\x05query\x18\x02 \x01(\v2\x11.quorate.v1.QueryH\x00R\x05query\x12D\n" +
 	"\rchannel_batch\x18\x03 \x01(\v2\x1d.quorate.core.v1.ChannelBatchH\x00R\fchannelBatch\x12?\n" +
-	"\reffect_result\x18\x04 \x01(\v2\x18.quorate.v1.EffectResultH\x00R\feffectResult\x12H\n" +
+	"\reffect_result\x18\x04 \x01(\v2\x18.quorate.v1.EffectResultH\x00R\feffectResult\x12'\n" +
+	"\x0eeffect_results\x18\t \x01(\fH\x00R\reffectResults\x12H\n" +
 	"\x10effect_operation\x18\x05 \x01(\v2\x1b.quorate.v1.EffectOperationH\x00R\x0feffectOperation\x12<\n" +
 	"\fstage_module\x18\x06 \x01(\v2\x17.quorate.v1.StageModuleH\x00R\vstageModule\x12E\n" +
 	"\x0factivate_module\x18\a \x01(\v2\x1a.quorate.v1.ActivateModuleH\x00R\x0eactivateModule\x12@\n" +
@@ -4929,6 +4948,7 @@ func file_internal_core_corepb_core_proto_init() {
 		(*Item_Query)(nil),
 		(*Item_ChannelBatch)(nil),
 		(*Item_EffectResult)(nil),
+		(*Item_EffectResults)(nil),
 		(*Item_EffectOperation)(nil),
 		(*Item_StageModule)(nil),
 		(*Item_ActivateModule)(nil),

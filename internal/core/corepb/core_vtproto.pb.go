@@ -165,6 +165,19 @@ func (m *Item_EffectResult) CloneVT() isItem_Operation {
 	return r
 }
 
+func (m *Item_EffectResults) CloneVT() isItem_Operation {
+	if m == nil {
+		return (*Item_EffectResults)(nil)
+	}
+	r := new(Item_EffectResults)
+	if rhs := m.EffectResults; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.EffectResults = tmpBytes
+	}
+	return r
+}
+
 func (m *Item_EffectOperation) CloneVT() isItem_Operation {
 	if m == nil {
 		return (*Item_EffectOperation)(nil)
@@ -2038,6 +2051,20 @@ func (m *Item_Reservation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x42
 	}
+	return len(dAtA) - i, nil
+}
+func (m *Item_EffectResults) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Item_EffectResults) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i -= len(m.EffectResults)
+	copy(dAtA[i:], m.EffectResults)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.EffectResults)))
+	i--
+	dAtA[i] = 0x4a
 	return len(dAtA) - i, nil
 }
 func (m *Item_SignedNote) MarshalToVT(dAtA []byte) (int, error) {
@@ -5861,6 +5888,16 @@ func (m *Item_Reservation) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Item_EffectResults) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	l = len(m.EffectResults)
+	n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	return n
+}
 func (m *Item_SignedNote) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -8219,6 +8256,39 @@ func (m *Item) UnmarshalVT(dAtA []byte) error {
 				}
 				m.Operation = &Item_Reservation{Reservation: v}
 			}
+			iNdEx = postIndex
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EffectResults", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			v := make([]byte, postIndex-iNdEx)
+			copy(v, dAtA[iNdEx:postIndex])
+			m.Operation = &Item_EffectResults{EffectResults: v}
 			iNdEx = postIndex
 		case 15:
 			if wireType != 2 {
@@ -18227,6 +18297,38 @@ func (m *Item) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				m.Operation = &Item_Reservation{Reservation: v}
 			}
+			iNdEx = postIndex
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EffectResults", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			v := dAtA[iNdEx:postIndex]
+			m.Operation = &Item_EffectResults{EffectResults: v}
 			iNdEx = postIndex
 		case 15:
 			if wireType != 2 {
