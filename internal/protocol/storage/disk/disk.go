@@ -64,6 +64,8 @@ type Engine interface {
 	ScanCounting(start, end []byte, skippedCount *int, visit func(key, value []byte) bool) error
 	// Get returns the value of key, or nil. The value stays valid.
 	Get(key []byte) ([]byte, error)
+	// FindLastKey returns the greatest key in [start, end), or nil.
+	FindLastKey(start, end []byte) ([]byte, error)
 	// EstimateKeyCount returns about the number of keys in [start, end), without reading them.
 	// It may count deleted and overwritten keys, and omit those that are not flushed.
 	EstimateKeyCount(start, end []byte) (int, error)

@@ -64,6 +64,17 @@ func (e *engine) Get(key []byte) ([]byte, error) {
 	return bytes.Clone(value), classifyError(closer.Close())
 }
 
+func (e *engine) FindLastKey(start, end []byte) (key []byte, err error) {
+	iterator, err := e.db.NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: end})
+	if err != nil {
+		return nil, classifyError(err)
+	}
+	if iterator.Last() {
+		key = bytes.Clone(iterator.Key())
+	}
+	return key, classifyError(iterator.Close())
+}
+
 func (e *engine) EstimateKeyCount(start, end []byte) (int, error) {
 	levels, err := e.db.SSTables(pebble.WithKeyRangeFilter(start, end), pebble.WithProperties(), pebble.WithApproximateSpanBytes())
 	var keyCount float64

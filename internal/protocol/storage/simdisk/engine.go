@@ -64,6 +64,22 @@ func (e *engine) ScanCounting(start, end []byte, skippedCount *int, visit func(k
 	})
 }
 
+func (e *engine) FindLastKey(start, end []byte) (key []byte, err error) {
+	if e.disk.isEngineDamaged {
+		return nil, errEngineDamaged
+	}
+	e.rows.DescendLessOrEqual(row{key: end}, func(r row) bool {
+		if bytes.Equal(r.key, end) {
+			return true
+		}
+		if bytes.Compare(r.key, start) >= 0 {
+			key = r.key
+		}
+		return false
+	})
+	return key, nil
+}
+
 func (e *engine) EstimateKeyCount(start, end []byte) (keyCount int, err error) {
 	err = e.Scan(start, end, func(_, _ []byte) bool {
 		keyCount++

@@ -204,11 +204,13 @@ func (x *LogRecord) GetMetadata() []byte {
 type StateMarker struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The key prefix that holds the current state.
-	Generation    uint32 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
-	AppliedIndex  uint64 `protobuf:"varint,2,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
-	AppliedTerm   uint64 `protobuf:"varint,3,opt,name=applied_term,json=appliedTerm,proto3" json:"applied_term,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Generation   uint32 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
+	AppliedIndex uint64 `protobuf:"varint,2,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
+	AppliedTerm  uint64 `protobuf:"varint,3,opt,name=applied_term,json=appliedTerm,proto3" json:"applied_term,omitempty"`
+	// From format version 2: the streams that have segment files.
+	SegmentStreams []*SegmentStream `protobuf:"bytes,10,rep,name=segment_streams,json=segmentStreams,proto3" json:"segment_streams,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *StateMarker) Reset() {
@@ -262,6 +264,154 @@ func (x *StateMarker) GetAppliedTerm() uint64 {
 	return 0
 }
 
+func (x *StateMarker) GetSegmentStreams() []*SegmentStream {
+	if x != nil {
+		return x.SegmentStreams
+	}
+	return nil
+}
+
+// SegmentStream lists the files that hold the keys with one prefix.
+type SegmentStream struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Prefix []byte                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	// The files' keys below it are deleted.
+	Floor []byte `protobuf:"bytes,2,opt,name=floor,proto3" json:"floor,omitempty"`
+	// In the order of their keys.
+	Files         []*SegmentFile `protobuf:"bytes,3,rep,name=files,proto3" json:"files,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SegmentStream) Reset() {
+	*x = SegmentStream{}
+	mi := &file_internal_protocol_storage_storagepb_storage_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SegmentStream) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SegmentStream) ProtoMessage() {}
+
+func (x *SegmentStream) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_storage_storagepb_storage_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SegmentStream.ProtoReflect.Descriptor instead.
+func (*SegmentStream) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_storage_storagepb_storage_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *SegmentStream) GetPrefix() []byte {
+	if x != nil {
+		return x.Prefix
+	}
+	return nil
+}
+
+func (x *SegmentStream) GetFloor() []byte {
+	if x != nil {
+		return x.Floor
+	}
+	return nil
+}
+
+func (x *SegmentStream) GetFiles() []*SegmentFile {
+	if x != nil {
+		return x.Files
+	}
+	return nil
+}
+
+// SegmentFile describes the first size bytes of a file, which never change.
+type SegmentFile struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Number   uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	Size     uint64                 `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
+	RunCount uint32                 `protobuf:"varint,3,opt,name=run_count,json=runCount,proto3" json:"run_count,omitempty"`
+	// The xxHash64 of the run directory, through which it covers every run.
+	Digest        uint64 `protobuf:"fixed64,4,opt,name=digest,proto3" json:"digest,omitempty"`
+	LastPosition  uint64 `protobuf:"fixed64,5,opt,name=last_position,json=lastPosition,proto3" json:"last_position,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SegmentFile) Reset() {
+	*x = SegmentFile{}
+	mi := &file_internal_protocol_storage_storagepb_storage_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SegmentFile) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SegmentFile) ProtoMessage() {}
+
+func (x *SegmentFile) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_storage_storagepb_storage_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SegmentFile.ProtoReflect.Descriptor instead.
+func (*SegmentFile) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_storage_storagepb_storage_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *SegmentFile) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *SegmentFile) GetSize() uint64 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+func (x *SegmentFile) GetRunCount() uint32 {
+	if x != nil {
+		return x.RunCount
+	}
+	return 0
+}
+
+func (x *SegmentFile) GetDigest() uint64 {
+	if x != nil {
+		return x.Digest
+	}
+	return 0
+}
+
+func (x *SegmentFile) GetLastPosition() uint64 {
+	if x != nil {
+		return x.LastPosition
+	}
+	return 0
+}
+
 var File_internal_protocol_storage_storagepb_storage_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_storage_storagepb_storage_proto_rawDesc = "" +
@@ -286,13 +436,25 @@ const file_internal_protocol_storage_storagepb_storage_proto_rawDesc = "" +
 	"\x0eBASE_UNCHANGED\x10\x00\x12\x12\n" +
 	"\x0eBASE_COMPACTED\x10\x01\x12\x0e\n" +
 	"\n" +
-	"BASE_RESET\x10\x02\"u\n" +
+	"BASE_RESET\x10\x02\"\xc1\x01\n" +
 	"\vStateMarker\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\rR\n" +
 	"generation\x12#\n" +
 	"\rapplied_index\x18\x02 \x01(\x04R\fappliedIndex\x12!\n" +
-	"\fapplied_term\x18\x03 \x01(\x04R\vappliedTermBFZDgithub.com/nivara-health/quorate/internal/protocol/storage/storagepbb\x06proto3"
+	"\fapplied_term\x18\x03 \x01(\x04R\vappliedTerm\x12J\n" +
+	"\x0fsegment_streams\x18\n" +
+	" \x03(\v2!.quorate.storage.v1.SegmentStreamR\x0esegmentStreams\"t\n" +
+	"\rSegmentStream\x12\x16\n" +
+	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x14\n" +
+	"\x05floor\x18\x02 \x01(\fR\x05floor\x125\n" +
+	"\x05files\x18\x03 \x03(\v2\x1f.quorate.storage.v1.SegmentFileR\x05files\"\x93\x01\n" +
+	"\vSegmentFile\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x12\n" +
+	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x1b\n" +
+	"\trun_count\x18\x03 \x01(\rR\brunCount\x12\x16\n" +
+	"\x06digest\x18\x04 \x01(\x06R\x06digest\x12#\n" +
+	"\rlast_position\x18\x05 \x01(\x06R\flastPositionBFZDgithub.com/nivara-health/quorate/internal/protocol/storage/storagepbb\x06proto3"
 
 var (
 	file_internal_protocol_storage_storagepb_storage_proto_rawDescOnce sync.Once
@@ -307,19 +469,23 @@ func file_internal_protocol_storage_storagepb_storage_proto_rawDescGZIP() []byte
 }
 
 var file_internal_protocol_storage_storagepb_storage_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_protocol_storage_storagepb_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_internal_protocol_storage_storagepb_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_internal_protocol_storage_storagepb_storage_proto_goTypes = []any{
-	(LogRecord_Base)(0), // 0: quorate.storage.v1.LogRecord.Base
-	(*LogRecord)(nil),   // 1: quorate.storage.v1.LogRecord
-	(*StateMarker)(nil), // 2: quorate.storage.v1.StateMarker
+	(LogRecord_Base)(0),   // 0: quorate.storage.v1.LogRecord.Base
+	(*LogRecord)(nil),     // 1: quorate.storage.v1.LogRecord
+	(*StateMarker)(nil),   // 2: quorate.storage.v1.StateMarker
+	(*SegmentStream)(nil), // 3: quorate.storage.v1.SegmentStream
+	(*SegmentFile)(nil),   // 4: quorate.storage.v1.SegmentFile
 }
 var file_internal_protocol_storage_storagepb_storage_proto_depIdxs = []int32{
 	0, // 0: quorate.storage.v1.LogRecord.base:type_name -> quorate.storage.v1.LogRecord.Base
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	3, // 1: quorate.storage.v1.StateMarker.segment_streams:type_name -> quorate.storage.v1.SegmentStream
+	4, // 2: quorate.storage.v1.SegmentStream.files:type_name -> quorate.storage.v1.SegmentFile
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_storage_storagepb_storage_proto_init() }
@@ -333,7 +499,7 @@ func file_internal_protocol_storage_storagepb_storage_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_storage_storagepb_storage_proto_rawDesc), len(file_internal_protocol_storage_storagepb_storage_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   2,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
