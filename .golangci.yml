@@ -28,11 +28,11 @@ linters:
           deny:
             - {pkg: github.com/nivara-health/quorate/internal/, desc: a contract imports no implementation}
         deterministic-core:
-          files: ["**/internal/core/*.go", "!$test"]
+          files: ["**/internal/core/**", "!**/coretest/*.go", "!**/*.pb.go", "!$test"]
           list-mode: lax
           allow:
             - github.com/nivara-health/quorate/internal/library/audit$
-            - github.com/nivara-health/quorate/internal/core/corepb$
+            - github.com/nivara-health/quorate/internal/core/
             - github.com/nivara-health/quorate/internal/contract/execution$
             - github.com/nivara-health/quorate/internal/library/feed$
             - github.com/nivara-health/quorate/internal/contract/group$

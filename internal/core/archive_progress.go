@@ -29,7 +29,7 @@ type ArchiveProgress struct {
 }
 
 func (m *Machine) getArchiveProgress() ArchiveProgress {
-	state, epochs := m.metadata.Archive, m.lineage.epochs
+	state, epochs := m.metadata.Archive, m.lineage.ListEpochs()
 	progress := ArchiveProgress{hasOutputCommit(m.metadata.Version), state.ArchivedIndex, state.RequiredIndex, 0}
 	if progress.HasOutputCommit && len(epochs) > 0 && len(m.channels.ListUnconfirmedPeers()) == 0 {
 		progress.FirstPublishableIndex = max(state.OutputCommitIndex, epochs[len(epochs)-1].FirstIndex)
@@ -43,11 +43,11 @@ func (l *Ledger) requireOutputArchiving() {
 	if !hasOutputCommit(l.metadata.Version) {
 		return
 	}
-	state, applied := l.metadata.Archive, &l.entry.applied
+	state, applied := l.metadata.Archive, &l.entry.Applied
 	if state.OutputCommitIndex == 0 {
-		state.OutputCommitIndex = l.entry.index
+		state.OutputCommitIndex = l.entry.Index
 	}
-	if state.OutputCommitIndex == l.entry.index || len(applied.ChangedChannels) > 0 || applied.OutboxesChanged {
+	if state.OutputCommitIndex == l.entry.Index || len(applied.ChangedChannels) > 0 || applied.OutboxesChanged {
 		l.requireArchiving()
 	}
 }

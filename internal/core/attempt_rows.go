@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/version"
 )
 
@@ -35,7 +36,7 @@ func (l *localReads) addEntity(entity string) {
 
 func (l *localReads) addHint(entity, table, key string) {
 	start := len(l.keys)
-	l.keys = appendRowKey(l.keys, entity, table, key)
+	l.keys = state.AppendRowKey(l.keys, entity, table, key)
 	*extendList(&l.reads) = corepb.Read{Key: l.keys[start:]}
 	l.hintCount++
 }
@@ -43,20 +44,20 @@ func (l *localReads) addHint(entity, table, key string) {
 // listLocalReads returns at least one read, still without rows, for each entity of attempt on this partition.
 func (r *handlerRunner) listLocalReads(attempt *corepb.Attempt, c *call) *localReads {
 	local := &r.scratch.localReads
-	*local = localReads{reads: local.reads[:0], keys: resetBuffer(local.keys)}
+	*local = localReads{reads: local.reads[:0], keys: state.ResetBuffer(local.keys)}
 	for _, access := range c.declared {
-		if !r.locator.isLocal(access.Entity) {
+		if !r.locator.IsLocal(access.Entity) {
 			continue
 		}
 		if local.addEntity(access.Entity); len(access.Rows) == 0 {
-			local.addHint(access.Entity, effectKeyTable, "") // The key of makeLockKey.
+			local.addHint(access.Entity, state.EffectKeyTable, "") // The key of MakeLockKey.
 		}
 		for _, row := range access.Rows {
 			local.addHint(access.Entity, row.Table, row.Key)
 		}
 	}
 	for _, read := range attempt.Discovered {
-		if entity := getRowEntity(read.Key); r.locator.isLocal(entity) {
+		if entity := state.GetRowEntity(read.Key); r.locator.IsLocal(entity) {
 			// A query passes the owner of the reference tables only to learn its version, and locks nothing there.
 			if entity != referenceOwnerEntity {
 				local.addEntity(entity)
@@ -81,7 +82,7 @@ func (r *handlerRunner) fetchLocalRows(attempt *corepb.Attempt, c *call) (entiti
 	attempt.Fetched = slices.Grow(attempt.Fetched, len(local.reads))
 	var omittedIndexes []int
 	for index, read := range local.reads {
-		if read.Rows = r.store.performRead(read); read.IsLookahead {
+		if read.Rows = r.store.PerformRead(read); read.IsLookahead {
 			trimLookahead(read, maxHintBytes-byteCount)
 		}
 		isHint := index < local.hintCount || read.IsLookahead

@@ -16,6 +16,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/core/coretest"
+	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/audit"
 	"github.com/nivara-health/quorate/sdk/limits"
 )
@@ -215,7 +216,7 @@ func TestLockThatACalleeMeetsEndsTheWholeRun(t *testing.T) {
 	c := newCallingCluster(t, 0, 1)
 	c.submit(c.newCommand("add:a/2:a", "a/2", "b/1"))
 	result := c.submit(c.newCommand("add:a/1:a"+formatCall("inner/run1", "get:a/2:a"), "a/1"))
-	require.Equal(t, Result{Conflict: true, LockedEntity: "account:a/2"}, result)
+	require.Equal(t, state.Result{Conflict: true, LockedEntity: "account:a/2"}, result)
 }
 
 func TestEachCallHasItsOwnSeed(t *testing.T) {

@@ -8,6 +8,8 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/kv"
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/core/modules"
+	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/audit"
 	"github.com/nivara-health/quorate/internal/library/placement"
 	"github.com/nivara-health/quorate/internal/library/probe"
@@ -24,9 +26,9 @@ var (
 type callbackRunner struct {
 	metadata  *corepb.Metadata
 	scratch   *scratchSlot
-	store     *recordStore
-	entry     *entryState
-	modules   *ModuleTable
+	store     *state.Store
+	entry     *state.Entry
+	modules   *modules.Table
 	holds     *HoldTable
 	outboxes  *OutboxTable
 	sends     *SendQueue
@@ -75,7 +77,7 @@ func (c *callbackRunner) recordEffectOutcome(intent *wire.Intent, outcome wire.E
 
 // callbackRun is the memory for one result's leaf and callback. Nothing in it may be kept beyond that.
 type callbackRun struct {
-	id       [commandIDBytes]byte
+	id       [state.CommandIDBytes]byte
 	leaf     leafInput
 	call     call
 	command  wire.Command
@@ -89,7 +91,7 @@ var callbackRuns = sync.Pool{New: func() any { return &callbackRun{} }}
 // describeResult returns the leaf of a result without a callback run.
 func (r *callbackRun) describeResult(c *callbackRunner, intent *wire.Intent) *leafInput {
 	r.id = audit.MakeEffectResultID(intent)
-	digester := c.scratch.digester.AddString(intent.Key).AddUint64(uint64(intent.Outcome)).AddString(intent.Detail)
+	digester := c.scratch.Digester.AddString(intent.Key).AddUint64(uint64(intent.Outcome)).AddString(intent.Detail)
 	if len(intent.ResponseBody) > 0 {
 		digester = digester.AddBytes(intent.ResponseBody)
 	}
@@ -98,8 +100,8 @@ func (r *callbackRun) describeResult(c *callbackRunner, intent *wire.Intent) *le
 		commandID:   r.id[:],
 		codeHash:    intent.CodeHash,
 		requestHash: digester.Sum(),
-		seed:        c.entry.deriveSeed(),
-		unixNanos:   getRunTime(c.metadata),
+		seed:        c.entry.DeriveSeed(),
+		unixNanos:   state.GetRunTime(c.metadata),
 		intent:      intent,
 	}
 	return &r.leaf
@@ -124,8 +126,8 @@ func (c *callbackRunner) tryCallback(intent *wire.Intent, failure *wire.SendFail
 	case c.deferThrottledCallback(intent, callback, failure):
 	default:
 		stepRunCallback.Record()
-		leaf.codeHash, leaf.handler = callback.version.codeHash[:], callback.handler.Name
-		if err := c.modules.checkFallback(callback.version); err != nil {
+		leaf.codeHash, leaf.handler = callback.version.CodeHash[:], callback.handler.Name
+		if err := c.modules.CheckFallback(callback.version); err != nil {
 			c.scratch.workspace.consumedFuel = 0
 			leaf.outcome = &corepb.Outcome{
 				Status: corepb.OutcomeStatus_OUTCOME_STATUS_COMMITTED, UnixNanos: leaf.unixNanos,
@@ -146,13 +148,13 @@ func (c *callbackRunner) tryCallback(intent *wire.Intent, failure *wire.SendFail
 
 // resolveCallback returns nil if the effect has no callback.
 func (r *callbackRun) resolveCallback(c *callbackRunner, intent *wire.Intent) *call {
-	version := c.modules.getVersion(intent.CodeHash)
+	version := c.modules.GetVersion(intent.CodeHash)
 	if version == nil {
 		return nil
 	}
 	// The emitting version serves where the active one lacks the effect: after a
 	// rollback, or on a partition that a deployment has not reached yet.
-	if active := c.modules.getActiveVersion(version.Manifest.Module); active != nil && active != version &&
+	if active := c.modules.GetActiveVersion(version.Manifest.Module); active != nil && active != version &&
 		active.GetEffect(intent.Effect).GetCallback() != "" {
 		version = active
 	}
@@ -170,7 +172,7 @@ func (r *callbackRun) resolveCallback(c *callbackRunner, intent *wire.Intent) *c
 		Body:     intent.ResponseBody,
 	}
 	size := request.SizeVT()
-	r.request = slices.Grow(resetBuffer(r.request), size)[:size]
+	r.request = slices.Grow(state.ResetBuffer(r.request), size)[:size]
 	_, _ = request.MarshalToSizedBufferVT(r.request) // It has no nested message, so it cannot fail.
 	r.command = wire.Command{Id: r.id[:], Payload: r.request, Home: intent.Entity}
 	r.declared[0] = schema.Access{Entity: intent.Entity}
@@ -179,7 +181,7 @@ func (r *callbackRun) resolveCallback(c *callbackRunner, intent *wire.Intent) *c
 }
 
 func makeCallbackPrefix(entity string) []byte {
-	return append(append([]byte{callbackPrefix}, entity...), 0)
+	return append(append([]byte{state.CallbackPrefix}, entity...), 0)
 }
 
 // runPendingCallbacks runs the callbacks that waited for a lock on entity.
@@ -195,7 +197,7 @@ func (c *callbackRunner) runPendingCallbacks(entity string) {
 	})
 	for _, intentKey := range intentKeys {
 		c.store.Delete(slices.Concat(prefix, intentKey))
-		if intent := (&wire.Intent{}); c.store.readRecord(intentKey, intent) {
+		if intent := (&wire.Intent{}); c.store.ReadRecord(intentKey, intent) {
 			c.outboxes.removeIntent(intent)
 			c.runCallback(intent)
 		}

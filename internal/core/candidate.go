@@ -7,6 +7,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/execution"
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/core/modules"
 	"github.com/nivara-health/quorate/internal/library/audit"
 	"github.com/nivara-health/quorate/internal/library/schema"
 )
@@ -28,7 +29,7 @@ type Comparison struct {
 
 // candidate is a version that runs beside the recorded ones, and whose outcomes are only reported.
 type candidate struct {
-	version *moduleVersion
+	version *modules.Version
 	report  func(*Comparison)
 }
 
@@ -44,7 +45,7 @@ func (m *Machine) SetCandidate(artifact *wire.Artifact, report func(*Comparison)
 	if err != nil {
 		return fmt.Errorf("compile the candidate's manifest: %w", err)
 	}
-	version := &moduleVersion{Module: module, codeHash: execution.ComputeCodeHash(artifact)}
+	version := &modules.Version{Module: module, CodeHash: execution.ComputeCodeHash(artifact)}
 	m.runner.candidate = &candidate{version: version, report: report}
 	return nil
 }
@@ -57,17 +58,17 @@ func (r *handlerRunner) runWithCandidate(
 	r.candidate = nil
 	defer func() { r.candidate = c }()
 	module := c.version.Manifest.Module
-	isCaller, replaced := recorded.version.Manifest.Module == module, recorded.linkage.findVersion(module)
+	isCaller, replaced := recorded.version.Manifest.Module == module, recorded.linkage.FindVersion(module)
 	if recorded.isQuery() || !isCaller && replaced == nil {
 		return r.runHandler(&recorded, fetched, unixNanos, seed)
 	}
-	comparison := &Comparison{Command: recorded.command, LogIndex: r.entry.index}
+	comparison := &Comparison{Command: recorded.command, LogIndex: r.entry.Index}
 	if repeated := r.substituteVersion(recorded, c.version); repeated.handler != nil {
 		comparison.Candidate = Run{repeated.handler, r.runHandler(&repeated, fetched, unixNanos, seed).CloneVT()}
 	}
 	outcome := r.runHandler(&recorded, fetched, unixNanos, seed)
 	comparison.Recorded = Run{recorded.handler, outcome}
-	hasRun := isCaller || containsCodeHash(outcome.CalleeCodeHashes, &replaced.codeHash)
+	hasRun := isCaller || containsCodeHash(outcome.CalleeCodeHashes, &replaced.CodeHash)
 	if hasRun && outcome.Status == corepb.OutcomeStatus_OUTCOME_STATUS_COMMITTED && r.store.Err() == nil {
 		c.report(comparison)
 	}
@@ -76,7 +77,7 @@ func (r *handlerRunner) runWithCandidate(
 
 // substituteVersion returns recorded with version as its own module or as a callee.
 // The handler is nil if version lacks it.
-func (r *handlerRunner) substituteVersion(recorded call, version *moduleVersion) call {
+func (r *handlerRunner) substituteVersion(recorded call, version *modules.Version) call {
 	repeated, module := recorded, version.Manifest.Module
 	if repeated.fuelLimit = 0; recorded.version.Manifest.Module == module {
 		repeated.version, repeated.handler = version, version.GetHandler(recorded.handler.Name)
@@ -84,11 +85,11 @@ func (r *handlerRunner) substituteVersion(recorded call, version *moduleVersion)
 	if repeated.handler != nil && repeated.handler.Kind != recorded.handler.Kind {
 		repeated.handler = nil
 	}
-	repeated.linkage = newLinkage(repeated.version, func(callee string) *moduleVersion {
+	repeated.linkage = modules.NewLinkage(repeated.version, func(callee string) *modules.Version {
 		if callee == module {
 			return version
 		}
-		return cmp.Or(recorded.linkage.findVersion(callee), r.modules.getActiveVersion(callee))
+		return cmp.Or(recorded.linkage.FindVersion(callee), r.modules.GetActiveVersion(callee))
 	})
 	return repeated
 }

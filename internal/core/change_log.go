@@ -12,6 +12,8 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/kv"
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/core/lineage"
+	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/audit"
 	"github.com/nivara-health/quorate/internal/library/feed"
 	"github.com/nivara-health/quorate/internal/library/session"
@@ -38,9 +40,9 @@ type ChangeLog struct {
 
 	metadata *corepb.Metadata
 	scratch  *scratchSlot
-	store    *recordStore
-	entry    *entryState
-	lineage  *Lineage
+	store    *state.Store
+	entry    *state.Entry
+	lineage  *lineage.Lineage
 }
 
 // GetChangeLog returns the ChangeLog of m.
@@ -51,13 +53,13 @@ func makeChangeKey(endLeafIndex uint64) []byte {
 }
 
 func appendChangeKey(buffer []byte, endLeafIndex uint64) []byte {
-	return binary.BigEndian.AppendUint64(append(buffer, kv.LedgerPrefix, ledgerChangePrefix), endLeafIndex)
+	return binary.BigEndian.AppendUint64(append(buffer, kv.LedgerPrefix, state.LedgerChangePrefix), endLeafIndex)
 }
 
 func (l *Ledger) loadChangeLog() {
 	c := &l.changes
 	c.metadata, c.scratch, c.store, c.entry, c.lineage = l.metadata, l.scratch, l.store, l.entry, l.lineage
-	c.store.readRecord([]byte{feedStateKey}, &c.state)
+	c.store.ReadRecord([]byte{state.FeedStateKey}, &c.state)
 	c.isRecording = c.state.IsEnabled
 }
 
@@ -87,7 +89,7 @@ func (c *ChangeLog) recordLeaf(leafIndex uint64, input *leafInput) {
 		c.storeBlock()
 	}
 	if encoder.GetSize() == 0 {
-		encoder.BeginBlock(c.lineage.GetEpoch(), session.PackIndex(c.metadata.Term, c.entry.index), leafIndex)
+		encoder.BeginBlock(c.lineage.GetEpoch(), session.PackIndex(c.metadata.Term, c.entry.Index), leafIndex)
 	}
 	encoder.BeginRecord(input.kind, input.unixNanos, input.commandID, input.handler, input.home)
 	if len(input.codeHash) > 0 && audit.Hash(input.codeHash) != (audit.Hash{}) {
@@ -117,13 +119,13 @@ func (c *ChangeLog) recordLeaf(leafIndex uint64, input *leafInput) {
 func (c *ChangeLog) recordChanges(outcome *corepb.Outcome) {
 	encoder := &c.scratch.changeEncoder
 	for _, write := range outcome.GetWrites() {
-		switch table, isDeleted := getRowTable(write.Key), len(write.Value) == 0; {
-		case string(table) == effectKeyTable:
+		switch table, isDeleted := state.GetRowTable(write.Key), len(write.Value) == 0; {
+		case string(table) == state.EffectKeyTable:
 		case string(table) == timerTable && isDeleted:
 			encoder.AddCancelledTimer(write.Key[1:])
 		case string(table) == timerTable:
 			send := &corepb.Send{}
-			c.store.checkDecoded(write.Key, send, send.UnmarshalVTUnsafe(write.Value[1:]))
+			c.store.CheckDecoded(write.Key, send, send.UnmarshalVTUnsafe(write.Value[1:]))
 			encoder.AddTimer(write.Key[1:], send.DueUnixNanos, send.Command)
 		case isDeleted:
 			encoder.AddDelete(write.Key[1:])
@@ -141,18 +143,11 @@ func (c *ChangeLog) recordChanges(outcome *corepb.Outcome) {
 	}
 }
 
-// getRowTable returns the table in a row's key.
-func getRowTable(key []byte) []byte {
-	_, rest, _ := bytes.Cut(key, []byte{0})
-	table, _, _ := bytes.Cut(rest, []byte{0})
-	return table
-}
-
 // storeBlock adds the block to the output digest, so a released entry has the blocks of a majority.
 func (c *ChangeLog) storeBlock() {
 	block := c.scratch.changeEncoder.FinishBlock()
-	c.scratch.keyBuffer = appendChangeKey(c.scratch.keyBuffer[:0], feed.GetHeader(block).EndLeafIndex)
-	c.store.Set(c.scratch.keyBuffer, block)
+	c.scratch.KeyBuffer = appendChangeKey(c.scratch.KeyBuffer[:0], feed.GetHeader(block).EndLeafIndex)
+	c.store.Set(c.scratch.KeyBuffer, block)
 	c.metadata.Archive.BacklogBytes += uint64(len(block))
 	c.metadata.OutputDigest ^= feed.GetChecksum(block)
 }
@@ -167,13 +162,13 @@ func (c *ChangeLog) finishEntry(treeSize uint64) {
 	}
 	if c.state.IsEnabled && !c.isRecording {
 		c.state.Start = &wire.FeedPosition{
-			Epoch: c.lineage.GetEpoch(), Term: c.metadata.Term, LogIndex: c.entry.index, LeafIndex: treeSize,
+			Epoch: c.lineage.GetEpoch(), Term: c.metadata.Term, LogIndex: c.entry.Index, LeafIndex: treeSize,
 		}
 	} else if !c.state.IsEnabled && c.isRecording {
 		c.state.EndTreeSize = treeSize
 	}
 	c.isRecording, c.isStateChanged = c.state.IsEnabled, false
-	c.store.writeRecord([]byte{feedStateKey}, &c.state)
+	c.store.WriteRecord([]byte{state.FeedStateKey}, &c.state)
 }
 
 // pruneBlocks precedes the change of Metadata.archive by a mark, and deletes the blocks that the previous mark covered.
@@ -189,11 +184,11 @@ func (c *ChangeLog) pruneBlocks() {
 // ScanBlocks visits the local blocks that end after leafIndex, until visit returns false.
 // A block is valid only during the call. Check Err afterwards.
 func (c *ChangeLog) ScanBlocks(leafIndex uint64, visit func(header feed.BlockHeader, block []byte) bool) {
-	end := []byte{kv.LedgerPrefix, ledgerChangePrefix + 1}
+	end := []byte{kv.LedgerPrefix, state.LedgerChangePrefix + 1}
 	c.store.Scan(makeChangeKey(leafIndex+1), end, func(_, block []byte) bool {
 		header, err := feed.VerifyBlock(block)
 		if err != nil {
-			c.store.checksums.recordCorruption()
+			c.store.Checksums.RecordCorruption()
 		}
 		return err == nil && visit(header, block)
 	})

@@ -13,6 +13,8 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/core/lineage"
+	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/probe"
 	"github.com/nivara-health/quorate/internal/library/session"
 	"github.com/nivara-health/quorate/internal/library/version"
@@ -41,14 +43,14 @@ type ChannelTable struct {
 	partition group.ID
 	metadata  *corepb.Metadata
 	scratch   *scratchSlot
-	store     *recordStore
-	locator   *locator
-	entry     *entryState
-	lineage   *Lineage
+	store     *state.Store
+	locator   *state.Locator
+	entry     *state.Entry
+	lineage   *lineage.Lineage
 }
 
 func (t *ChannelTable) loadChannels() {
-	for _, channel := range readAll[corepb.Channel](t.store, channelPrefix) {
+	for _, channel := range state.ReadAll[corepb.Channel](t.store, state.ChannelPrefix) {
 		t.addChannel(channel)
 		if channel.Mismatch {
 			t.mismatchedPeers = append(t.mismatchedPeers, group.ID(channel.Peer))
@@ -81,7 +83,7 @@ func (t *ChannelTable) changeChannel(peer group.ID) *corepb.Channel {
 		channel = &corepb.Channel{Peer: uint32(peer), Sent: &corepb.ChannelCursor{}}
 		t.addChannel(channel)
 	}
-	if changed := &t.entry.applied.ChangedChannels; !slices.Contains(*changed, peer) {
+	if changed := &t.entry.Applied.ChangedChannels; !slices.Contains(*changed, peer) {
 		*changed = append(*changed, peer)
 	}
 	return channel
@@ -89,8 +91,8 @@ func (t *ChannelTable) changeChannel(peer group.ID) *corepb.Channel {
 
 // storeChannels stores the channels that the current entry has changed.
 func (t *ChannelTable) storeChannels() {
-	for _, peer := range t.entry.applied.ChangedChannels {
-		t.store.writeRecord(t.scratch.buildChannelKey(peer), t.GetChannel(peer))
+	for _, peer := range t.entry.Applied.ChangedChannels {
+		t.store.WriteRecord(t.scratch.BuildChannelKey(peer), t.GetChannel(peer))
 	}
 }
 
@@ -113,7 +115,7 @@ func (t *ChannelTable) advanceCursor(cursor *corepb.ChannelCursor, message []byt
 		corepb.ChannelCursor
 		hash [channelHashBytes]byte
 	}{}
-	hash := t.scratch.digester.AddBytes(cursor.GetHash()).AddBytes(message).Sum()
+	hash := t.scratch.Digester.AddBytes(cursor.GetHash()).AddBytes(message).Sum()
 	copy(next.hash[:], hash[:])
 	next.Sequence, next.Hash = cursor.GetSequence()+1, next.hash[:]
 	return &next.ChannelCursor
@@ -126,8 +128,8 @@ func (t *ChannelTable) sendMessage(peer group.ID, message *corepb.ChannelMessage
 // queueMessage is sendMessage. If needsDecidingEntry, the outcome in message gets the current entry as its deciding entry.
 func (t *ChannelTable) queueMessage(peer group.ID, message *corepb.ChannelMessage, needsDecidingEntry bool) {
 	message.ReferenceVersion = t.metadata.References.GetVersion()
-	t.scratch.messageBuffer = wire.MarshalInto(resetBuffer(t.scratch.messageBuffer), message)
-	channel, encoded := t.changeChannel(peer), t.scratch.messageBuffer
+	t.scratch.MessageBuffer = wire.MarshalInto(state.ResetBuffer(t.scratch.MessageBuffer), message)
+	channel, encoded := t.changeChannel(peer), t.scratch.MessageBuffer
 	countedModule := ""
 	if senderModule := message.GetSend().GetSenderModule(); senderModule != "" && version.SendBacklogLimit.AppliesAt(t.metadata.Version) {
 		countedModule = senderModule
@@ -143,14 +145,14 @@ func (t *ChannelTable) queueMessage(peer group.ID, message *corepb.ChannelMessag
 func (t *ChannelTable) storeMessage(channel *corepb.Channel, encoded []byte, senderModule string) {
 	channel.Sent = t.advanceCursor(channel.Sent, encoded)
 	stored := &corepb.StoredMessage{Hash: channel.Sent.Hash, Message: encoded, SenderModule: senderModule}
-	t.store.writeRecord(t.scratch.buildSequenceKey(messagePrefix, group.ID(channel.Peer), channel.Sent.Sequence), stored)
+	t.store.WriteRecord(t.scratch.BuildSequenceKey(state.MessagePrefix, group.ID(channel.Peer), channel.Sent.Sequence), stored)
 }
 
 func (t *ChannelTable) readMessage(peer group.ID, sequence uint64) *corepb.StoredMessage {
 	stored := &corepb.StoredMessage{}
-	value := t.store.Get(t.scratch.buildSequenceKey(messagePrefix, peer, sequence))
+	value := t.store.Get(t.scratch.BuildSequenceKey(state.MessagePrefix, peer, sequence))
 	if value == nil || stored.UnmarshalVTUnsafe(value) != nil {
-		t.store.recordFault(fmt.Errorf("message %d to partition %d is missing or malformed", sequence, peer))
+		t.store.RecordFault(fmt.Errorf("message %d to partition %d is missing or malformed", sequence, peer))
 	}
 	return stored
 }
@@ -195,7 +197,7 @@ func (t *ChannelTable) BuildEarlierBatch(
 	}
 	// A peer's first batch of an epoch is one of these, also after its own cold start.
 	if (len(batch.Messages) == 0 || batch.ComparisonRequested) && batch.SenderEpoch == t.lineage.GetEpoch() {
-		batch.EpochEnds = t.lineage.encodeEpochEnds()
+		batch.EpochEnds = t.lineage.EncodeEpochEnds()
 	}
 	return batch
 }
@@ -238,7 +240,7 @@ func (t *ChannelTable) applyChannelBatch(batch *corepb.ChannelBatch, applyMessag
 	t.estimatePeerFence(channel, batch)
 	t.recordPeerEntry(channel, batch)
 	channel.PeerEpoch = batch.SenderEpoch
-	t.lineage.recordPeerEpochEnds(batch)
+	t.lineage.RecordPeerEpochEnds(batch)
 	if t.HasPositionBefore(peer, batch.SenderEpoch) {
 		// The peer may have lost that position, and would then refuse every token of
 		// this partition. The beginning of its new epoch covers all that it has kept.
@@ -269,7 +271,7 @@ func (t *ChannelTable) applyChannelBatch(batch *corepb.ChannelBatch, applyMessag
 func (t *ChannelTable) deleteAcknowledgedMessages(channel *corepb.Channel, peerReceived *corepb.ChannelCursor) {
 	for sequence := channel.Acknowledged.GetSequence(); sequence < peerReceived.GetSequence(); sequence++ {
 		t.releaseForwardedBytes(group.ID(channel.Peer), sequence+1)
-		t.store.Delete(t.scratch.buildSequenceKey(messagePrefix, group.ID(channel.Peer), sequence+1))
+		t.store.Delete(t.scratch.BuildSequenceKey(state.MessagePrefix, group.ID(channel.Peer), sequence+1))
 	}
 	if peerReceived.GetSequence() > channel.Acknowledged.GetSequence() {
 		channel.Acknowledged = peerReceived.CloneVT()
@@ -285,20 +287,20 @@ func (t *ChannelTable) HasPositionBefore(peer group.ID, epoch uint64) bool {
 func (t *ChannelTable) mergePositions(encoded []byte) {
 	hasPositions, err := t.positions.MergeToken(encoded)
 	if err != nil {
-		t.store.recordFault(fmt.Errorf("entry %d: %w", t.entry.index, err))
+		t.store.RecordFault(fmt.Errorf("entry %d: %w", t.entry.Index, err))
 	}
 	t.arePositionsChanged = t.arePositionsChanged || hasPositions
 }
 
 func (t *ChannelTable) loadPositions() error {
-	_, err := t.positions.MergeToken(t.store.Get([]byte{positionsKey}))
+	_, err := t.positions.MergeToken(t.store.Get([]byte{state.PositionsKey}))
 	return err
 }
 
 // storePositions stores the positions if the current entry has changed them.
 func (t *ChannelTable) storePositions() {
 	if t.arePositionsChanged {
-		t.store.Set(t.scratch.buildKey(positionsKey, ""), t.positions.GetToken())
+		t.store.Set(t.scratch.BuildKey(state.PositionsKey, ""), t.positions.GetToken())
 	}
 	t.arePositionsChanged = false
 }

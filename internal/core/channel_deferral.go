@@ -6,6 +6,7 @@ package core
 import (
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/core/state"
 )
 
 type deferredMessage struct {
@@ -36,11 +37,11 @@ func (t *ChannelTable) storeDeferredMessages(entry *corepb.DecidingEntry) {
 	for _, deferred := range queue.messages {
 		encoded := remaining[:deferred.byteCount]
 		if remaining = remaining[deferred.byteCount:]; deferred.needsDecidingEntry {
-			t.scratch.messageBuffer = append(append(t.scratch.messageBuffer[:0], encoded...), suffix...)
-			encoded = t.scratch.messageBuffer
+			t.scratch.MessageBuffer = append(append(t.scratch.MessageBuffer[:0], encoded...), suffix...)
+			encoded = t.scratch.MessageBuffer
 		}
 		t.storeMessage(deferred.channel, encoded, deferred.senderModule)
 	}
 	clear(queue.messages)
-	queue.messages, queue.encoded = queue.messages[:0], resetBuffer(queue.encoded)
+	queue.messages, queue.encoded = queue.messages[:0], state.ResetBuffer(queue.encoded)
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/core/lineage"
 )
 
 func TestRollbackOfEitherEndHaltsBoth(t *testing.T) {
@@ -54,18 +55,18 @@ func TestSessionStates(t *testing.T) {
 	lagging := c.openMachine(0, partition.store.Clone(), uint64(len(partition.log)))
 	c.run("add:a/1:a", "a/1")
 	lost := partition.Summarize().GetPositions()
-	require.Equal(t, SessionAhead, lagging.lineage.CheckSession(lost))
+	require.Equal(t, lineage.SessionAhead, lagging.lineage.CheckSession(lost))
 
 	restore(2)
 	c.run("add:a/1:a", "a/1")
-	require.Equal(t, SessionReached, partition.lineage.CheckSession(kept))
-	require.Equal(t, SessionLost, partition.lineage.CheckSession(lost))
-	require.Equal(t, SessionLost, partition.lineage.CheckSession(lost.Merge(partition.Summarize().GetPositions())))
-	require.Equal(t, SessionAhead, lagging.lineage.CheckSession(partition.Summarize().GetPositions()))
+	require.Equal(t, lineage.SessionReached, partition.lineage.CheckSession(kept))
+	require.Equal(t, lineage.SessionLost, partition.lineage.CheckSession(lost))
+	require.Equal(t, lineage.SessionLost, partition.lineage.CheckSession(lost.Merge(partition.Summarize().GetPositions())))
+	require.Equal(t, lineage.SessionAhead, lagging.lineage.CheckSession(partition.Summarize().GetPositions()))
 
 	lostEpoch := partition.Summarize().GetPositions()
 	restore(3)
-	require.Equal(t, SessionLost, partition.lineage.CheckSession(lostEpoch))
+	require.Equal(t, lineage.SessionLost, partition.lineage.CheckSession(lostEpoch))
 }
 
 func TestDeciderTokenCoversTheHomesLock(t *testing.T) {
@@ -74,7 +75,7 @@ func TestDeciderTokenCoversTheHomesLock(t *testing.T) {
 	c.submit(c.newCommand("add:a/1:a add:c/1:a", "a/1", "b/1", "c/1"))
 	c.deliver(0, 1)
 	c.deliver(1, 2)
-	require.Equal(t, SessionAhead, lagging.lineage.CheckSession(c.partitions[2].Summarize().GetPositions()))
+	require.Equal(t, lineage.SessionAhead, lagging.lineage.CheckSession(c.partitions[2].Summarize().GetPositions()))
 }
 
 func TestNewTokensOmitAPeersLostPosition(t *testing.T) {
@@ -84,9 +85,9 @@ func TestNewTokensOmitAPeersLostPosition(t *testing.T) {
 	c.submit(c.newCommand("add:a/2:a", "a/2"))
 	c.deliver(0, 1)
 	restore(2)
-	require.Equal(t, SessionLost, c.partitions[0].lineage.CheckSession(c.partitions[1].Summarize().GetPositions()))
+	require.Equal(t, lineage.SessionLost, c.partitions[0].lineage.CheckSession(c.partitions[1].Summarize().GetPositions()))
 	c.applyBatch(1, c.partitions[0].BuildChannelBatch(1, 0, 0, 0))
-	require.Equal(t, SessionReached, c.partitions[0].lineage.CheckSession(c.partitions[1].Summarize().GetPositions()))
+	require.Equal(t, lineage.SessionReached, c.partitions[0].lineage.CheckSession(c.partitions[1].Summarize().GetPositions()))
 }
 
 func TestOutcomeOfALostAttemptDoesNotEndANewOne(t *testing.T) {

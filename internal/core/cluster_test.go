@@ -12,6 +12,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/core/coretest"
+	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/placement"
 	"github.com/nivara-health/quorate/internal/library/version"
 )
@@ -38,7 +39,7 @@ type testPartition struct {
 	log   []group.Entry
 	// elapsed is the monotonic time since the last entry.
 	elapsed     time.Duration
-	completions map[uint64]Result
+	completions map[uint64]state.Result
 }
 
 // newTestCluster puts the entities "a/...", "b/..." and so on, on partitions, and deploys version v1.
@@ -50,7 +51,7 @@ func newTestClusterAtVersion(t require.TestingT, protocolVersion uint32, partiti
 	c := &testCluster{t: t, placement: coretest.NewPlacement(len(partitions), partitions...), unixNanos: startUnixNanos}
 	c.protocolVersion = protocolVersion
 	for index := range partitions {
-		c.partitions = append(c.partitions, &testPartition{store: kvtest.NewStore(), completions: map[uint64]Result{}})
+		c.partitions = append(c.partitions, &testPartition{store: kvtest.NewStore(), completions: map[uint64]state.Result{}})
 		c.reopen(group.ID(index))
 		c.applyEntry(group.ID(index), group.Entry{Epoch: &group.Epoch{ID: 1, FirstIndex: 1, UnixNanos: c.unixNanos, Genesis: true}})
 	}
@@ -94,11 +95,11 @@ func (c *testCluster) deploy(version string, controlIndex uint64) {
 		results := c.applyItems(group.ID(index),
 			&corepb.Item{Operation: &corepb.Item_StageModule{StageModule: stage}},
 			&corepb.Item{Operation: &corepb.Item_ActivateModule{ActivateModule: activation}})
-		require.Equal(c.t, []Result{{}, {}}, results)
+		require.Equal(c.t, []state.Result{{}, {}}, results)
 	}
 }
 
-func (c *testCluster) applyEntry(id group.ID, entry group.Entry) []Result {
+func (c *testCluster) applyEntry(id group.ID, entry group.Entry) []state.Result {
 	partition := c.partitions[id]
 	entry.Index = uint64(len(partition.log) + 1)
 	partition.log = append(partition.log, entry)
@@ -108,10 +109,10 @@ func (c *testCluster) applyEntry(id group.ID, entry group.Entry) []Result {
 		require.NotContains(c.t, partition.completions, completion.Attempt, "attempt ended twice")
 		partition.completions[completion.Attempt] = completion.Result
 	}
-	return append([]Result(nil), applied.Results...)
+	return append([]state.Result(nil), applied.Results...)
 }
 
-func (c *testCluster) applyItems(id group.ID, items ...*corepb.Item) []Result {
+func (c *testCluster) applyItems(id group.ID, items ...*corepb.Item) []state.Result {
 	c.advanceTime(time.Microsecond)
 	partition := c.partitions[id]
 	entry := &corepb.Entry{
@@ -136,12 +137,12 @@ func makeCommandItem(command *wire.Command) *corepb.Item {
 }
 
 // submit applies command on its home, and delivers no message.
-func (c *testCluster) submit(command *wire.Command) Result {
+func (c *testCluster) submit(command *wire.Command) state.Result {
 	return c.applyItems(c.placement.GetPartition(command.Home), makeCommandItem(command))[0]
 }
 
 // getFinalResult follows result through the attempts that have ended on the partition of home.
-func (c *testCluster) getFinalResult(home string, result Result) Result {
+func (c *testCluster) getFinalResult(home string, result state.Result) state.Result {
 	for {
 		next, found := c.partitions[c.placement.GetPartition(home)].completions[result.PendingAttempt]
 		if !found {
@@ -152,7 +153,7 @@ func (c *testCluster) getFinalResult(home string, result Result) Result {
 }
 
 // execute submits command and delivers every message.
-func (c *testCluster) execute(command *wire.Command) Result {
+func (c *testCluster) execute(command *wire.Command) state.Result {
 	result := c.submit(command)
 	c.deliverAll()
 	return c.getFinalResult(command.Home, result)
@@ -163,7 +164,7 @@ func (c *testCluster) run(script string, entityIDs ...string) string {
 	return c.formatResult(c.execute(c.newCommand(script, entityIDs...)))
 }
 
-func (c *testCluster) formatResult(result Result) string {
+func (c *testCluster) formatResult(result state.Result) string {
 	require.NotNil(c.t, result.Record, "%+v", result)
 	return string(result.Record.Result) + result.Record.Rejection.GetCode()
 }
@@ -219,8 +220,8 @@ func (c *testCluster) requireIdle() {
 		status := partition.GetStatus()
 		require.Empty(c.t, status.HaltReason)
 		require.Zero(c.t, status.LockCount+status.PendingAttemptCount)
-		require.Empty(c.t, readPairs(partition.store, holdPrefix, holdPrefix+1))
-		require.Empty(c.t, readPairs(partition.store, messagePrefix, messagePrefix+1))
+		require.Empty(c.t, readPairs(partition.store, state.HoldPrefix, state.HoldPrefix+1))
+		require.Empty(c.t, readPairs(partition.store, state.MessagePrefix, state.MessagePrefix+1))
 	}
 }
 

@@ -5,6 +5,8 @@ import (
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/core/modules"
+	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/audit"
 	"github.com/nivara-health/quorate/internal/library/schema"
 )
@@ -13,10 +15,10 @@ import (
 type call struct {
 	// command.Id is empty for a query.
 	command *wire.Command
-	version *moduleVersion
+	version *modules.Version
 	handler *schema.Handler
 	// linkage has the versions that the handler can call. It is nil if version has no imports, and for a callback.
-	linkage *linkage
+	linkage *modules.Linkage
 	// declared are the declared entities, with those of declared calls; the first is the home.
 	declared []schema.Access
 	// isAllLocal is true if this is the home, and it has every declared entity.
@@ -42,9 +44,9 @@ func (c *call) isQuery() bool { return c.handler.Kind == wire.HandlerKind_HANDLE
 func (c *call) getLastEntity() string { return c.declared[len(c.declared)-1].Entity }
 
 // findHandler returns a call without its declared entities. If it fails, the Result is the refusal.
-func findHandler(command *wire.Command, version *moduleVersion) (call, Result) {
+func findHandler(command *wire.Command, version *modules.Version) (call, state.Result) {
 	if version == nil {
-		return call{}, newRefusal(wire.Code_CODE_NOT_FOUND, "module is not deployed")
+		return call{}, state.NewRefusal(wire.Code_CODE_NOT_FOUND, "module is not deployed")
 	}
 	expectedKind, kindName := wire.HandlerKind_HANDLER_KIND_COMMAND, "command"
 	if len(command.Id) == 0 {
@@ -52,63 +54,69 @@ func findHandler(command *wire.Command, version *moduleVersion) (call, Result) {
 	}
 	handler := version.GetHandler(command.Handler)
 	if handler == nil || handler.Kind != expectedKind {
-		return call{}, newRefusal(wire.Code_CODE_NOT_FOUND,
+		return call{}, state.NewRefusal(wire.Code_CODE_NOT_FOUND,
 			"the active version of module %s has no such %s", version.Manifest.Module, kindName)
 	}
-	return call{command: command, version: version, handler: handler}, Result{}
+	return call{command: command, version: version, handler: handler}, state.Result{}
 }
 
 // resolveCall validates command against version. If it fails, the Result is the refusal.
 func resolveCall(
-	resolver *schema.Resolver, command *wire.Command, version *moduleVersion, linked *linkage,
-) (call, Result) {
+	resolver *schema.Resolver, command *wire.Command, version *modules.Version, linked *modules.Linkage,
+) (call, state.Result) {
 	resolved, refusal := findHandler(command, version)
 	if refusal.Code != wire.Code_CODE_OK {
 		return call{}, refusal
 	}
-	declared, err := resolver.ResolveWithCalls(resolved.handler, command.Payload, linked.getCallees())
+	declared, err := resolver.ResolveWithCalls(resolved.handler, command.Payload, linked.GetCallees())
 	if err != nil {
-		return call{}, newRefusal(wire.Code_CODE_INVALID_REQUEST, "%v", err)
+		return call{}, state.NewRefusal(wire.Code_CODE_INVALID_REQUEST, "%v", err)
 	}
 	if declared[0].Entity != command.Home {
-		return call{}, newRefusal(wire.Code_CODE_INVALID_REQUEST, "home is not the entity that the request names")
+		return call{}, state.NewRefusal(wire.Code_CODE_INVALID_REQUEST, "home is not the entity that the request names")
 	}
 	resolved.declared, resolved.linkage = declared, linked
-	return resolved, Result{}
+	return resolved, state.Result{}
+}
+
+// callResolver validates requests against the module versions of this partition.
+type callResolver struct {
+	modules *modules.Table
+	locator *state.Locator
 }
 
 // resolveAttempt is resolveCall with the versions under which attempt began.
-func (t *ModuleTable) resolveAttempt(resolver *schema.Resolver, attempt *corepb.Attempt) (call, Result) {
-	version, linked := t.linkPinnedVersions(attempt.CodeHash, attempt.CalleeCodeHashes)
+func (t callResolver) resolveAttempt(resolver *schema.Resolver, attempt *corepb.Attempt) (call, state.Result) {
+	version, linked := t.modules.LinkPinnedVersions(attempt.CodeHash, attempt.CalleeCodeHashes)
 	resolved, refusal := resolveCall(resolver, attempt.Command, version, linked)
 	resolved.sessionToken, resolved.priority = attempt.SessionToken, attempt.Priority
 	return resolved, refusal
 }
 
 // resolveActiveCall is resolveCall on the home partition, with the active version.
-func (t *ModuleTable) resolveActiveCall(resolver *schema.Resolver, command *wire.Command) (call, Result) {
-	if !t.locator.isLocal(command.Home) {
-		return call{}, newRefusal(wire.Code_CODE_INVALID_REQUEST, "home is not on partition %d", t.partition)
+func (t callResolver) resolveActiveCall(resolver *schema.Resolver, command *wire.Command) (call, state.Result) {
+	if !t.locator.IsLocal(command.Home) {
+		return call{}, state.NewRefusal(wire.Code_CODE_INVALID_REQUEST, "home is not on partition %d", t.locator.Partition)
 	}
-	version := t.getActiveVersion(command.Module)
+	version := t.modules.GetActiveVersion(command.Module)
 	if version != nil {
 		if handler := version.GetHandler(command.Handler); handler != nil {
-			if refusal := t.checkActiveHandler(command, handler); refusal.Code != wire.Code_CODE_OK {
+			if refusal := t.modules.CheckActiveHandler(command, handler); refusal.Code != wire.Code_CODE_OK {
 				return call{}, refusal
 			}
 		}
 	}
-	linked := t.linkActiveVersions(version)
-	if err := t.checkImports(linked); err != nil {
-		return call{}, newRefusal(wire.Code_CODE_UNAVAILABLE,
-			"module %s awaits a deployment on partition %d: %v", command.Module, t.partition, err)
+	linked := t.modules.LinkActiveVersions(version)
+	if err := t.modules.CheckImports(linked); err != nil {
+		return call{}, state.NewRefusal(wire.Code_CODE_UNAVAILABLE,
+			"module %s awaits a deployment on partition %d: %v", command.Module, t.locator.Partition, err)
 	}
 	resolved, refusal := resolveCall(resolver, command, version, linked)
-	resolved.isAllLocal = refusal.Code == wire.Code_CODE_OK && t.locator.areAllLocal(resolved.declared[1:])
+	resolved.isAllLocal = refusal.Code == wire.Code_CODE_OK && t.locator.AreAllLocal(resolved.declared[1:])
 	return resolved, refusal
 }
 
-func (m *Machine) applyCommand(planned *plannedCommand) Result {
+func (m *Machine) applyCommand(planned *plannedCommand) state.Result {
 	// Dedup precedes validation, so that a retry works across a deployment.
 	if result, found := m.dedup.findEarlierResult(planned.identity); found {
 		return result
@@ -116,13 +124,13 @@ func (m *Machine) applyCommand(planned *plannedCommand) Result {
 	if planned.refusal.Code != wire.Code_CODE_OK {
 		return planned.refusal
 	}
-	if m.entry.budget.isSpent(workRequests) {
+	if m.entry.Budget.IsSpent(state.WorkRequests) {
 		return m.refuseOverBudget()
 	}
 	return m.runCall(&planned.call, planned.identity)
 }
 
-func (t *ModuleTable) resolveQuery(query *wire.Query) (call, Result) {
+func (t callResolver) resolveQuery(query *wire.Query) (call, state.Result) {
 	command := &wire.Command{
 		Module: query.Module, Handler: query.Handler, Payload: query.Payload, Home: query.Home,
 		FieldPresence: query.FieldPresence,
@@ -130,17 +138,17 @@ func (t *ModuleTable) resolveQuery(query *wire.Query) (call, Result) {
 	return t.resolveActiveCall(&schema.Resolver{}, command)
 }
 
-func (m *Machine) applyQuery(item *corepb.Item) (result Result) {
-	resolved, refusal := m.modules.resolveQuery(item.GetQuery())
+func (m *Machine) applyQuery(item *corepb.Item) (result state.Result) {
+	resolved, refusal := m.calls.resolveQuery(item.GetQuery())
 	if refusal.Code != wire.Code_CODE_OK {
 		return refusal
 	}
-	if m.entry.budget.isSpent(workRequests) {
+	if m.entry.Budget.IsSpent(state.WorkRequests) {
 		return m.refuseOverBudget()
 	}
 	resolved.sessionToken, resolved.queryWaitNanos = item.SessionToken, item.QueryWaitNanos
-	isRemote := func(read *corepb.Read) bool { return m.locator.getRowPartition(read.Key) != m.partition }
-	m.scrubber.addChecksumsAfter(func() {
+	isRemote := func(read *corepb.Read) bool { return m.locator.GetRowPartition(read.Key) != m.partition }
+	m.scrubber.AddChecksumsAfter(func() {
 		if slices.ContainsFunc(item.Discovered, isRemote) {
 			result = m.beginAttempt(&resolved, requestIdentity{}, (&corepb.Attempt{Discovered: item.Discovered}).CloneVT())
 		} else {
@@ -151,19 +159,19 @@ func (m *Machine) applyQuery(item *corepb.Item) (result Result) {
 }
 
 // runCall runs resolved here if it needs no other partition, and otherwise begins an attempt.
-func (m *Machine) runCall(resolved *call, identity requestIdentity) Result {
+func (m *Machine) runCall(resolved *call, identity requestIdentity) state.Result {
 	if resolved.isReferenceWriter(m.metadata) {
 		return m.runReferenceWriter(resolved, identity)
 	}
 	if !resolved.isAllLocal {
 		return m.beginAttempt(resolved, identity, &corepb.Attempt{})
 	}
-	seed := m.entry.deriveSeed()
+	seed := m.entry.DeriveSeed()
 	outcome := m.runner.runInEntry(resolved, false, func() *corepb.Outcome {
 		if speculated := m.speculator.takeSpeculation(resolved, seed); speculated != nil {
 			return speculated
 		}
-		return m.runner.runHandler(resolved, nil, getRunTime(m.metadata), seed)
+		return m.runner.runHandler(resolved, nil, state.GetRunTime(m.metadata), seed)
 	})
 	if outcome.Status != corepb.OutcomeStatus_OUTCOME_STATUS_MISSING_READ {
 		outcome = m.sends.limitSends(resolved, outcome, nil)
@@ -177,31 +185,31 @@ func (m *Machine) runCall(resolved *call, identity requestIdentity) Result {
 // finishCall turns the final outcome of a call into its answer, on the home partition.
 func (m *Machine) finishCall(
 	c *call, identity requestIdentity, outcome *corepb.Outcome, seed audit.Hash, lockedEntity string,
-) Result {
+) state.Result {
 	switch {
 	case outcome.Status == corepb.OutcomeStatus_OUTCOME_STATUS_TOO_OLD:
 		// Without a record, a retry could run after a deployment had changed its decider.
 		m.dedup.addDedupRecord(identity)
 		return refuseBeforeFence()
 	case outcome.Status == corepb.OutcomeStatus_OUTCOME_STATUS_SEND_QUEUE_FULL:
-		return newRefusal(wire.Code_CODE_OVERLOADED,
+		return state.NewRefusal(wire.Code_CODE_OVERLOADED,
 			"the command adds to a send queue that has reached its limit of %d bytes", MaxQueuedSendBytesForClients)
 	case outcome.Status == corepb.OutcomeStatus_OUTCOME_STATUS_SESSION_LOST:
-		return newRefusal(wire.Code_CODE_SESSION_LOST,
+		return state.NewRefusal(wire.Code_CODE_SESSION_LOST,
 			"session token names history that another partition of the request has discarded")
 	case outcome.Status == corepb.OutcomeStatus_OUTCOME_STATUS_SEND_FAILED:
-		return Result{SendFailure: outcome.Rejection}
-	case isAborted(outcome) && !isSent(c.command.Id):
+		return state.Result{SendFailure: outcome.Rejection}
+	case isAborted(outcome) && !state.IsSent(c.command.Id):
 		return refuseThrottled(c, outcome.Rejection)
 	case outcome.Status != corepb.OutcomeStatus_OUTCOME_STATUS_COMMITTED:
-		return Result{Conflict: true, LockedEntity: lockedEntity}
+		return state.Result{Conflict: true, LockedEntity: lockedEntity}
 	case c.isQuery():
-		receipt := &wire.Receipt{CodeHash: c.version.codeHash[:]}
+		receipt := &wire.Receipt{CodeHash: c.version.CodeHash[:]}
 		record := &corepb.DedupRecord{Result: outcome.Result, Rejection: outcome.Rejection, Receipt: receipt}
-		return Result{Record: record}
+		return state.Result{Record: record}
 	}
 	input := &leafInput{
-		kind: audit.KindCommand, codeHash: c.version.codeHash[:], seed: seed, unixNanos: outcome.UnixNanos,
+		kind: audit.KindCommand, codeHash: c.version.CodeHash[:], seed: seed, unixNanos: outcome.UnixNanos,
 		outcome: outcome, handler: c.handler.Name, home: c.command.Home, send: c.send,
 	}
 	if outcome.DecidingEntry != nil {
@@ -213,24 +221,42 @@ func (m *Machine) finishCall(
 // RunQuery runs query on this replica's state, which it does not change. Of the
 // Result's receipt, only the code hash is set. It returns false if the query
 // must be proposed: it needs another partition, or only a majority can verify its rows. Check Err afterwards.
-func (m *Machine) RunQuery(query *wire.Query, unixNanos int64, seed audit.Hash) (Result, bool) {
-	resolved, refusal := m.modules.resolveQuery(query)
+func (m *Machine) RunQuery(query *wire.Query, unixNanos int64, seed audit.Hash) (state.Result, bool) {
+	resolved, refusal := m.calls.resolveQuery(query)
 	if refusal.Code != wire.Code_CODE_OK {
 		return refusal, true
 	}
 	// A command may have computed other rows from a corrupt one.
 	if !resolved.isAllLocal || m.metadata.HasReadCorruptValue {
-		return Result{}, false
+		return state.Result{}, false
 	}
 	var outcome *corepb.Outcome
-	unixNanos = max(unixNanos, getRunTime(m.metadata))
-	uncheckedKeys := m.store.checksums.listUncheckedKeys(func() {
+	unixNanos = max(unixNanos, state.GetRunTime(m.metadata))
+	uncheckedKeys := m.store.Checksums.ListUncheckedKeys(func() {
 		outcome = m.runner.runThrottled(m.runner.getQueryThrottle(unixNanos), &resolved, false, func() *corepb.Outcome {
 			return m.runner.runHandler(&resolved, nil, unixNanos, seed)
 		})
 	})
 	if outcome.Status == corepb.OutcomeStatus_OUTCOME_STATUS_MISSING_READ || len(uncheckedKeys) > 0 {
-		return Result{}, false
+		return state.Result{}, false
 	}
 	return m.finishCall(&resolved, requestIdentity{}, outcome, seed, m.scratch.workspace.lockedEntity), true
+}
+
+// planRoute returns the home, the other partitions in order of their first use, and the decider. attempt may be nil.
+func planRoute(l *state.Locator, c *call, attempt *corepb.Attempt) []uint32 {
+	decider, discovered := uint32(l.GetPartition(c.getLastEntity())), attempt.GetDiscovered()
+	route := append(make([]uint32, 0, 2), uint32(l.Partition))
+	addEntity := func(entity string) {
+		if partition := uint32(l.GetPartition(entity)); partition != decider && !slices.Contains(route, partition) {
+			route = append(route, partition)
+		}
+	}
+	for _, access := range c.declared {
+		addEntity(access.Entity)
+	}
+	for _, read := range discovered {
+		addEntity(state.GetRowEntity(read.Key))
+	}
+	return append(route, decider)
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/audit"
 )
 
@@ -47,13 +48,13 @@ func isRequestOfLeaf(id []byte, requestHash audit.Hash, leaf *audit.Leaf) bool {
 }
 
 // IsUniqueID reports whether the runtime has derived the command ID id, which no other home then has.
-func IsUniqueID(id []byte) bool { return isSent(id) }
+func IsUniqueID(id []byte) bool { return state.IsSent(id) }
 
 // FindCommandHome looks for the command of match in the entries that are not archived. Check Err afterwards.
 func (l *Ledger) FindCommandHome(match audit.SearchMatch) (home string, err error) {
-	start, end := makeLedgerKey(match.FirstLogIndex, 0), makeLedgerKey(match.Leaf.LogIndex+1, 0)
+	start, end := state.MakeLedgerKey(match.FirstLogIndex, 0), state.MakeLedgerKey(match.Leaf.LogIndex+1, 0)
 	l.store.Scan(start, end, func(key, value []byte) bool {
-		if key[len(key)-1] == ledgerItemsSuffix {
+		if key[len(key)-1] == state.LedgerItemsSuffix {
 			home, err = FindCommandHome(value, match.Leaf)
 		}
 		return home == "" && err == nil

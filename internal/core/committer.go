@@ -4,15 +4,17 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/core/lineage"
+	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/audit"
 )
 
 // committer gives each outcome its leaf, and passes its changes to the components that store them.
 type committer struct {
 	partition group.ID
-	store     *recordStore
-	entry     *entryState
-	lineage   *Lineage
+	store     *state.Store
+	entry     *state.Entry
+	lineage   *lineage.Lineage
 	ledger    *Ledger
 	dedup     *DedupTable
 	outboxes  *OutboxTable
@@ -32,13 +34,13 @@ func (c *committer) applyChanges(outcome *corepb.Outcome, codeHash []byte, leafI
 		changes.recordChanges(outcome)
 	}
 	for _, write := range outcome.GetWrites() {
-		c.store.applyWrite(write)
+		c.store.ApplyWrite(write)
 	}
 	for _, intent := range outcome.GetIntents() {
 		if len(intent.CodeHash) == 0 { // Only the intent of a callee names its version.
 			intent.CodeHash = codeHash
 		}
-		c.outboxes.recordCause(intent, &c.entry.lastLeafCause)
+		c.outboxes.recordCause(intent, &c.entry.LastLeafCause)
 		c.outboxes.addIntent(intent, intent.CodeHash, leafIndex)
 	}
 	for _, send := range outcome.GetSends() {
@@ -47,21 +49,21 @@ func (c *committer) applyChanges(outcome *corepb.Outcome, codeHash []byte, leafI
 }
 
 // commitRequest commits a deduplicated request and returns its answer.
-func (c *committer) commitRequest(identity requestIdentity, input *leafInput) Result {
+func (c *committer) commitRequest(identity requestIdentity, input *leafInput) state.Result {
 	input.commandID, input.requestHash = identity.id, identity.requestHash
 	leafIndex := c.commitOutcome(input)
 	added := c.dedup.addDedupRecord(identity)
 	added.receipt = wire.Receipt{
-		Partition: uint32(c.partition), Epoch: c.lineage.GetEpoch(), LogIndex: c.entry.index, LeafIndex: leafIndex,
+		Partition: uint32(c.partition), Epoch: c.lineage.GetEpoch(), LogIndex: c.entry.Index, LeafIndex: leafIndex,
 		CodeHash: input.codeHash,
 	}
 	added.Result, added.Rejection = input.outcome.GetResult(), input.outcome.GetRejection()
 	added.Receipt = &added.receipt
-	return Result{Record: &added.DedupRecord, RequestID: [commandIDBytes]byte(identity.id)}
+	return state.Result{Record: &added.DedupRecord, RequestID: [state.CommandIDBytes]byte(identity.id)}
 }
 
 // commitDecidedRequest is commitRequest for an outcome that brings its receipt.
-func (c *committer) commitDecidedRequest(identity requestIdentity, input *leafInput, homeSequence uint64) Result {
+func (c *committer) commitDecidedRequest(identity requestIdentity, input *leafInput, homeSequence uint64) state.Result {
 	input.kind = audit.KindParticipant
 	result := c.commitRequest(identity, input)
 	fillDeciderReceipt(result.Record.Receipt, input.outcome, input.codeHash)

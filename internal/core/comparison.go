@@ -36,7 +36,7 @@ type comparisonSummary struct {
 // GetComparisonStage returns StageConfirmed unless the current epoch began with a cold start.
 func (t *ChannelTable) GetComparisonStage(peer group.ID) ComparisonStage {
 	switch channel := t.GetChannel(peer); {
-	case len(t.lineage.epochs) == 0 || t.lineage.epochs[len(t.lineage.epochs)-1].Genesis || peer == t.partition:
+	case len(t.lineage.ListEpochs()) == 0 || t.lineage.ListEpochs()[len(t.lineage.ListEpochs())-1].Genesis || peer == t.partition:
 		return StageConfirmed
 	case channel.GetConfirmedEpoch() == t.lineage.GetEpoch():
 		return StageConfirmed
@@ -64,7 +64,7 @@ func (t *ChannelTable) ListUnconfirmedPeers() []group.ID { return t.comparison.u
 // FindFirstUnconfirmedEpoch returns an epoch from which on the partition has served
 // nothing, because one peer has confirmed none of them, or 0 if there is no such epoch.
 func (t *ChannelTable) FindFirstUnconfirmedEpoch() uint64 {
-	for _, epoch := range t.lineage.epochs {
+	for _, epoch := range t.lineage.ListEpochs() {
 		for _, peer := range t.comparison.unconfirmedPeers {
 			if !epoch.Genesis && t.GetChannel(peer).GetConfirmedEpoch() < epoch.Id {
 				return epoch.Id
@@ -76,7 +76,7 @@ func (t *ChannelTable) FindFirstUnconfirmedEpoch() uint64 {
 
 func (t *ChannelTable) summarizeComparisons() {
 	summary := comparisonSummary{}
-	for peer := range group.ID(t.locator.placement.PartitionCount) {
+	for peer := range group.ID(t.locator.Placement.PartitionCount) {
 		if stage := t.GetComparisonStage(peer); stage != StageConfirmed {
 			summary.unconfirmedPeers = append(summary.unconfirmedPeers, peer)
 			summary.hasUncomparedPeer = summary.hasUncomparedPeer || stage == StageUncompared

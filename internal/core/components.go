@@ -3,6 +3,11 @@ package core
 import (
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/core/lineage"
+	"github.com/nivara-health/quorate/internal/core/modules"
+	"github.com/nivara-health/quorate/internal/core/notes"
+	"github.com/nivara-health/quorate/internal/core/scrub"
+	"github.com/nivara-health/quorate/internal/core/state"
 )
 
 // Each component of a Machine owns its state in memory, and refers only to components that newMachine initializes
@@ -14,19 +19,21 @@ import (
 // newMachine returns a Machine whose components are connected and have not read the store.
 func newMachine(config Config) *Machine {
 	m := &Machine{partition: config.Partition, metadata: &corepb.Metadata{Archive: &wire.ArchiveState{}}}
-	m.scratch = scratchSlot{&scratch{}}
-	m.store = recordStore{Store: &m.store.checksums, scratch: &m.scratch}
-	m.store.checksums = checksumStore{Store: config.Store, scratch: &m.scratch}
-	m.locator = locator{partition: config.Partition, placement: config.Placement}
-	m.entry = entryState{scratch: &m.scratch}
-	m.lineage = Lineage{partition: config.Partition, metadata: m.metadata, store: &m.store, entry: &m.entry}
+	m.scratch = newScratchSlot()
+	m.store.Init(config.Store, &m.scratch.BufferSlot)
+	m.locator = state.Locator{Partition: config.Partition, Placement: config.Placement}
+	m.entry = state.Entry{Buffers: &m.scratch.BufferSlot}
+	base := state.Base{
+		Partition: config.Partition, Metadata: m.metadata, Buffers: &m.scratch.BufferSlot, Store: &m.store,
+		Locator: &m.locator, Entry: &m.entry,
+	}
+	m.lineage = lineage.New(base)
 	m.ledger = Ledger{
 		partition: config.Partition, metadata: m.metadata, scratch: &m.scratch, store: &m.store, entry: &m.entry,
 		lineage: &m.lineage,
 	}
-	m.modules = ModuleTable{
-		partition: config.Partition, metadata: m.metadata, loader: config.Loader, store: &m.store, locator: &m.locator,
-	}
+	m.modules = modules.NewTable(base, config.Loader)
+	m.calls = callResolver{&m.modules, &m.locator}
 	m.holds = HoldTable{partition: config.Partition, metadata: m.metadata, scratch: &m.scratch, store: &m.store}
 	m.waiters = waiterTable{metadata: m.metadata, scratch: &m.scratch, store: &m.store, holds: &m.holds}
 	m.dedup = DedupTable{
@@ -48,8 +55,8 @@ func newMachine(config Config) *Machine {
 		partition: config.Partition, metadata: m.metadata, store: &m.store, locator: &m.locator, entry: &m.entry,
 		modules: &m.modules, holds: &m.holds,
 	}
-	m.scrubber = Scrubber{metadata: m.metadata, scratch: &m.scratch, store: &m.store, entry: &m.entry}
-	m.notes = NoteStore{metadata: m.metadata, store: &m.store, scrubber: &m.scrubber}
+	m.scrubber = scrub.New(base)
+	m.notes = notes.NewStore(base, &m.scrubber)
 	m.runner = handlerRunner{
 		memory: config.Memory,
 		loader: config.Loader, metadata: m.metadata, scratch: &m.scratch, store: &m.store, locator: &m.locator,
@@ -76,13 +83,13 @@ func newMachine(config Config) *Machine {
 }
 
 // GetLineage returns the Lineage of m.
-func (m *Machine) GetLineage() *Lineage { return &m.lineage }
+func (m *Machine) GetLineage() *lineage.Lineage { return &m.lineage }
 
 // GetLedger returns the Ledger of m.
 func (m *Machine) GetLedger() *Ledger { return &m.ledger }
 
-// GetModules returns the ModuleTable of m.
-func (m *Machine) GetModules() *ModuleTable { return &m.modules }
+// GetModules returns the Table of m.
+func (m *Machine) GetModules() *modules.Table { return &m.modules }
 
 // GetHolds returns the HoldTable of m.
 func (m *Machine) GetHolds() *HoldTable { return &m.holds }
@@ -100,7 +107,7 @@ func (m *Machine) GetOutboxes() *OutboxTable { return &m.outboxes }
 func (m *Machine) GetSends() *SendQueue { return &m.sends }
 
 // GetScrubber returns the Scrubber of m.
-func (m *Machine) GetScrubber() *Scrubber { return &m.scrubber }
+func (m *Machine) GetScrubber() *scrub.Scrubber { return &m.scrubber }
 
-// GetNotes returns the NoteStore of m.
-func (m *Machine) GetNotes() *NoteStore { return &m.notes }
+// GetNotes returns the Store of m.
+func (m *Machine) GetNotes() *notes.Store { return &m.notes }

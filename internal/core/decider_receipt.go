@@ -13,6 +13,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/audit"
 	"github.com/nivara-health/quorate/internal/library/session"
 	"github.com/nivara-health/quorate/internal/library/version"
@@ -55,7 +56,7 @@ func (m *Machine) completeDecisions() {
 		return
 	}
 	entry := &corepb.DecidingEntry{
-		Epoch: m.lineage.GetEpoch(), LogIndex: m.entry.index, TreeSize: m.ledger.tree.GetSize(), AuditRoot: m.ledger.tree.GetRoot(),
+		Epoch: m.lineage.GetEpoch(), LogIndex: m.entry.Index, TreeSize: m.ledger.tree.GetSize(), AuditRoot: m.ledger.tree.GetRoot(),
 	}
 	m.channels.storeDeferredMessages(entry)
 	m.references.storeDecidingEntry(entry)
@@ -72,7 +73,7 @@ func fillDeciderReceipt(receipt *wire.Receipt, outcome *corepb.Outcome, codeHash
 
 // ListDecidedCompletions returns the completions that an entry with batch will report, and that batch alone fixes. They alias it.
 // sender has what their session token needs: the decider has merged the positions of the prepares along the route.
-func (t *HoldTable) ListDecidedCompletions(batch *corepb.ChannelBatch) (completions []Completion, sender Summary) {
+func (t *HoldTable) ListDecidedCompletions(batch *corepb.ChannelBatch) (completions []state.Completion, sender Summary) {
 	position := session.Position{Partition: group.ID(batch.Sender), Epoch: batch.SenderEpoch}
 	sender = Summary{Position: position, TokenPosition: position, peerPositions: batch.Positions}
 	for _, encoded := range batch.Messages {
@@ -90,8 +91,8 @@ func (t *HoldTable) ListDecidedCompletions(batch *corepb.ChannelBatch) (completi
 		fillDeciderReceipt(&record.receipt, outcome, held.Attempt.CodeHash)
 		record.Receipt, record.HomeSequence = &record.receipt, held.Attempt.HomeSequence
 		record.Result, record.Rejection = outcome.Result, outcome.Rejection
-		result := Result{Record: &record.DedupRecord, RequestID: held.identity.dedupKey.id}
-		completions = append(completions, Completion{Attempt: outcome.Number, Result: result})
+		result := state.Result{Record: &record.DedupRecord, RequestID: held.identity.dedupKey.id}
+		completions = append(completions, state.Completion{Attempt: outcome.Number, Result: result})
 	}
 	return completions, sender
 }

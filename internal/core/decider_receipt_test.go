@@ -9,13 +9,15 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/core/lineage"
+	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/audit"
 	"github.com/nivara-health/quorate/internal/library/session"
 	"github.com/nivara-health/quorate/internal/library/version"
 )
 
 // readReceiptLeaf requires that the receipt in result has a proof, whose leaf binds command and its answer.
-func (c *testCluster) readReceiptLeaf(command *wire.Command, result Result) *audit.Leaf {
+func (c *testCluster) readReceiptLeaf(command *wire.Command, result state.Result) *audit.Leaf {
 	require.NotNil(c.t, result.Record, "%+v", result)
 	receipt := result.Record.Receipt.CloneVT()
 	receipt.CommandId = command.Id
@@ -92,7 +94,7 @@ func TestRetryAfterEveryCutReturnsTheFirstReceiptOrTooOld(t *testing.T) {
 				restore()
 				c.deliverAll()
 				retried, receipt := c.submit(command), first.Record.Receipt
-				if receipt.LogIndex < c.partitions[receipt.Partition].lineage.epochs[1].FirstIndex {
+				if receipt.LogIndex < c.partitions[receipt.Partition].lineage.ListEpochs()[1].FirstIndex {
 					require.Equal(t, wire.Marshal(first.Record), wire.Marshal(retried.Record), "cut after %d deliveries", deliveryCount)
 					c.readReceiptLeaf(command, retried)
 				} else {
@@ -195,7 +197,7 @@ func TestParticipantsRecognizeASessionWhoseDecisionIsLost(t *testing.T) {
 	ahead := slices.Concat(kept, session.Vector{{Partition: 2, Epoch: 2, Index: 1 << 20}})
 	for id := range group.ID(2) {
 		c.reopen(id)
-		require.Equal(t, SessionLost, c.partitions[id].lineage.CheckSession(lost))
-		require.Equal(t, SessionReached, c.partitions[id].lineage.CheckSession(ahead))
+		require.Equal(t, lineage.SessionLost, c.partitions[id].lineage.CheckSession(lost))
+		require.Equal(t, lineage.SessionReached, c.partitions[id].lineage.CheckSession(ahead))
 	}
 }

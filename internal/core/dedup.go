@@ -2,21 +2,19 @@ package core
 
 import (
 	"bytes"
-	"encoding/binary"
 	"slices"
 	"sync"
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/audit"
 	"github.com/nivara-health/quorate/internal/library/probe"
 )
 
 const (
-	nanosPerMillisecond = 1_000_000
 	// idToleranceNanos is how far a command ID may be ahead of log time.
-	idToleranceNanos = 1000 * nanosPerMillisecond
-	commandIDBytes   = 16
+	idToleranceNanos = 1000 * state.NanosPerMillisecond
 )
 
 var (
@@ -35,7 +33,7 @@ type requestIdentity struct {
 
 // dedupKey names a request's record.
 type dedupKey struct {
-	id   [commandIDBytes]byte
+	id   [state.CommandIDBytes]byte
 	home string
 }
 
@@ -48,19 +46,12 @@ func makeDedupKey(id []byte, home string) dedupKey {
 
 // appendTo appends the store key.
 func (k *dedupKey) appendTo(buffer []byte) []byte {
-	return append(append(append(buffer, dedupPrefix), k.id[:]...), k.home...)
+	return append(append(append(buffer, state.DedupPrefix), k.id[:]...), k.home...)
 }
 
-func (s *scratch) identifyCommand(command *wire.Command) requestIdentity {
-	requestHash := s.digester.HashCommand(command.Module, command.Handler, command.Payload)
+func (s *scratchSlot) identifyCommand(command *wire.Command) requestIdentity {
+	requestHash := s.Digester.HashCommand(command.Module, command.Handler, command.Payload)
 	return requestIdentity{command.Id, makeDedupKey(command.Id, command.Home), requestHash}
-}
-
-// getIDMillis returns the timestamp of a UUIDv7.
-func getIDMillis(id []byte) int64 { return int64(binary.BigEndian.Uint64(id) >> 16) }
-
-func isStampedBefore(id []byte, unixNanos int64) bool {
-	return getIDMillis(id) < unixNanos/nanosPerMillisecond
 }
 
 // DedupTable stores the answer to each request, and refuses the IDs below the floor or before the fence.
@@ -70,16 +61,16 @@ type DedupTable struct {
 
 	metadata *corepb.Metadata
 	scratch  *scratchSlot
-	store    *recordStore
+	store    *state.Store
 	ledger   *Ledger
 	holds    *HoldTable
 }
 
 // findEarlierResult returns the answer to a request that must not run, and whether there is one.
-func (d *DedupTable) findEarlierResult(identity requestIdentity) (Result, bool) {
+func (d *DedupTable) findEarlierResult(identity requestIdentity) (state.Result, bool) {
 	id := identity.id
-	if len(id) != commandIDBytes || id[6]>>4 != 7 {
-		return newRefusal(wire.Code_CODE_INVALID_REQUEST, "command ID is not a UUIDv7"), true
+	if len(id) != state.CommandIDBytes || id[6]>>4 != 7 {
+		return state.NewRefusal(wire.Code_CODE_INVALID_REQUEST, "command ID is not a UUIDv7"), true
 	}
 	// Pending attempts come first: the floor may have passed them.
 	if pending := d.holds.byDedupKey[identity.dedupKey]; pending != nil {
@@ -87,11 +78,11 @@ func (d *DedupTable) findEarlierResult(identity requestIdentity) (Result, bool) 
 			return refuseIDConflict(), true
 		}
 		stepJoinAttempt.Record()
-		return Result{PendingAttempt: pending.Attempt.Number, Replayed: true}, true
+		return state.Result{PendingAttempt: pending.Attempt.Number, Replayed: true}, true
 	}
-	if isStampedBefore(id, d.metadata.FloorUnixNanos) {
+	if state.IsStampedBefore(id, d.metadata.FloorUnixNanos) {
 		stepBelowFloor.Record()
-		return newRefusal(wire.Code_CODE_TOO_OLD, "command ID is older than the dedup retention"), true
+		return state.NewRefusal(wire.Code_CODE_TOO_OLD, "command ID is older than the dedup retention"), true
 	}
 	if record := d.readDedupRecord(identity.dedupKey); record != nil {
 		switch {
@@ -101,32 +92,32 @@ func (d *DedupTable) findEarlierResult(identity requestIdentity) (Result, bool) 
 			return refuseBeforeFence(), true
 		}
 		stepReplay.Record()
-		return Result{Record: record, RequestID: [commandIDBytes]byte(id), Replayed: true}, true
+		return state.Result{Record: record, RequestID: [state.CommandIDBytes]byte(id), Replayed: true}, true
 	}
 	if d.isBeforeFence(id) {
 		return refuseBeforeFence(), true
 	}
-	aheadMillis := getIDMillis(id) - d.metadata.LogUnixNanos/nanosPerMillisecond
-	if aheadMillis > idToleranceNanos/nanosPerMillisecond {
-		return newRefusal(wire.Code_CODE_CLOCK_SKEW,
+	aheadMillis := state.GetIDMillis(id) - d.metadata.LogUnixNanos/state.NanosPerMillisecond
+	if aheadMillis > idToleranceNanos/state.NanosPerMillisecond {
+		return state.NewRefusal(wire.Code_CODE_CLOCK_SKEW,
 			"command ID is stamped %d ms ahead of the leader's clock", aheadMillis), true
 	}
-	return Result{}, false
+	return state.Result{}, false
 }
 
 // isBeforeFence reports whether a command with id may have run in history that this partition has lost.
 // A sent command must run in the history that remains.
 func (d *DedupTable) isBeforeFence(id []byte) bool {
-	return isStampedBefore(id, d.metadata.FenceUnixNanos) && !isSent(id)
+	return state.IsStampedBefore(id, d.metadata.FenceUnixNanos) && !state.IsSent(id)
 }
 
-func refuseIDConflict() Result {
-	return newRefusal(wire.Code_CODE_ID_CONFLICT, "command ID was used with a different request")
+func refuseIDConflict() state.Result {
+	return state.NewRefusal(wire.Code_CODE_ID_CONFLICT, "command ID was used with a different request")
 }
 
-func refuseBeforeFence() Result {
+func refuseBeforeFence() state.Result {
 	stepBeforeFence.Record()
-	return newRefusal(wire.Code_CODE_TOO_OLD,
+	return state.NewRefusal(wire.Code_CODE_TOO_OLD,
 		"command ID is older than the last cold start of a partition that it needs")
 }
 
@@ -140,7 +131,7 @@ func (d *DedupTable) readDedupRecord(key dedupKey) *corepb.DedupRecord {
 		return nil
 	}
 	record := &corepb.DedupRecord{}
-	d.store.decodeRecord(storeKey, value, record)
+	d.store.DecodeRecord(storeKey, value, record)
 	return record
 }
 
@@ -182,8 +173,8 @@ func (d *DedupTable) storeDedupRecords() {
 			record.Receipt.TreeSize, record.Receipt.AuditRoot = d.ledger.tree.GetSize(), d.ledger.tree.GetRoot()
 		}
 		// A record below the floor would never be read or collected.
-		if key := &record.identity.dedupKey; !isStampedBefore(key.id[:], d.metadata.FloorUnixNanos) {
-			d.store.writeRecord(d.scratch.buildDedupKey(*key), &record.DedupRecord)
+		if key := &record.identity.dedupKey; !state.IsStampedBefore(key.id[:], d.metadata.FloorUnixNanos) {
+			d.store.WriteRecord(d.scratch.buildDedupKey(*key), &record.DedupRecord)
 			d.metadata.DedupRecordCount++
 		}
 	}
@@ -204,3 +195,8 @@ func (d *DedupTable) advanceFloor(elapsedNanos, retentionNanos int64) {
 
 // GetFenceUnixNanos returns the time before which new command IDs are too old.
 func (d *DedupTable) GetFenceUnixNanos() int64 { return d.metadata.FenceUnixNanos }
+
+func (s *scratchSlot) buildDedupKey(key dedupKey) []byte {
+	s.KeyBuffer = key.appendTo(s.KeyBuffer[:0])
+	return s.KeyBuffer
+}

@@ -9,6 +9,7 @@ import (
 	"encoding/binary"
 
 	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/probe"
 	"github.com/nivara-health/quorate/internal/library/version"
 )
@@ -17,7 +18,7 @@ const (
 	// The floor rises by retention/collectionsPerRetention, and at least by
 	// minCollectionNanos, between two deletions of dedup records.
 	collectionsPerRetention = 1024
-	minCollectionNanos      = 1000 * nanosPerMillisecond
+	minCollectionNanos      = 1000 * state.NanosPerMillisecond
 	// An entry counts several times the records that a full one adds, so that a collection ends before the next is due.
 	maxCountedRecordsPerEntry = 1024
 	maxCountedBytesPerEntry   = 4 << 20
@@ -37,7 +38,7 @@ func (d *DedupTable) HasDedupRecords() bool { return d.metadata.DedupRecordCount
 func (d *DedupTable) IsCollectingDedupRecords() bool { return d.metadata.DedupCollection != nil }
 
 func makeDedupBound(unixNanos int64) []byte {
-	return binary.BigEndian.AppendUint64([]byte{dedupPrefix}, uint64(unixNanos/nanosPerMillisecond)<<16)
+	return binary.BigEndian.AppendUint64([]byte{state.DedupPrefix}, uint64(unixNanos/state.NanosPerMillisecond)<<16)
 }
 
 // collectDedupRecords continues the current collection, or begins one that is due.

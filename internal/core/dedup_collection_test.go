@@ -9,6 +9,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/kv"
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/version"
 )
 
@@ -41,12 +42,12 @@ func TestEntryReadsABoundedPartOfTheExpiredRecords(t *testing.T) {
 		for isCollecting := true; isCollecting; isCollecting = partition.dedup.IsCollectingDedupRecords() {
 			c.reopen(0)
 			counter := &scanCounter{Store: partition.store}
-			partition.Machine.store.checksums.Store = counter
+			partition.Machine.store.Checksums.Store = counter
 			require.Equal(t, wire.Code_CODE_TOO_OLD, c.applyItems(0, items[recordCount-1])[0].Code)
 			keyCounts = append(keyCounts, counter.keyCount)
 		}
 		require.Equal(t, expectedKeyCounts, keyCounts)
 		require.False(t, partition.dedup.HasDedupRecords())
-		require.Empty(t, readPairs(partition.store, dedupPrefix, dedupPrefix+1))
+		require.Empty(t, readPairs(partition.store, state.DedupPrefix, state.DedupPrefix+1))
 	}
 }

@@ -8,10 +8,11 @@ import (
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/coretest"
+	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/audit"
 )
 
-func requireSameRecord(t *testing.T, expected, actual Result) {
+func requireSameRecord(t *testing.T, expected, actual state.Result) {
 	t.Helper()
 	require.NotNil(t, actual.Record, "%+v", actual)
 	require.True(t, actual.Replayed)
@@ -85,7 +86,7 @@ func TestCollectedIDIsTooOld(t *testing.T) {
 	requireSameRecord(t, first, c.submit(command))
 	c.advanceTime(time.Minute)
 	require.Equal(t, wire.Code_CODE_TOO_OLD, c.submit(command).Code)
-	require.Empty(t, readPairs(c.partitions[0].store, dedupPrefix, dedupPrefix+1))
+	require.Empty(t, readPairs(c.partitions[0].store, state.DedupPrefix, state.DedupPrefix+1))
 	require.False(t, c.partitions[0].dedup.HasDedupRecords())
 
 	c.unixNanos -= int64(retention)
@@ -108,7 +109,7 @@ func TestUndecidedAttemptOutlivesTheFloor(t *testing.T) {
 	command := c.newCommand("add:a/1:a add:b/1:a", "a/1", "b/1")
 	first := c.submit(command)
 	c.advanceTime(2 * retention)
-	require.Equal(t, Result{PendingAttempt: first.PendingAttempt, Replayed: true}, c.submit(command))
+	require.Equal(t, state.Result{PendingAttempt: first.PendingAttempt, Replayed: true}, c.submit(command))
 	c.deliverAll()
 	require.Equal(t, "1 1", c.formatResult(c.getFinalResult(command.Home, first)))
 	require.Equal(t, wire.Code_CODE_TOO_OLD, c.submit(command).Code)

@@ -14,6 +14,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/kv/kvtest"
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/version"
 )
 
@@ -45,7 +46,7 @@ func drawRequest(t *rapid.T) (script string, entityIDs []string) {
 func (c *testCluster) readRows() map[string]string {
 	rows := map[string]string{}
 	for _, partition := range c.partitions {
-		maps.Copy(rows, readPairs(partition.store, rowPrefix, rowPrefix+1))
+		maps.Copy(rows, readPairs(partition.store, state.RowPrefix, state.RowPrefix+1))
 	}
 	return rows
 }
@@ -157,11 +158,11 @@ func TestFormatIsPinned(t *testing.T) {
 	var digests []string
 	for _, partition := range c.partitions {
 		// The ledger is left out of the state: its artifact depends on the compressor's version.
-		partition.store.Scan([]byte{activePrefix}, []byte{0xFF}, func(key, value []byte) bool {
-			partition.scratch.digester.AddBytes(key).AddBytes(value)
+		partition.store.Scan([]byte{state.ActivePrefix}, []byte{0xFF}, func(key, value []byte) bool {
+			partition.scratch.Digester.AddBytes(key).AddBytes(value)
 			return true
 		})
-		digests = append(digests, fmt.Sprintf("root %.12x state %.12x", partition.GetTree().GetRoot(), partition.scratch.digester.Sum()))
+		digests = append(digests, fmt.Sprintf("root %.12x state %.12x", partition.GetTree().GetRoot(), partition.scratch.Digester.Sum()))
 	}
 	require.Equal(t, []string{
 		"root 79a19104b94129694ed6570c state c52f9e087b5aa3007ccba1ed",

@@ -10,6 +10,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/core/coretest"
+	"github.com/nivara-health/quorate/internal/core/state"
 )
 
 func (c *testCluster) listIntents(id group.ID, pending bool) []*wire.Intent {
@@ -82,7 +83,7 @@ func TestCallbackWaitsForTheLock(t *testing.T) {
 	c.deliverAll()
 	require.Equal(t, "11", c.run("get:a/1:applied", "a/1"))
 	require.Empty(t, c.listIntents(0, false))
-	require.Empty(t, readPairs(c.partitions[0].store, callbackPrefix, callbackPrefix+1))
+	require.Empty(t, readPairs(c.partitions[0].store, state.CallbackPrefix, state.CallbackPrefix+1))
 }
 
 func TestFailedCallbackKeepsItsResultForARetry(t *testing.T) {

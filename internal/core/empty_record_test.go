@@ -8,6 +8,8 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/core/coretest"
+	"github.com/nivara-health/quorate/internal/core/scrub"
+	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/version"
 )
 
@@ -24,9 +26,9 @@ func TestPartitionOpensAfterDisablingAFeedThatWasNeverEnabled(t *testing.T) {
 		c.applyFeedAction(wire.EffectAction_EFFECT_ACTION_DISABLE_FEED)
 		// The scrub adds a second header, as it does in the second release, whose output digests must match.
 		for headerCount := 1; headerCount <= 2; headerCount++ {
-			require.Len(t, c.partitions[0].store.Get([]byte{feedStateKey}), headerCount*checksumHeaderBytes)
+			require.Len(t, c.partitions[0].store.Get([]byte{state.FeedStateKey}), headerCount*state.ChecksumHeaderBytes)
 			c.reopen(0)
-			for range scrubBounds {
+			for range scrub.ScrubBounds {
 				c.applyItems(0, &corepb.Item{Operation: &corepb.Item_ScrubStep{ScrubStep: &corepb.ScrubStep{}}})
 			}
 		}
@@ -40,7 +42,7 @@ func TestPartitionOpensAfterDisablingAFeedThatWasNeverEnabled(t *testing.T) {
 func TestEmptyRecordWithAWrongChecksumIsCorrupt(t *testing.T) {
 	c := newTestCluster(t, 0)
 	store := c.partitions[0].store
-	store.Set([]byte{feedStateKey}, []byte{checksumMarker, 1, 2, 3, 4})
+	store.Set([]byte{state.FeedStateKey}, []byte{state.ChecksumMarker, 1, 2, 3, 4})
 	_, err := Open(Config{Placement: &c.placement, Store: store, Loader: coretest.Loader{}}, 2)
-	require.ErrorIs(t, err, ErrCorruptValue)
+	require.ErrorIs(t, err, state.ErrCorruptValue)
 }

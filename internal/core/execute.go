@@ -8,6 +8,8 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/execution"
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/core/modules"
+	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/audit"
 	"github.com/nivara-health/quorate/internal/library/probe"
 	"github.com/nivara-health/quorate/internal/library/schema"
@@ -36,7 +38,7 @@ func newRuleError(format string, arguments ...any) error {
 const recentProgramCount = 4
 
 type loadedProgram struct {
-	version *moduleVersion
+	version *modules.Version
 	program execution.Program
 }
 
@@ -59,10 +61,10 @@ type handlerRunner struct {
 	loader   execution.Loader
 	metadata *corepb.Metadata
 	scratch  *scratchSlot
-	store    *recordStore
-	locator  *locator
-	entry    *entryState
-	modules  *ModuleTable
+	store    *state.Store
+	locator  *state.Locator
+	entry    *state.Entry
+	modules  *modules.Table
 	holds    *HoldTable
 }
 
@@ -124,14 +126,14 @@ func (c *call) reachesFuelLimit(consumedFuel uint64) bool {
 }
 
 // loadProgram remembers the last programs, since most runs use the same ones.
-func (r *handlerRunner) loadProgram(version *moduleVersion) (execution.Program, error) {
+func (r *handlerRunner) loadProgram(version *modules.Version) (execution.Program, error) {
 	for index := range r.recentPrograms {
 		if recent := &r.recentPrograms[index]; recent.version == version {
 			return recent.program, nil
 		}
 	}
-	program, err := r.loader.Load(version.codeHash, func() (*wire.Artifact, error) {
-		return r.modules.readArtifact(version)
+	program, err := r.loader.Load(version.CodeHash, func() (*wire.Artifact, error) {
+		return r.modules.ReadArtifact(version)
 	})
 	if err == nil {
 		copy(r.recentPrograms[1:], r.recentPrograms[:])
@@ -155,6 +157,6 @@ func (r *handlerRunner) describeInterruption(outcome *corepb.Outcome, err error)
 		outcome.Status = corepb.OutcomeStatus_OUTCOME_STATUS_MISSING_READ
 		outcome.MissingRead = r.scratch.workspace.missingRead
 	default:
-		r.store.recordFault(fmt.Errorf("run a handler at log index %d: %w", r.entry.index, err))
+		r.store.RecordFault(fmt.Errorf("run a handler at log index %d: %w", r.entry.Index, err))
 	}
 }

@@ -10,6 +10,9 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/kv/kvtest"
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/core/modules"
+	"github.com/nivara-health/quorate/internal/core/state"
+	"github.com/nivara-health/quorate/internal/core/tableexport"
 	"github.com/nivara-health/quorate/internal/library/feed"
 	"github.com/nivara-health/quorate/internal/library/schema/schematest"
 )
@@ -17,11 +20,11 @@ import (
 // countExportedRows returns the number of rows of a/t on each page, whose entities must be consecutive.
 func countExportedRows(t *testing.T, store *kvtest.Store, fields []*wire.Field) (rowCounts []int) {
 	entityIndex := 0
-	for page := (ExportPage{NextKey: []byte{}}); page.NextKey != nil; {
+	for page := (tableexport.Page{NextKey: []byte{}}); page.NextKey != nil; {
 		var err error
-		page, err = ReadExportPage(&countingScanner{store: store}, []*wire.ExportedTable{{EntityType: "a", Name: "t"}}, page.NextKey, 1<<20)
+		page, err = tableexport.ReadPage(&countingScanner{store: store}, []*wire.ExportedTable{{EntityType: "a", Name: "t"}}, page.NextKey, 1<<20)
 		require.NoError(t, err)
-		page.LimitJSONBytes(RowFields{"a/t": fields})
+		page.LimitJSONBytes(modules.RowFields{"a/t": fields})
 		firstIndex := entityIndex
 		for row, err := range feed.DecodeRows(page.Rows) {
 			require.NoError(t, err)
@@ -36,8 +39,8 @@ func countExportedRows(t *testing.T, store *kvtest.Store, fields []*wire.Field) 
 func TestExportPageCountsTheBytesOfOtherTables(t *testing.T) {
 	store := kvtest.NewStore()
 	for index := range 20 {
-		store.Set(appendRowKey(nil, fmt.Sprintf("a:%04d", index), "t", ""), []byte{rowFormat})
-		store.Set(appendRowKey(nil, fmt.Sprintf("a:%04d", index), "z", ""), make([]byte, 1<<20))
+		store.Set(state.AppendRowKey(nil, fmt.Sprintf("a:%04d", index), "t", ""), []byte{state.RowFormat})
+		store.Set(state.AppendRowKey(nil, fmt.Sprintf("a:%04d", index), "z", ""), make([]byte, 1<<20))
 	}
 	require.Equal(t, []int{8, 8, 4}, countExportedRows(t, store, nil))
 }
@@ -45,7 +48,7 @@ func TestExportPageCountsTheBytesOfOtherTables(t *testing.T) {
 func TestExportPageCountsTheJSONOfZeroValues(t *testing.T) {
 	store := kvtest.NewStore()
 	for index := range 2500 {
-		store.Set(appendRowKey(nil, fmt.Sprintf("a:%04d", index), "t", "k\x00"), []byte{rowFormat})
+		store.Set(state.AppendRowKey(nil, fmt.Sprintf("a:%04d", index), "t", "k\x00"), []byte{state.RowFormat})
 	}
 	field := schematest.NewInt(1, strings.Repeat("x", 4096-len(`{"":0}`)))
 	require.Equal(t, []int{1024, 1024, 452}, countExportedRows(t, store, []*wire.Field{field}))

@@ -19,24 +19,13 @@ func (c *ChangeLog) GetEndPosition() *wire.FeedPosition {
 	// If the last block is pruned, the last archived entry follows it, and a restore keeps that entry too.
 	logIndex := c.metadata.Archive.ArchivedIndex
 	position := &wire.FeedPosition{
-		Epoch: c.lineage.GetEpoch(), Term: c.lineage.findTerm(logIndex), LogIndex: logIndex, LeafIndex: treeSize,
+		Epoch: c.lineage.GetEpoch(), Term: c.lineage.FindTerm(logIndex), LogIndex: logIndex, LeafIndex: treeSize,
 	}
 	c.ScanBlocks(treeSize-1, func(header feed.BlockHeader, _ []byte) bool {
 		position.Term, position.LogIndex = header.Term, header.LogIndex
 		return false
 	})
 	return position
-}
-
-// findTerm returns the first term of the current epoch that has an entry at or after logIndex.
-func (l *Lineage) findTerm(logIndex uint64) uint32 {
-	term := l.metadata.Term
-	for id, lastIndex := range l.lastIndexByTerm {
-		if id.epoch == l.GetEpoch() && lastIndex >= logIndex {
-			term = min(term, id.term)
-		}
-	}
-	return term
 }
 
 // ParticipantHolds are holds of commands that may have been acknowledged already.

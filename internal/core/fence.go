@@ -3,6 +3,7 @@ package core
 import (
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/schema"
 	"github.com/nivara-health/quorate/internal/library/version"
 )
@@ -21,7 +22,7 @@ func getFenceBase(metadata *corepb.Metadata) int64 { return metadata.FenceUnixNa
 // HasProvisionalFence reports whether the last cold start's time precedes the kept history's, and no entry has passed
 // the latter since. One of the two times is wrong, so the end of the lost history is unknown.
 func (m *Machine) HasProvisionalFence() bool {
-	baseUnixNanos, epochs := getFenceBase(m.metadata), m.lineage.epochs
+	baseUnixNanos, epochs := getFenceBase(m.metadata), m.lineage.ListEpochs()
 	return version.FenceCorrection.AppliesAt(m.metadata.Version) && m.metadata.LogUnixNanos <= baseUnixNanos &&
 		epochs[len(epochs)-1].UnixNanos < baseUnixNanos
 }
@@ -53,7 +54,7 @@ func (m *Machine) correctFence(entry *corepb.Entry) {
 
 // IsIDBefore reports whether id has the length of a command ID, and is stamped before unixNanos.
 func IsIDBefore(id []byte, unixNanos int64) bool {
-	return len(id) == commandIDBytes && isStampedBefore(id, unixNanos)
+	return len(id) == state.CommandIDBytes && state.IsStampedBefore(id, unixNanos)
 }
 
 // MayMeetFence reports whether the ID of command is before this partition's fence, or may be before that of
@@ -65,7 +66,7 @@ func (m *Machine) MayMeetFence(command *wire.Command) bool {
 	case !m.channels.MayPrecedePeerFence(command.GetId()):
 		return false
 	}
-	resolved, refusal := m.modules.resolveActiveCall(&schema.Resolver{}, command)
+	resolved, refusal := m.calls.resolveActiveCall(&schema.Resolver{}, command)
 	return refusal.Code == wire.Code_CODE_OK && !resolved.isAllLocal
 }
 

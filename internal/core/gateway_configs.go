@@ -7,6 +7,7 @@ import (
 	"bytes"
 	"encoding/binary"
 
+	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/version"
 )
 
@@ -20,14 +21,14 @@ func (o *OutboxTable) HasLoggedSettings() bool { return LogsGatewaySettings(o.me
 
 func (m *Machine) storeGatewayConfigs(configs []byte) {
 	if len(configs) > 0 && m.outboxes.HasLoggedSettings() {
-		m.store.Set([]byte{gatewayConfigsKey}, append(binary.BigEndian.AppendUint64(nil, uint64(m.metadata.LogUnixNanos)), configs...))
+		m.store.Set([]byte{state.GatewayConfigsKey}, append(binary.BigEndian.AppendUint64(nil, uint64(m.metadata.LogUnixNanos)), configs...))
 		m.ledger.requireArchiving()
 	}
 }
 
 // GetGatewayConfigs returns the last Entry.GatewayConfigs and its log time, or nil and 0. Check Err afterwards.
 func (m *Machine) GetGatewayConfigs() (configs []byte, unixNanos int64) {
-	stored := m.store.Get([]byte{gatewayConfigsKey})
+	stored := m.store.Get([]byte{state.GatewayConfigsKey})
 	if len(stored) < 8 {
 		return nil, 0
 	}

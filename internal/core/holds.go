@@ -8,6 +8,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/placement"
 	"github.com/nivara-health/quorate/internal/library/probe"
 )
@@ -18,7 +19,7 @@ const (
 	maxAttemptsPerRoute = 256
 	// A route whose oldest attempt is older than stalledRouteNanos admits no
 	// more, so that a dead partition strands only what was in flight.
-	stalledRouteNanos = 250 * nanosPerMillisecond
+	stalledRouteNanos = 250 * state.NanosPerMillisecond
 	maxListedLocks    = 100
 )
 
@@ -55,7 +56,7 @@ type HoldTable struct {
 	partition group.ID
 	metadata  *corepb.Metadata
 	scratch   *scratchSlot
-	store     *recordStore
+	store     *state.Store
 }
 
 func formatRoute(route []uint32) string {
@@ -69,9 +70,9 @@ func formatRoute(route []uint32) string {
 func (t *HoldTable) loadHolds() {
 	t.byAttempt, t.lockedEntities = map[attemptID]*hold{}, map[string]*hold{}
 	t.byDedupKey, t.byRoute = map[dedupKey]*hold{}, map[string][]*hold{}
-	for _, stored := range readAll[corepb.Hold](t.store, holdPrefix) {
+	for _, stored := range state.ReadAll[corepb.Hold](t.store, state.HoldPrefix) {
 		if len(stored.GetAttempt().GetRoute()) == 0 {
-			t.store.recordFault(fmt.Errorf("a stored hold of partition %d has no route", t.partition))
+			t.store.RecordFault(fmt.Errorf("a stored hold of partition %d has no route", t.partition))
 			return
 		}
 		if stored.ExpiryUnixNanos != 0 {
@@ -101,7 +102,7 @@ func (t *HoldTable) addHold(added *hold) {
 
 func (t *HoldTable) storeHold(held *hold) {
 	id := getAttemptID(held.Attempt)
-	t.store.writeRecord(t.scratch.buildSequenceKey(holdPrefix, id.home, id.number), held.Hold)
+	t.store.WriteRecord(t.scratch.BuildSequenceKey(state.HoldPrefix, id.home, id.number), held.Hold)
 }
 
 func (t *HoldTable) indexHold(added *hold) {
@@ -123,7 +124,7 @@ func (t *HoldTable) indexHold(added *hold) {
 
 func (t *HoldTable) removeHold(removed *hold) {
 	id := getAttemptID(removed.Attempt)
-	t.store.Delete(t.scratch.buildSequenceKey(holdPrefix, id.home, id.number))
+	t.store.Delete(t.scratch.BuildSequenceKey(state.HoldPrefix, id.home, id.number))
 	delete(t.byAttempt, id)
 	for _, entity := range removed.LockedEntities {
 		delete(t.lockedEntities, entity)
@@ -144,13 +145,13 @@ func (t *HoldTable) removeHold(removed *hold) {
 
 // admitAttempt returns a refusal if route may not take another attempt now. A restart
 // ignores a stall, which may be an attempt that waits for it.
-func (t *HoldTable) admitAttempt(route []uint32, isRestart bool) Result {
+func (t *HoldTable) admitAttempt(route []uint32, isRestart bool) state.Result {
 	undecided := t.byRoute[formatRoute(route)]
 	if (isRestart || !t.isStalled(undecided)) && len(undecided) < maxAttemptsPerRoute && t.homeCount < maxAttemptsPerHome {
-		return Result{}
+		return state.Result{}
 	}
 	stepRouteRefused.Record()
-	return newRefusal(wire.Code_CODE_OVERLOADED,
+	return state.NewRefusal(wire.Code_CODE_OVERLOADED,
 		"%d transactions over partitions %v are undecided", len(undecided), route)
 }
 

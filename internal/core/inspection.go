@@ -8,6 +8,8 @@ import (
 
 	"github.com/nivara-health/quorate/internal/contract/kv"
 	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/placement"
 )
 
@@ -73,7 +75,7 @@ func (o *OutboxTable) ListLeafIntents(leafIndex uint64) (intents []*wire.Intent)
 		return true
 	})
 	for _, intentKey := range intentKeys {
-		if intent := (&wire.Intent{}); o.store.readRecord(intentKey, intent) {
+		if intent := (&wire.Intent{}); o.store.ReadRecord(intentKey, intent) {
 			intent.Payload, intents = nil, append(intents, intent)
 		}
 	}
@@ -81,7 +83,7 @@ func (o *OutboxTable) ListLeafIntents(leafIndex uint64) (intents []*wire.Intent)
 }
 
 func makeResentPrefix(leafIndex uint64) []byte {
-	return binary.BigEndian.AppendUint64([]byte{resentPrefix}, leafIndex)
+	return binary.BigEndian.AppendUint64([]byte{state.ResentPrefix}, leafIndex)
 }
 
 // getQueuingLeafIndex returns the leaf that gave intent its sequence.
@@ -108,4 +110,10 @@ func (o *OutboxTable) findFirstSequence(outbox *wire.OutboxState, pending bool, 
 		next := readNextIntent(oldest.Sequence + uint64(offset))
 		return next == nil || getQueuingLeafIndex(next) >= leafIndex
 	}))
+}
+
+// RecordReads calls read outside an entry, and returns its reads of the store.
+// read must not use the ledger, which replicas move to the archive at different times.
+func (m *Machine) RecordReads(read func()) *corepb.ReadSet {
+	return m.store.RecordReads(read)
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/core/state"
 )
 
 func TestLeafIntentsAreFoundAmongPendingParkedAndCompletedOnes(t *testing.T) {
@@ -58,5 +59,5 @@ func TestResentIntentIsListedUnderItsEmittingLeaf(t *testing.T) {
 	for _, intent := range c.listIntents(0, true) {
 		c.reportResult(0, intent, wire.EffectOutcome_EFFECT_OUTCOME_APPLIED)
 	}
-	require.Empty(t, readPairs(c.partitions[0].store, resentPrefix, resentPrefix+1))
+	require.Empty(t, readPairs(c.partitions[0].store, state.ResentPrefix, state.ResentPrefix+1))
 }

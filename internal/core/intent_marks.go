@@ -9,20 +9,21 @@ import (
 	"slices"
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/policy"
 	"github.com/nivara-health/quorate/internal/library/version"
 )
 
-func (g gatewayMatching) markIntents(step *wire.IntentMarkList) Result {
+func (g gatewayMatching) markIntents(step *wire.IntentMarkList) state.Result {
 	o := g.operations
 	if !version.IntentMarks.AppliesAt(o.metadata.Version) {
-		return newRefusal(wire.Code_CODE_INVALID_REQUEST, "the operation has no matching step")
+		return state.NewRefusal(wire.Code_CODE_INVALID_REQUEST, "the operation has no matching step")
 	}
-	state := g.changeState()
-	if state.Marks == nil {
-		state.Marks = &wire.IntentMarkState{}
+	matching := g.changeState()
+	if matching.Marks == nil {
+		matching.Marks = &wire.IntentMarkState{}
 	}
-	marks := state.Marks
+	marks := matching.Marks
 	marks.LastSequence = o.outboxes.findOutbox(g.gateway).LastSequence
 	if step.UnknownUntilUnixNanos != 0 {
 		// A hold that spans several cold starts begins at the first loss, but the last one may have settled
@@ -43,7 +44,7 @@ func (g gatewayMatching) markIntents(step *wire.IntentMarkList) Result {
 	for _, mark := range step.Marks {
 		o.outboxes.addMark(g.gateway, mark)
 	}
-	return Result{}
+	return state.Result{}
 }
 
 // addMark merges mark with the stored one of its key.
@@ -53,13 +54,13 @@ func (o *OutboxTable) addMark(gateway string, mark *wire.IntentMark) {
 	stored.IsResolved = stored.IsResolved || mark.Kind == wire.IntentMarkKind_INTENT_MARK_KIND_RESOLVED
 	stored.SinceUnixNanos = wire.SelectEarlierStart(stored.SinceUnixNanos, mark.SinceUnixNanos)
 	stored.BodyDigests = slices.Compact(slices.Sorted(slices.Values(slices.Concat(stored.BodyDigests, mark.BodyDigests))))
-	o.store.writeRecord(makePaymentKey(intentMarkPrefix, gateway, mark.Key), stored)
+	o.store.WriteRecord(makePaymentKey(state.IntentMarkPrefix, gateway, mark.Key), stored)
 }
 
 // readMark returns an empty mark if key has none.
 func (o *OutboxTable) readMark(gateway, key string) *wire.IntentMark {
 	mark := &wire.IntentMark{}
-	o.store.readRecord(makePaymentKey(intentMarkPrefix, gateway, key), mark)
+	o.store.ReadRecord(makePaymentKey(state.IntentMarkPrefix, gateway, key), mark)
 	return mark
 }
 
@@ -70,7 +71,7 @@ func (o *OutboxTable) findGatewayMark(intent *wire.Intent, gateway string, marks
 	isKeyPaid := !mark.IsResolved && (mark.Kind == wire.IntentMarkKind_INTENT_MARK_KIND_PAID || mark.SinceUnixNanos != 0)
 	for _, subject := range marks.Subjects {
 		if !isKeyPaid && subject.Effect == intent.Effect {
-			if body, err := o.EncodePayload(intent); err == nil && o.modules.getVersion(intent.CodeHash).Manifest.Module == subject.Module {
+			if body, err := o.EncodePayload(intent); err == nil && o.modules.GetVersion(intent.CodeHash).Manifest.Module == subject.Module {
 				mark.Kind = max(mark.Kind, o.readMark(gateway, subject.MakeMarkKey(body)).Kind)
 			}
 		}
@@ -127,7 +128,7 @@ func (o *OutboxTable) findMark(intent *wire.Intent) (mark *wire.IntentMark, isRe
 func (o *OutboxTable) ApplyMarks(intent *wire.Intent) {
 	outbox := o.findOutbox(intent.Gateway)
 	// A released build may have ended a reconciliation while the intent was pending.
-	if epochs := o.lineage.epochs; len(epochs) > 1 && intent.CreatedUnixNanos < epochs[len(epochs)-1].UnixNanos &&
+	if epochs := o.lineage.ListEpochs(); len(epochs) > 1 && intent.CreatedUnixNanos < epochs[len(epochs)-1].UnixNanos &&
 		outbox.FindReconciliationStart(intent.Sequence, intent.ReconcileSinceUnixNanos) == 0 {
 		intent.ReconcileSinceUnixNanos = intent.CreatedUnixNanos
 	}

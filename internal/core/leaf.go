@@ -5,6 +5,7 @@ import (
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/core/modules"
 	"github.com/nivara-health/quorate/internal/library/audit"
 )
 
@@ -31,47 +32,47 @@ func (l *Ledger) appendLeaf(input *leafInput) (uint64, audit.Hash) {
 		Kind:      input.kind,
 		Partition: uint16(l.partition),
 		Epoch:     l.lineage.GetEpoch(),
-		LogIndex:  l.entry.index,
+		LogIndex:  l.entry.Index,
 		UnixNanos: input.unixNanos,
 	}
 	copy(leaf.CommandID[:], input.commandID)
 	copy(leaf.CodeHash[:], input.codeHash)
-	salt := l.scratch.digester.AddString("salt").AddBytes(input.seed[:]).Sum()
+	salt := l.scratch.Digester.AddString("salt").AddBytes(input.seed[:]).Sum()
 	copy(leaf.Salt[:], salt[:])
 
 	outcome := input.outcome
 	leaf.ReferenceVersion = outcome.GetReferenceVersion()
-	leaf.RequestDigest = l.scratch.digester.DigestRequest(&leaf, &input.requestHash)
-	leaf.ResultDigest = l.scratch.digester.DigestResult(&leaf, outcome.GetResult(), outcome.GetRejection())
-	l.scratch.digester.AddBytes(input.seed[:]).AddUint64(uint64(len(outcome.GetWrites())))
+	leaf.RequestDigest = l.scratch.Digester.DigestRequest(&leaf, &input.requestHash)
+	leaf.ResultDigest = l.scratch.Digester.DigestResult(&leaf, outcome.GetResult(), outcome.GetRejection())
+	l.scratch.Digester.AddBytes(input.seed[:]).AddUint64(uint64(len(outcome.GetWrites())))
 	for _, write := range outcome.GetWrites() {
-		l.scratch.digester.AddBytes(write.Key).AddBytes(write.Value)
+		l.scratch.Digester.AddBytes(write.Key).AddBytes(write.Value)
 	}
 	for _, intent := range outcome.GetIntents() {
-		l.scratch.digester.AddString(intent.Key).AddString(intent.Gateway).AddBytes(intent.Payload)
+		l.scratch.Digester.AddString(intent.Key).AddString(intent.Gateway).AddBytes(intent.Payload)
 	}
 	for _, send := range outcome.GetSends() {
 		command := send.Command
-		l.scratch.digester.AddBytes(command.Id).AddString(command.Module).AddString(command.Handler).
+		l.scratch.Digester.AddBytes(command.Id).AddString(command.Module).AddString(command.Handler).
 			AddBytes(command.Payload)
 	}
-	leaf.ChangeDigest = l.scratch.digester.Sum()
+	leaf.ChangeDigest = l.scratch.Digester.Sum()
 
 	if leafHash := outcome.GetDeciderLeafHash(); len(leafHash) > 0 {
 		leaf.Decision = audit.LeafReference{Partition: uint16(outcome.Decider), LeafIndex: outcome.DeciderLeafIndex}
 		copy(leaf.Decision.LeafHash[:], leafHash)
 	}
-	leaf.CalleeCodeHashes = l.scratch.codeHashes[:0]
-	for codeHash := range slices.Chunk(outcome.GetCalleeCodeHashes(), codeHashBytes) {
+	leaf.CalleeCodeHashes = l.scratch.CodeHashes[:0]
+	for codeHash := range slices.Chunk(outcome.GetCalleeCodeHashes(), modules.CodeHashBytes) {
 		leaf.CalleeCodeHashes = append(leaf.CalleeCodeHashes, audit.Hash(codeHash))
 	}
-	l.scratch.codeHashes = leaf.CalleeCodeHashes
+	l.scratch.CodeHashes = leaf.CalleeCodeHashes
 	if l.changes.isRecording {
 		l.changes.recordLeaf(l.tree.GetSize(), input)
 	}
-	l.entry.lastLeafCause = input.getCause()
+	l.entry.LastLeafCause = input.getCause()
 	// The run clock may be ahead of the log time, with which a reconciliation ends.
-	l.entry.lastLeafCause.dueUnixNanos = min(l.entry.lastLeafCause.dueUnixNanos, l.metadata.LogUnixNanos)
+	l.entry.LastLeafCause.DueUnixNanos = min(l.entry.LastLeafCause.DueUnixNanos, l.metadata.LogUnixNanos)
 	return l.tree.Append(&leaf)
 }
 

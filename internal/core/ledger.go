@@ -10,6 +10,8 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/kv"
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/core/lineage"
+	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/audit"
 )
 
@@ -47,9 +49,9 @@ type Ledger struct {
 	partition group.ID
 	metadata  *corepb.Metadata
 	scratch   *scratchSlot
-	store     *recordStore
-	entry     *entryState
-	lineage   *Lineage
+	store     *state.Store
+	entry     *state.Entry
+	lineage   *lineage.Lineage
 }
 
 // loadTree takes the store without checksums, which the keys of the ledger do not have.
@@ -63,7 +65,7 @@ func (l *Ledger) GetArchiveState() *wire.ArchiveState { return l.metadata.Archiv
 
 // recordEntry adds the current entry to the ledger.
 func (l *Ledger) recordEntry(suffix byte, encoded []byte) {
-	l.store.Set(makeLedgerKey(l.entry.index, suffix), encoded)
+	l.store.Set(state.MakeLedgerKey(l.entry.Index, suffix), encoded)
 	l.metadata.Archive.BacklogBytes += uint64(len(encoded))
 }
 
@@ -74,7 +76,7 @@ func (l *Ledger) requireArchiving() {
 	if !archive.HasBacklog() {
 		archive.BacklogSinceUnixNanos = l.metadata.LogUnixNanos
 	}
-	archive.RequiredIndex = l.entry.index
+	archive.RequiredIndex = l.entry.Index
 }
 
 // commitLeaves stores the leaves of the current entry.
@@ -91,12 +93,12 @@ func (l *Ledger) applyArchiveMark(mark *corepb.ArchiveMark) {
 	archive := l.metadata.Archive
 	// An earlier item of this entry may have appended leaves, which are not stored yet.
 	committedSize := l.metadata.TreeSize
-	if mark.AfterIndex != archive.ArchivedIndex || mark.LastIndex >= l.entry.index || mark.TreeSize > committedSize {
+	if mark.AfterIndex != archive.ArchivedIndex || mark.LastIndex >= l.entry.Index || mark.TreeSize > committedSize {
 		return
 	}
 	root, err := l.tree.ReadRoot(mark.TreeSize)
 	if err == nil && bytes.Equal(root, mark.AuditRoot) {
-		l.store.DeleteRange(makeLedgerKey(mark.AfterIndex+1, 0), makeLedgerKey(mark.LastIndex+1, 0))
+		l.store.DeleteRange(state.MakeLedgerKey(mark.AfterIndex+1, 0), state.MakeLedgerKey(mark.LastIndex+1, 0))
 		l.changes.pruneBlocks()
 		archive.ArchivedIndex, archive.ArchivedTreeSize = mark.LastIndex, mark.TreeSize
 		archive.BacklogBytes -= mark.ByteCount
@@ -104,14 +106,14 @@ func (l *Ledger) applyArchiveMark(mark *corepb.ArchiveMark) {
 		err = l.tree.Prune(min(mark.TreeSize, committedSize-min(committedSize, mark.LocalLeafCount)))
 	}
 	if err != nil {
-		l.store.recordFault(err)
+		l.store.RecordFault(err)
 	}
 }
 
 // ReadSegment returns a copy of the oldest part of the ledger that is not
 // archived. It requires GetArchiveState().HasBacklog(). Check Err afterwards.
 func (l *Ledger) ReadSegment() (*Segment, error) {
-	return l.ReadSegmentAfter(nil, l.entry.index)
+	return l.ReadSegmentAfter(nil, l.entry.Index)
 }
 
 // ReadSegmentAfter is ReadSegment for the entries up to lastIndex that also follow written,
@@ -133,7 +135,7 @@ func (l *Ledger) ReadSegmentAfter(written *corepb.ArchiveMark, lastIndex uint64)
 	mark, last := segment.Mark, segment.Entries[len(segment.Entries)-1]
 	mark.LastIndex, mark.ByteCount = last.Index, uint64(len(segment.Leaves))
 	for _, entry := range segment.Entries {
-		mark.ByteCount += uint64(len(entry.Data) + EncodeEpoch(entry.Epoch).SizeVT())
+		mark.ByteCount += uint64(len(entry.Data) + lineage.EncodeEpoch(entry.Epoch).SizeVT())
 	}
 	segment.trimChangeBlocks()
 	lastItems := &corepb.Entry{}
@@ -150,15 +152,15 @@ func (l *Ledger) ReadSegmentAfter(written *corepb.ArchiveMark, lastIndex uint64)
 
 func (l *Ledger) readSegmentEntries(segment *Segment, lastIndex uint64) {
 	byteCount := 0
-	start, end := makeLedgerKey(segment.Mark.AfterIndex+1, 0), makeLedgerKey(lastIndex+1, 0)
+	start, end := state.MakeLedgerKey(segment.Mark.AfterIndex+1, 0), state.MakeLedgerKey(lastIndex+1, 0)
 	l.store.Scan(start, end, func(key, value []byte) bool {
 		entry := group.Entry{Index: binary.BigEndian.Uint64(key[2:])}
-		if key[len(key)-1] == ledgerItemsSuffix {
+		if key[len(key)-1] == state.LedgerItemsSuffix {
 			entry.Data = bytes.Clone(value)
 		} else {
 			epoch := &corepb.Epoch{}
-			l.store.decodeRecord(key, value, epoch)
-			entry.Epoch = DecodeEpoch(epoch)
+			l.store.DecodeRecord(key, value, epoch)
+			entry.Epoch = lineage.DecodeEpoch(epoch)
 		}
 		segment.Entries = append(segment.Entries, entry)
 		byteCount += len(value)
@@ -184,26 +186,4 @@ func (l *Ledger) readSegmentLeaves(segment *Segment) {
 	segment.Entries = slices.DeleteFunc(segment.Entries, func(entry group.Entry) bool {
 		return entry.Index > lastIndex
 	})
-}
-
-// EncodeEpoch returns the ledger's form of epoch, or nil for nil.
-func EncodeEpoch(epoch *group.Epoch) *corepb.Epoch {
-	if epoch == nil {
-		return nil
-	}
-	return &corepb.Epoch{
-		Id: epoch.ID, FirstIndex: epoch.FirstIndex, UnixNanos: epoch.UnixNanos,
-		Genesis: epoch.Genesis, Forced: epoch.Forced,
-	}
-}
-
-// DecodeEpoch reverses EncodeEpoch.
-func DecodeEpoch(epoch *corepb.Epoch) *group.Epoch {
-	if epoch == nil {
-		return nil
-	}
-	return &group.Epoch{
-		ID: epoch.Id, FirstIndex: epoch.FirstIndex, UnixNanos: epoch.UnixNanos,
-		Genesis: epoch.Genesis, Forced: epoch.Forced,
-	}
 }

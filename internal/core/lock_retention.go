@@ -14,15 +14,16 @@ import (
 
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/version"
 )
 
 // A request starves if it has minObsoleteReadCount obsolete reads after starvationNanos, or maxObsoleteReadCount.
 const (
-	starvationNanos      = 1000 * nanosPerMillisecond
+	starvationNanos      = 1000 * state.NanosPerMillisecond
 	minObsoleteReadCount = 16
 	maxObsoleteReadCount = 512
-	lockRetentionNanos   = 1000 * nanosPerMillisecond
+	lockRetentionNanos   = 1000 * state.NanosPerMillisecond
 	// maxRetainingRestartCount lets a request discover all its undeclared reads twice.
 	maxRetainingRestartCount = 2 * (maxUndeclaredReadCount + maxEntityCount)
 )
@@ -53,11 +54,11 @@ func (m *Machine) isStarving(attempt *corepb.Attempt) bool {
 
 // isObsolete reports whether a discovered read was fetched for the last run in vain.
 func (w *workspace) isObsolete(read *corepb.Read) bool {
-	entity := getRowEntity(read.Key)
+	entity := state.GetRowEntity(read.Key)
 	switch {
-	case read.IsLookahead || entity == referenceOwnerEntity || w.runner.locator.isLocal(entity):
+	case read.IsLookahead || entity == referenceOwnerEntity || w.runner.locator.IsLocal(entity):
 		return false
-	case bytes.Equal(read.Key, makeLockKey(entity)):
+	case bytes.Equal(read.Key, state.MakeLockKey(entity)):
 		return !slices.ContainsFunc(w.entities, func(touched touchedEntity) bool { return touched.name == entity })
 	}
 	return !slices.ContainsFunc(w.usedReads, func(used *corepb.Read) bool { return isSameRead(used, read) })
@@ -81,13 +82,13 @@ func (t *HoldTable) retainLocks(ended *corepb.Attempt, entities []string) {
 		},
 		LockedEntities: entities, ExpiryUnixNanos: t.metadata.LogUnixNanos + lockRetentionNanos,
 	}}
-	t.store.writeRecord(t.buildRetentionKey(getAttemptID(ended)), retained.Hold)
+	t.store.WriteRecord(t.buildRetentionKey(getAttemptID(ended)), retained.Hold)
 	t.indexRetainedLocks(retained)
 }
 
 // buildRetentionKey differs from the key of the attempt's hold, which a home that also decides has too.
 func (t *HoldTable) buildRetentionKey(id attemptID) []byte {
-	return append(t.scratch.buildSequenceKey(holdPrefix, id.home, id.number), 0)
+	return append(t.scratch.BuildSequenceKey(state.HoldPrefix, id.home, id.number), 0)
 }
 
 func (t *HoldTable) findRetainedLocks(id attemptID) (index int, isFound bool) {
@@ -129,7 +130,7 @@ func (m *Machine) expireRetainedLocks() {
 }
 
 // releaseUnusedLocks follows the end of an attempt on its home. It releases the retained locks that no attempt will take over.
-func (m *Machine) releaseUnusedLocks(ended *corepb.Attempt, outcome *corepb.Outcome, result Result) {
+func (m *Machine) releaseUnusedLocks(ended *corepb.Attempt, outcome *corepb.Outcome, result state.Result) {
 	release := &corepb.Outcome{Home: uint32(m.partition), Number: ended.Number, Status: corepb.OutcomeStatus_OUTCOME_STATUS_CONFLICT}
 	if !outcome.RetainsLocks {
 		// The attempt may have ended before it had reached every partition.

@@ -4,6 +4,8 @@
 // Its state is a function of the log alone. It has no network, disk or clock:
 // time and randomness come from entries. Whatever a Machine keeps in memory is
 // written to its store by the end of each entry, and Open rebuilds it.
+//
+// The subpackages are its components. Package state holds what they share, and none imports core.
 package core
 
 import (
@@ -15,6 +17,11 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/kv"
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/core/lineage"
+	"github.com/nivara-health/quorate/internal/core/modules"
+	"github.com/nivara-health/quorate/internal/core/notes"
+	"github.com/nivara-health/quorate/internal/core/scrub"
+	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/audit"
 	"github.com/nivara-health/quorate/internal/library/placement"
 	"github.com/nivara-health/quorate/internal/library/version"
@@ -31,57 +38,18 @@ type Config struct {
 	Memory  Memory
 }
 
-// Result is what became of one item, attempt or query. With CODE_OK, exactly
-// one of Record, PendingAttempt and Conflict is set, except for items without an answer.
-type Result struct {
-	Code    wire.Code
-	Message string
-	// Record is the answer. Its receipt is complete once Apply has returned.
-	Record *corepb.DedupRecord
-	// RequestID is the ID of the command or operation that Record answers. A query has none.
-	RequestID [commandIDBytes]byte
-	Replayed  bool
-	// PendingAttempt is the number under which a later Completion reports the result.
-	PendingAttempt uint64
-	// Conflict means that nothing was executed and that another try may succeed.
-	Conflict bool
-	// LockedEntity is the cause of a Conflict, if it is on this partition.
-	LockedEntity string
-	// IsAtCapacity marks a refusal that fewer requests to this partition would have avoided.
-	IsAtCapacity bool
-	// SendFailure is why the run of a sent command has not committed.
-	SendFailure *wire.Rejection
-}
-
-// Completion ends an attempt whose home is this partition.
-type Completion struct {
-	Attempt uint64
-	Result  Result
-	// QueryAttempt is the attempt, for reading, if it is that of a query and has discovered reads.
-	QueryAttempt *corepb.Attempt
-}
-
-// Applied describes one entry. It is valid until the next Apply.
-type Applied struct {
-	// Results has one element for each item.
-	Results     []Result
-	Completions []Completion
-	// ChangedChannels are the peers whose channel has changed.
-	ChangedChannels []group.ID
-	OutboxesChanged bool
-}
-
 // Machine is one replica's state machine. It is not safe for concurrent use.
 type Machine struct {
 	partition  group.ID
 	metadata   *corepb.Metadata
 	scratch    scratchSlot
-	store      recordStore
-	locator    locator
-	entry      entryState
-	lineage    Lineage
+	store      state.Store
+	locator    state.Locator
+	entry      state.Entry
+	lineage    lineage.Lineage
 	ledger     Ledger
-	modules    ModuleTable
+	modules    modules.Table
+	calls      callResolver
 	holds      HoldTable
 	waiters    waiterTable
 	dedup      DedupTable
@@ -89,8 +57,8 @@ type Machine struct {
 	references referencePublisher
 	outboxes   OutboxTable
 	sends      SendQueue
-	scrubber   Scrubber
-	notes      NoteStore
+	scrubber   scrub.Scrubber
+	notes      notes.Store
 	runner     handlerRunner
 	speculator speculator
 	committer  committer
@@ -101,19 +69,18 @@ type Machine struct {
 // Open returns the Machine whose store holds the entries up to appliedIndex.
 func Open(config Config, appliedIndex uint64) (*Machine, error) {
 	m := newMachine(config)
-	m.entry.index = appliedIndex
-	m.store.readRecord([]byte{metadataKey}, m.metadata)
-	m.store.checksums.isEnabled = version.RowChecksums.AppliesAt(m.metadata.Version)
+	m.entry.Index = appliedIndex
+	m.store.ReadRecord([]byte{state.MetadataKey}, m.metadata)
+	m.store.Checksums.IsEnabled = version.RowChecksums.AppliesAt(m.metadata.Version)
 	if err := version.CheckSupported(m.metadata.Version); err != nil && m.metadata.Version != 0 {
 		return nil, fmt.Errorf("partition state: %w", err)
 	}
 	positionsErr := m.channels.loadPositions()
 	treeErr := m.ledger.loadTree(config.Store)
 	m.ledger.loadChangeLog()
-	m.lineage.loadEpochs()
-	m.lineage.loadTerms()
+	m.lineage.Load()
 	m.outboxes.loadOutboxes()
-	m.modules.loadModules()
+	m.modules.Load()
 	m.holds.loadHolds()
 	m.waiters.loadWaiters()
 	m.channels.loadChannels()
@@ -124,14 +91,16 @@ func Open(config Config, appliedIndex uint64) (*Machine, error) {
 func (m *Machine) Err() error { return m.store.Err() }
 
 // Apply applies the next entry. An error is a fault of the host.
-func (m *Machine) Apply(entry group.Entry) (*Applied, error) {
+func (m *Machine) Apply(entry group.Entry) (*state.Applied, error) {
 	m.prefetchState()
-	m.entry.index = entry.Index
-	applied := &m.entry.applied
+	m.entry.Index = entry.Index
+	applied := &m.entry.Applied
 	m.dedup.discardRecords()
 	clear(applied.Results)
 	clear(applied.Completions)
-	*applied = Applied{applied.Results[:0], applied.Completions[:0], applied.ChangedChannels[:0], false}
+	*applied = state.Applied{
+		Results: applied.Results[:0], Completions: applied.Completions[:0], ChangedChannels: applied.ChangedChannels[:0],
+	}
 	if entry.Epoch == nil && len(entry.Data) == 0 {
 		return applied, m.Err()
 	}
@@ -151,7 +120,7 @@ func (m *Machine) applyItems(data []byte) {
 	p := &m.scratch.planner
 	entry, err := p.decodeEntry(data)
 	if err != nil {
-		m.store.recordFault(fmt.Errorf("decode entry %d: %w", m.entry.index, err))
+		m.store.RecordFault(fmt.Errorf("decode entry %d: %w", m.entry.Index, err))
 		return
 	}
 	m.ledger.changes.recordVersion(entry.Version)
@@ -159,26 +128,26 @@ func (m *Machine) applyItems(data []byte) {
 	// The version never falls, even under a leader that has not heard of an upgrade.
 	m.metadata.Version = max(m.metadata.Version, entry.Version)
 	if err := version.CheckSupported(m.metadata.Version); err != nil {
-		m.store.recordFault(fmt.Errorf("entry %d: %w", m.entry.index, err))
+		m.store.RecordFault(fmt.Errorf("entry %d: %w", m.entry.Index, err))
 		return
 	}
-	m.store.checksums.isEnabled = version.RowChecksums.AppliesAt(m.metadata.Version)
-	m.lineage.recordTerm(entry.Term)
-	m.ledger.recordEntry(ledgerItemsSuffix, data)
+	m.store.Checksums.IsEnabled = version.RowChecksums.AppliesAt(m.metadata.Version)
+	m.lineage.RecordTerm(entry.Term)
+	m.ledger.recordEntry(state.LedgerItemsSuffix, data)
 	m.boundFirstReconciliation(entry)
 	m.finalizeFence(entry.UnixNanos)
 	m.correctFence(entry)
 	m.renewCommandSeed(entry)
-	m.entry.budget = newEntryBudget(m.metadata.Version, entry)
+	m.entry.Budget = state.NewEntryBudget(m.metadata.Version, entry)
 	m.metadata.LogUnixNanos = max(m.metadata.LogUnixNanos, entry.UnixNanos)
-	m.entry.seed = entry.Seed
-	m.entry.overduePeers, m.entry.awaitedEntities = entry.OverduePeers, entry.AwaitedEntities
+	m.entry.Seed = entry.Seed
+	m.entry.OverduePeers, m.entry.AwaitedEntities = entry.OverduePeers, entry.AwaitedEntities
 	m.dedup.adoptRetention(entry)
 	m.storeGatewayConfigs(entry.GatewayConfigs)
 	m.dedup.advanceFloor(entry.ElapsedNanos, entry.DedupRetentionNanos)
-	m.entry.seedNumber = getFirstSeedNumber(len(entry.Items) + 1) // No item or due send has this range.
+	m.entry.SeedNumber = state.GetFirstSeedNumber(len(entry.Items) + 1) // No item or due send has this range.
 	m.advanceRunClock(m.metadata.LogUnixNanos)
-	m.entry.seedNumber = 0
+	m.entry.SeedNumber = 0
 	var remaining []plannedCommand
 	for index, item := range entry.Items {
 		var planned *plannedCommand
@@ -193,33 +162,33 @@ func (m *Machine) applyItems(data []byte) {
 		if item.GetEffectResult() != nil {
 			intent = p.results.takeIntent(&m.outboxes, entry.Items[index:])
 		}
-		m.entry.seedNumber = getFirstSeedNumber(index)
-		m.entry.applied.Results = append(m.entry.applied.Results, m.applyItem(item, planned, intent))
+		m.entry.SeedNumber = state.GetFirstSeedNumber(index)
+		m.entry.Applied.Results = append(m.entry.Applied.Results, m.applyItem(item, planned, intent))
 	}
-	m.applyAttemptMessage(m.entry.budget.deferredMessage, nil)
-	m.entry.budget.deferredMessage = nil
+	m.applyAttemptMessage(m.entry.Budget.DeferredMessage, nil)
+	m.entry.Budget.DeferredMessage = nil
 	m.resumeWaiters()
 	m.deliverDueSends()
 	m.reportSendBacklogs()
 }
 
 // applyItem requires planned if item is a command, and intent if it is an effect result.
-func (m *Machine) applyItem(item *corepb.Item, planned *plannedCommand, intent *wire.Intent) Result {
+func (m *Machine) applyItem(item *corepb.Item, planned *plannedCommand, intent *wire.Intent) state.Result {
 	if mark := item.GetArchiveMark(); mark != nil {
 		m.ledger.applyArchiveMark(mark)
-		return Result{}
+		return state.Result{}
 	}
 	if item.GetScrubStep() != nil {
-		m.scrubber.scrubState(stepScrubbedKeys)
-		return Result{}
+		m.scrubber.ScrubState(scrub.StepScrubbedKeys)
+		return state.Result{}
 	}
 	if item.GetFullScrubStep() != nil {
-		m.scrubber.advanceFullScrub()
-		return Result{}
+		m.scrubber.AdvanceFullScrub()
+		return state.Result{}
 	}
 	m.ledger.requireArchiving()
 	if m.channels.IsHalted() && item.GetChannelBatch() == nil {
-		return newRefusal(wire.Code_CODE_UNAVAILABLE, "%s", m.channels.GetHaltReason())
+		return state.NewRefusal(wire.Code_CODE_UNAVAILABLE, "%s", m.channels.GetHaltReason())
 	}
 	switch operation := item.Operation.(type) {
 	case *corepb.Item_Command:
@@ -235,7 +204,7 @@ func (m *Machine) applyItem(item *corepb.Item, planned *plannedCommand, intent *
 	case *corepb.Item_ScopeChange:
 		m.outboxes.applyScopeChange(operation.ScopeChange)
 	case *corepb.Item_SignedNote:
-		m.notes.storeSignedNote(operation.SignedNote)
+		m.notes.StoreSignedNote(operation.SignedNote)
 	case *corepb.Item_EffectOperation:
 		result := m.operations.applyEffectOperation(operation.EffectOperation, item.KnownGateways)
 		if operation.EffectOperation.Action == wire.EffectAction_EFFECT_ACTION_DISCARD_SENDS {
@@ -243,13 +212,13 @@ func (m *Machine) applyItem(item *corepb.Item, planned *plannedCommand, intent *
 		}
 		return result
 	case *corepb.Item_StageModule:
-		return m.modules.stageModule(operation.StageModule)
+		return m.modules.StageModule(operation.StageModule)
 	case *corepb.Item_ActivateModule:
 		return m.activateModule(operation.ActivateModule)
 	default:
-		m.store.recordFault(fmt.Errorf("entry %d has an item of an unknown kind", m.entry.index))
+		m.store.RecordFault(fmt.Errorf("entry %d has an item of an unknown kind", m.entry.Index))
 	}
-	return Result{}
+	return state.Result{}
 }
 
 // finishEntry computes the entry's root and stores everything that changed in memory.
@@ -259,13 +228,13 @@ func (m *Machine) finishEntry() {
 	m.completeDecisions()
 	m.dedup.storeDedupRecords()
 	m.channels.storeChannels()
-	m.entry.applied.OutboxesChanged = m.outboxes.storeOutboxes()
+	m.entry.Applied.OutboxesChanged = m.outboxes.storeOutboxes()
 	m.channels.storePositions()
 	m.ledger.requireOutputArchiving()
-	m.scrubber.digestCorruptReads()
+	m.scrubber.DigestCorruptReads()
 	m.advanceOutputDigest()
 	m.metadata.TreeSize = m.ledger.tree.GetSize()
-	m.store.writeRecord(m.scratch.buildKey(metadataKey, ""), m.metadata)
+	m.store.WriteRecord(m.scratch.BuildKey(state.MetadataKey, ""), m.metadata)
 }
 
 // GetTree returns the audit tree, for reading.
@@ -276,7 +245,7 @@ func (m *Machine) GetStatus() *wire.PartitionStatus {
 	status := &wire.PartitionStatus{
 		Partition:           uint32(m.partition),
 		Epoch:               m.lineage.GetEpoch(),
-		AppliedIndex:        m.entry.index,
+		AppliedIndex:        m.entry.Index,
 		ArchivedIndex:       m.metadata.Archive.ArchivedIndex,
 		TreeSize:            m.ledger.tree.GetSize(),
 		AuditRoot:           m.ledger.tree.GetRoot(),
@@ -290,19 +259,12 @@ func (m *Machine) GetStatus() *wire.PartitionStatus {
 		PendingAttemptCount: uint64(m.holds.homeCount),
 		Sends:               m.metadata.Sends.CloneVT(),
 		Outboxes:            m.outboxes.CopyOutboxes(),
-		ActiveCodeHashes:    map[string][]byte{},
+		ActiveCodeHashes:    m.modules.ListActiveCodeHashes(),
 	}
 	if retryCount := len(m.sends.listRetriesInFlight()); retryCount > 0 {
 		status.Sends.FailedCount += uint64(retryCount)
 	}
-	for name, active := range m.modules.active {
-		status.ActiveCodeHashes[name] = active.CodeHash
-	}
 	return status
-}
-
-func newRefusal(code wire.Code, format string, arguments ...any) Result {
-	return Result{Code: code, Message: fmt.Sprintf(format, arguments...)}
 }
 
 // GetProtocolVersion returns the version of the last entry, or 0 before the first.
@@ -316,7 +278,7 @@ func (m *Machine) applyMessage(encoded []byte, sender uint32) {
 	switch {
 	case err == nil && (message.GetPrepare() != nil || message.GetOutcome() != nil):
 		m.applyWithinBudget(message)
-	case err == nil && isSent(message.GetSend().GetCommand().GetId()):
+	case err == nil && state.IsSent(message.GetSend().GetCommand().GetId()):
 		m.sends.queueForwardedSend(message.GetSend(), sender)
 	case err == nil && message.GetSendBacklog() != nil:
 		m.sends.recordPeerBacklog(message.GetSendBacklog())
@@ -325,8 +287,8 @@ func (m *Machine) applyMessage(encoded []byte, sender uint32) {
 	case err == nil && message.GetReferenceNotice() != corepb.ReferenceNotice_REFERENCE_NOTICE_UNSPECIFIED:
 		m.commitPublished(m.references.applyNotice(message.GetReferenceNotice(), message.ReferenceVersion))
 	default:
-		m.store.recordFault(
-			fmt.Errorf("entry %d has a channel message that is malformed or of an unknown kind", m.entry.index))
+		m.store.RecordFault(
+			fmt.Errorf("entry %d has a channel message that is malformed or of an unknown kind", m.entry.Index))
 	}
 	m.resumeWaiters()
 }

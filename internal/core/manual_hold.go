@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/audit"
 	"github.com/nivara-health/quorate/internal/library/version"
 )
@@ -46,13 +47,13 @@ func (o *OutboxTable) getManualHoldStage(hold *wire.ManualHold) wire.ManualHoldS
 	return hold.GetStageAt(o.lineage.GetEpoch(), o.metadata.PeerFenceUnixNanos)
 }
 
-func (g gatewayMatching) changeManualHold(step *wire.ManualHoldChange) Result {
+func (g gatewayMatching) changeManualHold(step *wire.ManualHoldChange) state.Result {
 	outboxes, next := g.operations.outboxes, step.GetHold()
 	if !outboxes.HasManualHolds() {
-		return newRefusal(wire.Code_CODE_INVALID_REQUEST, "the operation has no matching step")
+		return state.NewRefusal(wire.Code_CODE_INVALID_REQUEST, "the operation has no matching step")
 	}
 	if next.GetEpoch() != outboxes.lineage.GetEpoch() || next.GetStage() != outboxes.getManualHoldStage(next) {
-		return newRefusal(wire.Code_CODE_INVALID_REQUEST, "another cold start has followed the comparison")
+		return state.NewRefusal(wire.Code_CODE_INVALID_REQUEST, "another cold start has followed the comparison")
 	}
 	loss, isHeld := outboxes.FindPossibleLoss(g.gateway)
 	switch {
@@ -60,27 +61,27 @@ func (g gatewayMatching) changeManualHold(step *wire.ManualHoldChange) Result {
 	case next.Stage == wire.ManualHoldStage_MANUAL_HOLD_STAGE_COMPARING:
 		g.beginManualHold(next)
 	case loss.ManualHold == nil || next.Stage > loss.Stage+1:
-		return newRefusal(wire.Code_CODE_INVALID_REQUEST, "the gateway's payments have not been compared with the history yet")
+		return state.NewRefusal(wire.Code_CODE_INVALID_REQUEST, "the gateway's payments have not been compared with the history yet")
 	case next.Stage > loss.Stage:
 		if next.Stage == wire.ManualHoldStage_MANUAL_HOLD_STAGE_AWAITING_RELEASE {
 			if refusal := g.checkStatement(step.StatementDigest); refusal.Code != wire.Code_CODE_OK {
 				return refusal
 			}
 		}
-		state := g.changeState()
-		state.ManualHold.Stage, state.ManualHold.Epoch, state.ManualHold.PeerFenceUnixNanos = next.Stage, next.Epoch, next.PeerFenceUnixNanos
-		state.UnmatchedStatementCount = 0
+		matching := g.changeState()
+		matching.ManualHold.Stage, matching.ManualHold.Epoch, matching.ManualHold.PeerFenceUnixNanos = next.Stage, next.Epoch, next.PeerFenceUnixNanos
+		matching.UnmatchedStatementCount = 0
 	}
-	return Result{}
+	return state.Result{}
 }
 
 // beginManualHold merges added into the outbox's manual hold, which it creates if there is none.
 func (g gatewayMatching) beginManualHold(added *wire.ManualHold) {
-	state := g.changeState()
-	if state.ManualHold == nil {
-		state.ManualHold = &wire.ManualHold{}
+	matching := g.changeState()
+	if matching.ManualHold == nil {
+		matching.ManualHold = &wire.ManualHold{}
 	}
-	hold := state.ManualHold
+	hold := matching.ManualHold
 	for _, cause := range added.Causes {
 		if index, found := slices.BinarySearch(hold.Causes, cause); !found {
 			hold.Causes = slices.Insert(hold.Causes, index, strings.Clone(cause))
@@ -94,29 +95,29 @@ func (g gatewayMatching) beginManualHold(added *wire.ManualHold) {
 }
 
 // checkDelivery returns the refusal of a lost payment for the handler of entity, or the zero Result.
-func (g gatewayMatching) checkDelivery(step *wire.LostPaymentDelivery, entity string) Result {
+func (g gatewayMatching) checkDelivery(step *wire.LostPaymentDelivery, entity string) state.Result {
 	o := g.operations
 	if !o.outboxes.HasManualHolds() {
-		return Result{}
+		return state.Result{}
 	}
 	if loss, _ := o.outboxes.FindPossibleLoss(g.gateway); loss.Stage != wire.ManualHoldStage_MANUAL_HOLD_STAGE_RELEASING {
-		return newRefusal(wire.Code_CODE_INVALID_REQUEST, "a lost-payment handler runs only after 'quorate effects release'")
+		return state.NewRefusal(wire.Code_CODE_INVALID_REQUEST, "a lost-payment handler runs only after 'quorate effects release'")
 	}
 	// The callback of a resubmitted intent books the payment, so the handler must not.
 	keyHash, err := audit.EffectKeyEncoding.DecodeString(step.Key)
-	if step.RequiresUnusedKey && err == nil && o.store.Get(appendRowKey(nil, entity, effectKeyTable, string(keyHash))) != nil {
-		return newRefusal(wire.Code_CODE_OVERLOADED, "the entity has emitted the key since the pass read its intents")
+	if step.RequiresUnusedKey && err == nil && o.store.Get(state.AppendRowKey(nil, entity, state.EffectKeyTable, string(keyHash))) != nil {
+		return state.NewRefusal(wire.Code_CODE_OVERLOADED, "the entity has emitted the key since the pass read its intents")
 	}
-	return Result{}
+	return state.Result{}
 }
 
 // checkRelease returns the refusal of step, or the zero Result.
-func (g gatewayMatching) checkRelease(step *wire.HoldRelease) Result {
+func (g gatewayMatching) checkRelease(step *wire.HoldRelease) state.Result {
 	outboxes := g.operations.outboxes
 	switch loss, isHeld := outboxes.FindPossibleLoss(g.gateway); {
 	case loss.ManualHold == nil && (!isHeld || !outboxes.metadata.HasEarlierProtocolLoss):
 	case loss.Stage != wire.ManualHoldStage_MANUAL_HOLD_STAGE_RELEASING || step.PeerFenceUnixNanos != loss.PeerFenceUnixNanos:
-		return newRefusal(wire.Code_CODE_INVALID_REQUEST, "a manual hold ends only after 'quorate effects release'")
+		return state.NewRefusal(wire.Code_CODE_INVALID_REQUEST, "a manual hold ends only after 'quorate effects release'")
 	}
 	return g.checkStatement(step.StatementDigest)
 }
@@ -128,8 +129,8 @@ func (g gatewayMatching) endHold() {
 	if !isHeld || !outboxes.HasManualHolds() {
 		return
 	}
-	state := g.changeState()
-	if state.ManualHold, state.IsManuallyReleased = nil, loss.ManualHold != nil; state.IsManuallyReleased {
+	matching := g.changeState()
+	if matching.ManualHold, matching.IsManuallyReleased = nil, loss.ManualHold != nil; matching.IsManuallyReleased {
 		outboxes.metadata.HasEarlierProtocolLoss = false
 		// An effect may have another gateway than in the lost history.
 		for _, outbox := range outboxes.states {
@@ -144,6 +145,6 @@ func (g gatewayMatching) endHold() {
 // recordOperatorDecline lets matching tell the key from one that was paid. A gateway that lists it has paid it for other history.
 func (o *OutboxTable) recordOperatorDecline(key string) {
 	if o.HasManualHolds() {
-		o.store.Set(append([]byte{declinedPrefix}, key...), []byte{rowFormat})
+		o.store.Set(append([]byte{state.DeclinedPrefix}, key...), []byte{state.RowFormat})
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/audit"
 	"github.com/nivara-health/quorate/internal/library/schema"
 	"github.com/nivara-health/quorate/internal/library/version"
@@ -45,12 +46,12 @@ type PossibleLoss struct {
 func (o *OutboxTable) FindPossibleLoss(gateway string) (loss PossibleLoss, found bool) {
 	loss, found = o.findUnmatchedColdStart(gateway)
 	outbox := o.findOutbox(gateway)
-	state := outbox.GetMatching()
-	loss.RequestTimeoutNanos = max(int64(outbox.GetLongestRequestTimeout(loss.UntilUnixNanos)), state.GetManualHold().GetRequestTimeoutNanos())
-	if loss.ManualHold = state.GetManualHold(); loss.ManualHold == nil {
+	matching := outbox.GetMatching()
+	loss.RequestTimeoutNanos = max(int64(outbox.GetLongestRequestTimeout(loss.UntilUnixNanos)), matching.GetManualHold().GetRequestTimeoutNanos())
+	if loss.ManualHold = matching.GetManualHold(); loss.ManualHold == nil {
 		return loss, found
 	}
-	loss.IsOfPeer, loss.PeerFenceUnixNanos, loss.StatementDigest = false, o.metadata.PeerFenceUnixNanos, state.StatementDigest
+	loss.IsOfPeer, loss.PeerFenceUnixNanos, loss.StatementDigest = false, o.metadata.PeerFenceUnixNanos, matching.StatementDigest
 	loss.SinceUnixNanos = wire.SelectEarlierStart(loss.SinceUnixNanos, loss.ManualHold.SinceUnixNanos)
 	// Another gateway can reveal the loss after this one was released without a listing.
 	loss.UntilUnixNanos = max(loss.UntilUnixNanos, loss.SinceUnixNanos, o.getColdStartTime())
@@ -60,29 +61,29 @@ func (o *OutboxTable) FindPossibleLoss(gateway string) (loss PossibleLoss, found
 
 // findUnmatchedColdStart reports whether any partition has had a cold start since the payments of gateway were last matched.
 func (o *OutboxTable) findUnmatchedColdStart(gateway string) (loss PossibleLoss, found bool) {
-	since, state := o.metadata.ReconcileSinceUnixNanos, (*wire.MatchingState)(nil)
+	since, matching := o.metadata.ReconcileSinceUnixNanos, (*wire.MatchingState)(nil)
 	for _, outbox := range o.states {
 		if outbox.Gateway == gateway {
-			since, state = outbox.ReconcileSinceUnixNanos, outbox.Matching
+			since, matching = outbox.ReconcileSinceUnixNanos, outbox.Matching
 		}
 	}
-	loss.ReleasedClusterID = state.GetReleasedClusterId()
-	loss.PeerFenceUnixNanos, loss.StatementDigest = o.metadata.PeerFenceUnixNanos, state.GetStatementDigest()
-	if since == 0 || state.GetReleasedEpoch() == o.lineage.GetEpoch() {
-		if loss.PeerFenceUnixNanos <= state.GetReleasedPeerFenceUnixNanos() {
+	loss.ReleasedClusterID = matching.GetReleasedClusterId()
+	loss.PeerFenceUnixNanos, loss.StatementDigest = o.metadata.PeerFenceUnixNanos, matching.GetStatementDigest()
+	if since == 0 || matching.GetReleasedEpoch() == o.lineage.GetEpoch() {
+		if loss.PeerFenceUnixNanos <= matching.GetReleasedPeerFenceUnixNanos() {
 			return PossibleLoss{}, false
 		}
 		reportUnixNanos := loss.PeerFenceUnixNanos - MaxClockSkewNanos - fenceMarginNanos
 		loss.IsOfPeer, loss.SinceUnixNanos, loss.UntilUnixNanos = true, reportUnixNanos, reportUnixNanos
 		return loss, true
 	}
-	loss.SinceUnixNanos, loss.UntilUnixNanos = max(since, state.GetMatchedUnixNanos()), o.getColdStartTime()
+	loss.SinceUnixNanos, loss.UntilUnixNanos = max(since, matching.GetMatchedUnixNanos()), o.getColdStartTime()
 	return loss, true
 }
 
 // getColdStartTime returns PossibleLoss.UntilUnixNanos for the partition's own last epoch.
 func (o *OutboxTable) getColdStartTime() int64 {
-	unixNanos := max(o.lineage.epochs[len(o.lineage.epochs)-1].UnixNanos, o.metadata.HoldUpgradeUnixNanos)
+	unixNanos := max(o.lineage.ListEpochs()[len(o.lineage.ListEpochs())-1].UnixNanos, o.metadata.HoldUpgradeUnixNanos)
 	if baseUnixNanos := getFenceBase(o.metadata); baseUnixNanos < o.metadata.LogUnixNanos {
 		return max(unixNanos, baseUnixNanos) // The epoch's clock may have been slow.
 	}
@@ -92,7 +93,7 @@ func (o *OutboxTable) getColdStartTime() int64 {
 // recordHoldUpgrade precedes the change of the version. A listing must
 // cover every call that a released build has made since the cold start.
 func (o *OutboxTable) recordHoldUpgrade(entry *corepb.Entry) {
-	if version.IntentMarks.BeginsBetween(o.metadata.Version, entry.Version) && len(o.lineage.epochs) > 1 {
+	if version.IntentMarks.BeginsBetween(o.metadata.Version, entry.Version) && len(o.lineage.ListEpochs()) > 1 {
 		o.metadata.HoldUpgradeUnixNanos = max(o.metadata.LogUnixNanos, entry.UnixNanos)
 	}
 	o.recordEarlierProtocolLoss(entry.Version)
@@ -101,8 +102,8 @@ func (o *OutboxTable) recordHoldUpgrade(entry *corepb.Entry) {
 // recordMatchedTime runs before an epoch begins. If the last one was released, its kept history is all matched.
 func (o *OutboxTable) recordMatchedTime() {
 	for _, outbox := range o.states {
-		if state := outbox.Matching; state != nil && state.ReleasedEpoch == o.lineage.GetEpoch() {
-			state.MatchedUnixNanos, o.isChanged = o.metadata.LogUnixNanos, true
+		if matching := outbox.Matching; matching != nil && matching.ReleasedEpoch == o.lineage.GetEpoch() {
+			matching.MatchedUnixNanos, o.isChanged = o.metadata.LogUnixNanos, true
 		}
 		if outbox.Matching.GetUnmatchedStatementCount() > 0 { // No statement covers this cold start.
 			outbox.Matching.UnmatchedStatementCount, o.isChanged = 0, true
@@ -116,15 +117,15 @@ type gatewayMatching struct {
 	gateway    string
 }
 
-func (o *operationRunner) applyMatchingStep(identity requestIdentity, operation *wire.EffectOperation) Result {
+func (o *operationRunner) applyMatchingStep(identity requestIdentity, operation *wire.EffectOperation) state.Result {
 	g := gatewayMatching{o, operation.Gateway}
 	leaf := &leafInput{
 		kind:      audit.KindOperation,
 		codeHash:  make([]byte, len(audit.Hash{})),
-		seed:      o.entry.deriveSeed(),
-		unixNanos: getRunTime(o.metadata),
+		seed:      o.entry.DeriveSeed(),
+		unixNanos: state.GetRunTime(o.metadata),
 	}
-	var refusal Result
+	var refusal state.Result
 	switch step := operation.Matching.GetStep().(type) {
 	case *wire.MatchingStep_Record:
 		g.recordPayments(step.Record.GetPayments())
@@ -147,7 +148,7 @@ func (o *operationRunner) applyMatchingStep(identity requestIdentity, operation 
 	case *wire.MatchingStep_ChangeManualHold:
 		refusal = g.changeManualHold(step.ChangeManualHold)
 	default:
-		refusal = newRefusal(wire.Code_CODE_INVALID_REQUEST, "the operation has no matching step")
+		refusal = state.NewRefusal(wire.Code_CODE_INVALID_REQUEST, "the operation has no matching step")
 	}
 	if refusal.Code != wire.Code_CODE_OK {
 		return refusal
@@ -166,7 +167,7 @@ func (g gatewayMatching) changeState() *wire.MatchingState {
 // readPayment returns nil if key has no record.
 func (g gatewayMatching) readPayment(key string) *wire.LostPayment {
 	payment := &wire.LostPayment{}
-	if !g.operations.store.readRecord(makePaymentKey(lostPaymentPrefix, g.gateway, key), payment) {
+	if !g.operations.store.ReadRecord(makePaymentKey(state.LostPaymentPrefix, g.gateway, key), payment) {
 		return nil
 	}
 	return payment
@@ -174,20 +175,20 @@ func (g gatewayMatching) readPayment(key string) *wire.LostPayment {
 
 // replacePayment keeps the counts. previous is nil for a new record.
 func (g gatewayMatching) replacePayment(previous, next *wire.LostPayment) {
-	state := g.changeState()
+	matching := g.changeState()
 	wasOpen := previous == nil || previous.State == wire.LostPaymentState_LOST_PAYMENT_STATE_OPEN
 	if previous == nil {
-		state.OpenCount++
-		state.UnacknowledgedCount++
+		matching.OpenCount++
+		matching.UnacknowledgedCount++
 	}
 	if wasOpen && next.State != wire.LostPaymentState_LOST_PAYMENT_STATE_OPEN {
-		state.OpenCount--
+		matching.OpenCount--
 		next.ClosedUnixNanos = g.operations.metadata.LogUnixNanos
 	}
 	if next.IsAcknowledged && !previous.GetIsAcknowledged() {
-		state.UnacknowledgedCount--
+		matching.UnacknowledgedCount--
 	}
-	g.operations.store.writeRecord(makePaymentKey(lostPaymentPrefix, g.gateway, next.Key), next)
+	g.operations.store.WriteRecord(makePaymentKey(state.LostPaymentPrefix, g.gateway, next.Key), next)
 }
 
 func (g gatewayMatching) recordPayments(payments []*wire.LostPayment) {
@@ -203,9 +204,9 @@ func (g gatewayMatching) recordPayments(payments []*wire.LostPayment) {
 }
 
 // reopenPayments skips a record that has been closed again since the pass read it.
-func (g gatewayMatching) reopenPayments(payments []*wire.LostPayment) Result {
+func (g gatewayMatching) reopenPayments(payments []*wire.LostPayment) state.Result {
 	if !version.IntentMarks.AppliesAt(g.operations.metadata.Version) {
-		return newRefusal(wire.Code_CODE_INVALID_REQUEST,
+		return state.NewRefusal(wire.Code_CODE_INVALID_REQUEST,
 			"a lost payment can be matched again only after 'quorate cluster finalize-upgrade'")
 	}
 	for _, payment := range payments {
@@ -219,20 +220,20 @@ func (g gatewayMatching) reopenPayments(payments []*wire.LostPayment) Result {
 		}
 		g.replacePayment(nil, &wire.LostPayment{Key: previous.Key, Body: previous.Body, HasOtherBody: previous.HasOtherBody})
 	}
-	return Result{}
+	return state.Result{}
 }
 
-func (g gatewayMatching) acknowledgePayments(step *wire.LostPaymentAcknowledgement) Result {
+func (g gatewayMatching) acknowledgePayments(step *wire.LostPaymentAcknowledgement) state.Result {
 	for _, key := range step.Keys {
 		switch payment := g.readPayment(key); {
 		case payment == nil:
-			return newRefusal(wire.Code_CODE_NOT_FOUND, "no lost payment has the key %.64q", key)
+			return state.NewRefusal(wire.Code_CODE_NOT_FOUND, "no lost payment has the key %.64q", key)
 		case payment.State != wire.LostPaymentState_LOST_PAYMENT_STATE_OPEN:
 		case payment.Detail == "" && g.operations.outboxes.HasManualHolds():
-			return newRefusal(wire.Code_CODE_INVALID_REQUEST,
+			return state.NewRefusal(wire.Code_CODE_INVALID_REQUEST,
 				"the lost payment %.64q has not been offered to its module yet; run 'quorate effects release' first", key)
 		case !step.Overrides:
-			return newRefusal(wire.Code_CODE_INVALID_REQUEST,
+			return state.NewRefusal(wire.Code_CODE_INVALID_REQUEST,
 				"no module has accepted the lost payment %.64q; book it with the module's commands, and acknowledge it as booked", key)
 		}
 	}
@@ -247,22 +248,22 @@ func (g gatewayMatching) acknowledgePayments(step *wire.LostPaymentAcknowledgeme
 		}
 		g.replacePayment(previous, next)
 	}
-	return Result{}
+	return state.Result{}
 }
 
 // deliverPayment sets leaf.outcome. The handler's writes and the record of its run commit together.
-func (g gatewayMatching) deliverPayment(step *wire.LostPaymentDelivery, operationID []byte, leaf *leafInput) Result {
-	o, deliveredKey := g.operations, makePaymentKey(deliveredPrefix, g.gateway, step.Key)
+func (g gatewayMatching) deliverPayment(step *wire.LostPaymentDelivery, operationID []byte, leaf *leafInput) state.Result {
+	o, deliveredKey := g.operations, makePaymentKey(state.DeliveredPrefix, g.gateway, step.Key)
 	if stored := o.store.Get(deliveredKey); stored != nil {
 		leaf.outcome = &corepb.Outcome{
 			Status: corepb.OutcomeStatus_OUTCOME_STATUS_COMMITTED,
 			Result: bytes.Clone(stored[1:]),
 		}
-		return Result{}
+		return state.Result{}
 	}
-	active := o.modules.getActiveVersion(step.Module)
+	active := o.modules.GetActiveVersion(step.Module)
 	if active == nil || active.GetEffect(step.Effect).GetLostPaymentHandler() == "" {
-		return newRefusal(
+		return state.NewRefusal(
 			wire.Code_CODE_NOT_FOUND,
 			"effect %.64q has no lost-payment handler in the active version",
 			step.Effect,
@@ -270,8 +271,8 @@ func (g gatewayMatching) deliverPayment(step *wire.LostPaymentDelivery, operatio
 	}
 	handler := *active.GetHandler(active.GetEffect(step.Effect).LostPaymentHandler)
 	declared, err := handler.Resolve(step.Request)
-	if err != nil || !o.locator.isLocal(declared[0].Entity) {
-		return newRefusal(
+	if err != nil || !o.locator.IsLocal(declared[0].Entity) {
+		return state.NewRefusal(
 			wire.Code_CODE_INVALID_REQUEST,
 			"the request of %s is invalid, or is for another partition",
 			handler.Name,
@@ -290,29 +291,29 @@ func (g gatewayMatching) deliverPayment(step *wire.LostPaymentDelivery, operatio
 		declared:   []schema.Access{declared[0]},
 		isAllLocal: true,
 	}
-	leaf.codeHash, leaf.outcome = active.codeHash[:], o.runner.runHandler(run, nil, leaf.unixNanos, leaf.seed)
+	leaf.codeHash, leaf.outcome = active.CodeHash[:], o.runner.runHandler(run, nil, leaf.unixNanos, leaf.seed)
 	leaf.handler, leaf.home = handler.Name, command.Home
 	if leaf.outcome.Status != corepb.OutcomeStatus_OUTCOME_STATUS_COMMITTED {
-		return newRefusal(wire.Code_CODE_OVERLOADED, "handler %s ended with %s", handler.Name, leaf.outcome.Status)
+		return state.NewRefusal(wire.Code_CODE_OVERLOADED, "handler %s ended with %s", handler.Name, leaf.outcome.Status)
 	}
 	if leaf.outcome.Rejection == nil {
-		o.store.Set(deliveredKey, append([]byte{rowFormat}, leaf.outcome.Result...))
+		o.store.Set(deliveredKey, append([]byte{state.RowFormat}, leaf.outcome.Result...))
 		g.recordReplacement(command.Home, step.Effect, leaf.outcome.Result)
 	}
-	return Result{}
+	return state.Result{}
 }
 
 // declineIntents replays the automatic declines of protocols 2 and 3.
-func (g gatewayMatching) declineIntents(step *wire.HeldIntentList) Result {
+func (g gatewayMatching) declineIntents(step *wire.HeldIntentList) state.Result {
 	o := g.operations
 	if _, isHeld := o.outboxes.FindPossibleLoss(g.gateway); !isHeld || step.Epoch != o.lineage.GetEpoch() || o.outboxes.HasManualHolds() {
-		return newRefusal(wire.Code_CODE_UNAVAILABLE, "the hold of epoch %d has ended", step.Epoch)
+		return state.NewRefusal(wire.Code_CODE_UNAVAILABLE, "the hold of epoch %d has ended", step.Epoch)
 	}
 	if refusal := g.checkStatement(step.StatementDigest); refusal.Code != wire.Code_CODE_OK {
 		return refusal
 	}
 	for _, held := range step.Intents {
-		intent := o.outboxes.readIntent(makeIntentKey(pendingPrefix, g.gateway, held.Sequence), held.Key)
+		intent := o.outboxes.readIntent(state.MakeIntentKey(state.PendingPrefix, g.gateway, held.Sequence), held.Key)
 		if intent != nil && o.outboxes.isUnsafeToDecline(intent) {
 			// A lost payment may cover it under another key, so its review must refuse a resend. Only protocol 3 gets here.
 			o.outboxes.addMark(g.gateway, &wire.IntentMark{Key: held.Key, Kind: wire.IntentMarkKind_INTENT_MARK_KIND_SAME_SUBJECT})
@@ -323,21 +324,21 @@ func (g gatewayMatching) declineIntents(step *wire.HeldIntentList) Result {
 			Outcome: wire.EffectOutcome_EFFECT_OUTCOME_DECLINED, Detail: heldIntentDetail,
 		}, intent)
 	}
-	return Result{}
+	return state.Result{}
 }
 
-func (g gatewayMatching) releaseHold(step *wire.HoldRelease) Result {
+func (g gatewayMatching) releaseHold(step *wire.HoldRelease) state.Result {
 	if step.Epoch != g.operations.lineage.GetEpoch() {
-		return newRefusal(wire.Code_CODE_UNAVAILABLE, "the hold of epoch %d has ended", step.Epoch)
+		return state.NewRefusal(wire.Code_CODE_UNAVAILABLE, "the hold of epoch %d has ended", step.Epoch)
 	}
 	if refusal := g.checkRelease(step); refusal.Code != wire.Code_CODE_OK {
 		return refusal
 	}
 	g.endHold()
-	state := g.changeState()
-	state.StatementDigest, state.UnmatchedStatementCount = nil, 0
-	state.ReleasedEpoch, state.ReleasedClusterId = step.Epoch, strings.Clone(step.ClusterId)
-	state.ReleasedPeerFenceUnixNanos = max(state.ReleasedPeerFenceUnixNanos, step.PeerFenceUnixNanos)
+	matching := g.changeState()
+	matching.StatementDigest, matching.UnmatchedStatementCount = nil, 0
+	matching.ReleasedEpoch, matching.ReleasedClusterId = step.Epoch, strings.Clone(step.ClusterId)
+	matching.ReleasedPeerFenceUnixNanos = max(matching.ReleasedPeerFenceUnixNanos, step.PeerFenceUnixNanos)
 	g.operations.outboxes.restorePause(g.gateway, step.PauseUnixNanos)
-	return Result{}
+	return state.Result{}
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/nivara-health/quorate/internal/contract/kv"
 	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/audit"
 )
 
@@ -16,16 +17,16 @@ const (
 
 // ScanForMatching returns one page of scan. Check Err afterwards.
 func (o *OutboxTable) ScanForMatching(gateway string, scan *wire.MatchingScan) *wire.MatchingPage {
-	page, prefix := &wire.MatchingPage{}, []byte{rowPrefix}
+	page, prefix := &wire.MatchingPage{}, []byte{state.RowPrefix}
 	switch scan.Kind {
 	case wire.MatchingScanKind_MATCHING_SCAN_KIND_LOST_PAYMENTS:
-		prefix = makePaymentKey(lostPaymentPrefix, gateway, "")
+		prefix = makePaymentKey(state.LostPaymentPrefix, gateway, "")
 	case wire.MatchingScanKind_MATCHING_SCAN_KIND_DECLINED_KEYS:
-		prefix = []byte{declinedPrefix}
+		prefix = []byte{state.DeclinedPrefix}
 	case wire.MatchingScanKind_MATCHING_SCAN_KIND_INTENTS:
-		// Only an operator moves an intent from parkedPrefix to pendingPrefix, so this order misses no other.
-		if prefix = makePaymentKey(parkedPrefix, gateway, ""); !bytes.HasPrefix(scan.Cursor, prefix) {
-			page.NextCursor, prefix = prefix, makePaymentKey(pendingPrefix, gateway, "")
+		// Only an operator moves an intent from ParkedPrefix to PendingPrefix, so this order misses no other.
+		if prefix = makePaymentKey(state.ParkedPrefix, gateway, ""); !bytes.HasPrefix(scan.Cursor, prefix) {
+			page.NextCursor, prefix = prefix, makePaymentKey(state.PendingPrefix, gateway, "")
 		}
 	}
 	start := prefix
@@ -41,17 +42,17 @@ func (o *OutboxTable) ScanForMatching(gateway string, scan *wire.MatchingScan) *
 		}
 		keyCount, byteCount = keyCount+1, byteCount+len(value)
 		switch key[0] {
-		case rowPrefix:
-			// effectKeyTable is empty, so a second separator follows the entity's.
+		case state.RowPrefix:
+			// EffectKeyTable is empty, so a second separator follows the entity's.
 			if rest := key[bytes.IndexByte(key, 0)+1:]; len(rest) == 1+effectKeyHashBytes && rest[0] == 0 {
 				page.Keys = append(page.Keys, audit.EffectKeyEncoding.EncodeToString(rest[1:]))
 			}
-		case declinedPrefix:
+		case state.DeclinedPrefix:
 			page.Keys = append(page.Keys, string(key[1:]))
-		case lostPaymentPrefix:
-			o.store.decodeRecord(key, value, extendList(&page.LostPayments))
+		case state.LostPaymentPrefix:
+			o.store.DecodeRecord(key, value, extendList(&page.LostPayments))
 		default:
-			o.store.decodeRecord(key, value, extendList(&intents))
+			o.store.DecodeRecord(key, value, extendList(&intents))
 		}
 		return true
 	})

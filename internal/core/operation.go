@@ -3,6 +3,9 @@ package core
 import (
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/core/lineage"
+	"github.com/nivara-health/quorate/internal/core/modules"
+	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/audit"
 	"github.com/nivara-health/quorate/internal/library/version"
 )
@@ -11,11 +14,11 @@ import (
 type operationRunner struct {
 	metadata  *corepb.Metadata
 	scratch   *scratchSlot
-	store     *recordStore
-	locator   *locator
-	entry     *entryState
-	lineage   *Lineage
-	modules   *ModuleTable
+	store     *state.Store
+	locator   *state.Locator
+	entry     *state.Entry
+	lineage   *lineage.Lineage
+	modules   *modules.Table
 	dedup     *DedupTable
 	outboxes  *OutboxTable
 	sends     *SendQueue
@@ -25,15 +28,15 @@ type operationRunner struct {
 }
 
 // applyEffectOperation performs an operator's action once, and audits it.
-func (o *operationRunner) applyEffectOperation(operation *wire.EffectOperation, knownGateways []string) Result {
+func (o *operationRunner) applyEffectOperation(operation *wire.EffectOperation, knownGateways []string) state.Result {
 	identity := requestIdentity{
 		id:       operation.OperationId,
 		dedupKey: makeDedupKey(operation.OperationId, ""),
-		requestHash: o.scratch.digester.AddUint64(uint64(operation.Action)).AddString(operation.Gateway).
+		requestHash: o.scratch.Digester.AddUint64(uint64(operation.Action)).AddString(operation.Gateway).
 			AddUint64(operation.Sequence).AddString(operation.Key).AddString(operation.Note).Sum(),
 	}
 	if operation.Matching != nil && version.PaymentMatching.AppliesAt(o.metadata.Version) {
-		identity.requestHash = o.scratch.digester.AddBytes(identity.requestHash[:]).
+		identity.requestHash = o.scratch.Digester.AddBytes(identity.requestHash[:]).
 			AddBytes(wire.Marshal(operation.Matching)).Sum()
 	}
 	if result, found := o.dedup.findEarlierResult(identity); found {
@@ -63,21 +66,21 @@ func (o *operationRunner) applyEffectOperation(operation *wire.EffectOperation, 
 		}
 	}
 	return o.committer.commitRequest(identity, &leafInput{
-		kind: audit.KindOperation, codeHash: make([]byte, len(audit.Hash{})), seed: o.entry.deriveSeed(),
+		kind: audit.KindOperation, codeHash: make([]byte, len(audit.Hash{})), seed: o.entry.DeriveSeed(),
 		unixNanos: o.metadata.LogUnixNanos,
 	})
 }
 
-func (o *operationRunner) resolveParkedIntent(operation *wire.EffectOperation) Result {
-	intent := o.outboxes.readIntent(makeIntentKey(parkedPrefix, operation.Gateway, operation.Sequence), operation.Key)
+func (o *operationRunner) resolveParkedIntent(operation *wire.EffectOperation) state.Result {
+	intent := o.outboxes.readIntent(state.MakeIntentKey(state.ParkedPrefix, operation.Gateway, operation.Sequence), operation.Key)
 	if intent == nil {
-		return newRefusal(wire.Code_CODE_NOT_FOUND,
+		return state.NewRefusal(wire.Code_CODE_NOT_FOUND,
 			"no intent with sequence %d and that key awaits an operator", operation.Sequence)
 	}
 	needsReview := intent.State == wire.IntentState_INTENT_STATE_NEEDS_REVIEW
 	isResend := needsReview && operation.Action == wire.EffectAction_EFFECT_ACTION_RESEND && o.outboxes.HasKeyScopes()
 	if conflicts := o.outboxes.findLostHistoryReasons(intent).SelectResendConflicts(); isResend && conflicts != 0 {
-		return newRefusal(wire.Code_CODE_INVALID_REQUEST, "a resend could pay twice, so resolve the intent as "+
+		return state.NewRefusal(wire.Code_CODE_INVALID_REQUEST, "a resend could pay twice, so resolve the intent as "+
 			"declined, or as applied if its own key was paid: %s", conflicts.Describe(""))
 	}
 	if o.outboxes.HasReviewReasons() {
@@ -105,8 +108,8 @@ func (o *operationRunner) resolveParkedIntent(operation *wire.EffectOperation) R
 		o.outboxes.removeIntent(intent)
 		o.callbacks.runCallback(intent)
 	default:
-		return newRefusal(wire.Code_CODE_INVALID_REQUEST,
+		return state.NewRefusal(wire.Code_CODE_INVALID_REQUEST,
 			"action %s does not apply to an intent in state %s", operation.Action, intent.State)
 	}
-	return Result{}
+	return state.Result{}
 }

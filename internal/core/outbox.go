@@ -1,7 +1,6 @@
 package core
 
 import (
-	"encoding/binary"
 	"fmt"
 	"slices"
 	"strings"
@@ -9,6 +8,9 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/kv"
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/core/lineage"
+	"github.com/nivara-health/quorate/internal/core/modules"
+	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/schema"
 	"github.com/nivara-health/quorate/internal/library/version"
 )
@@ -22,12 +24,14 @@ type OutboxTable struct {
 
 	metadata *corepb.Metadata
 	scratch  *scratchSlot
-	store    *recordStore
-	lineage  *Lineage
-	modules  *ModuleTable
+	store    *state.Store
+	lineage  *lineage.Lineage
+	modules  *modules.Table
 }
 
-func (o *OutboxTable) loadOutboxes() { o.states = readAll[wire.OutboxState](o.store, outboxPrefix) }
+func (o *OutboxTable) loadOutboxes() {
+	o.states = state.ReadAll[wire.OutboxState](o.store, state.OutboxPrefix)
+}
 
 // storeOutboxes reports whether the current entry has changed an outbox, and then stores them all.
 func (o *OutboxTable) storeOutboxes() bool {
@@ -35,7 +39,7 @@ func (o *OutboxTable) storeOutboxes() bool {
 		return false
 	}
 	for _, outbox := range o.states {
-		o.store.writeRecord(o.scratch.buildKey(outboxPrefix, outbox.Gateway), outbox)
+		o.store.WriteRecord(o.scratch.BuildKey(state.OutboxPrefix, outbox.Gateway), outbox)
 	}
 	o.isChanged = false
 	return true
@@ -123,17 +127,13 @@ func (o *OutboxTable) addIntent(intent *wire.Intent, codeHash []byte, leafIndex 
 	o.insertIntent(intent)
 }
 
-func appendIntentKey(buffer []byte, prefix byte, gateway string, sequence uint64) []byte {
-	return binary.BigEndian.AppendUint64(append(append(append(buffer, prefix), gateway...), 0), sequence)
-}
-
 func getIntentKey(intent *wire.Intent) []byte { return appendKeyOfIntent(nil, intent) }
 
 func appendKeyOfIntent(buffer []byte, intent *wire.Intent) []byte {
 	if intent.State == wire.IntentState_INTENT_STATE_PENDING {
-		return appendIntentKey(buffer, pendingPrefix, intent.Gateway, intent.Sequence)
+		return state.AppendIntentKey(buffer, state.PendingPrefix, intent.Gateway, intent.Sequence)
 	}
-	return appendIntentKey(buffer, parkedPrefix, intent.Gateway, intent.Sequence)
+	return state.AppendIntentKey(buffer, state.ParkedPrefix, intent.Gateway, intent.Sequence)
 }
 
 // getStateCount returns the counter of intent's gateway and state.
@@ -152,8 +152,8 @@ func (o *OutboxTable) getStateCount(intent *wire.Intent) *uint64 {
 }
 
 func (o *OutboxTable) insertIntent(intent *wire.Intent) {
-	o.scratch.keyBuffer = appendKeyOfIntent(o.scratch.keyBuffer[:0], intent)
-	o.store.writeRecord(o.scratch.keyBuffer, intent)
+	o.scratch.KeyBuffer = appendKeyOfIntent(o.scratch.KeyBuffer[:0], intent)
+	o.store.WriteRecord(o.scratch.KeyBuffer, intent)
 	*o.getStateCount(intent)++
 	if intent.ResendLeafIndex != 0 {
 		o.store.Set(appendKeyOfIntent(makeResentPrefix(intent.LeafIndex), intent), getIntentKey(intent))
@@ -161,8 +161,8 @@ func (o *OutboxTable) insertIntent(intent *wire.Intent) {
 }
 
 func (o *OutboxTable) removeIntent(intent *wire.Intent) {
-	o.scratch.keyBuffer = appendKeyOfIntent(o.scratch.keyBuffer[:0], intent)
-	o.store.Delete(o.scratch.keyBuffer)
+	o.scratch.KeyBuffer = appendKeyOfIntent(o.scratch.KeyBuffer[:0], intent)
+	o.store.Delete(o.scratch.KeyBuffer)
 	*o.getStateCount(intent)--
 	if intent.ResendLeafIndex != 0 {
 		o.store.Delete(appendKeyOfIntent(makeResentPrefix(intent.LeafIndex), intent))
@@ -172,7 +172,7 @@ func (o *OutboxTable) removeIntent(intent *wire.Intent) {
 // readIntent returns nil unless the intent under storeKey has the idempotency key effectKey.
 func (o *OutboxTable) readIntent(storeKey []byte, effectKey string) *wire.Intent {
 	intent := &wire.Intent{}
-	if !o.store.readAliasedRecord(storeKey, intent) || intent.Key != effectKey {
+	if !o.store.ReadAliasedRecord(storeKey, intent) || intent.Key != effectKey {
 		return nil
 	}
 	return intent
@@ -180,10 +180,10 @@ func (o *OutboxTable) readIntent(storeKey []byte, effectKey string) *wire.Intent
 
 // FindIntent returns the intent of gateway, in any state, with sequence and key, or nil. Check Err afterwards.
 func (o *OutboxTable) FindIntent(gateway string, sequence uint64, key string) *wire.Intent {
-	if intent := o.readIntent(makeIntentKey(pendingPrefix, gateway, sequence), key); intent != nil {
+	if intent := o.readIntent(state.MakeIntentKey(state.PendingPrefix, gateway, sequence), key); intent != nil {
 		return intent
 	}
-	return o.readIntent(makeIntentKey(parkedPrefix, gateway, sequence), key)
+	return o.readIntent(state.MakeIntentKey(state.ParkedPrefix, gateway, sequence), key)
 }
 
 // ListOutboxes returns the outboxes, for reading, sorted by gateway.
@@ -214,26 +214,26 @@ func (o *OutboxTable) ScanIntents(gateway string, pending bool, firstSequence ui
 	if outbox == nil {
 		return
 	}
-	prefix := byte(parkedPrefix)
+	prefix := byte(state.ParkedPrefix)
 	if pending {
-		prefix = pendingPrefix
+		prefix = state.PendingPrefix
 	}
 	visitRecord := func(key, value []byte) bool {
 		intent := &wire.Intent{}
-		o.store.decodeRecord(key, value, intent)
+		o.store.DecodeRecord(key, value, intent)
 		return o.store.Err() == nil && visit(intent)
 	}
 	lastSequence := outbox.LastSequence
 	if lastSequence > pointReadIntentCount && firstSequence < lastSequence-pointReadIntentCount {
-		start := makeIntentKey(prefix, gateway, firstSequence)
+		start := state.MakeIntentKey(prefix, gateway, firstSequence)
 		o.store.Scan(start, kv.GetPrefixEnd(start[:len(start)-8]), visitRecord)
 		return
 	}
-	key := makeIntentKey(prefix, gateway, 0)
+	key := state.MakeIntentKey(prefix, gateway, 0)
 	for sequence := firstSequence; sequence <= lastSequence; sequence++ {
-		key = appendIntentKey(key[:0], prefix, gateway, sequence)
+		key = state.AppendIntentKey(key[:0], prefix, gateway, sequence)
 		intent := &wire.Intent{}
-		if o.store.readAliasedRecord(key, intent) && (o.store.Err() != nil || !visit(intent)) {
+		if o.store.ReadAliasedRecord(key, intent) && (o.store.Err() != nil || !visit(intent)) {
 			return
 		}
 	}
@@ -242,7 +242,7 @@ func (o *OutboxTable) ScanIntents(gateway string, pending bool, firstSequence ui
 // EncodePayload returns the JSON body of intent. It uses the manifest of the
 // version that emitted intent, so a deployment never changes the body.
 func (o *OutboxTable) EncodePayload(intent *wire.Intent) ([]byte, error) {
-	emitter := o.modules.getVersion(intent.CodeHash)
+	emitter := o.modules.GetVersion(intent.CodeHash)
 	if emitter == nil || emitter.GetEffect(intent.Effect) == nil {
 		return nil, fmt.Errorf("version %x with effect %s is not staged", intent.CodeHash, intent.Effect)
 	}

@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 
 	"github.com/cespare/xxhash/v2"
+
+	"github.com/nivara-health/quorate/internal/core/state"
 )
 
 // GetOutputDigest returns a running hash of everything that the applied entries
@@ -14,8 +16,8 @@ func (m *Machine) GetOutputDigest() uint64 { return m.metadata.OutputDigest }
 
 // advanceOutputDigest requires that the entry's root has been computed and its receipts are complete.
 func (m *Machine) advanceOutputDigest() {
-	applied := &m.entry.applied
-	input := binary.LittleEndian.AppendUint64(m.scratch.keyBuffer[:0], m.metadata.OutputDigest)
+	applied := &m.entry.Applied
+	input := binary.LittleEndian.AppendUint64(m.scratch.KeyBuffer[:0], m.metadata.OutputDigest)
 	input = append(input, m.ledger.tree.GetRoot()...)
 	for index := range applied.Results {
 		input = appendResult(input, &applied.Results[index])
@@ -27,12 +29,12 @@ func (m *Machine) advanceOutputDigest() {
 	for _, peer := range applied.ChangedChannels {
 		input = append(input, m.channels.GetChannel(peer).GetSent().GetHash()...)
 	}
-	m.scratch.keyBuffer, m.metadata.OutputDigest = input, xxhash.Sum64(input)
+	m.scratch.KeyBuffer, m.metadata.OutputDigest = input, xxhash.Sum64(input)
 }
 
 // appendResult appends what the audit root does not cover: a replayed record comes from the store and has
 // no new leaf, a query's has no leaf and no tree size, and a decider's receipt names another root.
-func appendResult(input []byte, result *Result) []byte {
+func appendResult(input []byte, result *state.Result) []byte {
 	input = binary.AppendUvarint(append(input, byte(result.Code)), result.PendingAttempt)
 	if result.Conflict {
 		input = append(input, 1)

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/core/state"
 )
 
 // ListPendingCommandIDs returns, in order, the IDs of the clients' commands whose outcome this home has not applied.
@@ -17,7 +18,7 @@ func (m *Machine) ListPendingCommandIDs(machines []*Machine) (decided, undecided
 		for sequence := channel.GetAcknowledged().GetSequence() + 1; sequence <= channel.GetSent().GetSequence(); sequence++ {
 			message := &corepb.ChannelMessage{}
 			if err := message.UnmarshalVT(decider.channels.readMessage(m.partition, sequence).Message); err != nil {
-				decider.store.recordFault(err)
+				decider.store.RecordFault(err)
 			}
 			if outcome := message.GetOutcome(); len(outcome.GetDeciderLeafHash()) > 0 && outcome.Home == uint32(m.partition) {
 				isDecided[outcome.Number] = true
@@ -26,7 +27,7 @@ func (m *Machine) ListPendingCommandIDs(machines []*Machine) (decided, undecided
 	}
 	for key, held := range m.holds.byDedupKey {
 		switch {
-		case isSent(key.id[:]):
+		case state.IsSent(key.id[:]):
 		// A route without another partition is that of a decided change to the reference tables.
 		case isDecided[held.Attempt.Number] || len(held.Attempt.Route) == 1:
 			decided = append(decided, key.id[:])

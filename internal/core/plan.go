@@ -2,6 +2,7 @@ package core
 
 import (
 	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/schema"
 )
 
@@ -10,7 +11,7 @@ type plannedCommand struct {
 	identity requestIdentity
 	// call is set unless refusal is.
 	call    call
-	refusal Result
+	refusal state.Result
 }
 
 // planner is the memory of one Apply. Nothing in it may be kept beyond that.
@@ -19,7 +20,7 @@ type planner struct {
 	resolver schema.Resolver
 	commands []plannedCommand
 	results  resultBatch
-	// keys are slices of keyBuffer.
+	// keys are slices of KeyBuffer.
 	keys      [][]byte
 	keyBuffer []byte
 }
@@ -33,7 +34,7 @@ func (m *Machine) planCommands(p *planner, items []*corepb.Item) []plannedComman
 		if command == nil {
 			break
 		}
-		resolved, refusal := m.modules.resolveActiveCall(&p.resolver, command)
+		resolved, refusal := m.calls.resolveActiveCall(&p.resolver, command)
 		resolved.sessionToken, resolved.mayPrecedePeerFence = item.SessionToken, item.MayPrecedePeerFence
 		p.commands = append(p.commands, plannedCommand{m.scratch.identifyCommand(command), resolved, refusal})
 	}
@@ -50,7 +51,7 @@ func (m *Machine) prefetchRows(p *planner) {
 		addKey(planned.identity.dedupKey.appendTo(p.keyBuffer))
 		for _, access := range planned.call.declared {
 			for _, row := range access.Rows {
-				addKey(appendRowKey(p.keyBuffer, access.Entity, row.Table, row.Key))
+				addKey(state.AppendRowKey(p.keyBuffer, access.Entity, row.Table, row.Key))
 			}
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/core/coretest"
+	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/audit"
 	"github.com/nivara-health/quorate/internal/library/catalog"
 	"github.com/nivara-health/quorate/internal/library/schema/schematest"
@@ -26,7 +27,7 @@ func (c *testCluster) deployChanged(version string, controlIndex uint64, change 
 	stage := &wire.StageModule{CompressedArtifact: execution.CompressArtifact(artifact), CodeHash: codeHash[:]}
 	activation := &wire.ActivateModule{CodeHash: codeHash[:], ControlEpoch: 1, ControlIndex: controlIndex}
 	for index := range c.partitions {
-		require.Equal(c.t, []Result{{}, {}}, c.applyItems(group.ID(index),
+		require.Equal(c.t, []state.Result{{}, {}}, c.applyItems(group.ID(index),
 			&corepb.Item{Operation: &corepb.Item_StageModule{StageModule: stage}},
 			&corepb.Item{Operation: &corepb.Item_ActivateModule{ActivateModule: activation}}))
 	}
@@ -52,7 +53,7 @@ func TestActiveVersionDecidesOnRequestsFromAStaleCatalog(t *testing.T) {
 	const withoutLimit, withLimit = `{"script":"add:a/1:a","id0":"a/1"}`, `{"script":"add:a/1:a","id0":"a/1","limit":0}`
 	plainCatalog := c.deployChanged("v2", 2, func(*wire.Manifest) {})
 	limitCatalog := c.deployChanged("v3", 3, requireLimit)
-	require.Equal(t, newRefusal(wire.Code_CODE_INVALID_REQUEST, "field limit: is required"), c.submit(buildCommand(plainCatalog, withoutLimit)))
+	require.Equal(t, state.NewRefusal(wire.Code_CODE_INVALID_REQUEST, "field limit: is required"), c.submit(buildCommand(plainCatalog, withoutLimit)))
 	query, err := plainCatalog.BuildQuery("script", "read1", []byte(withoutLimit))
 	require.NoError(t, err)
 	result, _ := c.partitions[0].RunQuery(query, c.unixNanos, audit.Hash{})
@@ -63,6 +64,6 @@ func TestActiveVersionDecidesOnRequestsFromAStaleCatalog(t *testing.T) {
 	c.deploy("v4", 4)
 	c.reopen(0)
 	requireSameRecord(t, first, c.submit(finished))
-	require.Equal(t, newRefusal(wire.Code_CODE_INVALID_REQUEST, "field limit: is unknown"), c.submit(buildCommand(limitCatalog, withLimit)))
+	require.Equal(t, state.NewRefusal(wire.Code_CODE_INVALID_REQUEST, "field limit: is unknown"), c.submit(buildCommand(limitCatalog, withLimit)))
 	require.Equal(t, "2", c.formatResult(c.submit(buildCommand(plainCatalog, withoutLimit))))
 }

@@ -23,6 +23,7 @@ import (
 
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/audit"
 	"github.com/nivara-health/quorate/internal/library/probe"
 	"github.com/nivara-health/quorate/internal/library/schema"
@@ -39,11 +40,11 @@ const (
 	maxStagingBytes = 4 << 20
 )
 
-// The second byte of keys under publicationPrefix.
+// The second byte of keys under PublicationPrefix.
 const (
 	stagedUpdateSuffix   = 's' // -> ReferenceUpdate
 	decidedOutcomeSuffix = 'o' // -> Outcome of the command that is being published, on the owner
-	tableSizeSuffix      = 't' // table -> its counted bytes, as a varint after rowFormat, on the owner
+	tableSizeSuffix      = 't' // table -> its counted bytes, as a varint after RowFormat, on the owner
 )
 
 var (
@@ -59,9 +60,9 @@ type referencePublisher struct {
 
 	partition group.ID
 	metadata  *corepb.Metadata
-	store     *recordStore
-	locator   *locator
-	entry     *entryState
+	store     *state.Store
+	locator   *state.Locator
+	entry     *state.Entry
 	ledger    *Ledger
 	channels  *ChannelTable
 	indexes   *referenceIndexCache
@@ -69,11 +70,11 @@ type referencePublisher struct {
 
 // appendReferenceKey appends the key of a row in this partition's copy of table.
 func appendReferenceKey(buffer, table, key []byte) []byte {
-	return append(append(append(append(buffer, referencePrefix), table...), 0), key...)
+	return append(append(append(append(buffer, state.ReferencePrefix), table...), 0), key...)
 }
 
 func makeTableSizeKey(table string) []byte {
-	return append([]byte{publicationPrefix, tableSizeSuffix}, table...)
+	return append([]byte{state.PublicationPrefix, tableSizeSuffix}, table...)
 }
 
 // countReferenceBytes returns what a row with the stored value, which is empty if it is absent, adds to its table.
@@ -120,9 +121,9 @@ func (p *referencePublisher) findChanges(writes []*corepb.Row) (referenceChanges
 func (p *referencePublisher) beginPublication(decision *leafInput, changes referenceChanges) {
 	outcome := decision.outcome
 	p.needsDecidingEntry = decision.kind == audit.KindCommand
-	p.store.writeRecord([]byte{publicationPrefix, decidedOutcomeSuffix}, outcome)
+	p.store.WriteRecord([]byte{state.PublicationPrefix, decidedOutcomeSuffix}, outcome)
 	for _, table := range slices.Sorted(maps.Keys(changes.bytesByTable)) {
-		p.store.Set(makeTableSizeKey(table), binary.AppendVarint([]byte{rowFormat}, changes.bytesByTable[table]))
+		p.store.Set(makeTableSizeKey(table), binary.AppendVarint([]byte{state.RowFormat}, changes.bytesByTable[table]))
 	}
 	update := &corepb.ReferenceUpdate{
 		Version: outcome.ReferenceVersion, Rows: changes.rows,
@@ -138,15 +139,15 @@ func (p *referencePublisher) storeDecidingEntry(entry *corepb.DecidingEntry) {
 	if p.needsDecidingEntry {
 		outcome := &corepb.Outcome{DecidingEntry: entry}
 		p.readPublicationRecord(decidedOutcomeSuffix, outcome)
-		p.store.writeRecord([]byte{publicationPrefix, decidedOutcomeSuffix}, outcome)
+		p.store.WriteRecord([]byte{state.PublicationPrefix, decidedOutcomeSuffix}, outcome)
 	}
 	p.needsDecidingEntry = false
 }
 
-func (p *referencePublisher) getOwner() group.ID { return p.locator.getPartition(referenceOwnerEntity) }
+func (p *referencePublisher) getOwner() group.ID { return p.locator.GetPartition(referenceOwnerEntity) }
 
 func (p *referencePublisher) getPeerCount() uint32 {
-	return uint32(p.locator.placement.PartitionCount - 1)
+	return uint32(p.locator.Placement.PartitionCount - 1)
 }
 
 // getPeer numbers the other partitions from 0.
@@ -157,9 +158,9 @@ func (p *referencePublisher) getPeer(peerIndex uint32) group.ID {
 // sendUpdate sends update to the next maxPeerCount peers that have not been sent it.
 func (p *referencePublisher) sendUpdate(update *corepb.ReferenceUpdate, maxPeerCount int) {
 	message := &corepb.ChannelMessage{Body: &corepb.ChannelMessage_ReferenceUpdate{ReferenceUpdate: update}}
-	for state := p.metadata.References; maxPeerCount > 0 && state.SentCount < p.getPeerCount(); maxPeerCount-- {
-		p.channels.sendMessage(p.getPeer(state.SentCount), message)
-		state.SentCount++
+	for references := p.metadata.References; maxPeerCount > 0 && references.SentCount < p.getPeerCount(); maxPeerCount-- {
+		p.channels.sendMessage(p.getPeer(references.SentCount), message)
+		references.SentCount++
 	}
 }
 
@@ -170,14 +171,14 @@ func (p *referencePublisher) sendNotice(peer group.ID, notice corepb.ReferenceNo
 
 func (p *referencePublisher) stageUpdate(update *corepb.ReferenceUpdate) {
 	stepStageReference.Record()
-	p.store.writeRecord([]byte{publicationPrefix, stagedUpdateSuffix}, update)
+	p.store.WriteRecord([]byte{state.PublicationPrefix, stagedUpdateSuffix}, update)
 	p.metadata.References = &corepb.ReferenceState{Version: update.Version - 1, IsStaged: true}
 }
 
 // readPublicationRecord reads a record that must exist. Its fields alias the stored value.
 func (p *referencePublisher) readPublicationRecord(suffix byte, record interface{ UnmarshalVTUnsafe([]byte) error }) {
-	if !p.store.readAliasedRecord([]byte{publicationPrefix, suffix}, record) {
-		p.store.recordFault(
+	if !p.store.ReadAliasedRecord([]byte{state.PublicationPrefix, suffix}, record) {
+		p.store.RecordFault(
 			fmt.Errorf("%T after reference version %d is missing", record, p.metadata.References.GetVersion()))
 	}
 }
@@ -188,10 +189,10 @@ func (p *referencePublisher) activateStagedUpdate() {
 	update := &corepb.ReferenceUpdate{}
 	p.readPublicationRecord(stagedUpdateSuffix, update)
 	for _, row := range update.Rows {
-		p.store.applyWrite(row)
+		p.store.ApplyWrite(row)
 		p.indexes.discardTable(row.Key)
 	}
-	p.store.Delete([]byte{publicationPrefix, stagedUpdateSuffix})
+	p.store.Delete([]byte{state.PublicationPrefix, stagedUpdateSuffix})
 	p.metadata.References = &corepb.ReferenceState{Version: update.Version}
 	owner := p.getOwner()
 	if p.partition == owner {
@@ -202,7 +203,7 @@ func (p *referencePublisher) activateStagedUpdate() {
 	}
 	p.ledger.appendLeaf(&leafInput{
 		kind: audit.KindParticipant, commandID: update.CommandId, codeHash: update.CodeHash,
-		requestHash: convertToHash(update.RequestHash), seed: p.entry.deriveSeed(), unixNanos: update.UnixNanos,
+		requestHash: convertToHash(update.RequestHash), seed: p.entry.DeriveSeed(), unixNanos: update.UnixNanos,
 		outcome: &corepb.Outcome{
 			Decider: uint32(owner), DeciderLeafIndex: update.DeciderLeafIndex, DeciderLeafHash: update.DeciderLeafHash,
 			ReferenceVersion: update.Version,
@@ -220,7 +221,7 @@ func convertToHash(data []byte) (hash audit.Hash) {
 // adoptVersion precedes the application of message. Like the methods below, it ignores a version
 // that is out of sequence: only lost history causes one, and the channel with the owner reports that.
 func (p *referencePublisher) adoptVersion(message *corepb.ChannelMessage) {
-	if state := p.metadata.References; state.GetIsStaged() && message.ReferenceVersion == state.Version+1 {
+	if references := p.metadata.References; references.GetIsStaged() && message.ReferenceVersion == references.Version+1 {
 		if message.GetReferenceNotice() != corepb.ReferenceNotice_REFERENCE_NOTICE_ACTIVATE {
 			stepActivateReferenceEarly.Record()
 		}
@@ -237,14 +238,14 @@ func (p *referencePublisher) applyUpdate(update *corepb.ReferenceUpdate) {
 
 // applyNotice counts the notice of a peer at senderVersion. It returns what advancePublication does.
 func (p *referencePublisher) applyNotice(notice corepb.ReferenceNotice, senderVersion uint64) *corepb.Outcome {
-	state, expected := p.metadata.References, corepb.ReferenceNotice_REFERENCE_NOTICE_ACTIVATED
-	if state.GetIsStaged() {
+	references, expected := p.metadata.References, corepb.ReferenceNotice_REFERENCE_NOTICE_ACTIVATED
+	if references.GetIsStaged() {
 		expected = corepb.ReferenceNotice_REFERENCE_NOTICE_STAGED
 	}
-	if state == nil || notice != expected || senderVersion != state.Version {
+	if references == nil || notice != expected || senderVersion != references.Version {
 		return nil
 	}
-	if state.NoticeCount++; state.IsStaged && state.SentCount < p.getPeerCount() {
+	if references.NoticeCount++; references.IsStaged && references.SentCount < p.getPeerCount() {
 		update := &corepb.ReferenceUpdate{}
 		p.readPublicationRecord(stagedUpdateSuffix, update)
 		p.sendUpdate(update, 1)
@@ -254,16 +255,16 @@ func (p *referencePublisher) applyNotice(notice corepb.ReferenceNotice, senderVe
 
 // advancePublication runs on the owner. It returns the decided outcome if the publication has ended, and else nil.
 func (p *referencePublisher) advancePublication() *corepb.Outcome {
-	if state := p.metadata.References; state.IsStaged && state.NoticeCount == p.getPeerCount() {
+	if references := p.metadata.References; references.IsStaged && references.NoticeCount == p.getPeerCount() {
 		p.activateStagedUpdate()
 	}
-	state := p.metadata.References
-	if state.IsStaged || state.NoticeCount < p.getPeerCount() {
+	references := p.metadata.References
+	if references.IsStaged || references.NoticeCount < p.getPeerCount() {
 		return nil
 	}
-	state.NoticeCount = 0
+	references.NoticeCount = 0
 	outcome := &corepb.Outcome{}
 	p.readPublicationRecord(decidedOutcomeSuffix, outcome)
-	p.store.Delete([]byte{publicationPrefix, decidedOutcomeSuffix})
+	p.store.Delete([]byte{state.PublicationPrefix, decidedOutcomeSuffix})
 	return outcome
 }

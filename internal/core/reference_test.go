@@ -15,6 +15,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/core/coretest"
+	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/audit"
 	"github.com/nivara-health/quorate/internal/library/schema"
 	"github.com/nivara-health/quorate/internal/library/version"
@@ -44,7 +45,7 @@ func (c *testCluster) readLocalFee(entityID string) string {
 	return c.formatResult(c.submit(c.newCommand("get:@fees:k", entityID)))
 }
 
-func (c *testCluster) readReferenceVersion(result Result) uint64 {
+func (c *testCluster) readReferenceVersion(result state.Result) uint64 {
 	receipt := result.Record.Receipt
 	proof, err := c.partitions[receipt.Partition].GetTree().Prove(receipt.LeafIndex, receipt.TreeSize)
 	require.NoError(c.t, err)
@@ -61,7 +62,7 @@ func TestReferenceUpdateWaitsForEveryPartitionAndBlocksNoCommand(t *testing.T) {
 	c.deliver(0, 1)
 	c.deliver(1, 0)
 	require.Equal(t, "old old", c.readLocalFee("a/1")+" "+c.readLocalFee("b/1"), "partition 2 has not staged the update")
-	require.Equal(t, Result{PendingAttempt: pending.PendingAttempt, Replayed: true}, c.submit(update))
+	require.Equal(t, state.Result{PendingAttempt: pending.PendingAttempt, Replayed: true}, c.submit(update))
 	require.True(t, c.submit(c.newPublishCommand("put:@fees:k:new")).Conflict)
 
 	for _, link := range [][2]group.ID{{0, 2}, {2, 0}, {0, 1}, {1, 0}} {
@@ -99,7 +100,7 @@ func TestReferenceVersionsNeverGoBackwards(t *testing.T) {
 		c.publishScript("put:@fees:k:0")
 		type operation struct {
 			home   string
-			result Result
+			result state.Result
 			minFee int
 		}
 		var operations []operation
@@ -168,7 +169,7 @@ func TestLargeReferenceUpdateIsSentToFewPeersAtATime(t *testing.T) {
 		fmt.Fprintf(&script, "fill:@rates:%d:%d ", index, limits.MaxValueBytes)
 	}
 	c.submit(c.newPublishCommand(script.String() + "put:@fees:k:1"))
-	require.Len(t, readPairs(c.partitions[0].store, messagePrefix, messagePrefix+1), 2)
+	require.Len(t, readPairs(c.partitions[0].store, state.MessagePrefix, state.MessagePrefix+1), 2)
 	c.deliverAll()
 	require.Equal(t, "1", c.readLocalFee("f/1"))
 	c.requireIdle()
@@ -217,7 +218,7 @@ func TestPartitionThatLosesAReferenceUpdateHalts(t *testing.T) {
 }
 
 func TestCorruptReferenceRowIsDetected(t *testing.T) {
-	for _, byteIndex := range []int{0, checksumHeaderBytes + 1} {
+	for _, byteIndex := range []int{0, state.ChecksumHeaderBytes + 1} {
 		c := newTestCluster(t, 0, 1).addReferenceTables()
 		c.publishScript("put:@fees:k:1")
 		reader, key := c.partitions[1], appendReferenceKey(nil, []byte("fees"), []byte("k"))
@@ -225,7 +226,7 @@ func TestCorruptReferenceRowIsDetected(t *testing.T) {
 		stored[byteIndex] ^= 2
 		reader.store.Set(key, stored)
 		reader.RunQuery(coretest.NewQuery("get:@fees:k", "b/1"), 0, audit.Hash{})
-		require.ErrorIs(t, reader.Err(), ErrCorruptValue)
+		require.ErrorIs(t, reader.Err(), state.ErrCorruptValue)
 	}
 }
 

@@ -3,6 +3,7 @@ package core
 import (
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/schema"
 	"github.com/nivara-health/quorate/internal/library/version"
 )
@@ -15,14 +16,14 @@ func (c *call) isReferenceWriter(metadata *corepb.Metadata) bool {
 
 // runReferenceWriter is runCall for a command that may write reference tables. One that changes no row commits at
 // once: without a publication in progress, every partition's copy equals the master rows.
-func (m *Machine) runReferenceWriter(c *call, identity requestIdentity) Result {
+func (m *Machine) runReferenceWriter(c *call, identity requestIdentity) state.Result {
 	if m.holds.IsLocked(referenceOwnerEntity) {
 		stepLockConflict.Record()
-		return Result{Conflict: true, LockedEntity: referenceOwnerEntity}
+		return state.Result{Conflict: true, LockedEntity: referenceOwnerEntity}
 	}
-	seed := m.entry.deriveSeed()
+	seed := m.entry.DeriveSeed()
 	outcome := m.runner.runInEntry(c, false, func() *corepb.Outcome {
-		return m.runner.runHandler(c, nil, getRunTime(m.metadata), seed)
+		return m.runner.runHandler(c, nil, state.GetRunTime(m.metadata), seed)
 	})
 	changes, err := m.references.findChanges(outcome.Writes)
 	if err != nil {
@@ -37,7 +38,7 @@ func (m *Machine) runReferenceWriter(c *call, identity requestIdentity) Result {
 	m.metadata.LastAttemptNumber++
 	attempt := &corepb.Attempt{
 		Route: []uint32{uint32(m.partition)}, Number: m.metadata.LastAttemptNumber, Command: c.command.CloneVT(),
-		CodeHash: c.version.codeHash[:], UnixNanos: outcome.UnixNanos, Send: c.send,
+		CodeHash: c.version.CodeHash[:], UnixNanos: outcome.UnixNanos, Send: c.send,
 	}
 	if m.references.getPeerCount() > 0 { // The publication then ends in a later entry.
 		attempt.HomeSequence = m.getHomeSequence()
@@ -53,7 +54,7 @@ func (m *Machine) runReferenceWriter(c *call, identity requestIdentity) Result {
 	outcome.Decider, outcome.DeciderLeafIndex, outcome.DeciderLeafHash = uint32(m.partition), leafIndex, leafHash[:]
 	m.references.beginPublication(decision, changes)
 	m.commitPublished(m.references.advancePublication())
-	return Result{PendingAttempt: attempt.Number}
+	return state.Result{PendingAttempt: attempt.Number}
 }
 
 // commitPublished ends the attempt of a published outcome, which may be nil.

@@ -8,12 +8,13 @@ import (
 	"slices"
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/version"
 )
 
 // makeReplacedKey takes an empty effect for all effects of entity, or an empty entity for all entities of effect.
 func makeReplacedKey(gateway, entity, effect string) []byte {
-	return makePaymentKey(replacedPrefix, gateway, effect+"\x00"+entity)
+	return makePaymentKey(state.ReplacedPrefix, gateway, effect+"\x00"+entity)
 }
 
 // recordReplacement marks the present intents of entity. Under protocol 3, the result of its lost-payment handler can say
@@ -30,7 +31,7 @@ func (g gatewayMatching) recordReplacement(entity, effect string, encodedResult 
 			key = makeReplacedKey(outbox.Gateway, entity, "")
 		}
 		gatewayMatching{o, outbox.Gateway}.changeState().LastReplaceableSequence = outbox.LastSequence
-		o.store.Set(key, binary.BigEndian.AppendUint64([]byte{rowFormat}, outbox.LastSequence))
+		o.store.Set(key, binary.BigEndian.AppendUint64([]byte{state.RowFormat}, outbox.LastSequence))
 	}
 }
 
@@ -41,7 +42,7 @@ func (g gatewayMatching) recordReplacedEffects(effects []string, sinceUnixNanos 
 		for _, outbox := range o.outboxes.states {
 			// An intent of an earlier hold may still await its review.
 			_, earlierUnixNanos := o.outboxes.readReplacedEffect(outbox.Gateway, effect)
-			row := binary.BigEndian.AppendUint64([]byte{rowFormat}, outbox.LastSequence)
+			row := binary.BigEndian.AppendUint64([]byte{state.RowFormat}, outbox.LastSequence)
 			row = binary.BigEndian.AppendUint64(row, uint64(wire.SelectEarlierStart(earlierUnixNanos, sinceUnixNanos)))
 			gatewayMatching{o, outbox.Gateway}.changeState().LastReplaceableSequence = outbox.LastSequence
 			o.store.Set(makeReplacedKey(outbox.Gateway, "", effect), row)

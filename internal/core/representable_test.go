@@ -44,7 +44,7 @@ func TestUnrepresentableOutputIsRejectedFromProtocolTwo(t *testing.T) {
 			c := newTestClusterAtVersion(t, version.First, 0)
 			machine := c.partitions[0].Machine
 			machine.runner.loader, machine.speculator.workers = binaryProgram{machine.runner.loader, isPayload}, workers
-			module, fields := machine.modules.getActiveVersion("script"), []*wire.Field{schematest.NewString(1, "cursor")}
+			module, fields := machine.modules.GetActiveVersion("script"), []*wire.Field{schematest.NewString(1, "cursor")}
 			module.GetHandler("run1").Result, module.GetEffect("payout").Payload = fields, fields
 			submitPair := func() *wire.Rejection {
 				items := []*corepb.Item{makeCommandItem(c.newCommand("x", "a/1")), makeCommandItem(c.newCommand("x", "a/2"))}

@@ -12,16 +12,17 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/coretest"
+	"github.com/nivara-health/quorate/internal/core/state"
 )
 
 // runBesideCounter runs script while the rows "first" and "second" of b/1 name other entities after each message.
-func (c *testCluster) runBesideCounter(script string, entityIDs ...string) Result {
+func (c *testCluster) runBesideCounter(script string, entityIDs ...string) state.Result {
 	result, _ := c.runRoundsBesideCounter(40, script, entityIDs...)
 	return result
 }
 
 // runRoundsBesideCounter also counts how often b/1 was locked. A round takes 50 ms.
-func (c *testCluster) runRoundsBesideCounter(roundCount int, script string, entityIDs ...string) (result Result, conflictCount int) {
+func (c *testCluster) runRoundsBesideCounter(roundCount int, script string, entityIDs ...string) (result state.Result, conflictCount int) {
 	advanceCounter := func() {
 		if c.submit(c.newCommand(fmt.Sprintf("put:b/1:first:a/n%d put:b/1:second:c/n%[1]d", c.lastSerial), "b/1")).Conflict {
 			conflictCount++
@@ -93,7 +94,7 @@ func TestSendThatThrottlesItsModuleMayDependOnABusyRow(t *testing.T) {
 }
 
 // starveCommand returns once partition 1 has retained its lock on b/1, before the home has learned of that.
-func (c *testCluster) starveCommand() (getResult func() Result) {
+func (c *testCluster) starveCommand() (getResult func() state.Result) {
 	getResult = c.startCommand(c.newCommand("follow:b/1:first", "a/1", "b/1"))
 	for range minObsoleteReadCount + 1 {
 		c.advanceTime(100 * time.Millisecond)
@@ -179,7 +180,7 @@ func TestStarvingCommandCommitsSendsAndIntentsOnce(t *testing.T) {
 	require.Equal(t, "1", c.formatResult(result))
 	c.runSendsFor(0)
 	require.Equal(t, "1", c.run("get:c/1:a", "c/1"))
-	require.Len(t, readPairs(c.partitions[1].store, pendingPrefix, pendingPrefix+1), 1)
-	require.Empty(t, readPairs(c.partitions[0].store, pendingPrefix, pendingPrefix+1))
+	require.Len(t, readPairs(c.partitions[1].store, state.PendingPrefix, state.PendingPrefix+1), 1)
+	require.Empty(t, readPairs(c.partitions[0].store, state.PendingPrefix, state.PendingPrefix+1))
 	c.requireNoSends()
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/placement"
 )
 
@@ -25,14 +26,14 @@ type resultBatch struct {
 	// from nextIndex on are yet to be applied.
 	intents   []*wire.Intent
 	nextIndex int
-	// keys are slices of keyBuffer.
+	// keys are slices of KeyBuffer.
 	keys      [][]byte
 	keyBuffer []byte
 }
 
 func (b *resultBatch) resetKeys() { b.keys, b.keyBuffer = b.keys[:0], b.keyBuffer[:0] }
 
-// addKey takes keyBuffer with one more key.
+// addKey takes KeyBuffer with one more key.
 func (b *resultBatch) addKey(extended []byte) {
 	b.keys, b.keyBuffer = append(b.keys, extended[len(b.keyBuffer):]), extended
 }
@@ -62,7 +63,7 @@ func (b *resultBatch) readIntents(o *OutboxTable, items []*corepb.Item) {
 			result.Sequence <= lastSequence || result.Sequence-lastSequence > maxSequenceGap) {
 			break
 		}
-		b.addKey(appendIntentKey(b.keyBuffer, pendingPrefix, result.Gateway, result.Sequence))
+		b.addKey(state.AppendIntentKey(b.keyBuffer, state.PendingPrefix, result.Gateway, result.Sequence))
 		*extendList(&b.intents), lastSequence = wire.Intent{}, result.Sequence
 	}
 	if len(b.keys) > 1 && o.findOutbox(first.Gateway).GetLastSequence() > lastSequence+recentIntentCount {
@@ -71,7 +72,7 @@ func (b *resultBatch) readIntents(o *OutboxTable, items []*corepb.Item) {
 	}
 	o.store.PrefetchKeys(b.keys)
 	for index, key := range b.keys {
-		o.store.readAliasedRecord(key, b.intents[index])
+		o.store.ReadAliasedRecord(key, b.intents[index])
 	}
 }
 
@@ -83,7 +84,7 @@ func (b *resultBatch) scanIntents(o *OutboxTable) {
 			index++
 		}
 		if bytes.Equal(b.keys[index], key) {
-			o.store.checkDecoded(key, b.intents[index], b.intents[index].UnmarshalVTUnsafe(bytes.Clone(value)))
+			o.store.CheckDecoded(key, b.intents[index], b.intents[index].UnmarshalVTUnsafe(bytes.Clone(value)))
 		}
 		return true
 	})
@@ -93,7 +94,7 @@ func (b *resultBatch) scanIntents(o *OutboxTable) {
 func (b *resultBatch) prefetchRecords(o *OutboxTable) {
 	b.resetKeys()
 	for _, intent := range b.intents {
-		emitter := o.modules.getVersion(intent.CodeHash)
+		emitter := o.modules.GetVersion(intent.CodeHash)
 		if emitter == nil {
 			continue
 		}
@@ -104,7 +105,7 @@ func (b *resultBatch) prefetchRecords(o *OutboxTable) {
 			}
 			for _, table := range declared.Tables {
 				if table.Kind == wire.TableKind_TABLE_KIND_RECORD {
-					b.addKey(appendRowKey(b.keyBuffer, intent.Entity, table.Name, ""))
+					b.addKey(state.AppendRowKey(b.keyBuffer, intent.Entity, table.Name, ""))
 				}
 			}
 		}

@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/audit"
 )
 
@@ -26,5 +27,5 @@ func FindResultKey(entryData []byte, leaf *audit.Leaf) (string, error) {
 
 // FindResultKey requires that the entry of leaf is not archived. Check Err afterwards.
 func (l *Ledger) FindResultKey(leaf *audit.Leaf) (string, error) {
-	return FindResultKey(l.store.Get(makeLedgerKey(leaf.LogIndex, ledgerItemsSuffix)), leaf)
+	return FindResultKey(l.store.Get(state.MakeLedgerKey(leaf.LogIndex, state.LedgerItemsSuffix)), leaf)
 }

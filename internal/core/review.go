@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/policy"
 	"github.com/nivara-health/quorate/internal/library/version"
 )
@@ -65,17 +66,17 @@ func (o *OutboxTable) DescribeForOperator(intent *wire.Intent) {
 
 // CheckRevision returns the refusal of a resolution whose operator has read revision of intent, or the zero Result.
 // An empty revision stands for the one with which intent went to review. Check Err afterwards.
-func (o *OutboxTable) CheckRevision(intent *wire.Intent, revision string) Result {
+func (o *OutboxTable) CheckRevision(intent *wire.Intent, revision string) state.Result {
 	initial, _ := getInitialReasons(intent)
 	switch reasons := o.findCurrentReasons(intent); {
 	case revision == "" && reasons&^initial != 0:
-		return newRefusal(wire.Code_CODE_INVALID_REQUEST, "revision is required, because the intent has gained a review reason; "+
+		return state.NewRefusal(wire.Code_CODE_INVALID_REQUEST, "revision is required, because the intent has gained a review reason; "+
 			"list the intent again, and name its revision. The new reason: %s", (reasons &^ initial).Describe(""))
 	case revision != "" && revision != o.computeRevision(intent, reasons):
-		return newRefusal(wire.Code_CODE_INVALID_REQUEST,
+		return state.NewRefusal(wire.Code_CODE_INVALID_REQUEST,
 			"revision %.16q is not the intent's current one; list the intent again, and decide on what that shows", revision)
 	}
-	return Result{}
+	return state.Result{}
 }
 
 func (o *OutboxTable) hasResendNotes() bool { return version.ResendNotes.AppliesAt(o.metadata.Version) }

@@ -13,6 +13,7 @@ import (
 	"slices"
 
 	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/audit"
 	"github.com/nivara-health/quorate/internal/library/version"
 )
@@ -21,24 +22,16 @@ const (
 	// maxMessageLeadNanos is the difference between two clocks that agree with a third.
 	maxMessageLeadNanos = 2 * MaxClockSkewNanos
 	// A schedule allows for the duration of the last discovery, and half as much again within these bounds.
-	minScheduleMarginNanos = 2 * nanosPerMillisecond
-	maxScheduleMarginNanos = 500 * nanosPerMillisecond
+	minScheduleMarginNanos = 2 * state.NanosPerMillisecond
+	maxScheduleMarginNanos = 500 * state.NanosPerMillisecond
 	// The first allows for at most roundTripNanos a restart. A discovery may have waited for the locks of
 	// another scheduled run, and each would otherwise hold its own for longer than the one before.
-	roundTripNanos = 10 * nanosPerMillisecond
+	roundTripNanos = 10 * state.NanosPerMillisecond
 	// A query must be answered within one request timeout, which leaves no time for a second schedule.
-	queryRoundTripNanos = 50 * nanosPerMillisecond
+	queryRoundTripNanos = 50 * state.NanosPerMillisecond
 	// An attempt that arrives more than maxScheduleWaitNanos early is scheduled again.
-	maxScheduleWaitNanos = 1000 * nanosPerMillisecond
+	maxScheduleWaitNanos = 1000 * state.NanosPerMillisecond
 )
-
-// getRunTime reads the run clock, which is the log time below protocol 3.
-func getRunTime(metadata *corepb.Metadata) int64 {
-	if metadata.RunUnixNanos == 0 {
-		return metadata.LogUnixNanos
-	}
-	return metadata.RunUnixNanos
-}
 
 // advanceRunClock applies the runs that are scheduled until unixNanos.
 func (m *Machine) advanceRunClock(unixNanos int64) {
@@ -87,7 +80,7 @@ func (r *handlerRunner) runOnSchedule(attempt *corepb.Attempt, c *call, seed *au
 		}
 		return outcome
 	}
-	first, now := attempt.FirstRun, max(attempt.UnixNanos, getRunTime(r.metadata))
+	first, now := attempt.FirstRun, max(attempt.UnixNanos, state.GetRunTime(r.metadata))
 	var outcome *corepb.Outcome
 	if first.GetLeadNanos() == 0 {
 		outcome = r.runAttempt(attempt, c, seed)
@@ -114,20 +107,20 @@ func (r *handlerRunner) runOnSchedule(attempt *corepb.Attempt, c *call, seed *au
 
 // isScheduledNow reports whether the run clock has stopped for attempt.
 func (m *Machine) isScheduledNow(attempt *corepb.Attempt) bool {
-	return attempt.FirstRun.GetLeadNanos() != 0 && attempt.FirstRun.UnixNanos == getRunTime(m.metadata)
+	return attempt.FirstRun.GetLeadNanos() != 0 && attempt.FirstRun.UnixNanos == state.GetRunTime(m.metadata)
 }
 
 // isEarly reports whether outcome would commit attempt before its scheduled time.
 func (m *Machine) isEarly(attempt *corepb.Attempt, outcome *corepb.Outcome) bool {
 	return attempt.FirstRun.GetLeadNanos() != 0 && outcome.Status == corepb.OutcomeStatus_OUTCOME_STATUS_COMMITTED &&
-		outcome.UnixNanos > getRunTime(m.metadata)
+		outcome.UnixNanos > state.GetRunTime(m.metadata)
 }
 
 // awaitSchedule stores the attempt of the last run, which was early. It reports whether it has.
 func (m *Machine) awaitSchedule(attempt *corepb.Attempt) bool {
 	stored := newWaiter(&corepb.ChannelMessage{Body: &corepb.ChannelMessage_Prepare{Prepare: attempt}}, attempt, attempt.FirstRun.UnixNanos)
 	stored.ScheduledEntities = m.scratch.workspace.listLocalEntities()
-	if stored.DeadlineUnixNanos-getRunTime(m.metadata) > maxScheduleWaitNanos || !m.waiters.storeWaiter(stored) {
+	if stored.DeadlineUnixNanos-state.GetRunTime(m.metadata) > maxScheduleWaitNanos || !m.waiters.storeWaiter(stored) {
 		return false
 	}
 	if retention := attempt.LockRetention; retention != nil {

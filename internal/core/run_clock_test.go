@@ -14,6 +14,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/core/coretest"
+	"github.com/nivara-health/quorate/internal/core/state"
 )
 
 // requireAscendingTimes takes the results of stampScript. Each has its position in the order of commits, and its time.
@@ -39,7 +40,7 @@ func TestTimesOfAnEntityAscendWithSkewedClocksAndReadsThatDependOnTheTime(t *tes
 			apply()
 			c.unixNanos -= offsets[id]
 		}
-		var pending []func() Result
+		var pending []func() state.Result
 		for range 150 {
 			c.advanceTime(time.Duration(rapid.IntRange(0, 2).Draw(t, "millis")) * time.Millisecond)
 			sender, receiver := group.ID(rapid.IntRange(0, 2).Draw(t, "sender")), group.ID(rapid.IntRange(0, 2).Draw(t, "receiver"))
@@ -67,7 +68,7 @@ func TestTimesOfAnEntityAscendWithSkewedClocksAndReadsThatDependOnTheTime(t *tes
 }
 
 // startScheduledRun returns once a command on b/1 waits for its time on partition 1.
-func (c *testCluster) startScheduledRun() (getResult func() Result) {
+func (c *testCluster) startScheduledRun() (getResult func() state.Result) {
 	getResult = c.startCommand(c.newCommand(stampScript+"add:a/$time:a", "a/1", "b/1"))
 	for range 5 {
 		c.deliver(0, 1)
@@ -105,7 +106,7 @@ func TestMessageFromAClockFarAheadWaitsAndThenOrdersLaterRuns(t *testing.T) {
 	c.unixNanos += int64(time.Minute)
 	c.deliver(1, 0)
 	messages := c.buildBatch(0, 1).Messages
-	c.unixNanos = getRunTime(c.partitions[0].metadata) - 2*MaxClockSkewNanos
+	c.unixNanos = state.GetRunTime(c.partitions[0].metadata) - 2*MaxClockSkewNanos
 	require.Zero(t, c.partitions[1].CountDueMessages(messages, c.unixNanos-1))
 	require.Equal(t, 1, c.partitions[1].CountDueMessages(messages, c.unixNanos))
 	c.deliver(0, 1)

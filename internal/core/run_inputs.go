@@ -11,13 +11,14 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/kv"
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/audit"
 	"github.com/nivara-health/quorate/internal/library/version"
 )
 
 const (
 	// commandSeedPeriodNanos bounds for how long a copy of the state predicts the seeds of commands.
-	commandSeedPeriodNanos = 600_000 * nanosPerMillisecond
+	commandSeedPeriodNanos = 600_000 * state.NanosPerMillisecond
 	// lookaheadRowCount is how many rows a key may advance by between two runs.
 	lookaheadRowCount = 256
 )
@@ -26,7 +27,7 @@ const (
 func (m *Machine) renewCommandSeed(entry *corepb.Entry) {
 	isExpired := entry.UnixNanos/commandSeedPeriodNanos > m.metadata.LogUnixNanos/commandSeedPeriodNanos
 	if version.StableRunInputs.AppliesAt(m.metadata.Version) && (isExpired || len(m.metadata.CommandSeed) == 0) {
-		seed := m.scratch.digester.AddString("command seed").AddBytes(entry.Seed).Sum()
+		seed := m.scratch.Digester.AddString("command seed").AddBytes(entry.Seed).Sum()
 		m.metadata.CommandSeed = seed[:]
 	}
 }
@@ -36,7 +37,7 @@ func (r *handlerRunner) getHandlerSeed(c *call, entrySeed audit.Hash) audit.Hash
 	if len(r.metadata.CommandSeed) == 0 || c.handler.Kind != wire.HandlerKind_HANDLER_KIND_COMMAND {
 		return entrySeed
 	}
-	return r.scratch.digester.AddBytes(r.metadata.CommandSeed).AddBytes(c.command.Id).AddString(c.command.Home).Sum()
+	return r.scratch.Digester.AddBytes(r.metadata.CommandSeed).AddBytes(c.command.Id).AddString(c.command.Home).Sum()
 }
 
 func isSameRead(a, b *corepb.Read) bool {
@@ -46,14 +47,14 @@ func isSameRead(a, b *corepb.Read) bool {
 // planLookahead takes a missing read that depends on the time, and returns a range that may cover that of the next run,
 // or nil. The first range of a table is for keys that rise with the time, and the second for any key of a small table.
 func planLookahead(missing *corepb.Read, discovered []*corepb.Read) *corepb.Read {
-	tablePrefix := appendRowKey(nil, getRowEntity(missing.Key), string(getRowTable(missing.Key)), "")
+	tablePrefix := state.AppendRowKey(nil, state.GetRowEntity(missing.Key), string(state.GetRowTable(missing.Key)), "")
 	starts := [][]byte{missing.Key, tablePrefix}
 	for _, read := range discovered {
 		if read.IsLookahead && bytes.HasPrefix(read.Key, tablePrefix) && len(starts) > 0 {
 			starts = starts[1:]
 		}
 	}
-	entity := getRowEntity(missing.Key)
+	entity := state.GetRowEntity(missing.Key)
 	if len(starts) == 0 || entity == referenceOwnerEntity || !mayLookAhead(entity, discovered) {
 		return nil
 	}
@@ -67,7 +68,7 @@ func planLookahead(missing *corepb.Read, discovered []*corepb.Read) *corepb.Read
 func mayLookAhead(entity string, discovered []*corepb.Read) bool {
 	isDiscovered, hasAddedEntity := map[string]bool{}, false
 	for _, read := range discovered {
-		readEntity := getRowEntity(read.Key)
+		readEntity := state.GetRowEntity(read.Key)
 		hasAddedEntity = hasAddedEntity || read.IsLookahead && !isDiscovered[readEntity]
 		isDiscovered[readEntity] = true
 	}
@@ -84,7 +85,7 @@ func trimLookahead(read *corepb.Read, maxBytes int) {
 	}
 }
 
-// readLookahead returns what performRead returned for read when lookahead was fetched, if lookahead covers it.
+// readLookahead returns what PerformRead returned for read when lookahead was fetched, if lookahead covers it.
 func readLookahead(lookahead, read *corepb.Read) (rows []*corepb.Row, isCovered bool) {
 	if bytes.Compare(read.Key, lookahead.Key) < 0 || bytes.Compare(read.Key, lookahead.End) >= 0 {
 		return nil, false

@@ -12,13 +12,14 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/execution"
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/coretest"
+	"github.com/nivara-health/quorate/internal/core/state"
 )
 
 // seedRecorder is a Loader that records the seeds of each command's runs.
 type seedRecorder struct {
 	coretest.Loader
 	program execution.Program
-	seeds   map[[commandIDBytes]byte][][32]byte
+	seeds   map[[state.CommandIDBytes]byte][][32]byte
 }
 
 func (r *seedRecorder) Load(codeHash execution.CodeHash, read func() (*wire.Artifact, error)) (execution.Program, error) {
@@ -33,7 +34,7 @@ func (r *seedRecorder) Invoke(invocation *execution.Invocation, host execution.H
 
 func TestEveryRunOfACommandHasTheSameSeed(t *testing.T) {
 	c := newTestCluster(t, 0, 1, 2)
-	recorder := &seedRecorder{seeds: map[[commandIDBytes]byte][][32]byte{}}
+	recorder := &seedRecorder{seeds: map[[state.CommandIDBytes]byte][][32]byte{}}
 	c.partitions[0].runner.loader = recorder
 	c.submit(c.newCommand("add:b/1:a", "b/1", "c/1"))
 	command := c.newCommand("add:b/1:a", "a/1")
@@ -42,9 +43,9 @@ func TestEveryRunOfACommandHasTheSameSeed(t *testing.T) {
 	other := c.newCommand("add:a/1:a", "a/1")
 	c.execute(other)
 
-	seeds := recorder.seeds[[commandIDBytes]byte(command.Id)]
+	seeds := recorder.seeds[[state.CommandIDBytes]byte(command.Id)]
 	require.Equal(t, [][32]byte{seeds[0], seeds[0], seeds[0]}, seeds, "before the conflict, in the retry, and in its restart")
-	require.NotEqual(t, seeds[0], recorder.seeds[[commandIDBytes]byte(other.Id)][0])
+	require.NotEqual(t, seeds[0], recorder.seeds[[state.CommandIDBytes]byte(other.Id)][0])
 }
 
 // measureTimeLag runs step, whose rows are on the home. It returns by how much the command's time precedes a moment after its first run.

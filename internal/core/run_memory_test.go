@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nivara-health/quorate/internal/contract/kv/kvtest"
+	"github.com/nivara-health/quorate/internal/core/state"
 )
 
 // busyMemory grants a permit only through waitForPermit.
@@ -21,7 +22,7 @@ func TestWaitForMemoryKeepsNoWritesAndChangesNoResult(t *testing.T) {
 	partition, waitCount := c.partitions[0], 0
 	partition.runner.memory = busyMemory{func() error {
 		waitCount++
-		require.LessOrEqual(t, cap(partition.scratch.workspace.buffer), maxReusedBufferBytes)
+		require.LessOrEqual(t, cap(partition.scratch.workspace.buffer), state.MaxReusedBufferBytes)
 		return nil
 	}}
 	c.run("add:a/1:a", "a/1")

@@ -12,6 +12,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/execution"
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/probe"
 	"github.com/nivara-health/quorate/internal/library/version"
 )
@@ -20,10 +21,10 @@ const (
 	// shortRunFuel is about 3 ms, and four times the fuel of a claim with 999 lines.
 	shortRunFuel = 8_000_000
 	// toleratedDebtNanos of debt restrict nothing, so that a burst of long runs passes.
-	toleratedDebtNanos = int64(1000 * nanosPerMillisecond)
+	toleratedDebtNanos = int64(1000 * state.NanosPerMillisecond)
 	// maxDebtNanos bounds a debt. Each exhausted fuel limit doubles the price
 	// of the next, until the version has had no debt for this long.
-	maxDebtNanos = int64(64_000 * nanosPerMillisecond)
+	maxDebtNanos = int64(64_000 * state.NanosPerMillisecond)
 	// maxDoublingCount makes the default fuel limit cost maxDebtNanos.
 	maxDoublingCount = 4
 	// versionDebtIndex is the HandlerIndex of a whole version's debt.
@@ -51,17 +52,17 @@ func (r *handlerRunner) getEntryThrottle(c *call) runThrottle {
 	if !version.FuelThrottle.AppliesAt(r.metadata.Version) || c.send != nil {
 		return runThrottle{}
 	}
-	return runThrottle{&r.metadata.RunDebts, r.metadata.LogUnixNanos, len(r.modules.active) > 1, version.ThrottlePriorities.AppliesAt(r.metadata.Version)}
+	return runThrottle{&r.metadata.RunDebts, r.metadata.LogUnixNanos, r.modules.CountActiveModules() > 1, version.ThrottlePriorities.AppliesAt(r.metadata.Version)}
 }
 
 // getQueryThrottle returns this replica's own throttle, for the queries that take no entry.
 func (r *handlerRunner) getQueryThrottle(unixNanos int64) runThrottle {
-	return runThrottle{&r.queryDebts, unixNanos, len(r.modules.active) > 1, false}
+	return runThrottle{&r.queryDebts, unixNanos, r.modules.CountActiveModules() > 1, false}
 }
 
 func (t runThrottle) findDebt(c *call, handlerIndex int) *corepb.RunDebt {
 	for _, debt := range *t.debts {
-		if int(debt.HandlerIndex) == handlerIndex && bytes.Equal(debt.CodeHash, c.version.codeHash[:]) {
+		if int(debt.HandlerIndex) == handlerIndex && bytes.Equal(debt.CodeHash, c.version.CodeHash[:]) {
 			return debt
 		}
 	}
@@ -119,7 +120,7 @@ func (t runThrottle) chargeRun(c *call, outcome *corepb.Outcome, consumedFuel ui
 	}
 	debt := t.findDebt(c, handlerIndex)
 	if debt == nil {
-		debt = &corepb.RunDebt{CodeHash: bytes.Clone(c.version.codeHash[:]), HandlerIndex: int32(handlerIndex)}
+		debt = &corepb.RunDebt{CodeHash: bytes.Clone(c.version.CodeHash[:]), HandlerIndex: int32(handlerIndex)}
 		*t.debts = append(*t.debts, debt)
 	}
 	// A decider's short runs can be charged together. That must not lift their limit.
@@ -162,17 +163,17 @@ func (r *handlerRunner) runThrottled(
 func (r *handlerRunner) runInEntry(c *call, isRestart bool, run func() *corepb.Outcome) *corepb.Outcome {
 	return r.runThrottled(r.getEntryThrottle(c), c, isRestart, func() *corepb.Outcome {
 		outcome := run()
-		r.entry.budget.chargeRun(r.entry.budget.class, outcome, r.scratch.workspace.consumedFuel)
+		r.entry.Budget.ChargeRun(r.entry.Budget.Class, outcome, r.scratch.workspace.consumedFuel)
 		return outcome
 	})
 }
 
-func refuseThrottled(c *call, overload *wire.Rejection) Result {
+func refuseThrottled(c *call, overload *wire.Rejection) state.Result {
 	if overload != nil {
-		return newRefusal(wire.Code_CODE_OVERLOADED, "%s", overload.Message)
+		return state.NewRefusal(wire.Code_CODE_OVERLOADED, "%s", overload.Message)
 	}
 	stepThrottleRun.Record()
-	return newRefusal(wire.Code_CODE_OVERLOADED,
+	return state.NewRefusal(wire.Code_CODE_OVERLOADED,
 		"module %s is throttled after runs that used too much fuel, and runs of %s have needed more than %d fuel",
 		c.version.Manifest.Module, c.handler.Name, shortRunFuel)
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/core/coretest"
+	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/audit"
 	"github.com/nivara-health/quorate/internal/library/schema"
 	"github.com/nivara-health/quorate/internal/library/version"
@@ -38,7 +39,7 @@ func (l meteredLoader) Invoke(invocation *execution.Invocation, host execution.H
 	return outcome, err
 }
 
-func describeResult(result Result) string {
+func describeResult(result state.Result) string {
 	if result.Record == nil {
 		return result.Code.String()
 	}
@@ -172,10 +173,10 @@ func TestOnlyTheRequestThatTookADebtPastItsBoundIsExempt(t *testing.T) {
 	c := newSendingCluster(t, 0)
 	c.deployReceiver("correct", 3)
 	machine := c.partitions[0]
-	resolved, _ := machine.modules.resolveActiveCall(&schema.Resolver{}, c.newCommand("loop", "a/1"))
+	resolved, _ := machine.calls.resolveActiveCall(&schema.Resolver{}, c.newCommand("loop", "a/1"))
 	missingRead := &corepb.Outcome{Status: corepb.OutcomeStatus_OUTCOME_STATUS_MISSING_READ, MissingRead: &corepb.Read{}}
 	exhausted := &corepb.Outcome{Rejection: &wire.Rejection{Code: execution.RejectionFuelExhausted}}
-	// chargeRun returns the fuel limit of a restart, or of a first run if priority is empty.
+	// ChargeRun returns the fuel limit of a restart, or of a first run if priority is empty.
 	chargeRun := func(priority string, outcome *corepb.Outcome, consumedFuel uint64) uint64 {
 		resolved.priority = []byte(priority)
 		throttle := machine.runner.getEntryThrottle(&resolved)

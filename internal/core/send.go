@@ -16,21 +16,22 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/core/modules"
+	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/audit"
 	"github.com/nivara-health/quorate/internal/library/probe"
 	"github.com/nivara-health/quorate/internal/library/version"
 )
 
 const (
-	sentIDVersion = 8
 	// Each entry ends by taking the due sends from each subqueue, up to these bounds.
 	maxSendsPerEntry     = 128
 	maxSendBytesPerEntry = 1 << 20
 	// A postponed send waits for an eighth to a quarter of its age, within these bounds.
-	minConflictDelayNanos = 2 * nanosPerMillisecond
-	maxConflictDelayNanos = 1000 * nanosPerMillisecond
-	minBlockedDelayNanos  = 200 * nanosPerMillisecond
-	maxBlockedDelayNanos  = 60_000 * nanosPerMillisecond
+	minConflictDelayNanos = 2 * state.NanosPerMillisecond
+	maxConflictDelayNanos = 1000 * state.NanosPerMillisecond
+	minBlockedDelayNanos  = 200 * state.NanosPerMillisecond
+	maxBlockedDelayNanos  = 60_000 * state.NanosPerMillisecond
 )
 
 var (
@@ -41,13 +42,10 @@ var (
 	stepExecuteSend  = probe.NewStep("core.execute_send")
 )
 
-// isSent reports whether a handler, and not a client, made the command with id.
-func isSent(id []byte) bool { return len(id) == commandIDBytes && id[6]>>4 == sentIDVersion }
-
 // makeSentID returns a UUIDv8 with the layout of a UUIDv7, stamped with the due time. No client can submit it.
 func makeSentID(random audit.Hash, dueUnixNanos int64) []byte {
-	id := random[:commandIDBytes]
-	stamp := uint64(dueUnixNanos/nanosPerMillisecond)<<16 | sentIDVersion<<12
+	id := random[:state.CommandIDBytes]
+	stamp := uint64(dueUnixNanos/state.NanosPerMillisecond)<<16 | state.SentIDVersion<<12
 	binary.BigEndian.PutUint64(id, stamp|binary.BigEndian.Uint64(id)&0xfff)
 	id[8] = 0x80 | id[8]&0x3f
 	return id
@@ -55,7 +53,7 @@ func makeSentID(random audit.Hash, dueUnixNanos int64) []byte {
 
 // makeSendKey returns a key of the shared queue of protocol 1.
 func makeSendKey(dueUnixNanos int64, id []byte) []byte {
-	key := append(make([]byte, 0, 9+commandIDBytes), sendPrefix)
+	key := append(make([]byte, 0, 9+state.CommandIDBytes), state.SendPrefix)
 	return append(binary.BigEndian.AppendUint64(key, uint64(dueUnixNanos)), id...)
 }
 
@@ -70,10 +68,10 @@ type SendQueue struct {
 
 	partition group.ID
 	metadata  *corepb.Metadata
-	store     *recordStore
-	locator   *locator
-	entry     *entryState
-	modules   *ModuleTable
+	store     *state.Store
+	locator   *state.Locator
+	entry     *state.Entry
+	modules   *modules.Table
 	holds     *HoldTable
 }
 
@@ -114,11 +112,11 @@ func (q *SendQueue) queueSend(send *corepb.Send) {
 		*counter++
 	}
 	if hasSubqueues(q.metadata) {
-		q.store.writeRecord(openSubqueue(queue, send).addSend(send, byteCount), send)
+		q.store.WriteRecord(openSubqueue(queue, send).addSend(send, byteCount), send)
 		return
 	}
 	queue.NextDueUnixNanos = min(queue.NextDueUnixNanos, send.DueUnixNanos)
-	q.store.writeRecord(makeSendKey(send.DueUnixNanos, send.Command.Id), send)
+	q.store.WriteRecord(makeSendKey(send.DueUnixNanos, send.Command.Id), send)
 }
 
 // dequeueSend reverses queueSend for the send under key.
@@ -141,14 +139,14 @@ func (q *SendQueue) takeDueSharedSends() (due []queuedSend) {
 	// Starting at the first live key skips the deleted ones.
 	start := makeSendKey(queue.NextDueUnixNanos, nil)
 	queue.NextDueUnixNanos = math.MaxInt64
-	q.store.Scan(start, []byte{sendPrefix + 1}, func(key, value []byte) bool {
+	q.store.Scan(start, []byte{state.SendPrefix + 1}, func(key, value []byte) bool {
 		dueUnixNanos := int64(binary.BigEndian.Uint64(key[1:]))
 		if dueUnixNanos > q.metadata.LogUnixNanos || len(due) == maxSendsPerEntry || byteCount >= maxSendBytesPerEntry {
 			queue.NextDueUnixNanos = dueUnixNanos
 			return false
 		}
 		send := &corepb.Send{}
-		q.store.decodeRecord(key, value, send)
+		q.store.DecodeRecord(key, value, send)
 		due, byteCount = append(due, queuedSend{Send: send, byteCount: len(value)}), byteCount+len(value)
 		return true
 	})
@@ -167,7 +165,7 @@ func (q *SendQueue) fireTimer(reference *corepb.Send) *corepb.Send {
 	}
 	send := &corepb.Send{}
 	if stored := q.store.Get(reference.TimerRowKey); len(stored) > 0 {
-		q.store.decodeRecord(reference.TimerRowKey, stored[1:], send)
+		q.store.DecodeRecord(reference.TimerRowKey, stored[1:], send)
 	}
 	if !bytes.Equal(send.Command.GetId(), reference.Command.GetId()) {
 		stepDiscardTimer.Record()
@@ -183,7 +181,7 @@ func (q *SendQueue) fireTimer(reference *corepb.Send) *corepb.Send {
 func (q *SendQueue) blockSend(send *corepb.Send, cause error) {
 	command := send.Command
 	// From protocol 3, only dispatchSend discards, by the time of the first failure: a send may be long overdue before that.
-	if !version.DiscardByFailureTime.AppliesAt(q.metadata.Version) && q.isDiscarded(command, getIDMillis(command.Id)*nanosPerMillisecond) {
+	if !version.DiscardByFailureTime.AppliesAt(q.metadata.Version) && q.isDiscarded(command, state.GetIDMillis(command.Id)*state.NanosPerMillisecond) {
 		q.metadata.Sends.DiscardedCount++
 		return
 	}
@@ -195,7 +193,7 @@ func (q *SendQueue) blockSend(send *corepb.Send, cause error) {
 }
 
 // settleSendAttempt is settleSend for an attempt that has ended on its home with outcome and result.
-func (q *SendQueue) settleSendAttempt(attempt *corepb.Attempt, outcome *corepb.Outcome, result Result) {
+func (q *SendQueue) settleSendAttempt(attempt *corepb.Attempt, outcome *corepb.Outcome, result state.Result) {
 	send := cmp.Or(attempt.Send.CloneVT(), &corepb.Send{})
 	if send.Command = attempt.Command; len(send.AcceptingCodeHash) == 0 {
 		send.AcceptingCodeHash = attempt.CodeHash
@@ -210,14 +208,14 @@ func (q *SendQueue) settleSendAttempt(attempt *corepb.Attempt, outcome *corepb.O
 		}
 	}
 	// A deployment during the attempt ends the decider's throttle.
-	if module := send.Command.Module; bytes.Equal(send.ActiveCodeHash, q.modules.joinActiveCodeHashes(module)) {
+	if module := send.Command.Module; bytes.Equal(send.ActiveCodeHash, q.modules.JoinActiveCodeHashes(module)) {
 		adoptThrottle(q.metadata, getBudgetKey(module, send), outcome.ThrottleNanos)
 	}
 	q.settleSend(send, result)
 }
 
 // settleSend returns send to the queue unless result shows that it has committed, or that an attempt holds it.
-func (q *SendQueue) settleSend(send *corepb.Send, result Result) {
+func (q *SendQueue) settleSend(send *corepb.Send, result state.Result) {
 	switch {
 	case result.Record != nil:
 		stepExecuteSend.Record()
@@ -235,8 +233,8 @@ func (q *SendQueue) settleSend(send *corepb.Send, result Result) {
 
 func (q *SendQueue) postponeSend(send *corepb.Send, minDelayNanos, maxDelayNanos int64) {
 	stepPostponeSend.Record()
-	now, seed := q.metadata.LogUnixNanos, q.entry.deriveSeed()
-	delay := min(max((now-getIDMillis(send.Command.Id)*nanosPerMillisecond)/4, minDelayNanos), maxDelayNanos)
+	now, seed := q.metadata.LogUnixNanos, q.entry.DeriveSeed()
+	delay := min(max((now-state.GetIDMillis(send.Command.Id)*state.NanosPerMillisecond)/4, minDelayNanos), maxDelayNanos)
 	send.DueUnixNanos = now + delay - int64(binary.BigEndian.Uint64(seed[:])%uint64(delay/2))
 	q.queueSend(send)
 }

@@ -83,12 +83,12 @@ func (q *SendQueue) isSentToAny(partitions []uint32, send *corepb.Send, writes [
 		if index < 0 || len(writes[index].Value) == 0 {
 			return false // The run has cancelled the timer.
 		}
-		q.store.decodeRecord(rowKey, writes[index].Value[1:], send)
+		q.store.DecodeRecord(rowKey, writes[index].Value[1:], send)
 	}
-	handler, err := findReceivingHandler(send.Command, q.modules.getVersion(send.AcceptingCodeHash))
+	handler, err := findReceivingHandler(send.Command, q.modules.GetVersion(send.AcceptingCodeHash))
 	if err != nil {
 		return false
 	}
 	declared, err := handler.Resolve(send.Command.Payload)
-	return err == nil && slices.Contains(partitions, uint32(q.locator.getPartition(declared[0].Entity)))
+	return err == nil && slices.Contains(partitions, uint32(q.locator.GetPartition(declared[0].Entity)))
 }

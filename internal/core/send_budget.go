@@ -115,7 +115,7 @@ func (m *Machine) decideWithinBudget(attempt *corepb.Attempt, c *call, identity 
 	// A starving send would lose its locks, and a scheduled one its time. Neither would ever commit if each of its runs throttles its module.
 	if isThrottled(m.metadata, key) && attempt.LockRetention == nil && !m.isScheduledNow(attempt) {
 		outcome := &corepb.Outcome{Status: corepb.OutcomeStatus_OUTCOME_STATUS_THROTTLED}
-		if key.isRetry && bytes.Equal(c.send.ActiveCodeHash, m.modules.joinActiveCodeHashes(key.module)) {
+		if key.isRetry && bytes.Equal(c.send.ActiveCodeHash, m.modules.JoinActiveCodeHashes(key.module)) {
 			outcome.ThrottleNanos = findThrottle(m.metadata.Sends, key).EndUnixNanos - m.metadata.LogUnixNanos
 		}
 		return outcome

@@ -13,7 +13,7 @@ import (
 func (q *SendQueue) newCallbackReference(intent *wire.Intent, module string, failure *wire.SendFailure) *corepb.Send {
 	now := q.metadata.LogUnixNanos
 	return &corepb.Send{
-		DueUnixNanos: now, Command: &wire.Command{Id: makeSentID(q.entry.deriveSeed(), now)},
+		DueUnixNanos: now, Command: &wire.Command{Id: makeSentID(q.entry.DeriveSeed(), now)},
 		SenderModule: module, ReceiverModule: module, IntentKey: getIntentKey(intent), Failure: failure,
 	}
 }
@@ -22,7 +22,7 @@ func (q *SendQueue) newCallbackReference(intent *wire.Intent, module string, fai
 // its module's throttle or for another entry's budget, and then queues it.
 func (c *callbackRunner) deferThrottledCallback(intent *wire.Intent, callback *call, failure *wire.SendFailure) bool {
 	module := callback.version.Manifest.Module
-	if budget := &c.entry.budget; !budget.isSpent(budget.getCallbackClass()) &&
+	if budget := &c.entry.Budget; !budget.IsSpent(budget.GetCallbackClass()) &&
 		!isThrottled(c.metadata, budgetKey{module, failure != nil}) {
 		return false
 	}
@@ -41,7 +41,7 @@ func (c *callbackRunner) settleCallback(
 	}
 	module := callback.version.Manifest.Module
 	c.sends.budget.chargeFuel(c.metadata, budgetKey{module, failure != nil}, c.scratch.workspace.consumedFuel)
-	c.entry.budget.chargeRun(c.entry.budget.getCallbackClass(), outcome, c.scratch.workspace.consumedFuel)
+	c.entry.Budget.ChargeRun(c.entry.Budget.GetCallbackClass(), outcome, c.scratch.workspace.consumedFuel)
 	if rejection := outcome.Rejection; execution.IsRuntimeRejection(rejection.GetCode()) {
 		c.sends.scheduleRetry(c.sends.newCallbackReference(intent, module, failure), rejection)
 	}
@@ -51,7 +51,7 @@ func (c *callbackRunner) settleCallback(
 func (c *callbackRunner) resumeCallback(reference *corepb.Send) {
 	intent := &wire.Intent{}
 	switch {
-	case !c.store.readRecord(reference.IntentKey, intent) || c.store.Err() != nil:
+	case !c.store.ReadRecord(reference.IntentKey, intent) || c.store.Err() != nil:
 	case c.holds.IsLocked(intent.Entity):
 		c.sends.postponeSend(reference, minConflictDelayNanos, maxConflictDelayNanos)
 	default:

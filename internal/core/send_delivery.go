@@ -7,6 +7,8 @@ import (
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/core/modules"
+	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/schema"
 	"github.com/nivara-health/quorate/internal/library/version"
 )
@@ -19,10 +21,10 @@ func (m *Machine) deliverDueSends() {
 	nextUnixNanos, isQueued := m.sends.GetNextSendTime()
 	queue, now := m.metadata.Sends, m.metadata.LogUnixNanos
 	if !isQueued || nextUnixNanos > now || now <= m.metadata.FenceUnixNanos || m.channels.IsHalted() ||
-		len(m.channels.ListUnconfirmedPeers()) > 0 || m.entry.budget.isArchiveBacklogFull {
+		len(m.channels.ListUnconfirmedPeers()) > 0 || m.entry.Budget.IsArchiveBacklogFull {
 		return
 	}
-	m.entry.budget.class = workSends
+	m.entry.Budget.Class = state.WorkSends
 	if queue.NextDueUnixNanos <= now {
 		for _, send := range m.sends.takeDueSharedSends() {
 			m.dispatchSend(send.Send)
@@ -36,7 +38,7 @@ func (m *Machine) deliverDueSends() {
 }
 
 func (m *Machine) mustDelaySends(key budgetKey) bool {
-	return isThrottled(m.metadata, key) || m.entry.budget.isSpent(workSends)
+	return isThrottled(m.metadata, key) || m.entry.Budget.IsSpent(state.WorkSends)
 }
 
 // serveSubqueue delivers the due sends of s until its module is throttled or the entry's budget is spent.
@@ -72,7 +74,7 @@ func (m *Machine) dispatchSend(send *corepb.Send) {
 }
 
 // findReceivingHandler returns the handler of receiver, which may be nil, that takes the fields of a sent command.
-func findReceivingHandler(command *wire.Command, receiver *moduleVersion) (*schema.Handler, error) {
+func findReceivingHandler(command *wire.Command, receiver *modules.Version) (*schema.Handler, error) {
 	if receiver == nil {
 		return nil, errors.New("the module is not deployed")
 	}
@@ -85,11 +87,11 @@ func findReceivingHandler(command *wire.Command, receiver *moduleVersion) (*sche
 
 // resolveSend sets the home of send's command. The version that accepted
 // the send serves where the active one cannot, as it may after a rollback.
-func (t *ModuleTable) resolveSend(send *corepb.Send, protocolVersion uint32) (call, error) {
-	resolved, err := t.resolveSentCommand(send.Command, t.getActiveVersion(send.Command.Module))
-	accepting := t.getVersion(send.AcceptingCodeHash)
+func (t callResolver) resolveSend(send *corepb.Send, protocolVersion uint32) (call, error) {
+	resolved, err := t.resolveSentCommand(send.Command, t.modules.GetActiveVersion(send.Command.Module))
+	accepting := t.modules.GetVersion(send.AcceptingCodeHash)
 	if err != nil && accepting != nil && (resolved.handler == nil || version.SendFallback.AppliesAt(protocolVersion)) {
-		if err = t.checkFallback(accepting); err == nil {
+		if err = t.modules.CheckFallback(accepting); err == nil {
 			resolved, err = t.resolveSentCommand(send.Command, accepting)
 		}
 	}
@@ -99,45 +101,32 @@ func (t *ModuleTable) resolveSend(send *corepb.Send, protocolVersion uint32) (ca
 	// Below protocol 3, the last version that has tried the send counts as the accepting one.
 	throttledCodeHash := send.ThrottledAttempt.GetCodeHash()
 	if accepting == nil || !version.SendFallback.AppliesAt(protocolVersion) {
-		throttledCodeHash, send.AcceptingCodeHash = send.AcceptingCodeHash, resolved.version.codeHash[:]
+		throttledCodeHash, send.AcceptingCodeHash = send.AcceptingCodeHash, resolved.version.CodeHash[:]
 	}
-	if !bytes.Equal(throttledCodeHash, resolved.version.codeHash[:]) {
+	if !bytes.Equal(throttledCodeHash, resolved.version.CodeHash[:]) {
 		send.ThrottledAttempt = nil // Another version may read other rows.
 	}
 	send.Command.Home = resolved.declared[0].Entity
 	return resolved, nil
 }
 
-// checkFallback returns an error, from protocol 3, if fallback is inactive and Module.Required bars a rollback to it.
-func (t *ModuleTable) checkFallback(fallback *moduleVersion) error {
-	if !version.SendFallback.AppliesAt(t.metadata.Version) || fallback == t.getActiveVersion(fallback.Manifest.Module) {
-		return nil
-	}
-	err, isCached := t.fallbackErrors[fallback]
-	if !isCached {
-		err = schema.CheckFallback(t.ListStagedVersions(), fallback.Manifest)
-		t.fallbackErrors[fallback] = err
-	}
-	return err
-}
-
 // resolveSentCommand accepts a nil receiver. After an error, the call has a handler if only its declarations failed.
-func (t *ModuleTable) resolveSentCommand(command *wire.Command, receiver *moduleVersion) (call, error) {
+func (t callResolver) resolveSentCommand(command *wire.Command, receiver *modules.Version) (call, error) {
 	handler, err := findReceivingHandler(command, receiver)
 	if err != nil {
 		return call{}, err
 	}
-	linked := t.linkActiveVersions(receiver)
-	declared, err := new(schema.Resolver).ResolveWithCalls(handler, command.Payload, linked.getCallees())
+	linked := t.modules.LinkActiveVersions(receiver)
+	declared, err := new(schema.Resolver).ResolveWithCalls(handler, command.Payload, linked.GetCallees())
 	return call{
 		command: command, version: receiver, linkage: linked, handler: handler, declared: declared,
-		isAllLocal: t.locator.areAllLocal(declared),
+		isAllLocal: t.locator.AreAllLocal(declared),
 	}, err
 }
 
 func (m *Machine) deliverSend(send *corepb.Send) {
-	m.entry.budget.chargeBytes(workSends, len(send.Command.Payload))
-	resolved, err := m.modules.resolveSend(send, m.metadata.Version)
+	m.entry.Budget.ChargeBytes(state.WorkSends, len(send.Command.Payload))
+	resolved, err := m.calls.resolveSend(send, m.metadata.Version)
 	if err != nil {
 		m.sends.blockSend(send, err)
 		return
@@ -146,28 +135,28 @@ func (m *Machine) deliverSend(send *corepb.Send) {
 	if send.Failure.GetCode() == failureBlocked && !version.DiscardByFailureTime.AppliesAt(m.metadata.Version) {
 		send.Failure = nil
 	}
-	if home := send.Command.Home; !m.locator.isLocal(home) {
+	if home := send.Command.Home; !m.locator.IsLocal(home) {
 		stepForwardSend.Record()
 		if send.Entity = ""; version.SendFallback.AppliesAt(m.metadata.Version) {
 			// A deployment may have ended its backoff.
 			send.DueUnixNanos = min(send.DueUnixNanos, m.metadata.LogUnixNanos)
 		}
 		message := &corepb.ChannelMessage{Body: &corepb.ChannelMessage_Send{Send: send}}
-		m.channels.sendMessage(m.locator.getPartition(home), message)
+		m.channels.sendMessage(m.locator.GetPartition(home), message)
 		return
 	}
 	m.sends.settleSend(send, m.runSend(send, &resolved))
 }
 
 // runSend runs a send on its home, or begins its attempt.
-func (m *Machine) runSend(send *corepb.Send, resolved *call) Result {
+func (m *Machine) runSend(send *corepb.Send, resolved *call) state.Result {
 	identity := m.scratch.identifyCommand(send.Command)
 	if !hasSubqueues(m.metadata) {
 		return m.runCall(resolved, identity)
 	}
 	resolved.send = &corepb.Send{
 		SenderModule: send.SenderModule, Failure: send.Failure, RejectionNotice: send.RejectionNotice,
-		ActiveCodeHash: m.modules.joinActiveCodeHashes(send.Command.Module), CausePeriods: send.CausePeriods,
+		ActiveCodeHash: m.modules.JoinActiveCodeHashes(send.Command.Module), CausePeriods: send.CausePeriods,
 	}
 	if version.SendFallback.AppliesAt(m.metadata.Version) {
 		resolved.send.AcceptingCodeHash = send.AcceptingCodeHash

@@ -13,6 +13,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/kv"
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/version"
 )
 
@@ -22,12 +23,12 @@ func listDiscardTargets(command *wire.Command) []string {
 	return []string{target, target + "/" + hex.EncodeToString(command.GetId())}
 }
 
-func makeDiscardKey(target string) []byte { return append([]byte{discardPrefix}, target...) }
+func makeDiscardKey(target string) []byte { return append([]byte{state.DiscardPrefix}, target...) }
 
 // discardSends marks the sends to target that are blocked or have failed by now. Each is dropped
 // when it is next due, so no entry has to scan the queue. The target is "module/handler", and
 // "module/handler/ID" with a hexadecimal command ID selects one send.
-func (q *SendQueue) discardSends(target string) Result {
+func (q *SendQueue) discardSends(target string) state.Result {
 	if refusal := q.checkDiscard(target); refusal.Code != wire.Code_CODE_OK {
 		return refusal
 	}
@@ -39,7 +40,7 @@ func (q *SendQueue) discardSends(target string) Result {
 	}
 	q.store.Set(makeDiscardKey(target), binary.BigEndian.AppendUint64(nil, uint64(unixNanos)))
 	expediteRetries(q.metadata, module)
-	return Result{}
+	return state.Result{}
 }
 
 // GetDiscardTime returns the time of the last discard of target, or 0. Check Err afterwards.
@@ -76,32 +77,32 @@ func (q *SendQueue) isDiscarded(command *wire.Command, sinceUnixNanos int64) boo
 }
 
 // checkDiscard returns the refusal of a discard of target, or the zero Result.
-func (q *SendQueue) checkDiscard(target string) Result {
+func (q *SendQueue) checkDiscard(target string) state.Result {
 	segments := strings.Split(target, "/")
 	switch queue := q.metadata.Sends; {
 	case !version.DiscardByFailureTime.AppliesAt(q.metadata.Version):
 		if queue.GetBlockedCount()+queue.GetFailedCount() == 0 {
-			return newRefusal(wire.Code_CODE_NOT_FOUND, "partition %d has no blocked or failed send", q.partition)
+			return state.NewRefusal(wire.Code_CODE_NOT_FOUND, "partition %d has no blocked or failed send", q.partition)
 		}
 	case len(segments) < 3: // Every partition needs the mark: a deployment may be moving a failed send to it.
 	case len(q.listTargetRetries(target)) > 0:
-		return newRefusal(wire.Code_CODE_UNAVAILABLE, "a retry of the send is in flight, and may commit")
+		return state.NewRefusal(wire.Code_CODE_UNAVAILABLE, "a retry of the send is in flight, and may commit")
 	default:
 		if id, _ := hex.DecodeString(segments[2]); !q.hasFailedSend(segments[0], id, target) {
-			return newRefusal(wire.Code_CODE_NOT_FOUND,
+			return state.NewRefusal(wire.Code_CODE_NOT_FOUND,
 				"partition %d has no such blocked or failed send; a retry may have committed it", q.partition)
 		}
 	}
-	return Result{}
+	return state.Result{}
 }
 
 // hasFailedSend scans the keys of the blocked and failed sends to module for the one with id and target.
 func (q *SendQueue) hasFailedSend(module string, id []byte, target string) (isFound bool) {
 	prefix := append(append(makeSubqueueClassPrefix(true), module...), 0)
 	q.store.Scan(prefix, kv.GetPrefixEnd(prefix), func(key, value []byte) bool {
-		if bytes.Equal(key[len(key)-commandIDBytes:], id) {
+		if bytes.Equal(key[len(key)-state.CommandIDBytes:], id) {
 			send := &corepb.Send{}
-			q.store.decodeRecord(key, value, send)
+			q.store.DecodeRecord(key, value, send)
 			isFound = slices.Contains(listDiscardTargets(send.Command), target)
 		}
 		return !isFound
@@ -116,7 +117,7 @@ func (q *SendQueue) listTargetRetries(target string) []*corepb.Attempt {
 }
 
 // confirmDiscard withholds the receipt in result while a send that a discard of target has marked may still commit.
-func (q *SendQueue) confirmDiscard(target string, result Result) Result {
+func (q *SendQueue) confirmDiscard(target string, result state.Result) state.Result {
 	markedCount := 0
 	for _, attempt := range q.listTargetRetries(target) {
 		if q.isDiscarded(attempt.Command, attempt.Send.Failure.FirstUnixNanos+1) {
@@ -126,6 +127,6 @@ func (q *SendQueue) confirmDiscard(target string, result Result) Result {
 	if result.Record == nil || markedCount == 0 {
 		return result
 	}
-	return newRefusal(wire.Code_CODE_OUTCOME_UNKNOWN,
+	return state.NewRefusal(wire.Code_CODE_OUTCOME_UNKNOWN,
 		"partition %d has recorded the discard, but %d retries are in flight, and may commit", q.partition, markedCount)
 }

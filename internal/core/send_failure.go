@@ -13,13 +13,14 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/kv"
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/probe"
 	"github.com/nivara-health/quorate/internal/library/version"
 )
 
 const (
 	// The delay before a retry doubles with each failure, within these bounds.
-	minRetryDelayNanos = 1000 * nanosPerMillisecond
+	minRetryDelayNanos = 1000 * state.NanosPerMillisecond
 	maxRetryDelayNanos = 3600 * minRetryDelayNanos
 	// maxListedSends bounds the records that one page of ListFailedSends reads.
 	maxListedSends     = 1000
@@ -49,7 +50,7 @@ func (q *SendQueue) scheduleRetry(send *corepb.Send, cause *wire.Rejection) {
 	q.recordFailure(send, cause.Code, cause.Message)
 	delay := min(int64(minRetryDelayNanos)<<min(send.Failure.TryCount-1, 16), maxRetryDelayNanos)
 	// A deployment during the attempt did not find this send in the queue.
-	active := q.modules.joinActiveCodeHashes(getReceiverModule(send))
+	active := q.modules.JoinActiveCodeHashes(getReceiverModule(send))
 	if len(send.ActiveCodeHash) > 0 && !slices.Equal(send.ActiveCodeHash, active) {
 		delay = minConflictDelayNanos
 	}
@@ -86,7 +87,7 @@ func (q *SendQueue) notifySender(send *corepb.Send, rejection *wire.Rejection) {
 		}
 	}
 	notice.DueUnixNanos, notice.SenderModule = q.metadata.LogUnixNanos, send.SenderModule
-	notice.Command.Id = makeSentID(q.entry.deriveSeed(), notice.DueUnixNanos)
+	notice.Command.Id = makeSentID(q.entry.DeriveSeed(), notice.DueUnixNanos)
 	q.queueNewSend(notice)
 }
 
@@ -103,7 +104,7 @@ func (q *SendQueue) ListFailedSends(cursor []byte) *wire.FailedSendList {
 		recordCount, byteCount = recordCount+1, byteCount+len(value)
 		send := &corepb.Send{}
 		// A failed callback is listed with its intent.
-		if q.store.decodeRecord(key, value, send); q.store.Err() == nil && len(send.IntentKey) == 0 {
+		if q.store.DecodeRecord(key, value, send); q.store.Err() == nil && len(send.IntentKey) == 0 {
 			list.Sends = append(list.Sends, describeFailedSend(send, send.Command, send.DueUnixNanos))
 		}
 		return q.store.Err() == nil

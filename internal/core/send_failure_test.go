@@ -13,6 +13,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/core/coretest"
+	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/version"
 )
 
@@ -188,7 +189,7 @@ func TestSendsOfProtocolOneAreKeptOnlyAfterTheUpgrade(t *testing.T) {
 	const script = "add.a/1.a,panic.faulty"
 	c.run("send:a/1:script:"+script+" timer:a/1:key:1000:"+script+" send:a/1:receiver:add.a/1.a", "a/1")
 	require.Equal(t, uint64(1), c.partitions[0].GetStatus().Sends.RejectedCount)
-	require.Empty(t, readPairs(c.partitions[0].store, subqueuePrefix, subqueuePrefix+1))
+	require.Empty(t, readPairs(c.partitions[0].store, state.SubqueuePrefix, state.SubqueuePrefix+1))
 
 	c.protocolVersion = version.Second
 	c.runSendsFor(time.Minute)

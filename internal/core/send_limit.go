@@ -7,6 +7,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/execution"
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/core/state"
 )
 
 // A run that would add to its module's share of a send queue at this size is not committed.
@@ -24,7 +25,7 @@ func (q *SendQueue) recordFullShares(attempt *corepb.Attempt, c *call) {
 		attempt.FullHomes = q.appendFullHomes(attempt.FullHomes, c.command, module)
 	}
 	recordModule(c.command.Module)
-	for _, callee := range c.linkage.listVersions() {
+	for _, callee := range c.linkage.ListVersions() {
 		recordModule(callee.Manifest.Module)
 	}
 	if isFull {
@@ -54,14 +55,14 @@ func (q *SendQueue) isSendQueueFull(command *wire.Command, senderModule string) 
 }
 
 func reachesSendLimit(command *wire.Command, queuedBytes uint64) bool {
-	return queuedBytes >= maxQueuedSendBytes || queuedBytes >= MaxQueuedSendBytesForClients && !isSent(command.Id)
+	return queuedBytes >= maxQueuedSendBytes || queuedBytes >= MaxQueuedSendBytesForClients && !state.IsSent(command.Id)
 }
 
 // limitSends returns outcome unless it must not commit: it has a send for this partition's
 // full queue, for one that attempt names or for a full home, or it is the failure of a send that will be retried. attempt may be nil.
 func (q *SendQueue) limitSends(c *call, outcome *corepb.Outcome, attempt *corepb.Attempt) *corepb.Outcome {
 	overflows := slices.ContainsFunc(outcome.Sends, func(send *corepb.Send) bool {
-		partition, senderModule := q.locator.getPartition(send.Entity), cmp.Or(send.SenderModule, c.command.Module)
+		partition, senderModule := q.locator.GetPartition(send.Entity), cmp.Or(send.SenderModule, c.command.Module)
 		return partition == q.partition && q.isSendQueueFull(c.command, senderModule) ||
 			slices.Contains(attempt.GetFullPartitions(), uint32(partition)) ||
 			q.isSentToAny(q.appendFullHomes(slices.Clip(attempt.GetFullHomes()), c.command, senderModule), send, outcome.Writes)

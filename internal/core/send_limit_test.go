@@ -9,6 +9,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/audit"
 )
 
@@ -35,8 +36,8 @@ func TestFullSendQueueRefusesOnlyCommandsThatAddToIt(t *testing.T) {
 
 func TestSentCommandsHaveAHigherQueueLimit(t *testing.T) {
 	machine := newSendingCluster(t, 0).partitions[0]
-	sent := &wire.Command{Id: make([]byte, commandIDBytes)}
-	sent.Id[6] = sentIDVersion << 4
+	sent := &wire.Command{Id: make([]byte, state.CommandIDBytes)}
+	sent.Id[6] = state.SentIDVersion << 4
 	changeSendQueue(machine.metadata).QueuedBytes = maxQueuedSendBytes - 1
 	require.False(t, machine.sends.isSendQueueFull(sent, sent.Module))
 	changeSendQueue(machine.metadata).QueuedBytes++

@@ -12,10 +12,11 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/kv"
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/core/state"
 )
 
 // subqueueSuffixBytes is the size of a key's generation, due time and command ID.
-const subqueueSuffixBytes = 16 + commandIDBytes
+const subqueueSuffixBytes = 16 + state.CommandIDBytes
 
 // subqueue locates the sends that its summary counts. Invariant: QueuedCount is the number of its keys.
 type subqueue struct{ *wire.Subqueue }
@@ -61,7 +62,7 @@ func requeueSubqueue(queue *wire.SendQueueState, served subqueue) {
 }
 
 func makeSubqueueClassPrefix(isRetry bool) []byte {
-	prefix := append(make([]byte, 0, 64+subqueueSuffixBytes), subqueuePrefix, 0)
+	prefix := append(make([]byte, 0, 64+subqueueSuffixBytes), state.SubqueuePrefix, 0)
 	if isRetry {
 		prefix[1] = 1
 	}
@@ -84,7 +85,7 @@ func (s subqueue) getDueTime() int64 {
 	return s.FirstDueUnixNanos
 }
 
-// lowerFirstKey makes the next scan start at or before generation and dueUnixNanos.
+// lowerFirstKey makes the next scan start at or before generation and DueUnixNanos.
 func (s subqueue) lowerFirstKey(generation uint64, dueUnixNanos int64) {
 	if generation < s.FirstGeneration || generation == s.FirstGeneration && dueUnixNanos < s.FirstDueUnixNanos {
 		s.FirstGeneration, s.FirstDueUnixNanos = generation, dueUnixNanos
@@ -111,7 +112,7 @@ func (s subqueue) removeSend(send queuedSend) []byte {
 func (q *SendQueue) readDueSends(s subqueue) (due []queuedSend) {
 	// Starting at the first live key skips the deleted ones.
 	start, byteCount := s.makeKey(s.FirstGeneration, s.FirstDueUnixNanos, nil), 0
-	end := kv.GetPrefixEnd(start[:len(start)+commandIDBytes-subqueueSuffixBytes])
+	end := kv.GetPrefixEnd(start[:len(start)+state.CommandIDBytes-subqueueSuffixBytes])
 	s.FirstGeneration, s.FirstDueUnixNanos = s.Generation, math.MaxInt64
 	q.store.Scan(start, end, func(key, value []byte) bool {
 		suffix := key[len(key)-subqueueSuffixBytes:]
@@ -122,7 +123,7 @@ func (q *SendQueue) readDueSends(s subqueue) (due []queuedSend) {
 			return false
 		}
 		send := &corepb.Send{}
-		q.store.decodeRecord(key, value, send)
+		q.store.DecodeRecord(key, value, send)
 		due, byteCount = append(due, queuedSend{send, generation, len(value)}), byteCount+len(value)
 		return true
 	})

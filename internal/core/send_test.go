@@ -11,6 +11,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/coretest"
+	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/audit"
 )
 
@@ -45,8 +46,8 @@ func (c *testCluster) requireNoSends() {
 	c.requireIdle()
 	for _, partition := range c.partitions {
 		require.Zero(c.t, partition.GetStatus().Sends.GetQueuedCount())
-		require.Empty(c.t, readPairs(partition.store, sendPrefix, sendPrefix+1))
-		require.Empty(c.t, readPairs(partition.store, subqueuePrefix, subqueuePrefix+1))
+		require.Empty(c.t, readPairs(partition.store, state.SendPrefix, state.SendPrefix+1))
+		require.Empty(c.t, readPairs(partition.store, state.SubqueuePrefix, state.SubqueuePrefix+1))
 		require.Empty(c.t, partition.GetStatus().Sends.GetSubqueues())
 	}
 }
@@ -85,7 +86,7 @@ func TestSendWaitsForItsReceiverAndIsAuditedUnderItsCodeHash(t *testing.T) {
 	require.NoError(t, err)
 	leaf, err := audit.ParseLeaf(proof.Leaf)
 	require.NoError(t, err)
-	require.True(t, leaf.Kind == audit.KindCommand && isSent(leaf.CommandID[:]))
+	require.True(t, leaf.Kind == audit.KindCommand && state.IsSent(leaf.CommandID[:]))
 	require.Equal(t, status.ActiveCodeHashes["receiver"], leaf.CodeHash[:])
 	require.Equal(t, wire.Code_CODE_INVALID_REQUEST, c.submit(coretest.NewCommand(leaf.CommandID[:], "add:a/2:a", "a/2")).Code)
 	require.Equal(t, "1", c.run("get:a/2:a", "a/2"))

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/core/state"
 )
 
 func TestTimerFallsBackIfTheActiveVersionCannotExpandItsDeclarations(t *testing.T) {
@@ -44,7 +45,7 @@ func TestFailedSendFallsBackOnTheVersionThatAcceptedIt(t *testing.T) {
 
 func TestUnacknowledgedSendsCountTowardTheirModulesLimit(t *testing.T) {
 	c := newSendingCluster(t, 0, 1)
-	submitSend := func() Result { return c.submit(c.newCommand("send:b/1:script:add.b/1.a", "a/1")) }
+	submitSend := func() state.Result { return c.submit(c.newCommand("send:b/1:script:add.b/1.a", "a/1")) }
 	require.NotNil(t, submitSend().Record)
 	c.reopen(0)
 	// Stands for other sends that leave room for one byte.

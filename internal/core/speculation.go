@@ -9,12 +9,13 @@ package core
 
 import (
 	"bytes"
-	"maps"
 	"sync"
 	"sync/atomic"
 
 	"github.com/nivara-health/quorate/internal/contract/kv"
 	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/core/modules"
+	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/audit"
 	"github.com/nivara-health/quorate/internal/library/probe"
 )
@@ -54,9 +55,9 @@ type observedRow struct {
 type shadowRunner struct {
 	runner  handlerRunner
 	overlay overlayStore
-	store   recordStore
+	store   state.Store
 	scratch scratchSlot
-	modules ModuleTable
+	modules modules.Table
 }
 
 // speculator runs the handlers of planned commands on the workers.
@@ -68,16 +69,16 @@ type speculator struct {
 	workers  Workers
 	metadata *corepb.Metadata
 	scratch  *scratchSlot
-	store    *recordStore
-	entry    *entryState
-	modules  *ModuleTable
+	store    *state.Store
+	entry    *state.Entry
+	modules  *modules.Table
 	holds    *HoldTable
 	runner   *handlerRunner
 }
 
 // speculateCommands executes commands, the first of which has firstIndex in the entry.
 func (s *speculator) speculateCommands(commands []plannedCommand, firstIndex int) {
-	if budget := &s.entry.budget; s.workers == nil || budget.isSpent(workRequests) || budget.isSpent(workSpeculation) {
+	if budget := &s.entry.Budget; s.workers == nil || budget.IsSpent(state.WorkRequests) || budget.IsSpent(state.WorkSpeculation) {
 		return
 	}
 	workerCount := s.workers.GetWorkerCount(len(commands))
@@ -93,7 +94,7 @@ func (s *speculator) speculateCommands(commands []plannedCommand, firstIndex int
 	var isStopped atomic.Bool
 	s.workers.RunWorkers(workerCount, func(workerIndex int) {
 		for index := takenCount.Add(1) - 1; index < int64(len(chains)); index = takenCount.Add(1) - 1 {
-			s.shadows[workerIndex].runner.runChain(chains[index], getRunTime(s.metadata), &isStopped)
+			s.shadows[workerIndex].runner.runChain(chains[index], state.GetRunTime(s.metadata), &isStopped)
 		}
 	})
 }
@@ -111,7 +112,7 @@ func (s *speculator) planChains(commands []plannedCommand, firstIndex int) (chai
 			break // It can change the state of the reference tables, which validation does not cover.
 		}
 		resolved.speculation, planned.call = planned, resolved
-		planned.seed = s.entry.computeSeed(getFirstSeedNumber(firstIndex + index))
+		planned.seed = s.entry.ComputeSeed(state.GetFirstSeedNumber(firstIndex + index))
 		var tail **speculation
 		for _, access := range resolved.declared {
 			if found := tailsByEntity[access.Entity]; found != nil {
@@ -133,9 +134,9 @@ func (s *speculator) planChains(commands []plannedCommand, firstIndex int) (chai
 
 // newShadow returns a shadowRunner without modules. It only reads the dependencies that it shares with s.runner.
 func (s *speculator) newShadow() *shadowRunner {
-	shadow := &shadowRunner{scratch: scratchSlot{&scratch{}}}
+	shadow := &shadowRunner{scratch: newScratchSlot()}
 	shadow.overlay = overlayStore{Store: s.store.Store, mutex: &s.storeMutex, written: map[string][]byte{}}
-	shadow.store = recordStore{Store: &shadow.overlay, scratch: &shadow.scratch}
+	shadow.store = state.NewWorkerStore(&shadow.overlay, &shadow.scratch.BufferSlot)
 	shadow.runner = handlerRunner{
 		loader: s.runner.loader, metadata: s.metadata, locator: s.runner.locator, entry: s.entry, holds: s.holds,
 		scratch: &shadow.scratch, store: &shadow.store, modules: &shadow.modules,
@@ -149,8 +150,7 @@ func (s *speculator) prepareShadows(workerCount int) {
 		s.shadows = append(s.shadows, s.newShadow())
 	}
 	for _, shadow := range s.shadows[:workerCount] {
-		shadow.modules = *s.modules
-		shadow.modules.store, shadow.modules.versions = &shadow.store, maps.Clone(s.modules.versions)
+		shadow.modules = s.modules.CopyForWorker(&shadow.store)
 	}
 }
 
@@ -164,14 +164,14 @@ func (r *handlerRunner) runChain(first *speculation, unixNanos int64, isStopped 
 		if !throttle.limitFuel(current.call, false) {
 			continue
 		}
-		overlay.reads, overlay.hasScanned, r.store.fault = make([]observedRow, 0, 4), false, nil
+		overlay.reads, overlay.hasScanned, r.store.Fault = make([]observedRow, 0, 4), false, nil
 		outcome := r.runHandler(current.call, nil, unixNanos, current.seed)
 		current.consumedFuel = r.scratch.workspace.consumedFuel
 		if r.chargeSpeculation(outcome, overlay.mutex) || throttle.isCharged(outcome, current.consumedFuel) {
 			isStopped.Store(true)
 		}
 		if outcome.Status != corepb.OutcomeStatus_OUTCOME_STATUS_COMMITTED || overlay.hasScanned ||
-			r.store.fault != nil {
+			r.store.Fault != nil {
 			continue
 		}
 		current.outcome, current.reads = outcome.CloneVT(), overlay.reads
@@ -191,9 +191,9 @@ func (r *handlerRunner) runChain(first *speculation, unixNanos int64, isStopped 
 func (r *handlerRunner) chargeSpeculation(outcome *corepb.Outcome, mutex *sync.Mutex) bool {
 	mutex.Lock()
 	defer mutex.Unlock()
-	r.entry.budget.chargeRun(workSpeculation, outcome, r.scratch.workspace.consumedFuel)
-	r.entry.budget.chargeBytes(workSpeculation, r.scratch.workspace.readBytes)
-	return r.entry.budget.isSpent(workSpeculation)
+	r.entry.Budget.ChargeRun(state.WorkSpeculation, outcome, r.scratch.workspace.consumedFuel)
+	r.entry.Budget.ChargeBytes(state.WorkSpeculation, r.scratch.workspace.readBytes)
+	return r.entry.Budget.IsSpent(state.WorkSpeculation)
 }
 
 // takeSpeculation returns what executing c with seed would return now, or nil if that is not known.

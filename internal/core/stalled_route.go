@@ -6,6 +6,7 @@ import (
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/probe"
 	"github.com/nivara-health/quorate/internal/library/schema"
 	"github.com/nivara-health/quorate/internal/library/version"
@@ -15,20 +16,20 @@ var stepOverduePeerRefused = probe.NewStep("core.refuse_overdue_peer")
 
 // CheckRoute returns the refusal that command would get from a stalled route if it were applied
 // now, and otherwise the zero Result. It changes nothing. Check Err afterwards.
-func (m *Machine) CheckRoute(command *wire.Command) Result {
+func (m *Machine) CheckRoute(command *wire.Command) state.Result {
 	if !m.holds.hasStalledRoute() {
-		return Result{}
+		return state.Result{}
 	}
-	resolved, refusal := m.modules.resolveActiveCall(&schema.Resolver{}, command)
+	resolved, refusal := m.calls.resolveActiveCall(&schema.Resolver{}, command)
 	if refusal.Code != wire.Code_CODE_OK || resolved.isAllLocal {
-		return Result{}
+		return state.Result{}
 	}
-	if refusal = m.holds.admitAttempt(m.locator.planRoute(&resolved, nil), false); refusal.Code == wire.Code_CODE_OK {
-		return Result{}
+	if refusal = m.holds.admitAttempt(planRoute(&m.locator, &resolved, nil), false); refusal.Code == wire.Code_CODE_OK {
+		return state.Result{}
 	}
 	// A retry joins its attempt or gets its receipt, whatever the state of its route.
 	if m.HasEarlierResult(command) {
-		return Result{}
+		return state.Result{}
 	}
 	return refusal
 }
@@ -42,7 +43,7 @@ func (m *Machine) HasEarlierResult(command *wire.Command) bool {
 // findOverduePeer returns why no attempt may be passed along the rest of a route, or nil. Only the partition
 // that sends to a dead one can identify it: a home sees thousands of routes, each with one stalled attempt.
 func (m *Machine) findOverduePeer(remainingRoute []uint32) *wire.Rejection {
-	for _, peer := range m.entry.overduePeers {
+	for _, peer := range m.entry.OverduePeers {
 		if slices.Contains(remainingRoute, peer) {
 			stepOverduePeerRefused.Record()
 			return &wire.Rejection{

@@ -7,6 +7,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/session"
 )
 
@@ -32,10 +33,10 @@ type Summary struct {
 
 // Summarize describes the Machine after its last entry.
 func (m *Machine) Summarize() Summary {
-	position := session.Position{Partition: m.partition, Epoch: m.lineage.GetEpoch(), Index: m.entry.index}
+	position := session.Position{Partition: m.partition, Epoch: m.lineage.GetEpoch(), Index: m.entry.Index}
 	return Summary{
 		Position:         position,
-		TokenPosition:    m.lineage.getTokenPosition(),
+		TokenPosition:    m.lineage.GetTokenPosition(),
 		OutputDigest:     m.metadata.OutputDigest,
 		TreeSize:         m.ledger.tree.GetSize(),
 		AuditRoot:        m.ledger.tree.GetRoot(),
@@ -104,7 +105,7 @@ func (o *OutboxTable) CopyOutboxes() (outboxes []*wire.OutboxState) {
 }
 
 // GetRunUnixNanos returns the earliest time at which a handler can still run.
-func (m *Machine) GetRunUnixNanos() int64 { return getRunTime(m.metadata) }
+func (m *Machine) GetRunUnixNanos() int64 { return state.GetRunTime(m.metadata) }
 
 // GetLogUnixNanos returns the latest timestamp of an applied entry, or 0.
 func (m *Machine) GetLogUnixNanos() int64 { return m.metadata.LogUnixNanos }

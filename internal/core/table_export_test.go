@@ -8,6 +8,8 @@ import (
 
 	"github.com/nivara-health/quorate/internal/contract/kv/kvtest"
 	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/core/state"
+	"github.com/nivara-health/quorate/internal/core/tableexport"
 	"github.com/nivara-health/quorate/internal/library/feed"
 )
 
@@ -29,18 +31,18 @@ func TestExportPagesHoldEachSelectedRowOnceAndSkipOtherTables(t *testing.T) {
 	scanner := &countingScanner{store: kvtest.NewStore()}
 	tables := []*wire.ExportedTable{{EntityType: "a-b", Name: "z"}, {EntityType: "a", Name: "t"}, {EntityType: "a", Name: "z"}}
 	for _, entity := range []string{"a:1", "a:12", "a-b:1", "ab:1"} {
-		for table, rowCount := range map[string]int{effectKeyTable: 40, "t": 2, "t2": largeTableRowCount, "z": 1} {
+		for table, rowCount := range map[string]int{state.EffectKeyTable: 40, "t": 2, "t2": largeTableRowCount, "z": 1} {
 			for index := range rowCount {
-				scanner.store.Set(appendRowKey(nil, entity, table, fmt.Sprint(index)), []byte{rowFormat})
+				scanner.store.Set(state.AppendRowKey(nil, entity, table, fmt.Sprint(index)), []byte{state.RowFormat})
 			}
 		}
 	}
 	for _, maxBytes := range []int{1, 25, 1 << 20} {
 		var rows []string
 		scanner.visitCount = 0
-		for page := (ExportPage{NextKey: []byte{}}); page.NextKey != nil; {
+		for page := (tableexport.Page{NextKey: []byte{}}); page.NextKey != nil; {
 			var err error
-			page, err = ReadExportPage(scanner, tables, page.NextKey, maxBytes)
+			page, err = tableexport.ReadPage(scanner, tables, page.NextKey, maxBytes)
 			require.NoError(t, err)
 			for row, err := range feed.DecodeRows(page.Rows) {
 				require.NoError(t, err)

@@ -8,6 +8,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/core/lineage"
 	"github.com/nivara-health/quorate/internal/library/session"
 )
 
@@ -25,15 +26,15 @@ func (c *testCluster) applyTerms(terms ...uint32) {
 func TestSessionSurvivesExactlyIfTheAdoptedLogHasItsEntries(t *testing.T) {
 	for name, test := range map[string]struct {
 		readTerms, adoptedTerms []uint32
-		expected                SessionState
+		expected                lineage.SessionState
 	}{
-		"equal logs":                    {[]uint32{1, 2}, []uint32{1, 2}, SessionReached},
-		"later terms follow":            {[]uint32{1, 1}, []uint32{1, 1, 1, 0, 2, 0, 3}, SessionReached},
-		"only an empty entry is lost":   {[]uint32{1, 0}, []uint32{1, 1}, SessionReached},
-		"an earlier term at its index":  {[]uint32{1, 0, 2}, []uint32{1, 1, 1}, SessionLost},
-		"a later term at its index":     {[]uint32{1, 1, 1}, []uint32{1, 0, 2}, SessionLost},
-		"an empty entry at its index":   {[]uint32{1, 1}, []uint32{1, 0}, SessionLost},
-		"its term is between two terms": {[]uint32{1, 0, 2}, []uint32{1, 0, 3}, SessionLost},
+		"equal logs":                    {[]uint32{1, 2}, []uint32{1, 2}, lineage.SessionReached},
+		"later terms follow":            {[]uint32{1, 1}, []uint32{1, 1, 1, 0, 2, 0, 3}, lineage.SessionReached},
+		"only an empty entry is lost":   {[]uint32{1, 0}, []uint32{1, 1}, lineage.SessionReached},
+		"an earlier term at its index":  {[]uint32{1, 0, 2}, []uint32{1, 1, 1}, lineage.SessionLost},
+		"a later term at its index":     {[]uint32{1, 1, 1}, []uint32{1, 0, 2}, lineage.SessionLost},
+		"an empty entry at its index":   {[]uint32{1, 1}, []uint32{1, 0}, lineage.SessionLost},
+		"its term is between two terms": {[]uint32{1, 0, 2}, []uint32{1, 0, 3}, lineage.SessionLost},
 	} {
 		t.Run(name, func(t *testing.T) {
 			read, adopted := newTestCluster(t, 0), newTestCluster(t, 0)

@@ -16,6 +16,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/audit"
 	"github.com/nivara-health/quorate/internal/library/probe"
 	"github.com/nivara-health/quorate/internal/library/schema"
@@ -41,14 +42,14 @@ var (
 
 // beginAttempt runs on the home, with an attempt that has only what earlier runs
 // have discovered. The attempt keeps c's versions through every restart.
-func (m *Machine) beginAttempt(c *call, identity requestIdentity, attempt *corepb.Attempt) Result {
+func (m *Machine) beginAttempt(c *call, identity requestIdentity, attempt *corepb.Attempt) state.Result {
 	if c.mayPrecedePeerFence {
-		return newRefusal(wire.Code_CODE_UNAVAILABLE, "the command ID may precede the fence of another partition's cold start; renew it")
+		return state.NewRefusal(wire.Code_CODE_UNAVAILABLE, "the command ID may precede the fence of another partition's cold start; renew it")
 	}
-	attempt.Route = m.locator.planRoute(c, attempt)
+	attempt.Route = planRoute(&m.locator, c, attempt)
 	isRestart := len(attempt.Priority) > 0 // Below protocol 3, a restart counts as a new attempt.
 	if c.send != nil && (m.holds.isSendShareFull(c.command.Module, attempt.Route) || !isRestart && m.isAnyEntityAwaited(c)) {
-		return Result{Conflict: true}
+		return state.Result{Conflict: true}
 	}
 	if refusal := m.holds.admitAttempt(attempt.Route, isRestart); refusal.Code != wire.Code_CODE_OK {
 		return refusal
@@ -58,8 +59,8 @@ func (m *Machine) beginAttempt(c *call, identity requestIdentity, attempt *corep
 	}
 	// The hold outlives the entry, whose commands are reused.
 	attempt.Number, attempt.Command = m.metadata.LastAttemptNumber+1, c.command.CloneVT()
-	attempt.CodeHash, attempt.Send = c.version.codeHash[:], c.send
-	attempt.CalleeCodeHashes, attempt.SessionToken = c.linkage.getCalleeCodeHashes(), slices.Clone(c.sessionToken)
+	attempt.CodeHash, attempt.Send = c.version.CodeHash[:], c.send
+	attempt.CalleeCodeHashes, attempt.SessionToken = c.linkage.GetCalleeCodeHashes(), slices.Clone(c.sessionToken)
 	if !isRestart {
 		attempt.Priority = m.makePriority(attempt, c.queryWaitNanos)
 	}
@@ -67,18 +68,18 @@ func (m *Machine) beginAttempt(c *call, identity requestIdentity, attempt *corep
 		attempt.HomeSequence = m.getHomeSequence()
 	}
 	if passed, lockedEntity := m.passAttempt(attempt, 0, c, identity); !passed {
-		return Result{Conflict: true, LockedEntity: lockedEntity}
+		return state.Result{Conflict: true, LockedEntity: lockedEntity}
 	}
 	stepBeginAttempt.Record()
 	m.metadata.LastAttemptNumber++
-	return Result{PendingAttempt: attempt.Number}
+	return state.Result{PendingAttempt: attempt.Number}
 }
 
 // isAnyEntityAwaited reports whether clients wait for a declared entity of c. A backlog
 // of sends would otherwise lock it again in each entry that unlocks it.
 func (m *Machine) isAnyEntityAwaited(c *call) bool {
 	return slices.ContainsFunc(c.declared, func(access schema.Access) bool {
-		return slices.Contains(m.entry.awaitedEntities, access.Entity)
+		return slices.Contains(m.entry.AwaitedEntities, access.Entity)
 	})
 }
 
@@ -101,14 +102,14 @@ func (m *Machine) passAttempt(
 			return false, ""
 		}
 	}
-	attempt.UnixNanos = max(attempt.UnixNanos, getRunTime(m.metadata))
+	attempt.UnixNanos = max(attempt.UnixNanos, state.GetRunTime(m.metadata))
 	m.sends.recordFullShares(attempt, c)
 	byteCount := attempt.SizeVT()
 	if byteCount > maxAttemptBytes && version.LargeRowHints.AppliesAt(m.metadata.Version) {
 		dropLargeHints(attempt)
 		byteCount = attempt.SizeVT()
 	}
-	if m.entry.budget.chargeBytes(m.entry.budget.class, byteCount); byteCount > maxAttemptBytes {
+	if m.entry.Budget.ChargeBytes(m.entry.Budget.Class, byteCount); byteCount > maxAttemptBytes {
 		attempt.Fetched = nil
 		return false, ""
 	}
@@ -128,7 +129,7 @@ func (m *Machine) applyPrepare(attempt *corepb.Attempt, overload *wire.Rejection
 	routeIndex := 1 + slices.Index(attempt.Route[1:], uint32(m.partition))
 	identity := m.scratch.identifyCommand(attempt.Command)
 	// The version is staged everywhere before it is active anywhere, so only lost history makes this fail.
-	resolved, refusal := m.modules.resolveAttempt(&m.scratch.planner.resolver, attempt)
+	resolved, refusal := m.calls.resolveAttempt(&m.scratch.planner.resolver, attempt)
 	outcome, lockedEntity := &corepb.Outcome{Status: corepb.OutcomeStatus_OUTCOME_STATUS_CONFLICT}, ""
 	if overload == nil {
 		overload = m.findOverduePeer(attempt.Route[routeIndex+1:])
@@ -137,7 +138,7 @@ func (m *Machine) applyPrepare(attempt *corepb.Attempt, overload *wire.Rejection
 	case len(attempt.Command.Id) > 0 && m.dedup.isBeforeFence(attempt.Command.Id):
 		// Lost history may have passed or decided this attempt, and a conflict would let it run again.
 		outcome.Status = corepb.OutcomeStatus_OUTCOME_STATUS_TOO_OLD
-	case !m.lineage.hasSession(attempt.SessionToken):
+	case !m.lineage.HasSession(attempt.SessionToken):
 		outcome.Status = corepb.OutcomeStatus_OUTCOME_STATUS_SESSION_LOST
 	case refusal.Code != wire.Code_CODE_OK:
 	case overload != nil:
@@ -172,7 +173,7 @@ func (r *handlerRunner) runAttempt(attempt *corepb.Attempt, c *call, seed *audit
 	if first != nil && hasStableInputs {
 		copy(seed[:], first.Seed)
 	}
-	outcome := r.runHandler(c, attempt.Fetched, max(attempt.UnixNanos, getRunTime(r.metadata)), *seed)
+	outcome := r.runHandler(c, attempt.Fetched, max(attempt.UnixNanos, state.GetRunTime(r.metadata)), *seed)
 	missingRead, earlierFuel := outcome.MissingRead, r.scratch.workspace.consumedFuel
 	if first == nil || missingRead == nil {
 		return outcome
@@ -195,7 +196,7 @@ func (r *handlerRunner) runAttempt(attempt *corepb.Attempt, c *call, seed *audit
 // decideAttempt runs the handler and commits the decider's share of its changes.
 // It returns nil if the attempt waits for the time of its scheduled run.
 func (m *Machine) decideAttempt(attempt *corepb.Attempt, c *call, identity requestIdentity) *corepb.Outcome {
-	seed := m.entry.deriveSeed()
+	seed := m.entry.DeriveSeed()
 	isRestart := len(attempt.Discovered) > 0
 	outcome := m.runner.runInEntry(c, isRestart, func() *corepb.Outcome {
 		return m.runner.runOnSchedule(attempt, c, &seed)
@@ -238,17 +239,17 @@ func (m *Machine) selectShare(outcome *corepb.Outcome, partition group.ID) *core
 		Decider: outcome.Decider, DeciderLeafIndex: outcome.DeciderLeafIndex, DeciderLeafHash: outcome.DeciderLeafHash,
 	}
 	for _, write := range outcome.Writes {
-		if m.locator.getRowPartition(write.Key) == partition {
+		if m.locator.GetRowPartition(write.Key) == partition {
 			share.Writes = append(share.Writes, write)
 		}
 	}
 	for _, intent := range outcome.Intents {
-		if m.locator.getPartition(intent.Entity) == partition {
+		if m.locator.GetPartition(intent.Entity) == partition {
 			share.Intents = append(share.Intents, intent)
 		}
 	}
 	for _, send := range outcome.Sends {
-		if m.locator.getPartition(send.Entity) == partition {
+		if m.locator.GetPartition(send.Entity) == partition {
 			share.Sends = append(share.Sends, send)
 		}
 	}
@@ -293,7 +294,7 @@ func (m *Machine) applyOutcome(outcome *corepb.Outcome, overload *wire.Rejection
 		// A restart would lock the entities again before the older attempt has resumed.
 		outcome.Status = corepb.OutcomeStatus_OUTCOME_STATUS_CONFLICT
 	case m.waiters.addWaiter(&corepb.ChannelMessage{Body: &corepb.ChannelMessage_Outcome{Outcome: outcome}},
-		held.Attempt, getRowEntity(outcome.MissingRead.Key)):
+		held.Attempt, state.GetRowEntity(outcome.MissingRead.Key)):
 		return
 	}
 	stepApplyOutcome.Record()
@@ -304,12 +305,12 @@ func (m *Machine) applyOutcome(outcome *corepb.Outcome, overload *wire.Rejection
 		if outcome.Status == corepb.OutcomeStatus_OUTCOME_STATUS_COMMITTED || outcome.MissingRead != nil {
 			m.holds.markOvertaken(attempt)
 		}
-		completion := Completion{Attempt: attempt.Number, Result: m.finishAttempt(held, outcome, overload)}
+		completion := state.Completion{Attempt: attempt.Number, Result: m.finishAttempt(held, outcome, overload)}
 		if len(attempt.Command.Id) == 0 && len(attempt.Discovered) > 0 {
 			completion.QueryAttempt = attempt
 		}
-		m.entry.applied.Completions = append(m.entry.applied.Completions, completion)
-		if isSent(attempt.Command.Id) {
+		m.entry.Applied.Completions = append(m.entry.Applied.Completions, completion)
+		if state.IsSent(attempt.Command.Id) {
 			m.sends.settleSendAttempt(attempt, outcome, completion.Result)
 		}
 		if outcome.RetainsLocks || attempt.LockRetention != nil {
@@ -320,7 +321,7 @@ func (m *Machine) applyOutcome(outcome *corepb.Outcome, overload *wire.Rejection
 	case len(outcome.DeciderLeafHash) > 0:
 		m.committer.commitOutcome(&leafInput{
 			kind: audit.KindParticipant, commandID: attempt.Command.Id, codeHash: attempt.CodeHash,
-			requestHash: held.identity.requestHash, seed: m.entry.deriveSeed(), unixNanos: outcome.UnixNanos,
+			requestHash: held.identity.requestHash, seed: m.entry.DeriveSeed(), unixNanos: outcome.UnixNanos,
 			outcome: outcome, handler: attempt.Command.Handler, home: attempt.Command.Home, send: attempt.Send,
 		})
 	}
@@ -335,16 +336,16 @@ func (m *Machine) runUnlockedCallbacks(entities []string) {
 }
 
 // finishAttempt runs on the home. It answers the command, or restarts it with one more read.
-func (m *Machine) finishAttempt(held *hold, outcome *corepb.Outcome, overload *wire.Rejection) Result {
+func (m *Machine) finishAttempt(held *hold, outcome *corepb.Outcome, overload *wire.Rejection) state.Result {
 	attempt := held.Attempt
-	resolved, refusal := findHandler(attempt.Command, m.modules.getVersion(attempt.CodeHash))
+	resolved, refusal := findHandler(attempt.Command, m.modules.GetVersion(attempt.CodeHash))
 	needsRestart := outcome.Status == corepb.OutcomeStatus_OUTCOME_STATUS_MISSING_READ &&
 		attempt.RestartCount < maxRestartCount
 	if needsRestart {
-		resolved, refusal = m.modules.resolveAttempt(&m.scratch.planner.resolver, attempt)
+		resolved, refusal = m.calls.resolveAttempt(&m.scratch.planner.resolver, attempt)
 	}
 	if refusal.Code != wire.Code_CODE_OK {
-		m.store.recordFault(fmt.Errorf("attempt %d no longer resolves: %s", attempt.Number, refusal.Message))
+		m.store.RecordFault(fmt.Errorf("attempt %d no longer resolves: %s", attempt.Number, refusal.Message))
 		return refusal
 	}
 	resolved.send, resolved.homeSequence = attempt.Send, attempt.HomeSequence
@@ -358,7 +359,7 @@ func (m *Machine) finishAttempt(held *hold, outcome *corepb.Outcome, overload *w
 		stepRestartAttempt.Record()
 		return m.beginAttempt(&resolved, held.identity, planRestart(attempt, outcome))
 	}
-	return m.finishCall(&resolved, held.identity, outcome, m.entry.deriveSeed(), "")
+	return m.finishCall(&resolved, held.identity, outcome, m.entry.DeriveSeed(), "")
 }
 
 // planRestart returns the argument of beginAttempt that follows an attempt with a missing read.

@@ -13,10 +13,11 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/core/coretest"
+	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/audit"
 )
 
-func (c *testCluster) runQuery(id group.ID, script, entityID string) Result {
+func (c *testCluster) runQuery(id group.ID, script, entityID string) state.Result {
 	result, local := c.partitions[id].RunQuery(coretest.NewQuery(script, entityID), c.unixNanos, audit.Hash{})
 	require.True(c.t, local)
 	return result
@@ -28,7 +29,7 @@ func TestDeciderHoldsNoLockAndTheHomeHidesItsHalf(t *testing.T) {
 	pending := c.submit(command)
 	c.deliver(0, 1)
 	require.Equal(t, "1", c.formatResult(c.runQuery(1, "get:b/1:a", "b/1")))
-	expectedConflict := Result{Conflict: true, LockedEntity: "account:a/1"}
+	expectedConflict := state.Result{Conflict: true, LockedEntity: "account:a/1"}
 	require.Equal(t, expectedConflict, c.runQuery(0, "get:a/1:a", "a/1"))
 	require.Equal(t, expectedConflict, c.submit(c.newCommand("add:a/1:a", "a/1")))
 	require.Equal(t, expectedConflict, c.submit(c.newCommand("add:a/1:a", "a/1", "b/2")))

@@ -26,10 +26,10 @@ func TestNamingAnUnknownFieldLoadsNoVersion(t *testing.T) {
 	c.reopen(0)
 	command, err := staleCatalog.BuildCommand(c.makeID(), "script", "run1", []byte(`{"script":"add:a/1:a","id0":"a/1","limit":0}`))
 	require.NoError(t, err)
-	loadedCount := len(c.partitions[0].modules.versions)
+	loadedCount := c.partitions[0].modules.CountLoadedVersions()
 	require.Less(t, loadedCount, versionCount)
 	for range 2 {
 		require.Equal(t, "field limit: is unknown", c.submit(command).Message)
 	}
-	require.Len(t, c.partitions[0].modules.versions, loadedCount)
+	require.Equal(t, loadedCount, c.partitions[0].modules.CountLoadedVersions())
 }

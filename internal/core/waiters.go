@@ -18,18 +18,19 @@ import (
 
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/probe"
 	"github.com/nivara-health/quorate/internal/library/version"
 )
 
 const (
 	// Nothing waits for a lock older than maxAwaitedLockAgeNanos, so that a dead partition strands no further locks.
-	maxAwaitedLockAgeNanos = 1000 * nanosPerMillisecond
+	maxAwaitedLockAgeNanos = 1000 * state.NanosPerMillisecond
 	maxWaiterCount         = 256
 	maxWaiterBytes         = 2 * maxAttemptBytes
 	// A client's command is as old as its ID, so it gains priority with each retry. The age of a send is
 	// bounded, so that a backlog does not outrank clients. A query has no ID, and is as old as the wait in its Item.
-	maxSendAgeNanos = 250 * nanosPerMillisecond
+	maxSendAgeNanos = 250 * state.NanosPerMillisecond
 	idStampBytes    = 6
 )
 
@@ -43,7 +44,7 @@ func getInitialQueryAgeNanos(protocolVersion uint32) int64 {
 	if version.QueriesStartAtAgeZero.AppliesAt(protocolVersion) {
 		return 0
 	}
-	return 500 * nanosPerMillisecond
+	return 500 * state.NanosPerMillisecond
 }
 
 // makePriority returns the Attempt.priority of a first attempt, or nil below protocol 3.
@@ -53,9 +54,9 @@ func (m *Machine) makePriority(attempt *corepb.Attempt, queryWaitNanos int64) []
 	}
 	id, unixNanos := attempt.Command.Id, m.metadata.LogUnixNanos-getInitialQueryAgeNanos(m.metadata.Version)-queryWaitNanos
 	if len(id) > 0 {
-		unixNanos = getIDMillis(id) * nanosPerMillisecond
+		unixNanos = state.GetIDMillis(id) * state.NanosPerMillisecond
 	}
-	if isSent(id) {
+	if state.IsSent(id) {
 		unixNanos = max(unixNanos, m.metadata.LogUnixNanos-maxSendAgeNanos)
 	}
 	priority := binary.BigEndian.AppendUint64(make([]byte, 0, 28), uint64(unixNanos))
@@ -77,12 +78,12 @@ type waiterTable struct {
 
 	metadata *corepb.Metadata
 	scratch  *scratchSlot
-	store    *recordStore
+	store    *state.Store
 	holds    *HoldTable
 }
 
 func (t *waiterTable) loadWaiters() {
-	for _, stored := range readAll[corepb.Waiter](t.store, waiterPrefix) {
+	for _, stored := range state.ReadAll[corepb.Waiter](t.store, state.WaiterPrefix) {
 		t.indexWaiter(stored)
 	}
 }
@@ -97,7 +98,7 @@ func (t *waiterTable) indexWaiter(stored *corepb.Waiter) {
 }
 
 func (t *waiterTable) buildKey(stored *corepb.Waiter) []byte {
-	return t.scratch.buildSequenceKey(waiterPrefix, group.ID(stored.Home), stored.Number)
+	return t.scratch.BuildSequenceKey(state.WaiterPrefix, group.ID(stored.Home), stored.Number)
 }
 
 // findYoungerHolder returns the hold on entity if an attempt with priority may wait for it, and otherwise nil.
@@ -137,7 +138,7 @@ func (t *waiterTable) storeWaiter(stored *corepb.Waiter) bool {
 		return false
 	}
 	stepAddWaiter.Record()
-	t.store.writeRecord(t.buildKey(stored), stored)
+	t.store.WriteRecord(t.buildKey(stored), stored)
 	t.indexWaiter(stored)
 	return true
 }
@@ -149,7 +150,7 @@ func (t *waiterTable) hasWaiterFor(holder *hold) bool {
 // takeReadyWaiter removes the oldest waiter that may no longer wait, and returns its message, or nil.
 func (t *waiterTable) takeReadyWaiter() *corepb.ChannelMessage {
 	for index, candidate := range t.waiters {
-		if candidate.isScheduled() && candidate.DeadlineUnixNanos > getRunTime(t.metadata) {
+		if candidate.isScheduled() && candidate.DeadlineUnixNanos > state.GetRunTime(t.metadata) {
 			continue
 		}
 		if t.findYoungerHolder(candidate.Entity, candidate.Priority) != nil {
@@ -159,8 +160,8 @@ func (t *waiterTable) takeReadyWaiter() *corepb.ChannelMessage {
 			stepExpireWaiter.Record()
 		}
 		stored := &corepb.Waiter{}
-		if !t.store.readRecord(t.buildKey(candidate.Waiter), stored) {
-			t.store.recordFault(fmt.Errorf("the waiter for attempt %d of partition %d is missing", candidate.Number, candidate.Home))
+		if !t.store.ReadRecord(t.buildKey(candidate.Waiter), stored) {
+			t.store.RecordFault(fmt.Errorf("the waiter for attempt %d of partition %d is missing", candidate.Number, candidate.Home))
 		}
 		t.store.Delete(t.buildKey(candidate.Waiter))
 		t.waiters, t.byteCount = slices.Delete(t.waiters, index, index+1), t.byteCount-candidate.byteCount

@@ -9,6 +9,7 @@ import (
 
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/version"
 )
 
@@ -18,17 +19,17 @@ func (c *testCluster) newTransfer(payerID, payeeID string) *wire.Command {
 }
 
 // startCommand submits command, and returns a function that gives its latest result.
-func (c *testCluster) startCommand(command *wire.Command) func() Result {
+func (c *testCluster) startCommand(command *wire.Command) func() state.Result {
 	pending := c.submit(command)
-	return func() Result { return c.getFinalResult(command.Home, pending) }
+	return func() state.Result { return c.getFinalResult(command.Home, pending) }
 }
 
 func (c *testCluster) countWaiters(id group.ID) int {
-	return len(readPairs(c.partitions[id].store, waiterPrefix, waiterPrefix+1))
+	return len(readPairs(c.partitions[id].store, state.WaiterPrefix, state.WaiterPrefix+1))
 }
 
 // startWaiter leaves a transfer from a/1 waiting on partition 1, for a transfer from b/1 to c/1.
-func (c *testCluster) startWaiter() func() Result {
+func (c *testCluster) startWaiter() func() state.Result {
 	getResult := c.startCommand(c.newTransfer("a/1", "b/1"))
 	c.submit(c.newTransfer("b/1", "c/1"))
 	c.deliver(0, 1)

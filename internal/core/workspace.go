@@ -8,6 +8,8 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/kv"
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/core/modules"
+	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/audit"
 	"github.com/nivara-health/quorate/internal/library/placement"
 	"github.com/nivara-health/quorate/internal/library/schema"
@@ -32,7 +34,7 @@ type touchedEntity struct {
 	tables *schema.NameIndex[wire.Table]
 	local  bool
 	// owner is the version that has accessed the entity. It admits no other.
-	owner *moduleVersion
+	owner *modules.Version
 	// isReferenceCopy is set, without name and tables, for this partition's copy of a reference table.
 	isReferenceCopy bool
 }
@@ -73,19 +75,9 @@ type workspace struct {
 	outcome corepb.Outcome
 }
 
-// maxReusedBufferBytes bounds the buffers that one run or record leaves to the next.
-const maxReusedBufferBytes = 64 << 10
-
-func resetBuffer(buffer []byte) []byte {
-	if cap(buffer) > maxReusedBufferBytes {
-		return nil
-	}
-	return buffer[:0]
-}
-
 // resetForRun reuses the memory of the previous run, whose outcome it therefore invalidates.
 func (w *workspace) resetForRun(r *handlerRunner, c *call, fetched []*corepb.Read) {
-	if cap(w.buffer) > maxReusedBufferBytes {
+	if cap(w.buffer) > state.MaxReusedBufferBytes {
 		w.buffer, w.writes, w.intents = nil, nil, nil
 	}
 	clear(w.usedReads)
@@ -121,13 +113,13 @@ func (w *workspace) resolveEntity(name []byte) (entity touchedEntity, err error)
 		// The declared entities include those of other modules.
 		entityType, _ := placement.ParseEntity(access.Entity)
 		if tables := w.call.version.GetTableIndex(entityType); tables != nil {
-			isLocal := w.call.isAllLocal || w.runner.locator.isLocal(access.Entity)
+			isLocal := w.call.isAllLocal || w.runner.locator.IsLocal(access.Entity)
 			return touchedEntity{name: access.Entity, tables: tables, local: isLocal}, nil
 		}
 	}
 	entity.name = string(name)
 	entityType, id := placement.ParseEntity(entity.name)
-	entity.tables, entity.local = w.call.version.GetTableIndex(entityType), w.runner.locator.isLocal(entity.name)
+	entity.tables, entity.local = w.call.version.GetTableIndex(entityType), w.runner.locator.IsLocal(entity.name)
 	if err := placement.ValidateEntityID(id); err != nil {
 		return entity, ruleError(err.Error())
 	}
@@ -179,7 +171,7 @@ func (w *workspace) openRow(entityName, table, key []byte) (touchedEntity, error
 	case len(key) > maxRowKeyBytes:
 		return entity, newRuleError("row key has %d bytes, limit is %d", len(key), maxRowKeyBytes)
 	}
-	w.key = appendRowKey(w.key[:0], entityName, table, key)
+	w.key = state.AppendRowKey(w.key[:0], entityName, table, key)
 	return entity, nil
 }
 
@@ -312,7 +304,7 @@ func (w *workspace) readRange(entity touchedEntity, read *corepb.Read) ([]*corep
 	var stored []*corepb.Row
 	var err error
 	if entity.local {
-		stored = w.runner.store.performRead(read)
+		stored = w.runner.store.PerformRead(read)
 	} else if stored, err = w.findFetchedRows(read); err != nil {
 		return nil, err
 	}
@@ -338,7 +330,7 @@ func (w *workspace) Put(entityName, table, key, value []byte) error {
 	if len(value) > maxValueBytes {
 		return newRuleError("row has %d bytes, limit is %d", len(value), maxValueBytes)
 	}
-	return w.writeKey(entity, w.copyBytes(value, rowFormat))
+	return w.writeKey(entity, w.copyBytes(value, state.RowFormat))
 }
 
 // Delete implements execution.Host.
@@ -373,9 +365,9 @@ func (w *workspace) writeKey(entity touchedEntity, stored []byte) error {
 	if err := w.countWrittenBytes(len(w.key) + len(stored)); err != nil {
 		return err
 	}
-	isOfEntity := func(read *corepb.Read) bool { return getRowEntity(read.Key) == entity.name }
+	isOfEntity := func(read *corepb.Read) bool { return state.GetRowEntity(read.Key) == entity.name }
 	if !entity.local && !slices.ContainsFunc(w.fetched, isOfEntity) {
-		w.missingRead = &corepb.Read{Key: makeLockKey(entity.name)}
+		w.missingRead = &corepb.Read{Key: state.MakeLockKey(entity.name)}
 		return errMissingRead
 	}
 	if index := w.findWrite(); index >= 0 {
@@ -414,8 +406,8 @@ func (w *workspace) Emit(entityName, effectName, businessKey, payload []byte) er
 	case len(payload) > maxValueBytes:
 		return newRuleError("payload has %d bytes, limit is %d", len(payload), maxValueBytes)
 	}
-	keyHash := w.runner.scratch.digester.AddBytes(effectName).AddBytes(entityName).AddBytes(businessKey).Sum()
-	w.key = appendRowKey(w.key[:0], entityName, []byte(effectKeyTable), keyHash[:effectKeyHashBytes])
+	keyHash := w.runner.scratch.Digester.AddBytes(effectName).AddBytes(entityName).AddBytes(businessKey).Sum()
+	w.key = state.AppendRowKey(w.key[:0], entityName, []byte(state.EffectKeyTable), keyHash[:effectKeyHashBytes])
 	stored, err := w.readKey(entity, false)
 	if err != nil {
 		return err
@@ -423,7 +415,7 @@ func (w *workspace) Emit(entityName, effectName, businessKey, payload []byte) er
 	if len(stored) > 0 {
 		return newRuleError("effect %s has already been emitted with this business key", effect.Name)
 	}
-	if err := w.writeKey(entity, w.copyBytes(nil, rowFormat)); err != nil {
+	if err := w.writeKey(entity, w.copyBytes(nil, state.RowFormat)); err != nil {
 		return err
 	}
 	*extendList(&w.intents) = wire.Intent{

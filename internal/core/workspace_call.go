@@ -13,6 +13,7 @@ import (
 
 	"github.com/nivara-health/quorate/internal/contract/execution"
 	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/core/modules"
 	"github.com/nivara-health/quorate/internal/library/probe"
 	"github.com/nivara-health/quorate/internal/library/schema"
 	"github.com/nivara-health/quorate/sdk/limits"
@@ -68,7 +69,7 @@ func (s *callStack) isRunning(moduleIndex int) bool {
 }
 
 func containsCodeHash(codeHashes []byte, codeHash *execution.CodeHash) bool {
-	for ; len(codeHashes) > 0; codeHashes = codeHashes[codeHashBytes:] {
+	for ; len(codeHashes) > 0; codeHashes = codeHashes[modules.CodeHashBytes:] {
 		if bytes.HasPrefix(codeHashes, codeHash[:]) {
 			return true
 		}
@@ -81,7 +82,7 @@ func (w *workspace) getCalleeCodeHash() []byte {
 	if len(w.calls.frames) == 0 {
 		return nil
 	}
-	return w.call.version.codeHash[:]
+	return w.call.version.CodeHash[:]
 }
 
 // Call implements execution.CallHost.
@@ -93,12 +94,12 @@ func (w *workspace) Call(importName, request []byte, fuelLimit uint64) (executio
 	if err := callee.Handler.ValidateRequest(request); err != nil {
 		return execution.Outcome{}, newRuleError("request for %s: %v", importName, err)
 	}
-	version := w.call.linkage.versions[callee.ModuleIndex]
-	if codeHashes := w.calls.calleeCodeHashes; !containsCodeHash(codeHashes, &version.codeHash) {
-		if len(codeHashes) == limits.MaxCalleeModuleCount*codeHashBytes {
+	version := w.call.linkage.Versions[callee.ModuleIndex]
+	if codeHashes := w.calls.calleeCodeHashes; !containsCodeHash(codeHashes, &version.CodeHash) {
+		if len(codeHashes) == limits.MaxCalleeModuleCount*modules.CodeHashBytes {
 			return execution.Outcome{}, newRuleError("handler called more than %d modules", limits.MaxCalleeModuleCount)
 		}
-		w.calls.calleeCodeHashes = append(w.calls.calleeCodeHashes, version.codeHash[:]...)
+		w.calls.calleeCodeHashes = append(w.calls.calleeCodeHashes, version.CodeHash[:]...)
 	}
 	stepCallModule.Record()
 	callerVersion, callerHandler := w.call.version, w.call.handler
@@ -120,7 +121,7 @@ func (w *workspace) resolveCallee(importName []byte) (*schema.Callee, error) {
 	if w.references.isWriter {
 		return nil, newRuleError("a command whose home is a reference table may not call another module")
 	}
-	callee := &w.call.linkage.callees[w.calls.getModuleIndex()][importIndex]
+	callee := &w.call.linkage.Callees[w.calls.getModuleIndex()][importIndex]
 	switch {
 	case callee.Err != nil:
 		return nil, newRuleError("call of %s: %v", importName, callee.Err)
@@ -142,7 +143,7 @@ func (w *workspace) pushFrame(callee *schema.Callee, request []byte, fuelLimit u
 	invocation := &frame.invocation
 	invocation.HandlerIndex, invocation.Request = callee.Handler.Index, request
 	invocation.FuelLimit, invocation.IsCall = fuelLimit, true
-	digester := &w.runner.scratch.digester
+	digester := &w.runner.scratch.Digester
 	invocation.Seed = digester.AddBytes(w.invocation.Seed[:]).AddUint64(callSeedDomain | w.calls.callCount).Sum()
 	return invocation
 }

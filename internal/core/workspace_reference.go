@@ -3,6 +3,7 @@ package core
 import (
 	"github.com/nivara-health/quorate/internal/contract/execution"
 	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/probe"
 	"github.com/nivara-health/quorate/internal/library/schema"
 	"github.com/nivara-health/quorate/internal/library/version"
@@ -30,7 +31,7 @@ func (w *workspace) prepareReferences() {
 	w.references = referenceUse{
 		isWriter:   w.call.isReferenceWriter(metadata),
 		isQuery:    w.call.isQuery(),
-		needsOwner: state.GetIsStaged() && w.call.isQuery() && !w.runner.locator.isLocal(referenceOwnerEntity),
+		needsOwner: state.GetIsStaged() && w.call.isQuery() && !w.runner.locator.IsLocal(referenceOwnerEntity),
 	}
 	switch {
 	case state != nil || w.references.isWriter:
@@ -65,7 +66,7 @@ func (w *workspace) readLocalRow(entity touchedEntity) []byte {
 // openReferenceRow is openRow for a copy.
 func (w *workspace) openReferenceRow(entity, key []byte) (touchedEntity, error) {
 	if w.references.needsOwner {
-		if _, err := w.findFetchedRows(&corepb.Read{Key: makeLockKey(referenceOwnerEntity)}); err != nil {
+		if _, err := w.findFetchedRows(&corepb.Read{Key: state.MakeLockKey(referenceOwnerEntity)}); err != nil {
 			stepConsultReferenceOwner.Record()
 			return touchedEntity{}, err
 		}

@@ -6,6 +6,8 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/execution"
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/core/modules"
+	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/schema"
 	"github.com/nivara-health/quorate/sdk/limits"
 )
@@ -48,7 +50,7 @@ func (w *workspace) SetTimer(entityName, key, target, request []byte, delayNanos
 		reference.SenderModule, reference.ReceiverModule = send.SenderModule, send.Command.Module
 	}
 	w.sends = append(w.sends, reference)
-	return w.writeKey(entity, append([]byte{rowFormat}, wire.Marshal(send)...))
+	return w.writeKey(entity, append([]byte{state.RowFormat}, wire.Marshal(send)...))
 }
 
 // CancelTimer implements execution.SendHost. The queue keeps its reference to the row until that is due.
@@ -70,7 +72,7 @@ func (w *workspace) openTimer(entityName, key []byte) (touchedEntity, error) {
 	if err == nil && len(key) > limits.MaxKeyBytes {
 		err = newRuleError("timer name and key have %d bytes, limit is %d", len(key), limits.MaxKeyBytes)
 	}
-	w.key = appendRowKey(w.key[:0], entityName, []byte(timerTable), key)
+	w.key = state.AppendRowKey(w.key[:0], entityName, []byte(timerTable), key)
 	return entity, err
 }
 
@@ -88,7 +90,7 @@ func (w *workspace) buildSend(targetName, request []byte, delayNanos int64) (*co
 		return nil, newRuleError("sent request has %d bytes, limit is %d", len(request), limits.MaxValueBytes)
 	}
 	dueUnixNanos := w.invocation.UnixNanos + delayNanos
-	random := w.runner.scratch.digester.AddString("send").AddBytes(w.invocation.Seed[:]).
+	random := w.runner.scratch.Digester.AddString("send").AddBytes(w.invocation.Seed[:]).
 		AddUint64(uint64(len(w.sends))).Sum()
 	send := &corepb.Send{DueUnixNanos: dueUnixNanos, Command: &wire.Command{
 		Id: makeSentID(random, dueUnixNanos), Module: target.Module, Handler: target.Handler,
@@ -98,23 +100,23 @@ func (w *workspace) buildSend(targetName, request []byte, delayNanos int64) (*co
 		send.SenderModule, send.RejectionNotice = sender.Manifest.Module, buildRejectionNotice(sender, targetName)
 	}
 	if target.Module != receiver.Manifest.Module {
-		receiver = w.runner.modules.getActiveVersion(target.Module)
+		receiver = w.runner.modules.GetActiveVersion(target.Module)
 	}
 	// A request that can never run is refused now, while the sender's writes can still be discarded.
 	if handler, err := findReceivingHandler(send.Command, receiver); err == nil {
 		if _, err := handler.Resolve(request); err != nil {
 			return nil, newRuleError("request for %s: %v", targetName, err)
 		}
-		send.AcceptingCodeHash = receiver.codeHash[:]
+		send.AcceptingCodeHash = receiver.CodeHash[:]
 	}
 	return send, nil
 }
 
 // buildRejectionNotice returns nil unless sender has a command for the rejections of targetName.
-func buildRejectionNotice(sender *moduleVersion, targetName []byte) *corepb.Send {
+func buildRejectionNotice(sender *modules.Version, targetName []byte) *corepb.Send {
 	for _, handler := range sender.Manifest.Handlers {
 		if handler.RejectedTarget == string(targetName) {
-			return &corepb.Send{AcceptingCodeHash: sender.codeHash[:], Command: &wire.Command{
+			return &corepb.Send{AcceptingCodeHash: sender.CodeHash[:], Command: &wire.Command{
 				Module: sender.Manifest.Module, Handler: handler.Name,
 				FieldPresence: schema.EncodeDeclaredPresence(handler.Request),
 			}}

@@ -164,7 +164,7 @@ func openPartition(ctx context.Context, g *loadedGroup, options *CutOptions) (*p
 			options.Until.Format(time.RFC3339Nano), logTime.Format(time.RFC3339Nano))
 	}
 	p := &partitionReplay{loadedGroup: g, machine: machine, channels: make([]channelProgress, placement.PartitionCount)}
-	p.isArchiveExcluded, p.modules.ModuleTable = options.NoRollForward, machine.GetModules()
+	p.isArchiveExcluded, p.modules.Table = options.NoRollForward, machine.GetModules()
 	p.epoch.Store(machine.GetLineage().GetEpoch())
 	for peer := range p.channels {
 		p.publishChannel(group.ID(peer))

@@ -6,13 +6,13 @@ import (
 	"slices"
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
-	"github.com/nivara-health/quorate/internal/core"
 	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/core/modules"
 )
 
 // stagedModules adds the order of deployments, which only the entries have, to a partition's versions.
 type stagedModules struct {
-	*core.ModuleTable
+	*modules.Table
 	// stagings are those after the snapshot, in order, without manifests.
 	stagings []*wire.ModuleVersion
 }
@@ -28,7 +28,7 @@ func (m *stagedModules) recordStagings(entry *corepb.Entry) {
 
 // ListStagedVersions returns the snapshot's versions, and then the later ones in order and with their times.
 func (m *stagedModules) ListStagedVersions() []*wire.ModuleVersion {
-	versions, positions := m.ModuleTable.ListStagedVersions(), map[*wire.ModuleVersion]int{}
+	versions, positions := m.Table.ListStagedVersions(), map[*wire.ModuleVersion]int{}
 	for _, version := range versions {
 		index := slices.IndexFunc(m.stagings, func(staging *wire.ModuleVersion) bool {
 			return bytes.Equal(staging.CodeHash, version.CodeHash)

@@ -17,6 +17,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/core"
 	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/probe"
 	"github.com/nivara-health/quorate/internal/process/backup/backuppb"
 	"github.com/nivara-health/quorate/internal/process/ledger"
@@ -221,7 +222,7 @@ func (p *partitionReplay) applyEntry(entry *pendingEntry) (err error) {
 	if entry.Epoch != nil {
 		p.recordEpochStart(entry.Epoch.ID)
 	}
-	var applied *core.Applied
+	var applied *state.Applied
 	if entry.archived != nil {
 		stepApplyArchived.Record()
 		if applied, err = replay.Apply(p.machine, entry.archived); err != nil {

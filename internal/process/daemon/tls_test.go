@@ -76,7 +76,7 @@ func TestNodeRefusesUnsafeListenerOrWrongCertificate(t *testing.T) {
 	require.ErrorContains(t, err, "listen_address: host is \"\", expected a loopback")
 
 	options = provision.ClusterOptions{
-		Directory: t.TempDir(), NodeURLs: []string{"http://127.0.0.1:7100"}, PartitionCount: 1, ReplicaCount: 1, DedupRetention: time.Hour,
+		Directory: t.TempDir(), NodeURLs: []string{"http://127.0.0.1:7100", "http://127.0.0.1:7101"}, PartitionCount: 1, ReplicaCount: 1, DedupRetention: time.Hour,
 	}
 	options.NodeURLs[1] = "https://127.0.0.1:7101"
 	_, err = provision.CreateCluster(options)

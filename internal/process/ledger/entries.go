@@ -12,6 +12,7 @@ import (
 
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/core"
+	"github.com/nivara-health/quorate/internal/core/lineage"
 	"github.com/nivara-health/quorate/internal/library/audit"
 	"github.com/nivara-health/quorate/internal/process/ledger/ledgerpb"
 )
@@ -183,7 +184,7 @@ func (s *segmentReader) readEntries(ctx context.Context) ([]*Entry, error) {
 		}
 		treeSize += uint64(leafCount)
 		entries[index] = &Entry{
-			Entry:  group.Entry{Index: record.Index, Data: record.Data, Epoch: core.DecodeEpoch(record.Epoch)},
+			Entry:  group.Entry{Index: record.Index, Data: record.Data, Epoch: lineage.DecodeEpoch(record.Epoch)},
 			Leaves: leaves[:leafCount], TreeSize: treeSize,
 		}
 		leaves = leaves[leafCount:]

@@ -17,6 +17,7 @@ import (
 	"github.com/nivara-health/quorate/internal/core"
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/core/coretest"
+	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/audit"
 	"github.com/nivara-health/quorate/internal/library/config"
 	"github.com/nivara-health/quorate/internal/library/version"
@@ -65,7 +66,7 @@ func (p *testPartition) clonePartition() *testPartition {
 	return &clone
 }
 
-func (p *testPartition) applyEntry(entry group.Entry) *core.Applied {
+func (p *testPartition) applyEntry(entry group.Entry) *state.Applied {
 	p.index++
 	entry.Index = p.index
 	applied, err := p.Apply(entry)
@@ -78,7 +79,7 @@ func (p *testPartition) beginEpoch(id uint64) {
 	p.unixNanos += int64(2 * time.Second)
 }
 
-func (p *testPartition) applyItems(items ...*corepb.Item) *core.Applied {
+func (p *testPartition) applyItems(items ...*corepb.Item) *state.Applied {
 	p.unixNanos += int64(time.Millisecond)
 	return p.applyEntry(group.Entry{Data: wire.Marshal(&corepb.Entry{
 		Version: version.First, UnixNanos: p.unixNanos, ElapsedNanos: int64(time.Millisecond), DedupRetentionNanos: int64(time.Second),

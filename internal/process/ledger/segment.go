@@ -12,6 +12,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core"
+	"github.com/nivara-health/quorate/internal/core/lineage"
 	"github.com/nivara-health/quorate/internal/library/audit"
 	"github.com/nivara-health/quorate/internal/process/blobstore"
 	"github.com/nivara-health/quorate/internal/process/ledger/ledgerpb"
@@ -133,7 +134,7 @@ func encodeSegment(segment *core.Segment, extent segmentRange) ([][]byte, error)
 	}
 	list := &ledgerpb.EntryList{}
 	for _, entry := range segment.Entries {
-		list.Entries = append(list.Entries, &ledgerpb.Entry{Index: entry.Index, Data: entry.Data, Epoch: core.EncodeEpoch(entry.Epoch)})
+		list.Entries = append(list.Entries, &ledgerpb.Entry{Index: entry.Index, Data: entry.Data, Epoch: lineage.EncodeEpoch(entry.Epoch)})
 	}
 	return append(append(blocks, wire.Marshal(list)), changeLists...), nil
 }

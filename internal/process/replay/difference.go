@@ -8,6 +8,7 @@ import (
 	"github.com/google/uuid"
 
 	"github.com/nivara-health/quorate/internal/core"
+	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/audit"
 	"github.com/nivara-health/quorate/internal/process/ledger"
 )
@@ -26,7 +27,7 @@ func (d *Difference) Error() string {
 
 // Apply applies an archived entry to machine, which must be at the end of the
 // previous one. It returns a *Difference unless it yields the archived leaves and root.
-func Apply(machine *core.Machine, entry *ledger.Entry) (*core.Applied, error) {
+func Apply(machine *core.Machine, entry *ledger.Entry) (*state.Applied, error) {
 	tree := machine.GetTree()
 	begin := tree.GetSize()
 	applied, err := machine.Apply(entry.Entry)

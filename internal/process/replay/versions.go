@@ -7,7 +7,7 @@ import (
 	"slices"
 
 	"github.com/nivara-health/quorate/internal/contract/execution"
-	"github.com/nivara-health/quorate/internal/core"
+	"github.com/nivara-health/quorate/internal/core/modules"
 	"github.com/nivara-health/quorate/internal/library/audit"
 )
 
@@ -19,7 +19,7 @@ type VersionUse struct {
 }
 
 // countVersions counts a cross-partition command only on its decider.
-func (r *Report) countVersions(modules *core.ModuleTable, leaves [][]byte) {
+func (r *Report) countVersions(modules *modules.Table, leaves [][]byte) {
 	for _, encoded := range leaves {
 		leaf, err := audit.ParseLeaf(encoded)
 		if err != nil || leaf.Kind == audit.KindActivation || leaf.Decision != (audit.LeafReference{}) {

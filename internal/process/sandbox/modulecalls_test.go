@@ -19,6 +19,7 @@ import (
 	"github.com/nivara-health/quorate/internal/core"
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/core/coretest"
+	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/placement"
 	"github.com/nivara-health/quorate/internal/library/schema"
 	"github.com/nivara-health/quorate/internal/library/version"
@@ -65,7 +66,7 @@ func newEchoPartition(t testing.TB) *echoPartition {
 // getUnixNanos advances by two minutes for each entry, which repays any debt of fuel.
 func (p *echoPartition) getUnixNanos() int64 { return testUnixNanos + int64(p.logIndex)*120e9 }
 
-func (p *echoPartition) applyItem(item *corepb.Item) core.Result {
+func (p *echoPartition) applyItem(item *corepb.Item) state.Result {
 	entry := &corepb.Entry{Version: p.protocolVersion, UnixNanos: p.getUnixNanos(), Items: []*corepb.Item{item}}
 	p.logIndex++
 	applied, err := p.machine.Apply(group.Entry{Index: p.logIndex, Data: wire.Marshal(entry)})

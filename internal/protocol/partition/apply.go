@@ -10,6 +10,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/kv"
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core"
+	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/version"
 	"github.com/nivara-health/quorate/internal/protocol/partition/confirm"
 )
@@ -53,7 +54,7 @@ func (p *Partition) reopenMachine(appliedIndex uint64) (err error) {
 // dropMachineOnError rebuilds the replica after a corrupt value, and returns any other fault of the host.
 func (p *Partition) dropMachineOnError(err error) error {
 	switch {
-	case errors.Is(err, core.ErrCorruptValue):
+	case errors.Is(err, state.ErrCorruptValue):
 		p.rebuildReplica(p.machine.Summarize().Position.Index, "diverged from its checksums")
 		return nil
 	case err != nil:
@@ -80,7 +81,7 @@ func (p *Partition) dropMachine() {
 // checkSoleVoter returns an error if an entry has read a corrupt value, and no other voter's digest can show that.
 func (p *Partition) checkSoleVoter() error {
 	if len(p.status.Voters) == 1 && p.machine.GetScrubber().HasReadCorruptValue() {
-		return core.ErrCorruptValue
+		return state.ErrCorruptValue
 	}
 	return nil
 }

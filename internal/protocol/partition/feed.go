@@ -11,6 +11,7 @@ import (
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core"
+	"github.com/nivara-health/quorate/internal/core/lineage"
 	"github.com/nivara-health/quorate/internal/library/feed"
 	"github.com/nivara-health/quorate/internal/library/probe"
 	"github.com/nivara-health/quorate/internal/library/session"
@@ -130,7 +131,7 @@ func getFeedPosition(machine *core.Machine) *wire.FeedPosition {
 func (p *Partition) hasFeedPosition(position *wire.FeedPosition) bool {
 	packedIndex := session.PackIndex(position.GetTerm(), position.GetLogIndex())
 	entry := session.Vector{{Partition: p.config.ID, Epoch: position.GetEpoch(), Index: packedIndex}}
-	return p.machine.GetLineage().CheckSession(entry) == core.SessionReached &&
+	return p.machine.GetLineage().CheckSession(entry) == lineage.SessionReached &&
 		position.GetLeafIndex() <= p.machine.GetTree().GetSize()
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core"
+	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/probe"
 )
 
@@ -140,7 +141,7 @@ func (p *Partition) answerEntry(entry *executedEntry) {
 }
 
 // answerAttemptWaiters takes a completion that the released entry of summary has fixed.
-func (p *Partition) answerAttemptWaiters(completion core.Completion, summary *core.Summary) {
+func (p *Partition) answerAttemptWaiters(completion state.Completion, summary *core.Summary) {
 	waiters := p.attemptWaiters[completion.Attempt]
 	delete(p.attemptWaiters, completion.Attempt)
 	waiters = slices.DeleteFunc(waiters, (*request).IsAnswered)
@@ -161,7 +162,7 @@ func (p *Partition) popProposal() *proposal {
 }
 
 // handleResult takes a result of the released entry that summary describes.
-func (p *Partition) handleResult(r *request, result core.Result, summary *core.Summary) {
+func (p *Partition) handleResult(r *request, result state.Result, summary *core.Summary) {
 	if r.GetQuery() != nil && !r.IsAnswered() && result.PendingAttempt == 0 && p.leader != nil {
 		p.leader.queryWaits.recordResult(r, result.Conflict, p.loop.GetElapsed())
 	}

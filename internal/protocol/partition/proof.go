@@ -5,7 +5,7 @@ import (
 	"strings"
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
-	"github.com/nivara-health/quorate/internal/core"
+	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/protocol/partition/checkpoint"
 )
 
@@ -79,7 +79,7 @@ func (a *auditReader) serveReceipt(r *request, operation *wire.ReceiptRequest) {
 			a.serveDeciderReceipt(r, operation)
 			return
 		}
-		var result core.Result
+		var result state.Result
 		reads := p.machine.RecordReads(func() { result = p.machine.GetDedup().FindReceipt(operation.CommandId, operation.Home) })
 		switch {
 		case !p.checkMachine():

@@ -10,7 +10,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/nivara-health/quorate/internal/core"
+	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/version"
 )
 
@@ -66,7 +66,7 @@ func (l *leader) awaitHandover(r *request) bool {
 }
 
 // advanceSlowQuery takes a completion in the released entry. proposeTime is 0 unless this replica has proposed that.
-func (l *leader) advanceSlowQuery(completion core.Completion, entry *executedEntry, proposeTime time.Duration) {
+func (l *leader) advanceSlowQuery(completion state.Completion, entry *executedEntry, proposeTime time.Duration) {
 	index := slices.IndexFunc(l.slowQueries, func(q *slowQuery) bool { return q.attempt == completion.Attempt })
 	if index < 0 {
 		return

@@ -4,8 +4,9 @@ import (
 	"time"
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
-	"github.com/nivara-health/quorate/internal/core"
 	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/core/lineage"
+	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/probe"
 )
 
@@ -39,7 +40,7 @@ func (p *Partition) runWhenCurrent(r *request, read func()) {
 }
 
 func (p *Partition) beginQuery(r *request) {
-	isReached := p.machine.GetLineage().CheckSession(r.session) == core.SessionReached
+	isReached := p.machine.GetLineage().CheckSession(r.session) == lineage.SessionReached
 	switch isSessionRead := r.GetQuery().SessionConsistency; {
 	case isSessionRead && isReached:
 		stepSessionRead.Record()
@@ -54,7 +55,7 @@ func (p *Partition) beginQuery(r *request) {
 	case !isReached:
 		// A follower may have applied the session's entry before this leader has.
 		p.runWhenCurrent(r, func() {
-			if p.machine.GetLineage().CheckSession(r.session) == core.SessionReached {
+			if p.machine.GetLineage().CheckSession(r.session) == lineage.SessionReached {
 				p.beginQuery(r)
 			} else {
 				p.requests.answer(r, newLostSessionResponse(p.config.ID))
@@ -133,7 +134,7 @@ func (p *Partition) runQuery(r *request) *wire.Response {
 		return nil
 	}
 	unixNanos = p.timeFloor.selectQueryTime(r, unixNanos, startTime)
-	var result core.Result
+	var result state.Result
 	var isLocal bool
 	reads := p.machine.RecordReads(func() {
 		result, isLocal = p.machine.RunQuery(r.GetQuery(), unixNanos, generateSeed(p.loop.GetRandom()))

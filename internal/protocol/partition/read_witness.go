@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/nivara-health/quorate/internal/contract/group"
-	"github.com/nivara-health/quorate/internal/core"
 	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/core/state"
 )
 
 // Past these bounds on the requests that wait for a commit, a request is dropped, and its sender repeats it.
@@ -68,7 +68,7 @@ func (w *readWitness) replyIfCommitted(check waitingCheck) bool {
 	if len(p.outputs.uncommitted) > 0 {
 		store = p.config.CommittedStore
 	}
-	reply := &corepb.ReadCheckReply{Id: check.Id, Digest: core.RepeatReads(store, check.ReadSet)}
+	reply := &corepb.ReadCheckReply{Id: check.Id, Digest: state.RepeatReads(store, check.ReadSet)}
 	if committed.Position.Index > check.Index {
 		reply.SessionToken = committed.EncodePositions()
 	}

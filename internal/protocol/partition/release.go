@@ -11,6 +11,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core"
+	"github.com/nivara-health/quorate/internal/core/state"
 )
 
 // executedEntry is an entry with what it has computed.
@@ -18,8 +19,8 @@ type executedEntry struct {
 	group.Entry
 	summary core.Summary
 	// results and completions are copied only if a request may wait for them.
-	results     []core.Result
-	completions []core.Completion
+	results     []state.Result
+	completions []state.Completion
 	// leader executed the entry, or is nil. It gets the channels and outboxes that the entry has changed.
 	leader       *leader
 	channels     []core.ChannelSummary
@@ -55,7 +56,7 @@ func (q *outputQueue) getExecutedIndex() uint64 {
 }
 
 // recordExecution copies the outputs of the entry that the machine has just executed.
-func (p *Partition) recordExecution(entry group.Entry, applied *core.Applied) {
+func (p *Partition) recordExecution(entry group.Entry, applied *state.Applied) {
 	executed := &executedEntry{Entry: entry, summary: p.machine.Summarize(), leader: p.leader}
 	if executed.needsRelease = len(p.proposals) > 0 || len(p.attemptWaiters) > 0; executed.needsRelease {
 		executed.results, executed.completions = slices.Clone(applied.Results), slices.Clone(applied.Completions)

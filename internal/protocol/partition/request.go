@@ -9,6 +9,8 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core"
+	"github.com/nivara-health/quorate/internal/core/lineage"
+	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/probe"
 	"github.com/nivara-health/quorate/internal/library/session"
 )
@@ -115,7 +117,7 @@ func (p *Partition) dispatchRequest(r *request) {
 // refuseLostSession reports whether it has refused r, which must not have run. A peer can report its loss while
 // r waits, for example for the lock of the lost transaction, so the check is repeated at the end of each wait.
 func (p *Partition) refuseLostSession(r *request) bool {
-	isLost := len(r.session) > 0 && p.machine != nil && p.machine.GetLineage().CheckSession(r.session) == core.SessionLost
+	isLost := len(r.session) > 0 && p.machine != nil && p.machine.GetLineage().CheckSession(r.session) == lineage.SessionLost
 	if isLost {
 		p.requests.answer(r, newLostSessionResponse(p.config.ID))
 	}
@@ -127,7 +129,7 @@ func newLostSessionResponse(partition group.ID) *wire.Response {
 }
 
 // answerResult responds with a final result of the released entry that summary describes.
-func (p *Partition) answerResult(r *request, result core.Result, summary *core.Summary) {
+func (p *Partition) answerResult(r *request, result state.Result, summary *core.Summary) {
 	if r.joinedAttempt && p.refuseLostSession(r) {
 		return
 	}

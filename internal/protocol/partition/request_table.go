@@ -7,6 +7,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/loop"
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core"
+	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/session"
 	"github.com/nivara-health/quorate/internal/protocol/partition/flow"
 )
@@ -84,7 +85,7 @@ func (t *requestTable) expireRequests() {
 }
 
 // makeResponse returns a response without a receipt.
-func (t *requestTable) makeResponse(r *request, result core.Result, summary *core.Summary) *wire.Response {
+func (t *requestTable) makeResponse(r *request, result state.Result, summary *core.Summary) *wire.Response {
 	if result.Code != wire.Code_CODE_OK {
 		refusal := wire.NewErrorResponse(result.Code, "%s", result.Message)
 		if result.IsAtCapacity {

@@ -13,7 +13,8 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/loop"
 	"github.com/nivara-health/quorate/internal/contract/wire"
-	"github.com/nivara-health/quorate/internal/core"
+	"github.com/nivara-health/quorate/internal/core/modules"
+	"github.com/nivara-health/quorate/internal/core/tableexport"
 	"github.com/nivara-health/quorate/internal/library/probe"
 )
 
@@ -30,7 +31,7 @@ var stepReadExportPage = probe.NewStep("partition.read_export_page")
 
 // Snapshot is the committed state at one entry. It is used from ExportSource.Loop.
 type Snapshot interface {
-	core.RowScanner
+	tableexport.RowScanner
 	Close()
 }
 
@@ -54,7 +55,7 @@ type tableExport struct {
 	snapshot      Snapshot
 	position      *wire.FeedPosition
 	tables        []*wire.ExportedTable
-	rowFields     core.RowFields
+	rowFields     modules.RowFields
 	isFeedEnabled bool
 
 	requested   []*wire.ExportedTable
@@ -239,7 +240,7 @@ func (t *exportTable) readPage(r *request, e *tableExport, pageIndex uint64, sta
 		if exportLoop.GetElapsed() >= deadline {
 			return
 		}
-		page, err := core.ReadExportPage(snapshot, e.tables, startKey, maxBytes)
+		page, err := tableexport.ReadPage(snapshot, e.tables, startKey, maxBytes)
 		page.LimitJSONBytes(e.rowFields)
 		p.loop.Post(func() {
 			if r.IsAnswered() || !p.checkRead(err) {

@@ -23,6 +23,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core"
 	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/placement"
 	"github.com/nivara-health/quorate/internal/library/schema"
 	"github.com/nivara-health/quorate/internal/library/version"
@@ -121,7 +122,7 @@ func (n *applyNode) runOnLoop(task func() error) time.Duration {
 }
 
 // applyEntry executes and commits entry, as a follower does.
-func (n *applyNode) applyEntry(entry partitionEntry) (*core.Applied, error) {
+func (n *applyNode) applyEntry(entry partitionEntry) (*state.Applied, error) {
 	machine, state := n.machines[entry.partition], n.states[entry.partition]
 	n.counts.entries++
 	n.counts.entryBytes += len(entry.Data)

@@ -1,4 +1,4 @@
-package core
+package lineage
 
 // A session that has seen a transaction may name only a participant's prepare, and the decider's entry. If a restore
 // keeps the first and loses the second, the participant aborts the attempt, and none of its own positions is lost.
@@ -12,15 +12,17 @@ import (
 
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/session"
+	"github.com/nivara-health/quorate/internal/library/version"
 )
 
 // maxEpochEndCount bounds ChannelBatch.epoch_ends. Peers take a position in an older epoch for lost.
 const maxEpochEndCount = 256
 
-// encodeEpochEnds returns ChannelBatch.epoch_ends, in bytes that never change. Its last position is the beginning of the current epoch.
-func (l *Lineage) encodeEpochEnds() []byte {
-	if l.encodedEpochEnds != nil || len(l.epochs) < 2 || !hasDeciderReceipts(l.metadata) {
+// EncodeEpochEnds returns ChannelBatch.epoch_ends, in bytes that never change. Its last position is the beginning of the current epoch.
+func (l *Lineage) EncodeEpochEnds() []byte {
+	if l.encodedEpochEnds != nil || len(l.epochs) < 2 || !version.DeciderReceipts.AppliesAt(l.metadata.Version) {
 		return l.encodedEpochEnds
 	}
 	lastIndexByEpoch := map[uint64]uint64{}
@@ -40,7 +42,7 @@ func (l *Lineage) encodeEpochEnds() []byte {
 
 func (l *Lineage) loadPeerEpochEnds() {
 	l.peerEpochEnds = map[group.ID]session.Vector{}
-	l.store.Scan([]byte{peerEpochEndsPrefix}, []byte{peerEpochEndsPrefix + 1}, func(_, encoded []byte) bool {
+	l.store.Scan([]byte{state.PeerEpochEndsPrefix}, []byte{state.PeerEpochEndsPrefix + 1}, func(_, encoded []byte) bool {
 		l.indexPeerEpochEnds(encoded)
 		return true
 	})
@@ -49,18 +51,18 @@ func (l *Lineage) loadPeerEpochEnds() {
 func (l *Lineage) indexPeerEpochEnds(encoded []byte) {
 	ends, err := session.Decode(encoded)
 	if err != nil || len(ends) == 0 {
-		l.store.recordFault(fmt.Errorf("the epoch ends of a peer of partition %d are malformed", l.partition))
+		l.store.RecordFault(fmt.Errorf("the epoch ends of a peer of partition %d are malformed", l.partition))
 		return
 	}
 	l.peerEpochEnds[ends[0].Partition] = ends
 }
 
-// recordPeerEpochEnds precedes the messages of a batch of the peer's newest epoch.
-func (l *Lineage) recordPeerEpochEnds(batch *corepb.ChannelBatch) {
-	if len(batch.EpochEnds) == 0 || !hasDeciderReceipts(l.metadata) {
+// RecordPeerEpochEnds precedes the messages of a batch of the peer's newest epoch.
+func (l *Lineage) RecordPeerEpochEnds(batch *corepb.ChannelBatch) {
+	if len(batch.EpochEnds) == 0 || !version.DeciderReceipts.AppliesAt(l.metadata.Version) {
 		return
 	}
-	key := []byte{peerEpochEndsPrefix, byte(batch.Sender >> 8), byte(batch.Sender)}
+	key := []byte{state.PeerEpochEndsPrefix, byte(batch.Sender >> 8), byte(batch.Sender)}
 	if !bytes.Equal(l.store.Get(key), batch.EpochEnds) {
 		l.store.Set(key, batch.EpochEnds)
 		l.indexPeerEpochEnds(batch.EpochEnds)

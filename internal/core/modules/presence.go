@@ -1,4 +1,4 @@
-package core
+package modules
 
 import (
 	"errors"
@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/schema"
 )
 
@@ -13,33 +14,33 @@ const maxUnknownFieldCount = 256
 
 type unknownFieldKey struct{ module, handler, fieldNumbers string }
 
-// checkActiveHandler applies the rules that only the home's active version can:
+// CheckActiveHandler applies the rules that only the home's active version can:
 // the sender may have encoded command with a catalog of any age.
-func (t *ModuleTable) checkActiveHandler(command *wire.Command, handler *schema.Handler) Result {
+func (t *Table) CheckActiveHandler(command *wire.Command, handler *schema.Handler) state.Result {
 	if handler.HiddenFromClients {
-		return newRefusal(wire.Code_CODE_NOT_FOUND, "only a module can send command %s", handler.Name)
+		return state.NewRefusal(wire.Code_CODE_NOT_FOUND, "only a module can send command %s", handler.Name)
 	}
 	err := handler.CheckPresence(command.FieldPresence)
 	if err == nil {
-		return Result{}
+		return state.Result{}
 	}
 	if unknown, isUnknown := errors.AsType[*schema.UnknownFieldError](err); isUnknown {
 		err = t.describeUnknownField(command, unknown)
 	}
-	return newRefusal(wire.Code_CODE_INVALID_REQUEST, "%v", err)
+	return state.NewRefusal(wire.Code_CODE_INVALID_REQUEST, "%v", err)
 }
 
 // describeUnknownField names the field as the first staged version does that has it. It compiles and retains no manifest.
-func (t *ModuleTable) describeUnknownField(command *wire.Command, unknown *schema.UnknownFieldError) error {
+func (t *Table) describeUnknownField(command *wire.Command, unknown *schema.UnknownFieldError) error {
 	key := unknownFieldKey{strings.Clone(command.Module), strings.Clone(command.Handler), unknown.Error()}
 	described := t.unknownFields[key]
 	if described != nil {
 		return described
 	}
-	t.store.Scan([]byte{manifestPrefix}, []byte{manifestPrefix + 1}, func(storeKey, encoded []byte) bool {
+	t.store.Scan([]byte{state.ManifestPrefix}, []byte{state.ManifestPrefix + 1}, func(storeKey, encoded []byte) bool {
 		manifest := &wire.Manifest{}
 		if err := manifest.UnmarshalVT(encoded); err != nil {
-			t.store.recordFault(fmt.Errorf("decode the stored manifest of version %x: %w", storeKey[1:], err))
+			t.store.RecordFault(fmt.Errorf("decode the stored manifest of version %x: %w", storeKey[1:], err))
 			return false
 		}
 		for _, handler := range manifest.Handlers {

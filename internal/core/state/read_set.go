@@ -1,4 +1,4 @@
-package core
+package state
 
 // A checksum cannot show that a value is missing or outdated. Other replicas can, by repeating the reads.
 
@@ -12,13 +12,12 @@ import (
 	"github.com/nivara-health/quorate/internal/core/corepb"
 )
 
-// RecordReads calls read outside an entry, and returns its reads of the store.
-// read must not use the ledger, which replicas move to the archive at different times.
-func (m *Machine) RecordReads(read func()) *corepb.ReadSet {
-	recorder := &readRecorder{Store: m.store.checksums.Store, set: &corepb.ReadSet{}}
-	m.store.checksums.Store = recorder
+// RecordReads calls read, and returns its reads of the store.
+func (s *Store) RecordReads(read func()) *corepb.ReadSet {
+	recorder := &readRecorder{Store: s.Checksums.Store, set: &corepb.ReadSet{}}
+	s.Checksums.Store = recorder
 	read()
-	m.store.checksums.Store = recorder.Store
+	s.Checksums.Store = recorder.Store
 	return recorder.set
 }
 

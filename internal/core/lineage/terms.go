@@ -1,4 +1,4 @@
-package core
+package lineage
 
 // An epoch and a log index do not identify an entry. A cold start from old disks may adopt the uncommitted entries of
 // a deposed leader, at indexes where its lost successor had committed others. A term and an index do identify one, and
@@ -10,6 +10,7 @@ import (
 	"encoding/binary"
 
 	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/session"
 )
 
@@ -20,40 +21,51 @@ type termID struct {
 
 func (l *Lineage) loadTerms() {
 	l.lastIndexByTerm = map[termID]uint64{}
-	for _, ended := range readAll[corepb.EndedTerm](l.store, endedTermPrefix) {
+	for _, ended := range state.ReadAll[corepb.EndedTerm](l.store, state.EndedTermPrefix) {
 		l.lastIndexByTerm[termID{ended.Epoch, ended.Term}] = ended.LastIndex
 	}
 }
 
-// recordTerm takes Entry.term of the current entry. A term that is not greater continues
+// RecordTerm takes Entry.term of the current entry. A term that is not greater continues
 // the current one, so that positions still ascend after session.TermCount elections.
-func (l *Lineage) recordTerm(term uint32) {
+func (l *Lineage) RecordTerm(term uint32) {
 	if term > l.metadata.Term {
-		l.endTerm()
+		l.EndTerm()
 		l.metadata.Term = term
 	}
 	if l.metadata.Term != 0 {
-		l.metadata.TermLastIndex = l.entry.index
+		l.metadata.TermLastIndex = l.entry.Index
 	}
 }
 
-// endTerm precedes the first entry of another term or epoch.
-func (l *Lineage) endTerm() {
+// EndTerm precedes the first entry of another term or epoch.
+func (l *Lineage) EndTerm() {
 	if l.metadata.Term == 0 {
 		return
 	}
 	ended := &corepb.EndedTerm{Epoch: l.GetEpoch(), Term: l.metadata.Term, LastIndex: l.metadata.TermLastIndex}
-	key := binary.BigEndian.AppendUint64([]byte{endedTermPrefix}, ended.Epoch)
-	l.store.writeRecord(binary.BigEndian.AppendUint32(key, ended.Term), ended)
+	key := binary.BigEndian.AppendUint64([]byte{state.EndedTermPrefix}, ended.Epoch)
+	l.store.WriteRecord(binary.BigEndian.AppendUint32(key, ended.Term), ended)
 	l.lastIndexByTerm[termID{ended.Epoch, ended.Term}] = ended.LastIndex
 	l.metadata.Term, l.metadata.TermLastIndex = 0, 0
 }
 
-// getTokenPosition names the last entry that has a term. The entries after it are empty, and change nothing.
-func (l *Lineage) getTokenPosition() session.Position {
-	position := session.Position{Partition: l.partition, Epoch: l.GetEpoch(), Index: l.entry.index}
+// GetTokenPosition names the last entry that has a term. The entries after it are empty, and change nothing.
+func (l *Lineage) GetTokenPosition() session.Position {
+	position := session.Position{Partition: l.partition, Epoch: l.GetEpoch(), Index: l.entry.Index}
 	if l.metadata.Term != 0 {
 		position.Index = session.PackIndex(l.metadata.Term, l.metadata.TermLastIndex)
 	}
 	return position
+}
+
+// FindTerm returns the first term of the current epoch that has an entry at or after logIndex.
+func (l *Lineage) FindTerm(logIndex uint64) uint32 {
+	term := l.metadata.Term
+	for id, lastIndex := range l.lastIndexByTerm {
+		if id.epoch == l.GetEpoch() && lastIndex >= logIndex {
+			term = min(term, id.term)
+		}
+	}
+	return term
 }

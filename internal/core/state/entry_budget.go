@@ -1,0 +1,77 @@
+package state
+
+// A leader bounds an entry's input, but only a run shows its fuel and its output. From protocol 3, an entry therefore
+// has a budget of both, so that every replica can apply whatever is logged. Work that has begun always finishes: a
+// request, message, send or callback is compared with the budget once, before its first run or fetch of rows.
+
+import (
+	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/library/version"
+)
+
+const (
+	// budgetFuel is about 100 ms.
+	budgetFuel  = 250_000_000
+	budgetBytes = 16 << 20
+)
+
+// workClass selects a budget. Each has its own, so that none starves another.
+type workClass int
+
+// The classes of work.
+const (
+	WorkRequests workClass = iota
+	WorkMessages
+	workCallbacks
+	WorkSends
+	// WorkSpeculation limits the workers, under their mutex. It differs between replicas, and changes no result.
+	WorkSpeculation
+	workClassCount
+)
+
+type workUsage struct {
+	fuel      uint64
+	byteCount int
+}
+
+// entryBudget is renewed for each entry.
+type entryBudget struct {
+	isEnabled, IsArchiveBacklogFull bool
+	// Class is that of the current work.
+	Class  workClass
+	usages [workClassCount]workUsage
+	// DeferredMessage is the refused message whose attempt has the most restarts. It is applied after the
+	// entry's items, so that overload cannot make every attempt start again before any has finished.
+	DeferredMessage      *corepb.ChannelMessage
+	DeferredRestartCount uint32
+}
+
+// NewEntryBudget returns the unspent budget of entry.
+func NewEntryBudget(protocolVersion uint32, entry *corepb.Entry) entryBudget {
+	isEnabled := version.EntryBudgets.AppliesAt(protocolVersion)
+	return entryBudget{isEnabled: isEnabled, IsArchiveBacklogFull: isEnabled && entry.IsArchiveBacklogFull}
+}
+
+// IsSpent reports whether no further work of class may begin.
+func (b *entryBudget) IsSpent(class workClass) bool {
+	return b.isEnabled && (b.usages[class].fuel >= budgetFuel || b.usages[class].byteCount >= budgetBytes)
+}
+
+// ChargeRun charges a run's fuel and output to class.
+func (b *entryBudget) ChargeRun(class workClass, outcome *corepb.Outcome, consumedFuel uint64) {
+	b.usages[class].fuel += consumedFuel
+	b.ChargeBytes(class, outcome.SizeVT())
+}
+
+// ChargeBytes charges byteCount to class.
+func (b *entryBudget) ChargeBytes(class workClass, byteCount int) {
+	b.usages[class].byteCount += byteCount
+}
+
+// GetCallbackClass puts a callback that has waited in the send queue with the sends.
+func (b *entryBudget) GetCallbackClass() workClass {
+	if b.Class == WorkSends {
+		return WorkSends
+	}
+	return workCallbacks
+}
