@@ -56,7 +56,7 @@ linters:
           files:
             - "**/internal/protocol/{clockguard,control,executor,node,partition,replica,topology}/*.go"
             - "**/internal/process/backup/export/*.go"
-            - "**/internal/protocol/partition/{channel,checkpoint,confirm,flow}/*.go"
+            - "**/internal/protocol/{node,partition}/*/*.go"
             - "**/internal/protocol/replica/*/*.go"
             - "!$test"
           deny:

@@ -23,8 +23,8 @@ func (n *Node) ListArchiveBacklogs() []ArchiveBacklog {
 		if hosted.partition == nil {
 			continue
 		}
-		byteCount, sinceUnixNanos := hosted.partition.GetArchiveBacklog()
-		backlog := ArchiveBacklog{Partition: hosted.entry.id, ByteCount: byteCount, FrontierLag: hosted.partition.GetFrontierLag()}
+		byteCount, sinceUnixNanos := hosted.partition.GetArchiving().GetArchiveBacklog()
+		backlog := ArchiveBacklog{Partition: hosted.entry.id, ByteCount: byteCount, FrontierLag: hosted.partition.GetArchiving().GetFrontierLag()}
 		if sinceUnixNanos != 0 {
 			backlog.Lag = time.Duration(max(n.config.Runtime.GetUnixNanos()-sinceUnixNanos, 0))
 		}

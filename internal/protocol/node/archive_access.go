@@ -27,7 +27,7 @@ func (n *Node) hasArchiveAccess() bool {
 }
 
 func (h *hostedGroup) isArchiveStalled() bool {
-	return h.partition != nil && h.partition.IsArchiveStalled()
+	return h.partition != nil && h.partition.GetArchiving().IsArchiveStalled()
 }
 
 // updateArchiveStall sets hosted.isArchiveStalledAlone, which then lasts as long as the stall.

@@ -134,8 +134,8 @@ func (n *Node) ForceRecovery(id group.ID) error {
 	if hosted == nil {
 		return fmt.Errorf("node %s hosts no replica of %s", n.config.ID, describeGroup(id))
 	}
-	if hosted.partition != nil && hosted.partition.IsBehindArchive() {
-		hosted.partition.AcceptDataLoss()
+	if hosted.partition != nil && hosted.partition.GetColdStartCheck().IsBehindArchive() {
+		hosted.partition.GetColdStartCheck().AcceptDataLoss()
 	} else {
 		hosted.replica.ForceRecovery()
 	}
@@ -160,7 +160,7 @@ func (n *Node) ListReplicas() []ReplicaReport {
 		report := ReplicaReport{Group: hosted.entry.id, Status: *hosted.entry.status.Load(), Details: hosted.replica.GetDetails()}
 		report.ApplyDelay = hosted.replica.GetApplyDelay()
 		if hosted.partition != nil {
-			report.Divergence, report.IsBehindArchive = hosted.partition.GetDivergence(), hosted.partition.IsBehindArchive()
+			report.Divergence, report.IsBehindArchive = hosted.partition.GetDivergence(), hosted.partition.GetColdStartCheck().IsBehindArchive()
 		}
 		if report.Details.Phase != replica.PhaseRetired {
 			reports = append(reports, report)

@@ -4,15 +4,15 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/network"
 	"github.com/nivara-health/quorate/internal/contract/wire"
-	"github.com/nivara-health/quorate/internal/protocol/partition"
+	"github.com/nivara-health/quorate/internal/protocol/partition/changefeed"
 	"github.com/nivara-health/quorate/internal/protocol/replica"
 	"github.com/nivara-health/quorate/internal/protocol/storage"
 )
 
-func (n *Node) createExportSource(state *storage.State, owner *replica.Replica) *partition.ExportSource {
-	return &partition.ExportSource{
+func (n *Node) createExportSource(state *storage.State, owner *replica.Replica) *changefeed.ExportSource {
+	return &changefeed.ExportSource{
 		Loop: n.exportLoop, CompareState: owner.CompareState,
-		NewSnapshot: func() (partition.Snapshot, uint64, error) {
+		NewSnapshot: func() (changefeed.Snapshot, uint64, error) {
 			snapshot, err := state.NewSnapshot()
 			if err != nil {
 				return nil, 0, err

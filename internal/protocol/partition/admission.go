@@ -4,10 +4,10 @@ package partition
 
 import (
 	"cmp"
-	"time"
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/protocol/partition/flow"
+	"github.com/nivara-health/quorate/internal/protocol/partition/request"
 )
 
 const maxOperationNoteBytes = 256
@@ -22,58 +22,51 @@ func getPriority(message *wire.Request) flow.Priority {
 	return flow.PriorityNormal
 }
 
-func newCapacityRefusal(retryDelay time.Duration) *wire.Response {
-	return &wire.Response{
-		Code: wire.Code_CODE_OVERLOADED, AtCapacity: true, RetryDelayMillis: uint32(retryDelay.Milliseconds()),
-		Message: "too many requests wait for the partition's log",
-	}
-}
-
 // admit queues r for the next entry, or refuses it.
-func (l *leader) admit(r *request) {
-	if l.refuseForMatching(r) || l.refuseStaleRevision(r) || l.refuseUnconfiguredGateway(r) {
+func (l *leader) admit(r *request.Request) {
+	if l.paymentHolds.RefuseForMatching(r) || l.refuseStaleRevision(r) || l.refuseUnconfiguredGateway(r) {
 		return
 	}
 	if noteBytes := len(r.GetEffectOperation().GetNote()); noteBytes > maxOperationNoteBytes {
-		l.requests.refuse(r, wire.Code_CODE_INVALID_REQUEST, "note has %d bytes, limit is %d", noteBytes, maxOperationNoteBytes)
+		l.requests.Refuse(r, wire.Code_CODE_INVALID_REQUEST, "note has %d bytes, limit is %d", noteBytes, maxOperationNoteBytes)
 		return
 	}
 	if stage := r.GetStageModule(); stage != nil && len(stage.CompressedArtifact) == 0 {
-		l.requests.refuse(r, wire.Code_CODE_NOT_FOUND, "version %x is not staged", stage.CodeHash)
+		l.requests.Refuse(r, wire.Code_CODE_NOT_FOUND, "version %x is not staged", stage.CodeHash)
 		return
 	}
-	l.waitStartTime = cmp.Or(l.waitStartTime, r.arrival)
-	l.requests.flow.Enqueue(r, getPriority(r.Request), l.loop.GetElapsed())
+	l.waitStartTime = cmp.Or(l.waitStartTime, r.Arrival)
+	l.requests.Flow.Enqueue(r, getPriority(r.Request), l.loop.GetElapsed())
 	l.triggerPropose()
 }
 
 // refuseQueuedIfUnavailable refuses the queued requests while none may be proposed.
 func (l *leader) refuseQueuedIfUnavailable() {
-	if _, queuedCount := l.requests.flow.CountQueued(); queuedCount == 0 {
+	if _, queuedCount := l.requests.Flow.CountQueued(); queuedCount == 0 {
 		return
 	}
 	if reason := l.getUnavailableReason(); reason != "" {
 		// Payouts continue while the archive's backlog is full, so an operator must be able to pause and resend them.
 		// No action, not even a backup, is acknowledged without its record.
-		admitsOperations := l.isArchiveBacklogFull() && l.getUnreadableReason() == ""
-		var admitted []*request
-		for r, isFound := l.requests.flow.Dequeue(); isFound; r, isFound = l.requests.flow.Dequeue() {
+		admitsOperations := l.view.IsArchiveBacklogFull() && l.getUnreadableReason() == ""
+		var admitted []*request.Request
+		for r, isFound := l.requests.Flow.Dequeue(); isFound; r, isFound = l.requests.Flow.Dequeue() {
 			operation := r.GetEffectOperation()
 			if admitsOperations && (operation.GetGateway() != "" || operation.GetAction() == wire.EffectAction_EFFECT_ACTION_RECORD) {
 				admitted = append(admitted, r)
 			} else {
-				l.requests.refuse(r, wire.Code_CODE_UNAVAILABLE, "partition %d: %s", l.config.ID, reason)
+				l.requests.Refuse(r, wire.Code_CODE_UNAVAILABLE, "partition %d: %s", l.config.ID, reason)
 			}
 		}
 		for _, r := range admitted {
-			l.requests.flow.Enqueue(r, getPriority(r.Request), r.arrival)
+			l.requests.Flow.Enqueue(r, getPriority(r.Request), r.Arrival)
 		}
 	}
 }
 
 // redirectQueued sends every request that has not been proposed to the next leader.
 func (l *leader) redirectQueued() {
-	for r, isFound := l.requests.flow.Dequeue(); isFound; r, isFound = l.requests.flow.Dequeue() {
-		l.requests.redirect(r)
+	for r, isFound := l.requests.Flow.Dequeue(); isFound; r, isFound = l.requests.Flow.Dequeue() {
+		l.requests.Redirect(r)
 	}
 }

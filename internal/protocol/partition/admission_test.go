@@ -43,7 +43,7 @@ func TestSustainedOverloadIsRefusedBeforeTheApplyLoop(t *testing.T) {
 	totalCount += receiptCount
 
 	c.RunFor(2 * time.Second)
-	require.Zero(t, c.groups[0].getLeader().requests.flow.GetUnansweredCount())
+	require.Zero(t, c.groups[0].getLeader().requests.Flow.GetUnansweredCount())
 	c.requireResult(fmt.Sprint(totalCount), c.call(newQuery("get:a/1:a", "a/1")))
 }
 

@@ -12,6 +12,8 @@ import (
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/library/probe"
 	"github.com/nivara-health/quorate/internal/protocol/partition/confirm"
+	"github.com/nivara-health/quorate/internal/protocol/partition/request"
+	"github.com/nivara-health/quorate/internal/protocol/partition/view"
 )
 
 var (
@@ -44,7 +46,7 @@ func (e *digestExchange) sendDigests(node group.NodeID, firstIndex uint64, reply
 	p := e.partition
 	report := &corepb.DigestReport{Epoch: p.machine.GetLineage().GetEpoch()}
 	report.FirstIndex, report.Digests = e.tracker.BuildReport(firstIndex)
-	p.sendPeerMessage(node, p.config.ID, &corepb.PeerMessage{ReplyRequested: replyRequested, DigestReport: report})
+	p.view.SendPeerMessage(node, p.config.ID, &corepb.PeerMessage{ReplyRequested: replyRequested, DigestReport: report})
 }
 
 // pollDigests asks nodes for the digests that followers send only to the leader, or that were lost.
@@ -81,14 +83,14 @@ func (e *digestExchange) tickAgreement() bool {
 	p := e.partition
 	now := p.loop.GetElapsed()
 	// No request still waits for such an entry, but its proposal must be taken off the queue.
-	for p.leader == nil && len(p.outputs.unconfirmed) > 0 && now-p.outputs.unconfirmed[0].commitTime > requestTimeout {
+	for p.leader == nil && len(p.outputs.unconfirmed) > 0 && now-p.outputs.unconfirmed[0].commitTime > request.Timeout {
 		p.releaseOldestEntry()
 	}
 	if p.machine == nil {
 		return false
 	}
 	unconfirmed, nodes := p.outputs.unconfirmed, e.tracker.ListSuspects()
-	isLate := len(unconfirmed) > 0 && (p.leader == nil || now-unconfirmed[0].commitTime >= busyTickInterval)
+	isLate := len(unconfirmed) > 0 && (p.leader == nil || now-unconfirmed[0].commitTime >= view.BusyTickInterval)
 	if isLate || e.tracker.GetDisputedIndex() != 0 {
 		nodes = p.status.Voters
 	}
@@ -114,7 +116,7 @@ func (e *digestExchange) compareDigests() {
 		return
 	}
 	if index := e.tracker.GetDisputedIndex(); index != 0 {
-		p.busyTick.armAtMultiple(busyTickInterval)
+		p.busyTick.armAtMultiple(view.BusyTickInterval)
 		if nodes := e.tracker.FindOutvotingMajority(); nodes != nil {
 			p.HandleDivergence(index, nodes)
 		}
@@ -130,7 +132,7 @@ func (p *Partition) ReceiveDigests(term uint64, digests []group.FollowerDigest) 
 		p.digests.tracker.RecordAcknowledgement(digest)
 	}
 	if len(p.digests.tracker.ListSuspects()) > 0 {
-		p.busyTick.armAtMultiple(busyTickInterval)
+		p.busyTick.armAtMultiple(view.BusyTickInterval)
 	}
 	p.digests.compareDigests()
 	p.armBusyTick()

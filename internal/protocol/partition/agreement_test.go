@@ -9,6 +9,7 @@ import (
 
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/protocol/partition/view"
 )
 
 // corruptRow makes the row "a" of entityID 41 on this replica alone.
@@ -72,7 +73,7 @@ func TestDivergedFollowerRebuildsWhileTheLeaderServes(t *testing.T) {
 	c.requireResult("1", c.call(c.newCommand("add:a/1:a", "a/1")))
 	logIndex := len(g.log)
 	c.requireResult("2", c.call(c.newCommand("add:a/1:a", "a/1")))
-	c.RunFor(2 * busyTickInterval)
+	c.RunFor(2 * view.BusyTickInterval)
 	g.replicas[1].requireRebuildAt(logIndex)
 }
 
@@ -84,7 +85,7 @@ func TestScrubFindsStateThatNoCommandReads(t *testing.T) {
 		follower.mayRebuild = true
 		for range 4 {
 			require.Equal(t, wire.Code_CODE_OK, c.call(c.newCommand("add:a/1:a", "a/1")).Code)
-			c.RunFor(idleTickInterval + 2*busyTickInterval)
+			c.RunFor(view.IdleTickInterval + 2*view.BusyTickInterval)
 		}
 		require.NotEmpty(t, follower.rebuildReason, "key %q", key)
 	}
@@ -99,7 +100,7 @@ func TestNoReplicaRebuildsWithoutAnAgreeingMajority(t *testing.T) {
 	require.Empty(t, g.getLeader().rebuildReason)
 
 	g.replicas[2].applyCommitted()
-	c.RunFor(2 * busyTickInterval)
+	c.RunFor(2 * view.BusyTickInterval)
 	require.NotEmpty(t, g.getLeader().rebuildReason)
 }
 

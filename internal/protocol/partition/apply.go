@@ -13,6 +13,7 @@ import (
 	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/version"
 	"github.com/nivara-health/quorate/internal/protocol/partition/confirm"
+	"github.com/nivara-health/quorate/internal/protocol/partition/view"
 )
 
 var _ group.Speculator = (*Partition)(nil)
@@ -47,7 +48,7 @@ func (p *Partition) reopenMachine(appliedIndex uint64) (err error) {
 		p.verifier, err = p.newVerifier(), p.machine.Err()
 	}
 	p.lastEntryTime = p.loop.GetElapsed()
-	p.busyTick.armAtMultiple(busyTickInterval)
+	p.busyTick.armAtMultiple(view.BusyTickInterval)
 	return p.dropMachineOnError(err)
 }
 
@@ -67,14 +68,15 @@ func (p *Partition) dropMachineOnError(err error) error {
 func (p *Partition) dropMachine() {
 	p.stopLeading()
 	p.machine, p.digests.tracker, p.digests.reportedIndex, p.outputs, p.verifier = nil, nil, 0, outputQueue{}, nil
-	p.requests.sessionToken, p.leaderless = nil, leaderlessState{startTime: p.loop.GetElapsed()}
-	p.replaceArchiver(nil)
+	p.requests.ResetSessionToken()
+	p.archiving.Reset()
 	p.certifiedVoters.Store(nil)
 	p.ready.Store(false)
-	for _, pending := range p.requests.unanswered {
-		p.requests.abandon(pending, wire.Code_CODE_NOT_LEADER, "the replica's state is being replaced")
+	for _, pending := range p.requests.Unanswered {
+		p.requests.Abandon(pending, wire.Code_CODE_NOT_LEADER, "the replica's state is being replaced")
 	}
-	p.requests.unanswered, p.proposals, p.sessionWaiters, p.lockWaiters = nil, nil, nil, lockWaiters{}
+	p.requests.Unanswered, p.proposals, p.lockWaiters = nil, nil, lockWaiters{}
+	p.queries.DropSessionWaiters()
 	clear(p.attemptWaiters)
 }
 
@@ -85,9 +87,6 @@ func (p *Partition) checkSoleVoter() error {
 	}
 	return nil
 }
-
-// checkMachine reports whether what the machine has returned outside an entry may be used.
-func (p *Partition) checkMachine() bool { return p.checkRead(nil) }
 
 // checkRead is checkMachine after a read that returned readErr.
 func (p *Partition) checkRead(readErr error) bool {
@@ -123,13 +122,13 @@ func (p *Partition) Apply(entry group.Entry) error {
 
 // MayExecuteOnAppend implements group.Speculator.
 func (p *Partition) MayExecuteOnAppend() bool {
-	return version.SecondReleasePeers.AppliesAt(p.getProtocolVersion())
+	return version.SecondReleasePeers.AppliesAt(p.config.GetProtocolVersion())
 }
 
 // Execute implements group.Speculator.
 func (p *Partition) Execute(entry group.Entry) (digest uint64, err error) {
 	if p.machine == nil {
-		return 0, errStopped
+		return 0, view.ErrStopped
 	}
 	startTime := p.loop.GetElapsed()
 	applied, err := p.machine.Apply(entry)
@@ -149,20 +148,20 @@ func (p *Partition) Execute(entry group.Entry) (digest uint64, err error) {
 		p.stopLeading() // Its further proposals would be dropped, and no entry might follow to show that.
 	}
 	if entry.Epoch != nil {
-		p.replaceArchiver(nil)
+		p.archiving.ReplaceArchiver(nil)
 	}
 	if p.machine.GetDedup().GetFenceUnixNanos() != p.GetFenceUnixNanos() {
 		p.publishFence()
 	}
 	p.recordExecution(entry, applied)
 	p.wakeLockWaiters()
-	p.wakeSessionWaiters()
+	p.queries.WakeSessionWaiters()
 	if p.leader != nil {
 		p.leader.notifyExecuted(entry)
 	}
-	p.updateArchive()
+	p.archiving.UpdateArchive()
 	if !p.IsReady() {
-		p.busyTick.armAtMultiple(busyTickInterval)
+		p.busyTick.armAtMultiple(view.BusyTickInterval)
 	} else if p.leader != nil {
 		p.armBusyTick()
 	}
@@ -185,12 +184,13 @@ func (p *Partition) RollBack(committedIndex uint64) error {
 		return nil
 	}
 	p.stopLeading()
-	p.outputs.uncommitted, p.outputs.requestedIndex, p.requests.sessionToken = nil, 0, nil
+	p.outputs.uncommitted, p.outputs.requestedIndex = nil, 0
+	p.requests.ResetSessionToken()
 	p.digests.tracker.RollBack()
 	p.certifiedVoters.Store(nil)
-	for _, pending := range p.requests.unanswered {
-		if !pending.inLog {
-			p.requests.redirect(pending)
+	for _, pending := range p.requests.Unanswered {
+		if !pending.InLog {
+			p.requests.Redirect(pending)
 		}
 	}
 	return p.reopenMachine(committedIndex)

@@ -14,6 +14,7 @@ import (
 	"github.com/nivara-health/quorate/internal/process/blobstore"
 	"github.com/nivara-health/quorate/internal/process/ledger"
 	"github.com/nivara-health/quorate/internal/protocol/partition/checkpoint"
+	"github.com/nivara-health/quorate/internal/protocol/partition/request"
 )
 
 // archivedCluster has one partition on one node, and an archive in memory.
@@ -42,7 +43,7 @@ func attachArchive(t *testing.T, cluster *testCluster) *archivedCluster {
 		Client: client, LocalLeafCount: 1, MaxBacklogBytes: 1 << 30,
 		RunTask: func(_ time.Duration, task func(context.Context)) { c.Schedule(c.latency, func() { task(t.Context()) }) },
 	}
-	c.group.getLeader().config.Archive = c.archive
+	c.group.getLeader().setArchive(c.archive)
 	c.group.elect(1, true)
 	return c
 }
@@ -111,7 +112,7 @@ func TestRetryContinuesAReceiptSearch(t *testing.T) {
 	receipt := c.call(command).Receipt
 	require.Greater(t, receipt.LeafIndex, uint64(fillerCount))
 	c.waitForExpiry(command)
-	c.latency = requestTimeout / 3
+	c.latency = request.Timeout / 3
 	response := c.lookUpReceipt(command)
 	require.Equal(t, wire.Code_CODE_UNAVAILABLE, response.Code)
 	for retryCount := 0; retryCount < 10 && response.Code == wire.Code_CODE_UNAVAILABLE; retryCount++ {
@@ -197,7 +198,7 @@ func TestRetryContinuesTheSearchForACommandsHome(t *testing.T) {
 	command := c.newCommand("add:a/1:a", "a/1")
 	receipt := c.call(command).Receipt
 	c.waitForExpiry(command)
-	c.latency = 2 * requestTimeout
+	c.latency = 2 * request.Timeout
 	response := c.lookUpReceipt(command)
 	require.Equal(t, wire.Code_CODE_UNAVAILABLE, response.Code)
 	for retryCount := 0; retryCount < 20 && response.Code == wire.Code_CODE_UNAVAILABLE; retryCount++ {

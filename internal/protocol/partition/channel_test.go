@@ -25,8 +25,8 @@ func (c *testCluster) requireIdle() {
 		}
 		for _, replica := range g.replicas {
 			require.Equal(c.t, status.AuditRoot, replica.machine.GetTree().GetRoot())
-			require.Zero(c.t, replica.requests.flow.GetUnansweredCount()+len(replica.proposals)+len(replica.attemptWaiters))
-			require.Zero(c.t, replica.requests.flow.GetUnansweredBytes())
+			require.Zero(c.t, replica.requests.Flow.GetUnansweredCount()+len(replica.proposals)+len(replica.attemptWaiters))
+			require.Zero(c.t, replica.requests.Flow.GetUnansweredBytes())
 		}
 	}
 }
@@ -172,7 +172,7 @@ func TestMismatchIsProposedAgainAfterApplyHasDismissedOne(t *testing.T) {
 func TestLeaderLogsNoMessageFromAClockFarAhead(t *testing.T) {
 	c := newTestCluster(t, 1, 2, 3)
 	for _, replica := range c.groups[1].replicas {
-		replica.config.ReadTrustedClock = func() (int64, bool) { return c.GetUnixNanos() + int64(time.Second), true }
+		replica.setClockReader(func() (int64, bool) { return c.GetUnixNanos() + int64(time.Second), true })
 	}
 	call := c.start(c.newCommand("add:a/1:a", "a/1", "b/1"))
 	c.RunFor(450 * time.Millisecond)

@@ -10,6 +10,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/library/version"
+	"github.com/nivara-health/quorate/internal/protocol/partition/view"
 )
 
 const rowKey = "raccount:a/1\x00rows\x00a"
@@ -33,7 +34,7 @@ func TestQueryReturnsNoCorruptRow(t *testing.T) {
 		c := newTestCluster(t, 1, 1, 5)
 		g := c.groups[0]
 		token := c.call(c.newCommand("add:a/1:a", "a/1")).SessionToken
-		c.RunFor(busyTickInterval)
+		c.RunFor(view.BusyTickInterval)
 		leader, follower := g.getLeader(), g.replicas[1]
 		leader.flipStoredBit(rowKey, offset)
 		follower.flipStoredBit(rowKey, offset)
@@ -49,7 +50,7 @@ func TestQueryReturnsNoCorruptRow(t *testing.T) {
 func TestQueryReturnsNoRowThatWasComputedFromACorruptOne(t *testing.T) {
 	c := newTestCluster(t, 1, 1, 3)
 	c.call(c.newCommand("add:a/1:a", "a/1"))
-	c.RunFor(busyTickInterval)
+	c.RunFor(view.BusyTickInterval)
 	follower := c.groups[0].replicas[1]
 	follower.flipStoredBit(rowKey, 0)
 	c.isLinkCut = func(from, to group.NodeID) bool { return from == 2 || to == 2 }
@@ -66,7 +67,7 @@ func TestMajorityVerifiesARowOfProtocol1(t *testing.T) {
 		c := newTestClusterAtVersion(t, 1, 1, 3, version.First)
 		g := c.groups[0]
 		c.call(c.newCommand("add:a/1:a", "a/1"))
-		c.RunFor(2 * idleTickInterval)
+		c.RunFor(2 * view.IdleTickInterval)
 		c.protocolVersion = version.Second
 		c.call(c.newCommand("add:a/2:a", "a/2"))
 		if isCorrupt {
@@ -87,7 +88,7 @@ func TestCorruptIntentIsNotSent(t *testing.T) {
 	g := c.groups[0]
 	g.getLeader().leader.stopExecutor()
 	c.call(c.newCommand("emit:a/1:claim", "a/1"))
-	c.RunFor(busyTickInterval)
+	c.RunFor(view.BusyTickInterval)
 	g.replicas[1].flipStoredBit("i", 0)
 	g.elect(2, true)
 	c.RunFor(time.Second)

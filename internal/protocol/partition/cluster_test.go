@@ -22,6 +22,7 @@ import (
 	"github.com/nivara-health/quorate/internal/protocol/executor"
 	"github.com/nivara-health/quorate/internal/protocol/executor/simgateway"
 	"github.com/nivara-health/quorate/internal/protocol/partition/checkpoint"
+	"github.com/nivara-health/quorate/internal/protocol/partition/request"
 )
 
 const transitDelay = 200 * time.Microsecond
@@ -329,7 +330,7 @@ func (r *testReplica) start(message *wire.Request) *pendingCall {
 }
 
 func (p *pendingCall) waitForResponse() *wire.Response {
-	require.True(p.cluster.t, p.cluster.RunUntil(2*requestTimeout, func() bool { return p.Response != nil }), "request was not answered")
+	require.True(p.cluster.t, p.cluster.RunUntil(2*request.Timeout, func() bool { return p.Response != nil }), "request was not answered")
 	return p.Response
 }
 
@@ -376,4 +377,12 @@ func (c *testCluster) blockMessagesTo(blocked group.ID) {
 		}
 		return getDefaultDelays(from, to)
 	}
+}
+
+func (r *testReplica) setArchive(archive *checkpoint.Archive) {
+	r.config.Archive, r.view.Archive = archive, archive
+}
+
+func (r *testReplica) setClockReader(read func() (unixNanos int64, isTrusted bool)) {
+	r.config.ReadTrustedClock, r.view.ReadTrustedClock = read, read
 }

@@ -24,8 +24,8 @@ func (g *testGroup) rollBack(entryCount int) {
 func (g *testGroup) acceptDataLosses() {
 	g.cluster.Schedule(10*time.Millisecond, g.acceptDataLosses)
 	for _, replica := range g.replicas {
-		if replica.IsBehindArchive() {
-			replica.AcceptDataLoss()
+		if replica.GetColdStartCheck().IsBehindArchive() {
+			replica.GetColdStartCheck().AcceptDataLoss()
 		}
 	}
 }
@@ -74,7 +74,7 @@ func TestColdStartBehindTheArchiveHaltsUntilTheLossIsAccepted(t *testing.T) {
 	}
 	require.LessOrEqual(t, c.groups[1].getLeader().machine.GetChannels().GetChannel(0).GetPeerEpoch(), uint64(1),
 		"a restore would discard the peer's entries after a batch of the halted epoch")
-	c.group.getLeader().AcceptDataLoss()
+	c.group.getLeader().GetColdStartCheck().AcceptDataLoss()
 	c.requireServiceAfterLoss(3)
 }
 
@@ -98,7 +98,7 @@ func TestColdStartDuringAnArchiveOutageServesAndHaltsLater(t *testing.T) {
 	c.RunFor(3 * time.Second)
 	require.NotNil(t, c.call(c.newCommand("emit:a/1:claim", "a/1")).Receipt)
 	c.RunFor(time.Minute)
-	require.True(t, c.group.getLeader().IsArchiveStalled(), "a replica with access should lead")
+	require.True(t, c.group.getLeader().GetArchiving().IsArchiveStalled(), "a replica with access should lead")
 	c.archiveErr = nil
 	require.Contains(t, c.requireHaltBehindArchive(), "a restore discards")
 	require.Empty(t, c.gateway.Log.Calls)
@@ -132,7 +132,7 @@ func TestEpochBelowAnArchivedOneIsLeftBeforeItsLossIsAccepted(t *testing.T) {
 	c.group.rollBack(entryCount)
 	c.group.beginEpoch(2)
 	c.RunFor(5 * time.Second)
-	require.True(t, c.group.getLeader().IsBehindArchive())
+	require.True(t, c.group.getLeader().GetColdStartCheck().IsBehindArchive())
 	require.EqualValues(t, 9, c.group.getLeader().leftEpoch)
 	c.group.beginEpoch(10)
 	c.requireServiceAfterLoss(10)
@@ -180,7 +180,7 @@ func TestColdStartLogsTheIndexOfAGapThatFollowsAnOutage(t *testing.T) {
 	c.call(c.newCommand("add:a/1:a", "a/1"))
 	c.RunFor(time.Minute)
 	rollBackArchive()
-	c.archiveErr, c.group.getLeader().config.Logger = errors.New("outage"), slog.New(slog.NewTextHandler(log, nil))
+	c.archiveErr, c.group.getLeader().view.Logger = errors.New("outage"), slog.New(slog.NewTextHandler(log, nil))
 	c.group.beginEpoch(2)
 	c.RunFor(5 * time.Second)
 	c.archiveErr = nil

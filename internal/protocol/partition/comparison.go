@@ -9,7 +9,7 @@ const maxListedPeers = 8
 
 // getUnreadableReason says why the state may hold half of a transaction or lack archived entries, or is empty.
 func (p *Partition) getUnreadableReason() string {
-	if reason := p.getColdStartReason(); reason != "" {
+	if reason := p.coldStartCheck.GetColdStartReason(); reason != "" {
 		return reason
 	}
 	if peers := p.machine.GetChannels().ListUnconfirmedPeers(); len(peers) > 0 && !p.machine.GetChannels().IsHalted() {

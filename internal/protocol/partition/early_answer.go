@@ -19,7 +19,7 @@ func (l *leader) answerDecidedCommands(batch *corepb.ChannelBatch) {
 		return
 	}
 	completions, sender := l.machine.GetHolds().ListDecidedCompletions(batch)
-	l.requests.sessionToken = nil // Every batch of one sender has the same Summary.Position.
+	l.requests.ResetSessionToken() // Every batch of one sender has the same Summary.Position.
 	for _, completion := range completions {
 		stepAnswerEarly.Record()
 		l.answerAttemptWaiters(completion, &sender)

@@ -17,7 +17,7 @@ func acknowledgeBeforeOutcomes(c *testCluster, command *wire.Request) *wire.Resp
 	c.blockMessagesTo(2)
 	c.RunFor(20 * time.Millisecond)
 	c.blockMessagesTo(1)
-	c.groups[0].getLeader().config.ReadTrustedClock = func() (int64, bool) { return c.GetUnixNanos(), call.Response != nil && c.groups[0].status.Leader != 1 }
+	c.groups[0].getLeader().setClockReader(func() (int64, bool) { return c.GetUnixNanos(), call.Response != nil && c.groups[0].status.Leader != 1 })
 	c.requireResult("1 1 1", call.waitForResponse())
 	require.EqualValues(c.t, 2, call.Receipt.Partition)
 	require.True(c.t, c.groups[0].getLeader().machine.GetHolds().IsLocked("account:a/1"))

@@ -14,7 +14,7 @@ import (
 func TestPauseIsAcceptedWhileTheArchiveBacklogIsFull(t *testing.T) {
 	c := newTestCluster(t, 1, 1, 3)
 	c.call(c.newCommand("add:a/1:a", "a/1"))
-	c.groups[0].getLeader().config.Archive = &checkpoint.Archive{MaxBacklogBytes: 1, RunTask: func(time.Duration, func(context.Context)) {}}
+	c.groups[0].getLeader().setArchive(&checkpoint.Archive{MaxBacklogBytes: 1, RunTask: func(time.Duration, func(context.Context)) {}})
 	require.Contains(t, c.call(c.newCommand("add:a/1:a", "a/1")).Message, "max_backlog_bytes")
 	require.Contains(t, c.operateOutbox(wire.EffectAction_EFFECT_ACTION_PAUSE).Message, "the decision has committed")
 	require.True(t, c.groups[0].getLeader().machine.GetOutboxes().ListOutboxes()[0].Paused)

@@ -6,16 +6,12 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/library/session"
 	"github.com/nivara-health/quorate/internal/library/version"
+	"github.com/nivara-health/quorate/internal/protocol/partition/request"
 )
-
-// canLogPositions counts the state's version too: this node may not have heard of an upgrade that is in the log.
-func (l *leader) canLogPositions() bool {
-	return version.EntryPositions.AppliesAt(max(l.getProtocolVersion(), l.machine.GetProtocolVersion()))
-}
 
 // getEntryTerm returns Entry.term for a new entry.
 func (l *leader) getEntryTerm() uint32 {
-	if !l.canLogPositions() {
+	if !l.view.HasRule(version.EntryPositions) {
 		return 0
 	}
 	firstTerm := l.machine.GetLineage().GetEpoch() << group.EpochShift
@@ -23,8 +19,8 @@ func (l *leader) getEntryTerm() uint32 {
 }
 
 // getItemSessionToken returns Item.session_token for r.
-func (l *leader) getItemSessionToken(r *request) []byte {
-	if len(r.session) == 0 || !l.canLogPositions() {
+func (l *leader) getItemSessionToken(r *request.Request) []byte {
+	if len(r.Session) == 0 || !l.view.HasRule(version.EntryPositions) {
 		return nil
 	}
 	if r.GetQuery() != nil {
@@ -32,7 +28,7 @@ func (l *leader) getItemSessionToken(r *request) []byte {
 	}
 	// A peer has all positions of its current epoch. It serves in a later one only once this partition has logged that.
 	var doubtful session.Vector
-	for _, position := range r.session {
+	for _, position := range r.Session {
 		if epoch := l.machine.GetChannels().GetChannel(position.Partition).GetPeerEpoch(); epoch != 0 && epoch != position.Epoch {
 			doubtful = append(doubtful, position)
 		}
@@ -46,7 +42,7 @@ func (l *leader) getItemSessionToken(r *request) []byte {
 // getEntryCreationTime returns Entry.created_unix_nanos for a new entry.
 func (l *leader) getEntryCreationTime() int64 {
 	createdAt := l.config.Cluster.CreatedAt
-	if l.machine.GetLogUnixNanos() != 0 || createdAt.IsZero() || !l.canLogPositions() {
+	if l.machine.GetLogUnixNanos() != 0 || createdAt.IsZero() || !l.view.HasRule(version.EntryPositions) {
 		return 0
 	}
 	return createdAt.UnixNano()

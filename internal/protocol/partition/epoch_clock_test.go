@@ -10,10 +10,12 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/coretest"
+	"github.com/nivara-health/quorate/internal/protocol/partition/epochclock"
+	"github.com/nivara-health/quorate/internal/protocol/partition/view"
 )
 
 func (r *testReplica) setClock(offset time.Duration, isTrusted bool) {
-	r.config.ReadTrustedClock = func() (int64, bool) { return r.group.cluster.GetUnixNanos() + int64(offset), isTrusted }
+	r.setClockReader(func() (int64, bool) { return r.group.cluster.GetUnixNanos() + int64(offset), isTrusted })
 }
 
 func (c *testCluster) newCommandAt(offset time.Duration) *wire.Request {
@@ -51,7 +53,7 @@ func TestLeaderThatHasSeenNoClockStepNeverAdmitsALostCommand(t *testing.T) {
 				replica.setClock(0, false)
 			}
 		}
-		g.getLeader().epochClock = epochClock{}
+		*g.getLeader().epochClock = epochclock.Clock{Replica: g.getLeader().view}
 		require.Equal(t, wire.Code_CODE_TOO_OLD, c.retryUntilAnswered(c.newCommandAt(45*time.Second), time.Millisecond, time.Second))
 		c.requireResult("1", c.call(c.newCommandAt(55*time.Second)))
 	}
@@ -61,7 +63,7 @@ func TestDelayedEpochAgeDoesNotMoveTheFence(t *testing.T) {
 	c, g := startColdStartedCluster(t)
 	fence := g.getLeader().GetFenceUnixNanos()
 	c.getReplicaDelays = func(group.NodeID, group.ID) []time.Duration { return []time.Duration{3 * time.Second} }
-	g.getLeader().epochClock = epochClock{}
+	*g.getLeader().epochClock = epochclock.Clock{Replica: g.getLeader().view}
 	c.RunFor(10 * time.Second)
 	require.Equal(t, fence, g.getLeader().GetFenceUnixNanos())
 }
@@ -69,8 +71,8 @@ func TestDelayedEpochAgeDoesNotMoveTheFence(t *testing.T) {
 func TestSilentReplicaDelaysNoElectionAfterAColdStart(t *testing.T) {
 	c, g := startColdStartedCluster(t)
 	c.isLinkCut = func(from, to group.NodeID) bool { return from == 1 || to == 1 }
-	g.replicas[1].epochClock = epochClock{}
-	c.RunFor(idleTickInterval + epochAgeTimeout)
+	*g.replicas[1].epochClock = epochclock.Clock{Replica: g.replicas[1].view}
+	c.RunFor(view.IdleTickInterval + epochclock.EpochAgeTimeout)
 	g.elect(2, true)
 	c.requireResult("1", c.call(c.newCommandAt(0)))
 }
@@ -115,7 +117,7 @@ func TestPaymentHoldCoversTheLostTimeInTheArchive(t *testing.T) {
 	c.loseCommandsWithSlowClocks(time.Minute)
 	lossUnixNanos := c.GetUnixNanos()
 	c.RunFor(2 * time.Second)
-	require.Greater(t, c.group.getLeader().paymentHolds.list[0].StatementUntilUnixNanos, lossUnixNanos)
+	require.Greater(t, c.group.getLeader().paymentHolds.List[0].StatementUntilUnixNanos, lossUnixNanos)
 }
 
 func TestUnreadableArchiveDelaysNoCommandAndMovesTheFenceLater(t *testing.T) {
@@ -139,7 +141,7 @@ func TestLostEntriesBeforeTheColdStartDoNotMoveTheFence(t *testing.T) {
 func TestCorrectionOfAClockThatWasBeforeTheColdStartMovesTheFenceOnce(t *testing.T) {
 	c, g := startColdStartedCluster(t)
 	g.getLeader().setClock(-8*time.Hour, true)
-	g.getLeader().epochClock = epochClock{}
+	*g.getLeader().epochClock = epochclock.Clock{Replica: g.getLeader().view}
 	c.RunFor(5 * time.Second)
 	g.getLeader().setClock(0, true)
 	c.RunFor(5 * time.Second)

@@ -13,6 +13,6 @@ func (p *Partition) GetMachineStatus() *wire.PartitionStatus {
 		return nil
 	}
 	committed := &p.outputs.committed
-	haltReason := cmp.Or(committed.HaltReason, p.getArchiveHaltReason())
+	haltReason := cmp.Or(committed.HaltReason, p.coldStartCheck.GetArchiveHaltReason())
 	return &wire.PartitionStatus{TreeSize: committed.TreeSize, AuditRoot: committed.AuditRoot, HaltReason: haltReason}
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/protocol/partition/request"
 )
 
 func TestRetryGetsAFeedPageThatASlowArchiveReturnedLate(t *testing.T) {
@@ -20,7 +21,7 @@ func TestRetryGetsAFeedPageThatASlowArchiveReturnedLate(t *testing.T) {
 	expected := c.group.readFeed(start)
 	require.NotEmpty(t, expected)
 
-	const latency = 2 * requestTimeout
+	const latency = 2 * request.Timeout
 	c.delayArchive(latency)
 	require.Equal(t, wire.Code_CODE_UNAVAILABLE, c.group.getLeader().call(newFeedRead(start, 0)).Code)
 	c.RunFor(latency)

@@ -14,6 +14,8 @@ import (
 	"github.com/nivara-health/quorate/internal/core/coretest"
 	"github.com/nivara-health/quorate/internal/library/feed"
 	"github.com/nivara-health/quorate/internal/library/version"
+	"github.com/nivara-health/quorate/internal/protocol/partition/changefeed"
+	"github.com/nivara-health/quorate/internal/protocol/partition/view"
 )
 
 func wrapFeedRequest(message *wire.FeedRequest) *wire.Request {
@@ -171,12 +173,12 @@ func (s testSnapshot) Close() { *s.openCount-- }
 // allowExports gives each page one row, and returns the count of open snapshots.
 func (r *testReplica) allowExports() *int {
 	openCount := new(int)
-	r.config.FeedPageBytes = 1
-	r.config.Exports = &ExportSource{Loop: r.loop, NewSnapshot: func() (Snapshot, uint64, error) {
+	r.feedReader.FeedPageBytes = 1
+	r.feedReader.Exports = &changefeed.ExportSource{Loop: r.loop, NewSnapshot: func() (changefeed.Snapshot, uint64, error) {
 		*openCount++
 		return testSnapshot{append(r.earlierStores, r.store)[0].Clone(), openCount}, uint64(r.appliedIndex), nil
 	}}
-	r.config.Exports.CompareState = func(onPosition func(), done func(uint64, error)) {
+	r.feedReader.Exports.CompareState = func(onPosition func(), done func(uint64, error)) {
 		onPosition()
 		done(0, nil)
 	}
@@ -207,7 +209,7 @@ func TestExportHasTheCommittedRowsOfOnePositionAndOutlivesLeadership(t *testing.
 	c.call(c.newCommand("put:a/1:a:1 put:a/1:b:1 put:a/1:c:1", "a/1"))
 	g.isStalled = true
 	c.start(c.newCommand("put:a/1:a:2 delete:a/1:c", "a/1"))
-	c.RunFor(busyTickInterval)
+	c.RunFor(view.BusyTickInterval)
 	first := holder.beginExport()
 	g.status.CurrentNodes = []group.NodeID{2, 3}
 	g.elect(2, true)
@@ -226,21 +228,21 @@ func TestExportHasTheCommittedRowsOfOnePositionAndOutlivesLeadership(t *testing.
 		response, _ := replica.readNextPage(first)
 		require.Equal(t, wire.Code_CODE_CURSOR_LOST, response.Code)
 	}
-	c.RunFor(exportIdleTimeout + time.Second)
+	c.RunFor(changefeed.ExportIdleTimeout + time.Second)
 	require.Zero(t, *openCount)
 }
 
 func TestOnlyUnfinishedExportsCountTowardTheLimit(t *testing.T) {
 	leader := newTestCluster(t, 1, 1, 3).groups[0].getLeader()
 	openCount := leader.allowExports()
-	for range 2 * maxExportCount {
+	for range 2 * changefeed.MaxExportCount {
 		leader.readNextPage(leader.beginExport())
 	}
-	for range maxExportCount {
+	for range changefeed.MaxExportCount {
 		require.Equal(t, wire.Code_CODE_OK, leader.beginExport().Code)
 	}
 	require.Equal(t, wire.Code_CODE_OVERLOADED, leader.beginExport().Code)
-	require.Equal(t, maxExportCount, *openCount)
+	require.Equal(t, changefeed.MaxExportCount, *openCount)
 }
 
 func TestExportReturnsNoCorruptRow(t *testing.T) {
@@ -255,13 +257,13 @@ func TestExportReturnsNoCorruptRow(t *testing.T) {
 }
 
 func TestExportWaitsForAComparison(t *testing.T) {
-	for _, comparisonErr := range []error{nil, errStopped} {
+	for _, comparisonErr := range []error{nil, view.ErrStopped} {
 		c := newTestCluster(t, 1, 1, 3)
 		c.call(c.newCommand("add:a/1:a", "a/1"))
 		leader := c.groups[0].getLeader()
 		leader.allowExports()
 		var finishComparison func(uint64, error)
-		leader.config.Exports.CompareState = func(onPosition func(), done func(uint64, error)) {
+		leader.feedReader.Exports.CompareState = func(onPosition func(), done func(uint64, error)) {
 			leader.loop.Post(onPosition)
 			finishComparison = done
 		}
@@ -279,18 +281,18 @@ func TestExportReportsAFailedComparisonAndRepeatsIt(t *testing.T) {
 	c.call(c.newCommand("add:a/1:a", "a/1"))
 	leader := c.groups[0].getLeader()
 	openCount, comparisonErr := leader.allowExports(), errors.New("no majority")
-	leader.config.Exports.CompareState = func(onPosition func(), done func(uint64, error)) {
+	leader.feedReader.Exports.CompareState = func(onPosition func(), done func(uint64, error)) {
 		onPosition()
 		done(0, comparisonErr)
 	}
 	var first *wire.Response
-	for range maxExportCount + 1 {
+	for range changefeed.MaxExportCount + 1 {
 		first = leader.beginExport()
 		response, _ := leader.readNextPage(first)
 		require.Equal(t, wire.Code_CODE_UNAVAILABLE, response.Code)
 		require.Contains(t, response.Message, "no majority")
 	}
-	c.RunFor(busyTickInterval)
+	c.RunFor(view.BusyTickInterval)
 	require.Zero(t, *openCount)
 
 	comparisonErr = nil

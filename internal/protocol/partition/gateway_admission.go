@@ -7,6 +7,7 @@ import (
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/library/config"
+	"github.com/nivara-health/quorate/internal/protocol/partition/request"
 )
 
 func (p *Partition) hasGateway(name string) bool {
@@ -22,7 +23,7 @@ func (l *leader) knowsGateway(name string) bool {
 }
 
 // refuseUnconfiguredGateway reports whether it has refused r.
-func (l *leader) refuseUnconfiguredGateway(r *request) bool {
+func (l *leader) refuseUnconfiguredGateway(r *request.Request) bool {
 	operation := r.GetEffectOperation()
 	if operation == nil || operation.Action >= wire.EffectAction_EFFECT_ACTION_RECORD || l.hasGateway(operation.Gateway) {
 		return false
@@ -37,7 +38,7 @@ func (l *leader) refuseUnconfiguredGateway(r *request) bool {
 		isRefused = l.machine.GetOutboxes().FindIntent(operation.Gateway, operation.Sequence, operation.Key) != nil
 	}
 	if isRefused {
-		l.requests.refuse(r, code, "gateway is not configured on the leader, %s", l.config.NodeID)
+		l.requests.Refuse(r, code, "gateway is not configured on the leader, %s", l.config.NodeID)
 	}
 	return isRefused
 }

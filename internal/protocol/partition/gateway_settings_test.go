@@ -31,7 +31,7 @@ func TestLoweringTheRequestTimeoutDoesNotShortenAHold(t *testing.T) {
 		gateway.RequestTimeout = shortTimeout
 		c.RunFor(10 * time.Second)
 		c.loseUnarchivedEntries()
-		require.Greater(t, c.group.getLeader().listPaymentHolds()[0].StatementUntilUnixNanos, lastCallUnixNanos+int64(longTimeout), isLogged)
+		require.Greater(t, c.group.getLeader().paymentHolds.ListPaymentHolds()[0].StatementUntilUnixNanos, lastCallUnixNanos+int64(longTimeout), isLogged)
 	}
 }
 

@@ -14,7 +14,7 @@ import (
 
 func (c matchedCluster) requireHoldCovers(gateway string, sinceUnixNanos, untilUnixNanos int64) {
 	c.t.Helper()
-	for _, hold := range c.group.getLeader().listPaymentHolds() {
+	for _, hold := range c.group.getLeader().paymentHolds.ListPaymentHolds() {
 		if hold.Gateway == gateway {
 			require.LessOrEqual(c.t, hold.StatementSinceUnixNanos, sinceUnixNanos)
 			require.GreaterOrEqual(c.t, hold.StatementUntilUnixNanos, untilUnixNanos)

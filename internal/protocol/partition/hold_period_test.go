@@ -33,7 +33,7 @@ func TestListingWaitsForTheLongerRequestTimeoutOfLostHistory(t *testing.T) {
 	c.loseHistory(entryCount)
 	c.RunFor(10 * time.Second)
 	require.Equal(t, 1, c.countPayments())
-	require.True(t, c.group.getLeader().paymentHolds.isHeld(coretest.Gateway))
+	require.True(t, c.group.getLeader().paymentHolds.IsHeld(coretest.Gateway))
 	require.Equal(t, "slow", c.listLostPayments(coretest.Gateway)[1].Key)
 }
 

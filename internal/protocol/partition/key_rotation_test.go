@@ -9,6 +9,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/library/audit"
 	"github.com/nivara-health/quorate/internal/library/audit/audittest"
+	"github.com/nivara-health/quorate/internal/protocol/partition/view"
 )
 
 func (r *testReplica) replaceSigner(signer *audit.Signer) {
@@ -20,10 +21,10 @@ func (r *testReplica) replaceSigner(signer *audit.Signer) {
 func TestIdlePartitionCertifiesRotatedKeys(t *testing.T) {
 	c := newTestCluster(t, 1, 1, 5)
 	g := c.groups[0]
-	c.RunFor(10 * idleTickInterval)
+	c.RunFor(10 * view.IdleTickInterval)
 	for _, replica := range g.replicas[1:] {
 		replica.replaceSigner(audittest.DeriveSigner(replica.config.NodeID.String(), "rotated"))
-		c.RunFor(4 * idleTickInterval)
+		c.RunFor(4 * view.IdleTickInterval)
 	}
 	proof, _ := g.getLeader().requireProof(g.submitCommand())
 	require.Len(t, proof.MembershipChain, 5)
@@ -35,7 +36,7 @@ func TestKeyOfAnotherNodeIsNotCertified(t *testing.T) {
 	for index, signer := range []*audit.Signer{c.keys.GetSigner(1), audittest.DeriveSigner("n2", "corrected")} {
 		g.replicas[1].replaceSigner(signer)
 		g.submitCommand()
-		c.RunFor(10 * idleTickInterval)
+		c.RunFor(10 * view.IdleTickInterval)
 		proof, _ := g.getLeader().requireProof(g.submitCommand())
 		require.Len(t, proof.MembershipChain, index+1)
 	}
@@ -66,7 +67,7 @@ func TestReplicaWithoutACertifiedKeyIsNotReadyUntilATimeout(t *testing.T) {
 		}
 		rotated, start := c.groups[0].replicas[1], c.GetElapsed()
 		require.True(t, c.RunUntil(time.Minute, rotated.IsReady))
-		require.InDelta(t, expectedDelay, c.GetElapsed()-start, float64(4*idleTickInterval))
+		require.InDelta(t, expectedDelay, c.GetElapsed()-start, float64(4*view.IdleTickInterval))
 		require.EqualValues(t, 2-rotatedCount, rotated.machine.GetNotes().GetMembershipCount())
 	}
 }

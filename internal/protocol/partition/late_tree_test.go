@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/protocol/partition/request"
 )
 
 func TestRetryGetsAProofThatASlowArchiveReturnedLate(t *testing.T) {
@@ -23,8 +24,8 @@ func TestRetryGetsAProofThatASlowArchiveReturnedLate(t *testing.T) {
 	expected := requestProof().GetProof()
 	require.NotEmpty(t, expected.GetLeaf())
 
-	c.delayArchive(2 * requestTimeout)
+	c.delayArchive(2 * request.Timeout)
 	require.Equal(t, wire.Code_CODE_UNAVAILABLE, requestProof().Code)
-	c.RunFor(2 * requestTimeout)
+	c.RunFor(2 * request.Timeout)
 	require.Equal(t, expected, requestProof().GetProof())
 }

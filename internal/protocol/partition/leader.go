@@ -1,8 +1,6 @@
 package partition
 
 import (
-	"encoding/binary"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -16,6 +14,8 @@ import (
 	"github.com/nivara-health/quorate/internal/protocol/partition/channel"
 	"github.com/nivara-health/quorate/internal/protocol/partition/checkpoint"
 	"github.com/nivara-health/quorate/internal/protocol/partition/flow"
+	"github.com/nivara-health/quorate/internal/protocol/partition/query"
+	"github.com/nivara-health/quorate/internal/protocol/partition/request"
 )
 
 // An entry takes up to flow.MaxEntryItems internal items and as many requests, and no more of either once it has maxEntryBytes.
@@ -40,29 +40,23 @@ type leader struct {
 	isWaitingForSlot bool
 	triggerPropose   func()
 	selection        followerSelection
-	queryReads       queryReadCache
-	queryWaits       queryWaitTable
-	slowQueries      []*slowQuery
+	loggedQueries    query.Tracker
 
-	// preloadReplies are the newest replies of followers that have compiled a version.
-	preloadReplies []preloadReply
-
-	channels     *channel.Table
-	collector    *checkpoint.Collector
-	proofWaiters []proofWaiter
-	stability    stabilityState
+	channels  *channel.Table
+	collector *checkpoint.Collector
+	stability stabilityState
 	// released describes the last released entry. It has no AuditRoot until the first release in the term.
 	released         core.Summary
 	releasedOutboxes []*wire.OutboxState
 	releaseWaiters   []releaseWaiter
 	barrier          readBarrier
-	// floorCollection is nil once this leader knows the time of its predecessors' reads.
-	floorCollection *floorCollection
 	// reads wait for a round that begins after their arrival: the next entry or, without one, a ReadIndex request.
-	reads                  []heldAnswer
+	reads                  []request.HeldAnswer
 	nextLostEpochCheckTime time.Duration
 	decisions              map[decisionKey]*committedDecision
 	gatewayConfigs         gatewayConfigRecord
+	// holdReleaseIndex is the entry with which the last payment hold of this term has ended, or 0.
+	holdReleaseIndex uint64
 	// executor is nil while the partition is halted.
 	executor *executor.Executor
 }
@@ -70,22 +64,23 @@ type leader struct {
 func newLeader(p *Partition) *leader {
 	l := &leader{Partition: p, term: p.status.Term}
 	l.triggerPropose = loop.NewTrigger(p.loop, l.proposeEntries)
+	l.loggedQueries = query.Tracker{Replica: p.view, Enqueue: p.enqueue, HandleResult: p.handleResult}
 	l.decisions, l.gatewayConfigs = map[decisionKey]*committedDecision{}, newGatewayConfigRecord(p.machine, p.config.Cluster.Gateways)
 	l.channels = channel.NewTable(channel.Config{
 		PartitionCount: p.config.Cluster.Placement.PartitionCount, Loop: p.loop, Machine: p.machine, Router: &p.router,
-		CheckMachine: p.checkMachine, Propose: l.addInternalItem, CountProposed: func() int { return len(l.internalItems) },
+		CheckMachine: p.view.CheckMachine, Propose: l.addInternalItem, CountProposed: func() int { return len(l.internalItems) },
 		OnLaterEpoch: l.checkLostEpoch, ArmTick: p.armBusyTick, AcceptsMessages: p.acceptsMessages,
 		ReadTrustedClock: p.config.ReadTrustedClock, OnMessages: l.answerDecidedCommands,
 	})
 	l.collector, l.pacing.firstIndex = l.newCollector(), p.outputs.getExecutedIndex()
-	p.replaceArchiver(l.addDeferrableItem)
+	p.archiving.ReplaceArchiver(l.addDeferrableItem)
 	l.stability = stabilityState{sampler: checkpoint.NewSampler(p.config.Frontier), tick: tickTimer{loop: p.loop, task: l.advanceStability}}
 	// A term begins with committed state, which the first confirmation releases.
 	initial := &executedEntry{Entry: group.Entry{Index: p.outputs.getExecutedIndex()}, summary: p.machine.Summarize(), leader: l}
 	l.copyOutputs(initial, l.channels.ListPeers(), true)
 	initial.commitTime, l.releasedOutboxes = p.loop.GetElapsed(), initial.outboxes
 	p.outputs.unconfirmed = append(p.outputs.unconfirmed, initial)
-	p.paymentHolds.replace(initial.paymentHolds)
+	p.paymentHolds.Replace(initial.paymentHolds)
 	if !p.machine.GetChannels().IsHalted() {
 		l.executor = p.config.NewExecutor(p.loop, l)
 	}
@@ -95,21 +90,22 @@ func newLeader(p *Partition) *leader {
 func (l *leader) isStopped() bool { return l.leader != l }
 
 func (l *leader) stop() {
-	l.paymentHolds.replace(nil)
+	l.paymentHolds.Replace(nil)
 	l.channels.Stop()
 	l.collector.Stop()
-	l.archiver.EndTerm()
+	l.preloader.EndTerm()
+	l.archiving.Archiver.EndTerm()
 	l.stopSampling()
 	l.stopExecutor()
 	l.redirectQueued()
-	l.redirectWaitingRetries()
-	l.redirectFloorWaiters()
+	l.loggedQueries.RedirectWaitingRetries()
+	l.timeFloor.EndTerm()
 	for _, read := range l.barrier.reads {
-		l.requests.redirect(read.request)
+		l.requests.Redirect(read.request)
 	}
-	l.requests.redirectReads(l.reads)
-	l.requests.redirectReads(l.outputs.answers) // They are not confirmed, which a follower would not wait for.
-	l.serveWaitingProofs()
+	l.requests.RedirectReads(l.reads)
+	l.requests.RedirectReads(l.outputs.answers) // They are not confirmed, which a follower would not wait for.
+	l.auditReader.ServeWaitingProofs()
 }
 
 func (l *leader) stopExecutor() {
@@ -159,7 +155,7 @@ func (l *leader) proposeEntries() {
 	for !l.isStopped() {
 		l.refuseQueuedIfUnavailable()
 		// Batch requests never open the wider window, in which they would delay the others.
-		normalCount, queuedCount := l.requests.flow.CountQueued()
+		normalCount, queuedCount := l.requests.Flow.CountQueued()
 		hasItems := len(l.internalItems) > l.deferral.itemCount || queuedCount > 0
 		itemCount := len(l.internalItems) + normalCount
 		if hasItems && !l.status.HandingOver &&
@@ -185,13 +181,13 @@ func (l *leader) getDedupRetentionNanos() int64 {
 func (l *leader) proposeEntry() bool {
 	l.refuseQueuedIfUnavailable() // An entry for housekeeping or for due sends takes queued requests too.
 	unixNanos, trusted := l.config.ReadTrustedClock()
-	if !trusted || l.floorCollection != nil {
+	if !trusted || l.timeFloor.IsCollecting() {
 		return false
 	}
-	now, seed := l.loop.GetElapsed(), generateSeed(l.loop.GetRandom())
+	now, seed := l.loop.GetElapsed(), query.GenerateSeed(l.loop.GetRandom())
 	entry := &corepb.Entry{
-		Version:             l.getProtocolVersion(),
-		UnixNanos:           l.timeFloor.adjustReading(unixNanos),
+		Version:             l.config.GetProtocolVersion(),
+		UnixNanos:           l.timeFloor.AdjustReading(unixNanos),
 		DedupRetentionNanos: l.getDedupRetentionNanos(),
 		Seed:                seed[:],
 		Term:                l.getEntryTerm(),
@@ -205,8 +201,8 @@ func (l *leader) proposeEntry() bool {
 
 	entry.GatewayConfigs = l.gatewayConfigs.takeUnlogged(entry.Version)
 	if version.LeaderObservations.AppliesAt(entry.Version) {
-		entry.IsArchiveBacklogFull = l.isArchiveBacklogFull()
-		entry.CorrectedEpochUnixNanos = l.getCorrectedEpochTime()
+		entry.IsArchiveBacklogFull = l.view.IsArchiveBacklogFull()
+		entry.CorrectedEpochUnixNanos = l.epochClock.GetCorrectedEpochTime()
 		entry.OverduePeers, entry.AwaitedEntities = l.channels.ListOverduePeers(), l.listAwaitedEntities()
 	}
 
@@ -221,27 +217,27 @@ func (l *leader) proposeEntry() bool {
 	proposed := &proposal{term: l.term, proposeTime: now, reads: l.reads}
 	l.reads = nil
 	for len(proposed.requests) < flow.MaxEntryItems && byteCount < maxEntryBytes {
-		r, isFound := l.requests.flow.Dequeue()
+		r, isFound := l.requests.Flow.Dequeue()
 		if !isFound {
 			break
 		}
 		if l.refuseLostSession(r) {
 			continue
 		}
-		r.inLog = true
+		r.InLog = true
 		item := makeItem(r.Request)
 		item.SessionToken = l.getItemSessionToken(r)
-		item.MayPrecedePeerFence = r.HasRenewableId && l.machine.GetChannels().MayPrecedePeerFence(r.GetCommand().GetId()) && l.canLogPositions()
+		item.MayPrecedePeerFence = r.HasRenewableId && l.machine.GetChannels().MayPrecedePeerFence(r.GetCommand().GetId()) && l.view.HasRule(version.EntryPositions)
 		if r.GetEffectOperation().GetAction() == wire.EffectAction_EFFECT_ACTION_END_RECONCILIATION && version.LeaderObservations.AppliesAt(entry.Version) {
 			item.KnownGateways = listKnownGateways(l.config.Cluster)
 		}
 		if query := r.GetQuery(); query != nil && version.LockPriorities.AppliesAt(entry.Version) {
-			item.Discovered, item.QueryWaitNanos = l.queryReads.findReads(query, now), int64(l.queryWaits.getWait(query, now))
+			item.Discovered, item.QueryWaitNanos = l.loggedQueries.Reads.FindReads(query, now), int64(l.loggedQueries.Waits.GetWait(query, now))
 		}
 		proposed.requests, entry.Items = append(proposed.requests, r), append(entry.Items, item)
-		byteCount += r.byteCount
+		byteCount += r.ByteCount
 	}
-	if _, queuedCount := l.requests.flow.CountQueued(); len(l.internalItems)+queuedCount == 0 {
+	if _, queuedCount := l.requests.Flow.CountQueued(); len(l.internalItems)+queuedCount == 0 {
 		l.lastStampUnixNanos, l.waitStartTime = unixNanos, 0
 	}
 	l.deferral.recordEntry(len(proposed.requests) > 0, now)
@@ -287,9 +283,9 @@ func (l *leader) proposeHousekeeping() {
 	isCollectionDue := l.machine.GetDedup().HasDedupRecords() &&
 		l.loop.GetElapsed()-l.lastEntryTime > collectionInterval
 	// The partition's protocol version rises only with an entry.
-	isUpgradeDue := l.getProtocolVersion() > max(l.machine.GetProtocolVersion(), version.First)
+	isUpgradeDue := l.config.GetProtocolVersion() > max(l.machine.GetProtocolVersion(), version.First)
 	unixNanos, _ := l.config.ReadTrustedClock() // proposeEntry requires the trust.
-	isFenceDue := l.machine.CanFinalizeFence(unixNanos) || l.getCorrectedEpochTime() != 0
+	isFenceDue := l.machine.CanFinalizeFence(unixNanos) || l.epochClock.GetCorrectedEpochTime() != 0
 	if len(l.proposals) == 0 && (isUpgradeDue || isFenceDue || isCollectionDue || l.machine.GetDedup().IsCollectingDedupRecords()) {
 		l.proposeEntry()
 	}
@@ -302,11 +298,4 @@ func (l *leader) isScrubStepDue() bool {
 	}
 	return l.machine.GetScrubber().HasScrubSteps() && l.getUnavailableReason() == "" &&
 		l.pacing.takeScrubStep(l.released.TreeSize, replicaCount)
-}
-
-func generateSeed(random *rand.Rand) (seed [32]byte) {
-	for offset := 0; offset < len(seed); offset += 8 {
-		binary.LittleEndian.PutUint64(seed[offset:], random.Uint64())
-	}
-	return seed
 }

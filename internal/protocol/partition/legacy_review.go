@@ -5,6 +5,7 @@ package partition
 import (
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/library/policy"
+	"github.com/nivara-health/quorate/internal/protocol/partition/request"
 )
 
 // convertToLegacyResult moves the review reasons of result into its detail, unless the state machine stores them.
@@ -15,7 +16,7 @@ func (l *leader) convertToLegacyResult(result *wire.EffectResult) {
 }
 
 // refuseStaleRevision checks the revision of a resolution, unless the state machine will. It reports whether it has refused r.
-func (l *leader) refuseStaleRevision(r *request) bool {
+func (l *leader) refuseStaleRevision(r *request.Request) bool {
 	operation, outboxes := r.GetEffectOperation(), l.machine.GetOutboxes()
 	if operation.GetSequence() == 0 || outboxes.HasReviewReasons() {
 		return false
@@ -24,8 +25,8 @@ func (l *leader) refuseStaleRevision(r *request) bool {
 	intent := outboxes.FindIntent(operation.Gateway, operation.Sequence, operation.Key)
 	if intent.GetState() == wire.IntentState_INTENT_STATE_NEEDS_REVIEW {
 		if refusal := outboxes.CheckRevision(intent, operation.Revision); refusal.Code != wire.Code_CODE_OK && l.machine.Err() == nil {
-			l.requests.refuse(r, refusal.Code, "%s", refusal.Message)
+			l.requests.Refuse(r, refusal.Code, "%s", refusal.Message)
 		}
 	}
-	return !l.checkMachine() || r.IsAnswered()
+	return !l.view.CheckMachine() || r.IsAnswered()
 }

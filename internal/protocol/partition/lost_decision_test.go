@@ -59,7 +59,7 @@ func TestListingIsNotTrustedBeforeASlowArchiveHasShownTheLoss(t *testing.T) {
 	slowArchive.RunTask = func(_ time.Duration, task func(context.Context)) {
 		c.Schedule(20*time.Second, func() { task(t.Context()) })
 	}
-	c.group.getLeader().config.Archive = &slowArchive
+	c.group.getLeader().setArchive(&slowArchive)
 	c.loseHistory(entryCount)
 	c.RunFor(3 * time.Minute)
 	c.requireHoldCause(config.HoldCauseAcceptedLoss)

@@ -27,7 +27,7 @@ func (l *leader) checkLostEpoch(laterEpoch uint64) {
 			"partition", l.config.ID, "epoch", l.machine.GetLineage().GetEpoch(), "lost_epoch", laterEpoch)
 		for _, node := range l.status.Voters {
 			if node != l.config.NodeID {
-				l.sendReplicaMessage(node, &corepb.PeerMessage{EndedEpoch: laterEpoch})
+				l.view.SendReplicaMessage(node, &corepb.PeerMessage{EndedEpoch: laterEpoch})
 			}
 		}
 		l.leaveEpoch(laterEpoch)

@@ -51,9 +51,9 @@ func TestRequestThatWaitsForALostDecisionDetectsItsLostSession(t *testing.T) {
 	keptCount, transaction := len(decider.log), c.newCommand("add:a/1:a add:b/1:a", "a/1", "b/1")
 	first := c.start(transaction)
 	// The home answers, but never logs the outcome.
-	home.getLeader().config.ReadTrustedClock = func() (int64, bool) {
+	home.getLeader().setClockReader(func() (int64, bool) {
 		return c.GetUnixNanos(), !home.getLeader().machine.GetHolds().IsLocked("account:a/1")
-	}
+	})
 	c.requireResult("1 1", first.waitForResponse())
 	c.blockMessagesTo(0)
 	home.elect(2, false)

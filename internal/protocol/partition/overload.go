@@ -3,15 +3,10 @@ package partition
 // Package flow admits requests by their number and their wait. This file limits the work whose cost it cannot see.
 
 import (
-	"time"
-
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/library/version"
 	"github.com/nivara-health/quorate/internal/protocol/partition/flow"
 )
-
-// overBudgetRetryDelay is about the duration of an entry that spends its budget.
-const overBudgetRetryDelay = 100 * time.Millisecond
 
 // hasWindow allows one entry in flight while entries spend their budget: a request waits for all those before its own.
 func (l *leader) hasWindow(itemCount int) bool {
@@ -28,6 +23,6 @@ func getItemWeight(item *corepb.Item, protocolVersion uint32) int {
 
 // acceptsMessages is false at twice the limit of the archive backlog, to which even refused prepares add.
 func (p *Partition) acceptsMessages() bool {
-	return !p.isArchiveBacklogFull() ||
+	return !p.view.IsArchiveBacklogFull() ||
 		p.machine.GetLedger().GetArchiveState().BacklogBytes/2 < p.config.Archive.MaxBacklogBytes
 }

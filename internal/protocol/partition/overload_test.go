@@ -11,6 +11,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/library/version"
 	"github.com/nivara-health/quorate/internal/protocol/partition/checkpoint"
+	"github.com/nivara-health/quorate/internal/protocol/partition/request"
 )
 
 func TestSlowCommandsAreRefusedInsteadOfFillingTheWindow(t *testing.T) {
@@ -34,16 +35,16 @@ func TestFullArchiveBacklogOfADeciderRefusesCommandsAndStaysBounded(t *testing.T
 	for _, protocolVersion := range []uint32{version.Second, version.Third} {
 		c := newTestClusterAtVersion(t, 1, 2, 1, protocolVersion)
 		decider := c.groups[1].getLeader()
-		maxBytes, _ := decider.GetArchiveBacklog()
+		maxBytes, _ := decider.GetArchiving().GetArchiveBacklog()
 		// The leader's archiver was created without an archive, so the backlog never shrinks.
-		decider.config.Archive = &checkpoint.Archive{MaxBacklogBytes: maxBytes, RunTask: func(time.Duration, func(context.Context)) {}}
+		decider.setArchive(&checkpoint.Archive{MaxBacklogBytes: maxBytes, RunTask: func(time.Duration, func(context.Context)) {}})
 		for index := range 60 {
 			response := c.call(c.newCommand("add:b/1:a", fmt.Sprint("a/", index), "b/1"))
 			require.True(t, response.Code != wire.Code_CODE_OK || protocolVersion < version.Third)
 		}
-		backlogBytes, _ := decider.GetArchiveBacklog()
+		backlogBytes, _ := decider.GetArchiving().GetArchiveBacklog()
 		require.Less(t, backlogBytes, 3*maxBytes)
-		decider.config.Archive = nil
+		decider.setArchive(nil)
 		c.RunFor(time.Second)
 		c.requireResult("1", c.call(c.newCommand("add:b/2:a", "a/last", "b/2")))
 	}
@@ -52,9 +53,9 @@ func TestFullArchiveBacklogOfADeciderRefusesCommandsAndStaysBounded(t *testing.T
 func TestQueryThatHasWaitedBeyondItsTimeoutDoesNotRun(t *testing.T) {
 	c := newTestCluster(t, 1, 1, 1)
 	replica, call := c.groups[0].getLeader(), &pendingCall{cluster: c}
-	replica.dispatchRequest(&request{
-		Request: newSessionQuery(nil, "get:a/1:a", "a/1"), arrival: replica.loop.GetElapsed() - requestTimeout,
-		respond: func(response *wire.Response) { call.Response = response },
+	replica.dispatchRequest(&request.Request{
+		Request: newSessionQuery(nil, "get:a/1:a", "a/1"), Arrival: replica.loop.GetElapsed() - request.Timeout,
+		Respond: func(response *wire.Response) { call.Response = response },
 	})
 	require.Equal(t, wire.Code_CODE_OVERLOADED, call.waitForResponse().Code)
 }

@@ -13,7 +13,7 @@ const (
 	maxDeferral = 200 * time.Millisecond
 	// maxRequestGap is the longest time between two entries with requests at which the next is worth waiting for.
 	maxRequestGap = 500 * time.Millisecond
-	// scrubStepsPerTick bounds the scrub steps of all the partitions of a node in each idleTickInterval.
+	// scrubStepsPerTick bounds the scrub steps of all the partitions of a node in each IdleTickInterval.
 	scrubStepsPerTick = 8
 	// minSampleDistance entries separate two samples of the followers, each of which costs three entries to all.
 	minSampleDistance = 64

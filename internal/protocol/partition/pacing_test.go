@@ -10,6 +10,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/library/version"
+	"github.com/nivara-health/quorate/internal/protocol/partition/view"
 )
 
 type itemCounts struct{ entriesWithoutCommand, checkpoints, scrubSteps, results int }
@@ -51,7 +52,7 @@ func TestBackgroundItemsJoinTheEntriesOfCommands(t *testing.T) {
 
 	c.RunFor(maxDeferral + nodeTickInterval)
 	c.requireResult("210", c.call(newQuery("get:a/1:applied", "a/1")))
-	c.RunFor(3 * idleTickInterval)
+	c.RunFor(3 * view.IdleTickInterval)
 	g := c.groups[0]
 	signed, _ := g.replicas[2].verifier.FindCheckpoint(1 << 40)
 	require.Equal(t, g.getLeader().machine.GetTree().GetSize(), signed.TreeSize, "a follower has the last checkpoint")

@@ -16,15 +16,28 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/kv"
 	"github.com/nivara-health/quorate/internal/contract/loop"
 	"github.com/nivara-health/quorate/internal/contract/network"
-	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core"
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/library/audit"
 	"github.com/nivara-health/quorate/internal/library/config"
+	"github.com/nivara-health/quorate/internal/library/version"
 	"github.com/nivara-health/quorate/internal/protocol/executor"
+	"github.com/nivara-health/quorate/internal/protocol/partition/archiving"
+	"github.com/nivara-health/quorate/internal/protocol/partition/auditread"
+	"github.com/nivara-health/quorate/internal/protocol/partition/changefeed"
 	"github.com/nivara-health/quorate/internal/protocol/partition/channel"
 	"github.com/nivara-health/quorate/internal/protocol/partition/checkpoint"
+	"github.com/nivara-health/quorate/internal/protocol/partition/coldstart"
+	"github.com/nivara-health/quorate/internal/protocol/partition/epochclock"
 	"github.com/nivara-health/quorate/internal/protocol/partition/flow"
+	"github.com/nivara-health/quorate/internal/protocol/partition/listing"
+	"github.com/nivara-health/quorate/internal/protocol/partition/paymenthold"
+	"github.com/nivara-health/quorate/internal/protocol/partition/preload"
+	"github.com/nivara-health/quorate/internal/protocol/partition/query"
+	"github.com/nivara-health/quorate/internal/protocol/partition/readcheck"
+	"github.com/nivara-health/quorate/internal/protocol/partition/request"
+	"github.com/nivara-health/quorate/internal/protocol/partition/timefloor"
+	"github.com/nivara-health/quorate/internal/protocol/partition/view"
 )
 
 // maxQueuedPeerBytes bounds the peer messages that wait for the apply loop.
@@ -46,11 +59,12 @@ type Config struct {
 	ReadTrustedClock func() (unixNanos int64, trusted bool)
 	// GetPeerDedupRetention, if set, returns the longest dedup retention in the configs of other nodes.
 	GetPeerDedupRetention func() time.Duration
-	// GetLeader returns the node that leads a partition, or 0 if it is unknown.
-	// GetProtocolVersion returns the cluster's version. If it is nil, that is version.First.
+	// GetProtocolVersion returns the version for a new entry: the cluster's, never the build's
+	// newest, which other replicas may lack. If it is nil, that is version.First.
 	GetProtocolVersion func() uint32
-	GetLeader          func(group.ID) group.NodeID
-	NewExecutor        func(loop.Loop, executor.Outbox) *executor.Executor
+	// GetLeader returns the node that leads a partition, or 0 if it is unknown.
+	GetLeader   func(group.ID) group.NodeID
+	NewExecutor func(loop.Loop, executor.Outbox) *executor.Executor
 	// Pacer is shared by the partitions of a node. If it is nil, the Partition has its own.
 	Pacer *flow.Pacer
 	// CountReplicas counts the replicas on this node, which share its scrub budget. It may be nil.
@@ -72,7 +86,7 @@ type Config struct {
 	// NewScratchStore returns a view of CommittedStore that keeps its writes to itself. It is valid until the next commit.
 	NewScratchStore func() kv.Store
 	// Exports may be nil; exports of tables are then refused.
-	Exports *ExportSource
+	Exports *changefeed.ExportSource
 	// FeedPageBytes is the size of a page of the change feed or of an export; 0 selects the default.
 	FeedPageBytes int
 	// Signer is the node's key. Without one, the replica signs nothing and serves no proof.
@@ -86,16 +100,15 @@ type Config struct {
 type Partition struct {
 	config Config
 	loop   loop.Loop
+	view   *view.Replica
 
 	// Any goroutine may use these.
-	paymentHolds    paymentHolds
 	ready           atomic.Bool
 	fenceUnixNanos  atomic.Int64
 	queuedPeerBytes atomic.Int64
 	leaderFence     atomic.Pointer[int64]
 	divergence      atomic.Pointer[Divergence]
 	certifiedVoters atomic.Pointer[[]group.NodeID]
-	archiveGauges   archiveGauges
 
 	// machine is nil before the first Restore and after a fault.
 	machine *core.Machine
@@ -110,24 +123,13 @@ type Partition struct {
 	// isSharingSlots is true while the node hosts MinSharingReplicas.
 	isSharingSlots bool
 
-	requests requestTable
+	requests request.Table
 	// proposals are the entries that this replica has proposed and not yet answered.
 	// They outlive its leadership, because they may still commit.
 	proposals []*proposal
 	// attemptWaiters are the requests that wait for each undecided attempt.
-	attemptWaiters map[uint64][]*request
+	attemptWaiters map[uint64][]*request.Request
 	lockWaiters    lockWaiters
-	// sessionWaiters wait for this replica to reach their session's position.
-	sessionWaiters []*request
-	// clockWaiterBytes counts the requests that wait for the clock to reach their session's time.
-	clockWaiterBytes int
-
-	coldStartCheck coldStartCheck
-
-	timeFloor   timeFloor
-	epochClock  epochClock
-	readChecker readChecker
-	readWitness readWitness
 
 	digests digestExchange
 	outputs outputQueue
@@ -135,22 +137,34 @@ type Partition struct {
 	verifier *checkpoint.Verifier
 	router   channel.Router
 
-	archiver   *checkpoint.Archiver
-	leaderless leaderlessState
+	busyTick tickTimer
 
-	auditReader auditReader
-	feedReader  feedReader
-	exports     exportTable
-	busyTick    tickTimer
+	// The components have no pointer to the Partition. See components.go.
+	coldStartCheck *coldstart.Check
+	epochClock     *epochclock.Clock
+	archiving      *archiving.Driver
+	paymentHolds   *paymenthold.Holds
+	timeFloor      *timefloor.Floor
+	readChecker    *readcheck.Checker
+	readWitness    *readcheck.Witness
+	queries        *query.Runner
+	preloader      *preload.Preloader
+	auditReader    *auditread.Reader
+	feedReader     *changefeed.Reader
+	lister         *listing.Lister
 }
 
 // New returns a Partition that serves once its replica has restored it.
 func New(configuration Config) *Partition {
 	configuration.Pacer = cmp.Or(configuration.Pacer, &flow.Pacer{})
-	p := &Partition{config: configuration, loop: configuration.Loop, attemptWaiters: map[uint64][]*request{}}
-	p.requests.partition, p.requests.clock, p.auditReader.partition, p.digests.partition = configuration.ID, p.loop, p, p
-	p.feedReader.partition, p.exports.partition, p.readWitness.partition = p, p, p
-	p.readChecker = readChecker{partition: p, byID: map[uint64]*readCheck{}}
+	if configuration.GetProtocolVersion == nil {
+		configuration.GetProtocolVersion = func() uint32 { return version.First }
+	}
+	p := &Partition{config: configuration, loop: configuration.Loop, attemptWaiters: map[uint64][]*request.Request{}}
+	p.requests.Init(configuration.ID, p.loop, configuration.ReadTrustedClock)
+	p.view, p.digests.partition = newView(p), p
+	connectRecovery(p)
+	connectReaders(p)
 	p.digests.triggerReport = loop.NewTrigger(p.loop, p.digests.reportDigests)
 	p.router = channel.Router{
 		ID: configuration.ID, NodeID: configuration.NodeID, GetLeader: configuration.GetLeader,
@@ -158,8 +172,6 @@ func New(configuration Config) *Partition {
 	}
 	p.workers = parallelWorkers{pacer: configuration.Pacer, processorCount: configuration.ProcessorCount}
 	p.busyTick = tickTimer{loop: p.loop, task: p.runBusyTick}
-	p.replaceArchiver(nil)
-	p.timeFloor.startTime, p.requests.readTrustedClock = p.loop.GetElapsed(), configuration.ReadTrustedClock
 	p.startIdleTicks()
 	return p
 }
@@ -177,15 +189,15 @@ func (p *Partition) UpdateStatus(status group.Status) {
 		p.digests.reportedIndex = 0
 		p.digests.triggerReport()
 	}
-	p.recordLeaderStatus(status)
-	p.timeFloor.recordVoters(p.status.Voters, status.Voters, p.loop.GetElapsed())
+	p.archiving.RecordLeaderStatus(status)
+	p.timeFloor.RecordVoters(p.status.Voters, status.Voters, p.loop.GetElapsed())
 	p.status = status
 	if !status.CaughtUp {
 		p.ready.Store(false)
 	}
 	if status.Leading && p.leader == nil && p.machine != nil {
 		p.leader = newLeader(p)
-		p.leader.beginFloorCollection()
+		p.timeFloor.BeginFloorCollection(p.leader.term, p.leader.triggerPropose)
 	}
 	p.publishFence()
 	if p.leader != nil && status.HandingOver {
@@ -198,7 +210,7 @@ func (p *Partition) UpdateStatus(status group.Status) {
 	if p.leader == nil && len(p.outputs.unconfirmed) > 0 {
 		p.digests.pollDigests(status.Voters)
 	}
-	p.busyTick.armAtMultiple(busyTickInterval)
+	p.busyTick.armAtMultiple(view.BusyTickInterval)
 }
 
 func (p *Partition) stopLeading() {
@@ -206,7 +218,7 @@ func (p *Partition) stopLeading() {
 		p.leader = nil
 		p.publishFence()
 		stopped.stop()
-		p.feedReader.redirectWaiters()
+		p.feedReader.RedirectWaiters()
 	}
 }
 
@@ -223,26 +235,26 @@ func (p *Partition) Receive(from group.NodeID, payload []byte) {
 		if message.UnmarshalVTUnsafe(payload) != nil || p.router.RelayMessage(message) {
 			return
 		}
-		if p.receivePreloadMessage(from, message); p.machine == nil {
+		if p.preloader.ReceivePreloadMessage(from, message); p.machine == nil {
 			return
 		}
 		switch {
-		case message.ChannelBatch != nil && p.leader != nil && p.getColdStartReason() == "":
+		case message.ChannelBatch != nil && p.leader != nil && p.coldStartCheck.GetColdStartReason() == "":
 			p.leader.channels.ReceiveBatch(from, message)
 		case message.ArchiveRequest != nil:
-			p.receiveArchiveRequest(message.ArchiveRequest)
+			p.archiving.ReceiveArchiveRequest(message.ArchiveRequest)
 		case message.EndedEpoch != 0:
 			p.leaveEpoch(message.EndedEpoch)
 		case message.DigestReport != nil:
 			p.digests.receiveDigestReport(from, message.DigestReport, message.ReplyRequested)
 		case message.EpochAge != nil:
-			p.receiveEpochAge(from, message.EpochAge)
+			p.epochClock.ReceiveEpochAge(from, message.EpochAge)
 		case message.TimeFloor != nil:
-			p.receiveTimeFloor(from, message.TimeFloor)
+			p.timeFloor.ReceiveTimeFloor(from, message.TimeFloor)
 		case message.ReadCheckRequest != nil:
-			p.readWitness.receiveRequest(from, message.ReadCheckRequest)
+			p.readWitness.ReceiveRequest(from, message.ReadCheckRequest)
 		case message.ReadCheckReply != nil:
-			p.readChecker.receiveReply(from, message.ReadCheckReply)
+			p.readChecker.ReceiveReply(from, message.ReadCheckReply)
 		case message.CommitRequested && p.leader != nil:
 			p.leader.updateFollowers()
 		case message.SignatureRequest != nil:
@@ -255,28 +267,19 @@ func (p *Partition) Receive(from group.NodeID, payload []byte) {
 	})
 }
 
-func (p *Partition) sendPeerMessage(node group.NodeID, partition group.ID, message *corepb.PeerMessage) bool {
-	return p.config.Network.Send(node, network.LaneNormal, network.Message{Kind: network.KindPartition, Group: partition, Payload: wire.Marshal(message)})
-}
-
-// sendReplicaMessage sends to another replica of this partition, on the lane of Raft's heartbeats.
-func (p *Partition) sendReplicaMessage(node group.NodeID, message *corepb.PeerMessage) {
-	p.config.Network.Send(node, network.LaneUrgent, network.Message{Kind: network.KindPartition, Group: p.config.ID, Payload: wire.Marshal(message)})
-}
-
 // updateReadiness ignores a full archive backlog, whose repair may be a rolling restart.
 func (p *Partition) updateReadiness() {
 	if !p.IsReady() && p.status.CaughtUp && p.getUnreadyReason() == "" &&
 		p.machine.GetModules().PreloadActiveVersions() && !p.awaitsKeyCertification() {
 		p.ready.Store(true)
-		p.listPaymentHolds() // A follower asks the archive now, so that a later outage does not hold its payments.
+		p.paymentHolds.ListPaymentHolds() // A follower asks the archive now, so that a later outage does not hold its payments.
 	}
 }
 
 // getUnavailableReason says why this replica may not stamp a new command, or is empty.
 func (p *Partition) getUnavailableReason() string {
 	reason := p.getUnreadyReason()
-	if reason == "" && p.isArchiveBacklogFull() {
+	if reason == "" && p.view.IsArchiveBacklogFull() {
 		return "the ledger that waits for the archive has reached archive.max_backlog_bytes"
 	}
 	return reason
@@ -289,10 +292,15 @@ func (p *Partition) getUnreadyReason() string {
 		return reason
 	case !trusted:
 		return "the leader's clock is not trusted"
-	case p.getEpochClockReason() != "":
-		return p.getEpochClockReason()
+	case p.epochClock.GetEpochClockReason() != "":
+		return p.epochClock.GetEpochClockReason()
 	case unixNanos <= p.machine.GetDedup().GetFenceUnixNanos() || p.machine.HasProvisionalFence():
 		return "the partition has had a cold start and waits for its fence to pass"
 	}
 	return ""
+}
+
+// sendChannelMessage implements channel.Router.Send.
+func (p *Partition) sendChannelMessage(node group.NodeID, partition group.ID, message *corepb.PeerMessage) bool {
+	return (p.leader == nil || p.coldStartCheck.GetColdStartReason() == "") && p.view.SendPeerMessage(node, partition, message)
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/library/audit/audittest"
+	"github.com/nivara-health/quorate/internal/protocol/partition/view"
 	"github.com/nivara-health/quorate/internal/verify/knownbug"
 )
 
@@ -19,7 +20,7 @@ func TestPreviousKeysCertifyARotationOfAllNodesAtOnce(t *testing.T) {
 			replica.replaceSigner(rotated.GetSigner(replica.config.NodeID).WithPreviousKeys(replica.config.Signer))
 		}
 		g.getLeader().requireProof(g.submitCommand())
-		c.RunFor(10 * idleTickInterval)
+		c.RunFor(10 * view.IdleTickInterval)
 		_, verified := g.getLeader().requireProof(g.submitCommand())
 		for _, member := range verified.Checkpoint.Membership.Members {
 			require.Equal(t, rotated.GetSigner(member.Node).GetVerifierKey(), member.VerifierKey)

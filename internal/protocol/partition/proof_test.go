@@ -11,6 +11,7 @@ import (
 	"github.com/nivara-health/quorate/internal/core/coretest"
 	"github.com/nivara-health/quorate/internal/library/audit"
 	"github.com/nivara-health/quorate/internal/library/audit/audittest"
+	"github.com/nivara-health/quorate/internal/protocol/partition/view"
 )
 
 func newProofRequest(receipt *wire.Receipt) *wire.Request {
@@ -52,7 +53,7 @@ func TestProofFollowsAReceiptWithAMinorityDown(t *testing.T) {
 		receipt, start := g.submitCommand(), c.GetElapsed()
 		_, verified := g.getLeader().requireProof(receipt)
 		require.Equal(t, 3, verified.Checkpoint.SignatureCount)
-		require.Less(t, c.GetElapsed()-start, busyTickInterval, "the proof must not wait for a tick")
+		require.Less(t, c.GetElapsed()-start, view.BusyTickInterval, "the proof must not wait for a tick")
 	}
 }
 
@@ -62,9 +63,9 @@ func TestLoggedCheckpointServesProofsWithoutAMajority(t *testing.T) {
 	first, follower := g.submitCommand(), g.replicas[2]
 	require.Equal(t, wire.Code_CODE_NOT_LEADER, follower.call(newProofRequest(first)).Code)
 	g.submitCommand()
-	c.RunFor(2 * idleTickInterval)
+	c.RunFor(2 * view.IdleTickInterval)
 	entryCount := len(g.log)
-	c.RunFor(4 * idleTickInterval)
+	c.RunFor(4 * view.IdleTickInterval)
 	for _, entry := range g.log[entryCount:] {
 		require.NotContains(t, string(entry.Data), "quorate/test", "an idle partition logs no checkpoint")
 	}
@@ -121,11 +122,11 @@ func TestLeaderCertifiesVotersAndKeysThatHaveChanged(t *testing.T) {
 	g := c.groups[0]
 	c.startNode(4)
 	g.setVoters(1, 2, 4)
-	c.RunFor(3 * idleTickInterval)
+	c.RunFor(3 * view.IdleTickInterval)
 	g.replicas[3].config.Signer = audittest.DeriveSigner("n4", "rotated")
 	g.replicas[3].verifier = g.replicas[3].newVerifier()
 	g.getLeader().requireProof(g.submitCommand())
-	c.RunFor(3 * idleTickInterval)
+	c.RunFor(3 * view.IdleTickInterval)
 
 	g.replicas[1].isIsolated = true
 	proof, _ := g.getLeader().requireProof(g.submitCommand())
@@ -160,7 +161,7 @@ func TestRestoredPartitionIsSignedByItsNewNodes(t *testing.T) {
 	c.startNode(4)
 	g.setVoters(1, 2, 4)
 	receipt := g.submitCommand()
-	c.RunFor(3 * idleTickInterval)
+	c.RunFor(3 * view.IdleTickInterval)
 
 	newKeys := audittest.NewKeys("restored")
 	c.config.AuditMemberships = c.keys.Authority.CertifyPartitions([][]group.NodeID{g.status.Voters}, newKeys.GetSigner)

@@ -1,5 +1,7 @@
 package partition
 
+import "github.com/nivara-health/quorate/internal/protocol/partition/request"
+
 // readBarrier holds a leader's strong reads until it has executed the entries that it proposed before their
 // arrival. Followers may already have committed such an entry, and shown it to a session read.
 type readBarrier struct {
@@ -9,16 +11,16 @@ type readBarrier struct {
 }
 
 type barrierRead struct {
-	request       *request
+	request       *request.Request
 	proposedCount uint64
 }
 
 func (b *readBarrier) recordProposal() { b.proposedCount++ }
 
 // holdRead reports whether r must wait. A request waits only once, so that later proposals cannot starve it.
-func (b *readBarrier) holdRead(r *request) bool {
-	mustWait := !r.hasMetBarrier && b.executedCount < b.proposedCount
-	if r.hasMetBarrier = true; mustWait {
+func (b *readBarrier) holdRead(r *request.Request) bool {
+	mustWait := !r.HasMetBarrier && b.executedCount < b.proposedCount
+	if r.HasMetBarrier = true; mustWait {
 		for len(b.reads) > 0 && b.reads[0].request.IsAnswered() {
 			b.reads = b.reads[1:]
 		}

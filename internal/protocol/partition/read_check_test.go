@@ -10,6 +10,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/library/version"
+	"github.com/nivara-health/quorate/internal/protocol/partition/view"
 )
 
 func TestQueryReturnsNoLostOrRevertedRow(t *testing.T) {
@@ -20,7 +21,7 @@ func TestQueryReturnsNoLostOrRevertedRow(t *testing.T) {
 		c.call(c.newCommand("add:a/1:a", "a/1"))
 		oldValue := bytes.Clone(leader.store.Get([]byte(rowKey)))
 		token := c.call(c.newCommand("add:a/1:a", "a/1")).SessionToken
-		c.RunFor(busyTickInterval)
+		c.RunFor(view.BusyTickInterval)
 		// The two replicas agree with each other.
 		for _, replica := range []*testReplica{leader, follower} {
 			if replica.store.Delete([]byte(rowKey)); isReverted {
@@ -42,7 +43,7 @@ func TestReceiptLookupDeniesNoRecordThatItsReplicaHasLost(t *testing.T) {
 	c := newTestCluster(t, 1, 1, 3)
 	leader, command := c.groups[0].getLeader(), c.newCommand("add:a/1:a", "a/1")
 	c.call(command)
-	c.RunFor(busyTickInterval)
+	c.RunFor(view.BusyTickInterval)
 	lookup := &wire.Request{Operation: &wire.Request_FindReceipt{
 		FindReceipt: &wire.ReceiptRequest{CommandId: command.GetCommand().Id, Home: command.GetCommand().Home},
 	}}
@@ -56,7 +57,7 @@ func TestQueryIsRefusedWhileNoMajorityAgrees(t *testing.T) {
 	c := newTestCluster(t, 1, 1, 3)
 	g := c.groups[0]
 	c.call(c.newCommand("add:a/1:a", "a/1"))
-	c.RunFor(busyTickInterval)
+	c.RunFor(view.BusyTickInterval)
 	c.isLinkCut = func(from, to group.NodeID) bool { return from == 3 || to == 3 }
 	require.Equal(t, wire.Code_CODE_NOT_LEADER, g.replicas[2].call(newSessionQuery(nil, "get:a/1:a", "a/1")).Code)
 	c.requireResult("1", g.replicas[1].call(newSessionQuery(nil, "get:a/1:a", "a/1")))
@@ -67,13 +68,13 @@ func TestQueryIsRefusedWhileNoMajorityAgrees(t *testing.T) {
 func TestReadCheckSurvivesLostMessagesAndLogsNothing(t *testing.T) {
 	c := newTestCluster(t, 1, 1, 3)
 	c.call(c.newCommand("add:a/1:a", "a/1"))
-	c.RunFor(busyTickInterval)
+	c.RunFor(view.BusyTickInterval)
 	c.isLinkCut = func(_, _ group.NodeID) bool { return true }
 	entryCount := len(c.groups[0].log)
 	read := c.start(newQuery("get:a/1:a", "a/1"))
 	c.RunFor(time.Millisecond)
 	c.isClockUntrusted = true // The query has run, and no entry can be proposed.
-	c.RunFor(busyTickInterval)
+	c.RunFor(view.BusyTickInterval)
 	require.Nil(t, read.Response)
 	c.isLinkCut = nil
 	c.requireResult("1", read.waitForResponse())
@@ -84,7 +85,7 @@ func TestLaggingFollowerIsNotOutvotedByLaterWrites(t *testing.T) {
 	c := newTestCluster(t, 1, 1, 3)
 	follower := c.groups[0].replicas[2]
 	c.call(c.newCommand("add:a/1:a add:a/1:b", "a/1"))
-	c.RunFor(busyTickInterval)
+	c.RunFor(view.BusyTickInterval)
 	follower.isIsolated = true
 	c.call(c.newCommand("add:a/1:a", "a/1"))
 	require.Equal(t, wire.Code_CODE_NOT_LEADER, follower.call(newSessionQuery(nil, "get:a/1:a", "a/1")).Code)

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/protocol/partition/query"
 )
 
 func TestReadsAndCommandsWaitForALock(t *testing.T) {
@@ -64,10 +65,10 @@ func TestFollowerAnswersASessionOnceItHasCaughtUp(t *testing.T) {
 	c := newTestCluster(t, 1, 1, 3)
 	follower := c.groups[0].replicas[2]
 	follower.isIsolated = true
-	query := newSessionQuery(c.call(c.newCommand("add:a/1:a", "a/1")).SessionToken, "get:a/1:a", "a/1")
-	require.Equal(t, wire.Code_CODE_NOT_LEADER, follower.call(query).Code)
-	call := follower.start(query)
-	c.RunFor(sessionWaitTimeout / 2)
+	message := newSessionQuery(c.call(c.newCommand("add:a/1:a", "a/1")).SessionToken, "get:a/1:a", "a/1")
+	require.Equal(t, wire.Code_CODE_NOT_LEADER, follower.call(message).Code)
+	call := follower.start(message)
+	c.RunFor(query.SessionWaitTimeout / 2)
 	follower.applyCommitted()
 	c.requireResult("1", call.waitForResponse())
 }

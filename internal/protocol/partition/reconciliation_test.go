@@ -25,7 +25,7 @@ func (c *testCluster) releaseHold() {
 	release := &wire.MatchingStep_Release{Release: &wire.HoldRelease{Epoch: leader.machine.GetLineage().GetEpoch()}}
 	operation := &wire.EffectOperation{Action: wire.EffectAction_EFFECT_ACTION_MATCH, Matching: &wire.MatchingStep{Step: release}}
 	response := c.sendOperation(operation)
-	if leader.canReleaseHolds() {
+	if leader.view.HasRule(version.ManualHolds) {
 		require.Equal(c.t, wire.Code_CODE_OK, response.Code, response.Message)
 		return
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core"
 	"github.com/nivara-health/quorate/internal/core/state"
+	"github.com/nivara-health/quorate/internal/protocol/partition/request"
 )
 
 // executedEntry is an entry with what it has computed.
@@ -31,20 +32,13 @@ type executedEntry struct {
 	commitTime   time.Duration
 }
 
-// heldAnswer was computed from the state after the entry at index.
-type heldAnswer struct {
-	request  *request
-	response *wire.Response
-	index    uint64
-}
-
 // outputQueue holds what may not leave yet. Its queues are oldest first.
 type outputQueue struct {
 	uncommitted []*executedEntry
 	// unconfirmed are the committed entries that need a release.
 	unconfirmed []*executedEntry
 	// answers wait for the release of their entry on a leader, and for its commit on a follower.
-	answers []heldAnswer
+	answers []request.HeldAnswer
 	// committed describes the last committed entry.
 	committed core.Summary
 	// requestedIndex is the last entry whose commit this follower has asked the leader for.
@@ -53,6 +47,16 @@ type outputQueue struct {
 
 func (q *outputQueue) getExecutedIndex() uint64 {
 	return q.committed.Position.Index + uint64(len(q.uncommitted))
+}
+
+// findLastChannelIndex returns the last uncommitted entry that has changed a channel under a leader, or 0.
+func (q *outputQueue) findLastChannelIndex() (index uint64) {
+	for _, entry := range q.uncommitted {
+		if len(entry.channels) > 0 {
+			index = entry.Index
+		}
+	}
+	return index
 }
 
 // recordExecution copies the outputs of the entry that the machine has just executed.
@@ -83,9 +87,9 @@ func (p *Partition) recordCommit() {
 		q.unconfirmed = append(q.unconfirmed, entry)
 		p.armBusyTick()
 	}
-	p.dropTail()
+	p.archiving.DropTail()
 	p.digests.tracker.RecordCommit()
-	p.readWitness.serveWaiting()
+	p.readWitness.ServeWaiting()
 	p.verifier.RecordCommit(entry.summary.TreeSize)
 	if p.machine != nil && len(q.unconfirmed)+len(q.answers) > 0 {
 		p.digests.compareDigests()
@@ -105,11 +109,11 @@ func (p *Partition) releaseOutputs(releasedIndex uint64) {
 	if p.leader == nil {
 		releasedIndex = q.committed.Position.Index
 	}
-	q.answers = slices.DeleteFunc(q.answers, func(held heldAnswer) bool {
-		if held.index <= releasedIndex {
-			p.readChecker.releaseAnswer(held)
+	q.answers = slices.DeleteFunc(q.answers, func(held request.HeldAnswer) bool {
+		if held.Index <= releasedIndex {
+			p.readChecker.ReleaseAnswer(held)
 		}
-		return held.request.IsAnswered()
+		return held.Request.IsAnswered()
 	})
 	if len(q.unconfirmed) < unconfirmedCount {
 		p.wakeLockWaiters()
@@ -126,19 +130,19 @@ func (p *Partition) releaseOldestEntry() {
 }
 
 // holdAnswer answers r with response, which was read from the machine, once the machine's last entry may leave.
-func (p *Partition) holdAnswer(r *request, response *wire.Response) {
-	p.holdAnswers(heldAnswer{r, response, p.outputs.getExecutedIndex()})
+func (p *Partition) holdAnswer(r *request.Request, response *wire.Response) {
+	p.holdAnswers(request.HeldAnswer{Request: r, Response: response, Index: p.outputs.getExecutedIndex()})
 }
 
-func (p *Partition) holdAnswers(answers ...heldAnswer) {
+func (p *Partition) holdAnswers(answers ...request.HeldAnswer) {
 	q := &p.outputs
 	for _, held := range answers {
-		if p.leader == nil && held.index <= q.committed.Position.Index || p.leader != nil && held.index <= p.leader.released.Position.Index {
-			p.readChecker.releaseAnswer(held)
+		if p.leader == nil && held.Index <= q.committed.Position.Index || p.leader != nil && held.Index <= p.leader.released.Position.Index {
+			p.readChecker.ReleaseAnswer(held)
 			continue
 		}
 		q.answers = append(q.answers, held)
-		p.requestCommit(held.index)
+		p.requestCommit(held.Index)
 	}
 }
 
@@ -147,8 +151,8 @@ func (p *Partition) discardOutputs(reason string) {
 	if len(p.outputs.unconfirmed) == 0 {
 		return
 	}
-	for _, pending := range p.requests.unanswered {
-		p.requests.abandon(pending, wire.Code_CODE_NOT_LEADER, reason)
+	for _, pending := range p.requests.Unanswered {
+		p.requests.Abandon(pending, wire.Code_CODE_NOT_LEADER, reason)
 	}
 	p.outputs.unconfirmed, p.proposals = nil, nil
 	clear(p.attemptWaiters)
@@ -160,7 +164,7 @@ func (l *leader) copyOutputs(entry *executedEntry, peers []group.ID, areOutboxes
 	for index, peer := range peers {
 		entry.channels[index] = l.machine.GetChannels().SummarizeChannel(peer)
 	}
-	entry.paymentHolds = l.listCurrentHolds()
+	entry.paymentHolds = l.paymentHolds.ListCurrentHolds()
 	if areOutboxesChanged {
 		entry.outboxes = l.machine.GetOutboxes().CopyOutboxes()
 	}
@@ -181,6 +185,6 @@ func (l *leader) releaseEntry(entry *executedEntry) {
 	}
 	l.collector.Release(entry.summary.TreeSize, entry.summary.AuditRoot)
 	l.triggerPropose()
-	l.updateArchive()
-	l.feedReader.wakeWaiters(entry.summary.TreeSize)
+	l.archiving.UpdateArchive()
+	l.feedReader.WakeWaiters(entry.summary.TreeSize)
 }

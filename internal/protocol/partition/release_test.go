@@ -14,13 +14,14 @@ import (
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/core/coretest"
 	"github.com/nivara-health/quorate/internal/library/session"
+	"github.com/nivara-health/quorate/internal/protocol/partition/view"
 )
 
 // executeWithoutCommit returns once every replica has executed message's entry, and the leader has their digests.
 func (c *testCluster) executeWithoutCommit(g *testGroup, message *wire.Request) *pendingCall {
 	g.isStalled = true
 	call := g.getLeader().start(message)
-	c.RunFor(5 * busyTickInterval)
+	c.RunFor(5 * view.BusyTickInterval)
 	require.NotEmpty(c.t, g.getLeader().outputs.uncommitted)
 	require.Nil(c.t, call.Response, "an uncommitted entry was answered")
 	return call
@@ -52,7 +53,7 @@ func TestChannelBatchCarriesNoUncommittedCursor(t *testing.T) {
 	decider.isStalled = true
 	call := c.start(c.newCommand("add:a/1:a add:b/1:a", "a/1", "b/1"))
 	// The home resends, and so asks for the decider's cursors; then it logs what was acknowledged.
-	c.RunFor(2 * idleTickInterval)
+	c.RunFor(2 * view.IdleTickInterval)
 	require.NotEmpty(t, decider.getLeader().outputs.uncommitted)
 	decider.elect(2, false)
 	c.requireResult("1 1", call.waitForResponse())
@@ -67,7 +68,7 @@ func TestUncommittedReservationPermitsNoCall(t *testing.T) {
 	c.RunFor(time.Second)
 	c.groups[0].isStalled = true
 	leader.ProposeReservation(coretest.Gateway, 1000)
-	c.RunFor(busyTickInterval)
+	c.RunFor(view.BusyTickInterval)
 	require.EqualValues(t, 1000, leader.machine.GetOutboxes().ListOutboxes()[0].ReservedSequence)
 	require.Less(t, leader.GetReservedSequence(coretest.Gateway), uint64(1000))
 }
@@ -79,7 +80,7 @@ func TestRolledBackProposalIsNotRefusedWhileItMayCommit(t *testing.T) {
 	deposed := g.getLeader()
 	*deposed.store, deposed.earlierStores = *deposed.earlierStores[0], nil
 	require.NoError(t, deposed.RollBack(uint64(deposed.appliedIndex)))
-	c.RunFor(5 * busyTickInterval)
+	c.RunFor(5 * view.BusyTickInterval)
 	require.Nil(t, call.Response)
 	g.elect(2, true)
 	c.requireResult("1", call.waitForResponse())
@@ -97,7 +98,7 @@ func TestReadsReturnNoUncommittedWrite(t *testing.T) {
 		g.replicas[2].start(newSessionQuery(nil, "get:a/1:a", "a/1")),
 		g.getLeader().start(&wire.Request{Operation: &wire.Request_FindReceipt{FindReceipt: findReceipt}}),
 	}
-	c.RunFor(5 * busyTickInterval)
+	c.RunFor(5 * view.BusyTickInterval)
 	g.elect(2, false)
 	for index, read := range reads {
 		require.Equal(t, wire.Code_CODE_NOT_LEADER, read.waitForResponse().Code, "read %d", index)
@@ -176,7 +177,7 @@ func TestUncommittedMismatchIsNotReportedAsAHalt(t *testing.T) {
 	payload := wire.Marshal(&corepb.PeerMessage{ChannelBatch: batch, ReceiverEpoch: 1})
 	g.isStalled = true
 	deposed.Receive(1, payload)
-	c.RunFor(busyTickInterval)
+	c.RunFor(view.BusyTickInterval)
 	require.True(t, deposed.machine.GetChannels().IsHalted())
 	for _, request := range []*wire.Request{newQuery("get:b/1:a", "b/1"), c.newCommand("add:b/1:a", "b/1")} {
 		response := deposed.call(request)
@@ -188,7 +189,7 @@ func TestUncommittedMismatchIsNotReportedAsAHalt(t *testing.T) {
 	require.Empty(t, logOutput.String())
 
 	deposed.Receive(1, payload)
-	c.RunFor(busyTickInterval)
+	c.RunFor(view.BusyTickInterval)
 	require.Contains(t, logOutput.String(), "partition halted")
 	require.Contains(t, deposed.call(newQuery("get:b/1:a", "b/1")).Message, "restore")
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/library/probe"
+	"github.com/nivara-health/quorate/internal/protocol/partition/view"
 )
 
 const (
@@ -56,7 +57,7 @@ func (l *leader) updateFollowers() {
 // recordConfirmation samples the proposal at index, which a majority has just confirmed.
 func (l *leader) recordConfirmation(index uint64, latency time.Duration) {
 	s := &l.selection
-	difference := min(latency, busyTickInterval) - s.meanLatency
+	difference := min(latency, view.BusyTickInterval) - s.meanLatency
 	s.meanLatency += difference / smoothingDivisor
 	s.meanDeviation += (difference.Abs() - s.meanDeviation) / smoothingDivisor
 	if s.isActive {

@@ -3,7 +3,7 @@ package partition
 import (
 	"time"
 
-	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/protocol/partition/view"
 )
 
 // proposeDueSends proposes an entry, at whose end the machine delivers the due
@@ -19,17 +19,7 @@ func (l *leader) proposeDueSends() {
 	unixNanos, _ := l.config.ReadTrustedClock()
 	if remaining := time.Duration(dueUnixNanos - unixNanos); remaining <= 0 {
 		l.proposeEntry()
-	} else if remaining <= idleTickInterval {
-		l.busyTick.armAtMultiple(busyTickInterval)
+	} else if remaining <= view.IdleTickInterval {
+		l.busyTick.armAtMultiple(view.BusyTickInterval)
 	}
-}
-
-func (p *Partition) serveFailedSendList(r *request, operation *wire.ListFailedSendsRequest) {
-	p.runWhenCurrent(r, func() {
-		detail := &wire.Response_FailedSends{}
-		reads := p.machine.RecordReads(func() { detail.FailedSends = p.machine.GetSends().ListFailedSends(operation.Cursor) })
-		if p.checkMachine() {
-			p.holdCheckedAnswer(r, &wire.Response{Detail: detail}, reads)
-		}
-	})
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/nivara-health/quorate/internal/library/session"
 	"github.com/nivara-health/quorate/internal/library/version"
 	"github.com/nivara-health/quorate/internal/protocol/partition/flow"
+	"github.com/nivara-health/quorate/internal/protocol/partition/request"
 )
 
 const (
@@ -77,7 +78,7 @@ func TestForgedSessionTimeAffectsNoOtherRequest(t *testing.T) {
 		require.Equal(t, wire.Code_CODE_UNAVAILABLE, response.Code)
 		require.Contains(t, response.Message, "session token's time")
 	}
-	forged := newForgedCommand(c.GetUnixNanos() + int64(maxSessionLead))
+	forged := newForgedCommand(c.GetUnixNanos() + int64(request.MaxSessionLead))
 	for range flow.MaxUnansweredCount {
 		c.start(forged)
 		c.RunFor(time.Microsecond)
@@ -87,7 +88,7 @@ func TestForgedSessionTimeAffectsNoOtherRequest(t *testing.T) {
 		unixNanos := parseRunTime(t, c.call(request))
 		require.LessOrEqual(t, unixNanos, c.GetUnixNanos())
 	}
-	require.Less(t, c.GetElapsed()-startTime, maxSessionLead/10)
+	require.Less(t, c.GetElapsed()-startTime, request.MaxSessionLead/10)
 }
 
 func TestLogTimeOfAWronglyConfirmedClockBlocksNoNewSession(t *testing.T) {

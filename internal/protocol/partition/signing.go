@@ -8,6 +8,7 @@ import (
 
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/protocol/partition/checkpoint"
+	"github.com/nivara-health/quorate/internal/protocol/partition/view"
 )
 
 // keyCertificationTimeout lets a partition that has lost its majority of keys go on serving commands.
@@ -31,8 +32,8 @@ func (p *Partition) awaitsKeyCertification() bool {
 
 func (p *Partition) newVerifier() *checkpoint.Verifier {
 	configuration := checkpoint.Config{
-		NodeID: p.config.NodeID, Signer: p.config.Signer, Machine: p.machine, CheckMachine: p.checkMachine,
-		GetVoters: func() []group.NodeID { return p.status.Voters }, Send: p.sendReplicaMessage,
+		NodeID: p.config.NodeID, Signer: p.config.Signer, Machine: p.machine, CheckMachine: p.view.CheckMachine,
+		GetVoters: func() []group.NodeID { return p.status.Voters }, Send: p.view.SendReplicaMessage,
 		Logger: p.config.Logger.With("partition", p.config.ID),
 	}
 	if founding := p.config.Cluster.AuditMemberships; int(p.config.ID) < len(founding) {
@@ -43,12 +44,12 @@ func (p *Partition) newVerifier() *checkpoint.Verifier {
 
 func (l *leader) newCollector() *checkpoint.Collector {
 	return checkpoint.NewCollector(l.verifier, checkpoint.CollectorConfig{
-		Loop: l.loop, ResendInterval: busyTickInterval, OnCheckpoint: l.serveWaitingProofs,
+		Loop: l.loop, ResendInterval: view.BusyTickInterval, OnCheckpoint: l.auditReader.ServeWaitingProofs,
 		Propose: l.addInternalItem, ProposeDeferred: l.addDeferrableItem,
-		IsRequested: func() bool { return len(l.proofWaiters) > 0 },
+		IsRequested: l.auditReader.HasProofWaiters,
 		OnRound: func() {
-			if l.armBusyTick(); len(l.proofWaiters) > 0 {
-				l.busyTick.armAtMultiple(busyTickInterval)
+			if l.armBusyTick(); l.auditReader.HasProofWaiters() {
+				l.busyTick.armAtMultiple(view.BusyTickInterval)
 			}
 			l.config.Replica.AnnounceCommit() // A follower signs only what it knows to be committed.
 		},
@@ -60,7 +61,7 @@ func (l *leader) newCollector() *checkpoint.Collector {
 // advanceSigning runs on each idle tick.
 func (l *leader) advanceSigning() {
 	if !l.isStopped() && !l.status.HandingOver {
-		l.proofWaiters = slices.DeleteFunc(l.proofWaiters, proofWaiter.IsAnswered)
+		l.auditReader.DropAnsweredWaiters()
 		l.collector.Advance(l.getUnavailableReason() == "")
 	}
 }

@@ -82,7 +82,7 @@ func (l *leader) hasUnrequestedWaiter() bool {
 // sampleRelease follows each release.
 func (l *leader) sampleRelease() {
 	s, sample := &l.stability, checkpoint.Sample{Summary: l.released, Outboxes: l.releasedOutboxes}
-	l.archiver.RecordRelease(l.released.Position, l.released.Archive)
+	l.archiving.Archiver.RecordRelease(l.released.Position, l.released.Archive)
 	if l.config.Archive == nil || !l.released.Archive.HasOutputCommit {
 		s.sampler.RecordStable(sample)
 		s.finishWaiters(s.countWaitersUpTo(l.getStableIndex()), true)
@@ -101,13 +101,13 @@ func (l *leader) advanceStability() {
 	if l.isStopped() {
 		return
 	}
-	if s.sampler.AdvanceSamples(l.archiver.GetPublishedIndex()) && l.executor != nil {
+	if s.sampler.AdvanceSamples(l.archiving.Archiver.GetPublishedIndex()) && l.executor != nil {
 		l.executor.Notify()
 	}
 	if s.sampler.HasUnstableEntry() {
 		s.tick.armAtMultiple(nodeTickInterval)
 	}
-	l.archiveGauges.frontierLagNanos.Store(int64(s.sampler.GetLag(l.loop.GetElapsed())))
+	l.archiving.SetFrontierLag(s.sampler.GetLag(l.loop.GetElapsed()))
 	if s.finishWaiters(s.countWaitersUpTo(l.getStableIndex()), true); l.hasUnrequestedWaiter() {
 		l.requestSegments()
 	}
@@ -120,19 +120,19 @@ func (l *leader) requestSegments() {
 		node := l.config.GetLeader(position.Partition)
 		if position.Partition != l.config.ID && node != 0 && !l.config.Frontier.CoversPosition(position) {
 			request := &corepb.ArchiveRequest{Epoch: position.Epoch, Index: position.Index}
-			l.sendPeerMessage(node, position.Partition, &corepb.PeerMessage{ArchiveRequest: request})
+			l.view.SendPeerMessage(node, position.Partition, &corepb.PeerMessage{ArchiveRequest: request})
 		}
 	}
-	l.archiver.RequestSegment(l.released.Position.Index)
-	l.updateArchive()
+	l.archiving.Archiver.RequestSegment(l.released.Position.Index)
+	l.archiving.UpdateArchive()
 }
 
 func (l *leader) stopSampling() {
-	l.archiveGauges.frontierLagNanos.Store(0)
+	l.archiving.SetFrontierLag(0)
 	l.stability.finishWaiters(len(l.stability.waiters), false)
 }
 
 func (l *leader) addFrontierToStatus(status *wire.PartitionStatus) {
 	status.FrontierLagNanos = int64(l.stability.sampler.GetLag(l.loop.GetElapsed()))
-	status.AwaitedPartitions = l.stability.sampler.ListAwaitedPartitions(l.archiver.GetPublishedIndex())
+	status.AwaitedPartitions = l.stability.sampler.ListAwaitedPartitions(l.archiving.Archiver.GetPublishedIndex())
 }

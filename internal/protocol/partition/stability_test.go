@@ -37,8 +37,8 @@ func newGatedCluster(t *testing.T, protocolVersion uint32) *gatedCluster {
 	c.ArchiveClient, c.archive.Client = c.archive.Client, c
 	for _, g := range c.groups {
 		for _, replica := range g.replicas {
-			replica.config.Archive = c.archive
-			replica.replaceArchiver(nil)
+			replica.setArchive(c.archive)
+			replica.archiving.ReplaceArchiver(nil)
 		}
 		g.elect(1, true)
 	}
@@ -72,7 +72,7 @@ func (c *gatedCluster) requireAwaited(expected ...uint32) {
 	status := c.group.getLeader().call(request).GetPartitionStatus()
 	require.Equal(c.t, expected, status.AwaitedPartitions)
 	require.Greater(c.t, time.Duration(status.FrontierLagNanos), settleTime/2)
-	require.Greater(c.t, c.group.getLeader().GetFrontierLag(), settleTime/2)
+	require.Greater(c.t, c.group.getLeader().GetArchiving().GetFrontierLag(), settleTime/2)
 }
 
 func TestIntentWaitsUntilTheArchiveHasItsCauses(t *testing.T) {
@@ -88,7 +88,7 @@ func TestIntentWaitsUntilTheArchiveHasItsCauses(t *testing.T) {
 			c.requireCallCount(0)
 			c.isFailing[awaited] = false
 			c.requireCallCount(1)
-			require.Zero(t, c.group.getLeader().GetFrontierLag())
+			require.Zero(t, c.group.getLeader().GetArchiving().GetFrontierLag())
 		})
 	}
 }

@@ -9,11 +9,12 @@ import (
 	"time"
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/protocol/partition/request"
 )
 
 const (
-	// stableAnswerTimeout is below requestTimeout, so that the answer names the archive as its cause.
-	stableAnswerTimeout = requestTimeout - 200*time.Millisecond
+	// stableAnswerTimeout is below Timeout, so that the answer names the archive as its cause.
+	stableAnswerTimeout = request.Timeout - 200*time.Millisecond
 	// stableDecisionRetention is how long a retry of a stable decision is answered without a wait for its own entry.
 	stableDecisionRetention = time.Minute
 )
@@ -28,7 +29,7 @@ type decisionKey struct {
 // for its own entry, or it could never succeed with an archive that is slower than stableAnswerTimeout.
 type committedDecision struct {
 	isStable bool
-	answers  []heldAnswer
+	answers  []request.HeldAnswer
 }
 
 func needsStableAnswer(action wire.EffectAction) bool {
@@ -43,36 +44,36 @@ func needsStableAnswer(action wire.EffectAction) bool {
 }
 
 // holdUntilStable reports whether it has taken over response, which the released entry at index has computed for r.
-func (p *Partition) holdUntilStable(r *request, response *wire.Response, index uint64) bool {
+func (p *Partition) holdUntilStable(r *request.Request, response *wire.Response, index uint64) bool {
 	operation := r.GetEffectOperation()
 	if !needsStableAnswer(operation.GetAction()) || p.config.Archive == nil ||
 		response.Code != wire.Code_CODE_OK && response.Code != wire.Code_CODE_NOT_FOUND {
 		return false
 	}
 	if p.leader != nil {
-		p.leader.answerWhenStable(decisionKey{string(operation.OperationId), response.Code}, heldAnswer{r, response, index})
+		p.leader.answerWhenStable(decisionKey{string(operation.OperationId), response.Code}, request.HeldAnswer{Request: r, Response: response, Index: index})
 	}
 	code, state := wire.Code_CODE_OUTCOME_UNKNOWN, "the decision has committed"
 	if response.Code == wire.Code_CODE_NOT_FOUND {
 		code, state = wire.Code_CODE_UNAVAILABLE, "nothing is left to decide" // This operation has not executed.
 	}
-	p.loop.PostAfter(max(r.arrival+stableAnswerTimeout-p.loop.GetElapsed(), 0), func() {
-		p.requests.refuse(r, code, "partition %d: %s, but the archive does not hold that yet, "+
+	p.loop.PostAfter(max(r.Arrival+stableAnswerTimeout-p.loop.GetElapsed(), 0), func() {
+		p.requests.Refuse(r, code, "partition %d: %s, but the archive does not hold that yet, "+
 			"so a restore would undo it; repeat the operation before you act on it", p.config.ID, state)
 	})
 	return true
 }
 
-func (l *leader) answerWhenStable(key decisionKey, held heldAnswer) {
+func (l *leader) answerWhenStable(key decisionKey, held request.HeldAnswer) {
 	decision, isRetry := l.decisions[key]
 	switch {
 	case isRetry && decision.isStable:
-		l.requests.answer(held.request, held.response)
+		l.requests.Answer(held.Request, held.Response)
 	case isRetry:
-		decision.answers = append(slices.DeleteFunc(decision.answers, func(earlier heldAnswer) bool { return earlier.request.IsAnswered() }), held)
+		decision.answers = append(slices.DeleteFunc(decision.answers, func(earlier request.HeldAnswer) bool { return earlier.Request.IsAnswered() }), held)
 	default:
-		l.decisions[key] = &committedDecision{answers: []heldAnswer{held}}
-		l.waitUntilStable(held.index, func(isStable bool) {
+		l.decisions[key] = &committedDecision{answers: []request.HeldAnswer{held}}
+		l.waitUntilStable(held.Index, func(isStable bool) {
 			if isStable {
 				l.answerStableDecision(key)
 			} else {
@@ -86,7 +87,7 @@ func (l *leader) answerStableDecision(key decisionKey) {
 	answers := l.decisions[key].answers
 	l.decisions[key] = &committedDecision{isStable: true}
 	for _, held := range answers {
-		l.requests.answer(held.request, held.response)
+		l.requests.Answer(held.Request, held.Response)
 	}
 	l.loop.PostAfter(stableDecisionRetention, func() { delete(l.decisions, key) })
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/nivara-health/quorate/internal/core/coretest"
 	"github.com/nivara-health/quorate/internal/library/config"
 	"github.com/nivara-health/quorate/internal/protocol/executor"
+	"github.com/nivara-health/quorate/internal/protocol/partition/request"
 )
 
 // newClusterAwaitingDecisions has one intent that needs review, and one blocked send that would emit another.
@@ -42,7 +43,7 @@ func (c *archivedCluster) retryOperation(operation *wire.EffectOperation) *wire.
 
 // loseUnarchivedEntries is a cold start with just what a restore would have.
 func (c *archivedCluster) loseUnarchivedEntries() {
-	c.group.rollBack(int(c.group.getLeader().leader.archiver.GetPublishedIndex()))
+	c.group.rollBack(int(c.group.getLeader().leader.archiving.Archiver.GetPublishedIndex()))
 	c.group.beginEpoch(2)
 	c.RunFor(time.Minute)
 }
@@ -92,7 +93,7 @@ func TestAcknowledgedDecisionSurvivesTheLossOfUnarchivedEntries(t *testing.T) {
 
 func TestRetriedDecisionSucceedsWithAnArchiveThatIsSlowerThanARequest(t *testing.T) {
 	c, decisionByName := newClusterAwaitingDecisions(t)
-	c.latency = 2 * requestTimeout
+	c.latency = 2 * request.Timeout
 	codes := []wire.Code{c.sendOperation(decisionByName["pause"]).Code}
 	for range 2 {
 		codes = append(codes, c.retryOperation(decisionByName["pause"]).Code)

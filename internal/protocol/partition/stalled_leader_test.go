@@ -22,7 +22,7 @@ func TestStalledLeaderQueuesOneEntryAndExecutesNoRefusedCommand(t *testing.T) {
 		c.RunFor(time.Millisecond)
 	}
 	counts := map[wire.Code]int{}
-	immediateCount := commandCount - g.getLeader().requests.flow.GetUnansweredCount()
+	immediateCount := commandCount - g.getLeader().requests.Flow.GetUnansweredCount()
 	for _, call := range calls {
 		counts[call.waitForResponse().Code]++
 	}

@@ -2,24 +2,24 @@ package partition
 
 import (
 	"cmp"
-	"slices"
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core"
 	"github.com/nivara-health/quorate/internal/process/ledger"
+	"github.com/nivara-health/quorate/internal/protocol/partition/request"
 )
 
-func (p *Partition) serveStatus(r *request, operation *wire.PartitionStatusRequest) {
+func (p *Partition) serveStatus(r *request.Request, operation *wire.PartitionStatusRequest) {
 	if operation.ConfirmLeadership {
-		p.runWhenCurrent(r, func() { p.answerStatus(r, operation) })
+		p.view.RunWhenCurrent(r, func() { p.answerStatus(r, operation) })
 	} else {
 		p.answerStatus(r, operation)
 	}
 }
 
-func (p *Partition) answerStatus(r *request, operation *wire.PartitionStatusRequest) {
+func (p *Partition) answerStatus(r *request.Request, operation *wire.PartitionStatusRequest) {
 	if p.leader == nil && !operation.Local {
-		p.requests.redirect(r)
+		p.requests.Redirect(r)
 		return
 	}
 	machine := p.getCommittedMachine()
@@ -28,12 +28,12 @@ func (p *Partition) answerStatus(r *request, operation *wire.PartitionStatusRequ
 	}
 	status := machine.GetStatus()
 	status.ReportsArchivedIndex = true
-	status.HaltReason = cmp.Or(status.HaltReason, p.getArchiveHaltReason())
+	status.HaltReason = cmp.Or(status.HaltReason, p.coldStartCheck.GetArchiveHaltReason())
 	status.ArchivedEpoch = ledger.FindArchivingEpoch(machine.GetLineage().ListEpochs(), status.ArchivedIndex)
-	p.paymentHolds.addToStatus(status)
+	p.paymentHolds.AddToStatus(status)
 	if p.leader != nil {
 		p.leader.addFrontierToStatus(status)
-		p.leader.completeHolds(status.Outboxes)
+		p.paymentHolds.CompleteHolds(status.Outboxes, p.leader.GetStableOutbox)
 	}
 	status.Serving = p.leader != nil && p.IsReady() && p.getUnavailableReason() == ""
 	if p.leader != nil && p.leader.executor != nil {
@@ -45,14 +45,14 @@ func (p *Partition) answerStatus(r *request, operation *wire.PartitionStatusRequ
 	for _, node := range p.status.CurrentNodes {
 		status.CurrentNodes = append(status.CurrentNodes, uint32(node))
 	}
-	p.requests.answer(r, &wire.Response{Detail: &wire.Response_PartitionStatus{PartitionStatus: status}})
+	p.requests.Answer(r, &wire.Response{Detail: &wire.Response_PartitionStatus{PartitionStatus: status}})
 }
 
 func (p *Partition) describeActivity(machine *core.Machine) *wire.PartitionActivity {
-	counters := &p.requests.counters
+	latencyCounts, errorCount := p.requests.GetCommandCounts()
 	holders, holderCount := machine.GetHolds().ListLockHolders()
 	return &wire.PartitionActivity{
-		Node: uint32(p.config.NodeID), LatencyCounts: slices.Clone(counters.latencyCounts[:]), ErrorCount: counters.errorCount.Load(),
+		Node: uint32(p.config.NodeID), LatencyCounts: latencyCounts, ErrorCount: errorCount,
 		LockHolders: holders, LockHolderCount: uint64(holderCount),
 	}
 }

@@ -7,15 +7,12 @@ import (
 	"time"
 
 	"github.com/nivara-health/quorate/internal/contract/loop"
+	"github.com/nivara-health/quorate/internal/protocol/partition/view"
 )
 
 const (
-	// busyTickInterval is the period of timeouts, resends and digest polls while any is due.
-	busyTickInterval = 20 * time.Millisecond
 	// nodeTickInterval is the period of Raft's and gossip's heartbeats.
 	nodeTickInterval = 100 * time.Millisecond
-	// idleTickInterval is the period of background work.
-	idleTickInterval = 500 * time.Millisecond
 )
 
 // tickTimer runs a task at the earliest of the times that have been asked for since its last run.
@@ -45,7 +42,7 @@ func (t *tickTimer) armAtMultiple(interval time.Duration) {
 // armBusyTick follows the start of work that normally ends without a tick.
 func (p *Partition) armBusyTick() {
 	if isLoaded := p.config.Pacer.GetDelay(0, 0) > 0; isLoaded {
-		p.busyTick.armAtMultiple(busyTickInterval)
+		p.busyTick.armAtMultiple(view.BusyTickInterval)
 	} else {
 		p.busyTick.armAtMultiple(nodeTickInterval)
 	}
@@ -53,10 +50,10 @@ func (p *Partition) armBusyTick() {
 
 // startIdleTicks lets the partitions of a node take turns, so that their background work does not add up to a pause.
 func (p *Partition) startIdleTicks() {
-	offset := nodeTickInterval * time.Duration(p.config.ID) % idleTickInterval
+	offset := nodeTickInterval * time.Duration(p.config.ID) % view.IdleTickInterval
 	var runTick func()
 	scheduleTick := func() {
-		p.loop.PostAfter(idleTickInterval-(p.loop.GetElapsed()+offset)%idleTickInterval, runTick)
+		p.loop.PostAfter(view.IdleTickInterval-(p.loop.GetElapsed()+offset)%view.IdleTickInterval, runTick)
 	}
 	runTick = func() {
 		p.runIdleTick()
@@ -66,33 +63,33 @@ func (p *Partition) startIdleTicks() {
 }
 
 func (p *Partition) runBusyTick() {
-	p.requests.expireRequests()
-	p.readChecker.tickChecks()
-	if p.advanceColdStartCheck(); p.machine == nil {
+	p.requests.ExpireRequests()
+	p.readChecker.TickChecks()
+	if p.coldStartCheck.AdvanceColdStartCheck(); p.machine == nil {
 		return
 	}
-	p.checkEpochClock()
+	p.epochClock.CheckEpochClock()
 	p.updateReadiness()
 	p.wakeLockWaiters()
-	p.wakeSessionWaiters()
+	p.queries.WakeSessionWaiters()
 	leaderIsBusy := p.leader != nil && p.leader.runTick()
 	awaitsAgreement := p.digests.tickAgreement()
-	if !p.checkMachine() {
+	if !p.view.CheckMachine() {
 		return
 	}
-	awaitsReadiness := p.status.CaughtUp && !p.IsReady() && !p.machine.GetChannels().IsHalted() && !p.IsBehindArchive()
-	if leaderIsBusy || awaitsAgreement || len(p.requests.unanswered) > 0 || awaitsReadiness {
-		p.busyTick.armAtMultiple(busyTickInterval)
+	awaitsReadiness := p.status.CaughtUp && !p.IsReady() && !p.machine.GetChannels().IsHalted() && !p.coldStartCheck.IsBehindArchive()
+	if leaderIsBusy || awaitsAgreement || len(p.requests.Unanswered) > 0 || awaitsReadiness {
+		p.busyTick.armAtMultiple(view.BusyTickInterval)
 	}
 }
 
 func (p *Partition) runIdleTick() {
 	p.updateSlotSharing()
-	p.readWitness.serveWaiting()
-	if p.advanceColdStartCheck(); p.machine == nil {
+	p.readWitness.ServeWaiting()
+	if p.coldStartCheck.AdvanceColdStartCheck(); p.machine == nil {
 		return
 	}
-	p.checkEpochClock()
+	p.epochClock.CheckEpochClock()
 	p.digests.pollDigests(p.digests.tracker.ListDifferingPeers()) // A diverged peer then polls the others.
 	if p.status.CaughtUp && p.machine != nil {
 		p.verifier.AnnounceKey(p.status.Leader)
@@ -104,6 +101,6 @@ func (p *Partition) runIdleTick() {
 		l.proposeHousekeeping()
 		l.advanceSigning()
 	}
-	p.updateArchive()
-	p.requestPeerTails()
+	p.archiving.UpdateArchive()
+	p.archiving.RequestPeerTails()
 }

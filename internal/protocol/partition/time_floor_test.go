@@ -10,6 +10,7 @@ import (
 
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/protocol/partition/timefloor"
 )
 
 func TestNoRunPrecedesAnEarlierStrongRead(t *testing.T) {
@@ -18,7 +19,7 @@ func TestNoRunPrecedesAnEarlierStrongRead(t *testing.T) {
 		"clock step":    func(_ *testCluster, g *testGroup) { g.getLeader().setClock(slowClockOffset, true) },
 		"slower leader": func(_ *testCluster, g *testGroup) { g.elect(2, true) },
 		"restarted witness": func(c *testCluster, g *testGroup) {
-			g.replicas[2].timeFloor = timeFloor{startTime: g.replicas[2].loop.GetElapsed()}
+			*g.replicas[2].timeFloor = *timefloor.New(g.replicas[2].timeFloor.Config)
 			g.elect(2, true)
 			c.RunFor(time.Millisecond)
 		},
@@ -55,7 +56,7 @@ func TestNewLeaderWaitsOnlyForAMajorityOfFloors(t *testing.T) {
 	c.groups[0].elect(2, true)
 	startTime := c.GetElapsed()
 	c.requireResult("1", c.call(c.newCommand("add:a/1:a", "a/1")))
-	require.Less(t, c.GetElapsed()-startTime, timeFloorResendInterval)
+	require.Less(t, c.GetElapsed()-startTime, timefloor.TimeFloorResendInterval)
 }
 
 func TestReadCheckThatFollowsTheSuccessorsCollectionFails(t *testing.T) {

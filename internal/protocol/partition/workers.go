@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/nivara-health/quorate/internal/protocol/partition/flow"
+	"github.com/nivara-health/quorate/internal/protocol/partition/view"
 )
 
 const (
@@ -37,7 +38,7 @@ func (w *parallelWorkers) recordItems(itemCount int, startTime, endTime time.Dur
 	w.work.addItems(itemCount, busyTime)
 	w.busySeconds = decay*w.busySeconds + busyTime.Seconds()
 	// A long idle period must not hide the burst after it.
-	w.elapsedSeconds, w.lastEndTime = decay*w.elapsedSeconds+(busyTime+min(startTime-w.lastEndTime, busyTickInterval)).Seconds(), endTime
+	w.elapsedSeconds, w.lastEndTime = decay*w.elapsedSeconds+(busyTime+min(startTime-w.lastEndTime, view.BusyTickInterval)).Seconds(), endTime
 	nodeTotal := w.pacer.GetTotalItemCount()
 	w.itemCount = decay*w.itemCount + float64(itemCount)
 	w.nodeItemCount, w.lastNodeTotal = decay*w.nodeItemCount+float64(nodeTotal-w.lastNodeTotal), nodeTotal

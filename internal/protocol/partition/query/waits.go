@@ -1,4 +1,4 @@
-package partition
+package query
 
 // A command gains priority with the age of its ID. A query has no ID, so the leader remembers since when
 // it has lost conflicts, over all its retries, and logs that wait with it.
@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/protocol/partition/request"
 )
 
 // queryWaitRetention exceeds the time from a request's last conflict to its retry.
@@ -31,9 +32,9 @@ func (t *queryWaitTable) findWait(query *wire.Query, now time.Duration) int {
 	return slices.IndexFunc(*t, func(wait queryWait) bool { return wait.queryHash == queryHash && wait.expiryTime > now })
 }
 
-// recordResult takes the end of a try of the query r.
-func (t *queryWaitTable) recordResult(r *request, isConflict bool, now time.Duration) {
-	query, startTime := r.GetQuery(), r.arrival
+// RecordResult takes the end of a try of the query r.
+func (t *queryWaitTable) RecordResult(r *request.Request, isConflict bool, now time.Duration) {
+	query, startTime := r.GetQuery(), r.Arrival
 	if index := t.findWait(query, now); index >= 0 {
 		startTime = min(startTime, (*t)[index].startTime)
 		*t = slices.Delete(*t, index, index+1)
@@ -44,7 +45,8 @@ func (t *queryWaitTable) recordResult(r *request, isConflict bool, now time.Dura
 	}
 }
 
-func (t *queryWaitTable) getWait(query *wire.Query, now time.Duration) time.Duration {
+// GetWait returns Item.query_wait_nanos for query.
+func (t *queryWaitTable) GetWait(query *wire.Query, now time.Duration) time.Duration {
 	if index := t.findWait(query, now); index >= 0 {
 		return now - (*t)[index].startTime
 	}

@@ -1,4 +1,4 @@
-package partition
+package auditread
 
 // A leaf does not name its home entity, and one ID may have run on several. A search
 // therefore reads the home of each leaf that it finds from the entry that logged the command.
@@ -11,6 +11,7 @@ import (
 	"github.com/nivara-health/quorate/internal/core"
 	"github.com/nivara-health/quorate/internal/library/audit"
 	"github.com/nivara-health/quorate/internal/process/ledger"
+	"github.com/nivara-health/quorate/internal/protocol/partition/request"
 )
 
 // maxSavedSearchCount bounds the unfinished searches that a replica keeps for their retries.
@@ -53,8 +54,8 @@ func (s *savedSearches) openSearch(machine *core.Machine, key searchKey) *savedS
 }
 
 // searchReceipt looks in the audit tree for a command whose dedup record may have been collected.
-func (a *auditReader) searchReceipt(r *request, key searchKey) {
-	search := a.searches.openSearch(a.partition.machine, key)
+func (a *Reader) searchReceipt(r *request.Request, key searchKey) {
+	search := a.searches.openSearch(a.GetMachine(), key)
 	if search.receipt != nil {
 		a.compareHome(r, key, search)
 		return
@@ -73,8 +74,8 @@ func (a *auditReader) searchReceipt(r *request, key searchKey) {
 }
 
 // runSearch calls done with a response that has the receipt of the next match, if there is one.
-func (a *auditReader) runSearch(r *request, search *audit.ReceiptSearch, done func(*wire.Response)) {
-	tree := a.partition.machine.GetTree()
+func (a *Reader) runSearch(r *request.Request, search *audit.ReceiptSearch, done func(*wire.Response)) {
+	tree := a.GetMachine().GetTree()
 	a.readFromTree(r, audit.NewArchived(), func() (*wire.Response, error) {
 		receipt, isDone, err := tree.AdvanceSearch(search)
 		if !isDone || err != nil {
@@ -85,33 +86,32 @@ func (a *auditReader) runSearch(r *request, search *audit.ReceiptSearch, done fu
 }
 
 // serveDeciderReceipt rebuilds the receipt of the leaf that a participant's leaf names.
-func (a *auditReader) serveDeciderReceipt(r *request, operation *wire.ReceiptRequest) {
-	p := a.partition
+func (a *Reader) serveDeciderReceipt(r *request.Request, operation *wire.ReceiptRequest) {
 	answer := func(response *wire.Response) {
 		if response.GetReceipt() == nil {
 			// The command has run, so too_old would invite a second run.
 			response = wire.NewErrorResponse(wire.Code_CODE_UNAVAILABLE, "a leaf with the command ID names leaf %d of partition %d, "+
-				"which is not its receipt: the ID has another home, or that partition has lost history", operation.DeciderLeafIndex, p.config.ID)
+				"which is not its receipt: the ID has another home, or that partition has lost history", operation.DeciderLeafIndex, a.ID)
 		}
-		p.holdAnswer(r, response)
+		a.HoldAnswer(r, response)
 	}
-	if operation.DeciderLeafIndex >= p.machine.GetTree().GetSize() {
+	if operation.DeciderLeafIndex >= a.GetMachine().GetTree().GetSize() {
 		answer(nil)
 		return
 	}
 	a.runSearch(r, audit.NewExactReceiptSearch(operation.CommandId, operation.DeciderLeafIndex), answer)
 }
 
-func (a *auditReader) finishSearch(r *request, key searchKey, response *wire.Response) {
+func (a *Reader) finishSearch(r *request.Request, key searchKey, response *wire.Response) {
 	delete(a.searches.byKey, key)
-	a.partition.holdAnswer(r, response)
+	a.HoldAnswer(r, response)
 }
 
 // beginHomeScan searches the entries that are not archived. It returns false if they cannot be read.
-func (a *auditReader) beginHomeScan(search *savedSearch, receipt *wire.Receipt) bool {
-	local, match := a.partition.machine.GetLedger(), search.leaves.GetMatch()
+func (a *Reader) beginHomeScan(search *savedSearch, receipt *wire.Receipt) bool {
+	local, match := a.GetMachine().GetLedger(), search.leaves.GetMatch()
 	home, err := local.FindCommandHome(match)
-	if !a.partition.checkRead(err) {
+	if !a.CheckRead(err) {
 		return false
 	}
 	state := local.GetArchiveState()
@@ -121,7 +121,7 @@ func (a *auditReader) beginHomeScan(search *savedSearch, receipt *wire.Receipt) 
 }
 
 // compareHome answers r with search.receipt if its command has the home of key, and otherwise goes on to the next leaf.
-func (a *auditReader) compareHome(r *request, key searchKey, search *savedSearch) {
+func (a *Reader) compareHome(r *request.Request, key searchKey, search *savedSearch) {
 	switch scan := search.homeScan; {
 	case !scan.IsDone():
 		a.advanceHomeScan(r, key, search)
@@ -138,12 +138,11 @@ func (a *auditReader) compareHome(r *request, key searchKey, search *savedSearch
 }
 
 // advanceHomeScan keeps the result of its read also if r has timed out.
-func (a *auditReader) advanceHomeScan(r *request, key searchKey, search *savedSearch) {
-	p := a.partition
-	epochs, started := p.machine.GetLineage().ListEpochs(), search.homeScan
+func (a *Reader) advanceHomeScan(r *request.Request, key searchKey, search *savedSearch) {
+	epochs, started := a.GetMachine().GetLineage().ListEpochs(), search.homeScan
 	var advanced ledger.HomeScan
 	a.readArchive(r, func(ctx context.Context) (err error) {
-		advanced, err = p.config.Archive.Client.AdvanceHomeScan(ctx, p.config.ID, epochs, started)
+		advanced, err = a.Archive.Client.AdvanceHomeScan(ctx, a.ID, epochs, started)
 		return err
 	}, func() {
 		// A concurrent request may have advanced further.

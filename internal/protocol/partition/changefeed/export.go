@@ -1,4 +1,4 @@
-package partition
+package changefeed
 
 // An export reads a storage snapshot off the apply loop. The leader begins it, and that
 // replica serves its pages even after it has stopped leading.
@@ -16,12 +16,14 @@ import (
 	"github.com/nivara-health/quorate/internal/core/modules"
 	"github.com/nivara-health/quorate/internal/core/tableexport"
 	"github.com/nivara-health/quorate/internal/library/probe"
+	"github.com/nivara-health/quorate/internal/protocol/partition/request"
+	"github.com/nivara-health/quorate/internal/protocol/partition/view"
 )
 
 const (
-	maxExportCount = 8
+	MaxExportCount = 8
 	// A snapshot keeps the store from dropping overwritten rows, so its life is bounded.
-	exportIdleTimeout = time.Minute
+	ExportIdleTimeout = time.Minute
 	maxExportDuration = 6 * time.Hour
 	// exportPollDelay delays the empty page of an export whose state is being compared.
 	exportPollDelay = 200 * time.Millisecond
@@ -73,47 +75,46 @@ func (e *tableExport) isEvictable() bool { return e.isFinished() || e.failure !=
 
 // exportTable holds a replica's open exports.
 type exportTable struct {
-	partition *Partition
-	exports   []*tableExport
+	*Config
+	exports []*tableExport
 }
 
 // beginExport runs on a current leader. The export's ID leaves only once its position is released.
-func (t *exportTable) beginExport(r *request, requested []*wire.ExportedTable) {
-	p, now := t.partition, t.partition.loop.GetElapsed()
-	if index := slices.IndexFunc(t.exports, (*tableExport).isEvictable); index >= 0 && len(t.exports) == maxExportCount {
+func (t *exportTable) beginExport(r *request.Request, requested []*wire.ExportedTable) {
+	now := t.Loop.GetElapsed()
+	if index := slices.IndexFunc(t.exports, (*tableExport).isEvictable); index >= 0 && len(t.exports) == MaxExportCount {
 		t.closeExport(t.exports[index])
 	}
-	_, refusal := p.machine.GetModules().ResolveTables(requested)
+	_, refusal := t.GetMachine().GetModules().ResolveTables(requested)
 	switch {
-	case !p.checkMachine():
+	case !t.CheckMachine():
 		return
 	case refusal.Code != wire.Code_CODE_OK:
-		p.holdAnswer(r, wire.NewErrorResponse(refusal.Code, "%s", refusal.Message))
+		t.HoldAnswer(r, wire.NewErrorResponse(refusal.Code, "%s", refusal.Message))
 		return
-	case p.config.Exports == nil:
-		p.requests.refuse(r, wire.Code_CODE_NOT_FOUND, "node %s has no exports", p.config.NodeID)
+	case t.Exports == nil:
+		t.Requests.Refuse(r, wire.Code_CODE_NOT_FOUND, "node %s has no exports", t.NodeID)
 		return
-	case len(t.exports) == maxExportCount:
-		p.requests.refuse(r, wire.Code_CODE_OVERLOADED,
-			"partition %d has %d open exports; an abandoned one ends after %s", p.config.ID, maxExportCount, exportIdleTimeout)
+	case len(t.exports) == MaxExportCount:
+		t.Requests.Refuse(r, wire.Code_CODE_OVERLOADED,
+			"partition %d has %d open exports; an abandoned one ends after %s", t.ID, MaxExportCount, ExportIdleTimeout)
 		return
 	}
-	e := &tableExport{id: p.loop.GetRandom().Uint64(), beginTime: now, accessTime: now, requested: requested}
-	e.divergenceCount, t.exports = p.GetDivergence().Count, append(t.exports, e)
+	e := &tableExport{id: t.Loop.GetRandom().Uint64(), beginTime: now, accessTime: now, requested: requested}
+	e.divergenceCount, t.exports = t.GetDivergenceCount(), append(t.exports, e)
 	t.expireExport(e)
 	response := newFeedResponse(&wire.FeedResponse{NextPage: t.makeToken(e, 0)})
 	t.captureComparedState(e)
 	if !r.IsAnswered() {
-		p.holdAnswers(heldAnswer{r, response, p.outputs.committed.Position.Index})
+		t.HoldAnswers(request.HeldAnswer{Request: r, Response: response, Index: t.Committed.Position.Index})
 	}
 }
 
 // captureComparedState compares the replicas' states, since no checksum shows a row that this one has lost or reverted.
 func (t *exportTable) captureComparedState(e *tableExport) {
-	p := t.partition
 	e.isComparing = true
 	captureErr := errors.New("the comparison had no position")
-	p.config.Exports.CompareState(func() {
+	t.Exports.CompareState(func() {
 		if slices.Contains(t.exports, e) {
 			captureErr = t.captureState(e)
 		}
@@ -122,9 +123,9 @@ func (t *exportTable) captureComparedState(e *tableExport) {
 		if err = cmp.Or(err, captureErr); err == nil {
 			return
 		}
-		p.config.Logger.Warn("cannot begin an export", "partition", p.config.ID, "error", err)
+		t.Logger.Warn("cannot begin an export", "partition", t.ID, "error", err)
 		t.releaseSnapshot(e)
-		e.position, e.failure = nil, wire.NewErrorResponse(wire.Code_CODE_UNAVAILABLE, "partition %d cannot begin the export: %v", p.config.ID, err)
+		e.position, e.failure = nil, wire.NewErrorResponse(wire.Code_CODE_UNAVAILABLE, "partition %d cannot begin the export: %v", t.ID, err)
 		if _, isMissing := errors.AsType[missingTableError](err); isMissing {
 			e.failure.Code = wire.Code_CODE_NOT_FOUND
 		}
@@ -136,22 +137,21 @@ type missingTableError struct{ error }
 
 // captureState takes the snapshot at the last committed entry.
 func (t *exportTable) captureState(e *tableExport) error {
-	p := t.partition
-	if p.machine == nil {
-		return errStopped
+	if t.GetMachine() == nil {
+		return view.ErrStopped
 	}
-	machine := p.getCommittedMachine()
+	machine := t.GetCommittedMachine()
 	if machine == nil {
-		return errStopped
+		return view.ErrStopped
 	}
 	tables, refusal := machine.GetModules().ResolveTables(e.requested)
 	position, rowFields := getFeedPosition(machine), machine.GetModules().GetRowFields(tables)
-	if !p.checkRead(machine.Err()) {
-		return errStopped
+	if !t.CheckRead(machine.Err()) {
+		return view.ErrStopped
 	} else if refusal.Code != wire.Code_CODE_OK {
 		return missingTableError{errors.New(refusal.Message)}
 	}
-	snapshot, logIndex, err := p.config.Exports.NewSnapshot()
+	snapshot, logIndex, err := t.Exports.NewSnapshot()
 	if err != nil {
 		return err
 	}
@@ -164,14 +164,13 @@ func (t *exportTable) captureState(e *tableExport) error {
 }
 
 func (t *exportTable) makeToken(e *tableExport, pageIndex uint64) *wire.ExportToken {
-	return &wire.ExportToken{Node: uint32(t.partition.config.NodeID), ExportId: e.id, PageIndex: pageIndex}
+	return &wire.ExportToken{Node: uint32(t.NodeID), ExportId: e.id, PageIndex: pageIndex}
 }
 
 func (t *exportTable) expireExport(e *tableExport) {
-	applyLoop := t.partition.loop
-	expiryTime := min(e.accessTime+exportIdleTimeout, e.beginTime+maxExportDuration)
-	if remaining := expiryTime - applyLoop.GetElapsed(); remaining > 0 {
-		applyLoop.PostAfter(remaining, func() { t.expireExport(e) })
+	expiryTime := min(e.accessTime+ExportIdleTimeout, e.beginTime+maxExportDuration)
+	if remaining := expiryTime - t.Loop.GetElapsed(); remaining > 0 {
+		t.Loop.PostAfter(remaining, func() { t.expireExport(e) })
 	} else {
 		t.closeExport(e)
 	}
@@ -185,55 +184,54 @@ func (t *exportTable) closeExport(e *tableExport) {
 func (t *exportTable) releaseSnapshot(e *tableExport) {
 	if snapshot := e.snapshot; snapshot != nil {
 		e.snapshot = nil
-		t.partition.config.Exports.Loop.Post(snapshot.Close)
+		t.Exports.Loop.Post(snapshot.Close)
 	}
 }
 
-func (t *exportTable) servePage(r *request, token *wire.ExportToken) {
-	p, holder := t.partition, group.NodeID(token.GetNode())
+func (t *exportTable) servePage(r *request.Request, token *wire.ExportToken) {
+	holder := group.NodeID(token.GetNode())
 	index := slices.IndexFunc(t.exports, func(e *tableExport) bool {
-		return e.id == token.GetExportId() && e.divergenceCount == p.GetDivergence().Count &&
-			(e.position == nil || p.hasFeedPosition(e.position))
+		return e.id == token.GetExportId() && e.divergenceCount == t.GetDivergenceCount() &&
+			(e.position == nil || t.hasFeedPosition(e.position))
 	})
 	switch {
-	case holder != p.config.NodeID && p.leader == nil:
-		p.requests.redirect(r)
+	case holder != t.NodeID && !t.IsLeading():
+		t.Requests.Redirect(r)
 	// A new leader has no CurrentNodes before its first tick.
-	case holder != p.config.NodeID && (len(p.status.CurrentNodes) == 0 || slices.Contains(p.status.CurrentNodes, holder)):
-		p.requests.refuse(r, wire.Code_CODE_UNAVAILABLE, "node %s, which holds the export, has not answered", holder)
+	case holder != t.NodeID && (len(t.Status.CurrentNodes) == 0 || slices.Contains(t.Status.CurrentNodes, holder)):
+		t.Requests.Refuse(r, wire.Code_CODE_UNAVAILABLE, "node %s, which holds the export, has not answered", holder)
 	case index < 0:
-		p.requests.refuse(r, wire.Code_CODE_CURSOR_LOST,
+		t.Requests.Refuse(r, wire.Code_CODE_CURSOR_LOST,
 			"the export of partition %d has ended: node %s has failed, or no page was requested for %s; begin it again",
-			p.config.ID, holder, exportIdleTimeout)
+			t.ID, holder, ExportIdleTimeout)
 	default:
 		t.serveOpenExport(r, t.exports[index], token.PageIndex)
 	}
 }
 
-func (t *exportTable) serveOpenExport(r *request, e *tableExport, pageIndex uint64) {
-	p := t.partition
-	switch e.accessTime = p.loop.GetElapsed(); {
+func (t *exportTable) serveOpenExport(r *request.Request, e *tableExport, pageIndex uint64) {
+	switch e.accessTime = t.Loop.GetElapsed(); {
 	case e.failure != nil:
-		if p.requests.answer(r, e.failure.CloneVT()); !e.isComparing {
+		if t.Requests.Answer(r, e.failure.CloneVT()); !e.isComparing {
 			t.captureComparedState(e)
 		}
 	case e.isComparing:
 		response := newFeedResponse(&wire.FeedResponse{NextPage: t.makeToken(e, 0)})
-		p.loop.PostAfter(exportPollDelay, func() { p.requests.answer(r, response) })
+		t.Loop.PostAfter(exportPollDelay, func() { t.Requests.Answer(r, response) })
 	case pageIndex == e.nextPageIndex && !e.isFinished():
 		t.readPage(r, e, pageIndex, e.nextKey)
 	case e.nextPageIndex > 0 && pageIndex == e.nextPageIndex-1:
 		t.readPage(r, e, pageIndex, e.lastKey)
 	default:
-		p.requests.refuse(r, wire.Code_CODE_CURSOR_LOST,
+		t.Requests.Refuse(r, wire.Code_CODE_CURSOR_LOST,
 			"page_token names page %d, but the export has returned %d pages and can repeat only the last; begin it again",
 			pageIndex, e.nextPageIndex)
 	}
 }
 
-func (t *exportTable) readPage(r *request, e *tableExport, pageIndex uint64, startKey []byte) {
-	p, snapshot, maxBytes := t.partition, e.snapshot, t.partition.getFeedPageBytes()
-	exportLoop, deadline := p.config.Exports.Loop, r.arrival+requestTimeout
+func (t *exportTable) readPage(r *request.Request, e *tableExport, pageIndex uint64, startKey []byte) {
+	snapshot, maxBytes := e.snapshot, t.getFeedPageBytes()
+	exportLoop, deadline := t.Exports.Loop, r.Arrival+request.Timeout
 	stepReadExportPage.Record()
 	exportLoop.Post(func() {
 		// Otherwise the retries of expired requests would lengthen the queue without bound.
@@ -242,8 +240,8 @@ func (t *exportTable) readPage(r *request, e *tableExport, pageIndex uint64, sta
 		}
 		page, err := tableexport.ReadPage(snapshot, e.tables, startKey, maxBytes)
 		page.LimitJSONBytes(e.rowFields)
-		p.loop.Post(func() {
-			if r.IsAnswered() || !p.checkRead(err) {
+		t.Loop.Post(func() {
+			if r.IsAnswered() || !t.CheckRead(err) {
 				return
 			}
 			if pageIndex == e.nextPageIndex {
@@ -253,7 +251,7 @@ func (t *exportTable) readPage(r *request, e *tableExport, pageIndex uint64, sta
 			if page.NextKey != nil {
 				detail.NextPage = t.makeToken(e, pageIndex+1)
 			}
-			p.requests.answer(r, newFeedResponse(detail))
+			t.Requests.Answer(r, newFeedResponse(detail))
 		})
 	})
 }

@@ -1,4 +1,4 @@
-package partition
+package changefeed
 
 // A home acknowledges a command once it is decided, which may be before the home or another participant has logged the outcome.
 // That partition then still has the command's hold, so its feed ends only after the holds that a request has found.
@@ -8,11 +8,12 @@ import (
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core"
+	"github.com/nivara-health/quorate/internal/protocol/partition/request"
 )
 
 // feedBarrier delays one request.
 type feedBarrier struct {
-	request *request
+	request *request.Request
 	read    func()
 	// holds is nil once they have ended, which was no later than the entry at logIndex.
 	holds    *core.ParticipantHolds
@@ -21,51 +22,46 @@ type feedBarrier struct {
 
 // runAfterOutcomes runs on a current leader. It calls read once this partition has committed its share of
 // every command that was acknowledged before r arrived, or has released a record that r asks for.
-func (f *feedReader) runAfterOutcomes(r *request, read func()) {
-	p := f.partition
-	barrier := &feedBarrier{request: r, read: read, holds: p.machine.GetHolds().ListParticipantHolds()}
+func (f *Reader) runAfterOutcomes(r *request.Request, read func()) {
+	barrier := &feedBarrier{request: r, read: read, holds: f.GetMachine().GetHolds().ListParticipantHolds()}
 	f.barriers = slices.DeleteFunc(f.barriers, func(b *feedBarrier) bool { return b.request.IsAnswered() })
 	switch {
 	case f.advanceBarrier(barrier):
 		read()
 	case len(f.barriers) == maxFeedWaiterCount:
-		p.requests.refuse(r, wire.Code_CODE_OVERLOADED,
-			"%d requests for the change feed of partition %d wait for undecided transactions", maxFeedWaiterCount, p.config.ID)
+		f.Requests.Refuse(r, wire.Code_CODE_OVERLOADED,
+			"%d requests for the change feed of partition %d wait for undecided transactions", maxFeedWaiterCount, f.ID)
 	default:
 		f.barriers = append(f.barriers, barrier)
 	}
 }
 
 // advanceBarrier reports whether the request of b may proceed.
-func (f *feedReader) advanceBarrier(b *feedBarrier) bool {
-	p, released := f.partition, &f.partition.leader.released
+func (f *Reader) advanceBarrier(b *feedBarrier) bool {
+	released := f.GetReleased()
 	if read := b.request.GetFeed().GetRead(); read != nil && read.After.LeafIndex < released.TreeSize {
 		return true
 	}
-	if b.holds != nil && b.holds.HaveEnded(p.machine.GetHolds()) {
+	if b.holds != nil && b.holds.HaveEnded(f.GetMachine().GetHolds()) {
 		b.holds = nil
 		// Outcomes arrive on channels, and the machine has executed entries that are not committed yet.
-		for _, entry := range p.outputs.uncommitted {
-			if len(entry.channels) > 0 {
-				b.logIndex = entry.Index
-			}
-		}
+		b.logIndex = f.FindLastChannelIndex()
 	}
 	return b.holds == nil && b.logIndex <= released.Position.Index
 }
 
 // wakeBarriers follows a release.
-func (f *feedReader) wakeBarriers() {
-	p, releasingLeader := f.partition, f.partition.leader
+func (f *Reader) wakeBarriers() {
+	releasedOfTerm := f.GetReleased()
 	f.barriers = slices.DeleteFunc(f.barriers, func(b *feedBarrier) bool {
 		if b.request.IsAnswered() || !f.advanceBarrier(b) {
 			return b.request.IsAnswered()
 		}
-		p.loop.Post(func() {
-			if p.leader != releasingLeader {
-				p.requests.redirect(b.request)
+		f.Loop.Post(func() {
+			if f.GetReleased() != releasedOfTerm {
+				f.Requests.Redirect(b.request)
 			} else if !b.request.IsAnswered() {
-				p.runIfReadable(b.request, b.read)
+				f.runIfReadable(b.request, b.read)
 			}
 		})
 		return true

@@ -1,4 +1,4 @@
-package partition
+package paymenthold
 
 // A leader derives the causes of a manual hold from its config, its state and the archive. Each
 // outlasts a second restore or cold start, until package matching has logged it on every partition.
@@ -6,15 +6,10 @@ package partition
 import (
 	"context"
 	"slices"
-	"time"
 
 	"github.com/nivara-health/quorate/internal/core"
 	"github.com/nivara-health/quorate/internal/library/config"
-)
-
-const (
-	lossCheckTimeout    = time.Minute
-	lossCheckRetryDelay = time.Second
+	"github.com/nivara-health/quorate/internal/protocol/partition/view"
 )
 
 // archivedLoss is what the archive says about the history that ends with checkedEpoch.
@@ -26,8 +21,8 @@ type archivedLoss struct {
 
 // listHoldCauses returns none if the hold for loss may end without an operator. A cause ends with the
 // first release on the partition, so that it does not apply to a gateway that is added later.
-func (p *Partition) listHoldCauses(loss core.PossibleLoss) []string {
-	outboxes, cluster := p.machine.GetOutboxes(), p.config.Cluster
+func (h *Holds) listHoldCauses(loss core.PossibleLoss) []string {
+	outboxes, cluster := h.GetMachine().GetOutboxes(), h.Cluster
 	causes := slices.Clone(loss.ManualHold.GetCauses())
 	addCause := func(cause config.HoldCause, applies bool) {
 		if applies && !slices.Contains(causes, string(cause)) {
@@ -40,30 +35,30 @@ func (p *Partition) listHoldCauses(loss core.PossibleLoss) []string {
 	}
 	isRestoreOfEarlierRelease := len(cluster.HoldCauses) == 0 && cluster.HasLostScopes(loss.SinceUnixNanos)
 	addCause(config.HoldCauseEarlierProtocol, outboxes.HasEarlierProtocolLoss() || isFirstHold && isRestoreOfEarlierRelease)
-	discardingEpoch := p.paymentHolds.archivedLoss.discardingEpoch
+	discardingEpoch := h.archivedLoss.discardingEpoch
 	addCause(config.HoldCauseAcceptedLoss, discardingEpoch != 0 && !slices.Contains(causes, string(config.HoldCauseNewArchive)) &&
 		!outboxes.HasRelease(func(epoch uint64, _ string) bool { return epoch >= discardingEpoch }))
 	return causes
 }
 
 // checkArchivedLoss reports whether archivedLoss describes the current epoch. If not, it begins to read the archive.
-func (p *Partition) checkArchivedLoss() bool {
-	loss, epochs := &p.paymentHolds.archivedLoss, p.machine.GetLineage().ListEpochs()
-	if p.config.Archive == nil || loss.checkedEpoch == p.machine.GetLineage().GetEpoch() {
+func (h *Holds) checkArchivedLoss() bool {
+	loss, epochs := &h.archivedLoss, h.GetMachine().GetLineage().ListEpochs()
+	if h.Archive == nil || loss.checkedEpoch == h.GetMachine().GetLineage().GetEpoch() {
 		return true
 	}
-	if loss.isChecking || !p.mayArchiveEpoch() {
+	if loss.isChecking || !h.ColdStart.MayArchiveEpoch() {
 		return false
 	}
 	loss.isChecking = true
-	p.config.Archive.RunTask(lossCheckTimeout, func(ctx context.Context) {
-		epochID, err := p.config.Archive.Client.FindDiscardingEpoch(ctx, p.config.ID, epochs, p.config.Cluster)
-		p.loop.Post(func() {
+	h.Archive.RunTask(view.LossCheckTimeout, func(ctx context.Context) {
+		epochID, err := h.Archive.Client.FindDiscardingEpoch(ctx, h.ID, epochs, h.Cluster)
+		h.Loop.Post(func() {
 			if err != nil && !loss.isFailing {
-				p.config.Logger.Error("cannot compare the cold start with the archive", "partition", p.config.ID, "error", err)
+				h.Logger.Error("cannot compare the cold start with the archive", "partition", h.ID, "error", err)
 			}
 			if loss.isFailing = err != nil; loss.isFailing {
-				p.loop.PostAfter(lossCheckRetryDelay, func() { loss.isChecking = false })
+				h.Loop.PostAfter(view.LossCheckRetryDelay, func() { loss.isChecking = false })
 				return
 			}
 			loss.isChecking, loss.checkedEpoch, loss.discardingEpoch = false, epochs[len(epochs)-1].Id, epochID

@@ -1,6 +1,6 @@
-package partition
+package query
 
-// Each undeclared remote read restarts a query's attempt, so discovery can outlast requestTimeout. A retry may not join
+// Each undeclared remote read restarts a query's attempt, so discovery can outlast Timeout. A retry may not join
 // that attempt, whose decider may have run before the retry arrived. It begins with the attempt's reads instead.
 
 import (
@@ -31,7 +31,8 @@ func hashQuery(module, handler string, payload []byte) [sha256.Size]byte {
 	return sha256.Sum256(wire.Marshal(&wire.Query{Module: module, Handler: handler, Payload: payload}))
 }
 
-func (c *queryReadCache) recordAttempt(attempt *corepb.Attempt, now time.Duration) {
+// RecordAttempt takes an attempt that has ended without a waiting request.
+func (c *queryReadCache) RecordAttempt(attempt *corepb.Attempt, now time.Duration) {
 	query := attempt.Command
 	added := cachedQueryReads{queryHash: hashQuery(query.Module, query.Handler, query.Payload), expiryTime: now + queryReadRetention}
 	*c = slices.DeleteFunc(*c, func(cached cachedQueryReads) bool { return cached.queryHash == added.queryHash })
@@ -41,7 +42,8 @@ func (c *queryReadCache) recordAttempt(attempt *corepb.Attempt, now time.Duratio
 	*c = append((*c)[max(len(*c)+1-maxCachedQueryCount, 0):], added)
 }
 
-func (c *queryReadCache) findReads(query *wire.Query, now time.Duration) []*corepb.Read {
+// FindReads returns Item.discovered for query.
+func (c *queryReadCache) FindReads(query *wire.Query, now time.Duration) []*corepb.Read {
 	if *c = slices.DeleteFunc(*c, func(cached cachedQueryReads) bool { return cached.expiryTime <= now }); len(*c) == 0 {
 		return nil
 	}

@@ -1,0 +1,213 @@
+// Package coldstart finds disks that are older than the archive.
+package coldstart
+
+// Until an epoch has archived a segment, every replica compares its log with the archive. If the archive holds entries
+// that the log lacks, the disks are old, and the replica halts until an operator accepts the loss. Nothing is logged:
+// the archive holds both the evidence and the acceptance, so the check works under every protocol version.
+//
+// Requests and channel batches wait for the first result. A halted epoch so stays unknown to clients and peers, and a
+// restore loses nothing. If the archive is unreadable they proceed, but nothing is archived, and so nothing is paid.
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/nivara-health/quorate/internal/core"
+	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/library/probe"
+	"github.com/nivara-health/quorate/internal/process/ledger"
+	"github.com/nivara-health/quorate/internal/protocol/executor"
+	"github.com/nivara-health/quorate/internal/protocol/partition/checkpoint"
+	"github.com/nivara-health/quorate/internal/protocol/partition/view"
+)
+
+const (
+	// firstComparisonTimeout bounds the wait of requests for an archive that does not answer.
+	firstComparisonTimeout = 5 * time.Second
+	comparisonTimeout      = 10 * time.Minute
+	comparisonRetryDelay   = time.Second
+	// finalComparisonDelay outlasts the send lease of the ended epoch's leader, which may still archive and send.
+	finalComparisonDelay = executor.SendLeaseDuration + core.MaxClockSkewNanos
+)
+
+var (
+	stepHaltBehindArchive = probe.NewStep("partition.halt_behind_archive")
+	stepAcceptDataLoss    = probe.NewStep("partition.accept_data_loss")
+)
+
+// Check is one process's comparison of its log with the archive.
+type Check struct {
+	*view.Replica
+	// CheckLostEpoch is called on a leader whose epoch is not after the one that the archive shows to be lost.
+	CheckLostEpoch func(lostEpoch uint64)
+	// OnResult follows each read of the archive, and OnHalt each that finds the archive ahead.
+	OnResult, OnHalt func()
+
+	comparison *archiveComparison
+	// isLossAccepted is true from an operator's request until the halt ends, also in a later epoch.
+	isLossAccepted bool
+	isHalted       atomic.Bool
+}
+
+// archiveComparison is the state of the check in one epoch.
+type archiveComparison struct {
+	epoch *corepb.Epoch
+	// Monotonic times. requestTime is that of the last read.
+	startTime, requestTime, retryTime time.Duration
+	// hasResult is true after the first answer or error.
+	isRunning, hasResult, hasPassed bool
+	// hasLoggedGap is true once the log has the arguments of 'quorate archive accept-gap'.
+	hasLoggedGap bool
+	// lostTail is the last archived entry that the log is known to lack, or nil.
+	lostTail *ledger.Tail
+}
+
+// findPendingComparison returns nil if the current epoch has passed the check, on this replica or by its first segment.
+func (k *Check) findPendingComparison() *archiveComparison {
+	epochs := k.GetMachine().GetLineage().ListEpochs()
+	if k.Archive == nil || len(epochs) == 0 {
+		return nil
+	}
+	epoch := epochs[len(epochs)-1]
+	if k.GetMachine().GetLedger().GetArchiveState().ArchivedIndex > epoch.ArchivedIndex {
+		return nil
+	}
+	if k.comparison == nil || k.comparison.epoch.Id != epoch.Id {
+		k.comparison = &archiveComparison{epoch: epoch, startTime: k.Loop.GetElapsed()}
+	}
+	if k.comparison.hasPassed {
+		return nil
+	}
+	return k.comparison
+}
+
+// MayArchiveEpoch reports whether this replica may write a segment of the current epoch.
+func (k *Check) MayArchiveEpoch() bool { return k.findPendingComparison() == nil }
+
+// IsComparisonStalled reports whether this replica cannot read the archive, so that another should lead.
+func (k *Check) IsComparisonStalled() bool {
+	c := k.findPendingComparison()
+	return c != nil && c.lostTail == nil && k.Loop.GetElapsed()-c.startTime >= finalComparisonDelay+checkpoint.StallTimeout
+}
+
+// GetColdStartReason says why the replica may neither answer nor exchange channel batches, or is empty.
+func (k *Check) GetColdStartReason() string {
+	if c := k.findPendingComparison(); c != nil && !c.epoch.Genesis && !c.hasResult &&
+		(!c.isRunning || k.Loop.GetElapsed()-c.requestTime < firstComparisonTimeout) {
+		return "the partition has had a cold start, and this replica is comparing its log with the archive"
+	}
+	return k.GetArchiveHaltReason()
+}
+
+// GetArchiveHaltReason is empty unless the archive is ahead of the log.
+func (k *Check) GetArchiveHaltReason() string {
+	c := k.findPendingComparison()
+	if c == nil || c.lostTail == nil {
+		return ""
+	}
+	reason := fmt.Sprintf("the disks are older than the archive, which has log index %d of epoch %d; restore the cluster from a backup or, "+
+		"to discard those acknowledged commands, run 'quorate cluster recover %d --node %s --accept-data-loss'",
+		c.lostTail.Index, c.lostTail.EpochID, k.ID, k.NodeID)
+	if leafCount := k.GetMachine().GetLedger().CountEpochLeaves(); leafCount > 0 {
+		reason += fmt.Sprintf("; a restore discards the %d leaves that were committed before the archive showed that", leafCount)
+	}
+	return reason
+}
+
+// IsBehindArchive reports whether this replica has halted because the archive is ahead. It is safe for concurrent use.
+func (k *Check) IsBehindArchive() bool { return k.isHalted.Load() }
+
+// AcceptDataLoss ends that halt. It is safe for concurrent use.
+func (k *Check) AcceptDataLoss() {
+	k.Loop.Post(func() {
+		if k.IsBehindArchive() {
+			k.isLossAccepted, k.comparison.retryTime = true, 0
+			k.AdvanceColdStartCheck()
+		}
+	})
+}
+
+// AdvanceColdStartCheck runs at each tick.
+func (k *Check) AdvanceColdStartCheck() {
+	if k.GetMachine() == nil {
+		return
+	}
+	c := k.findPendingComparison()
+	if c == nil {
+		k.isLossAccepted = false
+		k.isHalted.Store(false)
+		return
+	}
+	if !k.Status.CaughtUp || c.isRunning || k.Loop.GetElapsed() < c.retryTime {
+		return
+	}
+	// Readers take the greatest epoch for the current one, so only an epoch after the lost one may replace it.
+	isAfterLostEpoch := c.lostTail != nil && c.lostTail.EpochID < c.epoch.Id
+	if c.lostTail != nil && !isAfterLostEpoch && k.IsLeading() {
+		k.CheckLostEpoch(c.lostTail.EpochID)
+	}
+	k.isLossAccepted = k.isLossAccepted || c.lostTail != nil && c.epoch.Forced
+	k.compareWithArchive(c, k.isLossAccepted && isAfterLostEpoch)
+}
+
+// compareWithArchive reads the archive once. With recordsLoss, it first writes the acceptance.
+func (k *Check) compareWithArchive(c *archiveComparison, recordsLoss bool) {
+	end, err := ledger.ReadEnd(k.ID, k.GetMachine())
+	if !k.CheckRead(err) {
+		return
+	}
+	finalTime := c.startTime + finalComparisonDelay
+	isFinal := c.epoch.Genesis || k.Loop.GetElapsed() >= finalTime
+	c.isRunning, c.requestTime = true, k.Loop.GetElapsed()
+	k.Archive.RunTask(comparisonTimeout, func(ctx context.Context) {
+		var (
+			tails []ledger.Tail
+			err   error
+		)
+		if recordsLoss {
+			stepAcceptDataLoss.Record()
+			err = k.Archive.Client.RecordAcceptedLoss(ctx, k.ID, c.epoch.Id, k.Cluster)
+		}
+		if err == nil {
+			tails, err = k.Archive.Client.ListTails(ctx, end, k.Cluster)
+		}
+		k.Loop.Post(func() {
+			if c.isRunning = false; k.GetMachine() == nil || k.findPendingComparison() != c {
+				return
+			}
+			k.finishComparison(c, tails, err)
+			if err == nil && c.lostTail == nil {
+				c.hasPassed, c.retryTime = isFinal, finalTime
+			}
+		})
+	})
+}
+
+func (k *Check) finishComparison(c *archiveComparison, tails []ledger.Tail, err error) {
+	if isNewGap := errors.Is(err, ledger.ErrNotContinued) && !c.hasLoggedGap; isNewGap || err != nil && !c.hasResult {
+		c.hasLoggedGap = isNewGap
+		k.Logger.Warn("cannot compare the log with the archive; commands continue, and nothing is archived or paid",
+			"partition", k.ID, "error", err)
+	}
+	c.hasResult, c.retryTime = true, k.Loop.GetElapsed()+comparisonRetryDelay
+	k.OnResult()
+	if err != nil {
+		return
+	}
+	wasHalted := c.lostTail != nil
+	tails = slices.DeleteFunc(tails, func(tail ledger.Tail) bool {
+		return tail.Entry != nil && k.GetMachine().GetLedger().HasUnarchivedEntry(tail.Entry)
+	})
+	if c.lostTail = nil; len(tails) > 0 {
+		c.lostTail = &tails[len(tails)-1]
+		k.OnHalt()
+	}
+	if k.isHalted.Store(c.lostTail != nil); k.CheckMachine() && c.lostTail != nil && !wasHalted {
+		stepHaltBehindArchive.Record()
+		k.Logger.Error("the partition has halted", "partition", k.ID, "reason", k.GetArchiveHaltReason())
+	}
+}

@@ -1,0 +1,179 @@
+// Package paymenthold derives the payment holds of a partition, and refuses the operations that a hold rules out.
+package paymenthold
+
+import (
+	"slices"
+	"sync/atomic"
+
+	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/library/config"
+	"github.com/nivara-health/quorate/internal/library/version"
+	"github.com/nivara-health/quorate/internal/protocol/matching"
+	"github.com/nivara-health/quorate/internal/protocol/partition/coldstart"
+	"github.com/nivara-health/quorate/internal/protocol/partition/epochclock"
+	"github.com/nivara-health/quorate/internal/protocol/partition/request"
+	"github.com/nivara-health/quorate/internal/protocol/partition/view"
+)
+
+// Holds lists the gateways that the leader does not call until their payments have been matched.
+type Holds struct {
+	*view.Replica
+	Clock     *epochclock.Clock
+	ColdStart *coldstart.Check
+
+	// List is empty unless this replica leads.
+	List []*wire.PaymentHold
+	// isHolding publishes whether list has elements.
+	isHolding    atomic.Bool
+	archivedLoss archivedLoss
+}
+
+// IsHoldingPayments reports whether this replica leads and has a payment hold. It is safe for concurrent use.
+func (h *Holds) IsHoldingPayments() bool { return h.isHolding.Load() }
+
+// ListPaymentHolds derives the holds from the replicated state and the config. A
+// cold start cannot tell an old disk from a current one, and the archive may lack the same entries, so each is matched.
+func (h *Holds) ListPaymentHolds() (holds []*wire.PaymentHold) {
+	machine, cluster := h.GetMachine(), h.Cluster
+	for index := range cluster.Gateways {
+		gateway := &cluster.Gateways[index]
+		loss, found := machine.GetOutboxes().FindPossibleLoss(gateway.Name)
+		if !found {
+			continue
+		}
+		until := max(loss.UntilUnixNanos, h.Clock.GetLostUntil()) + int64(matching.GetSettlingTime(gateway)) +
+			max(loss.RequestTimeoutNanos-int64(gateway.RequestTimeout), 0)
+		if cluster.IsRestored && loss.ReleasedClusterID != cluster.ID {
+			until += int64(supersededStopTime) + int64(max(cluster.PredecessorRequestTimeout-gateway.RequestTimeout, 0))
+		}
+		holds = append(holds, &wire.PaymentHold{
+			Gateway: gateway.Name, SinceUnixNanos: loss.SinceUnixNanos,
+			NeedsStatement: loss.Stage == wire.ManualHoldStage_MANUAL_HOLD_STAGE_COMPARING &&
+				(gateway.ListURL == "" || len(loss.StatementDigest) > 0 || loss.ManualHold.GetHasOtherScope()),
+			StatementSinceUnixNanos: max(loss.SinceUnixNanos-int64(matching.ClockMargin), 1), StatementUntilUnixNanos: until,
+			PeerFenceUnixNanos: loss.PeerFenceUnixNanos, IsForPeer: loss.IsOfPeer,
+			StatementDigest: loss.StatementDigest, Stage: loss.Stage,
+		})
+	}
+	return holds
+}
+
+// supersededStopTime is what can remain of the old cluster's archive lease when a restored replica starts.
+const supersededStopTime = config.ArchiveLeaseDuration - config.PredecessorStopTime
+
+// Replace reports whether the held gateways have changed.
+func (h *Holds) Replace(holds []*wire.PaymentHold) bool {
+	hasChanged := !slices.EqualFunc(h.List, holds, func(a, b *wire.PaymentHold) bool { return a.Gateway == b.Gateway })
+	if h.List = holds; hasChanged {
+		h.isHolding.Store(len(holds) > 0)
+	}
+	return hasChanged
+}
+
+func (h *Holds) IsHeld(gateway string) bool {
+	return slices.ContainsFunc(h.List, func(hold *wire.PaymentHold) bool { return hold.Gateway == gateway })
+}
+
+// CompleteHolds sets the fields of a status's holds that can change without an entry.
+func (h *Holds) CompleteHolds(outboxes []*wire.OutboxState, getStableOutbox func(gateway string) *wire.OutboxState) {
+	for _, outbox := range outboxes {
+		hold := outbox.Hold
+		if hold == nil {
+			continue
+		}
+		loss, _ := h.GetMachine().GetOutboxes().FindPossibleLoss(hold.Gateway)
+		hold.IsArchiveUnchecked = !hold.IsForPeer && (!h.checkArchivedLoss() || h.Clock.AwaitsLostTime())
+		hold.Causes, hold.IsReleasable = h.listHoldCauses(loss), h.canReleaseHolds()
+		if len(hold.Causes) > 0 {
+			h.coverPendingIntents(hold)
+		}
+		stable := getStableOutbox(hold.Gateway).GetMatching().GetManualHold()
+		hold.IsStageStable = stable.GetStageAt(h.GetMachine().GetLineage().GetEpoch(), hold.PeerFenceUnixNanos) == hold.Stage
+	}
+}
+
+// coverPendingIntents extends the period of a manual hold to the first send of any pending intent. At a
+// gateway without a look-up, only the listing shows the operator which of them must not be resent.
+func (h *Holds) coverPendingIntents(hold *wire.PaymentHold) {
+	hasLookup := func(gateway config.Gateway) bool { return gateway.Name == hold.Gateway && gateway.LookupURL != "" }
+	if slices.ContainsFunc(h.Cluster.Gateways, hasLookup) {
+		return
+	}
+	h.GetMachine().GetOutboxes().ScanIntents(hold.Gateway, true, 0, func(oldest *wire.Intent) bool {
+		hold.StatementSinceUnixNanos = min(hold.StatementSinceUnixNanos, max(oldest.CreatedUnixNanos-int64(matching.ClockMargin), 1))
+		return false
+	})
+}
+
+// canReleaseHolds reports whether the next entry has a protocol with manual holds.
+func (h *Holds) canReleaseHolds() bool {
+	return h.HasRule(version.ManualHolds)
+}
+
+// AddToStatus also adds the held outboxes that have never had an intent.
+func (h *Holds) AddToStatus(status *wire.PartitionStatus) {
+	for _, hold := range h.List {
+		index := slices.IndexFunc(
+			status.Outboxes,
+			func(outbox *wire.OutboxState) bool { return outbox.Gateway == hold.Gateway },
+		)
+		if index < 0 {
+			index = len(status.Outboxes)
+			status.Outboxes = append(
+				status.Outboxes,
+				&wire.OutboxState{Gateway: hold.Gateway, ReconcileSinceUnixNanos: hold.SinceUnixNanos},
+			)
+		}
+		status.Outboxes[index].Hold = hold.CloneVT()
+	}
+}
+
+// ListCurrentHolds returns none under protocol version 1, which cannot release one.
+func (h *Holds) ListCurrentHolds() []*wire.PaymentHold {
+	holds := h.ListPaymentHolds()
+	if len(holds) > 0 && !h.HasRule(version.PaymentMatching) {
+		return nil
+	}
+	return holds
+}
+
+// RefuseForMatching reports whether it has refused r.
+func (h *Holds) RefuseForMatching(r *request.Request) bool {
+	operation := r.GetEffectOperation()
+	switch action := operation.GetAction(); {
+	// The retry of a committed resolution finds no intent, and gets its stored result.
+	case action == wire.EffectAction_EFFECT_ACTION_RESOLVE_DECLINED && h.IsHoldingPayments() &&
+		h.GetMachine().GetOutboxes().FindIntent(operation.Gateway, operation.Sequence, operation.Key) != nil:
+		h.Requests.Refuse(r, wire.Code_CODE_INVALID_REQUEST,
+			"payments are held, and matching may find that lost history has paid the intent; list and resolve it after the hold")
+	case action == wire.EffectAction_EFFECT_ACTION_RESEND && h.IsHoldingPayments():
+		h.Requests.Refuse(r, wire.Code_CODE_INVALID_REQUEST,
+			"payments are held, and matching may find that lost history has settled the intent; resend it after the hold")
+	case action == wire.EffectAction_EFFECT_ACTION_END_RECONCILIATION && h.IsHeld(operation.Gateway):
+		h.Requests.Refuse(
+			r,
+			wire.Code_CODE_INVALID_REQUEST,
+			"the payments of gateway %s have not been matched yet",
+			operation.Gateway,
+		)
+	case action == wire.EffectAction_EFFECT_ACTION_END_RECONCILIATION && h.wouldEndForPendingIntents(operation.Gateway):
+		h.Requests.Refuse(r, wire.Code_CODE_INVALID_REQUEST, "gateway %s has pending intents that lost history may have "+
+			"paid; repeat this once they are settled, or after 'quorate cluster finalize-upgrade'", operation.Gateway)
+	// A node of an earlier build would match against records of the archive that this build does not write.
+	case action == wire.EffectAction_EFFECT_ACTION_MATCH && !h.canReleaseHolds() &&
+		(h.IsHoldingPayments() || !version.PaymentMatching.AppliesAt(h.GetProtocolVersion())):
+		h.Requests.Refuse(r, wire.Code_CODE_INVALID_REQUEST, "the hold can end only after 'quorate cluster finalize-upgrade'")
+	default:
+		return false
+	}
+	return true
+}
+
+// wouldEndForPendingIntents reports whether ending the reconciliation of gateway
+// would let pending intents be sent without a look-up, as it does before protocol 3.
+func (h *Holds) wouldEndForPendingIntents(gateway string) bool {
+	return !h.HasRule(version.CausePeriods) &&
+		slices.ContainsFunc(h.GetMachine().GetOutboxes().ListOutboxes(), func(outbox *wire.OutboxState) bool {
+			return outbox.Gateway == gateway && outbox.ReconcileSinceUnixNanos != 0 && outbox.PendingCount > 0
+		})
+}
