@@ -53,9 +53,10 @@ type LostPayment struct {
 	Body         json.RawMessage `json:"body"`
 	HasOtherBody bool            `json:"has_other_body"`
 	// State is "open", which keeps payments held, "accepted" by the module, "resubmitted" or "overridden".
-	// In the state "decision", the record is no payment, and Body describes an operator's decision that the history lacks.
+	// If Key has the form "action:target@time", the record is no payment, and Body describes an operator's decision
+	// that the history lacks. It is "open" while it needs a remedy, and otherwise "decision".
 	State string `json:"state"`
-	// Detail says why an open payment has not been accepted.
+	// Detail says why an open payment has not been accepted, or names the remedy of an open decision.
 	Detail       string `json:"detail,omitempty"`
 	Acknowledged bool   `json:"acknowledged"`
 }

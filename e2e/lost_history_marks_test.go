@@ -105,7 +105,7 @@ func TestLostKeyThatIsEmittedAfterTheReconciliationIsNotPaidAgain(t *testing.T) 
 	n.waitForReviews()
 
 	n.restoreToOwnNodes() // This outlasts the key.
-	require.Contains(t, n.run(1, "effects", "release").stderr, "1 lost payments are open")
+	require.Contains(t, n.run(1, "effects", "release").stderr, "1 lost payments or decisions are open")
 	n.run(0, "effects", "acknowledge", "--all", "--booked")
 	n.run(0, "effects", "end-reconciliation")
 	n.run(0, "submit", "answers", "emit_payment", `{"id": "1"}`)

@@ -67,13 +67,16 @@ func TestRestoreDoesNotRepeatATransferThatWasPaidByOtherMeans(t *testing.T) {
 	n.addClaim("C", 500)
 	n.runTransfer("2027-01-02")
 	decision := n.waitForLostRecord("resolve_applied:" + intent.Key)
-	n.run(0, "effects", "acknowledge", decision.Key)
-	require.Contains(t, n.run(0, "status").stdout, "bank is held")
+	n.run(1, "effects", "acknowledge", decision.Key)
+	require.Contains(t, n.run(1, "effects", "release").stderr, "are open")
 
-	body := json.RawMessage(`{"provider_id": "r01/P", "claim_ids": ["A", "B"], "amount_cents": 8000}`)
-	payments := []map[string]any{{"idempotency_key": intent.Key, "body": body}}
+	var body struct{ Payment json.RawMessage }
+	require.NoError(t, json.Unmarshal(decision.Body, &body))
+	require.JSONEq(t, `{"provider_id": "r01/P", "claim_ids": ["A", "B"], "amount_cents": 8000}`, string(body.Payment))
+	payments := []map[string]any{{"idempotency_key": intent.Key, "body": body.Payment}}
 	n.run(0, "effects", "match", n.writeStatement(time.Now().Add(-time.Hour), 1, payments))
 	n.releaseAndDecline()
+	n.run(0, "effects", "acknowledge", decision.Key)
 	n.requireLostTransfer(false)
 	n.runTransfer("2027-01-03")
 	n.waitForReviews()

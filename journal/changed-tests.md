@@ -586,10 +586,10 @@ A second reader compared the tests, checks and models from 4d2887ea with their s
 | The `--new-archive` URL test took its backup after a payment | Hid a regression: with an earlier backup, the listing of an edited URL was trusted. The restore records the scope again, and the test has both cases. |
 | The checker accepted as many unpaid claims as were declined | Weaker. It now compares by provider and key, and requires that reissues pay exactly those amounts. |
 | Home sequences replaced leaf indexes in the workload's order | Lost the check that they are distinct. Restored for each member. |
-| Tests of a lost discard, a kept resolution, a slow archive and a second hold were deleted | Their properties still apply. Restored in `partition/lost_decision_test.go`. Below protocol 4 a lost discard is held, but may not be listed. |
-| A lost gateway, pause or `resolve applied` is only listed | Deliberate. The release does not wait for them, and the listing lacks the resolved payment's body. |
+| Tests of a lost discard, a kept resolution, a slow archive and a second hold were deleted | Their properties still apply. Restored in `partition/lost_decision_test.go`. |
+| A lost gateway, pause or `resolve applied` is only listed | Hid double payments. They [keep the hold](manual-hold.md#lost-decisions-that-keep-the-hold) again. |
 | The simulated operator continues after an unacknowledged decision | Accepted: only in the outage that ends with the cluster's loss, and the pause is still checked. |
 | The lease tests queue a payout by a gateway outage | Accepted: a resume would wait for the archive, and hide a broken lease. |
 | One benchmark test is tagged `!race`; CI discovers its jobs | Accepted: its race run used an uninstrumented binary. No test is dropped. |
 | Receipts name the decider; rollbacks halt first; `bench` allows 5 s of pending payouts | Deliberate. The workload accepts the home too, for protocol 3. |
-| A request timeout of hours, and a key resolved at another gateway | Their tests were deleted, and are not restored. |
+| A request timeout of hours, and a key resolved at another gateway | Their tests were deleted, and are restored under their old names. |

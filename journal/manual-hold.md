@@ -30,6 +30,32 @@ Each new statement invalidated the pass over the previous one, so frequent ones 
 A queue on the node does not cover statements sent to several nodes. Refusing until the comparison ends blocks for good if that node restarts. A fixed timeout fails for a long comparison.
 So the lowest held partition reserves a statement for 10 s, and doubles that with each replacement. The simulator's operator no longer waits, and uses any node.
 
+## Lost decisions that keep the hold
+
+At first every lost decision was only listed. Each of these cases can then pay twice, if the operator overlooks one line.
+
+| Lost | What a release then allowed |
+|---|---|
+| A gateway that was added after the cut | Its payments are in no configured listing, so no module books them, and a resubmitted command pays again. |
+| `resolve applied`, with its command | The mark stops the same key, but the module does not know of the payment, and can pay for the same things under another key. The record also lacked the body that a statement needs. |
+| A deployment with `Module.Required` | The earlier version accepts a lost payment without booking it, and gets it only once. |
+| A discard | The blocked send runs after a later deployment, when no hold reviews its intent, although it was settled by other means. |
+| A pause, or a reduction of `key_retention` | Payments resume against the operator's decision; a retry trusts a key that the gateway has forgotten. |
+
+| Option | Verdict |
+|---|---|
+| Require an acknowledgement of every decision | Rejected. Most are harmless, so `acknowledge --all` would become a habit. |
+| Apply them again | Rejected, as above. |
+| **A restriction is an open record until the cluster shows its remedy** | Chosen. It reuses the open state, so the log gets no new step. |
+
+A deployment is compared with the partitions' active versions. The catalog names a version before the partitions run it, and a handler could run in that interval.
+The leader logs the intent's body with `resolve applied`, since the lost segments have the command but not the intent.
+
+Below protocol 4 this build acknowledged a decision at its commit and wrote no record, so a restore could lose it without a trace. It now waits for the partition's own segment.
+The records that the third release wrote instead are read again. They do not show whether the entry was kept, so a discard from just before the cut needs a needless acknowledgement.
+
+A new or old archive shows no decision. There the release itself is the operator's attestation.
+
 ## Wrong guesses
 
 - A listed key with a pending intent of the same body seemed harmless. If that intent was emitted during the hold, only lost history can have paid it, so it reveals an old copy too.

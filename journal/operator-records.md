@@ -20,6 +20,7 @@ The answer waits for two more commits. No timing was measured.
 - An action that has taken effect can be answered with `outcome_unknown`. Every such route was already safe to retry.
 - Nine routes can be needed while no record commits. They wait for the record until 2 s after their start, so that a healthy
   cluster has it before the answer, and then succeed without it.
+- That wait also applied to failed actions, so 10,000 invalid requests in an outage took 2 s each. A failed action no longer waits while the last replication has failed.
 - A client's retries during an outage each leave a record, so recovery actions have their own reserve in the spool.
 - A partition with a full archive backlog refused the record's leaf, which would now have refused a backup during an archive outage. It admits the leaf.
 

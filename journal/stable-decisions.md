@@ -21,6 +21,9 @@ The ledger is the only record. A restriction acts at its commit, a permission on
 Its timeout is `unavailable`. The first draft answered `outcome_unknown`, but the client then has to report even a later `not_found` as unknown.
 The command line lists before it resolves, so for a missing key it asks every partition to resolve nothing, and calls the absence final only after their answers.
 
+**A replaced cluster.** A restored node starts its replicas 11 s after its marker, and a cut-off original's lease can last for 16 s. A pause that was acknowledged in between did not stop
+that original, and neither did a resolution. Waiting 16 s at the start would delay every restore's commands, so only these answers wait, for 5 s after a replica's start, until the first hold has ended.
+
 ## Gateways
 
 | Option | Result |

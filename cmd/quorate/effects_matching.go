@@ -82,7 +82,7 @@ func (s *holdSummary) describe() string {
 	case s.hold.Stage == client.HoldAwaitingRelease:
 		reason = "check 'quorate effects lost', repeat what was lost, and then run 'quorate effects release'"
 	case s.hold.Stage == client.HoldReleasing && s.openCount > 0:
-		reason = fmt.Sprintf("%d lost payments are open; see 'quorate effects lost'", s.openCount)
+		reason = fmt.Sprintf("%d lost payments or decisions are open; see 'quorate effects lost'", s.openCount)
 	case s.hold.Stage == client.HoldReleasing:
 		reason = "the release is in progress; the nodes log any delay"
 	}
@@ -222,7 +222,7 @@ func (c *effectsLostCommand) printPayments(payments []client.LostPayment) error 
 type effectsAcknowledgeCommand struct {
 	Keys   []string `arg:"" optional:"" help:"Keys, as 'effects lost' shows them."`
 	All    bool     `help:"Acknowledge every lost payment and decision."`
-	Booked bool     `help:"Close the open payments, which you have booked with the module's own commands."`
+	Booked bool     `help:"Close the open payments, which you have booked with the module's own commands, and the open decisions."`
 	Note   string   `placeholder:"TEXT" help:"Reason, which the audit log records."`
 	gatewayNameFlags
 }

@@ -7,7 +7,7 @@ Claims that were resubmitted in another order paid 20,000 cents for 10,000, alth
 
 **Cause:** `Module.Required` bars a rollback to that module, but only the lost history knew the requirement. A module gets each lost payment once.
 
-**Fix:** Lost-payment handlers run only after `effects release`, before which the operator repeats lost deployments. `effects lost` lists those that the archive has. See `journal/manual-hold.md`.
+**Fix:** Lost-payment handlers run only after `effects release`, and only once the active version has the required names of each lost deployment that the archive shows. See `journal/manual-hold.md`.
 
 **An earlier fix** recorded each version with `Module.Required` in the archive, and withheld payments from a version that one of them barred. It could not see a deployment after `--new-archive`, and is deleted.
 

@@ -1078,8 +1078,10 @@ type EffectOperation struct {
 	Key         string       `protobuf:"bytes,5,opt,name=key,proto3" json:"key,omitempty"`
 	Note        string       `protobuf:"bytes,6,opt,name=note,proto3" json:"note,omitempty"`
 	// The Intent.revision that the operator has read. Empty stands for the one with which the intent went to review.
-	Revision      string        `protobuf:"bytes,7,opt,name=revision,proto3" json:"revision,omitempty"`
-	Matching      *MatchingStep `protobuf:"bytes,30,opt,name=matching,proto3" json:"matching,omitempty"`
+	Revision string        `protobuf:"bytes,7,opt,name=revision,proto3" json:"revision,omitempty"`
+	Matching *MatchingStep `protobuf:"bytes,30,opt,name=matching,proto3" json:"matching,omitempty"`
+	// From protocol 4, the leader sets the JSON payload of an intent that is resolved as applied. Only a manual hold reads it, in the archive.
+	AppliedBody   []byte `protobuf:"bytes,31,opt,name=applied_body,json=appliedBody,proto3" json:"applied_body,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1166,6 +1168,13 @@ func (x *EffectOperation) GetRevision() string {
 func (x *EffectOperation) GetMatching() *MatchingStep {
 	if x != nil {
 		return x.Matching
+	}
+	return nil
+}
+
+func (x *EffectOperation) GetAppliedBody() []byte {
+	if x != nil {
+		return x.AppliedBody
 	}
 	return nil
 }
@@ -1378,7 +1387,7 @@ const file_internal_contract_wire_effect_proto_rawDesc = "" +
 	"\tkey_scope\x18\x02 \x01(\x06R\bkeyScope\x12)\n" +
 	"\x10foreign_sequence\x18\x03 \x01(\x04R\x0fforeignSequence\x12.\n" +
 	"\x13key_retention_nanos\x18\x04 \x01(\x03R\x11keyRetentionNanos\x122\n" +
-	"\x15request_timeout_nanos\x18\x05 \x01(\x03R\x13requestTimeoutNanos\"\x94\x02\n" +
+	"\x15request_timeout_nanos\x18\x05 \x01(\x03R\x13requestTimeoutNanos\"\xb7\x02\n" +
 	"\x0fEffectOperation\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\fR\voperationId\x120\n" +
 	"\x06action\x18\x02 \x01(\x0e2\x18.quorate.v1.EffectActionR\x06action\x12\x18\n" +
@@ -1387,7 +1396,8 @@ const file_internal_contract_wire_effect_proto_rawDesc = "" +
 	"\x03key\x18\x05 \x01(\tR\x03key\x12\x12\n" +
 	"\x04note\x18\x06 \x01(\tR\x04note\x12\x1a\n" +
 	"\brevision\x18\a \x01(\tR\brevision\x124\n" +
-	"\bmatching\x18\x1e \x01(\v2\x18.quorate.v1.MatchingStepR\bmatching\"\xb3\x01\n" +
+	"\bmatching\x18\x1e \x01(\v2\x18.quorate.v1.MatchingStepR\bmatching\x12!\n" +
+	"\fapplied_body\x18\x1f \x01(\fR\vappliedBody\"\xb3\x01\n" +
 	"\x12ListEffectsRequest\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12\x18\n" +
 	"\apending\x18\x02 \x01(\bR\apending\x12%\n" +

@@ -144,6 +144,8 @@ const (
 	LostPaymentKind_LOST_PAYMENT_KIND_DECLINED LostPaymentKind = 2
 	// The gateway has paid its key more than once. No module gets it.
 	LostPaymentKind_LOST_PAYMENT_KIND_REPEATED LostPaymentKind = 3
+	// The record is no payment, but a lost decision without which one could be repeated or hidden. No module gets it.
+	LostPaymentKind_LOST_PAYMENT_KIND_DECISION LostPaymentKind = 4
 )
 
 // Enum value maps for LostPaymentKind.
@@ -153,12 +155,14 @@ var (
 		1: "LOST_PAYMENT_KIND_MISSING",
 		2: "LOST_PAYMENT_KIND_DECLINED",
 		3: "LOST_PAYMENT_KIND_REPEATED",
+		4: "LOST_PAYMENT_KIND_DECISION",
 	}
 	LostPaymentKind_value = map[string]int32{
 		"LOST_PAYMENT_KIND_UNLISTED": 0,
 		"LOST_PAYMENT_KIND_MISSING":  1,
 		"LOST_PAYMENT_KIND_DECLINED": 2,
 		"LOST_PAYMENT_KIND_REPEATED": 3,
+		"LOST_PAYMENT_KIND_DECISION": 4,
 	}
 )
 
@@ -2187,12 +2191,13 @@ const file_internal_contract_wire_matching_proto_rawDesc = "" +
 	"\x1bLOST_PAYMENT_STATE_ACCEPTED\x10\x01\x12\"\n" +
 	"\x1eLOST_PAYMENT_STATE_RESUBMITTED\x10\x02\x12!\n" +
 	"\x1dLOST_PAYMENT_STATE_OVERRIDDEN\x10\x03\x12\x1f\n" +
-	"\x1bLOST_PAYMENT_STATE_DECISION\x10\x04*\x90\x01\n" +
+	"\x1bLOST_PAYMENT_STATE_DECISION\x10\x04*\xb0\x01\n" +
 	"\x0fLostPaymentKind\x12\x1e\n" +
 	"\x1aLOST_PAYMENT_KIND_UNLISTED\x10\x00\x12\x1d\n" +
 	"\x19LOST_PAYMENT_KIND_MISSING\x10\x01\x12\x1e\n" +
 	"\x1aLOST_PAYMENT_KIND_DECLINED\x10\x02\x12\x1e\n" +
-	"\x1aLOST_PAYMENT_KIND_REPEATED\x10\x03*\x8f\x01\n" +
+	"\x1aLOST_PAYMENT_KIND_REPEATED\x10\x03\x12\x1e\n" +
+	"\x1aLOST_PAYMENT_KIND_DECISION\x10\x04*\x8f\x01\n" +
 	"\x0eIntentMarkKind\x12 \n" +
 	"\x1cINTENT_MARK_KIND_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15INTENT_MARK_KIND_PAID\x10\x01\x12\x1d\n" +

@@ -40,6 +40,15 @@ func CheckFallback(versions []*wire.ModuleVersion, fallback *wire.Manifest) erro
 	return nil
 }
 
+// FindMissingName returns the first of required, another version's Module.Required, that target neither declares nor drops, or "".
+func FindMissingName(required []string, target *wire.Manifest) string {
+	set := newNameSet(target)
+	if index := slices.IndexFunc(required, func(name string) bool { return !set.stored[name] && !set.dropped[name] }); index >= 0 {
+		return required[index]
+	}
+	return ""
+}
+
 // findUnmetRequirement returns the first version of target's module that requires names that target lacks, or nil.
 func findUnmetRequirement(versions []*wire.ModuleVersion, target *wire.Manifest) (requiring *wire.ModuleVersion, missing []string) {
 	set := newNameSet(target)

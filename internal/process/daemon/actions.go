@@ -8,10 +8,12 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/google/uuid"
@@ -40,6 +42,8 @@ type actionSpool struct {
 	logger    *slog.Logger
 	// running holds the paths of the actions that have begun and not ended in this process.
 	running sync.Map
+	// isReplicationFailing is true if the last attempt to replicate a record has failed.
+	isReplicationFailing atomic.Bool
 }
 
 func (i *instance) newActionSpool() *actionSpool {
@@ -107,6 +111,10 @@ func (h *host) EndAction(ctx context.Context, action *wire.OperatorAction) error
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
+	// The answer of a failed action does not depend on its record, so in an outage a wait would only delay the client.
+	if action.Status != http.StatusOK && h.isReplicationFailing.Load() {
+		return errors.New("earlier records are not replicated yet")
+	}
 	for {
 		if err := h.forwardAction(ctx, action); err == nil || !delay.SleepFor(ctx, actionRetryInterval) {
 			return err
@@ -146,7 +154,8 @@ func (h *host) forwardActions(ctx context.Context) error {
 }
 
 // forwardAction adds a leaf with the action's hash to partition 0, and then the action to the control group.
-func (h *host) forwardAction(ctx context.Context, action *wire.OperatorAction) error {
+func (h *host) forwardAction(ctx context.Context, action *wire.OperatorAction) (err error) {
+	defer func() { h.isReplicationFailing.Store(err != nil) }()
 	// A new ID for each attempt, because a cold start makes earlier IDs too old. A repeated leaf is harmless.
 	operationID, hash := uuid.Must(uuid.NewV7()), sha256.Sum256(wire.Marshal(action))
 	// The index is stored, so that retries while the control group is down add no further leaves.

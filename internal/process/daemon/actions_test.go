@@ -1,12 +1,14 @@
 package daemon
 
 import (
+	"log/slog"
 	"net/http"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/nivara-health/quorate/client"
+	"github.com/nivara-health/quorate/internal/contract/wire"
 )
 
 func TestAcknowledgedActionOutlivesItsNode(t *testing.T) {
@@ -23,4 +25,13 @@ func TestAcknowledgedActionOutlivesItsNode(t *testing.T) {
 	require.Equal(t, http.StatusOK, last.Status)
 	require.Contains(t, last.Detail, created.ID)
 	require.NotZero(t, last.LeafIndex)
+}
+
+func TestFailedActionDoesNotWaitForItsRecordInAnOutage(t *testing.T) {
+	// This host has no node, so an attempt to replicate the record would panic.
+	h := &host{actionSpool: &actionSpool{directory: t.TempDir(), logger: slog.New(slog.DiscardHandler)}}
+	h.isReplicationFailing.Store(true)
+	action := &wire.OperatorAction{Id: []byte{1}, Status: http.StatusBadRequest}
+	require.ErrorContains(t, h.EndAction(t.Context(), action), "not replicated")
+	require.FileExists(t, h.getPath(action))
 }

@@ -4,12 +4,14 @@ import (
 	"cmp"
 	"context"
 	"encoding/hex"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"time"
 
+	"github.com/nivara-health/quorate/internal/contract/execution"
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core"
@@ -27,6 +29,13 @@ type LostDecision struct {
 	Gateway string    `json:"gateway,omitempty"`
 	Note    string    `json:"note,omitempty"`
 	Time    time.Time `json:"time"`
+	// Payment is the intent's JSON payload for "resolve_applied". An entry below protocol 4 lacks it.
+	Payment json.RawMessage `json:"payment,omitempty"`
+	// Module and Required come from the manifest of a "deploy". They are empty if its artifact was staged in kept history.
+	Module   string   `json:"module,omitempty"`
+	Required []string `json:"required,omitempty"`
+	// KeyRetentionNanos is set for "change_settings", from protocol 4.
+	KeyRetentionNanos int64 `json:"key_retention_nanos,omitempty"`
 	// IsResolution is true if the request settled the intent with the key Target.
 	IsResolution bool `json:"-"`
 	// Settings is set for "change_settings".
@@ -41,7 +50,10 @@ func (a *Archive) ListLostDecisions(ctx context.Context, partition group.ID, epo
 	if err != nil || keptIndex < 0 {
 		return nil, cmp.Or(err, fmt.Errorf("partition %d has not archived epoch %d yet", partition, epochID))
 	}
-	var decisions []LostDecision
+	decisions, err := a.listRecordedDecisions(ctx, partition, sinceUnixNanos)
+	if err != nil {
+		return nil, err
+	}
 	for _, lineage := range lineages {
 		fork := findFork(lineages[keptIndex].Epochs, lineage.Epochs)
 		if fork == nil {
@@ -67,7 +79,34 @@ func (a *Archive) ListLostDecisions(ctx context.Context, partition group.ID, epo
 			}
 		}
 	}
-	return slices.DeleteFunc(decisions, func(decision LostDecision) bool { return decision.Time.UnixNano() < sinceUnixNanos }), nil
+	return slices.DeleteFunc(mergeStagings(decisions), func(decision LostDecision) bool { return decision.Time.UnixNano() < sinceUnixNanos }), nil
+}
+
+// actionStage is the Action of an artifact's staging, which only describes the deployments of its code hash.
+const actionStage = "stage"
+
+func mergeStagings(decisions []LostDecision) []LostDecision {
+	stagingByTarget := map[string]LostDecision{}
+	for _, decision := range decisions {
+		if decision.Action == actionStage {
+			stagingByTarget[decision.Target] = decision
+		}
+	}
+	for index := range decisions {
+		if staging, found := stagingByTarget[decisions[index].Target]; found {
+			decisions[index].Module, decisions[index].Required = staging.Module, staging.Required
+		}
+	}
+	return slices.DeleteFunc(decisions, func(decision LostDecision) bool { return decision.Action == actionStage })
+}
+
+// describeStaging returns the zero LostDecision for an artifact that the entry has refused as malformed.
+func describeStaging(stage *wire.StageModule) LostDecision {
+	manifest := &wire.Manifest{}
+	if artifact, err := execution.DecompressArtifact(stage.CompressedArtifact); err != nil || manifest.UnmarshalVT(artifact.Manifest) != nil {
+		return LostDecision{}
+	}
+	return LostDecision{Action: actionStage, Target: hex.EncodeToString(stage.CodeHash), Module: manifest.Module, Required: manifest.Required}
 }
 
 // findFork returns the epoch, of either lineage, with whose first index other leaves kept. It returns nil if other contains kept.
@@ -114,14 +153,18 @@ func describeDecision(item *corepb.Item) LostDecision {
 	isResolution := action == wire.EffectAction_EFFECT_ACTION_RESOLVE_APPLIED || action == wire.EffectAction_EFFECT_ACTION_RESOLVE_DECLINED
 	switch settings := item.GetScopeChange(); {
 	case settings != nil:
-		return LostDecision{Action: "change_settings", Target: settings.Gateway, Gateway: settings.Gateway, Settings: settings}
+		return LostDecision{
+			Action: "change_settings", Target: settings.Gateway, Gateway: settings.Gateway, KeyRetentionNanos: settings.KeyRetentionNanos, Settings: settings,
+		}
+	case item.GetStageModule() != nil:
+		return describeStaging(item.GetStageModule())
 	case item.GetActivateModule() != nil:
 		return LostDecision{Action: "deploy", Target: hex.EncodeToString(item.GetActivateModule().CodeHash)}
 	case isResolution, action == wire.EffectAction_EFFECT_ACTION_DISCARD_SENDS,
 		action == wire.EffectAction_EFFECT_ACTION_PAUSE, action == wire.EffectAction_EFFECT_ACTION_RESUME:
 		return LostDecision{
 			Action: strings.ToLower(strings.TrimPrefix(action.String(), "EFFECT_ACTION_")), Target: cmp.Or(operation.Key, operation.Gateway),
-			Gateway: operation.Gateway, Note: operation.Note, IsResolution: isResolution,
+			Gateway: operation.Gateway, Note: operation.Note, IsResolution: isResolution, Payment: operation.AppliedBody,
 		}
 	}
 	return LostDecision{}

@@ -5,6 +5,7 @@ package matching
 
 import (
 	"context"
+	"encoding/hex"
 	"encoding/json"
 	"fmt"
 	"slices"
@@ -70,8 +71,11 @@ func (p *pass) summarizeLostSettings() (hasOtherScope bool, requestTimeoutNanos 
 	return hasOtherScope, requestTimeoutNanos
 }
 
-// isRecorderOf gives a decision without a configured gateway to the first one.
+// isRecorderOf gives a decision without a configured gateway to the first one. A deployment that can bar a handler belongs to all.
 func (p *pass) isRecorderOf(decision *ledger.LostDecision) bool {
+	if mayBarVersion(decision) {
+		return true
+	}
 	gateways := p.ClusterConfig.Gateways
 	index := slices.IndexFunc(gateways, func(gateway config.Gateway) bool { return gateway.Name == decision.Gateway })
 	return gateways[max(index, 0)].Name == p.gateway.Name
@@ -84,26 +88,60 @@ func (p *pass) areSettingsCurrent(settings *wire.ScopeChange) bool {
 		slices.Contains([]int64{0, int64(p.gateway.RequestTimeout)}, settings.RequestTimeoutNanos)
 }
 
-// recordDecisions records the last one of each action and target, since most are logged on every partition.
-func (p *pass) recordDecisions(done func(error)) {
-	var names []string
-	lastByName := map[string]ledger.LostDecision{}
+// listLastDecisions returns this gateway's last one of each action and target, since most are logged on every partition.
+func (p *pass) listLastDecisions() (decisions []*decisionRecord) {
+	lastByName := map[string]*decisionRecord{}
 	for partition := range p.epochs {
 		for _, decision := range p.decisions.listDecisions(partition) {
+			if p.completeDeployment(&decision); !p.isRecorderOf(&decision) || p.areSettingsCurrent(decision.Settings) {
+				continue
+			}
 			name := decision.Action + ":" + decision.Target
-			if last, found := lastByName[name]; p.isRecorderOf(&decision) && !p.areSettingsCurrent(decision.Settings) && decision.Time.After(last.Time) {
-				if lastByName[name] = decision; !found {
-					names = append(names, name)
+			if last := lastByName[name]; last == nil {
+				lastByName[name] = &decisionRecord{LostDecision: decision}
+				decisions = append(decisions, lastByName[name])
+			} else if decision.Time.After(last.Time) {
+				if decision.Payment == nil { // A retry finds no intent.
+					decision.Payment = last.Payment
 				}
+				last.LostDecision = decision
+			} else if last.Payment == nil {
+				last.Payment = decision.Payment
 			}
 		}
 	}
-	var added []*wire.LostPayment
-	for _, name := range names {
-		if key := name + "@" + formatTime(lastByName[name].Time.UnixNano()); p.records[key] == nil {
-			body, _ := json.Marshal(lastByName[name]) // It has only strings and a log time.
-			added = append(added, &wire.LostPayment{Key: key, Body: body, State: wire.LostPaymentState_LOST_PAYMENT_STATE_DECISION})
+	for _, decision := range decisions {
+		resume := lastByName[actionResume+":"+decision.Target]
+		decision.isReverted = decision.Action == actionPause && resume != nil && resume.Time.After(decision.Time)
+	}
+	return decisions
+}
+
+// completeDeployment adds the manifest of a version whose staging the history has kept.
+func (p *pass) completeDeployment(decision *ledger.LostDecision) {
+	if modules := p.Cluster.GetCatalog(); decision.Action == actionDeploy && decision.Module == "" && modules != nil {
+		codeHash, _ := hex.DecodeString(decision.Target) // The ledger has encoded it.
+		if staged := modules.GetVersion(codeHash); staged != nil {
+			decision.Module, decision.Required = staged.Manifest.Module, staged.Manifest.Required
 		}
 	}
-	p.writeRecords(added, done)
+}
+
+func (p *pass) recordDecisions(done func(error)) {
+	var added []*decisionRecord
+	for _, decision := range p.listLastDecisions() {
+		key := decision.Action + ":" + decision.Target + "@" + formatTime(decision.Time.UnixNano())
+		if decision.isRestriction() { // An acknowledgement does not cover a later loss, which can undo its remedy.
+			key += fmt.Sprintf("/%d", slices.Max(p.epochs))
+		}
+		body, err := json.Marshal(decision.LostDecision)
+		if err != nil {
+			done(fmt.Errorf("encode the lost decision %s: %w", decision.Action, err))
+			return
+		}
+		if decision.record = (&wire.LostPayment{Key: key, Body: body, Kind: wire.LostPaymentKind_LOST_PAYMENT_KIND_DECISION}); p.records[key] == nil {
+			added = append(added, decision)
+		}
+	}
+	p.updateDecisions(added, true, done)
 }

@@ -54,7 +54,10 @@ func createPaidMark(key string, body []byte, sinceUnixNanos int64) *wire.IntentM
 func (p *pass) listResolvedMarks(partition int) (marks []*wire.IntentMark) {
 	for _, decision := range p.decisions.listDecisions(partition) {
 		if decision.IsResolution {
-			marks = append(marks, &wire.IntentMark{Key: decision.Target, Kind: wire.IntentMarkKind_INTENT_MARK_KIND_RESOLVED})
+			mark := &wire.IntentMark{Key: decision.Target, Kind: wire.IntentMarkKind_INTENT_MARK_KIND_RESOLVED}
+			if marks = append(marks, mark); decision.Payment != nil {
+				mark.BodyDigests = []string{wire.DigestPaymentBody(decision.Payment)}
+			}
 		}
 	}
 	return marks

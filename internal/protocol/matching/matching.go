@@ -7,7 +7,8 @@
 //
 //  1. Record the lost payments and the lost decisions of operators on RecordPartition, and mark their keys.
 //  2. Wait for an operator's release.
-//  3. Give each lost payment to its module, and release the holds once none is open.
+//  3. Wait until no lost decision is open (open_decisions.go).
+//  4. Give each lost payment to its module, and release the holds once none is open.
 //
 // Every step is idempotent and checks its epoch, so any number of nodes may run
 // passes at once. The package is deterministic, and all its work runs on one loop.

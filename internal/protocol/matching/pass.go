@@ -30,6 +30,8 @@ type pass struct {
 	epochs   []uint64
 	holds    []*wire.PaymentHold
 	outboxes [][]*wire.OutboxState
+	// activeCodeHashes has each partition's active versions by module.
+	activeCodeHashes []map[string][]byte
 	// causes are those of all partitions and gateways, sorted. The hold is manual unless there is none.
 	causes []string
 	// records has the lost payments by key.
@@ -65,7 +67,7 @@ func (p *pass) selectSteps() []step {
 			done(errors.New("the hold is manual; see 'quorate effects lost', and then run 'quorate effects release'"))
 		}}
 	}
-	return []step{p.requireStableStage, p.readRecords, p.deliverPayments, p.readRecords, p.requireAllClosed, p.releaseHolds}
+	return []step{p.requireStableStage, p.readRecords, p.requireSettledDecisions, p.deliverPayments, p.readRecords, p.requireAllClosed, p.releaseHolds}
 }
 
 func (p *pass) readHolds(done func(error)) { runSteps(done, p.readStatuses, p.requireCheckedArchive) }
@@ -82,6 +84,7 @@ func (p *pass) readStatuses(done func(error)) {
 	p.scope = p.Client.GetScope(p.gateway)
 	count := p.ClusterConfig.Placement.PartitionCount
 	p.epochs, p.holds, p.outboxes = make([]uint64, count), make([]*wire.PaymentHold, count), make([][]*wire.OutboxState, count)
+	p.activeCodeHashes = make([]map[string][]byte, count)
 	p.runForEach(count, func(partition int, done func(error)) {
 		createRequest := func() *wire.Request {
 			// A leader from before a cold start can outlive it, and would report no hold.
@@ -97,7 +100,7 @@ func (p *pass) addStatus(partition int, status *wire.PartitionStatus) error {
 	if !status.GetServing() {
 		return fmt.Errorf("partition %d does not serve", partition)
 	}
-	p.epochs[partition], p.outboxes[partition] = status.Epoch, status.Outboxes
+	p.epochs[partition], p.outboxes[partition], p.activeCodeHashes[partition] = status.Epoch, status.Outboxes, status.ActiveCodeHashes
 	for _, outbox := range status.Outboxes {
 		if outbox.Hold != nil && !outbox.Hold.IsReleasable {
 			return RefusalError("the hold can end only after 'quorate cluster finalize-upgrade'")

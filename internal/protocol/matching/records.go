@@ -40,7 +40,7 @@ func (p *pass) listOpenRecords() []*wire.LostPayment { return p.listRecords(isOp
 func (p *pass) listPaymentsOfHold() []*wire.LostPayment {
 	sinceUnixNanos := p.getLossStart() - int64(clockSkewMargin)
 	return p.listRecords(func(record *wire.LostPayment) bool {
-		return isOpen(record) || record.State != wire.LostPaymentState_LOST_PAYMENT_STATE_DECISION && record.ClosedUnixNanos >= sinceUnixNanos
+		return !isDecision(record) && (isOpen(record) || record.ClosedUnixNanos >= sinceUnixNanos)
 	})
 }
 

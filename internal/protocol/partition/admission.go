@@ -35,6 +35,7 @@ func (l *leader) admit(r *request.Request) {
 		l.requests.Refuse(r, wire.Code_CODE_NOT_FOUND, "version %x is not staged", stage.CodeHash)
 		return
 	}
+	l.attachAppliedBody(r)
 	l.waitStartTime = cmp.Or(l.waitStartTime, r.Arrival)
 	l.requests.Flow.Enqueue(r, getPriority(r.Request), l.loop.GetElapsed())
 	l.triggerPropose()

@@ -120,7 +120,8 @@ func newTestCluster(t *testing.T, seed uint64, partitionCount, nodeCount int) *t
 	return newTestClusterAtVersion(t, seed, partitionCount, nodeCount, version.Supported.Newest)
 }
 
-func newTestClusterAtVersion(t *testing.T, seed uint64, partitionCount, nodeCount int, protocolVersion uint32) *testCluster {
+// newTestClusterAtVersion gives each of addedGateways the settings of coretest.Gateway.
+func newTestClusterAtVersion(t *testing.T, seed uint64, partitionCount, nodeCount int, protocolVersion uint32, addedGateways ...string) *testCluster {
 	c := &testCluster{Scheduler: simloop.NewScheduler(seed), t: t, getDelays: getDefaultDelays, getReplicaDelays: getDefaultDelays}
 	c.gateway, c.protocolVersion = simgateway.New(c.Scheduler), protocolVersion
 	c.frontier = checkpoint.NewFrontier(partitionCount)
@@ -131,6 +132,11 @@ func newTestClusterAtVersion(t *testing.T, seed uint64, partitionCount, nodeCoun
 			Name: coretest.Gateway, KeyRetention: config.Duration(time.Hour), RequestTimeout: config.Duration(time.Second),
 			RequestsPerSecond: 1000, MaxConcurrency: 64, FirstProtocolScope: simgateway.DefaultScope,
 		}},
+	}
+	for _, name := range addedGateways {
+		added := c.config.Gateways[0]
+		added.Name = name
+		c.config.Gateways = append(c.config.Gateways, added)
 	}
 	var voters []group.NodeID
 	for index := range nodeCount {

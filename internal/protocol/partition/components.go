@@ -54,7 +54,7 @@ func connectRecovery(p *Partition) {
 		Replica: p.view, ColdStart: p.coldStartCheck, Loader: c.Loader, Frontier: c.Frontier, GetLeader: c.GetLeader,
 		ListReplicas: c.ListReplicas, ReadLog: c.ReadLog, NewScratchStore: c.NewScratchStore,
 	})
-	p.paymentHolds = &paymenthold.Holds{Replica: p.view, Clock: p.epochClock, ColdStart: p.coldStartCheck}
+	p.paymentHolds = &paymenthold.Holds{Replica: p.view, StartTime: c.Loop.GetElapsed(), Clock: p.epochClock, ColdStart: p.coldStartCheck}
 }
 
 // connectReaders creates the components that answer requests without an entry.

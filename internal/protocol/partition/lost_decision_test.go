@@ -28,11 +28,8 @@ func TestLostDiscardIsReportedAndItsPayoutIsHeld(t *testing.T) {
 		c.loseHistory(entryCount)
 		c.activateChangedManifest(func(manifest *wire.Manifest) { manifest.Module = "receiver" })
 		c.RunFor(time.Minute)
-		if protocolVersion >= version.Fourth { // Earlier protocols acknowledge a discard before the archive has it.
-			records := c.listLostPayments(coretest.Gateway)
-			require.Len(t, records, 1)
-			require.Contains(t, records[0].Key, "discard_sends:receiver/run1")
-		}
+		require.Len(t, c.listLostPayments(coretest.Gateway), 1)
+		c.requireBlockedRelease("discard_sends:receiver/run1", "repeat 'quorate sends discard'")
 		c.releaseManualHold()
 		require.NoError(t, c.checkNoPayment())
 		require.EqualValues(t, 1, c.getOutbox().NeedsReviewCount)

@@ -62,8 +62,14 @@ func (c matchedCluster) Handle(request *wire.Request, respond func(*wire.Respons
 	c.groups[request.Group].getLeader().Handle(request, respond)
 }
 
-func (matchedCluster) GetCatalog() *catalog.Catalog {
-	compiled, _ := catalog.Compile(&wire.Catalog{})
+// GetCatalog has the staged versions, of which none is active.
+func (c matchedCluster) GetCatalog() *catalog.Catalog {
+	source := &wire.Catalog{}
+	for _, staged := range c.groups[0].getLeader().machine.GetModules().ListStagedVersions() {
+		source.Modules = append(source.Modules, &wire.CatalogModule{Name: staged.Manifest.Module, Versions: []*wire.ModuleVersion{staged}})
+	}
+	compiled, err := catalog.Compile(source)
+	require.NoError(c.t, err)
 	return compiled
 }
 

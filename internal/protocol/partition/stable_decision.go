@@ -1,7 +1,7 @@
 package partition
 
 // An operator acts on the answer to a decision, for instance by paying by other means. So a decision, which is in force
-// from its commit, is acknowledged only once no restore can lose it. The same holds for the answer that nothing is left
+// from its commit, is acknowledged only once no restore can lose it, and no replaced cluster can ignore it. The same holds for the answer that nothing is left
 // to decide, because a repeat under a new ID gets that one.
 
 import (
@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/library/version"
 	"github.com/nivara-health/quorate/internal/protocol/partition/request"
 )
 
@@ -17,6 +18,7 @@ const (
 	stableAnswerTimeout = request.Timeout - 200*time.Millisecond
 	// stableDecisionRetention is how long a retry of a stable decision is answered without a wait for its own entry.
 	stableDecisionRetention = time.Minute
+	decisionPollInterval    = 100 * time.Millisecond
 )
 
 // decisionKey identifies one answer to one operation.
@@ -58,8 +60,11 @@ func (p *Partition) holdUntilStable(r *request.Request, response *wire.Response,
 		code, state = wire.Code_CODE_UNAVAILABLE, "nothing is left to decide" // This operation has not executed.
 	}
 	p.loop.PostAfter(max(r.Arrival+stableAnswerTimeout-p.loop.GetElapsed(), 0), func() {
-		p.requests.Refuse(r, code, "partition %d: %s, but the archive does not hold that yet, "+
-			"so a restore would undo it; repeat the operation before you act on it", p.config.ID, state)
+		cause := "the archive does not hold that yet, so a restore would undo it"
+		if p.paymentHolds.GetPredecessorLease() > 0 {
+			cause = "the replaced cluster may still send effects"
+		}
+		p.requests.Refuse(r, code, "partition %d: %s, but %s; repeat the operation before you act on it", p.config.ID, state, cause)
 	})
 	return true
 }
@@ -75,11 +80,42 @@ func (l *leader) answerWhenStable(key decisionKey, held request.HeldAnswer) {
 		l.decisions[key] = &committedDecision{answers: []request.HeldAnswer{held}}
 		l.waitUntilStable(held.Index, func(isStable bool) {
 			if isStable {
-				l.answerStableDecision(key)
+				l.answerWhenInForce(key, min(held.Index, l.released.Archive.RequiredIndex))
 			} else {
 				delete(l.decisions, key)
 			}
 		})
+	}
+}
+
+// answerWhenInForce waits for what stability does not imply. Below protocol 4, that is the segment
+// with requiredIndex: a restore can still discard the entry, but its manual hold then lists the decision.
+func (l *leader) answerWhenInForce(key decisionKey, requiredIndex uint64) {
+	isArchived := l.released.Archive.HasOutputCommit || l.released.Archive.ArchivedIndex >= requiredIndex
+	switch {
+	case l.isStopped():
+		return
+	case !isArchived:
+		l.archiving.Archiver.RequestSegment(requiredIndex)
+		l.loop.Post(l.archiving.UpdateArchive)
+	case l.paymentHolds.GetPredecessorLease() <= 0:
+		l.answerStableDecision(key)
+		return
+	}
+	l.loop.PostAfter(decisionPollInterval, func() { l.answerWhenInForce(key, requiredIndex) })
+}
+
+// attachAppliedBody logs the payment of a "resolve applied" with it, since a loss of history can discard the intent too.
+func (l *leader) attachAppliedBody(r *request.Request) {
+	operation, outboxes := r.GetEffectOperation(), l.machine.GetOutboxes()
+	if operation.GetAction() != wire.EffectAction_EFFECT_ACTION_RESOLVE_APPLIED || !l.view.HasRule(version.StableDecisions) {
+		return
+	}
+	if intent := outboxes.FindIntent(operation.Gateway, operation.Sequence, operation.Key); intent != nil {
+		if body, err := outboxes.EncodePayload(intent); err == nil { // A malformed payload has none.
+			r.Request = r.CloneVT()
+			r.GetEffectOperation().AppliedBody = slices.Clone(body)
+		}
 	}
 }
 

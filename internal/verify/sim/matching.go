@@ -108,11 +108,15 @@ func (o *operator) operateHold(hold *wire.PaymentHold) {
 	}
 }
 
-// acknowledgeUnhandledPayments closes the lost payments of the effects without a handler.
+// acknowledgeUnhandledPayments closes the lost decisions, and the lost payments of the effects without a handler.
 func (o *operator) acknowledgeUnhandledPayments() {
 	step := &wire.LostPaymentAcknowledgement{Overrides: true}
 	for _, payment := range o.verifier.listLostPayments() {
-		if payment.State == wire.LostPaymentState_LOST_PAYMENT_STATE_OPEN && strings.HasSuffix(payment.Detail, "has no lost-payment handler") {
+		switch {
+		case payment.State != wire.LostPaymentState_LOST_PAYMENT_STATE_OPEN:
+		case payment.Kind == wire.LostPaymentKind_LOST_PAYMENT_KIND_DECISION:
+			step.Keys = append(step.Keys, payment.Key)
+		case strings.HasSuffix(payment.Detail, "has no lost-payment handler"):
 			o.counts[counterLostOverridden]++
 			step.Keys = append(step.Keys, payment.Key)
 		}

@@ -4,6 +4,7 @@ package paymenthold
 import (
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/library/config"
@@ -18,6 +19,8 @@ import (
 // Holds lists the gateways that the leader does not call until their payments have been matched.
 type Holds struct {
 	*view.Replica
+	// StartTime is the elapsed time at which the replica was created.
+	StartTime time.Duration
 	Clock     *epochclock.Clock
 	ColdStart *coldstart.Check
 
@@ -60,6 +63,15 @@ func (h *Holds) ListPaymentHolds() (holds []*wire.PaymentHold) {
 
 // supersededStopTime is what can remain of the old cluster's archive lease when a restored replica starts.
 const supersededStopTime = config.ArchiveLeaseDuration - config.PredecessorStopTime
+
+// GetPredecessorLease bounds how long a replaced cluster that is cut off can still send its stable
+// intents, whatever is decided here. The first hold of a restored cluster outlasts that lease.
+func (h *Holds) GetPredecessorLease() time.Duration {
+	if !h.Cluster.IsRestored || h.GetMachine().GetOutboxes().HasRelease(func(_ uint64, clusterID string) bool { return clusterID == h.Cluster.ID }) {
+		return 0
+	}
+	return h.StartTime + supersededStopTime - h.Loop.GetElapsed()
+}
 
 // Replace reports whether the held gateways have changed.
 func (h *Holds) Replace(holds []*wire.PaymentHold) bool {

@@ -1,0 +1,169 @@
+package matching
+
+// A lost decision that restricts payments, or that reveals a payment which no listing has, is an open record. It closes once
+// the cluster shows its remedy, or an operator acknowledges it. Until then no lost-payment handler runs, and no hold ends.
+// Merely listing such decisions let a release pay twice; see journal/manual-hold.md.
+
+import (
+	"encoding/hex"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/library/config"
+	"github.com/nivara-health/quorate/internal/library/schema"
+	"github.com/nivara-health/quorate/internal/process/ledger"
+)
+
+// These are values of ledger.LostDecision.Action.
+const (
+	actionDeploy          = "deploy"
+	actionPause           = "pause"
+	actionResume          = "resume"
+	actionResolveApplied  = "resolve_applied"
+	actionResolveDeclined = "resolve_declined"
+	actionDiscardSends    = "discard_sends"
+	actionChangeSettings  = "change_settings"
+)
+
+// decisionRecord is a lost decision with its record on RecordPartition.
+type decisionRecord struct {
+	ledger.LostDecision
+	record *wire.LostPayment
+	// isReverted is true for a pause that the lost history has also ended.
+	isReverted bool
+}
+
+func isDecision(record *wire.LostPayment) bool {
+	return record.Kind == wire.LostPaymentKind_LOST_PAYMENT_KIND_DECISION
+}
+
+// mayBarVersion is true for a deployment with Module.Required, or with an unknown manifest.
+func mayBarVersion(decision *ledger.LostDecision) bool {
+	return decision.Action == actionDeploy && (decision.Module == "" || len(decision.Required) > 0)
+}
+
+// isRestriction is false if the loss of d is harmless. The key of a lost decline gets a mark.
+func (d *decisionRecord) isRestriction() bool {
+	switch d.Action {
+	case actionResume, actionResolveDeclined:
+		return false
+	case actionDeploy:
+		return mayBarVersion(&d.LostDecision)
+	}
+	return !d.isReverted
+}
+
+// findRemedy returns what the operator must still do for decision, or "". payment describes the intents with its key.
+func (p *pass) findRemedy(decision *decisionRecord, payment *candidate) string {
+	if !decision.isRestriction() {
+		return ""
+	}
+	switch decision.Action {
+	case actionDeploy:
+		return p.findDeploymentRemedy(&decision.LostDecision)
+	case actionChangeSettings:
+		return p.findSettingsRemedy(&decision.LostDecision)
+	case actionPause:
+		isPaused := func(outbox *wire.OutboxState) bool { return outbox.Gateway == decision.Gateway && outbox.Paused }
+		if !slices.ContainsFunc(p.outboxes, func(outboxes []*wire.OutboxState) bool { return !slices.ContainsFunc(outboxes, isPaused) }) {
+			return ""
+		}
+		return "repeat 'quorate effects pause', or acknowledge this to let payments resume"
+	case actionResolveApplied:
+		// The review of the key's intent, its callback, or the record of a listed payment books it.
+		isKept := payment.hasOtherBody && decision.Payment == nil && !payment.isEmittedDuringHold
+		if isKept || payment.hasSameBody || payment.isEmitted && !payment.hasOtherBody || p.records[decision.Target] != nil {
+			return ""
+		}
+		return "no module knows this payment; if it was made, add it to a statement for 'quorate effects match', and otherwise acknowledge this"
+	case actionDiscardSends:
+		return "these sends can run again; repeat 'quorate sends discard' for those that must not, and then acknowledge this"
+	}
+	return "the archive cannot show the decisions of this history; repeat them from your own records, and then acknowledge this"
+}
+
+// findDeploymentRemedy reads the partitions' active versions, which run the handlers. The catalog can be ahead of them.
+func (p *pass) findDeploymentRemedy(decision *ledger.LostDecision) string {
+	isLostVersion := func(codeHash []byte) bool { return hex.EncodeToString(codeHash) == decision.Target }
+	for _, codeHashByModule := range p.activeCodeHashes {
+		if slices.ContainsFunc(slices.Collect(maps.Values(codeHashByModule)), isLostVersion) {
+			continue
+		}
+		var active *schema.Module
+		if modules := p.Cluster.GetCatalog(); modules != nil {
+			active = modules.GetVersion(codeHashByModule[decision.Module])
+		}
+		if active == nil {
+			return "deploy this version again, or acknowledge this if the active one books lost payments correctly"
+		}
+		if missing := schema.FindMissingName(decision.Required, active.Manifest); missing != "" {
+			return fmt.Sprintf("deploy module %s again: its active version lacks %.100q, which the lost one lists in Module.Required", decision.Module, missing)
+		}
+	}
+	return ""
+}
+
+// findSettingsRemedy ignores the key scope and the request timeout, which change the hold itself.
+func (p *pass) findSettingsRemedy(decision *ledger.LostDecision) string {
+	gateways := p.ClusterConfig.Gateways
+	index := slices.IndexFunc(gateways, func(gateway config.Gateway) bool { return gateway.Name == decision.Gateway })
+	switch retention := time.Duration(decision.KeyRetentionNanos); {
+	case index < 0:
+		return fmt.Sprintf("lost history may have paid through gateway %q; add it to every node's config and restart them, "+
+			"so that it is matched too, or acknowledge this if it paid nothing", decision.Gateway)
+	case retention > 0 && retention < time.Duration(gateways[index].KeyRetention):
+		return fmt.Sprintf("lost history has lowered key_retention to %v; repeat that in every node's config, or acknowledge this", retention)
+	}
+	return ""
+}
+
+// updateDecisions writes the records of decisions that are new, or whose remedy has changed. It reads all keys only for new ones.
+func (p *pass) updateDecisions(decisions []*decisionRecord, areNew bool, done func(error)) {
+	reader := &listingReader{pass: p, batch: map[string]*candidate{}}
+	for _, decision := range decisions {
+		if decision.Action == actionResolveApplied {
+			reader.batch[decision.Target] = &candidate{body: decision.Payment}
+		}
+	}
+	var steps []step
+	if areNew && len(reader.batch) > 0 {
+		steps = append(steps, reader.createKeyScan(wire.MatchingScanKind_MATCHING_SCAN_KIND_KEYS, func(payment *candidate) { payment.isEmitted = true }))
+	}
+	runSteps(done, append(steps, func(done func(error)) { p.scanIntents(reader.batch, done) }, func(done func(error)) {
+		var changed []*wire.LostPayment
+		for _, decision := range decisions {
+			record := decision.record
+			if remedy := p.findRemedy(decision, reader.batch[decision.Target]); areNew || remedy != record.Detail {
+				if record.Detail = remedy; remedy == "" {
+					record.State = wire.LostPaymentState_LOST_PAYMENT_STATE_DECISION
+				}
+				changed = append(changed, record)
+			}
+		}
+		p.writeRecords(changed, done)
+	})...)
+}
+
+// requireSettledDecisions closes the open decisions whose remedy is in force, and ends the pass if any remains.
+func (p *pass) requireSettledDecisions(done func(error)) {
+	var decisions []*decisionRecord
+	for _, record := range p.listRecords(func(record *wire.LostPayment) bool { return isDecision(record) && isOpen(record) }) {
+		decision := &decisionRecord{record: record}
+		if err := json.Unmarshal(record.Body, &decision.LostDecision); err != nil {
+			done(fmt.Errorf("decode the record of a lost decision: %w", err))
+			return
+		}
+		decisions = append(decisions, decision)
+	}
+	runSteps(done, func(done func(error)) { p.updateDecisions(decisions, false, done) }, func(done func(error)) {
+		if open := slices.DeleteFunc(decisions, func(decision *decisionRecord) bool { return !isOpen(decision.record) }); len(open) > 0 {
+			done(fmt.Errorf("%d lost decisions are open; see 'quorate effects lost'", len(open)))
+			return
+		}
+		done(nil)
+	})
+}
