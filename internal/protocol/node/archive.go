@@ -19,12 +19,12 @@ type ArchiveBacklog struct {
 // ListArchiveBacklogs returns one element for each hosted partition.
 func (n *Node) ListArchiveBacklogs() []ArchiveBacklog {
 	var backlogs []ArchiveBacklog
-	for hosted := range n.listHosted {
-		if hosted.partition == nil {
+	for hosted := range n.directory.ListHosted {
+		if hosted.Partition == nil {
 			continue
 		}
-		byteCount, sinceUnixNanos := hosted.partition.GetArchiving().GetArchiveBacklog()
-		backlog := ArchiveBacklog{Partition: hosted.entry.id, ByteCount: byteCount, FrontierLag: hosted.partition.GetArchiving().GetFrontierLag()}
+		byteCount, sinceUnixNanos := hosted.Partition.GetArchiving().GetArchiveBacklog()
+		backlog := ArchiveBacklog{Partition: hosted.Entry.ID, ByteCount: byteCount, FrontierLag: hosted.Partition.GetArchiving().GetFrontierLag()}
 		if sinceUnixNanos != 0 {
 			backlog.Lag = time.Duration(max(n.config.Runtime.GetUnixNanos()-sinceUnixNanos, 0))
 		}

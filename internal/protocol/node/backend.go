@@ -7,6 +7,8 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/library/catalog"
+	"github.com/nivara-health/quorate/internal/protocol/node/directory"
+	"github.com/nivara-health/quorate/internal/protocol/node/router"
 	"github.com/nivara-health/quorate/internal/protocol/partition"
 	"github.com/nivara-health/quorate/internal/protocol/replica"
 	"github.com/nivara-health/quorate/internal/protocol/topology"
@@ -28,14 +30,14 @@ func (n *Node) Handle(request *wire.Request, respond func(*wire.Response)) {
 	case *wire.Request_Administration, *wire.Request_ChangeNode, *wire.Request_Deploy:
 		request.Group = uint32(group.ControlID)
 	case *wire.Request_StageModule, *wire.Request_ActivateModule:
-		respondWithError(request, respond, wire.Code_CODE_FORBIDDEN, "only the control group may stage or activate a module")
+		router.RespondWithError(request, respond, wire.Code_CODE_FORBIDDEN, "only the control group may stage or activate a module")
 		return
 	case nil:
-		respondWithError(request, respond, wire.Code_CODE_INVALID_REQUEST, "operation is not set")
+		router.RespondWithError(request, respond, wire.Code_CODE_INVALID_REQUEST, "operation is not set")
 		return
 	default:
 		if request.Group == uint32(group.ControlID) {
-			respondWithError(request, respond, wire.Code_CODE_NOT_FOUND, "group is the control group, expected a partition")
+			router.RespondWithError(request, respond, wire.Code_CODE_NOT_FOUND, "group is the control group, expected a partition")
 			return
 		}
 	}
@@ -48,8 +50,8 @@ func (n *Node) Handle(request *wire.Request, respond func(*wire.Response)) {
 
 // GetLeader returns the node that leads a group, or 0 if none is known.
 func (n *Node) GetLeader(id group.ID) group.NodeID {
-	if entry := n.directory.findGroup(uint32(id)); entry != nil {
-		return entry.getLeader()
+	if entry := n.directory.FindGroup(uint32(id)); entry != nil {
+		return entry.GetLeader()
 	}
 	return 0
 }
@@ -61,7 +63,7 @@ func (n *Node) Describe() *wire.ClusterDescription {
 		ClusterId:       cluster.ID,
 		PartitionCount:  uint32(cluster.Placement.PartitionCount),
 		PlacementGroups: make(map[string]uint32, len(cluster.Placement.NamedGroups)),
-		Control:         n.directory.getControl().describe(),
+		Control:         n.directory.GetControl().Describe(),
 		ServerUnixNanos: n.GetUnixNanos(),
 	}
 	if current := n.GetCatalog(); current != nil {
@@ -76,41 +78,38 @@ func (n *Node) Describe() *wire.ClusterDescription {
 	for _, member := range topology.ListMembers(n.topology.Load()) {
 		description.Nodes = append(description.Nodes, &wire.NodeDescription{Id: member.Id, Url: member.Url})
 	}
-	for _, entry := range n.directory.getPartitions() {
-		description.Partitions = append(description.Partitions, entry.describe())
+	for _, entry := range n.directory.GetPartitions() {
+		description.Partitions = append(description.Partitions, entry.Describe())
 	}
 	return description
 }
 
-func (e *groupEntry) describe() *wire.GroupDescription {
-	return &wire.GroupDescription{Id: uint32(e.id), LeaderNode: uint32(e.getLeader()), ReplicaNodes: e.placement.Load().GetReplicas()}
-}
-
 // GetCatalog returns the newest catalog that this node has seen, or nil.
-func (n *Node) GetCatalog() *catalog.Catalog { return n.catalogs.current.Load() }
+func (n *Node) GetCatalog() *catalog.Catalog { return n.catalogs.GetCatalog() }
 
 // RefreshCatalog calls done, within 0.5 s, once GetCatalog includes every deployment
 // that had succeeded before the call, or the control group has not answered. done must not block.
-func (n *Node) RefreshCatalog(done func()) { n.catalogs.refresh(done) }
+func (n *Node) RefreshCatalog(done func()) { n.catalogs.Refresh(done) }
+
+// ConfirmCatalog calls done with true once GetCatalog includes every change that had
+// succeeded before the call, or with false if that cannot be established. done must not block.
+func (n *Node) ConfirmCatalog(done func(isConfirmed bool)) { n.catalogs.ConfirmCatalog(done) }
+
+// ConfirmDistribution calls done with true once more than half of the members have
+// this node's current catalog, or with false after a second. done must not block.
+func (n *Node) ConfirmDistribution(done func(isOnMajority bool)) {
+	n.catalogs.ConfirmDistribution(n.config.ID, n.topology.Load, done)
+}
 
 // IsReady reports whether the hosted voters have caught up and apply entries, every group's
 // leader is known and past its fence, and the node has a catalog and a token lease and awaits no check of the archive.
 func (n *Node) IsReady() bool {
 	for _, entry := range n.directory {
-		if !entry.isReady() {
+		if !entry.IsReady() {
 			return false
 		}
 	}
 	return n.GetCatalog() != nil && n.HasTokenLease() && !n.isAwaitingArchiveCheck() && !n.isStopping.Load()
-}
-
-// maxReadyApplyDelay is several times the longest run under the default fuel limit.
-const maxReadyApplyDelay = 5 * time.Second
-
-func (h *hostedGroup) isReady() bool {
-	return h.replica.GetApplyDelay() < maxReadyApplyDelay && !h.entry.hasMissedColdStart() &&
-		h.entry.status.Load().CaughtUp && h.replica.GetDetails().HasAppliedBacklog &&
-		(h.partition == nil || h.partition.IsReady())
 }
 
 // GetUnixNanos returns the time that clients should follow, or 0 while the clock is untrusted.
@@ -123,21 +122,21 @@ func (n *Node) GetUnixNanos() int64 {
 
 // ConfirmClock records an operator's statement that this node's wall clock is right.
 func (n *Node) ConfirmClock() error {
-	n.gossiper.loop.Post(n.guard.Confirm)
+	n.gossipLoop.Post(n.guard.Confirm)
 	return nil
 }
 
 // ForceRecovery lets this node's replica continue behind the archive if that has halted it,
 // and otherwise cold-start its group with a bare majority.
 func (n *Node) ForceRecovery(id group.ID) error {
-	hosted := n.findHosted(id)
+	hosted := n.directory.FindHosted(id)
 	if hosted == nil {
-		return fmt.Errorf("node %s hosts no replica of %s", n.config.ID, describeGroup(id))
+		return fmt.Errorf("node %s hosts no replica of %s", n.config.ID, directory.DescribeGroup(id))
 	}
-	if hosted.partition != nil && hosted.partition.GetColdStartCheck().IsBehindArchive() {
-		hosted.partition.GetColdStartCheck().AcceptDataLoss()
+	if hosted.Partition != nil && hosted.Partition.GetColdStartCheck().IsBehindArchive() {
+		hosted.Partition.GetColdStartCheck().AcceptDataLoss()
 	} else {
-		hosted.replica.ForceRecovery()
+		hosted.Replica.ForceRecovery()
 	}
 	return nil
 }
@@ -156,11 +155,11 @@ type ReplicaReport struct {
 // ListReplicas describes the hosted replicas that are not retired, in order of group.
 func (n *Node) ListReplicas() []ReplicaReport {
 	var reports []ReplicaReport
-	for hosted := range n.listHosted {
-		report := ReplicaReport{Group: hosted.entry.id, Status: *hosted.entry.status.Load(), Details: hosted.replica.GetDetails()}
-		report.ApplyDelay = hosted.replica.GetApplyDelay()
-		if hosted.partition != nil {
-			report.Divergence, report.IsBehindArchive = hosted.partition.GetDivergence(), hosted.partition.GetColdStartCheck().IsBehindArchive()
+	for hosted := range n.directory.ListHosted {
+		report := ReplicaReport{Group: hosted.Entry.ID, Status: *hosted.Entry.Status.Load(), Details: hosted.Replica.GetDetails()}
+		report.ApplyDelay = hosted.Replica.GetApplyDelay()
+		if hosted.Partition != nil {
+			report.Divergence, report.IsBehindArchive = hosted.Partition.GetDivergence(), hosted.Partition.GetColdStartCheck().IsBehindArchive()
 		}
 		if report.Details.Phase != replica.PhaseRetired {
 			reports = append(reports, report)
@@ -168,3 +167,14 @@ func (n *Node) ListReplicas() []ReplicaReport {
 	}
 	return reports
 }
+
+// GetDelegate returns the node that makes this node's gateway calls, or 0 if it makes them itself.
+func (n *Node) GetDelegate() group.NodeID {
+	if !n.isStarted.Load() {
+		return 0
+	}
+	return n.dispatcher.GetDelegate()
+}
+
+// GetBusyShare returns the share of the node's processors that was in use in about the last 2 s; 0 if it is unknown.
+func (n *Node) GetBusyShare() float64 { return n.reporter.GetBusyShare() }

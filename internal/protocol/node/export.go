@@ -9,6 +9,7 @@ import (
 	"github.com/nivara-health/quorate/internal/library/config"
 	"github.com/nivara-health/quorate/internal/process/backup/backuppb"
 	"github.com/nivara-health/quorate/internal/process/backup/export"
+	"github.com/nivara-health/quorate/internal/protocol/node/directory"
 	"github.com/nivara-health/quorate/internal/protocol/storage"
 )
 
@@ -23,14 +24,14 @@ func (n *Node) createExportService() *export.Service {
 	return export.NewService(export.Config{
 		Loop: n.exportLoop, BlockBytes: n.config.SnapshotChunkBytes,
 		FindRecorder: func(id group.ID) *export.Recorder {
-			if hosted := n.findHosted(id); hosted != nil {
-				return hosted.recorder
+			if hosted := n.directory.FindHosted(id); hosted != nil {
+				return hosted.Recorder
 			}
 			return nil
 		},
 		Describe: func() (*backuppb.ExportResponse, error) {
 			cluster := *n.config.Cluster
-			cluster.DedupRetention = max(cluster.DedupRetention, config.Duration(n.gossiper.getPeerRetention()))
+			cluster.DedupRetention = max(cluster.DedupRetention, config.Duration(n.gossiper.GetPeerRetention()))
 			clusterConfig, err := json.Marshal(&cluster)
 			return &backuppb.ExportResponse{ClusterConfig: clusterConfig, ClusterDescription: wire.Marshal(n.Describe())}, err
 		},
@@ -38,11 +39,11 @@ func (n *Node) createExportService() *export.Service {
 }
 
 // attachRecorder requires that the replica has not started.
-func (h *hostedGroup) attachRecorder(applyLoop loop.Loop, state *storage.State) {
-	recorderConfig := export.RecorderConfig{Loop: applyLoop, State: state, Replica: h.replica}
-	if h.partition != nil {
-		recorderConfig.GetPartitionStatus = h.partition.GetMachineStatus
+func attachRecorder(h *directory.Hosted, applyLoop loop.Loop, state *storage.State) {
+	recorderConfig := export.RecorderConfig{Loop: applyLoop, State: state, Replica: h.Replica}
+	if h.Partition != nil {
+		recorderConfig.GetPartitionStatus = h.Partition.GetMachineStatus
 	}
-	h.recorder = export.NewRecorder(recorderConfig)
-	h.replica.SetObserver(h.recorder)
+	h.Recorder = export.NewRecorder(recorderConfig)
+	h.Replica.SetObserver(h.Recorder)
 }

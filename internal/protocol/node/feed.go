@@ -1,9 +1,6 @@
 package node
 
 import (
-	"github.com/nivara-health/quorate/internal/contract/group"
-	"github.com/nivara-health/quorate/internal/contract/network"
-	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/protocol/partition/changefeed"
 	"github.com/nivara-health/quorate/internal/protocol/replica"
 	"github.com/nivara-health/quorate/internal/protocol/storage"
@@ -20,27 +17,4 @@ func (n *Node) createExportSource(state *storage.State, owner *replica.Replica) 
 			return snapshot, snapshot.Position.Index, nil
 		},
 	}
-}
-
-// selectTarget returns the node of c's next attempt. A page of an export is first requested from
-// the node that holds its snapshot. If that fails, the leader says whether to wait for that node.
-func (r *router) selectTarget(c *call, leader group.NodeID) group.NodeID {
-	holder := group.NodeID(c.request.GetFeed().GetReadExport().GetNode())
-	if holder == 0 || c.attemptCount > 0 || holder == r.nodeID && c.group.getService() == nil {
-		return leader
-	}
-	return holder
-}
-
-// isAtExportHolder reports whether the only attempt of c asks for a page of an export, which needs no leader.
-func isAtExportHolder(c *call) bool {
-	return c.attemptCount == 1 && c.request.GetFeed().GetReadExport() != nil
-}
-
-// selectResponseLane keeps pages of the feed from delaying log entries.
-func selectResponseLane(response *wire.Response) network.Lane {
-	if page := response.GetFeed(); len(page.GetBlocks())+len(page.GetRows()) > 0 {
-		return network.LaneBulk
-	}
-	return network.LaneNormal
 }

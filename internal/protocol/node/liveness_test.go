@@ -11,7 +11,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/library/config"
 	"github.com/nivara-health/quorate/internal/library/placement"
-	"github.com/nivara-health/quorate/internal/protocol/node"
+	"github.com/nivara-health/quorate/internal/protocol/node/gossip"
 	"github.com/nivara-health/quorate/internal/protocol/topology"
 )
 
@@ -21,7 +21,7 @@ func TestTokenLeaseEndsOnACutOffNodeAndSurvivesNoRestart(t *testing.T) {
 	c := startCluster(t, 1)
 	m := c.machines[3]
 	m.isConnected = false
-	c.scheduler.RunFor(node.TokenLease - time.Second)
+	c.scheduler.RunFor(gossip.TokenLease - time.Second)
 	require.True(t, m.HasTokenLease())
 	c.scheduler.RunFor(detectionTime)
 	require.False(t, m.HasTokenLease())
@@ -50,7 +50,7 @@ func TestTokenLeaseNeedsHalfOfTheControlGroupOrMostNodes(t *testing.T) {
 		for _, id := range row.killed {
 			c.machines[id].killProcess()
 		}
-		c.scheduler.RunFor(node.TokenLease + detectionTime)
+		c.scheduler.RunFor(gossip.TokenLease + detectionTime)
 		require.Equal(t, row.expectedLease, c.machines[2].HasTokenLease(), name)
 	}
 }

@@ -23,6 +23,11 @@ import (
 	"github.com/nivara-health/quorate/internal/protocol/clockguard"
 	"github.com/nivara-health/quorate/internal/protocol/executor"
 	"github.com/nivara-health/quorate/internal/protocol/matching"
+	"github.com/nivara-health/quorate/internal/protocol/node/catalogcache"
+	"github.com/nivara-health/quorate/internal/protocol/node/directory"
+	"github.com/nivara-health/quorate/internal/protocol/node/gossip"
+	"github.com/nivara-health/quorate/internal/protocol/node/report"
+	"github.com/nivara-health/quorate/internal/protocol/node/router"
 	"github.com/nivara-health/quorate/internal/protocol/partition/checkpoint"
 	"github.com/nivara-health/quorate/internal/protocol/partition/flow"
 	"github.com/nivara-health/quorate/internal/protocol/replica"
@@ -97,12 +102,16 @@ type Config struct {
 // concurrent use, and runs until its Runtime stops.
 type Node struct {
 	pacer       flow.Pacer
-	load        loadMeter
 	config      Config
-	directory   directory
-	router      *router
-	gossiper    *gossiper
-	catalogs    *catalogKeeper
+	directory   directory.Directory
+	router      *router.Router
+	gossiper    *gossip.Gossiper
+	catalogs    *catalogcache.Cache
+	reporter    *report.Reporter
+	addresses   *addressBook
+	eligibility leaderEligibility
+	frontier    *checkpoint.Frontier
+	gossipLoop  loop.Loop
 	guard       *clockguard.Guard
 	dispatcher  *executor.Dispatcher
 	matcher     *matching.Matcher
@@ -111,15 +120,9 @@ type Node struct {
 	exportLoop  loop.Loop
 	uploadLimit snapshot.UploadLimit
 	// throttle is nil without Config.ReadIdleShare.
-	throttle                          *replica.Throttle
-	isRemovalBlocked, arePeersCurrent atomic.Bool
+	throttle *replica.Throttle
 	// topology is the catalog's, or else that of the config.
 	topology atomic.Pointer[wire.Topology]
-
-	// These three belong to the gossiper's loop. peers is the last argument of Config.SetPeers.
-	confirmations       confirmationQueue
-	peers               []config.Peer
-	usesConfiguredPeers bool
 
 	uncreatedCount atomic.Int32
 	// isStarted publishes hosted and dispatcher, whose loops may send before Start has stored them.
@@ -135,87 +138,49 @@ func New(configuration Config) (*Node, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read the cached catalog: %w", err)
 	}
-	n := &Node{config: configuration, directory: newDirectory(configuration.Cluster.Placement.PartitionCount)}
+	n := &Node{config: configuration, directory: directory.New(configuration.Cluster.Placement.PartitionCount)}
 	if n.config.ReadIdleShare != nil {
 		isLoaded := func() bool { return n.pacer.GetDelay(0, 0) > 0 }
 		n.throttle = &replica.Throttle{IsLoaded: isLoaded, ReadIdleShare: n.config.ReadIdleShare}
 	}
-	n.router = newRouter(n.config.ID, n.config.Runtime.NewLoop("router"), n.config.Network, n.directory)
+	n.router = router.New(n.config.ID, n.config.Runtime.NewLoop("router"), n.config.Network, n.directory)
 	n.exports, n.digestLoop = n.createExportService(), n.config.Runtime.NewLoop("digest")
 	n.createGossiper()
 	n.matcher = n.createMatcher()
 	n.adoptTopology(topology.ConvertConfig(configuration.Cluster))
-	n.catalogs.adopt(cachedCatalog)
+	n.catalogs.Adopt(cachedCatalog)
 	n.guard.Evaluate()
 	return n, nil
-}
-
-func (n *Node) createGossiper() {
-	n.guard = clockguard.New(clockguard.Config{
-		GetUnixNanos: n.config.Runtime.GetUnixNanos, GetUptime: n.config.GetUptime,
-		// The config of a founder omits the added nodes, so only the cached topology shows that it has no peer.
-		PeerCount:     max(len(n.config.Cluster.Nodes)-1, 1),
-		SavedBaseline: n.config.SavedClockBaseline, SaveBaseline: n.config.SaveClockBaseline, Logger: n.config.Logger,
-	})
-	// A write to the store can stall, and gossip must not.
-	gossipLoop, cacheLoop := n.config.Runtime.NewLoop("gossip"), n.config.Runtime.NewLoop("catalog-cache")
-	n.catalogs = &catalogKeeper{
-		loop: gossipLoop, network: n.config.Network, control: n.directory.getControl(), logger: n.config.Logger,
-		onTopology: n.adoptTopology,
-		save: func(encoded []byte) {
-			cacheLoop.Post(func() { n.config.Store.SetNodeValue(catalogValueName, encoded, nil) })
-		},
-	}
-	n.gossiper = &gossiper{
-		nodeID: n.config.ID, loop: gossipLoop, network: n.config.Network, directory: n.directory, guard: n.guard, catalogs: n.catalogs,
-		getUptime: n.config.GetUptime, onLeaderChange: n.router.notifyLeaderChange, onReport: n.handleReport,
-		hasServingRecord:         n.config.HasServingRecord,
-		getOwnArchiveLeaseExpiry: n.config.GetArchiveLeaseExpiry, ownRetention: time.Duration(n.config.Cluster.DedupRetention),
-	}
-	partitionCount := len(n.directory.getPartitions())
-	n.gossiper.frontierGossip = frontierGossip{checkpoint.NewFrontier(partitionCount), make([]uint64, partitionCount)}
-	n.gossiper.hasArchiveAccess = n.hasArchiveAccess
-	n.gossiper.onStalling = func() {
-		n.config.Logger.Warn("the process stalls repeatedly; it declines leadership while its peers do not stall")
-		n.updateLeaderEligibility()
-	}
-	n.gossiper.onTick = func() {
-		n.updateLeaderEligibility()
-		n.reportPlacement()
-		n.searchConfiguredPeers()
-		n.router.isInMinority.Store(n.gossiper.isInMinority())
-	}
-	n.gossiper.leaderTable.Store(wire.NewLeaderTable(partitionCount))
-	n.gossiper.triggerBroadcast = loop.NewTrigger(gossipLoop, func() { n.gossiper.sendHeartbeats(len(n.gossiper.peers)) })
 }
 
 // Start starts the replicas. Call it once, before any request. Earlier messages are dropped.
 func (n *Node) Start() {
 	n.dispatcher = executor.NewDispatcher(executor.DispatcherConfig{
 		WrapOutbox: n.config.WrapOutbox,
-		NodeID:     n.config.ID, Cluster: n.config.Cluster, Loop: n.gossiper.loop, Network: n.config.Network,
+		NodeID:     n.config.ID, Cluster: n.config.Cluster, Loop: n.gossipLoop, Network: n.config.Network,
 		Client: n.config.GatewayClient, IsClockTrusted: n.guard.IsTrusted, Logger: n.config.Logger,
-		GetBusyShare: n.GetBusyShare, ListFollowers: n.listFollowers, HasArchiveLease: n.HasArchiveLease,
+		GetBusyShare: n.GetBusyShare, HasArchiveLease: n.HasArchiveLease,
+		ListFollowers: func() []group.NodeID { return n.directory.ListFollowers(n.config.ID) },
 	})
 	n.dispatcher.SetNodes(topology.ListCoordinators(n.topology.Load()), topology.CountVotes(n.topology.Load()))
 	n.uncreatedCount.Store(1)
 	storedGroups := n.config.Store.GetGroups()
 	for _, entry := range n.directory {
-		isFounder := n.config.Create && slices.Contains(n.config.Cluster.GetReplicas(entry.id), n.config.ID)
+		isFounder := n.config.Create && slices.Contains(n.config.Cluster.GetReplicas(entry.ID), n.config.ID)
 		if isFounder {
 			n.uncreatedCount.Add(1)
 		}
-		if isFounder || entry.isPlacedOn(n.config.ID) || slices.Contains(storedGroups, entry.id) {
+		if isFounder || entry.IsPlacedOn(n.config.ID) || slices.Contains(storedGroups, entry.ID) {
 			n.createGroup(entry, isFounder)
 		}
 	}
 	// Replicas that the gossiper's loop creates from here on start there.
-	initial := slices.Collect(n.listHosted)
+	initial := slices.Collect(n.directory.ListHosted)
 	n.isStarted.Store(true)
-	n.gossiper.loop.Post(n.gossiper.start)
+	n.gossipLoop.Post(n.gossiper.Start)
 	n.matcher.Start()
 	for _, hosted := range initial {
-		hosted.replica.Start(hosted.application)
+		hosted.Replica.Start(hosted.Application)
 	}
 	if n.config.Create {
 		n.recordCreation()
@@ -236,21 +201,21 @@ func (n *Node) Receive(from group.NodeID, message network.Message) {
 	var err error
 	switch message.Kind {
 	case network.KindReplica:
-		if hosted := n.findHosted(message.Group); hosted != nil {
-			hosted.replica.Receive(from, message.Payload)
+		if hosted := n.directory.FindHosted(message.Group); hosted != nil {
+			hosted.Replica.Receive(from, message.Payload)
 		} else {
 			n.receiveForUnhostedGroup(message.Group)
 		}
 	case network.KindPartition:
-		if hosted := n.findHosted(message.Group); hosted != nil && hosted.partition != nil {
-			hosted.partition.Receive(from, message.Payload)
+		if hosted := n.directory.FindHosted(message.Group); hosted != nil && hosted.Partition != nil {
+			hosted.Partition.Receive(from, message.Payload)
 		}
 	case network.KindRequest:
-		err = n.router.serveForwards(from, message.Payload)
+		err = n.router.ServeForwards(from, message.Payload)
 	case network.KindResponse:
-		err = n.router.receiveResponse(from, message.Payload)
+		err = n.router.ReceiveResponse(from, message.Payload)
 	case network.KindGossip:
-		err = n.gossiper.receive(from, message.Payload)
+		err = n.gossiper.Receive(from, message.Payload)
 	case network.KindGatewayBudget:
 		n.dispatcher.Receive(from, message.Payload)
 	case network.KindDelegation:
@@ -266,11 +231,11 @@ func (n *Node) NotifyDisconnect(peer group.NodeID) {
 	if !n.isStarted.Load() {
 		return
 	}
-	for hosted := range n.listHosted {
-		hosted.replica.NotifyDisconnect(peer)
+	for hosted := range n.directory.ListHosted {
+		hosted.Replica.NotifyDisconnect(peer)
 	}
-	n.gossiper.notifyDisconnect(peer)
-	n.router.notifyDisconnect(peer)
+	n.gossiper.NotifyDisconnect(peer)
+	n.router.NotifyDisconnect(peer)
 	n.dispatcher.NotifyDisconnect(peer)
 }
 
@@ -288,9 +253,9 @@ func (n *Node) HandOver(done func()) {
 		}
 	}
 	remainingCount.Store(1)
-	for hosted := range n.listHosted {
+	for hosted := range n.directory.ListHosted {
 		remainingCount.Add(1)
-		hosted.replica.HandOver(countDown)
+		hosted.Replica.HandOver(countDown)
 	}
 	countDown()
 }

@@ -13,7 +13,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/library/config"
 	"github.com/nivara-health/quorate/internal/library/placement"
-	"github.com/nivara-health/quorate/internal/protocol/node"
+	"github.com/nivara-health/quorate/internal/protocol/node/gossip"
 	"github.com/nivara-health/quorate/internal/protocol/node/nodepb"
 	"github.com/nivara-health/quorate/internal/protocol/topology"
 )
@@ -57,9 +57,9 @@ func TestNodeHasATokenLeaseAmongNeighborsOfTheFirstRelease(t *testing.T) {
 	}
 	c.scheduler.RunFor(time.Second)
 	upgraded.isConnected = false
-	c.scheduler.RunFor(node.TokenLease + detectionTime)
+	c.scheduler.RunFor(gossip.TokenLease + detectionTime)
 	require.True(t, upgraded.HasTokenLease())
 	c.observeMessage = nil
-	c.scheduler.RunFor(node.TokenLease + detectionTime)
+	c.scheduler.RunFor(gossip.TokenLease + detectionTime)
 	require.False(t, upgraded.HasTokenLease())
 }

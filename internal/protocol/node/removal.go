@@ -17,4 +17,4 @@ func (n *Node) IsAwaitingRemoval() bool {
 }
 
 // SetRemovalBlocked sets what this node's next reports say. It is safe for concurrent use.
-func (n *Node) SetRemovalBlocked(isBlocked bool) { n.isRemovalBlocked.Store(isBlocked) }
+func (n *Node) SetRemovalBlocked(isBlocked bool) { n.reporter.SetRemovalBlocked(isBlocked) }

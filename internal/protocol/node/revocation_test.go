@@ -11,6 +11,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/protocol/node"
+	"github.com/nivara-health/quorate/internal/protocol/node/gossip"
 	"github.com/nivara-health/quorate/internal/verify/knownbug"
 )
 
@@ -41,7 +42,7 @@ func TestLimitLargerSideOfASplitAcceptsARevokedToken(t *testing.T) {
 	c := revokeOnTwoOfFiveNodes(t)
 	c.machines[1].isConnected, c.machines[5].isConnected = false, false
 	c.machines[2].isConnected, c.machines[3].isConnected, c.machines[4].isConnected = true, true, true
-	c.scheduler.RunFor(2 * node.TokenLease)
+	c.scheduler.RunFor(2 * gossip.TokenLease)
 	knownbug.ExpectLimit(t, "revoked_token_after_split", func() error {
 		if m := c.machines[3]; m.HasTokenLease() && len(m.GetCatalog().GetCredentials()) == 0 {
 			return errors.New("node 3 has a token lease, but not the revocation")
@@ -55,7 +56,7 @@ func TestKnownBugPartitionWithAMajorityLosesItsTokenLease(t *testing.T) {
 	for _, id := range []group.NodeID{1, 4, 5} {
 		c.machines[id].killProcess()
 	}
-	c.scheduler.RunFor(node.TokenLease + detectionTime)
+	c.scheduler.RunFor(gossip.TokenLease + detectionTime)
 	isLeader := func(report node.ReplicaReport) bool { return report.Status.Leader == 2 || report.Status.Leader == 3 }
 	require.True(t, slices.ContainsFunc(c.machines[2].ListReplicas(), isLeader), "a partition must still have a majority")
 	knownbug.ExpectFailure(t, "token_lease_ends_with_majority", func() error {

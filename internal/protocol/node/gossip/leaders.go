@@ -1,4 +1,4 @@
-package node
+package gossip
 
 import (
 	"github.com/nivara-health/quorate/internal/contract/group"
@@ -7,10 +7,10 @@ import (
 )
 
 // GetLeaderTable returns the newest election of each partition that this node has heard of.
-func (n *Node) GetLeaderTable() *wire.LeaderTable { return n.gossiper.leaderTable.Load() }
+func (g *Gossiper) GetLeaderTable() *wire.LeaderTable { return g.leaderTable.Load() }
 
 // publishClaims adds to the leader table those of leader's claims that have a newer term.
-func (g *gossiper) publishClaims(leader group.NodeID, claims []*nodepb.LeaderClaim) {
+func (g *Gossiper) publishClaims(leader group.NodeID, claims []*nodepb.LeaderClaim) {
 	previous := g.leaderTable.Load()
 	next := previous
 	for _, claim := range claims {
@@ -28,13 +28,13 @@ func (g *gossiper) publishClaims(leader group.NodeID, claims []*nodepb.LeaderCla
 	}
 }
 
-// isInMinority reports whether this node has recently heard from less than a
+// IsInMinority reports whether this node has recently heard from less than a
 // majority of its neighbors, so that another node is more likely to reach a leader.
-func (g *gossiper) isInMinority() bool {
+func (g *Gossiper) IsInMinority() bool {
 	timeout := minorityTimeout + getGossipCycle(len(g.peers))
 	silentCount := 0
 	for _, peer := range g.peers {
-		if g.loop.GetElapsed()-peer.receivedAt > timeout {
+		if g.Loop.GetElapsed()-peer.receivedAt > timeout {
 			silentCount++
 		}
 	}

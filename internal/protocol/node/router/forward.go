@@ -1,7 +1,6 @@
-package node
+package router
 
 import (
-	"fmt"
 	"slices"
 
 	"github.com/nivara-health/quorate/internal/contract/group"
@@ -24,14 +23,7 @@ type forwardBatch struct {
 	size     int
 }
 
-func describeGroup(id group.ID) string {
-	if id == group.ControlID {
-		return "the control group"
-	}
-	return fmt.Sprintf("partition %d", id)
-}
-
-func (r *router) enqueueForward(next attempt) {
+func (r *Router) enqueueForward(next attempt) {
 	c, target := next.call, next.target
 	if c.encoded == nil {
 		c.encoded = wire.Marshal(c.request)
@@ -56,7 +48,7 @@ func (r *router) enqueueForward(next attempt) {
 	r.triggerForward()
 }
 
-func (r *router) sendBatches() {
+func (r *Router) sendBatches() {
 	batches := r.batches
 	r.batches = nil
 	for _, batch := range batches {
@@ -72,7 +64,7 @@ func (r *router) sendBatches() {
 }
 
 // endAttempt ignores a response that matches no outstanding attempt.
-func (r *router) endAttempt(responder group.NodeID, response *wire.Response) {
+func (r *Router) endAttempt(responder group.NodeID, response *wire.Response) {
 	ended, found := r.attempts[response.Tag]
 	if !found || ended.target != responder {
 		return
@@ -82,8 +74,8 @@ func (r *router) endAttempt(responder group.NodeID, response *wire.Response) {
 	r.handleResult(ended, response)
 }
 
-// receiveResponse is safe for concurrent use.
-func (r *router) receiveResponse(from group.NodeID, payload []byte) error {
+// ReceiveResponse is safe for concurrent use.
+func (r *Router) ReceiveResponse(from group.NodeID, payload []byte) error {
 	response := &wire.Response{}
 	if err := response.UnmarshalVT(payload); err != nil {
 		return err
@@ -92,9 +84,9 @@ func (r *router) receiveResponse(from group.NodeID, payload []byte) error {
 	return nil
 }
 
-// notifyDisconnect is safe for concurrent use. It aborts the attempts that
+// NotifyDisconnect is safe for concurrent use. It aborts the attempts that
 // peer may have received, so that their calls can try again.
-func (r *router) notifyDisconnect(peer group.NodeID) {
+func (r *Router) NotifyDisconnect(peer group.NodeID) {
 	r.loop.Post(func() {
 		r.scan()
 		r.sendBatches()
@@ -106,9 +98,9 @@ func (r *router) notifyDisconnect(peer group.NodeID) {
 	})
 }
 
-// serveForwards is safe for concurrent use. A forwarded request is never
+// ServeForwards is safe for concurrent use. A forwarded request is never
 // forwarded again: only its first node knows the fate of all its attempts.
-func (r *router) serveForwards(from group.NodeID, payload []byte) error {
+func (r *Router) ServeForwards(from group.NodeID, payload []byte) error {
 	batch := &nodepb.ForwardBatch{}
 	if err := batch.UnmarshalVTUnsafe(payload); err != nil {
 		return err
@@ -118,13 +110,13 @@ func (r *router) serveForwards(from group.NodeID, payload []byte) error {
 		if err := request.UnmarshalVT(forward.Request); err != nil {
 			return err
 		}
-		tag, entry := forward.Tag, r.directory.findGroup(request.Group)
-		if entry == nil || entry.getService() == nil {
+		tag, entry := forward.Tag, r.directory.FindGroup(request.Group)
+		if entry == nil || entry.GetService() == nil {
 			r.sendResponse(from, &wire.Response{Tag: tag, Code: wire.Code_CODE_NOT_LEADER})
 			continue
 		}
-		entry.getService().Handle(request, func(response *wire.Response) {
-			response.Tag, response.LeaderNode = tag, uint32(entry.getLeader())
+		entry.GetService().Handle(request, func(response *wire.Response) {
+			response.Tag, response.LeaderNode = tag, uint32(entry.GetLeader())
 			r.sendResponse(from, response)
 		})
 	}
@@ -132,7 +124,7 @@ func (r *router) serveForwards(from group.NodeID, payload []byte) error {
 }
 
 // sendResponse leaves batching to the transport, which writes all that is waiting at once.
-func (r *router) sendResponse(to group.NodeID, response *wire.Response) {
+func (r *Router) sendResponse(to group.NodeID, response *wire.Response) {
 	message := network.Message{Kind: network.KindResponse, Payload: wire.Marshal(response)}
 	r.network.Send(to, selectResponseLane(response), message)
 }

@@ -1,4 +1,4 @@
-package node
+package gossip
 
 // Every node knows which others run, without the control group and without a connection
 // to each: a heartbeat relays how long ago its sender had contact with every member.
@@ -72,7 +72,7 @@ func (t *livenessTracker) recordContact(id group.NodeID, at time.Duration) {
 func (t *livenessTracker) recordHeartbeat(from group.NodeID, heartbeat *nodepb.Heartbeat, now time.Duration) {
 	t.recordContact(from, now)
 	for index, id := range heartbeat.ContactNodes[:min(len(heartbeat.ContactNodes), len(heartbeat.ContactAges))] {
-		t.recordContact(group.NodeID(id), now-(time.Duration(heartbeat.ContactAges[index])+1)*gossipInterval)
+		t.recordContact(group.NodeID(id), now-(time.Duration(heartbeat.ContactAges[index])+1)*Interval)
 	}
 }
 
@@ -82,7 +82,7 @@ func (t *livenessTracker) addContacts(heartbeat *nodepb.Heartbeat, now, oldest t
 	for _, known := range t.contacts {
 		if known.hasContact && known.time >= oldest {
 			heartbeat.ContactNodes = append(heartbeat.ContactNodes, uint32(known.id))
-			heartbeat.ContactAges = append(heartbeat.ContactAges, uint32((now-known.time)/gossipInterval))
+			heartbeat.ContactAges = append(heartbeat.ContactAges, uint32((now-known.time)/Interval))
 		}
 	}
 }
@@ -136,35 +136,40 @@ func (t *livenessTracker) isRenewedContinuously(now time.Duration) bool {
 }
 
 // getOldestContactTime returns the time before which a contact does not show that a member is up.
-func (g *gossiper) getOldestContactTime() time.Duration {
-	return g.loop.GetElapsed() - getGossipLifetime(len(g.peers)) - 2*relayAllowance
+func (g *Gossiper) getOldestContactTime() time.Duration {
+	return g.Loop.GetElapsed() - getGossipLifetime(len(g.peers)) - 2*relayAllowance
 }
 
 // updateLiveness publishes the members' states, and renews the token lease unless a neighbor has a newer catalog.
-func (g *gossiper) updateLiveness() {
-	position, isCatalogCurrent, doAllRelay := g.catalogs.getPosition(), true, true
+func (g *Gossiper) updateLiveness() {
+	position, isCatalogCurrent, doAllRelay := g.Catalogs.GetPosition(), true, true
 	for _, peer := range g.peers {
-		isCatalogCurrent = isCatalogCurrent && !isLater(peer.heartbeat.GetCatalog(), position)
+		isCatalogCurrent = isCatalogCurrent && !nodepb.IsLater(peer.heartbeat.GetCatalog(), position)
 		doAllRelay = doAllRelay && (peer.heartbeat == nil || len(peer.heartbeat.ContactNodes) > 0)
 	}
 	g.liveness.publishStates(g.getOldestContactTime(), func(id group.NodeID) bool { return doAllRelay || g.findPeer(id) != nil })
-	hasContact := g.liveness.hasQuorumContact(g.directory.getControl().getReplicas())
+	hasContact := g.liveness.hasQuorumContact(g.Directory.GetControl().GetReplicas())
 	// A neighbor of the first release relays no contacts, so the members behind it are unknown, and the neighbors stand for them.
-	if isCatalogCurrent && (hasContact || !doAllRelay && g.isRelaying && !g.isInMinority()) {
-		g.liveness.renewLease(g.loop.GetElapsed())
+	if isCatalogCurrent && (hasContact || !doAllRelay && g.isRelaying && !g.IsInMinority()) {
+		g.liveness.renewLease(g.Loop.GetElapsed())
 	}
 }
 
 // GetLiveness tells for each member whether its heartbeats reach this node, directly or through
 // others. A member whose state is unknown is absent. The caller must not modify the result.
-func (n *Node) GetLiveness() map[group.NodeID]bool {
-	if isUp := n.gossiper.liveness.isUp.Load(); isUp != nil {
+func (g *Gossiper) GetLiveness() map[group.NodeID]bool {
+	if isUp := g.liveness.isUp.Load(); isUp != nil {
 		return *isUp
 	}
 	return nil
 }
 
 // HasTokenLease reports whether this node could have learned of a revocation within the last TokenLease.
-func (n *Node) HasTokenLease() bool {
-	return n.gossiper.liveness.hasLease(n.config.Runtime.GetElapsed())
+func (g *Gossiper) HasTokenLease() bool {
+	return g.liveness.hasLease(g.Loop.GetElapsed())
+}
+
+// IsLeaseRenewedContinuously reports whether the latest renewals of the token lease confirm the topology. It is safe for concurrent use.
+func (g *Gossiper) IsLeaseRenewedContinuously() bool {
+	return g.liveness.isRenewedContinuously(g.Loop.GetElapsed())
 }

@@ -1,4 +1,4 @@
-package node
+package gossip
 
 // The archive frontier travels in the heartbeats, so it adds no message. Each node repeats a position for a few intervals
 // after it has learned of its change. A random range of the others repairs losses, and informs a node that has restarted.
@@ -6,7 +6,6 @@ package node
 import (
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/library/session"
-	"github.com/nivara-health/quorate/internal/protocol/partition/checkpoint"
 )
 
 const (
@@ -17,27 +16,20 @@ const (
 	minRepairCount = 8
 )
 
-// frontierGossip belongs to the gossiper's loop.
-type frontierGossip struct {
-	frontier *checkpoint.Frontier
-	// repeatEndBeats has, for each partition, the first beat at which its last change is no longer repeated.
-	repeatEndBeats []uint64
-}
-
 // encodeFrontier returns Heartbeat.archived_positions.
-func (g *gossiper) encodeFrontier() []byte {
-	for _, id := range g.frontier.TakeChanges() {
-		g.repeatEndBeats[id] = g.beat + uint64(min(getGossipCycle(len(g.peers))/gossipInterval, maxRepeatCount))
+func (g *Gossiper) encodeFrontier() []byte {
+	for _, id := range g.Frontier.TakeChanges() {
+		g.repeatEndBeats[id] = g.beat + uint64(min(getGossipCycle(len(g.peers))/Interval, maxRepeatCount))
 	}
 	partitionCount := len(g.repeatEndBeats)
-	repairOffset, repairCount := g.loop.GetRandom().IntN(partitionCount), max(partitionCount/repairDivisor, minRepairCount)
-	return g.frontier.ListPositions(func(id group.ID) bool {
+	repairOffset, repairCount := g.Loop.GetRandom().IntN(partitionCount), max(partitionCount/repairDivisor, minRepairCount)
+	return g.Frontier.ListPositions(func(id group.ID) bool {
 		return g.beat < g.repeatEndBeats[id] || (int(id)+repairOffset)%partitionCount < repairCount
 	}).Encode()
 }
 
 // mergeFrontier takes Heartbeat.archived_positions.
-func (g *gossiper) mergeFrontier(encoded []byte) {
+func (g *Gossiper) mergeFrontier(encoded []byte) {
 	positions, _ := session.Decode(encoded) // A malformed value has none.
-	g.frontier.PublishPositions(positions...)
+	g.Frontier.PublishPositions(positions...)
 }

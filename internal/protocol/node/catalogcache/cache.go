@@ -1,4 +1,5 @@
-package node
+// Package catalogcache holds the newest catalog that a node has seen, and fetches newer ones from its peers.
+package catalogcache
 
 import (
 	"log/slog"
@@ -12,6 +13,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/library/catalog"
 	"github.com/nivara-health/quorate/internal/library/probe"
+	"github.com/nivara-health/quorate/internal/protocol/node/directory"
 	"github.com/nivara-health/quorate/internal/protocol/node/nodepb"
 )
 
@@ -25,15 +27,19 @@ const (
 
 var catalogFetchedStep = probe.NewStep("node.catalog_fetched")
 
-// catalogKeeper holds the newest catalog that this node has seen, from its own
+// Cache holds the newest catalog that this node has seen, from its own
 // control replica, its cache or any peer. It runs on the gossiper's loop.
-type catalogKeeper struct {
-	loop       loop.Loop
-	network    network.Network
-	control    *groupEntry
-	logger     *slog.Logger
-	save       func(encoded []byte)
-	onTopology func(*wire.Topology)
+type Cache struct {
+	Loop    loop.Loop
+	Network network.Network
+	Control *directory.Entry
+	Logger  *slog.Logger
+	// Router reaches the leader of the control group.
+	Router group.Service
+	// Save keeps a catalog across a restart.
+	Save func(encoded []byte)
+	// OnTopology precedes the publication of each catalog.
+	OnTopology func(*wire.Topology)
 
 	// current and waiterCount are safe for concurrent use.
 	current     atomic.Pointer[catalog.Catalog]
@@ -43,8 +49,9 @@ type catalogKeeper struct {
 	nextFetchTime time.Duration
 	round         *refreshRound
 	// nextWaiters arrived after the current round began, so its replies may be too old for them.
-	nextWaiters []func()
-	polls       []*catalogPoll
+	nextWaiters   []func()
+	polls         []*catalogPoll
+	confirmations confirmationQueue
 }
 
 type refreshRound struct {
@@ -53,8 +60,11 @@ type refreshRound struct {
 	awaitedNodes []group.NodeID
 }
 
-// getPosition returns nil if there is no catalog.
-func (k *catalogKeeper) getPosition() *nodepb.CatalogPosition {
+// GetCatalog returns nil if there is none. It is safe for concurrent use.
+func (k *Cache) GetCatalog() *catalog.Catalog { return k.current.Load() }
+
+// GetPosition returns nil if there is no catalog.
+func (k *Cache) GetPosition() *nodepb.CatalogPosition {
 	current := k.current.Load()
 	if current == nil {
 		return nil
@@ -62,13 +72,8 @@ func (k *catalogKeeper) getPosition() *nodepb.CatalogPosition {
 	return &nodepb.CatalogPosition{Epoch: current.GetWireCatalog().Epoch, LogIndex: current.GetWireCatalog().LogIndex}
 }
 
-// isLater orders positions, with nil before all others.
-func isLater(a, b *nodepb.CatalogPosition) bool {
-	return a != nil && (b == nil || a.Epoch > b.Epoch || a.Epoch == b.Epoch && a.LogIndex > b.LogIndex)
-}
-
-// adopt makes encoded the current catalog if it is newer, and reports whether it is.
-func (k *catalogKeeper) adopt(encoded []byte) bool {
+// Adopt makes encoded the current catalog if it is newer, and reports whether it is.
+func (k *Cache) Adopt(encoded []byte) bool {
 	source := &wire.Catalog{}
 	err := source.UnmarshalVT(encoded)
 	if len(encoded) == 0 || err == nil && !k.current.Load().IsNewer(source) {
@@ -79,46 +84,51 @@ func (k *catalogKeeper) adopt(encoded []byte) bool {
 		compiled, err = catalog.Compile(source)
 	}
 	if err != nil {
-		k.logger.Error("ignoring an invalid catalog", "error", err)
+		k.Logger.Error("ignoring an invalid catalog", "error", err)
 		return false
 	}
 	k.encoded = encoded
-	k.onTopology(source.Topology)
+	k.OnTopology(source.Topology)
 	k.current.Store(compiled)
 	return true
 }
 
-func (k *catalogKeeper) adoptAndSave(encoded []byte) bool {
-	isAdopted := k.adopt(encoded)
-	if isAdopted && k.save != nil {
-		k.save(encoded)
+// AdoptAndSave is adopt for a catalog that the node has not stored.
+func (k *Cache) AdoptAndSave(encoded []byte) bool {
+	isAdopted := k.Adopt(encoded)
+	if isAdopted && k.Save != nil {
+		k.Save(encoded)
 	}
 	return isAdopted
 }
 
-func (k *catalogKeeper) fetchIfNewer(peer group.NodeID, position *nodepb.CatalogPosition) {
-	if now := k.loop.GetElapsed(); isLater(position, k.getPosition()) && now >= k.nextFetchTime {
+// FetchIfNewer takes the position that a peer has announced.
+func (k *Cache) FetchIfNewer(peer group.NodeID, position *nodepb.CatalogPosition) {
+	if now := k.Loop.GetElapsed(); nodepb.IsLater(position, k.GetPosition()) && now >= k.nextFetchTime {
 		k.nextFetchTime = now + fetchInterval
-		k.sendRequest(peer, 0)
+		k.SendRequest(peer, 0)
 	}
 }
 
-func (k *catalogKeeper) sendRequest(to group.NodeID, tag uint64) bool {
-	request := &nodepb.CatalogRequest{Tag: tag, Known: k.getPosition()}
-	return k.network.Send(to, network.LaneUrgent, encodeGossip(&nodepb.Gossip{Content: &nodepb.Gossip_CatalogRequest{CatalogRequest: request}}))
+// SendRequest asks a node for a newer catalog. Only a refresh has a tag other than 0.
+func (k *Cache) SendRequest(to group.NodeID, tag uint64) bool {
+	request := &nodepb.CatalogRequest{Tag: tag, Known: k.GetPosition()}
+	return k.Network.Send(to, network.LaneUrgent, nodepb.EncodeGossip(&nodepb.Gossip{Content: &nodepb.Gossip_CatalogRequest{CatalogRequest: request}}))
 }
 
-func (k *catalogKeeper) handleRequest(from group.NodeID, request *nodepb.CatalogRequest) {
-	reply := &nodepb.CatalogReply{Tag: request.Tag, FromControlLeader: k.control.status.Load().Leading, Position: k.getPosition()}
+// HandleRequest answers a peer's SendRequest.
+func (k *Cache) HandleRequest(from group.NodeID, request *nodepb.CatalogRequest) {
+	reply := &nodepb.CatalogReply{Tag: request.Tag, FromControlLeader: k.Control.Status.Load().Leading, Position: k.GetPosition()}
 	lane := network.LaneUrgent
-	if isLater(k.getPosition(), request.Known) {
+	if nodepb.IsLater(k.GetPosition(), request.Known) {
 		reply.Catalog, lane = k.encoded, network.LaneNormal
 	}
-	k.network.Send(from, lane, encodeGossip(&nodepb.Gossip{Content: &nodepb.Gossip_CatalogReply{CatalogReply: reply}}))
+	k.Network.Send(from, lane, nodepb.EncodeGossip(&nodepb.Gossip{Content: &nodepb.Gossip_CatalogReply{CatalogReply: reply}}))
 }
 
-func (k *catalogKeeper) handleReply(from group.NodeID, reply *nodepb.CatalogReply) {
-	if k.adoptAndSave(reply.Catalog) {
+// HandleReply takes the answer to a SendRequest.
+func (k *Cache) HandleReply(from group.NodeID, reply *nodepb.CatalogReply) {
+	if k.AdoptAndSave(reply.Catalog) {
 		catalogFetchedStep.Record()
 		k.nextFetchTime = 0
 	}
@@ -132,20 +142,20 @@ func (k *catalogKeeper) handleReply(from group.NodeID, reply *nodepb.CatalogRepl
 	}
 }
 
-// refresh is safe for concurrent use. It asks every control replica for a newer
+// Refresh is safe for concurrent use. It asks every control replica for a newer
 // catalog, and calls done once their leader has replied, or all that can.
-func (k *catalogKeeper) refresh(done func()) {
+func (k *Cache) Refresh(done func()) {
 	if !k.admitWaiter() {
 		done()
 		return
 	}
-	k.loop.Post(func() {
+	k.Loop.Post(func() {
 		k.nextWaiters = append(k.nextWaiters, done)
 		k.beginRound()
 	})
 }
 
-func (k *catalogKeeper) admitWaiter() bool {
+func (k *Cache) admitWaiter() bool {
 	isAdmitted := k.waiterCount.Add(1) <= maxRefreshWaiterCount
 	if !isAdmitted {
 		k.waiterCount.Add(-1)
@@ -153,14 +163,14 @@ func (k *catalogKeeper) admitWaiter() bool {
 	return isAdmitted
 }
 
-func (k *catalogKeeper) beginRound() {
+func (k *Cache) beginRound() {
 	if k.round != nil || len(k.nextWaiters) == 0 {
 		return
 	}
-	round := &refreshRound{tag: k.loop.GetRandom().Uint64() | 1, waiters: k.nextWaiters}
+	round := &refreshRound{tag: k.Loop.GetRandom().Uint64() | 1, waiters: k.nextWaiters}
 	k.round, k.nextWaiters = round, nil
-	for _, id := range k.control.getReplicas() {
-		if k.sendRequest(id, round.tag) {
+	for _, id := range k.Control.GetReplicas() {
+		if k.SendRequest(id, round.tag) {
 			round.awaitedNodes = append(round.awaitedNodes, id)
 		}
 	}
@@ -168,10 +178,10 @@ func (k *catalogKeeper) beginRound() {
 	if len(round.awaitedNodes) == 0 {
 		timeout = 0
 	}
-	k.loop.PostAfter(timeout, func() { k.endRound(round) })
+	k.Loop.PostAfter(timeout, func() { k.endRound(round) })
 }
 
-func (k *catalogKeeper) endRound(round *refreshRound) {
+func (k *Cache) endRound(round *refreshRound) {
 	if k.round != round {
 		return
 	}

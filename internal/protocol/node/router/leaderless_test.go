@@ -1,4 +1,4 @@
-package node
+package router
 
 import (
 	"testing"
@@ -20,4 +20,12 @@ func TestFewRequestsAreHeldOnceAnElectionIsOverdue(t *testing.T) {
 	f.setLeader(2)
 	f.send(newCommand(), newCommand())
 	require.Len(t, f.nodes[2].responders, 3)
+}
+
+func TestNodeInAMinorityHoldsNoRequest(t *testing.T) {
+	f := newRouterFixture(t, 0)
+	f.nodes[1].router.SetInMinority(true)
+	f.send(newCommand())
+	require.Len(t, f.responses, 1)
+	f.requireAnswer(wire.Code_CODE_UNAVAILABLE)
 }

@@ -1,4 +1,4 @@
-package node
+package router
 
 import (
 	"testing"
@@ -10,13 +10,14 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/loop/simloop"
 	"github.com/nivara-health/quorate/internal/contract/network"
 	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/protocol/node/directory"
 )
 
 // scriptedNode is a router whose replica of partition 0 answers when a test tells it to.
 type scriptedNode struct {
 	fixture      *routerFixture
 	id           group.NodeID
-	router       *router
+	router       *Router
 	isRefusing   bool
 	responders   []func(*wire.Response)
 	messageCount int
@@ -33,9 +34,9 @@ func (n *scriptedNode) Send(to group.NodeID, _ network.Lane, message network.Mes
 	}
 	n.messageCount++
 	f.scheduler.Schedule(time.Millisecond, func() {
-		receive := f.nodes[to].router.receiveResponse
+		receive := f.nodes[to].router.ReceiveResponse
 		if message.Kind == network.KindRequest {
-			receive = f.nodes[to].router.serveForwards
+			receive = f.nodes[to].router.ServeForwards
 		}
 		require.NoError(f.t, receive(n.id, message.Payload))
 	})
@@ -70,9 +71,9 @@ func newRouterFixture(t *testing.T, leader group.NodeID) *routerFixture {
 
 func (f *routerFixture) startNode(id group.NodeID) {
 	n := &scriptedNode{fixture: f, id: id}
-	directory := newDirectory(2)
-	directory[0].hosted.Store(&hostedGroup{service: n})
-	n.router = newRouter(id, f.scheduler.NewProcess().NewLoop("router"), n, directory)
+	groups := directory.New(2)
+	groups[0].Hosted.Store(&directory.Hosted{Service: n})
+	n.router = New(id, f.scheduler.NewProcess().NewLoop("router"), n, groups)
 	f.nodes[id] = n
 }
 
@@ -80,8 +81,8 @@ func (f *routerFixture) settle() { f.scheduler.RunFor(3 * scanInterval) }
 
 func (f *routerFixture) setLeader(leader group.NodeID) {
 	for _, n := range f.nodes[1:] {
-		n.router.directory[0].status.Store(&group.Status{Leader: leader, CaughtUp: true})
-		n.router.notifyLeaderChange()
+		n.router.directory[0].Status.Store(&group.Status{Leader: leader, CaughtUp: true})
+		n.router.NotifyLeaderChange()
 	}
 	f.settle()
 }
@@ -178,7 +179,7 @@ func TestCommandOutcomes(t *testing.T) {
 		}, wire.Code_CODE_OUTCOME_UNKNOWN},
 		{"leader disconnects", 2, func(f *routerFixture) {
 			f.nodes[2].isRefusing = true
-			f.nodes[1].router.notifyDisconnect(2)
+			f.nodes[1].router.NotifyDisconnect(2)
 		}, wire.Code_CODE_OUTCOME_UNKNOWN},
 	} {
 		t.Run(testCase.name, func(t *testing.T) {

@@ -1,4 +1,4 @@
-package node
+package gossip
 
 // A new leader contacts every other leader at once, and each replies. With 64 partitions that would be 126 TLS
 // handshakes just when it has a backlog. Any two nodes with replicas therefore keep standby connections. They open
@@ -6,6 +6,7 @@ package node
 
 import (
 	"slices"
+	"time"
 
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/loop"
@@ -15,18 +16,18 @@ import (
 // standbyPeersPerInterval connects a restarted node to 64 leaders in about the time until it leads again.
 const standbyPeersPerInterval = 2
 
-func (g *gossiper) startStandbyConnections() {
-	opener, isOpener := g.network.(network.StandbyOpener)
+func (g *Gossiper) startStandbyConnections() {
+	opener, isOpener := g.Network.(network.StandbyOpener)
 	if !isOpener {
 		return
 	}
 	var remaining []group.NodeID
-	loop.PostEvery(g.loop, gossipInterval, func() {
-		if len(remaining) == 0 && g.beat%uint64(standbyInterval/gossipInterval) == 1 {
+	loop.PostEvery(g.Loop, Interval, func() {
+		if len(remaining) == 0 && g.beat%uint64(StandbyInterval/Interval) == 1 {
 			remaining = g.listStandbyPeers()
 		}
 		for range min(standbyPeersPerInterval, len(remaining)) {
-			index := g.directory.findLeaderIndex(remaining)
+			index := g.Directory.FindLeaderIndex(remaining)
 			opener.OpenStandby(remaining[index])
 			remaining = slices.Delete(remaining, index, index+1)
 		}
@@ -34,26 +35,20 @@ func (g *gossiper) startStandbyConnections() {
 }
 
 // listStandbyPeers returns the nodes that may lead a partition, in random order, or none if this node may not.
-func (g *gossiper) listStandbyPeers() (peers []group.NodeID) {
-	for _, entry := range g.directory.getPartitions() {
-		peers = append(append(peers, entry.getReplicas()...), entry.getTarget()...)
+func (g *Gossiper) listStandbyPeers() (peers []group.NodeID) {
+	for _, entry := range g.Directory.GetPartitions() {
+		peers = append(append(peers, entry.GetReplicas()...), entry.GetTarget()...)
 	}
 	slices.Sort(peers)
 	peers = slices.Compact(peers)
-	ownIndex, isFound := slices.BinarySearch(peers, g.nodeID)
+	ownIndex, isFound := slices.BinarySearch(peers, g.NodeID)
 	if !isFound {
 		return nil
 	}
 	peers = slices.Delete(peers, ownIndex, ownIndex+1)
-	g.loop.GetRandom().Shuffle(len(peers), func(a, b int) { peers[a], peers[b] = peers[b], peers[a] })
+	g.Loop.GetRandom().Shuffle(len(peers), func(a, b int) { peers[a], peers[b] = peers[b], peers[a] })
 	return peers
 }
 
-// findLeaderIndex returns the index of the first of nodes that leads a partition, or 0.
-func (d directory) findLeaderIndex(nodes []group.NodeID) int {
-	isLeader := map[group.NodeID]bool{}
-	for _, entry := range d.getPartitions() {
-		isLeader[entry.getLeader()] = true
-	}
-	return max(slices.IndexFunc(nodes, func(node group.NodeID) bool { return isLeader[node] }), 0)
-}
+// StandbyInterval is the period in which standby connections are opened.
+const StandbyInterval = time.Second

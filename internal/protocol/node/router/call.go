@@ -1,4 +1,4 @@
-package node
+package router
 
 import (
 	"sync/atomic"
@@ -6,6 +6,7 @@ import (
 
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/protocol/node/directory"
 )
 
 // call is one request from its arrival until its answer. It has any number of
@@ -16,7 +17,7 @@ import (
 type call struct {
 	request    *wire.Request
 	respond    func(*wire.Response)
-	group      *groupEntry
+	group      *directory.Entry
 	isFinished atomic.Bool
 	// isClaimed is set by the router when it tracks the call, or by an immediate refusal, whichever is first.
 	isClaimed atomic.Bool
@@ -59,7 +60,7 @@ func (c *call) finish(response *wire.Response) {
 	}
 	response.Tag = c.request.Tag
 	if response.LeaderNode == 0 {
-		response.LeaderNode = uint32(c.group.getLeader())
+		response.LeaderNode = uint32(c.group.GetLeader())
 	}
 	c.respond(response)
 }

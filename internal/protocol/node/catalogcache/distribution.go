@@ -1,4 +1,4 @@
-package node
+package catalogcache
 
 // Half of the nodes keep their token lease without the control group. A revocation thus binds
 // every side of a split only once more than half of the nodes have a catalog with it.
@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/nivara-health/quorate/internal/contract/group"
+	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/protocol/node/nodepb"
 	"github.com/nivara-health/quorate/internal/protocol/topology"
 )
@@ -27,21 +28,20 @@ type catalogPoll struct {
 
 // ConfirmDistribution calls done with true once more than half of the members have
 // this node's current catalog, or with false after a second. done must not block.
-func (n *Node) ConfirmDistribution(done func(isOnMajority bool)) {
-	k := n.catalogs
-	k.loop.Post(func() {
-		members := topology.ListMembers(n.topology.Load())
-		poll := &catalogPoll{position: k.getPosition(), memberCount: len(members), done: done}
+func (k *Cache) ConfirmDistribution(self group.NodeID, getTopology func() *wire.Topology, done func(isOnMajority bool)) {
+	k.Loop.Post(func() {
+		members := topology.ListMembers(getTopology())
+		poll := &catalogPoll{position: k.GetPosition(), memberCount: len(members), done: done}
 		for _, member := range members {
 			poll.awaitedNodes = append(poll.awaitedNodes, group.NodeID(member.Id))
 		}
 		k.polls = append(k.polls, poll)
-		k.recordPosition(n.config.ID, poll.position)
+		k.recordPosition(self, poll.position)
 		k.continuePoll(poll, maxCatalogPollCount)
 	})
 }
 
-func (k *catalogKeeper) continuePoll(poll *catalogPoll, remainingCount int) {
+func (k *Cache) continuePoll(poll *catalogPoll, remainingCount int) {
 	switch index := slices.Index(k.polls, poll); {
 	case index < 0:
 	case remainingCount == 0:
@@ -49,15 +49,15 @@ func (k *catalogKeeper) continuePoll(poll *catalogPoll, remainingCount int) {
 		poll.done(false)
 	default:
 		for _, id := range poll.awaitedNodes {
-			k.sendRequest(id, 0)
+			k.SendRequest(id, 0)
 		}
-		k.loop.PostAfter(catalogPollInterval, func() { k.continuePoll(poll, remainingCount-1) })
+		k.Loop.PostAfter(catalogPollInterval, func() { k.continuePoll(poll, remainingCount-1) })
 	}
 }
 
-func (k *catalogKeeper) recordPosition(from group.NodeID, position *nodepb.CatalogPosition) {
+func (k *Cache) recordPosition(from group.NodeID, position *nodepb.CatalogPosition) {
 	k.polls = slices.DeleteFunc(k.polls, func(poll *catalogPoll) bool {
-		if !isLater(poll.position, position) {
+		if !nodepb.IsLater(poll.position, position) {
 			poll.awaitedNodes = slices.DeleteFunc(poll.awaitedNodes, func(id group.NodeID) bool { return id == from })
 		}
 		isOnMajority := 2*len(poll.awaitedNodes) < poll.memberCount

@@ -1,4 +1,4 @@
-package node
+package gossip
 
 // One entry with a lower dedup retention expires command IDs for good, so one node's config must not decide it. A leader
 // logs the longest retention of itself and its neighbors. They state it in clock replies, without which it logs nothing.
@@ -9,7 +9,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/group"
 )
 
-func (g *gossiper) recordPeerRetention(from group.NodeID, retentionNanos int64) {
+func (g *Gossiper) recordPeerRetention(from group.NodeID, retentionNanos int64) {
 	var maxNanos int64
 	for _, peer := range g.peers {
 		if peer.id == from {
@@ -20,7 +20,7 @@ func (g *gossiper) recordPeerRetention(from group.NodeID, retentionNanos int64) 
 	g.maxPeerRetentionNanos.Store(maxNanos)
 }
 
-// getPeerRetention is safe for concurrent use.
-func (g *gossiper) getPeerRetention() time.Duration {
+// GetPeerRetention is safe for concurrent use.
+func (g *Gossiper) GetPeerRetention() time.Duration {
 	return time.Duration(g.maxPeerRetentionNanos.Load())
 }

@@ -1,4 +1,5 @@
-package node
+// Package router takes each request to its group's leader, and retries it across changes of leader.
+package router
 
 import (
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/network"
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/library/probe"
+	"github.com/nivara-health/quorate/internal/protocol/node/directory"
 )
 
 const (
@@ -22,7 +24,9 @@ const (
 	deploymentTimeout    = 5 * time.Minute
 	// resendInterval recovers a deployment's lost request or response. Other requests end sooner.
 	resendInterval = 10 * time.Second
-	scanInterval   = 10 * time.Millisecond
+	// heartbeatInterval is the period in which the node wakes for its heartbeats.
+	heartbeatInterval = 100 * time.Millisecond
+	scanInterval      = 10 * time.Millisecond
 
 	// These bound the calls that are held or forwarded. The partition bounds those that it serves.
 	maxHeldCount = 65536
@@ -38,26 +42,28 @@ var (
 	outcomeUnknownStep = probe.NewStep("node.outcome_unknown")
 )
 
-// router implements group.Service for all groups: it takes each request to its group's leader.
+// Router implements group.Service for all groups: it takes each request to its group's leader.
 //
 // A request for a local leader goes straight to its service, and a successful
 // response straight back. The call is only pushed on a lock-free stack, which a
 // periodic scan drains, so that it gets its answer in time even if the apply
 // loop is stuck. Everything else happens on the router's loop.
-type router struct {
+type Router struct {
 	nodeID    group.NodeID
 	loop      loop.Loop
 	network   network.Network
-	directory directory
+	directory directory.Directory
 
 	inbox           atomic.Pointer[call]
 	isScanScheduled atomic.Bool
 	heldCount       atomic.Int64
 	heldBytes       atomic.Int64
-	// isInMinority is true while the node hears from too few peers to wait for an election.
+	// IsInMinority is true while the node hears from too few peers to wait for an election.
 	isInMinority atomic.Bool
 
-	calls                []*call
+	calls []*call
+	// leaderless is indexed like directory.
+	leaderless           []leaderlessState
 	isRetryScanScheduled bool
 	// attempts holds the forwarded attempts without a result, by tag. Tags begin
 	// at a random value, so that a response to an earlier process matches none.
@@ -73,25 +79,30 @@ type attempt struct {
 	target group.NodeID
 }
 
-func newRouter(nodeID group.NodeID, routerLoop loop.Loop, network network.Network, directory directory) *router {
-	r := &router{nodeID: nodeID, loop: routerLoop, network: network, directory: directory, attempts: map[uint64]attempt{}}
+// New returns a router that runs on routerLoop.
+func New(nodeID group.NodeID, routerLoop loop.Loop, network network.Network, groups directory.Directory) *Router {
+	r := &Router{nodeID: nodeID, loop: routerLoop, network: network, directory: groups, attempts: map[uint64]attempt{}}
+	r.leaderless = make([]leaderlessState, len(groups))
 	r.triggerForward = loop.NewTrigger(routerLoop, r.sendBatches)
 	routerLoop.Post(func() { r.lastTag = routerLoop.GetRandom().Uint64() })
 	return r
 }
 
+// SetInMinority says whether the node hears from too few peers to wait for an election. It is safe for concurrent use.
+func (r *Router) SetInMinority(isInMinority bool) { r.isInMinority.Store(isInMinority) }
+
 // Handle implements group.Service. It never responds with CODE_NOT_LEADER.
-func (r *router) Handle(request *wire.Request, respond func(*wire.Response)) {
-	entry := r.directory.findGroup(request.Group)
+func (r *Router) Handle(request *wire.Request, respond func(*wire.Response)) {
+	entry := r.directory.FindGroup(request.Group)
 	if entry == nil {
-		respondWithError(request, respond, wire.Code_CODE_NOT_FOUND, "partition is %d, expected below %d", request.Group, len(r.directory.getPartitions()))
+		RespondWithError(request, respond, wire.Code_CODE_NOT_FOUND, "partition is %d, expected below %d", request.Group, len(r.directory.GetPartitions()))
 		return
 	}
 	now := r.loop.GetElapsed()
 	c := &call{
 		request: request, respond: respond, group: entry,
 		deadline: now + requestTimeout, holdDeadline: now + holdTimeout, resendTime: now + resendInterval,
-		leaderAtAttempt: entry.getLeader(),
+		leaderAtAttempt: entry.GetLeader(),
 		isLocalOnly:     request.GetRoot() != nil || request.GetPartitionStatus().GetLocal(),
 	}
 	if request.HasRenewableId {
@@ -101,10 +112,10 @@ func (r *router) Handle(request *wire.Request, respond func(*wire.Response)) {
 		c.deadline = now + deploymentTimeout
 	}
 	switch {
-	case c.isLocalOnly && (entry.getService() == nil || entry.isRetired.Load()):
-		c.finish(wire.NewErrorResponse(wire.Code_CODE_NOT_FOUND, "node %s hosts no replica of partition %d", r.nodeID, entry.id))
+	case c.isLocalOnly && (entry.GetService() == nil || entry.IsRetired.Load()):
+		c.finish(wire.NewErrorResponse(wire.Code_CODE_NOT_FOUND, "node %s hosts no replica of partition %d", r.nodeID, entry.ID))
 	case r.selectTarget(c, c.leaderAtAttempt) == r.nodeID || c.isLocalOnly ||
-		isSessionQuery(request) && entry.status.Load().CaughtUp:
+		isSessionQuery(request) && entry.Status.Load().CaughtUp:
 		r.attemptLocally(attempt{call: c, number: c.recordAttempt(), target: r.nodeID})
 		r.track(c)
 	case r.reserve(c):
@@ -115,14 +126,15 @@ func (r *router) Handle(request *wire.Request, respond func(*wire.Response)) {
 
 func isSessionQuery(request *wire.Request) bool { return request.GetQuery().GetSessionConsistency() }
 
-func respondWithError(request *wire.Request, respond func(*wire.Response), code wire.Code, format string, arguments ...any) {
+// RespondWithError calls respond with a refusal that has the tag of request.
+func RespondWithError(request *wire.Request, respond func(*wire.Response), code wire.Code, format string, arguments ...any) {
 	response := wire.NewErrorResponse(code, format, arguments...)
 	response.Tag = request.Tag
 	respond(response)
 }
 
 // reserve counts c against the limits, or refuses it.
-func (r *router) reserve(c *call) bool {
+func (r *Router) reserve(c *call) bool {
 	if c.heldBytes > 0 {
 		return true
 	}
@@ -140,7 +152,7 @@ func (r *router) reserve(c *call) bool {
 	return false
 }
 
-func (r *router) release(c *call) {
+func (r *Router) release(c *call) {
 	if c.heldBytes > 0 {
 		r.heldCount.Add(-1)
 		r.heldBytes.Add(-int64(c.heldBytes))
@@ -148,7 +160,7 @@ func (r *router) release(c *call) {
 	}
 }
 
-func (r *router) track(c *call) {
+func (r *Router) track(c *call) {
 	if c.isClaimed.Swap(true) {
 		return
 	}
@@ -162,9 +174,9 @@ func (r *router) track(c *call) {
 }
 
 // scheduleScan serves the calls that wait for an answer. It falls on a heartbeat, for which the node wakes anyway.
-func (r *router) scheduleScan() {
+func (r *Router) scheduleScan() {
 	if !r.isScanScheduled.Load() && !r.isScanScheduled.Swap(true) {
-		r.loop.PostAfter(gossipInterval-r.loop.GetElapsed()%gossipInterval, func() {
+		r.loop.PostAfter(heartbeatInterval-r.loop.GetElapsed()%heartbeatInterval, func() {
 			r.isScanScheduled.Store(false)
 			r.scan()
 		})
@@ -172,7 +184,7 @@ func (r *router) scheduleScan() {
 }
 
 // scheduleRetryScan serves the calls that wait for their next attempt.
-func (r *router) scheduleRetryScan() {
+func (r *Router) scheduleRetryScan() {
 	if !r.isRetryScanScheduled {
 		r.isRetryScanScheduled = true
 		r.loop.PostAfter(scanInterval, func() {
@@ -182,15 +194,15 @@ func (r *router) scheduleRetryScan() {
 	}
 }
 
-// notifyLeaderChange is safe for concurrent use. It retries held calls without waiting for the next scan.
-func (r *router) notifyLeaderChange() {
+// NotifyLeaderChange is safe for concurrent use. It retries held calls without waiting for the next scan.
+func (r *Router) NotifyLeaderChange() {
 	if r.heldCount.Load() > 0 || r.isScanScheduled.Load() {
 		r.loop.Post(r.scan)
 	}
 }
 
 // scan advances every unfinished call, oldest first, and forgets the finished ones.
-func (r *router) scan() {
+func (r *Router) scan() {
 	previousCount := len(r.calls)
 	for c := r.inbox.Swap(nil); c != nil; {
 		r.calls = append(r.calls, c)
@@ -216,11 +228,11 @@ func (r *router) scan() {
 }
 
 // advance ends c or begins an attempt, if either is due.
-func (r *router) advance(c *call, now time.Duration) {
+func (r *Router) advance(c *call, now time.Duration) {
 	if c.isFinished.Load() {
 		return
 	}
-	leader := c.group.getLeader()
+	leader := c.group.GetLeader()
 	isNewLeader := leader != c.leaderAtAttempt
 	if c.isLastAttemptOutstanding && c.request.GetDeploy() != nil {
 		c.holdDeadline = now + holdTimeout
@@ -229,13 +241,13 @@ func (r *router) advance(c *call, now time.Duration) {
 	case now >= c.deadline || c.outstandingCount == 0 && now >= c.holdDeadline:
 		requestExpiredStep.Record()
 		if leader == 0 && c.attemptCount == 0 {
-			c.group.leaderless.endTime = now + holdTimeout
+			r.leaderless[c.group.Index].endTime = now + holdTimeout
 		}
-		c.refuse(wire.NewErrorResponse(wire.Code_CODE_UNAVAILABLE, "%s did not answer node %s in time", describeGroup(c.group.id), r.nodeID))
+		c.refuse(wire.NewErrorResponse(wire.Code_CODE_UNAVAILABLE, "%s did not answer node %s in time", directory.DescribeGroup(c.group.ID), r.nodeID))
 	case leader == 0 && !c.isLocalOnly && c.request.GetDeploy() == nil && r.isInMinority.Load():
-		c.refuse(wire.NewErrorResponse(wire.Code_CODE_UNAVAILABLE, "node %s reaches no majority of the cluster, and no leader of %s", r.nodeID, describeGroup(c.group.id)))
+		c.refuse(wire.NewErrorResponse(wire.Code_CODE_UNAVAILABLE, "node %s reaches no majority of the cluster, and no leader of %s", r.nodeID, directory.DescribeGroup(c.group.ID)))
 	case leader == 0 && !r.mayHold(c, now):
-		c.refuse(wire.NewErrorResponse(wire.Code_CODE_UNAVAILABLE, "node %s knows no leader of %s, whose election is overdue", r.nodeID, describeGroup(c.group.id)))
+		c.refuse(wire.NewErrorResponse(wire.Code_CODE_UNAVAILABLE, "node %s knows no leader of %s, whose election is overdue", r.nodeID, directory.DescribeGroup(c.group.ID)))
 	case c.isLocalOnly || leader == 0:
 	case !c.isLastAttemptOutstanding:
 		if isNewLeader || now >= c.nextAttemptTime {
@@ -251,7 +263,7 @@ func (r *router) advance(c *call, now time.Duration) {
 	}
 }
 
-func (r *router) beginAttempt(c *call, leader group.NodeID, now time.Duration) {
+func (r *Router) beginAttempt(c *call, leader group.NodeID, now time.Duration) {
 	if !r.reserve(c) {
 		return
 	}
@@ -265,10 +277,10 @@ func (r *router) beginAttempt(c *call, leader group.NodeID, now time.Duration) {
 	}
 }
 
-func (r *router) attemptLocally(local attempt) {
+func (r *Router) attemptLocally(local attempt) {
 	c := local.call
-	c.group.getService().Handle(c.request, func(response *wire.Response) {
-		response.LeaderNode = uint32(c.group.getLeader())
+	c.group.GetService().Handle(c.request, func(response *wire.Response) {
+		response.LeaderNode = uint32(c.group.GetLeader())
 		// A call that is not tracked yet has no other attempt.
 		if response.Code == wire.Code_CODE_OK || response.Code == wire.Code_CODE_OVERLOADED && !c.isClaimed.Swap(true) {
 			c.finish(response)
@@ -278,7 +290,7 @@ func (r *router) attemptLocally(local attempt) {
 	})
 }
 
-func (r *router) handleResult(ended attempt, response *wire.Response) {
+func (r *Router) handleResult(ended attempt, response *wire.Response) {
 	c := ended.call
 	c.outstandingCount--
 	c.mayHaveExecuted = c.mayHaveExecuted || response.Code == wire.Code_CODE_OUTCOME_UNKNOWN
@@ -290,7 +302,7 @@ func (r *router) handleResult(ended attempt, response *wire.Response) {
 		c.finish(response)
 	case !isLastAttempt:
 	case c.isLocalOnly && code == wire.Code_CODE_NOT_LEADER:
-		c.finish(wire.NewErrorResponse(wire.Code_CODE_UNAVAILABLE, "node %s's replica of partition %d has not caught up", r.nodeID, c.group.id))
+		c.finish(wire.NewErrorResponse(wire.Code_CODE_UNAVAILABLE, "node %s's replica of partition %d has not caught up", r.nodeID, c.group.ID))
 	case code == wire.Code_CODE_OUTCOME_UNKNOWN && isFromLeader:
 		c.finish(response)
 	case code == wire.Code_CODE_OUTCOME_UNKNOWN, code == wire.Code_CODE_NOT_LEADER, code == wire.Code_CODE_UNAVAILABLE && !isFromLeader && !c.isLocalOnly:
@@ -303,7 +315,7 @@ func (r *router) handleResult(ended attempt, response *wire.Response) {
 	}
 }
 
-func (r *router) retry(c *call) {
+func (r *Router) retry(c *call) {
 	requestRetriedStep.Record()
 	if r.reserve(c) {
 		r.advance(c, r.loop.GetElapsed())

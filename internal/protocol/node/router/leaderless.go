@@ -1,4 +1,4 @@
-package node
+package router
 
 // A held request occupies a connection of an HTTP client. That is worthwhile during an election, but a
 // partition without a quorum would take all of a client's connections, and so stall the healthy partitions.
@@ -15,8 +15,8 @@ type leaderlessState struct {
 }
 
 // mayHold reports whether c, whose group has no leader, may wait for one.
-func (r *router) mayHold(c *call, now time.Duration) bool {
-	state := &c.group.leaderless
+func (r *Router) mayHold(c *call, now time.Duration) bool {
+	state := &r.leaderless[c.group.Index]
 	if !c.isHeld && c.attemptCount == 0 && now < state.endTime && (c.request.GetCommand() != nil || c.request.GetQuery() != nil) {
 		if now < state.nextHoldTime {
 			return false

@@ -1,0 +1,240 @@
+// Package directory holds what a node knows about each group: its placement, its leader and the hosted replica.
+package directory
+
+import (
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/nivara-health/quorate/internal/contract/group"
+	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/process/backup/export"
+	"github.com/nivara-health/quorate/internal/protocol/control"
+	"github.com/nivara-health/quorate/internal/protocol/partition"
+	"github.com/nivara-health/quorate/internal/protocol/replica"
+	"github.com/nivara-health/quorate/internal/protocol/replica/recovery"
+	"github.com/nivara-health/quorate/internal/protocol/topology"
+)
+
+// Entry is what a node knows about one group. It is safe for concurrent use.
+type Entry struct {
+	ID group.ID
+	// Index is that of the entry in its directory.
+	Index     int
+	Placement atomic.Pointer[wire.GroupPlacement]
+	// Hosted is nil until this node starts a replica, and then never changes.
+	Hosted           atomic.Pointer[Hosted]
+	IsStartRequested atomic.Bool
+	// IsRetired follows the hosted replica's phase.
+	IsRetired atomic.Bool
+	// Status is the hosted replica's last Status; the zero Status if there is none.
+	Status atomic.Pointer[group.Status]
+	// claimedLeader is the other node that claims to lead, or 0.
+	claimedLeader atomic.Uint32
+	// claimedTerm is the term of that claim.
+	claimedTerm atomic.Uint64
+	// hasUnfencedClaim is true if there is such a claim, and that leader waits for no fence.
+	hasUnfencedClaim atomic.Bool
+}
+
+// SetClaim publishes the best claim of another node to lead. leader is 0 if there is none. It reports whether the leader has changed.
+func (e *Entry) SetClaim(leader group.NodeID, term uint64, isFenced bool) bool {
+	e.claimedTerm.Store(term)
+	e.hasUnfencedClaim.Store(leader != 0 && !isFenced)
+	return e.claimedLeader.Swap(uint32(leader)) != uint32(leader)
+}
+
+// GetService returns nil unless this node hosts a replica.
+func (e *Entry) GetService() group.Service {
+	if hosted := e.Hosted.Load(); hosted != nil {
+		return hosted.Service
+	}
+	return nil
+}
+
+// GetReplicas returns the voters that the topology records.
+func (e *Entry) GetReplicas() []group.NodeID {
+	return topology.DecodeNodeIDs(e.Placement.Load().GetReplicas())
+}
+
+// GetTarget returns the voters that the topology asks for.
+func (e *Entry) GetTarget() []group.NodeID {
+	return topology.DecodeNodeIDs(e.Placement.Load().GetTarget())
+}
+
+// IsPlacedOn reports whether the topology gives node id a part in the group.
+func (e *Entry) IsPlacedOn(id group.NodeID) bool {
+	return slices.Contains(topology.ListGroupNodes(e.Placement.Load()), uint32(id))
+}
+
+// GetLeader returns 0 if no leader is known.
+func (e *Entry) GetLeader() group.NodeID {
+	if leader := e.Status.Load().Leader; leader != 0 {
+		return leader
+	}
+	return group.NodeID(e.claimedLeader.Load())
+}
+
+// IsFenced reports whether the hosted replica of a partition waits for the fence of a cold start.
+func (e *Entry) IsFenced(unixNanos int64) bool {
+	hosted := e.Hosted.Load()
+	return hosted != nil && hosted.Partition != nil && unixNanos <= hosted.Partition.GetFenceUnixNanos()
+}
+
+// IsReady judges a hosted voter by its own state, and any other group by its leader's claim.
+func (e *Entry) IsReady() bool {
+	hosted := e.Hosted.Load()
+	if hosted != nil && (hosted.Replica.GetDetails().Required || e.Status.Load().Leading) {
+		return e.GetLeader() != 0 && hosted.isReady()
+	}
+	return e.hasUnfencedClaim.Load()
+}
+
+// hasMissedColdStart reports whether the group has a leader in a later epoch, where the hosted replica has no vote.
+func (e *Entry) hasMissedColdStart() bool {
+	return recovery.IsInLaterRound(e.claimedTerm.Load(), e.Status.Load().Term)
+}
+
+// Directory lists the partitions in order, then the control group.
+type Directory []*Entry
+
+// New returns a directory without placements, leaders or replicas.
+func New(partitionCount int) Directory {
+	var entries Directory
+	addEntry := func(id group.ID) {
+		entry := &Entry{ID: id, Index: len(entries)}
+		entry.Status.Store(&group.Status{})
+		entries = append(entries, entry)
+	}
+	for partition := range partitionCount {
+		addEntry(group.ID(partition))
+	}
+	addEntry(group.ControlID)
+	return entries
+}
+
+// GetPartitions omits the control group.
+func (d Directory) GetPartitions() []*Entry { return d[:len(d)-1] }
+
+// GetControl returns the entry of the control group.
+func (d Directory) GetControl() *Entry { return d[len(d)-1] }
+
+// FindGroup returns nil if there is no such group.
+func (d Directory) FindGroup(id uint32) *Entry {
+	switch {
+	case id == uint32(group.ControlID):
+		return d.GetControl()
+	case id < uint32(len(d)-1):
+		return d[id]
+	default:
+		return nil
+	}
+}
+
+// Hosted is this node's replica of a group, with its application.
+type Hosted struct {
+	Entry       *Entry
+	Replica     *replica.Replica
+	Application group.Application
+	Service     group.Service
+	// Control is nil for a partition.
+	Control  *control.Control
+	Recorder *export.Recorder
+	// Partition is nil for the control group.
+	Partition *partition.Partition
+}
+
+// Describe returns the group as clients see it.
+func (e *Entry) Describe() *wire.GroupDescription {
+	return &wire.GroupDescription{Id: uint32(e.ID), LeaderNode: uint32(e.GetLeader()), ReplicaNodes: e.Placement.Load().GetReplicas()}
+}
+
+// maxReadyApplyDelay is several times the longest run under the default fuel limit.
+const maxReadyApplyDelay = 5 * time.Second
+
+func (h *Hosted) isReady() bool {
+	return h.Replica.GetApplyDelay() < maxReadyApplyDelay && !h.Entry.hasMissedColdStart() &&
+		h.Entry.Status.Load().CaughtUp && h.Replica.GetDetails().HasAppliedBacklog &&
+		(h.Partition == nil || h.Partition.IsReady())
+}
+
+// IsArchiveStalled reports whether the replica would hold up payouts as a leader.
+func (h *Hosted) IsArchiveStalled() bool {
+	return h.Partition != nil && h.Partition.GetArchiving().IsArchiveStalled()
+}
+
+// DescribeGroup names a group in a message.
+func DescribeGroup(id group.ID) string {
+	if id == group.ControlID {
+		return "the control group"
+	}
+	return fmt.Sprintf("partition %d", id)
+}
+
+// FindLeaderIndex returns the index of the first of nodes that leads a partition, or 0.
+func (d Directory) FindLeaderIndex(nodes []group.NodeID) int {
+	isLeader := map[group.NodeID]bool{}
+	for _, entry := range d.GetPartitions() {
+		isLeader[entry.GetLeader()] = true
+	}
+	return max(slices.IndexFunc(nodes, func(node group.NodeID) bool { return isLeader[node] }), 0)
+}
+
+// ListHosted yields this node's replicas, in order of group.
+func (d Directory) ListHosted(yield func(*Hosted) bool) {
+	for _, entry := range d {
+		if hosted := entry.Hosted.Load(); hosted != nil && !yield(hosted) {
+			return
+		}
+	}
+}
+
+// CountPartitionReplicas counts the hosted partitions that are not retired.
+func (d Directory) CountPartitionReplicas() (replicaCount int) {
+	for hosted := range d.ListHosted {
+		if hosted.Partition != nil && !hosted.Entry.IsRetired.Load() {
+			replicaCount++
+		}
+	}
+	return replicaCount
+}
+
+// CountAssignedPartitions also counts the replicas that have not been created yet.
+func (d Directory) CountAssignedPartitions(self group.NodeID) (partitionCount int) {
+	for _, entry := range d.GetPartitions() {
+		if slices.Contains(entry.GetTarget(), self) {
+			partitionCount++
+		}
+	}
+	return partitionCount
+}
+
+// FindHosted returns nil if this node has no replica of the group.
+func (d Directory) FindHosted(id group.ID) *Hosted {
+	if entry := d.FindGroup(uint32(id)); entry != nil {
+		return entry.Hosted.Load()
+	}
+	return nil
+}
+
+// ListHoldingPartitions returns the partitions that this node leads with a payment hold.
+func (d Directory) ListHoldingPartitions() (partitions []group.ID) {
+	for hosted := range d.ListHosted {
+		if hosted.Partition != nil && hosted.Partition.IsHoldingPayments() {
+			partitions = append(partitions, hosted.Entry.ID)
+		}
+	}
+	return partitions
+}
+
+// ListFollowers returns the current followers of the partitions that self leads.
+func (d Directory) ListFollowers(self group.NodeID) (followers []group.NodeID) {
+	for _, entry := range d.GetPartitions() {
+		if status := entry.Status.Load(); status.Leading {
+			followers = append(followers, status.CurrentNodes...)
+		}
+	}
+	slices.Sort(followers)
+	return slices.DeleteFunc(slices.Compact(followers), func(id group.NodeID) bool { return id == self })
+}

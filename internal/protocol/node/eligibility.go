@@ -1,0 +1,53 @@
+package node
+
+import (
+	"log/slog"
+	"slices"
+
+	"github.com/nivara-health/quorate/internal/contract/group"
+	"github.com/nivara-health/quorate/internal/protocol/clockguard"
+	"github.com/nivara-health/quorate/internal/protocol/node/directory"
+	"github.com/nivara-health/quorate/internal/protocol/node/gossip"
+)
+
+// leaderEligibility decides which hosted replicas decline leadership. It runs on the gossiper's loop.
+type leaderEligibility struct {
+	directory directory.Directory
+	guard     *clockguard.Guard
+	gossiper  *gossip.Gossiper
+	logger    *slog.Logger
+	// states is indexed like directory.
+	states []eligibilityState
+}
+
+type eligibilityState struct {
+	isIneligible bool
+	// isArchiveStalledAlone is true while the replica cannot write a segment, although another has reached the archive.
+	isArchiveStalledAlone bool
+}
+
+// updateLeaderEligibility moves leadership away from an untrusted clock, a stalling process or stalled archive writes.
+// If no replica's clock is trusted the leader stays, because it can still serve reads.
+func (e *leaderEligibility) updateLeaderEligibility() {
+	isTrusted := e.guard.IsTrusted()
+	for hosted := range e.directory.ListHosted {
+		state := &e.states[hosted.Entry.Index]
+		e.updateArchiveStall(hosted, state)
+		isIneligible := !isTrusted && e.gossiper.HasPeerWithTrustedClock(hosted.Entry) || e.gossiper.IsStallingAlone(hosted.Entry) ||
+			state.isArchiveStalledAlone
+		if isIneligible != state.isIneligible {
+			state.isIneligible = isIneligible
+			hosted.Replica.SetLeaderEligible(!isIneligible)
+		}
+	}
+}
+
+// updateArchiveStall sets state.isArchiveStalledAlone, which then lasts as long as the stall.
+func (e *leaderEligibility) updateArchiveStall(hosted *directory.Hosted, state *eligibilityState) {
+	hasAccess := func(id group.NodeID) bool { return e.gossiper.GetHeartbeat(id).GetHasArchiveAccess() }
+	wasStalledAlone := state.isArchiveStalledAlone
+	state.isArchiveStalledAlone = hosted.IsArchiveStalled() && (wasStalledAlone || slices.ContainsFunc(hosted.Entry.GetReplicas(), hasAccess))
+	if state.isArchiveStalledAlone && !wasStalledAlone {
+		e.logger.Warn("declining leadership because this node cannot write to the archive", "partition", hosted.Entry.ID)
+	}
+}

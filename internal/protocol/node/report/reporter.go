@@ -1,0 +1,134 @@
+// Package report tells the leader of the control group that a node runs, its load, and the voters of the groups that it leads.
+package report
+
+import (
+	"slices"
+	"sync/atomic"
+
+	"github.com/nivara-health/quorate/internal/contract/group"
+	"github.com/nivara-health/quorate/internal/contract/loop"
+	"github.com/nivara-health/quorate/internal/contract/network"
+	"github.com/nivara-health/quorate/internal/protocol/control"
+	"github.com/nivara-health/quorate/internal/protocol/node/catalogcache"
+	"github.com/nivara-health/quorate/internal/protocol/node/directory"
+	"github.com/nivara-health/quorate/internal/protocol/node/gossip"
+	"github.com/nivara-health/quorate/internal/protocol/node/nodepb"
+	"github.com/nivara-health/quorate/internal/protocol/replica"
+	"github.com/nivara-health/quorate/internal/protocol/topology"
+)
+
+// Reporter runs on the gossiper's loop. Its exported fields are set before the first call.
+type Reporter struct {
+	NodeID    group.NodeID
+	Loop      loop.Loop
+	Network   network.Network
+	Directory directory.Directory
+	Catalogs  *catalogcache.Cache
+	// ProcessorCount and ReadCPUShares are those of node.Config.
+	ProcessorCount int
+	ReadCPUShares  func() (busyShare, processShare float64)
+
+	load             loadMeter
+	isRemovalBlocked atomic.Bool
+	// settled has the last result of checkCancelledMoves for each group.
+	settled map[group.ID]settledCatalog
+}
+
+// settledCatalog is nodepb.GroupReport.SettledCatalog during term.
+type settledCatalog struct {
+	position *nodepb.CatalogPosition
+	term     uint64
+}
+
+// SetRemovalBlocked sets what the next reports say. It is safe for concurrent use.
+func (r *Reporter) SetRemovalBlocked(isBlocked bool) { r.isRemovalBlocked.Store(isBlocked) }
+
+// ReportPlacement runs in each gossip interval.
+func (r *Reporter) ReportPlacement(beat uint64) {
+	for hosted := range r.Directory.ListHosted {
+		hosted.Entry.IsRetired.Store(hosted.Replica.GetDetails().Phase == replica.PhaseRetired)
+		r.checkCancelledMoves(hosted)
+	}
+	// The offset spreads the reports of all nodes over the interval.
+	if (beat+uint64(r.NodeID))%uint64(control.ReportInterval/gossip.Interval) == 0 {
+		r.SendReport(r.sampleLoad())
+	}
+	if beat%uint64(gossip.StandbyInterval/gossip.Interval) == 1 {
+		r.openStandbyConnections()
+	}
+}
+
+// checkCancelledMoves asks the leader whether the destinations of its group's cancelled moves are out of it for good.
+func (r *Reporter) checkCancelledMoves(hosted *directory.Hosted) {
+	if cancelled := hosted.Entry.Placement.Load().GetCancelledNodes(); len(cancelled) > 0 && hosted.Entry.Status.Load().Leading {
+		if r.settled == nil {
+			r.settled = map[group.ID]settledCatalog{}
+		}
+		position := r.Catalogs.GetPosition()
+		hosted.Replica.ConfirmAbsence(topology.DecodeNodeIDs(cancelled), func(term uint64) {
+			r.Loop.Post(func() { r.settled[hosted.Entry.ID] = settledCatalog{position, term} })
+		})
+	}
+}
+
+func (r *Reporter) getSettledCatalog(id group.ID, term uint64) *nodepb.CatalogPosition {
+	if settled := r.settled[id]; settled.term == term {
+		return settled.position
+	}
+	return &nodepb.CatalogPosition{}
+}
+
+// openStandbyConnections sends an empty message to each other replica on the lane of appends, which followers do
+// not use between them. A new leader's first entry would otherwise wait for two TLS handshakes in turn.
+func (r *Reporter) openStandbyConnections() {
+	var peers []group.NodeID
+	for _, entry := range r.Directory {
+		if entry.IsPlacedOn(r.NodeID) {
+			peers = append(peers, entry.GetReplicas()...)
+		}
+	}
+	slices.Sort(peers)
+	for _, peer := range slices.Compact(peers) {
+		if peer != r.NodeID {
+			r.Network.Send(peer, network.LaneNormal, nodepb.EncodeGossip(&nodepb.Gossip{}))
+		}
+	}
+}
+
+// SendReport tells the control group's leader that this node runs, and the voters of the groups that it leads.
+func (r *Reporter) SendReport(load *nodepb.LoadReport) {
+	leader := r.Directory.GetControl().GetLeader()
+	if leader == 0 {
+		return
+	}
+	report := &nodepb.NodeReport{Load: load, BlocksRemoval: r.isRemovalBlocked.Load()}
+	for hosted := range r.Directory.ListHosted {
+		if status := hosted.Entry.Status.Load(); status.Leading && !status.ReplacingVoter {
+			report.Groups = append(report.Groups, &nodepb.GroupReport{
+				Group: uint32(hosted.Entry.ID), Term: status.Term,
+				Voters: topology.EncodeNodeIDs(status.Voters), CurrentNodes: topology.EncodeNodeIDs(status.CurrentNodes),
+				SettledCatalog: r.getSettledCatalog(hosted.Entry.ID, status.Term),
+			})
+		}
+	}
+	r.Network.Send(leader, network.LaneUrgent, nodepb.EncodeGossip(&nodepb.Gossip{Content: &nodepb.Gossip_NodeReport{NodeReport: report}}))
+}
+
+// HandleReport passes a node's report to the hosted replica of the control group.
+func (r *Reporter) HandleReport(from group.NodeID, report *nodepb.NodeReport) {
+	hosted := r.Directory.GetControl().Hosted.Load()
+	if hosted == nil {
+		return
+	}
+	var groups []control.GroupReport
+	for _, led := range report.Groups {
+		if entry := r.Directory.FindGroup(led.Group); entry != nil {
+			groups = append(groups, control.GroupReport{
+				Index: entry.Index, Term: led.Term,
+				IsFromEarlierRelease: led.SettledCatalog == nil, SettledEpoch: led.SettledCatalog.GetEpoch(), SettledLogIndex: led.SettledCatalog.GetLogIndex(),
+				GroupReport: topology.GroupReport{Leader: uint32(from), Voters: led.Voters, CurrentNodes: led.CurrentNodes},
+			})
+		}
+	}
+	hosted.Control.RecordReport(from, groups, r.decodeLoad(report.Load), report.BlocksRemoval)
+}
