@@ -69,6 +69,12 @@ often jumped to the next instruction. Go resumes only after a call, or before `d
 instead of running the wrong block. A one-off check of the test binary of `encoding/json` found all 56,415 resume
 addresses among the remaining targets, and no conditional Go call other than those of `morestack` and `sigpanic`.
 
+## One scan of the cards, and short strings
+
+The check of package state and the reset each scanned the card table. They now share one scan, and the encoder copies a string of
+under 128 bytes without a call. Both binaries of `BenchmarkSubmitClaim/lines=5` ran at once on one core, 30 times: the medians were 11.2 and 10.7 µs,
+so 4% for the two changes together, with equal fuel. The rest of the profile is flat: no guest function has more than 3%.
+
 ## What failed
 
 - **One bounds check for all fields behind a pointer.** A pass of 110 lines converted each pointer once in straight-line

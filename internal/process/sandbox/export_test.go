@@ -41,7 +41,10 @@ func (in Instance) Run(invocation *execution.Invocation, host execution.Host) (E
 }
 
 // Reset reports whether the instance can be reused.
-func (in Instance) Reset() bool { return in.reset() }
+func (in Instance) Reset() bool {
+	in.memory.collectWritten()
+	return in.reset()
+}
 
 // Close releases the instance.
 func (in Instance) Close() { in.close() }

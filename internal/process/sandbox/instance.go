@@ -145,7 +145,7 @@ func newCallDepthRejection() *wire.Rejection {
 	return &wire.Rejection{Code: execution.RejectionMemoryExhausted, Message: message}
 }
 
-// reset returns the instance to the image, and reports whether it can be reused.
+// reset returns the instance to the image, and reports whether it can be reused. It requires collectWritten.
 func (in *instance) reset() bool {
 	image := &in.module.image
 	if len(in.memory.guest) > len(image.memory)+maxRetainedBytes ||
@@ -155,7 +155,7 @@ func (in *instance) reset() bool {
 	if in.module.options.useFullReset {
 		in.memory.restoreAll(image.memory)
 	} else {
-		in.memory.restoreMarked(image.memory)
+		in.memory.restoreWritten(image.memory)
 	}
 	in.restoreGlobals()
 	in.resetNativeStack()

@@ -22,9 +22,14 @@ type linearMemory struct {
 	cards []byte
 	// guest is the memory that the guest can address now. It follows cards.
 	guest []byte
+	// written holds the ranges that collectWritten has found, until they are restored.
+	written []byteRange
 	// isResizing makes Reallocate keep the length of guest.
 	isResizing bool
 }
+
+// byteRange is the guest addresses from start to before end. It may exceed guest memory.
+type byteRange struct{ start, end uint32 }
 
 func newLinearMemory(reservedBytes int, limitPages uint32) (*linearMemory, error) {
 	length := reservedBytes + int(limitPages)*rewrite.PageBytes
@@ -91,8 +96,8 @@ func (m *linearMemory) markWritten(address, length int) {
 	}
 }
 
-// restoreMarked undoes every write since memory last equalled image.
-func (m *linearMemory) restoreMarked(image []byte) {
+// collectWritten clears the cards, and appends to written the ranges that they stood for, in ascending order.
+func (m *linearMemory) collectWritten() {
 	cards := m.getActiveCards()
 	for end := 0; ; {
 		distance := bytes.IndexByte(cards[end:], rewrite.CardMark)
@@ -103,13 +108,22 @@ func (m *linearMemory) restoreMarked(image []byte) {
 		for end = first; end < len(cards) && cards[end] != 0; end++ {
 			cards[end] = 0
 		}
-		m.restoreRange(image, first*rewrite.CardBytes-rewrite.CardPrefixBytes, end*rewrite.CardBytes+rewrite.CardSuffixBytes)
+		start := max(first*rewrite.CardBytes-rewrite.CardPrefixBytes, 0)
+		m.written = append(m.written, byteRange{uint32(start), uint32(end*rewrite.CardBytes + rewrite.CardSuffixBytes)})
 	}
 }
 
-// restoreAll has the effect of restoreMarked, without relying on the card table.
+// restoreWritten undoes every write since memory last equalled image. It requires collectWritten.
+func (m *linearMemory) restoreWritten(image []byte) {
+	for _, written := range m.written {
+		m.restoreRange(image, int(written.start), int(written.end))
+	}
+	m.written = m.written[:0]
+}
+
+// restoreAll has the effect of restoreWritten, without relying on the card table.
 func (m *linearMemory) restoreAll(image []byte) {
-	clear(m.getActiveCards())
+	m.written = m.written[:0]
 	m.restoreRange(image, 0, len(m.guest))
 }
 
@@ -118,7 +132,7 @@ func (m *linearMemory) getActiveCards() []byte {
 }
 
 func (m *linearMemory) restoreRange(image []byte, start, end int) {
-	start, end = max(start, 0), min(end, len(m.guest))
+	end = min(end, len(m.guest))
 	if start < len(image) {
 		start += copy(m.guest[start:end], image[start:])
 	}

@@ -99,24 +99,18 @@ func (s *packageState) buildIndex(imageBytes uint32) {
 	}
 }
 
-// findChange returns the rejection for the first range in which memory differs from image, or nil.
+// findChange returns the rejection for the first range in which memory differs from image, or nil. It requires collectWritten.
 func (s *packageState) findChange(memory *linearMemory, image []byte) *wire.Rejection {
-	cards := memory.cards[:min(len(s.firstRangeIndexes), len(memory.cards))]
-	for card := 0; card < len(cards); card++ {
-		if cards[card] == 0 {
-			distance := bytes.IndexByte(cards[card:], rewrite.CardMark)
-			if distance < 0 {
-				break
-			}
-			card += distance
+	for _, written := range memory.written {
+		card := int(written.start+rewrite.CardPrefixBytes) / rewrite.CardBytes
+		if card >= len(s.firstRangeIndexes) {
+			break
 		}
-		cardStart := uint32(max(card*rewrite.CardBytes-rewrite.CardPrefixBytes, 0))
-		cardEnd := uint32((card+1)*rewrite.CardBytes + rewrite.CardSuffixBytes)
 		for _, current := range s.ranges[s.firstRangeIndexes[card]:] {
-			if current.start >= cardEnd {
+			if current.start >= written.end {
 				break
 			}
-			if start, end := max(current.start, cardStart), min(current.end, cardEnd); !bytes.Equal(memory.guest[start:end], image[start:end]) {
+			if start, end := max(current.start, written.start), min(current.end, written.end); !bytes.Equal(memory.guest[start:end], image[start:end]) {
 				return &wire.Rejection{Code: execution.RejectionHandlerError, Message: "handler changed the package-level state " +
 					s.names[current.nameIndex] + ", which is reset after each run: keep it in a table, or exempt its package with //quorate:allow-reset"}
 			}

@@ -100,6 +100,7 @@ func (p *instancePool) invokeInSlot(
 	if err == nil && outcome.Rejection == nil && !in.isFinished {
 		outcome.Rejection = &wire.Rejection{Code: execution.RejectionHandlerError, Message: "module returned without calling finish"}
 	}
+	in.memory.collectWritten()
 	if invocation.ChecksPackageState && err == nil && in.isFinished && outcome.Rejection.GetCode() != execution.RejectionPanic {
 		if rejection := in.module.state.findChange(in.memory, in.module.image.memory); rejection != nil {
 			outcome.Result, outcome.Rejection = nil, rejection

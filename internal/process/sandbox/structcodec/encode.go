@@ -32,11 +32,23 @@ func (c *Codec) appendFields(output []byte, layout *Layout, value []byte) (_ []b
 			output, unknown = appendUnknownBelow(output, unknown, protowire.Number(f.tag>>3))
 		}
 		element := value[f.offset:]
-		if f.shortTag != 0 && f.kind == kindInt {
-			if number := int64(binary.LittleEndian.Uint64(element)); number != 0 {
-				output = binary.AppendVarint(append(output, f.shortTag), number)
+		if f.shortTag != 0 {
+			word := binary.LittleEndian.Uint64(element)
+			if f.kind == kindInt {
+				if word != 0 {
+					output = binary.AppendVarint(append(output, f.shortTag), int64(word))
+				}
+				continue
 			}
-			continue
+			// A string whose length takes one byte, and for which readString would not fail.
+			length := binary.LittleEndian.Uint64(element[wordBytes:])
+			isInBounds := word < uint64(len(c.Memory)) && word+length <= uint64(len(c.Memory))
+			if length < 0x80 && isInBounds && len(output)+int(length) <= c.MaxOutputBytes && c.Fuel >= int64(length)*byteFuel {
+				if c.Fuel -= int64(length) * byteFuel; length > 0 {
+					output = append(append(output, f.shortTag, byte(length)), c.Memory[word:word+length]...)
+				}
+				continue
+			}
 		}
 		if f.poolAddress != 0 {
 			output, err = c.appendList(output, f, element)
