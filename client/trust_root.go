@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strings"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -97,6 +98,24 @@ func (t *TrustRoot) VerifyReceipt(proof *Proof, receipt Receipt) error {
 		return err
 	}
 	return proof.Verify(receipt)
+}
+
+// VerifyEffectResult verifies the proofs of the leaf that committed an intent and of a leaf with its result.
+// It returns the outcome for the idempotency key: "applied", "declined" or "needs_review".
+func (t *TrustRoot) VerifyEffectResult(intentProof, resultProof *Proof, key string) (outcome string, err error) {
+	intent, err := t.Verify(intentProof)
+	if err != nil {
+		return "", fmt.Errorf("the proof of the intent: %w", err)
+	}
+	result, err := t.Verify(resultProof)
+	if err != nil {
+		return "", fmt.Errorf("the proof of the result: %w", err)
+	}
+	confirmed, err := result.leaf.ConfirmEffectResult(intent.leaf.Leaf, intent.LeafIndex, key)
+	if err != nil {
+		return "", err
+	}
+	return strings.ToLower(strings.TrimPrefix(confirmed.String(), "EFFECT_OUTCOME_")), nil
 }
 
 // ConfirmContent checks that the leaf binds the JSON request and, unless it is

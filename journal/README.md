@@ -56,6 +56,7 @@ the [manual](../README.md#documentation) describes the present. "Reverted" marks
 
 ## Archive, backups and proofs
 
+- [audit-leaves](audit-leaves.md): Cheaper audit leaves
 - [audit-ledger](audit-ledger.md): The audit ledger and its archive
 - [archive-identity](archive-identity.md): The archive's identity, and storage that counts as empty
 - [archive-read-ahead](archive-read-ahead.md): Reading the archive ahead (reverted)

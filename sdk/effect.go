@@ -59,7 +59,10 @@ func (e *Effect[Payload]) Callback(name string, function func(*Context, EffectRe
 		}
 		return nil, function((*Context)(call.GetContextAddress()), result)
 	}
-	return Handler{compiled: guest.Handler{Name: name, Kind: guest.KindCallback, Run: run}, effectName: e.compiled.Name, err: err}
+	return Handler{
+		compiled:   guest.Handler{Name: name, Kind: guest.KindCallback, Run: run},
+		effectName: e.compiled.Name, effectEntityType: e.entityType, err: err,
+	}
 }
 
 // EffectKey joins parts into a business key, such as "7:r05/M172:C1" for

@@ -14,7 +14,10 @@ type Handler struct {
 	compiled guest.Handler
 	// effectName is set for a callback and for a lost-payment handler.
 	effectName string
-	err        error
+	// effectEntityType is set for a callback, and appliedUpdate by UpdateWhenApplied.
+	effectEntityType string
+	appliedUpdate    *RowUpdate
+	err              error
 }
 
 // Empty is the result of a handler that returns no data.

@@ -153,6 +153,11 @@ func (b *programBuilder) addHandler(handler Handler) error {
 			return errors.New(`entity type "` + entity.EntityType + `" is missing from Module.EntityTypes`)
 		}
 	}
+	if handler.appliedUpdate != nil {
+		if err := b.bindUpdate(&handler); err != nil {
+			return err
+		}
+	}
 	b.program.Handlers = append(b.program.Handlers, handler.compiled)
 	if handler.effectName != "" {
 		return b.bindToEffect(handler.effectName, &handler.compiled)

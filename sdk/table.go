@@ -32,7 +32,7 @@ func NewTable[Row any](entityType *EntityType, name string) *Table[Row] {
 	return &Table[Row]{entityType.addTable(name, guest.KindKeyed, reflect.TypeFor[Row]())}
 }
 
-// Declare names a row that a handler reads, for [EntityType.Declare].
+// Declare names a row that a handler reads, for [EntityType.Declare] or a [RowUpdate].
 func (t *Table[Row]) Declare(keyTemplate string) RowDeclaration {
 	return RowDeclaration{t.entityType, t.compiled.Name, keyTemplate}
 }
@@ -96,7 +96,7 @@ func NewRecord[Row any](entityType *EntityType, name string) *Record[Row] {
 	return &Record[Row]{entityType.addTable(name, guest.KindRecord, reflect.TypeFor[Row]())}
 }
 
-// Declare states that a handler reads the record, for [EntityType.Declare].
+// Declare states that a handler reads the record, for [EntityType.Declare] or a [RowUpdate].
 func (r *Record[Row]) Declare() RowDeclaration {
 	return RowDeclaration{r.entityType, r.compiled.Name, ""}
 }

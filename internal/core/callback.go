@@ -2,7 +2,6 @@ package core
 
 import (
 	"slices"
-	"sync"
 
 	"github.com/nivara-health/quorate/internal/contract/execution"
 	"github.com/nivara-health/quorate/internal/contract/kv"
@@ -14,10 +13,12 @@ import (
 	"github.com/nivara-health/quorate/internal/library/placement"
 	"github.com/nivara-health/quorate/internal/library/probe"
 	"github.com/nivara-health/quorate/internal/library/schema"
+	"github.com/nivara-health/quorate/internal/library/version"
 )
 
 var (
 	stepRunCallback     = probe.NewStep("core.run_callback")
+	stepRunUpdate       = probe.NewStep("core.run_declared_update")
 	stepDeferCallback   = probe.NewStep("core.defer_callback")
 	stepDuplicateResult = probe.NewStep("core.discard_duplicate_effect_result")
 )
@@ -36,9 +37,32 @@ type callbackRunner struct {
 	committer *committer
 }
 
-// applyEffectResult takes the intent that is pending under the sequence of result, or nil.
-func (c *callbackRunner) applyEffectResult(result *wire.EffectResult, intent *wire.Intent) {
-	if intent == nil || intent.Key != result.Key {
+// callbackScratch is the memory for results and callbacks. Nothing in it may be kept beyond one item.
+type callbackScratch struct {
+	batch  resultBatch
+	shared sharedLeaf
+	target callbackTarget
+	update updateRun
+
+	id       audit.ResultID
+	call     call
+	command  wire.Command
+	declared [1]schema.Access
+	request  []byte
+}
+
+// applyEffectResult applies a result that is in no batch.
+func (c *callbackRunner) applyEffectResult(result *wire.EffectResult) {
+	intent := &c.scratch.callback.batch.intents[0]
+	*intent = wire.Intent{}
+	c.scratch.KeyBuffer = state.AppendIntentKey(c.scratch.KeyBuffer[:0], state.PendingPrefix, result.Gateway, result.Sequence)
+	c.store.ReadAliasedRecord(c.scratch.KeyBuffer, intent)
+	c.applyResultToIntent(result, intent)
+}
+
+// applyResultToIntent takes the intent that is pending under the sequence of result, or an empty one.
+func (c *callbackRunner) applyResultToIntent(result *wire.EffectResult, intent *wire.Intent) {
+	if intent.Sequence == 0 || intent.Key != result.Key {
 		if c.store.Err() == nil {
 			stepDuplicateResult.Record()
 		}
@@ -69,42 +93,33 @@ func (c *callbackRunner) recordEffectOutcome(intent *wire.Intent, outcome wire.E
 	default:
 		intent.State = wire.IntentState_INTENT_STATE_NEEDS_REVIEW
 		c.outboxes.insertIntent(intent)
-		c.committer.commitOutcome(new(callbackRun).describeResult(c, intent))
+		leaf := c.describeResult(intent)
+		c.commitOwnLeaf(&leaf)
 		return
 	}
 	c.runCallback(intent)
 }
 
-// callbackRun is the memory for one result's leaf and callback. Nothing in it may be kept beyond that.
-type callbackRun struct {
-	id       [state.CommandIDBytes]byte
-	leaf     leafInput
-	call     call
-	command  wire.Command
-	declared [1]schema.Access
-	request  []byte
+// describeResult returns the leaf of a result without a callback run. commitOwnLeaf completes it.
+func (c *callbackRunner) describeResult(intent *wire.Intent) leafInput {
+	leaf := leafInput{kind: audit.KindEffectResult, codeHash: intent.CodeHash, unixNanos: state.GetRunTime(c.metadata), intent: intent}
+	if !version.KeyedLeaves.AppliesAt(c.metadata.Version) {
+		leaf.seed = c.entry.DeriveSeed()
+	}
+	return leaf
 }
 
-// callbackRuns is shared by all Machines, as scratchPool is.
-var callbackRuns = sync.Pool{New: func() any { return &callbackRun{} }}
-
-// describeResult returns the leaf of a result without a callback run.
-func (r *callbackRun) describeResult(c *callbackRunner, intent *wire.Intent) *leafInput {
-	r.id = audit.MakeEffectResultID(intent)
+// commitOwnLeaf commits a result with a leaf of audit.KindEffectResult.
+func (c *callbackRunner) commitOwnLeaf(leaf *leafInput) {
+	c.committer.ledger.finishSharedLeaf()
+	intent := leaf.intent
 	digester := c.scratch.Digester.AddString(intent.Key).AddUint64(uint64(intent.Outcome)).AddString(intent.Detail)
 	if len(intent.ResponseBody) > 0 {
 		digester = digester.AddBytes(intent.ResponseBody)
 	}
-	r.leaf = leafInput{
-		kind:        audit.KindEffectResult,
-		commandID:   r.id[:],
-		codeHash:    intent.CodeHash,
-		requestHash: digester.Sum(),
-		seed:        c.entry.DeriveSeed(),
-		unixNanos:   state.GetRunTime(c.metadata),
-		intent:      intent,
-	}
-	return &r.leaf
+	c.scratch.callback.id = audit.MakeEffectResultID(intent)
+	leaf.commandID, leaf.requestHash = c.scratch.callback.id[:], digester.Sum()
+	c.committer.commitOutcome(leaf)
 }
 
 // runCallback gives the outcome of a removed intent to the active version of
@@ -113,55 +128,114 @@ func (c *callbackRunner) runCallback(intent *wire.Intent) { c.tryCallback(intent
 
 // tryCallback is runCallback after the failed tries that failure, which may be nil, describes.
 func (c *callbackRunner) tryCallback(intent *wire.Intent, failure *wire.SendFailure) {
-	run, _ := callbackRuns.Get().(*callbackRun)
-	defer callbackRuns.Put(run)
-	leaf, callback := run.describeResult(c, intent), run.resolveCallback(c, intent)
+	leaf, target, isFinished := c.describeResult(intent), c.findTarget(intent), false
 	switch {
-	case callback == nil:
+	case target.handler == nil:
+		isFinished = true
 	case c.holds.IsLocked(intent.Entity):
 		stepDeferCallback.Record()
 		intent.State = wire.IntentState_INTENT_STATE_CALLBACK_PENDING
 		c.outboxes.insertIntent(intent)
 		c.store.Set(append(makeCallbackPrefix(intent.Entity), getIntentKey(intent)...), getIntentKey(intent))
-	case c.deferThrottledCallback(intent, callback, failure):
+	case c.deferThrottledCallback(intent, target.version.Manifest.Module, failure):
 	default:
-		stepRunCallback.Record()
-		leaf.codeHash, leaf.handler = callback.version.CodeHash[:], callback.handler.Name
-		if err := c.modules.CheckFallback(callback.version); err != nil {
-			c.scratch.workspace.consumedFuel = 0
-			leaf.outcome = &corepb.Outcome{
-				Status: corepb.OutcomeStatus_OUTCOME_STATUS_COMMITTED, UnixNanos: leaf.unixNanos,
-				Rejection: &wire.Rejection{Code: execution.RejectionHandlerError, Message: err.Error()},
-			}
-		} else {
-			leaf.outcome = c.runner.runHandler(callback, nil, leaf.unixNanos, leaf.seed)
-		}
-		if leaf.outcome.Status != corepb.OutcomeStatus_OUTCOME_STATUS_COMMITTED || leaf.outcome.Rejection != nil {
-			intent.State = wire.IntentState_INTENT_STATE_CALLBACK_FAILED
-			intent.CallbackError = leaf.outcome.Rejection.GetCode()
-			c.outboxes.insertIntent(intent)
-		}
-		c.settleCallback(intent, callback, failure, leaf.outcome)
+		leaf.codeHash, leaf.handler = target.version.CodeHash[:], target.handler.Name
+		isFinished = c.runDeclaredUpdate(&leaf, target) || c.runCallbackHandler(&leaf, target, failure)
 	}
-	c.committer.commitOutcome(leaf)
+	if ledger := c.committer.ledger; isFinished && c.scratch.callback.batch.isOpen && ledger.canShareLeaf(&leaf) {
+		ledger.addToSharedLeaf(&leaf)
+		for _, write := range leaf.outcome.GetWrites() {
+			c.store.ApplyWrite(write)
+		}
+		return
+	}
+	c.commitOwnLeaf(&leaf)
 }
 
-// resolveCallback returns nil if the effect has no callback.
-func (r *callbackRun) resolveCallback(c *callbackRunner, intent *wire.Intent) *call {
-	version := c.modules.GetVersion(intent.CodeHash)
-	if version == nil {
-		return nil
+// runDeclaredUpdate reports whether target has an update that applies, and then sets the outcome of leaf.
+func (c *callbackRunner) runDeclaredUpdate(leaf *leafInput, target *callbackTarget) bool {
+	if target.update == nil {
+		return false
+	}
+	outcome, writtenBytes := c.scratch.callback.update.runUpdate(c.store, target.update, leaf.intent)
+	if outcome == nil {
+		return false
+	}
+	stepRunUpdate.Record()
+	if c.runner.candidate != nil { // A replay compares the callbacks of the two versions, and commits neither run.
+		c.runner.runHandler(c.prepareCall(target, leaf.intent), nil, leaf.unixNanos, c.entry.ComputeSeed(c.entry.SeedNumber))
+	}
+	leaf.outcome = outcome
+	c.entry.Budget.ChargeBytes(c.entry.Budget.GetCallbackClass(), writtenBytes)
+	return true
+}
+
+// runCallbackHandler sets the outcome of leaf, and reports whether it commits. If not, the intent returns to the outbox.
+func (c *callbackRunner) runCallbackHandler(leaf *leafInput, target *callbackTarget, failure *wire.SendFailure) bool {
+	stepRunCallback.Record()
+	intent := leaf.intent
+	if version.KeyedLeaves.AppliesAt(c.metadata.Version) {
+		leaf.seed = c.entry.DeriveSeed()
+	}
+	if target.fallbackErr != nil {
+		c.scratch.workspace.consumedFuel = 0
+		leaf.outcome = &corepb.Outcome{
+			Status: corepb.OutcomeStatus_OUTCOME_STATUS_COMMITTED, UnixNanos: leaf.unixNanos,
+			Rejection: &wire.Rejection{Code: execution.RejectionHandlerError, Message: target.fallbackErr.Error()},
+		}
+	} else {
+		leaf.outcome = c.runner.runHandler(c.prepareCall(target, intent), nil, leaf.unixNanos, leaf.seed)
+	}
+	isCommitted := leaf.outcome.Status == corepb.OutcomeStatus_OUTCOME_STATUS_COMMITTED && leaf.outcome.Rejection == nil
+	if !isCommitted {
+		intent.State = wire.IntentState_INTENT_STATE_CALLBACK_FAILED
+		intent.CallbackError = leaf.outcome.Rejection.GetCode()
+		c.outboxes.insertIntent(intent)
+	}
+	c.settleCallback(intent, target.version.Manifest.Module, failure, leaf.outcome)
+	return isCommitted
+}
+
+// callbackTarget is what receives the results of the intents of one effect and one emitting version.
+type callbackTarget struct {
+	emitter *modules.Version
+	effect  string
+	// handler is nil if the effect has no callback. The other fields are then unset.
+	handler *schema.Handler
+	version *modules.Version
+	// update is nil unless it may replace handler.
+	update *schema.AppliedUpdate
+	// fallbackErr says why version, which is not the active one, may not run.
+	fallbackErr error
+}
+
+// findTarget returns a target that is valid until the next call. No version changes during a batch, so that reuses it.
+func (c *callbackRunner) findTarget(intent *wire.Intent) *callbackTarget {
+	target, emitter := &c.scratch.callback.target, c.modules.GetVersion(intent.CodeHash)
+	if c.scratch.callback.batch.isOpen && target.emitter == emitter && target.effect == intent.Effect {
+		return target
+	}
+	if *target = (callbackTarget{emitter: emitter, effect: intent.Effect}); emitter == nil {
+		return target
 	}
 	// The emitting version serves where the active one lacks the effect: after a
 	// rollback, or on a partition that a deployment has not reached yet.
-	if active := c.modules.GetActiveVersion(version.Manifest.Module); active != nil && active != version &&
-		active.GetEffect(intent.Effect).GetCallback() != "" {
-		version = active
+	selected := c.modules.GetActiveVersion(emitter.Manifest.Module)
+	if selected == nil || selected.GetEffect(intent.Effect).GetCallback() == "" {
+		selected = emitter
 	}
-	handler := version.GetHandler(version.GetEffect(intent.Effect).GetCallback())
-	if handler == nil {
-		return nil
+	if target.handler = selected.GetHandler(selected.GetEffect(intent.Effect).GetCallback()); target.handler == nil {
+		return target
 	}
+	target.version, target.fallbackErr = selected, c.modules.CheckFallback(selected)
+	if target.fallbackErr == nil && version.DeclaredUpdates.AppliesAt(c.metadata.Version) {
+		target.update = selected.GetAppliedUpdate(intent.Effect)
+	}
+	return target
+}
+
+// prepareCall returns a call that is valid until the next.
+func (c *callbackRunner) prepareCall(target *callbackTarget, intent *wire.Intent) *call {
 	_, entityID := placement.ParseEntity(intent.Entity)
 	request := wire.CallbackRequest{
 		Payload:  intent.Payload,
@@ -171,12 +245,12 @@ func (r *callbackRun) resolveCallback(c *callbackRunner, intent *wire.Intent) *c
 		EntityId: entityID,
 		Body:     intent.ResponseBody,
 	}
-	size := request.SizeVT()
-	r.request = slices.Grow(state.ResetBuffer(r.request), size)[:size]
+	r, size := &c.scratch.callback, request.SizeVT()
+	r.id, r.request = audit.MakeEffectResultID(intent), slices.Grow(state.ResetBuffer(r.request), size)[:size]
 	_, _ = request.MarshalToSizedBufferVT(r.request) // It has no nested message, so it cannot fail.
 	r.command = wire.Command{Id: r.id[:], Payload: r.request, Home: intent.Entity}
 	r.declared[0] = schema.Access{Entity: intent.Entity}
-	r.call = call{command: &r.command, version: version, handler: handler, declared: r.declared[:], isAllLocal: true}
+	r.call = call{command: &r.command, version: target.version, handler: target.handler, declared: r.declared[:], isAllLocal: true}
 	return &r.call
 }
 

@@ -40,6 +40,7 @@ func (c *committer) applyChanges(outcome *corepb.Outcome, codeHash []byte, leafI
 		if len(intent.CodeHash) == 0 { // Only the intent of a callee names its version.
 			intent.CodeHash = codeHash
 		}
+		intent.KeyMask, c.entry.UnusedKeyMask = c.entry.UnusedKeyMask, 0
 		c.outboxes.recordCause(intent, &c.entry.LastLeafCause)
 		c.outboxes.addIntent(intent, intent.CodeHash, leafIndex)
 	}

@@ -23,8 +23,7 @@ func (c *testCluster) listIntents(id group.ID, pending bool) []*wire.Intent {
 }
 
 func (c *testCluster) reportResult(id group.ID, intent *wire.Intent, outcome wire.EffectOutcome) {
-	result := &wire.EffectResult{Gateway: intent.Gateway, Sequence: intent.Sequence, Key: intent.Key, Outcome: outcome}
-	c.applyItems(id, &corepb.Item{Operation: &corepb.Item_EffectResult{EffectResult: result}})
+	c.applyResults(id, newResult(intent, outcome))
 }
 
 func (c *testCluster) newOperation(action wire.EffectAction, intent *wire.Intent) *corepb.Item {

@@ -128,14 +128,12 @@ func TestCallbacksBeyondTheBudgetRunInLaterEntries(t *testing.T) {
 	for index := range intentCount {
 		c.run(fmt.Sprint("emit:a/1:", index), "a/1")
 	}
-	var items []*corepb.Item
+	var results []*wire.EffectResult
 	for _, intent := range c.listIntents(0, true) {
-		items = append(items, &corepb.Item{Operation: &corepb.Item_EffectResult{EffectResult: &wire.EffectResult{
-			Gateway: intent.Gateway, Sequence: intent.Sequence, Key: intent.Key,
-			Outcome: wire.EffectOutcome_EFFECT_OUTCOME_APPLIED, ResponseBody: []byte(strings.Repeat("x", 250_000)),
-		}}})
+		result := newResult(intent, outcomeApplied)
+		result.ResponseBody, results = []byte(strings.Repeat("x", 250_000)), append(results, result)
 	}
-	c.applyItems(0, items...)
+	c.applyResults(0, results...)
 	// The budget of callbacks, and then that of sends, each cover 68 runs.
 	require.Equal(t, uint64(intentCount-2*68), c.partitions[0].outboxes.ListOutboxes()[0].CallbackPendingCount)
 	c.runSendsFor(0)

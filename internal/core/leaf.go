@@ -7,6 +7,7 @@ import (
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/core/modules"
 	"github.com/nivara-health/quorate/internal/library/audit"
+	"github.com/nivara-health/quorate/internal/library/version"
 )
 
 // leafInput is what one audit leaf binds.
@@ -15,8 +16,9 @@ type leafInput struct {
 	commandID   []byte
 	codeHash    []byte
 	requestHash audit.Hash
-	seed        audit.Hash
-	unixNanos   int64
+	// seed is ignored from version.KeyedLeaves on.
+	seed      audit.Hash
+	unixNanos int64
 	// outcome holds the result and the changes; nil if there are none.
 	outcome *corepb.Outcome
 	// send is set for a sent command. The leaf does not record it.
@@ -27,37 +29,56 @@ type leafInput struct {
 	intent        *wire.Intent
 }
 
-func (l *Ledger) appendLeaf(input *leafInput) (uint64, audit.Hash) {
-	leaf := audit.Leaf{
-		Kind:      input.kind,
-		Partition: uint16(l.partition),
-		Epoch:     l.lineage.GetEpoch(),
-		LogIndex:  l.entry.Index,
-		UnixNanos: input.unixNanos,
-	}
-	copy(leaf.CommandID[:], input.commandID)
-	copy(leaf.CodeHash[:], input.codeHash)
-	salt := l.scratch.Digester.AddString("salt").AddBytes(input.seed[:]).Sum()
-	copy(leaf.Salt[:], salt[:])
+func (l *Ledger) newLeaf(kind audit.LeafKind, unixNanos int64, codeHash []byte) audit.Leaf {
+	leaf := audit.Leaf{Kind: kind, Partition: uint16(l.partition), Epoch: l.lineage.GetEpoch(), LogIndex: l.entry.Index, UnixNanos: unixNanos}
+	copy(leaf.CodeHash[:], codeHash)
+	return leaf
+}
 
-	outcome := input.outcome
-	leaf.ReferenceVersion = outcome.GetReferenceVersion()
-	leaf.RequestDigest = l.scratch.Digester.DigestRequest(&leaf, &input.requestHash)
-	leaf.ResultDigest = l.scratch.Digester.DigestResult(&leaf, outcome.GetResult(), outcome.GetRejection())
-	l.scratch.Digester.AddBytes(input.seed[:]).AddUint64(uint64(len(outcome.GetWrites())))
+// addLeafKey begins the change digest of the next leaf. The digest is then secret-keyed and unique, so it also serves as the salt.
+func (l *Ledger) addLeafKey(digester *audit.Digester) {
+	digester.AddBytes(l.entry.Seed).AddUint64(l.tree.GetSize())
+}
+
+// addChanges accepts a nil outcome.
+func addChanges(digester *audit.Digester, outcome *corepb.Outcome) {
+	digester.AddUint64(uint64(len(outcome.GetWrites())))
 	for _, write := range outcome.GetWrites() {
-		l.scratch.Digester.AddBytes(write.Key).AddBytes(write.Value)
+		digester.AddBytes(write.Key).AddBytes(write.Value)
 	}
 	for _, intent := range outcome.GetIntents() {
-		l.scratch.Digester.AddString(intent.Key).AddString(intent.Gateway).AddBytes(intent.Payload)
+		digester.AddString(intent.Key).AddString(intent.Gateway).AddBytes(intent.Payload)
 	}
 	for _, send := range outcome.GetSends() {
 		command := send.Command
-		l.scratch.Digester.AddBytes(command.Id).AddString(command.Module).AddString(command.Handler).
-			AddBytes(command.Payload)
+		digester.AddBytes(command.Id).AddString(command.Module).AddString(command.Handler).AddBytes(command.Payload)
 	}
-	leaf.ChangeDigest = l.scratch.Digester.Sum()
+}
 
+// digestChanges sets the change digest and the salt of leaf.
+func (l *Ledger) digestChanges(leaf *audit.Leaf, input *leafInput) {
+	digester := &l.scratch.Digester
+	if version.KeyedLeaves.AppliesAt(l.metadata.Version) {
+		l.addLeafKey(digester)
+		addChanges(digester, input.outcome)
+		leaf.ChangeDigest = digester.Sum()
+		copy(leaf.Salt[:], leaf.ChangeDigest[:])
+		l.entry.UnusedKeyMask = leaf.GetKeyMask()
+		return
+	}
+	salt := digester.AddString("salt").AddBytes(input.seed[:]).Sum()
+	copy(leaf.Salt[:], salt[:])
+	addChanges(digester.AddBytes(input.seed[:]), input.outcome)
+	leaf.ChangeDigest = digester.Sum()
+}
+
+func (l *Ledger) appendLeaf(input *leafInput) (uint64, audit.Hash) {
+	leaf, outcome := l.newLeaf(input.kind, input.unixNanos, input.codeHash), input.outcome
+	copy(leaf.CommandID[:], input.commandID)
+	l.digestChanges(&leaf, input)
+	leaf.ReferenceVersion = outcome.GetReferenceVersion()
+	leaf.RequestDigest = l.scratch.Digester.DigestRequest(&leaf, &input.requestHash)
+	leaf.ResultDigest = l.scratch.Digester.DigestResult(&leaf, outcome.GetResult(), outcome.GetRejection())
 	if leafHash := outcome.GetDeciderLeafHash(); len(leafHash) > 0 {
 		leaf.Decision = audit.LeafReference{Partition: uint16(outcome.Decider), LeafIndex: outcome.DeciderLeafIndex}
 		copy(leaf.Decision.LeafHash[:], leafHash)

@@ -158,12 +158,8 @@ func (m *Machine) applyItems(data []byte) {
 			}
 			planned, remaining = &remaining[0], remaining[1:]
 		}
-		var intent *wire.Intent
-		if item.GetEffectResult() != nil {
-			intent = p.results.takeIntent(&m.outboxes, entry.Items[index:])
-		}
 		m.entry.SeedNumber = state.GetFirstSeedNumber(index)
-		m.entry.Applied.Results = append(m.entry.Applied.Results, m.applyItem(item, planned, intent))
+		m.entry.Applied.Results = append(m.entry.Applied.Results, m.applyItem(item, planned))
 	}
 	m.applyAttemptMessage(m.entry.Budget.DeferredMessage, nil)
 	m.entry.Budget.DeferredMessage = nil
@@ -172,8 +168,8 @@ func (m *Machine) applyItems(data []byte) {
 	m.reportSendBacklogs()
 }
 
-// applyItem requires planned if item is a command, and intent if it is an effect result.
-func (m *Machine) applyItem(item *corepb.Item, planned *plannedCommand, intent *wire.Intent) state.Result {
+// applyItem requires planned if item is a command.
+func (m *Machine) applyItem(item *corepb.Item, planned *plannedCommand) state.Result {
 	if mark := item.GetArchiveMark(); mark != nil {
 		m.ledger.applyArchiveMark(mark)
 		return state.Result{}
@@ -198,7 +194,9 @@ func (m *Machine) applyItem(item *corepb.Item, planned *plannedCommand, intent *
 	case *corepb.Item_ChannelBatch:
 		m.channels.applyChannelBatch(operation.ChannelBatch, m.applyMessage)
 	case *corepb.Item_EffectResult:
-		m.callbacks.applyEffectResult(operation.EffectResult, intent)
+		m.callbacks.applyEffectResult(operation.EffectResult)
+	case *corepb.Item_EffectResults:
+		m.callbacks.applyResultBatch(operation.EffectResults)
 	case *corepb.Item_Reservation:
 		m.outboxes.applyReservation(operation.Reservation.Gateway, operation.Reservation.Sequence)
 	case *corepb.Item_ScopeChange:

@@ -322,7 +322,7 @@ func (g gatewayMatching) declineIntents(step *wire.HeldIntentList) state.Result 
 		o.callbacks.applyEffectResult(&wire.EffectResult{
 			Gateway: g.gateway, Sequence: held.Sequence, Key: held.Key,
 			Outcome: wire.EffectOutcome_EFFECT_OUTCOME_DECLINED, Detail: heldIntentDetail,
-		}, intent)
+		})
 	}
 	return state.Result{}
 }

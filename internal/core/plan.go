@@ -19,7 +19,6 @@ type planner struct {
 	entryDecoder
 	resolver schema.Resolver
 	commands []plannedCommand
-	results  resultBatch
 	// keys are slices of KeyBuffer.
 	keys      [][]byte
 	keyBuffer []byte

@@ -1,114 +1,126 @@
 package core
 
-// The executor proposes its results in batches: runs of items with one gateway and ascending sequences.
-// Their intents and entities are read together, so that the cache misses overlap. Each result still has its
-// own callback run and leaf, so the outputs never depend on the batching (journal/payout-results.md).
+// From protocol 4, the executor's results reach the log in batches. Their intents, and then the rows of their
+// callbacks, are read together, so that the cache misses overlap (journal/payout-results.md).
 
 import (
 	"bytes"
+	"fmt"
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
-	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/placement"
 )
 
 const (
-	// maxSequenceGap between two results of a batch bounds the intents that its scan passes over.
-	maxSequenceGap = 16
+	// maxMeanSequenceGap between the results of a batch bounds the intents that its scan passes over.
+	maxMeanSequenceGap = 16
 	// The newest recentIntentCount intents of an outbox are likely to be in memory.
 	recentIntentCount = 2048
 )
 
-// resultBatch is reused memory. Its intents alias stored values.
+// resultBatch is reused memory. Its results alias the entry, and its intents stored values.
 type resultBatch struct {
-	// intents has an element for each result, which is empty if it has no intent. Those
-	// from nextIndex on are yet to be applied.
-	intents   []*wire.Intent
-	nextIndex int
-	// keys are slices of KeyBuffer.
+	// isOpen is true during applyResultBatch.
+	isOpen  bool
+	results [wire.MaxBatchResultCount]wire.EffectResult
+	// intents has an element for each result, which is empty if it has no intent.
+	intents [wire.MaxBatchResultCount]wire.Intent
+	// keys are slices of keyBuffer.
 	keys      [][]byte
 	keyBuffer []byte
+	// scanned holds the values that a scan has read.
+	scanned []byte
 }
 
-func (b *resultBatch) resetKeys() { b.keys, b.keyBuffer = b.keys[:0], b.keyBuffer[:0] }
+func (b *resultBatch) resetKeys() { b.keys, b.keyBuffer = b.keys[:0], state.ResetBuffer(b.keyBuffer) }
 
-// addKey takes KeyBuffer with one more key.
+// addKey takes keyBuffer with one more key.
 func (b *resultBatch) addKey(extended []byte) {
 	b.keys, b.keyBuffer = append(b.keys, extended[len(b.keyBuffer):]), extended
 }
 
-// takeIntent returns the intent that was pending under the sequence of items[0], an effect result, when its batch
-// began, or nil. It is still pending, since a result removes only its own. Call it for each such item.
-func (b *resultBatch) takeIntent(o *OutboxTable, items []*corepb.Item) *wire.Intent {
-	if b.nextIndex == len(b.intents) {
-		b.readIntents(o, items)
-		b.prefetchRecords(o)
+// applyResultBatch applies Item.effect_results. An intent stays pending until its own result, which is the only one in the batch.
+func (c *callbackRunner) applyResultBatch(encoded []byte) {
+	batch := &c.scratch.callback.batch
+	results, err := wire.DecodeResultBatch(encoded, &batch.results)
+	if err != nil {
+		c.store.RecordFault(fmt.Errorf("entry %d: %w", c.entry.Index, err))
+		return
 	}
-	b.nextIndex++
-	if intent := b.intents[b.nextIndex-1]; intent.Sequence != 0 {
-		return intent
+	batch.isOpen, c.scratch.callback.target = true, callbackTarget{}
+	batch.readIntents(c.outboxes, results)
+	c.prefetchCallbackRows(batch.intents[:len(results)])
+	for index := range results {
+		c.applyResultToIntent(&results[index], &batch.intents[index])
 	}
-	return nil
+	c.committer.ledger.finishSharedLeaf()
+	batch.isOpen = false
 }
 
-func (b *resultBatch) readIntents(o *OutboxTable, items []*corepb.Item) {
+func (b *resultBatch) readIntents(o *OutboxTable, results []wire.EffectResult) {
 	b.resetKeys()
-	b.intents, b.nextIndex = b.intents[:0], 0
-	first := items[0].GetEffectResult()
-	lastSequence := first.Sequence
-	for index, item := range items {
-		result := item.GetEffectResult()
-		if index > 0 && (result == nil || result.Gateway != first.Gateway ||
-			result.Sequence <= lastSequence || result.Sequence-lastSequence > maxSequenceGap) {
-			break
-		}
-		b.addKey(state.AppendIntentKey(b.keyBuffer, state.PendingPrefix, result.Gateway, result.Sequence))
-		*extendList(&b.intents), lastSequence = wire.Intent{}, result.Sequence
+	clear(b.intents[:len(results)])
+	gateway, first, last := results[0].Gateway, results[0].Sequence, results[len(results)-1].Sequence
+	for index := range results {
+		b.addKey(state.AppendIntentKey(b.keyBuffer, state.PendingPrefix, gateway, results[index].Sequence))
 	}
-	if len(b.keys) > 1 && o.findOutbox(first.Gateway).GetLastSequence() > lastSequence+recentIntentCount {
+	isDense := len(results) > 1 && last-first <= maxMeanSequenceGap*uint64(len(results))
+	if isDense && o.findOutbox(gateway).GetLastSequence() > last+recentIntentCount {
 		b.scanIntents(o)
 		return
 	}
 	o.store.PrefetchKeys(b.keys)
 	for index, key := range b.keys {
-		o.store.ReadAliasedRecord(key, b.intents[index])
+		o.store.ReadAliasedRecord(key, &b.intents[index])
 	}
 }
 
 // scanIntents reads the intents of a backlog. They are on disk, where a scan costs less than point reads.
 func (b *resultBatch) scanIntents(o *OutboxTable) {
-	index, end := 0, append(bytes.Clone(b.keys[len(b.keys)-1]), 0)
-	o.store.Scan(b.keys[0], end, func(key, value []byte) bool {
+	b.addKey(append(append(b.keyBuffer, b.keys[len(b.keys)-1]...), 0))
+	b.scanned = state.ResetBuffer(b.scanned)
+	index := 0
+	o.store.Scan(b.keys[0], b.keys[len(b.keys)-1], func(key, value []byte) bool {
 		for bytes.Compare(b.keys[index], key) < 0 {
 			index++
 		}
 		if bytes.Equal(b.keys[index], key) {
-			o.store.CheckDecoded(key, b.intents[index], b.intents[index].UnmarshalVTUnsafe(bytes.Clone(value)))
+			b.scanned = append(b.scanned, value...)
+			o.store.CheckDecoded(key, &b.intents[index], b.intents[index].UnmarshalVTUnsafe(b.scanned[len(b.scanned)-len(value):]))
 		}
 		return true
 	})
 }
 
-// prefetchRecords prefetches the single-row tables of the intents' entities, which most callbacks read.
-func (b *resultBatch) prefetchRecords(o *OutboxTable) {
-	b.resetKeys()
-	for _, intent := range b.intents {
-		emitter := o.modules.GetVersion(intent.CodeHash)
-		if emitter == nil {
+// prefetchCallbackRows prefetches the rows of each intent's declared update, or else the records of its entity.
+func (c *callbackRunner) prefetchCallbackRows(intents []wire.Intent) {
+	batch := &c.scratch.callback.batch
+	batch.resetKeys()
+	for index := range intents {
+		intent := &intents[index]
+		switch target := c.findTarget(intent); {
+		case target.update != nil:
+			for rowIndex := range target.update.GetRowCount() {
+				batch.addKey(appendUpdatedRowKey(batch.keyBuffer, target.update, rowIndex, intent))
+			}
+		case target.handler != nil:
+			batch.addRecordKeys(target.version.Manifest, intent.Entity)
+		}
+	}
+	c.store.PrefetchKeys(batch.keys)
+}
+
+func (b *resultBatch) addRecordKeys(manifest *wire.Manifest, entity string) {
+	entityType, _ := placement.ParseEntity(entity)
+	for _, declared := range manifest.EntityTypes {
+		if declared.Name != entityType {
 			continue
 		}
-		entityType, _ := placement.ParseEntity(intent.Entity)
-		for _, declared := range emitter.Manifest.EntityTypes {
-			if declared.Name != entityType {
-				continue
-			}
-			for _, table := range declared.Tables {
-				if table.Kind == wire.TableKind_TABLE_KIND_RECORD {
-					b.addKey(state.AppendRowKey(b.keyBuffer, intent.Entity, table.Name, ""))
-				}
+		for _, table := range declared.Tables {
+			if table.Kind == wire.TableKind_TABLE_KIND_RECORD {
+				b.addKey(state.AppendRowKey(b.keyBuffer, entity, table.Name, ""))
 			}
 		}
 	}
-	o.store.PrefetchKeys(b.keys)
 }

@@ -4,28 +4,40 @@ import (
 	"cmp"
 	"strings"
 
+	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/core/state"
-	"github.com/nivara-health/quorate/internal/library/audit"
 )
 
-// FindResultKey returns the idempotency key of the effect result that leaf records, from the encoded entry that
-// added leaf. It returns "" for the later run of a deferred callback, whose entry does not name the intent.
-func FindResultKey(entryData []byte, leaf *audit.Leaf) (string, error) {
+// FindResultKey returns the idempotency key with keyPrefix among the effect results in an encoded entry.
+// It returns "" for the later run of a deferred callback, whose entry does not name the intent.
+func FindResultKey(entryData []byte, keyPrefix string) (string, error) {
 	entry := &corepb.Entry{}
 	if err := entry.UnmarshalVTUnsafe(entryData); err != nil {
 		return "", err
 	}
-	prefix := leaf.GetEffectKeyPrefix()
+	var decoded [wire.MaxBatchResultCount]wire.EffectResult
 	for _, item := range entry.Items {
-		if key := cmp.Or(item.GetEffectResult().GetKey(), item.GetEffectOperation().GetKey()); strings.HasPrefix(key, prefix) {
+		if key := cmp.Or(item.GetEffectResult().GetKey(), item.GetEffectOperation().GetKey()); strings.HasPrefix(key, keyPrefix) {
 			return strings.Clone(key), nil
+		}
+		if item.GetEffectResults() == nil {
+			continue
+		}
+		results, err := wire.DecodeResultBatch(item.GetEffectResults(), &decoded)
+		if err != nil {
+			return "", err
+		}
+		for index := range results {
+			if key := results[index].Key; strings.HasPrefix(key, keyPrefix) {
+				return strings.Clone(key), nil
+			}
 		}
 	}
 	return "", nil
 }
 
-// FindResultKey requires that the entry of leaf is not archived. Check Err afterwards.
-func (l *Ledger) FindResultKey(leaf *audit.Leaf) (string, error) {
-	return FindResultKey(l.store.Get(state.MakeLedgerKey(leaf.LogIndex, state.LedgerItemsSuffix)), leaf)
+// FindResultKey requires that the entry at logIndex is not archived. Check Err afterwards.
+func (l *Ledger) FindResultKey(logIndex uint64, keyPrefix string) (string, error) {
+	return FindResultKey(l.store.Get(state.MakeLedgerKey(logIndex, state.LedgerItemsSuffix)), keyPrefix)
 }

@@ -21,10 +21,10 @@ func (c *testCluster) describeParkedIntent() *wire.Intent {
 // requestReview moves the first pending intent of partition 0 to review.
 func (c *testCluster) requestReview(detail string, reasons ...wire.ReviewReason) {
 	intent := c.listIntents(0, true)[0]
-	c.applyItems(0, &corepb.Item{Operation: &corepb.Item_EffectResult{EffectResult: &wire.EffectResult{
+	c.applyResults(0, &wire.EffectResult{
 		Gateway: intent.Gateway, Sequence: intent.Sequence, Key: intent.Key,
 		Outcome: wire.EffectOutcome_EFFECT_OUTCOME_NEEDS_REVIEW, Detail: detail, ReviewReasons: reasons,
-	}}})
+	})
 }
 
 func (c *testCluster) markAsResolved(key string) {

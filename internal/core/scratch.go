@@ -12,6 +12,7 @@ import (
 type scratch struct {
 	workspace        workspace
 	planner          planner
+	callback         callbackScratch
 	localReads       localReads
 	share            corepb.Outcome
 	buffers          state.Buffers

@@ -20,8 +20,7 @@ func (q *SendQueue) newCallbackReference(intent *wire.Intent, module string, fai
 
 // deferThrottledCallback reports whether the callback must wait for
 // its module's throttle or for another entry's budget, and then queues it.
-func (c *callbackRunner) deferThrottledCallback(intent *wire.Intent, callback *call, failure *wire.SendFailure) bool {
-	module := callback.version.Manifest.Module
+func (c *callbackRunner) deferThrottledCallback(intent *wire.Intent, module string, failure *wire.SendFailure) bool {
 	if budget := &c.entry.Budget; !budget.IsSpent(budget.GetCallbackClass()) &&
 		!isThrottled(c.metadata, budgetKey{module, failure != nil}) {
 		return false
@@ -34,12 +33,11 @@ func (c *callbackRunner) deferThrottledCallback(intent *wire.Intent, callback *c
 
 // settleCallback charges a callback's run, and schedules a retry if the runtime has rejected it.
 func (c *callbackRunner) settleCallback(
-	intent *wire.Intent, callback *call, failure *wire.SendFailure, outcome *corepb.Outcome,
+	intent *wire.Intent, module string, failure *wire.SendFailure, outcome *corepb.Outcome,
 ) {
 	if !hasSubqueues(c.metadata) {
 		return
 	}
-	module := callback.version.Manifest.Module
 	c.sends.budget.chargeFuel(c.metadata, budgetKey{module, failure != nil}, c.scratch.workspace.consumedFuel)
 	c.entry.Budget.ChargeRun(c.entry.Budget.GetCallbackClass(), outcome, c.scratch.workspace.consumedFuel)
 	if rejection := outcome.Rejection; execution.IsRuntimeRejection(rejection.GetCode()) {

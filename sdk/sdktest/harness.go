@@ -20,12 +20,15 @@ import (
 	"github.com/nivara-health/quorate/sdk/internal/codec"
 	"github.com/nivara-health/quorate/sdk/internal/guest"
 	"github.com/nivara-health/quorate/sdk/limits"
+	"github.com/nivara-health/quorate/sdk/rowupdate"
 )
 
 // Harness holds the state of one module. It is not safe for concurrent use.
 type Harness struct {
 	t       testing.TB
 	program *guest.Program
+	// updates is indexed by effect.
+	updates map[string]*rowupdate.Update
 	now     time.Time
 	// linked is the argument of Link.
 	linked []*Harness
@@ -58,6 +61,9 @@ func (h *Harness) Deploy(module *sdk.Module) {
 	program, err := module.Compile()
 	if err != nil {
 		h.t.Fatalf("sdktest: %v", err)
+	}
+	if h.updates, err = compileUpdates(program); err != nil {
+		h.t.Fatalf("sdktest: module %q: %v", program.Name, err)
 	}
 	h.program = program
 	for _, handler := range program.Handlers {
@@ -159,6 +165,15 @@ func requireType[Value any](h *Harness, plan *codec.Plan) {
 
 // invoke runs handler, and commits its writes and intents unless it is rejected.
 func (h *Harness) invoke(handler *guest.Handler, declared declarations, request []byte) ([]byte, error) {
+	host, result, err := h.runTransaction(handler, declared, request)
+	if err == nil {
+		host.commit()
+	}
+	return result, err
+}
+
+// runTransaction runs handler, and commits nothing.
+func (h *Harness) runTransaction(handler *guest.Handler, declared declarations, request []byte) (*transaction, []byte, error) {
 	h.invocationCount++
 	input := &guest.Input{UnixNanos: h.now.UnixNano(), Seed: sha256.Sum256(binary.AppendUvarint(nil, h.invocationCount))}
 	binary.BigEndian.PutUint64(input.CommandID[:], uint64(h.now.UnixMilli())<<16|0x7000)
@@ -171,18 +186,17 @@ func (h *Harness) invoke(handler *guest.Handler, declared declarations, request 
 	switch {
 	case host.violation != "":
 		// In the sandbox, a handler cannot recover from a broken rule.
-		return nil, sdk.Reject(guest.CodeHandlerError, host.violation)
+		return host, nil, sdk.Reject(guest.CodeHandlerError, host.violation)
 	case rejection != nil:
-		return nil, &sdk.Rejection{Code: rejection.Code, Message: rejection.Message}
+		return host, nil, &sdk.Rejection{Code: rejection.Code, Message: rejection.Message}
 	case len(result) > limits.MaxResultBytes:
-		return nil, sdk.Reject(guest.CodeHandlerError, "the result exceeds 1 MiB")
+		return host, nil, sdk.Reject(guest.CodeHandlerError, "the result exceeds 1 MiB")
 	}
 	if err := checkRepresentable(handler.Result, result); err != nil {
-		return nil, sdk.Reject(guest.CodeHandlerError, "result: "+err.Error())
+		return host, nil, sdk.Reject(guest.CodeHandlerError, "result: "+err.Error())
 	}
 	if err := host.checkReferenceSizes(); err != nil {
-		return nil, sdk.Reject(guest.CodeHandlerError, err.Error())
+		return host, nil, sdk.Reject(guest.CodeHandlerError, err.Error())
 	}
-	host.commit()
-	return result, nil
+	return host, result, nil
 }

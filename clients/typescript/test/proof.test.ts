@@ -5,7 +5,7 @@ import { readFile, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { after, test } from "node:test";
 import { Client, parseProof, ProofError, stringifyJSON, TrustRoot, type Proof } from "@nivara-health/quorate";
-import { Cluster, findFreePorts, quorateBinary, runProgram } from "./cluster.js";
+import { Cluster, findFreePorts, quorateBinary, runProgram, waitUntil } from "./cluster.js";
 import { extremeValues, moduleDirectory } from "./fixture.js";
 
 const cluster = await Cluster.startCluster("--module", moduleDirectory);
@@ -70,6 +70,25 @@ test("every leaf verifies at every tree size", async () => {
     }));
   }
   assert.ok(kinds.has("epoch") && kinds.has("activation") && kinds.has("command"));
+});
+
+test("the proofs of an intent's leaf and of its result's leaf give its outcome", async () => {
+  const paid = (await client.submit("fixture", "pay", { id: "r01/payee" })).receipt;
+  const fetchDocument = async (path: string) =>
+    (await fetch(`${cluster.config.urls[1]}/v1/partitions/${paid.partition}/${path}`, { headers: { authorization: `Bearer ${cluster.config.token}` } })).json();
+  let trace = { results: [] as { leaf_index: number; key_prefix: string }[], tree_size: 0 };
+  await waitUntil("both results are recorded", async () => (trace = await fetchDocument(`leaves/${paid.leaf_index}/effects`) as typeof trace).results.length === 2);
+  const intentProof = await client.getProof(paid);
+  const kinds: string[] = [];
+  for (const { leaf_index, key_prefix } of trace.results) {
+    const { key } = await fetchDocument(`leaves/${leaf_index}/effect-key?key_prefix=${key_prefix}`) as { key: string };
+    const resultProof = await client.getProof({ ...paid, leaf_index, tree_size: trace.tree_size });
+    kinds.push(trustRoot.verifyProof(resultProof).kind);
+    assert.equal(trustRoot.verifyEffectResult(intentProof, resultProof, key), "applied");
+    assert.throws(() => trustRoot.verifyEffectResult(intentProof, resultProof, `a${key}`), ProofError);
+    assert.throws(() => trustRoot.verifyEffectResult(proof, resultProof, key), ProofError);
+  }
+  assert.deepEqual(kinds.sort(), ["effect_result", "effect_results"]);
 });
 
 test("a change of any one character of a proof is refused", () => {

@@ -32,7 +32,7 @@ func ListHandlers(recordLostClaim *sdk.Target[ClaimReference]) []sdk.Handler {
 		sdk.Command("reissue_payouts", ReissuePayouts, provider),
 		sdk.Query("list_claims", ListClaims, provider),
 		sdk.Query("get_ledger", GetLedger, provider),
-		Payouts.Callback("record_payout_result", RecordPayoutResult),
+		Payouts.Callback("record_payout_result", RecordPayoutResult).UpdateWhenApplied(settleOriginalPayout),
 		Payouts.LostPaymentHandler("accept_lost_payout", acceptAndReport, ProviderEntity.Declare("{payload.provider_id}")),
 	}
 }

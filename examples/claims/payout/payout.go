@@ -82,6 +82,18 @@ func ReverseClaim(ctx *sdk.Context, claim ClaimReference, planPaidCents int64) {
 	providerClaims.Put(ctx, claim.ProviderID, key, row)
 }
 
+// settleOriginalPayout is RecordPayoutResult for an applied payout of revision 0, unless the provider has lost payouts.
+// A reversal or a replacement before the answer changes none of its fields. A reissue has no row in providerClaims.
+var settleOriginalPayout = sdk.RowUpdate{
+	Rows:       []sdk.RowDeclaration{providerClaims.Declare("{#member_id}{#claim_id}"), Providers.Declare()},
+	Conditions: []string{"payload.revision == 0", "provider.lost_payout_count == 0", "provider.reserved_cents == 0"},
+	Assignments: []string{
+		"provider.payout_settled_cents += claims.payout_cents",
+		"claims.answer = 1", // answerSettled
+		"claims.reissue_count_at_answer = provider.reissue_count",
+	},
+}
+
 // RecordPayoutResult adds a payout to the settled or the failed total.
 func RecordPayoutResult(ctx *sdk.Context, result sdk.EffectResult[Payout]) error {
 	provider, _ := Providers.Get(ctx, result.EntityID)

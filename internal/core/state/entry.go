@@ -9,6 +9,8 @@ import (
 type Entry struct {
 	// LastLeafCause is that of the newest leaf.
 	LastLeafCause LeafCause
+	// UnusedKeyMask is the key mask of the newest leaf until an intent has taken it, and otherwise 0.
+	UnusedKeyMask uint64
 
 	Index   uint64
 	Applied Applied

@@ -1,6 +1,7 @@
 package audit_test
 
 import (
+	"crypto/sha256"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -16,15 +17,19 @@ func TestEffectTraceFindsEachResultOnceAcrossPagesAndArchive(t *testing.T) {
 	tree, err := audit.OpenTree(kvtest.NewStore(), 0)
 	require.NoError(t, err)
 	var encodedLeaves [][]byte
+	changeDigest := sha256.Sum256(nil)
 	for index := range uint64(leafCount) {
 		intent := &wire.Intent{Key: key, LeafIndex: originIndex, Outcome: outcomes[index]}
-		leaf := &audit.Leaf{Kind: audit.KindEffectResult}
+		leaf := &audit.Leaf{Kind: audit.KindEffectResult, ChangeDigest: changeDigest}
 		if intent.Outcome == 0 && index%2 == 0 {
 			intent.LeafIndex++
 		} else if intent.Outcome == 0 {
 			leaf.Kind = audit.KindCommand
 		}
-		leaf.CommandID = audit.MakeEffectResultID(intent)
+		if leaf.CommandID = audit.MakeEffectResultID(intent); index == leafCount-1 { // Its mask is in an archived leaf.
+			masked := audit.MakeEffectResultID(intent).ApplyMask(leaf.GetKeyMask())
+			leaf = &audit.Leaf{Kind: audit.KindEffectResults, MaskedResults: []audit.ResultID{{1}, masked}}
+		}
 		tree.Append(leaf)
 		if encodedLeaves = append(encodedLeaves, leaf.Append(nil)); (index+1)%1000 == 0 {
 			tree.Commit()

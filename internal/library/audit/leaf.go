@@ -30,6 +30,8 @@ const (
 	KindOperation LeafKind = 6
 	// KindEpoch is the beginning of an epoch.
 	KindEpoch LeafKind = 7
+	// KindEffectResults is several answers of a gateway, with callbacks that only wrote rows. From protocol 4.
+	KindEffectResults LeafKind = 8
 )
 
 const leafVersion = 1
@@ -58,6 +60,8 @@ type Leaf struct {
 	// ReferenceVersion is the version of the reference tables that the run has read or created.
 	// It is 0 if the run accessed none, or if no command had changed one.
 	ReferenceVersion uint64
+	// MaskedResults is set for KindEffectResults, whose CommandID, RequestDigest and ResultDigest are zero.
+	MaskedResults []ResultID
 }
 
 // LeafReference names a leaf of another partition.
@@ -165,6 +169,9 @@ func (d *Digester) AddUint64(field uint64) *Digester {
 	d.buffer = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(d.buffer, 8), field)
 	return d
 }
+
+// GetSize returns the size of the fields added since the last Sum.
+func (d *Digester) GetSize() int { return len(d.buffer) }
 
 // Sum returns the digest of the fields added since the last Sum.
 func (d *Digester) Sum() Hash {

@@ -23,9 +23,12 @@ const (
 	decisionTag  = 1
 	calleesTag   = 2
 	referenceTag = 3
+	resultsTag   = 4
 )
 
-func (l *Leaf) needsSections() bool { return len(l.CalleeCodeHashes) > 0 || l.ReferenceVersion != 0 }
+func (l *Leaf) needsSections() bool {
+	return len(l.CalleeCodeHashes) > 0 || l.ReferenceVersion != 0 || len(l.MaskedResults) > 0
+}
 
 func appendSectionHeader(buffer []byte, tag byte, bodyBytes int) []byte {
 	return binary.BigEndian.AppendUint16(append(buffer, tag), uint16(bodyBytes))
@@ -44,6 +47,12 @@ func (l *Leaf) appendSections(buffer []byte) []byte {
 	if l.ReferenceVersion != 0 {
 		buffer = appendSectionHeader(buffer, referenceTag, referenceVersionBytes)
 		buffer = binary.BigEndian.AppendUint64(buffer, l.ReferenceVersion)
+	}
+	if len(l.MaskedResults) > 0 {
+		buffer = appendSectionHeader(buffer, resultsTag, len(l.MaskedResults)*len(ResultID{}))
+		for index := range l.MaskedResults {
+			buffer = append(buffer, l.MaskedResults[index][:]...)
+		}
 	}
 	return buffer
 }
@@ -79,6 +88,10 @@ func (l *Leaf) parseSection(tag byte, body []byte) error {
 		}
 	case tag == referenceTag && len(body) == referenceVersionBytes:
 		l.ReferenceVersion = binary.BigEndian.Uint64(body)
+	case tag == resultsTag && len(body)%len(ResultID{}) == 0 && l.Kind == KindEffectResults:
+		for id := range slices.Chunk(body, len(ResultID{})) {
+			l.MaskedResults = append(l.MaskedResults, ResultID(id))
+		}
 	default:
 		return fmt.Errorf("leaf section %d of %d bytes is unknown or has the wrong length", tag, len(body))
 	}

@@ -38,6 +38,9 @@ type Module struct {
 	handlers NameIndex[Handler]
 	effects  NameIndex[wire.Effect]
 	targets  map[string]*Target
+	// updates is indexed by effect. updateErr describes those that it omits.
+	updates   NameIndex[AppliedUpdate]
+	updateErr error
 	// importIndexes is indexed by "module/handler".
 	importIndexes map[string]int
 	// tables is indexed by entity type, then by table name.
@@ -165,6 +168,7 @@ func (m *Module) addEffect(effect *wire.Effect) error {
 		return fmt.Errorf("lost-payment handler %.64q is not a hidden command with one entity", effect.LostPaymentHandler)
 	}
 	m.effects.addValue(effect.Name, effect)
+	m.addUpdate(effect)
 	return nil
 }
 

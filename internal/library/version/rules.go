@@ -110,6 +110,12 @@ const (
 	ManualHolds Rule = Fourth
 	// ReviewReasons stores review reasons as enums, and checks the revision of a decision.
 	ReviewReasons Rule = Fourth
+	// ResultBatches logs effect results in batches, whose ordinary results share a leaf.
+	ResultBatches Rule = Fourth
+	// DeclaredUpdates replaces the run of a callback by its declared update, where that applies.
+	DeclaredUpdates Rule = Fourth
+	// KeyedLeaves keys a leaf's change digest with the entry's seed, and takes the salt from that digest.
+	KeyedLeaves Rule = Fourth
 	// ResendNotes stores the note of a resend with the intent.
 	ResendNotes Rule = Fourth
 	// StableDecisions acknowledges a pause, a resolution or a discard once it is archived.

@@ -27,7 +27,7 @@ func (r *Report) countVersions(modules *modules.Table, leaves [][]byte) {
 		}
 		for _, codeHash := range append(leaf.CalleeCodeHashes, leaf.CodeHash) {
 			if module := modules.GetModuleName(codeHash[:]); module != "" {
-				r.Versions[codeHash] = VersionUse{module, codeHash, r.Versions[codeHash].RunCount + 1}
+				r.Versions[codeHash] = VersionUse{module, codeHash, r.Versions[codeHash].RunCount + uint64(max(len(leaf.MaskedResults), 1))}
 			}
 		}
 	}

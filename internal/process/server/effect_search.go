@@ -6,6 +6,7 @@ import (
 
 	"github.com/nivara-health/quorate/client"
 	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/library/audit"
 )
 
 type decidedLeafDocument struct {
@@ -41,7 +42,10 @@ func (s *Server) getDecidedLeaf(_ http.ResponseWriter, r *http.Request) (any, *p
 
 func (s *Server) getEffectKey(_ http.ResponseWriter, r *http.Request) (any, *problem) {
 	input := parameters{request: r}
-	lookup := &wire.EffectKeyRequest{LeafIndex: input.getNumber("leaf_index", 0, math.MaxInt64)}
+	lookup := &wire.EffectKeyRequest{LeafIndex: input.getNumber("leaf_index", 0, math.MaxInt64), KeyPrefix: r.URL.Query().Get("key_prefix")}
+	if length := len(lookup.KeyPrefix); length != 0 && length != audit.KeyPrefixLength {
+		input.fail("parameter key_prefix has %d bytes, expected %d", length, audit.KeyPrefixLength)
+	}
 	response, failure := s.executeOnPartition(&input, &wire.Request{Operation: &wire.Request_FindEffectKey{FindEffectKey: lookup}})
 	return map[string]string{"key": response.GetEffectKey()}, failure
 }

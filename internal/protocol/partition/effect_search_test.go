@@ -19,8 +19,8 @@ func (g *testGroup) traceEffects(leafIndex uint64) *wire.EffectTrace {
 	return g.getLeader().call(&wire.Request{Operation: &wire.Request_TraceEffects{TraceEffects: trace}}).GetEffectTrace()
 }
 
-func (g *testGroup) findEffectKey(leafIndex uint64) *wire.Response {
-	lookup := &wire.EffectKeyRequest{LeafIndex: leafIndex}
+func (g *testGroup) findEffectKey(leafIndex uint64, keyPrefix string) *wire.Response {
+	lookup := &wire.EffectKeyRequest{LeafIndex: leafIndex, KeyPrefix: keyPrefix}
 	return g.getLeader().call(&wire.Request{Operation: &wire.Request_FindEffectKey{FindEffectKey: lookup}})
 }
 
@@ -62,17 +62,20 @@ func TestKeyOfACompletedIntentIsReadFromItsEntry(t *testing.T) {
 	for _, c := range []*testCluster{newTestCluster(t, 1, 1, 1), archived.testCluster} {
 		g := c.groups[0]
 		c.operateOutbox(wire.EffectAction_EFFECT_ACTION_PAUSE)
-		leafIndex := c.call(c.newCommand("emit:a/1:x", "a/1")).Receipt.LeafIndex
-		expectedKey := g.traceEffects(leafIndex).Intents[0].Key
+		leafIndex := c.call(c.newCommand("emit:a/1:x emit:a/1:y", "a/1")).Receipt.LeafIndex
+		intents := g.traceEffects(leafIndex).Intents
 		c.operateOutbox(wire.EffectAction_EFFECT_ACTION_RESUME)
 		c.RunFor(20 * time.Second)
 		c.call(c.newCommand("add:a/1:a", "a/1")) // The archive then has the result's leaf too.
 		c.RunFor(20 * time.Second)
 		trace := g.traceEffects(leafIndex)
 		require.Empty(t, trace.Intents)
-		require.Equal(t, expectedKey, g.findEffectKey(trace.Results[0].LeafIndex).GetEffectKey())
-		require.Equal(t, wire.Code_CODE_NOT_FOUND, g.findEffectKey(leafIndex).Code)
-		require.Equal(t, wire.Code_CODE_NOT_FOUND, g.findEffectKey(trace.TreeSize).Code)
+		shared, own := trace.Results[0], trace.Results[1]
+		require.Equal(t, intents[0].Key, g.findEffectKey(shared.LeafIndex, shared.KeyPrefix).GetEffectKey())
+		require.Equal(t, wire.Code_CODE_INVALID_REQUEST, g.findEffectKey(shared.LeafIndex, "").Code)
+		require.Equal(t, intents[1].Key, g.findEffectKey(own.LeafIndex, "").GetEffectKey())
+		require.Equal(t, wire.Code_CODE_NOT_FOUND, g.findEffectKey(leafIndex, "").Code)
+		require.Equal(t, wire.Code_CODE_NOT_FOUND, g.findEffectKey(trace.TreeSize, "").Code)
 	}
 	require.False(t, archived.group.getLeader().machine.GetLedger().GetArchiveState().HasBacklog())
 }

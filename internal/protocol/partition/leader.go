@@ -157,7 +157,7 @@ func (l *leader) proposeEntries() {
 		// Batch requests never open the wider window, in which they would delay the others.
 		normalCount, queuedCount := l.requests.Flow.CountQueued()
 		hasItems := len(l.internalItems) > l.deferral.itemCount || queuedCount > 0
-		itemCount := len(l.internalItems) + normalCount
+		itemCount := l.weighInternalItems() + normalCount
 		if hasItems && !l.status.HandingOver &&
 			(!l.hasWindow(itemCount) || l.waitForSlot(itemCount)) {
 			return

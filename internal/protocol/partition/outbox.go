@@ -3,6 +3,7 @@ package partition
 import (
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/library/version"
 )
 
 // GetConfirmedTreeSize implements executor.Outbox.
@@ -36,6 +37,11 @@ func (l *leader) EncodePayload(intent *wire.Intent) ([]byte, error) {
 
 // ProposeResults implements executor.Outbox.
 func (l *leader) ProposeResults(results []*wire.EffectResult) {
+	for len(results) > 0 && version.ResultBatches.AppliesAt(l.machine.GetProtocolVersion()) {
+		encoded, resultCount := wire.EncodeResultBatch(results)
+		l.addDeferrableItem(&corepb.Item{Operation: &corepb.Item_EffectResults{EffectResults: encoded}})
+		results = results[resultCount:]
+	}
 	for _, result := range results {
 		l.convertToLegacyResult(result)
 		l.addDeferrableItem(&corepb.Item{Operation: &corepb.Item_EffectResult{EffectResult: result}})

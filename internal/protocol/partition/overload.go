@@ -3,6 +3,7 @@ package partition
 // Package flow admits requests by their number and their wait. This file limits the work whose cost it cannot see.
 
 import (
+	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/library/version"
 	"github.com/nivara-health/quorate/internal/protocol/partition/flow"
@@ -13,12 +14,21 @@ func (l *leader) hasWindow(itemCount int) bool {
 	return flow.HasWindow(len(l.proposals), itemCount) && (len(l.proposals) == 0 || !l.machine.IsEntryBudgetSpent())
 }
 
-// getItemWeight counts each message of a batch as an item while entries have no budget.
+// getItemWeight counts each result of a batch as an item, and each message of one while entries have no budget.
 func getItemWeight(item *corepb.Item, protocolVersion uint32) int {
 	if version.EntryBudgets.AppliesAt(protocolVersion) {
-		return 1
+		return max(wire.CountBatchResults(item.GetEffectResults()), 1)
 	}
 	return max(len(item.GetChannelBatch().GetMessages()), 1)
+}
+
+// weighInternalItems returns the weight of the queued internal items, or at least that of a full entry.
+func (l *leader) weighInternalItems() int {
+	weight := len(l.internalItems)
+	for _, item := range l.internalItems[:min(weight, flow.MaxEntryItems)] {
+		weight += max(wire.CountBatchResults(item.GetEffectResults())-1, 0)
+	}
+	return weight
 }
 
 // acceptsMessages is false at twice the limit of the archive backlog, to which even refused prepares add.

@@ -40,6 +40,8 @@ func (c *testCluster) runSteadyLoad() (counts itemCounts) {
 				counts.scrubSteps++
 			case *corepb.Item_EffectResult:
 				counts.results++
+			case *corepb.Item_EffectResults:
+				counts.results += wire.CountBatchResults(item.GetEffectResults())
 			}
 		}
 	}

@@ -42,7 +42,12 @@ var module = &sdk.Module{
 		sdk.Query("list_relatives", listRelatives, declaredMember),
 		// The same range read, on the transaction path of a command.
 		sdk.Command("count_relatives", countRelatives, declaredMember),
-		rebates.Callback("record_rebate_result", recordRebateResult),
+		rebates.Callback("record_rebate_result", recordRebateResult).UpdateWhenApplied(sdk.RowUpdate{
+			Rows: []sdk.RowDeclaration{members.Declare()},
+			// The condition leaves some applied results to the callback.
+			Conditions:  []string{"member.claim_count != 2"},
+			Assignments: []string{"member.rebate_settled_cents += payload.amount_cents"},
+		}),
 	},
 }
 

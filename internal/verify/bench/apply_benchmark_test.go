@@ -275,16 +275,21 @@ func (r *logRecorder) proposeEntry(partition group.ID) error {
 func (r *logRecorder) addPayoutResults(partition group.ID) {
 	leader, machine := &r.leaders[partition], r.machines[partition]
 	for _, outbox := range machine.GetOutboxes().ListOutboxes() {
-		firstSequence := leader.lastIntentSequence + 1
-		machine.GetOutboxes().ScanIntents(outbox.Gateway, true, firstSequence, func(intent *wire.Intent) bool {
+		var results []*wire.EffectResult
+		machine.GetOutboxes().ScanIntents(outbox.Gateway, true, leader.lastIntentSequence+1, func(intent *wire.Intent) bool {
 			leader.lastIntentSequence = intent.Sequence
-			r.addItem(partition, &corepb.Item{Operation: &corepb.Item_EffectResult{EffectResult: &wire.EffectResult{
+			results = append(results, &wire.EffectResult{
 				Gateway: intent.Gateway, Sequence: intent.Sequence, Key: intent.Key,
 				Outcome:      wire.EffectOutcome_EFFECT_OUTCOME_APPLIED,
 				ResponseBody: fmt.Appendf(nil, `{"idempotency_key":%q,"status":"applied"}`, intent.Key),
-			}}})
-			return len(leader.items) < flow.MaxEntryItems
+			})
+			return len(leader.items)+len(results) < flow.MaxEntryItems
 		})
+		for len(results) > 0 {
+			encoded, resultCount := wire.EncodeResultBatch(results)
+			r.addItem(partition, &corepb.Item{Operation: &corepb.Item_EffectResults{EffectResults: encoded}})
+			results = results[resultCount:]
+		}
 	}
 }
 

@@ -46,6 +46,27 @@ func (m message) addFields(fieldNumber uint64, plan *codec.Plan) message {
 	return m
 }
 
+func (m message) addRows(fieldNumber uint64, rows []RowDeclaration) message {
+	for _, row := range rows {
+		m = m.addMessage(fieldNumber, message{}.addString(1, row.Table).addString(2, row.KeyTemplate))
+	}
+	return m
+}
+
+func (m message) addUpdate(fieldNumber uint64, update *RowUpdate) message {
+	if update == nil {
+		return m
+	}
+	encoded := message{}.addRows(1, update.Rows)
+	for _, condition := range update.Conditions {
+		encoded = encoded.addMessage(2, message(condition))
+	}
+	for _, assignment := range update.Assignments {
+		encoded = encoded.addMessage(3, message(assignment))
+	}
+	return m.addMessage(fieldNumber, encoded)
+}
+
 // EncodeManifest returns the program's encoded Manifest.
 func (p *Program) EncodeManifest() []byte {
 	manifest := message{}.addString(1, p.Name)
@@ -68,7 +89,8 @@ func (p *Program) EncodeManifest() []byte {
 	}
 	for _, effect := range p.Effects {
 		manifest = manifest.addMessage(4, message{}.addString(1, effect.Name).addString(2, effect.Gateway).
-			addFields(3, effect.Payload).addString(4, effect.Callback).addString(30, effect.LostPaymentHandler))
+			addFields(3, effect.Payload).addString(4, effect.Callback).addString(30, effect.LostPaymentHandler).
+			addUpdate(40, effect.AppliedUpdate))
 	}
 	for _, target := range p.Targets {
 		manifest = manifest.addMessage(5, message{}.addString(1, target.Module).addString(2, target.Handler).addFields(3, target.Request))
@@ -87,10 +109,7 @@ func encodeHandler(handler *Handler) message {
 		addFields(3, handler.Request).addFields(4, handler.Result)
 	for _, entity := range handler.Entities {
 		declaration := message{}.addString(1, entity.EntityType).addString(2, entity.IDTemplate)
-		for _, row := range entity.Rows {
-			declaration = declaration.addMessage(3, message{}.addString(1, row.Table).addString(2, row.KeyTemplate))
-		}
-		encoded = encoded.addMessage(5, declaration)
+		encoded = encoded.addMessage(5, declaration.addRows(3, entity.Rows))
 	}
 	return encoded.addBool(6, handler.HiddenFromClients).addString(20, handler.RejectedTarget).addCallFields(handler)
 }

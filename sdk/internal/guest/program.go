@@ -93,6 +93,14 @@ type Effect struct {
 	Name, Gateway, Callback string
 	LostPaymentHandler      string
 	Payload                 *codec.Plan
+	// AppliedUpdate is nil unless the callback declares one.
+	AppliedUpdate *RowUpdate
+}
+
+// RowUpdate is what a callback does in its ordinary case.
+type RowUpdate struct {
+	Rows                    []RowDeclaration
+	Conditions, Assignments []string
 }
 
 // CallbackRequest is the request of a callback handler.

@@ -5,7 +5,10 @@ const longLeafBytes = 230;
 const sectionHeaderBytes = 3;
 const calleesTag = 2;
 const referenceTag = 3;
-const kindNames = ["command", "decision", "participant", "effect_result", "activation", "operation", "epoch"];
+const resultsTag = 4;
+const resultIdBytes = 16;
+const kindNames = ["command", "decision", "participant", "effect_result", "activation", "operation", "epoch", "effect_results"];
+const outcomeNames = ["applied", "declined", "needs_review"];
 
 export interface Leaf {
   kind: string;
@@ -20,6 +23,24 @@ export interface Leaf {
   salt: Buffer;
   requestDigest: Buffer;
   resultDigest: Buffer;
+  /** The mask of the key of this leaf's first intent, in a leaf of kind "effect_results". */
+  keyMask: bigint;
+  effectResults: RecordedResult[];
+}
+
+export interface RecordedResult {
+  intentLeafIndex: number;
+  outcome: string;
+  /** The first 8 bytes of the decoded idempotency key. They are masked in a leaf of kind "effect_results". */
+  keyBytes: bigint;
+}
+
+function parseResults(ids: Buffer): RecordedResult[] {
+  if (ids.length % resultIdBytes !== 0) throw new ProofError(`leaf section ${resultsTag} has ${ids.length} bytes, expected a multiple of ${resultIdBytes}`);
+  return Array.from({ length: ids.length / resultIdBytes }, (_, index) => {
+    const id = ids.subarray(index * resultIdBytes);
+    return { intentLeafIndex: Number(id.readBigUInt64BE() >> 8n), outcome: outcomeNames[id.readUInt8(7) - 1] ?? String(id[7]), keyBytes: id.readBigUInt64BE(8) };
+  });
 }
 
 /** Returns the bodies of the sections of a leaf of version 2, by tag. */
@@ -47,8 +68,9 @@ export function parseLeaf(encoded: Buffer): Leaf {
   const sections = hasSections ? splitSections(encoded) : new Map<number, Buffer>();
   const reference = sections.get(referenceTag) ?? Buffer.alloc(8);
   if (reference.length !== 8) throw new ProofError(`leaf section ${referenceTag} has ${reference.length} bytes, expected 8`);
+  const kind = kindNames[encoded.readUInt8(1) - 1] ?? String(encoded[1]);
   return {
-    kind: kindNames[encoded.readUInt8(1) - 1] ?? String(encoded[1]),
+    kind,
     partition: encoded.readUInt16BE(2),
     epoch: encoded.readBigUInt64BE(4),
     logIndex: encoded.readBigUInt64BE(12),
@@ -60,5 +82,7 @@ export function parseLeaf(encoded: Buffer): Leaf {
     salt: encoded.subarray(76, 92),
     requestDigest: encoded.subarray(92, 124),
     resultDigest: encoded.subarray(124, 156),
+    keyMask: encoded.readBigUInt64BE(172),
+    effectResults: parseResults(kind === "effect_result" ? encoded.subarray(28, 44) : (sections.get(resultsTag) ?? Buffer.alloc(0))),
   };
 }

@@ -4,6 +4,7 @@ import { decodeBase64 } from "./bytes.js";
 import { verifyChain, verifyCheckpoint } from "./checkpoint.js";
 import { confirmOutcome, confirmRequest } from "./content.js";
 import { validateProof } from "./document.js";
+import { confirmEffectResult } from "./effect-result.js";
 import { parseLeaf, type Leaf } from "./leaf.js";
 import { verifyCode } from "./manifest.js";
 import { isConsistent, isIncluded } from "./merkle.js";
@@ -87,6 +88,16 @@ export class TrustRoot {
       module: manifest?.module, callees, command: handler?.name, referenceVersion: leaf.referenceVersion,
       origin: checkpoint.origin, checkpointSize: checkpoint.size, signatureCount: checkpoint.signatureCount, memberCount: members.length,
     };
+  }
+
+  /**
+   * Verifies the proofs of the leaf that committed an intent and of a leaf with its result, and returns the outcome
+   * for the idempotency key: "applied", "declined" or "needs_review". Throws a ProofError.
+   */
+  verifyEffectResult(intentProof: Proof, resultProof: Proof, key: string): string {
+    this.verifyProof(intentProof);
+    this.verifyProof(resultProof);
+    return confirmEffectResult(parseLeaf(decodeBase64("leaf", resultProof.leaf)), parseLeaf(decodeBase64("leaf", intentProof.leaf)), intentProof.leaf_index, key);
   }
 }
 

@@ -6,6 +6,7 @@ import "github.com/nivara-health/quorate/sdk"
 var (
 	counterEntity = sdk.NewEntityType("fixture_counter")
 	counters      = sdk.NewRecord[Counter](counterEntity, "counter")
+	payments      = sdk.NewEffect[Payment](counterEntity, "fixture_payment", "bank")
 )
 
 // Counter is a stored row.
@@ -58,6 +59,23 @@ func getCounter(ctx *sdk.Context, request CounterRequest) (Counter, error) {
 	return counter, nil
 }
 
+// Payment is a body that the gateway stub accepts.
+type Payment struct {
+	ClaimID     string `quorate:"1,claim_id"`
+	MemberID    string `quorate:"2,member_id"`
+	ProviderID  string `quorate:"3,provider_id"`
+	BankAccount string `quorate:"4,bank_account"`
+	AmountCents int64  `quorate:"5,amount_cents"`
+}
+
+// emitPayments emits two intents, of which only the first has a result that can share a leaf.
+func emitPayments(ctx *sdk.Context, request CounterRequest) (sdk.Empty, error) {
+	for _, claimID := range []string{"first", "second"} {
+		payments.Emit(ctx, request.ID, claimID, Payment{claimID, request.ID, request.ID, "account", 1})
+	}
+	return sdk.Empty{}, nil
+}
+
 func echoValues(_ *sdk.Context, request Values) (Values, error) { return request, nil }
 
 func init() {
@@ -67,6 +85,7 @@ func init() {
 		Handlers: []sdk.Handler{
 			sdk.Command("add", addAmount, counterEntity.Declare("{id}", counters.Declare())),
 			sdk.Command("echo", echoValues, counterEntity.Declare("{id}")),
+			sdk.Command("pay", emitPayments, counterEntity.Declare("{id}")),
 			sdk.Query("get", getCounter, counterEntity.Declare("{id}", counters.Declare())),
 		},
 	})

@@ -110,7 +110,8 @@ async function createSteps(api, proofPath, receipt, pastedText) {
     ...await Promise.all(leaf.callee_code_hashes.map(async (codeHash, index) =>
       createSection(`Called module ${index + 1}`, await describeCode(api, codeHash).catch(createAlert)))),
     createProofSection(proof, outcome),
-    createEffectSection(api, proof, leaf, leaf.kind === "effect result" ? "Effects that this result's callback emitted" : "Payouts and other effects"),
+    ...leaf.kind === "effect results" ? []
+      : [createEffectSection(api, proof, leaf, leaf.kind === "effect result" ? "Effects that this result's callback emitted" : "Payouts and other effects")],
   ];
   return { address: buildPath`#command/${proof.partition}/${proof.leaf_index}`, sections };
 }
@@ -118,7 +119,7 @@ async function createSteps(api, proofPath, receipt, pastedText) {
 /** @param {Leaf} leaf @param {Proof} proof @param {boolean} hasReceipt */
 function createReceiptSection({ kind, command_id, partition, epoch, log_index, timeMs, decision, reference_version }, proof, hasReceipt) {
   return createSection(hasReceipt ? "Receipt" : `Audit leaf: ${kind}`, createFieldList({
-    "Command ID": kind === "effect result" ? undefined : createCode(command_id),
+    "Command ID": kind.startsWith("effect result") ? undefined : createCode(command_id),
     Time: formatTime(timeMs),
     Position: `partition ${partition}, leaf ${proof.leaf_index}, log index ${log_index}`,
     Epoch: createCode(epoch),

@@ -116,7 +116,7 @@ async function searchNextPage(api, search) {
   // Only the entry of an intent's first result is sure to have its key.
   for (const [prefix, result] of new Map(search.results.toReversed().map((result) => [result.key_prefix, result]))) {
     if (typeof search.keys.get(prefix) !== "string") {
-      const path = buildPath`/v1/partitions/${search.partition}/leaves/${result.leaf_index}/effect-key`;
+      const path = buildPath`/v1/partitions/${search.partition}/leaves/${result.leaf_index}/effect-key?key_prefix=${prefix}`;
       search.keys.set(prefix, await api.fetchDocument(path).then(({ key }) => key, (error) => error));
     }
   }

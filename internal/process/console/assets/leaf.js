@@ -3,7 +3,7 @@
 /** @import {Proof, Receipt} from "./documents.js" */
 /** @typedef {ReturnType<typeof parseLeaf>} Leaf */
 
-const KIND_NAMES = ["", "command", "decision", "participant", "effect result", "activation", "operator action", "epoch"];
+const KIND_NAMES = ["", "command", "decision", "participant", "effect result", "activation", "operator action", "epoch", "effect results"];
 const SHORT_LEAF_BYTES = 188;
 const LONG_LEAF_BYTES = 230;
 const SECTION_HEADER_BYTES = 3;

@@ -45,11 +45,15 @@ func (a *Reader) ServeEffectKey(r *request.Request, operation *wire.EffectKeyReq
 		a.readFromTree(r, audit.NewArchived(), func() (_ *wire.Response, err error) {
 			leaf, err = a.GetMachine().GetTree().ReadParsedLeaf(operation.LeafIndex)
 			return &wire.Response{}, err
-		}, func(*wire.Response) { a.readEffectKey(r, leaf, operation.LeafIndex) })
+		}, func(*wire.Response) { a.readEffectKey(r, leaf, operation) })
 	})
 }
 
-func (a *Reader) readEffectKey(r *request.Request, leaf *audit.Leaf, leafIndex uint64) {
+func (a *Reader) readEffectKey(r *request.Request, leaf *audit.Leaf, operation *wire.EffectKeyRequest) {
+	leafIndex, keyPrefix := operation.LeafIndex, operation.KeyPrefix
+	if leaf.Kind == audit.KindEffectResult {
+		keyPrefix = audit.ResultID(leaf.CommandID).GetKeyPrefix()
+	}
 	var key string
 	answer := func() {
 		response := &wire.Response{Detail: &wire.Response_EffectKey{EffectKey: key}}
@@ -59,11 +63,14 @@ func (a *Reader) readEffectKey(r *request.Request, leaf *audit.Leaf, leafIndex u
 		a.HoldAnswer(r, response)
 	}
 	switch local := a.GetMachine().GetLedger(); {
-	case leaf.Kind != audit.KindEffectResult:
+	case len(leaf.ListResults()) == 0:
 		answer()
+	case len(keyPrefix) != audit.KeyPrefixLength:
+		a.HoldAnswer(r, wire.NewErrorResponse(wire.Code_CODE_INVALID_REQUEST,
+			"key_prefix is required, because leaf %d has the kind %s", leafIndex, leaf.Kind))
 	case leaf.LogIndex > local.GetArchiveState().ArchivedIndex:
 		var err error
-		if key, err = local.FindResultKey(leaf); a.CheckRead(err) {
+		if key, err = local.FindResultKey(leaf.LogIndex, keyPrefix); a.CheckRead(err) {
 			answer()
 		}
 	default:
@@ -71,7 +78,7 @@ func (a *Reader) readEffectKey(r *request.Request, leaf *audit.Leaf, leafIndex u
 		a.readArchive(r, func(ctx context.Context) error {
 			entryData, err := a.Archive.Client.FetchEntry(ctx, a.ID, epochs, ledger.Position{Index: leaf.LogIndex, TreeSize: leafIndex})
 			if err == nil {
-				key, err = core.FindResultKey(entryData, leaf)
+				key, err = core.FindResultKey(entryData, keyPrefix)
 			}
 			return err
 		}, answer)

@@ -1,0 +1,124 @@
+package core
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nivara-health/quorate/internal/contract/execution"
+	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/core/coretest"
+	"github.com/nivara-health/quorate/internal/library/version"
+)
+
+// The encoded values of row "total". Its field 1 is count, and its field 2 is_closed.
+const (
+	totalOfOne   = "\x08\x01"
+	totalOfTwo   = "\x08\x02"
+	totalOfThree = "\x08\x03"
+	closedTotal  = "\x08\x01\x10\x01"
+)
+
+// newUpdatingArtifact declares an update that, unlike the callback, changes row "total". The rows thus show which one ran.
+func newUpdatingArtifact(t *testing.T, assignment string) *wire.Artifact {
+	artifact, manifest := coretest.NewArtifact(assignment), &wire.Manifest{}
+	require.NoError(t, manifest.UnmarshalVT(artifact.Manifest))
+	manifest.EntityTypes[0].Effects = []string{manifest.Effects[0].Name}
+	manifest.EntityTypes[0].Tables[0].Row = []*wire.Field{
+		{Number: 1, Name: "count", Kind: wire.FieldKind_FIELD_KIND_UINT, BitSize: 8}, {Number: 2, Name: "is_closed", Kind: wire.FieldKind_FIELD_KIND_BOOL},
+	}
+	manifest.Effects[0].AppliedUpdate = &wire.RowUpdate{
+		Rows:       []*wire.RowDeclaration{{Table: "rows", KeyTemplate: "total"}},
+		Conditions: []string{"rows.is_closed == false"}, Assignments: []string{assignment},
+	}
+	artifact.Manifest = wire.Marshal(manifest)
+	return artifact
+}
+
+func (c *testCluster) deployUpdate(t *testing.T, assignment string) {
+	artifact := newUpdatingArtifact(t, assignment)
+	codeHash := execution.ComputeCodeHash(artifact)
+	stage := &wire.StageModule{CompressedArtifact: execution.CompressArtifact(artifact), CodeHash: codeHash[:]}
+	activation := &wire.ActivateModule{CodeHash: codeHash[:], ControlEpoch: 1, ControlIndex: 2}
+	for _, id := range c.placement.NamedGroups {
+		for _, result := range c.applyItems(id, &corepb.Item{Operation: &corepb.Item_StageModule{StageModule: stage}},
+			&corepb.Item{Operation: &corepb.Item_ActivateModule{ActivateModule: activation}}) {
+			require.Zero(t, result)
+		}
+	}
+}
+
+func TestDeclaredUpdateReplacesTheCallbackOnlyWhereItApplies(t *testing.T) {
+	for name, test := range map[string]struct {
+		protocolVersion   uint32
+		assignment, total string
+		outcome           wire.EffectOutcome
+		// expected has the rows "total", "applied" and "declined".
+		expected string
+	}{
+		"ordinary":          {version.Fourth, "rows.count += 1", totalOfOne, outcomeApplied, totalOfTwo + " - -"},
+		"declined":          {version.Fourth, "rows.count += 1", totalOfOne, outcomeDeclined, totalOfOne + " - 1"},
+		"false condition":   {version.Fourth, "rows.count += 1", closedTotal, outcomeApplied, closedTotal + " 1 -"},
+		"missing row":       {version.Fourth, "rows.count += 1", "", outcomeApplied, "- 1 -"},
+		"overflow":          {version.Fourth, "rows.count += 255", totalOfOne, outcomeApplied, totalOfOne + " 1 -"},
+		"staged by release": {version.Fourth, "rows.unknown += 1", totalOfOne, outcomeApplied, totalOfOne + " 1 -"},
+		"protocol 3":        {version.Third, "rows.count += 1", totalOfOne, outcomeApplied, totalOfOne + " 1 -"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newTestClusterAtVersion(t, test.protocolVersion, 0)
+			c.deployUpdate(t, test.assignment)
+			if c.run("emit:a/1:claim", "a/1"); test.total != "" {
+				c.run("put:a/1:total:"+test.total, "a/1")
+			}
+			c.reportResult(0, c.listIntents(0, true)[0], test.outcome)
+			require.Equal(t, test.expected, c.run("get:a/1:total get:a/1:applied get:a/1:declined", "a/1"))
+			require.Empty(t, append(c.listIntents(0, true), c.listIntents(0, false)...))
+		})
+	}
+}
+
+func TestDeclaredUpdateWaitsForTheLockAndReadsItsWrites(t *testing.T) {
+	c := newTestCluster(t, 0, 1)
+	c.deployUpdate(t, "rows.count += 1")
+	c.run("emit:a/1:claim put:a/1:total:"+totalOfOne, "a/1")
+	c.submit(c.newCommand("put:a/1:total:"+totalOfTwo, "a/1", "b/1"))
+	c.settleAll()
+	c.reopen(0)
+	c.deliverAll()
+	require.Equal(t, totalOfThree+" -", c.run("get:a/1:total get:a/1:applied", "a/1"))
+}
+
+func TestDeclaredUpdateIsThatOfTheVersionWhoseCallbackWouldRun(t *testing.T) {
+	c := newTestCluster(t, 0)
+	c.run("emit:a/1:before put:a/1:total:"+totalOfOne, "a/1")
+	c.deployUpdate(t, "rows.count += 1")
+	c.run("emit:a/1:during", "a/1")
+	activeCodeHash := c.listIntents(0, true)[1].CodeHash
+	leaves := c.settleAll()
+	require.Equal(t, []string{"effect_results 2"}, describeLeaves(leaves))
+	require.Equal(t, activeCodeHash, leaves[0].CodeHash[:])
+
+	c.run("emit:a/1:rolled_back", "a/1")
+	c.deploy("v1", 3)
+	c.settleAll()
+	require.Equal(t, totalOfThree+" 1", c.run("get:a/1:total get:a/1:applied", "a/1"))
+}
+
+func TestCandidateIsComparedOnAResultThatAnUpdateCommits(t *testing.T) {
+	var roots []string
+	comparisonCount := 0
+	for _, hasCandidate := range []bool{false, true} {
+		c := newTestCluster(t, 0)
+		c.deployUpdate(t, "rows.count += 1")
+		c.run("emit:a/1:claim put:a/1:total:"+totalOfOne, "a/1")
+		if hasCandidate {
+			require.NoError(t, c.partitions[0].SetCandidate(coretest.NewArtifact("v3"), func(*Comparison) { comparisonCount++ }))
+		}
+		c.settleAll()
+		roots = append(roots, fmt.Sprintf("%x", c.partitions[0].GetTree().GetRoot()))
+	}
+	require.Equal(t, roots[0], roots[1])
+	require.Equal(t, 1, comparisonCount)
+}
