@@ -31,7 +31,7 @@ const (
 	readBufferBytes = 32 << 10
 )
 
-// errDuplexRefused is any status but 200. A node of the first release answers 505.
+// errDuplexRefused is any status but 200.
 var errDuplexRefused = errors.New("the node refused a stream over HTTP/1.1")
 
 // duplexStream implements batchStream. Its connection is closed when the context of its dial ends.

@@ -35,8 +35,6 @@ type httpCall struct {
 	isDownload bool
 	// onProgress, unless it is nil, follows each read of a successful response's body.
 	onProgress func()
-	// checkNode, if set, precedes each attempt. Its failure ends the attempt.
-	checkNode func(ctx context.Context, destination *node) *Error
 }
 
 // retry repeats attempt until it succeeds or fails for good. id is zero for a read.
@@ -85,11 +83,6 @@ func (c *Client) callHTTP(ctx context.Context, call httpCall, target any) error 
 		}
 		if call.timeout > attemptTimeout && !c.config.DisableRetries && len(c.router.getRoutableNodes()) > 1 {
 			go c.cancelOnSilence(ctx, previous, cancel)
-		}
-		if call.checkNode != nil {
-			if failure := call.checkNode(ctx, previous); failure != nil {
-				return failure
-			}
 		}
 		return c.sendHTTP(ctx, previous, call, target)
 	})

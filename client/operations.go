@@ -55,7 +55,6 @@ func (c *Client) runDeployment(ctx context.Context, path string, body []byte) (H
 		CodeHash Hash `json:"code_hash"`
 	}
 	call := httpCall{method: http.MethodPost, path: path, id: c.NewCommandID(), body: body, timeout: deployTimeout}
-	call.checkNode = c.newFirstReleaseCheck(body)
 	if err := c.callHTTP(ctx, call, &deployed); err != nil {
 		return Hash{}, err
 	}

@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nivara-health/quorate/client"
-	"github.com/nivara-health/quorate/internal/contract/execution"
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/process/server/servertest"
 )
@@ -37,19 +36,6 @@ func TestErrorDocumentOfAProxyIsAnUnknownOutcome(t *testing.T) {
 		connection := newClient(t, cluster, client.Config{URLs: urls, DisableRetries: true, DisableDirectRouting: true})
 		require.Equal(t, client.CodeOutcomeUnknown, client.GetCode(connection.DrainNode(t.Context(), "n1")))
 	}
-}
-
-func TestOnRejectionDoesNotReachAControlLeaderUnderProtocolOne(t *testing.T) {
-	cluster := servertest.StartCluster(t, 1)
-	manifest := &wire.Manifest{Module: "refund", Handlers: []*wire.Handler{{Name: "undo", RejectedTarget: "bank/credit"}}}
-	artifact := execution.CompressArtifact(&wire.Artifact{Wasm: []byte("1"), Manifest: wire.Marshal(manifest)})
-	firstReleaseNode := servertest.StartCluster(t, 1).Nodes[0]
-	firstReleaseNode.IsControlUnreachable.Store(true) // Its own check would answer unavailable.
-	for _, urls := range [][]string{cluster.GetURLs(), startOverridingServer(t, firstReleaseNode, "/v1/status", http.StatusOK, `{"nodes": [{"id": "n1"}]}`)} {
-		_, err := newClient(t, cluster, client.Config{URLs: urls, DisableRetries: true, DisableDirectRouting: true}).Deploy(t.Context(), artifact)
-		require.ErrorContains(t, err, "invalid_request: handler undo uses OnRejection")
-	}
-	require.Nil(t, cluster.Nodes[0].LastRequest.Load().GetDeploy())
 }
 
 func TestUnknownTokenIsNotRefusedByAnUnconfirmedCatalog(t *testing.T) {

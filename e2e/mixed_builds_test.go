@@ -88,6 +88,9 @@ func verifyMixedBuilds(t *testing.T, source release) {
 		requireNoRebuild(t, directory)
 	}
 
+	if source != thirdRelease {
+		upgradeToThirdRelease(t, cluster, installedPath)
+	}
 	installBinary(t, executable, installedPath)
 	runPhase("cluster", "restart", "--node", "n1")
 	runPhase("feed", "enable")

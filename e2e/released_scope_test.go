@@ -31,7 +31,7 @@ func replaceInConfigs(t *testing.T, cluster *devCluster, old, replacement string
 }
 
 // upgradeAfterLostReply runs the released binary until the bank has paid the claim "lost" without a reply. It
-// then restarts each node with today's binary and password, and submits the claim "next".
+// then restarts each node with password, first with the third release and then with today's binary, and submits the claim "next".
 func upgradeAfterLostReply(t *testing.T, released, password string) (*bankFixture, *devCluster) {
 	bank := &scopedBank{
 		bodies: map[[2]string]json.RawMessage{}, sendCounts: map[string]int{}, paymentCounts: map[string]int{}, isMute: true,
@@ -53,9 +53,8 @@ func upgradeAfterLostReply(t *testing.T, released, password string) (*bankFixtur
 	if password != "old-password" {
 		replaceInConfigs(t, cluster, "old-password", password)
 	}
+	upgradeToThirdRelease(t, cluster, installedPath)
 	installBinary(t, executable, installedPath)
-	// The second restart shows that the evidence outlives the first.
-	cluster.runClientCommand(t, 0, "cluster", "restart")
 	cluster.runClientCommand(t, 0, "cluster", "restart")
 	f.useBank(func(b *scopedBank) { b.isMute = false })
 	f.submitPayout("next", fixedAnswer{})

@@ -45,12 +45,22 @@ func installBinary(t *testing.T, sourcePath, installedPath string) {
 	require.NoError(t, os.Rename(installedPath+".new", installedPath))
 }
 
+// upgradeToThirdRelease restarts the nodes of an earlier release with the oldest build that can run beside
+// this one, and returns the path of that binary. The cluster keeps its protocol version.
+func upgradeToThirdRelease(t *testing.T, cluster *devCluster, installedPath string) string {
+	binaryPath := buildRelease(t, thirdRelease)
+	installBinary(t, binaryPath, installedPath)
+	cluster.runClientCommand(t, 0, "cluster", "restart")
+	return binaryPath
+}
+
 //ci:cpus 4
 func TestUpgradeFromReleasedBuildUnderLoad(t *testing.T) {
 	runForEachRelease(t, verifyUpgradeUnderLoad)
 }
 
 // The released binary writes the configs, builds the claims module and runs the gateway stub.
+// The clusters of the first two releases reach the third without finalize-upgrade, so builds are mixed under each protocol.
 func verifyUpgradeUnderLoad(t *testing.T, source release) {
 	const operationsPerPhase = 1000
 	released, installedPath, directory := buildRelease(t, source), filepath.Join(t.TempDir(), "quorate"), t.TempDir()
@@ -58,6 +68,9 @@ func verifyUpgradeUnderLoad(t *testing.T, source release) {
 	cluster, connection := startDevBinary(t, installedPath, directory, "--base-port", strconv.Itoa(reserveBasePort(t)))
 
 	run := setUpWorkload(t, connection, workloadSize{providerCount: 100, memberCount: 1000, readShare: 0.1})
+	if source != thirdRelease {
+		released = upgradeToThirdRelease(t, cluster, installedPath)
+	}
 	var isFinished atomic.Bool
 	var completionCount, failureCount atomic.Int64
 	loadContext, cancelLoad := context.WithTimeout(t.Context(), 5*waitTimeout)
@@ -94,20 +107,22 @@ func verifyUpgradeUnderLoad(t *testing.T, source release) {
 		}
 	}
 
-	old, newest := source.protocolVersion, version.Supported.Newest
+	active, old, newest := source.protocolVersion, thirdRelease.protocolVersion, version.Supported.Newest
 	runPhase(old, old, old, old, old)
 	restartNodes(executable, "n1", "n2")
 	runPhase(newest, newest, old, old, old)
 	restartNodes(executable, "n3", "n4")
 	runPhase(newest, newest, newest, newest, old)
-	require.Contains(t, cluster.runClientCommand(t, 0, "cluster", "finalize-upgrade").stdout, fmt.Sprintf("stays at protocol version %d", old))
+	if active == old {
+		require.Contains(t, cluster.runClientCommand(t, 0, "cluster", "finalize-upgrade").stdout, fmt.Sprintf("stays at protocol version %d", old))
+	}
 	restartNodes(executable, "n5")
 	runPhase(newest, newest, newest, newest, newest)
 	restartNodes(released, "n1")
 	runPhase(old, newest, newest, newest, newest)
 	installBinary(t, executable, installedPath)
 	cluster.runClientCommand(t, 0, "cluster", "restart")
-	require.Contains(t, cluster.runClientCommand(t, 0, "cluster", "finalize-upgrade").stdout, fmt.Sprintf("from %d to %d", old, newest))
+	require.Contains(t, cluster.runClientCommand(t, 0, "cluster", "finalize-upgrade").stdout, fmt.Sprintf("from %d to %d", active, newest))
 	runPhase(newest, newest, newest, newest, newest)
 	cluster.runClientCommand(t, 0, "module", "deploy", "../examples/claims")
 	runPhase(newest, newest, newest, newest, newest)

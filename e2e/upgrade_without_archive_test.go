@@ -21,6 +21,7 @@ func startFirstRelease(t *testing.T, directory string) (connection *client.Clien
 	cluster, connection := startDevBinary(t, installedPath, directory,
 		"--nodes", "3", "--replicas", "3", "--partitions", "1", "--base-port", strconv.Itoa(reserveBasePort(t)))
 	return connection, func() {
+		upgradeToThirdRelease(t, cluster, installedPath)
 		installBinary(t, executable, installedPath)
 		cluster.runClientCommand(t, 0, "cluster", "restart")
 	}

@@ -44,8 +44,6 @@ const (
 	RejectionHandlers Rule = Second
 	// ArchiveOwners records the owner of the archive when the cluster is created.
 	ArchiveOwners Rule = Second
-	// SecondReleasePeers assumes that no node runs the first release.
-	SecondReleasePeers Rule = Second
 )
 
 // The rules of protocol 3.
@@ -94,8 +92,6 @@ const (
 	ColdStartRecord Rule = Third
 	// ServingRecords makes a restored cluster record in the archive that it has served.
 	ServingRecords Rule = Third
-	// CheckedReads lets another replica check the rows of every read.
-	CheckedReads Rule = Third
 )
 
 // The rules of protocol 4.

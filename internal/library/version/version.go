@@ -22,6 +22,10 @@ const (
 	Fourth = 4
 )
 
+// OldestPeer is the version that the build of every peer must implement, whichever version the cluster runs.
+// Nodes rely on the messages of that build: execution on append, restart markers, read checks and relayed contacts.
+const OldestPeer = Third
+
 // supportedText is a string so that the upgrade test can link a build with another range.
 var supportedText = "1-4"
 

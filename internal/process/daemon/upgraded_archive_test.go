@@ -10,16 +10,15 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/wire"
 )
 
-func TestOnlyServingLeadersOfThisReleaseShowThatNothingIsArchived(t *testing.T) {
-	unarchived := &wire.PartitionStatus{Serving: true, ReportsArchivedIndex: true}
+func TestOnlyServingLeadersShowThatNothingIsArchived(t *testing.T) {
+	unarchived := &wire.PartitionStatus{Serving: true}
 	for name, test := range map[string]struct {
 		lastStatus           *wire.PartitionStatus
 		hasArchived, isKnown bool
 	}{
 		"nothing archived": {unarchived, false, true},
 		"archived":         {&wire.PartitionStatus{ArchivedIndex: 1}, true, true},
-		"not serving":      {&wire.PartitionStatus{ReportsArchivedIndex: true}, false, false},
-		"first release":    {&wire.PartitionStatus{Serving: true}, false, false},
+		"not serving":      {&wire.PartitionStatus{}, false, false},
 		"no leader":        {nil, false, false},
 	} {
 		execute := func(_ context.Context, request *wire.Request) (*wire.Response, error) {

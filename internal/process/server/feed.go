@@ -153,27 +153,7 @@ func (f partitionFeed) checkInput(input *parameters, tables []*wire.ExportedTabl
 	if input.failure != nil {
 		return input.failure
 	}
-	if failure := f.server.checkFeedProtocol(); failure != nil {
-		return failure
-	}
 	return f.server.authorizeTables(f.ctx, tables)
-}
-
-// checkFeedProtocol keeps from the nodes of an earlier release what they would refuse with an unrelated message.
-func (s *Server) checkFeedProtocol() *problem {
-	if current := s.host.GetProtocolVersion(); !version.ChangeFeed.AppliesAt(current) {
-		return newInvalidRequest("the change feed, its role and exports need protocol version %d, and the cluster has %d",
-			version.Second, current)
-	}
-	return nil
-}
-
-// checkFeedRole refuses a token that the nodes of an earlier release would find invalid.
-func (s *Server) checkFeedRole(credential *wire.Credential) *problem {
-	if slices.Contains(credential.Roles, string(access.RoleFeed)) {
-		return s.checkFeedProtocol()
-	}
-	return nil
 }
 
 func (s *Server) getRows(_ http.ResponseWriter, r *http.Request) (any, *problem) {
@@ -206,8 +186,8 @@ func (s *Server) getRows(_ http.ResponseWriter, r *http.Request) (any, *problem)
 
 func (s *Server) postFeedAction(action wire.EffectAction) endpoint {
 	return func(w http.ResponseWriter, r *http.Request) (any, *problem) {
-		if failure := s.checkFeedProtocol(); failure != nil {
-			return nil, failure
+		if current := s.host.GetProtocolVersion(); !version.ChangeFeed.AppliesAt(current) {
+			return nil, newInvalidRequest("the change feed needs protocol version %d, and the cluster has %d", version.ChangeFeed, current)
 		}
 		input := parameters{request: r}
 		operation := &wire.EffectOperation{OperationId: input.getIdempotencyKey(), Action: action}

@@ -2,7 +2,6 @@ package server
 
 import (
 	"bytes"
-	"cmp"
 	"crypto/sha256"
 	"encoding/json"
 	"math"
@@ -15,9 +14,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/execution"
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/wire"
-	"github.com/nivara-health/quorate/internal/library/catalog"
 	"github.com/nivara-health/quorate/internal/library/schema"
-	"github.com/nivara-health/quorate/internal/library/version"
 )
 
 const (
@@ -74,22 +71,7 @@ func (s *Server) postModule(w http.ResponseWriter, r *http.Request) (any, *probl
 		return nil, failure
 	}
 	describeAction(r, "artifact with SHA-256 %x", sha256.Sum256(artifact))
-	if s.checkProtocolFeatures(artifact) != nil {
-		if failure := cmp.Or(confirmCatalog(r.Context(), s.backend), s.checkProtocolFeatures(artifact)); failure != nil {
-			return nil, failure
-		}
-	}
 	return s.runDeployment(r, deploy)
-}
-
-// checkProtocolFeatures repeats a check of the control group's leader, which lacks it if it runs the first release.
-func (s *Server) checkProtocolFeatures(compressedArtifact []byte) *problem {
-	if !version.SecondReleasePeers.AppliesAt(s.host.GetProtocolVersion()) {
-		if err := catalog.CheckFirstProtocolFeatures(compressedArtifact); err != nil {
-			return newInvalidRequest("%v", err)
-		}
-	}
-	return nil
 }
 
 func (s *Server) runDeployment(r *http.Request, deploy *wire.DeployRequest) (any, *problem) {

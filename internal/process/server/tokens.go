@@ -81,9 +81,6 @@ func (s *Server) postToken(w http.ResponseWriter, r *http.Request) (any, *proble
 		return nil, failure
 	}
 	created := updates[0]
-	if failure := s.checkFeedRole(created); failure != nil {
-		return nil, failure
-	}
 	describeAction(r, "token %s (%s), roles %v, modules %v, replaces %q", access.GetTokenID(created), created.Name, created.Roles, created.Modules, request.Replaces)
 	if failure := s.replicateCredentials(r.Context(), updates...); failure != nil {
 		return nil, failure

@@ -85,3 +85,14 @@ func TestRefusesDialerWithoutCommonProtocolVersion(t *testing.T) {
 	require.ErrorContains(t, node.checkDialerVersions(version.Range{Oldest: newest + 1, Newest: newest + 2}.String()), "upgrade the older binary")
 	require.Error(t, node.checkDialerVersions(""))
 }
+
+func TestRefusesABuildBeforeTheThirdReleaseUnderEveryProtocol(t *testing.T) {
+	config := newConfig(1, "127.0.0.1:1")
+	config.GetProtocolVersion = func() uint32 { return version.First }
+	node := New(config)
+	defer node.Close()
+	require.NoError(t, node.checkDialerVersions("1-3"))
+	for _, offered := range []string{"1-1", "1-2"} {
+		require.ErrorContains(t, node.checkDialerVersions(offered), "without protocol 3 through the release with it first")
+	}
+}

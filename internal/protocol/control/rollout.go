@@ -138,8 +138,8 @@ func (r *rollout) handleResponse(partition int, step rolloutStep, retryCount int
 	delete(r.refusals, uint32(partition))
 	switch code := response.Code; {
 	case r.isCancelled:
-	// A partition that returned to older disks has lost the version. An older build refuses the absent artifact as invalid.
-	case code == wire.Code_CODE_NOT_FOUND && step != stepTransfer, code == wire.Code_CODE_INVALID_REQUEST && step == stepCompile:
+	// A partition that returned to older disks has lost the version.
+	case code == wire.Code_CODE_NOT_FOUND && step != stepTransfer:
 		r.transferQueue = append(r.transferQueue, partition)
 		r.startTransfers()
 	case code != wire.Code_CODE_OK:

@@ -44,9 +44,8 @@ type GroupReport struct {
 	// Index is the group's index in Topology.Groups.
 	Index int
 	Term  uint64
-	// SettledEpoch and SettledLogIndex name the catalog for which IsSettled holds. An earlier release reports none.
+	// SettledEpoch and SettledLogIndex name the catalog for which IsSettled holds.
 	SettledEpoch, SettledLogIndex uint64
-	IsFromEarlierRelease          bool
 	tick                          int
 }
 
@@ -59,9 +58,8 @@ type nodeChange struct {
 // placementState belongs to one term of leadership.
 type placementState struct {
 	tickCount int
-	// The topology has not changed since topologyLogIndex and topologyTick.
+	// The topology has not changed since topologyLogIndex.
 	topologyLogIndex uint64
-	topologyTick     int
 	// reportTicks holds the tick of each node's last report.
 	reportTicks   map[uint32]int
 	blocksRemoval map[uint32]bool
@@ -195,11 +193,8 @@ func (c *Control) planMoves(p *placementState) {
 	}
 }
 
-// isSettled gives a leader of an earlier release, which cannot confirm a target, the lifetime of a report to adopt it.
+// isSettled reports whether the leader has confirmed the target of the current topology.
 func (c *Control) isSettled(report GroupReport) bool {
-	if report.IsFromEarlierRelease {
-		return report.tick-c.placement.topologyTick > silentTicks
-	}
 	return report.SettledEpoch == c.machine.catalog.Epoch && report.SettledLogIndex >= c.placement.topologyLogIndex
 }
 
@@ -222,7 +217,7 @@ func (c *Control) finishTopologyProposal() {
 			change.respond(&wire.Response{})
 		}
 		p.isProposing, p.proposedChanges = false, nil
-		p.topologyLogIndex, p.topologyTick = c.machine.catalog.LogIndex, p.tickCount
+		p.topologyLogIndex = c.machine.catalog.LogIndex
 	}
 }
 

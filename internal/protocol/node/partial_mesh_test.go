@@ -2,19 +2,14 @@ package node_test
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/nivara-health/quorate/internal/contract/group"
-	"github.com/nivara-health/quorate/internal/contract/network"
-	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/library/config"
 	"github.com/nivara-health/quorate/internal/library/placement"
-	"github.com/nivara-health/quorate/internal/protocol/node/gossip"
-	"github.com/nivara-health/quorate/internal/protocol/node/nodepb"
 	"github.com/nivara-health/quorate/internal/protocol/topology"
 )
 
@@ -38,28 +33,4 @@ func TestNodeLearnsLeadersFromNeighborsThatHearEveryNode(t *testing.T) {
 	c := startConfiguredCluster(t, 1, cluster)
 	c.scheduler.RunFor(10 * time.Second)
 	require.True(t, c.machines[1].IsReady())
-}
-
-func TestNodeHasATokenLeaseAmongNeighborsOfTheFirstRelease(t *testing.T) {
-	c := startConfiguredCluster(t, 1, newPartialMeshConfig(1))
-	index := slices.IndexFunc(c.config.Nodes, func(peer config.Peer) bool {
-		neighbors := topology.ListNeighbors(topology.ConvertConfig(c.config), peer.ID)
-		return len(neighbors) == 4 && len(slices.DeleteFunc(neighbors, func(id group.NodeID) bool { return slices.Contains(c.config.ControlReplicas, id) })) > 1
-	})
-	upgraded := c.machines[index+1]
-	// Messages reach upgraded only from here, without relayed contacts.
-	c.observeMessage = func(from, to group.NodeID, message network.Message) {
-		gossip := &nodepb.Gossip{}
-		if to == upgraded.id && message.Kind == network.KindGossip && gossip.UnmarshalVT(message.Payload) == nil && gossip.GetHeartbeat() != nil {
-			gossip.GetHeartbeat().ContactNodes, gossip.GetHeartbeat().ContactAges = nil, nil
-			upgraded.Receive(from, network.Message{Kind: network.KindGossip, Payload: wire.Marshal(gossip)})
-		}
-	}
-	c.scheduler.RunFor(time.Second)
-	upgraded.isConnected = false
-	c.scheduler.RunFor(gossip.TokenLease + detectionTime)
-	require.True(t, upgraded.HasTokenLease())
-	c.observeMessage = nil
-	c.scheduler.RunFor(gossip.TokenLease + detectionTime)
-	require.False(t, upgraded.HasTokenLease())
 }

@@ -73,11 +73,7 @@ func TestClaimTakesOneRoundTripAndThreeAcrossPartitions(t *testing.T) {
 }
 
 func TestHomeLogsTheOutcomeBeforeItAnswersBelowProtocol4(t *testing.T) {
-	for _, protocolVersion := range []uint32{version.Second, version.Third} {
+	for _, protocolVersion := range []uint32{version.First, version.Second, version.Third} {
 		require.Equal(t, map[string]float64{"single": 1, "cross": 4, "read": 1}, countRoundTrips(t, protocolVersion))
 	}
-}
-
-func TestProtocol1ConfirmsInASecondRound(t *testing.T) {
-	require.Equal(t, map[string]float64{"single": 2, "cross": 7, "read": 1}, countRoundTrips(t, version.First))
 }

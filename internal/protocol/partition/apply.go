@@ -11,7 +11,6 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core"
 	"github.com/nivara-health/quorate/internal/core/state"
-	"github.com/nivara-health/quorate/internal/library/version"
 	"github.com/nivara-health/quorate/internal/protocol/partition/confirm"
 	"github.com/nivara-health/quorate/internal/protocol/partition/view"
 )
@@ -121,9 +120,7 @@ func (p *Partition) Apply(entry group.Entry) error {
 }
 
 // MayExecuteOnAppend implements group.Speculator.
-func (p *Partition) MayExecuteOnAppend() bool {
-	return version.SecondReleasePeers.AppliesAt(p.config.GetProtocolVersion())
-}
+func (*Partition) MayExecuteOnAppend() bool { return true }
 
 // Execute implements group.Speculator.
 func (p *Partition) Execute(entry group.Entry) (digest uint64, err error) {

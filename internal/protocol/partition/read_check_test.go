@@ -9,7 +9,6 @@ import (
 
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/wire"
-	"github.com/nivara-health/quorate/internal/library/version"
 	"github.com/nivara-health/quorate/internal/protocol/partition/view"
 )
 
@@ -93,11 +92,4 @@ func TestLaggingFollowerIsNotOutvotedByLaterWrites(t *testing.T) {
 	c.requireResult("1", unchanged)
 	require.Equal(t, wire.Code_CODE_NOT_LEADER, follower.call(newSessionQuery(unchanged.SessionToken, "get:a/1:b", "a/1")).Code,
 		"the token does not cover the state that confirmed the read")
-}
-
-func TestQueryOfProtocol2WaitsForNoReadCheck(t *testing.T) {
-	c := newTestClusterAtVersion(t, 1, 1, 3, version.Second)
-	c.call(c.newCommand("add:a/1:a", "a/1"))
-	c.isLinkCut = func(_, _ group.NodeID) bool { return true }
-	c.requireResult("1", c.call(newQuery("get:a/1:a", "a/1")))
 }

@@ -52,7 +52,6 @@ func (k *Cache) beginConfirmation() {
 			k.Loop.Post(func() { finish(false) })
 			return
 		}
-		// A leader of an earlier release names no position, so one refresh has to suffice.
 		k.fetchCatalog(&nodepb.CatalogPosition{Epoch: response.CatalogEpoch, LogIndex: response.CatalogLogIndex}, 0, finish)
 	})
 }
@@ -60,7 +59,7 @@ func (k *Cache) beginConfirmation() {
 // fetchCatalog refreshes the catalog until it has reached position, and calls done on the gossiper's loop.
 func (k *Cache) fetchCatalog(position *nodepb.CatalogPosition, fetchCount int, done func(isReached bool)) {
 	k.Loop.Post(func() {
-		isReached := !nodepb.IsLater(position, k.GetPosition()) && (position.LogIndex > 0 || fetchCount > 0)
+		isReached := !nodepb.IsLater(position, k.GetPosition())
 		if isReached || fetchCount == maxConfirmationFetchCount {
 			done(isReached)
 		} else {

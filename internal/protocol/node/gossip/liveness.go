@@ -87,13 +87,13 @@ func (t *livenessTracker) addContacts(heartbeat *nodepb.Heartbeat, now, oldest t
 	}
 }
 
-// publishStates counts a member without a contact after oldest as down, if isObservable says that one would have arrived.
-func (t *livenessTracker) publishStates(oldest time.Duration, isObservable func(group.NodeID) bool) {
+// publishStates counts a member without a contact after oldest as down.
+func (t *livenessTracker) publishStates(oldest time.Duration) {
 	isUp := make(map[group.NodeID]bool, len(t.contacts))
 	for _, known := range t.contacts {
 		if known.id == t.nodeID || known.hasContact && known.time >= oldest {
 			isUp[known.id] = true
-		} else if known.time < oldest && isObservable(known.id) {
+		} else if known.time < oldest {
 			isUp[known.id] = false
 		}
 	}
@@ -142,15 +142,13 @@ func (g *Gossiper) getOldestContactTime() time.Duration {
 
 // updateLiveness publishes the members' states, and renews the token lease unless a neighbor has a newer catalog.
 func (g *Gossiper) updateLiveness() {
-	position, isCatalogCurrent, doAllRelay := g.Catalogs.GetPosition(), true, true
+	position, isCatalogCurrent := g.Catalogs.GetPosition(), true
 	for _, peer := range g.peers {
 		isCatalogCurrent = isCatalogCurrent && !nodepb.IsLater(peer.heartbeat.GetCatalog(), position)
-		doAllRelay = doAllRelay && (peer.heartbeat == nil || len(peer.heartbeat.ContactNodes) > 0)
 	}
-	g.liveness.publishStates(g.getOldestContactTime(), func(id group.NodeID) bool { return doAllRelay || g.findPeer(id) != nil })
+	g.liveness.publishStates(g.getOldestContactTime())
 	hasContact := g.liveness.hasQuorumContact(g.Directory.GetControl().GetReplicas())
-	// A neighbor of the first release relays no contacts, so the members behind it are unknown, and the neighbors stand for them.
-	if isCatalogCurrent && (hasContact || !doAllRelay && g.isRelaying && !g.IsInMinority()) {
+	if isCatalogCurrent && hasContact {
 		g.liveness.renewLease(g.Loop.GetElapsed())
 	}
 }

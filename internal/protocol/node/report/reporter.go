@@ -125,7 +125,7 @@ func (r *Reporter) HandleReport(from group.NodeID, report *nodepb.NodeReport) {
 		if entry := r.Directory.FindGroup(led.Group); entry != nil {
 			groups = append(groups, control.GroupReport{
 				Index: entry.Index, Term: led.Term,
-				IsFromEarlierRelease: led.SettledCatalog == nil, SettledEpoch: led.SettledCatalog.GetEpoch(), SettledLogIndex: led.SettledCatalog.GetLogIndex(),
+				SettledEpoch: led.SettledCatalog.GetEpoch(), SettledLogIndex: led.SettledCatalog.GetLogIndex(),
 				GroupReport: topology.GroupReport{Leader: uint32(from), Voters: led.Voters, CurrentNodes: led.CurrentNodes},
 			})
 		}

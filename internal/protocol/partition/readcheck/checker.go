@@ -1,7 +1,7 @@
 // Package readcheck lets a majority of replicas confirm the rows from which one replica has computed an answer.
 package readcheck
 
-// A query or a look-up runs on one replica, which may have lost or reverted a row. From protocol 3, its
+// A query or a look-up runs on one replica, which may have lost or reverted a row. Its
 // answer therefore leaves only once a majority has got the same values from the same reads. The check
 // runs beside the wait for the commit and for the leader's confirmation. Logging each query instead
 // would grow the ledger, and would need a leader with a trusted clock.
@@ -16,7 +16,6 @@ import (
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/library/probe"
 	"github.com/nivara-health/quorate/internal/library/session"
-	"github.com/nivara-health/quorate/internal/library/version"
 	"github.com/nivara-health/quorate/internal/protocol/partition/request"
 	"github.com/nivara-health/quorate/internal/protocol/partition/timefloor"
 	"github.com/nivara-health/quorate/internal/protocol/partition/view"
@@ -83,11 +82,7 @@ func (k *Checker) HoldCheckedAnswer(r *request.Request, response *wire.Response,
 
 // BeginCheck takes a response that was computed from reads of the last executed entry, before it is held.
 func (k *Checker) BeginCheck(r *request.Request, response *wire.Response, reads *corepb.ReadSet) {
-	// A build without protocol 3 would not reply.
-	r.NeedsCheck = r.NeedsCheck || k.HasRule(version.CheckedReads)
-	if !r.NeedsCheck {
-		return
-	}
+	r.NeedsCheck = true
 	c := &readCheck{
 		request: r, response: response, startTime: k.Loop.GetElapsed(),
 		digests: map[group.NodeID]uint64{k.NodeID: reads.Digest},
