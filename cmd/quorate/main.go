@@ -61,7 +61,7 @@ type exitError struct {
 // Only init is sure to run on the main thread, whose parent-death signal must survive the exec.
 func init() {
 	if len(os.Args) > 1 && os.Args[1] == "node" {
-		daemon.LimitMallocArenas()
+		daemon.ApplyStartEnvironment()
 	}
 }
 

@@ -57,6 +57,8 @@ type Entry struct {
 	Data []byte
 	// Epoch is set on the entry that begins an epoch.
 	Epoch *Epoch
+	// IsTrailing is true if no client waits for this replica to apply the entry. It is not replicated, so no result may depend on it.
+	IsTrailing bool
 }
 
 // Status is a replica's role.
@@ -137,7 +139,7 @@ type Replica interface {
 	// reports that leadership of term has ended; their fate is then unknown.
 	Propose(term uint64, data []byte)
 	// SelectFollowers lets the leader of term send entries to the followers that nodes
-	// does not list in batches, up to 25 ms late. nil selects all, as each term begins.
+	// does not list in batches, up to a heartbeat after their commit. nil selects all, as each term begins.
 	SelectFollowers(term uint64, nodes []NodeID)
 	// AnnounceCommit makes a leader send its commit index now, instead of with its next entry.
 	AnnounceCommit()

@@ -3,7 +3,7 @@
 //
 // A component is single-threaded: all its methods run as tasks of one Loop, and
 // components on different loops communicate by posting tasks. In production a
-// Loop is a goroutine. In the simulator all loops share one seeded event queue,
+// Loop runs on goroutines. In the simulator all loops share one seeded event queue,
 // so the same code replays deterministically.
 package loop
 
@@ -16,7 +16,7 @@ import (
 type Clock interface {
 	// GetUnixNanos reads the wall clock, which may be wrong and may step.
 	GetUnixNanos() int64
-	// GetElapsed reads the monotonic clock. Its origin is the start of the process.
+	// GetElapsed reads the monotonic clock. Its origin is at or just before the start of the process.
 	GetElapsed() time.Duration
 }
 
@@ -26,6 +26,9 @@ type Loop interface {
 	// Post queues task and never blocks, so callers bound what they post.
 	// It is safe for concurrent use.
 	Post(task func())
+	// PostBackground is Post for a task that no client waits for. While a loop has only such
+	// tasks, it yields to the loops that share its threads, for a few milliseconds at most.
+	PostBackground(task func())
 	// PostAfter queues task once delay has elapsed. It is safe for concurrent use.
 	PostAfter(delay time.Duration, task func())
 	// GetQueueLength counts the tasks that wait to run. It is safe for concurrent use.
@@ -47,6 +50,9 @@ type Runtime interface {
 	// NewPooledLoop starts a loop that takes turns with the shared loops, but whose
 	// tasks may be long. Other threads then take over, and RunInline never runs them.
 	NewPooledLoop(name string) Loop
+	// NewFlushLoop starts a shared loop whose turn follows those of all shared and pooled loops that were
+	// ready before it, so that one of its tasks can write what all of them have produced.
+	NewFlushLoop(name string) Loop
 	// RunInline calls post, which must not block. If no thread is running the shared loops, the
 	// caller then runs what was posted to them, instead of waking one. It must hold no lock.
 	RunInline(post func())

@@ -118,6 +118,8 @@ const (
 	StableDecisions Rule = Fourth
 	// SandboxChecks enforces a module's instruction limit and checks its package state.
 	SandboxChecks Rule = Fourth
+	// TrailingBatches marks the appends that no client waits for.
+	TrailingBatches Rule = Fourth
 	// QueriesStartAtAgeZero ranks a new query below the sends that already wait.
 	QueriesStartAtAgeZero Rule = Fourth
 	// TimeFloors makes a new leader collect the times of its predecessor's strong reads.

@@ -104,7 +104,7 @@ func (i *instance) run(ctx context.Context) (err error) {
 	}
 	defer stopWatching()
 	defer i.openRestartMarker()()
-	i.runtime, i.entryMemory = systemloop.New(), storage.NewEntryMemory()
+	i.runtime, i.entryMemory = systemloop.NewAligned(time.Second), storage.NewEntryMemory()
 	// The store opens first: while it verifies its data, peers are refused at once instead of timing out.
 	if i.store, err = storage.Open(storage.Options{
 		Limits: storage.Limits{LogBytes: i.config.LogBytes}.ScaleCaches(i.config.GetCacheScale()),

@@ -116,6 +116,7 @@ func (m *metrics) collect(emit emitter) {
 	emitReadiness(emit, m.IsReady())
 	emit("clock_trusted", "1 if the wall clock may stamp entries.", convertBool(m.GetUnixNanos() != 0))
 	emit("cpu_busy_ratio", "Share of the node's processors that any process uses.", m.GetBusyShare())
+	emit("tick_interval_seconds", "Time between two proposals of the node's leaders; it grows with the load.", m.GetTickInterval().Seconds())
 	emit("gateway_delegate", "Number of the node that makes this node's gateway calls, or 0.", float64(m.GetDelegate()))
 	for step, count := range probe.GetCounts() {
 		emit("protocol_steps_total", "Occurrences of each protocol step.", float64(count), "step", step)

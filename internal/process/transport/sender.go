@@ -76,7 +76,7 @@ func (s *sender) enqueue(message network.Message) bool {
 	}
 	s.mutex.Unlock()
 	if wasEmpty && isAccepted && s.lane != network.LaneBulk {
-		s.transport.writeLoop.Post(s.writeInlineTask)
+		s.transport.writeLoops[s.lane].Post(s.writeInlineTask)
 	} else if wasEmpty {
 		s.wakeGoroutine()
 	}

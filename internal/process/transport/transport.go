@@ -77,10 +77,11 @@ type Transport struct {
 	config   Config
 	peers    atomic.Pointer[map[group.NodeID]*peer]
 	receiver network.Receiver
-	// writeLoop is shared with the Raft loops, so that one write carries the messages of a whole pass over them.
-	writeLoop loop.Loop
-	processID string
-	absences  absenceDetector
+	// writeLoops write each lane without blocking. That of network.LaneNormal follows the loops that were ready
+	// before it, so that one write carries the messages of a whole pass over them. network.LaneBulk has none.
+	writeLoops [network.LaneCount]loop.Loop
+	processID  string
+	absences   absenceDetector
 
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -113,7 +114,8 @@ func New(config Config) *Transport {
 			return (&net.Dialer{}).DialContext(ctx, "tcp", address)
 		}
 	}
-	t := &Transport{config: config, processID: rand.Text(), writeLoop: config.Runtime.NewSharedLoop("write")}
+	t := &Transport{config: config, processID: rand.Text()}
+	t.writeLoops[network.LaneUrgent], t.writeLoops[network.LaneNormal] = config.Runtime.NewSharedLoop("write"), config.Runtime.NewFlushLoop("write")
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	t.absences = newAbsenceDetector()
 	t.SetAddresses(config.Addresses)

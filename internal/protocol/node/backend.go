@@ -176,5 +176,8 @@ func (n *Node) GetDelegate() group.NodeID {
 	return n.dispatcher.GetDelegate()
 }
 
+// GetTickInterval returns the time between two proposals of the node's leaders; 0 if they propose at once.
+func (n *Node) GetTickInterval() time.Duration { return n.ticker.GetInterval() }
+
 // GetBusyShare returns the share of the node's processors that was in use in about the last 2 s; 0 if it is unknown.
 func (n *Node) GetBusyShare() float64 { return n.reporter.GetBusyShare() }

@@ -74,6 +74,6 @@ func (n *Node) createGossiper() {
 	}
 	n.reporter = &report.Reporter{
 		NodeID: n.config.ID, Loop: gossipLoop, Network: n.config.Network, Directory: n.directory, Catalogs: n.catalogs,
-		ProcessorCount: n.config.ProcessorCount, ReadCPUShares: n.config.ReadCPUShares,
+		ProcessorCount: n.config.ProcessorCount, ReadCPUShares: n.config.ReadCPUShares, Ticker: n.ticker,
 	}
 }

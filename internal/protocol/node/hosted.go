@@ -24,17 +24,13 @@ func FormatGroupID(id group.ID) string {
 // createGroup returns a replica that has not started. isFounder bootstraps it.
 func (n *Node) createGroup(entry *directory.Entry, isFounder bool) *directory.Hosted {
 	name := FormatGroupID(entry.ID)
-	newApplyLoop, runInline := n.config.Runtime.NewLoop, n.config.Runtime.RunInline
-	if n.directory.CountAssignedPartitions(n.config.ID) >= partition.MinSharingReplicas {
-		newApplyLoop, runInline = n.config.Runtime.NewPooledLoop, nil
-	}
-	raftLoop, applyLoop := n.config.Runtime.NewSharedLoop("raft-"+name), newApplyLoop("apply-"+name)
+	raftLoop, applyLoop := n.config.Runtime.NewSharedLoop("raft-"+name), n.config.Runtime.NewPooledLoop("apply-"+name)
 	log, state := n.config.Store.OpenGroup(entry.ID, raftLoop, applyLoop)
 	hosted := &directory.Hosted{Entry: entry, Replica: replica.New(replica.Config{
 		Group: entry.ID, NodeID: n.config.ID, Nodes: n.config.Cluster.GetReplicas(entry.ID), Target: entry.GetTarget(), Create: isFounder,
 		RaftLoop: raftLoop, ApplyLoop: applyLoop, Network: n.config.Network, Log: log, State: state, Logger: n.config.Logger,
 		SnapshotLoop: n.config.Runtime.NewLoop("snapshot-" + name), SnapshotChunkBytes: n.config.SnapshotChunkBytes,
-		RunInline:  runInline,
+		Ticker: n.ticker, GetProtocolVersion: n.GetProtocolVersion,
 		DigestLoop: n.digestLoop, UploadLimit: &n.uploadLimit, Throttle: n.throttle, ReadTrustedClock: n.guard.ReadTrustedClock,
 		OnCreated: n.recordCreation, OnFault: n.config.OnFault, MayResume: true,
 		GetAbsenceCount: n.config.GetAbsenceCount,
@@ -69,7 +65,7 @@ func (n *Node) createPartition(id group.ID, applyLoop loop.Loop, state *storage.
 		ListReplicas:          func(peer group.ID) []group.NodeID { return n.directory[peer].GetReplicas() },
 		GetPeerDedupRetention: n.gossiper.GetPeerRetention,
 		Exports:               n.createExportSource(state, owner), FeedPageBytes: n.config.SnapshotChunkBytes, Memory: state.GetMemoryCharge(),
-		Pacer: &n.pacer, CountReplicas: n.directory.CountPartitionReplicas, ProcessorCount: n.config.ProcessorCount, Workers: n.config.Workers,
+		Ticker: n.ticker, Ranking: &n.ranking, CountReplicas: n.directory.CountPartitionReplicas, ProcessorCount: n.config.ProcessorCount, Workers: n.config.Workers,
 		GetProtocolVersion: n.GetProtocolVersion, Signer: n.config.Signer, GetLeader: n.GetLeader, NewExecutor: n.dispatcher.NewExecutor, OnFault: n.config.OnFault, Logger: n.config.Logger,
 	})
 }

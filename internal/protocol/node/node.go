@@ -29,10 +29,10 @@ import (
 	"github.com/nivara-health/quorate/internal/protocol/node/report"
 	"github.com/nivara-health/quorate/internal/protocol/node/router"
 	"github.com/nivara-health/quorate/internal/protocol/partition/checkpoint"
-	"github.com/nivara-health/quorate/internal/protocol/partition/flow"
 	"github.com/nivara-health/quorate/internal/protocol/replica"
 	"github.com/nivara-health/quorate/internal/protocol/replica/snapshot"
 	"github.com/nivara-health/quorate/internal/protocol/storage"
+	"github.com/nivara-health/quorate/internal/protocol/tick"
 	"github.com/nivara-health/quorate/internal/protocol/topology"
 )
 
@@ -101,7 +101,8 @@ type Config struct {
 // Node implements network.Receiver and server.Backend. It is safe for
 // concurrent use, and runs until its Runtime stops.
 type Node struct {
-	pacer       flow.Pacer
+	ticker      *tick.Ticker
+	ranking     tick.Ranking
 	config      Config
 	directory   directory.Directory
 	router      *router.Router
@@ -139,9 +140,9 @@ func New(configuration Config) (*Node, error) {
 		return nil, fmt.Errorf("read the cached catalog: %w", err)
 	}
 	n := &Node{config: configuration, directory: directory.New(configuration.Cluster.Placement.PartitionCount)}
+	n.ticker = tick.New(n.config.Runtime.NewSharedLoop("tick"), n.config.Network)
 	if n.config.ReadIdleShare != nil {
-		isLoaded := func() bool { return n.pacer.GetDelay(0, 0) > 0 }
-		n.throttle = &replica.Throttle{IsLoaded: isLoaded, ReadIdleShare: n.config.ReadIdleShare}
+		n.throttle = &replica.Throttle{IsLoaded: n.ticker.IsLoaded, ReadIdleShare: n.config.ReadIdleShare}
 	}
 	n.router = router.New(n.config.ID, n.config.Runtime.NewLoop("router"), n.config.Network, n.directory)
 	n.exports, n.digestLoop = n.createExportService(), n.config.Runtime.NewLoop("digest")

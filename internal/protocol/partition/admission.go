@@ -3,8 +3,6 @@ package partition
 // This file connects a leader to package flow.
 
 import (
-	"cmp"
-
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/protocol/partition/flow"
 	"github.com/nivara-health/quorate/internal/protocol/partition/request"
@@ -36,7 +34,6 @@ func (l *leader) admit(r *request.Request) {
 		return
 	}
 	l.attachAppliedBody(r)
-	l.waitStartTime = cmp.Or(l.waitStartTime, r.Arrival)
 	l.requests.Flow.Enqueue(r, getPriority(r.Request), l.loop.GetElapsed())
 	l.triggerPropose()
 }

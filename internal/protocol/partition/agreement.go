@@ -9,6 +9,8 @@ import (
 	"slices"
 
 	"github.com/nivara-health/quorate/internal/contract/group"
+	"github.com/nivara-health/quorate/internal/contract/network"
+	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/library/probe"
 	"github.com/nivara-health/quorate/internal/protocol/partition/confirm"
@@ -28,7 +30,9 @@ type digestExchange struct {
 	tracker *confirm.Tracker
 	// reportedIndex is the last entry whose digest the leader has been sent.
 	reportedIndex uint64
-	triggerReport func()
+	// isReportAwaited is false while only entries of a trailing follower have been applied since then.
+	isReportAwaited bool
+	triggerReport   func()
 }
 
 // reportDigests sends the leader the digests that it has not been sent.
@@ -36,17 +40,24 @@ func (e *digestExchange) reportDigests() {
 	p := e.partition
 	leaderNode, index := p.status.Leader, p.outputs.committed.Position.Index
 	if p.machine != nil && leaderNode != 0 && leaderNode != p.config.NodeID && e.reportedIndex < index {
-		e.sendDigests(leaderNode, e.reportedIndex+1, false)
-		e.reportedIndex = index
+		message := network.Message{Kind: network.KindPartition, Group: p.config.ID, Payload: wire.Marshal(e.buildReport(e.reportedIndex+1, false))}
+		if p.config.Ticker.SendLater(leaderNode, message); e.isReportAwaited || e.reportedIndex == 0 {
+			p.config.Ticker.Flush(leaderNode)
+		}
+		e.reportedIndex, e.isReportAwaited = index, false
 	}
 }
 
-// sendDigests sends the newest digests from firstIndex on. They share the writes of Raft's acknowledgements.
-func (e *digestExchange) sendDigests(node group.NodeID, firstIndex uint64, replyRequested bool) {
-	p := e.partition
-	report := &corepb.DigestReport{Epoch: p.machine.GetLineage().GetEpoch()}
+// buildReport returns the newest digests from firstIndex on.
+func (e *digestExchange) buildReport(firstIndex uint64, replyRequested bool) *corepb.PeerMessage {
+	report := &corepb.DigestReport{Epoch: e.partition.machine.GetLineage().GetEpoch()}
 	report.FirstIndex, report.Digests = e.tracker.BuildReport(firstIndex)
-	p.view.SendPeerMessage(node, p.config.ID, &corepb.PeerMessage{ReplyRequested: replyRequested, DigestReport: report})
+	return &corepb.PeerMessage{ReplyRequested: replyRequested, DigestReport: report}
+}
+
+// sendDigests sends all the digests that a report can hold.
+func (e *digestExchange) sendDigests(node group.NodeID, replyRequested bool) {
+	e.partition.view.SendPeerMessage(node, e.partition.config.ID, e.buildReport(0, replyRequested))
 }
 
 // pollDigests asks nodes for the digests that followers send only to the leader, or that were lost.
@@ -58,7 +69,7 @@ func (e *digestExchange) pollDigests(nodes []group.NodeID) {
 	for _, node := range nodes {
 		if node != p.config.NodeID {
 			stepPollDigests.Record()
-			e.sendDigests(node, 0, true)
+			e.sendDigests(node, true)
 		}
 	}
 }
@@ -69,7 +80,7 @@ func (e *digestExchange) receiveDigestReport(from group.NodeID, report *corepb.D
 		return
 	}
 	if replyRequested {
-		e.sendDigests(from, 0, false)
+		e.sendDigests(from, false)
 		if p.leader != nil {
 			p.leader.updateFollowers()
 		}
@@ -110,7 +121,7 @@ func (e *digestExchange) compareDigests() {
 	for _, difference := range differences {
 		p.config.Logger.Error("replicas have diverged",
 			"partition", p.config.ID, "peer", difference.Node.String(), "log_index", difference.Index)
-		e.sendDigests(difference.Node, 0, false)
+		e.sendDigests(difference.Node, false)
 	}
 	if p.releaseOutputs(releasedIndex); p.machine == nil {
 		return

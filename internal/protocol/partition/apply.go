@@ -114,6 +114,7 @@ func (p *Partition) Apply(entry group.Entry) error {
 		p.digests.reportedIndex = entry.Index - 1
 	}
 	if p.recordCommit(); p.leader == nil {
+		p.digests.isReportAwaited = p.digests.isReportAwaited || !entry.IsTrailing
 		p.digests.triggerReport()
 	}
 	return nil
@@ -135,8 +136,7 @@ func (p *Partition) Execute(entry group.Entry) (digest uint64, err error) {
 	digest = p.machine.GetOutputDigest()
 	if len(entry.Data) > 0 {
 		p.lastEntryTime = p.loop.GetElapsed()
-		p.config.Pacer.RecordItems(len(applied.Results), p.lastEntryTime)
-		p.workers.recordItems(len(applied.Results), startTime, p.lastEntryTime)
+		p.workers.recordItems(len(applied.Results), p.config.Ticker.AddItems(len(applied.Results)), startTime, p.lastEntryTime)
 	}
 	if entry.Epoch != nil || p.machine.GetChannels().IsHalted() {
 		p.ready.Store(false)

@@ -32,15 +32,10 @@ type leader struct {
 	deferral      itemDeferral
 	pacing        backgroundPacing
 	// lastStampTime is the monotonic time of this term's last proposal.
-	lastStampTime time.Duration
-	// lastStampUnixNanos is the wall-clock time of the last proposal that emptied the queues.
-	lastStampUnixNanos int64
-	// waitStartTime is the monotonic time since which an item has waited for an entry, or 0.
-	waitStartTime    time.Duration
-	isWaitingForSlot bool
-	triggerPropose   func()
-	selection        followerSelection
-	loggedQueries    query.Tracker
+	lastStampTime  time.Duration
+	triggerPropose func()
+	selection      followerSelection
+	loggedQueries  query.Tracker
 
 	channels  *channel.Table
 	collector *checkpoint.Collector
@@ -63,7 +58,7 @@ type leader struct {
 
 func newLeader(p *Partition) *leader {
 	l := &leader{Partition: p, term: p.status.Term}
-	l.triggerPropose = loop.NewTrigger(p.loop, l.proposeEntries)
+	l.triggerPropose = loop.NewTrigger(p.loop, func() { l.proposeEntries(false) })
 	l.loggedQueries = query.Tracker{Replica: p.view, Enqueue: p.enqueue, HandleResult: p.handleResult}
 	l.decisions, l.gatewayConfigs = map[decisionKey]*committedDecision{}, newGatewayConfigRecord(p.machine, p.config.Cluster.Gateways)
 	l.channels = channel.NewTable(channel.Config{
@@ -72,7 +67,7 @@ func newLeader(p *Partition) *leader {
 		OnLaterEpoch: l.checkLostEpoch, ArmTick: p.armBusyTick, AcceptsMessages: p.acceptsMessages,
 		ReadTrustedClock: p.config.ReadTrustedClock, OnMessages: l.answerDecidedCommands,
 	})
-	l.collector, l.pacing.firstIndex = l.newCollector(), p.outputs.getExecutedIndex()
+	l.collector = l.newCollector()
 	p.archiving.ReplaceArchiver(l.addDeferrableItem)
 	l.stability = stabilityState{sampler: checkpoint.NewSampler(p.config.Frontier), tick: tickTimer{loop: p.loop, task: l.advanceStability}}
 	// A term begins with committed state, which the first confirmation releases.
@@ -150,17 +145,22 @@ func (l *leader) addDeferrableItem(item *corepb.Item) {
 	l.addInternalItem(item)
 }
 
-func (l *leader) proposeEntries() {
+// proposeEntries proposes a partial entry only if isTick.
+func (l *leader) proposeEntries(isTick bool) {
 	defer l.proposeDueSends()
 	for !l.isStopped() {
 		l.refuseQueuedIfUnavailable()
 		// Batch requests never open the wider window, in which they would delay the others.
 		normalCount, queuedCount := l.requests.Flow.CountQueued()
 		hasItems := len(l.internalItems) > l.deferral.itemCount || queuedCount > 0
-		itemCount := l.weighInternalItems() + normalCount
-		if hasItems && !l.status.HandingOver &&
-			(!l.hasWindow(itemCount) || l.waitForSlot(itemCount)) {
-			return
+		if hasItems && !l.status.HandingOver {
+			if !l.hasWindow(l.weighInternalItems() + normalCount) {
+				return
+			}
+			if !isTick && len(l.internalItems)-l.deferral.itemCount+normalCount < flow.MaxEntryItems {
+				l.requestNodeTick()
+				return
+			}
 		}
 		if !hasItems || l.status.HandingOver || !l.proposeEntry() {
 			l.confirmReads()
@@ -236,9 +236,6 @@ func (l *leader) proposeEntry() bool {
 		}
 		proposed.requests, entry.Items = append(proposed.requests, r), append(entry.Items, item)
 		byteCount += r.ByteCount
-	}
-	if _, queuedCount := l.requests.Flow.CountQueued(); len(l.internalItems)+queuedCount == 0 {
-		l.lastStampUnixNanos, l.waitStartTime = unixNanos, 0
 	}
 	l.deferral.recordEntry(len(proposed.requests) > 0, now)
 	proposed.data = wire.Marshal(entry)

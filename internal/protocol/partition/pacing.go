@@ -15,8 +15,6 @@ const (
 	maxRequestGap = 500 * time.Millisecond
 	// scrubStepsPerTick bounds the scrub steps of all the partitions of a node in each IdleTickInterval.
 	scrubStepsPerTick = 8
-	// minSampleDistance entries separate two samples of the followers, each of which costs three entries to all.
-	minSampleDistance = 64
 )
 
 // itemDeferral counts the internal items that wait for an entry that something else causes:
@@ -58,10 +56,8 @@ func (d *itemDeferral) expireItems(now time.Duration) {
 type backgroundPacing struct {
 	// scrubCredit grows by scrubStepsPerTick at each idle tick, and a step costs the number of hosted replicas.
 	scrubCredit int
-	// scrubbedTreeSize is the tree size at the last scrub step, and sampledIndex the log index at the last sample.
-	scrubbedTreeSize, sampledIndex uint64
-	// firstIndex is the log index at the start of the term.
-	firstIndex uint64
+	// scrubbedTreeSize is the tree size at the last scrub step.
+	scrubbedTreeSize uint64
 }
 
 // takeScrubStep runs at each idle tick, and reports whether a step is due. An idle partition is not scrubbed.
@@ -71,15 +67,5 @@ func (b *backgroundPacing) takeScrubStep(treeSize uint64, replicaCount int) bool
 		return false
 	}
 	b.scrubCredit, b.scrubbedTreeSize = b.scrubCredit-replicaCount, treeSize
-	return true
-}
-
-// takeSample reports whether the followers are to be measured again at logIndex.
-// The first entries of a term, when little is known of them, have no minimum distance.
-func (b *backgroundPacing) takeSample(logIndex uint64) bool {
-	if logIndex >= b.firstIndex+minSampleDistance && logIndex < b.sampledIndex+minSampleDistance {
-		return false
-	}
-	b.sampledIndex = logIndex
 	return true
 }

@@ -29,7 +29,6 @@ import (
 	"github.com/nivara-health/quorate/internal/protocol/partition/checkpoint"
 	"github.com/nivara-health/quorate/internal/protocol/partition/coldstart"
 	"github.com/nivara-health/quorate/internal/protocol/partition/epochclock"
-	"github.com/nivara-health/quorate/internal/protocol/partition/flow"
 	"github.com/nivara-health/quorate/internal/protocol/partition/listing"
 	"github.com/nivara-health/quorate/internal/protocol/partition/paymenthold"
 	"github.com/nivara-health/quorate/internal/protocol/partition/preload"
@@ -38,6 +37,7 @@ import (
 	"github.com/nivara-health/quorate/internal/protocol/partition/request"
 	"github.com/nivara-health/quorate/internal/protocol/partition/timefloor"
 	"github.com/nivara-health/quorate/internal/protocol/partition/view"
+	"github.com/nivara-health/quorate/internal/protocol/tick"
 )
 
 // maxQueuedPeerBytes bounds the peer messages that wait for the apply loop.
@@ -65,8 +65,9 @@ type Config struct {
 	// GetLeader returns the node that leads a partition, or 0 if it is unknown.
 	GetLeader   func(group.ID) group.NodeID
 	NewExecutor func(loop.Loop, executor.Outbox) *executor.Executor
-	// Pacer is shared by the partitions of a node. If it is nil, the Partition has its own.
-	Pacer *flow.Pacer
+	// Ticker and Ranking are shared by the partitions of a node. If they are nil, the Partition has its own.
+	Ticker  *tick.Ticker
+	Ranking *tick.Ranking
 	// CountReplicas counts the replicas on this node, which share its scrub budget. It may be nil.
 	CountReplicas func() int
 	// ProcessorCount is the number of CPUs that the node may use for handlers.
@@ -119,9 +120,8 @@ type Partition struct {
 	// lastEntryTime is the monotonic time at which the last entry with a stamp was applied.
 	lastEntryTime time.Duration
 	// keyCertificationDeadline is 0 unless readiness waits for the certification of the node's key.
-	keyCertificationDeadline time.Duration
-	// isSharingSlots is true while the node hosts MinSharingReplicas.
-	isSharingSlots bool
+	keyCertificationDeadline   time.Duration
+	dispatchTask, nodeTickTask onceTask
 
 	requests request.Table
 	// proposals are the entries that this replica has proposed and not yet answered.
@@ -156,7 +156,8 @@ type Partition struct {
 
 // New returns a Partition that serves once its replica has restored it.
 func New(configuration Config) *Partition {
-	configuration.Pacer = cmp.Or(configuration.Pacer, &flow.Pacer{})
+	configuration.Ticker = cmp.Or(configuration.Ticker, tick.New(configuration.Loop, configuration.Network))
+	configuration.Network, configuration.Ranking = configuration.Ticker, cmp.Or(configuration.Ranking, &tick.Ranking{})
 	if configuration.GetProtocolVersion == nil {
 		configuration.GetProtocolVersion = func() uint32 { return version.First }
 	}
@@ -170,7 +171,9 @@ func New(configuration Config) *Partition {
 		ID: configuration.ID, NodeID: configuration.NodeID, GetLeader: configuration.GetLeader,
 		GetStatus: func() *group.Status { return &p.status }, Send: p.sendChannelMessage,
 	}
-	p.workers = parallelWorkers{pacer: configuration.Pacer, processorCount: configuration.ProcessorCount}
+	p.workers = parallelWorkers{processorCount: configuration.ProcessorCount}
+	p.dispatchTask.bind(p.dispatchArrived)
+	p.nodeTickTask.bind(p.runNodeTick)
 	p.busyTick = tickTimer{loop: p.loop, task: p.runBusyTick}
 	p.startIdleTicks()
 	return p

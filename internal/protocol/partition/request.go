@@ -23,8 +23,8 @@ func (p *Partition) Handle(message *wire.Request, respond func(*wire.Response)) 
 	case !verdict.IsAdmitted:
 		p.requests.CountError(message)
 		respond(request.NewCapacityRefusal(verdict.RetryDelay))
-	case verdict.IsFirst:
-		p.loop.Post(p.dispatchArrived)
+	default:
+		p.scheduleDispatch(message, verdict.ArrivedCount)
 	}
 }
 

@@ -1,12 +1,11 @@
 package partition
 
 // An entry needs only a majority to commit and confirm it. The leader selects the
-// followers that have lately confirmed first, and the others get entries in batches.
+// followers that tick.Ranking puts first, and the others get entries in batches.
 // It returns to all followers to measure them again, and as soon as an entry is late.
 // Only speed depends on this file.
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -18,6 +17,8 @@ import (
 const (
 	// sampledEntryCount entries go to all followers before each selection.
 	sampledEntryCount = 3
+	// minSampleDistance entries separate two samples. The leaders of a node share their results.
+	minSampleDistance = 512
 	// An entry is late once its latency exceeds the mean by deviationFactor mean deviations and by minLateMargin.
 	deviationFactor = 3
 	minLateMargin   = time.Millisecond
@@ -35,17 +36,28 @@ type followerSelection struct {
 	// meanLatency is the time from a proposal to its confirmation.
 	meanLatency, meanDeviation time.Duration
 	isTimerArmed               bool
-	// confirmedShares holds the moving average of whether a follower was in the confirming majority of a sampled entry.
-	confirmedShares map[group.NodeID]float64
+	// nextSampleIndex is the log index from which the next sample is due.
+	nextSampleIndex uint64
+	// isReplacing is true while entries go to all followers because one was late, or a follower has asked. Those entries
+	// show only who is current now: in the ranking, one stall would count once for each of the node's leaders.
+	isReplacing bool
 }
 
 // selectAllFollowers also sends the followers that were not selected what they lack.
 func (l *leader) selectAllFollowers() {
 	if s := &l.selection; s.isActive {
-		s.isActive = false
+		s.isActive, s.isReplacing = false, true
 		l.config.Replica.SelectFollowers(l.term, nil)
 	}
 	l.selection.sampleCount = 0
+}
+
+// sampleFollowersIfDue runs at each idle tick.
+func (l *leader) sampleFollowersIfDue() {
+	if s := &l.selection; s.isActive && l.released.Position.Index >= s.nextSampleIndex {
+		l.selectAllFollowers()
+		s.isReplacing = false
+	}
 }
 
 // updateFollowers sends every follower the entries and the commit index that it lacks.
@@ -63,52 +75,44 @@ func (l *leader) recordConfirmation(index uint64, latency time.Duration) {
 	if s.isActive {
 		return
 	}
-	if s.confirmedShares == nil {
-		s.confirmedShares = map[group.NodeID]float64{}
-	}
-	for _, node := range l.status.Voters {
-		if s.confirmedShares[node] -= s.confirmedShares[node] / smoothingDivisor; l.digests.tracker.GetAgreedIndex(node) >= index {
-			s.confirmedShares[node] += 1.0 / smoothingDivisor
-		}
-	}
-	if s.sampleCount++; s.sampleCount >= sampledEntryCount {
+	hasConfirmed := func(node group.NodeID) bool { return l.digests.tracker.GetAgreedIndex(node) >= index }
+	isSettled := s.isReplacing || l.config.Ranking.RecordEntry(l.config.Ranking.SortFollowers(l.config.NodeID, l.status.Voters), hasConfirmed)
+	if s.sampleCount++; isSettled && s.sampleCount >= sampledEntryCount {
 		l.selectFastestFollowers(index)
 	}
 }
 
 // selectFastestFollowers chooses among the voters that have confirmed the entry before index.
 func (l *leader) selectFastestFollowers(index uint64) {
-	candidates := slices.DeleteFunc(slices.Clone(l.status.Voters), func(node group.NodeID) bool {
-		return node == l.config.NodeID || l.digests.tracker.GetAgreedIndex(node)+1 < index
-	})
-	nodes := make([]group.NodeID, len(l.status.Voters)/2)
-	if len(nodes) == 0 || len(candidates) < len(nodes) || l.status.ReplacingVoter {
+	s, ranked := &l.selection, l.config.Ranking.SortFollowers(l.config.NodeID, l.status.Voters)
+	nodes := slices.DeleteFunc(slices.Clone(ranked), func(node group.NodeID) bool { return l.digests.tracker.GetAgreedIndex(node)+1 < index })
+	count := len(l.status.Voters) / 2
+	if count == 0 || len(nodes) < count || l.status.ReplacingVoter {
 		return
 	}
-	slices.SortStableFunc(candidates, func(a, b group.NodeID) int {
-		return cmp.Compare(l.selection.confirmedShares[b], l.selection.confirmedShares[a])
-	})
-	for rank := range nodes {
-		nodes[rank] = candidates[rank]
+	nodes, s.isActive = nodes[:count], true
+	if !slices.Equal(nodes, ranked[:count]) {
+		s.nextSampleIndex = 0 // The other leaders of the node may have selected others.
+	} else if !s.isReplacing {
+		s.nextSampleIndex = index + minSampleDistance
 	}
-	l.selection.isActive = true
 	l.config.Replica.SelectFollowers(l.term, nodes)
 }
 
-// detectLateEntry runs after each proposal, and again when the oldest unconfirmed one would be late.
+// detectLateEntry runs after each proposal, and again at the first tick at which the oldest unconfirmed one would be late.
 func (l *leader) detectLateEntry() {
 	s := &l.selection
 	if !s.isActive || s.isTimerArmed || l.isStopped() || len(l.proposals) == 0 {
 		return
 	}
-	remaining := l.proposals[0].proposeTime + s.meanLatency + max(deviationFactor*s.meanDeviation, minLateMargin) - l.loop.GetElapsed()
-	if remaining <= 0 {
+	now, lateTime := l.loop.GetElapsed(), l.proposals[0].proposeTime+s.meanLatency+max(deviationFactor*s.meanDeviation, minLateMargin)
+	if now >= lateTime {
 		stepLateEntry.Record()
 		l.selectAllFollowers()
 		return
 	}
 	s.isTimerArmed = true
-	l.loop.PostAfter(remaining, func() {
+	l.loop.PostAfter(l.config.Ticker.GetNextTickTime(lateTime)-now, func() {
 		s.isTimerArmed = false
 		l.detectLateEntry()
 	})

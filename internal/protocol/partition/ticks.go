@@ -41,7 +41,7 @@ func (t *tickTimer) armAtMultiple(interval time.Duration) {
 
 // armBusyTick follows the start of work that normally ends without a tick.
 func (p *Partition) armBusyTick() {
-	if isLoaded := p.config.Pacer.GetDelay(0, 0) > 0; isLoaded {
+	if p.config.Ticker.IsLoaded() {
 		p.busyTick.armAtMultiple(view.BusyTickInterval)
 	} else {
 		p.busyTick.armAtMultiple(nodeTickInterval)
@@ -84,7 +84,6 @@ func (p *Partition) runBusyTick() {
 }
 
 func (p *Partition) runIdleTick() {
-	p.updateSlotSharing()
 	p.readWitness.ServeWaiting()
 	if p.coldStartCheck.AdvanceColdStartCheck(); p.machine == nil {
 		return
@@ -95,9 +94,7 @@ func (p *Partition) runIdleTick() {
 		p.verifier.AnnounceKey(p.status.Leader)
 	}
 	if l := p.leader; l != nil {
-		if l.pacing.takeSample(l.released.Position.Index) {
-			l.selectAllFollowers()
-		}
+		l.sampleFollowersIfDue()
 		l.proposeHousekeeping()
 		l.advanceSigning()
 	}

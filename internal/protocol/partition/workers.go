@@ -4,7 +4,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/nivara-health/quorate/internal/protocol/partition/flow"
 	"github.com/nivara-health/quorate/internal/protocol/partition/view"
 )
 
@@ -20,7 +19,6 @@ const (
 // parallelWorkers implements core.Workers with goroutines. Speculation costs CPU time, so only
 // a partition with a busy apply loop gets workers, and only its share of the node's processors.
 type parallelWorkers struct {
-	pacer          *flow.Pacer
 	processorCount int
 	// itemCount and nodeItemCount are the items that this replica and its node have applied lately.
 	itemCount, nodeItemCount float64
@@ -31,15 +29,14 @@ type parallelWorkers struct {
 	work                        workMeter
 }
 
-// recordItems follows flow.Pacer.RecordItems for each entry of this replica, which was applied from startTime to endTime.
-func (w *parallelWorkers) recordItems(itemCount int, startTime, endTime time.Duration) {
+// recordItems follows each entry of this replica, which was applied from startTime to endTime. nodeTotal counts the items of all its node's replicas.
+func (w *parallelWorkers) recordItems(itemCount int, nodeTotal uint64, startTime, endTime time.Duration) {
 	const decay = 0.98
 	busyTime := endTime - startTime
 	w.work.addItems(itemCount, busyTime)
 	w.busySeconds = decay*w.busySeconds + busyTime.Seconds()
 	// A long idle period must not hide the burst after it.
 	w.elapsedSeconds, w.lastEndTime = decay*w.elapsedSeconds+(busyTime+min(startTime-w.lastEndTime, view.BusyTickInterval)).Seconds(), endTime
-	nodeTotal := w.pacer.GetTotalItemCount()
 	w.itemCount = decay*w.itemCount + float64(itemCount)
 	w.nodeItemCount, w.lastNodeTotal = decay*w.nodeItemCount+float64(nodeTotal-w.lastNodeTotal), nodeTotal
 }

@@ -5,18 +5,15 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/nivara-health/quorate/internal/protocol/partition/flow"
 )
 
 func TestOnlyHotPartitionGetsWorkers(t *testing.T) {
-	var pacer flow.Pacer
-	hot, cold := parallelWorkers{pacer: &pacer, processorCount: 4}, parallelWorkers{pacer: &pacer, processorCount: 4}
+	var nodeTotal uint64
+	hot, cold := parallelWorkers{processorCount: 4}, parallelWorkers{processorCount: 4}
 	for now := time.Duration(0); now < time.Second; now += 5 * time.Millisecond {
-		pacer.RecordItems(80, 0)
-		hot.recordItems(80, now, now+3*time.Millisecond)
-		pacer.RecordItems(20, 0)
-		cold.recordItems(20, now, now+3*time.Millisecond)
+		nodeTotal += 100
+		hot.recordItems(80, nodeTotal-20, now, now+3*time.Millisecond)
+		cold.recordItems(20, nodeTotal, now, now+3*time.Millisecond)
 	}
 	require.Equal(t, 3, hot.GetWorkerCount(128))
 	require.Equal(t, 2, hot.GetWorkerCount(2*minCommandsPerWorker))
@@ -24,10 +21,9 @@ func TestOnlyHotPartitionGetsWorkers(t *testing.T) {
 }
 
 func TestMostlyIdleApplyLoopGetsNoWorkers(t *testing.T) {
-	workers := parallelWorkers{pacer: &flow.Pacer{}, processorCount: 4}
+	workers := parallelWorkers{processorCount: 4}
 	for now := time.Duration(0); now < time.Second; now += 5 * time.Millisecond {
-		workers.pacer.RecordItems(80, now)
-		workers.recordItems(80, now, now+2*time.Millisecond)
+		workers.recordItems(80, workers.lastNodeTotal+80, now, now+2*time.Millisecond)
 	}
 	require.Less(t, workers.GetWorkerCount(128), 2)
 }

@@ -1,27 +1,25 @@
 package replica
 
-// Raft emits an append for each entry, and an empty one for each commit and each
-// heartbeat response. A leader merges those to one peer, and delays the ones that
-// nobody waits for. To Raft, that is only a slow network.
+// Raft emits an append for each entry, and an empty one for each commit and each heartbeat response. A leader merges
+// those to one peer. A follower that is not selected trails: it gets committed entries in batches, which cause
+// no frame, no sync and no turn ahead of awaited work on either node. To Raft, that is only a slow network.
 
 import (
 	"slices"
-	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/library/probe"
+	"github.com/nivara-health/quorate/internal/protocol/replica/health"
 )
 
 const (
-	// maxAppendDelay, maxDelayedBytes and maxDelayedEntries bound how far a follower
-	// that is not selected trails, and so the time that it needs to replace one that is.
-	maxAppendDelay    = 25 * time.Millisecond
-	maxDelayedBytes   = 32 << 10
-	maxDelayedEntries = maxInflightAppends / 4
-	// Fewer than minTimedEntries entries, if they are committed, wait for the next tick instead.
-	minTimedEntries = 4
+	// trailingBatchEntries or trailingBatchBytes of committed entries form a batch. A smaller one leaves with the next heartbeat.
+	trailingBatchEntries = 8
+	trailingBatchBytes   = 32 << 10
+	// maxAppendDelay is how long an entry stays uncommitted at most before all followers get it.
+	maxAppendDelay = health.ProcessProbePeriod
 )
 
 var stepDelayAppend = probe.NewStep("replica.delay_append")
@@ -30,16 +28,18 @@ var stepDelayAppend = probe.NewStep("replica.delay_append")
 type appendQueue struct {
 	pending      *raftpb.Message
 	pendingBytes int
-	send         func(*raftpb.Message)
+	send         func(message *raftpb.Message, isTrailing bool)
 	// last describes the newest append of this tick, whether it is pending or sent.
 	last appendEnd
+	// merged is the memory of pending.Entries once that has more than Raft's own slice, which may share its array with the log.
+	merged []*raftpb.Entry
 }
 
 // appendScheduler decides when a leader sends each appendQueue.
 type appendScheduler struct {
 	member *member
 	tasks  *guardedLoop
-	send   func(*raftpb.Message)
+	send   func(message *raftpb.Message, isTrailing bool)
 	// selectedNodes is the last argument of SelectFollowers.
 	selectedNodes []group.NodeID
 	// announcedIndex is the last commit index that the application has asked to be announced.
@@ -66,39 +66,75 @@ func (q *appendQueue) addAppend(message *raftpb.Message) {
 	case len(message.Entries) == 0 && end == q.last:
 		return
 	case q.pending != nil && q.last.to == end.to && q.last.lastIndex == message.GetIndex():
-		// Entries may share its array with Raft's log.
-		q.pending.Entries = append(slices.Clip(q.pending.Entries), message.Entries...)
-		q.pending.Commit = message.Commit
+		if q.pending.Commit = message.Commit; len(message.Entries) > 0 {
+			q.merged = append(append(q.merged[:0], q.pending.Entries...), message.Entries...)
+			q.pending.Entries = q.merged
+		}
 	default:
 		q.sendPending()
-		q.pending, q.pendingBytes = message, 0
+		q.pending = message
 	}
-	q.last = end
-	for _, entry := range message.Entries {
-		q.pendingBytes += len(entry.Data)
-	}
-	if q.pendingBytes >= maxDelayedBytes || len(q.pending.Entries) >= maxDelayedEntries {
+	q.last, q.pendingBytes = end, q.pendingBytes+countDataBytes(message.Entries)
+	// A follower that is catching up gets its next entries only for its acknowledgement.
+	if isCatchingUp := message.GetIndex() < min(end.lastIndex, end.commitIndex); isCatchingUp || q.pendingBytes >= maxAppendBytes {
 		q.sendPending()
 	}
+}
+
+func countDataBytes(entries []*raftpb.Entry) (byteCount int) {
+	for _, entry := range entries {
+		byteCount += len(entry.Data)
+	}
+	return byteCount
 }
 
 func (q *appendQueue) sendPending() {
 	if message := q.pending; message != nil {
 		q.pending, q.pendingBytes = nil, 0
-		q.send(message)
+		q.send(message, false)
+		clear(q.merged)
 	}
+}
+
+// listCommitted returns the pending entries that have committed.
+func (q *appendQueue) listCommitted() []*raftpb.Entry {
+	previousIndex := q.pending.GetIndex()
+	return q.pending.Entries[:min(max(q.pending.GetCommit(), previousIndex), q.last.lastIndex)-previousIndex]
+}
+
+// sendTrailing sends the result of listCommitted, which is not empty, and keeps the other entries.
+func (q *appendQueue) sendTrailing(committed []*raftpb.Entry) {
+	message, uncommitted := q.pending, q.pending.Entries[len(committed):]
+	message.Entries = committed
+	q.send(message, true)
+	if q.pendingBytes = countDataBytes(uncommitted); len(uncommitted) == 0 {
+		q.pending = nil
+		clear(q.merged)
+		return
+	}
+	last := committed[len(committed)-1]
+	message.Index, message.LogTerm, message.Entries = last.Index, last.Term, uncommitted
+}
+
+func (s *appendScheduler) isSelected(p *peer) bool {
+	return s.selectedNodes == nil || slices.Contains(s.selectedNodes, p.node)
 }
 
 func (s *appendScheduler) sendDue() {
 	l := s.member.leadership
 	for _, peer := range l.peers {
-		pending := peer.appends.pending
-		switch isSelected := s.selectedNodes == nil || slices.Contains(s.selectedNodes, peer.node); {
-		case pending == nil:
-		case l.handover != nil || isSelected && !s.isDeferrableNotice(pending):
-			peer.appends.sendPending()
-		case !s.isTimerArmed && len(pending.Entries) > 0:
-			s.armTimer(l)
+		switch q := &peer.appends; {
+		case q.pending == nil:
+		case l.handover != nil || s.isSelected(peer) && !s.isDeferrableNotice(q.pending):
+			q.sendPending()
+		case len(q.pending.Entries) > 0:
+			committed := q.listCommitted()
+			if !s.isTimerArmed && len(committed) < len(q.pending.Entries) {
+				s.armTimer(l, q.last.lastIndex)
+			}
+			if len(committed) >= trailingBatchEntries || q.pendingBytes >= trailingBatchBytes && countDataBytes(committed) >= trailingBatchBytes {
+				q.sendTrailing(committed)
+			}
 		}
 	}
 }
@@ -110,6 +146,8 @@ func (s *appendScheduler) tickPeer(p *peer) {
 		q.last = appendEnd{} // The next empty append repairs a loss.
 	case len(q.pending.Entries) == 0 && getMatchIndex(m.node, q.last.to) >= q.last.lastIndex:
 		q.pending = nil
+	case !s.isSelected(p) && len(q.listCommitted()) > 0:
+		q.sendTrailing(q.listCommitted())
 	default:
 		q.sendPending()
 	}
@@ -133,19 +171,20 @@ func (r *Replica) AnnounceCommit() {
 	})
 }
 
-// armTimer is aligned, like the tick, so that a node's groups share a write to each peer and a sync there.
-func (s *appendScheduler) armTimer(l *leadership) {
+// armTimer sends every follower what it lacks unless the entry at index commits first. The timer falls on a wake-up of the node.
+func (s *appendScheduler) armTimer(l *leadership, index uint64) {
 	m := s.member
 	stepDelayAppend.Record()
 	s.isTimerArmed = true
 	s.tasks.postAfter(maxAppendDelay-s.tasks.loop.GetElapsed()%maxAppendDelay, func() {
-		if s.isTimerArmed = false; m.leadership == l {
+		if s.isTimerArmed = false; m.leadership != l {
+			return
+		}
+		if m.commitIndex < index {
 			for _, peer := range l.peers {
-				q := &peer.appends
-				if len(q.pending.GetEntries()) >= minTimedEntries || q.last.lastIndex > m.commitIndex {
-					q.sendPending()
-				}
+				peer.appends.sendPending()
 			}
 		}
+		s.sendDue()
 	})
 }

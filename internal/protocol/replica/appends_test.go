@@ -38,13 +38,14 @@ func TestUnselectedFollowersGetOneAppendForSeveralEntries(t *testing.T) {
 	c, appendCounts := startIdleCluster(t)
 	leader := c.machines[0]
 	leader.replica.SelectFollowers(leader.getStatus().Term, []group.NodeID{2, 3})
-	for range 4 {
+	for range trailingBatchEntries - 1 {
 		c.proposeAndRead()
 		c.RunFor(2 * time.Millisecond)
 	}
-	require.Equal(t, map[group.NodeID]int{2: 8, 3: 8}, appendCounts)
-	c.RunFor(maxAppendDelay)
-	require.Equal(t, map[group.NodeID]int{2: 8, 3: 8, 4: 1, 5: 1}, appendCounts)
+	require.Equal(t, map[group.NodeID]int{2: 14, 3: 14}, appendCounts)
+	c.proposeAndRead()
+	c.RunFor(10 * time.Millisecond)
+	require.Equal(t, map[group.NodeID]int{2: 16, 3: 16, 4: 1, 5: 1}, appendCounts)
 	require.Equal(t, leader.application.applied, c.machines[4].application.applied)
 }
 

@@ -40,13 +40,13 @@ func (a *applier) initialize(r *Replica) {
 	a.queueReads = loop.NewTrigger(r.config.ApplyLoop, func() {
 		reads := a.reads
 		a.reads = nil
-		r.tasks.postInline(func() { r.enqueueReads(reads) })
+		r.tasks.post(func() { r.enqueueReads(reads) })
 	})
 }
 
 // Propose implements group.Replica.
 func (r *Replica) Propose(term uint64, data []byte) {
-	r.tasks.postInline(func() {
+	r.tasks.post(func() {
 		if m := r.member; m != nil && m.leadership != nil && m.term == term {
 			m.leadership.proposals = append(m.leadership.proposals, &raftpb.Entry{Data: data})
 			r.queueReady()
@@ -117,12 +117,12 @@ func (a *applier) restore(appliedIndex uint64) {
 	}
 }
 
-func (a *applier) applyEntries(entries []*raftpb.Entry) {
+func (a *applier) applyEntries(entries []*raftpb.Entry, isTrailing bool) {
 	for _, entry := range entries {
 		if !a.IsStateUsable() {
 			return
 		}
-		if err := a.applyEntry(entry); err != nil {
+		if err := a.applyEntry(entry, isTrailing); err != nil {
 			a.fail(fmt.Errorf("apply entry %d: %w", entry.GetIndex(), err))
 		}
 	}
@@ -147,11 +147,12 @@ func convertEntry(entry *raftpb.Entry) (group.Entry, error) {
 	return converted, nil
 }
 
-func (a *applier) applyEntry(entry *raftpb.Entry) error {
+func (a *applier) applyEntry(entry *raftpb.Entry, isTrailing bool) error {
 	committed, err := convertEntry(entry)
 	if err != nil {
 		return err
 	}
+	committed.IsTrailing = isTrailing
 	state, position := a.replica.config.State, storage.Position{Index: committed.Index, Term: committed.Term}
 	switch {
 	case len(a.executed) == 0:

@@ -18,6 +18,7 @@ import (
 	"github.com/nivara-health/quorate/internal/protocol/restartmarker"
 	"github.com/nivara-health/quorate/internal/protocol/storage"
 	"github.com/nivara-health/quorate/internal/protocol/storage/simdisk"
+	"github.com/nivara-health/quorate/internal/protocol/tick"
 )
 
 // recoveryTimeout is the simulated time after which a group counts as stuck.
@@ -43,6 +44,8 @@ type testCluster struct {
 	// getDelay, if set, replaces the 1 ms that a message takes.
 	getDelay     func(from, to group.NodeID) time.Duration
 	isLoadPaused bool
+	// isPaced gives the processes that start from now on a tick of a random interval.
+	isPaced bool
 	// isThrottled gives the processes that start from now on no spare CPU time.
 	isThrottled bool
 }
@@ -124,6 +127,9 @@ func (m *machine) startProcess() {
 		ReadTrustedClock: func() (int64, bool) { return process.GetUnixNanos(), m.isClockTrusted },
 		OnCreated:        func() { m.isCreated = true },
 		OnFault:          recordFault,
+	}
+	if config.Ticker = tick.New(config.RaftLoop, m); c.isPaced {
+		config.Ticker.SetLoad(tick.Load{BusyShare: c.GetRandom().Float64(), ProcessCores: 1})
 	}
 	if c.isThrottled {
 		config.Throttle = &Throttle{IsLoaded: func() bool { return true }, ReadIdleShare: func() float64 { return 0 }}

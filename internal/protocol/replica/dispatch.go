@@ -38,7 +38,7 @@ type dispatchQueue struct {
 func (r *Replica) dispatchEntries(m *member, request *raftpb.Message) {
 	entries := request.Entries
 	// A handover waits for all entries, and Raft may be holding back further ones.
-	isAwaited := m.leadership != nil && m.leadership.handover != nil || entries[len(entries)-1].GetIndex() < m.commitIndex
+	isAwaited := m.leadership != nil && m.leadership.handover != nil || !m.isTrailing && entries[len(entries)-1].GetIndex() < m.commitIndex
 	r.postBatch(dispatchedBatch{node: m.node, responses: request.Responses}, entries, isAwaited)
 	r.postDigests(m, true) // After the entries, which the leader may not have executed on append.
 	for _, entry := range entries {
@@ -61,12 +61,18 @@ func (r *Replica) postBatch(batch dispatchedBatch, entries []*raftpb.Entry, isAw
 	q.batches, q.byteCount = append(q.batches, batch), q.byteCount+batch.byteCount
 	// Raft holds back committed entries once it has reached maxApplyingBytes.
 	mustReport := isAwaited || q.byteCount >= maxApplyingBytes
-	r.config.ApplyLoop.Post(func() {
-		r.applier.applyEntries(entries)
+	isTrailing := !mustReport && r.member != nil && r.member.isTrailing
+	apply := func() {
+		r.applier.applyEntries(entries, isTrailing)
 		if q.appliedCount.Add(1); mustReport {
 			r.tasks.post(r.queueReady)
 		}
-	})
+	}
+	if isTrailing {
+		r.config.ApplyLoop.PostBackground(apply)
+	} else {
+		r.config.ApplyLoop.Post(apply)
+	}
 }
 
 // collectApplied advances r.applied. The caller then drains the RawNode, if there is one.

@@ -9,8 +9,7 @@ import (
 
 // guardedLoop is the raft loop of one replica. It runs no task after a failure.
 type guardedLoop struct {
-	loop      loop.Loop
-	runInline func(post func())
+	loop loop.Loop
 	// onLogFault must set hasFailed.
 	onLogFault func(error)
 	hasFailed  bool
@@ -38,15 +37,6 @@ func (g *guardedLoop) runGuarded(task func()) {
 
 func (g *guardedLoop) post(task func()) {
 	g.loop.Post(func() { g.runGuarded(task) })
-}
-
-// postInline is post from the end of a task of the apply loop, whose thread may then run task itself.
-func (g *guardedLoop) postInline(task func()) {
-	if g.runInline == nil {
-		g.post(task)
-	} else {
-		g.runInline(func() { g.post(task) })
-	}
 }
 
 func (g *guardedLoop) postAfter(delay time.Duration, task func()) {

@@ -69,7 +69,9 @@ func (r *Replica) beginLeadership(m *member) {
 		hasCaughtUp:  m.hasCaughtUp,
 		appends: appendScheduler{
 			member: m, tasks: &r.tasks,
-			send: func(message *raftpb.Message) { r.sendRaftMessage(m, network.LaneNormal, message) },
+			send: func(message *raftpb.Message, isTrailing bool) {
+				r.sendRaftMessage(m, network.LaneNormal, message, isTrailing)
+			},
 		},
 	}
 	m.election.Reset()

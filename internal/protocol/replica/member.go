@@ -53,6 +53,8 @@ type member struct {
 	commitIndexAtLastTick, commitIndexBeforeLastTick uint64
 	// isApplyCurrent is true if the apply loop was at most one tick behind at the last tick.
 	isApplyCurrent bool
+	// isTrailing is true if the last append of the current leader was a batch that no client waits for.
+	isTrailing bool
 	// lastAckTerm and lastAckIndex are those of the last acknowledgement sent since a heartbeat.
 	lastAckTerm, lastAckIndex uint64
 
@@ -196,7 +198,7 @@ func (r *Replica) observeRole(m *member, ready *raft.Ready) {
 	}
 	r.endLeadership()
 	r.endSpeculation(m)
-	m.term, m.leaderID = term, leaderID
+	m.term, m.leaderID, m.isTrailing = term, leaderID, false
 	if leaderID == m.raftID {
 		r.beginLeadership(m)
 	}
@@ -219,6 +221,7 @@ func (r *Replica) persistEntries(node *raft.RawNode, request *raftpb.Message) {
 			panic(logFault{err})
 		}
 		update := storage.Update{Entries: request.Entries}
+		update.SyncDelay = r.config.Ticker.GetSyncDelay(r.config.RaftLoop.GetElapsed(), !r.member.isTrailing)
 		if count > 0 && r.markCompleteAt(request.Entries[count-1].GetIndex()) {
 			update.Metadata = r.recovery.EncodeMetadata()
 		}

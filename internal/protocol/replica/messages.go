@@ -7,9 +7,13 @@ import (
 
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/network"
+	"github.com/nivara-health/quorate/internal/library/version"
 	"github.com/nivara-health/quorate/internal/protocol/replica/membership"
 	"github.com/nivara-health/quorate/internal/protocol/replica/replicapb"
 )
+
+// laneDeferred is network.LaneNormal for a message that causes no frame of its own.
+const laneDeferred network.Lane = network.LaneCount
 
 // sendToNode sends envelope to whichever replica runs on node.
 func (r *Replica) sendToNode(node group.NodeID, lane network.Lane, envelope *replicapb.Envelope) bool {
@@ -28,7 +32,10 @@ func (r *Replica) sendToNode(node group.NodeID, lane network.Lane, envelope *rep
 		return true
 	}
 	message := network.Message{Kind: network.KindReplica, Group: r.config.Group, Payload: payload}
-	return r.config.Network.Send(node, lane, message)
+	if lane == laneDeferred {
+		return r.config.Ticker.SendLater(node, message)
+	}
+	return r.config.Ticker.Send(node, lane, message)
 }
 
 // send sends envelope to the Raft ID to.
@@ -117,21 +124,30 @@ func (r *Replica) sendRaftMessages(m *member, messages []*raftpb.Message) {
 		}
 		if message.GetType() == raftpb.MsgHeartbeatResp && m.transfers.installedIndex != 0 {
 			// A leader that has not sent the snapshot would otherwise react to message with another one.
-			r.sendRaftMessage(m, lane, m.transfers.newInstallAck(message.GetTo(), message.GetTerm()))
+			r.sendRaftMessage(m, lane, m.transfers.newInstallAck(message.GetTo(), message.GetTerm()), false)
 		}
-		r.sendRaftMessage(m, lane, message)
+		r.sendRaftMessage(m, lane, message, m.isTrailing && isAcknowledgement(message))
 	}
 }
 
-func (r *Replica) sendRaftMessage(m *member, lane network.Lane, message *raftpb.Message) {
+func isAcknowledgement(message *raftpb.Message) bool {
+	return message.GetType() == raftpb.MsgAppResp && !message.GetReject()
+}
+
+// sendRaftMessage defers a trailing batch or its acknowledgement, and an acknowledgement whose digest will follow.
+func (r *Replica) sendRaftMessage(m *member, lane network.Lane, message *raftpb.Message, isTrailing bool) {
 	buffer := envelopeBuffers.Get().(*envelopeBuffer)
 	defer buffer.releaseMemory()
 	envelope := buffer.wrapMessage(message)
 	envelope.Raft.AcceptsLeadership = r.acceptsLeadership(m)
+	envelope.Raft.IsTrailing = isTrailing && len(message.Entries) > 0 && version.TrailingBatches.AppliesAt(r.config.GetProtocolVersion())
 	m.describeTransfers(envelope.Raft)
-	isAck := message.GetType() == raftpb.MsgAppResp && !message.GetReject()
-	if s := m.speculation; s != nil && isAck && message.GetTerm() == s.term {
-		envelope.ExecutedEntry = s.takeDigest(message.GetIndex())
+	isExecuting := false
+	if s := m.speculation; s != nil && isAcknowledgement(message) && message.GetTerm() == s.term {
+		envelope.ExecutedEntry, isExecuting = s.takeDigest(message.GetIndex())
+	}
+	if isTrailing || isExecuting {
+		lane = laneDeferred
 	}
 	if !r.send(message.GetTo(), lane, envelope) && message.GetType() == raftpb.MsgApp {
 		m.node.ReportUnreachable(message.GetTo())
@@ -174,6 +190,7 @@ func (r *Replica) handleRaftMessage(m *member, envelope *replicapb.Envelope) {
 			return
 		}
 		if isCurrent {
+			m.isTrailing = envelope.Raft.IsTrailing
 			m.election.ObserveLeaderContact()
 		}
 		if isCurrent && message.GetIndex() == m.transfers.installedIndex {

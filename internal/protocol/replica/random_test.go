@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nivara-health/quorate/internal/contract/group"
+	"github.com/nivara-health/quorate/internal/contract/loop"
 	"github.com/nivara-health/quorate/internal/contract/loop/simloop"
 	"github.com/nivara-health/quorate/internal/protocol/storage/simdisk"
 )
@@ -42,6 +43,24 @@ func runSeeds(t *testing.T, run func(t *testing.T, seed uint64)) {
 
 func TestRandomFaultsLoseNothing(t *testing.T) {
 	runSeeds(t, func(t *testing.T, seed uint64) { runRandomFaults(t, seed, false) })
+}
+
+func TestRandomFaultsLoseNothingBetweenTicks(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64) {
+		c := newRandomCluster(t, seed, false)
+		c.isPaced = true
+		loop.PostEvery(c.NewProcess().NewLoop("selection"), 3*tickPeriod, c.selectRandomFollowers)
+		runRandomFaultsOn(c)
+	})
+}
+
+func (c *testCluster) selectRandomFollowers() {
+	for _, m := range c.machines {
+		if m.replica != nil {
+			nodes := []group.NodeID{c.machines[c.GetRandom().IntN(len(c.machines))].id, c.machines[c.GetRandom().IntN(len(c.machines))].id}
+			m.replica.SelectFollowers(m.getStatus().Term, nodes)
+		}
+	}
 }
 
 // Entries are lost here, but no position may have two contents and the replicas must agree again.

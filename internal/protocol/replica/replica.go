@@ -19,12 +19,14 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/loop"
 	"github.com/nivara-health/quorate/internal/contract/network"
+	"github.com/nivara-health/quorate/internal/library/version"
 	"github.com/nivara-health/quorate/internal/protocol/replica/election"
 	"github.com/nivara-health/quorate/internal/protocol/replica/health"
 	"github.com/nivara-health/quorate/internal/protocol/replica/membership"
 	"github.com/nivara-health/quorate/internal/protocol/replica/recovery"
 	"github.com/nivara-health/quorate/internal/protocol/replica/snapshot"
 	"github.com/nivara-health/quorate/internal/protocol/storage"
+	"github.com/nivara-health/quorate/internal/protocol/tick"
 )
 
 const (
@@ -53,8 +55,10 @@ type Config struct {
 	// RaftLoop and ApplyLoop are the loops that Log and State were opened with.
 	RaftLoop  loop.Loop
 	ApplyLoop loop.Loop
-	// RunInline is loop.Runtime.RunInline if RaftLoop is shared and ApplyLoop is not pooled, and otherwise nil.
-	RunInline func(post func())
+	// Ticker is shared by the replicas of a node, and sends through Network. If it is nil, nothing waits for a tick.
+	Ticker *tick.Ticker
+	// GetProtocolVersion returns the cluster's version. If it is nil, that is the newest.
+	GetProtocolVersion func() uint32
 	// SnapshotLoop reads and writes the replica's snapshots, which would delay commits on RaftLoop.
 	SnapshotLoop loop.Loop
 	// DigestLoop hashes states. The replicas of a node share it, so that hashing takes at most one core.
@@ -160,6 +164,12 @@ func New(config Config) *Replica {
 	if config.Target == nil {
 		config.Target = config.Nodes
 	}
+	if config.Ticker == nil {
+		config.Ticker = tick.New(config.RaftLoop, config.Network)
+	}
+	if config.GetProtocolVersion == nil {
+		config.GetProtocolVersion = func() uint32 { return version.Supported.Newest }
+	}
 	if config.ReadTrustedClock == nil {
 		config.ReadTrustedClock = func() (int64, bool) { return config.RaftLoop.GetUnixNanos(), true }
 	}
@@ -167,7 +177,7 @@ func New(config Config) *Replica {
 	if config.GetAbsenceCount != nil {
 		r.absenceCount = config.GetAbsenceCount()
 	}
-	r.tasks = guardedLoop{loop: config.RaftLoop, runInline: config.RunInline, onLogFault: r.fail}
+	r.tasks = guardedLoop{loop: config.RaftLoop, onLogFault: r.fail}
 	r.snapshotConfig = snapshot.Config{
 		NodeID: config.NodeID, RaftLoop: config.RaftLoop, ApplyLoop: config.ApplyLoop,
 		SnapshotLoop: config.SnapshotLoop, DigestLoop: config.DigestLoop, State: config.State, Logger: r.logger,

@@ -1,8 +1,8 @@
 package replica
 
 // Execution on append. Every replica executes an entry while its log syncs, and a
-// follower's acknowledgement carries the resulting digest. Commit never waits for
-// execution: a digest that misses its acknowledgement travels alone.
+// follower's acknowledgement carries the resulting digest. Commit waits for execution for
+// two ticks of the node at most: a digest that misses its acknowledgement travels alone.
 //
 // Only entries of the current leader are executed early, and only after one of its
 // entries has committed. No log is truncated under one leader, so it is enough to roll
@@ -17,6 +17,7 @@ import (
 
 	"github.com/nivara-health/quorate/internal/contract/network"
 	"github.com/nivara-health/quorate/internal/library/probe"
+	"github.com/nivara-health/quorate/internal/protocol/replica/membership"
 	"github.com/nivara-health/quorate/internal/protocol/replica/replicapb"
 )
 
@@ -38,6 +39,8 @@ type speculation struct {
 	// mutex guards the fields below, which pass a follower's digest from the apply loop to its acknowledgement.
 	mutex                 sync.Mutex
 	executedIndex, digest uint64
+	// finishedIndex is the last posted entry that the apply loop has executed or skipped.
+	finishedIndex uint64
 	// sentIndex is that of the last digest sent, and acknowledgedIndex that of the last acknowledgement.
 	sentIndex, acknowledgedIndex uint64
 }
@@ -46,25 +49,29 @@ func (s *speculation) covers(index uint64) bool {
 	return s.firstIndex <= index && index <= s.postedIndex
 }
 
-// storeDigest reports whether an acknowledgement has left without its digest.
-func (s *speculation) storeDigest(index, digest uint64) (isLate bool) {
+// storeDigest follows the task for the entries up to postedIndex, which has executed those up to index, or none
+// if that is 0. It reports whether an acknowledgement has left without its digest.
+func (s *speculation) storeDigest(postedIndex, index, digest uint64) (isLate bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	isLate = s.acknowledgedIndex > s.executedIndex
-	s.executedIndex, s.digest = index, digest
+	isLate, s.finishedIndex = s.acknowledgedIndex > s.finishedIndex, postedIndex
+	if index != 0 {
+		s.executedIndex, s.digest = index, digest
+	}
 	return isLate
 }
 
-// takeDigest returns the newest digest, or nil if it has been sent.
-func (s *speculation) takeDigest(acknowledgedIndex uint64) *replicapb.ExecutedEntry {
+// takeDigest returns the newest digest, or nil if it has been sent. isExecuting
+// is true if it confirms nothing new, and a call of sendLateDigest will follow.
+func (s *speculation) takeDigest(acknowledgedIndex uint64) (executed *replicapb.ExecutedEntry, isExecuting bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.acknowledgedIndex = max(s.acknowledgedIndex, acknowledgedIndex)
 	if s.sentIndex == s.executedIndex {
-		return nil
+		return nil, s.covers(acknowledgedIndex) && acknowledgedIndex > s.finishedIndex
 	}
 	s.sentIndex = s.executedIndex
-	return &replicapb.ExecutedEntry{Term: s.term, Index: s.executedIndex, Digest: s.digest}
+	return &replicapb.ExecutedEntry{Term: s.term, Index: s.executedIndex, Digest: s.digest}, false
 }
 
 // executeAppended posts the appended entries to the apply loop, up to the first change of configuration.
@@ -74,7 +81,7 @@ func (r *Replica) executeAppended(m *member) {
 		firstIndex = max(firstIndex, m.speculation.postedIndex+1)
 	}
 	// A follower that trails the commit index is not awaited, and saves the overlay's second copy of each write.
-	isTrailing := firstIndex < m.commitIndex
+	isTrailing := firstIndex < m.commitIndex || m.isTrailing
 	if firstIndex > lastIndex || isTrailing || lastIndex-r.dispatched.Index > maxUncommittedEntries ||
 		m.node == nil || m.leaderID == 0 || !m.isCaughtUp || r.dispatched.Term != m.term ||
 		r.speculator == nil || !r.speculator.MayExecuteOnAppend() {
@@ -99,8 +106,8 @@ func (r *Replica) executeAppended(m *member) {
 	s.postedIndex = postedIndex
 	r.config.ApplyLoop.Post(func() {
 		executedIndex, digest := r.applier.executeEntries(entries)
-		if executedIndex != 0 && isFollower && s.storeDigest(executedIndex, digest) {
-			r.tasks.postInline(func() { r.sendLateDigest(m, s) })
+		if isFollower && s.storeDigest(postedIndex, executedIndex, digest) {
+			r.tasks.post(func() { r.sendLateDigest(m, s) })
 		}
 	})
 }
@@ -109,8 +116,10 @@ func (r *Replica) sendLateDigest(m *member, s *speculation) {
 	if m.speculation != s {
 		return
 	}
-	if executed := s.takeDigest(0); executed != nil {
+	if executed, _ := s.takeDigest(0); executed != nil {
 		r.send(m.leaderID, network.LaneNormal, &replicapb.Envelope{ExecutedEntry: executed})
+	} else {
+		r.config.Ticker.Flush(membership.GetNodeID(m.leaderID))
 	}
 }
 

@@ -73,10 +73,10 @@ func TestEntriesBehindALargeUncommittedOneWaitForTheirCommit(t *testing.T) {
 		require.Equal(t, []uint64{expectedIndex, expectedIndex}, []uint64{index, digest})
 	}
 	requireExecuted(entries[0].GetIndex(), entries[:2])
-	a.applyEntries(entries[:1])
+	a.applyEntries(entries[:1], false)
 	follower.application.applied.Index++
 	requireExecuted(0, entries[2:3])
-	a.applyEntries(entries[1:3])
+	a.applyEntries(entries[1:3], false)
 	require.Equal(t, entries[2].GetIndex(), follower.application.applied.Index)
 	requireExecuted(entries[3].GetIndex(), entries[3:])
 }

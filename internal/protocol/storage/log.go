@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -33,6 +34,8 @@ type Update struct {
 	HardState *HardState
 	// Metadata is a small opaque record. It is kept if nil.
 	Metadata []byte
+	// SyncDelay is how long the update may wait for the sync of others.
+	SyncDelay time.Duration
 }
 
 // entrySlot locates one entry in the write-ahead log.
@@ -95,7 +98,7 @@ func (l *Log) attach(raftLoop loop.Loop) {
 	l.onSynced = func() { raftLoop.Post(l.runCompletionsTask) }
 	// Unsynced records do not notify raftLoop, so a barrier needs a record that does.
 	if l.walEnd > l.store.wal.GetSyncedEnd() {
-		l.writeRecord(&storagepb.LogRecord{}, nil)
+		l.writeRecord(&storagepb.LogRecord{}, nil, 0)
 	}
 }
 
@@ -260,7 +263,7 @@ func (l *Log) applyUpdate(update Update) {
 	}
 	if update.Reset != nil || header.TruncateFrom != 0 || len(entries) > 0 || header.HasMetadata ||
 		l.hardState.Term != previous.Term || l.hardState.Vote != previous.Vote {
-		l.writeRecord(&header, entries)
+		l.writeRecord(&header, entries, update.SyncDelay)
 	}
 }
 
@@ -278,7 +281,7 @@ func (l *Log) truncateSuffix(index uint64) (isValid bool) {
 }
 
 // writeRecord completes header, writes it with entries, and appends their slots.
-func (l *Log) writeRecord(header *storagepb.LogRecord, entries []*raftpb.Entry) {
+func (l *Log) writeRecord(header *storagepb.LogRecord, entries []*raftpb.Entry, syncDelay time.Duration) {
 	header.Group, header.EntryCount = uint32(l.id), uint32(len(entries))
 	header.Term, header.Vote, header.Commit = l.hardState.Term, l.hardState.Vote, l.hardState.Commit
 	isCheckpoint := header.Base != storagepb.LogRecord_BASE_UNCHANGED
@@ -293,7 +296,7 @@ func (l *Log) writeRecord(header *storagepb.LogRecord, entries []*raftpb.Entry) 
 	for _, entry := range entries {
 		size += getEncodedSize(entry)
 	}
-	position := l.store.wal.Append(size, func(record []byte) { encodeRecord(record, header, headerSize, entries) }, l.onSynced)
+	position := l.store.wal.Append(size, func(record []byte) { encodeRecord(record, header, headerSize, entries) }, syncDelay, l.onSynced)
 	if l.hasRecords = true; isCheckpoint {
 		l.checkpointPosition = position
 	}

@@ -123,7 +123,7 @@ func (l *Log) releaseRecords(walPosition, excessBytes uint64) (isReleased bool) 
 		return limit == l.compactionLimit && l.relocateEntries(excessBytes)
 	}
 	if l.checkpointPosition < walPosition {
-		l.writeRecord(&storagepb.LogRecord{Base: storagepb.LogRecord_BASE_COMPACTED}, nil)
+		l.writeRecord(&storagepb.LogRecord{Base: storagepb.LogRecord_BASE_COMPACTED}, nil, 0)
 	}
 	return true
 }
@@ -144,6 +144,6 @@ func (l *Log) relocateEntries(excessBytes uint64) (isRelocated bool) {
 	}
 	stepRelocateLog.Record()
 	l.slots, l.evictedCount = nil, 0
-	l.writeRecord(&storagepb.LogRecord{Base: storagepb.LogRecord_BASE_RESET}, entries)
+	l.writeRecord(&storagepb.LogRecord{Base: storagepb.LogRecord_BASE_RESET}, entries, 0)
 	return true
 }

@@ -101,6 +101,9 @@ func (p *Process) NewSharedLoop(name string) loop.Loop { return p.NewLoop(name) 
 // NewPooledLoop implements loop.Runtime.
 func (p *Process) NewPooledLoop(name string) loop.Loop { return p.NewLoop(name) }
 
+// NewFlushLoop implements loop.Runtime.
+func (p *Process) NewFlushLoop(name string) loop.Loop { return p.NewLoop(name) }
+
 // RunInline implements loop.Runtime. The posted tasks run later, in the scheduler's order.
 func (p *Process) RunInline(post func()) { post() }
 
@@ -134,6 +137,8 @@ func (l *simulatedLoop) Post(task func()) {
 	l.queue = append(l.queue, task)
 	l.scheduleNextTask()
 }
+
+func (l *simulatedLoop) PostBackground(task func()) { l.Post(task) }
 
 func (l *simulatedLoop) PostAfter(delay time.Duration, task func()) {
 	l.scheduler.Schedule(delay, func() { l.Post(task) })

@@ -3,7 +3,9 @@ package systemloop
 // The loops of a pool take turns on one goroutine, because waking a thread on a cold core
 // costs more than a short task. Turns are in order of arrival, so the partitions of a node
 // take each step together: all propose, then all append, then one write carries their messages.
-// Another worker joins while a loop waits too long, up to one for each loop.
+//
+// Another worker joins for each maxQueueDelay that a loop waits. If no turn ends in that time, the
+// workers are blocked, and others join at once until one does. So a slow task delays only its own loop.
 //
 // A thread that posts can also run the loops with short tasks itself. It never runs the
 // others: it has a socket or the log to return to, and a handler may take a second.
@@ -21,10 +23,12 @@ import (
 )
 
 const (
-	// maxQueueDelay is the wait after which a loop gets another worker. It is checked
-	// whenever a loop becomes ready or begins a turn, and at least every delayCheckInterval.
-	maxQueueDelay      = 400 * time.Microsecond
+	// maxQueueDelay is the wait after which a loop gets another worker. It is checked whenever a loop becomes
+	// ready or begins a turn, after each timer, and while a loop is ready at the multiples of delayCheckInterval.
+	maxQueueDelay      = 500 * time.Microsecond
 	delayCheckInterval = 10 * time.Millisecond
+	// maxBackgroundDelay is how long a loop with only background tasks yields to the others.
+	maxBackgroundDelay = 5 * time.Millisecond
 )
 
 type pool struct {
@@ -33,22 +37,23 @@ type pool struct {
 
 	// mutex also guards the queues of the pool's loops.
 	mutex sync.Mutex
-	// shortLoops and longLoops are ready: they have tasks and no worker.
-	shortLoops, longLoops readyList
+	// These lists hold the ready loops, which have tasks and no worker. longLoops includes the flush loops.
+	shortLoops, longLoops, backgroundLoops readyList
 	// idleWorkers holds the channel that wakes each one, most recently active last.
 	idleWorkers []chan struct{}
 	// activeWorkerCount includes the callers of runInline, which are also in callers.
-	// It is positive while a loop is ready.
-	activeWorkerCount int
-	callers           sync.WaitGroup
+	// It is positive while a loop is ready. backgroundWorkerCount of them are in a background turn.
+	activeWorkerCount, backgroundWorkerCount int
+	callers                                  sync.WaitGroup
 	// shortWorkerCount counts those callers, and the turns of short loops that are in progress.
 	shortWorkerCount int
-	// isWaking is true from the wake-up of a worker until it looks for its first turn.
+	// isWaking is true from the wake-up of a worker, at wakeTime, until it looks for its first turn.
 	isWaking bool
-	// progressTime is when a worker last began a turn. After that worker has gone idle, it is 0.
-	// workerProgressTime ignores the callers of runInline.
-	progressTime, workerProgressTime time.Duration
-	isTimerArmed                     bool
+	wakeTime time.Duration
+	// progressTime is when a worker last ended a turn and began the next, or when the first one was woken.
+	progressTime time.Duration
+	// checkTime is that of the last timer that was set for checkDelay.
+	checkTime time.Duration
 }
 
 // readyList is a queue of loops, oldest first.
@@ -58,59 +63,80 @@ func (r *readyList) pushLoop(l *pooledLoop) {
 	if r.first == nil {
 		r.first = l
 	} else {
-		r.last.nextReady = l
+		r.last.next = l
 	}
-	r.last = l
+	l.list, l.previous, r.last = r, r.last, l
 }
 
-func (r *readyList) popLoop() *pooledLoop {
-	l := r.first
-	r.first, l.nextReady = l.nextReady, nil
-	return l
+func (r *readyList) removeLoop(l *pooledLoop) {
+	if l.previous == nil {
+		r.first = l.next
+	} else {
+		l.previous.next = l.next
+	}
+	if l.next == nil {
+		r.last = l.previous
+	} else {
+		l.next.previous = l.previous
+	}
+	l.list, l.previous, l.next = nil, nil, nil
 }
 
-func (p *pool) newLoop(list *readyList) loop.Loop {
+func (p *pool) newLoop(foregroundList *readyList, isShort bool) loop.Loop {
 	var seed [32]byte
 	_, _ = cryptorand.Read(seed[:]) // Never fails.
-	return &pooledLoop{Clock: p.runtime, pool: p, list: list, random: rand.New(rand.NewChaCha8(seed))}
+	return &pooledLoop{Clock: p.runtime, pool: p, foregroundList: foregroundList, isShort: isShort, random: rand.New(rand.NewChaCha8(seed))}
 }
 
 // The methods of pool require mutex, unless they take it.
 
-// selectList returns the list whose first loop has the next turn, or nil. A short
-// loop that is overdue precedes the long ones, so that no number of those delays a heartbeat.
-func (p *pool) selectList(now time.Duration) *readyList {
-	switch short, long := p.shortLoops.first, p.longLoops.first; {
-	case short != nil && (long == nil || short.readyTime < max(long.readyTime, now-maxQueueDelay)):
-		return &p.shortLoops
-	case long != nil:
-		return &p.longLoops
+// selectLoop returns the loop that has the next turn, or nil. A short loop
+// that is overdue precedes the others, so that no number of those delays a heartbeat.
+func (p *pool) selectLoop(now time.Duration) *pooledLoop {
+	short, long, background := p.shortLoops.first, p.longLoops.first, p.backgroundLoops.first
+	if background != nil && (long == nil || background.dueTime < long.dueTime) {
+		long = background
 	}
-	return nil
+	if short != nil && (long == nil || short.dueTime < max(long.dueTime, now-maxQueueDelay)) {
+		return short
+	}
+	return long
 }
 
 // wakeWorkerIfDue wakes one worker at a time. That one checks again as it begins its turn.
-func (p *pool) wakeWorkerIfDue(now time.Duration) {
-	switch list := p.selectList(now); {
-	case list == nil || p.isWaking:
-	case p.activeWorkerCount == 0 || now-min(p.progressTime, list.first.readyTime) >= maxQueueDelay:
-		p.wakeWorker()
-	case !p.isTimerArmed:
-		p.isTimerArmed = true
-		time.AfterFunc(delayCheckInterval, p.checkDelay)
+// It returns the delay of a timer that the caller must set for checkDelay, or 0.
+func (p *pool) wakeWorkerIfDue(now time.Duration) (checkDelay time.Duration) {
+	switch next := p.selectLoop(now); {
+	case next == nil || p.isWaking:
+	case p.activeWorkerCount == 0 || p.activeWorkerCount == p.backgroundWorkerCount && next.list != &p.backgroundLoops:
+		p.progressTime = now
+		p.wakeWorker(now)
+	case now >= next.dueTime && now-min(p.progressTime, max(next.dueTime, p.wakeTime)) >= maxQueueDelay:
+		p.wakeWorker(now)
+	case p.checkTime <= now:
+		checkDelay = delayCheckInterval - now%delayCheckInterval
+		p.checkTime = now + checkDelay
+	}
+	return checkDelay
+}
+
+// unlockAfterCheck calls wakeWorkerIfDue and releases mutex.
+func (p *pool) unlockAfterCheck(now time.Duration) {
+	checkDelay := p.wakeWorkerIfDue(now)
+	if p.mutex.Unlock(); checkDelay > 0 {
+		p.runtime.timers.addTask(checkDelay, nil, nil)
 	}
 }
 
 func (p *pool) checkDelay() {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if p.isTimerArmed = false; p.runtime.ctx.Err() == nil {
-		p.wakeWorkerIfDue(p.runtime.GetElapsed())
+	if p.runtime.ctx.Err() == nil {
+		p.mutex.Lock()
+		p.unlockAfterCheck(p.runtime.GetElapsed())
 	}
 }
 
-func (p *pool) wakeWorker() {
-	p.activeWorkerCount, p.isWaking = p.activeWorkerCount+1, true
+func (p *pool) wakeWorker(now time.Duration) {
+	p.activeWorkerCount, p.isWaking, p.wakeTime = p.activeWorkerCount+1, true, now
 	if lastIndex := len(p.idleWorkers) - 1; lastIndex >= 0 {
 		p.idleWorkers[lastIndex] <- struct{}{}
 		p.idleWorkers = p.idleWorkers[:lastIndex]
@@ -127,11 +153,15 @@ func (p *pool) runWorker() {
 	for ; p.runtime.ctx.Err() == nil; <-wake {
 		p.mutex.Lock()
 		p.isWaking = false
-		for now := p.runtime.GetElapsed(); p.selectList(now) != nil; {
-			p.workerProgressTime = now
-			now = p.runTurn(p.selectList(now).popLoop(), now)
+		now := p.runtime.GetElapsed()
+		for next := p.selectLoop(now); next != nil; {
+			now = p.runTurn(next, now)
+			if next = p.selectLoop(now); next != nil {
+				p.progressTime = now
+			}
 		}
-		p.activeWorkerCount, p.progressTime, p.workerProgressTime = p.activeWorkerCount-1, 0, 0
+		// The progress of this worker must not hide another that is blocked.
+		p.activeWorkerCount, p.progressTime = p.activeWorkerCount-1, 0
 		p.idleWorkers = append(p.idleWorkers, wake)
 		p.mutex.Unlock()
 	}
@@ -139,47 +169,57 @@ func (p *pool) runWorker() {
 
 // runTurn runs the queued tasks of l, and releases mutex meanwhile.
 func (p *pool) runTurn(l *pooledLoop, startTime time.Duration) (endTime time.Duration) {
-	p.progressTime = startTime
-	p.wakeWorkerIfDue(startTime)
-	if l.list == &p.shortLoops {
-		p.shortWorkerCount++
-		defer func() { p.shortWorkerCount-- }()
+	var shortCount, backgroundCount int
+	if l.list == &p.backgroundLoops {
+		backgroundCount = 1
+	} else if l.isShort {
+		shortCount = 1
 	}
-	l.queue, l.running = l.running[:0], l.queue
-	p.mutex.Unlock()
+	l.list.removeLoop(l)
+	l.queue, l.running, l.hasForegroundTask = l.running[:0], l.queue, false
+	p.shortWorkerCount, p.backgroundWorkerCount = p.shortWorkerCount+shortCount, p.backgroundWorkerCount+backgroundCount
+	p.unlockAfterCheck(startTime)
 	l.runTasks(l.running)
-	p.mutex.Lock()
 	endTime = p.runtime.GetElapsed()
+	p.mutex.Lock()
+	p.shortWorkerCount, p.backgroundWorkerCount = p.shortWorkerCount-shortCount, p.backgroundWorkerCount-backgroundCount
 	if l.isScheduled = len(l.queue) > 0; l.isScheduled {
-		l.readyTime = endTime
-		l.list.pushLoop(l)
+		l.joinList(endTime)
 	}
 	return endTime
 }
 
 // runInline leaves to a worker whatever is still ready after maxQueueDelay, since its caller has other work.
 func (p *pool) runInline(post func()) {
+	startTime := p.runtime.GetElapsed()
 	p.mutex.Lock()
 	if p.shortWorkerCount > 0 || p.runtime.ctx.Err() != nil {
 		p.mutex.Unlock()
 		post()
 		return
 	}
-	startTime := p.runtime.GetElapsed()
-	p.activeWorkerCount, p.shortWorkerCount, p.progressTime = p.activeWorkerCount+1, 1, startTime
+	if p.activeWorkerCount == p.backgroundWorkerCount {
+		p.progressTime = startTime
+	}
+	p.activeWorkerCount, p.shortWorkerCount = p.activeWorkerCount+1, 1
 	p.callers.Add(1)
 	defer p.callers.Done()
 	p.mutex.Unlock()
 	post()
-	p.mutex.Lock()
 	now := p.runtime.GetElapsed()
-	for p.shortLoops.first != nil && now-startTime < maxQueueDelay {
-		now = p.runTurn(p.shortLoops.popLoop(), now)
+	p.mutex.Lock()
+	for now-startTime < maxQueueDelay {
+		next := p.shortLoops.first
+		if next == nil {
+			next = p.longLoops.first
+		}
+		if next == nil || !next.isShort {
+			break
+		}
+		now = p.runTurn(next, now)
 	}
 	p.activeWorkerCount, p.shortWorkerCount = p.activeWorkerCount-1, p.shortWorkerCount-1
-	p.progressTime = p.workerProgressTime // This caller's turns must not hide a worker that is blocked.
-	p.wakeWorkerIfDue(now)
-	p.mutex.Unlock()
+	p.unlockAfterCheck(now)
 }
 
 // waitForCallers requires that the runtime has been cancelled.
@@ -192,35 +232,61 @@ func (p *pool) waitForCallers() {
 
 type pooledLoop struct {
 	loop.Clock
-	pool        *pool
+	pool *pool
+	// foregroundList is the list of its pool that the loop joins when it is ready with a foreground task.
+	foregroundList *readyList
+	// isShort is true if a caller of runInline may run the loop.
+	isShort     bool
 	random      *rand.Rand
 	queueLength atomic.Int64
 	stopped     atomic.Bool
 
 	// running is the batch of the current or last turn. Its memory becomes the next queue.
-	queue, running []func()
-	// list is the one of its pool that the loop joins when it becomes ready.
-	list      *readyList
-	nextReady *pooledLoop
-	// isScheduled is true while the loop is in list or has a worker.
+	queue, running    []func()
+	hasForegroundTask bool
+	// isScheduled is true while the loop is in a list or has a worker.
 	isScheduled bool
-	readyTime   time.Duration
+	// list is nil unless the loop is ready. Its wait counts from dueTime.
+	list           *readyList
+	previous, next *pooledLoop
+	dueTime        time.Duration
 }
 
 func (l *pooledLoop) isStopped() bool { return l.stopped.Load() || l.pool.runtime.ctx.Err() != nil }
 
-func (l *pooledLoop) Post(task func()) {
+func (l *pooledLoop) joinList(now time.Duration) {
+	if l.hasForegroundTask {
+		l.dueTime = now
+		l.foregroundList.pushLoop(l)
+	} else {
+		l.dueTime = now + maxBackgroundDelay
+		l.pool.backgroundLoops.pushLoop(l)
+	}
+}
+
+func (l *pooledLoop) Post(task func()) { l.addTask(task, true) }
+
+func (l *pooledLoop) PostBackground(task func()) { l.addTask(task, l.pool != l.pool.runtime.shared) }
+
+func (l *pooledLoop) addTask(task func(), isForeground bool) {
 	if l.isStopped() {
 		return
 	}
 	l.queueLength.Add(1)
-	l.pool.mutex.Lock()
-	defer l.pool.mutex.Unlock()
-	if l.queue = append(l.queue, task); !l.isScheduled {
-		l.isScheduled, l.readyTime = true, l.GetElapsed()
-		l.list.pushLoop(l)
-		l.pool.wakeWorkerIfDue(l.readyTime)
+	p := l.pool
+	p.mutex.Lock()
+	l.queue, l.hasForegroundTask = append(l.queue, task), l.hasForegroundTask || isForeground
+	switch {
+	case isForeground && l.list == &p.backgroundLoops:
+		l.list.removeLoop(l)
+	case l.isScheduled:
+		p.mutex.Unlock()
+		return
 	}
+	now := l.GetElapsed()
+	l.isScheduled = true
+	l.joinList(now)
+	p.unlockAfterCheck(now)
 }
 
 func (l *pooledLoop) PostAfter(delay time.Duration, task func()) {

@@ -91,3 +91,67 @@ func TestDelayedTasksRunWhenTheyAreDue(t *testing.T) {
 		require.Equal(t, dueTimes, runTimes)
 	})
 }
+
+func TestFlushLoopFollowsTheLoopsThatWereReady(t *testing.T) {
+	runOnFakeClock(t, func(t *testing.T, runtime *Runtime) {
+		var steps []string
+		flushLoop := runtime.NewFlushLoop("")
+		runtime.RunInline(func() {
+			runtime.NewPooledLoop("").Post(func() { steps = append(steps, "execute") })
+			flushLoop.Post(func() { steps = append(steps, "flush") })
+			runtime.NewSharedLoop("").Post(func() { steps = append(steps, "append") })
+		})
+		synctest.Wait()
+		require.Equal(t, []string{"append", "execute", "flush"}, steps)
+		runtime.RunInline(func() { flushLoop.Post(func() { steps = nil }) })
+		require.Empty(t, steps, "the caller runs a flush that nothing precedes")
+	})
+}
+
+func TestBackgroundTasksYieldUntilTheirLoopHasAForegroundTask(t *testing.T) {
+	runOnFakeClock(t, func(t *testing.T, runtime *Runtime) {
+		var steps []string
+		newTask := func(name string) func() { return func() { steps = append(steps, name) } }
+		yielding, promoted := runtime.NewPooledLoop(""), runtime.NewPooledLoop("")
+		runtime.RunInline(func() {
+			yielding.PostBackground(newTask("yielding"))
+			promoted.PostBackground(newTask("promoted 1"))
+			promoted.Post(newTask("promoted 2"))
+			runtime.NewPooledLoop("").Post(newTask("foreground"))
+		})
+		synctest.Wait()
+		require.Equal(t, []string{"promoted 1", "promoted 2", "foreground", "yielding"}, steps)
+		yielding.PostBackground(func() { time.Sleep(time.Second) })
+		synctest.Wait()
+		require.Zero(t, measureDelay(promoted), "a background turn counts as no worker")
+	})
+}
+
+func TestBusyLoopsDoNotStarveBackgroundTasks(t *testing.T) {
+	runOnFakeClock(t, func(t *testing.T, runtime *Runtime) {
+		for range 4 {
+			busy := runtime.NewPooledLoop("")
+			var repeat func()
+			repeat = func() {
+				time.Sleep(maxQueueDelay / 10)
+				busy.Post(repeat)
+			}
+			busy.Post(repeat)
+		}
+		postTime, runTimes := runtime.GetElapsed(), make(chan time.Duration)
+		runtime.NewPooledLoop("").PostBackground(func() { runTimes <- runtime.GetElapsed() })
+		require.LessOrEqual(t, <-runTimes-postTime, maxBackgroundDelay+maxQueueDelay)
+	})
+}
+
+func TestAlignedRuntimeRunsEveryDelayedTaskAndNoneEarly(t *testing.T) {
+	runtime := NewAligned(time.Second)
+	defer runtime.Stop()
+	l, earliness := runtime.NewLoop(""), make(chan time.Duration, 1)
+	for range 500 {
+		delay := rand.N(200 * time.Microsecond)
+		dueTime := l.GetElapsed() + delay
+		l.PostAfter(delay, func() { earliness <- dueTime - l.GetElapsed() })
+		require.LessOrEqual(t, <-earliness, time.Duration(0))
+	}
+}

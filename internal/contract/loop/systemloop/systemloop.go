@@ -30,7 +30,18 @@ type Runtime struct {
 func New() *Runtime {
 	ctx, cancel := context.WithCancel(context.Background())
 	r := &Runtime{start: time.Now(), ctx: ctx, cancel: cancel}
-	r.shared, r.timers.clock = &pool{runtime: r, name: "shared"}, r
+	r.shared = &pool{runtime: r, name: "shared"}
+	r.timers.clock, r.timers.afterExpiry = r, r.shared.checkDelay
+	r.timers.setAlarm = newTimerAlarm(r.timers.postDueTasks)
+	return r
+}
+
+// NewAligned is New for a node. GetElapsed counts from the wall clock's last multiple of period, and timers are precise. The
+// nodes of a cluster then run their periodic tasks together, and each wakes once for the messages of all. Only speed depends on that.
+func NewAligned(period time.Duration) *Runtime {
+	r := New()
+	r.start = r.start.Add(-time.Duration(r.start.UnixNano()) % period)
+	r.usePreciseAlarm()
 	return r
 }
 
@@ -64,14 +75,21 @@ func (r *Runtime) startGoroutine(run func()) {
 // NewLoop implements loop.Runtime.
 func (r *Runtime) NewLoop(name string) loop.Loop {
 	p := &pool{runtime: r, name: name}
-	return p.newLoop(&p.longLoops)
+	return p.newLoop(&p.longLoops, false)
 }
 
 // NewPooledLoop implements loop.Runtime.
-func (r *Runtime) NewPooledLoop(string) loop.Loop { return r.shared.newLoop(&r.shared.longLoops) }
+func (r *Runtime) NewPooledLoop(string) loop.Loop {
+	return r.shared.newLoop(&r.shared.longLoops, false)
+}
 
 // NewSharedLoop implements loop.Runtime.
-func (r *Runtime) NewSharedLoop(string) loop.Loop { return r.shared.newLoop(&r.shared.shortLoops) }
+func (r *Runtime) NewSharedLoop(string) loop.Loop {
+	return r.shared.newLoop(&r.shared.shortLoops, true)
+}
+
+// NewFlushLoop implements loop.Runtime.
+func (r *Runtime) NewFlushLoop(string) loop.Loop { return r.shared.newLoop(&r.shared.longLoops, true) }
 
 // RunInline implements loop.Runtime.
 func (r *Runtime) RunInline(post func()) { r.shared.runInline(post) }

@@ -200,16 +200,6 @@ func (d Directory) CountPartitionReplicas() (replicaCount int) {
 	return replicaCount
 }
 
-// CountAssignedPartitions also counts the replicas that have not been created yet.
-func (d Directory) CountAssignedPartitions(self group.NodeID) (partitionCount int) {
-	for _, entry := range d.GetPartitions() {
-		if slices.Contains(entry.GetTarget(), self) {
-			partitionCount++
-		}
-	}
-	return partitionCount
-}
-
 // FindHosted returns nil if this node has no replica of the group.
 func (d Directory) FindHosted(id group.ID) *Hosted {
 	if entry := d.FindGroup(uint32(id)); entry != nil {

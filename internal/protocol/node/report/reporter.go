@@ -14,6 +14,7 @@ import (
 	"github.com/nivara-health/quorate/internal/protocol/node/gossip"
 	"github.com/nivara-health/quorate/internal/protocol/node/nodepb"
 	"github.com/nivara-health/quorate/internal/protocol/replica"
+	"github.com/nivara-health/quorate/internal/protocol/tick"
 	"github.com/nivara-health/quorate/internal/protocol/topology"
 )
 
@@ -27,6 +28,8 @@ type Reporter struct {
 	// ProcessorCount and ReadCPUShares are those of node.Config.
 	ProcessorCount int
 	ReadCPUShares  func() (busyShare, processShare float64)
+	// Ticker is told each sample of the load.
+	Ticker *tick.Ticker
 
 	load             loadMeter
 	isRemovalBlocked atomic.Bool

@@ -71,8 +71,8 @@ type Controller[R Request] struct {
 // Verdict is the result of Admit.
 type Verdict struct {
 	IsAdmitted bool
-	// IsFirst asks the caller to have the apply loop call TakeArrived.
-	IsFirst bool
+	// ArrivedCount counts the requests that wait for TakeArrived, with an admitted one.
+	ArrivedCount int
 	// RetryDelay estimates, for a refusal, how long the waiting requests need to leave the queue.
 	RetryDelay time.Duration
 }
@@ -95,7 +95,7 @@ func (c *Controller[R]) Admit(request R, priority Priority, byteCount int, now t
 		c.arrivalTime = now
 	}
 	c.arrived, c.unansweredCount, c.unansweredBytes = append(c.arrived, request), c.unansweredCount+1, c.unansweredBytes+byteCount
-	return Verdict{IsAdmitted: true, IsFirst: len(c.arrived) == 1}
+	return Verdict{IsAdmitted: true, ArrivedCount: len(c.arrived)}
 }
 
 // estimateWait returns the greater of the oldest waiting request's age and the time that the

@@ -411,6 +411,8 @@ type RaftMessage struct {
 	Entries []*RaftEntry `protobuf:"bytes,9,rep,name=entries,proto3" json:"entries,omitempty"`
 	// The sender would accept a transfer of leadership.
 	AcceptsLeadership bool `protobuf:"varint,10,opt,name=accepts_leadership,json=acceptsLeadership,proto3" json:"accepts_leadership,omitempty"`
+	// In an append: its entries have committed, and no client waits for the receiver to sync, acknowledge or apply them.
+	IsTrailing bool `protobuf:"varint,11,opt,name=is_trailing,json=isTrailing,proto3" json:"is_trailing,omitempty"`
 	// In a heartbeat: the index after which the receiver of a snapshot needs the log, or 0.
 	RetainedIndex uint64 `protobuf:"varint,130,opt,name=retained_index,json=retainedIndex,proto3" json:"retained_index,omitempty"`
 	// From a follower: the position of the snapshot that a former leader is sending it, or 0.
@@ -517,6 +519,13 @@ func (x *RaftMessage) GetEntries() []*RaftEntry {
 func (x *RaftMessage) GetAcceptsLeadership() bool {
 	if x != nil {
 		return x.AcceptsLeadership
+	}
+	return false
+}
+
+func (x *RaftMessage) GetIsTrailing() bool {
+	if x != nil {
+		return x.IsTrailing
 	}
 	return false
 }
@@ -2120,7 +2129,7 @@ const file_internal_protocol_replica_replicapb_replica_proto_rawDesc = "" +
 	"\rExecutedEntry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x06R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x16\n" +
-	"\x06digest\x18\x03 \x01(\x06R\x06digest\"\xb1\x03\n" +
+	"\x06digest\x18\x03 \x01(\x06R\x06digest\"\xd2\x03\n" +
 	"\vRaftMessage\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x06R\x04term\x12\x19\n" +
@@ -2133,7 +2142,9 @@ const file_internal_protocol_replica_replicapb_replica_proto_rawDesc = "" +
 	"\acontext\x18\b \x01(\fR\acontext\x127\n" +
 	"\aentries\x18\t \x03(\v2\x1d.quorate.replica.v1.RaftEntryR\aentries\x12-\n" +
 	"\x12accepts_leadership\x18\n" +
-	" \x01(\bR\x11acceptsLeadership\x12&\n" +
+	" \x01(\bR\x11acceptsLeadership\x12\x1f\n" +
+	"\vis_trailing\x18\v \x01(\bR\n" +
+	"isTrailing\x12&\n" +
 	"\x0eretained_index\x18\x82\x01 \x01(\x04R\rretainedIndex\x12&\n" +
 	"\x0edownload_index\x18\x83\x01 \x01(\x04R\rdownloadIndex\x12&\n" +
 	"\x0edownload_bytes\x18\x84\x01 \x01(\x04R\rdownloadBytes\"G\n" +

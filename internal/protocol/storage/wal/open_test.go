@@ -24,7 +24,7 @@ func TestDroppedFrameStaysDroppedWhenItsPayloadIsCompleted(t *testing.T) {
 		return opened, replayed
 	}
 	log, _ := openLog()
-	position := log.Append(len(record), func(destination []byte) { copy(destination, record) }, nil)
+	position := log.Append(len(record), func(destination []byte) { copy(destination, record) }, 0, nil)
 	scheduler.RunFor(time.Second)
 	file, err := device.OpenFile(formatSegmentName(1))
 	require.NoError(t, err)
@@ -35,4 +35,22 @@ func TestDroppedFrameStaysDroppedWhenItsPayloadIsCompleted(t *testing.T) {
 		_, replayed := openLog()
 		require.Equal(t, step.expected, replayed)
 	}
+}
+
+func TestFrameIsWrittenWhenItsEarliestRecordIsDue(t *testing.T) {
+	scheduler := simloop.NewScheduler(1)
+	device, taskLoop := simdisk.New(scheduler), scheduler.NewProcess().NewLoop("storage")
+	device.SyncDelay = 0
+	config := Config{Disk: device, WriteLoop: taskLoop, FileLoop: taskLoop, MinSegmentBytes: 4096, MaxSegmentBytes: 4096}
+	log, err := Open(config, true, func(uint64, []byte) error { return nil })
+	require.NoError(t, err)
+	var syncMillis []time.Duration
+	for _, delays := range [][]time.Duration{{9, 2, 5}, {8}, {0}} {
+		for _, delay := range delays {
+			log.Append(1, func([]byte) {}, delay*time.Millisecond, func() { syncMillis = append(syncMillis, scheduler.GetElapsed()/time.Millisecond) })
+		}
+		scheduler.RunUntil(time.Second, func() bool { return log.GetWriteDelay() == 0 && log.GetSyncedEnd() == log.end })
+	}
+	require.Equal(t, []time.Duration{2, 2, 2, 10, 10}, syncMillis)
+	require.EqualValues(t, 3, log.GetStatistics().SyncCount)
 }

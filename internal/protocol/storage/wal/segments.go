@@ -124,6 +124,7 @@ func (w *WAL) RemoveOldestSegment() {
 	w.obsolete = append(w.obsolete, w.segments[0])
 	w.segments = w.segments[1:]
 	f := w.getOpenFrame()
+	w.scheduleWrite(0)
 	f.oldestSequence = w.segments[0].sequence
 	f.waiters = append(f.waiters, func() { w.runFileOperation(w.removeObsoleteFile) })
 }

@@ -8,6 +8,7 @@ package wal
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sort"
 	"sync"
@@ -24,6 +25,8 @@ const (
 	// maxReusedBufferBytes and maxFreeFrames bound the buffers kept between writes.
 	maxReusedBufferBytes = 4 << 20
 	maxFreeFrames        = 2
+	// Writers that aim at one instant differ by up to dueTimeTolerance, and share a timer.
+	dueTimeTolerance = 50 * time.Microsecond
 )
 
 // Config is the argument of Open.
@@ -46,6 +49,8 @@ type Config struct {
 type pendingFrame struct {
 	frame
 	queuedAt time.Duration
+	// dueTime is when the frame is written, once it is the oldest.
+	dueTime time.Duration
 	// isWriting means that data must no longer change.
 	isWriting bool
 	waiters   []func()
@@ -92,13 +97,14 @@ type WAL struct {
 }
 
 // Append adds a record of size bytes and returns its position. encode must
-// fill the record; it runs under the WAL's mutex. onSynced, if not nil, runs on
-// WriteLoop once the record is durable.
-func (w *WAL) Append(size int, encode func(record []byte), onSynced func()) uint64 {
+// fill the record; it runs under the WAL's mutex. The write begins within syncDelay, or
+// after the one in progress. onSynced, if not nil, runs on WriteLoop once the record is durable.
+func (w *WAL) Append(size int, encode func(record []byte), syncDelay time.Duration, onSynced func()) uint64 {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.rotateIfFull(size)
 	f := w.getOpenFrame()
+	w.scheduleWrite(syncDelay)
 	position, length := w.end, len(f.data)
 	f.data = slices.Grow(f.data, size)[:length+size]
 	encode(f.data[length:])
@@ -117,10 +123,8 @@ func (w *WAL) Append(size int, encode func(record []byte), onSynced func()) uint
 // getOpenFrame returns the frame that accepts appends, and queues one if there is none.
 func (w *WAL) getOpenFrame() *pendingFrame {
 	current := w.segments[len(w.segments)-1]
-	if count := len(w.pending); count == 0 {
-		w.config.WriteLoop.Post(w.writeFrame)
-	} else if last := w.pending[count-1]; !last.isWriting && !last.endsSegment {
-		return last
+	if count := len(w.pending); count > 0 && !w.pending[count-1].isWriting && !w.pending[count-1].endsSegment {
+		return w.pending[count-1]
 	}
 	var f *pendingFrame
 	if count := len(w.freeFrames); count > 0 {
@@ -129,21 +133,43 @@ func (w *WAL) getOpenFrame() *pendingFrame {
 		f = &pendingFrame{frame: frame{data: make([]byte, frameHeaderBytes)}}
 	}
 	f.segment, f.offset, f.oldestSequence = current, w.end-current.start, w.segments[0].sequence
-	f.queuedAt = w.config.WriteLoop.GetElapsed()
+	f.queuedAt, f.dueTime = w.config.WriteLoop.GetElapsed(), math.MaxInt64
 	w.end += frameHeaderBytes
 	w.pending = append(w.pending, f)
 	return f
 }
 
+// scheduleWrite makes the pending frames due within delay.
+func (w *WAL) scheduleWrite(delay time.Duration) {
+	dueTime := w.config.WriteLoop.GetElapsed() + delay
+	for index, f := range w.pending {
+		if !f.isWriting && dueTime+dueTimeTolerance < f.dueTime {
+			if f.dueTime = dueTime; index == 0 {
+				w.postWrite(delay)
+			}
+		}
+	}
+}
+
+func (w *WAL) postWrite(delay time.Duration) {
+	if delay > 0 {
+		w.config.WriteLoop.PostAfter(delay, w.writeFrame)
+	} else {
+		w.config.WriteLoop.Post(w.writeFrame)
+	}
+}
+
+// writeFrame does nothing if the frame for which it was posted has become due earlier.
 func (w *WAL) writeFrame() {
+	startedAt := w.config.WriteLoop.GetElapsed()
 	w.mutex.Lock()
+	if len(w.pending) == 0 || w.pending[0].isWriting || w.pending[0].dueTime > startedAt || w.isFailed.Load() {
+		w.mutex.Unlock()
+		return
+	}
 	f := w.pending[0]
 	f.isWriting = true
 	w.mutex.Unlock()
-	if w.isFailed.Load() {
-		return
-	}
-	startedAt := w.config.WriteLoop.GetElapsed()
 	if err := w.writeNextFrame(f); err != nil {
 		w.reportFault(err)
 		return
@@ -172,7 +198,7 @@ func (w *WAL) finishFrame(f *pendingFrame, duration time.Duration) {
 	w.statistics.WrittenBytes += uint64(len(f.data))
 	w.pending = slices.Delete(w.pending, 0, 1)
 	if len(w.pending) > 0 {
-		w.config.WriteLoop.Post(w.writeFrame)
+		w.postWrite(w.pending[0].dueTime - w.config.WriteLoop.GetElapsed())
 	}
 	if cap(f.data) <= maxReusedBufferBytes && len(w.freeFrames) < maxFreeFrames {
 		clear(f.waiters)
@@ -194,6 +220,7 @@ func (w *WAL) ConfirmTail() {
 	defer w.mutex.Unlock()
 	if isIdle := w.end == w.idleEnd && len(w.pending) == 0; isIdle && w.end == w.recordEnd {
 		w.getOpenFrame()
+		w.scheduleWrite(0)
 	}
 	w.idleEnd = w.end
 }
