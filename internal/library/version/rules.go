@@ -98,6 +98,8 @@ const (
 const (
 	// OutputCommit sends an effect only once its causes are archived.
 	OutputCommit Rule = Fourth
+	// SegmentFiles lets a node keep dedup records and the ledger in files that earlier releases cannot read.
+	SegmentFiles Rule = Fourth
 	// DeciderReceipts lets a transaction's receipt name its decider.
 	DeciderReceipts Rule = Fourth
 	// LoggedGatewaySettings logs the settings and the configs of gateways.

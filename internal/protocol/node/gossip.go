@@ -64,6 +64,7 @@ func (n *Node) createGossiper() {
 			n.eligibility.updateLeaderEligibility()
 			n.reporter.ReportPlacement(n.gossiper.GetBeat())
 			n.addresses.searchConfiguredPeers()
+			n.upgradeStorageFormat()
 			n.router.SetInMinority(n.gossiper.IsInMinority())
 		},
 	})

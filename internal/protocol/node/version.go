@@ -10,3 +10,10 @@ func (n *Node) GetProtocolVersion() uint32 {
 	}
 	return active
 }
+
+// upgradeStorageFormat waits for the protocol version that ends the rollback to an earlier release.
+func (n *Node) upgradeStorageFormat() {
+	if version.SegmentFiles.AppliesAt(n.GetProtocolVersion()) {
+		n.config.Store.UpgradeFormat()
+	}
+}

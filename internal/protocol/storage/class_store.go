@@ -6,7 +6,7 @@ package storage
 import (
 	"bytes"
 
-	"github.com/nivara-health/quorate/internal/protocol/storage/disk"
+	"github.com/nivara-health/quorate/internal/protocol/storage/storagepb"
 )
 
 type (
@@ -38,9 +38,8 @@ type classStore interface {
 
 // classCheckpoint is used from any one loop.
 type classCheckpoint interface {
-	// Write makes the captured records durable. It precedes the commit of batch, which holds the applied
-	// marker. It may add ascending engine keys whose tag is below stateTag, which take effect with that marker.
-	Write(batch disk.Batch) error
+	// WriteFiles makes the captured records durable, and returns what the applied marker must list.
+	WriteFiles() ([]*storagepb.SegmentStream, error)
 	// MarkDurable follows once that marker, or a later one, survives a crash.
 	MarkDurable()
 }

@@ -184,10 +184,10 @@ func TestLaterFormatIsRefusedButNotCorrupt(t *testing.T) {
 	f.closeStore()
 	file, err := f.disk.OpenFile(formatFileName)
 	require.NoError(t, err)
-	_, err = file.WriteAt([]byte(encodeFormat(formatVersion+1)), 0)
+	_, err = file.WriteAt([]byte(encodeFormat(latestFormat+1)), 0)
 	require.NoError(t, err)
 	err = f.tryOpen()
-	require.ErrorContains(t, err, "format version 2")
+	require.ErrorContains(t, err, "format version 3")
 	require.NotErrorIs(t, err, ErrCorrupt)
 }
 

@@ -11,8 +11,12 @@ import (
 )
 
 const (
-	// formatVersion covers the log records, the engine's keys and the state markers.
-	formatVersion  = 1
+	// A format version covers the log records, the engine's keys, the state markers and the segment files.
+	formatOfFirstRelease = 1
+	// formatWithSegments adds segment files, whose records an earlier release would take for absent.
+	formatWithSegments = 2
+	latestFormat       = formatWithSegments
+
 	formatFileName = "FORMAT"
 	formatPrefix   = "quorate-storage %d"
 	maxFormatBytes = 64
@@ -24,40 +28,40 @@ func encodeFormat(version int) string {
 	return fmt.Sprintf("%s %08x\n", text, wal.ComputeChecksum([]byte(text)))
 }
 
-func checkFormat(device disk.Disk) (isInitialized bool, err error) {
+// readFormat returns 0 for a Disk that is not initialized.
+func readFormat(device disk.Disk) (version int, err error) {
 	names, err := device.ListFiles()
 	if err != nil || !slices.Contains(names, formatFileName) {
-		return false, err
+		return 0, err
 	}
 	file, err := device.OpenFile(formatFileName)
 	if err != nil {
-		return false, err
+		return 0, err
 	}
 	defer file.Close()
 	buffer := make([]byte, maxFormatBytes)
 	length, err := file.ReadAt(buffer, 0)
 	if err != nil && !errors.Is(err, io.EOF) {
-		return false, err
+		return 0, err
 	}
 	content := string(buffer[:length])
-	var version int
 	if _, err := fmt.Sscanf(content, formatPrefix, &version); err != nil || content != encodeFormat(version) {
-		return false, fmt.Errorf("%w: file %s is invalid", ErrCorrupt, formatFileName)
+		return 0, fmt.Errorf("%w: file %s is invalid", ErrCorrupt, formatFileName)
 	}
-	if version != formatVersion {
-		return false, fmt.Errorf("the data directory has format version %d, but this binary supports only version %d", version, formatVersion)
+	if version < formatOfFirstRelease || version > latestFormat {
+		return 0, fmt.Errorf("the data directory has format version %d, but this binary supports only versions up to %d", version, latestFormat)
 	}
-	return true, nil
+	return version, nil
 }
 
-// writeFormat is the last step of initialization.
-func writeFormat(device disk.Disk) error {
+// writeFormat is atomic. It is the last step of initialization.
+func writeFormat(device disk.Disk, version int) error {
 	const temporaryName = formatFileName + ".tmp"
 	file, err := device.OpenFile(temporaryName)
 	if err != nil {
 		return err
 	}
-	_, err = file.WriteAt([]byte(encodeFormat(formatVersion)), 0)
+	_, err = file.WriteAt([]byte(encodeFormat(version)), 0)
 	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return err
 	}
@@ -65,4 +69,27 @@ func writeFormat(device disk.Disk) error {
 		return err
 	}
 	return device.SyncDirectory()
+}
+
+// UpgradeFormat raises the format version in the background, after which earlier releases refuse the data
+// directory. Call it once no rollback is possible any more. It is idempotent, and safe for concurrent use.
+func (s *Store) UpgradeFormat() {
+	if s.isFormatUpgraded.Swap(true) {
+		return
+	}
+	s.flushLoop.Post(func() {
+		s.options.Disk.RunSync(s.flushLoop, func() {
+			if s.Err() == nil && s.recordFault(writeFormat(s.options.Disk, latestFormat)) == nil {
+				s.adoptFormat(latestFormat)
+			}
+		})
+	})
+}
+
+// adoptFormat follows once version is durable.
+func (s *Store) adoptFormat(version int) {
+	if version >= formatWithSegments {
+		s.isFormatUpgraded.Store(true)
+		s.segments.EnableFiles()
+	}
 }

@@ -153,12 +153,12 @@ func (s *State) FinishInstall(install *Install, position Position, done func()) 
 	s.commitFrozen()
 	marker := stateMarker{generation: install.generation, applied: position}
 	batch := s.store.engine.NewBatch(0)
-	marker.addToBatch(batch, s.id)
+	marker.addToBatch(batch, s.id, nil)
 	s.prefix.deleteAll(batch)
 	if s.store.commitBatch(batch) != nil {
 		return
 	}
-	s.setCommittedMarker(marker)
+	s.setCommittedMarker(marker, s.segments.Clear())
 	install.isEnded = true
 	s.prefix, s.stateMarker, s.frozenMarker = install.prefix, marker, marker
 	s.resetRows()

@@ -55,16 +55,16 @@ type stateMarker struct {
 	applied    Position
 }
 
-func (m stateMarker) addToBatch(batch disk.Batch, id group.ID) {
-	record := storagepb.StateMarker{Generation: m.generation, AppliedIndex: m.applied.Index, AppliedTerm: m.applied.Term}
+func (m stateMarker) addToBatch(batch disk.Batch, id group.ID, streams []*storagepb.SegmentStream) {
+	record := storagepb.StateMarker{Generation: m.generation, AppliedIndex: m.applied.Index, AppliedTerm: m.applied.Term, SegmentStreams: streams}
 	value, _ := record.MarshalVT() // Never fails.
 	batch.Set(binary.BigEndian.AppendUint16([]byte{stateTag}, uint16(id)), value)
 }
 
-func decodeStateMarker(value []byte) (stateMarker, error) {
+func decodeStateMarker(value []byte) (stateMarker, []*storagepb.SegmentStream, error) {
 	var record storagepb.StateMarker
 	err := record.UnmarshalVT(value)
-	return stateMarker{record.Generation, Position{record.AppliedIndex, record.AppliedTerm}}, err
+	return stateMarker{record.Generation, Position{record.AppliedIndex, record.AppliedTerm}}, record.SegmentStreams, err
 }
 
 // getKeyClass returns the first byte of key. Callers keep each kind of record under its own first byte.

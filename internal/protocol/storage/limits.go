@@ -3,6 +3,8 @@ package storage
 import (
 	"cmp"
 	"time"
+
+	"github.com/nivara-health/quorate/internal/protocol/storage/segment"
 )
 
 // Limits holds the sizes and intervals of a Store. A zero field takes its default.
@@ -27,6 +29,9 @@ type Limits struct {
 	FilterLoadRows int
 	// MinParallelReadCount is how many uncached rows an entry must declare for the read loop to help with them.
 	MinParallelReadCount int
+	// Segments is for the append-only records. One run of their files is verified every VerifyInterval.
+	Segments       segment.Limits
+	VerifyInterval time.Duration
 }
 
 // GetSmallLimits returns limits under which a few hundred entries cause
@@ -47,6 +52,7 @@ func GetSmallLimits() Limits {
 		FilterBytes:     16 << 10,
 
 		MinParallelReadCount: 2,
+		Segments:             segment.GetSmallLimits(),
 	}
 }
 
@@ -67,6 +73,8 @@ func (l Limits) applyDefaults() Limits {
 		FilterBytes:     cmp.Or(l.FilterBytes, 160<<20),
 
 		MinParallelReadCount: cmp.Or(l.MinParallelReadCount, 32),
+		Segments:             l.Segments,
+		VerifyInterval:       cmp.Or(l.VerifyInterval, time.Second),
 	}
 }
 

@@ -19,7 +19,7 @@ var (
 	stepDeleteUnusedGeneration = probe.NewStep("storage.delete_unused_generation")
 )
 
-// Open verifies every stored checksum and returns the Store. An empty Disk is initialized.
+// Open verifies the checksums of the log and the engine, and returns the Store. An empty Disk is initialized.
 func Open(options Options) (*Store, error) {
 	if options.Logger == nil {
 		options.Logger = slog.New(slog.DiscardHandler)
@@ -34,6 +34,8 @@ func Open(options Options) (*Store, error) {
 	s.commitLoop, s.flushLoop = s.newLoop("storage-commit"), s.newLoop("storage-flush")
 	s.readLoop = s.newLoop("storage-read")
 
+	s.createSegmentDirectory()
+
 	err := s.load()
 	isOpen.Store(err == nil)
 	if err = errors.Join(err, s.Err()); err != nil {
@@ -41,6 +43,7 @@ func Open(options Options) (*Store, error) {
 		return nil, fmt.Errorf("open storage: %w", err)
 	}
 	s.startMaintenance()
+	s.startSegmentVerification()
 	return s, nil
 }
 
@@ -71,10 +74,12 @@ func (s *Store) abortOpen() {
 }
 
 func (s *Store) load() error {
-	isInitialized, err := checkFormat(s.options.Disk)
+	format, err := readFormat(s.options.Disk)
 	if err != nil {
 		return err
 	}
+	isInitialized := format != 0
+	s.adoptFormat(format)
 	s.wal, err = wal.Open(wal.Config{
 		Disk:            s.options.Disk,
 		WriteLoop:       s.writeLoop,
@@ -99,7 +104,10 @@ func (s *Store) load() error {
 		if len(s.groups) > 0 {
 			return fmt.Errorf("%w: file %s is missing", ErrCorrupt, formatFileName)
 		}
-		return writeFormat(s.options.Disk)
+		return writeFormat(s.options.Disk, formatOfFirstRelease)
+	}
+	if err := s.segments.Reconcile(); err != nil {
+		return err
 	}
 	return s.reconcileLogs()
 }
@@ -146,12 +154,15 @@ func (s *Store) deleteGenerations(prefixes []statePrefix) error {
 }
 
 func (s *Store) loadMarker(id group.ID, encoded []byte) error {
-	marker, err := decodeStateMarker(encoded)
+	marker, streams, err := decodeStateMarker(encoded)
 	if err != nil {
 		return fmt.Errorf("%w: state marker of group %d: %w", ErrCorrupt, id, err)
 	}
 	state := s.getOrCreateGroup(id).state
 	state.loadMarker(marker)
+	if err := state.segments.LoadStreams(streams); err != nil {
+		return fmt.Errorf("group %d: %w", id, err)
+	}
 	return state.resetFilter()
 }
 

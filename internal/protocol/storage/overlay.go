@@ -67,7 +67,7 @@ func (o *Overlay) countLayerBytes() (byteCount int) {
 	for _, layer := range o.layers {
 		byteCount += layer.size
 	}
-	return byteCount
+	return byteCount + o.state.segments.GetUncommittedBytes()
 }
 
 // MergeOldestLayer writes that layer to the State. The caller then calls State.FinishEntry.

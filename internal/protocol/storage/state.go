@@ -9,6 +9,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/kv"
 	"github.com/nivara-health/quorate/internal/contract/loop"
 	"github.com/nivara-health/quorate/internal/library/prefetch"
+	"github.com/nivara-health/quorate/internal/protocol/storage/segment"
 )
 
 // State is one group's kv.Store, used from its apply loop. A read looks at the read cache,
@@ -42,6 +43,7 @@ type State struct {
 	cache      readCache
 	overlay    Overlay
 	classes    classRouter
+	segments   *segment.Store
 	charge     MemoryCharge
 	// parallelReads is nil, or belongs to the last PrefetchKeys. uncachedIndexes is that method's buffer.
 	parallelReads   *parallelReads
@@ -94,6 +96,7 @@ func newState(store *Store, id group.ID) *State {
 		cache:  readCache{budget: &store.cacheBudget},
 	}
 	s.overlay.state = s
+	s.createSegments()
 	s.filter.setCurrent(s.filter.allocateFilter(store, 0, 1), 0)
 	return s
 }

@@ -55,10 +55,12 @@ func (s *State) Close() {
 		return
 	}
 	a.isClosed.Store(true)
-	if s.isInEntry {
+	if s.segments.RollBack(); s.isInEntry {
+		s.segments.RestoreCheckpoint()
 		s.dirty, s.stateMarker, s.isInEntry = newWriteBuffer(), s.frozenMarker, false
 	}
 	s.commitAll()
+	s.segments.ReleaseMemory()
 	s.reportDirtyBytes()
 	s.cache.dropRows()
 	s.cancelParallelReads()
@@ -79,6 +81,7 @@ func (s *State) resetRows() {
 // reach the disk only up to such a mark, atomically with its position.
 func (s *State) FinishEntry(position Position) {
 	s.applied, s.isInEntry = position, false
+	s.segments.FinishEntry()
 	s.releaseMemory()
 	if s.isDirtyBufferFull() {
 		s.commitInBackground()
@@ -129,6 +132,7 @@ func (s *State) hasUnfrozenEntries() bool { return s.dirty.size > 0 || s.stateMa
 
 func (s *State) writeOldRows() {
 	s.releaseMemory()
+	s.segments.ReleaseMemory()
 	switch {
 	case !s.hasUnfrozenEntries():
 		// An idle group keeps no buffer memory.
@@ -207,12 +211,7 @@ func (s *State) commitFrozen() {
 	stepCommitState.Record()
 	batch, prefix := s.store.engine.NewSortedBatch(buffer.size), newStatePrefix(s.id, buffer.marker.generation)
 	buffer.addRangesToBatch(batch, prefix)
-	for _, checkpoint := range buffer.classCheckpoints {
-		if s.Err() == nil {
-			_ = s.store.recordFault(checkpoint.Write(batch))
-		}
-	}
-	buffer.marker.addToBatch(batch, s.id)
+	buffer.marker.addToBatch(batch, s.id, s.writeSegmentFiles(buffer.classCheckpoints))
 	buffer.addRowsToBatch(batch, prefix)
 	if s.store.commitBatch(batch) == nil {
 		s.setCommittedMarker(buffer.marker, buffer.classCheckpoints...)

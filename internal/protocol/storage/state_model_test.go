@@ -203,11 +203,11 @@ func TestFilterSizeFollowsLiveKeys(t *testing.T) {
 	_, state := f.openGroup(0)
 	for entry := range uint64(entryCount) {
 		for index := range keysPerEntry {
-			key := fmt.Appendf(nil, "d%06d/%d", entry+liveEntryCount, index)
+			key := fmt.Appendf(nil, "q%06d/%d", entry+liveEntryCount, index)
 			require.Nil(t, state.Get(key))
 			state.Set(key, []byte("receipt"))
 		}
-		state.DeleteRange([]byte("d"), fmt.Appendf(nil, "d%06d", entry+1))
+		state.DeleteRange([]byte("q"), fmt.Appendf(nil, "q%06d", entry+1))
 		state.FinishEntry(Position{entry + 1, 1})
 		f.scheduler.RunFor(filterLoadPause)
 	}

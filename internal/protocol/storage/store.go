@@ -18,6 +18,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/loop"
 	"github.com/nivara-health/quorate/internal/protocol/restartmarker"
 	"github.com/nivara-health/quorate/internal/protocol/storage/disk"
+	"github.com/nivara-health/quorate/internal/protocol/storage/segment"
 	"github.com/nivara-health/quorate/internal/protocol/storage/wal"
 )
 
@@ -52,15 +53,19 @@ type Statistics struct {
 	ReadCacheAllocatedBytes uint64
 	// EngineReadCount counts the Gets that no cache or filter answered.
 	EngineReadCount uint64
+	Segments        segment.Statistics
 }
 
 // Store is safe for concurrent use.
 type Store struct {
-	options Options
-	limits  Limits
-	wal     *wal.WAL
-	engine  disk.Engine
-	fault   atomic.Pointer[error]
+	options  Options
+	limits   Limits
+	wal      *wal.WAL
+	engine   disk.Engine
+	segments *segment.Directory
+	// isFormatUpgraded is set once the upgrade has been requested.
+	isFormatUpgraded atomic.Bool
+	fault            atomic.Pointer[error]
 
 	gate                                       taskGate
 	writeLoop, fileLoop, commitLoop, flushLoop loop.Loop
@@ -148,6 +153,7 @@ func (s *Store) GetStatistics() Statistics {
 		FilterBytes:             uint64(s.filterBytes.Load()),
 		ReadCacheAllocatedBytes: uint64(s.cacheBudget.allocatedBytes.Load()),
 		EngineReadCount:         s.engineReadCount.Load(),
+		Segments:                s.segments.GetStatistics(),
 	}
 }
 

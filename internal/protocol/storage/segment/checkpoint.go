@@ -1,0 +1,97 @@
+package segment
+
+import (
+	"slices"
+
+	"github.com/nivara-health/quorate/internal/protocol/storage/storagepb"
+)
+
+// Checkpoint is the part of a group's committed state that its Rows lack. It is safe for concurrent use.
+type Checkpoint struct{ version *version }
+
+// BeginCheckpoint moves every committed record to the Rows or to the result, between two committed
+// entries. The caller then captures the Rows, and stores them atomically with the result's streams.
+func (s *Store) BeginCheckpoint() *Checkpoint {
+	// After a failed flush, the checkpoint has that version and fails too.
+	if s.finishFlush() {
+		for _, owner := range s.streams {
+			owner.drainLateWrites(s.committedEntry)
+			owner.drainRecent(s.committedEntry, owner.canSeal())
+		}
+		s.beginFlush()
+		s.uncheckedBytes = 0
+		s.reportSize()
+	}
+	s.lastCheckpoint = s.versions.addCheckpoint(s.lastVersion)
+	return s.lastCheckpoint
+}
+
+// WriteFiles returns the streams for the state marker, once their files are durable.
+func (c *Checkpoint) WriteFiles() ([]*storagepb.SegmentStream, error) {
+	if err := c.version.writeFiles(); err != nil {
+		return nil, err
+	}
+	return slices.DeleteFunc(slices.Clone(c.version.streams[:]), func(described *storagepb.SegmentStream) bool { return described == nil }), nil
+}
+
+// MarkDurable follows once the Checkpoint's marker, or a later one, survives a crash.
+func (c *Checkpoint) MarkDurable() { c.version.set.dropCheckpointsBefore(c) }
+
+// RestoreCheckpoint discards every write after the last BeginCheckpoint. The caller does so in the Rows.
+func (s *Store) RestoreCheckpoint() {
+	s.finishFlush()
+	s.versions.addVersion(s.lastCheckpoint.version)
+	s.resetStreams(s.lastCheckpoint.version)
+}
+
+// Clear discards everything, for Rows that have been replaced under a marker without streams. It returns that marker's Checkpoint.
+func (s *Store) Clear() *Checkpoint {
+	s.finishFlush()
+	return s.loadVersion(&version{set: &s.versions})
+}
+
+// loadVersion requires a version without inputs.
+func (s *Store) loadVersion(loaded *version) *Checkpoint {
+	_ = loaded.writeFiles() // It has nothing to write.
+	s.resetStreams(loaded)
+	s.lastCheckpoint = s.versions.addCheckpoint(loaded)
+	return s.lastCheckpoint
+}
+
+// Snapshot keeps the files of a Checkpoint. It is used from any one loop.
+type Snapshot struct{ version *version }
+
+// NewSnapshot captures the last Checkpoint. The caller must close the Snapshot.
+func (s *Store) NewSnapshot() *Snapshot {
+	return &Snapshot{s.versions.pinVersion(s.lastCheckpoint.version)}
+}
+
+// Scan visits the keys in [start, end). scanRows reads the Rows as of the same Checkpoint.
+func (s *Snapshot) Scan(start, end []byte, scanRows ScanFunc, visit VisitFunc) error {
+	if err := s.version.writeFiles(); err != nil {
+		return err
+	}
+	keys := keyRange{start, end}
+	for index, described := range s.version.streams {
+		space := &fixedSpaces[index]
+		sealed := keys.selectFrom(described.GetFloor()).selectBelow(space.end)
+		if described == nil || sealed.isEmpty() {
+			continue
+		}
+		files := s.version.set.directory.newFileCursor(space, described.Files, sealed)
+		err := mergeScan(files, false, func(visit VisitFunc) error { return scanWithStop(scanRows, keys.selectBelow(space.end), visit) }, visit)
+		if err != nil {
+			return ignoreStop(err)
+		}
+		keys.start = space.end
+	}
+	return ignoreStop(scanWithStop(scanRows, keys, visit))
+}
+
+// Close is idempotent.
+func (s *Snapshot) Close() {
+	if s.version != nil {
+		s.version.set.unpinVersion(s.version)
+		s.version = nil
+	}
+}
