@@ -41,6 +41,7 @@ linters:
             - github.com/nivara-health/quorate/internal/library/policy$
             - github.com/nivara-health/quorate/internal/library/prefetch$
             - github.com/nivara-health/quorate/internal/library/probe$
+            - github.com/nivara-health/quorate/internal/library/protofield$
             - github.com/nivara-health/quorate/internal/library/schema$
             - github.com/nivara-health/quorate/internal/library/session$
             - github.com/nivara-health/quorate/internal/library/version$

@@ -6,10 +6,9 @@ package core
 import (
 	"encoding/binary"
 
-	"github.com/nivara-health/quorate/internal/contract/group"
-	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/core/state"
+
 	"github.com/nivara-health/quorate/internal/library/audit"
-	"github.com/nivara-health/quorate/internal/library/session"
 	"github.com/nivara-health/quorate/internal/library/version"
 )
 
@@ -17,22 +16,13 @@ func hasOutputCommit(protocolVersion uint32) bool {
 	return version.OutputCommit.AppliesAt(protocolVersion)
 }
 
-// ArchiveProgress relates an entry to the archive.
-type ArchiveProgress struct {
-	// HasOutputCommit is true if intents wait for the archive.
-	HasOutputCommit bool
-	// See wire.ArchiveState for these.
-	ArchivedIndex, RequiredIndex uint64
-	// FirstPublishableIndex is the entry that the archive must hold before a position is published: the first of the
-	// epoch, and the first with output commit. It is 0 without output commit, and while a channel is unconfirmed.
-	FirstPublishableIndex uint64
-}
-
-func (m *Machine) getArchiveProgress() ArchiveProgress {
-	state, epochs := m.metadata.Archive, m.lineage.ListEpochs()
-	progress := ArchiveProgress{hasOutputCommit(m.metadata.Version), state.ArchivedIndex, state.RequiredIndex, 0}
+func (m *Machine) getArchiveProgress() state.ArchiveProgress {
+	archive, epochs := m.metadata.Archive, m.lineage.ListEpochs()
+	progress := state.ArchiveProgress{
+		HasOutputCommit: hasOutputCommit(m.metadata.Version), ArchivedIndex: archive.ArchivedIndex, RequiredIndex: archive.RequiredIndex,
+	}
 	if progress.HasOutputCommit && len(epochs) > 0 && len(m.channels.ListUnconfirmedPeers()) == 0 {
-		progress.FirstPublishableIndex = max(state.OutputCommitIndex, epochs[len(epochs)-1].FirstIndex)
+		progress.FirstPublishableIndex = max(archive.OutputCommitIndex, epochs[len(epochs)-1].FirstIndex)
 	}
 	return progress
 }
@@ -70,18 +60,4 @@ func (l *Ledger) ReadRootAfter(index uint64) ([]byte, error) {
 		return true
 	})
 	return l.tree.ReadRoot(treeSize)
-}
-
-// recordPeerEntry keeps the evidence with which a replica of the sender can archive without a leader.
-// It precedes the update of channel.PeerEpoch.
-func (t *ChannelTable) recordPeerEntry(channel *corepb.Channel, batch *corepb.ChannelBatch) {
-	if hasOutputCommit(t.metadata.Version) && (batch.SenderEpoch > channel.PeerEpoch || batch.SenderIndex > channel.PeerIndex) {
-		channel.PeerIndex, channel.PeerRootPrefix = batch.SenderIndex, batch.SenderRootPrefix
-	}
-}
-
-// GetPeerPosition returns the last entry of peer from which a logged batch was built. Its Index is 0 if that is unknown.
-func (t *ChannelTable) GetPeerPosition(peer group.ID) session.Position {
-	channel := t.GetChannel(peer)
-	return session.Position{Partition: peer, Epoch: channel.GetPeerEpoch(), Index: channel.GetPeerIndex()}
 }

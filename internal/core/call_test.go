@@ -16,6 +16,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/core/coretest"
+	"github.com/nivara-health/quorate/internal/core/runner"
 	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/audit"
 	"github.com/nivara-health/quorate/sdk/limits"
@@ -112,7 +113,7 @@ func TestCallsEqualTheirInlinedChangesUnderAnyPlacementAndInParallel(t *testing.
 		var items []*corepb.Item
 		for index := range rapid.IntRange(1, 4).Draw(t, "commandCount") {
 			script, inlined := drawCallTree(t, []string{"middle", "inner"})
-			for key := range rapid.SampledFrom([]int{0, maxUnindexedWriteCount - 1}).Draw(t, "paddingCount") {
+			for key := range rapid.SampledFrom([]int{0, runner.MaxUnindexedWriteCount - 1}).Draw(t, "paddingCount") {
 				script = fmt.Sprintf("delete:a/1:padding%d %s", key, script)
 			}
 			commands = append(commands, c.newCommand(script, fmt.Sprintf("a/home%d", index)))
@@ -127,7 +128,7 @@ func TestCallsEqualTheirInlinedChangesUnderAnyPlacementAndInParallel(t *testing.
 		c.requireReplayMatches()
 
 		parallel := newCallingCluster(t, 0, 0, 0)
-		parallel.partitions[0].speculator.workers = goroutineWorkers(3)
+		parallel.partitions[0].runner.Workers = goroutineWorkers(3)
 		parallel.applyItems(0, items...)
 		require.Equal(t, expected.readRows(), parallel.readRows())
 		parallel.requireReplayMatches()
@@ -284,7 +285,7 @@ func TestCandidateReplacesACallee(t *testing.T) {
 	c.run(formatCall("middle/run1", "version:a/1"), "a/1")
 	machine := c.openMachine(0, kvtest.NewStore(), 0)
 	var results []string
-	require.NoError(t, machine.SetCandidate(candidate, func(comparison *Comparison) {
+	require.NoError(t, machine.runner.SetCandidate(candidate, func(comparison *runner.Comparison) {
 		results = append(results, string(comparison.Recorded.Outcome.Result), string(comparison.Candidate.Outcome.Result))
 	}))
 	for _, entry := range c.partitions[0].log {

@@ -7,7 +7,9 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/kv"
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/core/holds"
 	"github.com/nivara-health/quorate/internal/core/modules"
+	"github.com/nivara-health/quorate/internal/core/runner"
 	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/audit"
 	"github.com/nivara-health/quorate/internal/library/placement"
@@ -30,10 +32,10 @@ type callbackRunner struct {
 	store     *state.Store
 	entry     *state.Entry
 	modules   *modules.Table
-	holds     *HoldTable
+	holds     *holds.Table
 	outboxes  *OutboxTable
 	sends     *SendQueue
-	runner    *handlerRunner
+	runner    *runner.Runner
 	committer *committer
 }
 
@@ -45,7 +47,7 @@ type callbackScratch struct {
 	update updateRun
 
 	id       audit.ResultID
-	call     call
+	call     runner.Call
 	command  wire.Command
 	declared [1]schema.Access
 	request  []byte
@@ -162,8 +164,8 @@ func (c *callbackRunner) runDeclaredUpdate(leaf *leafInput, target *callbackTarg
 		return false
 	}
 	stepRunUpdate.Record()
-	if c.runner.candidate != nil { // A replay compares the callbacks of the two versions, and commits neither run.
-		c.runner.runHandler(c.prepareCall(target, leaf.intent), nil, leaf.unixNanos, c.entry.ComputeSeed(c.entry.SeedNumber))
+	if c.runner.HasCandidate() { // A replay compares the callbacks of the two versions, and commits neither run.
+		c.runner.RunHandler(c.prepareCall(target, leaf.intent), nil, leaf.unixNanos, c.entry.ComputeSeed(c.entry.SeedNumber))
 	}
 	leaf.outcome = outcome
 	c.entry.Budget.ChargeBytes(c.entry.Budget.GetCallbackClass(), writtenBytes)
@@ -178,13 +180,13 @@ func (c *callbackRunner) runCallbackHandler(leaf *leafInput, target *callbackTar
 		leaf.seed = c.entry.DeriveSeed()
 	}
 	if target.fallbackErr != nil {
-		c.scratch.workspace.consumedFuel = 0
+		c.runner.ResetConsumedFuel()
 		leaf.outcome = &corepb.Outcome{
 			Status: corepb.OutcomeStatus_OUTCOME_STATUS_COMMITTED, UnixNanos: leaf.unixNanos,
 			Rejection: &wire.Rejection{Code: execution.RejectionHandlerError, Message: target.fallbackErr.Error()},
 		}
 	} else {
-		leaf.outcome = c.runner.runHandler(c.prepareCall(target, intent), nil, leaf.unixNanos, leaf.seed)
+		leaf.outcome = c.runner.RunHandler(c.prepareCall(target, intent), nil, leaf.unixNanos, leaf.seed)
 	}
 	isCommitted := leaf.outcome.Status == corepb.OutcomeStatus_OUTCOME_STATUS_COMMITTED && leaf.outcome.Rejection == nil
 	if !isCommitted {
@@ -235,7 +237,7 @@ func (c *callbackRunner) findTarget(intent *wire.Intent) *callbackTarget {
 }
 
 // prepareCall returns a call that is valid until the next.
-func (c *callbackRunner) prepareCall(target *callbackTarget, intent *wire.Intent) *call {
+func (c *callbackRunner) prepareCall(target *callbackTarget, intent *wire.Intent) *runner.Call {
 	_, entityID := placement.ParseEntity(intent.Entity)
 	request := wire.CallbackRequest{
 		Payload:  intent.Payload,
@@ -250,7 +252,7 @@ func (c *callbackRunner) prepareCall(target *callbackTarget, intent *wire.Intent
 	_, _ = request.MarshalToSizedBufferVT(r.request) // It has no nested message, so it cannot fail.
 	r.command = wire.Command{Id: r.id[:], Payload: r.request, Home: intent.Entity}
 	r.declared[0] = schema.Access{Entity: intent.Entity}
-	r.call = call{command: &r.command, version: target.version, handler: target.handler, declared: r.declared[:], isAllLocal: true}
+	r.call = runner.Call{Command: &r.command, Version: target.version, Handler: target.handler, Declared: r.declared[:], IsAllLocal: true}
 	return &r.call
 }
 

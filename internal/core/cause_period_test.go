@@ -43,7 +43,7 @@ func newReconcilingCluster(t *testing.T, followUpScript string) (*testCluster, i
 	c.applyItems(0, c.newOperation(wire.EffectAction_EFFECT_ACTION_RESUME, nil))
 	c.partitions[0].outboxes.beginReconciliation()
 	for _, partition := range c.partitions {
-		partition.runner.loader = followUpLoader{script: followUpScript}
+		partition.runner.Loader = followUpLoader{script: followUpScript}
 	}
 	return c, c.partitions[0].metadata.ReconcileSinceUnixNanos
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/core/lineage"
+	"github.com/nivara-health/quorate/internal/core/runner"
 	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/audit"
 	"github.com/nivara-health/quorate/internal/library/feed"
@@ -121,9 +122,9 @@ func (c *ChangeLog) recordChanges(outcome *corepb.Outcome) {
 	for _, write := range outcome.GetWrites() {
 		switch table, isDeleted := state.GetRowTable(write.Key), len(write.Value) == 0; {
 		case string(table) == state.EffectKeyTable:
-		case string(table) == timerTable && isDeleted:
+		case string(table) == runner.TimerTable && isDeleted:
 			encoder.AddCancelledTimer(write.Key[1:])
-		case string(table) == timerTable:
+		case string(table) == runner.TimerTable:
 			send := &corepb.Send{}
 			c.store.CheckDecoded(write.Key, send, send.UnmarshalVTUnsafe(write.Value[1:]))
 			encoder.AddTimer(write.Key[1:], send.DueUnixNanos, send.Command)

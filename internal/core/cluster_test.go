@@ -203,12 +203,10 @@ func (c *testCluster) deliverAll() {
 // awaitScheduledRun applies an entry after the time of one scheduled run, and reports whether there was one.
 func (c *testCluster) awaitScheduledRun() bool {
 	for index, partition := range c.partitions {
-		for _, pending := range partition.waiters.waiters {
-			if pending.isScheduled() && pending.DeadlineUnixNanos > partition.metadata.LogUnixNanos {
-				c.advanceTime(time.Duration(max(pending.DeadlineUnixNanos-c.unixNanos, 0)))
-				c.applyItems(group.ID(index))
-				return true
-			}
+		if unixNanos, isScheduled := partition.waiters.FindNextSchedule(partition.metadata.LogUnixNanos, math.MaxInt64); isScheduled {
+			c.advanceTime(time.Duration(max(unixNanos-c.unixNanos, 0)))
+			c.applyItems(group.ID(index))
+			return true
 		}
 	}
 	return false

@@ -31,7 +31,7 @@ func FindCommandHome(entryData []byte, leaf *audit.Leaf) (string, error) {
 				return command.Home, nil
 			}
 			if update := message.GetReferenceUpdate(); isRequestOfLeaf(update.GetCommandId(), convertToHash(update.GetRequestHash()), leaf) {
-				return referenceOwnerEntity, nil // The home is on the owner, and this partition is not.
+				return state.ReferenceOwnerEntity, nil // The home is on the owner, and this partition is not.
 			}
 		}
 	}

@@ -50,21 +50,24 @@ func (c *committer) applyChanges(outcome *corepb.Outcome, codeHash []byte, leafI
 }
 
 // commitRequest commits a deduplicated request and returns its answer.
-func (c *committer) commitRequest(identity requestIdentity, input *leafInput) state.Result {
-	input.commandID, input.requestHash = identity.id, identity.requestHash
+func (c *committer) commitRequest(identity state.RequestIdentity, input *leafInput) state.Result {
+	input.commandID, input.requestHash = identity.ID, identity.RequestHash
 	leafIndex := c.commitOutcome(input)
-	added := c.dedup.addDedupRecord(identity)
+	added := c.dedup.addDedupRecord(&identity)
 	added.receipt = wire.Receipt{
 		Partition: uint32(c.partition), Epoch: c.lineage.GetEpoch(), LogIndex: c.entry.Index, LeafIndex: leafIndex,
 		CodeHash: input.codeHash,
 	}
-	added.Result, added.Rejection = input.outcome.GetResult(), input.outcome.GetRejection()
+	if result := input.outcome.GetResult(); result != nil {
+		added.Result = append(added.shortResult[:0], result...)
+	}
+	added.Rejection = input.outcome.GetRejection()
 	added.Receipt = &added.receipt
-	return state.Result{Record: &added.DedupRecord, RequestID: [state.CommandIDBytes]byte(identity.id)}
+	return state.Result{Record: &added.DedupRecord, RequestID: [state.CommandIDBytes]byte(identity.ID)}
 }
 
 // commitDecidedRequest is commitRequest for an outcome that brings its receipt.
-func (c *committer) commitDecidedRequest(identity requestIdentity, input *leafInput, homeSequence uint64) state.Result {
+func (c *committer) commitDecidedRequest(identity state.RequestIdentity, input *leafInput, homeSequence uint64) state.Result {
 	input.kind = audit.KindParticipant
 	result := c.commitRequest(identity, input)
 	fillDeciderReceipt(result.Record.Receipt, input.outcome, input.codeHash)

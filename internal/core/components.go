@@ -2,10 +2,13 @@ package core
 
 import (
 	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/core/channels"
 	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/core/holds"
 	"github.com/nivara-health/quorate/internal/core/lineage"
 	"github.com/nivara-health/quorate/internal/core/modules"
 	"github.com/nivara-health/quorate/internal/core/notes"
+	"github.com/nivara-health/quorate/internal/core/runner"
 	"github.com/nivara-health/quorate/internal/core/scrub"
 	"github.com/nivara-health/quorate/internal/core/state"
 )
@@ -19,7 +22,6 @@ import (
 // newMachine returns a Machine whose components are connected and have not read the store.
 func newMachine(config Config) *Machine {
 	m := &Machine{partition: config.Partition, metadata: &corepb.Metadata{Archive: &wire.ArchiveState{}}}
-	m.scratch = newScratchSlot()
 	m.store.Init(config.Store, &m.scratch.BufferSlot)
 	m.locator = state.Locator{Partition: config.Partition, Placement: config.Placement}
 	m.entry = state.Entry{Buffers: &m.scratch.BufferSlot}
@@ -33,20 +35,21 @@ func newMachine(config Config) *Machine {
 		lineage: &m.lineage,
 	}
 	m.modules = modules.NewTable(base, config.Loader)
-	m.calls = callResolver{&m.modules, &m.locator}
-	m.holds = HoldTable{partition: config.Partition, metadata: m.metadata, scratch: &m.scratch, store: &m.store}
-	m.waiters = waiterTable{metadata: m.metadata, scratch: &m.scratch, store: &m.store, holds: &m.holds}
+	m.calls = runner.CallResolver{Modules: &m.modules, Locator: &m.locator}
+	m.holds = holds.NewTable(base)
+	m.waiters = holds.NewWaiterTable(base, &m.holds)
+	m.runner.Init(base, runner.Config{
+		Loader: config.Loader, Modules: &m.modules, Holds: &m.holds, Workers: config.Workers, Memory: config.Memory,
+	})
+	m.scratch.runner = &m.runner
+	m.scratch.setScratch(&scratch{})
 	m.dedup = DedupTable{
 		metadata: m.metadata, scratch: &m.scratch, store: &m.store, ledger: &m.ledger, holds: &m.holds,
 	}
-	m.channels = ChannelTable{
-		partition: config.Partition, scratch: &m.scratch, store: &m.store, locator: &m.locator, entry: &m.entry,
-		lineage: &m.lineage, metadata: m.metadata,
-	}
+	m.channels = channels.NewTable(base, &m.lineage)
 	m.references = referencePublisher{
 		partition: config.Partition, metadata: m.metadata, store: &m.store, locator: &m.locator, entry: &m.entry,
-		ledger: &m.ledger, channels: &m.channels,
-		indexes: &referenceIndexCache{store: &m.store, storeMutex: &m.speculator.storeMutex},
+		ledger: &m.ledger, channels: &m.channels, runner: &m.runner,
 	}
 	m.outboxes = OutboxTable{
 		metadata: m.metadata, scratch: &m.scratch, store: &m.store, lineage: &m.lineage, modules: &m.modules,
@@ -57,15 +60,6 @@ func newMachine(config Config) *Machine {
 	}
 	m.scrubber = scrub.New(base)
 	m.notes = notes.NewStore(base, &m.scrubber)
-	m.runner = handlerRunner{
-		memory: config.Memory,
-		loader: config.Loader, metadata: m.metadata, scratch: &m.scratch, store: &m.store, locator: &m.locator,
-		entry: &m.entry, modules: &m.modules, holds: &m.holds, referenceIndexes: m.references.indexes,
-	}
-	m.speculator = speculator{
-		workers: config.Workers, metadata: m.metadata, scratch: &m.scratch, store: &m.store, entry: &m.entry,
-		modules: &m.modules, holds: &m.holds, runner: &m.runner,
-	}
 	m.committer = committer{
 		partition: config.Partition, store: &m.store, entry: &m.entry, lineage: &m.lineage, ledger: &m.ledger,
 		dedup: &m.dedup, outboxes: &m.outboxes, sends: &m.sends,
@@ -79,6 +73,17 @@ func newMachine(config Config) *Machine {
 		lineage: &m.lineage, modules: &m.modules, dedup: &m.dedup, outboxes: &m.outboxes, sends: &m.sends,
 		runner: &m.runner, committer: &m.committer, callbacks: &m.callbacks,
 	}
+	m.coordinator = coordinator{
+		partition: config.Partition, metadata: m.metadata, scratch: &m.scratch, store: &m.store, locator: &m.locator,
+		entry: &m.entry, lineage: &m.lineage, ledger: &m.ledger, modules: &m.modules, calls: m.calls, holds: &m.holds,
+		waiters: &m.waiters, dedup: &m.dedup, channels: &m.channels, references: &m.references, sends: &m.sends,
+		scrubber: &m.scrubber, runner: &m.runner, committer: &m.committer, callbacks: &m.callbacks,
+	}
+	m.deliveries = sendDeliverer{
+		partition: config.Partition, metadata: m.metadata, scratch: &m.scratch, store: &m.store, locator: &m.locator,
+		entry: &m.entry, modules: &m.modules, calls: m.calls, channels: &m.channels, sends: &m.sends, runner: &m.runner,
+		callbacks: &m.callbacks, coordinator: &m.coordinator,
+	}
 	return m
 }
 
@@ -91,14 +96,14 @@ func (m *Machine) GetLedger() *Ledger { return &m.ledger }
 // GetModules returns the Table of m.
 func (m *Machine) GetModules() *modules.Table { return &m.modules }
 
-// GetHolds returns the HoldTable of m.
-func (m *Machine) GetHolds() *HoldTable { return &m.holds }
+// GetHolds returns the Table of m.
+func (m *Machine) GetHolds() *holds.Table { return &m.holds }
 
 // GetDedup returns the DedupTable of m.
 func (m *Machine) GetDedup() *DedupTable { return &m.dedup }
 
-// GetChannels returns the ChannelTable of m.
-func (m *Machine) GetChannels() *ChannelTable { return &m.channels }
+// GetChannels returns the Table of m.
+func (m *Machine) GetChannels() *channels.Table { return &m.channels }
 
 // GetOutboxes returns the OutboxTable of m.
 func (m *Machine) GetOutboxes() *OutboxTable { return &m.outboxes }
@@ -111,3 +116,6 @@ func (m *Machine) GetScrubber() *scrub.Scrubber { return &m.scrubber }
 
 // GetNotes returns the Store of m.
 func (m *Machine) GetNotes() *notes.Store { return &m.notes }
+
+// GetRunner returns the runner of m.
+func (m *Machine) GetRunner() *runner.Runner { return &m.runner }

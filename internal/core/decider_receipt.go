@@ -8,19 +8,15 @@ package core
 // appends both its leaves in one entry, and keeps the kinds of the earlier protocols.
 
 import (
-	"google.golang.org/protobuf/encoding/protowire"
-
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/core/holds"
 	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/audit"
 	"github.com/nivara-health/quorate/internal/library/session"
 	"github.com/nivara-health/quorate/internal/library/version"
 )
-
-// outcomeFieldNumber is that of ChannelMessage.outcome.
-const outcomeFieldNumber = 2
 
 func hasDeciderReceipts(metadata *corepb.Metadata) bool {
 	return version.DeciderReceipts.AppliesAt(metadata.Version)
@@ -31,20 +27,20 @@ func (m *Machine) HasDeciderReceipts() bool { return hasDeciderReceipts(m.metada
 
 // getHomeSequence returns Attempt.home_sequence for a command that this home commits in another entry than the deciding one.
 // The home's leaf of the command lies above it, and those of the entity's earlier commands below.
-func (m *Machine) getHomeSequence() uint64 {
-	if !hasDeciderReceipts(m.metadata) {
+func (co *coordinator) getHomeSequence() uint64 {
+	if !hasDeciderReceipts(co.metadata) {
 		return 0
 	}
-	return m.ledger.tree.GetSize()
+	return co.ledger.tree.GetSize()
 }
 
 // isDecisionTheReceipt runs on the decider. Partitions adopt an upgrade one by one, so it requires protocol 4 on the home and here.
-func (m *Machine) isDecisionTheReceipt(attempt *corepb.Attempt) bool {
-	return attempt.HomeSequence != 0 && hasDeciderReceipts(m.metadata)
+func (co *coordinator) isDecisionTheReceipt(attempt *corepb.Attempt) bool {
+	return attempt.HomeSequence != 0 && hasDeciderReceipts(co.metadata)
 }
 
-func (m *Machine) getDecidingLeafKind(attempt *corepb.Attempt) audit.LeafKind {
-	if m.isDecisionTheReceipt(attempt) {
+func (co *coordinator) getDecidingLeafKind(attempt *corepb.Attempt) audit.LeafKind {
+	if co.isDecisionTheReceipt(attempt) {
 		return audit.KindCommand
 	}
 	return audit.KindDecision
@@ -52,13 +48,14 @@ func (m *Machine) getDecidingLeafKind(attempt *corepb.Attempt) audit.LeafKind {
 
 // completeDecisions adds the current entry to the outcomes that it has decided. It requires that the entry's root has been computed.
 func (m *Machine) completeDecisions() {
-	if len(m.scratch.deferredMessages.messages) == 0 && !m.references.needsDecidingEntry {
+	if !m.channels.HasDeferredMessages() && !m.references.needsDecidingEntry {
 		return
 	}
-	entry := &corepb.DecidingEntry{
+	entry := &m.scratch.decidingEntry
+	*entry = corepb.DecidingEntry{
 		Epoch: m.lineage.GetEpoch(), LogIndex: m.entry.Index, TreeSize: m.ledger.tree.GetSize(), AuditRoot: m.ledger.tree.GetRoot(),
 	}
-	m.channels.storeDeferredMessages(entry)
+	m.channels.StoreDeferredMessages(entry)
 	m.references.storeDecidingEntry(entry)
 }
 
@@ -73,16 +70,16 @@ func fillDeciderReceipt(receipt *wire.Receipt, outcome *corepb.Outcome, codeHash
 
 // ListDecidedCompletions returns the completions that an entry with batch will report, and that batch alone fixes. They alias it.
 // sender has what their session token needs: the decider has merged the positions of the prepares along the route.
-func (t *HoldTable) ListDecidedCompletions(batch *corepb.ChannelBatch) (completions []state.Completion, sender Summary) {
+func (d *DedupTable) ListDecidedCompletions(batch *corepb.ChannelBatch) (completions []state.Completion, sender Summary) {
 	position := session.Position{Partition: group.ID(batch.Sender), Epoch: batch.SenderEpoch}
-	sender = Summary{Position: position, TokenPosition: position, peerPositions: batch.Positions}
+	sender = Summary{Position: position, TokenPosition: position, PeerPositions: batch.Positions}
 	for _, encoded := range batch.Messages {
-		var message corepb.ChannelMessage
-		if !hasOutcomeField(encoded) || message.UnmarshalVTUnsafe(encoded) != nil || message.GetOutcome().GetDecidingEntry() == nil {
+		message, err := d.scratch.messageDecoder.DecodeMessage(encoded)
+		if err != nil || message.GetOutcome().GetDecidingEntry() == nil {
 			continue
 		}
 		outcome := message.GetOutcome()
-		held := t.byAttempt[attemptID{group.ID(outcome.Home), outcome.Number}]
+		held := d.holds.FindHold(holds.AttemptID{Home: group.ID(outcome.Home), Number: outcome.Number})
 		if held == nil {
 			continue
 		}
@@ -91,19 +88,8 @@ func (t *HoldTable) ListDecidedCompletions(batch *corepb.ChannelBatch) (completi
 		fillDeciderReceipt(&record.receipt, outcome, held.Attempt.CodeHash)
 		record.Receipt, record.HomeSequence = &record.receipt, held.Attempt.HomeSequence
 		record.Result, record.Rejection = outcome.Result, outcome.Rejection
-		result := state.Result{Record: &record.DedupRecord, RequestID: held.identity.dedupKey.id}
+		result := state.Result{Record: &record.DedupRecord, RequestID: held.Identity.DedupKey.ID}
 		completions = append(completions, state.Completion{Attempt: outcome.Number, Result: result})
 	}
 	return completions, sender
-}
-
-// hasOutcomeField takes an encoded ChannelMessage. It spares the decoding of a prepare, which would allocate its rows.
-func hasOutcomeField(encoded []byte) bool {
-	for {
-		number, _, length := protowire.ConsumeField(encoded)
-		if length < 0 || number == outcomeFieldNumber {
-			return length >= 0
-		}
-		encoded = encoded[length:]
-	}
 }

@@ -5,16 +5,14 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/nivara-health/quorate/internal/core/inplace"
+
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/core/holds"
 	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/audit"
 	"github.com/nivara-health/quorate/internal/library/probe"
-)
-
-const (
-	// idToleranceNanos is how far a command ID may be ahead of log time.
-	idToleranceNanos = 1000 * state.NanosPerMillisecond
 )
 
 var (
@@ -24,57 +22,29 @@ var (
 	stepBeforeFence = probe.NewStep("core.refuse_before_fence")
 )
 
-// requestIdentity is what dedup knows of a request.
-type requestIdentity struct {
-	id          []byte
-	dedupKey    dedupKey
-	requestHash audit.Hash
-}
-
-// dedupKey names a request's record.
-type dedupKey struct {
-	id   [state.CommandIDBytes]byte
-	home string
-}
-
-// makeDedupKey accepts an id of any length, but only the key of a valid one may be looked up.
-func makeDedupKey(id []byte, home string) dedupKey {
-	key := dedupKey{home: home}
-	copy(key.id[:], id)
-	return key
-}
-
-// appendTo appends the store key.
-func (k *dedupKey) appendTo(buffer []byte) []byte {
-	return append(append(append(buffer, state.DedupPrefix), k.id[:]...), k.home...)
-}
-
-func (s *scratchSlot) identifyCommand(command *wire.Command) requestIdentity {
-	requestHash := s.Digester.HashCommand(command.Module, command.Handler, command.Payload)
-	return requestIdentity{command.Id, makeDedupKey(command.Id, command.Home), requestHash}
-}
-
 // DedupTable stores the answer to each request, and refuses the IDs below the floor or before the fence.
 type DedupTable struct {
-	// records await the root of the current entry before they are stored.
-	records []*newRecord
+	// added is nil until the current entry adds a record. The records await its root before they are stored.
+	added *recordList
+	// addedIDs has the IDs in added until they are stored.
+	addedIDs state.IDFilter
 
 	metadata *corepb.Metadata
 	scratch  *scratchSlot
 	store    *state.Store
 	ledger   *Ledger
-	holds    *HoldTable
+	holds    *holds.Table
 }
 
 // findEarlierResult returns the answer to a request that must not run, and whether there is one.
-func (d *DedupTable) findEarlierResult(identity requestIdentity) (state.Result, bool) {
-	id := identity.id
+func (d *DedupTable) findEarlierResult(identity state.RequestIdentity) (state.Result, bool) {
+	id := identity.ID
 	if len(id) != state.CommandIDBytes || id[6]>>4 != 7 {
 		return state.NewRefusal(wire.Code_CODE_INVALID_REQUEST, "command ID is not a UUIDv7"), true
 	}
 	// Pending attempts come first: the floor may have passed them.
-	if pending := d.holds.byDedupKey[identity.dedupKey]; pending != nil {
-		if pending.identity.requestHash != identity.requestHash {
+	if pending := d.holds.FindHomeHold(&identity.DedupKey); pending != nil {
+		if pending.Identity.RequestHash != identity.RequestHash {
 			return refuseIDConflict(), true
 		}
 		stepJoinAttempt.Record()
@@ -84,9 +54,9 @@ func (d *DedupTable) findEarlierResult(identity requestIdentity) (state.Result, 
 		stepBelowFloor.Record()
 		return state.NewRefusal(wire.Code_CODE_TOO_OLD, "command ID is older than the dedup retention"), true
 	}
-	if record := d.readDedupRecord(identity.dedupKey); record != nil {
+	if record := d.readDedupRecord(&identity.DedupKey); record != nil {
 		switch {
-		case !bytes.Equal(record.RequestHash, identity.requestHash[:]):
+		case !bytes.Equal(record.RequestHash, identity.RequestHash[:]):
 			return refuseIDConflict(), true
 		case record.Receipt == nil:
 			return refuseBeforeFence(), true
@@ -98,7 +68,7 @@ func (d *DedupTable) findEarlierResult(identity requestIdentity) (state.Result, 
 		return refuseBeforeFence(), true
 	}
 	aheadMillis := state.GetIDMillis(id) - d.metadata.LogUnixNanos/state.NanosPerMillisecond
-	if aheadMillis > idToleranceNanos/state.NanosPerMillisecond {
+	if aheadMillis > state.IDToleranceNanos/state.NanosPerMillisecond {
 		return state.NewRefusal(wire.Code_CODE_CLOCK_SKEW,
 			"command ID is stamped %d ms ahead of the leader's clock", aheadMillis), true
 	}
@@ -121,11 +91,15 @@ func refuseBeforeFence() state.Result {
 		"command ID is older than the last cold start of a partition that it needs")
 }
 
-func (d *DedupTable) readDedupRecord(key dedupKey) *corepb.DedupRecord {
-	if record := d.scratch.recordsByKey[key]; record != nil {
-		return record
+func (d *DedupTable) readDedupRecord(key *state.DedupKey) *corepb.DedupRecord {
+	if d.addedIDs.MayContain(&key.ID) {
+		for _, record := range slices.Backward(d.added.records) {
+			if record.key == *key {
+				return &record.DedupRecord
+			}
+		}
 	}
-	storeKey := d.scratch.buildDedupKey(key)
+	storeKey := d.scratch.BuildDedupKey(key)
 	value := d.store.Get(storeKey)
 	if value == nil {
 		return nil
@@ -138,43 +112,60 @@ func (d *DedupTable) readDedupRecord(key dedupKey) *corepb.DedupRecord {
 // newRecord is a dedup record of the current entry, with the memory of its parts.
 type newRecord struct {
 	corepb.DedupRecord
-	receipt  wire.Receipt
-	identity requestIdentity
+	receipt     wire.Receipt
+	key         state.DedupKey
+	requestHash audit.Hash
+	// shortResult spares most results an allocation.
+	shortResult [96]byte
 }
 
-var recordPool = sync.Pool{New: func() any { return &newRecord{} }}
+// recordList holds the records of one entry, and beyond their length unused ones.
+type recordList struct{ records []*newRecord }
+
+var recordListPool = sync.Pool{New: func() any { return &recordList{} }}
 
 // addDedupRecord returns the record, still without a receipt, that answers identity from now on.
-func (d *DedupTable) addDedupRecord(identity requestIdentity) *newRecord {
-	record := recordPool.Get().(*newRecord)
-	*record = newRecord{identity: identity}
-	record.RequestHash = record.identity.requestHash[:]
-	d.scratch.recordsByKey[identity.dedupKey] = &record.DedupRecord
-	d.records = append(d.records, record)
+func (d *DedupTable) addDedupRecord(identity *state.RequestIdentity) *newRecord {
+	if d.added == nil {
+		d.added = recordListPool.Get().(*recordList)
+	}
+	record := inplace.ExtendList(&d.added.records)
+	record.DedupRecord, record.key, record.requestHash = corepb.DedupRecord{}, identity.DedupKey, identity.RequestHash
+	record.RequestHash = record.requestHash[:]
+	d.addedIDs.AddID(&record.key.ID)
 	return record
 }
 
 // ReleaseRecords lets later entries reuse the records in the last Applied. It is optional.
 func (d *DedupTable) ReleaseRecords() {
-	for _, record := range d.records {
-		recordPool.Put(record)
+	if d.added != nil {
+		d.added.records = d.added.records[:0]
+		recordListPool.Put(d.added)
+		d.added = nil
 	}
-	d.discardRecords()
 }
 
 // discardRecords drops the records of the last entry without reusing them.
-func (d *DedupTable) discardRecords() { d.records = slices.Delete(d.records, 0, len(d.records)) }
+func (d *DedupTable) discardRecords() {
+	if d.added != nil {
+		clear(d.added.records)
+		d.ReleaseRecords()
+	}
+}
 
 // storeDedupRecords completes the entry's receipts with its root, and stores them.
 func (d *DedupTable) storeDedupRecords() {
-	clear(d.scratch.recordsByKey)
-	for _, record := range d.records {
+	if d.added == nil {
+		return
+	}
+	d.addedIDs = state.IDFilter{}
+	for _, record := range d.added.records {
 		if record.Receipt != nil && record.Receipt.TreeSize == 0 { // A decider's receipt is complete.
 			record.Receipt.TreeSize, record.Receipt.AuditRoot = d.ledger.tree.GetSize(), d.ledger.tree.GetRoot()
 		}
 		// A record below the floor would never be read or collected.
-		if key := &record.identity.dedupKey; !state.IsStampedBefore(key.id[:], d.metadata.FloorUnixNanos) {
-			d.store.WriteRecord(d.scratch.buildDedupKey(*key), &record.DedupRecord)
+		if key := &record.key; !state.IsStampedBefore(key.ID[:], d.metadata.FloorUnixNanos) {
+			d.store.WriteRecord(d.scratch.BuildDedupKey(key), &record.DedupRecord)
 			d.metadata.DedupRecordCount++
 		}
 	}
@@ -195,8 +186,3 @@ func (d *DedupTable) advanceFloor(elapsedNanos, retentionNanos int64) {
 
 // GetFenceUnixNanos returns the time before which new command IDs are too old.
 func (d *DedupTable) GetFenceUnixNanos() int64 { return d.metadata.FenceUnixNanos }
-
-func (s *scratchSlot) buildDedupKey(key dedupKey) []byte {
-	s.KeyBuffer = key.appendTo(s.KeyBuffer[:0])
-	return s.KeyBuffer
-}

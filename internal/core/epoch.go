@@ -12,9 +12,7 @@ import (
 
 const (
 	// MaxClockSkewNanos is the permitted difference between two nodes' clocks.
-	MaxClockSkewNanos = 250 * state.NanosPerMillisecond
-	// fenceMarginNanos exceeds the lead of any accepted ID over any correct clock.
-	fenceMarginNanos = idToleranceNanos + 2*MaxClockSkewNanos + state.NanosPerMillisecond
+	MaxClockSkewNanos = state.MaxClockSkewNanos
 )
 
 // beginEpoch assumes that any suffix of the log may have been lost, unless the epoch is the genesis.
@@ -31,7 +29,7 @@ func (m *Machine) beginEpoch(epoch *group.Epoch) {
 	if !epoch.Genesis {
 		m.raiseFence(max(epoch.UnixNanos, m.metadata.LogUnixNanos))
 		m.outboxes.beginReconciliation()
-		m.channels.summarizeComparisons()
+		m.channels.SummarizeComparisons()
 	}
 	m.entry.Seed, m.entry.SeedNumber = encoded, 0
 	requestHash := m.scratch.Digester.AddUint64(epoch.ID).AddUint64(uint64(m.metadata.FenceUnixNanos)).Sum()

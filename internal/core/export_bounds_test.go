@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/nivara-health/quorate/internal/contract/kv"
+
 	"github.com/stretchr/testify/require"
 
 	"github.com/nivara-health/quorate/internal/contract/kv/kvtest"
@@ -39,8 +41,8 @@ func countExportedRows(t *testing.T, store *kvtest.Store, fields []*wire.Field) 
 func TestExportPageCountsTheBytesOfOtherTables(t *testing.T) {
 	store := kvtest.NewStore()
 	for index := range 20 {
-		store.Set(state.AppendRowKey(nil, fmt.Sprintf("a:%04d", index), "t", ""), []byte{state.RowFormat})
-		store.Set(state.AppendRowKey(nil, fmt.Sprintf("a:%04d", index), "z", ""), make([]byte, 1<<20))
+		store.Set(kv.AppendRowKey(nil, fmt.Sprintf("a:%04d", index), "t", ""), []byte{state.RowFormat})
+		store.Set(kv.AppendRowKey(nil, fmt.Sprintf("a:%04d", index), "z", ""), make([]byte, 1<<20))
 	}
 	require.Equal(t, []int{8, 8, 4}, countExportedRows(t, store, nil))
 }
@@ -48,7 +50,7 @@ func TestExportPageCountsTheBytesOfOtherTables(t *testing.T) {
 func TestExportPageCountsTheJSONOfZeroValues(t *testing.T) {
 	store := kvtest.NewStore()
 	for index := range 2500 {
-		store.Set(state.AppendRowKey(nil, fmt.Sprintf("a:%04d", index), "t", "k\x00"), []byte{state.RowFormat})
+		store.Set(kv.AppendRowKey(nil, fmt.Sprintf("a:%04d", index), "t", "k\x00"), []byte{state.RowFormat})
 	}
 	field := schematest.NewInt(1, strings.Repeat("x", 4096-len(`{"":0}`)))
 	require.Equal(t, []int{1024, 1024, 452}, countExportedRows(t, store, []*wire.Field{field}))

@@ -3,8 +3,6 @@ package core
 // The end of a partition's change feed: its position, and the records that may still have to precede it.
 
 import (
-	"slices"
-
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/library/feed"
 )
@@ -26,25 +24,4 @@ func (c *ChangeLog) GetEndPosition() *wire.FeedPosition {
 		return false
 	})
 	return position
-}
-
-// ParticipantHolds are holds of commands that may have been acknowledged already.
-type ParticipantHolds struct{ ids []attemptID }
-
-// ListParticipantHolds returns the current ones.
-func (t *HoldTable) ListParticipantHolds() *ParticipantHolds {
-	holds := &ParticipantHolds{}
-	for id, held := range t.byAttempt {
-		// A route without another partition is that of a change to the reference tables, which is acknowledged after its hold.
-		attempt := held.Attempt
-		if id.home != t.partition && len(attempt.Command.Id) > 0 || attempt.HomeSequence != 0 && len(attempt.Route) > 1 {
-			holds.ids = append(holds.ids, id)
-		}
-	}
-	return holds
-}
-
-// HaveEnded reports whether table has none of the holds.
-func (h *ParticipantHolds) HaveEnded(table *HoldTable) bool {
-	return !slices.ContainsFunc(h.ids, func(id attemptID) bool { return table.byAttempt[id] != nil })
 }

@@ -3,6 +3,7 @@ package core
 import (
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/core/runner"
 	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/schema"
 	"github.com/nivara-health/quorate/internal/library/version"
@@ -11,13 +12,15 @@ import (
 // raiseFence excludes every command that lost history may have run until baseUnixNanos.
 func (m *Machine) raiseFence(baseUnixNanos int64) {
 	metadata := m.metadata
-	metadata.FenceUnixNanos = max(metadata.FenceUnixNanos, baseUnixNanos+fenceMarginNanos)
+	metadata.FenceUnixNanos = max(metadata.FenceUnixNanos, baseUnixNanos+state.FenceMarginNanos)
 	// The outcome of a lost attempt may still arrive, so its number must not be used again.
 	metadata.LastAttemptNumber = max(metadata.LastAttemptNumber, uint64(metadata.FenceUnixNanos))
 }
 
 // getFenceBase returns the greatest argument of raiseFence, or a negative time before the first cold start.
-func getFenceBase(metadata *corepb.Metadata) int64 { return metadata.FenceUnixNanos - fenceMarginNanos }
+func getFenceBase(metadata *corepb.Metadata) int64 {
+	return metadata.FenceUnixNanos - state.FenceMarginNanos
+}
 
 // HasProvisionalFence reports whether the last cold start's time precedes the kept history's, and no entry has passed
 // the latter since. One of the two times is wrong, so the end of the lost history is unknown.
@@ -52,35 +55,15 @@ func (m *Machine) correctFence(entry *corepb.Entry) {
 	}
 }
 
-// IsIDBefore reports whether id has the length of a command ID, and is stamped before unixNanos.
-func IsIDBefore(id []byte, unixNanos int64) bool {
-	return len(id) == state.CommandIDBytes && state.IsStampedBefore(id, unixNanos)
-}
-
 // MayMeetFence reports whether the ID of command is before this partition's fence, or may be before that of
 // another partition that it declares. The result may differ between replicas, so no entry may depend on it.
 func (m *Machine) MayMeetFence(command *wire.Command) bool {
 	switch {
-	case IsIDBefore(command.GetId(), m.metadata.FenceUnixNanos):
+	case state.IsIDBefore(command.GetId(), m.metadata.FenceUnixNanos):
 		return true
 	case !m.channels.MayPrecedePeerFence(command.GetId()):
 		return false
 	}
-	resolved, refusal := m.calls.resolveActiveCall(&schema.Resolver{}, command)
-	return refusal.Code == wire.Code_CODE_OK && !resolved.isAllLocal
-}
-
-// MayPrecedePeerFence reports whether id may be before the fence of another partition. The result may differ between replicas.
-func (t *ChannelTable) MayPrecedePeerFence(id []byte) bool {
-	return IsIDBefore(id, max(t.maxPeerFenceUnixNanos, t.metadata.PeerFenceUnixNanos))
-}
-
-// estimatePeerFence takes a batch before channel records its epoch. That epoch began before the current entry.
-func (t *ChannelTable) estimatePeerFence(channel *corepb.Channel, batch *corepb.ChannelBatch) {
-	if batch.SenderEpoch > channel.PeerEpoch && batch.ComparisonRequested {
-		t.maxPeerFenceUnixNanos = t.metadata.LogUnixNanos + MaxClockSkewNanos + fenceMarginNanos
-		if version.FenceCorrection.AppliesAt(t.metadata.Version) {
-			t.metadata.PeerFenceUnixNanos = t.maxPeerFenceUnixNanos
-		}
-	}
+	var resolved runner.Call
+	return m.calls.ResolveActiveCall(&resolved, &schema.Resolver{}, command) == nil && !resolved.IsAllLocal
 }

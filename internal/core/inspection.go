@@ -1,7 +1,6 @@
 package core
 
 import (
-	"cmp"
 	"encoding/binary"
 	"slices"
 	"sort"
@@ -10,49 +9,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/core/state"
-	"github.com/nivara-health/quorate/internal/library/placement"
 )
-
-const maxListedLockHolders = 20
-
-// HasAttempt reports whether the partition waits for the outcome of a command with commandID.
-func (t *HoldTable) HasAttempt(commandID []byte) bool {
-	for _, held := range t.byAttempt {
-		if slices.Equal(held.Attempt.GetCommand().GetId(), commandID) {
-			return true
-		}
-	}
-	return false
-}
-
-// ListLockHolders returns the oldest undecided attempts that lock an entity, and the count of all that do.
-func (t *HoldTable) ListLockHolders() (holders []*wire.LockHolder, holderCount int) {
-	var locking []*hold
-	for _, held := range t.byAttempt {
-		if len(held.LockedEntities) > 0 {
-			locking = append(locking, held)
-		}
-	}
-	slices.SortFunc(locking, func(a, b *hold) int {
-		return cmp.Or(
-			cmp.Compare(a.Attempt.UnixNanos, b.Attempt.UnixNanos),
-			cmp.Compare(a.LockedEntities[0], b.LockedEntities[0]),
-		)
-	})
-	for _, held := range locking[:min(len(locking), maxListedLockHolders)] {
-		attempt := held.Attempt
-		holder := &wire.LockHolder{
-			CommandId: attempt.Command.Id, Module: attempt.Command.Module, Handler: attempt.Command.Handler,
-			Route: attempt.Route, UnixNanos: attempt.UnixNanos,
-		}
-		for _, entity := range held.LockedEntities {
-			entityType, _ := placement.ParseEntity(entity)
-			holder.EntityTypes = append(holder.EntityTypes, entityType)
-		}
-		holders = append(holders, holder.CloneVT())
-	}
-	return holders, len(locking)
-}
 
 // ListLeafIntents returns, without payloads, the intents in the outboxes that the leaf at leafIndex committed.
 // Check Err afterwards.

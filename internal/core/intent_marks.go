@@ -8,6 +8,8 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/nivara-health/quorate/internal/core/inplace"
+
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/policy"
@@ -38,7 +40,7 @@ func (g gatewayMatching) markIntents(step *wire.IntentMarkList) state.Result {
 	}
 	for _, subject := range step.Subjects {
 		if !slices.ContainsFunc(marks.Subjects, subject.IsEqual) {
-			_ = extendList(&marks.Subjects).UnmarshalVT(wire.Marshal(subject)) // Its strings may alias the log entry.
+			_ = inplace.ExtendList(&marks.Subjects).UnmarshalVT(wire.Marshal(subject)) // Its strings may alias the log entry.
 		}
 	}
 	for _, mark := range step.Marks {

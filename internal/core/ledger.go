@@ -26,7 +26,7 @@ type Segment struct {
 	Partition group.ID
 	// Epochs is the lineage when the Segment was read. The archive files it under the last.
 	Epochs []*corepb.Epoch
-	// FirstUnconfirmedEpoch is for the reader to set, to ChannelTable.FindFirstUnconfirmedEpoch.
+	// FirstUnconfirmedEpoch is for the reader to set, to Table.FindFirstUnconfirmedEpoch.
 	FirstUnconfirmedEpoch uint64
 	// Mark is the item to propose once the archive has the Segment.
 	Mark *corepb.ArchiveMark

@@ -16,10 +16,13 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/kv"
 	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/core/channels"
 	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/core/holds"
 	"github.com/nivara-health/quorate/internal/core/lineage"
 	"github.com/nivara-health/quorate/internal/core/modules"
 	"github.com/nivara-health/quorate/internal/core/notes"
+	"github.com/nivara-health/quorate/internal/core/runner"
 	"github.com/nivara-health/quorate/internal/core/scrub"
 	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/audit"
@@ -34,36 +37,37 @@ type Config struct {
 	Store     kv.Store
 	Loader    execution.Loader
 	// Workers and Memory may be nil. They change speed, never results.
-	Workers Workers
-	Memory  Memory
+	Workers runner.Workers
+	Memory  runner.Memory
 }
 
 // Machine is one replica's state machine. It is not safe for concurrent use.
 type Machine struct {
-	partition  group.ID
-	metadata   *corepb.Metadata
-	scratch    scratchSlot
-	store      state.Store
-	locator    state.Locator
-	entry      state.Entry
-	lineage    lineage.Lineage
-	ledger     Ledger
-	modules    modules.Table
-	calls      callResolver
-	holds      HoldTable
-	waiters    waiterTable
-	dedup      DedupTable
-	channels   ChannelTable
-	references referencePublisher
-	outboxes   OutboxTable
-	sends      SendQueue
-	scrubber   scrub.Scrubber
-	notes      notes.Store
-	runner     handlerRunner
-	speculator speculator
-	committer  committer
-	callbacks  callbackRunner
-	operations operationRunner
+	partition   group.ID
+	metadata    *corepb.Metadata
+	scratch     scratchSlot
+	store       state.Store
+	locator     state.Locator
+	entry       state.Entry
+	lineage     lineage.Lineage
+	ledger      Ledger
+	modules     modules.Table
+	calls       runner.CallResolver
+	holds       holds.Table
+	waiters     holds.WaiterTable
+	dedup       DedupTable
+	channels    channels.Table
+	references  referencePublisher
+	outboxes    OutboxTable
+	sends       SendQueue
+	scrubber    scrub.Scrubber
+	notes       notes.Store
+	runner      runner.Runner
+	committer   committer
+	callbacks   callbackRunner
+	operations  operationRunner
+	coordinator coordinator
+	deliveries  sendDeliverer
 }
 
 // Open returns the Machine whose store holds the entries up to appliedIndex.
@@ -75,15 +79,14 @@ func Open(config Config, appliedIndex uint64) (*Machine, error) {
 	if err := version.CheckSupported(m.metadata.Version); err != nil && m.metadata.Version != 0 {
 		return nil, fmt.Errorf("partition state: %w", err)
 	}
-	positionsErr := m.channels.loadPositions()
 	treeErr := m.ledger.loadTree(config.Store)
 	m.ledger.loadChangeLog()
 	m.lineage.Load()
 	m.outboxes.loadOutboxes()
 	m.modules.Load()
-	m.holds.loadHolds()
-	m.waiters.loadWaiters()
-	m.channels.loadChannels()
+	m.holds.Load()
+	m.waiters.Load()
+	positionsErr := m.channels.Load()
 	return m, errors.Join(m.Err(), positionsErr, treeErr)
 }
 
@@ -118,7 +121,7 @@ func (m *Machine) Apply(entry group.Entry) (*state.Applied, error) {
 
 func (m *Machine) applyItems(data []byte) {
 	p := &m.scratch.planner
-	entry, err := p.decodeEntry(data)
+	entry, err := p.decoder.DecodeEntry(data)
 	if err != nil {
 		m.store.RecordFault(fmt.Errorf("decode entry %d: %w", m.entry.Index, err))
 		return
@@ -137,7 +140,7 @@ func (m *Machine) applyItems(data []byte) {
 	m.boundFirstReconciliation(entry)
 	m.finalizeFence(entry.UnixNanos)
 	m.correctFence(entry)
-	m.renewCommandSeed(entry)
+	m.runner.RenewCommandSeed(entry)
 	m.entry.Budget = state.NewEntryBudget(m.metadata.Version, entry)
 	m.metadata.LogUnixNanos = max(m.metadata.LogUnixNanos, entry.UnixNanos)
 	m.entry.Seed = entry.Seed
@@ -146,30 +149,26 @@ func (m *Machine) applyItems(data []byte) {
 	m.storeGatewayConfigs(entry.GatewayConfigs)
 	m.dedup.advanceFloor(entry.ElapsedNanos, entry.DedupRetentionNanos)
 	m.entry.SeedNumber = state.GetFirstSeedNumber(len(entry.Items) + 1) // No item or due send has this range.
-	m.advanceRunClock(m.metadata.LogUnixNanos)
+	m.coordinator.advanceRunClock(m.metadata.LogUnixNanos)
 	m.entry.SeedNumber = 0
-	var remaining []plannedCommand
-	for index, item := range entry.Items {
-		var planned *plannedCommand
+	for index := 0; index < len(entry.Items); index++ {
+		item := entry.Items[index]
 		if item.GetCommand() != nil {
-			if len(remaining) == 0 {
-				remaining = m.planCommands(p, entry.Items[index:])
-				m.speculator.speculateCommands(remaining, index)
-			}
-			planned, remaining = &remaining[0], remaining[1:]
+			index += m.coordinator.applyCommands(entry.Items, index) - 1
+			continue
 		}
 		m.entry.SeedNumber = state.GetFirstSeedNumber(index)
-		m.entry.Applied.Results = append(m.entry.Applied.Results, m.applyItem(item, planned))
+		m.entry.Applied.Results = append(m.entry.Applied.Results, m.applyItem(item))
 	}
-	m.applyAttemptMessage(m.entry.Budget.DeferredMessage, nil)
+	m.coordinator.applyAttemptMessage(m.entry.Budget.DeferredMessage, nil)
 	m.entry.Budget.DeferredMessage = nil
-	m.resumeWaiters()
-	m.deliverDueSends()
-	m.reportSendBacklogs()
+	m.coordinator.resumeWaiters()
+	m.deliveries.deliverDueSends()
+	m.deliveries.reportSendBacklogs()
 }
 
-// applyItem requires planned if item is a command.
-func (m *Machine) applyItem(item *corepb.Item, planned *plannedCommand) state.Result {
+// applyItem takes any item but a command.
+func (m *Machine) applyItem(item *corepb.Item) state.Result {
 	if mark := item.GetArchiveMark(); mark != nil {
 		m.ledger.applyArchiveMark(mark)
 		return state.Result{}
@@ -187,12 +186,10 @@ func (m *Machine) applyItem(item *corepb.Item, planned *plannedCommand) state.Re
 		return state.NewRefusal(wire.Code_CODE_UNAVAILABLE, "%s", m.channels.GetHaltReason())
 	}
 	switch operation := item.Operation.(type) {
-	case *corepb.Item_Command:
-		return m.applyCommand(planned)
 	case *corepb.Item_Query:
-		return m.applyQuery(item)
+		return m.coordinator.applyQuery(item)
 	case *corepb.Item_ChannelBatch:
-		m.channels.applyChannelBatch(operation.ChannelBatch, m.applyMessage)
+		m.channels.ApplyChannelBatch(operation.ChannelBatch, m.coordinator.applyMessage)
 	case *corepb.Item_EffectResult:
 		m.callbacks.applyEffectResult(operation.EffectResult)
 	case *corepb.Item_EffectResults:
@@ -225,9 +222,8 @@ func (m *Machine) finishEntry() {
 	m.ledger.changes.finishEntry(m.ledger.tree.GetSize())
 	m.completeDecisions()
 	m.dedup.storeDedupRecords()
-	m.channels.storeChannels()
+	m.channels.StoreChannels()
 	m.entry.Applied.OutboxesChanged = m.outboxes.storeOutboxes()
-	m.channels.storePositions()
 	m.ledger.requireOutputArchiving()
 	m.scrubber.DigestCorruptReads()
 	m.advanceOutputDigest()
@@ -252,13 +248,11 @@ func (m *Machine) GetStatus() *wire.PartitionStatus {
 		DedupRecordCount:    m.metadata.DedupRecordCount,
 		FenceUnixNanos:      m.metadata.FenceUnixNanos,
 		HaltReason:          m.channels.GetHaltReason(),
-		LockCount:           uint64(len(m.holds.lockedEntities)),
-		LockedEntityTypes:   m.holds.listLockedEntityTypes(),
-		PendingAttemptCount: uint64(m.holds.homeCount),
 		Sends:               m.metadata.Sends.CloneVT(),
 		Outboxes:            m.outboxes.CopyOutboxes(),
 		ActiveCodeHashes:    m.modules.ListActiveCodeHashes(),
 	}
+	m.holds.DescribeLocks(status)
 	if retryCount := len(m.sends.listRetriesInFlight()); retryCount > 0 {
 		status.Sends.FailedCount += uint64(retryCount)
 	}
@@ -268,25 +262,11 @@ func (m *Machine) GetStatus() *wire.PartitionStatus {
 // GetProtocolVersion returns the version of the last entry, or 0 before the first.
 func (m *Machine) GetProtocolVersion() uint32 { return m.metadata.Version }
 
-func (m *Machine) applyMessage(encoded []byte, sender uint32) {
-	message := &corepb.ChannelMessage{}
-	err := message.UnmarshalVTUnsafe(encoded)
-	m.advanceRunClock(getWriteTime(message))
-	m.references.adoptVersion(message)
-	switch {
-	case err == nil && (message.GetPrepare() != nil || message.GetOutcome() != nil):
-		m.applyWithinBudget(message)
-	case err == nil && state.IsSent(message.GetSend().GetCommand().GetId()):
-		m.sends.queueForwardedSend(message.GetSend(), sender)
-	case err == nil && message.GetSendBacklog() != nil:
-		m.sends.recordPeerBacklog(message.GetSendBacklog())
-	case err == nil && message.GetReferenceUpdate() != nil:
-		m.references.applyUpdate(message.GetReferenceUpdate())
-	case err == nil && message.GetReferenceNotice() != corepb.ReferenceNotice_REFERENCE_NOTICE_UNSPECIFIED:
-		m.commitPublished(m.references.applyNotice(message.GetReferenceNotice(), message.ReferenceVersion))
-	default:
-		m.store.RecordFault(
-			fmt.Errorf("entry %d has a channel message that is malformed or of an unknown kind", m.entry.Index))
+// GetNextDueTime returns the log time at which an entry would deliver a send, or end a wait or a retained lock, and whether there is one.
+func (m *Machine) GetNextDueTime() (unixNanos int64, isPending bool) {
+	unixNanos, isPending = m.waiters.FindNextDueTime()
+	if sendUnixNanos, isQueued := m.sends.GetNextSendTime(); isQueued {
+		return min(unixNanos, sendUnixNanos), true
 	}
-	m.resumeWaiters()
+	return unixNanos, isPending
 }

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/nivara-health/quorate/internal/contract/kv"
+
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/audit"
@@ -105,7 +107,7 @@ func (g gatewayMatching) checkDelivery(step *wire.LostPaymentDelivery, entity st
 	}
 	// The callback of a resubmitted intent books the payment, so the handler must not.
 	keyHash, err := audit.EffectKeyEncoding.DecodeString(step.Key)
-	if step.RequiresUnusedKey && err == nil && o.store.Get(state.AppendRowKey(nil, entity, state.EffectKeyTable, string(keyHash))) != nil {
+	if step.RequiresUnusedKey && err == nil && o.store.Get(kv.AppendRowKey(nil, entity, state.EffectKeyTable, string(keyHash))) != nil {
 		return state.NewRefusal(wire.Code_CODE_OVERLOADED, "the entity has emitted the key since the pass read its intents")
 	}
 	return state.Result{}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/core/runner"
 	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/audit"
 	"github.com/nivara-health/quorate/internal/library/schema"
@@ -73,7 +74,7 @@ func (o *OutboxTable) findUnmatchedColdStart(gateway string) (loss PossibleLoss,
 		if loss.PeerFenceUnixNanos <= matching.GetReleasedPeerFenceUnixNanos() {
 			return PossibleLoss{}, false
 		}
-		reportUnixNanos := loss.PeerFenceUnixNanos - MaxClockSkewNanos - fenceMarginNanos
+		reportUnixNanos := loss.PeerFenceUnixNanos - MaxClockSkewNanos - state.FenceMarginNanos
 		loss.IsOfPeer, loss.SinceUnixNanos, loss.UntilUnixNanos = true, reportUnixNanos, reportUnixNanos
 		return loss, true
 	}
@@ -117,7 +118,7 @@ type gatewayMatching struct {
 	gateway    string
 }
 
-func (o *operationRunner) applyMatchingStep(identity requestIdentity, operation *wire.EffectOperation) state.Result {
+func (o *operationRunner) applyMatchingStep(identity state.RequestIdentity, operation *wire.EffectOperation) state.Result {
 	g := gatewayMatching{o, operation.Gateway}
 	leaf := &leafInput{
 		kind:      audit.KindOperation,
@@ -132,7 +133,7 @@ func (o *operationRunner) applyMatchingStep(identity requestIdentity, operation 
 	case *wire.MatchingStep_Acknowledge:
 		refusal = g.acknowledgePayments(step.Acknowledge)
 	case *wire.MatchingStep_Deliver:
-		refusal = g.deliverPayment(step.Deliver, identity.id, leaf)
+		refusal = g.deliverPayment(step.Deliver, identity.ID, leaf)
 	case *wire.MatchingStep_Decline:
 		refusal = g.declineIntents(step.Decline)
 	case *wire.MatchingStep_Release:
@@ -284,14 +285,14 @@ func (g gatewayMatching) deliverPayment(step *wire.LostPaymentDelivery, operatio
 	// As a callback, it may access only its entity.
 	handler.Handler = &wire.Handler{Name: handler.Name, Kind: wire.HandlerKind_HANDLER_KIND_CALLBACK}
 	command := &wire.Command{Id: operationID, Payload: step.Request, Home: declared[0].Entity}
-	run := &call{
-		command:    command,
-		version:    active,
-		handler:    &handler,
-		declared:   []schema.Access{declared[0]},
-		isAllLocal: true,
+	run := &runner.Call{
+		Command:    command,
+		Version:    active,
+		Handler:    &handler,
+		Declared:   []schema.Access{declared[0]},
+		IsAllLocal: true,
 	}
-	leaf.codeHash, leaf.outcome = active.CodeHash[:], o.runner.runHandler(run, nil, leaf.unixNanos, leaf.seed)
+	leaf.codeHash, leaf.outcome = active.CodeHash[:], o.runner.RunHandler(run, nil, leaf.unixNanos, leaf.seed)
 	leaf.handler, leaf.home = handler.Name, command.Home
 	if leaf.outcome.Status != corepb.OutcomeStatus_OUTCOME_STATUS_COMMITTED {
 		return state.NewRefusal(wire.Code_CODE_OVERLOADED, "handler %s ended with %s", handler.Name, leaf.outcome.Status)

@@ -3,8 +3,11 @@ package core
 import (
 	"bytes"
 
+	"github.com/nivara-health/quorate/internal/core/inplace"
+
 	"github.com/nivara-health/quorate/internal/contract/kv"
 	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/core/runner"
 	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/audit"
 )
@@ -44,15 +47,15 @@ func (o *OutboxTable) ScanForMatching(gateway string, scan *wire.MatchingScan) *
 		switch key[0] {
 		case state.RowPrefix:
 			// EffectKeyTable is empty, so a second separator follows the entity's.
-			if rest := key[bytes.IndexByte(key, 0)+1:]; len(rest) == 1+effectKeyHashBytes && rest[0] == 0 {
+			if rest := key[bytes.IndexByte(key, 0)+1:]; len(rest) == 1+runner.EffectKeyHashBytes && rest[0] == 0 {
 				page.Keys = append(page.Keys, audit.EffectKeyEncoding.EncodeToString(rest[1:]))
 			}
 		case state.DeclinedPrefix:
 			page.Keys = append(page.Keys, string(key[1:]))
 		case state.LostPaymentPrefix:
-			o.store.DecodeRecord(key, value, extendList(&page.LostPayments))
+			o.store.DecodeRecord(key, value, inplace.ExtendList(&page.LostPayments))
 		default:
-			o.store.DecodeRecord(key, value, extendList(&intents))
+			o.store.DecodeRecord(key, value, inplace.ExtendList(&intents))
 		}
 		return true
 	})

@@ -5,6 +5,7 @@ import (
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/core/lineage"
 	"github.com/nivara-health/quorate/internal/core/modules"
+	"github.com/nivara-health/quorate/internal/core/runner"
 	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/audit"
 	"github.com/nivara-health/quorate/internal/library/version"
@@ -22,21 +23,21 @@ type operationRunner struct {
 	dedup     *DedupTable
 	outboxes  *OutboxTable
 	sends     *SendQueue
-	runner    *handlerRunner
+	runner    *runner.Runner
 	committer *committer
 	callbacks *callbackRunner
 }
 
 // applyEffectOperation performs an operator's action once, and audits it.
 func (o *operationRunner) applyEffectOperation(operation *wire.EffectOperation, knownGateways []string) state.Result {
-	identity := requestIdentity{
-		id:       operation.OperationId,
-		dedupKey: makeDedupKey(operation.OperationId, ""),
-		requestHash: o.scratch.Digester.AddUint64(uint64(operation.Action)).AddString(operation.Gateway).
+	identity := state.RequestIdentity{
+		ID:       operation.OperationId,
+		DedupKey: state.MakeDedupKey(operation.OperationId, ""),
+		RequestHash: o.scratch.Digester.AddUint64(uint64(operation.Action)).AddString(operation.Gateway).
 			AddUint64(operation.Sequence).AddString(operation.Key).AddString(operation.Note).Sum(),
 	}
 	if operation.Matching != nil && version.PaymentMatching.AppliesAt(o.metadata.Version) {
-		identity.requestHash = o.scratch.Digester.AddBytes(identity.requestHash[:]).
+		identity.RequestHash = o.scratch.Digester.AddBytes(identity.RequestHash[:]).
 			AddBytes(wire.Marshal(operation.Matching)).Sum()
 	}
 	if result, found := o.dedup.findEarlierResult(identity); found {

@@ -17,7 +17,7 @@ func (m *Machine) ListPendingCommandIDs(machines []*Machine) (decided, undecided
 		channel := decider.channels.GetChannel(m.partition)
 		for sequence := channel.GetAcknowledged().GetSequence() + 1; sequence <= channel.GetSent().GetSequence(); sequence++ {
 			message := &corepb.ChannelMessage{}
-			if err := message.UnmarshalVT(decider.channels.readMessage(m.partition, sequence).Message); err != nil {
+			if err := message.UnmarshalVT(decider.channels.ReadMessage(m.partition, sequence)); err != nil {
 				decider.store.RecordFault(err)
 			}
 			if outcome := message.GetOutcome(); len(outcome.GetDeciderLeafHash()) > 0 && outcome.Home == uint32(m.partition) {
@@ -25,14 +25,14 @@ func (m *Machine) ListPendingCommandIDs(machines []*Machine) (decided, undecided
 			}
 		}
 	}
-	for key, held := range m.holds.byDedupKey {
-		switch {
-		case state.IsSent(key.id[:]):
+	for held := range m.holds.ListHomeCommands() {
+		switch id := bytes.Clone(held.Attempt.Command.Id); {
+		case state.IsSent(id):
 		// A route without another partition is that of a decided change to the reference tables.
 		case isDecided[held.Attempt.Number] || len(held.Attempt.Route) == 1:
-			decided = append(decided, key.id[:])
+			decided = append(decided, id)
 		default:
-			undecided = append(undecided, key.id[:])
+			undecided = append(undecided, id)
 		}
 	}
 	slices.SortFunc(decided, bytes.Compare)

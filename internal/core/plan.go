@@ -1,58 +1,75 @@
 package core
 
 import (
+	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/core/inplace"
+	"github.com/nivara-health/quorate/internal/core/runner"
 	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/schema"
 )
 
-// plannedCommand is what follows from a command and the active module versions alone.
+// plannedCommand is what follows from a command and the active module versions alone, beside its call.
 type plannedCommand struct {
-	identity requestIdentity
-	// call is set unless refusal is.
-	call    call
-	refusal state.Result
+	identity state.RequestIdentity
+	// refusal is nil if the call has been resolved.
+	refusal *state.Result
 }
 
 // planner is the memory of one Apply. Nothing in it may be kept beyond that.
 type planner struct {
-	entryDecoder
+	decoder  inplace.EntryDecoder
 	resolver schema.Resolver
+	// commands and calls have an element for each planned command.
 	commands []plannedCommand
-	// keys are slices of KeyBuffer.
-	keys      [][]byte
-	keyBuffer []byte
+	calls    []runner.Call
 }
 
-// planCommands prepares the consecutive commands at the start of items, between which no module version changes.
-func (m *Machine) planCommands(p *planner, items []*corepb.Item) []plannedCommand {
+// applyCommands applies the consecutive commands from items[firstIndex] on, between which no module version changes.
+// It returns their count. They are planned together, so that the cache misses on their rows overlap.
+func (co *coordinator) applyCommands(items []*corepb.Item, firstIndex int) int {
+	p := co.planCommands(items[firstIndex:])
+	co.store.PrefetchKeys(p.resolver.ListRowKeys())
+	co.runner.SpeculateCommands(p.calls, firstIndex)
+	co.ledger.requireArchiving()
+	applied := &co.entry.Applied
+	for index := range p.commands {
+		planned := &p.commands[index]
+		co.entry.SeedNumber = state.GetFirstSeedNumber(firstIndex + index)
+		// Dedup precedes validation, so that a retry works across a deployment.
+		var result state.Result
+		var isAnswered bool
+		if co.channels.IsHalted() {
+			result = state.NewRefusal(wire.Code_CODE_UNAVAILABLE, "%s", co.channels.GetHaltReason())
+		} else if result, isAnswered = co.dedup.findEarlierResult(planned.identity); !isAnswered {
+			switch {
+			case planned.refusal != nil:
+				result = *planned.refusal
+			case co.entry.Budget.IsSpent(state.WorkRequests):
+				result = co.refuseOverBudget()
+			default:
+				result = co.runCall(&p.calls[index], planned.identity)
+			}
+		}
+		applied.Results = append(applied.Results, result)
+	}
+	return len(p.commands)
+}
+
+// planCommands resolves the consecutive commands at the start of items.
+func (co *coordinator) planCommands(items []*corepb.Item) *planner {
+	p := &co.scratch.planner
 	p.resolver.Reset()
-	p.commands = p.commands[:0]
-	for _, item := range items {
+	p.commands, p.calls = p.commands[:0], p.calls[:0]
+	for index, item := range items {
 		command := item.GetCommand()
 		if command == nil {
 			break
 		}
-		resolved, refusal := m.calls.resolveActiveCall(&p.resolver, command)
-		resolved.sessionToken, resolved.mayPrecedePeerFence = item.SessionToken, item.MayPrecedePeerFence
-		p.commands = append(p.commands, plannedCommand{m.scratch.identifyCommand(command), resolved, refusal})
+		p.commands, p.calls = append(p.commands, plannedCommand{}), append(p.calls, runner.Call{})
+		planned, resolved := &p.commands[index], &p.calls[index]
+		planned.identity, planned.refusal = co.scratch.IdentifyCommand(command), co.calls.ResolveActiveCall(resolved, &p.resolver, command)
+		resolved.SessionToken, resolved.MayPrecedePeerFence = item.SessionToken, item.MayPrecedePeerFence
 	}
-	m.prefetchRows(p)
-	return p.commands
-}
-
-// prefetchRows lets the store overlap the cache misses of the planned commands.
-func (m *Machine) prefetchRows(p *planner) {
-	p.keys, p.keyBuffer = p.keys[:0], p.keyBuffer[:0]
-	addKey := func(extended []byte) { p.keys, p.keyBuffer = append(p.keys, extended[len(p.keyBuffer):]), extended }
-	for index := range p.commands {
-		planned := &p.commands[index]
-		addKey(planned.identity.dedupKey.appendTo(p.keyBuffer))
-		for _, access := range planned.call.declared {
-			for _, row := range access.Rows {
-				addKey(state.AppendRowKey(p.keyBuffer, access.Entity, row.Table, row.Key))
-			}
-		}
-	}
-	m.store.PrefetchKeys(p.keys)
+	return p
 }

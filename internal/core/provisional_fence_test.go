@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/nivara-health/quorate/internal/core/state"
+
 	"github.com/stretchr/testify/require"
 
 	"github.com/nivara-health/quorate/internal/contract/group"
@@ -32,7 +34,7 @@ func TestFirstEntryPastTheLogTimeFinalizesTheFenceAndThePossibleLoss(t *testing.
 
 	c.advanceTime(time.Minute)
 	c.applyItems(0)
-	require.Equal(t, expectedUnixNanos+fenceMarginNanos, c.partitions[0].GetStatus().FenceUnixNanos)
+	require.Equal(t, expectedUnixNanos+state.FenceMarginNanos, c.partitions[0].GetStatus().FenceUnixNanos)
 	loss, _ := c.partitions[0].outboxes.FindPossibleLoss(coretest.Gateway)
 	require.Equal(t, expectedUnixNanos, loss.UntilUnixNanos)
 }
@@ -42,6 +44,6 @@ func TestSecondProtocolKeepsTheFenceOfTheEpochEntry(t *testing.T) {
 	logUnixNanos := c.coldStartWithSlowClock()
 	for _, c.protocolVersion = range []uint32{version.Second, version.Third} {
 		c.applyItems(0)
-		require.Equal(t, logUnixNanos+fenceMarginNanos, c.partitions[0].GetStatus().FenceUnixNanos)
+		require.Equal(t, logUnixNanos+state.FenceMarginNanos, c.partitions[0].GetStatus().FenceUnixNanos)
 	}
 }

@@ -12,14 +12,14 @@ func (d *DedupTable) FindReceipt(id []byte, home string) state.Result {
 		return state.NewRefusal(wire.Code_CODE_INVALID_REQUEST,
 			"command ID has %d bytes, expected %d", len(id), state.CommandIDBytes)
 	}
-	key := makeDedupKey(id, home)
-	if pending := d.holds.byDedupKey[key]; pending != nil {
+	key := state.MakeDedupKey(id, home)
+	if pending := d.holds.FindHomeHold(&key); pending != nil {
 		return state.Result{PendingAttempt: pending.Attempt.Number}
 	}
 	if d.IsBelowFloor(id) {
 		return state.NewRefusal(wire.Code_CODE_TOO_OLD, "command ID is older than the dedup retention")
 	}
-	record := d.readDedupRecord(key)
+	record := d.readDedupRecord(&key)
 	switch {
 	case record.GetReceipt() != nil:
 		return state.Result{Record: record}
@@ -36,5 +36,5 @@ func (d *DedupTable) IsBelowFloor(id []byte) bool {
 
 // GetEarliestRunUnixNanos returns a time before that of any leaf of the command with id, and of the leaves around it.
 func GetEarliestRunUnixNanos(id []byte) int64 {
-	return state.GetIDMillis(id)*state.NanosPerMillisecond - fenceMarginNanos
+	return state.GetIDMillis(id)*state.NanosPerMillisecond - state.FenceMarginNanos
 }

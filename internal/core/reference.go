@@ -22,7 +22,9 @@ import (
 	"slices"
 
 	"github.com/nivara-health/quorate/internal/contract/group"
+	"github.com/nivara-health/quorate/internal/core/channels"
 	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/core/runner"
 	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/audit"
 	"github.com/nivara-health/quorate/internal/library/probe"
@@ -31,8 +33,6 @@ import (
 )
 
 const (
-	// referenceOwnerEntity is on the owner, and is locked during a publication. No module can name its type.
-	referenceOwnerEntity = "reference tables:" + schema.ReferenceEntityID
 	// masterKeyInfix lies between the table's name and the row key, in the key of a master row.
 	masterKeyInfix = ":" + schema.ReferenceEntityID + "\x00" + schema.ReferenceTableName + "\x00"
 	// maxStagingBytes bounds the copies of an update that are unacknowledged, and so the work of one entry.
@@ -64,13 +64,8 @@ type referencePublisher struct {
 	locator   *state.Locator
 	entry     *state.Entry
 	ledger    *Ledger
-	channels  *ChannelTable
-	indexes   *referenceIndexCache
-}
-
-// appendReferenceKey appends the key of a row in this partition's copy of table.
-func appendReferenceKey(buffer, table, key []byte) []byte {
-	return append(append(append(append(buffer, state.ReferencePrefix), table...), 0), key...)
+	channels  *channels.Table
+	runner    *runner.Runner
 }
 
 func makeTableSizeKey(table string) []byte {
@@ -100,7 +95,7 @@ func (p *referencePublisher) findChanges(writes []*corepb.Row) (referenceChanges
 		table, key, isMasterRow := bytes.Cut(write.Key[1:], []byte(masterKeyInfix))
 		stored := p.store.Get(write.Key)
 		if isMasterRow && bytes.IndexByte(table, 0) < 0 && !bytes.Equal(stored, write.Value) {
-			changes.rows = append(changes.rows, &corepb.Row{Key: appendReferenceKey(nil, table, key), Value: write.Value})
+			changes.rows = append(changes.rows, &corepb.Row{Key: state.AppendReferenceKey(nil, table, key), Value: write.Value})
 			changes.bytesByTable[string(table)] += countReferenceBytes(key, write.Value) - countReferenceBytes(key, stored)
 		}
 	}
@@ -110,7 +105,7 @@ func (p *referencePublisher) findChanges(writes []*corepb.Row) (referenceChanges
 			changes.bytesByTable[table] += byteCount
 		}
 		if byteCount := changes.bytesByTable[table]; byteCount > limits.MaxReferenceTableBytes {
-			return referenceChanges{}, newRuleError(
+			return referenceChanges{}, runner.NewRuleError(
 				"reference table %s would have %d bytes, limit is %d", table, byteCount, limits.MaxReferenceTableBytes)
 		}
 	}
@@ -144,7 +139,9 @@ func (p *referencePublisher) storeDecidingEntry(entry *corepb.DecidingEntry) {
 	p.needsDecidingEntry = false
 }
 
-func (p *referencePublisher) getOwner() group.ID { return p.locator.GetPartition(referenceOwnerEntity) }
+func (p *referencePublisher) getOwner() group.ID {
+	return p.locator.GetPartition(state.ReferenceOwnerEntity)
+}
 
 func (p *referencePublisher) getPeerCount() uint32 {
 	return uint32(p.locator.Placement.PartitionCount - 1)
@@ -159,13 +156,13 @@ func (p *referencePublisher) getPeer(peerIndex uint32) group.ID {
 func (p *referencePublisher) sendUpdate(update *corepb.ReferenceUpdate, maxPeerCount int) {
 	message := &corepb.ChannelMessage{Body: &corepb.ChannelMessage_ReferenceUpdate{ReferenceUpdate: update}}
 	for references := p.metadata.References; maxPeerCount > 0 && references.SentCount < p.getPeerCount(); maxPeerCount-- {
-		p.channels.sendMessage(p.getPeer(references.SentCount), message)
+		p.channels.SendMessage(p.getPeer(references.SentCount), message)
 		references.SentCount++
 	}
 }
 
 func (p *referencePublisher) sendNotice(peer group.ID, notice corepb.ReferenceNotice) {
-	p.channels.sendMessage(peer,
+	p.channels.SendMessage(peer,
 		&corepb.ChannelMessage{Body: &corepb.ChannelMessage_ReferenceNotice{ReferenceNotice: notice}})
 }
 
@@ -190,7 +187,7 @@ func (p *referencePublisher) activateStagedUpdate() {
 	p.readPublicationRecord(stagedUpdateSuffix, update)
 	for _, row := range update.Rows {
 		p.store.ApplyWrite(row)
-		p.indexes.discardTable(row.Key)
+		p.runner.DiscardReferenceIndex(row.Key)
 	}
 	p.store.Delete([]byte{state.PublicationPrefix, stagedUpdateSuffix})
 	p.metadata.References = &corepb.ReferenceState{Version: update.Version}

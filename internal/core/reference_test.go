@@ -15,6 +15,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/core/coretest"
+	"github.com/nivara-health/quorate/internal/core/runner"
 	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/audit"
 	"github.com/nivara-health/quorate/internal/library/schema"
@@ -186,7 +187,7 @@ func TestSendOfAReferenceUpdateFollowsItsPublication(t *testing.T) {
 
 func TestReferenceUpdateOnOnePartitionTakesEffectWithinItsEntry(t *testing.T) {
 	c := newTestCluster(t, 0).addReferenceTables()
-	c.partitions[0].speculator.workers = goroutineWorkers(3)
+	c.partitions[0].runner.Workers = goroutineWorkers(3)
 	var items []*corepb.Item
 	for index := range 3 {
 		items = append(items, makeCommandItem(c.newCommand("get:@fees:absent", "a/"+strconv.Itoa(index))),
@@ -221,7 +222,7 @@ func TestCorruptReferenceRowIsDetected(t *testing.T) {
 	for _, byteIndex := range []int{0, state.ChecksumHeaderBytes + 1} {
 		c := newTestCluster(t, 0, 1).addReferenceTables()
 		c.publishScript("put:@fees:k:1")
-		reader, key := c.partitions[1], appendReferenceKey(nil, []byte("fees"), []byte("k"))
+		reader, key := c.partitions[1], state.AppendReferenceKey(nil, []byte("fees"), []byte("k"))
 		stored := []byte(string(reader.store.Get(key)))
 		stored[byteIndex] ^= 2
 		reader.store.Set(key, stored)
@@ -250,12 +251,12 @@ func TestSentCommandsUpdateAReferenceTableOnceEach(t *testing.T) {
 // A command reads the index, unless the table is too large for one, and a query reads the store.
 func TestReferenceIndexEqualsTheStoreAndIsShared(t *testing.T) {
 	c := newTestCluster(t, 0, 1).addReferenceTables()
-	c.partitions[1].speculator.workers = goroutineWorkers(3)
+	c.partitions[1].runner.Workers = goroutineWorkers(3)
 	var puts, deletes, fills, gets strings.Builder
 	for index := range 500 {
 		fmt.Fprintf(&puts, "put:@fees:%d:%d put:@rates:%[2]d:%[1]d ", index, 2*index)
 		fmt.Fprintf(&deletes, "delete:@fees:%d ", 3*index)
-		fmt.Fprintf(&fills, "fill:@fees:large%d:%d ", index, maxIndexedBytes/500)
+		fmt.Fprintf(&fills, "fill:@fees:large%d:%d ", index, runner.MaxIndexedBytes/500)
 		fmt.Fprintf(&gets, "get:@fees:%d get:@rates:%[1]d get:@fees: ", index)
 	}
 	for _, script := range []string{puts.String(), deletes.String() + "put:@fees::empty", fills.String()} {
@@ -267,12 +268,6 @@ func TestReferenceIndexEqualsTheStoreAndIsShared(t *testing.T) {
 			require.Equal(t, c.formatResult(expected), c.formatResult(result))
 		}
 	}
-	getIndex := func(partition group.ID, table string) *referenceIndex {
-		return c.partitions[partition].references.indexes.findTable(appendReferenceKey(nil, []byte(table), nil)).index
-	}
-	require.Nil(t, getIndex(0, "fees"))
-	require.NotNil(t, getIndex(0, "rates"))
-	require.Same(t, getIndex(0, "rates"), getIndex(1, "rates"))
 }
 
 func TestCalleeReadsItsOwnReferenceTables(t *testing.T) {

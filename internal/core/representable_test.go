@@ -8,6 +8,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/execution"
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/core/runner"
 	"github.com/nivara-health/quorate/internal/library/schema/schematest"
 	"github.com/nivara-health/quorate/internal/library/version"
 )
@@ -40,10 +41,10 @@ func (twoSerialWorkers) RunWorkers(_ int, run func(int)) { run(0) }
 
 func TestUnrepresentableOutputIsRejectedFromProtocolTwo(t *testing.T) {
 	for prefix, isPayload := range map[string]bool{"result": false, "payload of effect payout": true} {
-		for _, workers := range []Workers{nil, twoSerialWorkers{}} {
+		for _, workers := range []runner.Workers{nil, twoSerialWorkers{}} {
 			c := newTestClusterAtVersion(t, version.First, 0)
 			machine := c.partitions[0].Machine
-			machine.runner.loader, machine.speculator.workers = binaryProgram{machine.runner.loader, isPayload}, workers
+			machine.runner.Loader, machine.runner.Workers = binaryProgram{machine.runner.Loader, isPayload}, workers
 			module, fields := machine.modules.GetActiveVersion("script"), []*wire.Field{schematest.NewString(1, "cursor")}
 			module.GetHandler("run1").Result, module.GetEffect("payout").Payload = fields, fields
 			submitPair := func() *wire.Rejection {

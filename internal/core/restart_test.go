@@ -7,11 +7,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/nivara-health/quorate/sdk/limits"
+
 	"github.com/stretchr/testify/require"
 
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/coretest"
+	"github.com/nivara-health/quorate/internal/core/holds"
 	"github.com/nivara-health/quorate/internal/core/state"
 )
 
@@ -111,8 +114,8 @@ func TestRetainedLockExpiresWithoutItsHome(t *testing.T) {
 	c := newTestCluster(t, 0, 1)
 	getResult := c.starveCommand()
 	dueUnixNanos, _ := c.partitions[1].GetNextDueTime()
-	require.Equal(t, c.unixNanos+lockRetentionNanos, dueUnixNanos)
-	c.advanceTime(lockRetentionNanos)
+	require.Equal(t, c.unixNanos+holds.LockRetentionNanos, dueUnixNanos)
+	c.advanceTime(holds.LockRetentionNanos)
 	c.applyItems(1)
 	require.NotNil(t, c.submit(c.newCommand("put:b/1:first:a/last", "b/1")).Record)
 	c.deliverAll()
@@ -150,7 +153,7 @@ func TestLargeDeclaredRowsCostFewRestarts(t *testing.T) {
 			c.run(fmt.Sprintf("fill:a/1:%d:%d", index, rowBytes), "a/1")
 			steps = append(steps, fmt.Sprint("add:a/1:", index))
 		}
-		steps = steps[max(len(steps)-maxReadBytes/rowBytes, 0):]
+		steps = steps[max(len(steps)-limits.MaxReadBytes/rowBytes, 0):]
 		for range 2 {
 			slices.Reverse(steps)
 			command := c.newCommand(strings.Join(steps, " ")+" fail:a/1", "a/1", "b/1")

@@ -7,6 +7,8 @@ import (
 	"bytes"
 	"fmt"
 
+	"github.com/nivara-health/quorate/internal/contract/kv"
+
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/placement"
@@ -119,7 +121,7 @@ func (b *resultBatch) addRecordKeys(manifest *wire.Manifest, entity string) {
 		}
 		for _, table := range declared.Tables {
 			if table.Kind == wire.TableKind_TABLE_KIND_RECORD {
-				b.addKey(state.AppendRowKey(b.keyBuffer, entity, table.Name, ""))
+				b.addKey(kv.AppendRowKey(b.keyBuffer, entity, table.Name, ""))
 			}
 		}
 	}

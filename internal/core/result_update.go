@@ -6,6 +6,8 @@ package core
 import (
 	"strings"
 
+	"github.com/nivara-health/quorate/internal/contract/kv"
+
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/core/state"
@@ -24,7 +26,7 @@ type updateRun struct {
 }
 
 func appendUpdatedRowKey(buffer []byte, update *schema.AppliedUpdate, rowIndex int, intent *wire.Intent) []byte {
-	return update.AppendKey(state.AppendRowKey(buffer, intent.Entity, update.GetTable(rowIndex), ""), rowIndex, intent.Payload)
+	return update.AppendKey(kv.AppendRowKey(buffer, intent.Entity, update.GetTable(rowIndex), ""), rowIndex, intent.Payload)
 }
 
 // runUpdate changes nothing. It returns nil unless update applies to intent, and otherwise the writes and their size.

@@ -10,6 +10,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/core/coretest"
+	"github.com/nivara-health/quorate/internal/core/runner"
 	"github.com/nivara-health/quorate/internal/library/version"
 )
 
@@ -114,7 +115,7 @@ func TestCandidateIsComparedOnAResultThatAnUpdateCommits(t *testing.T) {
 		c.deployUpdate(t, "rows.count += 1")
 		c.run("emit:a/1:claim put:a/1:total:"+totalOfOne, "a/1")
 		if hasCandidate {
-			require.NoError(t, c.partitions[0].SetCandidate(coretest.NewArtifact("v3"), func(*Comparison) { comparisonCount++ }))
+			require.NoError(t, c.partitions[0].runner.SetCandidate(coretest.NewArtifact("v3"), func(*runner.Comparison) { comparisonCount++ }))
 		}
 		c.settleAll()
 		roots = append(roots, fmt.Sprintf("%x", c.partitions[0].GetTree().GetRoot()))

@@ -14,6 +14,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/core/coretest"
+	"github.com/nivara-health/quorate/internal/core/holds"
 	"github.com/nivara-health/quorate/internal/core/state"
 )
 
@@ -136,7 +137,7 @@ func (c *testCluster) runScheduledQuery() (lastAttempt *corepb.Attempt) {
 	query := coretest.NewQuery(strings.Join(steps, " "), "a/1", "b/1")
 	c.applyItems(0, &corepb.Item{Operation: &corepb.Item_Query{Query: query}})
 	for range 300 {
-		for _, held := range c.partitions[0].holds.byAttempt {
+		if held := c.partitions[0].holds.FindHold(holds.AttemptID{Number: c.partitions[0].metadata.LastAttemptNumber}); held != nil {
 			lastAttempt = held.Attempt.CloneVT()
 		}
 		c.advanceTime(30 * time.Millisecond)

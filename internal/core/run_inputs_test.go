@@ -12,6 +12,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/execution"
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/coretest"
+	"github.com/nivara-health/quorate/internal/core/runner"
 	"github.com/nivara-health/quorate/internal/core/state"
 )
 
@@ -35,7 +36,7 @@ func (r *seedRecorder) Invoke(invocation *execution.Invocation, host execution.H
 func TestEveryRunOfACommandHasTheSameSeed(t *testing.T) {
 	c := newTestCluster(t, 0, 1, 2)
 	recorder := &seedRecorder{seeds: map[[state.CommandIDBytes]byte][][32]byte{}}
-	c.partitions[0].runner.loader = recorder
+	c.partitions[0].runner.Loader = recorder
 	c.submit(c.newCommand("add:b/1:a", "b/1", "c/1"))
 	command := c.newCommand("add:b/1:a", "a/1")
 	require.True(t, c.execute(command).Conflict)
@@ -73,7 +74,7 @@ func TestRemoteKeyThatDependsOnTheTimeKeepsNoEarlierTime(t *testing.T) {
 
 func TestRemoteKeyThatHashesTheTimeKeepsNoEarlierTimeInALargeTable(t *testing.T) {
 	c := newTestCluster(t, 0, 1)
-	for index := range 20 * lookaheadRowCount {
+	for index := range 20 * runner.LookaheadRowCount {
 		c.run(fmt.Sprint("emit:a/1:", index), "a/1")
 	}
 	require.Negative(t, c.measureTimeLag("emit:a/1:$time"))

@@ -2,6 +2,7 @@ package core
 
 import (
 	"errors"
+	"reflect"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -20,9 +21,9 @@ func (m busyMemory) AcquirePermit() error { return m.waitForPermit() }
 func TestWaitForMemoryKeepsNoWritesAndChangesNoResult(t *testing.T) {
 	c := newTestCluster(t, 0)
 	partition, waitCount := c.partitions[0], 0
-	partition.runner.memory = busyMemory{func() error {
+	partition.runner.Memory = busyMemory{func() error {
 		waitCount++
-		require.LessOrEqual(t, cap(partition.scratch.workspace.buffer), state.MaxReusedBufferBytes)
+		require.LessOrEqual(t, reflect.ValueOf(&partition.scratch.workspace).Elem().FieldByName("buffer").Cap(), state.MaxReusedBufferBytes)
 		return nil
 	}}
 	c.run("add:a/1:a", "a/1")
@@ -33,7 +34,7 @@ func TestWaitForMemoryKeepsNoWritesAndChangesNoResult(t *testing.T) {
 
 	errStopped := errors.New("the node has stopped")
 	stopping := c.openMachine(0, kvtest.NewStore(), 0)
-	stopping.runner.memory = busyMemory{func() error { return errStopped }}
+	stopping.runner.Memory = busyMemory{func() error { return errStopped }}
 	var err error
 	for _, entry := range partition.log {
 		_, err = stopping.Apply(entry)

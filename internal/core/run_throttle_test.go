@@ -14,9 +14,9 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/core/coretest"
+	"github.com/nivara-health/quorate/internal/core/runner"
 	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/audit"
-	"github.com/nivara-health/quorate/internal/library/schema"
 	"github.com/nivara-health/quorate/internal/library/version"
 )
 
@@ -59,16 +59,16 @@ func TestEntryOfLoopingCommandsRunsOneOfThem(t *testing.T) {
 	}
 	require.Equal(t, map[string]int{"fuel_exhausted": 1, "CODE_OVERLOADED": commandCount - 1}, resultCounts)
 
-	for workers, maxLoopCount := range map[Workers]uint64{nil: 1, goroutineWorkers(workerCount): workerCount + 1} {
+	for workers, maxLoopCount := range map[runner.Workers]uint64{nil: 1, goroutineWorkers(workerCount): workerCount + 1} {
 		var consumedFuel atomic.Uint64
 		replica := c.openMachine(0, kvtest.NewStore(), 0)
-		replica.speculator.workers, replica.runner.loader = workers, meteredLoader{consumedFuel: &consumedFuel}
+		replica.runner.Workers, replica.runner.Loader = workers, meteredLoader{consumedFuel: &consumedFuel}
 		for _, entry := range c.partitions[0].log {
 			_, err := replica.Apply(entry)
 			require.NoError(t, err)
 		}
 		require.Equal(t, c.partitions[0].GetOutputDigest(), replica.GetOutputDigest())
-		require.LessOrEqual(t, consumedFuel.Load(), maxLoopCount*coretest.LoopFuel+17*shortRunFuel)
+		require.LessOrEqual(t, consumedFuel.Load(), maxLoopCount*coretest.LoopFuel+17*runner.ShortRunFuel)
 	}
 }
 
@@ -162,39 +162,9 @@ func TestOneTransactionAtATimeCommitsBeyondTheBoundOfItsDebt(t *testing.T) {
 	c.deliverAll()
 	require.ElementsMatch(t, []wire.Code{wire.Code_CODE_OK, wire.Code_CODE_OVERLOADED}, []wire.Code{getFirst().Code, getSecond().Code})
 	require.Equal(t, wire.Code_CODE_OVERLOADED, c.execute(newCommand("b/2")).Code)
-	c.advanceTime(time.Duration(maxDebtNanos))
+	c.advanceTime(time.Duration(runner.MaxDebtNanos))
 	for _, command := range commands {
 		require.Equal(t, "-"+strings.Repeat(" 1", 30), describeResult(c.execute(command)))
 	}
 	c.requireReplayMatches()
-}
-
-func TestOnlyTheRequestThatTookADebtPastItsBoundIsExempt(t *testing.T) {
-	c := newSendingCluster(t, 0)
-	c.deployReceiver("correct", 3)
-	machine := c.partitions[0]
-	resolved, _ := machine.calls.resolveActiveCall(&schema.Resolver{}, c.newCommand("loop", "a/1"))
-	missingRead := &corepb.Outcome{Status: corepb.OutcomeStatus_OUTCOME_STATUS_MISSING_READ, MissingRead: &corepb.Read{}}
-	exhausted := &corepb.Outcome{Rejection: &wire.Rejection{Code: execution.RejectionFuelExhausted}}
-	// ChargeRun returns the fuel limit of a restart, or of a first run if priority is empty.
-	chargeRun := func(priority string, outcome *corepb.Outcome, consumedFuel uint64) uint64 {
-		resolved.priority = []byte(priority)
-		throttle := machine.runner.getEntryThrottle(&resolved)
-		require.True(t, throttle.limitFuel(&resolved, priority != ""))
-		throttle.chargeRun(&resolved, outcome, consumedFuel)
-		return resolved.fuelLimit
-	}
-	const boundFuel = uint64(maxDebtNanos / throttleNanosPerFuel)
-
-	require.Zero(t, chargeRun("", missingRead, boundFuel))
-	require.Zero(t, chargeRun("heavy", missingRead, boundFuel), "the restart of a first run on the home")
-	// A decider runs a handler twice if a row is missing, so two short runs are charged together.
-	for range 2 {
-		require.EqualValues(t, shortRunFuel, chargeRun("other", missingRead, 2*(shortRunFuel-1)))
-	}
-	require.Zero(t, chargeRun("heavy", missingRead, boundFuel))
-
-	machine.metadata.RunDebts = nil
-	require.Zero(t, chargeRun("", exhausted, boundFuel))
-	require.EqualValues(t, shortRunFuel, chargeRun("other", missingRead, 0), "the request with the debt has ended")
 }

@@ -16,9 +16,9 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/core/holds"
 	"github.com/nivara-health/quorate/internal/core/modules"
 	"github.com/nivara-health/quorate/internal/core/state"
-	"github.com/nivara-health/quorate/internal/library/audit"
 	"github.com/nivara-health/quorate/internal/library/probe"
 	"github.com/nivara-health/quorate/internal/library/version"
 )
@@ -42,15 +42,6 @@ var (
 	stepExecuteSend  = probe.NewStep("core.execute_send")
 )
 
-// makeSentID returns a UUIDv8 with the layout of a UUIDv7, stamped with the due time. No client can submit it.
-func makeSentID(random audit.Hash, dueUnixNanos int64) []byte {
-	id := random[:state.CommandIDBytes]
-	stamp := uint64(dueUnixNanos/state.NanosPerMillisecond)<<16 | state.SentIDVersion<<12
-	binary.BigEndian.PutUint64(id, stamp|binary.BigEndian.Uint64(id)&0xfff)
-	id[8] = 0x80 | id[8]&0x3f
-	return id
-}
-
 // makeSendKey returns a key of the shared queue of protocol 1.
 func makeSendKey(dueUnixNanos int64, id []byte) []byte {
 	key := append(make([]byte, 0, 9+state.CommandIDBytes), state.SendPrefix)
@@ -72,7 +63,7 @@ type SendQueue struct {
 	locator   *state.Locator
 	entry     *state.Entry
 	modules   *modules.Table
-	holds     *HoldTable
+	holds     *holds.Table
 }
 
 // GetNextSendTime returns the log time at which an entry would deliver a send, and whether any is queued.

@@ -12,6 +12,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/core/runner"
 	"github.com/nivara-health/quorate/internal/library/version"
 )
 
@@ -42,12 +43,12 @@ func (q *SendQueue) queueForwardedSend(send *corepb.Send, peer uint32) {
 }
 
 // reportSendBacklogs runs at the end of each entry.
-func (m *Machine) reportSendBacklogs() {
-	m.metadata.ReportedBacklogs = slices.DeleteFunc(m.metadata.ReportedBacklogs, func(reported *corepb.SendBacklog) bool {
-		if byteCount := m.sends.measureBacklog(reported.SenderModule); byteCount != reported.ByteCount {
+func (d *sendDeliverer) reportSendBacklogs() {
+	d.metadata.ReportedBacklogs = slices.DeleteFunc(d.metadata.ReportedBacklogs, func(reported *corepb.SendBacklog) bool {
+		if byteCount := d.sends.measureBacklog(reported.SenderModule); byteCount != reported.ByteCount {
 			reported.ByteCount = byteCount
-			backlog := &corepb.SendBacklog{SenderModule: reported.SenderModule, Peer: uint32(m.partition), ByteCount: byteCount}
-			m.channels.sendMessage(group.ID(reported.Peer), &corepb.ChannelMessage{Body: &corepb.ChannelMessage_SendBacklog{SendBacklog: backlog}})
+			backlog := &corepb.SendBacklog{SenderModule: reported.SenderModule, Peer: uint32(d.partition), ByteCount: byteCount}
+			d.channels.SendMessage(group.ID(reported.Peer), &corepb.ChannelMessage{Body: &corepb.ChannelMessage_SendBacklog{SendBacklog: backlog}})
 		}
 		return reported.ByteCount == 0
 	})
@@ -85,7 +86,7 @@ func (q *SendQueue) isSentToAny(partitions []uint32, send *corepb.Send, writes [
 		}
 		q.store.DecodeRecord(rowKey, writes[index].Value[1:], send)
 	}
-	handler, err := findReceivingHandler(send.Command, q.modules.GetVersion(send.AcceptingCodeHash))
+	handler, err := runner.FindReceivingHandler(send.Command, q.modules.GetVersion(send.AcceptingCodeHash))
 	if err != nil {
 		return false
 	}

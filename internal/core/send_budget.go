@@ -9,16 +9,16 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/nivara-health/quorate/internal/core/state"
+
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/core/runner"
 )
 
 const (
 	// entryFuelAllowance covers an entry's 128 ordinary runs, so that they are never throttled.
 	entryFuelAllowance = 32_000_000
-	// A run that exhausts the default fuel limit throttles its module for 4 s, or its module's retries for 16 s.
-	throttleNanosPerFuel      = 2
-	retryThrottleNanosPerFuel = 8
 )
 
 // budgetKey separates retries from first runs, so that sends which keep failing do not delay their module's others.
@@ -74,9 +74,9 @@ func (b *sendBudget) chargeFuel(metadata *corepb.Metadata, key budgetKey, fuel u
 		b.consumedFuel = map[budgetKey]uint64{}
 	}
 	b.consumedFuel[key] += fuel
-	excessFuel, nanosPerFuel := int64(b.consumedFuel[key])-entryFuelAllowance, int64(throttleNanosPerFuel)
+	excessFuel, nanosPerFuel := int64(b.consumedFuel[key])-entryFuelAllowance, int64(runner.ThrottleNanosPerFuel)
 	if key.isRetry {
-		nanosPerFuel = retryThrottleNanosPerFuel
+		nanosPerFuel = runner.RetryThrottleNanosPerFuel
 	}
 	if excessFuel > 0 {
 		setThrottleEnd(changeSendQueue(metadata), key, metadata.LogUnixNanos+excessFuel*nanosPerFuel)
@@ -93,34 +93,22 @@ func (b *sendBudget) finishEntry(metadata *corepb.Metadata) {
 	}
 }
 
-// isSendShareFull reports whether the sent commands of module have half of the undecided attempts that route
-// admits. Once the home has half of its own limit, they get one on each route. The rest is left to clients.
-func (t *HoldTable) isSendShareFull(module string, route []uint32) bool {
-	attemptCount := 0
-	for _, held := range t.byRoute[formatRoute(route)] {
-		if held.Attempt.Send != nil && held.Attempt.Command.Module == module {
-			attemptCount++
-		}
-	}
-	return attemptCount >= maxAttemptsPerRoute/2 || attemptCount > 0 && t.homeCount >= maxAttemptsPerHome/2
-}
-
 // decideWithinBudget is decideAttempt, except that a throttled module's
 // sent command returns to its home without a run.
-func (m *Machine) decideWithinBudget(attempt *corepb.Attempt, c *call, identity requestIdentity) *corepb.Outcome {
-	if c.send = attempt.Send; c.send == nil {
-		return m.decideAttempt(attempt, c, identity)
+func (co *coordinator) decideWithinBudget(attempt *corepb.Attempt, c *runner.Call, identity state.RequestIdentity) *corepb.Outcome {
+	if c.Send = attempt.Send; c.Send == nil {
+		return co.decideAttempt(attempt, c, identity)
 	}
-	key := getBudgetKey(c.command.Module, c.send)
+	key := getBudgetKey(c.Command.Module, c.Send)
 	// A starving send would lose its locks, and a scheduled one its time. Neither would ever commit if each of its runs throttles its module.
-	if isThrottled(m.metadata, key) && attempt.LockRetention == nil && !m.isScheduledNow(attempt) {
+	if isThrottled(co.metadata, key) && attempt.LockRetention == nil && !co.isScheduledNow(attempt) {
 		outcome := &corepb.Outcome{Status: corepb.OutcomeStatus_OUTCOME_STATUS_THROTTLED}
-		if key.isRetry && bytes.Equal(c.send.ActiveCodeHash, m.modules.JoinActiveCodeHashes(key.module)) {
-			outcome.ThrottleNanos = findThrottle(m.metadata.Sends, key).EndUnixNanos - m.metadata.LogUnixNanos
+		if key.isRetry && bytes.Equal(c.Send.ActiveCodeHash, co.modules.JoinActiveCodeHashes(key.module)) {
+			outcome.ThrottleNanos = findThrottle(co.metadata.Sends, key).EndUnixNanos - co.metadata.LogUnixNanos
 		}
 		return outcome
 	}
-	outcome := m.decideAttempt(attempt, c, identity)
-	m.sends.budget.chargeFuel(m.metadata, key, m.scratch.workspace.consumedFuel)
+	outcome := co.decideAttempt(attempt, c, identity)
+	co.sends.budget.chargeFuel(co.metadata, key, co.runner.GetConsumedFuel())
 	return outcome
 }

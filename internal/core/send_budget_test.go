@@ -11,9 +11,11 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/coretest"
+	"github.com/nivara-health/quorate/internal/core/holds"
+	"github.com/nivara-health/quorate/internal/core/runner"
 )
 
-const loopThrottleDuration = (coretest.LoopFuel - entryFuelAllowance) * throttleNanosPerFuel * time.Nanosecond
+const loopThrottleDuration = (coretest.LoopFuel - entryFuelAllowance) * runner.ThrottleNanosPerFuel * time.Nanosecond
 
 func TestLoopingSendsRunOneAtATimeAndDelayNoOtherModule(t *testing.T) {
 	for _, partitions := range sendPlacements {
@@ -73,7 +75,7 @@ func TestIdleLeaderWaitsForTheEndOfAThrottle(t *testing.T) {
 	c.run("send:a/1:script:burn send:a/1:script:burn", "a/1")
 	dueUnixNanos, isQueued := c.partitions[0].sends.GetNextSendTime()
 	require.True(t, isQueued)
-	require.Equal(t, c.unixNanos+(coretest.BurnFuel-entryFuelAllowance)*throttleNanosPerFuel, dueUnixNanos)
+	require.Equal(t, c.unixNanos+(coretest.BurnFuel-entryFuelAllowance)*runner.ThrottleNanosPerFuel, dueUnixNanos)
 }
 
 func TestSendThatThrottlesItselfStillDiscoversItsRows(t *testing.T) {
@@ -142,11 +144,11 @@ func TestFullShareOfTheQueueStopsOnlyItsModule(t *testing.T) {
 func TestSendsLeaveHalfOfARouteToClients(t *testing.T) {
 	c := newSendingCluster(t, 0, 1)
 	c.deployReceiver("v3", 3)
-	const sendCount = maxAttemptsPerRoute + 64
+	const sendCount = holds.MaxAttemptsPerRoute + 64
 	for index := range sendCount {
 		c.submit(c.newCommand(fmt.Sprintf("send:a/%d+b/1:receiver:add.b/1.a", index), "a/sender"))
 	}
-	require.Equal(t, uint64(maxAttemptsPerRoute/2), c.partitions[0].GetStatus().PendingAttemptCount)
+	require.Equal(t, uint64(holds.MaxAttemptsPerRoute/2), c.partitions[0].GetStatus().PendingAttemptCount)
 	require.Equal(t, "1", c.run("add:b/2:a", "a/client", "b/2"))
 	c.runSendsFor(time.Second)
 	c.runSendsFor(time.Second)

@@ -7,13 +7,14 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/execution"
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/core/state"
 )
 
 // newCallbackReference requires that intent is in the outbox.
 func (q *SendQueue) newCallbackReference(intent *wire.Intent, module string, failure *wire.SendFailure) *corepb.Send {
 	now := q.metadata.LogUnixNanos
 	return &corepb.Send{
-		DueUnixNanos: now, Command: &wire.Command{Id: makeSentID(q.entry.DeriveSeed(), now)},
+		DueUnixNanos: now, Command: &wire.Command{Id: state.MakeSentID(q.entry.DeriveSeed(), now)},
 		SenderModule: module, ReceiverModule: module, IntentKey: getIntentKey(intent), Failure: failure,
 	}
 }
@@ -38,8 +39,8 @@ func (c *callbackRunner) settleCallback(
 	if !hasSubqueues(c.metadata) {
 		return
 	}
-	c.sends.budget.chargeFuel(c.metadata, budgetKey{module, failure != nil}, c.scratch.workspace.consumedFuel)
-	c.entry.Budget.ChargeRun(c.entry.Budget.GetCallbackClass(), outcome, c.scratch.workspace.consumedFuel)
+	c.sends.budget.chargeFuel(c.metadata, budgetKey{module, failure != nil}, c.runner.GetConsumedFuel())
+	c.entry.Budget.ChargeRun(c.entry.Budget.GetCallbackClass(), outcome, c.runner.GetConsumedFuel())
 	if rejection := outcome.Rejection; execution.IsRuntimeRejection(rejection.GetCode()) {
 		c.sends.scheduleRetry(c.sends.newCallbackReference(intent, module, failure), rejection)
 	}

@@ -87,7 +87,7 @@ func (q *SendQueue) notifySender(send *corepb.Send, rejection *wire.Rejection) {
 		}
 	}
 	notice.DueUnixNanos, notice.SenderModule = q.metadata.LogUnixNanos, send.SenderModule
-	notice.Command.Id = makeSentID(q.entry.DeriveSeed(), notice.DueUnixNanos)
+	notice.Command.Id = state.MakeSentID(q.entry.DeriveSeed(), notice.DueUnixNanos)
 	q.queueNewSend(notice)
 }
 
@@ -130,7 +130,7 @@ func (q *SendQueue) listRetriesInFlight() (attempts []*corepb.Attempt) {
 	if !version.DiscardByFailureTime.AppliesAt(q.metadata.Version) {
 		return nil
 	}
-	for _, held := range q.holds.byDedupKey {
+	for held := range q.holds.ListHomeCommands() {
 		if held.Attempt.Send.GetFailure() != nil {
 			attempts = append(attempts, held.Attempt)
 		}

@@ -7,6 +7,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/execution"
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/core/runner"
 	"github.com/nivara-health/quorate/internal/core/state"
 )
 
@@ -18,14 +19,14 @@ const (
 )
 
 // recordFullShares adds to attempt the queues in which the module of c, or one that it can call, has filled its share.
-func (q *SendQueue) recordFullShares(attempt *corepb.Attempt, c *call) {
+func (q *SendQueue) recordFullShares(attempt *corepb.Attempt, c *runner.Call) {
 	isFull := false
 	recordModule := func(module string) {
-		isFull = isFull || q.isSendQueueFull(c.command, module)
-		attempt.FullHomes = q.appendFullHomes(attempt.FullHomes, c.command, module)
+		isFull = isFull || q.isSendQueueFull(c.Command, module)
+		attempt.FullHomes = q.appendFullHomes(attempt.FullHomes, c.Command, module)
 	}
-	recordModule(c.command.Module)
-	for _, callee := range c.linkage.ListVersions() {
+	recordModule(c.Command.Module)
+	for _, callee := range c.Linkage.ListVersions() {
 		recordModule(callee.Manifest.Module)
 	}
 	if isFull {
@@ -60,20 +61,20 @@ func reachesSendLimit(command *wire.Command, queuedBytes uint64) bool {
 
 // limitSends returns outcome unless it must not commit: it has a send for this partition's
 // full queue, for one that attempt names or for a full home, or it is the failure of a send that will be retried. attempt may be nil.
-func (q *SendQueue) limitSends(c *call, outcome *corepb.Outcome, attempt *corepb.Attempt) *corepb.Outcome {
+func (q *SendQueue) limitSends(c *runner.Call, outcome *corepb.Outcome, attempt *corepb.Attempt) *corepb.Outcome {
 	overflows := slices.ContainsFunc(outcome.Sends, func(send *corepb.Send) bool {
-		partition, senderModule := q.locator.GetPartition(send.Entity), cmp.Or(send.SenderModule, c.command.Module)
-		return partition == q.partition && q.isSendQueueFull(c.command, senderModule) ||
+		partition, senderModule := q.locator.GetPartition(send.Entity), cmp.Or(send.SenderModule, c.Command.Module)
+		return partition == q.partition && q.isSendQueueFull(c.Command, senderModule) ||
 			slices.Contains(attempt.GetFullPartitions(), uint32(partition)) ||
-			q.isSentToAny(q.appendFullHomes(slices.Clip(attempt.GetFullHomes()), c.command, senderModule), send, outcome.Writes)
+			q.isSentToAny(q.appendFullHomes(slices.Clip(attempt.GetFullHomes()), c.Command, senderModule), send, outcome.Writes)
 	})
 	switch {
-	case overflows && c.send == nil:
+	case overflows && c.Send == nil:
 		return &corepb.Outcome{Status: corepb.OutcomeStatus_OUTCOME_STATUS_SEND_QUEUE_FULL}
 	case overflows:
 		cause := &wire.Rejection{Code: failureQueueFull, Message: "the module's share of a send queue is full"}
 		return &corepb.Outcome{Status: corepb.OutcomeStatus_OUTCOME_STATUS_SEND_FAILED, Rejection: cause}
-	case c.send != nil && execution.IsRuntimeRejection(outcome.Rejection.GetCode()):
+	case c.Send != nil && execution.IsRuntimeRejection(outcome.Rejection.GetCode()):
 		return &corepb.Outcome{Status: corepb.OutcomeStatus_OUTCOME_STATUS_SEND_FAILED, Rejection: outcome.Rejection}
 	}
 	return outcome

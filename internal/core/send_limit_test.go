@@ -84,7 +84,7 @@ func TestFullShareOfAHomeLimitsThePartitionsThatForwardToIt(t *testing.T) {
 	require.Equal(t, "1", c.run("add:b/1:a", "b/1"))
 	c.run("send:c/1:script:add.c/1.a", "c/1")
 
-	sent := &wire.Command{Id: makeSentID(audit.Hash{}, c.unixNanos)}
+	sent := &wire.Command{Id: state.MakeSentID(audit.Hash{}, c.unixNanos)}
 	require.Empty(t, c.partitions[1].sends.appendFullHomes(nil, sent, "script"))
 	queue.QueuedBytes += maxQueuedSendBytes - MaxQueuedSendBytesForClients
 	c.runSendsFor(0)

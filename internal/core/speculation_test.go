@@ -52,7 +52,7 @@ func TestParallelExecutionEqualsSerialOrder(t *testing.T) {
 
 		serial, store := c.partitions[0], kvtest.NewStore()
 		parallel := c.openMachine(0, store, 0)
-		parallel.speculator.workers = goroutineWorkers(rapid.IntRange(2, 4).Draw(t, "workerCount"))
+		parallel.runner.Workers = goroutineWorkers(rapid.IntRange(2, 4).Draw(t, "workerCount"))
 		for _, entry := range serial.log {
 			_, err := parallel.Apply(entry)
 			require.NoError(t, err)

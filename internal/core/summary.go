@@ -12,24 +12,10 @@ import (
 )
 
 // Summary describes a Machine after one entry.
-type Summary struct {
-	// Position has no term, so its Index is the log index of the entry.
-	Position session.Position
-	// TokenPosition identifies the same state in session tokens and cursors.
-	TokenPosition session.Position
-	OutputDigest  uint64
-	TreeSize      uint64
-	AuditRoot     []byte
-	// RunUnixNanos is not before the time of any run whose result the state has.
-	RunUnixNanos int64
-	// HaltReason is empty unless the partition has halted.
-	HaltReason string
-	Archive    ArchiveProgress
+type Summary = state.Summary
 
-	// peerPositions is a session token.
-	peerPositions    []byte
-	allChannelsAgree bool
-}
+// ArchiveProgress relates an entry to the archive.
+type ArchiveProgress = state.ArchiveProgress
 
 // Summarize describes the Machine after its last entry.
 func (m *Machine) Summarize() Summary {
@@ -43,25 +29,9 @@ func (m *Machine) Summarize() Summary {
 		RunUnixNanos:     m.GetRunUnixNanos(),
 		HaltReason:       m.channels.GetHaltReason(),
 		Archive:          m.getArchiveProgress(),
-		peerPositions:    m.channels.positions.GetToken(),
-		allChannelsAgree: !m.channels.IsHalted() && !m.channels.comparison.hasUncomparedPeer,
+		PeerPositions:    m.channels.GetPositions(),
+		AllChannelsAgree: m.channels.DoAllChannelsAgree(),
 	}
-}
-
-// EncodePositions returns a token with the partition's position, and every position of another that it has seen.
-func (s Summary) EncodePositions() []byte {
-	return session.AddNewestPositions(s.peerPositions, s.TokenPosition)
-}
-
-// EncodeSessionToken is EncodePositions with unixNanos as the session's time.
-func (s Summary) EncodeSessionToken(unixNanos int64) []byte {
-	return session.AddNewestPositions(s.peerPositions, s.TokenPosition, session.NewTimePosition(unixNanos))
-}
-
-// GetPositions is EncodePositions, decoded.
-func (s Summary) GetPositions() session.Vector {
-	positions, _ := session.Decode(s.EncodePositions()) // Encode has written the token.
-	return positions
 }
 
 // BuildChannelBatch returns a batch for peer with the unacknowledged messages
@@ -75,25 +45,6 @@ func (m *Machine) BuildChannelBatch(
 		batch.Positions = summary.EncodePositions()
 	}
 	return batch
-}
-
-// ChannelSummary describes one channel after one entry.
-type ChannelSummary struct {
-	Peer         group.ID
-	SentSequence uint64
-	Received     *corepb.ChannelCursor
-	PeerEpoch    uint64
-	Mismatch     bool
-	Stage        ComparisonStage
-}
-
-// SummarizeChannel describes the channel with peer after the last entry.
-func (t *ChannelTable) SummarizeChannel(peer group.ID) ChannelSummary {
-	channel := t.GetChannel(peer)
-	return ChannelSummary{
-		Peer: peer, SentSequence: channel.GetSent().GetSequence(), Received: channel.GetReceived(),
-		PeerEpoch: channel.GetPeerEpoch(), Mismatch: channel.GetMismatch(), Stage: t.GetComparisonStage(peer),
-	}
 }
 
 // CopyOutboxes returns the outboxes after the last entry, sorted by gateway.

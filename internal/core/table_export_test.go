@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/nivara-health/quorate/internal/contract/kv"
+
 	"github.com/stretchr/testify/require"
 
 	"github.com/nivara-health/quorate/internal/contract/kv/kvtest"
@@ -33,7 +35,7 @@ func TestExportPagesHoldEachSelectedRowOnceAndSkipOtherTables(t *testing.T) {
 	for _, entity := range []string{"a:1", "a:12", "a-b:1", "ab:1"} {
 		for table, rowCount := range map[string]int{state.EffectKeyTable: 40, "t": 2, "t2": largeTableRowCount, "z": 1} {
 			for index := range rowCount {
-				scanner.store.Set(state.AppendRowKey(nil, entity, table, fmt.Sprint(index)), []byte{state.RowFormat})
+				scanner.store.Set(kv.AppendRowKey(nil, entity, table, fmt.Sprint(index)), []byte{state.RowFormat})
 			}
 		}
 	}

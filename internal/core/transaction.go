@@ -10,12 +10,17 @@ package core
 // channels deliver its outcome exactly once.
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
+
+	"github.com/nivara-health/quorate/sdk/limits"
 
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/core/holds"
+	"github.com/nivara-health/quorate/internal/core/runner"
 	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/audit"
 	"github.com/nivara-health/quorate/internal/library/probe"
@@ -25,10 +30,7 @@ import (
 
 const (
 	// maxRestartCount suffices for every read and lock that a handler may discover.
-	maxRestartCount = maxUndeclaredReadCount + maxEntityCount + schema.MaxEntityDeclarations*schema.MaxRowDeclarations
-	// maxAttemptBytes bounds an attempt with its rows. Only rows that grow
-	// between restarts can reach it, and the next try then starts afresh.
-	maxAttemptBytes = 4 * maxReadBytes
+	maxRestartCount = limits.MaxUndeclaredReadCount + limits.MaxEntityCount + schema.MaxEntityDeclarations*schema.MaxRowDeclarations
 )
 
 var (
@@ -41,215 +43,194 @@ var (
 )
 
 // beginAttempt runs on the home, with an attempt that has only what earlier runs
-// have discovered. The attempt keeps c's versions through every restart.
-func (m *Machine) beginAttempt(c *call, identity requestIdentity, attempt *corepb.Attempt) state.Result {
-	if c.mayPrecedePeerFence {
+// have discovered. The attempt keeps c's versions through every restart. Only its encoding is kept.
+func (co *coordinator) beginAttempt(c *runner.Call, identity state.RequestIdentity, attempt *corepb.Attempt) state.Result {
+	if c.MayPrecedePeerFence {
 		return state.NewRefusal(wire.Code_CODE_UNAVAILABLE, "the command ID may precede the fence of another partition's cold start; renew it")
 	}
-	attempt.Route = planRoute(&m.locator, c, attempt)
+	attempt.Route = planRoute(co.scratch.route[:], co.locator, c, attempt)
 	isRestart := len(attempt.Priority) > 0 // Below protocol 3, a restart counts as a new attempt.
-	if c.send != nil && (m.holds.isSendShareFull(c.command.Module, attempt.Route) || !isRestart && m.isAnyEntityAwaited(c)) {
+	if c.Send != nil && (co.holds.IsSendShareFull(c.Command.Module, attempt.Route) || !isRestart && co.isAnyEntityAwaited(c)) {
 		return state.Result{Conflict: true}
 	}
-	if refusal := m.holds.admitAttempt(attempt.Route, isRestart); refusal.Code != wire.Code_CODE_OK {
+	if refusal := co.holds.AdmitAttempt(attempt.Route, isRestart); refusal.Code != wire.Code_CODE_OK {
 		return refusal
 	}
-	if overdue := m.findOverduePeer(attempt.Route); overdue != nil {
-		return refuseThrottled(c, overdue)
+	if overdue := co.findOverduePeer(attempt.Route); overdue != nil {
+		return runner.RefuseThrottled(c, overdue)
 	}
-	// The hold outlives the entry, whose commands are reused.
-	attempt.Number, attempt.Command = m.metadata.LastAttemptNumber+1, c.command.CloneVT()
-	attempt.CodeHash, attempt.Send = c.version.CodeHash[:], c.send
-	attempt.CalleeCodeHashes, attempt.SessionToken = c.linkage.GetCalleeCodeHashes(), slices.Clone(c.sessionToken)
+	attempt.Number, attempt.Command = co.metadata.LastAttemptNumber+1, c.Command
+	attempt.CodeHash, attempt.Send = c.Version.CodeHash[:], c.Send
+	attempt.CalleeCodeHashes, attempt.SessionToken = c.Linkage.GetCalleeCodeHashes(), c.SessionToken
 	if !isRestart {
-		attempt.Priority = m.makePriority(attempt, c.queryWaitNanos)
+		attempt.Priority = co.makePriority(attempt, c.QueryWaitNanos)
 	}
-	if attempt.HomeSequence = 0; !c.isQuery() && attempt.Route[len(attempt.Route)-1] != attempt.Route[0] {
-		attempt.HomeSequence = m.getHomeSequence()
+	if attempt.HomeSequence = 0; !c.IsQuery() && attempt.Route[len(attempt.Route)-1] != attempt.Route[0] {
+		attempt.HomeSequence = co.getHomeSequence()
 	}
-	if passed, lockedEntity := m.passAttempt(attempt, 0, c, identity); !passed {
+	if passed, lockedEntity := co.passAttempt(attempt, 0, c, identity); !passed {
 		return state.Result{Conflict: true, LockedEntity: lockedEntity}
 	}
 	stepBeginAttempt.Record()
-	m.metadata.LastAttemptNumber++
+	co.metadata.LastAttemptNumber++
 	return state.Result{PendingAttempt: attempt.Number}
 }
 
 // isAnyEntityAwaited reports whether clients wait for a declared entity of c. A backlog
 // of sends would otherwise lock it again in each entry that unlocks it.
-func (m *Machine) isAnyEntityAwaited(c *call) bool {
-	return slices.ContainsFunc(c.declared, func(access schema.Access) bool {
-		return slices.Contains(m.entry.AwaitedEntities, access.Entity)
+func (co *coordinator) isAnyEntityAwaited(c *runner.Call) bool {
+	return slices.ContainsFunc(c.Declared, func(access schema.Access) bool {
+		return slices.Contains(co.entry.AwaitedEntities, access.Entity)
 	})
 }
 
 // passAttempt locks the local entities of attempt and sends it, with their
 // rows, from the partition at routeIndex to the next. If it cannot, it changes
 // nothing and returns the locked entity that is the cause, if there is one.
-func (m *Machine) passAttempt(
-	attempt *corepb.Attempt, routeIndex int, c *call, identity requestIdentity,
+func (co *coordinator) passAttempt(
+	attempt *corepb.Attempt, routeIndex int, c *runner.Call, identity state.RequestIdentity,
 ) (bool, string) {
 	var entities []string
 	// A home that also decides reads its entities when the attempt returns.
 	if attempt.Route[routeIndex] != attempt.Route[len(attempt.Route)-1] {
 		var lockedEntity string
-		if entities, lockedEntity = m.runner.fetchLocalRows(attempt, c); lockedEntity != "" {
-			stepLockConflict.Record()
+		if entities, lockedEntity = co.runner.FetchLocalRows(attempt, c); lockedEntity != "" {
+			runner.StepLockConflict.Record()
 			return false, lockedEntity
 		}
-		if m.waiters.isAnyEntityScheduled(entities, attempt.Priority) {
+		if co.waiters.IsAnyEntityScheduled(entities, attempt.Priority) {
 			attempt.Fetched = nil
 			return false, ""
 		}
 	}
-	attempt.UnixNanos = max(attempt.UnixNanos, state.GetRunTime(m.metadata))
-	m.sends.recordFullShares(attempt, c)
+	attempt.UnixNanos = max(attempt.UnixNanos, state.GetRunTime(co.metadata))
+	co.sends.recordFullShares(attempt, c)
 	byteCount := attempt.SizeVT()
-	if byteCount > maxAttemptBytes && version.LargeRowHints.AppliesAt(m.metadata.Version) {
-		dropLargeHints(attempt)
+	if byteCount > holds.MaxAttemptBytes && version.LargeRowHints.AppliesAt(co.metadata.Version) {
+		runner.DropLargeHints(attempt)
 		byteCount = attempt.SizeVT()
 	}
-	if m.entry.Budget.ChargeBytes(m.entry.Budget.Class, byteCount); byteCount > maxAttemptBytes {
+	if co.entry.Budget.ChargeBytes(co.entry.Budget.Class, byteCount); byteCount > holds.MaxAttemptBytes {
 		attempt.Fetched = nil
 		return false, ""
 	}
-	message := &corepb.ChannelMessage{Body: &corepb.ChannelMessage_Prepare{Prepare: attempt}}
-	m.channels.sendMessage(group.ID(attempt.Route[routeIndex+1]), message)
+	encoded := co.channels.SendPrepare(group.ID(attempt.Route[routeIndex+1]), attempt, byteCount)
 	attempt.Fetched = nil
-	m.holds.addHold(&hold{&corepb.Hold{Attempt: attempt, LockedEntities: entities}, identity})
+	co.holds.AddHold(encoded, entities, &identity.RequestHash)
 	return true, ""
 }
 
 // applyPrepare handles an attempt that arrives from the previous partition of its route.
 // Unless overload is nil, it ends the attempt.
-func (m *Machine) applyPrepare(attempt *corepb.Attempt, overload *wire.Rejection) {
+func (co *coordinator) applyPrepare(attempt *corepb.Attempt, overload *wire.Rejection) {
 	if retention := attempt.LockRetention; retention != nil {
-		defer m.runUnlockedCallbacks(m.holds.unlockRetained(attemptID{group.ID(attempt.Route[0]), retention.AttemptNumber}))
+		defer co.runUnlockedCallbacks(co.holds.UnlockRetained(holds.AttemptID{Home: group.ID(attempt.Route[0]), Number: retention.AttemptNumber}))
 	}
-	routeIndex := 1 + slices.Index(attempt.Route[1:], uint32(m.partition))
-	identity := m.scratch.identifyCommand(attempt.Command)
+	routeIndex := 1 + slices.Index(attempt.Route[1:], uint32(co.partition))
+	identity := co.scratch.IdentifyCommand(attempt.Command)
 	// The version is staged everywhere before it is active anywhere, so only lost history makes this fail.
-	resolved, refusal := m.calls.resolveAttempt(&m.scratch.planner.resolver, attempt)
-	outcome, lockedEntity := &corepb.Outcome{Status: corepb.OutcomeStatus_OUTCOME_STATUS_CONFLICT}, ""
+	resolved := &co.scratch.preparedCall
+	refusal := co.calls.ResolveAttempt(resolved, &co.scratch.planner.resolver, attempt)
+	var outcome *corepb.Outcome
+	lockedEntity := ""
 	if overload == nil {
-		overload = m.findOverduePeer(attempt.Route[routeIndex+1:])
+		overload = co.findOverduePeer(attempt.Route[routeIndex+1:])
 	}
 	switch {
-	case len(attempt.Command.Id) > 0 && m.dedup.isBeforeFence(attempt.Command.Id):
+	case len(attempt.Command.Id) > 0 && co.dedup.isBeforeFence(attempt.Command.Id):
 		// Lost history may have passed or decided this attempt, and a conflict would let it run again.
-		outcome.Status = corepb.OutcomeStatus_OUTCOME_STATUS_TOO_OLD
-	case !m.lineage.HasSession(attempt.SessionToken):
-		outcome.Status = corepb.OutcomeStatus_OUTCOME_STATUS_SESSION_LOST
-	case refusal.Code != wire.Code_CODE_OK:
+		outcome = &corepb.Outcome{Status: corepb.OutcomeStatus_OUTCOME_STATUS_TOO_OLD}
+	case !co.lineage.HasSession(attempt.SessionToken):
+		outcome = &corepb.Outcome{Status: corepb.OutcomeStatus_OUTCOME_STATUS_SESSION_LOST}
+	case refusal != nil:
+		outcome = &corepb.Outcome{Status: corepb.OutcomeStatus_OUTCOME_STATUS_CONFLICT}
 	case overload != nil:
-		outcome.Status, outcome.Rejection = corepb.OutcomeStatus_OUTCOME_STATUS_THROTTLED, overload
+		outcome = &corepb.Outcome{Status: corepb.OutcomeStatus_OUTCOME_STATUS_THROTTLED, Rejection: overload}
 	case routeIndex < len(attempt.Route)-1:
 		var passed bool
-		if passed, lockedEntity = m.passAttempt(attempt, routeIndex, &resolved, identity); passed {
+		if passed, lockedEntity = co.passAttempt(attempt, routeIndex, resolved, identity); passed {
 			stepPassAttempt.Record()
 			return
 		}
+		outcome = &corepb.Outcome{Status: corepb.OutcomeStatus_OUTCOME_STATUS_CONFLICT}
 	default:
-		if outcome = m.decideWithinBudget(attempt, &resolved, identity); outcome == nil {
+		if outcome = co.decideWithinBudget(attempt, resolved, identity); outcome == nil {
 			return
 		}
 		if outcome.Status == corepb.OutcomeStatus_OUTCOME_STATUS_CONFLICT {
-			lockedEntity = m.scratch.workspace.lockedEntity
+			lockedEntity = co.runner.GetLockedEntity()
 		}
 	}
 	if lockedEntity != "" &&
-		m.waiters.addWaiter(&corepb.ChannelMessage{Body: &corepb.ChannelMessage_Prepare{Prepare: attempt}}, attempt, lockedEntity) {
+		co.waiters.AddWaiter(&corepb.ChannelMessage{Body: &corepb.ChannelMessage_Prepare{Prepare: attempt}}, attempt, lockedEntity) {
 		return
 	}
 	if outcome.Status != corepb.OutcomeStatus_OUTCOME_STATUS_COMMITTED {
 		stepAbortAttempt.Record()
 	}
-	m.distributeOutcome(attempt, attempt.Route[:routeIndex], outcome)
-}
-
-// runAttempt runs the handler on the decider. It replaces seed if the run used another.
-func (r *handlerRunner) runAttempt(attempt *corepb.Attempt, c *call, seed *audit.Hash) *corepb.Outcome {
-	first, hasStableInputs := attempt.FirstRun, version.StableRunInputs.AppliesAt(r.metadata.Version)
-	if first != nil && hasStableInputs {
-		copy(seed[:], first.Seed)
-	}
-	outcome := r.runHandler(c, attempt.Fetched, max(attempt.UnixNanos, state.GetRunTime(r.metadata)), *seed)
-	missingRead, earlierFuel := outcome.MissingRead, r.scratch.workspace.consumedFuel
-	if first == nil || missingRead == nil {
-		return outcome
-	}
-	// If a row key depends on the time or the seed, each fresh run misses another
-	// row, and only the first run's inputs lead to the rows that were fetched.
-	copy(seed[:], first.Seed)
-	outcome = r.runHandler(c, attempt.Fetched, first.UnixNanos, *seed)
-	r.scratch.workspace.consumedFuel += earlierFuel
-	if hasStableInputs && !isAborted(outcome) && !isSameRead(missingRead, outcome.MissingRead) {
-		if lookahead := planLookahead(missingRead, attempt.Discovered); lookahead != nil {
-			return &corepb.Outcome{
-				Status: corepb.OutcomeStatus_OUTCOME_STATUS_MISSING_READ, MissingRead: lookahead, MissingReadRun: first,
-			}
-		}
-	}
-	return outcome
+	co.distributeOutcome(attempt, attempt.Route[:routeIndex], outcome)
 }
 
 // decideAttempt runs the handler and commits the decider's share of its changes.
 // It returns nil if the attempt waits for the time of its scheduled run.
-func (m *Machine) decideAttempt(attempt *corepb.Attempt, c *call, identity requestIdentity) *corepb.Outcome {
-	seed := m.entry.DeriveSeed()
-	isRestart := len(attempt.Discovered) > 0
-	outcome := m.runner.runInEntry(c, isRestart, func() *corepb.Outcome {
-		return m.runner.runOnSchedule(attempt, c, &seed)
-	})
-	if m.isEarly(attempt, outcome) {
-		if m.awaitSchedule(attempt) {
+func (co *coordinator) decideAttempt(attempt *corepb.Attempt, c *runner.Call, identity state.RequestIdentity) *corepb.Outcome {
+	seed := co.entry.DeriveSeed()
+	outcome := co.runner.RunOnDecider(attempt, c, &seed)
+	if co.isEarly(attempt, outcome) {
+		if co.awaitSchedule(attempt) {
 			return nil
 		}
 		return &corepb.Outcome{Status: corepb.OutcomeStatus_OUTCOME_STATUS_CONFLICT}
 	}
 	if outcome.Status == corepb.OutcomeStatus_OUTCOME_STATUS_MISSING_READ {
-		m.planRetention(attempt, outcome)
+		co.planRetention(attempt, outcome)
 	}
-	outcome = m.sends.limitSends(c, outcome, attempt)
-	if outcome.Status != corepb.OutcomeStatus_OUTCOME_STATUS_COMMITTED || c.isQuery() {
+	outcome = co.sends.limitSends(c, outcome, attempt)
+	if outcome.Status != corepb.OutcomeStatus_OUTCOME_STATUS_COMMITTED || c.IsQuery() {
 		return outcome
 	}
 	stepDecide.Record()
-	leafIndex, leafHash := m.ledger.appendLeaf(&leafInput{
-		kind: m.getDecidingLeafKind(attempt), commandID: identity.id, codeHash: attempt.CodeHash, requestHash: identity.requestHash,
-		seed: seed, unixNanos: outcome.UnixNanos, outcome: outcome, handler: c.handler.Name, home: c.command.Home,
+	leafIndex, leafHash := co.ledger.appendLeaf(&leafInput{
+		kind: co.getDecidingLeafKind(attempt), commandID: identity.ID, codeHash: attempt.CodeHash, requestHash: identity.RequestHash,
+		seed: seed, unixNanos: outcome.UnixNanos, outcome: outcome, handler: c.Handler.Name, home: c.Command.Home,
 		send: attempt.Send,
 	})
-	outcome.Decider = uint32(m.partition)
-	outcome.DeciderLeafIndex, outcome.DeciderLeafHash = leafIndex, leafHash[:]
+	outcome.Decider = uint32(co.partition)
+	co.scratch.deciderLeafHash = leafHash
+	outcome.DeciderLeafIndex, outcome.DeciderLeafHash = leafIndex, co.scratch.deciderLeafHash[:]
 	// A home that also decides applies its share with the outcome, later in this item.
-	if group.ID(attempt.Route[0]) != m.partition {
-		m.committer.applyChanges(m.selectShare(outcome, m.partition), attempt.CodeHash, leafIndex)
+	if group.ID(attempt.Route[0]) != co.partition {
+		co.committer.applyChanges(co.selectShare(outcome, co.partition), attempt.CodeHash, leafIndex)
 	}
 	return outcome
 }
 
 // selectShare returns outcome with only the changes on partition, and without the result.
 // The next call overwrites it.
-func (m *Machine) selectShare(outcome *corepb.Outcome, partition group.ID) *corepb.Outcome {
-	share := &m.scratch.share
+func (co *coordinator) selectShare(outcome *corepb.Outcome, partition group.ID) *corepb.Outcome {
+	share := &co.scratch.share
 	*share = corepb.Outcome{
 		Writes: share.Writes[:0], Intents: share.Intents[:0], CalleeCodeHashes: outcome.CalleeCodeHashes,
 		Status: outcome.Status, UnixNanos: outcome.UnixNanos, ReferenceVersion: outcome.ReferenceVersion,
 		Decider: outcome.Decider, DeciderLeafIndex: outcome.DeciderLeafIndex, DeciderLeafHash: outcome.DeciderLeafHash,
 	}
+	var entityPrefix []byte
+	isSelected := false
 	for _, write := range outcome.Writes {
-		if m.locator.GetRowPartition(write.Key) == partition {
+		if entityPrefix == nil || !bytes.HasPrefix(write.Key, entityPrefix) { // The writes of an entity are mostly adjacent.
+			entityPrefix, isSelected = write.Key[:bytes.IndexByte(write.Key, 0)+1], co.locator.GetRowPartition(write.Key) == partition
+		}
+		if isSelected {
 			share.Writes = append(share.Writes, write)
 		}
 	}
 	for _, intent := range outcome.Intents {
-		if m.locator.GetPartition(intent.Entity) == partition {
+		if co.locator.GetPartition(intent.Entity) == partition {
 			share.Intents = append(share.Intents, intent)
 		}
 	}
 	for _, send := range outcome.Sends {
-		if m.locator.GetPartition(send.Entity) == partition {
+		if co.locator.GetPartition(send.Entity) == partition {
 			share.Sends = append(share.Sends, send)
 		}
 	}
@@ -257,109 +238,109 @@ func (m *Machine) selectShare(outcome *corepb.Outcome, partition group.ID) *core
 }
 
 // distributeOutcome ends attempt on holders, of which the first is the home.
-func (m *Machine) distributeOutcome(attempt *corepb.Attempt, holders []uint32, outcome *corepb.Outcome) {
+func (co *coordinator) distributeOutcome(attempt *corepb.Attempt, holders []uint32, outcome *corepb.Outcome) {
 	// The home is last: if it is this partition, it may begin the next attempt,
 	// which must follow the outcomes on their channels.
 	for index, holder := range slices.Backward(holders) {
-		share := m.selectShare(outcome, group.ID(holder))
+		share := co.selectShare(outcome, group.ID(holder))
 		share.Home, share.Number, share.RetainsLocks = holders[0], attempt.Number, outcome.RetainsLocks
 		if index == 0 {
 			share.Result, share.Rejection, share.ThrottleNanos = outcome.Result, outcome.Rejection, outcome.ThrottleNanos
 			share.MissingRead, share.MissingReadRun, share.IsRescheduled = outcome.MissingRead, outcome.MissingReadRun, outcome.IsRescheduled
 		}
-		if group.ID(holder) == m.partition {
-			m.applyOutcome(share, nil)
+		if group.ID(holder) == co.partition {
+			co.applyOutcome(share, nil)
 		} else {
-			message := &corepb.ChannelMessage{Body: &corepb.ChannelMessage_Outcome{Outcome: share}}
-			hasReceipt := index == 0 && len(outcome.DeciderLeafHash) > 0 && m.isDecisionTheReceipt(attempt)
-			m.channels.queueMessage(group.ID(holder), message, hasReceipt)
+			hasReceipt := index == 0 && len(outcome.DeciderLeafHash) > 0 && co.isDecisionTheReceipt(attempt)
+			co.channels.SendOutcome(group.ID(holder), share, hasReceipt)
 		}
 	}
 }
 
 // applyOutcome applies this partition's share of an attempt and releases its locks.
 // Unless overload is nil, the attempt does not restart.
-func (m *Machine) applyOutcome(outcome *corepb.Outcome, overload *wire.Rejection) {
-	id := attemptID{group.ID(outcome.Home), outcome.Number}
-	held := m.holds.byAttempt[id]
+func (co *coordinator) applyOutcome(outcome *corepb.Outcome, overload *wire.Rejection) {
+	id := holds.AttemptID{Home: group.ID(outcome.Home), Number: outcome.Number}
+	held := co.holds.FindHold(id)
 	if held == nil {
 		// A second outcome releases retained locks. Otherwise only lost history
 		// removes a hold early, and the channel that carried its attempt reports that.
-		m.runUnlockedCallbacks(m.holds.unlockRetained(id))
+		co.runUnlockedCallbacks(co.holds.UnlockRetained(id))
 		return
 	}
 	switch {
 	case outcome.MissingRead == nil || overload != nil: // No restart follows. Only the home is told of a missing read.
-	case m.waiters.hasWaiterFor(held):
+	case co.waiters.HasWaiterFor(held):
 		// A restart would lock the entities again before the older attempt has resumed.
 		outcome.Status = corepb.OutcomeStatus_OUTCOME_STATUS_CONFLICT
-	case m.waiters.addWaiter(&corepb.ChannelMessage{Body: &corepb.ChannelMessage_Outcome{Outcome: outcome}},
+	case co.waiters.AddWaiter(&corepb.ChannelMessage{Body: &corepb.ChannelMessage_Outcome{Outcome: outcome}},
 		held.Attempt, state.GetRowEntity(outcome.MissingRead.Key)):
 		return
 	}
 	stepApplyOutcome.Record()
-	m.holds.removeHold(held)
+	co.holds.RemoveHold(held)
 	attempt := held.Attempt
 	switch {
-	case group.ID(outcome.Home) == m.partition:
+	case group.ID(outcome.Home) == co.partition:
 		if outcome.Status == corepb.OutcomeStatus_OUTCOME_STATUS_COMMITTED || outcome.MissingRead != nil {
-			m.holds.markOvertaken(attempt)
+			co.holds.MarkOvertaken(held)
 		}
-		completion := state.Completion{Attempt: attempt.Number, Result: m.finishAttempt(held, outcome, overload)}
+		completion := state.Completion{Attempt: attempt.Number, Result: co.finishAttempt(held, outcome, overload)}
 		if len(attempt.Command.Id) == 0 && len(attempt.Discovered) > 0 {
 			completion.QueryAttempt = attempt
 		}
-		m.entry.Applied.Completions = append(m.entry.Applied.Completions, completion)
+		co.entry.Applied.Completions = append(co.entry.Applied.Completions, completion)
 		if state.IsSent(attempt.Command.Id) {
-			m.sends.settleSendAttempt(attempt, outcome, completion.Result)
+			co.sends.settleSendAttempt(attempt, outcome, completion.Result)
 		}
 		if outcome.RetainsLocks || attempt.LockRetention != nil {
-			m.releaseUnusedLocks(attempt, outcome, completion.Result)
+			co.releaseUnusedLocks(attempt, outcome, completion.Result)
 		}
 	case outcome.RetainsLocks:
-		m.holds.retainLocks(attempt, held.LockedEntities)
+		co.holds.RetainLocks(attempt, held.LockedEntities)
 	case len(outcome.DeciderLeafHash) > 0:
-		m.committer.commitOutcome(&leafInput{
+		co.committer.commitOutcome(&leafInput{
 			kind: audit.KindParticipant, commandID: attempt.Command.Id, codeHash: attempt.CodeHash,
-			requestHash: held.identity.requestHash, seed: m.entry.DeriveSeed(), unixNanos: outcome.UnixNanos,
+			requestHash: held.Identity.RequestHash, seed: co.entry.DeriveSeed(), unixNanos: outcome.UnixNanos,
 			outcome: outcome, handler: attempt.Command.Handler, home: attempt.Command.Home, send: attempt.Send,
 		})
 	}
-	m.runUnlockedCallbacks(held.LockedEntities)
+	co.runUnlockedCallbacks(held.LockedEntities)
 }
 
 // runUnlockedCallbacks runs the callbacks that have waited for entities, except for those that are locked again.
-func (m *Machine) runUnlockedCallbacks(entities []string) {
+func (co *coordinator) runUnlockedCallbacks(entities []string) {
 	for _, entity := range entities {
-		m.callbacks.runPendingCallbacks(entity)
+		co.callbacks.runPendingCallbacks(entity)
 	}
 }
 
 // finishAttempt runs on the home. It answers the command, or restarts it with one more read.
-func (m *Machine) finishAttempt(held *hold, outcome *corepb.Outcome, overload *wire.Rejection) state.Result {
+func (co *coordinator) finishAttempt(held *holds.Hold, outcome *corepb.Outcome, overload *wire.Rejection) state.Result {
 	attempt := held.Attempt
-	resolved, refusal := findHandler(attempt.Command, m.modules.GetVersion(attempt.CodeHash))
+	resolved := &co.scratch.finishedCall
+	refusal := resolved.SetHandler(attempt.Command, co.modules.GetVersion(attempt.CodeHash))
 	needsRestart := outcome.Status == corepb.OutcomeStatus_OUTCOME_STATUS_MISSING_READ &&
 		attempt.RestartCount < maxRestartCount
 	if needsRestart {
-		resolved, refusal = m.calls.resolveAttempt(&m.scratch.planner.resolver, attempt)
+		refusal = co.calls.ResolveAttempt(resolved, &co.scratch.planner.resolver, attempt)
 	}
-	if refusal.Code != wire.Code_CODE_OK {
-		m.store.RecordFault(fmt.Errorf("attempt %d no longer resolves: %s", attempt.Number, refusal.Message))
-		return refusal
+	if refusal != nil {
+		co.store.RecordFault(fmt.Errorf("attempt %d no longer resolves: %s", attempt.Number, refusal.Message))
+		return *refusal
 	}
-	resolved.send, resolved.homeSequence = attempt.Send, attempt.HomeSequence
+	resolved.Send, resolved.HomeSequence = attempt.Send, attempt.HomeSequence
 	switch {
 	case !needsRestart:
-	case !resolved.isQuery() && m.dedup.isBeforeFence(attempt.Command.Id):
+	case !resolved.IsQuery() && co.dedup.isBeforeFence(attempt.Command.Id):
 		outcome.Status = corepb.OutcomeStatus_OUTCOME_STATUS_TOO_OLD
 	case overload != nil:
 		outcome.Status, outcome.Rejection = corepb.OutcomeStatus_OUTCOME_STATUS_THROTTLED, overload
 	default:
 		stepRestartAttempt.Record()
-		return m.beginAttempt(&resolved, held.identity, planRestart(attempt, outcome))
+		return co.beginAttempt(resolved, held.Identity, planRestart(attempt, outcome))
 	}
-	return m.finishCall(&resolved, held.identity, outcome, m.entry.DeriveSeed(), "")
+	return co.finishCall(resolved, held.Identity, outcome, co.entry.DeriveSeed(), "")
 }
 
 // planRestart returns the argument of beginAttempt that follows an attempt with a missing read.

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/nivara-health/quorate/sdk/limits"
+
 	"github.com/stretchr/testify/require"
 
 	"github.com/nivara-health/quorate/internal/contract/execution"
@@ -13,6 +15,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/core/coretest"
+	"github.com/nivara-health/quorate/internal/core/holds"
 	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/audit"
 )
@@ -108,7 +111,7 @@ func TestOldBatchesChangeNothingInALaterAttempt(t *testing.T) {
 
 func TestStalledDeciderStrandsBoundedLocks(t *testing.T) {
 	c := newTestCluster(t, 0, 1, 2)
-	for index := range maxAttemptsPerRoute {
+	for index := range holds.MaxAttemptsPerRoute {
 		require.NotZero(t, c.submit(c.newCommand("get:b/1:a", fmt.Sprint("a/", index), "b/1")).PendingAttempt)
 	}
 	require.Equal(t, wire.Code_CODE_OVERLOADED, c.submit(c.newCommand("get:b/1:a", "a/x", "b/1")).Code)
@@ -140,7 +143,7 @@ func TestRestartedAttemptRunsAtTheCurrentTime(t *testing.T) {
 func TestLargeDeclaredRowsAreOnlyHints(t *testing.T) {
 	c := newTestCluster(t, 0, 1)
 	for index := range coretest.WideRowCount {
-		c.run(fmt.Sprintf("fill:a/1:%d:%d", index, maxValueBytes), "a/1")
+		c.run(fmt.Sprintf("fill:a/1:%d:%d", index, limits.MaxValueBytes), "a/1")
 	}
 	command := c.newCommand("add:a/1:0 add:a/1:63 add:b/1:a", "a/1", "b/1")
 	command.Handler = "wide"
@@ -149,13 +152,13 @@ func TestLargeDeclaredRowsAreOnlyHints(t *testing.T) {
 
 func TestReadLimitIsTheSameUnderEveryPlacement(t *testing.T) {
 	var steps []string
-	for index := range maxUndeclaredReadCount {
+	for index := range limits.MaxUndeclaredReadCount {
 		steps = append(steps, fmt.Sprint("get:a/1:", index))
 	}
 	script := strings.Join(steps, " ")
 	for _, decider := range []group.ID{0, 1} {
 		c := newTestCluster(t, 0, decider)
-		require.Len(t, strings.Fields(c.run(script, "a/1", "b/1")), maxUndeclaredReadCount)
+		require.Len(t, strings.Fields(c.run(script, "a/1", "b/1")), limits.MaxUndeclaredReadCount)
 		require.Equal(t, execution.RejectionHandlerError, c.run(script+" get:a/1:last", "a/1", "b/1"))
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/core/holds"
 	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/version"
 )
@@ -97,7 +98,7 @@ func TestWaiterEndsWhenAnOlderOneTakesItsLock(t *testing.T) {
 func TestNothingWaitsForAStrandedLock(t *testing.T) {
 	c := newTestCluster(t, 0, 1, 2)
 	getResult := c.startWaiter()
-	c.advanceTime(maxAwaitedLockAgeNanos)
+	c.advanceTime(holds.MaxAwaitedLockAgeNanos)
 	c.applyItems(1)
 	c.deliver(1, 0)
 	require.True(t, getResult().Conflict)
@@ -109,7 +110,7 @@ func TestWaiterDoesNotStallItsRoute(t *testing.T) {
 	c := newTestCluster(t, 0, 1, 2)
 	c.startWaiter()
 	for range 4 {
-		c.advanceTime(stalledRouteNanos / 2)
+		c.advanceTime(holds.StalledRouteNanos / 2)
 		getResult := c.startCommand(c.newTransfer("a/2", "b/2"))
 		c.deliver(0, 1)
 		c.deliver(1, 0)
@@ -142,14 +143,14 @@ func TestWaiterThatLostHistoryHasDecidedIsTooOld(t *testing.T) {
 
 func TestWaiterCountIsBounded(t *testing.T) {
 	c := newTestCluster(t, 0, 1, 2)
-	for index := range maxWaiterCount {
+	for index := range holds.MaxWaiterCount {
 		c.submit(c.newCommand("add:b/1:a", fmt.Sprint("a/", index), "b/1"))
 		c.submit(c.newCommand("add:b/1:a", fmt.Sprint("c/", index), "b/1"))
 	}
 	c.submit(c.newTransfer("b/1", "c/x"))
 	c.deliver(0, 1)
 	c.deliver(2, 1)
-	require.Equal(t, maxWaiterCount, c.countWaiters(1))
+	require.Equal(t, holds.MaxWaiterCount, c.countWaiters(1))
 	c.deliverAll()
-	require.Equal(t, fmt.Sprint(maxWaiterCount+1), c.run("get:b/1:a", "b/1"))
+	require.Equal(t, fmt.Sprint(holds.MaxWaiterCount+1), c.run("get:b/1:a", "b/1"))
 }

@@ -118,8 +118,8 @@ func (f *claimsFixture) callJSON(name, request string) string {
 	require.NoError(f.t, err)
 	for _, address := range f.readRows {
 		require.True(f.t, strings.HasPrefix(address, accesses[len(accesses)-1].Entity+" ") ||
-			slices.ContainsFunc(accesses[0].Rows, func(row schema.RowKey) bool {
-				return address == accesses[0].Entity+" "+row.Table+" "+row.Key
+			slices.ContainsFunc(accesses[0].RowKeys, func(rowKey []byte) bool {
+				return address == strings.Replace(string(rowKey[1:]), "\x00", " ", 2)
 			}), "%s reads the undeclared row %q", name, address)
 	}
 	if outcome.Rejection != nil {

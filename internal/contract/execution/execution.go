@@ -47,6 +47,8 @@ type Invocation struct {
 	IsCall bool
 	// ReferenceAccess reaches only a module that has reference tables.
 	ReferenceAccess ReferenceAccess
+	// ResultBuffer is empty. Outcome.Result may use its capacity.
+	ResultBuffer []byte
 }
 
 // Outcome is a handler's result or, if Rejection is set, its rejection.

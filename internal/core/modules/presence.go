@@ -15,19 +15,19 @@ const maxUnknownFieldCount = 256
 type unknownFieldKey struct{ module, handler, fieldNumbers string }
 
 // CheckActiveHandler applies the rules that only the home's active version can:
-// the sender may have encoded command with a catalog of any age.
-func (t *Table) CheckActiveHandler(command *wire.Command, handler *schema.Handler) state.Result {
+// the sender may have encoded command with a catalog of any age. It returns nil or the refusal.
+func (t *Table) CheckActiveHandler(command *wire.Command, handler *schema.Handler) *state.Result {
 	if handler.HiddenFromClients {
-		return state.NewRefusal(wire.Code_CODE_NOT_FOUND, "only a module can send command %s", handler.Name)
+		return new(state.NewRefusal(wire.Code_CODE_NOT_FOUND, "only a module can send command %s", handler.Name))
 	}
 	err := handler.CheckPresence(command.FieldPresence)
 	if err == nil {
-		return state.Result{}
+		return nil
 	}
 	if unknown, isUnknown := errors.AsType[*schema.UnknownFieldError](err); isUnknown {
 		err = t.describeUnknownField(command, unknown)
 	}
-	return state.NewRefusal(wire.Code_CODE_INVALID_REQUEST, "%v", err)
+	return new(state.NewRefusal(wire.Code_CODE_INVALID_REQUEST, "%v", err))
 }
 
 // describeUnknownField names the field as the first staged version does that has it. It compiles and retains no manifest.

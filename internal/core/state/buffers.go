@@ -7,7 +7,7 @@ import (
 // Buffers is working memory. Nothing in it is state, and nothing that points into it may outlive one call of a Machine.
 type Buffers struct {
 	Digester                              audit.Digester
-	KeyBuffer, valueBuffer, MessageBuffer []byte
+	KeyBuffer, ValueBuffer, MessageBuffer []byte
 	CodeHashes                            []audit.Hash
 	checksumBuffer                        []byte
 }
@@ -17,7 +17,7 @@ type BufferSlot struct{ *Buffers }
 
 // ReleaseLargeBuffers drops the buffers above MaxReusedBufferBytes.
 func (s *Buffers) ReleaseLargeBuffers() {
-	s.KeyBuffer, s.valueBuffer = ResetBuffer(s.KeyBuffer), ResetBuffer(s.valueBuffer)
+	s.KeyBuffer, s.ValueBuffer = ResetBuffer(s.KeyBuffer), ResetBuffer(s.ValueBuffer)
 	s.MessageBuffer, s.checksumBuffer = ResetBuffer(s.MessageBuffer), ResetBuffer(s.checksumBuffer)
 }
 

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"encoding/binary"
 
+	"github.com/nivara-health/quorate/internal/library/schema"
+
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/kv"
 )
@@ -59,16 +61,8 @@ const RowFormat = 1
 // EffectKeyTable holds the effect keys that an entity has emitted. No module can name it.
 const EffectKeyTable = ""
 
-type text interface{ string | []byte }
-
-// AppendRowKey appends the key of a row of an entity.
-func AppendRowKey[T text](buffer []byte, entity, table, key T) []byte {
-	buffer = append(append(append(buffer, RowPrefix), entity...), 0)
-	return append(append(append(buffer, table...), 0), key...)
-}
-
 // MakeLockKey returns the key of a row that never exists. Reading it locks entity.
-func MakeLockKey(entity string) []byte { return AppendRowKey(nil, entity, EffectKeyTable, "") }
+func MakeLockKey(entity string) []byte { return kv.AppendRowKey(nil, entity, EffectKeyTable, "") }
 
 // GetRowEntity returns the entity in a row's key.
 func GetRowEntity(key []byte) string { return string(key[1:bytes.IndexByte(key, 0)]) }
@@ -127,4 +121,12 @@ func GetRowTable(key []byte) []byte {
 	_, rest, _ := bytes.Cut(key, []byte{0})
 	table, _, _ := bytes.Cut(rest, []byte{0})
 	return table
+}
+
+// ReferenceOwnerEntity is on the owner of the reference tables, and is locked during a publication. No module can name its type.
+const ReferenceOwnerEntity = "reference tables:" + schema.ReferenceEntityID
+
+// AppendReferenceKey appends the key of a row in this partition's copy of table.
+func AppendReferenceKey(buffer, table, key []byte) []byte {
+	return append(append(append(append(buffer, ReferencePrefix), table...), 0), key...)
 }

@@ -38,3 +38,14 @@ func (l *Locator) AreAllLocal(accesses []schema.Access) bool {
 	}
 	return true
 }
+
+// AreAllLocalWith is AreAllLocal, given a placement group that is local. Most requests stay within one.
+func (l *Locator) AreAllLocalWith(localGroup string, accesses []schema.Access) bool {
+	for index := range accesses {
+		placementGroup := placement.GetGroup(accesses[index].Entity)
+		if placementGroup != localGroup && l.Placement.GetGroupPartition(placementGroup) != l.Partition {
+			return false
+		}
+	}
+	return true
+}

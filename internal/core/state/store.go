@@ -82,8 +82,8 @@ func (s *Store) ReadAliasedRecord(key []byte, record interface{ UnmarshalVTUnsaf
 
 // WriteRecord stores the encoding of record under key.
 func (s *Store) WriteRecord(key []byte, record wire.Message) {
-	s.buffers.valueBuffer = wire.MarshalInto(ResetBuffer(s.buffers.valueBuffer), record)
-	s.Set(key, s.buffers.valueBuffer)
+	s.buffers.ValueBuffer = wire.MarshalInto(ResetBuffer(s.buffers.ValueBuffer), record)
+	s.Set(key, s.buffers.ValueBuffer)
 }
 
 // ApplyWrite stores a row, or deletes it if its value is empty.
@@ -110,15 +110,9 @@ func ReadAll[T any, P interface {
 	return records
 }
 
-// PerformRead returns the local rows that read selects. A range read stops
+// ReadRange returns the local rows that a range read selects. It stops
 // early once it has passed the handler's limit on bytes read.
-func (s *Store) PerformRead(read *corepb.Read) []*corepb.Row {
-	if read.Limit == 0 {
-		if value := s.Get(read.Key); value != nil {
-			return []*corepb.Row{{Value: value}}
-		}
-		return nil
-	}
+func (s *Store) ReadRange(read *corepb.Read) []*corepb.Row {
 	var rows []*corepb.Row
 	byteCount := 0
 	s.Scan(read.Key, read.End, func(key, value []byte) bool {

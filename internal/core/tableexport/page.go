@@ -40,7 +40,7 @@ func (p *Page) LimitJSONBytes(fields modules.RowFields) {
 	var rowKey, converted []byte
 	keptRows, jsonBytes := make([]byte, 0, len(p.Rows)), 0
 	for row, err := range feed.DecodeRows(p.Rows) {
-		if rowKey = state.AppendRowKey(rowKey[:0], string(row.Entity), string(row.Table), string(row.Key)); jsonBytes >= feed.MaxPageJSONBytes {
+		if rowKey = kv.AppendRowKey(rowKey[:0], string(row.Entity), string(row.Table), string(row.Key)); jsonBytes >= feed.MaxPageJSONBytes {
 			p.Rows, p.NextKey = keptRows, rowKey
 			return
 		}
@@ -101,7 +101,7 @@ func (r *pageReader) scanRows(start, end []byte, tableNames map[string]bool) (se
 		if table := state.GetRowTable(key); tableNames[string(table)] {
 			r.Rows, skippedCount = feed.AppendRow(r.Rows, key[1:], r.checksums.VerifyValue(key, stored)[1:]), 0
 		} else if skippedCount++; skippedCount == maxSkippedRowCount {
-			seekKey = kv.GetPrefixEnd(state.AppendRowKey(nil, state.GetRowEntity(key), string(table), ""))
+			seekKey = kv.GetPrefixEnd(kv.AppendRowKey(nil, state.GetRowEntity(key), string(table), ""))
 		}
 		return seekKey == nil
 	})

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
@@ -202,5 +203,5 @@ func encodeRequest(version *schema.Module, kind wire.HandlerKind, name string, j
 	if err != nil {
 		return encodedRequest{}, newError(wire.Code_CODE_INVALID_REQUEST, "%v", err)
 	}
-	return encodedRequest{payload: payload, presence: presence, home: accesses[0].Entity}, nil
+	return encodedRequest{payload: payload, presence: presence, home: strings.Clone(accesses[0].Entity)}, nil
 }

@@ -4,6 +4,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/nivara-health/quorate/internal/contract/kv"
+
 	"github.com/stretchr/testify/require"
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
@@ -115,8 +117,8 @@ func resolveWithCalls(t *testing.T, requestJSON string, manifests ...*wire.Manif
 func TestResolveExpandsDeclaredCalls(t *testing.T) {
 	a := addCallDeclaration(newCallingManifest("a", "b"), "id=x/{id}", "key={key}")
 	b := addCallDeclaration(addCallDeclaration(newCallingManifest("b", "c"), "id={key:2}"), "key={key}")
-	rows := []schema.RowKey{{Table: "rows", Key: "key"}}
-	require.Equal(t, []schema.Access{{"a:1", rows}, {"b:x/1", rows}, {"c:ke", rows[:0]}},
+	listRows := func(entity string) [][]byte { return [][]byte{kv.AppendRowKey(nil, entity, "rows", "key")} }
+	require.Equal(t, []schema.Access{{"a:1", listRows("a:1")}, {"b:x/1", listRows("b:x/1")}, {"c:ke", [][]byte{}}},
 		resolveWithCalls(t, `{"id":"1","key":"key"}`, a, b, newCallingManifest("c")))
 	require.Len(t, resolveWithCalls(t, `{"id":"1","key":""}`, a, b, newCallingManifest("c")), 2)
 	require.Len(t, resolveWithCalls(t, `{"id":"1","key":"key"}`, a), 1)

@@ -7,7 +7,7 @@ import (
 	"math"
 	"unicode/utf8"
 
-	"google.golang.org/protobuf/encoding/protowire"
+	"github.com/nivara-health/quorate/internal/library/protofield"
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
 )
@@ -15,6 +15,7 @@ import (
 var (
 	errMalformedVarint = errors.New("varint is truncated or not minimal")
 	errTruncated       = errors.New("value is truncated")
+	errZeroValue       = errors.New("zero value must be omitted")
 	errInvalidUTF8     = errors.New("string is not valid UTF-8")
 )
 
@@ -24,11 +25,12 @@ type captures [MaxTemplateFields][]byte
 // validateStruct checks that encoded is the canonical form of a struct. Equal
 // values then have equal bytes, on which the request hash of dedup relies.
 func validateStruct(fields []compiledField, encoded []byte, captured *captures) error {
-	fieldIndex := 0
-	for len(encoded) > 0 {
-		tag, tagLength := consumeMinimalVarint(encoded)
-		if tagLength < 0 {
-			return errMalformedVarint
+	for offset, fieldIndex := 0, 0; offset < len(encoded); {
+		tag := uint64(encoded[offset])
+		if offset++; tag >= 0x80 {
+			if tag, offset = readMinimalVarint(encoded, offset-1); offset < 0 {
+				return errMalformedVarint
+			}
 		}
 		for fieldIndex < len(fields) && fields[fieldIndex].tag < tag {
 			fieldIndex++
@@ -37,54 +39,65 @@ func validateStruct(fields []compiledField, encoded []byte, captured *captures) 
 			return fmt.Errorf("field number %d is unknown, mistyped, repeated or out of order", tag>>3)
 		}
 		field := &fields[fieldIndex]
-		valueLength, isZero, err := validateValue(field, encoded[tagLength:], captured)
+		var value uint64
+		var err error
+		if field.kind != wire.FieldKind_FIELD_KIND_FLOAT {
+			value, offset = readMinimalVarint(encoded, offset)
+		}
+		switch {
+		case offset < 0:
+			err = errMalformedVarint
+		case tag%protofield.Number == protofield.Varint:
+			if value > field.maxValue {
+				err = newRangeError(field.Field)
+			}
+		case field.kind == wire.FieldKind_FIELD_KIND_FLOAT:
+			value, err = validateFloatField(field, encoded[offset:])
+			offset += 8
+		case value > uint64(len(encoded)-offset):
+			err = errTruncated
+		default:
+			content := encoded[offset : offset+int(value)]
+			switch offset += len(content); {
+			case field.kind == wire.FieldKind_FIELD_KIND_STRUCT:
+				err = validateStruct(field.children, content, captured)
+			case field.kind == wire.FieldKind_FIELD_KIND_STRING && !isASCII(content) && !utf8.Valid(content):
+				err = errInvalidUTF8
+			case field.captureIndex >= 0:
+				captured[field.captureIndex] = content
+			}
+		}
+		if err == nil && !field.isRepeated {
+			if fieldIndex++; value == 0 {
+				err = errZeroValue
+			}
+		}
 		if err != nil {
 			return prefixPath(field.Name, err)
 		}
-		if !field.Repeated {
-			if isZero {
-				return prefixPath(field.Name, errors.New("zero value must be omitted"))
-			}
-			fieldIndex++
-		}
-		encoded = encoded[tagLength+valueLength:]
 	}
 	return nil
 }
 
-// validateValue checks the value at the start of encoded.
-func validateValue(field *compiledField, encoded []byte, captured *captures) (length int, isZero bool, err error) {
-	if field.Kind == wire.FieldKind_FIELD_KIND_FLOAT {
-		if len(encoded) < 8 {
-			return 0, false, errTruncated
-		}
-		bits := binary.LittleEndian.Uint64(encoded)
-		return 8, bits == 0, validateFloat(math.Float64frombits(bits), field.BitSize)
+// isASCII is inlined, and spares most strings the call of utf8.Valid.
+func isASCII(text []byte) bool {
+	var bits uint64
+	for ; len(text) >= 8; text = text[8:] {
+		bits |= binary.LittleEndian.Uint64(text)
 	}
-	value, length := consumeMinimalVarint(encoded)
-	if length < 0 {
-		return 0, false, errMalformedVarint
+	for _, character := range text {
+		bits |= uint64(character)
 	}
-	if protowire.Type(field.tag&7) == protowire.VarintType {
-		// Zigzag encoding maps a signed integer onto an unsigned one of the same size.
-		if value>>max(field.BitSize, 1) != 0 {
-			err = newRangeError(field.Field)
-		}
-		return length, value == 0, err
+	return bits&0x8080808080808080 == 0
+}
+
+// validateFloatField checks the value at the start of encoded.
+func validateFloatField(field *compiledField, encoded []byte) (bits uint64, err error) {
+	if len(encoded) < 8 {
+		return 0, errTruncated
 	}
-	if value > uint64(len(encoded)-length) {
-		return 0, false, errTruncated
-	}
-	content := encoded[length : length+int(value)]
-	switch {
-	case field.Kind == wire.FieldKind_FIELD_KIND_STRUCT:
-		err = validateStruct(field.children, content, captured)
-	case field.Kind == wire.FieldKind_FIELD_KIND_STRING && !utf8.Valid(content):
-		err = errInvalidUTF8
-	case field.captureIndex >= 0:
-		captured[field.captureIndex] = content
-	}
-	return length + len(content), value == 0, err
+	bits = binary.LittleEndian.Uint64(encoded)
+	return bits, validateFloat(math.Float64frombits(bits), field.BitSize)
 }
 
 func validateFloat(value float64, bitSize uint32) error {
@@ -98,16 +111,12 @@ func validateFloat(value float64, bitSize uint32) error {
 	return nil
 }
 
-// consumeMinimalVarint returns a negative length for a malformed or padded varint.
-func consumeMinimalVarint(encoded []byte) (value uint64, length int) {
-	if len(encoded) > 0 && encoded[0] < 0x80 {
-		return uint64(encoded[0]), 1
+// readMinimalVarint returns a negative end for a malformed or padded varint.
+func readMinimalVarint(encoded []byte, offset int) (value uint64, end int) {
+	if value, end = protofield.ReadVarint(encoded, offset); end > offset+1 && encoded[end-1] == 0 {
+		end = -1
 	}
-	value, length = protowire.ConsumeVarint(encoded)
-	if length < 0 || encoded[length-1] == 0 {
-		return 0, -1
-	}
-	return value, length
+	return value, end
 }
 
 func newRangeError(field *wire.Field) error {

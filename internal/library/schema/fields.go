@@ -13,12 +13,17 @@ import (
 )
 
 // compiledField is a validated field. A struct's fields are sorted by number.
+// It repeats what the validation of a request needs, which then does not load Field.
 type compiledField struct {
 	*wire.Field
-	tag      uint64
+	tag uint64
+	// maxValue bounds a varint. Zigzag encoding maps a signed integer onto an unsigned one of the same size.
+	maxValue uint64
 	children []compiledField
+	kind     wire.FieldKind
 	// captureIndex locates the field's value among a handler's template inputs; -1 if unused.
-	captureIndex int
+	captureIndex           int8
+	isRepeated, isOptional bool
 }
 
 func compileStruct(fields []*wire.Field, depth int) ([]compiledField, error) {
@@ -38,7 +43,10 @@ func compileStruct(fields []*wire.Field, depth int) ([]compiledField, error) {
 		if err != nil {
 			return nil, prefixPath(fmt.Sprintf("%.64s", field.GetName()), err)
 		}
-		compiled[index] = compiledField{Field: field, tag: getTag(field), children: children, captureIndex: -1}
+		compiled[index] = compiledField{
+			Field: field, tag: getTag(field), maxValue: 1<<max(field.BitSize, 1) - 1, children: children,
+			kind: field.Kind, captureIndex: -1, isRepeated: field.Repeated, isOptional: field.Optional,
+		}
 	}
 	slices.SortFunc(compiled, func(a, b compiledField) int { return cmp.Compare(a.Number, b.Number) })
 	return compiled, nil

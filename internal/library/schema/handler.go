@@ -4,7 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
+	"unsafe"
+
+	"github.com/nivara-health/quorate/internal/contract/kv"
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/library/placement"
@@ -16,8 +18,11 @@ const (
 	MaxPayloadBytes = limits.MaxRequestBytes
 	// maxHintKeyBytes bounds the row keys that Resolve returns. Declared rows
 	// are hints, so leaving one out changes no result.
-	maxHintKeyBytes    = 1024
-	maxTextChunkBytes  = 4096
+	maxHintKeyBytes = 1024
+	// typicalKeyBytes sizes the first buffer of a Resolver.
+	typicalKeyBytes = 64
+	// maxReusedTextBytes bounds the buffer that Reset keeps.
+	maxReusedTextBytes = 256 << 10
 	maxEntityNameBytes = MaxNameBytes + 1 + placement.MaxEntityIDBytes
 )
 
@@ -35,41 +40,58 @@ type Handler struct {
 	rowCount     int
 }
 
+// entityTemplate is the compiled plan of one entity declaration.
 type entityTemplate struct {
-	// name expands to "type:id".
-	name    template
-	rowKeys []template
+	// name expands to "type:id", in which the ID begins at idOffset.
+	name     template
+	idOffset int
+	rows     []rowTemplate
+}
+
+type rowTemplate struct {
+	// infix is what a store key has between the entity and the row's key.
+	infix string
+	key   template
 }
 
 // Access is a declared entity, "type:id", with the rows that the handler expects to read.
 type Access struct {
 	Entity string
-	Rows   []RowKey
+	// RowKeys are results of kv.AppendRowKey.
+	RowKeys [][]byte
 }
-
-// RowKey names one row of an entity.
-type RowKey struct{ Table, Key string }
 
 // Resolve validates that payload is a canonical request, and returns one Access
 // for each of h's own entity declarations, in order; two of them may name the same entity.
 // The result does not alias payload.
 func (h *Handler) Resolve(payload []byte) ([]Access, error) {
-	resolver := Resolver{accesses: make([]Access, 0, len(h.entities)), rows: make([]RowKey, 0, h.rowCount)}
+	resolver := Resolver{
+		text:     make([]byte, 0, typicalKeyBytes*(len(h.entities)+h.rowCount)),
+		accesses: make([]Access, 0, len(h.entities)), rowKeys: make([][]byte, 0, h.rowCount),
+	}
 	return resolver.Resolve(h, payload)
 }
 
-// Resolver resolves many requests with few allocations.
+// Resolver resolves many requests without allocating.
 type Resolver struct {
-	// text is never overwritten, so the strings of an Access stay valid.
-	text     strings.Builder
+	// text has the entities and the row keys. Only Reset overwrites it.
+	text     []byte
 	accesses []Access
-	rows     []RowKey
+	rowKeys  [][]byte
 	// arguments is a stack with the captures of each callee that is being expanded.
 	arguments []captures
 }
 
-// Reset invalidates the slices that Resolve has returned.
-func (r *Resolver) Reset() { r.accesses, r.rows = r.accesses[:0], r.rows[:0] }
+// Reset invalidates what Resolve has returned, including the strings.
+func (r *Resolver) Reset() {
+	if cap(r.text) > maxReusedTextBytes {
+		*r = Resolver{}
+	}
+	r.text, r.accesses, r.rowKeys = r.text[:0], r.accesses[:0], r.rowKeys[:0]
+}
+
+// ListRowKeys returns the row keys of every Access since the last Reset.
+func (r *Resolver) ListRowKeys() [][]byte { return r.rowKeys }
 
 // ValidateRequest checks that payload is a canonical request.
 func (h *Handler) ValidateRequest(payload []byte) error { return h.captureFields(payload, &captures{}) }
@@ -93,7 +115,6 @@ func (r *Resolver) ResolveWithCalls(h *Handler, payload []byte, linkage Linkage)
 	if err := h.captureFields(payload, &captured); err != nil {
 		return nil, err
 	}
-	r.reserveText(h.getExpandedLength(&captured))
 	firstAccess, expansion := len(r.accesses), callExpansion{linkage, MaxEntityDeclarations - len(h.entities)}
 	for index := range h.entities {
 		if err := r.addAccess(h, index, &captured, 0); err != nil {
@@ -107,41 +128,33 @@ func (r *Resolver) ResolveWithCalls(h *Handler, payload []byte, linkage Linkage)
 	return slices.Clip(r.accesses[firstAccess:]), nil
 }
 
-func (r *Resolver) reserveText(length int) {
-	if r.text.Cap()-r.text.Len() < length {
-		length = max(length, min(2*r.text.Cap(), maxTextChunkBytes))
-		r.text.Reset()
-		r.text.Grow(length)
-	}
-}
-
 // addAccess expands one entity declaration, without the rows whose keys use a capture in unknown.
 func (r *Resolver) addAccess(h *Handler, entityIndex int, captured *captures, unknown captureSet) error {
-	entity, declaration := &h.entities[entityIndex], h.Entities[entityIndex]
-	name := entity.name.expand(&r.text, captured)
-	if err := placement.ValidateEntityID(name[len(declaration.EntityType)+1:]); err != nil {
+	entity := &h.entities[entityIndex]
+	if length := entity.name.getLength(captured); length > maxEntityNameBytes {
+		return placement.ValidateEntityIDLength(length - entity.idOffset)
+	}
+	// The first row key begins with the entity's name, and the others copy that beginning.
+	start, firstRow := len(r.text), len(r.rowKeys)
+	text := entity.name.appendText(append(r.text, kv.RowPrefix), captured)
+	prefix := text[start:]
+	name := unsafe.String(&prefix[1], len(prefix)-1)
+	if err := placement.ValidateEntityID(name[entity.idOffset:]); err != nil {
 		return err
 	}
-	firstRow := len(r.rows)
-	for rowIndex, key := range entity.rowKeys {
-		if key.getLength(captured) <= maxHintKeyBytes && !key.usesAny(unknown) {
-			r.rows = append(r.rows, RowKey{declaration.Rows[rowIndex].Table, key.expand(&r.text, captured)})
+	for index := range entity.rows {
+		row := &entity.rows[index]
+		if row.key.getLength(captured) > maxHintKeyBytes || unknown != 0 && row.key.usesAny(unknown) {
+			continue
 		}
+		if len(r.rowKeys) > firstRow {
+			start, text = len(text), append(text, prefix...)
+		}
+		text = row.key.appendText(append(text, row.infix...), captured)
+		r.rowKeys = append(r.rowKeys, text[start:len(text):len(text)])
 	}
-	r.accesses = append(r.accesses, Access{Entity: name, Rows: slices.Clip(r.rows[firstRow:])})
+	r.text, r.accesses = text, append(r.accesses, Access{Entity: name, RowKeys: slices.Clip(r.rowKeys[firstRow:])})
 	return nil
-}
-
-// getExpandedLength bounds the text that a valid request expands to.
-func (h *Handler) getExpandedLength(captured *captures) int {
-	length := 0
-	for _, entity := range h.entities {
-		length += min(entity.name.getLength(captured), maxEntityNameBytes)
-		for _, key := range entity.rowKeys {
-			length += min(key.getLength(captured), maxHintKeyBytes)
-		}
-	}
-	return length
 }
 
 func (h *Handler) compileEntities(module *Module) error {
@@ -154,7 +167,7 @@ func (h *Handler) compileEntities(module *Module) error {
 			return fmt.Errorf("entity %.64q: %w", declaration.GetEntityType(), err)
 		}
 		h.entities = append(h.entities, entity)
-		h.rowCount += len(entity.rowKeys)
+		h.rowCount += len(entity.rows)
 	}
 	return h.compileCalls(module)
 }
@@ -172,6 +185,7 @@ func (h *Handler) compileEntity(module *Module, declaration *wire.EntityDeclarat
 		return entity, err
 	}
 	entity.name[0].literal = placement.FormatEntity(declaration.EntityType, entity.name[0].literal)
+	entity.idOffset = len(placement.FormatEntity(declaration.EntityType, ""))
 	for _, row := range declaration.Rows {
 		if module.GetTables(declaration.EntityType)[row.GetTable()] == nil {
 			return entity, fmt.Errorf("table %.64q is not declared", row.GetTable())
@@ -180,7 +194,7 @@ func (h *Handler) compileEntity(module *Module, declaration *wire.EntityDeclarat
 		if err != nil {
 			return entity, err
 		}
-		entity.rowKeys = append(entity.rowKeys, key)
+		entity.rows = append(entity.rows, rowTemplate{string(kv.AppendRowKey(nil, "", row.Table, "")[1:]), key})
 	}
 	return entity, nil
 }

@@ -27,18 +27,18 @@ func TestResolveExpandsTemplates(t *testing.T) {
 	accesses, err := handler.Resolve(payload)
 	require.NoError(t, err)
 	require.Equal(t, []Access{
-		{Entity: "member:r01/M17", Rows: []RowKey{{"totals", "y2027"}, {"claims", "C-000001"}}},
-		{Entity: "provider:r02/P3", Rows: []RowKey{{"ledger", ""}}},
+		{Entity: "member:r01/M17", RowKeys: [][]byte{[]byte("rmember:r01/M17\x00totals\x00y2027"), []byte("rmember:r01/M17\x00claims\x00C-000001")}},
+		{Entity: "provider:r02/P3", RowKeys: [][]byte{[]byte("rprovider:r02/P3\x00ledger\x00")}},
 	}, accesses)
 	require.LessOrEqual(t, testing.AllocsPerRun(100, func() { _, _ = handler.Resolve(payload) }), 3.0)
 
 	accesses, err = handler.Resolve(encodeClaim(t, "2027-01-05", "20", "C-000001", strings.Repeat("x", maxHintKeyBytes+1)))
 	require.NoError(t, err)
-	require.Equal(t, []RowKey{{"totals", "y20"}}, accesses[0].Rows)
+	require.Equal(t, [][]byte{[]byte("rmember:r01/M17\x00totals\x00y20")}, accesses[0].RowKeys)
 }
 
 func TestResolveValidatesEntityIDs(t *testing.T) {
-	for _, id := range []string{"", `SECRET\n`, strings.Repeat("SECRET", 50)} {
+	for _, id := range []string{"", `SECRET\n`, strings.Repeat("SECRET", 50), strings.Repeat("SECRET", 5000)} {
 		_, err := compileSubmit(t).Resolve(encodeClaim(t, "r02/P3", id))
 		require.ErrorContains(t, err, "provider entity {provider_id}: entity ID")
 		require.NotContains(t, err.Error(), "SECRET")
@@ -66,8 +66,10 @@ func TestResolveRefusesNonCanonicalPayloads(t *testing.T) {
 func BenchmarkResolve(b *testing.B) {
 	handler, payload := compileSubmit(b), encodeClaim(b)
 	b.ReportAllocs()
+	var resolver Resolver
 	for b.Loop() {
-		_, _ = handler.Resolve(payload)
+		resolver.Reset()
+		_, _ = resolver.Resolve(handler, payload)
 	}
 }
 

@@ -66,14 +66,13 @@ func (r *Resolver) expandCalls(
 // It also omits a reference table, which a callee reads wherever it runs.
 func (r *Resolver) expandCallee(expansion *callExpansion, callee *Callee, captured *captures, unknown captureSet) {
 	h := callee.Handler
-	r.reserveText(h.getExpandedLength(captured))
 	for index := 0; index < len(h.entities) && expansion.remainingCount > 0; index++ {
 		expansion.remainingCount--
-		name := h.entities[index].name
+		name, rowCount := h.entities[index].name, len(r.rowKeys)
 		isAdded := !name.usesAny(unknown) && name.getLength(captured) <= maxEntityNameBytes &&
 			r.addAccess(h, index, captured, unknown) == nil
 		if last := len(r.accesses) - 1; isAdded && IsReferenceEntity(callee.Module, r.accesses[last].Entity) {
-			r.accesses = r.accesses[:last]
+			r.accesses, r.rowKeys = r.accesses[:last], r.rowKeys[:rowCount]
 		}
 		r.expandCalls(expansion, h, callee.ModuleIndex, index+1, captured, unknown)
 	}

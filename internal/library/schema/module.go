@@ -93,6 +93,15 @@ func (m *Module) GetTableIndex(entityType string) *NameIndex[wire.Table] {
 	return m.tables.GetValue(entityType)
 }
 
+// GetEntityTables returns the tables of the type of entity, or nil.
+func (m *Module) GetEntityTables(entity string) *NameIndex[wire.Table] {
+	length := 0
+	for length < len(entity) && entity[length] != ':' {
+		length++
+	}
+	return m.tables.GetValue(entity[:length])
+}
+
 // GetTables returns the tables of entityType by name, for reading.
 func (m *Module) GetTables(entityType string) map[string]*wire.Table {
 	if tables := m.GetTableIndex(entityType); tables != nil {

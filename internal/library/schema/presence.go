@@ -12,6 +12,8 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/nivara-health/quorate/internal/library/protofield"
+
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
@@ -30,8 +32,8 @@ var errMalformedPresence = errors.New("field presence is malformed")
 // fieldSet has one bit for each index into a struct's fields.
 type fieldSet [MaxFieldCount / 64]uint64
 
-func (s *fieldSet) add(index int)           { s[index/64] |= 1 << (index % 64) }
-func (s *fieldSet) contains(index int) bool { return s[index/64]&(1<<(index%64)) != 0 }
+func (s *fieldSet) add(index int)           { s[uint(index)/64] |= 1 << (uint(index) % 64) }
+func (s *fieldSet) contains(index int) bool { return s[uint(index)/64]&(1<<(uint(index)%64)) != 0 }
 
 // structPresence summarizes the objects of the struct whose first field is firstField.
 type structPresence struct {
@@ -130,17 +132,25 @@ func (h *Handler) CheckPresence(presence []byte) error {
 
 func checkStructPresence(fields []compiledField, presence []byte) (remainder []byte, err error) {
 	var inAll fieldSet
-	for index := -1; ; {
-		value, length := consumeMinimalVarint(presence)
-		if length < 0 {
+	for index := 0; ; index++ {
+		if len(presence) == 0 {
 			return nil, errMalformedPresence
+		}
+		value, length := uint64(presence[0]), 1
+		if value >= 0x80 {
+			if value, length = readMinimalVarint(presence, 0); length < 0 {
+				return nil, errMalformedPresence
+			}
 		}
 		if presence = presence[length:]; value == 0 {
 			break
 		}
+		// Fields usually come in order.
 		number := value >> presenceFlagBits
-		if index = findFieldNumber(fields, number, index+1); index < 0 {
-			return nil, &UnknownFieldError{[]uint32{uint32(number)}}
+		if index == len(fields) || fields[index].tag/protofield.Number != number {
+			if index = findFieldNumber(fields, number); index < 0 {
+				return nil, &UnknownFieldError{[]uint32{uint32(number)}}
+			}
 		}
 		if value&presenceInAllFlag != 0 {
 			inAll.add(index)
@@ -148,7 +158,7 @@ func checkStructPresence(fields []compiledField, presence []byte) (remainder []b
 		if value&presenceNestedFlag == 0 {
 			continue
 		}
-		if fields[index].Kind != wire.FieldKind_FIELD_KIND_STRUCT {
+		if fields[index].kind != wire.FieldKind_FIELD_KIND_STRUCT {
 			return nil, errMalformedPresence
 		}
 		if presence, err = checkStructPresence(fields[index].children, presence); err != nil {
@@ -159,17 +169,18 @@ func checkStructPresence(fields []compiledField, presence []byte) (remainder []b
 		}
 	}
 	for index := range fields {
-		if !fields[index].Optional && !inAll.contains(index) {
+		if !fields[index].isOptional && !inAll.contains(index) {
 			return nil, prefixPath(fields[index].Name, errors.New("is required"))
 		}
 	}
 	return presence, nil
 }
 
-// findFieldNumber tries firstIndex first, since fields usually come in order.
-func findFieldNumber(fields []compiledField, number uint64, firstIndex int) int {
-	if firstIndex < len(fields) && uint64(fields[firstIndex].Number) == number {
-		return firstIndex
+func findFieldNumber(fields []compiledField, number uint64) int {
+	for index := range fields {
+		if fields[index].tag/protofield.Number == number {
+			return index
+		}
 	}
-	return slices.IndexFunc(fields, func(field compiledField) bool { return uint64(field.Number) == number })
+	return -1
 }

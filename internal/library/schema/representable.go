@@ -4,10 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"slices"
 	"unicode/utf8"
 
-	"google.golang.org/protobuf/encoding/protowire"
+	"github.com/nivara-health/quorate/internal/library/protofield"
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
 )
@@ -40,44 +39,44 @@ func boundZeroJSONBytes(fields []*wire.Field) (byteCount int) {
 
 // checkValues examines strings and floats. It stops at malformed data, which the SDK's encoder cannot produce.
 func checkValues(fields []*wire.Field, encoded []byte) error {
-	for len(encoded) > 0 {
-		number, wireType, tagLength := protowire.ConsumeTag(encoded)
-		if tagLength < 0 {
+	for offset := 0; offset < len(encoded); {
+		tag, value, end := protofield.Read(encoded, offset)
+		if offset = end; end < 0 {
 			return nil
 		}
-		encoded = encoded[tagLength:]
-		length := protowire.ConsumeFieldValue(number, wireType, encoded)
-		if length < 0 {
-			return nil
-		}
-		value := encoded[:length]
-		if encoded = encoded[length:]; wireType == protowire.VarintType {
+		// Nothing in ASCII is invalid: neither a string, nor a float in a struct, whose exponent would have a high bit.
+		var content []byte
+		if tag%protofield.Number == protofield.Bytes {
+			if content = protofield.GetBytes(encoded, value, end); isASCII(content) {
+				continue
+			}
+		} else if tag%protofield.Number != protofield.Fixed64 {
 			continue
 		}
-		index := slices.IndexFunc(fields, func(field *wire.Field) bool { return field.Number == uint32(number) })
-		if index < 0 || getWireType(fields[index]) != wireType {
-			continue
-		}
-		if err := checkValue(fields[index], value); err != nil {
-			return prefixPath(fields[index].Name, err)
+		for _, field := range fields {
+			if uint64(field.Number) != tag/protofield.Number {
+				continue
+			}
+			if err := checkValue(field, tag, value, content); err != nil {
+				return prefixPath(field.Name, err)
+			}
+			break
 		}
 	}
 	return nil
 }
 
-func checkValue(field *wire.Field, value []byte) error {
-	if field.Kind == wire.FieldKind_FIELD_KIND_FLOAT {
-		bits, _ := protowire.ConsumeFixed64(value)
+// checkValue takes the bits of a float, or the content of any other value. It ignores one of the wrong wire type.
+func checkValue(field *wire.Field, tag, bits uint64, content []byte) error {
+	switch {
+	case uint64(getWireType(field)) != tag%protofield.Number:
+	case field.Kind == wire.FieldKind_FIELD_KIND_FLOAT:
 		if number := math.Float64frombits(bits); math.IsNaN(number) || math.IsInf(number, 0) {
 			return fmt.Errorf("number is %v, which JSON cannot represent", number)
 		}
-		return nil
-	}
-	content, _ := protowire.ConsumeBytes(value)
-	if field.Kind == wire.FieldKind_FIELD_KIND_STRUCT {
+	case field.Kind == wire.FieldKind_FIELD_KIND_STRUCT:
 		return checkValues(field.Fields, content)
-	}
-	if field.Kind == wire.FieldKind_FIELD_KIND_STRING && !utf8.Valid(content) {
+	case field.Kind == wire.FieldKind_FIELD_KIND_STRING && !utf8.Valid(content):
 		return errBinaryString
 	}
 	return nil

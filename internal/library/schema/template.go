@@ -36,14 +36,16 @@ func (t template) getLength(captured *captures) int {
 	return length
 }
 
-// expand appends the template's text to builder and returns that text.
-func (t template) expand(builder *strings.Builder, captured *captures) string {
-	start := builder.Len()
+func (t template) appendText(buffer []byte, captured *captures) []byte {
 	for index := range t {
-		builder.WriteString(t[index].literal)
-		builder.Write(t[index].getValue(captured))
+		if t[index].literal != "" {
+			buffer = append(buffer, t[index].literal...)
+		}
+		if t[index].captureIndex >= 0 {
+			buffer = append(buffer, t[index].getValue(captured)...)
+		}
 	}
-	return builder.String()[start:]
+	return buffer
 }
 
 func (h *Handler) compileTemplate(text string) (template, error) {
@@ -86,9 +88,9 @@ func (h *Handler) bindPlaceholder(target *segment, placeholder string) error {
 		if len(h.capturePaths) == MaxTemplateFields {
 			return fmt.Errorf("templates use more than %d fields", MaxTemplateFields)
 		}
-		field.captureIndex, h.capturePaths = len(h.capturePaths), append(h.capturePaths, path)
+		field.captureIndex, h.capturePaths = int8(len(h.capturePaths)), append(h.capturePaths, path)
 	}
-	target.captureIndex = field.captureIndex
+	target.captureIndex = int(field.captureIndex)
 	return nil
 }
 

@@ -10,8 +10,8 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/execution"
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/wire"
-	"github.com/nivara-health/quorate/internal/core"
 	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/core/runner"
 	"github.com/nivara-health/quorate/internal/library/schema"
 )
 
@@ -52,7 +52,7 @@ func (l candidateLoader) Load(codeHash execution.CodeHash, readArtifact func() (
 	return l.Loader.Load(codeHash, readArtifact)
 }
 
-func (r *replayer) recordComparison(report *Report, comparison *core.Comparison) {
+func (r *replayer) recordComparison(report *Report, comparison *runner.Comparison) {
 	report.ComparedCount++
 	recorded, candidate := comparison.Recorded, comparison.Candidate
 	change := &Change{Partition: report.Partition, LogIndex: comparison.LogIndex, Handler: recorded.Handler.Name, Home: comparison.Command.Home}
@@ -124,7 +124,7 @@ func sortWrites(writes []*corepb.Row) []*corepb.Row {
 	return slices.SortedFunc(slices.Values(writes), func(a, b *corepb.Row) int { return bytes.Compare(a.Key, b.Key) })
 }
 
-func convertAnswer(run core.Run) *Answer {
+func convertAnswer(run runner.Run) *Answer {
 	answer := &Answer{Rejection: run.Outcome.Rejection.CloneVT()}
 	if answer.Rejection == nil {
 		var err error

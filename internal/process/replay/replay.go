@@ -17,6 +17,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/loop/systemloop"
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core"
+	"github.com/nivara-health/quorate/internal/core/runner"
 	"github.com/nivara-health/quorate/internal/library/audit"
 	"github.com/nivara-health/quorate/internal/process/blobstore"
 	"github.com/nivara-health/quorate/internal/process/ledger"
@@ -150,7 +151,7 @@ func (r *replayer) replayPartition(ctx context.Context, state *storage.State, re
 	}
 	machine, err := core.Open(core.Config{Partition: report.Partition, Placement: &lineage.Placement, Store: state, Loader: r.Loader}, 0)
 	if err == nil && r.Candidate != nil {
-		err = machine.SetCandidate(r.Candidate, func(comparison *core.Comparison) { r.recordComparison(report, comparison) })
+		err = machine.GetRunner().SetCandidate(r.Candidate, func(comparison *runner.Comparison) { r.recordComparison(report, comparison) })
 	}
 	if err != nil {
 		return err

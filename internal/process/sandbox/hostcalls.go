@@ -1,7 +1,6 @@
 package sandbox
 
 import (
-	"bytes"
 	"context"
 	"encoding/binary"
 	"strings"
@@ -182,7 +181,7 @@ func (in *instance) finishCall(status uint32, code, data []byte) {
 	case len(data) > execution.MaxResultBytes:
 		in.abort(execution.RejectionHandlerError, "result has %d bytes, above the limit of %d", len(data), execution.MaxResultBytes)
 	default:
-		in.outcome.Result = bytes.Clone(data)
+		in.outcome.Result = append(in.invocation.ResultBuffer, data...)
 	}
 	in.isFinished = true
 }

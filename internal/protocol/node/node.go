@@ -16,7 +16,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/loop"
 	"github.com/nivara-health/quorate/internal/contract/network"
 	"github.com/nivara-health/quorate/internal/contract/wire"
-	"github.com/nivara-health/quorate/internal/core"
+	"github.com/nivara-health/quorate/internal/core/runner"
 	"github.com/nivara-health/quorate/internal/library/audit"
 	"github.com/nivara-health/quorate/internal/library/config"
 	"github.com/nivara-health/quorate/internal/process/backup/export"
@@ -74,7 +74,7 @@ type Config struct {
 	SnapshotChunkBytes int
 	// ProcessorCount and Workers are those of partition.Config. Without either, handlers run serially.
 	ProcessorCount int
-	Workers        core.Workers
+	Workers        runner.Workers
 	// ReadIdleShare is that of replica.Throttle. Without it, snapshots run at full speed.
 	ReadIdleShare func() float64
 	// GetAbsenceCount is that of replica.Config.

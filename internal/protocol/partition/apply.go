@@ -10,6 +10,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/kv"
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core"
+	"github.com/nivara-health/quorate/internal/core/runner"
 	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/protocol/partition/confirm"
 	"github.com/nivara-health/quorate/internal/protocol/partition/view"
@@ -36,7 +37,7 @@ func (p *Partition) openMachine(store kv.Store, appliedIndex uint64) (*core.Mach
 		Store:     store,
 		Loader:    p.config.Loader,
 		Memory:    p.config.Memory,
-		Workers:   cmp.Or[core.Workers](p.config.Workers, &p.workers),
+		Workers:   cmp.Or[runner.Workers](p.config.Workers, &p.workers),
 	}, appliedIndex)
 }
 

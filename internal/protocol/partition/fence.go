@@ -2,7 +2,7 @@ package partition
 
 import (
 	"github.com/nivara-health/quorate/internal/contract/wire"
-	"github.com/nivara-health/quorate/internal/core"
+	"github.com/nivara-health/quorate/internal/core/state"
 )
 
 // GetFenceUnixNanos returns the deduplication fence. It is safe for concurrent use.
@@ -29,7 +29,7 @@ func (p *Partition) refuseRenewableID(message *wire.Request) *wire.Response {
 	switch fence := p.leaderFence.Load(); {
 	case fence == nil:
 		return wire.NewErrorResponse(wire.Code_CODE_NOT_LEADER, "this replica does not lead partition %d", p.config.ID)
-	case core.IsIDBefore(message.GetCommand().GetId(), *fence):
+	case state.IsIDBefore(message.GetCommand().GetId(), *fence):
 		return p.newFenceRefusal()
 	}
 	return nil

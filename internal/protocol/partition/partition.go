@@ -18,6 +18,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/network"
 	"github.com/nivara-health/quorate/internal/core"
 	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/core/runner"
 	"github.com/nivara-health/quorate/internal/library/audit"
 	"github.com/nivara-health/quorate/internal/library/config"
 	"github.com/nivara-health/quorate/internal/library/version"
@@ -73,9 +74,9 @@ type Config struct {
 	// ProcessorCount is the number of CPUs that the node may use for handlers.
 	ProcessorCount int
 	// Workers, if set, replaces the goroutines that execute handlers in parallel.
-	Workers core.Workers
+	Workers runner.Workers
 	// Memory may be nil. It belongs to Store.
-	Memory core.Memory
+	Memory runner.Memory
 	// Archive may be nil; the ledger then stays in Store, and every released entry is stable. Only tests run without one.
 	Archive *checkpoint.Archive
 	// An Archive requires the next four. Frontier is shared by the partitions of a node.

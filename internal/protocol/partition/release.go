@@ -11,6 +11,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core"
+	"github.com/nivara-health/quorate/internal/core/channels"
 	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/protocol/partition/request"
 )
@@ -24,7 +25,7 @@ type executedEntry struct {
 	completions []state.Completion
 	// leader executed the entry, or is nil. It gets the channels and outboxes that the entry has changed.
 	leader       *leader
-	channels     []core.ChannelSummary
+	channels     []channels.Summary
 	outboxes     []*wire.OutboxState
 	paymentHolds []*wire.PaymentHold
 
@@ -160,7 +161,7 @@ func (p *Partition) discardOutputs(reason string) {
 
 // copyOutputs adds what the leader may use once entry is released.
 func (l *leader) copyOutputs(entry *executedEntry, peers []group.ID, areOutboxesChanged bool) {
-	entry.needsRelease, entry.channels = true, make([]core.ChannelSummary, len(peers))
+	entry.needsRelease, entry.channels = true, make([]channels.Summary, len(peers))
 	for index, peer := range peers {
 		entry.channels[index] = l.machine.GetChannels().SummarizeChannel(peer)
 	}

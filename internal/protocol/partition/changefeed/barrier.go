@@ -7,7 +7,7 @@ import (
 	"slices"
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
-	"github.com/nivara-health/quorate/internal/core"
+	"github.com/nivara-health/quorate/internal/core/holds"
 	"github.com/nivara-health/quorate/internal/protocol/partition/request"
 )
 
@@ -16,7 +16,7 @@ type feedBarrier struct {
 	request *request.Request
 	read    func()
 	// holds is nil once they have ended, which was no later than the entry at logIndex.
-	holds    *core.ParticipantHolds
+	holds    *holds.ParticipantHolds
 	logIndex uint64
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/loop"
 	"github.com/nivara-health/quorate/internal/core"
+	"github.com/nivara-health/quorate/internal/core/channels"
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/library/probe"
 )
@@ -49,7 +50,7 @@ type peerChannel struct {
 	path          channelPath
 
 	// released is the channel after the last released entry. Every batch is built from it.
-	released core.ChannelSummary
+	released channels.Summary
 	// Messages up to sentSequence have been sent to node.
 	sentSequence uint64
 	// acknowledgement is the newest batch from the peer, without its messages.
@@ -71,7 +72,7 @@ type peerChannel struct {
 	nextMismatchTime time.Duration
 	// proposedEpoch and proposedStage keep proposeComparison from repeating itself.
 	proposedEpoch uint64
-	proposedStage core.ComparisonStage
+	proposedStage channels.ComparisonStage
 }
 
 func (c *peerChannel) getAcknowledgedSequence() uint64 {
@@ -151,7 +152,7 @@ func (t *Table) ListPeers() (peers []group.ID) {
 }
 
 // Release takes a released entry, and the channels that it has changed.
-func (t *Table) Release(summary *core.Summary, channels []core.ChannelSummary) {
+func (t *Table) Release(summary *core.Summary, channels []channels.Summary) {
 	t.released, t.origin = *summary, batchOrigin{}
 	for _, channel := range channels {
 		if channel.Peer != t.router.ID {
@@ -258,7 +259,7 @@ func (t *Table) Tick() bool {
 		unacknowledged := t.getSendLimit(channel) > channel.getAcknowledgedSequence()
 		// A halted partition keeps telling its peer, until the peer has halted too.
 		unsettled := !channel.verified || unacknowledged || state.Mismatch && !channel.acknowledgement.GetMismatch() ||
-			!state.Mismatch && state.Stage != core.StageConfirmed
+			!state.Mismatch && state.Stage != channels.StageConfirmed
 		waiting = waiting || unsettled
 		t.updatePath(channel, unsettled)
 		switch node := t.getPeerNode(channel); {

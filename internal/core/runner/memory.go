@@ -1,0 +1,32 @@
+package runner
+
+import (
+	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/library/audit"
+)
+
+// largeRunBytes is the size of a run's writes above which their buffer is kept only with a permit.
+const largeRunBytes = 256 << 10
+
+// Memory bounds how many of a node's partitions execute a large entry at once. A permit lasts until the end of its entry.
+type Memory interface {
+	// TryAcquirePermit reports whether the entry has a permit, without waiting.
+	TryAcquirePermit() bool
+	// AcquirePermit waits for a permit. An error is a fault of the host.
+	AcquirePermit() error
+}
+
+// RunHandler is invokeHandler, but discards a large outcome for which the node has no memory, and computes it again after
+// the wait. Waiting inside the run would occupy an instance of the module, which the holders of the permits need.
+func (r *Runner) RunHandler(c *Call, fetched []*corepb.Read, unixNanos int64, seed audit.Hash) *corepb.Outcome {
+	outcome, space := r.invokeHandler(c, fetched, unixNanos, seed), r.workspace
+	if space.writtenBytes <= largeRunBytes || r.Memory == nil || c.IsQuery() || r.Memory.TryAcquirePermit() {
+		return outcome
+	}
+	space.resetForRun(r, c, fetched)
+	if err := r.Memory.AcquirePermit(); err != nil {
+		r.DescribeInterruption(&space.outcome, err)
+		return &space.outcome
+	}
+	return r.invokeHandler(c, fetched, unixNanos, seed)
+}

@@ -1,0 +1,226 @@
+package runner
+
+// A run blocks its partition's apply loop, and its cost is known only afterwards. The fuel of a client's
+// command or query beyond ShortRunFuel is therefore a debt of its module version, which time repays.
+// A version in debt is throttled: its runs get only ShortRunFuel, so that its ordinary requests continue.
+// A run that needs more is aborted and refused. Aborted runs are a debt of their handler, which then gets no run.
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/nivara-health/quorate/internal/library/audit"
+
+	"github.com/nivara-health/quorate/internal/contract/execution"
+	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/core/state"
+	"github.com/nivara-health/quorate/internal/library/probe"
+	"github.com/nivara-health/quorate/internal/library/version"
+)
+
+const (
+	// ShortRunFuel is about 3 ms, and four times the fuel of a claim with 999 lines.
+	ShortRunFuel = 8_000_000
+	// toleratedDebtNanos of debt restrict nothing, so that a burst of long runs passes.
+	toleratedDebtNanos = int64(1000 * state.NanosPerMillisecond)
+	// MaxDebtNanos bounds a debt. Each exhausted fuel limit doubles the price
+	// of the next, until the version has had no debt for this long.
+	MaxDebtNanos = int64(64_000 * state.NanosPerMillisecond)
+	// maxDoublingCount makes the default fuel limit cost MaxDebtNanos.
+	maxDoublingCount = 4
+	// versionDebtIndex is the HandlerIndex of a whole version's debt.
+	versionDebtIndex = -1
+)
+
+// These are the prices of fuel. A run that exhausts the default fuel limit throttles its module for 4 s, or its module's retries for 16 s.
+const (
+	ThrottleNanosPerFuel      = 2
+	RetryThrottleNanosPerFuel = 8
+)
+
+var stepThrottleRun = probe.NewStep("core.throttle_run")
+
+// runThrottle is a list of debts at one time.
+type runThrottle struct {
+	debts     *[]*corepb.RunDebt
+	unixNanos int64
+	// hasOtherModules is false if a long run that ends can delay only its own module. It is then free.
+	hasOtherModules bool
+	// hasPriorities is true if a debt names the request that may continue beyond its bound.
+	hasPriorities bool
+}
+
+// unknownPriority stands for that of a first run on the home, whose attempt has yet to begin.
+var unknownPriority = []byte{0}
+
+// getEntryThrottle returns the replicated throttle. Its debts are nil under
+// protocol 1, and for a send, which has a sendBudget.
+func (r *Runner) getEntryThrottle(c *Call) runThrottle {
+	if !version.FuelThrottle.AppliesAt(r.metadata.Version) || c.Send != nil {
+		return runThrottle{}
+	}
+	return runThrottle{&r.metadata.RunDebts, r.metadata.LogUnixNanos, r.modules.CountActiveModules() > 1, version.ThrottlePriorities.AppliesAt(r.metadata.Version)}
+}
+
+// getQueryThrottle returns this replica's own throttle, for the queries that take no entry.
+func (r *Runner) getQueryThrottle(unixNanos int64) runThrottle {
+	return runThrottle{&r.queryDebts, unixNanos, r.modules.CountActiveModules() > 1, false}
+}
+
+func (t runThrottle) findDebt(c *Call, handlerIndex int) *corepb.RunDebt {
+	for _, debt := range *t.debts {
+		if int(debt.HandlerIndex) == handlerIndex && bytes.Equal(debt.CodeHash, c.Version.CodeHash[:]) {
+			return debt
+		}
+	}
+	return nil
+}
+
+func (t runThrottle) getDebtNanos(c *Call, handlerIndex int) int64 {
+	return max(t.findDebt(c, handlerIndex).GetEndUnixNanos()-t.unixNanos, 0)
+}
+
+// limitFuel sets c.fuelLimit, and reports whether c may run. isRestart exempts an attempt whose first
+// run has been admitted, which would otherwise be aborted by its own debt, until that reaches its bound.
+// The one request that takes it there continues, or its runs could never be more than the bound together.
+func (t runThrottle) limitFuel(c *Call, isRestart bool) (mayRun bool) {
+	if c.fuelLimit = 0; t.debts == nil || isRestart && t.isLastCharged(c) {
+		return true
+	}
+	freeDebtNanos := toleratedDebtNanos
+	if isRestart {
+		freeDebtNanos = MaxDebtNanos / 2
+	}
+	if t.getDebtNanos(c, versionDebtIndex) > freeDebtNanos {
+		c.fuelLimit = ShortRunFuel
+	}
+	return t.getDebtNanos(c, c.Handler.Index) <= freeDebtNanos
+}
+
+// isLastCharged reports whether the last unthrottled run that was charged to the version of c may be of its request.
+func (t runThrottle) isLastCharged(c *Call) bool {
+	debt := t.findDebt(c, versionDebtIndex)
+	return debt != nil && len(c.priority) > 0 && (bytes.Equal(debt.Priority, unknownPriority) || bytes.Equal(debt.Priority, c.priority))
+}
+
+// isCharged reports whether a run with outcome adds to a debt.
+func (t runThrottle) isCharged(outcome *corepb.Outcome, consumedFuel uint64) bool {
+	return t.debts != nil && consumedFuel >= ShortRunFuel &&
+		(t.hasOtherModules || IsAborted(outcome) || isExhausted(outcome))
+}
+
+// IsAborted reports whether a throttle or an overload has prevented or ended the run.
+func IsAborted(outcome *corepb.Outcome) bool {
+	return outcome.Status == corepb.OutcomeStatus_OUTCOME_STATUS_THROTTLED
+}
+
+func isExhausted(outcome *corepb.Outcome) bool {
+	return outcome.Rejection.GetCode() == execution.RejectionFuelExhausted
+}
+
+func (t runThrottle) chargeRun(c *Call, outcome *corepb.Outcome, consumedFuel uint64) {
+	if !t.isCharged(outcome, consumedFuel) {
+		return
+	}
+	handlerIndex, nanos := versionDebtIndex, int64(consumedFuel-ShortRunFuel)*ThrottleNanosPerFuel
+	if IsAborted(outcome) {
+		handlerIndex, nanos = c.Handler.Index, int64(consumedFuel)*RetryThrottleNanosPerFuel
+	}
+	debt := t.findDebt(c, handlerIndex)
+	if debt == nil {
+		debt = &corepb.RunDebt{CodeHash: bytes.Clone(c.Version.CodeHash[:]), HandlerIndex: int32(handlerIndex)}
+		*t.debts = append(*t.debts, debt)
+	}
+	// A decider's short runs can be charged together. That must not lift their limit.
+	if t.hasPriorities && handlerIndex == versionDebtIndex && c.fuelLimit == 0 {
+		if debt.Priority = bytes.Clone(c.priority); len(c.priority) == 0 && outcome.MissingRead != nil {
+			debt.Priority = bytes.Clone(unknownPriority)
+		}
+	}
+	if isExhausted(outcome) {
+		nanos <<= debt.DoublingCount
+		debt.DoublingCount = min(debt.DoublingCount+1, maxDoublingCount)
+	}
+	debt.EndUnixNanos = t.unixNanos + min(t.getDebtNanos(c, handlerIndex)+nanos, MaxDebtNanos)
+}
+
+// expireDebts also shortens the debts that were stamped before the clock stepped back.
+func (t runThrottle) expireDebts() {
+	*t.debts = slices.DeleteFunc(*t.debts, func(debt *corepb.RunDebt) bool {
+		debt.EndUnixNanos = min(debt.EndUnixNanos, t.unixNanos+MaxDebtNanos)
+		return debt.EndUnixNanos+MaxDebtNanos < t.unixNanos
+	})
+}
+
+// admitRun reports whether c may run, and sets its fuel limit. It costs nothing while there is no debt.
+func (t runThrottle) admitRun(c *Call, isRestart bool) bool {
+	if t.debts == nil || len(*t.debts) == 0 {
+		c.fuelLimit = 0
+		return true
+	}
+	t.expireDebts()
+	return t.limitFuel(c, isRestart)
+}
+
+func newThrottledOutcome() *corepb.Outcome {
+	return &corepb.Outcome{Status: corepb.OutcomeStatus_OUTCOME_STATUS_THROTTLED}
+}
+
+// RunQuery runs a query outside an entry, under this replica's own throttle.
+func (r *Runner) RunQuery(c *Call, unixNanos int64, seed audit.Hash) *corepb.Outcome {
+	throttle := r.getQueryThrottle(unixNanos)
+	if !throttle.admitRun(c, false) {
+		return newThrottledOutcome()
+	}
+	outcome := r.RunHandler(c, nil, unixNanos, seed)
+	throttle.chargeRun(c, outcome, r.workspace.consumedFuel)
+	return outcome
+}
+
+// RunLocally runs a request on its home, under the replicated throttle, and charges it to the entry's budget.
+func (r *Runner) RunLocally(c *Call, seed audit.Hash) *corepb.Outcome {
+	throttle := r.getEntryThrottle(c)
+	if !throttle.admitRun(c, false) {
+		return newThrottledOutcome()
+	}
+	var outcome *corepb.Outcome
+	if c.speculation != nil {
+		outcome = r.takeSpeculation(c, seed)
+	}
+	if outcome == nil {
+		outcome = r.RunHandler(c, nil, state.GetRunTime(r.metadata), seed)
+	}
+	r.chargeEntryRun(throttle, c, outcome)
+	return outcome
+}
+
+// RunOnDecider is RunLocally for an attempt. It replaces seed if the run used another, and may replace attempt.FirstRun.
+func (r *Runner) RunOnDecider(attempt *corepb.Attempt, c *Call, seed *audit.Hash) *corepb.Outcome {
+	throttle := r.getEntryThrottle(c)
+	if !throttle.admitRun(c, len(attempt.Discovered) > 0) {
+		return newThrottledOutcome()
+	}
+	outcome := r.runOnSchedule(attempt, c, seed)
+	r.chargeEntryRun(throttle, c, outcome)
+	return outcome
+}
+
+func (r *Runner) chargeEntryRun(throttle runThrottle, c *Call, outcome *corepb.Outcome) {
+	consumedFuel := r.workspace.consumedFuel
+	r.entry.Budget.ChargeRun(r.entry.Budget.Class, outcome, consumedFuel)
+	if consumedFuel >= ShortRunFuel {
+		throttle.chargeRun(c, outcome, consumedFuel)
+	}
+}
+
+// RefuseThrottled returns the refusal for overload or, if that is nil, for the throttle of c.
+func RefuseThrottled(c *Call, overload *wire.Rejection) state.Result {
+	if overload != nil {
+		return state.NewRefusal(wire.Code_CODE_OVERLOADED, "%s", overload.Message)
+	}
+	stepThrottleRun.Record()
+	return state.NewRefusal(wire.Code_CODE_OVERLOADED,
+		"module %s is throttled after runs that used too much fuel, and runs of %s have needed more than %d fuel",
+		c.Version.Manifest.Module, c.Handler.Name, ShortRunFuel)
+}
