@@ -22,6 +22,10 @@ which a harmless `append` writes. Exempt variables are walked first, so memory t
 among them a garbage collection, `regexp`, `sync.Pool`, `sync.Map` and `strings.Replacer`. The check costs no fuel: a claim of 5 lines takes 142,516 with and without it.
 Its time was below the noise of a loaded machine: 6.6 µs with it and 7.1 µs without, one run each.
 
+**An independent test** deployed a new artifact on three nodes of the third release, upgraded them one at a time, and finalized. Results were equal on every mix, no replica diverged, and the rejections began with protocol 4.
+Reads of `big.Rat`, `url.URL`, `text/template`, `list.List` and a map of 60,000 pointers were not rejected. One write was missed: deleting one member of a `map[int]struct{}` and adding another
+changes neither the length nor a visited slot. The walk now also covers a map's groups, which needs the layout of Go 1.26; `set_replacement` fails if a later toolchain skips that.
+
 **What did not work: deleting the static analysis.** Three kinds of state are beyond the check, and the analysis protects them today.
 
 - A closure's captured variables have no type at run time. The collector's pointer maps would find them, but a captured `sync.Once` and a counter are both an integer that goes from 0 to 1.

@@ -30,7 +30,7 @@ func TestRunThatChangesPackageStateIsRejected(t *testing.T) {
 			"late_assignment", "two_targets", "third_iteration", "cycle", "rejection",
 		},
 		".failure": {"error_result"}, ".spare": {"spare_capacity"}, ".sequences": {"nested_slice"}, ".empty": {"map_insertion"},
-		".fees": {"map_deletion", "map_element", "map_pointer"}, ".document": {"boxed_interface", "direct_interface"},
+		".fees": {"map_deletion", "map_element", "map_pointer"}, ".codeSet": {"set_replacement"}, ".document": {"boxed_interface", "direct_interface"},
 		".total": {"big_integer"}, ".seeded": {"generator"}, ".table": {"array_end"}, "/sequence.last": {"other_package"},
 	} {
 		for _, name := range names {

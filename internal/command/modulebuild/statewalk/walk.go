@@ -8,6 +8,7 @@ package statewalk
 
 import (
 	"reflect"
+	"runtime"
 	"unsafe"
 )
 
@@ -117,7 +118,7 @@ func getInterfaceData(value any) unsafe.Pointer {
 	return (*[2]unsafe.Pointer)(unsafe.Pointer(&value))[1]
 }
 
-// visitMap covers the map's length, which is its first word, and its keys and elements.
+// visitMap covers the map's length, which is its first word, its groups, and its keys and elements.
 func (w *Walker) visitMap(header unsafe.Pointer, mapType reflect.Type) {
 	key := array{address: header}
 	if header == nil || w.isVisited[key] {
@@ -125,10 +126,25 @@ func (w *Walker) visitMap(header unsafe.Pointer, mapType reflect.Type) {
 	}
 	w.isVisited[key] = true
 	w.addRange(header, unsafe.Sizeof(0))
+	w.addGroupRanges((*mapHeader)(header), (*mapTypeLayout)(getInterfaceData(mapType)).groupSize)
 	var iterator mapIterator
 	for initializeIterator(getInterfaceData(mapType), header, &iterator); iterator.key != nil; advanceIterator(&iterator) {
 		w.visitValue(iterator.key, mapType.Key())
 		w.visitValue(iterator.element, mapType.Elem())
+	}
+}
+
+// addGroupRanges covers the slots' control words. They alone show that an entry without a pointer or a nonzero element was replaced.
+func (w *Walker) addGroupRanges(header *mapHeader, groupSize uintptr) {
+	const knownVersion = "go1.26"
+	if version := runtime.Version(); version[:min(len(version), len(knownVersion))] != knownVersion || header.directory == nil {
+		return
+	}
+	if header.directoryLength == 0 {
+		w.addRange(header.directory, groupSize)
+	}
+	for _, table := range unsafe.Slice((**mapTable)(header.directory), header.directoryLength) {
+		w.addRange(table.groups, uintptr(table.groupCountMask+1)*groupSize)
 	}
 }
 
@@ -169,6 +185,25 @@ func (w *Walker) flushRanges() {
 //
 //go:wasmimport quorate log
 func hostLog(message string)
+
+// These types have the layouts of maps.Map, maps.table and abi.MapType in addGroupRanges' version of the Go runtime.
+type (
+	mapHeader struct {
+		_, _ uint64
+		// directory is the only group if directoryLength is 0.
+		directory       unsafe.Pointer
+		directoryLength int
+	}
+	mapTable struct {
+		_, _           uint64
+		groups         unsafe.Pointer
+		groupCountMask uint64
+	}
+	mapTypeLayout struct {
+		_         [10]uint64
+		groupSize uintptr
+	}
+)
 
 // mapIterator has the layout that the Go runtime keeps stable for the two functions below (go.dev/issue/67401).
 type mapIterator struct {

@@ -42,6 +42,7 @@ var (
 	sequences       = [][]int{{2, 1}}
 	empty           = map[string]int{}
 	fees            = newFees()
+	codeSet         = newCodeSet()
 	document        = map[string]any{"boxed": []int{1}, "direct": struct{ n *node }{new(node)}}
 	total           = big.NewInt(1)
 	seeded          = rand.New(rand.NewPCG(1, 2))
@@ -69,6 +70,14 @@ func newFees() map[int]*node {
 	created := map[int]*node{}
 	for code := range 5000 {
 		created[code] = new(node)
+	}
+	return created
+}
+
+func newCodeSet() map[int]struct{} {
+	created := map[int]struct{}{}
+	for code := range 5000 {
+		created[code] = struct{}{}
 	}
 	return created
 }
@@ -122,6 +131,7 @@ var functions = map[string]func(){
 	"map_insertion":    func() { getAlias(empty)["a"] = 0 },
 	"map_deletion":     func() { delete(getAlias(fees), 4000) },
 	"map_element":      func() { getAlias(fees)[4000] = nil },
+	"set_replacement":  func() { delete(getAlias(codeSet), 5); getAlias(codeSet)[9000] = struct{}{} },
 	"map_pointer":      func() { fees[4000].advance() },
 	"boxed_interface":  func() { reflect.ValueOf(document["boxed"]).Index(0).SetInt(2) },
 	"direct_interface": func() { steps[0](document["direct"].(struct{ n *node }).n) },
