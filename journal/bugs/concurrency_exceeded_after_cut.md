@@ -12,7 +12,7 @@
 
 **Test.** `TestCallsOfAnIsolatedNodeCountUntilTheyEnd` fails without the fix. The script now has at most 100 calls.
 
-**Still open.** By reading, only the last reported calls keep their share. The README lists it without a test.
+**Still open.** Only the last reported calls keep their share. In `TestKnownBugCallsThatBeginAfterACutExceedTheConcurrency`, an idle node is cut off and then uses its 10 leased slots, so 60 calls are in flight against a limit of 50.
 
 **Tried.** A node reported its whole leased concurrency instead of its calls, so that all of it stayed taken for `request_timeout`. A killed node's idle slots then stay taken too:
 `BenchmarkSimulatedDrain/drop=10` fell from 94.9%, 95.1% and 95.5% of the gateway's rate to 92.3%, 93.4% and 92.8%, although its `max_concurrency` is twice what that rate needs.

@@ -47,7 +47,14 @@ A marker founds a cluster by itself only within 24 hours of `created_at`, in eit
 judgement: enough to distribute the files, and short against a cluster's life. Later the nodes wait for `quorate cluster bootstrap`, whose permission exists only in their
 memory. `TestExpiredBootstrapMarkerFoundsNoGroupWithoutTheArchive` fails without this.
 
+## A running node that still has its data
+
+Such a node protected only its own groups, and only if its replicas answered before the others had founded them. Before a node founds anything on a location without a history,
+it now asks every peer, and waits while one has a log and is past its own first minute. A late founder of a new cluster waits only until its peers have archived something.
+`TestRestoredBootstrapMarkersFoundNoGroupBesideAnIntactNode` fails without this. Waiting for an answer of every peer would also cover a stopped one, but a new cluster must start with a majority, as released.
+
 ## What remains
 
-A cluster that loses most disks and its archive on its first day, and has its markers restored on that day, still founds empty groups. No copy is deleted.
+A cluster that loses most disks and its archive on its first day, has its markers restored on that day, and has no intact node running, still founds empty groups. No copy is deleted.
+Every input of those nodes then equals that of a first start.
 `TestKnownBugBootstrapMarkerRestoredOnTheFirstDayFoundsGroupsWithoutTheArchive` shows it.

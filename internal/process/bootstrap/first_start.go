@@ -5,8 +5,9 @@ package bootstrap
 // then has its own empty mount point, so a node founds its groups only once its location has the votes of most
 // nodes. A node whose mount is missing at a true first start learns that from a peer instead.
 //
-// Machines that share one empty location differ from a new cluster only in the time. So a marker founds a
-// cluster by itself only for MarkerLifetime after the cluster's creation, and later on an operator's request.
+// Machines that share one empty location wait while a running peer has a history that the location lacks. Without such a peer they
+// differ from a new cluster only in the time. So a marker founds a cluster by itself only for MarkerLifetime after the
+// cluster's creation, and later on an operator's request.
 
 import (
 	"cmp"
@@ -18,6 +19,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/library/config"
@@ -31,18 +34,21 @@ import (
 
 const (
 	// NewClusterPath answers with the cluster's ID for newClusterPeriod after the node has found a chosen
-	// location without a history. Later, the asking node could have run before and lost its disk.
+	// location without a history. Later, the asking node could have run before and lost its disk, and a node with a log answers 410.
 	NewClusterPath   = transport.Path + "/new-cluster"
 	newClusterPeriod = time.Minute
 	// Nodes that start together agree within quietVotePeriod, before any logs an error or asks a peer.
 	quietVotePeriod, quietVoteInterval = time.Second, 25 * time.Millisecond
 	peerQueryTimeout                   = time.Second
+	maxPeerQueryCount                  = 64
 
 	// MarkerLifetime counts from the cluster's creation.
 	MarkerLifetime = 24 * time.Hour
 
 	expiredMarkerReason = "the bootstrap marker is over 24 hours old, and the archive has no history; if the cluster has never run, " +
 		"run 'quorate cluster bootstrap'; otherwise stop the node, delete its marker, and check archive.url"
+	peerHistoryReason = "a running node has a history that the archive lacks, so this bootstrap marker may be a restored one; " +
+		"if the cluster has run before, stop the node, delete its marker, and check archive.url"
 	waitingReason = "a first start waits until most nodes have reached the same archive; " +
 		"start the other nodes, and check the mount at archive.url"
 )
@@ -94,6 +100,13 @@ func (s *FirstStart) WaitForChosenLocation(ctx context.Context) error {
 			if isExpired.Load() {
 				return false, nil
 			}
+			if s.hasPeerWithHistory(ctx) {
+				if reason != peerHistoryReason {
+					reason = peerHistoryReason
+					s.Logger.Error(reason, "archive", s.Node.Archive.URL)
+				}
+				return false, nil
+			}
 			s.newClusterExpiry = s.GetUptime() + newClusterPeriod
 		}
 		return true, nil
@@ -139,19 +152,39 @@ func repeatUntilDone(ctx context.Context, interval time.Duration, attempt func()
 }
 
 // ServeNewCluster needs no token: it reveals only the ID that a peer's handshake names too.
-func (s *FirstStart) ServeNewCluster(w http.ResponseWriter, r *http.Request) {
-	if s.GetUptime() >= s.newClusterExpiry {
-		http.NotFound(w, r)
+func (s *FirstStart) ServeNewCluster(w http.ResponseWriter, hasHistory bool) {
+	switch {
+	case s.GetUptime() < s.newClusterExpiry:
+	case hasHistory:
+		w.WriteHeader(http.StatusGone)
+	default:
+		w.WriteHeader(http.StatusNotFound)
 		return
 	}
 	_, _ = io.WriteString(w, s.Node.Cluster.ID) // The peer asks again.
+}
+
+// hasPeerWithHistory only delays the late founder of a new cluster, whose peers soon archive their history.
+func (s *FirstStart) hasPeerWithHistory(ctx context.Context) bool {
+	var isFound atomic.Bool
+	var queries errgroup.Group
+	queries.SetLimit(maxPeerQueryCount)
+	for _, peer := range s.Node.Cluster.Nodes {
+		queries.Go(func() error {
+			if peer.ID != s.Node.ID && s.fetchClusterStatus(ctx, peer) == http.StatusGone {
+				isFound.Store(true)
+			}
+			return nil
+		})
+	}
+	return queries.Wait() == nil && isFound.Load()
 }
 
 // waitForPeerOfNewCluster returns false if ctx ends first.
 func (s *FirstStart) waitForPeerOfNewCluster(ctx context.Context) bool {
 	isConfirmed, _ := repeatUntilDone(ctx, ledger.RetryInterval, func() (bool, error) {
 		for _, peer := range s.Node.Cluster.Nodes {
-			if peer.ID != s.Node.ID && s.fetchNewClusterID(ctx, peer) == s.Node.Cluster.ID {
+			if peer.ID != s.Node.ID && s.fetchClusterStatus(ctx, peer) == http.StatusOK {
 				return true, nil
 			}
 		}
@@ -160,8 +193,8 @@ func (s *FirstStart) waitForPeerOfNewCluster(ctx context.Context) bool {
 	return isConfirmed
 }
 
-// fetchNewClusterID returns "" unless peer answers NewClusterPath.
-func (s *FirstStart) fetchNewClusterID(ctx context.Context, peer config.Peer) string {
+// fetchClusterStatus returns the status with which peer answers NewClusterPath, or 0 unless the answer names this cluster.
+func (s *FirstStart) fetchClusterStatus(ctx context.Context, peer config.Peer) int {
 	ctx, cancel := context.WithTimeout(ctx, peerQueryTimeout)
 	defer cancel()
 	scheme, connections := "http://", &http.Transport{DisableKeepAlives: true}
@@ -171,16 +204,16 @@ func (s *FirstStart) fetchNewClusterID(ctx context.Context, peer config.Peer) st
 	address := s.PeerAddresses[peer.ID]
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, scheme+address+NewClusterPath, nil)
 	if err != nil {
-		return ""
+		return 0
 	}
 	response, err := connections.RoundTrip(request)
 	if err != nil {
-		return ""
+		return 0
 	}
 	defer response.Body.Close()
 	body, err := io.ReadAll(io.LimitReader(response.Body, int64(len(s.Node.Cluster.ID))+1))
-	if err != nil || response.StatusCode != http.StatusOK {
-		return ""
+	if err != nil || string(body) != s.Node.Cluster.ID {
+		return 0
 	}
-	return string(body)
+	return response.StatusCode
 }

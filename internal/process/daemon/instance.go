@@ -284,7 +284,10 @@ func (i *instance) createHandler(clientServer *server.Server, nodeURL string, ex
 			return i.listArchivedEnds(ctx, execute)
 		},
 	})
-	mux.HandleFunc(bootstrap.NewClusterPath, i.firstStart.ServeNewCluster)
+	mux.HandleFunc(bootstrap.NewClusterPath, func(w http.ResponseWriter, _ *http.Request) {
+		hasLog := func(report node.ReplicaReport) bool { return report.Details.LastIndex > 0 }
+		i.firstStart.ServeNewCluster(w, slices.ContainsFunc(i.node.ListReplicas(), hasLog))
+	})
 	return mux
 }
 

@@ -116,6 +116,36 @@ func TestOneRequestFoundsAClusterWithExpiredMarkers(t *testing.T) {
 	nodes[0].requireStatus(http.StatusNotFound, http.MethodPost, "/v1/bootstrap", nodes[0].token)
 }
 
+func TestRestoredBootstrapMarkersFoundNoGroupBesideAnIntactNode(t *testing.T) {
+	nodes := createNodes(t, 3, nil)
+	marker, err := os.ReadFile(provision.GetBootstrapMarkerPath(nodes[0].ConfigPath))
+	require.NoError(t, err)
+	startNodes(nodes...)
+	for _, node := range nodes {
+		node.stop()
+	}
+	emptyLocation := t.TempDir()
+	for _, node := range nodes[1:] {
+		nodeConfig, err := config.LoadNode(node.ConfigPath)
+		require.NoError(t, err)
+		nodeConfig.Archive.URL = emptyLocation
+		require.NoError(t, errors.Join(nodeConfig.Save(node.ConfigPath), os.RemoveAll(node.DataDirectory),
+			os.WriteFile(provision.GetBootstrapMarkerPath(node.ConfigPath), marker, 0o600)))
+	}
+	nodes[0].start()
+	require.Eventually(t, func() bool {
+		statusCode, _ := nodes[0].sendRequest(http.MethodGet, bootstrap.NewClusterPath, "")
+		return statusCode == http.StatusGone
+	}, testTimeout, pollInterval)
+	nodes[1].start()
+	nodes[2].start()
+	require.Eventually(t, func() bool {
+		_, body := nodes[2].sendRequest(http.MethodGet, "/readyz", "")
+		return strings.Contains(body, "a running node has a history")
+	}, testTimeout, pollInterval)
+	require.False(t, nodes[1].becomesReady(2*time.Second))
+}
+
 func TestKnownBugBootstrapMarkerRestoredOnTheFirstDayFoundsGroupsWithoutTheArchive(t *testing.T) {
 	node := restoreMarkerOnEmptyDisk(t)
 	require.NoError(t, os.RemoveAll(filepath.Join(filepath.Dir(node.ConfigPath), provision.DefaultArchiveName)))

@@ -1,6 +1,7 @@
 package executor_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/library/config"
+	"github.com/nivara-health/quorate/internal/verify/knownbug"
 )
 
 // limitConcurrency leaves the nodes no concurrency without a lease.
@@ -86,4 +88,24 @@ func TestDrainedNodeKeepsNoConcurrencyAfterItsStop(t *testing.T) {
 		require.Greater(t, c.measureCallRate(3*time.Second), 100.0, "node index %d", stoppedIndex)
 		require.Equal(t, 50, c.peakInFlightCount)
 	}
+}
+
+func TestKnownBugCallsThatBeginAfterACutExceedTheConcurrency(t *testing.T) {
+	c := newTestCluster(t, 1, 5, limitConcurrency)
+	c.settings.LatencyMilliseconds = 4000
+	isolated, connected := c.addPartition(0), c.addPartition(0)
+	isolated.electLeader(c.nodes[4])
+	connected.electLeader(c.nodes[0])
+	c.RunFor(3 * time.Second)
+	c.isLinkDown = func(from, to group.NodeID) bool { return from == 5 || to == 5 }
+	isolated.addIntents(1000)
+	connected.addIntents(1000)
+	c.RunFor(4 * time.Second)
+	require.GreaterOrEqual(t, c.peakInFlightCount, 50)
+	knownbug.ExpectFailure(t, "concurrency_exceeded_after_cut", func() error {
+		if c.peakInFlightCount > 50 {
+			return fmt.Errorf("%d calls are in flight, limit is 50", c.peakInFlightCount)
+		}
+		return nil
+	})
 }
