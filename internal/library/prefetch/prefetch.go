@@ -3,6 +3,8 @@ package prefetch
 
 import "unsafe"
 
+const lineBytes = 64
+
 // LoadLine starts to load the cache line at pointer, without waiting for it.
 func LoadLine[T any](pointer *T) { loadLine(unsafe.Pointer(pointer)) }
 
@@ -14,9 +16,7 @@ func LoadSlice[T any](values []T) {
 	loadLines(unsafe.Pointer(unsafe.SliceData(values)), uintptr(len(values))*unsafe.Sizeof(values[0]))
 }
 
-func loadLines(pointer unsafe.Pointer, byteCount uintptr) {
-	const lineBytes = 64
-	for offset := uintptr(0); offset < byteCount; offset += lineBytes {
-		loadLine(unsafe.Add(pointer, offset))
-	}
+// LoadLines starts to load lineCount cache lines from pointer. They may extend past its allocation.
+func LoadLines[T any](pointer *T, lineCount uintptr) {
+	loadLines(unsafe.Pointer(pointer), lineCount*lineBytes)
 }

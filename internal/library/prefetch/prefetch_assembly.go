@@ -6,3 +6,6 @@ import "unsafe"
 
 //go:noescape
 func loadLine(pointer unsafe.Pointer)
+
+//go:noescape
+func loadLines(pointer unsafe.Pointer, byteCount uintptr)

@@ -12,6 +12,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/loop"
 	"github.com/nivara-health/quorate/internal/protocol/storage/osdisk"
+	"github.com/nivara-health/quorate/internal/protocol/storage/rowtable"
 )
 
 const (
@@ -101,7 +102,7 @@ func (c *claimGenerator) applyClaim(member uint64) {
 }
 
 func (c *claimGenerator) makeDedupKey(sequence uint64) []byte {
-	hash := hashKey(c.makeKey("d", sequence))
+	hash := rowtable.HashKey(c.makeKey("d", sequence))
 	return c.makeKey("d", sequence+hash%64, hash, 0, hash%c.memberCount, 1)
 }
 

@@ -33,7 +33,7 @@ func (c *workCounter) ScanCounting(start, end []byte, skippedCount *int, visit v
 func makeNumberedKey(number int) []byte { return fmt.Appendf(nil, "r%06d", number) }
 
 func TestRepeatedScansPassDeletedRowsOnce(t *testing.T) {
-	const rowCount, scanCount = 20_000, 200
+	const rowCount, scanCount, minSkippedRowCount = 20_000, 200, 64
 	for _, layer := range []string{"overlay", "dirty", "frozen", "engine"} {
 		t.Run(layer, func(t *testing.T) {
 			f := newRealFixture(t, 1)
@@ -104,7 +104,7 @@ func TestScansAfterRunsOfDeletionsMatchModel(t *testing.T) {
 			case operation < 34:
 			case operation < 37:
 				overlay.AddLayer()
-			case operation < 42 && len(overlay.layers) > 0:
+			case operation < 42 && overlay.CountLayers() > 0:
 				overlay.MergeOldestLayer()
 			case operation < 44:
 				state.FinishEntry(Position{step + 1, 1})

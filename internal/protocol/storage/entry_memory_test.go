@@ -112,8 +112,8 @@ func TestBuffersThatWaitForTheCommitLoopAreBounded(t *testing.T) {
 	for _, state := range states {
 		state.Set([]byte("row"), make([]byte, f.limits.DirtyBytes))
 		state.FinishEntry(Position{Index: 1, Term: 1})
-		if bufferedBytes += state.dirty.size; state.frozen != nil {
-			bufferedBytes += state.frozen.size
+		if bufferedBytes += state.countDirtyBytes(); state.frozen != nil {
+			bufferedBytes += state.frozen.rows.CountBytes()
 		}
 		require.Len(t, state.Get([]byte("row")), f.limits.DirtyBytes)
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/nivara-health/quorate/internal/library/probe"
 	"github.com/nivara-health/quorate/internal/protocol/storage/disk"
+	"github.com/nivara-health/quorate/internal/protocol/storage/rowtable"
 	"github.com/nivara-health/quorate/internal/protocol/storage/wal"
 )
 
@@ -86,7 +87,7 @@ func (i *Install) WriteChunk(chunk []byte) error {
 		i.lastEngineKey = i.prefix.encodeKey(i.lastEngineKey, key)
 		i.batch.Set(i.lastEngineKey, value)
 		if len(i.filter.current) > 0 && !isLedgerKey(key) {
-			i.keyHashes = append(i.keyHashes, hashKey(key))
+			i.keyHashes = append(i.keyHashes, rowtable.HashKey(key))
 		}
 		rows = rows[keySize+valueSize:]
 	}

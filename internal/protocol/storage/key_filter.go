@@ -4,15 +4,17 @@ import (
 	"math/bits"
 	"sync/atomic"
 
-	"github.com/cespare/xxhash/v2"
-
 	"github.com/nivara-health/quorate/internal/library/prefetch"
 )
 
 // keysPerFilterBlock gives a full filter 16 bits per key, and about 0.1% false positives.
 const keysPerFilterBlock = 32
 
-func hashKey(key []byte) uint64 { return xxhash.Sum64(key) }
+const (
+	cacheLineBytes = 64
+	// prefetchDistance is how many keys ahead a loop starts to load their blocks.
+	prefetchDistance = 16
+)
 
 // filterBlock is one cache line, in which a key sets one bit of each word.
 type filterBlock [cacheLineBytes / 8]uint64
@@ -72,11 +74,14 @@ func (f bloomFilter) addHashAtomically(hash uint64) (isNew bool) {
 	return isNew
 }
 
-func (f bloomFilter) addHashesAtomically(hashes []uint64) {
+func (f bloomFilter) addHashesAtomically(hashes []uint64) (newCount int) {
 	for index, hash := range hashes {
-		f.prefetchBlock(hashes[min(index+2*prefetchDistance, len(hashes)-1)])
-		f.addHashAtomically(hash)
+		f.prefetchBlock(hashes[min(index+prefetchDistance, len(hashes)-1)])
+		if f.addHashAtomically(hash) {
+			newCount++
+		}
 	}
+	return newCount
 }
 
 // mergeAdjacentBlocks returns a filter of half the size that contains every hash of f. len(f) must be even.
@@ -90,9 +95,9 @@ func (f bloomFilter) mergeAdjacentBlocks() bloomFilter {
 	return merged
 }
 
-// keyFilter contains every key that has a value in a state, except ledger
-// keys. Half of a command's reads look for a key that is new, and the filter
-// answers those without a search of each level of the engine.
+// keyFilter implements rowtable.Filter. Half of a command's reads look for a key that is new, and the filter answers
+// those without a search of each level of the engine. A key is added when its row leaves memory, not when it is
+// written, so hot rows and short-lived ones cost it nothing.
 //
 // A Bloom filter can neither grow nor delete. So a full one is replaced by one
 // that is loaded from the engine, and its size follows the number of live keys.
@@ -110,22 +115,22 @@ type keyFilter struct {
 	chargedBytes int
 }
 
-func (f *keyFilter) prefetchBlocks(hash uint64) {
-	f.current.prefetchBlock(hash)
-	if f.loader != nil {
-		f.loader.filter.prefetchBlock(hash)
-	}
-}
+// PrefetchHash implements rowtable.Filter.
+func (f *keyFilter) PrefetchHash(hash uint64) { f.current.prefetchBlock(hash) }
 
-// addHash reports whether the filter excluded hash before.
-func (f *keyFilter) addHash(hash uint64) (isNew bool) {
-	if f.loader != nil && f.loader.filter.addHashAtomically(hash) {
-		f.loader.setKeyCount++
+// MayContain implements rowtable.Filter.
+func (f *keyFilter) MayContain(hash uint64) bool { return f.current.mayContain(hash) }
+
+// AddHashes implements rowtable.Filter.
+func (f *keyFilter) AddHashes(hashes []uint64) {
+	if f.loader != nil {
+		f.loader.evictedKeyCount += f.loader.filter.addHashesAtomically(hashes)
 	}
-	if isNew = f.current.addHash(hash); isNew {
-		f.keyCount++
+	for index, hash := range hashes {
+		if f.current.prefetchBlock(hashes[min(index+prefetchDistance, len(hashes)-1)]); f.current.addHash(hash) {
+			f.keyCount++
+		}
 	}
-	return isNew
 }
 
 func (f *keyFilter) needsLoad() bool { return f.loader == nil && f.keyCount >= f.maxKeyCount }

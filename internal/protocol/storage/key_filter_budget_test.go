@@ -8,12 +8,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nivara-health/quorate/internal/contract/group"
+	"github.com/nivara-health/quorate/internal/protocol/storage/rowtable"
 )
 
 func TestGroupsShareTheFilterBudgetByTheirKeys(t *testing.T) {
 	const groupCount, filterBytes, probeCount = 8, 32 << 10, 1000
 	f := newSimulatedFixture(t, 1)
-	f.limits = Limits{MinFilterBytes: 64, FilterBytes: filterBytes, DirtyBytes: 1}
+	f.limits = Limits{MinFilterBytes: 64, FilterBytes: filterBytes, DirtyBytes: 1, ReadCacheBytes: 1}
 	var states [groupCount]*State
 	openAll := func() {
 		f.openStore()
@@ -27,13 +28,13 @@ func TestGroupsShareTheFilterBudgetByTheirKeys(t *testing.T) {
 		for id, state := range states {
 			falsePositiveCount := 0
 			for index := range probeCount {
-				if state.filter.current.mayContain(hashKey(fmt.Append(nil, "absent", index))) {
+				if state.filter.current.mayContain(rowtable.HashKey(fmt.Append(nil, "absent", index))) {
 					falsePositiveCount++
 				}
 			}
 			require.Less(t, falsePositiveCount, probeCount/20, "group %d", id)
 			state.Scan([]byte("r"), []byte("s"), func(key, _ []byte) bool {
-				require.True(t, state.filter.current.mayContain(hashKey(key)))
+				require.True(t, state.filter.current.mayContain(rowtable.HashKey(key)))
 				return true
 			})
 		}

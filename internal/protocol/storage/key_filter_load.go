@@ -8,6 +8,7 @@ import (
 
 	"github.com/nivara-health/quorate/internal/contract/kv"
 	"github.com/nivara-health/quorate/internal/library/probe"
+	"github.com/nivara-health/quorate/internal/protocol/storage/rowtable"
 )
 
 // filterLoadPause separates the steps of a load while the previous filter still serves.
@@ -18,8 +19,10 @@ var (
 	stepReplaceFullFilter      = probe.NewStep("storage.replace_full_filter")
 )
 
+type engineRange struct{ start, end []byte }
+
 // filterLoader adds the engine's keys to a new filter, in steps on the loop that
-// writes state. The apply loop adds every key that it sets meanwhile.
+// writes state. The apply loop adds every key that it evicts meanwhile.
 type filterLoader struct {
 	store  *Store
 	filter bloomFilter
@@ -27,16 +30,16 @@ type filterLoader struct {
 	// isReplacement means that the loader holds Store.isReplacingFilter until its last step.
 	isReplacement bool
 	// remaining holds the ranges of engine keys that were not read yet.
-	remaining []keyRange
+	remaining []engineRange
 	hashes    []uint64
 	// The apply loop may read keyCount once isComplete is set.
 	keyCount               int
 	isComplete, isCanceled atomic.Bool
-	// setKeyCount counts the keys that the apply loop has added.
-	setKeyCount int
+	// evictedKeyCount counts the keys that the apply loop has added.
+	evictedKeyCount int
 }
 
-// resetFilter replaces the filter of a state that has no buffered rows. It
+// resetFilter replaces the filter of a state that has no rows in memory. It
 // reads a small state at once, and the rest of a large one in the background.
 func (s *State) resetFilter() error {
 	s.filter.releaseFilter(s.store)
@@ -57,8 +60,7 @@ func (f *keyFilter) releaseFilter(store *Store) {
 	*f = keyFilter{}
 }
 
-// replaceFullFilter must directly follow freezeDirty: the loader then finds every earlier key in the engine.
-// A node loads one replacement at a time, since a filter and its replacement are both in memory.
+// replaceFullFilter loads one replacement of a node at a time, since a filter and its replacement are both in memory.
 func (s *State) replaceFullFilter() {
 	if !s.store.isReplacingFilter.CompareAndSwap(false, true) {
 		return
@@ -69,23 +71,20 @@ func (s *State) replaceFullFilter() {
 		}
 	})
 	keyCount, err := s.store.engine.EstimateKeyCount(s.prefix[:], s.prefix.getEnd())
-	keyCount = max(keyCount+s.frozen.rowCount, s.filter.loadedKeyCount)
+	keyCount = max(keyCount, s.filter.loadedKeyCount)
 	if s.store.recordFault(err) != nil || !s.filter.isReplacementSparser(s.store, keyCount) {
-		s.filter.maxKeyCount = s.filter.keyCount + s.filter.keyCount/4
+		s.filter.maxKeyCount = s.filter.keyCount + s.filter.keyCount/4 + 1
 		s.store.isReplacingFilter.Store(false)
 		return
 	}
 	stepReplaceFullFilter.Record()
 	loader := s.beginFilterLoad(keyCount, filterLoadPause)
 	loader.isReplacement = true
-	s.store.commitLoop.PostAfter(loader.pause, func() {
-		s.commitFrozen()
-		loader.continueLoad()
-	})
+	s.store.commitLoop.PostAfter(loader.pause, loader.continueLoad)
 }
 
 func (s *State) beginFilterLoad(keyCount int, pause time.Duration) *filterLoader {
-	s.filter.loader = &filterLoader{store: s.store, filter: s.filter.allocateFilter(s.store, keyCount, len(s.store.listGroups())), pause: pause, remaining: []keyRange{
+	s.filter.loader = &filterLoader{store: s.store, filter: s.filter.allocateFilter(s.store, keyCount, len(s.store.listGroups())), pause: pause, remaining: []engineRange{
 		{s.prefix.encodeKey(nil, nil), s.prefix.encodeKey(nil, []byte{kv.LedgerPrefix})},
 		{s.prefix.encodeKey(nil, []byte{kv.LedgerPrefix + 1}), s.prefix.getEnd()},
 	}}
@@ -108,7 +107,7 @@ func (l *filterLoader) loadKeys() error {
 			if isStepFull = len(l.hashes) == l.store.limits.FilterLoadRows; isStepFull {
 				next.start = bytes.Clone(key)
 			} else {
-				l.hashes = append(l.hashes, hashKey(key[statePrefixBytes:]))
+				l.hashes = append(l.hashes, rowtable.HashKey(key[statePrefixBytes:]))
 			}
 			return !isStepFull
 		})
@@ -132,7 +131,7 @@ func (l *filterLoader) loadKeys() error {
 
 func (s *State) adoptLoadedFilter() {
 	if loader := s.filter.loader; loader != nil && loader.isComplete.Load() {
-		s.filter.setCurrent(loader.filter, loader.keyCount+loader.setKeyCount)
+		s.filter.setCurrent(loader.filter, loader.keyCount+loader.evictedKeyCount)
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/kv"
 	"github.com/nivara-health/quorate/internal/protocol/storage/disk"
+	"github.com/nivara-health/quorate/internal/protocol/storage/rowtable"
 	"github.com/nivara-health/quorate/internal/protocol/storage/storagepb"
 )
 
@@ -67,20 +68,4 @@ func decodeStateMarker(value []byte) (stateMarker, []*storagepb.SegmentStream, e
 	return stateMarker{record.Generation, Position{record.AppliedIndex, record.AppliedTerm}}, record.SegmentStreams, err
 }
 
-// getKeyClass returns the first byte of key. Callers keep each kind of record under its own first byte.
-func getKeyClass(key []byte) int {
-	if len(key) == 0 {
-		return 0
-	}
-	return int(key[0])
-}
-
-func isLedgerKey(key []byte) bool { return getKeyClass(key) == kv.LedgerPrefix }
-
-// getClassRange returns the first and last class of the keys in [start, end).
-func getClassRange(start, end []byte) (first, last int) {
-	if last = getKeyClass(end); len(end) == 1 {
-		last = max(last-1, 0)
-	}
-	return getKeyClass(start), last
-}
+func isLedgerKey(key []byte) bool { return rowtable.GetKeyClass(key) == kv.LedgerPrefix }

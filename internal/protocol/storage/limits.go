@@ -21,7 +21,7 @@ type Limits struct {
 	DirtyInterval              time.Duration
 	// FlushInterval is the period at which written state is made durable.
 	FlushInterval time.Duration
-	// ReadCacheBytes is the node's budget for cached rows.
+	// ReadCacheBytes is the node's budget for the rows in memory. New rows may exceed it until their checkpoint.
 	ReadCacheBytes int
 	// A group's key filter starts at MinFilterBytes. FilterBytes is the node's budget for their growth.
 	MinFilterBytes, FilterBytes int
@@ -65,9 +65,9 @@ func (l Limits) applyDefaults() Limits {
 		EntryCacheBytes: cmp.Or(l.EntryCacheBytes, 32<<20),
 		DirtyBytes:      cmp.Or(l.DirtyBytes, 64<<20),
 		NodeDirtyBytes:  cmp.Or(l.NodeDirtyBytes, 160<<20),
-		DirtyInterval:   cmp.Or(l.DirtyInterval, 4*time.Second),
+		DirtyInterval:   cmp.Or(l.DirtyInterval, 10*time.Second),
 		FlushInterval:   cmp.Or(l.FlushInterval, 5*time.Second),
-		ReadCacheBytes:  cmp.Or(l.ReadCacheBytes, 576<<20),
+		ReadCacheBytes:  cmp.Or(l.ReadCacheBytes, 768<<20),
 		MinFilterBytes:  cmp.Or(l.MinFilterBytes, 512<<10),
 		FilterLoadRows:  cmp.Or(l.FilterLoadRows, 16<<10),
 		FilterBytes:     cmp.Or(l.FilterBytes, 160<<20),

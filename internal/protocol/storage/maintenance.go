@@ -5,6 +5,7 @@ import (
 
 	"github.com/nivara-health/quorate/internal/contract/loop"
 	"github.com/nivara-health/quorate/internal/library/probe"
+	"github.com/nivara-health/quorate/internal/protocol/storage/segment"
 )
 
 // maintenanceInterval is the period at which the log's size is checked and its tail confirmed.
@@ -71,7 +72,7 @@ func (s *Store) flushEngine() {
 	s.flushWaiters, s.isFlushQueued = nil, false
 	s.mutex.Unlock()
 
-	markers, checkpoints := make([]stateMarker, len(groups)), make([][]classCheckpoint, len(groups))
+	markers, checkpoints := make([]stateMarker, len(groups)), make([][]*segment.Checkpoint, len(groups))
 	for index, g := range groups {
 		markers[index], checkpoints[index] = g.state.takeUnflushed()
 	}

@@ -10,13 +10,16 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/group"
 )
 
+// openStateWithRows returns a state whose rows are in the engine alone.
 func openStateWithRows(t *testing.T, rowCount int) (*fixture, *State) {
 	f := newSimulatedFixture(t, 1)
 	f.limits = Limits{}
 	f.openStore()
 	_, state := f.openGroup(0)
 	setRows(state, rowCount, Position{1, 1})
-	f.waitForCallback(state.Flush)
+	f.closeStore()
+	f.openStore()
+	_, state = f.openGroup(0)
 	return f, state
 }
 
@@ -49,7 +52,7 @@ func addNewKeys(state *State, keyCount int) {
 func TestFilterAtItsBudgetIsNotReloadedWithoutDeletions(t *testing.T) {
 	const filterBytes, keysPerEntry, entryCount = 4 << 10, 100, 100
 	f := newSimulatedFixture(t, 1)
-	f.limits = Limits{MinFilterBytes: filterBytes, FilterBytes: filterBytes, DirtyBytes: 1}
+	f.limits = Limits{MinFilterBytes: filterBytes, FilterBytes: filterBytes, DirtyBytes: 1, ReadCacheBytes: 1}
 	f.openStore()
 	_, state := f.openGroup(0)
 	for range entryCount {
@@ -69,7 +72,7 @@ func TestFilterAtItsBudgetIsNotReloadedWithoutDeletions(t *testing.T) {
 func TestFiltersAreReplacedOneAtATime(t *testing.T) {
 	const groupCount, minFilterBytes = 4, 64
 	f := newSimulatedFixture(t, 1)
-	f.limits = Limits{MinFilterBytes: minFilterBytes, DirtyBytes: 1, FilterLoadRows: 100}
+	f.limits = Limits{MinFilterBytes: minFilterBytes, DirtyBytes: 1, ReadCacheBytes: 1, FilterLoadRows: 100}
 	f.openStore()
 	var states []*State
 	for id := range group.ID(groupCount) {

@@ -11,6 +11,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/loop"
 	"github.com/nivara-health/quorate/internal/library/probe"
+	"github.com/nivara-health/quorate/internal/protocol/storage/rowtable"
 	"github.com/nivara-health/quorate/internal/protocol/storage/wal"
 )
 
@@ -25,7 +26,7 @@ func Open(options Options) (*Store, error) {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
 	s := &Store{options: options, limits: options.Limits.applyDefaults()}
-	s.cacheBudget.limitBytes = int64(s.limits.ReadCacheBytes)
+	s.rowBudget = rowtable.NewBudget(s.limits.ReadCacheBytes)
 	s.missHistory = newMissHistory(s.limits.ReadCacheBytes)
 	// Errors during Open are returned, not reported to OnFault.
 	var isOpen openFlag

@@ -2,42 +2,21 @@ package storage
 
 import (
 	"slices"
-	"sync"
 
 	"github.com/nivara-health/quorate/internal/contract/kv"
-	"github.com/nivara-health/quorate/internal/library/prefetch"
 )
 
-const (
-	mergeBatchRows = 16
-	// Past maxPrefetchedLayerBytes, the processor's own prefetcher follows a layer's rows.
-	maxPrefetchedLayerBytes = 2 << 10
-)
+// rowOverheadBytes estimates a write's memory beyond its key and value.
+const rowOverheadBytes = 48
 
-// hashedRow names a row of a layer, and holds what a merge needs before it reads that row.
-type hashedRow struct {
-	hash        uint64
-	address     arenaAddress
-	isLedgerRow bool
-}
-
-// Overlay is a State with the writes of uncommitted entries on top, one layer for each entry.
-// Those writes reach no cache, flush or snapshot until MergeOldestLayer. Without a layer, it
-// reads and writes the State itself. It is used from the State's apply loop.
-//
-// Undo records would save the second copy of each write, but need the rows of every deleted range.
+// Overlay is a State with the writes of its uncommitted entries, each of which is a layer. The writes are made in
+// place, with undo records, and reach no read of the State, checkpoint or snapshot until MergeOldestLayer.
+// Without a layer, its writes are committed ones. It is used from the State's apply loop.
 type Overlay struct {
 	state *State
-	// layers is oldest first. Writes go to the last.
-	layers []*writeBuffer
+	// layerBytes has the size of each layer's writes, oldest first.
+	layerBytes []int
 }
-
-// spareLayers are empty. All groups share them, since a processor's last layer is likely to be in its cache.
-var spareLayers = sync.Pool{New: func() any {
-	layer := newWriteBuffer()
-	layer.isLayer = true
-	return layer
-}}
 
 var _ kv.Store = (*Overlay)(nil)
 
@@ -47,10 +26,9 @@ func (s *State) GetOverlay() *Overlay { return &s.overlay }
 // AddLayer begins the writes of an uncommitted entry. It requires that IsFull is false.
 func (o *Overlay) AddLayer() {
 	o.state.charge.writtenBytes = o.countLayerBytes()
-	o.layers = append(o.layers, spareLayers.Get().(*writeBuffer))
-	for _, store := range o.state.classes.stores {
-		store.BeginEntry()
-	}
+	o.layerBytes = append(o.layerBytes, 0)
+	o.state.rows.BeginEntry()
+	o.state.segments.BeginEntry()
 }
 
 // FinishLayer ends those writes.
@@ -63,82 +41,33 @@ func (o *Overlay) IsFull() bool {
 	return charge.uncommittedBytes > 0 || charge.memory != nil && charge.memory.isFull.Load()
 }
 
-func (o *Overlay) countLayerBytes() (byteCount int) {
-	for _, layer := range o.layers {
-		byteCount += layer.size
+func (o *Overlay) countLayerBytes() (totalBytes int) {
+	for _, byteCount := range o.layerBytes {
+		totalBytes += byteCount
 	}
-	return byteCount + o.state.segments.GetUncommittedBytes()
+	return totalBytes
 }
 
-// MergeOldestLayer writes that layer to the State. The caller then calls State.FinishEntry.
+// MergeOldestLayer commits that layer. The caller then calls State.FinishEntry.
 func (o *Overlay) MergeOldestLayer() {
-	layer := o.layers[0]
-	o.layers = slices.Delete(o.layers, 0, 1)
-	for _, store := range o.state.classes.stores {
-		store.CommitEntry()
-	}
-	for _, deleted := range layer.ranges {
-		o.state.deleteCommittedRows(deleted.start, deleted.end)
-	}
-	if len(layer.hashedRows) > 0 {
-		// Other groups have run since the layer was written, perhaps on another processor.
-		firstChunk := layer.arena.chunks[0]
-		for offset := 0; offset < min(layer.size, maxPrefetchedLayerBytes); offset += cacheLineBytes {
-			prefetch.LoadLine(&firstChunk[offset])
-		}
-	}
-	for rows := range slices.Chunk(layer.hashedRows, mergeBatchRows) {
-		o.mergeRows(layer, rows)
-	}
-	layer.reset()
-	spareLayers.Put(layer)
-}
-
-// mergeRows overlaps the cache misses of rows: first those of the indexes, then those of the rows that they name.
-func (o *Overlay) mergeRows(layer *writeBuffer, rows []hashedRow) {
-	for _, hashed := range rows {
-		if hashed.isLedgerRow {
-			prefetch.LoadLine(o.state.dirty.getFirstSlot(hashed.hash))
-		} else {
-			o.state.prefetchIndexes(hashed.hash)
-		}
-	}
-	for _, hashed := range rows {
-		if !hashed.isLedgerRow {
-			o.state.cache.prefetchRow(hashed.hash)
-			o.state.dirty.prefetchRow(hashed.hash)
-		}
-	}
-	for _, hashed := range rows {
-		row := layer.getRow(hashed.address)
-		o.state.writeHashedRow(row.getKey(), hashed.hash, layer.getRowValue(row))
-	}
+	o.layerBytes, o.state.isInEntry = slices.Delete(o.layerBytes, 0, 1), true
+	o.state.rows.CommitEntry()
+	o.state.segments.CommitEntry()
 }
 
 // CountLayers counts the uncommitted entries.
-func (o *Overlay) CountLayers() int { return len(o.layers) }
+func (o *Overlay) CountLayers() int { return len(o.layerBytes) }
 
 // DropLayers discards the writes of every uncommitted entry.
 func (o *Overlay) DropLayers() {
-	o.layers = nil
-	for _, store := range o.state.classes.stores {
-		store.RollBack()
-	}
+	o.layerBytes = o.layerBytes[:0]
+	o.state.rows.RollBack()
+	o.state.segments.RollBack()
 	o.state.charge.releaseAll()
 }
 
 // Get implements kv.Store.
 func (o *Overlay) Get(key []byte) []byte { return o.state.getValue(key, false) }
-
-func readLayers(state *State, layers []*writeBuffer, key []byte) []byte {
-	hash := hashKey(key)
-	for _, layer := range slices.Backward(layers) {
-		if value, isDecided := layer.getValue(key, hash); isDecided {
-			return state.copyValue(value)
-		}
-	}
-	return state.readValue(key, hash)
-}
 
 // PrefetchKeys implements kv.Store.
 func (o *Overlay) PrefetchKeys(keys [][]byte) { o.state.PrefetchKeys(keys) }
@@ -148,23 +77,13 @@ func (o *Overlay) Scan(start, end []byte, visit func(key, value []byte) bool) {
 	o.state.scanRange(start, end, false, visit)
 }
 
-func scanLayers(layers []*writeBuffer, start, end []byte, visit visitFunc, scanBase func(start, end []byte, visit visitFunc)) {
-	if len(layers) == 0 {
-		scanBase(start, end, visit)
-		return
-	}
-	last := len(layers) - 1
-	// scanBase reports its own errors.
-	_ = layers[last].scanOver(start, end, visit, func(start, end []byte, visit visitFunc) error {
-		scanLayers(layers[:last], start, end, visit, scanBase)
-		return nil
-	})
-}
-
 // Set implements kv.Store.
 func (o *Overlay) Set(key, value []byte) {
-	o.state.charge.chargeWrite(len(key) + len(value) + dirtyRowOverheadBytes)
-	o.state.setValue(key, value)
+	byteCount := len(key) + len(value) + rowOverheadBytes
+	if o.state.charge.chargeWrite(byteCount); len(o.layerBytes) > 0 {
+		o.layerBytes[len(o.layerBytes)-1] += byteCount
+	}
+	o.state.Set(key, value)
 }
 
 // Delete implements kv.Store.

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 
 	"github.com/nivara-health/quorate/internal/library/probe"
+	"github.com/nivara-health/quorate/internal/protocol/storage/rowtable"
 )
 
 const maxParallelReadCount = 4096
@@ -24,8 +25,8 @@ type engineRead struct {
 	value     []byte
 }
 
-// parallelReads holds keys that no write buffer decided when they were added. The engine's value of such a key
-// cannot change before the next buffer is frozen or the generation is replaced; the State then cancels the reads.
+// parallelReads holds keys that the row table did not decide when they were added. The engine's value of such a key
+// cannot change before the next checkpoint begins or the generation is replaced; the State then cancels the reads.
 type parallelReads struct {
 	store *Store
 	// reads does not change once startReads was called.
@@ -43,8 +44,8 @@ func (s *State) beginParallelReads(keys [][]byte, indexes []int) {
 	indexes = indexes[:min(len(indexes), maxParallelReadCount)]
 	p := &parallelReads{store: s.store, readsByHash: make(map[uint64]*engineRead, len(indexes))}
 	for _, index := range indexes {
-		key, hash := keys[index], hashKey(keys[index])
-		if _, isDecided := s.getBufferedValue(key, hash); !isDecided && p.readsByHash[hash] == nil {
+		key, hash := keys[index], rowtable.HashKey(keys[index])
+		if _, isDecided := s.rows.Get(key, hash, false); !isDecided && p.readsByHash[hash] == nil {
 			read := &engineRead{engineKey: s.prefix.encodeKey(make([]byte, statePrefixBytes+len(key)), key)}
 			p.reads, p.readsByHash[hash] = append(p.reads, read), read
 		}

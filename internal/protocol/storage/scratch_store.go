@@ -1,23 +1,27 @@
 package storage
 
 import (
-	"bytes"
-
 	"github.com/nivara-health/quorate/internal/contract/kv"
+	"github.com/nivara-health/quorate/internal/protocol/storage/rowtable"
 )
 
-// scratchStore is a State under a layer that is never merged, and is not charged to the node's EntryMemory.
+// scratchBudgetBytes only sizes the chunks of a scratchStore, which evicts nothing.
+const scratchBudgetBytes = 1 << 20
+
+// scratchStore is a row table over a State. It has no checkpoints, and is not charged to the node's budgets.
 type scratchStore struct {
 	*State
-	layer *writeBuffer
+	written *rowtable.Table
 }
 
 // NewScratchStore returns a view of s that keeps its own writes in memory. It is valid until s changes.
-func (s *State) NewScratchStore() kv.Store { return &scratchStore{s, newWriteBuffer()} }
+func (s *State) NewScratchStore() kv.Store {
+	return &scratchStore{s, rowtable.New(rowtable.NewBudget(scratchBudgetBytes), &keyFilter{})}
+}
 
 // Get implements kv.Store.
 func (s *scratchStore) Get(key []byte) []byte {
-	if value, isDecided := s.layer.getValue(key, hashKey(key)); isDecided {
+	if value, isDecided := s.written.Get(key, rowtable.HashKey(key), true); isDecided {
 		return s.copyValue(value)
 	}
 	return s.State.Get(key)
@@ -25,20 +29,17 @@ func (s *scratchStore) Get(key []byte) []byte {
 
 // Scan implements kv.Store.
 func (s *scratchStore) Scan(start, end []byte, visit func(key, value []byte) bool) {
-	if bytes.Compare(start, end) < 0 {
-		scanLayers([]*writeBuffer{s.layer}, start, end, visit, s.State.Scan)
-	}
+	_ = s.written.Scan(start, end, true, visit, func(start, end []byte, _ *int, visit visitFunc) error {
+		s.State.Scan(start, end, visit) // Reports its own errors.
+		return nil
+	})
 }
 
 // Set implements kv.Store.
-func (s *scratchStore) Set(key, value []byte) { s.layer.writeRow(key, hashKey(key), value, false) }
+func (s *scratchStore) Set(key, value []byte) { s.written.Set(key, value) }
 
 // Delete implements kv.Store.
-func (s *scratchStore) Delete(key []byte) { s.Set(key, nil) }
+func (s *scratchStore) Delete(key []byte) { s.written.Set(key, nil) }
 
 // DeleteRange implements kv.Store.
-func (s *scratchStore) DeleteRange(start, end []byte) {
-	if bytes.Compare(start, end) < 0 {
-		s.layer.deleteRange(start, end)
-	}
-}
+func (s *scratchStore) DeleteRange(start, end []byte) { s.written.DeleteRange(start, end) }

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/nivara-health/quorate/internal/protocol/storage/disk"
+	"github.com/nivara-health/quorate/internal/protocol/storage/segment"
 	"github.com/nivara-health/quorate/internal/protocol/storage/wal"
 )
 
@@ -45,14 +46,12 @@ type Snapshot struct {
 
 	state *State
 	// view is nil until the engine has the entries up to Position. State.commitMutex guards that change.
-	view   disk.Snapshot
-	prefix statePrefix
-	// classes routes to classViews, as the State's did to its stores.
-	classes    classRouter
-	classViews []classSnapshot
-	nextKey    []byte
-	sequence   uint64
-	digest     StateDigest
+	view     disk.Snapshot
+	prefix   statePrefix
+	segments *segment.Snapshot
+	nextKey  []byte
+	sequence uint64
+	digest   StateDigest
 	// skippedChunk is the buffer that SkipChunk reuses.
 	skippedChunk []byte
 	isScanned    bool
@@ -70,10 +69,7 @@ func (s *State) NewSnapshot() (*Snapshot, error) {
 	if err := s.Err(); err != nil {
 		return nil, err
 	}
-	snapshot := &Snapshot{Position: s.applied, state: s, prefix: s.prefix, classes: s.classes}
-	for _, store := range s.classes.stores {
-		snapshot.classViews = append(snapshot.classViews, store.NewSnapshot())
-	}
+	snapshot := &Snapshot{Position: s.applied, state: s, prefix: s.prefix, segments: s.segments.NewSnapshot()}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.pendingSnapshots = append(s.pendingSnapshots, snapshot)
@@ -134,10 +130,7 @@ func (s *Snapshot) GetDigest() uint64 { return s.digest.GetDigest() }
 
 // Close releases the Snapshot. It is idempotent, and may wait for a write of the state.
 func (s *Snapshot) Close() {
-	for _, view := range s.classViews {
-		view.Close()
-	}
-	s.classViews = nil
+	s.segments.Close()
 	state := s.state
 	state.commitMutex.Lock()
 	defer state.commitMutex.Unlock()

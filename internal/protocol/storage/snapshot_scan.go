@@ -9,12 +9,7 @@ func (s *Snapshot) Scan(start, end []byte, visit func(key, value []byte) bool) e
 		}
 		s.isScanned = true
 	}
-	return s.state.store.recordFault(s.classes.scanParts(start, end, visit, func(storeIndex int, start, end []byte, visit visitFunc) error {
-		if storeIndex < 0 {
-			return s.scanRows(start, end, visit)
-		}
-		return s.classViews[storeIndex].Scan(start, end, s.scanRows, visit)
-	}))
+	return s.state.store.recordFault(s.segments.Scan(start, end, s.scanRows, visit))
 }
 
 func (s *Snapshot) scanRows(start, end []byte, visit visitFunc) error {

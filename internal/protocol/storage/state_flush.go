@@ -5,15 +5,19 @@ import (
 
 	"github.com/nivara-health/quorate/internal/contract/loop"
 	"github.com/nivara-health/quorate/internal/library/probe"
+	"github.com/nivara-health/quorate/internal/protocol/storage/rowtable"
+	"github.com/nivara-health/quorate/internal/protocol/storage/segment"
 )
 
 // A table costs a file, its syncs and a sublevel whatever its size, and the groups of a node divide its load.
-// So a buffer of less than maxKeptDirtyBytes, about 2,000 claims for a restart to replay, stays for up to
-// maxKeptIntervals more periods of Limits.DirtyInterval. One below minKeptDirtyBytes would never fill a table.
+// So less than maxKeptDirtyBytes, about 5,000 claims for a restart to replay, stay for up to
+// maxKeptIntervals more periods of Limits.DirtyInterval. Less than minKeptDirtyBytes would never fill a table.
 const (
 	minKeptDirtyBytes = 64 << 10
-	maxKeptDirtyBytes = 3 << 20
-	maxKeptIntervals  = 3
+	maxKeptDirtyBytes = 2 << 20
+	maxKeptIntervals  = 1
+	// maxDirtyRanges range deletions cause a checkpoint, since reads search them linearly.
+	maxDirtyRanges = 128
 )
 
 var stepCommitState = probe.NewStep("storage.commit_state")
@@ -55,25 +59,27 @@ func (s *State) Close() {
 		return
 	}
 	a.isClosed.Store(true)
-	if s.segments.RollBack(); s.isInEntry {
+	if s.overlay.DropLayers(); s.isInEntry {
+		s.commitFrozen()
 		s.segments.RestoreCheckpoint()
-		s.dirty, s.stateMarker, s.isInEntry = newWriteBuffer(), s.frozenMarker, false
+		s.stateMarker = s.frozenMarker
+	} else {
+		s.commitAll()
 	}
-	s.commitAll()
 	s.segments.ReleaseMemory()
-	s.reportDirtyBytes()
-	s.cache.dropRows()
-	s.cancelParallelReads()
-	s.spare, s.deferredFlushes, s.overlay = nil, nil, Overlay{state: s}
-	s.charge.releaseAll()
+	// The filter lacks the keys of the rows in memory, so it is loaded again if the group is reopened.
+	s.resetRows()
+	s.filter.releaseFilter(s.store)
+	s.deferredFlushes = nil
 }
 
-// resetRows discards what memory holds of a generation that was replaced.
+// resetRows discards the rows in memory, with the uncommitted entries. The caller replaces the filter.
 func (s *State) resetRows() {
+	s.overlay.DropLayers()
 	s.setFrozen(nil)
-	s.dirty, s.isInEntry, s.emptyEngineRanges = newWriteBuffer(), false, emptyRanges{}
+	s.rows.Close()
+	s.rows, s.isInEntry = rowtable.New(s.store.rowBudget, &s.filter), false
 	s.reportDirtyBytes()
-	s.cache.dropRows()
 	s.cancelParallelReads()
 }
 
@@ -82,41 +88,48 @@ func (s *State) resetRows() {
 func (s *State) FinishEntry(position Position) {
 	s.applied, s.isInEntry = position, false
 	s.segments.FinishEntry()
+	s.rows.RedoEntries()
 	s.releaseMemory()
-	if s.isDirtyBufferFull() {
+	if s.isCheckpointDue() {
 		s.commitInBackground()
 	}
-	if len(s.overlay.layers) == 0 {
+	if s.overlay.CountLayers() == 0 {
 		s.charge.releaseAll()
 	}
 	s.runDeferredFlushes()
 }
 
-// releaseMemory drops a replaced filter, a committed buffer and expired cache chunks.
+// releaseMemory ends a written checkpoint, evicts rows and replaces a full filter.
 func (s *State) releaseMemory() {
+	s.releaseFrozen()
+	s.rows.EvictRows()
 	s.adoptLoadedFilter()
 	s.filter.shrinkFilter(s.store)
-	s.releaseFrozen()
-	s.cache.evictExpiredChunks()
+	if s.filter.needsLoad() {
+		s.replaceFullFilter()
+	}
 }
 
-// isDirtyBufferFull also applies the node's limit, to the buffers of at least average size.
-func (s *State) isDirtyBufferFull() bool {
-	const reportsPerBuffer = 256
-	limits, size := &s.store.limits, s.dirty.size
-	if size >= limits.DirtyBytes || len(s.dirty.ranges) >= maxDirtyRanges {
+// isCheckpointDue also applies the node's limit, to the groups with at least the average of dirty bytes.
+func (s *State) isCheckpointDue() bool {
+	const reportsPerCheckpoint = 256
+	limits, size := &s.store.limits, s.countDirtyBytes()
+	if size >= limits.DirtyBytes || s.rows.CountDirtyRanges() >= maxDirtyRanges {
 		return true
 	}
-	if size-s.reportedDirtyBytes <= limits.DirtyBytes/reportsPerBuffer {
+	if size-s.reportedDirtyBytes <= limits.DirtyBytes/reportsPerCheckpoint {
 		return false
 	}
 	return s.reportDirtyBytes() >= limits.NodeDirtyBytes && size >= limits.NodeDirtyBytes/len(s.store.listGroups())
 }
 
-// reportDirtyBytes returns the size of all the node's dirty buffers.
+// countDirtyBytes returns the size of the committed writes that no checkpoint has.
+func (s *State) countDirtyBytes() int { return s.rows.CountDirtyBytes() }
+
+// reportDirtyBytes returns the dirty bytes of all the node's groups.
 func (s *State) reportDirtyBytes() int {
-	addedBytes := s.dirty.size - s.reportedDirtyBytes
-	s.reportedDirtyBytes = s.dirty.size
+	addedBytes := s.countDirtyBytes() - s.reportedDirtyBytes
+	s.reportedDirtyBytes += addedBytes
 	return int(s.store.dirtyBytes.Add(int64(addedBytes)))
 }
 
@@ -128,18 +141,17 @@ func (s *State) runDeferredFlushes() {
 	}
 }
 
-func (s *State) hasUnfrozenEntries() bool { return s.dirty.size > 0 || s.stateMarker != s.frozenMarker }
+func (s *State) hasUnfrozenEntries() bool {
+	return s.countDirtyBytes() > 0 || s.stateMarker != s.frozenMarker
+}
 
 func (s *State) writeOldRows() {
 	s.releaseMemory()
+	s.rows.EvictAllExpiredRows()
 	s.segments.ReleaseMemory()
-	switch {
+	switch size := s.countDirtyBytes(); {
 	case !s.hasUnfrozenEntries():
-		// An idle group keeps no buffer memory.
-		if s.spare = nil; len(s.dirty.table) > minTableSlots {
-			s.dirty = newWriteBuffer()
-		}
-	case s.dirty.size >= minKeptDirtyBytes && s.dirty.size < maxKeptDirtyBytes && s.keptIntervalCount < maxKeptIntervals:
+	case size >= minKeptDirtyBytes && size < maxKeptDirtyBytes && s.keptIntervalCount < maxKeptIntervals:
 		s.keptIntervalCount++
 	case !s.isInEntry && s.frozen == nil:
 		s.commitInBackground()
@@ -148,24 +160,23 @@ func (s *State) writeOldRows() {
 
 // commitInBackground sorts and writes the dirty rows off the apply loop, unless Limits.NodeDirtyBytes already wait there.
 func (s *State) commitInBackground() {
-	s.freezeDirty()
-	isCommitLoopBehind := s.store.frozenBytes.Load()-int64(s.frozen.size) >= int64(s.store.limits.NodeDirtyBytes)
-	s.store.commitLoop.Post(s.commitFrozen)
-	if s.filter.needsLoad() {
-		s.replaceFullFilter()
+	if !s.freezeDirty() {
+		return
 	}
+	isCommitLoopBehind := s.store.frozenBytes.Load()-int64(s.frozen.rows.CountBytes()) >= int64(s.store.limits.NodeDirtyBytes)
+	s.store.commitLoop.Post(s.commitFrozen)
 	if isCommitLoopBehind {
 		s.commitAll()
 	}
 }
 
-// setFrozen replaces the frozen buffer, and its part of Store.frozenBytes. buffer may be nil.
-func (s *State) setFrozen(buffer *writeBuffer) {
+// setFrozen replaces the running checkpoint, and its part of Store.frozenBytes. next may be nil.
+func (s *State) setFrozen(next *checkpoint) {
 	if s.frozen != nil {
-		s.store.frozenBytes.Add(-int64(s.frozen.size))
+		s.store.frozenBytes.Add(-int64(s.frozen.rows.CountBytes()))
 	}
-	if s.frozen = buffer; buffer != nil {
-		s.store.frozenBytes.Add(int64(buffer.size))
+	if s.frozen = next; next != nil {
+		s.store.frozenBytes.Add(int64(next.rows.CountBytes()))
 	}
 }
 
@@ -178,25 +189,23 @@ func (s *State) commitAll() {
 	s.releaseFrozen()
 }
 
-// freezeDirty first commits the previous frozen buffer itself, which slows
-// the apply loop down to the speed of the engine.
-func (s *State) freezeDirty() {
+// freezeDirty begins a checkpoint. It first writes the previous one itself, which slows the
+// apply loop down to the speed of the engine, and fails if that has ended in a fault.
+func (s *State) freezeDirty() (isFrozen bool) {
 	s.commitFrozen()
-	s.releaseFrozen()
+	if s.releaseFrozen(); s.frozen != nil {
+		return false
+	}
+	next := &checkpoint{marker: s.stateMarker, segments: s.segments.BeginCheckpoint()}
+	next.rows = s.rows.BeginCheckpoint() // It includes what the segment store has just left to the rows.
 	s.cancelParallelReads()
-	s.dirty.marker, s.frozenMarker = s.stateMarker, s.stateMarker
-	for _, store := range s.classes.stores {
-		s.dirty.classCheckpoints = append(s.dirty.classCheckpoints, store.BeginCheckpoint())
-	}
-	s.setFrozen(s.dirty)
-	s.dirty, s.spare, s.keptIntervalCount = s.spare, nil, 0
-	if s.dirty == nil {
-		s.dirty = newWriteBuffer()
-	}
+	s.setFrozen(next)
+	s.frozenMarker, s.keptIntervalCount = s.stateMarker, 0
 	s.reportDirtyBytes()
 	s.commitMutex.Lock()
 	defer s.commitMutex.Unlock()
-	s.uncommitted = s.frozen
+	s.unwritten = next
+	return true
 }
 
 // commitFrozen runs on the apply loop or the commit loop.
@@ -204,26 +213,21 @@ func (s *State) commitFrozen() {
 	s.commitMutex.Lock()
 	defer s.commitMutex.Unlock()
 	defer s.captureSnapshots()
-	buffer := s.uncommitted
-	if s.uncommitted = nil; buffer == nil {
+	frozen := s.unwritten
+	if s.unwritten = nil; frozen == nil {
 		return
 	}
 	stepCommitState.Record()
-	batch, prefix := s.store.engine.NewSortedBatch(buffer.size), newStatePrefix(s.id, buffer.marker.generation)
-	buffer.addRangesToBatch(batch, prefix)
-	buffer.marker.addToBatch(batch, s.id, s.writeSegmentFiles(buffer.classCheckpoints))
-	buffer.addRowsToBatch(batch, prefix)
-	if s.store.commitBatch(batch) == nil {
-		s.setCommittedMarker(buffer.marker, buffer.classCheckpoints...)
-		buffer.isCommitted.Store(true)
+	if frozen.writeBatch(s.store, s.id) == nil {
+		s.setCommittedMarker(frozen.marker, frozen.segments)
+		frozen.isCommitted.Store(true)
 	}
 }
 
 func (s *State) releaseFrozen() {
 	if s.frozen != nil && s.frozen.isCommitted.Load() {
-		s.spare, s.emptyEngineRanges = s.frozen, emptyRanges{}
 		s.setFrozen(nil)
-		s.spare.reset()
+		s.rows.FinishCheckpoint()
 	}
 }
 
@@ -260,7 +264,7 @@ func (s *State) getCommittedMarker() stateMarker {
 }
 
 // takeUnflushed returns what the next flush of the engine makes durable.
-func (s *State) takeUnflushed() (stateMarker, []classCheckpoint) {
+func (s *State) takeUnflushed() (stateMarker, []*segment.Checkpoint) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	checkpoints := s.unflushedCheckpoints
@@ -268,10 +272,10 @@ func (s *State) takeUnflushed() (stateMarker, []classCheckpoint) {
 	return s.committed, checkpoints
 }
 
-func (s *State) setCommittedMarker(marker stateMarker, checkpoints ...classCheckpoint) {
+func (s *State) setCommittedMarker(marker stateMarker, segments *segment.Checkpoint) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.unflushedCheckpoints = append(s.unflushedCheckpoints, checkpoints...)
+	s.unflushedCheckpoints = append(s.unflushedCheckpoints, segments)
 	s.committed = marker
 	s.durableIndex.Store(min(s.durableIndex.Load(), marker.applied.Index))
 }

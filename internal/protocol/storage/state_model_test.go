@@ -26,10 +26,19 @@ type stateChecker struct {
 	expected    *kvtest.Store
 	random      *rand.Rand
 	keyCount    int
+	// history has the model after each finished entry, by index.
+	history map[uint64]*kvtest.Store
+	// snapshots are open.
+	snapshots []*Snapshot
 	// hintedKeys is the argument of the last PrefetchKeys.
 	hintedKeys [][]byte
 	// keptValues are results of Get, each with a copy that was made at once.
 	keptValues [][2][]byte
+}
+
+func newStateChecker(random *rand.Rand, keyCount int) *stateChecker {
+	history := map[uint64]*kvtest.Store{0: kvtest.NewStore()}
+	return &stateChecker{expected: kvtest.NewStore(), history: history, random: random, keyCount: keyCount}
 }
 
 func (c *stateChecker) makeKey() []byte {
@@ -55,7 +64,18 @@ func (c *stateChecker) executeEntries(t require.TestingT, stepCount int) {
 			overlay.MergeOldestLayer()
 			c.finishEntry()
 		}
+		if len(c.uncommitted) > 0 {
+			key, end := c.makeKey(), c.makeKey()
+			require.Equal(t, c.uncommitted[0].Get(key), c.state.Get(key), "committed key %q", key)
+			require.Equal(t, scanRows(c.uncommitted[0], key, end, 100), scanRows(c.state, key, end, 100))
+		}
+		if c.random.IntN(16) == 0 {
+			snapshot, err := c.state.NewSnapshot()
+			require.NoError(t, err)
+			c.snapshots = append(c.snapshots, snapshot)
+		}
 	}
+	c.checkSnapshots(t)
 	require.Equal(t, scanAllRows(c.expected), scanAllRows(overlay))
 	if overlay.DropLayers(); len(c.uncommitted) > 0 {
 		c.expected, c.uncommitted = c.uncommitted[0], nil
@@ -64,6 +84,20 @@ func (c *stateChecker) executeEntries(t require.TestingT, stepCount int) {
 
 func (c *stateChecker) finishEntry() {
 	c.state.FinishEntry(Position{c.state.GetApplied().Index + 1, 1})
+	c.history[c.state.GetApplied().Index] = append(c.uncommitted, c.expected)[0].Clone()
+}
+
+func (c *stateChecker) checkSnapshots(t require.TestingT) {
+	for _, snapshot := range c.snapshots {
+		rows := kvtest.NewStore()
+		require.NoError(t, snapshot.Scan(nil, keySpaceEnd, func(key, value []byte) bool {
+			rows.Set(key, value)
+			return true
+		}))
+		require.Equal(t, scanAllRows(c.history[snapshot.Position.Index]), scanAllRows(rows))
+		snapshot.Close()
+	}
+	c.snapshots = nil
 }
 
 func (c *stateChecker) runOperations(t require.TestingT, store kv.Store) {
@@ -86,7 +120,7 @@ func (c *stateChecker) runOperations(t require.TestingT, store kv.Store) {
 			if operation == 0 {
 				maxBytes = 1 << c.random.IntN(17)
 			} else if operation < 20 {
-				maxBytes = 2 * minReusedValueBytes
+				maxBytes = 256
 			}
 			value := fmt.Appendf(nil, "%*d", c.random.IntN(maxBytes), c.random.Uint32())
 			store.Set(key, value)
@@ -133,7 +167,7 @@ func TestManyKeysMatchModel(t *testing.T) {
 		var checkers [2]*stateChecker
 		for id := range checkers {
 			keyCount := 1 << rapid.IntRange(4, 12).Draw(t, "keyBits")
-			checkers[id] = &stateChecker{expected: kvtest.NewStore(), random: rand.New(rand.NewPCG(seed, uint64(id))), keyCount: keyCount}
+			checkers[id] = newStateChecker(rand.New(rand.NewPCG(seed, uint64(id))), keyCount)
 		}
 		openStates := func() {
 			f.openStore()
@@ -158,12 +192,23 @@ func TestManyKeysMatchModel(t *testing.T) {
 				f.closeStore()
 				openStates()
 			},
+			"crash": func(t *rapid.T) {
+				durableIndexes := [2]uint64{checkers[0].state.GetDurableIndex(), checkers[1].state.GetDurableIndex()}
+				f.losePower()
+				openStates()
+				for id, c := range checkers {
+					require.GreaterOrEqual(t, c.state.GetApplied().Index, durableIndexes[id])
+					c.expected = c.history[c.state.GetApplied().Index].Clone()
+					c.checkAllRows(t)
+				}
+			},
 			"install": func(t *rapid.T) {
 				source, target := drawChecker(t), drawChecker(t)
 				snapshot, err := source.state.NewSnapshot()
 				require.NoError(t, err)
 				target.state.FinishInstall(copyState(t, snapshot, target.state, 4096), Position{target.state.GetApplied().Index + 1, 1}, nil)
 				target.expected = source.expected.Clone()
+				target.history[target.state.GetApplied().Index] = source.expected.Clone()
 			},
 		})
 		for _, c := range checkers {
@@ -179,14 +224,17 @@ func TestManyKeysMatchModelConcurrently(t *testing.T) {
 	defer device.Close()
 	limits := GetSmallLimits()
 	limits.FilterLoadRows, limits.FilterBytes = 256, 4<<10
-	c := &stateChecker{expected: kvtest.NewStore(), random: rand.New(rand.NewPCG(1, 0)), keyCount: 8000}
+	c := newStateChecker(rand.New(rand.NewPCG(1, 0)), 8000)
 	for range 3 {
 		runtime := systemloop.New()
 		store, err := Open(Options{Disk: device, Runtime: runtime, Limits: limits})
 		require.NoError(t, err)
 		c.state = store.OpenOfflineState(1)
-		for range 500 {
-			c.applyEntry(t)
+		for range 50 {
+			for range 5 {
+				c.applyEntry(t)
+			}
+			c.executeEntries(t, 10)
 		}
 		c.checkAllRows(t)
 		c.state.Flush(nil)
@@ -198,7 +246,7 @@ func TestManyKeysMatchModelConcurrently(t *testing.T) {
 func TestFilterSizeFollowsLiveKeys(t *testing.T) {
 	const keysPerEntry, liveEntryCount, entryCount = 100, 10, 1000
 	f := newSimulatedFixture(t, 1)
-	f.limits = Limits{MinFilterBytes: 64, DirtyBytes: 1}
+	f.limits = Limits{MinFilterBytes: 64, DirtyBytes: 1, ReadCacheBytes: 1}
 	f.openStore()
 	_, state := f.openGroup(0)
 	for entry := range uint64(entryCount) {
@@ -214,30 +262,4 @@ func TestFilterSizeFollowsLiveKeys(t *testing.T) {
 	statistics := f.store.GetStatistics()
 	require.LessOrEqual(t, statistics.FilterBytes, uint64(maxFilterGrowth*keysPerEntry*(liveEntryCount+1)*cacheLineBytes/keysPerFilterBlock))
 	require.Less(t, statistics.EngineReadCount, uint64(keysPerEntry*entryCount/100))
-}
-
-func TestCachesShareTheirBudgetAndKeepHotRows(t *testing.T) {
-	const hotKeyCount = 1000
-	budget := &cacheBudget{limitBytes: 8 << 20}
-	idle, busy := &readCache{budget: budget}, &readCache{budget: budget}
-	for _, cache := range []*readCache{idle, busy} {
-		missCount := 0
-		for index := range 500_000 {
-			for _, key := range [][]byte{fmt.Appendf(nil, "hot%d", index%hotKeyCount), fmt.Appendf(nil, "cold%d", index)} {
-				if value, isCached := cache.getValue(key, hashKey(key)); !isCached {
-					cache.writeRow(key, hashKey(key), key, true)
-					missCount += bytes.Count(key, []byte("hot"))
-				} else if !bytes.Equal(key, value) {
-					t.Fatalf("key %q has value %q", key, value)
-				}
-			}
-		}
-		require.Less(t, missCount, 2*hotKeyCount)
-	}
-	idle.evictExpiredChunks()
-	require.LessOrEqual(t, idle.index.bucketCount, hotKeyCount+1)
-	busy.evictExpiredChunks()
-	usedBytes := int64((len(idle.chunks)+len(busy.chunks))*maxCacheChunkBytes) + budget.indexBytes.Load()
-	require.LessOrEqual(t, usedBytes, budget.limitBytes)
-	require.Greater(t, usedBytes, budget.limitBytes/2)
 }

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/nivara-health/quorate/internal/protocol/storage/rowtable"
 )
 
 func setRows(state *State, count int, position Position) {
@@ -38,12 +40,13 @@ func TestStateLargerThanItsBudgets(t *testing.T) {
 	f, _, state := openSimulatedGroup(t)
 	setRows(state, rowCount, Position{1, 1})
 	f.waitForCallback(state.Flush)
+	f.scheduler.RunFor(time.Second)
 	for index := range rowCount {
 		require.NotNil(t, state.Get(fmt.Appendf(nil, "row%06d", index)))
 		require.Nil(t, state.Get(fmt.Appendf(nil, "absent%06d", index)))
 	}
 	require.LessOrEqual(t, f.store.GetStatistics().FilterBytes, uint64(f.limits.FilterBytes))
-	require.LessOrEqual(t, len(state.cache.chunks)*f.store.cacheBudget.getChunkBytes(), f.limits.ReadCacheBytes)
+	require.LessOrEqual(t, f.store.GetStatistics().RowBytes, uint64(f.limits.ReadCacheBytes))
 }
 
 func TestAbsentAndCachedKeysAvoidEngine(t *testing.T) {
@@ -85,7 +88,7 @@ func TestKeysWrittenWhileFilterLoadsStayReadable(t *testing.T) {
 	for index := range rowCount {
 		require.NotNil(t, state.Get(fmt.Appendf(nil, "row%06d", index)))
 	}
-	require.False(t, state.filter.current.mayContain(hashKey([]byte("absent"))))
+	require.False(t, state.filter.current.mayContain(rowtable.HashKey([]byte("absent"))))
 }
 
 func TestKeyReadAsAbsentWhileFilterLoadsIsReadableOnceWritten(t *testing.T) {
@@ -207,18 +210,4 @@ func TestCloneIsIndependent(t *testing.T) {
 	f.openStore()
 	log, _ = f.openGroup(0)
 	require.Equal(t, Position{3, 1}, log.GetLastPosition())
-}
-
-func TestCollidingHashesKeepKeysApart(t *testing.T) {
-	const hash = 1
-	buffer, cache := newWriteBuffer(), readCache{budget: &cacheBudget{limitBytes: 1 << 20}}
-	for index := range 100 {
-		buffer.writeRow([]byte{byte(index)}, hash, []byte{byte(index)}, false)
-	}
-	for index := range 100 {
-		require.Equal(t, []byte{byte(index)}, buffer.getRowValue(buffer.findRow([]byte{byte(index)}, hash)))
-	}
-	cache.writeRow([]byte("a"), hash, []byte("value"), true)
-	_, isCached := cache.getValue([]byte("b"), hash)
-	require.False(t, isCached)
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/loop"
 	"github.com/nivara-health/quorate/internal/protocol/restartmarker"
 	"github.com/nivara-health/quorate/internal/protocol/storage/disk"
+	"github.com/nivara-health/quorate/internal/protocol/storage/rowtable"
 	"github.com/nivara-health/quorate/internal/protocol/storage/segment"
 	"github.com/nivara-health/quorate/internal/protocol/storage/wal"
 )
@@ -48,8 +49,9 @@ type Options struct {
 // Statistics describes a Store. Counts begin at Open.
 type Statistics struct {
 	wal.Statistics
-	LogBytes, FilterBytes uint64
-	// ReadCacheAllocatedBytes counts the chunks that the read cache has ever allocated, evicted ones included.
+	// RowBytes is the memory of the row tables.
+	LogBytes, FilterBytes, RowBytes uint64
+	// ReadCacheAllocatedBytes counts the chunks that hot rows have ever allocated, evicted ones included.
 	ReadCacheAllocatedBytes uint64
 	// EngineReadCount counts the Gets that no cache or filter answered.
 	EngineReadCount uint64
@@ -71,7 +73,7 @@ type Store struct {
 	writeLoop, fileLoop, commitLoop, flushLoop loop.Loop
 	readLoop                                   loop.Loop
 
-	cacheBudget cacheBudget
+	rowBudget   *rowtable.Budget
 	missHistory missHistory
 	// keyCount estimates the keys of all groups, as of the last decision on a filter's size.
 	keyCount atomic.Int64
@@ -151,7 +153,8 @@ func (s *Store) GetStatistics() Statistics {
 		Statistics:              s.wal.GetStatistics(),
 		LogBytes:                logBytes,
 		FilterBytes:             uint64(s.filterBytes.Load()),
-		ReadCacheAllocatedBytes: uint64(s.cacheBudget.allocatedBytes.Load()),
+		ReadCacheAllocatedBytes: uint64(s.rowBudget.GetAllocatedHotBytes()),
+		RowBytes:                uint64(s.rowBudget.GetHeldBytes()),
 		EngineReadCount:         s.engineReadCount.Load(),
 		Segments:                s.segments.GetStatistics(),
 	}

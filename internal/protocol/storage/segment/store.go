@@ -45,8 +45,10 @@ var fixedSpaces = [fixedStreamCount]keySpace{
 	dedupStream:  newKeySpace([]byte{kv.DedupPrefix}),
 }
 
-// KeyClasses are the first bytes of the keys that may belong to a stream. A Store passes all others to its Rows.
-var KeyClasses = []byte{kv.LedgerPrefix, kv.DedupPrefix, kv.PendingIntentPrefix}
+// MayOwnKey reports whether key may belong to a stream. A Store passes all others to its Rows.
+func MayOwnKey(key []byte) bool {
+	return len(key) > 0 && (key[0] == kv.DedupPrefix || key[0] == kv.PendingIntentPrefix || key[0] == kv.LedgerPrefix)
+}
 
 // view selects the writes of the entries up to entry.
 type view struct {
@@ -62,10 +64,6 @@ type Store struct {
 	streams []*stream
 	// uncheckedBytes counts what was written since the last maintenance. reportedBytes is this Store's part of the node's.
 	uncheckedBytes, reportedBytes int
-
-	// writtenBytes counts all writes, and entryOffsets has its value at the beginning of each uncommitted entry.
-	writtenBytes int
-	entryOffsets []int
 
 	directory *Directory
 	rows      Rows
@@ -83,7 +81,6 @@ func (s *Store) resetStreams(described *version) {
 		old.releaseMemtables()
 	}
 	s.streams, s.lastEntry, s.lastVersion, s.isAdopted = nil, s.committedEntry, described, described.err == nil
-	s.entryOffsets = nil
 	for index, space := range fixedSpaces {
 		created := newStream(s.directory, s.rows, space.prefix, getStreamKind(index))
 		if described.streams[index] != nil {
@@ -204,8 +201,7 @@ func (s *Store) Set(key, value []byte) {
 		}
 	}
 	owner.setValue(key, value, s.lastEntry)
-	byteCount := len(key) + len(value) + recordOverheadBytes
-	s.uncheckedBytes, s.writtenBytes = s.uncheckedBytes+byteCount, s.writtenBytes+byteCount
+	s.uncheckedBytes += len(key) + len(value) + recordOverheadBytes
 }
 
 // DeleteRange deletes the keys in [start, end), in the same entry as Set.
@@ -224,29 +220,17 @@ func (s *Store) DeleteRange(start, end []byte) {
 }
 
 // BeginEntry adds an uncommitted entry.
-func (s *Store) BeginEntry() {
-	s.lastEntry, s.entryOffsets = s.lastEntry+1, append(s.entryOffsets, s.writtenBytes)
-}
+func (s *Store) BeginEntry() { s.lastEntry++ }
 
 // CommitEntry commits the oldest uncommitted entry.
-func (s *Store) CommitEntry() {
-	s.committedEntry, s.entryOffsets = s.committedEntry+1, slices.Delete(s.entryOffsets, 0, 1)
-}
-
-// GetUncommittedBytes estimates the memory that the uncommitted entries have added.
-func (s *Store) GetUncommittedBytes() int {
-	if len(s.entryOffsets) == 0 {
-		return 0
-	}
-	return s.writtenBytes - s.entryOffsets[0]
-}
+func (s *Store) CommitEntry() { s.committedEntry++ }
 
 // RollBack discards every uncommitted entry.
 func (s *Store) RollBack() {
 	if s.lastEntry == s.committedEntry {
 		return
 	}
-	s.lastEntry, s.entryOffsets = s.committedEntry, s.entryOffsets[:0]
+	s.lastEntry = s.committedEntry
 	for _, owner := range s.streams {
 		owner.rollBack(s.committedEntry)
 	}

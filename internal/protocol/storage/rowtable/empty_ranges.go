@@ -1,7 +1,7 @@
-package storage
+package rowtable
 
 // A scan steps over deleted rows until a compaction drops them. Their number differs between replicas, so
-// no handler can be charged for them. Instead each write buffer, and the engine, remembers the ranges in which
+// no handler can be charged for them. Instead each write set, and the engine, remembers the ranges in which
 // a scan has found many deleted rows and no other, and later scans jump over those. See journal/host-work.md.
 
 import (
@@ -20,21 +20,15 @@ const (
 
 var stepSkipEmptyRange = probe.NewStep("storage.skip_empty_range")
 
-// countingScan is a scan that adds each deleted row to skippedCount before it visits the next row or returns.
-type countingScan func(start, end []byte, skippedCount *int, visit visitFunc) error
+// CountingScan is a scan that adds each deleted row to skippedCount before it visits the next row or returns.
+type CountingScan func(start, end []byte, skippedCount *int, visit visitFunc) error
 
-// emptyRanges holds disjoint ranges that have no row in one layer merged over the older layers.
+// emptyRanges holds disjoint ranges that have no row in a write set merged over the older rows, or in the engine.
 type emptyRanges struct {
 	// ranges is ordered by start. It is nil until the first addRange.
 	ranges *btree.BTreeG[keyRange]
-	// classBits has a bit for each key class that a range has overlapped.
-	classBits [256 / 64]uint64
-}
-
-// mayContain spares the writes to most classes a search of the ranges.
-func (e *emptyRanges) mayContain(key []byte) bool {
-	class := getKeyClass(key)
-	return e.classBits[class/64]>>(class%64)&1 != 0
+	// classes has each class that a range has overlapped. It spares the writes to the others a search.
+	classes classSet
 }
 
 // findRange returns the range that contains key, or else the next one.
@@ -58,11 +52,9 @@ func (e *emptyRanges) findRange(key []byte) (found keyRange, isFound bool) {
 // addRange merges [start, end) with the ranges that overlap it.
 func (e *emptyRanges) addRange(start, end []byte) {
 	if e.ranges == nil || e.ranges.Len() == maxEmptyRangeCount {
-		e.ranges = btree.NewG(scanTreeDegree, func(x, y keyRange) bool { return bytes.Compare(x.start, y.start) < 0 })
+		e.ranges = btree.NewG(treeDegree, func(x, y keyRange) bool { return bytes.Compare(x.start, y.start) < 0 })
 	}
-	for class, lastClass := getClassRange(start, end); class <= lastClass; class++ {
-		e.classBits[class/64] |= 1 << (class % 64)
-	}
+	e.classes.addRange(start, end)
 	added := keyRange{bytes.Clone(start), bytes.Clone(end)}
 	for r, isFound := e.findRange(start); isFound && bytes.Compare(r.start, end) <= 0; r, isFound = e.findRange(start) {
 		e.ranges.Delete(r)
@@ -90,7 +82,7 @@ func (e *emptyRanges) excludeKey(key []byte) {
 }
 
 // scanAround visits [start, end) by scanning the parts outside the ranges, and adds the ranges that it finds.
-func (e *emptyRanges) scanAround(start, end []byte, visit visitFunc, scan countingScan) error {
+func (e *emptyRanges) scanAround(start, end []byte, visit visitFunc, scan CountingScan) error {
 	// No row lies between gapStart and the position of the scan.
 	gapStart, skippedCount, shouldContinue := bytes.Clone(start), 0, true
 	endGap := func(gapEnd []byte) {

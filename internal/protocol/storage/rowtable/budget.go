@@ -1,0 +1,88 @@
+package rowtable
+
+import (
+	"sync"
+	"sync/atomic"
+	"unsafe"
+)
+
+const (
+	// 1/recentDivisor of a Budget keeps recent rows after their checkpoint, for the callbacks that read them.
+	recentDivisor = 8
+	// Hot rows are evicted once they fill all but 1/garbageDivisor of their part. Below that they are only compacted.
+	garbageDivisor = 8
+	minChunkBytes  = 256
+	// A small Budget has chunks of 1/minChunksPerBudget of its size.
+	minChunksPerBudget = 16
+)
+
+// Budget is the memory of a node's Tables, and is safe for concurrent use. A chunk expires once all of them together
+// have allocated its queue's limit since, so busy groups get more memory without a shared lock.
+// Recent rows that are dirty or frozen may exceed it; the caller bounds them by its checkpoints.
+type Budget struct {
+	limitBytes int64
+	chunkBytes int
+	// allocatedBytes counts all chunks that each queue has ever allocated.
+	allocatedBytes [queueCount]atomic.Int64
+	// These are the sums of the Tables' arenaSizes.
+	indexBytes, liveHotBytes, heldBytes atomic.Int64
+	freeChunks                          sync.Pool
+}
+
+// NewBudget returns a Budget of limitBytes.
+func NewBudget(limitBytes int) *Budget {
+	chunkBytes := min(max(limitBytes/minChunksPerBudget, minChunkBytes), maxChunkBytes)
+	return &Budget{limitBytes: int64(limitBytes), chunkBytes: chunkBytes &^ (rowAlignment - 1)}
+}
+
+// GetHeldBytes returns the memory of all Tables, as of their last evictions.
+func (b *Budget) GetHeldBytes() int64 { return b.heldBytes.Load() + b.indexBytes.Load() }
+
+// GetAllocatedHotBytes counts the chunks that hot rows have ever allocated, evicted ones included.
+func (b *Budget) GetAllocatedHotBytes() int64 { return b.allocatedBytes[hotQueue].Load() }
+
+func (b *Budget) getQueueLimit(id queueID) int64 {
+	recentBytes := b.limitBytes / recentDivisor
+	if id == recentQueue {
+		return recentBytes
+	}
+	return max(b.limitBytes-recentBytes-b.indexBytes.Load(), b.limitBytes/2)
+}
+
+func (b *Budget) isFull() bool {
+	limitBytes := b.getQueueLimit(hotQueue)
+	return b.liveHotBytes.Load() > limitBytes-limitBytes/garbageDivisor
+}
+
+// allocateMemory returns byteCount aligned bytes with arbitrary content.
+func (b *Budget) allocateMemory(byteCount int) unsafe.Pointer {
+	if byteCount == b.chunkBytes {
+		if memory, isFree := b.freeChunks.Get().(unsafe.Pointer); isFree {
+			return memory
+		}
+	}
+	return unsafe.Pointer(unsafe.SliceData(make([]uint64, byteCount/rowAlignment)))
+}
+
+func (b *Budget) freeMemory(memory unsafe.Pointer, byteCount int) {
+	if byteCount == b.chunkBytes {
+		b.freeChunks.Put(memory)
+	}
+}
+
+// arenaSizes is one Table's part of a Budget.
+type arenaSizes struct{ indexBytes, liveHotBytes, heldBytes int }
+
+func (a *arena) reportSizes(sizes arenaSizes) {
+	if sizes != a.reported {
+		a.budget.indexBytes.Add(int64(sizes.indexBytes - a.reported.indexBytes))
+		a.budget.liveHotBytes.Add(int64(sizes.liveHotBytes - a.reported.liveHotBytes))
+		a.budget.heldBytes.Add(int64(sizes.heldBytes - a.reported.heldBytes))
+		a.reported = sizes
+	}
+}
+
+func (a *arena) isOldestChunkExpired(id queueID) bool {
+	oldest := a.queues[id].getOldestChunk()
+	return oldest.capacity > 0 && a.budget.allocatedBytes[id].Load()-oldest.allocatedBytes >= a.budget.getQueueLimit(id)
+}
