@@ -98,6 +98,17 @@ type Status struct {
 	Activations []Activation `json:"activations"`
 	// AwaitedPartitions are those whose entries effects have awaited in the archive for more than 5 s, in ascending order.
 	AwaitedPartitions []int `json:"awaited_partitions,omitempty"`
+	// ArchiveLocations is how the node that answered sees them, in the order of its config. It is empty if the archive has only one.
+	ArchiveLocations []ArchiveLocation `json:"archive_locations,omitempty"`
+}
+
+// ArchiveLocation is one of the locations that hold the archive.
+type ArchiveLocation struct {
+	// URL is empty if the node's config lacks the location.
+	URL string `json:"url"`
+	// State is current, behind, unreachable, joining, refused or unconfigured. Detail says why it is not current.
+	State  string `json:"state"`
+	Detail string `json:"detail,omitempty"`
 }
 
 // Activation is a deployment or rollback that has not completed.

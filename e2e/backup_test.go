@@ -79,7 +79,7 @@ func (b *backupTest) waitUntilArchived() {
 	require.NoError(b, err)
 	for _, partition := range status.Partitions {
 		waitUntil(b.T, func() error {
-			for entry, err := range ledger.NewArchive(b.store).ReadEntries(b.Context(), group.ID(partition.ID), 0, ledger.Position{}) {
+			for entry, err := range ledger.NewArchiveAt(b.store).ReadEntries(b.Context(), group.ID(partition.ID), 0, ledger.Position{}) {
 				if err != nil || entry.TreeSize >= partition.TreeSize {
 					return err
 				}

@@ -10,6 +10,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -19,6 +20,7 @@ import (
 	"github.com/nivara-health/quorate/internal/process/backup"
 	"github.com/nivara-health/quorate/internal/process/blobstore"
 	"github.com/nivara-health/quorate/internal/process/ledger"
+	"github.com/nivara-health/quorate/internal/process/quorumstore"
 )
 
 // clusterStatusTimeout is short, because the commands that read an archive also serve a cluster that is down.
@@ -27,24 +29,31 @@ const clusterStatusTimeout = 3 * time.Second
 type archiveCommand struct {
 	AddKey    archiveAddKeyCommand    `cmd:"" help:"Add a new key to a key file, and make it the one that encrypts."`
 	Rekey     archiveRekeyCommand     `cmd:"" help:"Put every object under the newest key, so that older keys can be removed."`
+	Repair    archiveRepairCommand    `cmd:"" help:"Read every object in all three locations, and replace each missing or damaged copy."`
 	AcceptGap archiveAcceptGapCommand `cmd:"" help:"Let a partition continue an archive that has lost entries for good."`
 }
 
 // archiveFlags name an archive.
 type archiveFlags struct {
-	Archive     string `placeholder:"URL" help:"Archive of the audit ledger: a directory, or s3://BUCKET/PREFIX?region=R&endpoint=URL."`
-	ArchiveKeys string `placeholder:"FILE" help:"File of the archive's encryption keys."`
+	Archive     []string `sep:"none" placeholder:"URL" help:"Archive of the audit ledger: a directory, or s3://BUCKET/PREFIX?region=R&endpoint=URL. Repeat it for each location."`
+	ArchiveKeys string   `placeholder:"FILE" help:"File of the archive's encryption keys."`
 }
 
-// getBlobStore returns the flags' values with absolute paths. An omitted flag stays empty.
-func (f archiveFlags) getBlobStore() (location config.BlobStore, err error) {
-	location = config.BlobStore{URL: f.Archive, KeyFile: f.ArchiveKeys}
-	for _, path := range []*string{&location.URL, &location.KeyFile} {
-		if err == nil && *path != "" && !strings.Contains(*path, "://") {
-			*path, err = config.MakeAbsolutePath(*path)
+// getArchive returns the flags' values with absolute paths. An omitted flag stays empty.
+func (f archiveFlags) getArchive() (config.Archive, error) {
+	if len(f.Archive) > config.ReplicatedLocationCount {
+		return config.Archive{}, newUsageError("--archive is given %d times, expected at most %d", len(f.Archive), config.ReplicatedLocationCount)
+	}
+	paths := append(slices.Clone(f.Archive), f.ArchiveKeys)
+	for index, path := range paths {
+		if path != "" && !strings.Contains(path, "://") {
+			var err error
+			if paths[index], err = config.MakeAbsolutePath(path); err != nil {
+				return config.Archive{}, err
+			}
 		}
 	}
-	return location, err
+	return config.MakeArchive(paths[:len(f.Archive)], paths[len(f.Archive)]), nil
 }
 
 // countHosts counts all loopback addresses as one host, and ignores malformed URLs.
@@ -67,12 +76,14 @@ type archiveSourceFlags struct {
 	archiveFlags
 }
 
-func (f archiveSourceFlags) useStore(ctx context.Context, use func(*blobstore.Store) error) error {
-	location, err := f.getBlobStore()
+// useStore gives use the archive's locations. A sole one is pinned for the whole command.
+func (f archiveSourceFlags) useStore(ctx context.Context, use func(*quorumstore.Store) error) error {
+	archive, err := f.getArchive()
 	if err != nil {
 		return err
 	}
-	if f.Archive == "" || f.ArchiveKeys == "" {
+	options := quorumstore.Options{IsReadOnly: true}
+	if archive.URL == "" || archive.KeyFile == "" {
 		if f.Config == "" && f.Cluster == "" {
 			return newUsageError("expected --cluster, --config, or both --archive and --archive-keys")
 		}
@@ -80,12 +91,29 @@ func (f archiveSourceFlags) useStore(ctx context.Context, use func(*blobstore.St
 		if err != nil {
 			return err
 		}
-		if location.KeyFile = cmp.Or(location.KeyFile, node.Archive.KeyFile); f.Archive == "" {
-			node.Archive.KeyFile = location.KeyFile
-			location = node.Archive.BlobStore
+		if archive.KeyFile = cmp.Or(archive.KeyFile, node.Archive.KeyFile); archive.URL == "" {
+			node.Archive.KeyFile = archive.KeyFile
+			archive, options.ClusterID = node.Archive, node.Cluster.ID
 		}
 	}
-	return usePinnedStore(ctx, location, false, use)
+	if len(archive.OtherLocations) == 0 {
+		return usePinnedStore(ctx, archive.BlobStore, false, func(location *blobstore.Store) error {
+			return use(quorumstore.New([]quorumstore.Location{{URL: archive.URL, Store: location}}, options))
+		})
+	}
+	store, err := quorumstore.Open(ctx, archive.ListLocations(), options)
+	if err != nil {
+		return fmt.Errorf("open the archive: %w", err)
+	}
+	defer store.Close()
+	defer func() { printUnusedLocations(store.DescribeUnusedLocations()) }()
+	return use(store)
+}
+
+func printUnusedLocations(descriptions []string) {
+	for _, description := range descriptions {
+		fmt.Fprintln(os.Stderr, "Warning: an archive location was not used:", description)
+	}
 }
 
 // loadNodeConfig returns the given config, or else that of the first node of the cluster file that has one beside it.
@@ -170,28 +198,27 @@ type archiveRekeyCommand struct {
 }
 
 func (c *archiveRekeyCommand) Run(ctx context.Context) error {
-	return c.useStore(ctx, func(store *blobstore.Store) (err error) {
-		if c.UseRetiredKeys {
-			if store, err = store.AddRetiredKeys(ctx); err != nil {
+	return c.useStore(ctx, func(store *quorumstore.Store) (err error) {
+		locations := slices.Clone(store.GetLocations())
+		if err := store.RequireAllMembers(ctx); err != nil {
+			return err
+		}
+		for index := 0; index < len(locations) && c.UseRetiredKeys; index++ {
+			if locations[index].Store, err = locations[index].Store.AddRetiredKeys(ctx); err != nil {
 				return err
 			}
 		}
-		objectCount, rewrittenCount, err := store.RekeyAll(ctx, func(name string) bool {
-			isOwned := ledger.IsArchiveName(name) || backup.IsObjectName(name) || ledger.IsRestoreMarkerName(name)
-			if !isOwned && name != ledger.FounderPrefix && name != blobstore.RetiredKeyPrefix {
-				fmt.Fprintf(os.Stderr, "Skipping %s, which is not part of an archive or a backup.\n", name)
-			}
-			return isOwned && !ledger.NewArchive(store).IsUnreadableObsoleteRecord(ctx, name)
-		})
-		fmt.Printf("Rewrote %d of %d objects.\n", rewrittenCount, objectCount)
-		if err == nil {
+		store = quorumstore.New(locations, quorumstore.Options{IsReadOnly: true})
+		if err = rekeyLocations(ctx, locations); err == nil {
 			err = ledger.NewArchive(store).AdvanceLineages(ctx)
 		}
 		if err == nil {
 			err = c.checkComplete(ctx, store)
 		}
-		if err == nil {
-			err = store.SaveRetiredKeys(ctx)
+		for index := 0; index < len(locations) && err == nil; index++ {
+			if err = checkBackups(ctx, locations[index].Store); err == nil {
+				err = locations[index].Store.SaveRetiredKeys(ctx)
+			}
 		}
 		if err != nil {
 			return fmt.Errorf("keep the older keys: %w", err)
@@ -200,16 +227,39 @@ func (c *archiveRekeyCommand) Run(ctx context.Context) error {
 	})
 }
 
+func rekeyLocations(ctx context.Context, locations []quorumstore.Location) error {
+	var totalCount, totalRewrittenCount int64
+	defer func() { fmt.Printf("Rewrote %d of %d objects.\n", totalRewrittenCount, totalCount) }()
+	for _, location := range locations {
+		archive := ledger.NewArchive(quorumstore.NewUnchecked(location.Store))
+		objectCount, rewrittenCount, err := location.Store.RekeyAll(ctx, func(name string) bool {
+			isOwned := ledger.IsArchiveName(name) || backup.IsObjectName(name) || ledger.IsRestoreMarkerName(name)
+			if !isOwned && name != ledger.FounderPrefix && name != blobstore.RetiredKeyPrefix && !quorumstore.IsOwnDirectory(name) {
+				fmt.Fprintf(os.Stderr, "Skipping %s, which is not part of an archive or a backup.\n", name)
+			}
+			return isOwned && !archive.IsUnreadableObsoleteRecord(ctx, name)
+		})
+		totalCount, totalRewrittenCount = totalCount+objectCount, totalRewrittenCount+rewrittenCount
+		if err != nil && len(locations) > 1 {
+			return fmt.Errorf("%s: %w; 'quorate archive repair' replaces a copy that only this location cannot read", location.URL, err)
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // checkComplete requires that the listings, from which the objects were taken, lack nothing that is known to exist.
-func (c *archiveRekeyCommand) checkComplete(ctx context.Context, store *blobstore.Store) error {
+func (c *archiveRekeyCommand) checkComplete(ctx context.Context, store *quorumstore.Store) error {
 	err := ledger.NewArchive(store).CheckComplete(ctx, c.fetchArchivedEnds(ctx))
 	// With --archive, the location may hold only backups.
-	if errors.Is(err, ledger.ErrEmpty) && c.Archive != "" && backup.CheckLocation(ctx, store) == nil {
-		err = nil
+	if errors.Is(err, ledger.ErrEmpty) && len(c.Archive) == 1 && backup.CheckLocation(ctx, store.GetLocations()[0].Store) == nil {
+		return nil
 	}
-	if err != nil {
-		return err
-	}
+	return err
+}
+
+func checkBackups(ctx context.Context, store *blobstore.Store) error {
 	names, _, err := backup.ListNames(ctx, store)
 	for index := 0; index < len(names) && err == nil; index++ {
 		var manifest *backup.Manifest
@@ -220,6 +270,17 @@ func (c *archiveRekeyCommand) checkComplete(ctx context.Context, store *blobstor
 	return err
 }
 
+type archiveRepairCommand struct{ archiveSourceFlags }
+
+func (c *archiveRepairCommand) Run(ctx context.Context) error {
+	return c.useStore(ctx, func(store *quorumstore.Store) error {
+		maintainer := ledger.NewArchive(store).NewMaintainer(nil, "")
+		err := maintainer.RepairAll(ctx)
+		fmt.Printf("Wrote %d missing or damaged copies.\n", maintainer.GetCopiedCount())
+		return err
+	})
+}
+
 type archiveAcceptGapCommand struct {
 	archiveSourceFlags
 	Partition group.ID `required:"" placeholder:"N" help:"The partition whose entries are lost."`
@@ -227,7 +288,7 @@ type archiveAcceptGapCommand struct {
 }
 
 func (c *archiveAcceptGapCommand) Run(ctx context.Context) error {
-	return c.useStore(ctx, func(store *blobstore.Store) error {
+	return c.useStore(ctx, func(store *quorumstore.Store) error {
 		archive := ledger.NewArchive(store)
 		if err := archive.AcceptGap(ctx, c.Partition, c.LogIndex); err != nil {
 			return err

@@ -11,8 +11,8 @@ import (
 	"github.com/nivara-health/quorate/internal/command/modulebuild"
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/library/audit"
-	"github.com/nivara-health/quorate/internal/process/blobstore"
 	"github.com/nivara-health/quorate/internal/process/ledger"
+	"github.com/nivara-health/quorate/internal/process/quorumstore"
 	"github.com/nivara-health/quorate/internal/process/replay"
 	"github.com/nivara-health/quorate/internal/process/sandbox"
 )
@@ -54,7 +54,7 @@ func (c *auditReplayCommand) Run(ctx context.Context) (err error) {
 			}
 		}
 	}
-	return c.useStore(ctx, func(store *blobstore.Store) error {
+	return c.useStore(ctx, func(store *quorumstore.Store) error {
 		loader := sandbox.NewLoader(sandbox.Options{})
 		defer loader.Close()
 		options.Archive, options.Loader = ledger.NewArchive(store), loader

@@ -101,7 +101,8 @@ func resolveExistingLinks(path string) string {
 
 // useWritableStore initializes an empty location, unless a file beside the key file records that it has held backups.
 func (c *backupCreateCommand) useWritableStore(ctx context.Context, action func(*blobstore.Store) error) error {
-	location, err := archiveFlags{c.URL, c.KeyFile}.getBlobStore()
+	paths, err := archiveFlags{[]string{c.URL}, c.KeyFile}.getArchive()
+	location := paths.BlobStore
 	if err != nil {
 		return err
 	}

@@ -22,7 +22,7 @@ type backupRestoreCommand struct {
 	Directory string `arg:"" help:"New directory that receives the configs and data directories."`
 	backupLocationFlags
 	Name              string    `placeholder:"NAME" help:"The backup; by default the newest complete one."`
-	Archive           string    `required:"" placeholder:"URL" help:"The old cluster's archive, which the new one continues."`
+	Archive           []string  `required:"" sep:"none" placeholder:"URL" help:"The old cluster's archive, which the new one continues. Repeat it for each location; of three, one may be lost."`
 	ArchiveKeys       string    `required:"" placeholder:"FILE" help:"Encryption keys of the archive."`
 	Until             time.Time `xor:"end" placeholder:"TIME" help:"Roll forward only to this RFC 3339 time."`
 	NoRollForward     bool      `xor:"end" help:"Restore the backup alone, and discard what the archive has after it."`
@@ -64,6 +64,10 @@ func (c *backupRestoreCommand) Run(ctx context.Context) error {
 	} else if !c.NewAuditAuthority && !c.DryRun {
 		return newUsageError("expected --audit-authority-key or, if that key is lost, --new-audit-authority")
 	}
+	archive, err := archiveFlags{c.Archive, c.ArchiveKeys}.getArchive()
+	if err != nil {
+		return err
+	}
 	return c.useStore(ctx, func(store *blobstore.Store) error {
 		manifest, err := backup.ReadManifest(ctx, store, c.Name)
 		if err != nil {
@@ -72,7 +76,7 @@ func (c *backupRestoreCommand) Run(ctx context.Context) error {
 		options := restore.Options{
 			Cut:     backup.CutOptions{Store: store, Manifest: manifest, Until: c.Until, KeepTokens: c.KeepTokens},
 			Cluster: provision.ClusterOptions{Directory: c.Directory, NodeURLs: c.NodeURL, NodeZones: c.NodeZone, Gateways: manifest.Cluster.Gateways, AuditAuthorityKey: string(authorityKey)},
-			Archive: config.BlobStore{URL: c.Archive, KeyFile: c.ArchiveKeys}, RollForward: !c.NoRollForward, DryRun: c.DryRun,
+			Archive: archive, OnUnusedLocations: printUnusedLocations, RollForward: !c.NoRollForward, DryRun: c.DryRun,
 			NewArchive: c.NewArchive, PredecessorURLs: c.OldNodeURL, ListURLByGateway: c.GatewayListURL,
 		}
 		return c.addRemedy(c.restoreCluster(ctx, options))

@@ -78,14 +78,14 @@ func (c *clusterCreateCommand) createFromFlags() error {
 		}
 		gateways = append(gateways, localcluster.CompleteGateway(options.Gateway))
 	}
-	archive, err := c.getBlobStore()
+	archive, err := c.getArchive()
 	if err != nil {
 		return err
 	}
 	return c.createCluster(provision.ClusterOptions{
 		NodeURLs: c.NodeURL, NodeZones: c.NodeZone, PartitionCount: options.PartitionCount, ReplicaCount: options.ReplicaCount,
 		DedupRetention: options.DedupRetention, ReplaceAfter: options.ReplaceAfter, Gateways: gateways,
-		Archive: config.Archive{BlobStore: archive},
+		Archive: archive,
 	})
 }
 
@@ -93,6 +93,9 @@ func (c *clusterCreateCommand) createCluster(options provision.ClusterOptions) e
 	options.UseHugePages = true
 	if options.Archive.URL == "" && countHosts(options.NodeURLs) > 1 {
 		return newUsageError("nodes on several hosts require --archive, or archive.url in --config: an S3 bucket, or a directory that all of them mount")
+	}
+	if count := len(options.Archive.ListURLs()); count != 1 && count != config.ReplicatedLocationCount {
+		return newUsageError("the archive has %d locations, expected 1 or %d", count, config.ReplicatedLocationCount)
 	}
 	options.Directory = c.Directory
 	options.PartitionCount = cmp.Or(options.PartitionCount, localcluster.DefaultPartitionCount)

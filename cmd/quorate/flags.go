@@ -109,8 +109,9 @@ func (f *clientFlags) findNodeURL(name string) (string, error) {
 
 // sizeFlags give the size of a cluster on this machine.
 type sizeFlags struct {
-	Nodes *int `placeholder:"${nodes}" help:"Number of nodes."`
-	Zones *int `placeholder:"N" help:"Number of zones, named z1, z2 and so on, to which the nodes belong in turn."`
+	Nodes            *int `placeholder:"${nodes}" help:"Number of nodes."`
+	Zones            *int `placeholder:"N" help:"Number of zones, named z1, z2 and so on, to which the nodes belong in turn."`
+	ArchiveLocations *int `placeholder:"1" help:"Locations of the archive: 1, or 3 for the directories archive, archive-2 and archive-3."`
 	replicationFlags
 }
 
@@ -131,7 +132,8 @@ type gatewayFlags struct {
 }
 
 func (f *sizeFlags) fillOptions(options *localcluster.Options) error {
-	return errors.Join(copyPositive("nodes", f.Nodes, &options.NodeCount), copyPositive("zones", f.Zones, &options.ZoneCount), f.replicationFlags.fillOptions(options))
+	return errors.Join(copyPositive("nodes", f.Nodes, &options.NodeCount), copyPositive("zones", f.Zones, &options.ZoneCount),
+		copyPositive("archive-locations", f.ArchiveLocations, &options.ArchiveLocationCount), f.replicationFlags.fillOptions(options))
 }
 
 func (f *replicationFlags) fillOptions(options *localcluster.Options) error {

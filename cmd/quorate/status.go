@@ -74,6 +74,7 @@ func printStatus(status *client.Status, isLocal bool) error {
 	}
 	err := partitions.Flush()
 	printAwaitedPartitions(status.AwaitedPartitions)
+	printArchiveLocations(status.ArchiveLocations)
 	for _, node := range status.Nodes {
 		printRelief(node.ID, node.RelievedAtBusyPercent)
 	}
@@ -88,6 +89,16 @@ func printAwaitedPartitions(partitions []int) {
 		fmt.Printf("Effects wait for partition %d, whose last entries the archive lacks.\n", partitions[0])
 	} else if len(partitions) > 1 {
 		fmt.Printf("Effects wait for partitions %v, whose last entries the archive lacks.\n", partitions)
+	}
+}
+
+func printArchiveLocations(locations []client.ArchiveLocation) {
+	for index, location := range locations {
+		fmt.Printf("Archive location %d, %s, is %s", index+1, cmp.Or(location.URL, "unknown"), location.State)
+		if location.Detail != "" {
+			fmt.Printf(": %s", location.Detail)
+		}
+		fmt.Println(".")
 	}
 }
 

@@ -4,7 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
+	"path"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 )
@@ -68,6 +70,8 @@ const (
 // Archive configures the archiving of the audit ledger. All nodes must reach the same objects.
 type Archive struct {
 	BlobStore
+	// OtherLocations hold the same objects as URL, under the same keys. The archive itself records which of them count.
+	OtherLocations []ArchiveLocation `json:"other_locations,omitempty"`
 	// LocalLeafCount is how many of its newest leaves a partition keeps after archiving them. 0 selects 32,768.
 	LocalLeafCount uint64 `json:"local_leaf_count,omitempty"`
 	// MaxBacklogBytes is the size of a partition's unarchived ledger at which it refuses commands. 0 selects 4 GiB.
@@ -76,12 +80,96 @@ type Archive struct {
 	AssumeCurrentUntil time.Time `json:"assume_current_until,omitzero"`
 }
 
+// ReplicatedLocationCount is the number of locations of an archive that has more than one.
+const ReplicatedLocationCount = 3
+
+// ArchiveLocation has the fields of BlobStore that differ between the locations of an archive.
+type ArchiveLocation struct {
+	URL             string `json:"url"`
+	AccessKeyID     string `json:"access_key_id,omitempty"`
+	SecretAccessKey string `json:"secret_access_key,omitempty"`
+}
+
+// MakeArchive returns the Archive at locationURLs, without static credentials.
+func MakeArchive(locationURLs []string, keyFile string) Archive {
+	archive := Archive{BlobStore: BlobStore{KeyFile: keyFile}}
+	for index, locationURL := range locationURLs {
+		if index == 0 {
+			archive.URL = locationURL
+		} else {
+			archive.OtherLocations = append(archive.OtherLocations, ArchiveLocation{URL: locationURL})
+		}
+	}
+	return archive
+}
+
+// ListLocations returns the location at URL, and then the others.
+func (a *Archive) ListLocations() []BlobStore {
+	locations := []BlobStore{a.BlobStore}
+	for _, other := range a.OtherLocations {
+		locations = append(locations, BlobStore{other.URL, a.KeyFile, other.AccessKeyID, other.SecretAccessKey})
+	}
+	return locations
+}
+
+// ListURLs returns the URLs of ListLocations.
+func (a *Archive) ListURLs() (locationURLs []string) {
+	for _, location := range a.ListLocations() {
+		locationURLs = append(locationURLs, location.URL)
+	}
+	return locationURLs
+}
+
+// ResolvePaths makes the paths that are relative to directory absolute. It modifies no copy of a.
+func (a *Archive) ResolvePaths(directory string) error {
+	err := a.BlobStore.ResolvePaths(directory)
+	a.OtherLocations = slices.Clone(a.OtherLocations)
+	for index := range a.OtherLocations {
+		if other := &a.OtherLocations[index]; err == nil && !strings.Contains(other.URL, "://") {
+			err = resolvePathFields(directory, &other.URL)
+		}
+	}
+	return err
+}
+
+// Validate returns an error that names the first invalid field.
+func (a *Archive) Validate() error { return ValidateLocations(a.ListLocations()) }
+
+// ValidateLocations takes a result of ListLocations.
+func ValidateLocations(locations []BlobStore) error {
+	if len(locations) < 1 || len(locations) > ReplicatedLocationCount {
+		return fmt.Errorf("found %d locations, expected 1 to %d", len(locations), ReplicatedLocationCount)
+	}
+	for index, location := range locations {
+		if err := location.Validate(); err != nil && index > 0 {
+			return fmt.Errorf("other_locations[%d]: %w", index-1, err)
+		} else if err != nil {
+			return err
+		}
+		for _, earlier := range locations[:index] {
+			if path, earlierPath := location.getNormalizedPath(), earlier.getNormalizedPath(); strings.HasPrefix(path, earlierPath) ||
+				strings.HasPrefix(earlierPath, path) {
+				return fmt.Errorf("the locations %s and %s are the same or nested, expected separate ones", earlier.URL, location.URL)
+			}
+		}
+	}
+	return nil
+}
+
+// getNormalizedPath requires a valid URL. Its result ends with a slash.
+func (b *BlobStore) getNormalizedPath() string {
+	if location, err := url.Parse(b.URL); err == nil && b.IsS3() {
+		return location.Query().Get("endpoint") + " " + path.Join(location.Host, location.Path) + "/"
+	}
+	return filepath.Clean(b.URL) + "/"
+}
+
 // checkArchive refuses an archive that would be lost with the data directory. It requires absolute paths.
 func (n *Node) checkArchive() error {
 	if !n.Archive.AssumeCurrentUntil.IsZero() {
 		return errors.New("archive: assume_current_until is no longer supported, because an effect is sent only once the archive has it; remove the field")
 	}
-	for _, path := range []string{n.Archive.URL, n.Archive.KeyFile} {
+	for _, path := range append(n.Archive.ListURLs(), n.Archive.KeyFile) {
 		if relativePath, err := filepath.Rel(n.DataDirectory, path); err == nil && filepath.IsLocal(relativePath) {
 			return fmt.Errorf("archive: %s is inside data_directory, expected it outside", path)
 		}

@@ -100,6 +100,8 @@ const (
 	OutputCommit Rule = Fourth
 	// SegmentFiles lets a node keep dedup records and the ledger in files that earlier releases cannot read.
 	SegmentFiles Rule = Fourth
+	// ArchiveLocations lets an archive grow from one location to three.
+	ArchiveLocations Rule = Fourth
 	// DeciderReceipts lets a transaction's receipt name its decider.
 	DeciderReceipts Rule = Fourth
 	// LoggedGatewaySettings logs the settings and the configs of gateways.

@@ -42,13 +42,17 @@ func Open(ctx context.Context, configuration Config) (*Store, error) {
 	if err := configuration.Validate(); err != nil {
 		return nil, err
 	}
-	limits := &callLimits{timeout: defaultCallTimeout, semaphore: make(chan struct{}, maxCallCount)}
 	if configuration.IsS3() {
 		bucket, err := openS3(ctx, configuration)
-		return &Store{NewBucketBackend(bucket), keys, limits}, err
+		return NewWithTimeouts(NewBucketBackend(bucket), keys), err
 	}
 	directory, err := config.MakeAbsolutePath(configuration.URL)
-	return &Store{directoryBackend{path: directory}, keys, limits}, err
+	return NewWithTimeouts(directoryBackend{path: directory}, keys), err
+}
+
+// NewWithTimeouts returns a Store over backend that bounds its calls as one from Open does.
+func NewWithTimeouts(backend Backend, keys KeySource) *Store {
+	return &Store{backend, keys, &callLimits{timeout: defaultCallTimeout, semaphore: make(chan struct{}, maxCallCount)}}
 }
 
 // New returns a Store over a bucket in memory.
@@ -67,31 +71,49 @@ func (s *Store) Close() error { return s.backend.Close() }
 // Create makes the directory of a new store, unless it exists. A bucket must exist.
 func (s *Store) Create(ctx context.Context) error { return runAction(ctx, s.limits, s.backend.Create) }
 
-// UsePinned gives use a Store whose calls all reach the same directory, even if a mount changes meanwhile.
-func (s *Store) UsePinned(ctx context.Context, use func(*Store) error) error {
+// IsSynchronous reports whether s is a result of NewWithBackend.
+func (s *Store) IsSynchronous() bool { return s.limits == nil }
+
+// Pin returns a Store whose calls all reach the same directory, even if a mount changes meanwhile. The caller closes it.
+func (s *Store) Pin(ctx context.Context) (*Store, error) {
 	backend, err := runCall(ctx, s.limits, s.backend.Pin)
+	if err != nil {
+		return nil, err
+	}
+	return &Store{backend, s.keys, s.limits}, nil
+}
+
+// UsePinned gives use the result of Pin.
+func (s *Store) UsePinned(ctx context.Context, use func(*Store) error) error {
+	pinned, err := s.Pin(ctx)
 	if err != nil {
 		return err
 	}
-	defer backend.Close()
-	return use(&Store{backend, s.keys, s.limits})
+	defer pinned.Close()
+	return use(pinned)
 }
 
 // Write atomically creates or replaces an object of one or more blocks, each of
 // at most MaxBlockBytes. The object is durable when Write returns.
 func (s *Store) Write(ctx context.Context, name string, blocks ...[]byte) error {
-	keys, err := s.keys()
+	content, err := s.Encode(name, blocks...)
 	if err != nil {
 		return err
 	}
-	content, err := encodeObject(keys[0], name, blocks)
-	if err != nil {
-		return err
-	}
-	return s.writeContent(ctx, name, content)
+	return s.WriteEncoded(ctx, name, content)
 }
 
-func (s *Store) writeContent(ctx context.Context, name string, content []byte) error {
+// Encode returns the bytes that Write would store.
+func (s *Store) Encode(name string, blocks ...[]byte) ([]byte, error) {
+	keys, err := s.keys()
+	if err != nil {
+		return nil, err
+	}
+	return encodeObject(keys[0], name, blocks)
+}
+
+// WriteEncoded stores a result of Encode or ReadEncoded.
+func (s *Store) WriteEncoded(ctx context.Context, name string, content []byte) error {
 	if !isValidName(name) {
 		return fmt.Errorf("object name is %q, expected a match of %s", name, namePattern)
 	}
@@ -108,6 +130,11 @@ func (s *Store) Read(ctx context.Context, name string) ([]byte, error) {
 		return nil, err
 	}
 	return object.ReadBlock(ctx, 0)
+}
+
+// ReadEncoded returns the stored bytes of an object, without authenticating them.
+func (s *Store) ReadEncoded(ctx context.Context, name string) ([]byte, error) {
+	return s.readRange(ctx, name, 0, -1)
 }
 
 func (s *Store) readRange(ctx context.Context, name string, offset, length int64) ([]byte, error) {

@@ -18,7 +18,7 @@ func FuzzReadObject(f *testing.F) {
 	f.Fuzz(func(t *testing.T, content []byte) {
 		store := New(memblob.OpenBucket(nil), func() ([]Key, error) { return []Key{{1}}, nil })
 		defer store.Close()
-		require.NoError(t, store.writeContent(t.Context(), "object", content))
+		require.NoError(t, store.WriteEncoded(t.Context(), "object", content))
 		block, err := store.Read(t.Context(), "object")
 		require.True(t, err != nil || bytes.Equal(expected, block))
 	})

@@ -187,14 +187,32 @@ func (s *Store) openObject(ctx context.Context, name string, length int64) (*Obj
 	return object, nil
 }
 
-// countBytes returns the stored size that the header describes.
-func (o *Object) countBytes() int64 {
-	byteCount := int64(getHeaderBytes(len(o.header.blockSizes)))
-	for _, size := range o.header.blockSizes {
-		byteCount += int64(size)
+// VerifyEncoded authenticates all of content, which is a result of ReadEncoded, and returns its Object.
+func (s *Store) VerifyEncoded(name string, content []byte) (*Object, error) {
+	keys, err := s.keys()
+	if err != nil {
+		return nil, err
 	}
-	return byteCount
+	object := &Object{store: s, name: name, initialContent: content}
+	if object.header, err = decodeHeader(keys, name, content); err != nil {
+		return nil, describeError("read", name, err)
+	}
+	if object.countBytes() != int64(len(content)) {
+		return nil, fmt.Errorf("read %s: %w: it has %d bytes, expected %d", name, ErrDamaged, len(content), object.countBytes())
+	}
+	aead, remaining := newCipher(object.header.dataKey), content[getHeaderBytes(len(object.header.blockSizes)):]
+	var compressed []byte
+	for index, size := range object.header.blockSizes {
+		if compressed, err = aead.Open(compressed[:0], makeBlockNonce(index), remaining[:size], nil); err != nil {
+			return nil, fmt.Errorf("read %s: %w: block %d fails authentication", name, ErrDamaged, index)
+		}
+		remaining = remaining[size:]
+	}
+	return object, nil
 }
+
+// countBytes returns the stored size that the header describes.
+func (o *Object) countBytes() int64 { return o.getBlockOffset(len(o.header.blockSizes)) }
 
 // CheckLength returns an error unless the stored object ends with its last block.
 func (o *Object) CheckLength(ctx context.Context) (err error) {
@@ -216,16 +234,31 @@ func (o *Object) CheckLength(ctx context.Context) (err error) {
 	return err
 }
 
+// MoveTo returns an Object that reads its remaining blocks through store, which is the same location.
+func (o *Object) MoveTo(store *Store) *Object {
+	return &Object{store: store, name: o.name, header: o.header, initialContent: o.initialContent}
+}
+
+// HasLoadedBlock reports whether ReadBlock(index) accesses no storage.
+func (o *Object) HasLoadedBlock(index int) bool {
+	return index < 0 || index >= len(o.header.blockSizes) || o.getBlockOffset(index+1) <= int64(len(o.initialContent))
+}
+
+func (o *Object) getBlockOffset(index int) int64 {
+	offset := int64(getHeaderBytes(len(o.header.blockSizes)))
+	for _, size := range o.header.blockSizes[:index] {
+		offset += int64(size)
+	}
+	return offset
+}
+
 // ReadBlock returns the block at index, as it was passed to Write.
 func (o *Object) ReadBlock(ctx context.Context, index int) ([]byte, error) {
 	sizes := o.header.blockSizes
 	if index < 0 || index >= len(sizes) {
 		return nil, fmt.Errorf("read %s: block index is %d, expected less than %d", o.name, index, len(sizes))
 	}
-	offset, size := int64(getHeaderBytes(len(sizes))), int64(sizes[index])
-	for _, earlierSize := range sizes[:index] {
-		offset += int64(earlierSize)
-	}
+	offset, size := o.getBlockOffset(index), int64(sizes[index])
 	var sealed []byte
 	var err error
 	if offset+size <= int64(len(o.initialContent)) {

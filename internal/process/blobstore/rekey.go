@@ -27,7 +27,7 @@ func (s *Store) Rekey(ctx context.Context, name string) (bool, error) {
 		return false, err
 	}
 	copy(object.initialContent, object.header.encode(keys[0], name))
-	return true, s.writeContent(ctx, name, object.initialContent)
+	return true, s.WriteEncoded(ctx, name, object.initialContent)
 }
 
 // RekeyAll calls Rekey for every object, until the first error. It may be repeated after an interruption.

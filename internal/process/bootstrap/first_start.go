@@ -12,7 +12,6 @@ package bootstrap
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"io"
 	"log/slog"
 	"net/http"
@@ -25,7 +24,6 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/library/config"
 	"github.com/nivara-health/quorate/internal/library/delay"
-	"github.com/nivara-health/quorate/internal/process/blobstore"
 	"github.com/nivara-health/quorate/internal/process/certificate"
 	"github.com/nivara-health/quorate/internal/process/ledger"
 	"github.com/nivara-health/quorate/internal/process/provision"
@@ -76,12 +74,11 @@ func (s *FirstStart) WaitForChosenLocation(ctx context.Context) error {
 	if hasMarker, err := provision.HasBootstrapMarker(s.ConfigPath, s.Node); !hasMarker {
 		return err
 	}
-	store, err := blobstore.Open(ctx, s.Node.Archive.BlobStore)
+	archive, err := ledger.OpenNodeArchive(ctx, s.Node)
 	if err != nil {
-		return fmt.Errorf("open the archive: %w", err)
+		return err
 	}
-	defer store.Close()
-	archive := ledger.NewArchive(store)
+	defer archive.Close()
 	reason := waitingReason
 	var isExpired atomic.Bool
 	if time.Since(s.Node.Cluster.CreatedAt).Abs() > MarkerLifetime {

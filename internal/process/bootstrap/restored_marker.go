@@ -11,6 +11,7 @@ import (
 	"github.com/nivara-health/quorate/internal/process/blobstore"
 	"github.com/nivara-health/quorate/internal/process/ledger"
 	"github.com/nivara-health/quorate/internal/process/provision"
+	"github.com/nivara-health/quorate/internal/process/quorumstore"
 )
 
 // RemoveRestoredMarker deletes a marker that the archive shows to have been used before. With
@@ -21,12 +22,12 @@ func RemoveRestoredMarker(
 	if hasMarker, err := provision.HasBootstrapMarker(configPath, node); !hasMarker {
 		return err
 	}
-	store, err := blobstore.Open(ctx, node.Archive.BlobStore)
+	archive, err := ledger.OpenNodeArchive(ctx, node)
 	if err != nil {
-		return fmt.Errorf("open the archive: %w", err)
+		return err
 	}
-	defer store.Close()
-	if hasFounded, err := waitForArchive(ctx, store, node, logger); !hasFounded {
+	defer archive.Close()
+	if hasFounded, err := waitForArchive(ctx, archive, node, logger); !hasFounded {
 		return err
 	}
 	return discardRestoredMarker(configPath, logger)
@@ -40,12 +41,12 @@ func discardRestoredMarker(configPath string, logger *slog.Logger) error {
 
 // waitForArchive reports whether the node has run before, once its archive can be read.
 func waitForArchive(
-	ctx context.Context, store *blobstore.Store, node *config.Node, logger *slog.Logger,
+	ctx context.Context, archive *ledger.Archive, node *config.Node, logger *slog.Logger,
 ) (hasFounded bool, _ error) {
 	for isFirstAttempt := true; ; isFirstAttempt = false {
-		err := store.Create(ctx)
+		err := archive.Create(ctx)
 		if err == nil {
-			hasFounded, err = ledger.NewArchive(store).HasFounded(ctx, &node.Cluster, node.ID)
+			hasFounded, err = archive.HasFounded(ctx, &node.Cluster, node.ID)
 		}
 		if foreignErr := refuseUnusableArchive(node, err); err == nil || foreignErr != nil {
 			return hasFounded, foreignErr
@@ -64,7 +65,7 @@ func waitForArchive(
 func refuseUnusableArchive(node *config.Node, err error) error {
 	if errors.Is(err, ledger.ErrForeign) || errors.Is(err, blobstore.ErrUnknownKey) {
 		return fmt.Errorf("archive.url is %s, expected an empty location for a new cluster: %w", node.Archive.URL, err)
-	} else if errors.Is(err, blobstore.ErrStaleListing) {
+	} else if errors.Is(err, quorumstore.ErrStaleListing) {
 		return fmt.Errorf("archive.url is %s: %w", node.Archive.URL, err)
 	}
 	return nil

@@ -3,10 +3,8 @@ package daemon
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"time"
 
-	"github.com/nivara-health/quorate/internal/process/blobstore"
 	"github.com/nivara-health/quorate/internal/process/bootstrap"
 	"github.com/nivara-health/quorate/internal/process/ledger"
 	"github.com/nivara-health/quorate/internal/process/successor"
@@ -22,17 +20,16 @@ const (
 func (i *instance) openArchive() (archive *checkpoint.Archive, closeArchive func(), err error) {
 	configuration := i.config.Archive
 	ctx, cancel := context.WithCancel(context.Background())
-	store, err := blobstore.Open(ctx, configuration.BlobStore)
+	client, err := ledger.OpenNodeArchive(ctx, i.config)
 	if err != nil {
 		cancel()
-		return nil, nil, fmt.Errorf("open the archive: %w", err)
+		return nil, nil, err
 	}
 	closeArchive = func() {
 		cancel()
-		_ = store.Close() // The store buffers nothing.
+		client.Close()
 	}
-	client := ledger.NewArchive(store)
-	i.ledgerArchive = client
+	i.ledgerArchive, i.locations = client, client.NewMaintainer(&i.config.Cluster, i.config.ID.String())
 	i.recordFounded = func() { bootstrap.RecordFounded(ctx, client, i.config) }
 	archive = &checkpoint.Archive{
 		Client: successor.ServedArchive{ArchiveClient: client, HasServingRecord: func() bool { return i.successors.HasServingRecord() }},

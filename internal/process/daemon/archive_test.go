@@ -52,7 +52,7 @@ func TestOneEmptyMountPointDoesNotBecomeAnArchive(t *testing.T) {
 	require.Eventually(t, func() bool {
 		return errors.Join(os.RemoveAll(mountPath), os.Symlink(location.URL, mountPath)) == nil
 	}, testTimeout, time.Millisecond)
-	archive := ledger.NewArchive(blobtest.Open(t, location))
+	archive := ledger.NewArchiveAt(blobtest.Open(t, location))
 	require.Eventually(t, func() bool { return archive.CheckBegun(t.Context(), 2) == nil }, testTimeout, pollInterval)
 }
 
@@ -67,7 +67,7 @@ func TestFailedFirstStartKeepsItsBootstrapMarker(t *testing.T) {
 	require.ErrorContains(t, nodes[0].run(t.Context()), "in use")
 	require.NoError(t, listener.Close())
 	startNodes(nodes[1:]...)
-	archive := ledger.NewArchive(blobtest.Open(t, location))
+	archive := ledger.NewArchiveAt(blobtest.Open(t, location))
 	require.Eventually(t, func() bool { return archive.CheckBegun(t.Context(), 2) == nil }, testTimeout, pollInterval)
 	node, err := config.LoadNode(nodes[0].ConfigPath)
 	require.NoError(t, err)

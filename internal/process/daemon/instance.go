@@ -24,6 +24,7 @@ import (
 	"github.com/nivara-health/quorate/internal/process/ledger"
 	"github.com/nivara-health/quorate/internal/process/predecessor"
 	"github.com/nivara-health/quorate/internal/process/provision"
+	"github.com/nivara-health/quorate/internal/process/quorumstore"
 	"github.com/nivara-health/quorate/internal/process/sandbox"
 	"github.com/nivara-health/quorate/internal/process/server"
 	"github.com/nivara-health/quorate/internal/process/successor"
@@ -70,6 +71,7 @@ type instance struct {
 	gatewayClient *httpgateway.Client
 	archive       *checkpoint.Archive
 	ledgerArchive *ledger.Archive
+	locations     *quorumstore.Maintainer
 	// RecordFounded returns once the archive has the record, or is closed.
 	recordFounded func()
 	successors    *successor.Watch
@@ -95,7 +97,7 @@ func (i *instance) run(ctx context.Context) (err error) {
 	i.faults = make(chan error, 1)
 	var stopWatching func()
 	i.successors, stopWatching, err = successor.StartWatch(ctx, successor.WatchConfig{
-		Node: i.config, ConfigPath: i.configPath, Logger: i.logger, GetUptime: readUptime, OnFault: i.reportFault,
+		Archive: i.ledgerArchive, Node: i.config, ConfigPath: i.configPath, Logger: i.logger, GetUptime: readUptime, OnFault: i.reportFault,
 	})
 	if errors.Is(err, context.Canceled) {
 		return nil
@@ -230,12 +232,13 @@ func (i *instance) serve(ctx context.Context, listener net.Listener) error {
 	watchContext, stopWatching := context.WithCancel(ctx)
 	defer stopWatching()
 	go i.watchURLs(watchContext)
+	go i.maintainLocations(watchContext)
 	go i.successors.RecordServing(watchContext, i.node)
 	go i.initializeUpgradedArchive(watchContext, host.execute)
 	self, _ := i.config.Cluster.GetPeer(i.config.ID)
 	var clientServer *server.Server
 	clientServer = server.New(server.Config{
-		NodeURL: self.URL, ClusterID: i.config.Cluster.ID, ClusterSecret: i.config.ClusterSecret,
+		NodeURL: self.URL, ClusterID: i.config.Cluster.ID, ClusterSecret: i.config.ClusterSecret, ListArchiveLocations: i.listLocations,
 		Backend: metrics, NodeID: i.config.ID, Credentials: host.registry, Host: host, Profiler: i.createProfiler(),
 		Metrics: metrics.newHandler(func(emit emitter) { i.collectHost(emit, host, clientServer) }), Logger: i.logger,
 	})

@@ -17,6 +17,7 @@ func (i *instance) collectHost(emit emitter, host *host, clientServer *server.Se
 		"version", "newest_protocol_version", build.Version, strconv.Itoa(int(build.ProtocolVersions.Newest)))
 	emit("protocol_version", "The cluster's protocol version.", float64(host.GetProtocolVersion()))
 	emit("archive_lease_held", "0 while no node can read the archive, so that no effect is sent.", convertBool(i.node.HasArchiveLease()))
+	i.collectLocations(emit)
 
 	var statistics unix.Statfs_t
 	if unix.Statfs(i.config.DataDirectory, &statistics) == nil {

@@ -33,7 +33,7 @@ func restoreMarkerOnEmptyDisk(t *testing.T) *testNode {
 	require.NoError(t, err)
 	defer store.Close()
 	require.Eventually(t, func() bool {
-		_, err := ledger.NewArchive(store).ReadLineage(t.Context(), 0, 0)
+		_, err := ledger.NewArchiveAt(store).ReadLineage(t.Context(), 0, 0)
 		return err == nil
 	}, testTimeout, pollInterval)
 	node.stop()
@@ -169,7 +169,7 @@ func TestRestoredBootstrapMarkersOnSeparateMountPointsFoundNoGroup(t *testing.T)
 	marker, err := os.ReadFile(provision.GetBootstrapMarkerPath(nodes[0].ConfigPath))
 	require.NoError(t, err)
 	startNodes(nodes...)
-	archive := ledger.NewArchive(blobtest.Open(t, location))
+	archive := ledger.NewArchiveAt(blobtest.Open(t, location))
 	for _, node := range nodes {
 		nodeConfig, err := config.LoadNode(node.ConfigPath)
 		require.NoError(t, err)

@@ -7,10 +7,12 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"path"
+	"slices"
 	"strconv"
 	"sync"
 
@@ -22,23 +24,47 @@ import (
 	"github.com/nivara-health/quorate/internal/library/placement"
 	"github.com/nivara-health/quorate/internal/process/blobstore"
 	"github.com/nivara-health/quorate/internal/process/ledger/ledgerpb"
+	"github.com/nivara-health/quorate/internal/process/quorumstore"
 )
 
 // formatVersion is the version of lineages and segments.
 const formatVersion = 1
+
+// epochIDDigitCount is the length of an epoch's ID in a name.
+const epochIDDigitCount = 16
 
 // ErrEmpty means that the archive has nothing of a partition.
 var ErrEmpty = errors.New("the archive has no ledger")
 
 // Archive is safe for concurrent use.
 type Archive struct {
-	store *blobstore.Store
+	store *quorumstore.Store
 	// lastSegments maps a partition to the segmentLocation that this process wrote last. It only saves a listing.
 	lastSegments *sync.Map
 }
 
 // NewArchive returns the Archive in store, which belongs to one cluster and its restored successors.
-func NewArchive(store *blobstore.Store) *Archive { return &Archive{store, &sync.Map{}} }
+func NewArchive(store *quorumstore.Store) *Archive { return &Archive{store, &sync.Map{}} }
+
+// NewArchiveAt is NewArchive with one location.
+func NewArchiveAt(location *blobstore.Store) *Archive {
+	return NewArchive(quorumstore.New([]quorumstore.Location{{URL: "the location", Store: location}}, quorumstore.Options{}))
+}
+
+// OpenNodeArchive returns the Archive of a node. The caller closes it.
+func OpenNodeArchive(ctx context.Context, node *config.Node) (*Archive, error) {
+	store, err := quorumstore.Open(ctx, node.Archive.ListLocations(), quorumstore.Options{ClusterID: node.Cluster.ID})
+	if err != nil {
+		return nil, fmt.Errorf("open the archive: %w", err)
+	}
+	return NewArchive(store), nil
+}
+
+// Close releases the clients of the locations.
+func (a *Archive) Close() { _ = a.store.Close() } // The store buffers nothing.
+
+// Create makes the directories of a new archive.
+func (a *Archive) Create(ctx context.Context) error { return a.store.Create(ctx) }
 
 // Lineage is one history of a partition.
 type Lineage struct {
@@ -60,9 +86,9 @@ type Lineage struct {
 	firstUnconfirmedEpochID uint64
 }
 
-// usePinned gives use an Archive whose calls all reach the same directory.
+// usePinned gives use an Archive whose calls all reach the same directories. It may call use again.
 func (a *Archive) usePinned(ctx context.Context, use func(*Archive) error) error {
-	return a.store.UsePinned(ctx, func(store *blobstore.Store) error { return use(&Archive{store, a.lastSegments}) })
+	return a.store.UsePinned(ctx, func(store *quorumstore.Store) error { return use(&Archive{store, a.lastSegments}) })
 }
 
 func getPartitionPrefix(partition group.ID) string { return fmt.Sprintf("ledger/%05d/", partition) }
@@ -90,7 +116,11 @@ func (a *Archive) writeLineage(ctx context.Context, segment *core.Segment, clust
 
 // listNumbers returns the values of the names directly under prefix that are 16 hexadecimal digits and suffix.
 func (a *Archive) listNumbers(ctx context.Context, prefix, suffix string) (numbers []uint64, err error) {
-	names, err := a.store.ListDirectories(ctx, prefix)
+	list := a.store.ListDirectories
+	if suffix == "" {
+		list = a.store.List
+	}
+	names, err := list(ctx, prefix)
 	for _, name := range names {
 		number, err := strconv.ParseUint(path.Base(name), 16, 64)
 		if err == nil && name == fmt.Sprintf("%s%016x%s", prefix, number, suffix) {
@@ -119,9 +149,18 @@ func (a *Archive) ReadLineage(ctx context.Context, partition group.ID, epochID u
 	return a.readEpochLineage(ctx, partition, epochID)
 }
 
+// readEncodedLineage returns the copy that reaches furthest.
+func (a *Archive) readEncodedLineage(ctx context.Context, name string) ([]byte, error) {
+	versions, err := a.store.ReadVersions(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	return slices.MaxFunc(versions, func(a, b []byte) int { return cmp.Compare(getLineageVersion(a), getLineageVersion(b)) }), nil
+}
+
 func (a *Archive) readEpochLineage(ctx context.Context, partition group.ID, epochID uint64) (*Lineage, error) {
 	name := getLineageName(partition, epochID)
-	encoded, err := a.store.Read(ctx, name)
+	encoded, err := a.readEncodedLineage(ctx, name)
 	if err != nil {
 		return nil, err
 	}

@@ -36,7 +36,15 @@ func encodeChangeLists(changeBlocks [][]byte, header *ledgerpb.SegmentHeader) (l
 // epochs describes.
 func (a *Archive) FetchChanges(
 	ctx context.Context, partition group.ID, epochs []*corepb.Epoch, leafIndex uint64,
-) ([][]byte, error) {
+) (blocks [][]byte, _ error) {
+	err := a.usePinned(ctx, func(pinned *Archive) (err error) {
+		blocks, err = pinned.readChanges(ctx, partition, epochs, leafIndex)
+		return err
+	})
+	return blocks, err
+}
+
+func (a *Archive) readChanges(ctx context.Context, partition group.ID, epochs []*corepb.Epoch, leafIndex uint64) ([][]byte, error) {
 	finder := &treeFetcher{partition: partition, epochs: epochs}
 	finder.segmentFinder = segmentFinder{a, map[string][]segmentRange{}}
 	location, err := finder.findSegment(ctx, leafIndex)

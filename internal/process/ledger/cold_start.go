@@ -45,6 +45,7 @@ func (a *Archive) FindAcceptedLoss(ctx context.Context, partition group.ID, epoc
 // in ascending order of epoch. It fails for a location that lacks end, unless that proves a loss all the same.
 func (a *Archive) ListTails(ctx context.Context, end End, cluster *config.Cluster) (tails []Tail, _ error) {
 	err := a.usePinned(ctx, func(pinned *Archive) error {
+		tails = nil
 		if _, err := pinned.refuseForeign(ctx, cluster, end.Index == 0); err != nil {
 			return err
 		}

@@ -30,7 +30,7 @@ func FuzzReadSegment(f *testing.F) {
 			t.Skip("the name is not UTF-8")
 		}
 		var previous Position
-		for entry, err := range NewArchive(store).ReadEntries(t.Context(), 0, 0, previous) {
+		for entry, err := range NewArchiveAt(store).ReadEntries(t.Context(), 0, 0, previous) {
 			if err == nil {
 				require.Greater(t, entry.Index, previous.Index)
 				require.Equal(t, previous.TreeSize+uint64(len(entry.Leaves)), entry.TreeSize)
@@ -38,7 +38,7 @@ func FuzzReadSegment(f *testing.F) {
 			}
 		}
 		archived := audit.NewArchived()
-		if archived.Leaves[0] = nil; NewArchive(store).FetchTree(t.Context(), 0, epochs, archived) == nil {
+		if archived.Leaves[0] = nil; NewArchiveAt(store).FetchTree(t.Context(), 0, epochs, archived) == nil {
 			require.NotEmpty(t, archived.Leaves[0])
 		}
 	})

@@ -14,6 +14,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/library/config"
 	"github.com/nivara-health/quorate/internal/process/blobstore"
+	"github.com/nivara-health/quorate/internal/process/quorumstore"
 )
 
 const (
@@ -25,11 +26,11 @@ const (
 )
 
 // ErrForeign means that a location belongs to a cluster that is neither this one nor related to it by restores.
-var ErrForeign = errors.New("the location is the archive of another cluster")
+var ErrForeign = quorumstore.ErrForeign
 
 // Initialize makes the location the archive of cluster, unless it is an archive already.
 func (a *Archive) Initialize(ctx context.Context, cluster *config.Cluster) error {
-	_, err := a.initializeIfChosen(ctx, cluster, func(*blobstore.Store) (bool, error) { return true, nil })
+	_, err := a.initializeIfChosen(ctx, cluster, func(*quorumstore.Store) (bool, error) { return true, nil })
 	return err
 }
 
@@ -67,6 +68,7 @@ func (a *Archive) VoteAtFirstStart(
 		return LocationUnchosen, err
 	}
 	err := a.usePinned(ctx, func(pinned *Archive) error {
+		state = LocationUnchosen
 		if hasFounded, err := pinned.HasFounded(ctx, cluster, node); err != nil {
 			return err
 		} else if hasFounded {
@@ -84,7 +86,10 @@ func (a *Archive) VoteAtFirstStart(
 		}
 		return err
 	})
-	return state, err
+	if err != nil {
+		return LocationUnchosen, err
+	}
+	return state, nil
 }
 
 // VoteAfterUpgrade is VoteForLocation for a cluster of the first release that has archived nothing.
@@ -98,7 +103,7 @@ func (a *Archive) VoteAfterUpgrade(
 func (a *Archive) castVote(
 	ctx context.Context, cluster *config.Cluster, prefix string, node group.NodeID, voterIDs []group.NodeID,
 ) (isInitialized bool, _ error) {
-	return a.initializeIfChosen(ctx, cluster, func(store *blobstore.Store) (bool, error) {
+	return a.initializeIfChosen(ctx, cluster, func(store *quorumstore.Store) (bool, error) {
 		if err := store.Write(ctx, prefix+node.String(), nil); err != nil {
 			return false, err
 		}
@@ -147,11 +152,11 @@ func (a *Archive) HasFounded(ctx context.Context, cluster *config.Cluster, node 
 		hasFounded = err == nil && (len(names) == 0 || slices.Contains(names, getFoundedName(cluster, node)))
 		return err
 	})
-	return hasFounded, err
+	return hasFounded && err == nil, err
 }
 
 func (a *Archive) initializeIfChosen(
-	ctx context.Context, cluster *config.Cluster, isChosen func(*blobstore.Store) (bool, error),
+	ctx context.Context, cluster *config.Cluster, isChosen func(*quorumstore.Store) (bool, error),
 ) (isInitialized bool, err error) {
 	if err := a.store.Create(ctx); err != nil {
 		return false, err

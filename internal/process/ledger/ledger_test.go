@@ -43,7 +43,7 @@ type testPartition struct {
 
 func newTestPartition(t testing.TB, configuration blobstore.Config, store kv.Store) *testPartition {
 	p := &testPartition{TB: t, blobs: blobtest.Open(t, configuration), unixNanos: 1_798_761_600 * int64(time.Second)}
-	p.archive = ledger.NewArchive(p.blobs)
+	p.archive = ledger.NewArchiveAt(p.blobs)
 	require.NoError(t, p.archive.Initialize(t.Context(), cluster))
 	p.openMachine(store)
 	p.beginEpoch(1)

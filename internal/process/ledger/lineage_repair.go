@@ -38,7 +38,7 @@ func (a *Archive) advanceLineage(ctx context.Context, partition group.ID, epochI
 		return false, err
 	}
 	name, record := getLineageName(partition, epochID), &ledgerpb.Lineage{}
-	encoded, err := a.store.Read(ctx, name)
+	encoded, err := a.readEncodedLineage(ctx, name)
 	if err == nil {
 		err = record.UnmarshalVT(encoded)
 	}

@@ -38,6 +38,10 @@ type treeFetcher struct {
 
 // FetchTree reads the leaves and nodes that archived marks as missing, from the history that epochs describes.
 func (a *Archive) FetchTree(ctx context.Context, partition group.ID, epochs []*corepb.Epoch, archived *audit.Archived) error {
+	return a.usePinned(ctx, func(pinned *Archive) error { return pinned.fetchMissingNodes(ctx, partition, epochs, archived) })
+}
+
+func (a *Archive) fetchMissingNodes(ctx context.Context, partition group.ID, epochs []*corepb.Epoch, archived *audit.Archived) error {
 	var missing []compact.NodeID
 	for id, hash := range archived.Nodes {
 		if hash == nil {

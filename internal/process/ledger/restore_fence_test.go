@@ -42,7 +42,7 @@ func openHookedStore() (*blobstore.Store, *hookedBackend) {
 func newHookedPartition(t *testing.T) (p *testPartition, backend *hookedBackend) {
 	p = newTestPartition(t, blobtest.NewDirectory(t), kvtest.NewStore())
 	p.blobs, backend = openHookedStore()
-	p.archive = ledger.NewArchive(p.blobs)
+	p.archive = ledger.NewArchiveAt(p.blobs)
 	require.NoError(t, p.archive.Initialize(t.Context(), cluster))
 	p.archiveBacklog(1)
 	return p, backend

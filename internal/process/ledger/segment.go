@@ -14,8 +14,8 @@ import (
 	"github.com/nivara-health/quorate/internal/core"
 	"github.com/nivara-health/quorate/internal/core/lineage"
 	"github.com/nivara-health/quorate/internal/library/audit"
-	"github.com/nivara-health/quorate/internal/process/blobstore"
 	"github.com/nivara-health/quorate/internal/process/ledger/ledgerpb"
+	"github.com/nivara-health/quorate/internal/process/quorumstore"
 )
 
 // A segment's blocks are its header, its leaves and its entries.
@@ -143,11 +143,11 @@ func encodeSegment(segment *core.Segment, extent segmentRange) ([][]byte, error)
 type segmentReader struct {
 	segmentRange
 	name   string
-	object *blobstore.Object
+	object *quorumstore.Object
 	header *ledgerpb.SegmentHeader
 }
 
-type openObjectFunc func(ctx context.Context, name string) (*blobstore.Object, error)
+type openObjectFunc func(ctx context.Context, name string) (*quorumstore.Object, error)
 
 func openSegment(ctx context.Context, openObject openObjectFunc, epochPrefix string, extent segmentRange) (*segmentReader, error) {
 	s := &segmentReader{segmentRange: extent, name: extent.formatName(epochPrefix), header: &ledgerpb.SegmentHeader{}}

@@ -29,7 +29,7 @@ func newRekeyedPartition(t *testing.T) (*testPartition, func(name string, write 
 	backend, keys := blobstore.NewBucketBackend(memblob.OpenBucket(nil)), []blobstore.Key{{1}}
 	getKeys := blobstore.KeySource(func() ([]blobstore.Key, error) { return keys, nil })
 	p := newTestPartition(t, blobtest.NewDirectory(t), kvtest.NewStore())
-	p.archive = ledger.NewArchive(blobstore.NewWithBackend(backend, getKeys))
+	p.archive = ledger.NewArchiveAt(blobstore.NewWithBackend(backend, getKeys))
 	require.NoError(t, p.archive.Initialize(t.Context(), cluster))
 	p.archiveBacklog(0)
 	return p, func(name string, write func()) {

@@ -11,11 +11,12 @@ import (
 
 	"github.com/nivara-health/quorate/internal/process/blobstore"
 	"github.com/nivara-health/quorate/internal/process/ledger"
+	"github.com/nivara-health/quorate/internal/process/quorumstore"
 )
 
 func TestOnlyOneOfTwoNewClustersGetsAnEmptyLocation(t *testing.T) {
 	store, backend := openHookedStore()
-	archive, other := ledger.NewArchive(store), buildCluster("other")
+	archive, other := ledger.NewArchiveAt(store), buildCluster("other")
 	backend.beforeWrite = func(string) {
 		backend.beforeWrite = nil
 		require.NoError(t, archive.Initialize(t.Context(), other))
@@ -32,11 +33,11 @@ func (staleListingBackend) List(context.Context, string, bool) ([]string, error)
 func TestLocationWithStaleListingsIsRefused(t *testing.T) {
 	store, backend := openHookedStore()
 	backend.Backend = staleListingBackend{backend.Backend}
-	require.ErrorIs(t, ledger.NewArchive(store).Initialize(t.Context(), cluster), blobstore.ErrStaleListing)
+	require.ErrorIs(t, ledger.NewArchiveAt(store).Initialize(t.Context(), cluster), quorumstore.ErrStaleListing)
 
 	p, backend := newHookedPartition(t)
 	backend.Backend = staleListingBackend{backend.Backend}
-	require.ErrorIs(t, p.archive.ClaimRestoreID(t.Context(), p.readRestore(1).cluster, "a"), blobstore.ErrStaleListing)
+	require.ErrorIs(t, p.archive.ClaimRestoreID(t.Context(), p.readRestore(1).cluster, "a"), quorumstore.ErrStaleListing)
 }
 
 // coldStorageBackend lists coldNames, but cannot read them until they are written again.

@@ -46,12 +46,12 @@ func TestEmptyLocationReceivesNothing(t *testing.T) {
 		unarchived := newTestPartition(t, blobtest.NewDirectory(t), kvtest.NewStore())
 		for _, p := range []*testPartition{unarchived, newArchivedPartition(t, blobtest.NewDirectory(t))} {
 			p.runCommands(10)
-			require.ErrorIs(t, p.tryWriteSegment(ledger.NewArchive(store)), ledger.ErrNotContinued)
+			require.ErrorIs(t, p.tryWriteSegment(ledger.NewArchiveAt(store)), ledger.ErrNotContinued)
 		}
 		names, err := store.List(t.Context(), "")
 		require.NoError(t, err)
 		require.Empty(t, names)
-		require.ErrorIs(t, ledger.NewArchive(store).CheckComplete(t.Context(), nil), ledger.ErrEmpty)
+		require.ErrorIs(t, ledger.NewArchiveAt(store).CheckComplete(t.Context(), nil), ledger.ErrEmpty)
 	})
 }
 
@@ -65,7 +65,7 @@ func TestArchiveOfAnotherHistoryWithEqualNamesIsRefused(t *testing.T) {
 func TestArchiveWithoutIdentityIsAdoptedByItsContent(t *testing.T) {
 	p := newArchivedPartition(t, blobtest.NewDirectory(t))
 	require.NoError(t, p.blobs.Delete(t.Context(), "ledger/identity"))
-	p.archive = ledger.NewArchive(p.blobs)
+	p.archive = ledger.NewArchiveAt(p.blobs)
 	p.runCommands(10)
 	p.archiveBacklog(0)
 	p.requireReplay(0)
@@ -124,7 +124,7 @@ func TestForeignFilesDoNoHarm(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, [2]int{len(names), len(names)}, [2]int{int(objectCount), int(rewrittenCount)})
 	require.NoError(t, p.archive.CheckComplete(t.Context(), nil))
-	p.archive = ledger.NewArchive(p.blobs)
+	p.archive = ledger.NewArchiveAt(p.blobs)
 	p.runCommands(10)
 	p.archiveBacklog(0)
 	p.requireProofs()
@@ -175,7 +175,7 @@ func testEveryInterval(t *testing.T, priorSegmentCount int) {
 	for dropCall := 1; dropCall <= maxCallCount; dropCall++ {
 		for returnCall := dropCall + 1; returnCall <= maxCallCount+1; returnCall++ {
 			p, backend := original.clonePartition(), &switchingBackend{Backend: newBucket(), empty: newBucket()}
-			p.archive = ledger.NewArchive(blobstore.NewWithBackend(backend, func() ([]blobstore.Key, error) {
+			p.archive = ledger.NewArchiveAt(blobstore.NewWithBackend(backend, func() ([]blobstore.Key, error) {
 				return []blobstore.Key{{}}, nil
 			}))
 			require.NoError(t, p.archive.Initialize(t.Context(), cluster))

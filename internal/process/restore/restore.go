@@ -22,9 +22,9 @@ import (
 	"github.com/nivara-health/quorate/internal/library/audit"
 	"github.com/nivara-health/quorate/internal/library/config"
 	"github.com/nivara-health/quorate/internal/process/backup"
-	"github.com/nivara-health/quorate/internal/process/blobstore"
 	"github.com/nivara-health/quorate/internal/process/ledger"
 	"github.com/nivara-health/quorate/internal/process/provision"
+	"github.com/nivara-health/quorate/internal/process/quorumstore"
 	"github.com/nivara-health/quorate/internal/process/sandbox"
 	"github.com/nivara-health/quorate/internal/process/successor"
 	"github.com/nivara-health/quorate/internal/protocol/storage"
@@ -44,8 +44,11 @@ type Options struct {
 	// ListURLByGateway replaces the ListURL of the gateways that it names.
 	ListURLByGateway map[string]string
 	// Archive is the old cluster's, which the new nodes continue. With RollForward it also extends the backup.
-	Archive     config.BlobStore
+	// Its paths must be absolute.
+	Archive     config.Archive
 	RollForward bool
+	// OnUnusedLocations, if set, receives a description of each location of Archive that was not read.
+	OnUnusedLocations func([]string)
 	// NewArchive permits an Archive that lacks the history before the backup.
 	NewArchive bool
 	// PredecessorURLs are those of the old nodes. If it is empty, they are taken from the backup and the archive.
@@ -72,11 +75,14 @@ func CreateFromBackup(ctx context.Context, options Options) (*provision.CreatedC
 	if err != nil {
 		return nil, nil, err
 	}
-	archiveStore, err := blobstore.Open(ctx, options.Archive)
+	archiveStore, err := quorumstore.Open(ctx, options.Archive.ListLocations(), quorumstore.Options{ClusterID: original.ID, IsReadOnly: true})
 	if err != nil {
 		return nil, nil, fmt.Errorf("open the archive: %w", err)
 	}
 	defer archiveStore.Close()
+	if options.OnUnusedLocations != nil {
+		defer func() { options.OnUnusedLocations(archiveStore.DescribeUnusedLocations()) }()
+	}
 	if !options.DryRun {
 		if _, err := os.Lstat(directory); !errors.Is(err, fs.ErrNotExist) {
 			return nil, nil, errors.Join(fmt.Errorf("%s exists or is not accessible, expected a new directory", directory), err)
@@ -172,9 +178,7 @@ func installCluster(ctx context.Context, options Options, cut *backup.Cut) (*pro
 	if err == nil {
 		err = config.WriteFileAtomically(filepath.Join(options.Cluster.Directory, provision.DefaultArchiveKeysName), archiveKeys)
 	}
-	if options.Cluster.Archive.URL = options.Archive.URL; err == nil && !options.Archive.IsS3() {
-		options.Cluster.Archive.URL, err = config.MakeAbsolutePath(options.Archive.URL)
-	}
+	options.Cluster.Archive = config.MakeArchive(options.Archive.ListURLs(), "")
 	if err != nil {
 		return nil, err
 	}

@@ -16,6 +16,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/nivara-health/quorate/client"
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/contract/wire/protocol"
@@ -69,6 +70,8 @@ type Config struct {
 	Credentials   *access.Registry
 	ClusterSecret []byte
 	Host          Host
+	// ListArchiveLocations may be nil.
+	ListArchiveLocations func() []client.ArchiveLocation
 	// Metrics serves /metrics and Profiler serves /debug/pprof/, if they are set.
 	Metrics, Profiler http.Handler
 	Logger            *slog.Logger
@@ -76,14 +79,15 @@ type Config struct {
 
 // Server is the http.Handler of a node's clients.
 type Server struct {
-	backend    Backend
-	nodeID     group.NodeID
-	nodeURL    string
-	authorizer *authorizer
-	host       Host
-	processID  string
-	logger     *slog.Logger
-	router     http.Handler
+	backend              Backend
+	nodeID               group.NodeID
+	nodeURL              string
+	authorizer           *authorizer
+	host                 Host
+	listArchiveLocations func() []client.ArchiveLocation
+	processID            string
+	logger               *slog.Logger
+	router               http.Handler
 	// lifetime ends with Close.
 	lifetime context.Context
 	cancel   context.CancelFunc
@@ -109,7 +113,7 @@ func New(config Config) *Server {
 	s := &Server{backend: config.Backend, nodeID: config.NodeID, logger: cmp.Or(config.Logger, slog.Default())}
 	s.authorizer = &authorizer{backend: config.Backend, nodeID: config.NodeID, credentials: config.Credentials, clusterSecret: config.ClusterSecret}
 	s.host, s.processID, s.nodeURL = config.Host, rand.Text(), strings.TrimSuffix(config.NodeURL, "/")
-	s.conversions = make(chan struct{}, maxConversionCount)
+	s.conversions, s.listArchiveLocations = make(chan struct{}, maxConversionCount), config.ListArchiveLocations
 	s.lifetime, s.cancel = context.WithCancel(context.Background())
 
 	s.router = s.newRouter(config)

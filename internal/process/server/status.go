@@ -52,6 +52,9 @@ func (s *Server) getStatus(_ http.ResponseWriter, r *http.Request) (any, *proble
 	}
 	requests.Wait()
 	status.AwaitedPartitions = listAwaitedPartitions(reports)
+	if s.listArchiveLocations != nil {
+		status.ArchiveLocations = s.listArchiveLocations()
+	}
 	return status, nil
 }
 

@@ -22,8 +22,8 @@ import (
 
 	"github.com/nivara-health/quorate/internal/library/config"
 	"github.com/nivara-health/quorate/internal/library/delay"
-	"github.com/nivara-health/quorate/internal/process/blobstore"
 	"github.com/nivara-health/quorate/internal/process/ledger"
+	"github.com/nivara-health/quorate/internal/process/quorumstore"
 )
 
 const (
@@ -121,7 +121,7 @@ func (w *Watch) check(ctx context.Context) error {
 func (w *Watch) retryRecord(ctx context.Context, record func() error) error {
 	for isFirstAttempt := true; ; isFirstAttempt = false {
 		err := record()
-		if err == nil || errors.Is(err, ledger.ErrStaleRestore) || errors.Is(err, blobstore.ErrStaleListing) {
+		if err == nil || errors.Is(err, ledger.ErrStaleRestore) || errors.Is(err, quorumstore.ErrStaleListing) {
 			return err
 		} else if errors.Is(err, ErrSuperseded) {
 			return w.storeVerdict(err)
@@ -152,6 +152,7 @@ func (w *Watch) permitStart(ctx context.Context) error {
 
 // WatchConfig is the argument of StartWatch.
 type WatchConfig struct {
+	Archive    *ledger.Archive
 	Node       *config.Node
 	ConfigPath string
 	Logger     *slog.Logger
@@ -163,12 +164,8 @@ type WatchConfig struct {
 
 // StartWatch returns ErrSuperseded, or else goes on to watch until stop is called.
 func StartWatch(ctx context.Context, options WatchConfig) (_ *Watch, stop func(), err error) {
-	store, err := blobstore.Open(ctx, options.Node.Archive.BlobStore)
-	if err != nil {
-		return nil, nil, fmt.Errorf("open the archive: %w", err)
-	}
 	watch := &Watch{
-		archive: ledger.NewArchive(store), node: options.Node, configPath: options.ConfigPath,
+		archive: options.Archive, node: options.Node, configPath: options.ConfigPath,
 		logger: options.Logger, getUptime: options.GetUptime,
 	}
 	ctx, cancel := context.WithCancel(ctx)
@@ -176,7 +173,6 @@ func StartWatch(ctx context.Context, options WatchConfig) (_ *Watch, stop func()
 	stop = func() {
 		cancel()
 		poller.Wait()
-		_ = store.Close() // The store buffers nothing.
 	}
 	if err := watch.permitStart(ctx); err != nil {
 		stop()

@@ -55,7 +55,7 @@ func TestOnlyTheArchiveRenewsTheLease(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, os.MkdirAll(node.Archive.URL, 0o700))
 	synctest.Test(t, func(t *testing.T) {
-		archive := ledger.NewArchive(blobtest.Open(t, node.Archive.BlobStore))
+		archive := ledger.NewArchiveAt(blobtest.Open(t, node.Archive.BlobStore))
 		watch := newTestWatch(archive, node, configPath)
 		requireLease := func(expected time.Duration) {
 			t.Helper()
@@ -76,7 +76,7 @@ func TestOnlyTheArchiveRenewsTheLease(t *testing.T) {
 
 func TestStalledCheckDoesNotDelayTheStop(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		archive := ledger.NewArchive(blobstore.NewWithBackend(&stallingBackend{}, nil))
+		archive := ledger.NewArchiveAt(blobstore.NewWithBackend(&stallingBackend{}, nil))
 		node := &config.Node{Cluster: config.Cluster{ID: "original"}}
 		watch := newTestWatch(archive, node, filepath.Join(t.TempDir(), "n1.json"))
 		watch.leaseExpiry.advanceTo(time.Hour)
@@ -90,7 +90,7 @@ func TestStalledCheckDoesNotDelayTheStop(t *testing.T) {
 
 func TestResumedNodeAwaitsACheckButNoSilentArchive(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		archive := ledger.NewArchive(blobstore.NewWithBackend(&stallingBackend{}, nil))
+		archive := ledger.NewArchiveAt(blobstore.NewWithBackend(&stallingBackend{}, nil))
 		watch := newTestWatch(archive, &config.Node{Cluster: config.Cluster{ID: "original"}}, filepath.Join(t.TempDir(), "n1.json"))
 		time.Sleep(config.PredecessorStopTime)
 		go func() { _ = watch.check(t.Context()) }()

@@ -37,7 +37,7 @@ func attachArchive(t *testing.T, cluster *testCluster) *archivedCluster {
 	c.store = blobstore.New(memblob.OpenBucket(nil), func() ([]blobstore.Key, error) {
 		return []blobstore.Key{{}}, c.archiveErr
 	})
-	client := ledger.NewArchive(c.store)
+	client := ledger.NewArchiveAt(c.store)
 	require.NoError(t, client.Initialize(t.Context(), c.config))
 	c.group, c.archive = c.groups[0], &checkpoint.Archive{
 		Client: client, LocalLeafCount: 1, MaxBacklogBytes: 1 << 30,
@@ -188,7 +188,7 @@ func TestReceiptSearchCrossesAnAcceptedGap(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, wire.Code_CODE_UNAVAILABLE, c.lookUpReceipt(command).Code)
 	archivedIndex := c.group.getLeader().machine.GetLedger().GetArchiveState().ArchivedIndex
-	require.NoError(t, ledger.NewArchive(c.store).AcceptGap(t.Context(), 0, archivedIndex))
+	require.NoError(t, ledger.NewArchiveAt(c.store).AcceptGap(t.Context(), 0, archivedIndex))
 	require.Equal(t, receipt.AuditRoot, c.lookUpReceipt(command).Receipt.GetAuditRoot())
 	require.True(t, c.lookUpReceipt(command).IsHomeUnverified)
 }

@@ -39,7 +39,7 @@ func (c *archivedCluster) loseArchivedCommand() {
 }
 
 func (c *archivedCluster) requireArchivedEpoch(expectedID uint64) {
-	lineage, err := ledger.NewArchive(c.store).ReadLineage(c.t.Context(), 0, 0)
+	lineage, err := ledger.NewArchiveAt(c.store).ReadLineage(c.t.Context(), 0, 0)
 	require.NoError(c.t, err)
 	require.Equal(c.t, expectedID, lineage.GetEpochID())
 }
@@ -60,7 +60,7 @@ func (c *archivedCluster) requireServiceAfterLoss(epochID uint64) {
 	c.requireResult("1", c.call(c.newCommand("add:a/1:a", "a/1")))
 	c.RunFor(5 * time.Second)
 	c.requireArchivedEpoch(epochID)
-	acceptedID, err := ledger.NewArchive(c.store).FindAcceptedLoss(c.t.Context(), 0, c.group.getLeader().machine.GetLineage().ListEpochs())
+	acceptedID, err := ledger.NewArchiveAt(c.store).FindAcceptedLoss(c.t.Context(), 0, c.group.getLeader().machine.GetLineage().ListEpochs())
 	require.NoError(c.t, err)
 	require.Equal(c.t, epochID, acceptedID)
 }

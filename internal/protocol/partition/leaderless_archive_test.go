@@ -43,7 +43,7 @@ func (c *gatedCluster) commitDependentIntent() {
 func (c *gatedCluster) replayArchive(partition group.ID) uint64 {
 	machine, err := core.Open(core.Config{Partition: partition, Placement: &c.config.Placement, Store: kvtest.NewStore(), Loader: coretest.Loader{}}, 0)
 	require.NoError(c.t, err)
-	for entry, err := range ledger.NewArchive(c.store).ReadEntries(c.t.Context(), partition, 0, ledger.Position{}) {
+	for entry, err := range ledger.NewArchiveAt(c.store).ReadEntries(c.t.Context(), partition, 0, ledger.Position{}) {
 		require.NoError(c.t, err)
 		_, err = replay.Apply(machine, entry)
 		require.NoError(c.t, err)

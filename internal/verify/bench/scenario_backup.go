@@ -11,8 +11,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/nivara-health/quorate/internal/library/config"
 	"github.com/nivara-health/quorate/internal/process/backup"
+	"github.com/nivara-health/quorate/internal/verify/localcluster"
 )
 
 // Backup runs "quorate backup create" between two periods of normal load. It
@@ -82,13 +82,13 @@ func (s Backup) runTrial(ctx context.Context, h *Harness) (*Trial, error) {
 
 // timeRestore starts no restored node, which would stop the cluster.
 func (h *Harness) timeRestore(ctx context.Context, flags ...string) (result restoreResult, err error) {
-	nodeConfig, err := config.LoadNode(h.LocalCluster.Nodes[0].ConfigPath)
+	archive, err := h.LocalCluster.LoadArchive()
 	if err != nil {
 		return result, err
 	}
 	directory := filepath.Join(h.LocalCluster.Directory, "restored")
 	defer os.RemoveAll(directory)
-	flags = append(flags, "--new-audit-authority", "--archive", nodeConfig.Archive.URL, "--archive-keys", nodeConfig.Archive.KeyFile)
+	flags = append(append(flags, "--new-audit-authority"), localcluster.ListArchiveFlags(archive)...)
 	for _, node := range h.LocalCluster.Nodes {
 		flags = append(flags, "--node-url", node.URL)
 	}

@@ -86,6 +86,11 @@ func (c *Cluster) startAll(ctx context.Context) (err error) {
 	if err := c.ensureModule(ctx, isNew); err != nil {
 		return err
 	}
+	if isNew && c.options.ArchiveLocationCount > 1 {
+		if err := c.WaitUntilArchiveIsCurrent(ctx); err != nil {
+			return err
+		}
+	}
 	return c.WriteClusterFile()
 }
 

@@ -127,7 +127,12 @@ func (c *Cluster) createFiles() (err error) {
 	if err != nil {
 		return err
 	}
+	archive, err := makeArchive(options.ArchiveLocationCount)
+	if err != nil {
+		return err
+	}
 	created, err := provision.CreateCluster(provision.ClusterOptions{
+		Archive:        archive,
 		Directory:      c.Directory,
 		NodeURLs:       nodeURLs,
 		NodeZones:      nodeZones,
@@ -160,6 +165,9 @@ func (c *Cluster) resumeFiles() error {
 		return err
 	}
 	if err := c.options.checkConflicts(&nodeConfigs[0].Cluster, len(nodeConfigs), c.state.BasePort); err != nil {
+		return err
+	}
+	if err := checkConflict("archive-locations", c.options.ArchiveLocationCount, len(nodeConfigs[0].Archive.ListURLs())); err != nil {
 		return err
 	}
 	if err := portrange.CheckPortsFree(c.state.BasePort-1, len(c.Nodes)+1); err != nil {

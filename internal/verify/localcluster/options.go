@@ -47,6 +47,9 @@ type Options struct {
 	// UseTLS gives a new cluster https URLs and certificates.
 	UseTLS bool
 
+	// ArchiveLocationCount is 1 or 3 for a new cluster. The default is 1.
+	ArchiveLocationCount int
+
 	// ZoneCount gives the nodes of a new cluster the zones z1, z2 and so on, in turn.
 	ZoneCount    int
 	ReplaceAfter time.Duration

@@ -70,7 +70,7 @@ func createEmptyBackend() blobstore.Backend {
 }
 
 func openArchive(backend blobstore.Backend) *ledger.Archive {
-	return ledger.NewArchive(blobstore.NewWithBackend(backend, func() ([]blobstore.Key, error) {
+	return ledger.NewArchiveAt(blobstore.NewWithBackend(backend, func() ([]blobstore.Key, error) {
 		return []blobstore.Key{{}}, nil
 	}))
 }

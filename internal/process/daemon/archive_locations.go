@@ -1,0 +1,132 @@
+package daemon
+
+// Every node probes the archive's locations, and the leader of the control group repairs them.
+// A second repairer, as after a change of leader, only repeats work.
+
+import (
+	"context"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/nivara-health/quorate/client"
+	"github.com/nivara-health/quorate/internal/contract/group"
+	"github.com/nivara-health/quorate/internal/library/delay"
+	"github.com/nivara-health/quorate/internal/library/version"
+	"github.com/nivara-health/quorate/internal/process/quorumstore"
+)
+
+const (
+	// Each request to S3 has a price, so the short intervals apply only while a location is not current.
+	probeInterval, degradedProbeInterval = 5 * time.Second, time.Second
+	minRepairInterval, maxRepairInterval = 250 * time.Millisecond, 15 * time.Second
+)
+
+// maintainLocations returns when ctx ends.
+func (i *instance) maintainLocations(ctx context.Context) {
+	if len(i.config.Archive.OtherLocations) == 0 {
+		return
+	}
+	go i.repairLocations(ctx)
+	var lastProbeTime time.Time
+	var loggedStates []quorumstore.State
+	for isRunning := true; isRunning; isRunning = delay.SleepFor(ctx, degradedProbeInterval) {
+		if areAllCurrent(i.listLocationStates()) && time.Since(lastProbeTime) < probeInterval {
+			continue
+		}
+		lastProbeTime = time.Now()
+		_ = i.locations.Probe(ctx) // The statuses have the reasons.
+		for index, status := range i.locations.ListStatuses() {
+			if index == len(loggedStates) {
+				loggedStates = append(loggedStates, quorumstore.StateCurrent)
+			}
+			if status.State == loggedStates[index] || ctx.Err() != nil {
+				continue
+			}
+			log := i.logger.Warn
+			if loggedStates[index] = status.State; status.State == quorumstore.StateCurrent {
+				log = i.logger.Info
+			}
+			log("an archive location has changed its state", "url", status.URL, "state", status.State, "detail", status.Detail)
+		}
+	}
+}
+
+// repairLocations doubles its interval for as long as no location changes its state.
+func (i *instance) repairLocations(ctx context.Context) {
+	var (
+		lastStates  []quorumstore.State
+		lastTime    time.Time
+		lastMessage string
+	)
+	for interval := minRepairInterval; delay.SleepFor(ctx, minRepairInterval); {
+		if states := i.listLocationStates(); areAllCurrent(states) {
+			lastStates, interval = states, maxRepairInterval
+		} else if !slices.Equal(states, lastStates) {
+			lastStates, interval = states, minRepairInterval
+		}
+		if time.Since(lastTime) < interval || i.node.GetLeader(group.ControlID) != i.config.ID || !i.successors.HasServingRecord() {
+			continue
+		}
+		message := ""
+		if err := i.locations.Repair(ctx, i.listVoters()); err != nil && ctx.Err() == nil {
+			if message = err.Error(); message != lastMessage {
+				i.logger.Warn("cannot repair the archive's locations", "error", err)
+			}
+		}
+		lastTime, lastMessage, interval = time.Now(), message, min(2*interval, maxRepairInterval)
+	}
+}
+
+func (i *instance) listVoters() quorumstore.Voters {
+	voters := quorumstore.Voters{MayGrow: version.ArchiveLocations.AppliesAt(i.node.GetProtocolVersion())}
+	liveness := i.node.GetLiveness()
+	for _, member := range i.node.Describe().Nodes {
+		id := group.NodeID(member.Id)
+		voters.All = append(voters.All, id.String())
+		if isUp, isKnown := liveness[id]; isUp || !isKnown {
+			voters.Live = append(voters.Live, id.String())
+		}
+	}
+	return voters
+}
+
+func (i *instance) listLocationStates() (states []quorumstore.State) {
+	for _, status := range i.locations.ListStatuses() {
+		states = append(states, status.State)
+	}
+	return states
+}
+
+func areAllCurrent(states []quorumstore.State) bool {
+	return !slices.ContainsFunc(states, func(state quorumstore.State) bool { return state != quorumstore.StateCurrent })
+}
+
+// listLocations returns nothing for an archive with one location, whose outage the lease and the frontier report.
+func (i *instance) listLocations() (locations []client.ArchiveLocation) {
+	statuses := i.locations.ListStatuses()
+	if len(statuses) == 1 {
+		return nil
+	}
+	for _, status := range statuses {
+		if status.State == quorumstore.StateJoining && !version.ArchiveLocations.AppliesAt(i.node.GetProtocolVersion()) {
+			status.Detail = "it can join only after 'quorate cluster finalize-upgrade'"
+		}
+		locations = append(locations, client.ArchiveLocation{URL: status.URL, State: string(status.State), Detail: status.Detail})
+	}
+	return locations
+}
+
+func (i *instance) collectLocations(emit emitter) {
+	locations := i.listLocations()
+	for index, location := range locations {
+		number := strconv.Itoa(index + 1)
+		emit("archive_location_up", "1 if this node reaches the location, and it counts in quorums.",
+			convertBool(location.State == string(quorumstore.StateCurrent) || location.State == string(quorumstore.StateBehind)), "location", number)
+		emit("archive_location_current", "1 if the location also has every object, as far as this node knows.",
+			convertBool(location.State == string(quorumstore.StateCurrent)), "location", number)
+	}
+	if len(locations) > 0 {
+		emit("archive_repaired_objects_total", "Objects that this node has copied between locations.", float64(i.locations.GetCopiedCount()))
+	}
+}

@@ -1,0 +1,203 @@
+package quorumstore
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/nivara-health/quorate/internal/process/blobstore"
+)
+
+// maxParallelTaskCount bounds RunTasks. Each task holds the copies of one object.
+const maxParallelTaskCount = 8
+
+// Mirror compares some locations, and adds to each what another has. It fails if any of them fails.
+type Mirror struct {
+	session      *session
+	participants locationMask
+	// verifiesCopies makes it authenticate every copy, and replace those that are unreadable.
+	verifiesCopies bool
+	copiedCount    atomic.Uint64
+
+	mutex sync.Mutex
+	// skipErr is that of the first object that could not be copied, although every location answered.
+	skipErr error
+}
+
+// Entry is a name in a directory of the participants.
+type Entry struct {
+	Name string
+	// IsEverywhere is true if each participant had it.
+	IsEverywhere bool
+}
+
+// Directory says what CopyDirectory does with the objects directly under Prefix.
+type Directory struct {
+	Prefix string
+	// IsOwned is false for the objects and directories of other programs.
+	IsOwned func(name string) bool
+	// GetVersion is set for objects that are replaced. The copy whose first block has the greatest version is the source.
+	GetVersion func(firstBlock []byte) uint64
+}
+
+// RunTasks calls task with each index below taskCount, in parallel unless the Store is synchronous.
+func (m *Mirror) RunTasks(ctx context.Context, taskCount int, task func(ctx context.Context, index int) error) (err error) {
+	if m.session.table.isSynchronous {
+		for index := 0; index < taskCount && err == nil; index++ {
+			err = task(ctx, index)
+		}
+		return err
+	}
+	tasks, taskContext := errgroup.WithContext(ctx)
+	tasks.SetLimit(maxParallelTaskCount)
+	for index := 0; index < taskCount && taskContext.Err() == nil; index++ {
+		tasks.Go(func() error { return task(taskContext, index) })
+	}
+	return cmp.Or(tasks.Wait(), ctx.Err())
+}
+
+// callEach requires an answer of each of locations.
+func callEach[T any](ctx context.Context, s *session, locations locationMask, call callFunc[T]) ([]T, error) {
+	if locations == 0 {
+		return make([]T, len(s.table.locations)), nil
+	}
+	failures := make([]error, len(s.table.locations))
+	values, _, err := callLocations(ctx, s, fanOut[T]{
+		stages: []locationMask{locations}, isQuorum: func(succeeded locationMask) bool { return succeeded == locations },
+		call: func(ctx context.Context, index int, store *blobstore.Store) (T, error) {
+			value, err := call(ctx, index, store)
+			failures[index] = err
+			return value, err
+		},
+	})
+	if err == nil || ctx.Err() != nil {
+		return values, err
+	}
+	for index, location := range s.table.locations {
+		if failure := cmp.Or(failures[index], s.table.getHealth(index).failure); failure != nil && locations.has(index) {
+			return nil, fmt.Errorf("%s: %w", location.URL, failure)
+		}
+	}
+	return nil, err
+}
+
+// CopyDirectory completes the objects directly under directory.Prefix, and returns them and the subdirectories.
+func (m *Mirror) CopyDirectory(ctx context.Context, directory Directory) (entries []Entry, _ error) {
+	listings, err := callEach(ctx, m.session, m.participants, func(ctx context.Context, _ int, store *blobstore.Store) ([]string, error) {
+		return store.ListDirectories(ctx, directory.Prefix)
+	})
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range mergeListings(listings) {
+		if !directory.IsOwned(name) {
+			continue
+		}
+		holders := findHolders(listings, name)
+		entries = append(entries, Entry{name, holders == m.participants})
+		if !strings.HasSuffix(name, "/") && (holders != m.participants || m.verifiesCopies) {
+			if err := m.copyObject(ctx, name, holders, directory.GetVersion); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return entries, nil
+}
+
+// storedCopy is what one location has of an object. version is set only if err is nil.
+type storedCopy struct {
+	content []byte
+	version uint64
+	err     error
+}
+
+func readStoredCopy(ctx context.Context, store *blobstore.Store, name string, getVersion func([]byte) uint64) (stored storedCopy, _ error) {
+	var object *blobstore.Object
+	if stored.content, stored.err = store.ReadEncoded(ctx, name); stored.err == nil {
+		object, stored.err = store.VerifyEncoded(name, stored.content)
+	}
+	if stored.err == nil && getVersion != nil {
+		var block []byte
+		block, stored.err = object.ReadBlock(ctx, 0)
+		stored.version = getVersion(block)
+	}
+	if stored.err != nil && !isAnswer(stored.err) {
+		return stored, stored.err
+	}
+	return stored, nil
+}
+
+// ReadMaxVersion returns the greatest version among the valid copies of an object, or 0.
+func (m *Mirror) ReadMaxVersion(ctx context.Context, name string, getVersion func([]byte) uint64) (version uint64, _ error) {
+	copies, err := m.readStoredCopies(ctx, name, m.participants, getVersion)
+	for _, stored := range copies {
+		version = max(version, stored.version)
+	}
+	return version, err
+}
+
+func (m *Mirror) readStoredCopies(ctx context.Context, name string, holders locationMask, getVersion func([]byte) uint64) ([]storedCopy, error) {
+	return callEach(ctx, m.session, holders, func(ctx context.Context, _ int, store *blobstore.Store) (storedCopy, error) {
+		return readStoredCopy(ctx, store, name, getVersion)
+	})
+}
+
+func (m *Mirror) copyObject(ctx context.Context, name string, holders locationMask, getVersion func([]byte) uint64) error {
+	sources := holders
+	if !m.verifiesCopies && getVersion == nil {
+		sources = m.session.table.findFastest(holders)
+	}
+	copies, err := m.readStoredCopies(ctx, name, sources, getVersion)
+	if err == nil && sources != holders && slices.ContainsFunc(copies, func(stored storedCopy) bool { return stored.err != nil }) {
+		sources = holders
+		copies, err = m.readStoredCopies(ctx, name, sources, getVersion)
+	}
+	if err != nil {
+		return err
+	}
+	source, unreadable := chooseSource(copies, sources)
+	targets := m.participants &^ holders
+	if source.err == nil && m.verifiesCopies {
+		targets |= unreadable
+	}
+	// An unreadable object is copied too, since its name is evidence. A lost key makes only the records of older releases unreadable.
+	isLost := errors.Is(source.err, blobstore.ErrDamaged) && m.verifiesCopies
+	if isLost || source.content == nil && source.err != nil && targets != 0 {
+		m.mutex.Lock()
+		defer m.mutex.Unlock()
+		m.skipErr = cmp.Or(m.skipErr, fmt.Errorf("no location has a readable copy: %w", source.err))
+		return nil
+	}
+	_, err = callEach(ctx, m.session, targets, func(ctx context.Context, _ int, store *blobstore.Store) (struct{}, error) {
+		return struct{}{}, store.WriteEncoded(ctx, name, source.content)
+	})
+	if err == nil {
+		m.copiedCount.Add(uint64(targets.countLocations()))
+	}
+	return err
+}
+
+// chooseSource returns the valid copy with the greatest version, or else one with content, or else any.
+func chooseSource(copies []storedCopy, sources locationMask) (source storedCopy, unreadable locationMask) {
+	hasSource := false
+	for index, stored := range copies {
+		if !sources.has(index) {
+			continue
+		}
+		if isUnreadable(stored.err) {
+			unreadable |= makeMask(index)
+		}
+		isBetter := stored.err == nil && (source.err != nil || stored.version > source.version) || source.err != nil && source.content == nil
+		if !hasSource || isBetter {
+			source, hasSource = stored, true
+		}
+	}
+	return source, unreadable
+}

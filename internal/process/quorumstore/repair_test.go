@@ -1,0 +1,97 @@
+package quorumstore_test
+
+import (
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nivara-health/quorate/internal/process/blobstore"
+	"github.com/nivara-health/quorate/internal/process/blobstore/faultstore"
+	"github.com/nivara-health/quorate/internal/process/quorumstore"
+)
+
+func TestRepairOnlyAddsWhatALocationLacks(t *testing.T) {
+	for fault, expectedState := range map[string]quorumstore.State{"outage": quorumstore.StateBehind, "rollback": quorumstore.StateBehind, "emptied": joining} {
+		t.Run(fault, func(t *testing.T) {
+			forEachPair(t, func(t *testing.T, faulty, _ int) {
+				backends, node := createArchive(t)
+				oldCopy := backends[faulty].CopyObjects()
+				backends[faulty].SetFaults(faultstore.Faults{IsDown: fault == "outage"})
+				for _, name := range []string{"a", "b"} {
+					time.Sleep(time.Second)
+					require.NoError(t, node.writeObject(name))
+					require.NoError(t, node.Repair(t.Context(), voters))
+				}
+				backends[faulty].SetFaults(faultstore.Faults{})
+				if fault == "emptied" {
+					oldCopy = nil
+				}
+				backends[faulty].ReplaceObjects(oldCopy)
+				expected := []quorumstore.State{current, current, current}
+				expected[faulty] = expectedState
+				node.requireStates(expected...)
+				node.requireObjects("a", "b", "old")
+
+				for _, backend := range backends {
+					backend.SetFaults(faultstore.Faults{BeforeWrite: func(name string) {
+						_, exists := backend.CopyObjects()[name]
+						require.True(t, !exists || strings.HasPrefix(name, "repair/"), name)
+					}})
+				}
+				voteAndRepair(t, clusterID, backends...)
+				node.requireAllCurrent()
+				require.Equal(t, []string{"a", "b", "old"}, listStoredObjects(backends[faulty]))
+			})
+		})
+	}
+}
+
+func TestTwoLocationsRepairEachOtherWhileTheThirdIsDown(t *testing.T) {
+	forEachPair(t, func(t *testing.T, missed, lost int) {
+		backends, node := createArchive(t)
+		backends[missed].SetFaults(down)
+		require.NoError(t, node.writeObject("new"))
+		backends[missed].SetFaults(faultstore.Faults{})
+		backends[lost].SetFaults(down)
+		require.NoError(t, node.Repair(t.Context(), voters))
+		require.Equal(t, []string{"new", "old"}, listStoredObjects(backends[missed]))
+	})
+}
+
+func TestRepairCopiesNoDamageAndRepairAllReplacesIt(t *testing.T) {
+	forEachPair(t, func(t *testing.T, damaged, emptied int) {
+		backends, node := createArchive(t)
+		intact := backends[damaged].CopyObjects()[objectPrefix+"old"]
+		damageObject(backends[damaged], objectPrefix+"old", len(intact)-1)
+		backends[emptied].ReplaceObjects(nil)
+		require.ErrorContains(t, node.RepairAll(t.Context()), "expected every location")
+		voteAndRepair(t, clusterID, backends...)
+		require.Equal(t, intact, backends[emptied].CopyObjects()[objectPrefix+"old"])
+
+		require.NoError(t, node.RepairAll(t.Context()))
+		require.Equal(t, intact, backends[damaged].CopyObjects()[objectPrefix+"old"])
+		for _, backend := range backends {
+			damageObject(backend, objectPrefix+"old", len(intact)-1)
+		}
+		require.ErrorIs(t, node.RepairAll(t.Context()), blobstore.ErrDamaged)
+	})
+}
+
+func TestLocationFromBeforeAKeyRotationStaysBehindUntilRepairAll(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		backends, node := createArchive(t)
+		oldStore := blobstore.NewWithBackend(backends[1], func() ([]blobstore.Key, error) { return []blobstore.Key{{1}}, nil })
+		require.NoError(t, oldStore.Write(t.Context(), objectPrefix+"old", []byte("old")))
+		require.NoError(t, oldStore.Write(t.Context(), "repair/cursor", nil, nil))
+		require.ErrorContains(t, node.Repair(t.Context(), voters), "quorate archive repair")
+		node.requireStates(current, quorumstore.StateBehind, current)
+		node.requireObjects("old")
+
+		require.NoError(t, node.RepairAll(t.Context()))
+		node.requireAllCurrent()
+		require.Equal(t, backends[0].CopyObjects()[objectPrefix+"old"], backends[1].CopyObjects()[objectPrefix+"old"])
+	})
+}

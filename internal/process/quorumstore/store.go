@@ -1,0 +1,213 @@
+// Package quorumstore keeps the objects of an archive in one location, or in a majority of three.
+//
+// One location may be unreachable, slow, empty or rolled back. A write therefore needs a majority. A listing, and the
+// absence of an object, need the answer of every location that gives one in time: a majority alone could consist of one
+// location that missed the write and one that has lost it. A location that gives no answer is the one tolerated fault.
+//
+// The locations themselves record which of them are members (membership.go), and no result counts until those records
+// have been read after it (session.go). A config file only says where to look. See journal/archive-locations.md.
+package quorumstore
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"math/bits"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/nivara-health/quorate/internal/library/config"
+	"github.com/nivara-health/quorate/internal/process/blobstore"
+)
+
+var (
+	// ErrNoQuorum means that too few members of the archive have answered.
+	ErrNoQuorum = errors.New("fewer than a majority of the archive's locations are usable")
+	// ErrForeign means that a location belongs to a cluster that is neither this one nor related to it by restores.
+	ErrForeign = errors.New("the location is the archive of another cluster")
+)
+
+// Location is a configured location. URL only names it in errors and in its status.
+type Location struct {
+	URL   string
+	Store *blobstore.Store
+}
+
+// Options configure a Store.
+type Options struct {
+	// ClusterID is that of the archive's cluster or of a restored successor.
+	// If it is empty, the archive is the one whose records most locations have.
+	ClusterID string
+	// IsReadOnly keeps List from completing partial writes. Write still writes.
+	IsReadOnly bool
+	// GetTime and GenerateID replace the wall clock and random lowercase alphanumeric strings.
+	GetTime    func() time.Time
+	GenerateID func() string
+}
+
+// Store is safe for concurrent use. Its methods are those of blobstore.Store.
+type Store struct {
+	*locationTable
+	// session is nil unless the Store is an argument of UsePinned's use.
+	session *session
+}
+
+// New returns a Store that owns locations. Until the archive records its members, the first location is the only one.
+func New(locations []Location, options Options) *Store {
+	if options.GetTime == nil {
+		options.GetTime = time.Now
+	}
+	if options.GenerateID == nil {
+		options.GenerateID = func() string { return strings.ToLower(rand.Text()[:10]) }
+	}
+	return &Store{locationTable: newLocationTable(locations, options)}
+}
+
+// NewUnchecked returns a read-only Store of what one location holds, whether or not that is a whole archive.
+func NewUnchecked(location *blobstore.Store) *Store {
+	store := New([]Location{{Store: location}}, Options{IsReadOnly: true})
+	store.isUnchecked = true
+	return store
+}
+
+// Open is blobstore.Open for each location. All must have the same key file.
+func Open(ctx context.Context, configurations []config.BlobStore, options Options) (*Store, error) {
+	if err := config.ValidateLocations(configurations); err != nil {
+		return nil, err
+	}
+	var locations []Location
+	for _, configuration := range configurations {
+		store, err := blobstore.Open(ctx, configuration)
+		if err != nil {
+			return nil, errors.Join(err, New(locations, options).Close())
+		}
+		locations = append(locations, Location{configuration.URL, store})
+	}
+	return New(locations, options), nil
+}
+
+// Close releases the clients.
+func (s *Store) Close() (err error) {
+	for _, location := range s.locations {
+		err = errors.Join(err, location.Store.Close())
+	}
+	return err
+}
+
+// GetLocations returns the configured locations.
+func (s *Store) GetLocations() []Location { return s.locations }
+
+// Create makes the directories of a new archive. Only the first must succeed.
+func (s *Store) Create(ctx context.Context) error {
+	isCreated := func(succeeded locationMask) bool { return succeeded.has(0) }
+	_, _, err := callLocations(ctx, s.beginSession(), fanOut[struct{}]{
+		stages: []locationMask{s.getAllMask()}, isQuorum: isCreated, isUnpinned: true,
+		call: func(ctx context.Context, _ int, store *blobstore.Store) (struct{}, error) {
+			return struct{}{}, store.Create(ctx)
+		},
+	})
+	// The archive may have members by now, and the first location be the lost one.
+	if err != nil && len(s.locations) > 1 && s.refreshView(ctx) == nil {
+		return nil
+	}
+	return err
+}
+
+// Write returns once a majority has the object, and every other location has it or has timed out.
+func (s *Store) Write(ctx context.Context, name string, blocks ...[]byte) error {
+	content, err := s.locations[0].Store.Encode(name, blocks...)
+	if err != nil {
+		return err
+	}
+	return s.useSession(ctx, func(current *session) error { return current.writeEncoded(ctx, name, content, 0) })
+}
+
+// List returns the union of the locations' names. Unless the Store is read-only, it first copies each object that only
+// a minority has: the caller may act on it, and its writer may have failed.
+func (s *Store) List(ctx context.Context, prefix string) (names []string, _ error) {
+	err := s.useSession(ctx, func(current *session) error {
+		listings, _, err := callMembers(ctx, current, func(ctx context.Context, _ int, store *blobstore.Store) ([]string, error) {
+			return store.List(ctx, prefix)
+		})
+		names = mergeListings(listings)
+		for index := 0; index < len(names) && err == nil && !s.options.IsReadOnly; index++ {
+			if holders := findHolders(listings, names[index]); !current.view.isQuorum(holders) {
+				err = current.completeWrite(ctx, names[index], holders)
+			}
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return names, nil
+}
+
+// ListDirectories returns the union of the locations' names. It copies nothing, so a name that no
+// completed write has created may be absent from a later result.
+func (s *Store) ListDirectories(ctx context.Context, prefix string) (names []string, _ error) {
+	err := s.useSession(ctx, func(current *session) error {
+		listings, _, err := callMembers(ctx, current, func(ctx context.Context, _ int, store *blobstore.Store) ([]string, error) {
+			return store.ListDirectories(ctx, prefix)
+		})
+		names = mergeListings(listings)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return names, nil
+}
+
+// writeEncoded writes to every member but holders, which have the object.
+func (s *session) writeEncoded(ctx context.Context, name string, content []byte, holders locationMask) error {
+	_, _, err := callMembers(ctx, s, func(ctx context.Context, index int, store *blobstore.Store) (_ struct{}, err error) {
+		if holders.has(index) {
+			return struct{}{}, nil
+		}
+		if err = s.checkBeforeWrite(ctx, index, store); err == nil {
+			err = store.WriteEncoded(ctx, name, content)
+		}
+		return struct{}{}, err
+	})
+	return err
+}
+
+// completeWrite copies an object without authenticating it: only its existence is at stake, and its key may be gone.
+func (s *session) completeWrite(ctx context.Context, name string, holders locationMask) error {
+	contents, succeeded, err := callLocations(ctx, s, fanOut[[]byte]{
+		stages: []locationMask{holders}, isQuorum: func(succeeded locationMask) bool { return succeeded != 0 },
+		call: func(ctx context.Context, _ int, store *blobstore.Store) ([]byte, error) {
+			content, err := store.ReadEncoded(ctx, name)
+			if errors.Is(err, blobstore.ErrNotFound) {
+				err = fmt.Errorf("%s was listed, and has disappeared", name)
+			}
+			return content, err
+		},
+	})
+	if err != nil {
+		return err
+	}
+	return s.writeEncoded(ctx, name, contents[bits.TrailingZeros(uint(succeeded))], holders)
+}
+
+func mergeListings(listings [][]string) []string {
+	if len(listings) == 1 {
+		return listings[0]
+	}
+	names := slices.Concat(listings...)
+	slices.SortFunc(names, cmp.Compare)
+	return slices.Compact(names)
+}
+
+func findHolders(listings [][]string, name string) (holders locationMask) {
+	for index, names := range listings {
+		if _, found := slices.BinarySearch(names, name); found {
+			holders |= makeMask(index)
+		}
+	}
+	return holders
+}
