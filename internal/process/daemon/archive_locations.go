@@ -31,11 +31,10 @@ func (i *instance) maintainLocations(ctx context.Context) {
 	var lastProbeTime time.Time
 	var loggedStates []quorumstore.State
 	for isRunning := true; isRunning; isRunning = delay.SleepFor(ctx, degradedProbeInterval) {
-		if areAllCurrent(i.listLocationStates()) && time.Since(lastProbeTime) < probeInterval {
-			continue
+		if !areAllCurrent(i.listLocationStates()) || time.Since(lastProbeTime) >= probeInterval {
+			lastProbeTime = time.Now()
+			_ = i.locations.Probe(ctx) // The statuses have the reasons.
 		}
-		lastProbeTime = time.Now()
-		_ = i.locations.Probe(ctx) // The statuses have the reasons.
 		for index, status := range i.locations.ListStatuses() {
 			if index == len(loggedStates) {
 				loggedStates = append(loggedStates, quorumstore.StateCurrent)
