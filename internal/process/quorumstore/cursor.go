@@ -36,8 +36,10 @@ func readCursor(ctx context.Context, store *blobstore.Store, readsProgress bool)
 	if err == nil && readsProgress {
 		stored.progress, err = object.ReadBlock(ctx, 1)
 	}
-	if isAnswer(err) || err == nil && json.Unmarshal(block, &stored) != nil {
+	if isAnswer(err) {
 		return cursor{hasUnknownKey: errors.Is(err, blobstore.ErrUnknownKey)}, nil
+	} else if err == nil {
+		err = json.Unmarshal(block, &stored)
 	}
 	return stored, err
 }

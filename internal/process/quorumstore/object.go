@@ -52,11 +52,12 @@ func readCopies[T any](ctx context.Context, store *Store, preferred locationMask
 		var absentErr, unreadableErr error
 		copies = nil
 		for _, result := range results {
-			if result.isFound {
+			switch {
+			case result.isFound:
 				copies = append(copies, result.value)
-			} else if errors.Is(result.err, blobstore.ErrNotFound) {
+			case errors.Is(result.err, blobstore.ErrNotFound):
 				absentErr = result.err
-			} else {
+			default:
 				unreadableErr = cmp.Or(unreadableErr, result.err)
 			}
 		}
