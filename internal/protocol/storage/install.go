@@ -5,12 +5,15 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/nivara-health/quorate/internal/library/probe"
 	"github.com/nivara-health/quorate/internal/protocol/storage/disk"
 	"github.com/nivara-health/quorate/internal/protocol/storage/rowtable"
+	"github.com/nivara-health/quorate/internal/protocol/storage/segment"
+	"github.com/nivara-health/quorate/internal/protocol/storage/storagepb"
 	"github.com/nivara-health/quorate/internal/protocol/storage/wal"
 )
 
@@ -38,8 +41,11 @@ type Install struct {
 	// batch is nil, or holds batchBytes of rows that are not committed yet.
 	batch      disk.BulkBatch
 	batchBytes int
-	// lastEngineKey is nil before the first row.
-	lastEngineKey []byte
+	// lastKey is nil before the first row.
+	lastKey, engineKey []byte
+	// segments receives every row, and returns those that belong in the engine. streams is set once it is finished.
+	segments *segment.Import
+	streams  []*storagepb.SegmentStream
 	// filter has no blocks without ExpectKeys. keyHashes is the buffer for the keys of one chunk.
 	filter    keyFilter
 	keyHashes []uint64
@@ -48,17 +54,15 @@ type Install struct {
 // BeginInstall is safe for concurrent use. The caller must finish or abort the Install.
 func (s *State) BeginInstall() *Install {
 	generation := s.lastGeneration.Add(1)
-	return &Install{
-		store:      s.store,
-		generation: generation,
-		prefix:     newStatePrefix(s.id, generation),
-	}
+	install := &Install{store: s.store, generation: generation, prefix: newStatePrefix(s.id, generation)}
+	install.segments = s.store.segments.NewImport(install.writeRow)
+	return install
 }
 
 // ExpectKeys makes the Install build the state's key filter, for about keyCount keys. Without
 // it, the state reads all rows again after FinishInstall. It does nothing after the first chunk.
 func (i *Install) ExpectKeys(keyCount int) {
-	if i.lastEngineKey == nil && !i.isEnded && i.store.Err() == nil && i.store.recordFault(i.store.updateKeyCount(keyCount)) == nil {
+	if i.lastKey == nil && !i.isEnded && i.store.Err() == nil && i.store.recordFault(i.store.updateKeyCount(keyCount)) == nil {
 		i.filter.current = i.filter.allocateFilter(i.store, keyCount, len(i.store.listGroups()))
 	}
 }
@@ -81,15 +85,18 @@ func (i *Install) WriteChunk(chunk []byte) error {
 		if keySize < 0 || valueSize < 0 {
 			return fmt.Errorf("%w: truncated row", ErrInvalidChunk)
 		}
-		if i.lastEngineKey != nil && bytes.Compare(key, i.lastEngineKey[statePrefixBytes:]) <= 0 {
+		if i.lastKey != nil && bytes.Compare(key, i.lastKey) <= 0 {
 			return fmt.Errorf("%w: keys are not ascending", ErrInvalidChunk)
 		}
-		i.lastEngineKey = i.prefix.encodeKey(i.lastEngineKey, key)
-		i.batch.Set(i.lastEngineKey, value)
-		if len(i.filter.current) > 0 && !isLedgerKey(key) {
-			i.keyHashes = append(i.keyHashes, rowtable.HashKey(key))
-		}
+		i.lastKey = append(slices.Grow(i.lastKey[:0], 1), key...)
+		i.segments.AddRecord(key, value)
 		rows = rows[keySize+valueSize:]
+	}
+	if isLast {
+		var err error
+		if i.streams, err = i.segments.Finish(); err != nil {
+			return err
+		}
 	}
 	i.filter.current.addHashesAtomically(i.keyHashes)
 	i.filter.keyCount += len(i.keyHashes)
@@ -99,6 +106,14 @@ func (i *Install) WriteChunk(chunk []byte) error {
 		return i.commitRows()
 	}
 	return nil
+}
+
+func (i *Install) writeRow(key, value []byte) {
+	i.engineKey = i.prefix.encodeKey(i.engineKey, key)
+	i.batch.Set(i.engineKey, value)
+	if len(i.filter.current) > 0 && !isLedgerKey(key) {
+		i.keyHashes = append(i.keyHashes, rowtable.HashKey(key))
+	}
 }
 
 func (i *Install) commitRows() error {
@@ -135,6 +150,7 @@ func (i *Install) Abort() {
 		return
 	}
 	i.isEnded = true
+	i.segments.Abort()
 	i.filter.releaseFilter(i.store)
 	_ = i.commitRows() // Only a commit releases a batch. An error is reported as a fault.
 	batch := i.store.engine.NewBatch(0)
@@ -154,12 +170,12 @@ func (s *State) FinishInstall(install *Install, position Position, done func()) 
 	s.commitFrozen()
 	marker := stateMarker{generation: install.generation, applied: position}
 	batch := s.store.engine.NewBatch(0)
-	marker.addToBatch(batch, s.id, nil)
+	marker.addToBatch(batch, s.id, install.streams)
 	s.prefix.deleteAll(batch)
 	if s.store.commitBatch(batch) != nil {
 		return
 	}
-	s.setCommittedMarker(marker, s.segments.Clear())
+	s.setCommittedMarker(marker, s.segments.Replace(install.segments))
 	install.isEnded = true
 	s.prefix, s.stateMarker, s.frozenMarker = install.prefix, marker, marker
 	s.resetRows()

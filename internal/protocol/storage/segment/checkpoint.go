@@ -1,8 +1,6 @@
 package segment
 
 import (
-	"slices"
-
 	"github.com/nivara-health/quorate/internal/protocol/storage/storagepb"
 )
 
@@ -31,7 +29,7 @@ func (c *Checkpoint) WriteFiles() ([]*storagepb.SegmentStream, error) {
 	if err := c.version.writeFiles(); err != nil {
 		return nil, err
 	}
-	return slices.DeleteFunc(slices.Clone(c.version.streams[:]), func(described *storagepb.SegmentStream) bool { return described == nil }), nil
+	return listStreams(c.version.streams), nil
 }
 
 // MarkDurable follows once the Checkpoint's marker, or a later one, survives a crash.
@@ -44,10 +42,10 @@ func (s *Store) RestoreCheckpoint() {
 	s.resetStreams(s.lastCheckpoint.version)
 }
 
-// Clear discards everything, for Rows that have been replaced under a marker without streams. It returns that marker's Checkpoint.
-func (s *Store) Clear() *Checkpoint {
+// Replace adopts a finished Import, whose marker has been stored with new Rows. It returns that marker's Checkpoint.
+func (s *Store) Replace(imported *Import) *Checkpoint {
 	s.finishFlush()
-	return s.loadVersion(&version{set: &s.versions})
+	return s.loadVersion(&version{set: &s.versions, streams: imported.streams})
 }
 
 // loadVersion requires a version without inputs.

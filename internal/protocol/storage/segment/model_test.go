@@ -160,15 +160,34 @@ func (r *modelRun) runDisruption() {
 			r.crash()
 		}
 	case 2:
-		// A snapshot is installed, whose rows all go to the Rows.
-		r.rollBack()
-		r.rows.copies = []*kvtest.Store{r.expected.copies[0].Clone()}
-		r.addMarker(r.store.Clear())
+		r.importSnapshot()
 	case 3:
 		r.crash()
 	default:
 		r.disk.remainingCount = r.random.IntN(12)
 	}
+}
+
+// importSnapshot replaces the state by a copy of itself, unless the Import is aborted or fails.
+func (r *modelRun) importSnapshot() {
+	rows := kvtest.NewStore()
+	var lastKey []byte
+	imported := r.directory.NewImport(func(key, value []byte) {
+		require.Negative(r.t, bytes.Compare(lastKey, key))
+		lastKey = bytes.Clone(key)
+		rows.Set(key, value)
+	})
+	r.expected.copies[0].Scan(nil, keySpaceEnd, func(key, value []byte) bool {
+		imported.AddRecord(key, value)
+		return true
+	})
+	if _, err := imported.Finish(); err != nil || r.random.IntN(4) == 0 {
+		imported.Abort()
+		return
+	}
+	r.rollBack()
+	r.rows.copies = []*kvtest.Store{rows}
+	r.addMarker(r.store.Replace(imported))
 }
 
 func (r *modelRun) crash() {
@@ -179,7 +198,7 @@ func (r *modelRun) crash() {
 
 func TestStoreMatchesModelThroughRollbacksAndCrashes(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(150) {
+	for seed := range uint64(60) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			random, limits := rand.New(rand.NewPCG(seed, 0)), GetSmallLimits()

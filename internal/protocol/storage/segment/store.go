@@ -98,23 +98,30 @@ func getStreamKind(fixedIndex int) streamKind {
 	return kindLedger
 }
 
+// findFixedStream returns the index of the fixed stream of key, or -1.
+func findFixedStream(key []byte) int {
+	if len(key) > 0 && key[0] == kv.DedupPrefix {
+		return dedupStream
+	}
+	if len(key) > 1 && key[0] == kv.LedgerPrefix {
+		for index := range dedupStream {
+			if key[1] == fixedSpaces[index].prefix[1] {
+				return index
+			}
+		}
+	}
+	return -1
+}
+
 // findStream returns nil if key belongs to the Rows.
 func (s *Store) findStream(key []byte) *stream {
 	var found *stream
-	switch {
-	case len(key) == 0:
-	case key[0] == kv.DedupPrefix:
-		found = s.streams[dedupStream]
-	case key[0] == kv.PendingIntentPrefix:
+	if index := findFixedStream(key); index >= 0 {
+		found = s.streams[index]
+	} else {
 		for _, queue := range s.streams[fixedStreamCount:] {
 			if bytes.HasPrefix(key, queue.prefix) {
 				found = queue
-			}
-		}
-	case key[0] == kv.LedgerPrefix && len(key) > 1:
-		for index := range dedupStream {
-			if key[1] == fixedSpaces[index].prefix[1] {
-				found = s.streams[index]
 			}
 		}
 	}

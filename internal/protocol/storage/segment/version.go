@@ -154,10 +154,15 @@ func (s *versionSet) removeUnusedFiles() {
 		}
 	}
 	s.fileNumbers = slices.DeleteFunc(s.fileNumbers, func(number uint64) bool {
-		if d := s.directory; !isUsed[number] {
-			stepRemoveFile.Record()
-			d.postTask(func() { d.recordFault(d.disk.RemoveFile(formatFileName(number))) })
+		if !isUsed[number] {
+			s.directory.removeFile(number)
 		}
 		return !isUsed[number]
 	})
+}
+
+// removeFile needs no sync: Reconcile removes a file that a crash has brought back.
+func (d *Directory) removeFile(number uint64) {
+	stepRemoveFile.Record()
+	d.postTask(func() { d.recordFault(d.disk.RemoveFile(formatFileName(number))) })
 }
