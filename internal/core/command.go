@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/nivara-health/quorate/internal/contract/group"
+	"github.com/nivara-health/quorate/internal/core/dedup"
 	"github.com/nivara-health/quorate/internal/core/lineage"
 	"github.com/nivara-health/quorate/internal/core/scrub"
 
@@ -34,7 +35,7 @@ type coordinator struct {
 	calls      runner.CallResolver
 	holds      *holds.Table
 	waiters    *holds.WaiterTable
-	dedup      *DedupTable
+	dedup      *dedup.Table
 	channels   *channels.Table
 	references *referencePublisher
 	sends      *SendQueue
@@ -90,8 +91,8 @@ func (co *coordinator) finishCall(
 	switch {
 	case outcome.Status == corepb.OutcomeStatus_OUTCOME_STATUS_TOO_OLD:
 		// Without a record, a retry could run after a deployment had changed its decider.
-		co.dedup.addDedupRecord(&identity)
-		return refuseBeforeFence()
+		co.dedup.AddRecord(&identity)
+		return dedup.RefuseBeforeFence()
 	case outcome.Status == corepb.OutcomeStatus_OUTCOME_STATUS_SEND_QUEUE_FULL:
 		return state.NewRefusal(wire.Code_CODE_OVERLOADED,
 			"the command adds to a send queue that has reached its limit of %d bytes", MaxQueuedSendBytesForClients)

@@ -4,6 +4,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/core/dedup"
 	"github.com/nivara-health/quorate/internal/core/lineage"
 	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/audit"
@@ -16,7 +17,7 @@ type committer struct {
 	entry     *state.Entry
 	lineage   *lineage.Lineage
 	ledger    *Ledger
-	dedup     *DedupTable
+	dedup     *dedup.Table
 	outboxes  *OutboxTable
 	sends     *SendQueue
 }
@@ -53,16 +54,13 @@ func (c *committer) applyChanges(outcome *corepb.Outcome, codeHash []byte, leafI
 func (c *committer) commitRequest(identity state.RequestIdentity, input *leafInput) state.Result {
 	input.commandID, input.requestHash = identity.ID, identity.RequestHash
 	leafIndex := c.commitOutcome(input)
-	added := c.dedup.addDedupRecord(&identity)
-	added.receipt = wire.Receipt{
+	added := c.dedup.AddRecord(&identity)
+	*added.AddReceipt() = wire.Receipt{
 		Partition: uint32(c.partition), Epoch: c.lineage.GetEpoch(), LogIndex: c.entry.Index, LeafIndex: leafIndex,
 		CodeHash: input.codeHash,
 	}
-	if result := input.outcome.GetResult(); result != nil {
-		added.Result = append(added.shortResult[:0], result...)
-	}
+	added.CopyResult(input.outcome.GetResult())
 	added.Rejection = input.outcome.GetRejection()
-	added.Receipt = &added.receipt
 	return state.Result{Record: &added.DedupRecord, RequestID: [state.CommandIDBytes]byte(identity.ID)}
 }
 

@@ -4,6 +4,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/channels"
 	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/core/dedup"
 	"github.com/nivara-health/quorate/internal/core/holds"
 	"github.com/nivara-health/quorate/internal/core/lineage"
 	"github.com/nivara-health/quorate/internal/core/modules"
@@ -43,9 +44,7 @@ func newMachine(config Config) *Machine {
 	})
 	m.scratch.runner = &m.runner
 	m.scratch.setScratch(&scratch{})
-	m.dedup = DedupTable{
-		metadata: m.metadata, scratch: &m.scratch, store: &m.store, ledger: &m.ledger, holds: &m.holds,
-	}
+	m.dedup = dedup.NewTable(base, &m.holds)
 	m.channels = channels.NewTable(base, &m.lineage)
 	m.references = referencePublisher{
 		partition: config.Partition, metadata: m.metadata, store: &m.store, locator: &m.locator, entry: &m.entry,
@@ -99,8 +98,8 @@ func (m *Machine) GetModules() *modules.Table { return &m.modules }
 // GetHolds returns the Table of m.
 func (m *Machine) GetHolds() *holds.Table { return &m.holds }
 
-// GetDedup returns the DedupTable of m.
-func (m *Machine) GetDedup() *DedupTable { return &m.dedup }
+// GetDedup returns the dedup.Table of m.
+func (m *Machine) GetDedup() *dedup.Table { return &m.dedup }
 
 // GetChannels returns the Table of m.
 func (m *Machine) GetChannels() *channels.Table { return &m.channels }

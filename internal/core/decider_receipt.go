@@ -11,6 +11,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/core/dedup"
 	"github.com/nivara-health/quorate/internal/core/holds"
 	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/audit"
@@ -70,23 +71,23 @@ func fillDeciderReceipt(receipt *wire.Receipt, outcome *corepb.Outcome, codeHash
 
 // ListDecidedCompletions returns the completions that an entry with batch will report, and that batch alone fixes. They alias it.
 // sender has what their session token needs: the decider has merged the positions of the prepares along the route.
-func (d *DedupTable) ListDecidedCompletions(batch *corepb.ChannelBatch) (completions []state.Completion, sender Summary) {
+func (m *Machine) ListDecidedCompletions(batch *corepb.ChannelBatch) (completions []state.Completion, sender Summary) {
 	position := session.Position{Partition: group.ID(batch.Sender), Epoch: batch.SenderEpoch}
 	sender = Summary{Position: position, TokenPosition: position, PeerPositions: batch.Positions}
 	for _, encoded := range batch.Messages {
-		message, err := d.scratch.messageDecoder.DecodeMessage(encoded)
+		message, err := m.scratch.messageDecoder.DecodeMessage(encoded)
 		if err != nil || message.GetOutcome().GetDecidingEntry() == nil {
 			continue
 		}
 		outcome := message.GetOutcome()
-		held := d.holds.FindHold(holds.AttemptID{Home: group.ID(outcome.Home), Number: outcome.Number})
+		held := m.holds.FindHold(holds.AttemptID{Home: group.ID(outcome.Home), Number: outcome.Number})
 		if held == nil {
 			continue
 		}
 		sender.RunUnixNanos = max(sender.RunUnixNanos, outcome.UnixNanos)
-		record := &newRecord{}
-		fillDeciderReceipt(&record.receipt, outcome, held.Attempt.CodeHash)
-		record.Receipt, record.HomeSequence = &record.receipt, held.Attempt.HomeSequence
+		record := &dedup.AddedRecord{}
+		fillDeciderReceipt(record.AddReceipt(), outcome, held.Attempt.CodeHash)
+		record.HomeSequence = held.Attempt.HomeSequence
 		record.Result, record.Rejection = outcome.Result, outcome.Rejection
 		result := state.Result{Record: &record.DedupRecord, RequestID: held.Identity.DedupKey.ID}
 		completions = append(completions, state.Completion{Attempt: outcome.Number, Result: result})

@@ -120,7 +120,7 @@ func TestReceiptHasTheTreeAtTheEndOfTheDecidingEntry(t *testing.T) {
 	runUnixNanos := c.unixNanos
 	require.NotNil(t, c.submit(c.newCommand("add:b/2:a", "b/2")).Record)
 
-	completions, sender := c.partitions[0].dedup.ListDecidedCompletions(c.buildBatch(1, 0))
+	completions, sender := c.partitions[0].ListDecidedCompletions(c.buildBatch(1, 0))
 	require.Equal(t, runUnixNanos, sender.RunUnixNanos)
 	require.Len(t, completions, 2, "the second command restarts")
 	c.deliverAll()
@@ -190,7 +190,7 @@ func TestParticipantsRecognizeASessionWhoseDecisionIsLost(t *testing.T) {
 	c.deliver(0, 1)
 	restore, kept := c.backUpAll(), c.partitions[1].Summarize().GetPositions().Merge(c.partitions[2].Summarize().GetPositions())
 	c.deliver(1, 2)
-	_, sender := c.partitions[0].dedup.ListDecidedCompletions(c.buildBatch(2, 0))
+	_, sender := c.partitions[0].ListDecidedCompletions(c.buildBatch(2, 0))
 	lost := sender.GetPositions()
 	require.Equal(t, kept[:2], lost[:2], "the token covers both prepares, which the restore keeps")
 	restore()

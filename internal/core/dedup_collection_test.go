@@ -9,6 +9,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/kv"
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/core/coretest"
 	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/version"
 )
@@ -50,4 +51,39 @@ func TestEntryReadsABoundedPartOfTheExpiredRecords(t *testing.T) {
 		require.False(t, partition.dedup.HasDedupRecords())
 		require.Empty(t, readPairs(partition.store, state.DedupPrefix, state.DedupPrefix+1))
 	}
+}
+
+func TestCollectionReadsNoRecordAndItsCountIsAnUpperBound(t *testing.T) {
+	const stepCount, recordsPerStep = 40, 20
+	c := newTestClusterAtVersion(t, version.Third, 0)
+	partition := c.partitions[0]
+	submitCommands := func() {
+		for index := range recordsPerStep {
+			command := c.newCommand("add:a/1:a", "a/1")
+			if index == 0 {
+				command.Id = coretest.MakeID(c.unixNanos-int64(retention/2), 0)
+			}
+			c.submit(command)
+		}
+	}
+	submitCommands()
+	c.protocolVersion = version.Fourth
+	for step := range 2 * stepCount {
+		c.advanceTime(retention / (stepCount / 2))
+		c.reopen(0)
+		counter := &scanCounter{Store: partition.store}
+		if partition.Machine.store.Checksums.Store = counter; step < stepCount {
+			submitCommands()
+		} else {
+			c.applyItems(0)
+		}
+		require.LessOrEqual(t, counter.keyCount, 2, "only the counts of periods are read")
+		storedCount := len(readPairs(partition.store, state.DedupPrefix, state.DedupPrefix+1))
+		reportedCount := int(partition.GetStatus().DedupRecordCount)
+		require.GreaterOrEqual(t, reportedCount, storedCount)
+		require.LessOrEqual(t, reportedCount, storedCount+3*recordsPerStep)
+	}
+	require.False(t, partition.dedup.HasDedupRecords())
+	require.Empty(t, readPairs(partition.store, state.DedupPrefix, state.DedupPrefix+1))
+	require.Empty(t, readPairs(partition.store, state.DedupPeriodPrefix, state.DedupPeriodPrefix+1))
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/channels"
 	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/core/dedup"
 	"github.com/nivara-health/quorate/internal/core/holds"
 	"github.com/nivara-health/quorate/internal/core/lineage"
 	"github.com/nivara-health/quorate/internal/core/modules"
@@ -55,7 +56,7 @@ type Machine struct {
 	calls       runner.CallResolver
 	holds       holds.Table
 	waiters     holds.WaiterTable
-	dedup       DedupTable
+	dedup       dedup.Table
 	channels    channels.Table
 	references  referencePublisher
 	outboxes    OutboxTable
@@ -98,7 +99,7 @@ func (m *Machine) Apply(entry group.Entry) (*state.Applied, error) {
 	m.prefetchState()
 	m.entry.Index = entry.Index
 	applied := &m.entry.Applied
-	m.dedup.discardRecords()
+	m.dedup.DiscardRecords()
 	clear(applied.Results)
 	clear(applied.Completions)
 	*applied = state.Applied{
@@ -145,9 +146,9 @@ func (m *Machine) applyItems(data []byte) {
 	m.metadata.LogUnixNanos = max(m.metadata.LogUnixNanos, entry.UnixNanos)
 	m.entry.Seed = entry.Seed
 	m.entry.OverduePeers, m.entry.AwaitedEntities = entry.OverduePeers, entry.AwaitedEntities
-	m.dedup.adoptRetention(entry)
+	m.dedup.AdoptRetention(entry)
 	m.storeGatewayConfigs(entry.GatewayConfigs)
-	m.dedup.advanceFloor(entry.ElapsedNanos, entry.DedupRetentionNanos)
+	m.dedup.AdvanceFloor(entry.ElapsedNanos, entry.DedupRetentionNanos)
 	m.entry.SeedNumber = state.GetFirstSeedNumber(len(entry.Items) + 1) // No item or due send has this range.
 	m.coordinator.advanceRunClock(m.metadata.LogUnixNanos)
 	m.entry.SeedNumber = 0
@@ -221,7 +222,7 @@ func (m *Machine) finishEntry() {
 	m.ledger.commitLeaves()
 	m.ledger.changes.finishEntry(m.ledger.tree.GetSize())
 	m.completeDecisions()
-	m.dedup.storeDedupRecords()
+	m.dedup.StoreRecords(m.ledger.tree.GetSize(), m.ledger.tree.GetRoot())
 	m.channels.StoreChannels()
 	m.entry.Applied.OutboxesChanged = m.outboxes.storeOutboxes()
 	m.ledger.requireOutputArchiving()

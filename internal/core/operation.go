@@ -3,6 +3,7 @@ package core
 import (
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/core/dedup"
 	"github.com/nivara-health/quorate/internal/core/lineage"
 	"github.com/nivara-health/quorate/internal/core/modules"
 	"github.com/nivara-health/quorate/internal/core/runner"
@@ -20,7 +21,7 @@ type operationRunner struct {
 	entry     *state.Entry
 	lineage   *lineage.Lineage
 	modules   *modules.Table
-	dedup     *DedupTable
+	dedup     *dedup.Table
 	outboxes  *OutboxTable
 	sends     *SendQueue
 	runner    *runner.Runner
@@ -40,7 +41,7 @@ func (o *operationRunner) applyEffectOperation(operation *wire.EffectOperation, 
 		identity.RequestHash = o.scratch.Digester.AddBytes(identity.RequestHash[:]).
 			AddBytes(wire.Marshal(operation.Matching)).Sum()
 	}
-	if result, found := o.dedup.findEarlierResult(identity); found {
+	if result, found := o.dedup.FindEarlierResult(identity); found {
 		return result
 	}
 	if operation.Action == wire.EffectAction_EFFECT_ACTION_MATCH && version.PaymentMatching.AppliesAt(o.metadata.Version) {

@@ -41,7 +41,7 @@ func (co *coordinator) applyCommands(items []*corepb.Item, firstIndex int) int {
 		var isAnswered bool
 		if co.channels.IsHalted() {
 			result = state.NewRefusal(wire.Code_CODE_UNAVAILABLE, "%s", co.channels.GetHaltReason())
-		} else if result, isAnswered = co.dedup.findEarlierResult(planned.identity); !isAnswered {
+		} else if result, isAnswered = co.dedup.FindEarlierResult(planned.identity); !isAnswered {
 			switch {
 			case planned.refusal != nil:
 				result = *planned.refusal

@@ -36,7 +36,7 @@ func (m *Machine) CheckRoute(command *wire.Command) state.Result {
 
 // HasEarlierResult reports whether dedup would answer command, which then needs no lock and no route. Check Err afterwards.
 func (m *Machine) HasEarlierResult(command *wire.Command) bool {
-	earlier, found := m.dedup.findEarlierResult(m.scratch.IdentifyCommand(command))
+	earlier, found := m.dedup.FindEarlierResult(m.scratch.IdentifyCommand(command))
 	return found && earlier.Code != wire.Code_CODE_CLOCK_SKEW
 }
 

@@ -137,7 +137,7 @@ func (co *coordinator) applyPrepare(attempt *corepb.Attempt, overload *wire.Reje
 		overload = co.findOverduePeer(attempt.Route[routeIndex+1:])
 	}
 	switch {
-	case len(attempt.Command.Id) > 0 && co.dedup.isBeforeFence(attempt.Command.Id):
+	case len(attempt.Command.Id) > 0 && co.dedup.IsBeforeFence(attempt.Command.Id):
 		// Lost history may have passed or decided this attempt, and a conflict would let it run again.
 		outcome = &corepb.Outcome{Status: corepb.OutcomeStatus_OUTCOME_STATUS_TOO_OLD}
 	case !co.lineage.HasSession(attempt.SessionToken):
@@ -332,7 +332,7 @@ func (co *coordinator) finishAttempt(held *holds.Hold, outcome *corepb.Outcome, 
 	resolved.Send, resolved.HomeSequence = attempt.Send, attempt.HomeSequence
 	switch {
 	case !needsRestart:
-	case !resolved.IsQuery() && co.dedup.isBeforeFence(attempt.Command.Id):
+	case !resolved.IsQuery() && co.dedup.IsBeforeFence(attempt.Command.Id):
 		outcome.Status = corepb.OutcomeStatus_OUTCOME_STATUS_TOO_OLD
 	case overload != nil:
 		outcome.Status, outcome.Rejection = corepb.OutcomeStatus_OUTCOME_STATUS_THROTTLED, overload

@@ -2288,6 +2288,10 @@ type Metadata struct {
 	HoldUpgradeUnixNanos int64 `protobuf:"varint,260,opt,name=hold_upgrade_unix_nanos,json=holdUpgradeUnixNanos,proto3" json:"hold_upgrade_unix_nanos,omitempty"`
 	// A payment hold was in force at the upgrade to protocol 4, and no manual hold has been released since.
 	HasEarlierProtocolLoss bool `protobuf:"varint,340,opt,name=has_earlier_protocol_loss,json=hasEarlierProtocolLoss,proto3" json:"has_earlier_protocol_loss,omitempty"`
+	// From protocol 4: no dedup record is stamped after this time.
+	NewestDedupUnixNanos int64 `protobuf:"varint,380,opt,name=newest_dedup_unix_nanos,json=newestDedupUnixNanos,proto3" json:"newest_dedup_unix_nanos,omitempty"`
+	// From protocol 4: the part of dedup_record_count that is in the stored counts of ended periods.
+	PeriodDedupRecordCount uint64 `protobuf:"varint,381,opt,name=period_dedup_record_count,json=periodDedupRecordCount,proto3" json:"period_dedup_record_count,omitempty"`
 	unknownFields          protoimpl.UnknownFields
 	sizeCache              protoimpl.SizeCache
 }
@@ -2530,6 +2534,20 @@ func (x *Metadata) GetHasEarlierProtocolLoss() bool {
 		return x.HasEarlierProtocolLoss
 	}
 	return false
+}
+
+func (x *Metadata) GetNewestDedupUnixNanos() int64 {
+	if x != nil {
+		return x.NewestDedupUnixNanos
+	}
+	return 0
+}
+
+func (x *Metadata) GetPeriodDedupRecordCount() uint64 {
+	if x != nil {
+		return x.PeriodDedupRecordCount
+	}
+	return 0
 }
 
 // SendBacklog reports a module's share of a home's send queue, rounded down to 0 or to one of its limits.
@@ -4574,7 +4592,7 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\tlog_index\x18\x02 \x01(\x04R\blogIndex\x12\x1b\n" +
 	"\ttree_size\x18\x03 \x01(\x04R\btreeSize\x12\x1d\n" +
 	"\n" +
-	"audit_root\x18\x04 \x01(\fR\tauditRoot\"\xc1\v\n" +
+	"audit_root\x18\x04 \x01(\fR\tauditRoot\"\xb5\f\n" +
 	"\bMetadata\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12$\n" +
 	"\x0elog_unix_nanos\x18\x02 \x01(\x03R\flogUnixNanos\x12(\n" +
@@ -4608,7 +4626,9 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\x11reported_backlogs\x18\xde\x01 \x03(\v2\x1c.quorate.core.v1.SendBacklogR\x10reportedBacklogs\x12B\n" +
 	"\rpeer_backlogs\x18\xdf\x01 \x03(\v2\x1c.quorate.core.v1.SendBacklogR\fpeerBacklogs\x126\n" +
 	"\x17hold_upgrade_unix_nanos\x18\x84\x02 \x01(\x03R\x14holdUpgradeUnixNanos\x12:\n" +
-	"\x19has_earlier_protocol_loss\x18\xd4\x02 \x01(\bR\x16hasEarlierProtocolLoss\"e\n" +
+	"\x19has_earlier_protocol_loss\x18\xd4\x02 \x01(\bR\x16hasEarlierProtocolLoss\x126\n" +
+	"\x17newest_dedup_unix_nanos\x18\xfc\x02 \x01(\x03R\x14newestDedupUnixNanos\x12:\n" +
+	"\x19period_dedup_record_count\x18\xfd\x02 \x01(\x04R\x16periodDedupRecordCount\"e\n" +
 	"\vSendBacklog\x12#\n" +
 	"\rsender_module\x18\x01 \x01(\tR\fsenderModule\x12\x12\n" +
 	"\x04peer\x18\x02 \x01(\rR\x04peer\x12\x1d\n" +

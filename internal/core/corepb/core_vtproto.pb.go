@@ -917,6 +917,8 @@ func (m *Metadata) CloneVT() *Metadata {
 	r.RunUnixNanos = m.RunUnixNanos
 	r.HoldUpgradeUnixNanos = m.HoldUpgradeUnixNanos
 	r.HasEarlierProtocolLoss = m.HasEarlierProtocolLoss
+	r.NewestDedupUnixNanos = m.NewestDedupUnixNanos
+	r.PeriodDedupRecordCount = m.PeriodDedupRecordCount
 	if rhs := m.Sends; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *wirepb.SendQueueState }); ok {
 			r.Sends = vtpb.CloneVT()
@@ -3728,6 +3730,20 @@ func (m *Metadata) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.PeriodDedupRecordCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PeriodDedupRecordCount))
+		i--
+		dAtA[i] = 0x17
+		i--
+		dAtA[i] = 0xe8
+	}
+	if m.NewestDedupUnixNanos != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NewestDedupUnixNanos))
+		i--
+		dAtA[i] = 0x17
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.HasEarlierProtocolLoss {
 		i--
@@ -6743,6 +6759,12 @@ func (m *Metadata) SizeVT() (n int) {
 	}
 	if m.HasEarlierProtocolLoss {
 		n += 3
+	}
+	if m.NewestDedupUnixNanos != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.NewestDedupUnixNanos))
+	}
+	if m.PeriodDedupRecordCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PeriodDedupRecordCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -13448,6 +13470,44 @@ func (m *Metadata) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasEarlierProtocolLoss = bool(v != 0)
+		case 380:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NewestDedupUnixNanos", wireType)
+			}
+			m.NewestDedupUnixNanos = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NewestDedupUnixNanos |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 381:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PeriodDedupRecordCount", wireType)
+			}
+			m.PeriodDedupRecordCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PeriodDedupRecordCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -23424,6 +23484,44 @@ func (m *Metadata) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HasEarlierProtocolLoss = bool(v != 0)
+		case 380:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NewestDedupUnixNanos", wireType)
+			}
+			m.NewestDedupUnixNanos = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NewestDedupUnixNanos |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 381:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PeriodDedupRecordCount", wireType)
+			}
+			m.PeriodDedupRecordCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PeriodDedupRecordCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

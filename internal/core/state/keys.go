@@ -13,44 +13,45 @@ import (
 // The first byte of each key, followed by: the rest of the key -> the value.
 // Integers are big-endian, and 0 is a NUL separator.
 const (
-	DeclinedPrefix      = 'D'          // idempotency key that an operator has resolved as declined -> RowFormat
-	GatewayConfigsKey   = 'G'          // -> log time, Entry.gateway_configs
-	IntentMarkPrefix    = 'M'          // gateway, 0, IntentMark.key -> IntentMark
-	PeerEpochEndsPrefix = 'P'          // peer -> ChannelBatch.epoch_ends
-	EndedTermPrefix     = 'T'          // epoch ID, term -> EndedTerm
-	LostPaymentPrefix   = 'U'          // gateway, 0, idempotency key -> LostPayment
-	DeliveredPrefix     = 'V'          // gateway, 0, idempotency key -> RowFormat, result of the lost-payment handler
-	ReplacedPrefix      = 'W'          // gateway, 0, effect or nothing, 0, entity or nothing -> RowFormat, last sequence that a lost payment may have replaced, and without an entity the start of the loss
-	ResentPrefix        = 'X'          // emitting leaf index, key of a resent intent -> that key
-	ActivePrefix        = 'a'          // module -> ActivateModule
-	ChannelPrefix       = 'c'          // peer -> Channel
-	DedupPrefix         = 'd'          // command ID, home entity -> DedupRecord
-	EpochPrefix         = 'e'          // epoch ID -> Epoch
-	ManifestPrefix      = 'f'          // code hash -> Manifest
-	FeedStateKey        = 'g'          // -> FeedState
-	HoldPrefix          = 'h'          // home partition, attempt number -> Hold
-	PendingPrefix       = 'i'          // gateway, 0, sequence -> pending Intent
-	ParkedPrefix        = 'j'          // gateway, 0, sequence -> Intent in any other state
-	SignedNotePrefix    = 'k'          // a suffix from the list below
-	MetadataKey         = 'm'          // -> Metadata
-	OutboxPrefix        = 'o'          // gateway -> OutboxState
-	PositionsKey        = 'p'          // -> session vector
-	MessagePrefix       = 'q'          // peer, sequence -> StoredMessage
-	RowPrefix           = kv.RowPrefix // entity, 0, table, 0, row key -> RowFormat, row
-	SendPrefix          = 's'          // due time, command ID -> Send
-	DiscardPrefix       = 't'          // module, '/', handler and optionally '/', command ID -> log time of the discard
-	SubqueuePrefix      = 'u'          // 1 for a retry or else 0, receiver, 0, sender, 0, generation, due time, command ID -> Send
-	WaiterPrefix        = 'v'          // home partition, attempt number -> Waiter
-	CallbackPrefix      = 'w'          // entity, 0, key of a parked intent -> that key
-	ReferencePrefix     = 'x'          // reference table, 0, row key -> RowFormat, row
-	PublicationPrefix   = 'y'          // see package reference
+	DeclinedPrefix      = 'D'                    // idempotency key that an operator has resolved as declined -> RowFormat
+	GatewayConfigsKey   = 'G'                    // -> log time, Entry.gateway_configs
+	IntentMarkPrefix    = 'M'                    // gateway, 0, IntentMark.key -> IntentMark
+	DedupPeriodPrefix   = 'N'                    // millisecond after which no record of a period is stamped -> varint count of its dedup records
+	PeerEpochEndsPrefix = 'P'                    // peer -> ChannelBatch.epoch_ends
+	EndedTermPrefix     = 'T'                    // epoch ID, term -> EndedTerm
+	LostPaymentPrefix   = 'U'                    // gateway, 0, idempotency key -> LostPayment
+	DeliveredPrefix     = 'V'                    // gateway, 0, idempotency key -> RowFormat, result of the lost-payment handler
+	ReplacedPrefix      = 'W'                    // gateway, 0, effect or nothing, 0, entity or nothing -> RowFormat, last sequence that a lost payment may have replaced, and without an entity the start of the loss
+	ResentPrefix        = 'X'                    // emitting leaf index, key of a resent intent -> that key
+	ActivePrefix        = 'a'                    // module -> ActivateModule
+	ChannelPrefix       = 'c'                    // peer -> Channel
+	DedupPrefix         = kv.DedupPrefix         // command ID, home entity -> DedupRecord
+	EpochPrefix         = 'e'                    // epoch ID -> Epoch
+	ManifestPrefix      = 'f'                    // code hash -> Manifest
+	FeedStateKey        = 'g'                    // -> FeedState
+	HoldPrefix          = 'h'                    // home partition, attempt number -> Hold
+	PendingPrefix       = kv.PendingIntentPrefix // gateway, 0, sequence -> pending Intent
+	ParkedPrefix        = 'j'                    // gateway, 0, sequence -> Intent in any other state
+	SignedNotePrefix    = 'k'                    // a suffix from the list below
+	MetadataKey         = 'm'                    // -> Metadata
+	OutboxPrefix        = 'o'                    // gateway -> OutboxState
+	PositionsKey        = 'p'                    // -> session vector
+	MessagePrefix       = 'q'                    // peer, sequence -> StoredMessage
+	RowPrefix           = kv.RowPrefix           // entity, 0, table, 0, row key -> RowFormat, row
+	SendPrefix          = 's'                    // due time, command ID -> Send
+	DiscardPrefix       = 't'                    // module, '/', handler and optionally '/', command ID -> log time of the discard
+	SubqueuePrefix      = 'u'                    // 1 for a retry or else 0, receiver, 0, sender, 0, generation, due time, command ID -> Send
+	WaiterPrefix        = 'v'                    // home partition, attempt number -> Waiter
+	CallbackPrefix      = 'w'                    // entity, 0, key of a parked intent -> that key
+	ReferencePrefix     = 'x'                    // reference table, 0, row key -> RowFormat, row
+	PublicationPrefix   = 'y'                    // see package reference
 )
 
 // The second byte of keys under kv.LedgerPrefix, besides the audit tree's.
 const (
-	ledgerArtifactPrefix = 'a' // code hash -> compressed Artifact
-	LedgerChangePrefix   = 'c' // index after the block's last leaf -> block of the change feed
-	ledgerEntryPrefix    = 'e' // log index, suffix -> Entry or Epoch
+	ledgerArtifactPrefix = 'a'                   // code hash -> compressed Artifact
+	LedgerChangePrefix   = kv.LedgerChangePrefix // index after the block's last leaf -> block of the change feed
+	ledgerEntryPrefix    = kv.LedgerEntryPrefix  // log index, suffix -> Entry or Epoch
 	LedgerItemsSuffix    = 'i'
 	LedgerEpochSuffix    = 'e'
 )

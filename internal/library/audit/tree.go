@@ -19,9 +19,9 @@ import (
 // Keys under kv.LedgerPrefix. Runs and nodes ascend as the tree grows.
 const (
 	// leafRunPrefix + tree size after the run -> the leaves of one log entry, as a run.
-	leafRunPrefix = 'l'
+	leafRunPrefix = kv.LedgerLeafPrefix
 	// nodePrefix + end of the node's leaf range + level -> hash.
-	nodePrefix = 'n'
+	nodePrefix = kv.LedgerNodePrefix
 	// permanentNodePrefix is nodePrefix for the nodes that Prune keeps.
 	permanentNodePrefix = 'u'
 	// prunedKey -> the count of pruned leaves + their frontier.

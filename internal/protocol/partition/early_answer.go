@@ -18,7 +18,7 @@ func (l *leader) answerDecidedCommands(batch *corepb.ChannelBatch) {
 	if len(l.attemptWaiters) == 0 || l.machine.GetChannels().IsHalted() {
 		return
 	}
-	completions, sender := l.machine.GetDedup().ListDecidedCompletions(batch)
+	completions, sender := l.machine.ListDecidedCompletions(batch)
 	l.requests.ResetSessionToken() // Every batch of one sender has the same Summary.Position.
 	for _, completion := range completions {
 		stepAnswerEarly.Record()

@@ -9,6 +9,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core"
 	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/core/dedup"
 	"github.com/nivara-health/quorate/internal/library/version"
 	"github.com/nivara-health/quorate/internal/protocol/executor"
 	"github.com/nivara-health/quorate/internal/protocol/partition/channel"
@@ -276,7 +277,7 @@ func (l *leader) proposeHousekeeping() {
 	}
 	l.deferral.deferItems(len(l.internalItems)-itemCount, l.loop.GetElapsed())
 	l.proposeDueSends()
-	collectionInterval := time.Duration(core.GetCollectionIntervalNanos(l.getDedupRetentionNanos()))
+	collectionInterval := time.Duration(dedup.GetCollectionIntervalNanos(l.getDedupRetentionNanos()))
 	isCollectionDue := l.machine.GetDedup().HasDedupRecords() &&
 		l.loop.GetElapsed()-l.lastEntryTime > collectionInterval
 	// The partition's protocol version rises only with an entry.

@@ -5,6 +5,7 @@ import (
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core"
+	"github.com/nivara-health/quorate/internal/core/dedup"
 	"github.com/nivara-health/quorate/internal/library/audit"
 	"github.com/nivara-health/quorate/internal/process/ledger"
 	"github.com/nivara-health/quorate/internal/protocol/partition/request"
@@ -19,7 +20,7 @@ func (a *Reader) ServeDecidedLeaf(r *request.Request, operation *wire.DecidedLea
 	}
 	a.RunWhenCurrent(r, func() {
 		tree, result := a.GetMachine().GetTree(), &wire.DecidedLeaf{IsPending: a.GetMachine().GetHolds().HasAttempt(operation.CommandId)}
-		search := tree.NewDecidedLeafSearch(operation, core.GetEarliestRunUnixNanos(operation.CommandId), result)
+		search := tree.NewDecidedLeafSearch(operation, dedup.GetEarliestRunUnixNanos(operation.CommandId), result)
 		a.answerFromTree(r, audit.NewArchived(), func() (*wire.Response, error) {
 			isDone, err := tree.AdvanceDecidedLeafSearch(search)
 			if err != nil || !isDone && (result.NextLeafIndex == 0 || a.mayExtendPage(r)) {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core"
+	"github.com/nivara-health/quorate/internal/core/dedup"
 	"github.com/nivara-health/quorate/internal/library/audit"
 	"github.com/nivara-health/quorate/internal/process/ledger"
 	"github.com/nivara-health/quorate/internal/protocol/partition/request"
@@ -45,7 +46,7 @@ func (s *savedSearches) openSearch(machine *core.Machine, key searchKey) *savedS
 			delete(s.byKey, evictedKey)
 		}
 		commandID := []byte(key.commandID)
-		s.byKey[key] = &savedSearch{leaves: machine.GetTree().NewReceiptSearch(commandID, core.GetEarliestRunUnixNanos(commandID))}
+		s.byKey[key] = &savedSearch{leaves: machine.GetTree().NewReceiptSearch(commandID, dedup.GetEarliestRunUnixNanos(commandID))}
 		if machine.HasDeciderReceipts() {
 			s.byKey[key].leaves.IncludeParticipants()
 		}

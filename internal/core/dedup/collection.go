@@ -1,8 +1,9 @@
-package core
+package dedup
 
-// One range deletion removes the expired dedup records of an interval, whatever their number. Only
-// Metadata.dedup_record_count needs them read, so from protocol 2 each entry reads a bounded part, and
-// the entry that reads the last one deletes them all. Nothing else reads or adds a record below the floor.
+// One range deletion removes the expired dedup records of an interval, whatever their number. Nothing else reads or
+// adds a record below the floor. Metadata.dedup_record_count falls when all the records of a period, those added
+// between two collections, have expired. So it may be too high by about two periods, but no old record is read for it.
+// Below protocol 4 it is exact, and a collection reads every record that it deletes, over several entries.
 
 import (
 	"bytes"
@@ -32,21 +33,30 @@ func GetCollectionIntervalNanos(retentionNanos int64) int64 {
 }
 
 // HasDedupRecords reports whether a rise of the floor could free storage.
-func (d *DedupTable) HasDedupRecords() bool { return d.metadata.DedupRecordCount > 0 }
+func (d *Table) HasDedupRecords() bool { return d.metadata.DedupRecordCount > 0 }
 
 // IsCollectingDedupRecords reports whether a collection has begun that needs further entries.
-func (d *DedupTable) IsCollectingDedupRecords() bool { return d.metadata.DedupCollection != nil }
+func (d *Table) IsCollectingDedupRecords() bool { return d.metadata.DedupCollection != nil }
 
 func makeDedupBound(unixNanos int64) []byte {
 	return binary.BigEndian.AppendUint64([]byte{state.DedupPrefix}, uint64(unixNanos/state.NanosPerMillisecond)<<16)
 }
 
 // collectDedupRecords continues the current collection, or begins one that is due.
-func (d *DedupTable) collectDedupRecords(retentionNanos int64) {
+func (d *Table) collectDedupRecords(retentionNanos int64) {
 	metadata := d.metadata
+	hasPeriods := version.DedupPeriods.AppliesAt(metadata.Version)
+	if hasPeriods && metadata.NewestDedupUnixNanos == 0 {
+		// The records of earlier protocols belong to the first period.
+		metadata.NewestDedupUnixNanos = metadata.LogUnixNanos + state.IDToleranceNanos
+	}
 	collection := metadata.DedupCollection
 	if collection == nil {
 		if metadata.FloorUnixNanos-metadata.CollectedUnixNanos < GetCollectionIntervalNanos(retentionNanos) {
+			return
+		}
+		if hasPeriods {
+			d.collectPeriods()
 			return
 		}
 		collection = &corepb.DedupCollection{
@@ -66,8 +76,46 @@ func (d *DedupTable) collectDedupRecords(retentionNanos int64) {
 	}
 }
 
+func (d *Table) countRecord(id []byte) {
+	metadata := d.metadata
+	if metadata.DedupRecordCount++; version.DedupPeriods.AppliesAt(metadata.Version) {
+		metadata.NewestDedupUnixNanos = max(metadata.NewestDedupUnixNanos, state.GetIDMillis(id)*state.NanosPerMillisecond)
+	}
+}
+
+func makePeriodKey(unixNanos int64) []byte {
+	return binary.BigEndian.AppendUint64([]byte{state.DedupPeriodPrefix}, uint64(unixNanos/state.NanosPerMillisecond))
+}
+
+// collectPeriods ends the current period, and deletes the records and the periods below the floor.
+func (d *Table) collectPeriods() {
+	metadata := d.metadata
+	startUnixNanos, endUnixNanos := metadata.CollectedUnixNanos, metadata.FloorUnixNanos
+	if metadata.CollectedUnixNanos = endUnixNanos; metadata.DedupRecordCount == 0 {
+		return
+	}
+	if addedCount := metadata.DedupRecordCount - metadata.PeriodDedupRecordCount; addedCount > 0 {
+		// A period of late IDs only has the key of the one before.
+		key := makePeriodKey(metadata.NewestDedupUnixNanos)
+		storedCount, _ := binary.Uvarint(d.store.Get(key))
+		d.store.Set(key, binary.AppendUvarint(nil, storedCount+addedCount))
+	}
+	var expiredKeys [][]byte
+	d.store.Scan(makePeriodKey(startUnixNanos), makePeriodKey(endUnixNanos), func(key, value []byte) bool {
+		expiredCount, _ := binary.Uvarint(value)
+		expiredKeys, metadata.DedupRecordCount = append(expiredKeys, bytes.Clone(key)), metadata.DedupRecordCount-expiredCount
+		return true
+	})
+	for _, key := range expiredKeys {
+		d.store.Delete(key)
+	}
+	metadata.PeriodDedupRecordCount = metadata.DedupRecordCount
+	stepCollect.Record()
+	d.store.DeleteRange(makeDedupBound(startUnixNanos), makeDedupBound(endUnixNanos))
+}
+
 // countDedupRecords counts one entry's share of [start, end). nextKey is that of the first uncounted record, or nil.
-func (d *DedupTable) countDedupRecords(start, end []byte) (recordCount uint64, nextKey []byte) {
+func (d *Table) countDedupRecords(start, end []byte) (recordCount uint64, nextKey []byte) {
 	isBounded, byteCount := version.BoundedDedupCount.AppliesAt(d.metadata.Version), 0
 	d.store.Scan(start, end, func(key, value []byte) bool {
 		if isBounded && (recordCount == maxCountedRecordsPerEntry || byteCount >= maxCountedBytesPerEntry) {
@@ -80,8 +128,8 @@ func (d *DedupTable) countDedupRecords(start, end []byte) (recordCount uint64, n
 	return recordCount, nextKey
 }
 
-// adoptRetention raises the floor by a decrease of the retention, which advanceFloor would never make up for.
-func (d *DedupTable) adoptRetention(entry *corepb.Entry) {
+// AdoptRetention raises the floor by a decrease of the retention, which AdvanceFloor would never make up for.
+func (d *Table) AdoptRetention(entry *corepb.Entry) {
 	metadata := d.metadata
 	if !version.RetentionDecrease.AppliesAt(metadata.Version) {
 		return

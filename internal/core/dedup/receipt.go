@@ -1,4 +1,4 @@
-package core
+package dedup
 
 import (
 	"github.com/nivara-health/quorate/internal/contract/wire"
@@ -7,7 +7,7 @@ import (
 
 // FindReceipt returns the answer to the command with id and home, without running
 // anything. It has a PendingAttempt if the command is undecided. Check Err afterwards.
-func (d *DedupTable) FindReceipt(id []byte, home string) state.Result {
+func (d *Table) FindReceipt(id []byte, home string) state.Result {
 	if len(id) != state.CommandIDBytes {
 		return state.NewRefusal(wire.Code_CODE_INVALID_REQUEST,
 			"command ID has %d bytes, expected %d", len(id), state.CommandIDBytes)
@@ -23,14 +23,14 @@ func (d *DedupTable) FindReceipt(id []byte, home string) state.Result {
 	switch {
 	case record.GetReceipt() != nil:
 		return state.Result{Record: record}
-	case record != nil || d.isBeforeFence(id):
-		return refuseBeforeFence()
+	case record != nil || d.IsBeforeFence(id):
+		return RefuseBeforeFence()
 	}
 	return state.NewRefusal(wire.Code_CODE_NOT_FOUND, "no command with that ID and home entity has committed")
 }
 
 // IsBelowFloor reports whether the record of a command with the valid id may have been collected.
-func (d *DedupTable) IsBelowFloor(id []byte) bool {
+func (d *Table) IsBelowFloor(id []byte) bool {
 	return state.IsStampedBefore(id, d.metadata.FloorUnixNanos)
 }
 
