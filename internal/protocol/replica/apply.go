@@ -44,16 +44,6 @@ func (a *applier) initialize(r *Replica) {
 	})
 }
 
-// Propose implements group.Replica.
-func (r *Replica) Propose(term uint64, data []byte) {
-	r.tasks.post(func() {
-		if m := r.member; m != nil && m.leadership != nil && m.term == term {
-			m.leadership.proposals = append(m.leadership.proposals, &raftpb.Entry{Data: data})
-			r.queueReady()
-		}
-	})
-}
-
 // ConfirmRead implements group.Replica.
 func (r *Replica) ConfirmRead(done func(confirmed bool)) {
 	r.applier.reads = append(r.applier.reads, done)

@@ -11,10 +11,11 @@ import (
 	"github.com/nivara-health/quorate/internal/protocol/replica/replicapb"
 )
 
-// envelopeBuffer is the memory of one outgoing Raft message until it has been encoded.
+// envelopeBuffer is the memory of one Raft message while it is encoded or handled.
 type envelopeBuffer struct {
 	envelope      replicapb.Envelope
 	message       replicapb.RaftMessage
+	executed      replicapb.ExecutedEntry
 	entries       []replicapb.RaftEntry
 	entryPointers []*replicapb.RaftEntry
 }
@@ -41,23 +42,61 @@ func (b *envelopeBuffer) wrapMessage(message *raftpb.Message) *replicapb.Envelop
 
 func (b *envelopeBuffer) releaseMemory() {
 	clear(b.entries)
+	clear(b.entryPointers)
 	envelopeBuffers.Put(b)
 }
 
-// decodeRaftMessage returns a message whose fields point into envelope, which saves an allocation for each.
+// decodeEnvelope returns nil if payload is invalid. The result is valid until releaseMemory, and its bytes are those of payload.
+func (b *envelopeBuffer) decodeEnvelope(payload []byte) *replicapb.Envelope {
+	b.message, b.executed = replicapb.RaftMessage{Entries: b.entryPointers[:0]}, replicapb.ExecutedEntry{}
+	b.envelope = replicapb.Envelope{Raft: &b.message, ExecutedEntry: &b.executed}
+	err := b.envelope.UnmarshalVTUnsafe(payload)
+	if b.entryPointers = b.message.Entries; err != nil {
+		return nil
+	}
+	// No peer sends a MsgHup, or the digest of index 0.
+	if b.message.Type == int32(raftpb.MsgHup) {
+		b.envelope.Raft = nil
+	}
+	if b.executed.Index == 0 {
+		b.envelope.ExecutedEntry = nil
+	}
+	return &b.envelope
+}
+
+// ownedMessage and ownedEntry hold what the optional fields of Raft's types point to, so each is one allocation.
+type (
+	ownedMessage struct {
+		message                                            raftpb.Message
+		messageType                                        raftpb.MessageType
+		reject                                             bool
+		from, to, term, logTerm, index, commit, rejectHint uint64
+		firstEntry                                         [1]*raftpb.Entry
+	}
+	ownedEntry struct {
+		entry       raftpb.Entry
+		entryType   raftpb.EntryType
+		index, term uint64
+	}
+)
+
+// decodeRaftMessage returns a message that shares only bytes with envelope.
 func decodeRaftMessage(envelope *replicapb.Envelope) *raftpb.Message {
 	encoded := envelope.Raft
-	message := &raftpb.Message{
-		Type: (*raftpb.MessageType)(&encoded.Type), From: &envelope.From, To: &envelope.To,
-		Term: &encoded.Term, LogTerm: &encoded.LogTerm, Index: &encoded.Index, Commit: &encoded.Commit,
-		Reject: &encoded.Reject, RejectHint: &encoded.RejectHint, Context: encoded.Context,
-		Entries: make([]*raftpb.Entry, len(encoded.Entries)),
+	o := &ownedMessage{
+		messageType: raftpb.MessageType(encoded.Type), from: envelope.From, to: envelope.To, term: encoded.Term, logTerm: encoded.LogTerm,
+		index: encoded.Index, commit: encoded.Commit, reject: encoded.Reject, rejectHint: encoded.RejectHint,
 	}
-	for index, entry := range encoded.Entries {
-		message.Entries[index] = &raftpb.Entry{
-			Index: new(encoded.Index + 1 + uint64(index)), Term: &entry.Term,
-			Type: (*raftpb.EntryType)(&entry.Type), Data: entry.Data,
-		}
+	message := &o.message
+	message.Type, message.From, message.To, message.Term, message.LogTerm = &o.messageType, &o.from, &o.to, &o.term, &o.logTerm
+	message.Index, message.Commit, message.Reject, message.RejectHint = &o.index, &o.commit, &o.reject, &o.rejectHint
+	message.Context, message.Entries = encoded.Context, slices.Grow(o.firstEntry[:0], len(encoded.Entries))
+	entries := make([]ownedEntry, len(encoded.Entries))
+	for offset, source := range encoded.Entries {
+		e := &entries[offset]
+		e.entryType, e.index, e.term = raftpb.EntryType(source.Type), encoded.Index+1+uint64(offset), source.Term
+		e.entry.Type, e.entry.Index, e.entry.Term, e.entry.Data = &e.entryType, &e.index, &e.term, source.Data
+		message.Entries = append(message.Entries, &e.entry)
 	}
 	return message
 }

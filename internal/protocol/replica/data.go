@@ -110,34 +110,41 @@ type pendingWrite struct {
 	// responses are released to node when the write is durable.
 	node      *raft.RawNode
 	responses []*raftpb.Message
+	done      func()
 }
 
 // pendingWrites are in the order of the log.
-type pendingWrites []*pendingWrite
+type pendingWrites []pendingWrite
 
 // writeLog appends update. When it and every earlier write are durable, it calls done, which may be nil.
+// The result is valid until the next write or completion.
 func (r *Replica) writeLog(update storage.Update, done func()) *pendingWrite {
-	write := &pendingWrite{Write: health.Write{StartTime: r.config.RaftLoop.GetElapsed()}}
+	write := pendingWrite{Write: health.Write{StartTime: r.config.RaftLoop.GetElapsed()}, done: done}
 	if count := len(update.Entries); count > 0 {
 		write.lastIndex = update.Entries[count-1].GetIndex()
+		update.SyncDelay = r.config.Ticker.GetSyncDelay(write.StartTime, r.member == nil || !r.member.isTrailing)
 	}
 	r.writes = append(r.writes, write)
-	r.config.Log.Append(update, func() {
-		r.writes[0] = nil
-		r.writes = r.writes[1:]
-		r.tasks.runGuarded(func() {
-			r.deliverResponses(write.node, write.responses)
-			if done != nil {
-				done()
-			}
-		})
+	r.config.Log.Append(update, r.finishWriteTask)
+	return &r.writes[len(r.writes)-1]
+}
+
+// finishWrite follows the sync of the oldest pending write.
+func (r *Replica) finishWrite() {
+	write := r.writes[0]
+	r.writes = slices.Delete(r.writes, 0, 1)
+	r.tasks.runGuarded(func() {
+		r.deliverResponses(write.node, write.responses)
+		if write.done != nil {
+			write.done()
+		}
 	})
-	return write
 }
 
 // markCommitted records the time at which unfinished writes were overtaken by commitIndex.
 func (writes pendingWrites) markCommitted(commitIndex uint64, clock loop.Loop) {
-	for _, write := range slices.Backward(writes) {
+	for index := range slices.Backward(writes) {
+		write := &writes[index]
 		if write.CommitTime != 0 {
 			return
 		}

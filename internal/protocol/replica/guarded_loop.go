@@ -13,6 +13,9 @@ type guardedLoop struct {
 	// onLogFault must set hasFailed.
 	onLogFault func(error)
 	hasFailed  bool
+	// processReady follows each task that has called queueReady.
+	processReady            func()
+	isInTask, isReadyQueued bool
 }
 
 // logFault is the panic value that carries a log read error through the Raft library.
@@ -23,7 +26,10 @@ func (g *guardedLoop) runGuarded(task func()) {
 	if g.hasFailed {
 		return
 	}
+	wasInTask := g.isInTask
+	g.isInTask = true
 	defer func() {
+		g.isInTask = wasInTask
 		switch value := recover().(type) {
 		case nil:
 		case logFault:
@@ -33,6 +39,18 @@ func (g *guardedLoop) runGuarded(task func()) {
 		}
 	}()
 	task()
+	for !wasInTask && g.isReadyQueued && !g.hasFailed {
+		g.isReadyQueued = false
+		g.processReady()
+	}
+}
+
+// queueReady asks for processReady after the current task of the raft loop.
+func (g *guardedLoop) queueReady() {
+	if !g.isReadyQueued && !g.isInTask {
+		g.post(func() {})
+	}
+	g.isReadyQueued = true
 }
 
 func (g *guardedLoop) post(task func()) {

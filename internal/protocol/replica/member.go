@@ -213,7 +213,7 @@ func (r *Replica) persistEntries(node *raft.RawNode, request *raftpb.Message) {
 	case count == 0 && len(r.writes) == 0:
 		r.deliverResponses(node, request.Responses)
 	case count == 0 && r.writes[len(r.writes)-1].node == node:
-		if write := r.writes[len(r.writes)-1]; len(write.responses) < maxHeldResponses {
+		if write := &r.writes[len(r.writes)-1]; len(write.responses) < maxHeldResponses {
 			write.responses = append(write.responses, request.Responses...)
 		}
 	default:
@@ -221,7 +221,6 @@ func (r *Replica) persistEntries(node *raft.RawNode, request *raftpb.Message) {
 			panic(logFault{err})
 		}
 		update := storage.Update{Entries: request.Entries}
-		update.SyncDelay = r.config.Ticker.GetSyncDelay(r.config.RaftLoop.GetElapsed(), !r.member.isTrailing)
 		if count > 0 && r.markCompleteAt(request.Entries[count-1].GetIndex()) {
 			update.Metadata = r.recovery.EncodeMetadata()
 		}

@@ -45,9 +45,10 @@ func (r *Replica) send(to uint64, lane network.Lane, envelope *replicapb.Envelop
 }
 
 func (r *Replica) handlePayload(from group.NodeID, payload []byte) {
-	envelope := &replicapb.Envelope{}
-	if r.recovery.GetRaftID() == 0 || envelope.UnmarshalVTUnsafe(payload) != nil ||
-		membership.GetNodeID(envelope.From) != from {
+	buffer := envelopeBuffers.Get().(*envelopeBuffer)
+	defer buffer.releaseMemory()
+	envelope := buffer.decodeEnvelope(payload)
+	if r.recovery.GetRaftID() == 0 || envelope == nil || membership.GetNodeID(envelope.From) != from {
 		return
 	}
 	r.rejoinAfterAbsence()
@@ -75,7 +76,7 @@ func (r *Replica) handlePayload(from group.NodeID, payload []byte) {
 	case envelope.JoinRequest != nil:
 		r.handleJoinRequest(envelope.From, envelope.JoinRequest)
 	default:
-		r.recovery.HandleMessage(envelope)
+		r.recovery.HandleMessage(envelope.CloneVT())
 	}
 }
 
@@ -144,7 +145,7 @@ func (r *Replica) sendRaftMessage(m *member, lane network.Lane, message *raftpb.
 	m.describeTransfers(envelope.Raft)
 	isExecuting := false
 	if s := m.speculation; s != nil && isAcknowledgement(message) && message.GetTerm() == s.term {
-		envelope.ExecutedEntry, isExecuting = s.takeDigest(message.GetIndex())
+		envelope.ExecutedEntry, isExecuting = s.takeDigest(message.GetIndex(), &buffer.executed)
 	}
 	if isTrailing || isExecuting {
 		lane = laneDeferred

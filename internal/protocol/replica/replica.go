@@ -29,11 +29,7 @@ import (
 	"github.com/nivara-health/quorate/internal/protocol/tick"
 )
 
-const (
-	tickPeriod = health.TickPeriod
-	// maxQueuedTasks is the raft loop's queue length above which messages are dropped.
-	maxQueuedTasks = 8192
-)
+const tickPeriod = health.TickPeriod
 
 // Config holds a replica's identity and dependencies.
 type Config struct {
@@ -125,12 +121,15 @@ type Details struct {
 
 // Replica implements group.Replica. Its other exported methods are safe for concurrent use.
 type Replica struct {
-	config  Config
-	logger  *slog.Logger
-	tasks   guardedLoop
-	applier applier
-	commits commitMonitor
-	details atomic.Pointer[Details]
+	config Config
+	logger *slog.Logger
+	tasks  guardedLoop
+	inbox  inbox
+	// drainInboxTask and finishWriteTask are bound once.
+	drainInboxTask, finishWriteTask func()
+	applier                         applier
+	commits                         commitMonitor
+	details                         atomic.Pointer[Details]
 	// absenceCount is the last result of Config.GetAbsenceCount.
 	absenceCount uint64
 	// voterGate and speculator are nil unless the application is one.
@@ -177,7 +176,7 @@ func New(config Config) *Replica {
 	if config.GetAbsenceCount != nil {
 		r.absenceCount = config.GetAbsenceCount()
 	}
-	r.tasks = guardedLoop{loop: config.RaftLoop, onLogFault: r.fail}
+	r.tasks = guardedLoop{loop: config.RaftLoop, onLogFault: r.fail, processReady: r.processReady}
 	r.snapshotConfig = snapshot.Config{
 		NodeID: config.NodeID, RaftLoop: config.RaftLoop, ApplyLoop: config.ApplyLoop,
 		SnapshotLoop: config.SnapshotLoop, DigestLoop: config.DigestLoop, State: config.State, Logger: r.logger,
@@ -192,7 +191,7 @@ func New(config Config) *Replica {
 		ReadTrustedClock: config.ReadTrustedClock,
 	}, recoveryHost{r})
 	r.details.Store(&Details{Phase: PhaseRecovering, Required: true})
-	r.queueReady = loop.NewTrigger(config.RaftLoop, func() { r.tasks.runGuarded(r.processReady) })
+	r.queueReady, r.drainInboxTask, r.finishWriteTask = r.tasks.queueReady, r.drainInbox, r.finishWrite
 	return r
 }
 
@@ -203,13 +202,6 @@ func (r *Replica) Start(application group.Application) {
 	r.speculator, _ = application.(group.Speculator)
 	r.config.ApplyLoop.Post(func() { r.applier.application, r.applier.speculator = application, r.speculator })
 	r.tasks.post(func() { r.open(position) })
-}
-
-// Receive accepts a message of network.KindReplica. It retains payload.
-func (r *Replica) Receive(from group.NodeID, payload []byte) {
-	if r.config.RaftLoop.GetQueueLength() < maxQueuedTasks {
-		r.config.RaftLoop.Post(func() { r.tasks.runGuarded(func() { r.handlePayload(from, payload) }) })
-	}
 }
 
 // NotifyDisconnect is a hint that peer's process has ended.

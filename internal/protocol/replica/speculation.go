@@ -61,9 +61,9 @@ func (s *speculation) storeDigest(postedIndex, index, digest uint64) (isLate boo
 	return isLate
 }
 
-// takeDigest returns the newest digest, or nil if it has been sent. isExecuting
+// takeDigest returns the newest digest in memory, or nil if it has been sent. isExecuting
 // is true if it confirms nothing new, and a call of sendLateDigest will follow.
-func (s *speculation) takeDigest(acknowledgedIndex uint64) (executed *replicapb.ExecutedEntry, isExecuting bool) {
+func (s *speculation) takeDigest(acknowledgedIndex uint64, memory *replicapb.ExecutedEntry) (executed *replicapb.ExecutedEntry, isExecuting bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.acknowledgedIndex = max(s.acknowledgedIndex, acknowledgedIndex)
@@ -71,7 +71,8 @@ func (s *speculation) takeDigest(acknowledgedIndex uint64) (executed *replicapb.
 		return nil, s.covers(acknowledgedIndex) && acknowledgedIndex > s.finishedIndex
 	}
 	s.sentIndex = s.executedIndex
-	return &replicapb.ExecutedEntry{Term: s.term, Index: s.executedIndex, Digest: s.digest}, false
+	memory.Term, memory.Index, memory.Digest = s.term, s.executedIndex, s.digest
+	return memory, false
 }
 
 // executeAppended posts the appended entries to the apply loop, up to the first change of configuration.
@@ -116,7 +117,7 @@ func (r *Replica) sendLateDigest(m *member, s *speculation) {
 	if m.speculation != s {
 		return
 	}
-	if executed, _ := s.takeDigest(0); executed != nil {
+	if executed, _ := s.takeDigest(0, &replicapb.ExecutedEntry{}); executed != nil {
 		r.send(m.leaderID, network.LaneNormal, &replicapb.Envelope{ExecutedEntry: executed})
 	} else {
 		r.config.Ticker.Flush(membership.GetNodeID(m.leaderID))

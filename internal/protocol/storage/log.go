@@ -321,7 +321,6 @@ func (l *Log) takeCompletion() func() {
 		return nil
 	}
 	done := l.completions[0].done
-	l.completions[0].done = nil
-	l.completions = l.completions[1:]
+	l.completions = slices.Delete(l.completions, 0, 1)
 	return done
 }

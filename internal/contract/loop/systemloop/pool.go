@@ -24,9 +24,9 @@ import (
 
 const (
 	// maxQueueDelay is the wait after which a loop gets another worker. It is checked whenever a loop becomes
-	// ready or begins a turn, after each timer, and while a loop is ready at the multiples of delayCheckInterval.
+	// ready or begins a turn, after each timer, and while a loop is ready at the multiples of delayCheckInterval, when a node is awake anyway.
 	maxQueueDelay      = 500 * time.Microsecond
-	delayCheckInterval = 10 * time.Millisecond
+	delayCheckInterval = 25 * time.Millisecond
 	// maxBackgroundDelay is how long a loop with only background tasks yields to the others.
 	maxBackgroundDelay = 5 * time.Millisecond
 )
