@@ -31,6 +31,7 @@ const (
 // the keys and sizes of the claims example.
 type claimGenerator struct {
 	state                 *State
+	overlay               *Overlay
 	random                *rand.Rand
 	providers             *rand.Zipf
 	memberCount, sequence uint64
@@ -40,7 +41,7 @@ type claimGenerator struct {
 
 func newClaimGenerator(state *State, memberCount uint64) *claimGenerator {
 	random := rand.New(rand.NewPCG(rand.Uint64(), 0))
-	c := &claimGenerator{state: state, random: random, providers: rand.NewZipf(random, 1.01, 1, providersPerGroup), memberCount: memberCount}
+	c := &claimGenerator{state: state, overlay: state.GetOverlay(), random: random, providers: rand.NewZipf(random, 1.01, 1, providersPerGroup), memberCount: memberCount}
 	for member := range memberCount {
 		if state.Set(c.makeRowKey("rmember:r05/M", member, "member"), c.makeValue(45, 8)); member%1000 == 999 {
 			c.finishEntry()
@@ -80,8 +81,8 @@ func (c *claimGenerator) makeValue(size, randomBytes int) []byte {
 }
 
 func (c *claimGenerator) updateRow(key []byte, size, randomBytes int) {
-	c.state.Get(key)
-	c.state.Set(key, c.makeValue(size, randomBytes))
+	c.overlay.Get(key)
+	c.overlay.Set(key, c.makeValue(size, randomBytes))
 }
 
 func (c *claimGenerator) applyClaim(member uint64) {
@@ -94,10 +95,10 @@ func (c *claimGenerator) applyClaim(member uint64) {
 	c.updateRow(c.makeRowKey("rprovider:r05/P", provider, "claims", member, 0, 2*c.sequence+1), 33, 8)
 	if c.sequence%4 != 0 {
 		c.updateRow(c.makeRowKey("rprovider:r05/P", provider, "", c.random.Uint64(), c.random.Uint64()), 1, 0)
-		c.state.Set(c.makeKey("ibank", c.sequence), c.makeValue(184, 56))
+		c.overlay.Set(c.makeKey("ibank\x00", c.sequence), c.makeValue(184, 56))
 	}
 	if c.sequence%rereadPeriod == 0 {
-		c.state.Get(c.makeDedupKey(1 + c.random.Uint64N(c.sequence)))
+		c.overlay.Get(c.makeDedupKey(1 + c.random.Uint64N(c.sequence)))
 	}
 }
 
@@ -112,26 +113,30 @@ func (c *claimGenerator) applyEntry() {
 		members[index] = c.random.Uint64N(c.memberCount)
 		c.memberKeys[index] = append(c.memberKeys[index][:0], c.makeRowKey("rmember:r05/M", members[index], "member")...)
 	}
-	c.state.PrefetchKeys(c.memberKeys[:])
+	c.overlay.AddLayer()
+	c.overlay.PrefetchKeys(c.memberKeys[:])
 	for _, member := range members {
 		c.applyClaim(member)
 	}
-	c.state.Set(c.makeKey("Le", c.sequence), c.makeValue(claimsPerEntry*350, claimsPerEntry*120))
-	c.state.Set(c.makeKey("Ll", c.sequence), c.makeValue(claimsPerEntry*300, claimsPerEntry*176))
-	c.state.Set(c.makeKey("m"), c.makeValue(400, 64))
+	c.overlay.Set(c.makeKey("Le", c.sequence), c.makeValue(claimsPerEntry*350, claimsPerEntry*120))
+	c.overlay.Set(c.makeKey("Ll", c.sequence), c.makeValue(claimsPerEntry*300, claimsPerEntry*176))
+	c.overlay.Set(c.makeKey("m"), c.makeValue(400, 64))
 	if c.sequence%(claimsPerEntry*entriesPerSegment) == 0 {
 		c.deleteSegment("Le", c.sequence)
 		c.deleteSegment("Ll", c.sequence-min(c.sequence, retainedLeafCount))
 	}
 	for sequence := c.sequence - claimsPerEntry + 1; sequence <= c.sequence; sequence++ {
-		c.state.Delete(c.makeKey("ibank", sequence))
+		c.overlay.Delete(c.makeKey("ibank\x00", sequence))
 	}
-	c.finishEntry()
+	if c.overlay.CountLayers() > 1 {
+		c.overlay.MergeOldestLayer()
+		c.finishEntry()
+	}
 }
 
 func (c *claimGenerator) deleteSegment(prefix string, end uint64) {
 	start := appendNumbers([]byte(prefix), end-min(end, claimsPerEntry*entriesPerSegment))
-	c.state.DeleteRange(start, c.makeKey(prefix, end))
+	c.overlay.DeleteRange(start, c.makeKey(prefix, end))
 }
 
 // applyClaims applies claimCount claims, one in each period on average.
@@ -161,6 +166,7 @@ func BenchmarkClaim(b *testing.B) {
 				return // The run with which testing sizes the next.
 			}
 			store, runtime := openBenchmarkStore(b)
+			store.UpgradeFormat()
 			var generators []*claimGenerator
 			for id := range group.ID(size.groupCount) {
 				generators = append(generators, newClaimGenerator(store.OpenOfflineState(id), uint64(size.memberCount/size.groupCount)))

@@ -19,7 +19,7 @@ const (
 	stateTag = 's'
 
 	markerKeyBytes   = 3
-	statePrefixBytes = 7
+	statePrefixBytes = disk.StatePrefixBytes
 )
 
 // keySpaceEnd is above every key of a state, since kv.Store reserves those that begin with 0xFF.

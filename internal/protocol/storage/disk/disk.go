@@ -82,6 +82,9 @@ type Engine interface {
 	Close() error
 }
 
+// StatePrefixBytes is the length of the prefix before each key of a group's state in an Engine.
+const StatePrefixBytes = 7
+
 // Batch is a list of writes that take effect in order and atomically.
 type Batch interface {
 	Set(key, value []byte)

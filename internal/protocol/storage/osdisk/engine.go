@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/nivara-health/quorate/internal/protocol/storage/disk"
+	"github.com/nivara-health/quorate/internal/protocol/storage/osdisk/pointread"
 )
 
 // engine implements disk.Engine.
@@ -19,6 +20,8 @@ type engine struct {
 	options *pebble.Options
 	faults  *faultReporter
 	pacer   *compactionPacer
+	// reader must run every write and flush of db.
+	reader *pointread.Reader
 
 	tableDirectory string
 	tableCount     atomic.Uint64
@@ -36,7 +39,9 @@ func (d *Disk) OpenEngine(mayCreate bool, onFault func(error)) (disk.Engine, err
 	pacer := &compactionPacer{}
 	options := newPebbleOptions(d.options, faults, pacer)
 	options.ErrorIfNotExists = !mayCreate
-	e := &engine{options: options, faults: faults, pacer: pacer, bulkBlockSlots: newBulkBlockSlots(), snapshots: map[*snapshot]struct{}{}}
+	reader := pointread.NewReader(d.getPath(engineName), d.options.getCacheShareBytes())
+	options.EventListener.TableDeleted = reader.ForgetTable
+	e := &engine{options: options, faults: faults, pacer: pacer, reader: reader, bulkBlockSlots: newBulkBlockSlots(), snapshots: map[*snapshot]struct{}{}}
 	err := faults.runToCompletion(func() (err error) {
 		if e.db, err = openVerified(d.getPath(engineName), options); err != nil {
 			return err
@@ -50,10 +55,14 @@ func (d *Disk) OpenEngine(mayCreate bool, onFault func(error)) (disk.Engine, err
 		return nil, classifyError(err)
 	}
 	pacer.db.Store(e.db)
+	reader.Start(e.db, options)
 	return e, nil
 }
 
 func (e *engine) Get(key []byte) ([]byte, error) {
+	if value, isDecided := e.reader.Get(key); isDecided {
+		return value, nil
+	}
 	value, closer, err := e.db.Get(key)
 	if errors.Is(err, pebble.ErrNotFound) {
 		return nil, nil
@@ -135,7 +144,9 @@ func (e *engine) GetWrittenBytes() (written WrittenBytes) {
 	return written
 }
 
-func (e *engine) Flush() error { return classifyError(e.faults.runInterruptibly(e.db.Flush)) }
+func (e *engine) Flush() error {
+	return classifyError(e.faults.runInterruptibly(func() error { return e.reader.RunFlush(e.db.Flush) }))
+}
 
 func (e *engine) Close() error {
 	e.pacer.db.Store(nil)
@@ -147,30 +158,42 @@ func (e *engine) Close() error {
 			err = errors.Join(err, s.closeView())
 		}
 		clear(e.snapshots)
+		e.reader.Close()
 		return errors.Join(err, e.db.Close())
 	})
 }
 
 func (e *engine) NewBatch(sizeHint int) disk.Batch {
-	return &batch{writes: e.db.NewBatchWithSize(sizeHint), faults: e.faults}
+	return &batch{writes: e.db.NewBatchWithSize(sizeHint), engine: e}
 }
 
 // batch ignores the errors of Pebble's write methods, which only an indexed batch returns.
 type batch struct {
+	engine *engine
 	writes *pebble.Batch
-	faults *faultReporter
+	keys   pointread.KeyRange
 }
 
-func (b *batch) Set(key, value []byte) { _ = b.writes.Set(key, value, nil) }
+func (b *batch) Set(key, value []byte) {
+	b.keys.AddKeys(key, key)
+	_ = b.writes.Set(key, value, nil)
+}
 
-func (b *batch) Delete(key []byte) { _ = b.writes.Delete(key, nil) }
+func (b *batch) Delete(key []byte) {
+	b.keys.AddKeys(key, key)
+	_ = b.writes.Delete(key, nil)
+}
 
-func (b *batch) DeleteRange(start, end []byte) { _ = b.writes.DeleteRange(start, end, nil) }
+func (b *batch) DeleteRange(start, end []byte) {
+	b.keys.AddKeys(start, end)
+	_ = b.writes.DeleteRange(start, end, nil)
+}
 
 func (*batch) MarkBoundary([]byte) {}
 
 func (b *batch) Commit() error {
-	err := b.faults.runInterruptibly(func() error { return errors.Join(b.writes.Commit(pebble.NoSync), b.writes.Close()) })
+	commitWrites := func() error { return errors.Join(b.writes.Commit(pebble.NoSync), b.writes.Close()) }
+	err := b.engine.faults.runInterruptibly(func() error { return b.engine.reader.RunWrite(b.keys, commitWrites) })
 	if err != nil {
 		return fmt.Errorf("commit batch: %w", classifyError(err))
 	}

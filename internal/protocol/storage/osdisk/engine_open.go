@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 )
 
 // DefaultBlockCacheBytes is the default of Options.BlockCacheBytes.
@@ -24,9 +25,24 @@ const (
 	bloomBitsPerKey      = 10
 	maxMemTableCount     = 3
 	maxCompactionCount   = 3
+	// maxOpenTableCount allows for 64 groups, which have about 1,000 tables while they are small.
+	maxOpenTableCount = 4096
 	// compactionSublevels is the depth of level 0 at which its compaction starts.
 	compactionSublevels = 9
 )
+
+// getCacheShareBytes divides BlockCacheBytes between Pebble and the pointread.Reader.
+func (o Options) getCacheShareBytes() int64 {
+	return cmp.Or(o.BlockCacheBytes, DefaultBlockCacheBytes) / 2
+}
+
+// getOpenTableLimit applies to Pebble and to the pointread.Reader, so that
+// together they take at most a quarter of the process's file descriptors.
+func getOpenTableLimit() int {
+	var limit unix.Rlimit
+	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) // Fails only for an unknown resource.
+	return int(min(limit.Cur/8, maxOpenTableCount))
+}
 
 func newPebbleOptions(settings Options, faults *faultReporter, pacer *compactionPacer) *pebble.Options {
 	memTableBytes := cmp.Or(settings.MemTableBytes, defaultMemTableBytes)
@@ -39,12 +55,13 @@ func newPebbleOptions(settings Options, faults *faultReporter, pacer *compaction
 		DisableWAL:         true,
 		FormatMajorVersion: pebble.FormatValueSeparation,
 		// Pebble charges its memtables, and one that it recycles, to the block cache.
-		CacheSize:                   cmp.Or(settings.BlockCacheBytes, DefaultBlockCacheBytes) + (maxMemTableCount+1)*int64(memTableBytes),
+		CacheSize:                   settings.getCacheShareBytes() + (maxMemTableCount+1)*int64(memTableBytes),
 		MemTableSize:                memTableBytes,
 		MemTableStopWritesThreshold: maxMemTableCount,
 		L0CompactionThreshold:       2 * compactionSublevels,
 		L0StopWritesThreshold:       64,
 		LBaseMaxBytes:               128 << 20,
+		MaxOpenFiles:                getOpenTableLimit(),
 		CompactionConcurrencyRange:  func() (int, int) { return 1, maxCompactionCount },
 		Logger:                      faults,
 		EventListener: &pebble.EventListener{
@@ -66,7 +83,9 @@ func newPebbleOptions(settings Options, faults *faultReporter, pacer *compaction
 	// A second compaction would mostly rewrite level 0 into itself, so it starts only for a large backlog.
 	options.Experimental.L0CompactionConcurrency, options.Experimental.CompactionDebtConcurrency = 3*compactionSublevels, 16<<30
 	options.Experimental.CompactionGarbageFractionForMaxConcurrency = func() float64 { return 0 }
+	splitCompactionsAtSpanEnds(options)
 	// Without Pebble's log, a table that is queued behind a memtable would not be durable.
+	// The pointread.Reader would not see it either, and would return stale values.
 	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
 	// Value separation stays off. Rows are too small to gain from it (journal/storage-lifetimes.md),
 	// and Pebble 2.1 panics on a missing or damaged blob file, also on its own

@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/nivara-health/quorate/internal/protocol/storage/disk"
+	"github.com/nivara-health/quorate/internal/protocol/storage/osdisk/pointread"
 )
 
 const (
@@ -110,7 +111,8 @@ func (b *tableBatch) closeWriter() error {
 // ingestTables adds the tables atomically, unless writing them has failed with err.
 func (e *engine) ingestTables(err error, paths ...string) error {
 	if err == nil {
-		err = e.faults.runInterruptibly(func() error { return e.db.Ingest(context.Background(), paths) })
+		ingestPaths := func() error { return e.db.Ingest(context.Background(), paths) }
+		err = e.faults.runInterruptibly(func() error { return e.reader.RunWrite(pointread.KeyRange{}, ingestPaths) })
 	}
 	if err != nil {
 		return fmt.Errorf("ingest table: %w", classifyError(err))
