@@ -63,9 +63,9 @@ func (l *Ledger) loadTree(store kv.Store) (err error) {
 // GetArchiveState returns how far the archive holds the ledger. The caller must not modify it.
 func (l *Ledger) GetArchiveState() *wire.ArchiveState { return l.metadata.Archive }
 
-// recordEntry adds the current entry to the ledger.
+// recordEntry adds the current entry to the ledger. The store refers to encoded, which the log has too, instead of copying it.
 func (l *Ledger) recordEntry(suffix byte, encoded []byte) {
-	l.store.Set(state.MakeLedgerKey(l.entry.Index, suffix), encoded)
+	kv.SetShared(l.store.Checksums.Store, state.MakeLedgerKey(l.entry.Index, suffix), encoded)
 	l.metadata.Archive.BacklogBytes += uint64(len(encoded))
 }
 

@@ -19,3 +19,18 @@ const (
 	// LedgerNodePrefix is for the nodes of the audit tree that are deleted with their leaves.
 	LedgerNodePrefix = 'n'
 )
+
+// SharingStore is a Store that can keep a value without copying it.
+type SharingStore interface {
+	// SetShared is Set for a value that nobody ever modifies.
+	SetShared(key, value []byte)
+}
+
+// SetShared sets key to value, which nobody may ever modify, without a copy if store allows that.
+func SetShared(store Store, key, value []byte) {
+	if sharing, isSharing := store.(SharingStore); isSharing {
+		sharing.SetShared(key, value)
+	} else {
+		store.Set(key, value)
+	}
+}

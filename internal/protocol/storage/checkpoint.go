@@ -23,15 +23,15 @@ func (c *checkpoint) writeBatch(store *Store, id group.ID) error {
 	if err := store.Err(); err != nil {
 		return err
 	}
-	streams, err := c.segments.WriteFiles()
+	manifest, err := c.segments.WriteFiles()
 	if err != nil {
 		return store.recordFault(err)
 	}
-	batch, prefix := store.engine.NewSortedBatch(c.rows.CountBytes()), newStatePrefix(id, c.marker.generation)
+	batch, prefix := store.engine.NewSortedBatch(c.rows.CountBytes()+len(manifest.Tail)), newStatePrefix(id, c.marker.generation)
 	for start, end := range c.rows.GetDeletedRanges() {
 		batch.DeleteRange(prefix.encodeKey(nil, start), prefix.encodeKey(nil, end))
 	}
-	c.marker.addToBatch(batch, id, streams)
+	c.marker.addToBatch(batch, id, manifest)
 	c.addRowsToBatch(batch, prefix)
 	return store.commitBatch(batch)
 }

@@ -13,7 +13,6 @@ import (
 	"github.com/nivara-health/quorate/internal/protocol/storage/disk"
 	"github.com/nivara-health/quorate/internal/protocol/storage/rowtable"
 	"github.com/nivara-health/quorate/internal/protocol/storage/segment"
-	"github.com/nivara-health/quorate/internal/protocol/storage/storagepb"
 	"github.com/nivara-health/quorate/internal/protocol/storage/wal"
 )
 
@@ -43,9 +42,9 @@ type Install struct {
 	batchBytes int
 	// lastKey is nil before the first row.
 	lastKey, engineKey []byte
-	// segments receives every row, and returns those that belong in the engine. streams is set once it is finished.
+	// segments receives every row, and returns those that belong in the engine. manifest is set once it is finished.
 	segments *segment.Import
-	streams  []*storagepb.SegmentStream
+	manifest segment.Manifest
 	// filter has no blocks without ExpectKeys. keyHashes is the buffer for the keys of one chunk.
 	filter    keyFilter
 	keyHashes []uint64
@@ -94,7 +93,7 @@ func (i *Install) WriteChunk(chunk []byte) error {
 	}
 	if isLast {
 		var err error
-		if i.streams, err = i.segments.Finish(); err != nil {
+		if i.manifest, err = i.segments.Finish(); err != nil {
 			return err
 		}
 	}
@@ -170,7 +169,7 @@ func (s *State) FinishInstall(install *Install, position Position, done func()) 
 	s.commitFrozen()
 	marker := stateMarker{generation: install.generation, applied: position}
 	batch := s.store.engine.NewBatch(0)
-	marker.addToBatch(batch, s.id, install.streams)
+	marker.addToBatch(batch, s.id, install.manifest)
 	s.prefix.deleteAll(batch)
 	if s.store.commitBatch(batch) != nil {
 		return

@@ -7,6 +7,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/kv"
 	"github.com/nivara-health/quorate/internal/protocol/storage/disk"
 	"github.com/nivara-health/quorate/internal/protocol/storage/rowtable"
+	"github.com/nivara-health/quorate/internal/protocol/storage/segment"
 	"github.com/nivara-health/quorate/internal/protocol/storage/storagepb"
 )
 
@@ -56,16 +57,20 @@ type stateMarker struct {
 	applied    Position
 }
 
-func (m stateMarker) addToBatch(batch disk.Batch, id group.ID, streams []*storagepb.SegmentStream) {
-	record := storagepb.StateMarker{Generation: m.generation, AppliedIndex: m.applied.Index, AppliedTerm: m.applied.Term, SegmentStreams: streams}
+func (m stateMarker) addToBatch(batch disk.Batch, id group.ID, manifest segment.Manifest) {
+	record := storagepb.StateMarker{
+		Generation: m.generation, AppliedIndex: m.applied.Index, AppliedTerm: m.applied.Term,
+		SegmentStreams: manifest.Streams, SegmentTail: manifest.Tail,
+	}
 	value, _ := record.MarshalVT() // Never fails.
 	batch.Set(binary.BigEndian.AppendUint16([]byte{stateTag}, uint16(id)), value)
 }
 
-func decodeStateMarker(value []byte) (stateMarker, []*storagepb.SegmentStream, error) {
+func decodeStateMarker(value []byte) (stateMarker, segment.Manifest, error) {
 	var record storagepb.StateMarker
 	err := record.UnmarshalVT(value)
-	return stateMarker{record.Generation, Position{record.AppliedIndex, record.AppliedTerm}}, record.SegmentStreams, err
+	manifest := segment.Manifest{Streams: record.SegmentStreams, Tail: record.SegmentTail}
+	return stateMarker{record.Generation, Position{record.AppliedIndex, record.AppliedTerm}}, manifest, err
 }
 
 func isLedgerKey(key []byte) bool { return rowtable.GetKeyClass(key) == kv.LedgerPrefix }

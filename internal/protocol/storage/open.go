@@ -155,13 +155,13 @@ func (s *Store) deleteGenerations(prefixes []statePrefix) error {
 }
 
 func (s *Store) loadMarker(id group.ID, encoded []byte) error {
-	marker, streams, err := decodeStateMarker(encoded)
+	marker, manifest, err := decodeStateMarker(encoded)
 	if err != nil {
 		return fmt.Errorf("%w: state marker of group %d: %w", ErrCorrupt, id, err)
 	}
 	state := s.getOrCreateGroup(id).state
 	state.loadMarker(marker)
-	if err := state.segments.LoadStreams(streams); err != nil {
+	if err := state.segments.LoadManifest(manifest); err != nil {
 		return fmt.Errorf("group %d: %w", id, err)
 	}
 	return state.resetFilter()

@@ -79,11 +79,21 @@ func (o *Overlay) Scan(start, end []byte, visit func(key, value []byte) bool) {
 
 // Set implements kv.Store.
 func (o *Overlay) Set(key, value []byte) {
-	byteCount := len(key) + len(value) + rowOverheadBytes
+	o.chargeWrite(len(key) + len(value) + rowOverheadBytes)
+	o.state.Set(key, value)
+}
+
+// SetShared implements kv.SharingStore.
+func (o *Overlay) SetShared(key, value []byte) {
+	o.chargeWrite(len(key) + len(value) + rowOverheadBytes)
+	o.state.noteWrite()
+	o.state.segments.SetShared(key, value)
+}
+
+func (o *Overlay) chargeWrite(byteCount int) {
 	if o.state.charge.chargeWrite(byteCount); len(o.layerBytes) > 0 {
 		o.layerBytes[len(o.layerBytes)-1] += byteCount
 	}
-	o.state.Set(key, value)
 }
 
 // Delete implements kv.Store.

@@ -31,7 +31,7 @@ func writeStreamEntry(store kv.Store, index uint64) {
 	store.Set(append(makeStreamKey("d", 1000+index), "home"...), value)
 	store.Set(fmt.Appendf(makeStreamKey("d", 1000+index-index%3*(index%11)), "late%d", index), value)
 	for _, prefix := range []string{"Le", "Ll", "igateway\x00"} {
-		store.Set(makeStreamKey(prefix, index), value)
+		kv.SetShared(store, makeStreamKey(prefix, index), value)
 	}
 	if index > 5 && index%17 != 0 {
 		store.Delete(makeStreamKey("igateway\x00", index-5))

@@ -66,6 +66,9 @@ func (s *Store) Set(key, value []byte) {
 	s.Store.Set(key, value)
 }
 
+// SetShared implements kv.SharingStore. Core uses it only for the ledger.
+func (s *Store) SetShared(key, value []byte) { kv.SetShared(s.Store, key, value) }
+
 // Delete implements kv.Store.
 func (s *Store) Delete(key []byte) {
 	s.forgetCorruptRow(key)

@@ -5,63 +5,79 @@ import (
 )
 
 // Checkpoint is the part of a group's committed state that its Rows lack. It is safe for concurrent use.
-type Checkpoint struct{ version *version }
+type Checkpoint struct {
+	version *version
+	tail    []byte
+}
+
+// Manifest is what a state marker stores of a Checkpoint.
+type Manifest struct {
+	Streams []*storagepb.SegmentStream
+	Tail    []byte
+}
 
 // BeginCheckpoint moves every committed record to the Rows or to the result, between two committed
-// entries. The caller then captures the Rows, and stores them atomically with the result's streams.
+// entries. The caller then captures the Rows, and stores them atomically with the result's Manifest.
 func (s *Store) BeginCheckpoint() *Checkpoint {
 	// After a failed flush, the checkpoint has that version and fails too.
+	var tail []byte
 	if s.finishFlush() {
 		for _, owner := range s.streams {
 			owner.drainLateWrites(s.committedEntry)
-			owner.drainRecent(s.committedEntry, owner.canSeal())
+			owner.checkpointRecent(s.committedEntry)
 		}
 		s.beginFlush()
 		s.uncheckedBytes = 0
 		s.reportSize()
+		tail = s.encodeTail()
 	}
-	s.lastCheckpoint = s.versions.addCheckpoint(s.lastVersion)
+	s.lastCheckpoint = s.versions.addCheckpoint(s.lastVersion, tail)
 	return s.lastCheckpoint
 }
 
-// WriteFiles returns the streams for the state marker, once their files are durable.
-func (c *Checkpoint) WriteFiles() ([]*storagepb.SegmentStream, error) {
+// WriteFiles returns the Manifest, once its files are durable.
+func (c *Checkpoint) WriteFiles() (Manifest, error) {
 	if err := c.version.writeFiles(); err != nil {
-		return nil, err
+		return Manifest{}, err
 	}
-	return listStreams(c.version.streams), nil
+	return Manifest{listStreams(c.version.streams), c.tail}, nil
 }
 
 // MarkDurable follows once the Checkpoint's marker, or a later one, survives a crash.
 func (c *Checkpoint) MarkDurable() { c.version.set.dropCheckpointsBefore(c) }
 
-// RestoreCheckpoint discards every write after the last BeginCheckpoint. The caller does so in the Rows.
+// RestoreCheckpoint discards every write after the last BeginCheckpoint, whose marker must be stored. The caller does so in the Rows.
 func (s *Store) RestoreCheckpoint() {
 	s.finishFlush()
 	s.versions.addVersion(s.lastCheckpoint.version)
 	s.resetStreams(s.lastCheckpoint.version)
+	s.loadTail(s.lastCheckpoint.tail)
 }
 
 // Replace adopts a finished Import, whose marker has been stored with new Rows. It returns that marker's Checkpoint.
 func (s *Store) Replace(imported *Import) *Checkpoint {
 	s.finishFlush()
-	return s.loadVersion(&version{set: &s.versions, streams: imported.streams})
+	return s.loadVersion(&version{set: &s.versions, streams: imported.streams}, nil)
 }
 
 // loadVersion requires a version without inputs.
-func (s *Store) loadVersion(loaded *version) *Checkpoint {
+func (s *Store) loadVersion(loaded *version, tail []byte) *Checkpoint {
 	_ = loaded.writeFiles() // It has nothing to write.
 	s.resetStreams(loaded)
-	s.lastCheckpoint = s.versions.addCheckpoint(loaded)
+	s.loadTail(tail)
+	s.lastCheckpoint = s.versions.addCheckpoint(loaded, tail)
 	return s.lastCheckpoint
 }
 
 // Snapshot keeps the files of a Checkpoint. It is used from any one loop.
-type Snapshot struct{ version *version }
+type Snapshot struct {
+	version *version
+	tail    []byte
+}
 
 // NewSnapshot captures the last Checkpoint. The caller must close the Snapshot.
 func (s *Store) NewSnapshot() *Snapshot {
-	return &Snapshot{s.versions.pinVersion(s.lastCheckpoint.version)}
+	return &Snapshot{s.versions.pinVersion(s.lastCheckpoint.version), s.lastCheckpoint.tail}
 }
 
 // Scan visits the keys in [start, end). scanRows reads the Rows as of the same Checkpoint.
@@ -70,6 +86,10 @@ func (s *Snapshot) Scan(start, end []byte, scanRows ScanFunc, visit VisitFunc) e
 		return err
 	}
 	keys := keyRange{start, end}
+	return ignoreStop(mergeScan(newTailCursor(s.tail, &keys), true, func(visit VisitFunc) error { return s.scanStored(keys, scanRows, visit) }, visit))
+}
+
+func (s *Snapshot) scanStored(keys keyRange, scanRows ScanFunc, visit VisitFunc) error {
 	for index, described := range s.version.streams {
 		space := &fixedSpaces[index]
 		sealed := keys.selectFrom(described.GetFloor()).selectBelow(space.end)
@@ -79,11 +99,11 @@ func (s *Snapshot) Scan(start, end []byte, scanRows ScanFunc, visit VisitFunc) e
 		files := s.version.set.directory.newFileCursor(space, described.Files, sealed)
 		err := mergeScan(files, false, func(visit VisitFunc) error { return scanWithStop(scanRows, keys.selectBelow(space.end), visit) }, visit)
 		if err != nil {
-			return ignoreStop(err)
+			return err
 		}
 		keys.start = space.end
 	}
-	return ignoreStop(scanWithStop(scanRows, keys, visit))
+	return scanWithStop(scanRows, keys, visit)
 }
 
 // Close is idempotent.

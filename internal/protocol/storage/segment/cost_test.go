@@ -57,11 +57,26 @@ func TestRecordsThatAreDeletedEarlyAreNeverWritten(t *testing.T) {
 		f.store.Set(makeKey("igateway\x00", position, ""), value)
 		f.store.DeleteRange(makeKey("Le", position-lagCount, "\x00"), makeKey("Le", position-lagCount+1, "\x00"))
 		f.store.Set(makeKey("igateway\x00", position-lagCount, ""), nil)
-		f.store.FinishEntry()
+		if f.store.FinishEntry(); position%(2*lagCount) == 0 {
+			f.writeDurableCheckpoint()
+		}
 		require.Less(t, f.directory.GetStatistics().MemtableBytes, uint64(3*lagCount*len(value)))
 	}
 	require.Empty(t, f.listFiles())
 	require.Zero(t, f.rows.setCount)
+}
+
+func TestRecordThatOutlivesTwoCheckpointsLeavesTheTail(t *testing.T) {
+	f := newFixture(t, 1, mediumLimits)
+	f.directory.EnableFiles()
+	for position := range uint64(5) {
+		f.setValue(makeKey("igateway\x00", position, ""), []byte("intent"))
+		f.writeDurableCheckpoint()
+		require.EqualValues(t, position, f.rows.setCount)
+		require.Equal(t, 1, bytes.Count(f.markers[0].manifest.Tail, []byte("intent")))
+	}
+	f.restart(0)
+	f.checkAll()
 }
 
 func TestExpiredFilesAreRemovedWhole(t *testing.T) {

@@ -71,7 +71,7 @@ func (d *Directory) recordFault(err error) {
 // NewStore returns the Store of a group, without files.
 func (d *Directory) NewStore(rows Rows) *Store {
 	s := &Store{directory: d, rows: rows, versions: versionSet{directory: d}}
-	s.loadVersion(&version{set: &s.versions})
+	s.loadVersion(&version{set: &s.versions}, nil)
 	d.storeCount.Add(1)
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
@@ -85,17 +85,20 @@ func (d *Directory) listVersionSets() []*versionSet {
 	return d.versionSets
 }
 
-// LoadStreams gives an unused Store the streams of its durable marker.
-func (s *Store) LoadStreams(streams []*storagepb.SegmentStream) error {
+// LoadManifest gives an unused Store the Manifest of its durable marker.
+func (s *Store) LoadManifest(manifest Manifest) error {
+	if err := checkTail(manifest.Tail); err != nil {
+		return err
+	}
 	loaded := &version{set: &s.versions}
-	for _, described := range streams {
+	for _, described := range manifest.Streams {
 		index := slices.IndexFunc(fixedSpaces[:], func(space keySpace) bool { return bytes.Equal(space.prefix, described.Prefix) })
 		if index < 0 || len(described.Files) == 0 {
 			return fmt.Errorf("%w: segment stream %q is unknown or has no file", disk.ErrCorrupt, described.Prefix)
 		}
 		loaded.streams[index] = described
 	}
-	s.loadVersion(loaded).MarkDurable()
+	s.loadVersion(loaded, manifest.Tail).MarkDurable()
 	return nil
 }
 

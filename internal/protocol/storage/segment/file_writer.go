@@ -18,8 +18,9 @@ const (
 	// writeBytes is the size of one write, which stays in the processor's cache until the kernel has copied it.
 	writeBytes = 128 << 10
 	// fileShareOfStream is the inverse of the share of a stream's bytes that may outlive their deletion.
-	fileShareOfStream = 8
-	prefetchDistance  = 4
+	fileShareOfStream  = 8
+	prefetchDistance   = 4
+	maxPrefetchedBytes = 256
 )
 
 var (
@@ -147,7 +148,8 @@ func (w *fileWriter) encodeBlock(source *memtable, indexes []uint32, kind stream
 		if kind == kindDedup {
 			if recordCount+prefetchDistance < len(indexes) {
 				upcoming := &source.records[indexes[recordCount+prefetchDistance]]
-				prefetch.LoadSlice(source.getKey(upcoming)[:min(upcoming.keyBytes+upcoming.valueBytes, 256)])
+				prefetch.LoadSlice(source.getKey(upcoming))
+				prefetch.LoadSlice(source.getValue(upcoming)[:min(upcoming.valueBytes, maxPrefetchedBytes)])
 			}
 			w.keyHashes = append(w.keyHashes, xxhash.Sum64(key))
 		}

@@ -14,7 +14,6 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/loop/simloop"
 	"github.com/nivara-health/quorate/internal/protocol/storage/disk"
 	"github.com/nivara-health/quorate/internal/protocol/storage/simdisk"
-	"github.com/nivara-health/quorate/internal/protocol/storage/storagepb"
 )
 
 var keySpaceEnd = []byte{0xFF}
@@ -136,7 +135,7 @@ func (f *failingFile) Close() error {
 // storedMarker is what the engine holds atomically, with the content that is expected of it.
 type storedMarker struct {
 	checkpoint     *Checkpoint
-	streams        []*storagepb.SegmentStream
+	manifest       Manifest
 	rows, expected *kvtest.Store
 }
 
@@ -171,7 +170,7 @@ func (f *fixture) openStore(marker *storedMarker) error {
 		OnFault: func(err error) { f.fault = errors.Join(f.fault, err) },
 	})
 	f.store = f.directory.NewStore(&f.rows)
-	require.NoError(f.t, f.store.LoadStreams(marker.streams))
+	require.NoError(f.t, f.store.LoadManifest(marker.manifest))
 	marker.checkpoint = f.store.lastCheckpoint
 	return f.directory.Reconcile()
 }
@@ -192,7 +191,11 @@ func (f *fixture) runTasks() {
 func (f *fixture) setValue(key, value []byte) {
 	f.expected.Set(key, value)
 	key, value = bytes.Clone(key), bytes.Clone(value)
-	f.store.Set(key, value)
+	if len(value)%3 == 1 {
+		f.store.SetShared(key, bytes.Clone(value))
+	} else {
+		f.store.Set(key, value)
+	}
 	clear(key)
 	clear(value)
 }
@@ -233,7 +236,7 @@ func (f *fixture) writeMarkers() {
 	for ; f.writtenCount < len(f.markers); f.writtenCount++ {
 		marker := f.markers[f.writtenCount]
 		var err error
-		if marker.streams, err = marker.checkpoint.WriteFiles(); err != nil || f.fault != nil {
+		if marker.manifest, err = marker.checkpoint.WriteFiles(); err != nil || f.fault != nil {
 			return
 		}
 	}

@@ -52,11 +52,11 @@ func (s *Store) maintainStreams() {
 		switch size := owner.recent.size; {
 		case owner.kind == kindDedup && !owner.canSeal() && size >= limits.MinFlushBytes:
 			// These records will all reach the Rows, and small steps delay no entry.
-			owner.drainRecent(s.committedEntry, false)
+			owner.drainRecent(s.committedEntry, false, retainNothing)
 		case size >= 2*limitBytes || size >= limitBytes && s.isAdopted:
 			stepFlushFullMemtable.Record()
 			if s.finishFlush() {
-				owner.drainRecent(s.committedEntry, owner.canSeal())
+				owner.drainRecent(s.committedEntry, owner.canSeal(), retainNothing)
 				s.beginFlush()
 			}
 		}

@@ -70,10 +70,10 @@ func (i *Import) finishStream() {
 	i.streamIndex = -1
 }
 
-// Finish returns the streams for the state marker, whose files are durable.
-func (i *Import) Finish() ([]*storagepb.SegmentStream, error) {
+// Finish returns the Manifest for the state marker, whose files are durable.
+func (i *Import) Finish() (Manifest, error) {
 	i.finishStream()
-	return listStreams(i.streams), i.err
+	return Manifest{Streams: listStreams(i.streams)}, i.err
 }
 
 // Abort removes the Import's files.

@@ -11,6 +11,8 @@ import (
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
+
+	"github.com/nivara-health/quorate/internal/library/prefetch"
 )
 
 const (
@@ -28,6 +30,9 @@ type record struct {
 	createdEntry, deletedEntry, replacedEntry uint64
 	// The key and then the value lie at offset of the chunk.
 	chunkNumber, offset, keyBytes, valueBytes uint32
+	// If isShared, the value is instead the one with sharedNumber.
+	sharedNumber uint32
+	isShared     bool
 }
 
 // isCurrent reports whether r decides the value of its key as of entry.
@@ -47,6 +52,9 @@ type memtable struct {
 	// chunks[0] has firstChunkNumber.
 	chunks           [][]byte
 	firstChunkNumber uint32
+	// sharedValues[0] has firstSharedNumber.
+	sharedValues      [][]byte
+	firstSharedNumber uint32
 	// slots is nil while the keys strictly ascend. Otherwise it is a hash table with linear probing, at most half full,
 	// and firstIndex is 0. A slot is 0, or has 32 bits of a key's hash above one more than its record's index.
 	slots []uint64
@@ -66,6 +74,9 @@ func (m *memtable) getKey(r *record) []byte {
 }
 
 func (m *memtable) getValue(r *record) []byte {
+	if r.isShared {
+		return m.sharedValues[r.sharedNumber-m.firstSharedNumber]
+	}
 	return m.chunks[r.chunkNumber-m.firstChunkNumber][r.offset+r.keyBytes:][:r.valueBytes:r.valueBytes]
 }
 
@@ -85,6 +96,10 @@ func hashKey(key []byte) uint32 { return uint32(xxhash.Sum64(key)) }
 // findRecord returns the record that decides the value of key as of entry, or nil.
 func (m *memtable) findRecord(position uint64, key []byte, entry uint64) *record {
 	if m.isEmpty() || position < m.minPosition || position > m.maxPosition {
+		if m.slots != nil {
+			// A new key is usually written at the end of its entry.
+			prefetch.LoadLine(&m.slots[hashKey(key)&uint32(len(m.slots)-1)])
+		}
 		return nil
 	}
 	if m.slots != nil {
@@ -194,6 +209,13 @@ func (m *memtable) addRecord(position uint64, key, value []byte, createdEntry, d
 	m.size += len(key) + len(value) + recordOverheadBytes
 }
 
+// shareLastValue gives value to the last record, which has none.
+func (m *memtable) shareLastValue(value []byte) {
+	last := &m.records[len(m.records)-1]
+	last.isShared, last.sharedNumber, last.valueBytes = true, m.firstSharedNumber+uint32(len(m.sharedValues)), uint32(len(value))
+	m.sharedValues, m.size = append(m.sharedValues, slices.Clip(value)), m.size+len(value)
+}
+
 // reserveBytes returns the last chunk, which has room for byteCount more bytes.
 func (m *memtable) reserveBytes(byteCount int) *[]byte {
 	if count := len(m.chunks); count == 0 || cap(m.chunks[count-1])-len(m.chunks[count-1]) < byteCount {
@@ -215,7 +237,9 @@ func (m *memtable) deleteRange(space *keySpace, keys keyRange, entry uint64) {
 func (m *memtable) rollBack(committedEntry uint64) {
 	for !m.isEmpty() && m.records[len(m.records)-1].createdEntry > committedEntry {
 		last := &m.records[len(m.records)-1]
-		m.size -= last.getSize()
+		if m.size -= last.getSize(); last.isShared {
+			m.sharedValues = slices.Delete(m.sharedValues, len(m.sharedValues)-1, len(m.sharedValues))
+		}
 		m.freeChunksFrom(int(last.chunkNumber-m.firstChunkNumber) + 1)
 		m.chunks[len(m.chunks)-1] = m.chunks[len(m.chunks)-1][:last.offset]
 		m.records = m.records[:len(m.records)-1]
@@ -247,9 +271,14 @@ func (m *memtable) releaseDeletedPrefix(committedEntry uint64) {
 	if m.slots != nil {
 		return
 	}
+	sharedCount := 0
 	for ; !m.isEmpty() && m.records[m.firstIndex].deletedEntry <= committedEntry; m.firstIndex++ {
-		m.size -= m.records[m.firstIndex].getSize()
+		r := &m.records[m.firstIndex]
+		if m.size -= r.getSize(); r.isShared {
+			sharedCount++
+		}
 	}
+	m.sharedValues, m.firstSharedNumber = slices.Delete(m.sharedValues, 0, sharedCount), m.firstSharedNumber+uint32(sharedCount)
 	freedCount := len(m.chunks)
 	if !m.isEmpty() {
 		freedCount = int(m.records[m.firstIndex].chunkNumber - m.firstChunkNumber)

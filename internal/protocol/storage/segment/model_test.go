@@ -155,8 +155,8 @@ func (r *modelRun) runDisruption() {
 		r.directory.EnableFiles()
 	case 1:
 		r.runOperations()
-		r.store.RestoreCheckpoint()
-		if r.resetRows(r.markers[len(r.markers)-1]); r.fault != nil {
+		r.resetRows(r.markers[len(r.markers)-1])
+		if r.store.RestoreCheckpoint(); r.fault != nil {
 			r.crash()
 		}
 	case 2:

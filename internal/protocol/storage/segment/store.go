@@ -92,8 +92,11 @@ func (s *Store) resetStreams(described *version) {
 }
 
 func getStreamKind(fixedIndex int) streamKind {
-	if fixedIndex == dedupStream {
+	switch fixedIndex {
+	case dedupStream:
 		return kindDedup
+	case entryStream, changeStream:
+		return kindBacklog
 	}
 	return kindLedger
 }
@@ -208,6 +211,17 @@ func (s *Store) Set(key, value []byte) {
 		}
 	}
 	owner.setValue(key, value, s.lastEntry)
+	s.uncheckedBytes += len(key) + len(value) + recordOverheadBytes
+}
+
+// SetShared is Set for a value that nobody ever modifies, which it need not copy.
+func (s *Store) SetShared(key, value []byte) {
+	owner := s.findStream(key)
+	if owner == nil || len(value) == 0 {
+		s.Set(key, value)
+		return
+	}
+	owner.setSharedValue(key, value, s.lastEntry)
 	s.uncheckedBytes += len(key) + len(value) + recordOverheadBytes
 }
 

@@ -21,11 +21,15 @@ type streamKind uint8
 const (
 	// kindLedger has large values, which are read by scans.
 	kindLedger streamKind = iota
+	// kindBacklog is kindLedger for records that are usually deleted within seconds.
+	kindBacklog
 	// kindDedup has small, similar values, which are read by key. Most keys that are read do not exist.
 	kindDedup
-	// kindQueue is deleted key by key, so it has no files: the records that outlive a flush move to the Rows.
+	// kindQueue is deleted key by key, mostly within seconds. It has no files: the records that remain move to the Rows.
 	kindQueue
 )
+
+func (k streamKind) isShortLived() bool { return k == kindBacklog || k == kindQueue }
 
 // deletedRange applies to the Rows and the sealed records, as of entry.
 type deletedRange struct {
@@ -41,6 +45,9 @@ type stream struct {
 	kind     streamKind
 	boundary uint64
 	recent   memtable
+
+	// The records from position checkpointedEnd on have not lived through a checkpoint.
+	checkpointedEnd uint64
 
 	late   memtable
 	ranges []deletedRange
@@ -143,6 +150,14 @@ func (s *stream) setValue(key, value []byte, entry uint64) {
 	} else if position < s.boundary {
 		m.addRecord(position, key, nil, entry, entry)
 	}
+}
+
+// setSharedValue keeps value, which must not be empty, without copying it.
+func (s *stream) setSharedValue(key, value []byte, entry uint64) {
+	position := s.getPosition(key)
+	m := s.selectMemtable(position)
+	m.addRecord(position, key, nil, entry, noEntry)
+	m.shareLastValue(value)
 }
 
 func (s *stream) deleteRange(keys keyRange, entry uint64) {

@@ -12,12 +12,12 @@ import (
 )
 
 var (
-	stepWriteLateRecord  = probe.NewStep("segment.write_late_record")
-	stepCopyForward      = probe.NewStep("segment.copy_forward")
-	stepCarryUncommitted = probe.NewStep("segment.carry_uncommitted_write")
+	stepWriteLateRecord = probe.NewStep("segment.write_late_record")
+	stepCopyForward     = probe.NewStep("segment.copy_forward")
+	stepCarryWrite      = probe.NewStep("segment.carry_write")
 )
 
-// carriedWrite is a write of an uncommitted entry in a memtable that is being replaced.
+// carriedWrite is a write that moves from a memtable to its successor.
 type carriedWrite struct {
 	key, value                 []byte
 	createdEntry, deletedEntry uint64
@@ -38,7 +38,7 @@ func appendUncommitted(writes []carriedWrite, m *memtable, committedEntry uint64
 func (s *stream) repeatWrites(writes []carriedWrite) {
 	slices.SortStableFunc(writes, func(left, right carriedWrite) int { return cmp.Compare(left.createdEntry, right.createdEntry) })
 	for _, write := range writes {
-		stepCarryUncommitted.Record()
+		stepCarryWrite.Record()
 		position := s.getPosition(write.key)
 		s.selectMemtable(position).addRecord(position, write.key, write.value, write.createdEntry, write.deletedEntry)
 	}
@@ -111,17 +111,26 @@ func (s *stream) visitSealed(keys keyRange, visit VisitFunc) {
 	s.directory.recordFault(ignoreStop(mergeScan(s.newSealedCursor(keys), true, func(VisitFunc) error { return nil }, visit)))
 }
 
-// drainRecent moves the boundary past the committed records of the recent memtable. With maySeal they may
+// retainNothing is above every position.
+const retainNothing = maxPosition + 1
+
+// drainRecent moves the boundary past the committed records of the recent memtable that are below retainedStart. With maySeal they may
 // become the frozen memtable, which must be nil. Otherwise they move to the Rows. It follows drainLateWrites.
-func (s *stream) drainRecent(committedEntry uint64, maySeal bool) {
+func (s *stream) drainRecent(committedEntry uint64, maySeal bool, retainedStart uint64) {
 	if s.recent.isEmpty() {
 		s.recent.release()
 		return
 	}
 	recent, oldBoundary, liveBytes := s.recent.takeRecords(), s.boundary, 0
+	var writes []carriedWrite
 	for index := recent.firstIndex; index < len(recent.records); index++ {
-		if r := &recent.records[index]; r.isLive(committedEntry) {
+		switch r := &recent.records[index]; {
+		case !r.isLive(committedEntry):
+		case r.position < retainedStart:
 			s.boundary, liveBytes = max(s.boundary, r.position+1), liveBytes+r.getSize()
+		default:
+			writes = append(writes, carriedWrite{recent.getKey(r), recent.getValue(r), r.createdEntry, r.deletedEntry})
+			r.deletedEntry = committedEntry
 		}
 	}
 	if maySeal && liveBytes >= s.directory.limits.MinFlushBytes {
@@ -138,7 +147,7 @@ func (s *stream) drainRecent(committedEntry uint64, maySeal bool) {
 	// The late memtable is rebuilt too, since the writes that it gains may precede its own.
 	late := s.late.takeRecords()
 	defer late.release()
-	s.repeatWrites(appendUncommitted(appendUncommitted(nil, late, committedEntry), recent, committedEntry))
+	s.repeatWrites(appendUncommitted(appendUncommitted(writes, late, committedEntry), recent, committedEntry))
 }
 
 func (s *stream) canSeal() bool { return s.kind != kindQueue && s.directory.areFilesEnabled.Load() }

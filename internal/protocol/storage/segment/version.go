@@ -122,10 +122,10 @@ func (s *versionSet) unpinVersion(v *version) {
 	}
 }
 
-func (s *versionSet) addCheckpoint(v *version) *Checkpoint {
+func (s *versionSet) addCheckpoint(v *version, tail []byte) *Checkpoint {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.checkpoints = append(s.checkpoints, &Checkpoint{version: v})
+	s.checkpoints = append(s.checkpoints, &Checkpoint{v, tail})
 	return s.checkpoints[len(s.checkpoints)-1]
 }
 

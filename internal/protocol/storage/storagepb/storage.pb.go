@@ -209,8 +209,10 @@ type StateMarker struct {
 	AppliedTerm  uint64 `protobuf:"varint,3,opt,name=applied_term,json=appliedTerm,proto3" json:"applied_term,omitempty"`
 	// From format version 2: the streams that have segment files.
 	SegmentStreams []*SegmentStream `protobuf:"bytes,10,rep,name=segment_streams,json=segmentStreams,proto3" json:"segment_streams,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// From format version 2: a block of the short-lived records that are neither rows nor in a file.
+	SegmentTail   []byte `protobuf:"bytes,11,opt,name=segment_tail,json=segmentTail,proto3" json:"segment_tail,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StateMarker) Reset() {
@@ -267,6 +269,13 @@ func (x *StateMarker) GetAppliedTerm() uint64 {
 func (x *StateMarker) GetSegmentStreams() []*SegmentStream {
 	if x != nil {
 		return x.SegmentStreams
+	}
+	return nil
+}
+
+func (x *StateMarker) GetSegmentTail() []byte {
+	if x != nil {
+		return x.SegmentTail
 	}
 	return nil
 }
@@ -436,7 +445,7 @@ const file_internal_protocol_storage_storagepb_storage_proto_rawDesc = "" +
 	"\x0eBASE_UNCHANGED\x10\x00\x12\x12\n" +
 	"\x0eBASE_COMPACTED\x10\x01\x12\x0e\n" +
 	"\n" +
-	"BASE_RESET\x10\x02\"\xc1\x01\n" +
+	"BASE_RESET\x10\x02\"\xe4\x01\n" +
 	"\vStateMarker\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\rR\n" +
@@ -444,7 +453,8 @@ const file_internal_protocol_storage_storagepb_storage_proto_rawDesc = "" +
 	"\rapplied_index\x18\x02 \x01(\x04R\fappliedIndex\x12!\n" +
 	"\fapplied_term\x18\x03 \x01(\x04R\vappliedTerm\x12J\n" +
 	"\x0fsegment_streams\x18\n" +
-	" \x03(\v2!.quorate.storage.v1.SegmentStreamR\x0esegmentStreams\"t\n" +
+	" \x03(\v2!.quorate.storage.v1.SegmentStreamR\x0esegmentStreams\x12!\n" +
+	"\fsegment_tail\x18\v \x01(\fR\vsegmentTail\"t\n" +
 	"\rSegmentStream\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x14\n" +
 	"\x05floor\x18\x02 \x01(\fR\x05floor\x125\n" +

@@ -66,6 +66,11 @@ func (m *StateMarker) CloneVT() *StateMarker {
 		}
 		r.SegmentStreams = tmpContainer
 	}
+	if rhs := m.SegmentTail; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.SegmentTail = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -255,6 +260,13 @@ func (m *StateMarker) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.SegmentTail) > 0 {
+		i -= len(m.SegmentTail)
+		copy(dAtA[i:], m.SegmentTail)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SegmentTail)))
+		i--
+		dAtA[i] = 0x5a
 	}
 	if len(m.SegmentStreams) > 0 {
 		for iNdEx := len(m.SegmentStreams) - 1; iNdEx >= 0; iNdEx-- {
@@ -469,6 +481,10 @@ func (m *StateMarker) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	l = len(m.SegmentTail)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -917,6 +933,40 @@ func (m *StateMarker) UnmarshalVT(dAtA []byte) error {
 			m.SegmentStreams = append(m.SegmentStreams, &SegmentStream{})
 			if err := m.SegmentStreams[len(m.SegmentStreams)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
+			}
+			iNdEx = postIndex
+		case 11:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SegmentTail", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SegmentTail = append(m.SegmentTail[:0], dAtA[iNdEx:postIndex]...)
+			if m.SegmentTail == nil {
+				m.SegmentTail = []byte{}
 			}
 			iNdEx = postIndex
 		default:
@@ -1614,6 +1664,37 @@ func (m *StateMarker) UnmarshalVTUnsafe(dAtA []byte) error {
 			if err := m.SegmentStreams[len(m.SegmentStreams)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 11:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SegmentTail", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SegmentTail = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
