@@ -24,6 +24,11 @@ The answer waits for two more commits. No timing was measured.
 - A client's retries during an outage each leave a record, so recovery actions have their own reserve in the spool.
 - A partition with a full archive backlog refused the record's leaf, which would now have refused a backup during an archive outage. It admits the leaf.
 
+## Independent test
+
+On three real nodes, all seven acknowledged token creations were listed after one node's kill. With two nodes dead, a revocation and ten refused attempts were spooled on the third;
+they were listed, each with a leaf, after its kill and a restart of all. Expired markers waited, `cluster bootstrap` on two of three nodes founded the cluster, the third joined later unaided, and a repeat was refused.
+
 ## Limit
 
 The record of a recovery action or of an unacknowledged action is lost if its node is destroyed before the outage ends. No quorum existed that could have stored it.

@@ -36,6 +36,20 @@ which is no different from that replica having stamped an entry.
 
 Queries that arrived before one clock reading share it. Otherwise each response of a burst would have its own token, which the stream could not elide.
 
+## An attempt to order all strong reads
+
+Two strong reads of different partitions, without a token, share no replica and no message. The second can have the later time only if the first waits until every clock has passed its own, or both ask one source.
+
+| Option | Result |
+|---|---|
+| Hold each strong answer for 500 ms | Built in the partition harness. With a skew of 200 ms the second read no longer ran 199.6 ms early, but a read took 500.4 ms of simulated time instead of 0.4 ms. |
+| Ask one group for the time | Not built. That is a second strong read, before the first: 0.62 to 0.72 ms each on three loaded local nodes (3,000 in a row, three runs), and a round trip between regions elsewhere. Commands would have to ask too, and that group's outage would stop every partition. |
+| Wait only for the measured skew | Not built. A clock may step by up to 250 ms between two measurements and stay trusted. |
+| One floor for all replicas of a node | Not built. It orders only partitions whose leaders share a node. |
+
+None was kept. The guarantee names what is ordered. A caller that needs more passes the first answer's session token, as one client does unaided.
+`TestKnownBugStrongReadOfAnotherPartitionCanHaveAnEarlierTime` is the expected failure.
+
 ## Limits
 
 - Requests to different partitions that share no session can still differ by the skew. Only the 500 ms wait, or a central clock, would order them.

@@ -11,4 +11,9 @@ There they must refuse the token. They do not know which token it is, so they re
 confirmed a revocation as complete, the two still had a lease without the revocation 90 s later. It was discarded. Confirming a revocation only with a majority of every partition
 would make that answer true, but such nodes would still accept the token for as long as they are cut off, against the promised 30 s.
 
+**Tried again,** with both halves: a majority of any partition's replicas renews the lease, and a revocation is confirmed only by a majority of every group. The expected failure passes, and a confirmation is true.
+But a revocation that three of five nodes have, among them the control group's majority, is then no longer confirmed (`TestDistributionIsConfirmedOnlyByMoreThanHalfOfTheNodes`), and two nodes of five keep their lease alone.
+In a large cluster, any three cut-off nodes that share a partition would accept a revoked token without end. Logging revocations in each partition has the same two properties, since a cut-off partition cannot log one.
+The stall needs most of the cluster dead, and the leak would need three nodes cut off, so it was discarded.
+
 **Test:** `TestKnownBugPartitionWithAMajorityLosesItsTokenLease` in `internal/protocol/node` is the expected failure.
