@@ -49,6 +49,7 @@ At first every lost decision was only listed. Each of these cases can then pay t
 | **A restriction is an open record until the cluster shows its remedy** | Chosen. It reuses the open state, so the log gets no new step. |
 
 A deployment is compared with the partitions' active versions. The catalog names a version before the partitions run it, and a handler could run in that interval.
+Settings need an acknowledgement. My first version closed their record once the matching node's config had the gateway; a leader that was not yet restarted would then have had no hold for it.
 The leader logs the intent's body with `resolve applied`, since the lost segments have the command but not the intent.
 
 Below protocol 4 this build acknowledged a decision at its commit and wrote no record, so a restore could lose it without a trace. It now waits for the partition's own segment.

@@ -11,7 +11,7 @@
 | `stale_listing_reports_gap` | The nodes never become ready on such storage | `TestLocationWithStaleListingsIsRefused` |
 | `renewal_reprices_previous_year` | It calls `update_member` | `TestDecemberClaimAfterARenewalUsesItsOwnPlan` |
 | `query_starves_send` | Not yet fixed at that commit: 9.4 s | `TestSendCommitsWhileAQueryPollsItsEntities` came later. This run did not repeat the script. |
-| `full_action_spool` | Its 10,000 invalid requests without a control group took over 600 s, probably since each now waits for its record's replication. Not confirmed. | `TestFullActionSpoolKeepsAReserveForAdministrators` covers only the reserve |
+| `full_action_spool` | Its 10,000 invalid requests without a control group took over 600 s, since each waited for its record's replication. That is fixed, and the script passes in 58 s. | `TestFailedActionDoesNotWaitForItsRecordInAnOutage` |
 | `gateway_added_after_cold_start`, `case_variant_after_rollback`, `revoked_token_after_split` | They also failed at 9722a29: two defeated set-ups and a limit | |
 
 A script that only bounds what the bank pays, such as `lost_reissue`, can now pass because nobody releases its hold.

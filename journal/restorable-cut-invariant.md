@@ -58,5 +58,4 @@ A round took 28 to 41 s, including its load and its checks. Output commit does n
 ## The models and the code
 
 `models/README.md` names the code of each safeguard; none is missing. The fence model counts a pause as acknowledged only after the predecessors' leases have ended.
-The code refuses a decline or a resend until then, but accepts a pause. A restored cluster starts 11 s after its marker, and the lease lasts 16 s.
-So, by reading, an original that is cut off from the archive and from the restored nodes can send intents of the cut for up to 5 s after such a pause. None is paid twice.
+The code at first accepted a pause up to 5 s earlier, and now [holds the answer](stable-decisions.md) until then.

@@ -5,6 +5,7 @@ package matching
 // Merely listing such decisions let a release pay twice; see journal/manual-hold.md.
 
 import (
+	"cmp"
 	"encoding/hex"
 	"encoding/json"
 	"fmt"
@@ -66,7 +67,8 @@ func (p *pass) findRemedy(decision *decisionRecord, payment *candidate) string {
 	case actionDeploy:
 		return p.findDeploymentRemedy(&decision.LostDecision)
 	case actionChangeSettings:
-		return p.findSettingsRemedy(&decision.LostDecision)
+		// This node's config does not show that the others have been corrected, so an open record stays open.
+		return cmp.Or(decision.record.Detail, p.findSettingsRemedy(&decision.LostDecision))
 	case actionPause:
 		isPaused := func(outbox *wire.OutboxState) bool { return outbox.Gateway == decision.Gateway && outbox.Paused }
 		if !slices.ContainsFunc(p.outboxes, func(outboxes []*wire.OutboxState) bool { return !slices.ContainsFunc(outboxes, isPaused) }) {
@@ -113,10 +115,10 @@ func (p *pass) findSettingsRemedy(decision *ledger.LostDecision) string {
 	index := slices.IndexFunc(gateways, func(gateway config.Gateway) bool { return gateway.Name == decision.Gateway })
 	switch retention := time.Duration(decision.KeyRetentionNanos); {
 	case index < 0:
-		return fmt.Sprintf("lost history may have paid through gateway %q; add it to every node's config and restart them, "+
-			"so that it is matched too, or acknowledge this if it paid nothing", decision.Gateway)
+		return fmt.Sprintf("lost history may have paid through gateway %q; unless it paid nothing, add it to every node's config "+
+			"and restart them, so that it is matched too; then acknowledge this", decision.Gateway)
 	case retention > 0 && retention < time.Duration(gateways[index].KeyRetention):
-		return fmt.Sprintf("lost history has lowered key_retention to %v; repeat that in every node's config, or acknowledge this", retention)
+		return fmt.Sprintf("lost history has lowered key_retention to %v; repeat that in every node's config and restart them; then acknowledge this", retention)
 	}
 	return ""
 }

@@ -110,6 +110,10 @@ func TestReleaseWaitsForAGatewayThatOnlyLostHistoryHad(t *testing.T) {
 	c := loseHistoryAtSecondGateway(t, func(c matchedCluster) { c.call(c.newCommand("emit:a/1:claim", "a/1")) })
 	require.Equal(t, 1, c.countPayments())
 	c.requireBlockedRelease("change_settings:second", `may have paid through gateway "second"`)
+
+	// One node's config does not show that every possible leader has the gateway, and so holds its payments.
+	c.config.Gateways = c.config.Gateways[:2]
+	c.requireBlockedRelease("change_settings:second", "then acknowledge this")
 }
 
 func TestKeyThatLostHistoryResolvedAtAnotherGatewayIsNotSent(t *testing.T) {
