@@ -51,6 +51,7 @@ the [manual](../README.md#documentation) describes the present. "Reverted" marks
 - [key-scope](key-scope.md): Key scopes, and answers that settle
 - [answer-attribution](answer-attribution.md): Which call a gateway's answer belongs to
 - [failing-intents](failing-intents.md): Intents that fail by themselves
+- [single-gateway-calls](single-gateway-calls.md): Single gateway calls
 - [bulk-gateway-calls](bulk-gateway-calls.md): Bulk gateway calls
 - [payout-results](payout-results.md): Applying payout results
 

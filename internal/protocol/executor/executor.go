@@ -96,10 +96,15 @@ func (d *Dispatcher) NewExecutor(applyLoop loop.Loop, outbox Outbox) *Executor {
 
 // Notify reports that the outbox or the confirmed tree size may have changed.
 func (e *Executor) Notify() {
-	// New intents of a gateway with bulk calls would wait anyway, so they are loaded together, by the flush at the latest.
-	isUrgent := func(w *window) bool { return w.limiter.bulkSender == nil || len(w.unsent) > 0 }
-	if !e.isFlushScheduled.Load() || e.loop.GetElapsed()-e.now.elapsed >= bulkInterval ||
-		slices.ContainsFunc(e.orderedWindows, isUrgent) {
+	now := e.loop.GetElapsed()
+	isUrgent := func(w *window) bool {
+		if w.awaitsPacer {
+			return now/pacingStep != e.now.elapsed/pacingStep
+		}
+		// New intents of a gateway with bulk calls would wait anyway, so they are loaded together, by the flush at the latest.
+		return w.limiter.bulkSender == nil || len(w.unsent) > 0 || !e.isFlushScheduled.Load() || now-e.now.elapsed >= bulkInterval
+	}
+	if len(e.orderedWindows) == 0 || slices.ContainsFunc(e.orderedWindows, isUrgent) {
 		e.scheduleRun()
 	}
 }

@@ -13,7 +13,7 @@ const (
 	// are maxResultBatch. Replicas apply a batch with warm caches; a larger one would delay the entry's commands.
 	resultDelay    = 5 * time.Millisecond
 	resultInterval = 50 * time.Millisecond
-	maxResultBatch = 64
+	maxResultBatch = wire.MaxBatchResultCount
 )
 
 // resultQueue holds an executor's results until it proposes them.

@@ -45,6 +45,8 @@ type window struct {
 	// unsent is in sequence order, and this executor has made no call for them.
 	unsent []*delivery
 	pacer  sendPacer
+	// awaitsPacer is true if the latest run left the oldest of unsent waiting for the next pacingStep.
+	awaitsPacer bool
 	// authorized were not found by a look-up, and must be sent soon.
 	authorized []*delivery
 	// retries wait for their backoff, and then move to due.
@@ -115,7 +117,7 @@ func (w *window) startCalls(state *wire.OutboxState) {
 		AreSettingsStable: isScopeRecorded && stable.GetSettingsChangedUnixNanos() == state.SettingsChangedUnixNanos,
 		HasLease:          hasWork && e.hasSendLease() && e.isClockTrusted(),
 	}
-	if !w.gate.IsOpen() {
+	if w.awaitsPacer = false; !w.gate.IsOpen() {
 		if w.hasBacklog {
 			w.limiter.acquirePermits(&w.consumer, 0, 0, 0)
 		}
@@ -135,6 +137,7 @@ func (w *window) startCalls(state *wire.OutboxState) {
 		w.startCall(w.popDelivery(&dueCount, &unsentCount))
 	}
 	w.extendReservation(state, sendLimit)
+	w.awaitsPacer = len(w.unsent) > 0 && w.unsent[0].sequence <= w.stableSequence && !w.pacer.isDue(w.unsent[0].unusedTime.elapsed, e.now.elapsed)
 	if permitCount > 0 && len(w.unsent) < readAheadCount/2 && w.nextSequence <= state.LastSequence {
 		e.scheduleRun()
 	}

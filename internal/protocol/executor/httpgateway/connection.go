@@ -131,6 +131,9 @@ type worker struct {
 	client   *Client
 	endpoint *endpoint
 	jobs     chan job
+	// Client.mutex guards idleTime, which is when w last became idle, and idleTimer, which is set while it is.
+	idleTime  time.Time
+	idleTimer *time.Timer
 
 	// connection is socket, or a TLS connection over it.
 	connection net.Conn
@@ -144,6 +147,7 @@ type worker struct {
 	reader        *bufio.Reader
 	request       []byte
 	lineBuffer    []byte
+	reuse         connectionReuse
 }
 
 // prepareCall leaves w with a connection, unless next must not be sent.
@@ -158,18 +162,25 @@ func (w *worker) prepareCall(ctx context.Context, next *job) error {
 	return nil
 }
 
+// makeCall returns errConnectionNotIdle as Reply.Err if next needs another connection.
 func (w *worker) makeCall(ctx context.Context, next *job) executor.Reply {
 	if err := w.prepareCall(ctx, next); err != nil {
 		return executor.Reply{NotSent: true, Err: err}
 	}
 	w.request = w.endpoint.appendRequest(w.request[:0], &next.call)
-	if next.call.IsSendLeaseExpired(w.client.GetUnixNanos()) {
-		return executor.Reply{NotSent: true, Err: executor.ErrSendLeaseExpired}
-	}
 	// A write after the deadline fails, so a call that a pause has delayed is not transmitted.
 	err := w.connection.SetDeadline(next.deadline)
-	if err == nil {
-		err = w.writeRequest()
+	switch {
+	case err != nil:
+		defer w.closeConnection()
+		return executor.Reply{NotSent: true, Err: err}
+	case next.mustDial:
+		err = w.writeRequest(&next.call)
+	default:
+		err = w.writeIfIdle(&next.call)
+	}
+	if errors.Is(err, executor.ErrSendLeaseExpired) || errors.Is(err, errConnectionNotIdle) {
+		return executor.Reply{NotSent: true, Err: err}
 	}
 	var reply executor.Reply
 	if err == nil {
@@ -184,7 +195,10 @@ func (w *worker) makeCall(ctx context.Context, next *job) executor.Reply {
 }
 
 // writeRequest returns the server's refusal of the certificate if the reset that follows it has interrupted the write.
-func (w *worker) writeRequest() error {
+func (w *worker) writeRequest(call *executor.Call) error {
+	if call.IsSendLeaseExpired(w.client.GetUnixNanos()) {
+		return executor.ErrSendLeaseExpired
+	}
 	_, err := w.connection.Write(w.request)
 	if err != nil && w.responseCount == 0 {
 		w.socket.isPolling, w.limitedReader.N = true, maxResponseBytes
@@ -254,7 +268,7 @@ func (w *worker) readReply(next *job) (executor.Reply, error) {
 	if receiveLines := next.call.ReceiveLines; receiveLines != nil && reply.Status == http.StatusOK {
 		err = w.readLines(response.Body, receiveLines)
 	} else {
-		reply.Body, err = io.ReadAll(response.Body)
+		reply.Body, err = readBody(response)
 	}
 	if err != nil {
 		return executor.Reply{}, redactReadError(err)
@@ -263,6 +277,17 @@ func (w *worker) readReply(next *job) (executor.Reply, error) {
 		w.discardConnection()
 	}
 	return reply, nil
+}
+
+// readBody allocates a short body of a stated length once.
+func readBody(response *http.Response) ([]byte, error) {
+	const maxPreallocatedBytes = 4 << 10
+	if response.ContentLength <= 0 || response.ContentLength > maxPreallocatedBytes || response.Body == http.NoBody {
+		return io.ReadAll(response.Body)
+	}
+	body := make([]byte, response.ContentLength)
+	_, err := io.ReadFull(response.Body, body)
+	return body, err
 }
 
 // certificateAlerts are the TLS alerts from bad_certificate to certificate_unknown, unknown_ca and certificate_required.

@@ -2,6 +2,7 @@ package httpgateway
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 )
@@ -82,37 +83,36 @@ func (w *worker) finishDial() {
 // runJobs serves calls until the worker has no connection, has been idle for idleTimeout, or the client closes.
 func (w *worker) runJobs() {
 	defer w.exitPool()
-	// A context of its own keeps the workers from contending for one channel's lock.
-	ctx, cancel := context.WithCancel(w.client.ctx)
-	defer cancel()
-	timer := time.NewTimer(idleTimeout)
-	defer timer.Stop()
-	for {
-		select {
-		case next := <-w.jobs:
-			if !next.mustDial && !w.isConnectionIdle() {
-				w.returnJob(next)
-				return
-			}
-			reply := w.makeCall(ctx, &next)
-			if w.connection == nil {
-				next.done(reply)
-				return
-			}
-			w.client.mutex.Lock()
-			w.endpoint.idle = append(w.endpoint.idle, w)
-			w.client.dispatchJobs(w.endpoint)
-			w.client.mutex.Unlock()
-			next.done(reply)
-			timer.Reset(idleTimeout)
-			continue
-		case <-timer.C:
-		case <-ctx.Done():
-		}
-		if w.leavePool() {
+	// A select on a timer and on the context would cost each call as much as parsing its response.
+	defer context.AfterFunc(w.client.ctx, w.leavePoolIfExpired)()
+	var next job
+	for next = range w.jobs {
+		reply := w.makeCall(w.client.ctx, &next)
+		if errors.Is(reply.Err, errConnectionNotIdle) {
+			w.returnJob(next)
 			return
 		}
+		isIdle := w.connection != nil && w.enterPool()
+		if next.done(reply); !isIdle {
+			return
+		}
+		next = job{}
 	}
+}
+
+// enterPool makes w idle, unless the client has closed.
+func (w *worker) enterPool() bool {
+	w.client.mutex.Lock()
+	defer w.client.mutex.Unlock()
+	if w.client.ctx.Err() != nil {
+		return false
+	}
+	if w.idleTime = time.Now(); w.idleTimer == nil {
+		w.idleTimer = time.AfterFunc(idleTimeout, w.leavePoolIfExpired)
+	}
+	w.endpoint.idle = append(w.endpoint.idle, w)
+	w.client.dispatchJobs(w.endpoint)
+	return true
 }
 
 // returnJob makes next, of which nothing was sent, the oldest waiting job. exitPool must follow.
@@ -127,17 +127,31 @@ func (w *worker) exitPool() {
 	w.closeConnection()
 	w.client.mutex.Lock()
 	defer w.client.mutex.Unlock()
+	w.stopIdleTimer()
 	w.endpoint.workerCount--
 	w.client.dispatchJobs(w.endpoint)
 }
 
-// leavePool returns false if the worker has already been assigned a job.
-func (w *worker) leavePool() bool {
+// leavePoolIfExpired ends w if it is idle, and has been for idleTimeout or its client has closed. Otherwise it checks again later.
+func (w *worker) leavePoolIfExpired() {
 	w.client.mutex.Lock()
 	defer w.client.mutex.Unlock()
-	index := slices.Index(w.endpoint.idle, w)
-	if index >= 0 {
+	index, remaining := slices.Index(w.endpoint.idle, w), idleTimeout-time.Since(w.idleTime)
+	switch {
+	case index < 0:
+		w.stopIdleTimer() // The next enterPool starts another.
+	case remaining > 0 && w.client.ctx.Err() == nil:
+		w.idleTimer.Reset(remaining)
+	default:
 		w.endpoint.idle = slices.Delete(w.endpoint.idle, index, index+1)
+		close(w.jobs)
 	}
-	return index >= 0
+}
+
+// stopIdleTimer requires Client.mutex.
+func (w *worker) stopIdleTimer() {
+	if w.idleTimer != nil {
+		w.idleTimer.Stop()
+		w.idleTimer = nil
+	}
 }

@@ -5,10 +5,13 @@ package httpgateway
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"os"
 	"syscall"
+
+	"github.com/nivara-health/quorate/internal/protocol/executor"
 )
 
 // pollableSocket is a TCP connection that can be read without blocking. An expired
@@ -66,4 +69,40 @@ func (w *worker) isConnectionIdle() bool {
 	_, err := w.reader.Peek(1)
 	w.socket.isPolling = false
 	return errors.Is(err, os.ErrDeadlineExceeded)
+}
+
+var errConnectionNotIdle = errors.New("the idle connection was closed or has received data")
+
+// connectionReuse is the state of writeIfIdle.
+type connectionReuse struct {
+	// call is nil once it has been written or refused, with the result err.
+	call *executor.Call
+	err  error
+	// runStep is worker.runReuseStep, which is allocated once.
+	runStep func(descriptor uintptr) bool
+}
+
+// writeIfIdle writes the request to a used connection, and waits until that is readable. Both happen within one read of the
+// runtime's poller, so the check for idleness is also the read that precedes the wait. That saves one of four system calls.
+func (w *worker) writeIfIdle(call *executor.Call) error {
+	if w.reuse.runStep == nil {
+		w.reuse.runStep = w.runReuseStep
+	}
+	w.reuse.call, w.reuse.err = call, errConnectionNotIdle
+	if err := w.socket.raw.Read(w.reuse.runStep); err != nil && w.reuse.err == nil {
+		return fmt.Errorf("read response: %w", err)
+	}
+	return w.reuse.err
+}
+
+// runReuseStep returns false to wait for the response.
+func (w *worker) runReuseStep(uintptr) (isDone bool) {
+	call := w.reuse.call
+	if call == nil {
+		return true
+	}
+	if w.reuse.call = nil; w.isConnectionIdle() {
+		w.reuse.err = w.writeRequest(call)
+	}
+	return w.reuse.err != nil
 }
