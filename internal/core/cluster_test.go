@@ -105,6 +105,7 @@ func (c *testCluster) applyEntry(id group.ID, entry group.Entry) []state.Result 
 	partition.log = append(partition.log, entry)
 	applied, err := partition.Apply(entry)
 	require.NoError(c.t, err)
+	require.NoError(c.t, partition.checkInvariants(partition.store))
 	for _, completion := range applied.Completions {
 		require.NotContains(c.t, partition.completions, completion.Attempt, "attempt ended twice")
 		partition.completions[completion.Attempt] = completion.Result
