@@ -31,6 +31,8 @@ type testCluster struct {
 	lastSerial uint64
 	// protocolVersion is written into each entry.
 	protocolVersion uint32
+	// checksInvariants makes each entry read the whole store.
+	checksInvariants bool
 }
 
 type testPartition struct {
@@ -105,7 +107,9 @@ func (c *testCluster) applyEntry(id group.ID, entry group.Entry) []state.Result 
 	partition.log = append(partition.log, entry)
 	applied, err := partition.Apply(entry)
 	require.NoError(c.t, err)
-	require.NoError(c.t, partition.checkInvariants(partition.store))
+	if c.checksInvariants {
+		require.NoError(c.t, partition.checkInvariants(partition.store))
+	}
 	for _, completion := range applied.Completions {
 		require.NotContains(c.t, partition.completions, completion.Attempt, "attempt ended twice")
 		partition.completions[completion.Attempt] = completion.Result

@@ -127,6 +127,7 @@ func (s *transcript) startCluster(t *testing.T, step *datadriven.TestData) {
 		partitions = append(partitions, group.ID(number))
 	}
 	s.testCluster, s.commands = newTestClusterAtVersion(t, uint32(protocolVersion), partitions...), nil
+	s.checksInvariants = true
 	s.deployChanged("v2", 2, addTargets)
 }
 

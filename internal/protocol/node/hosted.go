@@ -66,6 +66,7 @@ func (n *Node) createPartition(id group.ID, applyLoop loop.Loop, state *storage.
 		GetPeerDedupRetention: n.gossiper.GetPeerRetention,
 		Exports:               n.createExportSource(state, owner), FeedPageBytes: n.config.SnapshotChunkBytes, Memory: state.GetMemoryCharge(),
 		Ticker: n.ticker, Ranking: &n.ranking, CountReplicas: n.directory.CountPartitionReplicas, ProcessorCount: n.config.ProcessorCount, Workers: n.config.Workers,
+		OnEntry:            n.config.OnEntry,
 		GetProtocolVersion: n.GetProtocolVersion, Signer: n.config.Signer, GetLeader: n.GetLeader, NewExecutor: n.dispatcher.NewExecutor, OnFault: n.config.OnFault, Logger: n.config.Logger,
 	})
 }

@@ -84,6 +84,8 @@ type Config struct {
 	ReadCPUShares func() (busyShare, processShare float64)
 	// LoadSettleCount is that of control.Config.
 	LoadSettleCount int
+	// OnEntry is that of partition.Config.
+	OnEntry func(*core.Machine, kv.Store)
 	// WrapState lets a fault test intercept the store of each partition.
 	WrapState func(group.ID, kv.Store) kv.Store
 	Archive   *checkpoint.Archive

@@ -134,6 +134,9 @@ func (p *Partition) Execute(entry group.Entry) (digest uint64, err error) {
 	if err = cmp.Or(err, p.checkSoleVoter()); err != nil {
 		return 0, p.dropMachineOnError(err)
 	}
+	if p.config.OnEntry != nil {
+		p.config.OnEntry(p.machine, p.config.Store)
+	}
 	digest = p.machine.GetOutputDigest()
 	if len(entry.Data) > 0 {
 		p.lastEntryTime = p.loop.GetElapsed()

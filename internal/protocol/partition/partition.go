@@ -93,6 +93,8 @@ type Config struct {
 	FeedPageBytes int
 	// Signer is the node's key. Without one, the replica signs nothing and serves no proof.
 	Signer *audit.Signer
+	// OnEntry, if set, lets a simulation inspect the machine and Store after each executed entry.
+	OnEntry func(*core.Machine, kv.Store)
 	// OnFault reports a fault of the host that occurred outside Apply.
 	OnFault func(error)
 	Logger  *slog.Logger

@@ -182,7 +182,7 @@ func (m *machine) startProcess() {
 			GatewayClient: m.createGatewayClient(),
 			Create:        !m.isCreated, OnCreated: func() { m.isCreated = true }, OnFault: reportFault,
 			GetUptime: s.GetElapsed, SavedClockBaseline: m.clockBaseline, SaveClockBaseline: func(baseline int64) { m.clockBaseline = baseline },
-			SnapshotChunkBytes: 4 << 10, Archive: s.archive.newClient(), WrapOutbox: m.wrapOutbox,
+			SnapshotChunkBytes: 4 << 10, Archive: s.archive.newClient(), WrapOutbox: m.wrapOutbox, OnEntry: m.verifyInvariants,
 			Workers: serialWorkers(m.id % 2 * 2), ReadCPUShares: m.readCPUShares, LoadSettleCount: loadSettleCount,
 		})
 	}
