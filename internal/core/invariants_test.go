@@ -70,6 +70,8 @@ func TestEachInvariantCanFail(t *testing.T) {
 	for expected, damage := range map[string]func(*storeEditor){
 		"stored tree size is":             editMetadata(func(m *corepb.Metadata) { m.TreeSize++ }),
 		"dedup_record_count is 1":         deleteFirst(state.DedupPrefix),
+		"period_dedup_record_count is":    editMetadata(func(m *corepb.Metadata) { m.PeriodDedupRecordCount++ }),
+		"expected 2 to 2":                 copyFirst(state.DedupPrefix, -1, '9'),
 		"is in a collected interval":      copyFirst(state.DedupPrefix, 1, 0),
 		"above the floor have been":       editMetadata(func(m *corepb.Metadata) { m.FloorUnixNanos = 1 }),
 		"two holds lock account:a/2":      copyFirst(state.HoldPrefix, -1, 9),

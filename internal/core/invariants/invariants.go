@@ -80,7 +80,15 @@ func (c *checker) checkDedupRecords() {
 			recordCount++
 		}
 	})
-	c.requireEqual("dedup_record_count", c.Status.DedupRecordCount, recordCount)
+	// The count of an ended period stays until the last of its records has expired.
+	periodRecordCount, counted := uint64(0), c.Status.DedupRecordCount
+	c.scanPrefix([]byte{state.DedupPeriodPrefix}, func(_, value []byte) {
+		storedCount, _ := binary.Uvarint(value)
+		periodRecordCount += storedCount
+	})
+	c.requireEqual("period_dedup_record_count", c.metadata.PeriodDedupRecordCount, periodRecordCount)
+	c.require(recordCount <= counted && counted <= recordCount+periodRecordCount,
+		"dedup_record_count is %d, expected %d to %d", counted, recordCount, recordCount+periodRecordCount)
 	c.require(c.metadata.CollectedUnixNanos <= c.metadata.FloorUnixNanos, "dedup records above the floor have been collected")
 }
 
