@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/nivara-health/quorate/client"
-	"github.com/nivara-health/quorate/internal/core"
+	"github.com/nivara-health/quorate/internal/core/sendqueue"
 )
 
 type statusCommand struct {
@@ -162,9 +162,9 @@ func describePartitionState(partition client.PartitionStatus) string {
 			state += fmt.Sprintf("; %d effects need an operator", count)
 		}
 	}
-	if byteCount := partition.Sends.QueuedBytes; byteCount >= core.MaxQueuedSendBytesForClients/2 {
+	if byteCount := partition.Sends.QueuedBytes; byteCount >= sendqueue.MaxQueuedSendBytesForClients/2 {
 		state += fmt.Sprintf("; sends and timers take %d MiB, and a module's commands are refused from %d MiB",
-			byteCount>>20, core.MaxQueuedSendBytesForClients>>20)
+			byteCount>>20, sendqueue.MaxQueuedSendBytesForClients>>20)
 	}
 	if count := partition.Sends.FailedCount; count > 0 {
 		state += fmt.Sprintf("; %d sends have failed", count)

@@ -2,6 +2,8 @@ package core
 
 import (
 	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/core/auditlog"
+	"github.com/nivara-health/quorate/internal/core/sendqueue"
 	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/audit"
 )
@@ -16,15 +18,15 @@ func (m *Machine) activateModule(activation *wire.ActivateModule) state.Result {
 	}
 	module := version.Manifest.Module
 	for _, affected := range m.modules.ListModuleAndCallers(module) {
-		expediteRetries(m.metadata, affected)
+		sendqueue.ExpediteRetries(m.metadata, affected)
 	}
-	m.ledger.appendLeaf(&leafInput{
-		kind:     audit.KindActivation,
-		codeHash: activation.CodeHash,
-		requestHash: m.scratch.Digester.AddString(module).AddUint64(activation.ControlEpoch).
+	m.ledger.AppendLeaf(&auditlog.LeafInput{
+		Kind:     audit.KindActivation,
+		CodeHash: activation.CodeHash,
+		RequestHash: m.scratch.Digester.AddString(module).AddUint64(activation.ControlEpoch).
 			AddUint64(activation.ControlIndex).Sum(),
-		seed:      m.entry.DeriveSeed(),
-		unixNanos: m.metadata.LogUnixNanos,
+		Seed:      m.entry.DeriveSeed(),
+		UnixNanos: m.metadata.LogUnixNanos,
 	})
 	return state.Result{}
 }

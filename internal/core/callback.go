@@ -6,10 +6,14 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/execution"
 	"github.com/nivara-health/quorate/internal/contract/kv"
 	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/core/auditlog"
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/core/holds"
+	"github.com/nivara-health/quorate/internal/core/losthistory"
 	"github.com/nivara-health/quorate/internal/core/modules"
+	"github.com/nivara-health/quorate/internal/core/outbox"
 	"github.com/nivara-health/quorate/internal/core/runner"
+	"github.com/nivara-health/quorate/internal/core/sendqueue"
 	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/audit"
 	"github.com/nivara-health/quorate/internal/library/placement"
@@ -33,8 +37,9 @@ type callbackRunner struct {
 	entry     *state.Entry
 	modules   *modules.Table
 	holds     *holds.Table
-	outboxes  *OutboxTable
-	sends     *SendQueue
+	outboxes  *outbox.Table
+	losses    *losthistory.Table
+	sends     *sendqueue.Queue
 	runner    *runner.Runner
 	committer *committer
 }
@@ -42,7 +47,6 @@ type callbackRunner struct {
 // callbackScratch is the memory for results and callbacks. Nothing in it may be kept beyond one item.
 type callbackScratch struct {
 	batch  resultBatch
-	shared sharedLeaf
 	target callbackTarget
 	update updateRun
 
@@ -70,11 +74,11 @@ func (c *callbackRunner) applyResultToIntent(result *wire.EffectResult, intent *
 		}
 		return
 	}
-	c.outboxes.removeIntent(intent)
+	c.outboxes.RemoveIntent(intent)
 	if c.outboxes.HasKeyScopes() {
 		intent.ResponseBody = result.ResponseBody
 	}
-	if c.outboxes.HasReviewReasons() {
+	if c.losses.HasReviewReasons() {
 		intent.ReviewReasons = result.ReviewReasons
 	}
 	detail := result.Detail
@@ -89,12 +93,12 @@ func (c *callbackRunner) recordEffectOutcome(intent *wire.Intent, outcome wire.E
 	intent.Outcome, intent.Detail = outcome, detail
 	switch outcome {
 	case wire.EffectOutcome_EFFECT_OUTCOME_APPLIED:
-		c.outboxes.changeOutbox(intent.Gateway).AppliedCount++
+		c.outboxes.ChangeOutbox(intent.Gateway).AppliedCount++
 	case wire.EffectOutcome_EFFECT_OUTCOME_DECLINED:
-		c.outboxes.changeOutbox(intent.Gateway).DeclinedCount++
+		c.outboxes.ChangeOutbox(intent.Gateway).DeclinedCount++
 	default:
 		intent.State = wire.IntentState_INTENT_STATE_NEEDS_REVIEW
-		c.outboxes.insertIntent(intent)
+		c.outboxes.InsertIntent(intent)
 		leaf := c.describeResult(intent)
 		c.commitOwnLeaf(&leaf)
 		return
@@ -103,24 +107,24 @@ func (c *callbackRunner) recordEffectOutcome(intent *wire.Intent, outcome wire.E
 }
 
 // describeResult returns the leaf of a result without a callback run. commitOwnLeaf completes it.
-func (c *callbackRunner) describeResult(intent *wire.Intent) leafInput {
-	leaf := leafInput{kind: audit.KindEffectResult, codeHash: intent.CodeHash, unixNanos: state.GetRunTime(c.metadata), intent: intent}
+func (c *callbackRunner) describeResult(intent *wire.Intent) auditlog.LeafInput {
+	leaf := auditlog.LeafInput{Kind: audit.KindEffectResult, CodeHash: intent.CodeHash, UnixNanos: state.GetRunTime(c.metadata), Intent: intent}
 	if !version.KeyedLeaves.AppliesAt(c.metadata.Version) {
-		leaf.seed = c.entry.DeriveSeed()
+		leaf.Seed = c.entry.DeriveSeed()
 	}
 	return leaf
 }
 
 // commitOwnLeaf commits a result with a leaf of audit.KindEffectResult.
-func (c *callbackRunner) commitOwnLeaf(leaf *leafInput) {
-	c.committer.ledger.finishSharedLeaf()
-	intent := leaf.intent
+func (c *callbackRunner) commitOwnLeaf(leaf *auditlog.LeafInput) {
+	c.committer.ledger.FinishSharedLeaf()
+	intent := leaf.Intent
 	digester := c.scratch.Digester.AddString(intent.Key).AddUint64(uint64(intent.Outcome)).AddString(intent.Detail)
 	if len(intent.ResponseBody) > 0 {
 		digester = digester.AddBytes(intent.ResponseBody)
 	}
 	c.scratch.callback.id = audit.MakeEffectResultID(intent)
-	leaf.commandID, leaf.requestHash = c.scratch.callback.id[:], digester.Sum()
+	leaf.CommandID, leaf.RequestHash = c.scratch.callback.id[:], digester.Sum()
 	c.committer.commitOutcome(leaf)
 }
 
@@ -137,16 +141,16 @@ func (c *callbackRunner) tryCallback(intent *wire.Intent, failure *wire.SendFail
 	case c.holds.IsLocked(intent.Entity):
 		stepDeferCallback.Record()
 		intent.State = wire.IntentState_INTENT_STATE_CALLBACK_PENDING
-		c.outboxes.insertIntent(intent)
-		c.store.Set(append(makeCallbackPrefix(intent.Entity), getIntentKey(intent)...), getIntentKey(intent))
+		c.outboxes.InsertIntent(intent)
+		c.store.Set(append(makeCallbackPrefix(intent.Entity), outbox.GetIntentKey(intent)...), outbox.GetIntentKey(intent))
 	case c.deferThrottledCallback(intent, target.version.Manifest.Module, failure):
 	default:
-		leaf.codeHash, leaf.handler = target.version.CodeHash[:], target.handler.Name
+		leaf.CodeHash, leaf.Handler = target.version.CodeHash[:], target.handler.Name
 		isFinished = c.runDeclaredUpdate(&leaf, target) || c.runCallbackHandler(&leaf, target, failure)
 	}
-	if ledger := c.committer.ledger; isFinished && c.scratch.callback.batch.isOpen && ledger.canShareLeaf(&leaf) {
-		ledger.addToSharedLeaf(&leaf)
-		for _, write := range leaf.outcome.GetWrites() {
+	if ledger := c.committer.ledger; isFinished && c.scratch.callback.batch.isOpen && ledger.CanShareLeaf(&leaf) {
+		ledger.AddToSharedLeaf(&leaf)
+		for _, write := range leaf.Outcome.GetWrites() {
 			c.store.ApplyWrite(write)
 		}
 		return
@@ -155,46 +159,46 @@ func (c *callbackRunner) tryCallback(intent *wire.Intent, failure *wire.SendFail
 }
 
 // runDeclaredUpdate reports whether target has an update that applies, and then sets the outcome of leaf.
-func (c *callbackRunner) runDeclaredUpdate(leaf *leafInput, target *callbackTarget) bool {
+func (c *callbackRunner) runDeclaredUpdate(leaf *auditlog.LeafInput, target *callbackTarget) bool {
 	if target.update == nil {
 		return false
 	}
-	outcome, writtenBytes := c.scratch.callback.update.runUpdate(c.store, target.update, leaf.intent)
+	outcome, writtenBytes := c.scratch.callback.update.runUpdate(c.store, target.update, leaf.Intent)
 	if outcome == nil {
 		return false
 	}
 	stepRunUpdate.Record()
 	if c.runner.HasCandidate() { // A replay compares the callbacks of the two versions, and commits neither run.
-		c.runner.RunHandler(c.prepareCall(target, leaf.intent), nil, leaf.unixNanos, c.entry.ComputeSeed(c.entry.SeedNumber))
+		c.runner.RunHandler(c.prepareCall(target, leaf.Intent), nil, leaf.UnixNanos, c.entry.ComputeSeed(c.entry.SeedNumber))
 	}
-	leaf.outcome = outcome
+	leaf.Outcome = outcome
 	c.entry.Budget.ChargeBytes(c.entry.Budget.GetCallbackClass(), writtenBytes)
 	return true
 }
 
 // runCallbackHandler sets the outcome of leaf, and reports whether it commits. If not, the intent returns to the outbox.
-func (c *callbackRunner) runCallbackHandler(leaf *leafInput, target *callbackTarget, failure *wire.SendFailure) bool {
+func (c *callbackRunner) runCallbackHandler(leaf *auditlog.LeafInput, target *callbackTarget, failure *wire.SendFailure) bool {
 	stepRunCallback.Record()
-	intent := leaf.intent
+	intent := leaf.Intent
 	if version.KeyedLeaves.AppliesAt(c.metadata.Version) {
-		leaf.seed = c.entry.DeriveSeed()
+		leaf.Seed = c.entry.DeriveSeed()
 	}
 	if target.fallbackErr != nil {
 		c.runner.ResetConsumedFuel()
-		leaf.outcome = &corepb.Outcome{
-			Status: corepb.OutcomeStatus_OUTCOME_STATUS_COMMITTED, UnixNanos: leaf.unixNanos,
+		leaf.Outcome = &corepb.Outcome{
+			Status: corepb.OutcomeStatus_OUTCOME_STATUS_COMMITTED, UnixNanos: leaf.UnixNanos,
 			Rejection: &wire.Rejection{Code: execution.RejectionHandlerError, Message: target.fallbackErr.Error()},
 		}
 	} else {
-		leaf.outcome = c.runner.RunHandler(c.prepareCall(target, intent), nil, leaf.unixNanos, leaf.seed)
+		leaf.Outcome = c.runner.RunHandler(c.prepareCall(target, intent), nil, leaf.UnixNanos, leaf.Seed)
 	}
-	isCommitted := leaf.outcome.Status == corepb.OutcomeStatus_OUTCOME_STATUS_COMMITTED && leaf.outcome.Rejection == nil
+	isCommitted := leaf.Outcome.Status == corepb.OutcomeStatus_OUTCOME_STATUS_COMMITTED && leaf.Outcome.Rejection == nil
 	if !isCommitted {
 		intent.State = wire.IntentState_INTENT_STATE_CALLBACK_FAILED
-		intent.CallbackError = leaf.outcome.Rejection.GetCode()
-		c.outboxes.insertIntent(intent)
+		intent.CallbackError = leaf.Outcome.Rejection.GetCode()
+		c.outboxes.InsertIntent(intent)
 	}
-	c.settleCallback(intent, target.version.Manifest.Module, failure, leaf.outcome)
+	c.settleCallback(intent, target.version.Manifest.Module, failure, leaf.Outcome)
 	return isCommitted
 }
 
@@ -262,7 +266,7 @@ func makeCallbackPrefix(entity string) []byte {
 
 // runPendingCallbacks runs the callbacks that waited for a lock on entity.
 func (c *callbackRunner) runPendingCallbacks(entity string) {
-	if c.holds.IsLocked(entity) || !c.outboxes.hasPendingCallbacks() {
+	if c.holds.IsLocked(entity) || !c.outboxes.HasPendingCallbacks() {
 		return
 	}
 	prefix := makeCallbackPrefix(entity)
@@ -274,7 +278,7 @@ func (c *callbackRunner) runPendingCallbacks(entity string) {
 	for _, intentKey := range intentKeys {
 		c.store.Delete(slices.Concat(prefix, intentKey))
 		if intent := (&wire.Intent{}); c.store.ReadRecord(intentKey, intent) {
-			c.outboxes.removeIntent(intent)
+			c.outboxes.RemoveIntent(intent)
 			c.runCallback(intent)
 		}
 	}

@@ -41,7 +41,7 @@ func newReconcilingCluster(t *testing.T, followUpScript string) (*testCluster, i
 	})
 	c.deployReceiver("v3", 3)
 	c.applyItems(0, c.newOperation(wire.EffectAction_EFFECT_ACTION_RESUME, nil))
-	c.partitions[0].outboxes.beginReconciliation()
+	c.partitions[0].outboxes.BeginReconciliation()
 	for _, partition := range c.partitions {
 		partition.runner.Loader = followUpLoader{script: followUpScript}
 	}

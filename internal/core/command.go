@@ -11,11 +11,14 @@ import (
 	"github.com/nivara-health/quorate/internal/core/scrub"
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/core/auditlog"
 	"github.com/nivara-health/quorate/internal/core/channels"
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/core/holds"
 	"github.com/nivara-health/quorate/internal/core/modules"
+	"github.com/nivara-health/quorate/internal/core/reference"
 	"github.com/nivara-health/quorate/internal/core/runner"
+	"github.com/nivara-health/quorate/internal/core/sendqueue"
 	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/audit"
 )
@@ -30,15 +33,15 @@ type coordinator struct {
 	locator    *state.Locator
 	entry      *state.Entry
 	lineage    *lineage.Lineage
-	ledger     *Ledger
+	ledger     *auditlog.Ledger
 	modules    *modules.Table
 	calls      runner.CallResolver
 	holds      *holds.Table
 	waiters    *holds.WaiterTable
 	dedup      *dedup.Table
 	channels   *channels.Table
-	references *referencePublisher
-	sends      *SendQueue
+	references *reference.Publisher
+	sends      *sendqueue.Queue
 	scrubber   *scrub.Scrubber
 	runner     *runner.Runner
 	committer  *committer
@@ -76,7 +79,7 @@ func (co *coordinator) runCall(resolved *runner.Call, identity state.RequestIden
 	seed := co.entry.DeriveSeed()
 	outcome := co.runner.RunLocally(resolved, seed)
 	if outcome.Status != corepb.OutcomeStatus_OUTCOME_STATUS_MISSING_READ {
-		outcome = co.sends.limitSends(resolved, outcome, nil)
+		outcome = co.sends.LimitSends(resolved, outcome, nil)
 		return co.finishCall(resolved, identity, outcome, seed, co.runner.GetLockedEntity())
 	}
 	return co.beginAttempt(resolved, identity, &corepb.Attempt{
@@ -95,7 +98,7 @@ func (co *coordinator) finishCall(
 		return dedup.RefuseBeforeFence()
 	case outcome.Status == corepb.OutcomeStatus_OUTCOME_STATUS_SEND_QUEUE_FULL:
 		return state.NewRefusal(wire.Code_CODE_OVERLOADED,
-			"the command adds to a send queue that has reached its limit of %d bytes", MaxQueuedSendBytesForClients)
+			"the command adds to a send queue that has reached its limit of %d bytes", sendqueue.MaxQueuedSendBytesForClients)
 	case outcome.Status == corepb.OutcomeStatus_OUTCOME_STATUS_SESSION_LOST:
 		return state.NewRefusal(wire.Code_CODE_SESSION_LOST,
 			"session token names history that another partition of the request has discarded")
@@ -110,9 +113,9 @@ func (co *coordinator) finishCall(
 		record := &corepb.DedupRecord{Result: bytes.Clone(outcome.Result), Rejection: outcome.Rejection, Receipt: receipt}
 		return state.Result{Record: record}
 	}
-	input := &leafInput{
-		kind: audit.KindCommand, codeHash: c.Version.CodeHash[:], seed: seed, unixNanos: outcome.UnixNanos,
-		outcome: outcome, handler: c.Handler.Name, home: c.Command.Home, send: c.Send,
+	input := &auditlog.LeafInput{
+		Kind: audit.KindCommand, CodeHash: c.Version.CodeHash[:], Seed: seed, UnixNanos: outcome.UnixNanos,
+		Outcome: outcome, Handler: c.Handler.Name, Home: c.Command.Home, Send: c.Send,
 	}
 	if outcome.DecidingEntry != nil {
 		return co.committer.commitDecidedRequest(identity, input, c.HomeSequence)
@@ -163,18 +166,18 @@ func planRoute(route []uint32, l *state.Locator, c *runner.Call, attempt *corepb
 func (co *coordinator) applyMessage(encoded []byte, sender uint32) {
 	message, err := co.scratch.messageDecoder.DecodeMessage(encoded)
 	co.advanceRunClock(getWriteTime(message))
-	co.references.adoptVersion(message)
+	co.references.AdoptVersion(message)
 	switch {
 	case err == nil && (message.GetPrepare() != nil || message.GetOutcome() != nil):
 		co.applyWithinBudget(message)
 	case err == nil && state.IsSent(message.GetSend().GetCommand().GetId()):
-		co.sends.queueForwardedSend(message.GetSend(), sender)
+		co.sends.QueueForwardedSend(message.GetSend(), sender)
 	case err == nil && message.GetSendBacklog() != nil:
-		co.sends.recordPeerBacklog(message.GetSendBacklog())
+		co.sends.RecordPeerBacklog(message.GetSendBacklog())
 	case err == nil && message.GetReferenceUpdate() != nil:
-		co.references.applyUpdate(message.GetReferenceUpdate())
+		co.references.ApplyUpdate(message.GetReferenceUpdate())
 	case err == nil && message.GetReferenceNotice() != corepb.ReferenceNotice_REFERENCE_NOTICE_UNSPECIFIED:
-		co.commitPublished(co.references.applyNotice(message.GetReferenceNotice(), message.ReferenceVersion))
+		co.commitPublished(co.references.ApplyNotice(message.GetReferenceNotice(), message.ReferenceVersion))
 	default:
 		co.store.RecordFault(
 			fmt.Errorf("entry %d has a channel message that is malformed or of an unknown kind", co.entry.Index))

@@ -3,9 +3,12 @@ package core
 import (
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/core/auditlog"
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/core/dedup"
 	"github.com/nivara-health/quorate/internal/core/lineage"
+	"github.com/nivara-health/quorate/internal/core/outbox"
+	"github.com/nivara-health/quorate/internal/core/sendqueue"
 	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/audit"
 )
@@ -16,23 +19,23 @@ type committer struct {
 	store     *state.Store
 	entry     *state.Entry
 	lineage   *lineage.Lineage
-	ledger    *Ledger
+	ledger    *auditlog.Ledger
 	dedup     *dedup.Table
-	outboxes  *OutboxTable
-	sends     *SendQueue
+	outboxes  *outbox.Table
+	sends     *sendqueue.Queue
 }
 
 // commitOutcome appends the leaf of input, applies its changes and returns the leaf's index.
-func (c *committer) commitOutcome(input *leafInput) uint64 {
-	leafIndex, _ := c.ledger.appendLeaf(input)
-	c.applyChanges(input.outcome, input.codeHash, leafIndex)
+func (c *committer) commitOutcome(input *auditlog.LeafInput) uint64 {
+	leafIndex, _ := c.ledger.AppendLeaf(input)
+	c.applyChanges(input.Outcome, input.CodeHash, leafIndex)
 	return leafIndex
 }
 
 // applyChanges requires that leafIndex is the last leaf.
 func (c *committer) applyChanges(outcome *corepb.Outcome, codeHash []byte, leafIndex uint64) {
-	if changes := &c.ledger.changes; changes.isRecording {
-		changes.recordChanges(outcome)
+	if changes := c.ledger.GetChangeLog(); changes.IsRecording {
+		changes.RecordChanges(outcome)
 	}
 	for _, write := range outcome.GetWrites() {
 		c.store.ApplyWrite(write)
@@ -42,33 +45,33 @@ func (c *committer) applyChanges(outcome *corepb.Outcome, codeHash []byte, leafI
 			intent.CodeHash = codeHash
 		}
 		intent.KeyMask, c.entry.UnusedKeyMask = c.entry.UnusedKeyMask, 0
-		c.outboxes.recordCause(intent, &c.entry.LastLeafCause)
-		c.outboxes.addIntent(intent, intent.CodeHash, leafIndex)
+		c.outboxes.RecordCause(intent, &c.entry.LastLeafCause)
+		c.outboxes.AddIntent(intent, intent.CodeHash, leafIndex)
 	}
 	for _, send := range outcome.GetSends() {
-		c.sends.queueNewSend(send)
+		c.sends.QueueNewSend(send)
 	}
 }
 
 // commitRequest commits a deduplicated request and returns its answer.
-func (c *committer) commitRequest(identity state.RequestIdentity, input *leafInput) state.Result {
-	input.commandID, input.requestHash = identity.ID, identity.RequestHash
+func (c *committer) commitRequest(identity state.RequestIdentity, input *auditlog.LeafInput) state.Result {
+	input.CommandID, input.RequestHash = identity.ID, identity.RequestHash
 	leafIndex := c.commitOutcome(input)
 	added := c.dedup.AddRecord(&identity)
 	*added.AddReceipt() = wire.Receipt{
 		Partition: uint32(c.partition), Epoch: c.lineage.GetEpoch(), LogIndex: c.entry.Index, LeafIndex: leafIndex,
-		CodeHash: input.codeHash,
+		CodeHash: input.CodeHash,
 	}
-	added.CopyResult(input.outcome.GetResult())
-	added.Rejection = input.outcome.GetRejection()
+	added.CopyResult(input.Outcome.GetResult())
+	added.Rejection = input.Outcome.GetRejection()
 	return state.Result{Record: &added.DedupRecord, RequestID: [state.CommandIDBytes]byte(identity.ID)}
 }
 
 // commitDecidedRequest is commitRequest for an outcome that brings its receipt.
-func (c *committer) commitDecidedRequest(identity state.RequestIdentity, input *leafInput, homeSequence uint64) state.Result {
-	input.kind = audit.KindParticipant
+func (c *committer) commitDecidedRequest(identity state.RequestIdentity, input *auditlog.LeafInput, homeSequence uint64) state.Result {
+	input.Kind = audit.KindParticipant
 	result := c.commitRequest(identity, input)
-	fillDeciderReceipt(result.Record.Receipt, input.outcome, input.codeHash)
+	fillDeciderReceipt(result.Record.Receipt, input.Outcome, input.CodeHash)
 	result.Record.HomeSequence = homeSequence
 	return result
 }

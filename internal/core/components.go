@@ -2,15 +2,20 @@ package core
 
 import (
 	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/core/auditlog"
 	"github.com/nivara-health/quorate/internal/core/channels"
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/core/dedup"
 	"github.com/nivara-health/quorate/internal/core/holds"
 	"github.com/nivara-health/quorate/internal/core/lineage"
+	"github.com/nivara-health/quorate/internal/core/losthistory"
 	"github.com/nivara-health/quorate/internal/core/modules"
 	"github.com/nivara-health/quorate/internal/core/notes"
+	"github.com/nivara-health/quorate/internal/core/outbox"
+	"github.com/nivara-health/quorate/internal/core/reference"
 	"github.com/nivara-health/quorate/internal/core/runner"
 	"github.com/nivara-health/quorate/internal/core/scrub"
+	"github.com/nivara-health/quorate/internal/core/sendqueue"
 	"github.com/nivara-health/quorate/internal/core/state"
 )
 
@@ -31,10 +36,7 @@ func newMachine(config Config) *Machine {
 		Locator: &m.locator, Entry: &m.entry,
 	}
 	m.lineage = lineage.New(base)
-	m.ledger = Ledger{
-		partition: config.Partition, metadata: m.metadata, scratch: &m.scratch, store: &m.store, entry: &m.entry,
-		lineage: &m.lineage,
-	}
+	m.ledger = auditlog.NewLedger(base, &m.lineage)
 	m.modules = modules.NewTable(base, config.Loader)
 	m.calls = runner.CallResolver{Modules: &m.modules, Locator: &m.locator}
 	m.holds = holds.NewTable(base)
@@ -42,21 +44,14 @@ func newMachine(config Config) *Machine {
 	m.runner.Init(base, runner.Config{
 		Loader: config.Loader, Modules: &m.modules, Holds: &m.holds, Workers: config.Workers, Memory: config.Memory,
 	})
-	m.scratch.runner = &m.runner
+	m.scratch.runner, m.scratch.ledger = &m.runner, &m.ledger
 	m.scratch.setScratch(&scratch{})
 	m.dedup = dedup.NewTable(base, &m.holds)
 	m.channels = channels.NewTable(base, &m.lineage)
-	m.references = referencePublisher{
-		partition: config.Partition, metadata: m.metadata, store: &m.store, locator: &m.locator, entry: &m.entry,
-		ledger: &m.ledger, channels: &m.channels, runner: &m.runner,
-	}
-	m.outboxes = OutboxTable{
-		metadata: m.metadata, scratch: &m.scratch, store: &m.store, lineage: &m.lineage, modules: &m.modules,
-	}
-	m.sends = SendQueue{
-		partition: config.Partition, metadata: m.metadata, store: &m.store, locator: &m.locator, entry: &m.entry,
-		modules: &m.modules, holds: &m.holds,
-	}
+	m.references = reference.NewPublisher(base, &m.ledger, &m.channels, &m.runner)
+	m.outboxes = outbox.NewTable(base, &m.modules)
+	m.losses = losthistory.NewTable(base, &m.outboxes, &m.lineage, &m.modules)
+	m.sends = sendqueue.New(base, &m.modules, &m.holds)
 	m.scrubber = scrub.New(base)
 	m.notes = notes.NewStore(base, &m.scrubber)
 	m.committer = committer{
@@ -65,11 +60,12 @@ func newMachine(config Config) *Machine {
 	}
 	m.callbacks = callbackRunner{
 		metadata: m.metadata, scratch: &m.scratch, store: &m.store, entry: &m.entry, modules: &m.modules,
-		holds: &m.holds, outboxes: &m.outboxes, sends: &m.sends, runner: &m.runner, committer: &m.committer,
+		holds: &m.holds, outboxes: &m.outboxes, losses: &m.losses,
+		sends: &m.sends, runner: &m.runner, committer: &m.committer,
 	}
 	m.operations = operationRunner{
 		metadata: m.metadata, scratch: &m.scratch, store: &m.store, locator: &m.locator, entry: &m.entry,
-		lineage: &m.lineage, modules: &m.modules, dedup: &m.dedup, outboxes: &m.outboxes, sends: &m.sends,
+		lineage: &m.lineage, modules: &m.modules, dedup: &m.dedup, outboxes: &m.outboxes, losses: &m.losses, sends: &m.sends,
 		runner: &m.runner, committer: &m.committer, callbacks: &m.callbacks,
 	}
 	m.coordinator = coordinator{
@@ -90,7 +86,7 @@ func newMachine(config Config) *Machine {
 func (m *Machine) GetLineage() *lineage.Lineage { return &m.lineage }
 
 // GetLedger returns the Ledger of m.
-func (m *Machine) GetLedger() *Ledger { return &m.ledger }
+func (m *Machine) GetLedger() *auditlog.Ledger { return &m.ledger }
 
 // GetModules returns the Table of m.
 func (m *Machine) GetModules() *modules.Table { return &m.modules }
@@ -104,11 +100,14 @@ func (m *Machine) GetDedup() *dedup.Table { return &m.dedup }
 // GetChannels returns the Table of m.
 func (m *Machine) GetChannels() *channels.Table { return &m.channels }
 
-// GetOutboxes returns the OutboxTable of m.
-func (m *Machine) GetOutboxes() *OutboxTable { return &m.outboxes }
+// GetOutboxes returns the Table of m.
+func (m *Machine) GetOutboxes() *outbox.Table { return &m.outboxes }
 
-// GetSends returns the SendQueue of m.
-func (m *Machine) GetSends() *SendQueue { return &m.sends }
+// GetLostHistory returns the state of payment matching.
+func (m *Machine) GetLostHistory() *losthistory.Table { return &m.losses }
+
+// GetSends returns the Queue of m.
+func (m *Machine) GetSends() *sendqueue.Queue { return &m.sends }
 
 // GetScrubber returns the Scrubber of m.
 func (m *Machine) GetScrubber() *scrub.Scrubber { return &m.scrubber }
@@ -118,3 +117,6 @@ func (m *Machine) GetNotes() *notes.Store { return &m.notes }
 
 // GetRunner returns the runner of m.
 func (m *Machine) GetRunner() *runner.Runner { return &m.runner }
+
+// GetChangeLog returns the ChangeLog of m.
+func (m *Machine) GetChangeLog() *auditlog.ChangeLog { return m.ledger.GetChangeLog() }

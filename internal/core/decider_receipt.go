@@ -32,7 +32,7 @@ func (co *coordinator) getHomeSequence() uint64 {
 	if !hasDeciderReceipts(co.metadata) {
 		return 0
 	}
-	return co.ledger.tree.GetSize()
+	return co.ledger.GetTree().GetSize()
 }
 
 // isDecisionTheReceipt runs on the decider. Partitions adopt an upgrade one by one, so it requires protocol 4 on the home and here.
@@ -49,15 +49,15 @@ func (co *coordinator) getDecidingLeafKind(attempt *corepb.Attempt) audit.LeafKi
 
 // completeDecisions adds the current entry to the outcomes that it has decided. It requires that the entry's root has been computed.
 func (m *Machine) completeDecisions() {
-	if !m.channels.HasDeferredMessages() && !m.references.needsDecidingEntry {
+	if !m.channels.HasDeferredMessages() && !m.references.NeedsDecidingEntry {
 		return
 	}
 	entry := &m.scratch.decidingEntry
 	*entry = corepb.DecidingEntry{
-		Epoch: m.lineage.GetEpoch(), LogIndex: m.entry.Index, TreeSize: m.ledger.tree.GetSize(), AuditRoot: m.ledger.tree.GetRoot(),
+		Epoch: m.lineage.GetEpoch(), LogIndex: m.entry.Index, TreeSize: m.ledger.GetTree().GetSize(), AuditRoot: m.ledger.GetTree().GetRoot(),
 	}
 	m.channels.StoreDeferredMessages(entry)
-	m.references.storeDecidingEntry(entry)
+	m.references.StoreDecidingEntry(entry)
 }
 
 // fillDeciderReceipt requires that outcome has a deciding entry.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/core/auditlog"
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/core/lineage"
 	"github.com/nivara-health/quorate/internal/core/state"
@@ -27,7 +28,7 @@ func (c *testCluster) readReceiptLeaf(command *wire.Command, result state.Result
 	leaf, err := audit.ParseLeaf(proof.Leaf)
 	require.NoError(c.t, err)
 	require.Equal(c.t, audit.KindCommand, leaf.Kind)
-	require.True(c.t, isCommandOfLeaf(command, leaf))
+	require.True(c.t, auditlog.IsCommandOfLeaf(command, leaf))
 	require.Equal(c.t, new(audit.Digester).DigestResult(leaf, result.Record.Result, result.Record.Rejection), leaf.ResultDigest)
 	return leaf
 }

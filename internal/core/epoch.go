@@ -3,6 +3,7 @@ package core
 import (
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/core/auditlog"
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/core/lineage"
 	"github.com/nivara-health/quorate/internal/core/state"
@@ -19,22 +20,22 @@ const (
 func (m *Machine) beginEpoch(epoch *group.Epoch) {
 	record := lineage.EncodeEpoch(epoch)
 	record.Forced = record.Forced && version.ForcedEpochs.AppliesAt(m.metadata.Version)
-	m.outboxes.recordMatchedTime()
+	m.losses.RecordMatchedTime()
 	encoded := wire.Marshal(record)
-	m.ledger.recordEntry(state.LedgerEpochSuffix, encoded)
+	m.ledger.RecordEntry(state.LedgerEpochSuffix, encoded)
 	archive := m.ledger.GetArchiveState()
 	record.ArchivedIndex, record.ArchivedTreeSize = archive.ArchivedIndex, archive.ArchivedTreeSize
 	m.lineage.EndTerm()
 	m.lineage.AddEpoch(record)
 	if !epoch.Genesis {
 		m.raiseFence(max(epoch.UnixNanos, m.metadata.LogUnixNanos))
-		m.outboxes.beginReconciliation()
+		m.outboxes.BeginReconciliation()
 		m.channels.SummarizeComparisons()
 	}
 	m.entry.Seed, m.entry.SeedNumber = encoded, 0
 	requestHash := m.scratch.Digester.AddUint64(epoch.ID).AddUint64(uint64(m.metadata.FenceUnixNanos)).Sum()
-	m.ledger.appendLeaf(&leafInput{
-		kind: audit.KindEpoch, requestHash: requestHash, seed: m.entry.DeriveSeed(), unixNanos: epoch.UnixNanos,
+	m.ledger.AppendLeaf(&auditlog.LeafInput{
+		Kind: audit.KindEpoch, RequestHash: requestHash, Seed: m.entry.DeriveSeed(), UnixNanos: epoch.UnixNanos,
 	})
 }
 

@@ -17,41 +17,36 @@ func (m *Machine) raiseFence(baseUnixNanos int64) {
 	metadata.LastAttemptNumber = max(metadata.LastAttemptNumber, uint64(metadata.FenceUnixNanos))
 }
 
-// getFenceBase returns the greatest argument of raiseFence, or a negative time before the first cold start.
-func getFenceBase(metadata *corepb.Metadata) int64 {
-	return metadata.FenceUnixNanos - state.FenceMarginNanos
-}
-
 // HasProvisionalFence reports whether the last cold start's time precedes the kept history's, and no entry has passed
 // the latter since. One of the two times is wrong, so the end of the lost history is unknown.
 func (m *Machine) HasProvisionalFence() bool {
-	baseUnixNanos, epochs := getFenceBase(m.metadata), m.lineage.ListEpochs()
+	baseUnixNanos, epochs := state.GetFenceBase(m.metadata), m.lineage.ListEpochs()
 	return version.FenceCorrection.AppliesAt(m.metadata.Version) && m.metadata.LogUnixNanos <= baseUnixNanos &&
 		epochs[len(epochs)-1].UnixNanos < baseUnixNanos
 }
 
-// CanFinalizeFence reports whether an entry stamped unixNanos would replace a provisional fence.
+// CanFinalizeFence reports whether an entry stamped UnixNanos would replace a provisional fence.
 func (m *Machine) CanFinalizeFence(unixNanos int64) bool {
-	return m.HasProvisionalFence() && unixNanos > getFenceBase(m.metadata)
+	return m.HasProvisionalFence() && unixNanos > state.GetFenceBase(m.metadata)
 }
 
-// finalizeFence precedes the advance of the log time to unixNanos.
+// finalizeFence precedes the advance of the log time to UnixNanos.
 func (m *Machine) finalizeFence(unixNanos int64) {
 	if m.CanFinalizeFence(unixNanos) {
 		// A base before the new log time makes the fence final.
 		m.raiseFence(unixNanos - 1)
-		m.outboxes.isChanged = true // PossibleLoss.UntilUnixNanos has changed.
+		m.outboxes.MarkChanged() // PossibleLoss.UntilUnixNanos has changed.
 	}
 }
 
 // GetFenceBase returns the time until which lost history may have run commands.
-func (m *Machine) GetFenceBase() int64 { return getFenceBase(m.metadata) }
+func (m *Machine) GetFenceBase() int64 { return state.GetFenceBase(m.metadata) }
 
 // correctFence follows finalizeFence.
 func (m *Machine) correctFence(entry *corepb.Entry) {
 	if entry.CorrectedEpochUnixNanos != 0 {
 		m.raiseFence(min(entry.CorrectedEpochUnixNanos, entry.UnixNanos-1))
-		m.outboxes.isChanged = true // PossibleLoss.UntilUnixNanos has changed.
+		m.outboxes.MarkChanged() // PossibleLoss.UntilUnixNanos has changed.
 	}
 }
 

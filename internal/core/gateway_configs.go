@@ -16,13 +16,10 @@ func LogsGatewaySettings(protocolVersion uint32) bool {
 	return version.LoggedGatewaySettings.AppliesAt(protocolVersion)
 }
 
-// HasLoggedSettings is LogsGatewaySettings for the partition's protocol version.
-func (o *OutboxTable) HasLoggedSettings() bool { return LogsGatewaySettings(o.metadata.Version) }
-
 func (m *Machine) storeGatewayConfigs(configs []byte) {
 	if len(configs) > 0 && m.outboxes.HasLoggedSettings() {
 		m.store.Set([]byte{state.GatewayConfigsKey}, append(binary.BigEndian.AppendUint64(nil, uint64(m.metadata.LogUnixNanos)), configs...))
-		m.ledger.requireArchiving()
+		m.ledger.RequireArchiving()
 	}
 }
 

@@ -21,7 +21,7 @@ func TestLossBeforeAnUpgradeIsMatchedUntilTheUpgrade(t *testing.T) {
 		c.advanceTime(time.Hour)
 		c.run("put:a/1:later:2", "a/1")
 		c.reopen(0)
-		loss, found := c.partitions[0].outboxes.FindPossibleLoss(coretest.Gateway)
+		loss, found := c.partitions[0].losses.FindPossibleLoss(coretest.Gateway)
 		require.True(t, found)
 		require.Equal(t, upgradeUnixNanos, loss.UntilUnixNanos)
 	}

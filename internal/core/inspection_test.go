@@ -7,12 +7,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/core/outbox"
 	"github.com/nivara-health/quorate/internal/core/state"
 )
 
 func TestLeafIntentsAreFoundAmongPendingParkedAndCompletedOnes(t *testing.T) {
 	c := newTestCluster(t, 0)
-	for index := range pointReadIntentCount {
+	for index := range outbox.PointReadIntentCount {
 		c.run(fmt.Sprintf("emit:a/1:first%d emit:a/1:second%d", index, index), "a/1")
 	}
 	expectedKeys := map[uint64][]string{}

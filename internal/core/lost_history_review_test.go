@@ -24,7 +24,7 @@ func (c *testCluster) deployLostPaymentHandler(gateway string) {
 
 // deliverLostPayment books a lost payment of entity a/1.
 func (c *testCluster) deliverLostPayment(gateway string) {
-	if c.partitions[0].outboxes.HasManualHolds() {
+	if c.partitions[0].losses.HasManualHolds() {
 		c.advanceManualHold(gateway, wire.ManualHoldStage_MANUAL_HOLD_STAGE_RELEASING)
 	}
 	item := c.newOperation(wire.EffectAction_EFFECT_ACTION_MATCH, nil)
@@ -49,7 +49,7 @@ func (c *testCluster) addSubjectMark() {
 // listReviewRequirements reports for each pending intent of partition 0 whether the executor must not send it.
 func (c *testCluster) listReviewRequirements() (requirements []bool) {
 	for _, intent := range c.listIntents(0, true) {
-		c.partitions[0].outboxes.ApplyMarks(intent)
+		c.partitions[0].losses.ApplyMarks(intent)
 		requirements = append(requirements, len(intent.ReviewReasons) > 0)
 	}
 	return requirements
@@ -132,6 +132,6 @@ func TestHeldIntentThatIsLeftToReviewStillShowsItsUnknownResolution(t *testing.T
 	c.addMarks(&wire.IntentMarkList{UnknownUntilUnixNanos: intent.CreatedUnixNanos})
 	held := &wire.HeldIntentList{Epoch: 2, Intents: []*wire.ScannedIntent{{Sequence: intent.Sequence, Key: intent.Key}}}
 	require.Equal(t, wire.Code_CODE_OK, c.applyMatchingStep(&wire.MatchingStep{Step: &wire.MatchingStep_Decline{Decline: held}}))
-	c.partitions[0].outboxes.ApplyMarks(intent)
+	c.partitions[0].losses.ApplyMarks(intent)
 	require.Contains(t, intent.ReviewReasons, wire.ReviewReason_REVIEW_REASON_UNKNOWN_RESOLUTION)
 }

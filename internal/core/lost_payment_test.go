@@ -39,7 +39,7 @@ func TestLostPaymentMayHaveReplacedTheEarlierIntentsOfItsEntity(t *testing.T) {
 		c.reopen(0)
 		var marks []bool
 		for _, intent := range c.listIntents(0, true) {
-			marks = append(marks, c.partitions[0].outboxes.MayBeReplaced(intent))
+			marks = append(marks, c.partitions[0].losses.MayBeReplaced(intent))
 		}
 		require.Equal(t, []bool{isMarked, false, false}, marks)
 	}

@@ -16,15 +16,20 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/kv"
 	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/core/auditlog"
 	"github.com/nivara-health/quorate/internal/core/channels"
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/core/dedup"
 	"github.com/nivara-health/quorate/internal/core/holds"
 	"github.com/nivara-health/quorate/internal/core/lineage"
+	"github.com/nivara-health/quorate/internal/core/losthistory"
 	"github.com/nivara-health/quorate/internal/core/modules"
 	"github.com/nivara-health/quorate/internal/core/notes"
+	"github.com/nivara-health/quorate/internal/core/outbox"
+	"github.com/nivara-health/quorate/internal/core/reference"
 	"github.com/nivara-health/quorate/internal/core/runner"
 	"github.com/nivara-health/quorate/internal/core/scrub"
+	"github.com/nivara-health/quorate/internal/core/sendqueue"
 	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/audit"
 	"github.com/nivara-health/quorate/internal/library/placement"
@@ -51,16 +56,17 @@ type Machine struct {
 	locator     state.Locator
 	entry       state.Entry
 	lineage     lineage.Lineage
-	ledger      Ledger
+	ledger      auditlog.Ledger
 	modules     modules.Table
 	calls       runner.CallResolver
 	holds       holds.Table
 	waiters     holds.WaiterTable
 	dedup       dedup.Table
 	channels    channels.Table
-	references  referencePublisher
-	outboxes    OutboxTable
-	sends       SendQueue
+	references  reference.Publisher
+	outboxes    outbox.Table
+	losses      losthistory.Table
+	sends       sendqueue.Queue
 	scrubber    scrub.Scrubber
 	notes       notes.Store
 	runner      runner.Runner
@@ -80,10 +86,10 @@ func Open(config Config, appliedIndex uint64) (*Machine, error) {
 	if err := version.CheckSupported(m.metadata.Version); err != nil && m.metadata.Version != 0 {
 		return nil, fmt.Errorf("partition state: %w", err)
 	}
-	treeErr := m.ledger.loadTree(config.Store)
-	m.ledger.loadChangeLog()
+	treeErr := m.ledger.LoadTree(config.Store)
+	m.ledger.LoadChangeLog()
 	m.lineage.Load()
-	m.outboxes.loadOutboxes()
+	m.outboxes.LoadOutboxes()
 	m.modules.Load()
 	m.holds.Load()
 	m.waiters.Load()
@@ -110,7 +116,7 @@ func (m *Machine) Apply(entry group.Entry) (*state.Applied, error) {
 	}
 	ownScratch := m.scratch.borrowScratch()
 	if entry.Epoch != nil {
-		m.ledger.recordParentTree()
+		m.ledger.RecordParentTree()
 		m.beginEpoch(entry.Epoch)
 	} else {
 		m.applyItems(entry.Data)
@@ -127,8 +133,8 @@ func (m *Machine) applyItems(data []byte) {
 		m.store.RecordFault(fmt.Errorf("decode entry %d: %w", m.entry.Index, err))
 		return
 	}
-	m.ledger.changes.recordVersion(entry.Version)
-	m.outboxes.recordHoldUpgrade(entry)
+	m.ledger.GetChangeLog().RecordVersion(entry.Version)
+	m.losses.RecordHoldUpgrade(entry)
 	// The version never falls, even under a leader that has not heard of an upgrade.
 	m.metadata.Version = max(m.metadata.Version, entry.Version)
 	if err := version.CheckSupported(m.metadata.Version); err != nil {
@@ -137,7 +143,7 @@ func (m *Machine) applyItems(data []byte) {
 	}
 	m.store.Checksums.IsEnabled = version.RowChecksums.AppliesAt(m.metadata.Version)
 	m.lineage.RecordTerm(entry.Term)
-	m.ledger.recordEntry(state.LedgerItemsSuffix, data)
+	m.ledger.RecordEntry(state.LedgerItemsSuffix, data)
 	m.boundFirstReconciliation(entry)
 	m.finalizeFence(entry.UnixNanos)
 	m.correctFence(entry)
@@ -171,7 +177,7 @@ func (m *Machine) applyItems(data []byte) {
 // applyItem takes any item but a command.
 func (m *Machine) applyItem(item *corepb.Item) state.Result {
 	if mark := item.GetArchiveMark(); mark != nil {
-		m.ledger.applyArchiveMark(mark)
+		m.ledger.ApplyArchiveMark(mark)
 		return state.Result{}
 	}
 	if item.GetScrubStep() != nil {
@@ -182,7 +188,7 @@ func (m *Machine) applyItem(item *corepb.Item) state.Result {
 		m.scrubber.AdvanceFullScrub()
 		return state.Result{}
 	}
-	m.ledger.requireArchiving()
+	m.ledger.RequireArchiving()
 	if m.channels.IsHalted() && item.GetChannelBatch() == nil {
 		return state.NewRefusal(wire.Code_CODE_UNAVAILABLE, "%s", m.channels.GetHaltReason())
 	}
@@ -196,15 +202,15 @@ func (m *Machine) applyItem(item *corepb.Item) state.Result {
 	case *corepb.Item_EffectResults:
 		m.callbacks.applyResultBatch(operation.EffectResults)
 	case *corepb.Item_Reservation:
-		m.outboxes.applyReservation(operation.Reservation.Gateway, operation.Reservation.Sequence)
+		m.outboxes.ApplyReservation(operation.Reservation.Gateway, operation.Reservation.Sequence)
 	case *corepb.Item_ScopeChange:
-		m.outboxes.applyScopeChange(operation.ScopeChange)
+		m.outboxes.ApplyScopeChange(operation.ScopeChange)
 	case *corepb.Item_SignedNote:
 		m.notes.StoreSignedNote(operation.SignedNote)
 	case *corepb.Item_EffectOperation:
 		result := m.operations.applyEffectOperation(operation.EffectOperation, item.KnownGateways)
 		if operation.EffectOperation.Action == wire.EffectAction_EFFECT_ACTION_DISCARD_SENDS {
-			return m.sends.confirmDiscard(operation.EffectOperation.Key, result)
+			return m.sends.ConfirmDiscard(operation.EffectOperation.Key, result)
 		}
 		return result
 	case *corepb.Item_StageModule:
@@ -217,23 +223,23 @@ func (m *Machine) applyItem(item *corepb.Item) state.Result {
 	return state.Result{}
 }
 
-// finishEntry computes the entry's root and stores everything that changed in memory.
+// FinishEntry computes the entry's root and stores everything that changed in memory.
 func (m *Machine) finishEntry() {
-	m.ledger.commitLeaves()
-	m.ledger.changes.finishEntry(m.ledger.tree.GetSize())
+	m.ledger.CommitLeaves()
+	m.ledger.GetChangeLog().FinishEntry(m.ledger.GetTree().GetSize())
 	m.completeDecisions()
-	m.dedup.StoreRecords(m.ledger.tree.GetSize(), m.ledger.tree.GetRoot())
+	m.dedup.StoreRecords(m.ledger.GetTree().GetSize(), m.ledger.GetTree().GetRoot())
 	m.channels.StoreChannels()
-	m.entry.Applied.OutboxesChanged = m.outboxes.storeOutboxes()
-	m.ledger.requireOutputArchiving()
+	m.entry.Applied.OutboxesChanged = m.outboxes.StoreOutboxes()
+	m.ledger.RequireOutputArchiving()
 	m.scrubber.DigestCorruptReads()
 	m.advanceOutputDigest()
-	m.metadata.TreeSize = m.ledger.tree.GetSize()
+	m.metadata.TreeSize = m.ledger.GetTree().GetSize()
 	m.store.WriteRecord(m.scratch.BuildKey(state.MetadataKey, ""), m.metadata)
 }
 
 // GetTree returns the audit tree, for reading.
-func (m *Machine) GetTree() *audit.Tree { return m.ledger.tree }
+func (m *Machine) GetTree() *audit.Tree { return m.ledger.GetTree() }
 
 // GetStatus describes the replicated state.
 func (m *Machine) GetStatus() *wire.PartitionStatus {
@@ -242,8 +248,8 @@ func (m *Machine) GetStatus() *wire.PartitionStatus {
 		Epoch:               m.lineage.GetEpoch(),
 		AppliedIndex:        m.entry.Index,
 		ArchivedIndex:       m.metadata.Archive.ArchivedIndex,
-		TreeSize:            m.ledger.tree.GetSize(),
-		AuditRoot:           m.ledger.tree.GetRoot(),
+		TreeSize:            m.ledger.GetTree().GetSize(),
+		AuditRoot:           m.ledger.GetTree().GetRoot(),
 		LogUnixNanos:        m.metadata.LogUnixNanos,
 		DedupFloorUnixNanos: m.metadata.FloorUnixNanos,
 		DedupRecordCount:    m.metadata.DedupRecordCount,
@@ -254,7 +260,7 @@ func (m *Machine) GetStatus() *wire.PartitionStatus {
 		ActiveCodeHashes:    m.modules.ListActiveCodeHashes(),
 	}
 	m.holds.DescribeLocks(status)
-	if retryCount := len(m.sends.listRetriesInFlight()); retryCount > 0 {
+	if retryCount := len(m.sends.ListRetriesInFlight()); retryCount > 0 {
 		status.Sends.FailedCount += uint64(retryCount)
 	}
 	return status
@@ -270,4 +276,10 @@ func (m *Machine) GetNextDueTime() (unixNanos int64, isPending bool) {
 		return min(unixNanos, sendUnixNanos), true
 	}
 	return unixNanos, isPending
+}
+
+// RecordReads calls read outside an entry, and returns its reads of the store.
+// read must not use the ledger, which replicas move to the archive at different times.
+func (m *Machine) RecordReads(read func()) *corepb.ReadSet {
+	return m.store.RecordReads(read)
 }

@@ -37,7 +37,7 @@ func TestHoldOfAnEarlierProtocolEndsOnlyManually(t *testing.T) {
 		}
 		c.run("emit:a/1:later", "a/1")
 		require.Equal(t, []bool{!isReleasedFirst, false}, c.listReviewRequirements())
-		require.False(t, c.partitions[0].outboxes.HasEarlierProtocolLoss())
+		require.False(t, c.partitions[0].losses.HasEarlierProtocolLoss())
 	}
 }
 

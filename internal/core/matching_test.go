@@ -41,7 +41,7 @@ func TestPossibleLossLastsUntilItsEpochIsReleased(t *testing.T) {
 	requireLoss := func(expectedSinceUnixNanos int64) {
 		t.Helper()
 		c.reopen(0)
-		loss, found := c.partitions[0].outboxes.FindPossibleLoss(coretest.Gateway)
+		loss, found := c.partitions[0].losses.FindPossibleLoss(coretest.Gateway)
 		require.Equal(
 			t,
 			[]any{expectedSinceUnixNanos != 0, expectedSinceUnixNanos},
@@ -73,7 +73,7 @@ func TestColdStartOfAFirstProtocolStateIsAPossibleLossAfterTheUpgrade(t *testing
 	c.protocolVersion = version.Third
 	c.applyItems(0)
 	c.reopen(0)
-	_, found := c.partitions[0].outboxes.FindPossibleLoss(coretest.Gateway)
+	_, found := c.partitions[0].losses.FindPossibleLoss(coretest.Gateway)
 	require.True(t, found)
 }
 
@@ -82,7 +82,7 @@ func TestOnlyAHeldIntentCanBeDeclined(t *testing.T) {
 	c.coldStartWithoutLoss(false)
 	c.run("emit:a/1:first emit:a/1:second", "a/1")
 	scan := func(kind wire.MatchingScanKind) *wire.MatchingPage {
-		return c.partitions[0].outboxes.ScanForMatching(coretest.Gateway, &wire.MatchingScan{Kind: kind})
+		return c.partitions[0].losses.ScanForMatching(coretest.Gateway, &wire.MatchingScan{Kind: kind})
 	}
 	intents := scan(wire.MatchingScanKind_MATCHING_SCAN_KIND_INTENTS).Intents
 	declineIntent := func(index int) wire.Code {

@@ -2,11 +2,15 @@ package core
 
 import (
 	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/core/auditlog"
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/core/dedup"
 	"github.com/nivara-health/quorate/internal/core/lineage"
+	"github.com/nivara-health/quorate/internal/core/losthistory"
 	"github.com/nivara-health/quorate/internal/core/modules"
+	"github.com/nivara-health/quorate/internal/core/outbox"
 	"github.com/nivara-health/quorate/internal/core/runner"
+	"github.com/nivara-health/quorate/internal/core/sendqueue"
 	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/audit"
 	"github.com/nivara-health/quorate/internal/library/version"
@@ -22,8 +26,9 @@ type operationRunner struct {
 	lineage   *lineage.Lineage
 	modules   *modules.Table
 	dedup     *dedup.Table
-	outboxes  *OutboxTable
-	sends     *SendQueue
+	outboxes  *outbox.Table
+	losses    *losthistory.Table
+	sends     *sendqueue.Queue
 	runner    *runner.Runner
 	committer *committer
 	callbacks *callbackRunner
@@ -49,65 +54,65 @@ func (o *operationRunner) applyEffectOperation(operation *wire.EffectOperation, 
 	}
 	switch operation.Action {
 	case wire.EffectAction_EFFECT_ACTION_PAUSE:
-		o.outboxes.setPaused(operation.Gateway, true)
+		o.outboxes.SetPaused(operation.Gateway, true)
 	case wire.EffectAction_EFFECT_ACTION_RESUME:
-		o.outboxes.setPaused(operation.Gateway, false)
+		o.outboxes.SetPaused(operation.Gateway, false)
 	case wire.EffectAction_EFFECT_ACTION_END_RECONCILIATION:
-		o.outboxes.endReconciliation(operation.Gateway)
-		o.outboxes.limitReconciliation(knownGateways)
+		o.outboxes.EndReconciliation(operation.Gateway)
+		o.outboxes.LimitReconciliation(knownGateways)
 	case wire.EffectAction_EFFECT_ACTION_RECORD:
 	case wire.EffectAction_EFFECT_ACTION_DISCARD_SENDS:
-		if refusal := o.sends.discardSends(operation.Key); refusal.Code != wire.Code_CODE_OK {
+		if refusal := o.sends.DiscardSends(operation.Key); refusal.Code != wire.Code_CODE_OK {
 			return refusal
 		}
 	default:
-		if isFeedAction(operation.Action) && version.ChangeFeed.AppliesAt(o.metadata.Version) {
-			o.committer.ledger.changes.applyFeedAction(operation.Action)
+		if auditlog.IsFeedAction(operation.Action) && version.ChangeFeed.AppliesAt(o.metadata.Version) {
+			o.committer.ledger.GetChangeLog().ApplyFeedAction(operation.Action)
 		} else if refusal := o.resolveParkedIntent(operation); refusal.Code != wire.Code_CODE_OK {
 			return refusal
 		}
 	}
-	return o.committer.commitRequest(identity, &leafInput{
-		kind: audit.KindOperation, codeHash: make([]byte, len(audit.Hash{})), seed: o.entry.DeriveSeed(),
-		unixNanos: o.metadata.LogUnixNanos,
+	return o.committer.commitRequest(identity, &auditlog.LeafInput{
+		Kind: audit.KindOperation, CodeHash: make([]byte, len(audit.Hash{})), Seed: o.entry.DeriveSeed(),
+		UnixNanos: o.metadata.LogUnixNanos,
 	})
 }
 
 func (o *operationRunner) resolveParkedIntent(operation *wire.EffectOperation) state.Result {
-	intent := o.outboxes.readIntent(state.MakeIntentKey(state.ParkedPrefix, operation.Gateway, operation.Sequence), operation.Key)
+	intent := o.outboxes.ReadIntent(state.MakeIntentKey(state.ParkedPrefix, operation.Gateway, operation.Sequence), operation.Key)
 	if intent == nil {
 		return state.NewRefusal(wire.Code_CODE_NOT_FOUND,
 			"no intent with sequence %d and that key awaits an operator", operation.Sequence)
 	}
 	needsReview := intent.State == wire.IntentState_INTENT_STATE_NEEDS_REVIEW
 	isResend := needsReview && operation.Action == wire.EffectAction_EFFECT_ACTION_RESEND && o.outboxes.HasKeyScopes()
-	if conflicts := o.outboxes.findLostHistoryReasons(intent).SelectResendConflicts(); isResend && conflicts != 0 {
+	if conflicts := o.losses.FindLostHistoryReasons(intent).SelectResendConflicts(); isResend && conflicts != 0 {
 		return state.NewRefusal(wire.Code_CODE_INVALID_REQUEST, "a resend could pay twice, so resolve the intent as "+
 			"declined, or as applied if its own key was paid: %s", conflicts.Describe(""))
 	}
-	if o.outboxes.HasReviewReasons() {
-		if refusal := o.outboxes.CheckRevision(intent, operation.Revision); refusal.Code != wire.Code_CODE_OK {
+	if o.losses.HasReviewReasons() {
+		if refusal := o.losses.CheckRevision(intent, operation.Revision); refusal.Code != wire.Code_CODE_OK {
 			return refusal
 		}
 	}
 	switch {
 	case needsReview && operation.Action == wire.EffectAction_EFFECT_ACTION_RESOLVE_APPLIED:
-		o.outboxes.removeIntent(intent)
+		o.outboxes.RemoveIntent(intent)
 		o.callbacks.recordEffectOutcome(intent, wire.EffectOutcome_EFFECT_OUTCOME_APPLIED, operation.Note)
 	case needsReview && operation.Action == wire.EffectAction_EFFECT_ACTION_RESOLVE_DECLINED:
-		o.outboxes.removeIntent(intent)
-		o.outboxes.recordOperatorDecline(intent.Key)
+		o.outboxes.RemoveIntent(intent)
+		o.losses.RecordOperatorDecline(intent.Key)
 		o.callbacks.recordEffectOutcome(intent, wire.EffectOutcome_EFFECT_OUTCOME_DECLINED, operation.Note)
 	case isResend:
-		o.outboxes.removeIntent(intent)
-		o.outboxes.resetForResend(intent, operation.Note)
+		o.outboxes.RemoveIntent(intent)
+		o.losses.ResetForResend(intent, operation.Note)
 		if version.ResendLeaves.AppliesAt(o.metadata.Version) {
-			intent.ResendLeafIndex = o.committer.ledger.tree.GetSize()
+			intent.ResendLeafIndex = o.committer.ledger.GetTree().GetSize()
 		}
-		o.outboxes.addIntent(intent, intent.CodeHash, intent.LeafIndex)
+		o.outboxes.AddIntent(intent, intent.CodeHash, intent.LeafIndex)
 	case intent.State == wire.IntentState_INTENT_STATE_CALLBACK_FAILED &&
 		operation.Action == wire.EffectAction_EFFECT_ACTION_RETRY_CALLBACK:
-		o.outboxes.removeIntent(intent)
+		o.outboxes.RemoveIntent(intent)
 		o.callbacks.runCallback(intent)
 	default:
 		return state.NewRefusal(wire.Code_CODE_INVALID_REQUEST,

@@ -17,7 +17,7 @@ const (
 )
 
 func (c *testCluster) listResendConflicts(intent *wire.Intent) []wire.ReviewReason {
-	return c.partitions[0].GetOutboxes().findLostHistoryReasons(intent).SelectResendConflicts().ListReasons()
+	return c.partitions[0].GetLostHistory().FindLostHistoryReasons(intent).SelectResendConflicts().ListReasons()
 }
 
 func (c *testCluster) applyMarkList(gateway string, list *wire.IntentMarkList) {
@@ -55,7 +55,7 @@ func TestSameSubjectMarkHidesNoReasonOfTheKey(t *testing.T) {
 		c.applyMarkList(intent.Gateway, &wire.IntentMarkList{Marks: []*wire.IntentMark{
 			mark, {Key: intent.Key, Kind: wire.IntentMarkKind_INTENT_MARK_KIND_SAME_SUBJECT},
 		}})
-		c.partitions[0].GetOutboxes().ApplyMarks(intent)
+		c.partitions[0].GetLostHistory().ApplyMarks(intent)
 		require.Equal(t, []wire.ReviewReason{sameSubjectReason, expectedReason}, intent.ReviewReasons)
 	}
 }
@@ -85,9 +85,8 @@ func TestResolvedKeyDoesNotHideAPaymentOfItsSubjectAtAnotherGateway(t *testing.T
 		c.applyMarkList("former", &wire.IntentMarkList{Subjects: []*wire.PaymentSubject{subject}, Marks: []*wire.IntentMark{
 			{Key: subject.MakeMarkKey([]byte("{}")), Kind: wire.IntentMarkKind_INTENT_MARK_KIND_SAME_SUBJECT},
 		}})
-		outboxes := c.partitions[0].GetOutboxes()
 		assert.Equal(t, []wire.ReviewReason{sameSubjectReason}, c.listResendConflicts(intent), resolvedGateway)
-		outboxes.ApplyMarks(intent)
+		c.partitions[0].GetLostHistory().ApplyMarks(intent)
 		assert.Equal(t, []wire.ReviewReason{sameSubjectReason, resolvedReason}, intent.ReviewReasons, resolvedGateway)
 	}
 }

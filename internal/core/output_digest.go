@@ -18,7 +18,7 @@ func (m *Machine) GetOutputDigest() uint64 { return m.metadata.OutputDigest }
 func (m *Machine) advanceOutputDigest() {
 	applied := &m.entry.Applied
 	input := binary.LittleEndian.AppendUint64(m.scratch.KeyBuffer[:0], m.metadata.OutputDigest)
-	input = append(input, m.ledger.tree.GetRoot()...)
+	input = append(input, m.ledger.GetTree().GetRoot()...)
 	for index := range applied.Results {
 		input = appendResult(input, &applied.Results[index])
 	}

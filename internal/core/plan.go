@@ -31,7 +31,7 @@ func (co *coordinator) applyCommands(items []*corepb.Item, firstIndex int) int {
 	p := co.planCommands(items[firstIndex:])
 	co.store.PrefetchKeys(p.resolver.ListRowKeys())
 	co.runner.SpeculateCommands(p.calls, firstIndex)
-	co.ledger.requireArchiving()
+	co.ledger.RequireArchiving()
 	applied := &co.entry.Applied
 	for index := range p.commands {
 		planned := &p.commands[index]

@@ -7,10 +7,10 @@ import "github.com/nivara-health/quorate/internal/library/prefetch"
 func (m *Machine) prefetchState() {
 	prefetch.LoadValue(m)
 	prefetch.LoadValue(m.metadata)
-	prefetch.LoadValue(m.ledger.tree)
-	for _, outbox := range m.outboxes.states {
+	prefetch.LoadValue(m.ledger.GetTree())
+	for _, outbox := range m.outboxes.States {
 		prefetch.LoadValue(outbox)
 	}
 	prefetch.LoadValue(m.metadata.Archive)
-	m.ledger.tree.PrefetchFrontier()
+	m.ledger.GetTree().PrefetchFrontier()
 }

@@ -35,7 +35,7 @@ func TestFirstEntryPastTheLogTimeFinalizesTheFenceAndThePossibleLoss(t *testing.
 	c.advanceTime(time.Minute)
 	c.applyItems(0)
 	require.Equal(t, expectedUnixNanos+state.FenceMarginNanos, c.partitions[0].GetStatus().FenceUnixNanos)
-	loss, _ := c.partitions[0].outboxes.FindPossibleLoss(coretest.Gateway)
+	loss, _ := c.partitions[0].losses.FindPossibleLoss(coretest.Gateway)
 	require.Equal(t, expectedUnixNanos, loss.UntilUnixNanos)
 }
 

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/core/outbox"
 	"github.com/nivara-health/quorate/internal/library/version"
 )
 
@@ -41,14 +42,14 @@ func TestEndedReconciliationCoversEarlierIntentsAndOverdueSends(t *testing.T) {
 func TestLaterColdStartsKeepTheEarliestReconciliationStart(t *testing.T) {
 	c := newTestCluster(t, 0)
 	since := c.unixNanos
-	for epochID := uint64(2); epochID < 4+maxEndedReconciliationCount; epochID++ {
+	for epochID := uint64(2); epochID < 4+outbox.MaxEndedReconciliationCount; epochID++ {
 		c.backUp(0)(epochID)
 		c.run("emit:a/1:$time", "a/1")
 		require.Equal(t, since, c.listReconciliationStarts()[0])
 		c.endReconciliation()
 		require.Equal(t, since, c.listReconciliationStarts()[0])
 	}
-	require.Len(t, c.partitions[0].outboxes.ListOutboxes()[0].EndedReconciliations, maxEndedReconciliationCount)
+	require.Len(t, c.partitions[0].outboxes.ListOutboxes()[0].EndedReconciliations, outbox.MaxEndedReconciliationCount)
 }
 
 func TestProtocolTwoStoresNoEndedReconciliation(t *testing.T) {

@@ -2,6 +2,7 @@ package core
 
 import (
 	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/core/auditlog"
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/core/runner"
 	"github.com/nivara-health/quorate/internal/core/state"
@@ -16,13 +17,13 @@ func (co *coordinator) runReferenceWriter(c *runner.Call, identity state.Request
 	}
 	seed := co.entry.DeriveSeed()
 	outcome := co.runner.RunLocally(c, seed)
-	changes, err := co.references.findChanges(outcome.Writes)
+	changes, err := co.references.FindChanges(outcome.Writes)
 	if err != nil {
 		outcome.Result, outcome.Writes, outcome.Intents, outcome.Sends = nil, nil, nil, nil
 		co.runner.DescribeInterruption(outcome, err)
 	}
-	outcome = co.sends.limitSends(c, outcome, nil)
-	if outcome.Status != corepb.OutcomeStatus_OUTCOME_STATUS_COMMITTED || len(changes.rows) == 0 {
+	outcome = co.sends.LimitSends(c, outcome, nil)
+	if outcome.Status != corepb.OutcomeStatus_OUTCOME_STATUS_COMMITTED || len(changes.Rows) == 0 {
 		return co.finishCall(c, identity, outcome, seed, co.runner.GetLockedEntity())
 	}
 
@@ -31,20 +32,20 @@ func (co *coordinator) runReferenceWriter(c *runner.Call, identity state.Request
 		Route: []uint32{uint32(co.partition)}, Number: co.metadata.LastAttemptNumber, Command: c.Command,
 		CodeHash: c.Version.CodeHash[:], UnixNanos: outcome.UnixNanos, Send: c.Send,
 	}
-	if co.references.getPeerCount() > 0 { // The publication then ends in a later entry.
+	if co.references.GetPeerCount() > 0 { // The publication then ends in a later entry.
 		attempt.HomeSequence = co.getHomeSequence()
 	}
 	co.holds.AddHold(wire.Marshal(attempt), []string{state.ReferenceOwnerEntity}, &identity.RequestHash)
 	outcome.ReferenceVersion = co.metadata.References.GetVersion() + 1
-	decision := &leafInput{
-		kind: co.getDecidingLeafKind(attempt), commandID: identity.ID, codeHash: attempt.CodeHash, requestHash: identity.RequestHash,
-		seed: seed, unixNanos: outcome.UnixNanos, outcome: outcome, handler: c.Handler.Name, home: c.Command.Home,
+	decision := &auditlog.LeafInput{
+		Kind: co.getDecidingLeafKind(attempt), CommandID: identity.ID, CodeHash: attempt.CodeHash, RequestHash: identity.RequestHash,
+		Seed: seed, UnixNanos: outcome.UnixNanos, Outcome: outcome, Handler: c.Handler.Name, Home: c.Command.Home,
 	}
-	leafIndex, leafHash := co.ledger.appendLeaf(decision)
+	leafIndex, leafHash := co.ledger.AppendLeaf(decision)
 	outcome.Home, outcome.Number = uint32(co.partition), attempt.Number
 	outcome.Decider, outcome.DeciderLeafIndex, outcome.DeciderLeafHash = uint32(co.partition), leafIndex, leafHash[:]
-	co.references.beginPublication(decision, changes)
-	co.commitPublished(co.references.advancePublication())
+	co.references.BeginPublication(decision, changes)
+	co.commitPublished(co.references.AdvancePublication())
 	return state.Result{PendingAttempt: attempt.Number}
 }
 

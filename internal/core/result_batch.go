@@ -10,6 +10,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/kv"
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/core/outbox"
 	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/placement"
 )
@@ -56,11 +57,11 @@ func (c *callbackRunner) applyResultBatch(encoded []byte) {
 	for index := range results {
 		c.applyResultToIntent(&results[index], &batch.intents[index])
 	}
-	c.committer.ledger.finishSharedLeaf()
+	c.committer.ledger.FinishSharedLeaf()
 	batch.isOpen = false
 }
 
-func (b *resultBatch) readIntents(o *OutboxTable, results []wire.EffectResult) {
+func (b *resultBatch) readIntents(o *outbox.Table, results []wire.EffectResult) {
 	b.resetKeys()
 	clear(b.intents[:len(results)])
 	gateway, first, last := results[0].Gateway, results[0].Sequence, results[len(results)-1].Sequence
@@ -68,28 +69,28 @@ func (b *resultBatch) readIntents(o *OutboxTable, results []wire.EffectResult) {
 		b.addKey(state.AppendIntentKey(b.keyBuffer, state.PendingPrefix, gateway, results[index].Sequence))
 	}
 	isDense := len(results) > 1 && last-first <= maxMeanSequenceGap*uint64(len(results))
-	if isDense && o.findOutbox(gateway).GetLastSequence() > last+recentIntentCount {
+	if isDense && o.FindOutbox(gateway).GetLastSequence() > last+recentIntentCount {
 		b.scanIntents(o)
 		return
 	}
-	o.store.PrefetchKeys(b.keys)
+	o.Store.PrefetchKeys(b.keys)
 	for index, key := range b.keys {
-		o.store.ReadAliasedRecord(key, &b.intents[index])
+		o.Store.ReadAliasedRecord(key, &b.intents[index])
 	}
 }
 
 // scanIntents reads the intents of a backlog. They are on disk, where a scan costs less than point reads.
-func (b *resultBatch) scanIntents(o *OutboxTable) {
+func (b *resultBatch) scanIntents(o *outbox.Table) {
 	b.addKey(append(append(b.keyBuffer, b.keys[len(b.keys)-1]...), 0))
 	b.scanned = state.ResetBuffer(b.scanned)
 	index := 0
-	o.store.Scan(b.keys[0], b.keys[len(b.keys)-1], func(key, value []byte) bool {
+	o.Store.Scan(b.keys[0], b.keys[len(b.keys)-1], func(key, value []byte) bool {
 		for bytes.Compare(b.keys[index], key) < 0 {
 			index++
 		}
 		if bytes.Equal(b.keys[index], key) {
 			b.scanned = append(b.scanned, value...)
-			o.store.CheckDecoded(key, &b.intents[index], b.intents[index].UnmarshalVTUnsafe(b.scanned[len(b.scanned)-len(value):]))
+			o.Store.CheckDecoded(key, &b.intents[index], b.intents[index].UnmarshalVTUnsafe(b.scanned[len(b.scanned)-len(value):]))
 		}
 		return true
 	})

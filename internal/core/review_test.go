@@ -14,7 +14,7 @@ import (
 // describeParkedIntent returns the first intent of partition 0 that is not pending, as a listing shows it.
 func (c *testCluster) describeParkedIntent() *wire.Intent {
 	intent := c.listIntents(0, false)[0]
-	c.partitions[0].outboxes.DescribeForOperator(intent)
+	c.partitions[0].losses.DescribeForOperator(intent)
 	return intent
 }
 

@@ -21,7 +21,7 @@ const (
 	maxMessageLeadNanos = 2 * MaxClockSkewNanos
 )
 
-// advanceRunClock applies the runs that are scheduled until unixNanos.
+// advanceRunClock applies the runs that are scheduled until UnixNanos.
 func (co *coordinator) advanceRunClock(unixNanos int64) {
 	for version.RunClock.AppliesAt(co.metadata.Version) && co.metadata.RunUnixNanos < unixNanos {
 		nextUnixNanos, isScheduled := co.waiters.FindNextSchedule(co.metadata.RunUnixNanos, unixNanos)
@@ -39,7 +39,7 @@ func getWriteTime(message *corepb.ChannelMessage) int64 {
 	return max(message.GetPrepare().GetUnixNanos(), message.GetReferenceUpdate().GetUnixNanos())
 }
 
-// CountDueMessages returns the length of the prefix of messages that a leader whose clock reads unixNanos may log.
+// CountDueMessages returns the length of the prefix of messages that a leader whose clock reads UnixNanos may log.
 func (m *Machine) CountDueMessages(messages [][]byte, unixNanos int64) int {
 	if !version.RunClock.AppliesAt(m.metadata.Version) {
 		return len(messages)

@@ -6,19 +6,19 @@ import (
 	"github.com/nivara-health/quorate/internal/core/inplace"
 	"github.com/nivara-health/quorate/internal/library/audit"
 
+	"github.com/nivara-health/quorate/internal/core/auditlog"
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/core/runner"
 	"github.com/nivara-health/quorate/internal/core/state"
-	"github.com/nivara-health/quorate/internal/library/feed"
 )
 
 // scratch is working memory. Nothing in it is state, and nothing that points into it may outlive one call of a Machine.
 type scratch struct {
-	buffers       state.Buffers
-	planner       planner
-	workspace     runner.Workspace
-	callback      callbackScratch
-	changeEncoder feed.Encoder
+	buffers   state.Buffers
+	planner   planner
+	workspace runner.Workspace
+	callback  callbackScratch
+	leaves    auditlog.Scratch
 
 	// The remaining fields each serve one step of a transaction at a time.
 	messageDecoder             inplace.MessageDecoder
@@ -46,11 +46,13 @@ type scratchSlot struct {
 	*scratch
 	state.BufferSlot
 	runner *runner.Runner
+	ledger *auditlog.Ledger
 }
 
 func (s *scratchSlot) setScratch(current *scratch) {
 	s.scratch, s.Buffers = current, &current.buffers
 	s.runner.SetWorkspace(&current.workspace)
+	s.ledger.SetScratch(&current.leaves)
 }
 
 // borrowScratch replaces the Machine's own scratch until returnScratch, which takes the result.

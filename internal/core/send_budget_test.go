@@ -13,9 +13,10 @@ import (
 	"github.com/nivara-health/quorate/internal/core/coretest"
 	"github.com/nivara-health/quorate/internal/core/holds"
 	"github.com/nivara-health/quorate/internal/core/runner"
+	"github.com/nivara-health/quorate/internal/core/sendqueue"
 )
 
-const loopThrottleDuration = (coretest.LoopFuel - entryFuelAllowance) * runner.ThrottleNanosPerFuel * time.Nanosecond
+const loopThrottleDuration = (coretest.LoopFuel - sendqueue.EntryFuelAllowance) * runner.ThrottleNanosPerFuel * time.Nanosecond
 
 func TestLoopingSendsRunOneAtATimeAndDelayNoOtherModule(t *testing.T) {
 	for _, partitions := range sendPlacements {
@@ -60,7 +61,7 @@ func TestHomeBeginsNoRetryWhileItsDeciderIsThrottled(t *testing.T) {
 	lastAttemptNumber := home.metadata.LastAttemptNumber
 	c.runSendsFor(time.Second)
 	c.runSendsFor(time.Second)
-	require.True(t, isThrottled(decider.metadata, budgetKey{"receiver", true}))
+	require.True(t, sendqueue.IsThrottled(decider.metadata, sendqueue.BudgetKey{Module: "receiver", IsRetry: true}))
 	require.Equal(t, lastAttemptNumber, home.metadata.LastAttemptNumber)
 
 	c.deployReceiver("correct", 4)
@@ -75,7 +76,7 @@ func TestIdleLeaderWaitsForTheEndOfAThrottle(t *testing.T) {
 	c.run("send:a/1:script:burn send:a/1:script:burn", "a/1")
 	dueUnixNanos, isQueued := c.partitions[0].sends.GetNextSendTime()
 	require.True(t, isQueued)
-	require.Equal(t, c.unixNanos+(coretest.BurnFuel-entryFuelAllowance)*runner.ThrottleNanosPerFuel, dueUnixNanos)
+	require.Equal(t, c.unixNanos+(coretest.BurnFuel-sendqueue.EntryFuelAllowance)*runner.ThrottleNanosPerFuel, dueUnixNanos)
 }
 
 func TestSendThatThrottlesItselfStillDiscoversItsRows(t *testing.T) {
@@ -116,7 +117,7 @@ func TestBacklogOfOneModuleDelaysNoTimerOfAnother(t *testing.T) {
 	}
 	c.advanceTime(time.Second)
 	c.applyItems(0)
-	require.Greater(t, c.partitions[0].GetStatus().Sends.QueuedCount, uint64(4*maxSendsPerEntry))
+	require.Greater(t, c.partitions[0].GetStatus().Sends.QueuedCount, uint64(4*sendqueue.MaxSendsPerEntry))
 	require.Equal(t, "1", c.run("get:a/1:fired", "a/1"))
 }
 
@@ -129,8 +130,8 @@ func TestFullShareOfTheQueueStopsOnlyItsModule(t *testing.T) {
 		})
 		c.run("timer:a/1:first:60000:add.a/1.a", "a/1")
 		queue := c.partitions[0].metadata.Sends
-		queue.QueuedBytes += maxQueuedSendBytes
-		queue.Subqueues[0].QueuedBytes += maxQueuedSendBytes
+		queue.QueuedBytes += sendqueue.MaxQueuedSendBytes
+		queue.Subqueues[0].QueuedBytes += sendqueue.MaxQueuedSendBytes
 
 		command := c.newCommand("timer:a/1:second:1000:add.a/1.fired", "a/1", "b/1")
 		require.Equal(t, wire.Code_CODE_OVERLOADED, c.execute(command).Code)

@@ -7,28 +7,20 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/execution"
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
-	"github.com/nivara-health/quorate/internal/core/state"
+	"github.com/nivara-health/quorate/internal/core/outbox"
+	"github.com/nivara-health/quorate/internal/core/sendqueue"
 )
-
-// newCallbackReference requires that intent is in the outbox.
-func (q *SendQueue) newCallbackReference(intent *wire.Intent, module string, failure *wire.SendFailure) *corepb.Send {
-	now := q.metadata.LogUnixNanos
-	return &corepb.Send{
-		DueUnixNanos: now, Command: &wire.Command{Id: state.MakeSentID(q.entry.DeriveSeed(), now)},
-		SenderModule: module, ReceiverModule: module, IntentKey: getIntentKey(intent), Failure: failure,
-	}
-}
 
 // deferThrottledCallback reports whether the callback must wait for
 // its module's throttle or for another entry's budget, and then queues it.
 func (c *callbackRunner) deferThrottledCallback(intent *wire.Intent, module string, failure *wire.SendFailure) bool {
 	if budget := &c.entry.Budget; !budget.IsSpent(budget.GetCallbackClass()) &&
-		!isThrottled(c.metadata, budgetKey{module, failure != nil}) {
+		!sendqueue.IsThrottled(c.metadata, sendqueue.BudgetKey{Module: module, IsRetry: failure != nil}) {
 		return false
 	}
 	intent.State = wire.IntentState_INTENT_STATE_CALLBACK_PENDING
-	c.outboxes.insertIntent(intent)
-	c.sends.queueSend(c.sends.newCallbackReference(intent, module, failure))
+	c.outboxes.InsertIntent(intent)
+	c.sends.QueueSend(c.sends.NewCallbackReference(outbox.GetIntentKey(intent), module, failure))
 	return true
 }
 
@@ -36,13 +28,13 @@ func (c *callbackRunner) deferThrottledCallback(intent *wire.Intent, module stri
 func (c *callbackRunner) settleCallback(
 	intent *wire.Intent, module string, failure *wire.SendFailure, outcome *corepb.Outcome,
 ) {
-	if !hasSubqueues(c.metadata) {
+	if !sendqueue.HasSubqueues(c.metadata) {
 		return
 	}
-	c.sends.budget.chargeFuel(c.metadata, budgetKey{module, failure != nil}, c.runner.GetConsumedFuel())
+	c.sends.Budget.ChargeFuel(c.metadata, sendqueue.BudgetKey{Module: module, IsRetry: failure != nil}, c.runner.GetConsumedFuel())
 	c.entry.Budget.ChargeRun(c.entry.Budget.GetCallbackClass(), outcome, c.runner.GetConsumedFuel())
 	if rejection := outcome.Rejection; execution.IsRuntimeRejection(rejection.GetCode()) {
-		c.sends.scheduleRetry(c.sends.newCallbackReference(intent, module, failure), rejection)
+		c.sends.ScheduleRetry(c.sends.NewCallbackReference(outbox.GetIntentKey(intent), module, failure), rejection)
 	}
 }
 
@@ -52,9 +44,9 @@ func (c *callbackRunner) resumeCallback(reference *corepb.Send) {
 	switch {
 	case !c.store.ReadRecord(reference.IntentKey, intent) || c.store.Err() != nil:
 	case c.holds.IsLocked(intent.Entity):
-		c.sends.postponeSend(reference, minConflictDelayNanos, maxConflictDelayNanos)
+		c.sends.PostponeSend(reference, sendqueue.MinConflictDelayNanos, sendqueue.MaxConflictDelayNanos)
 	default:
-		c.outboxes.removeIntent(intent)
+		c.outboxes.RemoveIntent(intent)
 		c.tryCallback(intent, reference.Failure)
 	}
 }

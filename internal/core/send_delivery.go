@@ -4,16 +4,19 @@ import (
 	"slices"
 
 	"github.com/nivara-health/quorate/internal/contract/group"
-
 	"github.com/nivara-health/quorate/internal/core/channels"
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/core/modules"
 	"github.com/nivara-health/quorate/internal/core/runner"
+	"github.com/nivara-health/quorate/internal/core/sendqueue"
 	"github.com/nivara-health/quorate/internal/core/state"
+	"github.com/nivara-health/quorate/internal/library/probe"
 	"github.com/nivara-health/quorate/internal/library/version"
 )
 
-// sendDeliverer takes due sends from the SendQueue, and runs or forwards them. It has no state of its own.
+var stepForwardSend = probe.NewStep("core.forward_send")
+
+// sendDeliverer takes due sends from the Queue, and runs or forwards them. It has no state of its own.
 type sendDeliverer struct {
 	partition   group.ID
 	metadata    *corepb.Metadata
@@ -24,7 +27,7 @@ type sendDeliverer struct {
 	modules     *modules.Table
 	calls       runner.CallResolver
 	channels    *channels.Table
-	sends       *SendQueue
+	sends       *sendqueue.Queue
 	runner      *runner.Runner
 	callbacks   *callbackRunner
 	coordinator *coordinator
@@ -32,7 +35,7 @@ type sendDeliverer struct {
 
 // deliverDueSends runs at the end of each entry.
 func (d *sendDeliverer) deliverDueSends() {
-	defer d.sends.budget.finishEntry(d.metadata)
+	defer d.sends.Budget.FinishEntry(d.metadata)
 	nextUnixNanos, isQueued := d.sends.GetNextSendTime()
 	queue, now := d.metadata.Sends, d.metadata.LogUnixNanos
 	if !isQueued || nextUnixNanos > now || now <= d.metadata.FenceUnixNanos || d.channels.IsHalted() ||
@@ -41,47 +44,47 @@ func (d *sendDeliverer) deliverDueSends() {
 	}
 	d.entry.Budget.Class = state.WorkSends
 	if queue.NextDueUnixNanos <= now {
-		for _, send := range d.sends.takeDueSharedSends() {
+		for _, send := range d.sends.TakeDueSharedSends() {
 			d.dispatchSend(send.Send)
 		}
 	}
 	for _, summary := range slices.Clone(queue.Subqueues) {
-		if s := (subqueue{summary}); s.getDueTime() <= now && !d.mustDelaySends(s.getBudgetKey()) {
+		if s := (sendqueue.Subqueue{Subqueue: summary}); s.GetDueTime() <= now && !d.mustDelaySends(s.GetBudgetKey()) {
 			d.serveSubqueue(s)
 		}
 	}
 }
 
-func (d *sendDeliverer) mustDelaySends(key budgetKey) bool {
-	return isThrottled(d.metadata, key) || d.entry.Budget.IsSpent(state.WorkSends)
+func (d *sendDeliverer) mustDelaySends(key sendqueue.BudgetKey) bool {
+	return sendqueue.IsThrottled(d.metadata, key) || d.entry.Budget.IsSpent(state.WorkSends)
 }
 
 // serveSubqueue delivers the due sends of s until its module is throttled or the entry's budget is spent.
-func (d *sendDeliverer) serveSubqueue(s subqueue) {
-	for _, send := range d.sends.readDueSends(s) {
-		if d.mustDelaySends(s.getBudgetKey()) {
-			s.lowerFirstKey(send.generation, send.DueUnixNanos)
+func (d *sendDeliverer) serveSubqueue(s sendqueue.Subqueue) {
+	for _, send := range d.sends.ReadDueSends(s) {
+		if d.mustDelaySends(s.GetBudgetKey()) {
+			s.LowerFirstKey(send.Generation, send.DueUnixNanos)
 			break
 		}
-		d.sends.dequeueSend(s.removeSend(send), send)
+		d.sends.DequeueSend(s.RemoveSend(send), send)
 		d.dispatchSend(send.Send)
 	}
-	requeueSubqueue(d.metadata.Sends, s)
+	sendqueue.RequeueSubqueue(d.metadata.Sends, s)
 }
 
 // dispatchSend continues with a due send or reference that has left the queue.
 func (d *sendDeliverer) dispatchSend(send *corepb.Send) {
 	if len(send.TimerRowKey) > 0 {
-		send = d.sends.fireTimer(send)
+		send = d.sends.FireTimer(send)
 	}
 	switch {
 	case send == nil || d.store.Err() != nil:
 	case len(send.IntentKey) > 0:
 		d.callbacks.resumeCallback(send)
-	case d.mustDelaySends(getBudgetKey(send.Command.Module, send)):
+	case d.mustDelaySends(sendqueue.GetBudgetKey(send.Command.Module, send)):
 		// Only a send of protocol 1 leaves a queue while its module is throttled.
-		d.sends.queueSend(send)
-	case send.Failure != nil && d.sends.isDiscarded(send.Command, send.Failure.FirstUnixNanos+1):
+		d.sends.QueueSend(send)
+	case send.Failure != nil && d.sends.IsDiscarded(send.Command, send.Failure.FirstUnixNanos+1):
 		d.metadata.Sends.DiscardedCount++
 	default:
 		d.deliverSend(send)
@@ -92,11 +95,11 @@ func (d *sendDeliverer) deliverSend(send *corepb.Send) {
 	d.entry.Budget.ChargeBytes(state.WorkSends, len(send.Command.Payload))
 	resolved, err := d.calls.ResolveSend(send, d.metadata.Version)
 	if err != nil {
-		d.sends.blockSend(send, err)
+		d.sends.BlockSend(send, err)
 		return
 	}
 	// From protocol 3, an unblocked send keeps its failure, so that a discard covers it until it commits.
-	if send.Failure.GetCode() == failureBlocked && !version.DiscardByFailureTime.AppliesAt(d.metadata.Version) {
+	if send.Failure.GetCode() == sendqueue.FailureBlocked && !version.DiscardByFailureTime.AppliesAt(d.metadata.Version) {
 		send.Failure = nil
 	}
 	if home := send.Command.Home; !d.locator.IsLocal(home) {
@@ -109,13 +112,13 @@ func (d *sendDeliverer) deliverSend(send *corepb.Send) {
 		d.channels.SendMessage(d.locator.GetPartition(home), message)
 		return
 	}
-	d.sends.settleSend(send, d.runSend(send, &resolved))
+	d.sends.SettleSend(send, d.runSend(send, &resolved))
 }
 
 // runSend runs a send on its home, or begins its attempt.
 func (d *sendDeliverer) runSend(send *corepb.Send, resolved *runner.Call) state.Result {
 	identity := d.scratch.IdentifyCommand(send.Command)
-	if !hasSubqueues(d.metadata) {
+	if !sendqueue.HasSubqueues(d.metadata) {
 		return d.coordinator.runCall(resolved, identity)
 	}
 	resolved.Send = &corepb.Send{
@@ -132,6 +135,18 @@ func (d *sendDeliverer) runSend(send *corepb.Send, resolved *runner.Call) state.
 	}
 	d.runner.ResetConsumedFuel()
 	result := d.coordinator.runCall(resolved, identity)
-	d.sends.budget.chargeFuel(d.metadata, getBudgetKey(send.Command.Module, send), d.runner.GetConsumedFuel())
+	d.sends.Budget.ChargeFuel(d.metadata, sendqueue.GetBudgetKey(send.Command.Module, send), d.runner.GetConsumedFuel())
 	return result
+}
+
+// reportSendBacklogs runs at the end of each entry.
+func (d *sendDeliverer) reportSendBacklogs() {
+	d.metadata.ReportedBacklogs = slices.DeleteFunc(d.metadata.ReportedBacklogs, func(reported *corepb.SendBacklog) bool {
+		if byteCount := d.sends.MeasureBacklog(reported.SenderModule); byteCount != reported.ByteCount {
+			reported.ByteCount = byteCount
+			backlog := &corepb.SendBacklog{SenderModule: reported.SenderModule, Peer: uint32(d.partition), ByteCount: byteCount}
+			d.channels.SendMessage(group.ID(reported.Peer), &corepb.ChannelMessage{Body: &corepb.ChannelMessage_SendBacklog{SendBacklog: backlog}})
+		}
+		return reported.ByteCount == 0
+	})
 }

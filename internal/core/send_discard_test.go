@@ -10,12 +10,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/core/sendqueue"
 )
 
 func TestDiscardKeepsAnOverdueSendThatIsBlockedOnlyAfterwards(t *testing.T) {
 	c := newSendingCluster(t, 0)
 	c.run("send:a/2:receiver:add.a/2.discarded", "a/1")
-	setThrottleEnd(c.partitions[0].metadata.Sends, budgetKey{module: "receiver"}, c.unixNanos+int64(time.Minute))
+	sendqueue.SetThrottleEnd(c.partitions[0].metadata.Sends, sendqueue.BudgetKey{Module: "receiver"}, c.unixNanos+int64(time.Minute))
 	c.run("send:a/2:receiver:add.a/2.kept", "a/1")
 	c.runSendsFor(time.Second)
 	require.Len(t, c.listFailedSends(), 1)

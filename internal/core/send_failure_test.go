@@ -13,6 +13,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/core/coretest"
+	"github.com/nivara-health/quorate/internal/core/sendqueue"
 	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/version"
 )
@@ -134,7 +135,7 @@ func TestFailedSendsAreListedInPages(t *testing.T) {
 	for range 16 {
 		c.run(strings.Repeat("send:a/1:script:panic ", 64), "a/1")
 	}
-	require.Len(t, c.partitions[0].sends.ListFailedSends(nil).Sends, maxListedSends)
+	require.Len(t, c.partitions[0].sends.ListFailedSends(nil).Sends, sendqueue.MaxListedSends)
 	ids := map[string]bool{}
 	for _, failed := range c.listFailedSends() {
 		ids[string(failed.CommandId)] = true

@@ -9,6 +9,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/core/sendqueue"
 	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/audit"
 )
@@ -18,13 +19,13 @@ func TestFullSendQueueRefusesOnlyCommandsThatAddToIt(t *testing.T) {
 	for _, partitions := range [][]group.ID{{0, 0}, {0, 1}} {
 		for _, entityIDs := range [][]string{{"a/1", "b/1"}, {"b/1", "a/1"}} {
 			c := newSendingCluster(t, partitions...)
-			queue := changeSendQueue(c.partitions[0].metadata)
-			queue.QueuedBytes += MaxQueuedSendBytesForClients
+			queue := sendqueue.ChangeSendQueue(c.partitions[0].metadata)
+			queue.QueuedBytes += sendqueue.MaxQueuedSendBytesForClients
 			command := c.newCommand("add:b/1:b timer:a/1:key:100:add.a/1.fired", entityIDs...)
 			require.Equal(t, wire.Code_CODE_OVERLOADED, c.execute(command).Code)
 			require.Equal(t, "1 1", c.run("add:a/1:a add:b/1:b", entityIDs...))
 
-			queue.QueuedBytes -= MaxQueuedSendBytesForClients
+			queue.QueuedBytes -= sendqueue.MaxQueuedSendBytesForClients
 			require.Equal(t, "2", c.formatResult(c.execute(command)))
 			require.Positive(t, queue.QueuedBytes)
 			c.runSendsFor(time.Second)
@@ -38,10 +39,10 @@ func TestSentCommandsHaveAHigherQueueLimit(t *testing.T) {
 	machine := newSendingCluster(t, 0).partitions[0]
 	sent := &wire.Command{Id: make([]byte, state.CommandIDBytes)}
 	sent.Id[6] = state.SentIDVersion << 4
-	changeSendQueue(machine.metadata).QueuedBytes = maxQueuedSendBytes - 1
-	require.False(t, machine.sends.isSendQueueFull(sent, sent.Module))
-	changeSendQueue(machine.metadata).QueuedBytes++
-	require.True(t, machine.sends.isSendQueueFull(sent, sent.Module))
+	sendqueue.ChangeSendQueue(machine.metadata).QueuedBytes = sendqueue.MaxQueuedSendBytes - 1
+	require.False(t, machine.sends.IsSendQueueFull(sent, sent.Module))
+	sendqueue.ChangeSendQueue(machine.metadata).QueuedBytes++
+	require.True(t, machine.sends.IsSendQueueFull(sent, sent.Module))
 }
 
 func TestDiscardDropsOnlyEarlierBlockedSendsToItsTarget(t *testing.T) {
@@ -74,8 +75,8 @@ func TestDiscardDropsOnlyEarlierBlockedSendsToItsTarget(t *testing.T) {
 
 func TestFullShareOfAHomeLimitsThePartitionsThatForwardToIt(t *testing.T) {
 	c := newSendingCluster(t, 0, 1, 2)
-	queue := changeSendQueue(c.partitions[0].metadata)
-	queue.QueuedBytes += MaxQueuedSendBytesForClients
+	queue := sendqueue.ChangeSendQueue(c.partitions[0].metadata)
+	queue.QueuedBytes += sendqueue.MaxQueuedSendBytesForClients
 	const script = "send:a/1:script:add.a/1.a"
 	c.run(script, "b/1")
 	c.reopen(1)
@@ -85,13 +86,13 @@ func TestFullShareOfAHomeLimitsThePartitionsThatForwardToIt(t *testing.T) {
 	c.run("send:c/1:script:add.c/1.a", "c/1")
 
 	sent := &wire.Command{Id: state.MakeSentID(audit.Hash{}, c.unixNanos)}
-	require.Empty(t, c.partitions[1].sends.appendFullHomes(nil, sent, "script"))
-	queue.QueuedBytes += maxQueuedSendBytes - MaxQueuedSendBytesForClients
+	require.Empty(t, c.partitions[1].sends.AppendFullHomes(nil, sent, "script"))
+	queue.QueuedBytes += sendqueue.MaxQueuedSendBytes - sendqueue.MaxQueuedSendBytesForClients
 	c.runSendsFor(0)
-	require.Equal(t, []uint32{0}, c.partitions[1].sends.appendFullHomes(nil, sent, "script"))
-	require.Empty(t, c.partitions[1].sends.appendFullHomes(nil, sent, "other"))
+	require.Equal(t, []uint32{0}, c.partitions[1].sends.AppendFullHomes(nil, sent, "script"))
+	require.Empty(t, c.partitions[1].sends.AppendFullHomes(nil, sent, "other"))
 
-	queue.QueuedBytes -= maxQueuedSendBytes
+	queue.QueuedBytes -= sendqueue.MaxQueuedSendBytes
 	c.runSendsFor(0)
 	c.formatResult(c.execute(refused))
 	require.Equal(t, "2", c.run("get:a/1:a", "a/1"))
@@ -100,7 +101,7 @@ func TestFullShareOfAHomeLimitsThePartitionsThatForwardToIt(t *testing.T) {
 
 func TestFullShareOfAHomeLimitsOnlyTheSendsToIt(t *testing.T) {
 	c := newSendingCluster(t, 0, 1, 2)
-	changeSendQueue(c.partitions[0].metadata).QueuedBytes += MaxQueuedSendBytesForClients
+	sendqueue.ChangeSendQueue(c.partitions[0].metadata).QueuedBytes += sendqueue.MaxQueuedSendBytesForClients
 	c.run("send:a/1:script:add.a/1.a", "b/1")
 	// Partition 1 knows of the full home. It is the only partition, the home, or the decider.
 	for _, entityIDs := range [][]string{{"b/1"}, {"b/1", "c/1"}, {"c/1", "b/1"}} {

@@ -11,6 +11,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/coretest"
+	"github.com/nivara-health/quorate/internal/core/sendqueue"
 	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/audit"
 )
@@ -169,7 +170,7 @@ func TestBacklogOfSendsIsSpreadOverEntries(t *testing.T) {
 	}
 	c.deployChanged("v3", 3, func(manifest *wire.Manifest) { manifest.Module = "receiver" })
 	c.advanceTime(time.Second)
-	for _, expectedCount := range []uint64{maxSendsPerEntry, 3 * 64} {
+	for _, expectedCount := range []uint64{sendqueue.MaxSendsPerEntry, 3 * 64} {
 		c.applyItems(0)
 		require.Equal(t, expectedCount, c.partitions[0].GetStatus().Sends.ExecutedCount)
 	}

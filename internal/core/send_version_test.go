@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/core/sendqueue"
 	"github.com/nivara-health/quorate/internal/core/state"
 )
 
@@ -49,7 +50,7 @@ func TestUnacknowledgedSendsCountTowardTheirModulesLimit(t *testing.T) {
 	require.NotNil(t, submitSend().Record)
 	c.reopen(0)
 	// Stands for other sends that leave room for one byte.
-	c.partitions[0].metadata.Sends.QueuedBytes += MaxQueuedSendBytesForClients - 1
+	c.partitions[0].metadata.Sends.QueuedBytes += sendqueue.MaxQueuedSendBytesForClients - 1
 	require.Equal(t, wire.Code_CODE_OVERLOADED, submitSend().Code)
 	c.deliverAll()
 	require.Empty(t, c.partitions[0].metadata.ForwardedSends)

@@ -5,7 +5,6 @@ package core
 
 import (
 	"github.com/nivara-health/quorate/internal/contract/group"
-	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/session"
@@ -24,8 +23,8 @@ func (m *Machine) Summarize() Summary {
 		Position:         position,
 		TokenPosition:    m.lineage.GetTokenPosition(),
 		OutputDigest:     m.metadata.OutputDigest,
-		TreeSize:         m.ledger.tree.GetSize(),
-		AuditRoot:        m.ledger.tree.GetRoot(),
+		TreeSize:         m.ledger.GetTree().GetSize(),
+		AuditRoot:        m.ledger.GetTree().GetRoot(),
 		RunUnixNanos:     m.GetRunUnixNanos(),
 		HaltReason:       m.channels.GetHaltReason(),
 		Archive:          m.getArchiveProgress(),
@@ -45,14 +44,6 @@ func (m *Machine) BuildChannelBatch(
 		batch.Positions = summary.EncodePositions()
 	}
 	return batch
-}
-
-// CopyOutboxes returns the outboxes after the last entry, sorted by gateway.
-func (o *OutboxTable) CopyOutboxes() (outboxes []*wire.OutboxState) {
-	for _, outbox := range o.states {
-		outboxes = append(outboxes, outbox.CloneVT())
-	}
-	return outboxes
 }
 
 // GetRunUnixNanos returns the earliest time at which a handler can still run.

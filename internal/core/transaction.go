@@ -14,18 +14,19 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/nivara-health/quorate/sdk/limits"
-
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/core/auditlog"
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/core/holds"
 	"github.com/nivara-health/quorate/internal/core/runner"
+	"github.com/nivara-health/quorate/internal/core/sendqueue"
 	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/audit"
 	"github.com/nivara-health/quorate/internal/library/probe"
 	"github.com/nivara-health/quorate/internal/library/schema"
 	"github.com/nivara-health/quorate/internal/library/version"
+	"github.com/nivara-health/quorate/sdk/limits"
 )
 
 const (
@@ -104,7 +105,7 @@ func (co *coordinator) passAttempt(
 		}
 	}
 	attempt.UnixNanos = max(attempt.UnixNanos, state.GetRunTime(co.metadata))
-	co.sends.recordFullShares(attempt, c)
+	co.sends.RecordFullShares(attempt, c)
 	byteCount := attempt.SizeVT()
 	if byteCount > holds.MaxAttemptBytes && version.LargeRowHints.AppliesAt(co.metadata.Version) {
 		runner.DropLargeHints(attempt)
@@ -185,15 +186,15 @@ func (co *coordinator) decideAttempt(attempt *corepb.Attempt, c *runner.Call, id
 	if outcome.Status == corepb.OutcomeStatus_OUTCOME_STATUS_MISSING_READ {
 		co.planRetention(attempt, outcome)
 	}
-	outcome = co.sends.limitSends(c, outcome, attempt)
+	outcome = co.sends.LimitSends(c, outcome, attempt)
 	if outcome.Status != corepb.OutcomeStatus_OUTCOME_STATUS_COMMITTED || c.IsQuery() {
 		return outcome
 	}
 	stepDecide.Record()
-	leafIndex, leafHash := co.ledger.appendLeaf(&leafInput{
-		kind: co.getDecidingLeafKind(attempt), commandID: identity.ID, codeHash: attempt.CodeHash, requestHash: identity.RequestHash,
-		seed: seed, unixNanos: outcome.UnixNanos, outcome: outcome, handler: c.Handler.Name, home: c.Command.Home,
-		send: attempt.Send,
+	leafIndex, leafHash := co.ledger.AppendLeaf(&auditlog.LeafInput{
+		Kind: co.getDecidingLeafKind(attempt), CommandID: identity.ID, CodeHash: attempt.CodeHash, RequestHash: identity.RequestHash,
+		Seed: seed, UnixNanos: outcome.UnixNanos, Outcome: outcome, Handler: c.Handler.Name, Home: c.Command.Home,
+		Send: attempt.Send,
 	})
 	outcome.Decider = uint32(co.partition)
 	co.scratch.deciderLeafHash = leafHash
@@ -291,7 +292,7 @@ func (co *coordinator) applyOutcome(outcome *corepb.Outcome, overload *wire.Reje
 		}
 		co.entry.Applied.Completions = append(co.entry.Applied.Completions, completion)
 		if state.IsSent(attempt.Command.Id) {
-			co.sends.settleSendAttempt(attempt, outcome, completion.Result)
+			co.sends.SettleSendAttempt(attempt, outcome, completion.Result)
 		}
 		if outcome.RetainsLocks || attempt.LockRetention != nil {
 			co.releaseUnusedLocks(attempt, outcome, completion.Result)
@@ -299,10 +300,10 @@ func (co *coordinator) applyOutcome(outcome *corepb.Outcome, overload *wire.Reje
 	case outcome.RetainsLocks:
 		co.holds.RetainLocks(attempt, held.LockedEntities)
 	case len(outcome.DeciderLeafHash) > 0:
-		co.committer.commitOutcome(&leafInput{
-			kind: audit.KindParticipant, commandID: attempt.Command.Id, codeHash: attempt.CodeHash,
-			requestHash: held.Identity.RequestHash, seed: co.entry.DeriveSeed(), unixNanos: outcome.UnixNanos,
-			outcome: outcome, handler: attempt.Command.Handler, home: attempt.Command.Home, send: attempt.Send,
+		co.committer.commitOutcome(&auditlog.LeafInput{
+			Kind: audit.KindParticipant, CommandID: attempt.Command.Id, CodeHash: attempt.CodeHash,
+			RequestHash: held.Identity.RequestHash, Seed: co.entry.DeriveSeed(), UnixNanos: outcome.UnixNanos,
+			Outcome: outcome, Handler: attempt.Command.Handler, Home: attempt.Command.Home, Send: attempt.Send,
 		})
 	}
 	co.runUnlockedCallbacks(held.LockedEntities)
@@ -356,4 +357,24 @@ func planRestart(ended *corepb.Attempt, outcome *corepb.Outcome) *corepb.Attempt
 		next.LockRetention = &corepb.LockRetention{AttemptNumber: ended.Number, RestartCount: ended.LockRetention.GetRestartCount() + 1}
 	}
 	return next
+}
+
+// decideWithinBudget is decideAttempt, except that a throttled module's
+// sent command returns to its home without a run.
+func (co *coordinator) decideWithinBudget(attempt *corepb.Attempt, c *runner.Call, identity state.RequestIdentity) *corepb.Outcome {
+	if c.Send = attempt.Send; c.Send == nil {
+		return co.decideAttempt(attempt, c, identity)
+	}
+	key := sendqueue.GetBudgetKey(c.Command.Module, c.Send)
+	// A starving send would lose its locks, and a scheduled one its time. Neither would ever commit if each of its runs throttles its module.
+	if sendqueue.IsThrottled(co.metadata, key) && attempt.LockRetention == nil && !co.isScheduledNow(attempt) {
+		outcome := &corepb.Outcome{Status: corepb.OutcomeStatus_OUTCOME_STATUS_THROTTLED}
+		if key.IsRetry && bytes.Equal(c.Send.ActiveCodeHash, co.modules.JoinActiveCodeHashes(key.Module)) {
+			outcome.ThrottleNanos = sendqueue.FindThrottle(co.metadata.Sends, key).EndUnixNanos - co.metadata.LogUnixNanos
+		}
+		return outcome
+	}
+	outcome := co.decideAttempt(attempt, c, identity)
+	co.sends.Budget.ChargeFuel(co.metadata, key, co.runner.GetConsumedFuel())
+	return outcome
 }

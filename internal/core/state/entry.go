@@ -46,3 +46,8 @@ func GetRunTime(metadata *corepb.Metadata) int64 {
 	}
 	return metadata.RunUnixNanos
 }
+
+// GetFenceBase returns the time until which lost history may have run commands, or a negative time before the first cold start.
+func GetFenceBase(metadata *corepb.Metadata) int64 {
+	return metadata.FenceUnixNanos - FenceMarginNanos
+}

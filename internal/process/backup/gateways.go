@@ -46,7 +46,7 @@ func findLongestRequestTimeout(current []config.Gateway, original *config.Cluste
 	for _, gateway := range original.Gateways {
 		// If the cut is within a hold, the calls from before that hold are not accounted for yet.
 		if slices.ContainsFunc(partitions, func(p *partitionReplay) bool {
-			_, isHeld := p.machine.GetOutboxes().FindPossibleLoss(gateway.Name)
+			_, isHeld := p.machine.GetLostHistory().FindPossibleLoss(gateway.Name)
 			return isHeld
 		}) {
 			longest = max(longest, gateway.RequestTimeout, original.PredecessorRequestTimeout)

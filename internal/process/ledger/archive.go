@@ -18,7 +18,7 @@ import (
 
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/wire"
-	"github.com/nivara-health/quorate/internal/core"
+	"github.com/nivara-health/quorate/internal/core/auditlog"
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/library/config"
 	"github.com/nivara-health/quorate/internal/library/placement"
@@ -100,7 +100,7 @@ func getLineageName(partition group.ID, epochID uint64) string {
 }
 
 // writeLineage follows each segment. A late write lowers LastIndex, which stays a true lower bound.
-func (a *Archive) writeLineage(ctx context.Context, segment *core.Segment, cluster *config.Cluster) error {
+func (a *Archive) writeLineage(ctx context.Context, segment *auditlog.Segment, cluster *config.Cluster) error {
 	partition, epochs := segment.Partition, segment.Epochs
 	record := &ledgerpb.Lineage{
 		Version: formatVersion, Epochs: epochs, LastIndex: segment.Mark.LastIndex,

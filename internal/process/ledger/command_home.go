@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"github.com/nivara-health/quorate/internal/contract/group"
-	"github.com/nivara-health/quorate/internal/core"
+	"github.com/nivara-health/quorate/internal/core/auditlog"
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/library/audit"
 )
@@ -43,7 +43,7 @@ func (a *Archive) AdvanceHomeScan(
 		return scan, err
 	}
 	for _, entry := range entries {
-		if scan.Home, err = core.FindCommandHome(entry.Data, scan.Match.Leaf); scan.Home != "" || err != nil {
+		if scan.Home, err = auditlog.FindCommandHome(entry.Data, scan.Match.Leaf); scan.Home != "" || err != nil {
 			return scan, err
 		}
 	}

@@ -11,7 +11,7 @@ import (
 	"github.com/transparency-dev/merkle/compact"
 
 	"github.com/nivara-health/quorate/internal/contract/group"
-	"github.com/nivara-health/quorate/internal/core"
+	"github.com/nivara-health/quorate/internal/core/auditlog"
 	"github.com/nivara-health/quorate/internal/core/lineage"
 	"github.com/nivara-health/quorate/internal/library/audit"
 	"github.com/nivara-health/quorate/internal/process/ledger/ledgerpb"
@@ -97,7 +97,7 @@ func (r *entryReader) skipGap(index uint64) error {
 }
 
 func (r *entryReader) readEpoch(ctx context.Context, epochPrefix string, endIndex uint64) error {
-	firstLeafIndex := r.position.TreeSize - min(r.position.TreeSize, core.MaxSegmentLeafCount)
+	firstLeafIndex := r.position.TreeSize - min(r.position.TreeSize, auditlog.MaxSegmentLeafCount)
 	for extent, err := range r.archive.scanSegments(ctx, epochPrefix, firstLeafIndex) {
 		switch {
 		case err != nil || extent.afterIndex+1 >= endIndex:

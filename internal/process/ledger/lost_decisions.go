@@ -14,7 +14,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/execution"
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/wire"
-	"github.com/nivara-health/quorate/internal/core"
+	"github.com/nivara-health/quorate/internal/core/auditlog"
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/process/blobstore"
 )
@@ -67,7 +67,7 @@ func (a *Archive) ListLostDecisions(ctx context.Context, partition group.ID, epo
 		if unixNanos != 0 && unixNanos < sinceUnixNanos {
 			continue
 		}
-		for extent, err := range a.scanSegments(ctx, prefix, fork.ArchivedTreeSize-min(fork.ArchivedTreeSize, core.MaxSegmentLeafCount)) {
+		for extent, err := range a.scanSegments(ctx, prefix, fork.ArchivedTreeSize-min(fork.ArchivedTreeSize, auditlog.MaxSegmentLeafCount)) {
 			if err == nil && extent.lastIndex >= fork.FirstIndex {
 				decisions, err = a.appendDecisions(ctx, decisions, prefix, extent, fork.FirstIndex)
 			}

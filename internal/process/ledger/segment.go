@@ -11,7 +11,7 @@ import (
 
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/wire"
-	"github.com/nivara-health/quorate/internal/core"
+	"github.com/nivara-health/quorate/internal/core/auditlog"
 	"github.com/nivara-health/quorate/internal/core/lineage"
 	"github.com/nivara-health/quorate/internal/library/audit"
 	"github.com/nivara-health/quorate/internal/process/ledger/ledgerpb"
@@ -102,7 +102,7 @@ func (a *Archive) scanSegments(
 }
 
 // encodeSegment returns the blocks of segment. It refuses leaves that do not lead to the segment's root.
-func encodeSegment(segment *core.Segment, extent segmentRange) ([][]byte, error) {
+func encodeSegment(segment *auditlog.Segment, extent segmentRange) ([][]byte, error) {
 	mark := segment.Mark
 	leaves, err := audit.SplitRun(segment.Leaves)
 	if err != nil {

@@ -16,6 +16,7 @@ import (
 
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/core"
+	"github.com/nivara-health/quorate/internal/core/auditlog"
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/library/audit"
 	"github.com/nivara-health/quorate/internal/library/config"
@@ -56,7 +57,7 @@ func (a *Archive) AcceptGap(ctx context.Context, partition group.ID, lastIndex u
 
 // WriteSegment returns once the archive durably has segment, beside its predecessor, and every later restore must read it.
 // It writes nothing to a location that fails CheckEnd.
-func (a *Archive) WriteSegment(ctx context.Context, segment *core.Segment, cluster *config.Cluster) error {
+func (a *Archive) WriteSegment(ctx context.Context, segment *auditlog.Segment, cluster *config.Cluster) error {
 	mark := segment.Mark
 	location := segmentLocation{
 		getEpochPrefix(segment.Partition, segment.Epochs[len(segment.Epochs)-1].Id),

@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"github.com/nivara-health/quorate/internal/contract/group"
-	"github.com/nivara-health/quorate/internal/core"
+	"github.com/nivara-health/quorate/internal/core/auditlog"
 	"github.com/nivara-health/quorate/internal/library/config"
 	"github.com/nivara-health/quorate/internal/library/delay"
 	"github.com/nivara-health/quorate/internal/library/version"
@@ -94,7 +94,7 @@ type ServedArchive struct {
 }
 
 // WriteSegment implements checkpoint.ArchiveClient.
-func (a ServedArchive) WriteSegment(ctx context.Context, segment *core.Segment, cluster *config.Cluster) error {
+func (a ServedArchive) WriteSegment(ctx context.Context, segment *auditlog.Segment, cluster *config.Cluster) error {
 	for !a.HasServingRecord() {
 		if !delay.SleepFor(ctx, servingPollInterval) {
 			return errors.New("a restored cluster archives nothing until each partition has had a leader")

@@ -12,7 +12,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/loop/simloop"
 	"github.com/nivara-health/quorate/internal/contract/network"
-	"github.com/nivara-health/quorate/internal/core"
+	"github.com/nivara-health/quorate/internal/core/auditlog"
 	"github.com/nivara-health/quorate/internal/library/config"
 	"github.com/nivara-health/quorate/internal/library/version"
 	"github.com/nivara-health/quorate/internal/process/ledger"
@@ -33,7 +33,7 @@ type archiveClient struct {
 	nodeID  group.NodeID
 }
 
-func (a archiveClient) WriteSegment(context.Context, *core.Segment, *config.Cluster) error {
+func (a archiveClient) WriteSegment(context.Context, *auditlog.Segment, *config.Cluster) error {
 	if isFailing := a.cluster.isFailing; isFailing != nil && isFailing(a.nodeID) {
 		return errors.New("outage")
 	}

@@ -15,7 +15,7 @@ func TestGatewayThatIsAddedAfterAReconciliationDoesNotInheritIt(t *testing.T) {
 	c := newTestCluster(t, 1, 1, 3)
 	g := c.groups[0]
 	hasLoss := func(gateway string) bool {
-		_, found := g.getLeader().machine.GetOutboxes().FindPossibleLoss(gateway)
+		_, found := g.getLeader().machine.GetLostHistory().FindPossibleLoss(gateway)
 		return found
 	}
 	for epochID := uint64(2); epochID <= 3; epochID++ {

@@ -19,7 +19,7 @@ func TestColdStartBeforeTheFirstEntryReconcilesSinceTheCreation(t *testing.T) {
 	stage, activation := coretest.NewDeployment("v1", 1)
 	g.getLeader().call(&wire.Request{Operation: &wire.Request_StageModule{StageModule: stage}})
 	g.getLeader().call(&wire.Request{Operation: &wire.Request_ActivateModule{ActivateModule: activation}})
-	loss, isFound := g.getLeader().machine.GetOutboxes().FindPossibleLoss(coretest.Gateway)
+	loss, isFound := g.getLeader().machine.GetLostHistory().FindPossibleLoss(coretest.Gateway)
 	require.True(t, isFound)
 	require.Equal(t, c.config.CreatedAt.UnixNano(), loss.SinceUnixNanos)
 }

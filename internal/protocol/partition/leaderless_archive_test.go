@@ -11,6 +11,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/kv/kvtest"
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core"
+	"github.com/nivara-health/quorate/internal/core/auditlog"
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/core/coretest"
 	"github.com/nivara-health/quorate/internal/library/version"
@@ -61,7 +62,7 @@ func TestSurvivorArchivesTheReleasedTail(t *testing.T) {
 			g := c.groups[1]
 			survivor := g.replicas[test.survivorIndex]
 			survivor.isIsolated, c.isFailing[1] = test.missesCommits, true
-			for range core.MaxSegmentLeafCount/200 + 1 { // The tail needs two segments.
+			for range auditlog.MaxSegmentLeafCount/200 + 1 { // The tail needs two segments.
 				for range 199 {
 					c.start(c.newCommand("add:b/3:a", "b/3"))
 				}

@@ -10,7 +10,7 @@ import (
 
 // convertToLegacyResult moves the review reasons of result into its detail, unless the state machine stores them.
 func (l *leader) convertToLegacyResult(result *wire.EffectResult) {
-	if len(result.ReviewReasons) > 0 && !l.machine.GetOutboxes().HasReviewReasons() {
+	if len(result.ReviewReasons) > 0 && !l.machine.GetLostHistory().HasReviewReasons() {
 		result.ReviewReasons, result.Detail = nil, policy.NewReasonSet(result.ReviewReasons...).FormatLegacyText(result.Detail)
 	}
 }
@@ -18,13 +18,13 @@ func (l *leader) convertToLegacyResult(result *wire.EffectResult) {
 // refuseStaleRevision checks the revision of a resolution, unless the state machine will. It reports whether it has refused r.
 func (l *leader) refuseStaleRevision(r *request.Request) bool {
 	operation, outboxes := r.GetEffectOperation(), l.machine.GetOutboxes()
-	if operation.GetSequence() == 0 || outboxes.HasReviewReasons() {
+	if operation.GetSequence() == 0 || l.machine.GetLostHistory().HasReviewReasons() {
 		return false
 	}
 	// The retry of a committed resolution finds no intent that needs review, and gets its stored result.
 	intent := outboxes.FindIntent(operation.Gateway, operation.Sequence, operation.Key)
 	if intent.GetState() == wire.IntentState_INTENT_STATE_NEEDS_REVIEW {
-		if refusal := outboxes.CheckRevision(intent, operation.Revision); refusal.Code != wire.Code_CODE_OK && l.machine.Err() == nil {
+		if refusal := l.machine.GetLostHistory().CheckRevision(intent, operation.Revision); refusal.Code != wire.Code_CODE_OK && l.machine.Err() == nil {
 			l.requests.Refuse(r, refusal.Code, "%s", refusal.Message)
 		}
 	}

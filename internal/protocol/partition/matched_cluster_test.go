@@ -121,7 +121,7 @@ func (c matchedCluster) loseHistory(keptEntryCount int) {
 }
 
 func (c matchedCluster) scanForMatching(gateway string, kind wire.MatchingScanKind) *wire.MatchingPage {
-	return c.group.getLeader().machine.GetOutboxes().ScanForMatching(gateway, &wire.MatchingScan{Kind: kind})
+	return c.group.getLeader().machine.GetLostHistory().ScanForMatching(gateway, &wire.MatchingScan{Kind: kind})
 }
 
 func (c matchedCluster) listLostPayments(gateway string) []*wire.LostPayment {
@@ -222,7 +222,7 @@ func TestKeyThatLostHistoryPaidAtAnotherGatewayIsNotSent(t *testing.T) {
 	c.loseHistory(len(c.group.log))
 	c.call(c.newCommand("emit:a/1:claim", "a/1"))
 	scan := &wire.MatchingScan{Kind: wire.MatchingScanKind_MATCHING_SCAN_KIND_INTENTS}
-	intent := c.group.getLeader().machine.GetOutboxes().ScanForMatching(coretest.Gateway, scan).Intents[0]
+	intent := c.group.getLeader().machine.GetLostHistory().ScanForMatching(coretest.Gateway, scan).Intents[0]
 	c.supplyStatement(matcher, "second", formatPayment(intent.Key, intent.Body))
 	c.supplyStatement(matcher, coretest.Gateway)
 	require.Zero(t, c.countPayments())

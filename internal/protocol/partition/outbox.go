@@ -25,7 +25,7 @@ func (l *leader) findOutbox(gateway string) *wire.OutboxState {
 func (l *leader) ScanPendingIntents(gateway string, firstSequence uint64, visit func(*wire.Intent) bool) {
 	lastSequence := l.findOutbox(gateway).GetLastSequence()
 	l.machine.GetOutboxes().ScanIntents(gateway, true, firstSequence, func(intent *wire.Intent) bool {
-		l.machine.GetOutboxes().ApplyMarks(intent)
+		l.machine.GetLostHistory().ApplyMarks(intent)
 		return intent.Sequence <= lastSequence && l.machine.Err() == nil && visit(intent)
 	})
 }

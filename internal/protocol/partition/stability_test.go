@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
-	"github.com/nivara-health/quorate/internal/core"
+	"github.com/nivara-health/quorate/internal/core/auditlog"
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/library/config"
 	"github.com/nivara-health/quorate/internal/library/session"
@@ -46,7 +46,7 @@ func newGatedCluster(t *testing.T, protocolVersion uint32) *gatedCluster {
 	return c
 }
 
-func (c *gatedCluster) WriteSegment(ctx context.Context, segment *core.Segment, cluster *config.Cluster) error {
+func (c *gatedCluster) WriteSegment(ctx context.Context, segment *auditlog.Segment, cluster *config.Cluster) error {
 	if c.isFailing[segment.Partition] {
 		return errors.New("outage")
 	}

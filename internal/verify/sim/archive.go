@@ -12,6 +12,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/kv/kvtest"
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core"
+	"github.com/nivara-health/quorate/internal/core/auditlog"
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/library/audit"
 	"github.com/nivara-health/quorate/internal/library/config"
@@ -102,7 +103,7 @@ func (a *archive) runTask(_ time.Duration, task func(context.Context)) {
 }
 
 // WriteSegment implements checkpoint.ArchiveClient.
-func (a *archive) WriteSegment(ctx context.Context, segment *core.Segment, cluster *config.Cluster) error {
+func (a *archive) WriteSegment(ctx context.Context, segment *auditlog.Segment, cluster *config.Cluster) error {
 	a.simulation.release.requireCommitted("an archive segment", segment.Partition, segment.Mark.LastIndex)
 	a.simulation.operator.requireAcceptedLoss(segment)
 	a.simulation.outputs.probeBeforeWrite()

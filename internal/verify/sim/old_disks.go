@@ -8,7 +8,7 @@ import (
 
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/wire"
-	"github.com/nivara-health/quorate/internal/core"
+	"github.com/nivara-health/quorate/internal/core/auditlog"
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/process/ledger"
 )
@@ -54,7 +54,7 @@ func (o *operator) isHaltFinal(status *wire.PartitionStatus) bool {
 }
 
 // requireAcceptedLoss requires an operator's consent if segment replaces archived entries.
-func (o *operator) requireAcceptedLoss(segment *core.Segment) {
+func (o *operator) requireAcceptedLoss(segment *auditlog.Segment) {
 	lineage := o.archivedHistory.lineages[segment.Partition]
 	// A write of the lost history may still arrive.
 	if lineage == nil || segment.Epochs[len(segment.Epochs)-1].Id <= lineage.GetEpochID() || !lineage.IsDiscardedBy(segment.Epochs) {

@@ -124,7 +124,7 @@ func (h *outputHistory) readEmittedKeys(prepared *preparedRestore) map[string]bo
 		}, partition.LogIndex)
 		h.require(err == nil, "open partition %d of the cut: %v", id, err)
 		for scan := (&wire.MatchingScan{Kind: wire.MatchingScanKind_MATCHING_SCAN_KIND_KEYS}); ; {
-			page := machine.GetOutboxes().ScanForMatching(gatewayName, scan)
+			page := machine.GetLostHistory().ScanForMatching(gatewayName, scan)
 			for _, key := range page.Keys {
 				isEmitted[key] = true
 			}

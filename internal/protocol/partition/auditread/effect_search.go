@@ -4,7 +4,7 @@ import (
 	"context"
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
-	"github.com/nivara-health/quorate/internal/core"
+	"github.com/nivara-health/quorate/internal/core/auditlog"
 	"github.com/nivara-health/quorate/internal/core/dedup"
 	"github.com/nivara-health/quorate/internal/library/audit"
 	"github.com/nivara-health/quorate/internal/process/ledger"
@@ -79,7 +79,7 @@ func (a *Reader) readEffectKey(r *request.Request, leaf *audit.Leaf, operation *
 		a.readArchive(r, func(ctx context.Context) error {
 			entryData, err := a.Archive.Client.FetchEntry(ctx, a.ID, epochs, ledger.Position{Index: leaf.LogIndex, TreeSize: leafIndex})
 			if err == nil {
-				key, err = core.FindResultKey(entryData, keyPrefix)
+				key, err = auditlog.FindResultKey(entryData, keyPrefix)
 			}
 			return err
 		}, answer)

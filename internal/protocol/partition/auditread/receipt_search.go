@@ -9,6 +9,7 @@ import (
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core"
+	"github.com/nivara-health/quorate/internal/core/auditlog"
 	"github.com/nivara-health/quorate/internal/core/dedup"
 	"github.com/nivara-health/quorate/internal/library/audit"
 	"github.com/nivara-health/quorate/internal/process/ledger"
@@ -129,7 +130,7 @@ func (a *Reader) compareHome(r *request.Request, key searchKey, search *savedSea
 	// A sent command has no logged request. The runtime derives its ID, which is unique.
 	// A request in an accepted gap is unknown too. To deny its receipt would invite a second run, so the answer says that.
 	case scan.Home == "" || scan.Home == key.home:
-		isUnverified := scan.Home == "" && !core.IsUniqueID(search.receipt.CommandId)
+		isUnverified := scan.Home == "" && !auditlog.IsUniqueID(search.receipt.CommandId)
 		a.finishSearch(r, key, &wire.Response{Receipt: search.receipt.CloneVT(), IsHomeUnverified: isUnverified})
 	default:
 		search.leaves.SkipMatch()

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/nivara-health/quorate/internal/contract/group"
-	"github.com/nivara-health/quorate/internal/core"
+	"github.com/nivara-health/quorate/internal/core/auditlog"
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/library/audit"
 	"github.com/nivara-health/quorate/internal/library/config"
@@ -14,7 +14,7 @@ import (
 
 // ArchiveClient is the blocking interface of ledger.Archive.
 type ArchiveClient interface {
-	WriteSegment(ctx context.Context, segment *core.Segment, cluster *config.Cluster) error
+	WriteSegment(ctx context.Context, segment *auditlog.Segment, cluster *config.Cluster) error
 	ListTails(ctx context.Context, end ledger.End, cluster *config.Cluster) ([]ledger.Tail, error)
 	RecordAcceptedLoss(ctx context.Context, partition group.ID, epochID uint64, cluster *config.Cluster) error
 	FetchTree(ctx context.Context, partition group.ID, epochs []*corepb.Epoch, archived *audit.Archived) error

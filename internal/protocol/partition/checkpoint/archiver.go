@@ -8,6 +8,7 @@ import (
 
 	"github.com/nivara-health/quorate/internal/contract/loop"
 	"github.com/nivara-health/quorate/internal/core"
+	"github.com/nivara-health/quorate/internal/core/auditlog"
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/library/config"
 	"github.com/nivara-health/quorate/internal/library/probe"
@@ -57,7 +58,7 @@ type Archiver struct {
 	released session.Position
 	progress core.ArchiveProgress
 	// segment has been read and not yet written, or is nil.
-	segment   *core.Segment
+	segment   *auditlog.Segment
 	isWriting bool
 	isFailing bool
 	// written is the mark of the last segment that this Archiver has written, or nil.
@@ -164,7 +165,7 @@ func (a *Archiver) AdvanceAsFollower() {
 	}
 }
 
-func (a *Archiver) adoptSegment(machine *core.Machine, segment *core.Segment, readErr error) {
+func (a *Archiver) adoptSegment(machine *core.Machine, segment *auditlog.Segment, readErr error) {
 	if !a.config.CheckRead(cmp.Or(machine.Err(), readErr)) {
 		return
 	}

@@ -48,7 +48,7 @@ func (l *Lister) ServeEffectList(r *request.Request, operation *wire.ListEffects
 	}
 	l.RunWhenCurrent(r, func() {
 		list := &wire.EffectList{}
-		reads := l.GetMachine().RecordReads(func() { list.Intents = listIntents(l.GetMachine().GetOutboxes(), operation, limit) })
+		reads := l.GetMachine().RecordReads(func() { list.Intents = listIntents(l.GetMachine(), operation, limit) })
 		if l.CheckMachine() {
 			l.HoldCheckedAnswer(r, &wire.Response{Detail: &wire.Response_Effects{Effects: list}}, reads)
 		}
@@ -58,7 +58,7 @@ func (l *Lister) ServeEffectList(r *request.Request, operation *wire.ListEffects
 func (l *Lister) serveMatchingScan(r *request.Request, operation *wire.ListEffectsRequest) {
 	l.RunWhenCurrent(r, func() {
 		list := &wire.EffectList{}
-		reads := l.GetMachine().RecordReads(func() { list.Page = l.GetMachine().GetOutboxes().ScanForMatching(operation.Gateway, operation.Scan) })
+		reads := l.GetMachine().RecordReads(func() { list.Page = l.GetMachine().GetLostHistory().ScanForMatching(operation.Gateway, operation.Scan) })
 		if l.CheckMachine() {
 			l.HoldCheckedAnswer(r, &wire.Response{Detail: &wire.Response_Effects{Effects: list}}, reads)
 		}
@@ -78,15 +78,15 @@ func (l *Lister) ServeFailedSendList(r *request.Request, operation *wire.ListFai
 
 // listIntents returns up to limit intents of each selected gateway, in order of sequence.
 // No gateway has an unlisted intent up to the last of them, so the next page starts after that sequence.
-func listIntents(outboxes *core.OutboxTable, selection *wire.ListEffectsRequest, limit int) (intents []*wire.Intent) {
-	lastSequence := uint64(math.MaxUint64)
+func listIntents(machine *core.Machine, selection *wire.ListEffectsRequest, limit int) (intents []*wire.Intent) {
+	outboxes, lastSequence := machine.GetOutboxes(), uint64(math.MaxUint64)
 	for _, outbox := range outboxes.ListOutboxes() {
 		if selection.Gateway != "" && selection.Gateway != outbox.Gateway {
 			continue
 		}
 		intentCount, byteCount := 0, 0
 		outboxes.ScanIntents(outbox.Gateway, selection.Pending, selection.FirstSequence, func(intent *wire.Intent) bool {
-			outboxes.DescribeForOperator(intent)
+			machine.GetLostHistory().DescribeForOperator(intent)
 			intents, intentCount, byteCount = append(intents, intent), intentCount+1, byteCount+intent.SizeVT()
 			// The gateways share the size limit of the response.
 			if intentCount >= limit || byteCount*len(outboxes.ListOutboxes()) >= maxListedEffectBytes {

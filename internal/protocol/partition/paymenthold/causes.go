@@ -7,7 +7,7 @@ import (
 	"context"
 	"slices"
 
-	"github.com/nivara-health/quorate/internal/core"
+	"github.com/nivara-health/quorate/internal/core/losthistory"
 	"github.com/nivara-health/quorate/internal/library/config"
 	"github.com/nivara-health/quorate/internal/protocol/partition/view"
 )
@@ -21,23 +21,23 @@ type archivedLoss struct {
 
 // listHoldCauses returns none if the hold for loss may end without an operator. A cause ends with the
 // first release on the partition, so that it does not apply to a gateway that is added later.
-func (h *Holds) listHoldCauses(loss core.PossibleLoss) []string {
-	outboxes, cluster := h.GetMachine().GetOutboxes(), h.Cluster
+func (h *Holds) listHoldCauses(loss losthistory.PossibleLoss) []string {
+	losses, cluster := h.GetMachine().GetLostHistory(), h.Cluster
 	causes := slices.Clone(loss.ManualHold.GetCauses())
 	addCause := func(cause config.HoldCause, applies bool) {
 		if applies && !slices.Contains(causes, string(cause)) {
 			causes = append(causes, string(cause))
 		}
 	}
-	isFirstHold := !outboxes.HasRelease(func(epoch uint64, clusterID string) bool { return epoch != 0 && clusterID == cluster.ID })
+	isFirstHold := !losses.HasRelease(func(epoch uint64, clusterID string) bool { return epoch != 0 && clusterID == cluster.ID })
 	for _, cause := range cluster.HoldCauses {
 		addCause(cause, isFirstHold)
 	}
 	isRestoreOfEarlierRelease := len(cluster.HoldCauses) == 0 && cluster.HasLostScopes(loss.SinceUnixNanos)
-	addCause(config.HoldCauseEarlierProtocol, outboxes.HasEarlierProtocolLoss() || isFirstHold && isRestoreOfEarlierRelease)
+	addCause(config.HoldCauseEarlierProtocol, losses.HasEarlierProtocolLoss() || isFirstHold && isRestoreOfEarlierRelease)
 	discardingEpoch := h.archivedLoss.discardingEpoch
 	addCause(config.HoldCauseAcceptedLoss, discardingEpoch != 0 && !slices.Contains(causes, string(config.HoldCauseNewArchive)) &&
-		!outboxes.HasRelease(func(epoch uint64, _ string) bool { return epoch >= discardingEpoch }))
+		!losses.HasRelease(func(epoch uint64, _ string) bool { return epoch >= discardingEpoch }))
 	return causes
 }
 

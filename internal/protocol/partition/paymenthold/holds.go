@@ -40,7 +40,7 @@ func (h *Holds) ListPaymentHolds() (holds []*wire.PaymentHold) {
 	machine, cluster := h.GetMachine(), h.Cluster
 	for index := range cluster.Gateways {
 		gateway := &cluster.Gateways[index]
-		loss, found := machine.GetOutboxes().FindPossibleLoss(gateway.Name)
+		loss, found := machine.GetLostHistory().FindPossibleLoss(gateway.Name)
 		if !found {
 			continue
 		}
@@ -67,7 +67,7 @@ const supersededStopTime = config.ArchiveLeaseDuration - config.PredecessorStopT
 // GetPredecessorLease bounds how long a replaced cluster that is cut off can still send its stable
 // intents, whatever is decided here. The first hold of a restored cluster outlasts that lease.
 func (h *Holds) GetPredecessorLease() time.Duration {
-	if !h.Cluster.IsRestored || h.GetMachine().GetOutboxes().HasRelease(func(_ uint64, clusterID string) bool { return clusterID == h.Cluster.ID }) {
+	if !h.Cluster.IsRestored || h.GetMachine().GetLostHistory().HasRelease(func(_ uint64, clusterID string) bool { return clusterID == h.Cluster.ID }) {
 		return 0
 	}
 	return h.StartTime + supersededStopTime - h.Loop.GetElapsed()
@@ -93,7 +93,7 @@ func (h *Holds) CompleteHolds(outboxes []*wire.OutboxState, getStableOutbox func
 		if hold == nil {
 			continue
 		}
-		loss, _ := h.GetMachine().GetOutboxes().FindPossibleLoss(hold.Gateway)
+		loss, _ := h.GetMachine().GetLostHistory().FindPossibleLoss(hold.Gateway)
 		hold.IsArchiveUnchecked = !hold.IsForPeer && (!h.checkArchivedLoss() || h.Clock.AwaitsLostTime())
 		hold.Causes, hold.IsReleasable = h.listHoldCauses(loss), h.canReleaseHolds()
 		if len(hold.Causes) > 0 {

@@ -1,4 +1,4 @@
-package core
+package losthistory
 
 // An operator decides on what a listing showed, and matching can add a review reason, or a resend and a new review can
 // follow, before that decision commits. So a resolution names the revision that the operator has read.
@@ -19,8 +19,8 @@ import (
 const revisionBytes = 5
 
 // HasReviewReasons reports whether the partition's protocol version stores review reasons as enums, and checks revisions.
-func (o *OutboxTable) HasReviewReasons() bool {
-	return version.ReviewReasons.AppliesAt(o.metadata.Version)
+func (t *Table) HasReviewReasons() bool {
+	return version.ReviewReasons.AppliesAt(t.metadata.Version)
 }
 
 // getInitialReasons returns the reasons and the detail with which intent went to review.
@@ -32,12 +32,12 @@ func getInitialReasons(intent *wire.Intent) (reasons policy.ReasonSet, detail st
 }
 
 // findCurrentReasons returns the initial reasons of intent with those of later marks, or none unless it needs review.
-func (o *OutboxTable) findCurrentReasons(intent *wire.Intent) policy.ReasonSet {
+func (t *Table) findCurrentReasons(intent *wire.Intent) policy.ReasonSet {
 	if intent.State != wire.IntentState_INTENT_STATE_NEEDS_REVIEW {
 		return 0
 	}
 	initial, _ := getInitialReasons(intent)
-	return initial | o.findLostHistoryReasons(intent) | getLegacyResendReasons(intent)
+	return initial | t.FindLostHistoryReasons(intent) | getLegacyResendReasons(intent)
 }
 
 // getLegacyResendReasons returns the reasons that a resend of intent under protocol 3 did not override.
@@ -47,56 +47,56 @@ func getLegacyResendReasons(intent *wire.Intent) policy.ReasonSet {
 }
 
 // computeRevision covers the epoch, because history that a cold start or a restore has lost may have resent the intent.
-func (o *OutboxTable) computeRevision(intent *wire.Intent, reasons policy.ReasonSet) string {
-	digest := sha256.Sum256(fmt.Appendf(nil, "%s %d %d %d %d", intent.Key, intent.Sequence, intent.State, reasons, o.lineage.GetEpoch()))
+func (t *Table) computeRevision(intent *wire.Intent, reasons policy.ReasonSet) string {
+	digest := sha256.Sum256(fmt.Appendf(nil, "%s %d %d %d %d", intent.Key, intent.Sequence, intent.State, reasons, t.lineage.GetEpoch()))
 	return hex.EncodeToString(digest[:revisionBytes])
 }
 
 // DescribeForOperator sets the revision, the current reasons and their sentences in a listed intent. Check Err afterwards.
-func (o *OutboxTable) DescribeForOperator(intent *wire.Intent) {
+func (t *Table) DescribeForOperator(intent *wire.Intent) {
 	if intent.State == wire.IntentState_INTENT_STATE_PENDING {
 		return
 	}
-	reasons := o.findCurrentReasons(intent)
+	reasons := t.findCurrentReasons(intent)
 	if _, detail := getInitialReasons(intent); reasons != 0 {
 		intent.Detail = reasons.Describe(detail)
 	}
-	intent.ReviewReasons, intent.Revision = reasons.ListReasons(), o.computeRevision(intent, reasons)
+	intent.ReviewReasons, intent.Revision = reasons.ListReasons(), t.computeRevision(intent, reasons)
 }
 
 // CheckRevision returns the refusal of a resolution whose operator has read revision of intent, or the zero Result.
 // An empty revision stands for the one with which intent went to review. Check Err afterwards.
-func (o *OutboxTable) CheckRevision(intent *wire.Intent, revision string) state.Result {
+func (t *Table) CheckRevision(intent *wire.Intent, revision string) state.Result {
 	initial, _ := getInitialReasons(intent)
-	switch reasons := o.findCurrentReasons(intent); {
+	switch reasons := t.findCurrentReasons(intent); {
 	case revision == "" && reasons&^initial != 0:
 		return state.NewRefusal(wire.Code_CODE_INVALID_REQUEST, "revision is required, because the intent has gained a review reason; "+
 			"list the intent again, and name its revision. The new reason: %s", (reasons &^ initial).Describe(""))
-	case revision != "" && revision != o.computeRevision(intent, reasons):
+	case revision != "" && revision != t.computeRevision(intent, reasons):
 		return state.NewRefusal(wire.Code_CODE_INVALID_REQUEST,
 			"revision %.16q is not the intent's current one; list the intent again, and decide on what that shows", revision)
 	}
 	return state.Result{}
 }
 
-func (o *OutboxTable) hasResendNotes() bool { return version.ResendNotes.AppliesAt(o.metadata.Version) }
+func (t *Table) hasResendNotes() bool { return version.ResendNotes.AppliesAt(t.metadata.Version) }
 
-// resetForResend makes a removed intent pending. CheckRevision has shown that the operator overrides every reason.
-func (o *OutboxTable) resetForResend(intent *wire.Intent, note string) {
-	if o.hasResendNotes() {
+// ResetForResend makes a removed intent pending. CheckRevision has shown that the operator overrides every reason.
+func (t *Table) ResetForResend(intent *wire.Intent, note string) {
+	if t.hasResendNotes() {
 		intent.ResendNote = strings.Clone(note)
 	}
 	var remaining policy.ReasonSet
-	if !o.HasReviewReasons() {
-		remaining = o.findUnreviewedLegacyReasons(intent)
+	if !t.HasReviewReasons() {
+		remaining = t.findUnreviewedLegacyReasons(intent)
 	}
 	intent.State, intent.Outcome, intent.Detail = wire.IntentState_INTENT_STATE_PENDING, 0, ""
 	intent.ReviewReasons, intent.LegacyReviewReason, intent.ReconcileSinceUnixNanos = nil, remaining.FormatLegacyText(""), 0
 }
 
 // findUnreviewedLegacyReasons is the rule of protocol 3, in which a resend overrides only a review for the same reasons.
-func (o *OutboxTable) findUnreviewedLegacyReasons(intent *wire.Intent) policy.ReasonSet {
-	reasons := o.findLostHistoryReasons(intent).SelectLegacyReasons()
+func (t *Table) findUnreviewedLegacyReasons(intent *wire.Intent) policy.ReasonSet {
+	reasons := t.FindLostHistoryReasons(intent).SelectLegacyReasons()
 	if reasons == 0 {
 		reasons = getLegacyResendReasons(intent)
 	}

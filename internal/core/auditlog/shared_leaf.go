@@ -1,4 +1,4 @@
-package core
+package auditlog
 
 // From protocol 4, consecutive results of a batch share one leaf if their callbacks have one version and only write rows.
 // Any other result keeps a leaf of its own, which its intents, sends and rejection can refer to. So does every result
@@ -20,41 +20,41 @@ type sharedLeaf struct {
 	digester audit.Digester
 }
 
-// canShareLeaf takes the leaf of a result whose intent has left the outbox.
-func (l *Ledger) canShareLeaf(input *leafInput) bool {
-	outcome := input.outcome
-	return input.intent.KeyMask != 0 && !l.changes.isRecording && (outcome == nil || hasOnlyWrites(outcome))
+// CanShareLeaf takes the leaf of a result whose intent has left the outbox.
+func (l *Ledger) CanShareLeaf(input *LeafInput) bool {
+	outcome := input.Outcome
+	return input.Intent.KeyMask != 0 && !l.changes.IsRecording && (outcome == nil || hasOnlyWrites(outcome))
 }
 
 func hasOnlyWrites(outcome *corepb.Outcome) bool {
 	return len(outcome.Intents)+len(outcome.Sends)+len(outcome.CalleeCodeHashes) == 0 && outcome.ReferenceVersion == 0
 }
 
-// addToSharedLeaf requires canShareLeaf. No other leaf may be appended before finishSharedLeaf.
-func (l *Ledger) addToSharedLeaf(input *leafInput) {
-	shared, intent := &l.scratch.callback.shared, input.intent
-	if !bytes.Equal(shared.codeHash[:], input.codeHash) {
-		l.finishSharedLeaf()
+// AddToSharedLeaf requires CanShareLeaf. No other leaf may be appended before FinishSharedLeaf.
+func (l *Ledger) AddToSharedLeaf(input *LeafInput) {
+	shared, intent := &l.scratch.shared, input.Intent
+	if !bytes.Equal(shared.codeHash[:], input.CodeHash) {
+		l.FinishSharedLeaf()
 	}
 	if len(shared.results) == 0 {
-		shared.unixNanos = input.unixNanos
-		copy(shared.codeHash[:], input.codeHash)
+		shared.unixNanos = input.UnixNanos
+		copy(shared.codeHash[:], input.CodeHash)
 		l.addLeafKey(&shared.digester)
 	}
 	shared.results = append(shared.results, audit.MakeEffectResultID(intent).ApplyMask(intent.KeyMask))
-	shared.digester.AddString(intent.Key).AddString(intent.Detail).AddBytes(intent.ResponseBody).AddBytes(input.outcome.GetResult())
-	addChanges(&shared.digester, input.outcome)
+	shared.digester.AddString(intent.Key).AddString(intent.Detail).AddBytes(intent.ResponseBody).AddBytes(input.Outcome.GetResult())
+	addChanges(&shared.digester, input.Outcome)
 	if shared.digester.GetSize() >= maxSharedDigestBytes {
-		l.finishSharedLeaf()
+		l.FinishSharedLeaf()
 	}
 }
 
 // A shared leaf takes no further result once its change digest has maxSharedDigestBytes of fields.
 const maxSharedDigestBytes = 128 << 10
 
-// finishSharedLeaf appends the shared leaf, if one is open.
-func (l *Ledger) finishSharedLeaf() {
-	shared := &l.scratch.callback.shared
+// FinishSharedLeaf appends the shared leaf, if one is open.
+func (l *Ledger) FinishSharedLeaf() {
+	shared := &l.scratch.shared
 	if len(shared.results) == 0 {
 		return
 	}

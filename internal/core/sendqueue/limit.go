@@ -1,4 +1,4 @@
-package core
+package sendqueue
 
 import (
 	"cmp"
@@ -15,15 +15,15 @@ import (
 // Sent commands have a higher limit, so that a share which clients have filled can still drain.
 const (
 	MaxQueuedSendBytesForClients = 1 << 30
-	maxQueuedSendBytes           = 2 << 30
+	MaxQueuedSendBytes           = 2 << 30
 )
 
-// recordFullShares adds to attempt the queues in which the module of c, or one that it can call, has filled its share.
-func (q *SendQueue) recordFullShares(attempt *corepb.Attempt, c *runner.Call) {
+// RecordFullShares adds to attempt the queues in which the module of c, or one that it can call, has filled its share.
+func (q *Queue) RecordFullShares(attempt *corepb.Attempt, c *runner.Call) {
 	isFull := false
 	recordModule := func(module string) {
-		isFull = isFull || q.isSendQueueFull(c.Command, module)
-		attempt.FullHomes = q.appendFullHomes(attempt.FullHomes, c.Command, module)
+		isFull = isFull || q.IsSendQueueFull(c.Command, module)
+		attempt.FullHomes = q.AppendFullHomes(attempt.FullHomes, c.Command, module)
 	}
 	recordModule(c.Command.Module)
 	for _, callee := range c.Linkage.ListVersions() {
@@ -35,7 +35,7 @@ func (q *SendQueue) recordFullShares(attempt *corepb.Attempt, c *runner.Call) {
 }
 
 // countQueuedBytes counts the sends of senderModule, and those of protocol 1, whose sender is unknown.
-func (q *SendQueue) countQueuedBytes(senderModule string) uint64 {
+func (q *Queue) countQueuedBytes(senderModule string) uint64 {
 	queuedBytes := q.metadata.Sends.GetQueuedBytes()
 	for _, summary := range q.metadata.Sends.GetSubqueues() {
 		if summary.SenderModule != senderModule && summary.SenderModule != "" {
@@ -45,7 +45,7 @@ func (q *SendQueue) countQueuedBytes(senderModule string) uint64 {
 	return queuedBytes
 }
 
-func (q *SendQueue) isSendQueueFull(command *wire.Command, senderModule string) bool {
+func (q *Queue) IsSendQueueFull(command *wire.Command, senderModule string) bool {
 	queuedBytes := q.countQueuedBytes(senderModule)
 	for _, forwarded := range q.metadata.ForwardedSends {
 		if forwarded.SenderModule == senderModule {
@@ -56,17 +56,17 @@ func (q *SendQueue) isSendQueueFull(command *wire.Command, senderModule string) 
 }
 
 func reachesSendLimit(command *wire.Command, queuedBytes uint64) bool {
-	return queuedBytes >= maxQueuedSendBytes || queuedBytes >= MaxQueuedSendBytesForClients && !state.IsSent(command.Id)
+	return queuedBytes >= MaxQueuedSendBytes || queuedBytes >= MaxQueuedSendBytesForClients && !state.IsSent(command.Id)
 }
 
-// limitSends returns outcome unless it must not commit: it has a send for this partition's
+// LimitSends returns outcome unless it must not commit: it has a send for this partition's
 // full queue, for one that attempt names or for a full home, or it is the failure of a send that will be retried. attempt may be nil.
-func (q *SendQueue) limitSends(c *runner.Call, outcome *corepb.Outcome, attempt *corepb.Attempt) *corepb.Outcome {
+func (q *Queue) LimitSends(c *runner.Call, outcome *corepb.Outcome, attempt *corepb.Attempt) *corepb.Outcome {
 	overflows := slices.ContainsFunc(outcome.Sends, func(send *corepb.Send) bool {
 		partition, senderModule := q.locator.GetPartition(send.Entity), cmp.Or(send.SenderModule, c.Command.Module)
-		return partition == q.partition && q.isSendQueueFull(c.Command, senderModule) ||
+		return partition == q.partition && q.IsSendQueueFull(c.Command, senderModule) ||
 			slices.Contains(attempt.GetFullPartitions(), uint32(partition)) ||
-			q.isSentToAny(q.appendFullHomes(slices.Clip(attempt.GetFullHomes()), c.Command, senderModule), send, outcome.Writes)
+			q.isSentToAny(q.AppendFullHomes(slices.Clip(attempt.GetFullHomes()), c.Command, senderModule), send, outcome.Writes)
 	})
 	switch {
 	case overflows && c.Send == nil:

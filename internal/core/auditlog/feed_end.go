@@ -1,4 +1,4 @@
-package core
+package auditlog
 
 // The end of a partition's change feed: its position, and the records that may still have to precede it.
 

@@ -1,4 +1,4 @@
-package core
+package losthistory
 
 import (
 	"bytes"
@@ -19,17 +19,17 @@ const (
 )
 
 // ScanForMatching returns one page of scan. Check Err afterwards.
-func (o *OutboxTable) ScanForMatching(gateway string, scan *wire.MatchingScan) *wire.MatchingPage {
+func (t *Table) ScanForMatching(gateway string, scan *wire.MatchingScan) *wire.MatchingPage {
 	page, prefix := &wire.MatchingPage{}, []byte{state.RowPrefix}
 	switch scan.Kind {
 	case wire.MatchingScanKind_MATCHING_SCAN_KIND_LOST_PAYMENTS:
-		prefix = makePaymentKey(state.LostPaymentPrefix, gateway, "")
+		prefix = MakePaymentKey(state.LostPaymentPrefix, gateway, "")
 	case wire.MatchingScanKind_MATCHING_SCAN_KIND_DECLINED_KEYS:
 		prefix = []byte{state.DeclinedPrefix}
 	case wire.MatchingScanKind_MATCHING_SCAN_KIND_INTENTS:
 		// Only an operator moves an intent from ParkedPrefix to PendingPrefix, so this order misses no other.
-		if prefix = makePaymentKey(state.ParkedPrefix, gateway, ""); !bytes.HasPrefix(scan.Cursor, prefix) {
-			page.NextCursor, prefix = prefix, makePaymentKey(state.PendingPrefix, gateway, "")
+		if prefix = MakePaymentKey(state.ParkedPrefix, gateway, ""); !bytes.HasPrefix(scan.Cursor, prefix) {
+			page.NextCursor, prefix = prefix, MakePaymentKey(state.PendingPrefix, gateway, "")
 		}
 	}
 	start := prefix
@@ -38,7 +38,7 @@ func (o *OutboxTable) ScanForMatching(gateway string, scan *wire.MatchingScan) *
 	}
 	var intents []*wire.Intent
 	keyCount, byteCount := 0, 0
-	o.store.Scan(start, kv.GetPrefixEnd(prefix), func(key, value []byte) bool {
+	t.store.Scan(start, kv.GetPrefixEnd(prefix), func(key, value []byte) bool {
 		if keyCount == maxMatchingPageKeyCount || byteCount >= maxMatchingPageBytes {
 			page.NextCursor = bytes.Clone(key)
 			return false
@@ -53,14 +53,14 @@ func (o *OutboxTable) ScanForMatching(gateway string, scan *wire.MatchingScan) *
 		case state.DeclinedPrefix:
 			page.Keys = append(page.Keys, string(key[1:]))
 		case state.LostPaymentPrefix:
-			o.store.DecodeRecord(key, value, inplace.ExtendList(&page.LostPayments))
+			t.store.DecodeRecord(key, value, inplace.ExtendList(&page.LostPayments))
 		default:
-			o.store.DecodeRecord(key, value, inplace.ExtendList(&intents))
+			t.store.DecodeRecord(key, value, inplace.ExtendList(&intents))
 		}
 		return true
 	})
 	for _, intent := range intents {
-		body, _ := o.EncodePayload(intent) // An empty body equals no payment's.
+		body, _ := t.outboxes.EncodePayload(intent) // An empty body equals no payment's.
 		page.Intents = append(page.Intents, &wire.ScannedIntent{
 			Sequence: intent.Sequence, Key: intent.Key, Effect: intent.Effect, Body: body,
 			CreatedUnixNanos: intent.CreatedUnixNanos, IsPending: intent.State == wire.IntentState_INTENT_STATE_PENDING,

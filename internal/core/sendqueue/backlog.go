@@ -1,4 +1,4 @@
-package core
+package sendqueue
 
 // A home must queue every forwarded send: the send has committed, and leaving it in the channel would block transactions.
 // From protocol 3, a home whose share for a module is full therefore tells each partition that forwards it more.
@@ -9,7 +9,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/core/runner"
@@ -22,39 +21,27 @@ func matchBacklog(peer uint32, senderModule string) func(*corepb.SendBacklog) bo
 	}
 }
 
-// measureBacklog returns SendBacklog.byte_count for senderModule.
-func (q *SendQueue) measureBacklog(senderModule string) uint64 {
+// MeasureBacklog returns SendBacklog.byte_count for senderModule.
+func (q *Queue) MeasureBacklog(senderModule string) uint64 {
 	switch queuedBytes := q.countQueuedBytes(senderModule); {
-	case queuedBytes >= maxQueuedSendBytes:
-		return maxQueuedSendBytes
+	case queuedBytes >= MaxQueuedSendBytes:
+		return MaxQueuedSendBytes
 	case queuedBytes >= MaxQueuedSendBytesForClients:
 		return MaxQueuedSendBytesForClients
 	}
 	return 0
 }
 
-func (q *SendQueue) queueForwardedSend(send *corepb.Send, peer uint32) {
-	q.queueSend(send)
+func (q *Queue) QueueForwardedSend(send *corepb.Send, peer uint32) {
+	q.QueueSend(send)
 	reported := &q.metadata.ReportedBacklogs
-	if version.SendBacklogLimit.AppliesAt(q.metadata.Version) && q.measureBacklog(send.SenderModule) > 0 &&
+	if version.SendBacklogLimit.AppliesAt(q.metadata.Version) && q.MeasureBacklog(send.SenderModule) > 0 &&
 		!slices.ContainsFunc(*reported, matchBacklog(peer, send.SenderModule)) {
 		*reported = append(*reported, &corepb.SendBacklog{SenderModule: strings.Clone(send.SenderModule), Peer: peer})
 	}
 }
 
-// reportSendBacklogs runs at the end of each entry.
-func (d *sendDeliverer) reportSendBacklogs() {
-	d.metadata.ReportedBacklogs = slices.DeleteFunc(d.metadata.ReportedBacklogs, func(reported *corepb.SendBacklog) bool {
-		if byteCount := d.sends.measureBacklog(reported.SenderModule); byteCount != reported.ByteCount {
-			reported.ByteCount = byteCount
-			backlog := &corepb.SendBacklog{SenderModule: reported.SenderModule, Peer: uint32(d.partition), ByteCount: byteCount}
-			d.channels.SendMessage(group.ID(reported.Peer), &corepb.ChannelMessage{Body: &corepb.ChannelMessage_SendBacklog{SendBacklog: backlog}})
-		}
-		return reported.ByteCount == 0
-	})
-}
-
-func (q *SendQueue) recordPeerBacklog(backlog *corepb.SendBacklog) {
+func (q *Queue) RecordPeerBacklog(backlog *corepb.SendBacklog) {
 	q.metadata.PeerBacklogs = slices.DeleteFunc(q.metadata.PeerBacklogs, matchBacklog(backlog.Peer, backlog.SenderModule))
 	if backlog.ByteCount > 0 {
 		q.metadata.PeerBacklogs = append(q.metadata.PeerBacklogs,
@@ -62,8 +49,8 @@ func (q *SendQueue) recordPeerBacklog(backlog *corepb.SendBacklog) {
 	}
 }
 
-// appendFullHomes appends the peers that have reported a share of senderModule to which command may not add.
-func (q *SendQueue) appendFullHomes(homes []uint32, command *wire.Command, senderModule string) []uint32 {
+// AppendFullHomes appends the peers that have reported a share of senderModule to which command may not add.
+func (q *Queue) AppendFullHomes(homes []uint32, command *wire.Command, senderModule string) []uint32 {
 	for _, backlog := range q.metadata.PeerBacklogs {
 		if backlog.SenderModule == senderModule && reachesSendLimit(command, backlog.ByteCount) && !slices.Contains(homes, backlog.Peer) {
 			homes = append(homes, backlog.Peer)
@@ -74,7 +61,7 @@ func (q *SendQueue) appendFullHomes(homes []uint32, command *wire.Command, sende
 
 // isSentToAny reports whether the home of send, which a run with writes has made, is on one of partitions.
 // A send that no version accepts has no home, and counts only toward the queue in which it is blocked.
-func (q *SendQueue) isSentToAny(partitions []uint32, send *corepb.Send, writes []*corepb.Row) bool {
+func (q *Queue) isSentToAny(partitions []uint32, send *corepb.Send, writes []*corepb.Row) bool {
 	if len(partitions) == 0 {
 		return false
 	}

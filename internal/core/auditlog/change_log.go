@@ -1,4 +1,4 @@
-package core
+package auditlog
 
 // The ledger holds the inputs of each entry, and only digests of its outputs. Recomputing the outputs needs
 // the state of that time, so the change feed stores them: in blocks beside the ledger, archived with it.
@@ -35,19 +35,17 @@ const (
 // journal/change-feed.md has the measurements.
 type ChangeLog struct {
 	state wire.FeedState
-	// isRecording is state.IsEnabled as it was before the current entry, so that an entry has all its records or none.
-	isRecording    bool
+	// IsRecording is state.IsEnabled as it was before the current entry, so that an entry has all its records or none.
+	IsRecording    bool
 	isStateChanged bool
 
 	metadata *corepb.Metadata
-	scratch  *scratchSlot
+	buffers  *state.BufferSlot
+	scratch  *Scratch
 	store    *state.Store
 	entry    *state.Entry
 	lineage  *lineage.Lineage
 }
-
-// GetChangeLog returns the ChangeLog of m.
-func (m *Machine) GetChangeLog() *ChangeLog { return &m.ledger.changes }
 
 func makeChangeKey(endLeafIndex uint64) []byte {
 	return appendChangeKey(make([]byte, 0, 10), endLeafIndex)
@@ -57,44 +55,46 @@ func appendChangeKey(buffer []byte, endLeafIndex uint64) []byte {
 	return binary.BigEndian.AppendUint64(append(buffer, kv.LedgerPrefix, state.LedgerChangePrefix), endLeafIndex)
 }
 
-func (l *Ledger) loadChangeLog() {
+// LoadChangeLog reads the state of the feed.
+func (l *Ledger) LoadChangeLog() {
 	c := &l.changes
-	c.metadata, c.scratch, c.store, c.entry, c.lineage = l.metadata, l.scratch, l.store, l.entry, l.lineage
+	c.metadata, c.buffers, c.store, c.entry, c.lineage = l.metadata, l.buffers, l.store, l.entry, l.lineage
 	c.store.ReadRecord([]byte{state.FeedStateKey}, &c.state)
-	c.isRecording = c.state.IsEnabled
+	c.IsRecording = c.state.IsEnabled
 }
 
 // GetState returns the state after the last entry. The caller must not modify it.
 func (c *ChangeLog) GetState() *wire.FeedState { return &c.state }
 
-func isFeedAction(action wire.EffectAction) bool {
+// IsFeedAction reports whether action enables or disables the feed.
+func IsFeedAction(action wire.EffectAction) bool {
 	return action == wire.EffectAction_EFFECT_ACTION_ENABLE_FEED || action == wire.EffectAction_EFFECT_ACTION_DISABLE_FEED
 }
 
-// applyFeedAction takes effect after the current entry.
-func (c *ChangeLog) applyFeedAction(action wire.EffectAction) {
+// ApplyFeedAction takes effect after the current entry.
+func (c *ChangeLog) ApplyFeedAction(action wire.EffectAction) {
 	c.state.IsEnabled, c.isStateChanged = action == wire.EffectAction_EFFECT_ACTION_ENABLE_FEED, true
 }
 
-// recordVersion precedes the change of Metadata.version to that of an entry.
-func (c *ChangeLog) recordVersion(entryVersion uint32) {
+// RecordVersion precedes the change of Metadata.version to that of an entry.
+func (c *ChangeLog) RecordVersion(entryVersion uint32) {
 	if c.metadata.Version != 0 && version.RowChecksums.BeginsBetween(c.metadata.Version, entryVersion) {
 		c.state.HasUncheckedRows, c.isStateChanged = true, true
 	}
 }
 
-// recordLeaf begins the record of the leaf at leafIndex. It requires isRecording.
-func (c *ChangeLog) recordLeaf(leafIndex uint64, input *leafInput) {
-	encoder, outcome := &c.scratch.changeEncoder, input.outcome
+// recordLeaf begins the record of the leaf at leafIndex. It requires IsRecording.
+func (c *ChangeLog) recordLeaf(leafIndex uint64, input *LeafInput) {
+	encoder, outcome := &c.scratch.changeEncoder, input.Outcome
 	if encoder.GetSize() >= maxChangeBlockBytes {
 		c.storeBlock()
 	}
 	if encoder.GetSize() == 0 {
 		encoder.BeginBlock(c.lineage.GetEpoch(), session.PackIndex(c.metadata.Term, c.entry.Index), leafIndex)
 	}
-	encoder.BeginRecord(input.kind, input.unixNanos, input.commandID, input.handler, input.home)
-	if len(input.codeHash) > 0 && audit.Hash(input.codeHash) != (audit.Hash{}) {
-		encoder.AddCode(audit.Hash(input.codeHash))
+	encoder.BeginRecord(input.Kind, input.UnixNanos, input.CommandID, input.Handler, input.Home)
+	if len(input.CodeHash) > 0 && audit.Hash(input.CodeHash) != (audit.Hash{}) {
+		encoder.AddCode(audit.Hash(input.CodeHash))
 	}
 	for codeHash := range slices.Chunk(outcome.GetCalleeCodeHashes(), len(audit.Hash{})) {
 		encoder.AddCode(audit.Hash(codeHash))
@@ -103,21 +103,21 @@ func (c *ChangeLog) recordLeaf(leafIndex uint64, input *leafInput) {
 		encoder.AddReferenceVersion(referenceVersion)
 	}
 	// Only the record that its receipt names has the answer of a cross-partition command.
-	if rejection := outcome.GetRejection(); rejection != nil && input.kind != audit.KindDecision && input.kind != audit.KindParticipant {
+	if rejection := outcome.GetRejection(); rejection != nil && input.Kind != audit.KindDecision && input.Kind != audit.KindParticipant {
 		encoder.AddRejection(rejection)
-	} else if input.kind == audit.KindCommand {
+	} else if input.Kind == audit.KindCommand {
 		encoder.AddResult(outcome.GetResult())
 	}
 	if len(outcome.GetDeciderLeafHash()) > 0 {
 		encoder.AddDecision(outcome.Decider, outcome.DeciderLeafIndex)
 	}
-	if input.intent != nil {
-		encoder.AddEffectResult(input.intent)
+	if input.Intent != nil {
+		encoder.AddEffectResult(input.Intent)
 	}
 }
 
-// recordChanges adds this partition's share of an outcome to the record of the last leaf. It requires isRecording.
-func (c *ChangeLog) recordChanges(outcome *corepb.Outcome) {
+// RecordChanges adds this partition's share of an outcome to the record of the last leaf. It requires IsRecording.
+func (c *ChangeLog) RecordChanges(outcome *corepb.Outcome) {
 	encoder := &c.scratch.changeEncoder
 	for _, write := range outcome.GetWrites() {
 		switch table, isDeleted := state.GetRowTable(write.Key), len(write.Value) == 0; {
@@ -147,28 +147,28 @@ func (c *ChangeLog) recordChanges(outcome *corepb.Outcome) {
 // storeBlock adds the block to the output digest, so a released entry has the blocks of a majority.
 func (c *ChangeLog) storeBlock() {
 	block := c.scratch.changeEncoder.FinishBlock()
-	c.scratch.KeyBuffer = appendChangeKey(c.scratch.KeyBuffer[:0], feed.GetHeader(block).EndLeafIndex)
-	c.store.Set(c.scratch.KeyBuffer, block)
+	c.buffers.KeyBuffer = appendChangeKey(c.buffers.KeyBuffer[:0], feed.GetHeader(block).EndLeafIndex)
+	c.store.Set(c.buffers.KeyBuffer, block)
 	c.metadata.Archive.BacklogBytes += uint64(len(block))
 	c.metadata.OutputDigest ^= feed.GetChecksum(block)
 }
 
-// finishEntry precedes advanceOutputDigest. treeSize includes the entry's leaves.
-func (c *ChangeLog) finishEntry(treeSize uint64) {
-	if c.isRecording && c.scratch.changeEncoder.GetSize() > 0 {
+// FinishEntry precedes advanceOutputDigest. treeSize includes the entry's leaves.
+func (c *ChangeLog) FinishEntry(treeSize uint64) {
+	if c.IsRecording && c.scratch.changeEncoder.GetSize() > 0 {
 		c.storeBlock()
 	}
 	if !c.isStateChanged {
 		return
 	}
-	if c.state.IsEnabled && !c.isRecording {
+	if c.state.IsEnabled && !c.IsRecording {
 		c.state.Start = &wire.FeedPosition{
 			Epoch: c.lineage.GetEpoch(), Term: c.metadata.Term, LogIndex: c.entry.Index, LeafIndex: treeSize,
 		}
-	} else if !c.state.IsEnabled && c.isRecording {
+	} else if !c.state.IsEnabled && c.IsRecording {
 		c.state.EndTreeSize = treeSize
 	}
-	c.isRecording, c.isStateChanged = c.state.IsEnabled, false
+	c.IsRecording, c.isStateChanged = c.state.IsEnabled, false
 	c.store.WriteRecord([]byte{state.FeedStateKey}, &c.state)
 }
 
@@ -176,7 +176,7 @@ func (c *ChangeLog) finishEntry(treeSize uint64) {
 // The newest segment thus stays local, and a consumer that keeps up never reads the archive.
 func (c *ChangeLog) pruneBlocks() {
 	prunedSize, archivedSize := c.state.PrunedTreeSize, c.metadata.Archive.ArchivedTreeSize
-	if prunedSize < archivedSize && (c.isRecording || prunedSize < c.state.EndTreeSize) {
+	if prunedSize < archivedSize && (c.IsRecording || prunedSize < c.state.EndTreeSize) {
 		c.store.DeleteRange(makeChangeKey(prunedSize+1), makeChangeKey(archivedSize+1))
 		c.state.PrunedTreeSize, c.isStateChanged = archivedSize, true
 	}

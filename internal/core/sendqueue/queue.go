@@ -1,4 +1,5 @@
-package core
+// Package sendqueue stores the sends and timers of a partition until they are due, with their retries, limits and fuel budgets.
+package sendqueue
 
 // A sent command is, at every log position, in exactly one of: a timer's row,
 // a partition's send queue, a channel, or its home's undecided attempt. Each
@@ -25,11 +26,11 @@ import (
 
 const (
 	// Each entry ends by taking the due sends from each subqueue, up to these bounds.
-	maxSendsPerEntry     = 128
+	MaxSendsPerEntry     = 128
 	maxSendBytesPerEntry = 1 << 20
 	// A postponed send waits for an eighth to a quarter of its age, within these bounds.
-	minConflictDelayNanos = 2 * state.NanosPerMillisecond
-	maxConflictDelayNanos = 1000 * state.NanosPerMillisecond
+	MinConflictDelayNanos = 2 * state.NanosPerMillisecond
+	MaxConflictDelayNanos = 1000 * state.NanosPerMillisecond
 	minBlockedDelayNanos  = 200 * state.NanosPerMillisecond
 	maxBlockedDelayNanos  = 60_000 * state.NanosPerMillisecond
 )
@@ -37,7 +38,6 @@ const (
 var (
 	stepFireTimer    = probe.NewStep("core.fire_timer")
 	stepDiscardTimer = probe.NewStep("core.discard_cancelled_timer")
-	stepForwardSend  = probe.NewStep("core.forward_send")
 	stepPostponeSend = probe.NewStep("core.postpone_send")
 	stepExecuteSend  = probe.NewStep("core.execute_send")
 )
@@ -48,14 +48,14 @@ func makeSendKey(dueUnixNanos int64, id []byte) []byte {
 	return append(binary.BigEndian.AppendUint64(key, uint64(dueUnixNanos)), id...)
 }
 
-// hasSubqueues is false under protocol 1, which has one queue and no budget, and commits a send's failure.
-func hasSubqueues(metadata *corepb.Metadata) bool {
+// HasSubqueues is false under protocol 1, which has one queue and no budget, and commits a send's failure.
+func HasSubqueues(metadata *corepb.Metadata) bool {
 	return version.SendSubqueues.AppliesAt(metadata.Version)
 }
 
-// SendQueue stores the sends that wait for their due time or for a retry. It writes Metadata.sends.
-type SendQueue struct {
-	budget sendBudget
+// Queue stores the sends that wait for their due time or for a retry. It writes Metadata.sends.
+type Queue struct {
+	Budget sendBudget
 
 	partition group.ID
 	metadata  *corepb.Metadata
@@ -66,18 +66,26 @@ type SendQueue struct {
 	holds     *holds.Table
 }
 
+// New returns a Queue that has not read the store.
+func New(base state.Base, versions *modules.Table, locks *holds.Table) Queue {
+	return Queue{
+		partition: base.Partition, metadata: base.Metadata, store: base.Store, locator: base.Locator, entry: base.Entry,
+		modules: versions, holds: locks,
+	}
+}
+
 // GetNextSendTime returns the log time at which an entry would deliver a send, and whether any is queued.
-func (q *SendQueue) GetNextSendTime() (unixNanos int64, isQueued bool) {
+func (q *Queue) GetNextSendTime() (unixNanos int64, isQueued bool) {
 	queue := q.metadata.Sends
 	unixNanos = queue.GetNextDueUnixNanos()
 	for _, summary := range queue.GetSubqueues() {
-		s := subqueue{summary}
-		unixNanos = min(unixNanos, max(s.getDueTime(), findThrottle(queue, s.getBudgetKey()).GetEndUnixNanos()))
+		s := Subqueue{summary}
+		unixNanos = min(unixNanos, max(s.GetDueTime(), FindThrottle(queue, s.GetBudgetKey()).GetEndUnixNanos()))
 	}
 	return unixNanos, queue.GetQueuedCount() > 0
 }
 
-func changeSendQueue(metadata *corepb.Metadata) *wire.SendQueueState {
+func ChangeSendQueue(metadata *corepb.Metadata) *wire.SendQueueState {
 	if metadata.Sends == nil {
 		metadata.Sends = &wire.SendQueueState{NextDueUnixNanos: math.MaxInt64}
 	}
@@ -95,14 +103,14 @@ func getFailureCounter(queue *wire.SendQueueState, send *corepb.Send) *uint64 {
 	return nil
 }
 
-func (q *SendQueue) queueSend(send *corepb.Send) {
-	queue, byteCount := changeSendQueue(q.metadata), send.SizeVT()
+func (q *Queue) QueueSend(send *corepb.Send) {
+	queue, byteCount := ChangeSendQueue(q.metadata), send.SizeVT()
 	queue.QueuedCount++
 	queue.QueuedBytes += uint64(byteCount)
 	if counter := getFailureCounter(queue, send); counter != nil {
 		*counter++
 	}
-	if hasSubqueues(q.metadata) {
+	if HasSubqueues(q.metadata) {
 		q.store.WriteRecord(openSubqueue(queue, send).addSend(send, byteCount), send)
 		return
 	}
@@ -110,8 +118,8 @@ func (q *SendQueue) queueSend(send *corepb.Send) {
 	q.store.WriteRecord(makeSendKey(send.DueUnixNanos, send.Command.Id), send)
 }
 
-// dequeueSend reverses queueSend for the send under key.
-func (q *SendQueue) dequeueSend(key []byte, send queuedSend) {
+// DequeueSend reverses QueueSend for the send under key.
+func (q *Queue) DequeueSend(key []byte, send queuedSend) {
 	queue := q.metadata.Sends
 	q.store.Delete(key)
 	queue.QueuedCount--
@@ -124,15 +132,15 @@ func (q *SendQueue) dequeueSend(key []byte, send queuedSend) {
 	}
 }
 
-// takeDueSharedSends takes from the queue of protocol 1, which only drains after an upgrade.
-func (q *SendQueue) takeDueSharedSends() (due []queuedSend) {
+// TakeDueSharedSends takes from the queue of protocol 1, which only drains after an upgrade.
+func (q *Queue) TakeDueSharedSends() (due []queuedSend) {
 	queue, byteCount := q.metadata.Sends, 0
 	// Starting at the first live key skips the deleted ones.
 	start := makeSendKey(queue.NextDueUnixNanos, nil)
 	queue.NextDueUnixNanos = math.MaxInt64
 	q.store.Scan(start, []byte{state.SendPrefix + 1}, func(key, value []byte) bool {
 		dueUnixNanos := int64(binary.BigEndian.Uint64(key[1:]))
-		if dueUnixNanos > q.metadata.LogUnixNanos || len(due) == maxSendsPerEntry || byteCount >= maxSendBytesPerEntry {
+		if dueUnixNanos > q.metadata.LogUnixNanos || len(due) == MaxSendsPerEntry || byteCount >= maxSendBytesPerEntry {
 			queue.NextDueUnixNanos = dueUnixNanos
 			return false
 		}
@@ -142,16 +150,16 @@ func (q *SendQueue) takeDueSharedSends() (due []queuedSend) {
 		return true
 	})
 	for _, send := range due {
-		q.dequeueSend(makeSendKey(send.DueUnixNanos, send.Command.GetId()), send)
+		q.DequeueSend(makeSendKey(send.DueUnixNanos, send.Command.GetId()), send)
 	}
 	return due
 }
 
-// fireTimer takes the send from the row that reference names. It returns nil
+// FireTimer takes the send from the row that reference names. It returns nil
 // if the timer has been cancelled or replaced, or if its entity is locked.
-func (q *SendQueue) fireTimer(reference *corepb.Send) *corepb.Send {
+func (q *Queue) FireTimer(reference *corepb.Send) *corepb.Send {
 	if q.holds.IsLocked(reference.Entity) {
-		q.postponeSend(reference, minConflictDelayNanos, maxConflictDelayNanos)
+		q.PostponeSend(reference, MinConflictDelayNanos, MaxConflictDelayNanos)
 		return nil
 	}
 	send := &corepb.Send{}
@@ -168,23 +176,23 @@ func (q *SendQueue) fireTimer(reference *corepb.Send) *corepb.Send {
 	return send
 }
 
-// blockSend postpones a send that no version can take, because of cause.
-func (q *SendQueue) blockSend(send *corepb.Send, cause error) {
+// BlockSend postpones a send that no version can take, because of cause.
+func (q *Queue) BlockSend(send *corepb.Send, cause error) {
 	command := send.Command
 	// From protocol 3, only dispatchSend discards, by the time of the first failure: a send may be long overdue before that.
-	if !version.DiscardByFailureTime.AppliesAt(q.metadata.Version) && q.isDiscarded(command, state.GetIDMillis(command.Id)*state.NanosPerMillisecond) {
+	if !version.DiscardByFailureTime.AppliesAt(q.metadata.Version) && q.IsDiscarded(command, state.GetIDMillis(command.Id)*state.NanosPerMillisecond) {
 		q.metadata.Sends.DiscardedCount++
 		return
 	}
 	q.metadata.Sends.BlockedReason = fmt.Sprintf("%s/%s: %v", command.Module, command.Handler, cause)
-	if send.Blocked = true; hasSubqueues(q.metadata) {
-		q.recordFailure(send, failureBlocked, cause.Error())
+	if send.Blocked = true; HasSubqueues(q.metadata) {
+		q.recordFailure(send, FailureBlocked, cause.Error())
 	}
-	q.postponeSend(send, minBlockedDelayNanos, maxBlockedDelayNanos)
+	q.PostponeSend(send, minBlockedDelayNanos, maxBlockedDelayNanos)
 }
 
-// settleSendAttempt is settleSend for an attempt that has ended on its home with outcome and result.
-func (q *SendQueue) settleSendAttempt(attempt *corepb.Attempt, outcome *corepb.Outcome, result state.Result) {
+// SettleSendAttempt is SettleSend for an attempt that has ended on its home with outcome and result.
+func (q *Queue) SettleSendAttempt(attempt *corepb.Attempt, outcome *corepb.Outcome, result state.Result) {
 	send := cmp.Or(attempt.Send.CloneVT(), &corepb.Send{})
 	if send.Command = attempt.Command; len(send.AcceptingCodeHash) == 0 {
 		send.AcceptingCodeHash = attempt.CodeHash
@@ -200,32 +208,49 @@ func (q *SendQueue) settleSendAttempt(attempt *corepb.Attempt, outcome *corepb.O
 	}
 	// A deployment during the attempt ends the decider's throttle.
 	if module := send.Command.Module; bytes.Equal(send.ActiveCodeHash, q.modules.JoinActiveCodeHashes(module)) {
-		adoptThrottle(q.metadata, getBudgetKey(module, send), outcome.ThrottleNanos)
+		adoptThrottle(q.metadata, GetBudgetKey(module, send), outcome.ThrottleNanos)
 	}
-	q.settleSend(send, result)
+	q.SettleSend(send, result)
 }
 
-// settleSend returns send to the queue unless result shows that it has committed, or that an attempt holds it.
-func (q *SendQueue) settleSend(send *corepb.Send, result state.Result) {
+// SettleSend returns send to the queue unless result shows that it has committed, or that an attempt holds it.
+func (q *Queue) SettleSend(send *corepb.Send, result state.Result) {
 	switch {
 	case result.Record != nil:
 		stepExecuteSend.Record()
-		changeSendQueue(q.metadata).ExecutedCount++
+		ChangeSendQueue(q.metadata).ExecutedCount++
 		if rejection := result.Record.Rejection; rejection != nil {
 			q.metadata.Sends.RejectedCount++
 			q.notifySender(send, rejection)
 		}
 	case result.SendFailure != nil:
-		q.scheduleRetry(send, result.SendFailure)
+		q.ScheduleRetry(send, result.SendFailure)
 	case result.PendingAttempt == 0:
-		q.postponeSend(send, minConflictDelayNanos, maxConflictDelayNanos)
+		q.PostponeSend(send, MinConflictDelayNanos, MaxConflictDelayNanos)
 	}
 }
 
-func (q *SendQueue) postponeSend(send *corepb.Send, minDelayNanos, maxDelayNanos int64) {
+func (q *Queue) PostponeSend(send *corepb.Send, minDelayNanos, maxDelayNanos int64) {
 	stepPostponeSend.Record()
 	now, seed := q.metadata.LogUnixNanos, q.entry.DeriveSeed()
 	delay := min(max((now-state.GetIDMillis(send.Command.Id)*state.NanosPerMillisecond)/4, minDelayNanos), maxDelayNanos)
 	send.DueUnixNanos = now + delay - int64(binary.BigEndian.Uint64(seed[:])%uint64(delay/2))
-	q.queueSend(send)
+	q.QueueSend(send)
+}
+
+// QueueNewSend queues a send that follows from the last leaf.
+func (q *Queue) QueueNewSend(send *corepb.Send) {
+	if version.CausePeriods.AppliesAt(q.metadata.Version) {
+		send.CausePeriods = q.entry.LastLeafCause.ListPeriods(q.metadata.LogUnixNanos)
+	}
+	q.QueueSend(send)
+}
+
+// NewCallbackReference returns a send that retries the callback of the intent under intentKey.
+func (q *Queue) NewCallbackReference(intentKey []byte, module string, failure *wire.SendFailure) *corepb.Send {
+	now := q.metadata.LogUnixNanos
+	return &corepb.Send{
+		DueUnixNanos: now, Command: &wire.Command{Id: state.MakeSentID(q.entry.DeriveSeed(), now)},
+		SenderModule: module, ReceiverModule: module, IntentKey: intentKey, Failure: failure,
+	}
 }

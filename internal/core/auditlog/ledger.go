@@ -1,4 +1,5 @@
-package core
+// Package auditlog holds a partition's audit tree, its change feed, and the entries that the archive does not have yet.
+package auditlog
 
 import (
 	"bytes"
@@ -13,6 +14,8 @@ import (
 	"github.com/nivara-health/quorate/internal/core/lineage"
 	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/audit"
+	"github.com/nivara-health/quorate/internal/library/feed"
+	"github.com/nivara-health/quorate/internal/library/version"
 )
 
 // A Segment takes no further entry once it has MaxSegmentLeafCount leaves or maxSegmentEntryBytes of entries.
@@ -48,14 +51,37 @@ type Ledger struct {
 
 	partition group.ID
 	metadata  *corepb.Metadata
-	scratch   *scratchSlot
+	buffers   *state.BufferSlot
+	scratch   *Scratch
 	store     *state.Store
 	entry     *state.Entry
 	lineage   *lineage.Lineage
 }
 
-// loadTree takes the store without checksums, which the keys of the ledger do not have.
-func (l *Ledger) loadTree(store kv.Store) (err error) {
+// NewLedger returns a Ledger that has not read the store.
+func NewLedger(base state.Base, history *lineage.Lineage) Ledger {
+	return Ledger{
+		partition: base.Partition, metadata: base.Metadata, buffers: base.Buffers, store: base.Store, entry: base.Entry, lineage: history,
+	}
+}
+
+// Scratch is working memory. It is empty between entries.
+type Scratch struct {
+	changeEncoder feed.Encoder
+	shared        sharedLeaf
+}
+
+// SetScratch replaces the working memory, between entries.
+func (l *Ledger) SetScratch(scratch *Scratch) { l.scratch, l.changes.scratch = scratch, scratch }
+
+// GetTree returns the audit tree, for reading.
+func (l *Ledger) GetTree() *audit.Tree { return l.tree }
+
+// GetChangeLog returns the records of the change feed.
+func (l *Ledger) GetChangeLog() *ChangeLog { return &l.changes }
+
+// LoadTree takes the store without checksums, which the keys of the ledger do not have.
+func (l *Ledger) LoadTree(store kv.Store) (err error) {
 	l.tree, err = audit.OpenTree(store, l.metadata.TreeSize)
 	return err
 }
@@ -63,15 +89,15 @@ func (l *Ledger) loadTree(store kv.Store) (err error) {
 // GetArchiveState returns how far the archive holds the ledger. The caller must not modify it.
 func (l *Ledger) GetArchiveState() *wire.ArchiveState { return l.metadata.Archive }
 
-// recordEntry adds the current entry to the ledger. The store refers to encoded, which the log has too, instead of copying it.
-func (l *Ledger) recordEntry(suffix byte, encoded []byte) {
+// RecordEntry adds the current entry to the ledger. The store refers to encoded, which the log has too, instead of copying it.
+func (l *Ledger) RecordEntry(suffix byte, encoded []byte) {
 	kv.SetShared(l.store.Checksums.Store, state.MakeLedgerKey(l.entry.Index, suffix), encoded)
 	l.metadata.Archive.BacklogBytes += uint64(len(encoded))
 }
 
-// requireArchiving makes the current entry a reason to write a Segment. An entry with
+// RequireArchiving makes the current entry a reason to write a Segment. An entry with
 // nothing but marks is none, or an idle partition would archive its own marks forever.
-func (l *Ledger) requireArchiving() {
+func (l *Ledger) RequireArchiving() {
 	archive := l.metadata.Archive
 	if !archive.HasBacklog() {
 		archive.BacklogSinceUnixNanos = l.metadata.LogUnixNanos
@@ -79,17 +105,17 @@ func (l *Ledger) requireArchiving() {
 	archive.RequiredIndex = l.entry.Index
 }
 
-// commitLeaves stores the leaves of the current entry.
-func (l *Ledger) commitLeaves() {
+// CommitLeaves stores the leaves of the current entry.
+func (l *Ledger) CommitLeaves() {
 	if l.tree.Commit(); l.tree.GetSize() > l.metadata.TreeSize {
 		l.metadata.Archive.BacklogBytes += uint64(len(l.tree.GetLastRun()))
-		l.requireArchiving()
+		l.RequireArchiving()
 	}
 }
 
-// applyArchiveMark deletes what the archive now has. A replica whose own tree
+// ApplyArchiveMark deletes what the archive now has. A replica whose own tree
 // differs from the archived one keeps its copy.
-func (l *Ledger) applyArchiveMark(mark *corepb.ArchiveMark) {
+func (l *Ledger) ApplyArchiveMark(mark *corepb.ArchiveMark) {
 	archive := l.metadata.Archive
 	// An earlier item of this entry may have appended leaves, which are not stored yet.
 	committedSize := l.metadata.TreeSize
@@ -186,4 +212,32 @@ func (l *Ledger) readSegmentLeaves(segment *Segment) {
 	segment.Entries = slices.DeleteFunc(segment.Entries, func(entry group.Entry) bool {
 		return entry.Index > lastIndex
 	})
+}
+
+// RequireOutputArchiving ends each entry. An entry without items can still send a message, such as a due timer's, on
+// which its receiver then depends. The first entry with output commit stands in for all earlier ones of that kind.
+func (l *Ledger) RequireOutputArchiving() {
+	if !version.OutputCommit.AppliesAt(l.metadata.Version) {
+		return
+	}
+	archive, applied := l.metadata.Archive, &l.entry.Applied
+	if archive.OutputCommitIndex == 0 {
+		archive.OutputCommitIndex = l.entry.Index
+	}
+	if archive.OutputCommitIndex == l.entry.Index || len(applied.ChangedChannels) > 0 || applied.OutboxesChanged {
+		l.RequireArchiving()
+	}
+}
+
+// ReadRootAfter returns the audit root after the applied entry at index, which must not precede the archived index.
+func (l *Ledger) ReadRootAfter(index uint64) ([]byte, error) {
+	treeSize := l.metadata.Archive.ArchivedTreeSize
+	l.tree.ScanRuns(treeSize, func(run []byte, sizeAfterRun uint64) bool {
+		if audit.GetRunLogIndex(run) > index {
+			return false
+		}
+		treeSize = sizeAfterRun
+		return true
+	})
+	return l.tree.ReadRoot(treeSize)
 }

@@ -1,4 +1,5 @@
-package core
+// Package reference publishes each change of the reference tables to every partition.
+package reference
 
 // Reference tables. One partition, the owner, has the master rows of all of them, as ordinary entities.
 // Every partition has a copy, which handlers read without a lock. One version number covers all tables.
@@ -22,6 +23,7 @@ import (
 	"slices"
 
 	"github.com/nivara-health/quorate/internal/contract/group"
+	"github.com/nivara-health/quorate/internal/core/auditlog"
 	"github.com/nivara-health/quorate/internal/core/channels"
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/core/runner"
@@ -53,19 +55,27 @@ var (
 	stepActivateReferenceEarly = probe.NewStep("core.activate_reference_version_from_peer")
 )
 
-// referencePublisher stages and activates versions of the reference tables. It writes Metadata.references.
-type referencePublisher struct {
-	// needsDecidingEntry is true from a decision whose leaf is the receipt until the end of its entry.
-	needsDecidingEntry bool
+// Publisher stages and activates versions of the reference tables. It writes Metadata.references.
+type Publisher struct {
+	// NeedsDecidingEntry is true from a decision whose leaf is the receipt until the end of its entry.
+	NeedsDecidingEntry bool
 
 	partition group.ID
 	metadata  *corepb.Metadata
 	store     *state.Store
 	locator   *state.Locator
 	entry     *state.Entry
-	ledger    *Ledger
+	ledger    *auditlog.Ledger
 	channels  *channels.Table
 	runner    *runner.Runner
+}
+
+// NewPublisher returns a Publisher that has not read the store.
+func NewPublisher(base state.Base, ledger *auditlog.Ledger, peers *channels.Table, handlers *runner.Runner) Publisher {
+	return Publisher{
+		partition: base.Partition, metadata: base.Metadata, store: base.Store, locator: base.Locator, entry: base.Entry,
+		ledger: ledger, channels: peers, runner: handlers,
+	}
 }
 
 func makeTableSizeKey(table string) []byte {
@@ -82,20 +92,20 @@ func countReferenceBytes(key, stored []byte) int64 {
 
 // referenceChanges are the differences between a run's writes and the master rows.
 type referenceChanges struct {
-	// rows have the keys of the copies.
-	rows []*corepb.Row
+	// Rows have the keys of the copies.
+	Rows []*corepb.Row
 	// bytesByTable holds the new sizes of the changed tables.
 	bytesByTable map[string]int64
 }
 
-// findChanges returns a ruleError if writes take a table above its limit.
-func (p *referencePublisher) findChanges(writes []*corepb.Row) (referenceChanges, error) {
+// FindChanges returns a ruleError if writes take a table above its limit.
+func (p *Publisher) FindChanges(writes []*corepb.Row) (referenceChanges, error) {
 	changes := referenceChanges{bytesByTable: map[string]int64{}}
 	for _, write := range writes {
 		table, key, isMasterRow := bytes.Cut(write.Key[1:], []byte(masterKeyInfix))
 		stored := p.store.Get(write.Key)
 		if isMasterRow && bytes.IndexByte(table, 0) < 0 && !bytes.Equal(stored, write.Value) {
-			changes.rows = append(changes.rows, &corepb.Row{Key: state.AppendReferenceKey(nil, table, key), Value: write.Value})
+			changes.Rows = append(changes.Rows, &corepb.Row{Key: state.AppendReferenceKey(nil, table, key), Value: write.Value})
 			changes.bytesByTable[string(table)] += countReferenceBytes(key, write.Value) - countReferenceBytes(key, stored)
 		}
 	}
@@ -112,68 +122,68 @@ func (p *referencePublisher) findChanges(writes []*corepb.Row) (referenceChanges
 	return changes, nil
 }
 
-// beginPublication runs on the owner, with a decided outcome that names its attempt and the next version.
-func (p *referencePublisher) beginPublication(decision *leafInput, changes referenceChanges) {
-	outcome := decision.outcome
-	p.needsDecidingEntry = decision.kind == audit.KindCommand
+// BeginPublication runs on the owner, with a decided outcome that names its attempt and the next version.
+func (p *Publisher) BeginPublication(decision *auditlog.LeafInput, changes referenceChanges) {
+	outcome := decision.Outcome
+	p.NeedsDecidingEntry = decision.Kind == audit.KindCommand
 	p.store.WriteRecord([]byte{state.PublicationPrefix, decidedOutcomeSuffix}, outcome)
 	for _, table := range slices.Sorted(maps.Keys(changes.bytesByTable)) {
 		p.store.Set(makeTableSizeKey(table), binary.AppendVarint([]byte{state.RowFormat}, changes.bytesByTable[table]))
 	}
 	update := &corepb.ReferenceUpdate{
-		Version: outcome.ReferenceVersion, Rows: changes.rows,
-		CommandId: decision.commandID, CodeHash: decision.codeHash, RequestHash: decision.requestHash[:],
+		Version: outcome.ReferenceVersion, Rows: changes.Rows,
+		CommandId: decision.CommandID, CodeHash: decision.CodeHash, RequestHash: decision.RequestHash[:],
 		UnixNanos: outcome.UnixNanos, DeciderLeafIndex: outcome.DeciderLeafIndex, DeciderLeafHash: outcome.DeciderLeafHash,
 	}
 	p.stageUpdate(update)
 	p.sendUpdate(update, max(1, maxStagingBytes/update.SizeVT()))
 }
 
-// storeDecidingEntry completes the outcome of a publication that the current entry has begun.
-func (p *referencePublisher) storeDecidingEntry(entry *corepb.DecidingEntry) {
-	if p.needsDecidingEntry {
+// StoreDecidingEntry completes the outcome of a publication that the current entry has begun.
+func (p *Publisher) StoreDecidingEntry(entry *corepb.DecidingEntry) {
+	if p.NeedsDecidingEntry {
 		outcome := &corepb.Outcome{DecidingEntry: entry}
 		p.readPublicationRecord(decidedOutcomeSuffix, outcome)
 		p.store.WriteRecord([]byte{state.PublicationPrefix, decidedOutcomeSuffix}, outcome)
 	}
-	p.needsDecidingEntry = false
+	p.NeedsDecidingEntry = false
 }
 
-func (p *referencePublisher) getOwner() group.ID {
+func (p *Publisher) getOwner() group.ID {
 	return p.locator.GetPartition(state.ReferenceOwnerEntity)
 }
 
-func (p *referencePublisher) getPeerCount() uint32 {
+func (p *Publisher) GetPeerCount() uint32 {
 	return uint32(p.locator.Placement.PartitionCount - 1)
 }
 
 // getPeer numbers the other partitions from 0.
-func (p *referencePublisher) getPeer(peerIndex uint32) group.ID {
-	return group.ID((uint32(p.partition) + 1 + peerIndex) % (p.getPeerCount() + 1))
+func (p *Publisher) getPeer(peerIndex uint32) group.ID {
+	return group.ID((uint32(p.partition) + 1 + peerIndex) % (p.GetPeerCount() + 1))
 }
 
 // sendUpdate sends update to the next maxPeerCount peers that have not been sent it.
-func (p *referencePublisher) sendUpdate(update *corepb.ReferenceUpdate, maxPeerCount int) {
+func (p *Publisher) sendUpdate(update *corepb.ReferenceUpdate, maxPeerCount int) {
 	message := &corepb.ChannelMessage{Body: &corepb.ChannelMessage_ReferenceUpdate{ReferenceUpdate: update}}
-	for references := p.metadata.References; maxPeerCount > 0 && references.SentCount < p.getPeerCount(); maxPeerCount-- {
+	for references := p.metadata.References; maxPeerCount > 0 && references.SentCount < p.GetPeerCount(); maxPeerCount-- {
 		p.channels.SendMessage(p.getPeer(references.SentCount), message)
 		references.SentCount++
 	}
 }
 
-func (p *referencePublisher) sendNotice(peer group.ID, notice corepb.ReferenceNotice) {
+func (p *Publisher) sendNotice(peer group.ID, notice corepb.ReferenceNotice) {
 	p.channels.SendMessage(peer,
 		&corepb.ChannelMessage{Body: &corepb.ChannelMessage_ReferenceNotice{ReferenceNotice: notice}})
 }
 
-func (p *referencePublisher) stageUpdate(update *corepb.ReferenceUpdate) {
+func (p *Publisher) stageUpdate(update *corepb.ReferenceUpdate) {
 	stepStageReference.Record()
 	p.store.WriteRecord([]byte{state.PublicationPrefix, stagedUpdateSuffix}, update)
 	p.metadata.References = &corepb.ReferenceState{Version: update.Version - 1, IsStaged: true}
 }
 
 // readPublicationRecord reads a record that must exist. Its fields alias the stored value.
-func (p *referencePublisher) readPublicationRecord(suffix byte, record interface{ UnmarshalVTUnsafe([]byte) error }) {
+func (p *Publisher) readPublicationRecord(suffix byte, record interface{ UnmarshalVTUnsafe([]byte) error }) {
 	if !p.store.ReadAliasedRecord([]byte{state.PublicationPrefix, suffix}, record) {
 		p.store.RecordFault(
 			fmt.Errorf("%T after reference version %d is missing", record, p.metadata.References.GetVersion()))
@@ -181,7 +191,7 @@ func (p *referencePublisher) readPublicationRecord(suffix byte, record interface
 }
 
 // activateStagedUpdate makes the staged version the one that handlers read.
-func (p *referencePublisher) activateStagedUpdate() {
+func (p *Publisher) activateStagedUpdate() {
 	stepActivateReference.Record()
 	update := &corepb.ReferenceUpdate{}
 	p.readPublicationRecord(stagedUpdateSuffix, update)
@@ -193,15 +203,15 @@ func (p *referencePublisher) activateStagedUpdate() {
 	p.metadata.References = &corepb.ReferenceState{Version: update.Version}
 	owner := p.getOwner()
 	if p.partition == owner {
-		for peerIndex := range p.getPeerCount() {
+		for peerIndex := range p.GetPeerCount() {
 			p.sendNotice(p.getPeer(peerIndex), corepb.ReferenceNotice_REFERENCE_NOTICE_ACTIVATE)
 		}
 		return
 	}
-	p.ledger.appendLeaf(&leafInput{
-		kind: audit.KindParticipant, commandID: update.CommandId, codeHash: update.CodeHash,
-		requestHash: convertToHash(update.RequestHash), seed: p.entry.DeriveSeed(), unixNanos: update.UnixNanos,
-		outcome: &corepb.Outcome{
+	p.ledger.AppendLeaf(&auditlog.LeafInput{
+		Kind: audit.KindParticipant, CommandID: update.CommandId, CodeHash: update.CodeHash,
+		RequestHash: auditlog.ConvertToHash(update.RequestHash), Seed: p.entry.DeriveSeed(), UnixNanos: update.UnixNanos,
+		Outcome: &corepb.Outcome{
 			Decider: uint32(owner), DeciderLeafIndex: update.DeciderLeafIndex, DeciderLeafHash: update.DeciderLeafHash,
 			ReferenceVersion: update.Version,
 		},
@@ -209,15 +219,9 @@ func (p *referencePublisher) activateStagedUpdate() {
 	p.sendNotice(owner, corepb.ReferenceNotice_REFERENCE_NOTICE_ACTIVATED)
 }
 
-// convertToHash accepts data of any length, which only a fault of the store causes.
-func convertToHash(data []byte) (hash audit.Hash) {
-	copy(hash[:], data)
-	return hash
-}
-
-// adoptVersion precedes the application of message. Like the methods below, it ignores a version
+// AdoptVersion precedes the application of message. Like the methods below, it ignores a version
 // that is out of sequence: only lost history causes one, and the channel with the owner reports that.
-func (p *referencePublisher) adoptVersion(message *corepb.ChannelMessage) {
+func (p *Publisher) AdoptVersion(message *corepb.ChannelMessage) {
 	if references := p.metadata.References; references.GetIsStaged() && message.ReferenceVersion == references.Version+1 {
 		if message.GetReferenceNotice() != corepb.ReferenceNotice_REFERENCE_NOTICE_ACTIVATE {
 			stepActivateReferenceEarly.Record()
@@ -226,15 +230,15 @@ func (p *referencePublisher) adoptVersion(message *corepb.ChannelMessage) {
 	}
 }
 
-func (p *referencePublisher) applyUpdate(update *corepb.ReferenceUpdate) {
+func (p *Publisher) ApplyUpdate(update *corepb.ReferenceUpdate) {
 	if update.Version == p.metadata.References.GetVersion()+1 {
 		p.stageUpdate(update)
 		p.sendNotice(p.getOwner(), corepb.ReferenceNotice_REFERENCE_NOTICE_STAGED)
 	}
 }
 
-// applyNotice counts the notice of a peer at senderVersion. It returns what advancePublication does.
-func (p *referencePublisher) applyNotice(notice corepb.ReferenceNotice, senderVersion uint64) *corepb.Outcome {
+// ApplyNotice counts the notice of a peer at senderVersion. It returns what AdvancePublication does.
+func (p *Publisher) ApplyNotice(notice corepb.ReferenceNotice, senderVersion uint64) *corepb.Outcome {
 	references, expected := p.metadata.References, corepb.ReferenceNotice_REFERENCE_NOTICE_ACTIVATED
 	if references.GetIsStaged() {
 		expected = corepb.ReferenceNotice_REFERENCE_NOTICE_STAGED
@@ -242,21 +246,21 @@ func (p *referencePublisher) applyNotice(notice corepb.ReferenceNotice, senderVe
 	if references == nil || notice != expected || senderVersion != references.Version {
 		return nil
 	}
-	if references.NoticeCount++; references.IsStaged && references.SentCount < p.getPeerCount() {
+	if references.NoticeCount++; references.IsStaged && references.SentCount < p.GetPeerCount() {
 		update := &corepb.ReferenceUpdate{}
 		p.readPublicationRecord(stagedUpdateSuffix, update)
 		p.sendUpdate(update, 1)
 	}
-	return p.advancePublication()
+	return p.AdvancePublication()
 }
 
-// advancePublication runs on the owner. It returns the decided outcome if the publication has ended, and else nil.
-func (p *referencePublisher) advancePublication() *corepb.Outcome {
-	if references := p.metadata.References; references.IsStaged && references.NoticeCount == p.getPeerCount() {
+// AdvancePublication runs on the owner. It returns the decided outcome if the publication has ended, and else nil.
+func (p *Publisher) AdvancePublication() *corepb.Outcome {
+	if references := p.metadata.References; references.IsStaged && references.NoticeCount == p.GetPeerCount() {
 		p.activateStagedUpdate()
 	}
 	references := p.metadata.References
-	if references.IsStaged || references.NoticeCount < p.getPeerCount() {
+	if references.IsStaged || references.NoticeCount < p.GetPeerCount() {
 		return nil
 	}
 	references.NoticeCount = 0

@@ -1,4 +1,4 @@
-package core
+package outbox
 
 import (
 	"encoding/binary"
@@ -7,14 +7,13 @@ import (
 
 	"github.com/nivara-health/quorate/internal/contract/kv"
 	"github.com/nivara-health/quorate/internal/contract/wire"
-	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/core/state"
 )
 
 // ListLeafIntents returns, without payloads, the intents in the outboxes that the leaf at leafIndex committed.
 // Check Err afterwards.
-func (o *OutboxTable) ListLeafIntents(leafIndex uint64) (intents []*wire.Intent) {
-	for _, outbox := range o.states {
+func (o *Table) ListLeafIntents(leafIndex uint64) (intents []*wire.Intent) {
+	for _, outbox := range o.States {
 		for _, pending := range []bool{true, false} {
 			firstSequence := o.findFirstSequence(outbox, pending, leafIndex)
 			o.ScanIntents(outbox.Gateway, pending, firstSequence, func(intent *wire.Intent) bool {
@@ -27,12 +26,12 @@ func (o *OutboxTable) ListLeafIntents(leafIndex uint64) (intents []*wire.Intent)
 	}
 	prefix := makeResentPrefix(leafIndex)
 	var intentKeys [][]byte
-	o.store.Scan(prefix, kv.GetPrefixEnd(prefix), func(_, intentKey []byte) bool {
+	o.Store.Scan(prefix, kv.GetPrefixEnd(prefix), func(_, intentKey []byte) bool {
 		intentKeys = append(intentKeys, slices.Clone(intentKey))
 		return true
 	})
 	for _, intentKey := range intentKeys {
-		if intent := (&wire.Intent{}); o.store.ReadRecord(intentKey, intent) {
+		if intent := (&wire.Intent{}); o.Store.ReadRecord(intentKey, intent) {
 			intent.Payload, intents = nil, append(intents, intent)
 		}
 	}
@@ -50,7 +49,7 @@ func getQueuingLeafIndex(intent *wire.Intent) uint64 {
 
 // findFirstSequence returns a sequence from which the pending, or else the other, intents of outbox
 // were queued at leafIndex or later. It bisects, since that leaf never falls as Sequence rises.
-func (o *OutboxTable) findFirstSequence(outbox *wire.OutboxState, pending bool, leafIndex uint64) uint64 {
+func (o *Table) findFirstSequence(outbox *wire.OutboxState, pending bool, leafIndex uint64) uint64 {
 	readNextIntent := func(firstSequence uint64) (next *wire.Intent) {
 		o.ScanIntents(outbox.Gateway, pending, firstSequence, func(intent *wire.Intent) bool {
 			next = intent
@@ -67,10 +66,4 @@ func (o *OutboxTable) findFirstSequence(outbox *wire.OutboxState, pending bool, 
 		next := readNextIntent(oldest.Sequence + uint64(offset))
 		return next == nil || getQueuingLeafIndex(next) >= leafIndex
 	}))
-}
-
-// RecordReads calls read outside an entry, and returns its reads of the store.
-// read must not use the ledger, which replicas move to the archive at different times.
-func (m *Machine) RecordReads(read func()) *corepb.ReadSet {
-	return m.store.RecordReads(read)
 }

@@ -1,4 +1,4 @@
-package core
+package sendqueue
 
 // A retry that is in an attempt cannot be stopped, since its decider may have committed.
 // From protocol 3, a discard therefore succeeds only once none of its sends is in one.
@@ -25,10 +25,10 @@ func listDiscardTargets(command *wire.Command) []string {
 
 func makeDiscardKey(target string) []byte { return append([]byte{state.DiscardPrefix}, target...) }
 
-// discardSends marks the sends to target that are blocked or have failed by now. Each is dropped
+// DiscardSends marks the sends to target that are blocked or have failed by now. Each is dropped
 // when it is next due, so no entry has to scan the queue. The target is "module/handler", and
 // "module/handler/ID" with a hexadecimal command ID selects one send.
-func (q *SendQueue) discardSends(target string) state.Result {
+func (q *Queue) DiscardSends(target string) state.Result {
 	if refusal := q.checkDiscard(target); refusal.Code != wire.Code_CODE_OK {
 		return refusal
 	}
@@ -39,12 +39,12 @@ func (q *SendQueue) discardSends(target string) state.Result {
 		unixNanos = q.getFailureTime(module, handler) + 1
 	}
 	q.store.Set(makeDiscardKey(target), binary.BigEndian.AppendUint64(nil, uint64(unixNanos)))
-	expediteRetries(q.metadata, module)
+	ExpediteRetries(q.metadata, module)
 	return state.Result{}
 }
 
 // GetDiscardTime returns the time of the last discard of target, or 0. Check Err afterwards.
-func (q *SendQueue) GetDiscardTime(target string) int64 {
+func (q *Queue) GetDiscardTime(target string) int64 {
 	return decodeDiscardTime(q.store.Get(makeDiscardKey(target)))
 }
 
@@ -57,17 +57,17 @@ func decodeDiscardTime(stored []byte) int64 {
 
 // getFailureTime returns the time of a failure of handler in this entry. Entries can share a log time, so from
 // protocol 3 each discard advances it by 1 ns.
-func (q *SendQueue) getFailureTime(module, handler string) int64 {
+func (q *Queue) getFailureTime(module, handler string) int64 {
 	if !version.DiscardByFailureTime.AppliesAt(q.metadata.Version) {
 		return q.metadata.LogUnixNanos
 	}
 	return max(q.metadata.LogUnixNanos, q.GetDiscardTime(module+"/"+handler))
 }
 
-// isDiscarded reports whether an operator has discarded the sends like command at or after sinceUnixNanos.
-func (q *SendQueue) isDiscarded(command *wire.Command, sinceUnixNanos int64) bool {
+// IsDiscarded reports whether an operator has discarded the sends like command at or after sinceUnixNanos.
+func (q *Queue) IsDiscarded(command *wire.Command, sinceUnixNanos int64) bool {
 	targets := listDiscardTargets(command)
-	if !hasSubqueues(q.metadata) {
+	if !HasSubqueues(q.metadata) {
 		targets = targets[:1]
 	}
 	return slices.ContainsFunc(targets, func(marked string) bool {
@@ -77,7 +77,7 @@ func (q *SendQueue) isDiscarded(command *wire.Command, sinceUnixNanos int64) boo
 }
 
 // checkDiscard returns the refusal of a discard of target, or the zero Result.
-func (q *SendQueue) checkDiscard(target string) state.Result {
+func (q *Queue) checkDiscard(target string) state.Result {
 	segments := strings.Split(target, "/")
 	switch queue := q.metadata.Sends; {
 	case !version.DiscardByFailureTime.AppliesAt(q.metadata.Version):
@@ -97,7 +97,7 @@ func (q *SendQueue) checkDiscard(target string) state.Result {
 }
 
 // hasFailedSend scans the keys of the blocked and failed sends to module for the one with id and target.
-func (q *SendQueue) hasFailedSend(module string, id []byte, target string) (isFound bool) {
+func (q *Queue) hasFailedSend(module string, id []byte, target string) (isFound bool) {
 	prefix := append(append(makeSubqueueClassPrefix(true), module...), 0)
 	q.store.Scan(prefix, kv.GetPrefixEnd(prefix), func(key, value []byte) bool {
 		if bytes.Equal(key[len(key)-state.CommandIDBytes:], id) {
@@ -110,17 +110,17 @@ func (q *SendQueue) hasFailedSend(module string, id []byte, target string) (isFo
 	return isFound
 }
 
-func (q *SendQueue) listTargetRetries(target string) []*corepb.Attempt {
-	return slices.DeleteFunc(q.listRetriesInFlight(), func(attempt *corepb.Attempt) bool {
+func (q *Queue) listTargetRetries(target string) []*corepb.Attempt {
+	return slices.DeleteFunc(q.ListRetriesInFlight(), func(attempt *corepb.Attempt) bool {
 		return !slices.Contains(listDiscardTargets(attempt.Command), target)
 	})
 }
 
-// confirmDiscard withholds the receipt in result while a send that a discard of target has marked may still commit.
-func (q *SendQueue) confirmDiscard(target string, result state.Result) state.Result {
+// ConfirmDiscard withholds the receipt in result while a send that a discard of target has marked may still commit.
+func (q *Queue) ConfirmDiscard(target string, result state.Result) state.Result {
 	markedCount := 0
 	for _, attempt := range q.listTargetRetries(target) {
-		if q.isDiscarded(attempt.Command, attempt.Send.Failure.FirstUnixNanos+1) {
+		if q.IsDiscarded(attempt.Command, attempt.Send.Failure.FirstUnixNanos+1) {
 			markedCount++
 		}
 	}

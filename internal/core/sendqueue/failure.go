@@ -1,4 +1,4 @@
-package core
+package sendqueue
 
 // From protocol 2, only the receiver's own result or rejection ends a send. Any other
 // run commits nothing, and the send is retried until it commits or an operator discards it.
@@ -22,43 +22,43 @@ const (
 	// The delay before a retry doubles with each failure, within these bounds.
 	minRetryDelayNanos = 1000 * state.NanosPerMillisecond
 	maxRetryDelayNanos = 3600 * minRetryDelayNanos
-	// maxListedSends bounds the records that one page of ListFailedSends reads.
-	maxListedSends     = 1000
+	// MaxListedSends bounds the records that one page of ListFailedSends reads.
+	MaxListedSends     = 1000
 	maxListedSendBytes = 4 << 20
 
-	failureBlocked   = "blocked"
+	FailureBlocked   = "blocked"
 	failureQueueFull = "send_queue_full"
 )
 
 var stepRetrySend = probe.NewStep("core.retry_failed_send")
 
 // recordFailure counts one more failed try of send.
-func (q *SendQueue) recordFailure(send *corepb.Send, code, message string) {
+func (q *Queue) recordFailure(send *corepb.Send, code, message string) {
 	if send.Failure == nil {
 		send.Failure = &wire.SendFailure{FirstUnixNanos: q.getFailureTime(send.Command.GetModule(), send.Command.GetHandler())}
 	}
-	if send.Failure.Code == failureBlocked && code != failureBlocked {
+	if send.Failure.Code == FailureBlocked && code != FailureBlocked {
 		send.Failure.TryCount = 0 // The backoff counts only runs.
 	}
 	send.Failure.Code, send.Failure.Message = code, message
 	send.Failure.TryCount++
 }
 
-// scheduleRetry queues a send whose run has failed with cause.
-func (q *SendQueue) scheduleRetry(send *corepb.Send, cause *wire.Rejection) {
+// ScheduleRetry queues a send whose run has failed with cause.
+func (q *Queue) ScheduleRetry(send *corepb.Send, cause *wire.Rejection) {
 	stepRetrySend.Record()
 	q.recordFailure(send, cause.Code, cause.Message)
 	delay := min(int64(minRetryDelayNanos)<<min(send.Failure.TryCount-1, 16), maxRetryDelayNanos)
 	// A deployment during the attempt did not find this send in the queue.
 	active := q.modules.JoinActiveCodeHashes(getReceiverModule(send))
 	if len(send.ActiveCodeHash) > 0 && !slices.Equal(send.ActiveCodeHash, active) {
-		delay = minConflictDelayNanos
+		delay = MinConflictDelayNanos
 	}
-	q.postponeSend(send, delay, delay)
+	q.PostponeSend(send, delay, delay)
 }
 
-// expediteRetries makes every failed or blocked send to module due in the next entry, and ends its throttles.
-func expediteRetries(metadata *corepb.Metadata, module string) {
+// ExpediteRetries makes every failed or blocked send to module due in the next entry, and ends its throttles.
+func ExpediteRetries(metadata *corepb.Metadata, module string) {
 	queue := metadata.Sends
 	for _, throttle := range queue.GetThrottles() {
 		if throttle.Module == module {
@@ -68,13 +68,13 @@ func expediteRetries(metadata *corepb.Metadata, module string) {
 	for _, summary := range queue.GetSubqueues() {
 		if summary.IsRetry && summary.ReceiverModule == module {
 			summary.Generation++
-			setThrottleEnd(queue, budgetKey{module, true}, metadata.LogUnixNanos+1)
+			SetThrottleEnd(queue, BudgetKey{Module: module, IsRetry: true}, metadata.LogUnixNanos+1)
 		}
 	}
 }
 
 // notifySender queues the command, if the sender has declared one, that receives the rejection of send.
-func (q *SendQueue) notifySender(send *corepb.Send, rejection *wire.Rejection) {
+func (q *Queue) notifySender(send *corepb.Send, rejection *wire.Rejection) {
 	notice := send.RejectionNotice
 	if notice == nil {
 		return
@@ -88,16 +88,16 @@ func (q *SendQueue) notifySender(send *corepb.Send, rejection *wire.Rejection) {
 	}
 	notice.DueUnixNanos, notice.SenderModule = q.metadata.LogUnixNanos, send.SenderModule
 	notice.Command.Id = state.MakeSentID(q.entry.DeriveSeed(), notice.DueUnixNanos)
-	q.queueNewSend(notice)
+	q.QueueNewSend(notice)
 }
 
 // ListFailedSends returns a page, from cursor on, of the sends that are blocked or have failed. Check Err afterwards.
 // A retry in flight has no key, so it is on every page that covers a part of its subqueue.
-func (q *SendQueue) ListFailedSends(cursor []byte) *wire.FailedSendList {
+func (q *Queue) ListFailedSends(cursor []byte) *wire.FailedSendList {
 	prefix, list := makeSubqueueClassPrefix(true), &wire.FailedSendList{}
 	recordCount, byteCount := 0, 0
 	q.store.Scan(slices.Concat(prefix, cursor), kv.GetPrefixEnd(prefix), func(key, value []byte) bool {
-		if recordCount == maxListedSends || byteCount >= maxListedSendBytes {
+		if recordCount == MaxListedSends || byteCount >= maxListedSendBytes {
 			list.NextCursor = slices.Clone(key[len(prefix):])
 			return false
 		}
@@ -109,7 +109,7 @@ func (q *SendQueue) ListFailedSends(cursor []byte) *wire.FailedSendList {
 		}
 		return q.store.Err() == nil
 	})
-	for _, attempt := range q.listRetriesInFlight() {
+	for _, attempt := range q.ListRetriesInFlight() {
 		start := []byte(attempt.Command.Module + "\x00" + attempt.Send.SenderModule + "\x00")
 		if bytes.Compare(cursor, kv.GetPrefixEnd(start)) < 0 && (list.NextCursor == nil || bytes.Compare(start, list.NextCursor) < 0) {
 			list.Sends = append(list.Sends, describeFailedSend(attempt.Send.CloneVT(), attempt.Command, attempt.UnixNanos))
@@ -125,8 +125,8 @@ func describeFailedSend(send *corepb.Send, command *wire.Command, dueUnixNanos i
 	}
 }
 
-// listRetriesInFlight returns this home's attempts of failed sends, oldest first, and none below protocol 3, whose discard ignores them.
-func (q *SendQueue) listRetriesInFlight() (attempts []*corepb.Attempt) {
+// ListRetriesInFlight returns this home's attempts of failed sends, oldest first, and none below protocol 3, whose discard ignores them.
+func (q *Queue) ListRetriesInFlight() (attempts []*corepb.Attempt) {
 	if !version.DiscardByFailureTime.AppliesAt(q.metadata.Version) {
 		return nil
 	}

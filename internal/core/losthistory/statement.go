@@ -1,4 +1,4 @@
-package core
+package losthistory
 
 // An operator's statement may list payments that the gateway's own listing lacks, and only one node has it. The held
 // partitions record its digest, and from then on accept the end of a comparison only from a pass over it.
@@ -18,35 +18,35 @@ const (
 	maxReservationDoublingCount = 9
 )
 
-func (g gatewayMatching) reserveStatement(digest []byte) state.Result {
-	o := g.operations
-	if !o.outboxes.HasManualHolds() {
+func (g Gateway) ReserveStatement(digest []byte) state.Result {
+	t := g.table
+	if !t.HasManualHolds() {
 		return state.NewRefusal(wire.Code_CODE_INVALID_REQUEST, "the operation has no matching step")
 	}
-	matching := o.outboxes.findOutbox(g.gateway).GetMatching()
+	matching := t.outboxes.FindOutbox(g.Gateway).GetMatching()
 	if bytes.Equal(matching.GetStatementDigest(), digest) {
 		return state.Result{}
 	}
 	if count := matching.GetUnmatchedStatementCount(); count > 0 {
 		expiryUnixNanos := matching.StatementUnixNanos + firstReservationNanos<<min(count-1, maxReservationDoublingCount)
-		if remainingNanos := expiryUnixNanos - o.metadata.LogUnixNanos; remainingNanos > 0 {
+		if remainingNanos := expiryUnixNanos - t.metadata.LogUnixNanos; remainingNanos > 0 {
 			return state.NewRefusal(wire.Code_CODE_OVERLOADED,
 				"another statement is being matched; it can be replaced after that, or in %d ms", remainingNanos/state.NanosPerMillisecond)
 		}
 	}
-	refusal := g.requireStatement(digest)
+	refusal := g.RequireStatement(digest)
 	if refusal.Code == wire.Code_CODE_OK {
 		matching = g.changeState()
-		matching.UnmatchedStatementCount, matching.StatementUnixNanos = matching.UnmatchedStatementCount+1, o.metadata.LogUnixNanos
+		matching.UnmatchedStatementCount, matching.StatementUnixNanos = matching.UnmatchedStatementCount+1, t.metadata.LogUnixNanos
 	}
 	return refusal
 }
 
-func (g gatewayMatching) requireStatement(digest []byte) state.Result {
-	if !version.IntentMarks.AppliesAt(g.operations.metadata.Version) {
+func (g Gateway) RequireStatement(digest []byte) state.Result {
+	if !version.IntentMarks.AppliesAt(g.table.metadata.Version) {
 		return state.NewRefusal(wire.Code_CODE_INVALID_REQUEST, "the operation has no matching step")
 	}
-	if _, isHeld := g.operations.outboxes.FindPossibleLoss(g.gateway); !isHeld {
+	if _, isHeld := g.table.FindPossibleLoss(g.Gateway); !isHeld {
 		return state.NewRefusal(wire.Code_CODE_INVALID_REQUEST, "the hold has ended before the statement arrived")
 	}
 	matching := g.changeState()
@@ -57,9 +57,9 @@ func (g gatewayMatching) requireStatement(digest []byte) state.Result {
 	return state.Result{}
 }
 
-// checkStatement returns the refusal of a step whose pass has matched the statement with digest, or the zero Result.
-func (g gatewayMatching) checkStatement(digest []byte) state.Result {
-	required := g.operations.outboxes.findOutbox(g.gateway).GetMatching().GetStatementDigest()
+// CheckStatement returns the refusal of a step whose pass has matched the statement with digest, or the zero Result.
+func (g Gateway) CheckStatement(digest []byte) state.Result {
+	required := g.table.outboxes.FindOutbox(g.Gateway).GetMatching().GetStatementDigest()
 	if len(required) > 0 && !bytes.Equal(required, digest) {
 		return state.NewRefusal(wire.Code_CODE_INVALID_REQUEST, "an operator has supplied a statement that this pass has not matched")
 	}

@@ -1,4 +1,4 @@
-package core
+package sendqueue
 
 // From protocol 2 the send queue is divided by receiver and sender, and retries are apart
 // from first runs. A backlog therefore delays only sends between the same two modules.
@@ -18,13 +18,13 @@ import (
 // subqueueSuffixBytes is the size of a key's generation, due time and command ID.
 const subqueueSuffixBytes = 16 + state.CommandIDBytes
 
-// subqueue locates the sends that its summary counts. Invariant: QueuedCount is the number of its keys.
-type subqueue struct{ *wire.Subqueue }
+// Subqueue locates the sends that its summary counts. Invariant: QueuedCount is the number of its keys.
+type Subqueue struct{ *wire.Subqueue }
 
 // queuedSend is a stored send. byteCount is the size of its value.
 type queuedSend struct {
 	*corepb.Send
-	generation uint64
+	Generation uint64
 	byteCount  int
 }
 
@@ -36,12 +36,12 @@ func getReceiverModule(send *corepb.Send) string {
 }
 
 // openSubqueue returns the subqueue of send, which it adds to queue if necessary.
-func openSubqueue(queue *wire.SendQueueState, send *corepb.Send) subqueue {
+func openSubqueue(queue *wire.SendQueueState, send *corepb.Send) Subqueue {
 	receiver, isRetry := getReceiverModule(send), send.Failure != nil
 	for _, summary := range queue.Subqueues {
 		if summary.ReceiverModule == receiver && summary.SenderModule == send.SenderModule &&
 			summary.IsRetry == isRetry {
-			return subqueue{summary}
+			return Subqueue{summary}
 		}
 	}
 	// The strings of send may alias a log entry.
@@ -50,11 +50,11 @@ func openSubqueue(queue *wire.SendQueueState, send *corepb.Send) subqueue {
 		FirstDueUnixNanos: math.MaxInt64,
 	}
 	queue.Subqueues = append(queue.Subqueues, summary)
-	return subqueue{summary}
+	return Subqueue{summary}
 }
 
-// requeueSubqueue moves served behind the other subqueues, which may share its throttle, or removes it if it is empty.
-func requeueSubqueue(queue *wire.SendQueueState, served subqueue) {
+// RequeueSubqueue moves served behind the other subqueues, which may share its throttle, or removes it if it is empty.
+func RequeueSubqueue(queue *wire.SendQueueState, served Subqueue) {
 	index := slices.Index(queue.Subqueues, served.Subqueue)
 	if queue.Subqueues = slices.Delete(queue.Subqueues, index, index+1); served.QueuedCount > 0 {
 		queue.Subqueues = append(queue.Subqueues, served.Subqueue)
@@ -69,47 +69,49 @@ func makeSubqueueClassPrefix(isRetry bool) []byte {
 	return prefix
 }
 
-func (s subqueue) makeKey(generation uint64, dueUnixNanos int64, id []byte) []byte {
+func (s Subqueue) makeKey(generation uint64, dueUnixNanos int64, id []byte) []byte {
 	key := append(append(makeSubqueueClassPrefix(s.IsRetry), s.ReceiverModule...), 0)
 	key = binary.BigEndian.AppendUint64(append(append(key, s.SenderModule...), 0), generation)
 	return append(binary.BigEndian.AppendUint64(key, uint64(dueUnixNanos)), id...)
 }
 
-func (s subqueue) getBudgetKey() budgetKey { return budgetKey{s.ReceiverModule, s.IsRetry} }
+func (s Subqueue) GetBudgetKey() BudgetKey {
+	return BudgetKey{Module: s.ReceiverModule, IsRetry: s.IsRetry}
+}
 
-// getDueTime returns a time before which no send of s is due.
-func (s subqueue) getDueTime() int64 {
+// GetDueTime returns a time before which no send of s is due.
+func (s Subqueue) GetDueTime() int64 {
 	if s.FirstGeneration < s.Generation {
 		return 0
 	}
 	return s.FirstDueUnixNanos
 }
 
-// lowerFirstKey makes the next scan start at or before generation and DueUnixNanos.
-func (s subqueue) lowerFirstKey(generation uint64, dueUnixNanos int64) {
+// LowerFirstKey makes the next scan start at or before generation and DueUnixNanos.
+func (s Subqueue) LowerFirstKey(generation uint64, dueUnixNanos int64) {
 	if generation < s.FirstGeneration || generation == s.FirstGeneration && dueUnixNanos < s.FirstDueUnixNanos {
 		s.FirstGeneration, s.FirstDueUnixNanos = generation, dueUnixNanos
 	}
 }
 
 // addSend counts send and returns the key under which the caller stores it.
-func (s subqueue) addSend(send *corepb.Send, byteCount int) []byte {
+func (s Subqueue) addSend(send *corepb.Send, byteCount int) []byte {
 	s.QueuedCount++
 	s.QueuedBytes += uint64(byteCount)
-	s.lowerFirstKey(s.Generation, send.DueUnixNanos)
+	s.LowerFirstKey(s.Generation, send.DueUnixNanos)
 	return s.makeKey(s.Generation, send.DueUnixNanos, send.Command.Id)
 }
 
-// removeSend reverses addSend, and returns the key that the caller deletes.
-func (s subqueue) removeSend(send queuedSend) []byte {
+// RemoveSend reverses addSend, and returns the key that the caller deletes.
+func (s Subqueue) RemoveSend(send queuedSend) []byte {
 	s.QueuedCount--
 	s.QueuedBytes -= uint64(send.byteCount)
-	return s.makeKey(send.generation, send.DueUnixNanos, send.Command.GetId())
+	return s.makeKey(send.Generation, send.DueUnixNanos, send.Command.GetId())
 }
 
-// readDueSends returns one entry's share of the due sends, and moves the first key past them.
-// The caller removes them in order, and calls lowerFirstKey with the first that it leaves.
-func (q *SendQueue) readDueSends(s subqueue) (due []queuedSend) {
+// ReadDueSends returns one entry's share of the due sends, and moves the first key past them.
+// The caller removes them in order, and calls LowerFirstKey with the first that it leaves.
+func (q *Queue) ReadDueSends(s Subqueue) (due []queuedSend) {
 	// Starting at the first live key skips the deleted ones.
 	start, byteCount := s.makeKey(s.FirstGeneration, s.FirstDueUnixNanos, nil), 0
 	end := kv.GetPrefixEnd(start[:len(start)+state.CommandIDBytes-subqueueSuffixBytes])
@@ -118,8 +120,8 @@ func (q *SendQueue) readDueSends(s subqueue) (due []queuedSend) {
 		suffix := key[len(key)-subqueueSuffixBytes:]
 		generation, dueUnixNanos := binary.BigEndian.Uint64(suffix), int64(binary.BigEndian.Uint64(suffix[8:]))
 		isDue := generation < s.Generation || dueUnixNanos <= q.metadata.LogUnixNanos
-		if !isDue || len(due) == maxSendsPerEntry || byteCount >= maxSendBytesPerEntry {
-			s.lowerFirstKey(generation, dueUnixNanos)
+		if !isDue || len(due) == MaxSendsPerEntry || byteCount >= maxSendBytesPerEntry {
+			s.LowerFirstKey(generation, dueUnixNanos)
 			return false
 		}
 		send := &corepb.Send{}

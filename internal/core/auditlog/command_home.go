@@ -1,4 +1,4 @@
-package core
+package auditlog
 
 import (
 	"bytes"
@@ -19,7 +19,7 @@ func FindCommandHome(entryData []byte, leaf *audit.Leaf) (string, error) {
 		return "", err
 	}
 	for _, item := range entry.Items {
-		if command := item.GetCommand(); isCommandOfLeaf(command, leaf) {
+		if command := item.GetCommand(); IsCommandOfLeaf(command, leaf) {
 			return command.Home, nil
 		}
 		for _, encoded := range item.GetChannelBatch().GetMessages() {
@@ -27,10 +27,10 @@ func FindCommandHome(entryData []byte, leaf *audit.Leaf) (string, error) {
 			if err := message.UnmarshalVTUnsafe(encoded); err != nil {
 				return "", err
 			}
-			if command := message.GetPrepare().GetCommand(); isCommandOfLeaf(command, leaf) {
+			if command := message.GetPrepare().GetCommand(); IsCommandOfLeaf(command, leaf) {
 				return command.Home, nil
 			}
-			if update := message.GetReferenceUpdate(); isRequestOfLeaf(update.GetCommandId(), convertToHash(update.GetRequestHash()), leaf) {
+			if update := message.GetReferenceUpdate(); isRequestOfLeaf(update.GetCommandId(), ConvertToHash(update.GetRequestHash()), leaf) {
 				return state.ReferenceOwnerEntity, nil // The home is on the owner, and this partition is not.
 			}
 		}
@@ -38,7 +38,7 @@ func FindCommandHome(entryData []byte, leaf *audit.Leaf) (string, error) {
 	return "", nil
 }
 
-func isCommandOfLeaf(command *wire.Command, leaf *audit.Leaf) bool {
+func IsCommandOfLeaf(command *wire.Command, leaf *audit.Leaf) bool {
 	return bytes.Equal(command.GetId(), leaf.CommandID[:]) &&
 		isRequestOfLeaf(command.Id, new(audit.Digester).HashCommand(command.Module, command.Handler, command.Payload), leaf)
 }

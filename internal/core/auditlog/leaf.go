@@ -1,4 +1,4 @@
-package core
+package auditlog
 
 import (
 	"slices"
@@ -6,27 +6,28 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/core/modules"
+	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/audit"
 	"github.com/nivara-health/quorate/internal/library/version"
 )
 
-// leafInput is what one audit leaf binds.
-type leafInput struct {
-	kind        audit.LeafKind
-	commandID   []byte
-	codeHash    []byte
-	requestHash audit.Hash
-	// seed is ignored from version.KeyedLeaves on.
-	seed      audit.Hash
-	unixNanos int64
-	// outcome holds the result and the changes; nil if there are none.
-	outcome *corepb.Outcome
-	// send is set for a sent command. The leaf does not record it.
-	send *corepb.Send
+// LeafInput is what one audit leaf binds.
+type LeafInput struct {
+	Kind        audit.LeafKind
+	CommandID   []byte
+	CodeHash    []byte
+	RequestHash audit.Hash
+	// Seed is ignored from version.KeyedLeaves on.
+	Seed      audit.Hash
+	UnixNanos int64
+	// Outcome holds the result and the changes; nil if there are none.
+	Outcome *corepb.Outcome
+	// Send is set for a sent command. The leaf does not record it.
+	Send *corepb.Send
 
 	// Only the change feed records these. intent is set for the result of an effect.
-	handler, home string
-	intent        *wire.Intent
+	Handler, Home string
+	Intent        *wire.Intent
 }
 
 func (l *Ledger) newLeaf(kind audit.LeafKind, unixNanos int64, codeHash []byte) audit.Leaf {
@@ -56,39 +57,40 @@ func addChanges(digester *audit.Digester, outcome *corepb.Outcome) {
 }
 
 // digestChanges sets the change digest and the salt of leaf.
-func (l *Ledger) digestChanges(leaf *audit.Leaf, input *leafInput) {
-	digester := &l.scratch.Digester
+func (l *Ledger) digestChanges(leaf *audit.Leaf, input *LeafInput) {
+	digester := &l.buffers.Digester
 	if version.KeyedLeaves.AppliesAt(l.metadata.Version) {
 		l.addLeafKey(digester)
-		addChanges(digester, input.outcome)
+		addChanges(digester, input.Outcome)
 		leaf.ChangeDigest = digester.Sum()
 		copy(leaf.Salt[:], leaf.ChangeDigest[:])
 		l.entry.UnusedKeyMask = leaf.GetKeyMask()
 		return
 	}
-	salt := digester.AddString("salt").AddBytes(input.seed[:]).Sum()
+	salt := digester.AddString("salt").AddBytes(input.Seed[:]).Sum()
 	copy(leaf.Salt[:], salt[:])
-	addChanges(digester.AddBytes(input.seed[:]), input.outcome)
+	addChanges(digester.AddBytes(input.Seed[:]), input.Outcome)
 	leaf.ChangeDigest = digester.Sum()
 }
 
-func (l *Ledger) appendLeaf(input *leafInput) (uint64, audit.Hash) {
-	leaf, outcome := l.newLeaf(input.kind, input.unixNanos, input.codeHash), input.outcome
-	copy(leaf.CommandID[:], input.commandID)
+// AppendLeaf returns the index and the hash of the new leaf.
+func (l *Ledger) AppendLeaf(input *LeafInput) (uint64, audit.Hash) {
+	leaf, outcome := l.newLeaf(input.Kind, input.UnixNanos, input.CodeHash), input.Outcome
+	copy(leaf.CommandID[:], input.CommandID)
 	l.digestChanges(&leaf, input)
 	leaf.ReferenceVersion = outcome.GetReferenceVersion()
-	leaf.RequestDigest = l.scratch.Digester.DigestRequest(&leaf, &input.requestHash)
-	leaf.ResultDigest = l.scratch.Digester.DigestResult(&leaf, outcome.GetResult(), outcome.GetRejection())
+	leaf.RequestDigest = l.buffers.Digester.DigestRequest(&leaf, &input.RequestHash)
+	leaf.ResultDigest = l.buffers.Digester.DigestResult(&leaf, outcome.GetResult(), outcome.GetRejection())
 	if leafHash := outcome.GetDeciderLeafHash(); len(leafHash) > 0 {
 		leaf.Decision = audit.LeafReference{Partition: uint16(outcome.Decider), LeafIndex: outcome.DeciderLeafIndex}
 		copy(leaf.Decision.LeafHash[:], leafHash)
 	}
-	leaf.CalleeCodeHashes = l.scratch.CodeHashes[:0]
+	leaf.CalleeCodeHashes = l.buffers.CodeHashes[:0]
 	for codeHash := range slices.Chunk(outcome.GetCalleeCodeHashes(), modules.CodeHashBytes) {
 		leaf.CalleeCodeHashes = append(leaf.CalleeCodeHashes, audit.Hash(codeHash))
 	}
-	l.scratch.CodeHashes = leaf.CalleeCodeHashes
-	if l.changes.isRecording {
+	l.buffers.CodeHashes = leaf.CalleeCodeHashes
+	if l.changes.IsRecording {
 		l.changes.recordLeaf(l.tree.GetSize(), input)
 	}
 	l.entry.LastLeafCause = input.getCause()
@@ -97,8 +99,8 @@ func (l *Ledger) appendLeaf(input *leafInput) (uint64, audit.Hash) {
 	return l.tree.Append(&leaf)
 }
 
-// recordParentTree precedes the first leaf of an epoch.
-func (l *Ledger) recordParentTree() {
+// RecordParentTree precedes the first leaf of an epoch.
+func (l *Ledger) RecordParentTree() {
 	l.metadata.ParentTreeSize, l.metadata.ParentRoot = l.tree.GetSize(), l.tree.GetRoot()
 }
 
@@ -110,4 +112,21 @@ func (l *Ledger) GetOrigin(authority string) audit.Origin {
 	}
 	copy(origin.ParentRoot[:], l.metadata.ParentRoot)
 	return origin
+}
+
+func (input *LeafInput) getCause() state.LeafCause {
+	switch {
+	case input.Intent != nil:
+		return state.LeafCause{DueUnixNanos: input.Intent.CreatedUnixNanos, Inherited: input.Intent.CausePeriods}
+	case state.IsSent(input.CommandID):
+		dueUnixNanos := state.GetIDMillis(input.CommandID) * state.NanosPerMillisecond
+		return state.LeafCause{DueUnixNanos: dueUnixNanos, Inherited: input.Send.GetCausePeriods()}
+	}
+	return state.LeafCause{DueUnixNanos: input.UnixNanos, IsFromClient: true}
+}
+
+// ConvertToHash pads or cuts encoded to the size of a hash.
+func ConvertToHash(data []byte) (hash audit.Hash) {
+	copy(hash[:], data)
+	return hash
 }

@@ -1,0 +1,18 @@
+package sim
+
+import (
+	"github.com/nivara-health/quorate/internal/contract/kv"
+	"github.com/nivara-health/quorate/internal/core"
+	"github.com/nivara-health/quorate/internal/core/invariants"
+)
+
+// verifyInvariants follows each entry that a replica of m executes, also one that never commits. It leaves
+// an entry to the leader, if there is one: the digests compare the followers with that, at a fraction of the cost.
+func (m *machine) verifyInvariants(executed *core.Machine, store kv.Store) {
+	if leader := m.node.GetLeader(executed.Summarize().Position.Partition); leader != 0 && leader != m.id {
+		return
+	}
+	status := executed.GetStatus()
+	err := invariants.Check(store, invariants.Memory{Status: status, IsLocked: executed.GetHolds().IsLocked})
+	m.simulation.require(err == nil, "invariant of partition %d on node %s after log index %d: %v", status.Partition, m.id, status.AppliedIndex, err)
+}
