@@ -8,7 +8,6 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/nivara-health/quorate/internal/library/prefetch"
 	"github.com/nivara-health/quorate/internal/library/probe"
 	"github.com/nivara-health/quorate/internal/protocol/storage/disk"
 	"github.com/nivara-health/quorate/internal/protocol/storage/storagepb"
@@ -18,9 +17,7 @@ const (
 	// writeBytes is the size of one write, which stays in the processor's cache until the kernel has copied it.
 	writeBytes = 128 << 10
 	// fileShareOfStream is the inverse of the share of a stream's bytes that may outlive their deletion.
-	fileShareOfStream  = 8
-	prefetchDistance   = 4
-	maxPrefetchedBytes = 256
+	fileShareOfStream = 8
 )
 
 var (
@@ -147,9 +144,7 @@ func (w *fileWriter) encodeBlock(source *memtable, indexes []uint32, kind stream
 		key, value := source.getKey(r), source.getValue(r)
 		if kind == kindDedup {
 			if recordCount+prefetchDistance < len(indexes) {
-				upcoming := &source.records[indexes[recordCount+prefetchDistance]]
-				prefetch.LoadSlice(source.getKey(upcoming))
-				prefetch.LoadSlice(source.getValue(upcoming)[:min(upcoming.valueBytes, maxPrefetchedBytes)])
+				source.prefetchRecord(&source.records[indexes[recordCount+prefetchDistance]])
 			}
 			w.keyHashes = append(w.keyHashes, xxhash.Sum64(key))
 		}

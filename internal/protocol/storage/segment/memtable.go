@@ -21,6 +21,8 @@ const (
 	// recordOverheadBytes estimates a record's memory beyond its key and value.
 	recordOverheadBytes = 64
 	minTableSlots       = 16
+	// prefetchDistance is how many records ahead a sequential reader starts to load memory.
+	prefetchDistance = 4
 )
 
 // record is one version of a key. A tombstone is a record that its own entry has deleted.
@@ -45,24 +47,26 @@ func (r *record) isLive(entry uint64) bool { return r.isCurrent(entry) && entry 
 func (r *record) getSize() int { return int(r.keyBytes) + int(r.valueBytes) + recordOverheadBytes }
 
 // memtable holds records in the order of their createdEntry. The zero value is empty.
+// The fields that an append uses come first, since other groups have run since the last one.
 type memtable struct {
 	// records[:firstIndex] have been released.
 	records    []record
 	firstIndex int
-	// chunks[0] has firstChunkNumber.
-	chunks           [][]byte
-	firstChunkNumber uint32
-	// sharedValues[0] has firstSharedNumber.
-	sharedValues      [][]byte
-	firstSharedNumber uint32
-	// slots is nil while the keys strictly ascend. Otherwise it is a hash table with linear probing, at most half full,
-	// and firstIndex is 0. A slot is 0, or has 32 bits of a key's hash above one more than its record's index.
-	slots []uint64
-	// order is built on demand if there are slots, and sorts the first len(order) records.
-	order []uint32
 	// Every record's position lies in [minPosition, maxPosition].
 	minPosition, maxPosition uint64
 	size                     int
+	// lastChunk is the used part of the last of chunks, which has number chunkCount-1.
+	lastChunk  []byte
+	chunkCount uint32
+	// slots is nil while the keys strictly ascend. Otherwise it is a hash table with linear probing, at most half full,
+	// and firstIndex is 0. A slot is 0, or has 32 bits of a key's hash above one more than its record's index.
+	slots []uint64
+	// sharedValues[0] has firstSharedNumber, and chunks[0] has firstChunkNumber.
+	sharedValues                        [][]byte
+	firstSharedNumber, firstChunkNumber uint32
+	chunks                              [][]byte
+	// order is built on demand if there are slots, and sorts the first len(order) records.
+	order []uint32
 	// expectedCount sizes the first allocation of records and slots.
 	expectedCount int
 }
@@ -78,6 +82,12 @@ func (m *memtable) getValue(r *record) []byte {
 		return m.sharedValues[r.sharedNumber-m.firstSharedNumber]
 	}
 	return m.chunks[r.chunkNumber-m.firstChunkNumber][r.offset+r.keyBytes:][:r.valueBytes:r.valueBytes]
+}
+
+func (m *memtable) prefetchRecord(r *record) {
+	const maxPrefetchedBytes = 256
+	chunk := m.chunks[r.chunkNumber-m.firstChunkNumber][r.offset:]
+	prefetch.LoadSlice(chunk[:min(int(r.keyBytes+r.valueBytes), maxPrefetchedBytes, len(chunk))])
 }
 
 // compareRecord compares the key of r with key, which has position.
@@ -106,22 +116,24 @@ func (m *memtable) findRecord(position uint64, key []byte, entry uint64) *record
 		r, _ := m.probeSlots(hashKey(key), key, entry)
 		return r
 	}
-	if index := m.searchAscending(position, key); index < len(m.records) {
-		if r := &m.records[index]; r.isCurrent(entry) && m.compareRecord(r, position, key) == 0 {
-			return r
-		}
+	if index, isFound := m.searchAscending(position, key); isFound && m.records[index].isCurrent(entry) {
+		return &m.records[index]
 	}
 	return nil
 }
 
 // searchAscending returns the index of the first record at or above key. It requires that there are no slots.
-func (m *memtable) searchAscending(position uint64, key []byte) int {
+func (m *memtable) searchAscending(position uint64, key []byte) (index int, isFound bool) {
 	low, high := m.firstIndex, len(m.records)
-	if low < high {
-		// Consecutive positions need no search.
-		if distance := position - m.records[low].position; distance < uint64(high-low) &&
-			m.compareRecord(&m.records[low+int(distance)], position, key) == 0 {
-			return low + int(distance)
+	// Consecutive positions need no search, and are usually read in order.
+	if distance := position - m.minPosition; distance < uint64(high-low) {
+		index = low + int(distance)
+		if index+2*prefetchDistance < high {
+			prefetch.LoadLine(&m.records[index+2*prefetchDistance])
+			m.prefetchRecord(&m.records[index+prefetchDistance])
+		}
+		if m.compareRecord(&m.records[index], position, key) == 0 {
+			return index, true
 		}
 	}
 	for low < high {
@@ -131,7 +143,7 @@ func (m *memtable) searchAscending(position uint64, key []byte) int {
 			high = middle
 		}
 	}
-	return low
+	return low, low < len(m.records) && m.compareRecord(&m.records[low], position, key) == 0
 }
 
 // probeSlots returns what findRecord does, and the slot at which the search has ended.
@@ -181,7 +193,7 @@ func (m *memtable) growSlots() {
 func (m *memtable) addRecord(position uint64, key, value []byte, createdEntry, deletedEntry uint64) {
 	if m.isEmpty() {
 		m.minPosition, m.maxPosition = position, position
-	} else if m.slots == nil && m.compareRecord(&m.records[len(m.records)-1], position, key) >= 0 {
+	} else if m.slots == nil && position <= m.maxPosition && m.compareRecord(&m.records[len(m.records)-1], position, key) >= 0 {
 		m.buildSlots()
 	}
 	if m.slots != nil {
@@ -198,13 +210,14 @@ func (m *memtable) addRecord(position uint64, key, value []byte, createdEntry, d
 	if len(m.records) == cap(m.records) {
 		m.records = slices.Grow(m.records, max(len(m.records), m.expectedCount+m.expectedCount/4, 1))
 	}
-	chunk := m.reserveBytes(len(key) + len(value))
+	if byteCount := len(key) + len(value); cap(m.lastChunk)-len(m.lastChunk) < byteCount {
+		m.addChunk(byteCount)
+	}
 	m.records = append(m.records, record{
 		position: position, createdEntry: createdEntry, deletedEntry: deletedEntry, replacedEntry: noEntry,
-		chunkNumber: m.firstChunkNumber + uint32(len(m.chunks)-1), offset: uint32(len(*chunk)),
-		keyBytes: uint32(len(key)), valueBytes: uint32(len(value)),
+		chunkNumber: m.chunkCount - 1, offset: uint32(len(m.lastChunk)), keyBytes: uint32(len(key)), valueBytes: uint32(len(value)),
 	})
-	*chunk = append(append(*chunk, key...), value...)
+	m.lastChunk = append(append(m.lastChunk, key...), value...)
 	m.minPosition, m.maxPosition = min(m.minPosition, position), max(m.maxPosition, position)
 	m.size += len(key) + len(value) + recordOverheadBytes
 }
@@ -216,14 +229,11 @@ func (m *memtable) shareLastValue(value []byte) {
 	m.sharedValues, m.size = append(m.sharedValues, slices.Clip(value)), m.size+len(value)
 }
 
-// reserveBytes returns the last chunk, which has room for byteCount more bytes.
-func (m *memtable) reserveBytes(byteCount int) *[]byte {
-	if count := len(m.chunks); count == 0 || cap(m.chunks[count-1])-len(m.chunks[count-1]) < byteCount {
-		// Little of a chunk stays unused if it is large beside its records, and small beside the memtable.
-		preferredBytes := max(min(m.size/8, maxChunkBytes/4), min(4*byteCount, maxChunkBytes))
-		m.chunks = append(m.chunks, allocateChunk(max(preferredBytes, byteCount)))
-	}
-	return &m.chunks[len(m.chunks)-1]
+// addChunk makes room for byteCount bytes. Little of a chunk stays unused if it is large beside its records, and small beside the memtable.
+func (m *memtable) addChunk(byteCount int) {
+	preferredBytes := max(min(m.size/8, maxChunkBytes/4), min(4*byteCount, maxChunkBytes))
+	m.lastChunk = allocateChunk(max(preferredBytes, byteCount))
+	m.chunks, m.chunkCount = append(m.chunks, m.lastChunk[:cap(m.lastChunk)]), m.chunkCount+1
 }
 
 // deleteRange deletes, in entry, the keys that the memtable has in keys, a range within space.
@@ -241,7 +251,7 @@ func (m *memtable) rollBack(committedEntry uint64) {
 			m.sharedValues = slices.Delete(m.sharedValues, len(m.sharedValues)-1, len(m.sharedValues))
 		}
 		m.freeChunksFrom(int(last.chunkNumber-m.firstChunkNumber) + 1)
-		m.chunks[len(m.chunks)-1] = m.chunks[len(m.chunks)-1][:last.offset]
+		m.lastChunk = m.chunks[len(m.chunks)-1][:last.offset]
 		m.records = m.records[:len(m.records)-1]
 	}
 	for index := range m.records {
@@ -262,7 +272,7 @@ func (m *memtable) freeChunksFrom(chunkIndex int) {
 	for _, chunk := range m.chunks[chunkIndex:] {
 		freeChunk(chunk)
 	}
-	m.chunks = slices.Delete(m.chunks, chunkIndex, len(m.chunks))
+	m.chunks, m.chunkCount = slices.Delete(m.chunks, chunkIndex, len(m.chunks)), m.firstChunkNumber+uint32(chunkIndex)
 }
 
 // releaseDeletedPrefix frees the oldest records, as far as committed entries have deleted
@@ -280,8 +290,11 @@ func (m *memtable) releaseDeletedPrefix(committedEntry uint64) {
 	}
 	m.sharedValues, m.firstSharedNumber = slices.Delete(m.sharedValues, 0, sharedCount), m.firstSharedNumber+uint32(sharedCount)
 	freedCount := len(m.chunks)
-	if !m.isEmpty() {
-		freedCount = int(m.records[m.firstIndex].chunkNumber - m.firstChunkNumber)
+	if m.isEmpty() {
+		m.lastChunk = nil
+	} else {
+		first := &m.records[m.firstIndex]
+		freedCount, m.minPosition = int(first.chunkNumber-m.firstChunkNumber), first.position
 	}
 	for _, chunk := range m.chunks[:freedCount] {
 		freeChunk(chunk)

@@ -102,7 +102,8 @@ func (m *memtable) newCursor(space *keySpace, keys keyRange, entry uint64) memta
 // findRank returns the rank of the first record at or above key.
 func (m *memtable) findRank(position uint64, key []byte) int {
 	if m.slots == nil {
-		return m.searchAscending(position, key)
+		index, _ := m.searchAscending(position, key)
+		return index
 	}
 	m.extendOrder()
 	return sort.Search(len(m.order), func(rank int) bool { return m.compareRecord(&m.records[m.order[rank]], position, key) >= 0 })

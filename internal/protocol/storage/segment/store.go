@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"github.com/nivara-health/quorate/internal/contract/kv"
+	"github.com/nivara-health/quorate/internal/library/prefetch"
 )
 
 // Rows is the group's general store. It reports its own errors as the node's fault.
@@ -62,6 +63,9 @@ type Store struct {
 	committedEntry, lastEntry uint64
 	// streams is in key order: the fixed ones, and then one for each gateway that has been written.
 	streams []*stream
+	// fixedStreams is inline, so that a prefetch needs no pointer. lastQueue is nil, or the queue that was used last.
+	lastQueue    *stream
+	fixedStreams [fixedStreamCount]stream
 	// uncheckedBytes counts what was written since the last maintenance. reportedBytes is this Store's part of the node's.
 	uncheckedBytes, reportedBytes int
 
@@ -80,9 +84,11 @@ func (s *Store) resetStreams(described *version) {
 	for _, old := range s.streams {
 		old.releaseMemtables()
 	}
+	s.lastQueue = nil
 	s.streams, s.lastEntry, s.lastVersion, s.isAdopted = nil, s.committedEntry, described, described.err == nil
 	for index, space := range fixedSpaces {
-		created := newStream(s.directory, s.rows, space.prefix, getStreamKind(index))
+		created := &s.fixedStreams[index]
+		*created = *newStream(s.directory, s.rows, space.prefix, getStreamKind(index))
 		if described.streams[index] != nil {
 			created.adoptFiles(described.streams[index])
 		}
@@ -120,11 +126,13 @@ func findFixedStream(key []byte) int {
 func (s *Store) findStream(key []byte) *stream {
 	var found *stream
 	if index := findFixedStream(key); index >= 0 {
-		found = s.streams[index]
+		found = &s.fixedStreams[index]
+	} else if s.lastQueue != nil && bytes.HasPrefix(key, s.lastQueue.prefix) {
+		found = s.lastQueue
 	} else {
 		for _, queue := range s.streams[fixedStreamCount:] {
 			if bytes.HasPrefix(key, queue.prefix) {
-				found = queue
+				found, s.lastQueue = queue, queue
 			}
 		}
 	}
@@ -240,8 +248,15 @@ func (s *Store) DeleteRange(start, end []byte) {
 	})
 }
 
-// BeginEntry adds an uncommitted entry.
-func (s *Store) BeginEntry() { s.lastEntry++ }
+// BeginEntry adds an uncommitted entry, and starts to load the streams that most entries write.
+func (s *Store) BeginEntry() {
+	s.lastEntry++
+	for _, written := range [...]*stream{&s.fixedStreams[entryStream], &s.fixedStreams[leafStream], &s.fixedStreams[dedupStream], s.lastQueue} {
+		if written != nil {
+			prefetch.LoadValue(&written.streamHead)
+		}
+	}
+}
 
 // CommitEntry commits the oldest uncommitted entry.
 func (s *Store) CommitEntry() { s.committedEntry++ }

@@ -37,15 +37,19 @@ type deletedRange struct {
 	entry uint64
 }
 
-// stream holds the keys of one keySpace.
-type stream struct {
+// streamHead is all that the access of a recent key reads.
+type streamHead struct {
 	keySpace
 	// isLoaded is set once boundary and rowsEnd cover the Rows.
 	isLoaded bool
 	kind     streamKind
 	boundary uint64
 	recent   memtable
+}
 
+// stream holds the keys of one keySpace.
+type stream struct {
+	streamHead
 	// The records from position checkpointedEnd on have not lived through a checkpoint.
 	checkpointedEnd uint64
 
@@ -65,7 +69,7 @@ type stream struct {
 }
 
 func newStream(directory *Directory, rows Rows, prefix []byte, kind streamKind) *stream {
-	s := &stream{keySpace: newKeySpace(prefix), kind: kind, directory: directory, rows: rows}
+	s := &stream{streamHead: streamHead{keySpace: newKeySpace(prefix), kind: kind}, directory: directory, rows: rows}
 	s.floor = s.prefix
 	return s
 }

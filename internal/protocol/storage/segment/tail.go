@@ -31,12 +31,16 @@ func (s *stream) checkpointRecent(committedEntry uint64) {
 
 // encodeTail returns the committed records of the recent memtables, or nil if there is none.
 func (s *Store) encodeTail() (tail []byte) {
+	maxBytes := 0
+	for _, owner := range s.streams {
+		maxBytes += owner.recent.size
+	}
 	var previousKey []byte
 	for _, owner := range s.streams {
 		m := &owner.recent
 		for _, index := range m.listLiveIndexes(s.committedEntry) {
 			if tail == nil {
-				tail = append(make([]byte, 0, s.reportedBytes), encodingPlain)
+				tail = append(make([]byte, 0, maxBytes), encodingPlain)
 			}
 			key := m.getKey(&m.records[index])
 			tail, previousKey = appendBlockRecord(tail, encodingPlain, previousKey, nil, key, m.getValue(&m.records[index])), key
