@@ -16,17 +16,18 @@ import (
 const historyFileName = "history.jsonl.gz"
 
 type checkCommand struct {
-	Duration       time.Duration `default:"60s" help:"Least time under load. The load also lasts until each fault has run once."`
-	Rate           int           `default:"1000" help:"Operations a second."`
-	Faults         []string      `default:"all" help:"all, none, or a list of: ${fault_names}. None with --cluster."`
-	FaultDuration  time.Duration `default:"3s" help:"Longest time for which a fault is held."`
-	RefusalTimeout time.Duration `default:"2s" help:"Time within which a minority must answer a write."`
-	DedupRetention time.Duration `placeholder:"DURATION" help:"The cluster's dedup retention. By default it outlasts the run."`
-	DataDirectory  string        `name:"data-dir" placeholder:"DIR" help:"Empty directory that keeps the history, logs and data. By default a temporary one, which is kept only if a check fails."`
-	History        string        `placeholder:"FILE" help:"Check this saved history instead of running a cluster."`
-	Feed           bool          `default:"true" negatable:"" help:"Enable the change feed and check it. Not with --cluster."`
-	RestoreCount   int           `default:"1" help:"Successive restores of the fault restore-latest."`
-	RestoreArchive string        `placeholder:"URL" help:"Empty s3:// location for the archive of that fault. By default a local directory."`
+	Duration         time.Duration `default:"60s" help:"Least time under load. The load also lasts until each fault has run once."`
+	Rate             int           `default:"1000" help:"Operations a second."`
+	Faults           []string      `default:"all" help:"all, none, or a list of: ${fault_names}. None with --cluster."`
+	FaultDuration    time.Duration `default:"3s" help:"Longest time for which a fault is held."`
+	RefusalTimeout   time.Duration `default:"2s" help:"Time within which a minority must answer a write."`
+	DedupRetention   time.Duration `placeholder:"DURATION" help:"The cluster's dedup retention. By default it outlasts the run."`
+	DataDirectory    string        `name:"data-dir" placeholder:"DIR" help:"Empty directory that keeps the history, logs and data. By default a temporary one, which is kept only if a check fails."`
+	History          string        `placeholder:"FILE" help:"Check this saved history instead of running a cluster."`
+	Feed             bool          `default:"true" negatable:"" help:"Enable the change feed and check it. Not with --cluster."`
+	RestoreCount     int           `default:"1" help:"Successive restores of the fault restore-latest."`
+	RestoreArchive   string        `placeholder:"URL" help:"Empty s3:// location for the archive of that fault. By default a local directory."`
+	ArchiveLocations int           `default:"1" help:"Locations of the archive: 1 or 3. The fault archive-location implies 3."`
 	seedFlag
 	existingClusterFlags
 }
@@ -46,6 +47,7 @@ func (c *checkCommand) Run(ctx context.Context) (err error) {
 	}
 	options := c.buildOptions()
 	options.ChecksFeed, options.RestoreCount, options.RestoreArchiveURL = c.Feed, c.RestoreCount, c.RestoreArchive
+	options.ArchiveLocationCount = c.ArchiveLocations
 	if c.Cluster != "" {
 		if options.ClusterFile, err = c.loadClusterFile(); err != nil {
 			return err

@@ -1,4 +1,4 @@
-// Command outputcommit searches the models in frontier.go and fence.go exhaustively.
+// Command outputcommit searches the models in frontier.go, fence.go and locations.go exhaustively.
 // It exits with 1 unless every search ends with its expected result.
 package main
 
@@ -89,7 +89,7 @@ func main() {
 	printsTraces := flag.Bool("trace", false, "also print the counter-examples that are expected")
 	flag.Parse()
 	exitCode := 0
-	for _, current := range append(listFrontierSearches(uint8(*maxEntryCount)), listFenceSearches()...) {
+	for _, current := range slices.Concat(listFrontierSearches(uint8(*maxEntryCount)), listFenceSearches(), listLocationsSearches()) {
 		if !strings.Contains(current.name, *nameFilter) {
 			continue
 		}

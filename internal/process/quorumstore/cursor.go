@@ -13,9 +13,10 @@ import (
 	"github.com/nivara-health/quorate/internal/process/blobstore"
 )
 
-const cursorName = maintenancePrefix + "cursor"
+// CursorName is the only object that a repair replaces.
+const CursorName = maintenancePrefix + "cursor"
 
-// cursor is the first block of cursorName, in JSON. The second is the progress of Content.CopyMissing.
+// cursor is the first block of CursorName, in JSON. The second is the progress of Content.CopyMissing.
 type cursor struct {
 	// ID is empty for a cursor that is absent or unreadable. PreviousID is that of the cursor that it has replaced.
 	ID         string `json:"id"`
@@ -29,7 +30,7 @@ type cursor struct {
 
 func readCursor(ctx context.Context, store *blobstore.Store, readsProgress bool) (stored cursor, _ error) {
 	var block []byte
-	object, err := store.OpenObject(ctx, cursorName)
+	object, err := store.OpenObject(ctx, CursorName)
 	if err == nil {
 		block, err = object.ReadBlock(ctx, 0)
 	}
@@ -49,7 +50,7 @@ func (c cursor) writeTo(ctx context.Context, store *blobstore.Store) error {
 	if err != nil {
 		return err
 	}
-	return store.Write(ctx, cursorName, block, c.progress)
+	return store.Write(ctx, CursorName, block, c.progress)
 }
 
 // isCurrentBeside tolerates a write of newest that has not reached the location of c.

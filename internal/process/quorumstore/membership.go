@@ -176,7 +176,7 @@ func (v *view) findUnchanged(later *view) (unchanged locationMask) {
 	}
 	for index := range v.ids {
 		hasChanged := func(set memberSet) bool { return v.findMemberID(index, set) != later.findMemberID(index, set) }
-		if !slices.ContainsFunc(v.sets, hasChanged) && !later.foreign.has(index) {
+		if !slices.ContainsFunc(v.sets, hasChanged) && later.foreign.has(index) == v.foreign.has(index) {
 			unchanged |= makeMask(index)
 		}
 	}

@@ -152,11 +152,12 @@ func (s *session) listRecords(ctx context.Context, stages []locationMask) (*view
 	return latest, succeeded, err
 }
 
-// verifyResults returns nil if the session's results count. isOutdated is true if a new session could succeed.
-func (s *session) verifyResults(ctx context.Context) (isOutdated bool, _ error) {
+// verifyResults returns nil if the session's results count, even useErr. isOutdated is true if a new session could succeed.
+func (s *session) verifyResults(ctx context.Context, useErr error) (isOutdated bool, _ error) {
 	table := s.table
+	isSole := len(table.locations) == 1 && len(s.view.sets) == 0
 	// An object that was found is authenticated, and a sole location has given the reason of its failure.
-	if table.isUnchecked || len(s.quorums) == 0 && !s.hasFailed || s.hasFailed && len(table.locations) == 1 && len(s.view.sets) == 0 {
+	if table.isUnchecked || len(s.quorums) == 0 && (useErr == nil || isSole) || s.hasFailed && isSole && useErr != nil {
 		return false, nil
 	}
 	latest, succeeded, err := s.listRecords(ctx, table.planStages(table.getAllMask()))
@@ -169,7 +170,7 @@ func (s *session) verifyResults(ctx context.Context) (isOutdated bool, _ error) 
 			return true, fmt.Errorf("%w: they have changed during the call", ErrNoQuorum)
 		}
 	}
-	return s.hasFailed && unchanged != table.getAllMask(), nil
+	return useErr != nil && unchanged != table.getAllMask(), nil
 }
 
 // refreshView lists the records in every location, even in a suspect.
@@ -199,7 +200,7 @@ func (s *Store) useSession(ctx context.Context, use func(*session) error) (err e
 		current := s.beginSession()
 		err = use(current)
 		var verifyErr error
-		if isOutdated, verifyErr = current.verifyResults(ctx); verifyErr != nil {
+		if isOutdated, verifyErr = current.verifyResults(ctx, err); verifyErr != nil {
 			err = verifyErr
 		}
 		current.endSession()

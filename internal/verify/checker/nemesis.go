@@ -54,6 +54,7 @@ var faultKinds = []faultKind{
 	{faultGatewayForget, false, (*injection).pauseUntilKeysExpire},
 	{"effects-pause", false, (*injection).pauseEffectsDuringLeaderPause},
 	{faultDeploy, true, (*injection).deployModules},
+	{faultArchiveLocation, true, (*injection).impairArchiveLocation},
 	{"clock", true, (*injection).stepClock},
 	{"clock-all", true, (*injection).stepAllClocks},
 	{"gateway-limit", true, (*injection).limitGatewayRate},

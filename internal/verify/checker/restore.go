@@ -37,8 +37,9 @@ const (
 // restoreRun holds a cluster through a series of restores. The gateway stub outlives them.
 type restoreRun struct {
 	*runner
-	directory    string
-	keyRetention time.Duration
+	directory     string
+	keyRetention  time.Duration
+	locationCount int
 	// original owns the stub and the first nodes.
 	original *localcluster.Cluster
 	archive  config.Archive
@@ -95,7 +96,10 @@ func (r *runner) runRestoreFault(ctx context.Context, faultName string, keyReten
 	defer cancel()
 	run := &restoreRun{runner: r, directory: filepath.Join(r.cluster.Directory, faultName), keyRetention: keyRetention}
 	if faultName == faultRestoreLatest {
-		run.archive.URL = r.RestoreArchiveURL
+		run.archive.URL, run.locationCount = r.RestoreArchiveURL, r.getArchiveLocationCount()
+	}
+	if run.archive.URL != "" {
+		run.locationCount = 1
 	}
 	defer run.close()
 	err := run.setUp(ctx)
@@ -113,7 +117,7 @@ func (r *restoreRun) getPath(name string) string { return filepath.Join(r.direct
 
 func (r *restoreRun) setUp(ctx context.Context) (err error) {
 	r.original, err = localcluster.Start(ctx, localcluster.Options{
-		Directory: r.getPath("original"), Executable: r.Executable,
+		Directory: r.getPath("original"), Executable: r.Executable, ArchiveLocationCount: r.locationCount,
 		Gateway:       config.Gateway{KeyRetention: config.Duration(r.keyRetention), RequestTimeout: config.Duration(time.Second)},
 		ConfigureNode: func(node *config.Node) { node.Archive.URL = cmp.Or(r.archive.URL, node.Archive.URL) },
 	})
@@ -243,8 +247,8 @@ func (r *restoreRun) restoreCluster(ctx context.Context, directory string, rolls
 		return nil, err
 	}
 	r.ports = append(r.ports, ports)
-	arguments := []string{"backup", "restore", directory, "--archive", r.archive.URL, "--archive-keys", r.archive.KeyFile,
-		"--audit-authority-key", provision.GetAuditAuthorityKeyPath(r.original.Directory)}
+	arguments := []string{"backup", "restore", directory, "--audit-authority-key", provision.GetAuditAuthorityKeyPath(r.original.Directory)}
+	arguments = append(arguments, localcluster.ListArchiveFlags(r.archive)...)
 	for index := range r.nodes {
 		arguments = append(arguments, "--node-url", fmt.Sprintf("http://127.0.0.1:%d", ports.BasePort+index))
 	}

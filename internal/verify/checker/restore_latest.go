@@ -38,6 +38,10 @@ func (r *restoreRun) restoreLatestCut(ctx context.Context, round int) (detail st
 	if err := errors.Join(r.killNodesDuringPayouts(ctx, round), r.deleteDisks()); err != nil {
 		return "", err
 	}
+	replaceLocation, err := r.loseArchiveLocation(round)
+	if err != nil {
+		return "", err
+	}
 	keyExpiry := time.Now().Add(r.keyRetention)
 	report, err := r.restoreCluster(ctx, r.getPath(fmt.Sprintf("restored-%d", round)), true)
 	if err != nil {
@@ -61,6 +65,9 @@ func (r *restoreRun) restoreLatestCut(ctx context.Context, round int) (detail st
 	}
 	if err == nil {
 		err = r.verifyPayouts(ctx)
+	}
+	if err == nil {
+		err = replaceLocation(ctx)
 	}
 	return fmt.Sprintf("of %d new claims, %d had reached the gateway and %d lost their receipt",
 		len(r.claims.list)-firstIndex, len(isSent), lostCount), err

@@ -61,6 +61,8 @@ type Options struct {
 	RestoreCount int
 	// RestoreArchiveURL is the empty archive of that fault. The default is in Directory.
 	RestoreArchiveURL string
+	// ArchiveLocationCount is 1 or 3, also for the fault restore-latest. The fault archive-location implies 3.
+	ArchiveLocationCount int
 	// Directory receives the cluster's files. It must be empty.
 	Directory string
 	// ClusterFile, if set, names a running cluster with the claims module, whose faults come from another tool.
@@ -87,6 +89,9 @@ func (o *Options) Validate() error {
 	}
 	if archive := (config.BlobStore{URL: o.RestoreArchiveURL}); archive.URL != "" && !archive.IsS3() {
 		return errors.New("restore archive does not begin with s3://")
+	}
+	if count := o.ArchiveLocationCount; count < 0 || count > 1 && count != config.ReplicatedLocationCount {
+		return fmt.Errorf("archive location count is %d, expected 1 or %d", count, config.ReplicatedLocationCount)
 	}
 	if o.Rate < 1 || o.Rate > MaxRate {
 		return fmt.Errorf("rate is %d, expected 1 to %d", o.Rate, MaxRate)
@@ -175,7 +180,8 @@ func (r *runner) startCluster(ctx context.Context, onUnexpectedExit func(error))
 	}
 	r.cluster, err = localcluster.Start(ctx, localcluster.Options{
 		Directory: r.Directory, Executable: r.Executable, OnUnexpectedExit: onUnexpectedExit,
-		Gateway: gateway, UseBulkCalls: r.Seed%2 == 0, DedupRetention: r.DedupRetention,
+		ArchiveLocationCount: r.getArchiveLocationCount(),
+		Gateway:              gateway, UseBulkCalls: r.Seed%2 == 0, DedupRetention: r.DedupRetention,
 		ConfigureNode: func(node *config.Node) {
 			r.network.ConfigureNode(node)
 			localcluster.EnableFaultFiles(node)

@@ -2,8 +2,12 @@ package localcluster
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
+	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/nivara-health/quorate/client"
@@ -70,8 +74,37 @@ func CheckArchiveIsCurrent(status *client.Status) error {
 	return nil
 }
 
-// DetachLocation makes a directory unreachable, and returns its new path. Renaming that back ends the fault.
-func DetachLocation(directory string) (detachedPath string, _ error) {
-	detachedPath = fmt.Sprintf("%s.detached-%d", directory, time.Now().UnixNano())
-	return detachedPath, os.Rename(directory, detachedPath)
+// CheckRepairedSince returns nil once a comparison of all locations has ended in directory after start.
+func CheckRepairedSince(directory string, start time.Time) error {
+	info, err := os.Stat(filepath.Join(directory, quorumstore.CursorName))
+	if err == nil && !info.ModTime().After(start) {
+		err = fmt.Errorf("%s was last repaired at %s, expected after %s", directory, info.ModTime(), start)
+	}
+	return err
+}
+
+// CopyLocation copies a location file by file, while nodes write to it.
+func CopyLocation(directory, destination string) error {
+	return fs.WalkDir(os.DirFS(directory), ".", func(name string, entry fs.DirEntry, err error) error {
+		if err != nil || strings.HasSuffix(name, ".tmp") {
+			return err
+		} else if entry.IsDir() {
+			return os.Mkdir(filepath.Join(destination, name), 0o700)
+		}
+		// Objects are replaced by renaming, so a link is a copy.
+		return os.Link(filepath.Join(directory, name), filepath.Join(destination, name))
+	})
+}
+
+// ReplaceLocation deletes directory, if it exists, and moves replacement there, unless that is empty.
+func ReplaceLocation(directory, replacement string) error {
+	discardedPath := fmt.Sprintf("%s.discarded-%d", directory, time.Now().UnixNano())
+	if err := os.Rename(directory, discardedPath); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	defer os.RemoveAll(discardedPath) // It fails if a node that has pinned the directory still writes to it.
+	if replacement == "" {
+		return nil
+	}
+	return os.Rename(replacement, directory)
 }

@@ -34,6 +34,8 @@ type archiveMount struct {
 	writeCountUntilDrop int
 	// beforeWrite, if set, runs between a writer's checks and its write.
 	beforeWrite func()
+	// isRepairing exempts the writes of a repair from both.
+	isRepairing bool
 }
 
 func (m *archiveMount) Pin(context.Context) (blobstore.Backend, error) { return m, nil }
@@ -41,6 +43,15 @@ func (m *archiveMount) Pin(context.Context) (blobstore.Backend, error) { return 
 func (*archiveMount) Close() error { return nil }
 
 func (m *archiveMount) Write(ctx context.Context, name string, content []byte) error {
+	m.beginWrite()
+	return m.Backend.Write(ctx, name, content)
+}
+
+// beginWrite precedes a node's write to any location.
+func (m *archiveMount) beginWrite() {
+	if m.isRepairing {
+		return
+	}
 	if m.beforeWrite != nil {
 		m.beforeWrite()
 	}
@@ -49,15 +60,15 @@ func (m *archiveMount) Write(ctx context.Context, name string, content []byte) e
 			m.Backend = m.mountPoint
 		}
 	}
-	return m.Backend.Write(ctx, name, content)
 }
 
 // archive is the production ledger.Archive over a bucket in memory, with faults.
 type archive struct {
-	// Archive has no faults. The nodes use nodeView, which is behind mount.
+	// Archive has only the faults of single locations. The nodes use nodeView, which is behind mount.
 	*ledger.Archive
 	nodeView   *ledger.Archive
 	mount      *archiveMount
+	locations  *archiveLocations
 	simulation *simulation
 	// During an outage every call fails, although a write may still take effect.
 	outageCount int
@@ -70,18 +81,13 @@ func createEmptyBackend() blobstore.Backend {
 	return blobstore.NewBucketBackend(memblob.OpenBucket(nil))
 }
 
-func openArchive(backend blobstore.Backend) *ledger.Archive {
-	return ledger.NewArchiveAt(blobstore.NewWithBackend(backend, func() ([]blobstore.Key, error) {
-		return []blobstore.Key{{}}, nil
-	}))
-}
-
 func (s *simulation) createArchive() {
-	mounted := createEmptyBackend()
+	locations := newArchiveLocations(s, isLocationSeed(s.seed))
+	mounted := locations.backends[0]
 	mount := &archiveMount{Backend: mounted, mounted: mounted}
 	mount.mountPoint = createEmptyBackend()
 	s.archive = &archive{
-		Archive: openArchive(mounted), nodeView: openArchive(mount), mount: mount,
+		Archive: locations.openView(nil), nodeView: locations.openView(mount), mount: mount, locations: locations,
 		simulation: s, localLeafCount: drawElement[uint64](s.random, 20, 100, 10_000),
 	}
 	err := s.archive.Initialize(context.Background(), s.cluster)

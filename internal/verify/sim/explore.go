@@ -34,7 +34,7 @@ func ListCounterNames() []string {
 	names = append(names, counterCalleeReplaced, counterRefundPaid)
 	names = append(names, counterReferenceRaise, counterReferenceRetried)
 	names = append(names, counterLostTransfer, counterLostOverridden, counterEntryTruncated, counterReservationUnreleased)
-	names = append(names, listProcedureCounterNames()...)
+	names = append(append(names, listProcedureCounterNames()...), locationCounterNames...)
 	for _, f := range faults {
 		names = append(names, faultCounterPrefix+f.name)
 	}

@@ -28,6 +28,7 @@ const (
 	referenceSeedCount  = 8
 	callSeedCount       = 8
 	procedureSeedCount  = 16
+	locationSeedCount   = 8
 	refundSeedCount     = 2
 )
 
@@ -76,6 +77,9 @@ func TestFixedSeedsKeepPromisesAndReachEveryStep(t *testing.T) {
 	for offset := uint64(0); offset < maxSeedCount && !t.Failed() && hasUnreachedProcedureCounter(counts); offset += procedureSeedCount {
 		runSeeds(firstProcedureSeed+offset, procedureSeedCount)
 	}
+	for index := uint64(0); index < maxSeedCount && !t.Failed() && hasUnreachedLocationCounter(counts); index += locationSeedCount {
+		runSpacedSeeds(firstLocationSeed+index*locationSeedInterval, locationSeedInterval, locationSeedCount)
+	}
 	for seed := uint64(minSeedCount); seed < maxSeedCount && !t.Failed() && len(listUnreached(counts)) > 0; seed += seedCountStep {
 		runSeeds(seed, seedCountStep)
 	}
@@ -88,6 +92,10 @@ func hasUnreachedRestoreCounter(counts map[string]uint64) bool {
 
 func hasUnreachedProcedureCounter(counts map[string]uint64) bool {
 	return slices.ContainsFunc(listProcedureCounterNames(), func(name string) bool { return counts[name] == 0 })
+}
+
+func hasUnreachedLocationCounter(counts map[string]uint64) bool {
+	return slices.ContainsFunc(locationCounterNames, func(name string) bool { return counts[name] == 0 })
 }
 
 func hasUnreachedFeedCounter(counts map[string]uint64) bool {

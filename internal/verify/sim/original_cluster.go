@@ -63,8 +63,8 @@ func (o *originalCluster) startNodes() {
 	hasRebooted := s.drawChance(0.7)
 	s.logger.Info("fault", "name", counterOriginalReturned, "has_rebooted", hasRebooted)
 	s.counts[counterOriginalReturned]++
-	mount := &archiveMount{Backend: createEmptyBackend()}
-	s.Schedule(coldStartDuration, func() { mount.Backend = s.archive.mount.mounted })
+	mount := &archiveMount{Backend: createEmptyBackend(), mounted: s.archive.mount.mounted}
+	s.Schedule(coldStartDuration, func() { mount.Backend = mount.mounted })
 	for index := range o.machines {
 		if hasRebooted {
 			o.machines[index].dropRestartMarker()
@@ -89,7 +89,7 @@ func (o *originalCluster) startNode(m *machine, mount *archiveMount) {
 	})
 	if err == nil {
 		gateway, archive := simgateway.New(s.Scheduler), s.archive.newClient()
-		gateway.Bank.Settings.Down, archive.Client = true, openArchive(mount)
+		gateway.Bank.Settings.Down, archive.Client = true, s.archive.locations.openView(mount)
 		o.nodes[m.id], err = node.New(node.Config{
 			ID: m.id, Cluster: o.cluster, Runtime: process, Network: originalNetwork{o, m.id}, Store: store,
 			Signer: m.getSigner(), Logger: logger, Loader: s.module, VerifyArtifact: func(*wire.Artifact) error { return nil },

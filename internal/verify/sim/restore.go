@@ -169,6 +169,9 @@ func (n *nemesis) loseAndRestoreCluster(stored *storedBackup) *originalCluster {
 		record.lastBackupTime = record.restoreTime
 	}
 	n.logger.Info("fault", "name", n.mode, "hold_causes", report.HoldCauses, "backup_time", record.firstBackupTime)
+	if n.archive.locations.hasFault() {
+		n.counts[counterRestoreWithoutLocation]++
+	}
 	n.outputs.verifyCut(prepared)
 	n.operator.installCut(prepared)
 	record.isKept = n.verifier.classifyClaims(report, record.firstBackupTime)

@@ -46,9 +46,10 @@ func (s *simulation) prepareRestore(stored *storedBackup, options backup.CutOpti
 		Disk: simdisk.New(scheduler), Runtime: scheduler.NewProcess(), Limits: storage.GetSmallLimits(),
 	})
 	s.require(err == nil, "open a scratch store: %v", err)
-	prepared.observation, err = s.archive.ReadObservation(ctx, s.cluster)
+	archive := s.archive.locations.openRestoreView()
+	prepared.observation, err = archive.ReadObservation(ctx, s.cluster)
 	s.require(err == nil, "list the archive: %v", err)
-	options.Store, options.Manifest, options.Archive = stored.store, stored.manifest, s.archive.Archive
+	options.Store, options.Manifest, options.Archive = stored.store, stored.manifest, archive
 	options.Scratch, options.Loader = prepared.scratch, s.module
 	prepared.cut, err = backup.BuildCut(ctx, options)
 	return prepared, err

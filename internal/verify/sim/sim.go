@@ -66,6 +66,7 @@ type violation struct{ error }
 // simulation is the cluster and its environment. Each component embeds it, and adds its own state.
 type simulation struct {
 	*simloop.Scheduler
+	seed   uint64
 	random *rand.Rand
 	mode   Mode
 	module *Module
@@ -103,7 +104,7 @@ type simulation struct {
 func newSimulation(module *Module, seed uint64, logOutput io.Writer) *simulation {
 	scheduler := simloop.NewScheduler(seed)
 	s := &simulation{
-		Scheduler: scheduler, random: scheduler.GetRandom(), mode: GetMode(seed), module: module,
+		Scheduler: scheduler, seed: seed, random: scheduler.GetRandom(), mode: GetMode(seed), module: module,
 		digest: fnv.New64a(), counts: map[string]uint64{}, gateway: simgateway.New(scheduler),
 		upgradePlan: getUpgradePlan(seed), keepsOldestProtocol: hasFaultsAtOldestProtocol(seed), hasProcedures: isProcedureSeed(seed),
 	}
@@ -151,6 +152,7 @@ func Run(module *Module, seed uint64, logOutput io.Writer) (result Result) {
 	s.nemesis.injectFaults()
 	s.workload.isStopped = true
 	s.runFor(maxMessageDelay + clientTimeout)
+	s.archive.locations.waitForRepair()
 	s.verifier.verifyPromises()
 	return result
 }

@@ -26,7 +26,7 @@ func buildTestModule(t *testing.T) *Module {
 func TestSeedKeepsPromisesAndDeterminesExecution(t *testing.T) {
 	module := buildTestModule(t)
 	var previous Result
-	for _, seed := range []uint64{2, 3, 4, firstRestoreSeed, firstFeedSeed} {
+	for _, seed := range []uint64{2, 3, 4, firstRestoreSeed, firstFeedSeed, firstLocationSeed} {
 		result := Run(module, seed, nil)
 		require.NoError(t, result.Err, "replay with: go run ./cmd/quorate-sim replay %d", seed)
 		require.Equal(t, result, Run(module, seed, io.Discard))
