@@ -203,6 +203,20 @@ groups:
         annotations:
           summary: "No node can read the archive, so no effect is sent."
           runbook: docs/operating/runbook.md#archive-lag
+      - alert: QuorateArchiveLocationDown
+        expr: min by (job, location) (quorate_archive_location_up) == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "A node cannot use location {{ $labels.location }} of the archive. The loss of another would stop effects."
+          runbook: docs/operating/runbook.md#archive-location
+      - alert: QuorateArchiveLocationBehind
+        expr: min by (job, location) (quorate_archive_location_current) == 0 and min by (job, location) (quorate_archive_location_up) == 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Location {{ $labels.location }} of the archive lacks objects, and its repair has not finished."
+          runbook: docs/operating/runbook.md#archive-location
       - alert: QuorateMixedBuilds
         expr: count by (job) (count by (job, version) (quorate_build_info)) > 1
         for: 6h

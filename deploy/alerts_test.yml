@@ -105,6 +105,20 @@ tests:
         eval_time: 5m
         exp_samples: [{labels: '{instance="slow"}', value: 1}, {labels: '{instance="stuck"}', value: 1}]
 
+  - name: a location of the archive alerts while it is down, and again if its repair does not finish
+    interval: 1m
+    input_series:
+      - {series: 'quorate_archive_location_up{job="quorate", instance="n1", location="2"}', values: 0x4 1x12}
+      - {series: 'quorate_archive_location_current{job="quorate", instance="n1", location="2"}', values: 0x17}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 3m
+        exp_samples: [{labels: '{alertname="QuorateArchiveLocationDown"}', value: 1}]
+      - {expr: 'ALERTS{alertstate="firing"}', eval_time: 8m, exp_samples: []}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 16m
+        exp_samples: [{labels: '{alertname="QuorateArchiveLocationBehind"}', value: 1}]
+
   - name: a lasting lag of the frontier alerts once for all partitions, and that of a handover does not
     interval: 1m
     input_series:
