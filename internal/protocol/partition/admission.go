@@ -22,7 +22,7 @@ func getPriority(message *wire.Request) flow.Priority {
 
 // admit queues r for the next entry, or refuses it.
 func (l *leader) admit(r *request.Request) {
-	if l.paymentHolds.RefuseForMatching(r) || l.refuseStaleRevision(r) || l.refuseUnconfiguredGateway(r) {
+	if l.effects.RefuseOperation(r) {
 		return
 	}
 	if noteBytes := len(r.GetEffectOperation().GetNote()); noteBytes > maxOperationNoteBytes {
@@ -33,7 +33,7 @@ func (l *leader) admit(r *request.Request) {
 		l.requests.Refuse(r, wire.Code_CODE_NOT_FOUND, "version %x is not staged", stage.CodeHash)
 		return
 	}
-	l.attachAppliedBody(r)
+	l.effects.AttachAppliedBody(r)
 	l.requests.Flow.Enqueue(r, getPriority(r.Request), l.loop.GetElapsed())
 	l.triggerPropose()
 }
@@ -43,10 +43,10 @@ func (l *leader) refuseQueuedIfUnavailable() {
 	if _, queuedCount := l.requests.Flow.CountQueued(); queuedCount == 0 {
 		return
 	}
-	if reason := l.getUnavailableReason(); reason != "" {
+	if reason := l.readiness.GetUnavailableReason(); reason != "" {
 		// Payouts continue while the archive's backlog is full, so an operator must be able to pause and resend them.
 		// No action, not even a backup, is acknowledged without its record.
-		admitsOperations := l.view.IsArchiveBacklogFull() && l.getUnreadableReason() == ""
+		admitsOperations := l.view.IsArchiveBacklogFull() && l.readiness.GetUnreadableReason() == ""
 		var admitted []*request.Request
 		for r, isFound := l.requests.Flow.Dequeue(); isFound; r, isFound = l.requests.Flow.Dequeue() {
 			operation := r.GetEffectOperation()

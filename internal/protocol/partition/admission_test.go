@@ -9,6 +9,7 @@ import (
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/protocol/partition/flow"
+	"github.com/nivara-health/quorate/internal/protocol/partition/outcome"
 )
 
 // offerCommands sends commandsPerMillisecond for duration. It counts the receipts, and the refusals that Handle did and did not return itself.
@@ -65,12 +66,12 @@ func TestBusyPartitionGathersRequestsWhileAnEntryIsInFlight(t *testing.T) {
 		c.start(c.newCommand("add:a/1:a", "a/1"))
 		c.RunFor(time.Millisecond)
 	}
-	require.Len(t, leader.proposals, 2)
+	require.Equal(t, 2, leader.outcomes.CountProposals())
 	for range flow.MaxEntryItems {
 		c.start(c.newCommand("add:a/1:a", "a/1"))
 	}
 	c.RunFor(time.Millisecond)
-	require.Len(t, leader.proposals, 3)
+	require.Equal(t, 3, leader.outcomes.CountProposals())
 }
 
 func TestOldLockQueueRefusesAtOnce(t *testing.T) {
@@ -79,7 +80,7 @@ func TestOldLockQueueRefusesAtOnce(t *testing.T) {
 	c.start(c.newCommand("add:a/1:a", "a/1", "b/1"))
 	c.RunFor(10 * time.Millisecond)
 	waiting := c.start(c.newCommand("add:a/1:a", "a/1"))
-	c.RunFor(maxLockQueueDelay + time.Millisecond)
+	c.RunFor(outcome.MaxLockQueueDelay + time.Millisecond)
 	refused := c.start(c.newCommand("add:a/1:a", "a/1"))
 	c.RunFor(time.Millisecond)
 	require.Equal(t, wire.Code_CODE_OVERLOADED, refused.GetCode())

@@ -24,9 +24,9 @@ func (p *Partition) Restore(appliedIndex uint64) error {
 	if err := p.reopenMachine(appliedIndex); p.machine == nil {
 		return err
 	}
-	p.publishFence()
-	p.outputs.committed = p.machine.Summarize()
-	p.digests.tracker = confirm.NewTracker(p.config.NodeID, p.status.Voters, appliedIndex, p.machine.GetOutputDigest())
+	p.readiness.PublishFence()
+	p.outputs.Committed = p.machine.Summarize()
+	p.digests.Tracker = confirm.NewTracker(p.config.NodeID, p.status.Voters, appliedIndex, p.machine.GetOutputDigest())
 	return nil
 }
 
@@ -48,7 +48,7 @@ func (p *Partition) reopenMachine(appliedIndex uint64) (err error) {
 		p.verifier, err = p.newVerifier(), p.machine.Err()
 	}
 	p.lastEntryTime = p.loop.GetElapsed()
-	p.busyTick.armAtMultiple(view.BusyTickInterval)
+	p.busyTick.ArmAtMultiple(view.BusyTickInterval)
 	return p.dropMachineOnError(err)
 }
 
@@ -67,17 +67,18 @@ func (p *Partition) dropMachineOnError(err error) error {
 // dropMachine forgets the state, and with it the fate of everything proposed.
 func (p *Partition) dropMachine() {
 	p.stopLeading()
-	p.machine, p.digests.tracker, p.digests.reportedIndex, p.outputs, p.verifier = nil, nil, 0, outputQueue{}, nil
+	p.machine, p.digests.Tracker, p.digests.ReportedIndex, p.verifier = nil, nil, 0, nil
+	p.outputs.Reset()
 	p.requests.ResetSessionToken()
 	p.archiving.Reset()
 	p.certifiedVoters.Store(nil)
-	p.ready.Store(false)
+	p.readiness.MarkUnready()
 	for _, pending := range p.requests.Unanswered {
 		p.requests.Abandon(pending, wire.Code_CODE_NOT_LEADER, "the replica's state is being replaced")
 	}
-	p.requests.Unanswered, p.proposals, p.lockWaiters = nil, nil, lockWaiters{}
+	p.requests.Unanswered = nil
+	p.outcomes.Reset()
 	p.queries.DropSessionWaiters()
-	clear(p.attemptWaiters)
 }
 
 // checkSoleVoter returns an error if an entry has read a corrupt value, and no other voter's digest can show that.
@@ -110,13 +111,13 @@ func (p *Partition) Apply(entry group.Entry) error {
 	}
 	if entry.Epoch != nil {
 		// Digests of the last epoch confirm nothing in this one.
-		p.digests.tracker = confirm.NewTracker(p.config.NodeID, p.status.Voters, entry.Index-1, p.outputs.committed.OutputDigest)
-		p.digests.tracker.RecordExecution(p.machine.GetOutputDigest())
-		p.digests.reportedIndex = entry.Index - 1
+		p.digests.Tracker = confirm.NewTracker(p.config.NodeID, p.status.Voters, entry.Index-1, p.outputs.Committed.OutputDigest)
+		p.digests.Tracker.RecordExecution(p.machine.GetOutputDigest())
+		p.digests.ReportedIndex = entry.Index - 1
 	}
 	if p.recordCommit(); p.leader == nil {
-		p.digests.isReportAwaited = p.digests.isReportAwaited || !entry.IsTrailing
-		p.digests.triggerReport()
+		p.digests.IsReportAwaited = p.digests.IsReportAwaited || !entry.IsTrailing
+		p.digests.TriggerReport()
 	}
 	return nil
 }
@@ -143,7 +144,7 @@ func (p *Partition) Execute(entry group.Entry) (digest uint64, err error) {
 		p.workers.recordItems(len(applied.Results), p.config.Ticker.AddItems(len(applied.Results)), startTime, p.lastEntryTime)
 	}
 	if entry.Epoch != nil || p.machine.GetChannels().IsHalted() {
-		p.ready.Store(false)
+		p.readiness.MarkUnready()
 	}
 	if p.leader != nil && (entry.Term > p.leader.term || entry.Epoch != nil) {
 		p.stopLeading() // Its further proposals would be dropped, and no entry might follow to show that.
@@ -152,17 +153,21 @@ func (p *Partition) Execute(entry group.Entry) (digest uint64, err error) {
 		p.archiving.ReplaceArchiver(nil)
 	}
 	if p.machine.GetDedup().GetFenceUnixNanos() != p.GetFenceUnixNanos() {
-		p.publishFence()
+		p.readiness.PublishFence()
 	}
-	p.recordExecution(entry, applied)
-	p.wakeLockWaiters()
+	executed := p.outputs.RecordExecution(entry, applied, p.outcomes.HasWaitingRequests())
+	if p.leader != nil {
+		p.leader.copyOutputs(executed, applied.ChangedChannels, applied.OutboxesChanged)
+	}
+	p.digests.Tracker.RecordExecution(digest)
+	p.outcomes.WakeLockWaiters()
 	p.queries.WakeSessionWaiters()
 	if p.leader != nil {
 		p.leader.notifyExecuted(entry)
 	}
 	p.archiving.UpdateArchive()
 	if !p.IsReady() {
-		p.busyTick.armAtMultiple(view.BusyTickInterval)
+		p.busyTick.ArmAtMultiple(view.BusyTickInterval)
 	} else if p.leader != nil {
 		p.armBusyTick()
 	}
@@ -175,7 +180,7 @@ func (p *Partition) CommitExecuted() {
 		return
 	}
 	// The digest has left with an acknowledgement.
-	p.digests.reportedIndex = p.outputs.uncommitted[0].Index
+	p.digests.ReportedIndex = p.outputs.Uncommitted[0].Index
 	p.recordCommit()
 }
 
@@ -185,9 +190,9 @@ func (p *Partition) RollBack(committedIndex uint64) error {
 		return nil
 	}
 	p.stopLeading()
-	p.outputs.uncommitted, p.outputs.requestedIndex = nil, 0
+	p.outputs.RollBack()
 	p.requests.ResetSessionToken()
-	p.digests.tracker.RollBack()
+	p.digests.Tracker.RollBack()
 	p.certifiedVoters.Store(nil)
 	for _, pending := range p.requests.Unanswered {
 		if !pending.InLog {
@@ -200,12 +205,39 @@ func (p *Partition) RollBack(committedIndex uint64) error {
 // getCommittedMachine returns a Machine at the last committed entry, for reading, or nil after a fault.
 // It costs as much as a few dozen commands unless that entry is also the last executed one.
 func (p *Partition) getCommittedMachine() *core.Machine {
-	if len(p.outputs.uncommitted) == 0 {
+	if len(p.outputs.Uncommitted) == 0 {
 		return p.machine
 	}
-	machine, err := p.openMachine(p.config.CommittedStore, p.outputs.committed.Position.Index)
+	machine, err := p.openMachine(p.config.CommittedStore, p.outputs.Committed.Position.Index)
 	if !p.checkRead(err) {
 		return nil
 	}
 	return machine
+}
+
+// recordCommit follows the commit of the oldest executed entry.
+func (p *Partition) recordCommit() {
+	entry := p.outputs.CommitOldest()
+	if entry.NeedsRelease {
+		p.armBusyTick()
+	}
+	p.archiving.DropTail()
+	p.digests.Tracker.RecordCommit()
+	p.readWitness.ServeWaiting()
+	p.verifier.RecordCommit(entry.Summary.TreeSize)
+	if p.machine != nil && len(p.outputs.Unconfirmed)+len(p.outputs.Answers) > 0 {
+		p.digests.CompareDigests()
+	}
+}
+
+// discardOutputs forgets the fate of everything proposed, if any outputs wait for their confirmation.
+func (p *Partition) discardOutputs(reason string) {
+	if len(p.outputs.Unconfirmed) == 0 {
+		return
+	}
+	for _, pending := range p.requests.Unanswered {
+		p.requests.Abandon(pending, wire.Code_CODE_NOT_LEADER, reason)
+	}
+	p.outputs.Unconfirmed = nil
+	p.outcomes.DropProposals()
 }

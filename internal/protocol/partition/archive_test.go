@@ -48,11 +48,11 @@ func attachArchive(t *testing.T, cluster *testCluster) *archivedCluster {
 	return c
 }
 
-// waitUntilStable returns once the entries that partition 0 has released are stable.
+// WaitUntilStable returns once the entries that partition 0 has released are stable.
 func (c *archivedCluster) waitUntilStable() {
 	l := c.group.getLeader().leader
 	index := l.released.Position.Index
-	require.True(c.t, c.RunUntil(5*time.Second, func() bool { return l.getStableIndex() >= index }), "entry %d is not stable", index)
+	require.True(c.t, c.RunUntil(5*time.Second, func() bool { return l.effects.GetStableIndex() >= index }), "entry %d is not stable", index)
 }
 
 func (c *archivedCluster) lookUpReceipt(command *wire.Request) *wire.Response {
@@ -124,7 +124,7 @@ func TestRetryContinuesAReceiptSearch(t *testing.T) {
 func TestReplicaWithAFullArchiveBacklogBecomesReady(t *testing.T) {
 	c := newArchivedCluster(t)
 	c.archiveErr, c.archive.MaxBacklogBytes = errors.New("outage"), 1
-	c.group.getLeader().ready.Store(false)
+	c.group.getLeader().readiness.MarkUnready()
 	c.group.elect(1, true)
 	c.RunFor(3 * time.Second)
 	require.Contains(t, c.call(c.newCommand("add:a/1:a", "a/1")).Message, "max_backlog_bytes")

@@ -25,7 +25,8 @@ func (c *testCluster) requireIdle() {
 		}
 		for _, replica := range g.replicas {
 			require.Equal(c.t, status.AuditRoot, replica.machine.GetTree().GetRoot())
-			require.Zero(c.t, replica.requests.Flow.GetUnansweredCount()+len(replica.proposals)+len(replica.attemptWaiters))
+			require.Zero(c.t, replica.requests.Flow.GetUnansweredCount())
+			require.False(c.t, replica.outcomes.HasWaitingRequests())
 			require.Zero(c.t, replica.requests.Flow.GetUnansweredBytes())
 		}
 	}

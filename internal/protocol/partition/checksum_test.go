@@ -58,7 +58,7 @@ func TestQueryReturnsNoRowThatWasComputedFromACorruptOne(t *testing.T) {
 	require.Equal(t, wire.Code_CODE_NOT_LEADER, follower.call(newSessionQuery(token, "get:a/1:a", "a/1")).Code)
 
 	// A rollback and a restart both open the machine again.
-	require.NoError(t, follower.reopenMachine(follower.outputs.getExecutedIndex()))
+	require.NoError(t, follower.reopenMachine(follower.outputs.GetExecutedIndex()))
 	require.Equal(t, wire.Code_CODE_NOT_LEADER, follower.call(newSessionQuery(token, "get:a/1:a", "a/1")).Code)
 }
 
@@ -86,7 +86,7 @@ func TestMajorityVerifiesARowOfProtocol1(t *testing.T) {
 func TestCorruptIntentIsNotSent(t *testing.T) {
 	c := newTestCluster(t, 1, 1, 3)
 	g := c.groups[0]
-	g.getLeader().leader.stopExecutor()
+	g.getLeader().leader.effects.StopExecutor()
 	c.call(c.newCommand("emit:a/1:claim", "a/1"))
 	c.RunFor(view.BusyTickInterval)
 	g.replicas[1].flipStoredBit("i", 0)
@@ -99,7 +99,7 @@ func TestCorruptIntentIsNotSent(t *testing.T) {
 func TestReceiptOfAnotherCommandNeverLeaves(t *testing.T) {
 	corruptions := map[string]func(g *testGroup){
 		"requests are swapped": func(g *testGroup) {
-			requests := g.getLeader().proposals[0].requests
+			requests := g.getLeader().outcomes.GetOldestProposal().Requests
 			requests[0], requests[1] = requests[1], requests[0]
 		},
 		"another entry takes the proposal's index": func(g *testGroup) { g.uncommitted[0].Data = g.log[len(g.log)-1].Data },

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/nivara-health/quorate/internal/contract/kv"
+	"github.com/nivara-health/quorate/internal/contract/loop"
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core"
 	"github.com/nivara-health/quorate/internal/protocol/partition/archiving"
@@ -13,12 +14,15 @@ import (
 	"github.com/nivara-health/quorate/internal/protocol/partition/changefeed"
 	"github.com/nivara-health/quorate/internal/protocol/partition/checkpoint"
 	"github.com/nivara-health/quorate/internal/protocol/partition/coldstart"
+	"github.com/nivara-health/quorate/internal/protocol/partition/effects"
 	"github.com/nivara-health/quorate/internal/protocol/partition/epochclock"
 	"github.com/nivara-health/quorate/internal/protocol/partition/listing"
+	"github.com/nivara-health/quorate/internal/protocol/partition/outcome"
 	"github.com/nivara-health/quorate/internal/protocol/partition/paymenthold"
 	"github.com/nivara-health/quorate/internal/protocol/partition/preload"
 	"github.com/nivara-health/quorate/internal/protocol/partition/query"
 	"github.com/nivara-health/quorate/internal/protocol/partition/readcheck"
+	"github.com/nivara-health/quorate/internal/protocol/partition/release"
 	"github.com/nivara-health/quorate/internal/protocol/partition/request"
 	"github.com/nivara-health/quorate/internal/protocol/partition/timefloor"
 	"github.com/nivara-health/quorate/internal/protocol/partition/view"
@@ -29,7 +33,7 @@ func newView(p *Partition) *view.Replica {
 	return &view.Replica{
 		ID: c.ID, NodeID: c.NodeID, Cluster: c.Cluster, Loop: c.Loop, Group: c.Replica, Network: c.Network, Logger: c.Logger,
 		Archive: c.Archive, Requests: &p.requests, ReadTrustedClock: c.ReadTrustedClock, GetProtocolVersion: c.GetProtocolVersion,
-		Status: &p.status, Committed: &p.outputs.committed, GetExecutedIndex: p.outputs.getExecutedIndex, CheckRead: p.checkRead,
+		Status: &p.status, Committed: &p.outputs.Committed, GetExecutedIndex: p.outputs.GetExecutedIndex, CheckRead: p.checkRead,
 		GetMachine: func() *core.Machine { return p.machine },
 		GetReleased: func() *core.Summary {
 			if p.leader == nil {
@@ -46,10 +50,11 @@ func connectRecovery(p *Partition) {
 	p.coldStartCheck = &coldstart.Check{
 		Replica:        p.view,
 		CheckLostEpoch: func(lostEpoch uint64) { p.leader.checkLostEpoch(lostEpoch) },
-		OnResult:       func() { p.busyTick.armAtMultiple(view.BusyTickInterval) },
-		OnHalt:         func() { p.ready.Store(false) },
+		OnResult:       func() { p.busyTick.ArmAtMultiple(view.BusyTickInterval) },
+		OnHalt:         p.readiness.MarkUnready,
 	}
 	p.epochClock = &epochclock.Clock{Replica: p.view}
+	p.readiness.Replica, p.readiness.ColdStart, p.readiness.Clock = p.view, p.coldStartCheck, p.epochClock
 	p.archiving = archiving.NewDriver(archiving.Config{
 		Replica: p.view, ColdStart: p.coldStartCheck, Loader: c.Loader, Frontier: c.Frontier, GetLeader: c.GetLeader,
 		ListReplicas: c.ListReplicas, ReadLog: c.ReadLog, NewScratchStore: c.NewScratchStore,
@@ -61,10 +66,10 @@ func connectRecovery(p *Partition) {
 func connectReaders(p *Partition) {
 	p.timeFloor = timefloor.New(timefloor.Config{Replica: p.view, DispatchRequest: p.dispatchRequest})
 	checks := readcheck.Config{
-		Replica: p.view, Floor: p.timeFloor, HoldAnswer: p.holdAnswer, DispatchRequest: p.dispatchRequest,
+		Replica: p.view, Floor: p.timeFloor, HoldAnswer: p.outputs.HoldAnswer, DispatchRequest: p.dispatchRequest,
 		Enqueue: p.enqueue, HandleDivergence: p.HandleDivergence,
 		GetCommittedStore: func() kv.Store {
-			if len(p.outputs.uncommitted) > 0 {
+			if len(p.outputs.Uncommitted) > 0 {
 				return p.config.CommittedStore
 			}
 			return p.config.Store
@@ -72,30 +77,69 @@ func connectReaders(p *Partition) {
 	}
 	p.readChecker, p.readWitness = readcheck.NewChecker(checks), &readcheck.Witness{Config: checks}
 	p.queries = &query.Runner{Config: query.Config{
-		Replica: p.view, Floor: p.timeFloor, Checker: p.readChecker, HoldAnswer: p.holdAnswer,
-		DispatchRequest: p.dispatchRequest, Enqueue: p.enqueue, RequestCommit: p.requestCommit,
-		GetUnreadableReason: p.getUnreadableReason, RetryAfterConflict: p.retryAfterConflict,
+		Replica: p.view, Floor: p.timeFloor, Checker: p.readChecker, HoldAnswer: p.outputs.HoldAnswer,
+		DispatchRequest: p.dispatchRequest, Enqueue: p.enqueue, RequestCommit: p.outputs.RequestCommit,
+		GetUnreadableReason: p.readiness.GetUnreadableReason, RetryAfterConflict: p.outcomes.RetryAfterConflict,
 		RecordWork:    func(duration time.Duration) { p.workers.work.addItems(1, duration) },
 		HoldAtBarrier: func(r *request.Request) bool { return p.leader.barrier.holdRead(r) },
 		AwaitHandover: func(r *request.Request) bool { return p.leader.loggedQueries.AwaitHandover(r) },
 		AddRead:       func(r *request.Request, response *wire.Response) { p.leader.addRead(r, response) },
 	}}
-	p.preloader = &preload.Preloader{Replica: p.view, HoldAnswer: p.holdAnswer}
+	p.preloader = &preload.Preloader{Replica: p.view, HoldAnswer: p.outputs.HoldAnswer}
 	p.auditReader = &auditread.Reader{Config: auditread.Config{
-		Replica: p.view, HoldAnswer: p.holdAnswer, HoldCheckedAnswer: p.readChecker.HoldCheckedAnswer,
-		DispatchRequest: p.dispatchRequest, RequestCommit: p.requestCommit,
+		Replica: p.view, HoldAnswer: p.outputs.HoldAnswer, HoldCheckedAnswer: p.readChecker.HoldCheckedAnswer,
+		DispatchRequest: p.dispatchRequest, RequestCommit: p.outputs.RequestCommit,
 		FindCheckpoint:   func(treeSize uint64) (checkpoint.Signed, bool) { return p.verifier.FindCheckpoint(treeSize) },
 		RequestSignature: func() { p.leader.collector.SignIfRequested() },
 	}}
 	p.feedReader = changefeed.NewReader(&changefeed.Config{
 		Replica: p.view, Exports: p.config.Exports, FeedPageBytes: p.config.FeedPageBytes,
-		HoldAnswer: p.holdAnswer, HoldAnswers: p.holdAnswers, GetUnreadableReason: p.getUnreadableReason,
-		GetCommittedMachine: p.getCommittedMachine, FindLastChannelIndex: p.outputs.findLastChannelIndex,
+		HoldAnswer: p.outputs.HoldAnswer, HoldAnswers: p.outputs.HoldAnswers, GetUnreadableReason: p.readiness.GetUnreadableReason,
+		GetCommittedMachine: p.getCommittedMachine, FindLastChannelIndex: p.outputs.FindLastChannelIndex,
 		GetDivergenceCount: func() uint64 { return p.GetDivergence().Count },
 	})
 	p.lister = &listing.Lister{
 		Replica: p.view, HoldCheckedAnswer: p.readChecker.HoldCheckedAnswer,
-		KnowsGateway: func(name string) bool { return p.leader.knowsGateway(name) },
+		KnowsGateway: func(name string) bool { return p.leader.effects.KnowsGateway(name) },
+	}
+}
+
+// connectOutputs creates the components that take an executed entry to its answers.
+func connectOutputs(p *Partition) {
+	p.outputs.Config = release.Config{
+		Replica: p.view, AnswerEntry: p.outcomes.AnswerEntry, OnRelease: p.outcomes.WakeLockWaiters, ReleaseAnswer: p.readChecker.ReleaseAnswer,
+	}
+	p.digests = release.DigestExchange{
+		Replica: p.view, Outputs: &p.outputs, Ticker: p.config.Ticker, CheckSoleVoter: p.checkSoleVoter, HandleDivergence: p.HandleDivergence,
+		UpdateFollowers: func() { p.leader.updateFollowers() },
+		ArmTick:         func() { p.busyTick.ArmAtMultiple(view.BusyTickInterval) },
+		TriggerReport:   loop.NewTrigger(p.loop, p.digests.ReportDigests),
+	}
+	p.outcomes = outcome.Table{
+		Replica: p.view, Enqueue: p.enqueue, DispatchRequest: p.dispatchRequest, AnswerWhenCompiled: p.preloader.AnswerWhenCompiled,
+		ReleaseAnswer: p.readChecker.ReleaseAnswer, RequestCommit: p.outputs.RequestCommit, GetUnavailableReason: p.readiness.GetUnavailableReason,
+		RecordConfirmation: func(index uint64, latency time.Duration) { p.leader.recordConfirmation(index, latency) },
+		GetLoggedQueries:   func() *query.Tracker { return &p.leader.loggedQueries },
+		HoldUntilStable: func(r *request.Request, response *wire.Response, index uint64) bool {
+			var driver *effects.Driver
+			if p.leader != nil {
+				driver = p.leader.effects
+			}
+			return effects.HoldUntilStable(p.view, p.paymentHolds, driver, r, response, index)
+		},
+	}
+}
+
+// listLeaderDependencies requires a machine.
+func listLeaderDependencies(p *Partition) leaderDependencies {
+	return leaderDependencies{
+		config: &p.config, loop: p.loop, view: p.view, status: &p.status, machine: p.machine, verifier: p.verifier, router: &p.router,
+		requests: &p.requests, readiness: &p.readiness, outcomes: &p.outcomes, outputs: &p.outputs, digests: &p.digests,
+		archiving: p.archiving, paymentHolds: p.paymentHolds, epochClock: p.epochClock, timeFloor: p.timeFloor,
+		auditReader: p.auditReader, feedReader: p.feedReader, preloader: p.preloader,
+		busyTick: &p.busyTick, certifiedVoters: &p.certifiedVoters,
+		dispatchRequest: p.dispatchRequest, enqueue: p.enqueue, armBusyTick: p.armBusyTick, requestNodeTick: p.requestNodeTick,
+		getLastEntryTime: func() time.Duration { return p.lastEntryTime },
 	}
 }
 

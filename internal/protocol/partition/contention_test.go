@@ -12,6 +12,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/coretest"
+	"github.com/nivara-health/quorate/internal/protocol/partition/outcome"
 )
 
 func (c *testCluster) setChannelDelay(delay time.Duration) {
@@ -157,7 +158,7 @@ func TestRetryGetsItsReceiptWhileRequestsWaitForItsHome(t *testing.T) {
 	c.start(c.newCommand("add:a/1:a", "a/1", "b/1"))
 	c.RunFor(10 * time.Millisecond)
 	c.start(newQuery("get:a/1:a", "a/1"))
-	c.RunFor(2 * maxLockQueueDelay)
+	c.RunFor(2 * outcome.MaxLockQueueDelay)
 	c.requireResult("1", c.call(committed))
 }
 

@@ -15,13 +15,13 @@ var stepAnswerEarly = probe.NewStep("partition.answer_before_logging_outcome")
 
 // answerDecidedCommands takes a batch that agrees with this end of its channel, and that has been queued for the log.
 func (l *leader) answerDecidedCommands(batch *corepb.ChannelBatch) {
-	if len(l.attemptWaiters) == 0 || l.machine.GetChannels().IsHalted() {
+	if !l.outcomes.HasAttemptWaiters() || l.machine.GetChannels().IsHalted() {
 		return
 	}
 	completions, sender := l.machine.ListDecidedCompletions(batch)
 	l.requests.ResetSessionToken() // Every batch of one sender has the same Summary.Position.
 	for _, completion := range completions {
 		stepAnswerEarly.Record()
-		l.answerAttemptWaiters(completion, &sender)
+		l.outcomes.AnswerAttemptWaiters(completion, &sender)
 	}
 }

@@ -12,7 +12,7 @@ func (p *Partition) GetMachineStatus() *wire.PartitionStatus {
 	if p.machine == nil {
 		return nil
 	}
-	committed := &p.outputs.committed
+	committed := &p.outputs.Committed
 	haltReason := cmp.Or(committed.HaltReason, p.coldStartCheck.GetArchiveHaltReason())
 	return &wire.PartitionStatus{TreeSize: committed.TreeSize, AuditRoot: committed.AuditRoot, HaltReason: haltReason}
 }

@@ -30,6 +30,3 @@ func (r *gatewayConfigRecord) takeUnlogged(protocolVersion uint32) (configs []by
 	}
 	return configs
 }
-
-// HasLoggedSettings implements executor.Outbox.
-func (l *leader) HasLoggedSettings() bool { return l.machine.GetOutboxes().HasLoggedSettings() }

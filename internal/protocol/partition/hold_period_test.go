@@ -66,7 +66,7 @@ func TestConfigWithLostScopesGetsAManualHold(t *testing.T) {
 }
 
 func (c matchedCluster) logSettings(change *wire.ScopeChange) {
-	c.group.getLeader().leader.ProposeScopeChange(change)
+	c.group.getLeader().leader.effects.ProposeScopeChange(change)
 	c.call(c.newCommand("add:a/1:a", "a/1"))
 	c.waitUntilStable()
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/library/audit"
 	"github.com/nivara-health/quorate/internal/library/audit/audittest"
+	"github.com/nivara-health/quorate/internal/protocol/partition/readiness"
 	"github.com/nivara-health/quorate/internal/protocol/partition/view"
 )
 
@@ -58,11 +59,11 @@ func TestKeyThatWasCertifiedForTwoNodesCountsOnce(t *testing.T) {
 }
 
 func TestReplicaWithoutACertifiedKeyIsNotReadyUntilATimeout(t *testing.T) {
-	for rotatedCount, expectedDelay := range map[int]time.Duration{1: 0, 2: keyCertificationTimeout} {
+	for rotatedCount, expectedDelay := range map[int]time.Duration{1: 0, 2: readiness.KeyCertificationTimeout} {
 		c := newTestCluster(t, 1, 1, 3)
 		c.RunFor(time.Minute + time.Millisecond)
 		for _, replica := range c.groups[0].replicas[1:][:rotatedCount] {
-			replica.ready.Store(false)
+			replica.readiness.MarkUnready()
 			replica.replaceSigner(audittest.DeriveSigner(replica.config.NodeID.String(), "rotated"))
 		}
 		rotated, start := c.groups[0].replicas[1], c.GetElapsed()

@@ -2,6 +2,7 @@ package partition
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/nivara-health/quorate/internal/contract/group"
@@ -11,20 +12,61 @@ import (
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/core/dedup"
 	"github.com/nivara-health/quorate/internal/library/version"
-	"github.com/nivara-health/quorate/internal/protocol/executor"
+	"github.com/nivara-health/quorate/internal/protocol/partition/archiving"
+	"github.com/nivara-health/quorate/internal/protocol/partition/auditread"
+	"github.com/nivara-health/quorate/internal/protocol/partition/changefeed"
 	"github.com/nivara-health/quorate/internal/protocol/partition/channel"
 	"github.com/nivara-health/quorate/internal/protocol/partition/checkpoint"
+	"github.com/nivara-health/quorate/internal/protocol/partition/effects"
+	"github.com/nivara-health/quorate/internal/protocol/partition/epochclock"
 	"github.com/nivara-health/quorate/internal/protocol/partition/flow"
+	"github.com/nivara-health/quorate/internal/protocol/partition/outcome"
+	"github.com/nivara-health/quorate/internal/protocol/partition/paymenthold"
+	"github.com/nivara-health/quorate/internal/protocol/partition/preload"
 	"github.com/nivara-health/quorate/internal/protocol/partition/query"
+	"github.com/nivara-health/quorate/internal/protocol/partition/readiness"
+	"github.com/nivara-health/quorate/internal/protocol/partition/release"
 	"github.com/nivara-health/quorate/internal/protocol/partition/request"
+	"github.com/nivara-health/quorate/internal/protocol/partition/timefloor"
+	"github.com/nivara-health/quorate/internal/protocol/partition/view"
 )
 
 // An entry takes up to flow.MaxEntryItems internal items and as many requests, and no more of either once it has maxEntryBytes.
 const maxEntryBytes = 1 << 20
 
+// leaderDependencies is what a leader uses of its replica. machine and verifier stay the same during a term.
+type leaderDependencies struct {
+	config   *Config
+	loop     loop.Loop
+	view     *view.Replica
+	status   *group.Status
+	machine  *core.Machine
+	verifier *checkpoint.Verifier
+	router   *channel.Router
+
+	requests     *request.Table
+	readiness    *readiness.Gate
+	outcomes     *outcome.Table
+	outputs      *release.Queue
+	digests      *release.DigestExchange
+	archiving    *archiving.Driver
+	paymentHolds *paymenthold.Holds
+	epochClock   *epochclock.Clock
+	timeFloor    *timefloor.Floor
+	auditReader  *auditread.Reader
+	feedReader   *changefeed.Reader
+	preloader    *preload.Preloader
+
+	busyTick                     *view.TickTimer
+	certifiedVoters              *atomic.Pointer[[]group.NodeID]
+	dispatchRequest, enqueue     func(*request.Request)
+	armBusyTick, requestNodeTick func()
+	getLastEntryTime             func() time.Duration
+}
+
 // leader is a Partition's state for one term of leadership.
 type leader struct {
-	*Partition
+	leaderDependencies
 	term uint64
 
 	// internalItems finish work that has been admitted, so they precede new
@@ -40,50 +82,45 @@ type leader struct {
 
 	channels  *channel.Table
 	collector *checkpoint.Collector
-	stability stabilityState
+	effects   *effects.Driver
+	// OnRelease is releaseEntry, bound once.
+	onRelease func(*release.Entry)
 	// released describes the last released entry. It has no AuditRoot until the first release in the term.
-	released         core.Summary
-	releasedOutboxes []*wire.OutboxState
-	releaseWaiters   []releaseWaiter
-	barrier          readBarrier
+	released core.Summary
+	barrier  readBarrier
 	// reads wait for a round that begins after their arrival: the next entry or, without one, a ReadIndex request.
 	reads                  []request.HeldAnswer
 	nextLostEpochCheckTime time.Duration
-	decisions              map[decisionKey]*committedDecision
 	gatewayConfigs         gatewayConfigRecord
-	// holdReleaseIndex is the entry with which the last payment hold of this term has ended, or 0.
-	holdReleaseIndex uint64
-	// executor is nil while the partition is halted.
-	executor *executor.Executor
 }
 
-func newLeader(p *Partition) *leader {
-	l := &leader{Partition: p, term: p.status.Term}
-	l.triggerPropose = loop.NewTrigger(p.loop, func() { l.proposeEntries(false) })
-	l.loggedQueries = query.Tracker{Replica: p.view, Enqueue: p.enqueue, HandleResult: p.handleResult}
-	l.decisions, l.gatewayConfigs = map[decisionKey]*committedDecision{}, newGatewayConfigRecord(p.machine, p.config.Cluster.Gateways)
+func newLeader(dependencies leaderDependencies) *leader {
+	l := &leader{leaderDependencies: dependencies, term: dependencies.status.Term}
+	l.onRelease = l.releaseEntry
+	l.triggerPropose = loop.NewTrigger(l.loop, func() { l.proposeEntries(false) })
+	l.loggedQueries = query.Tracker{Replica: l.view, Enqueue: l.enqueue, HandleResult: l.outcomes.HandleResult}
+	l.gatewayConfigs = newGatewayConfigRecord(l.machine, l.config.Cluster.Gateways)
 	l.channels = channel.NewTable(channel.Config{
-		PartitionCount: p.config.Cluster.Placement.PartitionCount, Loop: p.loop, Machine: p.machine, Router: &p.router,
-		CheckMachine: p.view.CheckMachine, Propose: l.addInternalItem, CountProposed: func() int { return len(l.internalItems) },
-		OnLaterEpoch: l.checkLostEpoch, ArmTick: p.armBusyTick, AcceptsMessages: p.acceptsMessages,
-		ReadTrustedClock: p.config.ReadTrustedClock, OnMessages: l.answerDecidedCommands,
+		PartitionCount: l.config.Cluster.Placement.PartitionCount, Loop: l.loop, Machine: l.machine, Router: l.router,
+		CheckMachine: l.view.CheckMachine, Propose: l.addInternalItem, CountProposed: func() int { return len(l.internalItems) },
+		OnLaterEpoch: l.checkLostEpoch, ArmTick: l.armBusyTick, AcceptsMessages: l.readiness.AcceptsMessages,
+		ReadTrustedClock: l.config.ReadTrustedClock, OnMessages: l.answerDecidedCommands,
 	})
 	l.collector = l.newCollector()
-	p.archiving.ReplaceArchiver(l.addDeferrableItem)
-	l.stability = stabilityState{sampler: checkpoint.NewSampler(p.config.Frontier), tick: tickTimer{loop: p.loop, task: l.advanceStability}}
+	l.archiving.ReplaceArchiver(l.addDeferrableItem)
 	// A term begins with committed state, which the first confirmation releases.
-	initial := &executedEntry{Entry: group.Entry{Index: p.outputs.getExecutedIndex()}, summary: p.machine.Summarize(), leader: l}
+	initial := &release.Entry{Entry: group.Entry{Index: l.outputs.GetExecutedIndex()}, Summary: l.machine.Summarize()}
 	l.copyOutputs(initial, l.channels.ListPeers(), true)
-	initial.commitTime, l.releasedOutboxes = p.loop.GetElapsed(), initial.outboxes
-	p.outputs.unconfirmed = append(p.outputs.unconfirmed, initial)
-	p.paymentHolds.Replace(initial.paymentHolds)
-	if !p.machine.GetChannels().IsHalted() {
-		l.executor = p.config.NewExecutor(p.loop, l)
-	}
+	initial.CommitTime = l.loop.GetElapsed()
+	l.outputs.Unconfirmed = append(l.outputs.Unconfirmed, initial)
+	l.effects = effects.NewDriver(effects.Config{
+		Replica: l.view, Released: &l.released, Archiving: l.archiving, Holds: l.paymentHolds, Propose: l.addInternalItem,
+		ProposeDeferred: l.addDeferrableItem, Frontier: l.config.Frontier, GetLeader: l.config.GetLeader, NewExecutor: l.config.NewExecutor,
+	}, initial.Outboxes, initial.PaymentHolds)
 	return l
 }
 
-func (l *leader) isStopped() bool { return l.leader != l }
+func (l *leader) isStopped() bool { return l.view.GetReleased() != &l.released }
 
 func (l *leader) stop() {
 	l.paymentHolds.Replace(nil)
@@ -91,8 +128,7 @@ func (l *leader) stop() {
 	l.collector.Stop()
 	l.preloader.EndTerm()
 	l.archiving.Archiver.EndTerm()
-	l.stopSampling()
-	l.stopExecutor()
+	l.effects.EndTerm()
 	l.redirectQueued()
 	l.loggedQueries.RedirectWaitingRetries()
 	l.timeFloor.EndTerm()
@@ -100,20 +136,13 @@ func (l *leader) stop() {
 		l.requests.Redirect(read.request)
 	}
 	l.requests.RedirectReads(l.reads)
-	l.requests.RedirectReads(l.outputs.answers) // They are not confirmed, which a follower would not wait for.
+	l.requests.RedirectReads(l.outputs.Answers) // They are not confirmed, which a follower would not wait for.
 	l.auditReader.ServeWaitingProofs()
-}
-
-func (l *leader) stopExecutor() {
-	if l.executor != nil {
-		l.executor.Stop()
-		l.executor = nil
-	}
 }
 
 func (l *leader) notifyExecuted(entry group.Entry) {
 	if l.machine.GetChannels().IsHalted() {
-		l.stopExecutor()
+		l.effects.StopExecutor()
 	}
 	if len(entry.Data) > 0 {
 		for _, read := range l.barrier.recordExecution() {
@@ -196,7 +225,7 @@ func (l *leader) proposeEntry() bool {
 	}
 	// A new leader counts from when it applied its predecessor's last entry, which is later than that entry's stamp.
 	if l.lastStampTime == 0 {
-		l.lastStampTime = l.lastEntryTime
+		l.lastStampTime = l.getLastEntryTime()
 	}
 	entry.ElapsedNanos, l.lastStampTime = int64(now-l.lastStampTime), now
 
@@ -204,7 +233,7 @@ func (l *leader) proposeEntry() bool {
 	if version.LeaderObservations.AppliesAt(entry.Version) {
 		entry.IsArchiveBacklogFull = l.view.IsArchiveBacklogFull()
 		entry.CorrectedEpochUnixNanos = l.epochClock.GetCorrectedEpochTime()
-		entry.OverduePeers, entry.AwaitedEntities = l.channels.ListOverduePeers(), l.listAwaitedEntities()
+		entry.OverduePeers, entry.AwaitedEntities = l.channels.ListOverduePeers(), l.outcomes.ListAwaitedEntities()
 	}
 
 	byteCount, itemWeight := 0, 0
@@ -215,14 +244,14 @@ func (l *leader) proposeEntry() bool {
 	}
 	l.internalItems = slices.Delete(l.internalItems, 0, len(entry.Items))
 
-	proposed := &proposal{term: l.term, proposeTime: now, reads: l.reads}
+	proposed := &outcome.Proposal{Term: l.term, ProposeTime: now, Reads: l.reads}
 	l.reads = nil
-	for len(proposed.requests) < flow.MaxEntryItems && byteCount < maxEntryBytes {
+	for len(proposed.Requests) < flow.MaxEntryItems && byteCount < maxEntryBytes {
 		r, isFound := l.requests.Flow.Dequeue()
 		if !isFound {
 			break
 		}
-		if l.refuseLostSession(r) {
+		if l.outcomes.RefuseLostSession(r) {
 			continue
 		}
 		r.InLog = true
@@ -235,14 +264,14 @@ func (l *leader) proposeEntry() bool {
 		if query := r.GetQuery(); query != nil && version.LockPriorities.AppliesAt(entry.Version) {
 			item.Discovered, item.QueryWaitNanos = l.loggedQueries.Reads.FindReads(query, now), int64(l.loggedQueries.Waits.GetWait(query, now))
 		}
-		proposed.requests, entry.Items = append(proposed.requests, r), append(entry.Items, item)
+		proposed.Requests, entry.Items = append(proposed.Requests, r), append(entry.Items, item)
 		byteCount += r.ByteCount
 	}
-	l.deferral.recordEntry(len(proposed.requests) > 0, now)
-	proposed.data = wire.Marshal(entry)
-	l.proposals = append(l.proposals, proposed)
+	l.deferral.recordEntry(len(proposed.Requests) > 0, now)
+	proposed.Data = wire.Marshal(entry)
+	l.outcomes.AddProposal(proposed)
 	l.barrier.recordProposal()
-	l.config.Replica.Propose(l.term, proposed.data)
+	l.config.Replica.Propose(l.term, proposed.Data)
 	l.detectLateEntry()
 	return true
 }
@@ -279,12 +308,12 @@ func (l *leader) proposeHousekeeping() {
 	l.proposeDueSends()
 	collectionInterval := time.Duration(dedup.GetCollectionIntervalNanos(l.getDedupRetentionNanos()))
 	isCollectionDue := l.machine.GetDedup().HasDedupRecords() &&
-		l.loop.GetElapsed()-l.lastEntryTime > collectionInterval
+		l.loop.GetElapsed()-l.getLastEntryTime() > collectionInterval
 	// The partition's protocol version rises only with an entry.
 	isUpgradeDue := l.config.GetProtocolVersion() > max(l.machine.GetProtocolVersion(), version.First)
 	unixNanos, _ := l.config.ReadTrustedClock() // proposeEntry requires the trust.
 	isFenceDue := l.machine.CanFinalizeFence(unixNanos) || l.epochClock.GetCorrectedEpochTime() != 0
-	if len(l.proposals) == 0 && (isUpgradeDue || isFenceDue || isCollectionDue || l.machine.GetDedup().IsCollectingDedupRecords()) {
+	if l.outcomes.CountProposals() == 0 && (isUpgradeDue || isFenceDue || isCollectionDue || l.machine.GetDedup().IsCollectingDedupRecords()) {
 		l.proposeEntry()
 	}
 }
@@ -294,6 +323,6 @@ func (l *leader) isScrubStepDue() bool {
 	if l.config.CountReplicas != nil {
 		replicaCount = l.config.CountReplicas()
 	}
-	return l.machine.GetScrubber().HasScrubSteps() && l.getUnavailableReason() == "" &&
+	return l.machine.GetScrubber().HasScrubSteps() && l.readiness.GetUnavailableReason() == "" &&
 		l.pacing.takeScrubStep(l.released.TreeSize, replicaCount)
 }

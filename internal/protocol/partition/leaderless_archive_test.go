@@ -69,7 +69,7 @@ func TestSurvivorArchivesTheReleasedTail(t *testing.T) {
 				c.commitCommand("add:b/3:a", "b/3")
 			}
 			c.commitDependentIntent()
-			treeSize, committed := g.getLeader().machine.GetTree().GetSize(), survivor.outputs.committed
+			treeSize, committed := g.getLeader().machine.GetTree().GetSize(), survivor.outputs.Committed
 			g.loseMajority(survivor, g.log)
 			c.requireCallCount(1)
 			require.Equal(t, treeSize, c.replayArchive(1))

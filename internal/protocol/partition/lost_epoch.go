@@ -30,12 +30,12 @@ func (l *leader) checkLostEpoch(laterEpoch uint64) {
 				l.view.SendReplicaMessage(node, &corepb.PeerMessage{EndedEpoch: laterEpoch})
 			}
 		}
-		l.leaveEpoch(laterEpoch)
+		leaveEpoch(l.config.Replica, laterEpoch)
 	})
 }
 
-func (p *Partition) leaveEpoch(lostEpoch uint64) {
-	if leaver, isSupported := p.config.Replica.(group.EpochLeaver); isSupported {
+func leaveEpoch(replica group.Replica, lostEpoch uint64) {
+	if leaver, isSupported := replica.(group.EpochLeaver); isSupported {
 		leaver.LeaveEpoch(lostEpoch)
 	}
 }

@@ -31,7 +31,7 @@ func TestSoleVoterConfirmsItsRootWithoutANewEntry(t *testing.T) {
 	c.call(c.newCommand("emit:a/1:claim", "a/1"))
 	c.groups[0].elect(1, false)
 	leader := c.groups[0].getLeader()
-	require.Equal(t, leader.machine.GetTree().GetSize(), leader.leader.GetConfirmedTreeSize())
+	require.Equal(t, leader.machine.GetTree().GetSize(), leader.leader.effects.GetConfirmedTreeSize())
 }
 
 func TestPausedIntentIsListedAndSentAfterAResume(t *testing.T) {

@@ -11,7 +11,7 @@ import (
 
 // hasWindow allows one entry in flight while entries spend their budget: a request waits for all those before its own.
 func (l *leader) hasWindow(itemCount int) bool {
-	return flow.HasWindow(len(l.proposals), itemCount) && (len(l.proposals) == 0 || !l.machine.IsEntryBudgetSpent())
+	return flow.HasWindow(l.outcomes.CountProposals(), itemCount) && (l.outcomes.CountProposals() == 0 || !l.machine.IsEntryBudgetSpent())
 }
 
 // getItemWeight counts each result of a batch as an item, and each message of one while entries have no budget.
@@ -29,10 +29,4 @@ func (l *leader) weighInternalItems() int {
 		weight += max(wire.CountBatchResults(item.GetEffectResults())-1, 0)
 	}
 	return weight
-}
-
-// acceptsMessages is false at twice the limit of the archive backlog, to which even refused prepares add.
-func (p *Partition) acceptsMessages() bool {
-	return !p.view.IsArchiveBacklogFull() ||
-		p.machine.GetLedger().GetArchiveState().BacklogBytes/2 < p.config.Archive.MaxBacklogBytes
 }

@@ -23,7 +23,7 @@ func TestSlowCommandsAreRefusedInsteadOfFillingTheWindow(t *testing.T) {
 		calls = append(calls, c.start(c.newCommand("burn burn burn add:a/1:a", "a/1")))
 		c.RunFor(time.Millisecond)
 	}
-	require.Len(t, g.getLeader().proposals, 1)
+	require.Equal(t, 1, g.getLeader().outcomes.CountProposals())
 	c.requireResult("2", calls[1].waitForResponse())
 	for _, refused := range calls[2:] {
 		require.Equal(t, wire.Code_CODE_OVERLOADED, refused.Code)

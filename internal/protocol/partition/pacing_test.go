@@ -52,7 +52,7 @@ func TestBackgroundItemsJoinTheEntriesOfCommands(t *testing.T) {
 	c := newTestCluster(t, 1, 1, 3)
 	require.Equal(t, itemCounts{checkpoints: 10, scrubSteps: 40, results: 200}, c.runSteadyLoad())
 
-	c.RunFor(maxDeferral + nodeTickInterval)
+	c.RunFor(maxDeferral + view.NodeTickInterval)
 	c.requireResult("210", c.call(newQuery("get:a/1:applied", "a/1")))
 	c.RunFor(3 * view.IdleTickInterval)
 	g := c.groups[0]

@@ -31,10 +31,13 @@ import (
 	"github.com/nivara-health/quorate/internal/protocol/partition/coldstart"
 	"github.com/nivara-health/quorate/internal/protocol/partition/epochclock"
 	"github.com/nivara-health/quorate/internal/protocol/partition/listing"
+	"github.com/nivara-health/quorate/internal/protocol/partition/outcome"
 	"github.com/nivara-health/quorate/internal/protocol/partition/paymenthold"
 	"github.com/nivara-health/quorate/internal/protocol/partition/preload"
 	"github.com/nivara-health/quorate/internal/protocol/partition/query"
 	"github.com/nivara-health/quorate/internal/protocol/partition/readcheck"
+	"github.com/nivara-health/quorate/internal/protocol/partition/readiness"
+	"github.com/nivara-health/quorate/internal/protocol/partition/release"
 	"github.com/nivara-health/quorate/internal/protocol/partition/request"
 	"github.com/nivara-health/quorate/internal/protocol/partition/timefloor"
 	"github.com/nivara-health/quorate/internal/protocol/partition/view"
@@ -107,10 +110,7 @@ type Partition struct {
 	view   *view.Replica
 
 	// Any goroutine may use these.
-	ready           atomic.Bool
-	fenceUnixNanos  atomic.Int64
 	queuedPeerBytes atomic.Int64
-	leaderFence     atomic.Pointer[int64]
 	divergence      atomic.Pointer[Divergence]
 	certifiedVoters atomic.Pointer[[]group.NodeID]
 
@@ -121,28 +121,22 @@ type Partition struct {
 	// leader is nil unless status.Leading.
 	leader *leader
 	// lastEntryTime is the monotonic time at which the last entry with a stamp was applied.
-	lastEntryTime time.Duration
-	// keyCertificationDeadline is 0 unless readiness waits for the certification of the node's key.
-	keyCertificationDeadline   time.Duration
+	lastEntryTime              time.Duration
 	dispatchTask, nodeTickTask onceTask
 
 	requests request.Table
-	// proposals are the entries that this replica has proposed and not yet answered.
-	// They outlive its leadership, because they may still commit.
-	proposals []*proposal
-	// attemptWaiters are the requests that wait for each undecided attempt.
-	attemptWaiters map[uint64][]*request.Request
-	lockWaiters    lockWaiters
 
-	digests digestExchange
-	outputs outputQueue
 	// verifier is nil while machine is.
 	verifier *checkpoint.Verifier
 	router   channel.Router
 
-	busyTick tickTimer
+	busyTick view.TickTimer
 
 	// The components have no pointer to the Partition. See components.go.
+	readiness      readiness.Gate
+	outcomes       outcome.Table
+	digests        release.DigestExchange
+	outputs        release.Queue
 	coldStartCheck *coldstart.Check
 	epochClock     *epochclock.Clock
 	archiving      *archiving.Driver
@@ -164,12 +158,12 @@ func New(configuration Config) *Partition {
 	if configuration.GetProtocolVersion == nil {
 		configuration.GetProtocolVersion = func() uint32 { return version.First }
 	}
-	p := &Partition{config: configuration, loop: configuration.Loop, attemptWaiters: map[uint64][]*request.Request{}}
+	p := &Partition{config: configuration, loop: configuration.Loop}
 	p.requests.Init(configuration.ID, p.loop, configuration.ReadTrustedClock)
-	p.view, p.digests.partition = newView(p), p
+	p.view = newView(p)
 	connectRecovery(p)
 	connectReaders(p)
-	p.digests.triggerReport = loop.NewTrigger(p.loop, p.digests.reportDigests)
+	connectOutputs(p)
 	p.router = channel.Router{
 		ID: configuration.ID, NodeID: configuration.NodeID, GetLeader: configuration.GetLeader,
 		GetStatus: func() *group.Status { return &p.status }, Send: p.sendChannelMessage,
@@ -177,14 +171,17 @@ func New(configuration Config) *Partition {
 	p.workers = parallelWorkers{processorCount: configuration.ProcessorCount}
 	p.dispatchTask.bind(p.dispatchArrived)
 	p.nodeTickTask.bind(p.runNodeTick)
-	p.busyTick = tickTimer{loop: p.loop, task: p.runBusyTick}
+	p.busyTick = view.TickTimer{Loop: p.loop, Task: p.runBusyTick}
 	p.startIdleTicks()
 	return p
 }
 
 // IsReady reports whether this replica is current and could serve a new
 // command if it led. It is safe for concurrent use.
-func (p *Partition) IsReady() bool { return p.ready.Load() }
+func (p *Partition) IsReady() bool { return p.readiness.IsReady() }
+
+// GetFenceUnixNanos returns the deduplication fence. It is safe for concurrent use.
+func (p *Partition) GetFenceUnixNanos() int64 { return p.readiness.GetFenceUnixNanos() }
 
 // UpdateStatus implements group.Application.
 func (p *Partition) UpdateStatus(status group.Status) {
@@ -192,37 +189,37 @@ func (p *Partition) UpdateStatus(status group.Status) {
 		p.stopLeading()
 	}
 	if status.Leader != p.status.Leader || status.Term != p.status.Term {
-		p.digests.reportedIndex = 0
-		p.digests.triggerReport()
+		p.digests.ReportedIndex = 0
+		p.digests.TriggerReport()
 	}
 	p.archiving.RecordLeaderStatus(status)
 	p.timeFloor.RecordVoters(p.status.Voters, status.Voters, p.loop.GetElapsed())
 	p.status = status
 	if !status.CaughtUp {
-		p.ready.Store(false)
+		p.readiness.MarkUnready()
 	}
 	if status.Leading && p.leader == nil && p.machine != nil {
-		p.leader = newLeader(p)
+		p.leader = newLeader(listLeaderDependencies(p))
 		p.timeFloor.BeginFloorCollection(p.leader.term, p.leader.triggerPropose)
 	}
-	p.publishFence()
+	p.readiness.PublishFence()
 	if p.leader != nil && status.HandingOver {
 		p.leader.redirectQueued()
 	}
 	if p.machine != nil {
-		p.digests.tracker.SetVoters(status.Voters)
-		p.digests.compareDigests()
+		p.digests.Tracker.SetVoters(status.Voters)
+		p.digests.CompareDigests()
 	}
-	if p.leader == nil && len(p.outputs.unconfirmed) > 0 {
-		p.digests.pollDigests(status.Voters)
+	if p.leader == nil && len(p.outputs.Unconfirmed) > 0 {
+		p.digests.PollDigests(status.Voters)
 	}
-	p.busyTick.armAtMultiple(view.BusyTickInterval)
+	p.busyTick.ArmAtMultiple(view.BusyTickInterval)
 }
 
 func (p *Partition) stopLeading() {
 	if stopped := p.leader; stopped != nil {
 		p.leader = nil
-		p.publishFence()
+		p.readiness.PublishFence()
 		stopped.stop()
 		p.feedReader.RedirectWaiters()
 	}
@@ -250,9 +247,9 @@ func (p *Partition) Receive(from group.NodeID, payload []byte) {
 		case message.ArchiveRequest != nil:
 			p.archiving.ReceiveArchiveRequest(message.ArchiveRequest)
 		case message.EndedEpoch != 0:
-			p.leaveEpoch(message.EndedEpoch)
+			leaveEpoch(p.config.Replica, message.EndedEpoch)
 		case message.DigestReport != nil:
-			p.digests.receiveDigestReport(from, message.DigestReport, message.ReplyRequested)
+			p.digests.ReceiveDigestReport(from, message.DigestReport, message.ReplyRequested)
 		case message.EpochAge != nil:
 			p.epochClock.ReceiveEpochAge(from, message.EpochAge)
 		case message.TimeFloor != nil:
@@ -271,39 +268,6 @@ func (p *Partition) Receive(from group.NodeID, payload []byte) {
 			}
 		}
 	})
-}
-
-// updateReadiness ignores a full archive backlog, whose repair may be a rolling restart.
-func (p *Partition) updateReadiness() {
-	if !p.IsReady() && p.status.CaughtUp && p.getUnreadyReason() == "" &&
-		p.machine.GetModules().PreloadActiveVersions() && !p.awaitsKeyCertification() {
-		p.ready.Store(true)
-		p.paymentHolds.ListPaymentHolds() // A follower asks the archive now, so that a later outage does not hold its payments.
-	}
-}
-
-// getUnavailableReason says why this replica may not stamp a new command, or is empty.
-func (p *Partition) getUnavailableReason() string {
-	reason := p.getUnreadyReason()
-	if reason == "" && p.view.IsArchiveBacklogFull() {
-		return "the ledger that waits for the archive has reached archive.max_backlog_bytes"
-	}
-	return reason
-}
-
-func (p *Partition) getUnreadyReason() string {
-	unixNanos, trusted := p.config.ReadTrustedClock()
-	switch reason := p.getUnreadableReason(); {
-	case reason != "":
-		return reason
-	case !trusted:
-		return "the leader's clock is not trusted"
-	case p.epochClock.GetEpochClockReason() != "":
-		return p.epochClock.GetEpochClockReason()
-	case unixNanos <= p.machine.GetDedup().GetFenceUnixNanos() || p.machine.HasProvisionalFence():
-		return "the partition has had a cold start and waits for its fence to pass"
-	}
-	return ""
 }
 
 // sendChannelMessage implements channel.Router.Send.

@@ -29,7 +29,7 @@ func (b *readBarrier) holdRead(r *request.Request) bool {
 	return mustWait
 }
 
-// recordExecution follows the execution of the oldest proposal, and returns the reads that may now run.
+// RecordExecution follows the execution of the oldest proposal, and returns the reads that may now run.
 func (b *readBarrier) recordExecution() (ready []barrierRead) {
 	b.executedCount++
 	count := 0

@@ -22,7 +22,7 @@ func (c *testCluster) executeWithoutCommit(g *testGroup, message *wire.Request) 
 	g.isStalled = true
 	call := g.getLeader().start(message)
 	c.RunFor(5 * view.BusyTickInterval)
-	require.NotEmpty(c.t, g.getLeader().outputs.uncommitted)
+	require.NotEmpty(c.t, g.getLeader().outputs.Uncommitted)
 	require.Nil(c.t, call.Response, "an uncommitted entry was answered")
 	return call
 }
@@ -54,7 +54,7 @@ func TestChannelBatchCarriesNoUncommittedCursor(t *testing.T) {
 	call := c.start(c.newCommand("add:a/1:a add:b/1:a", "a/1", "b/1"))
 	// The home resends, and so asks for the decider's cursors; then it logs what was acknowledged.
 	c.RunFor(2 * view.IdleTickInterval)
-	require.NotEmpty(t, decider.getLeader().outputs.uncommitted)
+	require.NotEmpty(t, decider.getLeader().outputs.Uncommitted)
 	decider.elect(2, false)
 	c.requireResult("1 1", call.waitForResponse())
 	c.RunFor(2 * time.Second)
@@ -67,10 +67,10 @@ func TestUncommittedReservationPermitsNoCall(t *testing.T) {
 	c.call(c.newCommand("emit:a/1:claim", "a/1"))
 	c.RunFor(time.Second)
 	c.groups[0].isStalled = true
-	leader.ProposeReservation(coretest.Gateway, 1000)
+	leader.effects.ProposeReservation(coretest.Gateway, 1000)
 	c.RunFor(view.BusyTickInterval)
 	require.EqualValues(t, 1000, leader.machine.GetOutboxes().ListOutboxes()[0].ReservedSequence)
-	require.Less(t, leader.GetReservedSequence(coretest.Gateway), uint64(1000))
+	require.Less(t, leader.effects.GetReservedSequence(coretest.Gateway), uint64(1000))
 }
 
 func TestRolledBackProposalIsNotRefusedWhileItMayCommit(t *testing.T) {
@@ -171,7 +171,7 @@ func TestUncommittedMismatchIsNotReportedAsAHalt(t *testing.T) {
 	c := newTestCluster(t, 1, 2, 3)
 	g, logOutput := c.groups[1], &bytes.Buffer{}
 	deposed := g.getLeader()
-	deposed.config.Logger = slog.New(slog.NewTextHandler(logOutput, nil))
+	deposed.view.Logger = slog.New(slog.NewTextHandler(logOutput, nil))
 	// The peer acknowledges a message that only this leader's successor has sent.
 	batch := &corepb.ChannelBatch{SenderEpoch: 1, Received: &corepb.ChannelCursor{Sequence: 1}}
 	payload := wire.Marshal(&corepb.PeerMessage{ChannelBatch: batch, ReceiverEpoch: 1})

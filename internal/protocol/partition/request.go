@@ -1,20 +1,14 @@
 package partition
 
 import (
-	"bytes"
-	"fmt"
-
 	"github.com/nivara-health/quorate/internal/contract/wire"
-	"github.com/nivara-health/quorate/internal/core"
-	"github.com/nivara-health/quorate/internal/core/lineage"
-	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/session"
 	"github.com/nivara-health/quorate/internal/protocol/partition/request"
 )
 
 // Handle implements group.Service.
 func (p *Partition) Handle(message *wire.Request, respond func(*wire.Response)) {
-	if refusal := p.refuseRenewableID(message); refusal != nil {
+	if refusal := p.readiness.RefuseRenewableID(message); refusal != nil {
 		respond(refusal)
 		return
 	}
@@ -46,12 +40,12 @@ func (p *Partition) dispatchRequest(r *request.Request) {
 		p.requests.Redirect(r)
 		return
 	}
-	if p.refuseLostSession(r) || p.timeFloor.AwaitSessionTime(r) {
+	if p.outcomes.RefuseLostSession(r) || p.timeFloor.AwaitSessionTime(r) {
 		return
 	}
 	switch operation := r.Operation.(type) {
 	case *wire.Request_Command, *wire.Request_EffectOperation, *wire.Request_StageModule, *wire.Request_ActivateModule:
-		p.submit(r)
+		p.outcomes.Submit(r)
 	case *wire.Request_Query:
 		p.queries.BeginQuery(r)
 	case *wire.Request_Proof:
@@ -79,39 +73,13 @@ func (p *Partition) dispatchRequest(r *request.Request) {
 	}
 }
 
-// refuseLostSession reports whether it has refused r, which must not have run. A peer can report its loss while
-// r waits, for example for the lock of the lost transaction, so the check is repeated at the end of each wait.
-func (p *Partition) refuseLostSession(r *request.Request) bool {
-	isLost := len(r.Session) > 0 && p.machine != nil && p.machine.GetLineage().CheckSession(r.Session) == lineage.SessionLost
-	if isLost {
-		p.requests.Answer(r, request.NewLostSessionResponse(p.config.ID))
-	}
-	return isLost
-}
-
-// answerResult responds with a final result of the released entry that summary describes.
-func (p *Partition) answerResult(r *request.Request, result state.Result, summary *core.Summary) {
-	if r.JoinedAttempt && p.refuseLostSession(r) {
-		return
-	}
-	commandID := r.GetCommand().GetId()
-	if operation := r.GetEffectOperation(); operation != nil {
-		commandID = operation.OperationId
-	}
-	response := p.requests.MakeResponse(r, result, summary)
-	if result.Record != nil && commandID != nil {
-		if !bytes.Equal(commandID, result.RequestID[:]) {
-			p.checkRead(fmt.Errorf("request %x was paired with the result of request %x", commandID, result.RequestID))
-			return
-		}
-		stored := result.Record.Receipt
-		response.HomeSequence = result.Record.HomeSequence
-		response.Receipt = &wire.Receipt{
-			CommandId: commandID, Partition: stored.Partition, Epoch: stored.Epoch, LogIndex: stored.LogIndex,
-			LeafIndex: stored.LeafIndex, TreeSize: stored.TreeSize, AuditRoot: stored.AuditRoot, CodeHash: stored.CodeHash,
-		}
-	}
-	if !p.holdUntilStable(r, response, summary.Position.Index) {
-		p.requests.Answer(r, response)
+func (p *Partition) enqueue(r *request.Request) {
+	switch {
+	case p.leader == nil || p.status.HandingOver:
+		p.requests.Redirect(r)
+	case r.HasRenewableId && p.machine.MayMeetFence(r.GetCommand()):
+		p.requests.Answer(r, p.readiness.NewFenceRefusal())
+	case !r.IsAnswered():
+		p.leader.admit(r)
 	}
 }

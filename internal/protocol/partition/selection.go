@@ -75,7 +75,7 @@ func (l *leader) recordConfirmation(index uint64, latency time.Duration) {
 	if s.isActive {
 		return
 	}
-	hasConfirmed := func(node group.NodeID) bool { return l.digests.tracker.GetAgreedIndex(node) >= index }
+	hasConfirmed := func(node group.NodeID) bool { return l.digests.Tracker.GetAgreedIndex(node) >= index }
 	isSettled := s.isReplacing || l.config.Ranking.RecordEntry(l.config.Ranking.SortFollowers(l.config.NodeID, l.status.Voters), hasConfirmed)
 	if s.sampleCount++; isSettled && s.sampleCount >= sampledEntryCount {
 		l.selectFastestFollowers(index)
@@ -85,7 +85,7 @@ func (l *leader) recordConfirmation(index uint64, latency time.Duration) {
 // selectFastestFollowers chooses among the voters that have confirmed the entry before index.
 func (l *leader) selectFastestFollowers(index uint64) {
 	s, ranked := &l.selection, l.config.Ranking.SortFollowers(l.config.NodeID, l.status.Voters)
-	nodes := slices.DeleteFunc(slices.Clone(ranked), func(node group.NodeID) bool { return l.digests.tracker.GetAgreedIndex(node)+1 < index })
+	nodes := slices.DeleteFunc(slices.Clone(ranked), func(node group.NodeID) bool { return l.digests.Tracker.GetAgreedIndex(node)+1 < index })
 	count := len(l.status.Voters) / 2
 	if count == 0 || len(nodes) < count || l.status.ReplacingVoter {
 		return
@@ -102,10 +102,10 @@ func (l *leader) selectFastestFollowers(index uint64) {
 // detectLateEntry runs after each proposal, and again at the first tick at which the oldest unconfirmed one would be late.
 func (l *leader) detectLateEntry() {
 	s := &l.selection
-	if !s.isActive || s.isTimerArmed || l.isStopped() || len(l.proposals) == 0 {
+	if !s.isActive || s.isTimerArmed || l.isStopped() || l.outcomes.CountProposals() == 0 {
 		return
 	}
-	now, lateTime := l.loop.GetElapsed(), l.proposals[0].proposeTime+s.meanLatency+max(deviationFactor*s.meanDeviation, minLateMargin)
+	now, lateTime := l.loop.GetElapsed(), l.outcomes.GetOldestProposal().ProposeTime+s.meanLatency+max(deviationFactor*s.meanDeviation, minLateMargin)
 	if now >= lateTime {
 		stepLateEntry.Record()
 		l.selectAllFollowers()

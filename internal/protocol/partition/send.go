@@ -9,17 +9,17 @@ import (
 // proposeDueSends proposes an entry, at whose end the machine delivers the due
 // sends and timers, and ends expired waits. A busy partition needs none, because every entry does that.
 func (l *leader) proposeDueSends() {
-	if l.isStopped() || len(l.proposals) > 0 || l.status.HandingOver {
+	if l.isStopped() || l.outcomes.CountProposals() > 0 || l.status.HandingOver {
 		return
 	}
 	dueUnixNanos, isQueued := l.machine.GetNextDueTime()
-	if !isQueued || l.getUnavailableReason() != "" {
+	if !isQueued || l.readiness.GetUnavailableReason() != "" {
 		return
 	}
 	unixNanos, _ := l.config.ReadTrustedClock()
 	if remaining := time.Duration(dueUnixNanos - unixNanos); remaining <= 0 {
 		l.proposeEntry()
 	} else if remaining <= view.IdleTickInterval {
-		l.busyTick.armAtMultiple(view.BusyTickInterval)
+		l.busyTick.ArmAtMultiple(view.BusyTickInterval)
 	}
 }

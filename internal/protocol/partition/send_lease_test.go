@@ -38,7 +38,7 @@ func TestLeadershipIsConfirmedOnlyOnceEarlierEntriesAreReleased(t *testing.T) {
 	}
 	c.call(c.newCommand("add:a/1:a", "a/1"))
 	isConfirmed := false
-	c.groups[0].getLeader().leader.ConfirmLeadership(func(result bool) { isConfirmed = result })
+	c.groups[0].getLeader().leader.effects.ConfirmLeadership(func(result bool) { isConfirmed = result })
 	c.RunFor(time.Second)
 	require.False(t, isConfirmed)
 	followers[0].isIsolated = false

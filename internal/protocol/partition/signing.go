@@ -4,31 +4,11 @@ package partition
 
 import (
 	"slices"
-	"time"
 
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/protocol/partition/checkpoint"
 	"github.com/nivara-health/quorate/internal/protocol/partition/view"
 )
-
-// keyCertificationTimeout lets a partition that has lost its majority of keys go on serving commands.
-const keyCertificationTimeout = 30 * time.Second
-
-// awaitsKeyCertification keeps a replica that cannot sign from being ready, so that a rolling restart does not take the next key too.
-func (p *Partition) awaitsKeyCertification() bool {
-	switch now := p.loop.GetElapsed(); {
-	case !p.verifier.LacksCertifiedKey():
-		p.keyCertificationDeadline = 0
-		return false
-	case p.keyCertificationDeadline == 0:
-		p.keyCertificationDeadline = now + keyCertificationTimeout
-	case now >= p.keyCertificationDeadline && p.verifier.HasUsableKey():
-		p.config.Logger.Error("no majority has certified signing_key; restore the nodes' previous keys, and rotate no other", "partition", p.config.ID)
-		p.keyCertificationDeadline = 0
-		return false
-	}
-	return true
-}
 
 func (p *Partition) newVerifier() *checkpoint.Verifier {
 	configuration := checkpoint.Config{
@@ -49,7 +29,7 @@ func (l *leader) newCollector() *checkpoint.Collector {
 		IsRequested: l.auditReader.HasProofWaiters,
 		OnRound: func() {
 			if l.armBusyTick(); l.auditReader.HasProofWaiters() {
-				l.busyTick.armAtMultiple(view.BusyTickInterval)
+				l.busyTick.ArmAtMultiple(view.BusyTickInterval)
 			}
 			l.config.Replica.AnnounceCommit() // A follower signs only what it knows to be committed.
 		},
@@ -62,7 +42,7 @@ func (l *leader) newCollector() *checkpoint.Collector {
 func (l *leader) advanceSigning() {
 	if !l.isStopped() && !l.status.HandingOver {
 		l.auditReader.DropAnsweredWaiters()
-		l.collector.Advance(l.getUnavailableReason() == "")
+		l.collector.Advance(l.readiness.GetUnavailableReason() == "")
 	}
 }
 

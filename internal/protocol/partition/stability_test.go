@@ -18,6 +18,7 @@ import (
 	"github.com/nivara-health/quorate/internal/library/session"
 	"github.com/nivara-health/quorate/internal/library/version"
 	"github.com/nivara-health/quorate/internal/protocol/partition/checkpoint"
+	"github.com/nivara-health/quorate/internal/protocol/partition/view"
 )
 
 // gatedCluster has three partitions on three nodes, all with the archive.
@@ -146,7 +147,7 @@ func TestIdleClusterWritesNoSegment(t *testing.T) {
 	c.RunFor(5 * time.Minute)
 	require.Equal(t, writeCounts, c.writeCounts)
 	for _, g := range c.groups {
-		require.EqualValues(t, len(g.log), g.getLeader().leader.getStableIndex())
+		require.EqualValues(t, len(g.log), g.getLeader().leader.effects.GetStableIndex())
 	}
 }
 
@@ -191,8 +192,8 @@ func TestStabilityWaiterHasItsCausesArchivedAtOnce(t *testing.T) {
 	commitAndWait := func() {
 		c.commitCommand("add:b/1:a add:a/1:a", "b/1", "a/1")
 		l := c.group.getLeader().leader
-		l.waitUntilStable(l.outputs.getExecutedIndex(), func(isStable bool) { results = append(results, isStable) })
-		c.RunFor(3 * nodeTickInterval)
+		l.effects.WaitUntilStable(l.outputs.GetExecutedIndex(), func(isStable bool) { results = append(results, isStable) })
+		c.RunFor(3 * view.NodeTickInterval)
 	}
 	commitAndWait()
 	commitAndWait()
@@ -211,22 +212,22 @@ func TestIntentsOfOneSegmentAreNotSentInABurst(t *testing.T) {
 	startTime := c.GetElapsed()
 	for index := range intentCount {
 		c.commitCommand(fmt.Sprint("emit:a/1:", index), "a/1")
-		c.RunFor(startTime + time.Duration(index+1)*nodeTickInterval/intentsPerTick - c.GetElapsed())
+		c.RunFor(startTime + time.Duration(index+1)*view.NodeTickInterval/intentsPerTick - c.GetElapsed())
 	}
 	callsUnderLoad := c.gateway.Log.Calls[1:]
 	require.Greater(t, len(callsUnderLoad), intentCount/2)
 	c.requireCallCount(1 + intentCount)
 	callCounts := map[time.Time]int{}
 	for _, call := range c.gateway.Log.Calls {
-		callCounts[call.Time.Truncate(nodeTickInterval)]++
+		callCounts[call.Time.Truncate(view.NodeTickInterval)]++
 	}
 	maxCallCount := slices.Max(slices.Collect(maps.Values(callCounts)))
-	t.Logf("at most %d calls in %s", maxCallCount, nodeTickInterval)
+	t.Logf("at most %d calls in %s", maxCallCount, view.NodeTickInterval)
 	require.LessOrEqual(t, maxCallCount, 3*intentsPerTick)
 	var longestGap time.Duration
 	for index, call := range callsUnderLoad[1:] {
 		longestGap = max(longestGap, call.Time.Sub(callsUnderLoad[index].Time))
 	}
 	t.Logf("at most %s between two calls", longestGap)
-	require.LessOrEqual(t, longestGap, 2*nodeTickInterval, "the calls of one segment last until the next segment")
+	require.LessOrEqual(t, longestGap, 2*view.NodeTickInterval, "the calls of one segment last until the next segment")
 }

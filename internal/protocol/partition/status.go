@@ -32,13 +32,9 @@ func (p *Partition) answerStatus(r *request.Request, operation *wire.PartitionSt
 	status.ArchivedEpoch = ledger.FindArchivingEpoch(machine.GetLineage().ListEpochs(), status.ArchivedIndex)
 	p.paymentHolds.AddToStatus(status)
 	if p.leader != nil {
-		p.leader.addFrontierToStatus(status)
-		p.paymentHolds.CompleteHolds(status.Outboxes, p.leader.GetStableOutbox)
+		p.leader.effects.AddToStatus(status)
 	}
-	status.Serving = p.leader != nil && p.IsReady() && p.getUnavailableReason() == ""
-	if p.leader != nil && p.leader.executor != nil {
-		status.GatewayErrors = listGatewayErrors(p.leader.executor, status.Outboxes)
-	}
+	status.Serving = p.leader != nil && p.IsReady() && p.readiness.GetUnavailableReason() == ""
 	if operation.IncludeActivity {
 		status.Activity = p.describeActivity(machine)
 	}

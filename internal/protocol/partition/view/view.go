@@ -31,6 +31,8 @@ const (
 	LossCheckRetryDelay = time.Second
 	// BusyTickInterval is the period of timeouts, resends and digest polls while any is due.
 	BusyTickInterval = 20 * time.Millisecond
+	// NodeTickInterval is the period of Raft's and gossip's heartbeats.
+	NodeTickInterval = 100 * time.Millisecond
 	// IdleTickInterval is the period of background work.
 	IdleTickInterval = 500 * time.Millisecond
 )

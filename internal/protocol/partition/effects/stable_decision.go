@@ -1,4 +1,4 @@
-package partition
+package effects
 
 // An operator acts on the answer to a decision, for instance by paying by other means. So a decision, which is in force
 // from its commit, is acknowledged only once no restore can lose it, and no replaced cluster can ignore it. The same holds for the answer that nothing is left
@@ -10,7 +10,9 @@ import (
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/library/version"
+	"github.com/nivara-health/quorate/internal/protocol/partition/paymenthold"
 	"github.com/nivara-health/quorate/internal/protocol/partition/request"
+	"github.com/nivara-health/quorate/internal/protocol/partition/view"
 )
 
 const (
@@ -45,44 +47,45 @@ func needsStableAnswer(action wire.EffectAction) bool {
 	}
 }
 
-// holdUntilStable reports whether it has taken over response, which the released entry at index has computed for r.
-func (p *Partition) holdUntilStable(r *request.Request, response *wire.Response, index uint64) bool {
+// HoldUntilStable reports whether it has taken over response, which the released entry at index has computed for r.
+// driver is nil unless the replica leads.
+func HoldUntilStable(replica *view.Replica, holds *paymenthold.Holds, driver *Driver, r *request.Request, response *wire.Response, index uint64) bool {
 	operation := r.GetEffectOperation()
-	if !needsStableAnswer(operation.GetAction()) || p.config.Archive == nil ||
+	if !needsStableAnswer(operation.GetAction()) || replica.Archive == nil ||
 		response.Code != wire.Code_CODE_OK && response.Code != wire.Code_CODE_NOT_FOUND {
 		return false
 	}
-	if p.leader != nil {
-		p.leader.answerWhenStable(decisionKey{string(operation.OperationId), response.Code}, request.HeldAnswer{Request: r, Response: response, Index: index})
+	if driver != nil {
+		driver.answerWhenStable(decisionKey{string(operation.OperationId), response.Code}, request.HeldAnswer{Request: r, Response: response, Index: index})
 	}
 	code, state := wire.Code_CODE_OUTCOME_UNKNOWN, "the decision has committed"
 	if response.Code == wire.Code_CODE_NOT_FOUND {
 		code, state = wire.Code_CODE_UNAVAILABLE, "nothing is left to decide" // This operation has not executed.
 	}
-	p.loop.PostAfter(max(r.Arrival+stableAnswerTimeout-p.loop.GetElapsed(), 0), func() {
+	replica.Loop.PostAfter(max(r.Arrival+stableAnswerTimeout-replica.Loop.GetElapsed(), 0), func() {
 		cause := "the archive does not hold that yet, so a restore would undo it"
-		if p.paymentHolds.GetPredecessorLease() > 0 {
+		if holds.GetPredecessorLease() > 0 {
 			cause = "the replaced cluster may still send effects"
 		}
-		p.requests.Refuse(r, code, "partition %d: %s, but %s; repeat the operation before you act on it", p.config.ID, state, cause)
+		replica.Requests.Refuse(r, code, "partition %d: %s, but %s; repeat the operation before you act on it", replica.ID, state, cause)
 	})
 	return true
 }
 
-func (l *leader) answerWhenStable(key decisionKey, held request.HeldAnswer) {
-	decision, isRetry := l.decisions[key]
+func (d *Driver) answerWhenStable(key decisionKey, held request.HeldAnswer) {
+	decision, isRetry := d.decisions[key]
 	switch {
 	case isRetry && decision.isStable:
-		l.requests.Answer(held.Request, held.Response)
+		d.Requests.Answer(held.Request, held.Response)
 	case isRetry:
 		decision.answers = append(slices.DeleteFunc(decision.answers, func(earlier request.HeldAnswer) bool { return earlier.Request.IsAnswered() }), held)
 	default:
-		l.decisions[key] = &committedDecision{answers: []request.HeldAnswer{held}}
-		l.waitUntilStable(held.Index, func(isStable bool) {
+		d.decisions[key] = &committedDecision{answers: []request.HeldAnswer{held}}
+		d.WaitUntilStable(held.Index, func(isStable bool) {
 			if isStable {
-				l.answerWhenInForce(key, min(held.Index, l.released.Archive.RequiredIndex))
+				d.answerWhenInForce(key, min(held.Index, d.Released.Archive.RequiredIndex))
 			} else {
-				delete(l.decisions, key)
+				delete(d.decisions, key)
 			}
 		})
 	}
@@ -90,25 +93,25 @@ func (l *leader) answerWhenStable(key decisionKey, held request.HeldAnswer) {
 
 // answerWhenInForce waits for what stability does not imply. Below protocol 4, that is the segment
 // with requiredIndex: a restore can still discard the entry, but its manual hold then lists the decision.
-func (l *leader) answerWhenInForce(key decisionKey, requiredIndex uint64) {
-	isArchived := l.released.Archive.HasOutputCommit || l.released.Archive.ArchivedIndex >= requiredIndex
+func (d *Driver) answerWhenInForce(key decisionKey, requiredIndex uint64) {
+	isArchived := d.Released.Archive.HasOutputCommit || d.Released.Archive.ArchivedIndex >= requiredIndex
 	switch {
-	case l.isStopped():
+	case d.isStopped():
 		return
 	case !isArchived:
-		l.archiving.Archiver.RequestSegment(requiredIndex)
-		l.loop.Post(l.archiving.UpdateArchive)
-	case l.paymentHolds.GetPredecessorLease() <= 0:
-		l.answerStableDecision(key)
+		d.Archiving.Archiver.RequestSegment(requiredIndex)
+		d.Loop.Post(d.Archiving.UpdateArchive)
+	case d.Holds.GetPredecessorLease() <= 0:
+		d.answerStableDecision(key)
 		return
 	}
-	l.loop.PostAfter(decisionPollInterval, func() { l.answerWhenInForce(key, requiredIndex) })
+	d.Loop.PostAfter(decisionPollInterval, func() { d.answerWhenInForce(key, requiredIndex) })
 }
 
-// attachAppliedBody logs the payment of a "resolve applied" with it, since a loss of history can discard the intent too.
-func (l *leader) attachAppliedBody(r *request.Request) {
-	operation, outboxes := r.GetEffectOperation(), l.machine.GetOutboxes()
-	if operation.GetAction() != wire.EffectAction_EFFECT_ACTION_RESOLVE_APPLIED || !l.view.HasRule(version.StableDecisions) {
+// AttachAppliedBody logs the payment of a "resolve applied" with it, since a loss of history can discard the intent too.
+func (d *Driver) AttachAppliedBody(r *request.Request) {
+	operation, outboxes := r.GetEffectOperation(), d.GetMachine().GetOutboxes()
+	if operation.GetAction() != wire.EffectAction_EFFECT_ACTION_RESOLVE_APPLIED || !d.HasRule(version.StableDecisions) {
 		return
 	}
 	if intent := outboxes.FindIntent(operation.Gateway, operation.Sequence, operation.Key); intent != nil {
@@ -119,11 +122,11 @@ func (l *leader) attachAppliedBody(r *request.Request) {
 	}
 }
 
-func (l *leader) answerStableDecision(key decisionKey) {
-	answers := l.decisions[key].answers
-	l.decisions[key] = &committedDecision{isStable: true}
+func (d *Driver) answerStableDecision(key decisionKey) {
+	answers := d.decisions[key].answers
+	d.decisions[key] = &committedDecision{isStable: true}
 	for _, held := range answers {
-		l.requests.Answer(held.Request, held.Response)
+		d.Requests.Answer(held.Request, held.Response)
 	}
-	l.loop.PostAfter(stableDecisionRetention, func() { delete(l.decisions, key) })
+	d.Loop.PostAfter(stableDecisionRetention, func() { delete(d.decisions, key) })
 }

@@ -1,4 +1,4 @@
-package partition
+package effects
 
 // Below protocol 4 the state machine stores review reasons as sentences, and ignores the revision of a resolution.
 
@@ -9,24 +9,24 @@ import (
 )
 
 // convertToLegacyResult moves the review reasons of result into its detail, unless the state machine stores them.
-func (l *leader) convertToLegacyResult(result *wire.EffectResult) {
-	if len(result.ReviewReasons) > 0 && !l.machine.GetLostHistory().HasReviewReasons() {
+func (d *Driver) convertToLegacyResult(result *wire.EffectResult) {
+	if len(result.ReviewReasons) > 0 && !d.GetMachine().GetLostHistory().HasReviewReasons() {
 		result.ReviewReasons, result.Detail = nil, policy.NewReasonSet(result.ReviewReasons...).FormatLegacyText(result.Detail)
 	}
 }
 
 // refuseStaleRevision checks the revision of a resolution, unless the state machine will. It reports whether it has refused r.
-func (l *leader) refuseStaleRevision(r *request.Request) bool {
-	operation, outboxes := r.GetEffectOperation(), l.machine.GetOutboxes()
-	if operation.GetSequence() == 0 || l.machine.GetLostHistory().HasReviewReasons() {
+func (d *Driver) refuseStaleRevision(r *request.Request) bool {
+	operation, outboxes := r.GetEffectOperation(), d.GetMachine().GetOutboxes()
+	if operation.GetSequence() == 0 || d.GetMachine().GetLostHistory().HasReviewReasons() {
 		return false
 	}
 	// The retry of a committed resolution finds no intent that needs review, and gets its stored result.
 	intent := outboxes.FindIntent(operation.Gateway, operation.Sequence, operation.Key)
 	if intent.GetState() == wire.IntentState_INTENT_STATE_NEEDS_REVIEW {
-		if refusal := l.machine.GetLostHistory().CheckRevision(intent, operation.Revision); refusal.Code != wire.Code_CODE_OK && l.machine.Err() == nil {
-			l.requests.Refuse(r, refusal.Code, "%s", refusal.Message)
+		if refusal := d.GetMachine().GetLostHistory().CheckRevision(intent, operation.Revision); refusal.Code != wire.Code_CODE_OK && d.GetMachine().Err() == nil {
+			d.Requests.Refuse(r, refusal.Code, "%s", refusal.Message)
 		}
 	}
-	return !l.view.CheckMachine() || r.IsAnswered()
+	return !d.CheckMachine() || r.IsAnswered()
 }
