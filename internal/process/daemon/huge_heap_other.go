@@ -5,3 +5,5 @@ package daemon
 import "context"
 
 func startHugeHeap(context.Context) {}
+
+func mapCodeOnHugePages() {}
