@@ -76,12 +76,16 @@ func (co *coordinator) runCall(resolved *runner.Call, identity state.RequestIden
 	if !resolved.IsAllLocal {
 		return co.beginAttempt(resolved, identity, co.scratch.resetAttempt())
 	}
-	seed := co.entry.DeriveSeed()
+	seedNumber := co.entry.SkipSeed()
+	seed := co.runner.ComputeRunSeed(resolved, seedNumber)
 	outcome := co.runner.RunLocally(resolved, seed)
 	if outcome.Status != corepb.OutcomeStatus_OUTCOME_STATUS_MISSING_READ {
 		outcome = co.sends.LimitSends(resolved, outcome, nil)
 		return co.finishCall(resolved, identity, outcome, seed, co.runner.GetLockedEntity())
 	}
+	// The decider may still have a protocol whose leaves need the seed.
+	seed = co.entry.ComputeSeed(seedNumber)
+	copy(outcome.MissingReadRun.Seed, seed[:])
 	return co.beginAttempt(resolved, identity, &corepb.Attempt{
 		Discovered: []*corepb.Read{outcome.MissingRead}, FirstRun: outcome.MissingReadRun,
 	})

@@ -341,7 +341,7 @@ func (co *coordinator) finishAttempt(held *holds.Hold, outcome *corepb.Outcome, 
 		stepRestartAttempt.Record()
 		return co.beginAttempt(resolved, held.Identity, planRestart(attempt, outcome))
 	}
-	return co.finishCall(resolved, held.Identity, outcome, co.entry.DeriveSeed(), "")
+	return co.finishCall(resolved, held.Identity, outcome, co.runner.ComputeRunSeed(resolved, co.entry.SkipSeed()), "")
 }
 
 // planRestart returns the argument of beginAttempt that follows an attempt with a missing read.

@@ -91,7 +91,7 @@ func (l *Ledger) GetArchiveState() *wire.ArchiveState { return l.metadata.Archiv
 
 // RecordEntry adds the current entry to the ledger. The store refers to encoded, which the log has too, instead of copying it.
 func (l *Ledger) RecordEntry(suffix byte, encoded []byte) {
-	kv.SetShared(l.store.Checksums.Store, state.MakeLedgerKey(l.entry.Index, suffix), encoded)
+	kv.SetShared(l.store.Checksums.Store, l.buffers.BuildLedgerKey(l.entry.Index, suffix), encoded)
 	l.metadata.Archive.BacklogBytes += uint64(len(encoded))
 }
 

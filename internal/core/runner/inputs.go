@@ -110,3 +110,11 @@ func (r *Runner) RenewCommandSeed(entry *corepb.Entry) {
 		r.metadata.CommandSeed = seed[:]
 	}
 }
+
+// ComputeRunSeed returns the entry's seed with number, or zero if neither the handler of c nor its leaf would use it.
+func (r *Runner) ComputeRunSeed(c *Call, number uint64) audit.Hash {
+	if c.Handler.Kind == wire.HandlerKind_HANDLER_KIND_COMMAND && version.KeyedLeaves.AppliesAt(r.metadata.Version) {
+		return audit.Hash{}
+	}
+	return r.entry.ComputeSeed(number)
+}

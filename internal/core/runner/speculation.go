@@ -103,7 +103,7 @@ func (r *Runner) planChains(commands []Call, firstIndex int) (chains []*speculat
 			break // It can change the state of the reference tables, which validation does not cover.
 		}
 		resolved.speculation, planned.call = planned, resolved
-		planned.seed = r.entry.ComputeSeed(state.GetFirstSeedNumber(firstIndex + index))
+		planned.seed = r.ComputeRunSeed(resolved, state.GetFirstSeedNumber(firstIndex+index))
 		var tail **speculation
 		for _, access := range resolved.Declared {
 			if found := tailsByEntity[access.Entity]; found != nil {

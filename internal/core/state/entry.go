@@ -33,11 +33,14 @@ func (e *Entry) ComputeSeed(number uint64) audit.Hash {
 	return e.Buffers.Digester.AddBytes(e.Seed).AddUint64(number + 1).Sum()
 }
 
-// DeriveSeed returns the entry's next seed.
-func (e *Entry) DeriveSeed() audit.Hash {
+// SkipSeed returns the number of the entry's next seed, which no later call returns.
+func (e *Entry) SkipSeed() uint64 {
 	e.SeedNumber++
-	return e.ComputeSeed(e.SeedNumber - 1)
+	return e.SeedNumber - 1
 }
+
+// DeriveSeed returns the entry's next seed.
+func (e *Entry) DeriveSeed() audit.Hash { return e.ComputeSeed(e.SkipSeed()) }
 
 // GetRunTime reads the run clock, which is the log time below protocol 3.
 func GetRunTime(metadata *corepb.Metadata) int64 {

@@ -70,8 +70,11 @@ func GetRowEntity(key []byte) string { return string(key[1:bytes.IndexByte(key, 
 
 // MakeLedgerKey returns the key of the ledger entry at a log index.
 func MakeLedgerKey(index uint64, suffix byte) []byte {
-	key := append(make([]byte, 0, 11), kv.LedgerPrefix, ledgerEntryPrefix)
-	return append(binary.BigEndian.AppendUint64(key, index), suffix)
+	return appendLedgerKey(make([]byte, 0, 11), index, suffix)
+}
+
+func appendLedgerKey(buffer []byte, index uint64, suffix byte) []byte {
+	return append(binary.BigEndian.AppendUint64(append(buffer, kv.LedgerPrefix, ledgerEntryPrefix), index), suffix)
 }
 
 // MakeArtifactKey returns the key of a module version's code.
@@ -82,6 +85,12 @@ func MakeArtifactKey(codeHash []byte) []byte {
 // BuildKey returns a key that is valid until the next use of KeyBuffer, as do the other methods that build one.
 func (s *Buffers) BuildKey(prefix byte, suffix string) []byte {
 	s.KeyBuffer = append(append(s.KeyBuffer[:0], prefix), suffix...)
+	return s.KeyBuffer
+}
+
+// BuildLedgerKey is MakeLedgerKey.
+func (s *Buffers) BuildLedgerKey(index uint64, suffix byte) []byte {
+	s.KeyBuffer = appendLedgerKey(s.KeyBuffer[:0], index, suffix)
 	return s.KeyBuffer
 }
 

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"slices"
 	"sync"
 
 	"github.com/nivara-health/quorate/internal/contract/group"
@@ -27,8 +28,21 @@ func (n *NewestPositions) MergeToken(token []byte) (bool, error) {
 	if len(decoded) == 0 {
 		return false, err
 	}
-	buffers.decoded, buffers.merged = decoded, mergeInto(buffers.merged, n.vector, decoded, 1)
-	n.vector, n.token = append(n.vector[:0], buffers.merged...), nil
+	buffers.decoded, n.token = decoded, nil
+	index := 0
+	for _, position := range decoded {
+		for index < len(n.vector) && n.vector[index].Partition < position.Partition {
+			index++
+		}
+		if index == len(n.vector) || n.vector[index].Partition > position.Partition {
+			n.vector = slices.Insert(n.vector, index, position)
+		}
+		if newest := &n.vector[index]; position.Epoch == newest.Epoch {
+			newest.Index = max(newest.Index, position.Index)
+		} else if position.Epoch > newest.Epoch {
+			*newest = position
+		}
+	}
 	return true, nil
 }
 
