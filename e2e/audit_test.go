@@ -3,6 +3,7 @@ package e2e
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -66,6 +67,7 @@ func testAuditCommands(t *testing.T, cluster *devCluster) {
 	parsed, err := client.ParseProof([]byte(proof))
 	require.NoError(t, err)
 	checkWithTlog(t, parsed)
+	checkPayoutProof(t, cluster, parsed)
 	parsed.Checkpoint = parsed.Checkpoint[:strings.LastIndex(parsed.Checkpoint, "— ")]
 	minorityProof, err := json.Marshal(parsed)
 	require.NoError(t, err)
@@ -75,6 +77,39 @@ func testAuditCommands(t *testing.T, cluster *devCluster) {
 	require.NoError(t, err)
 	otherRoot := writeTemporaryFile(t, otherAuthority.GetVerifierKey())
 	require.Contains(t, runCommand(t, 1, "audit", "verify", "--trust-root", otherRoot, writeTemporaryFile(t, proof)).stderr, "but the trust root is of")
+}
+
+// checkPayoutProof follows the proof of a claim on its provider's partition to the outcome of its payout.
+func checkPayoutProof(t *testing.T, cluster *devCluster, claimProof *client.Proof) {
+	fetchDocument := func(document any, format string, arguments ...any) {
+		path := fmt.Sprintf("/v1/partitions/%d/", claimProof.Partition) + fmt.Sprintf(format, arguments...)
+		require.NoError(t, json.Unmarshal(cluster.callNode(t, 0, "GET", path, "").body, document))
+	}
+	var trace struct {
+		Results []struct {
+			LeafIndex uint64 `json:"leaf_index"`
+			KeyPrefix string `json:"key_prefix"`
+		}
+		TreeSize uint64 `json:"tree_size"`
+	}
+	waitUntil(t, func() error {
+		if fetchDocument(&trace, "leaves/%d/effects", claimProof.LeafIndex); len(trace.Results) == 0 {
+			return errors.New("the payout has no result")
+		}
+		return nil
+	})
+	var effect struct{ Key string }
+	var resultProof client.Proof
+	fetchDocument(&effect, "leaves/%d/effect-key?key_prefix=%s", trace.Results[0].LeafIndex, trace.Results[0].KeyPrefix)
+	fetchDocument(&resultProof, "proofs/%d?tree_size=%d", trace.Results[0].LeafIndex, trace.TreeSize)
+	require.Equal(t, claimProof.CodeHash, resultProof.CodeHash)
+	trustRoot, err := client.LoadTrustRoot(cluster.TrustRoot)
+	require.NoError(t, err)
+	outcome, err := trustRoot.VerifyEffectResult(claimProof, &resultProof, effect.Key)
+	require.NoError(t, err)
+	require.Equal(t, "applied", outcome)
+	_, err = trustRoot.VerifyEffectResult(claimProof, &resultProof, "0"+effect.Key)
+	require.ErrorContains(t, err, "records no result")
 }
 
 // checkWithTlog verifies the paths of proof with a Merkle library that the product does not use.

@@ -28,4 +28,12 @@ no second store, and a proof is an ordinary one. One digest covers the bodies an
   make a consumer that deduplicates by index drop row changes, and a record with a list would silently hide results from a consumer of `effect_result`.
 - **What is lost:** a result's own leaf binds the gateway's body under a disclosed salt. In a shared leaf, only a replay confirms the body. No verifier had that check.
 
-[Applying payout results](payout-results.md) has the measurements.
+## Measurements
+
+In profiles of five nodes with two partitions on busy cores, `sha256.Sum256` and the encoding of leaves took 20 µs a claim before. With shared leaves and no hash for the salt,
+`Sum256` took 12, of which the seeds of commands were 0.8; only a decider or a participant still derives one. The two profiles are of different runs, and their totals were 530 and 371.
+
+About 3 µs of the rest is the library's cost for each call. Assembly of our own, with two interleaved streams, could save that and part
+of the blocks. It was not built: it would be a second SHA-256, for 2% of a claim.
+
+[Applying payout results](payout-results.md) has the gain for results.

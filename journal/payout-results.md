@@ -23,6 +23,44 @@ Intervals above 50 ms gain nothing. They also leave more rows to be flushed befo
 A batch is a run of the existing items, so no format changed and protocol 1 replays to the same roots. In
 `BenchmarkSimulatedDrain`, payouts went from 93.9% and 95.0% of the gateway's limit to 93.8% and 95.0%.
 
+## Batches as items, shared leaves and declared updates
+
+The second round changed the formats, from protocol 4. The sections below describe the first, and two of its rejected options are now built.
+
+| Change | Replaces |
+|---|---|
+| A batch of up to 64 results is one item, read in place | An item, a decoded message and an answer slot for each result |
+| [One leaf](audit-leaves.md) for the ordinary results of a batch | 8 SHA-256 calls and 188 bytes for each |
+| A declared update | The Wasm run, its request and the workspace |
+| The prefetch covers both rows of the update | A prefetch of the provider's row only |
+
+`BenchmarkApply/partitions=8`, in process on a busy machine, alternating; one replica, for each claim. The four changes were measured only together.
+
+| | Before | After |
+|---|---|---|
+| µs, whole claim | 27.1, 31.0, 27.0 | 26.7, 23.8, 20.3 |
+| µs of results, in the profile of the third run | 3.8 | 2.1 |
+| Results over commands, in that profile | 0.44 | 0.26 |
+| Bytes written to the store, counted | 1,543 | 1,454 |
+
+In a later profile of five nodes, with a new store as well, results took 12 µs a claim with two partitions and 18 with 32, where a batch has about
+six. Of the 12, the update's evaluation and keys had 2.5, the shared leaf 2, and the store with its checksums most of the rest.
+
+### The design of the update
+
+- **The callback is the specification.** The update must equal it, and declines whatever it cannot do exactly. Older protocols, older nodes and
+  rollbacks then need no rule. The alternative, an interpreter in the guest for those cases, would let a changed callback be skipped in silence.
+  Here `sdktest` runs both and compares the rows, so every result in the tests of `claims` checks the declaration, including those after a reversal or a replacement.
+- **One evaluator**, `sdk/rowupdate`, serves the runtime and `sdktest`. The guest only copies the text into its manifest.
+- **`schema.Compile` ignores an invalid update.** A released node accepts that manifest, so failing to stage it would split a mixed cluster.
+- **It has no fuel.** A limit of 16 KiB a row bounds its work instead.
+
+### No second format for stored intents
+
+A flat intent was planned. In the first profile, decoding the Protocol Buffers record into reused memory took 0.3 of 530 µs, and the
+flat form is no smaller. Protocol 3 must keep the old bytes for its scrub, so both formats would stay. Instead, results and the executor's scan read the
+record in place: an ordinary result allocates nothing (`TestOrdinaryResultAllocatesNothing`), and the scan no longer copies each intent's fields.
+
 ## A missed budget
 
 On five real nodes (16 partitions, 6,000 claims/s, an overloaded machine), a result cost 0.71, 0.63, 0.59 of a command before and

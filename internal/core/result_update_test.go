@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nivara-health/quorate/internal/contract/execution"
+	"github.com/nivara-health/quorate/internal/contract/kv"
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/core/coretest"
@@ -122,4 +123,39 @@ func TestCandidateIsComparedOnAResultThatAnUpdateCommits(t *testing.T) {
 	}
 	require.Equal(t, roots[0], roots[1])
 	require.Equal(t, 1, comparisonCount)
+}
+
+// readOnlyStore discards writes, so that an entry can be applied again. It reads without a copy.
+type readOnlyStore struct {
+	kv.Store
+	values map[string][]byte
+}
+
+func (s readOnlyStore) Get(key []byte) []byte {
+	value, isCached := s.values[string(key)]
+	if !isCached {
+		value = s.Store.Get(key)
+		s.values[string(key)] = value
+	}
+	return value
+}
+
+func (readOnlyStore) Set(_, _ []byte) {}
+func (readOnlyStore) Delete([]byte)   {}
+
+func TestOrdinaryResultAllocatesNothing(t *testing.T) {
+	c := newTestCluster(t, 0)
+	c.deployUpdate(t, "rows.count += 1")
+	for index := range wire.MaxBatchResultCount {
+		c.run(fmt.Sprintf("emit:a/1:%d put:a/1:total:%s", index, totalOfOne), "a/1")
+	}
+	partition := c.partitions[0]
+	store, index := readOnlyStore{partition.store.Clone(), map[string][]byte{}}, uint64(len(partition.log))
+	require.Equal(t, []string{"effect_results 64"}, describeLeaves(c.settleAll()))
+	machine, err := Open(Config{Placement: &c.placement, Store: store, Loader: coretest.Loader{}}, index)
+	require.NoError(t, err)
+	allocationCount := testing.AllocsPerRun(50, func() { _, err = machine.Apply(partition.log[index]) })
+	require.NoError(t, err)
+	require.EqualValues(t, 51*wire.MaxBatchResultCount, machine.GetOutboxes().ListOutboxes()[0].AppliedCount)
+	require.Less(t, allocationCount, float64(wire.MaxBatchResultCount), "an entry has a few allocations, and a result none")
 }

@@ -171,6 +171,15 @@ func locateField(encoded []byte, offset int, fieldNumber uint32) (start, end int
 // readField returns the tag of the field at offset, its varint or its length, and the offset after it.
 // For a malformed field, tag is 0 and end is len(encoded).
 func readField(encoded []byte, offset int) (tag, value uint64, end int) {
+	// Most fields have a tag of one byte, and a varint or a length of one byte.
+	if offset+1 < len(encoded) && encoded[offset]|encoded[offset+1] < 0x80 {
+		tag, value, end = uint64(encoded[offset]), uint64(encoded[offset+1]), offset+2
+		if tag&7 == wireVarint {
+			return tag, value, end
+		} else if end += int(value); tag&7 == wireBytes && end <= len(encoded) {
+			return tag, value, end
+		}
+	}
 	tag, end = readVarint(encoded, offset)
 	switch tag & 7 {
 	case wireVarint:
@@ -191,13 +200,6 @@ func readField(encoded []byte, offset int) (tag, value uint64, end int) {
 
 // readVarint returns an end beyond len(encoded) for a malformed varint.
 func readVarint(encoded []byte, offset int) (value uint64, end int) {
-	if offset < len(encoded) && encoded[offset] < 0x80 {
-		return uint64(encoded[offset]), offset + 1
-	}
-	return readLongVarint(encoded, offset)
-}
-
-func readLongVarint(encoded []byte, offset int) (value uint64, end int) {
 	value, length := binary.Uvarint(encoded[min(offset, len(encoded)):])
 	if length <= 0 {
 		return 0, len(encoded) + 1

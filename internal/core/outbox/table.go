@@ -219,6 +219,24 @@ const PointReadIntentCount = 256
 // ScanIntents visits, from firstSequence on, the intents of gateway that are
 // pending, or else those that are not, until visit returns false or the host has a fault.
 func (o *Table) ScanIntents(gateway string, pending bool, firstSequence uint64, visit func(*wire.Intent) bool) {
+	o.scanStoredIntents(gateway, pending, firstSequence, func(key, value []byte) bool {
+		intent := &wire.Intent{}
+		o.Store.DecodeRecord(key, value, intent)
+		return o.Store.Err() == nil && visit(intent)
+	})
+}
+
+// ScanPendingInPlace is ScanIntents for pending intents, with one reused Intent. Its fields are valid only during visit.
+func (o *Table) ScanPendingInPlace(gateway string, firstSequence uint64, visit func(*wire.Intent) bool) {
+	intent := &wire.Intent{}
+	o.scanStoredIntents(gateway, true, firstSequence, func(key, value []byte) bool {
+		*intent = wire.Intent{}
+		o.Store.CheckDecoded(key, intent, intent.UnmarshalVTUnsafe(value))
+		return o.Store.Err() == nil && visit(intent)
+	})
+}
+
+func (o *Table) scanStoredIntents(gateway string, pending bool, firstSequence uint64, visitRecord func(key, value []byte) bool) {
 	outbox := o.FindOutbox(gateway)
 	if outbox == nil {
 		return
@@ -226,11 +244,6 @@ func (o *Table) ScanIntents(gateway string, pending bool, firstSequence uint64, 
 	prefix := byte(state.ParkedPrefix)
 	if pending {
 		prefix = state.PendingPrefix
-	}
-	visitRecord := func(key, value []byte) bool {
-		intent := &wire.Intent{}
-		o.Store.DecodeRecord(key, value, intent)
-		return o.Store.Err() == nil && visit(intent)
 	}
 	lastSequence := outbox.LastSequence
 	if lastSequence > PointReadIntentCount && firstSequence < lastSequence-PointReadIntentCount {
@@ -241,8 +254,7 @@ func (o *Table) ScanIntents(gateway string, pending bool, firstSequence uint64, 
 	key := state.MakeIntentKey(prefix, gateway, 0)
 	for sequence := firstSequence; sequence <= lastSequence; sequence++ {
 		key = state.AppendIntentKey(key[:0], prefix, gateway, sequence)
-		intent := &wire.Intent{}
-		if o.Store.ReadAliasedRecord(key, intent) && (o.Store.Err() != nil || !visit(intent)) {
+		if value := o.Store.Get(key); value != nil && !visitRecord(key, value) {
 			return
 		}
 	}

@@ -24,7 +24,7 @@ func (d *Driver) findOutbox(gateway string) *wire.OutboxState {
 // ScanPendingIntents implements executor.Outbox. It stops before the intents of entries that are not released.
 func (d *Driver) ScanPendingIntents(gateway string, firstSequence uint64, visit func(*wire.Intent) bool) {
 	lastSequence := d.findOutbox(gateway).GetLastSequence()
-	d.GetMachine().GetOutboxes().ScanIntents(gateway, true, firstSequence, func(intent *wire.Intent) bool {
+	d.GetMachine().GetOutboxes().ScanPendingInPlace(gateway, firstSequence, func(intent *wire.Intent) bool {
 		d.GetMachine().GetLostHistory().ApplyMarks(intent)
 		return intent.Sequence <= lastSequence && d.GetMachine().Err() == nil && visit(intent)
 	})
