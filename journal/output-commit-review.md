@@ -38,4 +38,6 @@ Two scripted runs lost both corrections of a claim, resubmitted only the last, b
 
 ## Not tried
 
-An original that still runs, two restores that start at the same moment, a module rollback during a hold, payments through both gateways, and S3 were only read, or left to the existing tests.
+An original that still runs, a module rollback during a hold, payments through both gateways, and S3 were only read, or left to the existing tests.
+
+Another model later raced two restores on real processes: at the same moment, and 5.5 s and 11 s apart. One cluster exited each time, and the gateway got one send (`TestOnlyOneOfTwoRacingRestoresPays`).
