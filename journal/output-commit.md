@@ -24,7 +24,7 @@ A restore also waits for the cause of an acknowledgement, so the third variant i
   index" would have published a cause that the archive lacked. From protocol 4, an entry that changes a channel or an outbox requires archiving.
 - **The upgrade.** Earlier releases logged acknowledgements without positions. The first entry of protocol 4 therefore requires archiving, nothing before it is published, and
   a sample needs a position of every partition. The price: after a restart of all nodes, a partition without any running replica holds up even partitions that never depended on it.
-  Storing the frontier would avoid that. It was not built, because a cold start needs every partition anyway.
+  Nodes now [store the frontier](bugs/restart_forgets_frontier.md), which avoids that.
 - **"A later epoch covers an earlier one" is false for a leader's own entries,** which that epoch may have lost. A leader trusts only its own archiver for them.
 - **A restored replica holds its predecessor's epoch until its cold start.** Archiving without a leader would rewrite that epoch's lineage. Only a replica
   that has caught up in this process, in a confirmed epoch, asks others to archive.

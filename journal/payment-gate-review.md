@@ -15,7 +15,7 @@ All came from reading the code. No random run added one.
 | [A quoted key header settled no send](bugs/quoted_key_header_settles_nothing.md) | Fixed |
 | [A valid claim above 10^12 cents was rejected](bugs/valid_claim_exceeds_cap.md) | Fixed |
 | [An empty `effective_date` removed dated fees](bugs/empty_effective_date_replaces_fees.md) | Fixed |
-| [A restart of all nodes forgets the frontier](bugs/restart_forgets_frontier.md) | Open; the status names the partition |
+| [A restart of all nodes forgets the frontier](bugs/restart_forgets_frontier.md) | Fixed: nodes store the frontier |
 
 ## What held
 

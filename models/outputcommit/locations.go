@@ -111,12 +111,13 @@ type locationsModel struct {
 
 func (m locationsModel) isQuorum(state *locationsState, own *process, answered uint8) bool {
 	active := listActiveSets(own.records)
-	if m.trustsConfig {
+	switch {
+	case m.trustsConfig:
 		return 2*bits.OnesCount8(answered) > bits.OnesCount8(own.configured)
-	} else if active == 0 {
+	case active == 0:
 		first := bits.TrailingZeros8(own.configured)
 		return answered>>first&1 != 0 && state.locations[first].objects&objectIdentity != 0
-	} else if m.withoutJointQuorum {
+	case m.withoutJointQuorum:
 		active &= -active
 	}
 	if m.reusesID && answered&0b1000 != 0 {

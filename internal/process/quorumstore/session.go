@@ -158,7 +158,7 @@ func (s *session) verifyResults(ctx context.Context, useErr error) (isOutdated b
 	isSole := len(table.locations) == 1 && len(s.view.sets) == 0
 	// An object that was found is authenticated, and a sole location has given the reason of its failure.
 	if table.isUnchecked || len(s.quorums) == 0 && (useErr == nil || isSole) || s.hasFailed && isSole && useErr != nil {
-		return false, nil
+		return false, nil //nolint:nilerr // The caller returns useErr.
 	}
 	latest, succeeded, err := s.listRecords(ctx, table.planStages(table.getAllMask()))
 	if err != nil {

@@ -18,6 +18,7 @@ import (
 	"github.com/nivara-health/quorate/internal/library/placement"
 	"github.com/nivara-health/quorate/internal/protocol/node"
 	"github.com/nivara-health/quorate/internal/protocol/partition/checkpoint"
+	"github.com/nivara-health/quorate/internal/protocol/restartmarker"
 	"github.com/nivara-health/quorate/internal/protocol/storage"
 	"github.com/nivara-health/quorate/internal/protocol/storage/simdisk"
 )
@@ -40,6 +41,7 @@ func (emptyModule) Invoke(*execution.Invocation, execution.Host) (execution.Outc
 }
 
 type machine struct {
+	markerRegion []byte
 	*node.Node
 	cluster *testCluster
 	id      group.NodeID
@@ -56,9 +58,11 @@ type machine struct {
 // testCluster has five nodes. Nodes 1 to 3 host partition 0, nodes 2 to 4 host
 // partition 1, and nodes 1, 2 and 5 host the control group.
 type testCluster struct {
-	t         *testing.T
-	scheduler *simloop.Scheduler
-	config    *config.Cluster
+	// hasRestartMarkers lets all processes restart without a cold start.
+	hasRestartMarkers bool
+	t                 *testing.T
+	scheduler         *simloop.Scheduler
+	config            *config.Cluster
 	// machines is indexed by node ID.
 	machines []*machine
 	// newArchive, if set, returns the archive of each process that starts.
@@ -109,7 +113,14 @@ func (c *testCluster) startMachines() *testCluster {
 func (m *machine) startProcess() {
 	c := m.cluster
 	m.process = c.scheduler.NewProcess()
-	store, err := storage.Open(storage.Options{Disk: m.disk, Runtime: m.process, Limits: storage.GetSmallLimits()})
+	options := storage.Options{Disk: m.disk, Runtime: m.process, Limits: storage.GetSmallLimits()}
+	if c.hasRestartMarkers {
+		if m.markerRegion == nil {
+			m.markerRegion = make([]byte, restartmarker.GetSize(c.config.Placement.PartitionCount))
+		}
+		options.RestartMarker = restartmarker.Open(m.markerRegion, m.id.String())
+	}
+	store, err := storage.Open(options)
 	require.NoError(c.t, err)
 	m.store, m.isConnected = store, m.isCreated
 	var getArchiveLeaseExpiry func() time.Duration

@@ -24,7 +24,8 @@ import (
 // archivedCluster has an archive that accepts segments, and stores nothing.
 type archivedCluster struct {
 	*testCluster
-	isFailing func(group.NodeID) bool
+	isFailing    func(group.NodeID) bool
+	keepsMarkers bool
 }
 
 type archiveClient struct {
@@ -46,7 +47,7 @@ func (archiveClient) ListTails(context.Context, ledger.End, *config.Cluster) ([]
 
 func (c *archivedCluster) startWithArchive(t *testing.T, cluster *config.Cluster) {
 	cluster.ProtocolVersion = version.Fourth
-	c.testCluster = &testCluster{t: t, scheduler: simloop.NewScheduler(1), config: cluster}
+	c.testCluster = &testCluster{t: t, scheduler: simloop.NewScheduler(1), config: cluster, hasRestartMarkers: c.keepsMarkers}
 	c.newArchive = func(m *machine) *checkpoint.Archive {
 		return &checkpoint.Archive{
 			Client: archiveClient{cluster: c, nodeID: m.id}, LocalLeafCount: 1000, MaxBacklogBytes: 1 << 30,
@@ -143,4 +144,30 @@ func TestLeaderHandsOverOnlyIfAnotherReplicaReachesTheArchive(t *testing.T) {
 
 	c.isFailing = nil
 	c.waitUntil(func() bool { return c.machines[3].GetLeader(0) == 1 })
+}
+
+func TestRestartOfAllNodesKeepsThePositionOfAPartitionWithoutReplicas(t *testing.T) {
+	for _, isGraceful := range []bool{true, false} {
+		c, cluster := &archivedCluster{keepsMarkers: true}, newClusterConfig()
+		cluster.PartitionReplicas[1] = []group.NodeID{4}
+		c.startWithArchive(t, cluster)
+		c.deployModule()
+		c.scheduler.RunFor(3 * time.Second)
+		for _, m := range c.machines[1:] {
+			if isGraceful {
+				m.HandOver(func() {})
+			}
+		}
+		c.scheduler.RunFor(map[bool]time.Duration{true: 100 * time.Millisecond, false: 20 * time.Second}[isGraceful])
+		for _, m := range c.machines[1:] {
+			m.killProcess()
+		}
+		for _, id := range []int{1, 2, 3, 5} {
+			c.machines[id].startProcess()
+		}
+		c.scheduler.RunFor(10 * time.Second)
+		c.machines[1].requireSuccess(c.newCommand())
+		c.scheduler.RunFor(10 * time.Second)
+		require.Zero(t, c.countLaggingLeaders(), "graceful: %t", isGraceful)
+	}
 }

@@ -33,7 +33,7 @@ func (n *Node) AnnounceRestart(done func(stayingNodes []group.NodeID)) {
 // WithdrawRestart is that of gossip.Gossiper.
 func (n *Node) WithdrawRestart() { n.gossiper.WithdrawRestart() }
 
-func (n *Node) createGossiper() {
+func (n *Node) createGossiper(storedFrontier []byte) {
 	n.guard = clockguard.New(clockguard.Config{
 		GetUnixNanos: n.config.Runtime.GetUnixNanos, GetUptime: n.config.GetUptime,
 		// The config of a founder omits the added nodes, so only the cached topology shows that it has no peer.
@@ -50,6 +50,9 @@ func (n *Node) createGossiper() {
 		},
 	}
 	n.gossipLoop, n.frontier = gossipLoop, checkpoint.NewFrontier(len(n.directory.GetPartitions()))
+	n.frontierSaver = checkpoint.NewFrontierSaver(n.frontier, storedFrontier, func(encoded []byte) {
+		cacheLoop.Post(func() { n.config.Store.SetNodeValue(frontierValueName, encoded, nil) })
+	})
 	n.gossiper = gossip.New(gossip.Config{
 		NodeID: n.config.ID, Loop: gossipLoop, Network: n.config.Network, Directory: n.directory, Guard: n.guard, Catalogs: n.catalogs,
 		Frontier: n.frontier, OwnRetention: time.Duration(n.config.Cluster.DedupRetention), GetUptime: n.config.GetUptime,
@@ -65,6 +68,7 @@ func (n *Node) createGossiper() {
 			n.reporter.ReportPlacement(n.gossiper.GetBeat())
 			n.addresses.searchConfiguredPeers()
 			n.upgradeStorageFormat()
+			n.frontierSaver.SaveIfSettled(gossipLoop.GetElapsed())
 			n.router.SetInMinority(n.gossiper.IsInMinority())
 		},
 	})

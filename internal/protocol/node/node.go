@@ -40,6 +40,9 @@ import (
 // catalogValueName names the cached catalog in the store, and the version of its format.
 const catalogValueName = "catalog/1"
 
+// frontierValueName does so for the archive frontier.
+const frontierValueName = "frontier/1"
+
 // Config holds a node's identity and dependencies. Its functions must be safe
 // for concurrent use, and only VerifyArtifact may block.
 type Config struct {
@@ -104,25 +107,26 @@ type Config struct {
 // Node implements network.Receiver and server.Backend. It is safe for
 // concurrent use, and runs until its Runtime stops.
 type Node struct {
-	ticker      *tick.Ticker
-	ranking     tick.Ranking
-	config      Config
-	directory   directory.Directory
-	router      *router.Router
-	gossiper    *gossip.Gossiper
-	catalogs    *catalogcache.Cache
-	reporter    *report.Reporter
-	addresses   *addressBook
-	eligibility leaderEligibility
-	frontier    *checkpoint.Frontier
-	gossipLoop  loop.Loop
-	guard       *clockguard.Guard
-	dispatcher  *executor.Dispatcher
-	matcher     *matching.Matcher
-	exports     *export.Service
-	digestLoop  loop.Loop
-	exportLoop  loop.Loop
-	uploadLimit snapshot.UploadLimit
+	ticker        *tick.Ticker
+	ranking       tick.Ranking
+	config        Config
+	directory     directory.Directory
+	router        *router.Router
+	gossiper      *gossip.Gossiper
+	catalogs      *catalogcache.Cache
+	reporter      *report.Reporter
+	addresses     *addressBook
+	eligibility   leaderEligibility
+	frontier      *checkpoint.Frontier
+	frontierSaver *checkpoint.FrontierSaver
+	gossipLoop    loop.Loop
+	guard         *clockguard.Guard
+	dispatcher    *executor.Dispatcher
+	matcher       *matching.Matcher
+	exports       *export.Service
+	digestLoop    loop.Loop
+	exportLoop    loop.Loop
+	uploadLimit   snapshot.UploadLimit
 	// throttle is nil without Config.ReadIdleShare.
 	throttle *replica.Throttle
 	// topology is the catalog's, or else that of the config.
@@ -142,6 +146,10 @@ func New(configuration Config) (*Node, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read the cached catalog: %w", err)
 	}
+	storedFrontier, err := configuration.Store.GetNodeValue(frontierValueName)
+	if err != nil {
+		return nil, fmt.Errorf("read the stored frontier: %w", err)
+	}
 	n := &Node{config: configuration, directory: directory.New(configuration.Cluster.Placement.PartitionCount)}
 	n.ticker = tick.New(n.config.Runtime.NewSharedLoop("tick"), n.config.Network)
 	if n.config.ReadIdleShare != nil {
@@ -149,7 +157,7 @@ func New(configuration Config) (*Node, error) {
 	}
 	n.router = router.New(n.config.ID, n.config.Runtime.NewLoop("router"), n.config.Network, n.directory)
 	n.exports, n.digestLoop = n.createExportService(), n.config.Runtime.NewLoop("digest")
-	n.createGossiper()
+	n.createGossiper(storedFrontier)
 	n.matcher = n.createMatcher()
 	n.adoptTopology(topology.ConvertConfig(configuration.Cluster))
 	n.catalogs.Adopt(cachedCatalog)
@@ -250,6 +258,7 @@ func (n *Node) DrainGatewayCalls(done func()) { n.dispatcher.DrainCalls(done) }
 // requests. It calls done, on any loop, once each group has another leader or can have none.
 func (n *Node) HandOver(done func()) {
 	n.isStopping.Store(true)
+	n.gossipLoop.Post(n.frontierSaver.SaveIfChanged)
 	var remainingCount atomic.Int32
 	countDown := func() {
 		if remainingCount.Add(-1) == 0 {

@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
-	"github.com/nivara-health/quorate/internal/library/version"
-	"github.com/nivara-health/quorate/internal/protocol/partition/checkpoint"
 	"github.com/nivara-health/quorate/internal/verify/knownbug"
 )
 
@@ -35,24 +33,6 @@ func TestLimitUnreachablePartitionKeepsAColdStartedOneDown(t *testing.T) {
 	knownbug.ExpectLimit(t, "K21", func() error {
 		if response := c.call(c.newCommand("add:a/1:a", "a/1")); response.Code != wire.Code_CODE_OK {
 			return fmt.Errorf("a command on partition 0 got %s: %s", response.Code, response.Message)
-		}
-		return nil
-	})
-}
-
-func TestKnownBugRestartForgetsTheFrontier(t *testing.T) {
-	c := newGatedCluster(t, version.Fourth)
-	c.groups[1].loseMajority(&testReplica{}, nil)
-	c.commitCommand("emit:a/1:before", "a/1")
-	c.requireCallCount(1)
-	*c.frontier = *checkpoint.NewFrontier(len(c.groups))
-	c.groups[2].elect(2, true)
-	c.commitCommand("emit:a/1:after", "a/1")
-	c.RunFor(time.Minute)
-	knownbug.ExpectFailure(t, "restart_forgets_frontier", func() error {
-		if pendingCount := c.groups[0].getLeader().machine.GetStatus().Outboxes[0].PendingCount; pendingCount > 0 {
-			c.requireAwaited(1)
-			return fmt.Errorf("%d intents wait for an archived partition", pendingCount)
 		}
 		return nil
 	})

@@ -9,8 +9,8 @@ import (
 )
 
 // Frontier is a node's knowledge of how far the archive holds each partition. Its positions only advance,
-// and nodes exchange them by gossip. It is not stored: after a restart, each replica publishes what its log
-// has marked as archived. A Frontier is safe for concurrent use.
+// and nodes exchange them by gossip. After a restart, it has what FrontierSaver has stored, and each replica
+// publishes what its log has marked as archived. A Frontier is safe for concurrent use.
 type Frontier struct {
 	mutex sync.RWMutex
 	// positions and isChanged are indexed by partition. Indexes are unpacked, and epoch 0 is an unknown position.
