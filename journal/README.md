@@ -164,6 +164,7 @@ the [manual](../README.md#documentation) describes the present. "Reverted" marks
 ## Structure of the code and the manual
 
 - [core-components](core-components.md): Components of the state machine
+- [component-packages](component-packages.md): Components as packages, and named protocol rules
 - [replica-structure](replica-structure.md): Components of a replica (partly reverted)
 - [method-limit](method-limit.md): Keeping types below 70 methods (reverted)
 - [tuning-constants](tuning-constants.md): Counting tuning constants (reverted)

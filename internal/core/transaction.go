@@ -6,7 +6,7 @@ package core
 // it never holds a lock. It then sends the outcome to all the others.
 //
 // A partition that meets a lock ends the attempt instead of passing it on, unless the attempt
-// may wait (waiters.go). Exactly one partition thus ends each attempt, and
+// may wait (holds.WaiterTable). Exactly one partition thus ends each attempt, and
 // channels deliver its outcome exactly once.
 
 import (

@@ -98,8 +98,6 @@ type Application interface {
 // Speculator is an Application that executes entries when they are appended, so that
 // one round both commits an entry and compares its results. Its store is a storage.Overlay.
 type Speculator interface {
-	// MayExecuteOnAppend reports whether all replicas implement it. It is safe for concurrent use.
-	MayExecuteOnAppend() bool
 	// Execute is Apply for an entry that may not commit, and returns the output digest after it.
 	// CommitExecuted or RollBack follows, and Apply is not called while an entry waits for those.
 	Execute(entry Entry) (digest uint64, err error)

@@ -38,6 +38,7 @@ func FindCommandHome(entryData []byte, leaf *audit.Leaf) (string, error) {
 	return "", nil
 }
 
+// IsCommandOfLeaf reports whether leaf has the ID and the request of command.
 func IsCommandOfLeaf(command *wire.Command, leaf *audit.Leaf) bool {
 	return bytes.Equal(command.GetId(), leaf.CommandID[:]) &&
 		isRequestOfLeaf(command.Id, new(audit.Digester).HashCommand(command.Module, command.Handler, command.Payload), leaf)

@@ -16,6 +16,7 @@ import (
 	"github.com/nivara-health/quorate/internal/library/version"
 )
 
+// MarkIntents applies a step that marks the keys and subjects that lost history has paid or resolved.
 func (g Gateway) MarkIntents(step *wire.IntentMarkList) state.Result {
 	t := g.table
 	if !version.IntentMarks.AppliesAt(t.metadata.Version) {

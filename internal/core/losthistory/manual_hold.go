@@ -49,6 +49,7 @@ func (t *Table) getManualHoldStage(hold *wire.ManualHold) wire.ManualHoldStage {
 	return hold.GetStageAt(t.lineage.GetEpoch(), t.metadata.PeerFenceUnixNanos)
 }
 
+// ChangeManualHold applies a step that begins a manual hold or changes its stage.
 func (g Gateway) ChangeManualHold(step *wire.ManualHoldChange) state.Result {
 	t, next := g.table, step.GetHold()
 	if !t.HasManualHolds() {

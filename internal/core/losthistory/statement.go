@@ -18,6 +18,7 @@ const (
 	maxReservationDoublingCount = 9
 )
 
+// ReserveStatement applies a step that keeps other statements from replacing the one with digest for a while.
 func (g Gateway) ReserveStatement(digest []byte) state.Result {
 	t := g.table
 	if !t.HasManualHolds() {
@@ -42,6 +43,7 @@ func (g Gateway) ReserveStatement(digest []byte) state.Result {
 	return refusal
 }
 
+// RequireStatement applies a step after which only a pass over the statement with digest ends the comparison.
 func (g Gateway) RequireStatement(digest []byte) state.Result {
 	if !version.IntentMarks.AppliesAt(g.table.metadata.Version) {
 		return state.NewRefusal(wire.Code_CODE_INVALID_REQUEST, "the operation has no matching step")

@@ -34,6 +34,7 @@ func NewTable(base state.Base, outboxes *outbox.Table, history *lineage.Lineage,
 // SelectGateway returns the receiver of the matching steps for gateway.
 func (t *Table) SelectGateway(gateway string) Gateway { return Gateway{t, gateway} }
 
+// MakePaymentKey returns the store key under prefix of a gateway's idempotency key.
 func MakePaymentKey(prefix byte, gateway, key string) []byte {
 	return slices.Concat([]byte{prefix}, []byte(gateway), []byte{0}, []byte(key))
 }
@@ -171,6 +172,7 @@ func (g Gateway) replacePayment(previous, next *wire.LostPayment) {
 	g.table.store.WriteRecord(MakePaymentKey(state.LostPaymentPrefix, g.Gateway, next.Key), next)
 }
 
+// RecordPayments stores each payment unless its record has been closed.
 func (g Gateway) RecordPayments(payments []*wire.LostPayment) {
 	for _, payment := range payments {
 		previous := g.readPayment(payment.Key)
@@ -203,6 +205,7 @@ func (g Gateway) ReopenPayments(payments []*wire.LostPayment) state.Result {
 	return state.Result{}
 }
 
+// AcknowledgePayments closes the records of step, all of them or none.
 func (g Gateway) AcknowledgePayments(step *wire.LostPaymentAcknowledgement) state.Result {
 	for _, key := range step.Keys {
 		switch payment := g.readPayment(key); {
@@ -231,6 +234,7 @@ func (g Gateway) AcknowledgePayments(step *wire.LostPaymentAcknowledgement) stat
 	return state.Result{}
 }
 
+// ReleaseHold ends the hold of the epoch that step names, if that is the current one.
 func (g Gateway) ReleaseHold(step *wire.HoldRelease) state.Result {
 	if step.Epoch != g.table.lineage.GetEpoch() {
 		return state.NewRefusal(wire.Code_CODE_UNAVAILABLE, "the hold of epoch %d has ended", step.Epoch)

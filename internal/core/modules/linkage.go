@@ -16,6 +16,7 @@ import (
 	"github.com/nivara-health/quorate/internal/library/version"
 )
 
+// CodeHashBytes is the size of each element of a concatenation of code hashes.
 const CodeHashBytes = len(execution.CodeHash{})
 
 // Linkage is a module version with one version of each module that it can reach by calls. It is immutable.

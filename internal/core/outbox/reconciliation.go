@@ -2,7 +2,7 @@ package outbox
 
 // An outbox is under reconciliation from a cold start until an operator ends it. From protocol 3 the end applies only
 // to later work. Intents that were emitted before it stay under reconciliation, and so do those that follow
-// from work that was due or ran during the reconciliation (cause_period.go).
+// from work that was due or ran during the reconciliation (state.LeafCause).
 
 import (
 	"slices"
@@ -15,6 +15,7 @@ import (
 // MaxEndedReconciliationCount bounds OutboxState.EndedReconciliations. Beyond it, the two oldest are merged.
 const MaxEndedReconciliationCount = 4
 
+// EndReconciliation ends the look-up of new intents, except for those whose causes fall in the reconciliation.
 func (o *Table) EndReconciliation(gateway string) {
 	outbox := o.ChangeOutbox(gateway)
 	since := outbox.ReconcileSinceUnixNanos

@@ -38,6 +38,7 @@ func NewTable(base state.Base, versions *modules.Table) Table {
 // MarkChanged makes the current entry store and report the outboxes.
 func (o *Table) MarkChanged() { o.isChanged = true }
 
+// LoadOutboxes reads the outbox of each gateway.
 func (o *Table) LoadOutboxes() {
 	o.States = state.ReadAll[wire.OutboxState](o.Store, state.OutboxPrefix)
 }
@@ -75,6 +76,7 @@ func (o *Table) ChangeOutbox(gateway string) *wire.OutboxState {
 // HasKeyScopes reports whether the partition's protocol version has key scopes, response bodies and resending.
 func (o *Table) HasKeyScopes() bool { return version.KeyScopes.AppliesAt(o.metadata.Version) }
 
+// ApplyScopeChange records the key scope and the settings with which leaders call a gateway.
 func (o *Table) ApplyScopeChange(change *wire.ScopeChange) {
 	outbox := o.ChangeOutbox(change.Gateway)
 	if outbox.KeyScope > wire.ScopeUnused && outbox.KeyScope != change.KeyScope {
@@ -89,6 +91,7 @@ func (o *Table) ApplyScopeChange(change *wire.ScopeChange) {
 	}
 }
 
+// SetPaused applies a pause or a resume.
 func (o *Table) SetPaused(gateway string, isPaused bool) {
 	outbox := o.ChangeOutbox(gateway)
 	if outbox.Paused = isPaused; !isPaused {
@@ -107,6 +110,7 @@ func (o *Table) RestorePause(gateway string, pauseUnixNanos int64) {
 	}
 }
 
+// ApplyReservation raises the gateway's reserved sequence.
 func (o *Table) ApplyReservation(gateway string, sequence uint64) {
 	outbox := o.ChangeOutbox(gateway)
 	outbox.ReservedSequence = max(outbox.ReservedSequence, sequence)
@@ -125,6 +129,7 @@ func (o *Table) BeginReconciliation() {
 	}
 }
 
+// AddIntent gives intent the next sequence of its gateway, and stores it.
 func (o *Table) AddIntent(intent *wire.Intent, codeHash []byte, leafIndex uint64) {
 	outbox := o.ChangeOutbox(intent.Gateway)
 	outbox.LastSequence++
@@ -136,6 +141,7 @@ func (o *Table) AddIntent(intent *wire.Intent, codeHash []byte, leafIndex uint64
 	o.InsertIntent(intent)
 }
 
+// GetIntentKey returns the store key of intent in its current state.
 func GetIntentKey(intent *wire.Intent) []byte { return appendKeyOfIntent(nil, intent) }
 
 func appendKeyOfIntent(buffer []byte, intent *wire.Intent) []byte {
@@ -160,6 +166,7 @@ func (o *Table) getStateCount(intent *wire.Intent) *uint64 {
 	}
 }
 
+// InsertIntent stores and counts intent in its current state.
 func (o *Table) InsertIntent(intent *wire.Intent) {
 	o.buffers.KeyBuffer = appendKeyOfIntent(o.buffers.KeyBuffer[:0], intent)
 	o.Store.WriteRecord(o.buffers.KeyBuffer, intent)
@@ -169,6 +176,7 @@ func (o *Table) InsertIntent(intent *wire.Intent) {
 	}
 }
 
+// RemoveIntent reverses InsertIntent. It precedes a change of the state.
 func (o *Table) RemoveIntent(intent *wire.Intent) {
 	o.buffers.KeyBuffer = appendKeyOfIntent(o.buffers.KeyBuffer[:0], intent)
 	o.Store.Delete(o.buffers.KeyBuffer)
@@ -198,6 +206,7 @@ func (o *Table) FindIntent(gateway string, sequence uint64, key string) *wire.In
 // ListOutboxes returns the outboxes, for reading, sorted by gateway.
 func (o *Table) ListOutboxes() []*wire.OutboxState { return o.States }
 
+// HasPendingCallbacks reports whether the callback of any intent waits for a lock or a budget.
 func (o *Table) HasPendingCallbacks() bool {
 	return slices.ContainsFunc(o.States, func(outbox *wire.OutboxState) bool { return outbox.CallbackPendingCount > 0 })
 }

@@ -90,8 +90,8 @@ func countReferenceBytes(key, stored []byte) int64 {
 	return int64(len(key) + len(stored) - 1 + limits.ReferenceRowOverheadBytes)
 }
 
-// referenceChanges are the differences between a run's writes and the master rows.
-type referenceChanges struct {
+// Changes are the differences between a run's writes and the master rows.
+type Changes struct {
 	// Rows have the keys of the copies.
 	Rows []*corepb.Row
 	// bytesByTable holds the new sizes of the changed tables.
@@ -99,8 +99,8 @@ type referenceChanges struct {
 }
 
 // FindChanges returns a ruleError if writes take a table above its limit.
-func (p *Publisher) FindChanges(writes []*corepb.Row) (referenceChanges, error) {
-	changes := referenceChanges{bytesByTable: map[string]int64{}}
+func (p *Publisher) FindChanges(writes []*corepb.Row) (Changes, error) {
+	changes := Changes{bytesByTable: map[string]int64{}}
 	for _, write := range writes {
 		table, key, isMasterRow := bytes.Cut(write.Key[1:], []byte(masterKeyInfix))
 		stored := p.store.Get(write.Key)
@@ -115,7 +115,7 @@ func (p *Publisher) FindChanges(writes []*corepb.Row) (referenceChanges, error) 
 			changes.bytesByTable[table] += byteCount
 		}
 		if byteCount := changes.bytesByTable[table]; byteCount > limits.MaxReferenceTableBytes {
-			return referenceChanges{}, runner.NewRuleError(
+			return Changes{}, runner.NewRuleError(
 				"reference table %s would have %d bytes, limit is %d", table, byteCount, limits.MaxReferenceTableBytes)
 		}
 	}
@@ -123,7 +123,7 @@ func (p *Publisher) FindChanges(writes []*corepb.Row) (referenceChanges, error) 
 }
 
 // BeginPublication runs on the owner, with a decided outcome that names its attempt and the next version.
-func (p *Publisher) BeginPublication(decision *auditlog.LeafInput, changes referenceChanges) {
+func (p *Publisher) BeginPublication(decision *auditlog.LeafInput, changes Changes) {
 	outcome := decision.Outcome
 	p.NeedsDecidingEntry = decision.Kind == audit.KindCommand
 	p.store.WriteRecord([]byte{state.PublicationPrefix, decidedOutcomeSuffix}, outcome)
@@ -153,6 +153,7 @@ func (p *Publisher) getOwner() group.ID {
 	return p.locator.GetPartition(state.ReferenceOwnerEntity)
 }
 
+// GetPeerCount counts the other partitions.
 func (p *Publisher) GetPeerCount() uint32 {
 	return uint32(p.locator.Placement.PartitionCount - 1)
 }
@@ -230,6 +231,7 @@ func (p *Publisher) AdoptVersion(message *corepb.ChannelMessage) {
 	}
 }
 
+// ApplyUpdate stages the update to the next version, and tells the owner. It ignores any other.
 func (p *Publisher) ApplyUpdate(update *corepb.ReferenceUpdate) {
 	if update.Version == p.metadata.References.GetVersion()+1 {
 		p.stageUpdate(update)

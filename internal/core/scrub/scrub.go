@@ -10,6 +10,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/kv"
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/core/state"
+	"github.com/nivara-health/quorate/internal/library/probe"
 	"github.com/nivara-health/quorate/internal/library/version"
 )
 
@@ -30,6 +31,8 @@ var ScrubBounds = [...][2]byte{
 	{kv.LedgerPrefix + 1, state.DedupPrefix}, {state.DedupPrefix, state.DedupPrefix + 1},
 	{state.DedupPrefix + 1, state.RowPrefix}, {state.RowPrefix + 1, 0xFF},
 }
+
+var stepAddChecksum = probe.NewStep("core.add_checksum")
 
 // Scrubber mixes stored values into the output digest. Its cursors are in the store.
 type Scrubber struct {
@@ -93,7 +96,7 @@ func (s *Scrubber) hashRange(digest *xxhash.Digest, start, end []byte, maxKeys, 
 func (s *Scrubber) AddChecksumsAfter(read func()) {
 	for _, key := range s.store.Checksums.ListUncheckedKeys(read) {
 		if value := s.store.Get(key); value != nil {
-			state.StepAddChecksum.Record()
+			stepAddChecksum.Record()
 			s.mixIntoDigest(value)
 			s.store.Set(key, value)
 		}

@@ -32,6 +32,7 @@ func (q *Queue) MeasureBacklog(senderModule string) uint64 {
 	return 0
 }
 
+// QueueForwardedSend queues a send from peer, which from then on gets reports of a full share.
 func (q *Queue) QueueForwardedSend(send *corepb.Send, peer uint32) {
 	q.QueueSend(send)
 	reported := &q.metadata.ReportedBacklogs
@@ -41,6 +42,7 @@ func (q *Queue) QueueForwardedSend(send *corepb.Send, peer uint32) {
 	}
 }
 
+// RecordPeerBacklog replaces a peer's last report of a module's share.
 func (q *Queue) RecordPeerBacklog(backlog *corepb.SendBacklog) {
 	q.metadata.PeerBacklogs = slices.DeleteFunc(q.metadata.PeerBacklogs, matchBacklog(backlog.Peer, backlog.SenderModule))
 	if backlog.ByteCount > 0 {

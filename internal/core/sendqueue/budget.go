@@ -24,10 +24,12 @@ type BudgetKey struct {
 	IsRetry bool
 }
 
+// GetBudgetKey returns the budget to which a run of send by module is charged.
 func GetBudgetKey(module string, send *corepb.Send) BudgetKey {
 	return BudgetKey{Module: module, IsRetry: send.GetFailure() != nil}
 }
 
+// FindThrottle returns nil if key has none.
 func FindThrottle(queue *wire.SendQueueState, key BudgetKey) *wire.ModuleThrottle {
 	for _, throttle := range queue.GetThrottles() {
 		if throttle.Module == key.Module && throttle.IsRetry == key.IsRetry {
@@ -61,6 +63,7 @@ type sendBudget struct {
 	consumedFuel map[BudgetKey]uint64
 }
 
+// IsThrottled reports whether the runs of key must wait at the current log time.
 func IsThrottled(metadata *corepb.Metadata, key BudgetKey) bool {
 	return FindThrottle(metadata.Sends, key).GetEndUnixNanos() > metadata.LogUnixNanos
 }

@@ -26,6 +26,7 @@ const (
 	MaxListedSends     = 1000
 	maxListedSendBytes = 4 << 20
 
+	// FailureBlocked is the failure code of a send that no version can take.
 	FailureBlocked   = "blocked"
 	failureQueueFull = "send_queue_full"
 )

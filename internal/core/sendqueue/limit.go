@@ -45,6 +45,7 @@ func (q *Queue) countQueuedBytes(senderModule string) uint64 {
 	return queuedBytes
 }
 
+// IsSendQueueFull reports whether command may not add to the queued and forwarded sends of senderModule.
 func (q *Queue) IsSendQueueFull(command *wire.Command, senderModule string) bool {
 	queuedBytes := q.countQueuedBytes(senderModule)
 	for _, forwarded := range q.metadata.ForwardedSends {

@@ -25,10 +25,13 @@ import (
 )
 
 const (
-	// Each entry ends by taking the due sends from each subqueue, up to these bounds.
+	// MaxSendsPerEntry and maxSendBytesPerEntry bound the due sends that the end of an entry takes from each subqueue.
 	MaxSendsPerEntry     = 128
 	maxSendBytesPerEntry = 1 << 20
-	// A postponed send waits for an eighth to a quarter of its age, within these bounds.
+)
+
+// A postponed send waits for an eighth to a quarter of its age, within these bounds.
+const (
 	MinConflictDelayNanos = 2 * state.NanosPerMillisecond
 	MaxConflictDelayNanos = 1000 * state.NanosPerMillisecond
 	minBlockedDelayNanos  = 200 * state.NanosPerMillisecond
@@ -85,6 +88,7 @@ func (q *Queue) GetNextSendTime() (unixNanos int64, isQueued bool) {
 	return unixNanos, queue.GetQueuedCount() > 0
 }
 
+// ChangeSendQueue returns Metadata.sends, which it creates if necessary.
 func ChangeSendQueue(metadata *corepb.Metadata) *wire.SendQueueState {
 	if metadata.Sends == nil {
 		metadata.Sends = &wire.SendQueueState{NextDueUnixNanos: math.MaxInt64}
@@ -103,6 +107,7 @@ func getFailureCounter(queue *wire.SendQueueState, send *corepb.Send) *uint64 {
 	return nil
 }
 
+// QueueSend stores and counts send until its due time.
 func (q *Queue) QueueSend(send *corepb.Send) {
 	queue, byteCount := ChangeSendQueue(q.metadata), send.SizeVT()
 	queue.QueuedCount++
@@ -119,7 +124,7 @@ func (q *Queue) QueueSend(send *corepb.Send) {
 }
 
 // DequeueSend reverses QueueSend for the send under key.
-func (q *Queue) DequeueSend(key []byte, send queuedSend) {
+func (q *Queue) DequeueSend(key []byte, send QueuedSend) {
 	queue := q.metadata.Sends
 	q.store.Delete(key)
 	queue.QueuedCount--
@@ -133,7 +138,7 @@ func (q *Queue) DequeueSend(key []byte, send queuedSend) {
 }
 
 // TakeDueSharedSends takes from the queue of protocol 1, which only drains after an upgrade.
-func (q *Queue) TakeDueSharedSends() (due []queuedSend) {
+func (q *Queue) TakeDueSharedSends() (due []QueuedSend) {
 	queue, byteCount := q.metadata.Sends, 0
 	// Starting at the first live key skips the deleted ones.
 	start := makeSendKey(queue.NextDueUnixNanos, nil)
@@ -146,7 +151,7 @@ func (q *Queue) TakeDueSharedSends() (due []queuedSend) {
 		}
 		send := &corepb.Send{}
 		q.store.DecodeRecord(key, value, send)
-		due, byteCount = append(due, queuedSend{Send: send, byteCount: len(value)}), byteCount+len(value)
+		due, byteCount = append(due, QueuedSend{Send: send, byteCount: len(value)}), byteCount+len(value)
 		return true
 	})
 	for _, send := range due {
@@ -230,6 +235,7 @@ func (q *Queue) SettleSend(send *corepb.Send, result state.Result) {
 	}
 }
 
+// PostponeSend queues send again, after a random delay that grows with its age.
 func (q *Queue) PostponeSend(send *corepb.Send, minDelayNanos, maxDelayNanos int64) {
 	stepPostponeSend.Record()
 	now, seed := q.metadata.LogUnixNanos, q.entry.DeriveSeed()

@@ -21,8 +21,8 @@ const subqueueSuffixBytes = 16 + state.CommandIDBytes
 // Subqueue locates the sends that its summary counts. Invariant: QueuedCount is the number of its keys.
 type Subqueue struct{ *wire.Subqueue }
 
-// queuedSend is a stored send. byteCount is the size of its value.
-type queuedSend struct {
+// QueuedSend is a stored send. byteCount is the size of its value.
+type QueuedSend struct {
 	*corepb.Send
 	Generation uint64
 	byteCount  int
@@ -75,6 +75,7 @@ func (s Subqueue) makeKey(generation uint64, dueUnixNanos int64, id []byte) []by
 	return append(binary.BigEndian.AppendUint64(key, uint64(dueUnixNanos)), id...)
 }
 
+// GetBudgetKey returns the budget of every send in s.
 func (s Subqueue) GetBudgetKey() BudgetKey {
 	return BudgetKey{Module: s.ReceiverModule, IsRetry: s.IsRetry}
 }
@@ -103,7 +104,7 @@ func (s Subqueue) addSend(send *corepb.Send, byteCount int) []byte {
 }
 
 // RemoveSend reverses addSend, and returns the key that the caller deletes.
-func (s Subqueue) RemoveSend(send queuedSend) []byte {
+func (s Subqueue) RemoveSend(send QueuedSend) []byte {
 	s.QueuedCount--
 	s.QueuedBytes -= uint64(send.byteCount)
 	return s.makeKey(send.Generation, send.DueUnixNanos, send.Command.GetId())
@@ -111,7 +112,7 @@ func (s Subqueue) RemoveSend(send queuedSend) []byte {
 
 // ReadDueSends returns one entry's share of the due sends, and moves the first key past them.
 // The caller removes them in order, and calls LowerFirstKey with the first that it leaves.
-func (q *Queue) ReadDueSends(s Subqueue) (due []queuedSend) {
+func (q *Queue) ReadDueSends(s Subqueue) (due []QueuedSend) {
 	// Starting at the first live key skips the deleted ones.
 	start, byteCount := s.makeKey(s.FirstGeneration, s.FirstDueUnixNanos, nil), 0
 	end := kv.GetPrefixEnd(start[:len(start)+state.CommandIDBytes-subqueueSuffixBytes])
@@ -126,7 +127,7 @@ func (q *Queue) ReadDueSends(s Subqueue) (due []queuedSend) {
 		}
 		send := &corepb.Send{}
 		q.store.DecodeRecord(key, value, send)
-		due, byteCount = append(due, queuedSend{send, generation, len(value)}), byteCount+len(value)
+		due, byteCount = append(due, QueuedSend{send, generation, len(value)}), byteCount+len(value)
 		return true
 	})
 	return due

@@ -17,7 +17,8 @@ import (
 const (
 	// ChecksumMarker begins a value with a checksum. It is an invalid Protocol Buffers
 	// tag, with any one bit flipped too, so it begins no value of protocol 1.
-	ChecksumMarker      = 0x06
+	ChecksumMarker = 0x06
+	// ChecksumHeaderBytes is the size of the marker and the checksum.
 	ChecksumHeaderBytes = 1 + crc32.Size
 )
 
@@ -26,7 +27,6 @@ var ErrCorruptValue = errors.New("a stored value fails its checksum")
 
 var (
 	stepCorruptValue = probe.NewStep("core.read_corrupt_value")
-	StepAddChecksum  = probe.NewStep("core.add_checksum")
 
 	castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 )
@@ -53,6 +53,7 @@ func computeChecksum(key, value []byte) uint32 {
 	return crc32.Update(crc32.Checksum(key, castagnoliTable), castagnoliTable, value)
 }
 
+// Set implements kv.Store.
 func (s *ChecksumStore) Set(key, value []byte) {
 	if s.IsEnabled && needsChecksum(key) {
 		value = s.buffers.addChecksum(key, value)
@@ -71,8 +72,10 @@ func (s *Buffers) addChecksum(key, value []byte) []byte {
 	return stored
 }
 
+// Get implements kv.Store.
 func (s *ChecksumStore) Get(key []byte) []byte { return s.VerifyValue(key, s.Store.Get(key)) }
 
+// Scan implements kv.Store.
 func (s *ChecksumStore) Scan(start, end []byte, visit func(key, value []byte) bool) {
 	s.Store.Scan(start, end, func(key, stored []byte) bool { return visit(key, s.VerifyValue(key, stored)) })
 }
@@ -107,6 +110,7 @@ func (s *ChecksumStore) verifyEmptyRecord(key, value []byte) []byte {
 	return nil
 }
 
+// RecordCorruption counts a read of a corrupt value.
 func (s *ChecksumStore) RecordCorruption() {
 	stepCorruptValue.Record()
 	s.CorruptCount++

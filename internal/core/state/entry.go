@@ -17,7 +17,7 @@ type Entry struct {
 	Seed    []byte
 	// SeedNumber is the number of the next seed.
 	SeedNumber uint64
-	Budget     entryBudget
+	Budget     EntryBudget
 	// OverduePeers and AwaitedEntities are those of the Entry.
 	OverduePeers    []uint32
 	AwaitedEntities []string

@@ -34,8 +34,8 @@ type workUsage struct {
 	byteCount int
 }
 
-// entryBudget is renewed for each entry.
-type entryBudget struct {
+// EntryBudget is renewed for each entry.
+type EntryBudget struct {
 	isEnabled, IsArchiveBacklogFull bool
 	// Class is that of the current work.
 	Class  workClass
@@ -47,29 +47,29 @@ type entryBudget struct {
 }
 
 // NewEntryBudget returns the unspent budget of entry.
-func NewEntryBudget(protocolVersion uint32, entry *corepb.Entry) entryBudget {
+func NewEntryBudget(protocolVersion uint32, entry *corepb.Entry) EntryBudget {
 	isEnabled := version.EntryBudgets.AppliesAt(protocolVersion)
-	return entryBudget{isEnabled: isEnabled, IsArchiveBacklogFull: isEnabled && entry.IsArchiveBacklogFull}
+	return EntryBudget{isEnabled: isEnabled, IsArchiveBacklogFull: isEnabled && entry.IsArchiveBacklogFull}
 }
 
 // IsSpent reports whether no further work of class may begin.
-func (b *entryBudget) IsSpent(class workClass) bool {
+func (b *EntryBudget) IsSpent(class workClass) bool {
 	return b.isEnabled && (b.usages[class].fuel >= budgetFuel || b.usages[class].byteCount >= budgetBytes)
 }
 
 // ChargeRun charges a run's fuel and output to class.
-func (b *entryBudget) ChargeRun(class workClass, outcome *corepb.Outcome, consumedFuel uint64) {
+func (b *EntryBudget) ChargeRun(class workClass, outcome *corepb.Outcome, consumedFuel uint64) {
 	b.usages[class].fuel += consumedFuel
 	b.ChargeBytes(class, outcome.SizeVT())
 }
 
 // ChargeBytes charges byteCount to class.
-func (b *entryBudget) ChargeBytes(class workClass, byteCount int) {
+func (b *EntryBudget) ChargeBytes(class workClass, byteCount int) {
 	b.usages[class].byteCount += byteCount
 }
 
 // GetCallbackClass puts a callback that has waited in the send queue with the sends.
-func (b *entryBudget) GetCallbackClass() workClass {
+func (b *EntryBudget) GetCallbackClass() workClass {
 	if b.Class == WorkSends {
 		return WorkSends
 	}

@@ -5,7 +5,7 @@ package state
 // or ran, and the outbox that finally gets an intent compares those with its own ended reconciliations.
 //
 // Old periods are dropped, or a recurring timer would stay under reconciliation for good. The keys that lost
-// history has paid stay under it regardless (intent_marks.go).
+// history has paid stay under it regardless (package losthistory).
 
 import (
 	"github.com/nivara-health/quorate/internal/contract/wire"

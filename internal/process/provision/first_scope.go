@@ -40,7 +40,7 @@ func LoadFirstScopes(configPath string, node *config.Node) error {
 		if isFirstStart, _ := HasBootstrapMarker(configPath, node); isFirstStart || isConfigUnchanged(configPath, node) {
 			gateways = node.Cluster.Gateways
 		}
-		saved, err = WriteFirstScopes(configPath, node, gateways)
+		saved, err = writeFirstScopes(configPath, node, gateways)
 	}
 	if err != nil {
 		return err
@@ -57,7 +57,7 @@ func LoadFirstScopes(configPath string, node *config.Node) error {
 func RecordFirstScopes(configPath string, node *config.Node, isKnown bool) error {
 	saved, err := readFirstScopes(configPath, node)
 	if saved == nil && err == nil && (isKnown || isConfigUnchanged(configPath, node)) {
-		_, err = WriteFirstScopes(configPath, node, node.Cluster.Gateways)
+		_, err = writeFirstScopes(configPath, node, node.Cluster.Gateways)
 	}
 	return err
 }
@@ -81,8 +81,13 @@ func readFirstScopes(configPath string, node *config.Node) (*firstScopes, error)
 	return saved, nil
 }
 
-// WriteFirstScopes records gateways, as the first release used them or as a backup reports them.
-func WriteFirstScopes(configPath string, node *config.Node, gateways []config.Gateway) (_ *firstScopes, err error) {
+// WriteFirstScopes records gateways as a backup reports them.
+func WriteFirstScopes(configPath string, node *config.Node, gateways []config.Gateway) error {
+	_, err := writeFirstScopes(configPath, node, gateways)
+	return err
+}
+
+func writeFirstScopes(configPath string, node *config.Node, gateways []config.Gateway) (_ *firstScopes, err error) {
 	saved := &firstScopes{ClusterID: node.Cluster.ID, Scopes: map[string]uint64{}}
 	for _, gateway := range gateways {
 		if saved.Scopes[gateway.Name], err = getFirstScope(&gateway); err != nil {

@@ -14,6 +14,7 @@ import (
 	"github.com/nivara-health/quorate/internal/protocol/storage/disk"
 )
 
+// IdentityFileName names the file that assigns a data directory to one node of one cluster.
 const IdentityFileName = "IDENTITY"
 
 // encodeIdentity adds a checksum, so that a damaged file is not taken for another node's.

@@ -182,7 +182,7 @@ func installCluster(ctx context.Context, options Options, cut *backup.Cut) (*pro
 	if err != nil {
 		return nil, err
 	}
-	// The first release refuses a config with this field.
+	// Each node keeps these scopes in a file of its own.
 	options.Cluster.Gateways = slices.Clone(options.Cluster.Gateways)
 	for index := range options.Cluster.Gateways {
 		options.Cluster.Gateways[index].FirstProtocolScope = 0
@@ -211,7 +211,7 @@ func installNode(ctx context.Context, configPath string, cut *backup.Cut, option
 	if err != nil {
 		return err
 	}
-	if _, err := provision.WriteFirstScopes(configPath, node, options.Cluster.Original.Gateways); err != nil {
+	if err := provision.WriteFirstScopes(configPath, node, options.Cluster.Original.Gateways); err != nil {
 		return err
 	}
 	err = useOfflineStore(node.DataDirectory, osdisk.Options{}, func(store *storage.Store) error {

@@ -1,7 +1,7 @@
 package matching
 
 // Before a release, the partitions get a permanent mark for each key that lost history has paid or an operator
-// has resolved in it, and for the subject of each lost payment. internal/core/intent_marks.go applies them.
+// has resolved in it, and for the subject of each lost payment. Package losthistory applies them.
 
 import (
 	"maps"

@@ -32,7 +32,7 @@ func (n *Node) createGroup(entry *directory.Entry, isFounder bool) *directory.Ho
 		SnapshotLoop: n.config.Runtime.NewLoop("snapshot-" + name), SnapshotChunkBytes: n.config.SnapshotChunkBytes,
 		Ticker: n.ticker, GetProtocolVersion: n.GetProtocolVersion,
 		DigestLoop: n.digestLoop, UploadLimit: &n.uploadLimit, Throttle: n.throttle, ReadTrustedClock: n.guard.ReadTrustedClock,
-		OnCreated: n.recordCreation, OnFault: n.config.OnFault, MayResume: true,
+		OnCreated: n.recordCreation, OnFault: n.config.OnFault,
 		GetAbsenceCount: n.config.GetAbsenceCount,
 		OnStatus:        func(status group.Status) { n.updateStatus(entry, status) },
 	})}

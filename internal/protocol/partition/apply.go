@@ -122,9 +122,6 @@ func (p *Partition) Apply(entry group.Entry) error {
 	return nil
 }
 
-// MayExecuteOnAppend implements group.Speculator.
-func (*Partition) MayExecuteOnAppend() bool { return true }
-
 // Execute implements group.Speculator.
 func (p *Partition) Execute(entry group.Entry) (digest uint64, err error) {
 	if p.machine == nil {

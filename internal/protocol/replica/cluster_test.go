@@ -122,7 +122,7 @@ func (m *machine) startProcess() {
 	store, err := storage.Open(options)
 	require.NoError(c.t, err)
 	config := Config{
-		NodeID: m.id, Create: !m.isCreated, MayResume: true, Network: m, Logger: logger, SnapshotChunkBytes: 512,
+		NodeID: m.id, Create: !m.isCreated, Network: m, Logger: logger, SnapshotChunkBytes: 512,
 		RaftLoop: process.NewLoop("raft"), ApplyLoop: process.NewLoop("apply"), SnapshotLoop: process.NewLoop("snapshot"), DigestLoop: process.NewLoop("digest"),
 		ReadTrustedClock: func() (int64, bool) { return process.GetUnixNanos(), m.isClockTrusted },
 		OnCreated:        func() { m.isCreated = true },

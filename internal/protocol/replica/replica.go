@@ -42,9 +42,6 @@ type Config struct {
 	// Create makes an empty replica a founding member of a new group. It must be
 	// true only until OnCreated is called for the first time in the node's life.
 	Create bool
-	// MayResume lets the replica continue as the member that the restart marker describes.
-	// Every peer must implement version.Second.
-	MayResume bool
 	// GetAbsenceCount, unless it is nil, counts the times that the memory of this process may have been reverted.
 	GetAbsenceCount func() uint64
 
@@ -186,7 +183,7 @@ func New(config Config) *Replica {
 	r.comparer = snapshot.NewComparer(&r.snapshotConfig)
 	r.applier.initialize(r)
 	r.recovery = recovery.New(recovery.Config{
-		NodeID: config.NodeID, Founders: config.Nodes, Target: config.Target, MayResume: config.MayResume,
+		NodeID: config.NodeID, Founders: config.Nodes, Target: config.Target,
 		Loop: config.RaftLoop, Log: config.Log, Logger: r.logger,
 		ReadTrustedClock: config.ReadTrustedClock,
 	}, recoveryHost{r})

@@ -85,7 +85,7 @@ func (r *Replica) executeAppended(m *member) {
 	isTrailing := firstIndex < m.commitIndex || m.isTrailing
 	if firstIndex > lastIndex || isTrailing || lastIndex-r.dispatched.Index > maxUncommittedEntries ||
 		m.node == nil || m.leaderID == 0 || !m.isCaughtUp || r.dispatched.Term != m.term ||
-		r.speculator == nil || !r.speculator.MayExecuteOnAppend() {
+		r.speculator == nil {
 		return
 	}
 	entries, _ := raftStorage{r.config.Log, r}.Entries(firstIndex, lastIndex+1, math.MaxUint64) // None is compacted.

@@ -13,15 +13,13 @@ import (
 	"github.com/nivara-health/quorate/internal/protocol/storage"
 )
 
-// digestRecorder is the Speculator of a leader that has not yet learned that it may execute on append.
+// digestRecorder is the Speculator of a leader that executes an entry at its commit.
 type digestRecorder struct {
 	group.Speculator
 	application *testApplication
 	// appliedIndexes holds, for the index of each digest, the last applied entry at its arrival.
 	appliedIndexes map[uint64]uint64
 }
-
-func (*digestRecorder) MayExecuteOnAppend() bool { return false }
 
 func (d *digestRecorder) ReceiveDigests(_ uint64, digests []group.FollowerDigest) {
 	for _, digest := range digests {
@@ -34,7 +32,8 @@ func TestLeaderThatExecutesAtCommitGetsDigestsAfterTheirEntry(t *testing.T) {
 	leader := c.machines[0]
 	recorder := &digestRecorder{application: leader.application, appliedIndexes: map[uint64]uint64{}}
 	r, index := leader.replica, leader.application.applied.Index+1
-	r.speculator = recorder
+	// The next entry counts as posted, like one that the applier has left for its commit.
+	r.speculator, r.member.speculation = recorder, &speculation{term: r.member.term, firstIndex: index, postedIndex: index}
 	// Every follower has confirmed the last entry, so the next digests wait for the next commit.
 	for _, peer := range r.member.leadership.peers {
 		peer.postedDigestIndex = index - 1

@@ -1,3 +1,4 @@
+// Package nodepb holds the messages that nodes exchange outside any group.
 package nodepb
 
 import (

@@ -21,8 +21,9 @@ import (
 )
 
 const (
+	// MaxExportCount bounds a replica's open exports.
 	MaxExportCount = 8
-	// A snapshot keeps the store from dropping overwritten rows, so its life is bounded.
+	// ExportIdleTimeout and maxExportDuration bound the life of a snapshot, which keeps the store from dropping overwritten rows.
 	ExportIdleTimeout = time.Minute
 	maxExportDuration = 6 * time.Hour
 	// exportPollDelay delays the empty page of an export whose state is being compared.

@@ -82,6 +82,7 @@ func (h *Holds) Replace(holds []*wire.PaymentHold) bool {
 	return hasChanged
 }
 
+// IsHeld reports whether this replica leads and holds the payments of gateway.
 func (h *Holds) IsHeld(gateway string) bool {
 	return slices.ContainsFunc(h.List, func(hold *wire.PaymentHold) bool { return hold.Gateway == gateway })
 }

@@ -25,7 +25,8 @@ import (
 
 const (
 	// maxQueryTimeAge bounds how long the queries of a burst share one time.
-	maxQueryTimeAge         = time.Millisecond
+	maxQueryTimeAge = time.Millisecond
+	// TimeFloorResendInterval separates a new leader's requests to a voter.
 	TimeFloorResendInterval = 50 * time.Millisecond
 )
 

@@ -64,9 +64,7 @@ type Config struct {
 	NodeID group.NodeID
 	// Founders are the machines with which the group was created. Target is the initial argument of SetTarget.
 	Founders, Target []group.NodeID
-	// MayResume permits the use of the restart marker's record.
-	MayResume bool
-	Loop      loop.Loop
+	Loop             loop.Loop
 	// Log is written only through Host.WriteLog, except for its restart record.
 	Log              *storage.Log
 	Logger           *slog.Logger

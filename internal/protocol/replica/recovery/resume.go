@@ -34,7 +34,7 @@ func (r *Recovery) beginResumption() {
 		r.isNew = true
 		return
 	}
-	isUsable := r.config.MayResume && isDecoded &&
+	isUsable := isDecoded &&
 		record.Configuration != nil && r.host.GetStatus().DispatchedIndex > 0 && !r.metadata.DiscardPending
 	// A state that has passed the pending entry is ahead of the recorded configuration.
 	pendingIndex := record.PendingConfigurationIndex
