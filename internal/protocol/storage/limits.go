@@ -29,9 +29,10 @@ type Limits struct {
 	FilterLoadRows int
 	// MinParallelReadCount is how many uncached rows an entry must declare for the read loop to help with them.
 	MinParallelReadCount int
-	// Segments is for the append-only records. One run of their files is verified every VerifyInterval.
-	Segments       segment.Limits
-	VerifyInterval time.Duration
+	// Segments is for the append-only records. Open verifies OpenVerifiedBytes of their files, and about 1 MiB follows every VerifyInterval.
+	OpenVerifiedBytes int
+	Segments          segment.Limits
+	VerifyInterval    time.Duration
 }
 
 // GetSmallLimits returns limits under which a few hundred entries cause
@@ -74,6 +75,7 @@ func (l Limits) applyDefaults() Limits {
 
 		MinParallelReadCount: cmp.Or(l.MinParallelReadCount, 32),
 		Segments:             l.Segments,
+		OpenVerifiedBytes:    cmp.Or(l.OpenVerifiedBytes, 1<<30),
 		VerifyInterval:       cmp.Or(l.VerifyInterval, time.Second),
 	}
 }

@@ -20,7 +20,7 @@ var (
 	stepDeleteUnusedGeneration = probe.NewStep("storage.delete_unused_generation")
 )
 
-// Open verifies the checksums of the log and the engine, and returns the Store. An empty Disk is initialized.
+// Open verifies the checksums of the log, the engine and the first segment files, and returns the Store. An empty Disk is initialized.
 func Open(options Options) (*Store, error) {
 	if options.Logger == nil {
 		options.Logger = slog.New(slog.DiscardHandler)
@@ -44,7 +44,6 @@ func Open(options Options) (*Store, error) {
 		return nil, fmt.Errorf("open storage: %w", err)
 	}
 	s.startMaintenance()
-	s.startSegmentVerification()
 	return s, nil
 }
 
@@ -105,9 +104,14 @@ func (s *Store) load() error {
 		if len(s.groups) > 0 {
 			return fmt.Errorf("%w: file %s is missing", ErrCorrupt, formatFileName)
 		}
-		return writeFormat(s.options.Disk, formatOfFirstRelease)
+		if err := writeFormat(s.options.Disk, formatOfFirstRelease); err != nil {
+			return err
+		}
 	}
 	if err := s.segments.Reconcile(); err != nil {
+		return err
+	}
+	if err := s.verifySegments(); err != nil {
 		return err
 	}
 	return s.reconcileLogs()

@@ -7,6 +7,8 @@ import (
 	"github.com/nivara-health/quorate/internal/protocol/storage/segment"
 )
 
+const verifiedBytesPerInterval = 1 << 20
+
 // segmentRows is the unrouted part of a State as segment.Rows.
 type segmentRows struct{ state *State }
 
@@ -55,6 +57,17 @@ func (s *Store) createSegmentDirectory() {
 	})
 }
 
-func (s *Store) startSegmentVerification() {
-	loop.PostEvery(s.readLoop, s.limits.VerifyInterval, s.segments.VerifyNextRun)
+// verifySegments finds damage before the node votes, as far as that keeps the time of a start bounded. It continues in the background.
+func (s *Store) verifySegments() error {
+	hasEndedPass := s.segments.VerifyRuns(s.limits.OpenVerifiedBytes)
+	// The rest of the first pass is faster, since the damage may be as old as the outage.
+	const firstPassSpeedup = 32
+	loop.PostEvery(s.flushLoop, s.limits.VerifyInterval, func() {
+		maxBytes := verifiedBytesPerInterval
+		if !hasEndedPass {
+			maxBytes *= firstPassSpeedup
+		}
+		hasEndedPass = s.segments.VerifyRuns(maxBytes) || hasEndedPass
+	})
+	return s.Err()
 }

@@ -210,15 +210,19 @@ func TestCloseWithinAnEntryReturnsTheStreamsToTheLastCheckpoint(t *testing.T) {
 	requireStreamState(t, state)
 }
 
-func TestDamagedSegmentFileIsAFaultWithoutAnyRead(t *testing.T) {
+func TestDamagedSegmentFileIsFoundAtOpenOrInTheBackground(t *testing.T) {
 	f := newSimulatedFixture(t, 1)
 	f.runStreamEntries(f.openStreamState(true), 60)
 	f.closeStore()
 	f.openStore()
 	f.closeStore()
-	flipBitInFile(t, f.disk, f.listSegmentFiles()[0], 10)
+	flipBitInFile(t, f.disk, slices.Max(f.listSegmentFiles()), 10)
+	require.ErrorIs(t, f.tryOpen(), ErrCorrupt)
+	require.Empty(t, f.faults)
+
+	f.limits.OpenVerifiedBytes = 1
 	f.openStore()
-	require.Zero(t, f.store.GetStatistics().Segments.ReadCount, "a start has read a segment file")
+	require.EqualValues(t, 3, f.store.GetStatistics().Segments.ReadCount, "the directory, index and blocks of one run")
 	require.True(t, f.scheduler.RunUntil(5*time.Minute, func() bool { return len(f.faults) > 0 }))
 	require.ErrorIs(t, <-f.faults, ErrCorrupt)
 }

@@ -56,8 +56,8 @@ func checkDamage(t *testing.T, f *fixture) (isDetected bool) {
 		require.EqualValues(t, damagedRecordCount, visitedCount)
 	}
 	f.fault = nil
-	for range damagedRecordCount / 4 {
-		f.directory.VerifyNextRun()
+	for hasEndedPass := false; !hasEndedPass; {
+		hasEndedPass = f.directory.VerifyRuns(1)
 	}
 	require.Equal(t, isDetected, f.fault != nil, "verification: %v", f.fault)
 	require.Zero(t, f.disk.openCount)

@@ -43,7 +43,7 @@ type Directory struct {
 
 	mutex       sync.Mutex
 	versionSets []*versionSet
-	// verified belongs to the caller of VerifyNextRun.
+	// verified belongs to the caller of VerifyRuns.
 	verified runAddress
 }
 

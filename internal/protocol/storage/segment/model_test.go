@@ -130,7 +130,7 @@ func (r *modelRun) runStep() {
 		r.rollBack()
 	case step < 174:
 		r.runTasks()
-		r.directory.VerifyNextRun()
+		r.directory.VerifyRuns(1 << r.random.IntN(14))
 	case step < 182:
 		if r.addMarker(r.store.BeginCheckpoint()); step < 176 {
 			r.snapshots = append(r.snapshots, openSnapshot{r.store.NewSnapshot(), r.markers[len(r.markers)-1]})

@@ -1,6 +1,6 @@
 package segment
 
-// A start reads no file, and most records are never read. Damage would stay unnoticed until several replicas had it.
+// Most records are never read, so without verification their damage would stay unnoticed until several replicas had it.
 
 import (
 	"cmp"
@@ -18,20 +18,26 @@ type runAddress struct {
 	runIndex   uint32
 }
 
-// VerifyNextRun reads one run from the disk, and reports damage as a fault. Successive
-// calls cycle through all the runs of the node. They must not be concurrent.
-func (d *Directory) VerifyNextRun() {
+// VerifyRuns reads the next runs from the disk, about maxBytes of them, and reports damage as a fault. It stops
+// early at the end of a pass over all the node's runs, and the next call begins another. Calls must not be concurrent.
+func (d *Directory) VerifyRuns(maxBytes int) (hasEndedPass bool) {
 	sets, next := d.listVersionSets(), &d.verified
-	for range len(sets) + 1 {
-		if next.setIndex < len(sets) && d.verifyNextRunOf(sets[next.setIndex]) {
-			return
+	for next.setIndex < len(sets) {
+		if maxBytes <= 0 {
+			return false
 		}
-		*next = runAddress{setIndex: (next.setIndex + 1) % max(len(sets), 1)}
+		if byteCount := d.verifyNextRun(sets[next.setIndex]); byteCount > 0 {
+			maxBytes -= byteCount
+		} else {
+			*next = runAddress{setIndex: next.setIndex + 1}
+		}
 	}
+	*next = runAddress{}
+	return true
 }
 
-// verifyNextRunOf returns false if set has no further run.
-func (d *Directory) verifyNextRunOf(set *versionSet) bool {
+// verifyNextRun returns the average size of the runs in the file that it has read, or 0 if set has no further run.
+func (d *Directory) verifyNextRun(set *versionSet) (byteCount int) {
 	pinned, next := set.pinVersion(nil), &d.verified
 	defer set.unpinVersion(pinned)
 	var selected *storagepb.SegmentFile
@@ -44,7 +50,7 @@ func (d *Directory) verifyNextRunOf(set *versionSet) bool {
 		}
 	}
 	if selected == nil {
-		return false
+		return 0
 	}
 	if selected.Number != next.fileNumber {
 		next.fileNumber, next.runIndex = selected.Number, 0
@@ -53,7 +59,7 @@ func (d *Directory) verifyNextRunOf(set *versionSet) bool {
 	reader := fileReader{directory: d, description: selected, bypassesCache: true}
 	d.recordFault(cmp.Or(reader.verifyRun(int(next.runIndex)), reader.close()))
 	next.runIndex++
-	return true
+	return int(selected.Size / uint64(selected.RunCount))
 }
 
 func (r *fileReader) verifyRun(runIndex int) error {
