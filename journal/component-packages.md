@@ -22,9 +22,9 @@ was expected: the move of `node` also let protocol 1 resume after a restart, whi
 
 ## Invariants
 
-`core/invariants` reads the whole state after an entry. On every replica it added half to the CPU time of five seeds (14.9 s to 29.5 s, from a profile).
+`core/invariants` reads the whole state after an entry. On every replica it added half to the CPU time of five seeds (14.9 s on top of 29.5 s, in a profile).
 The simulator therefore checks the leader, and leaves the followers to the output digest. The unit tests of `core` do not use it,
-except for the transcripts: some build thousands of records, and three set a counter by hand. The scans go through the storage engine, and changed the digest of one of three seeds.
+except for the transcripts: some build thousands of records, and some set a counter by hand. The scans go through the storage engine, and changed the digest of one of three seeds.
 
 The checks found no bug when they were added. `TestEachInvariantCanFail` damages a store once for each of them.
 

@@ -15,12 +15,12 @@ const (
 	budgetBytes = 16 << 20
 )
 
-// workClass selects a budget. Each has its own, so that none starves another.
-type workClass int
+// WorkClass selects a budget. Each has its own, so that none starves another.
+type WorkClass int
 
 // The classes of work.
 const (
-	WorkRequests workClass = iota
+	WorkRequests WorkClass = iota
 	WorkMessages
 	workCallbacks
 	WorkSends
@@ -38,7 +38,7 @@ type workUsage struct {
 type EntryBudget struct {
 	isEnabled, IsArchiveBacklogFull bool
 	// Class is that of the current work.
-	Class  workClass
+	Class  WorkClass
 	usages [workClassCount]workUsage
 	// DeferredMessage is the refused message whose attempt has the most restarts. It is applied after the
 	// entry's items, so that overload cannot make every attempt start again before any has finished.
@@ -53,23 +53,23 @@ func NewEntryBudget(protocolVersion uint32, entry *corepb.Entry) EntryBudget {
 }
 
 // IsSpent reports whether no further work of class may begin.
-func (b *EntryBudget) IsSpent(class workClass) bool {
+func (b *EntryBudget) IsSpent(class WorkClass) bool {
 	return b.isEnabled && (b.usages[class].fuel >= budgetFuel || b.usages[class].byteCount >= budgetBytes)
 }
 
 // ChargeRun charges a run's fuel and output to class.
-func (b *EntryBudget) ChargeRun(class workClass, outcome *corepb.Outcome, consumedFuel uint64) {
+func (b *EntryBudget) ChargeRun(class WorkClass, outcome *corepb.Outcome, consumedFuel uint64) {
 	b.usages[class].fuel += consumedFuel
 	b.ChargeBytes(class, outcome.SizeVT())
 }
 
 // ChargeBytes charges byteCount to class.
-func (b *EntryBudget) ChargeBytes(class workClass, byteCount int) {
+func (b *EntryBudget) ChargeBytes(class WorkClass, byteCount int) {
 	b.usages[class].byteCount += byteCount
 }
 
 // GetCallbackClass puts a callback that has waited in the send queue with the sends.
-func (b *EntryBudget) GetCallbackClass() workClass {
+func (b *EntryBudget) GetCallbackClass() WorkClass {
 	if b.Class == WorkSends {
 		return WorkSends
 	}
