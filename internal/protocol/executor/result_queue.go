@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// Results are proposed after resultDelay, but no sooner than resultInterval after the previous batch, unless there
+	// Results are proposed after resultDelay, but once in each resultInterval at most, unless there
 	// are maxResultBatch. Replicas apply a batch with warm caches; a larger one would delay the entry's commands.
 	resultDelay    = 5 * time.Millisecond
 	resultInterval = 50 * time.Millisecond
@@ -19,7 +19,7 @@ const (
 // resultQueue holds an executor's results until it proposes them.
 type resultQueue struct {
 	results []*wire.EffectResult
-	// nextFlushTime is an elapsed time.
+	// nextFlushTime is an elapsed time. As a multiple of resultInterval it is the same for all partitions, and a tick of the node.
 	nextFlushTime time.Duration
 }
 
@@ -34,7 +34,7 @@ func (q *resultQueue) flushResults(outbox Outbox, now time.Duration) {
 	})
 	// Under protocol 1, a change of leader may move each intent without a committed result to review.
 	if q.results = make([]*wire.EffectResult, 0, len(results)); outbox.HasKeyScopes() {
-		q.nextFlushTime = now + resultInterval
+		q.nextFlushTime = now - now%resultInterval + resultInterval
 	}
 	outbox.ProposeResults(results)
 }

@@ -138,7 +138,7 @@ func (p *Partition) Execute(entry group.Entry) (digest uint64, err error) {
 	digest = p.machine.GetOutputDigest()
 	if len(entry.Data) > 0 {
 		p.lastEntryTime = p.loop.GetElapsed()
-		p.workers.recordItems(len(applied.Results), p.config.Ticker.AddItems(len(applied.Results)), startTime, p.lastEntryTime)
+		p.workers.recordItems(len(applied.Results), p.config.Ticker.RecordEntry(len(applied.Results)), startTime, p.lastEntryTime)
 	}
 	if entry.Epoch != nil || p.machine.GetChannels().IsHalted() {
 		p.readiness.MarkUnready()

@@ -319,10 +319,6 @@ func (l *leader) proposeHousekeeping() {
 }
 
 func (l *leader) isScrubStepDue() bool {
-	replicaCount := 1
-	if l.config.CountReplicas != nil {
-		replicaCount = l.config.CountReplicas()
-	}
 	return l.machine.GetScrubber().HasScrubSteps() && l.readiness.GetUnavailableReason() == "" &&
-		l.pacing.takeScrubStep(l.released.TreeSize, replicaCount)
+		l.pacing.takeScrubStep(l.released.TreeSize, l.config.CountReplicas())
 }

@@ -155,6 +155,9 @@ type Partition struct {
 
 // New returns a Partition that serves once its replica has restored it.
 func New(configuration Config) *Partition {
+	if configuration.CountReplicas == nil {
+		configuration.CountReplicas = func() int { return 1 }
+	}
 	configuration.Ticker = cmp.Or(configuration.Ticker, tick.New(configuration.Loop, configuration.Network))
 	configuration.Network, configuration.Ranking = configuration.Ticker, cmp.Or(configuration.Ranking, &tick.Ranking{})
 	if configuration.GetProtocolVersion == nil {

@@ -17,8 +17,8 @@ import (
 const (
 	// sampledEntryCount entries go to all followers before each selection.
 	sampledEntryCount = 3
-	// minSampleDistance entries separate two samples. The leaders of a node share their results.
-	minSampleDistance = 512
+	// minSampleDistance entries for each replica of the node separate two samples, since its leaders share their results.
+	minSampleDistance = 32
 	// An entry is late once its latency exceeds the mean by deviationFactor mean deviations and by minLateMargin.
 	deviationFactor = 3
 	minLateMargin   = time.Millisecond
@@ -76,8 +76,11 @@ func (l *leader) recordConfirmation(index uint64, latency time.Duration) {
 		return
 	}
 	hasConfirmed := func(node group.NodeID) bool { return l.digests.Tracker.GetAgreedIndex(node) >= index }
-	isSettled := s.isReplacing || l.config.Ranking.RecordEntry(l.config.Ranking.SortFollowers(l.config.NodeID, l.status.Voters), hasConfirmed)
-	if s.sampleCount++; isSettled && s.sampleCount >= sampledEntryCount {
+	ranked := l.config.Ranking.SortFollowers(l.config.NodeID, l.status.Voters)
+	isSettled := s.isReplacing || l.config.Ranking.RecordEntry(ranked, hasConfirmed)
+	// The stall has ended once the best followers confirm again.
+	hasRecovered := s.isReplacing && !slices.ContainsFunc(ranked[:len(l.status.Voters)/2], func(node group.NodeID) bool { return !hasConfirmed(node) })
+	if s.sampleCount++; hasRecovered || isSettled && s.sampleCount >= sampledEntryCount {
 		l.selectFastestFollowers(index)
 	}
 }
@@ -94,7 +97,7 @@ func (l *leader) selectFastestFollowers(index uint64) {
 	if !slices.Equal(nodes, ranked[:count]) {
 		s.nextSampleIndex = 0 // The other leaders of the node may have selected others.
 	} else if !s.isReplacing {
-		s.nextSampleIndex = index + minSampleDistance
+		s.nextSampleIndex = index + minSampleDistance*uint64(l.config.CountReplicas())
 	}
 	l.config.Replica.SelectFollowers(l.term, nodes)
 }

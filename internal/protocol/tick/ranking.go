@@ -10,10 +10,10 @@ import (
 
 const (
 	// shareDivisor is the inverse weight of a sample in the moving average of a follower's share.
-	shareDivisor = 8
+	shareDivisor = 16
 	// successorBonus is the share by which a follower must beat one of the leader's successors to replace it.
 	// It is below the half that each of two equally near followers has, so a distant successor loses to them.
-	successorBonus = 0.3
+	successorBonus = 0.25
 )
 
 // Ranking orders a node's followers by how often they were in the majority that confirmed an entry first. All the
@@ -44,7 +44,7 @@ func (r *Ranking) RecordEntry(followers []group.NodeID, hasConfirmed func(group.
 		}
 	}
 	r.sampleCount++
-	return r.sampleCount >= 2*shareDivisor
+	return r.sampleCount >= shareDivisor
 }
 
 // SortFollowers returns the voters other than leader, the best first. voters are in ascending order.

@@ -36,13 +36,27 @@ func newMessage(payload string) network.Message { return network.Message{Payload
 
 func TestIntervalGrowsWithTheBusyShareThatTheProcessCanInfluence(t *testing.T) {
 	for load, expected := range map[Load]time.Duration{
-		{BusyShare: 0.06, ProcessCores: 0.12}: 0,
+		{BusyShare: 0.07, ProcessCores: 0.12}: 0,
 		{BusyShare: 0.1, ProcessCores: 0.2}:   MaxInterval / 8,
 		{BusyShare: 0.45, ProcessCores: 0.9}:  MaxInterval / 2,
 		{BusyShare: 1, ProcessCores: 8}:       MaxInterval,
 		{BusyShare: 1, ProcessCores: 0.05}:    0,
 	} {
-		require.Equal(t, expected, computeInterval(load), "%+v", load)
+		require.Equal(t, expected, computeInterval(load, 8), "%+v", load)
+	}
+}
+
+func TestIntervalGrowsWithTheEntriesOfATick(t *testing.T) {
+	f := newFixture()
+	for _, step := range []struct {
+		entryRate int
+		expected  time.Duration
+	}{{0, MaxInterval / 4}, {1600, MaxInterval / 2}, {7000, MaxInterval}, {5000, MaxInterval}, {200, MaxInterval / 4}} {
+		for range step.entryRate {
+			f.RecordEntry(1)
+		}
+		f.SetLoad(Load{Period: time.Second, BusyShare: 0.4, ProcessCores: 1})
+		require.Equal(t, step.expected, f.GetInterval(), "entryRate %d", step.entryRate)
 	}
 }
 

@@ -20,8 +20,11 @@ const (
 	// minInterval, so the ticks of a busier node are also ticks of its peers, and so are the heartbeats.
 	MaxInterval = 10 * time.Millisecond
 	minInterval = MaxInterval / 8
-	// saturatedInterval is the interval, before rounding, for a busy share of 1.
-	saturatedInterval = 8 * time.Millisecond
+	// tickCost is the CPU time of a tick's frames, sync and wake-ups, and entryCost what each entry that the node applies adds.
+	tickCost  = 350 * time.Microsecond
+	entryCost = 20 * time.Microsecond
+	// saturatedCoreShare is the share of one core that those fixed costs may take if no processor is idle.
+	saturatedCoreShare = 1.0 / 16
 	// A sync waits for the appends of other nodes during the first 1/gatherDivisor of an interval.
 	gatherDivisor = 4
 	// minLoadedItemRate is the number of items a second from which a node counts as loaded.
@@ -43,8 +46,9 @@ type Ticker struct {
 	runTickTask func()
 
 	intervalNanos atomic.Int64
-	itemCount     atomic.Uint64
-	isLoaded      atomic.Bool
+	// itemCount counts since the start, and entryCount since the last SetLoad.
+	itemCount, entryCount atomic.Uint64
+	isLoaded              atomic.Bool
 
 	mutex   sync.Mutex
 	waiters []waiter
@@ -71,11 +75,12 @@ type Load struct {
 	BusyShare, ProcessCores float64
 }
 
-// computeInterval is the one rule that trades latency for CPU time. A tick has a fixed cost, which is
-// worth saving as far as processors are scarce, so the interval is proportional to their busy share. Time that
-// is freed therefore goes only partly into more ticks. A process can save no more than it uses, which bounds that share.
-func computeInterval(load Load) time.Duration {
-	exact := time.Duration(min(load.BusyShare, load.ProcessCores) * float64(saturatedInterval))
+// computeInterval is the one rule that trades latency for CPU time. Fixed costs are worth saving as far as processors are
+// scarce, so their share of a core is bounded by saturatedCoreShare over the busy share. Time that is freed
+// therefore goes only partly into more ticks. A process can save no more than it uses, which bounds the busy share.
+func computeInterval(load Load, entriesPerTick float64) time.Duration {
+	fixedNanos := float64(tickCost) + entriesPerTick*float64(entryCost)
+	exact := time.Duration(fixedNanos * min(load.BusyShare, load.ProcessCores) / saturatedCoreShare)
 	if exact <= minInterval/2 {
 		return 0
 	}
@@ -90,7 +95,8 @@ func computeInterval(load Load) time.Duration {
 func (t *Ticker) SetLoad(load Load) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.intervalNanos.Store(int64(computeInterval(load)))
+	entriesPerTick := float64(t.entryCount.Swap(0)) * float64(t.GetInterval()) / float64(max(load.Period, 1))
+	t.intervalNanos.Store(int64(computeInterval(load, entriesPerTick)))
 	itemCount := t.itemCount.Load()
 	t.isLoaded.Store(float64(itemCount-t.sampledItemCount) >= minLoadedItemRate*load.Period.Seconds())
 	t.sampledItemCount = itemCount
@@ -99,8 +105,11 @@ func (t *Ticker) SetLoad(load Load) {
 // GetInterval returns the time between two ticks; 0 if nothing waits for one.
 func (t *Ticker) GetInterval() time.Duration { return time.Duration(t.intervalNanos.Load()) }
 
-// AddItems counts the items of an entry that any replica has applied, and returns the total.
-func (t *Ticker) AddItems(itemCount int) uint64 { return t.itemCount.Add(uint64(itemCount)) }
+// RecordEntry counts an entry that any replica has applied, and returns the count of all their items.
+func (t *Ticker) RecordEntry(itemCount int) uint64 {
+	t.entryCount.Add(1)
+	return t.itemCount.Add(uint64(itemCount))
+}
 
 // IsLoaded reports whether the node applies so many items that it is awake at every tick.
 func (t *Ticker) IsLoaded() bool { return t.isLoaded.Load() }

@@ -42,7 +42,7 @@ func (r *Reporter) sampleLoad() *nodepb.LoadReport {
 	busyShare, processShare := r.ReadCPUShares()
 	busyShare = min(max(busyShare, 0), 1)
 	r.load.addSample(busyShare, now)
-	r.Ticker.SetLoad(tick.Load{Period: period, BusyShare: busyShare, ProcessCores: processShare * float64(max(r.ProcessorCount, 1))})
+	r.Ticker.SetLoad(tick.Load{Period: period, BusyShare: r.GetBusyShare(), ProcessCores: processShare * float64(max(r.ProcessorCount, 1))})
 	report := &nodepb.LoadReport{
 		ProcessorCount: uint32(r.ProcessorCount),
 		BusyShare:      float32(busyShare), ProcessShare: float32(processShare),
