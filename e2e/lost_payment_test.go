@@ -37,6 +37,8 @@ type nightlyTest struct {
 	dev *devCluster
 	// rollsForward lets a restore take history from the archive.
 	rollsForward bool
+	// restored is the node of the last restoreToOwnNodes, or nil.
+	restored *backgroundProcess
 }
 
 func startNightlyTest(t *testing.T, canList bool) *nightlyTest {
@@ -172,6 +174,10 @@ func (n *nightlyTest) restoreBackup(flags ...string) string {
 	if n.dev != nil {
 		require.Zero(n, n.dev.stopWithSignal(syscall.SIGTERM))
 	}
+	if n.restored != nil { // A segment that it wrote after the restore has read the archive would make that restore stale.
+		n.restored.stopWithSignal(syscall.SIGKILL)
+		n.restored = nil
+	}
 	directory := filepath.Join(n.TempDir(), "restored")
 	if !n.rollsForward {
 		flags = append(flags, "--no-roll-forward")
@@ -197,7 +203,7 @@ func (n *nightlyTest) restoreToOwnNodes(flags ...string) {
 	n.restoreBackup(append(flags, "--node-url", fmt.Sprintf("http://127.0.0.1:%d", reserveBasePort(n.T)))...)
 	file, err := client.LoadClusterFile(n.clusterFilePath)
 	require.NoError(n, err)
-	startInBackground(n.T, newCommand(n.T, file.Nodes[0].Command[1:]...))
+	n.restored = startInBackground(n.T, newCommand(n.T, file.Nodes[0].Command[1:]...))
 	n.waitUntilServing()
 }
 
