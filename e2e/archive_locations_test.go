@@ -27,12 +27,17 @@ type locationTest struct {
 	claims  []acknowledgedCommand
 }
 
-func startLocationTest(t *testing.T, locationCount int) *locationTest {
-	t.Parallel()
+// startLocationTest uses directories, unless otherLocations replace the second and the third.
+func startLocationTest(t *testing.T, locationCount int, otherLocations ...config.ArchiveLocation) *locationTest {
 	backups := blobtest.NewDirectory(t)
 	b := &backupTest{T: t, location: backups, store: blobtest.Open(t, backups)}
 	b.old = startLocalCluster(t, localcluster.Options{
-		NodeCount: 3, PartitionCount: 2, ArchiveLocationCount: locationCount, ConfigureNode: func(node *config.Node) { node.Archive.LocalLeafCount = 1 },
+		NodeCount: 3, PartitionCount: 2, ArchiveLocationCount: locationCount,
+		ConfigureNode: func(node *config.Node) {
+			if node.Archive.LocalLeafCount = 1; len(otherLocations) > 0 {
+				node.Archive.OtherLocations = otherLocations
+			}
+		},
 	})
 	t.Cleanup(func() { localcluster.KillNodes(b.old.Nodes...) })
 	archive, err := b.old.LoadArchive()
@@ -74,6 +79,7 @@ func (l *locationTest) replaceAndWaitForRepair(directory, replacement string) {
 }
 
 func TestPayoutsAndProofsContinueWithEachLocationLostInTurn(t *testing.T) {
+	t.Parallel()
 	l := startLocationTest(t, 3)
 	directories, clusterFlags := l.archive.ListURLs(), []string{"--cluster", l.old.GetClusterFilePath()}
 	oldCopy := filepath.Join(t.TempDir(), "copy")
@@ -107,6 +113,37 @@ func TestPayoutsAndProofsContinueWithEachLocationLostInTurn(t *testing.T) {
 	}
 }
 
+// One bucket falls silent at the moment at which the other returns, before any node has probed that.
+func TestPayoutsAndProofsContinueWhileABucketIsSilent(t *testing.T) {
+	t.Parallel()
+	bucket := blobtest.NewS3(t)
+	bucketURL, serverAddress, _ := strings.Cut(bucket.URL, "?endpoint=http://")
+	var proxies []localcluster.Proxy
+	var locations []config.ArchiveLocation
+	for index := range 2 {
+		proxy, err := localcluster.StartProxy(serverAddress)
+		require.NoError(t, err)
+		t.Cleanup(proxy.Close)
+		proxies, locations = append(proxies, proxy), append(locations, config.ArchiveLocation{
+			URL: fmt.Sprintf("%s/%d?endpoint=http://%s", bucketURL, index, proxy.GetAddress()), AccessKeyID: bucket.AccessKeyID, SecretAccessKey: bucket.SecretAccessKey,
+		})
+	}
+	l := startLocationTest(t, 3, locations...)
+	for index, proxy := range proxies {
+		proxy.SetState(localcluster.LinkStalled)
+		for range 2 {
+			start := time.Now()
+			l.payClaim()
+			payoutDelay := time.Since(start)
+			l.requireProofs(l.old.Client)
+			t.Logf("location %d is silent: the payout took %s, and the proofs %s more", index+2, payoutDelay, time.Since(start)-payoutDelay)
+		}
+		l.waitForState(l.old.Client, index+1, "unreachable")
+		proxy.SetState(localcluster.LinkOpen)
+	}
+	require.NoError(t, l.old.WaitUntilArchiveIsCurrent(t.Context()))
+}
+
 func checkSubstring(text, expected string) error {
 	if !strings.Contains(text, expected) {
 		return errors.New("the text lacks " + expected)
@@ -116,6 +153,7 @@ func checkSubstring(text, expected string) error {
 
 // The last payout is in the second and third location only, and the first, which has missed it, is back for the restore.
 func TestArchiveGrowsWhileItRunsAndIsRestoredFromTwoLocations(t *testing.T) {
+	t.Parallel()
 	l := startLocationTest(t, 1)
 	l.createBackup(l.old.GetClusterFilePath())
 	directories := []string{l.archive.URL, t.TempDir(), t.TempDir()}

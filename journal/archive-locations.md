@@ -23,6 +23,9 @@ millisecond of lag to that budget. A restore's listing of 64 partitions would th
 
 Writes wait for the third location in the same way. Finishing them in the background would be faster by the difference of two latencies, but would hold a segment for each call to a location that hangs.
 
+With three nodes, one directory and two SeaweedFS prefixes behind proxies, on four busy cores, a payout took 4.3 to 5.4 s from its submission when a bucket had just gone silent, and 2.2 to 2.6 s afterwards
+(`TestPayoutsAndProofsContinueWhileABucketIsSilent`, two runs with two faults each). The longer times are from the second fault, which began as the first ended.
+
 **A partial write can disappear again,** which one location never did. A restored node that lists its marker does not write it, so a marker that a crashed
 peer left in one location would have fenced nothing. Listings of such records now copy them to a majority first. Segments need no such step: nothing is published on a listing.
 

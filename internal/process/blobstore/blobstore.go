@@ -74,6 +74,12 @@ func (s *Store) Create(ctx context.Context) error { return runAction(ctx, s.limi
 // IsSynchronous reports whether s is a result of NewWithBackend.
 func (s *Store) IsSynchronous() bool { return s.limits == nil }
 
+// IsDirectory reports whether Pin has an effect.
+func (s *Store) IsDirectory() bool {
+	_, isDirectory := s.backend.(directoryBackend)
+	return isDirectory
+}
+
 // Pin returns a Store whose calls all reach the same directory, even if a mount changes meanwhile. The caller closes it.
 func (s *Store) Pin(ctx context.Context) (*Store, error) {
 	backend, err := runCall(ctx, s.limits, s.backend.Pin)

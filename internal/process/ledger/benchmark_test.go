@@ -4,11 +4,13 @@ import (
 	"flag"
 	"math/rand/v2"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nivara-health/quorate/internal/contract/kv/kvtest"
 	"github.com/nivara-health/quorate/internal/contract/loop/systemloop"
 	"github.com/nivara-health/quorate/internal/library/audit"
 	"github.com/nivara-health/quorate/internal/process/blobstore"
@@ -70,4 +72,23 @@ func benchmarkProof(b *testing.B, configuration blobstore.Config, localLeafCount
 	b.ReportMetric(latencies[len(latencies)/2].Seconds()*1000, "p50-ms")
 	b.ReportMetric(latencies[len(latencies)*99/100].Seconds()*1000, "p99-ms")
 	b.ReportMetric(float64(p.countLocalLedgerBytes()), "local-bytes")
+}
+
+// BenchmarkWriteSegment writes the segments of a partition with 300 commands in each. cpu-µs includes the kernel's time.
+func BenchmarkWriteSegment(b *testing.B) {
+	p := newTestPartition(b, blobtest.NewDirectory(b), kvtest.NewStore())
+	getCPUTime := func() time.Duration {
+		var usage syscall.Rusage
+		require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+		return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+	}
+	var cpuTime time.Duration
+	for b.Loop() {
+		p.runCommands(300)
+		start := getCPUTime()
+		mark := p.writeSegment()
+		cpuTime += getCPUTime() - start
+		p.applyMark(mark)
+	}
+	b.ReportMetric(float64(cpuTime.Microseconds())/float64(b.N), "cpu-µs/segment")
 }

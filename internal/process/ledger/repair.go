@@ -11,6 +11,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/nivara-health/quorate/internal/library/config"
 	"github.com/nivara-health/quorate/internal/process/blobstore"
@@ -174,14 +175,20 @@ func chooseFurthest(a, b segmentRange) segmentRange {
 
 func (r *repair) copyAllSegments(ctx context.Context, epochPrefix string) (last segmentRange, _ error) {
 	directories, err := r.CopyDirectory(ctx, quorumstore.Directory{Prefix: epochPrefix, IsOwned: IsArchiveName})
-	for index := 0; index < len(directories) && err == nil; index++ {
-		var entries []quorumstore.Entry
-		entries, err = r.CopyDirectory(ctx, quorumstore.Directory{Prefix: directories[index].Name, IsOwned: IsArchiveName})
+	if err != nil {
+		return last, err
+	}
+	var mutex sync.Mutex
+	err = r.RunTasks(ctx, len(directories), func(ctx context.Context, index int) error {
+		entries, err := r.CopyDirectory(ctx, quorumstore.Directory{Prefix: directories[index].Name, IsOwned: IsArchiveName})
+		mutex.Lock()
+		defer mutex.Unlock()
 		for _, entry := range entries {
 			if extent, err := parseSegmentName(epochPrefix, entry.Name); err == nil {
 				last = chooseFurthest(last, extent)
 			}
 		}
-	}
+		return err
+	})
 	return last, err
 }

@@ -94,7 +94,7 @@ func (a *Archive) writeChecked(
 ) error {
 	// A later segment proves the owner by the root of its predecessor.
 	hasIdentity, err := a.refuseForeign(ctx, cluster, end.Index == 0)
-	if err = cmp.Or(a.CheckEnd(ctx, end), err); err != nil {
+	if err = cmp.Or(a.checkEnd(ctx, end, hasIdentity), err); err != nil {
 		return err
 	}
 	epoch := end.Epochs[len(end.Epochs)-1]
@@ -112,14 +112,8 @@ func (a *Archive) writeChecked(
 	if _, err := a.CheckCurrent(ctx, cluster.ID); err != nil {
 		return err
 	}
-	// An endpoint cannot be pinned. If it has changed, or has changed and returned, one of these reads fails.
-	if err := a.CheckEnd(ctx, end); err != nil {
+	if err := a.checkSameEndpoint(ctx, end, segmentName, getLineageName(end.Partition, epoch.Id)); err != nil {
 		return err
-	}
-	for _, name := range []string{segmentName, getLineageName(end.Partition, epoch.Id)} {
-		if _, err := a.store.OpenObject(ctx, name); err != nil {
-			return err
-		}
 	}
 	if !hasIdentity {
 		if err := a.writeIdentity(ctx, cluster); err != nil {
@@ -132,9 +126,25 @@ func (a *Archive) writeChecked(
 	return nil
 }
 
+// checkSameEndpoint follows a write of writtenNames. If a sole endpoint has changed, or has changed and returned, one of its reads fails.
+func (a *Archive) checkSameEndpoint(ctx context.Context, end End, writtenNames ...string) error {
+	if !a.store.IsSoleEndpoint() {
+		return nil
+	}
+	err := a.CheckEnd(ctx, end)
+	for index := 0; index < len(writtenNames) && err == nil; index++ {
+		_, err = a.store.OpenObject(ctx, writtenNames[index])
+	}
+	return err
+}
+
 // CheckEnd returns ErrNotContinued unless the location has the segment that ends at end, or an accepted gap there.
-func (a *Archive) CheckEnd(ctx context.Context, end End) error {
-	err := a.checkIdentity(ctx)
+func (a *Archive) CheckEnd(ctx context.Context, end End) error { return a.checkEnd(ctx, end, false) }
+
+func (a *Archive) checkEnd(ctx context.Context, end End, hasIdentity bool) (err error) {
+	if !hasIdentity {
+		err = a.checkIdentity(ctx)
+	}
 	if err == nil && end.Index > 0 {
 		err = a.checkLastSegment(ctx, end)
 	}

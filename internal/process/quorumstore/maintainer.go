@@ -160,7 +160,7 @@ func (m *Maintainer) compareMembers(ctx context.Context, verifiesCopies bool, kn
 		return err
 	}
 	for index, stored := range cursors {
-		if stored.hasUnknownKey && !verifiesCopies {
+		if stored.hasUnknownKey && !verifiesCopies && findNewestCursor(cursors, participants).ID != "" {
 			return fmt.Errorf("%s has objects under a key that the key file lacks; if it was rolled back "+
 				"to before a rotation, run 'quorate archive repair'", m.store.locations[index].URL)
 		}

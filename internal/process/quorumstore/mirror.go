@@ -15,7 +15,7 @@ import (
 	"github.com/nivara-health/quorate/internal/process/blobstore"
 )
 
-// maxParallelTaskCount bounds RunTasks. Each task holds the copies of one object.
+// maxParallelTaskCount bounds one RunTasks. Each task holds the copies of one object.
 const maxParallelTaskCount = 8
 
 // Mirror compares some locations, and adds to each what another has. It fails if any of them fails.

@@ -80,12 +80,26 @@ func TestRepairCopiesNoDamageAndRepairAllReplacesIt(t *testing.T) {
 	})
 }
 
+// A rekey does not rewrite the cursors, and the older key may be deleted before the next comparison does.
+func TestRotationOfAllLocationsNeedsNoRepairAll(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		backends, node := createArchive(t)
+		for _, backend := range backends {
+			require.NoError(t, blobstore.NewWithBackend(backend, getDeletedKeys).Write(t.Context(), quorumstore.CursorName, nil, nil))
+		}
+		require.NoError(t, node.Repair(t.Context(), voters))
+		node.requireAllCurrent()
+	})
+}
+
+func getDeletedKeys() ([]blobstore.Key, error) { return []blobstore.Key{{1}}, nil }
+
 func TestLocationFromBeforeAKeyRotationStaysBehindUntilRepairAll(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		backends, node := createArchive(t)
-		oldStore := blobstore.NewWithBackend(backends[1], func() ([]blobstore.Key, error) { return []blobstore.Key{{1}}, nil })
+		oldStore := blobstore.NewWithBackend(backends[1], getDeletedKeys)
 		require.NoError(t, oldStore.Write(t.Context(), objectPrefix+"old", []byte("old")))
-		require.NoError(t, oldStore.Write(t.Context(), "repair/cursor", nil, nil))
+		require.NoError(t, oldStore.Write(t.Context(), quorumstore.CursorName, nil, nil))
 		require.ErrorContains(t, node.Repair(t.Context(), voters), "quorate archive repair")
 		node.requireStates(current, quorumstore.StateBehind, current)
 		node.requireObjects("old")

@@ -187,6 +187,12 @@ func (s *Store) UsePinned(ctx context.Context, use func(*Store) error) error {
 	return s.useSession(ctx, func(current *session) error { return use(&Store{s.locationTable, current}) })
 }
 
+// IsSoleEndpoint reports whether nothing shows if the storage behind a pinned Store is replaced.
+// A directory stays open, and each of several members is identified after the calls.
+func (s *Store) IsSoleEndpoint() bool {
+	return s.session == nil || len(s.session.view.sets) == 0 && !s.locations[0].Store.IsDirectory()
+}
+
 func (s *Store) useSession(ctx context.Context, use func(*session) error) (err error) {
 	if s.session != nil {
 		return use(s.session)

@@ -75,10 +75,30 @@ func (n *Network) SetLinks(senders, receivers []*Node, state LinkState) {
 // Close stops the proxies.
 func (n *Network) Close() {
 	for _, closed := range n.links {
-		_ = closed.listener.Close()
-		closed.setState(LinkReset)
-		closed.goroutines.Wait()
+		Proxy{closed}.Close()
 	}
+}
+
+// Proxy is a link to a server that is no node.
+type Proxy struct{ link *link }
+
+// StartProxy listens on a free loopback port.
+func StartProxy(targetAddress string) (Proxy, error) {
+	started, err := startLink(targetAddress)
+	return Proxy{started}, err
+}
+
+// GetAddress returns the host and port of the proxy.
+func (p Proxy) GetAddress() string { return p.link.listener.Addr().String() }
+
+// SetState applies to open connections too.
+func (p Proxy) SetState(state LinkState) { p.link.setState(state) }
+
+// Close stops the proxy.
+func (p Proxy) Close() {
+	_ = p.link.listener.Close()
+	p.link.setState(LinkReset)
+	p.link.goroutines.Wait()
 }
 
 // link is a TCP proxy to one address.
