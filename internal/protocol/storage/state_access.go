@@ -12,18 +12,26 @@ import (
 
 type visitFunc = func(key, value []byte) bool
 
-// PrefetchKeys implements kv.Store. It overlaps the cache misses of the index, and then those of the rows.
+// PrefetchKeys implements kv.Store. It overlaps the cache misses of the index, and then those of the rows and the filter.
 func (s *State) PrefetchKeys(keys [][]byte) {
-	var hashes [32]uint64
+	const batchKeyCount = 32
+	var hashes [batchKeyCount]uint64
+	var isInMemory [batchKeyCount]bool
 	s.uncachedIndexes = s.uncachedIndexes[:0]
-	for firstIndex := 0; firstIndex < len(keys); firstIndex += len(hashes) {
-		batch := keys[firstIndex:min(firstIndex+len(hashes), len(keys))]
+	for firstIndex := 0; firstIndex < len(keys); firstIndex += batchKeyCount {
+		batch := keys[firstIndex:min(firstIndex+batchKeyCount, len(keys))]
 		for index, key := range batch {
-			hashes[index] = rowtable.HashKey(key)
-			s.rows.PrefetchSlot(key, hashes[index])
+			if isInMemory[index] = segment.MayOwnKey(key); !isInMemory[index] {
+				hashes[index] = rowtable.HashKey(key)
+				s.rows.PrefetchSlot(hashes[index])
+			}
 		}
-		for index, key := range batch {
-			if !segment.MayOwnKey(key) && s.rows.PrefetchRow(hashes[index]) {
+		for index := range batch {
+			isInMemory[index] = isInMemory[index] || s.rows.PrefetchRow(hashes[index])
+		}
+		// Fewer keys cause no parallel reads, so nothing waits for their filter blocks yet.
+		for index := 0; index < len(batch) && len(keys) >= s.store.limits.MinParallelReadCount; index++ {
+			if !isInMemory[index] && s.filter.MayContain(hashes[index]) {
 				s.uncachedIndexes = append(s.uncachedIndexes, firstIndex+index)
 			}
 		}

@@ -13,7 +13,7 @@ import (
 
 const (
 	treeDegree        = 16
-	minWindowCapacity = 256
+	minWindowCapacity = 64
 	windowGrowth      = 4
 	// A class that was read minBusyReadCount times keeps its capacity after a checkpoint. Any other's is halved.
 	minBusyReadCount = 256

@@ -18,6 +18,8 @@ const (
 	flagHot = 1 << iota
 	// flagNew means that the key had no value before the row's write set, so its deletion need not be written.
 	flagNew
+	// flagInserted means that the key had no row before the row's write set, so the Filter has it if the engine does.
+	flagInserted
 )
 
 // row is a header, which is followed by the key, the value and freeBytes.

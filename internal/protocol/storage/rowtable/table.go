@@ -84,21 +84,18 @@ func (t *Table) mayBeInEngine(key []byte, hash uint64) bool {
 	return GetKeyClass(key) == kv.LedgerPrefix || t.filter.MayContain(hash)
 }
 
-// PrefetchSlot starts the loads that an access to key begins with.
-func (t *Table) PrefetchSlot(key []byte, hash uint64) {
-	t.index.prefetchSlot(hash)
-	if !kv.IsRecordKey(key) {
-		t.filter.PrefetchHash(hash)
-	}
-}
+// PrefetchSlot starts the load that an access begins with.
+func (t *Table) PrefetchSlot(hash uint64) { t.index.prefetchSlot(hash) }
 
-// PrefetchRow waits for PrefetchSlot, and starts to load the row. It reports whether a read may need the engine.
-func (t *Table) PrefetchRow(hash uint64) (mayNeedEngine bool) {
-	if address := t.index.findAddress(hash); address != noAddress {
-		t.arena.getRow(address).prefetchLines()
+// PrefetchRow waits for PrefetchSlot, and starts to load the row, or else the Filter's part. It reports whether a row is likely.
+func (t *Table) PrefetchRow(hash uint64) (isLikelyFound bool) {
+	address := t.index.findAddress(hash)
+	if address == noAddress {
+		t.filter.PrefetchHash(hash)
 		return false
 	}
-	return t.filter.MayContain(hash)
+	t.arena.getRow(address).prefetchLines()
+	return true
 }
 
 // Get reports whether memory decides the value of key; otherwise the engine
@@ -165,15 +162,20 @@ func (t *Table) Set(key, value []byte) {
 			queue = hotQueue
 		}
 		r, address := t.addRow(found, hash, queue, key, value)
-		t.dirty.addRow(r, address, !t.mayBeInEngine(key, hash))
+		t.dirty.addRow(r, address, flagInserted)
 		t.stampRow(r, nil)
+		t.noteDeletion(r, hash)
 		return
 	}
 	if r.sequence < t.dirty.firstSequence {
 		if r.sequence > t.getCleanSequence() {
 			r = t.moveRow(found, r, r.getValue(), max(len(value), int(r.valueLength)))
 		}
-		t.dirty.addRow(r, found.address, r.valueLength == 0)
+		var origin uint8
+		if r.valueLength == 0 {
+			origin = flagNew
+		}
+		t.dirty.addRow(r, found.address, origin)
 	} else if r.valueLength == 0 {
 		t.dirty.classes[GetKeyClass(key)].order.includeRow(r)
 	}
@@ -181,7 +183,15 @@ func (t *Table) Set(key, value []byte) {
 		t.stampRow(r, r.getValue())
 	}
 	if moved := t.setValue(found, r, value); moved != r {
-		t.dirty.byteCount += moved.getSize()
+		r, t.dirty.byteCount = moved, t.dirty.byteCount+moved.getSize()
+	}
+	t.noteDeletion(r, hash)
+}
+
+// noteDeletion asks the Filter only about the inserted rows that are deleted, which spares the others a cache miss.
+func (t *Table) noteDeletion(r *row, hash uint64) {
+	if r.valueLength == 0 && r.flags&flagInserted != 0 && !t.mayBeInEngine(r.getKey(), hash) {
+		r.flags |= flagNew
 	}
 }
 

@@ -118,7 +118,7 @@ func TestGarbageOfASmallTableIsFreedBelowTheBudget(t *testing.T) {
 }
 
 func TestOnlyScansInManyRangesOrderAllRows(t *testing.T) {
-	const rowCount = 40 * minWindowCapacity
+	const rowCount = 160 * minWindowCapacity
 	s := newTableStore(NewBudget(1 << 30))
 	for _, number := range rand.Perm(rowCount) {
 		s.Set(formatRecordKey(number), []byte("value"))
@@ -133,8 +133,8 @@ func TestOnlyScansInManyRangesOrderAllRows(t *testing.T) {
 		require.Equal(t, first+count, next)
 	}
 	order := &s.dirty.classes['r'].order
-	checkScan(rowCount/2, 64)
-	checkScan(rowCount/2+64, 64)
+	checkScan(rowCount/2, 16)
+	checkScan(rowCount/2+16, 16)
 	require.LessOrEqual(t, order.tree.Len(), 2*minWindowCapacity)
 	checkScan(7, rowCount-7)
 	for first := rowCount - 1; first >= 0; first -= 101 {

@@ -43,14 +43,13 @@ func (s *writeSet) getRow(class byte, dirtyIndex uint32) *row {
 	return s.arena.getRow(s.classes[class].addresses[dirtyIndex])
 }
 
-func (s *writeSet) addRow(r *row, address rowAddress, isNew bool) {
+// addRow takes flagNew, flagInserted or 0 as origin.
+func (s *writeSet) addRow(r *row, address rowAddress, origin uint8) {
 	class := &s.classes[GetKeyClass(r.getKey())]
 	if *class == nil {
 		*class = &dirtyClass{}
 	}
-	if r.flags &^= flagNew; isNew {
-		r.flags |= flagNew
-	}
+	r.flags = r.flags&flagHot | origin
 	r.dirtyIndex = uint32(len((*class).addresses))
 	(*class).addresses = append((*class).addresses, address)
 	s.byteCount += r.getSize()
