@@ -167,7 +167,7 @@ func TestTableDamageAfterOpenIsFault(t *testing.T) {
 	_, state := f.openGroup(0)
 	setRows(state, 100, Position{1, 1})
 	f.waitForCallback(state.Flush)
-	state.rows.EvictAllExpiredRows()
+	state.rows.EvictRows()
 	tables, err := filepath.Glob(filepath.Join(f.directory, "store", "state", "*.sst"))
 	require.NoError(t, err)
 	flipBitInFile(t, f.disk, filepath.Join("state", filepath.Base(tables[0])), 20)

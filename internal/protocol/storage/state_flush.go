@@ -33,6 +33,7 @@ func (s *State) attach(applyLoop loop.Loop) {
 	tick = func() {
 		if !a.isClosed.Load() {
 			s.writeOldRows()
+			s.evictInSteps(a, s.rows.CountChunks())
 			applyLoop.PostAfter(interval, tick)
 		}
 	}
@@ -40,6 +41,13 @@ func (s *State) attach(applyLoop loop.Loop) {
 	a.post(func() {
 		applyLoop.PostAfter(interval/2+time.Duration(applyLoop.GetRandom().Int64N(int64(interval))), tick)
 	})
+}
+
+// evictInSteps frees the memory that other groups have taken from an idle one, in tasks that delay no request.
+func (s *State) evictInSteps(a *attachment, maxStepCount int) {
+	if s.rows.EvictRows() && maxStepCount > 1 {
+		a.post(func() { s.evictInSteps(a, maxStepCount-1) })
+	}
 }
 
 func (s *State) getAttachment() *attachment {
@@ -147,7 +155,6 @@ func (s *State) hasUnfrozenEntries() bool {
 
 func (s *State) writeOldRows() {
 	s.releaseMemory()
-	s.rows.EvictAllExpiredRows()
 	s.segments.ReleaseMemory()
 	switch size := s.countDirtyBytes(); {
 	case !s.hasUnfrozenEntries():

@@ -12,10 +12,8 @@ import (
 const (
 	offsetBits    = 13
 	maxChunkBytes = rowAlignment << offsetBits
-	// maxChunkCount chunks hold at least 8 GiB.
+	// maxChunkCount chunks hold at least 32 GiB.
 	maxChunkCount = 1 << (32 - offsetBits)
-	// A row above 1/minRowsPerChunk of a chunk has a chunk of its own.
-	minRowsPerChunk = 4
 	// growthBytes let the counters in a hot row grow without moving it.
 	growthBytes = 8
 )
@@ -49,7 +47,7 @@ type chunkQueue struct {
 	closed []chunk
 	// open receives the next row, if it fits. Its capacity is 0 if there is none.
 	open chunk
-	// liveBytes counts the rows that have a slot, and heldBytes the chunks.
+	// liveBytes counts the rows that have a slot and the free ends of the closed chunks, and heldBytes the chunks.
 	liveBytes, heldBytes int
 }
 
@@ -108,10 +106,10 @@ func (a *arena) allocateRow(id queueID, key, value []byte, valueCapacity int, ne
 // discardRow makes r garbage.
 func (a *arena) discardRow(r *row) { a.queues[r.getQueue()].liveBytes -= r.getSize() }
 
-// addChunk returns a chunk for a row of rowBytes.
+// addChunk returns a chunk for a row of rowBytes. A row that exceeds the usual size has one of its own.
 func (a *arena) addChunk(id queueID, rowBytes int, nextSequence uint64) *chunk {
 	queue, added := &a.queues[id], chunk{capacity: a.budget.chunkBytes, firstSequence: nextSequence}
-	isExclusive := rowBytes > added.capacity/minRowsPerChunk
+	isExclusive := rowBytes > added.capacity
 	if isExclusive {
 		added.capacity = rowBytes
 	}
@@ -129,6 +127,7 @@ func (a *arena) addChunk(id queueID, rowBytes int, nextSequence uint64) *chunk {
 	}
 	if queue.open.capacity > 0 {
 		queue.closed = append(queue.closed, queue.open)
+		queue.liveBytes += queue.open.capacity - queue.open.usedBytes
 	}
 	queue.open = added
 	return &queue.open
@@ -138,6 +137,7 @@ func (a *arena) addChunk(id queueID, rowBytes int, nextSequence uint64) *chunk {
 func (a *arena) takeOldestChunk(id queueID) (oldest chunk) {
 	if queue := &a.queues[id]; len(queue.closed) > 0 {
 		oldest, queue.closed = queue.closed[0], queue.closed[1:]
+		queue.liveBytes -= oldest.capacity - oldest.usedBytes
 	} else {
 		oldest, queue.open = queue.open, chunk{}
 	}

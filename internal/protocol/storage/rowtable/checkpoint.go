@@ -16,7 +16,7 @@ type Checkpoint struct {
 // entries on top of them. The previous checkpoint must have finished.
 func (t *Table) BeginCheckpoint() *Checkpoint {
 	t.UndoEntries()
-	t.EvictAllExpiredRows()
+	t.EvictRows()
 	// The unused sequence is that of the rows that are loaded after this checkpoint.
 	t.nextSequence++
 	t.frozen, t.dirty = t.dirty, &writeSet{arena: &t.arena, firstSequence: t.nextSequence}

@@ -5,7 +5,6 @@ package rowtable
 // callback and then rarely, so reads would promote nearly all. One that is really hot returns through Load.
 
 import (
-	"math"
 	"sync"
 
 	"github.com/nivara-health/quorate/internal/contract/kv"
@@ -26,29 +25,28 @@ var (
 	hashBufferPool = sync.Pool{New: func() any { return new([]uint64) }}
 )
 
-// EvictRows frees expired chunks, in a time that is proportional to the writes since its last call.
-func (t *Table) EvictRows() {
-	t.evictChunks(minVisitedRowCount + visitsPerAllocation*t.arena.allocatedRowCount)
-}
-
-// EvictAllExpiredRows frees every expired chunk.
-func (t *Table) EvictAllExpiredRows() { t.evictChunks(math.MaxInt) }
-
-// evictChunks frees nothing during a checkpoint or a scan, which read rows in place.
-func (t *Table) evictChunks(maxRowCount int) {
+// EvictRows frees expired chunks, in a time that is proportional to the writes since its last call, and
+// reports whether it has stopped for that reason. It frees nothing during a checkpoint or a scan, which read rows in place.
+func (t *Table) EvictRows() (hasMore bool) {
 	if t.reportSizes(); t.frozen != nil || t.scanDepth > 0 {
-		return
+		return false
 	}
+	maxRowCount := minVisitedRowCount + visitsPerAllocation*t.arena.allocatedRowCount
 	for id := range queueID(queueCount) {
 		// If all rows stay, the queue never stops expiring.
-		chunkCount := len(t.arena.queues[id].closed) + 1
-		for rowCount := 0; chunkCount > 0 && rowCount < maxRowCount && t.shouldEvictChunk(id); chunkCount-- {
+		rowCount := 0
+		for chunkCount := len(t.arena.queues[id].closed) + 1; chunkCount > 0 && rowCount < maxRowCount && t.shouldEvictChunk(id); chunkCount-- {
 			rowCount += t.evictOldestChunk(id)
 			t.reportSizes()
 		}
+		hasMore = hasMore || rowCount >= maxRowCount
 	}
 	t.arena.allocatedRowCount = 0
+	return hasMore
 }
+
+// CountChunks returns how many calls of EvictRows suffice to visit every row.
+func (t *Table) CountChunks() int { return len(t.arena.chunks) - len(t.arena.freeNumbers) }
 
 func (t *Table) reportSizes() {
 	hot, recent := &t.arena.queues[hotQueue], &t.arena.queues[recentQueue]

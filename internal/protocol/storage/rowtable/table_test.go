@@ -59,7 +59,9 @@ func TestTablesShareTheirBudgetAndKeepHotRows(t *testing.T) {
 		require.Less(t, s.engineReadCount, hotKeyCount)
 	}
 	for _, s := range []*tableStore{idle, busy} {
-		s.EvictAllExpiredRows()
+		for s.EvictRows() {
+			continue
+		}
 	}
 	require.Less(t, idle.arena.reported.heldBytes, limitBytes/16)
 	require.LessOrEqual(t, budget.GetHeldBytes(), int64(limitBytes))
@@ -94,10 +96,40 @@ func TestEvictionEndsIfEveryRowStays(t *testing.T) {
 	for number := range rowCount {
 		s.Set(formatRecordKey(number), make([]byte, maxChunkBytes/6))
 	}
-	s.EvictAllExpiredRows()
+	require.False(t, s.EvictRows())
 	for number := range rowCount {
 		require.Len(t, s.readValue(formatRecordKey(number), true), maxChunkBytes/6)
 	}
+}
+
+func TestRowsThatFillHalfAChunkStayWithinTheBudget(t *testing.T) {
+	const limitBytes = 4 << 20
+	for _, valueBytes := range []int{maxChunkBytes / 5, maxChunkBytes / 2, maxChunkBytes} {
+		budget := NewBudget(limitBytes)
+		s := newTableStore(budget)
+		for number := range 4 * limitBytes / valueBytes {
+			s.Set(formatRecordKey(number), make([]byte, valueBytes))
+			s.runCheckpoint(t)
+			s.EvictRows()
+			require.LessOrEqual(t, budget.GetHeldBytes(), int64(limitBytes))
+		}
+	}
+}
+
+// Each kept chunk expires the next, so a compaction passes through all rows that have no garbage between them.
+func TestCompactionOfDenseRowsTakesManySteps(t *testing.T) {
+	const limitBytes, rowCount = 16 << 20, 100_000
+	budget := NewBudget(limitBytes)
+	s := newTableStore(budget)
+	for number := range rowCount {
+		s.Set(formatRecordKey(number), []byte("value"))
+	}
+	s.runCheckpoint(t)
+	budget.allocatedBytes[hotQueue].Add(limitBytes / 2) // The garbage of other Tables.
+	allocatedBytes := budget.GetAllocatedHotBytes()
+	s.runCheckpoint(t)
+	require.True(t, s.EvictRows())
+	require.Less(t, budget.GetAllocatedHotBytes()-allocatedBytes, int64(8*maxChunkBytes))
 }
 
 func TestGarbageOfASmallTableIsFreedBelowTheBudget(t *testing.T) {
