@@ -86,10 +86,12 @@ the [manual](../README.md#documentation) describes the present. "Reverted" marks
 
 - [storage-layout](storage-layout.md): Storage layout
 - [storage-lifetimes](storage-lifetimes.md): Storing rows by their lifetime (partly reverted)
+- [row-table](row-table.md): One table of rows, with an undo log
+- [confirmed-checkpoints](confirmed-checkpoints.md): Checkpoints as immutable files, and a hash of the state (a design, not built)
 - [state-size](state-size.md): A large partition and its rebuild
 - [state-memory](state-memory.md): The state's memory, stalls and CPU (partly reverted)
 - [large-state](large-state.md): A large state on five machines (partly reverted)
-- [point-reads](point-reads.md): Cheaper cache misses and fewer rewrites (reverted)
+- [point-reads](point-reads.md): Cheaper cache misses and fewer rewrites
 - [reads-and-storage-review](reads-and-storage-review.md): Review of committed reads, transfers and point reads (reverted)
 
 ## Network, placement and overload

@@ -1,6 +1,6 @@
 # Cheaper cache misses and fewer rewrites
 
-> Not in the product. This entry describes commit 9f5161b, which was reverted. A bug fix that was ported from it has its own entry.
+> The measurements are of commit 9f5161b, which was reverted. `pointread` and the splits were ported from it unchanged; see [row-table](row-table.md).
 
 ## Problem
 

@@ -13,7 +13,7 @@ The quorum needs the lagging follower, and its snapshot needs a second replica's
 |---|---|
 | Send on the leader's digest after a timeout | Built, as `minAgreeingCount = 1`. It ends the stall, but a diverged leader then copies its state: `TestDivergedLeaderWithoutAWitnessDoesNotSpreadItsState` fails. The two running replicas cannot tell the cases apart. |
 | Keep the log for an absent follower | Its size has no bound, so a full disk would replace the wait. |
-| Keep an incremental hash of the whole state in the output digest, and check the snapshot against it | Sound, but every write would have to read the value that it replaces. Not built. |
+| Keep an incremental hash of the whole state in the output digest, and check the snapshot against it | Prototyped, at about 4 µs a claim. It is not enough: the survivor cannot show that another replica had that hash at its last entry. A [confirmed checkpoint on disk](../confirmed-checkpoints.md) would be, and is not built. |
 | Before each compaction past an absent follower, confirm a snapshot and keep it open | Built and withdrawn; see below. |
 | Let the follower acknowledge entries before it has a state | They would commit, but no receipt could leave: that needs a second replica's output digest, computed from a state that is not the leader's copy. |
 | Replay the archive on the follower | Sound if the archive reaches the leader's log, but the archive is optional, and may lag. Not built. |

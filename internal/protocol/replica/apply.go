@@ -19,7 +19,7 @@ import (
 type applier struct {
 	replica     *Replica
 	application group.Application
-	// speculator is application, or nil. executed are its uncommitted entries, each with a layer in the overlay.
+	// speculator is application, or nil. executed are its uncommitted entries, whose writes only the overlay shows.
 	speculator group.Speculator
 	executed   []group.Entry
 	// skippedIndex is the last entry that was left for its commit, because the overlay was full.
@@ -152,7 +152,7 @@ func (a *applier) applyEntry(entry *raftpb.Entry, isTrailing bool) error {
 		state.FinishEntry(position)
 	case a.executed[0].Index == committed.Index && a.executed[0].Term == committed.Term:
 		a.executed = slices.Delete(a.executed, 0, 1)
-		state.GetOverlay().MergeOldestLayer()
+		state.GetOverlay().CommitEntry()
 		state.FinishEntry(position)
 		a.speculator.CommitExecuted()
 	default:
@@ -185,12 +185,12 @@ func (a *applier) executeEntries(entries []*raftpb.Entry) (executedIndex, digest
 			return 0, 0
 		}
 		a.executed = append(a.executed, appended)
-		state.GetOverlay().AddLayer()
+		state.GetOverlay().BeginEntry()
 		var err error
 		if digest, err = a.speculator.Execute(appended); err != nil || state.Err() != nil {
 			a.fail(fmt.Errorf("execute entry %d: %w", appended.Index, errors.Join(err, state.Err())))
 		}
-		state.GetOverlay().FinishLayer()
+		state.GetOverlay().EndExecution()
 		executedIndex = appended.Index
 	}
 	if !a.IsStateUsable() {
@@ -214,7 +214,7 @@ func (a *applier) rollBack() {
 
 func (a *applier) dropExecuted() {
 	a.executed, a.skippedIndex = nil, 0
-	a.replica.config.State.GetOverlay().DropLayers()
+	a.replica.config.State.GetOverlay().RollBack()
 }
 
 func (a *applier) updateStatus(status group.Status) {

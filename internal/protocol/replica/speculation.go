@@ -21,7 +21,7 @@ import (
 	"github.com/nivara-health/quorate/internal/protocol/replica/replicapb"
 )
 
-// maxUncommittedEntries bounds the layers of the overlay. A follower that is further behind executes at commit.
+// maxUncommittedEntries bounds the undo logs of the state. A follower that is further behind executes at commit.
 const maxUncommittedEntries = 8
 
 var (
@@ -81,7 +81,7 @@ func (r *Replica) executeAppended(m *member) {
 	if m.speculation != nil {
 		firstIndex = max(firstIndex, m.speculation.postedIndex+1)
 	}
-	// A follower that trails the commit index is not awaited, and saves the overlay's second copy of each write.
+	// A follower that trails the commit index is not awaited, and saves the undo record of each write.
 	isTrailing := firstIndex < m.commitIndex || m.isTrailing
 	if firstIndex > lastIndex || isTrailing || lastIndex-r.dispatched.Index > maxUncommittedEntries ||
 		m.node == nil || m.leaderID == 0 || !m.isCaughtUp || r.dispatched.Term != m.term ||

@@ -113,7 +113,7 @@ func (c *claimGenerator) applyEntry() {
 		members[index] = c.random.Uint64N(c.memberCount)
 		c.memberKeys[index] = append(c.memberKeys[index][:0], c.makeRowKey("rmember:r05/M", members[index], "member")...)
 	}
-	c.overlay.AddLayer()
+	c.overlay.BeginEntry()
 	c.overlay.PrefetchKeys(c.memberKeys[:])
 	for _, member := range members {
 		c.applyClaim(member)
@@ -128,8 +128,8 @@ func (c *claimGenerator) applyEntry() {
 	for sequence := c.sequence - claimsPerEntry + 1; sequence <= c.sequence; sequence++ {
 		c.overlay.Delete(c.makeKey("ibank\x00", sequence))
 	}
-	if c.overlay.CountLayers() > 1 {
-		c.overlay.MergeOldestLayer()
+	if c.overlay.CountEntries() > 1 {
+		c.overlay.CommitEntry()
 		c.finishEntry()
 	}
 }

@@ -49,7 +49,7 @@ func TestRepeatedScansPassDeletedRowsOnce(t *testing.T) {
 			view := f.store.engine.NewSnapshot() // No compaction drops the rows.
 			defer view.Close()
 			if layer == "overlay" {
-				overlay.AddLayer()
+				overlay.BeginEntry()
 			}
 			for number := range rowCount {
 				overlay.Delete(makeNumberedKey(number))
@@ -103,9 +103,9 @@ func TestScansAfterRunsOfDeletionsMatchModel(t *testing.T) {
 				expected.DeleteRange(start, end)
 			case operation < 34:
 			case operation < 37:
-				overlay.AddLayer()
-			case operation < 42 && overlay.CountLayers() > 0:
-				overlay.MergeOldestLayer()
+				overlay.BeginEntry()
+			case operation < 42 && overlay.CountEntries() > 0:
+				overlay.CommitEntry()
 			case operation < 44:
 				state.FinishEntry(Position{step + 1, 1})
 				state.freezeDirty()

@@ -54,18 +54,18 @@ func TestOnlyLargeEntriesWaitForAPermit(t *testing.T) {
 func TestUncommittedEntryStaysChargedUntilItEnds(t *testing.T) {
 	for name, endEntry := range map[string]func(*State){
 		"commit": func(state *State) {
-			state.GetOverlay().MergeOldestLayer()
+			state.GetOverlay().CommitEntry()
 			state.FinishEntry(Position{Index: 1, Term: 1})
 		},
-		"rollback": func(state *State) { state.GetOverlay().DropLayers() },
+		"rollback": func(state *State) { state.GetOverlay().RollBack() },
 		"close":    (*State).Close,
 	} {
 		f, states := openBoundedStates(t, 2)
 		f.entryMemory.addCharge(0, maxUncommittedBytes-largeEntryBytes)
 		overlay := states[0].GetOverlay()
-		overlay.AddLayer()
+		overlay.BeginEntry()
 		overlay.Set([]byte("row"), make([]byte, largeEntryBytes))
-		overlay.FinishLayer()
+		overlay.EndExecution()
 		require.True(t, overlay.IsFull(), name)
 		require.False(t, states[1].GetMemoryCharge().TryAcquirePermit(), name)
 		endEntry(states[0])

@@ -9,13 +9,13 @@ import (
 // rowOverheadBytes estimates a write's memory beyond its key and value.
 const rowOverheadBytes = 48
 
-// Overlay is a State with the writes of its uncommitted entries, each of which is a layer. The writes are made in
-// place, with undo records, and reach no read of the State, checkpoint or snapshot until MergeOldestLayer.
-// Without a layer, its writes are committed ones. It is used from the State's apply loop.
+// Overlay is a State with the writes of its uncommitted entries. The writes are made in
+// place, with undo records, and reach no read of the State, checkpoint or snapshot until CommitEntry.
+// Without such an entry, its writes are committed ones. It is used from the State's apply loop.
 type Overlay struct {
 	state *State
-	// layerBytes has the size of each layer's writes, oldest first.
-	layerBytes []int
+	// entryBytes has the size of each uncommitted entry's writes, oldest first.
+	entryBytes []int
 }
 
 var _ kv.Store = (*Overlay)(nil)
@@ -23,44 +23,44 @@ var _ kv.Store = (*Overlay)(nil)
 // GetOverlay returns the State's only Overlay.
 func (s *State) GetOverlay() *Overlay { return &s.overlay }
 
-// AddLayer begins the writes of an uncommitted entry. It requires that IsFull is false.
-func (o *Overlay) AddLayer() {
-	o.state.charge.writtenBytes = o.countLayerBytes()
-	o.layerBytes = append(o.layerBytes, 0)
+// BeginEntry begins the writes of an uncommitted entry. It requires that IsFull is false.
+func (o *Overlay) BeginEntry() {
+	o.state.charge.writtenBytes = o.countEntryBytes()
+	o.entryBytes = append(o.entryBytes, 0)
 	o.state.rows.BeginEntry()
 	o.state.segments.BeginEntry()
 }
 
-// FinishLayer ends those writes.
-func (o *Overlay) FinishLayer() { o.state.charge.releasePermit(o.countLayerBytes()) }
+// EndExecution ends those writes.
+func (o *Overlay) EndExecution() { o.state.charge.releasePermit(o.countEntryBytes()) }
 
-// IsFull reports whether the layers are charged to the node's EntryMemory. That ends once all are merged or dropped.
+// IsFull reports whether those entries are charged to the node's EntryMemory. That ends once all are committed or rolled back.
 // It is also true while the charges of all groups are at their limit.
 func (o *Overlay) IsFull() bool {
 	charge := &o.state.charge
 	return charge.uncommittedBytes > 0 || charge.memory != nil && charge.memory.isFull.Load()
 }
 
-func (o *Overlay) countLayerBytes() (totalBytes int) {
-	for _, byteCount := range o.layerBytes {
+func (o *Overlay) countEntryBytes() (totalBytes int) {
+	for _, byteCount := range o.entryBytes {
 		totalBytes += byteCount
 	}
 	return totalBytes
 }
 
-// MergeOldestLayer commits that layer. The caller then calls State.FinishEntry.
-func (o *Overlay) MergeOldestLayer() {
-	o.layerBytes, o.state.isInEntry = slices.Delete(o.layerBytes, 0, 1), true
+// CommitEntry commits the oldest uncommitted entry. The caller then calls State.FinishEntry.
+func (o *Overlay) CommitEntry() {
+	o.entryBytes, o.state.isInEntry = slices.Delete(o.entryBytes, 0, 1), true
 	o.state.rows.CommitEntry()
 	o.state.segments.CommitEntry()
 }
 
-// CountLayers counts the uncommitted entries.
-func (o *Overlay) CountLayers() int { return len(o.layerBytes) }
+// CountEntries counts the uncommitted entries.
+func (o *Overlay) CountEntries() int { return len(o.entryBytes) }
 
-// DropLayers discards the writes of every uncommitted entry.
-func (o *Overlay) DropLayers() {
-	o.layerBytes = o.layerBytes[:0]
+// RollBack discards the writes of every uncommitted entry.
+func (o *Overlay) RollBack() {
+	o.entryBytes = o.entryBytes[:0]
 	o.state.rows.RollBack()
 	o.state.segments.RollBack()
 	o.state.charge.releaseAll()
@@ -91,8 +91,8 @@ func (o *Overlay) SetShared(key, value []byte) {
 }
 
 func (o *Overlay) chargeWrite(byteCount int) {
-	if o.state.charge.chargeWrite(byteCount); len(o.layerBytes) > 0 {
-		o.layerBytes[len(o.layerBytes)-1] += byteCount
+	if o.state.charge.chargeWrite(byteCount); len(o.entryBytes) > 0 {
+		o.entryBytes[len(o.entryBytes)-1] += byteCount
 	}
 }
 

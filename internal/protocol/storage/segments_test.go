@@ -56,16 +56,16 @@ func executeStreamEntries(state *State, count int, afterCommit func()) {
 	overlay := state.GetOverlay()
 	for range count {
 		index := state.GetApplied().Index + 1
-		for overlay.CountLayers() <= int(index%4) {
-			overlay.AddLayer()
-			writeStreamEntry(overlay, index+uint64(overlay.CountLayers())-1)
-			overlay.FinishLayer()
+		for overlay.CountEntries() <= int(index%4) {
+			overlay.BeginEntry()
+			writeStreamEntry(overlay, index+uint64(overlay.CountEntries())-1)
+			overlay.EndExecution()
 		}
-		overlay.MergeOldestLayer()
+		overlay.CommitEntry()
 		state.FinishEntry(Position{index, 1})
 		afterCommit()
 	}
-	overlay.DropLayers()
+	overlay.RollBack()
 }
 
 func requireStreamState(t *testing.T, state *State) {

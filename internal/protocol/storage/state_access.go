@@ -132,4 +132,4 @@ func (s *State) DeleteRange(start, end []byte) {
 	}
 }
 
-func (s *State) noteWrite() { s.isInEntry = s.isInEntry || s.overlay.CountLayers() == 0 }
+func (s *State) noteWrite() { s.isInEntry = s.isInEntry || s.overlay.CountEntries() == 0 }

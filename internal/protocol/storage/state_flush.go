@@ -67,7 +67,7 @@ func (s *State) Close() {
 		return
 	}
 	a.isClosed.Store(true)
-	if s.overlay.DropLayers(); s.isInEntry {
+	if s.overlay.RollBack(); s.isInEntry {
 		s.commitFrozen()
 		s.segments.RestoreCheckpoint()
 		s.stateMarker = s.frozenMarker
@@ -83,7 +83,7 @@ func (s *State) Close() {
 
 // resetRows discards the rows in memory, with the uncommitted entries. The caller replaces the filter.
 func (s *State) resetRows() {
-	s.overlay.DropLayers()
+	s.overlay.RollBack()
 	s.setFrozen(nil)
 	s.rows.Close()
 	s.rows, s.isInEntry = rowtable.New(s.store.rowBudget, &s.filter), false
@@ -101,7 +101,7 @@ func (s *State) FinishEntry(position Position) {
 	if s.isCheckpointDue() {
 		s.commitInBackground()
 	}
-	if s.overlay.CountLayers() == 0 {
+	if s.overlay.CountEntries() == 0 {
 		s.charge.releaseAll()
 	}
 	s.runDeferredFlushes()
@@ -109,8 +109,9 @@ func (s *State) FinishEntry(position Position) {
 
 // releaseMemory ends a written checkpoint, evicts rows and replaces a full filter.
 func (s *State) releaseMemory() {
-	s.releaseFrozen()
-	s.rows.EvictRows()
+	if s.releaseFrozen(); s.rows.IsEvictionDue() {
+		s.rows.EvictRows()
+	}
 	s.adoptLoadedFilter()
 	s.filter.shrinkFilter(s.store)
 	if s.filter.needsLoad() {

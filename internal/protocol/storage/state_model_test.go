@@ -21,7 +21,7 @@ import (
 // keys to fill filters, to resize and evict caches, and to reuse buffer memory.
 type stateChecker struct {
 	state *State
-	// uncommitted holds the model before each layer of the overlay.
+	// uncommitted holds the model before each uncommitted entry.
 	uncommitted []*kvtest.Store
 	expected    *kvtest.Store
 	random      *rand.Rand
@@ -51,17 +51,17 @@ func (c *stateChecker) applyEntry(t require.TestingT) {
 	c.finishEntry()
 }
 
-// executeEntries adds and merges layers at random, and drops those that remain.
+// executeEntries executes and commits entries at random, and rolls back those that remain.
 func (c *stateChecker) executeEntries(t require.TestingT, stepCount int) {
 	overlay := c.state.GetOverlay()
 	for range stepCount {
 		if len(c.uncommitted) == 0 || c.random.IntN(2) == 0 {
 			c.uncommitted = append(c.uncommitted, c.expected.Clone())
-			overlay.AddLayer()
+			overlay.BeginEntry()
 			c.runOperations(t, overlay)
 		} else {
 			c.uncommitted = c.uncommitted[1:]
-			overlay.MergeOldestLayer()
+			overlay.CommitEntry()
 			c.finishEntry()
 		}
 		if len(c.uncommitted) > 0 {
@@ -77,7 +77,7 @@ func (c *stateChecker) executeEntries(t require.TestingT, stepCount int) {
 	}
 	c.checkSnapshots(t)
 	require.Equal(t, scanAllRows(c.expected), scanAllRows(overlay))
-	if overlay.DropLayers(); len(c.uncommitted) > 0 {
+	if overlay.RollBack(); len(c.uncommitted) > 0 {
 		c.expected, c.uncommitted = c.uncommitted[0], nil
 	}
 }

@@ -126,10 +126,10 @@ func (n *applyNode) applyEntry(entry partitionEntry) (*state.Applied, error) {
 	machine, state := n.machines[entry.partition], n.states[entry.partition]
 	n.counts.entries++
 	n.counts.entryBytes += len(entry.Data)
-	state.GetOverlay().AddLayer()
+	state.GetOverlay().BeginEntry()
 	applied, err := machine.Apply(entry.Entry)
 	machine.GetDedup().ReleaseRecords()
-	state.GetOverlay().MergeOldestLayer()
+	state.GetOverlay().CommitEntry()
 	state.FinishEntry(storage.Position{Index: entry.Index, Term: entry.Term})
 	return applied, err
 }

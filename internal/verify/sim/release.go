@@ -40,7 +40,7 @@ func (m *machine) getOverlay(partition group.ID) *storage.Overlay {
 }
 
 func (m *machine) hasUncommittedEntries(partition group.ID) bool {
-	return m.node != nil && m.getOverlay(partition) != nil && m.getOverlay(partition).CountLayers() > 0
+	return m.node != nil && m.getOverlay(partition) != nil && m.getOverlay(partition).CountEntries() > 0
 }
 
 // openCommittedMachine returns nil if m has executed nothing beyond its committed rows, or if those may be damaged.

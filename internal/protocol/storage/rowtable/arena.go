@@ -67,6 +67,8 @@ type arena struct {
 	reported    arenaSizes
 	// allocatedRowCount counts the rows since the last eviction.
 	allocatedRowCount int
+	// isEvictionDue means that a chunk was added since then, or that eviction has not finished.
+	isEvictionDue bool
 }
 
 func newArena(budget *Budget) arena { return arena{chunks: []unsafe.Pointer{nil}, budget: budget} }
@@ -120,7 +122,7 @@ func (a *arena) addChunk(id queueID, rowBytes int, nextSequence uint64) *chunk {
 	}
 	a.chunks[added.number] = a.budget.allocateMemory(added.capacity)
 	added.allocatedBytes = a.budget.allocatedBytes[id].Add(int64(added.capacity))
-	queue.heldBytes += added.capacity
+	queue.heldBytes, a.isEvictionDue = queue.heldBytes+added.capacity, true
 	if isExclusive {
 		queue.closed = append(queue.closed, added)
 		return &queue.closed[len(queue.closed)-1]

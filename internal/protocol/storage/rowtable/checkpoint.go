@@ -40,7 +40,7 @@ func (t *Table) FinishCheckpoint() {
 			t.classFloors[byte(class)] = deleted.sequence
 		}
 	}
-	t.frozen, t.emptyEngineRanges = nil, emptyRanges{}
+	t.frozen, t.emptyEngineRanges, t.arena.isEvictionDue = nil, emptyRanges{}, true
 }
 
 // CountBytes returns the memory of the writes.

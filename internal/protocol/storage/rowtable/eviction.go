@@ -41,9 +41,12 @@ func (t *Table) EvictRows() (hasMore bool) {
 		}
 		hasMore = hasMore || rowCount >= maxRowCount
 	}
-	t.arena.allocatedRowCount = 0
+	t.arena.allocatedRowCount, t.arena.isEvictionDue = 0, hasMore
 	return hasMore
 }
+
+// IsEvictionDue is false if only the allocations of other Tables can have made a chunk expire.
+func (t *Table) IsEvictionDue() bool { return t.arena.isEvictionDue && t.frozen == nil }
 
 // CountChunks returns how many calls of EvictRows suffice to visit every row.
 func (t *Table) CountChunks() int { return len(t.arena.chunks) - len(t.arena.freeNumbers) }

@@ -1,0 +1,1 @@
+# One table of rows, with an undo log
