@@ -121,6 +121,7 @@ the [manual](../README.md#documentation) describes the present. "Reverted" marks
 ## CPU cost and latency
 
 - [apply-cost](apply-cost.md): The cost of a command on the apply loop
+- [apply-path](apply-path.md): The apply path, in place
 - [command-cost](command-cost.md): The cost of a command with many partitions
 - [entry-cost](entry-cost.md): The cost and latency of a log entry
 - [guest-cost](guest-cost.md): The cost of a claim inside the guest

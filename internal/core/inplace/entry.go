@@ -3,7 +3,7 @@
 // A decoded value aliases the encoded bytes, and lives in memory that the next one reuses. Each reader handles the
 // frequent fields and passes any other to the generated decoder, which merges it, so a new field needs no change here.
 // The results equal those of the generated code, and one reader thus serves every protocol version. A flat format
-// would need a second one in every reader of the archive, for a gain that journal/apply-path.md measures.
+// would need a second one in every reader of the archive, for a gain that journal/apply-path.md bounds.
 package inplace
 
 import (
