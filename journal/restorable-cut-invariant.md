@@ -55,6 +55,8 @@ Each restored cluster was the next one destroyed, and one in three took a backup
 
 A round took 28 to 41 s, including its load and its checks. Output commit does not protect receipts: up to about one segment interval of them is lost.
 
+A second run at `63e020c3`, with the rewritten state store and archive, also passed every check: 16,422 claims in 20 restores, of which 5,792 had reached the gateway.
+
 ## The models and the code
 
 `models/README.md` names the code of each safeguard; none is missing. The fence model counts a pause as acknowledged only after the predecessors' leases have ended.
