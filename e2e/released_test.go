@@ -11,6 +11,7 @@ import (
 	"regexp"
 	"strconv"
 	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -138,6 +139,14 @@ func verifyUpgradeUnderLoad(t *testing.T, source release) {
 	require.Equal(t, localcluster.DefaultPartitionCount*len(cluster.Nodes), report.ReplicaCount)
 	fixtureCluster{t, directory}.waitForArchive(connection)
 	requireNoRebuild(t, directory)
+
+	// The released binary would take the dedup records in segment files for absent.
+	cluster.stopWithSignal(syscall.SIGTERM)
+	refusalContext, cancelRefusal := context.WithTimeout(t.Context(), waitTimeout)
+	defer cancelRefusal()
+	output, err := exec.CommandContext(refusalContext, released, "node", "--config", filepath.Join(directory, "n1.json")).CombinedOutput()
+	require.Error(t, err)
+	require.Contains(t, string(output), "the data directory has format version 2, but this binary supports only version 1")
 }
 
 // requireNoRebuild reads the logs of a dev cluster. Equal roots do not suffice: a replica whose output digest

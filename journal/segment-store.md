@@ -1,0 +1,49 @@
+# Append-only records in segments
+
+## Problem
+
+Dedup records, ledger entries, leaves and pending intents were more than half of all bytes and writes. Each passed through a layer's hash table, the dirty buffer's,
+the key filter, a sort, a Pebble table and its compactions. [storage-lifetimes](storage-lifetimes.md) had rejected files for the ledger alone, because keys cost CPU time and bytes do not.
+Dedup records and intents are the many keys. They also filled the key filter, and a start verified a week of them.
+
+Figures are of three kinds. *Quiet* ones are `quorate bench` on an idle machine. *Profile* ones are shares of one profile on a busy machine, in µs a claim on five nodes, where
+guest code took 32 µs with 2 partitions and 65 with 16. *Benchmark* ones are `BenchmarkClaim` of package `segment`, for one replica, with its syncs.
+
+## Design
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Interface | The same keys and values, with full semantics for any write. A model test can then compare with a map, and snapshots, backups and mixed builds need no migration. | Typed appends from core, which save only the routing of a key |
+| Late IDs | They go to the rows, which have a filter | Overlapping files: one ID a week late makes a file overlap all others, so they need merging. Holding the newest seconds back at each flush: a second copy, and no bound on lateness. |
+| Uncommitted entries | Entry numbers on each record, so a commit changes nothing | A layer for each entry, which is a second copy |
+| Deletion | One floor for each stream. A deletion above it moves the records between to the rows, which core never causes. | A list of deleted ranges: core skips empty intervals, so no file would be provably empty |
+| Files | Runs appended to a growing file | A file for each flush: at 10 s, 60,000 for each group and week. Packed blocks as Pebble values: still compacted, and verified at each start. |
+| Manifest | In the state marker | A file of its own, which needs a second atomic step |
+| Small flushes | To the rows, below 128 KiB | A sync for each of 1,024 groups. The threshold is an estimate, not tuned. |
+| Descriptors | Opened for each read | A cache of open files. Retries of 1% of commands cost 1.7 µs (profile), which bounds its gain. |
+| Size of a dedup record | Words that equal the previous record's are omitted in the file, at 0.6 µs (profile) | A shorter record in protocol 4. Replicas would need both forms for a week, and it saves only the copy into the memtable. |
+
+## Each change
+
+| Change | Figure |
+|---|---|
+| The store | QUIET_STORE |
+| Intents and entries that a checkpoint finds stay in memory, with a copy in the marker | Before, reading them back from Pebble and moving them there took about 3.5 µs (profile, 2 partitions). A test now requires that none reaches the rows. |
+| The ledger refers to an entry's bytes | The copy was 0.4 µs (profile) |
+| Fields of an append in adjacent cache lines, and prefetched | Benchmark, ns, three alternating runs. 1,024 groups: 6,574, 7,579, 5,323 before and 4,979, 6,430, 4,431 after. With 8 and 64 groups it is within the spread (about 1,650 and 2,300). |
+| The tail's buffer has its own size, not that of all memtables | Benchmark, 8 groups: 830 to 220 allocated bytes a claim |
+| Dedup records are counted by period | Not timed. A collection read every record that it deleted; it now reads one row. The count may be high by about two collection intervals, and for one retention after an upgrade it includes the expired records of before. |
+
+## Wrong guesses
+
+**That a start need verify no file.** Two of 231 simulator seeds, 700003 and 700147, then ended without a leader. A node had restarted with a damaged file and counted as healthy. A second node lost its disk,
+its rebuild read the damage, and a group of three had one replica left. A start now verifies up to 1 GiB, and hurries through the rest. Beyond that size the window remains, at
+about 9 hours for each terabyte. A node discards all its groups for one bad block; repairing one file from a peer would need files that are equal on all replicas, and they are not.
+
+**That intents could simply move to the rows at a checkpoint.** Their results arrive about 2 s later, so a fifth of them did.
+
+## Left
+
+- A client whose clock is behind another's by more than a flush interval has only late IDs. They cost what every record did before, and one more filter.
+- A restore writes dedup records to Pebble, since it creates a directory of format version 1.
+- With 16 partitions at 2,500 claims a second, 19 µs remained (profile, before the change of layout), mostly cache misses on each entry's first access to a stream.
