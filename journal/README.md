@@ -88,6 +88,7 @@ the [manual](../README.md#documentation) describes the present. "Reverted" marks
 - [storage-layout](storage-layout.md): Storage layout
 - [storage-lifetimes](storage-lifetimes.md): Storing rows by their lifetime (partly reverted)
 - [row-table](row-table.md): One table of rows, with an undo log
+- [segment-store](segment-store.md): Append-only records in segments
 - [confirmed-checkpoints](confirmed-checkpoints.md): Checkpoints as immutable files, and a hash of the state (a design, not built)
 - [state-size](state-size.md): A large partition and its rebuild
 - [state-memory](state-memory.md): The state's memory, stalls and CPU (partly reverted)

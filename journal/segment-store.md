@@ -27,14 +27,19 @@ guest code took 32 µs with 2 partitions and 65 with 16. *Benchmark* ones are `B
 
 | Change | Figure |
 |---|---|
-| The store | QUIET_STORE |
+| The store | Quiet, 15 s, three runs, µs a claim. 8 partitions at 20,000/s: 419, 354, 339 before and 400, 345, 341 after. 64 at 10,000/s: 744, 652, 640 and 737, 656, 647. **That is within the spread**, and so short a run has no compaction. Profile of seconds 75 to 83, 2 partitions, a retention of 30 s, one run each: compaction 11.3 to 3.0, flush 12.9 to 9.2, store access 56 to 54, and 636 to 556 MiB resident. A window of 8 s may miss or catch a whole compaction. |
 | Intents and entries that a checkpoint finds stay in memory, with a copy in the marker | Before, reading them back from Pebble and moving them there took about 3.5 µs (profile, 2 partitions). A test now requires that none reaches the rows. |
 | The ledger refers to an entry's bytes | The copy was 0.4 µs (profile) |
 | Fields of an append in adjacent cache lines, and prefetched | Benchmark, ns, three alternating runs. 1,024 groups: 6,574, 7,579, 5,323 before and 4,979, 6,430, 4,431 after. With 8 and 64 groups it is within the spread (about 1,650 and 2,300). |
 | The tail's buffer has its own size, not that of all memtables | Benchmark, 8 groups: 830 to 220 allocated bytes a claim |
 | Dedup records are counted by period | Not timed. A collection read every record that it deleted; it now reads one row. The count may be high by about two collection intervals, and for one retention after an upgrade it includes the expired records of before. |
 
+With all of these and the [row table](row-table.md), the package took about 7 µs in that profile: 2.2 for files, 2.1 for appends, and 1.7 for reads, of which 0.7 were retries. Guest code took 26.
+
 ## Wrong guesses
+
+**That these keys were half of the store's cost, since they were half of its writes.** They were the cheap half: ledger keys already bypassed the cache and the filter, and rows cause the cache misses.
+The store gains more where the state is old, in compaction, the filter and the time of a start, than in a short run. It was not measured with a week of records.
 
 **That a start need verify no file.** Two of 231 simulator seeds, 700003 and 700147, then ended without a leader. A node had restarted with a damaged file and counted as healthy. A second node lost its disk,
 its rebuild read the damage, and a group of three had one replica left. A start now verifies up to 1 GiB, and hurries through the rest. Beyond that size the window remains, at
