@@ -26,8 +26,11 @@ import (
 
 // Outbox is a partition's applied state. Its methods run on the apply loop.
 type Outbox interface {
-	// ListOutboxes returns one summary per gateway, in a deterministic order.
+	// ListOutboxes returns one summary per gateway, in a deterministic order. It omits none, not even
+	// during a hold: a new Executor learns from it which intents an earlier one may have sent.
 	ListOutboxes() []*wire.OutboxState
+	// IsHeld reports whether no intent may be loaded and no call may start.
+	IsHeld() bool
 	// ScanPendingIntents visits pending intents in ascending order from
 	// firstSequence until visit returns false. visit retains no reference to the
 	// intent, and may call EncodePayload.

@@ -151,6 +151,9 @@ func (e *Executor) runWindows() {
 		completed.window.handleVerdict(completed.delivery, &completed.verdict)
 	}
 	e.spareCompletions = slices.Delete(completions, 0, len(completions))
+	if e.outbox.IsHeld() {
+		return
+	}
 	for _, state := range e.outbox.ListOutboxes() {
 		if w := e.getWindow(state.Gateway); w != nil {
 			w.startCalls(state)

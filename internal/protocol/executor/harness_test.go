@@ -309,6 +309,8 @@ func (p *testPartition) deposeLeader() *testLeader {
 
 func (l *testLeader) stopExecutor() { l.loop.Post(func() { l.executor.Stop() }) }
 
+func (*testLeader) IsHeld() bool { return false }
+
 func (l *testLeader) ListOutboxes() []*wire.OutboxState { return []*wire.OutboxState{l.view.state} }
 
 func (l *testLeader) GetReservedSequence(string) uint64 { return l.view.reservedSequence }

@@ -4,13 +4,10 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/wire"
 )
 
-// omitHeld hides every outbox from the executor while one is held, since the lost history may have moved
-// an effect between gateways, and until the release is stable. A later term has nothing stable before it.
-func (d *Driver) omitHeld(outboxes []*wire.OutboxState) []*wire.OutboxState {
-	if d.Holds.IsHoldingPayments() || d.GetStableIndex() < d.holdReleaseIndex {
-		return nil
-	}
-	return outboxes
+// IsHeld implements executor.Outbox. One hold stops every gateway, since the lost history may have moved an
+// effect between gateways, and it lasts until its release is stable. A later term has nothing stable before it.
+func (d *Driver) IsHeld() bool {
+	return d.Holds.IsHoldingPayments() || d.GetStableIndex() < d.holdReleaseIndex
 }
 
 // updatePaymentHolds replaces the executor if the holds change, so that none keeps a held intent in memory.

@@ -10,7 +10,7 @@ import (
 func (d *Driver) GetConfirmedTreeSize() uint64 { return d.Released.TreeSize }
 
 // ListOutboxes implements executor.Outbox.
-func (d *Driver) ListOutboxes() []*wire.OutboxState { return d.omitHeld(d.releasedOutboxes) }
+func (d *Driver) ListOutboxes() []*wire.OutboxState { return d.releasedOutboxes }
 
 func (d *Driver) findOutbox(gateway string) *wire.OutboxState {
 	for _, outbox := range d.releasedOutboxes {
