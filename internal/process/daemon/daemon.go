@@ -64,7 +64,6 @@ func Run(ctx context.Context, options Options) error {
 	}
 	if nodeConfig.UseHugePages {
 		startHugeHeap(heapContext)
-		go mapCodeOnHugePages()
 	}
 	certificates, err := loadCertificates(nodeConfig)
 	if err != nil {

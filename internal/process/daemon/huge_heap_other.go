@@ -5,5 +5,3 @@ package daemon
 import "context"
 
 func startHugeHeap(context.Context) {}
-
-func mapCodeOnHugePages() {}

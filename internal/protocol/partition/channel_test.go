@@ -108,29 +108,16 @@ func requireMatchingRows(c *testCluster, calls []*pendingCall, queries []*wire.R
 	require.Positive(c.t, committedCount)
 }
 
-// runLocalLoad keeps partition 0 busy for duration, and returns how many of its messages to peer it has deleted by then.
-func (c *testCluster) runLocalLoad(duration time.Duration, peer group.ID) uint64 {
-	const interval = 2 * time.Millisecond
-	for range duration / interval {
-		c.start(c.newCommand("add:a/2:a", "a/2"))
-		c.RunFor(interval)
-	}
-	return c.groups[0].getLeader().machine.GetChannels().GetChannel(peer).GetAcknowledged().GetSequence()
-}
-
 func TestBusyPartitionDeletesAcknowledgedMessages(t *testing.T) {
 	c := newTestCluster(t, 1, 3, 1)
 	// Nothing travels from partition 1 to the home, so no message carries its acknowledgement.
-	runTransactions := func(count int) {
-		for range count {
-			require.Equal(t, wire.Code_CODE_OK, c.call(c.newCommand("add:a/1:a", "a/1", "b/1", "c/1")).Code)
-		}
+	c.requireResult("1", c.call(c.newCommand("add:a/1:a", "a/1", "b/1", "c/1")))
+	for range 3000 {
+		c.start(c.newCommand("add:a/2:a", "a/2"))
+		c.RunFor(500 * time.Microsecond)
 	}
-	runTransactions(1)
-	require.Zero(t, c.runLocalLoad(3*time.Second, 1), "the acknowledgement waits for a message to carry it")
-	require.EqualValues(t, 1, c.runLocalLoad(2*time.Second, 1))
-	runTransactions(64)
-	require.EqualValues(t, 65, c.runLocalLoad(time.Second, 1))
+	channels := c.groups[0].getLeader().machine.GetChannels()
+	require.EqualValues(t, 1, channels.GetChannel(1).GetAcknowledged().GetSequence())
 }
 
 func TestRollbackOfEitherEndHaltsBothWithoutTraffic(t *testing.T) {

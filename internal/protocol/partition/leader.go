@@ -300,7 +300,7 @@ func (l *leader) proposeHousekeeping() {
 		return
 	}
 	itemCount := len(l.internalItems)
-	l.channels.ProposeAcknowledgements(l.deferral.areRequestsArriving(l.loop.GetElapsed()))
+	l.channels.ProposeAcknowledgements()
 	if l.isScrubStepDue() {
 		l.addInternalItem(&corepb.Item{Operation: &corepb.Item_ScrubStep{ScrubStep: &corepb.ScrubStep{}}})
 	}

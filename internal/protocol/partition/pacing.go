@@ -34,14 +34,10 @@ func (d *itemDeferral) recordEntry(hasRequests bool, now time.Duration) {
 	}
 }
 
-func (d *itemDeferral) areRequestsArriving(now time.Duration) bool {
-	last, previous := d.requestTimes[0], d.requestTimes[1]
-	return previous != 0 && max(now-last, last-previous) <= maxRequestGap
-}
-
 // deferItems counts itemCount new items as deferred, if requests are arriving and the items fit into one entry.
 func (d *itemDeferral) deferItems(itemCount int, now time.Duration) {
-	if !d.areRequestsArriving(now) || d.itemCount+itemCount > flow.MaxEntryItems {
+	last, previous := d.requestTimes[0], d.requestTimes[1]
+	if previous == 0 || max(now-last, last-previous) > maxRequestGap || d.itemCount+itemCount > flow.MaxEntryItems {
 		return
 	}
 	if d.itemCount == 0 {

@@ -11,8 +11,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/nivara-health/quorate/internal/contract/wire"
-
 	"github.com/nivara-health/quorate/internal/contract/execution"
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/kv"
@@ -277,12 +275,5 @@ func (p *Partition) Receive(from group.NodeID, payload []byte) {
 
 // sendChannelMessage implements channel.Router.Send.
 func (p *Partition) sendChannelMessage(node group.NodeID, partition group.ID, message *corepb.PeerMessage) bool {
-	if p.leader != nil && p.coldStartCheck.GetColdStartReason() != "" {
-		return false
-	}
-	// No client waits for an acknowledgement, so it joins the next frame to its node.
-	if len(message.ChannelBatch.GetMessages()) == 0 && !message.ReplyRequested && node != p.config.NodeID {
-		return p.config.Ticker.SendLater(node, network.Message{Kind: network.KindPartition, Group: partition, Payload: wire.Marshal(message)})
-	}
-	return p.view.SendPeerMessage(node, partition, message)
+	return (p.leader == nil || p.coldStartCheck.GetColdStartReason() == "") && p.view.SendPeerMessage(node, partition, message)
 }

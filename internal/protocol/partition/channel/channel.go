@@ -25,11 +25,7 @@ const (
 	overdueTimeout = 500 * time.Millisecond
 	// maxUnacknowledgedMessages is the send window of one channel.
 	maxUnacknowledgedMessages = 1024
-	// A busy partition logs an acknowledgement by itself only after maxAcknowledgementDelay, or if it frees
-	// maxUnloggedMessages. Until then, the peer's next message is likely to carry it.
-	maxAcknowledgementDelay = 4 * time.Second
-	maxUnloggedMessages     = 64
-	maxChannelBatchBytes    = 256 << 10
+	maxChannelBatchBytes      = 256 << 10
 	// maxQueuedChannelBatches bounds what peers can add to the internal items. They resend what is dropped.
 	maxQueuedChannelBatches = 8192
 )
@@ -72,9 +68,6 @@ type peerChannel struct {
 	reportedSequence uint64
 	// proposedAcknowledgement is the last outgoing message whose deletion this leader has proposed.
 	proposedAcknowledgement uint64
-	// unloggedTime is when ProposeAcknowledgements found the log at unloggedSequence, behind the peer, or 0.
-	unloggedTime     time.Duration
-	unloggedSequence uint64
 	// nextMismatchTime is when a mismatch may be proposed again: apply may not have confirmed the last one.
 	nextMismatchTime time.Duration
 	// proposedEpoch and proposedStage keep proposeComparison from repeating itself.
@@ -380,30 +373,19 @@ func (t *Table) proposeBatch(batch *corepb.ChannelBatch) {
 
 // ProposeAcknowledgements logs the acknowledgements that no later message has
 // carried into the log, and the new epochs of peers that session tokens still name by an older one.
-func (t *Table) ProposeAcknowledgements(isBusy bool) {
+func (t *Table) ProposeAcknowledgements() {
 	for _, channel := range t.peers {
 		if channel == nil || channel.acknowledgement == nil {
 			continue
 		}
 		acknowledged := t.machine.GetChannels().GetChannel(channel.peer).GetAcknowledged()
 		logged := max(channel.proposedAcknowledgement, acknowledged.GetSequence())
-		if channel.isAcknowledgementDue(logged, isBusy, t.config.Loop.GetElapsed()) ||
+		if channel.getAcknowledgedSequence() > logged ||
 			t.config.CountProposed() == 0 && t.machine.GetChannels().HasPositionBefore(channel.peer, channel.epoch) {
 			channel.proposedAcknowledgement = channel.getAcknowledgedSequence()
 			t.proposeBatch(channel.copyAcknowledgement())
 		}
 	}
-}
-
-// isAcknowledgementDue takes the last message whose acknowledgement has been logged or proposed.
-func (c *peerChannel) isAcknowledgementDue(loggedSequence uint64, isBusy bool, now time.Duration) bool {
-	if c.getAcknowledgedSequence() <= loggedSequence {
-		return false
-	}
-	if c.unloggedTime == 0 || c.unloggedSequence != loggedSequence {
-		c.unloggedTime, c.unloggedSequence = now, loggedSequence
-	}
-	return !isBusy || now-c.unloggedTime >= maxAcknowledgementDelay || c.getAcknowledgedSequence()-loggedSequence >= maxUnloggedMessages
 }
 
 // proposeComparison logs the cursors of batch if either end waits for that after a cold start.
