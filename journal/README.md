@@ -31,7 +31,7 @@ the [manual](../README.md#documentation) describes the present. "Reverted" marks
 - [commit-comparison](commit-comparison.md): Linear commit against timestamp order
 - [decider-receipt](decider-receipt.md): The decider's leaf is the receipt
 - [stranded](stranded.md): Stranded transactions, and a slow leader
-- [hot-provider](hot-provider.md): One provider that receives only cross-partition claims (reverted)
+- [hot-provider](hot-provider.md): One provider that receives only cross-partition claims
 - [execute-on-append](execute-on-append.md): Execution on append (partly reverted)
 - [execute-on-append-review](execute-on-append-review.md): Review of execution on append
 - [strong-reads](strong-reads.md): Strong reads beside execution on append (reverted)

@@ -46,8 +46,7 @@ No stored byte changed, so it needs no protocol rule. The digests of the benchma
 
 | Change | Result |
 |---|---|
-| `MADV_COLLAPSE` of the executable's code and constants | Busy machine, 4 partitions at 3,000/s, alternately: 754 and 771 µs a claim without, 732 and 714 with. Cross-partition work fell from 31 and 28 to 25 and 23, and Raft from 40 and 37 to 34 and 29. |
-| A busy leader logs a bare acknowledgement after 4 s or 64 messages, and sends one with the next frame | Not timed by itself. With 64 partitions at 10,000/s, a channel has a message every 2.5 s, so by arithmetic 80% of them need no item, against 10%. |
+| The queue for a full route of [hot-provider](hot-provider.md), ported again | Quiet machine, 45,000/s offered to one provider, side by side: 16,078, 17,190 and 16,554 receipts a second at 512, 482 and 514 µs without it, and 16,355, 18,884 and 16,884 at 471, 427 and 461 µs with it. Three busy cores showed no difference: 8,627, 10,045 and 12,476 against 10,574, 9,264 and 11,590. |
 | Positions merge in place | 2.3 to 1.9 µs for a token of 64 partitions |
 | A command derives no seed once leaves are keyed | One SHA-256 call less; not timed |
 
@@ -61,12 +60,14 @@ No stored byte changed, so it needs no protocol rule. The digests of the benchma
 | A fixed layout for the metadata's frequent fields | Not built. Encoding the metadata and the outboxes is 3 of 870 µs with 20 partitions at 3,100/s. Its rare fields have many writers, and one missed change would be lost at a restart. |
 | Prefetch the metadata, outbox and channel records at the start of an entry; or the entry's bytes; or the keys of a run's writes | Variants drawn at random for each entry, six runs: none gained more than 1% on average. Removing the prefetch of the machine's state cost 3%, and that of the declared rows 4%. |
 | Convert the varints of a token eight bytes at a time | 2.05 µs against 1.9 without it. Each length still depends on the last. |
-| The queue for a full route of [hot-provider](hot-provider.md), ported again | Three nodes on three busy cores, 16,000/s offered to one provider, alternately: 8,627, 10,045 and 12,476 receipts a second without it, and 10,574, 9,264 and 11,590 with it. Not kept. |
+| `MADV_COLLAPSE` of the executable's code and constants (`53116e6a`, removed) | On a busy machine, with 4 partitions at 3,000/s: 754 and 771 µs a claim without, 732 and 714 with. On a quiet one, 8 partitions went from 319, 325 and 312 to 313, 326 and 309, and 64 from 637, 656 and 615 to 627, 656 and 613. |
+| A busy leader logs a bare acknowledgement after 4 s instead of 0.5 s, and sends one with the next frame (`d2b335a7`, removed) | Quiet machine, 64 partitions: 645, 648 and 589 µs against 627, 656 and 613. Such an acknowledgement already joins the entry of a command. |
 
 ## Wrong guesses
 
 - That allocation and copying were the cost. Removing nearly all of both took a quarter off these stages. In a cluster's profile each function costs 0.3 to 1 µs
   whatever it does, presumably one or two misses on its code and data, and the largest has 2.2.
+- That a gain on a busy machine holds on a quiet one, or the reverse: see the huge pages and the route's queue.
 - That the 27 µs were all cross-partition work. The profile's pattern also matched the router's `attemptLocally`, which admits every request: 6 of 33 µs in a later run.
 
 ## What remains

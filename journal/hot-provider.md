@@ -1,6 +1,6 @@
 # One provider that receives only cross-partition claims
 
-> Not in the product. This entry describes commit 9f5161b, which was reverted. A bug fix that was ported from it has its own entry.
+> This entry describes commit 9f5161b, which was reverted. Its queue is in the product again; [apply-path](apply-path.md) has the new measurements.
 
 ## Problem
 

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/nivara-health/quorate/internal/core/holds"
+
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/runner"
 	"github.com/nivara-health/quorate/internal/core/state"
@@ -14,17 +16,20 @@ import (
 var stepOverduePeerRefused = probe.NewStep("core.refuse_overdue_peer")
 
 // CheckRoute returns the refusal that command would get from a stalled route if it were applied
-// now, and otherwise the zero Result. It changes nothing. Check Err afterwards.
-func (m *Machine) CheckRoute(command *wire.Command) state.Result {
-	if !m.holds.HasStalledRoute() {
+// now, and otherwise the zero Result. Each Result.FullRoute in fullRoutes counts as still full.
+// It changes nothing. Check Err afterwards.
+func (m *Machine) CheckRoute(command *wire.Command, fullRoutes []string) state.Result {
+	if len(fullRoutes) == 0 && !m.holds.HasStalledRoute() {
 		return state.Result{}
 	}
 	var resolved runner.Call
 	if m.calls.ResolveActiveCall(&resolved, &schema.Resolver{}, command) != nil || resolved.IsAllLocal {
 		return state.Result{}
 	}
-	refusal := m.holds.AdmitAttempt(planRoute(nil, &m.locator, &resolved, nil), false)
-	if refusal.Code == wire.Code_CODE_OK {
+	var refusal state.Result
+	if route := planRoute(nil, &m.locator, &resolved, nil); slices.Contains(fullRoutes, holds.FormatRoute(route)) {
+		refusal = m.holds.RefuseAttempt(route)
+	} else if refusal = m.holds.AdmitAttempt(route, false); refusal.Code == wire.Code_CODE_OK {
 		return state.Result{}
 	}
 	// A retry joins its attempt or gets its receipt, whatever the state of its route.

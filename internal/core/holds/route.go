@@ -49,7 +49,7 @@ func (t *routeTable) listHolds(route []uint32) []*Hold {
 func (t *routeTable) appendHold(added *Hold) {
 	route := t.findRoute(added.Attempt.Route)
 	if route == nil {
-		route = &homeRoute{key: string(appendRouteKey(nil, added.Attempt.Route))}
+		route = &homeRoute{key: FormatRoute(added.Attempt.Route)}
 		t.byPartitions[route.key] = route
 	}
 	if len(route.holds) == 0 {
@@ -78,9 +78,30 @@ func (t *Table) AdmitAttempt(route []uint32, isRestart bool) state.Result {
 	if (isRestart || !t.isStalled(undecided)) && len(undecided) < MaxAttemptsPerRoute && t.homeCount < maxAttemptsPerHome {
 		return state.Result{}
 	}
+	return t.RefuseAttempt(route)
+}
+
+// RefuseAttempt returns the refusal of AdmitAttempt.
+func (t *Table) RefuseAttempt(route []uint32) state.Result {
 	stepRouteRefused.Record()
-	return state.NewRefusal(wire.Code_CODE_OVERLOADED,
+	undecided := t.routes.listHolds(route)
+	refusal := state.NewRefusal(wire.Code_CODE_OVERLOADED,
 		"%d transactions over partitions %v are undecided", len(undecided), slices.Clone(route))
+	if !t.isStalled(undecided) && t.homeCount < maxAttemptsPerHome {
+		refusal.FullRoute = FormatRoute(route)
+	}
+	return refusal
+}
+
+// FormatRoute returns the Result.FullRoute of route.
+func FormatRoute(route []uint32) string { return string(appendRouteKey(nil, route)) }
+
+// CountFreeAttempts returns how many more attempts fullRoute, a Result.FullRoute, admits.
+func (t *Table) CountFreeAttempts(fullRoute string) int {
+	if route := t.routes.byPartitions[fullRoute]; route != nil {
+		return MaxAttemptsPerRoute - len(route.holds)
+	}
+	return MaxAttemptsPerRoute
 }
 
 // IsSendShareFull reports whether the sent commands of module have half of the undecided attempts that route

@@ -26,6 +26,8 @@ type Result struct {
 	LockedEntity string
 	// IsAtCapacity marks a refusal that fewer requests to this partition would have avoided.
 	IsAtCapacity bool
+	// FullRoute identifies the route of a refusal whose only cause is that route's limit of attempts.
+	FullRoute string
 	// SendFailure is why the run of a sent command has not committed.
 	SendFailure *wire.Rejection
 }

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/nivara-health/quorate/internal/core/holds"
+
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/protocol/partition/query"
 	"github.com/nivara-health/quorate/internal/protocol/partition/request"
@@ -78,9 +80,17 @@ func (t *Table) ListAwaitedEntities() (entities []string) {
 	return entities
 }
 
-// WakeLockWaiters resumes the queries, and the oldest commands, of each entity that is no longer locked.
+// WakeLockWaiters resumes the queries, and the oldest commands, of each entity that is no longer locked,
+// and the commands that their route admits again.
 func (t *Table) WakeLockWaiters() {
 	var woken []*request.Request
+	if len(t.ListFullRoutes()) > 0 {
+		var admitting *holds.Table
+		if t.IsLeading() { // Otherwise Enqueue redirects them all.
+			admitting = t.GetMachine().GetHolds()
+		}
+		woken = t.routeQueues.TakeAdmitted(t.Requests, admitting, t.Loop.GetElapsed())
+	}
 	waiting := &t.lockWaiters
 	waiting.entities = slices.DeleteFunc(waiting.entities, func(entity string) bool {
 		locked, commandCount := t.GetMachine().GetHolds().IsLocked(entity), 0

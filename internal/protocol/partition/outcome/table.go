@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/nivara-health/quorate/internal/protocol/partition/routequeue"
+
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core"
 	"github.com/nivara-health/quorate/internal/core/lineage"
@@ -73,6 +75,7 @@ type Table struct {
 	// attemptWaiters are the requests that wait for each undecided attempt.
 	attemptWaiters map[uint64][]*request.Request
 	lockWaiters    lockWaiters
+	routeQueues    routequeue.Queues
 }
 
 // AddProposal precedes the proposal of added to Raft.
@@ -98,12 +101,12 @@ func (t *Table) DropProposals() { t.proposals, t.attemptWaiters = nil, nil }
 // Reset forgets every request, all of which the caller has answered.
 func (t *Table) Reset() {
 	t.DropProposals()
-	t.lockWaiters = lockWaiters{}
+	t.lockWaiters, t.routeQueues = lockWaiters{}, routequeue.Queues{}
 }
 
 // Submit queues r for the log, behind the requests that wait for its home.
 func (t *Table) Submit(r *request.Request) {
-	if t.refuseOnStalledRoute(r); r.IsAnswered() {
+	if !t.checkRoute(r) || r.IsAnswered() {
 		return
 	}
 	if stage := r.GetStageModule(); stage != nil && t.GetMachine().GetModules().IsStaged(stage.CodeHash) {
@@ -115,14 +118,25 @@ func (t *Table) Submit(r *request.Request) {
 	}
 }
 
-// refuseOnStalledRoute keeps the retries of commands for a dead partition from each costing an entry on every replica.
-func (t *Table) refuseOnStalledRoute(r *request.Request) {
-	if command := r.GetCommand(); command != nil && t.IsLeading() {
-		if refusal := t.GetMachine().CheckRoute(command); refusal.Code != wire.Code_CODE_OK && t.CheckMachine() && t.GetUnavailableReason() == "" {
-			t.Requests.Refuse(r, refusal.Code, "%s", refusal.Message)
-		}
+// checkRoute reports whether r may be proposed. Otherwise it has refused r, or r waits for its route. The
+// retries of commands for a dead or busy partition would each cost an item on every replica.
+func (t *Table) checkRoute(r *request.Request) bool {
+	if r.GetCommand() == nil || !t.IsLeading() {
+		return true
 	}
+	switch refusal := t.GetMachine().CheckRoute(r.GetCommand(), t.ListFullRoutes()); {
+	case refusal.Code == wire.Code_CODE_OK || !t.CheckMachine() || t.GetUnavailableReason() != "":
+		return true
+	case refusal.FullRoute != "":
+		t.routeQueues.HandleRefusal(t.Requests, r, &refusal)
+	default:
+		t.Requests.Refuse(r, refusal.Code, "%s", refusal.Message)
+	}
+	return false
 }
+
+// ListFullRoutes returns the routes for which commands wait.
+func (t *Table) ListFullRoutes() []string { return t.routeQueues.ListRoutes() }
 
 // AnswerEntry passes the results of a released entry to the requests that wait for them.
 func (t *Table) AnswerEntry(entry *release.Entry) {
@@ -209,6 +223,9 @@ func (t *Table) HandleResult(r *request.Request, result state.Result, summary *c
 		if t.IsLeading() {
 			t.GetLoggedQueries().TrackSlowQuery(r, result.PendingAttempt)
 		}
+	case result.FullRoute != "" && r.GetCommand() != nil:
+		r.InLog = false
+		t.routeQueues.HandleRefusal(t.Requests, r, &result)
 	case result.Conflict:
 		r.InLog = false
 		t.RetryAfterConflict(r, result.LockedEntity)
