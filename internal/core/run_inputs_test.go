@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/nivara-health/quorate/internal/core/holds"
+
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
@@ -94,4 +96,15 @@ func TestRemoteReadThatDependsOnTheTimeEqualsALocalOne(t *testing.T) {
 		remote := c.run(fmt.Sprintf(format, "$time")+" put:b/1:read:$time", "a/1", "b/1")
 		require.Equal(t, c.run(fmt.Sprintf(format, c.run("get:b/1:read", "b/1")), "a/1"), remote)
 	})
+}
+
+// A decider that has not adopted keyed leaves yet derives its leaf's salt from this seed.
+func TestAttemptWithADiscoveredReadCarriesASeedOfItsEntry(t *testing.T) {
+	c := newTestCluster(t, 0, 1)
+	seeds := map[string]bool{string(make([]byte, 32)): true}
+	for _, home := range []string{"a/1", "a/2"} {
+		number := c.submit(c.newCommand("add:b/1:a", home)).PendingAttempt
+		seeds[string(c.partitions[0].holds.FindHold(holds.AttemptID{Number: number}).Attempt.FirstRun.Seed)] = true
+	}
+	require.Len(t, seeds, 3)
 }

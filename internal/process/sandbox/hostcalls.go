@@ -181,7 +181,8 @@ func (in *instance) finishCall(status uint32, code, data []byte) {
 	case len(data) > execution.MaxResultBytes:
 		in.abort(execution.RejectionHandlerError, "result has %d bytes, above the limit of %d", len(data), execution.MaxResultBytes)
 	default:
-		in.outcome.Result = append(in.invocation.ResultBuffer[:0], data...)
+		in.outcome.Result = in.invocation.ResultBuffer
+		in.outcome.Result = append(in.outcome.Result, data...)
 	}
 	in.isFinished = true
 }
