@@ -3677,6 +3677,8 @@ type PeerMessage struct {
 	EpochAge         *EpochAge         `protobuf:"bytes,53,opt,name=epoch_age,json=epochAge,proto3" json:"epoch_age,omitempty"`
 	TimeFloor        *TimeFloor        `protobuf:"bytes,57,opt,name=time_floor,json=timeFloor,proto3" json:"time_floor,omitempty"`
 	ArchiveRequest   *ArchiveRequest   `protobuf:"bytes,70,opt,name=archive_request,json=archiveRequest,proto3" json:"archive_request,omitempty"`
+	SegmentRequest   *SegmentRequest   `protobuf:"bytes,71,opt,name=segment_request,json=segmentRequest,proto3" json:"segment_request,omitempty"`
+	SegmentReply     *SegmentReply     `protobuf:"bytes,72,opt,name=segment_reply,json=segmentReply,proto3" json:"segment_reply,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -3830,6 +3832,151 @@ func (x *PeerMessage) GetArchiveRequest() *ArchiveRequest {
 	return nil
 }
 
+func (x *PeerMessage) GetSegmentRequest() *SegmentRequest {
+	if x != nil {
+		return x.SegmentRequest
+	}
+	return nil
+}
+
+func (x *PeerMessage) GetSegmentReply() *SegmentReply {
+	if x != nil {
+		return x.SegmentReply
+	}
+	return nil
+}
+
+// SegmentRequest asks a follower to write the segment of mark, whose entries are released. Protocol 4.
+type SegmentRequest struct {
+	state                 protoimpl.MessageState `protogen:"open.v1"`
+	Epoch                 uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Mark                  *ArchiveMark           `protobuf:"bytes,2,opt,name=mark,proto3" json:"mark,omitempty"`
+	FirstLeafIndex        uint64                 `protobuf:"varint,3,opt,name=first_leaf_index,json=firstLeafIndex,proto3" json:"first_leaf_index,omitempty"`
+	FirstUnconfirmedEpoch uint64                 `protobuf:"varint,4,opt,name=first_unconfirmed_epoch,json=firstUnconfirmedEpoch,proto3" json:"first_unconfirmed_epoch,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
+}
+
+func (x *SegmentRequest) Reset() {
+	*x = SegmentRequest{}
+	mi := &file_internal_core_corepb_core_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SegmentRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SegmentRequest) ProtoMessage() {}
+
+func (x *SegmentRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_corepb_core_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SegmentRequest.ProtoReflect.Descriptor instead.
+func (*SegmentRequest) Descriptor() ([]byte, []int) {
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{35}
+}
+
+func (x *SegmentRequest) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *SegmentRequest) GetMark() *ArchiveMark {
+	if x != nil {
+		return x.Mark
+	}
+	return nil
+}
+
+func (x *SegmentRequest) GetFirstLeafIndex() uint64 {
+	if x != nil {
+		return x.FirstLeafIndex
+	}
+	return 0
+}
+
+func (x *SegmentRequest) GetFirstUnconfirmedEpoch() uint64 {
+	if x != nil {
+		return x.FirstUnconfirmedEpoch
+	}
+	return 0
+}
+
+// SegmentReply repeats the epoch and the mark of a SegmentRequest.
+type SegmentReply struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Mark  *ArchiveMark           `protobuf:"bytes,2,opt,name=mark,proto3" json:"mark,omitempty"`
+	// The archive has the segment, and had no marker of a later restore afterwards.
+	IsWritten     bool `protobuf:"varint,3,opt,name=is_written,json=isWritten,proto3" json:"is_written,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SegmentReply) Reset() {
+	*x = SegmentReply{}
+	mi := &file_internal_core_corepb_core_proto_msgTypes[36]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SegmentReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SegmentReply) ProtoMessage() {}
+
+func (x *SegmentReply) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_corepb_core_proto_msgTypes[36]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SegmentReply.ProtoReflect.Descriptor instead.
+func (*SegmentReply) Descriptor() ([]byte, []int) {
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{36}
+}
+
+func (x *SegmentReply) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *SegmentReply) GetMark() *ArchiveMark {
+	if x != nil {
+		return x.Mark
+	}
+	return nil
+}
+
+func (x *SegmentReply) GetIsWritten() bool {
+	if x != nil {
+		return x.IsWritten
+	}
+	return false
+}
+
 // ArchiveRequest asks a replica to archive its partition's ledger now, up to a released entry. Protocol 4.
 type ArchiveRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3844,7 +3991,7 @@ type ArchiveRequest struct {
 
 func (x *ArchiveRequest) Reset() {
 	*x = ArchiveRequest{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[35]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3856,7 +4003,7 @@ func (x *ArchiveRequest) String() string {
 func (*ArchiveRequest) ProtoMessage() {}
 
 func (x *ArchiveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[35]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3869,7 +4016,7 @@ func (x *ArchiveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveRequest.ProtoReflect.Descriptor instead.
 func (*ArchiveRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{35}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ArchiveRequest) GetEpoch() uint64 {
@@ -3909,7 +4056,7 @@ type EpochAge struct {
 
 func (x *EpochAge) Reset() {
 	*x = EpochAge{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[36]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3921,7 +4068,7 @@ func (x *EpochAge) String() string {
 func (*EpochAge) ProtoMessage() {}
 
 func (x *EpochAge) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[36]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3934,7 +4081,7 @@ func (x *EpochAge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochAge.ProtoReflect.Descriptor instead.
 func (*EpochAge) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{36}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *EpochAge) GetEpoch() uint64 {
@@ -3983,7 +4130,7 @@ type ReadSet struct {
 
 func (x *ReadSet) Reset() {
 	*x = ReadSet{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[37]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3995,7 +4142,7 @@ func (x *ReadSet) String() string {
 func (*ReadSet) ProtoMessage() {}
 
 func (x *ReadSet) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[37]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4008,7 +4155,7 @@ func (x *ReadSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadSet.ProtoReflect.Descriptor instead.
 func (*ReadSet) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{37}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ReadSet) GetReads() []*Read {
@@ -4041,7 +4188,7 @@ type ReadCheckRequest struct {
 
 func (x *ReadCheckRequest) Reset() {
 	*x = ReadCheckRequest{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[38]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4053,7 +4200,7 @@ func (x *ReadCheckRequest) String() string {
 func (*ReadCheckRequest) ProtoMessage() {}
 
 func (x *ReadCheckRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[38]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4066,7 +4213,7 @@ func (x *ReadCheckRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadCheckRequest.ProtoReflect.Descriptor instead.
 func (*ReadCheckRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{38}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ReadCheckRequest) GetId() uint64 {
@@ -4124,7 +4271,7 @@ type TimeFloor struct {
 
 func (x *TimeFloor) Reset() {
 	*x = TimeFloor{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[39]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4136,7 +4283,7 @@ func (x *TimeFloor) String() string {
 func (*TimeFloor) ProtoMessage() {}
 
 func (x *TimeFloor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[39]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4149,7 +4296,7 @@ func (x *TimeFloor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimeFloor.ProtoReflect.Descriptor instead.
 func (*TimeFloor) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{39}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *TimeFloor) GetTerm() uint64 {
@@ -4185,7 +4332,7 @@ type ReadCheckReply struct {
 
 func (x *ReadCheckReply) Reset() {
 	*x = ReadCheckReply{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[40]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4197,7 +4344,7 @@ func (x *ReadCheckReply) String() string {
 func (*ReadCheckReply) ProtoMessage() {}
 
 func (x *ReadCheckReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[40]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4210,7 +4357,7 @@ func (x *ReadCheckReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadCheckReply.ProtoReflect.Descriptor instead.
 func (*ReadCheckReply) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{40}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ReadCheckReply) GetId() uint64 {
@@ -4244,7 +4391,7 @@ type SignatureRequest struct {
 
 func (x *SignatureRequest) Reset() {
 	*x = SignatureRequest{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[41]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4256,7 +4403,7 @@ func (x *SignatureRequest) String() string {
 func (*SignatureRequest) ProtoMessage() {}
 
 func (x *SignatureRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[41]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4269,7 +4416,7 @@ func (x *SignatureRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignatureRequest.ProtoReflect.Descriptor instead.
 func (*SignatureRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{41}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *SignatureRequest) GetText() string {
@@ -4291,7 +4438,7 @@ type SignatureReply struct {
 
 func (x *SignatureReply) Reset() {
 	*x = SignatureReply{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[42]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4303,7 +4450,7 @@ func (x *SignatureReply) String() string {
 func (*SignatureReply) ProtoMessage() {}
 
 func (x *SignatureReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[42]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4316,7 +4463,7 @@ func (x *SignatureReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignatureReply.ProtoReflect.Descriptor instead.
 func (*SignatureReply) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{42}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *SignatureReply) GetVerifierKey() string {
@@ -4352,7 +4499,7 @@ type DigestReport struct {
 
 func (x *DigestReport) Reset() {
 	*x = DigestReport{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[43]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4364,7 +4511,7 @@ func (x *DigestReport) String() string {
 func (*DigestReport) ProtoMessage() {}
 
 func (x *DigestReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[43]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4377,7 +4524,7 @@ func (x *DigestReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DigestReport.ProtoReflect.Descriptor instead.
 func (*DigestReport) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{43}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *DigestReport) GetEpoch() uint64 {
@@ -4716,7 +4863,7 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\rStoredMessage\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\fR\amessage\x12#\n" +
-	"\rsender_module\x18Z \x01(\tR\fsenderModule\"\xc3\a\n" +
+	"\rsender_module\x18Z \x01(\tR\fsenderModule\"\xd1\b\n" +
 	"\vPeerMessage\x12B\n" +
 	"\rchannel_batch\x18\x01 \x01(\v2\x1d.quorate.core.v1.ChannelBatchR\fchannelBatch\x12%\n" +
 	"\x0ereceiver_epoch\x18\x02 \x01(\x04R\rreceiverEpoch\x12'\n" +
@@ -4737,7 +4884,19 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\tepoch_age\x185 \x01(\v2\x19.quorate.core.v1.EpochAgeR\bepochAge\x129\n" +
 	"\n" +
 	"time_floor\x189 \x01(\v2\x1a.quorate.core.v1.TimeFloorR\ttimeFloor\x12H\n" +
-	"\x0farchive_request\x18F \x01(\v2\x1f.quorate.core.v1.ArchiveRequestR\x0earchiveRequest\"]\n" +
+	"\x0farchive_request\x18F \x01(\v2\x1f.quorate.core.v1.ArchiveRequestR\x0earchiveRequest\x12H\n" +
+	"\x0fsegment_request\x18G \x01(\v2\x1f.quorate.core.v1.SegmentRequestR\x0esegmentRequest\x12B\n" +
+	"\rsegment_reply\x18H \x01(\v2\x1d.quorate.core.v1.SegmentReplyR\fsegmentReply\"\xba\x01\n" +
+	"\x0eSegmentRequest\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x120\n" +
+	"\x04mark\x18\x02 \x01(\v2\x1c.quorate.core.v1.ArchiveMarkR\x04mark\x12(\n" +
+	"\x10first_leaf_index\x18\x03 \x01(\x04R\x0efirstLeafIndex\x126\n" +
+	"\x17first_unconfirmed_epoch\x18\x04 \x01(\x04R\x15firstUnconfirmedEpoch\"u\n" +
+	"\fSegmentReply\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x120\n" +
+	"\x04mark\x18\x02 \x01(\v2\x1c.quorate.core.v1.ArchiveMarkR\x04mark\x12\x1d\n" +
+	"\n" +
+	"is_written\x18\x03 \x01(\bR\tisWritten\"]\n" +
 	"\x0eArchiveRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x1f\n" +
@@ -4815,7 +4974,7 @@ func file_internal_core_corepb_core_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_core_corepb_core_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_core_corepb_core_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
+var file_internal_core_corepb_core_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
 var file_internal_core_corepb_core_proto_goTypes = []any{
 	(ReferenceNotice)(0),         // 0: quorate.core.v1.ReferenceNotice
 	(OutcomeStatus)(0),           // 1: quorate.core.v1.OutcomeStatus
@@ -4855,41 +5014,43 @@ var file_internal_core_corepb_core_proto_goTypes = []any{
 	(*Channel)(nil),              // 35: quorate.core.v1.Channel
 	(*StoredMessage)(nil),        // 36: quorate.core.v1.StoredMessage
 	(*PeerMessage)(nil),          // 37: quorate.core.v1.PeerMessage
-	(*ArchiveRequest)(nil),       // 38: quorate.core.v1.ArchiveRequest
-	(*EpochAge)(nil),             // 39: quorate.core.v1.EpochAge
-	(*ReadSet)(nil),              // 40: quorate.core.v1.ReadSet
-	(*ReadCheckRequest)(nil),     // 41: quorate.core.v1.ReadCheckRequest
-	(*TimeFloor)(nil),            // 42: quorate.core.v1.TimeFloor
-	(*ReadCheckReply)(nil),       // 43: quorate.core.v1.ReadCheckReply
-	(*SignatureRequest)(nil),     // 44: quorate.core.v1.SignatureRequest
-	(*SignatureReply)(nil),       // 45: quorate.core.v1.SignatureReply
-	(*DigestReport)(nil),         // 46: quorate.core.v1.DigestReport
-	(*wire.Command)(nil),         // 47: quorate.v1.Command
-	(*wire.Query)(nil),           // 48: quorate.v1.Query
-	(*wire.EffectResult)(nil),    // 49: quorate.v1.EffectResult
-	(*wire.EffectOperation)(nil), // 50: quorate.v1.EffectOperation
-	(*wire.StageModule)(nil),     // 51: quorate.v1.StageModule
-	(*wire.ActivateModule)(nil),  // 52: quorate.v1.ActivateModule
-	(*wire.ScopeChange)(nil),     // 53: quorate.v1.ScopeChange
-	(*wire.SendFailure)(nil),     // 54: quorate.v1.SendFailure
-	(*wire.CausePeriod)(nil),     // 55: quorate.v1.CausePeriod
-	(*wire.Rejection)(nil),       // 56: quorate.v1.Rejection
-	(*wire.Intent)(nil),          // 57: quorate.v1.Intent
-	(*wire.SendQueueState)(nil),  // 58: quorate.v1.SendQueueState
-	(*wire.ArchiveState)(nil),    // 59: quorate.v1.ArchiveState
-	(*wire.Receipt)(nil),         // 60: quorate.v1.Receipt
+	(*SegmentRequest)(nil),       // 38: quorate.core.v1.SegmentRequest
+	(*SegmentReply)(nil),         // 39: quorate.core.v1.SegmentReply
+	(*ArchiveRequest)(nil),       // 40: quorate.core.v1.ArchiveRequest
+	(*EpochAge)(nil),             // 41: quorate.core.v1.EpochAge
+	(*ReadSet)(nil),              // 42: quorate.core.v1.ReadSet
+	(*ReadCheckRequest)(nil),     // 43: quorate.core.v1.ReadCheckRequest
+	(*TimeFloor)(nil),            // 44: quorate.core.v1.TimeFloor
+	(*ReadCheckReply)(nil),       // 45: quorate.core.v1.ReadCheckReply
+	(*SignatureRequest)(nil),     // 46: quorate.core.v1.SignatureRequest
+	(*SignatureReply)(nil),       // 47: quorate.core.v1.SignatureReply
+	(*DigestReport)(nil),         // 48: quorate.core.v1.DigestReport
+	(*wire.Command)(nil),         // 49: quorate.v1.Command
+	(*wire.Query)(nil),           // 50: quorate.v1.Query
+	(*wire.EffectResult)(nil),    // 51: quorate.v1.EffectResult
+	(*wire.EffectOperation)(nil), // 52: quorate.v1.EffectOperation
+	(*wire.StageModule)(nil),     // 53: quorate.v1.StageModule
+	(*wire.ActivateModule)(nil),  // 54: quorate.v1.ActivateModule
+	(*wire.ScopeChange)(nil),     // 55: quorate.v1.ScopeChange
+	(*wire.SendFailure)(nil),     // 56: quorate.v1.SendFailure
+	(*wire.CausePeriod)(nil),     // 57: quorate.v1.CausePeriod
+	(*wire.Rejection)(nil),       // 58: quorate.v1.Rejection
+	(*wire.Intent)(nil),          // 59: quorate.v1.Intent
+	(*wire.SendQueueState)(nil),  // 60: quorate.v1.SendQueueState
+	(*wire.ArchiveState)(nil),    // 61: quorate.v1.ArchiveState
+	(*wire.Receipt)(nil),         // 62: quorate.v1.Receipt
 }
 var file_internal_core_corepb_core_proto_depIdxs = []int32{
 	4,  // 0: quorate.core.v1.Entry.items:type_name -> quorate.core.v1.Item
-	47, // 1: quorate.core.v1.Item.command:type_name -> quorate.v1.Command
-	48, // 2: quorate.core.v1.Item.query:type_name -> quorate.v1.Query
+	49, // 1: quorate.core.v1.Item.command:type_name -> quorate.v1.Command
+	50, // 2: quorate.core.v1.Item.query:type_name -> quorate.v1.Query
 	9,  // 3: quorate.core.v1.Item.channel_batch:type_name -> quorate.core.v1.ChannelBatch
-	49, // 4: quorate.core.v1.Item.effect_result:type_name -> quorate.v1.EffectResult
-	50, // 5: quorate.core.v1.Item.effect_operation:type_name -> quorate.v1.EffectOperation
-	51, // 6: quorate.core.v1.Item.stage_module:type_name -> quorate.v1.StageModule
-	52, // 7: quorate.core.v1.Item.activate_module:type_name -> quorate.v1.ActivateModule
+	51, // 4: quorate.core.v1.Item.effect_result:type_name -> quorate.v1.EffectResult
+	52, // 5: quorate.core.v1.Item.effect_operation:type_name -> quorate.v1.EffectOperation
+	53, // 6: quorate.core.v1.Item.stage_module:type_name -> quorate.v1.StageModule
+	54, // 7: quorate.core.v1.Item.activate_module:type_name -> quorate.v1.ActivateModule
 	7,  // 8: quorate.core.v1.Item.reservation:type_name -> quorate.core.v1.Reservation
-	53, // 9: quorate.core.v1.Item.scope_change:type_name -> quorate.v1.ScopeChange
+	55, // 9: quorate.core.v1.Item.scope_change:type_name -> quorate.v1.ScopeChange
 	6,  // 10: quorate.core.v1.Item.signed_note:type_name -> quorate.core.v1.SignedNote
 	5,  // 11: quorate.core.v1.Item.archive_mark:type_name -> quorate.core.v1.ArchiveMark
 	28, // 12: quorate.core.v1.Item.full_scrub_step:type_name -> quorate.core.v1.FullScrubStep
@@ -4904,12 +5065,12 @@ var file_internal_core_corepb_core_proto_depIdxs = []int32{
 	0,  // 21: quorate.core.v1.ChannelMessage.reference_notice:type_name -> quorate.core.v1.ReferenceNotice
 	21, // 22: quorate.core.v1.ChannelMessage.send_backlog:type_name -> quorate.core.v1.SendBacklog
 	17, // 23: quorate.core.v1.ReferenceUpdate.rows:type_name -> quorate.core.v1.Row
-	47, // 24: quorate.core.v1.Send.command:type_name -> quorate.v1.Command
-	54, // 25: quorate.core.v1.Send.failure:type_name -> quorate.v1.SendFailure
+	49, // 24: quorate.core.v1.Send.command:type_name -> quorate.v1.Command
+	56, // 25: quorate.core.v1.Send.failure:type_name -> quorate.v1.SendFailure
 	12, // 26: quorate.core.v1.Send.rejection_notice:type_name -> quorate.core.v1.Send
 	13, // 27: quorate.core.v1.Send.throttled_attempt:type_name -> quorate.core.v1.Attempt
-	55, // 28: quorate.core.v1.Send.cause_periods:type_name -> quorate.v1.CausePeriod
-	47, // 29: quorate.core.v1.Attempt.command:type_name -> quorate.v1.Command
+	57, // 28: quorate.core.v1.Send.cause_periods:type_name -> quorate.v1.CausePeriod
+	49, // 29: quorate.core.v1.Attempt.command:type_name -> quorate.v1.Command
 	16, // 30: quorate.core.v1.Attempt.discovered:type_name -> quorate.core.v1.Read
 	16, // 31: quorate.core.v1.Attempt.fetched:type_name -> quorate.core.v1.Read
 	15, // 32: quorate.core.v1.Attempt.first_run:type_name -> quorate.core.v1.RunInputs
@@ -4918,22 +5079,22 @@ var file_internal_core_corepb_core_proto_depIdxs = []int32{
 	17, // 35: quorate.core.v1.Read.rows:type_name -> quorate.core.v1.Row
 	1,  // 36: quorate.core.v1.Outcome.status:type_name -> quorate.core.v1.OutcomeStatus
 	16, // 37: quorate.core.v1.Outcome.missing_read:type_name -> quorate.core.v1.Read
-	56, // 38: quorate.core.v1.Outcome.rejection:type_name -> quorate.v1.Rejection
+	58, // 38: quorate.core.v1.Outcome.rejection:type_name -> quorate.v1.Rejection
 	17, // 39: quorate.core.v1.Outcome.writes:type_name -> quorate.core.v1.Row
-	57, // 40: quorate.core.v1.Outcome.intents:type_name -> quorate.v1.Intent
+	59, // 40: quorate.core.v1.Outcome.intents:type_name -> quorate.v1.Intent
 	15, // 41: quorate.core.v1.Outcome.missing_read_run:type_name -> quorate.core.v1.RunInputs
 	12, // 42: quorate.core.v1.Outcome.sends:type_name -> quorate.core.v1.Send
 	19, // 43: quorate.core.v1.Outcome.deciding_entry:type_name -> quorate.core.v1.DecidingEntry
-	58, // 44: quorate.core.v1.Metadata.sends:type_name -> quorate.v1.SendQueueState
-	59, // 45: quorate.core.v1.Metadata.archive:type_name -> quorate.v1.ArchiveState
+	60, // 44: quorate.core.v1.Metadata.sends:type_name -> quorate.v1.SendQueueState
+	61, // 45: quorate.core.v1.Metadata.archive:type_name -> quorate.v1.ArchiveState
 	24, // 46: quorate.core.v1.Metadata.run_debts:type_name -> quorate.core.v1.RunDebt
 	25, // 47: quorate.core.v1.Metadata.dedup_collection:type_name -> quorate.core.v1.DedupCollection
 	23, // 48: quorate.core.v1.Metadata.references:type_name -> quorate.core.v1.ReferenceState
 	22, // 49: quorate.core.v1.Metadata.forwarded_sends:type_name -> quorate.core.v1.ForwardedSends
 	21, // 50: quorate.core.v1.Metadata.reported_backlogs:type_name -> quorate.core.v1.SendBacklog
 	21, // 51: quorate.core.v1.Metadata.peer_backlogs:type_name -> quorate.core.v1.SendBacklog
-	60, // 52: quorate.core.v1.DedupRecord.receipt:type_name -> quorate.v1.Receipt
-	56, // 53: quorate.core.v1.DedupRecord.rejection:type_name -> quorate.v1.Rejection
+	62, // 52: quorate.core.v1.DedupRecord.receipt:type_name -> quorate.v1.Receipt
+	58, // 53: quorate.core.v1.DedupRecord.rejection:type_name -> quorate.v1.Rejection
 	13, // 54: quorate.core.v1.Hold.attempt:type_name -> quorate.core.v1.Attempt
 	10, // 55: quorate.core.v1.Waiter.message:type_name -> quorate.core.v1.ChannelMessage
 	8,  // 56: quorate.core.v1.Channel.sent:type_name -> quorate.core.v1.ChannelCursor
@@ -4941,21 +5102,25 @@ var file_internal_core_corepb_core_proto_depIdxs = []int32{
 	8,  // 58: quorate.core.v1.Channel.received:type_name -> quorate.core.v1.ChannelCursor
 	9,  // 59: quorate.core.v1.PeerMessage.channel_batch:type_name -> quorate.core.v1.ChannelBatch
 	2,  // 60: quorate.core.v1.PeerMessage.hop:type_name -> quorate.core.v1.Hop
-	46, // 61: quorate.core.v1.PeerMessage.digest_report:type_name -> quorate.core.v1.DigestReport
-	44, // 62: quorate.core.v1.PeerMessage.signature_request:type_name -> quorate.core.v1.SignatureRequest
-	45, // 63: quorate.core.v1.PeerMessage.signature_reply:type_name -> quorate.core.v1.SignatureReply
-	41, // 64: quorate.core.v1.PeerMessage.read_check_request:type_name -> quorate.core.v1.ReadCheckRequest
-	43, // 65: quorate.core.v1.PeerMessage.read_check_reply:type_name -> quorate.core.v1.ReadCheckReply
-	39, // 66: quorate.core.v1.PeerMessage.epoch_age:type_name -> quorate.core.v1.EpochAge
-	42, // 67: quorate.core.v1.PeerMessage.time_floor:type_name -> quorate.core.v1.TimeFloor
-	38, // 68: quorate.core.v1.PeerMessage.archive_request:type_name -> quorate.core.v1.ArchiveRequest
-	16, // 69: quorate.core.v1.ReadSet.reads:type_name -> quorate.core.v1.Read
-	40, // 70: quorate.core.v1.ReadCheckRequest.read_set:type_name -> quorate.core.v1.ReadSet
-	71, // [71:71] is the sub-list for method output_type
-	71, // [71:71] is the sub-list for method input_type
-	71, // [71:71] is the sub-list for extension type_name
-	71, // [71:71] is the sub-list for extension extendee
-	0,  // [0:71] is the sub-list for field type_name
+	48, // 61: quorate.core.v1.PeerMessage.digest_report:type_name -> quorate.core.v1.DigestReport
+	46, // 62: quorate.core.v1.PeerMessage.signature_request:type_name -> quorate.core.v1.SignatureRequest
+	47, // 63: quorate.core.v1.PeerMessage.signature_reply:type_name -> quorate.core.v1.SignatureReply
+	43, // 64: quorate.core.v1.PeerMessage.read_check_request:type_name -> quorate.core.v1.ReadCheckRequest
+	45, // 65: quorate.core.v1.PeerMessage.read_check_reply:type_name -> quorate.core.v1.ReadCheckReply
+	41, // 66: quorate.core.v1.PeerMessage.epoch_age:type_name -> quorate.core.v1.EpochAge
+	44, // 67: quorate.core.v1.PeerMessage.time_floor:type_name -> quorate.core.v1.TimeFloor
+	40, // 68: quorate.core.v1.PeerMessage.archive_request:type_name -> quorate.core.v1.ArchiveRequest
+	38, // 69: quorate.core.v1.PeerMessage.segment_request:type_name -> quorate.core.v1.SegmentRequest
+	39, // 70: quorate.core.v1.PeerMessage.segment_reply:type_name -> quorate.core.v1.SegmentReply
+	5,  // 71: quorate.core.v1.SegmentRequest.mark:type_name -> quorate.core.v1.ArchiveMark
+	5,  // 72: quorate.core.v1.SegmentReply.mark:type_name -> quorate.core.v1.ArchiveMark
+	16, // 73: quorate.core.v1.ReadSet.reads:type_name -> quorate.core.v1.Read
+	42, // 74: quorate.core.v1.ReadCheckRequest.read_set:type_name -> quorate.core.v1.ReadSet
+	75, // [75:75] is the sub-list for method output_type
+	75, // [75:75] is the sub-list for method input_type
+	75, // [75:75] is the sub-list for extension type_name
+	75, // [75:75] is the sub-list for extension extendee
+	0,  // [0:75] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_corepb_core_proto_init() }
@@ -4993,7 +5158,7 @@ func file_internal_core_corepb_core_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_corepb_core_proto_rawDesc), len(file_internal_core_corepb_core_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   44,
+			NumMessages:   46,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

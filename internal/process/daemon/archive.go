@@ -40,8 +40,9 @@ func (i *instance) openArchive() (archive *checkpoint.Archive, closeArchive func
 				task(ctx)
 			}()
 		},
-		LocalLeafCount:  cmp.Or(configuration.LocalLeafCount, defaultLocalLeafCount),
-		MaxBacklogBytes: cmp.Or(configuration.MaxBacklogBytes, defaultMaxBacklogBytes),
+		MinDelegatedBytes: checkpoint.SegmentBytes,
+		LocalLeafCount:    cmp.Or(configuration.LocalLeafCount, defaultLocalLeafCount),
+		MaxBacklogBytes:   cmp.Or(configuration.MaxBacklogBytes, defaultMaxBacklogBytes),
 	}
 	return archive, closeArchive, nil
 }

@@ -2,6 +2,7 @@
 package archiving
 
 import (
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -32,6 +33,7 @@ type Driver struct {
 	Config
 	// Archiver is replaced with each term of leadership, state and epoch.
 	Archiver   *checkpoint.Archiver
+	delegated  *checkpoint.DelegatedWriter
 	leaderless leaderlessState
 
 	// The rest may be read from any goroutine.
@@ -75,10 +77,28 @@ func (d *Driver) IsArchiveStalled() bool { return d.isStalled.Load() }
 // ReplaceArchiver begins a term of leadership or, with a nil propose, another state or epoch.
 func (d *Driver) ReplaceArchiver(propose func(*corepb.Item)) {
 	d.isStalled.Store(false)
-	d.Archiver = checkpoint.NewArchiver(checkpoint.ArchiverConfig{
+	config := checkpoint.ArchiverConfig{
 		Archive: d.Archive, Frontier: d.Frontier, Cluster: d.Cluster, Loop: d.Loop, CheckRead: d.CheckRead,
 		Propose: propose, Logger: d.Logger.With("partition", d.ID),
-	})
+		ListFollowers: func() []group.NodeID {
+			return slices.DeleteFunc(slices.Clone(d.ListReplicas(d.ID)), func(node group.NodeID) bool { return node == d.NodeID })
+		},
+		Send: func(node group.NodeID, message *corepb.PeerMessage) bool {
+			return d.SendPeerMessage(node, d.ID, message)
+		},
+	}
+	d.Archiver, d.delegated = checkpoint.NewArchiver(config), checkpoint.NewDelegatedWriter(config)
+}
+
+// ReceiveSegmentMessage takes a leader's request to write a segment, or a follower's reply.
+func (d *Driver) ReceiveSegmentMessage(from group.NodeID, message *corepb.PeerMessage) {
+	if message.SegmentReply != nil {
+		d.Archiver.ReceiveSegmentReply(from, message.SegmentReply)
+		return
+	}
+	// The message refers to a buffer of the transport.
+	d.delegated.ReceiveSegmentRequest(from, message.SegmentRequest.CloneVT())
+	d.UpdateArchive()
 }
 
 // UpdateArchive follows each entry, and runs periodically.
@@ -94,8 +114,10 @@ func (d *Driver) UpdateArchive() {
 	d.backlogSinceUnixNanos.Store(sinceUnixNanos)
 	d.isStalled.Store(d.Committed.Archive.HasOutputCommit && (d.Archiver.IsStalled() || d.ColdStart.IsComparisonStalled()))
 	d.Archiver.PublishMarked(d.Committed)
+	mayArchive := d.ColdStart.MayArchiveEpoch()
+	d.delegated.AdvanceWrite(d.GetMachine(), d.Committed, mayArchive)
 	switch {
-	case !d.ColdStart.MayArchiveEpoch():
+	case !mayArchive:
 	case d.IsLeading():
 		d.Archiver.AdvanceAsLeader(d.GetMachine())
 	case d.isLeaderless():

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/loop"
 	"github.com/nivara-health/quorate/internal/core"
 	"github.com/nivara-health/quorate/internal/core/auditlog"
@@ -16,10 +17,10 @@ import (
 )
 
 const (
-	// A segment is written once the backlog has segmentBytes, and otherwise every
+	// SegmentBytes is the backlog at which a segment is written. Otherwise one is written every
 	// segmentInterval. The first is well below storage's DirtyBytes, so that most
 	// entries of a busy partition are deleted before they would be written to its engine.
-	segmentBytes    = 1 << 20
+	SegmentBytes    = 1 << 20
 	segmentInterval = 2 * time.Second
 	// archiveRetryDelay follows a failed write.
 	archiveRetryDelay   = time.Second
@@ -47,7 +48,10 @@ type ArchiverConfig struct {
 	CheckRead func(readErr error) bool
 	// Propose queues item for the log. It is nil unless the replica leads.
 	Propose func(item *corepb.Item)
-	Logger  *slog.Logger
+	// ListFollowers returns the other replicas' nodes, and Send sends to the replica on one.
+	ListFollowers func() []group.NodeID
+	Send          func(group.NodeID, *corepb.PeerMessage) bool
+	Logger        *slog.Logger
 }
 
 // Archiver writes a replica's released entries of one epoch to the archive, one segment at a time, and publishes
@@ -58,9 +62,10 @@ type Archiver struct {
 	released session.Position
 	progress core.ArchiveProgress
 	// segment has been read and not yet written, or is nil.
-	segment   *auditlog.Segment
-	isWriting bool
-	isFailing bool
+	segment    *auditlog.Segment
+	isWriting  bool
+	isFailing  bool
+	delegation delegation
 	// written is the mark of the last segment that this Archiver has written, or nil.
 	written        *corepb.ArchiveMark
 	publishedIndex uint64
@@ -76,7 +81,7 @@ func NewArchiver(configuration ArchiverConfig) *Archiver { return &Archiver{conf
 // EndTerm follows the end of leadership.
 func (a *Archiver) EndTerm() {
 	a.config.Propose, a.probeEndTime = nil, a.config.Loop.GetElapsed()+probeDuration
-	if !a.isWriting && !a.isFailing {
+	if a.delegation = (delegation{}); !a.isWriting && !a.isFailing {
 		a.segment = nil // Its last entries may never commit.
 	}
 }
@@ -131,11 +136,12 @@ func (a *Archiver) AdvanceAsLeader(machine *core.Machine) {
 	if a.config.Archive == nil || !state.HasBacklog() || state.ArchivedIndex < a.written.GetLastIndex() {
 		return
 	}
-	isDue := state.BacklogBytes >= min(segmentBytes, a.config.Archive.MaxBacklogBytes/2) ||
+	isDue := state.BacklogBytes >= min(SegmentBytes, a.config.Archive.MaxBacklogBytes/2) ||
 		now-a.lastReadTime >= segmentInterval || a.urgentIndex > max(state.ArchivedIndex, a.publishedIndex)
 	if a.segment == nil && isDue {
 		segment, err := machine.GetLedger().ReadSegment()
 		a.adoptSegment(machine, segment, err)
+		a.delegation.isSuitable = a.segment != nil && a.isSuitableForFollower(segment, state.BacklogBytes)
 	}
 	a.startWrite()
 }
@@ -178,6 +184,12 @@ func (a *Archiver) startWrite() {
 	segment, now := a.segment, a.config.Loop.GetElapsed()
 	// A leader's segment may end with entries that are uncommitted, or on which it has diverged.
 	if segment == nil || a.isWriting || now < a.retryTime || a.released.Index < segment.Mark.LastIndex {
+		return
+	}
+	if a.delegation.follower != 0 && now >= a.delegation.deadline {
+		a.abandonDelegation()
+	}
+	if a.delegation.follower != 0 || a.delegateWrite(now) {
 		return
 	}
 	if a.isWriting = true; !a.isFailing {
