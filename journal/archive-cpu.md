@@ -31,5 +31,20 @@ reading the identity, the predecessor and the key file about 10%.
 In the runs with one partition, the archive took 134 of the leader's 2,268 samples, and 215 of 2,468 with three locations. Only 4 and 2 of them were on the apply loop, which had about 500. The rest runs on other goroutines.
 With 16 partitions, every node led some, and had between 30 and 40 archive samples of about 1,800.
 
-A follower could therefore relieve a leader by at most 6 to 9%, and only if one partition saturates all cores of its node. Where leaders are spread, it moves work between equally busy nodes, and adds two messages for each segment,
-and one more timeout before a stalled write is handed over. It was not built. A node of one or two cores that leads a hot partition would be the reason to build it.
+My first conclusion was not to build it, since it only moves work between equally busy nodes once leaders are spread. But one hot partition on nodes of two cores is a stated goal, and there the leader's node is the limit.
+
+| Option | Verdict |
+|---|---|
+| One follower archives by itself, and the leader marks what it reports | Rejected. It needs to know what is released, a choice of that follower, and every rule about stalls and handovers a second time. |
+| The leader reads each segment as before, and asks a follower to write the same one | Chosen. Without a confirmation within 2 s, the leader writes it, so each existing rule still holds. The read stays on the leader: 2 to 8 samples. |
+
+Only a segment of 1 MiB or more is delegated, and none while the backlog is twice that segment's size. The table has the samples of the leader's process in 8 s of
+`quorate bench --partitions 1 --rate 10000 --payouts bulk`, in alternating runs on the same busy machine. The samples of its apply path, which did not change, show the drift.
+
+| Writer | Leader's samples | Of the apply path | Ratio | All nodes, µs a claim | Receipt to call, p50 in ms |
+|---|---|---|---|---|---|
+| Leader | 2,442; 2,344; 2,509 | 629; 585; 659 | 3.88; 4.01; 3.81 | 199; 204; 203 | 418; 407; 406 |
+| Follower | 2,177; 2,397; 2,357 | 645; 668; 653 | 3.38; 3.59; 3.61 | 202; 198; 205 | 492; 405; 417 |
+
+So the leader's node has about 8% less to do, and the total is unchanged. Capacity on two-core nodes was not measured. The longest delay of a payout rose from 2.3 to 2.6 s. It is that of the last claims of a run; a follower that gets no further entry
+notices the commit of the last segment only at its next tick.
