@@ -8,6 +8,7 @@ export interface Status {
   control: { leader: string };
   partitions: PartitionStatus[];
   awaited_partitions?: number[];
+  archive_locations?: { url: string; state: string; detail?: string }[];
   /** Null if unknown. */
   activations: Activation[] | null;
 }

@@ -77,7 +77,7 @@ function createSummary({ nodes, partitions }) {
 }
 
 /** Names what waits for an operator although every partition serves. @param {Status} status */
-function createQueueNotes({ partitions, awaited_partitions }) {
+function createQueueNotes({ partitions, awaited_partitions, archive_locations = [] }) {
   const answered = listAnswered(partitions);
   const texts = answered.flatMap(({ outboxes }) => outboxes).filter((outbox) => outbox.paused || outbox.hold)
     .map((outbox) => `Delivery to ${outbox.gateway} is ${outbox.paused ? "paused" : "held"} on at least one partition.`);
@@ -86,6 +86,11 @@ function createQueueNotes({ partitions, awaited_partitions }) {
   }
   if (awaited_partitions) {
     texts.push(`Effects wait until the archive has the last entries of these partitions: ${awaited_partitions.join(", ")}.`);
+  }
+  for (const [index, { state, detail }] of archive_locations.entries()) {
+    if (state !== "current") {
+      texts.push(`Archive location ${index + 1} is ${state}: ${detail}.`);
+    }
   }
   return [...new Set(texts)].map((text) => createElement("p", { className: "warning" }, text));
 }
