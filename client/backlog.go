@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -22,12 +23,12 @@ var errBacklogged = newError(CodeOverloaded, "the partition is at capacity, and 
 // Its answers release them, so a call waits about as long as the calls before it take. With a
 // backoff, new calls would overtake refused ones, and those would wait for seconds (journal/client-retries.md).
 type backlog struct {
-	// isActive is true while a call waits. It is written under mutex.
+	// isActive is true while a call waits, or a new one would have to. It is written under mutex.
 	isActive atomic.Bool
-	// probeCount counts the probes that have been scheduled since the last answer.
-	probeCount atomic.Int32
 
 	mutex sync.Mutex
+	// probeCount counts the probes that have been scheduled since the last answer.
+	probeCount int
 	// refused precedes unsent. Each is in order of arrival.
 	refused, unsent []*call
 	// released precedes both. Only the goroutine that set isStarting starts their attempts, which keeps the order.
@@ -38,6 +39,11 @@ type backlog struct {
 	isProbeScheduled bool
 	// retryDelay is that of the last refusal; 0 once an answer has followed it.
 	retryDelay time.Duration
+
+	congestion congestionDetector
+	// oldest is shared with the other partitions. It is nil before the first receipt.
+	oldest          *oldestCall
+	lastReleaseTime time.Time
 }
 
 // holdNewCall reports whether pending must wait for its first attempt.
@@ -54,6 +60,7 @@ func (b *backlog) holdNewCall(pending *call) bool {
 	pending.history.recordFailure(errBacklogged)
 	pending.mutex.Unlock()
 	b.unsent = appendCall(b.unsent, pending)
+	b.scheduleProbe()
 	return true
 }
 
@@ -65,13 +72,22 @@ func (b *backlog) holdRefusedCall(pending *call, retryDelay time.Duration) {
 	b.scheduleProbe()
 }
 
-// recordAnswer takes any response but a refusal for capacity.
-func (b *backlog) recordAnswer() {
-	if b.probeCount.Load() > 0 {
-		b.probeCount.Store(0)
+// recordAnswer takes any response but a refusal for capacity. isReceipt is true if the attempt has run a command.
+func (b *backlog) recordAnswer(answered *call, isReceipt bool) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	now := time.Now()
+	b.probeCount = 0
+	if isReceipt {
+		b.oldest = answered.getOldestCall()
+		b.congestion.recordReceipt(answered.target, answered.attemptStart, now)
 	}
-	if b.isActive.Load() {
-		b.releaseCalls(true)
+	if !b.isActive.Load() && !b.congestion.isCongested {
+		return
+	}
+	b.releaseCalls(true, now)
+	if isReceipt {
+		b.oldest.recordFirstCall(b, b.findFirstCall(), time.Now())
 	}
 }
 
@@ -83,44 +99,68 @@ func (b *backlog) scheduleProbe() {
 	}
 	b.isProbeScheduled = true
 	jitteredDelay := b.retryDelay + rand.N(b.retryDelay/4+1)
-	time.AfterFunc(max(jitteredDelay, getBackoff(int(b.probeCount.Add(1)), CodeUnavailable)), func() {
-		b.mutex.Lock()
-		b.isProbeScheduled = false
-		b.mutex.Unlock()
-		b.releaseCalls(false)
-	})
+	b.probeCount++
+	time.AfterFunc(max(jitteredDelay, getBackoff(b.probeCount, CodeUnavailable)), b.runProbe)
 }
 
-func (b *backlog) releaseCalls(isAnswer bool) {
+func (b *backlog) runProbe() {
 	b.mutex.Lock()
-	queue := b.findFirstQueue()
-	if isAnswer && queue != nil {
-		b.retryDelay = 0
-		age := time.Since((*queue)[0].startTime)
-		b.credit += minReleasesPerAnswer + (maxReleasesPerAnswer-minReleasesPerAnswer)*age.Seconds()/(age+midpointAge).Seconds()
-	} else {
+	defer b.mutex.Unlock()
+	b.isProbeScheduled = false
+	b.releaseCalls(false, time.Now())
+}
+
+// getMinAge returns the age below which a call leaves the capacity to the older calls of other partitions. It requires the mutex.
+func (b *backlog) getMinAge(now time.Time) time.Duration {
+	if !b.congestion.isCongested {
+		return 0
+	}
+	return b.oldest.getMinAge(b, now)
+}
+
+// earnCredit requires the mutex.
+func (b *backlog) earnCredit(isAnswer bool, firstAge, minAge time.Duration) {
+	switch {
+	case firstAge < minAge && !isAnswer:
+		b.credit = max(b.credit, 1)
+	case firstAge < minAge || !isAnswer:
 		b.credit++
+	default:
+		b.credit += minReleasesPerAnswer + (maxReleasesPerAnswer-minReleasesPerAnswer)*firstAge.Seconds()/(firstAge+midpointAge).Seconds()
 	}
-	// After Close, an attempt fails at once and ends its call.
-	for ; queue != nil && (b.credit >= 1 || (*queue)[0].client.getClosedError() != nil); queue = b.findFirstQueue() {
-		b.credit--
-		b.released = append(b.released, b.takeCall(queue))
+}
+
+// releaseCalls requires the mutex, and may unlock it meanwhile.
+func (b *backlog) releaseCalls(isAnswer bool, now time.Time) {
+	first, minAge := b.findFirstCall(), b.getMinAge(now)
+	if isAnswer {
+		b.retryDelay = 0
 	}
-	if queue == nil {
+	if first != nil {
+		b.earnCredit(isAnswer, now.Sub(first.startTime), minAge)
+	}
+	for ; first != nil; first = b.findFirstCall() {
+		// One call in each round trip is due at any age, since only its answer can show that the congestion has ended.
+		isDue := now.Sub(first.startTime) >= minAge || now.Sub(b.lastReleaseTime) >= b.congestion.lastLatency
+		if b.credit >= 1 && isDue && !first.isInAnswerMargin() {
+			b.credit, b.lastReleaseTime = b.credit-1, now
+		} else if !first.isInAnswerMargin() && first.client.getClosedError() == nil { // After Close, an attempt fails at once and ends its call.
+			break
+		}
+		b.released = append(b.released, first)
+		b.removeFirstCall()
+	}
+	if first == nil {
 		b.credit = 0
 	}
 	if b.isStarting {
-		b.mutex.Unlock()
 		return
 	}
 	b.startReleasedCalls()
-	if b.findFirstQueue() == nil {
-		b.credit = 0
-		b.isActive.Store(false)
-	} else {
+	first = b.findFirstCall()
+	if b.isActive.Store(first != nil || minAge > 0); first != nil {
 		b.scheduleProbe()
 	}
-	b.mutex.Unlock()
 }
 
 // startReleasedCalls requires the mutex. It unlocks it for each attempt, which may call done.
@@ -131,37 +171,40 @@ func (b *backlog) startReleasedCalls() {
 		b.released = nil
 		b.mutex.Unlock()
 		for _, next := range released {
-			next.startAttempt()
+			// In a lasting overload, every call would otherwise be sent just before its timeout, and end with an unknown outcome.
+			if next.isInAnswerMargin() {
+				next.cancel(context.DeadlineExceeded)
+			} else {
+				next.startAttempt()
+			}
 		}
 		b.mutex.Lock()
 	}
 	b.isStarting = false
 }
 
-// findFirstQueue returns the queue that begins with the first unfinished call, or nil.
-func (b *backlog) findFirstQueue() *[]*call {
-	for _, queue := range []*[]*call{&b.refused, &b.unsent} {
-		for len(*queue) > 0 {
-			if !(*queue)[0].hasFinished() {
-				return queue
-			}
-			(*queue)[0], *queue = nil, (*queue)[1:]
+// findFirstCall removes the finished calls before the first unfinished one, and returns that, or nil. It requires the mutex.
+func (b *backlog) findFirstCall() *call {
+	for {
+		queue := b.getFirstQueue()
+		if len(*queue) == 0 {
+			return nil
 		}
+		if !(*queue)[0].hasFinished() {
+			return (*queue)[0]
+		}
+		b.removeFirstCall()
 	}
-	return nil
 }
 
-// takeCall removes the first call of queue or, once that has used half of its time, the newest call.
-// In order of arrival, a lasting overload would send every call just before its timeout.
-func (b *backlog) takeCall(queue *[]*call) (next *call) {
-	// A finished call is not sent, so no answer to it would release the next.
-	for last := len(b.unsent) - 1; last >= 0 && b.unsent[last] != (*queue)[0] && b.unsent[last].hasFinished(); last-- {
-		b.unsent[last], b.unsent = nil, b.unsent[:last]
+func (b *backlog) removeFirstCall() {
+	queue := b.getFirstQueue()
+	(*queue)[0], *queue = nil, (*queue)[1:]
+}
+
+func (b *backlog) getFirstQueue() *[]*call {
+	if len(b.refused) > 0 {
+		return &b.refused
 	}
-	if last := len(b.unsent) - 1; last >= 0 && time.Since((*queue)[0].startTime) > (*queue)[0].timeLimit/2 {
-		next, b.unsent[last], b.unsent = b.unsent[last], nil, b.unsent[:last]
-	} else {
-		next, (*queue)[0], *queue = (*queue)[0], nil, (*queue)[1:]
-	}
-	return next
+	return &b.unsent
 }

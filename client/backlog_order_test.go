@@ -11,19 +11,14 @@ import (
 )
 
 // No answer follows a finished call, so releasing one would leave the others to the probes.
-func TestNewestFirstOrderSkipsFinishedCalls(t *testing.T) {
-	newCall := func(isFinished bool) *call {
-		return &call{startTime: time.Now().Add(-time.Minute), timeLimit: time.Minute, isFinished: isFinished}
+func TestBacklogSkipsFinishedCalls(t *testing.T) {
+	refused, unsent, finished := &call{}, &call{}, &call{isFinished: true}
+	b := &backlog{refused: []*call{finished, refused, finished}, unsent: []*call{finished, unsent, finished, finished}}
+	for _, expected := range []*call{refused, unsent} {
+		require.Same(t, expected, b.findFirstCall())
+		b.removeFirstCall()
 	}
-	oldest, newest := newCall(false), newCall(false)
-	for name, b := range map[string]*backlog{
-		"refused": {refused: []*call{oldest}, unsent: []*call{newCall(true), newest, newCall(true), newCall(true)}},
-		"unsent":  {unsent: []*call{oldest, newCall(true), newest, newCall(true), newCall(true)}},
-	} {
-		require.Same(t, newest, b.takeCall(b.findFirstQueue()), name)
-		require.Same(t, oldest, b.takeCall(b.findFirstQueue()), name)
-		require.Nil(t, b.findFirstQueue(), name)
-	}
+	require.Nil(t, b.findFirstCall())
 }
 
 // With no reachable node, startAttempt calls done. So the first call's done runs between two attempts of one release.
@@ -44,8 +39,8 @@ func TestReleasedCallsPrecedeProbesAndNewCalls(t *testing.T) {
 			pending := &call{client: connection, request: &wire.Request{}, done: func(*Result, error) {
 				if order = append(order, index); index == 0 {
 					startCall(heldCount)
-					b.releaseCalls(false)
-					b.releaseCalls(false)
+					b.runProbe()
+					b.runProbe()
 				}
 			}}
 			pending.start(t.Context(), time.Hour)
@@ -53,7 +48,7 @@ func TestReleasedCallsPrecedeProbesAndNewCalls(t *testing.T) {
 		for index := range heldCount {
 			startCall(index)
 		}
-		b.releaseCalls(false)
+		b.runProbe()
 		assert.Equal(t, []int{0, 1, 2, 3}[:heldCount+1], order, name)
 		assert.False(t, b.isActive.Load(), name)
 	}

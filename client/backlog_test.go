@@ -65,12 +65,14 @@ func TestNewCommandWaitsBehindThoseRefusedForCapacity(t *testing.T) {
 	}
 }
 
-func TestNewCommandPrecedesThoseNearTheirTimeout(t *testing.T) {
+func TestCommandsNearTheirTimeoutLeaveTheBacklogUnsent(t *testing.T) {
 	t.Parallel()
 	const commandCount, timeout = 500, 6 * time.Second
-	cluster, connection, _ := fillBacklog(t, commandCount, client.Config{RequestTimeout: timeout})
-	time.Sleep(timeout / 2)
+	cluster, connection, waits := fillBacklog(t, commandCount, client.Config{RequestTimeout: timeout})
+	time.Sleep(timeout * 3 / 4)
 	require.Less(t, getLeafIndexOfNewCommand(t, cluster, connection), commandCount/2)
+	_, err := waits[commandCount/2]()
+	require.Equal(t, client.CodeOverloaded, client.GetCode(err))
 }
 
 func TestCallsInTheBacklogEndAsNotExecuted(t *testing.T) {

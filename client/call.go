@@ -32,8 +32,6 @@ type call struct {
 	commandRequest   wire.Request
 	commandOperation wire.Request_Command
 	startTime        time.Time
-	// timeLimit is the shorter of RequestTimeout and the context's timeout.
-	timeLimit time.Duration
 
 	// These five belong to the owner of the current attempt.
 	target         *node
@@ -66,7 +64,7 @@ func (c *call) start(ctx context.Context, timeout time.Duration) {
 		c.stopCancellation = context.AfterFunc(ctx, func() { c.cancel(ctx.Err()) })
 	}
 	c.mutex.Unlock()
-	c.startTime, c.timeLimit = time.Now(), timeout
+	c.startTime = time.Now()
 	if !c.getBacklog().holdNewCall(c) {
 		c.startAttempt()
 	}
@@ -121,7 +119,7 @@ func (c *call) handleResponse(response *wire.Response) {
 		c.client.router.topology.Load().learnLeader(c.partition, c.target, response)
 	}
 	if !response.AtCapacity {
-		c.getBacklog().recordAnswer()
+		c.getBacklog().recordAnswer(c, response.Receipt != nil && !response.Replayed)
 	}
 	if response.IsEncodingUnknown {
 		c.reloadCatalog(newError(CodeUnavailable, "%s", response.Message))
@@ -213,6 +211,13 @@ func (c *call) getBacklog() *backlog {
 		return &pacer.batchBacklog
 	}
 	return &pacer.backlog
+}
+
+func (c *call) getOldestCall() *oldestCall {
+	if c.request.BatchPriority {
+		return &c.client.oldestBatchCall
+	}
+	return &c.client.oldestCall
 }
 
 func (c *call) cancel(cause error) {

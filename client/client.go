@@ -80,6 +80,8 @@ type Client struct {
 	slots  chan struct{}
 	clock  serverClock
 	router router
+	// These order the backlogs of different partitions.
+	oldestCall, oldestBatchCall oldestCall
 
 	mutex sync.Mutex
 	// nodes is indexed by URL.

@@ -51,6 +51,12 @@ func (c *call) enterAnswerMargin(margin time.Duration) {
 	}
 }
 
+func (c *call) isInAnswerMargin() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.renewal.isInMargin
+}
+
 // mustEndEarly requires the mutex.
 func (c *call) mustEndEarly() bool {
 	return c.renewal.isInMargin && c.renewal.isAllowed && c.history.attemptCount > 0 && !c.history.mayHaveExecuted()
