@@ -163,7 +163,7 @@ func (c *Client) getNode(nodeURL string) *node {
 	if c.nodes[nodeURL] == nil {
 		c.nodes[nodeURL] = &node{
 			client: c, url: nodeURL, sent: map[uint64]*call{}, abandoned: map[uint64]abandonedAttempt{},
-			wakeup: make(chan struct{}, 1), pacer: protocol.NewBatchPacer(),
+			wakeup: make(chan struct{}, 1), pacer: protocol.NewBatchPacer(), tickPacer: newTickPacer(),
 		}
 	}
 	return c.nodes[nodeURL]

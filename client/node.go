@@ -46,6 +46,7 @@ type node struct {
 	// wakeup tells the sender that queue is not empty.
 	wakeup    chan struct{}
 	pacer     *protocol.BatchPacer
+	tickPacer *tickPacer
 	startOnce sync.Once
 	// failure is set, under mutex, from the end of a stream until the next one is established.
 	failure atomic.Pointer[Error]
@@ -83,6 +84,7 @@ func (n *node) enqueue(pending *call) {
 	failure := n.failure.Load()
 	if failure == nil {
 		n.queue = append(n.queue, pending)
+		n.tickPacer.recordQueued(pending, len(n.queue))
 		n.pacer.RecordCounts(len(n.queue), len(n.sent))
 	}
 	n.mutex.Unlock()
@@ -194,6 +196,7 @@ func (n *node) sendBatches(ctx context.Context, stream batchStream, abort contex
 			}
 			continue
 		}
+		batch.SendMicros = n.tickPacer.getSendMicros()
 		if err := stream.Send(batch); err != nil {
 			// After io.EOF the receiver still reads the remaining responses, and the reason.
 			if !errors.Is(err, io.EOF) {
@@ -202,7 +205,9 @@ func (n *node) sendBatches(ctx context.Context, stream batchStream, abort contex
 			return
 		}
 		clear(batch.Requests)
-		n.pacer.WaitForBatch(ctx)
+		if sendTime := time.Now(); !n.tickPacer.waitForTick(ctx) {
+			n.pacer.WaitForBatch(ctx, sendTime)
+		}
 	}
 }
 
@@ -221,6 +226,7 @@ func (n *node) takeRequests(requests []*wire.Request) []*wire.Request {
 		}
 	}
 	n.queue = slices.Delete(n.queue, 0, takenCount)
+	n.tickPacer.setUrgent(len(n.queue) > 0)
 	n.pacer.RecordCounts(len(n.queue), len(n.sent))
 	return requests
 }
@@ -231,7 +237,7 @@ func (n *node) receiveBatch(stream batchStream) error {
 		return err
 	}
 	n.client.clock.addSample(n, batch.ServerUnixNanos)
-	n.pacer.SetRequestedPause(time.Duration(batch.RequestPauseMicros) * time.Microsecond)
+	n.tickPacer.recordTick(batch)
 	defer n.client.handleLeaderNotices(batch.LeaderNotices)
 	if batch.AreNodesChanged && !n.client.config.DisableDirectRouting {
 		n.client.startRefresh()

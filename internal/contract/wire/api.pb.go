@@ -2285,8 +2285,10 @@ func (x *SendQueueState) GetThrottles() []*ModuleThrottle {
 }
 
 type RequestBatch struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Requests      []*Request             `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Requests []*Request             `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`
+	// The client's monotonic time of sending, from any origin; 0 if it does not follow the node's ticks.
+	SendMicros    uint64 `protobuf:"varint,2,opt,name=send_micros,json=sendMicros,proto3" json:"send_micros,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2328,6 +2330,13 @@ func (x *RequestBatch) GetRequests() []*Request {
 	return nil
 }
 
+func (x *RequestBatch) GetSendMicros() uint64 {
+	if x != nil {
+		return x.SendMicros
+	}
+	return 0
+}
+
 // Within a batch, a CODE_OK response without a session token has the token of
 // the one before it. A node sends a batch, empty if need be, at once and then every 200 ms.
 type ResponseBatch struct {
@@ -2337,8 +2346,10 @@ type ResponseBatch struct {
 	ServerUnixNanos int64 `protobuf:"varint,2,opt,name=server_unix_nanos,json=serverUnixNanos,proto3" json:"server_unix_nanos,omitempty"`
 	// The elections that the node has heard of since its last batch; in the first batch, the newest of each partition.
 	LeaderNotices []*LeaderNotice `protobuf:"bytes,3,rep,name=leader_notices,json=leaderNotices,proto3" json:"leader_notices,omitempty"`
-	// A busy node asks for this much time between small request batches. A client may ignore it.
-	RequestPauseMicros uint32 `protobuf:"varint,100,opt,name=request_pause_micros,json=requestPauseMicros,proto3" json:"request_pause_micros,omitempty"`
+	// The time between two ticks, at which the node proposes commands; 0 if it proposes at once, or has seen no send_micros.
+	TickIntervalMicros uint32 `protobuf:"varint,4,opt,name=tick_interval_micros,json=tickIntervalMicros,proto3" json:"tick_interval_micros,omitempty"`
+	// The send_micros with which the last request batch would have arrived exactly at the next tick.
+	TickSendMicros uint64 `protobuf:"varint,5,opt,name=tick_send_micros,json=tickSendMicros,proto3" json:"tick_send_micros,omitempty"`
 	// A node was added or has got another URL since the stream's last batch.
 	AreNodesChanged bool `protobuf:"varint,120,opt,name=are_nodes_changed,json=areNodesChanged,proto3" json:"are_nodes_changed,omitempty"`
 	unknownFields   protoimpl.UnknownFields
@@ -2396,9 +2407,16 @@ func (x *ResponseBatch) GetLeaderNotices() []*LeaderNotice {
 	return nil
 }
 
-func (x *ResponseBatch) GetRequestPauseMicros() uint32 {
+func (x *ResponseBatch) GetTickIntervalMicros() uint32 {
 	if x != nil {
-		return x.RequestPauseMicros
+		return x.TickIntervalMicros
+	}
+	return 0
+}
+
+func (x *ResponseBatch) GetTickSendMicros() uint64 {
+	if x != nil {
+		return x.TickSendMicros
 	}
 	return 0
 }
@@ -3114,15 +3132,18 @@ const file_internal_contract_wire_api_proto_rawDesc = "" +
 	"\ffailed_count\x18\t \x01(\x04R\vfailedCount\x122\n" +
 	"\tsubqueues\x18\n" +
 	" \x03(\v2\x14.quorate.v1.SubqueueR\tsubqueues\x128\n" +
-	"\tthrottles\x18\v \x03(\v2\x1a.quorate.v1.ModuleThrottleR\tthrottles\"?\n" +
+	"\tthrottles\x18\v \x03(\v2\x1a.quorate.v1.ModuleThrottleR\tthrottles\"`\n" +
 	"\fRequestBatch\x12/\n" +
-	"\brequests\x18\x01 \x03(\v2\x13.quorate.v1.RequestR\brequests\"\x8e\x02\n" +
+	"\brequests\x18\x01 \x03(\v2\x13.quorate.v1.RequestR\brequests\x12\x1f\n" +
+	"\vsend_micros\x18\x02 \x01(\x04R\n" +
+	"sendMicros\"\xbe\x02\n" +
 	"\rResponseBatch\x122\n" +
 	"\tresponses\x18\x01 \x03(\v2\x14.quorate.v1.ResponseR\tresponses\x12*\n" +
 	"\x11server_unix_nanos\x18\x02 \x01(\x03R\x0fserverUnixNanos\x12?\n" +
 	"\x0eleader_notices\x18\x03 \x03(\v2\x18.quorate.v1.LeaderNoticeR\rleaderNotices\x120\n" +
-	"\x14request_pause_micros\x18d \x01(\rR\x12requestPauseMicros\x12*\n" +
-	"\x11are_nodes_changed\x18x \x01(\bR\x0fareNodesChanged\"a\n" +
+	"\x14tick_interval_micros\x18\x04 \x01(\rR\x12tickIntervalMicros\x12(\n" +
+	"\x10tick_send_micros\x18\x05 \x01(\x04R\x0etickSendMicros\x12*\n" +
+	"\x11are_nodes_changed\x18x \x01(\bR\x0fareNodesChangedJ\x04\bd\x10e\"a\n" +
 	"\fLeaderNotice\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x1f\n" +
 	"\vleader_node\x18\x02 \x01(\rR\n" +

@@ -887,6 +887,7 @@ func (m *RequestBatch) CloneVT() *RequestBatch {
 		return (*RequestBatch)(nil)
 	}
 	r := new(RequestBatch)
+	r.SendMicros = m.SendMicros
 	if rhs := m.Requests; rhs != nil {
 		tmpContainer := make([]*Request, len(rhs))
 		for k, v := range rhs {
@@ -911,7 +912,8 @@ func (m *ResponseBatch) CloneVT() *ResponseBatch {
 	}
 	r := new(ResponseBatch)
 	r.ServerUnixNanos = m.ServerUnixNanos
-	r.RequestPauseMicros = m.RequestPauseMicros
+	r.TickIntervalMicros = m.TickIntervalMicros
+	r.TickSendMicros = m.TickSendMicros
 	r.AreNodesChanged = m.AreNodesChanged
 	if rhs := m.Responses; rhs != nil {
 		tmpContainer := make([]*Response, len(rhs))
@@ -3278,6 +3280,11 @@ func (m *RequestBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SendMicros != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SendMicros))
+		i--
+		dAtA[i] = 0x10
+	}
 	if len(m.Requests) > 0 {
 		for iNdEx := len(m.Requests) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Requests[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -3335,12 +3342,15 @@ func (m *ResponseBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
-	if m.RequestPauseMicros != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RequestPauseMicros))
+	if m.TickSendMicros != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TickSendMicros))
 		i--
-		dAtA[i] = 0x6
+		dAtA[i] = 0x28
+	}
+	if m.TickIntervalMicros != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TickIntervalMicros))
 		i--
-		dAtA[i] = 0xa0
+		dAtA[i] = 0x20
 	}
 	if len(m.LeaderNotices) > 0 {
 		for iNdEx := len(m.LeaderNotices) - 1; iNdEx >= 0; iNdEx-- {
@@ -4854,6 +4864,9 @@ func (m *RequestBatch) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.SendMicros != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SendMicros))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4879,8 +4892,11 @@ func (m *ResponseBatch) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.RequestPauseMicros != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.RequestPauseMicros))
+	if m.TickIntervalMicros != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TickIntervalMicros))
+	}
+	if m.TickSendMicros != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TickSendMicros))
 	}
 	if m.AreNodesChanged {
 		n += 3
@@ -10577,6 +10593,25 @@ func (m *RequestBatch) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SendMicros", wireType)
+			}
+			m.SendMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SendMicros |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10715,11 +10750,11 @@ func (m *ResponseBatch) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 100:
+		case 4:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RequestPauseMicros", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field TickIntervalMicros", wireType)
 			}
-			m.RequestPauseMicros = 0
+			m.TickIntervalMicros = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -10729,7 +10764,26 @@ func (m *ResponseBatch) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.RequestPauseMicros |= uint32(b&0x7F) << shift
+				m.TickIntervalMicros |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TickSendMicros", wireType)
+			}
+			m.TickSendMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TickSendMicros |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -17553,6 +17607,25 @@ func (m *RequestBatch) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SendMicros", wireType)
+			}
+			m.SendMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SendMicros |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -17691,11 +17764,11 @@ func (m *ResponseBatch) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 100:
+		case 4:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RequestPauseMicros", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field TickIntervalMicros", wireType)
 			}
-			m.RequestPauseMicros = 0
+			m.TickIntervalMicros = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -17705,7 +17778,26 @@ func (m *ResponseBatch) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.RequestPauseMicros |= uint32(b&0x7F) << shift
+				m.TickIntervalMicros |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TickSendMicros", wireType)
+			}
+			m.TickSendMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TickSendMicros |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -14,20 +14,23 @@ const (
 	// streamLingerTimeout bounds the wait for the client to close an ended stream. Closing
 	// with unread requests resets the connection, which can discard the last responses.
 	streamLingerTimeout = 250 * time.Millisecond
+	// writeDeadlineSlack lets one deadline serve all the writes of that period.
+	writeDeadlineSlack = time.Second
 )
 
 // allowHTTP1Streams makes next, a Connect handler, accept a bidirectional stream over HTTP/1.1.
 func allowHTTP1Streams(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		controller := http.NewResponseController(w)
+		writer := &duplexWriter{ResponseWriter: w, controller: controller}
 		if r.ProtoMajor != 1 || !r.Close || controller.EnableFullDuplex() != nil {
-			next.ServeHTTP(duplexWriter{w, controller}, r)
+			next.ServeHTTP(writer, r)
 			return
 		}
 		// Connect tests the version only to learn whether the connection is full duplex.
 		duplex, body := *r, &duplexBody{source: r.Body}
 		duplex.ProtoMajor, duplex.Body = 2, body
-		next.ServeHTTP(duplexWriter{w, controller}, &duplex)
+		next.ServeHTTP(writer, &duplex)
 		_ = controller.SetReadDeadline(time.Now().Add(streamLingerTimeout))
 		body.discardRest()
 	})
@@ -60,12 +63,16 @@ func (b *duplexBody) discardRest() {
 type duplexWriter struct {
 	http.ResponseWriter
 	controller *http.ResponseController
+	deadline   time.Time
 }
 
-func (w duplexWriter) Write(data []byte) (int, error) {
-	_ = w.controller.SetWriteDeadline(time.Now().Add(writeTimeout))
+func (w *duplexWriter) Write(data []byte) (int, error) {
+	if now := time.Now(); w.deadline.Sub(now) < writeTimeout {
+		w.deadline = now.Add(writeTimeout + writeDeadlineSlack)
+		_ = w.controller.SetWriteDeadline(w.deadline)
+	}
 	return w.ResponseWriter.Write(data)
 }
 
 // Flush implements http.Flusher. The next Write reports a failure.
-func (w duplexWriter) Flush() { _ = w.controller.Flush() }
+func (w *duplexWriter) Flush() { _ = w.controller.Flush() }

@@ -35,7 +35,7 @@ func reserveResponse(r *http.Request, document []byte) *problem {
 
 // writeBody gives up on a client that is gone or has stopped reading.
 func writeBody(w http.ResponseWriter, body []byte) {
-	timed := duplexWriter{w, http.NewResponseController(w)}
+	timed := duplexWriter{ResponseWriter: w, controller: http.NewResponseController(w)}
 	for chunk := range slices.Chunk(body, responseChunkBytes) {
 		if _, err := timed.Write(chunk); err != nil {
 			return

@@ -51,8 +51,9 @@ type Backend interface {
 	// HasTokenLease is false once the node has been unable to learn of revocations for too long.
 	HasTokenLease() bool
 	GetUnixNanos() int64
-	// GetBusyShare returns the share of the node's processors that is in use.
-	GetBusyShare() float64
+	// GetTickInterval returns the time between two proposals of commands, or 0, and GetTickDelay the time until the next.
+	GetTickInterval() time.Duration
+	GetTickDelay() time.Duration
 	// ForceRecovery lets this node's replica recover its group from a bare majority.
 	ForceRecovery(id group.ID) error
 	// ConfirmClock accepts this node's clock after a step.

@@ -8,6 +8,7 @@ import (
 	"io"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -77,6 +78,8 @@ type stream struct {
 	sentLeaders *wire.LeaderTable
 	// sentTopology is the topology at the last batch.
 	sentTopology *wire.Topology
+	// tickSendMicros is that of the next wire.ResponseBatch.
+	tickSendMicros atomic.Uint64
 
 	mutex sync.Mutex
 	// drained is signalled when queue is emptied.
@@ -107,6 +110,9 @@ func (s *stream) receiveBatches() error {
 		credential, hasLease := s.server.authorizer.findValidCredential(s.tokenHash), s.server.backend.HasTokenLease()
 		for _, request := range batch.Requests {
 			s.handleRequest(credential, hasLease, request)
+		}
+		if batch.SendMicros != 0 {
+			s.tickSendMicros.Store(batch.SendMicros + uint64(s.server.backend.GetTickDelay().Microseconds()))
 		}
 	}
 }
@@ -192,6 +198,9 @@ func (s *stream) queueResponse(tag uint64, requestSize int, isCommand bool, resp
 		}
 	}
 	response.Tag, response.Code = tag, getPublicCode(response.Code)
+	if response.Receipt != nil {
+		response.CodeHash = nil // Clients take the receipt's.
+	}
 	if !s.isClosed {
 		s.queue = append(s.queue, response)
 		s.queuedBytes += estimateSize(response)
@@ -266,7 +275,7 @@ func (s *stream) sendBatches(ctx context.Context) error {
 			return stopReason
 		}
 		if len(responses) > 0 {
-			s.pacer.WaitForBatch(ctx)
+			s.pacer.WaitForBatch(ctx, time.Now())
 		}
 		select {
 		case <-s.wakeup:
@@ -307,7 +316,9 @@ func (s *stream) sendResponses(responses []*wire.Response) error {
 			size += estimateSize(responses[count])
 		}
 		batch := &wire.ResponseBatch{Responses: responses[:count], ServerUnixNanos: s.server.backend.GetUnixNanos()}
-		batch.RequestPauseMicros = uint32(protocol.GetRequestedPause(s.server.backend.GetBusyShare()).Microseconds())
+		if batch.TickSendMicros = s.tickSendMicros.Load(); batch.TickSendMicros != 0 {
+			batch.TickIntervalMicros = uint32(s.server.backend.GetTickInterval().Microseconds())
+		}
 		leaders := s.server.backend.GetLeaderTable()
 		batch.LeaderNotices, s.sentLeaders = leaders.ListChanges(s.sentLeaders), leaders
 		batch.AreNodesChanged = s.detectNodeChange()

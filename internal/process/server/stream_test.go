@@ -123,3 +123,21 @@ func TestRepeatedSessionTokensAreElided(t *testing.T) {
 	protocol.RestoreSessionTokens(responses)
 	require.Equal(t, []string{"a", "", "a", "b", "a"}, getTokens())
 }
+
+func TestStreamTellsOnlyAClientThatAsksWhenToSendForTheTick(t *testing.T) {
+	const sendMicros, intervalMicros = 7_000_000, 10_000
+	node := servertest.StartCluster(t, 1).Nodes[0]
+	node.TickIntervalNanos.Store(intervalMicros * 1000)
+	stream := openStream(t, node, servertest.Token)
+	batch, err := stream.Receive()
+	require.NoError(t, err)
+	require.Zero(t, batch.TickIntervalMicros)
+
+	require.NoError(t, stream.Send(&wire.RequestBatch{SendMicros: sendMicros}))
+	for batch.TickSendMicros == 0 {
+		batch, err = stream.Receive()
+		require.NoError(t, err)
+	}
+	require.EqualValues(t, intervalMicros, batch.TickIntervalMicros)
+	require.InDelta(t, sendMicros+intervalMicros/2, batch.TickSendMicros, intervalMicros/2)
+}

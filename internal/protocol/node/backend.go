@@ -179,5 +179,11 @@ func (n *Node) GetDelegate() group.NodeID {
 // GetTickInterval returns the time between two proposals of the node's leaders; 0 if they propose at once.
 func (n *Node) GetTickInterval() time.Duration { return n.ticker.GetInterval() }
 
+// GetTickDelay returns the time until the next tick.
+func (n *Node) GetTickDelay() time.Duration {
+	now := n.gossipLoop.GetElapsed()
+	return n.ticker.GetNextTickTime(now) - now
+}
+
 // GetBusyShare returns the share of the node's processors that was in use in about the last 2 s; 0 if it is unknown.
 func (n *Node) GetBusyShare() float64 { return n.reporter.GetBusyShare() }

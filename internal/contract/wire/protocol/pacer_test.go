@@ -17,34 +17,14 @@ func TestPacerWaitsOnlyWhileManyRequestsAreOutstanding(t *testing.T) {
 		}{{0, 0, 0}, {0, 7, 0}, {1, 8, maxBatchPause}, {2, 8, 0}, {4, 20, maxBatchPause}, {31, 9000, maxBatchPause}, {32, 9000, 0}} {
 			start := time.Now()
 			pacer.RecordCounts(scenario.queuedCount, scenario.outstandingCount)
-			pacer.WaitForBatch(t.Context())
+			pacer.WaitForBatch(t.Context(), start)
 			require.Equal(t, scenario.expectedPause, time.Since(start), "%+v", scenario)
 		}
 
 		start := time.Now()
 		pacer.RecordCounts(0, 20)
 		time.AfterFunc(maxBatchPause/4, func() { pacer.RecordCounts(5, 20) })
-		pacer.WaitForBatch(t.Context())
+		pacer.WaitForBatch(t.Context(), start)
 		require.Equal(t, maxBatchPause/4, time.Since(start))
-	})
-}
-
-func TestPacerObservesThePauseOfABusyNode(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		pacer := NewBatchPacer()
-		for _, scenario := range []struct {
-			busyShare                     float64
-			queuedCount, outstandingCount int
-			expectedPause                 time.Duration
-		}{
-			{0.4, 1, 5, 0}, {0.75, 1, 5, 3 * time.Millisecond}, {1, 3, 5, maxRequestedPause},
-			{1, 1, 1, 0}, {1, 4, 5, 0}, {1, 4, 100, maxBatchPause},
-		} {
-			start := time.Now()
-			pacer.SetRequestedPause(GetRequestedPause(scenario.busyShare))
-			pacer.RecordCounts(scenario.queuedCount, scenario.outstandingCount)
-			pacer.WaitForBatch(t.Context())
-			require.Equal(t, scenario.expectedPause, time.Since(start), "%+v", scenario)
-		}
 	})
 }

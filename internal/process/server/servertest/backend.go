@@ -43,8 +43,8 @@ type Node struct {
 	// IsCutOff ends the token lease, and makes all other nodes count as down.
 	IsCutOff     atomic.Bool
 	RequestCount atomic.Int64
-	// BusyPercent is the use of the node's processors.
-	BusyPercent atomic.Int32
+	// TickIntervalNanos is only reported; the node answers at once.
+	TickIntervalNanos atomic.Int64
 	// LastRequest is the newest request that reached Handle.
 	LastRequest atomic.Pointer[wire.Request]
 
@@ -164,8 +164,14 @@ func (n *Node) GetUnixNanos() int64 {
 	return time.Now().UnixNano() + n.ClockOffset.Load()
 }
 
-// GetBusyShare implements server.Backend.
-func (n *Node) GetBusyShare() float64 { return float64(n.BusyPercent.Load()) / 100 }
+// GetTickInterval implements server.Backend.
+func (n *Node) GetTickInterval() time.Duration { return time.Duration(n.TickIntervalNanos.Load()) }
+
+// GetTickDelay implements server.Backend.
+func (n *Node) GetTickDelay() time.Duration {
+	interval := max(n.TickIntervalNanos.Load(), 1)
+	return time.Duration(interval - time.Now().UnixNano()%interval)
+}
 
 // ForceRecovery implements server.Backend. It accepts only the control group and partition 1.
 func (n *Node) ForceRecovery(id group.ID) error {
