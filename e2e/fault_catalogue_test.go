@@ -111,6 +111,10 @@ func TestFaultCatalogueLatestCutOnS3(t *testing.T) {
 	runFaultScenario(t, faultScenario{faults: []string{"restore-latest"}, archiveURL: location.URL})
 }
 
+func TestFaultCatalogueArchiveLocations(t *testing.T) {
+	runFaultScenario(t, faultScenario{faults: []string{"archive-location", "kill", "kill-all"}})
+}
+
 func TestFaultCatalogueOperatorCommands(t *testing.T) {
 	runFaultScenario(t, faultScenario{faults: []string{"effects-pause", "restore-backlog"}})
 }
