@@ -93,7 +93,7 @@ func TestPayoutsAndProofsContinueWithEachLocationLostInTurn(t *testing.T) {
 	require.Contains(t, runCommand(t, 1, append([]string{"archive", "rekey"}, clusterFlags...)...).stderr, "expected every location")
 	waitUntil(t, func() error {
 		metrics := sendHTTP(t, http.MethodGet, l.old.Nodes[0].URL+"/metrics", "", "Authorization", "Bearer "+l.old.GetClusterFile().Token)
-		return checkSubstring(string(metrics.body), `quorate_archive_location_up{location="1"} 0`)
+		return checkContains(string(metrics.body), `quorate_archive_location_up{location="1"} 0`)
 	})
 	require.Contains(t, runCommand(t, 0, append([]string{"status", "--node", "n1"}, clusterFlags...)...).stdout, directories[0]+", is unreachable")
 	l.replaceAndWaitForRepair(directories[0], detached)
@@ -142,13 +142,6 @@ func TestPayoutsAndProofsContinueWhileABucketIsSilent(t *testing.T) {
 		proxy.SetState(localcluster.LinkOpen)
 	}
 	require.NoError(t, l.old.WaitUntilArchiveIsCurrent(t.Context()))
-}
-
-func checkSubstring(text, expected string) error {
-	if !strings.Contains(text, expected) {
-		return errors.New("the text lacks " + expected)
-	}
-	return nil
 }
 
 // The last payout is in the second and third location only, and the first, which has missed it, is back for the restore.

@@ -38,6 +38,8 @@ func TestAmbiguousSettingsCreateNoCluster(t *testing.T) {
 		"--partitions=0":                "--partitions is 0",
 		"--partitions=0x10":             "expected a decimal integer",
 		"--archive=":                    "--archive is empty",
+		"--archive=a --archive=":        "--archive is empty",
+		"--archive=a --archive=b":       "the archive has 2 locations, expected 1 or 3",
 	} {
 		require.Contains(t, runCommand(t, 2, append(create, strings.Fields(flags)...)...).stderr, expected)
 	}

@@ -49,7 +49,11 @@ func checkFlags(invocation *kong.Context) error {
 	return nil
 }
 
+// isFlagEmpty is also true if one value of a repeated flag is empty.
 func isFlagEmpty(flag *kong.Flag) bool {
+	if values, isList := flag.Target.Interface().([]string); isList && flag.Tag.Sep == -1 && slices.Contains(values, "") {
+		return true
+	}
 	kind := flag.Target.Kind()
 	return (kind == reflect.String || kind == reflect.Slice) && flag.Target.Len() == 0
 }
