@@ -36,6 +36,10 @@ guest code took 32 µs with 2 partitions and 65 with 16. *Benchmark* ones are `B
 
 With all of these and the [row table](row-table.md), the package took about 7 µs in that profile: 2.2 for files, 2.1 for appends, and 1.7 for reads, of which 0.7 were retries. Guest code took 26.
 
+`BenchmarkRetry` reads random IDs among 10 million in 26 files, with a cache of 1 MiB and the files in the page cache. One run on a busy machine took 2.2 reads and 43 µs for each.
+
+The fault tests were checked by mutation. Omitting the file's sync or the directory's, or removing a file that a checkpoint or a snapshot needs, each failed them. A scan that continued after a damaged block did not, and now does.
+
 ## Wrong guesses
 
 **That these keys were half of the store's cost, since they were half of its writes.** They were the cheap half: ledger keys already bypassed the cache and the filter, and rows cause the cache misses.
@@ -50,5 +54,4 @@ about 9 hours for each terabyte. A node discards all its groups for one bad bloc
 ## Left
 
 - A client whose clock is behind another's by more than a flush interval has only late IDs. They cost what every record did before, and one more filter.
-- A restore writes dedup records to Pebble, since it creates a directory of format version 1.
 - With 16 partitions at 2,500 claims a second, 19 µs remained (profile, before the change of layout), mostly cache misses on each entry's first access to a stream.

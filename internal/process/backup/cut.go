@@ -202,6 +202,10 @@ func restoreControl(g *loadedGroup, partitions []*partitionReplay, options *CutO
 // them durable. The replicas then begin a new epoch with a cold start. Install
 // is safe for concurrent use.
 func (c *Cut) Install(ctx context.Context, store *storage.Store, groups []group.ID) error {
+	// A restored cluster has the newest protocol, so its dedup records go to segment files at once.
+	if err := store.UpgradeFormatOffline(); err != nil {
+		return err
+	}
 	return runForEach(ctx, 1, groups, func(ctx context.Context, id group.ID) error {
 		c.mutex.Lock()
 		snapshot, err := c.groups[id].state.NewSnapshot()

@@ -78,12 +78,16 @@ func (s *Store) UpgradeFormat() {
 		return
 	}
 	s.flushLoop.Post(func() {
-		s.options.Disk.RunSync(s.flushLoop, func() {
-			if s.Err() == nil && s.recordFault(writeFormat(s.options.Disk, latestFormat)) == nil {
-				s.adoptFormat(latestFormat)
-			}
-		})
+		s.options.Disk.RunSync(s.flushLoop, func() { _ = s.UpgradeFormatOffline() }) // An error is the Store's fault.
 	})
+}
+
+// UpgradeFormatOffline is UpgradeFormat for a process that runs no replica. It returns once the version is durable.
+func (s *Store) UpgradeFormatOffline() error {
+	if s.Err() == nil && s.recordFault(writeFormat(s.options.Disk, latestFormat)) == nil {
+		s.adoptFormat(latestFormat)
+	}
+	return s.Err()
 }
 
 // adoptFormat follows once version is durable.

@@ -271,3 +271,21 @@ func TestStreamsMatchModelConcurrently(t *testing.T) {
 	}
 	require.NoError(t, store.Close())
 }
+
+func TestOfflineCopyWritesSegmentFiles(t *testing.T) {
+	source, target := newSimulatedFixture(t, 1), newSimulatedFixture(t, 2)
+	state := source.openStreamState(false)
+	source.runStreamEntries(state, 200)
+	snapshot, err := state.NewSnapshot()
+	require.NoError(t, err)
+	defer snapshot.Close()
+	target.openStore()
+	require.NoError(t, target.store.UpgradeFormatOffline())
+	require.NoError(t, target.store.OpenOfflineState(0).CopySnapshot(snapshot, snapshot.Position))
+	target.closeStore()
+	target.simulatedDisk.LosePower()
+	require.NotEmpty(t, target.listSegmentFiles())
+	copied := target.openStreamState(false)
+	require.Equal(t, snapshot.Position, copied.GetApplied())
+	requireStreamState(t, copied)
+}

@@ -90,3 +90,28 @@ func BenchmarkClaim(b *testing.B) {
 		})
 	}
 }
+
+// BenchmarkRetry reads random records of a stream whose indexes are many times the size of the cache.
+func BenchmarkRetry(b *testing.B) {
+	const recordCount, recordsPerCheckpoint = 10_000_000, 20_000
+	device, err := osdisk.Open(b.TempDir(), osdisk.Options{})
+	require.NoError(b, err)
+	defer device.Close()
+	directory := NewDirectory(Config{
+		Disk: device, Limits: Limits{CacheBytes: 1 << 20}, PostTask: func(func()) {}, OnFault: func(err error) { b.Fatal(err) },
+	})
+	directory.EnableFiles()
+	store := directory.NewStore(&layeredRows{copies: []*kvtest.Store{kvtest.NewStore()}})
+	for position := range uint64(recordCount) {
+		if store.Set(makeDedupKey(position), makeReceipt(position)); (position+1)%recordsPerCheckpoint == 0 {
+			store.BeginCheckpoint()
+		}
+	}
+	store.BeginCheckpoint()
+	random, readCount := rand.New(rand.NewPCG(1, 1)), directory.GetStatistics().ReadCount
+	for b.Loop() {
+		require.NotNil(b, store.Get(makeDedupKey(random.Uint64N(recordCount)), true))
+	}
+	b.ReportMetric(float64(directory.GetStatistics().ReadCount-readCount)/float64(b.N), "reads/op")
+	b.ReportMetric(float64(len(store.fixedStreams[dedupStream].files)), "files")
+}

@@ -17,6 +17,9 @@ func newFixtureWithFiles(t *testing.T) *fixture {
 	f.directory.EnableFiles()
 	f.appendDedupRecords(0, damagedRecordCount)
 	f.writeDurableCheckpoint()
+	// This record is in the Rows too, so a scan that continued after damage would reach it.
+	f.appendDedupRecords(damagedRecordCount/2, damagedRecordCount/2+1)
+	f.writeDurableCheckpoint()
 	require.Greater(t, len(f.listFiles()), 1)
 	return f
 }
