@@ -43,6 +43,15 @@ The second round changed the formats, from protocol 4. The sections below descri
 | Results over commands, in that profile | 0.44 | 0.26 |
 | Bytes written to the store, counted | 1,543 | 1,454 |
 
+On a quiet machine with five nodes on 10 cores, bulk calls, three runs side by side, a claim cost:
+
+| Load | Before, µs | After, µs |
+|---|---|---|
+| 8 partitions, 20,000/s | 481, 461, 466 | 445, 434, 439 |
+| 64 partitions, 10,000/s | 918, 880, 880 | 892, 882, 886 |
+
+With 64 partitions the gain was inside the spread. The cost of entries dominated there, and a batch has only about six results.
+
 In a later profile of five nodes, with a new store as well, results took 12 µs a claim with two partitions and 18 with 32, where a batch has about
 six. Of the 12, the update's evaluation and keys had 2.5, the shared leaf 2, and the store with its checksums most of the rest.
 

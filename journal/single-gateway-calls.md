@@ -26,6 +26,20 @@ A step above 25 ms would exceed half of a reservation's lead, and so wait for th
 A worker also selected on its job, a timer and a context, and reset that timer after each call: 2.3 µs a claim in the same profile. It
 now receives from one channel, and its idle timer fires once in 4 s. That change was not measured by itself.
 
+All three together, on a quiet machine with 8 partitions at 20,000/s, side by side: 400, 363 and 340 µs a claim before, and 388, 355 and 333 after.
+With bulk calls, a build of about the same time took 319, 325 and 312 in other runs.
+
+## The drain
+
+`quorate bench --scenario outage --drop-percent 0` on four cores of a loaded machine, in calls over the gateway's limit. The later builds also have a new store and node tick.
+
+| Load | Before this work | After |
+|---|---|---|
+| 16 partitions, limit 5,000/s, about 400,000 payouts | 93.6%, 94.1% | 91.4%, 93.8%, 92.6% |
+| 8 partitions, limit 10,000/s, 2.7 million payouts, 65 kills | Not run | 86.2% |
+
+Neither build reached 95% there. A backlog older than 4 s is not paced, so the step does not apply to a drain.
+
 ## Not built
 
 - **Pipelining** would share the write among calls. A POST behind a slow one would wait, and a lost connection would give them all unknown outcomes.

@@ -8,10 +8,12 @@
 import { buildPath } from "./api.js";
 import { createVersionBadge, fetchModules } from "./deployments.js";
 import {
-  createAlert, createBadge, createButton, createCode, createElement, createFieldList, createGroup, createLink, createNote, createSection, formatNumber, formatTime,
+  createAlert, createBadge, createButton, createCode, createElement, createFieldList, createGroup, createLink, createNote, createSection, createTable,
+  formatNumber, formatTime,
 } from "./dom.js";
 import { createEffectSection } from "./effect_trace.js";
 import { listMismatches, parseLeaf } from "./leaf.js";
+import { createEffectBadge } from "./outbox.js";
 import { describeOutcome } from "./outcome.js";
 
 const RECEIPT_FIELD_TYPES = {
@@ -110,10 +112,16 @@ async function createSteps(api, proofPath, receipt, pastedText) {
     ...await Promise.all(leaf.callee_code_hashes.map(async (codeHash, index) =>
       createSection(`Called module ${index + 1}`, await describeCode(api, codeHash).catch(createAlert)))),
     createProofSection(proof, outcome),
-    ...leaf.kind === "effect results" ? []
-      : [createEffectSection(api, proof, leaf, leaf.kind === "effect result" ? "Effects that this result's callback emitted" : "Payouts and other effects")],
+    leaf.kind === "effect results" ? createResultSection(leaf)
+      : createEffectSection(api, proof, leaf, leaf.kind === "effect result" ? "Effects that this result's callback emitted" : "Payouts and other effects"),
   ];
   return { address: buildPath`#command/${proof.partition}/${proof.leaf_index}`, sections };
+}
+
+/** Lists the results that share leaf. Their callbacks have emitted nothing. @param {Leaf} leaf */
+function createResultSection({ partition, results }) {
+  return createSection("Results in this leaf", createTable(["Intent committed in", "Outcome"], results.map(({ intent_leaf_index, outcome }) =>
+    [createLink(`leaf ${intent_leaf_index}`, buildPath`#command/${partition}/${intent_leaf_index}`), createEffectBadge(outcome)])));
 }
 
 /** @param {Leaf} leaf @param {Proof} proof @param {boolean} hasReceipt */

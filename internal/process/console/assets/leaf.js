@@ -10,6 +10,8 @@ const SECTION_HEADER_BYTES = 3;
 const DECISION_TAG = 1;
 const CALLEES_TAG = 2;
 const REFERENCE_TAG = 3;
+const RESULTS_TAG = 4;
+const OUTCOME_NAMES = ["", "applied", "declined", "needs_review"];
 
 /** @param {string} base64 */
 function decodeBase64(base64) {
@@ -62,6 +64,8 @@ export function parseLeaf(base64) {
     code_hash: encodeHex(bytes.subarray(44, 76)),
     callee_code_hashes: [...encodeHex(sections.get(CALLEES_TAG) ?? new Uint8Array()).match(/.{64}/g) ?? []],
     reference_version: referenceOffset ? Number(view.getBigUint64(referenceOffset)) : 0,
+    results: [...encodeHex(sections.get(RESULTS_TAG) ?? new Uint8Array()).match(/.{32}/g) ?? []].map((id) => (
+      { intent_leaf_index: parseInt(id.slice(0, 14), 16), outcome: OUTCOME_NAMES[parseInt(id.slice(14, 16), 16)] ?? "unknown" })),
     decision: decisionOffset ? { partition: view.getUint16(decisionOffset), leaf_index: Number(view.getBigUint64(decisionOffset + 2)) } : undefined,
   };
 }

@@ -374,14 +374,25 @@ test("a paused or failing gateway and a partial sample are marked", async (t) =>
 });
 
 test("the leaf of a payout's result names no command", async (t) => {
-  const claim = prepareClaim("result-leaf");
-  const response = submitCommand("submit_claim", claim);
-  await waitUntil(async () => queryLedger(claim.provider_id).payout_settled_cents === 1234);
-  const page = await openConsole(t);
-  await followReceipt(page, response);
-  await page.getByRole("region", { name: EFFECTS }).getByRole("link", { name: /^leaf/ }).click();
-  await page.getByRole("region", { name: "Effects that this result's callback emitted" }).waitFor();
-  assert.doesNotMatch((await page.getByRole("region", { name: "Audit leaf: effect result" }).textContent()) ?? "", /Command ID/);
+  const openResultLeaf = async (/** @type {string} */ name) => {
+    const claim = prepareClaim(name);
+    const response = submitCommand("submit_claim", claim);
+    await waitUntil(async () => queryLedger(claim.provider_id).payout_settled_cents === 1234);
+    const page = await openConsole(t);
+    await followReceipt(page, response);
+    await page.getByRole("region", { name: EFFECTS }).getByRole("link", { name: /^leaf/ }).click();
+    assert.doesNotMatch((await page.getByRole("region", { name: "Audit leaf: effect result" }).textContent()) ?? "", /Command ID/);
+    return page;
+  };
+  const shared = await openResultLeaf("shared-leaf");
+  await waitForText(shared, "Results in this leaf", /leaf \d+applied/);
+  await shared.getByRole("region", { name: "Results in this leaf" }).getByRole("link").click();
+  await shared.getByRole("region", { name: "Audit leaf: command" }).waitFor();
+
+  runQuorate("feed", "enable"); // Each result then has a leaf of its own.
+  t.after(() => runQuorate("feed", "disable"));
+  const own = await openResultLeaf("own-leaf");
+  await own.getByRole("region", { name: "Effects that this result's callback emitted" }).waitFor();
 });
 
 test("an earlier version is activated", async (t) => {
