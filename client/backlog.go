@@ -15,6 +15,9 @@ const (
 	maxReleasesPerAnswer = 2.25
 	// midpointAge is the age at which the number is halfway between the two.
 	midpointAge = time.Second
+	// unusedReleasesPerAnswer applies while calls wait for older ones although credit is left.
+	// It is below 1, since the end of the congestion would release all unused credit at once.
+	unusedReleasesPerAnswer = 0.75
 )
 
 var errBacklogged = newError(CodeOverloaded, "the partition is at capacity, and earlier requests wait for it")
@@ -120,10 +123,12 @@ func (b *backlog) getMinAge(now time.Time) time.Duration {
 
 // earnCredit requires the mutex.
 func (b *backlog) earnCredit(isAnswer bool, firstAge, minAge time.Duration) {
+	isUnused := minAge > 0 && b.credit >= 1
 	switch {
-	case firstAge < minAge && !isAnswer:
-		b.credit = max(b.credit, 1)
-	case firstAge < minAge || !isAnswer:
+	case isUnused && isAnswer:
+		b.credit += unusedReleasesPerAnswer
+	case isUnused:
+	case !isAnswer:
 		b.credit++
 	default:
 		b.credit += minReleasesPerAnswer + (maxReleasesPerAnswer-minReleasesPerAnswer)*firstAge.Seconds()/(firstAge+midpointAge).Seconds()

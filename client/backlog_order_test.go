@@ -53,3 +53,13 @@ func TestReleasedCallsPrecedeProbesAndNewCalls(t *testing.T) {
 		assert.False(t, b.isActive.Load(), name)
 	}
 }
+
+// Every answer finds one call due, so the minimum age limits the attempts, not the credit.
+func TestCreditDoesNotGrowWhileCallsWaitForOlderOnes(t *testing.T) {
+	b := &backlog{}
+	for range 1000 {
+		b.earnCredit(true, 3*time.Second, 2*time.Second)
+		b.credit--
+	}
+	require.Less(t, b.credit, maxReleasesPerAnswer)
+}

@@ -27,7 +27,7 @@ func (i *instance) configureClock(nodeConfig *node.Config) {
 		i.logger.Warn("wall_offset_file is set; use it only in fault tests", "path", i.config.WallOffsetFile)
 		i.followWallOffset(fileLoop)
 	}
-	nodeConfig.GetUptime = newUptimeClock().getUptime
+	nodeConfig.GetUptime = systemUptime.getUptime
 	bootID := readBootID()
 	if bootID == "" {
 		return

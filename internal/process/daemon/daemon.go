@@ -96,7 +96,7 @@ func Run(ctx context.Context, options Options) error {
 			config: nodeConfig, disk: nodeDisk, logger: logger, certificates: certificates, writeHandlerLog: options.WriteHandlerLog,
 		}
 		next.firstStart = &bootstrap.FirstStart{
-			Node: nodeConfig, ConfigPath: options.ConfigPath, Logger: logger, Certificates: certificates, GetUptime: readUptime,
+			Node: nodeConfig, ConfigPath: options.ConfigPath, Logger: logger, Certificates: certificates, GetUptime: systemUptime.getUptime,
 			PeerAddresses: next.listAddresses(nodeConfig.Cluster.Nodes), ServeWhileWaiting: next.serveWhileWaiting,
 		}
 		err := provision.CheckIdentity(nodeConfig, disk)

@@ -97,7 +97,7 @@ func (i *instance) run(ctx context.Context) (err error) {
 	i.faults = make(chan error, 1)
 	var stopWatching func()
 	i.successors, stopWatching, err = successor.StartWatch(ctx, successor.WatchConfig{
-		Archive: i.ledgerArchive, Node: i.config, ConfigPath: i.configPath, Logger: i.logger, GetUptime: readUptime, OnFault: i.reportFault,
+		Archive: i.ledgerArchive, Node: i.config, ConfigPath: i.configPath, Logger: i.logger, GetUptime: systemUptime.getUptime, OnFault: i.reportFault,
 	})
 	if errors.Is(err, context.Canceled) {
 		return nil

@@ -15,6 +15,8 @@ const (
 	maxUptimeError = time.Millisecond
 )
 
+var systemUptime = newUptimeClock()
+
 // uptimeClock is safe for concurrent use. It never goes back.
 type uptimeClock struct {
 	// readClocks returns the wall time and a monotonic time.
