@@ -51,6 +51,12 @@ about 9 hours for each terabyte. A node discards all its groups for one bad bloc
 
 **That intents could simply move to the rows at a checkpoint.** Their results arrive about 2 s later, so a fifth of them did.
 
+## Stalls
+
+One node with 6 partitions at 30,000 claims a second for 60 s, on a busy machine. The store's part of a checkpoint held the apply loop for 0.8 ms at the median and 5.7 ms at most, and sorting a memtable
+for a scan for up to 2.2 ms. A flush took 16 ms in the background at the median and 43 at most, a third of it in the sync. A checkpoint waits for a running flush, but none of 41 did, so it is not postponed for one.
+Whether such a sync delays the log's was not measured.
+
 ## Left
 
 - A client whose clock is behind another's by more than a flush interval has only late IDs. They cost what every record did before, and one more filter.
