@@ -36,6 +36,7 @@ With bulk calls, a build of about the same time took 319, 325 and 312 in other r
 | Load | Before this work | After |
 |---|---|---|
 | 16 partitions, limit 5,000/s, about 400,000 payouts | 93.6%, 94.1% | 91.4%, 93.8%, 92.6% |
+| 8 partitions, limit 10,000/s, about 510,000 payouts, alternating | 78.5%, 84.1% | 86.5%, 88.9% |
 | 8 partitions, limit 10,000/s, 2.7 million payouts, 65 kills | Not run | 86.2% |
 
 Neither build reached 95% there. A backlog older than 4 s is not paced, so the step does not apply to a drain.
