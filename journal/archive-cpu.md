@@ -48,3 +48,6 @@ Only a segment of 1 MiB or more is delegated, and none while the backlog is twic
 
 So the leader's node has about 8% less to do, and the total is unchanged. Capacity on two-core nodes was not measured. The longest delay of a payout rose from 2.3 to 2.6 s. It is that of the last claims of a run; a follower that gets no further entry
 notices the commit of the last segment only at its next tick.
+
+Two of 99 new simulator seeds then timed out while an operator reviewed hundreds of intents after a manual hold. Both delegated every segment, and each resolution waits for one, so that tick was the likely cause. A leader now writes
+a segment for which a decision waits. Both seeds pass, but the change also alters their executions, so the cause is not proven.

@@ -89,3 +89,12 @@ func TestNothingIsSentWhileNeitherLeaderNorFollowerCanWrite(t *testing.T) {
 	archives[0].isFailing = false
 	c.requireCallCount(1)
 }
+
+func TestLeaderWritesAnUrgentSegmentItself(t *testing.T) {
+	c, archives := newDelegatingCluster(t, version.Fourth)
+	leader := c.group.getLeader()
+	leader.archiving.Archiver.RequestSegment(leader.machine.Summarize().Position.Index + 1)
+	c.commitCommand("add:a/1:a", "a/1")
+	c.RunFor(settleTime)
+	require.Positive(t, archives[0].writeCount)
+}

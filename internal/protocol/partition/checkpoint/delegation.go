@@ -41,10 +41,10 @@ type delegation struct {
 }
 
 // isSuitableForFollower is false for a small segment, which costs the leader little. It is
-// also false while the backlog grows, since a follower begins each write a round trip later.
+// also false while the backlog grows or a decision waits, since a follower begins a write later: up to an idle tick.
 func (a *Archiver) isSuitableForFollower(segment *auditlog.Segment, backlogBytes uint64) bool {
 	minBytes, byteCount := a.config.Archive.MinDelegatedBytes, segment.Mark.ByteCount
-	return minBytes > 0 && byteCount >= minBytes && backlogBytes < 2*byteCount
+	return minBytes > 0 && byteCount >= minBytes && backlogBytes < 2*byteCount && a.urgentIndex <= segment.Mark.AfterIndex
 }
 
 // delegateWrite reports whether it has sent the current segment's request to a follower.
