@@ -103,7 +103,7 @@ func (b *retryBudget) refillBudget() {
 	b.earnRetries(1)
 }
 
-// appendCall bounds queue, whose reader drops finished calls only at the ends. At most cap(slots) are unfinished.
+// appendCall bounds queue, whose reader drops finished calls only at the front. At most cap(slots) are unfinished.
 func appendCall(queue []*call, pending *call) []*call {
 	if len(queue) >= 2*cap(pending.client.slots) {
 		queue = slices.DeleteFunc(queue, (*call).hasFinished)

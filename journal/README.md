@@ -105,6 +105,7 @@ the [manual](../README.md#documentation) describes the present. "Reverted" marks
 - [hot-leader](hot-leader.md): Taking work off a hot leader
 - [admission](admission.md): One bound for admission
 - [overload](overload.md): Overload and failover
+- [overload-fairness](overload-fairness.md): Who waits in an overload
 
 ## Clients and operations
 

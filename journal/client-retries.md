@@ -34,7 +34,7 @@ That client has no queue for each partition. It uses HTTP, where the node holds 
 ## Calls that waited on an idle cluster
 
 In newest-first order, `takeCall` took the last call of the queue even if that had timed out or been cancelled. Such a call is not sent,
-so no answer released the next, and the queue moved by one probe in 160 ms. It now drops finished calls at both ends.
+so no answer released the next, and the queue moved by one probe in 160 ms. It then dropped finished calls at both ends. That order has since been [removed](overload-fairness.md).
 
 ## A budget for outages
 
