@@ -102,6 +102,7 @@ func (t *TrustRoot) VerifyReceipt(proof *Proof, receipt Receipt) error {
 
 // VerifyEffectResult verifies the proofs of the leaf that committed an intent and of a leaf with its result.
 // It returns the outcome for the idempotency key: "applied", "declined" or "needs_review".
+// The leaves must have one epoch, or the proofs one origin.
 func (t *TrustRoot) VerifyEffectResult(intentProof, resultProof *Proof, key string) (outcome string, err error) {
 	intent, err := t.Verify(intentProof)
 	if err != nil {
@@ -110,6 +111,11 @@ func (t *TrustRoot) VerifyEffectResult(intentProof, resultProof *Proof, key stri
 	result, err := t.Verify(resultProof)
 	if err != nil {
 		return "", fmt.Errorf("the proof of the result: %w", err)
+	}
+	// A result names its intent's leaf only by index, which a command in discarded history can have too.
+	if intent.Epoch != result.Epoch && intent.Origin != result.Origin {
+		return "", fmt.Errorf("the leaves of the epochs %d and %d may be in different histories; fetch both proofs again, so that they have one origin",
+			intent.Epoch, result.Epoch)
 	}
 	confirmed, err := result.leaf.ConfirmEffectResult(intent.leaf.Leaf, intent.LeafIndex, key)
 	if err != nil {

@@ -45,6 +45,23 @@ function signNote(text: string, ...nodeNumbers: number[]): string {
   return `${text}\n${lines.join("")}`;
 }
 
+/** Returns the valid proof of a leaf with the same index in another epoch, as a restore can have discarded. */
+function moveToOtherEpoch(original: Proof): Proof {
+  const leaf = Buffer.from(original.leaf, "base64");
+  const epoch = leaf.readBigUInt64BE(4) ^ 1n;
+  leaf.writeBigUInt64BE(epoch, 4);
+  const hashParts = (prefix: number, ...parts: Buffer[]) => createHash("sha256").update(Buffer.concat([Buffer.of(prefix), ...parts])).digest();
+  // The last leaf of a tree has only left siblings.
+  const path = [...original.leaf_index.toString(2).replaceAll("0", "")].map(() => hashParts(0));
+  const root = path.reduce((hash, sibling) => hashParts(1, sibling, hash), hashParts(0, leaf));
+  const origin = original.checkpoint.split("\n")[0]!.split("/").map((part, index, parts) => (index === parts.length - 3 ? epoch : part)).join("/");
+  const treeSize = original.leaf_index + 1;
+  return {
+    ...original, leaf: leaf.toString("base64"), tree_size: treeSize, inclusion_path: path.map((hash) => hash.toString("hex")),
+    audit_root: root.toString("hex"), consistency_path: [], checkpoint: signNote(`${origin}\n${treeSize}\n${root.toString("base64")}\n`, 2, 3),
+  };
+}
+
 function checkRefused(change: Partial<Record<keyof Proof | "extra", unknown>>, message: RegExp): void {
   assert.throws(() => trustRoot.verifyProof({ ...proof, ...change } as Proof), { name: "ProofError", message });
 }
@@ -87,6 +104,7 @@ test("the proofs of an intent's leaf and of its result's leaf give its outcome",
     assert.equal(trustRoot.verifyEffectResult(intentProof, resultProof, key), "applied");
     assert.throws(() => trustRoot.verifyEffectResult(intentProof, resultProof, `a${key}`), ProofError);
     assert.throws(() => trustRoot.verifyEffectResult(proof, resultProof, key), ProofError);
+    assert.throws(() => trustRoot.verifyEffectResult(moveToOtherEpoch(intentProof), resultProof, key), /different histories/);
   }
   assert.deepEqual(kinds.sort(), ["effect_result", "effect_results"]);
 });

@@ -92,11 +92,15 @@ export class TrustRoot {
 
   /**
    * Verifies the proofs of the leaf that committed an intent and of a leaf with its result, and returns the outcome
-   * for the idempotency key: "applied", "declined" or "needs_review". Throws a ProofError.
+   * for the idempotency key: "applied", "declined" or "needs_review". The leaves must have one epoch, or the proofs one origin. Throws a ProofError.
    */
   verifyEffectResult(intentProof: Proof, resultProof: Proof, key: string): string {
-    this.verifyProof(intentProof);
-    this.verifyProof(resultProof);
+    const intent = this.verifyProof(intentProof);
+    const result = this.verifyProof(resultProof);
+    // A result names its intent's leaf only by index, which a command in discarded history can have too.
+    if (intent.epoch !== result.epoch && intent.origin !== result.origin) {
+      throw new ProofError(`the leaves of the epochs ${intent.epoch} and ${result.epoch} may be in different histories; fetch both proofs again, so that they have one origin`);
+    }
     return confirmEffectResult(parseLeaf(decodeBase64("leaf", resultProof.leaf)), parseLeaf(decodeBase64("leaf", intentProof.leaf)), intentProof.leaf_index, key);
   }
 }
