@@ -2,7 +2,7 @@ package rowtable
 
 // Ordering a row costs more than writing it, and most classes are scanned rarely, or in one place as by the scrub.
 // So only a window of keys around the last scan is ordered, and the other rows cost two comparisons, once.
-// A scan outside the window multiplies its capacity, so a class that is scanned everywhere is soon ordered whole.
+// A scan elsewhere costs a pass over the class, a fortieth of ordering it. So a class is ordered whole once it is busy.
 
 import (
 	"bytes"
@@ -14,9 +14,11 @@ import (
 const (
 	treeDegree        = 16
 	minWindowCapacity = 64
-	windowGrowth      = 4
-	// A class that was read minBusyReadCount times keeps its capacity after a checkpoint. Any other's is halved.
-	minBusyReadCount = 256
+	// A scan that runs past the window's end multiplies its capacity by windowGrowth. A checkpoint halves it.
+	windowGrowth = 4
+	// A class is busy from minBusyScanCount scans between two checkpoints, which the scrub alone does not reach.
+	minBusyScanCount  = 64
+	unlimitedCapacity = math.MaxInt32 / 2
 	// pivotIndex stands for pivotKey in the tree's comparisons.
 	pivotIndex = math.MaxUint32
 )
@@ -27,14 +29,17 @@ type rowOrder struct {
 	tree                 *btree.BTreeG[uint32]
 	start, end, pivotKey []byte
 	examinedCount        int
-	capacity, readCount  int
+	capacity, scanCount  int
 }
 
 func (o *rowOrder) makeSuccessor() rowOrder {
-	if o.readCount < minBusyReadCount {
+	switch {
+	case o.capacity < unlimitedCapacity:
 		return rowOrder{capacity: o.capacity / 2}
+	case o.scanCount < minBusyScanCount:
+		return rowOrder{}
 	}
-	return rowOrder{capacity: o.capacity}
+	return rowOrder{capacity: unlimitedCapacity}
 }
 
 func (o *rowOrder) containsKey(key []byte) bool {
@@ -67,8 +72,14 @@ func (c *dirtyClass) getKey(a *arena, dirtyIndex uint32) []byte {
 func (c *dirtyClass) moveWindow(a *arena, position []byte, firstUncommitted uint64) {
 	o := &c.order
 	o.capacity = max(o.capacity, minWindowCapacity)
-	if !o.containsKey(position) {
-		*o = rowOrder{capacity: windowGrowth * o.capacity, readCount: o.readCount}
+	switch {
+	case o.containsKey(position):
+	case o.scanCount >= minBusyScanCount:
+		*o = rowOrder{capacity: unlimitedCapacity, scanCount: o.scanCount}
+	case bytes.Equal(position, o.end):
+		*o = rowOrder{capacity: windowGrowth * o.capacity, scanCount: o.scanCount}
+	default:
+		*o = rowOrder{capacity: minWindowCapacity, scanCount: o.scanCount}
 	}
 	if o.tree == nil {
 		o.tree = btree.NewG(treeDegree, func(x, y uint32) bool { return bytes.Compare(c.getKey(a, x), c.getKey(a, y)) < 0 })
@@ -101,7 +112,7 @@ func (c *dirtyClass) shrinkWindow(a *arena, position []byte) {
 func (c *dirtyClass) selectRows(a *arena, bounds keyRange, firstUncommitted uint64, selected []*row) (_ []*row, nextKey []byte) {
 	c.moveWindow(a, bounds.start, firstUncommitted)
 	o := &c.order
-	if o.readCount++; o.end != nil && bytes.Compare(o.end, bounds.end) < 0 {
+	if o.end != nil && bytes.Compare(o.end, bounds.end) < 0 {
 		nextKey = bytes.Clone(o.end)
 	}
 	o.pivotKey = bounds.start

@@ -91,8 +91,10 @@ type rowCursor struct {
 	setScan
 	keyRange
 	classIndex, lastClassIndex int
-	selected                   []*row
-	buffer                     [selectedRowCount]*row
+	// isContinuing means that rows of classIndex have been selected before.
+	isContinuing bool
+	selected     []*row
+	buffer       [selectedRowCount]*row
 	// value is nil if key is deleted.
 	key, value []byte
 }
@@ -119,9 +121,12 @@ func (c *rowCursor) selectRows() bool {
 	for len(c.selected) == 0 && c.classIndex <= c.lastClassIndex {
 		var nextKey []byte
 		if class := c.set.classes[c.classIndex]; class != nil && len(class.addresses) > 0 {
+			if !c.isContinuing {
+				class.order.scanCount++
+			}
 			c.selected, nextKey = class.selectRows(c.set.arena, c.keyRange, c.table.getFirstUncommitted(), c.buffer[:0])
 		}
-		if nextKey != nil {
+		if c.isContinuing = nextKey != nil; c.isContinuing {
 			c.start = nextKey
 		} else {
 			c.classIndex++

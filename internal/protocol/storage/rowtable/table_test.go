@@ -149,12 +149,9 @@ func TestGarbageOfASmallTableIsFreedBelowTheBudget(t *testing.T) {
 	require.Less(t, budget.GetHeldBytes(), int64(1<<20))
 }
 
-func TestOnlyScansInManyRangesOrderAllRows(t *testing.T) {
+func TestOnlyABusyClassIsOrderedWhole(t *testing.T) {
 	const rowCount = 160 * minWindowCapacity
 	s := newTableStore(NewBudget(1 << 30))
-	for _, number := range rand.Perm(rowCount) {
-		s.Set(formatRecordKey(number), []byte("value"))
-	}
 	checkScan := func(first, count int) {
 		next := first
 		s.scanKeys(t, formatRecordKey(first), formatRecordKey(first+count), func(key, _ []byte) bool {
@@ -164,16 +161,25 @@ func TestOnlyScansInManyRangesOrderAllRows(t *testing.T) {
 		})
 		require.Equal(t, first+count, next)
 	}
-	order := &s.dirty.classes['r'].order
-	checkScan(rowCount/2, 16)
-	checkScan(rowCount/2+16, 16)
-	require.LessOrEqual(t, order.tree.Len(), 2*minWindowCapacity)
-	checkScan(7, rowCount-7)
-	for first := rowCount - 1; first >= 0; first -= 101 {
-		checkScan(first, 1)
+	// A checkpoint follows each period.
+	for _, period := range []struct {
+		scanCount int
+		isWhole   bool
+	}{{minBusyScanCount - 1, false}, {2 * minBusyScanCount, true}, {1, true}, {1, false}} {
+		for _, number := range rand.Perm(rowCount) {
+			s.Set(formatRecordKey(number), []byte("value"))
+		}
+		for index := range period.scanCount {
+			checkScan(rowCount-70*(index+1), 16)
+		}
+		orderedCount := s.dirty.classes['r'].order.tree.Len()
+		require.True(t, period.isWhole && orderedCount == rowCount || !period.isWhole && orderedCount <= 2*minWindowCapacity, "%+v: %d rows", period, orderedCount)
+		s.runCheckpoint(t)
 	}
-	checkScan(0, 1)
-	require.Equal(t, rowCount, order.tree.Len())
+	for _, number := range rand.Perm(rowCount) {
+		s.Set(formatRecordKey(number), []byte("value"))
+	}
+	checkScan(7, rowCount-7)
 }
 
 func TestLargeClassIsSorted(t *testing.T) {
