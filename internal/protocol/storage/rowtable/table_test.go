@@ -200,3 +200,14 @@ func TestLargeClassIsSorted(t *testing.T) {
 		require.Equal(t, slices.Sorted(maps.Keys(expected)), sorted)
 	})
 }
+
+func TestRowOfAClassWithDeletedRangesIsLoadedOnce(t *testing.T) {
+	s, key := newTableStore(NewBudget(1<<20)), formatRecordKey(1)
+	s.Set(key, []byte("value"))
+	s.DeleteRange(formatRecordKey(2), formatRecordKey(3))
+	s.runCheckpoint(t)
+	for range 3 {
+		require.Equal(t, "value", string(s.readValue(key, true)))
+	}
+	require.Equal(t, 1, s.engineReadCount)
+}
