@@ -131,9 +131,10 @@ the [manual](../README.md#documentation) describes the present. "Reverted" marks
 - [call-and-fee-cost](call-and-fee-cost.md): The cost of calls and of loaded fees (reverted)
 - [colocated-partitions](colocated-partitions.md): The cost of many partitions on one node (partly reverted)
 - [parallel-execution](parallel-execution.md): Parallel execution on a hot partition
+- [node-tick](node-tick.md): One tick for all the groups of a node
 - [short-path](short-path.md): The short path for an entry, and where the milliseconds remain
 - [claim-tail](claim-tail.md): Which of a claim's milliseconds are waits by design (reverted)
-- [wake-ups](wake-ups.md): Wake-ups, and the cost outside the apply loop (reverted)
+- [wake-ups](wake-ups.md): Wake-ups, and the cost outside the apply loop (partly reverted)
 - [background-pacing](background-pacing.md): Pacing background work for the node (partly reverted)
 
 ## Measurements

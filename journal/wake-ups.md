@@ -1,6 +1,6 @@
 # Wake-ups, and the cost outside the apply loop
 
-> Not in the product. This entry describes commit 9f5161b, which was reverted. A bug fix that was ported from it has its own entry.
+> Partly not in the product. This entry describes commit 9f5161b, which was reverted. The monitor thread's setting and the aligned timers returned with the [node's tick](node-tick.md).
 
 ## Problem
 

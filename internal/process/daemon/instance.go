@@ -32,6 +32,7 @@ import (
 	"github.com/nivara-health/quorate/internal/protocol/executor/httpgateway"
 	"github.com/nivara-health/quorate/internal/protocol/node"
 	"github.com/nivara-health/quorate/internal/protocol/partition/checkpoint"
+	"github.com/nivara-health/quorate/internal/protocol/replica/health"
 	"github.com/nivara-health/quorate/internal/protocol/replica/recovery"
 	"github.com/nivara-health/quorate/internal/protocol/restartmarker"
 	"github.com/nivara-health/quorate/internal/protocol/storage"
@@ -106,7 +107,7 @@ func (i *instance) run(ctx context.Context) (err error) {
 	}
 	defer stopWatching()
 	defer i.openRestartMarker()()
-	i.runtime, i.entryMemory = systemloop.NewAligned(time.Second), storage.NewEntryMemory()
+	i.runtime, i.entryMemory = systemloop.NewAligned(health.TickPeriod), storage.NewEntryMemory()
 	// The store opens first: while it verifies its data, peers are refused at once instead of timing out.
 	if i.store, err = storage.Open(storage.Options{
 		Limits: storage.Limits{LogBytes: i.config.LogBytes}.ScaleCaches(i.config.GetCacheScale()),

@@ -69,7 +69,8 @@ func (l *leader) updateFollowers() {
 // recordConfirmation samples the proposal at index, which a majority has just confirmed.
 func (l *leader) recordConfirmation(index uint64, latency time.Duration) {
 	s := &l.selection
-	difference := min(latency, view.BusyTickInterval) - s.meanLatency
+	// A stall counts for little, but a long round trip is learned.
+	difference := min(latency, max(view.BusyTickInterval, 2*s.meanLatency)) - s.meanLatency
 	s.meanLatency += difference / smoothingDivisor
 	s.meanDeviation += (difference.Abs() - s.meanDeviation) / smoothingDivisor
 	if s.isActive {

@@ -46,3 +46,15 @@ func TestWaitingSessionReadEndsTheSelection(t *testing.T) {
 	c.RunFor(time.Millisecond)
 	require.Nil(t, leader.selectedNodes)
 }
+
+func TestSelectionSurvivesALongRoundTrip(t *testing.T) {
+	c, leader := startWithSelection(t)
+	c.groups[0].commitInterval = 65 * time.Millisecond
+	for range 8 * smoothingDivisor {
+		c.call(c.newCommand("add:a/1:a", "a/1"))
+	}
+	leader.leader.selection.nextSampleIndex += minSampleDistance // No sample is due during the next command.
+	c.start(c.newCommand("add:a/1:a", "a/1"))
+	c.RunFor(60 * time.Millisecond)
+	require.ElementsMatch(t, []group.NodeID{3, 5}, leader.selectedNodes)
+}

@@ -37,7 +37,7 @@ func (t *Ticker) Flush(node group.NodeID) {
 	}
 }
 
-// SendLater sends message to another node on network.LaneNormal, with the next such Send or within two intervals. The
+// SendLater sends message on network.LaneNormal, with the next such Send or within two intervals. The
 // caller bounds what it sends in that time. It returns false only if message will certainly not be delivered.
 func (t *Ticker) SendLater(to group.NodeID, message network.Message) bool {
 	if t.GetInterval() == 0 {

@@ -61,7 +61,7 @@ type Ticker struct {
 	sampledItemCount uint64
 }
 
-// New returns a Ticker whose timer runs on tickLoop, and which sends through peers.
+// New returns a Ticker whose timer runs on tickLoop, and which sends through peers. Their Send must not call the Ticker.
 func New(tickLoop loop.Loop, peers network.Network) *Ticker {
 	t := &Ticker{loop: tickLoop, network: peers}
 	t.runTickTask = t.runTick

@@ -65,9 +65,20 @@ func (n *nemesis) divergeReplica(m *machine) bool {
 	if n.runUntil(2*maxFaultDuration, isHealthy); !isHealthy() || n.onReceipt != nil {
 		return false
 	}
-	if n.drawChance(0.5) {
-		repair := n.isolateMachines([]*machine{drawElement(n.random, n.machines...)})
+	// Of three replicas, one that needs a snapshot leaves no majority that could outvote the diverged one.
+	hasThreeReplicas, isolationChance := len(n.cluster.GetReplicas(partition)) == 3, 0.5
+	if hasThreeReplicas {
+		isolationChance = 0.8
+	}
+	if n.drawChance(isolationChance) {
+		isolated := drawElement(n.random, n.machines...)
+		repair := n.isolateMachines([]*machine{isolated})
 		n.runFor(n.drawDuration(maxFaultDuration))
+		if report, isHosted := isolated.findReplica(partition); isHosted && hasThreeReplicas {
+			for deadline := n.GetElapsed() + 4*maxFaultDuration; n.GetElapsed() < deadline && !n.needsSnapshot(partition, report.Details.LastIndex); {
+				n.runFor(200 * time.Millisecond)
+			}
+		}
 		n.Schedule(n.drawDuration(time.Second), repair)
 	}
 	if m.node != nil && n.drawChance(0.5) {
@@ -100,6 +111,14 @@ func (n *nemesis) divergeReplica(m *machine) bool {
 	n.verifier.verifyEqualRows(m)
 	n.verifier.verifyNoDivergence()
 	return true
+}
+
+// needsSnapshot reports whether the leader of partition has compacted the entry after lastIndex.
+func (s *simulation) needsSnapshot(partition group.ID, lastIndex uint64) bool {
+	return slices.ContainsFunc(s.machines, func(m *machine) bool {
+		report, _ := m.findReplica(partition)
+		return report.Status.Leading && report.Details.FirstIndex > lastIndex+1
+	})
 }
 
 // verifyEqualRows waits until m's replica is at the same position as another current one, and

@@ -12,7 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// usePreciseAlarm precedes the first delayed task. It keeps the Go timer if the kernel refuses a timerfd.
+// usePreciseAlarm precedes the first delayed task. It keeps the Go timer if the kernel or the poller refuses a timerfd.
 func (r *Runtime) usePreciseAlarm() {
 	descriptor, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC)
 	if err != nil {
@@ -20,6 +20,9 @@ func (r *Runtime) usePreciseAlarm() {
 	}
 	file := os.NewFile(uintptr(descriptor), "timerfd")
 	context.AfterFunc(r.ctx, func() { _ = file.Close() })
+	if file.SetReadDeadline(time.Time{}) != nil {
+		return
+	}
 	raw, _ := file.SyscallConn() // Fails only for a nil file.
 	var setting unix.ItimerSpec
 	applySetting := func(descriptor uintptr) {
