@@ -63,3 +63,9 @@ func TestCreditDoesNotGrowWhileCallsWaitForOlderOnes(t *testing.T) {
 	}
 	require.Less(t, b.credit, maxReleasesPerAnswer)
 }
+
+func TestNewCallIsNotHeldOnceNoOlderCallWaits(t *testing.T) {
+	b := &backlog{oldest: &oldestCall{}, congestion: congestionDetector{isCongested: true}}
+	b.isActive.Store(true)
+	require.False(t, b.holdNewCall(&call{client: &Client{}}))
+}

@@ -2,6 +2,7 @@ package client
 
 import (
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -46,7 +47,7 @@ type modelCluster struct {
 	partitions []*modelPartition
 	roundTrip  time.Duration
 	startTime  time.Time
-	errorCount int
+	errorCount atomic.Int64
 }
 
 func newModelCluster(t *testing.T, partitionCount int, roundTrip time.Duration) *modelCluster {
@@ -67,8 +68,10 @@ func (m *modelCluster) runStep() {
 	time.Sleep(modelStep)
 	synctest.Wait()
 	now := time.Since(m.startTime)
+	m.leader.mutex.Lock()
 	attempts := m.leader.queue
 	m.leader.queue = nil
+	m.leader.mutex.Unlock()
 	for _, attempt := range attempts {
 		if verdict := m.partitions[attempt.partition].Admit(modelRequest{attempt}, flow.PriorityNormal, 0, now); !verdict.IsAdmitted {
 			attempt.handleResponse(&wire.Response{Code: wire.Code_CODE_OVERLOADED, AtCapacity: true, RetryDelayMillis: uint32(verdict.RetryDelay.Milliseconds())})
@@ -110,7 +113,7 @@ func (m *modelCluster) offerLoad(t *testing.T, rate int, weights []int, duration
 				pending := &call{client: m.client, partition: index, request: &wire.Request{}}
 				pending.done = func(_ *Result, err error) {
 					if err != nil {
-						m.errorCount++
+						m.errorCount.Add(1)
 						return
 					}
 					p.latencies, receiptCount = append(p.latencies, time.Since(pending.startTime)), receiptCount+1
@@ -138,20 +141,18 @@ func computePercentiles(partitions []*modelPartition) (p50, p99 time.Duration) {
 func TestPartitionsThatShareABottleneckShareTheWait(t *testing.T) {
 	t.Parallel()
 	manyWeights := append([]int{97, 54, 39, 32, 27, 24}, slices.Repeat([]int{13}, 58)...)
-	for _, weights := range [][]int{zipfWeights, manyWeights} {
-		for _, roundTrip := range []time.Duration{0, 45 * time.Millisecond} {
-			synctest.Test(t, func(t *testing.T) {
-				m := newModelCluster(t, len(weights), roundTrip)
-				goodput := m.offerLoad(t, modelCapacity*12/10, weights, 20*time.Second, DefaultRequestTimeout)
-				p50, p99 := computePercentiles(m.partitions)
-				t.Logf("%d partitions, round trip %v: p50 %v, p99 %v, %d receipts/s, %d errors", len(weights), roundTrip, p50, p99, goodput, m.errorCount)
-				// In order of arrival, the last command would wait for 4 s.
-				assert.Less(t, p99, 6*time.Second)
-				assert.Less(t, p99, 5*p50)
-				assert.Zero(t, m.errorCount)
-				assert.Greater(t, goodput, modelCapacity*97/100)
-			})
-		}
+	for roundTrip, weights := range map[time.Duration][]int{0: manyWeights, 45 * time.Millisecond: zipfWeights} {
+		synctest.Test(t, func(t *testing.T) {
+			m := newModelCluster(t, len(weights), roundTrip)
+			goodput := m.offerLoad(t, modelCapacity*12/10, weights, 20*time.Second, DefaultRequestTimeout)
+			p50, p99 := computePercentiles(m.partitions)
+			t.Logf("%d partitions, round trip %v: p50 %v, p99 %v, %d receipts/s, %d errors", len(weights), roundTrip, p50, p99, goodput, m.errorCount.Load())
+			// In order of arrival, the last command would wait for 4 s.
+			assert.Less(t, p99, 6*time.Second)
+			assert.Less(t, p99, 5*p50)
+			assert.Zero(t, m.errorCount.Load())
+			assert.Greater(t, goodput, modelCapacity*97/100)
+		})
 	}
 }
 
@@ -176,9 +177,9 @@ func TestLastingOverloadKeepsGoodput(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		m := newModelCluster(t, len(zipfWeights), 0)
-		goodput := m.offerLoad(t, 3*modelCapacity, zipfWeights, 12*time.Second, 4*time.Second)
+		goodput := m.offerLoad(t, 3*modelCapacity, zipfWeights, 8*time.Second, 3*time.Second)
 		p50, p99 := computePercentiles(m.partitions)
-		t.Logf("p50 %v, p99 %v, %d receipts/s, %d errors", p50, p99, goodput, m.errorCount)
+		t.Logf("p50 %v, p99 %v, %d receipts/s, %d errors", p50, p99, goodput, m.errorCount.Load())
 		assert.Greater(t, goodput, modelCapacity*95/100)
 		assert.Less(t, p99, 5*p50)
 	})

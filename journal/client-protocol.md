@@ -76,6 +76,34 @@ was rejected: `http.Server.Shutdown` would no longer wait for the stream, and Co
 already formed batches. The remaining profile is flat: a quarter is the kernel, and no step of ours has more than a fifth.
 The budget of 15 µs is therefore not known to be met. Decoding requests into a slab would save two of a node's allocations, and was not built.
 
+## One batch for each tick
+
+Once a node proposed only at its tick, it still got about 3.5 request batches in each, with two or three wake-ups for each batch. The client now sends its commands 1.5 ms before the
+tick. Each batch carries its send time, and the node echoes that time, moved to where the batch would have arrived exactly at a tick. This replaced the pause that a busy node requested.
+
+A temporary build switched variants every second, since whole runs drift by more than the difference. Three nodes on three cores of a shared machine; medians of 12 intervals for the
+counts, which cover all nodes. One run for each load.
+
+| | CPU, ms/s | Context switches/s | Reads and writes/s | Single p50; p99, ms |
+|---|---|---|---|---|
+| 5 partitions, 8,000/s: the 1 ms pacer alone | 1,898 | 27,000 | 14,200 | 8.2; 30 |
+| **Requests timed for the tick** | 1,833 | 24,400 | 11,500 | 9.3; 35 |
+| Also responses gathered | 1,785 | 25,300 | 11,700 | 9.1; 31 |
+| 36 partitions, 5,000/s: the 1 ms pacer alone | 1,925 | 20,300 | 10,700 | 14.5; 50 |
+| **Requests timed for the tick** | 1,874 | 17,700 | 8,100 | 16.3; 54 |
+| Also responses gathered | 1,888 | 18,700 | 8,400 | 16.7; 53 |
+
+That is 8 and 10 µs a claim, for 1 to 2 ms at the median. On a quiet machine with five nodes, together with the uptime below, a claim went from 352, 319 and 314 µs to 308, 308 and 309
+with 8 partitions, and from 661, 561 and 554 to 523, 514 and 519 with 64. The first runs were disturbed. The p99 did not move beyond its spread.
+
+Gathering made a stream wait for three quarters of the last request batch's answers, or 1 ms. It saved no system call, and was not kept.
+
+Uptime was a system call, twice for each request and several times for each entry: 3.1 µs a claim in a profile. It is now the monotonic clock plus a cached offset.
+With only the clock guard converted, 1.2 µs remained; the rest was not profiled again.
+
+**The budget of 8 µs is missed.** On five saturated nodes on three cores, where guest code took 31 µs, a stream's two goroutines went from 19.7 to 15.9 µs a claim. A quarter of that is the kernel.
+No function of ours has more than 0.5 µs, and the nine allocations of a request have about 1.5 µs together, so they were left.
+
 ## Wrong guesses
 
 - **Generated marshalling would be faster than Connect's default.** The first version was slower: with one submitting

@@ -39,6 +39,8 @@ machine went from 27% to about 40%. With its own measurement instead of the fixe
 
 ## Clients
 
+The pause has since been replaced by [one batch for each tick](client-protocol.md#one-batch-for-each-tick).
+
 A generator sends 440 requests a second to this leader, and has five unanswered. The old pacer began at eight, so 1,850 segments carried
 2,200 requests. Fewer segments need a wait, which only a node without spare CPU repays. So the node names the pause, from its busy share.
 Request segments fell to 1,070. Responses need no wait: they leave together with their entry, in 1,000 segments. HTTP/2's window updates and
