@@ -56,7 +56,7 @@ func (b *backlog) holdNewCall(pending *call) bool {
 	}
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if !b.isStarting && b.findFirstCall() == nil && b.getMinAge(time.Now()) == 0 {
+	if b.congestion.isCongested && !b.isStarting && b.findFirstCall() == nil && b.getMinAge(time.Now()) == 0 {
 		b.credit = 0
 		b.isActive.Store(false)
 	}
