@@ -57,7 +57,17 @@ The records that the third release wrote instead are read again. They do not sho
 
 A new or old archive shows no decision. There the release itself is the operator's attestation.
 
+A second reader found four ways around the rule, each by reading, and each now has a test in `partition/open_decision_test.go` that fails without its fix.
+
+| Case | Cause | Fix |
+|---|---|---|
+| A decision was not listed at all | Every archived entry below the fork's first index counted as kept, but an old disk can have uncommitted entries there | [Compare the entries](bugs/decision_under_uncommitted_entry.md) |
+| A lost pause counted as resumed | The retry of an earlier resume has a later entry, although it has no effect | A resume counts only if its entry has its leaf. Dating it by its operation ID was tried first, and trusted a clock that may lead by 1 s. |
+| An acknowledgement outlived a cold start | The record's key had the greatest epoch ID, which need not be that of the partition with the cold start | The key has a digest of all of them |
+| A second gateway's handlers ran despite unreadable history | Only the first gateway recorded it, although it can hide a deployment | Every gateway records it |
+
 ## Wrong guesses
 
+- The mark of a lost resolution seemed to be needed on every partition, since a resubmitted command can have another decider. An intent is stored with its entity, which is part of its key.
 - A listed key with a pending intent of the same body seemed harmless. If that intent was emitted during the hold, only lost history can have paid it, so it reveals an old copy too.
 - Reopening records seemed removable. A loss can still keep a closed record on partition 0 and lose the handler's commit on another, so a short form of it stays.

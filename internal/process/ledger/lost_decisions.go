@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/hex"
@@ -14,8 +15,8 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/execution"
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/wire"
-	"github.com/nivara-health/quorate/internal/core/auditlog"
 	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/library/audit"
 	"github.com/nivara-health/quorate/internal/process/blobstore"
 )
 
@@ -43,7 +44,7 @@ type LostDecision struct {
 }
 
 // ListLostDecisions returns those with a time from sinceUnixNanos on that the history of epochID lacks. It may return
-// one more than once. It fails until the archive has a segment of that epoch.
+// one more than once. It fails until that epoch has archived the entries with which it began.
 func (a *Archive) ListLostDecisions(ctx context.Context, partition group.ID, epochID uint64, sinceUnixNanos int64) ([]LostDecision, error) {
 	lineages, err := a.readAllLineages(ctx, partition)
 	keptIndex := slices.IndexFunc(lineages, func(lineage *Lineage) bool { return lineage.GetEpochID() == epochID })
@@ -54,8 +55,9 @@ func (a *Archive) ListLostDecisions(ctx context.Context, partition group.ID, epo
 	if err != nil {
 		return nil, err
 	}
+	kept := &keptHistory{archive: a, partition: partition, epochs: lineages[keptIndex].Epochs}
 	for _, lineage := range lineages {
-		fork := findFork(lineages[keptIndex].Epochs, lineage.Epochs)
+		fork := findFork(kept.epochs, lineage.Epochs)
 		if fork == nil {
 			continue
 		}
@@ -67,9 +69,9 @@ func (a *Archive) ListLostDecisions(ctx context.Context, partition group.ID, epo
 		if unixNanos != 0 && unixNanos < sinceUnixNanos {
 			continue
 		}
-		for extent, err := range a.scanSegments(ctx, prefix, fork.ArchivedTreeSize-min(fork.ArchivedTreeSize, auditlog.MaxSegmentLeafCount)) {
-			if err == nil && extent.lastIndex >= fork.FirstIndex {
-				decisions, err = a.appendDecisions(ctx, decisions, prefix, extent, fork.FirstIndex)
+		for extent, err := range a.scanSegments(ctx, prefix, getFirstScannedLeaf(fork)) {
+			if err == nil && extent.lastIndex > fork.ArchivedIndex {
+				decisions, err = kept.appendLostDecisions(ctx, decisions, prefix, extent, fork)
 			}
 			// Damage is a reason to restore to an earlier cut, so it must not prevent that restore's release.
 			if isUndecryptable(err) {
@@ -109,7 +111,7 @@ func describeStaging(stage *wire.StageModule) LostDecision {
 	return LostDecision{Action: actionStage, Target: hex.EncodeToString(stage.CodeHash), Module: manifest.Module, Required: manifest.Required}
 }
 
-// findFork returns the epoch, of either lineage, with whose first index other leaves kept. It returns nil if other contains kept.
+// findFork returns the epoch, of either lineage, at or before whose first index other leaves kept. It returns nil if other contains kept.
 func findFork(kept, other []*corepb.Epoch) *corepb.Epoch {
 	for index, epoch := range kept {
 		switch {
@@ -123,27 +125,51 @@ func findFork(kept, other []*corepb.Epoch) *corepb.Epoch {
 	return nil
 }
 
-func (a *Archive) appendDecisions(
-	ctx context.Context, decisions []LostDecision, epochPrefix string, extent segmentRange, firstIndex uint64,
+func (h *keptHistory) appendLostDecisions(
+	ctx context.Context, decisions []LostDecision, epochPrefix string, extent segmentRange, fork *corepb.Epoch,
 ) ([]LostDecision, error) {
-	segment, err := openSegment(ctx, a.store.LoadObject, epochPrefix, extent)
+	segment, err := openSegment(ctx, h.archive.store.LoadObject, epochPrefix, extent)
 	if err != nil {
 		return decisions, err
 	}
 	entries, err := segment.readEntries(ctx)
-	for _, entry := range slices.DeleteFunc(entries, func(entry *Entry) bool { return entry.Index < firstIndex }) {
-		decoded := &corepb.Entry{}
-		if err := decoded.UnmarshalVT(entry.Data); err != nil {
+	for _, entry := range slices.DeleteFunc(entries, func(entry *Entry) bool { return entry.Index <= fork.ArchivedIndex }) {
+		described, err := describeDecisions(entry)
+		isKept := false
+		if len(described) > 0 {
+			isKept, err = h.containsEntry(ctx, fork, entry)
+		}
+		if err != nil {
 			return decisions, err
 		}
-		for _, item := range decoded.Items {
-			if decision := describeDecision(item); decision.Action != "" {
-				decision.Time = time.Unix(0, decoded.UnixNanos).UTC()
-				decisions = append(decisions, decision)
-			}
+		if !isKept {
+			decisions = append(decisions, described...)
 		}
 	}
 	return decisions, err
+}
+
+func describeDecisions(entry *Entry) (decisions []LostDecision, _ error) {
+	decoded := &corepb.Entry{}
+	if err := decoded.UnmarshalVT(entry.Data); err != nil {
+		return nil, err
+	}
+	for _, item := range decoded.Items {
+		if decision := describeDecision(item); decision.Action != "" && !isIneffectiveResume(entry, item.GetEffectOperation()) {
+			decision.Time = time.Unix(0, decoded.UnixNanos).UTC()
+			decisions = append(decisions, decision)
+		}
+	}
+	return decisions, nil
+}
+
+// isIneffectiveResume is true for a resume that has no leaf in entry, because it was refused or is a
+// retry. It must not appear to end an earlier pause. Listing any other such decision is harmless.
+func isIneffectiveResume(entry *Entry, operation *wire.EffectOperation) bool {
+	return operation.GetAction() == wire.EffectAction_EFFECT_ACTION_RESUME && !slices.ContainsFunc(entry.Leaves, func(encoded []byte) bool {
+		leaf, err := audit.ParseLeaf(encoded)
+		return err == nil && leaf.Kind == audit.KindOperation && bytes.Equal(leaf.CommandID[:], operation.OperationId)
+	})
 }
 
 // describeDecision returns the zero LostDecision unless item is an operator's decision that concerns payments.

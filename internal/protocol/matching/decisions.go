@@ -5,6 +5,7 @@ package matching
 
 import (
 	"context"
+	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
 	"fmt"
@@ -71,9 +72,10 @@ func (p *pass) summarizeLostSettings() (hasOtherScope bool, requestTimeoutNanos 
 	return hasOtherScope, requestTimeoutNanos
 }
 
-// isRecorderOf gives a decision without a configured gateway to the first one. A deployment that can bar a handler belongs to all.
+// isRecorderOf gives a decision without a configured gateway to the first one. A deployment that can bar
+// a handler belongs to all, and so does unreadable history, which may have one.
 func (p *pass) isRecorderOf(decision *ledger.LostDecision) bool {
-	if mayBarVersion(decision) {
+	if mayBarVersion(decision) || decision.Action == actionUnreadable {
 		return true
 	}
 	gateways := p.ClusterConfig.Gateways
@@ -127,12 +129,18 @@ func (p *pass) completeDeployment(decision *ledger.LostDecision) {
 	}
 }
 
+// digestEpochs changes with a cold start of any partition. The greatest ID need not, since only those of one partition are ordered.
+func digestEpochs(epochIDs []uint64) string {
+	digest := sha256.Sum256(fmt.Append(nil, epochIDs))
+	return hex.EncodeToString(digest[:8])
+}
+
 func (p *pass) recordDecisions(done func(error)) {
 	var added []*decisionRecord
 	for _, decision := range p.listLastDecisions() {
 		key := decision.Action + ":" + decision.Target + "@" + formatTime(decision.Time.UnixNano())
 		if decision.isRestriction() { // An acknowledgement does not cover a later loss, which can undo its remedy.
-			key += fmt.Sprintf("/%d", slices.Max(p.epochs))
+			key += "/" + digestEpochs(p.epochs)
 		}
 		body, err := json.Marshal(decision.LostDecision)
 		if err != nil {

@@ -28,6 +28,7 @@ const (
 	actionResolveDeclined = "resolve_declined"
 	actionDiscardSends    = "discard_sends"
 	actionChangeSettings  = "change_settings"
+	actionUnreadable      = "unreadable"
 )
 
 // decisionRecord is a lost decision with its record on RecordPartition.

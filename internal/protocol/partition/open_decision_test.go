@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/coretest"
 	"github.com/nivara-health/quorate/internal/library/config"
@@ -69,16 +70,19 @@ func TestLostResolutionOfAKeptIntentNeedsNoAcknowledgement(t *testing.T) {
 }
 
 func TestAcknowledgedDecisionIsOpenAgainAfterAnotherColdStart(t *testing.T) {
-	c := newMatchedCluster(t)
+	newMatchedCluster(t).verifyColdStartReopensALostPause()
+}
+
+func (c matchedCluster) verifyColdStartReopensALostPause() {
 	c.losePauseChanges(c.pauseEffects)
 	c.RunFor(time.Minute)
 	override := &wire.LostPaymentAcknowledgement{Keys: []string{c.listLostPayments(coretest.Gateway)[0].Key}, Overrides: true}
-	require.Equal(t, wire.Code_CODE_OK, c.sendOperation(&wire.EffectOperation{
+	require.Equal(c.t, wire.Code_CODE_OK, c.sendOperation(&wire.EffectOperation{
 		Action: wire.EffectAction_EFFECT_ACTION_MATCH, Matching: &wire.MatchingStep{Step: &wire.MatchingStep_Acknowledge{Acknowledge: override}},
 	}).Code)
 	c.group.restartInEpoch(3)
 	c.RunFor(time.Minute)
-	require.EqualValues(t, 1, c.getOutbox().Matching.OpenCount)
+	require.EqualValues(c.t, 1, c.getOutbox().Matching.OpenCount)
 }
 
 func TestLostPauseThatWasAlsoResumedNeedsNoAcknowledgement(t *testing.T) {
@@ -201,4 +205,85 @@ func TestRestoredClusterAcknowledgesAPauseAfterTheLeaseOfItsPredecessor(t *testi
 		c.RunFor(100 * time.Millisecond)
 	}
 	require.GreaterOrEqual(t, time.Duration(c.GetUnixNanos()-startUnixNanos), config.ArchiveLeaseDuration-config.PredecessorStopTime)
+}
+
+func TestRetryOfAnEarlierResumeDoesNotRevertALostPause(t *testing.T) {
+	c := newMatchedCluster(t)
+	c.losePauseChanges(func() {
+		resume := &wire.EffectOperation{Action: wire.EffectAction_EFFECT_ACTION_RESUME}
+		require.Equal(t, wire.Code_CODE_OK, c.sendOperation(resume).Code)
+		c.pauseEffects()
+		require.Equal(t, wire.Code_CODE_OK, c.retryOperation(resume).Code)
+		require.True(t, c.getOutbox().Paused)
+	})
+	c.RunFor(time.Minute)
+	c.requireBlockedRelease("pause:", "repeat 'quorate effects pause'")
+}
+
+func TestColdStartReopensADecisionBesideAPartitionWithAGreaterEpoch(t *testing.T) {
+	c := matchedCluster{newGatedCluster(t, version.Supported.Newest).archivedCluster}
+	c.config.Gateways[0].ListURL = "simulated"
+	c.startMatcher()
+	c.groups[1].restartInEpoch(100)
+	c.RunFor(time.Minute)
+	c.verifyColdStartReopensALostPause()
+}
+
+// Unreadable history can have a deployment that bars the lost-payment handler of any gateway.
+func TestUnreadableHistoryKeepsTheHoldOfEveryGateway(t *testing.T) {
+	c := matchedCluster{attachArchive(t, newTestClusterAtVersion(t, 1, 1, 1, version.Supported.Newest, "second"))}
+	for index := range c.config.Gateways {
+		c.config.Gateways[index].ListURL = "simulated"
+	}
+	c.startMatcher()
+	c.config.HoldCauses = []config.HoldCause{config.HoldCauseEarlierProtocol}
+	c.call(c.newCommand("add:a/1:a", "a/1"))
+	require.NoError(t, c.store.Write(t.Context(), fmt.Sprintf("ledger/resolutions/%016x-000001", c.GetUnixNanos()), []byte("damaged")))
+	c.loseHistory(len(c.group.log))
+	require.NoError(t, c.callMatcher("second", (*matching.Matcher).ReleaseManualHold))
+	c.requireBlockedRelease("unreadable:", "acknowledge this")
+	require.True(t, c.group.getLeader().paymentHolds.IsHeld("second"))
+	c.releaseManualHold()
+}
+
+// An old disk can have a deposed leader's uncommitted entries where the lost history has committed others.
+func TestDecisionIsLostAlthoughTheKeptLogReachesItsIndex(t *testing.T) {
+	for _, hasData := range []bool{false, true} {
+		c := newMatchedCluster(t)
+		c.call(c.newCommand("add:a/1:a", "a/1"))
+		entryCount := len(c.group.log)
+		uncommitted := c.group.log[entryCount-1]
+		if !hasData {
+			uncommitted.Data = nil
+		}
+		c.pauseEffects()
+		c.RunFor(10 * time.Second)
+		lostCount := len(c.group.log) - entryCount
+		c.group.rollBack(entryCount)
+		c.group.log = append(c.group.log, slices.Repeat([]group.Entry{uncommitted}, lostCount)...)
+		c.group.beginEpoch(2)
+		c.RunFor(time.Minute)
+		require.False(t, c.getOutbox().Paused)
+		c.requireBlockedRelease("pause:", "repeat 'quorate effects pause'")
+	}
+}
+
+func TestKeptDecisionThatWasArchivedButNotMarkedIsNotLost(t *testing.T) {
+	c := newMatchedCluster(t)
+	c.call(c.newCommand("add:a/1:a", "a/1"))
+	c.RunFor(10 * time.Second)
+	c.latency = 500 * time.Millisecond
+	pause := &wire.EffectOperation{
+		OperationId: coretest.MakeID(c.GetUnixNanos(), 0), Action: wire.EffectAction_EFFECT_ACTION_PAUSE, Gateway: coretest.Gateway,
+	}
+	c.start(&wire.Request{Operation: &wire.Request_EffectOperation{EffectOperation: pause}})
+	c.RunFor(100 * time.Millisecond)
+	entryCount := len(c.group.log)
+	c.call(c.newCommand("add:a/1:a", "a/1"))
+	c.RunFor(10 * time.Second)
+	c.latency = time.Millisecond
+	c.loseHistory(entryCount)
+	require.True(t, c.getOutbox().Paused)
+	require.Empty(t, c.listLostPayments(coretest.Gateway))
+	c.requireUnaidedRelease()
 }
