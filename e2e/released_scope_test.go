@@ -55,6 +55,8 @@ func upgradeAfterLostReply(t *testing.T, released, password string) (*bankFixtur
 	}
 	upgradeToThirdRelease(t, cluster, installedPath)
 	installBinary(t, executable, installedPath)
+	// The second restart shows that the evidence outlives the first.
+	cluster.runClientCommand(t, 0, "cluster", "restart")
 	cluster.runClientCommand(t, 0, "cluster", "restart")
 	f.useBank(func(b *scopedBank) { b.isMute = false })
 	f.submitPayout("next", fixedAnswer{})

@@ -50,4 +50,10 @@ So the leader's node has about 8% less to do, and the total is unchanged. Capaci
 notices the commit of the last segment only at its next tick.
 
 Two of 99 new simulator seeds then timed out while an operator reviewed hundreds of intents after a manual hold. Both delegated every segment, and each resolution waits for one, so that tick was the likely cause. A leader now writes
-a segment for which a decision waits. Both seeds pass, but the change also alters their executions, so the cause is not proven.
+a segment for which a decision waits. Both seeds pass, but the change also alters their executions, so a second reader measured the cause in their logs. The simulated operator resolves one intent at a time, and has 180 s.
+
+| Build | Seeds 4001184 and 4001268 | Simulated time for each resolution, in lists of up to 100 |
+|---|---|---|
+| `61049605` | Both time out, while the count of reviews still falls | 355 to 447 ms |
+| `6d62b082` without its change of the condition | Both pass, with other executions | 372 to 471 ms, and 112 ms in one list |
+| `6d62b082` | Both pass | 108 to 188 ms |

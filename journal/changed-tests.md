@@ -593,3 +593,30 @@ A second reader compared the tests, checks and models from 4d2887ea with their s
 | One benchmark test is tagged `!race`; CI discovers its jobs | Accepted: its race run used an uninstrumented binary. No test is dropped. |
 | Receipts name the decider; rollbacks halt first; `bench` allows 5 s of pending payouts | Deliberate. The workload accepts the home too, for protocol 3. |
 | A request timeout of hours, and a key resolved at another gateway | Their tests were deleted, and are restored under their old names. |
+
+## The engine's rewrite
+
+A second reader, a model that wrote none of the changes, compared the tests and checks of `fd612a87` with those of `6d62b082`, by reading. A script left out the hunks that
+only add lines or rename identifiers, and listed the 22 test names that are gone.
+
+| Change | Verdict |
+|---|---|
+| `upgradeAfterLostReply` restarted into this build once instead of twice | Weaker: a start that destroyed the record of the first scope would pass. The second restart is restored. |
+| `TestArchivedLedgerEntriesNeverReachEngine` became `TestRowsThatAreDeletedBeforeTheirCheckpointNeverReachEngine`, with the default `DirtyBytes` | Weaker: its 9 MB no longer reached the limit, so "no batch was written" held whatever was counted. The limit of 1 MiB is restored. |
+| The test of an entry's results uses batch items | Weaker: single items, which protocols 1 to 3 replay, lost their duplicates, wrong key and failed callback, and no duplicate followed its result directly. Both are restored. |
+| The server no longer refuses the feed's reads under protocol 1 | Weaker: nothing tested the refusal of an export. The partition's test now does. The role is allowed deliberately. |
+| The tests of the read cache and the write buffer were deleted | As strict. The row table has a successor for collisions, sorting, the shared budget, growth, the end of eviction, scans and Pebble's batches. Growth has 24 MiB instead of 18, and permits no miss instead of 5%. The test of capacity classes went with its code. |
+| Three filter tests set `ReadCacheBytes: 1`; one uses keys with `q`; `openStateWithRows` reopens the store | As strict: each keeps its reads from being answered from memory, or by the streams. |
+| `TestManyKeysMatchModelConcurrently` has 250 plain entries instead of 500 | Stricter: 500 steps with uncommitted entries, committed reads and snapshots replace them. |
+| The entry decoder, the reference index and the throttle have tests in their own packages; core's helpers use accessors | As strict. `awaitScheduledRun` advances to the earliest schedule, which skips none. |
+| The idle collection of several entries runs at protocol 3 | Accepted: protocol 4 needs one entry, and has its own test. |
+| Slots and both pacers became ticks; trailing followers get batches of 8 | Deliberate. The tick's tests assert exact times, and a single entry still has a test. |
+| A new command succeeds after three quarters of the backlog's timeout, not after half | Deliberately weaker: the backlog is now first in, first out. The refusal of the old calls is a new assertion. |
+| Upgrades from the first two releases pass through the third; four tests of older peers were deleted | Accepted: the handshake refuses those peers, which a test shows. "Stays at protocol version" is checked only from protocol 3. |
+| The privacy test has three locations | As strict for the series. The logs of a single location are no longer searched. |
+| Lost decisions are `open` | Stricter in four tests. The simulated operator acknowledges every one, so only the partition's tests and `e2e` cover their remedies. |
+| The simulator names rules instead of versions, has another archive backend, and delegates segments | As strict: each rule has the version that it replaces, and no timeout or check has changed. |
+| `restoreBackup` stops the node of an earlier restore | Accepted: the refusal was right, and a running predecessor has its own test. |
+| The expected failure `restart_forgets_frontier`; the later format is 3 | Right. |
+| The partition's harness still executes at commit under protocol 1, although nodes no longer do | Accepted: the package also passes with execution on append, and large entries still execute at commit. |
+| The limit of methods is 55, for a goal of about 50 | The counts meet the goal: `Machine` and `Node` have 52, `Partition` 45. The test omits other directories, where `ledger.Archive` has over 90, `replica.Replica` 89, `client.Client` 88, `recovery.Recovery` 79, `server.Server` 77 and `storage.State` 59. |

@@ -2,6 +2,7 @@ package core
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -66,13 +67,21 @@ func describeLeaves(leaves []*audit.Leaf) (descriptions []string) {
 }
 
 func TestEachResultOfABatchHasOneCallbackRunAndIsInOneLeaf(t *testing.T) {
-	t.Run("recent intents", func(t *testing.T) { verifyResultBatch(t, 0) })
-	t.Run("backlog", func(t *testing.T) { verifyResultBatch(t, recentIntentCount+8) })
+	for protocolVersion, expectedLeaves := range map[uint32][]string{
+		version.Third:            slices.Repeat([]string{"effect_result 1"}, 5),
+		version.Supported.Newest: {"effect_results 2", "effect_result 1", "effect_results 1", "effect_results 1"},
+	} {
+		for _, laterCount := range []int{0, recentIntentCount + 8} {
+			t.Run(fmt.Sprintf("protocol %d, %d later intents", protocolVersion, laterCount), func(t *testing.T) {
+				verifyResultBatch(t, protocolVersion, laterCount, expectedLeaves)
+			})
+		}
+	}
 }
 
 // verifyResultBatch applies results to six intents, which laterCount others follow.
-func verifyResultBatch(t *testing.T, laterCount int) {
-	c := newTestCluster(t, 0)
+func verifyResultBatch(t *testing.T, protocolVersion uint32, laterCount int, expectedLeaves []string) {
+	c := newTestClusterAtVersion(t, protocolVersion, 0)
 	for _, script := range []string{"emit:a/1:a", "emit:a/1:b", "emit:a/2:c put:a/2:broken:1", "emit:a/1:d", "emit:a/1:e", "emit:a/1:f"} {
 		c.run(script, "a/1", "a/2")
 	}
@@ -85,9 +94,10 @@ func verifyResultBatch(t *testing.T, laterCount int) {
 	leaves := c.applyResults(0,
 		newResult(intents[0], outcomeApplied), newResult(intents[1], outcomeApplied), newResult(intents[2], outcomeApplied), otherKey,
 		newResult(intents[4], outcomeDeclined), unknown,
-		newResult(intents[0], outcomeDeclined), newResult(intents[1], outcomeDeclined), newResult(intents[5], outcomeApplied))
+		newResult(intents[0], outcomeDeclined), newResult(intents[1], outcomeDeclined),
+		newResult(intents[5], outcomeApplied), newResult(intents[5], outcomeDeclined))
 
-	require.Equal(t, []string{"effect_results 2", "effect_result 1", "effect_results 1", "effect_results 1"}, describeLeaves(leaves))
+	require.Equal(t, expectedLeaves, describeLeaves(leaves))
 	require.Equal(t, "3 1 -", c.run("get:a/1:applied get:a/1:declined get:a/2:applied", "a/1", "a/2"))
 	pending, parked := c.listIntents(0, true), c.listIntents(0, false)
 	require.Equal(t, []int{1 + laterCount, 1}, []int{len(pending), len(parked)})

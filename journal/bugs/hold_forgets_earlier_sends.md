@@ -13,3 +13,4 @@ output commit it hides them until its release is stable. The executor that start
 **Cost.** As after a change of leader, the intents within the send limit count as possibly sent. After a long hold they need a look-up or, without one, a review.
 
 **Test.** `TestSendFromBeforeAHoldIsNotRepeatedAfterItsKeyHasExpired` in `internal/protocol/partition` fails without the fix.
+So does `TestSendFromBeforeAHoldIsNotRepeatedInAKeyScopeThatChangedDuringIt`, which pays 40 intents twice under a new credential.

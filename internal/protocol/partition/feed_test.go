@@ -143,6 +143,7 @@ func TestDisablingTheFeedInvalidatesItsCursors(t *testing.T) {
 func TestFeedIsRefusedUnderProtocol1(t *testing.T) {
 	g := newTestClusterAtVersion(t, 1, 1, 3, version.First).groups[0]
 	require.Contains(t, g.locateFeed(false).Message, "protocol version 2")
+	require.Contains(t, g.getLeader().beginExport().Message, "protocol version 2")
 	require.Equal(t, wire.Code_CODE_NOT_FOUND, g.runFeedAction(wire.EffectAction_EFFECT_ACTION_ENABLE_FEED).Code)
 }
 

@@ -53,7 +53,7 @@ func TestCheckpointsReachPebbleAsTablesOrBatches(t *testing.T) {
 func TestRowsThatAreDeletedBeforeTheirCheckpointNeverReachEngine(t *testing.T) {
 	const entryCount, retainedCount = 2000, 50
 	f := newRealFixture(t, 1)
-	f.limits = Limits{}
+	f.limits = Limits{DirtyBytes: 1 << 20} // The entries write nine times as much.
 	f.openStore()
 	_, state := f.openGroup(0)
 	expected := kvtest.NewStore()
