@@ -49,9 +49,20 @@ Quiet, µs a claim for the whole product:
 | `4818bad4`, half the share: 10 ms with 8 partitions (not kept) | 271; 274; 267 | 509; 501; 496 |
 | `ca703c83`, intervals of 6.25 and 12.5 ms (not kept) | 296; 304; 298 | 485; 488; 475 |
 
-The second row is the gain of the whole design, with the monitor thread's setting; its parts were not timed one by one. The fourth row includes some other changes.
+The second row is the gain of the whole design, with the monitor thread's setting. The fourth row includes some other changes.
 At `09d35fd7` p99 was 17 to 19 ms within a partition and 27 to 32 across, against 22 to 54 and 51 to 134 for `9722a29`. With 10 ms it was 20 and 35, and p50 rose from 8 to 11.8 ms.
 Latency ranks above CPU time, and a longer interval adds no capacity, since a saturated node has the longest anyway. So the shorter one stays.
+
+Three parts were then removed in turn, in phases. Only two have a gain beyond the spread, and only in one of the two runs. Most of the design's gain must therefore come from
+the tick itself, the batches, the shared selection and the monitor thread, which were not timed one by one.
+
+| Without | 8 partitions, 5,000/s, 5 ms | 32 partitions, 4,000/s, 10 ms |
+|---|---|---|
+| The sync's wait | +2.2 ± 0.8%; 392 syncs a second against 298 | -1.3 ± 1.3%; 264 against 156 |
+| Yielding by trailing work | +1.7 ± 0.5% | -0.5 ± 1.6% |
+| Messages that join other frames | +0.6 ± 0.8% | -0.8 ± 1.1% |
+
+The last stays for now because it saves packets, which loopback makes cheap and which limited the [cluster runs](cluster-runs.md). That gain is not measured.
 
 **The budgets of 50 and 130 µs are probably missed.** The stages were profiled only on the busy machine, at lower rates. Five nodes with 8 partitions had 73 µs at 14,000/s and 10 ms,
 and 126 µs at 9,000/s and 5 ms. Of those 126, the kernel took 12 for syncs, 18 for peer sockets and about 19 for sleeps and wake-ups; Raft took 18, and proposal and release 13.
@@ -61,6 +72,7 @@ After 30 s of warm-up, the busy machine had 0.8 to 1.0. A claim then causes 2.4 
 
 On the busy machine, a killed leader left gaps of 43, 40 and 59 ms at 4,000/s, against 81, 55 and 116 before. At 50/s, p50 was 2.1 ms before and after.
 With one partition at 10,000/s, the leader's loop spent about 4 µs a claim on proposal and release, and 3.5 on payouts.
+Three nodes on four cores, offered 25,000/s for one partition, served 22,300 and 23,900/s, against 15,400 before all the rewrites. Two cores for each node were not measured.
 
 ## What failed
 
@@ -71,7 +83,8 @@ With one partition at 10,000/s, the leader's loop spent about 4 µs a claim on p
 | One task for a frame's messages and its Ready, and one allocation to decode a message | Kept, since it is less work, but Raft's stage only went from 96 to 93 µs with 32 partitions, which is inside the spread. |
 | A worker joins only after 2 to 5 ms | Phases: -2.1 ± 1.2% at 43% of the cores, -0.1 and -0.5 near saturation, where 5 ms raised p99 from 51 to 66 ms |
 | Four partial entries in flight instead of two | Phases at 85% of the cores: -0.6 ± 0.7%, and no lower latency |
-| Trailing work yields for 50 ms, or not at all | The same run: -1.3 ± 0.8% and +0.5 ± 0.9%. Yielding gains nothing that was measured by itself; it keeps a batch from preceding an acknowledgement. |
+| Eight full entries in flight instead of four | One partition near capacity, three pairs: p50 58, 40 and 27 ms against 67, 62 and 31; p99 124, 172 and 109 against 612, 149 and 116. Promising, but admission depends on the window, and overload was not measured with it. |
+| Trailing work yields for 50 ms, or not at all | The same run: -1.3 ± 0.8% and +0.5 ± 0.9%. |
 | Checkpoints at nice 10; trailing execution too | Phases near saturation: p99 of 38 against 51 ms and 87 against 92; 79 against 92. A thread cannot regain its priority without privileges, and can hold up a collection. |
 | A scheduler slice of 0.1 ms for the log's thread | The same runs: 39 against 51 and 80 against 92, at no CPU time. It needs Linux 6.12, and `sched_setattr`, which a hardened service unit may answer by killing the process. |
 | A quiet partition's background items wait for the heartbeat | Phases at 140/s: -8.1 ± 2.6% and -3 with the next row, and 123 syncs a second against 150. It delays each lone payout result by up to 100 ms. It is the best remaining cut for a quiet cluster. |
