@@ -27,8 +27,9 @@ const (
 	maxCompactionCount   = 3
 	// maxOpenTableCount allows for 64 groups, which have about 1,000 tables while they are small.
 	maxOpenTableCount = 4096
-	// compactionSublevels is the depth of level 0 at which its compaction starts.
-	compactionSublevels = 9
+	// compactionSublevels is the depth of level 0 at which its compaction starts. Twice the depth rewrites
+	// a quarter fewer rows. A scan then seeks in more tables, but a point read only tests their filters (journal/row-table.md).
+	compactionSublevels = 18
 )
 
 // getCacheShareBytes divides BlockCacheBytes between Pebble and the pointread.Reader.
@@ -59,8 +60,8 @@ func newPebbleOptions(settings Options, faults *faultReporter, pacer *compaction
 		MemTableSize:                memTableBytes,
 		MemTableStopWritesThreshold: maxMemTableCount,
 		L0CompactionThreshold:       2 * compactionSublevels,
-		L0StopWritesThreshold:       64,
-		LBaseMaxBytes:               128 << 20,
+		L0StopWritesThreshold:       5 * compactionSublevels,
+		LBaseMaxBytes:               256 << 20,
 		MaxOpenFiles:                getOpenTableLimit(),
 		CompactionConcurrencyRange:  func() (int, int) { return 1, maxCompactionCount },
 		Logger:                      faults,
