@@ -44,6 +44,11 @@ type Segment struct {
 	ChangeBlocks [][]byte
 }
 
+// IsFull is true for each Segment that a limit of its size has ended.
+func (s *Segment) IsFull() bool {
+	return s.Mark.TreeSize-s.FirstLeafIndex >= MaxSegmentLeafCount || s.Mark.ByteCount >= min(maxSegmentEntryBytes, maxSegmentChangeBytes)
+}
+
 // Ledger holds the audit tree, and the entries that the archive does not have yet. It writes Metadata.archive.
 type Ledger struct {
 	tree    *audit.Tree

@@ -7,6 +7,7 @@ package ledger
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"maps"
 	"path"
 	"slices"
@@ -35,8 +36,40 @@ func (c repairedContent) CheckCurrent(ctx context.Context) error {
 }
 
 func (c repairedContent) RefuseForeign(ctx context.Context, location *blobstore.Store) error {
-	_, err := NewArchive(quorumstore.NewUnchecked(location)).refuseForeign(ctx, c.cluster, true)
-	return err
+	candidate := NewArchive(quorumstore.NewUnchecked(location))
+	if _, err := candidate.refuseForeign(ctx, c.cluster, true); err != nil {
+		return err
+	}
+	return c.archive.refuseOtherHistory(ctx, candidate)
+}
+
+// refuseOtherHistory returns an error if candidate has a restore, an epoch or an accepted loss that a lacks, as does a copy
+// on which a restore was rehearsed. It has the same identity, and its records would stop the cluster and outrank its history.
+func (a *Archive) refuseOtherHistory(ctx context.Context, candidate *Archive) error {
+	partitions, err := candidate.listPartitions(ctx)
+	if err != nil {
+		return err
+	}
+	prefixes := []string{restoreMarkerPrefix}
+	for _, partition := range partitions {
+		prefixes = append(prefixes, getPartitionPrefix(partition), getGapPrefix(partition), getLossPrefix(partition))
+	}
+	for _, prefix := range prefixes {
+		names, err := candidate.store.ListDirectories(ctx, prefix)
+		var ownNames []string
+		if err == nil && len(names) > 0 {
+			ownNames, err = a.store.ListDirectories(ctx, prefix)
+		}
+		if err != nil {
+			return err
+		}
+		for _, name := range names {
+			if (IsArchiveName(name) || IsRestoreMarkerName(name)) && !slices.Contains(ownNames, name) {
+				return fmt.Errorf("it has %s, which the archive lacks; expected an empty location, or a copy that no cluster has used", name)
+			}
+		}
+	}
+	return nil
 }
 
 // epochProgress says that every location has an epoch's segments up to Last, and all that reach LastIndex.

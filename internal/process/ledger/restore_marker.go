@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/nivara-health/quorate/internal/library/config"
+	"github.com/nivara-health/quorate/internal/process/quorumstore"
 )
 
 const restoreMarkerPrefix = "restores/"
@@ -47,16 +48,19 @@ func (a *Archive) CheckCurrent(ctx context.Context, clusterID string) (isRecorde
 	_, ownTime := config.SplitClusterID(clusterID)
 	lastTime, err := a.ReadLastRestoreTime(ctx, clusterID)
 	if lastTime > ownTime {
-		return false, fmt.Errorf("%w: the archive records a restore at %s",
-			ErrSuperseded, time.UnixMicro(lastTime).UTC().Format(time.RFC3339))
+		return false, describeSuccessor(lastTime)
 	}
 	return lastTime == ownTime, err
+}
+
+func describeSuccessor(restoreTime int64) error {
+	return fmt.Errorf("%w: the archive records a restore at %s", ErrSuperseded, time.UnixMicro(restoreTime).UTC().Format(time.RFC3339))
 }
 
 // ConfirmCurrent returns nil only if the location is the archive of cluster, and records no later restore.
 // An empty mount point records none either.
 func (a *Archive) ConfirmCurrent(ctx context.Context, cluster *config.Cluster) error {
-	return a.usePinned(ctx, func(pinned *Archive) error {
+	err := a.usePinned(ctx, func(pinned *Archive) error {
 		if isRecorded, err := pinned.CheckCurrent(ctx, cluster.ID); err != nil {
 			return err
 		} else if !isRecorded {
@@ -65,6 +69,17 @@ func (a *Archive) ConfirmCurrent(ctx context.Context, cluster *config.Cluster) e
 		}
 		return pinned.CheckOwner(ctx, cluster)
 	})
+	if !errors.Is(err, quorumstore.ErrNoQuorum) {
+		return err
+	}
+	// A successor that has added or replaced locations can leave its original without a quorum for good.
+	originalID, ownTime := config.SplitClusterID(cluster.ID)
+	for _, name := range a.store.ListWithoutQuorum(ctx, restoreMarkerPrefix+originalID+"-") {
+		if _, restoreTime := config.SplitClusterID(path.Base(name)); restoreTime > ownTime {
+			return describeSuccessor(restoreTime)
+		}
+	}
+	return err
 }
 
 // KeptEpoch says that a restore has kept the entries of Epoch up to LastLogIndex.

@@ -74,6 +74,10 @@ func (a *Archive) WriteSegment(ctx context.Context, segment *auditlog.Segment, c
 		return err
 	}
 	err = a.usePinned(ctx, func(pinned *Archive) error {
+		// A partition writes one segment at a time, so its backlog grows for as long as full ones wait.
+		if segment.IsFull() {
+			pinned.store.MarkUrgent()
+		}
 		name := location.formatName(location.epochPrefix)
 		return pinned.writeChecked(ctx, cluster, end, name, func() error {
 			if err := pinned.store.Write(ctx, name, blocks...); err != nil {

@@ -44,19 +44,22 @@ func (v *view) getVotePrefix() string {
 }
 
 func (m *Maintainer) voteForLocation(ctx context.Context, s *session, index int) error {
-	ctx, cancel := context.WithTimeout(ctx, lagBudget)
+	listContext, cancel := context.WithTimeout(ctx, lagBudget)
 	defer cancel()
-	store, err := s.pinLocation(ctx, index)
+	store, err := s.pinLocation(listContext, index)
 	if err != nil {
 		return err
 	}
 	name := s.view.getVotePrefix() + m.voter
-	if names, err := store.List(ctx, name); err != nil || slices.Contains(names, name) {
+	if names, err := store.List(listContext, name); err != nil || slices.Contains(names, name) {
 		return err
 	}
+	// The check of a copy takes a few calls for each partition, so each has only its own timeout.
 	if err := m.content.RefuseForeign(ctx, store); err != nil {
 		return err
 	}
+	ctx, cancelWrite := context.WithTimeout(ctx, lagBudget)
+	defer cancelWrite()
 	return store.WriteEncoded(ctx, name, nil)
 }
 

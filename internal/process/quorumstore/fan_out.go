@@ -17,12 +17,14 @@ const (
 	// It then becomes a suspect, until it answers within freeLag again.
 	freeLag   = 300 * time.Millisecond
 	lagBudget = 2 * time.Second
+	// urgentLagBudget replaces both in an urgent session.
+	urgentLagBudget = time.Second
 	// hedgeDelay is how long a stage may take before the next one begins too.
 	hedgeDelay = time.Second
 )
 
 // errLagging is the failure of a location that trails a quorum.
-var errLagging = fmt.Errorf("%w within %s of the other locations", blobstore.ErrTimeout, lagBudget)
+var errLagging = fmt.Errorf("%w soon enough after the other locations", blobstore.ErrTimeout)
 
 // callFunc calls the location at index.
 type callFunc[T any] func(ctx context.Context, index int, store *blobstore.Store) (T, error)
@@ -68,7 +70,7 @@ func callLocations[T any](ctx context.Context, s *session, plan fanOut[T]) ([]T,
 	defer cancel()
 	values := make([]T, len(s.table.locations))
 	r := &fanOutRun[T]{fanOut: plan, session: s, answers: make(chan answer[T], len(values))}
-	defer r.chargeLag()
+	defer func() { s.chargeLag(r.getLag()) }()
 	var timeout <-chan time.Time
 	for {
 		if r.quorumTime.IsZero() && r.running == 0 {
@@ -95,7 +97,7 @@ func callLocations[T any](ctx context.Context, s *session, plan fanOut[T]) ([]T,
 				return values, r.succeeded, nil
 			}
 			if r.quorumTime.IsZero() && r.isQuorum(r.succeeded) {
-				r.quorumTime, timeout = time.Now(), r.startTimer(freeLag+s.getLagBudget())
+				r.quorumTime, timeout = time.Now(), r.startTimer(s.getMaxLag())
 			}
 		case <-timeout:
 			if r.quorumTime.IsZero() {
@@ -168,8 +170,6 @@ func (r *fanOutRun[T]) getLag() time.Duration {
 	}
 	return time.Since(r.quorumTime)
 }
-
-func (r *fanOutRun[T]) chargeLag() { r.session.spentLag.Add(int64(max(r.getLag()-freeLag, 0))) }
 
 func (r *fanOutRun[T]) forEachRunning(visit func(index int)) {
 	for index := range r.session.table.locations {

@@ -27,7 +27,8 @@ type locationTable struct {
 	// isSynchronous makes all calls sequential, with no goroutine and no timer.
 	isSynchronous bool
 	// isUnchecked ignores the records of membership.
-	isUnchecked bool
+	isUnchecked  bool
+	partialNames partialNames
 
 	mutex  sync.Mutex
 	view   *view

@@ -21,7 +21,7 @@ type Content interface {
 	CopyMissing(ctx context.Context, mirror *Mirror, progress []byte) (nextProgress []byte, _ error)
 	// CheckCurrent returns nil if the members are the archive of this cluster, and it has no successor.
 	CheckCurrent(ctx context.Context) error
-	// RefuseForeign returns an error if location, which is no member, has another cluster's objects.
+	// RefuseForeign returns an error if location, which is no member, has objects of another cluster or of another history.
 	RefuseForeign(ctx context.Context, location *blobstore.Store) error
 }
 

@@ -25,8 +25,9 @@ var errSessionEnded = errors.New("the session has ended")
 type session struct {
 	table *locationTable
 	view  *view
-	// spentLag is the part of lagBudget that the session has waited, in nanoseconds.
+	// spentLag is the part of its budget that the session has waited, in nanoseconds.
 	spentLag atomic.Int64
+	isUrgent atomic.Bool
 
 	mutex sync.Mutex
 	// pinned is indexed by location, and nil once the session has ended.
@@ -54,8 +55,20 @@ func (s *session) endSession() {
 	s.pinned = nil
 }
 
-func (s *session) getLagBudget() time.Duration {
-	return max(lagBudget-time.Duration(s.spentLag.Load()), 0)
+// getMaxLag returns how long the next call waits after its quorum.
+func (s *session) getMaxLag() time.Duration {
+	spentLag := time.Duration(s.spentLag.Load())
+	if s.isUrgent.Load() {
+		return max(urgentLagBudget-spentLag, 0)
+	}
+	return freeLag + max(lagBudget-spentLag, 0)
+}
+
+func (s *session) chargeLag(lag time.Duration) {
+	if !s.isUrgent.Load() {
+		lag = max(lag-freeLag, 0)
+	}
+	s.spentLag.Add(int64(lag))
 }
 
 // pinLocation returns the same directory for the whole session. It holds no lock while the location may hang.
@@ -127,7 +140,10 @@ func (s *session) listRecords(ctx context.Context, stages []locationMask) (*view
 		isQuorum: func(succeeded locationMask) bool {
 			mutex.Lock()
 			defer mutex.Unlock()
-			return s.view.applyListings(partial).isQuorum(succeeded)
+			latest := s.view.applyListings(partial)
+			// A location that is rolled back to before the growth names no members. A node must still use a sole one.
+			isUnconfirmed := table.options.IsReadOnly && len(latest.sets) == 0 && succeeded.countLocations() < min(len(table.locations), 2)
+			return latest.isQuorum(succeeded) && !isUnconfirmed
 		},
 		call: func(ctx context.Context, index int, store *blobstore.Store) (map[string]records, error) {
 			start := table.options.GetTime()
@@ -186,6 +202,10 @@ func (t *locationTable) refreshView(ctx context.Context) error {
 func (s *Store) UsePinned(ctx context.Context, use func(*Store) error) error {
 	return s.useSession(ctx, func(current *session) error { return use(&Store{s.locationTable, current}) })
 }
+
+// MarkUrgent makes the calls of a pinned Store wait at most urgentLagBudget in all for a location that trails a quorum.
+// The usual timeout is paid again by each session if a location is slow in all calls, or only in its writes.
+func (s *Store) MarkUrgent() { s.session.isUrgent.Store(true) }
 
 // IsSoleEndpoint reports whether nothing shows if the storage behind a pinned Store is replaced.
 // A directory stays open, and each of several members is identified after the calls.

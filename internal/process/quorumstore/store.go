@@ -41,7 +41,7 @@ type Options struct {
 	// ClusterID is that of the archive's cluster or of a restored successor.
 	// If it is empty, the archive is the one whose records most locations have.
 	ClusterID string
-	// IsReadOnly keeps List from completing partial writes. Write still writes.
+	// IsReadOnly is for a command: List completes no partial write (partial_names.go). Write still writes.
 	IsReadOnly bool
 	// GetTime and GenerateID replace the wall clock and random lowercase alphanumeric strings.
 	GetTime    func() time.Time
@@ -127,38 +127,54 @@ func (s *Store) Write(ctx context.Context, name string, blocks ...[]byte) error 
 
 // List returns the union of the locations' names. Unless the Store is read-only, it first copies each object that only
 // a minority has: the caller may act on it, and its writer may have failed.
-func (s *Store) List(ctx context.Context, prefix string) (names []string, _ error) {
+func (s *Store) List(ctx context.Context, prefix string) ([]string, error) {
+	return s.listNames(ctx, listingKey{prefix, true}, (*blobstore.Store).List)
+}
+
+// ListDirectories returns the union of the locations' names. It copies nothing, so a name that no completed write has
+// created may be absent from a later result. In a read-only Store, that later call fails, as does one of List.
+func (s *Store) ListDirectories(ctx context.Context, prefix string) ([]string, error) {
+	return s.listNames(ctx, listingKey{prefix, false}, (*blobstore.Store).ListDirectories)
+}
+
+// ListWithoutQuorum is List of the members that answer, however few. The absence of a name proves nothing.
+func (s *Store) ListWithoutQuorum(ctx context.Context, prefix string) []string {
+	current := s.beginSession()
+	defer current.endSession()
+	listings, _, _ := callLocations(ctx, current, fanOut[[]string]{
+		stages: []locationMask{current.view.getMembers()}, isQuorum: func(succeeded locationMask) bool { return succeeded != 0 },
+		call: func(ctx context.Context, _ int, store *blobstore.Store) ([]string, error) {
+			return store.List(ctx, prefix)
+		},
+	})
+	return mergeListings(listings)
+}
+
+type listFunc func(*blobstore.Store, context.Context, string) ([]string, error)
+
+func (s *Store) listNames(ctx context.Context, key listingKey, list listFunc) ([]string, error) {
+	var names, minorityNames []string
+	expectedNames := s.partialNames.getNames(key)
 	err := s.useSession(ctx, func(current *session) error {
 		listings, _, err := callMembers(ctx, current, func(ctx context.Context, _ int, store *blobstore.Store) ([]string, error) {
-			return store.List(ctx, prefix)
+			return list(store, ctx, key.prefix)
 		})
-		names = mergeListings(listings)
-		for index := 0; index < len(names) && err == nil && !s.options.IsReadOnly; index++ {
-			if holders := findHolders(listings, names[index]); !current.view.isQuorum(holders) {
+		names, minorityNames = mergeListings(listings), nil
+		for index := 0; index < len(names) && err == nil && (s.options.IsReadOnly || key.isRecursive); index++ {
+			switch holders := findHolders(listings, names[index]); {
+			case current.view.isQuorum(holders):
+			case s.options.IsReadOnly:
+				minorityNames = append(minorityNames, names[index])
+			default:
 				err = current.completeWrite(ctx, names[index], holders)
 			}
 		}
 		return err
 	})
-	if err != nil {
+	if err = cmp.Or(err, requireListed(names, expectedNames)); err != nil {
 		return nil, err
 	}
-	return names, nil
-}
-
-// ListDirectories returns the union of the locations' names. It copies nothing, so a name that no
-// completed write has created may be absent from a later result.
-func (s *Store) ListDirectories(ctx context.Context, prefix string) (names []string, _ error) {
-	err := s.useSession(ctx, func(current *session) error {
-		listings, _, err := callMembers(ctx, current, func(ctx context.Context, _ int, store *blobstore.Store) ([]string, error) {
-			return store.ListDirectories(ctx, prefix)
-		})
-		names = mergeListings(listings)
-		return err
-	})
-	if err != nil {
-		return nil, err
-	}
+	s.partialNames.addNames(key, minorityNames)
 	return names, nil
 }
 

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/nivara-health/quorate/internal/library/delay"
 	"github.com/nivara-health/quorate/internal/process/blobstore"
 )
 
@@ -19,8 +20,8 @@ var ErrUnreachable = errors.New("simulated outage of a location")
 // Faults are the settings of a Backend.
 type Faults struct {
 	IsDown bool
-	// Latency delays every call but Pin, unless its context ends first.
-	Latency time.Duration
+	// Latency delays every call but Pin, unless its context ends first. WriteLatency delays a write further.
+	Latency, WriteLatency time.Duration
 	// BeforeWrite, if set, runs before each write.
 	BeforeWrite func(name string)
 }
@@ -77,12 +78,8 @@ func (b *Backend) beginCall(ctx context.Context) (Faults, error) {
 	faults := b.faults
 	b.callCount++
 	b.mutex.Unlock()
-	if faults.Latency > 0 {
-		select {
-		case <-time.After(faults.Latency):
-		case <-ctx.Done():
-			return faults, ctx.Err()
-		}
+	if faults.Latency > 0 && !delay.SleepFor(ctx, faults.Latency) {
+		return faults, ctx.Err()
 	}
 	if faults.IsDown {
 		return faults, ErrUnreachable
@@ -104,6 +101,9 @@ func (b *Backend) Write(ctx context.Context, name string, content []byte) error 
 	faults, err := b.beginCall(ctx)
 	if err != nil {
 		return err
+	}
+	if faults.WriteLatency > 0 && !delay.SleepFor(ctx, faults.WriteLatency) {
+		return ctx.Err()
 	}
 	if faults.BeforeWrite != nil {
 		faults.BeforeWrite(name)
