@@ -61,6 +61,7 @@ the [manual](../README.md#documentation) describes the present. "Reverted" marks
 - [audit-ledger](audit-ledger.md): The audit ledger and its archive
 - [archive-identity](archive-identity.md): The archive's identity, and storage that counts as empty
 - [archive-locations](archive-locations.md): An archive in three locations
+- [archive-locations-review](archive-locations-review.md): Five faults of those locations, and what held on real processes
 - [archive-cpu](archive-cpu.md): The archive's CPU time, and a follower as the writer of segments
 - [archive-read-ahead](archive-read-ahead.md): Reading the archive ahead (reverted)
 - [backup](backup.md): A consistent backup of partitions that exchange messages
