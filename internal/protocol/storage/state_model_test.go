@@ -26,6 +26,8 @@ type stateChecker struct {
 	expected    *kvtest.Store
 	random      *rand.Rand
 	keyCount    int
+	// streamPosition is where the streams grow.
+	streamPosition uint64
 	// history has the model after each finished entry, by index.
 	history map[uint64]*kvtest.Store
 	// snapshots are open.
@@ -41,8 +43,16 @@ func newStateChecker(random *rand.Rand, keyCount int) *stateChecker {
 	return &stateChecker{expected: kvtest.NewStore(), history: history, random: random, keyCount: keyCount}
 }
 
+var streamPrefixes = []string{"d", "d", "Le", "Ll", "ia\x00", "ib\x00"}
+
+// makeKey returns a row's key, or one of a stream: the next, a recent one or an old one.
 func (c *stateChecker) makeKey() []byte {
 	number := c.random.IntN(1 + c.random.IntN(c.keyCount))
+	if c.random.IntN(2) == 0 {
+		c.streamPosition += uint64(c.random.IntN(2))
+		age := min(uint64(number>>c.random.IntN(16)), c.streamPosition)
+		return makeStreamKey(streamPrefixes[c.random.IntN(len(streamPrefixes))], c.streamPosition-age)
+	}
 	return fmt.Appendf(nil, []string{"rentity%d\x00", "rentity%d\x00row", "d%05d", "L%d", "\xFF%d"}[number%5], number/5)
 }
 
@@ -140,6 +150,8 @@ func (c *stateChecker) runOperations(t require.TestingT, store kv.Store) {
 			end := append(bytes.Clone(key[:len(key)-1]), '9')
 			if c.random.IntN(8) == 0 {
 				end = c.makeKey()
+			} else if prefixBytes := len(key) - 8; c.random.IntN(2) == 0 && prefixBytes > 0 {
+				key = key[:prefixBytes] // In a stream, these are the oldest records.
 			}
 			store.DeleteRange(key, end)
 			c.expected.DeleteRange(key, end)
@@ -164,6 +176,7 @@ func TestManyKeysMatchModel(t *testing.T) {
 		f.limits.FilterBytes = 1 << rapid.IntRange(6, 16).Draw(t, "filterBits")
 		f.limits.DirtyBytes = 1 << rapid.IntRange(10, 20).Draw(t, "dirtyBits")
 		f.limits.NodeDirtyBytes = f.limits.DirtyBytes
+		f.limits.Segments.MaxMemtableBytes <<= rapid.IntRange(0, 6).Draw(t, "memtableShift")
 		var checkers [2]*stateChecker
 		for id := range checkers {
 			keyCount := 1 << rapid.IntRange(4, 12).Draw(t, "keyBits")
@@ -186,8 +199,14 @@ func TestManyKeysMatchModel(t *testing.T) {
 		}
 		t.Repeat(map[string]func(*rapid.T){
 			"apply": applyEntries, "applyMore": applyEntries,
-			"execute": func(t *rapid.T) { drawChecker(t).executeEntries(t, rapid.IntRange(1, 20).Draw(t, "stepCount")) },
-			"flush":   func(t *rapid.T) { drawChecker(t).state.Flush(nil) },
+			"execute":       func(t *rapid.T) { drawChecker(t).executeEntries(t, rapid.IntRange(1, 20).Draw(t, "stepCount")) },
+			"flush":         func(t *rapid.T) { drawChecker(t).state.Flush(nil) },
+			"upgradeFormat": func(*rapid.T) { f.store.UpgradeFormat() },
+			"reopenGroup": func(t *rapid.T) {
+				id := rapid.IntRange(0, 1).Draw(t, "group")
+				checkers[id].state.Close()
+				_, checkers[id].state = f.openGroup(group.ID(id))
+			},
 			"restart": func(*rapid.T) {
 				f.closeStore()
 				openStates()
@@ -225,10 +244,13 @@ func TestManyKeysMatchModelConcurrently(t *testing.T) {
 	limits := GetSmallLimits()
 	limits.FilterLoadRows, limits.FilterBytes = 256, 4<<10
 	c := newStateChecker(rand.New(rand.NewPCG(1, 0)), 8000)
-	for range 3 {
+	for round := range 3 {
 		runtime := systemloop.New()
 		store, err := Open(Options{Disk: device, Runtime: runtime, Limits: limits})
 		require.NoError(t, err)
+		if round > 0 {
+			store.UpgradeFormat()
+		}
 		c.state = store.OpenOfflineState(1)
 		for range 50 {
 			for range 5 {
