@@ -160,6 +160,7 @@ the [manual](../README.md#documentation) describes the present. "Reverted" marks
 - [restorable-cut-invariant](restorable-cut-invariant.md): Checking that no output lies beyond the restorable cut
 - [promise-check](promise-check.md): Checking the guarantees on real processes (partly reverted)
 - [fault-catalogue](fault-catalogue.md): Every fault on real processes
+- [store-review](store-review.md): Looking for losses in the rewritten stores and apply path
 - [power-loss](power-loss.md): Power loss on real disks
 - [integration](integration.md): What the first run of all components together found
 - [core-review](core-review.md): Review of the state machine and the partition
