@@ -619,4 +619,6 @@ only add lines or rename identifiers, and listed the 22 test names that are gone
 | `restoreBackup` stops the node of an earlier restore | Accepted: the refusal was right, and a running predecessor has its own test. |
 | The expected failure `restart_forgets_frontier`; the later format is 3 | Right. |
 | The partition's harness still executes at commit under protocol 1, although nodes no longer do | Accepted: the package also passes with execution on append, and large entries still execute at commit. |
+| After `6d62b082`: the client's fairness test has two of its four cases, and its overload lasts 8 s instead of 12 | Fewer cases, with the same bounds. Each round trip and each set of weights still runs once. |
+| After `6d62b082`: the row table's test of scan order follows its new rule; the simulator isolates a replica until it needs a snapshot | Deliberate, and a harder fault. Each scan's rows are still checked. |
 | The limit of methods is 55, for a goal of about 50 | The counts meet the goal: `Machine` and `Node` have 52, `Partition` 45. The test omits other directories, where `ledger.Archive` has over 90, `replica.Replica` 89, `client.Client` 88, `recovery.Recovery` 79, `server.Server` 77 and `storage.State` 59. |

@@ -35,6 +35,7 @@ type Archive interface {
 	FindLastGap(ctx context.Context, partition group.ID) (uint64, error)
 	ListTails(ctx context.Context, end ledger.End, cluster *config.Cluster) ([]ledger.Tail, error)
 	ReadLastRestore(ctx context.Context, clusterID string) (ledger.Restore, error)
+	ReadKeptLineage(ctx context.Context, partition group.ID, selected *ledger.Lineage, keptEpochs []ledger.KeptEpoch) (*ledger.Lineage, error)
 	ReadLineage(ctx context.Context, partition group.ID, epoch uint64) (*ledger.Lineage, error)
 	ReadEntries(ctx context.Context, partition group.ID, epoch uint64, after ledger.Position) iter.Seq2[*ledger.Entry, error]
 }

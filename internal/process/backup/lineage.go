@@ -9,7 +9,6 @@ import (
 
 	"github.com/nivara-health/quorate/internal/library/config"
 	"github.com/nivara-health/quorate/internal/process/backup/backuppb"
-	"github.com/nivara-health/quorate/internal/process/blobstore"
 	"github.com/nivara-health/quorate/internal/process/ledger"
 )
 
@@ -105,18 +104,7 @@ func (p *partitionReplay) readCurrentLineage(ctx context.Context, options *CutOp
 		return selected, err
 	}
 	p.keptEpochs = last.KeptEpochs[p.id]
-	for _, kept := range slices.Backward(p.keptEpochs) {
-		if kept.Epoch == selected.GetEpochID() {
-			break
-		}
-		if lineage, err := options.Archive.ReadLineage(ctx, p.id, kept.Epoch); err == nil {
-			lineage.SkippedEpochIDs, lineage.GreatestEpochID = selected.SkippedEpochIDs, selected.GreatestEpochID
-			return lineage, nil
-		} else if !errors.Is(err, blobstore.ErrNotFound) {
-			return nil, err
-		}
-	}
-	return selected, nil
+	return options.Archive.ReadKeptLineage(ctx, p.id, selected, p.keptEpochs)
 }
 
 // wasKept reports whether p.keptEpochs permit the entry at index, which belongs to epochID.
