@@ -534,3 +534,55 @@ Reading found what these runs did not: [a waiting command that missed its lost s
 An earlier cold-start run had left payouts pending because its gateway has no `list_url`. `9722a29` holds them in the same way, as documented, and passes once the gateway has `list_url` and `bulk_url`.
 
 **Not checked.** These runs precede the last fixes to restores and to the payment gate, and only the first includes the fix above. They leave out separate machines, 64 partitions and manual holds.
+
+## Independent check of the rewritten engine
+
+A model that wrote none of it read the node's tick, the changes to the replica and its log, route queues, result batches, declared updates, the shared and keyed leaves, the gateway's connections and the client's backlog.
+Reading found one wrong answer, which is fixed: [a discarded command could be shown as paid](bugs/result_proof_of_discarded_leaf.md). No run lost an acknowledged command or paid twice.
+
+| Suspicion | What reading showed |
+|---|---|
+| An acknowledgement leaves before its sync | It is released by the write's completion, and only then deferred. No timer fires early, so no delayed write is skipped. |
+| A deferred message is overtaken, or outlives its term | Only urgent messages overtake it. It is encoded with its term and Raft ID, and votes are never deferred. |
+| The claims module's update differs from its callback | Its conditions imply the callback's usual branch. A reversal or a replacement changes neither, and a decline, a reissue or a lost payout runs the callback. |
+| An update ignores a lock, or belongs to another version | The lock is tested first, and the update is that of the version whose callback would run. |
+| A salt discloses the seed or another salt | Each is a hash of the seed, the leaf's index and further fields, so it differs from every handler's seed. |
+| A request waits in a route's queue past a change of leader or a lost session | The queue is emptied then, and the token is checked again at the proposal. |
+
+### The recorder
+
+The recorder of protocol 4 gained an effect with a declared update, which one of its redeployed versions lacks. The update changes a row that commands on several partitions also rewrite.
+The check requires one change for each intent, with the gateway's outcome. It also verifies the proofs of 200 results a run, and unmasks their keys, from the published format alone.
+
+It detected each of 45 edits of a history. In a build whose updates ignore locks and whose shared leaves mask no key, it found 66 and 396 violations.
+A build that acknowledges before its sync made a restarted node panic; that run was stopped before its verdict.
+
+The four cores answered 736 operations a second when overloaded, and each run offered 441. All passed, at `d93ca2b0`. Earlier runs of all four, with other seeds and up to 500 a second, passed too, apart from the two cases below.
+
+| Run | Faults | Acknowledged commands | Strong reads | Gateway calls | Intents of the new effect |
+|---|---|---|---|---|---|
+| Shared leaves; clocks up to 200 ms apart; 4 s of dedup retention | Flapping links, pauses, kills, a wipe, a power loss, deployments | 10,567 | 4,607 | 17,900 | 4,520 |
+| Restore, with shared leaves | A kill of all nodes; 79 answers had a void receipt | 5,378 | 1,701 | 6,520 | 2,383 |
+| With the feed | A kill, a pause, two cuts, a wipe, a cold start, a power loss, deployments | 7,909 | 3,694 | 9,861 | 3,347 |
+| Upgrade from `9722a29` | In mixed builds: a pause, a cut, one node's rollback, the deployment of an update. After `finalize-upgrade`: a kill, a wipe, a cold start, the module's rollback | 12,011 | 4,991 | 17,120 | 5,167 |
+
+- **One check was wrong.** It required that `ctx.Now` never decreases on any partition that an earlier strong read had touched, and failed once, by 10 ms. The earlier read had its home elsewhere, and the later one read another entity,
+  which is a [stated limit](session-time.md#limits). That limit also arises with two partitions, if the second is undeclared. The check now follows P5, and a second model reviewed the change.
+- **One upgrade run had no verdict.** The script's time limit ended it after its final reads.
+
+### The checker
+
+Four cores served about 8,800 operations a second on a new cluster, so each run offered 7,000. **The run with all faults had no verdict.** It was stopped after 16 minutes and 27 faults, with no panic or divergence in the logs.
+With its growing state and three archive locations, it saturated the cores: one kill took 62 s until every replica was current, `rollback-state` took 154 s, and one partition had 154,000 pending effects.
+The faults were then divided among shorter runs at the same rate, at `d93ca2b0`. Those without the feed have shared leaves, which the checker's default never produces.
+
+| Seed | Faults | Feed | Acknowledged commands | Result |
+|---|---|---|---|---|
+| 2111 | Kills, a pause, cuts, a truncation, a wipe, a power loss | No | 237,049 | Passed |
+| 2112 | The three restore faults | Yes | 95,906 | Passed |
+| 2113, 2131 | Interrupted snapshots, corruption, old disks and states | No | 304,888 and 351,689 | Passed |
+| 2121 | The gateway, clocks, slow, stuck and full disks, deployments, an archive location | No | 491,405 | Passed |
+| 2122 | The three restart faults, `kill-all-damaged` | Yes | 165,387 | Passed |
+| 2123 | `stuck-state`, `rollback-lagging` | Yes | 175,307 | Passed |
+
+**Not checked.** Separate machines, 64 partitions, manual holds, lost-payment handlers beside a declared update, and the TypeScript client under faults. The suspicions above were not each given a test of their own.
