@@ -39,7 +39,9 @@ func listHoldCauses(
 		inheritCauses(last.Time, last.HoldCauses)
 	}
 	for _, p := range partitions {
-		if !version.ManualHolds.AppliesAt(max(p.machine.GetProtocolVersion(), cluster.ProtocolVersion)) {
+		// A cold start under an earlier protocol stays a cause after the upgrade, until its hold is released.
+		if losses := p.machine.GetLostHistory(); losses.HasManualHolds() && losses.HasEarlierProtocolLoss() ||
+			!version.ManualHolds.AppliesAt(max(p.machine.GetProtocolVersion(), cluster.ProtocolVersion)) {
 			causes = append(causes, config.HoldCauseEarlierProtocol)
 		}
 		if p.isArchiveUnreadable || p.next != nil && p.wasNextKept() && p.hasCauses(partitions) {
