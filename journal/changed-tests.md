@@ -621,4 +621,8 @@ only add lines or rename identifiers, and listed the 22 test names that are gone
 | The partition's harness still executes at commit under protocol 1, although nodes no longer do | Accepted: the package also passes with execution on append, and large entries still execute at commit. |
 | After `6d62b082`: the client's fairness test has two of its four cases, and its overload lasts 8 s instead of 12 | Fewer cases, with the same bounds. Each round trip and each set of weights still runs once. |
 | After `6d62b082`: the row table's test of scan order follows its new rule; the simulator isolates a replica until it needs a snapshot | Deliberate, and a harder fault. Each scan's rows are still checked. |
+| `TestNewestFirstOrderSkipsFinishedCalls` became `TestBacklogSkipsFinishedCalls`; `TestReleasedCallsPrecedeProbesAndNewCalls` calls `runProbe` | As strict for the remaining order: both queues have finished calls before and after the expected one. The second test's assertions are unchanged. |
+| `TestPacerObservesThePauseOfABusyNode` was deleted | Accepted: nodes no longer request a pause. The tick pacer's tests assert exact waits for an idle node, a full entry and a query, and bound a node's excessive value. |
+| `TestTableDamageAfterOpenIsFault` evicts its rows before the read | As strict: the read must reach the damaged table, and the assertions are unchanged. |
+| `TestStateLargerThanItsBudgets` waits 1 s after its flush, and bounds all row memory instead of the cache's chunks | Stricter in what it counts. The wait is accepted: written rows leave at the next eviction, and the old bound omitted them. |
 | The limit of methods is 55, for a goal of about 50 | The counts meet the goal: `Machine` and `Node` have 52, `Partition` 45. The test omits other directories, where `ledger.Archive` has over 90, `replica.Replica` 89, `client.Client` 88, `recovery.Recovery` 79, `server.Server` 77 and `storage.State` 59. |
