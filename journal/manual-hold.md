@@ -66,6 +66,11 @@ A second reader found four ways around the rule, each by reading, and each now h
 | An acknowledgement outlived a cold start | The record's key had the greatest epoch ID, which need not be that of the partition with the cold start | The key has a digest of all of them |
 | A second gateway's handlers ran despite unreadable history | Only the first gateway recorded it, although it can hide a deployment | Every gateway records it |
 
+A fifth needed configs that differ. A node that has the lost gateway opens no record for it and relies on its hold, but a leader derived holds only from its own config.
+A leader without the gateway thus paid once the other gateways were released. It now also holds every outbox with a logged manual hold, and refuses to end that comparison, since it lacks the gateway's `request_timeout`.
+A check in the matching pass was rejected, because the leader can change after the release. Opening the record always would need an acknowledgement although every config is right.
+The cost is that a gateway cannot be removed during its manual hold. `TestLeaderKeepsTheManualHoldOfAGatewayThatItsConfigLacks` fails without the fix.
+
 ## Wrong guesses
 
 - The mark of a lost resolution seemed to be needed on every partition, since a resubmitted command can have another decider. An intent is stored with its entity, which is part of its key.

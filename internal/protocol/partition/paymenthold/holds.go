@@ -38,8 +38,9 @@ func (h *Holds) IsHoldingPayments() bool { return h.isHolding.Load() }
 // cold start cannot tell an old disk from a current one, and the archive may lack the same entries, so each is matched.
 func (h *Holds) ListPaymentHolds() (holds []*wire.PaymentHold) {
 	machine, cluster := h.GetMachine(), h.Cluster
-	for index := range cluster.Gateways {
-		gateway := &cluster.Gateways[index]
+	gateways := h.listHoldableGateways()
+	for index := range gateways {
+		gateway := &gateways[index]
 		loss, found := machine.GetLostHistory().FindPossibleLoss(gateway.Name)
 		if !found {
 			continue
@@ -59,6 +60,22 @@ func (h *Holds) ListPaymentHolds() (holds []*wire.PaymentHold) {
 		})
 	}
 	return holds
+}
+
+// listHoldableGateways adds to the configured gateways each other one that has a logged manual hold,
+// with only its name. Another node's config has it, and its lost payments may still be unknown.
+func (h *Holds) listHoldableGateways() []config.Gateway {
+	gateways := h.Cluster.Gateways
+	for _, outbox := range h.GetMachine().GetOutboxes().ListOutboxes() {
+		if outbox.Matching.GetManualHold() != nil && !h.isConfigured(outbox.Gateway) {
+			gateways = append(slices.Clip(gateways), config.Gateway{Name: outbox.Gateway})
+		}
+	}
+	return gateways
+}
+
+func (h *Holds) isConfigured(name string) bool {
+	return slices.ContainsFunc(h.Cluster.Gateways, func(gateway config.Gateway) bool { return gateway.Name == name })
 }
 
 // supersededStopTime is what can remain of the old cluster's archive lease when a restored replica starts.
@@ -176,6 +193,11 @@ func (h *Holds) RefuseForMatching(r *request.Request) bool {
 	case action == wire.EffectAction_EFFECT_ACTION_MATCH && !h.canReleaseHolds() &&
 		(h.IsHoldingPayments() || !version.PaymentMatching.AppliesAt(h.GetProtocolVersion())):
 		h.Requests.Refuse(r, wire.Code_CODE_INVALID_REQUEST, "the hold can end only after 'quorate cluster finalize-upgrade'")
+	// Without the gateway's request_timeout, the period of this leader's hold can end before the last lost call.
+	case operation.GetMatching().GetChangeManualHold().GetHold().GetStage() == wire.ManualHoldStage_MANUAL_HOLD_STAGE_AWAITING_RELEASE &&
+		!h.isConfigured(operation.Gateway):
+		h.Requests.Refuse(r, wire.Code_CODE_INVALID_REQUEST,
+			"gateway %.64q is not configured on the leader, %s; add it to every node's config and restart them", operation.Gateway, h.NodeID)
 	default:
 		return false
 	}
