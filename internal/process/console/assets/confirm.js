@@ -38,6 +38,7 @@ export function confirmAction(api, action) {
     try {
       await action.perform(operationId, note.value);
       dialog.close();
+      dialog.remove(); // The close event follows only with the next frame.
     } catch (error) {
       outcome.replaceChildren(createAlert(error), createNote(
         action.isIdempotent ? "A retry repeats the action on every partition." : "A retry keeps the operation's ID, so it takes effect at most once."));
