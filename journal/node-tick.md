@@ -46,8 +46,8 @@ Quiet, µs a claim for the whole product:
 | `66804868`, the tick | 419; 354; 339 | 744; 652; 640 |
 | `96d53446`, with the other rewrites | 333; 324; 317 | 670; 654; 625 |
 | `09d35fd7`, also with the entries in the interval's rule | 299; 309; 292 | 497; 522; 486 |
-| `4818bad4`, half the share: 10 ms with 8 partitions (not kept) | 271; 274; 267 | 509; 501; 496 |
-| `ca703c83`, intervals of 6.25 and 12.5 ms (not kept) | 296; 304; 298 | 485; 488; 475 |
+| Half the share: 10 ms with 8 partitions (not kept) | 271; 274; 267 | 509; 501; 496 |
+| Intervals of 6.25 and 12.5 ms (not kept) | 296; 304; 298 | 485; 488; 475 |
 
 The second row is the gain of the whole design, with the monitor thread's setting. The fourth row includes some other changes.
 At `09d35fd7` p99 was 17 to 19 ms within a partition and 27 to 32 across, against 22 to 54 and 51 to 134 for `9722a29`. With 10 ms it was 20 and 35, and p50 rose from 8 to 11.8 ms.
@@ -67,7 +67,7 @@ The last stays for now because it saves packets, which loopback makes cheap and 
 **The budgets of 50 and 130 µs are probably missed.** The stages were profiled only on the busy machine, at lower rates. Five nodes with 8 partitions had 73 µs at 14,000/s and 10 ms,
 and 126 µs at 9,000/s and 5 ms. Of those 126, the kernel took 12 for syncs, 18 for peer sockets and about 19 for sleeps and wake-ups; Raft took 18, and proposal and release 13.
 
-**A quiet cluster misses its 0.6 cores.** With 64 partitions at 140/s, the quiet machine had 1.0 at `ca703c83`. Such a short run includes the checkpoints of its registration.
+**A quiet cluster misses its 0.6 cores.** With 64 partitions at 140/s, the quiet machine had 1.0 with the intervals of 6.25 and 12.5 ms. Such a short run includes the checkpoints of its registration.
 After 30 s of warm-up, the busy machine had 0.8 to 1.0. A claim then causes 2.4 entries, and a node sleeps 1,900 times a second.
 
 On the busy machine, a killed leader left gaps of 43, 40 and 59 ms at 4,000/s, against 81, 55 and 116 before. At 50/s, p50 was 2.1 ms before and after.

@@ -107,5 +107,19 @@ Its gain in receipt latency is within the spread of these runs, and one run was 
 
 The pacer also kept the delay of an archive outage, up to its limit of 4 s, for four times the outage's length, which the new factor would have made 50 times. A wait of 4 s now resets it.
 
-The [final comparison](../docs/performance.md#cost-of-output-commit) had a receipt p99 of 28.8, 29.9 and 23.1 ms, against 66.1, 31.7 and 32.5 ms for `9722a29`.
+The [final comparison](#the-final-comparison) had a receipt p99 of 28.8, 29.9 and 23.1 ms, against 66.1, 31.7 and 32.5 ms for `9722a29`.
 The single-partition p99 was 23.6, 24.8 and 19.2 ms, against 50.8, 20.0 and 20.6 ms. No cause of that remainder was established; the older intents are still a suspect.
+
+## The final comparison
+
+`taskset -c 12-23 quorate bench --node-cpus 0-11 --rate 20000 --duration 30s`, from plain `go build`, alternately on one 32-core AMD EPYC virtual machine with a
+directory archive. Every run passed its checks. The host took CPU time from the release's first run.
+
+| Commit | p50, ms | p99, ms | Single p99 | Cross p99 | CPU a claim, µs |
+|---|---|---|---|---|---|
+| `3797c47f` | 9.3; 9.1; 7.5 | 29; 30; 23 | 24; 25; 19 | 42; 44; 35 | 538; 537; 514 |
+| Release `9722a29` | 11.4; 8.2; 8.6 | 66; 32; 32 | 51; 20; 21 | 121; 47; 48 | 549; 530; 532 |
+
+Cross-partition claims are faster than in the release. In two runs, the p99 of single-partition claims was about 4 ms above that of the release's undisturbed runs.
+
+A payout waits for the archive. From its receipt to its gateway call, p50 was 0.80; 0.81; 0.80 s, p99 was 2.4; 2.4; 2.5 s, and the maximum was 2.6 s.
