@@ -125,6 +125,8 @@ type Request struct {
 	// On a client's stream: the version whose manifest encoded the command or query. A restore can lose a version, and
 	// its field numbers can then get another meaning, so a node refuses a version that its catalog lacks.
 	EncodingCodeHash []byte `protobuf:"bytes,5,opt,name=encoding_code_hash,json=encodingCodeHash,proto3" json:"encoding_code_hash,omitempty"`
+	// The Caller of a command or query. The node that has authenticated the client overwrites it.
+	Caller []byte `protobuf:"bytes,6,opt,name=caller,proto3" json:"caller,omitempty"`
 	// Types that are valid to be assigned to Operation:
 	//
 	//	*Request_Command
@@ -218,6 +220,13 @@ func (x *Request) GetHasRenewableId() bool {
 func (x *Request) GetEncodingCodeHash() []byte {
 	if x != nil {
 		return x.EncodingCodeHash
+	}
+	return nil
+}
+
+func (x *Request) GetCaller() []byte {
+	if x != nil {
+		return x.Caller
 	}
 	return nil
 }
@@ -2939,7 +2948,7 @@ var File_internal_contract_wire_api_proto protoreflect.FileDescriptor
 const file_internal_contract_wire_api_proto_rawDesc = "" +
 	"\n" +
 	" internal/contract/wire/api.proto\x12\n" +
-	"quorate.v1\x1a+internal/contract/wire/administration.proto\x1a#internal/contract/wire/effect.proto\x1a!internal/contract/wire/feed.proto\x1a'internal/contract/wire/inspection.proto\x1a#internal/contract/wire/module.proto\x1a!internal/contract/wire/send.proto\x1a%internal/contract/wire/topology.proto\"\xe1\n" +
+	"quorate.v1\x1a+internal/contract/wire/administration.proto\x1a#internal/contract/wire/effect.proto\x1a!internal/contract/wire/feed.proto\x1a'internal/contract/wire/inspection.proto\x1a#internal/contract/wire/module.proto\x1a!internal/contract/wire/send.proto\x1a%internal/contract/wire/topology.proto\"\xf9\n" +
 	"\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x14\n" +
@@ -2947,7 +2956,8 @@ const file_internal_contract_wire_api_proto_rawDesc = "" +
 	"\rsession_token\x18\x03 \x01(\fR\fsessionToken\x12%\n" +
 	"\x0ebatch_priority\x18\x04 \x01(\bR\rbatchPriority\x12(\n" +
 	"\x10has_renewable_id\x18x \x01(\bR\x0ehasRenewableId\x12,\n" +
-	"\x12encoding_code_hash\x18\x05 \x01(\fR\x10encodingCodeHash\x12/\n" +
+	"\x12encoding_code_hash\x18\x05 \x01(\fR\x10encodingCodeHash\x12\x16\n" +
+	"\x06caller\x18\x06 \x01(\fR\x06caller\x12/\n" +
 	"\acommand\x18\n" +
 	" \x01(\v2\x13.quorate.v1.CommandH\x00R\acommand\x12)\n" +
 	"\x05query\x18\v \x01(\v2\x11.quorate.v1.QueryH\x00R\x05query\x120\n" +

@@ -334,6 +334,8 @@ type Intent struct {
 	Detail string `protobuf:"bytes,12,opt,name=detail,proto3" json:"detail,omitempty"`
 	// Why the callback failed.
 	CallbackError string `protobuf:"bytes,13,opt,name=callback_error,json=callbackError,proto3" json:"callback_error,omitempty"`
+	// From protocol 4: the Caller of the command that emitted it, which the callback inherits.
+	Caller []byte `protobuf:"bytes,14,opt,name=caller,proto3" json:"caller,omitempty"`
 	// The gateway's answer, in the two callback states. From protocol 2.
 	ResponseBody []byte `protobuf:"bytes,20,opt,name=response_body,json=responseBody,proto3" json:"response_body,omitempty"`
 	// The start of an ended reconciliation, if work from before its end emitted the intent after it. From protocol 3.
@@ -476,6 +478,13 @@ func (x *Intent) GetCallbackError() string {
 		return x.CallbackError
 	}
 	return ""
+}
+
+func (x *Intent) GetCaller() []byte {
+	if x != nil {
+		return x.Caller
+	}
+	return nil
 }
 
 func (x *Intent) GetResponseBody() []byte {
@@ -1315,7 +1324,7 @@ var File_internal_contract_wire_effect_proto protoreflect.FileDescriptor
 const file_internal_contract_wire_effect_proto_rawDesc = "" +
 	"\n" +
 	"#internal/contract/wire/effect.proto\x12\n" +
-	"quorate.v1\x1a%internal/contract/wire/matching.proto\"\xbe\x06\n" +
+	"quorate.v1\x1a%internal/contract/wire/matching.proto\"\xd6\x06\n" +
 	"\x06Intent\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x10\n" +
@@ -1331,7 +1340,8 @@ const file_internal_contract_wire_effect_proto_rawDesc = "" +
 	" \x01(\x0e2\x17.quorate.v1.IntentStateR\x05state\x123\n" +
 	"\aoutcome\x18\v \x01(\x0e2\x19.quorate.v1.EffectOutcomeR\aoutcome\x12\x16\n" +
 	"\x06detail\x18\f \x01(\tR\x06detail\x12%\n" +
-	"\x0ecallback_error\x18\r \x01(\tR\rcallbackError\x12#\n" +
+	"\x0ecallback_error\x18\r \x01(\tR\rcallbackError\x12\x16\n" +
+	"\x06caller\x18\x0e \x01(\fR\x06caller\x12#\n" +
 	"\rresponse_body\x18\x14 \x01(\fR\fresponseBody\x12;\n" +
 	"\x1areconcile_since_unix_nanos\x18\x15 \x01(\x03R\x17reconcileSinceUnixNanos\x12*\n" +
 	"\x11resend_leaf_index\x18\x16 \x01(\x04R\x0fresendLeafIndex\x12<\n" +

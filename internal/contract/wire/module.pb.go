@@ -637,8 +637,13 @@ type Handler struct {
 	// The target, "module/handler", whose rejections of this module's sends the command receives.
 	RejectedTarget string `protobuf:"bytes,20,opt,name=rejected_target,json=rejectedTarget,proto3" json:"rejected_target,omitempty"`
 	// Whether the handlers of other modules may call it.
-	Exported      bool               `protobuf:"varint,70,opt,name=exported,proto3" json:"exported,omitempty"`
-	Calls         []*CallDeclaration `protobuf:"bytes,71,rep,name=calls,proto3" json:"calls,omitempty"`
+	Exported bool               `protobuf:"varint,70,opt,name=exported,proto3" json:"exported,omitempty"`
+	Calls    []*CallDeclaration `protobuf:"bytes,71,rep,name=calls,proto3" json:"calls,omitempty"`
+	// The dotted path of the request's string field that the tenant of a caller must equal. If it is empty, no client
+	// with a tenant may run the handler. Earlier releases encode unknown fields last, so these have the greatest numbers.
+	TenantField string `protobuf:"bytes,80,opt,name=tenant_field,json=tenantField,proto3" json:"tenant_field,omitempty"`
+	// From protocol 4: the caller must have each.
+	RequiredRoles []string `protobuf:"bytes,81,rep,name=required_roles,json=requiredRoles,proto3" json:"required_roles,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -732,6 +737,20 @@ func (x *Handler) GetExported() bool {
 func (x *Handler) GetCalls() []*CallDeclaration {
 	if x != nil {
 		return x.Calls
+	}
+	return nil
+}
+
+func (x *Handler) GetTenantField() string {
+	if x != nil {
+		return x.TenantField
+	}
+	return ""
+}
+
+func (x *Handler) GetRequiredRoles() []string {
+	if x != nil {
+		return x.RequiredRoles
 	}
 	return nil
 }
@@ -1591,7 +1610,7 @@ const file_internal_contract_wire_module_proto_rawDesc = "" +
 	"\fCallArgument\x12\x1d\n" +
 	"\n" +
 	"field_path\x18\x01 \x01(\tR\tfieldPath\x12\x1a\n" +
-	"\btemplate\x18\x02 \x01(\tR\btemplate\"\x85\x03\n" +
+	"\btemplate\x18\x02 \x01(\tR\btemplate\"\xcf\x03\n" +
 	"\aHandler\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12+\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x17.quorate.v1.HandlerKindR\x04kind\x12+\n" +
@@ -1601,7 +1620,9 @@ const file_internal_contract_wire_module_proto_rawDesc = "" +
 	"\x13hidden_from_clients\x18\x06 \x01(\bR\x11hiddenFromClients\x12'\n" +
 	"\x0frejected_target\x18\x14 \x01(\tR\x0erejectedTarget\x12\x1a\n" +
 	"\bexported\x18F \x01(\bR\bexported\x121\n" +
-	"\x05calls\x18G \x03(\v2\x1b.quorate.v1.CallDeclarationR\x05calls\"\x85\x01\n" +
+	"\x05calls\x18G \x03(\v2\x1b.quorate.v1.CallDeclarationR\x05calls\x12!\n" +
+	"\ftenant_field\x18P \x01(\tR\vtenantField\x12%\n" +
+	"\x0erequired_roles\x18Q \x03(\tR\rrequiredRoles\"\x85\x01\n" +
 	"\x11EntityDeclaration\x12\x1f\n" +
 	"\ventity_type\x18\x01 \x01(\tR\n" +
 	"entityType\x12\x1f\n" +

@@ -225,6 +225,8 @@ type Entry struct {
 	Items               []*Item `protobuf:"bytes,6,rep,name=items,proto3" json:"items,omitempty"`
 	// The leader's Raft term minus the first of its epoch, modulo session.TermCount. 0 below protocol version 3.
 	Term uint32 `protobuf:"varint,7,opt,name=term,proto3" json:"term,omitempty"`
+	// From protocol 4: the distinct wire.Callers of the items.
+	Callers [][]byte `protobuf:"bytes,15,rep,name=callers,proto3" json:"callers,omitempty"`
 	// From protocol 3, in a partition's first entries: the cluster's creation time, or 0 if that is unknown.
 	CreatedUnixNanos int64 `protobuf:"varint,170,opt,name=created_unix_nanos,json=createdUnixNanos,proto3" json:"created_unix_nanos,omitempty"`
 	// From protocol 3: the leader refuses requests because of its archive backlog, so the entry refuses prepares.
@@ -320,6 +322,13 @@ func (x *Entry) GetTerm() uint32 {
 	return 0
 }
 
+func (x *Entry) GetCallers() [][]byte {
+	if x != nil {
+		return x.Callers
+	}
+	return nil
+}
+
 func (x *Entry) GetCreatedUnixNanos() int64 {
 	if x != nil {
 		return x.CreatedUnixNanos
@@ -381,6 +390,8 @@ type Item struct {
 	//	*Item_FullScrubStep
 	//	*Item_ScrubStep
 	Operation isItem_Operation `protobuf_oneof:"operation"`
+	// From protocol 4, for a command or query: 1 plus its caller's index in Entry.callers, or 0 if it has none.
+	CallerNumber uint32 `protobuf:"varint,14,opt,name=caller_number,json=callerNumber,proto3" json:"caller_number,omitempty"`
 	// From protocol 3, with the end of a reconciliation: every gateway that lost history may have called, if that is known.
 	KnownGateways []string `protobuf:"bytes,210,rep,name=known_gateways,json=knownGateways,proto3" json:"known_gateways,omitempty"`
 	// From protocol 3: the session token of a query. Of a command's, only the positions that another partition may have lost.
@@ -556,6 +567,13 @@ func (x *Item) GetScrubStep() *ScrubStep {
 		}
 	}
 	return nil
+}
+
+func (x *Item) GetCallerNumber() uint32 {
+	if x != nil {
+		return x.CallerNumber
+	}
+	return 0
 }
 
 func (x *Item) GetKnownGateways() []string {
@@ -1397,7 +1415,9 @@ type Send struct {
 	// The active versions of the receiver and its callees, concatenated, when the current try began.
 	ActiveCodeHash []byte `protobuf:"bytes,13,opt,name=active_code_hash,json=activeCodeHash,proto3" json:"active_code_hash,omitempty"`
 	// From protocol 3, oldest first. A timer has them in its reference.
-	CausePeriods  []*wire.CausePeriod `protobuf:"bytes,14,rep,name=cause_periods,json=causePeriods,proto3" json:"cause_periods,omitempty"`
+	CausePeriods []*wire.CausePeriod `protobuf:"bytes,14,rep,name=cause_periods,json=causePeriods,proto3" json:"cause_periods,omitempty"`
+	// From protocol 4: the wire.Caller of the sender. A timer has it in its reference.
+	Caller        []byte `protobuf:"bytes,15,opt,name=caller,proto3" json:"caller,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1530,6 +1550,13 @@ func (x *Send) GetCausePeriods() []*wire.CausePeriod {
 	return nil
 }
 
+func (x *Send) GetCaller() []byte {
+	if x != nil {
+		return x.Caller
+	}
+	return nil
+}
+
 // Attempt is one try at a command or query over several partitions.
 type Attempt struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1553,6 +1580,8 @@ type Attempt struct {
 	FullPartitions []uint32 `protobuf:"varint,10,rep,packed,name=full_partitions,json=fullPartitions,proto3" json:"full_partitions,omitempty"`
 	// From protocol 3: the homes that have reported a full send queue to a partition along the route.
 	FullHomes []uint32 `protobuf:"varint,11,rep,packed,name=full_homes,json=fullHomes,proto3" json:"full_homes,omitempty"`
+	// From protocol 4: the wire.Caller of command.
+	Caller []byte `protobuf:"bytes,15,opt,name=caller,proto3" json:"caller,omitempty"`
 	// From protocol version 2: the Send, without its command, that command came from.
 	Send *Send `protobuf:"bytes,20,opt,name=send,proto3" json:"send,omitempty"`
 	// The concatenated code hashes of the versions that the handler can call, directly or not.
@@ -1673,6 +1702,13 @@ func (x *Attempt) GetFullPartitions() []uint32 {
 func (x *Attempt) GetFullHomes() []uint32 {
 	if x != nil {
 		return x.FullHomes
+	}
+	return nil
+}
+
+func (x *Attempt) GetCaller() []byte {
+	if x != nil {
+		return x.Caller
 	}
 	return nil
 }
@@ -4552,7 +4588,7 @@ var File_internal_core_corepb_core_proto protoreflect.FileDescriptor
 
 const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/core/corepb/core.proto\x12\x0fquorate.core.v1\x1a internal/contract/wire/api.proto\x1a$internal/contract/wire/archive.proto\x1a#internal/contract/wire/effect.proto\x1a!internal/contract/wire/send.proto\"\x8e\x04\n" +
+	"\x1finternal/core/corepb/core.proto\x12\x0fquorate.core.v1\x1a internal/contract/wire/api.proto\x1a$internal/contract/wire/archive.proto\x1a#internal/contract/wire/effect.proto\x1a!internal/contract/wire/send.proto\"\xa8\x04\n" +
 	"\x05Entry\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1d\n" +
 	"\n" +
@@ -4561,13 +4597,14 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\x15dedup_retention_nanos\x18\x04 \x01(\x03R\x13dedupRetentionNanos\x12\x12\n" +
 	"\x04seed\x18\x05 \x01(\fR\x04seed\x12+\n" +
 	"\x05items\x18\x06 \x03(\v2\x15.quorate.core.v1.ItemR\x05items\x12\x12\n" +
-	"\x04term\x18\a \x01(\rR\x04term\x12-\n" +
+	"\x04term\x18\a \x01(\rR\x04term\x12\x18\n" +
+	"\acallers\x18\x0f \x03(\fR\acallers\x12-\n" +
 	"\x12created_unix_nanos\x18\xaa\x01 \x01(\x03R\x10createdUnixNanos\x125\n" +
 	"\x17is_archive_backlog_full\x18Z \x01(\bR\x14isArchiveBacklogFull\x12$\n" +
 	"\roverdue_peers\x18\xc8\x01 \x03(\rR\foverduePeers\x12*\n" +
 	"\x10awaited_entities\x18\xc9\x01 \x03(\tR\x0fawaitedEntities\x12<\n" +
 	"\x1acorrected_epoch_unix_nanos\x18\xfa\x01 \x01(\x03R\x17correctedEpochUnixNanos\x12(\n" +
-	"\x0fgateway_configs\x18\x8e\x02 \x01(\fR\x0egatewayConfigs\"\xdf\b\n" +
+	"\x0fgateway_configs\x18\x8e\x02 \x01(\fR\x0egatewayConfigs\"\x84\t\n" +
 	"\x04Item\x12/\n" +
 	"\acommand\x18\x01 \x01(\v2\x13.quorate.v1.CommandH\x00R\acommand\x12)\n" +
 	"\x05query\x18\x02 \x01(\v2\x11.quorate.v1.QueryH\x00R\x05query\x12D\n" +
@@ -4584,7 +4621,8 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\farchive_mark\x18( \x01(\v2\x1c.quorate.core.v1.ArchiveMarkH\x00R\varchiveMark\x12H\n" +
 	"\x0ffull_scrub_step\x18) \x01(\v2\x1e.quorate.core.v1.FullScrubStepH\x00R\rfullScrubStep\x12;\n" +
 	"\n" +
-	"scrub_step\x18* \x01(\v2\x1a.quorate.core.v1.ScrubStepH\x00R\tscrubStep\x12&\n" +
+	"scrub_step\x18* \x01(\v2\x1a.quorate.core.v1.ScrubStepH\x00R\tscrubStep\x12#\n" +
+	"\rcaller_number\x18\x0e \x01(\rR\fcallerNumber\x12&\n" +
 	"\x0eknown_gateways\x18\xd2\x01 \x03(\tR\rknownGateways\x12$\n" +
 	"\rsession_token\x18\xaa\x01 \x01(\fR\fsessionToken\x126\n" +
 	"\n" +
@@ -4652,7 +4690,7 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\n" +
 	"unix_nanos\x18\x06 \x01(\x03R\tunixNanos\x12,\n" +
 	"\x12decider_leaf_index\x18\a \x01(\x04R\x10deciderLeafIndex\x12*\n" +
-	"\x11decider_leaf_hash\x18\b \x01(\fR\x0fdeciderLeafHash\"\xf2\x04\n" +
+	"\x11decider_leaf_hash\x18\b \x01(\fR\x0fdeciderLeafHash\"\x8a\x05\n" +
 	"\x04Send\x12$\n" +
 	"\x0edue_unix_nanos\x18\x01 \x01(\x03R\fdueUnixNanos\x12-\n" +
 	"\acommand\x18\x02 \x01(\v2\x13.quorate.v1.CommandR\acommand\x12.\n" +
@@ -4669,7 +4707,8 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"intent_key\x18\v \x01(\fR\tintentKey\x12E\n" +
 	"\x11throttled_attempt\x18\f \x01(\v2\x18.quorate.core.v1.AttemptR\x10throttledAttempt\x12(\n" +
 	"\x10active_code_hash\x18\r \x01(\fR\x0eactiveCodeHash\x12<\n" +
-	"\rcause_periods\x18\x0e \x03(\v2\x17.quorate.v1.CausePeriodR\fcausePeriods\"\xc2\x05\n" +
+	"\rcause_periods\x18\x0e \x03(\v2\x17.quorate.v1.CausePeriodR\fcausePeriods\x12\x16\n" +
+	"\x06caller\x18\x0f \x01(\fR\x06caller\"\xda\x05\n" +
 	"\aAttempt\x12\x14\n" +
 	"\x05route\x18\x01 \x03(\rR\x05route\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12-\n" +
@@ -4686,7 +4725,8 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\x0ffull_partitions\x18\n" +
 	" \x03(\rR\x0efullPartitions\x12\x1d\n" +
 	"\n" +
-	"full_homes\x18\v \x03(\rR\tfullHomes\x12)\n" +
+	"full_homes\x18\v \x03(\rR\tfullHomes\x12\x16\n" +
+	"\x06caller\x18\x0f \x01(\fR\x06caller\x12)\n" +
 	"\x04send\x18\x14 \x01(\v2\x15.quorate.core.v1.SendR\x04send\x12,\n" +
 	"\x12callee_code_hashes\x18F \x01(\fR\x10calleeCodeHashes\x12$\n" +
 	"\rsession_token\x18\xaa\x01 \x01(\fR\fsessionToken\x12\x1b\n" +

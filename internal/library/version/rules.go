@@ -98,6 +98,8 @@ const (
 const (
 	// OutputCommit sends an effect only once its causes are archived.
 	OutputCommit Rule = Fourth
+	// Callers logs who has sent each request, and has tenants and the roles of modules.
+	Callers Rule = Fourth
 	// DedupPeriods counts dedup records by period, so that their deletion reads none.
 	DedupPeriods Rule = Fourth
 	// SegmentFiles lets a node keep dedup records and the ledger in files that earlier releases cannot read.

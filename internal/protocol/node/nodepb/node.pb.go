@@ -72,7 +72,9 @@ type Forward struct {
 	// Identifies one attempt of one process.
 	Tag uint64 `protobuf:"fixed64,1,opt,name=tag,proto3" json:"tag,omitempty"`
 	// An encoded Request.
-	Request       []byte `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
+	Request []byte `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
+	// Replaces request if its caller has a tenant. A release that knows no tenants thus finds no operation.
+	TenantRequest []byte `protobuf:"bytes,3,opt,name=tenant_request,json=tenantRequest,proto3" json:"tenant_request,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -117,6 +119,13 @@ func (x *Forward) GetTag() uint64 {
 func (x *Forward) GetRequest() []byte {
 	if x != nil {
 		return x.Request
+	}
+	return nil
+}
+
+func (x *Forward) GetTenantRequest() []byte {
+	if x != nil {
+		return x.TenantRequest
 	}
 	return nil
 }
@@ -1099,10 +1108,11 @@ const file_internal_protocol_node_nodepb_node_proto_rawDesc = "" +
 	"\n" +
 	"(internal/protocol/node/nodepb/node.proto\x12\x0fquorate.node.v1\"D\n" +
 	"\fForwardBatch\x124\n" +
-	"\bforwards\x18\x01 \x03(\v2\x18.quorate.node.v1.ForwardR\bforwards\"5\n" +
+	"\bforwards\x18\x01 \x03(\v2\x18.quorate.node.v1.ForwardR\bforwards\"\\\n" +
 	"\aForward\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x06R\x03tag\x12\x18\n" +
-	"\arequest\x18\x02 \x01(\fR\arequest\"\xaa\x03\n" +
+	"\arequest\x18\x02 \x01(\fR\arequest\x12%\n" +
+	"\x0etenant_request\x18\x03 \x01(\fR\rtenantRequest\"\xaa\x03\n" +
 	"\x06Gossip\x12:\n" +
 	"\theartbeat\x18\x01 \x01(\v2\x1a.quorate.node.v1.HeartbeatH\x00R\theartbeat\x12>\n" +
 	"\vclock_reply\x18\x02 \x01(\v2\x1b.quorate.node.v1.ClockReplyH\x00R\n" +
