@@ -1944,8 +1944,10 @@ type PartitionStatus struct {
 	// is not stable has waited. The second lists the partitions whose archived ledger lacks that entry or one of its causes.
 	FrontierLagNanos  int64    `protobuf:"varint,140,opt,name=frontier_lag_nanos,json=frontierLagNanos,proto3" json:"frontier_lag_nanos,omitempty"`
 	AwaitedPartitions []uint32 `protobuf:"varint,141,rep,packed,name=awaited_partitions,json=awaitedPartitions,proto3" json:"awaited_partitions,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// GroupPlacement.non_voter if the leader sees it running and current, or else 0.
+	CurrentNonVoter uint32 `protobuf:"varint,160,opt,name=current_non_voter,json=currentNonVoter,proto3" json:"current_non_voter,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *PartitionStatus) Reset() {
@@ -2158,6 +2160,13 @@ func (x *PartitionStatus) GetAwaitedPartitions() []uint32 {
 		return x.AwaitedPartitions
 	}
 	return nil
+}
+
+func (x *PartitionStatus) GetCurrentNonVoter() uint32 {
+	if x != nil {
+		return x.CurrentNonVoter
+	}
+	return 0
 }
 
 // SendQueueState is the replicated summary of a partition's send queue.
@@ -3095,7 +3104,8 @@ const file_internal_contract_wire_api_proto_rawDesc = "" +
 	"\x04Root\x12\x1b\n" +
 	"\ttree_size\x18\x01 \x01(\x04R\btreeSize\x12\x1d\n" +
 	"\n" +
-	"audit_root\x18\x02 \x01(\fR\tauditRoot\"\xe8\t\n" +
+	"audit_root\x18\x02 \x01(\fR\tauditRoot\"\x95\n" +
+	"\n" +
 	"\x0fPartitionStatus\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12#\n" +
@@ -3126,7 +3136,8 @@ const file_internal_contract_wire_api_proto_rawDesc = "" +
 	"\x16reports_archived_index\x18\x82\x01 \x01(\bR\x14reportsArchivedIndex\x12&\n" +
 	"\x0earchived_epoch\x18\x83\x01 \x01(\x04R\rarchivedEpoch\x12-\n" +
 	"\x12frontier_lag_nanos\x18\x8c\x01 \x01(\x03R\x10frontierLagNanos\x12.\n" +
-	"\x12awaited_partitions\x18\x8d\x01 \x03(\rR\x11awaitedPartitions\x1aC\n" +
+	"\x12awaited_partitions\x18\x8d\x01 \x03(\rR\x11awaitedPartitions\x12+\n" +
+	"\x11current_non_voter\x18\xa0\x01 \x01(\rR\x0fcurrentNonVoter\x1aC\n" +
 	"\x15ActiveCodeHashesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xd9\x03\n" +

@@ -794,6 +794,7 @@ func (m *PartitionStatus) CloneVT() *PartitionStatus {
 	r.ReportsArchivedIndex = m.ReportsArchivedIndex
 	r.ArchivedEpoch = m.ArchivedEpoch
 	r.FrontierLagNanos = m.FrontierLagNanos
+	r.CurrentNonVoter = m.CurrentNonVoter
 	if rhs := m.AuditRoot; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -2912,6 +2913,13 @@ func (m *PartitionStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CurrentNonVoter != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CurrentNonVoter))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x80
+	}
 	if len(m.AwaitedPartitions) > 0 {
 		var pksize2 int
 		for _, num := range m.AwaitedPartitions {
@@ -4813,6 +4821,9 @@ func (m *PartitionStatus) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.CurrentNonVoter != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CurrentNonVoter))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10254,6 +10265,25 @@ func (m *PartitionStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field AwaitedPartitions", wireType)
+			}
+		case 160:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CurrentNonVoter", wireType)
+			}
+			m.CurrentNonVoter = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CurrentNonVoter |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex
@@ -17295,6 +17325,25 @@ func (m *PartitionStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field AwaitedPartitions", wireType)
+			}
+		case 160:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CurrentNonVoter", wireType)
+			}
+			m.CurrentNonVoter = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CurrentNonVoter |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex

@@ -224,8 +224,10 @@ type GroupPlacement struct {
 	Target []uint32 `protobuf:"varint,2,rep,packed,name=target,proto3" json:"target,omitempty"`
 	// The destinations of cancelled moves. Each may still take a vote until the group's leader has reported otherwise.
 	CancelledNodes []uint32 `protobuf:"varint,3,rep,packed,name=cancelled_nodes,json=cancelledNodes,proto3" json:"cancelled_nodes,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The last node of target if it is to replicate without a vote, or else 0. From protocol 4.
+	NonVoter      uint32 `protobuf:"varint,20,opt,name=non_voter,json=nonVoter,proto3" json:"non_voter,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GroupPlacement) Reset() {
@@ -277,6 +279,13 @@ func (x *GroupPlacement) GetCancelledNodes() []uint32 {
 		return x.CancelledNodes
 	}
 	return nil
+}
+
+func (x *GroupPlacement) GetNonVoter() uint32 {
+	if x != nil {
+		return x.NonVoter
+	}
+	return 0
 }
 
 // NodeChange adds a node, or sets the state of one. A repeat changes nothing.
@@ -358,11 +367,12 @@ const file_internal_contract_wire_topology_proto_rawDesc = "" +
 	"\x04zone\x18\x03 \x01(\tR\x04zone\x12+\n" +
 	"\x05state\x18\x04 \x01(\x0e2\x15.quorate.v1.NodeStateR\x05state\x127\n" +
 	"\x18relieved_at_busy_percent\x18d \x01(\rR\x15relievedAtBusyPercent\x12#\n" +
-	"\rreceived_load\x18e \x01(\bR\freceivedLoad\"m\n" +
+	"\rreceived_load\x18e \x01(\bR\freceivedLoad\"\x8a\x01\n" +
 	"\x0eGroupPlacement\x12\x1a\n" +
 	"\breplicas\x18\x01 \x03(\rR\breplicas\x12\x16\n" +
 	"\x06target\x18\x02 \x03(\rR\x06target\x12'\n" +
-	"\x0fcancelled_nodes\x18\x03 \x03(\rR\x0ecancelledNodes\"\x80\x01\n" +
+	"\x0fcancelled_nodes\x18\x03 \x03(\rR\x0ecancelledNodes\x12\x1b\n" +
+	"\tnon_voter\x18\x14 \x01(\rR\bnonVoter\"\x80\x01\n" +
 	"\n" +
 	"NodeChange\x12,\n" +
 	"\x04node\x18\x01 \x01(\v2\x18.quorate.v1.TopologyNodeR\x04node\x12!\n" +

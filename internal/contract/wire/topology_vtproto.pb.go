@@ -77,6 +77,7 @@ func (m *GroupPlacement) CloneVT() *GroupPlacement {
 		return (*GroupPlacement)(nil)
 	}
 	r := new(GroupPlacement)
+	r.NonVoter = m.NonVoter
 	if rhs := m.Replicas; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -289,6 +290,13 @@ func (m *GroupPlacement) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.NonVoter != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NonVoter))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if len(m.CancelledNodes) > 0 {
 		var pksize2 int
 		for _, num := range m.CancelledNodes {
@@ -490,6 +498,9 @@ func (m *GroupPlacement) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.NonVoter != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.NonVoter))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1083,6 +1094,25 @@ func (m *GroupPlacement) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field CancelledNodes", wireType)
+			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NonVoter", wireType)
+			}
+			m.NonVoter = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NonVoter |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex
@@ -1822,6 +1852,25 @@ func (m *GroupPlacement) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field CancelledNodes", wireType)
+			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NonVoter", wireType)
+			}
+			m.NonVoter = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NonVoter |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex

@@ -130,6 +130,8 @@ const (
 	TrailingBatches Rule = Fourth
 	// QueriesStartAtAgeZero ranks a new query below the sends that already wait.
 	QueriesStartAtAgeZero Rule = Fourth
+	// ZoneHealing replaces the replicas of a lost zone, and lets one replica of a group go without a vote.
+	ZoneHealing Rule = Fourth
 	// TimeFloors makes a new leader collect the times of its predecessor's strong reads.
 	TimeFloors Rule = Fourth
 )

@@ -18,3 +18,11 @@ func CountVotes(t *wire.Topology) map[group.NodeID]int {
 	}
 	return voteCounts
 }
+
+// ListTargetVoters returns the target without its non-voter, in the same memory.
+func ListTargetVoters(placement *wire.GroupPlacement) []uint32 {
+	if placement.GetNonVoter() != 0 {
+		return placement.Target[:len(placement.Target)-1]
+	}
+	return placement.GetTarget()
+}

@@ -604,8 +604,11 @@ type LoadReport struct {
 	BusyShare      float32                `protobuf:"fixed32,2,opt,name=busy_share,json=busyShare,proto3" json:"busy_share,omitempty"`
 	ProcessShare   float32                `protobuf:"fixed32,3,opt,name=process_share,json=processShare,proto3" json:"process_share,omitempty"`
 	Replicas       []*ReplicaLoad         `protobuf:"bytes,4,rep,name=replicas,proto3" json:"replicas,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// From protocol 4. data_bytes is 0 if neither is known.
+	FreeBytes     uint64 `protobuf:"varint,20,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
+	DataBytes     uint64 `protobuf:"varint,21,opt,name=data_bytes,json=dataBytes,proto3" json:"data_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LoadReport) Reset() {
@@ -664,6 +667,20 @@ func (x *LoadReport) GetReplicas() []*ReplicaLoad {
 		return x.Replicas
 	}
 	return nil
+}
+
+func (x *LoadReport) GetFreeBytes() uint64 {
+	if x != nil {
+		return x.FreeBytes
+	}
+	return 0
+}
+
+func (x *LoadReport) GetDataBytes() uint64 {
+	if x != nil {
+		return x.DataBytes
+	}
+	return 0
 }
 
 type ReplicaLoad struct {
@@ -735,8 +752,10 @@ type GroupReport struct {
 	// A catalog whose target the leader follows, with none of its cancelled_nodes in the configuration
 	// and no change pending. It is zero if there is none, and unset in a report of an earlier release.
 	SettledCatalog *CatalogPosition `protobuf:"bytes,120,opt,name=settled_catalog,json=settledCatalog,proto3" json:"settled_catalog,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// As in PartitionStatus.
+	CurrentNonVoter uint32 `protobuf:"varint,20,opt,name=current_non_voter,json=currentNonVoter,proto3" json:"current_non_voter,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *GroupReport) Reset() {
@@ -802,6 +821,13 @@ func (x *GroupReport) GetSettledCatalog() *CatalogPosition {
 		return x.SettledCatalog
 	}
 	return nil
+}
+
+func (x *GroupReport) GetCurrentNonVoter() uint32 {
+	if x != nil {
+		return x.CurrentNonVoter
+	}
+	return 0
 }
 
 type ClockReply struct {
@@ -1151,24 +1177,29 @@ const file_internal_protocol_node_nodepb_node_proto_rawDesc = "" +
 	"NodeReport\x124\n" +
 	"\x06groups\x18\x01 \x03(\v2\x1c.quorate.node.v1.GroupReportR\x06groups\x12/\n" +
 	"\x04load\x18d \x01(\v2\x1b.quorate.node.v1.LoadReportR\x04load\x12&\n" +
-	"\x0eblocks_removal\x18\x82\x01 \x01(\bR\rblocksRemoval\"\xb3\x01\n" +
+	"\x0eblocks_removal\x18\x82\x01 \x01(\bR\rblocksRemoval\"\xf1\x01\n" +
 	"\n" +
 	"LoadReport\x12'\n" +
 	"\x0fprocessor_count\x18\x01 \x01(\rR\x0eprocessorCount\x12\x1d\n" +
 	"\n" +
 	"busy_share\x18\x02 \x01(\x02R\tbusyShare\x12#\n" +
 	"\rprocess_share\x18\x03 \x01(\x02R\fprocessShare\x128\n" +
-	"\breplicas\x18\x04 \x03(\v2\x1c.quorate.node.v1.ReplicaLoadR\breplicas\"Y\n" +
+	"\breplicas\x18\x04 \x03(\v2\x1c.quorate.node.v1.ReplicaLoadR\breplicas\x12\x1d\n" +
+	"\n" +
+	"free_bytes\x18\x14 \x01(\x04R\tfreeBytes\x12\x1d\n" +
+	"\n" +
+	"data_bytes\x18\x15 \x01(\x04R\tdataBytes\"Y\n" +
 	"\vReplicaLoad\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x18\n" +
 	"\aleading\x18\x02 \x01(\bR\aleading\x12\x12\n" +
-	"\x04work\x18\x03 \x01(\x02R\x04work\"\xbf\x01\n" +
+	"\x04work\x18\x03 \x01(\x02R\x04work\"\xeb\x01\n" +
 	"\vGroupReport\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06voters\x18\x03 \x03(\rR\x06voters\x12#\n" +
 	"\rcurrent_nodes\x18\x04 \x03(\rR\fcurrentNodes\x12I\n" +
-	"\x0fsettled_catalog\x18x \x01(\v2 .quorate.node.v1.CatalogPositionR\x0esettledCatalog\"\x9d\x03\n" +
+	"\x0fsettled_catalog\x18x \x01(\v2 .quorate.node.v1.CatalogPositionR\x0esettledCatalog\x12*\n" +
+	"\x11current_non_voter\x18\x14 \x01(\rR\x0fcurrentNonVoter\"\x9d\x03\n" +
 	"\n" +
 	"ClockReply\x12\x1d\n" +
 	"\n" +
