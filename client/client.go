@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"strings"
 	"sync"
@@ -47,6 +48,8 @@ type Config struct {
 	// DisableDirectRouting sends requests only to URLs, which forward them. It
 	// adds a hop; set it if the nodes' own addresses are unreachable.
 	DisableDirectRouting bool
+	// DialAddresses overrides the host:port that the client dials for the host:port in a node's URL, as for a tunnel.
+	DialAddresses map[string]string
 	// ObserveAttempt, if set, is called concurrently as each attempt of a
 	// command or query ends. It must not block.
 	ObserveAttempt func(Attempt)
@@ -116,6 +119,7 @@ func New(config Config) (*Client, error) {
 		nodes:      map[string]*node{},
 		notices:    map[int]*wire.LeaderNotice{},
 	}
+	transport.DialContext = c.dialAddress
 	for index, nodeURL := range config.URLs {
 		if err := validateNodeURL(nodeURL); err != nil {
 			return nil, fmt.Errorf("client.Config: URLs[%d] %w", index, err)
@@ -170,3 +174,7 @@ func (c *Client) getNode(nodeURL string) *node {
 }
 
 func (c *Client) authorize(header http.Header) { header.Set("Authorization", "Bearer "+c.config.Token) }
+
+func (c *Client) dialAddress(ctx context.Context, network, address string) (net.Conn, error) {
+	return (&net.Dialer{}).DialContext(ctx, network, cmp.Or(c.config.DialAddresses[address], address))
+}

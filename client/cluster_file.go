@@ -3,6 +3,7 @@ package client
 import (
 	"errors"
 	"fmt"
+	"net/url"
 	"path/filepath"
 
 	"github.com/nivara-health/quorate/internal/library/jsonfile"
@@ -35,6 +36,8 @@ type ClusterNode struct {
 	DataDirectory string `json:"data_dir"`
 	// Command starts the node again.
 	Command []string `json:"command,omitempty"`
+	// DialAddress, if set, is the node's value in Config.DialAddresses.
+	DialAddress string `json:"dial_address,omitempty"`
 }
 
 // LoadClusterFile reads a cluster.json.
@@ -69,6 +72,12 @@ func (f *ClusterFile) GetConfig() Config {
 	config := Config{Token: f.Token, TrustRootFile: f.TrustRoot, CertificateAuthorityFile: f.CertificateAuthority}
 	for _, node := range f.Nodes {
 		config.URLs = append(config.URLs, node.URL)
+		if parsed, err := url.Parse(node.URL); err == nil && node.DialAddress != "" {
+			if config.DialAddresses == nil {
+				config.DialAddresses = map[string]string{}
+			}
+			config.DialAddresses[parsed.Host] = node.DialAddress
+		}
 	}
 	return config
 }

@@ -178,7 +178,7 @@ func (n *node) newTransport(streamContext context.Context) *http.Transport {
 
 // dial returns a connection that is closed when streamContext ends.
 func (n *node) dial(streamContext context.Context, address string) (net.Conn, error) {
-	connection, err := (&net.Dialer{}).DialContext(streamContext, "tcp", address)
+	connection, err := n.client.dialAddress(streamContext, "tcp", address)
 	if err != nil {
 		return nil, err
 	}

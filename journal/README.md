@@ -104,6 +104,7 @@ the [manual](../README.md#documentation) describes the present. "Reverted" marks
 - [placement](placement.md): Moving replicas, and gossip at 300 nodes
 - [load-placement](load-placement.md): Placement by load
 - [hot-leader](hot-leader.md): Taking work off a hot leader
+- [region-latency](region-latency.md): Latency across three regions
 - [admission](admission.md): One bound for admission
 - [overload](overload.md): Overload and failover
 - [overload-fairness](overload-fairness.md): Who waits in an overload

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -36,18 +37,21 @@ type benchCommand struct {
 	Scenario scenarioFlags `embed:"" group:"Scenario"`
 
 	existingClusterFlags
-	Size      sizeFlags `embed:"" group:"Temporary cluster"`
-	NodeCPUs  string    `name:"node-cpus" placeholder:"LIST" group:"Temporary cluster" help:"Pin the nodes to these CPUs, such as 0-11 or 0,2,4 (Linux)."`
-	DataDir   string    `placeholder:"DIR" group:"Temporary cluster" help:"Keep the cluster's files and logs in this directory."`
-	Profiling bool      `group:"Temporary cluster" help:"Serve /debug/pprof/ on the nodes."`
-	TLS       bool      `group:"Temporary cluster" help:"Use TLS between the nodes and to them."`
+	Size      sizeFlags   `embed:"" group:"Temporary cluster"`
+	Regions   regionFlags `embed:"" group:"Temporary cluster"`
+	NodeCPUs  string      `name:"node-cpus" placeholder:"LIST" group:"Temporary cluster" help:"Pin the nodes to these CPUs, such as 0-11 or 0,2,4 (Linux)."`
+	DataDir   string      `placeholder:"DIR" group:"Temporary cluster" help:"Keep the cluster's files and logs in this directory."`
+	Profiling bool        `group:"Temporary cluster" help:"Serve /debug/pprof/ on the nodes."`
+	TLS       bool        `group:"Temporary cluster" help:"Use TLS between the nodes and to them."`
 
 	Workload workloadFlags `embed:"" group:"Workload"`
 }
 
 type scenarioFlags struct {
-	Scenario         string        `enum:",backup,deployment,failover,overload,interference,interfaces,outage,stranded,state,steady,timeline,dedup" default:"" placeholder:"NAME" help:"Run backup, deployment, failover, overload, interference, interfaces, outage, stranded, state, steady, timeline or dedup. Except for steady, --rate then defaults to 25000."`
+	Scenario         string        `enum:",backup,deployment,failover,overload,interference,interfaces,outage,region,stranded,state,steady,timeline,dedup" default:"" placeholder:"NAME" help:"Run backup, deployment, failover, overload, interference, interfaces, outage, region, stranded, state, steady, timeline or dedup. Except for steady, --rate then defaults to 25000."`
 	Faults           []string      `enum:"kill,pause,cut,restart,slow" default:"kill,pause" help:"failover: faults of the leader's node, one trial each: kill, pause, cut, restart or slow."`
+	Lose             []string      `default:"a" placeholder:"REGION" help:"region: the regions to lose in turn, each for --duration: a, b, c, or none."`
+	RegionFault      string        `enum:"silent,kill,cut,outbound,inbound,slow,lossy" default:"silent" help:"region: how each is lost: silent, kill, cut, outbound, inbound, slow or lossy."`
 	Deployments      int           `default:"3" help:"deployment: new versions to deploy and roll back."`
 	FaultDuration    time.Duration `default:"5s" help:"failover, stranded: how long each fault lasts."`
 	OverloadFactor   int           `default:"3" help:"overload: the offered multiple of --rate, which is the capacity."`
@@ -82,6 +86,9 @@ func (c *benchCommand) configureScenario(options *bench.Options) error {
 		return bench.Deployment{Rate: rate, DeploymentCount: f.Deployments}.Configure(options)
 	case "failover":
 		return bench.Failover{Rate: rate, Faults: f.Faults, FaultDuration: f.FaultDuration}.Configure(options)
+	case "region":
+		lostRegions := slices.DeleteFunc(f.Lose, func(region string) bool { return region == "none" })
+		return bench.RegionLoss{Rate: rate, LostRegions: lostRegions, Fault: f.RegionFault}.Configure(options)
 	case "overload":
 		return bench.Overload{Capacity: rate, Factor: f.OverloadFactor}.Configure(options)
 	case "interference":
@@ -210,9 +217,9 @@ func (c *benchCommand) selectCluster(options *bench.Options) (err error) {
 		options.LocalCluster.UseBulkCalls = c.Payouts == "bulk"
 		options.LocalCluster.ConfigureNode = func(node *config.Node) { node.EnableProfiling, node.UseHugePages = c.Profiling, true }
 		options.LocalCluster.NodeCPUs, err = parseCPUList(c.NodeCPUs)
-		return errors.Join(err, c.Size.fillOptions(&options.LocalCluster))
+		return errors.Join(err, c.Size.fillOptions(&options.LocalCluster), c.Regions.fillRoundTrips(&options.LocalCluster))
 	}
-	if c.Size != (sizeFlags{}) || c.NodeCPUs != "" || c.DataDir != "" || c.Profiling || c.TLS {
+	if c.Size != (sizeFlags{}) || c.NodeCPUs != "" || c.DataDir != "" || c.Profiling || c.TLS || c.Regions.isSet() {
 		return newUsageError("--cluster cannot be combined with the flags of a temporary cluster")
 	}
 	if c.Payouts == "bulk" {

@@ -17,6 +17,7 @@ import (
 type devCommand struct {
 	DataDir string `required:"" placeholder:"DIR" help:"Directory of the cluster. An existing cluster is resumed."`
 	sizeFlags
+	regionFlags
 	BasePort *int   `placeholder:"${base_port}" help:"Port of the first node. The gateway stub uses the port below it."`
 	Module   string `type:"existingdir" placeholder:"DIR" help:"Module to deploy, and to redeploy on save. Its log messages are printed. A cluster without a module gets claims."`
 	TLS      bool   `help:"Give a new cluster certificates and https URLs."`
@@ -37,7 +38,8 @@ func (c *devCommand) Run(ctx context.Context) error {
 		AddModuleGateways: c.Module != "",
 		OnUnexpectedExit:  func(err error) { fmt.Fprintln(os.Stderr, err) },
 	}
-	if err := errors.Join(c.fillOptions(&options), c.fillGateway(&options.Gateway), copyPositive("base-port", c.BasePort, &options.BasePort)); err != nil {
+	if err := errors.Join(c.fillOptions(&options), c.fillRoundTrips(&options),
+		c.fillGateway(&options.Gateway), copyPositive("base-port", c.BasePort, &options.BasePort)); err != nil {
 		return err
 	}
 	fmt.Println("Starting the cluster in", c.DataDir)
@@ -59,6 +61,9 @@ func (c *devCommand) Run(ctx context.Context) error {
 	fmt.Printf("Console: %s%s (sign in with %s)\n", cluster.Nodes[0].URL, console.Path, cluster.GetClusterFilePath())
 	fmt.Printf("All %d partitions serve. Press Ctrl-C to stop. In another terminal, try:\n  quorate status --cluster %s\n",
 		cluster.PartitionCount, cluster.GetClusterFilePath())
+	if cluster.Regions != nil {
+		followRegions(ctx, cluster)
+	}
 	if watcher != nil {
 		go printHandlerLogs(ctx, cluster, start)
 		redeployOnSave(ctx, cluster, watcher)

@@ -20,6 +20,9 @@ type BlobStore struct {
 	// Without AccessKeyID and SecretAccessKey, S3 is accessed with the AWS default credential chain.
 	AccessKeyID     string `json:"access_key_id,omitempty"`
 	SecretAccessKey string `json:"secret_access_key,omitempty"`
+	// LinkFiles name the files of package linkfile that delay each call and its answer. They are empty
+	// by default; only emulated regions set them (journal/region-latency.md).
+	LinkFiles [2]string `json:"link_files,omitzero"`
 }
 
 // IsS3 reports whether URL names a bucket and not a directory.
@@ -28,9 +31,9 @@ func (b *BlobStore) IsS3() bool { return strings.HasPrefix(b.URL, "s3://") }
 // ResolvePaths makes the paths that are relative to directory absolute.
 func (b *BlobStore) ResolvePaths(directory string) error {
 	if strings.Contains(b.URL, "://") {
-		return resolvePathFields(directory, &b.KeyFile)
+		return resolvePathFields(directory, &b.KeyFile, &b.LinkFiles[0], &b.LinkFiles[1])
 	}
-	return resolvePathFields(directory, &b.URL, &b.KeyFile)
+	return resolvePathFields(directory, &b.URL, &b.KeyFile, &b.LinkFiles[0], &b.LinkFiles[1])
 }
 
 // Validate returns an error that names the first invalid field.
@@ -85,9 +88,10 @@ const ReplicatedLocationCount = 3
 
 // ArchiveLocation has the fields of BlobStore that differ between the locations of an archive.
 type ArchiveLocation struct {
-	URL             string `json:"url"`
-	AccessKeyID     string `json:"access_key_id,omitempty"`
-	SecretAccessKey string `json:"secret_access_key,omitempty"`
+	URL             string    `json:"url"`
+	AccessKeyID     string    `json:"access_key_id,omitempty"`
+	SecretAccessKey string    `json:"secret_access_key,omitempty"`
+	LinkFiles       [2]string `json:"link_files,omitzero"`
 }
 
 // MakeArchive returns the Archive at locationURLs, without static credentials.
@@ -107,7 +111,7 @@ func MakeArchive(locationURLs []string, keyFile string) Archive {
 func (a *Archive) ListLocations() []BlobStore {
 	locations := []BlobStore{a.BlobStore}
 	for _, other := range a.OtherLocations {
-		locations = append(locations, BlobStore{other.URL, a.KeyFile, other.AccessKeyID, other.SecretAccessKey})
+		locations = append(locations, BlobStore{other.URL, a.KeyFile, other.AccessKeyID, other.SecretAccessKey, other.LinkFiles})
 	}
 	return locations
 }
@@ -125,9 +129,11 @@ func (a *Archive) ResolvePaths(directory string) error {
 	err := a.BlobStore.ResolvePaths(directory)
 	a.OtherLocations = slices.Clone(a.OtherLocations)
 	for index := range a.OtherLocations {
-		if other := &a.OtherLocations[index]; err == nil && !strings.Contains(other.URL, "://") {
+		other := &a.OtherLocations[index]
+		if err == nil && !strings.Contains(other.URL, "://") {
 			err = resolvePathFields(directory, &other.URL)
 		}
+		err = errors.Join(err, resolvePathFields(directory, &other.LinkFiles[0], &other.LinkFiles[1]))
 	}
 	return err
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/url"
 	"path/filepath"
+	"slices"
 
 	"github.com/nivara-health/quorate/internal/contract/group"
 )
@@ -112,6 +113,9 @@ func (n *Node) ListFaultInjectors() (fieldNames []string) {
 		if field.value != "" {
 			fieldNames = append(fieldNames, field.name)
 		}
+	}
+	if slices.ContainsFunc(n.Archive.ListLocations(), func(location BlobStore) bool { return location.LinkFiles != [2]string{} }) {
+		fieldNames = append(fieldNames, "link_files")
 	}
 	return fieldNames
 }

@@ -42,12 +42,19 @@ func Open(ctx context.Context, configuration Config) (*Store, error) {
 	if err := configuration.Validate(); err != nil {
 		return nil, err
 	}
+	backend, err := openBackend(ctx, configuration)
+	store := NewWithTimeouts(backend, keys)
+	store.limits.linkFiles = configuration.LinkFiles
+	return store, err
+}
+
+func openBackend(ctx context.Context, configuration Config) (Backend, error) {
 	if configuration.IsS3() {
 		bucket, err := openS3(ctx, configuration)
-		return NewWithTimeouts(NewBucketBackend(bucket), keys), err
+		return NewBucketBackend(bucket), err
 	}
 	directory, err := config.MakeAbsolutePath(configuration.URL)
-	return NewWithTimeouts(directoryBackend{path: directory}, keys), err
+	return directoryBackend{path: directory}, err
 }
 
 // NewWithTimeouts returns a Store over backend that bounds its calls as one from Open does.

@@ -1,10 +1,13 @@
 package blobstore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"time"
+
+	"github.com/nivara-health/quorate/internal/library/linkfile"
 )
 
 const (
@@ -22,6 +25,16 @@ var ErrTimeout = errors.New("the storage did not answer")
 type callLimits struct {
 	timeout   time.Duration
 	semaphore chan struct{}
+	// linkFiles is Config.LinkFiles.
+	linkFiles [2]string
+}
+
+// emulateLink delays a call by linkFiles[0] before it starts, and by linkFiles[1] after it has ended.
+func (l *callLimits) emulateLink(ctx context.Context, index int) error {
+	if l.linkFiles[index] == "" {
+		return nil
+	}
+	return linkfile.WaitForDelivery(ctx, l.linkFiles[index])
 }
 
 type timeoutExtensionKey struct{}
@@ -53,8 +66,11 @@ func runCall[T any](ctx context.Context, limits *callLimits, call func(context.C
 	}
 	done := make(chan error, 1)
 	go func() {
-		var err error
-		value, err = call(ctx)
+		err := limits.emulateLink(ctx, 0)
+		if err == nil {
+			value, err = call(ctx)
+			err = cmp.Or(limits.emulateLink(ctx, 1), err)
+		}
 		<-limits.semaphore
 		done <- err
 	}()

@@ -54,6 +54,10 @@ func BuildJoiningNode(directory string, self config.Peer, seeds []config.Peer) (
 	node.ID, node.SigningKey = self.ID, audit.GenerateNodeKey(self.ID)
 	node.ListenAddress, node.DialAddresses = "", nil
 	node.WallOffsetFile, node.DiskFaultFile, node.RowFaultDirectory = "", "", ""
+	node.Archive.LinkFiles, node.Archive.OtherLocations = [2]string{}, slices.Clone(node.Archive.OtherLocations)
+	for index := range node.Archive.OtherLocations {
+		node.Archive.OtherLocations[index].LinkFiles = [2]string{}
+	}
 	node.Cluster.Nodes, node.Cluster.PartitionReplicas, node.Cluster.ControlReplicas = append([]config.Peer{self}, seeds...), nil, nil
 	ConfigureTLS(node, self)
 	if err := node.Validate(); err != nil {

@@ -66,6 +66,8 @@ type Harness struct {
 	preloadedCount int
 	// summary is set by a scenario that measures more than its trials do.
 	summary Summary
+	// regionPeriods get their payout delays from the verification, as trials do.
+	regionPeriods []*regionPeriod
 
 	// observeAttempt, if set, also receives each attempt of Client.
 	observeAttempt atomic.Pointer[func(client.Attempt)]
@@ -153,7 +155,12 @@ func (h *Harness) getVerifyOptions() workload.VerifyOptions {
 // openBackend returns a Backend with a client of its own.
 func (h *Harness) openBackend(ctx context.Context, disableRetries bool) (backend workload.Backend, closeClient func(), err error) {
 	clientConfig := h.ClusterFile.GetConfig()
-	clientConfig.MaxInFlight, clientConfig.DisableRetries = maxInFlight, disableRetries
+	clientConfig.DisableRetries = disableRetries
+	return openBackend(ctx, clientConfig)
+}
+
+func openBackend(ctx context.Context, clientConfig client.Config) (backend workload.Backend, closeClient func(), err error) {
+	clientConfig.MaxInFlight = maxInFlight
 	opened, err := client.New(clientConfig)
 	if err != nil {
 		return nil, nil, err

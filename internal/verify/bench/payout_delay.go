@@ -54,11 +54,17 @@ func (h *Harness) recordFirstCall(claimIndex int, callTime time.Time) {
 	for _, trial := range h.trials {
 		trial.payoutDelays.recordFirstCall(claimIndex, callTime)
 	}
+	for _, period := range h.regionPeriods {
+		period.payoutDelays.recordFirstCall(claimIndex, callTime)
+	}
 }
 
 // fillPayoutDelays follows the verification, which reads the call log.
 func (h *Harness) fillPayoutDelays() {
 	for _, trial := range h.trials {
 		trial.PayoutDelay = trial.payoutDelays.delays.summarizeLatency()
+	}
+	for _, period := range h.regionPeriods {
+		period.PayoutDelay = period.payoutDelays.delays.summarizeLatency()
 	}
 }

@@ -32,6 +32,8 @@ type Cluster struct {
 	Gateway *Process
 	// Client is connected to the cluster until Close.
 	Client *client.Client
+	// Regions is nil unless the cluster was created with Options.RoundTrips.
+	Regions *Regions
 
 	options Options
 	state   savedState
@@ -73,6 +75,11 @@ func (c *Cluster) startAll(ctx context.Context) (err error) {
 	if err := c.prepareFiles(); err != nil {
 		return err
 	}
+	if c.Regions != nil {
+		if err := c.Regions.startClientProxies(c.Nodes); err != nil {
+			return err
+		}
+	}
 	c.Gateway = c.newProcess("gateway", "gateway-stub",
 		"--listen", formatAddress(c.state.BasePort-1), "--data-dir", c.getPath(gatewayDirectoryName))
 	if c.Client, err = client.New(c.GetClusterFile().GetConfig()); err != nil {
@@ -86,7 +93,7 @@ func (c *Cluster) startAll(ctx context.Context) (err error) {
 	if err := c.ensureModule(ctx, isNew); err != nil {
 		return err
 	}
-	if isNew && c.options.ArchiveLocationCount > 1 {
+	if isNew && (c.options.ArchiveLocationCount > 1 || c.Regions != nil) {
 		if err := c.WaitUntilArchiveIsCurrent(ctx); err != nil {
 			return err
 		}
@@ -212,8 +219,16 @@ func (c *Cluster) GetClusterFile() *client.ClusterFile {
 	return file
 }
 
-// WriteClusterFile atomically replaces cluster.json.
+// WriteClusterFile atomically replaces cluster.json, and the file of each region.
 func (c *Cluster) WriteClusterFile() error {
+	for _, region := range RegionNames {
+		if c.Regions == nil {
+			break
+		}
+		if err := config.WriteJSONFile(c.GetRegionClusterFilePath(region), c.GetRegionClusterFile(region)); err != nil {
+			return err
+		}
+	}
 	return config.WriteJSONFile(c.GetClusterFilePath(), c.GetClusterFile())
 }
 
@@ -262,6 +277,12 @@ func (c *Cluster) Close() error {
 		c.ports.Release()
 	}
 	var failures []error
+	if c.Regions != nil {
+		failures, c.Regions = append(failures, c.Regions.close()), nil
+		for _, region := range RegionNames {
+			failures = append(failures, os.RemoveAll(c.GetRegionClusterFilePath(region)))
+		}
+	}
 	if c.isTemporary {
 		failures = append(failures, os.RemoveAll(c.Directory))
 	}

@@ -32,9 +32,10 @@ const (
 
 // savedState is what a later start needs and the nodes' config files do not hold.
 type savedState struct {
-	FormatVersion int    `json:"format_version"`
-	Token         string `json:"token"`
-	BasePort      int    `json:"base_port"`
+	FormatVersion int        `json:"format_version"`
+	Token         string     `json:"token"`
+	BasePort      int        `json:"base_port"`
+	RoundTrips    RoundTrips `json:"round_trips,omitzero"`
 }
 
 func (s *savedState) validate() error {
@@ -99,7 +100,7 @@ func (c *Cluster) prepareFiles() error {
 func (c *Cluster) createFiles() (err error) {
 	options := c.options
 	options.applyDefaults()
-	if err := options.validatePorts(); err != nil {
+	if err := cmp.Or(options.validatePorts(), options.validateRegions()); err != nil {
 		return err
 	}
 	if options.BasePort == 0 {
@@ -111,7 +112,10 @@ func (c *Cluster) createFiles() (err error) {
 	if err := portrange.CheckPortsFree(options.BasePort-1, options.NodeCount+1); err != nil {
 		return fmt.Errorf("%w; choose another --base-port", err)
 	}
-	c.state = savedState{FormatVersion: stateFormatVersion, BasePort: options.BasePort}
+	c.state = savedState{FormatVersion: stateFormatVersion, BasePort: options.BasePort, RoundTrips: options.RoundTrips}
+	if err := c.startRegions(); err != nil {
+		return err
+	}
 	var nodeURLs, nodeZones []string
 	scheme := "http://"
 	if options.UseTLS {
@@ -121,6 +125,8 @@ func (c *Cluster) createFiles() (err error) {
 		nodeURLs = append(nodeURLs, scheme+formatAddress(options.BasePort+index))
 		if options.ZoneCount > 0 {
 			nodeZones = append(nodeZones, fmt.Sprintf("z%d", 1+index%options.ZoneCount))
+		} else if c.Regions != nil {
+			nodeZones = append(nodeZones, RegionNames[index%len(RegionNames)])
 		}
 	}
 	gateways, err := c.addModuleGateways([]config.Gateway{c.makeStubGateway()})
@@ -131,6 +137,7 @@ func (c *Cluster) createFiles() (err error) {
 	if err != nil {
 		return err
 	}
+	var regionErr error
 	created, err := provision.CreateCluster(provision.ClusterOptions{
 		Archive:        archive,
 		Directory:      c.Directory,
@@ -146,9 +153,12 @@ func (c *Cluster) createFiles() (err error) {
 			if options.ConfigureNode != nil {
 				options.ConfigureNode(node)
 			}
+			if c.Regions != nil {
+				regionErr = errors.Join(regionErr, c.Regions.configureNode(node))
+			}
 		},
 	})
-	if err != nil {
+	if err := errors.Join(err, regionErr); err != nil {
 		return err
 	}
 	c.state.Token = created.Token
@@ -156,6 +166,13 @@ func (c *Cluster) createFiles() (err error) {
 		return err
 	}
 	_, err = c.loadNodeConfigs()
+	return err
+}
+
+func (c *Cluster) startRegions() (err error) {
+	if c.state.RoundTrips != (RoundTrips{}) {
+		c.Regions, err = newRegions(c.state.RoundTrips, c.Directory)
+	}
 	return err
 }
 
@@ -168,6 +185,13 @@ func (c *Cluster) resumeFiles() error {
 		return err
 	}
 	if err := checkConflict("archive-locations", c.options.ArchiveLocationCount, len(nodeConfigs[0].Archive.ListURLs())); err != nil {
+		return err
+	}
+	if c.options.RoundTrips != (RoundTrips{}) && c.state.RoundTrips == (RoundTrips{}) {
+		return fmt.Errorf("%s holds a cluster without regions; omit --regions or use another directory", c.Directory)
+	}
+	c.state.RoundTrips = cmp.Or(c.options.RoundTrips, c.state.RoundTrips)
+	if err := c.startRegions(); err != nil {
 		return err
 	}
 	if err := portrange.CheckPortsFree(c.state.BasePort-1, len(c.Nodes)+1); err != nil {
@@ -198,7 +222,11 @@ func (c *Cluster) updateNodeConfig(configPath string, nodeConfig *config.Node) e
 	updated := mergeGateway(c.options.Gateway, *gateway)
 	replaceAfter := cmp.Or(config.Duration(c.options.ReplaceAfter), nodeConfig.Cluster.ReplaceAfter)
 	gateways, err := c.addModuleGateways(append([]config.Gateway{updated}, nodeConfig.Cluster.Gateways[1:]...))
-	if err != nil || slices.Equal(gateways, nodeConfig.Cluster.Gateways) && replaceAfter == nodeConfig.Cluster.ReplaceAfter {
+	if err == nil && c.Regions != nil {
+		nodeConfig.DialAddresses = nil // The proxies of the last start have ended.
+		err = c.Regions.configureNode(nodeConfig)
+	}
+	if err != nil || c.Regions == nil && slices.Equal(gateways, nodeConfig.Cluster.Gateways) && replaceAfter == nodeConfig.Cluster.ReplaceAfter {
 		return err
 	}
 	nodeConfig.Cluster.Gateways, nodeConfig.Cluster.ReplaceAfter = gateways, replaceAfter
@@ -227,7 +255,7 @@ func (c *Cluster) loadNodeConfigs() ([]*config.Node, error) {
 			return nil, err
 		}
 		peer, _ := nodeConfig.Cluster.GetPeer(nodeConfig.ID)
-		node := &Node{URL: peer.URL, ConfigPath: configPath, DataDirectory: nodeConfig.DataDirectory}
+		node := &Node{URL: peer.URL, Zone: peer.Zone, ConfigPath: configPath, DataDirectory: nodeConfig.DataDirectory}
 		node.RestartMarkerPath = daemon.GetRestartMarkerPath(nodeConfig)
 		node.Process = c.newProcess(nodeConfig.ID.String(), "node", "--config", configPath)
 		if len(nodeConfig.ListFaultInjectors()) > 0 {

@@ -3,6 +3,7 @@ package localcluster
 import (
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"sync"
 	"time"
@@ -48,7 +49,7 @@ func (n *Network) ConfigureNode(node *config.Node) {
 		if peer.ID == node.ID {
 			continue
 		}
-		created, err := startLink(peer.GetAddress())
+		created, err := startLink(peer.GetAddress(), nil)
 		if err != nil {
 			n.err = errors.Join(n.err, fmt.Errorf("start the proxy from %s to %s: %w", node.ID, peer.ID, err))
 			continue
@@ -84,7 +85,7 @@ type Proxy struct{ link *link }
 
 // StartProxy listens on a free loopback port.
 func StartProxy(targetAddress string) (Proxy, error) {
-	started, err := startLink(targetAddress)
+	started, err := startLink(targetAddress, nil)
 	return Proxy{started}, err
 }
 
@@ -103,8 +104,10 @@ func (p Proxy) Close() {
 
 // link is a TCP proxy to one address.
 type link struct {
-	listener   net.Listener
-	target     string
+	listener net.Listener
+	target   string
+	// route is nil unless the link connects two regions.
+	route      *regionRoute
 	goroutines sync.WaitGroup
 
 	// stateChanged.L guards the fields below.
@@ -113,12 +116,12 @@ type link struct {
 	connections  map[net.Conn]struct{}
 }
 
-func startLink(target string) (*link, error) {
+func startLink(target string, route *regionRoute) (*link, error) {
 	listener, err := net.Listen("tcp", formatAddress(0))
 	if err != nil {
 		return nil, err
 	}
-	l := &link{listener: listener, target: target, stateChanged: sync.NewCond(&sync.Mutex{}), connections: map[net.Conn]struct{}{}}
+	l := &link{listener: listener, target: target, route: route, stateChanged: sync.NewCond(&sync.Mutex{}), connections: map[net.Conn]struct{}{}}
 	l.goroutines.Go(func() {
 		for {
 			source, err := listener.Accept()
@@ -174,17 +177,27 @@ func (l *link) serveConnection(source net.Conn) {
 	if l.waitWhileStalled() == LinkReset {
 		return
 	}
+	if l.route != nil {
+		l.route.waitForHandshake()
+	}
 	destination, err := net.Dial("tcp", l.target)
 	if err != nil {
 		return
 	}
 	defer l.trackConnection(destination)()
-	l.goroutines.Go(func() { l.copyBytes(source, destination) })
-	l.copyBytes(destination, source)
+	var forward, backward io.WriteCloser = destination, source
+	if route := l.route; route != nil {
+		var deliveries sync.WaitGroup
+		defer deliveries.Wait()
+		forward = startDelayedWriter(destination, route.forward, route.isBetweenNodes, &deliveries)
+		backward = startDelayedWriter(source, route.backward, route.isBetweenNodes, &deliveries)
+	}
+	l.goroutines.Go(func() { l.copyBytes(backward, destination) })
+	l.copyBytes(forward, source)
 }
 
 // copyBytes also delays the end of the stream while the link is stalled.
-func (l *link) copyBytes(destination, source net.Conn) {
+func (l *link) copyBytes(destination io.WriteCloser, source net.Conn) {
 	defer destination.Close()
 	buffer := make([]byte, proxyBufferBytes)
 	for {

@@ -9,6 +9,7 @@ import (
 type Node struct {
 	*Process
 	URL           string
+	Zone          string
 	ConfigPath    string
 	DataDirectory string
 	// RestartMarkerPath is the file in memory that lets the next process keep the node's votes.

@@ -53,6 +53,8 @@ type Options struct {
 	// ZoneCount gives the nodes of a new cluster the zones z1, z2 and so on, in turn.
 	ZoneCount    int
 	ReplaceAfter time.Duration
+	// RoundTrips, unless zero, put a new cluster into three emulated regions, each with an archive location.
+	RoundTrips RoundTrips
 
 	// Gateway is how nodes call the stub. Its URLs are ignored.
 	Gateway config.Gateway
@@ -74,6 +76,9 @@ type Options struct {
 }
 
 func (o *Options) applyDefaults() {
+	if o.RoundTrips != (RoundTrips{}) {
+		o.NodeCount, o.ArchiveLocationCount = cmp.Or(o.NodeCount, DefaultRegionNodeCount), cmp.Or(o.ArchiveLocationCount, len(RegionNames))
+	}
 	o.NodeCount = cmp.Or(o.NodeCount, DefaultNodeCount)
 	o.PartitionCount = cmp.Or(o.PartitionCount, DefaultPartitionCount)
 	o.ReplicaCount = cmp.Or(o.ReplicaCount, min(o.NodeCount, DefaultReplicaCount))
@@ -87,6 +92,14 @@ func (o *Options) validatePorts() error {
 	}
 	if maximum := maxPort - o.NodeCount + 1; o.BasePort != 0 && (o.BasePort < 2 || o.BasePort > maximum) {
 		return fmt.Errorf("base port is %d, expected 2 to %d for %d nodes", o.BasePort, maximum, o.NodeCount)
+	}
+	return nil
+}
+
+func (o *Options) validateRegions() error {
+	if o.RoundTrips != (RoundTrips{}) && (o.NodeCount < len(RegionNames) || o.ZoneCount != 0 || o.ArchiveLocationCount != len(RegionNames)) {
+		return fmt.Errorf("regions have %d nodes, %d other zones and %d archive locations, expected at least 3, none and 3",
+			o.NodeCount, o.ZoneCount, o.ArchiveLocationCount)
 	}
 	return nil
 }
