@@ -1944,6 +1944,8 @@ type PartitionStatus struct {
 	// is not stable has waited. The second lists the partitions whose archived ledger lacks that entry or one of its causes.
 	FrontierLagNanos  int64    `protobuf:"varint,140,opt,name=frontier_lag_nanos,json=frontierLagNanos,proto3" json:"frontier_lag_nanos,omitempty"`
 	AwaitedPartitions []uint32 `protobuf:"varint,141,rep,packed,name=awaited_partitions,json=awaitedPartitions,proto3" json:"awaited_partitions,omitempty"`
+	// The modules that have an expiry floor.
+	Expiries []*ExpiryStatus `protobuf:"bytes,150,rep,name=expiries,proto3" json:"expiries,omitempty"`
 	// GroupPlacement.non_voter if the leader sees it running and current, or else 0.
 	CurrentNonVoter uint32 `protobuf:"varint,160,opt,name=current_non_voter,json=currentNonVoter,proto3" json:"current_non_voter,omitempty"`
 	unknownFields   protoimpl.UnknownFields
@@ -2158,6 +2160,13 @@ func (x *PartitionStatus) GetFrontierLagNanos() int64 {
 func (x *PartitionStatus) GetAwaitedPartitions() []uint32 {
 	if x != nil {
 		return x.AwaitedPartitions
+	}
+	return nil
+}
+
+func (x *PartitionStatus) GetExpiries() []*ExpiryStatus {
+	if x != nil {
+		return x.Expiries
 	}
 	return nil
 }
@@ -2957,7 +2966,7 @@ var File_internal_contract_wire_api_proto protoreflect.FileDescriptor
 const file_internal_contract_wire_api_proto_rawDesc = "" +
 	"\n" +
 	" internal/contract/wire/api.proto\x12\n" +
-	"quorate.v1\x1a+internal/contract/wire/administration.proto\x1a#internal/contract/wire/effect.proto\x1a!internal/contract/wire/feed.proto\x1a'internal/contract/wire/inspection.proto\x1a#internal/contract/wire/module.proto\x1a!internal/contract/wire/send.proto\x1a%internal/contract/wire/topology.proto\"\xf9\n" +
+	"quorate.v1\x1a+internal/contract/wire/administration.proto\x1a#internal/contract/wire/effect.proto\x1a#internal/contract/wire/expiry.proto\x1a!internal/contract/wire/feed.proto\x1a'internal/contract/wire/inspection.proto\x1a#internal/contract/wire/module.proto\x1a!internal/contract/wire/send.proto\x1a%internal/contract/wire/topology.proto\"\xf9\n" +
 	"\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x14\n" +
@@ -3104,7 +3113,7 @@ const file_internal_contract_wire_api_proto_rawDesc = "" +
 	"\x04Root\x12\x1b\n" +
 	"\ttree_size\x18\x01 \x01(\x04R\btreeSize\x12\x1d\n" +
 	"\n" +
-	"audit_root\x18\x02 \x01(\fR\tauditRoot\"\x95\n" +
+	"audit_root\x18\x02 \x01(\fR\tauditRoot\"\xcc\n" +
 	"\n" +
 	"\x0fPartitionStatus\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x14\n" +
@@ -3136,7 +3145,8 @@ const file_internal_contract_wire_api_proto_rawDesc = "" +
 	"\x16reports_archived_index\x18\x82\x01 \x01(\bR\x14reportsArchivedIndex\x12&\n" +
 	"\x0earchived_epoch\x18\x83\x01 \x01(\x04R\rarchivedEpoch\x12-\n" +
 	"\x12frontier_lag_nanos\x18\x8c\x01 \x01(\x03R\x10frontierLagNanos\x12.\n" +
-	"\x12awaited_partitions\x18\x8d\x01 \x03(\rR\x11awaitedPartitions\x12+\n" +
+	"\x12awaited_partitions\x18\x8d\x01 \x03(\rR\x11awaitedPartitions\x125\n" +
+	"\bexpiries\x18\x96\x01 \x03(\v2\x18.quorate.v1.ExpiryStatusR\bexpiries\x12+\n" +
 	"\x11current_non_voter\x18\xa0\x01 \x01(\rR\x0fcurrentNonVoter\x1aC\n" +
 	"\x15ActiveCodeHashesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
@@ -3293,9 +3303,10 @@ var file_internal_contract_wire_api_proto_goTypes = []any{
 	(*FeedResponse)(nil),           // 46: quorate.v1.FeedResponse
 	(*OutboxState)(nil),            // 47: quorate.v1.OutboxState
 	(*PartitionActivity)(nil),      // 48: quorate.v1.PartitionActivity
-	(*Subqueue)(nil),               // 49: quorate.v1.Subqueue
-	(*ModuleThrottle)(nil),         // 50: quorate.v1.ModuleThrottle
-	(*Catalog)(nil),                // 51: quorate.v1.Catalog
+	(*ExpiryStatus)(nil),           // 49: quorate.v1.ExpiryStatus
+	(*Subqueue)(nil),               // 50: quorate.v1.Subqueue
+	(*ModuleThrottle)(nil),         // 51: quorate.v1.ModuleThrottle
+	(*Catalog)(nil),                // 52: quorate.v1.Catalog
 }
 var file_internal_contract_wire_api_proto_depIdxs = []int32{
 	2,  // 0: quorate.v1.Request.command:type_name -> quorate.v1.Command
@@ -3337,26 +3348,27 @@ var file_internal_contract_wire_api_proto_depIdxs = []int32{
 	19, // 36: quorate.v1.PartitionStatus.sends:type_name -> quorate.v1.SendQueueState
 	26, // 37: quorate.v1.PartitionStatus.activations:type_name -> quorate.v1.ActivationList
 	25, // 38: quorate.v1.PartitionStatus.gateway_errors:type_name -> quorate.v1.GatewayError
-	49, // 39: quorate.v1.SendQueueState.subqueues:type_name -> quorate.v1.Subqueue
-	50, // 40: quorate.v1.SendQueueState.throttles:type_name -> quorate.v1.ModuleThrottle
-	1,  // 41: quorate.v1.RequestBatch.requests:type_name -> quorate.v1.Request
-	11, // 42: quorate.v1.ResponseBatch.responses:type_name -> quorate.v1.Response
-	22, // 43: quorate.v1.ResponseBatch.leader_notices:type_name -> quorate.v1.LeaderNotice
-	51, // 44: quorate.v1.ClusterDescription.catalog:type_name -> quorate.v1.Catalog
-	31, // 45: quorate.v1.ClusterDescription.placement_groups:type_name -> quorate.v1.ClusterDescription.PlacementGroupsEntry
-	28, // 46: quorate.v1.ClusterDescription.nodes:type_name -> quorate.v1.NodeDescription
-	29, // 47: quorate.v1.ClusterDescription.partitions:type_name -> quorate.v1.GroupDescription
-	29, // 48: quorate.v1.ClusterDescription.control:type_name -> quorate.v1.GroupDescription
-	27, // 49: quorate.v1.ActivationList.activations:type_name -> quorate.v1.PendingActivation
-	23, // 50: quorate.v1.QuorateService.Describe:input_type -> quorate.v1.DescribeRequest
-	20, // 51: quorate.v1.QuorateService.Stream:input_type -> quorate.v1.RequestBatch
-	24, // 52: quorate.v1.QuorateService.Describe:output_type -> quorate.v1.ClusterDescription
-	21, // 53: quorate.v1.QuorateService.Stream:output_type -> quorate.v1.ResponseBatch
-	52, // [52:54] is the sub-list for method output_type
-	50, // [50:52] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	49, // 39: quorate.v1.PartitionStatus.expiries:type_name -> quorate.v1.ExpiryStatus
+	50, // 40: quorate.v1.SendQueueState.subqueues:type_name -> quorate.v1.Subqueue
+	51, // 41: quorate.v1.SendQueueState.throttles:type_name -> quorate.v1.ModuleThrottle
+	1,  // 42: quorate.v1.RequestBatch.requests:type_name -> quorate.v1.Request
+	11, // 43: quorate.v1.ResponseBatch.responses:type_name -> quorate.v1.Response
+	22, // 44: quorate.v1.ResponseBatch.leader_notices:type_name -> quorate.v1.LeaderNotice
+	52, // 45: quorate.v1.ClusterDescription.catalog:type_name -> quorate.v1.Catalog
+	31, // 46: quorate.v1.ClusterDescription.placement_groups:type_name -> quorate.v1.ClusterDescription.PlacementGroupsEntry
+	28, // 47: quorate.v1.ClusterDescription.nodes:type_name -> quorate.v1.NodeDescription
+	29, // 48: quorate.v1.ClusterDescription.partitions:type_name -> quorate.v1.GroupDescription
+	29, // 49: quorate.v1.ClusterDescription.control:type_name -> quorate.v1.GroupDescription
+	27, // 50: quorate.v1.ActivationList.activations:type_name -> quorate.v1.PendingActivation
+	23, // 51: quorate.v1.QuorateService.Describe:input_type -> quorate.v1.DescribeRequest
+	20, // 52: quorate.v1.QuorateService.Stream:input_type -> quorate.v1.RequestBatch
+	24, // 53: quorate.v1.QuorateService.Describe:output_type -> quorate.v1.ClusterDescription
+	21, // 54: quorate.v1.QuorateService.Stream:output_type -> quorate.v1.ResponseBatch
+	53, // [53:55] is the sub-list for method output_type
+	51, // [51:53] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_internal_contract_wire_api_proto_init() }
@@ -3366,6 +3378,7 @@ func file_internal_contract_wire_api_proto_init() {
 	}
 	file_internal_contract_wire_administration_proto_init()
 	file_internal_contract_wire_effect_proto_init()
+	file_internal_contract_wire_expiry_proto_init()
 	file_internal_contract_wire_feed_proto_init()
 	file_internal_contract_wire_inspection_proto_init()
 	file_internal_contract_wire_module_proto_init()

@@ -247,24 +247,27 @@ const (
 	// From protocol version 2.
 	EffectAction_EFFECT_ACTION_ENABLE_FEED  EffectAction = 90
 	EffectAction_EFFECT_ACTION_DISABLE_FEED EffectAction = 91
+	// Applies EffectOperation.expiry. From protocol 4.
+	EffectAction_EFFECT_ACTION_SET_EXPIRY EffectAction = 100
 )
 
 // Enum value maps for EffectAction.
 var (
 	EffectAction_name = map[int32]string{
-		0:  "EFFECT_ACTION_UNSPECIFIED",
-		1:  "EFFECT_ACTION_PAUSE",
-		2:  "EFFECT_ACTION_RESUME",
-		3:  "EFFECT_ACTION_END_RECONCILIATION",
-		4:  "EFFECT_ACTION_RESOLVE_APPLIED",
-		5:  "EFFECT_ACTION_RESOLVE_DECLINED",
-		6:  "EFFECT_ACTION_RETRY_CALLBACK",
-		12: "EFFECT_ACTION_RESEND",
-		20: "EFFECT_ACTION_RECORD",
-		21: "EFFECT_ACTION_DISCARD_SENDS",
-		40: "EFFECT_ACTION_MATCH",
-		90: "EFFECT_ACTION_ENABLE_FEED",
-		91: "EFFECT_ACTION_DISABLE_FEED",
+		0:   "EFFECT_ACTION_UNSPECIFIED",
+		1:   "EFFECT_ACTION_PAUSE",
+		2:   "EFFECT_ACTION_RESUME",
+		3:   "EFFECT_ACTION_END_RECONCILIATION",
+		4:   "EFFECT_ACTION_RESOLVE_APPLIED",
+		5:   "EFFECT_ACTION_RESOLVE_DECLINED",
+		6:   "EFFECT_ACTION_RETRY_CALLBACK",
+		12:  "EFFECT_ACTION_RESEND",
+		20:  "EFFECT_ACTION_RECORD",
+		21:  "EFFECT_ACTION_DISCARD_SENDS",
+		40:  "EFFECT_ACTION_MATCH",
+		90:  "EFFECT_ACTION_ENABLE_FEED",
+		91:  "EFFECT_ACTION_DISABLE_FEED",
+		100: "EFFECT_ACTION_SET_EXPIRY",
 	}
 	EffectAction_value = map[string]int32{
 		"EFFECT_ACTION_UNSPECIFIED":        0,
@@ -280,6 +283,7 @@ var (
 		"EFFECT_ACTION_MATCH":              40,
 		"EFFECT_ACTION_ENABLE_FEED":        90,
 		"EFFECT_ACTION_DISABLE_FEED":       91,
+		"EFFECT_ACTION_SET_EXPIRY":         100,
 	}
 )
 
@@ -1090,7 +1094,8 @@ type EffectOperation struct {
 	Revision string        `protobuf:"bytes,7,opt,name=revision,proto3" json:"revision,omitempty"`
 	Matching *MatchingStep `protobuf:"bytes,30,opt,name=matching,proto3" json:"matching,omitempty"`
 	// From protocol 4, the leader sets the JSON payload of an intent that is resolved as applied. Only a manual hold reads it, in the archive.
-	AppliedBody   []byte `protobuf:"bytes,31,opt,name=applied_body,json=appliedBody,proto3" json:"applied_body,omitempty"`
+	AppliedBody   []byte         `protobuf:"bytes,31,opt,name=applied_body,json=appliedBody,proto3" json:"applied_body,omitempty"`
+	Expiry        *ExpirySetting `protobuf:"bytes,40,opt,name=expiry,proto3" json:"expiry,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1184,6 +1189,13 @@ func (x *EffectOperation) GetMatching() *MatchingStep {
 func (x *EffectOperation) GetAppliedBody() []byte {
 	if x != nil {
 		return x.AppliedBody
+	}
+	return nil
+}
+
+func (x *EffectOperation) GetExpiry() *ExpirySetting {
+	if x != nil {
+		return x.Expiry
 	}
 	return nil
 }
@@ -1324,7 +1336,7 @@ var File_internal_contract_wire_effect_proto protoreflect.FileDescriptor
 const file_internal_contract_wire_effect_proto_rawDesc = "" +
 	"\n" +
 	"#internal/contract/wire/effect.proto\x12\n" +
-	"quorate.v1\x1a%internal/contract/wire/matching.proto\"\xd6\x06\n" +
+	"quorate.v1\x1a#internal/contract/wire/expiry.proto\x1a%internal/contract/wire/matching.proto\"\xd6\x06\n" +
 	"\x06Intent\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x10\n" +
@@ -1397,7 +1409,7 @@ const file_internal_contract_wire_effect_proto_rawDesc = "" +
 	"\tkey_scope\x18\x02 \x01(\x06R\bkeyScope\x12)\n" +
 	"\x10foreign_sequence\x18\x03 \x01(\x04R\x0fforeignSequence\x12.\n" +
 	"\x13key_retention_nanos\x18\x04 \x01(\x03R\x11keyRetentionNanos\x122\n" +
-	"\x15request_timeout_nanos\x18\x05 \x01(\x03R\x13requestTimeoutNanos\"\xb7\x02\n" +
+	"\x15request_timeout_nanos\x18\x05 \x01(\x03R\x13requestTimeoutNanos\"\xea\x02\n" +
 	"\x0fEffectOperation\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\fR\voperationId\x120\n" +
 	"\x06action\x18\x02 \x01(\x0e2\x18.quorate.v1.EffectActionR\x06action\x12\x18\n" +
@@ -1407,7 +1419,8 @@ const file_internal_contract_wire_effect_proto_rawDesc = "" +
 	"\x04note\x18\x06 \x01(\tR\x04note\x12\x1a\n" +
 	"\brevision\x18\a \x01(\tR\brevision\x124\n" +
 	"\bmatching\x18\x1e \x01(\v2\x18.quorate.v1.MatchingStepR\bmatching\x12!\n" +
-	"\fapplied_body\x18\x1f \x01(\fR\vappliedBody\"\xb3\x01\n" +
+	"\fapplied_body\x18\x1f \x01(\fR\vappliedBody\x121\n" +
+	"\x06expiry\x18( \x01(\v2\x19.quorate.v1.ExpirySettingR\x06expiry\"\xb3\x01\n" +
 	"\x12ListEffectsRequest\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12\x18\n" +
 	"\apending\x18\x02 \x01(\bR\apending\x12%\n" +
@@ -1442,7 +1455,7 @@ const file_internal_contract_wire_effect_proto_rawDesc = "" +
 	"\x1aEFFECT_OUTCOME_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16EFFECT_OUTCOME_APPLIED\x10\x01\x12\x1b\n" +
 	"\x17EFFECT_OUTCOME_DECLINED\x10\x02\x12\x1f\n" +
-	"\x1bEFFECT_OUTCOME_NEEDS_REVIEW\x10\x03*\x9c\x03\n" +
+	"\x1bEFFECT_OUTCOME_NEEDS_REVIEW\x10\x03*\xba\x03\n" +
 	"\fEffectAction\x12\x1d\n" +
 	"\x19EFFECT_ACTION_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13EFFECT_ACTION_PAUSE\x10\x01\x12\x18\n" +
@@ -1456,7 +1469,8 @@ const file_internal_contract_wire_effect_proto_rawDesc = "" +
 	"\x1bEFFECT_ACTION_DISCARD_SENDS\x10\x15\x12\x17\n" +
 	"\x13EFFECT_ACTION_MATCH\x10(\x12\x1d\n" +
 	"\x19EFFECT_ACTION_ENABLE_FEED\x10Z\x12\x1e\n" +
-	"\x1aEFFECT_ACTION_DISABLE_FEED\x10[B9Z7github.com/nivara-health/quorate/internal/contract/wireb\x06proto3"
+	"\x1aEFFECT_ACTION_DISABLE_FEED\x10[\x12\x1c\n" +
+	"\x18EFFECT_ACTION_SET_EXPIRY\x10dB9Z7github.com/nivara-health/quorate/internal/contract/wireb\x06proto3"
 
 var (
 	file_internal_contract_wire_effect_proto_rawDescOnce sync.Once
@@ -1489,8 +1503,9 @@ var file_internal_contract_wire_effect_proto_goTypes = []any{
 	(*MatchingState)(nil),       // 13: quorate.v1.MatchingState
 	(*PaymentHold)(nil),         // 14: quorate.v1.PaymentHold
 	(*MatchingStep)(nil),        // 15: quorate.v1.MatchingStep
-	(*MatchingScan)(nil),        // 16: quorate.v1.MatchingScan
-	(*MatchingPage)(nil),        // 17: quorate.v1.MatchingPage
+	(*ExpirySetting)(nil),       // 16: quorate.v1.ExpirySetting
+	(*MatchingScan)(nil),        // 17: quorate.v1.MatchingScan
+	(*MatchingPage)(nil),        // 18: quorate.v1.MatchingPage
 }
 var file_internal_contract_wire_effect_proto_depIdxs = []int32{
 	0,  // 0: quorate.v1.Intent.state:type_name -> quorate.v1.IntentState
@@ -1504,14 +1519,15 @@ var file_internal_contract_wire_effect_proto_depIdxs = []int32{
 	8,  // 8: quorate.v1.OutboxState.ended_reconciliations:type_name -> quorate.v1.EndedReconciliation
 	3,  // 9: quorate.v1.EffectOperation.action:type_name -> quorate.v1.EffectAction
 	15, // 10: quorate.v1.EffectOperation.matching:type_name -> quorate.v1.MatchingStep
-	16, // 11: quorate.v1.ListEffectsRequest.scan:type_name -> quorate.v1.MatchingScan
-	4,  // 12: quorate.v1.EffectList.intents:type_name -> quorate.v1.Intent
-	17, // 13: quorate.v1.EffectList.page:type_name -> quorate.v1.MatchingPage
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	16, // 11: quorate.v1.EffectOperation.expiry:type_name -> quorate.v1.ExpirySetting
+	17, // 12: quorate.v1.ListEffectsRequest.scan:type_name -> quorate.v1.MatchingScan
+	4,  // 13: quorate.v1.EffectList.intents:type_name -> quorate.v1.Intent
+	18, // 14: quorate.v1.EffectList.page:type_name -> quorate.v1.MatchingPage
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_internal_contract_wire_effect_proto_init() }
@@ -1519,6 +1535,7 @@ func file_internal_contract_wire_effect_proto_init() {
 	if File_internal_contract_wire_effect_proto != nil {
 		return
 	}
+	file_internal_contract_wire_expiry_proto_init()
 	file_internal_contract_wire_matching_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -146,6 +146,8 @@ const (
 	LostPaymentKind_LOST_PAYMENT_KIND_REPEATED LostPaymentKind = 3
 	// The record is no payment, but a lost decision without which one could be repeated or hidden. No module gets it.
 	LostPaymentKind_LOST_PAYMENT_KIND_DECISION LostPaymentKind = 4
+	// The history lacks its key, but the loss begins before the last key that has expired. No module gets it.
+	LostPaymentKind_LOST_PAYMENT_KIND_POSSIBLY_EXPIRED LostPaymentKind = 5
 )
 
 // Enum value maps for LostPaymentKind.
@@ -156,13 +158,15 @@ var (
 		2: "LOST_PAYMENT_KIND_DECLINED",
 		3: "LOST_PAYMENT_KIND_REPEATED",
 		4: "LOST_PAYMENT_KIND_DECISION",
+		5: "LOST_PAYMENT_KIND_POSSIBLY_EXPIRED",
 	}
 	LostPaymentKind_value = map[string]int32{
-		"LOST_PAYMENT_KIND_UNLISTED": 0,
-		"LOST_PAYMENT_KIND_MISSING":  1,
-		"LOST_PAYMENT_KIND_DECLINED": 2,
-		"LOST_PAYMENT_KIND_REPEATED": 3,
-		"LOST_PAYMENT_KIND_DECISION": 4,
+		"LOST_PAYMENT_KIND_UNLISTED":         0,
+		"LOST_PAYMENT_KIND_MISSING":          1,
+		"LOST_PAYMENT_KIND_DECLINED":         2,
+		"LOST_PAYMENT_KIND_REPEATED":         3,
+		"LOST_PAYMENT_KIND_DECISION":         4,
+		"LOST_PAYMENT_KIND_POSSIBLY_EXPIRED": 5,
 	}
 )
 
@@ -252,13 +256,16 @@ func (IntentMarkKind) EnumDescriptor() ([]byte, []int) {
 type MatchingScanKind int32
 
 const (
-	// The keys that the partition's entities have ever emitted, for any gateway.
+	// The keys that the partition's entities have emitted, for any gateway, unless they have expired. It reads every row.
 	MatchingScanKind_MATCHING_SCAN_KIND_KEYS MatchingScanKind = 0
 	// The pending intents, and then the others.
 	MatchingScanKind_MATCHING_SCAN_KIND_INTENTS       MatchingScanKind = 1
 	MatchingScanKind_MATCHING_SCAN_KIND_LOST_PAYMENTS MatchingScanKind = 2
 	// The keys that operators have resolved as declined, for any gateway. From protocol 4.
 	MatchingScanKind_MATCHING_SCAN_KIND_DECLINED_KEYS MatchingScanKind = 4
+	// The keys of the intents that have had their result since MatchingScan.since_unix_nanos, for any gateway. It omits
+	// those of earlier protocols, and those below the dedup floor. From protocol 4.
+	MatchingScanKind_MATCHING_SCAN_KIND_FINISHED_KEYS MatchingScanKind = 5
 )
 
 // Enum value maps for MatchingScanKind.
@@ -268,12 +275,14 @@ var (
 		1: "MATCHING_SCAN_KIND_INTENTS",
 		2: "MATCHING_SCAN_KIND_LOST_PAYMENTS",
 		4: "MATCHING_SCAN_KIND_DECLINED_KEYS",
+		5: "MATCHING_SCAN_KIND_FINISHED_KEYS",
 	}
 	MatchingScanKind_value = map[string]int32{
 		"MATCHING_SCAN_KIND_KEYS":          0,
 		"MATCHING_SCAN_KIND_INTENTS":       1,
 		"MATCHING_SCAN_KIND_LOST_PAYMENTS": 2,
 		"MATCHING_SCAN_KIND_DECLINED_KEYS": 4,
+		"MATCHING_SCAN_KIND_FINISHED_KEYS": 5,
 	}
 )
 
@@ -1833,9 +1842,10 @@ type MatchingScan struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Kind  MatchingScanKind       `protobuf:"varint,1,opt,name=kind,proto3,enum=quorate.v1.MatchingScanKind" json:"kind,omitempty"`
 	// Empty for the first page.
-	Cursor        []byte `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Cursor         []byte `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	SinceUnixNanos int64  `protobuf:"varint,3,opt,name=since_unix_nanos,json=sinceUnixNanos,proto3" json:"since_unix_nanos,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *MatchingScan) Reset() {
@@ -1882,15 +1892,26 @@ func (x *MatchingScan) GetCursor() []byte {
 	return nil
 }
 
+func (x *MatchingScan) GetSinceUnixNanos() int64 {
+	if x != nil {
+		return x.SinceUnixNanos
+	}
+	return 0
+}
+
 type MatchingPage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty on the last page.
-	NextCursor    []byte           `protobuf:"bytes,1,opt,name=next_cursor,json=nextCursor,proto3" json:"next_cursor,omitempty"`
-	Keys          []string         `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
-	Intents       []*ScannedIntent `protobuf:"bytes,3,rep,name=intents,proto3" json:"intents,omitempty"`
-	LostPayments  []*LostPayment   `protobuf:"bytes,4,rep,name=lost_payments,json=lostPayments,proto3" json:"lost_payments,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NextCursor   []byte           `protobuf:"bytes,1,opt,name=next_cursor,json=nextCursor,proto3" json:"next_cursor,omitempty"`
+	Keys         []string         `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
+	Intents      []*ScannedIntent `protobuf:"bytes,3,rep,name=intents,proto3" json:"intents,omitempty"`
+	LostPayments []*LostPayment   `protobuf:"bytes,4,rep,name=lost_payments,json=lostPayments,proto3" json:"lost_payments,omitempty"`
+	// For MATCHING_SCAN_KIND_FINISHED_KEYS: the concatenated FinishedKey of each.
+	FinishedKeys []byte `protobuf:"bytes,6,opt,name=finished_keys,json=finishedKeys,proto3" json:"finished_keys,omitempty"`
+	// For MATCHING_SCAN_KIND_KEYS: the greatest ExpiryStatus.expired_key_unix_nanos.
+	ExpiredKeyUnixNanos int64 `protobuf:"varint,7,opt,name=expired_key_unix_nanos,json=expiredKeyUnixNanos,proto3" json:"expired_key_unix_nanos,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *MatchingPage) Reset() {
@@ -1949,6 +1970,20 @@ func (x *MatchingPage) GetLostPayments() []*LostPayment {
 		return x.LostPayments
 	}
 	return nil
+}
+
+func (x *MatchingPage) GetFinishedKeys() []byte {
+	if x != nil {
+		return x.FinishedKeys
+	}
+	return nil
+}
+
+func (x *MatchingPage) GetExpiredKeyUnixNanos() int64 {
+	if x != nil {
+		return x.ExpiredKeyUnixNanos
+	}
+	return 0
 }
 
 type ScannedIntent struct {
@@ -2164,16 +2199,19 @@ const file_internal_contract_wire_matching_proto_rawDesc = "" +
 	"\x1aLostPaymentAcknowledgement\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\tR\x04keys\x12\x1c\n" +
 	"\toverrides\x18\x02 \x01(\bR\toverrides\x12#\n" +
-	"\rdeclines_held\x18\x03 \x01(\bR\fdeclinesHeld\"X\n" +
+	"\rdeclines_held\x18\x03 \x01(\bR\fdeclinesHeld\"\x82\x01\n" +
 	"\fMatchingScan\x120\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1c.quorate.v1.MatchingScanKindR\x04kind\x12\x16\n" +
-	"\x06cursor\x18\x02 \x01(\fR\x06cursor\"\xbc\x01\n" +
+	"\x06cursor\x18\x02 \x01(\fR\x06cursor\x12(\n" +
+	"\x10since_unix_nanos\x18\x03 \x01(\x03R\x0esinceUnixNanos\"\x96\x02\n" +
 	"\fMatchingPage\x12\x1f\n" +
 	"\vnext_cursor\x18\x01 \x01(\fR\n" +
 	"nextCursor\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\tR\x04keys\x123\n" +
 	"\aintents\x18\x03 \x03(\v2\x19.quorate.v1.ScannedIntentR\aintents\x12<\n" +
-	"\rlost_payments\x18\x04 \x03(\v2\x17.quorate.v1.LostPaymentR\flostPaymentsJ\x04\b\x05\x10\x06\"\xb6\x01\n" +
+	"\rlost_payments\x18\x04 \x03(\v2\x17.quorate.v1.LostPaymentR\flostPayments\x12#\n" +
+	"\rfinished_keys\x18\x06 \x01(\fR\ffinishedKeys\x123\n" +
+	"\x16expired_key_unix_nanos\x18\a \x01(\x03R\x13expiredKeyUnixNanosJ\x04\b\x05\x10\x06\"\xb6\x01\n" +
 	"\rScannedIntent\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x16\n" +
@@ -2191,23 +2229,25 @@ const file_internal_contract_wire_matching_proto_rawDesc = "" +
 	"\x1bLOST_PAYMENT_STATE_ACCEPTED\x10\x01\x12\"\n" +
 	"\x1eLOST_PAYMENT_STATE_RESUBMITTED\x10\x02\x12!\n" +
 	"\x1dLOST_PAYMENT_STATE_OVERRIDDEN\x10\x03\x12\x1f\n" +
-	"\x1bLOST_PAYMENT_STATE_DECISION\x10\x04*\xb0\x01\n" +
+	"\x1bLOST_PAYMENT_STATE_DECISION\x10\x04*\xd8\x01\n" +
 	"\x0fLostPaymentKind\x12\x1e\n" +
 	"\x1aLOST_PAYMENT_KIND_UNLISTED\x10\x00\x12\x1d\n" +
 	"\x19LOST_PAYMENT_KIND_MISSING\x10\x01\x12\x1e\n" +
 	"\x1aLOST_PAYMENT_KIND_DECLINED\x10\x02\x12\x1e\n" +
 	"\x1aLOST_PAYMENT_KIND_REPEATED\x10\x03\x12\x1e\n" +
-	"\x1aLOST_PAYMENT_KIND_DECISION\x10\x04*\x8f\x01\n" +
+	"\x1aLOST_PAYMENT_KIND_DECISION\x10\x04\x12&\n" +
+	"\"LOST_PAYMENT_KIND_POSSIBLY_EXPIRED\x10\x05*\x8f\x01\n" +
 	"\x0eIntentMarkKind\x12 \n" +
 	"\x1cINTENT_MARK_KIND_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15INTENT_MARK_KIND_PAID\x10\x01\x12\x1d\n" +
 	"\x19INTENT_MARK_KIND_RESOLVED\x10\x02\x12!\n" +
-	"\x1dINTENT_MARK_KIND_SAME_SUBJECT\x10\x03*\xa1\x01\n" +
+	"\x1dINTENT_MARK_KIND_SAME_SUBJECT\x10\x03*\xc7\x01\n" +
 	"\x10MatchingScanKind\x12\x1b\n" +
 	"\x17MATCHING_SCAN_KIND_KEYS\x10\x00\x12\x1e\n" +
 	"\x1aMATCHING_SCAN_KIND_INTENTS\x10\x01\x12$\n" +
 	" MATCHING_SCAN_KIND_LOST_PAYMENTS\x10\x02\x12$\n" +
-	" MATCHING_SCAN_KIND_DECLINED_KEYS\x10\x04\"\x04\b\x03\x10\x03B9Z7github.com/nivara-health/quorate/internal/contract/wireb\x06proto3"
+	" MATCHING_SCAN_KIND_DECLINED_KEYS\x10\x04\x12$\n" +
+	" MATCHING_SCAN_KIND_FINISHED_KEYS\x10\x05\"\x04\b\x03\x10\x03B9Z7github.com/nivara-health/quorate/internal/contract/wireb\x06proto3"
 
 var (
 	file_internal_contract_wire_matching_proto_rawDescOnce sync.Once

@@ -389,6 +389,7 @@ type Item struct {
 	//	*Item_ArchiveMark
 	//	*Item_FullScrubStep
 	//	*Item_ScrubStep
+	//	*Item_ExpiryStep
 	Operation isItem_Operation `protobuf_oneof:"operation"`
 	// From protocol 4, for a command or query: 1 plus its caller's index in Entry.callers, or 0 if it has none.
 	CallerNumber uint32 `protobuf:"varint,14,opt,name=caller_number,json=callerNumber,proto3" json:"caller_number,omitempty"`
@@ -569,6 +570,15 @@ func (x *Item) GetScrubStep() *ScrubStep {
 	return nil
 }
 
+func (x *Item) GetExpiryStep() *ExpiryStep {
+	if x != nil {
+		if x, ok := x.Operation.(*Item_ExpiryStep); ok {
+			return x.ExpiryStep
+		}
+	}
+	return nil
+}
+
 func (x *Item) GetCallerNumber() uint32 {
 	if x != nil {
 		return x.CallerNumber
@@ -675,6 +685,11 @@ type Item_ScrubStep struct {
 	ScrubStep *ScrubStep `protobuf:"bytes,42,opt,name=scrub_step,json=scrubStep,proto3,oneof"`
 }
 
+type Item_ExpiryStep struct {
+	// From protocol 4.
+	ExpiryStep *ExpiryStep `protobuf:"bytes,60,opt,name=expiry_step,json=expiryStep,proto3,oneof"`
+}
+
 func (*Item_Command) isItem_Operation() {}
 
 func (*Item_Query) isItem_Operation() {}
@@ -702,6 +717,8 @@ func (*Item_ArchiveMark) isItem_Operation() {}
 func (*Item_FullScrubStep) isItem_Operation() {}
 
 func (*Item_ScrubStep) isItem_Operation() {}
+
+func (*Item_ExpiryStep) isItem_Operation() {}
 
 // ArchiveMark states that the archive durably has the entries in (after_index, last_index] and their leaves.
 type ArchiveMark struct {
@@ -1137,6 +1154,7 @@ type ChannelMessage struct {
 	//	*ChannelMessage_ReferenceUpdate
 	//	*ChannelMessage_ReferenceNotice
 	//	*ChannelMessage_SendBacklog
+	//	*ChannelMessage_ExpiredDependents
 	Body isChannelMessage_Body `protobuf_oneof:"body"`
 	// The version of the reference tables that is active on the sender.
 	ReferenceVersion uint64 `protobuf:"varint,82,opt,name=reference_version,json=referenceVersion,proto3" json:"reference_version,omitempty"`
@@ -1235,6 +1253,15 @@ func (x *ChannelMessage) GetSendBacklog() *SendBacklog {
 	return nil
 }
 
+func (x *ChannelMessage) GetExpiredDependents() *ExpiredDependents {
+	if x != nil {
+		if x, ok := x.Body.(*ChannelMessage_ExpiredDependents); ok {
+			return x.ExpiredDependents
+		}
+	}
+	return nil
+}
+
 func (x *ChannelMessage) GetReferenceVersion() uint64 {
 	if x != nil {
 		return x.ReferenceVersion
@@ -1273,6 +1300,11 @@ type ChannelMessage_SendBacklog struct {
 	SendBacklog *SendBacklog `protobuf:"bytes,220,opt,name=send_backlog,json=sendBacklog,proto3,oneof"`
 }
 
+type ChannelMessage_ExpiredDependents struct {
+	// From protocol 4.
+	ExpiredDependents *ExpiredDependents `protobuf:"bytes,230,opt,name=expired_dependents,json=expiredDependents,proto3,oneof"`
+}
+
 func (*ChannelMessage_Prepare) isChannelMessage_Body() {}
 
 func (*ChannelMessage_Outcome) isChannelMessage_Body() {}
@@ -1284,6 +1316,8 @@ func (*ChannelMessage_ReferenceUpdate) isChannelMessage_Body() {}
 func (*ChannelMessage_ReferenceNotice) isChannelMessage_Body() {}
 
 func (*ChannelMessage_SendBacklog) isChannelMessage_Body() {}
+
+func (*ChannelMessage_ExpiredDependents) isChannelMessage_Body() {}
 
 // ReferenceUpdate takes the reference tables from the previous version to version.
 type ReferenceUpdate struct {
@@ -1594,7 +1628,9 @@ type Attempt struct {
 	LockRetention *LockRetention `protobuf:"bytes,202,opt,name=lock_retention,json=lockRetention,proto3" json:"lock_retention,omitempty"`
 	// From protocol 4, for a command: the size of the home's tree when the attempt began. It is never 0, so it also
 	// tells the decider that the home takes its leaf as the receipt.
-	HomeSequence  uint64 `protobuf:"varint,230,opt,name=home_sequence,json=homeSequence,proto3" json:"home_sequence,omitempty"`
+	HomeSequence uint64 `protobuf:"varint,230,opt,name=home_sequence,json=homeSequence,proto3" json:"home_sequence,omitempty"`
+	// From protocol 4: those of the last partition along the route, which has adopted those of the earlier ones.
+	ExpiryFloors  []*ExpiryFloor `protobuf:"bytes,240,rep,name=expiry_floors,json=expiryFloors,proto3" json:"expiry_floors,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1753,6 +1789,13 @@ func (x *Attempt) GetHomeSequence() uint64 {
 		return x.HomeSequence
 	}
 	return 0
+}
+
+func (x *Attempt) GetExpiryFloors() []*ExpiryFloor {
+	if x != nil {
+		return x.ExpiryFloors
+	}
+	return nil
 }
 
 // LockRetention marks the attempts of a starving request, whose locks outlast each restart. From protocol 3.
@@ -2328,8 +2371,12 @@ type Metadata struct {
 	NewestDedupUnixNanos int64 `protobuf:"varint,380,opt,name=newest_dedup_unix_nanos,json=newestDedupUnixNanos,proto3" json:"newest_dedup_unix_nanos,omitempty"`
 	// From protocol 4: the part of dedup_record_count that is in the stored counts of ended periods.
 	PeriodDedupRecordCount uint64 `protobuf:"varint,381,opt,name=period_dedup_record_count,json=periodDedupRecordCount,proto3" json:"period_dedup_record_count,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// From protocol 4: the modules that have an expiry floor.
+	Expiries []*ExpiryState `protobuf:"bytes,400,rep,name=expiries,proto3" json:"expiries,omitempty"`
+	// From protocol 4: the finished keys before this log time have been deleted.
+	FinishedKeysUnixNanos int64 `protobuf:"varint,401,opt,name=finished_keys_unix_nanos,json=finishedKeysUnixNanos,proto3" json:"finished_keys_unix_nanos,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *Metadata) Reset() {
@@ -2582,6 +2629,20 @@ func (x *Metadata) GetNewestDedupUnixNanos() int64 {
 func (x *Metadata) GetPeriodDedupRecordCount() uint64 {
 	if x != nil {
 		return x.PeriodDedupRecordCount
+	}
+	return 0
+}
+
+func (x *Metadata) GetExpiries() []*ExpiryState {
+	if x != nil {
+		return x.Expiries
+	}
+	return nil
+}
+
+func (x *Metadata) GetFinishedKeysUnixNanos() int64 {
+	if x != nil {
+		return x.FinishedKeysUnixNanos
 	}
 	return 0
 }
@@ -3005,6 +3066,234 @@ func (*ScrubStep) Descriptor() ([]byte, []int) {
 	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{24}
 }
 
+// ExpiryStep continues or begins the pass over the rows of a module.
+type ExpiryStep struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Module        string                 `protobuf:"bytes,1,opt,name=module,proto3" json:"module,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExpiryStep) Reset() {
+	*x = ExpiryStep{}
+	mi := &file_internal_core_corepb_core_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExpiryStep) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExpiryStep) ProtoMessage() {}
+
+func (x *ExpiryStep) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_corepb_core_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExpiryStep.ProtoReflect.Descriptor instead.
+func (*ExpiryStep) Descriptor() ([]byte, []int) {
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *ExpiryStep) GetModule() string {
+	if x != nil {
+		return x.Module
+	}
+	return ""
+}
+
+type ExpiryFloor struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Module        string                 `protobuf:"bytes,1,opt,name=module,proto3" json:"module,omitempty"`
+	UnixNanos     int64                  `protobuf:"varint,2,opt,name=unix_nanos,json=unixNanos,proto3" json:"unix_nanos,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExpiryFloor) Reset() {
+	*x = ExpiryFloor{}
+	mi := &file_internal_core_corepb_core_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExpiryFloor) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExpiryFloor) ProtoMessage() {}
+
+func (x *ExpiryFloor) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_corepb_core_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExpiryFloor.ProtoReflect.Descriptor instead.
+func (*ExpiryFloor) Descriptor() ([]byte, []int) {
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *ExpiryFloor) GetModule() string {
+	if x != nil {
+		return x.Module
+	}
+	return ""
+}
+
+func (x *ExpiryFloor) GetUnixNanos() int64 {
+	if x != nil {
+		return x.UnixNanos
+	}
+	return 0
+}
+
+// ExpiredDependents lists the receiver's rows that depend on rows which the sender has deleted below floor.
+type ExpiredDependents struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Floor         *ExpiryFloor           `protobuf:"bytes,1,opt,name=floor,proto3" json:"floor,omitempty"`
+	Rows          []*wire.DependentRow   `protobuf:"bytes,2,rep,name=rows,proto3" json:"rows,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExpiredDependents) Reset() {
+	*x = ExpiredDependents{}
+	mi := &file_internal_core_corepb_core_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExpiredDependents) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExpiredDependents) ProtoMessage() {}
+
+func (x *ExpiredDependents) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_corepb_core_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExpiredDependents.ProtoReflect.Descriptor instead.
+func (*ExpiredDependents) Descriptor() ([]byte, []int) {
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *ExpiredDependents) GetFloor() *ExpiryFloor {
+	if x != nil {
+		return x.Floor
+	}
+	return nil
+}
+
+func (x *ExpiredDependents) GetRows() []*wire.DependentRow {
+	if x != nil {
+		return x.Rows
+	}
+	return nil
+}
+
+// ExpiryState adds the current pass to an ExpiryStatus.
+type ExpiryState struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Status *wire.ExpiryStatus     `protobuf:"bytes,1,opt,name=status,proto3" json:"status,omitempty"`
+	// The next store key.
+	Cursor         []byte `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	VisitedCount   uint64 `protobuf:"varint,3,opt,name=visited_count,json=visitedCount,proto3" json:"visited_count,omitempty"`
+	KeptRowCount   uint64 `protobuf:"varint,4,opt,name=kept_row_count,json=keptRowCount,proto3" json:"kept_row_count,omitempty"`
+	FailedRowCount uint64 `protobuf:"varint,5,opt,name=failed_row_count,json=failedRowCount,proto3" json:"failed_row_count,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *ExpiryState) Reset() {
+	*x = ExpiryState{}
+	mi := &file_internal_core_corepb_core_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExpiryState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExpiryState) ProtoMessage() {}
+
+func (x *ExpiryState) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_corepb_core_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExpiryState.ProtoReflect.Descriptor instead.
+func (*ExpiryState) Descriptor() ([]byte, []int) {
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *ExpiryState) GetStatus() *wire.ExpiryStatus {
+	if x != nil {
+		return x.Status
+	}
+	return nil
+}
+
+func (x *ExpiryState) GetCursor() []byte {
+	if x != nil {
+		return x.Cursor
+	}
+	return nil
+}
+
+func (x *ExpiryState) GetVisitedCount() uint64 {
+	if x != nil {
+		return x.VisitedCount
+	}
+	return 0
+}
+
+func (x *ExpiryState) GetKeptRowCount() uint64 {
+	if x != nil {
+		return x.KeptRowCount
+	}
+	return 0
+}
+
+func (x *ExpiryState) GetFailedRowCount() uint64 {
+	if x != nil {
+		return x.FailedRowCount
+	}
+	return 0
+}
+
 // FullScrubStep hashes the next keys of a FullScrub into the output digest.
 type FullScrubStep struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3014,7 +3303,7 @@ type FullScrubStep struct {
 
 func (x *FullScrubStep) Reset() {
 	*x = FullScrubStep{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[25]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3026,7 +3315,7 @@ func (x *FullScrubStep) String() string {
 func (*FullScrubStep) ProtoMessage() {}
 
 func (x *FullScrubStep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[25]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3039,7 +3328,7 @@ func (x *FullScrubStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FullScrubStep.ProtoReflect.Descriptor instead.
 func (*FullScrubStep) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{25}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{29}
 }
 
 // FullScrub is a pass over the whole state, which precedes the installation of a snapshot.
@@ -3055,7 +3344,7 @@ type FullScrub struct {
 
 func (x *FullScrub) Reset() {
 	*x = FullScrub{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[26]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3067,7 +3356,7 @@ func (x *FullScrub) String() string {
 func (*FullScrub) ProtoMessage() {}
 
 func (x *FullScrub) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[26]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3080,7 +3369,7 @@ func (x *FullScrub) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FullScrub.ProtoReflect.Descriptor instead.
 func (*FullScrub) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{26}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *FullScrub) GetFirstIndex() uint64 {
@@ -3121,7 +3410,7 @@ type Epoch struct {
 
 func (x *Epoch) Reset() {
 	*x = Epoch{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[27]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3133,7 +3422,7 @@ func (x *Epoch) String() string {
 func (*Epoch) ProtoMessage() {}
 
 func (x *Epoch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[27]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3146,7 +3435,7 @@ func (x *Epoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Epoch.ProtoReflect.Descriptor instead.
 func (*Epoch) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{27}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Epoch) GetId() uint64 {
@@ -3210,7 +3499,7 @@ type EndedTerm struct {
 
 func (x *EndedTerm) Reset() {
 	*x = EndedTerm{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[28]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3222,7 +3511,7 @@ func (x *EndedTerm) String() string {
 func (*EndedTerm) ProtoMessage() {}
 
 func (x *EndedTerm) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[28]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3235,7 +3524,7 @@ func (x *EndedTerm) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndedTerm.ProtoReflect.Descriptor instead.
 func (*EndedTerm) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{28}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *EndedTerm) GetEpoch() uint64 {
@@ -3275,7 +3564,7 @@ type DedupRecord struct {
 
 func (x *DedupRecord) Reset() {
 	*x = DedupRecord{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[29]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3287,7 +3576,7 @@ func (x *DedupRecord) String() string {
 func (*DedupRecord) ProtoMessage() {}
 
 func (x *DedupRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[29]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3300,7 +3589,7 @@ func (x *DedupRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DedupRecord.ProtoReflect.Descriptor instead.
 func (*DedupRecord) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{29}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *DedupRecord) GetRequestHash() []byte {
@@ -3354,7 +3643,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[30]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3366,7 +3655,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[30]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3379,7 +3668,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{30}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Hold) GetAttempt() *Attempt {
@@ -3428,7 +3717,7 @@ type Waiter struct {
 
 func (x *Waiter) Reset() {
 	*x = Waiter{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[31]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3440,7 +3729,7 @@ func (x *Waiter) String() string {
 func (*Waiter) ProtoMessage() {}
 
 func (x *Waiter) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[31]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3453,7 +3742,7 @@ func (x *Waiter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Waiter.ProtoReflect.Descriptor instead.
 func (*Waiter) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{31}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Waiter) GetHome() uint32 {
@@ -3528,7 +3817,7 @@ type Channel struct {
 
 func (x *Channel) Reset() {
 	*x = Channel{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[32]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3540,7 +3829,7 @@ func (x *Channel) String() string {
 func (*Channel) ProtoMessage() {}
 
 func (x *Channel) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[32]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3553,7 +3842,7 @@ func (x *Channel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Channel.ProtoReflect.Descriptor instead.
 func (*Channel) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{32}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Channel) GetPeer() uint32 {
@@ -3639,7 +3928,7 @@ type StoredMessage struct {
 
 func (x *StoredMessage) Reset() {
 	*x = StoredMessage{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[33]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3651,7 +3940,7 @@ func (x *StoredMessage) String() string {
 func (*StoredMessage) ProtoMessage() {}
 
 func (x *StoredMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[33]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3664,7 +3953,7 @@ func (x *StoredMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredMessage.ProtoReflect.Descriptor instead.
 func (*StoredMessage) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{33}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *StoredMessage) GetHash() []byte {
@@ -3721,7 +4010,7 @@ type PeerMessage struct {
 
 func (x *PeerMessage) Reset() {
 	*x = PeerMessage{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[34]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3733,7 +4022,7 @@ func (x *PeerMessage) String() string {
 func (*PeerMessage) ProtoMessage() {}
 
 func (x *PeerMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[34]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3746,7 +4035,7 @@ func (x *PeerMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerMessage.ProtoReflect.Descriptor instead.
 func (*PeerMessage) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{34}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *PeerMessage) GetChannelBatch() *ChannelBatch {
@@ -3895,7 +4184,7 @@ type SegmentRequest struct {
 
 func (x *SegmentRequest) Reset() {
 	*x = SegmentRequest{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[35]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3907,7 +4196,7 @@ func (x *SegmentRequest) String() string {
 func (*SegmentRequest) ProtoMessage() {}
 
 func (x *SegmentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[35]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3920,7 +4209,7 @@ func (x *SegmentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentRequest.ProtoReflect.Descriptor instead.
 func (*SegmentRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{35}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *SegmentRequest) GetEpoch() uint64 {
@@ -3964,7 +4253,7 @@ type SegmentReply struct {
 
 func (x *SegmentReply) Reset() {
 	*x = SegmentReply{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[36]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3976,7 +4265,7 @@ func (x *SegmentReply) String() string {
 func (*SegmentReply) ProtoMessage() {}
 
 func (x *SegmentReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[36]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3989,7 +4278,7 @@ func (x *SegmentReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentReply.ProtoReflect.Descriptor instead.
 func (*SegmentReply) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{36}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *SegmentReply) GetEpoch() uint64 {
@@ -4027,7 +4316,7 @@ type ArchiveRequest struct {
 
 func (x *ArchiveRequest) Reset() {
 	*x = ArchiveRequest{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[37]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4039,7 +4328,7 @@ func (x *ArchiveRequest) String() string {
 func (*ArchiveRequest) ProtoMessage() {}
 
 func (x *ArchiveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[37]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4052,7 +4341,7 @@ func (x *ArchiveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveRequest.ProtoReflect.Descriptor instead.
 func (*ArchiveRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{37}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ArchiveRequest) GetEpoch() uint64 {
@@ -4092,7 +4381,7 @@ type EpochAge struct {
 
 func (x *EpochAge) Reset() {
 	*x = EpochAge{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[38]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4104,7 +4393,7 @@ func (x *EpochAge) String() string {
 func (*EpochAge) ProtoMessage() {}
 
 func (x *EpochAge) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[38]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4117,7 +4406,7 @@ func (x *EpochAge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochAge.ProtoReflect.Descriptor instead.
 func (*EpochAge) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{38}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *EpochAge) GetEpoch() uint64 {
@@ -4166,7 +4455,7 @@ type ReadSet struct {
 
 func (x *ReadSet) Reset() {
 	*x = ReadSet{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[39]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4178,7 +4467,7 @@ func (x *ReadSet) String() string {
 func (*ReadSet) ProtoMessage() {}
 
 func (x *ReadSet) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[39]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4191,7 +4480,7 @@ func (x *ReadSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadSet.ProtoReflect.Descriptor instead.
 func (*ReadSet) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{39}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ReadSet) GetReads() []*Read {
@@ -4224,7 +4513,7 @@ type ReadCheckRequest struct {
 
 func (x *ReadCheckRequest) Reset() {
 	*x = ReadCheckRequest{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[40]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4236,7 +4525,7 @@ func (x *ReadCheckRequest) String() string {
 func (*ReadCheckRequest) ProtoMessage() {}
 
 func (x *ReadCheckRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[40]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4249,7 +4538,7 @@ func (x *ReadCheckRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadCheckRequest.ProtoReflect.Descriptor instead.
 func (*ReadCheckRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{40}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ReadCheckRequest) GetId() uint64 {
@@ -4307,7 +4596,7 @@ type TimeFloor struct {
 
 func (x *TimeFloor) Reset() {
 	*x = TimeFloor{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[41]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4319,7 +4608,7 @@ func (x *TimeFloor) String() string {
 func (*TimeFloor) ProtoMessage() {}
 
 func (x *TimeFloor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[41]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4332,7 +4621,7 @@ func (x *TimeFloor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimeFloor.ProtoReflect.Descriptor instead.
 func (*TimeFloor) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{41}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *TimeFloor) GetTerm() uint64 {
@@ -4368,7 +4657,7 @@ type ReadCheckReply struct {
 
 func (x *ReadCheckReply) Reset() {
 	*x = ReadCheckReply{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[42]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4380,7 +4669,7 @@ func (x *ReadCheckReply) String() string {
 func (*ReadCheckReply) ProtoMessage() {}
 
 func (x *ReadCheckReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[42]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4393,7 +4682,7 @@ func (x *ReadCheckReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadCheckReply.ProtoReflect.Descriptor instead.
 func (*ReadCheckReply) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{42}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ReadCheckReply) GetId() uint64 {
@@ -4427,7 +4716,7 @@ type SignatureRequest struct {
 
 func (x *SignatureRequest) Reset() {
 	*x = SignatureRequest{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[43]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4439,7 +4728,7 @@ func (x *SignatureRequest) String() string {
 func (*SignatureRequest) ProtoMessage() {}
 
 func (x *SignatureRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[43]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4452,7 +4741,7 @@ func (x *SignatureRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignatureRequest.ProtoReflect.Descriptor instead.
 func (*SignatureRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{43}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *SignatureRequest) GetText() string {
@@ -4474,7 +4763,7 @@ type SignatureReply struct {
 
 func (x *SignatureReply) Reset() {
 	*x = SignatureReply{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[44]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4486,7 +4775,7 @@ func (x *SignatureReply) String() string {
 func (*SignatureReply) ProtoMessage() {}
 
 func (x *SignatureReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[44]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4499,7 +4788,7 @@ func (x *SignatureReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignatureReply.ProtoReflect.Descriptor instead.
 func (*SignatureReply) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{44}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *SignatureReply) GetVerifierKey() string {
@@ -4535,7 +4824,7 @@ type DigestReport struct {
 
 func (x *DigestReport) Reset() {
 	*x = DigestReport{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[45]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4547,7 +4836,7 @@ func (x *DigestReport) String() string {
 func (*DigestReport) ProtoMessage() {}
 
 func (x *DigestReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[45]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4560,7 +4849,7 @@ func (x *DigestReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DigestReport.ProtoReflect.Descriptor instead.
 func (*DigestReport) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{45}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *DigestReport) GetEpoch() uint64 {
@@ -4588,7 +4877,7 @@ var File_internal_core_corepb_core_proto protoreflect.FileDescriptor
 
 const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/core/corepb/core.proto\x12\x0fquorate.core.v1\x1a internal/contract/wire/api.proto\x1a$internal/contract/wire/archive.proto\x1a#internal/contract/wire/effect.proto\x1a!internal/contract/wire/send.proto\"\xa8\x04\n" +
+	"\x1finternal/core/corepb/core.proto\x12\x0fquorate.core.v1\x1a internal/contract/wire/api.proto\x1a$internal/contract/wire/archive.proto\x1a#internal/contract/wire/effect.proto\x1a#internal/contract/wire/expiry.proto\x1a!internal/contract/wire/send.proto\"\xa8\x04\n" +
 	"\x05Entry\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1d\n" +
 	"\n" +
@@ -4604,7 +4893,7 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\roverdue_peers\x18\xc8\x01 \x03(\rR\foverduePeers\x12*\n" +
 	"\x10awaited_entities\x18\xc9\x01 \x03(\tR\x0fawaitedEntities\x12<\n" +
 	"\x1acorrected_epoch_unix_nanos\x18\xfa\x01 \x01(\x03R\x17correctedEpochUnixNanos\x12(\n" +
-	"\x0fgateway_configs\x18\x8e\x02 \x01(\fR\x0egatewayConfigs\"\x84\t\n" +
+	"\x0fgateway_configs\x18\x8e\x02 \x01(\fR\x0egatewayConfigs\"\xc4\t\n" +
 	"\x04Item\x12/\n" +
 	"\acommand\x18\x01 \x01(\v2\x13.quorate.v1.CommandH\x00R\acommand\x12)\n" +
 	"\x05query\x18\x02 \x01(\v2\x11.quorate.v1.QueryH\x00R\x05query\x12D\n" +
@@ -4621,7 +4910,9 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\farchive_mark\x18( \x01(\v2\x1c.quorate.core.v1.ArchiveMarkH\x00R\varchiveMark\x12H\n" +
 	"\x0ffull_scrub_step\x18) \x01(\v2\x1e.quorate.core.v1.FullScrubStepH\x00R\rfullScrubStep\x12;\n" +
 	"\n" +
-	"scrub_step\x18* \x01(\v2\x1a.quorate.core.v1.ScrubStepH\x00R\tscrubStep\x12#\n" +
+	"scrub_step\x18* \x01(\v2\x1a.quorate.core.v1.ScrubStepH\x00R\tscrubStep\x12>\n" +
+	"\vexpiry_step\x18< \x01(\v2\x1b.quorate.core.v1.ExpiryStepH\x00R\n" +
+	"expiryStep\x12#\n" +
 	"\rcaller_number\x18\x0e \x01(\rR\fcallerNumber\x12&\n" +
 	"\x0eknown_gateways\x18\xd2\x01 \x03(\tR\rknownGateways\x12$\n" +
 	"\rsession_token\x18\xaa\x01 \x01(\fR\fsessionToken\x126\n" +
@@ -4670,14 +4961,15 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\n" +
 	"epoch_ends\x18\xe6\x01 \x01(\fR\tepochEnds\x12!\n" +
 	"\fsender_index\x18\x0e \x01(\x04R\vsenderIndex\x12,\n" +
-	"\x12sender_root_prefix\x18\x0f \x01(\x06R\x10senderRootPrefix\"\xc0\x03\n" +
+	"\x12sender_root_prefix\x18\x0f \x01(\x06R\x10senderRootPrefix\"\x96\x04\n" +
 	"\x0eChannelMessage\x124\n" +
 	"\aprepare\x18\x01 \x01(\v2\x18.quorate.core.v1.AttemptH\x00R\aprepare\x124\n" +
 	"\aoutcome\x18\x02 \x01(\v2\x18.quorate.core.v1.OutcomeH\x00R\aoutcome\x12+\n" +
 	"\x04send\x18\x03 \x01(\v2\x15.quorate.core.v1.SendH\x00R\x04send\x12M\n" +
 	"\x10reference_update\x18P \x01(\v2 .quorate.core.v1.ReferenceUpdateH\x00R\x0freferenceUpdate\x12M\n" +
 	"\x10reference_notice\x18Q \x01(\x0e2 .quorate.core.v1.ReferenceNoticeH\x00R\x0freferenceNotice\x12B\n" +
-	"\fsend_backlog\x18\xdc\x01 \x01(\v2\x1c.quorate.core.v1.SendBacklogH\x00R\vsendBacklog\x12+\n" +
+	"\fsend_backlog\x18\xdc\x01 \x01(\v2\x1c.quorate.core.v1.SendBacklogH\x00R\vsendBacklog\x12T\n" +
+	"\x12expired_dependents\x18\xe6\x01 \x01(\v2\".quorate.core.v1.ExpiredDependentsH\x00R\x11expiredDependents\x12+\n" +
 	"\x11reference_version\x18R \x01(\x04R\x10referenceVersionB\x06\n" +
 	"\x04body\"\xad\x02\n" +
 	"\x0fReferenceUpdate\x12\x18\n" +
@@ -4708,7 +5000,7 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\x11throttled_attempt\x18\f \x01(\v2\x18.quorate.core.v1.AttemptR\x10throttledAttempt\x12(\n" +
 	"\x10active_code_hash\x18\r \x01(\fR\x0eactiveCodeHash\x12<\n" +
 	"\rcause_periods\x18\x0e \x03(\v2\x17.quorate.v1.CausePeriodR\fcausePeriods\x12\x16\n" +
-	"\x06caller\x18\x0f \x01(\fR\x06caller\"\xda\x05\n" +
+	"\x06caller\x18\x0f \x01(\fR\x06caller\"\x9e\x06\n" +
 	"\aAttempt\x12\x14\n" +
 	"\x05route\x18\x01 \x03(\rR\x05route\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12-\n" +
@@ -4732,7 +5024,8 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\rsession_token\x18\xaa\x01 \x01(\fR\fsessionToken\x12\x1b\n" +
 	"\bpriority\x18\xc8\x01 \x01(\fR\bpriority\x12F\n" +
 	"\x0elock_retention\x18\xca\x01 \x01(\v2\x1e.quorate.core.v1.LockRetentionR\rlockRetention\x12$\n" +
-	"\rhome_sequence\x18\xe6\x01 \x01(\x04R\fhomeSequenceJ\x06\b\xc9\x01\x10\xca\x01\"[\n" +
+	"\rhome_sequence\x18\xe6\x01 \x01(\x04R\fhomeSequence\x12B\n" +
+	"\rexpiry_floors\x18\xf0\x01 \x03(\v2\x1c.quorate.core.v1.ExpiryFloorR\fexpiryFloorsJ\x06\b\xc9\x01\x10\xca\x01\"[\n" +
 	"\rLockRetention\x12%\n" +
 	"\x0eattempt_number\x18\x01 \x01(\x04R\rattemptNumber\x12#\n" +
 	"\rrestart_count\x18\x02 \x01(\rR\frestartCount\"^\n" +
@@ -4779,7 +5072,7 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\tlog_index\x18\x02 \x01(\x04R\blogIndex\x12\x1b\n" +
 	"\ttree_size\x18\x03 \x01(\x04R\btreeSize\x12\x1d\n" +
 	"\n" +
-	"audit_root\x18\x04 \x01(\fR\tauditRoot\"\xb5\f\n" +
+	"audit_root\x18\x04 \x01(\fR\tauditRoot\"\xaa\r\n" +
 	"\bMetadata\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12$\n" +
 	"\x0elog_unix_nanos\x18\x02 \x01(\x03R\flogUnixNanos\x12(\n" +
@@ -4815,7 +5108,9 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\x17hold_upgrade_unix_nanos\x18\x84\x02 \x01(\x03R\x14holdUpgradeUnixNanos\x12:\n" +
 	"\x19has_earlier_protocol_loss\x18\xd4\x02 \x01(\bR\x16hasEarlierProtocolLoss\x126\n" +
 	"\x17newest_dedup_unix_nanos\x18\xfc\x02 \x01(\x03R\x14newestDedupUnixNanos\x12:\n" +
-	"\x19period_dedup_record_count\x18\xfd\x02 \x01(\x04R\x16periodDedupRecordCount\"e\n" +
+	"\x19period_dedup_record_count\x18\xfd\x02 \x01(\x04R\x16periodDedupRecordCount\x129\n" +
+	"\bexpiries\x18\x90\x03 \x03(\v2\x1c.quorate.core.v1.ExpiryStateR\bexpiries\x128\n" +
+	"\x18finished_keys_unix_nanos\x18\x91\x03 \x01(\x03R\x15finishedKeysUnixNanos\"e\n" +
 	"\vSendBacklog\x12#\n" +
 	"\rsender_module\x18\x01 \x01(\tR\fsenderModule\x12\x12\n" +
 	"\x04peer\x18\x02 \x01(\rR\x04peer\x12\x1d\n" +
@@ -4845,7 +5140,23 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\n" +
 	"step_count\x18\x01 \x01(\x04R\tstepCount\x12\x18\n" +
 	"\acursors\x18\x02 \x03(\fR\acursors\"\v\n" +
-	"\tScrubStep\"\x0f\n" +
+	"\tScrubStep\"$\n" +
+	"\n" +
+	"ExpiryStep\x12\x16\n" +
+	"\x06module\x18\x01 \x01(\tR\x06module\"D\n" +
+	"\vExpiryFloor\x12\x16\n" +
+	"\x06module\x18\x01 \x01(\tR\x06module\x12\x1d\n" +
+	"\n" +
+	"unix_nanos\x18\x02 \x01(\x03R\tunixNanos\"u\n" +
+	"\x11ExpiredDependents\x122\n" +
+	"\x05floor\x18\x01 \x01(\v2\x1c.quorate.core.v1.ExpiryFloorR\x05floor\x12,\n" +
+	"\x04rows\x18\x02 \x03(\v2\x18.quorate.v1.DependentRowR\x04rows\"\xcc\x01\n" +
+	"\vExpiryState\x120\n" +
+	"\x06status\x18\x01 \x01(\v2\x18.quorate.v1.ExpiryStatusR\x06status\x12\x16\n" +
+	"\x06cursor\x18\x02 \x01(\fR\x06cursor\x12#\n" +
+	"\rvisited_count\x18\x03 \x01(\x04R\fvisitedCount\x12$\n" +
+	"\x0ekept_row_count\x18\x04 \x01(\x04R\fkeptRowCount\x12(\n" +
+	"\x10failed_row_count\x18\x05 \x01(\x04R\x0efailedRowCount\"\x0f\n" +
 	"\rFullScrubStep\"c\n" +
 	"\tFullScrub\x12\x1f\n" +
 	"\vfirst_index\x18\x01 \x01(\x04R\n" +
@@ -5014,7 +5325,7 @@ func file_internal_core_corepb_core_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_core_corepb_core_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_core_corepb_core_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
+var file_internal_core_corepb_core_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
 var file_internal_core_corepb_core_proto_goTypes = []any{
 	(ReferenceNotice)(0),         // 0: quorate.core.v1.ReferenceNotice
 	(OutcomeStatus)(0),           // 1: quorate.core.v1.OutcomeStatus
@@ -5044,123 +5355,136 @@ var file_internal_core_corepb_core_proto_goTypes = []any{
 	(*DedupCollection)(nil),      // 25: quorate.core.v1.DedupCollection
 	(*ScrubProgress)(nil),        // 26: quorate.core.v1.ScrubProgress
 	(*ScrubStep)(nil),            // 27: quorate.core.v1.ScrubStep
-	(*FullScrubStep)(nil),        // 28: quorate.core.v1.FullScrubStep
-	(*FullScrub)(nil),            // 29: quorate.core.v1.FullScrub
-	(*Epoch)(nil),                // 30: quorate.core.v1.Epoch
-	(*EndedTerm)(nil),            // 31: quorate.core.v1.EndedTerm
-	(*DedupRecord)(nil),          // 32: quorate.core.v1.DedupRecord
-	(*Hold)(nil),                 // 33: quorate.core.v1.Hold
-	(*Waiter)(nil),               // 34: quorate.core.v1.Waiter
-	(*Channel)(nil),              // 35: quorate.core.v1.Channel
-	(*StoredMessage)(nil),        // 36: quorate.core.v1.StoredMessage
-	(*PeerMessage)(nil),          // 37: quorate.core.v1.PeerMessage
-	(*SegmentRequest)(nil),       // 38: quorate.core.v1.SegmentRequest
-	(*SegmentReply)(nil),         // 39: quorate.core.v1.SegmentReply
-	(*ArchiveRequest)(nil),       // 40: quorate.core.v1.ArchiveRequest
-	(*EpochAge)(nil),             // 41: quorate.core.v1.EpochAge
-	(*ReadSet)(nil),              // 42: quorate.core.v1.ReadSet
-	(*ReadCheckRequest)(nil),     // 43: quorate.core.v1.ReadCheckRequest
-	(*TimeFloor)(nil),            // 44: quorate.core.v1.TimeFloor
-	(*ReadCheckReply)(nil),       // 45: quorate.core.v1.ReadCheckReply
-	(*SignatureRequest)(nil),     // 46: quorate.core.v1.SignatureRequest
-	(*SignatureReply)(nil),       // 47: quorate.core.v1.SignatureReply
-	(*DigestReport)(nil),         // 48: quorate.core.v1.DigestReport
-	(*wire.Command)(nil),         // 49: quorate.v1.Command
-	(*wire.Query)(nil),           // 50: quorate.v1.Query
-	(*wire.EffectResult)(nil),    // 51: quorate.v1.EffectResult
-	(*wire.EffectOperation)(nil), // 52: quorate.v1.EffectOperation
-	(*wire.StageModule)(nil),     // 53: quorate.v1.StageModule
-	(*wire.ActivateModule)(nil),  // 54: quorate.v1.ActivateModule
-	(*wire.ScopeChange)(nil),     // 55: quorate.v1.ScopeChange
-	(*wire.SendFailure)(nil),     // 56: quorate.v1.SendFailure
-	(*wire.CausePeriod)(nil),     // 57: quorate.v1.CausePeriod
-	(*wire.Rejection)(nil),       // 58: quorate.v1.Rejection
-	(*wire.Intent)(nil),          // 59: quorate.v1.Intent
-	(*wire.SendQueueState)(nil),  // 60: quorate.v1.SendQueueState
-	(*wire.ArchiveState)(nil),    // 61: quorate.v1.ArchiveState
-	(*wire.Receipt)(nil),         // 62: quorate.v1.Receipt
+	(*ExpiryStep)(nil),           // 28: quorate.core.v1.ExpiryStep
+	(*ExpiryFloor)(nil),          // 29: quorate.core.v1.ExpiryFloor
+	(*ExpiredDependents)(nil),    // 30: quorate.core.v1.ExpiredDependents
+	(*ExpiryState)(nil),          // 31: quorate.core.v1.ExpiryState
+	(*FullScrubStep)(nil),        // 32: quorate.core.v1.FullScrubStep
+	(*FullScrub)(nil),            // 33: quorate.core.v1.FullScrub
+	(*Epoch)(nil),                // 34: quorate.core.v1.Epoch
+	(*EndedTerm)(nil),            // 35: quorate.core.v1.EndedTerm
+	(*DedupRecord)(nil),          // 36: quorate.core.v1.DedupRecord
+	(*Hold)(nil),                 // 37: quorate.core.v1.Hold
+	(*Waiter)(nil),               // 38: quorate.core.v1.Waiter
+	(*Channel)(nil),              // 39: quorate.core.v1.Channel
+	(*StoredMessage)(nil),        // 40: quorate.core.v1.StoredMessage
+	(*PeerMessage)(nil),          // 41: quorate.core.v1.PeerMessage
+	(*SegmentRequest)(nil),       // 42: quorate.core.v1.SegmentRequest
+	(*SegmentReply)(nil),         // 43: quorate.core.v1.SegmentReply
+	(*ArchiveRequest)(nil),       // 44: quorate.core.v1.ArchiveRequest
+	(*EpochAge)(nil),             // 45: quorate.core.v1.EpochAge
+	(*ReadSet)(nil),              // 46: quorate.core.v1.ReadSet
+	(*ReadCheckRequest)(nil),     // 47: quorate.core.v1.ReadCheckRequest
+	(*TimeFloor)(nil),            // 48: quorate.core.v1.TimeFloor
+	(*ReadCheckReply)(nil),       // 49: quorate.core.v1.ReadCheckReply
+	(*SignatureRequest)(nil),     // 50: quorate.core.v1.SignatureRequest
+	(*SignatureReply)(nil),       // 51: quorate.core.v1.SignatureReply
+	(*DigestReport)(nil),         // 52: quorate.core.v1.DigestReport
+	(*wire.Command)(nil),         // 53: quorate.v1.Command
+	(*wire.Query)(nil),           // 54: quorate.v1.Query
+	(*wire.EffectResult)(nil),    // 55: quorate.v1.EffectResult
+	(*wire.EffectOperation)(nil), // 56: quorate.v1.EffectOperation
+	(*wire.StageModule)(nil),     // 57: quorate.v1.StageModule
+	(*wire.ActivateModule)(nil),  // 58: quorate.v1.ActivateModule
+	(*wire.ScopeChange)(nil),     // 59: quorate.v1.ScopeChange
+	(*wire.SendFailure)(nil),     // 60: quorate.v1.SendFailure
+	(*wire.CausePeriod)(nil),     // 61: quorate.v1.CausePeriod
+	(*wire.Rejection)(nil),       // 62: quorate.v1.Rejection
+	(*wire.Intent)(nil),          // 63: quorate.v1.Intent
+	(*wire.SendQueueState)(nil),  // 64: quorate.v1.SendQueueState
+	(*wire.ArchiveState)(nil),    // 65: quorate.v1.ArchiveState
+	(*wire.DependentRow)(nil),    // 66: quorate.v1.DependentRow
+	(*wire.ExpiryStatus)(nil),    // 67: quorate.v1.ExpiryStatus
+	(*wire.Receipt)(nil),         // 68: quorate.v1.Receipt
 }
 var file_internal_core_corepb_core_proto_depIdxs = []int32{
 	4,  // 0: quorate.core.v1.Entry.items:type_name -> quorate.core.v1.Item
-	49, // 1: quorate.core.v1.Item.command:type_name -> quorate.v1.Command
-	50, // 2: quorate.core.v1.Item.query:type_name -> quorate.v1.Query
+	53, // 1: quorate.core.v1.Item.command:type_name -> quorate.v1.Command
+	54, // 2: quorate.core.v1.Item.query:type_name -> quorate.v1.Query
 	9,  // 3: quorate.core.v1.Item.channel_batch:type_name -> quorate.core.v1.ChannelBatch
-	51, // 4: quorate.core.v1.Item.effect_result:type_name -> quorate.v1.EffectResult
-	52, // 5: quorate.core.v1.Item.effect_operation:type_name -> quorate.v1.EffectOperation
-	53, // 6: quorate.core.v1.Item.stage_module:type_name -> quorate.v1.StageModule
-	54, // 7: quorate.core.v1.Item.activate_module:type_name -> quorate.v1.ActivateModule
+	55, // 4: quorate.core.v1.Item.effect_result:type_name -> quorate.v1.EffectResult
+	56, // 5: quorate.core.v1.Item.effect_operation:type_name -> quorate.v1.EffectOperation
+	57, // 6: quorate.core.v1.Item.stage_module:type_name -> quorate.v1.StageModule
+	58, // 7: quorate.core.v1.Item.activate_module:type_name -> quorate.v1.ActivateModule
 	7,  // 8: quorate.core.v1.Item.reservation:type_name -> quorate.core.v1.Reservation
-	55, // 9: quorate.core.v1.Item.scope_change:type_name -> quorate.v1.ScopeChange
+	59, // 9: quorate.core.v1.Item.scope_change:type_name -> quorate.v1.ScopeChange
 	6,  // 10: quorate.core.v1.Item.signed_note:type_name -> quorate.core.v1.SignedNote
 	5,  // 11: quorate.core.v1.Item.archive_mark:type_name -> quorate.core.v1.ArchiveMark
-	28, // 12: quorate.core.v1.Item.full_scrub_step:type_name -> quorate.core.v1.FullScrubStep
+	32, // 12: quorate.core.v1.Item.full_scrub_step:type_name -> quorate.core.v1.FullScrubStep
 	27, // 13: quorate.core.v1.Item.scrub_step:type_name -> quorate.core.v1.ScrubStep
-	16, // 14: quorate.core.v1.Item.discovered:type_name -> quorate.core.v1.Read
-	8,  // 15: quorate.core.v1.ChannelBatch.start:type_name -> quorate.core.v1.ChannelCursor
-	8,  // 16: quorate.core.v1.ChannelBatch.received:type_name -> quorate.core.v1.ChannelCursor
-	13, // 17: quorate.core.v1.ChannelMessage.prepare:type_name -> quorate.core.v1.Attempt
-	18, // 18: quorate.core.v1.ChannelMessage.outcome:type_name -> quorate.core.v1.Outcome
-	12, // 19: quorate.core.v1.ChannelMessage.send:type_name -> quorate.core.v1.Send
-	11, // 20: quorate.core.v1.ChannelMessage.reference_update:type_name -> quorate.core.v1.ReferenceUpdate
-	0,  // 21: quorate.core.v1.ChannelMessage.reference_notice:type_name -> quorate.core.v1.ReferenceNotice
-	21, // 22: quorate.core.v1.ChannelMessage.send_backlog:type_name -> quorate.core.v1.SendBacklog
-	17, // 23: quorate.core.v1.ReferenceUpdate.rows:type_name -> quorate.core.v1.Row
-	49, // 24: quorate.core.v1.Send.command:type_name -> quorate.v1.Command
-	56, // 25: quorate.core.v1.Send.failure:type_name -> quorate.v1.SendFailure
-	12, // 26: quorate.core.v1.Send.rejection_notice:type_name -> quorate.core.v1.Send
-	13, // 27: quorate.core.v1.Send.throttled_attempt:type_name -> quorate.core.v1.Attempt
-	57, // 28: quorate.core.v1.Send.cause_periods:type_name -> quorate.v1.CausePeriod
-	49, // 29: quorate.core.v1.Attempt.command:type_name -> quorate.v1.Command
-	16, // 30: quorate.core.v1.Attempt.discovered:type_name -> quorate.core.v1.Read
-	16, // 31: quorate.core.v1.Attempt.fetched:type_name -> quorate.core.v1.Read
-	15, // 32: quorate.core.v1.Attempt.first_run:type_name -> quorate.core.v1.RunInputs
-	12, // 33: quorate.core.v1.Attempt.send:type_name -> quorate.core.v1.Send
-	14, // 34: quorate.core.v1.Attempt.lock_retention:type_name -> quorate.core.v1.LockRetention
-	17, // 35: quorate.core.v1.Read.rows:type_name -> quorate.core.v1.Row
-	1,  // 36: quorate.core.v1.Outcome.status:type_name -> quorate.core.v1.OutcomeStatus
-	16, // 37: quorate.core.v1.Outcome.missing_read:type_name -> quorate.core.v1.Read
-	58, // 38: quorate.core.v1.Outcome.rejection:type_name -> quorate.v1.Rejection
-	17, // 39: quorate.core.v1.Outcome.writes:type_name -> quorate.core.v1.Row
-	59, // 40: quorate.core.v1.Outcome.intents:type_name -> quorate.v1.Intent
-	15, // 41: quorate.core.v1.Outcome.missing_read_run:type_name -> quorate.core.v1.RunInputs
-	12, // 42: quorate.core.v1.Outcome.sends:type_name -> quorate.core.v1.Send
-	19, // 43: quorate.core.v1.Outcome.deciding_entry:type_name -> quorate.core.v1.DecidingEntry
-	60, // 44: quorate.core.v1.Metadata.sends:type_name -> quorate.v1.SendQueueState
-	61, // 45: quorate.core.v1.Metadata.archive:type_name -> quorate.v1.ArchiveState
-	24, // 46: quorate.core.v1.Metadata.run_debts:type_name -> quorate.core.v1.RunDebt
-	25, // 47: quorate.core.v1.Metadata.dedup_collection:type_name -> quorate.core.v1.DedupCollection
-	23, // 48: quorate.core.v1.Metadata.references:type_name -> quorate.core.v1.ReferenceState
-	22, // 49: quorate.core.v1.Metadata.forwarded_sends:type_name -> quorate.core.v1.ForwardedSends
-	21, // 50: quorate.core.v1.Metadata.reported_backlogs:type_name -> quorate.core.v1.SendBacklog
-	21, // 51: quorate.core.v1.Metadata.peer_backlogs:type_name -> quorate.core.v1.SendBacklog
-	62, // 52: quorate.core.v1.DedupRecord.receipt:type_name -> quorate.v1.Receipt
-	58, // 53: quorate.core.v1.DedupRecord.rejection:type_name -> quorate.v1.Rejection
-	13, // 54: quorate.core.v1.Hold.attempt:type_name -> quorate.core.v1.Attempt
-	10, // 55: quorate.core.v1.Waiter.message:type_name -> quorate.core.v1.ChannelMessage
-	8,  // 56: quorate.core.v1.Channel.sent:type_name -> quorate.core.v1.ChannelCursor
-	8,  // 57: quorate.core.v1.Channel.acknowledged:type_name -> quorate.core.v1.ChannelCursor
-	8,  // 58: quorate.core.v1.Channel.received:type_name -> quorate.core.v1.ChannelCursor
-	9,  // 59: quorate.core.v1.PeerMessage.channel_batch:type_name -> quorate.core.v1.ChannelBatch
-	2,  // 60: quorate.core.v1.PeerMessage.hop:type_name -> quorate.core.v1.Hop
-	48, // 61: quorate.core.v1.PeerMessage.digest_report:type_name -> quorate.core.v1.DigestReport
-	46, // 62: quorate.core.v1.PeerMessage.signature_request:type_name -> quorate.core.v1.SignatureRequest
-	47, // 63: quorate.core.v1.PeerMessage.signature_reply:type_name -> quorate.core.v1.SignatureReply
-	43, // 64: quorate.core.v1.PeerMessage.read_check_request:type_name -> quorate.core.v1.ReadCheckRequest
-	45, // 65: quorate.core.v1.PeerMessage.read_check_reply:type_name -> quorate.core.v1.ReadCheckReply
-	41, // 66: quorate.core.v1.PeerMessage.epoch_age:type_name -> quorate.core.v1.EpochAge
-	44, // 67: quorate.core.v1.PeerMessage.time_floor:type_name -> quorate.core.v1.TimeFloor
-	40, // 68: quorate.core.v1.PeerMessage.archive_request:type_name -> quorate.core.v1.ArchiveRequest
-	38, // 69: quorate.core.v1.PeerMessage.segment_request:type_name -> quorate.core.v1.SegmentRequest
-	39, // 70: quorate.core.v1.PeerMessage.segment_reply:type_name -> quorate.core.v1.SegmentReply
-	5,  // 71: quorate.core.v1.SegmentRequest.mark:type_name -> quorate.core.v1.ArchiveMark
-	5,  // 72: quorate.core.v1.SegmentReply.mark:type_name -> quorate.core.v1.ArchiveMark
-	16, // 73: quorate.core.v1.ReadSet.reads:type_name -> quorate.core.v1.Read
-	42, // 74: quorate.core.v1.ReadCheckRequest.read_set:type_name -> quorate.core.v1.ReadSet
-	75, // [75:75] is the sub-list for method output_type
-	75, // [75:75] is the sub-list for method input_type
-	75, // [75:75] is the sub-list for extension type_name
-	75, // [75:75] is the sub-list for extension extendee
-	0,  // [0:75] is the sub-list for field type_name
+	28, // 14: quorate.core.v1.Item.expiry_step:type_name -> quorate.core.v1.ExpiryStep
+	16, // 15: quorate.core.v1.Item.discovered:type_name -> quorate.core.v1.Read
+	8,  // 16: quorate.core.v1.ChannelBatch.start:type_name -> quorate.core.v1.ChannelCursor
+	8,  // 17: quorate.core.v1.ChannelBatch.received:type_name -> quorate.core.v1.ChannelCursor
+	13, // 18: quorate.core.v1.ChannelMessage.prepare:type_name -> quorate.core.v1.Attempt
+	18, // 19: quorate.core.v1.ChannelMessage.outcome:type_name -> quorate.core.v1.Outcome
+	12, // 20: quorate.core.v1.ChannelMessage.send:type_name -> quorate.core.v1.Send
+	11, // 21: quorate.core.v1.ChannelMessage.reference_update:type_name -> quorate.core.v1.ReferenceUpdate
+	0,  // 22: quorate.core.v1.ChannelMessage.reference_notice:type_name -> quorate.core.v1.ReferenceNotice
+	21, // 23: quorate.core.v1.ChannelMessage.send_backlog:type_name -> quorate.core.v1.SendBacklog
+	30, // 24: quorate.core.v1.ChannelMessage.expired_dependents:type_name -> quorate.core.v1.ExpiredDependents
+	17, // 25: quorate.core.v1.ReferenceUpdate.rows:type_name -> quorate.core.v1.Row
+	53, // 26: quorate.core.v1.Send.command:type_name -> quorate.v1.Command
+	60, // 27: quorate.core.v1.Send.failure:type_name -> quorate.v1.SendFailure
+	12, // 28: quorate.core.v1.Send.rejection_notice:type_name -> quorate.core.v1.Send
+	13, // 29: quorate.core.v1.Send.throttled_attempt:type_name -> quorate.core.v1.Attempt
+	61, // 30: quorate.core.v1.Send.cause_periods:type_name -> quorate.v1.CausePeriod
+	53, // 31: quorate.core.v1.Attempt.command:type_name -> quorate.v1.Command
+	16, // 32: quorate.core.v1.Attempt.discovered:type_name -> quorate.core.v1.Read
+	16, // 33: quorate.core.v1.Attempt.fetched:type_name -> quorate.core.v1.Read
+	15, // 34: quorate.core.v1.Attempt.first_run:type_name -> quorate.core.v1.RunInputs
+	12, // 35: quorate.core.v1.Attempt.send:type_name -> quorate.core.v1.Send
+	14, // 36: quorate.core.v1.Attempt.lock_retention:type_name -> quorate.core.v1.LockRetention
+	29, // 37: quorate.core.v1.Attempt.expiry_floors:type_name -> quorate.core.v1.ExpiryFloor
+	17, // 38: quorate.core.v1.Read.rows:type_name -> quorate.core.v1.Row
+	1,  // 39: quorate.core.v1.Outcome.status:type_name -> quorate.core.v1.OutcomeStatus
+	16, // 40: quorate.core.v1.Outcome.missing_read:type_name -> quorate.core.v1.Read
+	62, // 41: quorate.core.v1.Outcome.rejection:type_name -> quorate.v1.Rejection
+	17, // 42: quorate.core.v1.Outcome.writes:type_name -> quorate.core.v1.Row
+	63, // 43: quorate.core.v1.Outcome.intents:type_name -> quorate.v1.Intent
+	15, // 44: quorate.core.v1.Outcome.missing_read_run:type_name -> quorate.core.v1.RunInputs
+	12, // 45: quorate.core.v1.Outcome.sends:type_name -> quorate.core.v1.Send
+	19, // 46: quorate.core.v1.Outcome.deciding_entry:type_name -> quorate.core.v1.DecidingEntry
+	64, // 47: quorate.core.v1.Metadata.sends:type_name -> quorate.v1.SendQueueState
+	65, // 48: quorate.core.v1.Metadata.archive:type_name -> quorate.v1.ArchiveState
+	24, // 49: quorate.core.v1.Metadata.run_debts:type_name -> quorate.core.v1.RunDebt
+	25, // 50: quorate.core.v1.Metadata.dedup_collection:type_name -> quorate.core.v1.DedupCollection
+	23, // 51: quorate.core.v1.Metadata.references:type_name -> quorate.core.v1.ReferenceState
+	22, // 52: quorate.core.v1.Metadata.forwarded_sends:type_name -> quorate.core.v1.ForwardedSends
+	21, // 53: quorate.core.v1.Metadata.reported_backlogs:type_name -> quorate.core.v1.SendBacklog
+	21, // 54: quorate.core.v1.Metadata.peer_backlogs:type_name -> quorate.core.v1.SendBacklog
+	31, // 55: quorate.core.v1.Metadata.expiries:type_name -> quorate.core.v1.ExpiryState
+	29, // 56: quorate.core.v1.ExpiredDependents.floor:type_name -> quorate.core.v1.ExpiryFloor
+	66, // 57: quorate.core.v1.ExpiredDependents.rows:type_name -> quorate.v1.DependentRow
+	67, // 58: quorate.core.v1.ExpiryState.status:type_name -> quorate.v1.ExpiryStatus
+	68, // 59: quorate.core.v1.DedupRecord.receipt:type_name -> quorate.v1.Receipt
+	62, // 60: quorate.core.v1.DedupRecord.rejection:type_name -> quorate.v1.Rejection
+	13, // 61: quorate.core.v1.Hold.attempt:type_name -> quorate.core.v1.Attempt
+	10, // 62: quorate.core.v1.Waiter.message:type_name -> quorate.core.v1.ChannelMessage
+	8,  // 63: quorate.core.v1.Channel.sent:type_name -> quorate.core.v1.ChannelCursor
+	8,  // 64: quorate.core.v1.Channel.acknowledged:type_name -> quorate.core.v1.ChannelCursor
+	8,  // 65: quorate.core.v1.Channel.received:type_name -> quorate.core.v1.ChannelCursor
+	9,  // 66: quorate.core.v1.PeerMessage.channel_batch:type_name -> quorate.core.v1.ChannelBatch
+	2,  // 67: quorate.core.v1.PeerMessage.hop:type_name -> quorate.core.v1.Hop
+	52, // 68: quorate.core.v1.PeerMessage.digest_report:type_name -> quorate.core.v1.DigestReport
+	50, // 69: quorate.core.v1.PeerMessage.signature_request:type_name -> quorate.core.v1.SignatureRequest
+	51, // 70: quorate.core.v1.PeerMessage.signature_reply:type_name -> quorate.core.v1.SignatureReply
+	47, // 71: quorate.core.v1.PeerMessage.read_check_request:type_name -> quorate.core.v1.ReadCheckRequest
+	49, // 72: quorate.core.v1.PeerMessage.read_check_reply:type_name -> quorate.core.v1.ReadCheckReply
+	45, // 73: quorate.core.v1.PeerMessage.epoch_age:type_name -> quorate.core.v1.EpochAge
+	48, // 74: quorate.core.v1.PeerMessage.time_floor:type_name -> quorate.core.v1.TimeFloor
+	44, // 75: quorate.core.v1.PeerMessage.archive_request:type_name -> quorate.core.v1.ArchiveRequest
+	42, // 76: quorate.core.v1.PeerMessage.segment_request:type_name -> quorate.core.v1.SegmentRequest
+	43, // 77: quorate.core.v1.PeerMessage.segment_reply:type_name -> quorate.core.v1.SegmentReply
+	5,  // 78: quorate.core.v1.SegmentRequest.mark:type_name -> quorate.core.v1.ArchiveMark
+	5,  // 79: quorate.core.v1.SegmentReply.mark:type_name -> quorate.core.v1.ArchiveMark
+	16, // 80: quorate.core.v1.ReadSet.reads:type_name -> quorate.core.v1.Read
+	46, // 81: quorate.core.v1.ReadCheckRequest.read_set:type_name -> quorate.core.v1.ReadSet
+	82, // [82:82] is the sub-list for method output_type
+	82, // [82:82] is the sub-list for method input_type
+	82, // [82:82] is the sub-list for extension type_name
+	82, // [82:82] is the sub-list for extension extendee
+	0,  // [0:82] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_corepb_core_proto_init() }
@@ -5183,6 +5507,7 @@ func file_internal_core_corepb_core_proto_init() {
 		(*Item_ArchiveMark)(nil),
 		(*Item_FullScrubStep)(nil),
 		(*Item_ScrubStep)(nil),
+		(*Item_ExpiryStep)(nil),
 	}
 	file_internal_core_corepb_core_proto_msgTypes[7].OneofWrappers = []any{
 		(*ChannelMessage_Prepare)(nil),
@@ -5191,6 +5516,7 @@ func file_internal_core_corepb_core_proto_init() {
 		(*ChannelMessage_ReferenceUpdate)(nil),
 		(*ChannelMessage_ReferenceNotice)(nil),
 		(*ChannelMessage_SendBacklog)(nil),
+		(*ChannelMessage_ExpiredDependents)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -5198,7 +5524,7 @@ func file_internal_core_corepb_core_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_corepb_core_proto_rawDesc), len(file_internal_core_corepb_core_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   46,
+			NumMessages:   50,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -134,4 +134,8 @@ const (
 	ZoneHealing Rule = Fourth
 	// TimeFloors makes a new leader collect the times of its predecessor's strong reads.
 	TimeFloors Rule = Fourth
+	// RowExpiry lets an operator give a module an expiry floor, below which its rows and effect keys are deleted.
+	RowExpiry Rule = Fourth
+	// FinishedKeys stores the keys of finished intents in order of time, so that matching reads no old row.
+	FinishedKeys Rule = Fourth
 )
