@@ -5,10 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"net/url"
 	"strings"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
+	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
 	awsconfig "github.com/aws/aws-sdk-go-v2/config"
 	"github.com/aws/aws-sdk-go-v2/credentials"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
@@ -113,6 +115,12 @@ func openS3(ctx context.Context, configuration Config) (*blob.Bucket, error) {
 		}
 		if endpoint := location.Query().Get("endpoint"); endpoint != "" {
 			options.BaseEndpoint, options.UsePathStyle = &endpoint, true
+		}
+		// The SDK keeps 10 idle connections, so most requests of a wider read-ahead would dial.
+		if httpClient, isBuildable := options.HTTPClient.(*awshttp.BuildableClient); isBuildable {
+			options.HTTPClient = httpClient.WithTransportOptions(func(transport *http.Transport) {
+				transport.MaxIdleConns, transport.MaxIdleConnsPerHost = maxCallCount, maxCallCount
+			})
 		}
 		// Every block is authenticated when it is decrypted.
 		options.ResponseChecksumValidation = aws.ResponseChecksumValidationWhenRequired

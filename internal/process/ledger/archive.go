@@ -41,10 +41,13 @@ type Archive struct {
 	store *quorumstore.Store
 	// lastSegments maps a partition to the segmentLocation that this process wrote last. It only saves a listing.
 	lastSegments *sync.Map
+	limits       *readLimits
 }
 
 // NewArchive returns the Archive in store, which belongs to one cluster and its restored successors.
-func NewArchive(store *quorumstore.Store) *Archive { return &Archive{store, &sync.Map{}} }
+func NewArchive(store *quorumstore.Store) *Archive {
+	return &Archive{store, &sync.Map{}, newReadLimits(store.IsSynchronous())}
+}
 
 // NewArchiveAt is NewArchive with one location.
 func NewArchiveAt(location *blobstore.Store) *Archive {
@@ -88,7 +91,7 @@ type Lineage struct {
 
 // usePinned gives use an Archive whose calls all reach the same directories. It may call use again.
 func (a *Archive) usePinned(ctx context.Context, use func(*Archive) error) error {
-	return a.store.UsePinned(ctx, func(store *quorumstore.Store) error { return use(&Archive{store, a.lastSegments}) })
+	return a.store.UsePinned(ctx, func(store *quorumstore.Store) error { return use(&Archive{store, a.lastSegments, a.limits}) })
 }
 
 func getPartitionPrefix(partition group.ID) string { return fmt.Sprintf("ledger/%05d/", partition) }

@@ -3,6 +3,7 @@ package ledger
 import (
 	"context"
 	"fmt"
+	"iter"
 	"slices"
 
 	"github.com/nivara-health/quorate/internal/contract/group"
@@ -12,8 +13,12 @@ import (
 	"github.com/nivara-health/quorate/internal/process/ledger/ledgerpb"
 )
 
-// A ChangeList takes no further block of the feed once it has changeListBytes. One page of the feed reads one list.
-const changeListBytes = 256 << 10
+const (
+	// A ChangeList takes no further block of the feed once it has changeListBytes, and a page then takes no further list.
+	changeListBytes = 256 << 10
+	// maxPageLeafCount bounds the leaves whose segments one page reads. More would rarely fit in changeListBytes.
+	maxPageLeafCount = 1024
+)
 
 // encodeChangeLists returns the blocks of a segment that follow its entries, and describes them in header.
 func encodeChangeLists(changeBlocks [][]byte, header *ledgerpb.SegmentHeader) (lists [][]byte, err error) {
@@ -33,40 +38,82 @@ func encodeChangeLists(changeBlocks [][]byte, header *ledgerpb.SegmentHeader) (l
 }
 
 // FetchChanges returns the block of the feed that has leafIndex, and some that follow it, in the history that
-// epochs describes.
+// epochs describes. It reads no segment that begins at endLeafIndex or later, but for that of leafIndex.
 func (a *Archive) FetchChanges(
-	ctx context.Context, partition group.ID, epochs []*corepb.Epoch, leafIndex uint64,
+	ctx context.Context, partition group.ID, epochs []*corepb.Epoch, leafIndex, endLeafIndex uint64,
 ) (blocks [][]byte, _ error) {
 	err := a.usePinned(ctx, func(pinned *Archive) (err error) {
-		blocks, err = pinned.readChanges(ctx, partition, epochs, leafIndex)
+		fetcher := &treeFetcher{segmentFinder: pinned.newSegmentFinder(), partition: partition, epochs: epochs}
+		blocks, err = fetcher.readChanges(ctx, leafIndex, endLeafIndex)
 		return err
 	})
 	return blocks, err
 }
 
-func (a *Archive) readChanges(ctx context.Context, partition group.ID, epochs []*corepb.Epoch, leafIndex uint64) ([][]byte, error) {
-	finder := &treeFetcher{partition: partition, epochs: epochs}
-	finder.segmentFinder = segmentFinder{a, map[string][]segmentRange{}}
-	location, err := finder.findSegment(ctx, leafIndex)
-	if err != nil {
-		return nil, err
+// changeRange is the part of a segment's leaves that a page of the feed needs.
+type changeRange struct {
+	location                segmentLocation
+	leafIndex, endLeafIndex uint64
+}
+
+// loadedChanges is a prefix of the blocks of a changeRange.
+type loadedChanges struct {
+	blocks     [][]byte
+	isComplete bool
+}
+
+// readChanges reads the segments of a page concurrently. The error of a later one only ends the page before it.
+func (f *treeFetcher) readChanges(ctx context.Context, leafIndex, endLeafIndex uint64) (blocks [][]byte, _ error) {
+	reader := readAhead[changeRange, loadedChanges]{
+		limits: f.archive.limits, load: f.archive.loadChanges, initialCount: maxWindowCount, maxCount: maxWindowCount,
 	}
-	segment, err := openSegment(ctx, a.store.OpenObject, location.epochPrefix, location.segmentRange)
-	if err != nil {
-		return nil, err
-	}
-	// What an epoch has archived beyond its successor's ArchivedTreeSize may have been discarded.
-	endLeafIndex := location.endLeaf
-	for _, epoch := range epochs {
-		if epoch.ArchivedTreeSize > leafIndex {
-			endLeafIndex = min(endLeafIndex, epoch.ArchivedTreeSize)
+	byteCount := 0
+	for changes, err := range reader.loadInOrder(ctx, f.findChangeRanges(ctx, leafIndex, endLeafIndex)) {
+		if err != nil && len(blocks) == 0 {
+			return nil, err
+		}
+		for _, block := range changes.blocks {
+			blocks, byteCount = append(blocks, block), byteCount+len(block)
+		}
+		if !changes.isComplete || byteCount >= changeListBytes {
+			break
 		}
 	}
-	blocks, err := segment.readChangeBlocks(ctx, leafIndex, endLeafIndex)
-	if err == nil && (len(blocks) == 0 || feed.GetHeader(blocks[0]).FirstLeafIndex > leafIndex) {
-		return nil, fmt.Errorf("%w: %s lacks the changes of leaf %d", ErrGap, segment.name, leafIndex)
+	return blocks, nil
+}
+
+// findChangeRanges yields consecutive ranges from leafIndex on: at least one, and at most one window.
+func (f *treeFetcher) findChangeRanges(ctx context.Context, leafIndex, endLeafIndex uint64) iter.Seq2[changeRange, error] {
+	endLeafIndex = min(endLeafIndex, leafIndex+maxPageLeafCount)
+	return func(yield func(changeRange, error) bool) {
+		for range maxWindowCount {
+			location, err := f.findSegment(ctx, leafIndex)
+			next := changeRange{location, leafIndex, location.endLeaf}
+			// What an epoch has archived beyond its successor's ArchivedTreeSize may have been discarded.
+			for _, epoch := range f.epochs {
+				if epoch.ArchivedTreeSize > leafIndex {
+					next.endLeafIndex = min(next.endLeafIndex, epoch.ArchivedTreeSize)
+				}
+			}
+			if leafIndex = next.endLeafIndex; !yield(next, err) || err != nil || leafIndex >= endLeafIndex {
+				return
+			}
+		}
 	}
-	return blocks, err
+}
+
+func (a *Archive) loadChanges(ctx context.Context, extent changeRange) (loadedChanges, error) {
+	segment, err := a.openSegment(ctx, a.store.OpenObject, extent.location)
+	if err != nil {
+		return loadedChanges{}, err
+	}
+	blocks, err := segment.readChangeBlocks(ctx, extent.leafIndex, extent.endLeafIndex)
+	if err != nil {
+		return loadedChanges{}, err
+	} else if len(blocks) == 0 || feed.GetHeader(blocks[0]).FirstLeafIndex > extent.leafIndex {
+		return loadedChanges{}, fmt.Errorf("%w: %s lacks the changes of leaf %d", ErrGap, segment.name, extent.leafIndex)
+	}
+	return loadedChanges{blocks, feed.GetHeader(blocks[len(blocks)-1]).EndLeafIndex == extent.endLeafIndex}, nil
 }
 
 // readChangeBlocks returns the blocks of one ChangeList that end in (leafIndex, endLeafIndex].

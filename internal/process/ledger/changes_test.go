@@ -43,7 +43,7 @@ func (p *testPartition) listAllBlocks() (blocks [][]byte) {
 	state := p.GetChangeLog().GetState()
 	leafIndex := state.Start.LeafIndex
 	for leafIndex < state.PrunedTreeSize {
-		fetched, err := p.archive.FetchChanges(p.Context(), 0, p.GetLineage().ListEpochs(), leafIndex)
+		fetched, err := p.archive.FetchChanges(p.Context(), 0, p.GetLineage().ListEpochs(), leafIndex, state.PrunedTreeSize)
 		require.NoError(p, err)
 		blocks, leafIndex = append(blocks, fetched...), feed.GetHeader(fetched[len(fetched)-1]).EndLeafIndex
 	}
@@ -74,7 +74,7 @@ func TestArchiveReturnsTheBlocksOfSmallAndLargeEntries(t *testing.T) {
 	p.pruneAllBlocks()
 	require.Equal(t, expected, p.listAllBlocks())
 	require.Less(t, p.GetLedger().GetArchiveState().BacklogBytes, uint64(1000))
-	_, err := p.archive.FetchChanges(t.Context(), 0, p.GetLineage().ListEpochs(), 0)
+	_, err := p.archive.FetchChanges(t.Context(), 0, p.GetLineage().ListEpochs(), 0, 1)
 	require.ErrorIs(t, err, ledger.ErrGap)
 
 	p.runCommands(10)

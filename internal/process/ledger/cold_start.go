@@ -93,7 +93,7 @@ func (a *Archive) findTail(ctx context.Context, end End, epochID uint64, cluster
 		return tail, true, nil
 	}
 	// An old disk may hold uncommitted entries at the indexes of archived ones.
-	if tail.Entry, err = a.readEntry(ctx, epochPrefix, last, last.lastIndex); errors.Is(err, blobstore.ErrDamaged) {
+	if tail.Entry, err = a.readEntry(ctx, last, last.lastIndex); errors.Is(err, blobstore.ErrDamaged) {
 		err = nil // No retry can decide, so an operator must.
 	}
 	return tail, true, err
@@ -121,13 +121,9 @@ func (a *Archive) isEpochOfCluster(ctx context.Context, partition group.ID, epoc
 }
 
 // readEntry returns the entry at index from one segment, or nil if that has none.
-func (a *Archive) readEntry(ctx context.Context, epochPrefix string, extent segmentRange, index uint64) (*group.Entry, error) {
-	segment, err := openSegment(ctx, a.store.LoadObject, epochPrefix, extent)
-	if err != nil {
-		return nil, err
-	}
-	entries, err := segment.readEntries(ctx)
-	for _, entry := range entries {
+func (a *Archive) readEntry(ctx context.Context, location segmentLocation, index uint64) (*group.Entry, error) {
+	segment, err := a.loadSegment(ctx, location)
+	for _, entry := range segment.entries {
 		if entry.Index == index {
 			return &entry.Entry, nil
 		}

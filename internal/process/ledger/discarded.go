@@ -136,12 +136,8 @@ func (a *Archive) readLastStamp(ctx context.Context, epochPrefix string) (unixNa
 	if err != nil || extent.lastIndex == 0 {
 		return 0, err
 	}
-	segment, err := openSegment(ctx, a.store.LoadObject, epochPrefix, extent)
-	if err != nil {
-		return 0, err
-	}
-	entries, err := segment.readEntries(ctx)
-	for _, entry := range entries {
+	segment, err := a.loadSegment(ctx, extent)
+	for _, entry := range segment.entries {
 		decoded := &corepb.Entry{}
 		if err := decoded.UnmarshalVTUnsafe(entry.Data); err != nil {
 			return 0, err
@@ -149,23 +145,4 @@ func (a *Archive) readLastStamp(ctx context.Context, epochPrefix string) (unixNa
 		unixNanos = max(unixNanos, decoded.UnixNanos)
 	}
 	return unixNanos, err
-}
-
-// findLastSegment returns the zero segmentRange if the epoch has no segment.
-func (a *Archive) findLastSegment(ctx context.Context, epochPrefix string) (segmentRange, error) {
-	directories, err := a.store.ListDirectories(ctx, epochPrefix)
-	if err != nil {
-		return segmentRange{}, err
-	}
-	for _, directory := range slices.Backward(slices.DeleteFunc(directories, func(name string) bool { return !IsArchiveName(name) })) {
-		segments, err := a.listSegments(ctx, epochPrefix, directory)
-		if err != nil {
-			return segmentRange{}, err
-		}
-		if len(segments) > 0 {
-			// Segments can overlap, so the last name need not reach furthest.
-			return slices.MaxFunc(segments, func(a, b segmentRange) int { return cmp.Compare(a.lastIndex, b.lastIndex) }), nil
-		}
-	}
-	return segmentRange{}, nil
 }

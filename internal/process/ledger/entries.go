@@ -97,36 +97,52 @@ func (r *entryReader) skipGap(index uint64) error {
 }
 
 func (r *entryReader) readEpoch(ctx context.Context, epochPrefix string, endIndex uint64) error {
-	firstLeafIndex := r.position.TreeSize - min(r.position.TreeSize, auditlog.MaxSegmentLeafCount)
-	for extent, err := range r.archive.scanSegments(ctx, epochPrefix, firstLeafIndex) {
-		switch {
-		case err != nil || extent.afterIndex+1 >= endIndex:
-			return err
-		case extent.lastIndex <= r.position.Index:
-			continue
+	locations := r.scanRemainingSegments(ctx, epochPrefix, endIndex)
+	if r.yield == nil {
+		for location, err := range locations {
+			if err != nil {
+				return err
+			} else if err := r.skipGap(location.afterIndex); err != nil {
+				return err
+			}
+			r.position.Index = min(location.lastIndex, endIndex-1)
 		}
-		if err := r.skipGap(extent.afterIndex); err != nil {
-			return err
+		return nil
+	}
+	for segment, err := range r.archive.loadSegments(ctx, locations) {
+		if err == nil {
+			err = r.skipGap(segment.afterIndex)
 		}
-		if r.yield == nil {
-			r.position.Index = min(extent.lastIndex, endIndex-1)
-		} else if err := r.readSegment(ctx, epochPrefix, extent, endIndex); err != nil {
+		if err == nil {
+			err = r.yieldEntries(segment, endIndex)
+		}
+		if err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (r *entryReader) readSegment(ctx context.Context, epochPrefix string, extent segmentRange, endIndex uint64) error {
-	segment, err := openSegment(ctx, r.archive.store.LoadObject, epochPrefix, extent)
-	if err != nil {
-		return err
+// scanRemainingSegments yields each segment that begins before endIndex, and reaches beyond the position and the previous one.
+func (r *entryReader) scanRemainingSegments(ctx context.Context, epochPrefix string, endIndex uint64) iter.Seq2[segmentLocation, error] {
+	firstLeafIndex := r.position.TreeSize - min(r.position.TreeSize, auditlog.MaxSegmentLeafCount)
+	reachedIndex := r.position.Index
+	return func(yield func(segmentLocation, error) bool) {
+		for location, err := range r.archive.scanSegments(ctx, epochPrefix, firstLeafIndex) {
+			if err == nil && location.afterIndex+1 >= endIndex {
+				return
+			} else if err == nil && location.lastIndex <= reachedIndex {
+				continue
+			}
+			if reachedIndex = location.lastIndex; !yield(location, err) {
+				return
+			}
+		}
 	}
-	entries, err := segment.readEntries(ctx)
-	if err != nil {
-		return err
-	}
-	for index, entry := range entries {
+}
+
+func (r *entryReader) yieldEntries(segment loadedSegment, endIndex uint64) (err error) {
+	for index, entry := range segment.entries {
 		if entry.Index <= r.position.Index || entry.Index >= endIndex {
 			continue
 		}
@@ -134,7 +150,7 @@ func (r *entryReader) readSegment(ctx context.Context, epochPrefix string, exten
 			return fmt.Errorf("%w: entry %d of partition %d begins at tree size %d, expected %d", ErrGap, entry.Index, r.partition, begin, r.position.TreeSize)
 		}
 		if !r.hasYielded && entry.AuditRoot == nil {
-			if entry.AuditRoot, err = segment.computeRoot(entries[:index+1]); err != nil {
+			if entry.AuditRoot, err = segment.computeRoot(segment.entries[:index+1]); err != nil {
 				return fmt.Errorf("segment %s: %w", segment.name, err)
 			}
 		}

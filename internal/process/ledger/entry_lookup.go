@@ -22,16 +22,12 @@ func (a *Archive) FetchEntry(ctx context.Context, partition group.ID, epochs []*
 func (a *Archive) readSegmentAround(
 	ctx context.Context, partition group.ID, epochs []*corepb.Epoch, position Position,
 ) (entries []*Entry, start Position, _ error) {
-	finder, index := segmentFinder{a, map[string][]segmentRange{}}, position.Index
+	finder, index := a.newSegmentFinder(), position.Index
 	location, err := finder.searchSegments(ctx, findEpochPrefix(partition, epochs, index), position.TreeSize,
-		func(r segmentRange) bool { return r.afterIndex < index && index <= r.lastIndex })
+		func(r segmentLocation) bool { return r.afterIndex < index && index <= r.lastIndex })
 	if err != nil {
 		return nil, start, err
 	}
-	segment, err := openSegment(ctx, a.store.LoadObject, location.epochPrefix, location.segmentRange)
-	if err != nil {
-		return nil, start, err
-	}
-	entries, err = segment.readEntries(ctx)
-	return entries, Position{location.afterIndex, location.beginLeaf}, err
+	segment, err := a.loadSegment(ctx, location)
+	return segment.entries, Position{location.afterIndex, location.beginLeaf}, err
 }

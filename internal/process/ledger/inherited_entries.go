@@ -22,7 +22,7 @@ func (r *entryReader) readInheritedEntries(ctx context.Context, lineage *Lineage
 	if err != nil || last.lastIndex == 0 {
 		return err
 	}
-	lastEntry, err := r.archive.readEntry(ctx, ownPrefix, last, last.lastIndex)
+	lastEntry, err := r.archive.readEntry(ctx, last, last.lastIndex)
 	if err != nil {
 		return err
 	}
@@ -55,7 +55,7 @@ func (a *Archive) containsEntry(ctx context.Context, epochPrefix string, minLeaf
 			return false, err
 		}
 		if extent.afterIndex < expected.Index && expected.Index <= extent.lastIndex {
-			actual, err := a.readEntry(ctx, epochPrefix, extent, expected.Index)
+			actual, err := a.readEntry(ctx, extent, expected.Index)
 			return reflect.DeepEqual(actual, expected), err
 		}
 	}

@@ -49,10 +49,9 @@ func (h *keptHistory) loadSegment(ctx context.Context, fork *corepb.Epoch, epoch
 		if extent.lastIndex < index {
 			continue
 		}
-		segment, err := openSegment(ctx, h.archive.store.LoadObject, epochPrefix, extent)
+		segment, err := h.archive.loadSegment(ctx, extent)
 		if err == nil {
-			h.epochPrefix, h.extent = epochPrefix, extent
-			h.entries, err = segment.readEntries(ctx)
+			h.epochPrefix, h.extent, h.entries = epochPrefix, extent.segmentRange, segment.entries
 		}
 		return err
 	}

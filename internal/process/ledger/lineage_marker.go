@@ -48,7 +48,7 @@ func (a *Archive) hasSegmentOfOlderRelease(ctx context.Context, epochPrefix stri
 		if err != nil {
 			return false, err
 		}
-		if segment, err := openSegment(ctx, a.store.OpenObject, epochPrefix, extent); err != nil || !segment.header.WriterUsesMarkers {
+		if segment, err := a.openSegment(ctx, a.store.OpenObject, extent); err != nil || !segment.header.WriterUsesMarkers {
 			return err == nil, err
 		}
 	}

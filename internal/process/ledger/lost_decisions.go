@@ -71,7 +71,7 @@ func (a *Archive) ListLostDecisions(ctx context.Context, partition group.ID, epo
 		}
 		for extent, err := range a.scanSegments(ctx, prefix, getFirstScannedLeaf(fork)) {
 			if err == nil && extent.lastIndex > fork.ArchivedIndex {
-				decisions, err = kept.appendLostDecisions(ctx, decisions, prefix, extent, fork)
+				decisions, err = kept.appendLostDecisions(ctx, decisions, extent, fork)
 			}
 			// Damage is a reason to restore to an earlier cut, so it must not prevent that restore's release.
 			if isUndecryptable(err) {
@@ -126,14 +126,10 @@ func findFork(kept, other []*corepb.Epoch) *corepb.Epoch {
 }
 
 func (h *keptHistory) appendLostDecisions(
-	ctx context.Context, decisions []LostDecision, epochPrefix string, extent segmentRange, fork *corepb.Epoch,
+	ctx context.Context, decisions []LostDecision, location segmentLocation, fork *corepb.Epoch,
 ) ([]LostDecision, error) {
-	segment, err := openSegment(ctx, h.archive.store.LoadObject, epochPrefix, extent)
-	if err != nil {
-		return decisions, err
-	}
-	entries, err := segment.readEntries(ctx)
-	for _, entry := range slices.DeleteFunc(entries, func(entry *Entry) bool { return entry.Index <= fork.ArchivedIndex }) {
+	segment, err := h.archive.loadSegment(ctx, location)
+	for _, entry := range slices.DeleteFunc(segment.entries, func(entry *Entry) bool { return entry.Index <= fork.ArchivedIndex }) {
 		described, err := describeDecisions(entry)
 		isKept := false
 		if len(described) > 0 {

@@ -15,16 +15,7 @@ import (
 	"github.com/nivara-health/quorate/internal/library/audit"
 )
 
-const (
-	// maxSearchedDirectories bounds the search for the segment of a leaf. One entry would need 256,000 leaves to exceed it.
-	maxSearchedDirectories = 64
-	maxParallelReadCount   = 8
-)
-
-type segmentLocation struct {
-	epochPrefix string
-	segmentRange
-}
+const maxParallelReadCount = 8
 
 // treeFetcher performs one FetchTree.
 type treeFetcher struct {
@@ -54,7 +45,7 @@ func (a *Archive) fetchMissingNodes(ctx context.Context, partition group.ID, epo
 		}
 	}
 	f := &treeFetcher{partition: partition, epochs: epochs, archived: archived}
-	f.segmentFinder = segmentFinder{a, map[string][]segmentRange{}}
+	f.segmentFinder = a.newSegmentFinder()
 	idsBySegment := map[segmentLocation][]compact.NodeID{}
 	for _, id := range missing {
 		location, err := f.findSegment(ctx, getLastLeafIndex(id))
@@ -86,7 +77,7 @@ func (f *treeFetcher) findSegment(ctx context.Context, leafIndex uint64) (segmen
 			epoch = candidate
 		}
 	}
-	return f.searchSegments(ctx, getEpochPrefix(f.partition, epoch.Id), leafIndex, func(r segmentRange) bool {
+	return f.searchSegments(ctx, getEpochPrefix(f.partition, epoch.Id), leafIndex, func(r segmentLocation) bool {
 		return r.beginLeaf <= leafIndex && leafIndex < r.endLeaf
 	})
 }
@@ -106,7 +97,7 @@ func (f *treeFetcher) findSegmentWithFrontier(ctx context.Context, id compact.No
 				break
 			}
 			if slices.Contains(compact.RangeNodes(0, extent.beginLeaf, nil), id) {
-				return segmentLocation{epochPrefix, extent}, nil
+				return extent, nil
 			} else if extent.beginLeaf > leafIndex {
 				return segmentLocation{}, gapErr
 			}
@@ -115,36 +106,9 @@ func (f *treeFetcher) findSegmentWithFrontier(ctx context.Context, id compact.No
 	return segmentLocation{}, gapErr
 }
 
-// segmentFinder lists each directory at most once.
-type segmentFinder struct {
-	archive  *Archive
-	listings map[string][]segmentRange
-}
-
-// searchSegments returns a matching segment from the directory of leafIndex or an earlier one.
-func (f segmentFinder) searchSegments(
-	ctx context.Context, epochPrefix string, leafIndex uint64, isMatch func(segmentRange) bool,
-) (segmentLocation, error) {
-	for distance := range min(leafIndex>>directoryLevel+1, maxSearchedDirectories) {
-		directory := getDirectory(epochPrefix, leafIndex-distance<<directoryLevel)
-		segments, isListed := f.listings[directory]
-		if !isListed {
-			var err error
-			if segments, err = f.archive.listSegments(ctx, epochPrefix, directory); err != nil {
-				return segmentLocation{}, err
-			}
-			f.listings[directory] = segments
-		}
-		if index := slices.IndexFunc(segments, isMatch); index >= 0 {
-			return segmentLocation{epochPrefix, segments[index]}, nil
-		}
-	}
-	return segmentLocation{}, fmt.Errorf("%w: no segment under %s has leaf %d", ErrGap, epochPrefix, leafIndex)
-}
-
 // readNodes fetches the nodes with ids, which all end in one segment or are in its frontier.
 func (f *treeFetcher) readNodes(ctx context.Context, location segmentLocation, ids []compact.NodeID) error {
-	segment, err := openSegment(ctx, f.archive.store.OpenObject, location.epochPrefix, location.segmentRange)
+	segment, err := f.archive.openSegment(ctx, f.archive.store.OpenObject, location)
 	if err != nil {
 		return err
 	}

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"fmt"
-	"iter"
 	"path"
 
 	"github.com/transparency-dev/merkle/compact"
@@ -34,6 +33,14 @@ type segmentRange struct {
 	afterIndex, lastIndex, beginLeaf, endLeaf uint64
 }
 
+// segmentLocation identifies a stored segment.
+type segmentLocation struct {
+	epochPrefix string
+	segmentRange
+}
+
+func (r segmentRange) countLeaves() int { return int(r.endLeaf - r.beginLeaf) }
+
 func getEpochPrefix(partition group.ID, epochID uint64) string {
 	return fmt.Sprintf("%s%016x/", getPartitionPrefix(partition), epochID)
 }
@@ -62,43 +69,6 @@ func (r segmentRange) getBlockRange(leafIndex uint64) (begin, end uint64) {
 
 func (r segmentRange) getBlockIndex(leafIndex uint64) int {
 	return 1 + int(leafIndex>>blockLevel-r.beginLeaf>>blockLevel)
-}
-
-// listSegments returns the segments in a directory, in order of afterIndex. It ignores other files.
-func (a *Archive) listSegments(ctx context.Context, epochPrefix, directory string) (ranges []segmentRange, err error) {
-	names, err := a.store.ListDirectories(ctx, directory)
-	for _, name := range names {
-		if extent, err := parseSegmentName(epochPrefix, name); err == nil {
-			ranges = append(ranges, extent)
-		}
-	}
-	return ranges, err
-}
-
-// scanSegments yields an epoch's segments from the directory of leafIndex on, and then at most one error.
-func (a *Archive) scanSegments(
-	ctx context.Context, epochPrefix string, leafIndex uint64,
-) iter.Seq2[segmentRange, error] {
-	return func(yield func(segmentRange, error) bool) {
-		directories, err := a.store.ListDirectories(ctx, epochPrefix)
-		for _, directory := range directories {
-			if directory < getDirectory(epochPrefix, leafIndex) || !IsArchiveName(directory) {
-				continue
-			}
-			var segments []segmentRange
-			if segments, err = a.listSegments(ctx, epochPrefix, directory); err != nil {
-				break
-			}
-			for _, extent := range segments {
-				if !yield(extent, nil) {
-					return
-				}
-			}
-		}
-		if err != nil {
-			yield(segmentRange{}, err)
-		}
-	}
 }
 
 // encodeSegment returns the blocks of segment. It refuses leaves that do not lead to the segment's root.
@@ -149,8 +119,8 @@ type segmentReader struct {
 
 type openObjectFunc func(ctx context.Context, name string) (*quorumstore.Object, error)
 
-func openSegment(ctx context.Context, openObject openObjectFunc, epochPrefix string, extent segmentRange) (*segmentReader, error) {
-	s := &segmentReader{segmentRange: extent, name: extent.formatName(epochPrefix), header: &ledgerpb.SegmentHeader{}}
+func (a *Archive) openSegment(ctx context.Context, openObject openObjectFunc, location segmentLocation) (*segmentReader, error) {
+	s := &segmentReader{segmentRange: location.segmentRange, name: location.formatName(location.epochPrefix), header: &ledgerpb.SegmentHeader{}}
 	var err error
 	if s.object, err = openObject(ctx, s.name); err != nil {
 		return nil, err

@@ -60,8 +60,8 @@ func (a *Archive) AcceptGap(ctx context.Context, partition group.ID, lastIndex u
 func (a *Archive) WriteSegment(ctx context.Context, segment *auditlog.Segment, cluster *config.Cluster) error {
 	mark := segment.Mark
 	location := segmentLocation{
-		getEpochPrefix(segment.Partition, segment.Epochs[len(segment.Epochs)-1].Id),
-		segmentRange{mark.AfterIndex, mark.LastIndex, segment.FirstLeafIndex, mark.TreeSize},
+		epochPrefix:  getEpochPrefix(segment.Partition, segment.Epochs[len(segment.Epochs)-1].Id),
+		segmentRange: segmentRange{mark.AfterIndex, mark.LastIndex, segment.FirstLeafIndex, mark.TreeSize},
 	}
 	blocks, err := encodeSegment(segment, location.segmentRange)
 	if err != nil {
@@ -182,17 +182,17 @@ func findEpochPrefix(partition group.ID, epochs []*corepb.Epoch, index uint64) s
 
 func (a *Archive) checkLastSegment(ctx context.Context, end End) error {
 	epochPrefix := findEpochPrefix(end.Partition, end.Epochs, end.Index)
-	isMatch := func(r segmentRange) bool { return r.lastIndex == end.Index && r.endLeaf == end.TreeSize }
+	isMatch := func(r segmentLocation) bool { return r.lastIndex == end.Index && r.endLeaf == end.TreeSize }
 	cached, _ := a.lastSegments.Load(end.Partition)
 	location, _ := cached.(segmentLocation)
-	if location.epochPrefix != epochPrefix || !isMatch(location.segmentRange) {
+	if location.epochPrefix != epochPrefix || !isMatch(location) {
 		var err error
-		finder := segmentFinder{a, map[string][]segmentRange{}}
+		finder := a.newSegmentFinder()
 		if location, err = finder.searchSegments(ctx, epochPrefix, end.TreeSize, isMatch); err != nil {
 			return err
 		}
 	}
-	segment, err := openSegment(ctx, a.store.OpenObject, epochPrefix, location.segmentRange)
+	segment, err := a.openSegment(ctx, a.store.OpenObject, location)
 	if errors.Is(err, blobstore.ErrColdStorage) {
 		return nil // Its name has the end's position, and the random bits of its epoch.
 	} else if err == nil {

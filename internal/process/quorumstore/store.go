@@ -97,6 +97,9 @@ func (s *Store) Close() (err error) {
 	return err
 }
 
+// IsSynchronous reports whether the locations permit no goroutine and no timer, as in the simulator.
+func (s *Store) IsSynchronous() bool { return s.isSynchronous }
+
 // GetLocations returns the configured locations.
 func (s *Store) GetLocations() []Location { return s.locations }
 

@@ -378,8 +378,8 @@ func compareWithLeaf(record *feed.Record, encodedLeaf []byte) error {
 }
 
 // FetchChanges implements checkpoint.ArchiveClient.
-func (a *archive) FetchChanges(ctx context.Context, id group.ID, epochs []*corepb.Epoch, leafIndex uint64) ([][]byte, error) {
-	blocks, err := a.nodeView.FetchChanges(ctx, id, epochs, leafIndex)
+func (a *archive) FetchChanges(ctx context.Context, id group.ID, epochs []*corepb.Epoch, leafIndex, endLeafIndex uint64) ([][]byte, error) {
+	blocks, err := a.nodeView.FetchChanges(ctx, id, epochs, leafIndex, endLeafIndex)
 	a.simulation.require(err == nil || a.mount.isDropped(),
 		"feed: partition %d has deleted changes that the archive lacks: %v", id, err)
 	return blocks, errors.Join(err, a.getOutageError())

@@ -287,7 +287,7 @@ func (f *Reader) readPage(r *request.Request, read *wire.ReadFeedRequest) {
 	}
 	changes := f.GetMachine().GetChangeLog()
 	if leafIndex < changes.GetState().PrunedTreeSize {
-		f.fetchPage(r, leafIndex, page, addBlock)
+		f.fetchPage(r, leafIndex, min(leafIndex+uint64(read.MaxRecordCount), changes.GetState().PrunedTreeSize), page, addBlock)
 		return
 	}
 	stepReadLocalChanges.Record()
@@ -298,7 +298,7 @@ func (f *Reader) readPage(r *request.Request, read *wire.ReadFeedRequest) {
 
 // fetchPage calls addBlock, off the apply loop unless it has a late page, and then answers r with page.
 func (f *Reader) fetchPage(
-	r *request.Request, leafIndex uint64, page *wire.FeedResponse, addBlock func(feed.BlockHeader, []byte) bool,
+	r *request.Request, leafIndex, endLeafIndex uint64, page *wire.FeedResponse, addBlock func(feed.BlockHeader, []byte) bool,
 ) {
 	archive := f.Archive
 	addBlocks := func(blocks [][]byte) {
@@ -325,7 +325,7 @@ func (f *Reader) fetchPage(
 	f.fetchCount++
 	epochs := f.GetMachine().GetLineage().ListEpochs()
 	archive.RunTask(view.ArchiveFetchTimeout, func(ctx context.Context) {
-		blocks, err := archive.Client.FetchChanges(ctx, f.ID, epochs, leafIndex)
+		blocks, err := archive.Client.FetchChanges(ctx, f.ID, epochs, leafIndex, endLeafIndex)
 		addBlocks(blocks)
 		f.Loop.Post(func() {
 			if f.fetchCount--; err == nil {

@@ -18,7 +18,7 @@ type ArchiveClient interface {
 	ListTails(ctx context.Context, end ledger.End, cluster *config.Cluster) ([]ledger.Tail, error)
 	RecordAcceptedLoss(ctx context.Context, partition group.ID, epochID uint64, cluster *config.Cluster) error
 	FetchTree(ctx context.Context, partition group.ID, epochs []*corepb.Epoch, archived *audit.Archived) error
-	FetchChanges(ctx context.Context, partition group.ID, epochs []*corepb.Epoch, leafIndex uint64) ([][]byte, error)
+	FetchChanges(ctx context.Context, partition group.ID, epochs []*corepb.Epoch, leafIndex, endLeafIndex uint64) ([][]byte, error)
 	FetchEntry(ctx context.Context, partition group.ID, epochs []*corepb.Epoch, position ledger.Position) ([]byte, error)
 	AdvanceHomeScan(
 		ctx context.Context, partition group.ID, epochs []*corepb.Epoch, scan ledger.HomeScan,
