@@ -171,6 +171,8 @@ type PartitionStatus struct {
 	LockCount           uint64    `json:"lock_count"`
 	LockedEntityTypes   []string  `json:"locked_entity_types,omitempty"`
 	PendingAttemptCount uint64    `json:"pending_attempt_count"`
+	// LastArchivableIndex is the last entry with an output. The archive is complete once ArchivedIndex has reached it.
+	LastArchivableIndex uint64 `json:"last_archivable_index"`
 	// CurrentReplicas are running and up to date, as the leader sees them.
 	CurrentReplicas []string `json:"current_replicas"`
 	// ActiveCodeHashes is indexed by module name.

@@ -80,7 +80,8 @@ func (b *backupTest) waitUntilArchived() {
 	for _, partition := range status.Partitions {
 		waitUntil(b.T, func() error {
 			for entry, err := range ledger.NewArchiveAt(b.store).ReadEntries(b.Context(), group.ID(partition.ID), 0, ledger.Position{}) {
-				if err != nil || entry.TreeSize >= partition.TreeSize {
+				// The tree size would not do: the home of a transaction appends no leaf.
+				if err != nil || entry.Index >= partition.LastArchivableIndex && entry.TreeSize >= partition.TreeSize {
 					return err
 				}
 			}

@@ -248,6 +248,7 @@ func (m *Machine) GetStatus() *wire.PartitionStatus {
 		Epoch:               m.lineage.GetEpoch(),
 		AppliedIndex:        m.entry.Index,
 		ArchivedIndex:       m.metadata.Archive.ArchivedIndex,
+		LastArchivableIndex: m.metadata.Archive.RequiredIndex,
 		TreeSize:            m.ledger.GetTree().GetSize(),
 		AuditRoot:           m.ledger.GetTree().GetRoot(),
 		LogUnixNanos:        m.metadata.LogUnixNanos,

@@ -1940,6 +1940,8 @@ type PartitionStatus struct {
 	ReportsArchivedIndex bool `protobuf:"varint,130,opt,name=reports_archived_index,json=reportsArchivedIndex,proto3" json:"reports_archived_index,omitempty"`
 	// The epoch that has archived archived_index, or 0.
 	ArchivedEpoch uint64 `protobuf:"varint,131,opt,name=archived_epoch,json=archivedEpoch,proto3" json:"archived_epoch,omitempty"`
+	// The last entry that the archive must hold. Later ones have no output, and an idle partition never archives them.
+	LastArchivableIndex uint64 `protobuf:"varint,190,opt,name=last_archivable_index,json=lastArchivableIndex,proto3" json:"last_archivable_index,omitempty"`
 	// These two are set only by a partition's leader, from protocol 4. The first is how long its oldest released entry that
 	// is not stable has waited. The second lists the partitions whose archived ledger lacks that entry or one of its causes.
 	FrontierLagNanos  int64    `protobuf:"varint,140,opt,name=frontier_lag_nanos,json=frontierLagNanos,proto3" json:"frontier_lag_nanos,omitempty"`
@@ -2146,6 +2148,13 @@ func (x *PartitionStatus) GetReportsArchivedIndex() bool {
 func (x *PartitionStatus) GetArchivedEpoch() uint64 {
 	if x != nil {
 		return x.ArchivedEpoch
+	}
+	return 0
+}
+
+func (x *PartitionStatus) GetLastArchivableIndex() uint64 {
+	if x != nil {
+		return x.LastArchivableIndex
 	}
 	return 0
 }
@@ -3113,8 +3122,7 @@ const file_internal_contract_wire_api_proto_rawDesc = "" +
 	"\x04Root\x12\x1b\n" +
 	"\ttree_size\x18\x01 \x01(\x04R\btreeSize\x12\x1d\n" +
 	"\n" +
-	"audit_root\x18\x02 \x01(\fR\tauditRoot\"\xcc\n" +
-	"\n" +
+	"audit_root\x18\x02 \x01(\fR\tauditRoot\"\x81\v\n" +
 	"\x0fPartitionStatus\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12#\n" +
@@ -3143,7 +3151,8 @@ const file_internal_contract_wire_api_proto_rawDesc = "" +
 	"\x0egateway_errors\x18G \x03(\v2\x18.quorate.v1.GatewayErrorR\rgatewayErrors\x12%\n" +
 	"\x0earchived_index\x18M \x01(\x04R\rarchivedIndex\x125\n" +
 	"\x16reports_archived_index\x18\x82\x01 \x01(\bR\x14reportsArchivedIndex\x12&\n" +
-	"\x0earchived_epoch\x18\x83\x01 \x01(\x04R\rarchivedEpoch\x12-\n" +
+	"\x0earchived_epoch\x18\x83\x01 \x01(\x04R\rarchivedEpoch\x123\n" +
+	"\x15last_archivable_index\x18\xbe\x01 \x01(\x04R\x13lastArchivableIndex\x12-\n" +
 	"\x12frontier_lag_nanos\x18\x8c\x01 \x01(\x03R\x10frontierLagNanos\x12.\n" +
 	"\x12awaited_partitions\x18\x8d\x01 \x03(\rR\x11awaitedPartitions\x125\n" +
 	"\bexpiries\x18\x96\x01 \x03(\v2\x18.quorate.v1.ExpiryStatusR\bexpiries\x12+\n" +

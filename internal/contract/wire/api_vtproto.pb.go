@@ -793,6 +793,7 @@ func (m *PartitionStatus) CloneVT() *PartitionStatus {
 	r.ArchivedIndex = m.ArchivedIndex
 	r.ReportsArchivedIndex = m.ReportsArchivedIndex
 	r.ArchivedEpoch = m.ArchivedEpoch
+	r.LastArchivableIndex = m.LastArchivableIndex
 	r.FrontierLagNanos = m.FrontierLagNanos
 	r.CurrentNonVoter = m.CurrentNonVoter
 	if rhs := m.AuditRoot; rhs != nil {
@@ -2920,6 +2921,13 @@ func (m *PartitionStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LastArchivableIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastArchivableIndex))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.CurrentNonVoter != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CurrentNonVoter))
 		i--
@@ -4851,6 +4859,9 @@ func (m *PartitionStatus) SizeVT() (n int) {
 	}
 	if m.CurrentNonVoter != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.CurrentNonVoter))
+	}
+	if m.LastArchivableIndex != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastArchivableIndex))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10342,6 +10353,25 @@ func (m *PartitionStatus) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.CurrentNonVoter |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 190:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastArchivableIndex", wireType)
+			}
+			m.LastArchivableIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastArchivableIndex |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -17436,6 +17466,25 @@ func (m *PartitionStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.CurrentNonVoter |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 190:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastArchivableIndex", wireType)
+			}
+			m.LastArchivableIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastArchivableIndex |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -133,6 +133,7 @@ func convertPartitionStatus(report *wire.PartitionStatus) client.PartitionStatus
 		Epoch:               report.Epoch,
 		AppliedIndex:        report.AppliedIndex,
 		ArchivedIndex:       report.ArchivedIndex,
+		LastArchivableIndex: report.LastArchivableIndex,
 		ArchivedEpoch:       report.ArchivedEpoch,
 		FrontierLagSeconds:  time.Duration(report.FrontierLagNanos).Round(time.Millisecond).Seconds(),
 		TreeSize:            report.TreeSize,
