@@ -132,6 +132,8 @@ const (
 	QueriesStartAtAgeZero Rule = Fourth
 	// ZoneHealing replaces the replicas of a lost zone, and lets one replica of a group go without a vote.
 	ZoneHealing Rule = Fourth
+	// StateHashes lets replicas compare the hashes that their checkpoints keep, and keep earlier states and changes.
+	StateHashes Rule = Fourth
 	// TimeFloors makes a new leader collect the times of its predecessor's strong reads.
 	TimeFloors Rule = Fourth
 	// RowExpiry lets an operator give a module an expiry floor, below which its rows and effect keys are deleted.

@@ -1211,9 +1211,11 @@ type DigestReport struct {
 	// The sender is no member, but its own log reaches the position.
 	NeedsNoAdmission bool `protobuf:"varint,10,opt,name=needs_no_admission,json=needsNoAdmission,proto3" json:"needs_no_admission,omitempty"`
 	// The receiver should take part in the comparison, and reply.
-	IsRequest     bool `protobuf:"varint,6,opt,name=is_request,json=isRequest,proto3" json:"is_request,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsRequest bool `protobuf:"varint,6,opt,name=is_request,json=isRequest,proto3" json:"is_request,omitempty"`
+	// If set, digest is the state hash, for which no replica reads its rows.
+	HashComparison *HashComparison `protobuf:"bytes,11,opt,name=hash_comparison,json=hashComparison,proto3" json:"hash_comparison,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *DigestReport) Reset() {
@@ -1295,6 +1297,85 @@ func (x *DigestReport) GetIsRequest() bool {
 	return false
 }
 
+func (x *DigestReport) GetHashComparison() *HashComparison {
+	if x != nil {
+		return x.HashComparison
+	}
+	return nil
+}
+
+// HashComparison says what the replicas keep of the compared position.
+type HashComparison struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// They keep the changes after it, and release those before backup_base_index.
+	IsBackup        bool   `protobuf:"varint,1,opt,name=is_backup,json=isBackup,proto3" json:"is_backup,omitempty"`
+	BackupBaseIndex uint64 `protobuf:"varint,2,opt,name=backup_base_index,json=backupBaseIndex,proto3" json:"backup_base_index,omitempty"`
+	// They keep its state once a majority has their hash.
+	KeepsState bool `protobuf:"varint,3,opt,name=keeps_state,json=keepsState,proto3" json:"keeps_state,omitempty"`
+	// They release the states that they have kept.
+	ReleasesStates bool `protobuf:"varint,4,opt,name=releases_states,json=releasesStates,proto3" json:"releases_states,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *HashComparison) Reset() {
+	*x = HashComparison{}
+	mi := &file_internal_protocol_replica_replicapb_replica_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HashComparison) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HashComparison) ProtoMessage() {}
+
+func (x *HashComparison) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_replica_replicapb_replica_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HashComparison.ProtoReflect.Descriptor instead.
+func (*HashComparison) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_replica_replicapb_replica_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *HashComparison) GetIsBackup() bool {
+	if x != nil {
+		return x.IsBackup
+	}
+	return false
+}
+
+func (x *HashComparison) GetBackupBaseIndex() uint64 {
+	if x != nil {
+		return x.BackupBaseIndex
+	}
+	return 0
+}
+
+func (x *HashComparison) GetKeepsState() bool {
+	if x != nil {
+		return x.KeepsState
+	}
+	return false
+}
+
+func (x *HashComparison) GetReleasesStates() bool {
+	if x != nil {
+		return x.ReleasesStates
+	}
+	return false
+}
+
 type SnapshotAck struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Term          uint64                 `protobuf:"fixed64,1,opt,name=term,proto3" json:"term,omitempty"`
@@ -1310,7 +1391,7 @@ type SnapshotAck struct {
 
 func (x *SnapshotAck) Reset() {
 	*x = SnapshotAck{}
-	mi := &file_internal_protocol_replica_replicapb_replica_proto_msgTypes[13]
+	mi := &file_internal_protocol_replica_replicapb_replica_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1322,7 +1403,7 @@ func (x *SnapshotAck) String() string {
 func (*SnapshotAck) ProtoMessage() {}
 
 func (x *SnapshotAck) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_replica_replicapb_replica_proto_msgTypes[13]
+	mi := &file_internal_protocol_replica_replicapb_replica_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1335,7 +1416,7 @@ func (x *SnapshotAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotAck.ProtoReflect.Descriptor instead.
 func (*SnapshotAck) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_replica_replicapb_replica_proto_rawDescGZIP(), []int{13}
+	return file_internal_protocol_replica_replicapb_replica_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SnapshotAck) GetTerm() uint64 {
@@ -1392,7 +1473,7 @@ type JoinRequest struct {
 
 func (x *JoinRequest) Reset() {
 	*x = JoinRequest{}
-	mi := &file_internal_protocol_replica_replicapb_replica_proto_msgTypes[14]
+	mi := &file_internal_protocol_replica_replicapb_replica_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1404,7 +1485,7 @@ func (x *JoinRequest) String() string {
 func (*JoinRequest) ProtoMessage() {}
 
 func (x *JoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_replica_replicapb_replica_proto_msgTypes[14]
+	mi := &file_internal_protocol_replica_replicapb_replica_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1417,7 +1498,7 @@ func (x *JoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinRequest.ProtoReflect.Descriptor instead.
 func (*JoinRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_replica_replicapb_replica_proto_rawDescGZIP(), []int{14}
+	return file_internal_protocol_replica_replicapb_replica_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *JoinRequest) GetInventory() *Inventory {
@@ -1448,7 +1529,7 @@ type JoinAnswer struct {
 
 func (x *JoinAnswer) Reset() {
 	*x = JoinAnswer{}
-	mi := &file_internal_protocol_replica_replicapb_replica_proto_msgTypes[15]
+	mi := &file_internal_protocol_replica_replicapb_replica_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1460,7 +1541,7 @@ func (x *JoinAnswer) String() string {
 func (*JoinAnswer) ProtoMessage() {}
 
 func (x *JoinAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_replica_replicapb_replica_proto_msgTypes[15]
+	mi := &file_internal_protocol_replica_replicapb_replica_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1473,7 +1554,7 @@ func (x *JoinAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinAnswer.ProtoReflect.Descriptor instead.
 func (*JoinAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_replica_replicapb_replica_proto_rawDescGZIP(), []int{15}
+	return file_internal_protocol_replica_replicapb_replica_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *JoinAnswer) GetTerm() uint64 {
@@ -1515,7 +1596,7 @@ type Poll struct {
 
 func (x *Poll) Reset() {
 	*x = Poll{}
-	mi := &file_internal_protocol_replica_replicapb_replica_proto_msgTypes[16]
+	mi := &file_internal_protocol_replica_replicapb_replica_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1527,7 +1608,7 @@ func (x *Poll) String() string {
 func (*Poll) ProtoMessage() {}
 
 func (x *Poll) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_replica_replicapb_replica_proto_msgTypes[16]
+	mi := &file_internal_protocol_replica_replicapb_replica_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1540,7 +1621,7 @@ func (x *Poll) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Poll.ProtoReflect.Descriptor instead.
 func (*Poll) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_replica_replicapb_replica_proto_rawDescGZIP(), []int{16}
+	return file_internal_protocol_replica_replicapb_replica_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Poll) GetNonce() uint64 {
@@ -1579,7 +1660,7 @@ type PollReply struct {
 
 func (x *PollReply) Reset() {
 	*x = PollReply{}
-	mi := &file_internal_protocol_replica_replicapb_replica_proto_msgTypes[17]
+	mi := &file_internal_protocol_replica_replicapb_replica_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1591,7 +1672,7 @@ func (x *PollReply) String() string {
 func (*PollReply) ProtoMessage() {}
 
 func (x *PollReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_replica_replicapb_replica_proto_msgTypes[17]
+	mi := &file_internal_protocol_replica_replicapb_replica_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1604,7 +1685,7 @@ func (x *PollReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollReply.ProtoReflect.Descriptor instead.
 func (*PollReply) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_replica_replicapb_replica_proto_rawDescGZIP(), []int{17}
+	return file_internal_protocol_replica_replicapb_replica_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PollReply) GetNonce() uint64 {
@@ -1697,7 +1778,7 @@ type Inventory struct {
 
 func (x *Inventory) Reset() {
 	*x = Inventory{}
-	mi := &file_internal_protocol_replica_replicapb_replica_proto_msgTypes[18]
+	mi := &file_internal_protocol_replica_replicapb_replica_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1709,7 +1790,7 @@ func (x *Inventory) String() string {
 func (*Inventory) ProtoMessage() {}
 
 func (x *Inventory) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_replica_replicapb_replica_proto_msgTypes[18]
+	mi := &file_internal_protocol_replica_replicapb_replica_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1722,7 +1803,7 @@ func (x *Inventory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inventory.ProtoReflect.Descriptor instead.
 func (*Inventory) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_replica_replicapb_replica_proto_rawDescGZIP(), []int{18}
+	return file_internal_protocol_replica_replicapb_replica_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Inventory) GetLastIndex() uint64 {
@@ -1778,7 +1859,7 @@ type Prepare struct {
 
 func (x *Prepare) Reset() {
 	*x = Prepare{}
-	mi := &file_internal_protocol_replica_replicapb_replica_proto_msgTypes[19]
+	mi := &file_internal_protocol_replica_replicapb_replica_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1790,7 +1871,7 @@ func (x *Prepare) String() string {
 func (*Prepare) ProtoMessage() {}
 
 func (x *Prepare) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_replica_replicapb_replica_proto_msgTypes[19]
+	mi := &file_internal_protocol_replica_replicapb_replica_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1803,7 +1884,7 @@ func (x *Prepare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prepare.ProtoReflect.Descriptor instead.
 func (*Prepare) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_replica_replicapb_replica_proto_rawDescGZIP(), []int{19}
+	return file_internal_protocol_replica_replicapb_replica_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Prepare) GetBallot() uint64 {
@@ -1834,7 +1915,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_protocol_replica_replicapb_replica_proto_msgTypes[20]
+	mi := &file_internal_protocol_replica_replicapb_replica_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1846,7 +1927,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_replica_replicapb_replica_proto_msgTypes[20]
+	mi := &file_internal_protocol_replica_replicapb_replica_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1859,7 +1940,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_replica_replicapb_replica_proto_rawDescGZIP(), []int{20}
+	return file_internal_protocol_replica_replicapb_replica_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Report) GetBallot() uint64 {
@@ -1892,7 +1973,7 @@ type Confirm struct {
 
 func (x *Confirm) Reset() {
 	*x = Confirm{}
-	mi := &file_internal_protocol_replica_replicapb_replica_proto_msgTypes[21]
+	mi := &file_internal_protocol_replica_replicapb_replica_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1904,7 +1985,7 @@ func (x *Confirm) String() string {
 func (*Confirm) ProtoMessage() {}
 
 func (x *Confirm) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_replica_replicapb_replica_proto_msgTypes[21]
+	mi := &file_internal_protocol_replica_replicapb_replica_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1917,7 +1998,7 @@ func (x *Confirm) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Confirm.ProtoReflect.Descriptor instead.
 func (*Confirm) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_replica_replicapb_replica_proto_rawDescGZIP(), []int{21}
+	return file_internal_protocol_replica_replicapb_replica_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Confirm) GetBallot() uint64 {
@@ -1936,7 +2017,7 @@ type Confirmation struct {
 
 func (x *Confirmation) Reset() {
 	*x = Confirmation{}
-	mi := &file_internal_protocol_replica_replicapb_replica_proto_msgTypes[22]
+	mi := &file_internal_protocol_replica_replicapb_replica_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1948,7 +2029,7 @@ func (x *Confirmation) String() string {
 func (*Confirmation) ProtoMessage() {}
 
 func (x *Confirmation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_replica_replicapb_replica_proto_msgTypes[22]
+	mi := &file_internal_protocol_replica_replicapb_replica_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1961,7 +2042,7 @@ func (x *Confirmation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Confirmation.ProtoReflect.Descriptor instead.
 func (*Confirmation) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_replica_replicapb_replica_proto_rawDescGZIP(), []int{22}
+	return file_internal_protocol_replica_replicapb_replica_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Confirmation) GetBallot() uint64 {
@@ -1986,7 +2067,7 @@ type Begin struct {
 
 func (x *Begin) Reset() {
 	*x = Begin{}
-	mi := &file_internal_protocol_replica_replicapb_replica_proto_msgTypes[23]
+	mi := &file_internal_protocol_replica_replicapb_replica_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1998,7 +2079,7 @@ func (x *Begin) String() string {
 func (*Begin) ProtoMessage() {}
 
 func (x *Begin) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_replica_replicapb_replica_proto_msgTypes[23]
+	mi := &file_internal_protocol_replica_replicapb_replica_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2011,7 +2092,7 @@ func (x *Begin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Begin.ProtoReflect.Descriptor instead.
 func (*Begin) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_replica_replicapb_replica_proto_rawDescGZIP(), []int{23}
+	return file_internal_protocol_replica_replicapb_replica_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Begin) GetBallot() uint64 {
@@ -2058,7 +2139,7 @@ type Abort struct {
 
 func (x *Abort) Reset() {
 	*x = Abort{}
-	mi := &file_internal_protocol_replica_replicapb_replica_proto_msgTypes[24]
+	mi := &file_internal_protocol_replica_replicapb_replica_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2070,7 +2151,7 @@ func (x *Abort) String() string {
 func (*Abort) ProtoMessage() {}
 
 func (x *Abort) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_replica_replicapb_replica_proto_msgTypes[24]
+	mi := &file_internal_protocol_replica_replicapb_replica_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2083,7 +2164,7 @@ func (x *Abort) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Abort.ProtoReflect.Descriptor instead.
 func (*Abort) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_replica_replicapb_replica_proto_rawDescGZIP(), []int{24}
+	return file_internal_protocol_replica_replicapb_replica_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Abort) GetBallot() uint64 {
@@ -2203,7 +2284,7 @@ const file_internal_protocol_replica_replicapb_replica_proto_rawDesc = "" +
 	"\bprobe_id\x18\t \x01(\x04R\aprobeId\x12!\n" +
 	"\fstate_digest\x18\n" +
 	" \x01(\x06R\vstateDigest\x12.\n" +
-	"\x13estimated_key_count\x18\v \x01(\rR\x11estimatedKeyCount\"\xc7\x02\n" +
+	"\x13estimated_key_count\x18\v \x01(\rR\x11estimatedKeyCount\"\x94\x03\n" +
 	"\fDigestReport\x12#\n" +
 	"\rcomparison_id\x18\x01 \x01(\x06R\fcomparisonId\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
@@ -2213,11 +2294,18 @@ const file_internal_protocol_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x12needs_no_admission\x18\n" +
 	" \x01(\bR\x10needsNoAdmission\x12\x1d\n" +
 	"\n" +
-	"is_request\x18\x06 \x01(\bR\tisRequest\"B\n" +
+	"is_request\x18\x06 \x01(\bR\tisRequest\x12K\n" +
+	"\x0fhash_comparison\x18\v \x01(\v2\".quorate.replica.v1.HashComparisonR\x0ehashComparison\"B\n" +
 	"\x06Status\x12\x12\n" +
 	"\x0eSTATUS_PENDING\x10\x00\x12\x11\n" +
 	"\rSTATUS_HASHED\x10\x01\x12\x11\n" +
-	"\rSTATUS_MISSED\x10\x02\"\xb8\x01\n" +
+	"\rSTATUS_MISSED\x10\x02\"\xa3\x01\n" +
+	"\x0eHashComparison\x12\x1b\n" +
+	"\tis_backup\x18\x01 \x01(\bR\bisBackup\x12*\n" +
+	"\x11backup_base_index\x18\x02 \x01(\x04R\x0fbackupBaseIndex\x12\x1f\n" +
+	"\vkeeps_state\x18\x03 \x01(\bR\n" +
+	"keepsState\x12'\n" +
+	"\x0freleases_states\x18\x04 \x01(\bR\x0ereleasesStates\"\xb8\x01\n" +
 	"\vSnapshotAck\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x06R\x04term\x12\x1f\n" +
 	"\vtransfer_id\x18\x02 \x01(\x04R\n" +
@@ -2295,7 +2383,7 @@ func file_internal_protocol_replica_replicapb_replica_proto_rawDescGZIP() []byte
 }
 
 var file_internal_protocol_replica_replicapb_replica_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_protocol_replica_replicapb_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_internal_protocol_replica_replicapb_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_internal_protocol_replica_replicapb_replica_proto_goTypes = []any{
 	(DigestReport_Status)(0),    // 0: quorate.replica.v1.DigestReport.Status
 	(*Envelope)(nil),            // 1: quorate.replica.v1.Envelope
@@ -2311,33 +2399,34 @@ var file_internal_protocol_replica_replicapb_replica_proto_goTypes = []any{
 	(*RestartRecord)(nil),       // 11: quorate.replica.v1.RestartRecord
 	(*SnapshotChunk)(nil),       // 12: quorate.replica.v1.SnapshotChunk
 	(*DigestReport)(nil),        // 13: quorate.replica.v1.DigestReport
-	(*SnapshotAck)(nil),         // 14: quorate.replica.v1.SnapshotAck
-	(*JoinRequest)(nil),         // 15: quorate.replica.v1.JoinRequest
-	(*JoinAnswer)(nil),          // 16: quorate.replica.v1.JoinAnswer
-	(*Poll)(nil),                // 17: quorate.replica.v1.Poll
-	(*PollReply)(nil),           // 18: quorate.replica.v1.PollReply
-	(*Inventory)(nil),           // 19: quorate.replica.v1.Inventory
-	(*Prepare)(nil),             // 20: quorate.replica.v1.Prepare
-	(*Report)(nil),              // 21: quorate.replica.v1.Report
-	(*Confirm)(nil),             // 22: quorate.replica.v1.Confirm
-	(*Confirmation)(nil),        // 23: quorate.replica.v1.Confirmation
-	(*Begin)(nil),               // 24: quorate.replica.v1.Begin
-	(*Abort)(nil),               // 25: quorate.replica.v1.Abort
+	(*HashComparison)(nil),      // 14: quorate.replica.v1.HashComparison
+	(*SnapshotAck)(nil),         // 15: quorate.replica.v1.SnapshotAck
+	(*JoinRequest)(nil),         // 16: quorate.replica.v1.JoinRequest
+	(*JoinAnswer)(nil),          // 17: quorate.replica.v1.JoinAnswer
+	(*Poll)(nil),                // 18: quorate.replica.v1.Poll
+	(*PollReply)(nil),           // 19: quorate.replica.v1.PollReply
+	(*Inventory)(nil),           // 20: quorate.replica.v1.Inventory
+	(*Prepare)(nil),             // 21: quorate.replica.v1.Prepare
+	(*Report)(nil),              // 22: quorate.replica.v1.Report
+	(*Confirm)(nil),             // 23: quorate.replica.v1.Confirm
+	(*Confirmation)(nil),        // 24: quorate.replica.v1.Confirmation
+	(*Begin)(nil),               // 25: quorate.replica.v1.Begin
+	(*Abort)(nil),               // 26: quorate.replica.v1.Abort
 }
 var file_internal_protocol_replica_replicapb_replica_proto_depIdxs = []int32{
 	4,  // 0: quorate.replica.v1.Envelope.raft:type_name -> quorate.replica.v1.RaftMessage
 	12, // 1: quorate.replica.v1.Envelope.snapshot_chunk:type_name -> quorate.replica.v1.SnapshotChunk
-	14, // 2: quorate.replica.v1.Envelope.snapshot_ack:type_name -> quorate.replica.v1.SnapshotAck
-	15, // 3: quorate.replica.v1.Envelope.join_request:type_name -> quorate.replica.v1.JoinRequest
-	16, // 4: quorate.replica.v1.Envelope.join_answer:type_name -> quorate.replica.v1.JoinAnswer
-	17, // 5: quorate.replica.v1.Envelope.poll:type_name -> quorate.replica.v1.Poll
-	18, // 6: quorate.replica.v1.Envelope.poll_reply:type_name -> quorate.replica.v1.PollReply
-	20, // 7: quorate.replica.v1.Envelope.prepare:type_name -> quorate.replica.v1.Prepare
-	21, // 8: quorate.replica.v1.Envelope.report:type_name -> quorate.replica.v1.Report
-	22, // 9: quorate.replica.v1.Envelope.confirm:type_name -> quorate.replica.v1.Confirm
-	23, // 10: quorate.replica.v1.Envelope.confirmation:type_name -> quorate.replica.v1.Confirmation
-	24, // 11: quorate.replica.v1.Envelope.begin:type_name -> quorate.replica.v1.Begin
-	25, // 12: quorate.replica.v1.Envelope.abort:type_name -> quorate.replica.v1.Abort
+	15, // 2: quorate.replica.v1.Envelope.snapshot_ack:type_name -> quorate.replica.v1.SnapshotAck
+	16, // 3: quorate.replica.v1.Envelope.join_request:type_name -> quorate.replica.v1.JoinRequest
+	17, // 4: quorate.replica.v1.Envelope.join_answer:type_name -> quorate.replica.v1.JoinAnswer
+	18, // 5: quorate.replica.v1.Envelope.poll:type_name -> quorate.replica.v1.Poll
+	19, // 6: quorate.replica.v1.Envelope.poll_reply:type_name -> quorate.replica.v1.PollReply
+	21, // 7: quorate.replica.v1.Envelope.prepare:type_name -> quorate.replica.v1.Prepare
+	22, // 8: quorate.replica.v1.Envelope.report:type_name -> quorate.replica.v1.Report
+	23, // 9: quorate.replica.v1.Envelope.confirm:type_name -> quorate.replica.v1.Confirm
+	24, // 10: quorate.replica.v1.Envelope.confirmation:type_name -> quorate.replica.v1.Confirmation
+	25, // 11: quorate.replica.v1.Envelope.begin:type_name -> quorate.replica.v1.Begin
+	26, // 12: quorate.replica.v1.Envelope.abort:type_name -> quorate.replica.v1.Abort
 	6,  // 13: quorate.replica.v1.Envelope.resignation:type_name -> quorate.replica.v1.Resignation
 	13, // 14: quorate.replica.v1.Envelope.digest_report:type_name -> quorate.replica.v1.DigestReport
 	3,  // 15: quorate.replica.v1.Envelope.executed_entry:type_name -> quorate.replica.v1.ExecutedEntry
@@ -2350,22 +2439,23 @@ var file_internal_protocol_replica_replicapb_replica_proto_depIdxs = []int32{
 	7,  // 22: quorate.replica.v1.RestartRecord.configuration:type_name -> quorate.replica.v1.Configuration
 	7,  // 23: quorate.replica.v1.SnapshotChunk.configuration:type_name -> quorate.replica.v1.Configuration
 	0,  // 24: quorate.replica.v1.DigestReport.status:type_name -> quorate.replica.v1.DigestReport.Status
-	19, // 25: quorate.replica.v1.JoinRequest.inventory:type_name -> quorate.replica.v1.Inventory
-	7,  // 26: quorate.replica.v1.JoinAnswer.configuration:type_name -> quorate.replica.v1.Configuration
-	7,  // 27: quorate.replica.v1.Poll.known:type_name -> quorate.replica.v1.Configuration
-	19, // 28: quorate.replica.v1.PollReply.inventory:type_name -> quorate.replica.v1.Inventory
-	7,  // 29: quorate.replica.v1.PollReply.known:type_name -> quorate.replica.v1.Configuration
-	7,  // 30: quorate.replica.v1.PollReply.configuration:type_name -> quorate.replica.v1.Configuration
-	7,  // 31: quorate.replica.v1.Prepare.known:type_name -> quorate.replica.v1.Configuration
-	19, // 32: quorate.replica.v1.Report.inventory:type_name -> quorate.replica.v1.Inventory
-	7,  // 33: quorate.replica.v1.Report.known:type_name -> quorate.replica.v1.Configuration
-	7,  // 34: quorate.replica.v1.Begin.configuration:type_name -> quorate.replica.v1.Configuration
-	9,  // 35: quorate.replica.v1.Begin.epoch:type_name -> quorate.replica.v1.EpochRecord
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	14, // 25: quorate.replica.v1.DigestReport.hash_comparison:type_name -> quorate.replica.v1.HashComparison
+	20, // 26: quorate.replica.v1.JoinRequest.inventory:type_name -> quorate.replica.v1.Inventory
+	7,  // 27: quorate.replica.v1.JoinAnswer.configuration:type_name -> quorate.replica.v1.Configuration
+	7,  // 28: quorate.replica.v1.Poll.known:type_name -> quorate.replica.v1.Configuration
+	20, // 29: quorate.replica.v1.PollReply.inventory:type_name -> quorate.replica.v1.Inventory
+	7,  // 30: quorate.replica.v1.PollReply.known:type_name -> quorate.replica.v1.Configuration
+	7,  // 31: quorate.replica.v1.PollReply.configuration:type_name -> quorate.replica.v1.Configuration
+	7,  // 32: quorate.replica.v1.Prepare.known:type_name -> quorate.replica.v1.Configuration
+	20, // 33: quorate.replica.v1.Report.inventory:type_name -> quorate.replica.v1.Inventory
+	7,  // 34: quorate.replica.v1.Report.known:type_name -> quorate.replica.v1.Configuration
+	7,  // 35: quorate.replica.v1.Begin.configuration:type_name -> quorate.replica.v1.Configuration
+	9,  // 36: quorate.replica.v1.Begin.epoch:type_name -> quorate.replica.v1.EpochRecord
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_replica_replicapb_replica_proto_init() }
@@ -2379,7 +2469,7 @@ func file_internal_protocol_replica_replicapb_replica_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_replica_replicapb_replica_proto_rawDesc), len(file_internal_protocol_replica_replicapb_replica_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
