@@ -139,7 +139,9 @@ type TopologyNode struct {
 	// The use of the node's processors when it last gave up work by load. Unless it is 0, balancing by count gives it none.
 	RelievedAtBusyPercent uint32 `protobuf:"varint,100,opt,name=relieved_at_busy_percent,json=relievedAtBusyPercent,proto3" json:"relieved_at_busy_percent,omitempty"`
 	// The node has received work by load, so balancing by count takes none from it.
-	ReceivedLoad  bool `protobuf:"varint,101,opt,name=received_load,json=receivedLoad,proto3" json:"received_load,omitempty"`
+	ReceivedLoad bool `protobuf:"varint,101,opt,name=received_load,json=receivedLoad,proto3" json:"received_load,omitempty"`
+	// From protocol 4. A partition is led by a node with the least rank among its voters, unless load forbids that.
+	LeaderRank    uint32 `protobuf:"varint,10,opt,name=leader_rank,json=leaderRank,proto3" json:"leader_rank,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -214,6 +216,13 @@ func (x *TopologyNode) GetReceivedLoad() bool {
 		return x.ReceivedLoad
 	}
 	return false
+}
+
+func (x *TopologyNode) GetLeaderRank() uint32 {
+	if x != nil {
+		return x.LeaderRank
+	}
+	return 0
 }
 
 type GroupPlacement struct {
@@ -360,14 +369,17 @@ const file_internal_contract_wire_topology_proto_rawDesc = "" +
 	"quorate.v1\"n\n" +
 	"\bTopology\x12.\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x18.quorate.v1.TopologyNodeR\x05nodes\x122\n" +
-	"\x06groups\x18\x02 \x03(\v2\x1a.quorate.v1.GroupPlacementR\x06groups\"\xcf\x01\n" +
+	"\x06groups\x18\x02 \x03(\v2\x1a.quorate.v1.GroupPlacementR\x06groups\"\xf0\x01\n" +
 	"\fTopologyNode\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12\x12\n" +
 	"\x04zone\x18\x03 \x01(\tR\x04zone\x12+\n" +
 	"\x05state\x18\x04 \x01(\x0e2\x15.quorate.v1.NodeStateR\x05state\x127\n" +
 	"\x18relieved_at_busy_percent\x18d \x01(\rR\x15relievedAtBusyPercent\x12#\n" +
-	"\rreceived_load\x18e \x01(\bR\freceivedLoad\"\x8a\x01\n" +
+	"\rreceived_load\x18e \x01(\bR\freceivedLoad\x12\x1f\n" +
+	"\vleader_rank\x18\n" +
+	" \x01(\rR\n" +
+	"leaderRank\"\x8a\x01\n" +
 	"\x0eGroupPlacement\x12\x1a\n" +
 	"\breplicas\x18\x01 \x03(\rR\breplicas\x12\x16\n" +
 	"\x06target\x18\x02 \x03(\rR\x06target\x12'\n" +

@@ -61,6 +61,7 @@ func (m *TopologyNode) CloneVT() *TopologyNode {
 	r.State = m.State
 	r.RelievedAtBusyPercent = m.RelievedAtBusyPercent
 	r.ReceivedLoad = m.ReceivedLoad
+	r.LeaderRank = m.LeaderRank
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -232,6 +233,11 @@ func (m *TopologyNode) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x6
 		i--
 		dAtA[i] = 0xa0
+	}
+	if m.LeaderRank != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeaderRank))
+		i--
+		dAtA[i] = 0x50
 	}
 	if m.State != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.State))
@@ -461,6 +467,9 @@ func (m *TopologyNode) SizeVT() (n int) {
 	}
 	if m.State != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.State))
+	}
+	if m.LeaderRank != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LeaderRank))
 	}
 	if m.RelievedAtBusyPercent != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RelievedAtBusyPercent))
@@ -773,6 +782,25 @@ func (m *TopologyNode) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.State |= NodeState(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeaderRank", wireType)
+			}
+			m.LeaderRank = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeaderRank |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1531,6 +1559,25 @@ func (m *TopologyNode) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.State |= NodeState(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeaderRank", wireType)
+			}
+			m.LeaderRank = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeaderRank |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

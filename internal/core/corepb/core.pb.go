@@ -239,8 +239,10 @@ type Entry struct {
 	CorrectedEpochUnixNanos int64 `protobuf:"varint,250,opt,name=corrected_epoch_unix_nanos,json=correctedEpochUnixNanos,proto3" json:"corrected_epoch_unix_nanos,omitempty"`
 	// From protocol 4: the gateways of the leader's config as JSON, if they differ from the last logged ones.
 	GatewayConfigs []byte `protobuf:"bytes,270,opt,name=gateway_configs,json=gatewayConfigs,proto3" json:"gateway_configs,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// From protocol 4. The round trip from the leader to its farthest running voter, or 0 if all are near.
+	RoundTripMillis uint32 `protobuf:"varint,14,opt,name=round_trip_millis,json=roundTripMillis,proto3" json:"round_trip_millis,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Entry) Reset() {
@@ -369,6 +371,13 @@ func (x *Entry) GetGatewayConfigs() []byte {
 		return x.GatewayConfigs
 	}
 	return nil
+}
+
+func (x *Entry) GetRoundTripMillis() uint32 {
+	if x != nil {
+		return x.RoundTripMillis
+	}
+	return 0
 }
 
 type Item struct {
@@ -2371,6 +2380,8 @@ type Metadata struct {
 	NewestDedupUnixNanos int64 `protobuf:"varint,380,opt,name=newest_dedup_unix_nanos,json=newestDedupUnixNanos,proto3" json:"newest_dedup_unix_nanos,omitempty"`
 	// From protocol 4: the part of dedup_record_count that is in the stored counts of ended periods.
 	PeriodDedupRecordCount uint64 `protobuf:"varint,381,opt,name=period_dedup_record_count,json=periodDedupRecordCount,proto3" json:"period_dedup_record_count,omitempty"`
+	// That of the last entry with a stamp.
+	RoundTripMillis uint32 `protobuf:"varint,420,opt,name=round_trip_millis,json=roundTripMillis,proto3" json:"round_trip_millis,omitempty"`
 	// From protocol 4: the modules that have an expiry floor.
 	Expiries []*ExpiryState `protobuf:"bytes,400,rep,name=expiries,proto3" json:"expiries,omitempty"`
 	// From protocol 4: the finished keys before this log time have been deleted.
@@ -2629,6 +2640,13 @@ func (x *Metadata) GetNewestDedupUnixNanos() int64 {
 func (x *Metadata) GetPeriodDedupRecordCount() uint64 {
 	if x != nil {
 		return x.PeriodDedupRecordCount
+	}
+	return 0
+}
+
+func (x *Metadata) GetRoundTripMillis() uint32 {
+	if x != nil {
+		return x.RoundTripMillis
 	}
 	return 0
 }
@@ -4877,7 +4895,7 @@ var File_internal_core_corepb_core_proto protoreflect.FileDescriptor
 
 const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/core/corepb/core.proto\x12\x0fquorate.core.v1\x1a internal/contract/wire/api.proto\x1a$internal/contract/wire/archive.proto\x1a#internal/contract/wire/effect.proto\x1a#internal/contract/wire/expiry.proto\x1a!internal/contract/wire/send.proto\"\xa8\x04\n" +
+	"\x1finternal/core/corepb/core.proto\x12\x0fquorate.core.v1\x1a internal/contract/wire/api.proto\x1a$internal/contract/wire/archive.proto\x1a#internal/contract/wire/effect.proto\x1a#internal/contract/wire/expiry.proto\x1a!internal/contract/wire/send.proto\"\xd4\x04\n" +
 	"\x05Entry\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1d\n" +
 	"\n" +
@@ -4893,7 +4911,8 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\roverdue_peers\x18\xc8\x01 \x03(\rR\foverduePeers\x12*\n" +
 	"\x10awaited_entities\x18\xc9\x01 \x03(\tR\x0fawaitedEntities\x12<\n" +
 	"\x1acorrected_epoch_unix_nanos\x18\xfa\x01 \x01(\x03R\x17correctedEpochUnixNanos\x12(\n" +
-	"\x0fgateway_configs\x18\x8e\x02 \x01(\fR\x0egatewayConfigs\"\xc4\t\n" +
+	"\x0fgateway_configs\x18\x8e\x02 \x01(\fR\x0egatewayConfigs\x12*\n" +
+	"\x11round_trip_millis\x18\x0e \x01(\rR\x0froundTripMillis\"\xc4\t\n" +
 	"\x04Item\x12/\n" +
 	"\acommand\x18\x01 \x01(\v2\x13.quorate.v1.CommandH\x00R\acommand\x12)\n" +
 	"\x05query\x18\x02 \x01(\v2\x11.quorate.v1.QueryH\x00R\x05query\x12D\n" +
@@ -5072,7 +5091,7 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\tlog_index\x18\x02 \x01(\x04R\blogIndex\x12\x1b\n" +
 	"\ttree_size\x18\x03 \x01(\x04R\btreeSize\x12\x1d\n" +
 	"\n" +
-	"audit_root\x18\x04 \x01(\fR\tauditRoot\"\xaa\r\n" +
+	"audit_root\x18\x04 \x01(\fR\tauditRoot\"\xd7\r\n" +
 	"\bMetadata\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12$\n" +
 	"\x0elog_unix_nanos\x18\x02 \x01(\x03R\flogUnixNanos\x12(\n" +
@@ -5108,7 +5127,8 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\x17hold_upgrade_unix_nanos\x18\x84\x02 \x01(\x03R\x14holdUpgradeUnixNanos\x12:\n" +
 	"\x19has_earlier_protocol_loss\x18\xd4\x02 \x01(\bR\x16hasEarlierProtocolLoss\x126\n" +
 	"\x17newest_dedup_unix_nanos\x18\xfc\x02 \x01(\x03R\x14newestDedupUnixNanos\x12:\n" +
-	"\x19period_dedup_record_count\x18\xfd\x02 \x01(\x04R\x16periodDedupRecordCount\x129\n" +
+	"\x19period_dedup_record_count\x18\xfd\x02 \x01(\x04R\x16periodDedupRecordCount\x12+\n" +
+	"\x11round_trip_millis\x18\xa4\x03 \x01(\rR\x0froundTripMillis\x129\n" +
 	"\bexpiries\x18\x90\x03 \x03(\v2\x1c.quorate.core.v1.ExpiryStateR\bexpiries\x128\n" +
 	"\x18finished_keys_unix_nanos\x18\x91\x03 \x01(\x03R\x15finishedKeysUnixNanos\"e\n" +
 	"\vSendBacklog\x12#\n" +

@@ -35,6 +35,7 @@ func (m *Entry) CloneVT() *Entry {
 	r.CreatedUnixNanos = m.CreatedUnixNanos
 	r.IsArchiveBacklogFull = m.IsArchiveBacklogFull
 	r.CorrectedEpochUnixNanos = m.CorrectedEpochUnixNanos
+	r.RoundTripMillis = m.RoundTripMillis
 	if rhs := m.Seed; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -964,6 +965,7 @@ func (m *Metadata) CloneVT() *Metadata {
 	r.HasEarlierProtocolLoss = m.HasEarlierProtocolLoss
 	r.NewestDedupUnixNanos = m.NewestDedupUnixNanos
 	r.PeriodDedupRecordCount = m.PeriodDedupRecordCount
+	r.RoundTripMillis = m.RoundTripMillis
 	r.FinishedKeysUnixNanos = m.FinishedKeysUnixNanos
 	if rhs := m.Sends; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *wirepb.SendQueueState }); ok {
@@ -1885,6 +1887,11 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0x7a
 		}
+	}
+	if m.RoundTripMillis != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RoundTripMillis))
+		i--
+		dAtA[i] = 0x70
 	}
 	if m.Term != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Term))
@@ -4002,6 +4009,13 @@ func (m *Metadata) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RoundTripMillis != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RoundTripMillis))
+		i--
+		dAtA[i] = 0x1a
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.FinishedKeysUnixNanos != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FinishedKeysUnixNanos))
@@ -6369,6 +6383,9 @@ func (m *Entry) SizeVT() (n int) {
 	if m.Term != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Term))
 	}
+	if m.RoundTripMillis != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RoundTripMillis))
+	}
 	if len(m.Callers) > 0 {
 		for _, b := range m.Callers {
 			l = len(b)
@@ -7484,6 +7501,9 @@ func (m *Metadata) SizeVT() (n int) {
 	if m.FinishedKeysUnixNanos != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FinishedKeysUnixNanos))
 	}
+	if m.RoundTripMillis != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RoundTripMillis))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -8459,6 +8479,25 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Term |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RoundTripMillis", wireType)
+			}
+			m.RoundTripMillis = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RoundTripMillis |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -14655,6 +14694,25 @@ func (m *Metadata) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 420:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RoundTripMillis", wireType)
+			}
+			m.RoundTripMillis = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RoundTripMillis |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -19667,6 +19725,25 @@ func (m *Entry) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Term |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RoundTripMillis", wireType)
+			}
+			m.RoundTripMillis = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RoundTripMillis |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -25788,6 +25865,25 @@ func (m *Metadata) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.FinishedKeysUnixNanos |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 420:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RoundTripMillis", wireType)
+			}
+			m.RoundTripMillis = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RoundTripMillis |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

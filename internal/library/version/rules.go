@@ -126,6 +126,8 @@ const (
 	StableDecisions Rule = Fourth
 	// SandboxChecks enforces a module's instruction limit and checks its package state.
 	SandboxChecks Rule = Fourth
+	// RoundTrips reports and logs the nodes' round trips, ranks zones for leadership, and adds the end of its log to a vote.
+	RoundTrips Rule = Fourth
 	// TrailingBatches marks the appends that no client waits for.
 	TrailingBatches Rule = Fourth
 	// QueriesStartAtAgeZero ranks a new query below the sends that already wait.

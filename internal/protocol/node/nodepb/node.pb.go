@@ -542,6 +542,8 @@ type NodeReport struct {
 	Load *LoadReport `protobuf:"bytes,100,opt,name=load,proto3" json:"load,omitempty"`
 	// The sender may have operator actions that the cluster has not recorded.
 	BlocksRemoval bool `protobuf:"varint,130,opt,name=blocks_removal,json=blocksRemoval,proto3" json:"blocks_removal,omitempty"`
+	// From protocol 4. One for each other zone that the sender has measured, or none if all of them are near.
+	RoundTrips    []*ZoneRoundTrip `protobuf:"bytes,10,rep,name=round_trips,json=roundTrips,proto3" json:"round_trips,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -597,6 +599,66 @@ func (x *NodeReport) GetBlocksRemoval() bool {
 	return false
 }
 
+func (x *NodeReport) GetRoundTrips() []*ZoneRoundTrip {
+	if x != nil {
+		return x.RoundTrips
+	}
+	return nil
+}
+
+type ZoneRoundTrip struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Zone  string                 `protobuf:"bytes,1,opt,name=zone,proto3" json:"zone,omitempty"`
+	// 0 for a near zone.
+	Micros        uint32 `protobuf:"varint,2,opt,name=micros,proto3" json:"micros,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ZoneRoundTrip) Reset() {
+	*x = ZoneRoundTrip{}
+	mi := &file_internal_protocol_node_nodepb_node_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ZoneRoundTrip) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ZoneRoundTrip) ProtoMessage() {}
+
+func (x *ZoneRoundTrip) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_node_nodepb_node_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ZoneRoundTrip.ProtoReflect.Descriptor instead.
+func (*ZoneRoundTrip) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_node_nodepb_node_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ZoneRoundTrip) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
+func (x *ZoneRoundTrip) GetMicros() uint32 {
+	if x != nil {
+		return x.Micros
+	}
+	return 0
+}
+
 // LoadReport has the fields of topology.LoadReport.
 type LoadReport struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -613,7 +675,7 @@ type LoadReport struct {
 
 func (x *LoadReport) Reset() {
 	*x = LoadReport{}
-	mi := &file_internal_protocol_node_nodepb_node_proto_msgTypes[7]
+	mi := &file_internal_protocol_node_nodepb_node_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -625,7 +687,7 @@ func (x *LoadReport) String() string {
 func (*LoadReport) ProtoMessage() {}
 
 func (x *LoadReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_node_nodepb_node_proto_msgTypes[7]
+	mi := &file_internal_protocol_node_nodepb_node_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -638,7 +700,7 @@ func (x *LoadReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadReport.ProtoReflect.Descriptor instead.
 func (*LoadReport) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_node_nodepb_node_proto_rawDescGZIP(), []int{7}
+	return file_internal_protocol_node_nodepb_node_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *LoadReport) GetProcessorCount() uint32 {
@@ -694,7 +756,7 @@ type ReplicaLoad struct {
 
 func (x *ReplicaLoad) Reset() {
 	*x = ReplicaLoad{}
-	mi := &file_internal_protocol_node_nodepb_node_proto_msgTypes[8]
+	mi := &file_internal_protocol_node_nodepb_node_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -706,7 +768,7 @@ func (x *ReplicaLoad) String() string {
 func (*ReplicaLoad) ProtoMessage() {}
 
 func (x *ReplicaLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_node_nodepb_node_proto_msgTypes[8]
+	mi := &file_internal_protocol_node_nodepb_node_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -719,7 +781,7 @@ func (x *ReplicaLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaLoad.ProtoReflect.Descriptor instead.
 func (*ReplicaLoad) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_node_nodepb_node_proto_rawDescGZIP(), []int{8}
+	return file_internal_protocol_node_nodepb_node_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReplicaLoad) GetPartition() uint32 {
@@ -760,7 +822,7 @@ type GroupReport struct {
 
 func (x *GroupReport) Reset() {
 	*x = GroupReport{}
-	mi := &file_internal_protocol_node_nodepb_node_proto_msgTypes[9]
+	mi := &file_internal_protocol_node_nodepb_node_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -772,7 +834,7 @@ func (x *GroupReport) String() string {
 func (*GroupReport) ProtoMessage() {}
 
 func (x *GroupReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_node_nodepb_node_proto_msgTypes[9]
+	mi := &file_internal_protocol_node_nodepb_node_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -785,7 +847,7 @@ func (x *GroupReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupReport.ProtoReflect.Descriptor instead.
 func (*GroupReport) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_node_nodepb_node_proto_rawDescGZIP(), []int{9}
+	return file_internal_protocol_node_nodepb_node_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GroupReport) GetGroup() uint32 {
@@ -855,7 +917,7 @@ type ClockReply struct {
 
 func (x *ClockReply) Reset() {
 	*x = ClockReply{}
-	mi := &file_internal_protocol_node_nodepb_node_proto_msgTypes[10]
+	mi := &file_internal_protocol_node_nodepb_node_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -867,7 +929,7 @@ func (x *ClockReply) String() string {
 func (*ClockReply) ProtoMessage() {}
 
 func (x *ClockReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_node_nodepb_node_proto_msgTypes[10]
+	mi := &file_internal_protocol_node_nodepb_node_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -880,7 +942,7 @@ func (x *ClockReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockReply.ProtoReflect.Descriptor instead.
 func (*ClockReply) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_node_nodepb_node_proto_rawDescGZIP(), []int{10}
+	return file_internal_protocol_node_nodepb_node_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ClockReply) GetProcessId() uint64 {
@@ -963,7 +1025,7 @@ type CatalogPosition struct {
 
 func (x *CatalogPosition) Reset() {
 	*x = CatalogPosition{}
-	mi := &file_internal_protocol_node_nodepb_node_proto_msgTypes[11]
+	mi := &file_internal_protocol_node_nodepb_node_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -975,7 +1037,7 @@ func (x *CatalogPosition) String() string {
 func (*CatalogPosition) ProtoMessage() {}
 
 func (x *CatalogPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_node_nodepb_node_proto_msgTypes[11]
+	mi := &file_internal_protocol_node_nodepb_node_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -988,7 +1050,7 @@ func (x *CatalogPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogPosition.ProtoReflect.Descriptor instead.
 func (*CatalogPosition) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_node_nodepb_node_proto_rawDescGZIP(), []int{11}
+	return file_internal_protocol_node_nodepb_node_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CatalogPosition) GetEpoch() uint64 {
@@ -1016,7 +1078,7 @@ type CatalogRequest struct {
 
 func (x *CatalogRequest) Reset() {
 	*x = CatalogRequest{}
-	mi := &file_internal_protocol_node_nodepb_node_proto_msgTypes[12]
+	mi := &file_internal_protocol_node_nodepb_node_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1028,7 +1090,7 @@ func (x *CatalogRequest) String() string {
 func (*CatalogRequest) ProtoMessage() {}
 
 func (x *CatalogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_node_nodepb_node_proto_msgTypes[12]
+	mi := &file_internal_protocol_node_nodepb_node_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1041,7 +1103,7 @@ func (x *CatalogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogRequest.ProtoReflect.Descriptor instead.
 func (*CatalogRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_node_nodepb_node_proto_rawDescGZIP(), []int{12}
+	return file_internal_protocol_node_nodepb_node_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CatalogRequest) GetTag() uint64 {
@@ -1072,7 +1134,7 @@ type CatalogReply struct {
 
 func (x *CatalogReply) Reset() {
 	*x = CatalogReply{}
-	mi := &file_internal_protocol_node_nodepb_node_proto_msgTypes[13]
+	mi := &file_internal_protocol_node_nodepb_node_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1084,7 +1146,7 @@ func (x *CatalogReply) String() string {
 func (*CatalogReply) ProtoMessage() {}
 
 func (x *CatalogReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_node_nodepb_node_proto_msgTypes[13]
+	mi := &file_internal_protocol_node_nodepb_node_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1097,7 +1159,7 @@ func (x *CatalogReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogReply.ProtoReflect.Descriptor instead.
 func (*CatalogReply) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_node_nodepb_node_proto_rawDescGZIP(), []int{13}
+	return file_internal_protocol_node_nodepb_node_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CatalogReply) GetTag() uint64 {
@@ -1172,12 +1234,18 @@ const file_internal_protocol_node_nodepb_node_proto_rawDesc = "" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04node\x18\x03 \x01(\rR\x04node\x12\x12\n" +
 	"\x04beat\x18\x04 \x01(\x04R\x04beat\x12\x1b\n" +
-	"\tis_fenced\x18\x05 \x01(\bR\bisFenced\"\x9b\x01\n" +
+	"\tis_fenced\x18\x05 \x01(\bR\bisFenced\"\xdc\x01\n" +
 	"\n" +
 	"NodeReport\x124\n" +
 	"\x06groups\x18\x01 \x03(\v2\x1c.quorate.node.v1.GroupReportR\x06groups\x12/\n" +
 	"\x04load\x18d \x01(\v2\x1b.quorate.node.v1.LoadReportR\x04load\x12&\n" +
-	"\x0eblocks_removal\x18\x82\x01 \x01(\bR\rblocksRemoval\"\xf1\x01\n" +
+	"\x0eblocks_removal\x18\x82\x01 \x01(\bR\rblocksRemoval\x12?\n" +
+	"\vround_trips\x18\n" +
+	" \x03(\v2\x1e.quorate.node.v1.ZoneRoundTripR\n" +
+	"roundTrips\";\n" +
+	"\rZoneRoundTrip\x12\x12\n" +
+	"\x04zone\x18\x01 \x01(\tR\x04zone\x12\x16\n" +
+	"\x06micros\x18\x02 \x01(\rR\x06micros\"\xf1\x01\n" +
 	"\n" +
 	"LoadReport\x12'\n" +
 	"\x0fprocessor_count\x18\x01 \x01(\rR\x0eprocessorCount\x12\x1d\n" +
@@ -1238,7 +1306,7 @@ func file_internal_protocol_node_nodepb_node_proto_rawDescGZIP() []byte {
 	return file_internal_protocol_node_nodepb_node_proto_rawDescData
 }
 
-var file_internal_protocol_node_nodepb_node_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_internal_protocol_node_nodepb_node_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_internal_protocol_node_nodepb_node_proto_goTypes = []any{
 	(*ForwardBatch)(nil),    // 0: quorate.node.v1.ForwardBatch
 	(*Forward)(nil),         // 1: quorate.node.v1.Forward
@@ -1247,38 +1315,40 @@ var file_internal_protocol_node_nodepb_node_proto_goTypes = []any{
 	(*LeaderChanges)(nil),   // 4: quorate.node.v1.LeaderChanges
 	(*LeaderClaim)(nil),     // 5: quorate.node.v1.LeaderClaim
 	(*NodeReport)(nil),      // 6: quorate.node.v1.NodeReport
-	(*LoadReport)(nil),      // 7: quorate.node.v1.LoadReport
-	(*ReplicaLoad)(nil),     // 8: quorate.node.v1.ReplicaLoad
-	(*GroupReport)(nil),     // 9: quorate.node.v1.GroupReport
-	(*ClockReply)(nil),      // 10: quorate.node.v1.ClockReply
-	(*CatalogPosition)(nil), // 11: quorate.node.v1.CatalogPosition
-	(*CatalogRequest)(nil),  // 12: quorate.node.v1.CatalogRequest
-	(*CatalogReply)(nil),    // 13: quorate.node.v1.CatalogReply
+	(*ZoneRoundTrip)(nil),   // 7: quorate.node.v1.ZoneRoundTrip
+	(*LoadReport)(nil),      // 8: quorate.node.v1.LoadReport
+	(*ReplicaLoad)(nil),     // 9: quorate.node.v1.ReplicaLoad
+	(*GroupReport)(nil),     // 10: quorate.node.v1.GroupReport
+	(*ClockReply)(nil),      // 11: quorate.node.v1.ClockReply
+	(*CatalogPosition)(nil), // 12: quorate.node.v1.CatalogPosition
+	(*CatalogRequest)(nil),  // 13: quorate.node.v1.CatalogRequest
+	(*CatalogReply)(nil),    // 14: quorate.node.v1.CatalogReply
 }
 var file_internal_protocol_node_nodepb_node_proto_depIdxs = []int32{
 	1,  // 0: quorate.node.v1.ForwardBatch.forwards:type_name -> quorate.node.v1.Forward
 	3,  // 1: quorate.node.v1.Gossip.heartbeat:type_name -> quorate.node.v1.Heartbeat
-	10, // 2: quorate.node.v1.Gossip.clock_reply:type_name -> quorate.node.v1.ClockReply
-	12, // 3: quorate.node.v1.Gossip.catalog_request:type_name -> quorate.node.v1.CatalogRequest
-	13, // 4: quorate.node.v1.Gossip.catalog_reply:type_name -> quorate.node.v1.CatalogReply
+	11, // 2: quorate.node.v1.Gossip.clock_reply:type_name -> quorate.node.v1.ClockReply
+	13, // 3: quorate.node.v1.Gossip.catalog_request:type_name -> quorate.node.v1.CatalogRequest
+	14, // 4: quorate.node.v1.Gossip.catalog_reply:type_name -> quorate.node.v1.CatalogReply
 	6,  // 5: quorate.node.v1.Gossip.node_report:type_name -> quorate.node.v1.NodeReport
 	4,  // 6: quorate.node.v1.Gossip.leader_changes:type_name -> quorate.node.v1.LeaderChanges
-	11, // 7: quorate.node.v1.Heartbeat.catalog:type_name -> quorate.node.v1.CatalogPosition
+	12, // 7: quorate.node.v1.Heartbeat.catalog:type_name -> quorate.node.v1.CatalogPosition
 	5,  // 8: quorate.node.v1.Heartbeat.claims:type_name -> quorate.node.v1.LeaderClaim
 	5,  // 9: quorate.node.v1.Heartbeat.relayed_claims:type_name -> quorate.node.v1.LeaderClaim
 	5,  // 10: quorate.node.v1.LeaderChanges.claims:type_name -> quorate.node.v1.LeaderClaim
-	9,  // 11: quorate.node.v1.NodeReport.groups:type_name -> quorate.node.v1.GroupReport
-	7,  // 12: quorate.node.v1.NodeReport.load:type_name -> quorate.node.v1.LoadReport
-	8,  // 13: quorate.node.v1.LoadReport.replicas:type_name -> quorate.node.v1.ReplicaLoad
-	11, // 14: quorate.node.v1.GroupReport.settled_catalog:type_name -> quorate.node.v1.CatalogPosition
-	11, // 15: quorate.node.v1.ClockReply.catalog:type_name -> quorate.node.v1.CatalogPosition
-	11, // 16: quorate.node.v1.CatalogRequest.known:type_name -> quorate.node.v1.CatalogPosition
-	11, // 17: quorate.node.v1.CatalogReply.position:type_name -> quorate.node.v1.CatalogPosition
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	10, // 11: quorate.node.v1.NodeReport.groups:type_name -> quorate.node.v1.GroupReport
+	8,  // 12: quorate.node.v1.NodeReport.load:type_name -> quorate.node.v1.LoadReport
+	7,  // 13: quorate.node.v1.NodeReport.round_trips:type_name -> quorate.node.v1.ZoneRoundTrip
+	9,  // 14: quorate.node.v1.LoadReport.replicas:type_name -> quorate.node.v1.ReplicaLoad
+	12, // 15: quorate.node.v1.GroupReport.settled_catalog:type_name -> quorate.node.v1.CatalogPosition
+	12, // 16: quorate.node.v1.ClockReply.catalog:type_name -> quorate.node.v1.CatalogPosition
+	12, // 17: quorate.node.v1.CatalogRequest.known:type_name -> quorate.node.v1.CatalogPosition
+	12, // 18: quorate.node.v1.CatalogReply.position:type_name -> quorate.node.v1.CatalogPosition
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_node_nodepb_node_proto_init() }
@@ -1300,7 +1370,7 @@ func file_internal_protocol_node_nodepb_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_node_nodepb_node_proto_rawDesc), len(file_internal_protocol_node_nodepb_node_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
