@@ -190,7 +190,7 @@ groups:
           summary: "The ledger of partition {{ $labels.group }} does not reach the archive."
           runbook: docs/operating/runbook.md#archive-lag
       - alert: QuorateFrontierLagging
-        expr: max by (job) (quorate_archive_frontier_lag_seconds) > 15
+        expr: max by (job) (quorate_archive_frontier_lag_seconds) >= 20
         for: 1m
         labels: {severity: critical}
         annotations:

@@ -122,9 +122,9 @@ tests:
   - name: a lasting lag of the frontier alerts once for all partitions, and that of a handover does not
     interval: 1m
     input_series:
-      - {series: 'quorate_archive_frontier_lag_seconds{job="quorate", instance="n1", group="0"}', values: 2 9 9 2 20+60x4}
+      - {series: 'quorate_archive_frontier_lag_seconds{job="quorate", instance="n1", group="0"}', values: 2 16 16 2 20+60x4}
       - {series: 'quorate_archive_frontier_lag_seconds{job="quorate", instance="n2", group="0"}', values: 0x8}
-      - {series: 'quorate_archive_frontier_lag_seconds{job="quorate", instance="n2", group="1"}', values: 2 9 9 2 20+60x4}
+      - {series: 'quorate_archive_frontier_lag_seconds{job="quorate", instance="n2", group="1"}', values: 2 16 16 2 20+60x4}
     promql_expr_test:
       - {expr: ALERTS, eval_time: 2m, exp_samples: []}
       - expr: count by (alertname) (ALERTS{alertstate="firing"})

@@ -14,12 +14,16 @@ import (
 	"github.com/nivara-health/quorate/internal/library/delay"
 	"github.com/nivara-health/quorate/internal/library/version"
 	"github.com/nivara-health/quorate/internal/process/quorumstore"
+	"github.com/nivara-health/quorate/internal/protocol/partition/checkpoint"
 )
 
 const (
 	// Each request to S3 has a price, so the short intervals apply only while a location is not current.
 	probeInterval, degradedProbeInterval = 5 * time.Second, time.Second
 	minRepairInterval, maxRepairInterval = 250 * time.Millisecond, 15 * time.Second
+	// A comparison takes about as many requests as a segment of each partition, so current
+	// locations are also compared no more often than every segmentsPerRepair intervals of segments.
+	segmentsPerRepair = 3
 )
 
 // maintainLocations returns when ctx ends.
@@ -58,9 +62,10 @@ func (i *instance) repairLocations(ctx context.Context) {
 		lastTime    time.Time
 		lastMessage string
 	)
+	currentInterval := max(maxRepairInterval, segmentsPerRepair*checkpoint.GetSegmentInterval(i.config.Cluster.Placement.PartitionCount))
 	for interval := minRepairInterval; delay.SleepFor(ctx, minRepairInterval); {
 		if states := i.listLocationStates(); areAllCurrent(states) {
-			lastStates, interval = states, maxRepairInterval
+			lastStates, interval = states, currentInterval
 		} else if !slices.Equal(states, lastStates) {
 			lastStates, interval = states, minRepairInterval
 		}

@@ -116,7 +116,12 @@ func (a *Archive) writeChecked(
 	if _, err := a.CheckCurrent(ctx, cluster.ID); err != nil {
 		return err
 	}
-	if err := a.checkSameEndpoint(ctx, end, segmentName, getLineageName(end.Partition, epoch.Id)); err != nil {
+	// Only an epoch's first lineage is new. The existence of a later one shows nothing.
+	writtenNames := []string{segmentName}
+	if isFirstSegment {
+		writtenNames = append(writtenNames, getLineageName(end.Partition, epoch.Id))
+	}
+	if err := a.checkSameEndpoint(ctx, end, writtenNames); err != nil {
 		return err
 	}
 	if !hasIdentity {
@@ -131,11 +136,11 @@ func (a *Archive) writeChecked(
 }
 
 // checkSameEndpoint follows a write of writtenNames. If a sole endpoint has changed, or has changed and returned, one of its reads fails.
-func (a *Archive) checkSameEndpoint(ctx context.Context, end End, writtenNames ...string) error {
+func (a *Archive) checkSameEndpoint(ctx context.Context, end End, writtenNames []string) error {
 	if !a.store.IsSoleEndpoint() {
 		return nil
 	}
-	err := a.CheckEnd(ctx, end)
+	err := a.checkEnd(ctx, end, end.Index > 0) // A predecessor's root proves more than the identity.
 	for index := 0; index < len(writtenNames) && err == nil; index++ {
 		_, err = a.store.OpenObject(ctx, writtenNames[index])
 	}

@@ -13,14 +13,15 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/contract/wire/protocol"
+	"github.com/nivara-health/quorate/internal/protocol/partition/checkpoint"
 	"github.com/nivara-health/quorate/internal/protocol/topology"
 )
 
 // statusTimeout bounds the wait for all partitions, which are asked at once.
 const statusTimeout = 500 * time.Millisecond
 
-// maxNormalFrontierLag exceeds the time in which every healthy partition archives an entry.
-const maxNormalFrontierLag = 5 * time.Second
+// frontierLagMargin exceeds the time in which a healthy partition writes and publishes a segment that is due.
+const frontierLagMargin = 3 * time.Second
 
 func (s *Server) getStatus(_ http.ResponseWriter, r *http.Request) (any, *problem) {
 	input := parameters{request: r}
@@ -61,7 +62,7 @@ func (s *Server) getStatus(_ http.ResponseWriter, r *http.Request) (any, *proble
 func listAwaitedPartitions(reports []*wire.PartitionStatus) []int {
 	isAwaited := map[int]bool{}
 	for _, report := range reports {
-		if time.Duration(report.GetFrontierLagNanos()) > maxNormalFrontierLag {
+		if time.Duration(report.GetFrontierLagNanos()) > checkpoint.GetSegmentInterval(len(reports))+frontierLagMargin {
 			for _, id := range report.AwaitedPartitions {
 				isAwaited[int(id)] = true
 			}

@@ -3,6 +3,7 @@ package node_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -12,13 +13,16 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/loop/simloop"
 	"github.com/nivara-health/quorate/internal/contract/network"
+	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/auditlog"
 	"github.com/nivara-health/quorate/internal/library/config"
+	"github.com/nivara-health/quorate/internal/library/placement"
 	"github.com/nivara-health/quorate/internal/library/version"
 	"github.com/nivara-health/quorate/internal/process/ledger"
 	"github.com/nivara-health/quorate/internal/protocol/node"
 	"github.com/nivara-health/quorate/internal/protocol/node/nodepb"
 	"github.com/nivara-health/quorate/internal/protocol/partition/checkpoint"
+	"github.com/nivara-health/quorate/internal/protocol/topology"
 )
 
 // archivedCluster has an archive that accepts segments, and stores nothing.
@@ -170,4 +174,52 @@ func TestRestartOfAllNodesKeepsThePositionOfAPartitionWithoutReplicas(t *testing
 		c.scheduler.RunFor(10 * time.Second)
 		require.Zero(t, c.countLaggingLeaders(), "graceful: %t", isGraceful)
 	}
+}
+
+// runCommandsAt submits commandsPerSecond to the homes for duration, and returns the greatest lag of a frontier.
+func (c *archivedCluster) runCommandsAt(commandsPerSecond int, homes []string, duration time.Duration) (maxLag time.Duration) {
+	for index := range commandsPerSecond * int(duration.Seconds()) {
+		request := c.newCommand()
+		request.GetCommand().Home = homes[index%len(homes)]
+		c.machines[1].Handle(request, func(*wire.Response) {})
+		if c.scheduler.RunFor(time.Second / time.Duration(commandsPerSecond)); index%(commandsPerSecond/10) == 0 {
+			for _, backlog := range c.machines[1].ListArchiveBacklogs() {
+				maxLag = max(maxLag, backlog.FrontierLag)
+			}
+		}
+	}
+	return maxLag
+}
+
+func TestSegmentsFollowTheLoadOfTheCluster(t *testing.T) {
+	t.Parallel()
+	const partitionCount = 64
+	cluster := &config.Cluster{
+		ID: "test", Placement: placement.Table{PartitionCount: partitionCount}, DedupRetention: config.Duration(time.Hour),
+		Nodes: []config.Peer{{ID: 1}, {ID: 2}, {ID: 3}},
+	}
+	topology.PlaceReplicas(cluster, 1, 1)
+	segmentCount := 0
+	c := &archivedCluster{isFailing: func(group.NodeID) bool {
+		segmentCount++
+		return false
+	}}
+	c.startWithArchive(t, cluster)
+	c.deployModule()
+	homes := make([]string, partitionCount)
+	for index := 0; slices.Contains(homes, ""); index++ {
+		home := fmt.Sprint("account:", index)
+		homes[cluster.Placement.GetPartition(home)] = home
+	}
+	c.runCommandsAt(140, homes, 12*time.Second)
+	segmentCount = 0
+	require.Less(t, c.runCommandsAt(140, homes, 24*time.Second), 13*time.Second)
+	require.InDelta(t, 2*partitionCount, segmentCount, partitionCount/8)
+
+	// One partition of node 1 stays nearly idle, and must keep the pace of those that may depend on it.
+	idleIndex := c.machines[1].ListArchiveBacklogs()[0].Partition
+	busyHomes := slices.Delete(slices.Clone(homes), int(idleIndex), int(idleIndex)+1)
+	homes = append(slices.Repeat(busyHomes, 20), homes[idleIndex])
+	c.runCommandsAt(4000, homes, 5*time.Second)
+	require.Less(t, c.runCommandsAt(4000, homes, 7*time.Second), 5*time.Second)
 }

@@ -17,11 +17,6 @@ import (
 )
 
 const (
-	// SegmentBytes is the backlog at which a segment is written. Otherwise one is written every
-	// segmentInterval. The first is well below storage's DirtyBytes, so that most
-	// entries of a busy partition are deleted before they would be written to its engine.
-	SegmentBytes    = 1 << 20
-	segmentInterval = 2 * time.Second
 	// archiveRetryDelay follows a failed write.
 	archiveRetryDelay   = time.Second
 	archiveWriteTimeout = time.Minute
@@ -69,14 +64,17 @@ type Archiver struct {
 	// written is the mark of the last segment that this Archiver has written, or nil.
 	written        *corepb.ArchiveMark
 	publishedIndex uint64
-	// The entries up to urgentIndex do not wait for segmentInterval.
+	// The entries up to urgentIndex do not wait for schedule.
 	urgentIndex uint64
+	schedule    segmentSchedule
 	// Monotonic times. firstWriteTime is that of the first attempt to write segment.
-	lastReadTime, firstWriteTime, retryTime, probeEndTime time.Duration
+	firstWriteTime, retryTime, probeEndTime time.Duration
 }
 
 // NewArchiver returns an Archiver that knows no released entry.
-func NewArchiver(configuration ArchiverConfig) *Archiver { return &Archiver{config: configuration} }
+func NewArchiver(configuration ArchiverConfig) *Archiver {
+	return &Archiver{config: configuration, schedule: segmentSchedule{frontier: configuration.Frontier}}
+}
 
 // EndTerm follows the end of leadership.
 func (a *Archiver) EndTerm() {
@@ -136,8 +134,11 @@ func (a *Archiver) AdvanceAsLeader(machine *core.Machine) {
 	if a.config.Archive == nil || !state.HasBacklog() || state.ArchivedIndex < a.written.GetLastIndex() {
 		return
 	}
+	// Every partition's effects wait for an epoch's first position, and others may have waited for a new leader already.
+	mayDefer := a.written != nil && a.publishedIndex != 0
 	isDue := state.BacklogBytes >= min(SegmentBytes, a.config.Archive.MaxBacklogBytes/2) ||
-		now-a.lastReadTime >= segmentInterval || a.urgentIndex > max(state.ArchivedIndex, a.publishedIndex)
+		a.urgentIndex > max(state.ArchivedIndex, a.publishedIndex) ||
+		a.schedule.isDue(now, max(a.released.Index, state.ArchivedIndex)-state.ArchivedIndex, mayDefer)
 	if a.segment == nil && isDue {
 		segment, err := machine.GetLedger().ReadSegment()
 		a.adoptSegment(machine, segment, err)
@@ -177,7 +178,8 @@ func (a *Archiver) adoptSegment(machine *core.Machine, segment *auditlog.Segment
 	}
 	segment.Mark.LocalLeafCount = a.config.Archive.LocalLeafCount
 	segment.FirstUnconfirmedEpoch = machine.GetChannels().FindFirstUnconfirmedEpoch()
-	a.segment, a.lastReadTime = segment, a.config.Loop.GetElapsed()
+	a.segment = segment
+	a.schedule.recordSegment(a.config.Loop.GetElapsed())
 }
 
 func (a *Archiver) startWrite() {

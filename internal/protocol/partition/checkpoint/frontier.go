@@ -3,6 +3,7 @@ package checkpoint
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/library/session"
@@ -16,6 +17,8 @@ type Frontier struct {
 	// positions and isChanged are indexed by partition. Indexes are unpacked, and epoch 0 is an unknown position.
 	positions []session.Position
 	isChanged []bool
+	// publishedEntryCount is the sum of the positions' advances within their epochs.
+	publishedEntryCount atomic.Uint64
 }
 
 // NewFrontier returns a Frontier in which every position is unknown.
@@ -36,10 +39,17 @@ func (f *Frontier) PublishPositions(positions ...session.Position) {
 	defer f.mutex.Unlock()
 	for _, position := range positions {
 		if id := position.Partition; int(id) < len(f.positions) && !isCovered(position, f.positions[id]) {
+			if previous := f.positions[id]; previous.Epoch == position.Epoch {
+				f.publishedEntryCount.Add(position.Index - previous.Index)
+			}
 			f.positions[id], f.isChanged[id] = position, true
 		}
 	}
 }
+
+func (f *Frontier) countPublishedEntries() uint64 { return f.publishedEntryCount.Load() }
+
+func (f *Frontier) countPartitions() int { return len(f.positions) }
 
 // CoversPosition reports whether the archive is known to hold the ledger up to position, whose index may be packed.
 func (f *Frontier) CoversPosition(position session.Position) bool {

@@ -16,8 +16,8 @@ import (
 )
 
 const (
-	// settleInterval exceeds segmentInterval.
-	settleInterval  = 3 * time.Second
+	// A position has settled if it has not advanced for settleMargin beyond the interval of segments.
+	settleMargin    = time.Second
 	minSaveInterval = 15 * time.Second
 )
 
@@ -46,7 +46,7 @@ func (f *Frontier) copyPositions() []session.Position {
 
 // SaveIfSettled runs periodically, with the monotonic time.
 func (s *FrontierSaver) SaveIfSettled(now time.Duration) {
-	if now-s.sampleTime < settleInterval {
+	if now-s.sampleTime < GetSegmentInterval(s.frontier.countPartitions())+settleMargin {
 		return
 	}
 	current, hasSettled := s.frontier.copyPositions(), false

@@ -13,8 +13,12 @@ import (
 	"github.com/nivara-health/quorate/internal/library/session"
 )
 
-// maxSampleCount bounds the queue during an outage of the archive. A full queue keeps its oldest samples, which become stable first.
-const maxSampleCount = 64
+const (
+	// maxSampleCount bounds the queue during an outage of the archive. A full queue keeps its oldest samples, which become stable first.
+	maxSampleCount = 64
+	// sparseSampleInterval separates the samples in the second half of the queue, which therefore spans maxSegmentInterval.
+	sparseSampleInterval = maxSegmentInterval / (maxSampleCount / 2)
+)
 
 // Sample describes a released entry.
 type Sample struct {
@@ -22,6 +26,8 @@ type Sample struct {
 	Outboxes []*wire.OutboxState
 	// firstReleaseTime is the monotonic time of the first release after the previous sample.
 	firstReleaseTime time.Duration
+	// releaseTime is that of the entry itself.
+	releaseTime time.Duration
 }
 
 // Sampler finds the stable entries of one leader in one term.
@@ -46,7 +52,7 @@ func (s *Sampler) RecordStable(sample Sample) { s.stable = sample }
 
 // RecordRelease takes a released entry that must wait for the archive.
 func (s *Sampler) RecordRelease(sample Sample, now time.Duration) {
-	if sample.firstReleaseTime = now; s.isUnsampled {
+	if sample.firstReleaseTime, sample.releaseTime = now, now; s.isUnsampled {
 		sample.firstReleaseTime = s.released.firstReleaseTime
 	}
 	s.released, s.isUnsampled = sample, true
@@ -58,7 +64,7 @@ func (s *Sampler) HasUnstableEntry() bool { return s.isUnsampled || len(s.queue)
 // AdvanceSamples samples the last released entry, and reports whether the stable sample has changed. ownIndex is what
 // this leader has published. The Frontier cannot replace it: a later epoch there may have lost this leader's entries.
 func (s *Sampler) AdvanceSamples(ownIndex uint64) (hasAdvanced bool) {
-	if s.isUnsampled && len(s.queue) < maxSampleCount {
+	if s.isUnsampled && s.acceptsSample() {
 		s.queue, s.isUnsampled = append(s.queue, s.released), false
 	}
 	for len(s.queue) > 0 {
@@ -73,6 +79,11 @@ func (s *Sampler) AdvanceSamples(ownIndex uint64) (hasAdvanced bool) {
 		s.queue = slices.Delete(s.queue, 0, 1)
 	}
 	return hasAdvanced
+}
+
+func (s *Sampler) acceptsSample() bool {
+	count := len(s.queue)
+	return count < maxSampleCount/2 || count < maxSampleCount && s.released.releaseTime-s.queue[count-1].releaseTime >= sparseSampleInterval
 }
 
 // listRequiredPositions returns a position of every other partition. One that summary does not name must have

@@ -1,0 +1,47 @@
+package checkpoint
+
+// Each segment costs several requests, so a lightly loaded cluster of many partitions writes them less often. A busy
+// partition's intents wait for every partition that it depends on, however idle that is. So the load that counts is the
+// cluster's, which the Frontier shows without another message. Objects that hold the segments of several partitions
+// were rejected: no name would then say where a leaf is. See journal/archive-requests.md.
+
+import "time"
+
+const (
+	// SegmentBytes is the backlog at which a segment is written at once. It is well below storage's
+	// DirtyBytes, so that most entries of a busy partition are deleted before they would be written to its engine.
+	SegmentBytes = 1 << 20
+	// A smaller backlog waits for at least minSegmentInterval after the last segment, and at most GetSegmentInterval.
+	minSegmentInterval, maxSegmentInterval = 2 * time.Second, 12 * time.Second
+	// partitionInterval is the time between the segments of a lightly loaded cluster, as far as those bounds allow.
+	partitionInterval = maxSegmentInterval / 64
+	// busyEntryCount is the number of entries, of a partition or of the average one, that justifies a segment.
+	busyEntryCount = 128
+)
+
+// GetSegmentInterval returns the longest time for which a leader defers a segment.
+func GetSegmentInterval(partitionCount int) time.Duration {
+	return min(max(time.Duration(partitionCount)*partitionInterval, minSegmentInterval), maxSegmentInterval)
+}
+
+// segmentSchedule decides when a leader's backlog below SegmentBytes becomes a segment.
+type segmentSchedule struct {
+	frontier *Frontier
+	// The monotonic time of the last segment, and Frontier.countPublishedEntries then.
+	lastTime       time.Duration
+	lastEntryCount uint64
+}
+
+func (s *segmentSchedule) recordSegment(now time.Duration) {
+	s.lastTime, s.lastEntryCount = now, s.frontier.countPublishedEntries()
+}
+
+// isDue takes the number of entries in the backlog. Without mayDefer, the load does not count.
+func (s *segmentSchedule) isDue(now time.Duration, backlogEntryCount uint64, mayDefer bool) bool {
+	elapsed, partitionCount := now-s.lastTime, s.frontier.countPartitions()
+	if elapsed < minSegmentInterval {
+		return false
+	}
+	return !mayDefer || elapsed >= GetSegmentInterval(partitionCount) || backlogEntryCount >= busyEntryCount ||
+		s.frontier.countPublishedEntries()-s.lastEntryCount >= uint64(partitionCount)*busyEntryCount
+}
