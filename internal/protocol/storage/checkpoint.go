@@ -12,28 +12,45 @@ import (
 
 // checkpoint is the writes of a group between two markers. It reaches the engine as one batch.
 type checkpoint struct {
-	marker      stateMarker
-	rows        *rowtable.Checkpoint
-	segments    *segment.Checkpoint
+	marker   stateMarker
+	rows     *rowtable.Checkpoint
+	segments *segment.Checkpoint
+	// filter has every key of the engine that had no row. Nothing is evicted, and so added to it, before isCommitted.
+	filter      bloomFilter
 	isCommitted atomic.Bool
 }
 
-// writeBatch runs on any one loop. An error is the Store's fault.
-func (c *checkpoint) writeBatch(store *Store, id group.ID) error {
+// writeBatch returns the successor of the engine's summary. It runs on any one loop. An error is the Store's fault.
+func (c *checkpoint) writeBatch(store *Store, id group.ID, next summary) (summary, error) {
 	if err := store.Err(); err != nil {
-		return err
+		return next, err
 	}
 	manifest, err := c.segments.WriteFiles()
 	if err != nil {
-		return store.recordFault(err)
+		return next, store.recordFault(err)
 	}
-	batch, prefix := store.engine.NewSortedBatch(c.rows.CountBytes()+len(manifest.Tail)), newStatePrefix(id, c.marker.generation)
+	prefix, limits := newStatePrefix(id, c.marker.generation), &store.limits
+	changes := changeCollector{
+		store: store, prefix: prefix, checkpoint: c, summary: &next, files: c.segments.CompareWith(next.segments), lastLedgerKeys: map[byte][]byte{},
+		redo: next.redo.newWriter(limits.HistoryBlockBytes), undo: next.undo.newWriter(limits.HistoryBlockBytes),
+	}
+	if err := changes.collectChanges(); err != nil {
+		return next, store.recordFault(err)
+	}
+	next.marker, next.segments = c.marker, c.segments
+	// Changes that outgrow half the state save a backup little. A size that is not known may be negative.
+	addRedo := next.redo.addBlocks(&changes.redo, uint64(max(int64(limits.HistoryBytes), int64(next.sum.byteCount)/2)), redoTag)
+	addUndo := next.undo.addBlocks(&changes.undo, uint64(limits.HistoryBytes), undoTag)
+
+	batch := store.engine.NewSortedBatch(c.rows.CountBytes() + len(manifest.Tail) + changes.redo.byteCount + changes.undo.byteCount)
 	for start, end := range c.rows.GetDeletedRanges() {
 		batch.DeleteRange(prefix.encodeKey(nil, start), prefix.encodeKey(nil, end))
 	}
-	c.marker.addToBatch(batch, id, manifest)
+	next.addMarkerToBatch(batch, id, manifest)
 	c.addRowsToBatch(batch, prefix)
-	return store.commitBatch(batch)
+	addRedo(batch, prefix)
+	addUndo(batch, prefix)
+	return next, store.commitBatch(batch)
 }
 
 // addRowsToBatch marks boundaries, which are the same in every batch. They

@@ -38,7 +38,7 @@ func FuzzReplayRecords(f *testing.F) {
 // FuzzWriteChunk gives each input a valid checksum.
 func FuzzWriteChunk(f *testing.F) {
 	header := make([]byte, chunkHeaderBytes-4)
-	header[0], header[1] = chunkVersion, 1
+	header[0], header[1] = chunkKindRows, 1
 	f.Add(protowire.AppendString(protowire.AppendString(header, "key"), "value"))
 	f.Fuzz(func(t *testing.T, content []byte) {
 		opened := newSimulatedFixture(t, 1)

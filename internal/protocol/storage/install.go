@@ -2,29 +2,19 @@ package storage
 
 import (
 	"bytes"
-	"encoding/binary"
-	"errors"
 	"fmt"
 	"slices"
-
-	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/nivara-health/quorate/internal/library/probe"
 	"github.com/nivara-health/quorate/internal/protocol/storage/disk"
 	"github.com/nivara-health/quorate/internal/protocol/storage/rowtable"
 	"github.com/nivara-health/quorate/internal/protocol/storage/segment"
-	"github.com/nivara-health/quorate/internal/protocol/storage/wal"
 )
 
 // installBatchBytes is the size of the batches that an Install commits, before compression.
 const installBatchBytes = 256 << 20
 
-var (
-	// ErrInvalidChunk means that a snapshot chunk is damaged or out of order. It is not a fault of the Store.
-	ErrInvalidChunk = errors.New("invalid snapshot chunk")
-
-	stepInstallState = probe.NewStep("storage.install_state")
-)
+var stepInstallState = probe.NewStep("storage.install_state")
 
 // Install writes a snapshot into a new generation of a State, from any one
 // loop. The current generation is untouched until FinishInstall.
@@ -37,6 +27,7 @@ type Install struct {
 	sequence   uint64
 	isComplete bool
 	digest     StateDigest
+	sum        rowSum
 	// batch is nil, or holds batchBytes of rows that are not committed yet.
 	batch      disk.BulkBatch
 	batchBytes int
@@ -68,10 +59,13 @@ func (i *Install) ExpectKeys(keyCount int) {
 
 // WriteChunk stores the next result of Snapshot.ReadChunk.
 func (i *Install) WriteChunk(chunk []byte) error {
-	if err := i.checkChunk(chunk); err != nil {
+	if i.isEnded || i.isComplete {
+		return fmt.Errorf("%w: the installation has ended", ErrInvalidChunk)
+	}
+	isLast, err := checkChunkHeader(chunk, chunkKindRows, i.sequence)
+	if err != nil {
 		return err
 	}
-	isLast := chunk[5] != 0
 	if i.batch == nil && isLast {
 		i.batch = i.store.engine.NewBatch(len(chunk))
 	} else if i.batch == nil {
@@ -79,9 +73,8 @@ func (i *Install) WriteChunk(chunk []byte) error {
 	}
 	i.keyHashes = i.keyHashes[:0]
 	for rows := chunk[chunkHeaderBytes:]; len(rows) > 0; {
-		key, keySize := protowire.ConsumeBytes(rows)
-		value, valueSize := protowire.ConsumeBytes(rows[max(keySize, 0):])
-		if keySize < 0 || valueSize < 0 {
+		key, value, remaining, isValid := consumePair(rows)
+		if !isValid {
 			return fmt.Errorf("%w: truncated row", ErrInvalidChunk)
 		}
 		if i.lastKey != nil && bytes.Compare(key, i.lastKey) <= 0 {
@@ -89,10 +82,9 @@ func (i *Install) WriteChunk(chunk []byte) error {
 		}
 		i.lastKey = append(slices.Grow(i.lastKey[:0], 1), key...)
 		i.segments.AddRecord(key, value)
-		rows = rows[keySize+valueSize:]
+		i.sum, rows = i.sum.addSum(sumRow(key, value)), remaining
 	}
 	if isLast {
-		var err error
 		if i.manifest, err = i.segments.Finish(); err != nil {
 			return err
 		}
@@ -126,19 +118,8 @@ func (i *Install) commitRows() error {
 // GetDigest returns the StateDigest of the chunks that were written.
 func (i *Install) GetDigest() uint64 { return i.digest.GetDigest() }
 
-func (i *Install) checkChunk(chunk []byte) error {
-	switch {
-	case i.isEnded || i.isComplete:
-		return fmt.Errorf("%w: the installation has ended", ErrInvalidChunk)
-	case len(chunk) < chunkHeaderBytes || binary.LittleEndian.Uint32(chunk) != wal.ComputeChecksum(chunk[4:]):
-		return fmt.Errorf("%w: checksum mismatch", ErrInvalidChunk)
-	case chunk[4] != chunkVersion:
-		return fmt.Errorf("%w: version %d, expected %d", ErrInvalidChunk, chunk[4], chunkVersion)
-	case binary.LittleEndian.Uint64(chunk[6:]) != i.sequence:
-		return fmt.Errorf("%w: sequence %d, expected %d", ErrInvalidChunk, binary.LittleEndian.Uint64(chunk[6:]), i.sequence)
-	}
-	return nil
-}
+// GetRowHash returns their StateHash.
+func (i *Install) GetRowHash() uint64 { return i.sum.hash }
 
 // IsComplete reports whether the last chunk was written.
 func (i *Install) IsComplete() bool { return i.isComplete }
@@ -168,13 +149,9 @@ func (s *State) FinishInstall(install *Install, position Position, done func()) 
 	stepInstallState.Record()
 	s.commitFrozen()
 	marker := stateMarker{generation: install.generation, applied: position}
-	batch := s.store.engine.NewBatch(0)
-	marker.addToBatch(batch, s.id, install.manifest)
-	s.prefix.deleteAll(batch)
-	if s.store.commitBatch(batch) != nil {
+	if s.commitInstall(install, marker) != nil {
 		return
 	}
-	s.setCommittedMarker(marker, s.segments.Replace(install.segments))
 	install.isEnded = true
 	s.prefix, s.stateMarker, s.frozenMarker = install.prefix, marker, marker
 	s.resetRows()
@@ -186,6 +163,22 @@ func (s *State) FinishInstall(install *Install, position Position, done func()) 
 	}
 	s.runDeferredFlushes()
 	s.Flush(done)
+}
+
+func (s *State) commitInstall(install *Install, marker stateMarker) error {
+	s.commitMutex.Lock()
+	defer s.commitMutex.Unlock()
+	installed := summary{marker: marker, sum: install.sum, isSumKnown: true}
+	installed.pass.endUnixNanos = s.store.commitLoop.GetUnixNanos()
+	batch := s.store.engine.NewBatch(0)
+	installed.addMarkerToBatch(batch, s.id, install.manifest)
+	s.prefix.deleteAll(batch)
+	if err := s.store.commitBatch(batch); err != nil {
+		return err
+	}
+	installed.segments = s.segments.Replace(install.segments)
+	s.setCommittedSummary(installed)
+	return nil
 }
 
 // Wipe installs an empty state at the zero Position.

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	"github.com/nivara-health/quorate/internal/library/prefetch"
+	"github.com/nivara-health/quorate/internal/protocol/storage/rowtable"
 )
 
 // keysPerFilterBlock gives a full filter 16 bits per key, and about 0.1% false positives.
@@ -47,6 +48,8 @@ func (f bloomFilter) mayContain(hash uint64) bool {
 	}
 	return found != 0
 }
+
+func (f bloomFilter) mayContainKey(key []byte) bool { return f.mayContain(rowtable.HashKey(key)) }
 
 // addHash reports whether the filter excluded hash before.
 func (f bloomFilter) addHash(hash uint64) (isNew bool) {

@@ -86,7 +86,7 @@ func (s *State) replaceFullFilter() {
 func (s *State) beginFilterLoad(keyCount int, pause time.Duration) *filterLoader {
 	s.filter.loader = &filterLoader{store: s.store, filter: s.filter.allocateFilter(s.store, keyCount, len(s.store.listGroups())), pause: pause, remaining: []engineRange{
 		{s.prefix.encodeKey(nil, nil), s.prefix.encodeKey(nil, []byte{kv.LedgerPrefix})},
-		{s.prefix.encodeKey(nil, []byte{kv.LedgerPrefix + 1}), s.prefix.getEnd()},
+		{s.prefix.encodeKey(nil, []byte{kv.LedgerPrefix + 1}), s.prefix.encodeKey(nil, keySpaceEnd)},
 	}}
 	return s.filter.loader
 }

@@ -16,7 +16,7 @@ const (
 	// nodeTag is followed by a name.
 	nodeTag = 'n'
 	// stateTag is followed by a group (2), which is the key of its marker, and
-	// for a row also by a generation (4) and the row's key.
+	// for a row or a block of a history also by a generation (4) and its key.
 	stateTag = 's'
 
 	markerKeyBytes   = 3
@@ -47,6 +47,12 @@ func (p statePrefix) encodeKey(buffer, key []byte) []byte {
 	return append(append(buffer[:0], p[:]...), key...)
 }
 
+// scanRows visits the rows of scanner in [start, end), without their prefix.
+func (p statePrefix) scanRows(scanner disk.Scanner, start, end []byte, visit visitFunc) error {
+	return scanner.Scan(p.encodeKey(nil, start), p.encodeKey(nil, end),
+		func(engineKey, value []byte) bool { return visit(engineKey[statePrefixBytes:], value) })
+}
+
 func (p statePrefix) deleteAll(batch disk.Batch) { batch.DeleteRange(p[:], p.getEnd()) }
 
 func decodeGroup(engineKey []byte) group.ID { return group.ID(binary.BigEndian.Uint16(engineKey[1:])) }
@@ -57,20 +63,30 @@ type stateMarker struct {
 	applied    Position
 }
 
-func (m stateMarker) addToBatch(batch disk.Batch, id group.ID, manifest segment.Manifest) {
+// storedMarker is a marker in the engine. Its summary needs the log after retainedIndex.
+type storedMarker struct {
+	stateMarker
+	retainedIndex uint64
+}
+
+func (u *summary) getStoredMarker() storedMarker { return storedMarker{u.marker, u.getRetainedIndex()} }
+
+func (u *summary) addMarkerToBatch(batch disk.Batch, id group.ID, manifest segment.Manifest) {
 	record := storagepb.StateMarker{
-		Generation: m.generation, AppliedIndex: m.applied.Index, AppliedTerm: m.applied.Term,
-		SegmentStreams: manifest.Streams, SegmentTail: manifest.Tail,
+		Generation: u.marker.generation, AppliedIndex: u.marker.applied.Index, AppliedTerm: u.marker.applied.Term,
+		SegmentStreams: manifest.Streams, SegmentTail: manifest.Tail, Summary: u.encodeSummary(),
 	}
 	value, _ := record.MarshalVT() // Never fails.
 	batch.Set(binary.BigEndian.AppendUint16([]byte{stateTag}, uint16(id)), value)
 }
 
-func decodeStateMarker(value []byte) (stateMarker, segment.Manifest, error) {
+func decodeStateMarker(value []byte) (summary, segment.Manifest, error) {
 	var record storagepb.StateMarker
 	err := record.UnmarshalVT(value)
 	manifest := segment.Manifest{Streams: record.SegmentStreams, Tail: record.SegmentTail}
-	return stateMarker{record.Generation, Position{record.AppliedIndex, record.AppliedTerm}}, manifest, err
+	decoded := decodeSummary(record.Summary)
+	decoded.marker = stateMarker{record.Generation, Position{record.AppliedIndex, record.AppliedTerm}}
+	return decoded, manifest, err
 }
 
 func isLedgerKey(key []byte) bool { return rowtable.GetKeyClass(key) == kv.LedgerPrefix }

@@ -33,6 +33,13 @@ type Limits struct {
 	OpenVerifiedBytes int
 	Segments          segment.Limits
 	VerifyInterval    time.Duration
+	// A group's rows are read again VerifyPassInterval after its last pass, in steps of VerifyStepBytes.
+	VerifyPassInterval time.Duration
+	VerifyStepBytes    int
+	// DeletedBytes is how much of its deleted ranges a checkpoint reads to keep the state hash.
+	DeletedBytes int
+	// HistoryBytes bounds a group's undo history, and its redo history unless half of its state is more.
+	HistoryBytes, HistoryBlockBytes int
 }
 
 // GetSmallLimits returns limits under which a few hundred entries cause
@@ -54,6 +61,10 @@ func GetSmallLimits() Limits {
 
 		MinParallelReadCount: 2,
 		Segments:             segment.GetSmallLimits(),
+		VerifyPassInterval:   10 * time.Second,
+		VerifyStepBytes:      512,
+		DeletedBytes:         32 << 10,
+		HistoryBlockBytes:    512,
 	}
 }
 
@@ -77,6 +88,11 @@ func (l Limits) applyDefaults() Limits {
 		Segments:             l.Segments,
 		OpenVerifiedBytes:    cmp.Or(l.OpenVerifiedBytes, 1<<30),
 		VerifyInterval:       cmp.Or(l.VerifyInterval, time.Second),
+		VerifyPassInterval:   cmp.Or(l.VerifyPassInterval, 6*time.Hour),
+		VerifyStepBytes:      cmp.Or(l.VerifyStepBytes, 256<<10),
+		DeletedBytes:         cmp.Or(l.DeletedBytes, 256<<20),
+		HistoryBytes:         cmp.Or(l.HistoryBytes, 256<<20),
+		HistoryBlockBytes:    cmp.Or(l.HistoryBlockBytes, 64<<10),
 	}
 }
 

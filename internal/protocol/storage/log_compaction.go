@@ -56,7 +56,8 @@ func (l *Log) Compact(index uint64) {
 }
 
 func (l *Log) compactPrefix(index uint64) {
-	index = min(index, l.state.GetDurableIndex(), l.getLastIndex())
+	_, checkpointIndex := l.state.getRetainedIndexes()
+	index = min(index, l.state.GetDurableIndex(), checkpointIndex, l.getLastIndex())
 	if index <= l.base.Index {
 		return
 	}
@@ -112,15 +113,18 @@ func (l *Log) requestRelease(walPosition, excessBytes uint64) bool {
 
 func (l *Log) releaseRecords(walPosition, excessBytes uint64) (isReleased bool) {
 	limit := min(l.compactionLimit, cmp.Or(l.retainedIndex, math.MaxUint64))
+	checkpointIndex, _ := l.state.getRetainedIndexes()
 	if count := l.countSlotsBelow(walPosition); count > 0 {
-		target := min(l.base.Index+uint64(count), limit)
+		target := min(l.base.Index+uint64(count), limit, checkpointIndex)
 		l.compactPrefix(target)
 		if l.base.Index < target && l.state.forceFlush() {
 			stepForceStateFlush.Record()
 		}
 	}
 	if l.countSlotsBelow(walPosition) > 0 {
-		return limit == l.compactionLimit && l.relocateEntries(excessBytes)
+		// A confirmed checkpoint is usually replaced within seconds, which copies nothing.
+		isBrieflyRetained := checkpointIndex < limit && excessBytes < uint64(l.store.limits.LogBytes)
+		return limit == l.compactionLimit && !isBrieflyRetained && l.relocateEntries(excessBytes)
 	}
 	if l.checkpointPosition < walPosition {
 		l.writeRecord(&storagepb.LogRecord{Base: storagepb.LogRecord_BASE_COMPACTED}, nil, 0)

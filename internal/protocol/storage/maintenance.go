@@ -72,7 +72,7 @@ func (s *Store) flushEngine() {
 	s.flushWaiters, s.isFlushQueued = nil, false
 	s.mutex.Unlock()
 
-	markers, checkpoints := make([]stateMarker, len(groups)), make([][]*segment.Checkpoint, len(groups))
+	markers, checkpoints := make([]storedMarker, len(groups)), make([][]*segment.Checkpoint, len(groups))
 	for index, g := range groups {
 		markers[index], checkpoints[index] = g.state.takeUnflushed()
 	}

@@ -44,6 +44,7 @@ func Open(options Options) (*Store, error) {
 		return nil, fmt.Errorf("open storage: %w", err)
 	}
 	s.startMaintenance()
+	s.startVerification()
 	return s, nil
 }
 
@@ -159,15 +160,16 @@ func (s *Store) deleteGenerations(prefixes []statePrefix) error {
 }
 
 func (s *Store) loadMarker(id group.ID, encoded []byte) error {
-	marker, manifest, err := decodeStateMarker(encoded)
+	loaded, manifest, err := decodeStateMarker(encoded)
 	if err != nil {
 		return fmt.Errorf("%w: state marker of group %d: %w", ErrCorrupt, id, err)
 	}
 	state := s.getOrCreateGroup(id).state
-	state.loadMarker(marker)
+	state.prefix = newStatePrefix(id, loaded.marker.generation) // The load of the tail reads rows.
 	if err := state.segments.LoadManifest(manifest); err != nil {
 		return fmt.Errorf("group %d: %w", id, err)
 	}
+	state.loadSummary(loaded)
 	return state.resetFilter()
 }
 

@@ -2,64 +2,52 @@ package storage
 
 import (
 	"bytes"
-	"encoding/binary"
 	"fmt"
 	"slices"
 
-	"github.com/cespare/xxhash/v2"
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/nivara-health/quorate/internal/protocol/storage/disk"
 	"github.com/nivara-health/quorate/internal/protocol/storage/segment"
-	"github.com/nivara-health/quorate/internal/protocol/storage/wal"
 )
 
-// A chunk is: checksum (4), version (1), isLast (1), sequence (8), and
-// length-prefixed keys and values in turn.
-const (
-	chunkHeaderBytes = 14
-	chunkVersion     = 1
-)
-
-// StateDigest hashes the rows of consecutive chunks, independently of the chunk
-// boundaries. It detects faults, not attacks. The zero value has hashed no row.
-type StateDigest struct {
-	hash      xxhash.Digest
-	isStarted bool
+// Marks says which later requests may refer to the position of a snapshot.
+type Marks struct {
+	// IsBackup keeps the changes after it for Snapshot.OpenChanges, and releases those before BaseIndex, which is that of the last complete backup.
+	IsBackup  bool
+	BaseIndex uint64
+	// IsCandidate keeps its state for State.ConfirmCheckpoint.
+	IsCandidate bool
 }
-
-// AddChunk hashes the next result of Snapshot.ReadChunk.
-func (d *StateDigest) AddChunk(chunk []byte) {
-	if !d.isStarted {
-		d.hash.Reset()
-		d.isStarted = true
-	}
-	_, _ = d.hash.Write(chunk[min(len(chunk), chunkHeaderBytes):]) // Never fails.
-}
-
-// GetDigest returns the hash of the rows so far.
-func (d *StateDigest) GetDigest() uint64 { return d.hash.Sum64() }
 
 // Snapshot reads a State as of Position, from any one loop.
 type Snapshot struct {
 	Position Position
 
 	state *State
-	// view is nil until the engine has the entries up to Position. State.commitMutex guards that change.
+	marks Marks
+	// view and summary are set once the engine has the entries up to Position. State.commitMutex guards that change.
 	view     disk.Snapshot
+	summary  summary
 	prefix   statePrefix
 	segments *segment.Snapshot
 	nextKey  []byte
 	sequence uint64
 	digest   StateDigest
+	readSum  rowSum
 	// skippedChunk is the buffer that SkipChunk reuses.
 	skippedChunk []byte
-	isScanned    bool
+	// undone is in key order.
+	undone              []undoneRow
+	isOpened, isRewound bool
 }
 
 // NewSnapshot captures the state between two entries, and writes its dirty rows
 // off the apply loop. The caller must close the Snapshot.
-func (s *State) NewSnapshot() (*Snapshot, error) {
+func (s *State) NewSnapshot() (*Snapshot, error) { return s.NewMarkedSnapshot(Marks{}) }
+
+// NewMarkedSnapshot is NewSnapshot. The marks take effect at the first read, or with the next checkpoint.
+func (s *State) NewMarkedSnapshot(marks Marks) (*Snapshot, error) {
 	if s.isInEntry {
 		return nil, fmt.Errorf("group %d: cannot take a snapshot before FinishEntry", s.id)
 	}
@@ -69,7 +57,7 @@ func (s *State) NewSnapshot() (*Snapshot, error) {
 	if err := s.Err(); err != nil {
 		return nil, err
 	}
-	snapshot := &Snapshot{Position: s.applied, state: s, prefix: s.prefix, segments: s.segments.NewSnapshot()}
+	snapshot := &Snapshot{Position: s.applied, state: s, marks: marks, prefix: s.prefix, segments: s.segments.NewSnapshot()}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.pendingSnapshots = append(s.pendingSnapshots, snapshot)
@@ -83,8 +71,63 @@ func (s *State) captureSnapshots() {
 	s.pendingSnapshots = nil
 	s.mutex.Unlock()
 	for _, snapshot := range pending {
-		snapshot.view = s.store.engine.NewSnapshot()
+		s.addMarks(snapshot.marks)
+		snapshot.view, snapshot.summary = s.store.engine.NewSnapshot(), s.summary
 	}
+}
+
+// addMarks requires commitMutex.
+func (s *State) addMarks(marks Marks) {
+	u := &s.summary
+	if marks.IsBackup {
+		u.redo.dropMarks(func(mark historyMark) bool { return mark.position.Index < marks.BaseIndex })
+		u.redo.addMark(u.marker.applied)
+	}
+	if marks.IsCandidate {
+		u.undo.addMark(u.marker.applied)
+	}
+	if marks != (Marks{}) {
+		s.noteSummaryChange()
+	}
+}
+
+// openView returns once view is set. It may write the Snapshot's checkpoint.
+func (s *Snapshot) openView() error {
+	if !s.isOpened {
+		// After a failed commit, the view lacks entries.
+		if s.state.commitFrozen(); s.state.Err() != nil {
+			return s.state.Err()
+		}
+		s.isOpened = true
+	}
+	return nil
+}
+
+// GetHash returns the state hash that the checkpoints have kept, without reading a row. It is unknown in the
+// state of an earlier release, and after a deletion of more than Limits.DeletedBytes, until all rows have been read once.
+func (s *Snapshot) GetHash() (hash uint64, isKnown bool, err error) {
+	if err := s.openView(); err != nil {
+		return 0, false, err
+	}
+	return s.summary.sum.hash, s.summary.isSumKnown, nil
+}
+
+// GetRowHash returns the StateHash of the chunks that were read or skipped.
+func (s *Snapshot) GetRowHash() uint64 { return s.readSum.hash }
+
+// Scan visits the keys in [start, end) in order until visit returns false. The arguments are valid only during the call.
+func (s *Snapshot) Scan(start, end []byte, visit func(key, value []byte) bool) error {
+	if err := s.openView(); err != nil {
+		return err
+	}
+	if s.isRewound {
+		return s.state.store.recordFault(s.scanRewound(start, end, visit))
+	}
+	return s.state.store.recordFault(s.segments.Scan(start, end, s.scanRows, visit))
+}
+
+func (s *Snapshot) scanRows(start, end []byte, visit visitFunc) error {
+	return s.prefix.scanRows(s.view, start, end, visit)
 }
 
 // ReadChunk returns the next rows: about maxBytes of them, but at least one.
@@ -92,7 +135,7 @@ func (s *Snapshot) ReadChunk(maxBytes int) (chunk []byte, isLast bool, err error
 	return s.readChunkInto(nil, maxBytes)
 }
 
-// SkipChunk is ReadChunk for a caller that needs only GetDigest.
+// SkipChunk is ReadChunk for a caller that needs only GetDigest or GetRowHash.
 func (s *Snapshot) SkipChunk(maxBytes int) (isLast bool, err error) {
 	s.skippedChunk, isLast, err = s.readChunkInto(s.skippedChunk, maxBytes)
 	return isLast, err
@@ -106,14 +149,16 @@ func (s *Snapshot) readChunkInto(buffer []byte, maxBytes int) (chunk []byte, isL
 			return false
 		}
 		chunk = protowire.AppendBytes(protowire.AppendBytes(chunk, key), value)
+		s.readSum = s.readSum.addSum(sumRow(key, value))
 		return true
 	})
 	if err != nil {
 		return nil, false, err
 	}
-	chunk[4], chunk[5] = chunkVersion, byte(protowire.EncodeBool(isLast))
-	binary.LittleEndian.PutUint64(chunk[6:], s.sequence)
-	binary.LittleEndian.PutUint32(chunk, wal.ComputeChecksum(chunk[4:]))
+	if isLast && !s.isRewound {
+		s.state.updateSummary(func(*summary) bool { return s.state.correctSum(&s.summary, s.readSum) })
+	}
+	writeChunkHeader(chunk, chunkKindRows, isLast, s.sequence)
 	s.sequence++
 	s.digest.AddChunk(chunk)
 	return chunk, isLast, nil

@@ -48,6 +48,9 @@ type State struct {
 	commitMutex sync.Mutex
 	// unwritten is frozen until its write begins. commitMutex guards it.
 	unwritten *checkpoint
+	summary   summary
+	// isSummaryUnwritten means that summary has changed since the last checkpoint began.
+	isSummaryUnwritten atomic.Bool
 
 	durableIndex   atomic.Uint64
 	lastGeneration atomic.Uint32
@@ -56,10 +59,13 @@ type State struct {
 	mutex sync.Mutex
 	// attachment is nil while the group is not open.
 	attachment           *attachment
-	committed, durable   stateMarker
+	committed, durable   storedMarker
 	unflushedCheckpoints []*segment.Checkpoint
 	// pendingSnapshots get their view of the engine in the next commitFrozen.
 	pendingSnapshots []*Snapshot
+	// confirmed and retainedIndex are those of summary.
+	confirmed     ConfirmedCheckpoint
+	retainedIndex uint64
 }
 
 // attachment is one period between OpenGroup and Close.
@@ -84,17 +90,21 @@ func newState(store *Store, id group.ID) *State {
 		charge: MemoryCharge{memory: store.options.EntryMemory},
 		store:  store,
 		id:     id,
-		prefix: newStatePrefix(id, 0),
 	}
 	s.overlay.state, s.rows = s, rowtable.New(store.rowBudget, &s.filter)
 	s.segments = store.segments.NewStore(segmentRows{s})
 	s.filter.setCurrent(s.filter.allocateFilter(store, 0, 1), 0)
+	s.loadSummary(summary{isSumKnown: true})
 	return s
 }
 
-func (s *State) loadMarker(marker stateMarker) {
-	s.prefix = newStatePrefix(s.id, marker.generation)
-	s.stateMarker, s.frozenMarker, s.committed, s.durable = marker, marker, marker, marker
+// loadSummary follows the load of the marker's manifest.
+func (s *State) loadSummary(loaded summary) {
+	marker := loaded.marker
+	loaded.segments = s.segments.GetLastCheckpoint()
+	s.prefix, s.summary = newStatePrefix(s.id, marker.generation), loaded
+	s.stateMarker, s.frozenMarker, s.committed, s.durable = marker, marker, loaded.getStoredMarker(), loaded.getStoredMarker()
+	s.publishConfirmed()
 	s.durableIndex.Store(marker.applied.Index)
 	s.lastGeneration.Store(marker.generation)
 }

@@ -151,7 +151,7 @@ func (s *State) runDeferredFlushes() {
 }
 
 func (s *State) hasUnfrozenEntries() bool {
-	return s.countDirtyBytes() > 0 || s.stateMarker != s.frozenMarker
+	return s.countDirtyBytes() > 0 || s.stateMarker != s.frozenMarker || s.isSummaryUnwritten.Load()
 }
 
 func (s *State) writeOldRows() {
@@ -206,6 +206,8 @@ func (s *State) freezeDirty() (isFrozen bool) {
 	}
 	next := &checkpoint{marker: s.stateMarker, segments: s.segments.BeginCheckpoint()}
 	next.rows = s.rows.BeginCheckpoint() // It includes what the segment store has just left to the rows.
+	next.filter = s.filter.current
+	s.isSummaryUnwritten.Store(false)
 	s.cancelParallelReads()
 	s.setFrozen(next)
 	s.frozenMarker, s.keptIntervalCount = s.stateMarker, 0
@@ -226,8 +228,8 @@ func (s *State) commitFrozen() {
 		return
 	}
 	stepCommitState.Record()
-	if frozen.writeBatch(s.store, s.id) == nil {
-		s.setCommittedMarker(frozen.marker, frozen.segments)
+	if next, err := frozen.writeBatch(s.store, s.id, s.summary); err == nil {
+		s.setCommittedSummary(next)
 		frozen.isCommitted.Store(true)
 	}
 }
@@ -268,11 +270,11 @@ func (s *State) forceFlush() (isStarted bool) {
 func (s *State) getCommittedMarker() stateMarker {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.committed
+	return s.committed.stateMarker
 }
 
 // takeUnflushed returns what the next flush of the engine makes durable.
-func (s *State) takeUnflushed() (stateMarker, []*segment.Checkpoint) {
+func (s *State) takeUnflushed() (storedMarker, []*segment.Checkpoint) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	checkpoints := s.unflushedCheckpoints
@@ -280,12 +282,15 @@ func (s *State) takeUnflushed() (stateMarker, []*segment.Checkpoint) {
 	return s.committed, checkpoints
 }
 
-func (s *State) setCommittedMarker(marker stateMarker, segments *segment.Checkpoint) {
+// setCommittedSummary requires commitMutex.
+func (s *State) setCommittedSummary(next summary) {
+	s.summary = next
+	s.publishConfirmed()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.unflushedCheckpoints = append(s.unflushedCheckpoints, segments)
-	s.committed = marker
-	s.durableIndex.Store(min(s.durableIndex.Load(), marker.applied.Index))
+	s.unflushedCheckpoints = append(s.unflushedCheckpoints, next.segments)
+	s.committed = next.getStoredMarker()
+	s.durableIndex.Store(min(s.durableIndex.Load(), next.marker.applied.Index))
 }
 
 func (s *State) hasUnflushedBatch() bool {
@@ -295,7 +300,7 @@ func (s *State) hasUnflushedBatch() bool {
 }
 
 // setDurableMarker ignores a generation that was replaced during the flush.
-func (s *State) setDurableMarker(marker stateMarker) {
+func (s *State) setDurableMarker(marker storedMarker) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if marker.generation == s.committed.generation {

@@ -162,6 +162,8 @@ func (c *stateChecker) runOperations(t require.TestingT, store kv.Store) {
 
 func (c *stateChecker) checkAllRows(t require.TestingT) {
 	require.NoError(t, c.state.Err())
+	require.Zero(t, c.state.store.GetStatistics().HashMismatchCount)
+	c.checkSummary(t)
 	require.Equal(t, scanAllRows(c.expected), scanAllRows(c.state))
 	for _, kept := range c.keptValues {
 		require.Equal(t, kept[1], kept[0], "a result of Get has changed")
@@ -200,6 +202,7 @@ func TestManyKeysMatchModel(t *testing.T) {
 		t.Repeat(map[string]func(*rapid.T){
 			"apply": applyEntries, "applyMore": applyEntries,
 			"execute":       func(t *rapid.T) { drawChecker(t).executeEntries(t, rapid.IntRange(1, 20).Draw(t, "stepCount")) },
+			"checkSummary":  func(t *rapid.T) { drawChecker(t).checkSummary(t) },
 			"flush":         func(t *rapid.T) { drawChecker(t).state.Flush(nil) },
 			"upgradeFormat": func(*rapid.T) { f.store.UpgradeFormat() },
 			"reopenGroup": func(t *rapid.T) {

@@ -55,7 +55,9 @@ type Statistics struct {
 	ReadCacheAllocatedBytes uint64
 	// EngineReadCount counts the Gets that no cache or filter answered.
 	EngineReadCount uint64
-	Segments        segment.Statistics
+	// HashMismatchCount counts the times that a group's rows differed from its state hash.
+	HashMismatchCount uint64
+	Segments          segment.Statistics
 }
 
 // Store is safe for concurrent use.
@@ -79,7 +81,7 @@ type Store struct {
 	keyCount atomic.Int64
 	// filterBytes, dirtyBytes and frozenBytes are sums over all groups.
 	filterBytes, dirtyBytes, frozenBytes atomic.Int64
-	engineReadCount                      atomic.Uint64
+	engineReadCount, hashMismatchCount   atomic.Uint64
 	isReplacingFilter                    atomic.Bool
 
 	mutex sync.Mutex
@@ -156,6 +158,7 @@ func (s *Store) GetStatistics() Statistics {
 		ReadCacheAllocatedBytes: uint64(s.rowBudget.GetAllocatedHotBytes()),
 		RowBytes:                uint64(s.rowBudget.GetHeldBytes()),
 		EngineReadCount:         s.engineReadCount.Load(),
+		HashMismatchCount:       s.hashMismatchCount.Load(),
 		Segments:                s.segments.GetStatistics(),
 	}
 }

@@ -45,5 +45,5 @@ func getSpanEnd(startKey []byte) []byte {
 			return slices.Concat(prefix[:], end)
 		}
 	}
-	return nil
+	return kv.GetPrefixEnd(prefix[:]) // The blocks of the histories follow the state.
 }

@@ -40,6 +40,7 @@ func (t *Table) FinishCheckpoint() {
 			t.classFloors[byte(class)] = deleted.sequence
 		}
 	}
+	t.frozen.releasePreviousValues()
 	t.frozen, t.emptyEngineRanges, t.arena.isEvictionDue = nil, emptyRanges{}, true
 }
 
@@ -61,10 +62,7 @@ func (c *Checkpoint) GetDeletedRanges() iter.Seq2[[]byte, []byte] {
 func (c *Checkpoint) VisitRows(visit func(key, value []byte)) {
 	sorter := rowSorterPool.Get().(*rowSorter)
 	defer rowSorterPool.Put(sorter)
-	var rangeClasses classSet
-	for _, deleted := range c.set.ranges {
-		rangeClasses.addRange(deleted.start, deleted.end)
-	}
+	rangeClasses := c.set.getRangeClasses()
 	for classIndex, class := range c.set.classes {
 		if class == nil {
 			continue

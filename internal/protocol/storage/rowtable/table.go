@@ -162,7 +162,7 @@ func (t *Table) Set(key, value []byte) {
 			queue = hotQueue
 		}
 		r, address := t.addRow(found, hash, queue, key, value)
-		t.dirty.addRow(r, address, flagInserted)
+		t.dirty.addRow(r, address, flagInserted, previousValue{length: unknownLength})
 		t.stampRow(r, nil)
 		t.noteDeletion(r, hash)
 		return
@@ -175,7 +175,7 @@ func (t *Table) Set(key, value []byte) {
 		if r.valueLength == 0 {
 			origin = flagNew
 		}
-		t.dirty.addRow(r, found.address, origin)
+		t.dirty.addRow(r, found.address, origin, t.copyPreviousValue(r))
 	} else if r.valueLength == 0 {
 		t.dirty.classes[GetKeyClass(key)].order.includeRow(r)
 	}

@@ -31,12 +31,16 @@ type writeSet struct {
 	ranges              []rangeDeletion
 	committedRangeCount int
 	classes             [256]*dirtyClass
+	// previousValues is nil, or has fewer bytes than byteCount.
+	previousValues *[]byte
 }
 
 // dirtyClass lists the rows of one key class, in the order of their first writes.
 type dirtyClass struct {
 	addresses []rowAddress
-	order     rowOrder
+	// previous has an element for each address.
+	previous []previousValue
+	order    rowOrder
 }
 
 func (s *writeSet) getRow(class byte, dirtyIndex uint32) *row {
@@ -44,14 +48,14 @@ func (s *writeSet) getRow(class byte, dirtyIndex uint32) *row {
 }
 
 // addRow takes flagNew, flagInserted or 0 as origin.
-func (s *writeSet) addRow(r *row, address rowAddress, origin uint8) {
+func (s *writeSet) addRow(r *row, address rowAddress, origin uint8, previous previousValue) {
 	class := &s.classes[GetKeyClass(r.getKey())]
 	if *class == nil {
 		*class = &dirtyClass{}
 	}
 	r.flags = r.flags&flagHot | origin
 	r.dirtyIndex = uint32(len((*class).addresses))
-	(*class).addresses = append((*class).addresses, address)
+	(*class).addresses, (*class).previous = append((*class).addresses, address), append((*class).previous, previous)
 	s.byteCount += r.getSize()
 }
 
@@ -60,7 +64,7 @@ func (s *writeSet) removeLastRow(classIndex byte) {
 	class := s.classes[classIndex]
 	last := len(class.addresses) - 1
 	class.order.removeLastRow(last)
-	class.addresses = class.addresses[:last]
+	class.addresses, class.previous = class.addresses[:last], class.previous[:last]
 }
 
 // excludeKey precedes a write that gives key a value.
@@ -109,6 +113,13 @@ func (s *writeSet) getRanges(isCommitted bool) []rangeDeletion {
 		return s.ranges[:s.committedRangeCount]
 	}
 	return s.ranges
+}
+
+func (s *writeSet) getRangeClasses() (classes classSet) {
+	for _, deleted := range s.ranges {
+		classes.addRange(deleted.start, deleted.end)
+	}
+	return classes
 }
 
 // isDeleted reports whether a range deletion covers the version of key that has sequence.

@@ -210,7 +210,9 @@ type StateMarker struct {
 	// From format version 2: the streams that have segment files.
 	SegmentStreams []*SegmentStream `protobuf:"bytes,10,rep,name=segment_streams,json=segmentStreams,proto3" json:"segment_streams,omitempty"`
 	// From format version 2: a block of the short-lived records that are neither rows nor in a file.
-	SegmentTail   []byte `protobuf:"bytes,11,opt,name=segment_tail,json=segmentTail,proto3" json:"segment_tail,omitempty"`
+	SegmentTail []byte `protobuf:"bytes,11,opt,name=segment_tail,json=segmentTail,proto3" json:"segment_tail,omitempty"`
+	// Unset by earlier releases.
+	Summary       *StateSummary `protobuf:"bytes,12,opt,name=summary,proto3" json:"summary,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -280,6 +282,312 @@ func (x *StateMarker) GetSegmentTail() []byte {
 	return nil
 }
 
+func (x *StateMarker) GetSummary() *StateSummary {
+	if x != nil {
+		return x.Summary
+	}
+	return nil
+}
+
+// StateSummary describes the state of its marker.
+type StateSummary struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Sum        *RowSum                `protobuf:"bytes,1,opt,name=sum,proto3" json:"sum,omitempty"`
+	IsSumKnown bool                   `protobuf:"varint,2,opt,name=is_sum_known,json=isSumKnown,proto3" json:"is_sum_known,omitempty"`
+	// The running verification pass has summed the keys below pass_cursor.
+	PassCursor       []byte   `protobuf:"bytes,3,opt,name=pass_cursor,json=passCursor,proto3" json:"pass_cursor,omitempty"`
+	PassSum          *RowSum  `protobuf:"bytes,4,opt,name=pass_sum,json=passSum,proto3" json:"pass_sum,omitempty"`
+	PassEndUnixNanos int64    `protobuf:"varint,5,opt,name=pass_end_unix_nanos,json=passEndUnixNanos,proto3" json:"pass_end_unix_nanos,omitempty"`
+	Redo             *History `protobuf:"bytes,6,opt,name=redo,proto3" json:"redo,omitempty"`
+	Undo             *History `protobuf:"bytes,7,opt,name=undo,proto3" json:"undo,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *StateSummary) Reset() {
+	*x = StateSummary{}
+	mi := &file_internal_protocol_storage_storagepb_storage_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StateSummary) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StateSummary) ProtoMessage() {}
+
+func (x *StateSummary) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_storage_storagepb_storage_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StateSummary.ProtoReflect.Descriptor instead.
+func (*StateSummary) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_storage_storagepb_storage_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *StateSummary) GetSum() *RowSum {
+	if x != nil {
+		return x.Sum
+	}
+	return nil
+}
+
+func (x *StateSummary) GetIsSumKnown() bool {
+	if x != nil {
+		return x.IsSumKnown
+	}
+	return false
+}
+
+func (x *StateSummary) GetPassCursor() []byte {
+	if x != nil {
+		return x.PassCursor
+	}
+	return nil
+}
+
+func (x *StateSummary) GetPassSum() *RowSum {
+	if x != nil {
+		return x.PassSum
+	}
+	return nil
+}
+
+func (x *StateSummary) GetPassEndUnixNanos() int64 {
+	if x != nil {
+		return x.PassEndUnixNanos
+	}
+	return 0
+}
+
+func (x *StateSummary) GetRedo() *History {
+	if x != nil {
+		return x.Redo
+	}
+	return nil
+}
+
+func (x *StateSummary) GetUndo() *History {
+	if x != nil {
+		return x.Undo
+	}
+	return nil
+}
+
+type RowSum struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Hash          uint64                 `protobuf:"fixed64,1,opt,name=hash,proto3" json:"hash,omitempty"`
+	ByteCount     uint64                 `protobuf:"fixed64,2,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RowSum) Reset() {
+	*x = RowSum{}
+	mi := &file_internal_protocol_storage_storagepb_storage_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RowSum) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RowSum) ProtoMessage() {}
+
+func (x *RowSum) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_storage_storagepb_storage_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RowSum.ProtoReflect.Descriptor instead.
+func (*RowSum) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_storage_storagepb_storage_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *RowSum) GetHash() uint64 {
+	if x != nil {
+		return x.Hash
+	}
+	return 0
+}
+
+func (x *RowSum) GetByteCount() uint64 {
+	if x != nil {
+		return x.ByteCount
+	}
+	return 0
+}
+
+// History lists the blocks of changes that the engine has, and the positions that need them.
+type History struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FirstBlock    uint64                 `protobuf:"varint,1,opt,name=first_block,json=firstBlock,proto3" json:"first_block,omitempty"`
+	NextBlock     uint64                 `protobuf:"varint,2,opt,name=next_block,json=nextBlock,proto3" json:"next_block,omitempty"`
+	ByteCount     uint64                 `protobuf:"varint,3,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
+	Marks         []*HistoryMark         `protobuf:"bytes,4,rep,name=marks,proto3" json:"marks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *History) Reset() {
+	*x = History{}
+	mi := &file_internal_protocol_storage_storagepb_storage_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *History) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*History) ProtoMessage() {}
+
+func (x *History) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_storage_storagepb_storage_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use History.ProtoReflect.Descriptor instead.
+func (*History) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_storage_storagepb_storage_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *History) GetFirstBlock() uint64 {
+	if x != nil {
+		return x.FirstBlock
+	}
+	return 0
+}
+
+func (x *History) GetNextBlock() uint64 {
+	if x != nil {
+		return x.NextBlock
+	}
+	return 0
+}
+
+func (x *History) GetByteCount() uint64 {
+	if x != nil {
+		return x.ByteCount
+	}
+	return 0
+}
+
+func (x *History) GetMarks() []*HistoryMark {
+	if x != nil {
+		return x.Marks
+	}
+	return nil
+}
+
+type HistoryMark struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	NextBlock     uint64                 `protobuf:"varint,3,opt,name=next_block,json=nextBlock,proto3" json:"next_block,omitempty"`
+	ByteCount     uint64                 `protobuf:"varint,4,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
+	Hash          uint64                 `protobuf:"fixed64,5,opt,name=hash,proto3" json:"hash,omitempty"`
+	IsConfirmed   bool                   `protobuf:"varint,6,opt,name=is_confirmed,json=isConfirmed,proto3" json:"is_confirmed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HistoryMark) Reset() {
+	*x = HistoryMark{}
+	mi := &file_internal_protocol_storage_storagepb_storage_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HistoryMark) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HistoryMark) ProtoMessage() {}
+
+func (x *HistoryMark) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_storage_storagepb_storage_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HistoryMark.ProtoReflect.Descriptor instead.
+func (*HistoryMark) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_storage_storagepb_storage_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *HistoryMark) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *HistoryMark) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *HistoryMark) GetNextBlock() uint64 {
+	if x != nil {
+		return x.NextBlock
+	}
+	return 0
+}
+
+func (x *HistoryMark) GetByteCount() uint64 {
+	if x != nil {
+		return x.ByteCount
+	}
+	return 0
+}
+
+func (x *HistoryMark) GetHash() uint64 {
+	if x != nil {
+		return x.Hash
+	}
+	return 0
+}
+
+func (x *HistoryMark) GetIsConfirmed() bool {
+	if x != nil {
+		return x.IsConfirmed
+	}
+	return false
+}
+
 // SegmentStream lists the files that hold the keys with one prefix.
 type SegmentStream struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -294,7 +602,7 @@ type SegmentStream struct {
 
 func (x *SegmentStream) Reset() {
 	*x = SegmentStream{}
-	mi := &file_internal_protocol_storage_storagepb_storage_proto_msgTypes[2]
+	mi := &file_internal_protocol_storage_storagepb_storage_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -306,7 +614,7 @@ func (x *SegmentStream) String() string {
 func (*SegmentStream) ProtoMessage() {}
 
 func (x *SegmentStream) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_storage_storagepb_storage_proto_msgTypes[2]
+	mi := &file_internal_protocol_storage_storagepb_storage_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -319,7 +627,7 @@ func (x *SegmentStream) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentStream.ProtoReflect.Descriptor instead.
 func (*SegmentStream) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_storage_storagepb_storage_proto_rawDescGZIP(), []int{2}
+	return file_internal_protocol_storage_storagepb_storage_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SegmentStream) GetPrefix() []byte {
@@ -358,7 +666,7 @@ type SegmentFile struct {
 
 func (x *SegmentFile) Reset() {
 	*x = SegmentFile{}
-	mi := &file_internal_protocol_storage_storagepb_storage_proto_msgTypes[3]
+	mi := &file_internal_protocol_storage_storagepb_storage_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -370,7 +678,7 @@ func (x *SegmentFile) String() string {
 func (*SegmentFile) ProtoMessage() {}
 
 func (x *SegmentFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_storage_storagepb_storage_proto_msgTypes[3]
+	mi := &file_internal_protocol_storage_storagepb_storage_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -383,7 +691,7 @@ func (x *SegmentFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentFile.ProtoReflect.Descriptor instead.
 func (*SegmentFile) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_storage_storagepb_storage_proto_rawDescGZIP(), []int{3}
+	return file_internal_protocol_storage_storagepb_storage_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SegmentFile) GetNumber() uint64 {
@@ -445,7 +753,7 @@ const file_internal_protocol_storage_storagepb_storage_proto_rawDesc = "" +
 	"\x0eBASE_UNCHANGED\x10\x00\x12\x12\n" +
 	"\x0eBASE_COMPACTED\x10\x01\x12\x0e\n" +
 	"\n" +
-	"BASE_RESET\x10\x02\"\xe4\x01\n" +
+	"BASE_RESET\x10\x02\"\xa0\x02\n" +
 	"\vStateMarker\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\rR\n" +
@@ -454,7 +762,39 @@ const file_internal_protocol_storage_storagepb_storage_proto_rawDesc = "" +
 	"\fapplied_term\x18\x03 \x01(\x04R\vappliedTerm\x12J\n" +
 	"\x0fsegment_streams\x18\n" +
 	" \x03(\v2!.quorate.storage.v1.SegmentStreamR\x0esegmentStreams\x12!\n" +
-	"\fsegment_tail\x18\v \x01(\fR\vsegmentTail\"t\n" +
+	"\fsegment_tail\x18\v \x01(\fR\vsegmentTail\x12:\n" +
+	"\asummary\x18\f \x01(\v2 .quorate.storage.v1.StateSummaryR\asummary\"\xc7\x02\n" +
+	"\fStateSummary\x12,\n" +
+	"\x03sum\x18\x01 \x01(\v2\x1a.quorate.storage.v1.RowSumR\x03sum\x12 \n" +
+	"\fis_sum_known\x18\x02 \x01(\bR\n" +
+	"isSumKnown\x12\x1f\n" +
+	"\vpass_cursor\x18\x03 \x01(\fR\n" +
+	"passCursor\x125\n" +
+	"\bpass_sum\x18\x04 \x01(\v2\x1a.quorate.storage.v1.RowSumR\apassSum\x12-\n" +
+	"\x13pass_end_unix_nanos\x18\x05 \x01(\x03R\x10passEndUnixNanos\x12/\n" +
+	"\x04redo\x18\x06 \x01(\v2\x1b.quorate.storage.v1.HistoryR\x04redo\x12/\n" +
+	"\x04undo\x18\a \x01(\v2\x1b.quorate.storage.v1.HistoryR\x04undo\";\n" +
+	"\x06RowSum\x12\x12\n" +
+	"\x04hash\x18\x01 \x01(\x06R\x04hash\x12\x1d\n" +
+	"\n" +
+	"byte_count\x18\x02 \x01(\x06R\tbyteCount\"\x9f\x01\n" +
+	"\aHistory\x12\x1f\n" +
+	"\vfirst_block\x18\x01 \x01(\x04R\n" +
+	"firstBlock\x12\x1d\n" +
+	"\n" +
+	"next_block\x18\x02 \x01(\x04R\tnextBlock\x12\x1d\n" +
+	"\n" +
+	"byte_count\x18\x03 \x01(\x04R\tbyteCount\x125\n" +
+	"\x05marks\x18\x04 \x03(\v2\x1f.quorate.storage.v1.HistoryMarkR\x05marks\"\xac\x01\n" +
+	"\vHistoryMark\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1d\n" +
+	"\n" +
+	"next_block\x18\x03 \x01(\x04R\tnextBlock\x12\x1d\n" +
+	"\n" +
+	"byte_count\x18\x04 \x01(\x04R\tbyteCount\x12\x12\n" +
+	"\x04hash\x18\x05 \x01(\x06R\x04hash\x12!\n" +
+	"\fis_confirmed\x18\x06 \x01(\bR\visConfirmed\"t\n" +
 	"\rSegmentStream\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x14\n" +
 	"\x05floor\x18\x02 \x01(\fR\x05floor\x125\n" +
@@ -479,23 +819,33 @@ func file_internal_protocol_storage_storagepb_storage_proto_rawDescGZIP() []byte
 }
 
 var file_internal_protocol_storage_storagepb_storage_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_protocol_storage_storagepb_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_internal_protocol_storage_storagepb_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_protocol_storage_storagepb_storage_proto_goTypes = []any{
 	(LogRecord_Base)(0),   // 0: quorate.storage.v1.LogRecord.Base
 	(*LogRecord)(nil),     // 1: quorate.storage.v1.LogRecord
 	(*StateMarker)(nil),   // 2: quorate.storage.v1.StateMarker
-	(*SegmentStream)(nil), // 3: quorate.storage.v1.SegmentStream
-	(*SegmentFile)(nil),   // 4: quorate.storage.v1.SegmentFile
+	(*StateSummary)(nil),  // 3: quorate.storage.v1.StateSummary
+	(*RowSum)(nil),        // 4: quorate.storage.v1.RowSum
+	(*History)(nil),       // 5: quorate.storage.v1.History
+	(*HistoryMark)(nil),   // 6: quorate.storage.v1.HistoryMark
+	(*SegmentStream)(nil), // 7: quorate.storage.v1.SegmentStream
+	(*SegmentFile)(nil),   // 8: quorate.storage.v1.SegmentFile
 }
 var file_internal_protocol_storage_storagepb_storage_proto_depIdxs = []int32{
 	0, // 0: quorate.storage.v1.LogRecord.base:type_name -> quorate.storage.v1.LogRecord.Base
-	3, // 1: quorate.storage.v1.StateMarker.segment_streams:type_name -> quorate.storage.v1.SegmentStream
-	4, // 2: quorate.storage.v1.SegmentStream.files:type_name -> quorate.storage.v1.SegmentFile
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	7, // 1: quorate.storage.v1.StateMarker.segment_streams:type_name -> quorate.storage.v1.SegmentStream
+	3, // 2: quorate.storage.v1.StateMarker.summary:type_name -> quorate.storage.v1.StateSummary
+	4, // 3: quorate.storage.v1.StateSummary.sum:type_name -> quorate.storage.v1.RowSum
+	4, // 4: quorate.storage.v1.StateSummary.pass_sum:type_name -> quorate.storage.v1.RowSum
+	5, // 5: quorate.storage.v1.StateSummary.redo:type_name -> quorate.storage.v1.History
+	5, // 6: quorate.storage.v1.StateSummary.undo:type_name -> quorate.storage.v1.History
+	6, // 7: quorate.storage.v1.History.marks:type_name -> quorate.storage.v1.HistoryMark
+	8, // 8: quorate.storage.v1.SegmentStream.files:type_name -> quorate.storage.v1.SegmentFile
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_storage_storagepb_storage_proto_init() }
@@ -509,7 +859,7 @@ func file_internal_protocol_storage_storagepb_storage_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_storage_storagepb_storage_proto_rawDesc), len(file_internal_protocol_storage_storagepb_storage_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   4,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

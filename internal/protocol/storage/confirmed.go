@@ -1,0 +1,130 @@
+package storage
+
+// A confirmed checkpoint is an earlier state whose hash a majority has had. It is the present state with the undo
+// history applied, so keeping it costs the previous values of the changed rows, and the log after it.
+// A Pebble snapshot would not survive a restart, and a Pebble checkpoint would keep the tables of all groups.
+
+import (
+	"bytes"
+	"fmt"
+	"math"
+	"slices"
+)
+
+// ConfirmedCheckpoint describes a state that NewConfirmedSnapshot can read. The zero value is none.
+type ConfirmedCheckpoint struct {
+	Position Position
+	Hash     uint64
+}
+
+func (u *summary) getConfirmed() ConfirmedCheckpoint {
+	if marks := u.undo.marks; len(marks) > 0 && marks[0].isConfirmed {
+		return ConfirmedCheckpoint{marks[0].position, marks[0].hash}
+	}
+	return ConfirmedCheckpoint{}
+}
+
+// getRetainedIndex returns the index after which the marks of u need the log.
+func (u *summary) getRetainedIndex() uint64 {
+	if len(u.undo.marks) == 0 {
+		return math.MaxUint64
+	}
+	return u.undo.marks[0].position.Index
+}
+
+// publishConfirmed requires commitMutex.
+func (s *State) publishConfirmed() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.confirmed, s.retainedIndex = s.summary.getConfirmed(), s.summary.getRetainedIndex()
+}
+
+// GetConfirmedCheckpoint is safe for concurrent use. isRetaining is also true while a candidate awaits its confirmation.
+func (s *State) GetConfirmedCheckpoint() (confirmed ConfirmedCheckpoint, isRetaining bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.confirmed, s.retainedIndex != math.MaxUint64
+}
+
+// getRetainedIndexes returns the index after which a checkpoint needs the log now, and also after a crash.
+func (s *State) getRetainedIndexes() (current, durable uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.retainedIndex, min(s.retainedIndex, s.durable.retainedIndex)
+}
+
+// ConfirmCheckpoint keeps the state of a snapshot with Marks.IsCandidate, and releases
+// the earlier ones. The next checkpoint makes that durable. It is safe for concurrent use.
+func (s *State) ConfirmCheckpoint(confirmed ConfirmedCheckpoint) {
+	s.updateUndoMarks(func(undo *history) bool {
+		index := undo.findMark(confirmed.Position)
+		if index < 0 || undo.marks[index].isConfirmed {
+			return false
+		}
+		undo.marks = slices.Clone(undo.marks[index:])
+		undo.marks[0].hash, undo.marks[0].isConfirmed = confirmed.Hash, true
+		return true
+	})
+}
+
+// ReleaseCheckpoints releases the confirmed checkpoint and the candidates up to index. It is safe for concurrent use.
+func (s *State) ReleaseCheckpoints(index uint64) {
+	s.updateUndoMarks(func(undo *history) bool {
+		markCount := len(undo.marks)
+		undo.dropMarks(func(mark historyMark) bool { return mark.position.Index <= index })
+		return len(undo.marks) < markCount
+	})
+}
+
+func (s *State) updateUndoMarks(update func(*history) (isChanged bool)) {
+	s.store.commitLoop.Post(func() { s.updateSummary(func(u *summary) bool { return update(&u.undo) }) })
+}
+
+// undoneRow is a row of an earlier state that has changed since. value is empty if key was absent.
+type undoneRow struct{ key, value []byte }
+
+// RewindToConfirmed makes an unread Snapshot read its state's confirmed checkpoint, and changes Position.
+// It returns the zero value if there is none. GetRowHash must be compared with the result.
+func (s *Snapshot) RewindToConfirmed() (ConfirmedCheckpoint, error) {
+	if err := s.openView(); err != nil {
+		return ConfirmedCheckpoint{}, err
+	}
+	confirmed, undo := s.summary.getConfirmed(), &s.summary.undo
+	if confirmed == (ConfirmedCheckpoint{}) {
+		return confirmed, nil
+	}
+	var decodeErr error
+	_, err := s.scanBlocks(undoTag, undo.marks[0].nextBlock, undo.nextBlock, func(block []byte) bool {
+		decodeErr = visitOperations(bytes.Clone(block), func(_ byte, key, value []byte) { s.undone = append(s.undone, undoneRow{key, value}) })
+		return decodeErr == nil
+	})
+	if decodeErr != nil {
+		err = s.state.store.recordFault(fmt.Errorf("%w: group %d: undo history: %w", ErrCorrupt, s.state.id, decodeErr))
+	}
+	// The first change of a key has its value at the checkpoint.
+	slices.SortStableFunc(s.undone, func(x, y undoneRow) int { return bytes.Compare(x.key, y.key) })
+	s.undone = slices.CompactFunc(s.undone, func(x, y undoneRow) bool { return bytes.Equal(x.key, y.key) })
+	s.Position, s.isRewound = confirmed.Position, true
+	return confirmed, err
+}
+
+// scanRewound merges s.undone over the present rows.
+func (s *Snapshot) scanRewound(start, end []byte, visit visitFunc) error {
+	first, _ := slices.BinarySearchFunc(s.undone, start, func(row undoneRow, key []byte) int { return bytes.Compare(row.key, key) })
+	undone, shouldContinue := s.undone[first:], true
+	visitUndoneBelow := func(bound []byte) {
+		for ; shouldContinue && len(undone) > 0 && bytes.Compare(undone[0].key, bound) < 0; undone = undone[1:] {
+			shouldContinue = len(undone[0].value) == 0 || visit(undone[0].key, undone[0].value)
+		}
+	}
+	err := s.segments.Scan(start, end, s.scanRows, func(key, value []byte) bool {
+		if visitUndoneBelow(key); shouldContinue && (len(undone) == 0 || !bytes.Equal(undone[0].key, key)) {
+			shouldContinue = visit(key, value)
+		}
+		return shouldContinue
+	})
+	if err == nil {
+		visitUndoneBelow(end)
+	}
+	return err
+}

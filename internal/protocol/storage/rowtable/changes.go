@@ -1,0 +1,73 @@
+package rowtable
+
+// A checkpoint reports the value that each of its rows replaces. The first write of a row after a checkpoint
+// copies that value, which is in the processor's cache then. Reading it from the engine would take 15 µs.
+
+import (
+	"math"
+	"sync"
+)
+
+// unknownLength marks a previousValue that only the engine has.
+const unknownLength = math.MaxUint32
+
+// previousValue locates, in writeSet.previousValues, the value that the engine has once all earlier checkpoints are written.
+type previousValue struct{ offset, length uint32 }
+
+var previousValuesPool = sync.Pool{New: func() any { return new([]byte) }}
+
+// copyPreviousValue precedes the first write of r, a clean or frozen row, in the dirty set.
+func (t *Table) copyPreviousValue(r *row) previousValue {
+	if r.valueLength == 0 {
+		return previousValue{}
+	}
+	if class := GetKeyClass(r.getKey()); t.rangeClasses.contains(class) &&
+		(r.sequence < t.classFloors[class] || t.frozen != nil && t.frozen.isDeleted(r.getKey(), r.sequence, true)) {
+		return previousValue{length: unknownLength}
+	}
+	if t.dirty.previousValues == nil {
+		t.dirty.previousValues = previousValuesPool.Get().(*[]byte)
+	}
+	values := t.dirty.previousValues
+	*values = append(*values, r.getValue()...)
+	return previousValue{uint32(len(*values)) - r.valueLength, r.valueLength}
+}
+
+func (s *writeSet) releasePreviousValues() {
+	if values := s.previousValues; values != nil {
+		*values, s.previousValues = (*values)[:0], nil
+		previousValuesPool.Put(values)
+	}
+}
+
+// VisitChanges visits the rows in no order. previous is the value that remains of key in the engine after the deleted
+// ranges, and value replaces it. Either may be nil. readEngine returns the values that the Table has not kept.
+// Its isInserted means that the Filter had key if the engine has it.
+func (c *Checkpoint) VisitChanges(readEngine func(key []byte, isInserted bool) []byte, visit func(key, previous, value []byte)) {
+	rangeClasses := c.set.getRangeClasses()
+	for classIndex, class := range c.set.classes {
+		if class == nil {
+			continue
+		}
+		hasRanges := rangeClasses.contains(byte(classIndex))
+		for index, address := range class.addresses {
+			c.arena.getRow(class.addresses[min(index+prefetchDistance, len(class.addresses)-1)]).prefetchLines()
+			r := c.arena.getRow(address)
+			key, value, previous := r.getKey(), r.getValue(), []byte(nil)
+			switch kept := class.previous[index]; {
+			case hasRanges && c.set.isDeleted(key, noSequence, true):
+				if c.set.isDeleted(key, r.sequence, true) {
+					continue
+				}
+			case kept.length == 0 || r.flags&flagNew != 0:
+			case kept.length == unknownLength:
+				previous = readEngine(key, r.flags&flagInserted != 0)
+			default:
+				previous = (*c.set.previousValues)[kept.offset:][:kept.length]
+			}
+			if string(previous) != string(value) {
+				visit(key, previous, value)
+			}
+		}
+	}
+}
