@@ -67,8 +67,8 @@ func (r *Replica) Rebuild(reason string) {
 func (a *applier) IsStateUsable() bool { return !a.isStateWrong && !a.hasFailed }
 
 // OpenSnapshot implements snapshot.Applier.
-func (a *applier) OpenSnapshot() *storage.Snapshot {
-	opened, err := a.replica.config.State.NewSnapshot()
+func (a *applier) OpenSnapshot(marks storage.Marks) *storage.Snapshot {
+	opened, err := a.replica.config.State.NewMarkedSnapshot(marks)
 	if err != nil {
 		a.fail(fmt.Errorf("open snapshot: %w", err))
 	}

@@ -48,6 +48,9 @@ type testCluster struct {
 	isPaced bool
 	// isThrottled gives the processes that start from now on no spare CPU time.
 	isThrottled bool
+	// protocolVersion is the newest if it is 0. dropsCheckpoints loses the messages that would confirm a checkpoint.
+	protocolVersion  uint32
+	dropsCheckpoints bool
 }
 
 type machine struct {
@@ -131,6 +134,9 @@ func (m *machine) startProcess() {
 	if config.Ticker = tick.New(config.RaftLoop, m); c.isPaced {
 		config.Ticker.SetLoad(tick.Load{BusyShare: c.GetRandom().Float64(), ProcessCores: 1})
 	}
+	if c.protocolVersion != 0 {
+		config.GetProtocolVersion = func() uint32 { return c.protocolVersion }
+	}
 	if c.isThrottled {
 		config.Throttle = &Throttle{IsLoaded: func() bool { return true }, ReadIdleShare: func() float64 { return 0 }}
 	}
@@ -190,10 +196,10 @@ func (m *machine) Send(to group.NodeID, _ network.Lane, message network.Message)
 	c, receiver, random := m.cluster, m.cluster.machines[to-1], m.cluster.GetRandom()
 	_, _ = c.trace.Write([]byte(c.GetElapsed().String()))
 	_, _ = c.trace.Write(message.Payload)
-	if c.dropMessage != nil {
+	if c.dropMessage != nil || c.dropsCheckpoints {
 		envelope := &replicapb.Envelope{}
 		require.NoError(c.t, envelope.UnmarshalVT(message.Payload))
-		if c.dropMessage(m.id, to, envelope) {
+		if c.dropsCheckpoints && envelope.DigestReport.GetHashComparison().GetKeepsState() || c.dropMessage != nil && c.dropMessage(m.id, to, envelope) {
 			return true
 		}
 	}

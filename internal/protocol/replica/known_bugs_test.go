@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -31,19 +30,6 @@ func TestLimitRevertedMemoryLosesAnAcknowledgedEntry(t *testing.T) {
 	knownbug.ExpectLimit(t, "K6", func() error {
 		if term := c.history.terms[acknowledged.Index]; term != acknowledged.Term {
 			return fmt.Errorf("acknowledged entry %d has term %d, expected %d", acknowledged.Index, term, acknowledged.Term)
-		}
-		return nil
-	})
-}
-
-func TestKnownBugRunningMajorityWaitsForASecondWitness(t *testing.T) {
-	c, _, _ := startLaggingCluster(t, 3, 1)
-	c.machines[1].killProcess()
-	c.healNetwork()
-	startTime := c.GetElapsed()
-	knownbug.ExpectFailure(t, "K19", func() error {
-		if !c.RunUntil(recoveryTimeout, func() bool { return c.history.lastAcknowledgedProposalTime > startTime }) {
-			return errors.New("two of three machines run, and commit nothing")
 		}
 		return nil
 	})

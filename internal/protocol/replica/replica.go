@@ -177,7 +177,7 @@ func New(config Config) *Replica {
 	r.snapshotConfig = snapshot.Config{
 		NodeID: config.NodeID, RaftLoop: config.RaftLoop, ApplyLoop: config.ApplyLoop,
 		SnapshotLoop: config.SnapshotLoop, DigestLoop: config.DigestLoop, State: config.State, Logger: r.logger,
-		ChunkBytes: config.SnapshotChunkBytes, UploadLimit: config.UploadLimit,
+		ChunkBytes: config.SnapshotChunkBytes, UploadLimit: config.UploadLimit, GetProtocolVersion: config.GetProtocolVersion,
 		Log: config.Log, MaxRetainedBytes: snapshot.DefaultMaxRetainedBytes, Host: snapshotHost{r}, Applier: &r.applier,
 	}
 	r.comparer = snapshot.NewComparer(&r.snapshotConfig)
@@ -266,9 +266,7 @@ func (r *Replica) handleTick() {
 		r.tickMember()
 		r.processReady()
 	}
-	r.comparer.Tick()
-	r.compareStateIfDue()
-	r.resolveComparisonDeadlock()
+	r.tickComparisons()
 	if m := r.member; m != nil && m.node != nil && m.tickRestartState(r.health.GetTickCount(), r.dispatched.Index) {
 		r.queueReady()
 	}

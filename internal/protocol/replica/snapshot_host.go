@@ -16,7 +16,25 @@ import (
 // It then calls done with that state's storage.StateDigest once a majority has it too, or
 // with an error, possibly without onPosition. Both run on the apply loop, unless the replica stops.
 func (r *Replica) CompareState(onPosition func(), done func(digest uint64, err error)) {
-	r.tasks.post(func() { r.comparer.CompareState(onPosition, done) })
+	r.tasks.post(func() { r.comparer.CompareState(nil, onPosition, done) })
+}
+
+// CompareHash is CompareState for the storage.RowHash, for which no replica reads its rows. It requires version.StateHashes.
+// Unless baseIndex is storage.ConfirmOnly, the replicas keep the changes after the position, and release those before baseIndex.
+func (r *Replica) CompareHash(baseIndex uint64, onPosition func(), done func(hash uint64, err error)) {
+	hashComparison := &replicapb.HashComparison{}
+	if baseIndex != storage.ConfirmOnly {
+		hashComparison.IsBackup, hashComparison.BackupBaseIndex = true, baseIndex
+	}
+	r.tasks.post(func() { r.comparer.CompareState(hashComparison, onPosition, done) })
+}
+
+func (r *Replica) tickComparisons() {
+	r.comparer.Tick()
+	if m := r.member; m != nil && m.leadership != nil {
+		r.comparer.TickLeader(r.config.Group, len(m.voterNodes), len(m.leadership.currentNodes))
+	}
+	r.resolveComparisonDeadlock()
 }
 
 // snapshotHost implements snapshot.Host.
@@ -26,6 +44,8 @@ func (h snapshotHost) GetTickCount() int         { return h.replica.health.GetTi
 func (h snapshotHost) GetVoters() []group.NodeID { return h.replica.recovery.GetNodes() }
 func (h snapshotHost) Post(task func())          { h.replica.tasks.post(task) }
 func (h snapshotHost) Fail(err error)            { h.replica.fail(err) }
+
+func (h snapshotHost) IsCommitting() bool { return h.replica.commits.isCommitting.Load() }
 
 func (h snapshotHost) GetMajority() int {
 	return len(h.replica.recovery.GetKnownConfiguration().GetVoters())/2 + 1

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/nivara-health/quorate/internal/protocol/replica/snapshot"
 )
 
 func TestOldDiskAndLaggingFollowerNeedNoColdStart(t *testing.T) {
@@ -31,7 +33,7 @@ func TestIdleGroupRebuildsAReplicaThatDiffers(t *testing.T) {
 			c.RunFor(time.Second)
 			m := c.machines[index]
 			m.corruptState()
-			c.RunFor(time.Duration(m.replica.getFirstComparisonTick()) * tickPeriod)
+			c.RunFor(snapshot.StaggerTicks * tickPeriod)
 			c.waitUntil("the rebuild", func() bool { return !m.hasCorruptState() })
 			c.isLoadPaused = false
 			c.waitUntilHealthy()

@@ -13,39 +13,43 @@ import (
 )
 
 func TestOldDiskOfTheOnlyWitnessCausesNoColdStart(t *testing.T) {
-	// The limit of one entry for each message makes the transfer outlast a leader's wait for a deadlock.
-	for _, isSlow := range []bool{false, true} {
-		c, _, _ := startLaggingCluster(t, 3, 1)
-		witness := c.machines[1]
-		oldDisk := witness.disk.Clone()
-		for range 5 {
-			c.waitForCommit()
-		}
-		witness.replaceDisk(oldDisk)
-		witness.startProcess()
-		c.healNetwork()
-		var nextTime time.Duration
-		c.dropMessage = func(from, _ group.NodeID, envelope *replicapb.Envelope) bool {
-			if !isSlow || envelope.CommittedEntries == nil {
-				return false
+	runWithoutCheckpoints(t, func(t *testing.T, startLaggingCluster laggingClusterFactory) {
+		// The limit of one entry for each message makes the transfer outlast a leader's wait for a deadlock.
+		for _, isSlow := range []bool{false, true} {
+			c, _, _ := startLaggingCluster(t, 3, 1)
+			witness := c.machines[1]
+			oldDisk := witness.disk.Clone()
+			for range 5 {
+				c.waitForCommit()
 			}
-			if message := envelope.CommittedEntries.Append; c.GetElapsed() >= nextTime {
-				nextTime, message.Entries = c.GetElapsed()+time.Second, message.Entries[:1]
-				witness.replica.Receive(from, replicapb.Encode(envelope))
+			witness.replaceDisk(oldDisk)
+			witness.startProcess()
+			c.healNetwork()
+			var nextTime time.Duration
+			c.dropMessage = func(from, _ group.NodeID, envelope *replicapb.Envelope) bool {
+				if !isSlow || envelope.CommittedEntries == nil {
+					return false
+				}
+				if message := envelope.CommittedEntries.Append; c.GetElapsed() >= nextTime {
+					nextTime, message.Entries = c.GetElapsed()+time.Second, message.Entries[:1]
+					witness.replica.Receive(from, replicapb.Encode(envelope))
+				}
+				return true
 			}
-			return true
+			require.Equal(t, isSlow, c.waitUntilHealthy() > 4*time.Second)
+			require.Len(t, c.history.epochs, 1)
 		}
-		require.Equal(t, isSlow, c.waitUntilHealthy() > 4*time.Second)
-		require.Len(t, c.history.epochs, 1)
-	}
+	})
 }
 
 func TestOldDiskConfirmsNoSnapshotOfADivergedLeader(t *testing.T) {
-	c, leader, receiver := startLaggingCluster(t, 3, 1)
-	leader.corruptState()
-	c.machines[1].restartWithoutLastEntries()
-	c.healNetwork()
-	c.requireNoInstall(receiver)
+	runWithoutCheckpoints(t, func(t *testing.T, startLaggingCluster laggingClusterFactory) {
+		c, leader, receiver := startLaggingCluster(t, 3, 1)
+		leader.corruptState()
+		c.machines[1].restartWithoutLastEntries()
+		c.healNetwork()
+		c.requireNoInstall(receiver)
+	})
 }
 
 // startUnadmittedReplica returns a replica whose log has entries that it has not applied.
@@ -91,25 +95,29 @@ func TestCommittedEntriesReplaceNoAppliedEntry(t *testing.T) {
 }
 
 func TestWitnessWithEntriesThatNeverCommittedCausesNoColdStart(t *testing.T) {
-	c, _, _ := startLaggingCluster(t, 3, 1)
-	witness := c.machines[1]
-	witness.restartWithoutLastEntries()
-	c.isolateMachines(witness)
-	c.RunFor(tickPeriod)
-	// The leader has an entry of a later term at this index.
-	last := witness.replica.config.Log.GetLastPosition()
-	entry := &raftpb.Entry{Index: new(last.Index + 1), Term: new(last.Term - 1)}
-	witness.replica.writeLog(storage.Update{Entries: []*raftpb.Entry{entry}}, nil)
-	c.healNetwork()
-	c.waitUntilHealthy()
-	require.Len(t, c.history.epochs, 1)
+	runWithoutCheckpoints(t, func(t *testing.T, startLaggingCluster laggingClusterFactory) {
+		c, _, _ := startLaggingCluster(t, 3, 1)
+		witness := c.machines[1]
+		witness.restartWithoutLastEntries()
+		c.isolateMachines(witness)
+		c.RunFor(tickPeriod)
+		// The leader has an entry of a later term at this index.
+		last := witness.replica.config.Log.GetLastPosition()
+		entry := &raftpb.Entry{Index: new(last.Index + 1), Term: new(last.Term - 1)}
+		witness.replica.writeLog(storage.Update{Entries: []*raftpb.Entry{entry}}, nil)
+		c.healNetwork()
+		c.waitUntilHealthy()
+		require.Len(t, c.history.epochs, 1)
+	})
 }
 
 func TestDivergedLeaderWithoutAWitnessDoesNotSpreadItsState(t *testing.T) {
-	c, leader, receiver := startLaggingCluster(t, 3, 1)
-	c.machines[1].killProcess()
-	leader.corruptState()
-	c.healNetwork()
-	c.RunFor(30 * time.Second)
-	require.False(t, receiver.hasCorruptState())
+	runWithoutCheckpoints(t, func(t *testing.T, startLaggingCluster laggingClusterFactory) {
+		c, leader, receiver := startLaggingCluster(t, 3, 1)
+		c.machines[1].killProcess()
+		leader.corruptState()
+		c.healNetwork()
+		c.RunFor(30 * time.Second)
+		require.False(t, receiver.hasCorruptState())
+	})
 }

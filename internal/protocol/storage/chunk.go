@@ -59,11 +59,11 @@ func (d *StateDigest) AddChunk(chunk []byte) {
 // GetDigest returns the hash of the rows so far.
 func (d *StateDigest) GetDigest() uint64 { return d.hash.Sum64() }
 
-// StateHash is like StateDigest, but computes the hash that checkpoints keep without reading old rows.
-type StateHash struct{ sum rowSum }
+// RowHash is like StateDigest, but computes the hash that checkpoints keep without reading old rows.
+type RowHash struct{ sum rowSum }
 
 // AddChunk hashes a result of Snapshot.ReadChunk. It ignores a truncated row.
-func (h *StateHash) AddChunk(chunk []byte) {
+func (h *RowHash) AddChunk(chunk []byte) {
 	for rows := chunk[min(len(chunk), chunkHeaderBytes):]; len(rows) > 0; {
 		var key, value []byte
 		key, value, rows, _ = consumePair(rows)
@@ -72,4 +72,4 @@ func (h *StateHash) AddChunk(chunk []byte) {
 }
 
 // GetHash returns the hash of the rows so far.
-func (h *StateHash) GetHash() uint64 { return h.sum.hash }
+func (h *RowHash) GetHash() uint64 { return h.sum.hash }

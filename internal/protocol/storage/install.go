@@ -118,7 +118,7 @@ func (i *Install) commitRows() error {
 // GetDigest returns the StateDigest of the chunks that were written.
 func (i *Install) GetDigest() uint64 { return i.digest.GetDigest() }
 
-// GetRowHash returns their StateHash.
+// GetRowHash returns their RowHash.
 func (i *Install) GetRowHash() uint64 { return i.sum.hash }
 
 // IsComplete reports whether the last chunk was written.

@@ -3,6 +3,7 @@ package storage
 import (
 	"bytes"
 	"fmt"
+	"math"
 	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -10,6 +11,9 @@ import (
 	"github.com/nivara-health/quorate/internal/protocol/storage/disk"
 	"github.com/nivara-health/quorate/internal/protocol/storage/segment"
 )
+
+// ConfirmOnly is the base index of a backup that no later one continues.
+const ConfirmOnly = math.MaxUint64
 
 // Marks says which later requests may refer to the position of a snapshot.
 type Marks struct {
@@ -112,7 +116,7 @@ func (s *Snapshot) GetHash() (hash uint64, isKnown bool, err error) {
 	return s.summary.sum.hash, s.summary.isSumKnown, nil
 }
 
-// GetRowHash returns the StateHash of the chunks that were read or skipped.
+// GetRowHash returns the RowHash of the chunks that were read or skipped.
 func (s *Snapshot) GetRowHash() uint64 { return s.readSum.hash }
 
 // Scan visits the keys in [start, end) in order until visit returns false. The arguments are valid only during the call.

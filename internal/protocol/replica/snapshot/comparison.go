@@ -3,8 +3,8 @@ package snapshot
 // This file compares the replicas' whole states, for a snapshot or a backup.
 //
 // The leader announces its commit position, which no replica has passed yet. Each voter
-// takes a storage snapshot when it has applied that position, hashes it off the apply
-// loop, and reports the digest to all others. Nothing is logged, so a comparison also
+// takes a storage snapshot when it has applied that position, and reports a digest to all
+// others: the state hash that its checkpoints keep, or else one of all its rows, read off the apply loop. Nothing is logged, so a comparison also
 // works while nothing can commit. The replica that needs the outcome owns the
 // comparison, and repeats the request. Each replica decides for itself, from a
 // majority's digests, whether it must rebuild.
@@ -45,6 +45,7 @@ var stepHashState = probe.NewStep("replica.hash_state")
 type Comparer struct {
 	config      *Config
 	comparisons []*comparison
+	schedule    schedule
 	// watcher belongs to the apply loop.
 	watcher Watcher
 }
@@ -62,14 +63,18 @@ func (r *Comparer) GetWatcher() *Watcher { return &r.watcher }
 // comparison belongs to the raft loop, except where a field says otherwise.
 type comparison struct {
 	id uint64
+	// hashComparison is constant, and nil in a comparison of the rows.
+	hashComparison *replicapb.HashComparison
 	// position is zero until the leader has announced it, and then constant.
 	position storage.Position
 	own      digestReport
 	reports  map[group.NodeID]digestReport
 	// onChange is set while this replica owns the comparison. It runs after each report and tick.
-	onChange                    func()
-	ageTicks, silentTicks       int
-	isOutvoted, isDisputeLogged bool
+	onChange                                 func()
+	ageTicks, silentTicks                    int
+	isOutvoted, isDisputeLogged, hasMajority bool
+	// awaitsAllVoters keeps the comparison owned while any voter is at work, since that may be the one that differs.
+	awaitsAllVoters bool
 
 	// onPosition runs on the apply loop while the state is at position. It leads to a call of setOwnReport.
 	onPosition func()
@@ -97,16 +102,20 @@ func (d digestReport) differsFrom(other digestReport) bool {
 	return d.status == statusHashed && other.status == statusHashed && d.digest != other.digest
 }
 
-func (c *comparison) isOwned() bool { return c.onChange != nil }
+func (c *comparison) isOwned() bool { return c != nil && c.onChange != nil }
 
 // releaseOwnership ends the requests. The comparison stays until its timeout, for the replicas that differ.
 func (c *comparison) releaseOwnership() { c.onChange = nil }
 
-// CompareState calls onPosition while the state is at a position that the leader chooses.
-// It then calls done with that state's storage.StateDigest once a majority has it too, or
-// with an error, possibly without onPosition. Both run on the apply loop, unless the replica stops.
-func (r *Comparer) CompareState(onPosition func(), done func(digest uint64, err error)) {
-	c, lastPendingTick := r.addOwnComparison(), r.config.Host.GetTickCount()
+// CompareState calls onPosition while the state is at a position that the leader chooses. It then calls done with that
+// state's digest once a majority has it too, or with an error, possibly without onPosition. Both run on the apply loop,
+// unless the replica stops. The digest is the storage.RowHash, or the storage.StateDigest if hashComparison is nil.
+func (r *Comparer) CompareState(hashComparison *replicapb.HashComparison, onPosition func(), done func(digest uint64, err error)) {
+	r.beginComparison(hashComparison, onPosition, done)
+}
+
+func (r *Comparer) beginComparison(hashComparison *replicapb.HashComparison, onPosition func(), done func(uint64, error)) *comparison {
+	c, lastPendingTick := r.addOwnComparison(hashComparison), r.config.Host.GetTickCount()
 	isDone := false // Belongs to the apply loop.
 	c.onPosition = func() {
 		if !isDone {
@@ -120,7 +129,7 @@ func (r *Comparer) CompareState(onPosition func(), done func(digest uint64, err 
 		switch outcome := r.evaluateComparison(c, func(group.NodeID) bool { return false }); {
 		case c.position.Index == 0 && (leader == 0 || c.ageTicks > reportTicks):
 			err = errors.New("no leader has begun the comparison of the state")
-		case outcome == outcomePending:
+		case outcome == outcomePending, c.awaitsAllVoters && outcome == outcomeConfirmed && r.hasPendingVoter(c):
 			lastPendingTick = r.config.Host.GetTickCount()
 			return
 		case outcome == outcomeBlocked && r.config.Host.GetTickCount()-lastPendingTick <= comparisonTimeoutTicks:
@@ -138,21 +147,22 @@ func (r *Comparer) CompareState(onPosition func(), done func(digest uint64, err 
 		r.sendDigestReport(c, leader, network.LaneUrgent, true)
 	}
 	c.onChange()
+	return c
 }
 
 // addOwnComparison returns a comparison whose onChange the caller must set.
-func (r *Comparer) addOwnComparison() *comparison {
-	return r.addComparison(r.config.RaftLoop.GetRandom().Uint64())
+func (r *Comparer) addOwnComparison(hashComparison *replicapb.HashComparison) *comparison {
+	return r.addComparison(r.config.RaftLoop.GetRandom().Uint64(), hashComparison)
 }
 
-func (r *Comparer) addComparison(id uint64) *comparison {
+func (r *Comparer) addComparison(id uint64, hashComparison *replicapb.HashComparison) *comparison {
 	if len(r.comparisons) >= maxComparisonCount {
 		idlest := slices.MaxFunc(r.comparisons, func(a, b *comparison) int { return a.silentTicks - b.silentTicks })
 		if !idlest.isOwned() {
 			r.removeComparison(idlest)
 		}
 	}
-	c := &comparison{id: id, reports: map[group.NodeID]digestReport{}}
+	c := &comparison{id: id, hashComparison: hashComparison, reports: map[group.NodeID]digestReport{}}
 	c.onPosition = func() { r.hashState(c) }
 	r.comparisons = append(r.comparisons, c)
 	return c
@@ -175,6 +185,7 @@ func (r *Comparer) sendDigestReport(c *comparison, node group.NodeID, lane netwo
 	r.config.Host.Send(node, lane, &replicapb.Envelope{DigestReport: &replicapb.DigestReport{
 		ComparisonId: c.id, Index: c.position.Index, Term: c.position.Term,
 		Status: c.own.status, Digest: c.own.digest, IsRequest: isRequest, NeedsNoAdmission: c.own.needsNoAdmission,
+		HashComparison: c.hashComparison,
 	}})
 }
 
@@ -199,7 +210,7 @@ func (r *Comparer) HandleReport(from uint64, message *replicapb.DigestReport) {
 	case position.Index == 0 && !isLeader, c == nil && !message.IsRequest:
 		return
 	case c == nil:
-		c = r.addComparison(message.ComparisonId)
+		c = r.addComparison(message.ComparisonId, message.HashComparison)
 	}
 	switch {
 	case c.position.Index != 0:
@@ -236,9 +247,13 @@ func (r *Comparer) setOwnReport(c *comparison, status replicapb.DigestReport_Sta
 
 // reviewComparison follows each change of c's reports.
 func (r *Comparer) reviewComparison(c *comparison) {
+	if !c.hasMajority && r.countAgreeingVoters(c) >= r.config.Host.GetMajority() {
+		c.hasMajority = true
+		r.observeMajority(c)
+	}
 	for _, candidate := range r.config.Host.GetVoters() {
 		expected := c.reports[candidate]
-		if c.isOutvoted || !expected.differsFrom(c.own) {
+		if c.isOutvoted || c.hashComparison != nil || !expected.differsFrom(c.own) {
 			continue
 		}
 		voters := slices.Sorted(slices.Values(r.config.Host.GetVoters()))
@@ -254,8 +269,41 @@ func (r *Comparer) reviewComparison(c *comparison) {
 	}
 }
 
+func (r *Comparer) countAgreeingVoters(c *comparison) (count int) {
+	for _, node := range r.config.Host.GetVoters() {
+		if report, _ := r.getReport(c, node); report.agreesWith(c.own) {
+			count++
+		}
+	}
+	return count
+}
+
+func (r *Comparer) hasPendingVoter(c *comparison) bool {
+	return slices.ContainsFunc(r.config.Host.GetVoters(), func(node group.NodeID) bool {
+		report, isRecent := r.getReport(c, node)
+		return isRecent && report.status == statusPending
+	})
+}
+
+// checkDispute reports whether a voter differs from this replica.
+func (r *Comparer) checkDispute(c *comparison) bool {
+	isDisputed := slices.ContainsFunc(r.config.Host.GetVoters(), func(node group.NodeID) bool {
+		return c.reports[node].differsFrom(c.own)
+	})
+	if isDisputed && !c.isDisputeLogged {
+		if c.isDisputeLogged = true; c.hashComparison == nil {
+			r.config.Logger.Error("replicas have diverged", "log_index", c.position.Index)
+		} else {
+			r.schedule.isDisputed = true
+			r.config.Logger.Warn("the replicas' state hashes differ, so their rows will be compared", "log_index", c.position.Index)
+		}
+	}
+	return isDisputed
+}
+
 // Tick repeats the requests, and removes the comparisons that nobody needs.
 func (r *Comparer) Tick() {
+	r.releaseStaleCheckpoint()
 	for _, c := range slices.Clone(r.comparisons) {
 		c.ageTicks++
 		if c.silentTicks++; c.isOwned() {
@@ -266,16 +314,12 @@ func (r *Comparer) Tick() {
 		}
 		c.own.needsNoAdmission = c.own.status == statusPending && c.position.Index != 0 &&
 			r.config.Host.ApplyWithoutMembership(c.position)
-		isDisputed := slices.ContainsFunc(r.config.Host.GetVoters(), func(node group.NodeID) bool {
-			return c.reports[node].differsFrom(c.own)
-		})
-		if isDisputed && !c.isDisputeLogged {
-			c.isDisputeLogged = true
-			r.config.Logger.Error("replicas have diverged", "log_index", c.position.Index)
-		}
+		isDisputed := r.checkDispute(c)
+		// A report that has overtaken the leader's announcement was dropped.
+		lacksReports := c.hashComparison.GetKeepsState() && c.own.status == statusHashed && !c.hasMajority && c.ageTicks <= reportTicks
 		for _, node := range r.config.Host.GetVoters() {
 			_, hasReplied := c.reports[node]
-			isRequestDue := c.isOwned() && (!hasReplied || c.ageTicks%requestPeriodTicks == 0)
+			isRequestDue := c.isOwned() && (!hasReplied || c.ageTicks%requestPeriodTicks == 0) || lacksReports
 			if node != r.config.NodeID && c.position.Index != 0 && (isRequestDue || isDisputed) {
 				r.sendDigestReport(c, node, network.LaneUrgent, isRequestDue)
 			}

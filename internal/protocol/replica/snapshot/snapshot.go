@@ -29,9 +29,10 @@ type Config struct {
 	// MaxRetainedBytes, plus the bytes that its receiver has, bound the Log.GetRetainedBytes of a snapshot.
 	MaxRetainedBytes uint64
 	// UploadLimit is shared by the replicas of a node; nil is no limit.
-	UploadLimit *UploadLimit
-	Host        Host
-	Applier     Applier
+	UploadLimit        *UploadLimit
+	GetProtocolVersion func() uint32
+	Host               Host
+	Applier            Applier
 }
 
 // Host is the replica on its raft loop.
@@ -42,6 +43,8 @@ type Host interface {
 	GetMajority() int
 	// GetLeader returns 0 if there is none. isSelf is true if this replica leads.
 	GetLeader() (node group.NodeID, isSelf bool)
+	// IsCommitting reports whether the group has committed an entry within a lease.
+	IsCommitting() bool
 	// GetCommitPosition is called only on a leader.
 	GetCommitPosition() storage.Position
 	// ApplyWithoutMembership lets a replica that waits for its admission apply the next entries
@@ -61,7 +64,7 @@ type Applier interface {
 	// IsStateUsable is false after a fault, and while the state awaits its rebuild.
 	IsStateUsable() bool
 	// OpenSnapshot returns nil after a fault.
-	OpenSnapshot() *storage.Snapshot
+	OpenSnapshot(marks storage.Marks) *storage.Snapshot
 	// HandleDivergence rebuilds the replica, whose state at index differs from that of agreeingNodes, a majority.
 	HandleDivergence(index uint64, agreeingNodes []group.NodeID)
 }

@@ -67,22 +67,47 @@ func (w *Watcher) handleDivergence(c *comparison, agreeingNodes []group.NodeID) 
 	}
 }
 
+// advanceDigest reads a chunk of snapshot, unless its state hash is known and suffices.
+func (c *comparison) advanceDigest(snapshot *storage.Snapshot, chunkBytes int) (digest uint64, isFinal bool, err error) {
+	if c.hashComparison != nil {
+		if digest, isFinal, err = snapshot.GetHash(); isFinal || err != nil {
+			return digest, isFinal, err
+		}
+	}
+	isFinal, err = snapshot.SkipChunk(chunkBytes)
+	return c.getDigestOfRows(snapshot), isFinal, err
+}
+
+// getDigestOfRows covers the chunks that have been read.
+func (c *comparison) getDigestOfRows(snapshot *storage.Snapshot) uint64 {
+	if c.hashComparison != nil {
+		return snapshot.GetRowHash()
+	}
+	return snapshot.GetDigest()
+}
+
 // hashState runs on the apply loop. The digest loop hashes one chunk in each task, so its groups take turns.
 func (r *Comparer) hashState(c *comparison) {
-	snapshot := r.config.Applier.OpenSnapshot()
+	options := c.hashComparison
+	if options.GetReleasesStates() {
+		r.config.State.ReleaseCheckpoints(c.position.Index)
+	}
+	snapshot := r.config.Applier.OpenSnapshot(storage.Marks{
+		IsBackup: options.GetIsBackup(), BaseIndex: options.GetBackupBaseIndex(), IsCandidate: options.GetKeepsState(),
+	})
 	if snapshot == nil {
 		return
 	}
 	var hashChunk func()
 	hashChunk = func() {
-		isLast, err := snapshot.SkipChunk(r.config.ChunkBytes)
+		digest, isLast, err := c.advanceDigest(snapshot, r.config.ChunkBytes)
 		switch {
 		case err != nil:
 			err = fmt.Errorf("hash state at index %d: %w", c.position.Index, err)
 			r.config.Host.Post(func() { r.config.Host.Fail(err) })
 		case isLast:
 			stepHashState.Record()
-			r.config.Host.Post(func() { r.setOwnReport(c, statusHashed, snapshot.GetDigest()) })
+			r.config.Host.Post(func() { r.setOwnReport(c, statusHashed, digest) })
 		case !c.isRemoved.Load():
 			r.config.Host.ScheduleChunk(r.config.DigestLoop, snapshot.Position.Index, hashChunk)
 			return

@@ -159,6 +159,8 @@ type upload struct {
 	// comparison takes this replica's digest from the chunks. heldChunk, the last one, waits for its outcome.
 	comparison *comparison
 	heldChunk  *replicapb.SnapshotChunk
+	// checkpoint is set, before snapshot, if that reads a confirmed checkpoint. comparison is then no longer owned.
+	checkpoint storage.ConfirmedCheckpoint
 	// isForced is true once an operator has waived the comparison.
 	isForced bool
 	// probeID changes with each chunk sent, which invalidates the probes in flight.
@@ -180,28 +182,36 @@ func (s *Sender) StartUpload(to uint64) {
 		return
 	}
 	stepSendSnapshot.Record()
-	s.lastTransferID++
-	u := &upload{
-		id: s.lastTransferID, term: status.Term, raftID: to, readLoop: s.config.SnapshotLoop, probeID: 1,
-		comparison: s.comparer.addOwnComparison(),
+	var hashComparison *replicapb.HashComparison
+	if s.comparer.hasStateHashes() && !s.comparer.schedule.isDisputed {
+		hashComparison = &replicapb.HashComparison{}
 	}
+	u := s.newUpload(to, s.comparer.addOwnComparison(hashComparison))
 	peer.upload, peer.retainedIndex = u, status.AppliedIndex
 	u.comparison.onChange = func() { s.sendHeldChunk(u) }
 	u.comparison.onPosition = func() {
-		snapshot := s.config.Applier.OpenSnapshot()
-		if snapshot == nil {
-			return
+		if snapshot := s.config.Applier.OpenSnapshot(storage.Marks{}); snapshot != nil {
+			s.config.RaftLoop.Post(func() { s.beginTransfer(peer, u, snapshot) })
 		}
-		s.config.RaftLoop.Post(func() {
-			if peer.upload != u {
-				u.readLoop.Post(snapshot.Close)
-				return
-			}
-			u.snapshot, u.configuration = snapshot, s.leader.GetLeaderStatus().Configuration
-			s.sendProbe(u)
-		})
 	}
 	s.comparer.announcePosition(u.comparison)
+}
+
+func (s *Sender) newUpload(to uint64, c *comparison) *upload {
+	s.lastTransferID++
+	return &upload{id: s.lastTransferID, term: s.leader.GetLeaderStatus().Term, raftID: to, readLoop: s.config.SnapshotLoop, probeID: 1, comparison: c}
+}
+
+func (u *upload) getNode() group.NodeID { return membership.GetNodeID(u.raftID) }
+
+// beginTransfer closes snapshot if u has ended.
+func (s *Sender) beginTransfer(peer *peer, u *upload, snapshot *storage.Snapshot) {
+	if peer.upload != u {
+		u.readLoop.Post(snapshot.Close)
+		return
+	}
+	u.snapshot, u.configuration = snapshot, s.leader.GetLeaderStatus().Configuration
+	s.sendProbe(u)
 }
 
 func (p *peer) closeUpload() {
@@ -267,8 +277,11 @@ func (s *Sender) tickUpload(peer *peer) {
 	u.isForced = u.isForced || status.IsForced
 	switch outcome := s.comparer.evaluateComparison(u.comparison, s.selectNonWitnesses(u.comparison)); {
 	case !u.comparison.isOwned() || u.isForced:
-	case outcome == outcomeMissed, outcome == outcomeBlocked && s.isFormer:
+	case outcome == outcomeMissed, outcome == outcomeBlocked && s.isFormer,
+		u.comparison.hashComparison != nil && s.comparer.checkDispute(u.comparison):
 		s.finishUpload(peer, raft.SnapshotFailure)
+		return
+	case outcome == outcomeBlocked && s.switchToCheckpoint(peer):
 		return
 	case outcome == outcomeBlocked && u.comparison.ageTicks%comparisonWarningTicks == 0:
 		s.config.Logger.Warn("snapshot waits for replicas that are silent or differ",
@@ -349,11 +362,12 @@ func (s *Sender) readNextChunk(u *upload) {
 	}
 	chunk, err := u.readChunk(s.config.ChunkBytes)
 	u.hasReadEnded = chunk.IsLast || err != nil
+	rowHash, digest := u.snapshot.GetRowHash(), u.comparison.getDigestOfRows(u.snapshot)
 	s.config.Host.Post(func() {
 		if err != nil {
 			s.config.Host.Fail(fmt.Errorf("read snapshot at index %d: %w", u.snapshot.Position.Index, err))
 		} else if !u.isClosed {
-			s.addChunk(u, chunk)
+			s.addChunk(u, chunk, rowHash, digest)
 		}
 	})
 	s.scheduleRead(u)
@@ -375,10 +389,14 @@ func (u *upload) readChunk(maxBytes int) (chunk *replicapb.SnapshotChunk, err er
 	return chunk, err
 }
 
-func (s *Sender) addChunk(u *upload, chunk *replicapb.SnapshotChunk) {
+// addChunk takes the storage.RowHash and the comparison's digest of the chunks so far.
+func (s *Sender) addChunk(u *upload, chunk *replicapb.SnapshotChunk, rowHash, digest uint64) {
 	if u.readingCount--; chunk.IsLast {
-		u.heldChunk, u.hasReadAll = chunk, true
-		s.comparer.setOwnReport(u.comparison, statusHashed, chunk.StateDigest)
+		if u.heldChunk, u.hasReadAll = chunk, true; u.checkpoint.Position.Index != 0 {
+			s.finishCheckpointRead(u, rowHash)
+		} else {
+			s.comparer.setOwnReport(u.comparison, statusHashed, digest)
+		}
 		return
 	}
 	u.window = append(u.window, chunk)
@@ -387,19 +405,23 @@ func (s *Sender) addChunk(u *upload, chunk *replicapb.SnapshotChunk) {
 
 // sendHeldChunk sends the last chunk if the snapshot is confirmed, or if an operator has forced a recovery.
 func (s *Sender) sendHeldChunk(u *upload) {
-	chunk := u.heldChunk
 	switch {
-	case chunk == nil:
+	case u.heldChunk == nil:
 		return
 	case u.isForced || s.comparer.evaluateComparison(u.comparison, s.selectNonWitnesses(u.comparison)) == outcomeConfirmed:
 		stepConfirmSnapshot.Record()
 	case s.comparer.isConfirmedWithAbsentWitnesses(u.comparison, s.selectNonWitnesses(u.comparison)):
 		stepConfirmWithAbsentWitness.Record()
 		s.config.Logger.Warn("snapshot is confirmed without the silent replicas",
-			"receiver", membership.GetNodeID(u.raftID).String(), "index", u.comparison.position.Index)
+			"receiver", u.getNode().String(), "index", u.comparison.position.Index)
 	default:
 		return
 	}
+	s.releaseHeldChunk(u)
+}
+
+func (s *Sender) releaseHeldChunk(u *upload) {
+	chunk := u.heldChunk
 	u.comparison.releaseOwnership()
 	u.window, u.heldChunk = append(u.window, chunk), nil
 	s.sendChunk(u, chunk)
