@@ -150,7 +150,7 @@ func (m *Machine) applyItems(data []byte) {
 	m.runner.RenewCommandSeed(entry)
 	m.entry.Budget = state.NewEntryBudget(m.metadata.Version, entry)
 	m.metadata.LogUnixNanos = max(m.metadata.LogUnixNanos, entry.UnixNanos)
-	m.entry.Seed = entry.Seed
+	m.entry.Seed, m.metadata.RoundTripMillis = entry.Seed, entry.RoundTripMillis
 	m.entry.OverduePeers, m.entry.AwaitedEntities = entry.OverduePeers, entry.AwaitedEntities
 	m.dedup.AdoptRetention(entry)
 	m.storeGatewayConfigs(entry.GatewayConfigs)

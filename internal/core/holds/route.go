@@ -129,7 +129,7 @@ func (t *Table) HasStalledRoute() bool {
 // isStalled takes the undecided attempts of one route.
 func (t *Table) isStalled(undecided []*Hold) bool {
 	index := slices.IndexFunc(undecided, func(held *Hold) bool { return !held.IsOvertaken })
-	return index >= 0 && t.metadata.LogUnixNanos-undecided[index].Attempt.UnixNanos > StalledRouteNanos
+	return index >= 0 && t.metadata.LogUnixNanos-undecided[index].Attempt.UnixNanos > StalledRouteNanos+state.GetAttemptDelayNanos(t.metadata)
 }
 
 // MarkOvertaken takes the removed hold of an attempt of this home whose handler has run. The earlier ones on its route then wait

@@ -22,7 +22,7 @@ import (
 const (
 	maxAttemptsPerHome  = 4096
 	MaxAttemptsPerRoute = 256
-	// A route whose oldest attempt is older than StalledRouteNanos admits no
+	// A route whose oldest attempt is older than StalledRouteNanos and its round trips admits no
 	// more, so that a dead partition strands only what was in flight.
 	StalledRouteNanos = 250 * state.NanosPerMillisecond
 	maxListedLocks    = 100

@@ -76,6 +76,8 @@ func (d *EntryDecoder) DecodeEntry(data []byte) (*corepb.Entry, error) {
 			entry.Seed = protofield.GetBytes(data, value, end)
 		case 7*number + varintType:
 			entry.Term = uint32(value)
+		case 14*number + varintType:
+			entry.RoundTripMillis = uint32(value)
 		default:
 			err = mergeField(entry, data, offset, end)
 		}

@@ -77,6 +77,7 @@ func (r *Runner) runOnSchedule(attempt *corepb.Attempt, c *Call, seed *audit.Has
 	if c.IsQuery() {
 		restartNanos = queryRoundTripNanos
 	}
+	restartNanos += state.GetAttemptDelayNanos(r.metadata)
 	leadNanos := min(discoveryNanos+min(max(discoveryNanos/2, minScheduleMarginNanos), maxScheduleMarginNanos),
 		max(int64(attempt.RestartCount+1)*restartNanos, 2*first.LeadNanos))
 	attempt.FirstRun = &corepb.RunInputs{UnixNanos: now + leadNanos, Seed: bytes.Clone(first.Seed), LeadNanos: leadNanos}

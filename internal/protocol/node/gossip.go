@@ -57,7 +57,7 @@ func (n *Node) createGossiper(storedFrontier []byte) {
 		NodeID: n.config.ID, Loop: gossipLoop, Network: n.config.Network, Directory: n.directory, Guard: n.guard, Catalogs: n.catalogs,
 		Frontier: n.frontier, OwnRetention: time.Duration(n.config.Cluster.DedupRetention), GetUptime: n.config.GetUptime,
 		GetOwnArchiveLeaseExpiry: n.config.GetArchiveLeaseExpiry, HasServingRecord: n.config.HasServingRecord,
-		HasArchiveAccess: n.hasArchiveAccess, OnLeaderChange: n.router.NotifyLeaderChange,
+		RoundTrips: n.roundTrips, HasArchiveAccess: n.hasArchiveAccess, OnLeaderChange: n.router.NotifyLeaderChange,
 		OnReport: func(from group.NodeID, message *nodepb.NodeReport) { n.reporter.HandleReport(from, message) },
 		OnStalling: func() {
 			n.config.Logger.Warn("the process stalls repeatedly; it declines leadership while its peers do not stall")
@@ -80,5 +80,6 @@ func (n *Node) createGossiper(storedFrontier []byte) {
 	n.reporter = &report.Reporter{
 		NodeID: n.config.ID, Loop: gossipLoop, Network: n.config.Network, Directory: n.directory, Catalogs: n.catalogs,
 		ProcessorCount: n.config.ProcessorCount, ReadCPUShares: n.config.ReadCPUShares, Ticker: n.ticker,
+		RoundTrips: n.roundTrips, GetTopology: n.topology.Load, GetProtocolVersion: n.GetProtocolVersion,
 	}
 }

@@ -30,7 +30,7 @@ func (n *Node) createGroup(entry *directory.Entry, isFounder bool) *directory.Ho
 		Group: entry.ID, NodeID: n.config.ID, Nodes: n.config.Cluster.GetReplicas(entry.ID), Target: entry.GetTarget(), Create: isFounder,
 		RaftLoop: raftLoop, ApplyLoop: applyLoop, Network: n.config.Network, Log: log, State: state, Logger: n.config.Logger,
 		SnapshotLoop: n.config.Runtime.NewLoop("snapshot-" + name), SnapshotChunkBytes: n.config.SnapshotChunkBytes,
-		Ticker: n.ticker, GetProtocolVersion: n.GetProtocolVersion,
+		Ticker: n.ticker, RoundTrips: n.roundTrips, GetProtocolVersion: n.GetProtocolVersion,
 		DigestLoop: n.digestLoop, UploadLimit: &n.uploadLimit, Throttle: n.throttle, ReadTrustedClock: n.guard.ReadTrustedClock,
 		OnCreated: n.recordCreation, OnFault: n.config.OnFault,
 		GetAbsenceCount: n.config.GetAbsenceCount,
@@ -66,6 +66,7 @@ func (n *Node) createPartition(id group.ID, applyLoop loop.Loop, state *storage.
 		GetPeerDedupRetention: n.gossiper.GetPeerRetention,
 		Exports:               n.createExportSource(state, owner), FeedPageBytes: n.config.SnapshotChunkBytes, Memory: state.GetMemoryCharge(),
 		Ticker: n.ticker, Ranking: &n.ranking, CountReplicas: n.directory.CountPartitionReplicas, ProcessorCount: n.config.ProcessorCount, Workers: n.config.Workers,
+		RoundTrips:         n.roundTrips,
 		OnEntry:            n.config.OnEntry,
 		GetProtocolVersion: n.GetProtocolVersion, Signer: n.config.Signer, GetLeader: n.GetLeader, NewExecutor: n.dispatcher.NewExecutor, OnFault: n.config.OnFault, Logger: n.config.Logger,
 	})

@@ -32,6 +32,7 @@ import (
 	"github.com/nivara-health/quorate/internal/protocol/partition/checkpoint"
 	"github.com/nivara-health/quorate/internal/protocol/replica"
 	"github.com/nivara-health/quorate/internal/protocol/replica/snapshot"
+	"github.com/nivara-health/quorate/internal/protocol/roundtrip"
 	"github.com/nivara-health/quorate/internal/protocol/storage"
 	"github.com/nivara-health/quorate/internal/protocol/tick"
 	"github.com/nivara-health/quorate/internal/protocol/topology"
@@ -109,6 +110,7 @@ type Config struct {
 type Node struct {
 	ticker        *tick.Ticker
 	ranking       tick.Ranking
+	roundTrips    *roundtrip.Table
 	config        Config
 	directory     directory.Directory
 	router        *router.Router
@@ -151,6 +153,8 @@ func New(configuration Config) (*Node, error) {
 		return nil, fmt.Errorf("read the stored frontier: %w", err)
 	}
 	n := &Node{config: configuration, directory: directory.New(configuration.Cluster.Placement.PartitionCount)}
+	n.roundTrips = roundtrip.NewTable(n.config.Runtime.GetElapsed)
+	n.ranking.RoundTrips = n.roundTrips
 	n.ticker = tick.New(n.config.Runtime.NewSharedLoop("tick"), n.config.Network)
 	if n.config.ReadIdleShare != nil {
 		n.throttle = &replica.Throttle{IsLoaded: n.ticker.IsLoaded, ReadIdleShare: n.config.ReadIdleShare}

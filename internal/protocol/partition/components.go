@@ -33,7 +33,7 @@ func newView(p *Partition) *view.Replica {
 	return &view.Replica{
 		ID: c.ID, NodeID: c.NodeID, Cluster: c.Cluster, Loop: c.Loop, Group: c.Replica, Network: c.Network, Logger: c.Logger,
 		Archive: c.Archive, Requests: &p.requests, ReadTrustedClock: c.ReadTrustedClock, GetProtocolVersion: c.GetProtocolVersion,
-		Status: &p.status, Committed: &p.outputs.Committed, GetExecutedIndex: p.outputs.GetExecutedIndex, CheckRead: p.checkRead,
+		RoundTrips: c.RoundTrips, Status: &p.status, Committed: &p.outputs.Committed, GetExecutedIndex: p.outputs.GetExecutedIndex, CheckRead: p.checkRead,
 		GetMachine: func() *core.Machine { return p.machine },
 		GetReleased: func() *core.Summary {
 			if p.leader == nil {

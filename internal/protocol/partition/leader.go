@@ -104,7 +104,7 @@ func newLeader(dependencies leaderDependencies) *leader {
 		PartitionCount: l.config.Cluster.Placement.PartitionCount, Loop: l.loop, Machine: l.machine, Router: l.router,
 		CheckMachine: l.view.CheckMachine, Propose: l.addInternalItem, CountProposed: func() int { return len(l.internalItems) },
 		OnLaterEpoch: l.checkLostEpoch, ArmTick: l.armBusyTick, AcceptsMessages: l.readiness.AcceptsMessages,
-		ReadTrustedClock: l.config.ReadTrustedClock, OnMessages: l.answerDecidedCommands,
+		ReadTrustedClock: l.config.ReadTrustedClock, OnMessages: l.answerDecidedCommands, GetAttemptDelay: l.view.GetAttemptDelay,
 	})
 	l.collector = l.newCollector()
 	l.archiving.ReplaceArchiver(l.addDeferrableItem)
@@ -234,6 +234,10 @@ func (l *leader) proposeEntry() bool {
 		entry.IsArchiveBacklogFull = l.view.IsArchiveBacklogFull()
 		entry.CorrectedEpochUnixNanos = l.epochClock.GetCorrectedEpochTime()
 		entry.OverduePeers, entry.AwaitedEntities = l.channels.ListOverduePeers(), l.outcomes.ListAwaitedEntities()
+	}
+
+	if version.RoundTrips.AppliesAt(entry.Version) {
+		entry.RoundTripMillis = uint32(l.view.GetFarthestRoundTrip().Milliseconds())
 	}
 
 	byteCount, itemWeight := 0, 0

@@ -11,7 +11,9 @@ import (
 
 // hasWindow allows one entry in flight while entries spend their budget: a request waits for all those before its own.
 func (l *leader) hasWindow(itemCount int) bool {
-	return flow.HasWindow(l.outcomes.CountProposals(), itemCount) && (l.outcomes.CountProposals() == 0 || !l.machine.IsEntryBudgetSpent())
+	inFlightCount := l.outcomes.CountProposals()
+	queuedCount := l.requests.Flow.CountQueuedEntries(inFlightCount, l.view.GetQuorumRoundTrip())
+	return flow.HasWindow(queuedCount, itemCount) && (inFlightCount == 0 || !l.machine.IsEntryBudgetSpent())
 }
 
 // getItemWeight counts each result of a batch as an item, and each message of one while entries have no budget.

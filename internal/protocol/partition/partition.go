@@ -41,6 +41,7 @@ import (
 	"github.com/nivara-health/quorate/internal/protocol/partition/request"
 	"github.com/nivara-health/quorate/internal/protocol/partition/timefloor"
 	"github.com/nivara-health/quorate/internal/protocol/partition/view"
+	"github.com/nivara-health/quorate/internal/protocol/roundtrip"
 	"github.com/nivara-health/quorate/internal/protocol/tick"
 )
 
@@ -72,6 +73,8 @@ type Config struct {
 	// Ticker and Ranking are shared by the partitions of a node. If they are nil, the Partition has its own.
 	Ticker  *tick.Ticker
 	Ranking *tick.Ranking
+	// RoundTrips is shared too. If it is nil, all peers are near.
+	RoundTrips *roundtrip.Table
 	// CountReplicas counts the replicas on this node, which share its scrub budget. It may be nil.
 	CountReplicas func() int
 	// ProcessorCount is the number of CPUs that the node may use for handlers.
@@ -200,6 +203,9 @@ func (p *Partition) UpdateStatus(status group.Status) {
 	p.status = status
 	if !status.CaughtUp {
 		p.readiness.MarkUnready()
+	}
+	if status.Leader == p.config.NodeID && !status.Leading && p.machine != nil {
+		p.timeFloor.RequestFloorsEarly(status.Term)
 	}
 	if status.Leading && p.leader == nil && p.machine != nil {
 		p.leader = newLeader(listLeaderDependencies(p))

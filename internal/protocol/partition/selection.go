@@ -41,12 +41,14 @@ type followerSelection struct {
 	// isReplacing is true while entries go to all followers because one was late, or a follower has asked. Those entries
 	// show only who is current now: in the ranking, one stall would count once for each of the node's leaders.
 	isReplacing bool
+	// An entry that is confirmed before sampleTime has reached the selected followers earlier than the others.
+	sampleTime time.Duration
 }
 
 // selectAllFollowers also sends the followers that were not selected what they lack.
 func (l *leader) selectAllFollowers() {
 	if s := &l.selection; s.isActive {
-		s.isActive, s.isReplacing = false, true
+		s.isActive, s.isReplacing, s.sampleTime = false, true, l.loop.GetElapsed()+l.view.GetQuorumRoundTrip()
 		l.config.Replica.SelectFollowers(l.term, nil)
 	}
 	l.selection.sampleCount = 0
@@ -70,10 +72,10 @@ func (l *leader) updateFollowers() {
 func (l *leader) recordConfirmation(index uint64, latency time.Duration) {
 	s := &l.selection
 	// A stall counts for little, but a long round trip is learned.
-	difference := min(latency, max(view.BusyTickInterval, 2*s.meanLatency)) - s.meanLatency
+	difference := min(latency, max(view.BusyTickInterval+l.view.GetQuorumRoundTrip(), 2*s.meanLatency)) - s.meanLatency
 	s.meanLatency += difference / smoothingDivisor
 	s.meanDeviation += (difference.Abs() - s.meanDeviation) / smoothingDivisor
-	if s.isActive {
+	if s.isActive || l.loop.GetElapsed() < s.sampleTime {
 		return
 	}
 	hasConfirmed := func(node group.NodeID) bool { return l.digests.Tracker.GetAgreedIndex(node) >= index }

@@ -18,7 +18,7 @@ const (
 	// trailingBatchEntries or trailingBatchBytes of committed entries form a batch. A smaller one leaves with the next heartbeat.
 	trailingBatchEntries = 8
 	trailingBatchBytes   = 32 << 10
-	// maxAppendDelay is how long an entry stays uncommitted at most before all followers get it.
+	// maxAppendDelay is how long an entry stays uncommitted at most, beyond its round trip, before all followers get it.
 	maxAppendDelay = health.ProcessProbePeriod
 )
 
@@ -176,7 +176,11 @@ func (s *appendScheduler) armTimer(l *leadership, index uint64) {
 	m := s.member
 	stepDelayAppend.Record()
 	s.isTimerArmed = true
-	s.tasks.postAfter(maxAppendDelay-s.tasks.loop.GetElapsed()%maxAppendDelay, func() {
+	roundTrip := m.roundTrips.GetQuorumRoundTrip(m.voterNodes)
+	if roundTrip > 0 {
+		roundTrip += maxAppendDelay // The next wake-up could precede an acknowledgement that is on time.
+	}
+	s.tasks.postAfter(roundTrip+maxAppendDelay-(s.tasks.loop.GetElapsed()+roundTrip)%maxAppendDelay, func() {
 		if s.isTimerArmed = false; m.leadership != l {
 			return
 		}

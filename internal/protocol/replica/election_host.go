@@ -29,7 +29,7 @@ func (h electionHost) GetLastPosition() storage.Position {
 }
 
 func (h electionHost) IsApplyBehind() bool {
-	return h.replica.applied.Index < h.member.commitIndexBeforeLastTick
+	return h.replica.applied.Index < h.member.commitIndexAtTicks[1]
 }
 
 func (h electionHost) GetVoters() []group.NodeID { return h.replica.recovery.GetNodes() }

@@ -45,10 +45,7 @@ func (r *Replica) chooseSuccessor(m *member) *peer {
 		}
 		return lastResort
 	}
-	if target := r.recovery.GetTarget(); len(target) == 0 || target[0] == r.config.NodeID {
-		return nil
-	}
-	if preferred := peers[0]; r.health.PermitReturn(r.config.Group, preferred.raftID, preferred.readyTicks) {
+	if preferred := r.findPreferredPeer(m); preferred != nil && r.health.PermitReturn(r.config.Group, preferred.raftID, preferred.readyTicks) {
 		return preferred
 	}
 	return nil
@@ -91,7 +88,7 @@ func (r *Replica) beginHandover(l *leadership, target *peer) {
 			r.queueReady()
 		})
 	})
-	r.tasks.postAfter(drainTimeout, func() {
+	r.tasks.postAfter(drainTimeout+r.config.RoundTrips.GetQuorumRoundTrip(r.member.voterNodes), func() {
 		h.isOverdue = true
 		r.queueReady()
 	})

@@ -121,10 +121,10 @@ func getMatchIndex(node *raft.RawNode, raftID uint64) (matchIndex uint64) {
 	return matchIndex
 }
 
-// isCurrent reports whether peer is a running voter that holds what was committed at the last tick.
+// isCurrent reports whether peer is a running voter that holds what was committed at the last tick, or a round trip before it.
 func (m *member) isCurrent(peer *peer) bool {
 	return peer.silentTicks <= health.ResponsiveTicks && membership.IsVoter(m.configuration, peer.raftID) &&
-		getMatchIndex(m.node, peer.raftID) >= m.commitIndexAtLastTick
+		getMatchIndex(m.node, peer.raftID) >= m.getExpectedIndex(peer.node)
 }
 
 func (r *Replica) tickLeader(m *member) {

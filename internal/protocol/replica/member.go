@@ -16,6 +16,7 @@ import (
 	"github.com/nivara-health/quorate/internal/protocol/replica/recovery"
 	"github.com/nivara-health/quorate/internal/protocol/replica/replicapb"
 	"github.com/nivara-health/quorate/internal/protocol/replica/snapshot"
+	"github.com/nivara-health/quorate/internal/protocol/roundtrip"
 	"github.com/nivara-health/quorate/internal/protocol/storage"
 )
 
@@ -47,10 +48,14 @@ type member struct {
 	isCaughtUp       bool
 
 	// node is nil while the state is being replaced.
-	node                                             *raft.RawNode
-	term, vote                                       uint64
-	leaderID, commitIndex                            uint64
-	commitIndexAtLastTick, commitIndexBeforeLastTick uint64
+	node                  *raft.RawNode
+	term, vote            uint64
+	leaderID, commitIndex uint64
+	// commitIndexAtTicks begins with the last tick's.
+	commitIndexAtTicks [maxLagTicks]uint64
+	roundTrips         *roundtrip.Table
+	// votes have been granted in one term, and describe their senders' logs.
+	votes []*raftpb.Message
 	// isApplyCurrent is true if the apply loop was at most one tick behind at the last tick.
 	isApplyCurrent bool
 	// isTrailing is true if the last append of the current leader was a batch that no client waits for.
@@ -71,9 +76,9 @@ type member struct {
 
 // newMember returns the member of the current Raft ID. resumed is its restart record, or nil.
 func newMember(r *Replica, configuration *replicapb.Configuration, resumed *replicapb.RestartRecord) *member {
-	m := &member{raftID: r.recovery.GetRaftID()}
+	m := &member{raftID: r.recovery.GetRaftID(), roundTrips: r.config.RoundTrips}
 	m.recorder = r.recovery.NewRecorder(resumed)
-	m.election = election.NewTimer(r.config.NodeID, r.config.RaftLoop, &r.health, electionHost{r, m})
+	m.election = election.NewTimer(r.config.NodeID, r.config.RaftLoop, &r.health, m.roundTrips, electionHost{r, m})
 	m.receiver = snapshot.NewReceiver(&r.snapshotConfig, transferHost{r, m})
 	m.transfers.retention.Config = &r.snapshotConfig
 	m.setConfiguration(configuration)
@@ -313,8 +318,9 @@ func (r *Replica) tickMember() {
 	}
 	m.tickTransfers()
 	r.config.Log.AllowCompaction(r.applied.Index)
-	m.isApplyCurrent = r.applied.Index >= m.commitIndexAtLastTick
-	m.commitIndexBeforeLastTick, m.commitIndexAtLastTick = m.commitIndexAtLastTick, m.commitIndex
+	m.isApplyCurrent = r.applied.Index >= m.commitIndexAtTicks[0]
+	copy(m.commitIndexAtTicks[1:], m.commitIndexAtTicks[:])
+	m.commitIndexAtTicks[0] = m.commitIndex
 }
 
 func (m *member) submitWork() {

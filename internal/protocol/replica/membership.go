@@ -103,7 +103,7 @@ func (l *leadership) selectJoiningIDs(mayJoin func(group.NodeID) bool) (joiningI
 }
 
 func (m *member) hasCaughtUp(learner uint64) bool {
-	return getMatchIndex(m.node, learner) >= max(m.configuration.Index, m.commitIndexAtLastTick)
+	return getMatchIndex(m.node, learner) >= max(m.configuration.Index, m.getExpectedIndex(membership.GetNodeID(learner)))
 }
 
 func (r *Replica) applyConfiguration(m *member, entry *raftpb.Entry) {

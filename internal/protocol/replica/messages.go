@@ -127,6 +127,7 @@ func (r *Replica) sendRaftMessages(m *member, messages []*raftpb.Message) {
 			// A leader that has not sent the snapshot would otherwise react to message with another one.
 			r.sendRaftMessage(m, lane, m.transfers.newInstallAck(message.GetTo(), message.GetTerm()), false)
 		}
+		r.describeLogEnd(message, membership.GetNodeID(message.GetTo()))
 		r.sendRaftMessage(m, lane, message, m.isTrailing && isAcknowledgement(message))
 	}
 }
@@ -208,6 +209,9 @@ func (r *Replica) handleRaftMessage(m *member, envelope *replicapb.Envelope) {
 		return
 	case raftpb.MsgPreVoteResp:
 		r.handlePreVoteResponse(m, message)
+		return
+	case raftpb.MsgVoteResp:
+		r.handleVote(m, message)
 		return
 	case raftpb.MsgVote:
 		if message.GetTerm() > m.term {

@@ -25,6 +25,7 @@ import (
 	"github.com/nivara-health/quorate/internal/protocol/replica/membership"
 	"github.com/nivara-health/quorate/internal/protocol/replica/recovery"
 	"github.com/nivara-health/quorate/internal/protocol/replica/snapshot"
+	"github.com/nivara-health/quorate/internal/protocol/roundtrip"
 	"github.com/nivara-health/quorate/internal/protocol/storage"
 	"github.com/nivara-health/quorate/internal/protocol/tick"
 )
@@ -50,6 +51,8 @@ type Config struct {
 	ApplyLoop loop.Loop
 	// Ticker is shared by the replicas of a node, and sends through Network. If it is nil, nothing waits for a tick.
 	Ticker *tick.Ticker
+	// RoundTrips is shared too. If it is nil, all peers are near.
+	RoundTrips *roundtrip.Table
 	// GetProtocolVersion returns the cluster's version. If it is nil, that is the newest.
 	GetProtocolVersion func() uint32
 	// SnapshotLoop reads and writes the replica's snapshots, which would delay commits on RaftLoop.

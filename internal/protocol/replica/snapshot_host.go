@@ -93,7 +93,7 @@ func (h transferHost) ReportSnapshot(raftID uint64, status raft.SnapshotStatus) 
 func (h transferHost) GetMatchIndex(node group.NodeID) (matchIndex uint64, hasCaughtUp bool) {
 	m := h.member
 	matchIndex = getMatchIndex(m.node, m.leadership.getPeer(node).raftID)
-	return matchIndex, matchIndex >= m.commitIndexAtLastTick
+	return matchIndex, matchIndex >= m.getExpectedIndex(node)
 }
 
 func (h transferHost) GetNeed(term uint64, position storage.Position, hasBegun bool) snapshot.Need {

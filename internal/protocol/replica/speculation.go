@@ -22,7 +22,8 @@ import (
 )
 
 // maxUncommittedEntries bounds the undo logs of the state. A follower that is further behind executes at commit.
-const maxUncommittedEntries = 8
+// It exceeds the entries that a leader with a distant quorum has in flight.
+const maxUncommittedEntries = 40
 
 var (
 	stepExecuteOnAppend = probe.NewStep("replica.execute_on_append")

@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/nivara-health/quorate/internal/contract/group"
+	"github.com/nivara-health/quorate/internal/protocol/roundtrip"
 )
 
 const (
@@ -14,6 +16,8 @@ const (
 	// successorBonus is the share by which a follower must beat one of the leader's successors to replace it.
 	// It is below the half that each of two equally near followers has, so a distant successor loses to them.
 	successorBonus = 0.25
+	// roundTripPerShare of distance costs a follower a whole share.
+	roundTripPerShare = 10 * time.Millisecond
 )
 
 // Ranking orders a node's followers by how often they were in the majority that confirmed an entry first. All the
@@ -24,6 +28,9 @@ const (
 //
 // Its zero value is ready, and it is safe for concurrent use.
 type Ranking struct {
+	// RoundTrips may be nil. It lets a near follower replace a distant one as soon as it returns.
+	RoundTrips *roundtrip.Table
+
 	mutex  sync.Mutex
 	shares map[group.NodeID]float64
 	// sampleCount counts the calls of RecordEntry.
@@ -54,10 +61,11 @@ func (r *Ranking) SortFollowers(leader group.NodeID, voters []group.NodeID) []gr
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	getScore := func(node group.NodeID) float64 {
+		score := r.shares[node] - float64(r.RoundTrips.GetRoundTrip(node))/float64(roundTripPerShare)
 		if slices.Index(ring, node) < len(voters)/2 {
-			return r.shares[node] + successorBonus
+			return score + successorBonus
 		}
-		return r.shares[node]
+		return score
 	}
 	return slices.SortedStableFunc(slices.Values(ring), func(a, b group.NodeID) int { return cmp.Compare(getScore(b), getScore(a)) })
 }

@@ -27,6 +27,9 @@ const (
 	saturatedCoreShare = 1.0 / 16
 	// A sync waits for the appends of other nodes during the first 1/gatherDivisor of an interval.
 	gatherDivisor = 4
+	// A leader whose quorum is distant has from ticksPerRoundTrip to twice as many ticks in a round trip, or
+	// fewer if it is busy. More would save little of a command's time, and each is an entry in flight.
+	ticksPerRoundTrip = 8
 	// minLoadedItemRate is the number of items a second from which a node counts as loaded.
 	minLoadedItemRate = 2000
 )
@@ -45,7 +48,8 @@ type Ticker struct {
 	// runTickTask is bound once.
 	runTickTask func()
 
-	intervalNanos atomic.Int64
+	// The interval is the greater of the two that the load and the round trip require.
+	intervalNanos, distantIntervalNanos atomic.Int64
 	// itemCount counts since the start, and entryCount since the last SetLoad.
 	itemCount, entryCount atomic.Uint64
 	isLoaded              atomic.Bool
@@ -103,7 +107,20 @@ func (t *Ticker) SetLoad(load Load) {
 }
 
 // GetInterval returns the time between two ticks; 0 if nothing waits for one.
-func (t *Ticker) GetInterval() time.Duration { return time.Duration(t.intervalNanos.Load()) }
+func (t *Ticker) GetInterval() time.Duration {
+	return time.Duration(max(t.intervalNanos.Load(), t.distantIntervalNanos.Load()))
+}
+
+// SetRoundTrip takes the longest time in which a leader of the node reaches its quorum.
+func (t *Ticker) SetRoundTrip(roundTrip time.Duration) {
+	interval := MaxInterval
+	for interval > roundTrip/ticksPerRoundTrip {
+		if interval /= 2; interval < minInterval {
+			interval = 0
+		}
+	}
+	t.distantIntervalNanos.Store(int64(interval))
+}
 
 // RecordEntry counts an entry that any replica has applied, and returns the count of all their items.
 func (t *Ticker) RecordEntry(itemCount int) uint64 {

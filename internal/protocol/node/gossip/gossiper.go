@@ -16,6 +16,7 @@ import (
 	"github.com/nivara-health/quorate/internal/protocol/node/nodepb"
 	"github.com/nivara-health/quorate/internal/protocol/partition/checkpoint"
 	"github.com/nivara-health/quorate/internal/protocol/replica/health"
+	"github.com/nivara-health/quorate/internal/protocol/roundtrip"
 	"github.com/nivara-health/quorate/internal/protocol/topology"
 )
 
@@ -47,6 +48,8 @@ type Config struct {
 	Guard     *clockguard.Guard
 	Catalogs  *catalogcache.Cache
 	Frontier  *checkpoint.Frontier
+	// RoundTrips is written by the gossiper only.
+	RoundTrips *roundtrip.Table
 	// OwnRetention is the dedup retention of this node's config.
 	OwnRetention time.Duration
 
@@ -143,6 +146,7 @@ func (g *Gossiper) Start() {
 		g.expireClaims(func(known *claim) bool { return known.updatedAt < oldest })
 		g.sendHeartbeats(min(len(g.peers), gossipFanOut))
 		g.updateLiveness()
+		g.RoundTrips.Publish(func(id group.NodeID) bool { return g.findPeer(id) != nil }, max(getGossipCycle(len(g.peers)), 2*Interval)+Interval/4)
 		g.OnTick()
 	})
 }
@@ -198,6 +202,7 @@ func (g *Gossiper) Receive(from group.NodeID, payload []byte) error {
 }
 
 func (g *Gossiper) handleHeartbeat(from group.NodeID, heartbeat *nodepb.Heartbeat) {
+	g.RoundTrips.RecordContact(from)
 	reading := g.Guard.GetReading()
 	reply := &nodepb.ClockReply{
 		ProcessId: heartbeat.ProcessId, UptimeNanos: heartbeat.UptimeNanos, UnixNanos: reading.UnixNanos, Stepped: reading.IsStepped,
@@ -231,6 +236,7 @@ func (g *Gossiper) handleClockReply(from group.NodeID, reply *nodepb.ClockReply)
 	if reply.ProcessId != g.processID {
 		return
 	}
+	g.RoundTrips.RecordSample(from, g.GetUptime()-time.Duration(reply.UptimeNanos))
 	g.Catalogs.FetchIfNewer(from, reply.Catalog)
 	g.recordRestartReply(from, reply)
 	g.recordPeerRetention(from, reply.DedupRetentionNanos)

@@ -8,12 +8,14 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/loop"
 	"github.com/nivara-health/quorate/internal/contract/network"
+	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/protocol/control"
 	"github.com/nivara-health/quorate/internal/protocol/node/catalogcache"
 	"github.com/nivara-health/quorate/internal/protocol/node/directory"
 	"github.com/nivara-health/quorate/internal/protocol/node/gossip"
 	"github.com/nivara-health/quorate/internal/protocol/node/nodepb"
 	"github.com/nivara-health/quorate/internal/protocol/replica"
+	"github.com/nivara-health/quorate/internal/protocol/roundtrip"
 	"github.com/nivara-health/quorate/internal/protocol/tick"
 	"github.com/nivara-health/quorate/internal/protocol/topology"
 )
@@ -29,7 +31,10 @@ type Reporter struct {
 	ProcessorCount int
 	ReadCPUShares  func() (busyShare, processShare float64)
 	// Ticker is told each sample of the load.
-	Ticker *tick.Ticker
+	Ticker             *tick.Ticker
+	RoundTrips         *roundtrip.Table
+	GetTopology        func() *wire.Topology
+	GetProtocolVersion func() uint32
 
 	load             loadMeter
 	isRemovalBlocked atomic.Bool
@@ -52,6 +57,7 @@ func (r *Reporter) ReportPlacement(beat uint64) {
 		hosted.Entry.IsRetired.Store(hosted.Replica.GetDetails().Phase == replica.PhaseRetired)
 		r.checkCancelledMoves(hosted)
 	}
+	r.updateTickRoundTrip()
 	// The offset spreads the reports of all nodes over the interval.
 	if (beat+uint64(r.NodeID))%uint64(control.ReportInterval/gossip.Interval) == 0 {
 		r.SendReport(r.sampleLoad())

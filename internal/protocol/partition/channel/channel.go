@@ -99,6 +99,8 @@ type Config struct {
 	OnMessages func(batch *corepb.ChannelBatch)
 	// OnLaterEpoch reports a batch for an epoch that this partition has not reached, or has lost.
 	OnLaterEpoch func(epoch uint64)
+	// GetAttemptDelay returns what distance adds to each timeout.
+	GetAttemptDelay func() time.Duration
 	// ArmTick asks for a call of Tick.
 	ArmTick func()
 }
@@ -176,9 +178,9 @@ func (t *Table) awaitsAcknowledgement(channel *peerChannel) bool {
 
 // ListOverduePeers returns the value of Entry.overdue_peers.
 func (t *Table) ListOverduePeers() (peers []uint32) {
-	now := t.config.Loop.GetElapsed()
+	now, timeout := t.config.Loop.GetElapsed(), overdueTimeout+t.config.GetAttemptDelay()
 	for index, channel := range t.peers {
-		if channel != nil && !t.isIdle[index] && now-channel.waitStartTime > overdueTimeout && t.awaitsAcknowledgement(channel) {
+		if channel != nil && !t.isIdle[index] && now-channel.waitStartTime > timeout && t.awaitsAcknowledgement(channel) {
 			peers = append(peers, uint32(channel.peer))
 		}
 	}
@@ -250,7 +252,7 @@ func (t *Table) sendBatch(channel *peerChannel, node group.NodeID, replyRequeste
 
 // Tick acknowledges and resends. It reports whether any channel waits for its peer.
 func (t *Table) Tick() bool {
-	waiting := false
+	waiting, timeout := false, resendTimeout+t.config.GetAttemptDelay()
 	for index, channel := range t.peers {
 		if channel == nil || t.isIdle[index] || t.isStopped {
 			continue
@@ -263,7 +265,7 @@ func (t *Table) Tick() bool {
 		waiting = waiting || unsettled
 		t.updatePath(channel, unsettled)
 		switch node := t.getPeerNode(channel); {
-		case unsettled && (node != channel.node || t.config.Loop.GetElapsed()-channel.progressTime > resendTimeout):
+		case unsettled && (node != channel.node || t.config.Loop.GetElapsed()-channel.progressTime > timeout):
 			if unacknowledged {
 				stepResendMessages.Record()
 			}

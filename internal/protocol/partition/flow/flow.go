@@ -4,6 +4,8 @@
 // The window of entries in flight turns every bottleneck (CPU, disk or network) into a
 // wait before the proposal. Admission bounds that wait and nothing else, because it is
 // the only part of the latency that fewer requests reduce. See journal/admission.md.
+//
+// Distance is no bottleneck, so the window leaves out the entries that are only on their way to a distant quorum and back.
 package flow
 
 import (
@@ -20,6 +22,10 @@ const (
 	MaxPartialEntries = 2
 	// maxEntries may be in flight if the later ones are full.
 	maxEntries = 4
+	// MaxDistantEntries bounds the entries in flight to a distant quorum.
+	MaxDistantEntries = 32
+	// distantSlack is the part of such an entry's latency, beyond its round trip, that shows no bottleneck.
+	distantSlack = 10 * time.Millisecond
 	// MaxUnansweredCount and maxUnansweredBytes bound the requests that have been admitted and not answered.
 	MaxUnansweredCount = 16_384
 	maxUnansweredBytes = 64 << 20
@@ -66,6 +72,8 @@ type Controller[R Request] struct {
 	unansweredCount, unansweredBytes int
 	// entryLatency is the moving average of the time from a proposal to its release.
 	entryLatency time.Duration
+	// roundTrip is the last argument of CountQueuedEntries.
+	roundTrip time.Duration
 }
 
 // Verdict is the result of Admit.
@@ -112,13 +120,13 @@ func (c *Controller[R]) estimateWait(priority Priority, now time.Duration) (wait
 	if addQueue(c.normal); priority == PriorityBatch {
 		addQueue(c.batch)
 	}
-	return max(wait, c.entryLatency*time.Duration(waitingCount)/(maxEntries*MaxEntryItems)), waitingCount
+	return max(wait, c.getWindowLatency()*time.Duration(waitingCount)/(maxEntries*MaxEntryItems)), waitingCount
 }
 
 // getReservedCount returns how many requests may wait however long: a full entry, so that a stall refuses
 // nobody. It shrinks while entries take longer than budget, since one from each of many partitions can exceed any timeout.
 func (c *Controller[R]) getReservedCount(budget time.Duration) int {
-	return int(MaxEntryItems * budget / max(c.entryLatency, budget))
+	return int(MaxEntryItems * budget / max(c.getWindowLatency(), budget))
 }
 
 // TakeArrived returns the requests that have been admitted since the last call.
@@ -202,7 +210,26 @@ func (c *Controller[R]) RecordRelease(latency time.Duration) {
 	c.entryLatency += (latency - c.entryLatency) / smoothingDivisor
 }
 
-// HasWindow reports whether an entry of itemCount items may join inFlightCount others.
+// getWindowLatency returns the time in which the window carries maxEntries entries. It requires mutex.
+func (c *Controller[R]) getWindowLatency() time.Duration {
+	if c.roundTrip == 0 {
+		return c.entryLatency
+	}
+	return max(c.entryLatency-c.roundTrip-distantSlack, c.entryLatency*maxEntries/MaxDistantEntries)
+}
+
+// CountQueuedEntries returns how many of inFlightCount entries wait at a bottleneck: by Little's law,
+// the share of their latency that roundTrip, the quorum's, does not explain.
+func (c *Controller[R]) CountQueuedEntries(inFlightCount int, roundTrip time.Duration) int {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.roundTrip = roundTrip; roundTrip == 0 || inFlightCount >= MaxDistantEntries {
+		return inFlightCount
+	}
+	return int(time.Duration(inFlightCount) * max(c.entryLatency-roundTrip-distantSlack, 0) / max(c.entryLatency, 1))
+}
+
+// HasWindow reports whether an entry of itemCount items may join inFlightCount others, a result of CountQueuedEntries.
 func HasWindow(inFlightCount, itemCount int) bool {
 	return inFlightCount < MaxPartialEntries || inFlightCount < maxEntries && itemCount >= MaxEntryItems
 }

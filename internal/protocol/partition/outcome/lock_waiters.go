@@ -20,7 +20,7 @@ func (t *Table) needsLock(command *wire.Command) bool {
 
 // joinLockQueue refuses r at once if it would probably wait until its timeout.
 func (t *Table) joinLockQueue(entity string, r *request.Request) {
-	if waiters := t.lockWaiters.byEntity[entity]; r.Arrival-waiters[0].Arrival > MaxLockQueueDelay {
+	if waiters := t.lockWaiters.byEntity[entity]; r.Arrival-waiters[0].Arrival > MaxLockQueueDelay+t.GetAttemptDelay() {
 		t.Requests.Refuse(r, wire.Code_CODE_OVERLOADED, "the home entity is locked, and %d requests wait for it", len(waiters))
 		return
 	}
@@ -95,7 +95,7 @@ func (t *Table) WakeLockWaiters() {
 	waiting.entities = slices.DeleteFunc(waiting.entities, func(entity string) bool {
 		locked, commandCount := t.GetMachine().GetHolds().IsLocked(entity), 0
 		remaining := slices.DeleteFunc(waiting.byEntity[entity], func(r *request.Request) bool {
-			if locked && !t.IsLeading() && t.Loop.GetElapsed()-r.Arrival > query.SessionWaitTimeout {
+			if locked && !t.IsLeading() && t.Loop.GetElapsed()-r.Arrival > query.SessionWaitTimeout+t.GetFarthestRoundTrip() {
 				t.Requests.Redirect(r) // The leader may have the outcome.
 			}
 			if r.IsAnswered() {

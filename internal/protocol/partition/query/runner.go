@@ -102,7 +102,7 @@ func (q *Runner) WakeSessionWaiters() {
 	for _, r := range waiters {
 		switch {
 		case r.IsAnswered():
-		case q.Loop.GetElapsed()-r.Arrival > SessionWaitTimeout:
+		case q.Loop.GetElapsed()-r.Arrival > SessionWaitTimeout+q.GetFarthestRoundTrip():
 			q.Requests.Redirect(r)
 		default:
 			q.DispatchRequest(r)

@@ -188,9 +188,9 @@ func (k *Checker) TickChecks() {
 		case !c.isPending():
 			delete(k.byID, c.message.Id)
 			return true
-		case !k.IsLeading() && now-c.startTime >= followerReadCheckTimeout:
+		case !k.IsLeading() && now-c.startTime >= followerReadCheckTimeout+k.GetFarthestRoundTrip():
 			k.Requests.Redirect(c.request)
-		case now-c.sendTime >= max(readCheckResendInterval, c.sendTime-c.startTime):
+		case now-c.sendTime >= max(readCheckResendInterval+k.GetFarthestRoundTrip(), c.sendTime-c.startTime):
 			k.sendRequests(c)
 		}
 		return false

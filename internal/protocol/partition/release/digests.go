@@ -107,7 +107,7 @@ func (e *DigestExchange) TickAgreement() bool {
 		return false
 	}
 	unconfirmed, nodes := e.Outputs.Unconfirmed, e.Tracker.ListSuspects()
-	isLate := len(unconfirmed) > 0 && (!e.IsLeading() || now-unconfirmed[0].CommitTime >= view.BusyTickInterval)
+	isLate := len(unconfirmed) > 0 && (!e.IsLeading() || now-unconfirmed[0].CommitTime >= view.BusyTickInterval+e.GetQuorumRoundTrip())
 	if isLate || e.Tracker.GetDisputedIndex() != 0 {
 		nodes = e.Status.Voters
 	}

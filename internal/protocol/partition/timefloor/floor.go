@@ -49,6 +49,9 @@ type Floor struct {
 	formerVoters []formerVoterSet
 	// collection is nil unless the replica is a leader that does not know the time of its predecessors' reads yet.
 	collection *floorCollection
+	// earlyNodes have reported to this replica between its election in earlyTerm and its first commit.
+	earlyTerm  uint64
+	earlyNodes []group.NodeID
 	// clockWaiterBytes counts the requests that wait for the clock to reach their session's time.
 	clockWaiterBytes int
 }
@@ -121,11 +124,37 @@ type floorCollection struct {
 
 // BeginFloorCollection begins a term of leadership. It calls onEnd when IsCollecting becomes false within the term.
 func (f *Floor) BeginFloorCollection(term uint64, onEnd func()) {
+	if f.isCollectionRequired() {
+		f.collection = &floorCollection{term: term, onEnd: onEnd, startTime: f.Loop.GetElapsed()}
+		if term == f.earlyTerm {
+			f.collection.reportedNodes = f.earlyNodes
+		}
+		f.requestTimeFloors(f.collection)
+	}
+	f.earlyTerm, f.earlyNodes = 0, nil
+}
+
+func (f *Floor) isCollectionRequired() bool {
 	// Below that rule, a replica may run a build that would not reply.
 	// Without a stamped entry there is no module, so no query has run.
-	if f.HasRule(version.TimeFloors) && f.GetMachine().GetLogUnixNanos() != 0 {
-		f.collection = &floorCollection{term: term, onEnd: onEnd, startTime: f.Loop.GetElapsed()}
-		f.requestTimeFloors(f.collection)
+	return f.HasRule(version.TimeFloors) && f.GetMachine().GetLogUnixNanos() != 0
+}
+
+// RequestFloorsEarly follows the election in term, so that distant voters report while its first entry commits. A voter
+// checks no read of an earlier term once it has reported, so its report is as good now as at BeginFloorCollection.
+func (f *Floor) RequestFloorsEarly(term uint64) {
+	if term == f.earlyTerm || f.GetQuorumRoundTrip() == 0 || !f.isCollectionRequired() {
+		return
+	}
+	f.earlyTerm, f.earlyNodes = term, nil
+	f.sendRequests(term, f.Status.Voters)
+}
+
+func (f *Floor) sendRequests(term uint64, nodes []group.NodeID) {
+	for _, node := range nodes {
+		if node != f.NodeID {
+			f.SendReplicaMessage(node, &corepb.PeerMessage{TimeFloor: &corepb.TimeFloor{Term: term}})
+		}
 	}
 }
 
@@ -133,11 +162,7 @@ func (f *Floor) requestTimeFloors(collection *floorCollection) {
 	if f.collection != collection || f.finishFloorCollection() {
 		return
 	}
-	for _, node := range f.listAwaitedVoters() {
-		if node != f.NodeID {
-			f.SendReplicaMessage(node, &corepb.PeerMessage{TimeFloor: &corepb.TimeFloor{Term: collection.term}})
-		}
-	}
+	f.sendRequests(collection.term, f.listAwaitedVoters())
 	f.Loop.PostAfter(TimeFloorResendInterval, func() { f.requestTimeFloors(collection) })
 }
 
@@ -205,5 +230,8 @@ func (f *Floor) ReceiveTimeFloor(from group.NodeID, message *corepb.TimeFloor) {
 		f.raiseTo(message.UnixNanos, now)
 		f.collection.reportedNodes = append(f.collection.reportedNodes, from)
 		f.finishFloorCollection()
+	case message.IsReply && message.Term == f.earlyTerm:
+		f.raiseTo(message.UnixNanos, now)
+		f.earlyNodes = append(f.earlyNodes, from)
 	}
 }

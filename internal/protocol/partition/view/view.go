@@ -14,10 +14,12 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core"
 	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/config"
 	"github.com/nivara-health/quorate/internal/library/version"
 	"github.com/nivara-health/quorate/internal/protocol/partition/checkpoint"
 	"github.com/nivara-health/quorate/internal/protocol/partition/request"
+	"github.com/nivara-health/quorate/internal/protocol/roundtrip"
 )
 
 const (
@@ -42,13 +44,14 @@ var ErrStopped = errors.New("the partition has stopped after a fault")
 
 // Replica is used on Loop only.
 type Replica struct {
-	ID      group.ID
-	NodeID  group.NodeID
-	Cluster *config.Cluster
-	Loop    loop.Loop
-	Group   group.Replica
-	Network network.Network
-	Logger  *slog.Logger
+	ID         group.ID
+	NodeID     group.NodeID
+	Cluster    *config.Cluster
+	Loop       loop.Loop
+	Group      group.Replica
+	Network    network.Network
+	Logger     *slog.Logger
+	RoundTrips *roundtrip.Table
 	// Archive is nil only in tests.
 	Archive  *checkpoint.Archive
 	Requests *request.Table
@@ -117,4 +120,19 @@ func (v *Replica) SendPeerMessage(node group.NodeID, partition group.ID, message
 // SendReplicaMessage sends to another replica of this partition, on the lane of Raft's heartbeats.
 func (v *Replica) SendReplicaMessage(node group.NodeID, message *corepb.PeerMessage) {
 	v.Network.Send(node, network.LaneUrgent, network.Message{Kind: network.KindPartition, Group: v.ID, Payload: wire.Marshal(message)})
+}
+
+// GetQuorumRoundTrip returns what distance adds to the time of an entry; 0 within one data centre.
+func (v *Replica) GetQuorumRoundTrip() time.Duration {
+	return v.RoundTrips.GetQuorumRoundTrip(v.Status.Voters)
+}
+
+// GetFarthestRoundTrip returns the round trip to the farthest running voter, which stands for that to any partition's leader.
+func (v *Replica) GetFarthestRoundTrip() time.Duration {
+	return min(v.RoundTrips.GetFarthestRoundTrip(v.Status.Voters), state.MaxRoundTripNanos)
+}
+
+// GetAttemptDelay returns what distance adds at most to the time of an attempt over two partitions.
+func (v *Replica) GetAttemptDelay() time.Duration {
+	return state.RoundTripsPerAttempt * v.GetFarthestRoundTrip()
 }

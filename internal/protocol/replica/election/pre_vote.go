@@ -7,7 +7,6 @@ package election
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/protocol/storage"
@@ -64,19 +63,19 @@ func (t *Timer) answerPreVote(request PreVote) {
 	own, voters := t.host.GetLastPosition(), t.host.GetVoters()
 	order := cmp.Or(cmp.Compare(request.LastPosition.Term, own.Term), cmp.Compare(request.LastPosition.Index, own.Index))
 	// The candidate has yet to receive this member's request, if the two have crossed.
-	mayHaveCrossed := t.isCampaigning && t.loop.GetElapsed()-t.campaignTime < campaignStagger
+	mayHaveCrossed := t.isCampaigning && t.loop.GetElapsed()-t.campaignTime < campaignStagger+t.roundTrips.GetRoundTrip(request.Candidate)/2
 	switch {
 	case order < 0:
 		if t.delayEndTick == 0 {
 			t.delayEndTick = t.monitor.GetTickCount() + candidateTicks
 		}
 		if t.host.IsWillingToLead() && !mayHaveCrossed && t.monitor.GetTickCount() >= t.voteEndTick {
-			t.scheduleCampaignAfter(time.Duration(t.getRank()) * MessageDelay)
+			t.scheduleCampaignAfter(t.getRankDelay(MessageDelay))
 		}
 	case order == 0 && mayHaveCrossed && slices.Index(voters, t.nodeID) < slices.Index(voters, request.Candidate):
 		return
 	default:
-		t.isCampaigning, t.yieldEndTime = false, t.loop.GetElapsed()+campaignStagger
+		t.isCampaigning, t.yieldEndTime = false, t.loop.GetElapsed()+campaignStagger+t.getRoundTrip()
 	}
 	request.Deliver()
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/loop"
 	"github.com/nivara-health/quorate/internal/library/probe"
 	"github.com/nivara-health/quorate/internal/protocol/replica/health"
+	"github.com/nivara-health/quorate/internal/protocol/roundtrip"
 	"github.com/nivara-health/quorate/internal/protocol/storage"
 )
 
@@ -54,10 +55,11 @@ type Host interface {
 
 // Timer belongs to one member on the raft loop.
 type Timer struct {
-	nodeID  group.NodeID
-	loop    loop.Loop
-	monitor *health.Monitor
-	host    Host
+	nodeID     group.NodeID
+	loop       loop.Loop
+	monitor    *health.Monitor
+	roundTrips *roundtrip.Table
+	host       Host
 	// generation changes with each event that cancels a scheduled campaign.
 	generation uint64
 	counters
@@ -88,8 +90,8 @@ type counters struct {
 }
 
 // NewTimer returns the Timer of a member that has just heard a leader.
-func NewTimer(nodeID group.NodeID, raftLoop loop.Loop, monitor *health.Monitor, host Host) *Timer {
-	return &Timer{nodeID: nodeID, loop: raftLoop, monitor: monitor, host: host}
+func NewTimer(nodeID group.NodeID, raftLoop loop.Loop, monitor *health.Monitor, roundTrips *roundtrip.Table, host Host) *Timer {
+	return &Timer{nodeID: nodeID, loop: raftLoop, monitor: monitor, roundTrips: roundTrips, host: host}
 }
 
 // Reset cancels the scheduled campaigns, and restarts the lease.
@@ -132,7 +134,8 @@ func (t *Timer) ObserveLeaderContact() {
 
 // ObserveCandidate gives the candidate of a new term, which may be this member, time to win.
 func (t *Timer) ObserveCandidate() {
-	t.retryTicks, t.voteEndTick = max(t.retryTicks, candidateTicks), t.monitor.GetTickCount()+candidateTicks
+	tickCount := candidateTicks + t.countRoundTripTicks()
+	t.retryTicks, t.voteEndTick = max(t.retryTicks, tickCount), t.monitor.GetTickCount()+tickCount
 	t.hintEndTime = 0
 	t.generation++
 }
@@ -185,7 +188,8 @@ func (t *Timer) armFastTimeout() {
 		t.isFastTimeoutOver = health.IsTimerPunctual(deadline, t.loop.GetElapsed())
 		if t.monitor.IsSilenceConclusive(deadline, t.loop.GetElapsed()) {
 			stepFastTimeout.Record()
-			t.abandonLeader(silenceCampaignDelay)
+			// The leader may also return while the requests travel.
+			t.abandonLeader(max(silenceCampaignDelay-t.roundTrips.GetQuorumRoundTrip(t.host.GetVoters())/2, 0))
 		} else {
 			t.expireLeaseIfDecisive()
 		}
@@ -206,24 +210,31 @@ func (t *Timer) forgetLeader() {
 	}
 }
 
-// getRank returns the number of machines that should campaign before this one.
-func (t *Timer) getRank() int {
+// getRankDelay returns stagger for each machine that should campaign before this one, and the time in which its request arrives.
+func (t *Timer) getRankDelay(stagger time.Duration) time.Duration {
 	voters := t.host.GetVoters()
-	rank := max(slices.Index(voters, t.nodeID), 0)
-	if slices.Contains(voters[:rank], t.lastLeader) {
-		rank--
-	}
+	earlier := slices.DeleteFunc(slices.Clone(voters[:max(slices.Index(voters, t.nodeID), 0)]), func(node group.NodeID) bool {
+		return node == t.lastLeader || t.roundTrips.IsSilent(node)
+	})
 	if t.host.IsApplyBehind() {
-		rank += len(voters)
+		earlier = append(earlier, voters...)
 	}
-	return rank
+	return time.Duration(len(earlier))*stagger + t.roundTrips.GetFarthestRoundTrip(earlier)/2
+}
+
+func (t *Timer) getRoundTrip() time.Duration {
+	return t.roundTrips.GetFarthestRoundTrip(t.host.GetVoters())
+}
+
+func (t *Timer) countRoundTripTicks() int {
+	return int((t.getRoundTrip() + health.TickPeriod - 1) / health.TickPeriod)
 }
 
 // scheduleCampaign delays a first campaign by the machine's rank, and each later one at random.
 func (t *Timer) scheduleCampaign() {
-	delay := time.Duration(t.getRank()) * campaignStagger
+	delay := t.getRankDelay(campaignStagger)
 	if t.campaignCount > 0 {
-		delay = t.getRandomDelay(health.TickPeriod * 3 / 2)
+		delay = t.getRandomDelay(health.TickPeriod*3/2 + t.getRoundTrip())
 	}
 	t.scheduleCampaignAfter(delay)
 	t.campaignCount++
@@ -231,7 +242,7 @@ func (t *Timer) scheduleCampaign() {
 
 // scheduleCampaignAfter replaces any scheduled campaign.
 func (t *Timer) scheduleCampaignAfter(delay time.Duration) {
-	t.retryTicks = min(health.ResponsiveTicks+t.campaignCount, MaxDelayTicks) + int(delay/health.TickPeriod)
+	t.retryTicks = min(health.ResponsiveTicks+t.campaignCount, MaxDelayTicks) + int(delay/health.TickPeriod) + t.countRoundTripTicks()
 	t.generation++
 	t.postUnlessCanceled(delay, func() {
 		// One postponement is the limit, so that a candidate that cannot win blocks no other.

@@ -1,0 +1,175 @@
+// Package roundtrip estimates a node's round trips to its peers, from the replies to its heartbeats.
+//
+// The protocols' constants suit one data centre. A peer within it has the round trip 0, so that load
+// on a local network changes no constant, and each rule adds what distance costs. Only speed
+// depends on this package. See journal/region-latency.md.
+package roundtrip
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/nivara-health/quorate/internal/contract/group"
+)
+
+const (
+	// NearLimit is the least round trip of a distant peer.
+	NearLimit = 4 * time.Millisecond
+	// An estimate has the last windowSampleCount samples, and needs minSampleCount.
+	windowSampleCount = 16
+	minSampleCount    = 8
+	// A sample above maxSample has waited for the end of an outage.
+	maxSample = time.Second
+	// A link whose mean exceeds its least sample by maxJitter is lossy or congested, and its mean is its estimate.
+	// One sample adds at most maxSampleExcess to that.
+	maxJitter       = 20 * time.Millisecond
+	maxSampleExcess = 250 * time.Millisecond
+)
+
+// Table has one writer. Its Get, Is and List methods are safe for concurrent use, and a nil Table has only near peers.
+type Table struct {
+	getElapsed func() time.Duration
+	peers      map[group.NodeID]*peer
+	// published is nil while no peer is distant.
+	published atomic.Pointer[estimates]
+}
+
+type peer struct {
+	samples     [windowSampleCount]time.Duration
+	sampleCount int
+	// roundTripNanos and contactNanos, an elapsed time, have other readers.
+	roundTripNanos, contactNanos atomic.Int64
+}
+
+// estimates has the peers with minSampleCount samples.
+type estimates struct {
+	peers          map[group.NodeID]*peer
+	silenceTimeout time.Duration
+}
+
+// NewTable takes the node's monotonic clock.
+func NewTable(getElapsed func() time.Duration) *Table {
+	return &Table{getElapsed: getElapsed, peers: map[group.NodeID]*peer{}}
+}
+
+// RecordContact notes a heartbeat of node.
+func (t *Table) RecordContact(node group.NodeID) {
+	if known := t.peers[node]; known != nil {
+		known.contactNanos.Store(int64(t.getElapsed()))
+	}
+}
+
+// RecordSample notes the reply of node to a heartbeat.
+func (t *Table) RecordSample(node group.NodeID, roundTrip time.Duration) {
+	if t.peers[node] == nil {
+		t.peers[node] = &peer{}
+	}
+	t.RecordContact(node)
+	if p := t.peers[node]; roundTrip <= maxSample {
+		p.samples[p.sampleCount%windowSampleCount] = roundTrip
+		p.sampleCount++
+		p.roundTripNanos.Store(int64(p.estimateRoundTrip()))
+	}
+}
+
+func (p *peer) estimateRoundTrip() time.Duration {
+	samples := p.samples[:min(p.sampleCount, windowSampleCount)]
+	least := slices.Min(samples)
+	if len(samples) < minSampleCount || least < NearLimit {
+		return 0
+	}
+	var excess time.Duration
+	for _, sample := range samples {
+		excess += min(sample-least, maxSampleExcess)
+	}
+	if meanExcess := excess / time.Duration(len(samples)); meanExcess > maxJitter {
+		return least + meanExcess
+	}
+	return least
+}
+
+// Publish runs periodically. It forgets the nodes that fail isPeer. A peer is silent after silenceTimeout without a contact.
+func (t *Table) Publish(isPeer func(group.NodeID) bool, silenceTimeout time.Duration) {
+	hasDistantPeer := false
+	for node, known := range t.peers {
+		if !isPeer(node) {
+			delete(t.peers, node)
+		} else if known.roundTripNanos.Load() > 0 {
+			hasDistantPeer = true
+		}
+	}
+	if !hasDistantPeer {
+		t.published.Store(nil)
+		return
+	}
+	next := &estimates{make(map[group.NodeID]*peer, len(t.peers)), silenceTimeout}
+	for node, known := range t.peers {
+		if known.sampleCount >= minSampleCount {
+			next.peers[node] = known
+		}
+	}
+	t.published.Store(next)
+}
+
+func (t *Table) loadEstimates() *estimates {
+	if t == nil {
+		return nil
+	}
+	return t.published.Load()
+}
+
+// GetRoundTrip returns 0 for a near or unmeasured node. A silent one keeps its last estimate.
+func (t *Table) GetRoundTrip(node group.NodeID) time.Duration {
+	if current := t.loadEstimates(); current != nil && current.peers[node] != nil {
+		return time.Duration(current.peers[node].roundTripNanos.Load())
+	}
+	return 0
+}
+
+// ListRoundTrips returns those of all measured peers, or nil if none is distant.
+func (t *Table) ListRoundTrips() map[group.NodeID]time.Duration {
+	current := t.loadEstimates()
+	if current == nil {
+		return nil
+	}
+	roundTrips := make(map[group.NodeID]time.Duration, len(current.peers))
+	for node, known := range current.peers {
+		roundTrips[node] = time.Duration(known.roundTripNanos.Load())
+	}
+	return roundTrips
+}
+
+// IsSilent reports whether node has missed its heartbeats. It is false while no peer is distant.
+func (t *Table) IsSilent(node group.NodeID) bool {
+	current := t.loadEstimates()
+	return current != nil && current.peers[node] != nil &&
+		t.getElapsed()-time.Duration(current.peers[node].contactNanos.Load()) > current.silenceTimeout
+}
+
+// GetQuorumRoundTrip returns the time in which a majority of voters answers. This node, if it is one, answers at once.
+func (t *Table) GetQuorumRoundTrip(voters []group.NodeID) time.Duration {
+	return t.selectRoundTrip(voters, len(voters)/2)
+}
+
+// GetFarthestRoundTrip returns the time in which all of nodes answer that are not silent.
+func (t *Table) GetFarthestRoundTrip(nodes []group.NodeID) time.Duration {
+	return t.selectRoundTrip(nodes, len(nodes))
+}
+
+// selectRoundTrip returns the one at index, or else the last, among the sorted round trips of the nodes that are not silent.
+func (t *Table) selectRoundTrip(nodes []group.NodeID, index int) time.Duration {
+	if t.loadEstimates() == nil {
+		return 0
+	}
+	roundTrips := make([]time.Duration, 0, 8)
+	for _, node := range nodes {
+		if !t.IsSilent(node) {
+			roundTrips = append(roundTrips, t.GetRoundTrip(node))
+		}
+	}
+	if slices.Sort(roundTrips); len(roundTrips) == 0 {
+		return 0
+	}
+	return roundTrips[min(index, len(roundTrips)-1)]
+}
