@@ -15,6 +15,8 @@ const (
 	hugeHeapBytes        = 1280 << 20
 	initialHugeHeapBytes = 384 << 20
 	hugePageBytes        = 2 << 20
+	// maxHeapBytes bounds the addresses of the heap, which grows upwards.
+	maxHeapBytes = 1 << 40
 	// While the node serves, a slow fault is followed by a pause of growthPauseFactor times its duration.
 	// The allocator needs the new pages only at the end of the next cycle of the collector.
 	growthPauseFactor = 4
@@ -36,15 +38,13 @@ func startHugeHeap(ctx context.Context) {
 		return // The kernel has no transparent huge pages.
 	}
 	populatePages := func(size uint64, pauseFactor time.Duration) {
-		// A call holds the lock of the address space, so each takes one page. It fails before Linux 5.14.
+		// This fails before Linux 5.14.
 		for offset := uintptr(0); offset < uintptr(min(size, hugeHeapBytes)); offset += hugePageBytes {
-			startTime := time.Now()
-			_, _, _ = unix.Syscall(unix.SYS_MADVISE, address+offset, 1, unix.MADV_POPULATE_WRITE)
-			if duration := time.Since(startTime); duration > time.Millisecond {
-				time.Sleep(pauseFactor * duration)
-			}
+			adviseHugePage(address+offset, 1, unix.MADV_POPULATE_WRITE, pauseFactor)
 		}
 	}
+	// Above the reserve, the runtime returns unused pages to the kernel.
+	go collapseMappings(ctx, addressRange{address, address + maxHeapBytes})
 	go func() {
 		populatePages(initialHugeHeapBytes, 0)
 		watchLiveHeap(ctx, func(liveBytes uint64) { populatePages(liveBytes+garbageBytes*5/4, growthPauseFactor) })
