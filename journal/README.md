@@ -134,6 +134,7 @@ the [manual](../README.md#documentation) describes the present. "Reverted" marks
 - [colocated-partitions](colocated-partitions.md): The cost of many partitions on one node (partly reverted)
 - [parallel-execution](parallel-execution.md): Parallel execution on a hot partition
 - [engine-budget](engine-budget.md): The rewritten engine against its budget, step by step
+- [engine-tuning](engine-tuning.md): Tuning the rewritten engine
 - [node-tick](node-tick.md): One tick for all the groups of a node
 - [short-path](short-path.md): The short path for an entry, and where the milliseconds remain
 - [claim-tail](claim-tail.md): Which of a claim's milliseconds are waits by design (reverted)

@@ -53,6 +53,8 @@ type machine struct {
 	// archiveLeaseExpiry is an uptime. If it is 0 at the start of the process, the node needs no lease.
 	archiveLeaseExpiry     time.Duration
 	isAwaitingArchiveCheck bool
+	// readCPUShares is that of node.Config at the start of the process.
+	readCPUShares func() (busyShare, processShare float64)
 }
 
 // testCluster has five nodes. Nodes 1 to 3 host partition 0, nodes 2 to 4 host
@@ -136,7 +138,7 @@ func (m *machine) startProcess() {
 		Loader: emptyModule{}, VerifyArtifact: func(*wire.Artifact) error { return nil },
 		Create: !m.isCreated, OnCreated: func() { m.isCreated, m.isConnected = true, true },
 		OnFault: func(err error) { c.t.Errorf("node %s: %v", m.id, err) }, GetArchiveLeaseExpiry: getArchiveLeaseExpiry,
-		IsAwaitingArchiveCheck: func() bool { return m.isAwaitingArchiveCheck }, Archive: archive,
+		IsAwaitingArchiveCheck: func() bool { return m.isAwaitingArchiveCheck }, Archive: archive, ReadCPUShares: m.readCPUShares,
 	})
 	require.NoError(c.t, err)
 	m.Start()

@@ -42,3 +42,33 @@ func TestRareOrCommonStallsMoveNoLeader(t *testing.T) {
 	c.scheduler.RunFor(10 * time.Second)
 	require.Equal(t, term, c.machines[5].GetLeaderTable().Notices[0].Term)
 }
+
+func TestStallsUnderSaturationMoveNoLeader(t *testing.T) {
+	for name, scenario := range map[string]struct {
+		leaderProcessShare, peerBusyShare float64
+		expectsHandover                   bool
+	}{
+		"shared processors":              {0.3, 1, false},
+		"the leader's own load":          {1, 0.6, false},
+		"another program on its machine": {0.3, 0.6, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startDeployedCluster(t, 1)
+			for _, m := range c.machines[1:] {
+				m.readCPUShares = func() (busyShare, processShare float64) {
+					if m.id == 1 {
+						return 1, scenario.leaderProcessShare
+					}
+					return scenario.peerBusyShare, 0.2
+				}
+				m.killProcess()
+				m.startProcess()
+			}
+			c.waitUntil(func() bool { return c.machines[5].GetLeader(0) == group.NodeID(1) })
+			c.scheduler.RunFor(time.Second)
+			term := c.machines[5].GetLeaderTable().Notices[0].Term
+			c.throttleMachines(c.machines[1:2], 30, 80*time.Millisecond, 20*time.Millisecond)
+			require.Equal(t, scenario.expectsHandover, c.machines[5].GetLeaderTable().Notices[0].Term != term)
+		})
+	}
+}

@@ -22,7 +22,12 @@ func (g *Gossiper) startStallProbes() {
 	})
 }
 
-// IsStallingAlone reports whether this process stalls, and a majority of the group's replicas does not.
+// ObserveLoad takes each result of node.Config.ReadCPUShares.
+func (g *Gossiper) ObserveLoad(busyShare, processShare float64) {
+	g.stalls.ObserveLoad(g.Loop.GetElapsed(), busyShare, processShare)
+}
+
+// IsStallingAlone reports whether this process stalls, and a majority of the group's replicas neither stalls nor is saturated.
 func (g *Gossiper) IsStallingAlone(entry *directory.Entry) bool {
 	if !g.stalls.IsStalling(g.Loop.GetElapsed()) {
 		return false

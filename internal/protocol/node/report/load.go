@@ -42,6 +42,7 @@ func (r *Reporter) sampleLoad() *nodepb.LoadReport {
 	busyShare, processShare := r.ReadCPUShares()
 	busyShare = min(max(busyShare, 0), 1)
 	r.load.addSample(busyShare, now)
+	r.ObserveLoad(busyShare, processShare)
 	r.Ticker.SetLoad(tick.Load{Period: period, BusyShare: r.GetBusyShare(), ProcessCores: processShare * float64(max(r.ProcessorCount, 1))})
 	report := &nodepb.LoadReport{
 		ProcessorCount: uint32(r.ProcessorCount),

@@ -30,7 +30,8 @@ type Reporter struct {
 	// ProcessorCount and ReadCPUShares are those of node.Config.
 	ProcessorCount int
 	ReadCPUShares  func() (busyShare, processShare float64)
-	// Ticker is told each sample of the load.
+	// Ticker and ObserveLoad are told each sample of the load.
+	ObserveLoad        func(busyShare, processShare float64)
 	Ticker             *tick.Ticker
 	RoundTrips         *roundtrip.Table
 	GetTopology        func() *wire.Topology

@@ -14,6 +14,8 @@ const (
 	stallShareDivisor = 3
 	// stallFreePeriod is how long a process must have had no stall to take over from a stalling one.
 	stallFreePeriod = LeaseTicks * TickPeriod
+	// From saturatedShare of the processors in use, the load explains late timers. Leadership would take that load along.
+	saturatedShare = 0.9
 )
 
 // StallDetector observes an event that is due once in each period: a node's timer, a replica's tick
@@ -25,6 +27,10 @@ type StallDetector struct {
 	// excessStallTime is a leaky bucket of the stalls' durations.
 	excessStallTime time.Duration
 	stallingUntil   time.Duration
+	// isSelfSaturated is true while the process itself uses its processors fully.
+	isSelfSaturated bool
+	// saturatedUntil is DistrustPeriod after the last time that any processes did.
+	saturatedUntil time.Duration
 }
 
 // NewProcessDetector returns a detector for a timer of ProcessProbePeriod that starts at now.
@@ -40,10 +46,23 @@ func (d *StallDetector) ObserveEvent(now time.Duration) (delay time.Duration) {
 		d.excessStallTime, d.lastStallTime = d.excessStallTime+countedDelay, now
 	}
 	d.excessStallTime = max(d.excessStallTime-(d.period+countedDelay)/stallShareDivisor, 0)
-	if d.excessStallTime > maxExcessStallTime {
+	if d.isSelfSaturated {
+		d.excessStallTime = 0
+	} else if d.excessStallTime > maxExcessStallTime {
 		d.excessStallTime, d.stallingUntil = maxExcessStallTime, now+DistrustPeriod
 	}
 	return delay
+}
+
+// ObserveLoad takes the shares of the node's processors that all processes, and this one, have used since its last call.
+// A process does not count as stalling by its own load, and one without spare processors takes over from none.
+func (d *StallDetector) ObserveLoad(now time.Duration, busyShare, processShare float64) {
+	if d.isSelfSaturated = processShare >= saturatedShare; d.isSelfSaturated {
+		d.stallingUntil = min(d.stallingUntil, now)
+	}
+	if busyShare >= saturatedShare {
+		d.saturatedUntil = now + DistrustPeriod
+	}
 }
 
 // IsStalling reports whether repeated stalls took too large a share of the time, within DistrustPeriod.
@@ -51,7 +70,7 @@ func (d *StallDetector) IsStalling(now time.Duration) bool { return now < d.stal
 
 // IsStallFree begins after IsStalling has ended, so that stalls which all nodes shared move no leader when they end.
 func (d *StallDetector) IsStallFree(now time.Duration) bool {
-	return now >= max(d.lastStallTime, d.stallingUntil)+stallFreePeriod
+	return now >= max(d.lastStallTime, d.stallingUntil, d.saturatedUntil)+stallFreePeriod
 }
 
 // isPunctual reports whether there was no stall at all within DistrustPeriod. The start counts as one.
