@@ -18,7 +18,9 @@ type Token struct {
 	Name  string   `json:"name"`
 	Roles []string `json:"roles"`
 	// Modules is empty if the roles apply to every module.
-	Modules   []string  `json:"modules,omitempty"`
+	Modules []string `json:"modules,omitempty"`
+	// Tenant is empty if the roles apply to every tenant.
+	Tenant    string    `json:"tenant,omitempty"`
 	CreatedAt time.Time `json:"created_at,omitzero"`
 	ExpiresAt time.Time `json:"expires_at,omitzero"`
 	Revoked   bool      `json:"revoked"`
@@ -31,9 +33,10 @@ type TokenRequest struct {
 	Name      string    `json:"name,omitempty"`
 	Roles     []string  `json:"roles,omitempty"`
 	Modules   []string  `json:"modules,omitempty"`
+	Tenant    string    `json:"tenant,omitempty"`
 	ExpiresAt time.Time `json:"expires_at,omitzero"`
-	// Replaces is the ID of a token to rotate. The new token takes its name, roles and
-	// modules, and the old one expires after GraceSeconds.
+	// Replaces is the ID of a token to rotate. The new token takes its name, roles,
+	// modules and tenant, and the old one expires after GraceSeconds.
 	Replaces     string `json:"replaces,omitempty"`
 	GraceSeconds uint32 `json:"grace_seconds,omitempty"`
 }

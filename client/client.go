@@ -16,6 +16,7 @@ import (
 	"net/http"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
@@ -72,7 +73,9 @@ type Attempt struct {
 
 // Client is a connection to one cluster.
 type Client struct {
-	config     Config
+	config Config
+	// token replaces config.Token.
+	token      atomic.Pointer[string]
 	httpClient *http.Client
 	tlsConfig  *tls.Config
 	// lifetime ends with Close.
@@ -119,6 +122,7 @@ func New(config Config) (*Client, error) {
 		nodes:      map[string]*node{},
 		notices:    map[int]*wire.LeaderNotice{},
 	}
+	c.token.Store(&config.Token)
 	transport.DialContext = c.dialAddress
 	for index, nodeURL := range config.URLs {
 		if err := validateNodeURL(nodeURL); err != nil {
@@ -172,8 +176,6 @@ func (c *Client) getNode(nodeURL string) *node {
 	}
 	return c.nodes[nodeURL]
 }
-
-func (c *Client) authorize(header http.Header) { header.Set("Authorization", "Bearer "+c.config.Token) }
 
 func (c *Client) dialAddress(ctx context.Context, network, address string) (net.Conn, error) {
 	return (&net.Dialer{}).DialContext(ctx, network, cmp.Or(c.config.DialAddresses[address], address))

@@ -79,6 +79,8 @@ type ChangeRecord struct {
 	CommandID CommandID `json:"command_id,omitzero"`
 	// IsSent marks a command that a handler has sent, or a timer has fired.
 	IsSent bool `json:"is_sent,omitzero"`
+	// Caller is nil if no client has caused the run, and below protocol 4.
+	Caller *Caller `json:"caller,omitzero"`
 	// ReferenceVersion is the version of the reference tables that the run has read or created.
 	ReferenceVersion uint64 `json:"reference_version,omitzero"`
 	// Decision is the record in which the handler of a cross-partition command ran.

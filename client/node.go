@@ -43,7 +43,7 @@ type batchStream interface {
 type node struct {
 	client *Client
 	url    string
-	// wakeup tells the sender that queue is not empty.
+	// wakeup tells the sender that queue is not empty, or that the token has changed.
 	wakeup    chan struct{}
 	pacer     *protocol.BatchPacer
 	tickPacer *tickPacer
@@ -92,6 +92,10 @@ func (n *node) enqueue(pending *call) {
 		pending.failAttempt(failure)
 		return
 	}
+	n.wakeSender()
+}
+
+func (n *node) wakeSender() {
 	select {
 	case n.wakeup <- struct{}{}:
 	default:
@@ -117,6 +121,7 @@ func (n *node) runStream() error {
 	n.abort = abort
 	n.mutex.Unlock()
 
+	token := n.client.token.Load()
 	stream, err := n.openStream(ctx)
 	if err != nil {
 		abort(err)
@@ -126,7 +131,7 @@ func (n *node) runStream() error {
 	var sender sync.WaitGroup
 	if err = n.receiveBatch(stream); err == nil {
 		n.failure.Store(nil)
-		sender.Go(func() { n.sendBatches(ctx, stream, abort) })
+		sender.Go(func() { n.sendBatches(ctx, stream, token, abort) })
 	}
 	for err == nil {
 		err = n.receiveBatch(stream)
@@ -186,10 +191,15 @@ func (n *node) dial(streamContext context.Context, address string) (net.Conn, er
 	return monitoredConnection{connection, &n.silentTicks}, nil
 }
 
-func (n *node) sendBatches(ctx context.Context, stream batchStream, abort context.CancelCauseFunc) {
+// sendBatches takes the client's token from before the stream was opened.
+func (n *node) sendBatches(ctx context.Context, stream batchStream, sentToken *string, abort context.CancelCauseFunc) {
 	batch := &wire.RequestBatch{}
 	for ctx.Err() == nil {
-		if batch.Requests = n.takeRequests(batch.Requests[:0]); len(batch.Requests) == 0 {
+		batch.Requests, batch.RenewedToken = n.takeRequests(batch.Requests[:0]), ""
+		if token := n.client.token.Load(); token != sentToken {
+			sentToken, batch.RenewedToken = token, *token
+		}
+		if len(batch.Requests) == 0 && batch.RenewedToken == "" {
 			select {
 			case <-n.wakeup:
 			case <-ctx.Done():

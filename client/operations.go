@@ -120,7 +120,7 @@ func (c *Client) OperateEffects(ctx context.Context, operation EffectOperation) 
 // are lost if one of those has an old disk. It returns once recovery has begun.
 func (c *Client) ForceRecovery(ctx context.Context, nodeURL, group string) error {
 	call := httpCall{nodeURL: nodeURL, path: "/v1/groups/" + url.PathEscape(group) + "/force-recovery"}
-	if tokenHash := sha256.Sum256([]byte(c.config.Token)); len(c.config.ClusterSecret) > 0 {
+	if tokenHash := sha256.Sum256([]byte(*c.token.Load())); len(c.config.ClusterSecret) > 0 {
 		call.recoveryProof = protocol.ComputeRecoveryProof(c.config.ClusterSecret, tokenHash[:])
 	}
 	return c.postOnce(ctx, call)

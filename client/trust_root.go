@@ -54,6 +54,8 @@ type VerifiedProof struct {
 	Callees []Callee `json:"callees,omitempty"`
 	// ReferenceVersion is the version of the reference tables that the command has read or created, or 0.
 	ReferenceVersion uint64 `json:"reference_version,omitempty"`
+	// Caller is nil for a participant, whose decision names it, if no client has caused the run, and below protocol 4.
+	Caller *Caller `json:"caller,omitempty"`
 	// Origin and CheckpointSize identify the checkpoint, which SignatureCount of MemberCount nodes have signed.
 	Origin         string `json:"origin"`
 	CheckpointSize uint64 `json:"checkpoint_size"`
@@ -88,7 +90,7 @@ func (t *TrustRoot) Verify(proof *Proof) (*VerifiedProof, error) {
 		Module: leaf.Manifest.GetModule(), CodeHash: leaf.CodeHash, ReferenceVersion: leaf.ReferenceVersion, Callees: callees,
 		Origin: leaf.Checkpoint.Origin.String(), CheckpointSize: leaf.Checkpoint.TreeSize,
 		SignatureCount: leaf.Checkpoint.SignatureCount, MemberCount: len(leaf.Checkpoint.Membership.Members),
-		Outcome: "unknown", proof: proof, leaf: leaf,
+		Caller: convertCaller(leaf.Caller), Outcome: "unknown", proof: proof, leaf: leaf,
 	}, nil
 }
 

@@ -48,13 +48,20 @@ func (f *newTokenFlags) createToken(ctx context.Context, request client.TokenReq
 
 type tokenCreateCommand struct {
 	Name   string   `arg:"" help:"Who holds the token, such as claims-service."`
-	Role   []string `required:"" placeholder:"ROLE" help:"Any of submit, read, audit, feed, deploy, monitor and admin."`
+	Role   []string `required:"" placeholder:"ROLE" help:"Any of submit, read, audit, feed, deploy, monitor and admin, and roles of modules, such as claims:approver."`
 	Module []string `placeholder:"NAME" help:"Modules to which the roles are limited; by default all."`
+	Tenant *string  `placeholder:"TENANT" help:"The only tenant, such as a provider's ID, whose commands and data the token reaches; by default all."`
 	newTokenFlags
 }
 
 func (c *tokenCreateCommand) Run(ctx context.Context) error {
-	return c.createToken(ctx, client.TokenRequest{Name: c.Name, Roles: c.Role, Modules: c.Module})
+	request := client.TokenRequest{Name: c.Name, Roles: c.Role, Modules: c.Module}
+	if c.Tenant != nil {
+		if request.Tenant = *c.Tenant; request.Tenant == "" {
+			return newUsageError("--tenant is empty, expected a tenant; omit it for a token of all tenants")
+		}
+	}
+	return c.createToken(ctx, request)
 }
 
 type tokenRotateCommand struct {
@@ -84,9 +91,10 @@ func (c *tokenListCommand) Run(ctx context.Context) error {
 		if c.JSON {
 			return printJSONLines(tokens)
 		}
-		rows := newTable("ID", "NAME", "ROLES", "MODULES", "STATE")
+		rows := newTable("ID", "NAME", "ROLES", "MODULES", "TENANT", "STATE")
 		for _, token := range tokens {
-			rows.addRow(token.ID, token.Name, strings.Join(token.Roles, ","), cmp.Or(strings.Join(token.Modules, ","), "all"), formatTokenState(token))
+			rows.addRow(token.ID, token.Name, strings.Join(token.Roles, ","), cmp.Or(strings.Join(token.Modules, ","), "all"),
+				cmp.Or(token.Tenant, "all"), formatTokenState(token))
 		}
 		return rows.Flush()
 	})

@@ -35,9 +35,9 @@ var module = &sdk.Module{
 		sdk.Query("check_eligibility", eligibility.CheckEligibility, member),
 
 		// The provider is the contended entity, so it comes last and is never locked across a network hop.
-		sdk.Command("submit_claim", SubmitClaim, memberWithNewClaim, provider),
-		sdk.Command("replace_claim", ReplaceClaim, memberWithNewClaim, provider),
-		sdk.Command("reverse_claim", ReverseClaim, memberWithClaim, provider),
+		sdk.Command("submit_claim", SubmitClaim, memberWithNewClaim, provider).RequireTenant(payout.TenantField),
+		sdk.Command("replace_claim", ReplaceClaim, memberWithNewClaim, provider).RequireTenant(payout.TenantField),
+		sdk.Command("reverse_claim", ReverseClaim, memberWithClaim, provider).RequireTenant(payout.TenantField),
 		sdk.Query("get_claim", GetClaim, memberWithClaim),
 		sdk.Command("record_lost_claim", lostClaims.RecordClaim, eligibility.MemberEntity.Declare("{member_id}")).HideFromClients(),
 

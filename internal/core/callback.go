@@ -109,7 +109,7 @@ func (c *callbackRunner) recordEffectOutcome(intent *wire.Intent, outcome wire.E
 // describeResult returns the leaf of a result without a callback run. commitOwnLeaf completes it.
 func (c *callbackRunner) describeResult(intent *wire.Intent) auditlog.LeafInput {
 	leaf := auditlog.LeafInput{Kind: audit.KindEffectResult, CodeHash: intent.CodeHash, UnixNanos: state.GetRunTime(c.metadata), Intent: intent}
-	if !version.KeyedLeaves.AppliesAt(c.metadata.Version) {
+	if leaf.Caller = intent.Caller; !version.KeyedLeaves.AppliesAt(c.metadata.Version) {
 		leaf.Seed = c.entry.DeriveSeed()
 	}
 	return leaf
@@ -256,7 +256,7 @@ func (c *callbackRunner) prepareCall(target *callbackTarget, intent *wire.Intent
 	_, _ = request.MarshalToSizedBufferVT(r.request) // It has no nested message, so it cannot fail.
 	r.command = wire.Command{Id: r.id[:], Payload: r.request, Home: intent.Entity}
 	r.declared[0] = schema.Access{Entity: intent.Entity}
-	r.call = runner.Call{Command: &r.command, Version: target.version, Handler: target.handler, Declared: r.declared[:], IsAllLocal: true}
+	r.call = runner.Call{Command: &r.command, Version: target.version, Handler: target.handler, Declared: r.declared[:], IsAllLocal: true, Caller: intent.Caller}
 	return &r.call
 }
 

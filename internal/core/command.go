@@ -50,7 +50,7 @@ type coordinator struct {
 
 func (co *coordinator) applyQuery(item *corepb.Item) (result state.Result) {
 	var resolved runner.Call
-	if refusal := co.calls.ResolveQuery(&resolved, item.GetQuery()); refusal != nil {
+	if refusal := co.calls.ResolveQuery(&resolved, item.GetQuery(), co.entry.GetCaller(item), co.metadata.Version); refusal != nil {
 		return *refusal
 	}
 	if co.entry.Budget.IsSpent(state.WorkRequests) {
@@ -119,7 +119,7 @@ func (co *coordinator) finishCall(
 	}
 	input := &auditlog.LeafInput{
 		Kind: audit.KindCommand, CodeHash: c.Version.CodeHash[:], Seed: seed, UnixNanos: outcome.UnixNanos,
-		Outcome: outcome, Handler: c.Handler.Name, Home: c.Command.Home, Send: c.Send,
+		Outcome: outcome, Handler: c.Handler.Name, Home: c.Command.Home, Send: c.Send, Caller: c.Caller,
 	}
 	if outcome.DecidingEntry != nil {
 		return co.committer.commitDecidedRequest(identity, input, c.HomeSequence)
@@ -130,9 +130,9 @@ func (co *coordinator) finishCall(
 // RunQuery runs query on this replica's state, which it does not change. Of the
 // Result's receipt, only the code hash is set. It returns false if the query
 // must be proposed: it needs another partition, or only a majority can verify its rows. Check Err afterwards.
-func (m *Machine) RunQuery(query *wire.Query, unixNanos int64, seed audit.Hash) (state.Result, bool) {
+func (m *Machine) RunQuery(query *wire.Query, caller wire.Caller, unixNanos int64, seed audit.Hash) (state.Result, bool) {
 	var resolved runner.Call
-	if refusal := m.calls.ResolveQuery(&resolved, query); refusal != nil {
+	if refusal := m.calls.ResolveQuery(&resolved, query, caller, m.metadata.Version); refusal != nil {
 		return *refusal, true
 	}
 	// A command may have computed other rows from a corrupt one.

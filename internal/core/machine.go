@@ -129,6 +129,9 @@ func (m *Machine) Apply(entry group.Entry) (*state.Applied, error) {
 func (m *Machine) applyItems(data []byte) {
 	p := &m.scratch.planner
 	entry, err := p.decoder.DecodeEntry(data)
+	if err == nil {
+		err = state.ValidateCallerNumbers(entry)
+	}
 	if err != nil {
 		m.store.RecordFault(fmt.Errorf("decode entry %d: %w", m.entry.Index, err))
 		return
@@ -151,6 +154,7 @@ func (m *Machine) applyItems(data []byte) {
 	m.entry.Budget = state.NewEntryBudget(m.metadata.Version, entry)
 	m.metadata.LogUnixNanos = max(m.metadata.LogUnixNanos, entry.UnixNanos)
 	m.entry.Seed, m.metadata.RoundTripMillis = entry.Seed, entry.RoundTripMillis
+	m.entry.Callers = entry.Callers
 	m.entry.OverduePeers, m.entry.AwaitedEntities = entry.OverduePeers, entry.AwaitedEntities
 	m.dedup.AdoptRetention(entry)
 	m.storeGatewayConfigs(entry.GatewayConfigs)

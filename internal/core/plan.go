@@ -41,13 +41,12 @@ func (co *coordinator) applyCommands(items []*corepb.Item, firstIndex int) int {
 		var isAnswered bool
 		if co.channels.IsHalted() {
 			result = state.NewRefusal(wire.Code_CODE_UNAVAILABLE, "%s", co.channels.GetHaltReason())
+		} else if planned.refusal != nil {
+			result = co.answerRefusedCommand(planned, items[firstIndex+index].GetCommand(), p.calls[index].Caller)
 		} else if result, isAnswered = co.dedup.FindEarlierResult(planned.identity); !isAnswered {
-			switch {
-			case planned.refusal != nil:
-				result = *planned.refusal
-			case co.entry.Budget.IsSpent(state.WorkRequests):
+			if co.entry.Budget.IsSpent(state.WorkRequests) {
 				result = co.refuseOverBudget()
-			default:
+			} else {
 				result = co.runCall(&p.calls[index], planned.identity)
 			}
 		}
@@ -69,6 +68,9 @@ func (co *coordinator) planCommands(items []*corepb.Item) *planner {
 		p.commands, p.calls = append(p.commands, plannedCommand{}), append(p.calls, runner.Call{})
 		planned, resolved := &p.commands[index], &p.calls[index]
 		planned.identity, planned.refusal = co.scratch.IdentifyCommand(command), co.calls.ResolveActiveCall(resolved, &p.resolver, command)
+		if resolved.Caller = co.entry.GetCaller(item); planned.refusal == nil {
+			planned.refusal = resolved.AuthorizeClient(co.metadata.Version)
+		}
 		resolved.SessionToken, resolved.MayPrecedePeerFence = item.SessionToken, item.MayPrecedePeerFence
 	}
 	return p

@@ -56,7 +56,7 @@ func TestActiveVersionDecidesOnRequestsFromAStaleCatalog(t *testing.T) {
 	require.Equal(t, state.NewRefusal(wire.Code_CODE_INVALID_REQUEST, "field limit: is required"), c.submit(buildCommand(plainCatalog, withoutLimit)))
 	query, err := plainCatalog.BuildQuery("script", "read1", []byte(withoutLimit))
 	require.NoError(t, err)
-	result, _ := c.partitions[0].RunQuery(query, c.unixNanos, audit.Hash{})
+	result, _ := c.partitions[0].RunQuery(query, nil, c.unixNanos, audit.Hash{})
 	require.Equal(t, "field limit: is required", result.Message)
 
 	finished := buildCommand(limitCatalog, withLimit)

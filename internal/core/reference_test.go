@@ -226,7 +226,7 @@ func TestCorruptReferenceRowIsDetected(t *testing.T) {
 		stored := []byte(string(reader.store.Get(key)))
 		stored[byteIndex] ^= 2
 		reader.store.Set(key, stored)
-		reader.RunQuery(coretest.NewQuery("get:@fees:k", "b/1"), 0, audit.Hash{})
+		reader.RunQuery(coretest.NewQuery("get:@fees:k", "b/1"), nil, 0, audit.Hash{})
 		require.ErrorIs(t, reader.Err(), state.ErrCorruptValue)
 	}
 }
@@ -261,7 +261,7 @@ func TestReferenceIndexEqualsTheStoreAndIsShared(t *testing.T) {
 	}
 	for _, script := range []string{puts.String(), deletes.String() + "put:@fees::empty", fills.String()} {
 		require.Empty(t, c.publishScript(script))
-		expected, _ := c.partitions[1].RunQuery(coretest.NewQuery(gets.String(), "b/1"), 0, audit.Hash{})
+		expected, _ := c.partitions[1].RunQuery(coretest.NewQuery(gets.String(), "b/1"), nil, 0, audit.Hash{})
 		createItem := func(entityID string) *corepb.Item { return makeCommandItem(c.newCommand(gets.String(), entityID)) }
 		results := c.applyItems(1, createItem("b/1"), createItem("b/2"), createItem("b/3"))
 		for _, result := range append(results, c.applyItems(0, createItem("a/1"))...) {

@@ -30,7 +30,7 @@ func (co *coordinator) runReferenceWriter(c *runner.Call, identity state.Request
 	co.metadata.LastAttemptNumber++
 	attempt := &corepb.Attempt{
 		Route: []uint32{uint32(co.partition)}, Number: co.metadata.LastAttemptNumber, Command: c.Command,
-		CodeHash: c.Version.CodeHash[:], UnixNanos: outcome.UnixNanos, Send: c.Send,
+		CodeHash: c.Version.CodeHash[:], UnixNanos: outcome.UnixNanos, Send: c.Send, Caller: c.Caller,
 	}
 	if co.references.GetPeerCount() > 0 { // The publication then ends in a later entry.
 		attempt.HomeSequence = co.getHomeSequence()
@@ -39,7 +39,7 @@ func (co *coordinator) runReferenceWriter(c *runner.Call, identity state.Request
 	outcome.ReferenceVersion = co.metadata.References.GetVersion() + 1
 	decision := &auditlog.LeafInput{
 		Kind: co.getDecidingLeafKind(attempt), CommandID: identity.ID, CodeHash: attempt.CodeHash, RequestHash: identity.RequestHash,
-		Seed: seed, UnixNanos: outcome.UnixNanos, Outcome: outcome, Handler: c.Handler.Name, Home: c.Command.Home,
+		Seed: seed, UnixNanos: outcome.UnixNanos, Outcome: outcome, Handler: c.Handler.Name, Home: c.Command.Home, Caller: c.Caller,
 	}
 	leafIndex, leafHash := co.ledger.AppendLeaf(decision)
 	outcome.Home, outcome.Number = uint32(co.partition), attempt.Number

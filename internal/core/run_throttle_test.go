@@ -129,7 +129,7 @@ func TestLoopingQueriesGetFewerAndFewerFullRuns(t *testing.T) {
 		c := newTestClusterAtVersion(t, protocolVersion, 0)
 		c.run("put:a/1:a:x", "a/1")
 		runQuery := func(script string) string {
-			result, isLocal := c.partitions[0].RunQuery(coretest.NewQuery(script, "a/1"), c.unixNanos, audit.Hash{})
+			result, isLocal := c.partitions[0].RunQuery(coretest.NewQuery(script, "a/1"), nil, c.unixNanos, audit.Hash{})
 			require.True(t, isLocal)
 			return describeResult(result)
 		}

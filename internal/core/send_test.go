@@ -187,7 +187,7 @@ func TestSendRulesRejectTheSender(t *testing.T) {
 	} {
 		require.Contains(t, c.execute(c.newCommand(script, "a/1")).Record.Rejection.GetMessage(), expectedMessage)
 	}
-	result, _ := c.partitions[0].RunQuery(coretest.NewQuery("send:a/1:script:add.a/1.a", "a/1"), c.unixNanos, audit.Hash{})
+	result, _ := c.partitions[0].RunQuery(coretest.NewQuery("send:a/1:script:add.a/1.a", "a/1"), nil, c.unixNanos, audit.Hash{})
 	require.Equal(t, "a query may not send", result.Record.Rejection.GetMessage())
 	c.requireNoSends()
 }

@@ -61,7 +61,7 @@ func (co *coordinator) beginAttempt(c *runner.Call, identity state.RequestIdenti
 		return runner.RefuseThrottled(c, overdue)
 	}
 	attempt.Number, attempt.Command = co.metadata.LastAttemptNumber+1, c.Command
-	attempt.CodeHash, attempt.Send = c.Version.CodeHash[:], c.Send
+	attempt.CodeHash, attempt.Send, attempt.Caller = c.Version.CodeHash[:], c.Send, c.Caller
 	attempt.CalleeCodeHashes, attempt.SessionToken = c.Linkage.GetCalleeCodeHashes(), c.SessionToken
 	if !isRestart {
 		attempt.Priority = co.makePriority(attempt, c.QueryWaitNanos)
@@ -194,7 +194,7 @@ func (co *coordinator) decideAttempt(attempt *corepb.Attempt, c *runner.Call, id
 	leafIndex, leafHash := co.ledger.AppendLeaf(&auditlog.LeafInput{
 		Kind: co.getDecidingLeafKind(attempt), CommandID: identity.ID, CodeHash: attempt.CodeHash, RequestHash: identity.RequestHash,
 		Seed: seed, UnixNanos: outcome.UnixNanos, Outcome: outcome, Handler: c.Handler.Name, Home: c.Command.Home,
-		Send: attempt.Send,
+		Send: attempt.Send, Caller: attempt.Caller,
 	})
 	outcome.Decider = uint32(co.partition)
 	co.scratch.deciderLeafHash = leafHash
@@ -303,7 +303,7 @@ func (co *coordinator) applyOutcome(outcome *corepb.Outcome, overload *wire.Reje
 		co.committer.commitOutcome(&auditlog.LeafInput{
 			Kind: audit.KindParticipant, CommandID: attempt.Command.Id, CodeHash: attempt.CodeHash,
 			RequestHash: held.Identity.RequestHash, Seed: co.entry.DeriveSeed(), UnixNanos: outcome.UnixNanos,
-			Outcome: outcome, Handler: attempt.Command.Handler, Home: attempt.Command.Home, Send: attempt.Send,
+			Outcome: outcome, Handler: attempt.Command.Handler, Home: attempt.Command.Home, Send: attempt.Send, Caller: attempt.Caller,
 		})
 	}
 	co.runUnlockedCallbacks(held.LockedEntities)
@@ -330,7 +330,7 @@ func (co *coordinator) finishAttempt(held *holds.Hold, outcome *corepb.Outcome, 
 		co.store.RecordFault(fmt.Errorf("attempt %d no longer resolves: %s", attempt.Number, refusal.Message))
 		return *refusal
 	}
-	resolved.Send, resolved.HomeSequence = attempt.Send, attempt.HomeSequence
+	resolved.Send, resolved.HomeSequence, resolved.Caller = attempt.Send, attempt.HomeSequence, attempt.Caller
 	switch {
 	case !needsRestart:
 	case !resolved.IsQuery() && co.dedup.IsBeforeFence(attempt.Command.Id):

@@ -21,7 +21,7 @@ import (
 )
 
 func (c *testCluster) runQuery(id group.ID, script, entityID string) state.Result {
-	result, local := c.partitions[id].RunQuery(coretest.NewQuery(script, entityID), c.unixNanos, audit.Hash{})
+	result, local := c.partitions[id].RunQuery(coretest.NewQuery(script, entityID), nil, c.unixNanos, audit.Hash{})
 	require.True(c.t, local)
 	return result
 }
@@ -169,7 +169,7 @@ func TestQueryOverTwoPartitionsChangesNoTree(t *testing.T) {
 	root := c.partitions[0].GetTree().GetRoot()
 	for script, expected := range map[string]string{"get:a/1:a get:b/1:a": "1 1", "get:b/1:a add:a/1:a": execution.RejectionHandlerError} {
 		query := coretest.NewQuery(script, "a/1")
-		_, local := c.partitions[0].RunQuery(query, c.unixNanos, audit.Hash{})
+		_, local := c.partitions[0].RunQuery(query, nil, c.unixNanos, audit.Hash{})
 		require.False(t, local)
 		pending := c.applyItems(0, &corepb.Item{Operation: &corepb.Item_Query{Query: query}})[0]
 		c.reopen(0)

@@ -30,6 +30,9 @@ func (t *transaction) Call(importName, request string) ([]byte, *guest.Rejection
 	t.enforceRule(len(t.calls.callees) <= limits.MaxCalleeModuleCount,
 		"the handler calls more than %d modules", limits.MaxCalleeModuleCount)
 
+	if err := authorizeInherited(handler, t.caller, []byte(request)); err != nil {
+		return nil, &guest.Rejection{Code: codeForbidden, Message: err.Error()}
+	}
 	writes, intents, sends, sendCount := maps.Clone(t.writes), t.intents, slices.Clone(t.sends), t.sendCount
 	result, rejection := t.runCallee(callee, handler, []byte(request))
 	// A rule that the callee has broken ends its callers too.

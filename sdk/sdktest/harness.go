@@ -30,6 +30,8 @@ type Harness struct {
 	// updates is indexed by effect.
 	updates map[string]*rowupdate.Update
 	now     time.Time
+	// caller is never nil, and never modified.
+	caller *sdk.Caller
 	// linked is the argument of Link.
 	linked []*Harness
 
@@ -47,6 +49,7 @@ func New(t testing.TB, module *sdk.Module) *Harness {
 	t.Helper()
 	harness := &Harness{
 		t:              t,
+		caller:         &sdk.Caller{Subject: "test", Roles: []string{"admin"}},
 		now:            time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC),
 		rows:           map[rowAddress]string{},
 		usedEffectKeys: map[string]bool{},
@@ -71,7 +74,7 @@ func (h *Harness) Deploy(module *sdk.Module) {
 			continue
 		}
 		_, err := expandDeclarations(&handler, nil)
-		if err = cmp.Or(err, h.checkCallDeclarations(&handler)); err != nil {
+		if err = cmp.Or(err, h.checkCallDeclarations(&handler), checkTenantField(&handler)); err != nil {
 			h.t.Fatalf("sdktest: module %q: handler %q: %v", program.Name, handler.Name, err)
 		}
 	}
@@ -86,7 +89,8 @@ func (h *Harness) AdvanceTime(duration time.Duration) { h.now = h.now.Add(durati
 
 // Call runs the named command or query. An error is an *sdk.Rejection, and
 // then nothing has changed. As in the HTTP API, a request whose declared
-// entity ID or row key is invalid has the code "invalid_request".
+// entity ID or row key is invalid has the code "invalid_request", and one
+// that the caller may not submit has "forbidden".
 // Call fails the test if the handler has another Request or Result type.
 func Call[Result, Request any](h *Harness, name string, request Request) (result Result, err error) {
 	h.t.Helper()
@@ -112,7 +116,10 @@ func Call[Result, Request any](h *Harness, name string, request Request) (result
 	if err := declared.validate(); err != nil {
 		return result, sdk.Reject("invalid_request", err.Error())
 	}
-	encoded, err = h.invoke(handler, declared, encoded)
+	if err := authorizeClient(handler, h.caller, encoded); err != nil {
+		return result, sdk.Reject(codeForbidden, err.Error())
+	}
+	encoded, err = h.invoke(handler, h.caller, declared, encoded)
 	if err == nil {
 		handler.Result.Decode(encoded, unsafe.Pointer(&result))
 	}
@@ -123,7 +130,7 @@ func Call[Result, Request any](h *Harness, name string, request Request) (result
 func (h *Harness) Run(function func(ctx *sdk.Context) error) error {
 	_, err := h.invoke(&guest.Handler{Kind: guest.KindCommand, Run: func(call *guest.Call, _ []byte) ([]byte, error) {
 		return nil, function((*sdk.Context)(call.GetContextAddress()))
-	}}, declarations{}, nil)
+	}}, h.caller, declarations{}, nil)
 	return err
 }
 
@@ -164,8 +171,8 @@ func requireType[Value any](h *Harness, plan *codec.Plan) {
 }
 
 // invoke runs handler, and commits its writes and intents unless it is rejected.
-func (h *Harness) invoke(handler *guest.Handler, declared declarations, request []byte) ([]byte, error) {
-	host, result, err := h.runTransaction(handler, declared, request)
+func (h *Harness) invoke(handler *guest.Handler, caller *sdk.Caller, declared declarations, request []byte) ([]byte, error) {
+	host, result, err := h.runTransaction(handler, caller, declared, request)
 	if err == nil {
 		host.commit()
 	}
@@ -173,14 +180,14 @@ func (h *Harness) invoke(handler *guest.Handler, declared declarations, request 
 }
 
 // runTransaction runs handler, and commits nothing.
-func (h *Harness) runTransaction(handler *guest.Handler, declared declarations, request []byte) (*transaction, []byte, error) {
+func (h *Harness) runTransaction(handler *guest.Handler, caller *sdk.Caller, declared declarations, request []byte) (*transaction, []byte, error) {
 	h.invocationCount++
 	input := &guest.Input{UnixNanos: h.now.UnixNano(), Seed: sha256.Sum256(binary.AppendUvarint(nil, h.invocationCount))}
 	binary.BigEndian.PutUint64(input.CommandID[:], uint64(h.now.UnixMilli())<<16|0x7000)
 	binary.BigEndian.PutUint64(input.CommandID[8:], 1<<63|h.invocationCount)
 
 	host := newTransaction(h, handler.Kind, h.addCalleeDeclarations(handler, declared, request))
-	host.calls.input = input
+	host.calls.input, host.caller = input, caller
 	result, rejection := h.runHandler(handler, host, input, request)
 	h.undeclaredReads = host.undeclaredReads
 	switch {

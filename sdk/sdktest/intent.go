@@ -5,6 +5,7 @@ import (
 	"slices"
 	"unsafe"
 
+	"github.com/nivara-health/quorate/sdk"
 	"github.com/nivara-health/quorate/sdk/internal/codec"
 	"github.com/nivara-health/quorate/sdk/internal/guest"
 )
@@ -18,6 +19,7 @@ type Intent struct {
 	Key string
 
 	payload string
+	caller  *sdk.Caller
 }
 
 // GetPendingIntents returns the intents whose result has not been delivered, oldest first.
@@ -71,7 +73,7 @@ func (h *Harness) DeliverAnswer(intent Intent, answer Answer) error {
 			return err
 		}
 		declared := declarations{entities: []string{intent.EntityType + ":" + intent.EntityID}}
-		host, _, err := h.runTransaction(callback, declared, plan.Append(nil, unsafe.Pointer(&request)))
+		host, _, err := h.runTransaction(callback, intent.caller, declared, plan.Append(nil, unsafe.Pointer(&request)))
 		if updatedRows := h.evaluateUpdate(intent); answer.Applied && updatedRows != nil {
 			if difference := host.findUpdateDifference(updatedRows, err); difference != "" {
 				h.t.Fatalf("sdktest: callback %q differs from its UpdateWhenApplied for intent %q: the callback %s", callback.Name, intent.Key, difference)

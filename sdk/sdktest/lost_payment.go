@@ -29,7 +29,7 @@ func ReportLostPayment[Payload any](h *Harness, effectName string, payment sdk.L
 		return sdk.Reject("invalid_request", err.Error())
 	}
 	held := h.GetPendingIntents()
-	encoded, err := h.invoke(&handler, declared, handler.Request.Append(nil, unsafe.Pointer(&payment)))
+	encoded, err := h.invoke(&handler, nil, declared, handler.Request.Append(nil, unsafe.Pointer(&payment)))
 	var result sdk.LostPaymentResult
 	handler.Result.Decode(encoded, unsafe.Pointer(&result))
 	for _, intent := range held {

@@ -49,6 +49,7 @@ func (h *Harness) runHandler(
 	invocation := recording.Invocation{
 		TestName: h.t.Name(), ManifestHash: manifestHash[:], HandlerName: handler.Name, Request: request,
 		Seed: input.Seed[:], CommandID: input.CommandID[:], UnixNanos: input.UnixNanos, Calls: recorder.calls, Result: result,
+		Caller: encodeCaller(host.caller),
 	}
 	if rejection != nil {
 		invocation.RejectionCode, invocation.RejectionMessage = rejection.Code, rejection.Message

@@ -33,6 +33,7 @@ type Send struct {
 
 	target  guest.Target
 	request string
+	caller  *sdk.Caller
 	// timer is the address of the timer's row, or zero.
 	timer rowAddress
 }
@@ -103,11 +104,11 @@ func (h *Harness) runSend(send Send) error {
 		h.now = send.DueTime
 	}
 	declared := expandSentRequest(handler, send.request)
-	if err := declared.validate(); err != nil {
+	if err := cmp.Or(declared.validate(), authorizeInherited(handler, send.caller, []byte(send.request))); err != nil {
 		// A cluster keeps such a send as blocked.
 		return sdk.Reject(guest.CodeHandlerError, err.Error())
 	}
-	_, err := h.invoke(handler, declared, []byte(send.request))
+	_, err := h.invoke(handler, send.caller, declared, []byte(send.request))
 	return err
 }
 
@@ -118,13 +119,13 @@ func expandSentRequest(handler *guest.Handler, encodedRequest string) declaratio
 	return declared
 }
 
-// checkSentEntities refuses a request that can never run, as a cluster does. It knows the receivers that are h or linked with it.
-func (h *Harness) checkSentEntities(target guest.Target, request string) error {
+// checkSentRequest refuses a request that can never run, as a cluster does. It knows the receivers that are h or linked with it.
+func (h *Harness) checkSentRequest(target guest.Target, caller *sdk.Caller, request string) error {
 	for _, receiver := range append([]*Harness{h}, h.linked...) {
 		handler := receiver.getHandler(target.Handler)
 		if receiver.program.Name == target.Module && handler != nil && handler.Kind == guest.KindCommand &&
 			findMismatchedField(target.Request, handler.Request) == "" {
-			return expandSentRequest(handler, request).validate()
+			return cmp.Or(expandSentRequest(handler, request).validate(), authorizeInherited(handler, caller, []byte(request)))
 		}
 	}
 	return nil
@@ -165,11 +166,11 @@ func (t *transaction) addSend(timer rowAddress, targetName, request string, dela
 	t.sendCount++
 	t.enforceRule(t.sendCount <= limits.MaxSendCount, "the handler sends more than %d commands", limits.MaxSendCount)
 	target := targets[index]
-	err := cmp.Or(checkRepresentable(target.Request, []byte(request)), t.harness.checkSentEntities(target, request))
+	err := cmp.Or(checkRepresentable(target.Request, []byte(request)), t.harness.checkSentRequest(target, t.caller, request))
 	t.enforceRule(err == nil, "request for %s: %v", targetName, err)
 	t.sends = append(t.sends, Send{
 		Module: target.Module, Command: target.Handler, DueTime: t.now.Add(delay),
-		sender: t.harness.program, target: target, request: strings.Clone(request), timer: timer,
+		sender: t.harness.program, target: target, request: strings.Clone(request), timer: timer, caller: t.caller,
 	})
 }
 

@@ -42,7 +42,7 @@ func newRejectionNotice(send Send, handler *guest.Handler, rejection *guest.Reje
 	fields.FieldByName("Code").SetString(rejection.Code)
 	fields.FieldByName("Message").SetString(rejection.Message)
 	return Send{
-		Module: module, Command: handler.Name, DueTime: now, sender: send.sender,
+		Module: module, Command: handler.Name, DueTime: now, sender: send.sender, caller: send.caller,
 		target:  guest.Target{Name: module + "/" + handler.Name, Request: handler.Request},
 		request: string(handler.Request.Append(nil, request.UnsafePointer())),
 	}

@@ -34,6 +34,8 @@ type transaction struct {
 	declared declarations
 	now      time.Time
 	calls    callState
+	// caller is nil if no client has caused the run.
+	caller *sdk.Caller
 	// isReferenceWriter is set if the handler can access only reference tables, and can write them.
 	isReferenceWriter bool
 
@@ -137,7 +139,7 @@ func (t *transaction) Emit(entity, effectName, businessKey, payload string) {
 	t.recordUndeclaredRead(entity, fmt.Sprintf("%s key of effect %s", entity, effectName))
 	t.intents = append(t.intents, Intent{
 		Effect: effect.Name, Gateway: effect.Gateway, EntityType: entityType, EntityID: entityID,
-		BusinessKey: strings.Clone(businessKey), Key: key, payload: strings.Clone(payload),
+		BusinessKey: strings.Clone(businessKey), Key: key, payload: strings.Clone(payload), caller: t.caller,
 	})
 }
 

@@ -39,10 +39,15 @@ export interface QueryOptions extends HandlerOptions {
   consistency?: "strong" | "session" | undefined;
 }
 
+function formatAuthorization(token: string): string {
+  if (!/^[!-~]+$/.test(token ?? "")) throw new TypeError("token is empty, or has a character other than visible ASCII");
+  return `Bearer ${token}`;
+}
+
 /** A client of one cluster. Share one per process. A failed call rejects with a QuorateError. */
 export class Client {
   readonly #nodes: NodeSet;
-  readonly #authorization: string;
+  #authorization: string;
   readonly #trustRoot: TrustRoot | undefined;
   readonly #timeoutMs: number;
   readonly #attemptTimeoutMs: number;
@@ -52,13 +57,17 @@ export class Client {
   #isClosed = false;
 
   constructor(config: ClientConfig) {
-    if (!/^[!-~]+$/.test(config.token ?? "")) throw new TypeError("token is empty, or has a character other than visible ASCII");
-    this.#authorization = `Bearer ${config.token}`;
+    this.#authorization = formatAuthorization(config.token);
     this.#trustRoot = config.trustRoot === undefined ? undefined : new TrustRoot(config.trustRoot);
     this.#timeoutMs = validateLimit("timeoutMs", config.timeoutMs ?? 30_000);
     this.#attemptTimeoutMs = validateLimit("attemptTimeoutMs", config.attemptTimeoutMs ?? 5000);
     this.#maxInFlight = validateLimit("maxInFlight", config.maxInFlight ?? 16_384);
     this.#nodes = new NodeSet(config.urls, config.certificateAuthority);
+  }
+
+  /** Replaces the token of the calls that begin from now on. Call it at least `timeoutMs` before an OIDC token expires. */
+  setToken(token: string): void {
+    this.#authorization = formatAuthorization(token);
   }
 
   /** Returns a UUIDv7 from the cluster's clock. Store it before `submit` to retry after a crash. */

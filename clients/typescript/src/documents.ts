@@ -49,3 +49,12 @@ export interface Proof {
   /** The other modules that ran, in the order of their first calls. */
   callees?: { module: string; code_hash: string; code: { preimage: string; manifest: string } }[];
 }
+
+/** The authenticated client that has caused a run. */
+export interface Caller {
+  /** The name of the token, or "oidc:" and the subject of an OIDC token. */
+  subject: string;
+  /** Absent unless the token was limited to one tenant. */
+  tenant?: string;
+  roles: string[];
+}

@@ -1,5 +1,5 @@
 // The documents of the change feed and of exports. docs/reference/feed.md describes their fields.
-import type { Rejection } from "./documents.js";
+import type { Caller, Rejection } from "./documents.js";
 import { isObject, parseJSON, type JSONObject } from "./json.js";
 
 /** Exactly one of `cursor` and `from` is set. */
@@ -42,6 +42,7 @@ export interface ChangeRecord {
   code_hash?: string;
   callees?: { module: string; code_hash: string }[];
   reference_version?: number;
+  caller?: Caller;
   handler?: string;
   home?: string;
   result?: JSONObject;

@@ -2,6 +2,9 @@ package payout
 
 import "github.com/nivara-health/quorate/sdk"
 
+// TenantField makes each provider a tenant. A tenant's token is refused by every handler that does not require it.
+const TenantField = "provider_id"
+
 // RequiredFields belong in sdk.Module.Required.
 var RequiredFields = []string{
 	// A version without it lets another claim recover a lost payout,
@@ -27,11 +30,11 @@ func ListHandlers(recordLostClaim *sdk.Target[ClaimReference]) []sdk.Handler {
 	provider := DeclareProvider()
 	return []sdk.Handler{
 		sdk.Command("register_provider", RegisterProvider,
-			ProviderEntity.Declare("{provider_id}", Providers.Declare(), unregisteredProviders.Declare())),
-		sdk.Command("update_provider", UpdateProvider, provider),
-		sdk.Command("reissue_payouts", ReissuePayouts, provider),
-		sdk.Query("list_claims", ListClaims, provider),
-		sdk.Query("get_ledger", GetLedger, provider),
+			ProviderEntity.Declare("{provider_id}", Providers.Declare(), unregisteredProviders.Declare())).RequireTenant(TenantField),
+		sdk.Command("update_provider", UpdateProvider, provider).RequireTenant(TenantField),
+		sdk.Command("reissue_payouts", ReissuePayouts, provider).RequireTenant(TenantField),
+		sdk.Query("list_claims", ListClaims, provider).RequireTenant(TenantField),
+		sdk.Query("get_ledger", GetLedger, provider).RequireTenant(TenantField),
 		Payouts.Callback("record_payout_result", RecordPayoutResult).UpdateWhenApplied(settleOriginalPayout),
 		Payouts.LostPaymentHandler("accept_lost_payout", acceptAndReport, ProviderEntity.Declare("{payload.provider_id}")),
 	}

@@ -196,7 +196,7 @@ func (r *replayer) replayFile(ctx context.Context, path string) error {
 func (r *replayer) replayInvocation(recorded *recording.Invocation) error {
 	invocation := &execution.Invocation{
 		Request: recorded.Request, UnixNanos: recorded.UnixNanos, ReferenceAccess: execution.ReferenceAccessFull,
-		ChecksPackageState: true, LimitsInstructions: true,
+		Caller: recorded.Caller, ChecksPackageState: true, LimitsInstructions: true,
 	}
 	invocation.HandlerIndex = slices.IndexFunc(r.manifest.Handlers, func(handler *wire.Handler) bool {
 		return handler.Name == recorded.HandlerName

@@ -37,6 +37,7 @@ type Invocation struct {
 	UnixNanos    int64
 	Seed         [32]byte
 	CommandID    [16]byte
+	Caller       wire.Caller
 	// FuelLimit, unless it is 0, lowers the module's limit for this run.
 	FuelLimit uint64
 	// ChecksPackageState rejects a run that changes the package state which the module lists.

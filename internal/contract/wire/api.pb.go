@@ -2324,7 +2324,9 @@ type RequestBatch struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Requests []*Request             `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`
 	// The client's monotonic time of sending, from any origin; 0 if it does not follow the node's ticks.
-	SendMicros    uint64 `protobuf:"varint,2,opt,name=send_micros,json=sendMicros,proto3" json:"send_micros,omitempty"`
+	SendMicros uint64 `protobuf:"varint,2,opt,name=send_micros,json=sendMicros,proto3" json:"send_micros,omitempty"`
+	// If set, it replaces the stream's bearer token, from this batch on. The stream ends unless it is valid and has the same tenant.
+	RenewedToken  string `protobuf:"bytes,15,opt,name=renewed_token,json=renewedToken,proto3" json:"renewed_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2371,6 +2373,13 @@ func (x *RequestBatch) GetSendMicros() uint64 {
 		return x.SendMicros
 	}
 	return 0
+}
+
+func (x *RequestBatch) GetRenewedToken() string {
+	if x != nil {
+		return x.RenewedToken
+	}
+	return ""
 }
 
 // Within a batch, a CODE_OK response without a session token has the token of
@@ -3172,11 +3181,12 @@ const file_internal_contract_wire_api_proto_rawDesc = "" +
 	"\ffailed_count\x18\t \x01(\x04R\vfailedCount\x122\n" +
 	"\tsubqueues\x18\n" +
 	" \x03(\v2\x14.quorate.v1.SubqueueR\tsubqueues\x128\n" +
-	"\tthrottles\x18\v \x03(\v2\x1a.quorate.v1.ModuleThrottleR\tthrottles\"`\n" +
+	"\tthrottles\x18\v \x03(\v2\x1a.quorate.v1.ModuleThrottleR\tthrottles\"\x85\x01\n" +
 	"\fRequestBatch\x12/\n" +
 	"\brequests\x18\x01 \x03(\v2\x13.quorate.v1.RequestR\brequests\x12\x1f\n" +
 	"\vsend_micros\x18\x02 \x01(\x04R\n" +
-	"sendMicros\"\xbe\x02\n" +
+	"sendMicros\x12#\n" +
+	"\rrenewed_token\x18\x0f \x01(\tR\frenewedToken\"\xbe\x02\n" +
 	"\rResponseBatch\x122\n" +
 	"\tresponses\x18\x01 \x03(\v2\x14.quorate.v1.ResponseR\tresponses\x12*\n" +
 	"\x11server_unix_nanos\x18\x02 \x01(\x03R\x0fserverUnixNanos\x12?\n" +

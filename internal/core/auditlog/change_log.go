@@ -99,6 +99,9 @@ func (c *ChangeLog) recordLeaf(leafIndex uint64, input *LeafInput) {
 	for codeHash := range slices.Chunk(outcome.GetCalleeCodeHashes(), len(audit.Hash{})) {
 		encoder.AddCode(audit.Hash(codeHash))
 	}
+	if len(input.Caller) > 0 {
+		encoder.AddCaller(input.Caller)
+	}
 	if referenceVersion := outcome.GetReferenceVersion(); referenceVersion != 0 {
 		encoder.AddReferenceVersion(referenceVersion)
 	}

@@ -24,6 +24,8 @@ type LeafInput struct {
 	Outcome *corepb.Outcome
 	// Send is set for a sent command. The leaf does not record it.
 	Send *corepb.Send
+	// Caller is empty below protocol 4, and if no client has caused the leaf.
+	Caller wire.Caller
 
 	// Only the change feed records these. intent is set for the result of an effect.
 	Handler, Home string
@@ -85,6 +87,9 @@ func (l *Ledger) AppendLeaf(input *LeafInput) (uint64, audit.Hash) {
 		leaf.Decision = audit.LeafReference{Partition: uint16(outcome.Decider), LeafIndex: outcome.DeciderLeafIndex}
 		copy(leaf.Decision.LeafHash[:], leafHash)
 	}
+	if input.Kind != audit.KindParticipant {
+		leaf.Caller = input.Caller
+	}
 	leaf.CalleeCodeHashes = l.buffers.CodeHashes[:0]
 	for codeHash := range slices.Chunk(outcome.GetCalleeCodeHashes(), modules.CodeHashBytes) {
 		leaf.CalleeCodeHashes = append(leaf.CalleeCodeHashes, audit.Hash(codeHash))
@@ -94,6 +99,7 @@ func (l *Ledger) AppendLeaf(input *LeafInput) (uint64, audit.Hash) {
 		l.changes.recordLeaf(l.tree.GetSize(), input)
 	}
 	l.entry.LastLeafCause = input.getCause()
+	l.entry.LastLeafCause.Caller = input.Caller
 	// The run clock may be ahead of the log time, with which a reconciliation ends.
 	l.entry.LastLeafCause.DueUnixNanos = min(l.entry.LastLeafCause.DueUnixNanos, l.metadata.LogUnixNanos)
 	return l.tree.Append(&leaf)

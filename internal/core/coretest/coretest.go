@@ -7,7 +7,7 @@
 //	scan:ID:START:END:LIMIT   follow:ID:KEY   emit:ID:KEY   fail:ID   version:ID   copy:ID:KEY:TO_ID   echo:TEXT
 //
 // follow increments row "a" of the entity that KEY's value names, and copy writes that value to row "a". In KEY,
-// $seed and $time stand for the inputs of the run.
+// $seed, $time and $subject stand for the inputs of the run.
 package coretest
 
 import (
@@ -152,7 +152,8 @@ func (p program) Invoke(invocation *execution.Invocation, host execution.Host) (
 	case rejectionHandlerIndex:
 		script = makeRejectionScript(invocation.Request)
 	}
-	script = strings.NewReplacer("$seed", fmt.Sprintf("%x", invocation.Seed), "$time", strconv.FormatInt(invocation.UnixNanos, 10)).Replace(script)
+	script = strings.NewReplacer("$seed", fmt.Sprintf("%x", invocation.Seed), "$time", strconv.FormatInt(invocation.UnixNanos, 10),
+		"$subject", string(invocation.Caller.GetSubject())).Replace(script)
 	var outputs []string
 	var outcome execution.Outcome
 	for text := range strings.FieldsSeq(script) {

@@ -55,8 +55,9 @@ type batchItem struct {
 
 // DecodeEntry invalidates the previous entry, its items and their operations.
 func (d *EntryDecoder) DecodeEntry(data []byte) (*corepb.Entry, error) {
-	entry, items := &d.entry, d.entry.Items[:0]
+	entry, items, callers := &d.entry, d.entry.Items[:0], d.entry.Callers[:0]
 	*entry = corepb.Entry{}
+	entry.Callers = callers
 	entry.Items, d.commands, d.batches, d.others = items, d.commands[:0], d.batches[:0], d.others[:0]
 	for offset := 0; offset < len(data); {
 		tag, value, end := protofield.Read(data, offset)
@@ -78,6 +79,8 @@ func (d *EntryDecoder) DecodeEntry(data []byte) (*corepb.Entry, error) {
 			entry.Term = uint32(value)
 		case 14*number + varintType:
 			entry.RoundTripMillis = uint32(value)
+		case 15*number + bytesType:
+			entry.Callers = append(entry.Callers, protofield.GetBytes(data, value, end))
 		default:
 			err = mergeField(entry, data, offset, end)
 		}
@@ -98,7 +101,12 @@ func mergeField(message interface{ UnmarshalVTUnsafe(encoded []byte) error }, da
 
 func (d *EntryDecoder) decodeItem(data []byte) (err error) {
 	var item *corepb.Item
+	var callerNumber uint32
 	tag, value, end := protofield.Read(data, 0)
+	if tag == 14*number+varintType { // The generated encoder writes it before the operation.
+		callerNumber, data = uint32(value), data[end:]
+		tag, value, end = protofield.Read(data, 0)
+	}
 	switch tag {
 	case 1*number + bytesType:
 		slot := ExtendList(&d.commands)
@@ -116,6 +124,7 @@ func (d *EntryDecoder) decodeItem(data []byte) (err error) {
 		item, end = ExtendList(&d.others), 0
 		*item = corepb.Item{}
 	}
+	item.CallerNumber = callerNumber
 	if d.entry.Items = append(d.entry.Items, item); err == nil && end < len(data) {
 		err = item.UnmarshalVTUnsafe(data[end:])
 	}

@@ -150,6 +150,8 @@ func (d *attemptDecoder) decodeAttempt(data []byte) (err error) {
 			attempt.UnixNanos = int64(value)
 		case fetchedTag:
 			err = decodeRead(ExtendList(&d.reads), protofield.GetBytes(data, value, end))
+		case 15*number + bytesType:
+			attempt.Caller = protofield.GetBytes(data, value, end)
 		case 200*number + bytesType:
 			attempt.Priority = protofield.GetBytes(data, value, end)
 		case 230*number + varintType:

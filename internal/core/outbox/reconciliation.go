@@ -45,7 +45,7 @@ func (o *Table) LimitReconciliation(knownGateways []string) {
 // RecordCause takes an intent that the last leaf has emitted.
 func (o *Table) RecordCause(intent *wire.Intent, cause *state.LeafCause) {
 	outbox, now := o.FindOutbox(intent.Gateway), o.metadata.LogUnixNanos
-	intent.ReconcileSinceUnixNanos, intent.CausePeriods = 0, nil
+	intent.ReconcileSinceUnixNanos, intent.CausePeriods, intent.Caller = 0, nil, cause.Caller
 	if len(outbox.GetEndedReconciliations()) > 0 {
 		own := &wire.CausePeriod{StartUnixNanos: cause.DueUnixNanos, DurationNanos: now - cause.DueUnixNanos}
 		intent.ReconcileSinceUnixNanos = outbox.FindEndedReconciliationStart(append([]*wire.CausePeriod{own}, cause.Inherited...))

@@ -2,6 +2,7 @@ package runner
 
 import (
 	"bytes"
+	"cmp"
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
@@ -18,6 +19,8 @@ type Call struct {
 	Command *wire.Command
 	Version *modules.Version
 	Handler *schema.Handler
+	// Caller is empty below protocol 4, and if no client has caused the call.
+	Caller wire.Caller
 	// Linkage has the versions that the handler can call. It is nil if version has no imports, and for a callback.
 	Linkage *modules.Linkage
 	// Declared are the declared entities, with those of declared calls; the first is the home.
@@ -102,7 +105,7 @@ func (t CallResolver) ResolveAttempt(c *Call, resolver *schema.Resolver, attempt
 	if refusal := c.SetHandler(attempt.Command, version); refusal != nil {
 		return refusal
 	}
-	c.SessionToken, c.priority = attempt.SessionToken, attempt.Priority
+	c.SessionToken, c.priority, c.Caller = attempt.SessionToken, attempt.Priority, attempt.Caller
 	return c.resolveEntities(resolver, linked)
 }
 
@@ -135,23 +138,49 @@ func (t CallResolver) ResolveActiveCall(c *Call, resolver *schema.Resolver, comm
 	return refusal
 }
 
-// ResolveQuery is ResolveActiveCall for a query.
-func (t CallResolver) ResolveQuery(c *Call, query *wire.Query) *state.Result {
+// AuthorizeClient follows ResolveActiveCall, and refuses a caller that may not submit the request.
+func (c *Call) AuthorizeClient(protocolVersion uint32) *state.Result {
+	if !version.Callers.AppliesAt(protocolVersion) {
+		return nil
+	}
+	if err := c.Handler.AuthorizeClient(c.Caller, c.Command.Payload); err != nil {
+		c.IsAllLocal = false // No worker runs it then.
+		return newRefusal(wire.Code_CODE_FORBIDDEN, "%v", err)
+	}
+	return nil
+}
+
+// RefuseEarlyTenant returns the refusal for a tenant's request to a partition that has not adopted version.Callers, or nil.
+func RefuseEarlyTenant(caller wire.Caller, protocolVersion uint32) *state.Result {
+	if version.Callers.AppliesAt(protocolVersion) || !caller.HasTenant() {
+		return nil
+	}
+	return newRefusal(wire.Code_CODE_UNAVAILABLE, "the partition has protocol version %d, and a caller with a tenant needs %d", protocolVersion, version.Fourth)
+}
+
+// ResolveQuery is ResolveActiveCall and AuthorizeClient for a query.
+func (t CallResolver) ResolveQuery(c *Call, query *wire.Query, caller wire.Caller, protocolVersion uint32) *state.Result {
 	command := &wire.Command{
 		Module: query.Module, Handler: query.Handler, Payload: query.Payload, Home: query.Home,
 		FieldPresence: query.FieldPresence,
 	}
-	return t.ResolveActiveCall(c, &schema.Resolver{}, command)
+	if refusal := cmp.Or(RefuseEarlyTenant(caller, protocolVersion), t.ResolveActiveCall(c, &schema.Resolver{}, command)); refusal != nil {
+		return refusal
+	}
+	if version.Callers.AppliesAt(protocolVersion) {
+		c.Caller = caller
+	}
+	return c.AuthorizeClient(protocolVersion)
 }
 
 // ResolveSend sets the home of send's command. The version that accepted
 // the send serves where the active one cannot, as it may after a rollback.
 func (t CallResolver) ResolveSend(send *corepb.Send, protocolVersion uint32) (Call, error) {
-	resolved, err := t.resolveSentCommand(send.Command, t.Modules.GetActiveVersion(send.Command.Module))
+	resolved, err := t.resolveSentCommand(send, t.Modules.GetActiveVersion(send.Command.Module))
 	accepting := t.Modules.GetVersion(send.AcceptingCodeHash)
 	if err != nil && accepting != nil && (resolved.Handler == nil || version.SendFallback.AppliesAt(protocolVersion)) {
 		if err = t.Modules.CheckFallback(accepting); err == nil {
-			resolved, err = t.resolveSentCommand(send.Command, accepting)
+			resolved, err = t.resolveSentCommand(send, accepting)
 		}
 	}
 	if err != nil {
@@ -170,15 +199,19 @@ func (t CallResolver) ResolveSend(send *corepb.Send, protocolVersion uint32) (Ca
 }
 
 // resolveSentCommand accepts a nil receiver. After an error, the call has a handler if only its declarations failed.
-func (t CallResolver) resolveSentCommand(command *wire.Command, receiver *modules.Version) (Call, error) {
+func (t CallResolver) resolveSentCommand(send *corepb.Send, receiver *modules.Version) (Call, error) {
+	command := send.Command
 	handler, err := FindReceivingHandler(command, receiver)
 	if err != nil {
 		return Call{}, err
 	}
 	linked := t.Modules.LinkActiveVersions(receiver)
 	declared, err := new(schema.Resolver).ResolveWithCalls(handler, command.Payload, linked.GetCallees())
+	if err == nil {
+		err = handler.AuthorizeInherited(send.Caller, command.Payload)
+	}
 	return Call{
-		Command: command, Version: receiver, Linkage: linked, Handler: handler, Declared: declared,
+		Command: command, Version: receiver, Linkage: linked, Handler: handler, Declared: declared, Caller: send.Caller,
 		IsAllLocal: t.Locator.AreAllLocal(declared),
 	}, err
 }

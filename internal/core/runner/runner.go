@@ -122,6 +122,7 @@ func (r *Runner) invokeHandler(c *Call, fetched []*corepb.Read, unixNanos int64,
 	invocation.HandlerIndex, invocation.Request, invocation.UnixNanos = c.Handler.Index, c.Command.Payload, unixNanos
 	invocation.Seed, invocation.FuelLimit, invocation.ResultBuffer = r.getHandlerSeed(c, seed), c.fuelLimit, space.shortResult[:0]
 	invocation.ChecksPackageState, invocation.LimitsInstructions = hasSandboxChecks, hasSandboxChecks
+	invocation.Caller = c.Caller
 	copy(space.invocation.CommandID[:], c.Command.Id)
 	space.prepareReferences()
 

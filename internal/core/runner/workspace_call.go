@@ -103,6 +103,9 @@ func (w *Workspace) Call(importName, request []byte, fuelLimit uint64) (executio
 		}
 		w.calls.calleeCodeHashes = append(w.calls.calleeCodeHashes, version.CodeHash[:]...)
 	}
+	if err := callee.Handler.AuthorizeInherited(w.call.Caller, request); err != nil {
+		return execution.Outcome{Rejection: &wire.Rejection{Code: execution.RejectionForbidden, Message: err.Error()}}, nil
+	}
 	stepCallModule.Record()
 	callerVersion, callerHandler := w.version, w.handler
 	w.setHandler(version, callee.Handler)

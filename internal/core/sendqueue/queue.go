@@ -177,7 +177,7 @@ func (q *Queue) FireTimer(reference *corepb.Send) *corepb.Send {
 	}
 	stepFireTimer.Record()
 	q.store.Delete(reference.TimerRowKey)
-	send.CausePeriods = reference.CausePeriods
+	send.CausePeriods, send.Caller = reference.CausePeriods, reference.Caller
 	return send
 }
 
@@ -199,7 +199,7 @@ func (q *Queue) BlockSend(send *corepb.Send, cause error) {
 // SettleSendAttempt is SettleSend for an attempt that has ended on its home with outcome and result.
 func (q *Queue) SettleSendAttempt(attempt *corepb.Attempt, outcome *corepb.Outcome, result state.Result) {
 	send := cmp.Or(attempt.Send.CloneVT(), &corepb.Send{})
-	if send.Command = attempt.Command; len(send.AcceptingCodeHash) == 0 {
+	if send.Command, send.Caller = attempt.Command, attempt.Caller; len(send.AcceptingCodeHash) == 0 {
 		send.AcceptingCodeHash = attempt.CodeHash
 	}
 	// A run that throttles its own module would otherwise never get beyond its first missing read.
@@ -246,6 +246,7 @@ func (q *Queue) PostponeSend(send *corepb.Send, minDelayNanos, maxDelayNanos int
 
 // QueueNewSend queues a send that follows from the last leaf.
 func (q *Queue) QueueNewSend(send *corepb.Send) {
+	send.Caller = q.entry.LastLeafCause.Caller
 	if version.CausePeriods.AppliesAt(q.metadata.Version) {
 		send.CausePeriods = q.entry.LastLeafCause.ListPeriods(q.metadata.LogUnixNanos)
 	}

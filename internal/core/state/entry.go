@@ -1,6 +1,9 @@
 package state
 
 import (
+	"fmt"
+
+	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/library/audit"
 )
@@ -21,8 +24,28 @@ type Entry struct {
 	// OverduePeers and AwaitedEntities are those of the Entry.
 	OverduePeers    []uint32
 	AwaitedEntities []string
+	// Callers are those of the Entry.
+	Callers [][]byte
 
 	Buffers *BufferSlot
+}
+
+// ValidateCallerNumbers returns an error unless GetCaller accepts each item of entry.
+func ValidateCallerNumbers(entry *corepb.Entry) error {
+	for index, item := range entry.Items {
+		if int(item.CallerNumber) > len(entry.Callers) {
+			return fmt.Errorf("item %d has caller_number %d, expected at most %d", index, item.CallerNumber, len(entry.Callers))
+		}
+	}
+	return nil
+}
+
+// GetCaller returns the caller of an item of the entry, which may be empty.
+func (e *Entry) GetCaller(item *corepb.Item) wire.Caller {
+	if item.CallerNumber == 0 {
+		return nil
+	}
+	return e.Callers[item.CallerNumber-1]
 }
 
 // GetFirstSeedNumber gives each item its own range, so that its seeds do not depend on earlier items.

@@ -24,6 +24,8 @@ type LeafCause struct {
 	DueUnixNanos int64
 	Inherited    []*wire.CausePeriod
 	IsFromClient bool
+	// Caller is what the leaf's sends and intents inherit. It is valid until they are stored.
+	Caller wire.Caller
 }
 
 // ListPeriods returns the periods that the leaf's sends and intents carry. Its own work ends at nowUnixNanos.

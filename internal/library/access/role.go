@@ -42,7 +42,7 @@ func GetTokenID(credential *wire.Credential) string {
 	return hex.EncodeToString(credential.TokenHash[:tokenIDBytes])
 }
 
-// HasRole reports whether credential has role, for at least one module.
+// HasRole reports whether credential has role, for at least one module and for all tenants.
 func HasRole(credential *wire.Credential, role Role) bool {
 	return role == RoleAny || slices.Contains(credential.Roles, string(role)) || slices.Contains(credential.Roles, string(RoleAdmin))
 }
@@ -67,22 +67,17 @@ func Validate(credential *wire.Credential) error {
 		return fmt.Errorf("token_hash has %d bytes, expected %d", len(credential.TokenHash), sha256.Size)
 	case !validName.MatchString(credential.Name):
 		return fmt.Errorf("name does not match %s", validName)
-	case len(credential.Roles) == 0 || len(credential.Roles) > len(Roles):
-		return fmt.Errorf("roles has %d entries, expected 1 to %d", len(credential.Roles), len(Roles))
+	case len(credential.Roles) == 0 || len(credential.Roles) > wire.MaxCallerRoleCount:
+		return fmt.Errorf("roles has %d entries, expected 1 to %d", len(credential.Roles), wire.MaxCallerRoleCount)
 	case len(credential.Modules) > maxModuleCount:
 		return fmt.Errorf("modules has %d entries, expected at most %d", len(credential.Modules), maxModuleCount)
 	case IsScoped(credential) && (HasRole(credential, RoleAdmin) || HasRole(credential, RoleMonitor)):
 		return fmt.Errorf("roles %s and %s cover the whole cluster, so modules must be empty", RoleAdmin, RoleMonitor)
-	}
-	for index, role := range credential.Roles {
-		if !slices.Contains(Roles, Role(role)) {
-			return fmt.Errorf("roles[%d] is unknown, expected one of %v", index, Roles)
-		}
 	}
 	for index, module := range credential.Modules {
 		if !validName.MatchString(module) {
 			return fmt.Errorf("modules[%d] does not match %s", index, validName)
 		}
 	}
-	return nil
+	return validateRoles(credential)
 }

@@ -6,6 +6,8 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+
+	"github.com/nivara-health/quorate/internal/contract/wire"
 )
 
 // Hash is a SHA-256 digest.
@@ -62,6 +64,8 @@ type Leaf struct {
 	ReferenceVersion uint64
 	// MaskedResults is set for KindEffectResults, whose CommandID, RequestDigest and ResultDigest are zero.
 	MaskedResults []ResultID
+	// Caller is set from protocol 4, if a client has caused the run. A participant's leaf binds it through its Decision.
+	Caller wire.Caller
 }
 
 // LeafReference names a leaf of another partition.

@@ -24,10 +24,11 @@ const (
 	calleesTag   = 2
 	referenceTag = 3
 	resultsTag   = 4
+	callerTag    = 5
 )
 
 func (l *Leaf) needsSections() bool {
-	return len(l.CalleeCodeHashes) > 0 || l.ReferenceVersion != 0 || len(l.MaskedResults) > 0
+	return len(l.CalleeCodeHashes) > 0 || l.ReferenceVersion != 0 || len(l.MaskedResults) > 0 || len(l.Caller) > 0
 }
 
 func appendSectionHeader(buffer []byte, tag byte, bodyBytes int) []byte {
@@ -53,6 +54,9 @@ func (l *Leaf) appendSections(buffer []byte) []byte {
 		for index := range l.MaskedResults {
 			buffer = append(buffer, l.MaskedResults[index][:]...)
 		}
+	}
+	if len(l.Caller) > 0 {
+		buffer = append(appendSectionHeader(buffer, callerTag, len(l.Caller)), l.Caller...)
 	}
 	return buffer
 }
@@ -92,6 +96,9 @@ func (l *Leaf) parseSection(tag byte, body []byte) error {
 		for id := range slices.Chunk(body, len(ResultID{})) {
 			l.MaskedResults = append(l.MaskedResults, ResultID(id))
 		}
+	case tag == callerTag:
+		l.Caller = bytes.Clone(body)
+		return l.Caller.Validate()
 	default:
 		return fmt.Errorf("leaf section %d of %d bytes is unknown or has the wrong length", tag, len(body))
 	}

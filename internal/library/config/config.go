@@ -53,6 +53,10 @@ type Cluster struct {
 	PredecessorRequestTimeout Duration `json:"predecessor_request_timeout,omitzero"`
 	// ReplaceAfter is the silence after which a node's replicas are rebuilt on other nodes.
 	ReplaceAfter Duration `json:"replace_after,omitzero"`
+	// OIDC is zero unless the nodes accept an issuer's tokens.
+	OIDC OIDC `json:"oidc,omitzero"`
+	// TenantRequestsPerSecond bounds the requests of one tenant to one node.
+	TenantRequestsPerSecond int `json:"tenant_requests_per_second,omitempty"`
 	// DisableBalancing keeps replicas and preferred leaders where they are, unless a node is
 	// dead or drained. It is off by default; set it for a hand-made placement (journal/placement.md).
 	DisableBalancing bool `json:"disable_balancing,omitempty"`

@@ -52,7 +52,7 @@ func (c *Cluster) Validate() error {
 	if delay := time.Duration(c.ReplaceAfter); delay != 0 && delay < MinReplaceAfter {
 		return fmt.Errorf("replace_after is %s, expected at least %s", delay, MinReplaceAfter)
 	}
-	for _, validate := range []func() error{c.validateNodes, c.validatePlacement, c.validateGateways} {
+	for _, validate := range []func() error{c.validateNodes, c.validatePlacement, c.validateGateways, c.validateTenants} {
 		if err := validate(); err != nil {
 			return err
 		}

@@ -5,6 +5,7 @@
 package feed
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"slices"
@@ -42,6 +43,7 @@ const (
 	tagSetTimer     = 11 // row key, due time, command ID, module, handler
 	tagCancelTimer  = 12 // row key
 	tagReference    = 13 // version of the reference tables
+	tagCaller       = 14 // the caller, or nothing for the block's previous one
 )
 
 // ErrDamagedBlock means that a block fails its checksum or does not have the format of this build.
@@ -84,8 +86,10 @@ const maxReusedBlockBytes = 256 << 10
 //
 // A row key is the entity, a NUL, the table, a NUL and the key within the table.
 type Encoder struct {
-	block       []byte
-	codeHashes  []audit.Hash
+	block      []byte
+	codeHashes []audit.Hash
+	// caller is the last one in block.
+	caller      []byte
 	unixNanos   int64
 	recordCount uint32
 }
@@ -137,6 +141,16 @@ func (e *Encoder) AddCode(codeHash audit.Hash) {
 // AddReferenceVersion adds the version of the reference tables that the run has read or created.
 func (e *Encoder) AddReferenceVersion(version uint64) {
 	e.block = binary.AppendUvarint(append(e.block, tagReference), version)
+}
+
+// AddCaller adds a caller that is not empty.
+func (e *Encoder) AddCaller(caller wire.Caller) {
+	if bytes.Equal(caller, e.caller) {
+		e.block = append(e.block, tagCaller, 0)
+		return
+	}
+	e.block = appendField(append(e.block, tagCaller), []byte(caller))
+	e.caller = e.block[len(e.block)-len(caller):]
 }
 
 // AddResult adds the handler's result.

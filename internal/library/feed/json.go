@@ -39,6 +39,8 @@ type Converter struct {
 	HasUndeclaredField bool
 	// Modules, unless it is empty, lists the modules whose data the consumer may see.
 	Modules []string
+	// Tenant, unless it is empty, selects the commands of that tenant's clients, without their changes, which can have other tenants' data.
+	Tenant string
 	// Tables, unless it is empty, selects the changes of these tables, and the records that have one.
 	Tables []*wire.ExportedTable
 
@@ -150,6 +152,13 @@ func (c *Converter) appendValue(output []byte, name string, fields []*wire.Field
 
 // AppendRecord appends record as an element of an array, and reports whether it is selected.
 func (c *Converter) AppendRecord(output []byte, record *Record) (_ []byte, isSelected bool, err error) {
+	if c.Tenant != "" {
+		if !audit.IsTenantsCommand(c.Tenant, record.Kind, record.CommandID, record.Caller) {
+			return output, false, nil
+		}
+		answer := *record
+		answer.Changes, answer.Effects, answer.Sends, answer.Timers, record = nil, nil, nil, nil, &answer
+	}
 	if err := c.loadVersions(record.CodeHashes); err != nil {
 		return nil, false, err
 	}
@@ -188,6 +197,9 @@ func (c *Converter) appendIdentity(output []byte, record *Record) []byte {
 			output = append(appendName(output, "is_sent"), "true"...)
 		}
 	}
+	if len(record.Caller) > 0 {
+		output = appendCaller(output, record.Caller)
+	}
 	if record.ReferenceVersion != 0 {
 		output = appendNumber(output, "reference_version", record.ReferenceVersion)
 	}
@@ -196,6 +208,18 @@ func (c *Converter) appendIdentity(output []byte, record *Record) []byte {
 		output = append(appendNumber(output, "leaf_index", record.DeciderLeafIndex), '}')
 	}
 	return output
+}
+
+func appendCaller(output []byte, caller wire.Caller) []byte {
+	output = appendText(append(appendName(output, "caller"), '{'), "subject", caller.GetSubject())
+	if caller.HasTenant() {
+		output = appendText(output, "tenant", caller.GetTenant())
+	}
+	output = append(appendName(output, "roles"), '[')
+	for role := range caller.ListRoles() {
+		output, _ = jsontext.AppendQuote(appendSeparator(output), role) // A role is ASCII.
+	}
+	return append(output, ']', '}')
 }
 
 func (c *Converter) appendCursor(output []byte, position Position) []byte {

@@ -23,6 +23,7 @@ type Record struct {
 	CodeHashes [][]byte
 	// ReferenceVersion is 0 if the run accessed no reference table.
 	ReferenceVersion uint64
+	Caller           wire.Caller
 
 	HasResult, IsRejected                   bool
 	Result, RejectionCode, RejectionMessage []byte
@@ -125,13 +126,14 @@ type blockReader struct {
 	fieldReader
 	header     BlockHeader
 	codeHashes [][]byte
+	caller     wire.Caller
 	record     Record
 }
 
 func (r *blockReader) openBlock(block []byte) (err error) {
 	if r.header, err = VerifyBlock(block); err == nil {
 		r.remaining = block[blockHeaderBytes : len(block)-blockChecksumBytes]
-		r.codeHashes, r.record.UnixNanos = r.codeHashes[:0], 0
+		r.codeHashes, r.caller, r.record.UnixNanos = r.codeHashes[:0], nil, 0
 	}
 	return err
 }
@@ -161,6 +163,11 @@ func (r *blockReader) readElement(record *Record) {
 		record.CodeHashes = append(record.CodeHashes, r.readCodeHash())
 	case tagReference:
 		record.ReferenceVersion = r.readNumber()
+	case tagCaller:
+		if caller := r.readField(); len(caller) > 0 {
+			r.caller = caller
+		}
+		record.Caller = r.caller
 	case tagResult:
 		record.HasResult, record.Result = true, r.readField()
 	case tagRejection:

@@ -38,6 +38,8 @@ type Handler struct {
 	// capturePaths names the request's fields that the templates use, by their index into captures.
 	capturePaths []string
 	rowCount     int
+	// tenantTags lead to the tenant field, from the outermost struct on.
+	tenantTags []uint64
 }
 
 // entityTemplate is the compiled plan of one entity declaration.

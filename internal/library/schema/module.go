@@ -41,6 +41,8 @@ type Module struct {
 	// updates is indexed by effect. updateErr describes those that it omits.
 	updates   NameIndex[AppliedUpdate]
 	updateErr error
+	// requirementErr describes the invalid tenant fields and roles. Earlier releases accept those, so only a deployment fails.
+	requirementErr error
 	// importIndexes is indexed by "module/handler".
 	importIndexes map[string]int
 	// tables is indexed by entity type, then by table name.
@@ -153,6 +155,9 @@ func (m *Module) addHandler(index int, declaration *wire.Handler) error {
 		// A callback runs on its intent's entity.
 	default:
 		return fmt.Errorf("kind %d is unknown", declaration.Kind)
+	}
+	if err := handler.compileRequirements(); err != nil {
+		m.requirementErr = errors.Join(m.requirementErr, fmt.Errorf("handler %q: %w", declaration.Name, err))
 	}
 	m.handlers.addValue(declaration.Name, handler)
 	return nil

@@ -2,16 +2,22 @@ package schema
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/library/version"
 )
 
 // CheckProtocolFeatures refuses a manifest with a handler that protocolVersion would never run.
-func CheckProtocolFeatures(manifest *wire.Manifest, protocolVersion uint32) error {
+func CheckProtocolFeatures(manifest *wire.Manifest, readsCaller bool, protocolVersion uint32) error {
 	if len(manifest.Imports) > 0 && !version.ModuleImports.AppliesAt(protocolVersion) {
 		return fmt.Errorf("module %s calls other modules, which needs protocol version %d; "+
 			"run 'quorate cluster finalize-upgrade' first", manifest.Module, version.Second)
+	}
+	hasRoles := slices.ContainsFunc(manifest.Handlers, func(handler *wire.Handler) bool { return len(handler.RequiredRoles) > 0 })
+	if (readsCaller || hasRoles) && !version.Callers.AppliesAt(protocolVersion) {
+		return fmt.Errorf("module %s uses GetCaller or RequireRole, which need protocol version %d; "+
+			"run 'quorate cluster finalize-upgrade' first", manifest.Module, version.Fourth)
 	}
 	for _, handler := range manifest.Handlers {
 		if handler.RejectedTarget != "" && !version.RejectionHandlers.AppliesAt(protocolVersion) {

@@ -237,10 +237,12 @@ func (i *instance) serve(ctx context.Context, listener net.Listener) error {
 	go i.successors.RecordServing(watchContext, i.node)
 	go i.initializeUpgradedArchive(watchContext, host.execute)
 	self, _ := i.config.Cluster.GetPeer(i.config.ID)
+	verifier := i.startIssuerVerifier(watchContext)
 	var clientServer *server.Server
 	clientServer = server.New(server.Config{
 		NodeURL: self.URL, ClusterID: i.config.Cluster.ID, ClusterSecret: i.config.ClusterSecret, ListArchiveLocations: i.listLocations,
 		Backend: metrics, NodeID: i.config.ID, Credentials: host.registry, Host: host, Profiler: i.createProfiler(),
+		Issuer: verifier, TenantRequestsPerSecond: i.config.Cluster.GetTenantRequestsPerSecond(),
 		Metrics: metrics.newHandler(func(emit emitter) { i.collectHost(emit, host, clientServer) }), Logger: i.logger,
 	})
 	httpServer := &http.Server{Handler: i.createHandler(clientServer, self.URL, host.execute), ErrorLog: slog.NewLogLogger(i.logger.Handler(), slog.LevelWarn)}

@@ -50,6 +50,7 @@ var abiFunctions = map[string]hostFunction{
 	"send":         {"iiii:", (*instance).handleSend},
 	"set_timer":    {"iiiiiiiiI:", (*instance).handleSetTimer},
 	"cancel_timer": {"iiii:i", (*instance).handleCancelTimer},
+	"get_caller":   {"ii:i", (*instance).handleGetCaller},
 	"log":          {"ii:", (*instance).handleLog},
 	"finish":       {"iiiii:", (*instance).handleFinish},
 
@@ -123,6 +124,10 @@ func (in *instance) handleReadInput(stack []uint64) {
 	if access := in.getReferenceAccess(); access != execution.ReferenceAccessNone {
 		in.writeGuest(stack[0]+uint64(inputHeaderBytes+len(invocation.Request)), 1)[0] = byte(access)
 	}
+}
+
+func (in *instance) handleGetCaller(stack []uint64) {
+	stack[0] = in.deliverAnswer(in.invocation.Caller, stack[0], stack[1])
 }
 
 func (in *instance) handleReadPending(stack []uint64) {

@@ -28,6 +28,9 @@ func (s *Server) fetchProof(r *http.Request) (*wire.Proof, *problem) {
 	if failure != nil {
 		return nil, failure
 	}
+	if failure := s.authorizer.authorizeLeaf(r.Context(), response.GetProof().GetLeaf()); failure != nil {
+		return nil, failure
+	}
 	return response.GetProof(), s.authorizer.authorizeCodeHash(r.Context(), response.GetProof().GetCodeHash())
 }
 

@@ -3,11 +3,9 @@ package server
 import (
 	"context"
 	"crypto/hmac"
-	"crypto/sha256"
 	"net/http"
 	"strings"
 	"sync/atomic"
-	"time"
 
 	"github.com/nivara-health/quorate/internal/contract/execution"
 	"github.com/nivara-health/quorate/internal/contract/group"
@@ -16,7 +14,7 @@ import (
 	"github.com/nivara-health/quorate/internal/library/access"
 	"github.com/nivara-health/quorate/internal/library/catalog"
 	"github.com/nivara-health/quorate/internal/library/schema"
-	"github.com/nivara-health/quorate/internal/process/connlimit"
+	"github.com/nivara-health/quorate/internal/process/issuer"
 )
 
 // authorizer checks the token of each request, and counts the refusals. It is safe for concurrent use.
@@ -25,73 +23,14 @@ type authorizer struct {
 	nodeID        group.NodeID
 	credentials   *access.Registry
 	clusterSecret []byte
+	host          Host
+	// issuer is nil unless the cluster accepts OIDC tokens.
+	issuer  *issuer.Verifier
+	tenants tenantAdmission
 	// mergedCatalog is the last catalog whose credentials were merged.
 	mergedCatalog atomic.Pointer[catalog.Catalog]
 
 	unauthenticatedCount, forbiddenCount atomic.Uint64
-}
-
-type credentialKey struct{}
-
-// getCredential returns the credential with which authenticateRequests admitted a request.
-func getCredential(ctx context.Context) *wire.Credential {
-	return ctx.Value(credentialKey{}).(*wire.Credential)
-}
-
-// mergeCatalogCredentials brings the registry up to date with the node's catalog.
-func (a *authorizer) mergeCatalogCredentials() {
-	if current := a.backend.GetCatalog(); current != a.mergedCatalog.Load() && current != nil {
-		a.credentials.Merge(current.GetCredentials())
-		a.mergedCatalog.Store(current)
-	}
-}
-
-// findValidCredential returns nil for an unknown, expired or revoked token.
-func (a *authorizer) findValidCredential(tokenHash []byte) *wire.Credential {
-	a.mergeCatalogCredentials()
-	credential := a.credentials.Find(tokenHash)
-	if credential != nil && access.IsValidAt(credential, time.Now().UnixNano()) {
-		return credential
-	}
-	return nil
-}
-
-func hashBearerToken(r *http.Request) (hash [sha256.Size]byte, hasToken bool) {
-	scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
-	return sha256.Sum256([]byte(token)), strings.EqualFold(scheme, "Bearer") && token != ""
-}
-
-// authenticateRequests passes to next only the requests with a valid bearer token.
-func (a *authorizer) authenticateRequests(next http.Handler) http.Handler {
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		hash, hasToken := hashBearerToken(r)
-		credential := a.findValidCredential(hash[:])
-		var confirmationFailure *problem
-		if hasToken && a.credentials.Find(hash[:]) == nil {
-			// The token may be newer than this node's catalog.
-			refreshCatalog(r.Context(), a.backend)
-			if a.findValidCredential(hash[:]) == nil && a.backend.HasTokenLease() {
-				confirmationFailure = confirmCatalog(r.Context(), a.backend)
-			}
-			credential = a.findValidCredential(hash[:])
-		}
-		switch {
-		case hasToken && credential != nil:
-			connlimit.MarkAuthenticated(r.Context(), connlimit.RoleClient)
-			next.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), credentialKey{}, credential)))
-		case hasToken && !a.credentials.IsLoaded():
-			a.newCredentialsNotLoaded().write(w)
-		case hasToken && a.credentials.Find(hash[:]) == nil && !a.backend.HasTokenLease():
-			a.newLeaseExpired().write(w)
-		case confirmationFailure != nil:
-			confirmationFailure.write(w)
-		default:
-			a.unauthenticatedCount.Add(1)
-			w.Header().Set("WWW-Authenticate", "Bearer")
-			newProblem(wire.Code_CODE_UNAUTHENTICATED,
-				"header Authorization must hold a bearer token that is known, and not expired or revoked").write(w)
-		}
-	})
 }
 
 func (a *authorizer) newCredentialsNotLoaded() *problem {
@@ -107,9 +46,11 @@ func (a *authorizer) newLeaseExpired() *problem {
 func (a *authorizer) authorizeRequest(r *http.Request, role access.Role, allowsScopedToken bool) *problem {
 	credential := getCredential(r.Context())
 	switch {
+	case getPrincipal(r.Context()).tenant != "" && !isOpenToTenants(r):
+		return a.refuseToken(credential, "has a tenant, and this request covers all")
 	case role == access.RoleAny:
 		return nil
-	case !access.HasRole(credential, role):
+	case !access.HasRoleForTenant(credential, role):
 		return a.refuseToken(credential, "does not have role "+string(role))
 	case access.IsScoped(credential) && !allowsScopedToken:
 		return a.refuseToken(credential, "is limited to some modules, and this request covers all")
@@ -163,7 +104,7 @@ func (a *authorizer) authorizeStreamRequest(
 	case credential == nil:
 		a.unauthenticatedCount.Add(1)
 		failure = newProblem(wire.Code_CODE_UNAUTHENTICATED, "the token has expired or been revoked")
-	case !access.HasRole(credential, role):
+	case !access.HasRoleForTenant(credential, role):
 		failure = a.refuseToken(credential, "does not have role "+string(role))
 	case !a.credentials.IsLoaded():
 		failure = a.newCredentialsNotLoaded()

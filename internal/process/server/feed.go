@@ -27,11 +27,11 @@ type feedLimiter struct {
 	conversionMutex sync.Mutex
 }
 
-// addRequests reports whether the count stays within the limit, and otherwise leaves it unchanged.
-func (l *feedLimiter) addRequests(count int) bool {
+// addRequests reports whether the count stays within limit, and otherwise leaves it unchanged.
+func (l *feedLimiter) addRequests(count, limit int) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.requestCount+count > maxFeedRequestCount {
+	if l.requestCount+count > limit {
 		return false
 	}
 	l.requestCount += count
@@ -40,11 +40,16 @@ func (l *feedLimiter) addRequests(count int) bool {
 
 func (s *Server) limitFeedRequests(serve endpoint) endpoint {
 	return func(w http.ResponseWriter, r *http.Request) (any, *problem) {
-		if !s.feedLimiter.addRequests(1) {
-			return nil, newProblem(wire.Code_CODE_OVERLOADED,
-				"node %v has %d unfinished requests for the change feed", s.nodeID, maxFeedRequestCount)
+		limit := maxFeedRequestCount
+		if getPrincipal(r.Context()).tenant != "" {
+			limit = maxTenantFeedRequestCount
+			s.authorizer.tenants.chargeRequests(r.Context(), feedPageRequestCount-1)
 		}
-		defer s.feedLimiter.addRequests(-1)
+		if !s.feedLimiter.addRequests(1, limit) {
+			return nil, newProblem(wire.Code_CODE_OVERLOADED,
+				"node %v has %d unfinished requests for the change feed", s.nodeID, limit)
+		}
+		defer s.feedLimiter.addRequests(-1, maxFeedRequestCount)
 		return serve(w, r)
 	}
 }
@@ -81,6 +86,9 @@ func (p *parameters) getTables() (tables []*wire.ExportedTable) {
 
 // authorizeTables requires that some version declares each table, so that a misspelled one does not read as empty.
 func (s *Server) authorizeTables(ctx context.Context, tables []*wire.ExportedTable) *problem {
+	if holder := getPrincipal(ctx); holder.tenant != "" && len(tables) > 0 {
+		return s.authorizer.refuseToken(holder.credential, "has a tenant, and a table has the rows of all")
+	}
 	for _, table := range tables {
 		module := s.backend.GetCatalog().FindTableModule(table.EntityType, table.Name)
 		if module == "" {

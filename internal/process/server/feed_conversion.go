@@ -62,7 +62,7 @@ func (f partitionFeed) convertWithCatalog(
 	}
 	converter := &feed.Converter{
 		Partition: f.partition, GetVersion: getVersion, ListVersions: listVersions,
-		Modules: getCredential(f.ctx).Modules,
+		Modules: getCredential(f.ctx).Modules, Tenant: getPrincipal(f.ctx).tenant,
 	}
 	page, err := format(converter)
 	if err != nil {

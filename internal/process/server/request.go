@@ -14,6 +14,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/contract/wire/protocol"
+	"github.com/nivara-health/quorate/internal/process/tenantlimit"
 )
 
 const (
@@ -73,7 +74,9 @@ func readBody(w http.ResponseWriter, r *http.Request, maxBytes int64) ([]byte, *
 	controller := http.NewResponseController(w)
 	_ = controller.SetReadDeadline(time.Now().Add(bodyReadTimeout))
 	body := bytes.NewBuffer(make([]byte, 0, min(max(r.ContentLength, 0), maxBytes)+bytes.MinRead))
-	if _, err := body.ReadFrom(io.LimitReader(r.Body, maxBytes+1)); err != nil {
+	_, err := body.ReadFrom(io.LimitReader(r.Body, maxBytes+1))
+	r.Body.(*reservedBody).server.authorizer.tenants.chargeRequests(r.Context(), body.Len()/tenantlimit.BytesPerRequest)
+	if err != nil {
 		return nil, newInvalidRequest("body is truncated, or did not arrive within %v", bodyReadTimeout)
 	}
 	if int64(body.Len()) > maxBytes {
@@ -121,7 +124,7 @@ func (p *parameters) newRequest() *wire.Request {
 	if priority != "" && priority != "batch" {
 		p.fail(`header %s must be "batch" or absent`, protocol.HeaderPriority)
 	}
-	return &wire.Request{SessionToken: token, BatchPriority: priority != ""}
+	return &wire.Request{SessionToken: token, BatchPriority: priority != "", Caller: getPrincipal(p.request.Context()).caller}
 }
 
 // getChoice reports whether a query parameter equals alternative instead of defaultValue.

@@ -23,6 +23,8 @@ import (
 	"github.com/nivara-health/quorate/internal/library/access"
 	"github.com/nivara-health/quorate/internal/library/catalog"
 	"github.com/nivara-health/quorate/internal/process/connlimit"
+	"github.com/nivara-health/quorate/internal/process/issuer"
+	"github.com/nivara-health/quorate/internal/process/tenantlimit"
 	"github.com/nivara-health/quorate/internal/protocol/matching"
 )
 
@@ -71,6 +73,10 @@ type Config struct {
 	Credentials   *access.Registry
 	ClusterSecret []byte
 	Host          Host
+	// Issuer is nil unless the cluster accepts OIDC tokens.
+	Issuer *issuer.Verifier
+	// TenantRequestsPerSecond must be positive.
+	TenantRequestsPerSecond int
 	// ListArchiveLocations may be nil.
 	ListArchiveLocations func() []client.ArchiveLocation
 	// Metrics serves /metrics and Profiler serves /debug/pprof/, if they are set.
@@ -112,7 +118,11 @@ type methods map[string]endpoint
 // New returns a Server.
 func New(config Config) *Server {
 	s := &Server{backend: config.Backend, nodeID: config.NodeID, logger: cmp.Or(config.Logger, slog.Default())}
-	s.authorizer = &authorizer{backend: config.Backend, nodeID: config.NodeID, credentials: config.Credentials, clusterSecret: config.ClusterSecret}
+	s.authorizer = &authorizer{
+		backend: config.Backend, nodeID: config.NodeID, credentials: config.Credentials, clusterSecret: config.ClusterSecret,
+		host: config.Host, issuer: config.Issuer,
+		tenants: tenantAdmission{limiter: tenantlimit.New(config.TenantRequestsPerSecond), startTime: time.Now()},
+	}
 	s.host, s.processID, s.nodeURL = config.Host, rand.Text(), strings.TrimSuffix(config.NodeURL, "/")
 	s.conversions, s.listArchiveLocations = make(chan struct{}, maxConversionCount), config.ListArchiveLocations
 	s.lifetime, s.cancel = context.WithCancel(context.Background())

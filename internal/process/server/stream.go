@@ -15,8 +15,10 @@ import (
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/contract/wire/protocol"
+	"github.com/nivara-health/quorate/internal/library/delay"
 	"github.com/nivara-health/quorate/internal/library/schema"
 	"github.com/nivara-health/quorate/internal/library/session"
+	"github.com/nivara-health/quorate/internal/process/tenantlimit"
 )
 
 const (
@@ -47,19 +49,24 @@ func (s streamService) Describe(ctx context.Context, request *connect.Request[wi
 
 func (s streamService) Stream(ctx context.Context, batches *batchStream) error {
 	defer s.streamCount.Add(-1)
-	if s.streamCount.Add(1) > maxStreams || s.lifetime.Err() != nil {
-		return connect.NewError(connect.CodeUnavailable, fmt.Errorf("node %v is stopping or has %d streams", s.nodeID, maxStreams))
+	holder, limit := getPrincipal(ctx), int32(maxStreams)
+	if holder.tenant != "" {
+		limit = maxTenantStreams
+	}
+	if s.streamCount.Add(1) > limit || s.lifetime.Err() != nil {
+		return connect.NewError(connect.CodeUnavailable, fmt.Errorf("node %v is stopping or has %d streams", s.nodeID, limit))
 	}
 	current := &stream{
-		server: s.Server, batches: batches, tokenHash: getCredential(ctx).TokenHash,
+		server: s.Server, batches: batches,
 		wakeup: make(chan struct{}, 1), pacer: protocol.NewBatchPacer(),
 	}
 	current.drained.L = &current.mutex
+	current.holder.Store(holder)
 	ctx.Value(meteredBodyKey{}).(*meteredBody).chargeBytes = current.chargeBatch
 	defer context.AfterFunc(s.lifetime, func() { current.stop(errStopping) })()
 	defer current.discardResponses()
 	// Returning closes the request's body, which ends the receiver.
-	go func() { current.stop(current.receiveBatches()) }()
+	go func() { current.stop(current.receiveBatches(ctx)) }()
 	return current.sendBatches(ctx)
 }
 
@@ -68,9 +75,10 @@ var errStopping = connect.NewError(connect.CodeUnavailable, errors.New(protocol.
 
 // stream is one client's stream, with a receiving and a sending goroutine.
 type stream struct {
-	server    *Server
-	batches   *batchStream
-	tokenHash []byte
+	server  *Server
+	batches *batchStream
+	// holder changes with a renewal of the token, but keeps its tenant and its quota.
+	holder atomic.Pointer[principal]
 	// wakeup tells the sender that queue or stopReason has changed.
 	wakeup chan struct{}
 	pacer  *protocol.BatchPacer
@@ -97,35 +105,73 @@ type stream struct {
 	isClosed bool
 }
 
-func (s *stream) receiveBatches() error {
+func (s *stream) receiveBatches(ctx context.Context) error {
 	defer s.releaseBatch()
 	for ; ; s.releaseBatch() {
 		batch, err := s.batches.Receive()
 		if err == nil {
 			err = s.chargeBatch(len(batch.Requests) * decodedRequestBytes)
 		}
+		if err == nil && batch.RenewedToken != "" {
+			err = s.renewToken(ctx, batch.RenewedToken)
+		}
 		if err != nil {
 			return err
 		}
-		credential, hasLease := s.server.authorizer.findValidCredential(s.tokenHash), s.server.backend.HasTokenLease()
+		holder, hasLease, isOverQuota := s.holder.Load(), s.server.backend.HasTokenLease(), false
+		credential := holder.credential
+		if !s.server.authorizer.isStillValid(holder) {
+			credential = nil
+		}
 		for _, request := range batch.Requests {
-			s.handleRequest(credential, hasLease, request)
+			request.Caller = holder.caller
+			isOverQuota = s.handleRequest(credential, holder.quota, hasLease, request) || isOverQuota
 		}
 		if batch.SendMicros != 0 {
 			s.tickSendMicros.Store(batch.SendMicros + uint64(s.server.backend.GetTickDelay().Microseconds()))
 		}
+		if isOverQuota {
+			delay.SleepFor(ctx, tenantRefusalDelay)
+		}
 	}
 }
 
-func (s *stream) handleRequest(credential *wire.Credential, hasLease bool, request *wire.Request) {
+// renewToken returns the reason to end the stream unless token can replace its token.
+func (s *stream) renewToken(ctx context.Context, token string) error {
+	previous := s.holder.Load()
+	if s.server.authorizer.tenants.admitRequest(previous.quota, len(token)) != nil {
+		delay.SleepFor(ctx, tenantRefusalDelay)
+	}
+	renewed, failure := s.server.authorizer.authenticateToken(ctx, token)
+	switch {
+	case failure != nil && failure.code == wire.Code_CODE_UNAUTHENTICATED:
+		return connect.NewError(connect.CodeUnauthenticated, errors.New(failure.detail))
+	case failure != nil:
+		return connect.NewError(connect.CodeUnavailable, errors.New(failure.detail))
+	case renewed.tenant != previous.tenant:
+		return connect.NewError(connect.CodeUnavailable, errors.New("the renewed token has another tenant, and needs a new stream"))
+	}
+	renewed.quota = previous.quota
+	s.holder.Store(renewed)
+	return nil
+}
+
+// handleRequest takes a nil credential once the token is no longer valid, and a nil quota without a tenant.
+func (s *stream) handleRequest(credential *wire.Credential, quota *tenantlimit.Quota, hasLease bool, request *wire.Request) (isOverQuota bool) {
 	tag, size, isCommand := request.Tag, request.SizeVT(), request.GetCommand() != nil
 	respond := func(response *wire.Response) { s.queueResponse(tag, size, isCommand, response) }
+	quotaRefusal := s.server.authorizer.tenants.admitRequest(quota, size)
 	refusal := cmp.Or(s.admitRequest(size), validateRequest(request),
-		s.server.authorizer.authorizeStreamRequest(credential, hasLease, request))
+		s.server.authorizer.authorizeStreamRequest(credential, hasLease, request), quotaRefusal)
 	if refusal != nil {
 		respond(refusal)
-		return
+	} else {
+		s.submitRequest(request, respond)
 	}
+	return quotaRefusal != nil
+}
+
+func (s *stream) submitRequest(request *wire.Request, respond func(*wire.Response)) {
 	codeHash := request.EncodingCodeHash
 	request.EncodingCodeHash = nil
 	backend := s.server.backend
@@ -284,7 +330,7 @@ func (s *stream) sendBatches(ctx context.Context) error {
 			isHeartbeat = true
 		case <-heartbeat.C:
 			isHeartbeat = true
-			if s.server.authorizer.findValidCredential(s.tokenHash) != nil {
+			if s.server.authorizer.isStillValid(s.holder.Load()) {
 				lastValidTime = time.Now()
 			} else if time.Since(lastValidTime) > invalidTokenTimeout {
 				s.stop(connect.NewError(connect.CodeUnauthenticated, errors.New("the token has expired or been revoked")))

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"fmt"
 	"net/http"
 	"slices"
 	"time"
@@ -15,6 +16,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/library/access"
+	"github.com/nivara-health/quorate/internal/library/version"
 )
 
 const maxTokenRequestBytes = 8 << 10
@@ -46,7 +48,8 @@ func findCredential(credentials []*wire.Credential, tokenID string) (*wire.Crede
 
 func convertCredential(credential *wire.Credential) client.Token {
 	return client.Token{
-		ID: access.GetTokenID(credential), Name: credential.Name, Roles: credential.Roles, Modules: credential.Modules,
+		ID: access.GetTokenID(credential), Name: credential.Name, Roles: access.ListRoles(credential), Modules: credential.Modules,
+		Tenant:    access.GetTenant(credential),
 		CreatedAt: convertTime(credential.CreatedUnixNanos), ExpiresAt: convertTime(credential.ExpiresUnixNanos), Revoked: credential.Revoked,
 	}
 }
@@ -76,11 +79,17 @@ func (s *Server) postToken(w http.ResponseWriter, r *http.Request) (any, *proble
 	if request.Modules != nil && len(request.Modules) == 0 {
 		return nil, newInvalidRequest("field modules is empty, expected a module; omit it for all modules")
 	}
+	if err := validateTokenRequest(&request, fields["tenant"] != nil); err != nil {
+		return nil, newInvalidRequest("%v", err)
+	}
 	updates, failure := buildCredentials(&request, s.listCredentials(r.Context()), time.Now())
 	if failure != nil {
 		return nil, failure
 	}
 	created := updates[0]
+	if failure := s.checkCallersRule(r.Context(), created); failure != nil {
+		return nil, failure
+	}
 	describeAction(r, "token %s (%s), roles %v, modules %v, replaces %q", access.GetTokenID(created), created.Name, created.Roles, created.Modules, request.Replaces)
 	if failure := s.replicateCredentials(r.Context(), updates...); failure != nil {
 		return nil, failure
@@ -89,10 +98,35 @@ func (s *Server) postToken(w http.ResponseWriter, r *http.Request) (any, *proble
 	return convertCredential(s.authorizer.credentials.Find(created.TokenHash)), nil
 }
 
+// validateTokenRequest checks what the qualification of roles would hide.
+func validateTokenRequest(request *client.TokenRequest, hasTenant bool) error {
+	if err := access.ValidateCallerField(request.Tenant); err != nil && hasTenant {
+		return fmt.Errorf("field tenant %w; omit it for all tenants", err)
+	}
+	for index, role := range request.Roles {
+		if err := access.ValidateRole(role); err != nil {
+			return fmt.Errorf("roles[%d] %w", index, err)
+		}
+	}
+	return nil
+}
+
+// checkCallersRule refuses a token that an earlier release could not load.
+func (s *Server) checkCallersRule(ctx context.Context, created *wire.Credential) *problem {
+	if !access.NeedsCallers(created) || version.Callers.AppliesAt(s.host.GetProtocolVersion()) {
+		return nil
+	}
+	if failure := confirmCatalog(ctx, s.backend); failure != nil || version.Callers.AppliesAt(s.host.GetProtocolVersion()) {
+		return failure
+	}
+	return newInvalidRequest("a tenant or a module's role needs protocol version %d; run 'quorate cluster finalize-upgrade' first", version.Fourth)
+}
+
 // buildCredentials returns the new credential and, for a rotation, the one that it replaces.
 func buildCredentials(request *client.TokenRequest, existing []*wire.Credential, now time.Time) ([]*wire.Credential, *problem) {
 	created := &wire.Credential{
-		TokenHash: request.TokenHash[:], Name: request.Name, Roles: request.Roles, Modules: request.Modules, CreatedUnixNanos: now.UnixNano(),
+		TokenHash: request.TokenHash[:], Name: request.Name, Modules: request.Modules, CreatedUnixNanos: now.UnixNano(),
+		Roles: access.QualifyRoles(request.Roles, request.Tenant),
 	}
 	updates := []*wire.Credential{created}
 	if !request.ExpiresAt.IsZero() {
@@ -106,8 +140,8 @@ func buildCredentials(request *client.TokenRequest, existing []*wire.Credential,
 		if failure != nil {
 			return nil, failure
 		}
-		if request.Name != "" || len(request.Roles)+len(request.Modules) > 0 || bytes.Equal(replaced.TokenHash, created.TokenHash) {
-			return nil, newInvalidRequest("with replaces, token_hash must be new, and name, roles and modules must be absent")
+		if request.Name+request.Tenant != "" || len(request.Roles)+len(request.Modules) > 0 || bytes.Equal(replaced.TokenHash, created.TokenHash) {
+			return nil, newInvalidRequest("with replaces, token_hash must be new, and name, roles, modules and tenant must be absent")
 		}
 		created.Name, created.Roles, created.Modules = replaced.Name, replaced.Roles, replaced.Modules
 		replaced = access.Clone(replaced)
@@ -123,7 +157,7 @@ func buildCredentials(request *client.TokenRequest, existing []*wire.Credential,
 	earlier, _ := findCredential(existing, access.GetTokenID(created))
 	if earlier != nil && (earlier.Name != created.Name || !bytes.Equal(earlier.TokenHash, created.TokenHash) ||
 		!slices.Equal(earlier.Roles, created.Roles) || !slices.Equal(earlier.Modules, created.Modules)) {
-		return nil, newProblem(wire.Code_CODE_ID_CONFLICT, "token_hash belongs to a token with another name, roles or modules")
+		return nil, newProblem(wire.Code_CODE_ID_CONFLICT, "token_hash belongs to a token with another name, roles, modules or tenant")
 	}
 	return updates, nil
 }

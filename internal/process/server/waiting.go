@@ -1,6 +1,7 @@
 package server
 
 import (
+	"crypto/sha256"
 	"net/http"
 	"time"
 
@@ -52,7 +53,8 @@ func NewWaitingHandler(config WaitingConfig) http.Handler {
 
 // findCredential returns nil unless the token of r has role for the whole cluster.
 func (c *WaitingConfig) findCredential(r *http.Request, role access.Role) *wire.Credential {
-	hash, hasToken := hashBearerToken(r)
+	token := getBearerToken(r)
+	hash, hasToken := sha256.Sum256([]byte(token)), token != ""
 	credential := c.Credentials.Find(hash[:])
 	if hasToken && credential != nil && access.IsValidAt(credential, time.Now().UnixNano()) &&
 		access.HasRole(credential, role) && !access.IsScoped(credential) {

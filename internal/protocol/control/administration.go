@@ -61,6 +61,11 @@ func (c *Control) validateAdministration(request *wire.AdministrationRequest) *w
 			if err := access.Validate(update); err != nil {
 				return wire.NewErrorResponse(wire.Code_CODE_INVALID_REQUEST, "%v", err)
 			}
+			protocolVersion := max(c.config.Cluster.ProtocolVersion, c.machine.catalog.ProtocolVersion)
+			if access.NeedsCallers(update) && !version.Callers.AppliesAt(protocolVersion) {
+				return wire.NewErrorResponse(wire.Code_CODE_INVALID_REQUEST,
+					"a tenant or a module's role needs protocol version %d; run 'quorate cluster finalize-upgrade' first", version.Fourth)
+			}
 		}
 		if err := access.CheckCapacity(c.machine.catalog.Credentials, updates, c.config.Loop.GetUnixNanos()); err != nil {
 			return wire.NewErrorResponse(wire.Code_CODE_TOO_LARGE, "%v", err)

@@ -250,17 +250,18 @@ func (l *leader) proposeEntry() bool {
 
 	proposed := &outcome.Proposal{Term: l.term, ProposeTime: now, Reads: l.reads}
 	l.reads = nil
+	callers, protocolVersion := callerIndex{}, max(entry.Version, l.machine.GetProtocolVersion())
 	for len(proposed.Requests) < flow.MaxEntryItems && byteCount < maxEntryBytes {
 		r, isFound := l.requests.Flow.Dequeue()
 		if !isFound {
 			break
 		}
-		if l.outcomes.RefuseLostSession(r) {
+		if l.outcomes.RefuseLostSession(r) || l.refuseEarlyTenant(r, protocolVersion) {
 			continue
 		}
 		r.InLog = true
 		item := makeItem(r.Request)
-		item.SessionToken = l.getItemSessionToken(r)
+		item.SessionToken, item.CallerNumber = l.getItemSessionToken(r), callers.internCaller(entry, r.Caller, protocolVersion)
 		item.MayPrecedePeerFence = r.HasRenewableId && l.machine.GetChannels().MayPrecedePeerFence(r.GetCommand().GetId()) && l.view.HasRule(version.EntryPositions)
 		if r.GetEffectOperation().GetAction() == wire.EffectAction_EFFECT_ACTION_END_RECONCILIATION && version.LeaderObservations.AppliesAt(entry.Version) {
 			item.KnownGateways = listKnownGateways(l.config.Cluster)

@@ -18,6 +18,8 @@ type Host interface {
 	CancelTimer(entity, key string) bool
 	// Call returns a result that stays valid.
 	Call(importName, request string) ([]byte, *Rejection)
+	// GetCaller answers like Get, in the format of ReadCaller.
+	GetCaller(buffer []byte) int
 	Log(message string)
 }
 

@@ -18,6 +18,9 @@ func (Host) ReadPending(destination []byte) {
 // Delete removes a row.
 func (Host) Delete(entity, table, key string) { hostDelete(entity, table, key) }
 
+// GetCaller is documented on the native Host.
+func (Host) GetCaller(buffer []byte) int { return int(hostGetCaller(asString(buffer))) }
+
 // Log writes a diagnostic message.
 func (Host) Log(message string) { hostLog(message) }
 
@@ -47,6 +50,12 @@ func hostReadPending(destination unsafe.Pointer)
 //go:wasmimport quorate delete
 //go:noescape
 func hostDelete(entity, table, key string)
+
+// hostGetCaller copies the caller to buffer if it fits, and returns its length. It exists from protocol 4.
+//
+//go:wasmimport quorate get_caller
+//go:noescape
+func hostGetCaller(buffer string) int32
 
 //go:wasmimport quorate log
 //go:noescape

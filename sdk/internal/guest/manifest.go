@@ -111,5 +111,5 @@ func encodeHandler(handler *Handler) message {
 		declaration := message{}.addString(1, entity.EntityType).addString(2, entity.IDTemplate)
 		encoded = encoded.addMessage(5, declaration.addRows(3, entity.Rows))
 	}
-	return encoded.addBool(6, handler.HiddenFromClients).addString(20, handler.RejectedTarget).addCallFields(handler)
+	return encoded.addBool(6, handler.HiddenFromClients).addString(20, handler.RejectedTarget).addCallFields(handler).addRequirements(handler)
 }

@@ -50,6 +50,11 @@ type Handler struct {
 	Calls    []CallDeclaration
 	// RejectedTarget is the Name of the Target whose rejections the command receives, or empty.
 	RejectedTarget string
+	// TenantField is a dotted path in Request, or empty.
+	TenantField   string
+	RequiredRoles []string
+	// ReadCaller is never called. It is set with RequiredRoles, so that the linker keeps the import.
+	ReadCaller func(*Call) []string
 	// Run decodes request, calls the author's function and encodes its result.
 	Run func(call *Call, request []byte) ([]byte, error)
 }

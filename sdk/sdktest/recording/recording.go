@@ -13,9 +13,9 @@ type Invocation struct {
 	ManifestHash []byte
 	HandlerName  string
 
-	Request, Seed, CommandID []byte
-	UnixNanos                int64
-	Calls                    []Call
+	Request, Seed, CommandID, Caller []byte
+	UnixNanos                        int64
+	Calls                            []Call
 
 	Result                          []byte
 	RejectionCode, RejectionMessage string

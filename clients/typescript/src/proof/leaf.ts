@@ -1,3 +1,4 @@
+import type { Caller } from "../documents.js";
 import { ProofError } from "../errors.js";
 
 const shortLeafBytes = 188;
@@ -6,6 +7,7 @@ const sectionHeaderBytes = 3;
 const calleesTag = 2;
 const referenceTag = 3;
 const resultsTag = 4;
+const callerTag = 5;
 const resultIdBytes = 16;
 const kindNames = ["command", "decision", "participant", "effect_result", "activation", "operation", "epoch", "effect_results"];
 const outcomeNames = ["applied", "declined", "needs_review"];
@@ -20,6 +22,7 @@ export interface Leaf {
   codeHash: string;
   calleeCodeHashes: string[];
   referenceVersion: number;
+  caller: Caller | undefined;
   salt: Buffer;
   requestDigest: Buffer;
   resultDigest: Buffer;
@@ -41,6 +44,21 @@ function parseResults(ids: Buffer): RecordedResult[] {
     const id = ids.subarray(index * resultIdBytes);
     return { intentLeafIndex: Number(id.readBigUInt64BE() >> 8n), outcome: outcomeNames[id.readUInt8(7) - 1] ?? String(id[7]), keyBytes: id.readBigUInt64BE(8) };
   });
+}
+
+/** Parses the subject, the tenant and the roles, each after its length in one byte. */
+function parseCaller(section: Buffer | undefined): Caller | undefined {
+  if (!section) return undefined;
+  const fields: string[] = [];
+  for (let offset = 0; offset < section.length; ) {
+    const start = offset + 1;
+    offset = start + section.readUInt8(offset);
+    if (offset > section.length || (offset === start && fields.length !== 1)) throw new ProofError(`field ${fields.length} of the caller is truncated or empty`);
+    fields.push(section.toString("utf8", start, offset));
+  }
+  const [subject, tenant, ...roles] = fields;
+  if (subject === undefined || tenant === undefined) throw new ProofError("the caller lacks its subject or its tenant");
+  return tenant === "" ? { subject, roles } : { subject, tenant, roles };
 }
 
 /** Returns the bodies of the sections of a leaf of version 2, by tag. */
@@ -79,6 +97,7 @@ export function parseLeaf(encoded: Buffer): Leaf {
     codeHash: encoded.toString("hex", 44, 76),
     calleeCodeHashes: sections.get(calleesTag)?.toString("hex").match(/.{1,64}/g) ?? [],
     referenceVersion: Number(reference.readBigUInt64BE()),
+    caller: parseCaller(sections.get(callerTag)),
     salt: encoded.subarray(76, 92),
     requestDigest: encoded.subarray(92, 124),
     resultDigest: encoded.subarray(124, 156),

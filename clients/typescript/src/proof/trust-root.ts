@@ -1,4 +1,4 @@
-import type { Proof, Receipt, Rejection } from "../documents.js";
+import type { Caller, Proof, Receipt, Rejection } from "../documents.js";
 import { ProofError } from "../errors.js";
 import { decodeBase64 } from "./bytes.js";
 import { verifyChain, verifyCheckpoint } from "./checkpoint.js";
@@ -35,6 +35,8 @@ export interface VerifiedProof {
   codeHash: string;
   /** The version of the reference tables that the command has read or created, or 0. */
   referenceVersion: number;
+  /** Undefined for a participant, whose decision names it, if no client has caused the run, and below protocol 4. */
+  caller: Caller | undefined;
   /** Undefined if the leaf names no code. */
   module: string | undefined;
   /** The other modules that ran, in the order of their first calls. */
@@ -85,7 +87,7 @@ export class TrustRoot {
     return {
       kind: leaf.kind, commandId: leaf.commandId, partition: leaf.partition, epoch: leaf.epoch, logIndex: Number(leaf.logIndex),
       leafIndex: proof.leaf_index, time: new Date(Number(leaf.unixNanos / 1_000_000n)), codeHash: leaf.codeHash,
-      module: manifest?.module, callees, command: handler?.name, referenceVersion: leaf.referenceVersion,
+      module: manifest?.module, callees, command: handler?.name, referenceVersion: leaf.referenceVersion, caller: leaf.caller,
       origin: checkpoint.origin, checkpointSize: checkpoint.size, signatureCount: checkpoint.signatureCount, memberCount: members.length,
     };
   }

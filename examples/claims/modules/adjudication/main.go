@@ -38,11 +38,14 @@ var module = &sdk.Module{
 	Required: []string{adjudication.RequiredField},
 	Handlers: []sdk.Handler{
 		// The provider is the contended entity, so the call of payout comes last.
-		sdk.Command("submit_claim", submitClaim, home, chargeMember.Declare("member_id"), payClaim.Declare("provider_id")),
+		sdk.Command("submit_claim", submitClaim, home, chargeMember.Declare("member_id"), payClaim.Declare("provider_id")).
+			RequireTenant(payout.TenantField),
 		sdk.Command("replace_claim", replaceClaim, home,
-			refundMember.Declare("member_id"), chargeMember.Declare("member_id"), replacePayment.Declare("provider_id")),
+			refundMember.Declare("member_id"), chargeMember.Declare("member_id"), replacePayment.Declare("provider_id")).
+			RequireTenant(payout.TenantField),
 		sdk.Command("reverse_claim", reverseClaim, home,
-			refundMember.Declare("member_id"), reversePayment.Declare("provider_id")),
+			refundMember.Declare("member_id"), reversePayment.Declare("provider_id")).
+			RequireTenant(payout.TenantField),
 		sdk.Query("get_claim", getClaim, home, checkMember.Declare("member_id")),
 		sdk.Command("record_lost_claim", lostClaims.RecordClaim, claimantEntity.Declare("{member_id}")).HideFromClients(),
 		sdk.Command("set_fees", adjudication.SetFees, adjudication.Fees.Declare()),

@@ -125,10 +125,11 @@ function createResultSection({ partition, results }) {
 }
 
 /** @param {Leaf} leaf @param {Proof} proof @param {boolean} hasReceipt */
-function createReceiptSection({ kind, command_id, partition, epoch, log_index, timeMs, decision, reference_version }, proof, hasReceipt) {
+function createReceiptSection({ kind, command_id, partition, epoch, log_index, timeMs, decision, reference_version, caller }, proof, hasReceipt) {
   return createSection(hasReceipt ? "Receipt" : `Audit leaf: ${kind}`, createFieldList({
     "Command ID": kind.startsWith("effect result") ? undefined : createCode(command_id),
     Time: formatTime(timeMs),
+    Caller: caller,
     Position: `partition ${partition}, leaf ${proof.leaf_index}, log index ${log_index}`,
     Epoch: createCode(epoch),
     "Reference version": reference_version ? String(reference_version) : undefined,

@@ -11,6 +11,7 @@ const DECISION_TAG = 1;
 const CALLEES_TAG = 2;
 const REFERENCE_TAG = 3;
 const RESULTS_TAG = 4;
+const CALLER_TAG = 5;
 const OUTCOME_NAMES = ["", "applied", "declined", "needs_review"];
 
 /** @param {string} base64 */
@@ -47,6 +48,19 @@ function splitSections(bytes) {
   return sections;
 }
 
+/** Takes the subject, the tenant and the roles, each after its length. @param {Uint8Array | undefined} section */
+function formatCaller(section) {
+  if (!section) return undefined;
+  const fields = [];
+  for (let offset = 0; offset < section.length;) {
+    const start = offset + 1;
+    offset = start + (section[offset] ?? 0);
+    fields.push(new TextDecoder().decode(section.subarray(start, offset)));
+  }
+  const [subject, tenant, ...roles] = fields;
+  return `${subject}${tenant ? `, tenant ${tenant}` : ""}, roles ${roles.join(" ")}`;
+}
+
 /** @param {string} base64 */
 export function parseLeaf(base64) {
   const bytes = decodeBase64(base64);
@@ -66,6 +80,7 @@ export function parseLeaf(base64) {
     reference_version: referenceOffset ? Number(view.getBigUint64(referenceOffset)) : 0,
     results: [...encodeHex(sections.get(RESULTS_TAG) ?? new Uint8Array()).match(/.{32}/g) ?? []].map((id) => (
       { intent_leaf_index: parseInt(id.slice(0, 14), 16), outcome: OUTCOME_NAMES[parseInt(id.slice(14, 16), 16)] ?? "unknown" })),
+    caller: formatCaller(sections.get(CALLER_TAG)),
     decision: decisionOffset ? { partition: view.getUint16(decisionOffset), leaf_index: Number(view.getBigUint64(decisionOffset + 2)) } : undefined,
   };
 }

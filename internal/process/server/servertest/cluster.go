@@ -49,6 +49,11 @@ type Cluster struct {
 
 // StartCluster starts nodeCount nodes, and stops them when the test ends.
 func StartCluster(t testing.TB, nodeCount int) *Cluster {
+	return StartConfiguredCluster(t, nodeCount, func(*server.Config) {})
+}
+
+// StartConfiguredCluster is StartCluster with configure applied to each server's config.
+func StartConfiguredCluster(t testing.TB, nodeCount int, configure func(*server.Config)) *Cluster {
 	cluster := &Cluster{ledger: ledger{records: map[string]*wire.Response{}}}
 	cluster.Deploy(t, schematest.NewManifest())
 	for partition := range PartitionCount {
@@ -66,13 +71,17 @@ func StartCluster(t testing.TB, nodeCount int) *Cluster {
 		tokenHash := sha256.Sum256([]byte(Token))
 		node.Credentials = access.NewRegistry(tokenHash[:])
 		node.Credentials.Merge(nil)
-		node.Server = server.New(server.Config{
+		serverConfig := server.Config{
 			Backend: node, NodeID: group.NodeID(index + 1), NodeURL: node.URL, Credentials: node.Credentials, Host: &node.Host,
 			Metrics:       http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "up 1") }),
 			ClusterSecret: []byte(ClusterSecret),
 			Profiler:      http.NotFoundHandler(),
 			Logger:        slog.New(slog.DiscardHandler),
-		})
+
+			TenantRequestsPerSecond: 1_000_000,
+		}
+		configure(&serverConfig)
+		node.Server = server.New(serverConfig)
 		node.httpServer.Handler = node.Server
 		server.ConfigureHTTPServer(&node.httpServer)
 		go func() { _ = node.httpServer.Serve(pausableListener{listener, &node.pause}) }()

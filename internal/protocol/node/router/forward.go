@@ -43,7 +43,11 @@ func (r *Router) enqueueForward(next attempt) {
 	r.attempts[r.lastTag] = next
 	c.tags = append(c.tags, r.lastTag)
 	batch := r.batches[index]
-	batch.forwards = append(batch.forwards, &nodepb.Forward{Tag: r.lastTag, Request: c.encoded})
+	forward := &nodepb.Forward{Tag: r.lastTag, Request: c.encoded}
+	if wire.Caller(c.request.Caller).HasTenant() {
+		forward.Request, forward.TenantRequest = nil, c.encoded
+	}
+	batch.forwards = append(batch.forwards, forward)
 	batch.size += len(c.encoded)
 	r.triggerForward()
 }
@@ -107,6 +111,9 @@ func (r *Router) ServeForwards(from group.NodeID, payload []byte) error {
 	}
 	for _, forward := range batch.Forwards {
 		request := &wire.Request{}
+		if len(forward.TenantRequest) > 0 {
+			forward.Request = forward.TenantRequest
+		}
 		if err := request.UnmarshalVT(forward.Request); err != nil {
 			return err
 		}

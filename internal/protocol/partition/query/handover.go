@@ -65,7 +65,7 @@ func (t *Tracker) forgetStalledQueries() {
 	})
 }
 
-// AwaitHandover reports whether the query r waits for the attempts of an equal one that has expired.
+// AwaitHandover reports whether the query r waits for the attempts of an equal one, of the same caller, that has expired.
 func (t *Tracker) AwaitHandover(r *request.Request) bool {
 	if t.forgetStalledQueries(); len(t.slowQueries) == 0 {
 		return false
@@ -73,7 +73,8 @@ func (t *Tracker) AwaitHandover(r *request.Request) bool {
 	query := r.GetQuery()
 	queryHash := hashQuery(query.Module, query.Handler, query.Payload)
 	for _, q := range t.slowQueries {
-		if q.queryHash == queryHash && bytes.Equal(q.sessionToken, r.SessionToken) && q.owner.IsAnswered() && !q.hasRetry() {
+		if q.queryHash == queryHash && bytes.Equal(q.sessionToken, r.SessionToken) && bytes.Equal(q.owner.Caller, r.Caller) &&
+			q.owner.IsAnswered() && !q.hasRetry() {
 			q.retry = r
 			return true
 		}

@@ -132,12 +132,12 @@ func (q *Runner) runQuery(r *request.Request) *wire.Response {
 	var result state.Result
 	var isLocal bool
 	reads := q.GetMachine().RecordReads(func() {
-		result, isLocal = q.GetMachine().RunQuery(r.GetQuery(), unixNanos, GenerateSeed(q.Loop.GetRandom()))
+		result, isLocal = q.GetMachine().RunQuery(r.GetQuery(), r.Caller, unixNanos, GenerateSeed(q.Loop.GetRandom()))
 	})
 	q.RecordWork(q.Loop.GetElapsed() - startTime)
 	switch {
 	case !q.CheckMachine():
-	case !q.IsLeading() && (result.Code == wire.Code_CODE_INVALID_REQUEST || result.Code == wire.Code_CODE_NOT_FOUND):
+	case !q.IsLeading() && (result.Code == wire.Code_CODE_INVALID_REQUEST || result.Code == wire.Code_CODE_NOT_FOUND || result.Code == wire.Code_CODE_FORBIDDEN):
 		// This replica may not have applied the activation of a version that accepts the query.
 		q.Requests.Redirect(r)
 	case !isLocal && q.IsLeading() && q.AwaitHandover(r):

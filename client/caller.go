@@ -1,0 +1,51 @@
+package client
+
+import (
+	"errors"
+	"net/http"
+
+	"github.com/nivara-health/quorate/internal/contract/wire"
+)
+
+// Caller is the authenticated client that has caused a run.
+type Caller struct {
+	// Subject is the name of the token, or "oidc:" and the subject of an OIDC token.
+	Subject string `json:"subject"`
+	// Tenant is empty unless the token was limited to one tenant.
+	Tenant string   `json:"tenant,omitempty"`
+	Roles  []string `json:"roles"`
+}
+
+func convertCaller(encoded wire.Caller) *Caller {
+	if len(encoded) == 0 {
+		return nil
+	}
+	caller := &Caller{Subject: string(encoded.GetSubject()), Tenant: string(encoded.GetTenant())}
+	for role := range encoded.ListRoles() {
+		caller.Roles = append(caller.Roles, string(role))
+	}
+	return caller
+}
+
+// SetToken replaces Config.Token for every request that has not been sent, retries included. Call it
+// before an OIDC token expires. Open streams continue if the new token has the same tenant.
+func (c *Client) SetToken(token string) error {
+	if token == "" {
+		return errors.New("token is empty")
+	}
+	c.token.Store(&token)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, member := range c.nodes {
+		// A refusal of the previous token must not end the calls that precede the next stream.
+		if failure := member.failure.Load(); failure != nil && failure.Code == CodeUnauthenticated {
+			member.failure.CompareAndSwap(failure, newError(CodeUnavailable, "node %s has not received the new token", member.url))
+		}
+		member.wakeSender()
+	}
+	return nil
+}
+
+func (c *Client) authorize(header http.Header) {
+	header.Set("Authorization", "Bearer "+*c.token.Load())
+}

@@ -1,0 +1,110 @@
+package server
+
+// A tenant's token has no role for any route but those in tenantRoutes, so a new route is closed to it. Each of those
+// confines it: a partition checks a command or query, and this file a proof. feed.Converter filters the feed.
+
+import (
+	"context"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/contract/wire/wireconnect"
+	"github.com/nivara-health/quorate/internal/library/audit"
+	"github.com/nivara-health/quorate/internal/library/delay"
+	"github.com/nivara-health/quorate/internal/process/tenantlimit"
+)
+
+const (
+	// A refusal costs a node about as much as a small query. Delaying it by tenantRefusalDelay, or a
+	// stream's next batch, keeps a client that ignores refusals from spending a processor on them.
+	tenantRefusalDelay = 100 * time.Millisecond
+	// A page of the feed costs a tenant as much as feedPageRequestCount requests.
+	feedPageRequestCount = 100
+	// All tenants together leave a part of a node's streams, and of its requests for pages, to the other tokens.
+	maxTenantStreams          = maxStreams * 3 / 4
+	maxTenantFeedRequestCount = maxFeedRequestCount / 2
+)
+
+// tenantRoutes has the patterns of the multiplexer that are open to a tenant. None has a second method.
+var tenantRoutes = map[string]bool{
+	"/v1/commands/{module}/{handler}":                        true,
+	"/v1/queries/{module}/{handler}":                         true,
+	"/v1/partitions/{partition}/proofs/{leaf_index}":         true,
+	"/v1/partitions/{partition}/proofs/{leaf_index}/confirm": true,
+	"/v1/partitions/{partition}/feed":                        true,
+	"/v1/modules/{module}/openapi":                           true,
+	"/v1/token":                                              true,
+	wireconnect.QuorateServiceDescribeProcedure:              true,
+	wireconnect.QuorateServiceStreamProcedure:                true,
+	"/": true,
+}
+
+func isOpenToTenants(r *http.Request) bool {
+	return tenantRoutes[r.Pattern] || r.Pattern == modulesPath && r.Method == http.MethodGet
+}
+
+// tenantAdmission applies a node's limits for tenants.
+type tenantAdmission struct {
+	limiter      *tenantlimit.Limiter
+	startTime    time.Time
+	refusalCount atomic.Uint64
+}
+
+func (t *tenantAdmission) getElapsed() time.Duration { return time.Since(t.startTime) }
+
+// openQuota admits one HTTP request or stream. The caller must close the quota.
+func (t *tenantAdmission) openQuota(ctx context.Context, tenant string) (*tenantlimit.Quota, *problem) {
+	var failure *problem
+	if quota := t.limiter.OpenQuota(tenant, t.getElapsed()); quota == nil {
+		t.refusalCount.Add(1)
+		failure = newProblem(wire.Code_CODE_OVERLOADED, "the tenant has %d unfinished requests and streams on this node", tenantlimit.MaxOpenCount)
+	} else if refusal := t.admitRequest(quota, 0); refusal == nil {
+		return quota, nil
+	} else {
+		quota.Close()
+		failure = newProblem(refusal.Code, "%s", refusal.Message)
+		failure.retryDelayMillis = refusal.RetryDelayMillis
+	}
+	delay.SleepFor(ctx, tenantRefusalDelay)
+	return nil, failure
+}
+
+// admitRequest returns nil or the refusal. quota is nil without a tenant.
+func (t *tenantAdmission) admitRequest(quota *tenantlimit.Quota, byteCount int) *wire.Response {
+	if quota == nil {
+		return nil
+	}
+	retryDelay := quota.AdmitRequest(byteCount, t.getElapsed())
+	if retryDelay == 0 {
+		return nil
+	}
+	t.refusalCount.Add(1)
+	return &wire.Response{
+		Code: wire.Code_CODE_OVERLOADED, AtCapacity: true, RetryDelayMillis: uint32(max(retryDelay, tenantRefusalDelay).Milliseconds()),
+		Message: "the tenant has exceeded this node's tenant_requests_per_second",
+	}
+}
+
+// chargeRequests adds to the cost of an admitted HTTP request.
+func (t *tenantAdmission) chargeRequests(ctx context.Context, requestCount int) {
+	if quota := getPrincipal(ctx).quota; quota != nil {
+		quota.ChargeRequests(requestCount, t.getElapsed())
+	}
+}
+
+// authorizeLeaf allows a tenant only the leaves that the receipts of its own commands name.
+func (a *authorizer) authorizeLeaf(ctx context.Context, encodedLeaf []byte) *problem {
+	holder := getPrincipal(ctx)
+	if holder.tenant == "" {
+		return nil
+	}
+	if leaf, err := audit.ParseLeaf(encodedLeaf); err == nil && audit.IsTenantsCommand(holder.tenant, leaf.Kind, leaf.CommandID[:], leaf.Caller) {
+		return nil
+	}
+	return a.refuseToken(holder.credential, "has a tenant, and the leaf is not that of a command that this tenant has submitted")
+}
+
+// GetTenantRefusalCount returns how many requests were refused for the limits of their tenant.
+func (s *Server) GetTenantRefusalCount() uint64 { return s.authorizer.tenants.refusalCount.Load() }

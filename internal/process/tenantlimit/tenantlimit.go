@@ -1,0 +1,90 @@
+// Package tenantlimit bounds what each tenant can ask of one node, before its requests reach a queue that others share.
+//
+// A partition's admission refuses whoever arrives once its queue is long, so one tenant's flood would take every tenant's
+// latency to that bound. Fair queues in each partition would not prevent it: the flood's commands would still
+// take all idle processor time, and a busy node batches for longer. See journal/caller.md.
+package tenantlimit
+
+import (
+	"maps"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// MaxOpenCount bounds a tenant's unfinished HTTP requests and streams.
+	MaxOpenCount = 128
+	// BurstDuration is how far a tenant may be ahead of its rate.
+	BurstDuration = 250 * time.Millisecond
+	// BytesPerRequest of a body cost as much as one more request.
+	BytesPerRequest = 4 << 10
+	// sweepInterval is the time between two deletions of the idle tenants.
+	sweepInterval = time.Minute
+)
+
+// Limiter holds the tenants that have lately used a node. It is safe for concurrent use. Times are monotonic.
+type Limiter struct {
+	requestInterval time.Duration
+
+	mutex         sync.Mutex
+	quotas        map[string]*Quota
+	nextSweepTime time.Duration
+}
+
+// New returns a Limiter that allows each tenant requestsPerSecond, which must be positive.
+func New(requestsPerSecond int) *Limiter {
+	return &Limiter{requestInterval: time.Second / time.Duration(requestsPerSecond), quotas: map[string]*Quota{}}
+}
+
+// Quota is one tenant's share. Its rate follows the generic cell rate algorithm.
+type Quota struct {
+	requestInterval time.Duration
+	openCount       atomic.Int32
+	// repaidTime is when the rate will have covered all that has been charged.
+	repaidTime atomic.Int64
+}
+
+// OpenQuota counts one more unfinished request or stream of tenant, until Close. It returns nil if that would exceed MaxOpenCount.
+func (l *Limiter) OpenQuota(tenant string, now time.Duration) *Quota {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if now >= l.nextSweepTime {
+		l.nextSweepTime = now + sweepInterval
+		maps.DeleteFunc(l.quotas, func(_ string, quota *Quota) bool {
+			return quota.openCount.Load() == 0 && quota.repaidTime.Load() <= int64(now)
+		})
+	}
+	quota := l.quotas[tenant]
+	if quota == nil {
+		quota = &Quota{requestInterval: l.requestInterval}
+		l.quotas[tenant] = quota
+	}
+	if quota.openCount.Load() >= MaxOpenCount {
+		return nil
+	}
+	quota.openCount.Add(1)
+	return quota
+}
+
+// Close reverses OpenQuota.
+func (q *Quota) Close() { q.openCount.Add(-1) }
+
+// AdmitRequest charges a request of byteCount and returns 0, or returns the time until the tenant may send one.
+func (q *Quota) AdmitRequest(byteCount int, now time.Duration) (retryDelay time.Duration) {
+	if excess := time.Duration(q.repaidTime.Load()) - now - BurstDuration; excess > 0 {
+		return excess
+	}
+	q.ChargeRequests(1+byteCount/BytesPerRequest, now)
+	return 0
+}
+
+// ChargeRequests adds the cost of requestCount requests, which later requests wait for.
+func (q *Quota) ChargeRequests(requestCount int, now time.Duration) {
+	for {
+		repaidTime := q.repaidTime.Load()
+		if q.repaidTime.CompareAndSwap(repaidTime, max(repaidTime, int64(now))+int64(requestCount)*int64(q.requestInterval)) {
+			return
+		}
+	}
+}
