@@ -59,6 +59,14 @@ func TestMixedBuildsApplyEntriesAlike(t *testing.T) {
 	}
 }
 
+var tenantTokenArguments = []string{"token", "create", "clinic", "--role", "submit", "--tenant", "r01/P"}
+
+// requireNoCallersBeforeUpgrade holds whichever build takes the request or leads the control group.
+func requireNoCallersBeforeUpgrade(t *testing.T, cluster *devCluster) {
+	require.Regexp(t, `needs protocol version 4|unknown object member name "tenant"`, cluster.runClientCommand(t, 1, tenantTokenArguments...).stderr)
+	require.Regexp(t, `need protocol version 4|unknown import "get_caller"`, cluster.runClientCommand(t, 1, "module", "deploy", clinicsDirectory).stderr)
+}
+
 func verifyMixedBuilds(t *testing.T, source release) {
 	const burstsPerPhase = 60
 	released, installedPath, directory := buildRelease(t, source), filepath.Join(t.TempDir(), "quorate"), t.TempDir()
@@ -94,6 +102,7 @@ func verifyMixedBuilds(t *testing.T, source release) {
 	installBinary(t, executable, installedPath)
 	runPhase("cluster", "restart", "--node", "n1")
 	runPhase("feed", "enable")
+	requireNoCallersBeforeUpgrade(t, cluster)
 	runPhase("cluster", "restart", "--node", "n2")
 	runPhase("module", "deploy", filepath.Join("..", transferload.TransfersDirectory))
 	runPhase("cluster", "restart", "--node", "n3")
@@ -102,7 +111,9 @@ func verifyMixedBuilds(t *testing.T, source release) {
 	runPhase("cluster", "restart", "--node", "n4")
 	runPhase("feed", "disable")
 	runPhase("cluster", "restart")
+	requireNoCallersBeforeUpgrade(t, cluster)
 	runPhase("cluster", "finalize-upgrade")
+	cluster.runClientCommand(t, 0, tenantTokenArguments...)
 	fixtureCluster{t, directory}.waitForArchive(connection)
 	requireNoRebuild(t, directory)
 }

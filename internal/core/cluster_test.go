@@ -31,6 +31,8 @@ type testCluster struct {
 	lastSerial uint64
 	// protocolVersion is written into each entry.
 	protocolVersion uint32
+	// callers are written into each entry.
+	callers [][]byte
 	// checksInvariants makes each entry read the whole store.
 	checksInvariants bool
 }
@@ -122,7 +124,7 @@ func (c *testCluster) applyItems(id group.ID, items ...*corepb.Item) []state.Res
 	partition := c.partitions[id]
 	entry := &corepb.Entry{
 		Version: c.protocolVersion, UnixNanos: c.unixNanos, ElapsedNanos: int64(partition.elapsed), DedupRetentionNanos: int64(retention),
-		Seed: binary.BigEndian.AppendUint64(nil, uint64(c.unixNanos)), Items: items,
+		Seed: binary.BigEndian.AppendUint64(nil, uint64(c.unixNanos)), Items: items, Callers: c.callers,
 	}
 	partition.elapsed = 0
 	return c.applyEntry(id, group.Entry{Data: wire.Marshal(entry)})

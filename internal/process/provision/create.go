@@ -183,6 +183,7 @@ func buildCluster(options *ClusterOptions) (*config.Cluster, error) {
 	if original := options.Original; original != nil {
 		cluster.ID, cluster.Placement = config.MakeSuccessorID(original.ID, options.RestoreTime), original.Placement
 		cluster.HoldCauses = options.HoldCauses
+		cluster.OIDC, cluster.TenantRequestsPerSecond = original.OIDC, original.TenantRequestsPerSecond
 		cluster.IsRestored, cluster.CreatedAt, cluster.LostGateways = true, original.CreatedAt, original.LostGateways
 	}
 	cluster.PredecessorRequestTimeout = options.PredecessorRequestTimeout

@@ -34,9 +34,9 @@ var module = &sdk.Module{
 		sdk.Command("create_family", createFamily, declaredFamily),
 		sdk.Command("enroll_member", enrollMember, declaredMember, declaredFamily),
 		// The family is discovered.
-		sdk.Command("submit_claim", submitClaim, memberWithYear, declaredProvider),
+		sdk.Command("submit_claim", submitClaim, memberWithYear, declaredProvider).RequireTenant("provider_id"),
 		// The family is declared.
-		sdk.Command("submit_family_claim", submitFamilyClaim, memberWithYear, declaredFamily, declaredProvider),
+		sdk.Command("submit_family_claim", submitFamilyClaim, memberWithYear, declaredFamily, declaredProvider).RequireTenant("provider_id"),
 		sdk.Query("get_family", getFamily, declaredFamily),
 		sdk.Query("get_summary", getSummary, memberWithYear, declaredProvider),
 		sdk.Query("list_relatives", listRelatives, declaredMember),

@@ -162,12 +162,15 @@ type logRecorder struct {
 	commandsPerRound         uint64
 	commandCount, roundCount uint64
 	isGatewayDown            bool
+	// makeCaller, unless it is nil, returns the caller of a JSON request.
+	makeCaller func(request []byte) wire.Caller
 }
 
 type recordingLeader struct {
 	logIndex, nextResultRound uint64
 	// items form the next entry.
 	items              []*corepb.Item
+	callers            [][]byte
 	sentSequences      map[group.ID]uint64
 	lastIntentSequence uint64
 }
@@ -222,7 +225,10 @@ func (r *logRecorder) submitCommand(handlerName string, request []byte) {
 		Id: binary.LittleEndian.AppendUint64(id, r.commandCount), Module: module.Manifest.Module, Handler: handlerName,
 		Payload: payload, Home: accesses[0].Entity, FieldPresence: presence,
 	}
-	r.addItem(r.table.GetPartition(command.Home), &corepb.Item{Operation: &corepb.Item_Command{Command: command}})
+	partition, item := r.table.GetPartition(command.Home), &corepb.Item{Operation: &corepb.Item_Command{Command: command}}
+	if r.addItem(partition, item); r.makeCaller != nil {
+		item.CallerNumber = r.leaders[partition].internCaller(r.makeCaller(request))
+	}
 	if r.commandCount%r.commandsPerRound == 0 {
 		r.applyRound()
 	}
@@ -248,10 +254,10 @@ func (r *logRecorder) proposeEntry(partition group.ID) error {
 	leader.logIndex++
 	data := wire.Marshal(&corepb.Entry{
 		Version: version.Supported.Newest, UnixNanos: int64(r.getUnixMillis()) * 1e6, DedupRetentionNanos: int64(time.Hour),
-		Seed: binary.BigEndian.AppendUint64(make([]byte, 24), r.roundCount), Items: leader.items,
+		Seed: binary.BigEndian.AppendUint64(make([]byte, 24), r.roundCount), Items: leader.items, Callers: leader.callers,
 	})
 	entry := partitionEntry{group.Entry{Index: leader.logIndex, Term: 1, Data: data}, partition}
-	leader.items, r.entries = nil, append(r.entries, entry)
+	leader.items, leader.callers, r.entries = nil, nil, append(r.entries, entry)
 	applied, err := r.applyEntry(entry)
 	for _, result := range applied.Results {
 		if result.Code != wire.Code_CODE_OK {

@@ -109,10 +109,12 @@ func (v *verifier) fetchProof(partition uint32, leafIndex, treeSize uint64) *wir
 
 // readAuditTree sets claim.isExecuted.
 func (v *verifier) readAuditTree(status *wire.PartitionStatus, claimsByID map[string]*claim) {
+	var leaves []*audit.Leaf
 	for leafIndex := range status.TreeSize {
 		leaf, err := audit.ParseLeaf(v.fetchProof(status.Partition, leafIndex, status.TreeSize).GetLeaf())
 		v.require(err == nil, "P6: leaf %d of partition %d: %v", leafIndex, status.Partition, err)
-		if leaf.Kind == audit.KindEpoch && leafIndex > 0 {
+		v.verifyCaller(leaf, claimsByID[string(leaf.CommandID[:])], leaves)
+		if leaves = append(leaves, leaf); leaf.Kind == audit.KindEpoch && leafIndex > 0 {
 			v.coldStartUnixNanos = append(v.coldStartUnixNanos, leaf.UnixNanos)
 		}
 		if c := claimsByID[string(leaf.CommandID[:])]; c != nil && leaf.Kind == audit.KindCommand {

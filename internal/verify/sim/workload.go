@@ -84,7 +84,7 @@ func (s *simulation) sendRequest(m *machine, request *wire.Request, done func(*w
 		if request.GetDeploy() != nil {
 			m.pendingDeploymentCount++
 		}
-		m.node.Handle(request.CloneVT(), func(response *wire.Response) {
+		m.node.Handle(authenticateRequest(request), func(response *wire.Response) {
 			if request.GetDeploy() != nil {
 				m.pendingDeploymentCount--
 			}
@@ -229,7 +229,8 @@ type sendFunc func(m *machine, request *wire.Request, done func(*wire.Response))
 
 func (w *workload) sendClaimTo(target *machine, send sendFunc, c *claim, sender *client, done func(*wire.Response)) {
 	request, sendTime := wrapCommand(c.command), w.GetElapsed()
-	request.BatchPriority = w.drawChance(0.2)
+	request.BatchPriority, request.Caller = w.drawChance(0.2), w.getClaimCaller(c)
+	w.sendIntrusion(target, c)
 	c.unrefusedCount++
 	send(target, request, func(response *wire.Response) {
 		w.logger.Debug("claim", "index", c.index, "member", c.member, "node", target.id, "sent", sendTime,

@@ -11,6 +11,8 @@ import (
 )
 
 const (
+	// requestsFieldNumber is that of RequestBatch.requests.
+	requestsFieldNumber  = 1
 	maxBatchRequestCount = 65536
 	// maxOtherOperationBytes bounds a batch's operations other than commands and queries, which can hold lists of messages.
 	maxOtherOperationBytes = 16 << 10
@@ -47,7 +49,10 @@ func visitDelimitedFields(encoded []byte, visit func(number protowire.Number, co
 
 func checkRequestBatch(encoded []byte) error {
 	requestCount, otherBytes := 0, 0
-	return visitDelimitedFields(encoded, func(_ protowire.Number, request []byte) error {
+	return visitDelimitedFields(encoded, func(number protowire.Number, request []byte) error {
+		if number != requestsFieldNumber {
+			return nil
+		}
 		if requestCount++; requestCount > maxBatchRequestCount {
 			return fmt.Errorf("the batch has more than %d requests", maxBatchRequestCount)
 		}
