@@ -104,7 +104,7 @@ func (w *Workspace) Call(importName, request []byte, fuelLimit uint64) (executio
 		w.calls.calleeCodeHashes = append(w.calls.calleeCodeHashes, version.CodeHash[:]...)
 	}
 	if err := callee.Handler.AuthorizeInherited(w.call.Caller, request); err != nil {
-		return execution.Outcome{Rejection: &wire.Rejection{Code: execution.RejectionForbidden, Message: err.Error()}}, nil
+		return execution.Outcome{Rejection: &wire.Rejection{Code: execution.RejectionForbidden, Message: err.Error()}}, nil //nolint:nilerr // The calling handler continues.
 	}
 	stepCallModule.Record()
 	callerVersion, callerHandler := w.version, w.handler
