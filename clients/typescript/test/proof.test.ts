@@ -75,8 +75,18 @@ test("a proof holds across a membership change, and says what the CLI says", asy
   assert.deepEqual(verified, {
     kind: printed.kind, commandId: printed.command_id, partition: printed.partition, epoch: BigInt(printed.epoch), logIndex: printed.log_index,
     leafIndex: printed.leaf_index, time: new Date(printed.time), codeHash: printed.code_hash, module: printed.module, callees: [], referenceVersion: 0, command: "echo",
-    origin: printed.origin, checkpointSize: printed.checkpoint_size, signatureCount: printed.signature_count, memberCount: printed.member_count,
+    origin: printed.origin, checkpointSize: printed.checkpoint_size, signatureCount: printed.signature_count, memberCount: printed.member_count, caller: printed.caller,
   });
+  assert.deepEqual(verified.caller, { subject: "initial", roles: ["admin"] });
+});
+
+test("a tenant's token is refused the proof of another caller, and setToken replaces it", async () => {
+  const { stdout } = await runProgram(quorateBinary, ["token", "create", "clinic", "--role", "submit,audit", "--tenant", "r01/P", "--cluster", cluster.filePath]);
+  const clinic = new Client({ ...cluster.config, token: stdout.trim() });
+  await assert.rejects(clinic.getProof(receipt), { code: "forbidden" });
+  assert.throws(() => clinic.setToken(""), TypeError);
+  clinic.setToken(cluster.config.token);
+  assert.equal((await clinic.getProof(receipt)).leaf, proof.leaf);
 });
 
 test("every leaf verifies at every tree size", async () => {
