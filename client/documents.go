@@ -179,6 +179,8 @@ type PartitionStatus struct {
 	ActiveCodeHashes map[string]Hash `json:"active_code_hashes"`
 	Outboxes         []Outbox        `json:"outboxes"`
 	Sends            SendQueue       `json:"sends"`
+	// Expiries lists the modules that have an expiry floor.
+	Expiries []Expiry `json:"expiries,omitempty"`
 	// FrontierLagSeconds is how long the leader's oldest entry that a restore could lose has been committed.
 	FrontierLagSeconds float64 `json:"frontier_lag_seconds,omitempty"`
 }

@@ -23,6 +23,7 @@ the [manual](../README.md#documentation) describes the present. "Reverted" marks
 - [author-loop](author-loop.md): The author's loop, and resumable files
 - [deployment-cost](deployment-cost.md): The cost of a deployment
 - [claim-pricing](claim-pricing.md): Pricing claims by their service date
+- [row-expiry](row-expiry.md): Deleting old rows and effect keys without paying twice
 - [claim-id-case](claim-id-case.md): Claim IDs that differ in letter case
 
 ## Transactions and reads

@@ -24,7 +24,7 @@ func NewEffect[Payload any](entityType *EntityType, name, gateway string) *Effec
 //
 // Its idempotency key derives from the effect's name, the entity and
 // businessKey. Build businessKey from business identifiers, so that it is the
-// same if the command is ever resubmitted. Keys are remembered permanently:
+// same if the command is ever resubmitted. Keys are remembered, unless [Module.ExpiringEffectKeys] lets them expire:
 // emitting one twice rejects the command with "handler_error".
 func (e *Effect[Payload]) Emit(ctx *Context, entityID, businessKey string, payload Payload) {
 	ctx.call.Emit(&e.compiled, entityID, businessKey, unsafe.Pointer(&payload))

@@ -17,7 +17,9 @@ type Handler struct {
 	// effectEntityType is set for a callback, and appliedUpdate by UpdateWhenApplied.
 	effectEntityType string
 	appliedUpdate    *RowUpdate
-	err              error
+	// expiry is set for an expiry handler.
+	expiry *guest.TableExpiry
+	err    error
 }
 
 // Empty is the result of a handler that returns no data.

@@ -45,6 +45,9 @@ type Module struct {
 	// Required lists permanent names of this version, written as in Dropped, without which an earlier version
 	// would misread or corrupt its data. Once it has been deployed, a rollback to a version that lacks one is refused.
 	Required []string
+	// ExpiringEffectKeys lists the entity types that forget an effect key once the expiry floor has passed the time of its
+	// result. The gateway may remember it, so never emit its business key again: add the row's time to those that can recur.
+	ExpiringEffectKeys []*EntityType
 }
 
 // Register makes module the one that this binary exports. Call it once, from
@@ -93,6 +96,9 @@ func (b *programBuilder) addModule(module *Module) error {
 		if err := b.addTarget(target); err != nil {
 			return err
 		}
+	}
+	if err := b.addExpiringKeys(module.ExpiringEffectKeys); err != nil {
+		return err
 	}
 	return b.addImports(module.Imports)
 }
@@ -159,6 +165,9 @@ func (b *programBuilder) addHandler(handler Handler) error {
 		}
 	}
 	b.program.Handlers = append(b.program.Handlers, handler.compiled)
+	if handler.expiry != nil {
+		return b.addExpiry(handler.expiry)
+	}
 	if handler.effectName != "" {
 		return b.bindToEffect(handler.effectName, &handler.compiled)
 	}

@@ -40,6 +40,7 @@ type commandLine struct {
 	Effects     effectsCommand     `cmd:"" help:"Inspect and operate the outbox."`
 	Sends       sendsCommand       `cmd:"" help:"List and discard failed and blocked sends."`
 	Feed        feedCommand        `cmd:"" help:"Read committed results and row changes, and export tables."`
+	Expiry      expiryCommand      `cmd:"" help:"Set how long a module's rows are kept."`
 	Token       tokenCommand       `cmd:"" help:"Create, list, rotate and revoke bearer tokens."`
 	Backup      backupCommand      `cmd:"" help:"Back up a cluster, and restore it on new nodes."`
 	Audit       auditCommand       `cmd:"" help:"Get and verify proofs, and replay history."`

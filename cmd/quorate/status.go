@@ -73,6 +73,7 @@ func printStatus(status *client.Status, isLocal bool) error {
 			formatCount(pendingCount), describePartitionState(partition))
 	}
 	err := partitions.Flush()
+	printExpirySummary(status.Partitions)
 	printAwaitedPartitions(status.AwaitedPartitions)
 	printArchiveLocations(status.ArchiveLocations)
 	for _, node := range status.Nodes {

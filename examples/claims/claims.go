@@ -19,6 +19,9 @@ var (
 func SubmitClaim(ctx *sdk.Context, request adjudication.SubmitClaimRequest) (result adjudication.Result, err error) {
 	var claim adjudication.Claim
 	serviceDate, err := claim.PriceRequest(ctx, &request)
+	if err == nil {
+		err = checkFilingLimit(ctx, &claim)
+	}
 	if err != nil {
 		return result, err
 	}
@@ -43,7 +46,8 @@ func SubmitClaim(ctx *sdk.Context, request adjudication.SubmitClaimRequest) (res
 	eligibility.Members.Put(ctx, request.MemberID, member)
 	claimTable.Put(ctx, request.MemberID, request.ClaimID, claim)
 	reference := payout.ClaimReference{ClaimID: request.ClaimID, MemberID: request.MemberID, ProviderID: request.ProviderID}
-	if err := payout.PayClaim(ctx, &provider, reference, claim.GetPlanPaidCents()); err != nil {
+	service := payout.ServiceTime{EndUnixSeconds: claim.ServiceEndUnixSeconds, Date: request.ServiceDate}
+	if err := payout.PayClaim(ctx, &provider, reference, claim.GetPlanPaidCents(), service); err != nil {
 		return result, err // A rejection discards the writes above.
 	}
 	return claim.BuildResult(), nil
@@ -53,6 +57,9 @@ func SubmitClaim(ctx *sdk.Context, request adjudication.SubmitClaimRequest) (res
 func ReplaceClaim(ctx *sdk.Context, request adjudication.SubmitClaimRequest) (result adjudication.Result, err error) {
 	var claim adjudication.Claim
 	serviceDate, err := claim.PriceRequest(ctx, &request)
+	if err == nil {
+		err = checkFilingLimit(ctx, &claim)
+	}
 	if err != nil {
 		return result, err
 	}
@@ -60,6 +67,9 @@ func ReplaceClaim(ctx *sdk.Context, request adjudication.SubmitClaimRequest) (re
 	provider, providerErr := payout.LoadProvider(ctx, request.ProviderID)
 	replaced, claimErr := adjudication.LoadClaim(ctx, claimTable, request.MemberID, request.ClaimID)
 	if err := cmp.Or(memberErr, providerErr, claimErr, replaced.MarkReversed(request.ProviderID)); err != nil {
+		return result, err
+	}
+	if err := checkStoredClaim(ctx, &replaced, request.MemberID, request.ClaimID); err != nil {
 		return result, err
 	}
 	member.RefundShare(replaced.GetCharge())
@@ -73,10 +83,13 @@ func ReplaceClaim(ctx *sdk.Context, request adjudication.SubmitClaimRequest) (re
 
 	claim.SetCharge(share, accumulatorKey)
 	claim.UnknownFields = replaced.UnknownFields
+	// The request of an earlier revision must stay a duplicate until it is below the floor too.
+	claim.ServiceEndUnixSeconds = max(claim.ServiceEndUnixSeconds, getLatestServiceEnd(ctx, &replaced))
 	eligibility.Members.Put(ctx, request.MemberID, member)
 	claimTable.Put(ctx, request.MemberID, request.ClaimID, claim)
 	reference := payout.ClaimReference{ClaimID: request.ClaimID, MemberID: request.MemberID, ProviderID: request.ProviderID}
-	return claim.BuildResult(), payout.ReplaceClaim(ctx, &provider, reference, claim.GetPlanPaidCents())
+	service := payout.ServiceTime{EndUnixSeconds: claim.ServiceEndUnixSeconds}
+	return claim.BuildResult(), payout.ReplaceClaim(ctx, &provider, reference, claim.GetPlanPaidCents(), service)
 }
 
 // ReverseClaim restores the member's totals and records the plan's payment as an overpayment.
@@ -86,6 +99,9 @@ func ReverseClaim(ctx *sdk.Context, request payout.ClaimReference) (result adjud
 		return result, err
 	}
 	if err := claim.MarkReversed(request.ProviderID); err != nil {
+		return result, err
+	}
+	if err := checkStoredClaim(ctx, &claim, request.MemberID, request.ClaimID); err != nil {
 		return result, err
 	}
 

@@ -16,7 +16,7 @@ func acceptAfterClaims(t *testing.T, lost payout.ClaimReference) sdk.LostPayment
 	payoutModule.Handlers = append(payoutModule.Handlers,
 		sdk.Command("pay", func(ctx *sdk.Context, claim payout.ClaimReference) (sdk.Empty, error) {
 			row, _ := payout.Providers.Get(ctx, providerID)
-			return sdk.Empty{}, payout.PayClaim(ctx, &row, claim, 100)
+			return sdk.Empty{}, payout.PayClaim(ctx, &row, claim, 100, payout.ServiceTime{})
 		}, provider),
 		sdk.Command("accept", func(ctx *sdk.Context, payload payout.Payout) (sdk.LostPaymentResult, error) {
 			return payout.AcceptLostPayout(ctx, sdk.LostPayment[payout.Payout]{Key: "K", Payload: payload})

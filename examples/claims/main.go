@@ -43,7 +43,8 @@ var module = &sdk.Module{
 
 		sdk.Command("set_fees", adjudication.SetFees, adjudication.Fees.Declare()),
 		sdk.Query("get_fee", adjudication.GetFee, adjudication.Fees.Declare()),
-	}, payout.ListHandlers(recordLostClaim)...),
+	}, append(payout.ListHandlers(recordLostClaim), expiryHandlers...)...),
+	ExpiringEffectKeys: []*sdk.EntityType{payout.ProviderEntity},
 	Required: append([]string{
 		// A version without this field stores claims that the member's ClaimIDCases does not cover. It
 		// also assumes that spending never exceeds the plan's limits, which update_member can lower.

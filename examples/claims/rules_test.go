@@ -78,7 +78,7 @@ func (f *fixture) storeUncheckedClaims(paidCents int64, claimIDs ...string) {
 			amounts := adjudication.Amounts{BilledCents: paidCents, AllowedCents: paidCents}
 			claimTable.Put(ctx, memberID, claimID, adjudication.Claim{Amounts: amounts, ProviderID: providerID, Year: 2027})
 			provider, _ := payout.Providers.Get(ctx, providerID)
-			return payout.PayClaim(ctx, &provider, newReference(claimID), paidCents)
+			return payout.PayClaim(ctx, &provider, newReference(claimID), paidCents, payout.ServiceTime{})
 		}))
 	}
 }

@@ -13,10 +13,12 @@ func (m *Machine) activateModule(activation *wire.ActivateModule) state.Result {
 	if version == nil {
 		return state.NewRefusal(wire.Code_CODE_NOT_FOUND, "version %x is not staged", activation.CodeHash)
 	}
+	module := version.Manifest.Module
+	replaced := m.modules.GetActiveVersion(module)
 	if !m.modules.SetActiveVersion(version, activation) {
 		return state.Result{}
 	}
-	module := version.Manifest.Module
+	m.floors.RecordActivation(replaced, version)
 	for _, affected := range m.modules.ListModuleAndCallers(module) {
 		sendqueue.ExpediteRetries(m.metadata, affected)
 	}

@@ -103,6 +103,7 @@ func (c *callbackRunner) recordEffectOutcome(intent *wire.Intent, outcome wire.E
 		c.commitOwnLeaf(&leaf)
 		return
 	}
+	c.outboxes.RecordFinishedKey(intent)
 	c.runCallback(intent)
 }
 

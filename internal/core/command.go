@@ -14,6 +14,7 @@ import (
 	"github.com/nivara-health/quorate/internal/core/auditlog"
 	"github.com/nivara-health/quorate/internal/core/channels"
 	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/core/expiry"
 	"github.com/nivara-health/quorate/internal/core/holds"
 	"github.com/nivara-health/quorate/internal/core/modules"
 	"github.com/nivara-health/quorate/internal/core/reference"
@@ -46,6 +47,7 @@ type coordinator struct {
 	runner     *runner.Runner
 	committer  *committer
 	callbacks  *callbackRunner
+	sweeper    *expiry.Sweeper
 }
 
 func (co *coordinator) applyQuery(item *corepb.Item) (result state.Result) {
@@ -178,6 +180,8 @@ func (co *coordinator) applyMessage(encoded []byte, sender uint32) {
 		co.sends.QueueForwardedSend(message.GetSend(), sender)
 	case err == nil && message.GetSendBacklog() != nil:
 		co.sends.RecordPeerBacklog(message.GetSendBacklog())
+	case err == nil && message.GetExpiredDependents() != nil:
+		co.sweeper.ApplyDependents(message.GetExpiredDependents())
 	case err == nil && message.GetReferenceUpdate() != nil:
 		co.references.ApplyUpdate(message.GetReferenceUpdate())
 	case err == nil && message.GetReferenceNotice() != corepb.ReferenceNotice_REFERENCE_NOTICE_UNSPECIFIED:

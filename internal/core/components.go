@@ -6,6 +6,7 @@ import (
 	"github.com/nivara-health/quorate/internal/core/channels"
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/core/dedup"
+	"github.com/nivara-health/quorate/internal/core/expiry"
 	"github.com/nivara-health/quorate/internal/core/holds"
 	"github.com/nivara-health/quorate/internal/core/lineage"
 	"github.com/nivara-health/quorate/internal/core/losthistory"
@@ -54,6 +55,10 @@ func newMachine(config Config) *Machine {
 	m.sends = sendqueue.New(base, &m.modules, &m.holds)
 	m.scrubber = scrub.New(base)
 	m.notes = notes.NewStore(base, &m.scrubber)
+	m.floors = expiry.NewFloors(base, &m.modules)
+	m.sweeper = expiry.NewSweeper(base, expiry.Config{
+		Floors: &m.floors, Modules: &m.modules, Holds: &m.holds, Outboxes: &m.outboxes, Channels: &m.channels, Ledger: &m.ledger, Runner: &m.runner,
+	})
 	m.committer = committer{
 		partition: config.Partition, store: &m.store, entry: &m.entry, lineage: &m.lineage, ledger: &m.ledger,
 		dedup: &m.dedup, outboxes: &m.outboxes, sends: &m.sends,
@@ -66,13 +71,13 @@ func newMachine(config Config) *Machine {
 	m.operations = operationRunner{
 		metadata: m.metadata, scratch: &m.scratch, store: &m.store, locator: &m.locator, entry: &m.entry,
 		lineage: &m.lineage, modules: &m.modules, dedup: &m.dedup, outboxes: &m.outboxes, losses: &m.losses, sends: &m.sends,
-		runner: &m.runner, committer: &m.committer, callbacks: &m.callbacks,
+		runner: &m.runner, committer: &m.committer, callbacks: &m.callbacks, floors: &m.floors,
 	}
 	m.coordinator = coordinator{
 		partition: config.Partition, metadata: m.metadata, scratch: &m.scratch, store: &m.store, locator: &m.locator,
 		entry: &m.entry, lineage: &m.lineage, ledger: &m.ledger, modules: &m.modules, calls: m.calls, holds: &m.holds,
 		waiters: &m.waiters, dedup: &m.dedup, channels: &m.channels, references: &m.references, sends: &m.sends,
-		scrubber: &m.scrubber, runner: &m.runner, committer: &m.committer, callbacks: &m.callbacks,
+		scrubber: &m.scrubber, runner: &m.runner, committer: &m.committer, callbacks: &m.callbacks, sweeper: &m.sweeper,
 	}
 	m.deliveries = sendDeliverer{
 		partition: config.Partition, metadata: m.metadata, scratch: &m.scratch, store: &m.store, locator: &m.locator,
@@ -111,6 +116,9 @@ func (m *Machine) GetSends() *sendqueue.Queue { return &m.sends }
 
 // GetScrubber returns the Scrubber of m.
 func (m *Machine) GetScrubber() *scrub.Scrubber { return &m.scrubber }
+
+// GetExpiryFloors returns the Floors of m.
+func (m *Machine) GetExpiryFloors() *expiry.Floors { return &m.floors }
 
 // GetNotes returns the Store of m.
 func (m *Machine) GetNotes() *notes.Store { return &m.notes }

@@ -20,6 +20,7 @@ import (
 	"github.com/nivara-health/quorate/internal/core/channels"
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/core/dedup"
+	"github.com/nivara-health/quorate/internal/core/expiry"
 	"github.com/nivara-health/quorate/internal/core/holds"
 	"github.com/nivara-health/quorate/internal/core/lineage"
 	"github.com/nivara-health/quorate/internal/core/losthistory"
@@ -69,6 +70,8 @@ type Machine struct {
 	sends       sendqueue.Queue
 	scrubber    scrub.Scrubber
 	notes       notes.Store
+	floors      expiry.Floors
+	sweeper     expiry.Sweeper
 	runner      runner.Runner
 	committer   committer
 	callbacks   callbackRunner
@@ -159,6 +162,7 @@ func (m *Machine) applyItems(data []byte) {
 	m.dedup.AdoptRetention(entry)
 	m.storeGatewayConfigs(entry.GatewayConfigs)
 	m.dedup.AdvanceFloor(entry.ElapsedNanos, entry.DedupRetentionNanos)
+	m.floors.AdvanceFloors(entry.ElapsedNanos)
 	m.entry.SeedNumber = state.GetFirstSeedNumber(len(entry.Items) + 1) // No item or due send has this range.
 	m.coordinator.advanceRunClock(m.metadata.LogUnixNanos)
 	m.entry.SeedNumber = 0
@@ -190,6 +194,10 @@ func (m *Machine) applyItem(item *corepb.Item) state.Result {
 	}
 	if item.GetFullScrubStep() != nil {
 		m.scrubber.AdvanceFullScrub()
+		return state.Result{}
+	}
+	if step := item.GetExpiryStep(); step != nil && !m.channels.IsHalted() {
+		m.sweeper.ApplyStep(step.Module)
 		return state.Result{}
 	}
 	m.ledger.RequireArchiving()
@@ -234,6 +242,7 @@ func (m *Machine) finishEntry() {
 	m.completeDecisions()
 	m.dedup.StoreRecords(m.ledger.GetTree().GetSize(), m.ledger.GetTree().GetRoot())
 	m.channels.StoreChannels()
+	m.outboxes.StoreFinishedKeys(m.entry.Index)
 	m.entry.Applied.OutboxesChanged = m.outboxes.StoreOutboxes()
 	m.ledger.RequireOutputArchiving()
 	m.scrubber.DigestCorruptReads()
@@ -262,6 +271,7 @@ func (m *Machine) GetStatus() *wire.PartitionStatus {
 		HaltReason:          m.channels.GetHaltReason(),
 		Sends:               m.metadata.Sends.CloneVT(),
 		Outboxes:            m.outboxes.CopyOutboxes(),
+		Expiries:            state.ListExpiries(m.metadata),
 		ActiveCodeHashes:    m.modules.ListActiveCodeHashes(),
 	}
 	m.holds.DescribeLocks(status)

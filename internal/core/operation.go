@@ -5,6 +5,7 @@ import (
 	"github.com/nivara-health/quorate/internal/core/auditlog"
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/core/dedup"
+	"github.com/nivara-health/quorate/internal/core/expiry"
 	"github.com/nivara-health/quorate/internal/core/lineage"
 	"github.com/nivara-health/quorate/internal/core/losthistory"
 	"github.com/nivara-health/quorate/internal/core/modules"
@@ -32,6 +33,7 @@ type operationRunner struct {
 	runner    *runner.Runner
 	committer *committer
 	callbacks *callbackRunner
+	floors    *expiry.Floors
 }
 
 // applyEffectOperation performs an operator's action once, and audits it.
@@ -45,6 +47,9 @@ func (o *operationRunner) applyEffectOperation(operation *wire.EffectOperation, 
 	if operation.Matching != nil && version.PaymentMatching.AppliesAt(o.metadata.Version) {
 		identity.RequestHash = o.scratch.Digester.AddBytes(identity.RequestHash[:]).
 			AddBytes(wire.Marshal(operation.Matching)).Sum()
+	}
+	if operation.Expiry != nil {
+		identity.RequestHash = o.scratch.Digester.AddBytes(identity.RequestHash[:]).AddBytes(wire.Marshal(operation.Expiry)).Sum()
 	}
 	if result, found := o.dedup.FindEarlierResult(identity); found {
 		return result
@@ -61,6 +66,10 @@ func (o *operationRunner) applyEffectOperation(operation *wire.EffectOperation, 
 		o.outboxes.EndReconciliation(operation.Gateway)
 		o.outboxes.LimitReconciliation(knownGateways)
 	case wire.EffectAction_EFFECT_ACTION_RECORD:
+	case wire.EffectAction_EFFECT_ACTION_SET_EXPIRY:
+		if refusal := o.floors.ApplySetting(operation.Expiry); refusal.Code != wire.Code_CODE_OK {
+			return refusal
+		}
 	case wire.EffectAction_EFFECT_ACTION_DISCARD_SENDS:
 		if refusal := o.sends.DiscardSends(operation.Key); refusal.Code != wire.Code_CODE_OK {
 			return refusal

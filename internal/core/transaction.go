@@ -105,6 +105,7 @@ func (co *coordinator) passAttempt(
 		}
 	}
 	attempt.UnixNanos = max(attempt.UnixNanos, state.GetRunTime(co.metadata))
+	attempt.ExpiryFloors = co.sweeper.Floors.ListFloors()
 	co.sends.RecordFullShares(attempt, c)
 	byteCount := attempt.SizeVT()
 	if byteCount > holds.MaxAttemptBytes && version.LargeRowHints.AppliesAt(co.metadata.Version) {
@@ -127,6 +128,7 @@ func (co *coordinator) applyPrepare(attempt *corepb.Attempt, overload *wire.Reje
 	if retention := attempt.LockRetention; retention != nil {
 		defer co.runUnlockedCallbacks(co.holds.UnlockRetained(holds.AttemptID{Home: group.ID(attempt.Route[0]), Number: retention.AttemptNumber}))
 	}
+	co.sweeper.Floors.AdoptFloors(attempt.ExpiryFloors...)
 	routeIndex := 1 + slices.Index(attempt.Route[1:], uint32(co.partition))
 	identity := co.scratch.IdentifyCommand(attempt.Command)
 	// The version is staged everywhere before it is active anywhere, so only lost history makes this fail.

@@ -42,6 +42,7 @@ type Harness struct {
 	pendingIntents  []Intent
 	pendingSends    []Send
 	undeclaredReads []string
+	expiry          expiryState
 }
 
 // New returns a harness with no rows, whose clock reads 2030-01-01T00:00:00Z. It fails the test if module is invalid.
@@ -67,6 +68,9 @@ func (h *Harness) Deploy(module *sdk.Module) {
 	}
 	if h.updates, err = compileUpdates(program); err != nil {
 		h.t.Fatalf("sdktest: module %q: %v", program.Name, err)
+	}
+	if h.expiry.floorUnixSeconds != 0 && len(program.Expiries) == 0 {
+		h.t.Fatalf("sdktest: module %q has an expiry floor, and this version has no expiry handler", program.Name)
 	}
 	h.program = program
 	for _, handler := range program.Handlers {

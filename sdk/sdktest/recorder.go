@@ -37,11 +37,11 @@ func (h *Harness) runHandler(
 	}
 	// Harness.Run has no name, and no counterpart in the compiled module.
 	if file == nil || handler.Name == "" || h.recordedBytes >= maxRecordedBytes {
-		return handler.Invoke(guest.NewCall(host, input), request)
+		return handler.Invoke(h.newCall(host, input), request)
 	}
 	manifestHash := sha256.Sum256(h.program.EncodeManifest())
 	recorder := &recordingHost{transaction: host}
-	result, rejection := handler.Invoke(guest.NewCall(recorder, input), request)
+	result, rejection := handler.Invoke(h.newCall(recorder, input), request)
 	if host.violation != "" {
 		// The host has ended the handler, so the last call has no answer to repeat.
 		return result, rejection
@@ -49,7 +49,8 @@ func (h *Harness) runHandler(
 	invocation := recording.Invocation{
 		TestName: h.t.Name(), ManifestHash: manifestHash[:], HandlerName: handler.Name, Request: request,
 		Seed: input.Seed[:], CommandID: input.CommandID[:], UnixNanos: input.UnixNanos, Calls: recorder.calls, Result: result,
-		Caller: encodeCaller(host.caller),
+		Caller:                 encodeCaller(host.caller),
+		ExpiryFloorUnixSeconds: h.expiry.floorUnixSeconds,
 	}
 	if rejection != nil {
 		invocation.RejectionCode, invocation.RejectionMessage = rejection.Code, rejection.Message

@@ -19,7 +19,7 @@ const maxUnitCount = 9999
 // maxCodeBytes bounds a procedure code with its modifiers.
 const maxCodeBytes = 64
 
-// ClaimTable holds a member's claims by claim ID. Rows are never deleted, so a claim ID is never accepted twice.
+// ClaimTable holds a member's claims by claim ID. Only expiry deletes a row, so a claim ID is not accepted twice before that.
 type ClaimTable = sdk.Table[Claim]
 
 // Claim is the row of an adjudicated claim.
@@ -31,6 +31,8 @@ type Claim struct {
 	Year       int  `quorate:"6,year"`
 	Sequence   int  `quorate:"8,sequence,optional"`
 	IsReversed bool `quorate:"7,is_reversed"`
+	// ServiceEndUnixSeconds is the last second of the latest service date of any revision. It is 0 in a row of an earlier release.
+	ServiceEndUnixSeconds int64 `quorate:"9,service_end_unix_seconds,optional"`
 }
 
 // Line is one billed procedure.

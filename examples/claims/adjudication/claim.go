@@ -53,7 +53,7 @@ func (c *Claim) PriceRequest(ctx *sdk.Context, request *SubmitClaimRequest) (ser
 	if serviceDate, err = eligibility.ParseServiceDate(request.ServiceDate, ctx.Now()); err != nil {
 		return 0, err
 	}
-	c.ProviderID = request.ProviderID
+	c.ProviderID, c.ServiceEndUnixSeconds = request.ProviderID, serviceDate.GetEndUnixSeconds()
 	c.Amounts, err = PriceLines(ctx, request.Lines, serviceDate)
 	return serviceDate, err
 }

@@ -39,6 +39,9 @@ func ConvertToDate(instant time.Time) Date {
 	return Date(year*10000 + int(month)*100 + day)
 }
 
+// GetEndUnixSeconds returns the last second of d in UTC, which is never 0.
+func (d Date) GetEndUnixSeconds() int64 { return (d.getUnixDay()+1)*secondsPerDay - 1 }
+
 // getUnixDay counts the days since 1970-01-01. Its years begin in March, so that a leap day is their last.
 func (d Date) getUnixDay() int64 {
 	const unixEpochDay = 719_469

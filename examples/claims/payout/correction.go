@@ -19,7 +19,7 @@ type correction struct {
 
 // ReplaceClaim changes the payment of a claim that PayClaim recorded to planPaidCents, as the claim's next revision.
 // A decrease becomes an overpayment. An increase is paid, less the overpayment that it recovers.
-func ReplaceClaim(ctx *sdk.Context, provider *Provider, claim ClaimReference, planPaidCents int64) error {
+func ReplaceClaim(ctx *sdk.Context, provider *Provider, claim ClaimReference, planPaidCents int64, service ServiceTime) error {
 	key := claim.formatKey()
 	row, found := providerClaims.Get(ctx, claim.ProviderID, key)
 	if !found || row.IsReversed {
@@ -31,7 +31,7 @@ func ReplaceClaim(ctx *sdk.Context, provider *Provider, claim ClaimReference, pl
 	}
 	row.Revision++
 	differenceCents := planPaidCents - row.PlanPaidCents
-	row.PlanPaidCents = planPaidCents
+	row.PlanPaidCents, row.ServiceEndUnixSeconds = planPaidCents, service.EndUnixSeconds
 	provider.PayableCents += differenceCents
 	if differenceCents <= 0 {
 		provider.OverpaymentCents -= differenceCents
@@ -53,7 +53,7 @@ func (p *Provider) payIncrease(ctx *sdk.Context, claim *ClaimReference, row *pro
 	recoveredCents := min(owedCents, max(min(row.ExcessCents, recoverableCents), recoverableCents-p.PayoutFailedCents))
 	row.ExcessCents = max(row.ExcessCents-owedCents, 0)
 	p.OverpaymentCents -= recoveredCents
-	payout := Payout{*claim, p.BankAccount, owedCents - recoveredCents, row.Revision}
+	payout := Payout{*claim, p.BankAccount, owedCents - recoveredCents, row.Revision, row.KeyDate}
 	switch {
 	case payout.AmountCents == 0:
 		return nil
@@ -65,7 +65,7 @@ func (p *Provider) payIncrease(ctx *sdk.Context, claim *ClaimReference, row *pro
 	p.PayoutIssuedCents += payout.AmountCents
 	row.Corrections = append(row.Corrections,
 		correction{Revision: row.Revision, payoutState: payoutState{PayoutCents: payout.AmountCents}})
-	Payouts.Emit(ctx, claim.ProviderID, claim.formatRevisionKey(row.Revision), payout)
+	Payouts.Emit(ctx, claim.ProviderID, payout.formatBusinessKey(claim.formatKey()), payout)
 	return nil
 }
 

@@ -25,6 +25,10 @@ type providerClaim struct {
 	Corrections []correction `quorate:"9,corrections,optional"`
 	// ExcessCents is what the claim has added to the overpayment. Other claims may have recovered it since.
 	ExcessCents int64 `quorate:"10,excess_cents,optional"`
+	// ServiceEndUnixSeconds is that of the member's row.
+	ServiceEndUnixSeconds int64 `quorate:"11,service_end_unix_seconds,optional"`
+	// KeyDate is the Payout.ServiceDate of every revision.
+	KeyDate string `quorate:"12,key_date,optional"`
 }
 
 // payoutState is the payout of one revision of a claim. PayoutCents is 0 if it has none.

@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/nivara-health/quorate/examples/claims/eligibility"
 	"github.com/nivara-health/quorate/examples/claims/identifier"
 	"github.com/nivara-health/quorate/sdk"
 )
@@ -44,6 +45,13 @@ func AcceptLostPayout(ctx *sdk.Context, lost sdk.LostPayment[Payout]) (sdk.LostP
 		return result, sdk.Reject("invalid_claim", "amount_cents is not positive, or overflows the provider's ledger")
 	}
 	claim, hasClaim := providerClaims.Get(ctx, providerID, key)
+	// Lost history may have let the stored claim expire, and then paid a new one with its ID.
+	isIDReused := hasClaim && claim.mayHaveExpiredBefore(&lost.Payload)
+	if isIDReused && len(claim.listRevisions(answerPending)) > 0 {
+		return result, sdk.Reject("ambiguous_claim", "an earlier claim with this claim_id has a pending payout, which the lost one may or may not repeat")
+	} else if isIDReused {
+		claim, hasClaim = providerClaim{}, false
+	}
 	hasPendingVariant := false
 	if lost.Payload.MemberID == "" {
 		number, _ := strconv.ParseInt(strings.TrimPrefix(lost.Payload.ClaimID, formatReissuePrefix(providerID)), 10, 64)
@@ -52,7 +60,7 @@ func AcceptLostPayout(ctx *sdk.Context, lost sdk.LostPayment[Payout]) (sdk.LostP
 		// cannot rule that out, since it is net of overpayments that may be lost too.
 		result.ReplacesEarlier = true
 	} else {
-		hasPendingVariant = !hasClaim && provider.mayHavePendingVariant(ctx, &lost.Payload.ClaimReference)
+		hasPendingVariant = !hasClaim && !isIDReused && provider.mayHavePendingVariant(ctx, &lost.Payload.ClaimReference)
 		result.ReplacesEarlier = hasPendingVariant
 		// A lost claim is resubmitted as revision 0, which has no subject of its own if it paid nothing.
 		isCorrectionOfLostClaim := !hasClaim && lost.Payload.Revision != 0
@@ -86,6 +94,12 @@ func AcceptLostPayout(ctx *sdk.Context, lost sdk.LostPayment[Payout]) (sdk.LostP
 	}
 	record.Put(ctx, providerID, provider)
 	return result, nil
+}
+
+// mayHaveExpiredBefore reports whether the service date of payout is after all those of the claim, or is unknown for the claim.
+func (c *providerClaim) mayHaveExpiredBefore(payout *Payout) bool {
+	serviceDate, err := eligibility.ParseDate("service_date", payout.ServiceDate)
+	return err == nil && c.ServiceEndUnixSeconds < serviceDate.GetEndUnixSeconds()
 }
 
 // listSubjectFields returns the subject of the claim's lost payout of lostRevision. Until record_lost_claim

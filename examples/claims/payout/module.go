@@ -82,7 +82,7 @@ func loadPayee(ctx *sdk.Context, request *PaymentRequest) (Provider, error) {
 func payClaim(ctx *sdk.Context, request PaymentRequest) (sdk.Empty, error) {
 	provider, err := loadPayee(ctx, &request)
 	if err == nil {
-		err = PayClaim(ctx, &provider, request.ClaimReference, request.PlanPaidCents)
+		err = PayClaim(ctx, &provider, request.ClaimReference, request.PlanPaidCents, ServiceTime{})
 	}
 	return sdk.Empty{}, err
 }
@@ -90,7 +90,7 @@ func payClaim(ctx *sdk.Context, request PaymentRequest) (sdk.Empty, error) {
 func replacePayment(ctx *sdk.Context, request PaymentRequest) (sdk.Empty, error) {
 	provider, err := loadPayee(ctx, &request)
 	if err == nil {
-		err = ReplaceClaim(ctx, &provider, request.ClaimReference, request.PlanPaidCents)
+		err = ReplaceClaim(ctx, &provider, request.ClaimReference, request.PlanPaidCents, ServiceTime{})
 	}
 	return sdk.Empty{}, err
 }

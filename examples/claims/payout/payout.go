@@ -22,19 +22,27 @@ type Payout struct {
 	AmountCents int64  `quorate:"5,amount_cents"`
 	// Revision is optional, so the body of revision 0 lacks it.
 	Revision int64 `quorate:"6,revision,optional"`
+	// ServiceDate is that of revision 0, and is set only for a claim that was submitted under an expiry floor.
+	ServiceDate string `quorate:"7,service_date,optional"`
 }
 
-// formatKey returns the payout's business key. A claim that is lost in a restore
-// and resubmitted gets the same key, so the bank does not pay it again.
+// formatKey returns the key of the provider's row.
 func (r *ClaimReference) formatKey() string { return sdk.EffectKey(r.MemberID, r.ClaimID) }
 
-// formatRevisionKey returns the business key of the payout of a revision above 0.
-func (r *ClaimReference) formatRevisionKey(revision int64) string {
-	return sdk.EffectKey(r.MemberID, r.ClaimID, strconv.FormatInt(revision, 10))
+// formatBusinessKey takes the result of formatKey. A claim that is lost in a restore
+// and resubmitted gets the same business key, so the bank does not pay it again.
+func (p *Payout) formatBusinessKey(rowKey string) string {
+	switch {
+	case p.ServiceDate != "":
+		return rowKey + sdk.EffectKey(strconv.FormatInt(p.Revision, 10), p.ServiceDate)
+	case p.Revision != 0:
+		return rowKey + sdk.EffectKey(strconv.FormatInt(p.Revision, 10))
+	}
+	return rowKey
 }
 
 // PayClaim adds a claim to the ledger of provider, and pays planPaidCents less the overpayment that it recovers.
-func PayClaim(ctx *sdk.Context, provider *Provider, claim ClaimReference, planPaidCents int64) error {
+func PayClaim(ctx *sdk.Context, provider *Provider, claim ClaimReference, planPaidCents int64, service ServiceTime) error {
 	owedCents := planPaidCents
 	if provider.hasLostPayouts() {
 		owedCents = provider.deductLostCorrections(ctx, &claim, owedCents)
@@ -51,7 +59,7 @@ func PayClaim(ctx *sdk.Context, provider *Provider, claim ClaimReference, planPa
 	provider.PayoutIssuedCents += payoutCents
 	row := providerClaim{
 		ClaimID: claim.ClaimID, MemberID: claim.MemberID, PlanPaidCents: planPaidCents,
-		payoutState: payoutState{PayoutCents: payoutCents},
+		payoutState: payoutState{PayoutCents: payoutCents}, ServiceEndUnixSeconds: service.EndUnixSeconds, KeyDate: service.getKeyDate(ctx),
 	}
 	if provider.LostPayoutCount > 0 {
 		original := provider.findLostClaim(ctx, claim)
@@ -62,7 +70,8 @@ func PayClaim(ctx *sdk.Context, provider *Provider, claim ClaimReference, planPa
 	key := claim.formatKey()
 	providerClaims.Put(ctx, claim.ProviderID, key, row)
 	if payoutCents > 0 && row.Answer == answerPending {
-		Payouts.Emit(ctx, claim.ProviderID, key, Payout{claim, provider.BankAccount, payoutCents, 0})
+		payout := Payout{claim, provider.BankAccount, payoutCents, 0, row.KeyDate}
+		Payouts.Emit(ctx, claim.ProviderID, payout.formatBusinessKey(key), payout)
 	}
 	return nil
 }
@@ -182,7 +191,7 @@ func ReissuePayouts(ctx *sdk.Context, request ProviderRequest) (ReissueResult, e
 			ClaimID:    formatReissuePrefix(request.ProviderID) + strconv.FormatInt(provider.ReissuePayoutCount, 10),
 			ProviderID: request.ProviderID,
 		}
-		Payouts.Emit(ctx, request.ProviderID, reference.formatKey(), Payout{reference, provider.BankAccount, reissuedCents, 0})
+		Payouts.Emit(ctx, request.ProviderID, reference.formatKey(), Payout{reference, provider.BankAccount, reissuedCents, 0, ""})
 	}
 	provider.ReissueCount++
 	provider.PayoutFailedCents = 0

@@ -197,6 +197,7 @@ func (r *replayer) replayInvocation(recorded *recording.Invocation) error {
 	invocation := &execution.Invocation{
 		Request: recorded.Request, UnixNanos: recorded.UnixNanos, ReferenceAccess: execution.ReferenceAccessFull,
 		Caller: recorded.Caller, ChecksPackageState: true, LimitsInstructions: true,
+		ExpiryFloorUnixSeconds: recorded.ExpiryFloorUnixSeconds,
 	}
 	invocation.HandlerIndex = slices.IndexFunc(r.manifest.Handlers, func(handler *wire.Handler) bool {
 		return handler.Name == recorded.HandlerName

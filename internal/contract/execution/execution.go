@@ -48,6 +48,8 @@ type Invocation struct {
 	IsCall bool
 	// ReferenceAccess reaches only a module that has reference tables.
 	ReferenceAccess ReferenceAccess
+	// ExpiryFloorUnixSeconds is 0 unless the module has a floor, and the version an expiry handler.
+	ExpiryFloorUnixSeconds int64
 	// ResultBuffer is empty. Outcome.Result may use its capacity.
 	ResultBuffer []byte
 }

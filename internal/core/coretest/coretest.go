@@ -136,6 +136,9 @@ var errRejected = errors.New("rejected")
 // Invoke implements execution.Program. The callback increments row "applied"
 // or "declined" of its entity, and fails while row "broken" exists.
 func (p program) Invoke(invocation *execution.Invocation, host execution.Host) (execution.Outcome, error) {
+	if p.version == expiringVersion && invocation.HandlerIndex == expiryHandlerIndex {
+		return runExpiryHandler(invocation, host)
+	}
 	script, _ := protowire.ConsumeString(invocation.Request[1:])
 	switch invocation.HandlerIndex {
 	case 0:
@@ -153,7 +156,8 @@ func (p program) Invoke(invocation *execution.Invocation, host execution.Host) (
 		script = makeRejectionScript(invocation.Request)
 	}
 	script = strings.NewReplacer("$seed", fmt.Sprintf("%x", invocation.Seed), "$time", strconv.FormatInt(invocation.UnixNanos, 10),
-		"$subject", string(invocation.Caller.GetSubject())).Replace(script)
+		"$subject", string(invocation.Caller.GetSubject()),
+		"$floor", strconv.FormatInt(invocation.ExpiryFloorUnixSeconds, 10)).Replace(script)
 	var outputs []string
 	var outcome execution.Outcome
 	for text := range strings.FieldsSeq(script) {
@@ -184,6 +188,8 @@ func (p program) runStep(host execution.Host, step []string) ([]string, error) {
 	switch step[0] {
 	case "put":
 		return nil, host.Put(entity, table, key, []byte(step[3]))
+	case "date":
+		return nil, host.Put(entity, table, key, encodeDatedRow(step[3], step[4]))
 	case "fill":
 		byteCount, _ := strconv.Atoi(step[3])
 		return nil, host.Put(entity, table, key, make([]byte, byteCount))

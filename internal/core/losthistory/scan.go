@@ -7,6 +7,7 @@ import (
 
 	"github.com/nivara-health/quorate/internal/contract/kv"
 	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/core/outbox"
 	"github.com/nivara-health/quorate/internal/core/runner"
 	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/audit"
@@ -20,21 +21,29 @@ const (
 
 // ScanForMatching returns one page of scan. Check Err afterwards.
 func (t *Table) ScanForMatching(gateway string, scan *wire.MatchingScan) *wire.MatchingPage {
-	page, prefix := &wire.MatchingPage{}, []byte{state.RowPrefix}
+	page, prefix, cursor := &wire.MatchingPage{}, []byte{state.RowPrefix}, scan.Cursor
 	switch scan.Kind {
+	case wire.MatchingScanKind_MATCHING_SCAN_KIND_KEYS:
+		for _, expiry := range t.metadata.Expiries {
+			page.ExpiredKeyUnixNanos = max(page.ExpiredKeyUnixNanos, expiry.Status.ExpiredKeyUnixNanos)
+		}
 	case wire.MatchingScanKind_MATCHING_SCAN_KIND_LOST_PAYMENTS:
 		prefix = MakePaymentKey(state.LostPaymentPrefix, gateway, "")
 	case wire.MatchingScanKind_MATCHING_SCAN_KIND_DECLINED_KEYS:
 		prefix = []byte{state.DeclinedPrefix}
+	case wire.MatchingScanKind_MATCHING_SCAN_KIND_FINISHED_KEYS:
+		if prefix = []byte{state.FinishedKeysPrefix}; len(cursor) == 0 {
+			cursor = outbox.AppendFinishedKeysBound(nil, scan.SinceUnixNanos)
+		}
 	case wire.MatchingScanKind_MATCHING_SCAN_KIND_INTENTS:
 		// Only an operator moves an intent from ParkedPrefix to PendingPrefix, so this order misses no other.
-		if prefix = MakePaymentKey(state.ParkedPrefix, gateway, ""); !bytes.HasPrefix(scan.Cursor, prefix) {
+		if prefix = MakePaymentKey(state.ParkedPrefix, gateway, ""); !bytes.HasPrefix(cursor, prefix) {
 			page.NextCursor, prefix = prefix, MakePaymentKey(state.PendingPrefix, gateway, "")
 		}
 	}
 	start := prefix
-	if bytes.HasPrefix(scan.Cursor, prefix) {
-		start = scan.Cursor
+	if bytes.HasPrefix(cursor, prefix) {
+		start = cursor
 	}
 	var intents []*wire.Intent
 	keyCount, byteCount := 0, 0
@@ -50,6 +59,8 @@ func (t *Table) ScanForMatching(gateway string, scan *wire.MatchingScan) *wire.M
 			if rest := key[bytes.IndexByte(key, 0)+1:]; len(rest) == 1+runner.EffectKeyHashBytes && rest[0] == 0 {
 				page.Keys = append(page.Keys, audit.EffectKeyEncoding.EncodeToString(rest[1:]))
 			}
+		case state.FinishedKeysPrefix:
+			page.FinishedKeys = append(page.FinishedKeys, value[1:]...)
 		case state.DeclinedPrefix:
 			page.Keys = append(page.Keys, string(key[1:]))
 		case state.LostPaymentPrefix:

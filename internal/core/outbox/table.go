@@ -21,6 +21,8 @@ type Table struct {
 	States []*wire.OutboxState
 	// isChanged is true if the current entry has changed states.
 	isChanged bool
+	// finishedKeys is the value that StoreFinishedKeys writes. It is empty between entries.
+	finishedKeys []byte
 
 	metadata *corepb.Metadata
 	buffers  *state.BufferSlot

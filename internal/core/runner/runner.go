@@ -129,6 +129,9 @@ func (r *Runner) invokeHandler(c *Call, fetched []*corepb.Read, unixNanos int64,
 	var returned execution.Outcome
 	program, err := r.loadProgram(c.Version)
 	if err == nil {
+		err = space.setExpiryFloor(invocation)
+	}
+	if err == nil {
 		returned, err = program.Invoke(&space.invocation, space)
 	}
 	if space.references.version != 0 {

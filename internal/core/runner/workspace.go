@@ -478,7 +478,7 @@ func (w *Workspace) Emit(entityName, effectName, businessKey, payload []byte) er
 	if len(stored) > 0 {
 		return NewRuleError("effect %s has already been emitted with this business key", effect.Name)
 	}
-	if err := w.writeKey(entity, w.copyRow(nil)); err != nil {
+	if err := w.writeKey(entity, w.copyRow(w.getNewKeyRow())); err != nil {
 		return err
 	}
 	keyOffset := len(w.buffer)

@@ -167,6 +167,9 @@ func (w *Workspace) popFrame() {
 
 func (w *Workspace) runCallee(invocation *execution.Invocation) (execution.Outcome, error) {
 	program, err := w.runner.loadProgram(w.version)
+	if err == nil {
+		err = w.setExpiryFloor(invocation)
+	}
 	if err != nil {
 		return execution.Outcome{}, err
 	}

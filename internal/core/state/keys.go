@@ -14,6 +14,8 @@ import (
 // Integers are big-endian, and 0 is a NUL separator.
 const (
 	DeclinedPrefix      = 'D'                    // idempotency key that an operator has resolved as declined -> RowFormat
+	DependentPrefix     = 'E'                    // module, 0, row key -> DependentRow whose deletion has been deferred
+	FinishedKeysPrefix  = 'F'                    // log time, log index -> RowFormat, the wire.FinishedKey of each intent that the entry has finished
 	GatewayConfigsKey   = 'G'                    // -> log time, Entry.gateway_configs
 	IntentMarkPrefix    = 'M'                    // gateway, 0, IntentMark.key -> IntentMark
 	DedupPeriodPrefix   = 'N'                    // millisecond after which no record of a period is stamped -> varint count of its dedup records

@@ -17,6 +17,15 @@ import (
 // EffectKeyEncoding is the text form of an intent's idempotency key.
 var EffectKeyEncoding = base32.NewEncoding("abcdefghijklmnopqrstuvwxyz234567").WithPadding(base32.NoPadding)
 
+// DecodeEffectKey reports whether key is in the form of an idempotency key.
+func DecodeEffectKey(key string) (hash [20]byte, isValid bool) {
+	if len(key) != EffectKeyEncoding.EncodedLen(len(hash)) {
+		return hash, false
+	}
+	byteCount, err := EffectKeyEncoding.Decode(hash[:], []byte(key))
+	return hash, err == nil && byteCount == len(hash)
+}
+
 const (
 	// KeyPrefixLength is how many characters of a key the 8 bytes in a ResultID determine.
 	KeyPrefixLength = 12

@@ -34,6 +34,8 @@ const (
 	KindEpoch LeafKind = 7
 	// KindEffectResults is several answers of a gateway, with callbacks that only wrote rows. From protocol 4.
 	KindEffectResults LeafKind = 8
+	// KindExpiry is the deletion of rows and effect keys that have expired. From protocol 4.
+	KindExpiry LeafKind = 9
 )
 
 const leafVersion = 1

@@ -16,7 +16,7 @@ func CheckCompatibility(catalog *wire.Catalog, candidate *wire.Manifest) error {
 	if err != nil {
 		return err
 	}
-	if err = errors.Join(validateRequired(candidate), module.updateErr, module.requirementErr); err != nil {
+	if err = errors.Join(validateRequired(candidate), module.updateErr, module.requirementErr, module.expiryErr); err != nil {
 		return err
 	}
 	for _, deployed := range catalog.GetModules() {
@@ -48,7 +48,7 @@ func checkModules(
 ) (err error) {
 	for _, deployed := range catalog.GetModules() {
 		if deployed.Name == candidate.Module {
-			err = checkOwnModule(deployed, candidate)
+			err = cmp.Or(checkOwnModule(deployed, candidate), checkExpiryKept(deployed, candidate))
 		} else {
 			err = checkSends(candidate, deployed)
 		}

@@ -43,6 +43,9 @@ type Module struct {
 	updateErr error
 	// requirementErr describes the invalid tenant fields and roles. Earlier releases accept those, so only a deployment fails.
 	requirementErr error
+	// expiries is empty if expiryErr is set.
+	expiries  []*TableExpiry
+	expiryErr error
 	// importIndexes is indexed by "module/handler".
 	importIndexes map[string]int
 	// tables is indexed by entity type, then by table name.
@@ -81,6 +84,7 @@ func Compile(manifest *wire.Manifest) (*Module, error) {
 	if err := errors.Join(module.addTargets(), module.addReferenceTables(), validateDropped(manifest)); err != nil {
 		return nil, err
 	}
+	module.addExpiries()
 	return module, nil
 }
 

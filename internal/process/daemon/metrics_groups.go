@@ -66,6 +66,18 @@ func collectPartition(emit emitter, status *wire.PartitionStatus) {
 	emit("sends_executed_total", "Sent commands that have run.", float64(sends.GetExecutedCount()), "group", name)
 	emit("sends_rejected_total", "Sent commands that their handler has rejected.",
 		float64(sends.GetRejectedCount()), "group", name)
+	for _, expiry := range status.Expiries {
+		emitExpiry := func(metric, help string, value float64) {
+			emit(metric, help, value, "group", "module", name, expiry.Module)
+		}
+		emitExpiry("expiry_retention_seconds", "How long rows are kept, or 0 if none is deleted.", time.Duration(expiry.RetentionNanos).Seconds())
+		emitExpiry("expiry_floor_timestamp_seconds", "Rows before this Unix time may have been deleted.", time.Duration(expiry.FloorUnixNanos).Seconds())
+		emitExpiry("expiry_passes_total", "Complete passes over the module's rows.", float64(expiry.PassCount))
+		emitExpiry("expiry_deleted_rows_total", "Rows that have expired.", float64(expiry.ExpiredRowCount))
+		emitExpiry("expiry_deleted_keys_total", "Effect keys that have expired.", float64(expiry.ExpiredKeyCount))
+		emitExpiry("expiry_kept_rows", "Rows below the floor that the last pass has left.", float64(expiry.KeptRowCount))
+		emitExpiry("expiry_failed_rows", "Rows whose expiry handler has failed in the last pass.", float64(expiry.FailedRowCount))
+	}
 	for _, outbox := range status.Outboxes {
 		emitOutbox := func(metric, help string, value float64) {
 			emit(metric, help, value, "group", "gateway", name, outbox.Gateway)

@@ -37,6 +37,8 @@ type LostDecision struct {
 	Required []string `json:"required,omitempty"`
 	// KeyRetentionNanos is set for "change_settings", from protocol 4.
 	KeyRetentionNanos int64 `json:"key_retention_nanos,omitempty"`
+	// RowRetentionNanos is that of "set_expiry", whose Target is a module.
+	RowRetentionNanos int64 `json:"row_retention_nanos,omitempty"`
 	// IsResolution is true if the request settled the intent with the key Target.
 	IsResolution bool `json:"-"`
 	// Settings is set for "change_settings".
@@ -178,6 +180,8 @@ func describeDecision(item *corepb.Item) LostDecision {
 		return LostDecision{
 			Action: "change_settings", Target: settings.Gateway, Gateway: settings.Gateway, KeyRetentionNanos: settings.KeyRetentionNanos, Settings: settings,
 		}
+	case operation.GetExpiry() != nil:
+		return LostDecision{Action: "set_expiry", Target: operation.Expiry.Module, RowRetentionNanos: operation.Expiry.RetentionNanos}
 	case item.GetStageModule() != nil:
 		return describeStaging(item.GetStageModule())
 	case item.GetActivateModule() != nil:

@@ -124,6 +124,9 @@ func (in *instance) handleReadInput(stack []uint64) {
 	if access := in.getReferenceAccess(); access != execution.ReferenceAccessNone {
 		in.writeGuest(stack[0]+uint64(inputHeaderBytes+len(invocation.Request)), 1)[0] = byte(access)
 	}
+	if floor := invocation.ExpiryFloorUnixSeconds; floor != 0 { // Only a module with an expiry handler has the space.
+		binary.LittleEndian.PutUint64(in.writeGuest(stack[0]+uint64(inputHeaderBytes+len(invocation.Request)+1), 8), uint64(floor))
+	}
 }
 
 func (in *instance) handleGetCaller(stack []uint64) {

@@ -54,6 +54,7 @@ func (s *Server) listClusterRoutes() []route {
 			access.RoleAdmin, s.postFeedAction(wire.EffectAction_EFFECT_ACTION_ENABLE_FEED)},
 		{"POST /v1/partitions/{partition}/feed/disable",
 			access.RoleAdmin, s.postFeedAction(wire.EffectAction_EFFECT_ACTION_DISABLE_FEED)},
+		{"POST /v1/partitions/{partition}/expiry/{target_module}", access.RoleAdmin, s.postExpirySetting},
 		{forceRecoveryRoute, access.RoleAdmin, s.postForceRecovery},
 		{"POST /v1/clock/confirm", access.RoleAdmin, s.postConfirmClock},
 		{"GET /v1/nodes", access.RoleMonitor, s.getNodes},

@@ -149,6 +149,7 @@ func convertPartitionStatus(report *wire.PartitionStatus) client.PartitionStatus
 		CurrentReplicas:     convertSlice(report.CurrentNodes, formatNode),
 		ActiveCodeHashes:    map[string]client.Hash{},
 		Outboxes:            convertSlice(report.Outboxes, convertOutbox),
+		Expiries:            convertSlice(report.Expiries, convertExpiry),
 	}
 	if sends := report.Sends; sends != nil {
 		status.Sends = client.SendQueue{

@@ -46,6 +46,8 @@ type candidate struct {
 	isPending bool
 	// isRepeated is true if the gateway has paid the key more than once, and isDeclined if an operator has resolved it as declined.
 	isRepeated, isDeclined bool
+	// mayHaveExpired is true if no partition has the key, and the listing begins before the last one that has expired.
+	mayHaveExpired bool
 }
 
 func (c *candidate) isLost() bool { return !c.hasSameBody || c.isRepeated || c.isDeclined }
@@ -56,6 +58,8 @@ func (c *candidate) getKind() wire.LostPaymentKind {
 		return wire.LostPaymentKind_LOST_PAYMENT_KIND_REPEATED
 	case c.isDeclined:
 		return wire.LostPaymentKind_LOST_PAYMENT_KIND_DECLINED
+	case c.mayHaveExpired:
+		return wire.LostPaymentKind_LOST_PAYMENT_KIND_POSSIBLY_EXPIRED
 	}
 	return wire.LostPaymentKind_LOST_PAYMENT_KIND_MISSING
 }
@@ -69,7 +73,7 @@ func (p *pass) selectComparison(done func(error)) {
 		(!p.hasOtherScope || p.supplied != nil):
 		p.comparison = previous
 	case p.supplied != nil:
-		if err = p.supplied.checkPeriod(required, p.Loop.GetUnixNanos()); err != nil {
+		if err = p.checkStatement(p.supplied, required); err != nil {
 			p.supplied, err = nil, fmt.Errorf("discarded the supplied statement: %w", err)
 		} else {
 			p.comparison = &comparison{epochs: p.epochs, period: required, supplied: p.supplied}
@@ -87,6 +91,10 @@ func (p *pass) selectComparison(done func(error)) {
 	done(err)
 }
 
+func (p *pass) checkStatement(statement *Statement, required period) error {
+	return cmp.Or(statement.checkPeriod(required, p.Loop.GetUnixNanos()), p.checkListingStart(statement.getSinceUnixNanos(), required))
+}
+
 // listingReader compares one listing.
 type listingReader struct {
 	*pass
@@ -95,6 +103,8 @@ type listingReader struct {
 	count       int
 	// expectedCount is the first page's PaymentCount.
 	expectedCount *int
+	// sinceUnixNanos is the earliest start that a page has stated.
+	sinceUnixNanos int64
 }
 
 func (p *pass) compareListing(done func(error)) {
@@ -103,7 +113,7 @@ func (p *pass) compareListing(done func(error)) {
 		p.scanIntents(c.candidates, done)
 		return
 	}
-	reader := &listingReader{pass: p, batch: map[string]*candidate{}, kept: map[string]*candidate{}}
+	reader := &listingReader{pass: p, batch: map[string]*candidate{}, kept: map[string]*candidate{}, sinceUnixNanos: c.period.sinceUnixNanos}
 	finish := func(err error) {
 		if err != nil {
 			done(fmt.Errorf("compare the gateway's listing: %w", err))
@@ -161,6 +171,7 @@ func (r *listingReader) addPage(page *Statement, done func(error)) {
 		done(err)
 		return
 	}
+	r.sinceUnixNanos = min(r.sinceUnixNanos, page.getSinceUnixNanos())
 	for _, payment := range page.Payments {
 		if earlier := cmp.Or(r.batch[payment.Key], r.kept[payment.Key]); earlier != nil {
 			earlier.isRepeated = true
@@ -179,32 +190,12 @@ func (r *listingReader) addPage(page *Statement, done func(error)) {
 	}
 }
 
-// compareBatch reads the keys before the intents. So if an emitted key has no
-// intent, that intent had finished, under its own body or after a look-up of it.
 func (r *listingReader) compareBatch(done func(error)) {
 	if len(r.batch) == 0 {
 		done(nil)
 		return
 	}
-	runSteps(done,
-		r.createKeyScan(wire.MatchingScanKind_MATCHING_SCAN_KIND_KEYS, func(payment *candidate) { payment.isEmitted = true }),
-		func(done func(error)) { r.scanIntents(r.batch, done) },
-		r.createKeyScan(wire.MatchingScanKind_MATCHING_SCAN_KIND_DECLINED_KEYS, func(payment *candidate) { payment.isDeclined = true }),
-		r.keepCandidates)
-}
-
-// createKeyScan returns a step that visits each payment of the batch whose key any partition's scan of kind has.
-func (r *listingReader) createKeyScan(kind wire.MatchingScanKind, visit func(*candidate)) step {
-	visitPage := func(page *wire.MatchingPage) {
-		for _, key := range page.Keys {
-			if payment := r.batch[key]; payment != nil {
-				visit(payment)
-			}
-		}
-	}
-	return func(done func(error)) {
-		r.runForEach(len(r.holds), func(partition int, done func(error)) { r.scanPartition(partition, kind, visitPage, done) }, done)
-	}
+	runSteps(done, r.findEmittedKeys, r.classifyUnknownKeys, r.scanDeclinedKeys, r.keepCandidates)
 }
 
 func (r *listingReader) keepCandidates(done func(error)) {
@@ -240,6 +231,6 @@ func (p *pass) scanIntents(payments map[string]*candidate, done func(error)) {
 				}
 			}
 		}
-		p.scanOutbox(gateway, index/len(gateways), wire.MatchingScanKind_MATCHING_SCAN_KIND_INTENTS, compareBodies, done)
+		p.scanOutbox(gateway, index/len(gateways), &wire.MatchingScan{Kind: wire.MatchingScanKind_MATCHING_SCAN_KIND_INTENTS}, compareBodies, done)
 	}, done)
 }

@@ -80,6 +80,8 @@ func (p *pass) deliverPayment(record *wire.LostPayment, payment *candidate, mark
 		record.Detail = cmp.Or(record.Detail, "the last listing or statement lacks this key")
 	case record.Kind == wire.LostPaymentKind_LOST_PAYMENT_KIND_REPEATED:
 		record.Detail = "the gateway lists this key more than once"
+	case record.Kind == wire.LostPaymentKind_LOST_PAYMENT_KIND_POSSIBLY_EXPIRED:
+		record.Detail = "its key may have expired, so it may not be lost; check it against your records, and book it only if it is"
 	case isMissing && payment.hasSameBody: // The intent's callback books it.
 		record.State, record.Detail = wire.LostPaymentState_LOST_PAYMENT_STATE_RESUBMITTED, ""
 	case err != nil:

@@ -228,22 +228,12 @@ func (g *gatewayMatcher) commitOutboxStep(
 	}, fail, accept)
 }
 
-// scanPartition visits every page of one kind.
-func (g *gatewayMatcher) scanPartition(partition int, kind wire.MatchingScanKind, visit func(*wire.MatchingPage), done func(error)) {
-	g.scanOutbox(g.gateway.Name, partition, kind, visit, done)
-}
-
-func (g *gatewayMatcher) scanOutbox(
-	gateway string,
-	partition int,
-	kind wire.MatchingScanKind,
-	visit func(*wire.MatchingPage),
-	done func(error),
-) {
+// scanOutbox visits every page of scan, whose cursor it ignores.
+func (g *gatewayMatcher) scanOutbox(gateway string, partition int, scan *wire.MatchingScan, visit func(*wire.MatchingPage), done func(error)) {
 	var readPage func(cursor []byte)
 	retryCount := 0
 	readPage = func(cursor []byte) {
-		list := &wire.ListEffectsRequest{Gateway: gateway, Scan: &wire.MatchingScan{Kind: kind, Cursor: cursor}}
+		list := &wire.ListEffectsRequest{Gateway: gateway, Scan: &wire.MatchingScan{Kind: scan.Kind, SinceUnixNanos: scan.SinceUnixNanos, Cursor: cursor}}
 		request := &wire.Request{Group: uint32(partition), Operation: &wire.Request_ListEffects{ListEffects: list}}
 		retryPage := func(err error) {
 			if retryCount++; retryCount > maxPageRetryCount {

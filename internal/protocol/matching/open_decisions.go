@@ -26,6 +26,7 @@ const (
 	actionResume          = "resume"
 	actionResolveApplied  = "resolve_applied"
 	actionResolveDeclined = "resolve_declined"
+	actionSetExpiry       = "set_expiry"
 	actionDiscardSends    = "discard_sends"
 	actionChangeSettings  = "change_settings"
 	actionUnreadable      = "unreadable"
@@ -83,10 +84,24 @@ func (p *pass) findRemedy(decision *decisionRecord, payment *candidate) string {
 			return ""
 		}
 		return "no module knows this payment; if it was made, add it to a statement for 'quorate effects match', and otherwise acknowledge this"
+	case actionSetExpiry:
+		return p.findExpiryRemedy(&decision.LostDecision)
 	case actionDiscardSends:
 		return "these sends can run again; repeat 'quorate sends discard' for those that must not, and then acknowledge this"
 	}
 	return "the archive cannot show the decisions of this history; repeat them from your own records, and then acknowledge this"
+}
+
+// findExpiryRemedy keeps the hold, and so the rows, while a partition would delete what the lost setting keeps.
+func (p *pass) findExpiryRemedy(decision *ledger.LostDecision) string {
+	deletesMore := func(expiry *wire.ExpiryStatus) bool {
+		return expiry.Module == decision.Target && expiry.RetentionNanos > 0 &&
+			(decision.RowRetentionNanos == 0 || expiry.RetentionNanos < decision.RowRetentionNanos)
+	}
+	if !slices.ContainsFunc(p.expiries, func(expiries []*wire.ExpiryStatus) bool { return slices.ContainsFunc(expiries, deletesMore) }) {
+		return ""
+	}
+	return "lost history has kept this module's rows for longer; repeat 'quorate expiry set' or 'stop', or acknowledge this to let them expire"
 }
 
 // findDeploymentRemedy reads the partitions' active versions, which run the handlers. The catalog can be ahead of them.
@@ -134,7 +149,7 @@ func (p *pass) updateDecisions(decisions []*decisionRecord, areNew bool, done fu
 	}
 	var steps []step
 	if areNew && len(reader.batch) > 0 {
-		steps = append(steps, reader.createKeyScan(wire.MatchingScanKind_MATCHING_SCAN_KIND_KEYS, func(payment *candidate) { payment.isEmitted = true }))
+		steps = append(steps, reader.scanAllKeys)
 	}
 	runSteps(done, append(steps, func(done func(error)) { p.scanIntents(reader.batch, done) }, func(done func(error)) {
 		var changed []*wire.LostPayment

@@ -53,7 +53,7 @@ const errNotHeld = RefusalError("no partition holds the payments of this gateway
 func (m *Matcher) SupplyStatement(gateway string, statement *Statement, done func(error)) {
 	statement.digest = computeDigest(statement.Payments)
 	m.runOperatorRequest(gateway, done, func(p *pass) {
-		if err := statement.checkPeriod(getRequiredPeriod(p.holds), p.Loop.GetUnixNanos()); err != nil {
+		if err := p.checkStatement(statement, getRequiredPeriod(p.holds)); err != nil {
 			done(RefusalError("statement: " + err.Error()))
 			return
 		}

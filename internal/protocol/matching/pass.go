@@ -30,6 +30,7 @@ type pass struct {
 	epochs   []uint64
 	holds    []*wire.PaymentHold
 	outboxes [][]*wire.OutboxState
+	expiries [][]*wire.ExpiryStatus
 	// activeCodeHashes has each partition's active versions by module.
 	activeCodeHashes []map[string][]byte
 	// causes are those of all partitions and gateways, sorted. The hold is manual unless there is none.
@@ -39,6 +40,8 @@ type pass struct {
 	// scope is the key scope of this pass's calls. hasOtherScope is true if a lost payment may have had another.
 	scope         uint64
 	hasOtherScope bool
+	// expiredKeyUnixNanos is the greatest of all partitions and modules.
+	expiredKeyUnixNanos int64
 }
 
 func (p *pass) run(done func(error)) {
@@ -84,7 +87,7 @@ func (p *pass) readStatuses(done func(error)) {
 	p.scope = p.Client.GetScope(p.gateway)
 	count := p.ClusterConfig.Placement.PartitionCount
 	p.epochs, p.holds, p.outboxes = make([]uint64, count), make([]*wire.PaymentHold, count), make([][]*wire.OutboxState, count)
-	p.activeCodeHashes = make([]map[string][]byte, count)
+	p.activeCodeHashes, p.expiries = make([]map[string][]byte, count), make([][]*wire.ExpiryStatus, count)
 	p.runForEach(count, func(partition int, done func(error)) {
 		createRequest := func() *wire.Request {
 			// A leader from before a cold start can outlive it, and would report no hold.
@@ -101,6 +104,10 @@ func (p *pass) addStatus(partition int, status *wire.PartitionStatus) error {
 		return fmt.Errorf("partition %d does not serve", partition)
 	}
 	p.epochs[partition], p.outboxes[partition], p.activeCodeHashes[partition] = status.Epoch, status.Outboxes, status.ActiveCodeHashes
+	p.expiries[partition] = status.Expiries
+	for _, expiry := range status.Expiries {
+		p.expiredKeyUnixNanos = max(p.expiredKeyUnixNanos, expiry.ExpiredKeyUnixNanos)
+	}
 	for _, outbox := range status.Outboxes {
 		if outbox.Hold != nil && !outbox.Hold.IsReleasable {
 			return RefusalError("the hold can end only after 'quorate cluster finalize-upgrade'")

@@ -13,7 +13,7 @@ var stepRecordLostPayment = probe.NewStep("matching.record_lost_payment")
 
 func (p *pass) readRecords(done func(error)) {
 	p.records = map[string]*wire.LostPayment{}
-	p.scanPartition(RecordPartition, wire.MatchingScanKind_MATCHING_SCAN_KIND_LOST_PAYMENTS, func(page *wire.MatchingPage) {
+	p.scanOutbox(p.gateway.Name, RecordPartition, &wire.MatchingScan{Kind: wire.MatchingScanKind_MATCHING_SCAN_KIND_LOST_PAYMENTS}, func(page *wire.MatchingPage) {
 		for _, record := range page.LostPayments {
 			p.records[record.Key] = record
 		}

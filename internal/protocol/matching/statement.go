@@ -47,6 +47,14 @@ type Payment struct {
 	Body json.RawMessage `json:"body"`
 }
 
+// getSinceUnixNanos requires that s begins before the present.
+func (s *Statement) getSinceUnixNanos() int64 {
+	if s.Since.Unix() < 0 {
+		return 0 // UnixNano may overflow.
+	}
+	return s.Since.UnixNano()
+}
+
 // period is inclusive.
 type period struct{ sinceUnixNanos, untilUnixNanos int64 }
 

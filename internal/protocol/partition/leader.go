@@ -19,6 +19,7 @@ import (
 	"github.com/nivara-health/quorate/internal/protocol/partition/checkpoint"
 	"github.com/nivara-health/quorate/internal/protocol/partition/effects"
 	"github.com/nivara-health/quorate/internal/protocol/partition/epochclock"
+	"github.com/nivara-health/quorate/internal/protocol/partition/expirystep"
 	"github.com/nivara-health/quorate/internal/protocol/partition/flow"
 	"github.com/nivara-health/quorate/internal/protocol/partition/outcome"
 	"github.com/nivara-health/quorate/internal/protocol/partition/paymenthold"
@@ -74,6 +75,7 @@ type leader struct {
 	internalItems []*corepb.Item
 	deferral      itemDeferral
 	pacing        backgroundPacing
+	expirySteps   expirystep.Proposer
 	// lastStampTime is the monotonic time of this term's last proposal.
 	lastStampTime  time.Duration
 	triggerPropose func()
@@ -106,7 +108,7 @@ func newLeader(dependencies leaderDependencies) *leader {
 		OnLaterEpoch: l.checkLostEpoch, ArmTick: l.armBusyTick, AcceptsMessages: l.readiness.AcceptsMessages,
 		ReadTrustedClock: l.config.ReadTrustedClock, OnMessages: l.answerDecidedCommands, GetAttemptDelay: l.view.GetAttemptDelay,
 	})
-	l.collector = l.newCollector()
+	l.collector, l.expirySteps = l.newCollector(), l.newExpiryProposer()
 	l.archiving.ReplaceArchiver(l.addDeferrableItem)
 	// A term begins with committed state, which the first confirmation releases.
 	initial := &release.Entry{Entry: group.Entry{Index: l.outputs.GetExecutedIndex()}, Summary: l.machine.Summarize()}
@@ -310,6 +312,7 @@ func (l *leader) proposeHousekeeping() {
 		l.addInternalItem(&corepb.Item{Operation: &corepb.Item_ScrubStep{ScrubStep: &corepb.ScrubStep{}}})
 	}
 	l.deferral.deferItems(len(l.internalItems)-itemCount, l.loop.GetElapsed())
+	l.expirySteps.ResumeSteps()
 	l.proposeDueSends()
 	collectionInterval := time.Duration(dedup.GetCollectionIntervalNanos(l.getDedupRetentionNanos()))
 	isCollectionDue := l.machine.GetDedup().HasDedupRecords() &&

@@ -5,6 +5,7 @@ package partition
 import (
 	"time"
 
+	"github.com/nivara-health/quorate/internal/protocol/partition/expirystep"
 	"github.com/nivara-health/quorate/internal/protocol/partition/flow"
 )
 
@@ -68,4 +69,16 @@ func (b *backgroundPacing) takeScrubStep(treeSize uint64, replicaCount int) bool
 	}
 	b.scrubCredit, b.scrubbedTreeSize = b.scrubCredit-replicaCount, treeSize
 	return true
+}
+
+// newExpiryProposer deletes nothing during a payment hold, in which the history may lack what has been paid.
+func (l *leader) newExpiryProposer() expirystep.Proposer {
+	return expirystep.Proposer{
+		Loop: l.loop, Floors: l.machine.GetExpiryFloors(), ReadTrustedClock: l.config.ReadTrustedClock, CountReplicas: l.config.CountReplicas,
+		Propose: l.addDeferrableItem,
+		MayExpire: func() bool {
+			return !l.isStopped() && l.machine.GetExpiryFloors().HasFloors() && !l.status.HandingOver && l.readiness.GetUnavailableReason() == "" &&
+				!l.view.IsArchiveBacklogFull() && len(l.paymentHolds.ListPaymentHolds()) == 0
+		},
+	}
 }

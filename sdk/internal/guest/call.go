@@ -21,6 +21,8 @@ type Call struct {
 	Random any
 	// ReferenceAccess is constant during the invocation.
 	ReferenceAccess ReferenceAccess
+	// ExpiryFloorUnixSeconds follows ReferenceAccess in the input. A host writes it only if it is not 0.
+	ExpiryFloorUnixSeconds int64
 
 	// free is the unused part of a bump allocator. Values that are read stay
 	// allocated, since decoded strings alias them. Arguments for the host are

@@ -101,7 +101,7 @@ func (p *Program) EncodeManifest() []byte {
 	for _, name := range p.Required {
 		manifest = manifest.addString(21, name)
 	}
-	return manifest.addImports(p.Imports)
+	return manifest.addImports(p.Imports).addExpiries(p)
 }
 
 func encodeHandler(handler *Handler) message {

@@ -27,14 +27,16 @@ const (
 
 // Program is a validated module.
 type Program struct {
-	Name        string
-	Handlers    []Handler
-	EntityTypes []EntityType
-	Effects     []Effect
-	Targets     []Target
-	Imports     []Import
-	Dropped     []string
-	Required    []string
+	Name             string
+	Handlers         []Handler
+	EntityTypes      []EntityType
+	Effects          []Effect
+	Targets          []Target
+	Imports          []Import
+	Dropped          []string
+	Required         []string
+	Expiries         []TableExpiry
+	ExpiringKeyTypes []string
 }
 
 // Handler is a command, query or callback. A callback has no Request, Result or Entities.

@@ -16,6 +16,7 @@ type Invocation struct {
 	Request, Seed, CommandID, Caller []byte
 	UnixNanos                        int64
 	Calls                            []Call
+	ExpiryFloorUnixSeconds           int64
 
 	Result                          []byte
 	RejectionCode, RejectionMessage string

@@ -9,7 +9,7 @@ const referenceTag = 3;
 const resultsTag = 4;
 const callerTag = 5;
 const resultIdBytes = 16;
-const kindNames = ["command", "decision", "participant", "effect_result", "activation", "operation", "epoch", "effect_results"];
+const kindNames = ["command", "decision", "participant", "effect_result", "activation", "operation", "epoch", "effect_results", "expiry"];
 const outcomeNames = ["applied", "declined", "needs_review"];
 
 export interface Leaf {

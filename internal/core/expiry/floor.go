@@ -1,0 +1,118 @@
+// Package expiry raises the expiry floors of modules, and deletes the rows and effect keys below them.
+//
+// A floor only rises, and a row is deleted only below its partition's floor. Every message that shows the absence of a
+// row, or causes it, first raises the receiver's floor to the sender's. So a run that misses an expired row has a floor
+// above that row's time, and can refuse to repeat its command. journal/row-expiry.md has the whole argument.
+package expiry
+
+import (
+	"strings"
+
+	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/core/modules"
+	"github.com/nivara-health/quorate/internal/core/state"
+	"github.com/nivara-health/quorate/internal/library/version"
+)
+
+// Floors writes Metadata.expiries, apart from the progress of a pass.
+type Floors struct {
+	metadata *corepb.Metadata
+	modules  *modules.Table
+}
+
+// NewFloors returns the Floors of base.Metadata.
+func NewFloors(base state.Base, versions *modules.Table) Floors {
+	return Floors{metadata: base.Metadata, modules: versions}
+}
+
+// AdvanceFloors lets each floor follow log time, but by no more than elapsedNanos, so that a clock that jumps ahead deletes nothing early.
+func (f *Floors) AdvanceFloors(elapsedNanos int64) {
+	for _, expiry := range f.metadata.Expiries {
+		if status := expiry.Status; status.RetentionNanos > 0 {
+			status.FloorUnixNanos = max(status.FloorUnixNanos, min(f.metadata.LogUnixNanos-status.RetentionNanos, status.FloorUnixNanos+elapsedNanos))
+		}
+	}
+}
+
+// raiseFloor creates the state of module if it has none.
+func (f *Floors) raiseFloor(module string, unixNanos int64) *corepb.ExpiryState {
+	expiry := state.FindExpiry(f.metadata, module)
+	if expiry == nil {
+		// A floor of 0 seconds would tell a handler that nothing has expired.
+		status := &wire.ExpiryStatus{Module: strings.Clone(module), FloorUnixNanos: state.NanosPerSecond, UndatedUnixNanos: f.metadata.LogUnixNanos}
+		expiry = &corepb.ExpiryState{Status: status}
+		f.metadata.Expiries = append(f.metadata.Expiries, expiry)
+	}
+	expiry.Status.FloorUnixNanos = max(expiry.Status.FloorUnixNanos, unixNanos)
+	return expiry
+}
+
+// ApplySetting returns the refusal of an operator's setting, or the zero Result. It begins a new pass.
+func (f *Floors) ApplySetting(setting *wire.ExpirySetting) state.Result {
+	module, retentionNanos := setting.GetModule(), setting.GetRetentionNanos()
+	switch active, expiry := f.modules.GetActiveVersion(module), state.FindExpiry(f.metadata, module); {
+	case !version.RowExpiry.AppliesAt(f.metadata.Version):
+		return state.NewRefusal(wire.Code_CODE_INVALID_REQUEST, "rows can expire only after 'quorate cluster finalize-upgrade'")
+	case active == nil:
+		return state.NewRefusal(wire.Code_CODE_NOT_FOUND, "module %.64q is not deployed", module)
+	case retentionNanos < 0:
+		return state.NewRefusal(wire.Code_CODE_INVALID_REQUEST, "retention is negative")
+	case retentionNanos == 0 && expiry != nil:
+		expiry.Status.RetentionNanos = 0
+	case retentionNanos == 0:
+	case !active.HasExpiry():
+		return state.NewRefusal(wire.Code_CODE_INVALID_REQUEST, "the active version of module %s has no expiry handler", module)
+	default:
+		expiry = f.raiseFloor(module, min(setting.MaxFloorUnixNanos, f.metadata.LogUnixNanos-retentionNanos))
+		expiry.Status.RetentionNanos, expiry.Status.NextPassUnixNanos = retentionNanos, 0
+		resetPass(expiry)
+	}
+	return state.Result{}
+}
+
+// AdoptFloors takes those of another partition.
+func (f *Floors) AdoptFloors(floors ...*corepb.ExpiryFloor) {
+	for _, floor := range floors {
+		f.raiseFloor(floor.GetModule(), floor.GetUnixNanos())
+	}
+}
+
+// ListFloors returns nil if no module has one.
+func (f *Floors) ListFloors() (floors []*corepb.ExpiryFloor) {
+	for _, expiry := range f.metadata.Expiries {
+		floors = append(floors, &corepb.ExpiryFloor{Module: expiry.Status.Module, UnixNanos: expiry.Status.FloorUnixNanos})
+	}
+	return floors
+}
+
+// RecordActivation takes the replaced version, which may be nil. If that had other time fields, it has written rows without a time until now.
+func (f *Floors) RecordActivation(replaced, activated *modules.Version) {
+	if expiry := state.FindExpiry(f.metadata, activated.Manifest.Module); expiry != nil && (replaced == nil || !activated.HasSameTimeFields(replaced.Module)) {
+		expiry.Status.UndatedUnixNanos = f.metadata.LogUnixNanos
+	}
+}
+
+// FindDueStep returns the status of the module whose pass has read the fewest rows, among those that are running or are due at unixNanos, or nil.
+func (f *Floors) FindDueStep(unixNanos int64) (due *wire.ExpiryStatus) {
+	var leastVisitedCount uint64
+	for _, expiry := range f.metadata.Expiries {
+		status, active := expiry.Status, f.modules.GetActiveVersion(expiry.Status.Module)
+		if status.RetentionNanos > 0 && status.NextPassUnixNanos <= unixNanos && active != nil && active.HasExpiry() &&
+			(due == nil || expiry.VisitedCount < leastVisitedCount) {
+			due, leastVisitedCount = status, expiry.VisitedCount
+		}
+	}
+	return due
+}
+
+// CountSteps rises with each step of any module.
+func (f *Floors) CountSteps() (stepCount uint64) {
+	for _, expiry := range f.metadata.Expiries {
+		stepCount += expiry.Status.StepCount
+	}
+	return stepCount
+}
+
+// HasFloors reports whether any module has a floor.
+func (f *Floors) HasFloors() bool { return len(f.metadata.Expiries) > 0 }

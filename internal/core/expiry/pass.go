@@ -1,0 +1,186 @@
+package expiry
+
+// A pass reads a module's expiring entity types in key order, one step in an entry. An index by time would spare the
+// reading, but would cost every command a further row, and would lack the rows that precede the declaration.
+
+import (
+	"bytes"
+	"slices"
+	"unsafe"
+
+	"github.com/nivara-health/quorate/internal/contract/kv"
+	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/core/auditlog"
+	"github.com/nivara-health/quorate/internal/core/channels"
+	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/core/holds"
+	"github.com/nivara-health/quorate/internal/core/modules"
+	"github.com/nivara-health/quorate/internal/core/outbox"
+	"github.com/nivara-health/quorate/internal/core/runner"
+	"github.com/nivara-health/quorate/internal/core/state"
+)
+
+// A step ends at any of these bounds, or once its handlers have used runner.ShortRunFuel.
+const (
+	MaxVisitedRowCount = 1024
+	maxVisitedBytes    = 1 << 20
+	MaxOfferedRowCount = 64
+)
+
+const (
+	// A pass follows the last after restNanosPerVisit for each row that it has read, or after minRestNanos. That is at most a
+	// passesPerRetention-th of the retention, so a large state has that share of rows too many, and each row is read that often.
+	restNanosPerVisit  = 10 * state.NanosPerMillisecond
+	minRestNanos       = 60 * state.NanosPerSecond
+	passesPerRetention = 8
+	// KeyGraceNanos keeps an effect key beyond the floor, so that even the shortest retention spares the period of a payment hold.
+	KeyGraceNanos = 5 * 60 * state.NanosPerSecond
+)
+
+// Config has the components that a Sweeper uses.
+type Config struct {
+	Floors   *Floors
+	Modules  *modules.Table
+	Holds    *holds.Table
+	Outboxes *outbox.Table
+	Channels *channels.Table
+	Ledger   *auditlog.Ledger
+	Runner   *runner.Runner
+}
+
+// Sweeper deletes what has expired. It writes the progress in Metadata.expiries, and has no other state.
+type Sweeper struct {
+	Config
+	base state.Base
+}
+
+// NewSweeper returns the Sweeper of base.Store.
+func NewSweeper(base state.Base, config Config) Sweeper { return Sweeper{config, base} }
+
+func resetPass(expiry *corepb.ExpiryState) {
+	expiry.Cursor, expiry.VisitedCount, expiry.KeptRowCount, expiry.FailedRowCount = nil, 0, 0, 0
+}
+
+// ApplyStep continues the pass of module. A step that no longer applies only counts, so that its leader proposes the next.
+func (s *Sweeper) ApplyStep(module string) {
+	expiry := state.FindExpiry(s.base.Metadata, module)
+	if expiry == nil {
+		return
+	}
+	expiry.Status.StepCount++
+	d := s.beginDeletion(expiry)
+	if expiry.Status.RetentionNanos == 0 || d.version == nil {
+		return
+	}
+	due, nextKey := d.findDueRows()
+	for _, row := range due {
+		if d.consumedFuel >= runner.ShortRunFuel {
+			nextKey = row.Key
+			break
+		}
+		d.expireRow(row)
+	}
+	d.commitDeletions()
+	if expiry.Cursor, expiry.Status.NextPassUnixNanos = nextKey, 0; nextKey == nil {
+		s.finishPass(expiry)
+	}
+}
+
+func (s *Sweeper) finishPass(expiry *corepb.ExpiryState) {
+	status := expiry.Status
+	restNanos := min(max(int64(expiry.VisitedCount)*restNanosPerVisit, minRestNanos), status.RetentionNanos/passesPerRetention)
+	status.NextPassUnixNanos = s.base.Metadata.LogUnixNanos + restNanos
+	status.PassCount, status.KeptRowCount, status.FailedRowCount = status.PassCount+1, expiry.KeptRowCount, expiry.FailedRowCount
+	resetPass(expiry)
+}
+
+// listPrefixes returns those of the keys that a pass reads, in order.
+func (d *deletion) listPrefixes() [][]byte {
+	prefixes := [][]byte{d.makeDependentKey(nil)}
+	addEntityType := func(name string) { prefixes = append(prefixes, append([]byte{state.RowPrefix}, name+":"...)) }
+	for _, entityType := range d.version.Manifest.ExpiringKeyTypes {
+		addEntityType(entityType)
+	}
+	for _, declared := range d.version.ListExpiries() {
+		if declared.TimeField != "" {
+			addEntityType(declared.EntityType)
+		}
+	}
+	slices.SortFunc(prefixes, bytes.Compare)
+	return slices.CompactFunc(prefixes, bytes.Equal)
+}
+
+// findDueRows returns copies of the step's rows that are below the floor, and the key of the next step, or nil at the end.
+func (d *deletion) findDueRows() (due []*corepb.Row, nextKey []byte) {
+	status := d.expiry.Status
+	keyFloorUnixNanos := status.FloorUnixNanos - KeyGraceNanos
+	// An undated key does not show whether its intent has finished.
+	areUndatedKeysDue := status.UndatedUnixNanos < keyFloorUnixNanos && !d.Outboxes.HasIntentCreatedBy(status.UndatedUnixNanos)
+	var visitedCount, visitedBytes, offeredCount int
+	for _, prefix := range d.listPrefixes() {
+		start, end := slices.MaxFunc([][]byte{prefix, d.expiry.Cursor}, bytes.Compare), kv.GetPrefixEnd(prefix)
+		if nextKey != nil || bytes.Compare(start, end) >= 0 {
+			continue
+		}
+		entityType := string(prefix[1 : len(prefix)-1])
+		hasExpiringKeys := slices.Contains(d.version.Manifest.ExpiringKeyTypes, entityType)
+		d.base.Store.Scan(start, end, func(key, value []byte) bool {
+			if visitedCount == MaxVisitedRowCount || visitedBytes >= maxVisitedBytes || offeredCount == MaxOfferedRowCount {
+				nextKey = bytes.Clone(key)
+				return false
+			}
+			visitedCount, visitedBytes = visitedCount+1, visitedBytes+len(value)
+			isDue := key[0] == state.DependentPrefix
+			if table := state.GetRowTable(key); !isDue && len(table) == 0 {
+				if finishedUnixNanos, isDated := state.ParseKeyRow(value); hasExpiringKeys &&
+					(isDated && finishedUnixNanos != 0 && finishedUnixNanos < keyFloorUnixNanos || !isDated && areUndatedKeysDue) {
+					due = append(due, &corepb.Row{Key: bytes.Clone(key), Value: bytes.Clone(value)})
+				}
+			} else if !isDue {
+				declared := d.version.FindExpiry(entityType, unsafe.String(&table[0], len(table)))
+				isDue = declared != nil && declared.TimeField != "" && d.getRowTime(declared, value) < status.FloorUnixNanos/state.NanosPerSecond
+			}
+			if isDue {
+				due, offeredCount = append(due, &corepb.Row{Key: bytes.Clone(key), Value: bytes.Clone(value)}), offeredCount+1
+			}
+			return true
+		})
+	}
+	d.expiry.VisitedCount += uint64(visitedCount)
+	return due, nextKey
+}
+
+// expireRow takes a result of findDueRows.
+func (d *deletion) expireRow(row *corepb.Row) {
+	switch status := d.expiry.Status; {
+	case row.Key[0] == state.DependentPrefix:
+		dependent := &wire.DependentRow{}
+		d.base.Store.DecodeRecord(row.Key, row.Value, dependent)
+		if d.tryDeleteDependent(dependent) {
+			d.base.Store.Delete(row.Key)
+		} else {
+			d.expiry.KeptRowCount++
+		}
+	case string(state.GetRowTable(row.Key)) != state.EffectKeyTable:
+		if !d.tryDeleteOwner(row.Key) {
+			d.expiry.KeptRowCount++
+		}
+	case !d.Holds.IsLocked(state.GetRowEntity(row.Key)):
+		finishedUnixNanos, isDated := state.ParseKeyRow(row.Value)
+		if !isDated {
+			finishedUnixNanos = status.UndatedUnixNanos
+		}
+		status.ExpiredKeyUnixNanos, status.ExpiredKeyCount = max(status.ExpiredKeyUnixNanos, finishedUnixNanos), status.ExpiredKeyCount+1
+		d.deleteKey(row.Key)
+	}
+}
+
+// ApplyDependents takes the message of a partition that has deleted their owners.
+func (s *Sweeper) ApplyDependents(message *corepb.ExpiredDependents) {
+	s.Floors.AdoptFloors(message.Floor)
+	d := s.beginDeletion(state.FindExpiry(s.base.Metadata, message.Floor.GetModule()))
+	for _, dependent := range message.Rows {
+		d.deleteOrDefer(dependent)
+	}
+	d.commitDeletions()
+}

@@ -1,0 +1,115 @@
+package schema
+
+// As with a declared update, Compile ignores invalid expiry declarations, because a release without them may have
+// staged the manifest. Builds and deployments refuse them with CheckCompatibility.
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/library/protofield"
+)
+
+// TableExpiry is a valid wire.TableExpiry.
+type TableExpiry struct {
+	*wire.TableExpiry
+	Handler *Handler
+	// timeTag is 0 if TimeField is empty.
+	timeTag uint64
+}
+
+// ReadUnixSeconds returns the time of an encoded row, or 0 if it has none.
+func (e *TableExpiry) ReadUnixSeconds(row []byte) int64 {
+	for offset := 0; 0 <= offset && offset < len(row); {
+		tag, value, end := protofield.Read(row, offset)
+		if tag == e.timeTag {
+			return protowire.DecodeZigZag(value)
+		}
+		offset = end
+	}
+	return 0
+}
+
+// HasExpiry reports whether the version reads the expiry floor.
+func (m *Module) HasExpiry() bool { return len(m.expiries) > 0 }
+
+// ListExpiries returns the declarations, for reading.
+func (m *Module) ListExpiries() []*TableExpiry { return m.expiries }
+
+// FindExpiry returns nil unless the table has an expiry handler.
+func (m *Module) FindExpiry(entityType, table string) *TableExpiry {
+	for _, expiry := range m.expiries {
+		if expiry.EntityType == entityType && expiry.Table == table {
+			return expiry
+		}
+	}
+	return nil
+}
+
+// HasSameTimeFields reports whether m and other take the times of the same tables from the same fields.
+func (m *Module) HasSameTimeFields(other *Module) bool {
+	isMissingIn := func(module *Module) func(*TableExpiry) bool {
+		return func(expiry *TableExpiry) bool {
+			found := module.FindExpiry(expiry.EntityType, expiry.Table)
+			return expiry.timeTag != 0 && (found == nil || found.timeTag != expiry.timeTag)
+		}
+	}
+	return !slices.ContainsFunc(m.expiries, isMissingIn(other)) && !slices.ContainsFunc(other.expiries, isMissingIn(m))
+}
+
+func (m *Module) addExpiries() {
+	for _, declared := range m.Manifest.Expiries {
+		if err := m.addExpiry(declared); err != nil {
+			m.expiryErr = errors.Join(m.expiryErr, fmt.Errorf("expiry of table %.64q: %w", declared.GetTable(), err))
+		}
+	}
+	for _, entityType := range m.Manifest.ExpiringKeyTypes {
+		if !m.HasEntityType(entityType) {
+			m.expiryErr = errors.Join(m.expiryErr, fmt.Errorf("Module.ExpiringEffectKeys has %.64q, which is no entity type of the module", entityType))
+		}
+	}
+	if len(m.Manifest.ExpiringKeyTypes) > 0 && len(m.Manifest.Expiries) == 0 {
+		m.expiryErr = errors.New("Module.ExpiringEffectKeys is set, but no table has an expiry handler")
+	}
+	if m.expiryErr != nil {
+		m.expiries = nil
+	}
+}
+
+func (m *Module) addExpiry(declared *wire.TableExpiry) error {
+	table, handler := m.GetTables(declared.GetEntityType())[declared.GetTable()], m.GetHandler(declared.GetHandler())
+	switch {
+	case table == nil || table.Kind == wire.TableKind_TABLE_KIND_REFERENCE:
+		return fmt.Errorf("entity type %.64q has no such table", declared.GetEntityType())
+	case handler == nil || handler.Kind != wire.HandlerKind_HANDLER_KIND_CALLBACK:
+		return fmt.Errorf("%.64q is not an expiry handler", declared.Handler)
+	case m.FindExpiry(declared.EntityType, declared.Table) != nil:
+		return errors.New("it is declared twice")
+	}
+	expiry := &TableExpiry{TableExpiry: declared, Handler: handler}
+	for _, field := range table.Row {
+		if field.Name == declared.TimeField && field.Kind == wire.FieldKind_FIELD_KIND_INT && field.BitSize == 64 && !field.Repeated {
+			expiry.timeTag = uint64(field.Number)*protofield.Number + protofield.Varint
+		}
+	}
+	if declared.TimeField != "" && expiry.timeTag == 0 {
+		return fmt.Errorf("time field %.64q is not a top-level int64 field of the row", declared.TimeField)
+	}
+	m.expiries = append(m.expiries, expiry)
+	return nil
+}
+
+// checkExpiryKept does not ask whether an operator has set a floor, since one can do so while target is being activated.
+func checkExpiryKept(deployed *wire.CatalogModule, target *wire.Manifest) error {
+	for _, version := range deployed.Versions {
+		if len(version.Manifest.GetExpiries()) > 0 && len(target.Expiries) == 0 {
+			return fmt.Errorf("module %s cannot run a version without an expiry handler: version %.6x has one, so its rows may have "+
+				"expired, and a version that ignores the expiry floor would repeat their commands", deployed.Name, version.CodeHash)
+		}
+	}
+	return nil
+}

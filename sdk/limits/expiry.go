@@ -1,0 +1,4 @@
+package limits
+
+// MaxDependentRowCount bounds the rows that are deleted with one that has expired.
+const MaxDependentRowCount = 16
