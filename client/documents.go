@@ -100,6 +100,35 @@ type Status struct {
 	AwaitedPartitions []int `json:"awaited_partitions,omitempty"`
 	// ArchiveLocations is how the node that answered sees them, in the order of its config. It is empty if the archive has only one.
 	ArchiveLocations []ArchiveLocation `json:"archive_locations,omitempty"`
+	// Zones is in ascending order. It is empty if the cluster has fewer than two, or the status is local.
+	Zones []ZoneStatus `json:"zones,omitempty"`
+}
+
+// ZoneStatus says what the loss of a zone would do now.
+type ZoneStatus struct {
+	Name string `json:"name"`
+	// SurvivesLoss is true if FailingGroups is empty and Archive is not ArchiveStops.
+	SurvivesLoss bool `json:"survives_loss"`
+	// FailingGroups would lack a current majority, or have not answered. Each is a partition's number, or "control".
+	FailingGroups []string        `json:"failing_groups"`
+	Archive       ArchiveSurvival `json:"archive"`
+}
+
+// ArchiveSurvival says whether the archive would outlast the loss of a zone.
+type ArchiveSurvival string
+
+// ArchiveSurvivalUnknown means that no location has a zone in the config of the node that answered.
+const (
+	ArchiveSurvives        ArchiveSurvival = "survives"
+	ArchiveStops           ArchiveSurvival = "stops"
+	ArchiveSurvivalUnknown ArchiveSurvival = "unknown"
+)
+
+// NonVoter is the replica that has no vote while a group lacks a zone.
+type NonVoter struct {
+	Node string `json:"node"`
+	// Current is true if it is running and up to date, as the leader sees it.
+	Current bool `json:"current"`
 }
 
 // ArchiveLocation is one of the locations that hold the archive.
@@ -142,16 +171,20 @@ type NodeStatus struct {
 // GroupStatus lists the nodes of a Raft group.
 type GroupStatus struct {
 	// Leader is empty if none is known.
-	Leader   string   `json:"leader"`
-	Replicas []string `json:"replicas"`
+	Leader string `json:"leader"`
+	// Replicas are the voters. NonVoter is nil if every replica is one.
+	Replicas []string  `json:"replicas"`
+	NonVoter *NonVoter `json:"non_voter,omitempty"`
 }
 
 // PartitionStatus describes one partition.
 type PartitionStatus struct {
 	ID int `json:"id"`
 	// Leader is empty if none is known.
-	Leader   string   `json:"leader"`
-	Replicas []string `json:"replicas"`
+	Leader string `json:"leader"`
+	// Replicas are the voters. NonVoter is nil if every replica is one.
+	Replicas []string  `json:"replicas"`
+	NonVoter *NonVoter `json:"non_voter,omitempty"`
 	// Serving is true if the replica that answered leads and admits commands.
 	Serving bool `json:"serving"`
 	// Error is set if no replica answered. The remaining fields are then unknown: zero here, and absent from JSON.

@@ -30,6 +30,13 @@ groups:
         annotations:
           summary: "One more failure stops group {{ $labels.group }}."
           runbook: docs/operating/runbook.md#dead-node
+      - alert: QuorateZoneLossNotSurvivable
+        expr: min by (job, zone) (quorate_zone_loss_survivable) == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The loss of zone {{ $labels.zone }} would stop a group or the archive."
+          runbook: docs/operating/runbook.md#lost-zone
       - alert: QuoratePartitionHalted
         expr: max by (job, group) (quorate_partition_halted) == 1
         labels: {severity: critical}

@@ -38,6 +38,17 @@ tests:
         eval_time: 7m
         exp_samples: [{labels: '{alertname="QuorateGroupWithoutSpareVoter"}', value: 1}]
 
+  - name: a zone that the cluster cannot lose alerts, unless that lasts only for a restart
+    interval: 1m
+    input_series:
+      - {series: 'quorate_zone_loss_survivable{job="quorate", instance="n1", zone="a"}', values: 0 0 1 1 0x8}
+      - {series: 'quorate_zone_loss_survivable{job="quorate", instance="n2", zone="a"}', values: 1x12}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertstate="firing"}', eval_time: 7m, exp_samples: []}
+      - expr: count by (alertname, zone) (ALERTS{alertstate="firing"})
+        eval_time: 11m
+        exp_samples: [{labels: '{alertname="QuorateZoneLossNotSurvivable", zone="a"}', value: 1}]
+
   - name: a short hold does not alert, but a long one and a lost payment do
     interval: 1m
     input_series:

@@ -49,16 +49,16 @@ func TestThirtyNodesHealAfterLosingNodesAndAZone(t *testing.T) {
 			time.Sleep(5 * time.Millisecond)
 		})
 	}()
-	c.waitUntilHealed("creation", 2)
+	c.waitUntilHealed("creation", 5)
 
 	status, err := c.Client.GetStatus(t.Context())
 	require.NoError(t, err)
 	deadNames := []string{status.Control.Leader, status.Partitions[0].Leader}
 	deadNodes := []*localcluster.Node{c.GetNode(deadNames[0]), c.GetNode(deadNames[1])}
 	localcluster.KillNodes(deadNodes...)
-	c.waitUntilHealed("the loss of the control leader and of a partition's leader", 2, deadNames...)
+	c.waitUntilHealed("the loss of the control leader and of a partition's leader", 5, deadNames...)
 	require.NoError(t, localcluster.StartNodes(slices.Compact(deadNodes)...))
-	c.waitUntilHealed("their return with outdated replicas", 2)
+	c.waitUntilHealed("their return with outdated replicas", 5)
 
 	added := c.addNode("z1")
 	waitUntil(t, func() error {
@@ -78,7 +78,7 @@ func TestThirtyNodesHealAfterLosingNodesAndAZone(t *testing.T) {
 		return err
 	})
 	c.Nodes[0].Kill()
-	c.waitUntilHealed("an addition and a removal", 2, "n1")
+	c.waitUntilHealed("an addition and a removal", 5, "n1")
 
 	var zoneNames []string
 	var zoneNodes []*localcluster.Node
@@ -89,11 +89,11 @@ func TestThirtyNodesHealAfterLosingNodesAndAZone(t *testing.T) {
 		}
 	}
 	localcluster.KillNodes(zoneNodes...)
-	time.Sleep(3 * healingReplaceAfter)
-	c.waitForAnswers()
-	require.Equal(t, before, c.listNodes(), "replicas moved during a mass outage")
+	c.waitUntilHealed("the loss of a zone", 4, append(zoneNames, "n1")...)
+	c.waitForStatusLine("The cluster would NOT survive the loss of zone z1: these groups would lack a majority: 0,1,")
+	c.waitForStatusLine("The cluster would survive the loss of zone z3.")
 	c.runClusterCommand(0, append([]string{"remove"}, zoneNames...)...)
-	c.waitUntilHealed("the removal of the lost zone", 3, append(zoneNames, "n1")...)
+	c.waitUntilHealed("the removal of the lost zone", 4, append(zoneNames, "n1")...)
 
 	isFinished.Store(true)
 	require.NoError(t, <-loadErr)
@@ -102,7 +102,7 @@ func TestThirtyNodesHealAfterLosingNodesAndAZone(t *testing.T) {
 	require.NoError(t, err)
 	t.Logf("%+v", report)
 	require.Zero(t, report.ExpiredRetryCount+report.RanWithoutReceiptCount, "a committed command did not return its receipt")
-	require.Equal(t, 5*c.PartitionCount, report.ReplicaCount)
+	require.Equal(t, 4*c.PartitionCount, report.ReplicaCount)
 	require.Positive(t, report.AppliedPayoutCount)
 	require.Contains(t, c.runClusterCommand(0, "actions").stdout, "/v1/nodes/n1/remove")
 }
@@ -137,6 +137,16 @@ func (c *healingCluster) addNode(zone string) string {
 	return added.ID
 }
 
+// waitForStatusLine ignores the exit code, which a change of leader can make 1.
+func (c *healingCluster) waitForStatusLine(prefix string) {
+	waitUntil(c.t, func() error {
+		if output, _ := newCommand(c.t, "status", "--cluster", c.GetClusterFilePath()).Output(); !strings.Contains(string(output), "\n"+prefix) {
+			return fmt.Errorf("the status has no line that begins with %q: %s", prefix, output)
+		}
+		return nil
+	})
+}
+
 func (c *healingCluster) waitForAnswers() {
 	expectedCount := c.answerCount.Load() + 500
 	waitUntil(c.t, func() error {
@@ -147,9 +157,9 @@ func (c *healingCluster) waitForAnswers() {
 	})
 }
 
-// waitUntilHealed waits until no replica moves, and every partition serves with five
-// current ones, of which none is on an excluded node and at most zoneLimit are in one zone.
-func (c *healingCluster) waitUntilHealed(event string, zoneLimit int, excluded ...string) {
+// waitUntilHealed waits until no replica moves, and every partition serves with five current ones,
+// of which voterCount vote. None is on an excluded node, and no zone has more than two voters.
+func (c *healingCluster) waitUntilHealed(event string, voterCount int, excluded ...string) {
 	c.t.Helper()
 	startTime := time.Now()
 	waitUntil(c.t, func() error {
@@ -171,19 +181,24 @@ func (c *healingCluster) waitUntilHealed(event string, zoneLimit int, excluded .
 				minCount, maxCount = min(minCount, node.ReplicaCount), max(maxCount, node.ReplicaCount)
 			}
 		}
-		if maxCount > minCount+2 {
+		if maxCount > minCount+2 && voterCount == 5 {
 			return fmt.Errorf("after %s: nodes have %d to %d replicas", event, minCount, maxCount)
 		}
+		nonVoters := []*client.NonVoter{status.Control.NonVoter}
 		for _, partition := range status.Partitions {
+			nonVoters = append(nonVoters, partition.NonVoter)
 			if !partition.Serving || !slices.Equal(slices.Sorted(slices.Values(partition.Replicas)), slices.Sorted(slices.Values(partition.CurrentReplicas))) {
 				return fmt.Errorf("after %s: partition %+v", event, partition)
 			}
 			groups = append(groups, partition.CurrentReplicas)
 		}
-		for _, replicas := range groups {
+		for index, replicas := range groups {
+			if nonVoter := nonVoters[index]; voterCount < 5 && (nonVoter == nil || !nonVoter.Current || slices.Contains(excluded, nonVoter.Node)) {
+				return fmt.Errorf("after %s: a group has the non-voter %+v", event, nonVoter)
+			}
 			zoneCounts := map[string]int{}
 			for _, name := range replicas {
-				if zoneCounts[zones[name]]++; len(replicas) != 5 || slices.Contains(excluded, name) || zoneCounts[zones[name]] > zoneLimit {
+				if zoneCounts[zones[name]]++; len(replicas) != voterCount || slices.Contains(excluded, name) || zoneCounts[zones[name]] > 2 {
 					return fmt.Errorf("after %s: a group has the replicas %v", event, replicas)
 				}
 			}

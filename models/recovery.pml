@@ -12,7 +12,7 @@
  */
 
 #ifndef MACHINE_COUNT
-#define MACHINE_COUNT 5 /* 3 or 5. */
+#define MACHINE_COUNT 5 /* 3, 4 or 5. */
 #endif
 #ifndef BALLOT_COUNT
 #define BALLOT_COUNT 2 /* At most 3. */
@@ -21,7 +21,9 @@
 #define COMMAND_EPOCH 0
 #endif
 #define MAJORITY (MACHINE_COUNT / 2 + 1)
-#define MINORITY (MACHINE_COUNT - MAJORITY)
+/* The faults that leave a committed entry on one machine, and the machines of which one always has it. */
+#define MINORITY (MAJORITY - 1)
+#define COVERING_COUNT (MACHINE_COUNT - MAJORITY + 1)
 
 /* A log is a set of entries. Its numeric order is Raft's order of last positions. */
 #define EPOCH_ENTRY(epoch) (1 << (2 * (epoch)))
@@ -71,6 +73,8 @@ hidden byte i, j, k, count, temporary, isEntryLost, hasTwoEpochs;
 
 #if MACHINE_COUNT == 5
 #define COUNT(is) ((is(machines[0])) + (is(machines[1])) + (is(machines[2])) + (is(machines[3])) + (is(machines[4])))
+#elif MACHINE_COUNT == 4
+#define COUNT(is) ((is(machines[0])) + (is(machines[1])) + (is(machines[2])) + (is(machines[3])))
 #else
 #define COUNT(is) ((is(machines[0])) + (is(machines[1])) + (is(machines[2])))
 #endif
@@ -87,10 +91,10 @@ hidden byte i, j, k, count, temporary, isEntryLost, hasTwoEpochs;
 #define IS_WITHIN_FAULT_MODEL (proposal.oldCount < MINORITY || COUNT(HAS_REPORTED) == MACHINE_COUNT)
 
 #ifdef WITHOUT_LARGER_QUORUM
-#define HAS_QUORUM (proposal.completeCount >= MAJORITY)
+#define HAS_QUORUM (proposal.completeCount >= COVERING_COUNT)
 #else
-#define HAS_QUORUM (proposal.completeCount > MAJORITY || \
-  proposal.completeCount == MAJORITY && COUNT(HAS_REPORTED) == MACHINE_COUNT)
+#define HAS_QUORUM (proposal.completeCount > COVERING_COUNT || \
+  proposal.completeCount == COVERING_COUNT && COUNT(HAS_REPORTED) == MACHINE_COUNT)
 #endif
 
 #ifdef WITHOUT_PROMISE

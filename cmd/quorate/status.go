@@ -69,13 +69,14 @@ func printStatus(status *client.Status, isLocal bool) error {
 			return count
 		}
 		partitions.addRow(partition.ID, cmp.Or(partition.Leader, "-"), formatCount(len(partition.CurrentReplicas)),
-			strings.Join(partition.Replicas, ","), formatCount(partition.TreeSize), formatCount(partition.LockCount),
+			describeReplicas(partition), formatCount(partition.TreeSize), formatCount(partition.LockCount),
 			formatCount(pendingCount), describePartitionState(partition))
 	}
 	err := partitions.Flush()
 	printExpirySummary(status.Partitions)
 	printAwaitedPartitions(status.AwaitedPartitions)
 	printArchiveLocations(status.ArchiveLocations)
+	printZones(status.Zones)
 	for _, node := range status.Nodes {
 		printRelief(node.ID, node.RelievedAtBusyPercent)
 	}

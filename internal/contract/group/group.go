@@ -79,6 +79,8 @@ type Status struct {
 	ReplacingVoter bool
 	// CurrentNodes are the voters whose replica is running and current. Only the leader knows them.
 	CurrentNodes []NodeID
+	// CurrentNonVoter is the machine that replicates without a vote, if it is running and current, or else 0. Only the leader knows it.
+	CurrentNonVoter NodeID
 }
 
 // Application is a replicated state machine with the code that serves it.

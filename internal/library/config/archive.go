@@ -20,6 +20,8 @@ type BlobStore struct {
 	// Without AccessKeyID and SecretAccessKey, S3 is accessed with the AWS default credential chain.
 	AccessKeyID     string `json:"access_key_id,omitempty"`
 	SecretAccessKey string `json:"secret_access_key,omitempty"`
+	// Zone is the zone of the nodes with which the location would be lost, or "". Only the status uses it.
+	Zone string `json:"zone,omitempty"`
 	// LinkFiles name the files of package linkfile that delay each call and its answer. They are empty
 	// by default; only emulated regions set them (journal/region-latency.md).
 	LinkFiles [2]string `json:"link_files,omitzero"`
@@ -91,6 +93,7 @@ type ArchiveLocation struct {
 	URL             string    `json:"url"`
 	AccessKeyID     string    `json:"access_key_id,omitempty"`
 	SecretAccessKey string    `json:"secret_access_key,omitempty"`
+	Zone            string    `json:"zone,omitempty"`
 	LinkFiles       [2]string `json:"link_files,omitzero"`
 }
 
@@ -111,7 +114,7 @@ func MakeArchive(locationURLs []string, keyFile string) Archive {
 func (a *Archive) ListLocations() []BlobStore {
 	locations := []BlobStore{a.BlobStore}
 	for _, other := range a.OtherLocations {
-		locations = append(locations, BlobStore{other.URL, a.KeyFile, other.AccessKeyID, other.SecretAccessKey, other.LinkFiles})
+		locations = append(locations, BlobStore{other.URL, a.KeyFile, other.AccessKeyID, other.SecretAccessKey, other.Zone, other.LinkFiles})
 	}
 	return locations
 }

@@ -190,7 +190,8 @@ func (i *instance) startNode() error {
 		Loader: i.loader, VerifyArtifact: i.loader.Verify, GatewayClient: i.gatewayClient, Logger: i.logger, ProcessorCount: runtime.GOMAXPROCS(0),
 		SetPeers: func(peers []config.Peer) { i.transport.SetAddresses(i.listAddresses(peers)) },
 		Signer:   signer, Create: isFirstStart, OnCreated: func() { close(created) }, OnFault: i.reportFault, Archive: i.archive,
-		ReadIdleShare: newIdleShareReader(), ReadCPUShares: newCPUSharesReader(), GetAbsenceCount: i.transport.GetAbsenceCount,
+		ReadIdleShare: newIdleShareReader(), ReadCPUShares: newCPUSharesReader(), ReadDiskUsage: newDiskUsageReader(i.config.DataDirectory),
+		GetAbsenceCount:       i.transport.GetAbsenceCount,
 		GetArchiveLeaseExpiry: i.successors.GetLeaseExpiry, IsAwaitingArchiveCheck: i.successors.IsAwaitingCheck,
 		HasServingRecord: i.successors.HasServingRecord,
 	}
@@ -240,7 +241,8 @@ func (i *instance) serve(ctx context.Context, listener net.Listener) error {
 	verifier := i.startIssuerVerifier(watchContext)
 	var clientServer *server.Server
 	clientServer = server.New(server.Config{
-		NodeURL: self.URL, ClusterID: i.config.Cluster.ID, ClusterSecret: i.config.ClusterSecret, ListArchiveLocations: i.listLocations,
+		NodeURL: self.URL, ClusterID: i.config.Cluster.ID, ClusterSecret: i.config.ClusterSecret,
+		ListArchiveLocations: i.listLocations, AssessArchive: i.assessArchive,
 		Backend: metrics, NodeID: i.config.ID, Credentials: host.registry, Host: host, Profiler: i.createProfiler(),
 		Issuer: verifier, TenantRequestsPerSecond: i.config.Cluster.GetTenantRequestsPerSecond(),
 		Metrics: metrics.newHandler(func(emit emitter) { i.collectHost(emit, host, clientServer) }), Logger: i.logger,

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/json"
 	"net/http"
-	"strconv"
 	"strings"
 
 	"github.com/nivara-health/quorate/client"
@@ -49,11 +48,7 @@ func (s *Server) getNodes(_ http.ResponseWriter, r *http.Request) (any, *problem
 		}
 	})}
 	for _, move := range topology.ListMoves(current) {
-		name := strconv.Itoa(move.GroupIndex)
-		if move.GroupIndex == len(current.Groups)-1 {
-			name = "control"
-		}
-		list.Moves = append(list.Moves, client.ReplicaMove{Group: name, From: formatNode(move.From), To: formatNode(move.To)})
+		list.Moves = append(list.Moves, client.ReplicaMove{Group: formatGroupIndex(current, move.GroupIndex), From: formatNode(move.From), To: formatNode(move.To)})
 	}
 	return list, nil
 }

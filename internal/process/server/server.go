@@ -77,7 +77,8 @@ type Config struct {
 	Issuer *issuer.Verifier
 	// TenantRequestsPerSecond must be positive.
 	TenantRequestsPerSecond int
-	// ListArchiveLocations may be nil.
+	// AssessArchive and ListArchiveLocations may be nil.
+	AssessArchive        func(zone string) client.ArchiveSurvival
 	ListArchiveLocations func() []client.ArchiveLocation
 	// Metrics serves /metrics and Profiler serves /debug/pprof/, if they are set.
 	Metrics, Profiler http.Handler
@@ -91,6 +92,7 @@ type Server struct {
 	nodeURL              string
 	authorizer           *authorizer
 	host                 Host
+	assessArchive        func(zone string) client.ArchiveSurvival
 	listArchiveLocations func() []client.ArchiveLocation
 	processID            string
 	logger               *slog.Logger
@@ -125,6 +127,7 @@ func New(config Config) *Server {
 	}
 	s.host, s.processID, s.nodeURL = config.Host, rand.Text(), strings.TrimSuffix(config.NodeURL, "/")
 	s.conversions, s.listArchiveLocations = make(chan struct{}, maxConversionCount), config.ListArchiveLocations
+	s.assessArchive = config.AssessArchive
 	s.lifetime, s.cancel = context.WithCancel(context.Background())
 
 	s.router = s.newRouter(config)

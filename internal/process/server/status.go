@@ -48,10 +48,13 @@ func (s *Server) getStatus(_ http.ResponseWriter, r *http.Request) (any, *proble
 			status.Partitions[index], reports[index] = s.getPartitionStatus(r.Context(), partition, isLocal)
 		})
 	}
+	var controlReport *wire.PartitionStatus
 	if !isLocal {
-		requests.Go(func() { status.Activations = s.fetchActivations(r.Context()) })
+		requests.Go(func() { controlReport = s.fetchControlReport(r.Context()) })
 	}
 	requests.Wait()
+	status.Activations = convertActivations(controlReport.GetActivations())
+	s.addPlacement(&status, append(reports, controlReport), isLocal)
 	status.AwaitedPartitions = listAwaitedPartitions(reports)
 	if s.listArchiveLocations != nil {
 		status.ArchiveLocations = s.listArchiveLocations()
@@ -90,12 +93,15 @@ func (s *Server) getLiveness(id uint32) client.Liveness {
 	return client.LivenessDown
 }
 
-// fetchActivations returns nil unless the control group's leader lists them.
-func (s *Server) fetchActivations(ctx context.Context) []client.Activation {
+// fetchControlReport returns nil unless the control group's leader answers.
+func (s *Server) fetchControlReport(ctx context.Context) *wire.PartitionStatus {
 	administration := &wire.AdministrationRequest{Operation: &wire.AdministrationRequest_GetStatus{GetStatus: true}}
 	request := &wire.Request{Group: uint32(group.ControlID), Operation: &wire.Request_Administration{Administration: administration}}
 	response, _ := s.execute(ctx, request, statusTimeout)
-	list := response.GetPartitionStatus().GetActivations()
+	return response.GetPartitionStatus()
+}
+
+func convertActivations(list *wire.ActivationList) []client.Activation {
 	if list == nil {
 		return nil
 	}

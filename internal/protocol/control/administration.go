@@ -91,6 +91,7 @@ func (c *Control) readAdministration(request *wire.AdministrationRequest, isConf
 	}
 	if request.GetGetStatus() {
 		status := &wire.PartitionStatus{Serving: true, Activations: listActivations(c.rollouts)}
+		status.CurrentNonVoter = uint32(c.status.CurrentNonVoter)
 		for _, id := range c.status.CurrentNodes {
 			status.CurrentNodes = append(status.CurrentNodes, uint32(id))
 		}

@@ -7,6 +7,7 @@ package control
 import (
 	"cmp"
 	"errors"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -15,6 +16,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/library/config"
 	"github.com/nivara-health/quorate/internal/library/probe"
+	"github.com/nivara-health/quorate/internal/library/version"
 	"github.com/nivara-health/quorate/internal/protocol/control/controlpb"
 	"github.com/nivara-health/quorate/internal/protocol/topology"
 )
@@ -65,7 +67,10 @@ type placementState struct {
 	blocksRemoval map[uint32]bool
 	groups        map[int]GroupReport
 	loads         *topology.LoadHistory
-	isMassOutage  bool
+	zones         *topology.ZoneHistory
+	capacities    topology.Capacities
+	// lastOutcome is that of the last round.
+	lastOutcome topology.Outcome
 	// isProposing is true while a topology is in flight. Its application answers proposedChanges.
 	isProposing                    bool
 	queuedChanges, proposedChanges []nodeChange
@@ -83,6 +88,7 @@ func (c *Control) RecordReport(from group.NodeID, groups []GroupReport, load *to
 		}
 		p.reportTicks[uint32(from)], p.blocksRemoval[uint32(from)] = p.tickCount, blocksRemoval
 		if load != nil {
+			p.capacities.RecordReport(uint32(from), *load)
 			p.loads.RecordReport(uint32(from), *load, p.tickCount/int(ReportInterval/planInterval))
 		}
 		for _, report := range groups {
@@ -94,12 +100,15 @@ func (c *Control) RecordReport(from group.NodeID, groups []GroupReport, load *to
 	})
 }
 
+func (c *Control) getDeadTicks() int {
+	return max(int(cmp.Or(time.Duration(c.config.Cluster.ReplaceAfter), config.DefaultReplaceAfter)/planInterval), minDeadTicks)
+}
+
 func (c *Control) getLiveness(id uint32) topology.Liveness {
 	p := c.placement
 	reportTick, hasReported := p.reportTicks[id]
-	replaceAfter := cmp.Or(time.Duration(c.config.Cluster.ReplaceAfter), config.DefaultReplaceAfter)
 	switch elapsedTicks := p.tickCount - reportTick; {
-	case elapsedTicks > max(int(replaceAfter/planInterval), minDeadTicks):
+	case elapsedTicks > c.getDeadTicks():
 		return topology.Dead
 	case elapsedTicks > silentTicks || !hasReported:
 		return topology.Silent
@@ -114,6 +123,7 @@ func (c *Control) advancePlacement() {
 		c.placement = &placementState{reportTicks: map[uint32]int{}, blocksRemoval: map[uint32]bool{}, groups: map[int]GroupReport{}}
 		c.placement.topologyLogIndex = c.machine.catalog.LogIndex
 		c.placement.loads = topology.NewLoadHistory(cmp.Or(c.config.LoadSettleCount, topology.DefaultSettleCount))
+		c.placement.zones, c.placement.capacities = topology.NewZoneHistory(c.getDeadTicks()), topology.Capacities{}
 		c.schedulePlan(c.placement)
 	}
 	p, current := c.placement, c.machine.catalog.Topology
@@ -162,7 +172,10 @@ func (c *Control) planMoves(p *placementState) {
 	next := c.machine.catalog.Topology.CloneVT()
 	observation := topology.Observation{
 		GetLiveness: c.getLiveness, Groups: make([]*topology.GroupReport, len(next.Groups)),
-		DisableBalancing: c.config.Cluster.DisableBalancing, Loads: p.loads, BlocksRemoval: p.blocksRemoval,
+		DisableBalancing: c.config.Cluster.DisableBalancing, Loads: p.loads, BlocksRemoval: p.blocksRemoval, Capacities: p.capacities,
+	}
+	if version.ZoneHealing.AppliesAt(max(c.config.Cluster.ProtocolVersion, c.machine.catalog.ProtocolVersion)) {
+		observation.Zones = p.zones
 	}
 	for index := range next.Groups {
 		if report, found := p.groups[index]; found && p.tickCount-report.tick <= silentTicks {
@@ -171,12 +184,8 @@ func (c *Control) planMoves(p *placementState) {
 		}
 	}
 	outcome := topology.Plan(next, observation)
-	if outcome.IsMassOutage && !p.isMassOutage {
-		c.config.Logger.Error("too many nodes are silent; no replica is replaced until they return or an operator removes them")
-	} else if p.isMassOutage && !outcome.IsMassOutage {
-		c.config.Logger.Info("the mass outage has ended")
-	}
-	p.isMassOutage = outcome.IsMassOutage
+	c.logOutages(p.lastOutcome, outcome)
+	p.lastOutcome = outcome
 	for _, move := range outcome.Moves {
 		moveStartedStep.Record()
 		if move.Reason == topology.ReasonLoad {
@@ -190,6 +199,28 @@ func (c *Control) planMoves(p *placementState) {
 	}
 	if !proto.Equal(next, c.machine.catalog.Topology) {
 		c.proposeTopology(next)
+	}
+}
+
+func (c *Control) logOutages(previous, outcome topology.Outcome) {
+	logger := c.config.Logger
+	if outcome.IsMassOutage && !previous.IsMassOutage {
+		logger.Error("too many nodes are silent; no replica is replaced until they return, their zone heals or an operator removes them")
+	} else if previous.IsMassOutage && !outcome.IsMassOutage {
+		logger.Info("the mass outage has ended")
+	}
+	for _, zone := range outcome.LostZones {
+		if !slices.Contains(previous.LostZones, zone) {
+			logger.Error("a zone is lost; its replicas will move unless it returns", "zone", zone)
+		}
+	}
+	for _, zone := range previous.LostZones {
+		if !slices.Contains(outcome.LostZones, zone) {
+			logger.Info("a zone has returned", "zone", zone)
+		}
+	}
+	if outcome.LacksRoom && !previous.LacksRoom {
+		logger.Error("no node has the disk space and the processor time for a replica of a lost zone; add nodes")
 	}
 }
 

@@ -27,7 +27,8 @@ func (n *Node) createGroup(entry *directory.Entry, isFounder bool) *directory.Ho
 	raftLoop, applyLoop := n.config.Runtime.NewSharedLoop("raft-"+name), n.config.Runtime.NewPooledLoop("apply-"+name)
 	log, state := n.config.Store.OpenGroup(entry.ID, raftLoop, applyLoop)
 	hosted := &directory.Hosted{Entry: entry, Replica: replica.New(replica.Config{
-		Group: entry.ID, NodeID: n.config.ID, Nodes: n.config.Cluster.GetReplicas(entry.ID), Target: entry.GetTarget(), Create: isFounder,
+		Group: entry.ID, NodeID: n.config.ID, Nodes: n.config.Cluster.GetReplicas(entry.ID), Create: isFounder,
+		Target: entry.GetTarget(), VoteRules: n.getVoteRules(entry),
 		RaftLoop: raftLoop, ApplyLoop: applyLoop, Network: n.config.Network, Log: log, State: state, Logger: n.config.Logger,
 		SnapshotLoop: n.config.Runtime.NewLoop("snapshot-" + name), SnapshotChunkBytes: n.config.SnapshotChunkBytes,
 		Ticker: n.ticker, RoundTrips: n.roundTrips, GetProtocolVersion: n.GetProtocolVersion,

@@ -87,6 +87,8 @@ type Config struct {
 	// ReadCPUShares returns the shares of the processors that all processes, and this one, have
 	// used since its last call. Without it, no work moves by load.
 	ReadCPUShares func() (busyShare, processShare float64)
+	// ReadDiskUsage returns the size of the data directory and the free space on its disk, without blocking. Without it, the disk has room.
+	ReadDiskUsage func() (dataBytes, freeBytes uint64)
 	// LoadSettleCount is that of control.Config.
 	LoadSettleCount int
 	// OnEntry is that of partition.Config.

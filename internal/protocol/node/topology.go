@@ -9,7 +9,9 @@ import (
 
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/library/version"
 	"github.com/nivara-health/quorate/internal/protocol/node/directory"
+	"github.com/nivara-health/quorate/internal/protocol/replica/membership"
 	"github.com/nivara-health/quorate/internal/protocol/topology"
 )
 
@@ -36,11 +38,27 @@ func (n *Node) adoptTopology(next *wire.Topology) {
 	n.dispatcher.SetNodes(topology.ListCoordinators(next), topology.CountVotes(next))
 	for _, entry := range n.directory {
 		if hosted := entry.Hosted.Load(); hosted != nil {
-			hosted.Replica.SetTarget(entry.GetTarget())
+			hosted.Replica.SetTarget(entry.GetTarget(), n.getVoteRules(entry))
 		} else if entry.IsPlacedOn(n.config.ID) {
 			n.startGroup(entry)
 		}
 	}
+}
+
+func (n *Node) getVoteRules(entry *directory.Entry) membership.VoteRules {
+	current := n.topology.Load()
+	return membership.VoteRules{
+		NonVoter: group.NodeID(entry.Placement.Load().GetNonVoter()),
+		GetZone:  func(id group.NodeID) string { return topology.FindNode(current, uint32(id)).GetZone() },
+	}
+}
+
+// readDiskUsage implements report.Reporter.ReadDiskUsage.
+func (n *Node) readDiskUsage() (dataBytes, freeBytes uint64) {
+	if n.config.ReadDiskUsage == nil || !version.ZoneHealing.AppliesAt(n.GetProtocolVersion()) {
+		return 0, 0
+	}
+	return n.config.ReadDiskUsage()
 }
 
 // startGroup starts an empty replica, unless there is one. It runs until the

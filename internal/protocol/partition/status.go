@@ -38,6 +38,7 @@ func (p *Partition) answerStatus(r *request.Request, operation *wire.PartitionSt
 	if operation.IncludeActivity {
 		status.Activity = p.describeActivity(machine)
 	}
+	status.CurrentNonVoter = uint32(p.status.CurrentNonVoter)
 	for _, node := range p.status.CurrentNodes {
 		status.CurrentNodes = append(status.CurrentNodes, uint32(node))
 	}

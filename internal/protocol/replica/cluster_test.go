@@ -14,6 +14,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/loop"
 	"github.com/nivara-health/quorate/internal/contract/loop/simloop"
 	"github.com/nivara-health/quorate/internal/contract/network"
+	"github.com/nivara-health/quorate/internal/protocol/replica/membership"
 	"github.com/nivara-health/quorate/internal/protocol/replica/replicapb"
 	"github.com/nivara-health/quorate/internal/protocol/restartmarker"
 	"github.com/nivara-health/quorate/internal/protocol/storage"
@@ -27,8 +28,9 @@ const recoveryTimeout = time.Minute
 // testCluster runs one group on simulated machines.
 type testCluster struct {
 	*simloop.Scheduler
-	t        testing.TB
-	machines []*machine
+	voteRules membership.VoteRules
+	t         testing.TB
+	machines  []*machine
 	// founders are the machines with which the group was created. Any others are spares.
 	founders []group.NodeID
 	history  history
@@ -142,7 +144,7 @@ func (m *machine) startProcess() {
 	}
 	m.noteTarget()
 	// Like a node that was added later, a spare does not know the founders.
-	if config.Target = m.target; slices.Contains(c.founders, m.id) {
+	if config.Target, config.VoteRules = m.target, c.voteRules; slices.Contains(c.founders, m.id) {
 		config.Nodes = c.founders
 	}
 	config.Log, config.State = store.OpenGroup(0, config.RaftLoop, config.ApplyLoop)

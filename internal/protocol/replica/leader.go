@@ -30,6 +30,7 @@ type leadership struct {
 	// peers has one element for each other machine, sorted by Recovery.SortByTarget.
 	peers        []*peer
 	currentNodes []group.NodeID
+	nonVoter     nonVoterProgress
 	// configurationChangeIndex must be applied before the next change is proposed.
 	configurationChangeIndex uint64
 	sender                   *snapshot.Sender
@@ -153,6 +154,7 @@ func (r *Replica) tickLeader(m *member) {
 	if slices.Sort(currentNodes); !slices.Equal(currentNodes, l.currentNodes) {
 		l.currentNodes = append([]group.NodeID(nil), currentNodes...)
 	}
+	l.nonVoter.tick(m, r.voteRules.NonVoter)
 	l.sender.Tick(len(currentNodes))
 	r.postDigests(m, true)
 	m.node.Tick()

@@ -72,7 +72,7 @@ func (r *Replica) changeConfiguration(m *member) {
 	}
 	planner := membership.Planner{
 		Configuration: m.configuration, Target: r.recovery.GetTarget(), CurrentNodes: l.currentNodes,
-		HasCaughtUp: l.hasCaughtUp, Gate: r.voterGate, Logger: r.logger,
+		VoteRules: r.voteRules, HasCaughtUp: l.hasCaughtUp, Gate: r.voterGate, Logger: r.logger,
 	}
 	if len(m.configuration.OutgoingVoters) == 0 {
 		planner.JoiningIDs = l.selectJoiningIDs(planner.MayJoin)
@@ -147,9 +147,10 @@ func getConfState(c *replicapb.Configuration) *raftpb.ConfState {
 // SetTarget names the machines on which the group should run; the first is the
 // preferred leader. A leader replaces its other voters with them, one at a time.
 // Safety does not depend on target, which may be out of date. It is safe for concurrent use.
-func (r *Replica) SetTarget(target []group.NodeID) {
+func (r *Replica) SetTarget(target []group.NodeID, rules membership.VoteRules) {
 	r.tasks.post(func() {
 		r.recovery.SetTarget(target)
+		r.voteRules = rules
 		if m := r.member; m != nil && m.leadership != nil {
 			r.updatePeers(m)
 			r.queueReady()

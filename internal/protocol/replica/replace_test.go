@@ -30,7 +30,7 @@ func (c *testCluster) setTarget(target ...group.NodeID) {
 		if m.replica != nil {
 			m.target = target
 			m.noteTarget()
-			m.replica.SetTarget(target)
+			m.replica.SetTarget(target, c.voteRules)
 		}
 	}
 }

@@ -38,8 +38,9 @@ type Config struct {
 	NodeID group.NodeID
 	// Nodes are the machines with which the group was created; empty if this node does not know them.
 	Nodes []group.NodeID
-	// Target is the initial argument of SetTarget; nil selects Nodes.
-	Target []group.NodeID
+	// Target and VoteRules are the initial arguments of SetTarget. A nil Target selects Nodes.
+	Target    []group.NodeID
+	VoteRules membership.VoteRules
 	// Create makes an empty replica a founding member of a new group. It must be
 	// true only until OnCreated is called for the first time in the node's life.
 	Create bool
@@ -144,6 +145,7 @@ type Replica struct {
 	dispatched, applied storage.Position
 	dispatches          dispatchQueue
 	publishedStatus     group.Status
+	voteRules           membership.VoteRules
 
 	member         *member // Set in PhaseMember.
 	writes         pendingWrites
@@ -172,7 +174,7 @@ func New(config Config) *Replica {
 	if config.ReadTrustedClock == nil {
 		config.ReadTrustedClock = func() (int64, bool) { return config.RaftLoop.GetUnixNanos(), true }
 	}
-	r := &Replica{config: config, logger: config.Logger.With("group", config.Group)}
+	r := &Replica{config: config, voteRules: config.VoteRules, logger: config.Logger.With("group", config.Group)}
 	if config.GetAbsenceCount != nil {
 		r.absenceCount = config.GetAbsenceCount()
 	}
@@ -312,7 +314,7 @@ func (r *Replica) publishStatus() {
 		if l := m.leadership; l != nil {
 			status.Leading = r.dispatched.Term == m.term
 			status.HandingOver = l.handover != nil
-			status.CurrentNodes = l.currentNodes
+			status.CurrentNodes, status.CurrentNonVoter = l.currentNodes, l.nonVoter.node
 		}
 		m.isCaughtUp = m.isCaughtUp || status.Leading || m.hasRejoined(r.dispatched.Index)
 		status.CaughtUp = m.isCaughtUp
@@ -328,7 +330,7 @@ func (r *Replica) publishStatus() {
 func isStatusEqual(a, b group.Status) bool {
 	return a.Leader == b.Leader && a.Term == b.Term && a.Leading == b.Leading &&
 		a.CaughtUp == b.CaughtUp && a.HandingOver == b.HandingOver && a.ReplacingVoter == b.ReplacingVoter &&
-		slices.Equal(a.Voters, b.Voters) && slices.Equal(a.CurrentNodes, b.CurrentNodes)
+		slices.Equal(a.Voters, b.Voters) && slices.Equal(a.CurrentNodes, b.CurrentNodes) && a.CurrentNonVoter == b.CurrentNonVoter
 }
 
 func (r *Replica) getPhase() Phase {

@@ -98,7 +98,7 @@ func (l *loadPlanner) discardUnsettledLoads() {
 	}
 	for index, placement := range l.topology.Groups[:len(l.topology.Groups)-1] {
 		report := l.Groups[index]
-		if report == nil || len(subtractIDs(placement.Target, report.Voters)) > 0 {
+		if report == nil || len(subtractIDs(ListTargetVoters(placement), report.Voters)) > 0 {
 			for _, id := range ListGroupNodes(placement) {
 				delete(l.Loads.nodes, id)
 			}
@@ -155,7 +155,8 @@ func (l *loadPlanner) isPermitted(move loadMove) bool {
 	}
 	return position > 0 && !slices.Contains(target, move.to.Id) && len(currentNodes) >= len(target) &&
 		l.moveCount < l.moveLimit && l.incomingCounts[move.to.Id] < maxIncomingCount &&
-		l.countByZone(subtractIDs(target, []uint32{move.from.Id}))[move.to.Zone] < l.getZoneLimit(len(target))
+		l.countByZone(subtractIDs(target, []uint32{move.from.Id}))[move.to.Zone] < l.getZoneLimit(len(target)) &&
+		l.mayTakeVote(target, move.from.Id)(move.to.TopologyNode)
 }
 
 func (l *loadPlanner) applyMove(chosen loadMove) {

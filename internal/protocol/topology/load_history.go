@@ -19,6 +19,8 @@ type LoadReport struct {
 	ProcessorCount int
 	// BusyShare of the processors was used by any process, and ProcessShare by the node's.
 	BusyShare, ProcessShare float64
+	// DataBytes is the size of the data directory, and FreeBytes the space left on its disk. Both are unknown if DataBytes is 0.
+	DataBytes, FreeBytes uint64
 	// Replicas are the node's replicas of partitions, in ascending order.
 	Replicas []ReplicaLoad
 }

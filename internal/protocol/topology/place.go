@@ -13,23 +13,22 @@ import (
 type placer struct {
 	topology *wire.Topology
 	// candidates may receive a replica.
-	candidates    []*wire.TopologyNode
-	zoneCount     int
+	candidates []*wire.TopologyNode
+	// zoneSizes counts the active nodes.
+	zoneSizes     map[string]int
 	replicaCounts map[uint32]int
 }
 
 func newPlacer(t *wire.Topology, isAvailable func(id uint32) bool) *placer {
-	p := &placer{topology: t, replicaCounts: map[uint32]int{}}
-	zones := map[string]bool{}
+	p := &placer{topology: t, zoneSizes: map[string]int{}, replicaCounts: map[uint32]int{}}
 	for _, node := range t.Nodes {
 		if isActive(node) {
-			zones[node.Zone] = true
+			p.zoneSizes[node.Zone]++
 			if isAvailable(node.Id) {
 				p.candidates = append(p.candidates, node)
 			}
 		}
 	}
-	p.zoneCount = max(len(zones), 1)
 	for _, placement := range t.Groups {
 		for _, id := range placement.Target {
 			p.replicaCounts[id]++
@@ -41,24 +40,27 @@ func newPlacer(t *wire.Topology, isAvailable func(id uint32) bool) *placer {
 // getZoneLimit returns how many replicas of a group one zone should hold: a
 // minority if there are enough zones, and otherwise an even share.
 func (p *placer) getZoneLimit(replicaCount int) int {
-	return max((replicaCount+p.zoneCount-1)/p.zoneCount, (replicaCount-1)/2)
+	zoneCount := max(len(p.zoneSizes), 1)
+	return max((replicaCount+zoneCount-1)/zoneCount, (replicaCount-1)/2)
 }
+
+func (p *placer) getZone(id uint32) string { return FindNode(p.topology, id).GetZone() }
 
 func (p *placer) countByZone(ids []uint32) map[string]int {
 	counts := map[string]int{}
 	for _, id := range ids {
-		counts[FindNode(p.topology, id).GetZone()]++
+		counts[p.getZone(id)]++
 	}
 	return counts
 }
 
-// chooseNode returns the least loaded candidate outside excluded that keeps its
+// chooseNode returns the least loaded candidate that isPermitted accepts and that keeps its
 // zone within the limit when it joins kept, or else the one that exceeds it least.
 // excess is the number of replicas by which its zone then exceeds the limit.
-func (p *placer) chooseNode(kept, excluded []uint32, replicaCount int) (chosen *wire.TopologyNode, excess int) {
+func (p *placer) chooseNode(kept []uint32, replicaCount int, isPermitted func(*wire.TopologyNode) bool) (chosen *wire.TopologyNode, excess int) {
 	zoneCounts, limit := p.countByZone(kept), p.getZoneLimit(replicaCount)
 	for _, node := range p.candidates {
-		if slices.Contains(excluded, node.Id) {
+		if slices.Contains(kept, node.Id) || !isPermitted(node) {
 			continue
 		}
 		nodeExcess := max(zoneCounts[node.Zone]+1-limit, 0)
@@ -96,7 +98,7 @@ func (p *placer) balanceLeaders(isEligible func(id uint32) bool) {
 	for hasChanged := true; hasChanged; {
 		hasChanged = false
 		for _, placement := range partitions {
-			target := placement.Target
+			target := ListTargetVoters(placement)
 			for index, id := range target {
 				if isEligible(id) && (!isEligible(target[0]) || isUneven(target[0], id)) {
 					leaderCounts[target[0]]--
@@ -134,16 +136,19 @@ func PlaceReplicas(cluster *config.Cluster, replicaCount, controlReplicaCount in
 			count = controlReplicaCount
 		}
 		for range count {
-			node, _ := p.chooseNode(placement.Target, placement.Target, count)
+			node, _ := p.chooseNode(placement.Target, count, acceptAnyDestination)
 			placement.Target = append(placement.Target, node.Id)
 			p.replicaCounts[node.Id]++
 		}
 	}
 	// The greedy choice can leave the last groups only loaded nodes in the zones that they need.
 	corrector := &planner{placer: p, incomingCounts: map[uint32]int{}}
+	for _, placement := range t.Groups {
+		corrector.Groups = append(corrector.Groups, &GroupReport{CurrentNodes: placement.Target})
+	}
 	for index := 0; index < len(t.Groups); index++ {
 		clear(corrector.incomingCounts)
-		if corrector.planMove(index, &GroupReport{CurrentNodes: t.Groups[index].Target}, ReasonBalance) {
+		if corrector.planMove(index, ReasonBalance) {
 			index = -1
 		}
 	}

@@ -36,6 +36,8 @@ type GroupReport struct {
 	Voters []uint32
 	// CurrentNodes are the voters whose replica is running and current.
 	CurrentNodes []uint32
+	// CurrentNonVoter is the placement's NonVoter if its replica is running and current, or else 0.
+	CurrentNonVoter uint32
 	// IsSettled is true if the leader follows the current target, and none of the placement's CancelledNodes can still take a vote.
 	IsSettled bool
 }
@@ -49,6 +51,10 @@ type Observation struct {
 	DisableBalancing bool
 	// Loads may be nil. Plan records its moves there.
 	Loads *LoadHistory
+	// Zones is nil below version.ZoneHealing. Plan records its round there.
+	Zones *ZoneHistory
+	// Capacities may be nil.
+	Capacities Capacities
 	// BlocksRemoval marks the nodes that stay leaving while they are alive.
 	BlocksRemoval map[uint32]bool
 }
@@ -79,15 +85,22 @@ type Outcome struct {
 	LeaderMoves []Move
 	// IsMassOutage is true while too many nodes are silent for a dead one to be replaced.
 	IsMassOutage bool
+	// LostZones are in ascending order.
+	LostZones []string
+	// LacksRoom is true if a lost zone's replica stays because every permitted destination lacks disk space or processor time.
+	LacksRoom bool
 }
 
 type planner struct {
 	*placer
 	Observation
 	Outcome
-	moveCount      int
-	incomingCounts map[uint32]int
-	silentCount    int
+	// moveCount counts the moves in progress that change voters, and repairCount those of groups with a voter that is not current.
+	moveCount, repairCount int
+	// nonVoterCopyCount counts the running non-voters that are catching up.
+	nonVoterCopyCount int
+	incomingCounts    map[uint32]int
+	silentCount       int
 	// minReplicaCount is at most the count of any candidate at the start of the round.
 	minReplicaCount int
 }
@@ -96,15 +109,20 @@ type planner struct {
 // within the limits, balances the preferred leaders and completes removals.
 func Plan(t *wire.Topology, observation Observation) Outcome {
 	p := &planner{Observation: observation, incomingCounts: map[uint32]int{}}
+	if p.Zones != nil {
+		p.Zones.recordRound(tallyZones(t, observation))
+		p.LostZones = p.Zones.listLostZones()
+	}
+	p.placer = &placer{topology: t} // Its counts need the targets that followGroup leaves.
 	for index, placement := range t.Groups {
 		p.followGroup(t, placement, observation.Groups[index])
 	}
-	p.placer = newPlacer(t, p.isAlive)
+	p.placer = newPlacer(t, p.isAvailable)
 	p.minReplicaCount = len(t.Groups)
 	for _, node := range p.candidates {
 		p.minReplicaCount = min(p.minReplicaCount, p.replicaCounts[node.Id])
 	}
-	activeCount := 0
+	activeCount, healingCount := 0, 0
 	for _, node := range t.Nodes {
 		hasReplicas := CountReplicas(t, node.Id) > 0
 		switch {
@@ -114,21 +132,19 @@ func Plan(t *wire.Topology, observation Observation) Outcome {
 			activeCount++
 		case isActive(node) && hasReplicas:
 			activeCount++
-			p.silentCount++
-		}
-	}
-	p.IsMassOutage = p.silentCount > max(minOutageLimit, activeCount/outageDivisor)
-	moveLimit := max(minMoveLimit, activeCount/nodesPerMove)
-	for _, reason := range []Reason{ReasonDead, ReasonDrain, ReasonZone, ReasonBalance} {
-		for index := range t.Groups {
-			if p.moveCount < moveLimit && p.canMove(index) {
-				p.planMove(index, p.Groups[index], reason)
+			if p.silentCount++; p.Zones.isHealing(node.Zone) {
+				healingCount++
 			}
 		}
 	}
+	p.IsMassOutage = p.silentCount-healingCount > max(minOutageLimit, activeCount/outageDivisor)
+	moveLimit := max(minMoveLimit, activeCount/nodesPerMove)
+	p.planMoves(moveLimit)
 	if !p.IsMassOutage && !p.DisableBalancing {
 		// A silent node stays preferred until it is dead, so that a restart moves no other leader.
-		p.balanceLeaders(func(id uint32) bool { return isActive(FindNode(t, id)) && p.GetLiveness(id) != Dead })
+		p.balanceLeaders(func(id uint32) bool {
+			return isActive(FindNode(t, id)) && p.GetLiveness(id) != Dead && !p.Zones.isLost(p.getZone(id))
+		})
 		if p.Loads != nil {
 			p.balanceLoad(moveLimit)
 		}
@@ -136,7 +152,29 @@ func Plan(t *wire.Topology, observation Observation) Outcome {
 	return p.Outcome
 }
 
+func (p *planner) planMoves(moveLimit int) {
+	for index := range p.topology.Groups {
+		p.assignVotes(index)
+	}
+	for _, reason := range []Reason{ReasonDead, ReasonDrain, ReasonZone, ReasonBalance} {
+		for index := range p.topology.Groups {
+			if p.moveCount < moveLimit && p.canMove(index) {
+				p.planMove(index, reason)
+			}
+		}
+	}
+	// A missing voter is the greater risk, so its copy does not share the links with that of a non-voter.
+	for index := range p.topology.Groups {
+		if p.repairCount == 0 && p.nonVoterCopyCount < moveLimit {
+			p.planNonVoterMove(index)
+		}
+	}
+}
+
 func (p *planner) isAlive(id uint32) bool { return p.GetLiveness(id) == Alive }
+
+// isAvailable reports whether the node may receive a replica.
+func (p *planner) isAvailable(id uint32) bool { return p.isAlive(id) && !p.Zones.isLost(p.getZone(id)) }
 
 func subtractIDs(ids, removed []uint32) []uint32 {
 	return slices.DeleteFunc(slices.Clone(ids), func(id uint32) bool { return slices.Contains(removed, id) })
@@ -148,25 +186,42 @@ func (p *planner) followGroup(t *wire.Topology, placement *wire.GroupPlacement, 
 	if report == nil {
 		return
 	}
-	if len(subtractIDs(report.Voters, placement.Replicas)) > 0 {
+	if !hasSameIDs(report.Voters, placement.Replicas) {
 		placement.Replicas = orderLike(report.Voters, placement.Target)
 	}
 	if report.IsSettled {
 		placement.CancelledNodes = nil
 	}
-	placement.CancelledNodes = subtractIDs(placement.CancelledNodes, placement.Replicas)
-	incoming := subtractIDs(placement.Target, placement.Replicas)
-	if slices.ContainsFunc(incoming, func(id uint32) bool { return !isActive(FindNode(t, id)) || !p.isAlive(id) }) {
+	placement.CancelledNodes = subtractIDs(placement.CancelledNodes, append([]uint32{placement.NonVoter}, placement.Replicas...))
+	incoming := subtractIDs(ListTargetVoters(placement), placement.Replicas)
+	if slices.ContainsFunc(incoming, func(id uint32) bool { return !isActive(FindNode(t, id)) || !p.isAvailable(id) }) {
 		// The report may be old, and the leader goes on with the move until it has the new target.
 		placement.CancelledNodes = append(subtractIDs(placement.CancelledNodes, incoming), incoming...)
-		placement.Target = orderLike(placement.Replicas, placement.Target)
+		previous, others := placement.Target, subtractIDs(placement.Target, placement.Replicas)
+		placement.Target, placement.NonVoter = orderLike(placement.Replicas, previous), 0
+		if len(placement.Target) < len(previous) {
+			setNonVoter(placement, others[len(others)-1])
+		}
 		return
 	}
 	for _, id := range incoming {
-		p.moveCount++
+		p.countMove(id, report)
+	}
+	if id := placement.NonVoter; id != 0 && report.CurrentNonVoter != id && p.isAvailable(id) {
+		p.nonVoterCopyCount++
 		p.incomingCounts[id]++
 	}
 }
+
+func (p *planner) countMove(to uint32, report *GroupReport) {
+	p.moveCount++
+	p.incomingCounts[to]++
+	if len(report.CurrentNodes) < len(report.Voters) {
+		p.repairCount++
+	}
+}
+
+func hasSameIDs(a, b []uint32) bool { return len(a) == len(b) && len(subtractIDs(a, b)) == 0 }
 
 // orderLike returns ids with those that are in order first, in that order.
 func orderLike(ids, order []uint32) []uint32 {
@@ -176,29 +231,34 @@ func orderLike(ids, order []uint32) []uint32 {
 // canMove reports whether the group has a leader with a current majority, and no move in progress.
 func (p *planner) canMove(index int) bool {
 	placement, report := p.topology.Groups[index], p.Groups[index]
-	return report != nil && len(report.CurrentNodes) > len(report.Voters)/2 && len(subtractIDs(placement.Target, placement.Replicas)) == 0
+	return report != nil && len(report.CurrentNodes) > len(report.Voters)/2 && hasSameIDs(ListTargetVoters(placement), placement.Replicas)
 }
 
-// planMove moves the first replica of the group for which reason holds and a destination exists.
-func (p *planner) planMove(index int, report *GroupReport, reason Reason) (hasMoved bool) {
-	target := p.topology.Groups[index].Target
+// planMove moves the first voter of the group for which reason holds and a destination exists.
+func (p *planner) planMove(index int, reason Reason) (hasMoved bool) {
+	placement, report := p.topology.Groups[index], p.Groups[index]
+	target := placement.Target
 	isOptional := reason == ReasonZone || reason == ReasonBalance
 	if isOptional && (p.DisableBalancing || p.silentCount > 0 || len(report.CurrentNodes) < len(target)) {
 		return false
 	}
 	// The preferred leader is considered last.
-	for position, from := range slices.Backward(target) {
+	for _, from := range slices.Backward(ListTargetVoters(placement)) {
 		if !p.isDue(from, target, report, reason) {
 			continue
 		}
-		kept := slices.Delete(slices.Clone(target), position, position+1)
-		to, excess := p.chooseNode(kept, target, len(target))
+		to, excess := p.chooseDestination(index, from, maxHealingShare, p.mayTakeVote(ListTargetVoters(placement), from))
+		isNonVoter := false
+		if to == nil && !isOptional {
+			to, isNonVoter = p.chooseCrowdedDestination(index, from, reason)
+		}
 		// A busy destination is awaited, because a worse one would have to be corrected later.
 		if to == nil || p.incomingCounts[to.Id] >= maxIncomingCount || isOptional && !p.isImprovement(target, from, to.Id, excess, reason) {
 			continue
 		}
-		if reason == ReasonDead {
-			restoreCountBalance(p.topology, FindNode(p.topology, from)) // For its return.
+		if isNonVoter {
+			setNonVoter(placement, from) // It gives up its vote first, and then moves as the non-voter.
+			return true
 		}
 		p.beginMove(Move{GroupIndex: index, From: from, To: to.Id, Reason: reason})
 		return true
@@ -206,21 +266,65 @@ func (p *planner) planMove(index int, report *GroupReport, reason Reason) (hasMo
 	return false
 }
 
+// chooseDestination is chooseNode for the replica on from. If that is in a lost zone, the destination must stay within maxShare.
+func (p *planner) chooseDestination(
+	index int, from uint32, maxShare float64, isPermitted func(*wire.TopologyNode) bool,
+) (chosen *wire.TopologyNode, excess int) {
+	target, mayHost, lacksRoom := p.topology.Groups[index].Target, acceptAnyDestination, false
+	if p.Zones.isLost(p.getZone(from)) {
+		mayHost = p.mayHostReplica(index, maxShare)
+	}
+	chosen, excess = p.chooseNode(subtractIDs(target, []uint32{from}), len(target), func(node *wire.TopologyNode) bool {
+		if node.Id == from || !isPermitted(node) {
+			return false
+		}
+		hasRoom := mayHost(node)
+		lacksRoom = lacksRoom || !hasRoom
+		return hasRoom
+	})
+	p.LacksRoom = p.LacksRoom || chosen == nil && lacksRoom
+	return chosen, excess
+}
+
+// chooseCrowdedDestination is for a voter that no node may replace. The replica can go anywhere without its vote.
+// It takes its vote along only if an operator drains it, and has left the cluster too few zones for anything else.
+func (p *planner) chooseCrowdedDestination(index int, from uint32, reason Reason) (chosen *wire.TopologyNode, isNonVoter bool) {
+	placement := p.topology.Groups[index]
+	voterCount := len(ListTargetVoters(placement))
+	isNonVoter = placement.NonVoter == 0 && p.mayHaveNonVoter(placement) &&
+		// A vote that could stay in a third zone is not given up for a drain.
+		(reason == ReasonDead || !p.canSpreadVoters(voterCount) && p.canSpreadVoters(voterCount-1))
+	if isNonVoter || reason == ReasonDrain && !p.canSpreadVoters(voterCount) {
+		chosen, _ = p.chooseDestination(index, from, maxHealingShare, acceptAnyDestination)
+	}
+	return chosen, isNonVoter
+}
+
 func (p *planner) beginMove(move Move) {
-	target := p.topology.Groups[move.GroupIndex].Target
-	target[slices.Index(target, move.From)] = move.To
+	placement := p.topology.Groups[move.GroupIndex]
+	placement.Target[slices.Index(placement.Target, move.From)] = move.To
+	if move.Reason == ReasonDead {
+		restoreCountBalance(p.topology, FindNode(p.topology, move.From)) // For its return.
+	}
 	p.replicaCounts[move.From]--
 	p.replicaCounts[move.To]++
-	p.incomingCounts[move.To]++
-	p.moveCount++
+	if placement.NonVoter == move.From {
+		placement.NonVoter = move.To
+		p.nonVoterCopyCount++
+		p.incomingCounts[move.To]++
+	} else {
+		p.countMove(move.To, p.Groups[move.GroupIndex])
+	}
 	p.Moves = append(p.Moves, move)
 }
 
 func (p *planner) isDue(id uint32, target []uint32, report *GroupReport, reason Reason) bool {
 	switch reason {
 	case ReasonDead:
-		// A node that only the control leader cannot hear keeps its replicas.
-		return !p.IsMassOutage && p.GetLiveness(id) == Dead && !slices.Contains(report.CurrentNodes, id)
+		// A zone of several nodes is awaited for longer than one node. A node that only the control leader cannot hear keeps its replicas.
+		zone := p.getZone(id)
+		isDead := p.Zones.isHealing(zone) || p.GetLiveness(id) == Dead && (p.zoneSizes[zone] == 1 || p.Zones.getFaultyRounds(zone) == 0)
+		return !p.IsMassOutage && isDead && !slices.Contains(report.CurrentNodes, id)
 	case ReasonDrain:
 		return !isActive(FindNode(p.topology, id))
 	case ReasonZone:
@@ -232,7 +336,7 @@ func (p *planner) isDue(id uint32, target []uint32, report *GroupReport, reason 
 
 // getZoneExcess returns the number of replicas by which the zone of id exceeds the limit in target.
 func (p *planner) getZoneExcess(target []uint32, id uint32) int {
-	return p.countByZone(target)[FindNode(p.topology, id).GetZone()] - p.getZoneLimit(len(target))
+	return p.countByZone(target)[p.getZone(id)] - p.getZoneLimit(len(target))
 }
 
 // isImprovement reports whether a move that nothing forces serves its reason. excess is that of the destination's zone.

@@ -18,6 +18,10 @@ type testCluster struct {
 	*wire.Topology
 	t        *testing.T
 	liveness map[uint32]Liveness
+	// isLagging marks the nodes that report, but whose replicas are never current.
+	isLagging  map[uint32]bool
+	zones      *ZoneHistory
+	capacities Capacities
 }
 
 func newTestCluster(t *testing.T, nodeCount, partitionCount int) *testCluster {
@@ -30,10 +34,18 @@ func newTestCluster(t *testing.T, nodeCount, partitionCount int) *testCluster {
 }
 
 func (c *testCluster) observe() Observation {
-	observation := Observation{GetLiveness: func(id uint32) Liveness { return c.liveness[id] }}
+	observation := Observation{GetLiveness: func(id uint32) Liveness { return c.liveness[id] }, Zones: c.zones, Capacities: c.capacities}
+	isBehind := func(id uint32) bool { return c.liveness[id] != Alive || c.isLagging[id] }
 	for _, placed := range c.Groups {
-		current := slices.DeleteFunc(slices.Clone(placed.Target), func(id uint32) bool { return c.liveness[id] != Alive })
-		observation.Groups = append(observation.Groups, &GroupReport{Voters: slices.Clone(placed.Target), CurrentNodes: current})
+		voters := ListTargetVoters(placed)
+		report := &GroupReport{Voters: slices.Clone(voters), CurrentNodes: slices.DeleteFunc(slices.Clone(voters), isBehind), IsSettled: true}
+		if len(report.CurrentNodes) > 0 {
+			report.Leader = report.CurrentNodes[0]
+		}
+		if !isBehind(placed.NonVoter) {
+			report.CurrentNonVoter = placed.NonVoter
+		}
+		observation.Groups = append(observation.Groups, report)
 	}
 	return observation
 }
@@ -100,7 +112,7 @@ func TestOnlyADeadNodeIsReplaced(t *testing.T) {
 	c.requireZoneLimit(2)
 }
 
-func TestLostZoneIsReplacedOnlyOnRemoval(t *testing.T) {
+func TestLostZoneIsReplacedOnlyOnRemovalBelowProtocol4(t *testing.T) {
 	c := newTestCluster(t, 30, 64)
 	for id := uint32(1); id <= 10; id++ {
 		c.liveness[id] = Dead

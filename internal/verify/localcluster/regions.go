@@ -198,10 +198,11 @@ func (r *Regions) configureNode(node *config.Node) (err error) {
 	getLinkFiles := func(region string) [2]string {
 		return [2]string{filepath.Join(LinkDirectoryName, own.Zone+"-"+region), filepath.Join(LinkDirectoryName, region+"-"+own.Zone)}
 	}
-	node.Archive.LinkFiles = getLinkFiles(RegionNames[0])
+	node.Archive.Zone, node.Archive.LinkFiles = RegionNames[0], getLinkFiles(RegionNames[0])
 	node.Archive.OtherLocations = slices.Clone(node.Archive.OtherLocations)
 	for index := range node.Archive.OtherLocations {
-		node.Archive.OtherLocations[index].LinkFiles = getLinkFiles(RegionNames[index+1])
+		other := &node.Archive.OtherLocations[index]
+		other.Zone, other.LinkFiles = RegionNames[index+1], getLinkFiles(RegionNames[index+1])
 	}
 	return nil
 }

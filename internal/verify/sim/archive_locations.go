@@ -41,7 +41,7 @@ var locationCounterNames = []string{
 }
 
 func isLocationSeed(seed uint64) bool {
-	return seed >= firstLocationSeed && seed%locationSeedInterval == 0
+	return seed >= firstLocationSeed && seed%locationSeedInterval == 0 || isRegionSeed(seed)
 }
 
 // otherLocation is a location beside the first, as the nodes behind mount reach it.
@@ -89,7 +89,9 @@ func newArchiveLocations(s *simulation, isReplicated bool) *archiveLocations {
 	if isReplicated {
 		l.backends = append(l.backends, faultstore.New(), faultstore.New())
 		l.copies = make([][]map[string][]byte, len(l.backends))
-		l.growthTime = s.drawDuration(drawElement(s.random, 0, faultPeriod/2))
+		if !isRegionSeed(s.seed) {
+			l.growthTime = s.drawDuration(drawElement(s.random, 0, faultPeriod/2))
+		}
 		s.Schedule(l.growthTime, l.advanceLocations)
 	}
 	return l
@@ -204,14 +206,9 @@ func (l *archiveLocations) requireEqualLocations() {
 
 // injectFault may follow an outage before the repair of what that location has missed.
 func (l *archiveLocations) injectFault() {
-	if !l.isReplicated || l.isStopped || l.hasFault() {
+	// In regions, most faults of a location are those of its region.
+	if l.regions != nil && l.drawChance(0.9) || !l.mayFail() {
 		return
-	}
-	// A process that still omits a location which has returned would see two faults.
-	for _, view := range []*ledger.Archive{l.archive.Archive, l.archive.nodeView} {
-		if view.NewMaintainer(l.cluster, "").Probe(context.Background()) != nil {
-			return
-		}
 	}
 	index := l.random.IntN(len(l.backends))
 	backend, counterName := l.backends[index], drawElement(l.random, counterLocationDown, counterLocationDown, counterLocationEmptied, counterLocationRolledBack)
@@ -222,8 +219,7 @@ func (l *archiveLocations) injectFault() {
 		l.downIndex = index
 		backend.SetFaults(faultstore.Faults{IsDown: true})
 		l.Schedule(l.drawDuration(maxLocationOutage), func() {
-			backend.SetFaults(faultstore.Faults{})
-			if l.downIndex = -1; l.drawChance(0.7) {
+			if l.bringUp(); l.drawChance(0.7) {
 				l.injectFault()
 			}
 		})

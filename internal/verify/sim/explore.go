@@ -35,6 +35,7 @@ func ListCounterNames() []string {
 	names = append(names, counterReferenceRaise, counterReferenceRetried)
 	names = append(names, counterLostTransfer, counterLostOverridden, counterEntryTruncated, counterReservationUnreleased)
 	names = append(append(names, listProcedureCounterNames()...), locationCounterNames...)
+	names = append(names, listRegionCounterNames()...)
 	for _, f := range faults {
 		names = append(names, faultCounterPrefix+f.name)
 	}

@@ -23,10 +23,22 @@ func (m *machine) readCPUShares() (busyShare, processShare float64) {
 			processShare += followerBusyShare
 		}
 	}
-	s := m.simulation
-	busyShare = processShare + s.random.Float64()*maxBusyNoise
-	if s.machines[int(s.GetElapsed()/foreignLoadPeriod)%len(s.machines)] == m {
+	busyShare = processShare + m.simulation.random.Float64()*maxBusyNoise
+	if m.hasForeignLoad() {
 		busyShare += foreignBusyShare
 	}
 	return busyShare, processShare
+}
+
+func (m *machine) hasForeignLoad() bool {
+	s := m.simulation
+	return s.machines[int(s.GetElapsed()/foreignLoadPeriod)%len(s.machines)] == m
+}
+
+// readDiskUsage implements node.Config.ReadDiskUsage. The other program also leaves no room for a lost region's replica.
+func (m *machine) readDiskUsage() (dataBytes, freeBytes uint64) {
+	if m.hasForeignLoad() {
+		return 1 << 20, 0
+	}
+	return 1 << 20, 1 << 40
 }

@@ -108,6 +108,9 @@ func (s *simulation) createCluster(protocolVersion uint32) {
 		s.cluster.PartitionReplicas = append(s.cluster.PartitionReplicas, drawReplicas())
 	}
 	s.operator.enableMoves(nodeCount > replicaCount)
+	if isRegionSeed(s.seed) {
+		nodeCount = s.placeRegions()
+	}
 	s.placeEntities()
 	s.keys = audittest.NewKeys(s.cluster.ID)
 	s.createArchive()
@@ -117,7 +120,7 @@ func (s *simulation) createCluster(protocolVersion uint32) {
 		m.installDisk(simdisk.New(s.Scheduler))
 		m.signers = []*audit.Signer{s.keys.GetSigner(m.id)}
 		m.markerRegion = make([]byte, restartmarker.GetSize(s.cluster.Placement.PartitionCount))
-		s.machines, s.cluster.Nodes = append(s.machines, m), append(s.cluster.Nodes, config.Peer{ID: m.id})
+		s.machines, s.cluster.Nodes = append(s.machines, m), append(s.cluster.Nodes, config.Peer{ID: m.id, Zone: s.regions.getZone(m.id)})
 	}
 	s.logger.Info("cluster", "mode", s.mode, "config", fmt.Sprintf("%+v", *s.cluster), "sync_delay", syncDelay)
 	s.cluster.AuditMemberships = s.keys.Certify(s.cluster.PartitionReplicas)
@@ -183,7 +186,7 @@ func (m *machine) startProcess() {
 			Create:        !m.isCreated, OnCreated: func() { m.isCreated = true }, OnFault: reportFault,
 			GetUptime: s.GetElapsed, SavedClockBaseline: m.clockBaseline, SaveClockBaseline: func(baseline int64) { m.clockBaseline = baseline },
 			SnapshotChunkBytes: 4 << 10, Archive: s.archive.newClient(), WrapOutbox: m.wrapOutbox, OnEntry: m.verifyInvariants,
-			Workers: serialWorkers(m.id % 2 * 2), ReadCPUShares: m.readCPUShares, LoadSettleCount: loadSettleCount,
+			Workers: serialWorkers(m.id % 2 * 2), ReadCPUShares: m.readCPUShares, ReadDiskUsage: m.readDiskUsage, LoadSettleCount: loadSettleCount,
 		})
 	}
 	if err != nil {
@@ -276,8 +279,7 @@ func (m *machine) resumeProcess() {
 
 // updateDamage ends the damage once every replica has caught up.
 func (m *machine) updateDamage() {
-	isBehind := func(report node.ReplicaReport) bool { return !report.Status.CaughtUp || !report.Details.Complete }
-	if m.node != nil && !m.hasLatentCorruption && m.hostsAllItsVotes() && !slices.ContainsFunc(m.node.ListReplicas(), isBehind) {
+	if m.node != nil && !m.hasLatentCorruption && m.hostsAllItsVotes() && !slices.ContainsFunc(m.node.ListReplicas(), m.simulation.regions.isBehind) {
 		m.damage = damageNone
 	}
 }

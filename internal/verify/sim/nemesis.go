@@ -131,6 +131,7 @@ func (n *nemesis) injectFaultsFor(duration time.Duration) {
 				m.backups = append(m.backups, m.disk.Clone())
 			}
 		}
+		n.regions.injectFault()
 		chosen, target := drawElement(n.random, n.enabledFaults...), n.drawTarget()
 		if n.hasProcedures && n.drawChance(procedureShare) {
 			chosen = drawElement(n.random, procedures...)

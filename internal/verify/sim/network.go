@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	maxNodeCount    = 5
+	maxNodeCount    = 9
 	maxMessageDelay = 3 * time.Second
 )
 
@@ -59,6 +59,8 @@ func (m *machine) Send(to group.NodeID, lane network.Lane, message network.Messa
 		s.verifier.verifyAttemptNumbers(message.Payload)
 	}
 	m.verifyReleasedMessage(message)
+	s.regions.verifyCommit(m.id, message)
+	transitDelay, isLost := s.regions.drawTransit(m.id, to)
 	links, receiver := &s.links, s.machines[to-1]
 	clusterID := s.cluster.ID
 	deliver := func() {
@@ -77,7 +79,7 @@ func (m *machine) Send(to group.NodeID, lane network.Lane, message network.Messa
 		return s.drawChance(0.5) // The sender may not know that the connection has failed.
 	case links.interceptRaftMessage(m.id, to, lane, message, deliver):
 		return true
-	case draw < links.faultRate:
+	case isLost || draw < links.faultRate:
 		s.counts[counterMessageLost]++
 		return true
 	case draw < 2*links.faultRate:
@@ -89,7 +91,7 @@ func (m *machine) Send(to group.NodeID, lane network.Lane, message network.Messa
 		scheduleLate()
 	}
 	arrival := &links.lastArrivals[m.id][to][lane]
-	*arrival = max(*arrival, s.GetElapsed()+s.drawLatency())
+	*arrival = max(*arrival, s.GetElapsed()+transitDelay+s.drawLatency())
 	s.Schedule(*arrival-s.GetElapsed(), deliver)
 	return true
 }

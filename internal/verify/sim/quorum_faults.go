@@ -16,7 +16,7 @@ const lagDuration = 8 * time.Second
 
 // waitForFullReplication reports whether every node hosts every group, and no other fault is in effect.
 func (n *nemesis) waitForFullReplication() bool {
-	if n.mode != ModeMinority || len(n.cluster.ControlReplicas) != len(n.machines) {
+	if n.mode != ModeMinority || n.regions != nil || len(n.cluster.ControlReplicas) != len(n.machines) {
 		return false
 	}
 	isHealthy := func() bool {
@@ -71,7 +71,7 @@ func (s *simulation) drawOtherMachines(excluded *machine, count int) (others []*
 
 // killVoterWhileTwoLag ends an outage of two machines at the moment when a third dies.
 func (n *nemesis) killVoterWhileTwoLag(m *machine) bool {
-	if len(n.machines) < maxNodeCount || !n.waitForFullReplication() {
+	if len(n.machines) < 5 || !n.waitForFullReplication() {
 		return false
 	}
 	lagging := n.drawOtherMachines(m, 2)

@@ -172,6 +172,9 @@ func (n *nemesis) loseAndRestoreCluster(stored *storedBackup) *originalCluster {
 	if n.archive.locations.hasFault() {
 		n.counts[counterRestoreWithoutLocation]++
 	}
+	if n.regions != nil && n.regions.outage != nil {
+		n.counts[counterRestoreWithoutZone]++
+	}
 	n.outputs.verifyCut(prepared)
 	n.operator.installCut(prepared)
 	record.isKept = n.verifier.classifyClaims(report, record.firstBackupTime)

@@ -45,6 +45,9 @@ func GetMode(seed uint64) Mode {
 	if seed >= firstRestoreSeed && seed%restoreSeedInterval == 0 {
 		return ModeRestore
 	}
+	if isRegionSeed(seed) {
+		return [...]Mode{ModeMinority, ModeMinority, ModeRollback}[seed%3]
+	}
 	return [...]Mode{ModeMinority, ModeMinority, ModeMinority, ModeRollback, ModeUnevenRollback}[seed%5]
 }
 
@@ -97,6 +100,7 @@ type simulation struct {
 	outputs   *outputHistory
 	verifier  *verifier
 	operator  *operator
+	regions   *regions
 	// feedConsumers is empty unless isFeedSeed.
 	feedConsumers []*feedConsumer
 }
@@ -149,10 +153,14 @@ func Run(module *Module, seed uint64, logOutput io.Writer) (result Result) {
 	if isFeedSeed(seed) {
 		s.startFeedConsumers()
 	}
+	if s.regions != nil {
+		s.regions.loseRegionsInTurn()
+	}
 	s.nemesis.injectFaults()
 	s.workload.isStopped = true
 	s.runFor(maxMessageDelay + clientTimeout)
 	s.archive.locations.waitForRepair()
+	s.regions.waitForSpread()
 	s.verifier.verifyPromises()
 	return result
 }

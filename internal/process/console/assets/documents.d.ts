@@ -9,13 +9,14 @@ export interface Status {
   partitions: PartitionStatus[];
   awaited_partitions?: number[];
   archive_locations?: { url: string; state: string; detail?: string }[];
+  zones?: { name: string; survives_loss: boolean; failing_groups: string[]; archive: "survives" | "stops" | "unknown" }[];
   /** Null if unknown. */
   activations: Activation[] | null;
 }
 
 export interface Activation { module: string; code_hash: string; waiting_partitions: number[]; reason?: string }
 
-export type PartitionStatus = { id: number; leader: string; replicas: string[] } & (PartitionReport | { error: string });
+export type PartitionStatus = { id: number; leader: string; replicas: string[]; non_voter?: { node: string; current: boolean } } & (PartitionReport | { error: string });
 
 export interface PartitionReport {
   current_replicas: string[];

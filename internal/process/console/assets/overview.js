@@ -36,7 +36,16 @@ export function openOverview(container) {
         ...(partition.error !== undefined ? Array(4).fill("unknown")
           : [partition.applied_index, partition.tree_size, partition.lock_count, computeSum(partition.outboxes, (outbox) => outbox.pending_count)]),
       ]))),
+    ...(status.zones ? [createSection("Zones", createZoneTable(status.zones))] : []),
     createSection("Nodes", createNodeTable(status), createNote(`A node is down if its heartbeats do not reach ${status.node}, directly or through other nodes.`)));
+}
+
+/** @param {NonNullable<Status["zones"]>} zones */
+function createZoneTable(zones) {
+  return createTable(["Zone", "If it were lost now", "Groups without a majority", "Archive"], zones.map(({ name, survives_loss, failing_groups, archive }) => [
+    name, survives_loss ? createBadge("good", "the cluster survives") : createBadge("error", "the cluster does not survive"),
+    failing_groups.join(", ") || "none", archive,
+  ]));
 }
 
 /** @param {Status} status */
@@ -121,5 +130,6 @@ function createReplicaBadges(partition) {
       return createBadge("neutral", node);
     }
     return partition.current_replicas.includes(node) ? createBadge(node === partition.leader ? "accent" : "neutral", node) : createBadge("error", `${node} behind`);
-  }));
+  }), partition.non_voter !== undefined &&
+    createBadge("warning", `${partition.non_voter.node} no vote${partition.non_voter.current ? "" : ", behind"}`));
 }

@@ -58,7 +58,7 @@ func (e *Entry) GetReplicas() []group.NodeID {
 	return topology.DecodeNodeIDs(e.Placement.Load().GetReplicas())
 }
 
-// GetTarget returns the voters that the topology asks for.
+// GetTarget returns the replicas that the topology asks for.
 func (e *Entry) GetTarget() []group.NodeID {
 	return topology.DecodeNodeIDs(e.Placement.Load().GetTarget())
 }

@@ -48,6 +48,7 @@ func (r *Reporter) sampleLoad() *nodepb.LoadReport {
 		ProcessorCount: uint32(r.ProcessorCount),
 		BusyShare:      float32(busyShare), ProcessShare: float32(processShare),
 	}
+	report.DataBytes, report.FreeBytes = r.ReadDiskUsage()
 	for hosted := range r.Directory.ListHosted {
 		if entry := hosted.Entry; hosted.Partition != nil && !entry.IsRetired.Load() {
 			report.Replicas = append(report.Replicas, &nodepb.ReplicaLoad{
@@ -64,8 +65,8 @@ func (r *Reporter) decodeLoad(report *nodepb.LoadReport) *topology.LoadReport {
 		return nil
 	}
 	load := &topology.LoadReport{
-		ProcessorCount: int(report.ProcessorCount),
-		BusyShare:      float64(report.BusyShare), ProcessShare: float64(report.ProcessShare),
+		ProcessorCount: int(report.ProcessorCount), DataBytes: report.DataBytes, FreeBytes: report.FreeBytes,
+		BusyShare: float64(report.BusyShare), ProcessShare: float64(report.ProcessShare),
 	}
 	for _, replica := range report.Replicas {
 		if int(replica.Partition) < len(r.Directory.GetPartitions()) {

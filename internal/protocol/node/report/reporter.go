@@ -27,9 +27,10 @@ type Reporter struct {
 	Network   network.Network
 	Directory directory.Directory
 	Catalogs  *catalogcache.Cache
-	// ProcessorCount and ReadCPUShares are those of node.Config.
+	// ProcessorCount, ReadCPUShares and ReadDiskUsage are those of node.Config.
 	ProcessorCount int
 	ReadCPUShares  func() (busyShare, processShare float64)
+	ReadDiskUsage  func() (dataBytes, freeBytes uint64)
 	// Ticker and ObserveLoad are told each sample of the load.
 	ObserveLoad        func(busyShare, processShare float64)
 	Ticker             *tick.Ticker
@@ -117,7 +118,7 @@ func (r *Reporter) SendReport(load *nodepb.LoadReport) {
 			report.Groups = append(report.Groups, &nodepb.GroupReport{
 				Group: uint32(hosted.Entry.ID), Term: status.Term,
 				Voters: topology.EncodeNodeIDs(status.Voters), CurrentNodes: topology.EncodeNodeIDs(status.CurrentNodes),
-				SettledCatalog: r.getSettledCatalog(hosted.Entry.ID, status.Term),
+				CurrentNonVoter: uint32(status.CurrentNonVoter), SettledCatalog: r.getSettledCatalog(hosted.Entry.ID, status.Term),
 			})
 		}
 	}
@@ -136,7 +137,7 @@ func (r *Reporter) HandleReport(from group.NodeID, report *nodepb.NodeReport) {
 			groups = append(groups, control.GroupReport{
 				Index: entry.Index, Term: led.Term,
 				SettledEpoch: led.SettledCatalog.GetEpoch(), SettledLogIndex: led.SettledCatalog.GetLogIndex(),
-				GroupReport: topology.GroupReport{Leader: uint32(from), Voters: led.Voters, CurrentNodes: led.CurrentNodes},
+				GroupReport: topology.GroupReport{Leader: uint32(from), Voters: led.Voters, CurrentNodes: led.CurrentNodes, CurrentNonVoter: led.CurrentNonVoter},
 			})
 		}
 	}

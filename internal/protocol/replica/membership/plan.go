@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"fmt"
 	"log/slog"
 	"slices"
 
@@ -17,11 +18,15 @@ import (
 //
 // A leader replaces a machine like a restarted one: the new machine catches up as
 // a learner, and takes the old one's vote. The number of current voters therefore never falls.
+//
+// The number of voters changes by one when the target gains or loses its non-voter.
 
 var (
 	stepAddLearner     = probe.NewStep("replica.add_learner")
 	stepPromoteLearner = probe.NewStep("replica.promote_learner")
 	stepReplaceMachine = probe.NewStep("replica.replace_machine")
+	stepRemoveVoter    = probe.NewStep("replica.remove_voter")
+	stepAddVoter       = probe.NewStep("replica.add_voter")
 )
 
 // Planner is what a leader knows when it chooses the next configuration.
@@ -30,6 +35,7 @@ type Planner struct {
 	Configuration *replicapb.Configuration
 	// Target are the machines on which the group should run, and CurrentNodes the voters that are current.
 	Target, CurrentNodes []group.NodeID
+	VoteRules
 	// JoiningIDs have asked to become learners, and MayJoin accepts their machines.
 	JoiningIDs  []uint64
 	HasCaughtUp func(learner uint64) bool
@@ -59,7 +65,56 @@ func (p *Planner) PlanChange() (*raftpb.ConfChangeV2, *replicapb.Configuration) 
 	case slices.ContainsFunc(p.Configuration.Learners, p.isPromotable):
 		return p.planPromotion()
 	}
+	if next := p.chooseRemainingVoters(); next != nil {
+		return p.planVoters(next)
+	}
 	return p.planReplacement()
+}
+
+// chooseRemainingVoters returns the voters without the one that a target with a non-voter no longer needs, or nil.
+func (p *Planner) chooseRemainingVoters() *replicapb.Configuration {
+	if p.NonVoter == 0 || len(p.Configuration.Voters) != len(p.Target) {
+		return nil
+	}
+	index := p.chooseReplacedVoter(func(int) bool { return true })
+	if index < 0 {
+		return nil
+	}
+	next := p.Configuration.CloneVT()
+	if next.Voters = slices.Delete(next.Voters, index, index+1); 2*p.countCurrent(next.Voters) <= len(next.Voters) {
+		return nil
+	}
+	return next
+}
+
+// planVoters changes the voters to those of next, by joint consensus, once the gate permits it.
+func (p *Planner) planVoters(next *replicapb.Configuration) (*raftpb.ConfChangeV2, *replicapb.Configuration) {
+	previousNodes, nextNodes := ListMachines(p.Configuration.Voters), ListMachines(next.Voters)
+	if p.Gate != nil && !p.Gate.MayChangeVoters(nextNodes) {
+		return nil, nil
+	}
+	change := &raftpb.ConfChangeV2{Transition: raftpb.ConfChangeTransitionJointExplicit.Enum()}
+	for _, voter := range p.Configuration.Voters {
+		if !IsVoter(next, voter) {
+			addChange(change, raftpb.ConfChangeRemoveNode, voter)
+		}
+	}
+	for _, voter := range next.Voters {
+		if !IsVoter(p.Configuration, voter) {
+			addChange(change, raftpb.ConfChangeAddNode, voter)
+		}
+	}
+	switch {
+	case len(nextNodes) < len(previousNodes):
+		stepRemoveVoter.Record()
+	case len(nextNodes) > len(previousNodes):
+		stepAddVoter.Record()
+	default:
+		stepReplaceMachine.Record()
+	}
+	p.Logger.Info("changing the voters", "from", fmt.Sprint(previousNodes), "to", fmt.Sprint(nextNodes))
+	next.OutgoingVoters = p.Configuration.Voters
+	return change, next
 }
 
 // planAddition adds each joining ID as a learner, in place of its machine's older learner.
@@ -95,44 +150,46 @@ func (p *Planner) planPromotion() (*raftpb.ConfChangeV2, *replicapb.Configuratio
 	return change, next
 }
 
-// planReplacement removes a learner whose machine has left the target, or
-// gives one that has caught up the vote of a machine outside the target.
+// planReplacement removes a learner whose machine has left the target, or gives one that has
+// caught up a vote: a further one if the group lacks one, or that of a machine that is to have none.
 func (p *Planner) planReplacement() (*raftpb.ConfChangeV2, *replicapb.Configuration) {
+	voters := p.Configuration.Voters
 	for learnerIndex, learner := range p.Configuration.Learners {
 		node := GetNodeID(learner)
 		isObsolete := !p.MayJoin(node)
-		if !isObsolete && (p.isVoting(node) || !p.HasCaughtUp(learner)) {
+		if !isObsolete && (p.isVoting(node) || node == p.NonVoter || !p.HasCaughtUp(learner)) {
 			continue
 		}
-		change, next := &raftpb.ConfChangeV2{}, p.Configuration.CloneVT()
+		next := p.Configuration.CloneVT()
 		next.Learners = slices.Delete(next.Learners, learnerIndex, learnerIndex+1)
 		if isObsolete {
+			change := &raftpb.ConfChangeV2{}
 			addChange(change, raftpb.ConfChangeRemoveNode, learner)
 			return change, next
 		}
-		index := p.chooseReplacedVoter()
-		if index < 0 {
-			continue
+		zone, extended := p.getZone(node), append(slices.Clone(voters), learner)
+		if p.NonVoter == 0 && len(extended) == len(p.Target) && p.hasRoomInZone(extended, zone) {
+			next.Voters = extended
+			return p.planVoters(next)
 		}
-		swapVoter(change, next, index, learner)
-		if p.Gate != nil && !p.Gate.MayChangeVoters(ListMachines(next.Voters)) {
-			return nil, nil
+		index := p.chooseReplacedVoter(func(index int) bool {
+			return p.getZone(GetNodeID(voters[index])) == zone || p.hasRoomInZone(slices.Delete(slices.Clone(extended), index, index+1), zone)
+		})
+		if index >= 0 {
+			next.Voters[index] = learner
+			return p.planVoters(next)
 		}
-		stepReplaceMachine.Record()
-		replaced := GetNodeID(p.Configuration.Voters[index])
-		p.Logger.Info("replacing a replica", "from", replaced.String(), "to", node.String())
-		next.OutgoingVoters = p.Configuration.Voters
-		return change, next
 	}
 	return nil, nil
 }
 
-// chooseReplacedVoter returns the index of a voter outside the target, preferably one that is not current, or -1.
-func (p *Planner) chooseReplacedVoter() int {
+// chooseReplacedVoter returns the index of a voter that isPermitted accepts and to which
+// the target gives no vote, preferably one that is not current, or -1.
+func (p *Planner) chooseReplacedVoter(isPermitted func(index int) bool) int {
 	chosen := -1
 	for index, voter := range p.Configuration.Voters {
 		node := GetNodeID(voter)
-		if !slices.Contains(p.Target, node) && (chosen < 0 || !slices.Contains(p.CurrentNodes, node)) {
+		if !p.isTargetVoter(node) && (chosen < 0 || !slices.Contains(p.CurrentNodes, node)) && isPermitted(index) {
 			chosen = index
 		}
 	}

@@ -229,7 +229,7 @@ func selectMachines[T any](values []T, nodes, selected []group.NodeID) []T {
 }
 
 // isQuorum judges one half of a configuration. A committed entry was on a majority of its
-// machines, so it is among them if the absent, silent and old machines together are a minority.
+// machines, so any coveringCount of them hold it. One more tolerates an old disk. With an even number of machines, that is a majority.
 func isQuorum(inventories []*replicapb.Inventory, isForced bool) bool {
 	majority := len(inventories)/2 + 1
 	completeCount := countComplete(inventories)
@@ -240,7 +240,8 @@ func isQuorum(inventories []*replicapb.Inventory, isForced bool) bool {
 		})
 		return completeCount >= majority || hasAll && hasData
 	}
-	return completeCount > majority || hasAll && completeCount == majority
+	coveringCount := len(inventories) - majority + 1
+	return completeCount > coveringCount || hasAll && completeCount == coveringCount
 }
 
 func getLatestClock(inventories []*replicapb.Inventory) (unixNanos int64) {

@@ -1,0 +1,50 @@
+package daemon
+
+import (
+	"slices"
+
+	"github.com/nivara-health/quorate/client"
+	"github.com/nivara-health/quorate/internal/library/config"
+	"github.com/nivara-health/quorate/internal/process/quorumstore"
+	"github.com/nivara-health/quorate/internal/protocol/node"
+	"github.com/nivara-health/quorate/internal/protocol/topology"
+)
+
+func (i *instance) assessArchive(zone string) client.ArchiveSurvival {
+	return assessLocations(i.config.Archive.ListLocations(), i.listLocationStates(), zone)
+}
+
+// assessLocations reports whether a majority of the locations counts in quorums, and is outside zone.
+// states follows the order of locations, and may end with locations that the config lacks.
+func assessLocations(locations []config.BlobStore, states []quorumstore.State, zone string) client.ArchiveSurvival {
+	remainingCount := 0
+	for index, location := range locations {
+		if location.Zone != zone && (len(states) == 1 || states[index] == quorumstore.StateCurrent || states[index] == quorumstore.StateBehind) {
+			remainingCount++
+		}
+	}
+	switch {
+	case !slices.ContainsFunc(locations, func(location config.BlobStore) bool { return location.Zone != "" }):
+		return client.ArchiveSurvivalUnknown
+	case 2*remainingCount > len(states):
+		return client.ArchiveSurvives
+	}
+	return client.ArchiveStops
+}
+
+// collectZones covers the groups that this node leads, since only a leader knows which voters are current.
+func (i *instance) collectZones(emit emitter) {
+	loaded := i.node.GetCatalog()
+	if loaded == nil {
+		return
+	}
+	current, reports := loaded.GetWireCatalog().GetTopology(), i.node.ListReplicas()
+	for _, zone := range topology.ListZones(current) {
+		losesGroup := slices.ContainsFunc(reports, func(report node.ReplicaReport) bool {
+			status := report.Status
+			return status.Leading && !topology.KeepsMajority(current, topology.EncodeNodeIDs(status.CurrentNodes), len(status.Voters), zone)
+		})
+		emit("zone_loss_survivable", "1 if the archive and the groups that this node leads would outlast the loss of the zone now.",
+			convertBool(!losesGroup && i.assessArchive(zone) != client.ArchiveStops), "zone", zone)
+	}
+}
