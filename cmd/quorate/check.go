@@ -18,7 +18,7 @@ const historyFileName = "history.jsonl.gz"
 type checkCommand struct {
 	Duration         time.Duration `default:"60s" help:"Least time under load. The load also lasts until each fault has run once."`
 	Rate             int           `default:"1000" help:"Operations a second."`
-	Faults           []string      `default:"all" help:"all, none, or a list of: ${fault_names}. None with --cluster."`
+	Faults           []string      `default:"all" help:"all, none, or a list of: ${fault_names}. All omits region and region-link, which run in emulated regions. None with --cluster."`
 	FaultDuration    time.Duration `default:"3s" help:"Longest time for which a fault is held."`
 	RefusalTimeout   time.Duration `default:"2s" help:"Time within which a minority must answer a write."`
 	DedupRetention   time.Duration `placeholder:"DURATION" help:"The cluster's dedup retention. By default it outlasts the run."`
@@ -89,7 +89,7 @@ func (c *checkCommand) buildOptions() checker.Options {
 	if slices.Equal(c.Faults, []string{"none"}) || isDefault && c.Cluster != "" {
 		options.Faults = nil
 	} else if isDefault {
-		options.Faults = checker.GetFaultNames()
+		options.Faults = checker.GetDefaultFaultNames()
 	}
 	return options
 }

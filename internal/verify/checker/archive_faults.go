@@ -18,7 +18,7 @@ import (
 const faultArchiveLocation = "archive-location"
 
 func (r *runner) getArchiveLocationCount() int {
-	if slices.Contains(r.Faults, faultArchiveLocation) {
+	if slices.Contains(r.Faults, faultArchiveLocation) || r.hasRegions() {
 		return config.ReplicatedLocationCount
 	}
 	return r.ArchiveLocationCount

@@ -53,6 +53,8 @@ var faultKinds = []faultKind{
 	{"restart-cold-start", false, (*injection).restartDuringColdStart},
 	{faultGatewayForget, false, (*injection).pauseUntilKeysExpire},
 	{"effects-pause", false, (*injection).pauseEffectsDuringLeaderPause},
+	{faultRegion, false, (*injection).loseRegions},
+	{faultRegionLink, false, (*injection).impairRegions},
 	{faultDeploy, true, (*injection).deployModules},
 	{faultArchiveLocation, true, (*injection).impairArchiveLocation},
 	{"clock", true, (*injection).stepClock},

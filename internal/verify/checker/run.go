@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -107,7 +108,7 @@ func (o *Options) Validate() error {
 			return fmt.Errorf("fault is %q, expected one of %v", name, GetFaultNames())
 		}
 	}
-	return nil
+	return o.validateRegionFaults()
 }
 
 type runner struct {
@@ -173,12 +174,11 @@ func (r *runner) addFinding(check, message string) {
 }
 
 func (r *runner) startCluster(ctx context.Context, onUnexpectedExit func(error)) (err error) {
-	r.printLine("Starting %d nodes and the gateway stub (seed %d)", localcluster.DefaultNodeCount, r.Seed)
 	gateway := config.Gateway{RequestTimeout: config.Duration(gatewayTimeout)}
 	if slices.Contains(r.Faults, faultGatewayForget) {
 		gateway.KeyRetention = config.Duration(shortKeyRetention)
 	}
-	r.cluster, err = localcluster.Start(ctx, localcluster.Options{
+	options := localcluster.Options{
 		Directory: r.Directory, Executable: r.Executable, OnUnexpectedExit: onUnexpectedExit,
 		ArchiveLocationCount: r.getArchiveLocationCount(),
 		Gateway:              gateway, UseBulkCalls: r.Seed%2 == 0, DedupRetention: r.DedupRetention,
@@ -189,7 +189,12 @@ func (r *runner) startCluster(ctx context.Context, onUnexpectedExit func(error))
 				node.LogBytes = config.MinLogBytes
 			}
 		},
-	})
+	}
+	if r.hasRegions() {
+		options.RoundTrips, options.NodeCount, options.ReplaceAfter = localcluster.DefaultRoundTrips, regionNodeCount, regionReplaceAfter
+	}
+	r.printLine("Starting %d nodes and the gateway stub (seed %d)", cmp.Or(options.NodeCount, localcluster.DefaultNodeCount), r.Seed)
+	r.cluster, err = localcluster.Start(ctx, options)
 	if err := errors.Join(err, r.network.GetError()); err != nil {
 		return err
 	}
