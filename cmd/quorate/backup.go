@@ -22,10 +22,13 @@ const (
 )
 
 type backupCommand struct {
-	Create  backupCreateCommand  `cmd:"" help:"Back up a running cluster."`
-	Restore backupRestoreCommand `cmd:"" help:"Write a new cluster from a backup and the archive."`
-	List    backupListCommand    `cmd:"" help:"List the backups."`
-	Delete  backupDeleteCommand  `cmd:"" help:"Delete a backup."`
+	Create      backupCreateCommand      `cmd:"" help:"Back up a running cluster."`
+	Restore     backupRestoreCommand     `cmd:"" help:"Write a new cluster from a backup and the archive."`
+	RestoreNode backupRestoreNodeCommand `cmd:"" help:"Restore one new node's replicas, for 'backup restore --on-nodes'."`
+	Rehearse    backupRehearseCommand    `cmd:"" help:"Restore without writing a cluster, and report the duration and the loss."`
+	Verify      backupVerifyCommand      `cmd:"" help:"Load a backup, and check its rows and entries."`
+	List        backupListCommand        `cmd:"" help:"List the backups."`
+	Delete      backupDeleteCommand      `cmd:"" help:"Delete a backup."`
 }
 
 // backupLocationFlags say where backups are stored.

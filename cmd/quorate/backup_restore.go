@@ -35,17 +35,24 @@ type backupRestoreCommand struct {
 	GatewayListURL map[string]string `mapsep:"none" placeholder:"NAME=URL" help:"Set the list_url of a gateway, so that its payments are matched unaided."`
 
 	NodeURL       []string `xor:"target" placeholder:"URL" help:"URLs of the new nodes n1, n2 and so on."`
+	OnNodes       bool     `help:"Each new node restores its own data directory, with 'backup restore-node'. Repeat the command to continue after an interruption."`
 	NodeZone      []string `placeholder:"ZONE" help:"Zone of each node, in the order of --node-url."`
 	DevGatewayDir string   `xor:"target" placeholder:"DIR" help:"Write a directory for 'quorate dev' whose gateway stub continues the old stub's DIR."`
 	DryRun        bool     `xor:"target" help:"Verify the backup, roll it forward and print the report, but write no cluster."`
 	Replicas      *int     `placeholder:"${replicas}" help:"Replicas of each partition; by default at most the number of nodes."`
 	Nodes         int      `default:"${nodes}" help:"With --dev-gateway-dir, the number of nodes."`
 	BasePort      int      `default:"${base_port}" help:"With --dev-gateway-dir, the port of n1."`
+
+	// rehearsalReportPath is set by 'backup rehearse'.
+	rehearsalReportPath string
 }
 
 func (c *backupRestoreCommand) Run(ctx context.Context) error {
 	if len(c.NodeURL) == 0 && c.DevGatewayDir == "" && !c.DryRun {
 		return newUsageError("expected one of --node-url, --dev-gateway-dir and --dry-run")
+	}
+	if c.OnNodes && len(c.NodeURL) == 0 {
+		return newUsageError("--on-nodes requires --node-url")
 	}
 	if c.NewArchive && !c.NoRollForward {
 		return newUsageError("--new-archive requires --no-roll-forward")
@@ -74,7 +81,8 @@ func (c *backupRestoreCommand) Run(ctx context.Context) error {
 			return err
 		}
 		options := restore.Options{
-			Cut:     backup.CutOptions{Store: store, Manifest: manifest, Until: c.Until, KeepTokens: c.KeepTokens},
+			Cut:     backup.CutOptions{Manifest: manifest, Until: c.Until, KeepTokens: c.KeepTokens},
+			Backups: store, OnNodes: c.OnNodes,
 			Cluster: provision.ClusterOptions{Directory: c.Directory, NodeURLs: c.NodeURL, NodeZones: c.NodeZone, Gateways: manifest.Cluster.Gateways, AuditAuthorityKey: string(authorityKey)},
 			Archive: archive, OnUnusedLocations: printUnusedLocations, RollForward: !c.NoRollForward, DryRun: c.DryRun,
 			NewArchive: c.NewArchive, PredecessorURLs: c.OldNodeURL, ListURLByGateway: c.GatewayListURL,
@@ -106,14 +114,20 @@ func (c *backupRestoreCommand) restoreCluster(ctx context.Context, options resto
 		return err
 	}
 	options.Cluster.ReplicaCount = cmp.Or(options.Cluster.ReplicaCount, min(len(options.Cluster.NodeURLs), localcluster.DefaultReplicaCount))
+	monitor := startRestoreMonitor()
+	options.Cut.Meter = &monitor.meter
 	created, report, err := restore.CreateFromBackup(ctx, options)
+	timing := monitor.stopMonitor()
 	if errors.Is(err, restore.ErrUnknownGateway) {
 		return newUsageError("--gateway-list-url: %v", err)
 	} else if err != nil {
 		return err
 	}
-	if err := printRestoreReport(report); err != nil || c.DryRun {
+	if err := printRestoreReport(report); err != nil {
 		return err
+	}
+	if timing.printDurations(); c.DryRun {
+		return c.reportRehearsal(report, timing)
 	}
 	reportPath := filepath.Join(c.Directory, backup.ReportFileName)
 	if err := config.WriteJSONFile(reportPath, report); err != nil {

@@ -133,7 +133,7 @@ func (c *creation) describeCluster(ctx context.Context) ([]*groupExport, error) 
 	}
 	cutUnixNanos := cmp.Or(description.ServerUnixNanos, c.Source.GetUnixNanos())
 	c.manifest = &backuppb.Manifest{
-		Version: formatVersion, CutUnixNanos: cutUnixNanos, ClusterConfig: response.ClusterConfig,
+		Version: fullFormatVersion, CutUnixNanos: cutUnixNanos, ClusterConfig: response.ClusterConfig,
 		Name: fmt.Sprintf("%s-%016x", convertTime(cutUnixNanos).Format(nameTimeLayout), c.ExportID),
 	}
 	var urls []string
@@ -179,7 +179,7 @@ func (c *creation) storeGroups(ctx context.Context, groups []*groupExport) (*Man
 		}
 	}
 	encoded := wire.Marshal(c.manifest)
-	manifest, err := parseManifest(encoded, c.manifest.Name)
+	manifest, err := ParseManifest(encoded)
 	if err == nil {
 		err = c.Store.Write(ctx, manifestPrefix+c.manifest.Name, encoded)
 	}
@@ -284,7 +284,7 @@ func (c *creation) storeExport(ctx context.Context, g *groupExport) error {
 		}
 		if part.Blocks = append(part.Blocks, block); block.IsLast || part.SizeVT() >= c.PartBytes {
 			encoded := wire.Marshal(part)
-			if err := c.Store.Write(ctx, makePartName(c.manifest.Name, g.Group, len(g.PartHashes)), encoded); err != nil {
+			if err := c.Store.Write(ctx, export.MakePartName(c.manifest.Name, g.Group, len(g.PartHashes)), encoded); err != nil {
 				return err
 			}
 			partHash := sha256.Sum256(encoded)

@@ -1,22 +1,23 @@
 package backup
 
 import (
+	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
-	"iter"
 	"math"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/nivara-health/quorate/internal/contract/execution"
 	"github.com/nivara-health/quorate/internal/contract/group"
-	"github.com/nivara-health/quorate/internal/core"
+	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/library/config"
+	"github.com/nivara-health/quorate/internal/process/backup/backuppb"
+	"github.com/nivara-health/quorate/internal/process/backup/causality"
 	"github.com/nivara-health/quorate/internal/process/ledger"
-	"github.com/nivara-health/quorate/internal/protocol/control"
 	"github.com/nivara-health/quorate/internal/protocol/replica"
 	"github.com/nivara-health/quorate/internal/protocol/storage"
 )
@@ -30,6 +31,7 @@ var (
 
 // Archive is the part of ledger.Archive that a restore uses.
 type Archive interface {
+	EntryReader
 	CheckEnd(ctx context.Context, end ledger.End) error
 	FindAcceptedLoss(ctx context.Context, partition group.ID, epochs []*corepb.Epoch) (uint64, error)
 	FindLastGap(ctx context.Context, partition group.ID) (uint64, error)
@@ -37,7 +39,27 @@ type Archive interface {
 	ReadLastRestore(ctx context.Context, clusterID string) (ledger.Restore, error)
 	ReadKeptLineage(ctx context.Context, partition group.ID, selected *ledger.Lineage, keptEpochs []ledger.KeptEpoch) (*ledger.Lineage, error)
 	ReadLineage(ctx context.Context, partition group.ID, epoch uint64) (*ledger.Lineage, error)
-	ReadEntries(ctx context.Context, partition group.ID, epoch uint64, after ledger.Position) iter.Seq2[*ledger.Entry, error]
+}
+
+// Worker runs the steps of a restore on one store. See package worker.
+type Worker interface {
+	RunStep(ctx context.Context, request *backuppb.WorkerRequest) (*backuppb.WorkerResponse, error)
+}
+
+// Target is a store that receives replicas.
+type Target struct {
+	// Name is empty if this is the only Target.
+	Name   string
+	Worker Worker
+	Groups []group.ID
+}
+
+func (t *Target) runStep(ctx context.Context, request *backuppb.WorkerRequest) (*backuppb.WorkerResponse, error) {
+	response, err := t.Worker.RunStep(ctx, request)
+	if err != nil && t.Name != "" {
+		err = fmt.Errorf("node %s: %w", t.Name, err)
+	}
+	return response, err
 }
 
 // CutOptions is the argument of BuildCut.
@@ -46,22 +68,30 @@ type CutOptions struct {
 	Manifest *Manifest
 	// Archive is nil to restore the backup alone.
 	Archive Archive
+	// ArchiveVersion changes with the archive's content. A restore continues an interrupted one only if it is the same.
+	ArchiveVersion []byte
+	// IsArchiveGrowing lets the targets read an archive with another version. Only a rehearsal may set it.
+	IsArchiveGrowing bool
 	// NoRollForward uses Archive only to check the backup, and to report what is discarded.
 	NoRollForward bool
 	// NewArchive, with NoRollForward, accepts an Archive that cannot be read.
 	NewArchive bool
 	// Until, if it is set, excludes the archived entries with a later log time.
 	Until time.Time
-	// Scratch is an empty store, which receives one copy of every group.
+	// Targets have at least one replica of each partition.
+	Targets []*Target
+	// Scratch receives the control group. It may be the store of a Target without that group.
 	Scratch *storage.Store
 	Loader  execution.Loader
-	// Concurrency is the number of groups that are processed at a time.
+	// Concurrency is the number of requests that the archive, and each Target, gets at a time. Up to 1, no goroutine is started.
 	Concurrency int
 	// KeepTokens keeps the client tokens of the backup valid, even those that were revoked after it.
 	KeepTokens bool
+	// Meter may be nil.
+	Meter *RestoreMeter
 }
 
-// Cut is a consistent state of all groups, in the scratch store.
+// Cut is a consistent state of all groups: the partitions are on the targets, and the control group is in the scratch store.
 type Cut struct {
 	Report *Report
 	// ArchiveEnds has, for each partition, where the restored cluster continues the archive.
@@ -77,144 +107,203 @@ type Cut struct {
 	// LogUnixNanos is the latest log time of the partitions.
 	LogUnixNanos int64
 
-	// mutex guards the states of groups.
-	mutex  sync.Mutex
-	groups map[group.ID]*loadedGroup
-	// term is at least every term and epoch that was read, so that each group's next epoch is greater.
-	term uint64
+	installer
 }
 
-// BuildCut verifies a backup and rolls it forward. It writes only to options.Scratch.
+// cutBuilder is one call of BuildCut.
+type cutBuilder struct {
+	CutOptions
+	partitions []*restoredPartition
+	frontier   *causality.Frontier
+}
+
+// BuildCut verifies a backup and rolls it forward. It writes only to options.Targets and options.Scratch.
 func BuildCut(ctx context.Context, options CutOptions) (*Cut, error) {
-	manifest, untilUnixNanos := options.Manifest, int64(math.MaxInt64)
-	if !options.Until.IsZero() {
-		if options.Until.Before(manifest.GetCutTime()) {
-			return nil, fmt.Errorf("until is %s, expected a time after the cut of backup %s", options.Until.Format(time.RFC3339Nano), manifest.Name)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	b := &cutBuilder{CutOptions: options}
+	b.Concurrency, b.Meter = max(b.Concurrency, 1), cmp.Or(b.Meter, &RestoreMeter{})
+	if err := b.createPartitions(); err != nil {
+		return nil, err
+	}
+	defer func() {
+		for _, p := range b.partitions {
+			if p.stopReading != nil {
+				p.stopReading()
+			}
+		}
+	}()
+	controlEntries, err := b.loadGroups(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("load backup %s: %w", b.Manifest.Name, err)
+	}
+	if err := b.advanceToCut(ctx); err != nil {
+		return nil, err
+	}
+	cut, err := b.describeCut(ctx)
+	if err == nil {
+		err = describeGroupError(group.ControlID, restoreControl(controlEntries, b.partitions, &b.CutOptions))
+	}
+	if readErr := checkMachines(b.partitions); readErr != nil {
+		return nil, readErr
+	}
+	return cut, errors.Join(err, ctx.Err())
+}
+
+func (b *cutBuilder) createPartitions() error {
+	untilUnixNanos := int64(math.MaxInt64)
+	if !b.Until.IsZero() {
+		if b.Until.Before(b.Manifest.GetCutTime()) {
+			return fmt.Errorf("until is %s, expected a time after the cut of backup %s", b.Until.Format(time.RFC3339Nano), b.Manifest.Name)
 		}
 		// UnixNano overflows after the year 2262.
-		if options.Until.Before(time.Unix(0, math.MaxInt64)) {
-			untilUnixNanos = options.Until.UnixNano()
+		if b.Until.Before(time.Unix(0, math.MaxInt64)) {
+			untilUnixNanos = b.Until.UnixNano()
 		}
 	}
-	cut := &Cut{groups: map[group.ID]*loadedGroup{}}
-	var groups []*loadedGroup
-	for _, described := range manifest.Groups {
-		id := group.ID(described.Group)
-		cut.groups[id] = &loadedGroup{id: id, manifest: described, state: options.Scratch.OpenOfflineState(id)}
-		groups, cut.term = append(groups, cut.groups[id]), max(cut.term, described.End.Term)
+	for _, described := range b.Manifest.Groups[1:] {
+		selection := &backuppb.History{LastBackupIndex: described.End.Index, ExcludesArchive: b.NoRollForward, UntilUnixNanos: untilUnixNanos}
+		p := &restoredPartition{History: History{History: selection, Partition: group.ID(described.Group)}, manifest: described}
+		for index, target := range b.Targets {
+			if slices.Contains(target.Groups, p.Partition) {
+				p.replicas = append(p.replicas, &restoredReplica{id: p.Partition, target: target, workerIndex: index})
+			}
+		}
+		if len(p.replicas) == 0 {
+			return fmt.Errorf("no node has a replica of partition %d", p.Partition)
+		}
+		// The rotation spreads the tracing over the targets.
+		offset := int(p.Partition) % len(p.replicas)
+		p.replicas = slices.Concat(p.replicas[offset:], p.replicas[:offset])
+		b.partitions = append(b.partitions, p)
 	}
-	err := runForEach(ctx, options.Concurrency, groups, func(ctx context.Context, g *loadedGroup) error {
-		return describeGroupError(g.id, g.load(ctx, options.Store, manifest.Name))
+	return nil
+}
+
+// computePlanID hashes all that decides the cut.
+func (b *cutBuilder) computePlanID() []byte {
+	planID := sha256.Sum256(fmt.Appendf(nil, "%s %d %t %t %t %t %x",
+		b.Manifest.Name, b.partitions[0].UntilUnixNanos, b.NoRollForward, b.NewArchive, b.Archive == nil, b.IsArchiveGrowing, b.ArchiveVersion))
+	return planID[:]
+}
+
+// loadGroups returns the control group's entries after its snapshot.
+func (b *cutBuilder) loadGroups(ctx context.Context) ([]*backuppb.Entry, error) {
+	chain, err := ReadChain(ctx, b.Store, b.Manifest)
+	if err != nil {
+		return nil, err
+	}
+	replicasByTarget, totalByteCount := map[*Target][]*restoredReplica{}, uint64(0)
+	for _, p := range b.partitions {
+		for _, replica := range p.replicas {
+			replicasByTarget[replica.target] = append(replicasByTarget[replica.target], replica)
+			totalByteCount += chain.CountBytes(p.Partition)
+		}
+	}
+	b.Meter.beginAttempt(totalByteCount)
+	if err := loadChain(ctx, b.Store, chain, group.ControlID, b.Scratch.OpenOfflineState(group.ControlID)); err != nil {
+		return nil, describeGroupError(group.ControlID, err)
+	}
+	encodedManifest, targetConcurrency := wire.Marshal(b.Manifest.Manifest), len(b.Targets)
+	if b.Concurrency == 1 {
+		targetConcurrency = 1
+	}
+	err = runForEach(ctx, targetConcurrency, b.Targets, func(ctx context.Context, target *Target) error {
+		step := &backuppb.BeginStep{Manifest: encodedManifest, PlanId: b.computePlanID()}
+		if b.getRequiredArchive() != nil && !b.IsArchiveGrowing {
+			step.ArchiveVersion = b.ArchiveVersion
+		}
+		for _, id := range target.Groups {
+			step.Groups = append(step.Groups, uint32(id))
+		}
+		response, err := target.runStep(ctx, &backuppb.WorkerRequest{Step: &backuppb.WorkerRequest_Begin{Begin: step}})
+		if err != nil {
+			return err
+		}
+		return runForEach(ctx, min(int(response.LoadConcurrency), b.Concurrency), replicasByTarget[target], func(ctx context.Context, replica *restoredReplica) error {
+			return replica.loadSnapshot(ctx, b.Meter)
+		})
 	})
 	if err != nil {
-		return nil, fmt.Errorf("load backup %s: %w", manifest.Name, err)
+		return nil, err
 	}
+	entries, err := ReadRecordedEntries(ctx, b.Store, b.Manifest, group.ControlID)
+	return entries, describeGroupError(group.ControlID, err)
+}
 
-	var partitions []*partitionReplay
-	for _, g := range groups[1:] {
-		p, err := openPartition(ctx, g, &options)
-		if err != nil {
-			return nil, describeGroupError(g.id, err)
+// getRequiredArchive returns nil if the archive may lack the backup's history.
+func (b *cutBuilder) getRequiredArchive() Archive {
+	if b.NoRollForward {
+		return nil
+	}
+	return b.Archive
+}
+
+// forEachPartition gives action the caller's context, so that a read which it begins can outlast it.
+func (b *cutBuilder) forEachPartition(ctx context.Context, action func(*restoredPartition) error) error {
+	return runForEach(ctx, b.Concurrency, b.partitions, func(ctx context.Context, p *restoredPartition) error {
+		if err := ctx.Err(); err != nil {
+			return err
 		}
-		var stopReading func()
-		p.readEntry, stopReading = iter.Pull2(p.listEntries(ctx, options.Archive))
-		defer stopReading()
-		partitions = append(partitions, p)
+		return action(p)
+	})
+}
+
+func (b *cutBuilder) advanceToCut(ctx context.Context) error {
+	b.Meter.update(func(p *RestoreProgress) { p.LoadEndTime = time.Now() })
+	if err := b.forEachPartition(ctx, func(p *restoredPartition) error { return p.openHistory(ctx, &b.CutOptions) }); err != nil {
+		return err
 	}
-	var requiredArchive Archive
-	if !options.NoRollForward {
-		requiredArchive = options.Archive
+	if b.getRequiredArchive() != nil && !slices.ContainsFunc(b.partitions, func(p *restoredPartition) bool { return p.lineage != nil }) {
+		return fmt.Errorf("%w: %w of any partition", ErrArchive, ledger.ErrEmpty)
 	}
-	if requiredArchive != nil && !slices.ContainsFunc(partitions, func(p *partitionReplay) bool { return p.lineage != nil }) {
-		return nil, fmt.Errorf("%w: %w of any partition", ErrArchive, ledger.ErrEmpty)
+	skippedEpochIDs := make([][]uint64, len(b.partitions))
+	for index, p := range b.partitions {
+		if p.lineage != nil {
+			skippedEpochIDs[index] = p.lineage.SkippedEpochIDs
+		}
 	}
-	if err := rollForward(ctx, partitions, untilUnixNanos, options.Concurrency); err != nil {
+	b.frontier = causality.NewFrontier(skippedEpochIDs)
+	roll := &rollForward{partitions: b.partitions, frontier: b.frontier, meter: b.Meter, concurrency: b.Concurrency}
+	if err := roll.run(ctx, len(b.Targets)); err != nil {
+		return err
+	}
+	b.Meter.update(func(p *RestoreProgress) { p.RollForwardEndTime = time.Now() })
+	if err := b.forEachPartition(ctx, func(p *restoredPartition) error { return p.sealReplicas(ctx, &b.CutOptions) }); err != nil {
+		return err
+	}
+	return compareChannels(b.partitions)
+}
+
+func (b *cutBuilder) describeCut(ctx context.Context) (*Cut, error) {
+	cut := &Cut{ArchiveEnds: make([]ledger.End, len(b.partitions)), GatewaysWithScope: findGatewaysWithScope(b.partitions)}
+	err := b.forEachPartition(ctx, func(p *restoredPartition) (err error) {
+		cut.ArchiveEnds[p.Partition], err = p.readArchiveEnd(ctx, b.getRequiredArchive())
+		return err
+	})
+	if err != nil {
 		return nil, err
 	}
-	if cut.ArchiveEnds, err = checkArchiveEnds(ctx, partitions, requiredArchive); err != nil {
+	if cut.Gateways, err = readCurrentGateways(b.Manifest, b.partitions); err != nil {
 		return nil, err
 	}
-	if cut.Gateways, err = readCurrentGateways(manifest, partitions); err != nil {
+	cut.RequestTimeout = findLongestRequestTimeout(cut.Gateways, b.Manifest.Cluster, b.partitions)
+	if cut.Restore.HoldCauses, err = b.listHoldCauses(ctx, cut.Gateways); err != nil {
 		return nil, err
 	}
-	cut.GatewaysWithScope = findGatewaysWithScope(partitions)
-	cut.RequestTimeout = findLongestRequestTimeout(cut.Gateways, manifest.Cluster, partitions)
-	if cut.Restore.HoldCauses, err = listHoldCauses(ctx, partitions, cut.Gateways, &options); err != nil {
+	if cut.Report, err = b.buildReport(ctx); err != nil {
 		return nil, err
 	}
-	cut.Report = buildReport(manifest, partitions)
-	cut.Report.HoldCauses = cut.Restore.HoldCauses
-	for _, p := range partitions {
+	cut.Report.HoldCauses, cut.scratch = cut.Restore.HoldCauses, b.Scratch
+	for _, p := range b.partitions {
 		cut.LogUnixNanos = max(cut.LogUnixNanos, p.machine.GetStatus().LogUnixNanos, 1)
+	}
+	for _, described := range b.Manifest.Groups {
+		cut.term = max(cut.term, described.End.Term)
 	}
 	for _, partition := range cut.Report.Partitions {
 		cut.Restore.KeptEpochs = append(cut.Restore.KeptEpochs, partition.KeptEpochs)
 		cut.term = max(cut.term, replica.GetFirstTerm(partition.newestEpoch))
 	}
-	return cut, errors.Join(describeGroupError(group.ControlID, restoreControl(groups[0], partitions, &options)), ctx.Err())
-}
-
-func openPartition(ctx context.Context, g *loadedGroup, options *CutOptions) (*partitionReplay, error) {
-	placement := &options.Manifest.Cluster.Placement
-	machine, err := core.Open(core.Config{Partition: g.id, Placement: placement, Store: g.state, Loader: options.Loader}, g.manifest.Snapshot.Index)
-	if err != nil {
-		return nil, err
-	}
-	if logTime := convertTime(machine.GetStatus().LogUnixNanos); !options.Until.IsZero() && options.Until.Before(logTime) {
-		return nil, fmt.Errorf("until is %s, expected a time after its snapshot at %s, or an earlier backup",
-			options.Until.Format(time.RFC3339Nano), logTime.Format(time.RFC3339Nano))
-	}
-	p := &partitionReplay{loadedGroup: g, machine: machine, channels: make([]channelProgress, placement.PartitionCount)}
-	p.isArchiveExcluded, p.modules.Table = options.NoRollForward, machine.GetModules()
-	p.epoch.Store(machine.GetLineage().GetEpoch())
-	for peer := range p.channels {
-		p.publishChannel(group.ID(peer))
-	}
-	if options.Archive != nil {
-		if err := p.selectLineage(ctx, options); err != nil {
-			return nil, err
-		}
-	}
-	return p, p.checkRoot(g.manifest.Snapshot)
-}
-
-func restoreControl(g *loadedGroup, partitions []*partitionReplay, options *CutOptions) error {
-	restore := control.RestoreOptions{Store: g.state, UnixNanos: options.Manifest.CutUnixNanos, KeepTokens: options.KeepTokens}
-	restore.Until = options.Until
-	for _, entry := range g.entries {
-		restore.Entries = append(restore.Entries, convertEntry(entry))
-	}
-	for _, p := range partitions {
-		restore.Partitions = append(restore.Partitions, &p.modules)
-	}
-	if err := control.RestoreState(restore); err != nil {
-		return err
-	}
-	g.state.FinishEntry(storage.Position{Index: g.manifest.End.Index, Term: g.manifest.End.Term})
-	for _, p := range partitions {
-		if err := p.machine.Err(); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// Install copies groups into the empty store of a new node, whose Close makes
-// them durable. The replicas then begin a new epoch with a cold start. Install
-// is safe for concurrent use.
-func (c *Cut) Install(ctx context.Context, store *storage.Store, groups []group.ID) error {
-	// A restored cluster has the newest protocol, so its dedup records go to segment files at once.
-	if err := store.UpgradeFormatOffline(); err != nil {
-		return err
-	}
-	return runForEach(ctx, 1, groups, func(ctx context.Context, id group.ID) error {
-		c.mutex.Lock()
-		snapshot, err := c.groups[id].state.NewSnapshot()
-		c.mutex.Unlock()
-		if err == nil {
-			defer snapshot.Close()
-			err = store.OpenOfflineState(id).CopySnapshot(snapshot, storage.Position{Index: snapshot.Position.Index, Term: c.term})
-		}
-		return describeGroupError(id, errors.Join(err, ctx.Err()))
-	})
+	return cut, nil
 }

@@ -18,14 +18,14 @@ func FuzzParseManifest(f *testing.F) {
 		return &backuppb.GroupManifest{Group: uint32(id), Snapshot: &backuppb.Position{}, End: &backuppb.Position{}, PartHashes: [][]byte{{1}}}
 	}
 	valid := wire.Marshal(&backuppb.Manifest{
-		Version: formatVersion, Name: "name", ClusterConfig: []byte(`{"placement":{"partition_count":1}}`),
+		Version: fullFormatVersion, Name: "20270107T191600.000Z-0123456789abcdef", ClusterConfig: []byte(`{"placement":{"partition_count":1}}`),
 		Groups: []*backuppb.GroupManifest{describeGroup(group.ControlID), describeGroup(0)},
 	})
-	_, err := parseManifest(valid, "name")
+	_, err := ParseManifest(valid)
 	require.NoError(f, err)
 	f.Add(valid)
 	f.Fuzz(func(t *testing.T, encoded []byte) {
-		if manifest, err := parseManifest(encoded, "name"); err == nil {
+		if manifest, err := ParseManifest(encoded); err == nil {
 			require.Len(t, manifest.Groups, manifest.Cluster.Placement.PartitionCount+1)
 			for _, described := range manifest.Groups {
 				require.NotNil(t, described.Snapshot)
@@ -49,11 +49,15 @@ func FuzzLoadPart(f *testing.F) {
 	require.NoError(f, err)
 	f.Add(wire.Marshal(&backuppb.Part{Blocks: []*backuppb.Block{{StateChunk: chunk, Entries: []*backuppb.Entry{{Position: &backuppb.Position{Index: 1}}}}}}))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
-		g := &loadedGroup{manifest: &backuppb.GroupManifest{Snapshot: &backuppb.Position{}}, state: openEmptyState(t)}
-		if g.loadPart(g.state.BeginInstall(), encoded) == nil {
-			for offset, entry := range g.entries {
-				require.EqualValues(t, offset+1, convertEntry(entry).Index)
-			}
+		part, state := &backuppb.Part{}, openEmptyState(t)
+		if part.UnmarshalVT(encoded) != nil {
+			return
 		}
+		described := &backuppb.GroupManifest{Snapshot: &backuppb.Position{Index: 7}, PartHashes: [][]byte{nil}}
+		loader := &GroupLoader{state: state, install: state.BeginInstall()}
+		if loader.loadImagePart(partReference{group: described}, part) == nil {
+			require.EqualValues(t, 7, state.GetApplied().Index)
+		}
+		require.NoError(t, state.Err())
 	})
 }

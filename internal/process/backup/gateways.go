@@ -11,7 +11,7 @@ import (
 
 // readCurrentGateways returns the gateways that were in force at the cut of partitions: those that a leader has logged
 // last, or else those of the backup. The cut may fall into a rolling change, so a key retention is the shortest of any partition.
-func readCurrentGateways(manifest *Manifest, partitions []*partitionReplay) ([]config.Gateway, error) {
+func readCurrentGateways(manifest *Manifest, partitions []*restoredPartition) ([]config.Gateway, error) {
 	current, currentUnixNanos := slices.Clone(manifest.Cluster.Gateways), int64(0)
 	retentionByName := map[string]config.Duration{}
 	for _, p := range partitions {
@@ -39,13 +39,13 @@ func readCurrentGateways(manifest *Manifest, partitions []*partitionReplay) ([]c
 }
 
 // findLongestRequestTimeout also covers history that has logged no timeout: that of an earlier protocol, or before its first intent.
-func findLongestRequestTimeout(current []config.Gateway, original *config.Cluster, partitions []*partitionReplay) (longest config.Duration) {
+func findLongestRequestTimeout(current []config.Gateway, original *config.Cluster, partitions []*restoredPartition) (longest config.Duration) {
 	for _, gateway := range current {
 		longest = max(longest, gateway.RequestTimeout)
 	}
 	for _, gateway := range original.Gateways {
 		// If the cut is within a hold, the calls from before that hold are not accounted for yet.
-		if slices.ContainsFunc(partitions, func(p *partitionReplay) bool {
+		if slices.ContainsFunc(partitions, func(p *restoredPartition) bool {
 			_, isHeld := p.machine.GetLostHistory().FindPossibleLoss(gateway.Name)
 			return isHeld
 		}) {
@@ -55,7 +55,7 @@ func findLongestRequestTimeout(current []config.Gateway, original *config.Cluste
 	return longest
 }
 
-func findGatewaysWithScope(partitions []*partitionReplay) map[string]bool {
+func findGatewaysWithScope(partitions []*restoredPartition) map[string]bool {
 	hasScope := map[string]bool{}
 	for _, p := range partitions {
 		for _, outbox := range p.machine.GetOutboxes().ListOutboxes() {

@@ -32,7 +32,8 @@ func TestCutInheritsTheHoldOfAColdStartUnderAnEarlierProtocol(t *testing.T) {
 			_, err = machine.Apply(entry)
 			require.NoError(t, err)
 		}
-		causes, err := listHoldCauses(t.Context(), []*partitionReplay{{machine: machine}}, nil, &CutOptions{Manifest: &Manifest{Cluster: cluster}})
+		builder := &cutBuilder{CutOptions: CutOptions{Manifest: &Manifest{Cluster: cluster}}, partitions: []*restoredPartition{{machine: machine}}}
+		causes, err := builder.listHoldCauses(t.Context(), nil)
 		require.NoError(t, err)
 		if protocolVersion == version.Third {
 			require.Contains(t, causes, config.HoldCauseEarlierProtocol)

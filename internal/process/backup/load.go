@@ -1,9 +1,7 @@
 package backup
 
 import (
-	"bytes"
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 
@@ -12,68 +10,77 @@ import (
 	"github.com/nivara-health/quorate/internal/protocol/storage"
 )
 
-// loadedGroup is a group's state in the scratch store, and the backup's entries that follow its snapshot.
-type loadedGroup struct {
-	id       group.ID
-	manifest *backuppb.GroupManifest
-	state    *storage.State
-	entries  []*backuppb.Entry
+// GroupLoader replaces an offline state with a group's snapshot, one part at a time.
+type GroupLoader struct {
+	state   *storage.State
+	reader  partReader
+	install *storage.Install
+	// LoadedByteCount counts the parts so far, before compression.
+	LoadedByteCount uint64
 }
 
-// load checks every part against the manifest, and installs the snapshot.
-func (g *loadedGroup) load(ctx context.Context, store ObjectStore, backupName string) error {
-	install := g.state.BeginInstall()
-	defer install.Abort()
-	for index, expectedHash := range g.manifest.PartHashes {
-		name := makePartName(backupName, g.manifest.Group, index)
-		encoded, err := store.Read(ctx, name)
-		if err != nil {
-			return err
-		}
-		if actualHash := sha256.Sum256(encoded); !bytes.Equal(actualHash[:], expectedHash) {
-			return fmt.Errorf("object %s has SHA-256 %x, expected %x", name, actualHash, expectedHash)
-		}
-		if err := g.loadPart(install, encoded); err != nil {
-			return fmt.Errorf("object %s: %w", name, err)
-		}
-	}
-	start, end := g.manifest.Snapshot, g.manifest.End
-	if !install.IsComplete() || start.Index+uint64(len(g.entries)) != end.Index {
-		return errors.New("its parts end before the position in the manifest")
-	}
-	g.state.FinishInstall(install, storage.Position{Index: start.Index, Term: start.Term}, nil)
-	return g.state.Err()
+// NewGroupLoader returns a GroupLoader, which the caller must close.
+func NewGroupLoader(store ObjectStore, chain Chain, id group.ID, state *storage.State) *GroupLoader {
+	return &GroupLoader{state: state, reader: partReader{store: store, remaining: chain.listParts(id)}, install: state.BeginInstall()}
 }
 
-func (g *loadedGroup) loadPart(install *storage.Install, encoded []byte) error {
-	part := &backuppb.Part{}
-	if err := part.UnmarshalVTUnsafe(encoded); err != nil {
-		return err
+// LoadPart loads the next part. Reads of later ones go on until ctx ends.
+func (l *GroupLoader) LoadPart(ctx context.Context) (isComplete bool, err error) {
+	reference, part, err := l.reader.readNext(ctx)
+	if err != nil {
+		return false, err
 	}
+	l.LoadedByteCount += uint64(part.SizeVT())
+	if err := l.loadImagePart(reference, part); err != nil {
+		return false, fmt.Errorf("object %s: %w", reference.getName(), err)
+	}
+	return len(l.reader.remaining) == 0, l.state.Err()
+}
+
+func (l *GroupLoader) loadImagePart(reference partReference, part *backuppb.Part) error {
 	for _, block := range part.Blocks {
 		if len(block.StateChunk) > 0 {
-			if err := install.WriteChunk(block.StateChunk); err != nil {
+			if err := l.install.WriteChunk(block.StateChunk); err != nil {
 				return err
 			}
 		}
-		for _, entry := range block.Entries {
-			expectedIndex := g.manifest.Snapshot.Index + uint64(len(g.entries)) + 1
-			if entry.Position.GetIndex() != expectedIndex {
-				return fmt.Errorf("an entry has index %d, expected %d", entry.Position.GetIndex(), expectedIndex)
-			}
-			g.entries = append(g.entries, entry.CloneVT())
-		}
 	}
+	if !reference.isLast() {
+		return nil
+	}
+	if !l.install.IsComplete() {
+		return errors.New("the parts end before the last row")
+	}
+	l.state.FinishInstall(l.install, convertPosition(reference.group.Snapshot), nil)
 	return nil
 }
 
-func convertEntry(source *backuppb.Entry) group.Entry {
-	entry := group.Entry{Index: source.Position.Index, Term: source.Position.Term}
-	if len(source.Data) > 0 {
-		entry.Data = source.Data
+// Close deletes the rows of an unfinished image.
+func (l *GroupLoader) Close() { l.install.Abort() }
+
+func convertPosition(position *backuppb.Position) storage.Position {
+	return storage.Position{Index: position.GetIndex(), Term: position.GetTerm()}
+}
+
+// LoadGroup verifies a group's snapshot in a backup, loads it into an offline state, and returns its position.
+func LoadGroup(ctx context.Context, store ObjectStore, manifest *Manifest, id group.ID, state *storage.State) (*backuppb.Position, error) {
+	if manifest.GetGroup(id) == nil {
+		return nil, fmt.Errorf("backup %s has no %s", manifest.Name, formatGroup(id))
 	}
-	if epoch := source.Epoch; epoch != nil {
-		entry.Epoch = &group.Epoch{ID: epoch.Id, FirstIndex: entry.Index, UnixNanos: epoch.UnixNanos, Genesis: epoch.Genesis, Forced: epoch.Forced}
+	chain, err := ReadChain(ctx, store, manifest)
+	if err != nil {
+		return nil, err
 	}
-	return entry
+	return manifest.GetGroup(id).Snapshot, loadChain(ctx, store, chain, id, state)
+}
+
+func loadChain(ctx context.Context, store ObjectStore, chain Chain, id group.ID, state *storage.State) (err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	loader := NewGroupLoader(store, chain, id, state)
+	defer loader.Close()
+	for isComplete := false; !isComplete && err == nil; {
+		isComplete, err = loader.LoadPart(ctx)
+	}
+	return err
 }

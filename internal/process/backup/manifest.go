@@ -25,14 +25,17 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/library/config"
 	"github.com/nivara-health/quorate/internal/process/backup/backuppb"
+	"github.com/nivara-health/quorate/internal/process/backup/export"
 	"github.com/nivara-health/quorate/internal/process/blobstore"
 )
 
 const (
-	// formatVersion is the version of the manifest and of the parts that it lists.
-	formatVersion  = 1
-	manifestPrefix = "backups/manifests/"
-	partPrefix     = "backups/parts/"
+	// A format version covers the manifest and the parts that it lists. Every release reads a full backup.
+	fullFormatVersion        = 1
+	incrementalFormatVersion = 2
+
+	manifestPrefix = export.ManifestPrefix
+	partPrefix     = export.PartPrefix
 	nameTimeLayout = "20060102T150405.000Z"
 	nameExpression = `\d{8}T\d{6}\.\d{3}Z-[0-9a-f]{16}`
 )
@@ -45,6 +48,8 @@ type ObjectStore interface {
 	Read(ctx context.Context, name string) ([]byte, error)
 	List(ctx context.Context, prefix string) ([]string, error)
 	Delete(ctx context.Context, name string) error
+	// IsSynchronous is true for a simulated store, over which no goroutine may be started.
+	IsSynchronous() bool
 }
 
 // Manifest describes a complete backup.
@@ -56,6 +61,25 @@ type Manifest struct {
 
 // GetCutTime returns the time before which every acknowledged command is in the backup.
 func (m *Manifest) GetCutTime() time.Time { return convertTime(m.CutUnixNanos) }
+
+// GetGroup returns nil if the cluster has no such group.
+func (m *Manifest) GetGroup(id group.ID) *backuppb.GroupManifest {
+	switch {
+	case id == group.ControlID:
+		return m.Groups[0]
+	case int(id) < len(m.Groups)-1:
+		return m.Groups[id+1]
+	}
+	return nil
+}
+
+// ListPartitions returns the IDs of all partitions.
+func (m *Manifest) ListPartitions() (ids []group.ID) {
+	for _, described := range m.Groups[1:] {
+		ids = append(ids, group.ID(described.Group))
+	}
+	return ids
+}
 
 // GetByteCount returns the backup's size before compression.
 func (m *Manifest) GetByteCount() (byteCount uint64) {
@@ -72,10 +96,6 @@ func formatGroup(id group.ID) string {
 		return "control group"
 	}
 	return fmt.Sprintf("partition %d", id)
-}
-
-func makePartName(backupName string, groupID uint32, index int) string {
-	return fmt.Sprintf("%s%s/%05d/%08d", partPrefix, backupName, groupID, index)
 }
 
 func validateName(name string) error {
@@ -99,7 +119,7 @@ func (m *Manifest) CheckParts(ctx context.Context, store ObjectStore) error {
 	}
 	for _, described := range m.Groups {
 		for index := range described.PartHashes {
-			name := makePartName(m.Name, described.Group, index)
+			name := export.MakePartName(m.Name, described.Group, index)
 			if _, isListed := slices.BinarySearch(names, name); !isListed {
 				return fmt.Errorf("part %s: %w", name, blobstore.ErrNotFound)
 			}
@@ -153,7 +173,10 @@ func ReadManifest(ctx context.Context, store ObjectStore, name string) (*Manifes
 	}
 	var manifest *Manifest
 	if err == nil {
-		manifest, err = parseManifest(encoded, name)
+		manifest, err = ParseManifest(encoded)
+	}
+	if err == nil && manifest.Name != name {
+		err = fmt.Errorf("name is %q, expected %q", manifest.Name, name)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("manifest of backup %s: %w", name, err)
@@ -161,16 +184,20 @@ func ReadManifest(ctx context.Context, store ObjectStore, name string) (*Manifes
 	return manifest, nil
 }
 
-func parseManifest(encoded []byte, name string) (*Manifest, error) {
+// ParseManifest decodes and validates a manifest.
+func ParseManifest(encoded []byte) (*Manifest, error) {
 	manifest := &Manifest{Manifest: &backuppb.Manifest{}, Cluster: &config.Cluster{}}
 	if err := manifest.UnmarshalVT(encoded); err != nil {
 		return nil, err
 	}
-	if manifest.Version != formatVersion {
-		return nil, fmt.Errorf("version is %d, expected %d", manifest.Version, formatVersion)
+	if manifest.Version != fullFormatVersion && manifest.Version != incrementalFormatVersion {
+		return nil, fmt.Errorf("version is %d, expected %d or %d", manifest.Version, fullFormatVersion, incrementalFormatVersion)
 	}
-	if manifest.Name != name {
-		return nil, fmt.Errorf("name is %q, expected %q", manifest.Name, name)
+	if err := validateName(manifest.Name); err != nil {
+		return nil, err
+	}
+	if manifest.ParentName >= manifest.Name {
+		return nil, fmt.Errorf("parent_name is %.64q, expected a name before %s", manifest.ParentName, manifest.Name)
 	}
 	if err := json.Unmarshal(manifest.ClusterConfig, manifest.Cluster); err != nil {
 		return nil, fmt.Errorf("cluster_config: %w", err)
@@ -184,7 +211,8 @@ func parseManifest(encoded []byte, name string) (*Manifest, error) {
 		if index > 0 {
 			expectedID = group.ID(index - 1)
 		}
-		if described.Group != uint32(expectedID) || described.Snapshot == nil || described.End == nil || len(described.PartHashes) == 0 {
+		if described.Group != uint32(expectedID) || described.Snapshot == nil || described.End == nil || len(described.PartHashes) == 0 ||
+			described.Base != nil && (manifest.ParentName == "" || described.RowHash == nil) {
 			return nil, fmt.Errorf("groups[%d] is not a complete description of the %s", index, formatGroup(expectedID))
 		}
 	}

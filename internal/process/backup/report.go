@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"context"
 	"encoding/hex"
 	"encoding/json"
 	"os"
@@ -80,27 +81,31 @@ func ReadReport(directory string) (*Report, error) {
 	return report, json.Unmarshal(encoded, report)
 }
 
-func buildReport(manifest *Manifest, partitions []*partitionReplay) *Report {
+func (b *cutBuilder) buildReport(ctx context.Context) (*Report, error) {
+	manifest := b.Manifest
 	report := &Report{FormatVersion: reportFormatVersion, ClusterID: manifest.Cluster.ID, Backup: manifest.Name, BackupTime: manifest.GetCutTime()}
 	var machines []*core.Machine
-	for _, p := range partitions {
+	for _, p := range b.partitions {
 		machines = append(machines, p.machine)
 	}
-	for _, p := range partitions {
+	decidedIDs, undecidedIDs := make([][][]byte, len(machines)), make([][][]byte, len(machines))
+	for index, p := range b.partitions {
 		added := describePartition(p.machine.GetStatus(), manifest.CutUnixNanos, p.manifest.End.TreeSize)
 		if added.newestEpoch = added.Epoch; p.lineage != nil {
 			added.newestEpoch = max(added.Epoch, p.lineage.GreatestEpochID)
 		}
 		added.DiscardedIsIncomplete = p.lineage == nil || p.isArchiveUnreadable
 		added.addKeptEpochs(p.machine.GetLineage().ListEpochs())
-		decidedIDs, undecidedIDs := p.machine.ListPendingCommandIDs(machines)
-		added.addDiscardedEntries(p, decidedIDs, undecidedIDs)
+		decidedIDs[index], undecidedIDs[index] = p.machine.ListPendingCommandIDs(machines)
 		if report.LostAfter.IsZero() || added.LostAfter.Before(report.LostAfter) {
 			report.LostAfter = added.LostAfter
 		}
 		report.Partitions = append(report.Partitions, added)
 	}
-	return report
+	return report, b.forEachPartition(ctx, func(p *restoredPartition) error {
+		report.Partitions[p.Partition].addDiscardedEntries(p, decidedIDs[p.Partition], undecidedIDs[p.Partition])
+		return nil
+	})
 }
 
 func describePartition(status *wire.PartitionStatus, cutUnixNanos int64, backupTreeSize uint64) *PartitionReport {
@@ -128,7 +133,7 @@ func (r *PartitionReport) addKeptEpochs(epochs []*corepb.Epoch) {
 }
 
 // addDiscardedEntries reads the entries of p that were not applied. Those may have retries of decidedIDs, which are kept.
-func (r *PartitionReport) addDiscardedEntries(p *partitionReplay, decidedIDs, undecidedIDs [][]byte) {
+func (r *PartitionReport) addDiscardedEntries(p *restoredPartition, decidedIDs, undecidedIDs [][]byte) {
 	isListed := map[uuid.UUID]bool{}
 	for _, id := range decidedIDs {
 		isListed[uuid.UUID(id)] = true
@@ -149,8 +154,10 @@ func (r *PartitionReport) addDiscardedEntries(p *partitionReplay, decidedIDs, un
 	var err error
 	for entry := p.next; entry != nil && err == nil; entry, err, _ = p.readEntry() {
 		r.DiscardedLeafCount = entry.getTreeSize() - min(entry.getTreeSize(), r.TreeSize)
-		for _, item := range entry.decoded.Items {
-			if command := item.GetCommand(); command != nil && p.machine.GetDedup().FindReceipt(command.Id, command.Home).Record == nil {
+		for _, item := range entry.Decoded.Items {
+			// Each look-up is a request to the partition's worker.
+			isFull := r.DiscardedIsIncomplete && len(r.DiscardedCommandIDs) == maxReportedCommandIDs
+			if command := item.GetCommand(); command != nil && !isFull && p.machine.GetDedup().FindReceipt(command.Id, command.Home).Record == nil {
 				addCommandID(command.Id)
 			}
 		}

@@ -142,6 +142,9 @@ func CreateCluster(options ClusterOptions) (*CreatedCluster, error) {
 	return created, nil
 }
 
+// PlanCluster returns the nodes and replicas that CreateCluster will choose.
+func (o *ClusterOptions) PlanCluster() (*config.Cluster, error) { return buildCluster(o) }
+
 // Validate returns the error of CreateCluster for a cluster that cannot be built.
 func (o *ClusterOptions) Validate() error {
 	_, err := buildCluster(o)

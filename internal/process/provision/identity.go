@@ -38,11 +38,15 @@ func CheckIdentity(node *config.Node, device disk.Disk) error {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	if owner, _, _ := strings.Cut(string(content), "\n"); string(content) == encodeIdentity(owner) {
+	owner, _, _ := strings.Cut(string(content), "\n")
+	if string(content) == encodeIdentity(owner) {
 		if owner != formatOwner(node) {
 			return fmt.Errorf("data directory %s belongs to %s, but this is %s", node.DataDirectory, owner, formatOwner(node))
 		}
-		return nil
+		return endRestore(node.DataDirectory, true)
+	}
+	if err := endRestore(node.DataDirectory, false); err != nil {
+		return err
 	}
 	fileNames, err := device.ListFiles()
 	if err != nil {

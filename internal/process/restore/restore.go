@@ -5,27 +5,27 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"crypto/sha256"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
-	"log/slog"
 	"os"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/nivara-health/quorate/internal/contract/loop/systemloop"
 	"github.com/nivara-health/quorate/internal/library/audit"
 	"github.com/nivara-health/quorate/internal/library/config"
 	"github.com/nivara-health/quorate/internal/process/backup"
+	"github.com/nivara-health/quorate/internal/process/backup/backuppb"
+	"github.com/nivara-health/quorate/internal/process/blobstore"
 	"github.com/nivara-health/quorate/internal/process/ledger"
 	"github.com/nivara-health/quorate/internal/process/provision"
 	"github.com/nivara-health/quorate/internal/process/quorumstore"
-	"github.com/nivara-health/quorate/internal/process/sandbox"
 	"github.com/nivara-health/quorate/internal/process/successor"
 	"github.com/nivara-health/quorate/internal/protocol/storage"
 	"github.com/nivara-health/quorate/internal/protocol/storage/osdisk"
@@ -36,8 +36,11 @@ const maxInstallConcurrency = 5
 
 // Options is the argument of CreateFromBackup.
 type Options struct {
-	// Cut selects the history. CreateFromBackup sets all but its Store, Manifest, Until and KeepTokens.
-	Cut backup.CutOptions
+	// Cut selects the history. CreateFromBackup sets all but its Manifest, Until, KeepTokens and Meter.
+	Cut     backup.CutOptions
+	Backups *blobstore.Store
+	// OnNodes lets each new node restore its own data directory with ServeNode, at the address of its URL.
+	OnNodes bool
 	// Cluster describes the new nodes. Its Directory must not exist.
 	// The partitions and the dedup retention are those of the backup, and the gateways those of the cut.
 	Cluster provision.ClusterOptions
@@ -53,15 +56,28 @@ type Options struct {
 	NewArchive bool
 	// PredecessorURLs are those of the old nodes. If it is empty, they are taken from the backup and the archive.
 	PredecessorURLs []string
-	// DryRun ends once the cut is verified. It creates no cluster, and contacts none.
+	// DryRun ends once the cut is verified. It creates no cluster, and contacts no old node.
 	DryRun bool
+}
 
-	fence successor.RestoreFence
+// restoration is one call of CreateFromBackup.
+type restoration struct {
+	Options
+	directory string
+	archive   *ledger.Archive
+	// observationErr is why fence has no Observation.
+	fence          successor.RestoreFence
+	observationErr error
+	// nodes is nil without OnNodes.
+	nodes newNodes
+
+	cut     *backup.Cut
+	created *provision.CreatedCluster
 }
 
 // CreateFromBackup writes the files and the data directories of a new cluster that
 // continues a backup. It creates Cluster.Directory only once the whole backup has
-// been verified and rolled forward, in a temporary directory beside it.
+// been verified and rolled forward, on the nodes or in a temporary directory beside it.
 // After a dry run the CreatedCluster is nil.
 func CreateFromBackup(ctx context.Context, options Options) (*provision.CreatedCluster, *backup.Report, error) {
 	original := options.Cut.Manifest.Cluster
@@ -75,9 +91,9 @@ func CreateFromBackup(ctx context.Context, options Options) (*provision.CreatedC
 	if err != nil {
 		return nil, nil, err
 	}
-	archiveStore, err := quorumstore.Open(ctx, options.Archive.ListLocations(), quorumstore.Options{ClusterID: original.ID, IsReadOnly: true})
+	archiveStore, err := openArchiveStore(ctx, options.Archive, original)
 	if err != nil {
-		return nil, nil, fmt.Errorf("open the archive: %w", err)
+		return nil, nil, err
 	}
 	defer archiveStore.Close()
 	if options.OnUnusedLocations != nil {
@@ -105,57 +121,79 @@ func CreateFromBackup(ctx context.Context, options Options) (*provision.CreatedC
 			return nil, nil, err
 		}
 	}
-	// A location that cannot be listed yet has a better error below, or is a new archive.
-	observation, observationErr := archive.ReadObservation(ctx, original)
-	options.Cut.Archive, options.Cut.NoRollForward, options.Cut.NewArchive = archive, !options.RollForward, options.NewArchive
-	scratchDirectory, err := os.MkdirTemp(filepath.Dir(directory), ".quorate-restore-")
-	if err != nil {
-		return nil, nil, fmt.Errorf("create the scratch directory: %w", err)
-	}
-	defer os.RemoveAll(scratchDirectory)
-	loader := sandbox.NewLoader(sandbox.Options{CacheDirectory: filepath.Join(scratchDirectory, "cache"), Logger: slog.Default()})
-	defer loader.Close()
-
-	var (
-		created *provision.CreatedCluster
-		cut     *backup.Cut
-	)
-	err = useOfflineStore(scratchDirectory, osdisk.Options{IsScratch: true}, func(scratch *storage.Store) (err error) {
-		options.Cut.Scratch, options.Cut.Loader, options.Cut.Concurrency = scratch, loader, runtime.GOMAXPROCS(0)
-		if cut, err = backup.BuildCut(ctx, options.Cut); err != nil {
-			return err
-		}
-		if err := recordUnloggedScopes(cut, &options); err != nil {
-			return err
-		}
-		if options.Cluster.Gateways, err = configureGateways(cut.Gateways, &options); err != nil || options.DryRun {
-			return err
-		}
-		if err := continueArchive(ctx, archive, options, cut); err != nil {
-			return err
-		}
-		if observationErr != nil && !options.NewArchive {
-			return fmt.Errorf("list the archive: %w", observationErr)
-		}
-		options.fence = successor.RestoreFence{Nonce: strings.ToLower(rand.Text()), Observation: observation}
-		options.Cluster.HoldCauses = cut.Restore.HoldCauses
-		lastRestoreTime, err := archive.ReadLastRestoreTime(ctx, original.ID)
-		if err != nil {
-			return fmt.Errorf("read the earlier restores: %w", err)
-		}
-		options.Cluster.RestoreTime = time.UnixMicro(max(time.Now().UnixMicro(), lastRestoreTime+1))
-		if err := os.Mkdir(directory, 0o700); err != nil {
-			return err
-		}
-		if created, err = installCluster(ctx, options, cut); err != nil {
-			return errors.Join(err, os.RemoveAll(directory))
-		}
-		return nil
-	})
-	if err != nil {
+	r := &restoration{Options: options, directory: directory, archive: archive}
+	if err := r.restoreCluster(ctx); err != nil {
 		return nil, nil, err
 	}
-	return created, cut.Report, nil
+	return r.created, r.cut.Report, nil
+}
+
+func openArchiveStore(ctx context.Context, archive config.Archive, original *config.Cluster) (*quorumstore.Store, error) {
+	store, err := quorumstore.Open(ctx, archive.ListLocations(), quorumstore.Options{ClusterID: original.ID, IsReadOnly: true})
+	if err != nil {
+		return nil, fmt.Errorf("open the archive: %w", err)
+	}
+	return store, nil
+}
+
+func computeArchiveVersion(observation *ledger.Observation) []byte {
+	encoded, _ := json.Marshal(observation) // It holds only numbers and strings.
+	version := sha256.Sum256(encoded)
+	return version[:]
+}
+
+func (r *restoration) restoreCluster(ctx context.Context) error {
+	// A location that cannot be listed yet has a better error below, or is a new archive.
+	r.fence.Observation, r.observationErr = r.archive.ReadObservation(ctx, r.Cluster.Original)
+	r.Cut.Store, r.Cut.Archive, r.Cut.NoRollForward, r.Cut.NewArchive = r.Backups, r.archive, !r.RollForward, r.NewArchive
+	r.Cut.ArchiveVersion, r.Cut.IsArchiveGrowing = computeArchiveVersion(r.fence.Observation), r.DryRun
+	if !r.OnNodes {
+		return useScratch(filepath.Dir(r.directory), &r.Cut, func() error { return r.runAttempt(ctx, buildCutInScratch) })
+	}
+	// The nodes would take the incomplete listing for another restore, and delete what they have loaded.
+	if r.observationErr != nil && !r.NewArchive {
+		return fmt.Errorf("%w: list the archive: %w", backup.ErrArchive, r.observationErr)
+	}
+	planned, err := r.Cluster.PlanCluster()
+	if err != nil {
+		return err
+	}
+	r.nodes = listNewNodes(planned, r.Backups)
+	r.Cut.Targets = r.nodes.listTargets()
+	return useScratch(filepath.Dir(r.directory), &r.Cut, func() error {
+		return r.nodes.runAttempts(ctx, func() error { return r.runAttempt(ctx, backup.BuildCut) })
+	})
+}
+
+func (r *restoration) runAttempt(ctx context.Context, buildCut func(context.Context, backup.CutOptions) (*backup.Cut, error)) (err error) {
+	if r.cut, err = buildCut(ctx, r.Cut); err != nil {
+		return err
+	}
+	if err := recordUnloggedScopes(r.cut, &r.Options); err != nil {
+		return err
+	}
+	if r.Cluster.Gateways, err = configureGateways(r.cut.Gateways, &r.Options); err != nil || r.DryRun {
+		return err
+	}
+	if err := r.continueArchive(ctx); err != nil {
+		return err
+	}
+	if r.observationErr != nil && !r.NewArchive {
+		return fmt.Errorf("list the archive: %w", r.observationErr)
+	}
+	r.fence.Nonce, r.Cluster.HoldCauses = strings.ToLower(rand.Text()), r.cut.Restore.HoldCauses
+	lastRestoreTime, err := r.archive.ReadLastRestoreTime(ctx, r.Cluster.Original.ID)
+	if err != nil {
+		return fmt.Errorf("read the earlier restores: %w", err)
+	}
+	r.Cluster.RestoreTime = time.UnixMicro(max(time.Now().UnixMicro(), lastRestoreTime+1))
+	if err := os.Mkdir(r.directory, 0o700); err != nil {
+		return err
+	}
+	if err := r.installCluster(ctx); err != nil {
+		return errors.Join(err, os.RemoveAll(r.directory))
+	}
+	return nil
 }
 
 // checkAuditAuthority accepts an empty key, which selects a new authority.
@@ -173,97 +211,94 @@ func checkAuditAuthority(authorityKey string, original *config.Cluster) error {
 	return nil
 }
 
-func installCluster(ctx context.Context, options Options, cut *backup.Cut) (*provision.CreatedCluster, error) {
-	archiveKeys, err := os.ReadFile(options.Archive.KeyFile)
-	if err == nil {
-		err = config.WriteFileAtomically(filepath.Join(options.Cluster.Directory, provision.DefaultArchiveKeysName), archiveKeys)
+func (r *restoration) installCluster(ctx context.Context) error {
+	cluster := r.Cluster
+	if err := copyKeyFile(r.Archive.KeyFile, filepath.Join(cluster.Directory, provision.DefaultArchiveKeysName)); err != nil {
+		return err
 	}
-	options.Cluster.Archive = config.MakeArchive(options.Archive.ListURLs(), "")
-	if err != nil {
-		return nil, err
-	}
+	cluster.Archive = config.MakeArchive(r.Archive.ListURLs(), "")
 	// Each node keeps these scopes in a file of its own.
-	options.Cluster.Gateways = slices.Clone(options.Cluster.Gateways)
-	for index := range options.Cluster.Gateways {
-		options.Cluster.Gateways[index].FirstProtocolScope = 0
+	cluster.Gateways = slices.Clone(cluster.Gateways)
+	for index := range cluster.Gateways {
+		cluster.Gateways[index].FirstProtocolScope = 0
 	}
-	options.Cluster.PredecessorRequestTimeout = cut.RequestTimeout
-	created, err := provision.CreateCluster(options.Cluster)
-	if err != nil {
-		return nil, err
+	cluster.PredecessorRequestTimeout = r.cut.RequestTimeout
+	var err error
+	if r.created, err = provision.CreateCluster(cluster); err != nil {
+		return err
 	}
 	tasks, ctx := errgroup.WithContext(ctx)
-	tasks.SetLimit(maxInstallConcurrency)
-	for _, node := range created.Nodes {
+	if !r.OnNodes {
+		tasks.SetLimit(maxInstallConcurrency)
+	}
+	for _, node := range r.created.Nodes {
 		tasks.Go(func() error {
-			if err := installNode(ctx, node.ConfigPath, cut, &options); err != nil {
+			if err := r.installNode(ctx, node.ConfigPath); err != nil {
 				return fmt.Errorf("write the data directory of %s: %w", node.ID, err)
 			}
 			return nil
 		})
 	}
-	return created, tasks.Wait()
+	return tasks.Wait()
 }
 
-// installNode writes the identity last. Without it, a node sets the data aside.
-func installNode(ctx context.Context, configPath string, cut *backup.Cut, options *Options) error {
+func copyKeyFile(sourcePath, targetPath string) error {
+	keys, err := os.ReadFile(sourcePath)
+	if err != nil {
+		return err
+	}
+	return config.WriteFileAtomically(targetPath, keys)
+}
+
+func (r *restoration) installNode(ctx context.Context, configPath string) error {
 	node, err := config.LoadNode(configPath)
 	if err != nil {
 		return err
 	}
-	if err := provision.WriteFirstScopes(configPath, node, options.Cluster.Original.Gateways); err != nil {
+	if err := provision.WriteFirstScopes(configPath, node, r.Cluster.Original.Gateways); err != nil {
 		return err
+	}
+	restored := successor.RestoredFile{Restore: r.cut.Restore, PredecessorURLs: r.PredecessorURLs, RestoreFence: r.fence}
+	restored.NodeURLs = listNodeURLs(&node.Cluster)
+	step := &backuppb.FinishStep{Node: uint32(node.ID), ClusterId: node.Cluster.ID, PlacementDigest: node.Cluster.Placement.ComputeDigest()}
+	if step.RestoredFile, err = json.MarshalIndent(restored, "", "  "); err != nil {
+		return err
+	}
+	if r.OnNodes {
+		return r.nodes.finishNode(ctx, node, r.cut, step)
 	}
 	err = useOfflineStore(node.DataDirectory, osdisk.Options{}, func(store *storage.Store) error {
-		store.SetNodeValue(provision.PlacementValueName, []byte(node.Cluster.Placement.ComputeDigest()), nil)
-		return cut.Install(ctx, store, node.Cluster.ListHostedGroups(node.ID))
+		store.SetNodeValue(provision.PlacementValueName, []byte(step.PlacementDigest), nil)
+		return r.cut.Install(ctx, store, node.Cluster.ListHostedGroups(node.ID))
 	})
-	if err == nil {
-		restored := successor.RestoredFile{Restore: cut.Restore, PredecessorURLs: options.PredecessorURLs, RestoreFence: options.fence}
-		restored.NodeURLs = listNodeURLs(&node.Cluster)
-		err = config.WriteJSONFile(successor.GetRestoredFilePath(node), restored)
-	}
 	if err != nil {
 		return err
 	}
-	return provision.WriteIdentity(node)
-}
-
-// useOfflineStore opens the store in dataDirectory for action, and then makes it durable.
-func useOfflineStore(dataDirectory string, options osdisk.Options, action func(*storage.Store) error) error {
-	options.Logger = slog.Default()
-	disk, err := osdisk.Open(dataDirectory, options)
-	if err != nil {
-		return err
-	}
-	defer disk.Close()
-	loops := systemloop.New()
-	defer loops.Stop()
-	store, err := storage.Open(storage.Options{Disk: disk, Runtime: loops, Logger: slog.Default()})
-	if err != nil {
-		return err
-	}
-	err = action(store)
-	return errors.Join(err, store.Close(), store.Err())
+	return writeNodeFiles(node.DataDirectory, step)
 }
 
 // continueArchive requires that the restored cluster can write to the archive. With
-// options.NewArchive it records a gap for each partition whose history the location lacks.
-func continueArchive(ctx context.Context, archive *ledger.Archive, options Options, cut *backup.Cut) error {
-	if options.NewArchive {
-		if err := archive.Initialize(ctx, options.Cluster.Original); err != nil {
+// NewArchive it records a gap for each partition whose history the location lacks.
+func (r *restoration) continueArchive(ctx context.Context) error {
+	if r.NewArchive {
+		if err := r.archive.Initialize(ctx, r.Cluster.Original); err != nil {
 			return fmt.Errorf("create the archive: %w", err)
 		}
 	}
-	ownerErr := archive.CheckOwner(ctx, options.Cluster.Original)
-	for _, end := range cut.ArchiveEnds {
-		err := cmp.Or(ownerErr, archive.CheckEnd(ctx, end))
-		if options.NewArchive && errors.Is(err, ledger.ErrNotContinued) {
-			err = archive.AcceptGap(ctx, end.Partition, end.Index)
-		}
-		if err != nil {
-			return fmt.Errorf("continue the archive (if it is lost for good, add --new-archive): %w", err)
-		}
+	ownerErr := r.archive.CheckOwner(ctx, r.Cluster.Original)
+	var checks errgroup.Group
+	checks.SetLimit(requestConcurrency)
+	for _, end := range r.cut.ArchiveEnds {
+		checks.Go(func() error {
+			err := cmp.Or(ownerErr, r.archive.CheckEnd(ctx, end))
+			if r.NewArchive && errors.Is(err, ledger.ErrNotContinued) {
+				return r.archive.AcceptGap(ctx, end.Partition, end.Index)
+			}
+			return err
+		})
+	}
+	if err := checks.Wait(); err != nil {
+		return fmt.Errorf("continue the archive (if it is lost for good, add --new-archive): %w", err)
 	}
 	return nil
 }

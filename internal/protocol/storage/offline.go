@@ -7,6 +7,14 @@ import "github.com/nivara-health/quorate/internal/contract/group"
 // and what it has flushed is durable once Store.Close returns.
 func (s *Store) OpenOfflineState(id group.ID) *State { return s.getOrCreateGroup(id).state }
 
+// FlushOffline returns once the node values, and what each State.Flush has written, are durable.
+func (s *Store) FlushOffline() error {
+	if err := s.Err(); err != nil {
+		return err
+	}
+	return s.recordFault(s.engine.Flush())
+}
+
 // copyChunkBytes is the size of the batches that CopySnapshot writes.
 const copyChunkBytes = 4 << 20
 

@@ -25,14 +25,14 @@ func (s *State) GetOverlay() *Overlay { return &s.overlay }
 
 // BeginEntry begins the writes of an uncommitted entry. It requires that IsFull is false.
 func (o *Overlay) BeginEntry() {
-	o.state.charge.writtenBytes = o.countEntryBytes()
+	o.state.charge.writtenBytes = o.CountEntryBytes()
 	o.entryBytes = append(o.entryBytes, 0)
 	o.state.rows.BeginEntry()
 	o.state.segments.BeginEntry()
 }
 
 // EndExecution ends those writes.
-func (o *Overlay) EndExecution() { o.state.charge.releasePermit(o.countEntryBytes()) }
+func (o *Overlay) EndExecution() { o.state.charge.releasePermit(o.CountEntryBytes()) }
 
 // IsFull reports whether those entries are charged to the node's EntryMemory. That ends once all are committed or rolled back.
 // It is also true while the charges of all groups are at their limit.
@@ -41,7 +41,8 @@ func (o *Overlay) IsFull() bool {
 	return charge.uncommittedBytes > 0 || charge.memory != nil && charge.memory.isFull.Load()
 }
 
-func (o *Overlay) countEntryBytes() (totalBytes int) {
+// CountEntryBytes estimates the memory of the uncommitted entries' writes.
+func (o *Overlay) CountEntryBytes() (totalBytes int) {
 	for _, byteCount := range o.entryBytes {
 		totalBytes += byteCount
 	}

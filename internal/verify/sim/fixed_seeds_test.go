@@ -91,7 +91,7 @@ func TestFixedSeedsKeepPromisesAndReachEveryStep(t *testing.T) {
 }
 
 func hasUnreachedRestoreCounter(counts map[string]uint64) bool {
-	return slices.ContainsFunc(append(restoreCounterNames, "backup.apply_archived_entry"), func(name string) bool { return counts[name] == 0 })
+	return slices.ContainsFunc(append(restoreCounterNames, "backup.apply_archived_entry", "backup.discard_executed_entries", "backup.resume_group"), func(name string) bool { return counts[name] == 0 })
 }
 
 func hasUnreachedProcedureCounter(counts map[string]uint64) bool {

@@ -43,7 +43,7 @@ const (
 var restoreCounterNames = []string{
 	faultCounterPrefix + string(ModeRestore), counterBackupFailed, counterBackupReplyLost,
 	counterRestoredInFlight, counterRestoreLostClaim, counterRestoreAfterKeyExpiry,
-	counterStatementSupplied,
+	counterStatementSupplied, counterRestoreInterrupted,
 }
 
 // backupSource implements backup.Source. Its calls run the simulation.

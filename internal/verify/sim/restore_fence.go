@@ -12,6 +12,7 @@ import (
 	"github.com/nivara-health/quorate/internal/core"
 	"github.com/nivara-health/quorate/internal/library/config"
 	"github.com/nivara-health/quorate/internal/process/backup"
+	"github.com/nivara-health/quorate/internal/process/backup/worker"
 	"github.com/nivara-health/quorate/internal/process/ledger"
 	"github.com/nivara-health/quorate/internal/protocol/storage"
 	"github.com/nivara-health/quorate/internal/protocol/storage/simdisk"
@@ -29,6 +30,7 @@ const (
 
 // preparedRestore is the result of `quorate backup restore`.
 type preparedRestore struct {
+	options      backup.CutOptions
 	cut          *backup.Cut
 	scratch      *storage.Store
 	observation  *ledger.Observation
@@ -51,6 +53,10 @@ func (s *simulation) prepareRestore(stored *storedBackup, options backup.CutOpti
 	s.require(err == nil, "list the archive: %v", err)
 	options.Store, options.Manifest, options.Archive = stored.store, stored.manifest, archive
 	options.Scratch, options.Loader = prepared.scratch, s.module
+	local := worker.New(worker.Config{Store: prepared.scratch, Backups: stored.store, Archive: archive, Loader: s.module})
+	defer local.Close()
+	options.Targets = []*backup.Target{{Worker: local, Groups: stored.manifest.ListPartitions()}}
+	prepared.options = options
 	prepared.cut, err = backup.BuildCut(ctx, options)
 	return prepared, err
 }
@@ -67,6 +73,7 @@ func (o *operator) prepareRandomRestore(stored *storedBackup) *preparedRestore {
 	o.logger.Info("prepare a restore", "no_roll_forward", options.NoRollForward, "until", options.Until)
 	prepared, err := o.prepareRestore(stored, options)
 	o.require(err == nil, "restore: %v", err)
+	o.verifyRestoreOnNodes(prepared)
 	return prepared
 }
 

@@ -43,21 +43,36 @@ const (
 	ExportRequest_STEP_BEGIN ExportRequest_Step = 8
 	// Returns state_digest, once a majority of the replicas has confirmed it.
 	ExportRequest_STEP_GET_STATE_DIGEST ExportRequest_Step = 9
+	// Stores part number sequence of backup_name in the node's backup location. The last request may be repeated.
+	ExportRequest_STEP_STORE_PART ExportRequest_Step = 10
+	// Stores manifest in the node's backup location.
+	ExportRequest_STEP_STORE_MANIFEST ExportRequest_Step = 11
+	// Returns the node's schedule and the last Chain that it has been told.
+	ExportRequest_STEP_GET_CHAIN ExportRequest_Step = 12
+	// Tells the node of chain, whose last backup is complete.
+	ExportRequest_STEP_SET_CHAIN ExportRequest_Step = 13
+	// Returns the names of the complete backups in the node's backup location, if the node may list it.
+	ExportRequest_STEP_LIST_BACKUPS ExportRequest_Step = 14
 )
 
 // Enum value maps for ExportRequest_Step.
 var (
 	ExportRequest_Step_name = map[int32]string{
-		0: "STEP_UNSPECIFIED",
-		1: "STEP_DESCRIBE",
-		2: "STEP_OPEN",
-		3: "STEP_GET_COMMIT_POSITION",
-		4: "STEP_SEAL",
-		5: "STEP_READ",
-		6: "STEP_RENEW",
-		7: "STEP_CLOSE",
-		8: "STEP_BEGIN",
-		9: "STEP_GET_STATE_DIGEST",
+		0:  "STEP_UNSPECIFIED",
+		1:  "STEP_DESCRIBE",
+		2:  "STEP_OPEN",
+		3:  "STEP_GET_COMMIT_POSITION",
+		4:  "STEP_SEAL",
+		5:  "STEP_READ",
+		6:  "STEP_RENEW",
+		7:  "STEP_CLOSE",
+		8:  "STEP_BEGIN",
+		9:  "STEP_GET_STATE_DIGEST",
+		10: "STEP_STORE_PART",
+		11: "STEP_STORE_MANIFEST",
+		12: "STEP_GET_CHAIN",
+		13: "STEP_SET_CHAIN",
+		14: "STEP_LIST_BACKUPS",
 	}
 	ExportRequest_Step_value = map[string]int32{
 		"STEP_UNSPECIFIED":         0,
@@ -70,6 +85,11 @@ var (
 		"STEP_CLOSE":               7,
 		"STEP_BEGIN":               8,
 		"STEP_GET_STATE_DIGEST":    9,
+		"STEP_STORE_PART":          10,
+		"STEP_STORE_MANIFEST":      11,
+		"STEP_GET_CHAIN":           12,
+		"STEP_SET_CHAIN":           13,
+		"STEP_LIST_BACKUPS":        14,
 	}
 )
 
@@ -107,9 +127,20 @@ type ExportRequest struct {
 	Step    ExportRequest_Step     `protobuf:"varint,2,opt,name=step,proto3,enum=quorate.backup.v1.ExportRequest_Step" json:"step,omitempty"`
 	Group   uint32                 `protobuf:"varint,3,opt,name=group,proto3" json:"group,omitempty"`
 	// Chosen by the caller, once for each backup.
-	ExportId      uint64    `protobuf:"fixed64,4,opt,name=export_id,json=exportId,proto3" json:"export_id,omitempty"`
-	Position      *Position `protobuf:"bytes,5,opt,name=position,proto3" json:"position,omitempty"`
-	Sequence      uint64    `protobuf:"varint,6,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	ExportId uint64 `protobuf:"fixed64,4,opt,name=export_id,json=exportId,proto3" json:"export_id,omitempty"`
+	// With STEP_OPEN and records_changes, the snapshot of the last complete backup, if there is one.
+	Position *Position `protobuf:"bytes,5,opt,name=position,proto3" json:"position,omitempty"`
+	Sequence uint64    `protobuf:"varint,6,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// With STEP_OPEN: the caller can check a row hash, which the replicas confirm without reading their rows.
+	AcceptsRowHash bool `protobuf:"varint,7,opt,name=accepts_row_hash,json=acceptsRowHash,proto3" json:"accepts_row_hash,omitempty"`
+	// With STEP_OPEN: the replicas record the changes after this snapshot, for the next backup.
+	RecordsChanges bool `protobuf:"varint,8,opt,name=records_changes,json=recordsChanges,proto3" json:"records_changes,omitempty"`
+	// With STEP_OPEN: the export has only the changes since position.
+	IsIncremental bool   `protobuf:"varint,9,opt,name=is_incremental,json=isIncremental,proto3" json:"is_incremental,omitempty"`
+	BackupName    string `protobuf:"bytes,10,opt,name=backup_name,json=backupName,proto3" json:"backup_name,omitempty"`
+	// An encoded Manifest.
+	Manifest      []byte `protobuf:"bytes,11,opt,name=manifest,proto3" json:"manifest,omitempty"`
+	Chain         *Chain `protobuf:"bytes,12,opt,name=chain,proto3" json:"chain,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -186,6 +217,48 @@ func (x *ExportRequest) GetSequence() uint64 {
 	return 0
 }
 
+func (x *ExportRequest) GetAcceptsRowHash() bool {
+	if x != nil {
+		return x.AcceptsRowHash
+	}
+	return false
+}
+
+func (x *ExportRequest) GetRecordsChanges() bool {
+	if x != nil {
+		return x.RecordsChanges
+	}
+	return false
+}
+
+func (x *ExportRequest) GetIsIncremental() bool {
+	if x != nil {
+		return x.IsIncremental
+	}
+	return false
+}
+
+func (x *ExportRequest) GetBackupName() string {
+	if x != nil {
+		return x.BackupName
+	}
+	return ""
+}
+
+func (x *ExportRequest) GetManifest() []byte {
+	if x != nil {
+		return x.Manifest
+	}
+	return nil
+}
+
+func (x *ExportRequest) GetChain() *Chain {
+	if x != nil {
+		return x.Chain
+	}
+	return nil
+}
+
 type ExportResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Not empty if the step failed.
@@ -197,7 +270,16 @@ type ExportResponse struct {
 	// An encoded quorate.v1.ClusterDescription.
 	ClusterDescription []byte `protobuf:"bytes,5,opt,name=cluster_description,json=clusterDescription,proto3" json:"cluster_description,omitempty"`
 	// The storage.StateDigest of the export's snapshot. Unset while the replicas are still hashing.
-	StateDigest   *uint64 `protobuf:"fixed64,6,opt,name=state_digest,json=stateDigest,proto3,oneof" json:"state_digest,omitempty"`
+	StateDigest *uint64 `protobuf:"fixed64,6,opt,name=state_digest,json=stateDigest,proto3,oneof" json:"state_digest,omitempty"`
+	// After STEP_OPEN: state_digest will be the state's row hash.
+	UsesRowHash bool        `protobuf:"varint,7,opt,name=uses_row_hash,json=usesRowHash,proto3" json:"uses_row_hash,omitempty"`
+	Part        *StoredPart `protobuf:"bytes,8,opt,name=part,proto3" json:"part,omitempty"`
+	Chain       *Chain      `protobuf:"bytes,9,opt,name=chain,proto3" json:"chain,omitempty"`
+	// A config.Backup as JSON, without its credentials.
+	Schedule []byte `protobuf:"bytes,10,opt,name=schedule,proto3" json:"schedule,omitempty"`
+	// After STEP_LIST_BACKUPS.
+	IsListed      bool     `protobuf:"varint,11,opt,name=is_listed,json=isListed,proto3" json:"is_listed,omitempty"`
+	BackupNames   []string `protobuf:"bytes,12,rep,name=backup_names,json=backupNames,proto3" json:"backup_names,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -274,6 +356,206 @@ func (x *ExportResponse) GetStateDigest() uint64 {
 	return 0
 }
 
+func (x *ExportResponse) GetUsesRowHash() bool {
+	if x != nil {
+		return x.UsesRowHash
+	}
+	return false
+}
+
+func (x *ExportResponse) GetPart() *StoredPart {
+	if x != nil {
+		return x.Part
+	}
+	return nil
+}
+
+func (x *ExportResponse) GetChain() *Chain {
+	if x != nil {
+		return x.Chain
+	}
+	return nil
+}
+
+func (x *ExportResponse) GetSchedule() []byte {
+	if x != nil {
+		return x.Schedule
+	}
+	return nil
+}
+
+func (x *ExportResponse) GetIsListed() bool {
+	if x != nil {
+		return x.IsListed
+	}
+	return false
+}
+
+func (x *ExportResponse) GetBackupNames() []string {
+	if x != nil {
+		return x.BackupNames
+	}
+	return nil
+}
+
+// StoredPart describes one object of a backup.
+type StoredPart struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The SHA-256 and the size of the encoded Part.
+	Hash      []byte `protobuf:"bytes,1,opt,name=hash,proto3" json:"hash,omitempty"`
+	ByteCount uint64 `protobuf:"varint,2,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
+	IsLast    bool   `protobuf:"varint,3,opt,name=is_last,json=isLast,proto3" json:"is_last,omitempty"`
+	// In the last part: the two digests of the rows in all parts.
+	StateDigest   uint64 `protobuf:"fixed64,4,opt,name=state_digest,json=stateDigest,proto3" json:"state_digest,omitempty"`
+	RowHash       uint64 `protobuf:"fixed64,5,opt,name=row_hash,json=rowHash,proto3" json:"row_hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoredPart) Reset() {
+	*x = StoredPart{}
+	mi := &file_internal_process_backup_backuppb_backup_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoredPart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoredPart) ProtoMessage() {}
+
+func (x *StoredPart) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_process_backup_backuppb_backup_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoredPart.ProtoReflect.Descriptor instead.
+func (*StoredPart) Descriptor() ([]byte, []int) {
+	return file_internal_process_backup_backuppb_backup_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *StoredPart) GetHash() []byte {
+	if x != nil {
+		return x.Hash
+	}
+	return nil
+}
+
+func (x *StoredPart) GetByteCount() uint64 {
+	if x != nil {
+		return x.ByteCount
+	}
+	return 0
+}
+
+func (x *StoredPart) GetIsLast() bool {
+	if x != nil {
+		return x.IsLast
+	}
+	return false
+}
+
+func (x *StoredPart) GetStateDigest() uint64 {
+	if x != nil {
+		return x.StateDigest
+	}
+	return 0
+}
+
+func (x *StoredPart) GetRowHash() uint64 {
+	if x != nil {
+		return x.RowHash
+	}
+	return 0
+}
+
+// Chain is what the nodes remember of their backups, so that they never read one.
+type Chain struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// A full backup, and each incremental one since.
+	BackupNames       []string `protobuf:"bytes,2,rep,name=backup_names,json=backupNames,proto3" json:"backup_names,omitempty"`
+	FirstCutUnixNanos int64    `protobuf:"varint,3,opt,name=first_cut_unix_nanos,json=firstCutUnixNanos,proto3" json:"first_cut_unix_nanos,omitempty"`
+	LastCutUnixNanos  int64    `protobuf:"varint,4,opt,name=last_cut_unix_nanos,json=lastCutUnixNanos,proto3" json:"last_cut_unix_nanos,omitempty"`
+	// The snapshots of the last backup, in the order of Manifest.groups.
+	Snapshots     []*Position `protobuf:"bytes,5,rep,name=snapshots,proto3" json:"snapshots,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Chain) Reset() {
+	*x = Chain{}
+	mi := &file_internal_process_backup_backuppb_backup_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Chain) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Chain) ProtoMessage() {}
+
+func (x *Chain) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_process_backup_backuppb_backup_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Chain.ProtoReflect.Descriptor instead.
+func (*Chain) Descriptor() ([]byte, []int) {
+	return file_internal_process_backup_backuppb_backup_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Chain) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
+}
+
+func (x *Chain) GetBackupNames() []string {
+	if x != nil {
+		return x.BackupNames
+	}
+	return nil
+}
+
+func (x *Chain) GetFirstCutUnixNanos() int64 {
+	if x != nil {
+		return x.FirstCutUnixNanos
+	}
+	return 0
+}
+
+func (x *Chain) GetLastCutUnixNanos() int64 {
+	if x != nil {
+		return x.LastCutUnixNanos
+	}
+	return 0
+}
+
+func (x *Chain) GetSnapshots() []*Position {
+	if x != nil {
+		return x.Snapshots
+	}
+	return nil
+}
+
 // Position describes a group after one log entry.
 type Position struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -288,7 +570,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_internal_process_backup_backuppb_backup_proto_msgTypes[2]
+	mi := &file_internal_process_backup_backuppb_backup_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -300,7 +582,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_process_backup_backuppb_backup_proto_msgTypes[2]
+	mi := &file_internal_process_backup_backuppb_backup_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -313,7 +595,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_internal_process_backup_backuppb_backup_proto_rawDescGZIP(), []int{2}
+	return file_internal_process_backup_backuppb_backup_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Position) GetIndex() uint64 {
@@ -348,16 +630,18 @@ func (x *Position) GetAuditRoot() []byte {
 type Block struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A result of storage.Snapshot.ReadChunk.
-	StateChunk    []byte   `protobuf:"bytes,1,opt,name=state_chunk,json=stateChunk,proto3" json:"state_chunk,omitempty"`
-	Entries       []*Entry `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
-	IsLast        bool     `protobuf:"varint,3,opt,name=is_last,json=isLast,proto3" json:"is_last,omitempty"`
+	StateChunk []byte   `protobuf:"bytes,1,opt,name=state_chunk,json=stateChunk,proto3" json:"state_chunk,omitempty"`
+	Entries    []*Entry `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
+	IsLast     bool     `protobuf:"varint,3,opt,name=is_last,json=isLast,proto3" json:"is_last,omitempty"`
+	// A result of storage.Changes.ReadChunk, in place of state_chunk.
+	ChangeChunk   []byte `protobuf:"bytes,4,opt,name=change_chunk,json=changeChunk,proto3" json:"change_chunk,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Block) Reset() {
 	*x = Block{}
-	mi := &file_internal_process_backup_backuppb_backup_proto_msgTypes[3]
+	mi := &file_internal_process_backup_backuppb_backup_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -369,7 +653,7 @@ func (x *Block) String() string {
 func (*Block) ProtoMessage() {}
 
 func (x *Block) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_process_backup_backuppb_backup_proto_msgTypes[3]
+	mi := &file_internal_process_backup_backuppb_backup_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -382,7 +666,7 @@ func (x *Block) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Block.ProtoReflect.Descriptor instead.
 func (*Block) Descriptor() ([]byte, []int) {
-	return file_internal_process_backup_backuppb_backup_proto_rawDescGZIP(), []int{3}
+	return file_internal_process_backup_backuppb_backup_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Block) GetStateChunk() []byte {
@@ -406,6 +690,13 @@ func (x *Block) GetIsLast() bool {
 	return false
 }
 
+func (x *Block) GetChangeChunk() []byte {
+	if x != nil {
+		return x.ChangeChunk
+	}
+	return nil
+}
+
 // Entry is a committed log entry and the position after it.
 type Entry struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -419,7 +710,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_internal_process_backup_backuppb_backup_proto_msgTypes[4]
+	mi := &file_internal_process_backup_backuppb_backup_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -431,7 +722,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_process_backup_backuppb_backup_proto_msgTypes[4]
+	mi := &file_internal_process_backup_backuppb_backup_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -444,7 +735,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_internal_process_backup_backuppb_backup_proto_rawDescGZIP(), []int{4}
+	return file_internal_process_backup_backuppb_backup_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Entry) GetPosition() *Position {
@@ -480,7 +771,7 @@ type Epoch struct {
 
 func (x *Epoch) Reset() {
 	*x = Epoch{}
-	mi := &file_internal_process_backup_backuppb_backup_proto_msgTypes[5]
+	mi := &file_internal_process_backup_backuppb_backup_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -492,7 +783,7 @@ func (x *Epoch) String() string {
 func (*Epoch) ProtoMessage() {}
 
 func (x *Epoch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_process_backup_backuppb_backup_proto_msgTypes[5]
+	mi := &file_internal_process_backup_backuppb_backup_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -505,7 +796,7 @@ func (x *Epoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Epoch.ProtoReflect.Descriptor instead.
 func (*Epoch) Descriptor() ([]byte, []int) {
-	return file_internal_process_backup_backuppb_backup_proto_rawDescGZIP(), []int{5}
+	return file_internal_process_backup_backuppb_backup_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Epoch) GetId() uint64 {
@@ -546,7 +837,7 @@ type Part struct {
 
 func (x *Part) Reset() {
 	*x = Part{}
-	mi := &file_internal_process_backup_backuppb_backup_proto_msgTypes[6]
+	mi := &file_internal_process_backup_backuppb_backup_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -558,7 +849,7 @@ func (x *Part) String() string {
 func (*Part) ProtoMessage() {}
 
 func (x *Part) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_process_backup_backuppb_backup_proto_msgTypes[6]
+	mi := &file_internal_process_backup_backuppb_backup_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -571,7 +862,7 @@ func (x *Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Part.ProtoReflect.Descriptor instead.
 func (*Part) Descriptor() ([]byte, []int) {
-	return file_internal_process_backup_backuppb_backup_proto_rawDescGZIP(), []int{6}
+	return file_internal_process_backup_backuppb_backup_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Part) GetBlocks() []*Block {
@@ -593,14 +884,18 @@ type Manifest struct {
 	// The control group, then the partitions in order.
 	Groups []*GroupManifest `protobuf:"bytes,5,rep,name=groups,proto3" json:"groups,omitempty"`
 	// The URLs of the current nodes; cluster_config can lack added and moved ones. Older releases record none.
-	NodeUrls      []string `protobuf:"bytes,6,rep,name=node_urls,json=nodeUrls,proto3" json:"node_urls,omitempty"`
+	NodeUrls []string `protobuf:"bytes,6,rep,name=node_urls,json=nodeUrls,proto3" json:"node_urls,omitempty"`
+	// The backup that an incremental one continues.
+	ParentName string `protobuf:"bytes,7,opt,name=parent_name,json=parentName,proto3" json:"parent_name,omitempty"`
+	// A config.Backup as JSON, if the nodes have written the backup.
+	Schedule      []byte `protobuf:"bytes,8,opt,name=schedule,proto3" json:"schedule,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Manifest) Reset() {
 	*x = Manifest{}
-	mi := &file_internal_process_backup_backuppb_backup_proto_msgTypes[7]
+	mi := &file_internal_process_backup_backuppb_backup_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -612,7 +907,7 @@ func (x *Manifest) String() string {
 func (*Manifest) ProtoMessage() {}
 
 func (x *Manifest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_process_backup_backuppb_backup_proto_msgTypes[7]
+	mi := &file_internal_process_backup_backuppb_backup_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -625,7 +920,7 @@ func (x *Manifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Manifest.ProtoReflect.Descriptor instead.
 func (*Manifest) Descriptor() ([]byte, []int) {
-	return file_internal_process_backup_backuppb_backup_proto_rawDescGZIP(), []int{7}
+	return file_internal_process_backup_backuppb_backup_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Manifest) GetVersion() uint32 {
@@ -670,6 +965,20 @@ func (x *Manifest) GetNodeUrls() []string {
 	return nil
 }
 
+func (x *Manifest) GetParentName() string {
+	if x != nil {
+		return x.ParentName
+	}
+	return ""
+}
+
+func (x *Manifest) GetSchedule() []byte {
+	if x != nil {
+		return x.Schedule
+	}
+	return nil
+}
+
 type GroupManifest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Group    uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
@@ -679,14 +988,18 @@ type GroupManifest struct {
 	// The SHA-256 of each encoded Part.
 	PartHashes [][]byte `protobuf:"bytes,4,rep,name=part_hashes,json=partHashes,proto3" json:"part_hashes,omitempty"`
 	// The size of the encoded parts, before compression.
-	ByteCount     uint64 `protobuf:"varint,5,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
+	ByteCount uint64 `protobuf:"varint,5,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
+	// If set, the parts have only the changes since this snapshot of the parent.
+	Base *Position `protobuf:"bytes,6,opt,name=base,proto3" json:"base,omitempty"`
+	// The row hash that a majority of the replicas has confirmed for the snapshot, from protocol 4.
+	RowHash       *uint64 `protobuf:"fixed64,7,opt,name=row_hash,json=rowHash,proto3,oneof" json:"row_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GroupManifest) Reset() {
 	*x = GroupManifest{}
-	mi := &file_internal_process_backup_backuppb_backup_proto_msgTypes[8]
+	mi := &file_internal_process_backup_backuppb_backup_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -698,7 +1011,7 @@ func (x *GroupManifest) String() string {
 func (*GroupManifest) ProtoMessage() {}
 
 func (x *GroupManifest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_process_backup_backuppb_backup_proto_msgTypes[8]
+	mi := &file_internal_process_backup_backuppb_backup_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -711,7 +1024,7 @@ func (x *GroupManifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupManifest.ProtoReflect.Descriptor instead.
 func (*GroupManifest) Descriptor() ([]byte, []int) {
-	return file_internal_process_backup_backuppb_backup_proto_rawDescGZIP(), []int{8}
+	return file_internal_process_backup_backuppb_backup_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GroupManifest) GetGroup() uint32 {
@@ -749,18 +1062,40 @@ func (x *GroupManifest) GetByteCount() uint64 {
 	return 0
 }
 
+func (x *GroupManifest) GetBase() *Position {
+	if x != nil {
+		return x.Base
+	}
+	return nil
+}
+
+func (x *GroupManifest) GetRowHash() uint64 {
+	if x != nil && x.RowHash != nil {
+		return *x.RowHash
+	}
+	return 0
+}
+
 var File_internal_process_backup_backuppb_backup_proto protoreflect.FileDescriptor
 
 const file_internal_process_backup_backuppb_backup_proto_rawDesc = "" +
 	"\n" +
-	"-internal/process/backup/backuppb/backup.proto\x12\x11quorate.backup.v1\"\xb4\x03\n" +
+	"-internal/process/backup/backuppb/backup.proto\x12\x11quorate.backup.v1\"\x88\x06\n" +
 	"\rExportRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x129\n" +
 	"\x04step\x18\x02 \x01(\x0e2%.quorate.backup.v1.ExportRequest.StepR\x04step\x12\x14\n" +
 	"\x05group\x18\x03 \x01(\rR\x05group\x12\x1b\n" +
 	"\texport_id\x18\x04 \x01(\x06R\bexportId\x127\n" +
 	"\bposition\x18\x05 \x01(\v2\x1b.quorate.backup.v1.PositionR\bposition\x12\x1a\n" +
-	"\bsequence\x18\x06 \x01(\x04R\bsequence\"\xc5\x01\n" +
+	"\bsequence\x18\x06 \x01(\x04R\bsequence\x12(\n" +
+	"\x10accepts_row_hash\x18\a \x01(\bR\x0eacceptsRowHash\x12'\n" +
+	"\x0frecords_changes\x18\b \x01(\bR\x0erecordsChanges\x12%\n" +
+	"\x0eis_incremental\x18\t \x01(\bR\risIncremental\x12\x1f\n" +
+	"\vbackup_name\x18\n" +
+	" \x01(\tR\n" +
+	"backupName\x12\x1a\n" +
+	"\bmanifest\x18\v \x01(\fR\bmanifest\x12.\n" +
+	"\x05chain\x18\f \x01(\v2\x18.quorate.backup.v1.ChainR\x05chain\"\xb2\x02\n" +
 	"\x04Step\x12\x14\n" +
 	"\x10STEP_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rSTEP_DESCRIBE\x10\x01\x12\r\n" +
@@ -774,26 +1109,55 @@ const file_internal_process_backup_backuppb_backup_proto_rawDesc = "" +
 	"STEP_CLOSE\x10\a\x12\x0e\n" +
 	"\n" +
 	"STEP_BEGIN\x10\b\x12\x19\n" +
-	"\x15STEP_GET_STATE_DIGEST\x10\t\"\xa0\x02\n" +
+	"\x15STEP_GET_STATE_DIGEST\x10\t\x12\x13\n" +
+	"\x0fSTEP_STORE_PART\x10\n" +
+	"\x12\x17\n" +
+	"\x13STEP_STORE_MANIFEST\x10\v\x12\x12\n" +
+	"\x0eSTEP_GET_CHAIN\x10\f\x12\x12\n" +
+	"\x0eSTEP_SET_CHAIN\x10\r\x12\x15\n" +
+	"\x11STEP_LIST_BACKUPS\x10\x0e\"\x83\x04\n" +
 	"\x0eExportResponse\x12\x14\n" +
 	"\x05error\x18\x01 \x01(\tR\x05error\x127\n" +
 	"\bposition\x18\x02 \x01(\v2\x1b.quorate.backup.v1.PositionR\bposition\x12.\n" +
 	"\x05block\x18\x03 \x01(\v2\x18.quorate.backup.v1.BlockR\x05block\x12%\n" +
 	"\x0ecluster_config\x18\x04 \x01(\fR\rclusterConfig\x12/\n" +
 	"\x13cluster_description\x18\x05 \x01(\fR\x12clusterDescription\x12&\n" +
-	"\fstate_digest\x18\x06 \x01(\x06H\x00R\vstateDigest\x88\x01\x01B\x0f\n" +
-	"\r_state_digest\"p\n" +
+	"\fstate_digest\x18\x06 \x01(\x06H\x00R\vstateDigest\x88\x01\x01\x12\"\n" +
+	"\ruses_row_hash\x18\a \x01(\bR\vusesRowHash\x121\n" +
+	"\x04part\x18\b \x01(\v2\x1d.quorate.backup.v1.StoredPartR\x04part\x12.\n" +
+	"\x05chain\x18\t \x01(\v2\x18.quorate.backup.v1.ChainR\x05chain\x12\x1a\n" +
+	"\bschedule\x18\n" +
+	" \x01(\fR\bschedule\x12\x1b\n" +
+	"\tis_listed\x18\v \x01(\bR\bisListed\x12!\n" +
+	"\fbackup_names\x18\f \x03(\tR\vbackupNamesB\x0f\n" +
+	"\r_state_digest\"\x96\x01\n" +
+	"\n" +
+	"StoredPart\x12\x12\n" +
+	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x1d\n" +
+	"\n" +
+	"byte_count\x18\x02 \x01(\x04R\tbyteCount\x12\x17\n" +
+	"\ais_last\x18\x03 \x01(\bR\x06isLast\x12!\n" +
+	"\fstate_digest\x18\x04 \x01(\x06R\vstateDigest\x12\x19\n" +
+	"\brow_hash\x18\x05 \x01(\x06R\arowHash\"\xe4\x01\n" +
+	"\x05Chain\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12!\n" +
+	"\fbackup_names\x18\x02 \x03(\tR\vbackupNames\x12/\n" +
+	"\x14first_cut_unix_nanos\x18\x03 \x01(\x03R\x11firstCutUnixNanos\x12-\n" +
+	"\x13last_cut_unix_nanos\x18\x04 \x01(\x03R\x10lastCutUnixNanos\x129\n" +
+	"\tsnapshots\x18\x05 \x03(\v2\x1b.quorate.backup.v1.PositionR\tsnapshots\"p\n" +
 	"\bPosition\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x06R\x04term\x12\x1b\n" +
 	"\ttree_size\x18\x03 \x01(\x04R\btreeSize\x12\x1d\n" +
 	"\n" +
-	"audit_root\x18\x04 \x01(\fR\tauditRoot\"u\n" +
+	"audit_root\x18\x04 \x01(\fR\tauditRoot\"\x98\x01\n" +
 	"\x05Block\x12\x1f\n" +
 	"\vstate_chunk\x18\x01 \x01(\fR\n" +
 	"stateChunk\x122\n" +
 	"\aentries\x18\x02 \x03(\v2\x18.quorate.backup.v1.EntryR\aentries\x12\x17\n" +
-	"\ais_last\x18\x03 \x01(\bR\x06isLast\"\x84\x01\n" +
+	"\ais_last\x18\x03 \x01(\bR\x06isLast\x12!\n" +
+	"\fchange_chunk\x18\x04 \x01(\fR\vchangeChunk\"\x84\x01\n" +
 	"\x05Entry\x127\n" +
 	"\bposition\x18\x01 \x01(\v2\x1b.quorate.backup.v1.PositionR\bposition\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12.\n" +
@@ -805,14 +1169,17 @@ const file_internal_process_backup_backuppb_backup_proto_rawDesc = "" +
 	"\agenesis\x18\x03 \x01(\bR\agenesis\x12\x16\n" +
 	"\x06forced\x18\x1e \x01(\bR\x06forced\"8\n" +
 	"\x04Part\x120\n" +
-	"\x06blocks\x18\x01 \x03(\v2\x18.quorate.backup.v1.BlockR\x06blocks\"\xdc\x01\n" +
+	"\x06blocks\x18\x01 \x03(\v2\x18.quorate.backup.v1.BlockR\x06blocks\"\x99\x02\n" +
 	"\bManifest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12$\n" +
 	"\x0ecut_unix_nanos\x18\x03 \x01(\x03R\fcutUnixNanos\x12%\n" +
 	"\x0ecluster_config\x18\x04 \x01(\fR\rclusterConfig\x128\n" +
 	"\x06groups\x18\x05 \x03(\v2 .quorate.backup.v1.GroupManifestR\x06groups\x12\x1b\n" +
-	"\tnode_urls\x18\x06 \x03(\tR\bnodeUrls\"\xcd\x01\n" +
+	"\tnode_urls\x18\x06 \x03(\tR\bnodeUrls\x12\x1f\n" +
+	"\vparent_name\x18\a \x01(\tR\n" +
+	"parentName\x12\x1a\n" +
+	"\bschedule\x18\b \x01(\fR\bschedule\"\xab\x02\n" +
 	"\rGroupManifest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x127\n" +
 	"\bsnapshot\x18\x02 \x01(\v2\x1b.quorate.backup.v1.PositionR\bsnapshot\x12-\n" +
@@ -820,7 +1187,10 @@ const file_internal_process_backup_backuppb_backup_proto_rawDesc = "" +
 	"\vpart_hashes\x18\x04 \x03(\fR\n" +
 	"partHashes\x12\x1d\n" +
 	"\n" +
-	"byte_count\x18\x05 \x01(\x04R\tbyteCountBCZAgithub.com/nivara-health/quorate/internal/process/backup/backuppbb\x06proto3"
+	"byte_count\x18\x05 \x01(\x04R\tbyteCount\x12/\n" +
+	"\x04base\x18\x06 \x01(\v2\x1b.quorate.backup.v1.PositionR\x04base\x12\x1e\n" +
+	"\brow_hash\x18\a \x01(\x06H\x00R\arowHash\x88\x01\x01B\v\n" +
+	"\t_row_hashBCZAgithub.com/nivara-health/quorate/internal/process/backup/backuppbb\x06proto3"
 
 var (
 	file_internal_process_backup_backuppb_backup_proto_rawDescOnce sync.Once
@@ -835,36 +1205,43 @@ func file_internal_process_backup_backuppb_backup_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_process_backup_backuppb_backup_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_process_backup_backuppb_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_internal_process_backup_backuppb_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_internal_process_backup_backuppb_backup_proto_goTypes = []any{
 	(ExportRequest_Step)(0), // 0: quorate.backup.v1.ExportRequest.Step
 	(*ExportRequest)(nil),   // 1: quorate.backup.v1.ExportRequest
 	(*ExportResponse)(nil),  // 2: quorate.backup.v1.ExportResponse
-	(*Position)(nil),        // 3: quorate.backup.v1.Position
-	(*Block)(nil),           // 4: quorate.backup.v1.Block
-	(*Entry)(nil),           // 5: quorate.backup.v1.Entry
-	(*Epoch)(nil),           // 6: quorate.backup.v1.Epoch
-	(*Part)(nil),            // 7: quorate.backup.v1.Part
-	(*Manifest)(nil),        // 8: quorate.backup.v1.Manifest
-	(*GroupManifest)(nil),   // 9: quorate.backup.v1.GroupManifest
+	(*StoredPart)(nil),      // 3: quorate.backup.v1.StoredPart
+	(*Chain)(nil),           // 4: quorate.backup.v1.Chain
+	(*Position)(nil),        // 5: quorate.backup.v1.Position
+	(*Block)(nil),           // 6: quorate.backup.v1.Block
+	(*Entry)(nil),           // 7: quorate.backup.v1.Entry
+	(*Epoch)(nil),           // 8: quorate.backup.v1.Epoch
+	(*Part)(nil),            // 9: quorate.backup.v1.Part
+	(*Manifest)(nil),        // 10: quorate.backup.v1.Manifest
+	(*GroupManifest)(nil),   // 11: quorate.backup.v1.GroupManifest
 }
 var file_internal_process_backup_backuppb_backup_proto_depIdxs = []int32{
 	0,  // 0: quorate.backup.v1.ExportRequest.step:type_name -> quorate.backup.v1.ExportRequest.Step
-	3,  // 1: quorate.backup.v1.ExportRequest.position:type_name -> quorate.backup.v1.Position
-	3,  // 2: quorate.backup.v1.ExportResponse.position:type_name -> quorate.backup.v1.Position
-	4,  // 3: quorate.backup.v1.ExportResponse.block:type_name -> quorate.backup.v1.Block
-	5,  // 4: quorate.backup.v1.Block.entries:type_name -> quorate.backup.v1.Entry
-	3,  // 5: quorate.backup.v1.Entry.position:type_name -> quorate.backup.v1.Position
-	6,  // 6: quorate.backup.v1.Entry.epoch:type_name -> quorate.backup.v1.Epoch
-	4,  // 7: quorate.backup.v1.Part.blocks:type_name -> quorate.backup.v1.Block
-	9,  // 8: quorate.backup.v1.Manifest.groups:type_name -> quorate.backup.v1.GroupManifest
-	3,  // 9: quorate.backup.v1.GroupManifest.snapshot:type_name -> quorate.backup.v1.Position
-	3,  // 10: quorate.backup.v1.GroupManifest.end:type_name -> quorate.backup.v1.Position
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	5,  // 1: quorate.backup.v1.ExportRequest.position:type_name -> quorate.backup.v1.Position
+	4,  // 2: quorate.backup.v1.ExportRequest.chain:type_name -> quorate.backup.v1.Chain
+	5,  // 3: quorate.backup.v1.ExportResponse.position:type_name -> quorate.backup.v1.Position
+	6,  // 4: quorate.backup.v1.ExportResponse.block:type_name -> quorate.backup.v1.Block
+	3,  // 5: quorate.backup.v1.ExportResponse.part:type_name -> quorate.backup.v1.StoredPart
+	4,  // 6: quorate.backup.v1.ExportResponse.chain:type_name -> quorate.backup.v1.Chain
+	5,  // 7: quorate.backup.v1.Chain.snapshots:type_name -> quorate.backup.v1.Position
+	7,  // 8: quorate.backup.v1.Block.entries:type_name -> quorate.backup.v1.Entry
+	5,  // 9: quorate.backup.v1.Entry.position:type_name -> quorate.backup.v1.Position
+	8,  // 10: quorate.backup.v1.Entry.epoch:type_name -> quorate.backup.v1.Epoch
+	6,  // 11: quorate.backup.v1.Part.blocks:type_name -> quorate.backup.v1.Block
+	11, // 12: quorate.backup.v1.Manifest.groups:type_name -> quorate.backup.v1.GroupManifest
+	5,  // 13: quorate.backup.v1.GroupManifest.snapshot:type_name -> quorate.backup.v1.Position
+	5,  // 14: quorate.backup.v1.GroupManifest.end:type_name -> quorate.backup.v1.Position
+	5,  // 15: quorate.backup.v1.GroupManifest.base:type_name -> quorate.backup.v1.Position
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_internal_process_backup_backuppb_backup_proto_init() }
@@ -873,13 +1250,14 @@ func file_internal_process_backup_backuppb_backup_proto_init() {
 		return
 	}
 	file_internal_process_backup_backuppb_backup_proto_msgTypes[1].OneofWrappers = []any{}
+	file_internal_process_backup_backuppb_backup_proto_msgTypes[10].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_process_backup_backuppb_backup_proto_rawDesc), len(file_internal_process_backup_backuppb_backup_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   9,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

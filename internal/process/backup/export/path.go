@@ -1,6 +1,10 @@
 package export
 
-import "github.com/nivara-health/quorate/internal/process/backup/backuppb"
+import (
+	"fmt"
+
+	"github.com/nivara-health/quorate/internal/process/backup/backuppb"
+)
 
 // The HTTP paths to which an encoded ExportRequest is posted.
 const (
@@ -16,4 +20,15 @@ func GetPath(step backuppb.ExportRequest_Step) string {
 		return BeginPath
 	}
 	return StepPath
+}
+
+// The prefixes of a backup's objects. Each is followed by the backup's name.
+const (
+	ManifestPrefix = "backups/manifests/"
+	PartPrefix     = "backups/parts/"
+)
+
+// MakePartName returns the name of the object with a group's part number index.
+func MakePartName(backupName string, groupID uint32, index int) string {
+	return fmt.Sprintf("%s%s/%05d/%08d", PartPrefix, backupName, groupID, index)
 }

@@ -119,6 +119,14 @@ func (d *Disk) SyncDirectory() error { return config.SyncDirectory(d.storeDirect
 // RunSync implements disk.Disk.
 func (*Disk) RunSync(_ loop.Loop, operation func()) { operation() }
 
+// DeleteData leaves the Disk empty. Nothing may be open.
+func (d *Disk) DeleteData() error {
+	if err := d.Quarantine(); err != nil {
+		return err
+	}
+	return os.RemoveAll(filepath.Join(d.dataDirectory, quarantineName))
+}
+
 // Quarantine implements disk.Disk.
 func (d *Disk) Quarantine() error {
 	target := filepath.Join(d.dataDirectory, quarantineName)
