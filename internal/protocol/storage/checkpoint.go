@@ -16,7 +16,7 @@ type checkpoint struct {
 	rows     *rowtable.Checkpoint
 	segments *segment.Checkpoint
 	// filter has every key of the engine that had no row. Nothing is evicted, and so added to it, before isCommitted.
-	filter      bloomFilter
+	filter      keyCoverage
 	isCommitted atomic.Bool
 }
 

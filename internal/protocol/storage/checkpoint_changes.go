@@ -97,7 +97,7 @@ func (c *changeCollector) scanRows(start, end []byte, visit visitFunc) error {
 // readRow returns the value of key in the engine. Nearly all the keys that it gets are new.
 func (c *changeCollector) readRow(key []byte, isInserted bool) []byte {
 	c.engineKey = c.prefix.encodeKey(c.engineKey, key)
-	if isLedgerKey(key) && c.followsLastLedgerKey(key) || !isLedgerKey(key) && isInserted && !c.checkpoint.filter.mayContainKey(key) {
+	if isLedgerKey(key) && c.followsLastLedgerKey(key) || !isLedgerKey(key) && isInserted && !c.checkpoint.filter.mayContainKey(c.engineKey) {
 		return nil
 	}
 	value, err := c.store.engine.Get(c.engineKey)

@@ -154,9 +154,6 @@ func scanAllRows(store kv.Store) []string {
 func copyState(t require.TestingT, source *Snapshot, target *State, chunkBytes int) *Install {
 	defer source.Close()
 	install := target.BeginInstall()
-	if chunkBytes%2 == 1 {
-		install.ExpectKeys(chunkBytes)
-	}
 	for !install.IsComplete() {
 		chunk, _, err := source.ReadChunk(chunkBytes)
 		require.NoError(t, err)

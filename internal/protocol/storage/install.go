@@ -7,7 +7,6 @@ import (
 
 	"github.com/nivara-health/quorate/internal/library/probe"
 	"github.com/nivara-health/quorate/internal/protocol/storage/disk"
-	"github.com/nivara-health/quorate/internal/protocol/storage/rowtable"
 	"github.com/nivara-health/quorate/internal/protocol/storage/segment"
 )
 
@@ -36,9 +35,6 @@ type Install struct {
 	// segments receives every row, and returns those that belong in the engine. manifest is set once it is finished.
 	segments *segment.Import
 	manifest segment.Manifest
-	// filter has no blocks without ExpectKeys. keyHashes is the buffer for the keys of one chunk.
-	filter    keyFilter
-	keyHashes []uint64
 }
 
 // BeginInstall is safe for concurrent use. The caller must finish or abort the Install.
@@ -47,14 +43,6 @@ func (s *State) BeginInstall() *Install {
 	install := &Install{store: s.store, generation: generation, prefix: newStatePrefix(s.id, generation)}
 	install.segments = s.store.segments.NewImport(install.writeRow)
 	return install
-}
-
-// ExpectKeys makes the Install build the state's key filter, for about keyCount keys. Without
-// it, the state reads all rows again after FinishInstall. It does nothing after the first chunk.
-func (i *Install) ExpectKeys(keyCount int) {
-	if i.lastKey == nil && !i.isEnded && i.store.Err() == nil && i.store.recordFault(i.store.updateKeyCount(keyCount)) == nil {
-		i.filter.current = i.filter.allocateFilter(i.store, keyCount, len(i.store.listGroups()))
-	}
 }
 
 // WriteChunk stores the next result of Snapshot.ReadChunk.
@@ -71,7 +59,6 @@ func (i *Install) WriteChunk(chunk []byte) error {
 	} else if i.batch == nil {
 		i.batch = i.store.engine.NewBulkBatch()
 	}
-	i.keyHashes = i.keyHashes[:0]
 	for rows := chunk[chunkHeaderBytes:]; len(rows) > 0; {
 		key, value, remaining, isValid := consumePair(rows)
 		if !isValid {
@@ -89,8 +76,6 @@ func (i *Install) WriteChunk(chunk []byte) error {
 			return err
 		}
 	}
-	i.filter.current.addHashesAtomically(i.keyHashes)
-	i.filter.keyCount += len(i.keyHashes)
 	i.sequence++
 	i.digest.AddChunk(chunk)
 	if i.isComplete, i.batchBytes = isLast, i.batchBytes+len(chunk); isLast || i.batchBytes >= installBatchBytes {
@@ -102,9 +87,6 @@ func (i *Install) WriteChunk(chunk []byte) error {
 func (i *Install) writeRow(key, value []byte) {
 	i.engineKey = i.prefix.encodeKey(i.engineKey, key)
 	i.batch.Set(i.engineKey, value)
-	if len(i.filter.current) > 0 && !isLedgerKey(key) {
-		i.keyHashes = append(i.keyHashes, rowtable.HashKey(key))
-	}
 }
 
 func (i *Install) commitRows() error {
@@ -131,7 +113,6 @@ func (i *Install) Abort() {
 	}
 	i.isEnded = true
 	i.segments.Abort()
-	i.filter.releaseFilter(i.store)
 	_ = i.commitRows() // Only a commit releases a batch. An error is reported as a fault.
 	batch := i.store.engine.NewBatch(0)
 	i.prefix.deleteAll(batch)
@@ -155,12 +136,7 @@ func (s *State) FinishInstall(install *Install, position Position, done func()) 
 	install.isEnded = true
 	s.prefix, s.stateMarker, s.frozenMarker = install.prefix, marker, marker
 	s.resetRows()
-	s.filter.releaseFilter(s.store)
-	if s.filter = install.filter; len(s.filter.current) > 0 {
-		s.filter.setCurrent(s.filter.current, s.filter.keyCount)
-	} else {
-		_ = s.store.recordFault(s.resetFilter())
-	}
+	s.filter.maintainFilter()
 	s.runDeferredFlushes()
 	s.Flush(done)
 }

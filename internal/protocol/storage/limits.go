@@ -23,10 +23,8 @@ type Limits struct {
 	FlushInterval time.Duration
 	// ReadCacheBytes is the node's budget for the rows in memory. New rows may exceed it until their checkpoint.
 	ReadCacheBytes int
-	// A group's key filter starts at MinFilterBytes. FilterBytes is the node's budget for their growth.
-	MinFilterBytes, FilterBytes int
-	// FilterLoadRows is how many keys of a group Open reads for its filter, and each later step.
-	FilterLoadRows int
+	// FilterBytes is the node's budget for the filters of its recent keys. They exceed it while one is replaced.
+	FilterBytes int
 	// MinParallelReadCount is how many uncached rows an entry must declare for the read loop to help with them.
 	MinParallelReadCount int
 	// Segments is for the append-only records. Open verifies OpenVerifiedBytes of their files, and about 1 MiB follows every VerifyInterval.
@@ -55,9 +53,7 @@ func GetSmallLimits() Limits {
 		DirtyInterval:   200 * time.Millisecond,
 		FlushInterval:   time.Second,
 		ReadCacheBytes:  8 << 10,
-		MinFilterBytes:  64,
-		FilterLoadRows:  16,
-		FilterBytes:     16 << 10,
+		FilterBytes:     2 << 10,
 
 		MinParallelReadCount: 2,
 		Segments:             segment.GetSmallLimits(),
@@ -80,13 +76,11 @@ func (l Limits) applyDefaults() Limits {
 		DirtyInterval:   cmp.Or(l.DirtyInterval, 10*time.Second),
 		FlushInterval:   cmp.Or(l.FlushInterval, 5*time.Second),
 		ReadCacheBytes:  cmp.Or(l.ReadCacheBytes, 768<<20),
-		MinFilterBytes:  cmp.Or(l.MinFilterBytes, 512<<10),
-		FilterLoadRows:  cmp.Or(l.FilterLoadRows, 16<<10),
-		FilterBytes:     cmp.Or(l.FilterBytes, 160<<20),
+		FilterBytes:     cmp.Or(l.FilterBytes, 64<<20),
 
 		MinParallelReadCount: cmp.Or(l.MinParallelReadCount, 32),
 		Segments:             l.Segments,
-		OpenVerifiedBytes:    cmp.Or(l.OpenVerifiedBytes, 1<<30),
+		OpenVerifiedBytes:    cmp.Or(l.OpenVerifiedBytes, 128<<20),
 		VerifyInterval:       cmp.Or(l.VerifyInterval, time.Second),
 		VerifyPassInterval:   cmp.Or(l.VerifyPassInterval, 6*time.Hour),
 		VerifyStepBytes:      cmp.Or(l.VerifyStepBytes, 256<<10),

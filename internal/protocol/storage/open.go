@@ -11,6 +11,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/loop"
 	"github.com/nivara-health/quorate/internal/library/probe"
+	"github.com/nivara-health/quorate/internal/protocol/storage/disk"
 	"github.com/nivara-health/quorate/internal/protocol/storage/rowtable"
 	"github.com/nivara-health/quorate/internal/protocol/storage/wal"
 )
@@ -20,7 +21,7 @@ var (
 	stepDeleteUnusedGeneration = probe.NewStep("storage.delete_unused_generation")
 )
 
-// Open verifies the checksums of the log, the engine and the first segment files, and returns the Store. An empty Disk is initialized.
+// Open verifies the checksums of the log, and of a bounded part of the engine and the segment files, and returns the Store. An empty Disk is initialized.
 func Open(options Options) (*Store, error) {
 	if options.Logger == nil {
 		options.Logger = slog.New(slog.DiscardHandler)
@@ -121,6 +122,7 @@ func (s *Store) load() error {
 // loadStates reads each group's marker, and deletes the generations that interrupted installations left behind.
 func (s *Store) loadStates() error {
 	var unusedPrefixes []statePrefix
+	storedKeys := s.engine.CaptureKeys()
 	for start := []byte{stateTag}; ; {
 		var key, value []byte
 		err := s.engine.Scan(start, []byte{stateTag + 1}, func(firstKey, firstValue []byte) bool {
@@ -133,7 +135,7 @@ func (s *Store) loadStates() error {
 		case key == nil:
 			return s.deleteGenerations(unusedPrefixes)
 		case len(key) == markerKeyBytes:
-			if err := s.loadMarker(decodeGroup(key), value); err != nil {
+			if err := s.loadMarker(decodeGroup(key), value, storedKeys); err != nil {
 				return err
 			}
 			start = slices.Concat(key, []byte{0})
@@ -159,18 +161,19 @@ func (s *Store) deleteGenerations(prefixes []statePrefix) error {
 	return s.commitBatch(batch)
 }
 
-func (s *Store) loadMarker(id group.ID, encoded []byte) error {
+func (s *Store) loadMarker(id group.ID, encoded []byte, storedKeys disk.KeySet) error {
 	loaded, manifest, err := decodeStateMarker(encoded)
 	if err != nil {
 		return fmt.Errorf("%w: state marker of group %d: %w", ErrCorrupt, id, err)
 	}
 	state := s.getOrCreateGroup(id).state
 	state.prefix = newStatePrefix(id, loaded.marker.generation) // The load of the tail reads rows.
+	state.filter.resetFilter(storedKeys)
 	if err := state.segments.LoadManifest(manifest); err != nil {
 		return fmt.Errorf("group %d: %w", id, err)
 	}
 	state.loadSummary(loaded)
-	return state.resetFilter()
+	return nil
 }
 
 // reconcileLogs makes each log continue its group's state. It checks all

@@ -14,9 +14,17 @@ type scratchStore struct {
 	written *rowtable.Table
 }
 
+// unfiltered is the rowtable.Filter of a scratchStore, whose State decides every key without a row.
+type unfiltered struct{}
+
+func (unfiltered) PrefetchHash(uint64)               {}
+func (unfiltered) MayContain([]byte, uint64) bool    { return true }
+func (unfiltered) IsKnownAbsent([]byte, uint64) bool { return false }
+func (unfiltered) AddHashes([]uint64)                {}
+
 // NewScratchStore returns a view of s that keeps its own writes in memory. It is valid until s changes.
 func (s *State) NewScratchStore() kv.Store {
-	return &scratchStore{s, rowtable.New(rowtable.NewBudget(scratchBudgetBytes), &keyFilter{})}
+	return &scratchStore{s, rowtable.New(rowtable.NewBudget(scratchBudgetBytes), unfiltered{})}
 }
 
 // Get implements kv.Store.

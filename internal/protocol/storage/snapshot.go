@@ -168,7 +168,7 @@ func (s *Snapshot) readChunkInto(buffer []byte, maxBytes int) (chunk []byte, isL
 	return chunk, isLast, nil
 }
 
-// EstimateKeyCount returns the argument of Install.ExpectKeys. Call it after the first ReadChunk.
+// EstimateKeyCount sizes the key filter of a receiver of an earlier release. Call it after the first ReadChunk.
 func (s *Snapshot) EstimateKeyCount() (int, error) {
 	keyCount, err := s.state.store.engine.EstimateKeyCount(s.prefix[:], s.prefix.getEnd())
 	return keyCount, s.state.store.recordFault(err)

@@ -93,7 +93,7 @@ func newState(store *Store, id group.ID) *State {
 	}
 	s.overlay.state, s.rows = s, rowtable.New(store.rowBudget, &s.filter)
 	s.segments = store.segments.NewStore(segmentRows{s})
-	s.filter.setCurrent(s.filter.allocateFilter(store, 0, 1), 0)
+	s.filter.state = s
 	s.loadSummary(summary{isSumKnown: true})
 	return s
 }

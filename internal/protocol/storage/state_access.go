@@ -31,7 +31,7 @@ func (s *State) PrefetchKeys(keys [][]byte) {
 		}
 		// Fewer keys cause no parallel reads, so nothing waits for their filter blocks yet.
 		for index := 0; index < len(batch) && len(keys) >= s.store.limits.MinParallelReadCount; index++ {
-			if !isInMemory[index] && s.filter.MayContain(hashes[index]) {
+			if !isInMemory[index] && s.filter.MayContain(batch[index], hashes[index]) {
 				s.uncachedIndexes = append(s.uncachedIndexes, firstIndex+index)
 			}
 		}
@@ -85,9 +85,6 @@ func (s *State) readEngineRow(key []byte, hash uint64) []byte {
 	}
 	if value != nil && kv.IsRecordKey(key) || s.store.missHistory.recordMiss(hash) {
 		s.rows.Load(key, hash, value)
-	}
-	if value == nil {
-		s.filter.keyCount++
 	}
 	return value
 }

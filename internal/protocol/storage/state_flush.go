@@ -75,18 +75,17 @@ func (s *State) Close() {
 		s.commitAll()
 	}
 	s.segments.ReleaseMemory()
-	// The filter lacks the keys of the rows in memory, so it is loaded again if the group is reopened.
 	s.resetRows()
-	s.filter.releaseFilter(s.store)
 	s.deferredFlushes = nil
 }
 
-// resetRows discards the rows in memory, with the uncommitted entries. The caller replaces the filter.
+// resetRows discards the rows in memory, with the uncommitted entries, and the filter, which lacks their keys.
 func (s *State) resetRows() {
 	s.overlay.RollBack()
 	s.setFrozen(nil)
 	s.rows.Close()
 	s.rows, s.isInEntry = rowtable.New(s.store.rowBudget, &s.filter), false
+	s.filter.resetFilter(allKeys{})
 	s.reportDirtyBytes()
 	s.cancelParallelReads()
 }
@@ -112,11 +111,7 @@ func (s *State) releaseMemory() {
 	if s.releaseFrozen(); s.rows.IsEvictionDue() {
 		s.rows.EvictRows()
 	}
-	s.adoptLoadedFilter()
-	s.filter.shrinkFilter(s.store)
-	if s.filter.needsLoad() {
-		s.replaceFullFilter()
-	}
+	s.filter.maintainFilter()
 }
 
 // isCheckpointDue also applies the node's limit, to the groups with at least the average of dirty bytes.
@@ -206,7 +201,7 @@ func (s *State) freezeDirty() (isFrozen bool) {
 	}
 	next := &checkpoint{marker: s.stateMarker, segments: s.segments.BeginCheckpoint()}
 	next.rows = s.rows.BeginCheckpoint() // It includes what the segment store has just left to the rows.
-	next.filter = s.filter.current
+	next.filter = s.filter.keyCoverage
 	s.isSummaryUnwritten.Store(false)
 	s.cancelParallelReads()
 	s.setFrozen(next)

@@ -196,7 +196,7 @@ func TestManyKeysMatchModel(t *testing.T) {
 			c := drawChecker(t)
 			for range rapid.IntRange(1, 40).Draw(t, "entryCount") {
 				c.applyEntry(t)
-				f.scheduler.RunFor(time.Duration(c.random.IntN(3)) * filterLoadPause)
+				f.scheduler.RunFor(time.Duration(c.random.IntN(3)) * 20 * time.Millisecond)
 			}
 		}
 		t.Repeat(map[string]func(*rapid.T){
@@ -239,13 +239,13 @@ func TestManyKeysMatchModel(t *testing.T) {
 	})
 }
 
-// With real loops, batches are written and filters are loaded while entries are applied.
+// With real loops, batches are written and filters are replaced while entries are applied.
 func TestManyKeysMatchModelConcurrently(t *testing.T) {
 	device, err := osdisk.Open(t.TempDir(), osdisk.Options{})
 	require.NoError(t, err)
 	defer device.Close()
 	limits := GetSmallLimits()
-	limits.FilterLoadRows, limits.FilterBytes = 256, 4<<10
+	limits.FilterBytes = 4 << 10
 	c := newStateChecker(rand.New(rand.NewPCG(1, 0)), 8000)
 	for round := range 3 {
 		runtime := systemloop.New()
@@ -266,25 +266,4 @@ func TestManyKeysMatchModelConcurrently(t *testing.T) {
 		runtime.Stop()
 		require.NoError(t, store.Close())
 	}
-}
-
-func TestFilterSizeFollowsLiveKeys(t *testing.T) {
-	const keysPerEntry, liveEntryCount, entryCount = 100, 10, 1000
-	f := newSimulatedFixture(t, 1)
-	f.limits = Limits{MinFilterBytes: 64, DirtyBytes: 1, ReadCacheBytes: 1}
-	f.openStore()
-	_, state := f.openGroup(0)
-	for entry := range uint64(entryCount) {
-		for index := range keysPerEntry {
-			key := fmt.Appendf(nil, "q%06d/%d", entry+liveEntryCount, index)
-			require.Nil(t, state.Get(key))
-			state.Set(key, []byte("receipt"))
-		}
-		state.DeleteRange([]byte("q"), fmt.Appendf(nil, "q%06d", entry+1))
-		state.FinishEntry(Position{entry + 1, 1})
-		f.scheduler.RunFor(filterLoadPause)
-	}
-	statistics := f.store.GetStatistics()
-	require.LessOrEqual(t, statistics.FilterBytes, uint64(maxFilterGrowth*keysPerEntry*(liveEntryCount+1)*cacheLineBytes/keysPerFilterBlock))
-	require.Less(t, statistics.EngineReadCount, uint64(keysPerEntry*entryCount/100))
 }

@@ -7,8 +7,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/nivara-health/quorate/internal/protocol/storage/rowtable"
 )
 
 func setRows(state *State, count int, position Position) {
@@ -52,7 +50,7 @@ func TestStateLargerThanItsBudgets(t *testing.T) {
 func TestAbsentAndCachedKeysAvoidEngine(t *testing.T) {
 	const rowCount = 10_000
 	f := newSimulatedFixture(t, 1)
-	f.limits = Limits{MinFilterBytes: 4 << 10}
+	f.limits = Limits{}
 	f.openStore()
 	_, state := f.openGroup(0)
 	setRows(state, rowCount, Position{1, 1})
@@ -64,53 +62,6 @@ func TestAbsentAndCachedKeysAvoidEngine(t *testing.T) {
 		require.NotNil(t, state.Get([]byte("row000001")))
 	}
 	require.Less(t, f.store.GetStatistics().EngineReadCount, uint64(rowCount/100))
-}
-
-func TestKeysWrittenWhileFilterLoadsStayReadable(t *testing.T) {
-	const rowCount = 1000
-	f := newSimulatedFixture(t, 1)
-	f.limits = Limits{FilterLoadRows: 10}
-	f.openStore()
-	_, state := f.openGroup(0)
-	setRows(state, rowCount, Position{1, 1})
-	f.closeStore()
-	f.openStore()
-	_, state = f.openGroup(0)
-	require.NotNil(t, state.filter.loader)
-	state.Set([]byte("early"), []byte("value"))
-	state.FinishEntry(Position{2, 1})
-	require.NotNil(t, state.Get([]byte("row000999")))
-	for state.filter.loader != nil {
-		f.waitForCallback(state.Flush)
-		state.FinishEntry(Position{2, 1})
-	}
-	require.NotNil(t, state.Get([]byte("early")))
-	for index := range rowCount {
-		require.NotNil(t, state.Get(fmt.Appendf(nil, "row%06d", index)))
-	}
-	require.False(t, state.filter.current.mayContain(rowtable.HashKey([]byte("absent"))))
-}
-
-func TestKeyReadAsAbsentWhileFilterLoadsIsReadableOnceWritten(t *testing.T) {
-	f := newSimulatedFixture(t, 1)
-	f.limits = Limits{FilterLoadRows: 10}
-	f.openStore()
-	_, state := f.openGroup(0)
-	setRows(state, 1000, Position{1, 1})
-	f.closeStore()
-	f.openStore()
-	_, state = f.openGroup(0)
-	require.NotNil(t, state.filter.loader)
-	key := []byte("late")
-	require.Nil(t, state.Get(key))
-	for state.filter.loader != nil {
-		f.waitForCallback(state.Flush)
-		state.FinishEntry(Position{1, 1})
-	}
-	state.Set(key, []byte("value"))
-	state.FinishEntry(Position{2, 1})
-	f.waitForCallback(state.Flush)
-	require.Equal(t, []byte("value"), state.Get(key))
 }
 
 func TestInterruptedInstallIsCleanedUp(t *testing.T) {

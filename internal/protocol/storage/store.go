@@ -77,12 +77,9 @@ type Store struct {
 
 	rowBudget   *rowtable.Budget
 	missHistory missHistory
-	// keyCount estimates the keys of all groups, as of the last decision on a filter's size.
-	keyCount atomic.Int64
 	// filterBytes, dirtyBytes and frozenBytes are sums over all groups.
 	filterBytes, dirtyBytes, frozenBytes atomic.Int64
 	engineReadCount, hashMismatchCount   atomic.Uint64
-	isReplacingFilter                    atomic.Bool
 
 	mutex sync.Mutex
 	// groups is sorted by ID, and is replaced on each change.

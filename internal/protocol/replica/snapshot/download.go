@@ -181,9 +181,6 @@ func (r *Receiver) storeChunk(from uint64, chunk *replicapb.SnapshotChunk) bool 
 
 // writeChunk runs on the snapshot loop.
 func writeChunk(install *storage.Install, chunk *replicapb.SnapshotChunk) error {
-	if chunk.Sequence == 1 {
-		install.ExpectKeys(int(chunk.EstimatedKeyCount))
-	}
 	err := install.WriteChunk(chunk.Data)
 	if err == nil && chunk.IsLast && install.GetDigest() != chunk.StateDigest {
 		return fmt.Errorf("the rows have digest %016x, expected %016x", install.GetDigest(), chunk.StateDigest)

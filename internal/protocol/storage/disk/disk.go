@@ -29,7 +29,7 @@ type Disk interface {
 	// of l. A real disk runs it at once and blocks in it. A simulated disk
 	// cannot block, so it delays the operation instead.
 	RunSync(l loop.Loop, operation func())
-	// OpenEngine verifies and opens the Engine. An absent one is ErrCorrupt
+	// OpenEngine opens the Engine, and verifies a bounded part of it. An absent one is ErrCorrupt
 	// unless mayCreate is set. onFault receives the errors of background work.
 	OpenEngine(mayCreate bool, onFault func(error)) (Engine, error)
 	// Quarantine atomically moves all data aside, in place of any data moved
@@ -69,6 +69,8 @@ type Engine interface {
 	// EstimateKeyCount returns about the number of keys in [start, end), without reading them.
 	// It may count deleted and overwritten keys, and omit those that are not flushed.
 	EstimateKeyCount(start, end []byte) (int, error)
+	// CaptureKeys reads no key. Its result has those that were flushed or present at the opening, until they are next written.
+	CaptureKeys() KeySet
 	// NewBatch returns a Batch for about sizeHint bytes.
 	NewBatch(sizeHint int) Batch
 	// NewSortedBatch is NewBatch for a caller that first adds disjoint range
@@ -80,6 +82,12 @@ type Engine interface {
 	Flush() error
 	// Close also closes the open snapshots.
 	Close() error
+}
+
+// KeySet is safe for concurrent use.
+type KeySet interface {
+	// MayContain is usually false for a key that the set lacks.
+	MayContain(key []byte) bool
 }
 
 // StatePrefixBytes is the length of the prefix before each key of a group's state in an Engine.

@@ -39,7 +39,7 @@ func (d *Disk) OpenEngine(mayCreate bool, onFault func(error)) (disk.Engine, err
 	pacer := &compactionPacer{}
 	options := newPebbleOptions(d.options, faults, pacer)
 	options.ErrorIfNotExists = !mayCreate
-	reader := pointread.NewReader(d.getPath(engineName), d.options.getCacheShareBytes())
+	reader := pointread.NewReader(d.getPath(engineName), d.options.getPointReadBytes())
 	options.EventListener.TableDeleted = reader.ForgetTable
 	e := &engine{options: options, faults: faults, pacer: pacer, reader: reader, bulkBlockSlots: newBulkBlockSlots(), snapshots: map[*snapshot]struct{}{}}
 	err := faults.runToCompletion(func() (err error) {
@@ -92,6 +92,8 @@ func (e *engine) EstimateKeyCount(start, end []byte) (int, error) {
 	}
 	return int(keyCount), classifyError(err)
 }
+
+func (e *engine) CaptureKeys() disk.KeySet { return e.reader.CaptureKeys() }
 
 func (e *engine) Scan(start, end []byte, visit func(key, value []byte) bool) error {
 	return scanReader(e.db, start, end, visit)

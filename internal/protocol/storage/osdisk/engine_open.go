@@ -18,23 +18,29 @@ import (
 )
 
 // DefaultBlockCacheBytes is the default of Options.BlockCacheBytes.
-const DefaultBlockCacheBytes = 128 << 20
+const DefaultBlockCacheBytes = 224 << 20
 
 const (
 	defaultMemTableBytes = 16 << 20
 	bloomBitsPerKey      = 10
 	maxMemTableCount     = 3
 	maxCompactionCount   = 3
-	// maxOpenTableCount allows for 64 groups, which have about 1,000 tables while they are small.
-	maxOpenTableCount = 4096
+	// maxOpenTableCount allows for about a terabyte.
+	maxOpenTableCount = 32 << 10
+	// openVerifiedBytes bounds the time of a start. Package storage reads the other tables in the background.
+	openVerifiedBytes = 256 << 20
 	// compactionSublevels is the depth of level 0 at which its compaction starts. Twice the depth rewrites
 	// a quarter fewer rows. A scan then seeks in more tables, but a point read only tests their filters (journal/row-table.md).
 	compactionSublevels = 18
 )
 
-// getCacheShareBytes divides BlockCacheBytes between Pebble and the pointread.Reader.
-func (o Options) getCacheShareBytes() int64 {
-	return cmp.Or(o.BlockCacheBytes, DefaultBlockCacheBytes) / 2
+// getPebbleCacheBytes returns Pebble's part of BlockCacheBytes, which serves scans. The pointread.Reader has the rest.
+func (o Options) getPebbleCacheBytes() int64 {
+	return cmp.Or(o.BlockCacheBytes, DefaultBlockCacheBytes) * 2 / 7
+}
+
+func (o Options) getPointReadBytes() int64 {
+	return cmp.Or(o.BlockCacheBytes, DefaultBlockCacheBytes) - o.getPebbleCacheBytes()
 }
 
 // getOpenTableLimit applies to Pebble and to the pointread.Reader, so that
@@ -56,7 +62,7 @@ func newPebbleOptions(settings Options, faults *faultReporter, pacer *compaction
 		DisableWAL:         true,
 		FormatMajorVersion: pebble.FormatValueSeparation,
 		// Pebble charges its memtables, and one that it recycles, to the block cache.
-		CacheSize:                   settings.getCacheShareBytes() + (maxMemTableCount+1)*int64(memTableBytes),
+		CacheSize:                   settings.getPebbleCacheBytes() + (maxMemTableCount+1)*int64(memTableBytes),
 		MemTableSize:                memTableBytes,
 		MemTableStopWritesThreshold: maxMemTableCount,
 		L0CompactionThreshold:       2 * compactionSublevels,
@@ -71,10 +77,8 @@ func newPebbleOptions(settings Options, faults *faultReporter, pacer *compaction
 		},
 	}
 	options.TargetFileSizes[0] = 4 << 20
-	options.Levels[0].BlockSize, options.Levels[0].IndexBlockSize = 8<<10, 64<<10
+	options.Levels[0].BlockSize, options.Levels[0].IndexBlockSize = 8<<10, 4<<10
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
-	// Pebble reads no filter of the last level.
-	options.Levels[len(options.Levels)-1].FilterPolicy = pebble.NoFilterPolicy
 	// Row blocks cost a third less CPU to write and to compact. See checkTableVersion.
 	options.Experimental.EnableColumnarBlocks = func() bool { return false }
 	// Tables of level 0 are short-lived, so compressing them saves little disk space.
@@ -95,7 +99,7 @@ func newPebbleOptions(settings Options, faults *faultReporter, pacer *compaction
 	return options
 }
 
-// openVerified opens Pebble and checks every block of its tables, including
+// openVerified opens Pebble and checks every block of its newest tables, including
 // the filter blocks and overwritten rows that a scan would not read.
 func openVerified(directory string, options *pebble.Options) (*pebble.DB, error) {
 	db, err := pebble.Open(directory, options)
@@ -115,8 +119,12 @@ func verifyTables(db *pebble.DB, directory string, options *pebble.Options) erro
 	}
 	var workers errgroup.Group
 	workers.SetLimit(runtime.GOMAXPROCS(0))
+	var totalBytes uint64
 	for _, tables := range levels {
 		for _, table := range tables {
+			if totalBytes += table.Size; totalBytes > openVerifiedBytes {
+				return workers.Wait()
+			}
 			name := table.BackingSSTNum.String() + ".sst"
 			workers.Go(func() error {
 				// Open has checked that the file exists, so only a compaction can have removed it.

@@ -18,7 +18,9 @@ type exactFilter map[uint64]bool
 
 func (exactFilter) PrefetchHash(uint64) {}
 
-func (f exactFilter) MayContain(hash uint64) bool { return f[hash] }
+func (f exactFilter) MayContain(_ []byte, hash uint64) bool { return f[hash] }
+
+func (f exactFilter) IsKnownAbsent(_ []byte, hash uint64) bool { return !f[hash] && hash%2 == 0 }
 
 func (f exactFilter) AddHashes(hashes []uint64) {
 	for _, hash := range hashes {

@@ -20,7 +20,9 @@ import (
 // Filter contains the hash of every key, except ledger keys, that has a value in the engine and no row in the Table.
 type Filter interface {
 	PrefetchHash(hash uint64)
-	MayContain(hash uint64) bool
+	MayContain(key []byte, hash uint64) bool
+	// IsKnownAbsent implies that MayContain is false. It waits for no memory, and may be false for any key.
+	IsKnownAbsent(key []byte, hash uint64) bool
 	// AddHashes receives the keys that the Table evicts.
 	AddHashes(hashes []uint64)
 }
@@ -81,7 +83,7 @@ func (t *Table) findRow(key []byte, hash uint64) (*slot, *row) {
 }
 
 func (t *Table) mayBeInEngine(key []byte, hash uint64) bool {
-	return GetKeyClass(key) == kv.LedgerPrefix || t.filter.MayContain(hash)
+	return GetKeyClass(key) == kv.LedgerPrefix || t.filter.MayContain(key, hash)
 }
 
 // PrefetchSlot starts the load that an access begins with.
@@ -162,7 +164,11 @@ func (t *Table) Set(key, value []byte) {
 			queue = hotQueue
 		}
 		r, address := t.addRow(found, hash, queue, key, value)
-		t.dirty.addRow(r, address, flagInserted, previousValue{length: unknownLength})
+		origin := uint8(flagInserted)
+		if t.filter.IsKnownAbsent(key, hash) && GetKeyClass(key) != kv.LedgerPrefix {
+			origin |= flagNew
+		}
+		t.dirty.addRow(r, address, origin, previousValue{length: unknownLength})
 		t.stampRow(r, nil)
 		t.noteDeletion(r, hash)
 		return
@@ -190,7 +196,7 @@ func (t *Table) Set(key, value []byte) {
 
 // noteDeletion asks the Filter only about the inserted rows that are deleted, which spares the others a cache miss.
 func (t *Table) noteDeletion(r *row, hash uint64) {
-	if r.valueLength == 0 && r.flags&flagInserted != 0 && !t.mayBeInEngine(r.getKey(), hash) {
+	if r.valueLength == 0 && r.flags&(flagInserted|flagNew) == flagInserted && !t.mayBeInEngine(r.getKey(), hash) {
 		r.flags |= flagNew
 	}
 }

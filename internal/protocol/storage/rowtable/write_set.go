@@ -47,7 +47,7 @@ func (s *writeSet) getRow(class byte, dirtyIndex uint32) *row {
 	return s.arena.getRow(s.classes[class].addresses[dirtyIndex])
 }
 
-// addRow takes flagNew, flagInserted or 0 as origin.
+// addRow takes flagNew and flagInserted, either, or 0 as origin.
 func (s *writeSet) addRow(r *row, address rowAddress, origin uint8, previous previousValue) {
 	class := &s.classes[GetKeyClass(r.getKey())]
 	if *class == nil {

@@ -96,6 +96,13 @@ func (e *engine) Get(key []byte) ([]byte, error) {
 	return found.value, nil
 }
 
+// keySet has no key that its contract does not require.
+type keySet struct{ rows *rowTree }
+
+func (s keySet) MayContain(key []byte) bool { return s.rows.Has(row{key: key}) }
+
+func (e *engine) CaptureKeys() disk.KeySet { return keySet{e.disk.durableRows} }
+
 func (e *engine) NewSnapshot() disk.Snapshot { return snapshot{view{e.disk, e.rows.Clone()}} }
 
 func (e *engine) NewBatch(int) disk.Batch { return &batch{engine: e} }

@@ -1,7 +1,7 @@
 // Package pointread reads single keys directly from the tables of a Pebble database.
 //
 // Pebble's Get opens an iterator on a table of each level and sublevel before it tests that table's filter, and
-// allocates each block for its cache. A Reader keeps the filters and indexes in memory, and reads one block into
+// allocates each block for its cache. A Reader keeps the filters and indexes in memory, within a budget, and reads one block into
 // a reused buffer (journal/point-reads.md).
 //
 // A Reader decides only the common case, and reports no error. The caller asks Pebble if a write is in progress,
@@ -29,6 +29,9 @@ type Reader struct {
 
 	// view is nil, or includes every write that has begun. It is stored under mutex.
 	view atomic.Pointer[view]
+	// lastView is nil, or the last view that was built. hasDeletedTable means that it may list a closed table.
+	lastView        atomic.Pointer[view]
+	hasDeletedTable atomic.Bool
 	// requests asks the worker for a view, and to load the table if that is not nil.
 	requests chan *table
 	closed   chan struct{}
@@ -95,11 +98,16 @@ func (r *Reader) Get(key []byte) (value []byte, isDecided bool) {
 			return value, isDecided
 		}
 	}
+	r.requestWork(unloaded)
+	return nil, false
+}
+
+// requestWork takes an element of requests, and drops it if another waits.
+func (r *Reader) requestWork(unloaded *table) {
 	select {
 	case r.requests <- unloaded:
 	default:
 	}
-	return nil, false
 }
 
 // RunWrite runs write, which adds only keys of memTableKeys to a memtable. An ingestion adds none.
@@ -139,6 +147,7 @@ func (r *Reader) ForgetTable(info pebble.TableDeleteInfo) {
 func (r *Reader) dropTable(number uint64) {
 	if dropped := r.tablesByNumber[number]; dropped != nil {
 		delete(r.tablesByNumber, number)
+		r.hasDeletedTable.Store(true)
 		if index := dropped.index.Load(); index != nil {
 			r.loadedCount--
 			r.loadedBytes -= index.sizeBytes
@@ -185,7 +194,7 @@ func (r *Reader) storeView(levels [][]pebble.SSTableInfo, startEpoch uint64) {
 	if r.epoch != startEpoch {
 		return
 	}
-	built := &view{unflushedWrites: slices.Clone(r.unflushedWrites), levels: make([][]*table, len(levels))}
+	built := &view{epoch: r.epoch, unflushedWrites: slices.Clone(r.unflushedWrites), levels: make([][]*table, len(levels))}
 	for level, infos := range levels {
 		for index := range infos {
 			number := uint64(infos[index].BackingSSTNum)
@@ -193,23 +202,33 @@ func (r *Reader) storeView(levels [][]pebble.SSTableInfo, startEpoch uint64) {
 				return // It has only part of its file's keys. Quorate's options create none.
 			}
 			if r.tablesByNumber[number] == nil {
-				r.tablesByNumber[number] = newTable(&infos[index])
+				r.tablesByNumber[number] = newTable(&infos[index], level == len(levels)-1)
 			}
 			built.levels[level] = append(built.levels[level], r.tablesByNumber[number])
 		}
 	}
 	built.splitLevelZero()
+	for _, level := range built.levels {
+		built.minSequences = append(built.minSequences, getMinSequence(level))
+	}
 	r.view.Store(built)
+	r.lastView.Store(built)
+	r.hasDeletedTable.Store(false)
 }
 
 func (r *Reader) loadTable(requested *table) {
 	r.mutex.Lock()
 	isFull := r.loadedBytes >= r.limitBytes || r.loadedCount >= r.options.MaxOpenFiles
+	// An eighth of the budget remains for paged tables, and another for the upper levels, which every read tests.
+	maxResidentBytes := r.limitBytes - r.limitBytes/8 - r.loadedBytes
 	r.mutex.Unlock()
 	if isFull || requested == nil || requested.index.Load() != nil {
 		return
 	}
-	index, err := loadTableIndex(filepath.Join(r.directory, requested.name), r.options)
+	if requested.isInLastLevel {
+		maxResidentBytes -= r.limitBytes / 8
+	}
+	index, err := loadTableIndex(filepath.Join(r.directory, requested.name), r.options, maxResidentBytes)
 	if err != nil {
 		index = &tableIndex{} // Pebble reads this table, and reports any damage.
 	}

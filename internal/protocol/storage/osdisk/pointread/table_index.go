@@ -10,15 +10,11 @@ import (
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/sstable/block"
 	"github.com/cockroachdb/pebble/v2/sstable/rowblk"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
-
-// filterPolicy tests a Bloom filter of any number of bits for each key.
-const filterPolicy = bloom.FilterPolicy(0)
 
 type searchResult int
 
@@ -38,17 +34,28 @@ type tableIndex struct {
 	checksumType block.ChecksumType
 	// deletedKeys contains the table's range deletions.
 	deletedKeys KeyRange
-	// filter is nil if the table has none.
-	filter []byte
-	// lastKeys has the last key of each of indexBlocks.
-	indexBlocks, lastKeys [][]byte
-	sizeBytes             int64
+	// At most one of filter and pagedFilter is set.
+	filter      []byte
+	pagedFilter *pagedFilter
+	indexBlocks []indexBlock
+	sizeBytes   int64
+}
+
+// indexBlockBytes estimates the memory of an indexBlock beyond its key and data.
+const indexBlockBytes = 72
+
+type indexBlock struct {
+	lastKey []byte
+	handle  block.Handle
+	// data is nil if each read takes it from the file.
+	data []byte
 }
 
 // blockReader holds the buffers of one read.
 type blockReader struct {
 	stored, decompressed []byte
 	iterator             rowblk.Iter
+	filterPage           [filterPageBytes + filterTrailerBytes]byte
 }
 
 var blockReaders = sync.Pool{New: func() any { return new(blockReader) }}
@@ -80,26 +87,41 @@ func (r *blockReader) openIterator(data []byte) error {
 	return r.iterator.Init(comparer.Compare, comparer.ComparePointSuffixes, comparer.Split, data, block.NoTransforms)
 }
 
+func (r *blockReader) openBlock(index *tableIndex, handle block.Handle) error {
+	data, err := r.readBlock(index, handle)
+	if err != nil {
+		return err
+	}
+	return r.openIterator(data)
+}
+
+func (r *blockReader) openIndexBlock(index *tableIndex, selected *indexBlock) error {
+	if selected.data == nil {
+		return r.openBlock(index, selected.handle)
+	}
+	return r.openIterator(selected.data)
+}
+
 // findRecord searches for the table's latest record of key, and returns a copy of its value.
 func (x *tableIndex) findRecord(key []byte) ([]byte, searchResult) {
 	if x.file == nil || x.deletedKeys.compareWithKey(key) == 0 {
 		return nil, recordUnknown
 	}
-	if x.filter != nil && !filterPolicy.MayContain(pebble.TableFilter, x.filter, key) {
+	if !x.mayContainKey(key) {
 		return nil, recordAbsent
 	}
-	position, _ := slices.BinarySearchFunc(x.lastKeys, key, bytes.Compare)
-	if position == len(x.lastKeys) {
+	position, _ := slices.BinarySearchFunc(x.indexBlocks, key, func(b indexBlock, key []byte) int { return bytes.Compare(b.lastKey, key) })
+	if position == len(x.indexBlocks) {
 		return nil, recordAbsent
 	}
 	reader := blockReaders.Get().(*blockReader)
 	defer blockReaders.Put(reader)
-	if reader.openIterator(x.indexBlocks[position]) != nil {
+	if reader.openIndexBlock(x, &x.indexBlocks[position]) != nil {
 		return nil, recordUnknown
 	}
 	// The entry exists, because the index block's last key is not less than key.
 	handle, _ := block.DecodeHandle(reader.iterator.SeekGE(key, 0).InPlaceValue())
-	if data, err := reader.readBlock(x, handle); err != nil || reader.openIterator(data) != nil {
+	if reader.openBlock(x, handle) != nil {
 		return nil, recordUnknown
 	}
 	return reader.findRecord(key)
@@ -142,7 +164,8 @@ func (x *tableIndex) closeFile() {
 	}
 }
 
-func loadTableIndex(path string, options *pebble.Options) (_ *tableIndex, err error) {
+// loadTableIndex keeps the filter, and then the index blocks, in memory as far as they fit maxResidentBytes.
+func loadTableIndex(path string, options *pebble.Options, maxResidentBytes int64) (_ *tableIndex, err error) {
 	file, err := options.FS.Open(path, vfs.RandomReadsOption)
 	if err != nil {
 		return nil, err
@@ -165,10 +188,10 @@ func loadTableIndex(path string, options *pebble.Options) (_ *tableIndex, err er
 		return nil, err
 	}
 	index := &tableIndex{file: file, checksumType: reader.BlockReader().ChecksumType()}
-	return index, errors.Join(index.loadBlocks(reader), index.loadDeletedKeys(reader))
+	return index, errors.Join(index.loadBlocks(reader, maxResidentBytes), index.loadDeletedKeys(reader))
 }
 
-func (x *tableIndex) loadBlocks(table *sstable.Reader) error {
+func (x *tableIndex) loadBlocks(table *sstable.Reader, maxResidentBytes int64) error {
 	layout, err := table.Layout()
 	if err != nil {
 		return err
@@ -176,19 +199,12 @@ func (x *tableIndex) loadBlocks(table *sstable.Reader) error {
 	if layout.Format != sstable.TableFormatPebblev4 {
 		return fmt.Errorf("the table's format is %s, expected %s", layout.Format, sstable.TableFormatPebblev4)
 	}
+	if err := x.loadFilter(layout, maxResidentBytes); err != nil {
+		return err
+	}
 	var reader blockReader
-	loadBlock := func(handle block.Handle) ([]byte, error) {
-		data, err := reader.readBlock(x, handle)
-		x.sizeBytes += int64(len(data))
-		return bytes.Clone(data), err
-	}
-	if handle, hasFilter := layout.FilterByName("fullfilter." + filterPolicy.Name()); hasFilter {
-		if x.filter, err = loadBlock(handle); err != nil {
-			return err
-		}
-	}
 	for _, handle := range layout.Index {
-		data, err := loadBlock(handle)
+		data, err := reader.readBlock(x, handle)
 		if err == nil {
 			err = reader.openIterator(data)
 		}
@@ -196,10 +212,31 @@ func (x *tableIndex) loadBlocks(table *sstable.Reader) error {
 			return err
 		}
 		if last := reader.iterator.Last(); last != nil {
-			x.indexBlocks, x.lastKeys = append(x.indexBlocks, data), append(x.lastKeys, bytes.Clone(last.K.UserKey))
+			added := indexBlock{lastKey: bytes.Clone(last.K.UserKey), handle: handle}
+			if x.sizeBytes+int64(len(data)) <= maxResidentBytes {
+				added.data = bytes.Clone(data)
+			}
+			x.indexBlocks, x.sizeBytes = append(x.indexBlocks, added), x.sizeBytes+int64(len(added.lastKey)+len(added.data)+indexBlockBytes)
 		}
 	}
 	return nil
+}
+
+func (x *tableIndex) loadFilter(layout *sstable.Layout, maxResidentBytes int64) (err error) {
+	handle, hasFilter := layout.FilterByName("fullfilter." + filterPolicy.Name())
+	if hasFilter {
+		var reader blockReader
+		x.filter, err = reader.readBlock(x, handle)
+	} else if maxResidentBytes > 0 {
+		err = x.buildFilter(layout.Data)
+	}
+	// Pebble never compresses a filter. One that it had would fail every checksum of a page.
+	if x.sizeBytes = int64(len(x.filter)); err == nil && hasFilter && x.sizeBytes > max(maxResidentBytes, filterPageBytes) {
+		if x.pagedFilter = newPagedFilter(x.filter, handle.Offset); x.pagedFilter != nil {
+			x.filter, x.sizeBytes = nil, int64(4*len(x.pagedFilter.checksums))
+		}
+	}
+	return err
 }
 
 func (x *tableIndex) loadDeletedKeys(table *sstable.Reader) error {

@@ -38,14 +38,18 @@ type table struct {
 	keys KeyRange
 	// isEndExclusive is true if keys.last is only the end of a range deletion. The next table may begin there.
 	isEndExclusive bool
+	minSequence    pebble.SeqNum
+	// isInLastLevel is as of the first view with the table.
+	isInLastLevel bool
 	// index is nil until the table is loaded.
 	index atomic.Pointer[tableIndex]
 }
 
-func newTable(info *pebble.SSTableInfo) *table {
+func newTable(info *pebble.SSTableInfo, isInLastLevel bool) *table {
 	return &table{
 		number: uint64(info.BackingSSTNum), name: info.BackingSSTNum.String() + ".sst",
 		keys: KeyRange{info.Smallest.UserKey, info.Largest.UserKey}, isEndExclusive: info.Largest.IsExclusiveSentinel(),
+		minSequence: info.SmallestSeqNum, isInLastLevel: isInLastLevel,
 	}
 }
 
@@ -58,9 +62,12 @@ func (t *table) compareWithKey(key []byte) int {
 
 // view is an immutable list of a database's tables. A compaction changes no value, so it leaves a view correct.
 type view struct {
+	epoch           uint64
 	unflushedWrites []unflushedWrite
 	// The tables of a level are disjoint and ascending. The first level with a record of a key has its latest.
 	levels [][]*table
+	// minSequences has the least of each level.
+	minSequences []pebble.SeqNum
 }
 
 // splitLevelZero replaces level 0, which Pebble lists from the oldest table, by its sublevels.
