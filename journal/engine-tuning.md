@@ -23,3 +23,15 @@ A node counted as stalling when its timers were late, whatever the reason. On sa
 and those became the busiest. Now a node does not count stalls while it uses 90% of its own processors, and a node whose processors were 90% busy within 5 s takes over from none.
 
 The process's CPU time during a late period cannot tell the two cases apart: a node that runs for 20 ms of every 100 on four cores uses as much as one of five on three shared cores.
+
+## A quiet cluster
+
+At 140 claims a second with 64 partitions, 10 s had 1,400 entries with a command and 820 without: 315 for signed checkpoints, 258 for channels, and 100 each for scrub steps and payout results.
+Such items waited 200 ms for a request, which comes every 450 ms. They now wait 25 ms for each replica of the node, up to 2 s, so nothing changes with 8 partitions.
+Side by side, with the tick's own rule, that took **0.95** of the CPU time (0.92 to 1.06).
+
+## What failed
+
+| Option | Result |
+|---|---|
+| A profile-guided build, from 20 s of all five nodes | Side by side 1.01, with periods from 0.92 to 1.18 |

@@ -173,7 +173,7 @@ func (l *leader) addInternalItem(item *corepb.Item) {
 
 // addDeferrableItem adds an item that no client waits for. While requests arrive, it joins their next entry.
 func (l *leader) addDeferrableItem(item *corepb.Item) {
-	l.deferral.deferItems(1, l.loop.GetElapsed())
+	l.deferral.deferItems(1, l.config.CountReplicas(), l.loop.GetElapsed())
 	l.addInternalItem(item)
 }
 
@@ -311,7 +311,7 @@ func (l *leader) proposeHousekeeping() {
 	if l.isScrubStepDue() {
 		l.addInternalItem(&corepb.Item{Operation: &corepb.Item_ScrubStep{ScrubStep: &corepb.ScrubStep{}}})
 	}
-	l.deferral.deferItems(len(l.internalItems)-itemCount, l.loop.GetElapsed())
+	l.deferral.deferItems(len(l.internalItems)-itemCount, l.config.CountReplicas(), l.loop.GetElapsed())
 	l.expirySteps.ResumeSteps()
 	l.proposeDueSends()
 	collectionInterval := time.Duration(dedup.GetCollectionIntervalNanos(l.getDedupRetentionNanos()))

@@ -10,10 +10,13 @@ import (
 )
 
 const (
-	// maxDeferral is how long an item waits for a request's entry. It is checked at each busy tick.
-	maxDeferral = 200 * time.Millisecond
-	// maxRequestGap is the longest time between two entries with requests at which the next is worth waiting for.
-	maxRequestGap = 500 * time.Millisecond
+	// An item waits for a request's entry for deferralPerReplica times the node's replicas, among which
+	// the requests are divided, from minDeferral to maxDeferral. That is checked at each busy tick.
+	deferralPerReplica = 25 * time.Millisecond
+	minDeferral        = 200 * time.Millisecond
+	maxDeferral        = 2 * time.Second
+	// The next request is worth waiting for if the last ones were at most the deferral apart, or minRequestGap.
+	minRequestGap = 500 * time.Millisecond
 	// scrubStepsPerTick bounds the scrub steps of all the partitions of a node in each IdleTickInterval.
 	scrubStepsPerTick = 8
 )
@@ -36,13 +39,14 @@ func (d *itemDeferral) recordEntry(hasRequests bool, now time.Duration) {
 }
 
 // deferItems counts itemCount new items as deferred, if requests are arriving and the items fit into one entry.
-func (d *itemDeferral) deferItems(itemCount int, now time.Duration) {
+func (d *itemDeferral) deferItems(itemCount, replicaCount int, now time.Duration) {
+	deferral := min(max(time.Duration(replicaCount)*deferralPerReplica, minDeferral), maxDeferral)
 	last, previous := d.requestTimes[0], d.requestTimes[1]
-	if previous == 0 || max(now-last, last-previous) > maxRequestGap || d.itemCount+itemCount > flow.MaxEntryItems {
+	if previous == 0 || max(now-last, last-previous) > max(deferral, minRequestGap) || d.itemCount+itemCount > flow.MaxEntryItems {
 		return
 	}
 	if d.itemCount == 0 {
-		d.deadline = now + maxDeferral
+		d.deadline = now + deferral
 	}
 	d.itemCount += itemCount
 }

@@ -16,7 +16,9 @@ import (
 type itemCounts struct{ entriesWithoutCommand, checkpoints, scrubSteps, results int }
 
 // runSteadyLoad submits a command with a payout every 100 ms for 20 s, and counts what is logged meanwhile.
-func (c *testCluster) runSteadyLoad() (counts itemCounts) {
+func (c *testCluster) runSteadyLoad() itemCounts { return c.runPeriodicLoad(100 * time.Millisecond) }
+
+func (c *testCluster) runPeriodicLoad(period time.Duration) (counts itemCounts) {
 	g := c.groups[0]
 	var firstIndex int
 	for index := range 210 {
@@ -24,7 +26,7 @@ func (c *testCluster) runSteadyLoad() (counts itemCounts) {
 			firstIndex = len(g.log)
 		}
 		c.start(c.newCommand(fmt.Sprintf("emit:a/1:claim%d", index), "a/1"))
-		c.RunFor(100 * time.Millisecond)
+		c.RunFor(period)
 	}
 	for _, logged := range g.log[firstIndex:] {
 		entry := &corepb.Entry{}
@@ -52,12 +54,20 @@ func TestBackgroundItemsJoinTheEntriesOfCommands(t *testing.T) {
 	c := newTestCluster(t, 1, 1, 3)
 	require.Equal(t, itemCounts{checkpoints: 10, scrubSteps: 40, results: 200}, c.runSteadyLoad())
 
-	c.RunFor(maxDeferral + view.NodeTickInterval)
+	c.RunFor(minDeferral + view.NodeTickInterval)
 	c.requireResult("210", c.call(newQuery("get:a/1:applied", "a/1")))
 	c.RunFor(3 * view.IdleTickInterval)
 	g := c.groups[0]
 	signed, _ := g.replicas[2].verifier.FindCheckpoint(1 << 40)
 	require.Equal(t, g.getLeader().machine.GetTree().GetSize(), signed.TreeSize, "a follower has the last checkpoint")
+}
+
+func TestItemsWaitLongerOnANodeWithManyReplicas(t *testing.T) {
+	c := newTestCluster(t, 1, 1, 3)
+	c.groups[0].getLeader().config.CountReplicas = func() int { return 64 }
+	require.Zero(t, c.runPeriodicLoad(time.Second).entriesWithoutCommand)
+	c.RunFor(maxDeferral)
+	c.requireResult("210", c.call(newQuery("get:a/1:applied", "a/1")))
 }
 
 func TestScrubStepsAreSharedByTheReplicasOfANode(t *testing.T) {
@@ -74,6 +84,6 @@ func TestProtocolOneScrubsWithTwoCheckpointsASecond(t *testing.T) {
 func TestResultOfALoneCommandIsNotDeferred(t *testing.T) {
 	c := newTestCluster(t, 1, 1, 3)
 	require.Equal(t, wire.Code_CODE_OK, c.call(c.newCommand("emit:a/1:claim", "a/1")).Code)
-	c.RunFor(maxDeferral / 2)
+	c.RunFor(minDeferral / 2)
 	c.requireResult("1", c.call(newQuery("get:a/1:applied", "a/1")))
 }
