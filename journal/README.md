@@ -103,6 +103,7 @@ the [manual](../README.md#documentation) describes the present. "Reverted" marks
 - [transport](transport.md): Transport and request routing
 - [node-identity-and-connections](node-identity-and-connections.md): Connections, clones and URLs
 - [placement](placement.md): Moving replicas, and gossip at 300 nodes
+- [zone-healing](zone-healing.md): Healing a lost zone
 - [load-placement](load-placement.md): Placement by load
 - [hot-leader](hot-leader.md): Taking work off a hot leader
 - [region-latency](region-latency.md): Latency across three regions

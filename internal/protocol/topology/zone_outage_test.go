@@ -52,13 +52,13 @@ func (c *testCluster) planRounds(roundCount int) (moves []Move, last Outcome) {
 	return moves, last
 }
 
-// requireReplicas requires that each group has voterCount current voters, and replicaCount current replicas.
-func (c *testCluster) requireReplicas(voterCount, replicaCount int) {
+// requireVoters requires that each group has voterCount current voters, and five current replicas.
+func (c *testCluster) requireVoters(voterCount int) {
 	c.t.Helper()
 	for index, report := range c.observe().Groups {
 		require.Len(c.t, report.CurrentNodes, voterCount, "%v", c.Groups[index])
 		require.Len(c.t, report.Voters, voterCount, "%v", c.Groups[index])
-		require.Equal(c.t, replicaCount > voterCount, report.CurrentNonVoter != 0, "%v", c.Groups[index])
+		require.Equal(c.t, voterCount < 5, report.CurrentNonVoter != 0, "%v", c.Groups[index])
 	}
 }
 
@@ -74,11 +74,11 @@ func TestEachLostZoneHealsAfterItsDelayAndSpreadsAgain(t *testing.T) {
 				require.Equal(t, len(report.Voters)-1, len(report.CurrentNodes), "one vote at most stays in the zone: %v", c.Groups[index])
 			}
 			c.planRounds(testMoveRounds)
-			c.requireReplicas(4, 5)
+			c.requireVoters(4)
 
 			c.setZoneLiveness(zone, Alive)
 			c.planRounds(testMoveRounds)
-			c.requireReplicas(5, 5)
+			c.requireVoters(5)
 			for _, node := range c.Nodes {
 				require.InDelta(t, 13*5/float64(nodeCount), CountReplicas(c.Topology, node.Id), 2)
 			}
@@ -92,7 +92,7 @@ func TestZoneOfTwoNodesIsAwaitedLikeALargerOne(t *testing.T) {
 	moves, _ := c.planRounds(testHealingRounds)
 	require.Empty(t, moves)
 	c.planRounds(testMoveRounds)
-	c.requireReplicas(4, 5)
+	c.requireVoters(4)
 }
 
 func TestZoneThatReturnsBeforeItsDelayKeepsItsReplicas(t *testing.T) {
@@ -103,7 +103,7 @@ func TestZoneThatReturnsBeforeItsDelayKeepsItsReplicas(t *testing.T) {
 	returnMoves, last := c.planRounds(testMoveRounds)
 	require.Empty(t, append(lossMoves, returnMoves...))
 	require.Empty(t, last.LostZones)
-	c.requireReplicas(5, 5)
+	c.requireVoters(5)
 }
 
 func TestZoneThatReportsButOftenLagsHeals(t *testing.T) {
@@ -148,7 +148,7 @@ func TestLostZoneHealsOnlyWhereThereIsRoom(t *testing.T) {
 			require.True(t, last.LacksRoom)
 			reportLoads(func(*LoadReport) {})
 			c.planRounds(testMoveRounds)
-			c.requireReplicas(4, 5)
+			c.requireVoters(4)
 		})
 	}
 }
@@ -179,18 +179,18 @@ func TestRemovalOfAZoneGivesNoOtherAMajority(t *testing.T) {
 		}
 		c.planRounds(testMoveRounds)
 		require.Len(t, ListMembers(c.Topology), 6)
-		c.requireReplicas(4, 5)
+		c.requireVoters(4)
 
 		require.NoError(t, c.setState(4, wire.NodeState_NODE_STATE_DRAINING))
 		c.planRounds(testMoveRounds)
 		require.Zero(t, CountReplicas(c.Topology, 4))
-		c.requireReplicas(4, 5)
+		c.requireVoters(4)
 
 		for id := uint32(10); id <= 11; id++ {
 			require.NoError(t, ChangeNode(c.Topology, &wire.TopologyNode{Id: id, Url: fmt.Sprint(id), Zone: "new"}))
 		}
 		c.planRounds(testMoveRounds)
-		c.requireReplicas(5, 5)
+		c.requireVoters(5)
 	}
 }
 

@@ -69,7 +69,7 @@ type regionOutage struct {
 }
 
 // loseRegion requires that no other is lost.
-func (r *regions) loseRegion(region int) *regionOutage {
+func (r *regions) loseRegion(region int) {
 	o := &regionOutage{region: region, kind: drawElement(r.random, regionFaults...), hasLocation: r.archive.locations.takeDown(region)}
 	r.outage = o
 	r.logger.Info("fault", "name", o.kind, "region", regionNames[region:][:1], "has_location", o.hasLocation)
@@ -89,7 +89,6 @@ func (r *regions) loseRegion(region int) *regionOutage {
 			return isFrom && !isTo && o.kind != regionInbound || isTo && !isFrom && o.kind != regionOutbound
 		})
 	}
-	return o
 }
 
 func (r *regions) repairRegion() {
