@@ -10,6 +10,8 @@ package channels
 //     halted. If the next partition of a route lost the attempt too, the mismatch is on one of those.
 
 import (
+	"slices"
+
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/library/probe"
@@ -29,8 +31,8 @@ var stepChannelConfirmed = probe.NewStep("core.channel_confirmed")
 
 // comparisonSummary is derived from the stages of all peers.
 type comparisonSummary struct {
-	unconfirmedPeers  []group.ID
-	hasUncomparedPeer bool
+	unconfirmedPeers []group.ID
+	uncomparedCount  int
 }
 
 // GetComparisonStage returns StageConfirmed unless the current epoch began with a cold start.
@@ -57,7 +59,7 @@ func (t *Table) GetBatchStage(batch *corepb.ChannelBatch) ComparisonStage {
 	return StageConfirmed
 }
 
-// ListUnconfirmedPeers returns the peers below StageConfirmed, in ascending order. While there is
+// ListUnconfirmedPeers returns the peers below StageConfirmed, in ascending order, for reading until the next entry. While there is
 // one, the leader must propose no command, query or channel message, and no replica may answer a query.
 func (t *Table) ListUnconfirmedPeers() []group.ID { return t.comparison.unconfirmedPeers }
 
@@ -74,13 +76,15 @@ func (t *Table) FindFirstUnconfirmedEpoch() uint64 {
 	return 0
 }
 
-// SummarizeComparisons follows each change of the epoch or of a stage.
+// SummarizeComparisons follows each change of the epoch.
 func (t *Table) SummarizeComparisons() {
 	summary := comparisonSummary{}
 	for peer := range group.ID(t.locator.Placement.PartitionCount) {
 		if stage := t.GetComparisonStage(peer); stage != StageConfirmed {
 			summary.unconfirmedPeers = append(summary.unconfirmedPeers, peer)
-			summary.hasUncomparedPeer = summary.hasUncomparedPeer || stage == StageUncompared
+			if stage == StageUncompared {
+				summary.uncomparedCount++
+			}
 		}
 	}
 	t.comparison = summary
@@ -88,18 +92,22 @@ func (t *Table) SummarizeComparisons() {
 
 // recordComparison requires that batch is no mismatch.
 func (t *Table) recordComparison(channel *corepb.Channel, batch *corepb.ChannelBatch) {
-	stage := t.GetBatchStage(batch)
-	if stage <= t.GetComparisonStage(group.ID(channel.Peer)) {
+	stage, previousStage := t.GetBatchStage(batch), t.GetComparisonStage(group.ID(channel.Peer))
+	if stage <= previousStage {
 		return
+	}
+	if previousStage == StageUncompared {
+		t.comparison.uncomparedCount--
 	}
 	if channel.ComparedEpoch = t.lineage.GetEpoch(); stage == StageConfirmed {
 		stepChannelConfirmed.Record()
 		channel.ConfirmedEpoch = t.lineage.GetEpoch()
+		index, _ := slices.BinarySearch(t.comparison.unconfirmedPeers, group.ID(channel.Peer))
+		t.comparison.unconfirmedPeers = slices.Delete(t.comparison.unconfirmedPeers, index, index+1)
 	}
-	t.SummarizeComparisons()
 }
 
 // DoAllChannelsAgree returns the value of ChannelBatch.all_channels_agree.
 func (t *Table) DoAllChannelsAgree() bool {
-	return !t.IsHalted() && !t.comparison.hasUncomparedPeer
+	return !t.IsHalted() && t.comparison.uncomparedCount == 0
 }

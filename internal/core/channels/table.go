@@ -296,6 +296,11 @@ func (t *Table) HasPositionBefore(peer group.ID, epoch uint64) bool {
 	return t.positions.HasEpochBefore(peer, epoch)
 }
 
+// CoversPosition reports whether this partition's positions include position, and so all its causes.
+func (t *Table) CoversPosition(position session.Position) bool {
+	return t.positions.CoversPosition(position)
+}
+
 // mergePositions makes every later session token of this partition cover the sender's half of its transactions.
 func (t *Table) mergePositions(encoded []byte) {
 	hasPositions, err := t.positions.MergeToken(encoded)

@@ -4004,8 +4004,12 @@ type PeerMessage struct {
 	ReplyRequested bool   `protobuf:"varint,3,opt,name=reply_requested,json=replyRequested,proto3" json:"reply_requested,omitempty"`
 	Hop            Hop    `protobuf:"varint,10,opt,name=hop,proto3,enum=quorate.core.v1.Hop" json:"hop,omitempty"`
 	// The receiver of channel_batch, for HOP_TO_RELAY.
-	RelayPartition uint32        `protobuf:"varint,11,opt,name=relay_partition,json=relayPartition,proto3" json:"relay_partition,omitempty"`
-	DigestReport   *DigestReport `protobuf:"bytes,4,opt,name=digest_report,json=digestReport,proto3" json:"digest_report,omitempty"`
+	RelayPartition uint32 `protobuf:"varint,11,opt,name=relay_partition,json=relayPartition,proto3" json:"relay_partition,omitempty"`
+	// From protocol 4. The first says that channel_batch has no positions: its causes are those of the entry at its
+	// sender_index. The second asks for a batch with them.
+	PositionsOmitted   bool          `protobuf:"varint,14,opt,name=positions_omitted,json=positionsOmitted,proto3" json:"positions_omitted,omitempty"`
+	PositionsRequested bool          `protobuf:"varint,15,opt,name=positions_requested,json=positionsRequested,proto3" json:"positions_requested,omitempty"`
+	DigestReport       *DigestReport `protobuf:"bytes,4,opt,name=digest_report,json=digestReport,proto3" json:"digest_report,omitempty"`
 	// The code hash of a version that a follower should compile, and of one that it has compiled.
 	PreloadRequest   []byte            `protobuf:"bytes,30,opt,name=preload_request,json=preloadRequest,proto3" json:"preload_request,omitempty"`
 	PreloadReply     []byte            `protobuf:"bytes,31,opt,name=preload_reply,json=preloadReply,proto3" json:"preload_reply,omitempty"`
@@ -4089,6 +4093,20 @@ func (x *PeerMessage) GetRelayPartition() uint32 {
 		return x.RelayPartition
 	}
 	return 0
+}
+
+func (x *PeerMessage) GetPositionsOmitted() bool {
+	if x != nil {
+		return x.PositionsOmitted
+	}
+	return false
+}
+
+func (x *PeerMessage) GetPositionsRequested() bool {
+	if x != nil {
+		return x.PositionsRequested
+	}
+	return false
 }
 
 func (x *PeerMessage) GetDigestReport() *DigestReport {
@@ -5234,14 +5252,16 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\rStoredMessage\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\fR\amessage\x12#\n" +
-	"\rsender_module\x18Z \x01(\tR\fsenderModule\"\xd1\b\n" +
+	"\rsender_module\x18Z \x01(\tR\fsenderModule\"\xaf\t\n" +
 	"\vPeerMessage\x12B\n" +
 	"\rchannel_batch\x18\x01 \x01(\v2\x1d.quorate.core.v1.ChannelBatchR\fchannelBatch\x12%\n" +
 	"\x0ereceiver_epoch\x18\x02 \x01(\x04R\rreceiverEpoch\x12'\n" +
 	"\x0freply_requested\x18\x03 \x01(\bR\x0ereplyRequested\x12&\n" +
 	"\x03hop\x18\n" +
 	" \x01(\x0e2\x14.quorate.core.v1.HopR\x03hop\x12'\n" +
-	"\x0frelay_partition\x18\v \x01(\rR\x0erelayPartition\x12B\n" +
+	"\x0frelay_partition\x18\v \x01(\rR\x0erelayPartition\x12+\n" +
+	"\x11positions_omitted\x18\x0e \x01(\bR\x10positionsOmitted\x12/\n" +
+	"\x13positions_requested\x18\x0f \x01(\bR\x12positionsRequested\x12B\n" +
 	"\rdigest_report\x18\x04 \x01(\v2\x1d.quorate.core.v1.DigestReportR\fdigestReport\x12'\n" +
 	"\x0fpreload_request\x18\x1e \x01(\fR\x0epreloadRequest\x12#\n" +
 	"\rpreload_reply\x18\x1f \x01(\fR\fpreloadReply\x12N\n" +

@@ -1522,6 +1522,8 @@ func (m *PeerMessage) CloneVT() *PeerMessage {
 	r.ReplyRequested = m.ReplyRequested
 	r.Hop = m.Hop
 	r.RelayPartition = m.RelayPartition
+	r.PositionsOmitted = m.PositionsOmitted
+	r.PositionsRequested = m.PositionsRequested
 	r.DigestReport = m.DigestReport.CloneVT()
 	r.SignatureRequest = m.SignatureRequest.CloneVT()
 	r.SignatureReply = m.SignatureReply.CloneVT()
@@ -5702,6 +5704,26 @@ func (m *PeerMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf2
 	}
+	if m.PositionsRequested {
+		i--
+		if m.PositionsRequested {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x78
+	}
+	if m.PositionsOmitted {
+		i--
+		if m.PositionsOmitted {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x70
+	}
 	if m.RelayPartition != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RelayPartition))
 		i--
@@ -8007,6 +8029,12 @@ func (m *PeerMessage) SizeVT() (n int) {
 	}
 	if m.RelayPartition != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RelayPartition))
+	}
+	if m.PositionsOmitted {
+		n += 2
+	}
+	if m.PositionsRequested {
+		n += 2
 	}
 	l = len(m.PreloadRequest)
 	if l > 0 {
@@ -17745,6 +17773,46 @@ func (m *PeerMessage) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PositionsOmitted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.PositionsOmitted = bool(v != 0)
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PositionsRequested", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.PositionsRequested = bool(v != 0)
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field PreloadRequest", wireType)
@@ -28921,6 +28989,46 @@ func (m *PeerMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PositionsOmitted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.PositionsOmitted = bool(v != 0)
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PositionsRequested", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.PositionsRequested = bool(v != 0)
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field PreloadRequest", wireType)

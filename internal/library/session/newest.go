@@ -22,6 +22,9 @@ type NewestPositions struct {
 
 // MergeToken reports whether token has any position. After an error, nothing has changed.
 func (n *NewestPositions) MergeToken(token []byte) (bool, error) {
+	if len(token) == 0 {
+		return false, nil
+	}
 	buffers := mergeBufferPool.Get().(*mergeBuffers)
 	defer mergeBufferPool.Put(buffers)
 	decoded, err := decodeInto(buffers.decoded, token)
@@ -50,6 +53,12 @@ func (n *NewestPositions) MergeToken(token []byte) (bool, error) {
 func (n *NewestPositions) HasEpochBefore(partition group.ID, epoch uint64) bool {
 	positions := n.vector.GetPositions(partition)
 	return len(positions) > 0 && positions[0].Epoch < epoch
+}
+
+// CoversPosition reports whether the position of its partition is in the same epoch, and not before it.
+func (n *NewestPositions) CoversPosition(position Position) bool {
+	positions := n.vector.GetPositions(position.Partition)
+	return len(positions) > 0 && positions[0].Epoch == position.Epoch && positions[0].Index >= position.Index
 }
 
 // GetToken returns the positions, in bytes that never change.

@@ -7,7 +7,6 @@ package channel
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"github.com/nivara-health/quorate/internal/contract/group"
@@ -73,6 +72,9 @@ type peerChannel struct {
 	// proposedEpoch and proposedStage keep proposeComparison from repeating itself.
 	proposedEpoch uint64
 	proposedStage channels.ComparisonStage
+	// isChanged is true while Table.changed has the peer.
+	isChanged bool
+	peerComparison
 }
 
 func (c *peerChannel) getAcknowledgedSequence() uint64 {
@@ -115,9 +117,10 @@ type Table struct {
 	// origin describes released. Its positions are nil until a batch needs them.
 	origin batchOrigin
 	// peers is indexed by partition; this partition's own element is nil.
-	peers    []*peerChannel
-	loopback loopbackChannel
-	changed  []group.ID
+	peers      []*peerChannel
+	loopback   loopbackChannel
+	comparison comparisonState
+	changed    []group.ID
 	// isIdle is indexed like peers. A tick skips an idle channel until it changes.
 	isIdle      []bool
 	isStopped   bool
@@ -155,6 +158,7 @@ func (t *Table) ListPeers() (peers []group.ID) {
 
 // Release takes a released entry, and the channels that it has changed.
 func (t *Table) Release(summary *core.Summary, channels []channels.Summary) {
+	t.releaseComparisons(summary)
 	t.released, t.origin = *summary, batchOrigin{}
 	for _, channel := range channels {
 		if channel.Peer != t.router.ID {
@@ -162,6 +166,7 @@ func (t *Table) Release(summary *core.Summary, channels []channels.Summary) {
 			if !t.awaitsAcknowledgement(state) {
 				state.waitStartTime = t.config.Loop.GetElapsed()
 			}
+			state.recordRelease(&channel)
 			state.released = channel
 			t.markChannelChanged(channel.Peer)
 		}
@@ -189,15 +194,18 @@ func (t *Table) ListOverduePeers() (peers []uint32) {
 
 func (t *Table) markChannelChanged(peer group.ID) {
 	t.isIdle[peer] = false
-	if !slices.Contains(t.changed, peer) {
-		t.changed = append(t.changed, peer)
+	if channel := t.peers[peer]; !channel.isChanged {
+		channel.isChanged, t.changed = true, append(t.changed, peer)
 	}
 	t.triggerSend()
 }
 
 func (t *Table) sendChangedChannels() {
+	if t.comparison.needsReview {
+		t.reviewUncoveredBatches()
+	}
 	for _, peer := range t.changed {
-		if !t.isStopped {
+		if t.peers[peer].isChanged = false; !t.isStopped {
 			t.sendNewMessages(t.peers[peer])
 		}
 	}
@@ -226,6 +234,9 @@ func (t *Table) sendNewMessages(channel *peerChannel) {
 	for !t.isStopped && channel.sentSequence < t.getSendLimit(channel) && t.sendBatch(channel, t.getPeerNode(channel), false) {
 		t.config.ArmTick()
 	}
+	if channel.needsBatch && !t.isStopped {
+		t.sendBatch(channel, t.getPeerNode(channel), false)
+	}
 }
 
 // sendBatch sends both cursors and the next messages, if there are any, to node.
@@ -240,19 +251,23 @@ func (t *Table) sendBatch(channel *peerChannel, node group.NodeID, replyRequeste
 	}
 	batch := t.machine.GetChannels().BuildEarlierBatch(
 		&t.released, channel.released, channel.sentSequence, t.getSendLimit(channel), maxChannelBatchBytes)
-	t.getOrigin().addToBatch(batch)
 	message := &corepb.PeerMessage{ChannelBatch: batch, ReceiverEpoch: channel.epoch, ReplyRequested: replyRequested}
+	t.addOrigin(channel, message)
 	if !t.config.CheckMachine() || !t.sendOnPath(channel, node, message) {
 		return false
 	}
 	channel.sentSequence = batch.Start.GetSequence() + uint64(len(batch.Messages))
-	channel.reportedSequence = batch.Received.GetSequence()
+	channel.reportedSequence, channel.needsBatch, channel.needsPositions = batch.Received.GetSequence(), false, false
 	return true
 }
 
 // Tick acknowledges and resends. It reports whether any channel waits for its peer.
 func (t *Table) Tick() bool {
-	waiting, timeout := false, resendTimeout+t.config.GetAttemptDelay()
+	if t.skipsTick() {
+		return true
+	}
+	t.reviewUncoveredBatches()
+	waiting, timeout := len(t.comparison.uncovered) > 0, resendTimeout+t.getTimeoutExtension()
 	for index, channel := range t.peers {
 		if channel == nil || t.isIdle[index] || t.isStopped {
 			continue
@@ -302,6 +317,7 @@ func (t *Table) ReceiveBatch(from group.NodeID, message *corepb.PeerMessage) {
 		channel.epoch, channel.verified, channel.acknowledgement = batch.SenderEpoch, false, nil
 	}
 	channel.recordSender(from, message.Hop)
+	channel.isPeerComparing, channel.needsPositions = batch.ComparisonRequested, channel.needsPositions || message.PositionsRequested
 	if message.ReceiverEpoch > t.machine.GetLineage().GetEpoch() {
 		t.config.OnLaterEpoch(message.ReceiverEpoch) // Usually this leader is of an epoch that has ended.
 		return
@@ -312,7 +328,9 @@ func (t *Table) ReceiveBatch(from group.NodeID, message *corepb.PeerMessage) {
 		t.sendBatch(channel, from, true)
 		return
 	}
-	t.acceptChannelBatch(channel, batch)
+	if !t.holdUncoveredBatch(channel, message) {
+		t.acceptChannelBatch(channel, batch)
+	}
 	if message.ReplyRequested && !t.isStopped {
 		t.sendBatch(channel, from, false)
 	}

@@ -49,7 +49,7 @@ func (t *Table) updatePath(channel *peerChannel, isWaiting bool) {
 	case peerNode != path.peerNode || path.relayNode != 0 && now > path.expiryTime:
 		*path = channelPath{}
 	case !isWaiting || !path.isWaiting || channel.getAcknowledgedSequence() != path.acknowledgedSequence:
-	case now-path.waitTime < pathTimeout+t.config.GetAttemptDelay():
+	case now-path.waitTime < pathTimeout+t.getTimeoutExtension():
 		return
 	default:
 		*path = channelPath{relayNode: t.getNextRelay(path.relayNode), expiryTime: now + RelayLifetime}
