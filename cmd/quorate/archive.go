@@ -30,6 +30,7 @@ type archiveCommand struct {
 	AddKey    archiveAddKeyCommand    `cmd:"" help:"Add a new key to a key file, and make it the one that encrypts."`
 	Rekey     archiveRekeyCommand     `cmd:"" help:"Put every object under the newest key, so that older keys can be removed."`
 	Repair    archiveRepairCommand    `cmd:"" help:"Read every object in all three locations, and replace each missing or damaged copy."`
+	Pack      archivePackCommand      `cmd:"" help:"Replace old segments by few large objects. It needs credentials that may delete."`
 	AcceptGap archiveAcceptGapCommand `cmd:"" help:"Let a partition continue an archive that has lost entries for good."`
 }
 

@@ -106,6 +106,8 @@ const (
 	SegmentFiles Rule = Fourth
 	// ArchiveLocations lets an archive grow from one location to three.
 	ArchiveLocations Rule = Fourth
+	// Packs lets an operator replace archived segments by packs, which earlier releases cannot read.
+	Packs Rule = Fourth
 	// DeciderReceipts lets a transaction's receipt name its decider.
 	DeciderReceipts Rule = Fourth
 	// LoggedGatewaySettings logs the settings and the configs of gateways.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 
 	"gocloud.dev/blob"
 
@@ -178,6 +179,17 @@ func (s *Store) listNames(ctx context.Context, prefix string, isRecursive bool) 
 func (s *Store) Delete(ctx context.Context, name string) error {
 	err := runAction(ctx, s.limits, func(ctx context.Context) error { return s.backend.Delete(ctx, name) })
 	return describeError("delete", name, err)
+}
+
+// RemoveEmptyDirectory removes the directory at prefix if it has no file. A concurrent write to it may fail. A bucket has none.
+func (s *Store) RemoveEmptyDirectory(ctx context.Context, prefix string) error {
+	if !s.IsDirectory() {
+		return nil
+	}
+	if err := s.Delete(ctx, prefix); !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return nil
 }
 
 func describeError(operation, name string, err error) error {

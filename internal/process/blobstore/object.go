@@ -211,6 +211,9 @@ func (s *Store) VerifyEncoded(name string, content []byte) (*Object, error) {
 	return object, nil
 }
 
+// CountBlocks returns the number of blocks that were passed to Write.
+func (o *Object) CountBlocks() int { return len(o.header.blockSizes) }
+
 // countBytes returns the stored size that the header describes.
 func (o *Object) countBytes() int64 { return o.getBlockOffset(len(o.header.blockSizes)) }
 

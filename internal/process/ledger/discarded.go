@@ -132,11 +132,7 @@ func (a *Archive) readRestoreClock(ctx context.Context, clusterID string) (unixN
 
 // readLastStamp returns the latest stamp in an epoch's last segment, or 0 if it has no segment.
 func (a *Archive) readLastStamp(ctx context.Context, epochPrefix string) (unixNanos int64, _ error) {
-	extent, err := a.findLastSegment(ctx, epochPrefix)
-	if err != nil || extent.lastIndex == 0 {
-		return 0, err
-	}
-	segment, err := a.loadSegment(ctx, extent)
+	segment, err := a.loadLastSegment(ctx, epochPrefix)
 	for _, entry := range segment.entries {
 		decoded := &corepb.Entry{}
 		if err := decoded.UnmarshalVTUnsafe(entry.Data); err != nil {

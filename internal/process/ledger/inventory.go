@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,11 +15,15 @@ import (
 	"github.com/nivara-health/quorate/internal/core/corepb"
 )
 
+// maxParallelPartitionCount bounds the partitions whose names are read at once.
+const maxParallelPartitionCount = 64
+
 // ErrIncomplete means that CheckComplete has not found every segment.
 var ErrIncomplete = errors.New("the archive is incomplete")
 
 var archiveNamePattern = regexp.MustCompile(strings.ReplaceAll(
-	`^ledger/(identity|(scopes|resolutions|pauses|versions)/(HEX-[0-9a-f]+)?|\d{5}/((epochs|gaps|losses|markers)/(HEX)?|HEX/([0-9a-f]{13}/(HEX-HEX-HEX-HEX)?)?)?)?$`,
+	`^ledger/(identity|(scopes|resolutions|pauses|versions)/(HEX-[0-9a-f]+)?|\d{5}/((epochs|gaps|losses|markers)/(HEX)?|`+
+		`HEX/([0-9a-f]{13}/(HEX-HEX-HEX-HEX)?|packs/([0-9a-f]{13}-[0-9a-f]{13}-HEXHEX)?)?)?)?$`,
 	"HEX", "[0-9a-f]{16}"))
 
 // IsArchiveName reports whether name is that of an object of the ledger or, ending with "/", of a directory of them.
@@ -94,7 +99,7 @@ func (a *Archive) CheckComplete(ctx context.Context, requiredEnds map[group.ID]R
 	if err != nil {
 		return err
 	}
-	for partition := range group.ID(first.Placement.PartitionCount) {
+	return a.checkPartitions(ctx, first.Placement.PartitionCount, func(partition group.ID) error {
 		reader := &entryReader{archive: a, partition: partition}
 		lineage, err := a.ReadLineage(ctx, partition, 0)
 		if err == nil {
@@ -111,23 +116,30 @@ func (a *Archive) CheckComplete(ctx context.Context, requiredEnds map[group.ID]R
 			// ErrEmpty is reserved for an archive without any partition.
 			return fmt.Errorf("%w: %s", ErrIncomplete, err.Error())
 		}
-	}
-	return nil
+		return nil
+	})
+}
+
+// checkPartitions calls check for several partitions at once, and returns the error of the first that has one.
+func (a *Archive) checkPartitions(ctx context.Context, partitionCount int, check func(group.ID) error) error {
+	failures := make([]error, partitionCount)
+	err := a.store.RunTasks(ctx, partitionCount, maxParallelPartitionCount, func(_ context.Context, index int) error {
+		failures[index] = check(group.ID(index))
+		return failures[index]
+	})
+	return cmp.Or(cmp.Or(failures...), err)
 }
 
 // CheckBegun requires a lineage of each partition, or an accepted gap at index 0. Every partition archives its first
 // entry within seconds, so a partition without a ledger has far more likely lost it.
 func (a *Archive) CheckBegun(ctx context.Context, partitionCount int) error {
-	for partition := range group.ID(partitionCount) {
+	return a.checkPartitions(ctx, partitionCount, func(partition group.ID) error {
 		_, err := a.ReadLineage(ctx, partition, 0)
 		if errors.Is(err, ErrEmpty) {
 			if _, gapErr := a.store.OpenObject(ctx, getGapName(partition, 0)); gapErr == nil {
-				continue
+				return nil
 			}
 		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
+		return err
+	})
 }

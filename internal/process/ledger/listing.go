@@ -1,13 +1,18 @@
 package ledger
 
-// This file finds segments by their names.
+// This file finds segments by their names. A segment is loose, packed, or both; see pack.go for the order of listings.
 
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"iter"
+	"maps"
 	"slices"
+
+	"github.com/nivara-health/quorate/internal/contract/group"
+	"github.com/nivara-health/quorate/internal/process/quorumstore"
 )
 
 const (
@@ -17,45 +22,141 @@ const (
 	maxListingWindowCount = 8
 )
 
-// listSegments returns the segments in a directory, in order of afterIndex. It ignores other files.
-func (a *Archive) listSegments(ctx context.Context, epochPrefix, directory string) (locations []segmentLocation, err error) {
-	names, err := a.store.ListDirectories(ctx, directory)
+// listLooseSegments returns the segments that are objects of their own in a directory. It ignores other files.
+// vanished is not nil if an earlier listing has shown others.
+func (a *Archive) listLooseSegments(
+	ctx context.Context, epochPrefix string, directory uint64,
+) (locations []segmentLocation, vanished *quorumstore.VanishedError, _ error) {
+	names, err := a.store.ListDirectories(ctx, getDirectory(epochPrefix, directory<<directoryLevel))
+	vanished, hasVanished := errors.AsType[*quorumstore.VanishedError](err)
+	if err != nil && !hasVanished {
+		return nil, nil, err
+	}
 	for _, name := range names {
 		if extent, err := parseSegmentName(epochPrefix, name); err == nil {
 			locations = append(locations, segmentLocation{epochPrefix: epochPrefix, segmentRange: extent})
 		}
 	}
-	return locations, err
+	return locations, vanished, nil
 }
 
-// listSegmentDirectories returns those of an epoch, in ascending order.
-func (a *Archive) listSegmentDirectories(ctx context.Context, epochPrefix string) ([]string, error) {
+// listSegments returns the loose and the packed segments of a directory, in order of afterIndex.
+func (a *Archive) listSegments(ctx context.Context, epochPrefix string, directory uint64) ([]segmentLocation, error) {
+	loose, vanished, err := a.listLooseSegments(ctx, epochPrefix, directory)
+	if err != nil {
+		return nil, err
+	}
+	packed, err := a.findPackedSegments(ctx, epochPrefix, directory)
+	if err != nil {
+		return nil, err
+	}
+	if vanished != nil {
+		isPacked := makeSegmentSet(packed)
+		for _, name := range vanished.Names {
+			if extent, err := parseSegmentName(epochPrefix, name); err == nil && !isPacked[extent] {
+				return nil, &quorumstore.VanishedError{Names: []string{name}}
+			}
+		}
+	}
+	return mergeSegments(append(loose, packed...)), nil
+}
+
+func makeSegmentSet(locations []segmentLocation) map[segmentRange]bool {
+	set := map[segmentRange]bool{}
+	for _, location := range locations {
+		set[location.segmentRange] = true
+	}
+	return set
+}
+
+// mergeSegments sorts locations by name, and keeps the first of each name.
+func mergeSegments(locations []segmentLocation) []segmentLocation {
+	slices.SortStableFunc(locations, func(a, b segmentLocation) int {
+		return cmp.Or(cmp.Compare(a.getDirectoryNumber(), b.getDirectoryNumber()), cmp.Compare(a.afterIndex, b.afterIndex),
+			cmp.Compare(a.lastIndex, b.lastIndex), cmp.Compare(a.beginLeaf, b.beginLeaf), cmp.Compare(a.endLeaf, b.endLeaf))
+	})
+	return slices.CompactFunc(locations, func(a, b segmentLocation) bool { return a.segmentRange == b.segmentRange })
+}
+
+// listingUnit is one directory that may have loose segments, or else consecutive ones of a span that have only packs.
+type listingUnit struct {
+	first, last uint64
+	packs       []packName
+}
+
+// listUnits returns the units of an epoch, in ascending order.
+func (a *Archive) listUnits(ctx context.Context, epochPrefix string) (units []listingUnit, _ error) {
 	names, err := a.store.ListDirectories(ctx, epochPrefix)
-	return slices.DeleteFunc(names, func(name string) bool { return !IsArchiveName(name) }), err
+	vanished, hasVanished := errors.AsType[*quorumstore.VanishedError](err)
+	if hasVanished {
+		names = append(names, vanished.Names...) // The listing of each decides.
+	} else if err != nil {
+		return nil, err
+	}
+	packs, err := a.listPacks(ctx, getPackPrefix(epochPrefix))
+	if err != nil {
+		return nil, err
+	}
+	isLoose, packsBySpan := map[uint64]bool{}, map[uint64][]packName{}
+	for _, pack := range packs {
+		packsBySpan[pack.firstDirectory>>spanLevel] = append(packsBySpan[pack.firstDirectory>>spanLevel], pack)
+		for directory := pack.firstDirectory; directory <= pack.lastDirectory; directory++ {
+			isLoose[directory] = false
+		}
+	}
+	for _, name := range names {
+		directory, isValid := parseDirectoryName(epochPrefix, name)
+		if _, isKnown := isLoose[directory]; isValid && !isKnown && hasVanished && slices.Contains(vanished.Names, name) {
+			return nil, &quorumstore.VanishedError{Names: []string{name}}
+		} else if isValid {
+			isLoose[directory] = true
+		}
+	}
+	for _, directory := range slices.Sorted(maps.Keys(isLoose)) {
+		switch previous := len(units) - 1; {
+		case isLoose[directory]:
+			units = append(units, listingUnit{first: directory, last: directory})
+		case previous >= 0 && units[previous].packs != nil && units[previous].first>>spanLevel == directory>>spanLevel:
+			units[previous].last = directory
+		default:
+			units = append(units, listingUnit{directory, directory, packsBySpan[directory>>spanLevel]})
+		}
+	}
+	return units, nil
+}
+
+func (a *Archive) listUnitSegments(ctx context.Context, epochPrefix string, unit listingUnit) ([]segmentLocation, error) {
+	if unit.packs == nil {
+		return a.listSegments(ctx, epochPrefix, unit.first)
+	}
+	packed, err := a.listPackedSegments(ctx, epochPrefix, unit.packs, unit.first, unit.last)
+	return mergeSegments(packed), err
 }
 
 // scanSegments yields an epoch's segments from the directory of leafIndex on, and then at most one error.
 func (a *Archive) scanSegments(ctx context.Context, epochPrefix string, leafIndex uint64) iter.Seq2[segmentLocation, error] {
 	return func(yield func(segmentLocation, error) bool) {
-		directories, err := a.listSegmentDirectories(ctx, epochPrefix)
+		units, err := a.listUnits(ctx, epochPrefix)
 		if err != nil {
 			yield(segmentLocation{}, err)
 			return
 		}
-		firstIndex, _ := slices.BinarySearch(directories, getDirectory(epochPrefix, leafIndex))
-		lister := readAhead[string, []segmentLocation]{
+		units = slices.DeleteFunc(units, func(unit listingUnit) bool { return unit.last < leafIndex>>directoryLevel })
+		lister := readAhead[listingUnit, []segmentLocation]{
 			limits: a.limits, initialCount: 1, maxCount: maxListingWindowCount,
-			load: func(ctx context.Context, directory string) ([]segmentLocation, error) {
-				return a.listSegments(ctx, epochPrefix, directory)
+			load: func(ctx context.Context, unit listingUnit) ([]segmentLocation, error) {
+				unit.first = max(unit.first, leafIndex>>directoryLevel)
+				return a.listUnitSegments(ctx, epochPrefix, unit)
 			},
 		}
-		for locations, err := range lister.loadInOrder(ctx, iterateValues(directories[firstIndex:])) {
+		for locations, err := range lister.loadInOrder(ctx, iterateValues(units)) {
 			if err != nil {
 				yield(segmentLocation{}, err)
 				return
 			}
-			for _, location := range locations {
-				if !yield(location, nil) {
+			for index, location := range locations {
+				// The listing must not keep the chunks that have been read.
+				if locations[index] = (segmentLocation{}); !yield(location, nil) {
 					return
 				}
 			}
@@ -65,12 +166,12 @@ func (a *Archive) scanSegments(ctx context.Context, epochPrefix string, leafInde
 
 // findLastSegment returns the zero segmentLocation if the epoch has no segment.
 func (a *Archive) findLastSegment(ctx context.Context, epochPrefix string) (segmentLocation, error) {
-	directories, err := a.listSegmentDirectories(ctx, epochPrefix)
+	units, err := a.listUnits(ctx, epochPrefix)
 	if err != nil {
 		return segmentLocation{}, err
 	}
-	for _, directory := range slices.Backward(directories) {
-		segments, err := a.listSegments(ctx, epochPrefix, directory)
+	for _, unit := range slices.Backward(units) {
+		segments, err := a.listUnitSegments(ctx, epochPrefix, unit)
 		if err != nil {
 			return segmentLocation{}, err
 		}
@@ -80,6 +181,29 @@ func (a *Archive) findLastSegment(ctx context.Context, epochPrefix string) (segm
 		}
 	}
 	return segmentLocation{}, nil
+}
+
+// loadLastSegment returns no entries if the epoch has no segment.
+func (a *Archive) loadLastSegment(ctx context.Context, epochPrefix string) (loadedSegment, error) {
+	location, err := a.findLastSegment(ctx, epochPrefix)
+	if err != nil || location.lastIndex == 0 {
+		return loadedSegment{}, err
+	}
+	return a.loadSegment(ctx, location)
+}
+
+// ListSegmentNames returns the names of all segments of partition, as if none were packed.
+func (a *Archive) ListSegmentNames(ctx context.Context, partition group.ID) (names []string, _ error) {
+	epochIDs, err := a.listNumbers(ctx, getPartitionPrefix(partition), "/")
+	for _, epochID := range epochIDs {
+		for location, err := range a.scanSegments(ctx, getEpochPrefix(partition, epochID), 0) {
+			if err != nil {
+				return nil, err
+			}
+			names = append(names, location.formatName(location.epochPrefix))
+		}
+	}
+	return names, err
 }
 
 // segmentFinder lists each directory at most once.
@@ -101,7 +225,7 @@ func (f segmentFinder) searchSegments(
 		segments, isListed := f.listings[directory]
 		if !isListed {
 			var err error
-			if segments, err = f.archive.listSegments(ctx, epochPrefix, directory); err != nil {
+			if segments, err = f.archive.listSegments(ctx, epochPrefix, leafIndex>>directoryLevel-distance); err != nil {
 				return segmentLocation{}, err
 			}
 			f.listings[directory] = segments

@@ -7,6 +7,7 @@ package ledger
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
 	"path"
@@ -83,12 +84,13 @@ type epochProgress struct {
 // repair is one CopyMissing.
 type repair struct {
 	*quorumstore.Mirror
+	archive *Archive
 	// previous is keyed by the epoch's prefix.
 	previous map[string]epochProgress
 }
 
 func (c repairedContent) CopyMissing(ctx context.Context, mirror *quorumstore.Mirror, progress []byte) ([]byte, error) {
-	r := &repair{Mirror: mirror}
+	r := &repair{Mirror: mirror, archive: c.archive}
 	if json.Unmarshal(progress, &r.previous) != nil {
 		r.previous = nil
 	}
@@ -179,20 +181,23 @@ func (r *repair) copyEpoch(ctx context.Context, epochPrefix, lineageName string)
 func (r *repair) followChain(ctx context.Context, epochPrefix string, start segmentRange) (last segmentRange, hasStart bool, _ error) {
 	last = start
 	// A new leader can write another segment from the same mark, so every directory in which one ends is read.
-	pending, visited := []string{getDirectory(epochPrefix, start.beginLeaf)}, map[string]bool{}
+	pending, visited := []uint64{start.getDirectoryNumber()}, map[uint64]bool{}
 	for ; len(pending) > 0; pending = pending[1:] {
 		if visited[pending[0]] {
 			continue
 		}
 		visited[pending[0]] = true
-		entries, err := r.CopyDirectory(ctx, quorumstore.Directory{Prefix: pending[0], IsOwned: IsArchiveName})
+		entries, err := r.copyLooseSegments(ctx, epochPrefix, pending[0])
+		if err == nil {
+			err = r.copyPacksOfDirectory(ctx, epochPrefix, pending[0])
+		}
 		if err != nil {
 			return last, false, err
 		}
 		hasStart = hasStart || slices.Contains(entries, quorumstore.Entry{Name: start.formatName(epochPrefix), IsEverywhere: true})
 		for _, entry := range entries {
 			if extent, err := parseSegmentName(epochPrefix, entry.Name); err == nil {
-				pending, last = append(pending, getDirectory(epochPrefix, extent.endLeaf)), chooseFurthest(last, extent)
+				pending, last = append(pending, extent.endLeaf>>directoryLevel), chooseFurthest(last, extent)
 			}
 		}
 	}
@@ -213,7 +218,11 @@ func (r *repair) copyAllSegments(ctx context.Context, epochPrefix string) (last 
 	}
 	var mutex sync.Mutex
 	err = r.RunTasks(ctx, len(directories), func(ctx context.Context, index int) error {
-		entries, err := r.CopyDirectory(ctx, quorumstore.Directory{Prefix: directories[index].Name, IsOwned: IsArchiveName})
+		directory, isValid := parseDirectoryName(epochPrefix, directories[index].Name)
+		if !isValid {
+			return nil
+		}
+		entries, err := r.copyLooseSegments(ctx, epochPrefix, directory)
 		mutex.Lock()
 		defer mutex.Unlock()
 		for _, entry := range entries {
@@ -223,5 +232,38 @@ func (r *repair) copyAllSegments(ctx context.Context, epochPrefix string) (last 
 		}
 		return err
 	})
+	if err == nil {
+		_, err = r.CopyDirectory(ctx, quorumstore.Directory{Prefix: getPackPrefix(epochPrefix), IsOwned: IsArchiveName})
+	}
 	return last, err
+}
+
+// copyLooseSegments returns the entries of a directory. It copies no segment that a pack has, since the packer would
+// have to delete it again. So the caller must copy the directory's packs afterwards.
+func (r *repair) copyLooseSegments(ctx context.Context, epochPrefix string, directory uint64) ([]quorumstore.Entry, error) {
+	return r.CopyDirectory(ctx, quorumstore.Directory{
+		Prefix: getDirectory(epochPrefix, directory<<directoryLevel), IsOwned: IsArchiveName,
+		ListReplaced: func() (map[string]bool, error) {
+			packed, err := r.archive.findPackedSegments(ctx, epochPrefix, directory)
+			if isUndecryptable(err) || errors.Is(err, blobstore.ErrColdStorage) {
+				err = nil // An unreadable pack replaces nothing.
+			}
+			isReplaced := map[string]bool{}
+			for _, location := range packed {
+				isReplaced[location.formatName(epochPrefix)] = true
+			}
+			return isReplaced, err
+		},
+	})
+}
+
+func (r *repair) copyPacksOfDirectory(ctx context.Context, epochPrefix string, directory uint64) error {
+	_, err := r.CopyDirectory(ctx, quorumstore.Directory{
+		Prefix: getSpanPackPrefix(epochPrefix, directory),
+		IsOwned: func(name string) bool {
+			pack, isValid := parsePackName(name)
+			return isValid && pack.coversDirectory(directory)
+		},
+	})
+	return err
 }

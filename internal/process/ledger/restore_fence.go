@@ -12,8 +12,6 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/library/config"
 )
@@ -38,19 +36,14 @@ type EpochEnd struct {
 // ReadObservation must precede a restore's other reads, so that the cut covers all that it names.
 func (a *Archive) ReadObservation(ctx context.Context, cluster *config.Cluster) (*Observation, error) {
 	observation := &Observation{EpochEnds: make([][]EpochEnd, cluster.Placement.PartitionCount)}
-	var listings errgroup.Group
-	listings.SetLimit(maxParallelReadCount)
-	for partition := range observation.EpochEnds {
-		listings.Go(func() (err error) {
-			observation.EpochEnds[partition], err = a.listEpochEnds(ctx, group.ID(partition))
-			return err
-		})
-	}
-	listings.Go(func() (err error) {
-		observation.ServedClusterIDs, err = a.listServedClusters(ctx, cluster.ID)
+	err := a.checkPartitions(ctx, len(observation.EpochEnds), func(partition group.ID) (err error) {
+		observation.EpochEnds[partition], err = a.listEpochEnds(ctx, partition)
 		return err
 	})
-	return observation, listings.Wait()
+	if err == nil {
+		observation.ServedClusterIDs, err = a.listServedClusters(ctx, cluster.ID)
+	}
+	return observation, err
 }
 
 func (a *Archive) listEpochEnds(ctx context.Context, partition group.ID) (ends []EpochEnd, _ error) {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"path"
+	"strconv"
 
 	"github.com/transparency-dev/merkle/compact"
 
@@ -14,7 +15,6 @@ import (
 	"github.com/nivara-health/quorate/internal/core/lineage"
 	"github.com/nivara-health/quorate/internal/library/audit"
 	"github.com/nivara-health/quorate/internal/process/ledger/ledgerpb"
-	"github.com/nivara-health/quorate/internal/process/quorumstore"
 )
 
 // A segment's blocks are its header, its leaves and its entries.
@@ -37,7 +37,11 @@ type segmentRange struct {
 type segmentLocation struct {
 	epochPrefix string
 	segmentRange
+	// packed is nil for a segment that was listed as an object of its own.
+	packed *packedSegment
 }
+
+func (r segmentRange) getDirectoryNumber() uint64 { return r.beginLeaf >> directoryLevel }
 
 func (r segmentRange) countLeaves() int { return int(r.endLeaf - r.beginLeaf) }
 
@@ -47,6 +51,11 @@ func getEpochPrefix(partition group.ID, epochID uint64) string {
 
 func getDirectory(epochPrefix string, leafIndex uint64) string {
 	return fmt.Sprintf("%s%013x/", epochPrefix, leafIndex>>directoryLevel)
+}
+
+func parseDirectoryName(epochPrefix, name string) (directory uint64, isValid bool) {
+	directory, err := strconv.ParseUint(path.Base(name), 16, 64)
+	return directory, err == nil && getDirectory(epochPrefix, directory<<directoryLevel) == name
 }
 
 func (r segmentRange) formatName(epochPrefix string) string {
@@ -113,18 +122,12 @@ func encodeSegment(segment *auditlog.Segment, extent segmentRange) ([][]byte, er
 type segmentReader struct {
 	segmentRange
 	name   string
-	object *quorumstore.Object
+	object blockSource
 	header *ledgerpb.SegmentHeader
 }
 
-type openObjectFunc func(ctx context.Context, name string) (*quorumstore.Object, error)
-
-func (a *Archive) openSegment(ctx context.Context, openObject openObjectFunc, location segmentLocation) (*segmentReader, error) {
-	s := &segmentReader{segmentRange: location.segmentRange, name: location.formatName(location.epochPrefix), header: &ledgerpb.SegmentHeader{}}
-	var err error
-	if s.object, err = openObject(ctx, s.name); err != nil {
-		return nil, err
-	}
+func readSegmentHeader(ctx context.Context, location segmentLocation, object blockSource) (*segmentReader, error) {
+	s := &segmentReader{location.segmentRange, location.formatName(location.epochPrefix), object, &ledgerpb.SegmentHeader{}}
 	if err := s.decodeBlock(ctx, 0, s.header); err != nil {
 		return nil, err
 	}

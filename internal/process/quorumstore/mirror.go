@@ -45,18 +45,25 @@ type Directory struct {
 	IsOwned func(name string) bool
 	// GetVersion is set for objects that are replaced. The copy whose first block has the greatest version is the source.
 	GetVersion func(firstBlock []byte) uint64
+	// ListReplaced, if set, returns the names that need no copy. It is called after the listing, and only if one may.
+	ListReplaced func() (map[string]bool, error)
 }
 
-// RunTasks calls task with each index below taskCount, in parallel unless the Store is synchronous.
-func (m *Mirror) RunTasks(ctx context.Context, taskCount int, task func(ctx context.Context, index int) error) (err error) {
-	if m.session.table.isSynchronous {
+// RunTasks is Store.RunTasks for tasks that copy objects.
+func (m *Mirror) RunTasks(ctx context.Context, taskCount int, task func(ctx context.Context, index int) error) error {
+	return m.session.table.RunTasks(ctx, taskCount, maxParallelTaskCount, task)
+}
+
+// RunTasks calls task with each index below taskCount until one fails, maxCount at once unless the Store is synchronous.
+func (t *locationTable) RunTasks(ctx context.Context, taskCount, maxCount int, task func(ctx context.Context, index int) error) (err error) {
+	if t.isSynchronous {
 		for index := 0; index < taskCount && err == nil; index++ {
 			err = task(ctx, index)
 		}
 		return err
 	}
 	tasks, taskContext := errgroup.WithContext(ctx)
-	tasks.SetLimit(maxParallelTaskCount)
+	tasks.SetLimit(maxCount)
 	for index := 0; index < taskCount && taskContext.Err() == nil; index++ {
 		tasks.Go(func() error { return task(taskContext, index) })
 	}
@@ -96,13 +103,22 @@ func (m *Mirror) CopyDirectory(ctx context.Context, directory Directory) (entrie
 	if err != nil {
 		return nil, err
 	}
+	var isReplaced map[string]bool
 	for _, name := range mergeListings(listings) {
 		if !directory.IsOwned(name) {
 			continue
 		}
 		holders := findHolders(listings, name)
 		entries = append(entries, Entry{name, holders == m.participants})
-		if !strings.HasSuffix(name, "/") && (holders != m.participants || m.verifiesCopies) {
+		if strings.HasSuffix(name, "/") || holders == m.participants && !m.verifiesCopies {
+			continue
+		}
+		if directory.ListReplaced != nil && isReplaced == nil {
+			if isReplaced, err = directory.ListReplaced(); err != nil {
+				return nil, err
+			}
+		}
+		if !isReplaced[name] {
 			if err := m.copyObject(ctx, name, holders, directory.GetVersion); err != nil {
 				return nil, err
 			}

@@ -138,6 +138,9 @@ func (o *Object) ReadBlock(ctx context.Context, index int) ([]byte, error) {
 	})
 }
 
+// CountBlocks returns the number of blocks that were passed to Write.
+func (o *Object) CountBlocks() int { return o.current.Load().object.CountBlocks() }
+
 // CheckLength returns an error unless a copy ends with its last block.
 func (o *Object) CheckLength(ctx context.Context) error {
 	_, err := o.useCopy(ctx, func(ctx context.Context, object *blobstore.Object) ([]byte, error) {

@@ -41,12 +41,22 @@ func (p *partialNames) addNames(key listingKey, names []string) {
 	}
 }
 
+// VanishedError accompanies the result of a listing that lacks names which an earlier one has had from a minority.
+// A caller that knows them to be replaced may use that result.
+type VanishedError struct{ Names []string }
+
+func (e *VanishedError) Error() string {
+	return fmt.Sprintf("%s was listed by only one location, which no longer shows it; repeat the command", e.Names[0])
+}
+
 // requireListed takes sorted names.
 func requireListed(names, expectedNames []string) error {
-	for _, name := range expectedNames {
-		if _, found := slices.BinarySearch(names, name); !found {
-			return fmt.Errorf("%s was listed by only one location, which no longer shows it; repeat the command", name)
-		}
+	vanished := slices.DeleteFunc(slices.Clone(expectedNames), func(name string) bool {
+		_, found := slices.BinarySearch(names, name)
+		return found
+	})
+	if len(vanished) > 0 {
+		return &VanishedError{vanished}
 	}
 	return nil
 }

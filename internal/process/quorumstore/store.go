@@ -135,7 +135,7 @@ func (s *Store) List(ctx context.Context, prefix string) ([]string, error) {
 }
 
 // ListDirectories returns the union of the locations' names. It copies nothing, so a name that no completed write has
-// created may be absent from a later result. In a read-only Store, that later call fails, as does one of List.
+// created may be absent from a later result. In a read-only Store, that later call returns a VanishedError, as does one of List.
 func (s *Store) ListDirectories(ctx context.Context, prefix string) ([]string, error) {
 	return s.listNames(ctx, listingKey{prefix, false}, (*blobstore.Store).ListDirectories)
 }
@@ -174,11 +174,11 @@ func (s *Store) listNames(ctx context.Context, key listingKey, list listFunc) ([
 		}
 		return err
 	})
-	if err = cmp.Or(err, requireListed(names, expectedNames)); err != nil {
+	if err != nil {
 		return nil, err
 	}
 	s.partialNames.addNames(key, minorityNames)
-	return names, nil
+	return names, requireListed(names, expectedNames)
 }
 
 // writeEncoded writes to every member but holders, which have the object.

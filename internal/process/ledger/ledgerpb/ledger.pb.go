@@ -432,6 +432,191 @@ func (x *Entry) GetEpoch() *corepb.Epoch {
 	return nil
 }
 
+// PackIndex is a pack's first block. Each later block is a PackChunk.
+type PackIndex struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// In the order of their names.
+	Segments      []*PackedSegment `protobuf:"bytes,2,rep,name=segments,proto3" json:"segments,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PackIndex) Reset() {
+	*x = PackIndex{}
+	mi := &file_internal_process_ledger_ledgerpb_ledger_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PackIndex) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PackIndex) ProtoMessage() {}
+
+func (x *PackIndex) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_process_ledger_ledgerpb_ledger_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PackIndex.ProtoReflect.Descriptor instead.
+func (*PackIndex) Descriptor() ([]byte, []int) {
+	return file_internal_process_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *PackIndex) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *PackIndex) GetSegments() []*PackedSegment {
+	if x != nil {
+		return x.Segments
+	}
+	return nil
+}
+
+// PackedSegment has what the name of a segment says, and where its blocks are.
+type PackedSegment struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	AfterIndex uint64                 `protobuf:"varint,1,opt,name=after_index,json=afterIndex,proto3" json:"after_index,omitempty"`
+	LastIndex  uint64                 `protobuf:"varint,2,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	BeginLeaf  uint64                 `protobuf:"varint,3,opt,name=begin_leaf,json=beginLeaf,proto3" json:"begin_leaf,omitempty"`
+	EndLeaf    uint64                 `protobuf:"varint,4,opt,name=end_leaf,json=endLeaf,proto3" json:"end_leaf,omitempty"`
+	// For each block of the segment, the block of the pack that holds it, and its index in that PackChunk.
+	ChunkIndexes  []uint32 `protobuf:"varint,5,rep,packed,name=chunk_indexes,json=chunkIndexes,proto3" json:"chunk_indexes,omitempty"`
+	BlockIndexes  []uint32 `protobuf:"varint,6,rep,packed,name=block_indexes,json=blockIndexes,proto3" json:"block_indexes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PackedSegment) Reset() {
+	*x = PackedSegment{}
+	mi := &file_internal_process_ledger_ledgerpb_ledger_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PackedSegment) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PackedSegment) ProtoMessage() {}
+
+func (x *PackedSegment) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_process_ledger_ledgerpb_ledger_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PackedSegment.ProtoReflect.Descriptor instead.
+func (*PackedSegment) Descriptor() ([]byte, []int) {
+	return file_internal_process_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *PackedSegment) GetAfterIndex() uint64 {
+	if x != nil {
+		return x.AfterIndex
+	}
+	return 0
+}
+
+func (x *PackedSegment) GetLastIndex() uint64 {
+	if x != nil {
+		return x.LastIndex
+	}
+	return 0
+}
+
+func (x *PackedSegment) GetBeginLeaf() uint64 {
+	if x != nil {
+		return x.BeginLeaf
+	}
+	return 0
+}
+
+func (x *PackedSegment) GetEndLeaf() uint64 {
+	if x != nil {
+		return x.EndLeaf
+	}
+	return 0
+}
+
+func (x *PackedSegment) GetChunkIndexes() []uint32 {
+	if x != nil {
+		return x.ChunkIndexes
+	}
+	return nil
+}
+
+func (x *PackedSegment) GetBlockIndexes() []uint32 {
+	if x != nil {
+		return x.BlockIndexes
+	}
+	return nil
+}
+
+// PackChunk holds consecutive blocks of segments, which are compressed together.
+type PackChunk struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Blocks        [][]byte               `protobuf:"bytes,1,rep,name=blocks,proto3" json:"blocks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PackChunk) Reset() {
+	*x = PackChunk{}
+	mi := &file_internal_process_ledger_ledgerpb_ledger_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PackChunk) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PackChunk) ProtoMessage() {}
+
+func (x *PackChunk) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_process_ledger_ledgerpb_ledger_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PackChunk.ProtoReflect.Descriptor instead.
+func (*PackChunk) Descriptor() ([]byte, []int) {
+	return file_internal_process_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *PackChunk) GetBlocks() [][]byte {
+	if x != nil {
+		return x.Blocks
+	}
+	return nil
+}
+
 var File_internal_process_ledger_ledgerpb_ledger_proto protoreflect.FileDescriptor
 
 const file_internal_process_ledger_ledgerpb_ledger_proto_rawDesc = "" +
@@ -471,7 +656,22 @@ const file_internal_process_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x05Entry\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12,\n" +
-	"\x05epoch\x18\x03 \x01(\v2\x16.quorate.core.v1.EpochR\x05epochBCZAgithub.com/nivara-health/quorate/internal/process/ledger/ledgerpbb\x06proto3"
+	"\x05epoch\x18\x03 \x01(\v2\x16.quorate.core.v1.EpochR\x05epoch\"c\n" +
+	"\tPackIndex\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\rR\aversion\x12<\n" +
+	"\bsegments\x18\x02 \x03(\v2 .quorate.ledger.v1.PackedSegmentR\bsegments\"\xd3\x01\n" +
+	"\rPackedSegment\x12\x1f\n" +
+	"\vafter_index\x18\x01 \x01(\x04R\n" +
+	"afterIndex\x12\x1d\n" +
+	"\n" +
+	"last_index\x18\x02 \x01(\x04R\tlastIndex\x12\x1d\n" +
+	"\n" +
+	"begin_leaf\x18\x03 \x01(\x04R\tbeginLeaf\x12\x19\n" +
+	"\bend_leaf\x18\x04 \x01(\x04R\aendLeaf\x12#\n" +
+	"\rchunk_indexes\x18\x05 \x03(\rR\fchunkIndexes\x12#\n" +
+	"\rblock_indexes\x18\x06 \x03(\rR\fblockIndexes\"#\n" +
+	"\tPackChunk\x12\x16\n" +
+	"\x06blocks\x18\x01 \x03(\fR\x06blocksBCZAgithub.com/nivara-health/quorate/internal/process/ledger/ledgerpbb\x06proto3"
 
 var (
 	file_internal_process_ledger_ledgerpb_ledger_proto_rawDescOnce sync.Once
@@ -485,7 +685,7 @@ func file_internal_process_ledger_ledgerpb_ledger_proto_rawDescGZIP() []byte {
 	return file_internal_process_ledger_ledgerpb_ledger_proto_rawDescData
 }
 
-var file_internal_process_ledger_ledgerpb_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_internal_process_ledger_ledgerpb_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_process_ledger_ledgerpb_ledger_proto_goTypes = []any{
 	(*Lineage)(nil),       // 0: quorate.ledger.v1.Lineage
 	(*SegmentHeader)(nil), // 1: quorate.ledger.v1.SegmentHeader
@@ -493,20 +693,24 @@ var file_internal_process_ledger_ledgerpb_ledger_proto_goTypes = []any{
 	(*ChangeList)(nil),    // 3: quorate.ledger.v1.ChangeList
 	(*EntryList)(nil),     // 4: quorate.ledger.v1.EntryList
 	(*Entry)(nil),         // 5: quorate.ledger.v1.Entry
-	nil,                   // 6: quorate.ledger.v1.Lineage.PlacementGroupsEntry
-	(*corepb.Epoch)(nil),  // 7: quorate.core.v1.Epoch
+	(*PackIndex)(nil),     // 6: quorate.ledger.v1.PackIndex
+	(*PackedSegment)(nil), // 7: quorate.ledger.v1.PackedSegment
+	(*PackChunk)(nil),     // 8: quorate.ledger.v1.PackChunk
+	nil,                   // 9: quorate.ledger.v1.Lineage.PlacementGroupsEntry
+	(*corepb.Epoch)(nil),  // 10: quorate.core.v1.Epoch
 }
 var file_internal_process_ledger_ledgerpb_ledger_proto_depIdxs = []int32{
-	7, // 0: quorate.ledger.v1.Lineage.epochs:type_name -> quorate.core.v1.Epoch
-	6, // 1: quorate.ledger.v1.Lineage.placement_groups:type_name -> quorate.ledger.v1.Lineage.PlacementGroupsEntry
-	2, // 2: quorate.ledger.v1.SegmentHeader.nodes:type_name -> quorate.ledger.v1.Node
-	5, // 3: quorate.ledger.v1.EntryList.entries:type_name -> quorate.ledger.v1.Entry
-	7, // 4: quorate.ledger.v1.Entry.epoch:type_name -> quorate.core.v1.Epoch
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	10, // 0: quorate.ledger.v1.Lineage.epochs:type_name -> quorate.core.v1.Epoch
+	9,  // 1: quorate.ledger.v1.Lineage.placement_groups:type_name -> quorate.ledger.v1.Lineage.PlacementGroupsEntry
+	2,  // 2: quorate.ledger.v1.SegmentHeader.nodes:type_name -> quorate.ledger.v1.Node
+	5,  // 3: quorate.ledger.v1.EntryList.entries:type_name -> quorate.ledger.v1.Entry
+	10, // 4: quorate.ledger.v1.Entry.epoch:type_name -> quorate.core.v1.Epoch
+	7,  // 5: quorate.ledger.v1.PackIndex.segments:type_name -> quorate.ledger.v1.PackedSegment
+	6,  // [6:6] is the sub-list for method output_type
+	6,  // [6:6] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_internal_process_ledger_ledgerpb_ledger_proto_init() }
@@ -520,7 +724,7 @@ func file_internal_process_ledger_ledgerpb_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_process_ledger_ledgerpb_ledger_proto_rawDesc), len(file_internal_process_ledger_ledgerpb_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
