@@ -7,10 +7,12 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"time"
 
+	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/library/config"
 	"github.com/nivara-health/quorate/internal/library/version"
 	"github.com/nivara-health/quorate/internal/process/blobstore"
@@ -37,7 +39,7 @@ const (
 
 var locationCounterNames = []string{
 	counterLocationsAdded, counterLocationDown, counterLocationEmptied, counterLocationRolledBack,
-	counterObjectRepaired, counterRestoreWithoutLocation,
+	counterObjectRepaired, counterRestoreWithoutLocation, counterSegmentPacked, counterPackerCrashed,
 }
 
 func isLocationSeed(seed uint64) bool {
@@ -93,6 +95,9 @@ func newArchiveLocations(s *simulation, isReplicated bool) *archiveLocations {
 			l.growthTime = s.drawDuration(drawElement(s.random, 0, faultPeriod/2))
 		}
 		s.Schedule(l.growthTime, l.advanceLocations)
+	}
+	if isPackSeed(s.seed) {
+		l.schedulePacking(rand.New(rand.NewPCG(s.seed, 0)))
 	}
 	return l
 }
@@ -195,8 +200,17 @@ func (l *archiveLocations) requireEqualLocations() {
 	var expected []string
 	for index, backend := range l.backends {
 		names := slices.DeleteFunc(slices.Sorted(maps.Keys(backend.CopyObjects())), func(name string) bool {
-			return !ledger.IsArchiveName(name) && !ledger.IsRestoreMarkerName(name)
+			return !ledger.IsArchiveName(name) && !ledger.IsRestoreMarkerName(name) || strings.Contains(name, "/packs/")
 		})
+		// A location may have a segment, its pack, or both.
+		location := ledger.NewArchive(quorumstore.NewUnchecked(blobstore.NewWithBackend(backend, faultstore.GetKeys)))
+		for partition := range group.ID(l.cluster.Placement.PartitionCount) {
+			segmentNames, err := location.ListSegmentNames(context.Background(), partition)
+			l.require(err == nil, "list the segments of location %d: %v", index, err)
+			names = append(names, segmentNames...)
+		}
+		slices.Sort(names)
+		names = slices.Compact(names)
 		if index == 0 {
 			expected = names
 		}

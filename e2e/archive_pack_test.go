@@ -1,0 +1,54 @@
+//go:build long
+
+package e2e
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nivara-health/quorate/internal/process/blobstore/blobtest"
+)
+
+func TestReleasedArchivePacksReplaysAndRestores(t *testing.T) {
+	t.Parallel()
+	runForEachRelease(t, func(t *testing.T, source release) {
+		f, _ := unpackFormatFixture(t, source.getFixturePath())
+		pack := []string{"archive", "pack", "--all", "--config", f.getPath("n1.json")}
+		require.Contains(t, runCommand(t, 1, pack...).stderr, "earlier releases cannot read packs")
+		require.Regexp(t, `Replaced [1-9]\d* segments`, runCommand(t, 0, append(pack, "--allow-earlier-protocol")...).stdout)
+		require.NoError(t, f.replayArchive(f.readRoots()))
+		f.restoreBackup("--node-url", "http://"+reserveAddress(t))
+	})
+}
+
+func TestPackedArchiveServesProofsAndSurvivesAKeyRotation(t *testing.T) {
+	t.Parallel()
+	f := newArchiveFixture(t, blobtest.NewDirectory(t))
+	f.submitClaims(60, "TEST") // They exceed max_backlog_bytes, so they need several segments.
+	last := f.receipts[len(f.receipts)-1]
+	waitUntil(t, func() error {
+		status, err := f.cluster.Client.GetStatus(t.Context())
+		if err == nil && (status.Partitions[last.Partition].ArchivedIndex < last.LogIndex || status.Partitions[1-last.Partition].ArchivedIndex == 0) {
+			err = errors.New("the archive lacks a partition, or the last claim")
+		}
+		return err
+	})
+	output := runCommand(t, 0, "archive", "pack", "--all", "--archive", f.location.URL, "--archive-keys", f.location.KeyFile).stdout
+	require.Regexp(t, `Replaced [1-9]\d* segments`, output)
+	for _, receipt := range f.receipts {
+		waitUntil(t, func() error {
+			proof, err := f.cluster.Client.GetProof(t.Context(), receipt)
+			if err == nil {
+				require.NoError(t, proof.Verify(receipt))
+			}
+			return err
+		})
+	}
+	f.cluster.KillAll()
+	runCommand(t, 0, "archive", "add-key", f.location.KeyFile)
+	runCommand(t, 0, "archive", "rekey", "--cluster", f.cluster.GetClusterFilePath())
+	f.deleteOlderKeys()
+	f.replayArchive(0)
+}
