@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"path"
 	"strconv"
+	"strings"
 
 	"github.com/transparency-dev/merkle/compact"
 
@@ -62,9 +63,14 @@ func (r segmentRange) formatName(epochPrefix string) string {
 	return getDirectory(epochPrefix, r.beginLeaf) + fmt.Sprintf(rangeFormat, r.afterIndex, r.lastIndex, r.beginLeaf, r.endLeaf)
 }
 
-func parseSegmentName(epochPrefix, name string) (r segmentRange, err error) {
-	_, err = fmt.Sscanf(path.Base(name), rangeFormat, &r.afterIndex, &r.lastIndex, &r.beginLeaf, &r.endLeaf)
-	if err != nil || r.formatName(epochPrefix) != name || r.afterIndex >= r.lastIndex || r.beginLeaf > r.endLeaf {
+func parseSegmentName(epochPrefix, name string) (r segmentRange, _ error) {
+	remaining := path.Base(name)
+	for _, number := range []*uint64{&r.afterIndex, &r.lastIndex, &r.beginLeaf, &r.endLeaf} {
+		var digits string
+		digits, remaining, _ = strings.Cut(remaining, "-")
+		*number, _ = strconv.ParseUint(digits, 16, 64) // The name is then formatted differently.
+	}
+	if r.formatName(epochPrefix) != name || r.afterIndex >= r.lastIndex || r.beginLeaf > r.endLeaf {
 		return r, fmt.Errorf("object %s is not named as a segment", name)
 	}
 	return r, nil
