@@ -158,11 +158,11 @@ func countObjects(names []string) (segmentCount, packCount int) {
 	return segmentCount, packCount
 }
 
-func (p *replicatedPartition) requireObjectCounts(segmentCount, packCount int) {
+func (p *replicatedPartition) requireOnePack(segmentCount int) {
 	p.Helper()
 	for index, backend := range p.backends {
 		actualSegmentCount, actualPackCount := countObjects(listLedgerNames(backend))
-		require.Equal(p, [2]int{segmentCount, packCount}, [2]int{actualSegmentCount, actualPackCount}, "segments and packs in location %d", index)
+		require.Equal(p, [2]int{segmentCount, 1}, [2]int{actualSegmentCount, actualPackCount}, "segments and packs in location %d", index)
 	}
 }
 
@@ -261,7 +261,7 @@ func TestArchiveSurvivesACrashOfThePackerAndTheFaultOfALocation(t *testing.T) {
 				require.NoError(t, p.repairLocations())
 				p.requirePack()
 				p.requireRepair()
-				p.requireObjectCounts(1, 1)
+				p.requireOnePack(1)
 			}
 		}
 	}
@@ -304,7 +304,7 @@ func TestRepairCopiesPacksAndNoPackedSegment(t *testing.T) {
 		require.Equal(t, [2]int{expectedCount, 1}, [2]int{segmentCount, packCount}, "location %d", index)
 	}
 	p.requirePack()
-	p.requireObjectCounts(1, 1)
+	p.requireOnePack(1)
 }
 
 func TestLocationThatJoinsWhileThePackerRunsGetsEverySegment(t *testing.T) {
@@ -399,7 +399,7 @@ func TestPackerRewritesADamagedPackAndSkipsADamagedSegment(t *testing.T) {
 	damageEverywhere(func(name string) bool { return strings.Contains(name, "/packs/") })
 	_, err := p.archive.Pack(t.Context(), packAll)
 	require.ErrorIs(t, err, blobstore.ErrDamaged)
-	p.requireObjectCounts(1, 1)
+	p.requireOnePack(1)
 	require.True(t, equalContents(expected, p.readContent(p.archive)))
 
 	p.replaceLocations(unpacked)
@@ -408,7 +408,7 @@ func TestPackerRewritesADamagedPackAndSkipsADamagedSegment(t *testing.T) {
 	damageEverywhere(func(name string) bool { return name == names[1] })
 	_, err = p.archive.Pack(t.Context(), packAll)
 	require.ErrorContains(t, err, names[1])
-	p.requireObjectCounts(2, 1)
+	p.requireOnePack(2)
 }
 
 func TestConcurrentPackersAndAReaderAgree(t *testing.T) {
