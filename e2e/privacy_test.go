@@ -25,7 +25,7 @@ const failingProviderCount = 160
 func TestNoPatientDataOrTokenReachesLogsOrMetrics(t *testing.T) {
 	t.Setenv("QUORATE_LOG_LEVEL", "debug")
 	t.Setenv("QUORATE_LOG_FORMAT", "json")
-	cluster := createDevCluster(t, "--nodes", "3", "--partitions", "2", "--gateway-timeout", "1s", "--archive-locations", "3")
+	cluster := createDevCluster(t, "--nodes", "3", "--zones", "3", "--partitions", "2", "--gateway-timeout", "1s", "--archive-locations", "3")
 	memberID, providerID := "r00/"+patientMarker, "r01/"+patientMarker
 	const billedCents = 987654321
 	var responses []*httpResponse

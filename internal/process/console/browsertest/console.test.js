@@ -156,6 +156,19 @@ test("a held gateway is not shown as active, and failed sends are counted", asyn
   await waitForText(page, "Gateways", "active on 2 of 3held on 1 of 32 lost payments");
 });
 
+test("a zone whose loss the cluster would not survive is named", async (t) => {
+  const status = await fetchStatus();
+  status.zones = [
+    { name: "east", survives_loss: false, failing_groups: ["1", "control"], archive: "stops" },
+    { name: "west", survives_loss: true, failing_groups: [], archive: "survives" },
+  ];
+  Object.assign(status.partitions[0] ?? {}, { non_voter: { node: "n9", current: false } });
+  const page = await openConsole(t);
+  await page.route("**/v1/status", (route) => route.fulfill({ json: status }));
+  await waitForText(page, "Zones", "eastthe cluster does not survive1, controlstopswestthe cluster survivesnonesurvives");
+  await waitForText(page, "Partitions", "n9 no vote, behind");
+});
+
 test("a command is found by its ID, and a wrong receipt is refused", async (t) => {
   const { receipt } = submitCommand("register_provider", { provider_id: "r02/a&b=c+#d", bank_account: "1" });
   const page = await openConsole(t);
