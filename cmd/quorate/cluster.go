@@ -84,7 +84,7 @@ func (c *clusterCreateCommand) createFromFlags() error {
 	}
 	return c.createCluster(provision.ClusterOptions{
 		NodeURLs: c.NodeURL, NodeZones: c.NodeZone, PartitionCount: options.PartitionCount, ReplicaCount: options.ReplicaCount,
-		DedupRetention: options.DedupRetention, ReplaceAfter: options.ReplaceAfter, Gateways: gateways,
+		DedupRetention: options.DedupRetention, ReplaceAfter: options.ReplaceAfter, PreferredZone: options.PreferredZone, Gateways: gateways,
 		Archive: archive,
 	})
 }

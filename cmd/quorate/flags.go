@@ -120,6 +120,7 @@ type replicationFlags struct {
 	Replicas       *int           `placeholder:"${replicas}" help:"Replicas of each partition; by default at most the number of nodes."`
 	DedupRetention *time.Duration `placeholder:"${dedup_retention}" help:"How long a command ID returns its receipt."`
 	ReplaceAfter   *time.Duration `placeholder:"5m" help:"How long a node is silent before its replicas are rebuilt on other nodes."`
+	PreferredZone  string         `placeholder:"NAME" help:"The zone that should lead. By default it is the one with the least latency."`
 }
 
 // gatewayFlags say how nodes call the gateway.
@@ -137,6 +138,7 @@ func (f *sizeFlags) fillOptions(options *localcluster.Options) error {
 }
 
 func (f *replicationFlags) fillOptions(options *localcluster.Options) error {
+	options.PreferredZone = f.PreferredZone
 	return errors.Join(
 		copyPositive("partitions", f.Partitions, &options.PartitionCount),
 		copyPositive("replicas", f.Replicas, &options.ReplicaCount),

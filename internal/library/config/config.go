@@ -57,6 +57,8 @@ type Cluster struct {
 	OIDC OIDC `json:"oidc,omitzero"`
 	// TenantRequestsPerSecond bounds the requests of one tenant to one node.
 	TenantRequestsPerSecond int `json:"tenant_requests_per_second,omitempty"`
+	// PreferredZone, if set, has the leaders unless it is down, overloaded, or 100 ms slower than another zone.
+	PreferredZone string `json:"preferred_zone,omitempty"`
 	// DisableBalancing keeps replicas and preferred leaders where they are, unless a node is
 	// dead or drained. It is off by default; set it for a hand-made placement (journal/placement.md).
 	DisableBalancing bool `json:"disable_balancing,omitempty"`

@@ -60,6 +60,14 @@ func (c *Cluster) Validate() error {
 	return nil
 }
 
+// CheckPreferredZone requires that Nodes lists all nodes, which the config of an added node does not.
+func (c *Cluster) CheckPreferredZone() error {
+	if c.PreferredZone != "" && !slices.ContainsFunc(c.Nodes, func(peer Peer) bool { return peer.Zone == c.PreferredZone }) {
+		return fmt.Errorf("preferred_zone is %q, expected the zone of a node", c.PreferredZone)
+	}
+	return nil
+}
+
 func (c *Cluster) validateNodes() error {
 	if len(c.Nodes) < 1 || len(c.Nodes) > MaxNodeCount {
 		return fmt.Errorf("nodes has %d entries, expected 1 to %d", len(c.Nodes), MaxNodeCount)

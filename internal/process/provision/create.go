@@ -39,6 +39,7 @@ type ClusterOptions struct {
 	// NodeZones is empty, or has the zone of each of NodeURLs.
 	NodeZones      []string
 	ReplaceAfter   time.Duration
+	PreferredZone  string
 	PartitionCount int
 	ReplicaCount   int
 	DedupRetention time.Duration
@@ -173,6 +174,7 @@ func buildCluster(options *ClusterOptions) (*config.Cluster, error) {
 		CreatedAt:       time.Now().UTC().Truncate(time.Second),
 		ProtocolVersion: version.Supported.Newest,
 		ReplaceAfter:    config.Duration(options.ReplaceAfter),
+		PreferredZone:   options.PreferredZone,
 	}
 	for index, url := range options.NodeURLs {
 		cluster.Nodes = append(cluster.Nodes, config.Peer{ID: group.NodeID(index + 1), URL: strings.TrimSuffix(url, "/")})
@@ -191,7 +193,7 @@ func buildCluster(options *ClusterOptions) (*config.Cluster, error) {
 	}
 	cluster.PredecessorRequestTimeout = options.PredecessorRequestTimeout
 	topology.PlaceReplicas(cluster, options.ReplicaCount, max(options.ReplicaCount, min(nodeCount, maxControlReplicaCount)))
-	return cluster, cluster.Validate()
+	return cluster, cmp.Or(cluster.Validate(), cluster.CheckPreferredZone())
 }
 
 func buildNodes(cluster *config.Cluster, token string, options *ClusterOptions) (nodes []*config.Node, err error) {

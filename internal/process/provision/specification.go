@@ -20,6 +20,7 @@ type specification struct {
 	ReplicaCount   int              `json:"replicas"`
 	DedupRetention config.Duration  `json:"dedup_retention"`
 	ReplaceAfter   config.Duration  `json:"replace_after"`
+	PreferredZone  string           `json:"preferred_zone"`
 	DataDirectory  string           `json:"data_directory"`
 	Gateways       []config.Gateway `json:"gateways"`
 	Archive        config.Archive   `json:"archive"`
@@ -46,7 +47,7 @@ func parseSpecification(content []byte) (ClusterOptions, error) {
 	}
 	options := ClusterOptions{
 		PartitionCount: source.PartitionCount, ReplicaCount: source.ReplicaCount, Gateways: source.Gateways, Archive: source.Archive,
-		DedupRetention: time.Duration(source.DedupRetention), ReplaceAfter: time.Duration(source.ReplaceAfter),
+		DedupRetention: time.Duration(source.DedupRetention), ReplaceAfter: time.Duration(source.ReplaceAfter), PreferredZone: source.PreferredZone,
 	}
 	for _, node := range source.Nodes {
 		options.NodeURLs, options.NodeZones = append(options.NodeURLs, node.URL), append(options.NodeZones, node.Zone)

@@ -35,6 +35,7 @@ const (
 )
 
 var (
+	zonesRankedStep        = probe.NewStep("control.zones_ranked")
 	moveStartedStep        = probe.NewStep("control.move_started")
 	leaderMovedByLoadStep  = probe.NewStep("control.leader_moved_by_load")
 	replicaMovedByLoadStep = probe.NewStep("control.replica_moved_by_load")
@@ -71,6 +72,7 @@ type placementState struct {
 	capacities    topology.Capacities
 	// lastOutcome is that of the last round.
 	lastOutcome topology.Outcome
+	distances   topology.Distances
 	// isProposing is true while a topology is in flight. Its application answers proposedChanges.
 	isProposing                    bool
 	queuedChanges, proposedChanges []nodeChange
@@ -114,6 +116,17 @@ func (c *Control) getLiveness(id uint32) topology.Liveness {
 		return topology.Silent
 	default:
 		return topology.Alive
+	}
+}
+
+// RecordRoundTrips takes ownership of a node's round trips by zone. It is safe for concurrent use.
+func (c *Control) RecordRoundTrips(from group.NodeID, roundTrips map[string]time.Duration) {
+	if c.config.Loop.GetQueueLength() < maxQueuedTasks {
+		c.config.Loop.Post(func() {
+			if c.placement != nil {
+				c.placement.distances.RecordReport(uint32(from), roundTrips)
+			}
+		})
 	}
 }
 
@@ -177,6 +190,9 @@ func (c *Control) planMoves(p *placementState) {
 	if version.ZoneHealing.AppliesAt(max(c.config.Cluster.ProtocolVersion, c.machine.catalog.ProtocolVersion)) {
 		observation.Zones = p.zones
 	}
+	if version.RoundTrips.AppliesAt(max(c.config.Cluster.ProtocolVersion, c.machine.catalog.ProtocolVersion)) {
+		p.distances.PreferredZone, observation.Distances = c.config.Cluster.PreferredZone, &p.distances
+	}
 	for index := range next.Groups {
 		if report, found := p.groups[index]; found && p.tickCount-report.tick <= silentTicks {
 			report.IsSettled = c.isSettled(report)
@@ -186,6 +202,10 @@ func (c *Control) planMoves(p *placementState) {
 	outcome := topology.Plan(next, observation)
 	c.logOutages(p.lastOutcome, outcome)
 	p.lastOutcome = outcome
+	if outcome.AreRanksChanged {
+		zonesRankedStep.Record()
+		c.config.Logger.Info("leaders move to other zones", "zones", topology.ListLeaderZones(next))
+	}
 	for _, move := range outcome.Moves {
 		moveStartedStep.Record()
 		if move.Reason == topology.ReasonLoad {

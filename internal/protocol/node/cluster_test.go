@@ -71,6 +71,8 @@ type testCluster struct {
 	newArchive func(*machine) *checkpoint.Archive
 	// addedDelay lengthens the transit of each message.
 	addedDelay time.Duration
+	// getLinkDelay, if set, lengthens it further. A message for which it is negative is lost.
+	getLinkDelay func(from, to group.NodeID) time.Duration
 	// isDropped, if set, selects messages to lose.
 	isDropped func(to group.NodeID, message network.Message) bool
 	// observeMessage, if set, sees each message that is not lost.
@@ -157,7 +159,13 @@ func (m *machine) Send(to group.NodeID, _ network.Lane, message network.Message)
 	if c.observeMessage != nil {
 		c.observeMessage(m.id, to, message)
 	}
-	c.scheduler.Schedule(time.Millisecond+c.addedDelay, func() {
+	var linkDelay time.Duration
+	if c.getLinkDelay != nil {
+		if linkDelay = c.getLinkDelay(m.id, to); linkDelay < 0 {
+			return true
+		}
+	}
+	c.scheduler.Schedule(time.Millisecond+c.addedDelay+linkDelay, func() {
 		if destination := c.machines[to]; destination.isConnected || to == m.id {
 			destination.Receive(m.id, message)
 		}

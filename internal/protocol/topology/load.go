@@ -89,6 +89,7 @@ func (p *planner) balanceLoad(moveLimit int) {
 			l.applyBestMove(source, false)
 		}
 	}
+	l.returnLeaders()
 }
 
 // discardUnsettledLoads forgets the measurements that a fault or an unfinished move distorts.
@@ -130,6 +131,9 @@ func (l *loadPlanner) applyBestMove(source *nodeEstimate, isLeadership bool) boo
 		return false
 	}
 	l.applyMove(slices.MinFunc(moves, func(a, b loadMove) int {
+		if isLeadership && a.to.LeaderRank != b.to.LeaderRank {
+			return cmp.Compare(a.to.LeaderRank, b.to.LeaderRank)
+		}
 		return cmp.Or(cmp.Compare(max(a.fromShare, a.toShare), max(b.fromShare, b.toShare)),
 			cmp.Compare(a.toShare, b.toShare))
 	}))
@@ -160,6 +164,11 @@ func (l *loadPlanner) isPermitted(move loadMove) bool {
 }
 
 func (l *loadPlanner) applyMove(chosen loadMove) {
+	l.performMove(chosen)
+	chosen.from.RelievedAtBusyPercent, chosen.to.ReceivedLoad = uint32(math.Round(100*chosen.from.load.BusyShare)), true
+}
+
+func (l *loadPlanner) performMove(chosen loadMove) {
 	from, to, target := chosen.from, chosen.to, l.topology.Groups[chosen.groupIndex].Target
 	move := Move{GroupIndex: chosen.groupIndex, From: from.Id, To: to.Id, Reason: ReasonLoad}
 	if chosen.isLeadership {
@@ -169,7 +178,6 @@ func (l *loadPlanner) applyMove(chosen loadMove) {
 	} else {
 		l.beginMove(move)
 	}
-	from.RelievedAtBusyPercent, to.ReceivedLoad = uint32(math.Round(100*from.load.BusyShare)), true
 	from.busyShare, to.busyShare = chosen.fromShare, chosen.toShare
 	l.Loads.recordMove(move)
 }

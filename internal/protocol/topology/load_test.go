@@ -32,6 +32,8 @@ type loadedCluster struct {
 	// formerTargets holds the placements that groups have left, and returnCount counts the returns to one.
 	formerTargets map[string]bool
 	returnCount   int
+	// distances may be nil.
+	distances *Distances
 }
 
 func newLoadedCluster(t *testing.T, seed uint64, nodeCount, partitionCount int) *loadedCluster {
@@ -95,7 +97,7 @@ func (c *loadedCluster) runFor(duration time.Duration) (changeCount, replicaMove
 			}
 		}
 		observation := c.observe()
-		observation.Loads = c.history
+		observation.Loads, observation.Distances = c.history, c.distances
 		for _, report := range observation.Groups {
 			report.Leader = report.Voters[0]
 		}

@@ -83,7 +83,7 @@ func (p *placer) getRank(node *wire.TopologyNode) int {
 func acceptAnyNode(uint32) bool { return true }
 
 // balanceLeaders reorders the partitions' targets until no preferred leader is
-// ineligible or leads two partitions more than another eligible replica of its partition.
+// ineligible, has a worse rank than another eligible replica of its partition, or leads two partitions more than one of its own rank.
 // It undoes no placement by load.
 func (p *placer) balanceLeaders(isEligible func(id uint32) bool) {
 	partitions := p.topology.Groups[:len(p.topology.Groups)-1]
@@ -92,6 +92,9 @@ func (p *placer) balanceLeaders(isEligible func(id uint32) bool) {
 		leaderCounts[placement.Target[0]]++
 	}
 	isUneven := func(from, to uint32) bool {
+		if p.getLeaderRank(to) != p.getLeaderRank(from) {
+			return p.getLeaderRank(to) < p.getLeaderRank(from) && !isRelieved(FindNode(p.topology, to))
+		}
 		return leaderCounts[to]+1 < leaderCounts[from] &&
 			!FindNode(p.topology, from).GetReceivedLoad() && !isRelieved(FindNode(p.topology, to))
 	}

@@ -55,6 +55,8 @@ type Observation struct {
 	Zones *ZoneHistory
 	// Capacities may be nil.
 	Capacities Capacities
+	// Distances is nil if no zone may be ranked. Plan records its proposals there.
+	Distances *Distances
 	// BlocksRemoval marks the nodes that stay leaving while they are alive.
 	BlocksRemoval map[uint32]bool
 }
@@ -83,6 +85,8 @@ type Outcome struct {
 	Moves []Move
 	// LeaderMoves are the changes of a preferred leader by load.
 	LeaderMoves []Move
+	// AreRanksChanged is true if the zones have another order for leadership.
+	AreRanksChanged bool
 	// IsMassOutage is true while too many nodes are silent for a dead one to be replaced.
 	IsMassOutage bool
 	// LostZones are in ascending order.
@@ -141,6 +145,7 @@ func Plan(t *wire.Topology, observation Observation) Outcome {
 	moveLimit := max(minMoveLimit, activeCount/nodesPerMove)
 	p.planMoves(moveLimit)
 	if !p.IsMassOutage && !p.DisableBalancing {
+		p.AreRanksChanged = p.Distances.updateRanks(t)
 		// A silent node stays preferred until it is dead, so that a restart moves no other leader.
 		p.balanceLeaders(func(id uint32) bool {
 			return isActive(FindNode(t, id)) && p.GetLiveness(id) != Dead && !p.Zones.isLost(p.getZone(id))
@@ -148,6 +153,7 @@ func Plan(t *wire.Topology, observation Observation) Outcome {
 		if p.Loads != nil {
 			p.balanceLoad(moveLimit)
 		}
+		p.orderSuccessors()
 	}
 	return p.Outcome
 }

@@ -144,6 +144,7 @@ func (c *Cluster) createFiles() (err error) {
 		NodeURLs:       nodeURLs,
 		NodeZones:      nodeZones,
 		ReplaceAfter:   options.ReplaceAfter,
+		PreferredZone:  options.PreferredZone,
 		PartitionCount: options.PartitionCount,
 		ReplicaCount:   options.ReplicaCount,
 		DedupRetention: options.DedupRetention,
@@ -226,7 +227,12 @@ func (c *Cluster) updateNodeConfig(configPath string, nodeConfig *config.Node) e
 		nodeConfig.DialAddresses = nil // The proxies of the last start have ended.
 		err = c.Regions.configureNode(nodeConfig)
 	}
-	if err != nil || c.Regions == nil && slices.Equal(gateways, nodeConfig.Cluster.Gateways) && replaceAfter == nodeConfig.Cluster.ReplaceAfter {
+	isPreferenceKept := c.options.PreferredZone == "" || c.options.PreferredZone == nodeConfig.Cluster.PreferredZone
+	if !isPreferenceKept {
+		nodeConfig.Cluster.PreferredZone = c.options.PreferredZone
+		err = errors.Join(err, nodeConfig.Cluster.CheckPreferredZone())
+	}
+	if err != nil || c.Regions == nil && isPreferenceKept && slices.Equal(gateways, nodeConfig.Cluster.Gateways) && replaceAfter == nodeConfig.Cluster.ReplaceAfter {
 		return err
 	}
 	nodeConfig.Cluster.Gateways, nodeConfig.Cluster.ReplaceAfter = gateways, replaceAfter

@@ -53,6 +53,8 @@ type Options struct {
 	// ZoneCount gives the nodes of a new cluster the zones z1, z2 and so on, in turn.
 	ZoneCount    int
 	ReplaceAfter time.Duration
+	// PreferredZone is that of config.Cluster.
+	PreferredZone string
 	// RoundTrips, unless zero, put a new cluster into three emulated regions, each with an archive location.
 	RoundTrips RoundTrips
 

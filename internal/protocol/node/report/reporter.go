@@ -112,7 +112,7 @@ func (r *Reporter) SendReport(load *nodepb.LoadReport) {
 	if leader == 0 {
 		return
 	}
-	report := &nodepb.NodeReport{Load: load, BlocksRemoval: r.isRemovalBlocked.Load()}
+	report := &nodepb.NodeReport{Load: load, BlocksRemoval: r.isRemovalBlocked.Load(), RoundTrips: r.listZoneRoundTrips()}
 	for hosted := range r.Directory.ListHosted {
 		if status := hosted.Entry.Status.Load(); status.Leading && !status.ReplacingVoter {
 			report.Groups = append(report.Groups, &nodepb.GroupReport{
@@ -141,5 +141,6 @@ func (r *Reporter) HandleReport(from group.NodeID, report *nodepb.NodeReport) {
 			})
 		}
 	}
+	hosted.Control.RecordRoundTrips(from, decodeRoundTrips(report.RoundTrips))
 	hosted.Control.RecordReport(from, groups, r.decodeLoad(report.Load), report.BlocksRemoval)
 }

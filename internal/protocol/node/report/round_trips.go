@@ -1,6 +1,40 @@
 package report
 
-import "time"
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/nivara-health/quorate/internal/library/version"
+	"github.com/nivara-health/quorate/internal/protocol/node/nodepb"
+	"github.com/nivara-health/quorate/internal/protocol/topology"
+)
+
+// listZoneRoundTrips returns the value of NodeReport.round_trips.
+func (r *Reporter) listZoneRoundTrips() (encoded []*nodepb.ZoneRoundTrip) {
+	roundTrips := r.RoundTrips.ListRoundTrips()
+	if roundTrips == nil || !version.RoundTrips.AppliesAt(r.GetProtocolVersion()) {
+		return nil
+	}
+	current, byZone := r.GetTopology(), map[string][]time.Duration{}
+	for id, roundTrip := range roundTrips {
+		zone := topology.FindNode(current, uint32(id)).GetZone()
+		byZone[zone] = append(byZone[zone], roundTrip)
+	}
+	delete(byZone, topology.FindNode(current, uint32(r.NodeID)).GetZone())
+	for _, zone := range slices.Sorted(maps.Keys(byZone)) {
+		encoded = append(encoded, &nodepb.ZoneRoundTrip{Zone: zone, Micros: uint32(topology.ComputeMedian(byZone[zone]).Microseconds())})
+	}
+	return encoded
+}
+
+func decodeRoundTrips(encoded []*nodepb.ZoneRoundTrip) map[string]time.Duration {
+	roundTrips := make(map[string]time.Duration, len(encoded))
+	for _, measured := range encoded {
+		roundTrips[measured.Zone] = time.Duration(measured.Micros) * time.Microsecond
+	}
+	return roundTrips
+}
 
 // updateTickRoundTrip tells the ticker the longest time in which a partition that this node leads reaches its quorum.
 func (r *Reporter) updateTickRoundTrip() {

@@ -1,0 +1,206 @@
+package topology
+
+// All leaders go to the zone with the least mean latency for clients in all zones, or to the zones near it. A transaction
+// then pays for no distance between leaders. Spreading them would balance the CPU instead: see journal/region-latency.md.
+//
+// A silent zone keeps its rank and its place in the targets. Its followers take over in the order of their own ranks.
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/nivara-health/quorate/internal/contract/wire"
+)
+
+const (
+	// preferenceBonus is how much worse than the best zone the preferred one may be.
+	preferenceBonus = 100 * time.Millisecond
+	// rankMargin is how much better than its predecessor a zone must be to overtake it.
+	rankMargin = 3 * time.Millisecond
+	// settleRoundCount consecutive rounds must propose the same ranks.
+	settleRoundCount = 10
+)
+
+// Distances is what one control leader has learned of the round trips between zones.
+type Distances struct {
+	// PreferredZone is that of config.Cluster.
+	PreferredZone string
+
+	// reports holds each node's last round trips, by zone. A node without a distant zone has none.
+	reports map[uint32]map[string]time.Duration
+	// proposedRanks have been the result of proposalCount consecutive rounds.
+	proposedRanks map[string]uint32
+	proposalCount int
+}
+
+// RecordReport takes ownership of roundTrips.
+func (d *Distances) RecordReport(id uint32, roundTrips map[string]time.Duration) {
+	if d.reports == nil {
+		d.reports = map[uint32]map[string]time.Duration{}
+	}
+	d.reports[id] = roundTrips
+}
+
+// zoneDistances holds the round trip of each ordered pair of different zones.
+type zoneDistances map[[2]string]time.Duration
+
+// combineReports returns for each pair the greater of the two zones' medians, and false if no node has measured some pair.
+func (d *Distances) combineReports(nodes []*wire.TopologyNode, zones []string) (zoneDistances, bool) {
+	samples := map[[2]string][]time.Duration{}
+	for _, node := range nodes {
+		report, hasReported := d.reports[node.Id]
+		for _, zone := range zones {
+			if roundTrip, isMeasured := report[zone]; isMeasured || hasReported && len(report) == 0 {
+				pair := [2]string{node.Zone, zone}
+				samples[pair] = append(samples[pair], roundTrip)
+			}
+		}
+	}
+	distances := zoneDistances{}
+	for index, from := range zones {
+		for _, to := range zones[:index] {
+			forward, backward := [2]string{from, to}, [2]string{to, from}
+			if len(samples[forward])+len(samples[backward]) == 0 {
+				return nil, false
+			}
+			distances[forward] = max(ComputeMedian(samples[forward]), ComputeMedian(samples[backward]))
+			distances[backward] = distances[forward]
+		}
+	}
+	return distances, true
+}
+
+// ComputeMedian sorts roundTrips, and returns the lower median, or 0.
+func ComputeMedian(roundTrips []time.Duration) time.Duration {
+	if slices.Sort(roundTrips); len(roundTrips) == 0 {
+		return 0
+	}
+	return roundTrips[(len(roundTrips)-1)/2]
+}
+
+// estimateLatency returns the mean time of a command if zone leads: the round trips of its client and of its quorum.
+func (distances zoneDistances) estimateLatency(t *wire.Topology, zone string, zones []string) time.Duration {
+	var clientSum, quorumSum time.Duration
+	for _, other := range zones {
+		clientSum += distances[[2]string{zone, other}]
+	}
+	partitions := t.Groups[:len(t.Groups)-1]
+	for _, placement := range partitions {
+		roundTrips := make([]time.Duration, 0, 8)
+		for _, id := range ListTargetVoters(placement) {
+			roundTrips = append(roundTrips, distances[[2]string{zone, FindNode(t, id).GetZone()}])
+		}
+		if slices.Sort(roundTrips); len(roundTrips) > 0 {
+			quorumSum += roundTrips[len(roundTrips)/2]
+		}
+	}
+	return clientSum/time.Duration(len(zones)) + quorumSum/time.Duration(len(partitions))
+}
+
+// proposeRanks returns nil if the reports do not suffice. Zones that are near each other share a rank, unless one is preferred.
+func (d *Distances) proposeRanks(t *wire.Topology, currentRanks map[string]uint32) map[string]uint32 {
+	zones := slices.Sorted(maps.Keys(currentRanks))
+	distances, isComplete := d.combineReports(ListMembers(t), zones)
+	if !isComplete {
+		return nil
+	}
+	scores := map[string]time.Duration{}
+	for _, zone := range zones {
+		scores[zone] = distances.estimateLatency(t, zone, zones) + time.Duration(currentRanks[zone])*rankMargin
+		if zone == d.PreferredZone {
+			scores[zone] -= preferenceBonus
+		}
+	}
+	slices.SortStableFunc(zones, func(a, b string) int { return cmp.Compare(scores[a], scores[b]) })
+	ranks, rankCount := map[string]uint32{}, uint32(0)
+	for index, zone := range zones {
+		nearIndex := slices.IndexFunc(zones[:index], func(better string) bool {
+			return better != d.PreferredZone && distances[[2]string{zone, better}] == 0
+		})
+		if nearIndex >= 0 {
+			ranks[zone] = ranks[zones[nearIndex]]
+		} else {
+			ranks[zone], rankCount = rankCount, rankCount+1
+		}
+	}
+	return ranks
+}
+
+// updateRanks sets each node's LeaderRank, and reports whether that of a zone has changed. d may be nil.
+func (d *Distances) updateRanks(t *wire.Topology) (hasChanged bool) {
+	if d == nil {
+		return false
+	}
+	members, ranks := ListMembers(t), map[string]uint32{}
+	for _, node := range members {
+		ranks[node.Zone] = max(ranks[node.Zone], node.LeaderRank) // A node that was just added has 0.
+	}
+	if len(ranks) > 1 {
+		proposed := d.proposeRanks(t, ranks)
+		if d.proposalCount++; !maps.Equal(proposed, d.proposedRanks) {
+			d.proposedRanks, d.proposalCount = proposed, 1
+		}
+		if hasChanged = proposed != nil && d.proposalCount >= settleRoundCount && !maps.Equal(proposed, ranks); hasChanged {
+			ranks = proposed
+		}
+	}
+	for _, node := range members {
+		if node.LeaderRank = ranks[node.Zone]; hasChanged {
+			restoreCountBalance(t, node)
+		}
+	}
+	return hasChanged
+}
+
+func (p *placer) getLeaderRank(id uint32) uint32 { return FindNode(p.topology, id).GetLeaderRank() }
+
+// orderSuccessors sorts each partition's followers by rank. The first of each rank, which takes
+// over if all better ones fail, is first in about as many partitions as the other nodes of that rank.
+func (p *placer) orderSuccessors() {
+	if !slices.ContainsFunc(p.topology.Nodes, func(node *wire.TopologyNode) bool { return node.LeaderRank > 0 }) {
+		return
+	}
+	firstCounts := map[uint32]int{}
+	for _, placement := range p.topology.Groups[:len(p.topology.Groups)-1] {
+		followers := placement.Target[1:len(ListTargetVoters(placement))]
+		slices.SortFunc(followers, func(a, b uint32) int {
+			return cmp.Or(cmp.Compare(p.getLeaderRank(a), p.getLeaderRank(b)), cmp.Compare(firstCounts[a], firstCounts[b]), cmp.Compare(a, b))
+		})
+		for index, id := range followers {
+			if index == 0 || p.getLeaderRank(id) != p.getLeaderRank(followers[index-1]) {
+				firstCounts[id]++
+			}
+		}
+	}
+}
+
+// returnLeaders undoes moves by load to a worse rank, where the better node would stay clear of an overload.
+func (l *loadPlanner) returnLeaders() {
+	for _, source := range l.estimates {
+		for _, replica := range source.load.Replicas {
+			index := replica.GroupIndex
+			if source.LeaderRank == 0 || !replica.IsLeading || l.Loads.isCoolingDown(index) || !l.canMove(index) {
+				continue
+			}
+			for _, destination := range l.estimates {
+				move := estimateMove(index, true, source, destination)
+				if destination.LeaderRank < source.LeaderRank && move.toShare+loadMargin <= overloadedShare && l.isPermitted(move) {
+					l.performMove(move)
+				}
+			}
+		}
+	}
+}
+
+// ListLeaderZones returns the zones with the best rank, in ascending order.
+func ListLeaderZones(t *wire.Topology) (zones []string) {
+	for _, node := range ListMembers(t) {
+		if node.LeaderRank == 0 {
+			zones = append(zones, node.Zone)
+		}
+	}
+	slices.Sort(zones)
+	return slices.Compact(zones)
+}

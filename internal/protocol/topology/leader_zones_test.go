@@ -1,0 +1,97 @@
+package topology
+
+import (
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// newRegionCluster has five nodes in each of three zones. The round trips, in milliseconds, are between zones 0-1, 0-2 and 1-2.
+func newRegionCluster(t *testing.T, roundTrips ...time.Duration) (c *loadedCluster, zones []string) {
+	c = newLoadedCluster(t, 1, 15, 60)
+	c.distances, zones = &Distances{}, []string{"0", "1", "2"}
+	reportRoundTrips(c, zones, roundTrips...)
+	return c, zones
+}
+
+func reportRoundTrips(c *loadedCluster, zones []string, roundTrips ...time.Duration) {
+	for _, node := range c.Nodes {
+		report := map[string]time.Duration{}
+		for index, zone := range zones {
+			if zone != node.Zone {
+				report[zone] = roundTrips[index+slices.Index(zones, node.Zone)-1] * time.Millisecond
+			}
+		}
+		c.distances.RecordReport(node.Id, report)
+	}
+}
+
+const rankSettleTime = settleRoundCount * roundDuration
+
+// countFirstNodes counts, for each node, the partitions whose target has it first among the nodes outside lostZone.
+func (c *loadedCluster) countFirstNodes(lostZone string) (byNode map[uint32]int, byZone map[string]int) {
+	byNode, byZone = map[uint32]int{}, map[string]int{}
+	for _, placement := range c.Groups[:len(c.Groups)-1] {
+		id := placement.Target[slices.IndexFunc(placement.Target, func(id uint32) bool { return FindNode(c.Topology, id).Zone != lostZone })]
+		byNode[id]++
+		byZone[FindNode(c.Topology, id).Zone]++
+	}
+	return byNode, byZone
+}
+
+func TestLeadersAndTheirSuccessorsAreEvenWithinTheBestZones(t *testing.T) {
+	c, zones := newRegionCluster(t, 65, 25, 45)
+	c.runFor(rankSettleTime)
+	for lostZone, expectedZone := range map[string]string{"": zones[2], zones[2]: zones[0]} {
+		byNode, byZone := c.countFirstNodes(lostZone)
+		require.Equal(t, map[string]int{expectedZone: 60}, byZone)
+		require.Len(t, byNode, 5)
+		require.LessOrEqual(t, slices.Max(slices.Collect(maps.Values(byNode))), 60/5+3)
+	}
+	c.requireNoChangeFor(time.Minute)
+}
+
+func TestNearZonesShareTheLeadersUnlessOneIsPreferred(t *testing.T) {
+	c, zones := newRegionCluster(t, 0, 0, 0)
+	c.requireNoChangeFor(2 * rankSettleTime)
+	reportRoundTrips(c, zones, 0, 60, 60)
+	c.runFor(rankSettleTime)
+	require.ElementsMatch(t, zones[:2], ListLeaderZones(c.Topology))
+	c.distances.PreferredZone = zones[1]
+	c.runFor(rankSettleTime)
+	_, byZone := c.countFirstNodes("")
+	require.Equal(t, map[string]int{zones[1]: 60}, byZone)
+}
+
+func TestSmallOrBriefChangesOfRoundTripsMoveNothing(t *testing.T) {
+	c, zones := newRegionCluster(t, 30, 40, 41)
+	c.runFor(rankSettleTime)
+	reportRoundTrips(c, zones, 30, 43, 38)
+	c.requireNoChangeFor(2 * rankSettleTime)
+	reportRoundTrips(c, zones, 300, 300, 38)
+	c.requireNoChangeFor(rankSettleTime - roundDuration)
+	// A new control leader has no reports yet.
+	c.distances = &Distances{}
+	c.requireNoChangeFor(2 * rankSettleTime)
+}
+
+func TestOverloadMovesLeadersToTheNextZoneUntilItEnds(t *testing.T) {
+	c, zones := newRegionCluster(t, 25, 45, 65)
+	c.runFor(rankSettleTime)
+	c.setEvenLoad(0.5)
+	require.Greater(t, c.getMaxBusyShare(), overloadedShare+0.05)
+	c.runFor(5 * time.Minute)
+	require.Less(t, c.getMaxBusyShare(), overloadedShare+0.02)
+	_, byZone := c.countFirstNodes("")
+	require.Greater(t, byZone[zones[0]], byZone[zones[1]])
+	require.Greater(t, byZone[zones[1]], byZone[zones[2]])
+
+	c.setEvenLoad(0.1)
+	c.runFor(20 * time.Minute)
+	_, byZone = c.countFirstNodes("")
+	require.Equal(t, map[string]int{zones[0]: 60}, byZone)
+	c.requireNoChangeFor(5 * time.Minute)
+}
