@@ -11,19 +11,24 @@ func (c *call) selectFollower() *node {
 	config := &c.client.config
 	// Without retries, a failed follower would fail a read that the leader could serve.
 	if !c.request.GetQuery().GetSessionConsistency() || c.history.attemptCount > 0 ||
-		config.DisableRetries || config.DisableDirectRouting || c.session != nil && c.session.isAheadOfFollowers() {
+		config.DisableRetries || config.DisableDirectRouting {
 		return nil
 	}
-	return c.client.router.selectFollower(c.partition)
+	c.client.probeZonesIfDue()
+	return c.client.router.selectFollower(c.partition, c.session != nil && c.session.isAheadOfFollowers())
 }
 
-// selectFollower returns the same follower while it is up, so that the token of one read is never ahead of the next.
-func (r *router) selectFollower(partition int) *node {
+// selectFollower returns the same near follower while it is up, so that the token of one read is never ahead of the next.
+// If isSessionAhead, a near leader is the better choice.
+func (r *router) selectFollower(partition int, isSessionAhead bool) *node {
 	current := r.topology.Load()
-	replicas := current.replicas[partition]
+	replicas, leader := current.replicas[partition], current.nodesByID[current.leaders[partition].Load()]
+	if isSessionAhead && r.zones.isNear(leader) {
+		return nil
+	}
 	for index := range replicas {
 		replica := replicas[(r.followerOffset+index)%len(replicas)]
-		if replica != current.nodesByID[current.leaders[partition].Load()] && !replica.isDown() {
+		if replica != leader && !replica.isDown() && r.zones.isNear(replica) {
 			return replica
 		}
 	}

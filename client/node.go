@@ -48,6 +48,9 @@ type node struct {
 	pacer     *protocol.BatchPacer
 	tickPacer *tickPacer
 	startOnce sync.Once
+	isStarted atomic.Bool
+	// zone is nil until the node has been described.
+	zone atomic.Pointer[string]
 	// failure is set, under mutex, from the end of a stream until the next one is established.
 	failure atomic.Pointer[Error]
 	// isDescribed is true if url is a node's own, which its peers use too, so that no HTTP proxy is in between.
@@ -74,12 +77,16 @@ type node struct {
 
 func (n *node) isDown() bool { return n.failure.Load() != nil }
 
-func (n *node) enqueue(pending *call) {
+func (n *node) startStream() {
 	n.startOnce.Do(func() {
-		if !n.client.startGoroutine(n.run) {
+		if n.isStarted.Store(true); !n.client.startGoroutine(n.run) {
 			n.failAttempts(ErrClosed)
 		}
 	})
+}
+
+func (n *node) enqueue(pending *call) {
+	n.startStream()
 	n.mutex.Lock()
 	failure := n.failure.Load()
 	if failure == nil {

@@ -20,6 +20,7 @@ type router struct {
 	rotation atomic.Uint32
 	// followerOffset is random, so that clients read from different followers.
 	followerOffset int
+	zones          zoneTable
 }
 
 func (r *router) getRoutableNodes() []*node {

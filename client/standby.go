@@ -1,7 +1,7 @@
 package client
 
 // A leader that falls silent is replaced within about 300 ms. The client uses that time to connect to the other
-// replicas, so that the successor's first commands wait for no handshake. It opens no stream to them: one to every
+// replicas, so that the successor's first commands wait for no handshake. It opens at most one stream in each zone: one to every
 // node would cost a heartbeat and a copy of each leader notice for good (journal/failover.md).
 
 import (
@@ -40,6 +40,7 @@ func (n *node) hasFallenSilent() bool {
 func (t *topology) connectSuccessors(leader *node) {
 	for partition := range t.leaders {
 		if t.nodesByID[t.leaders[partition].Load()] == leader {
+			t.listenInOtherZones(t.replicas[partition])
 			for _, replica := range t.replicas[partition] {
 				replica.openStandby()
 			}

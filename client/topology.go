@@ -232,6 +232,7 @@ func (c *Client) publishTopology(description *wire.ClusterDescription) *Error {
 	for _, described := range description.Nodes {
 		target := c.getNode(described.Url)
 		target.isDescribed.Store(true)
+		target.zone.Store(&described.Zone)
 		if !slices.Contains(c.router.seeds, target) {
 			if c.config.DisableDirectRouting {
 				continue

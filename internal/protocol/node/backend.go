@@ -76,7 +76,7 @@ func (n *Node) Describe() *wire.ClusterDescription {
 		description.PlacementGroups[name] = uint32(partition)
 	}
 	for _, member := range topology.ListMembers(n.topology.Load()) {
-		description.Nodes = append(description.Nodes, &wire.NodeDescription{Id: member.Id, Url: member.Url})
+		description.Nodes = append(description.Nodes, &wire.NodeDescription{Id: member.Id, Url: member.Url, Zone: member.Zone})
 	}
 	for _, entry := range n.directory.GetPartitions() {
 		description.Partitions = append(description.Partitions, entry.Describe())

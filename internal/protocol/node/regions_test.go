@@ -8,9 +8,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nivara-health/quorate/internal/contract/execution"
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/loop/simloop"
+	"github.com/nivara-health/quorate/internal/contract/network"
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/library/config"
 	"github.com/nivara-health/quorate/internal/library/placement"
@@ -61,19 +61,7 @@ func startRegionCluster(t *testing.T, seed uint64, configure func(*config.Cluste
 		return delay + c.addedLinkDelay
 	}
 	c.startMachines()
-	own := &wire.EntityDeclaration{EntityType: "account", IdTemplate: "home"}
-	other := &wire.EntityDeclaration{EntityType: "account", IdTemplate: "other"}
-	artifact := execution.CompressArtifact(&wire.Artifact{Wasm: c.generateID(), Manifest: wire.Marshal(&wire.Manifest{
-		Module: "empty", EntityTypes: []*wire.EntityType{{Name: "account"}},
-		Handlers: []*wire.Handler{
-			{Name: "run", Kind: wire.HandlerKind_HANDLER_KIND_COMMAND, Entities: []*wire.EntityDeclaration{own}},
-			{Name: "cross", Kind: wire.HandlerKind_HANDLER_KIND_COMMAND, Entities: []*wire.EntityDeclaration{own, other}},
-			{Name: "read", Kind: wire.HandlerKind_HANDLER_KIND_QUERY, Entities: []*wire.EntityDeclaration{own}},
-		},
-	})})
-	c.machines[1].requireSuccess(&wire.Request{Operation: &wire.Request_Deploy{
-		Deploy: &wire.DeployRequest{OperationId: c.generateID(), CompressedArtifact: artifact},
-	}})
+	c.deployTwoPartitionModule()
 	c.scheduler.RunFor(12 * time.Second)
 	return c
 }
@@ -102,8 +90,9 @@ func (c *regionCluster) listLeaderZones() []string {
 func (c *regionCluster) runLoad(duration time.Duration) (maxLatency, longestGap time.Duration) {
 	lastReceiptTime := c.scheduler.GetElapsed()
 	for range duration / commandInterval {
-		startTime := c.scheduler.GetElapsed()
-		c.getLeader(0).Handle(c.newCommand(), func(response *wire.Response) {
+		request, startTime := c.newCommand(), c.scheduler.GetElapsed()
+		request.GetCommand().Handler = "single"
+		c.getLeader(0).Handle(request, func(response *wire.Response) {
 			if now := c.scheduler.GetElapsed(); response.Code == wire.Code_CODE_OK {
 				maxLatency, longestGap, lastReceiptTime = max(maxLatency, now-startTime), max(longestGap, now-lastReceiptTime), now
 			}
@@ -177,4 +166,20 @@ func TestNoZoneIsRankedBelowProtocol4(t *testing.T) {
 	t.Parallel()
 	c := startRegionCluster(t, 1, func(cluster *config.Cluster) { cluster.ProtocolVersion = version.Third })
 	require.Equal(t, []string{"a", "b", "c"}, c.listLeaderZones())
+}
+
+func TestSessionReadIsForwardedWithinItsRegion(t *testing.T) {
+	t.Parallel()
+	c := startRegionCluster(t, 1, nil)
+	var receivers []string
+	c.observeMessage = func(_, to group.NodeID, message network.Message) {
+		if message.Kind == network.KindRequest {
+			receivers = append(receivers, getZone(to))
+		}
+	}
+	for _, id := range []group.NodeID{3, 6, 9} {
+		query := &wire.Query{Module: "empty", Handler: "read", Home: "account:home", SessionConsistency: true}
+		c.machines[id].requireSuccess(&wire.Request{Operation: &wire.Request_Query{Query: query}})
+	}
+	require.Equal(t, []string{"c"}, slices.Compact(receivers))
 }

@@ -24,6 +24,11 @@ func startTwoPartitionCluster(t *testing.T, protocolVersion uint32, dedupRetenti
 		Placement:         placement.Table{PartitionCount: 2, NamedGroups: map[string]group.ID{"home": 0, "other": 1}},
 		PartitionReplicas: [][]group.NodeID{{1, 2, 3, 4, 5}, {2, 1, 3, 4, 5}}, ControlReplicas: []group.NodeID{5, 1, 2},
 	})
+	c.deployTwoPartitionModule()
+	return c
+}
+
+func (c *testCluster) deployTwoPartitionModule() {
 	home := &wire.EntityDeclaration{EntityType: "account", IdTemplate: "home"}
 	other := &wire.EntityDeclaration{EntityType: "account", IdTemplate: "other"}
 	artifact := execution.CompressArtifact(&wire.Artifact{Wasm: c.generateID(), Manifest: wire.Marshal(&wire.Manifest{
@@ -37,7 +42,6 @@ func startTwoPartitionCluster(t *testing.T, protocolVersion uint32, dedupRetenti
 	c.machines[1].requireSuccess(&wire.Request{Operation: &wire.Request_Deploy{
 		Deploy: &wire.DeployRequest{OperationId: c.generateID(), CompressedArtifact: artifact},
 	}})
-	return c
 }
 
 // countRoundTrips returns the median number of round trips between nodes for each handler.

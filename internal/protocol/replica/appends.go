@@ -31,6 +31,8 @@ type appendQueue struct {
 	send         func(message *raftpb.Message, isTrailing bool)
 	// last describes the newest append of this tick, whether it is pending or sent.
 	last appendEnd
+	// catchUpIndex is the entry before the newest append of this tick, if that had committed entries, or else 0.
+	catchUpIndex uint64
 	// merged is the memory of pending.Entries once that has more than Raft's own slice, which may share its array with the log.
 	merged []*raftpb.Entry
 }
@@ -65,6 +67,9 @@ func (q *appendQueue) addAppend(message *raftpb.Message) {
 	switch {
 	case len(message.Entries) == 0 && end == q.last:
 		return
+	case q.catchUpIndex != 0 && q.catchUpIndex == message.GetIndex() && end.to == q.last.to && end.lastIndex == q.last.lastIndex:
+		// Raft repeats a probe for each heartbeat response, of which a follower that was paused sends dozens at once.
+		return
 	case q.pending != nil && q.last.to == end.to && q.last.lastIndex == message.GetIndex():
 		if q.pending.Commit = message.Commit; len(message.Entries) > 0 {
 			q.merged = append(append(q.merged[:0], q.pending.Entries...), message.Entries...)
@@ -76,7 +81,10 @@ func (q *appendQueue) addAppend(message *raftpb.Message) {
 	}
 	q.last, q.pendingBytes = end, q.pendingBytes+countDataBytes(message.Entries)
 	// A follower that is catching up gets its next entries only for its acknowledgement.
-	if isCatchingUp := message.GetIndex() < min(end.lastIndex, end.commitIndex); isCatchingUp || q.pendingBytes >= maxAppendBytes {
+	if q.catchUpIndex = 0; message.GetIndex() < min(end.lastIndex, end.commitIndex) {
+		q.catchUpIndex = message.GetIndex()
+		q.sendPending()
+	} else if q.pendingBytes >= maxAppendBytes {
 		q.sendPending()
 	}
 }

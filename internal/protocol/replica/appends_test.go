@@ -69,3 +69,19 @@ func TestSingleEntryWaitsForTheTickOfUnselectedFollowers(t *testing.T) {
 	require.Equal(t, map[group.NodeID]int{2: 2, 3: 2, 4: 1, 5: 1}, appendCounts)
 	require.Equal(t, leader.application.applied, c.machines[4].application.applied)
 }
+
+func TestProbeWithCommittedEntriesIsSentOnceInATick(t *testing.T) {
+	sentCount := 0
+	p := &peer{appends: appendQueue{send: func(*raftpb.Message, bool) { sentCount++ }}}
+	addProbe := func(previousIndex, commitIndex uint64) {
+		p.appends.addAppend(&raftpb.Message{To: new(uint64(2)), Index: &previousIndex, Commit: &commitIndex, Entries: []*raftpb.Entry{{}}})
+	}
+	for commitIndex := range uint64(30) {
+		addProbe(5, 100+commitIndex)
+	}
+	require.Equal(t, 1, sentCount)
+	(&appendScheduler{}).tickPeer(p)
+	addProbe(5, 130)
+	addProbe(4, 130)
+	require.Equal(t, 3, sentCount)
+}

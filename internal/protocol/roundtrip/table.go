@@ -27,7 +27,7 @@ const (
 	maxSampleExcess = 250 * time.Millisecond
 )
 
-// Table has one writer. Its Get, Is and List methods are safe for concurrent use, and a nil Table has only near peers.
+// Table has one writer. Its Get, Has, Is and List methods are safe for concurrent use, and a nil Table has only near peers.
 type Table struct {
 	getElapsed func() time.Duration
 	peers      map[group.NodeID]*peer
@@ -118,6 +118,9 @@ func (t *Table) loadEstimates() *estimates {
 	}
 	return t.published.Load()
 }
+
+// HasDistantPeer is false within one data centre.
+func (t *Table) HasDistantPeer() bool { return t.loadEstimates() != nil }
 
 // GetRoundTrip returns 0 for a near or unmeasured node. A silent one keeps its last estimate.
 func (t *Table) GetRoundTrip(node group.NodeID) time.Duration {

@@ -20,6 +20,8 @@ import (
 const (
 	// regionSettleTime is the start of a period, whose commands count toward its longest gap and not toward its latency.
 	regionSettleTime = 3 * time.Second
+	// minRegionWarmup lets the nodes measure their round trips and move their leaders.
+	minRegionWarmup = 8 * time.Second
 	// regionFaultLead is the end of a period, whose commands the next fault can prolong.
 	regionFaultLead = time.Second
 	// A slow region has this much more delay in each direction, and a lossy one loses this share of its writes.
@@ -115,6 +117,7 @@ func (s RegionLoss) Configure(options *Options) error {
 	options.Scenario = func(ctx context.Context, h *Harness) (*Trial, error) {
 		return (&regionRun{RegionLoss: s, Harness: h, clients: clients}).runPeriods(ctx)
 	}
+	options.Warmup = max(options.Warmup, minRegionWarmup)
 	options.LocalCluster.PartitionCount = cmp.Or(options.LocalCluster.PartitionCount, fullPartitionCount)
 	options.LocalCluster.RoundTrips = cmp.Or(options.LocalCluster.RoundTrips, localcluster.DefaultRoundTrips)
 	for _, region := range s.LostRegions {

@@ -49,6 +49,9 @@ var (
 // periodic scan drains, so that it gets its answer in time even if the apply
 // loop is stuck. Everything else happens on the router's loop.
 type Router struct {
+	// FindNearFollower, if set, returns the other node that should get a session read instead of leader, or 0. It must be safe for concurrent use.
+	FindNearFollower func(entry *directory.Entry, leader group.NodeID) group.NodeID
+
 	nodeID    group.NodeID
 	loop      loop.Loop
 	network   network.Network
