@@ -4,6 +4,7 @@ package e2e
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -19,6 +20,13 @@ func TestReleasedArchivePacksReplaysAndRestores(t *testing.T) {
 		require.Contains(t, runCommand(t, 1, pack...).stderr, "earlier releases cannot read packs")
 		require.Regexp(t, `Replaced [1-9]\d* segments`, runCommand(t, 0, append(pack, "--allow-earlier-protocol")...).stdout)
 		require.NoError(t, f.replayArchive(f.readRoots()))
+		replay := []string{"audit", "replay", "--config", f.getPath("n1.json"), "--trust-root", f.getPath("trust-root"),
+			"--backup-url", f.getPath("backups"), "--backup-key-file", f.getPath("backup-keys")}
+		output := runCommand(t, 0, replay...).stdout
+		for partition, root := range f.readRoots() {
+			require.Regexp(t, fmt.Sprintf(`Partition %d: begins at backup .*\n.* root %s`, partition, root), output)
+		}
+		require.Contains(t, runCommand(t, 1, append(replay, "--since", "2001-01-01T00:00:00Z")...).stderr, "no complete backup from before the period")
 		f.restoreBackup("--node-url", "http://"+reserveAddress(t))
 	})
 }

@@ -14,7 +14,7 @@ import (
 // has archived nothing of partition. selected is the current lineage, and has precedence if it contains that history:
 // an epoch archives its ancestors' last entries, which their own lineages then lack.
 func (a *Archive) ReadKeptLineage(ctx context.Context, partition group.ID, selected *Lineage, keptEpochs []KeptEpoch) (*Lineage, error) {
-	if len(keptEpochs) > 0 && selected.containsEpoch(keptEpochs[len(keptEpochs)-1]) {
+	if len(keptEpochs) > 0 && selected.ContainsEpoch(keptEpochs[len(keptEpochs)-1]) {
 		return selected, nil
 	}
 	for _, kept := range slices.Backward(keptEpochs) {
@@ -31,8 +31,8 @@ func (a *Archive) ReadKeptLineage(ctx context.Context, partition group.ID, selec
 	return selected, nil
 }
 
-// containsEpoch reports whether the history of l has kept.Epoch up to kept.LastLogIndex.
-func (l *Lineage) containsEpoch(kept KeptEpoch) bool {
+// ContainsEpoch reports whether the history of l has kept.Epoch up to kept.LastLogIndex.
+func (l *Lineage) ContainsEpoch(kept KeptEpoch) bool {
 	index := slices.IndexFunc(l.Epochs, func(epoch *corepb.Epoch) bool { return epoch.Id == kept.Epoch })
 	return index >= 0 && (index+1 == len(l.Epochs) || kept.LastLogIndex < l.Epochs[index+1].FirstIndex)
 }

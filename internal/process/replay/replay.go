@@ -9,6 +9,7 @@ import (
 	"os"
 	"runtime"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -33,6 +34,11 @@ type Options struct {
 	Partitions []group.ID
 	// EpochID selects the history that ends with that epoch; 0 selects the newest.
 	EpochID uint64
+	// Backups, if not empty, replace the entries before them. Each partition begins at the first that suits it.
+	Backups []Backup
+	// Since and Until bound the period by the entries' stamps, unless they are zero. Earlier entries are
+	// executed and compared too, but are neither counted nor given to Candidate.
+	Since, Until time.Time
 	// RequiredEnds has what the partitions are known to have archived.
 	RequiredEnds map[group.ID]ledger.RequiredEnd
 	// WorkDirectory receives a temporary directory for the state, which may exceed memory. Empty selects the system's.
@@ -48,6 +54,10 @@ type Options struct {
 // Report describes the replay of one partition.
 type Report struct {
 	Partition group.ID
+	// BackupName is empty if the replay has begun at the first entry.
+	BackupName string
+	// LeafCount counts the replayed leaves of the period.
+	LeafCount uint64
 	// The last entry that matched the archive, and the tree there.
 	Epoch, LogIndex, TreeSize uint64
 	AuditRoot                 []byte
@@ -75,7 +85,7 @@ type replayer struct {
 	changeMutex sync.Mutex
 }
 
-// Run replays partitions in parallel, each from its first entry to the end of the archive or to its first error.
+// Run replays partitions in parallel, each to the end of the period or of the archive, or to its first error.
 func Run(ctx context.Context, options Options) (reports []Report, err error) {
 	if options.Partitions, err = listPartitions(ctx, options); err != nil {
 		return nil, err
@@ -104,7 +114,7 @@ func Run(ctx context.Context, options Options) (reports []Report, err error) {
 	workers.SetLimit(runtime.GOMAXPROCS(0))
 	for index, partition := range r.Partitions {
 		workers.Go(func() error {
-			reports[index] = r.replayOnLoop(ctx, partition)
+			reports[index] = r.replayInScratchState(ctx, partition)
 			return nil
 		})
 	}
@@ -128,17 +138,97 @@ func listPartitions(ctx context.Context, options Options) ([]group.ID, error) {
 	return partitions, nil
 }
 
-// replayOnLoop runs the replay as one task of the loop that owns the partition's state.
-func (r *replayer) replayOnLoop(ctx context.Context, partition group.ID) Report {
-	stateLoop, done := r.runtime.NewLoop(fmt.Sprintf("replay-%d", partition)), make(chan Report)
-	stateLoop.Post(func() {
-		_, state := r.store.OpenGroup(partition, stateLoop, stateLoop)
-		report := Report{Partition: partition, Versions: map[execution.CodeHash]VersionUse{}}
-		report.Err = r.replayPartition(ctx, state, &report)
-		state.Wipe(nil)
-		done <- report
-	})
-	return <-done
+func (r *replayer) replayInScratchState(ctx context.Context, partition group.ID) Report {
+	state, report := r.store.OpenOfflineState(partition), Report{Partition: partition, Versions: map[execution.CodeHash]VersionUse{}}
+	report.Err = r.replayPartition(ctx, state, &report)
+	state.Wipe(nil)
+	return report
+}
+
+// partitionReplay is the state of one partition's replay.
+type partitionReplay struct {
+	*replayer
+	state       *storage.State
+	machine     *core.Machine
+	checkpoints checkpointChecker
+	report      *Report
+	isInPeriod  bool
+}
+
+// recordProgress follows the start, and each entry.
+func (p *partitionReplay) recordProgress() error {
+	summary, report := p.machine.Summarize(), p.report
+	if err := p.checkpoints.compareRoot(summary.Position.Index); err != nil {
+		return err
+	}
+	report.CheckpointTreeSize = p.checkpoints.matchedTreeSize
+	report.Epoch, report.LogIndex = summary.Position.Epoch, summary.Position.Index
+	report.TreeSize, report.AuditRoot = summary.TreeSize, summary.AuditRoot
+	return nil
+}
+
+// replayEntry applies nothing if entry is after the period.
+func (p *partitionReplay) replayEntry(entry *ledger.Entry) (isAfterPeriod bool, err error) {
+	var stamp time.Time
+	if !p.Until.IsZero() || !p.isInPeriod {
+		if stamp, err = readEntryTime(entry); err != nil || !p.Until.IsZero() && stamp.After(p.Until) {
+			return true, err
+		}
+	}
+	if !p.isInPeriod && !stamp.Before(p.Since) {
+		if p.isInPeriod = true; p.Candidate != nil {
+			err = p.machine.GetRunner().SetCandidate(p.Candidate, func(comparison *runner.Comparison) { p.recordComparison(p.report, comparison) })
+		}
+	}
+	if err == nil {
+		_, err = Apply(p.machine, entry)
+	}
+	if err == nil {
+		err = p.recordProgress()
+	}
+	if err != nil {
+		return false, err
+	}
+	p.state.FinishEntry(storage.Position{Index: entry.Index})
+	if p.isInPeriod {
+		p.report.countVersions(p.machine.GetModules(), entry.Leaves)
+		p.report.LeafCount += uint64(len(entry.Leaves))
+	}
+	return false, nil
+}
+
+// replayEntries begins at the last entry that the machine counts as archived, so that a backup's tree is compared too.
+func (p *partitionReplay) replayEntries(ctx context.Context, epochID uint64) error {
+	partition := p.report.Partition
+	end, err := ledger.ReadEnd(partition, p.machine)
+	if err == nil && end.Index > 0 {
+		err = p.Archive.CheckEnd(ctx, end)
+	}
+	if err == nil && p.report.BackupName != "" {
+		err = p.recordProgress()
+	}
+	if err != nil {
+		return err
+	}
+	reached, startIndex := end.Position, p.report.LogIndex
+	for entry, err := range p.Archive.ReadEntries(ctx, partition, epochID, end.Position) {
+		isAfterPeriod := false
+		if err == nil && entry.Index <= startIndex {
+			err = compareBackupRoot(p.machine, entry)
+		} else if err == nil {
+			isAfterPeriod, err = p.replayEntry(entry)
+		}
+		if err = errors.Join(err, ctx.Err()); err != nil || isAfterPeriod {
+			return err
+		}
+		reached = ledger.Position{Index: entry.Index, TreeSize: entry.TreeSize}
+	}
+	if requiredIndex := max(p.RequiredEnds[partition].Index, 1); reached.Index < requiredIndex {
+		return fmt.Errorf("%w: it ends at log index %d, expected at least %d", ledger.ErrGap, reached.Index, requiredIndex)
+	} else if reached.TreeSize < p.report.TreeSize {
+		return fmt.Errorf("%w: it ends at tree size %d, and backup %s at %d", ledger.ErrGap, reached.TreeSize, p.report.BackupName, p.report.TreeSize)
+	}
+	return nil
 }
 
 func (r *replayer) replayPartition(ctx context.Context, state *storage.State, report *Report) error {
@@ -149,34 +239,14 @@ func (r *replayer) replayPartition(ctx context.Context, state *storage.State, re
 	if err != nil {
 		return err
 	}
-	machine, err := core.Open(core.Config{Partition: report.Partition, Placement: &lineage.Placement, Store: state, Loader: r.Loader}, 0)
-	if err == nil && r.Candidate != nil {
-		err = machine.GetRunner().SetCandidate(r.Candidate, func(comparison *runner.Comparison) { r.recordComparison(report, comparison) })
-	}
+	report.HasRecordedEnd = lineage.LastIndex > 0
+	machine, err := r.openStart(ctx, state, lineage, report)
 	if err != nil {
 		return err
 	}
-	checkpoints := &checkpointChecker{machine: machine}
-	report.HasRecordedEnd = lineage.LastIndex > 0
-	for entry, err := range r.Archive.ReadEntries(ctx, report.Partition, lineage.Epochs[len(lineage.Epochs)-1].Id, ledger.Position{}) {
-		if err == nil {
-			_, err = Apply(machine, entry)
-		}
-		if err == nil {
-			err = checkpoints.compareRoot(entry.Index)
-		}
-		if err = errors.Join(err, ctx.Err()); err != nil {
-			return err
-		}
-		state.FinishEntry(storage.Position{Index: entry.Index})
-		report.countVersions(machine.GetModules(), entry.Leaves)
-		report.CheckpointTreeSize = checkpoints.matchedTreeSize
-		report.Epoch, report.LogIndex = machine.GetLineage().GetEpoch(), entry.Index
-		report.TreeSize, report.AuditRoot = entry.TreeSize, machine.GetTree().GetRoot()
-	}
-	if requiredIndex := max(r.RequiredEnds[report.Partition].Index, 1); report.LogIndex < requiredIndex {
-		return fmt.Errorf("%w: it ends at log index %d, expected at least %d",
-			ledger.ErrGap, report.LogIndex, requiredIndex)
+	p := &partitionReplay{replayer: r, state: state, machine: machine, checkpoints: checkpointChecker{machine: machine}, report: report}
+	if err := p.replayEntries(ctx, lineage.GetEpochID()); err != nil {
+		return err
 	}
 	if r.TrustRoot == nil {
 		return nil
@@ -190,6 +260,6 @@ func (r *replayer) replayPartition(ctx context.Context, state *storage.State, re
 			return err
 		}
 	}
-	report.SignedTreeSize, err = checkpoints.verifySignatures(r.TrustRoot, report.Partition, foundingMemberships)
+	report.SignedTreeSize, err = p.checkpoints.verifySignatures(r.TrustRoot, report.Partition, foundingMemberships)
 	return err
 }
