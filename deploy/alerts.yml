@@ -231,6 +231,13 @@ groups:
         annotations:
           summary: "Location {{ $labels.location }} of the archive lacks objects, and its repair has not finished."
           runbook: docs/operating/runbook.md#archive-location
+      - alert: QuorateBackupOverdue
+        expr: time() - max by (job) (quorate_backup_timestamp_seconds) > 2 * (max by (job) (quorate_backup_interval_seconds) > 0)
+        for: 2h
+        labels: {severity: warning}
+        annotations:
+          summary: "The nodes have completed no backup for two intervals and two hours, so a restore takes longer."
+          runbook: docs/operating/runbook.md#overdue-backup
       - alert: QuorateMixedBuilds
         expr: count by (job) (count by (job, version) (quorate_build_info)) > 1
         for: 6h

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,14 +12,16 @@ import (
 	"strings"
 	"time"
 
+	"github.com/nivara-health/quorate/client"
 	"github.com/nivara-health/quorate/internal/library/config"
 	"github.com/nivara-health/quorate/internal/process/backup"
 	"github.com/nivara-health/quorate/internal/process/blobstore"
 )
 
 const (
-	bytesPerMiB          = 1 << 20
-	maxBackupConcurrency = 64
+	bytesPerMiB              = 1 << 20
+	defaultBackupConcurrency = 4
+	maxBackupConcurrency     = 64
 )
 
 type backupCommand struct {
@@ -29,6 +32,7 @@ type backupCommand struct {
 	Verify      backupVerifyCommand      `cmd:"" help:"Load a backup, and check its rows and entries."`
 	List        backupListCommand        `cmd:"" help:"List the backups."`
 	Delete      backupDeleteCommand      `cmd:"" help:"Delete a backup."`
+	Prune       backupPruneCommand       `cmd:"" help:"Delete the backups that a period does not need."`
 }
 
 // backupLocationFlags say where backups are stored.
@@ -52,21 +56,34 @@ func (f *backupLocationFlags) getLocation() blobstore.Config {
 }
 
 type backupCreateCommand struct {
-	backupLocationFlags
-	Cluster     string `required:"" env:"QUORATE_CLUSTER" placeholder:"FILE" help:"A cluster.json with an admin token."`
-	NewKey      bool   `help:"First add a new key to the key file, creating the file if necessary. Older backups stay readable."`
-	NewLocation bool   `help:"Accept an empty location, although this key file has been used with it before."`
-	Concurrency int    `default:"4" help:"Groups that are read at a time."`
-	MaxRate     uint32 `name:"max-mib-per-second" default:"100" help:"Limit of the reads from all nodes together; 0 is no limit."`
+	URL         string  `env:"QUORATE_BACKUP_URL" placeholder:"URL" help:"A directory, or s3://BUCKET/PREFIX with the optional parameters region and endpoint."`
+	KeyFile     string  `env:"QUORATE_BACKUP_KEY_FILE" placeholder:"FILE" help:"Encryption keys of the backups. Keep a copy away from the cluster."`
+	Cluster     string  `required:"" env:"QUORATE_CLUSTER" placeholder:"FILE" help:"A cluster.json with an admin token."`
+	OnNodes     bool    `xor:"key,concurrency,rate" help:"The nodes write an incremental backup to the location in their configs, instead of --url."`
+	Full        bool    `help:"With --on-nodes, begin a new chain. Every other backup is a full one."`
+	NewKey      bool    `xor:"key" help:"First add a new key to the key file, creating the file if necessary. Older backups stay readable."`
+	NewLocation bool    `help:"Accept an empty location, although it has held backups."`
+	Concurrency *int    `xor:"concurrency" placeholder:"4" help:"Groups that are read at a time."`
+	MaxRate     *uint32 `xor:"rate" name:"max-mib-per-second" placeholder:"100" help:"Limit of the reads from all nodes together; 0 is no limit."`
 }
 
 func (c *backupCreateCommand) Run(ctx context.Context) error {
-	if c.Concurrency < 1 || c.Concurrency > maxBackupConcurrency {
-		return newUsageError("--concurrency is %d, expected 1 to %d", c.Concurrency, maxBackupConcurrency)
+	options := backup.CreateOptions{
+		Concurrency: *cmp.Or(c.Concurrency, new(defaultBackupConcurrency)), IsFull: c.Full, IsNewLocation: c.NewLocation,
+		MaxBytesPerSecond: int64(*cmp.Or(c.MaxRate, new(uint32(config.DefaultBackupMiBPerSecond)))) * bytesPerMiB,
+	}
+	if options.Concurrency < 1 || options.Concurrency > maxBackupConcurrency {
+		return newUsageError("--concurrency is %d, expected 1 to %d", options.Concurrency, maxBackupConcurrency)
+	}
+	if !c.OnNodes && (c.URL == "" || c.KeyFile == "") {
+		return newUsageError("expected --url and --key-file, or --on-nodes")
 	}
 	file, err := (&clientFlags{Cluster: c.Cluster}).loadClusterFile()
 	if err != nil {
 		return err
+	}
+	if c.OnNodes {
+		return createBackup(ctx, file, options)
 	}
 	if c.NewKey {
 		if _, err := blobstore.AddKey(c.KeyFile); err != nil {
@@ -74,17 +91,28 @@ func (c *backupCreateCommand) Run(ctx context.Context) error {
 		}
 	}
 	return c.useWritableStore(ctx, func(store *blobstore.Store) error {
-		start := time.Now()
-		options := backup.CreateOptions{Store: store, Concurrency: c.Concurrency, MaxBytesPerSecond: int64(c.MaxRate) * bytesPerMiB}
-		manifest, err := backup.CreateFromCluster(ctx, file, options, func(err error) { fmt.Fprintf(os.Stderr, "Starting again: %v\n", err) })
-		if err != nil {
-			return err
-		}
-		fmt.Println(manifest.Name)
-		fmt.Fprintf(os.Stderr, "Read %.1f MiB in %.1f s. The backup holds every command acknowledged before %s.\n",
-			float64(manifest.GetByteCount())/bytesPerMiB, time.Since(start).Seconds(), manifest.GetCutTime().Format(time.RFC3339Nano))
-		return nil
+		options.Store = store
+		return createBackup(ctx, file, options)
 	})
+}
+
+func createBackup(ctx context.Context, file *client.ClusterFile, options backup.CreateOptions) error {
+	start, meter := time.Now(), &backup.CreateMeter{}
+	options.Meter = meter
+	stopPrinting := printPeriodically(func() string {
+		return fmt.Sprintf("Stored %d of %d groups, and %d MiB.", meter.StoredGroupCount.Load(), meter.GroupCount.Load(), meter.ByteCount.Load()/bytesPerMiB)
+	})
+	manifest, err := backup.CreateFromCluster(ctx, file, options, func(err error) { fmt.Fprintf(os.Stderr, "Starting again: %v\n", err) })
+	if stopPrinting(); err != nil {
+		return err
+	}
+	fmt.Println(manifest.Name)
+	fmt.Fprintf(os.Stderr, "Read %.1f MiB in %.1f s. The backup holds every command acknowledged before %s.\n",
+		float64(manifest.GetByteCount())/bytesPerMiB, time.Since(start).Seconds(), manifest.GetCutTime().Format(time.RFC3339Nano))
+	if manifest.ParentName != "" {
+		fmt.Fprintf(os.Stderr, "It continues %s.\n", manifest.ParentName)
+	}
+	return nil
 }
 
 // isSameLocation resolves links only if the last names are equal, because another location's mount may not answer.
@@ -145,36 +173,44 @@ func (c *backupListCommand) Run(ctx context.Context) error {
 	return c.useStore(ctx, func(store *blobstore.Store) error { return printBackups(ctx, store) })
 }
 
-// printBackups returns an error if a backup's manifest cannot be read, or one of its parts is missing.
+// printBackups returns an error if a backup's manifest cannot be read, or it lacks a part or an ancestor.
 func printBackups(ctx context.Context, store *blobstore.Store) error {
-	complete, incomplete, err := backup.ListNames(ctx, store)
+	backups, incomplete, err := backup.ListBackups(ctx, store)
 	if err != nil {
 		return err
 	}
-	rows, unusableCount := newTable("NAME", "CLUSTER", "MIB", "STATE"), 0
-	for _, name := range complete {
-		manifest, err := backup.ReadManifest(ctx, store, name)
-		if err == nil {
-			err = manifest.CheckParts(ctx, store)
-		}
-		switch {
-		case errors.Is(err, blobstore.ErrTimeout):
-			return err
-		case err != nil:
-			unusableCount++
-			rows.addRow(name, "-", "-", err)
-		default:
+	rows, unusableCount := newTable("NAME", "CLUSTER", "MIB", "STATE", "PARENT"), 0
+	for _, listed := range backups {
+		if manifest := listed.Manifest; listed.Err == nil {
 			size := fmt.Sprintf("%.1f", float64(manifest.GetByteCount())/bytesPerMiB)
-			rows.addRow(name, manifest.Cluster.ID, size, "complete")
+			rows.addRow(listed.Name, manifest.Cluster.ID, size, "complete", cmp.Or(manifest.ParentName, "-"))
+		} else {
+			unusableCount++
+			rows.addRow(listed.Name, "-", "-", listed.Err)
 		}
 	}
 	for _, name := range incomplete {
-		rows.addRow(name, "-", "-", "incomplete")
+		rows.addRow(name, "-", "-", "incomplete", "-")
 	}
 	if err := rows.Flush(); err != nil || unusableCount == 0 {
 		return err
 	}
-	return fmt.Errorf("%d of %d backups cannot be read", unusableCount, len(complete))
+	return fmt.Errorf("%d of %d backups cannot be read", unusableCount, len(backups))
+}
+
+type backupPruneCommand struct {
+	backupLocationFlags
+	Keep   time.Duration `required:"" placeholder:"DURATION" help:"A restore to any time of this period stays possible, such as 720h."`
+	DryRun bool          `help:"Only print the backups that would be deleted."`
+}
+
+func (c *backupPruneCommand) Run(ctx context.Context) error {
+	if c.Keep <= 0 {
+		return newUsageError("--keep is %s, expected a positive duration", c.Keep)
+	}
+	return c.useStore(ctx, func(store *blobstore.Store) error {
+		return backup.Prune(ctx, store, backup.PruneOptions{Now: time.Now(), Keep: c.Keep, DryRun: c.DryRun, OnDelete: func(name string) { fmt.Println(name) }})
+	})
 }
 
 type backupDeleteCommand struct {

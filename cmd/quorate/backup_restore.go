@@ -75,6 +75,10 @@ func (c *backupRestoreCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	location, err := archiveFlags{[]string{c.URL}, c.KeyFile}.getArchive()
+	if err != nil {
+		return err
+	}
 	return c.useStore(ctx, func(store *blobstore.Store) error {
 		manifest, err := backup.ReadManifest(ctx, store, c.Name)
 		if err != nil {
@@ -82,7 +86,7 @@ func (c *backupRestoreCommand) Run(ctx context.Context) error {
 		}
 		options := restore.Options{
 			Cut:     backup.CutOptions{Manifest: manifest, Until: c.Until, KeepTokens: c.KeepTokens},
-			Backups: store, OnNodes: c.OnNodes,
+			Backups: store, BackupLocation: location.BlobStore, OnNodes: c.OnNodes,
 			Cluster: provision.ClusterOptions{Directory: c.Directory, NodeURLs: c.NodeURL, NodeZones: c.NodeZone, Gateways: manifest.Cluster.Gateways, AuditAuthorityKey: string(authorityKey)},
 			Archive: archive, OnUnusedLocations: printUnusedLocations, RollForward: !c.NoRollForward, DryRun: c.DryRun,
 			NewArchive: c.NewArchive, PredecessorURLs: c.OldNodeURL, ListURLByGateway: c.GatewayListURL,

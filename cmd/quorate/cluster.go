@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"strings"
 
 	"github.com/nivara-health/quorate/client"
@@ -46,6 +47,7 @@ type clusterCreateCommand struct {
 	GatewayListURL   string `placeholder:"URL" help:"URL that lists the payments of a period, for matching after a cold start or a restore."`
 	gatewayFlags
 	archiveFlags
+	BackupURL string `placeholder:"URL" help:"The nodes write a backup there every hour: s3://BUCKET/PREFIX, or a directory that all of them mount."`
 }
 
 func (c *clusterCreateCommand) Run() error {
@@ -82,10 +84,14 @@ func (c *clusterCreateCommand) createFromFlags() error {
 	if err != nil {
 		return err
 	}
+	backups, err := archiveFlags{Archive: slices.DeleteFunc([]string{c.BackupURL}, func(url string) bool { return url == "" })}.getArchive()
+	if err != nil {
+		return err
+	}
 	return c.createCluster(provision.ClusterOptions{
 		NodeURLs: c.NodeURL, NodeZones: c.NodeZone, PartitionCount: options.PartitionCount, ReplicaCount: options.ReplicaCount,
 		DedupRetention: options.DedupRetention, ReplaceAfter: options.ReplaceAfter, PreferredZone: options.PreferredZone, Gateways: gateways,
-		Archive: archive,
+		Archive: archive, Backup: config.Backup{BlobStore: backups.BlobStore},
 	})
 }
 

@@ -68,6 +68,8 @@ type Node struct {
 	LogBytes int     `json:"log_bytes,omitempty"`
 	Cluster  Cluster `json:"cluster"`
 	Archive  Archive `json:"archive"`
+	// Backup is off unless it is set, because only the operator can name a location.
+	Backup Backup `json:"backup,omitzero"`
 }
 
 // HashToken returns the value of Node.TokenHash for token.
@@ -97,7 +99,12 @@ func LoadNode(path string) (*Node, error) {
 	if relativePath, err := filepath.Rel(node.DataDirectory, path); err == nil && filepath.IsLocal(relativePath) {
 		return nil, fmt.Errorf("node config %s is inside its data_directory %s, expected it outside", path, node.DataDirectory)
 	}
-	if err := node.checkArchive(); err != nil {
+	if node.Backup.IsEnabled() {
+		if err := node.Backup.ResolvePaths(directory); err != nil {
+			return nil, fmt.Errorf("node config %s: backup: %w", path, err)
+		}
+	}
+	if err := errors.Join(node.checkArchive(), node.checkBackup()); err != nil {
 		return nil, fmt.Errorf("node config %s: %w", path, err)
 	}
 	return node, nil
@@ -144,6 +151,9 @@ func (n *Node) Validate() error {
 	}
 	if err := n.Archive.Validate(); err != nil {
 		return fmt.Errorf("archive: %w", err)
+	}
+	if err := n.Backup.Validate(); err != nil {
+		return fmt.Errorf("backup: %w", err)
 	}
 	if n.DataDirectory == "" {
 		return errors.New("data_directory is empty")

@@ -3,29 +3,31 @@ package backup
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/library/probe"
 	"github.com/nivara-health/quorate/internal/process/backup/backuppb"
 	"github.com/nivara-health/quorate/internal/process/backup/export"
-	"github.com/nivara-health/quorate/internal/process/blobstore"
-	"github.com/nivara-health/quorate/internal/protocol/storage"
 )
 
 const (
-	defaultPartBytes = 8 << 20
-	renewalInterval  = export.LeaseDuration / 6
+	// nodeConcurrency is CreateOptions.Concurrency if the nodes write the backup.
+	nodeConcurrency = 16
+	renewalInterval = export.LeaseDuration / 6
 	// A read, or a request for a commit position, is tried maxStepAttempts times, stepRetryDelay apart.
 	maxStepAttempts = 10
 	stepRetryDelay  = 200 * time.Millisecond
 	cleanupTimeout  = 10 * time.Second
 )
+
+var stepLacksChanges = probe.NewStep("backup.replica_lacks_changes")
 
 // Source is the cluster to back up, and the caller's clock.
 type Source interface {
@@ -39,21 +41,35 @@ type Source interface {
 // CreateOptions is the argument of Create.
 type CreateOptions struct {
 	Source Source
-	Store  ObjectStore
+	// Store receives a full backup. If it is nil, the nodes write the backup to their own location.
+	Store ObjectStore
 	// ExportID is random, and new for each call.
 	ExportID uint64
-	// Concurrency is the number of groups that are read at a time.
+	// Concurrency is the number of groups that are read at a time. Up to 1, no goroutine is started.
 	Concurrency int
-	// MaxBytesPerSecond limits the reads from all nodes together; 0 is no limit.
+	// MaxBytesPerSecond limits what Store receives; 0 is no limit.
 	MaxBytesPerSecond int64
 	// PartBytes is the approximate size of a stored object before compression; 0 selects the default.
 	PartBytes int
+	// These three apply without Store. IsScheduled returns a *NotDueError unless the interval has passed.
+	// IsNewLocation accepts an empty location that has held backups.
+	IsScheduled, IsFull, IsNewLocation bool
+	// Meter may be nil.
+	Meter *CreateMeter
 	// findSilentURLs, if set, says which nodes to try last, because each would cost a timeout.
 	findSilentURLs func(ctx context.Context, urls []string) map[string]bool
 }
 
+// CreateMeter receives the progress of Create.
+type CreateMeter struct{ GroupCount, StoredGroupCount, ByteCount atomic.Uint64 }
+
 type creation struct {
 	CreateOptions
+	destination destination
+	// locationURL is that of the nodes, if they write the backup.
+	locationURL, clusterID string
+	// groups has the control group, then the partitions.
+	groups        []*groupExport
 	manifest      *backuppb.Manifest
 	nodes         map[uint32]*wire.NodeDescription
 	isSilentByURL map[string]bool
@@ -62,8 +78,7 @@ type creation struct {
 	mutex            sync.Mutex
 	beginLeaseByNode map[uint32]func() error
 	leasedNodes      []uint32
-	// readyUnixNanos is when the rate limit permits the next read.
-	readyUnixNanos, renewalUnixNanos int64
+	renewalUnixNanos int64
 }
 
 // groupExport is one group's share of a creation.
@@ -73,33 +88,36 @@ type groupExport struct {
 	candidates []uint32
 	// node holds the export.
 	node uint32
-	// digest covers the state chunks that were stored.
-	digest storage.StateDigest
+	// lastSnapshot is that of the nodes' last backup, if they write this one and have one.
+	lastSnapshot *backuppb.Position
+	usesRowHash  bool
+	parts        export.PartBuilder
+	lastPart     *backuppb.StoredPart
 }
 
 // Create makes one attempt at a backup. After an error it deletes what it has stored, if it can.
 func Create(ctx context.Context, options CreateOptions) (*Manifest, error) {
-	options.PartBytes = cmp.Or(options.PartBytes, defaultPartBytes)
+	options.PartBytes, options.Meter = cmp.Or(options.PartBytes, export.DefaultPartBytes), cmp.Or(options.Meter, &CreateMeter{})
 	c := &creation{CreateOptions: options, nodes: map[uint32]*wire.NodeDescription{}, beginLeaseByNode: map[uint32]func() error{}}
-	groups, err := c.describeCluster(ctx)
-	if err != nil {
+	if c.destination = (&nodeDestination{creation: c}); options.Store != nil {
+		c.destination = &directDestination{creation: c, limit: rateLimit{bytesPerSecond: options.MaxBytesPerSecond}}
+	}
+	if err := c.describeCluster(ctx); err != nil {
 		return nil, err
 	}
-	manifest, err := c.storeGroups(ctx, groups)
+	manifest, err := c.storeBackup(ctx)
 
 	cleanupContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), cleanupTimeout)
 	defer cancel()
 	if err != nil {
-		if deleteErr := Delete(cleanupContext, c.Store, c.manifest.Name); !errors.Is(deleteErr, blobstore.ErrNotFound) {
-			err = errors.Join(err, deleteErr)
-		}
+		err = errors.Join(err, c.destination.discardObjects(cleanupContext))
 	}
 	c.broadcastStep(cleanupContext, backuppb.ExportRequest_STEP_CLOSE)
 	return manifest, err
 }
 
 func (c *creation) sendStep(ctx context.Context, node uint32, request *backuppb.ExportRequest) (*backuppb.ExportResponse, error) {
-	request.Version, request.ExportId = export.Version, c.ExportID
+	request.Version, request.ExportId, request.LocationUrl = export.Version, c.ExportID, c.locationURL
 	response, err := c.Source.Export(ctx, c.nodes[node], request)
 	if err == nil && response.Error != "" {
 		err = errors.New(response.Error)
@@ -121,15 +139,14 @@ func (c *creation) broadcastStep(ctx context.Context, step backuppb.ExportReques
 	})
 }
 
-// describeCluster returns the control group, then the partitions.
-func (c *creation) describeCluster(ctx context.Context) ([]*groupExport, error) {
+func (c *creation) describeCluster(ctx context.Context) error {
 	description := &wire.ClusterDescription{}
 	response, err := c.sendStep(ctx, 0, &backuppb.ExportRequest{Step: backuppb.ExportRequest_STEP_DESCRIBE})
 	if err == nil {
 		err = description.UnmarshalVT(response.ClusterDescription)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("describe the cluster: %w", err)
+		return fmt.Errorf("describe the cluster: %w", err)
 	}
 	cutUnixNanos := cmp.Or(description.ServerUnixNanos, c.Source.GetUnixNanos())
 	c.manifest = &backuppb.Manifest{
@@ -145,7 +162,7 @@ func (c *creation) describeCluster(ctx context.Context) ([]*groupExport, error) 
 		c.isSilentByURL = c.findSilentURLs(ctx, urls)
 	}
 	c.renewalUnixNanos = c.Source.GetUnixNanos() + int64(renewalInterval)
-	var groups []*groupExport
+	c.clusterID = description.ClusterId
 	for index, described := range append([]*wire.GroupDescription{description.Control}, description.Partitions...) {
 		// The rotation spreads the reads over the followers.
 		candidates := slices.DeleteFunc(slices.Clone(described.GetReplicaNodes()), func(node uint32) bool { return node == described.LeaderNode })
@@ -156,19 +173,34 @@ func (c *creation) describeCluster(ctx context.Context) ([]*groupExport, error) 
 			candidates = append(candidates, described.LeaderNode)
 		}
 		added := &groupExport{GroupManifest: &backuppb.GroupManifest{Group: described.GetId()}, candidates: candidates}
-		groups, c.manifest.Groups = append(groups, added), append(c.manifest.Groups, added.GroupManifest)
+		c.groups, c.manifest.Groups = append(c.groups, added), append(c.manifest.Groups, added.GroupManifest)
 	}
-	return groups, nil
+	return nil
 }
 
-func (c *creation) storeGroups(ctx context.Context, groups []*groupExport) (*Manifest, error) {
+func (c *creation) storeBackup(ctx context.Context) (*Manifest, error) {
+	if err := c.destination.prepareManifest(ctx); err != nil {
+		return nil, err
+	}
+	c.Meter.GroupCount.Store(uint64(len(c.groups)))
+	c.Meter.StoredGroupCount.Store(0)
+	c.Meter.ByteCount.Store(0)
+	type step = func(context.Context, *groupExport) error
+	forEachGroup := func(ctx context.Context, groups []*groupExport, run step) error {
+		return runForEach(ctx, c.Concurrency, groups, run)
+	}
 	// The control group is complete before any partition begins, so each deployment that it calls finished is in every snapshot.
-	control, partitions := groups[:1], groups[1:]
+	control, partitions := c.groups[:1], c.groups[1:]
 	for _, phase := range []struct {
-		groups []*groupExport
-		run    func(context.Context, *groupExport) error
-	}{{control, c.openExport}, {control, c.sealExport}, {partitions, c.openExport}, {partitions, c.sealExport}, {groups, c.storeExport}, {groups, c.confirmExport}} {
-		err := runForEach(ctx, c.Concurrency, phase.groups, func(ctx context.Context, g *groupExport) error {
+		groups  []*groupExport
+		forEach func(context.Context, []*groupExport, step) error
+		run     step
+	}{
+		{control, forEachGroup, c.openExport}, {control, forEachGroup, c.sealExport},
+		{partitions, forEachGroup, c.openExport}, {partitions, forEachGroup, c.sealExport},
+		{c.groups, c.destination.storeParts, c.storeExport}, {c.groups, forEachGroup, c.confirmExport},
+	} {
+		err := phase.forEach(ctx, phase.groups, func(ctx context.Context, g *groupExport) error {
 			if err := phase.run(ctx, g); err != nil {
 				return fmt.Errorf("back up the %s: %w", formatGroup(group.ID(g.Group)), err)
 			}
@@ -178,14 +210,12 @@ func (c *creation) storeGroups(ctx context.Context, groups []*groupExport) (*Man
 			return nil, err
 		}
 	}
-	encoded := wire.Marshal(c.manifest)
-	manifest, err := ParseManifest(encoded)
-	if err == nil {
-		err = c.Store.Write(ctx, manifestPrefix+c.manifest.Name, encoded)
+	if !slices.ContainsFunc(c.groups, func(g *groupExport) bool { return g.Base != nil }) {
+		c.manifest.Version, c.manifest.ParentName = fullFormatVersion, ""
 	}
+	manifest, err := ParseManifest(wire.Marshal(c.manifest))
 	if err == nil {
-		// The location may have changed between two writes.
-		err = manifest.CheckParts(ctx, c.Store)
+		err = c.destination.storeManifest(ctx, manifest)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("store the manifest: %w", err)
@@ -215,21 +245,40 @@ func (c *creation) beginLease(ctx context.Context, node uint32) error {
 
 func (c *creation) isSilent(node uint32) bool { return c.isSilentByURL[c.nodes[node].GetUrl()] }
 
-// openExport prefers a follower, so that the seal compares two replicas.
+// openExport prefers a follower, so that the seal compares two replicas. If no replica has kept the changes since the
+// parent, the group gets a full image.
 func (c *creation) openExport(ctx context.Context, g *groupExport) error {
-	failures := []error{errors.New("no replica can take a snapshot")}
+	type candidate struct {
+		node          uint32
+		isIncremental bool
+	}
+	var candidates []candidate
 	for _, node := range sortSilentLast(g.candidates, c.isSilent) {
+		candidates = append(candidates, candidate{node, c.manifest.ParentName != ""})
+	}
+	failures := []error{errors.New("no replica can take a snapshot")}
+	for ; len(candidates) > 0; candidates = candidates[1:] {
+		next := candidates[0]
 		c.renewLeases(ctx)
-		if err := c.beginLease(ctx, node); err != nil {
+		if err := c.beginLease(ctx, next.node); err != nil {
 			failures = append(failures, err)
 			continue
 		}
-		response, err := c.sendStep(ctx, node, &backuppb.ExportRequest{Step: backuppb.ExportRequest_STEP_OPEN, Group: g.Group})
-		if err == nil {
-			g.node, g.Snapshot = node, response.Position
+		response, err := c.sendStep(ctx, next.node, &backuppb.ExportRequest{
+			Step: backuppb.ExportRequest_STEP_OPEN, Group: g.Group, AcceptsRowHash: true, Position: g.lastSnapshot, IsIncremental: next.isIncremental,
+		})
+		switch {
+		case err != nil:
+			failures = append(failures, err)
+		case response.LacksChanges && next.isIncremental:
+			stepLacksChanges.Record()
+			candidates = append(candidates, candidate{next.node, false})
+		default:
+			if g.node, g.Snapshot, g.usesRowHash = next.node, response.Position, response.UsesRowHash; next.isIncremental {
+				g.Base = g.lastSnapshot
+			}
 			return nil
 		}
-		failures = append(failures, err)
 	}
 	return errors.Join(failures...)
 }
@@ -265,39 +314,25 @@ func (c *creation) sealExport(ctx context.Context, g *groupExport) error {
 	return err
 }
 
-func (c *creation) storeExport(ctx context.Context, g *groupExport) error {
-	part := &backuppb.Part{}
-	for sequence := uint64(0); ; sequence++ {
-		var block *backuppb.Block
-		err := c.retryStep(ctx, func() error {
-			response, err := c.sendStep(ctx, g.node, &backuppb.ExportRequest{Step: backuppb.ExportRequest_STEP_READ, Group: g.Group, Sequence: sequence})
-			if block = response.GetBlock(); err == nil && block == nil {
-				return errors.New("the response has no block")
-			}
-			return err
-		})
-		if err != nil {
+func (c *creation) storeExport(ctx context.Context, g *groupExport) (err error) {
+	for !g.lastPart.GetIsLast() {
+		if g.lastPart, err = c.destination.storePart(ctx, g); err != nil {
 			return err
 		}
-		if len(block.StateChunk) > 0 {
-			g.digest.AddChunk(block.StateChunk)
-		}
-		if part.Blocks = append(part.Blocks, block); block.IsLast || part.SizeVT() >= c.PartBytes {
-			encoded := wire.Marshal(part)
-			if err := c.Store.Write(ctx, export.MakePartName(c.manifest.Name, g.Group, len(g.PartHashes)), encoded); err != nil {
-				return err
-			}
-			partHash := sha256.Sum256(encoded)
-			g.PartHashes, g.ByteCount, part.Blocks = append(g.PartHashes, partHash[:]), g.ByteCount+uint64(len(encoded)), nil
-		}
-		if c.finishRead(ctx, block.SizeVT()); block.IsLast {
-			return nil
-		}
+		g.PartHashes, g.ByteCount = append(g.PartHashes, g.lastPart.Hash), g.ByteCount+g.lastPart.ByteCount
+		c.Meter.ByteCount.Add(g.lastPart.ByteCount)
 	}
+	c.Meter.StoredGroupCount.Add(1)
+	return nil
 }
 
 // confirmExport waits for the digest that a majority of the replicas has computed, and requires that the stored rows have it.
+// Changes alone have no digest: a restore checks the state that they lead to.
 func (c *creation) confirmExport(ctx context.Context, g *groupExport) error {
+	actualDigest := g.lastPart.StateDigest
+	if g.usesRowHash {
+		actualDigest = g.lastPart.RowHash
+	}
 	for ctx.Err() == nil {
 		var response *backuppb.ExportResponse
 		err := c.retryStep(ctx, func() (err error) {
@@ -308,26 +343,21 @@ func (c *creation) confirmExport(ctx context.Context, g *groupExport) error {
 		case err != nil:
 			return err
 		case response.StateDigest == nil:
-			c.finishRead(ctx, 0)
-			c.Source.Sleep(ctx, stepRetryDelay)
-		case *response.StateDigest != g.digest.GetDigest():
-			return fmt.Errorf("the exported rows have digest %016x, expected the majority's %016x", g.digest.GetDigest(), *response.StateDigest)
+			c.waitAndRenew(ctx, stepRetryDelay)
+		case g.Base == nil && *response.StateDigest != actualDigest:
+			return fmt.Errorf("the exported rows have digest %016x, expected the majority's %016x", actualDigest, *response.StateDigest)
 		default:
+			if g.usesRowHash {
+				g.RowHash = response.StateDigest
+			}
 			return nil
 		}
 	}
 	return ctx.Err()
 }
 
-// finishRead waits for the rate limit, and renews the leases of the nodes whose groups are still queued.
-func (c *creation) finishRead(ctx context.Context, byteCount int) {
-	c.mutex.Lock()
-	now := c.Source.GetUnixNanos()
-	if c.MaxBytesPerSecond > 0 {
-		c.readyUnixNanos = max(c.readyUnixNanos, now) + int64(byteCount)*int64(time.Second)/c.MaxBytesPerSecond
-	}
-	delay := time.Duration(c.readyUnixNanos - now)
-	c.mutex.Unlock()
+// waitAndRenew also renews the leases of the nodes whose groups are still queued.
+func (c *creation) waitAndRenew(ctx context.Context, delay time.Duration) {
 	if c.renewLeases(ctx); delay > 0 {
 		c.Source.Sleep(ctx, delay)
 	}

@@ -30,9 +30,14 @@ const (
 // errRefused means that a node refused the request itself, so that no retry can succeed.
 var errRefused = errors.New("request refused")
 
+// seed is a node that is asked for the others.
+type seed struct{ id, url string }
+
 // httpSource is a Source that calls the nodes' HTTP API.
 type httpSource struct {
-	file          *client.ClusterFile
+	seeds         []seed
+	token         string
+	getPath       func(backuppb.ExportRequest_Step) string
 	httpClient    *http.Client
 	isSilentByURL map[string]bool
 }
@@ -46,8 +51,15 @@ func CreateFromCluster(ctx context.Context, file *client.ClusterFile, options Cr
 	}
 	defer httpClient.CloseIdleConnections()
 	httpClient.Timeout = requestTimeout
+	var seeds []seed
+	for _, node := range file.Nodes {
+		seeds = append(seeds, seed{node.ID, node.URL})
+	}
+	if options.Store == nil {
+		options.Concurrency = nodeConcurrency
+	}
 	for attemptCount := 1; ; attemptCount++ {
-		source := &httpSource{file: file, httpClient: httpClient, isSilentByURL: map[string]bool{}}
+		source := &httpSource{seeds: seeds, token: file.Token, getPath: export.GetPath, httpClient: httpClient, isSilentByURL: map[string]bool{}}
 		options.Source, options.findSilentURLs, options.ExportID = source, source.findSilentURLs, rand.Uint64()
 		manifest, err := Create(ctx, options)
 		if err == nil || ctx.Err() != nil || errors.Is(err, errRefused) || attemptCount == maxBackupAttempts {
@@ -70,26 +82,26 @@ func (s *httpSource) Export(ctx context.Context, node *wire.NodeDescription, req
 	}
 	var failures []error
 	var urls []string
-	for _, seed := range s.file.Nodes {
-		urls = append(urls, seed.URL)
+	for _, next := range s.seeds {
+		urls = append(urls, next.url)
 	}
 	isSilentByURL := s.findSilentURLs(ctx, urls)
-	for _, seed := range sortSilentLast(s.file.Nodes, func(seed client.ClusterNode) bool { return isSilentByURL[seed.URL] }) {
-		response, err := s.postStep(ctx, seed.URL, request)
+	for _, next := range sortSilentLast(s.seeds, func(node seed) bool { return isSilentByURL[node.url] }) {
+		response, err := s.postStep(ctx, next.url, request)
 		if err == nil {
 			return response, nil
 		}
-		failures = append(failures, fmt.Errorf("node %s: %w", seed.ID, err))
+		failures = append(failures, fmt.Errorf("node %s: %w", next.id, err))
 	}
 	return nil, errors.Join(failures...)
 }
 
 func (s *httpSource) postStep(ctx context.Context, nodeURL string, request *backuppb.ExportRequest) (*backuppb.ExportResponse, error) {
-	httpRequest, err := http.NewRequestWithContext(ctx, http.MethodPost, nodeURL+export.GetPath(request.Step), bytes.NewReader(wire.Marshal(request)))
+	httpRequest, err := http.NewRequestWithContext(ctx, http.MethodPost, nodeURL+s.getPath(request.Step), bytes.NewReader(wire.Marshal(request)))
 	if err != nil {
 		return nil, err
 	}
-	httpRequest.Header.Set("Authorization", "Bearer "+s.file.Token)
+	httpRequest.Header.Set("Authorization", "Bearer "+s.token)
 	httpResponse, err := s.httpClient.Do(httpRequest)
 	if err != nil {
 		return nil, err

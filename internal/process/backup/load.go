@@ -6,15 +6,20 @@ import (
 	"fmt"
 
 	"github.com/nivara-health/quorate/internal/contract/group"
+	"github.com/nivara-health/quorate/internal/library/probe"
 	"github.com/nivara-health/quorate/internal/process/backup/backuppb"
 	"github.com/nivara-health/quorate/internal/protocol/storage"
 )
+
+var stepLoadChanges = probe.NewStep("backup.load_changes")
 
 // GroupLoader replaces an offline state with a group's snapshot, one part at a time.
 type GroupLoader struct {
 	state   *storage.State
 	reader  partReader
 	install *storage.Install
+	// changes is set while the changes of an incremental backup are being loaded.
+	changes *storage.ChangeLoader
 	// LoadedByteCount counts the parts so far, before compression.
 	LoadedByteCount uint64
 }
@@ -31,7 +36,12 @@ func (l *GroupLoader) LoadPart(ctx context.Context) (isComplete bool, err error)
 		return false, err
 	}
 	l.LoadedByteCount += uint64(part.SizeVT())
-	if err := l.loadImagePart(reference, part); err != nil {
+	if reference.group.Base == nil {
+		err = l.loadImagePart(reference, part)
+	} else {
+		err = l.loadChangePart(reference, part)
+	}
+	if err != nil {
 		return false, fmt.Errorf("object %s: %w", reference.getName(), err)
 	}
 	return len(l.reader.remaining) == 0, l.state.Err()
@@ -51,8 +61,29 @@ func (l *GroupLoader) loadImagePart(reference partReference, part *backuppb.Part
 	if !l.install.IsComplete() {
 		return errors.New("the parts end before the last row")
 	}
+	if expected := reference.group.RowHash; expected != nil && l.install.GetRowHash() != *expected {
+		return fmt.Errorf("the rows have hash %016x, expected %016x", l.install.GetRowHash(), *expected)
+	}
 	l.state.FinishInstall(l.install, convertPosition(reference.group.Snapshot), nil)
 	return nil
+}
+
+func (l *GroupLoader) loadChangePart(reference partReference, part *backuppb.Part) error {
+	if reference.index == 0 {
+		stepLoadChanges.Record()
+		l.changes = l.state.BeginChanges()
+	}
+	for _, block := range part.Blocks {
+		if len(block.ChangeChunk) > 0 {
+			if err := l.changes.WriteChunk(block.ChangeChunk); err != nil {
+				return err
+			}
+		}
+	}
+	if !reference.isLast() {
+		return nil
+	}
+	return l.changes.Finish(convertPosition(reference.group.Snapshot), reference.group.GetRowHash())
 }
 
 // Close deletes the rows of an unfinished image.

@@ -4,10 +4,11 @@ import (
 	"context"
 	"errors"
 	"slices"
+
+	"github.com/nivara-health/quorate/internal/process/backup/export"
 )
 
-// identityName tells a location whose backups were all deleted from an empty mount point.
-const identityName = "backups/identity"
+const identityName = export.IdentityName
 
 // ErrNoLocation means that no backup has ever been written to a store.
 var ErrNoLocation = errors.New("the location has never held a backup, or its mount is missing")
@@ -18,7 +19,7 @@ func InitializeLocation(ctx context.Context, store ObjectStore) error {
 }
 
 // CheckLocation returns ErrNoLocation unless store is initialized or holds a backup.
-func CheckLocation(ctx context.Context, store ObjectStore) error {
+func CheckLocation(ctx context.Context, store Lister) error {
 	for _, prefix := range []string{identityName, manifestPrefix, partPrefix} {
 		if names, err := store.List(ctx, prefix); err != nil || slices.ContainsFunc(names, IsObjectName) {
 			return err

@@ -42,11 +42,24 @@ const (
 
 var namePattern = regexp.MustCompile("^" + nameExpression + "$")
 
+// Lister lists a location of backups.
+type Lister interface {
+	List(ctx context.Context, prefix string) ([]string, error)
+}
+
+// directoryLister lists one name for each backup, however many parts it has.
+type directoryLister struct{ store ObjectStore }
+
+func (l directoryLister) List(ctx context.Context, prefix string) ([]string, error) {
+	return l.store.ListDirectories(ctx, prefix)
+}
+
 // ObjectStore is the part of blobstore.Store that backups use.
 type ObjectStore interface {
 	Write(ctx context.Context, name string, blocks ...[]byte) error
 	Read(ctx context.Context, name string) ([]byte, error)
-	List(ctx context.Context, prefix string) ([]string, error)
+	Lister
+	ListDirectories(ctx context.Context, prefix string) ([]string, error)
 	Delete(ctx context.Context, name string) error
 	// IsSynchronous is true for a simulated store, over which no goroutine may be started.
 	IsSynchronous() bool
@@ -112,14 +125,19 @@ var objectNamePattern = regexp.MustCompile(strings.ReplaceAll(
 func IsObjectName(name string) bool { return objectNamePattern.MatchString(name) }
 
 // CheckParts requires that the store lists every part of the backup. It reads none.
-func (m *Manifest) CheckParts(ctx context.Context, store ObjectStore) error {
-	names, err := store.List(ctx, partPrefix+m.Name+"/")
+func (m *Manifest) CheckParts(ctx context.Context, store Lister) error {
+	return checkParts(ctx, store, partPrefix+m.Name+"/", m.Name, m.Groups...)
+}
+
+// checkParts requires that the listing of prefix has the parts of groups.
+func checkParts(ctx context.Context, store Lister, prefix, backupName string, groups ...*backuppb.GroupManifest) error {
+	names, err := store.List(ctx, prefix)
 	if err != nil {
 		return err
 	}
-	for _, described := range m.Groups {
+	for _, described := range groups {
 		for index := range described.PartHashes {
-			name := export.MakePartName(m.Name, described.Group, index)
+			name := export.MakePartName(backupName, described.Group, index)
 			if _, isListed := slices.BinarySearch(names, name); !isListed {
 				return fmt.Errorf("part %s: %w", name, blobstore.ErrNotFound)
 			}
@@ -133,11 +151,11 @@ func ListNames(ctx context.Context, store ObjectStore) (complete, incomplete []s
 	if complete, err = listNamesUnder(ctx, store, manifestPrefix); err != nil {
 		return nil, nil, err
 	}
-	incomplete, err = listNamesUnder(ctx, store, partPrefix)
+	incomplete, err = listNamesUnder(ctx, directoryLister{store}, partPrefix)
 	return complete, slices.DeleteFunc(incomplete, func(name string) bool { return slices.Contains(complete, name) }), err
 }
 
-func listNamesUnder(ctx context.Context, store ObjectStore, prefix string) ([]string, error) {
+func listNamesUnder(ctx context.Context, store Lister, prefix string) ([]string, error) {
 	objectNames, err := store.List(ctx, prefix)
 	if err != nil {
 		return nil, fmt.Errorf("list backups: %w", err)
@@ -217,29 +235,6 @@ func ParseManifest(encoded []byte) (*Manifest, error) {
 		}
 	}
 	return manifest, nil
-}
-
-// Delete removes a complete or incomplete backup. The manifest goes first, so an interruption leaves an incomplete one.
-func Delete(ctx context.Context, store ObjectStore, name string) error {
-	if err := validateName(name); err != nil {
-		return err
-	}
-	objectCount := 0
-	for _, prefix := range []string{manifestPrefix + name, partPrefix + name + "/"} {
-		objectNames, err := store.List(ctx, prefix)
-		objectNames = slices.DeleteFunc(objectNames, func(name string) bool { return !IsObjectName(name) })
-		for index := 0; err == nil && index < len(objectNames); index++ {
-			err = store.Delete(ctx, objectNames[index])
-		}
-		if err != nil {
-			return fmt.Errorf("delete backup %s: %w", name, err)
-		}
-		objectCount += len(objectNames)
-	}
-	if objectCount == 0 {
-		return fmt.Errorf("backup %s: %w", name, blobstore.ErrNotFound)
-	}
-	return nil
 }
 
 // runForEach returns the first error of action. With a concurrency of at most 1

@@ -19,6 +19,7 @@ import (
 	"github.com/nivara-health/quorate/internal/library/config"
 	"github.com/nivara-health/quorate/internal/library/handlerlog"
 	"github.com/nivara-health/quorate/internal/library/version"
+	"github.com/nivara-health/quorate/internal/process/backup"
 	"github.com/nivara-health/quorate/internal/process/bootstrap"
 	"github.com/nivara-health/quorate/internal/process/certificate"
 	"github.com/nivara-health/quorate/internal/process/ledger"
@@ -76,6 +77,7 @@ type instance struct {
 	// RecordFounded returns once the archive has the record, or is closed.
 	recordFounded func()
 	successors    *successor.Watch
+	backups       *nodeBackups
 	node          *node.Node
 	firstStart    *bootstrap.FirstStart
 	// removedIDs is set before the node starts.
@@ -95,6 +97,11 @@ func (i *instance) run(ctx context.Context) (err error) {
 		return err
 	}
 	defer closeArchive()
+	var closeBackups func()
+	if i.backups, closeBackups, err = i.openBackups(); err != nil {
+		return fmt.Errorf("backup: %w", err)
+	}
+	defer closeBackups()
 	i.faults = make(chan error, 1)
 	var stopWatching func()
 	i.successors, stopWatching, err = successor.StartWatch(ctx, successor.WatchConfig{
@@ -193,7 +200,7 @@ func (i *instance) startNode() error {
 		ReadIdleShare: newIdleShareReader(), ReadCPUShares: newCPUSharesReader(), ReadDiskUsage: newDiskUsageReader(i.config.DataDirectory),
 		GetAbsenceCount:       i.transport.GetAbsenceCount,
 		GetArchiveLeaseExpiry: i.successors.GetLeaseExpiry, IsAwaitingArchiveCheck: i.successors.IsAwaitingCheck,
-		HasServingRecord: i.successors.HasServingRecord,
+		HasServingRecord: i.successors.HasServingRecord, Backups: i.backups.getLocation(),
 	}
 	i.configureClock(&nodeConfig)
 	i.configureRowFaults(&nodeConfig)
@@ -235,6 +242,7 @@ func (i *instance) serve(ctx context.Context, listener net.Listener) error {
 	defer stopWatching()
 	go i.watchURLs(watchContext)
 	go i.maintainLocations(watchContext)
+	go i.runBackupSchedule(watchContext)
 	go i.successors.RecordServing(watchContext, i.node)
 	go i.initializeUpgradedArchive(watchContext, host.execute)
 	self, _ := i.config.Cluster.GetPeer(i.config.ID)
@@ -286,6 +294,7 @@ func (i *instance) createHandler(clientServer *server.Server, nodeURL string, ex
 	mux := http.NewServeMux()
 	mux.Handle("/", clientServer)
 	mux.Handle(transport.Path, i.transport)
+	mux.Handle("POST "+backup.PeerPath, backup.PeerHandler{ClusterSecret: i.config.ClusterSecret, Export: i.node.Export})
 	mux.Handle("GET "+predecessor.ArchivedEndsPath, predecessor.EndsHandler{
 		NodeURL: nodeURL, KeyFile: i.config.Archive.KeyFile,
 		ListEnds: func(ctx context.Context) []ledger.RequiredEnd {

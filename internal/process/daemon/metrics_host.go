@@ -18,6 +18,7 @@ func (i *instance) collectHost(emit emitter, host *host, clientServer *server.Se
 	emit("protocol_version", "The cluster's protocol version.", float64(host.GetProtocolVersion()))
 	emit("archive_lease_held", "0 while no node can read the archive, so that no effect is sent.", convertBool(i.node.HasArchiveLease()))
 	i.collectLocations(emit)
+	i.backups.collectMetrics(emit, i.store)
 	i.collectZones(emit)
 
 	var statistics unix.Statfs_t

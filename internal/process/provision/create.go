@@ -46,6 +46,8 @@ type ClusterOptions struct {
 	Gateways       []config.Gateway
 	// Archive defaults to the directory archive and the key file archive-keys in Directory. A missing key file is created.
 	Archive config.Archive
+	// Backup, if it has a URL, defaults to the key file backup-keys in Directory. A missing key file is created.
+	Backup config.Backup
 	// Original is set by a restore to the cluster that the new one continues.
 	Original *config.Cluster
 	// RestoreTime is set with Original, and follows that of every restore that the archive records.
@@ -126,7 +128,7 @@ func CreateCluster(options ClusterOptions) (*CreatedCluster, error) {
 	if err := writeClusterFiles(created, nodes, trustRoot); err != nil {
 		return nil, err
 	}
-	if err := createArchiveKey(directory, nodes[0].Archive); err != nil {
+	if err := errors.Join(createArchiveKey(directory, nodes[0].Archive), createBackupKey(directory, nodes[0].Backup)); err != nil {
 		return nil, err
 	}
 	if options.AuditAuthorityKey == "" {
@@ -208,6 +210,7 @@ func buildNodes(cluster *config.Cluster, token string, options *ClusterOptions) 
 			ClusterSecret: secret,
 			Cluster:       *cluster,
 			Archive:       applyArchiveDefaults(options.Archive),
+			Backup:        applyBackupDefaults(options.Backup),
 		}
 		ConfigureTLS(node, peer)
 		node.UseHugePages = options.UseHugePages

@@ -24,6 +24,7 @@ type specification struct {
 	DataDirectory  string           `json:"data_directory"`
 	Gateways       []config.Gateway `json:"gateways"`
 	Archive        config.Archive   `json:"archive"`
+	Backup         config.Backup    `json:"backup"`
 }
 
 // LoadClusterOptions reads a cluster's specification. Omitted fields stay zero.
@@ -46,7 +47,7 @@ func parseSpecification(content []byte) (ClusterOptions, error) {
 		return ClusterOptions{}, err
 	}
 	options := ClusterOptions{
-		PartitionCount: source.PartitionCount, ReplicaCount: source.ReplicaCount, Gateways: source.Gateways, Archive: source.Archive,
+		PartitionCount: source.PartitionCount, ReplicaCount: source.ReplicaCount, Gateways: source.Gateways, Archive: source.Archive, Backup: source.Backup,
 		DedupRetention: time.Duration(source.DedupRetention), ReplaceAfter: time.Duration(source.ReplaceAfter), PreferredZone: source.PreferredZone,
 	}
 	for _, node := range source.Nodes {
@@ -81,6 +82,8 @@ func (s *specification) checkGivenValues(document *jsonfile.Document) error {
 		{"dedup_retention", s.DedupRetention == 0}, {"replace_after", s.ReplaceAfter == 0},
 		{"data_directory", s.DataDirectory == ""},
 		{"archive.url", s.Archive.URL == ""}, {"archive.key_file", s.Archive.KeyFile == ""},
+		{"backup", !s.Backup.IsEnabled()}, {"backup.key_file", s.Backup.KeyFile == ""}, {"backup.interval", s.Backup.Interval == 0},
+		{"backup.full_interval", s.Backup.FullInterval == 0}, {"backup.max_mib_per_second", s.Backup.MaxMiBPerSecond == 0},
 	} {
 		if field.isZero && document.Has(field.path) {
 			return fmt.Errorf("%s is zero or empty; omit the key for its default", field.path)
@@ -99,6 +102,10 @@ func validateOptions(options ClusterOptions) error {
 	archive := applyArchiveDefaults(options.Archive)
 	if err := archive.Validate(); err != nil {
 		return fmt.Errorf("archive: %w", err)
+	}
+	backup := applyBackupDefaults(options.Backup)
+	if err := backup.Validate(); err != nil {
+		return fmt.Errorf("backup: %w", err)
 	}
 	return nil
 }

@@ -39,6 +39,8 @@ type Options struct {
 	// Cut selects the history. CreateFromBackup sets all but its Manifest, Until, KeepTokens and Meter.
 	Cut     backup.CutOptions
 	Backups *blobstore.Store
+	// BackupLocation is that of Backups, with absolute paths. If the old nodes have written the backup, the new ones continue there.
+	BackupLocation config.BlobStore
 	// OnNodes lets each new node restore its own data directory with ServeNode, at the address of its URL.
 	OnNodes bool
 	// Cluster describes the new nodes. Its Directory must not exist.
@@ -217,6 +219,13 @@ func (r *restoration) installCluster(ctx context.Context) error {
 		return err
 	}
 	cluster.Archive = config.MakeArchive(r.Archive.ListURLs(), "")
+	if schedule := r.Cut.Manifest.Schedule; len(schedule) > 0 {
+		err := json.Unmarshal(schedule, &cluster.Backup)
+		if err = errors.Join(err, copyKeyFile(r.BackupLocation.KeyFile, filepath.Join(cluster.Directory, provision.DefaultBackupKeysName))); err != nil {
+			return fmt.Errorf("continue the schedule of backups: %w", err)
+		}
+		cluster.Backup.BlobStore = config.BlobStore{URL: r.BackupLocation.URL}
+	}
 	// Each node keeps these scopes in a file of its own.
 	cluster.Gateways = slices.Clone(cluster.Gateways)
 	for index := range cluster.Gateways {

@@ -8,8 +8,6 @@ import (
 	"github.com/nivara-health/quorate/internal/process/backup/export"
 )
 
-const maxExportRequestBytes = 1 << 10
-
 // Exporter is a Backend whose replicas can be backed up.
 type Exporter interface {
 	Export(request *backuppb.ExportRequest, respond func(*backuppb.ExportResponse))
@@ -19,7 +17,7 @@ type Exporter interface {
 type protobufDocument []byte
 
 func (s *Server) postExportStep(w http.ResponseWriter, r *http.Request) (any, *problem) {
-	body, failure := readBody(w, r, maxExportRequestBytes)
+	body, failure := readBody(w, r, export.MaxRequestBytes)
 	if failure != nil {
 		return nil, failure
 	}

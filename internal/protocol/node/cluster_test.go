@@ -16,6 +16,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/library/config"
 	"github.com/nivara-health/quorate/internal/library/placement"
+	"github.com/nivara-health/quorate/internal/process/backup/export"
 	"github.com/nivara-health/quorate/internal/protocol/node"
 	"github.com/nivara-health/quorate/internal/protocol/partition/checkpoint"
 	"github.com/nivara-health/quorate/internal/protocol/restartmarker"
@@ -69,6 +70,8 @@ type testCluster struct {
 	machines []*machine
 	// newArchive, if set, returns the archive of each process that starts.
 	newArchive func(*machine) *checkpoint.Archive
+	// backups, if set, is where the nodes write backups.
+	backups *export.Location
 	// addedDelay lengthens the transit of each message.
 	addedDelay time.Duration
 	// getLinkDelay, if set, lengthens it further. A message for which it is negative is lost.
@@ -140,7 +143,7 @@ func (m *machine) startProcess() {
 		Loader: emptyModule{}, VerifyArtifact: func(*wire.Artifact) error { return nil },
 		Create: !m.isCreated, OnCreated: func() { m.isCreated, m.isConnected = true, true },
 		OnFault: func(err error) { c.t.Errorf("node %s: %v", m.id, err) }, GetArchiveLeaseExpiry: getArchiveLeaseExpiry,
-		IsAwaitingArchiveCheck: func() bool { return m.isAwaitingArchiveCheck }, Archive: archive, ReadCPUShares: m.readCPUShares,
+		IsAwaitingArchiveCheck: func() bool { return m.isAwaitingArchiveCheck }, Archive: archive, Backups: c.backups, ReadCPUShares: m.readCPUShares,
 	})
 	require.NoError(c.t, err)
 	m.Start()

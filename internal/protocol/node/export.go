@@ -23,6 +23,7 @@ func (n *Node) createExportService() *export.Service {
 	n.exportLoop = n.config.Runtime.NewLoop("export")
 	return export.NewService(export.Config{
 		Loop: n.exportLoop, BlockBytes: n.config.SnapshotChunkBytes,
+		GetProtocolVersion: n.GetProtocolVersion, Store: n.config.Store, Location: n.config.Backups,
 		FindRecorder: func(id group.ID) *export.Recorder {
 			if hosted := n.directory.FindHosted(id); hosted != nil {
 				return hosted.Recorder

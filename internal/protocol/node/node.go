@@ -96,6 +96,8 @@ type Config struct {
 	// WrapState lets a fault test intercept the store of each partition.
 	WrapState func(group.ID, kv.Store) kv.Store
 	Archive   *checkpoint.Archive
+	// Backups is nil if the node writes none.
+	Backups *export.Location
 	// GetArchiveLeaseExpiry returns the uptime until which this node's own checks of the
 	// archive exclude that a restored cluster pays. Without it, the node needs no such lease.
 	GetArchiveLeaseExpiry func() time.Duration

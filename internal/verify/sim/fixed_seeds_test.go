@@ -90,8 +90,12 @@ func TestFixedSeedsKeepPromisesAndReachEveryStep(t *testing.T) {
 	require.Empty(t, listUnreached(counts), "faults and steps with a count of zero")
 }
 
+var restoreStepNames = []string{
+	"backup.apply_archived_entry", "backup.discard_executed_entries", "backup.resume_group", "backup.load_changes", "backup.replica_lacks_changes",
+}
+
 func hasUnreachedRestoreCounter(counts map[string]uint64) bool {
-	return slices.ContainsFunc(append(restoreCounterNames, "backup.apply_archived_entry", "backup.discard_executed_entries", "backup.resume_group"), func(name string) bool { return counts[name] == 0 })
+	return slices.ContainsFunc(append(restoreCounterNames, restoreStepNames...), func(name string) bool { return counts[name] == 0 })
 }
 
 func hasUnreachedProcedureCounter(counts map[string]uint64) bool {

@@ -186,6 +186,7 @@ func (m *machine) startProcess() {
 			Create:        !m.isCreated, OnCreated: func() { m.isCreated = true }, OnFault: reportFault,
 			GetUptime: s.GetElapsed, SavedClockBaseline: m.clockBaseline, SaveClockBaseline: func(baseline int64) { m.clockBaseline = baseline },
 			SnapshotChunkBytes: 4 << 10, Archive: s.archive.newClient(), WrapOutbox: m.wrapOutbox, OnEntry: m.verifyInvariants,
+			Backups: s.getBackupLocation(),
 			Workers: serialWorkers(m.id % 2 * 2), ReadCPUShares: m.readCPUShares, ReadDiskUsage: m.readDiskUsage, LoadSettleCount: loadSettleCount,
 		})
 	}

@@ -43,7 +43,7 @@ const (
 var restoreCounterNames = []string{
 	faultCounterPrefix + string(ModeRestore), counterBackupFailed, counterBackupReplyLost,
 	counterRestoredInFlight, counterRestoreLostClaim, counterRestoreAfterKeyExpiry,
-	counterStatementSupplied, counterRestoreInterrupted,
+	counterStatementSupplied, counterRestoreInterrupted, counterBackupWriteFailed, counterIncrementalBackup,
 }
 
 // backupSource implements backup.Source. Its calls run the simulation.
@@ -63,7 +63,7 @@ func (b *backupSource) Export(_ context.Context, node *wire.NodeDescription, req
 		s.nemesis.injectFaultsFor(time.Millisecond)
 	}
 	// The long delays separate the snapshots by many transactions.
-	if s.runFor(s.drawLatency()); request.Step != backuppb.ExportRequest_STEP_READ {
+	if s.runFor(s.drawLatency()); request.Step != backuppb.ExportRequest_STEP_READ && request.Step != backuppb.ExportRequest_STEP_STORE_PART {
 		s.runFor(s.drawDuration(drawElement(s.random, 0, 20*time.Millisecond, 300*time.Millisecond)))
 	}
 	var response *backuppb.ExportResponse
@@ -91,7 +91,14 @@ type storedBackup struct {
 
 // createBackup injects faults between the steps of the first faultyAttemptCount attempts.
 func (o *operator) createBackup(faultyAttemptCount int) *storedBackup {
-	store := blobstore.NewWithBackend(createEmptyBackend(), func() ([]blobstore.Key, error) { return []blobstore.Key{{1}}, nil })
+	store := createBackupStore()
+	created, attemptCount := o.retryBackup(store, backup.CreateOptions{Store: store, PartBytes: backupPartBytes}, faultyAttemptCount)
+	complete, incomplete, err := backup.ListNames(context.Background(), store)
+	o.require(err == nil && len(complete) == 1 && len(incomplete) == 0, "%d attempts left the backups %v and the incomplete %v: %v", attemptCount, complete, incomplete, err)
+	return created
+}
+
+func (o *operator) retryBackup(store *blobstore.Store, options backup.CreateOptions, faultyAttemptCount int) (*storedBackup, int) {
 	created, attemptCount := &storedBackup{store: store}, 0
 	o.waitUntil("a backup", func() bool {
 		source := &backupSource{simulation: o.simulation}
@@ -100,23 +107,21 @@ func (o *operator) createBackup(faultyAttemptCount int) *storedBackup {
 		}
 		var err error
 		created.startTime = o.GetElapsed()
-		created.manifest, err = backup.Create(context.Background(),
-			backup.CreateOptions{Source: source, Store: store, ExportID: o.random.Uint64(), PartBytes: 64 << 10})
+		options.Source, options.ExportID = source, o.random.Uint64()
+		created.manifest, err = backup.Create(context.Background(), options)
 		if o.logger.Info("backup", "error", err); err != nil {
 			o.counts[counterBackupFailed]++
 		}
 		return err == nil
 	})
-	complete, incomplete, err := backup.ListNames(context.Background(), store)
-	o.require(err == nil && len(complete) == 1 && len(incomplete) == 0, "%d attempts left the backups %v and the incomplete %v: %v", attemptCount, complete, incomplete, err)
 	created.endTime = o.GetElapsed()
-	return created
+	return created, attemptCount
 }
 
 // restoreAllDisks injects faults before the backup, during it, until the loss of the cluster, and afterwards.
 func (n *nemesis) restoreAllDisks() {
 	n.injectFaultsFor(n.drawDuration(faultPeriod / 4))
-	stored := n.operator.createBackup(faultyBackupCount)
+	stored := n.createLastBackup()
 	n.injectFaultsFor(n.drawDuration(faultPeriod / 4))
 	original := n.loseAndRestoreCluster(stored)
 	if n.hasProcedures && n.drawChance(0.8) {
@@ -146,7 +151,7 @@ func (n *nemesis) restoreAgain(original *originalCluster, stored *storedBackup) 
 		n.operator.resubmitLostClaims()
 	}
 	if n.drawChance(0.3) {
-		stored = n.operator.createBackup(faultyBackupCount)
+		stored = n.createLastBackup()
 	}
 	if n.drawChance(0.5) {
 		original.startNodes()

@@ -90,6 +90,8 @@ type simulation struct {
 	links    linkState
 	gateway  *simgateway.Gateway
 	archive  *archive
+	// backups is nil unless the nodes write them.
+	backups *backupLocation
 
 	nemesis   *nemesis
 	workload  *workload

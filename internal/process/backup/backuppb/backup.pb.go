@@ -45,14 +45,14 @@ const (
 	ExportRequest_STEP_GET_STATE_DIGEST ExportRequest_Step = 9
 	// Stores part number sequence of backup_name in the node's backup location. The last request may be repeated.
 	ExportRequest_STEP_STORE_PART ExportRequest_Step = 10
-	// Stores manifest in the node's backup location.
-	ExportRequest_STEP_STORE_MANIFEST ExportRequest_Step = 11
+	// Stores content, which is a manifest or the identity, as object_name in the node's backup location.
+	ExportRequest_STEP_WRITE_OBJECT ExportRequest_Step = 11
 	// Returns the node's schedule and the last Chain that it has been told.
 	ExportRequest_STEP_GET_CHAIN ExportRequest_Step = 12
 	// Tells the node of chain, whose last backup is complete.
 	ExportRequest_STEP_SET_CHAIN ExportRequest_Step = 13
-	// Returns the names of the complete backups in the node's backup location, if the node may list it.
-	ExportRequest_STEP_LIST_BACKUPS ExportRequest_Step = 14
+	// Returns the names that begin with object_name in the node's backup location, if the node may list it.
+	ExportRequest_STEP_LIST_OBJECTS ExportRequest_Step = 14
 )
 
 // Enum value maps for ExportRequest_Step.
@@ -69,10 +69,10 @@ var (
 		8:  "STEP_BEGIN",
 		9:  "STEP_GET_STATE_DIGEST",
 		10: "STEP_STORE_PART",
-		11: "STEP_STORE_MANIFEST",
+		11: "STEP_WRITE_OBJECT",
 		12: "STEP_GET_CHAIN",
 		13: "STEP_SET_CHAIN",
-		14: "STEP_LIST_BACKUPS",
+		14: "STEP_LIST_OBJECTS",
 	}
 	ExportRequest_Step_value = map[string]int32{
 		"STEP_UNSPECIFIED":         0,
@@ -86,10 +86,10 @@ var (
 		"STEP_BEGIN":               8,
 		"STEP_GET_STATE_DIGEST":    9,
 		"STEP_STORE_PART":          10,
-		"STEP_STORE_MANIFEST":      11,
+		"STEP_WRITE_OBJECT":        11,
 		"STEP_GET_CHAIN":           12,
 		"STEP_SET_CHAIN":           13,
-		"STEP_LIST_BACKUPS":        14,
+		"STEP_LIST_OBJECTS":        14,
 	}
 )
 
@@ -128,19 +128,22 @@ type ExportRequest struct {
 	Group   uint32                 `protobuf:"varint,3,opt,name=group,proto3" json:"group,omitempty"`
 	// Chosen by the caller, once for each backup.
 	ExportId uint64 `protobuf:"fixed64,4,opt,name=export_id,json=exportId,proto3" json:"export_id,omitempty"`
-	// With STEP_OPEN and records_changes, the snapshot of the last complete backup, if there is one.
+	// With STEP_OPEN and location_url, the snapshot of the last complete backup, if there is one.
 	Position *Position `protobuf:"bytes,5,opt,name=position,proto3" json:"position,omitempty"`
 	Sequence uint64    `protobuf:"varint,6,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// With STEP_OPEN: the caller can check a row hash, which the replicas confirm without reading their rows.
 	AcceptsRowHash bool `protobuf:"varint,7,opt,name=accepts_row_hash,json=acceptsRowHash,proto3" json:"accepts_row_hash,omitempty"`
-	// With STEP_OPEN: the replicas record the changes after this snapshot, for the next backup.
-	RecordsChanges bool `protobuf:"varint,8,opt,name=records_changes,json=recordsChanges,proto3" json:"records_changes,omitempty"`
+	// Set if the nodes write the backup. A node refuses another location than its own.
+	// With STEP_OPEN, the replicas record the changes after this snapshot, for the next backup.
+	LocationUrl string `protobuf:"bytes,8,opt,name=location_url,json=locationUrl,proto3" json:"location_url,omitempty"`
 	// With STEP_OPEN: the export has only the changes since position.
 	IsIncremental bool   `protobuf:"varint,9,opt,name=is_incremental,json=isIncremental,proto3" json:"is_incremental,omitempty"`
 	BackupName    string `protobuf:"bytes,10,opt,name=backup_name,json=backupName,proto3" json:"backup_name,omitempty"`
-	// An encoded Manifest.
-	Manifest      []byte `protobuf:"bytes,11,opt,name=manifest,proto3" json:"manifest,omitempty"`
+	Content       []byte `protobuf:"bytes,11,opt,name=content,proto3" json:"content,omitempty"`
 	Chain         *Chain `protobuf:"bytes,12,opt,name=chain,proto3" json:"chain,omitempty"`
+	ObjectName    string `protobuf:"bytes,13,opt,name=object_name,json=objectName,proto3" json:"object_name,omitempty"`
+	// With STEP_SET_CHAIN: the caller's time.
+	UnixNanos     int64 `protobuf:"varint,14,opt,name=unix_nanos,json=unixNanos,proto3" json:"unix_nanos,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -224,11 +227,11 @@ func (x *ExportRequest) GetAcceptsRowHash() bool {
 	return false
 }
 
-func (x *ExportRequest) GetRecordsChanges() bool {
+func (x *ExportRequest) GetLocationUrl() string {
 	if x != nil {
-		return x.RecordsChanges
+		return x.LocationUrl
 	}
-	return false
+	return ""
 }
 
 func (x *ExportRequest) GetIsIncremental() bool {
@@ -245,9 +248,9 @@ func (x *ExportRequest) GetBackupName() string {
 	return ""
 }
 
-func (x *ExportRequest) GetManifest() []byte {
+func (x *ExportRequest) GetContent() []byte {
 	if x != nil {
-		return x.Manifest
+		return x.Content
 	}
 	return nil
 }
@@ -257,6 +260,20 @@ func (x *ExportRequest) GetChain() *Chain {
 		return x.Chain
 	}
 	return nil
+}
+
+func (x *ExportRequest) GetObjectName() string {
+	if x != nil {
+		return x.ObjectName
+	}
+	return ""
+}
+
+func (x *ExportRequest) GetUnixNanos() int64 {
+	if x != nil {
+		return x.UnixNanos
+	}
+	return 0
 }
 
 type ExportResponse struct {
@@ -277,11 +294,15 @@ type ExportResponse struct {
 	Chain       *Chain      `protobuf:"bytes,9,opt,name=chain,proto3" json:"chain,omitempty"`
 	// A config.Backup as JSON, without its credentials.
 	Schedule []byte `protobuf:"bytes,10,opt,name=schedule,proto3" json:"schedule,omitempty"`
-	// After STEP_LIST_BACKUPS.
-	IsListed      bool     `protobuf:"varint,11,opt,name=is_listed,json=isListed,proto3" json:"is_listed,omitempty"`
-	BackupNames   []string `protobuf:"bytes,12,rep,name=backup_names,json=backupNames,proto3" json:"backup_names,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// After STEP_LIST_OBJECTS.
+	IsListed    bool     `protobuf:"varint,11,opt,name=is_listed,json=isListed,proto3" json:"is_listed,omitempty"`
+	ObjectNames []string `protobuf:"bytes,12,rep,name=object_names,json=objectNames,proto3" json:"object_names,omitempty"`
+	// After STEP_OPEN with is_incremental: the replica has not kept the changes, and no export is open.
+	LacksChanges bool `protobuf:"varint,13,opt,name=lacks_changes,json=lacksChanges,proto3" json:"lacks_changes,omitempty"`
+	// After STEP_GET_CHAIN: the node is writing another backup.
+	IsBackupRunning bool `protobuf:"varint,14,opt,name=is_backup_running,json=isBackupRunning,proto3" json:"is_backup_running,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ExportResponse) Reset() {
@@ -391,11 +412,25 @@ func (x *ExportResponse) GetIsListed() bool {
 	return false
 }
 
-func (x *ExportResponse) GetBackupNames() []string {
+func (x *ExportResponse) GetObjectNames() []string {
 	if x != nil {
-		return x.BackupNames
+		return x.ObjectNames
 	}
 	return nil
+}
+
+func (x *ExportResponse) GetLacksChanges() bool {
+	if x != nil {
+		return x.LacksChanges
+	}
+	return false
+}
+
+func (x *ExportResponse) GetIsBackupRunning() bool {
+	if x != nil {
+		return x.IsBackupRunning
+	}
+	return false
 }
 
 // StoredPart describes one object of a backup.
@@ -405,7 +440,7 @@ type StoredPart struct {
 	Hash      []byte `protobuf:"bytes,1,opt,name=hash,proto3" json:"hash,omitempty"`
 	ByteCount uint64 `protobuf:"varint,2,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
 	IsLast    bool   `protobuf:"varint,3,opt,name=is_last,json=isLast,proto3" json:"is_last,omitempty"`
-	// In the last part: the two digests of the rows in all parts.
+	// The two digests of the rows in this part and in all earlier ones.
 	StateDigest   uint64 `protobuf:"fixed64,4,opt,name=state_digest,json=stateDigest,proto3" json:"state_digest,omitempty"`
 	RowHash       uint64 `protobuf:"fixed64,5,opt,name=row_hash,json=rowHash,proto3" json:"row_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -487,6 +522,7 @@ type Chain struct {
 	LastCutUnixNanos  int64    `protobuf:"varint,4,opt,name=last_cut_unix_nanos,json=lastCutUnixNanos,proto3" json:"last_cut_unix_nanos,omitempty"`
 	// The snapshots of the last backup, in the order of Manifest.groups.
 	Snapshots     []*Position `protobuf:"bytes,5,rep,name=snapshots,proto3" json:"snapshots,omitempty"`
+	LocationUrl   string      `protobuf:"bytes,6,opt,name=location_url,json=locationUrl,proto3" json:"location_url,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -554,6 +590,13 @@ func (x *Chain) GetSnapshots() []*Position {
 		return x.Snapshots
 	}
 	return nil
+}
+
+func (x *Chain) GetLocationUrl() string {
+	if x != nil {
+		return x.LocationUrl
+	}
+	return ""
 }
 
 // Position describes a group after one log entry.
@@ -1080,7 +1123,7 @@ var File_internal_process_backup_backuppb_backup_proto protoreflect.FileDescript
 
 const file_internal_process_backup_backuppb_backup_proto_rawDesc = "" +
 	"\n" +
-	"-internal/process/backup/backuppb/backup.proto\x12\x11quorate.backup.v1\"\x88\x06\n" +
+	"-internal/process/backup/backuppb/backup.proto\x12\x11quorate.backup.v1\"\xbe\x06\n" +
 	"\rExportRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x129\n" +
 	"\x04step\x18\x02 \x01(\x0e2%.quorate.backup.v1.ExportRequest.StepR\x04step\x12\x14\n" +
@@ -1088,14 +1131,18 @@ const file_internal_process_backup_backuppb_backup_proto_rawDesc = "" +
 	"\texport_id\x18\x04 \x01(\x06R\bexportId\x127\n" +
 	"\bposition\x18\x05 \x01(\v2\x1b.quorate.backup.v1.PositionR\bposition\x12\x1a\n" +
 	"\bsequence\x18\x06 \x01(\x04R\bsequence\x12(\n" +
-	"\x10accepts_row_hash\x18\a \x01(\bR\x0eacceptsRowHash\x12'\n" +
-	"\x0frecords_changes\x18\b \x01(\bR\x0erecordsChanges\x12%\n" +
+	"\x10accepts_row_hash\x18\a \x01(\bR\x0eacceptsRowHash\x12!\n" +
+	"\flocation_url\x18\b \x01(\tR\vlocationUrl\x12%\n" +
 	"\x0eis_incremental\x18\t \x01(\bR\risIncremental\x12\x1f\n" +
 	"\vbackup_name\x18\n" +
 	" \x01(\tR\n" +
-	"backupName\x12\x1a\n" +
-	"\bmanifest\x18\v \x01(\fR\bmanifest\x12.\n" +
-	"\x05chain\x18\f \x01(\v2\x18.quorate.backup.v1.ChainR\x05chain\"\xb2\x02\n" +
+	"backupName\x12\x18\n" +
+	"\acontent\x18\v \x01(\fR\acontent\x12.\n" +
+	"\x05chain\x18\f \x01(\v2\x18.quorate.backup.v1.ChainR\x05chain\x12\x1f\n" +
+	"\vobject_name\x18\r \x01(\tR\n" +
+	"objectName\x12\x1d\n" +
+	"\n" +
+	"unix_nanos\x18\x0e \x01(\x03R\tunixNanos\"\xb0\x02\n" +
 	"\x04Step\x12\x14\n" +
 	"\x10STEP_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rSTEP_DESCRIBE\x10\x01\x12\r\n" +
@@ -1111,11 +1158,11 @@ const file_internal_process_backup_backuppb_backup_proto_rawDesc = "" +
 	"STEP_BEGIN\x10\b\x12\x19\n" +
 	"\x15STEP_GET_STATE_DIGEST\x10\t\x12\x13\n" +
 	"\x0fSTEP_STORE_PART\x10\n" +
-	"\x12\x17\n" +
-	"\x13STEP_STORE_MANIFEST\x10\v\x12\x12\n" +
+	"\x12\x15\n" +
+	"\x11STEP_WRITE_OBJECT\x10\v\x12\x12\n" +
 	"\x0eSTEP_GET_CHAIN\x10\f\x12\x12\n" +
 	"\x0eSTEP_SET_CHAIN\x10\r\x12\x15\n" +
-	"\x11STEP_LIST_BACKUPS\x10\x0e\"\x83\x04\n" +
+	"\x11STEP_LIST_OBJECTS\x10\x0e\"\xd4\x04\n" +
 	"\x0eExportResponse\x12\x14\n" +
 	"\x05error\x18\x01 \x01(\tR\x05error\x127\n" +
 	"\bposition\x18\x02 \x01(\v2\x1b.quorate.backup.v1.PositionR\bposition\x12.\n" +
@@ -1129,7 +1176,9 @@ const file_internal_process_backup_backuppb_backup_proto_rawDesc = "" +
 	"\bschedule\x18\n" +
 	" \x01(\fR\bschedule\x12\x1b\n" +
 	"\tis_listed\x18\v \x01(\bR\bisListed\x12!\n" +
-	"\fbackup_names\x18\f \x03(\tR\vbackupNamesB\x0f\n" +
+	"\fobject_names\x18\f \x03(\tR\vobjectNames\x12#\n" +
+	"\rlacks_changes\x18\r \x01(\bR\flacksChanges\x12*\n" +
+	"\x11is_backup_running\x18\x0e \x01(\bR\x0fisBackupRunningB\x0f\n" +
 	"\r_state_digest\"\x96\x01\n" +
 	"\n" +
 	"StoredPart\x12\x12\n" +
@@ -1138,14 +1187,15 @@ const file_internal_process_backup_backuppb_backup_proto_rawDesc = "" +
 	"byte_count\x18\x02 \x01(\x04R\tbyteCount\x12\x17\n" +
 	"\ais_last\x18\x03 \x01(\bR\x06isLast\x12!\n" +
 	"\fstate_digest\x18\x04 \x01(\x06R\vstateDigest\x12\x19\n" +
-	"\brow_hash\x18\x05 \x01(\x06R\arowHash\"\xe4\x01\n" +
+	"\brow_hash\x18\x05 \x01(\x06R\arowHash\"\x87\x02\n" +
 	"\x05Chain\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12!\n" +
 	"\fbackup_names\x18\x02 \x03(\tR\vbackupNames\x12/\n" +
 	"\x14first_cut_unix_nanos\x18\x03 \x01(\x03R\x11firstCutUnixNanos\x12-\n" +
 	"\x13last_cut_unix_nanos\x18\x04 \x01(\x03R\x10lastCutUnixNanos\x129\n" +
-	"\tsnapshots\x18\x05 \x03(\v2\x1b.quorate.backup.v1.PositionR\tsnapshots\"p\n" +
+	"\tsnapshots\x18\x05 \x03(\v2\x1b.quorate.backup.v1.PositionR\tsnapshots\x12!\n" +
+	"\flocation_url\x18\x06 \x01(\tR\vlocationUrl\"p\n" +
 	"\bPosition\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x06R\x04term\x12\x1b\n" +

@@ -43,6 +43,10 @@ func (f *fixture) CompareState(onPosition func(), done func(uint64, error)) {
 	onPosition()
 }
 
+func (f *fixture) CompareHash(_ uint64, onPosition func(), done func(uint64, error)) {
+	f.CompareState(onPosition, done)
+}
+
 func getPosition(index uint64) *backuppb.Position {
 	return &backuppb.Position{Index: index, Term: 1, TreeSize: index, AuditRoot: []byte{byte(index)}}
 }

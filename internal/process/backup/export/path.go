@@ -22,10 +22,17 @@ func GetPath(step backuppb.ExportRequest_Step) string {
 	return StepPath
 }
 
-// The prefixes of a backup's objects. Each is followed by the backup's name.
+// MaxRequestBytes allows for the manifest of about 15 TB.
+const MaxRequestBytes = 64 << 20
+
+// The names of a location's objects.
 const (
-	ManifestPrefix = "backups/manifests/"
-	PartPrefix     = "backups/parts/"
+	rootPrefix = "backups/"
+	// IdentityName tells a location whose backups were all deleted from an empty mount point.
+	IdentityName = rootPrefix + "identity"
+	// These are followed by a backup's name.
+	ManifestPrefix = rootPrefix + "manifests/"
+	PartPrefix     = rootPrefix + "parts/"
 )
 
 // MakePartName returns the name of the object with a group's part number index.

@@ -21,6 +21,7 @@ type Replica interface {
 	GetStatus() group.Status
 	ConfirmRead(done func(confirmed bool))
 	CompareState(onPosition func(), done func(digest uint64, err error))
+	CompareHash(baseIndex uint64, onPosition func(), done func(hash uint64, err error))
 }
 
 // RecorderConfig describes one replica.

@@ -7,10 +7,12 @@ package export
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/loop"
+	"github.com/nivara-health/quorate/internal/library/version"
 	"github.com/nivara-health/quorate/internal/process/backup/backuppb"
 	"github.com/nivara-health/quorate/internal/protocol/storage"
 )
@@ -36,7 +38,11 @@ type Config struct {
 	FindRecorder func(group.ID) *Recorder
 	Describe     func() (*backuppb.ExportResponse, error)
 	// BlockBytes is the approximate size of a block; 0 selects the default.
-	BlockBytes int
+	BlockBytes         int
+	GetProtocolVersion func() uint32
+	Store              *storage.Store
+	// Location is nil if the node writes no backups.
+	Location *Location
 }
 
 // Service answers the export requests of one node.
@@ -49,6 +55,8 @@ type Service struct {
 type lease struct {
 	exports    []*export
 	expiryTime time.Duration
+	// recordsChanges is set once the node has opened an export that it will store itself.
+	recordsChanges bool
 }
 
 type export struct {
@@ -56,15 +64,19 @@ type export struct {
 	recorder  *Recorder
 	recording *recording
 	// snapshot is nil until the apply loop has opened it, and after its last chunk.
-	snapshot                              *storage.Snapshot
+	snapshot *storage.Snapshot
+	// changes is set if the export has only the changes of snapshot.
+	changes                               *storage.Changes
 	isOpen, isSealing, isSealed, isClosed bool
 	entries                               []*backuppb.Entry
-	// stateDigest or comparisonErr is set once the replicas have compared the snapshot's state.
-	stateDigest   *uint64
-	comparisonErr error
+	// stateDigest is set once the replicas have compared the snapshot's state. failure ends the export.
+	stateDigest *uint64
+	failure     error
 	// lastBlock has the sequence nextSequence-1.
 	lastBlock    *backuppb.Block
 	nextSequence uint64
+	parts        PartBuilder
+	upload       *upload
 }
 
 // responder answers a request once. It runs on the Service's loop.
@@ -129,14 +141,18 @@ func (s *Service) runStep(request *backuppb.ExportRequest, respond responder) er
 			return fmt.Errorf("the node has no replica of group %d", id)
 		}
 		if request.Step == backuppb.ExportRequest_STEP_OPEN {
-			return s.openExport(request.ExportId, &export{group: id, recorder: recorder, recording: &recording{}}, respond)
+			return s.openExport(request, &export{group: id, recorder: recorder, recording: &recording{}}, respond)
 		}
 		recorder.config.Loop.Post(func() {
 			recorder.getCommitPosition(func(position *backuppb.Position, err error) {
 				s.config.Loop.Post(func() { respond(&backuppb.ExportResponse{Position: position}, err) })
 			})
 		})
-	case backuppb.ExportRequest_STEP_SEAL, backuppb.ExportRequest_STEP_READ, backuppb.ExportRequest_STEP_GET_STATE_DIGEST:
+	case backuppb.ExportRequest_STEP_GET_CHAIN, backuppb.ExportRequest_STEP_SET_CHAIN,
+		backuppb.ExportRequest_STEP_WRITE_OBJECT, backuppb.ExportRequest_STEP_LIST_OBJECTS:
+		return s.runLocationStep(request, held, respond)
+	case backuppb.ExportRequest_STEP_SEAL, backuppb.ExportRequest_STEP_READ, backuppb.ExportRequest_STEP_STORE_PART,
+		backuppb.ExportRequest_STEP_GET_STATE_DIGEST:
 		found := held.findExport(id)
 		if found == nil || !found.isOpen {
 			return fmt.Errorf("export_id %x of group %d is not open; it has expired, or the node has restarted", request.ExportId, id)
@@ -150,10 +166,12 @@ func (s *Service) runStep(request *backuppb.ExportRequest, respond responder) er
 
 func (s *Service) continueExport(open *export, request *backuppb.ExportRequest, respond responder) error {
 	switch {
-	case open.comparisonErr != nil:
-		return open.comparisonErr
+	case open.failure != nil:
+		return open.failure
 	case request.Step == backuppb.ExportRequest_STEP_SEAL:
 		return s.sealExport(open, request.Position, respond)
+	case request.Step == backuppb.ExportRequest_STEP_STORE_PART:
+		return s.storePart(open, request, respond)
 	case request.Step == backuppb.ExportRequest_STEP_READ:
 		block, err := open.readBlock(request.Sequence, s.config.BlockBytes)
 		respond(&backuppb.ExportResponse{Block: block}, err)
@@ -187,30 +205,52 @@ func (s *Service) beginLease(exportID uint64) error {
 	return nil
 }
 
-func (s *Service) openExport(exportID uint64, added *export, respond responder) error {
-	held := s.leases[exportID]
+func (s *Service) openExport(request *backuppb.ExportRequest, added *export, respond responder) error {
+	held := s.leases[request.ExportId]
 	if held == nil || held.findExport(added.group) != nil {
-		return fmt.Errorf("export_id %x has no lease, or already has an export of group %d", exportID, added.group)
+		return fmt.Errorf("export_id %x has no lease, or already has an export of group %d", request.ExportId, added.group)
+	}
+	replica, baseIndex := added.recorder.config.Replica, uint64(storage.ConfirmOnly)
+	if request.LocationUrl != "" {
+		if err := s.checkLocation(request.LocationUrl); err != nil {
+			return err
+		}
+		held.recordsChanges, baseIndex = true, request.Position.GetIndex()
 	}
 	held.exports = append(held.exports, added)
-	added.recorder.config.Replica.CompareState(func() {
+	usesRowHash := request.AcceptsRowHash && version.StateHashes.AppliesAt(s.config.GetProtocolVersion())
+	onPosition := func() {
 		snapshot, err := added.recorder.beginRecording(added.recording)
-		position := added.recording.start
+		response := &backuppb.ExportResponse{Position: added.recording.start, UsesRowHash: usesRowHash}
 		s.config.Loop.Post(func() {
-			if added.snapshot, added.isOpen = snapshot, err == nil; added.isClosed {
+			if added.snapshot = snapshot; err == nil && request.IsIncremental {
+				added.changes, err = snapshot.OpenChanges(storage.Position{Index: request.Position.GetIndex(), Term: request.Position.GetTerm()})
+			}
+			if added.isOpen = err == nil; added.isClosed || !added.isOpen {
+				held.exports = slices.DeleteFunc(held.exports, func(other *export) bool { return other == added })
 				added.closeExport()
 			}
-			respond(&backuppb.ExportResponse{Position: position}, err)
+			if errors.Is(err, storage.ErrChangesUnavailable) {
+				response, err = &backuppb.ExportResponse{LacksChanges: true}, nil
+			}
+			respond(response, err)
 		})
-	}, func(digest uint64, err error) {
+	}
+	onCompared := func(digest uint64, err error) {
 		s.config.Loop.Post(func() {
-			if added.comparisonErr = err; err != nil {
+			if err != nil {
+				added.failure = err
 				respond(nil, err)
 			} else {
 				added.stateDigest = &digest
 			}
 		})
-	})
+	}
+	if usesRowHash {
+		replica.CompareHash(baseIndex, onPosition, onCompared)
+	} else {
+		replica.CompareState(onPosition, onCompared)
+	}
 	return nil
 }
 
@@ -251,7 +291,7 @@ func (s *Service) sealExport(open *export, end *backuppb.Position, respond respo
 }
 
 func (e *export) closeExport() {
-	e.isClosed = true
+	e.isClosed, e.upload = true, nil
 	e.closeSnapshot()
 	e.recorder.config.Loop.Post(func() { e.recorder.endRecording(e.recording, errors.New("the export is closed")) })
 }
@@ -261,6 +301,19 @@ func (e *export) closeSnapshot() {
 		e.snapshot.Close()
 		e.snapshot = nil
 	}
+}
+
+func (e *export) readChunk(block *backuppb.Block, maxBytes int) (err error) {
+	var isLast bool
+	if e.changes != nil {
+		block.ChangeChunk, isLast, err = e.changes.ReadChunk(maxBytes)
+	} else {
+		block.StateChunk, isLast, err = e.snapshot.ReadChunk(maxBytes)
+	}
+	if isLast {
+		e.closeSnapshot()
+	}
+	return err
 }
 
 func (e *export) readBlock(sequence uint64, maxBytes int) (*backuppb.Block, error) {
@@ -276,15 +329,11 @@ func (e *export) readBlock(sequence uint64, maxBytes int) (*backuppb.Block, erro
 	}
 	block := &backuppb.Block{}
 	if e.snapshot != nil {
-		chunk, isLastChunk, err := e.snapshot.ReadChunk(maxBytes)
-		if err != nil {
+		if err := e.readChunk(block, maxBytes); err != nil {
 			return nil, err
 		}
-		if block.StateChunk = chunk; isLastChunk {
-			e.closeSnapshot()
-		}
 	}
-	for byteCount := len(block.StateChunk); e.snapshot == nil && len(e.entries) > 0 && byteCount < maxBytes; e.entries = e.entries[1:] {
+	for byteCount := len(block.StateChunk) + len(block.ChangeChunk); e.snapshot == nil && len(e.entries) > 0 && byteCount < maxBytes; e.entries = e.entries[1:] {
 		block.Entries = append(block.Entries, e.entries[0])
 		byteCount += e.entries[0].SizeVT()
 	}
