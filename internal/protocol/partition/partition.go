@@ -127,7 +127,9 @@ type Partition struct {
 	lastEntryTime              time.Duration
 	dispatchTask, nodeTickTask onceTask
 
-	requests request.Table
+	requests     request.Table
+	attestations attestationTable
+	isApplying   bool
 
 	// verifier is nil while machine is.
 	verifier *checkpoint.Verifier
@@ -247,7 +249,7 @@ func (p *Partition) Receive(from group.NodeID, payload []byte) {
 		if message.UnmarshalVTUnsafe(payload) != nil || p.router.RelayMessage(message) {
 			return
 		}
-		if p.preloader.ReceivePreloadMessage(from, message); p.machine == nil {
+		if p.preloader.ReceivePreloadMessage(from, message); p.machine == nil || p.receiveAttestation(from, message) {
 			return
 		}
 		switch {
