@@ -106,8 +106,6 @@ func (p *Partition) Apply(entry group.Entry) error {
 	if entry.Epoch != nil && p.machine != nil {
 		p.discardOutputs("a cold start has ended the epoch of the request")
 	}
-	p.isApplying = true
-	defer func() { p.isApplying = false }()
 	if _, err := p.Execute(entry); p.machine == nil {
 		return err
 	}
@@ -157,9 +155,6 @@ func (p *Partition) Execute(entry group.Entry) (digest uint64, err error) {
 	executed := p.outputs.RecordExecution(entry, applied, p.outcomes.HasWaitingRequests())
 	if p.leader != nil {
 		p.leader.copyOutputs(executed, applied.ChangedChannels, applied.OutboxesChanged)
-	}
-	if usesAttestations {
-		p.attestEntry(executed, applied.ChangedChannels, digest, p.isApplying)
 	}
 	p.digests.Tracker.RecordExecution(digest)
 	p.outcomes.WakeLockWaiters()

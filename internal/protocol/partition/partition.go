@@ -127,9 +127,7 @@ type Partition struct {
 	lastEntryTime              time.Duration
 	dispatchTask, nodeTickTask onceTask
 
-	requests     request.Table
-	attestations attestationTable
-	isApplying   bool
+	requests request.Table
 
 	// verifier is nil while machine is.
 	verifier *checkpoint.Verifier
@@ -249,7 +247,7 @@ func (p *Partition) Receive(from group.NodeID, payload []byte) {
 		if message.UnmarshalVTUnsafe(payload) != nil || p.router.RelayMessage(message) {
 			return
 		}
-		if p.preloader.ReceivePreloadMessage(from, message); p.machine == nil || p.receiveAttestation(from, message) {
+		if p.preloader.ReceivePreloadMessage(from, message); p.machine == nil {
 			return
 		}
 		switch {

@@ -8,9 +8,7 @@ package topology
 import (
 	"cmp"
 	"maps"
-	"os"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
@@ -24,9 +22,6 @@ const (
 	// settleRoundCount consecutive rounds must propose the same ranks.
 	settleRoundCount = 10
 )
-
-// maxSharedDistance lets the zones a and b of the emulation share the leaders, for measurement only.
-var maxSharedDistance = map[bool]time.Duration{true: 35 * time.Millisecond}[strings.Contains(os.Getenv("QUORATE_PROTOTYPE"), "spread")]
 
 // Distances is what one control leader has learned of the round trips between zones.
 type Distances struct {
@@ -122,7 +117,7 @@ func (d *Distances) proposeRanks(t *wire.Topology, currentRanks map[string]uint3
 	ranks, rankCount := map[string]uint32{}, uint32(0)
 	for index, zone := range zones {
 		nearIndex := slices.IndexFunc(zones[:index], func(better string) bool {
-			return better != d.PreferredZone && distances[[2]string{zone, better}] <= maxSharedDistance
+			return better != d.PreferredZone && distances[[2]string{zone, better}] == 0
 		})
 		if nearIndex >= 0 {
 			ranks[zone] = ranks[zones[nearIndex]]
