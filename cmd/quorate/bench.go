@@ -48,7 +48,7 @@ type benchCommand struct {
 }
 
 type scenarioFlags struct {
-	Scenario         string        `enum:",backup,deployment,failover,overload,interference,interfaces,outage,region,stranded,state,steady,timeline,dedup" default:"" placeholder:"NAME" help:"Run backup, deployment, failover, overload, interference, interfaces, outage, region, stranded, state, steady, timeline or dedup. Except for steady, --rate then defaults to 25000."`
+	Scenario         string        `enum:",backup,deployment,failover,history,overload,interference,interfaces,outage,region,stranded,state,steady,timeline,dedup" default:"" placeholder:"NAME" help:"Run backup, deployment, failover, history, overload, interference, interfaces, outage, region, stranded, state, steady, timeline or dedup. Except for steady, --rate then defaults to 25000."`
 	Faults           []string      `enum:"kill,pause,cut,restart,slow" default:"kill,pause" help:"failover: faults of the leader's node, one trial each: kill, pause, cut, restart or slow."`
 	Lose             []string      `default:"a" placeholder:"REGION" help:"region: the regions to lose in turn, each for --duration: a, b, c, or none."`
 	RegionFault      string        `enum:"silent,kill,cut,outbound,inbound,slow,lossy" default:"silent" help:"region: how each is lost: silent, kill, cut, outbound, inbound, slow or lossy."`
@@ -69,6 +69,7 @@ type scenarioFlags struct {
 	FailedPartitions []int         `placeholder:"N" help:"timeline: partitions that count as failed, instead of those whose leader changes."`
 	Operations       int           `default:"10400000" help:"state: operations to load before the measurement."`
 	LoadTimeout      time.Duration `default:"1h" help:"state: time after which the loading ends early."`
+	OldClaims        []int         `default:"0,50000000" placeholder:"N" help:"history: numbers of old claims to measure in turn."`
 	Preload          int           `default:"20000000" help:"steady: operations to load before the search."`
 	SteadyDuration   time.Duration `default:"10m" help:"steady: time for which the rate must hold."`
 	LiveIDs          int           `name:"live-ids" default:"12000000" help:"dedup: command IDs inside the retention at once."`
@@ -104,6 +105,8 @@ func (c *benchCommand) configureScenario(options *bench.Options) error {
 		return bench.Stranded{Rate: rate, FaultDuration: f.FaultDuration}.Configure(options)
 	case "state":
 		return bench.State{Rate: rate, OperationCount: f.Operations, LoadTimeout: f.LoadTimeout}.Configure(options)
+	case "history":
+		return bench.History{Rate: rate, ClaimCounts: f.OldClaims}.Configure(options)
 	case "timeline":
 		if len(f.Rates) == 0 {
 			f.Rates = []int{rate}

@@ -53,6 +53,11 @@ func computeChecksum(key, value []byte) uint32 {
 	return crc32.Update(crc32.Checksum(key, castagnoliTable), castagnoliTable, value)
 }
 
+// AppendChecksummed appends the stored form of value, for a tool that writes to a store without a machine.
+func AppendChecksummed(buffer, key, value []byte) []byte {
+	return append(binary.LittleEndian.AppendUint32(append(buffer, ChecksumMarker), computeChecksum(key, value)), value...)
+}
+
 // Set implements kv.Store.
 func (s *ChecksumStore) Set(key, value []byte) {
 	if s.IsEnabled && needsChecksum(key) {

@@ -1,6 +1,12 @@
 package storage
 
-import "github.com/nivara-health/quorate/internal/contract/group"
+import (
+	"cmp"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/nivara-health/quorate/internal/contract/group"
+)
 
 // OpenOfflineState returns a group's state without a loop, for a process that
 // runs no replica. One goroutine at a time may use it. Flush takes no callback,
@@ -34,4 +40,26 @@ func (s *State) CopySnapshot(snapshot *Snapshot, position Position) error {
 	}
 	s.FinishInstall(install, position, nil)
 	return s.Err()
+}
+
+// InstallRows replaces an offline state, at its position, with the rows that scan writes in ascending order.
+func InstallRows(state *State, scan func(writeRow func(key, value []byte)) error) (err error) {
+	install, chunk := state.BeginInstall(), make([]byte, chunkHeaderBytes)
+	defer install.Abort()
+	writeChunk := func(isLast bool) {
+		if writeChunkHeader(chunk, chunkKindRows, isLast, install.sequence); err == nil {
+			err = install.WriteChunk(chunk)
+		}
+		chunk = chunk[:chunkHeaderBytes]
+	}
+	scanErr := scan(func(key, value []byte) {
+		if chunk = protowire.AppendBytes(protowire.AppendBytes(chunk, key), value); len(chunk) >= copyChunkBytes {
+			writeChunk(false)
+		}
+	})
+	if writeChunk(true); cmp.Or(scanErr, err) != nil {
+		return cmp.Or(scanErr, err)
+	}
+	state.FinishInstall(install, state.applied, nil)
+	return state.Err()
 }

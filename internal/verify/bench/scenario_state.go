@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/nivara-health/quorate/client"
 	"github.com/nivara-health/quorate/internal/verify/localcluster"
 	"github.com/nivara-health/quorate/internal/verify/workload"
 )
@@ -70,12 +71,17 @@ func (s State) Configure(options *Options) error {
 	if cluster.PartitionCount > 1 {
 		return fmt.Errorf("partition count is %d, expected 1", cluster.PartitionCount)
 	}
+	options.Scenario, cluster.PartitionCount, cluster.DedupRetention = s.runTrials, 1, cmp.Or(cluster.DedupRetention, stateDedupRetention)
+	return errors.Join(requireReplicaOnEachNode(cluster), requireLocalCluster(options),
+		requirePositive("operation count", s.OperationCount), requirePositive("load timeout", s.LoadTimeout))
+}
+
+func requireReplicaOnEachNode(cluster *localcluster.Options) error {
 	nodeCount := cmp.Or(cluster.NodeCount, localcluster.DefaultNodeCount)
 	if replicaCount := cmp.Or(cluster.ReplicaCount, min(nodeCount, localcluster.DefaultReplicaCount)); replicaCount < 3 || replicaCount != nodeCount {
 		return fmt.Errorf("replica count is %d on %d nodes, expected at least 3 and one on each node", replicaCount, nodeCount)
 	}
-	options.Scenario, cluster.PartitionCount, cluster.DedupRetention = s.runTrials, 1, cmp.Or(cluster.DedupRetention, stateDedupRetention)
-	return errors.Join(requireLocalCluster(options), requirePositive("operation count", s.OperationCount), requirePositive("load timeout", s.LoadTimeout))
+	return nil
 }
 
 func (s State) runTrials(ctx context.Context, h *Harness) (trial *Trial, err error) {
@@ -213,8 +219,8 @@ func (s State) measureRebuild(ctx context.Context, h *Harness, node *localcluste
 	return trial, cmp.Or(err, rebuildErr)
 }
 
-// timeNodeStart starts node, and returns the time until it has applied what the leader
-// had applied one poll earlier, and the leader counts it as current.
+// timeNodeStart starts node, and returns the time until it has applied what each leader
+// had applied one poll earlier, and each counts it as current.
 func (h *Harness) timeNodeStart(ctx context.Context, node *localcluster.Node) (seconds float64, err error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, rebuildTimeout, fmt.Errorf("%s did not catch up within %s", node.Name, rebuildTimeout))
 	defer cancel()
@@ -227,11 +233,14 @@ func (h *Harness) timeNodeStart(ctx context.Context, node *localcluster.Node) (s
 		if err := errors.Join(sleepFor(ctx, backlogPollInterval), h.LocalCluster.CheckProcesses()); err != nil {
 			return 0, err
 		}
-		if statusErr != nil || !slices.Contains(status.Partitions[0].CurrentReplicas, node.Name) {
+		if statusErr != nil || slices.ContainsFunc(status.Partitions, func(partition client.PartitionStatus) bool {
+			return !slices.Contains(partition.CurrentReplicas, node.Name)
+		}) {
 			continue
 		}
 		// The node does not answer while it opens its store.
-		if local, err := h.readReplicaStatus(ctx, node); err == nil && len(local) > 0 && local[0].TreeSize >= status.Partitions[0].TreeSize {
+		local, err := h.readReplicaStatus(ctx, node)
+		if err == nil && slices.EqualFunc(local, status.Partitions, func(own, leader client.PartitionStatus) bool { return own.TreeSize >= leader.TreeSize }) {
 			return time.Since(start).Seconds(), nil
 		}
 	}
