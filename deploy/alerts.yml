@@ -176,6 +176,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has invalid certificate files, and could not start with them."
           runbook: docs/operating/runbook.md#certificates-and-tokens
+      - alert: QuorateIssuerUnreachable
+        expr: quorate_oidc_fetch_failed == 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot fetch the OIDC issuer's keys, and will refuse its tokens after a restart or 24 hours."
+          runbook: docs/operating/runbook.md#certificates-and-tokens
       - alert: QuorateDuplicateNode
         expr: sum by (job) (increase(quorate_peer_duplicate_refusals_total[10m])) > 0
         labels: {severity: warning}

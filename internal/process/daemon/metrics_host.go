@@ -36,9 +36,7 @@ func (i *instance) collectHost(emit emitter, host *host, clientServer *server.Se
 	emit("token_refusals_total", refusalHelp, float64(unauthenticatedCount), "code", "unauthenticated")
 	emit("token_refusals_total", refusalHelp, float64(forbiddenCount), "code", "forbidden")
 	emit("tenant_refusals_total", "Requests refused because of their tenant's limits.", float64(clientServer.GetTenantRefusalCount()))
-	if i.config.Cluster.OIDC.Issuer != "" {
-		emit("oidc_fetch_failed", "1 if the last fetch of the OIDC issuer's keys has failed.", convertBool(clientServer.HasIssuerFetchFailed()))
-	}
+	emit("oidc_fetch_failed", "1 if the last fetch of the OIDC issuer's keys has failed.", convertBool(clientServer.HasIssuerFetchFailed()))
 	if paths, err := host.listActionFiles(); err == nil {
 		emit("operator_actions_pending", "Operator actions that this node holds until the cluster records them.", float64(len(paths)))
 	}

@@ -50,6 +50,9 @@ type ClusterOptions struct {
 	Backup config.Backup
 	// Original is set by a restore to the cluster that the new one continues.
 	Original *config.Cluster
+	// A restore takes OIDC and TenantRequestsPerSecond from Original.
+	OIDC                    config.OIDC
+	TenantRequestsPerSecond int
 	// RestoreTime is set with Original, and follows that of every restore that the archive records.
 	RestoreTime time.Time
 	// HoldCauses is set with Original.
@@ -178,6 +181,7 @@ func buildCluster(options *ClusterOptions) (*config.Cluster, error) {
 		ReplaceAfter:    config.Duration(options.ReplaceAfter),
 		PreferredZone:   options.PreferredZone,
 	}
+	cluster.OIDC, cluster.TenantRequestsPerSecond = options.OIDC, options.TenantRequestsPerSecond
 	for index, url := range options.NodeURLs {
 		cluster.Nodes = append(cluster.Nodes, config.Peer{ID: group.NodeID(index + 1), URL: strings.TrimSuffix(url, "/")})
 	}

@@ -137,5 +137,7 @@ func (a *authorizer) authenticateIssuedToken(ctx context.Context, token string) 
 	return newPrincipal(issued.Credential, issued), nil
 }
 
-// HasIssuerFetchFailed reports whether the last fetch of the OIDC issuer's keys has failed. It requires Config.Issuer.
-func (s *Server) HasIssuerFetchFailed() bool { return s.authorizer.issuer.HasFetchFailed() }
+// HasIssuerFetchFailed reports whether the last fetch of the OIDC issuer's keys has failed.
+func (s *Server) HasIssuerFetchFailed() bool {
+	return s.authorizer.issuer != nil && s.authorizer.issuer.HasFetchFailed()
+}
