@@ -70,12 +70,13 @@ func (s countingStore) Delete(key []byte) { s.Set(key, nil) }
 
 // applyNode is one replica of each partition, with the real sandbox and storage but without Raft.
 type applyNode struct {
-	b        *testing.B
-	loop     loop.Loop
-	machines []*core.Machine
-	states   []*storage.State
-	store    *storage.Store
-	counts   applyCounts
+	b         *testing.B
+	loop      loop.Loop
+	machines  []*core.Machine
+	states    []*storage.State
+	store     *storage.Store
+	counts    applyCounts
+	directory string
 }
 
 type partitionEntry struct {
@@ -84,7 +85,8 @@ type partitionEntry struct {
 }
 
 func newApplyNode(b *testing.B, table *placement.Table, loader execution.Loader) *applyNode {
-	device, err := osdisk.Open(b.TempDir(), osdisk.Options{})
+	directory := b.TempDir()
+	device, err := osdisk.Open(directory, osdisk.Options{})
 	require.NoError(b, err)
 	loops := systemloop.New()
 	store, err := storage.Open(storage.Options{Disk: device, Runtime: loops})
@@ -94,7 +96,7 @@ func newApplyNode(b *testing.B, table *placement.Table, loader execution.Loader)
 		require.NoError(b, store.Close())
 		require.NoError(b, device.Close())
 	})
-	n := &applyNode{b: b, store: store, loop: loops.NewLoop("apply")}
+	n := &applyNode{b: b, directory: directory, store: store, loop: loops.NewLoop("apply")}
 	for id := range group.ID(table.PartitionCount) {
 		_, state := store.OpenGroup(id, n.loop, n.loop)
 		counted := countingStore{state.GetOverlay(), &n.counts}
@@ -162,12 +164,14 @@ type logRecorder struct {
 	commandsPerRound         uint64
 	commandCount, roundCount uint64
 	isGatewayDown            bool
+	// applyTime is the CPU time of the rounds.
+	applyTime time.Duration
 	// makeCaller, unless it is nil, returns the caller of a JSON request.
 	makeCaller func(request []byte) wire.Caller
 }
 
 type recordingLeader struct {
-	logIndex, nextResultRound uint64
+	logIndex, lastRound, nextResultRound uint64
 	// items form the next entry.
 	items              []*corepb.Item
 	callers            [][]byte
@@ -236,7 +240,7 @@ func (r *logRecorder) submitCommand(handlerName string, request []byte) {
 
 func (r *logRecorder) applyRound() {
 	r.roundCount++
-	r.runOnLoop(func() error {
+	r.applyTime += r.runOnLoop(func() error {
 		for partition := range group.ID(len(r.leaders)) {
 			if len(r.leaders[partition].items) == 0 {
 				continue
@@ -255,7 +259,9 @@ func (r *logRecorder) proposeEntry(partition group.ID) error {
 	data := wire.Marshal(&corepb.Entry{
 		Version: version.Supported.Newest, UnixNanos: int64(r.getUnixMillis()) * 1e6, DedupRetentionNanos: int64(time.Hour),
 		Seed: binary.BigEndian.AppendUint64(make([]byte, 24), r.roundCount), Items: leader.items, Callers: leader.callers,
+		ElapsedNanos: int64(r.roundCount-leader.lastRound) * 4e6,
 	})
+	leader.lastRound = r.roundCount
 	entry := partitionEntry{group.Entry{Index: leader.logIndex, Term: 1, Data: data}, partition}
 	leader.items, leader.callers, r.entries = nil, nil, append(r.entries, entry)
 	applied, err := r.applyEntry(entry)

@@ -31,6 +31,7 @@ const (
 	locationSeedCount   = 8
 	refundSeedCount     = 2
 	regionSeedCount     = 3
+	expirySeedCount     = 4
 )
 
 func TestFixedSeedsKeepPromisesAndReachEveryStep(t *testing.T) {
@@ -84,6 +85,9 @@ func TestFixedSeedsKeepPromisesAndReachEveryStep(t *testing.T) {
 	for offset := uint64(0); offset < maxSeedCount && !t.Failed() && counts[counterRegionHealed]*counts["replica.add_voter"] == 0; offset += regionSeedCount {
 		runSeeds(firstRegionSeed+offset, regionSeedCount)
 	}
+	for offset := uint64(0); offset < maxSeedCount && !t.Failed() && hasUnreachedExpiryCounter(counts); offset += expirySeedCount {
+		runSeeds(firstExpirySeed+offset, expirySeedCount)
+	}
 	for seed := uint64(minSeedCount); seed < maxSeedCount && !t.Failed() && len(listUnreached(counts)) > 0; seed += seedCountStep {
 		runSeeds(seed, seedCountStep)
 	}
@@ -104,6 +108,10 @@ func hasUnreachedProcedureCounter(counts map[string]uint64) bool {
 
 func hasUnreachedLocationCounter(counts map[string]uint64) bool {
 	return slices.ContainsFunc(locationCounterNames, func(name string) bool { return counts[name] == 0 })
+}
+
+func hasUnreachedExpiryCounter(counts map[string]uint64) bool {
+	return slices.ContainsFunc(expiryCounterNames, func(name string) bool { return counts[name] == 0 })
 }
 
 func hasUnreachedFeedCounter(counts map[string]uint64) bool {

@@ -15,4 +15,5 @@ func (m *machine) verifyInvariants(executed *core.Machine, store kv.Store) {
 	status := executed.GetStatus()
 	err := invariants.Check(store, invariants.Memory{Status: status, IsLocked: executed.GetHolds().IsLocked})
 	m.simulation.require(err == nil, "invariant of partition %d on node %s after log index %d: %v", status.Partition, m.id, status.AppliedIndex, err)
+	m.simulation.expiry.verifyExpiryInvariants(status, store)
 }

@@ -112,6 +112,9 @@ func (s *simulation) createCluster(protocolVersion uint32) {
 		nodeCount = s.placeRegions()
 	}
 	s.placeEntities()
+	if isExpirySeed(s.seed) {
+		s.expiry.placeExpiringEntities()
+	}
 	s.keys = audittest.NewKeys(s.cluster.ID)
 	s.createArchive()
 	syncDelay := drawElement(s.random, simdisk.DefaultSyncDelay, 2*time.Millisecond, 8*time.Millisecond)

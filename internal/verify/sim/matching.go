@@ -95,7 +95,7 @@ func (o *operator) operateHold(hold *wire.PaymentHold) {
 		target.GetMatcher().ReleaseManualHold(gatewayName, func(error) {})
 		o.acknowledgeUnhandledPayments()
 	case (hold.NeedsStatement || hasNewCredential) && !o.gateway.Bank.Settings.Down: // A bank that is down lists nothing.
-		query := url.Values{"since": {"2000-01-01T00:00:00Z"}}
+		query := url.Values{"since": {o.expiry.statementStart.Format(time.RFC3339Nano)}}
 		now := time.Unix(0, o.GetUnixNanos())
 		query.Set("until", now.Add(-1).Format(time.RFC3339Nano))
 		response, err := o.gateway.Bank.ListPayments(query, now)
@@ -116,9 +116,11 @@ func (o *operator) acknowledgeUnhandledPayments() {
 		case payment.State != wire.LostPaymentState_LOST_PAYMENT_STATE_OPEN:
 		case payment.Kind == wire.LostPaymentKind_LOST_PAYMENT_KIND_DECISION:
 			step.Keys = append(step.Keys, payment.Key)
-		case strings.HasSuffix(payment.Detail, "has no lost-payment handler"):
+		case strings.HasSuffix(payment.Detail, "has no lost-payment handler"), strings.HasSuffix(payment.Detail, "ambiguous_claim"):
 			o.counts[counterLostOverridden]++
 			step.Keys = append(step.Keys, payment.Key)
+		default:
+			o.logger.Info("open lost payment", "body", string(payment.Body), "detail", payment.Detail)
 		}
 	}
 	if len(step.Keys) > 0 {

@@ -44,7 +44,7 @@ func BuildModule(ctx context.Context, directory string) (*Module, error) {
 	m, root := &Module{loader: sandbox.NewLoader(sandbox.Options{})}, filepath.Join(directory, "..", "..", "..")
 	directories := []string{directory, filepath.Join(root, transferload.TransfersDirectory), filepath.Join(root, transferload.StatementsDirectory),
 		filepath.Join(root, nondeterministicDirectory), filepath.Join(root, nightlyDirectory),
-		filepath.Join(root, referenceload.ModuleDirectory)}
+		filepath.Join(root, referenceload.ModuleDirectory), filepath.Join(root, claimsDirectory)}
 	for _, name := range callload.ModuleNames {
 		directories = append(directories, filepath.Join(root, callload.Directory, name))
 	}
@@ -76,6 +76,14 @@ func (m *Module) compileModule(ctx context.Context, directory string) (*compiled
 	compiled, manifest := &compiledModule{artifact: artifact}, &wire.Manifest{}
 	if err := manifest.UnmarshalVT(artifact.Manifest); err != nil {
 		return nil, fmt.Errorf("decode the manifest of %s: %w", directory, err)
+	}
+	// Matching finds the effect of a lost payment by its fields, and a rebate has those of a claim's payout.
+	compiled.artifact = artifact.CloneVT()
+	for _, effect := range manifest.Effects {
+		if effect.Name == "family_rebate" {
+			effect.Payload[3].Name = "rebate_account"
+			compiled.artifact.Manifest = wire.Marshal(manifest)
+		}
 	}
 	if compiled.schema, err = schema.Compile(manifest); err != nil {
 		return nil, err

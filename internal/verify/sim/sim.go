@@ -98,6 +98,7 @@ type simulation struct {
 	transfers *transferWorkload
 	calls     *callWorkload
 	reference *referenceWorkload
+	expiry    *expiryWorkload
 	release   *releaseHistory
 	outputs   *outputHistory
 	verifier  *verifier
@@ -119,6 +120,7 @@ func newSimulation(module *Module, seed uint64, logOutput io.Writer) *simulation
 	s.calls = &callWorkload{simulation: s, pinnedCodeHashes: map[attemptKey][]byte{}}
 	s.release, s.verifier = newReleaseHistory(s), &verifier{simulation: s, attemptCommands: map[attemptKey][]byte{}}
 	s.reference, s.outputs = &referenceWorkload{simulation: s}, &outputHistory{simulation: s}
+	s.expiry = &expiryWorkload{simulation: s, statementStart: time.Date(2000, time.January, 1, 0, 0, 0, 0, time.UTC)}
 	s.logger = s.createLogger(logOutput)
 	return s
 }
@@ -140,6 +142,9 @@ func Run(module *Module, seed uint64, logOutput io.Writer) (result Result) {
 	s.createCluster(s.upgradePlan.initialVersion)
 	s.workload.createEntities()
 	s.transfers.startTransfers()
+	if isExpirySeed(seed) {
+		s.expiry.deployClaims()
+	}
 	if s.hasProcedures {
 		s.outputs.initialBackup = s.operator.createBackup(0)
 	}
@@ -151,6 +156,9 @@ func Run(module *Module, seed uint64, logOutput io.Writer) (result Result) {
 	}
 	if hasModuleCalls(seed) {
 		s.calls.startOrders(seed)
+	}
+	if isExpirySeed(seed) {
+		s.expiry.startExpiringClaims()
 	}
 	if isFeedSeed(seed) {
 		s.startFeedConsumers()

@@ -81,6 +81,7 @@ func (v *verifier) verifyPromises() {
 		consumer.verifyCopy()
 	}
 	v.calls.verifyOrders()
+	v.expiry.verifyExpiry()
 }
 
 // verifyRoots compares the newest root, which covers every earlier position.
@@ -117,6 +118,7 @@ func (v *verifier) readAuditTree(status *wire.PartitionStatus, claimsByID map[st
 		if leaves = append(leaves, leaf); leaf.Kind == audit.KindEpoch && leafIndex > 0 {
 			v.coldStartUnixNanos = append(v.coldStartUnixNanos, leaf.UnixNanos)
 		}
+		v.expiry.recordLeaf(leaf)
 		if c := claimsByID[string(leaf.CommandID[:])]; c != nil && leaf.Kind == audit.KindCommand {
 			v.require(!c.isExecuted, "P2: claim %d has a second leaf, at index %d of partition %d", c.index, leafIndex, status.Partition)
 			c.isExecuted, c.logIndex = true, leaf.LogIndex
@@ -126,7 +128,7 @@ func (v *verifier) readAuditTree(status *wire.PartitionStatus, claimsByID map[st
 
 func (v *verifier) verifyGatewayLog(isHalted bool) {
 	for _, call := range v.gateway.Log.Calls {
-		if call.Method != http.MethodPost || parseNightlyTransfer(call.Body) != nil || parseRefund(call.Body) != nil {
+		if call.Method != http.MethodPost || parseNightlyTransfer(call.Body) != nil || parseRefund(call.Body) != nil || parseClaimPayout(call.Body) != nil {
 			continue
 		}
 		var body struct {
