@@ -123,11 +123,11 @@ groups:
           summary: "Sends on partition {{ $labels.group }} have failed or are blocked."
           runbook: docs/operating/runbook.md#failed-sends
       - alert: QuorateExpiryHandlerFails
-        expr: max by (job, module) (quorate_expiry_failed_rows) > 0
+        expr: max by (job) (quorate_expiry_failed_rows) > 0
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "The expiry handler of module {{ $labels.module }} fails, so its rows stay."
+          summary: "The expiry handler of a module fails, so its rows stay."
           runbook: docs/operating/runbook.md#failed-expiry
       - alert: QuorateSendQueueFilling
         # Half of one module's limit.

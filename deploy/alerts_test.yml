@@ -82,11 +82,11 @@ tests:
         eval_time: 7m
         exp_samples: [{labels: '{alertname="QuorateSendsNeedOperator"}', value: 1}]
 
-  - name: a failing expiry handler alerts once for its module
+  - name: a failing expiry handler alerts once
     interval: 1m
     input_series:
-      - {series: 'quorate_expiry_failed_rows{job="quorate", instance="n1", group="0", module="claims"}', values: 3x10}
-      - {series: 'quorate_expiry_failed_rows{job="quorate", instance="n2", group="1", module="claims"}', values: 1x10}
+      - {series: 'quorate_expiry_failed_rows{job="quorate", instance="n1", group="0"}', values: 3x10}
+      - {series: 'quorate_expiry_failed_rows{job="quorate", instance="n2", group="1"}', values: 1x10}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 7m

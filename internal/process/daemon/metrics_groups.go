@@ -66,6 +66,7 @@ func collectPartition(emit emitter, status *wire.PartitionStatus) {
 	emit("sends_executed_total", "Sent commands that have run.", float64(sends.GetExecutedCount()), "group", name)
 	emit("sends_rejected_total", "Sent commands that their handler has rejected.",
 		float64(sends.GetRejectedCount()), "group", name)
+	var failedRowCount uint64
 	for _, expiry := range status.Expiries {
 		emitExpiry := func(metric, help string, value float64) {
 			emit(metric, help, value, "group", "module", name, expiry.Module)
@@ -76,8 +77,10 @@ func collectPartition(emit emitter, status *wire.PartitionStatus) {
 		emitExpiry("expiry_deleted_rows_total", "Rows that have expired.", float64(expiry.ExpiredRowCount))
 		emitExpiry("expiry_deleted_keys_total", "Effect keys that have expired.", float64(expiry.ExpiredKeyCount))
 		emitExpiry("expiry_kept_rows", "Rows below the floor that the last pass has left.", float64(expiry.KeptRowCount))
-		emitExpiry("expiry_failed_rows", "Rows whose expiry handler has failed in the last pass.", float64(expiry.FailedRowCount))
+		failedRowCount += expiry.FailedRowCount
 	}
+	// The alert needs this series from the start.
+	emit("expiry_failed_rows", "Rows whose expiry handler has failed in the last pass.", float64(failedRowCount), "group", name)
 	for _, outbox := range status.Outboxes {
 		emitOutbox := func(metric, help string, value float64) {
 			emit(metric, help, value, "group", "gateway", name, outbox.Gateway)
