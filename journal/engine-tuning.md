@@ -30,8 +30,29 @@ At 140 claims a second with 64 partitions, 10 s had 1,400 entries with a command
 Such items waited 200 ms for a request, which comes every 450 ms. They now wait 25 ms for each replica of the node, up to 2 s, so nothing changes with 8 partitions.
 Side by side, with the tick's own rule, that took **0.95** of the CPU time (0.92 to 1.06).
 
+## Background work yields its processor
+
+Near saturation the tail is the wait for a processor: a thread that wakes waits for the end of another's time slice, and a command wakes about a dozen threads.
+About 40% of the CPU time is work that no client waits for: the execution on trailing followers, checkpoints and the archive's compression.
+That work now calls `sched_yield` every 250 µs, or between two entries, and waits for at most twice as long as it runs.
+
+Phases of 0.5 s, five nodes and 3 partitions on three cores, data on tmpfs. Cells are p50, p90 and p99 in ms, and µs a claim. The machine's speed differed between the rows.
+
+| Rate | Without | With | Only in checkpoints and the archive | Also between commands |
+|---|---|---|---|---|
+| 7,000/s | 14, 22, 31; 251 | 13, 21, 30; 248 | | |
+| 10,500/s | 22, 44, 79; 233 | 18, 33, 57; 247 | 20, 37, 64; 228 | 19, 34, 67; 251 |
+| 11,500/s | 18, 31, 55; 196 | 15, 27, 40; 199 | | |
+
+Two equal variants of one run had a p99 of 33 and 48 ms and a p90 of 21 and 24, so p50 and p90 are the better evidence. The branch with the variants was not kept.
+Six runs at 36,000/s on a 32-core machine, whose host took up to a quarter of the CPU time, were all overloaded and showed nothing.
+
 ## What failed
 
 | Option | Result |
 |---|---|
 | A profile-guided build, from 20 s of all five nodes | Side by side 1.01, with periods from 0.92 to 1.18 |
+| `SCHED_IDLE` for that background work | Phases, one run: p99 74 against 66 ms. |
+| Time slices of 0.2 ms for all threads | Phases: p90 28 against 27 ms in one run, 87 against 72 in another |
+| `GOMAXPROCS` of 3; another worker after 0.1 or 3 ms; 25 ms before an entry counts as late; half the sync's wait | Phases: within the spread |
+| A longest tick of 12.5 ms | Phases: 6% less CPU time, p50 19 against 16 ms, and no lower p99 |

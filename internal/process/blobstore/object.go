@@ -11,6 +11,8 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/nivara-health/quorate/internal/library/yield"
+
 	"github.com/klauspost/compress/zstd"
 )
 
@@ -129,7 +131,9 @@ func encodeObject(key Key, name string, blocks [][]byte) ([]byte, error) {
 		capacity += getEncoder().MaxEncodedSize(len(block)) + tagBytes
 	}
 	content := make([]byte, getHeaderBytes(len(blocks)), capacity)
+	var pacer yield.Pacer
 	for index, block := range blocks {
+		pacer.YieldIfDue()
 		start := len(content)
 		content = getEncoder().EncodeAll(block, content)
 		content = aead.Seal(content[:start], makeBlockNonce(index), content[start:], nil)

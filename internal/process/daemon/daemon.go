@@ -12,6 +12,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/nivara-health/quorate/internal/library/yield"
+
 	"github.com/nivara-health/quorate/internal/library/config"
 	"github.com/nivara-health/quorate/internal/library/handlerlog"
 	"github.com/nivara-health/quorate/internal/process/bootstrap"
@@ -62,6 +64,7 @@ func Run(ctx context.Context, options Options) error {
 	if os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
 		go limitGarbage(heapContext)
 	}
+	yield.Enable()
 	if nodeConfig.UseHugePages {
 		startHugeHeap(heapContext)
 	}

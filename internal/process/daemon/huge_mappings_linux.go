@@ -8,9 +8,10 @@ package daemon
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"os"
+	"slices"
 	"time"
-	"unsafe"
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
@@ -50,22 +51,34 @@ func listCollapsibleAddresses(excluded addressRange) (addresses []uintptr) {
 	}
 	executable, _ := process.Executable()
 	mappings, _ := process.ProcMaps()
-	pageFlags := make([]byte, hugePageBytes/os.Getpagesize())
+	// A hardened service unit may answer mincore by killing the process.
+	pageMap, err := os.Open("/proc/self/pagemap")
+	if err != nil {
+		return nil
+	}
+	defer pageMap.Close()
 	for _, mapping := range mappings {
 		if !mapping.Perms.Read || mapping.Perms.Shared || mapping.Pathname != "" && mapping.Pathname != executable {
 			continue
 		}
 		for address := (mapping.StartAddr + hugePageBytes - 1) &^ (hugePageBytes - 1); address+hugePageBytes <= mapping.EndAddr; address += hugePageBytes {
-			if excluded.start <= address && address < excluded.end {
-				continue
-			}
-			_, _, errno := unix.Syscall(unix.SYS_MINCORE, address, hugePageBytes, uintptr(unsafe.Pointer(&pageFlags[0])))
-			if errno == 0 && bytes.Count(pageFlags, []byte{1}) >= len(pageFlags)/minResidentDivisor {
+			if (address < excluded.start || address >= excluded.end) && isRangeInUse(pageMap, address) {
 				addresses = append(addresses, address)
 			}
 		}
 	}
 	return addresses
+}
+
+func isRangeInUse(pageMap *os.File, address uintptr) bool {
+	const entryBytes, presentBit = 8, 63
+	pageCount, presentCount := hugePageBytes/os.Getpagesize(), 0
+	entries := make([]byte, pageCount*entryBytes)
+	_, _ = pageMap.ReadAt(entries, int64(address)/int64(os.Getpagesize())*entryBytes) // Pages that are not read count as absent.
+	for entry := range slices.Chunk(entries, entryBytes) {
+		presentCount += int(binary.NativeEndian.Uint64(entry) >> presentBit)
+	}
+	return presentCount >= pageCount/minResidentDivisor
 }
 
 // adviseHugePage takes one page, since a call holds the lock of the address space. advice must

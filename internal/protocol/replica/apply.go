@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/nivara-health/quorate/internal/library/yield"
+
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/nivara-health/quorate/internal/contract/group"
@@ -32,6 +34,9 @@ type applier struct {
 	hasFailed    bool
 	reads        []func(confirmed bool)
 	queueReads   func()
+	// mayYield is true while all the entries that wait for the loop are trailing, and few.
+	mayYield atomic.Bool
+	pacer    yield.Pacer
 }
 
 func (a *applier) initialize(r *Replica) {
@@ -111,6 +116,9 @@ func (a *applier) applyEntries(entries []*raftpb.Entry, isTrailing bool) {
 	for _, entry := range entries {
 		if !a.IsStateUsable() {
 			return
+		}
+		if isTrailing && a.mayYield.Load() {
+			a.pacer.YieldIfDue()
 		}
 		if err := a.applyEntry(entry, isTrailing); err != nil {
 			a.fail(fmt.Errorf("apply entry %d: %w", entry.GetIndex(), err))

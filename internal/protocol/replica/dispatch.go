@@ -12,8 +12,12 @@ import (
 	"github.com/nivara-health/quorate/internal/protocol/storage"
 )
 
-// entryOverheadBytes is at least what Raft counts for an entry besides its data.
-const entryOverheadBytes = 64
+const (
+	// entryOverheadBytes is at least what Raft counts for an entry besides its data.
+	entryOverheadBytes = 64
+	// A follower that trails by maxYieldingBytes, about 25 ms of execution, keeps its processor: a failover would wait for those entries.
+	maxYieldingBytes = 256 << 10
+)
 
 // dispatchedBatch holds the entries of one MsgStorageApply of node.
 type dispatchedBatch struct {
@@ -68,7 +72,7 @@ func (r *Replica) postBatch(batch dispatchedBatch, entries []*raftpb.Entry, isAw
 			r.tasks.post(r.queueReady)
 		}
 	}
-	if isTrailing {
+	if r.applier.mayYield.Store(isTrailing && q.byteCount < maxYieldingBytes); isTrailing {
 		r.config.ApplyLoop.PostBackground(apply)
 	} else {
 		r.config.ApplyLoop.Post(apply)

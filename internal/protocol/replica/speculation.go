@@ -106,6 +106,7 @@ func (r *Replica) executeAppended(m *member) {
 		s.firstIndex = firstIndex
 	}
 	s.postedIndex = postedIndex
+	r.applier.mayYield.Store(false)
 	r.config.ApplyLoop.Post(func() {
 		executedIndex, digest := r.applier.executeEntries(entries)
 		if isFollower && s.storeDigest(postedIndex, executedIndex, digest) {

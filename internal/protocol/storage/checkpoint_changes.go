@@ -8,6 +8,8 @@ import (
 	"bytes"
 	"cmp"
 
+	"github.com/nivara-health/quorate/internal/library/yield"
+
 	"github.com/nivara-health/quorate/internal/contract/kv"
 	"github.com/nivara-health/quorate/internal/library/probe"
 	"github.com/nivara-health/quorate/internal/protocol/storage/segment"
@@ -29,6 +31,7 @@ type changeCollector struct {
 	lastLedgerKeys map[byte][]byte
 	engineKey      []byte
 	err            error
+	pacer          yield.Pacer
 }
 
 // collectChanges visits the removals first, since a record may move from the tail or a file to another store.
@@ -66,6 +69,7 @@ func (c *changeCollector) addChange(key, previous, value []byte) {
 }
 
 func (c *changeCollector) replaceValue(key, previous, value []byte) {
+	c.pacer.RecordStep()
 	c.undo.addWrite(key, previous)
 	added, u := sumRow(key, value).subtractSum(sumRow(key, previous)), c.summary
 	if u.sum = u.sum.addSum(added); len(u.pass.cursor) > 0 && bytes.Compare(key, u.pass.cursor) < 0 {

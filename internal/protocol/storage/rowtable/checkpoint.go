@@ -78,6 +78,7 @@ func (c *Checkpoint) VisitRows(visit func(key, value []byte)) {
 			c.arena.getRow(items[min(index+prefetchDistance, len(items)-1)].address).prefetchLines()
 			r := c.arena.getRow(item.address)
 			visit(r.getKey(), r.getValue())
+			sorter.pacer.RecordStep()
 		}
 	}
 }

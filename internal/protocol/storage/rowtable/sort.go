@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 	"slices"
 	"sync"
+
+	"github.com/nivara-health/quorate/internal/library/yield"
 )
 
 const (
@@ -20,7 +22,10 @@ type sortItem struct {
 	address rowAddress
 }
 
-type rowSorter struct{ items, scratch []sortItem }
+type rowSorter struct {
+	items, scratch []sortItem
+	pacer          yield.Pacer
+}
 
 var rowSorterPool = sync.Pool{New: func() any { return new(rowSorter) }}
 
@@ -28,6 +33,7 @@ var rowSorterPool = sync.Pool{New: func() any { return new(rowSorter) }}
 func (s *rowSorter) sortRows(a *arena, addresses []rowAddress, isSelected func(*row) bool) []sortItem {
 	s.items = slices.Grow(s.items[:0], len(addresses))
 	for index, address := range addresses {
+		s.pacer.RecordStep()
 		a.getRow(addresses[min(index+prefetchDistance, len(addresses)-1)]).prefetchLines()
 		if r := a.getRow(address); isSelected(r) {
 			s.items = append(s.items, sortItem{getDigit(r.getKey()), address})
@@ -37,8 +43,9 @@ func (s *rowSorter) sortRows(a *arena, addresses []rowAddress, isSelected func(*
 	return s.items
 }
 
-func loadDigits(a *arena, items []sortItem, depth int) {
+func (s *rowSorter) loadDigits(a *arena, items []sortItem, depth int) {
 	for index := range items {
+		s.pacer.RecordStep()
 		if index+prefetchDistance < len(items) {
 			a.getRow(items[index+prefetchDistance].address).prefetchLines()
 		}
@@ -56,7 +63,7 @@ func (s *rowSorter) sortItems(a *arena, items []sortItem, depth int) {
 			count++
 		}
 		if count > 1 {
-			loadDigits(a, items[:count], depth+digitBytes)
+			s.loadDigits(a, items[:count], depth+digitBytes)
 			s.sortItems(a, items[:count], depth+digitBytes)
 		}
 		items = items[count:]
@@ -88,6 +95,7 @@ func (s *rowSorter) sortByDigit(items []sortItem) {
 		if byte(differingBits>>shift) == 0 {
 			continue
 		}
+		s.pacer.YieldIfDue()
 		var offsets [256]uint32
 		for _, item := range source {
 			offsets[byte(item.digit>>shift)]++

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/nivara-health/quorate/internal/library/yield"
+
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/nivara-health/quorate/internal/library/probe"
@@ -44,6 +46,7 @@ type fileWriter struct {
 	// writtenBytes is the offset of pending.
 	writtenBytes uint64
 	err          error
+	pacer        yield.Pacer
 }
 
 func (d *Directory) isSealed(files []*storagepb.SegmentFile) bool {
@@ -113,7 +116,7 @@ func (w *fileWriter) writeRun(source *memtable, indexes []uint32, kind streamKin
 		blockOffset, recordCount := len(w.pending), w.encodeBlock(source, indexes, kind)
 		run.lastPosition, run.dataBytes = source.records[indexes[recordCount-1]].position, uint32(w.getSize()-run.offset)
 		w.index, indexes = w.index.appendBlock(run.lastPosition, int(run.dataBytes), w.pending[blockOffset:]), indexes[recordCount:]
-		if len(w.pending) >= writeBytes {
+		if w.pacer.YieldIfDue(); len(w.pending) >= writeBytes {
 			w.writePending()
 		}
 	}
