@@ -32,6 +32,23 @@ named the sender of a command, and 40,000 clinics did not fit in 4,096 tokens.
 That is 0.2 to 0.7 µs on each replica. With 40,000 tenants an entry of 20 commands rarely repeats one, so interning then saves nothing. A table across entries would, but
 no entry could be read without its predecessors. The written bytes are the copies in the entry, the leaf, the intent and a transaction's hold and message.
 
+`BenchmarkVerifyToken`, with 40,000 ES256 tokens: 87 and 96 µs for a token's first use on a node, and 1.1 µs for each later HTTP request. A stream checks its token once for each batch, without hashing it.
+
+## A flood
+
+`BenchmarkTenantFlood` has three nodes and four partitions. 199 tenants send 500 claims a second over HTTP while one client ignores every refusal. These are nine alternating runs of 4 s on a busy
+machine, in which the nodes and both kinds of client share four cores, so the flood's own client delays the others too.
+
+| Flood | Accepted a second | Others' p50, ms: median (range) | Others' p99, ms | Others refused |
+|---|---|---|---|---|
+| None | | 2.4 (1.4 to 3.7) | 11 (3 to 36) | 0 |
+| A tenant's Go client, to one node | 1,050 | 2.3 (1.5 to 6.7) | 11 (5 to 39) | 0 |
+| A tenant's 768 HTTP connections, to three nodes (six runs) | 3,100 | 5.8 (4.4 to 29) | 51 (17 to 150) | 0 |
+| A Go client without a tenant, so without these limits | 20,900 | 11 (7.6 to 20) | 166 (140 to 232) | 17 to 19% |
+
+With a fixed delay of 100 ms before an HTTP refusal, the nodes refused 4,200 to 7,200 requests a second, and the others' p50 was 3 to 16 times that without a flood. A random delay of
+100 to 500 ms gave 2,100 to 2,600 refusals, and 2 to 8 times.
+
 ## What went wrong
 
 - The stream's check of a batch read every length-delimited field as a request, so it refused the new field with a renewed token. A test of the Go client passed anyway, because it reconnected.

@@ -5,6 +5,7 @@ package server
 
 import (
 	"context"
+	"math/rand/v2"
 	"net/http"
 	"sync/atomic"
 	"time"
@@ -19,7 +20,8 @@ import (
 const (
 	// A refusal costs a node about as much as a small query. Delaying it by tenantRefusalDelay, or a
 	// stream's next batch, keeps a client that ignores refusals from spending a processor on them.
-	tenantRefusalDelay = 100 * time.Millisecond
+	tenantRefusalDelay  = 100 * time.Millisecond
+	maxHTTPRefusalDelay = 500 * time.Millisecond
 	// A page of the feed costs a tenant as much as feedPageRequestCount requests.
 	feedPageRequestCount = 100
 	// All tenants together leave a part of a node's streams, and of its requests for pages, to the other tokens.
@@ -67,7 +69,8 @@ func (t *tenantAdmission) openQuota(ctx context.Context, tenant string) (*tenant
 		failure = newProblem(refusal.Code, "%s", refusal.Message)
 		failure.retryDelayMillis = refusal.RetryDelayMillis
 	}
-	delay.SleepFor(ctx, tenantRefusalDelay)
+	// Equal delays would return all of a flood's connections at the same moment.
+	delay.SleepFor(ctx, tenantRefusalDelay+rand.N(maxHTTPRefusalDelay-tenantRefusalDelay))
 	return nil, failure
 }
 
