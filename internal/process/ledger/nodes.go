@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 
@@ -22,7 +23,7 @@ type treeFetcher struct {
 	segmentFinder
 	partition group.ID
 	epochs    []*corepb.Epoch
-	// mutex guards archived while segments are read.
+	// mutex guards archived and the listings while they are read concurrently.
 	mutex    sync.Mutex
 	archived *audit.Archived
 }
@@ -46,6 +47,9 @@ func (a *Archive) fetchMissingNodes(ctx context.Context, partition group.ID, epo
 	}
 	f := &treeFetcher{partition: partition, epochs: epochs, archived: archived}
 	f.segmentFinder = a.newSegmentFinder()
+	if err := f.listDirectoriesOf(ctx, missing); err != nil {
+		return err
+	}
 	idsBySegment := map[segmentLocation][]compact.NodeID{}
 	for _, id := range missing {
 		location, err := f.findSegment(ctx, getLastLeafIndex(id))
@@ -70,14 +74,37 @@ func getLastLeafIndex(id compact.NodeID) uint64 {
 	return end - 1
 }
 
-func (f *treeFetcher) findSegment(ctx context.Context, leafIndex uint64) (segmentLocation, error) {
+// listDirectoriesOf lists at once the directories in which the searches for ids begin.
+func (f *treeFetcher) listDirectoriesOf(ctx context.Context, ids []compact.NodeID) error {
+	leafIndexes := map[string]uint64{}
+	for _, id := range ids {
+		leafIndex := getLastLeafIndex(id)
+		leafIndexes[getDirectory(f.findLeafEpochPrefix(leafIndex), leafIndex)] = leafIndex
+	}
+	directories := slices.Sorted(maps.Keys(leafIndexes))
+	return f.archive.store.RunTasks(ctx, len(directories), maxParallelReadCount, func(ctx context.Context, index int) error {
+		leafIndex := leafIndexes[directories[index]]
+		segments, err := f.archive.listSegments(ctx, f.findLeafEpochPrefix(leafIndex), leafIndex>>directoryLevel)
+		f.mutex.Lock()
+		defer f.mutex.Unlock()
+		f.listings[directories[index]] = segments
+		return err
+	})
+}
+
+// findLeafEpochPrefix returns the prefix of the epoch that has archived leafIndex.
+func (f *treeFetcher) findLeafEpochPrefix(leafIndex uint64) string {
 	epoch := f.epochs[0]
 	for _, candidate := range f.epochs {
 		if candidate.ArchivedTreeSize <= leafIndex {
 			epoch = candidate
 		}
 	}
-	return f.searchSegments(ctx, getEpochPrefix(f.partition, epoch.Id), leafIndex, func(r segmentLocation) bool {
+	return getEpochPrefix(f.partition, epoch.Id)
+}
+
+func (f *treeFetcher) findSegment(ctx context.Context, leafIndex uint64) (segmentLocation, error) {
+	return f.searchSegments(ctx, f.findLeafEpochPrefix(leafIndex), leafIndex, func(r segmentLocation) bool {
 		return r.beginLeaf <= leafIndex && leafIndex < r.endLeaf
 	})
 }
