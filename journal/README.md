@@ -64,7 +64,9 @@ the [manual](../README.md#documentation) describes the present. "Reverted" marks
 - [archive-locations](archive-locations.md): An archive in three locations
 - [archive-locations-review](archive-locations-review.md): Five faults of those locations, and what held on real processes
 - [archive-cpu](archive-cpu.md): The archive's CPU time, and a follower as the writer of segments
-- [archive-read-ahead](archive-read-ahead.md): Reading the archive ahead (reverted)
+- [archive-read-ahead](archive-read-ahead.md): Reading the archive ahead, for restores, replays and the feed
+- [archive-requests](archive-requests.md): An interval of segments that follows the load
+- [archive-packs](archive-packs.md): Packing old segments, and replaying from a backup
 - [backup](backup.md): A consistent backup of partitions that exchange messages
 - [restore-fence](restore-fence.md): Fencing a restore's predecessors, and halting on old disks
 - [output-commit-review](output-commit-review.md): An independent test of restores under output commit

@@ -1,8 +1,41 @@
 # Reading the archive ahead
 
-> Not in the product. This entry describes commit 9f5161b, which was reverted. A bug fix that was ported from it has its own entry.
-
 ## Problem
+
+A restore read each segment with a blocking request, in rounds in which all partitions waited for the slowest. With 64 partitions, 140 claims a second and 25 ms a request, 120 s of history
+took 27 s to roll forward, which projects to 5.5 hours for a day. A replay and the feed had the same cause.
+
+## The window
+
+A roll-forward keeps a reader of each partition open, and advances only those whose causes have been applied.
+
+| Option | Verdict |
+|---|---|
+| One pool of bytes for all readers | Rejected. Stalled readers would hold it while the partition that they wait for cannot read. |
+| A fixed window for each reader | Rejected. 32 segments of 1 MiB for each of 1,024 partitions are 32 GiB. |
+| An equal share of 256 MiB for each open reader, with at most 32 loads, and always one | Chosen. No load waits for a consumer. |
+
+A name gives a segment's leaves and not its bytes, so the last segment predicts them, and the bound is an estimate. The window begins at two loads, since several callers stop after one entry.
+Listings are read ahead too: a busy partition has one or two segments in each directory. The consumer starts the loads, so the simulator runs the same code without goroutines.
+
+A page of the feed reads up to 32 segments at once, but only those that its limit of records can reach. It keeps nothing between pages, unlike the [first attempt](#the-first-attempt), and so has none of its two problems.
+
+| Simulated clock, 25 ms a request, no CPU time | One request at a time (computed) | Measured |
+|---|---|---|
+| Round trips to replay 300 segments | Over 300 | 30 |
+| Round trips to read their feed | 600 | 42 |
+| 64 readers of 7,200 segments each, which is a day at 140 claims a second | 3.2 hours if no two overlap | 48 s, and 24 s once [packed](archive-packs.md) |
+
+So a day's roll-forward is now bound by applying its entries. On real processes with an S3 mock, on four cores, one run: 120 s of history took 1.2 s at 25 ms a request, and as long without latency.
+That run also had [fewer segments](archive-requests.md) and the new roll-forward, so it does not show this change alone. AWS itself was not measured.
+
+Wrong guess: that requests alone made a proof slow. Parsing the listed names with `Sscanf` took 7% of the simulator's CPU time.
+
+# The first attempt
+
+> The rest describes commit 9f5161b, which was reverted. A bug fix that was ported from it has its own entry.
+
+## Its problem
 
 An independent check read about 600 records a second from an S3 archive, against 60,000 from a directory. A page of the feed was one list of one segment,
 after a listing, a read of the header and often a second read, all in sequence. A partition writes a segment every 2 s, so under that check's light load a
