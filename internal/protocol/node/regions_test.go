@@ -22,6 +22,8 @@ const (
 	regionPartitionCount = 6
 	// commandInterval separates the commands of the load.
 	commandInterval = 3 * time.Millisecond
+	// stallOffset separates the stalls of different links.
+	retransmissionTime, stallOffset = 330 * time.Millisecond, 170 * time.Millisecond
 	// localTime allows for the local hops, ticks and syncs of one entry.
 	localTime = 12 * time.Millisecond
 )
@@ -34,6 +36,8 @@ type regionCluster struct {
 	// The links of faultyZone have addedLinkDelay more in each direction, or are cut if that is negative.
 	faultyZone     string
 	addedLinkDelay time.Duration
+	// In each stallPeriod, unless that is 0, those links hold their messages for retransmissionTime, as TCP does after a loss.
+	stallPeriod time.Duration
 }
 
 func getZone(id group.NodeID) string { return string(rune('a' + (id-1)%3)) }
@@ -57,6 +61,9 @@ func startRegionCluster(t *testing.T, seed uint64, configure func(*config.Cluste
 			return delay
 		} else if c.addedLinkDelay < 0 {
 			return -1
+		}
+		if c.stallPeriod > 0 {
+			delay += max(retransmissionTime-(c.scheduler.GetElapsed()+time.Duration(from+to)*stallOffset)%c.stallPeriod, 0)
 		}
 		return delay + c.addedLinkDelay
 	}
@@ -158,7 +165,7 @@ func TestLeadersLeaveASlowRegionEvenIfItIsPreferred(t *testing.T) {
 	c.runLoad(10 * time.Second)
 	require.Equal(t, []string{"a"}, c.listLeaderZones())
 	c.faultyZone, c.addedLinkDelay = "", 0
-	c.scheduler.RunFor(15 * time.Second)
+	c.scheduler.RunFor(20 * time.Second)
 	require.Equal(t, []string{"c"}, c.listLeaderZones())
 }
 
@@ -182,4 +189,12 @@ func TestSessionReadIsForwardedWithinItsRegion(t *testing.T) {
 		c.machines[id].requireSuccess(&wire.Request{Operation: &wire.Request_Query{Query: query}})
 	}
 	require.Equal(t, []string{"c"}, slices.Compact(receivers))
+}
+
+func TestLeadersLeaveALossyRegion(t *testing.T) {
+	t.Parallel()
+	c := startRegionCluster(t, 1, nil)
+	c.faultyZone, c.stallPeriod = "a", time.Second
+	c.runLoad(8 * time.Second)
+	require.Equal(t, []string{"b"}, c.listLeaderZones())
 }

@@ -73,6 +73,8 @@ func (r *Replica) findPreferredPeer(m *member) *peer {
 		case candidate == nil:
 			return nil
 		case candidate.readyTicks == 0:
+		case candidate.laggingTicks > 0:
+			return nil
 		case index == 0 || r.config.RoundTrips.GetRoundTrip(node) > 0:
 			return candidate
 		default:

@@ -141,7 +141,9 @@ func (r *Replica) tickLeader(m *member) {
 		if isCurrent {
 			peer.laggingTicks = 0
 		}
-		if !isCurrent || !peer.acceptsLeadership {
+		// A retransmission to a distant peer outlasts a tick, so a leader behind a lossy link would find none ready for long enough.
+		isDelayed := peer.laggingTicks < currentTicks && m.roundTrips.GetRoundTrip(peer.node) > 0
+		if !isCurrent && !isDelayed || !peer.acceptsLeadership {
 			peer.readyTicks = 0
 		}
 		if peer.laggingTicks < currentTicks {

@@ -19,8 +19,10 @@ const (
 	preferenceBonus = 100 * time.Millisecond
 	// rankMargin is how much better than its predecessor a zone must be to overtake it.
 	rankMargin = 3 * time.Millisecond
-	// settleRoundCount consecutive rounds must propose the same ranks.
+	// settleRoundCount consecutive rounds must propose other ranks. A lossy link has good
+	// seconds too, so a zone that has lost the leaders needs returnRoundCount to get them back.
 	settleRoundCount = 10
+	returnRoundCount = 4 * settleRoundCount
 )
 
 // Distances is what one control leader has learned of the round trips between zones.
@@ -30,9 +32,10 @@ type Distances struct {
 
 	// reports holds each node's last round trips, by zone. A node without a distant zone has none.
 	reports map[uint32]map[string]time.Duration
-	// proposedRanks have been the result of proposalCount consecutive rounds.
-	proposedRanks map[string]uint32
-	proposalCount int
+	// changeCount consecutive rounds have proposed other ranks, and moveCount other zones for the leaders.
+	changeCount, moveCount int
+	// demotedZones had the leaders before the last move.
+	demotedZones []string
 }
 
 // RecordReport takes ownership of roundTrips.
@@ -128,8 +131,8 @@ func (d *Distances) proposeRanks(t *wire.Topology, currentRanks map[string]uint3
 	return ranks
 }
 
-// updateRanks sets each node's LeaderRank, and reports whether that of a zone has changed. d may be nil.
-func (d *Distances) updateRanks(t *wire.Topology) (hasChanged bool) {
+// updateRanks sets each node's LeaderRank, and reports whether other zones now have the best. d may be nil.
+func (d *Distances) updateRanks(t *wire.Topology) (hasMoved bool) {
 	if d == nil {
 		return false
 	}
@@ -138,20 +141,41 @@ func (d *Distances) updateRanks(t *wire.Topology) (hasChanged bool) {
 		ranks[node.Zone] = max(ranks[node.Zone], node.LeaderRank) // A node that was just added has 0.
 	}
 	if len(ranks) > 1 {
-		proposed := d.proposeRanks(t, ranks)
-		if d.proposalCount++; !maps.Equal(proposed, d.proposedRanks) {
-			d.proposedRanks, d.proposalCount = proposed, 1
-		}
-		if hasChanged = proposed != nil && d.proposalCount >= settleRoundCount && !maps.Equal(proposed, ranks); hasChanged {
-			ranks = proposed
-		}
+		previous := listBestZones(ranks)
+		ranks = d.settleRanks(ranks, d.proposeRanks(t, ranks))
+		hasMoved = !slices.Equal(previous, listBestZones(ranks))
 	}
 	for _, node := range members {
-		if node.LeaderRank = ranks[node.Zone]; hasChanged {
+		if node.LeaderRank = ranks[node.Zone]; hasMoved {
 			restoreCountBalance(t, node)
 		}
 	}
-	return hasChanged
+	return hasMoved
+}
+
+// settleRanks returns proposed, which may be nil, once enough rounds have differed from current, and otherwise current.
+func (d *Distances) settleRanks(current, proposed map[string]uint32) map[string]uint32 {
+	if proposed == nil || maps.Equal(proposed, current) {
+		d.changeCount, d.moveCount = 0, 0
+		return current
+	}
+	from, to := listBestZones(current), listBestZones(proposed)
+	if d.changeCount++; slices.Equal(from, to) {
+		if d.moveCount = 0; d.changeCount < settleRoundCount {
+			return current
+		}
+	} else {
+		if d.moveCount++; d.moveCount < settleRoundCount || d.moveCount < returnRoundCount && slices.Equal(to, d.demotedZones) {
+			return current
+		}
+		d.demotedZones = from
+	}
+	d.changeCount, d.moveCount = 0, 0
+	return proposed
+}
+
+func listBestZones(ranks map[string]uint32) []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(ranks)), func(zone string) bool { return ranks[zone] != 0 })
 }
 
 func (p *placer) getLeaderRank(id uint32) uint32 { return FindNode(p.topology, id).GetLeaderRank() }

@@ -95,3 +95,15 @@ func TestOverloadMovesLeadersToTheNextZoneUntilItEnds(t *testing.T) {
 	require.Equal(t, map[string]int{zones[0]: 60}, byZone)
 	c.requireNoChangeFor(5 * time.Minute)
 }
+
+func TestZoneThatHasLostTheLeadersWaitsLongerToGetThemBack(t *testing.T) {
+	c, zones := newRegionCluster(t, 25, 45, 65)
+	c.runFor(rankSettleTime)
+	reportRoundTrips(c, zones, 125, 145, 65)
+	c.runFor(rankSettleTime)
+	require.Equal(t, zones[1:2], ListLeaderZones(c.Topology))
+	reportRoundTrips(c, zones, 25, 45, 65)
+	c.requireNoChangeFor((returnRoundCount - 1) * roundDuration)
+	c.runFor(roundDuration)
+	require.Equal(t, zones[:1], ListLeaderZones(c.Topology))
+}

@@ -85,7 +85,7 @@ type Outcome struct {
 	Moves []Move
 	// LeaderMoves are the changes of a preferred leader by load.
 	LeaderMoves []Move
-	// AreRanksChanged is true if the zones have another order for leadership.
+	// AreRanksChanged is true if other zones now have the best rank for leadership.
 	AreRanksChanged bool
 	// IsMassOutage is true while too many nodes are silent for a dead one to be replaced.
 	IsMassOutage bool
