@@ -164,7 +164,7 @@ func New(configuration Config) (*Node, error) {
 		n.throttle = &replica.Throttle{IsLoaded: n.ticker.IsLoaded, ReadIdleShare: n.config.ReadIdleShare}
 	}
 	n.router = router.New(n.config.ID, n.config.Runtime.NewLoop("router"), n.config.Network, n.directory)
-	n.router.FindNearFollower = n.findNearFollower
+	n.router.FindNearFollower = neighborhood{n.config.ID, n.roundTrips, n.topology.Load, n.GetLiveness}.findNearFollower
 	n.exports, n.digestLoop = n.createExportService(), n.config.Runtime.NewLoop("digest")
 	n.createGossiper(storedFrontier)
 	n.matcher = n.createMatcher()

@@ -269,6 +269,9 @@ func (c *Cluster) Close() error {
 	if c.isTemporary {
 		c.KillAll()
 	}
+	if c.Regions != nil {
+		_ = c.Regions.Heal() // The nodes hand over through the links. Regions.close reports a failure.
+	}
 	runConcurrently(c.Nodes, func(node *Node) { node.Stop() })
 	if c.Gateway != nil {
 		c.Gateway.Stop()
