@@ -16,6 +16,8 @@ import (
 const (
 	// NearLimit is the least round trip of a distant peer.
 	NearLimit = 4 * time.Millisecond
+	// A peer stays near for nearPeriod after a sample below NearLimit, since busy processors delay all samples too.
+	nearPeriod = time.Minute
 	// An estimate has the last windowSampleCount samples, and needs minSampleCount.
 	windowSampleCount = 16
 	minSampleCount    = 8
@@ -38,6 +40,7 @@ type Table struct {
 type peer struct {
 	samples     [windowSampleCount]time.Duration
 	sampleCount int
+	nearEndTime time.Duration
 	// roundTripNanos and contactNanos, an elapsed time, have other readers.
 	roundTripNanos, contactNanos atomic.Int64
 }
@@ -69,14 +72,18 @@ func (t *Table) RecordSample(node group.NodeID, roundTrip time.Duration) {
 	if p := t.peers[node]; roundTrip <= maxSample {
 		p.samples[p.sampleCount%windowSampleCount] = roundTrip
 		p.sampleCount++
-		p.roundTripNanos.Store(int64(p.estimateRoundTrip()))
+		now := t.getElapsed()
+		if roundTrip < NearLimit {
+			p.nearEndTime = now + nearPeriod
+		}
+		p.roundTripNanos.Store(int64(p.estimateRoundTrip(now)))
 	}
 }
 
-func (p *peer) estimateRoundTrip() time.Duration {
+func (p *peer) estimateRoundTrip(now time.Duration) time.Duration {
 	samples := p.samples[:min(p.sampleCount, windowSampleCount)]
 	least := slices.Min(samples)
-	if len(samples) < minSampleCount || least < NearLimit {
+	if len(samples) < minSampleCount || now < p.nearEndTime {
 		return 0
 	}
 	var excess time.Duration
@@ -146,8 +153,11 @@ func (t *Table) ListRoundTrips() map[group.NodeID]time.Duration {
 // IsSilent reports whether node has missed its heartbeats. It is false while no peer is distant.
 func (t *Table) IsSilent(node group.NodeID) bool {
 	current := t.loadEstimates()
-	return current != nil && current.peers[node] != nil &&
-		t.getElapsed()-time.Duration(current.peers[node].contactNanos.Load()) > current.silenceTimeout
+	return current != nil && current.peers[node] != nil && current.isSilent(current.peers[node], t.getElapsed())
+}
+
+func (e *estimates) isSilent(known *peer, now time.Duration) bool {
+	return now-time.Duration(known.contactNanos.Load()) > e.silenceTimeout
 }
 
 // GetQuorumRoundTrip returns the time in which a majority of voters answers. This node, if it is one, answers at once.
@@ -162,13 +172,16 @@ func (t *Table) GetFarthestRoundTrip(nodes []group.NodeID) time.Duration {
 
 // selectRoundTrip returns the one at index, or else the last, among the sorted round trips of the nodes that are not silent.
 func (t *Table) selectRoundTrip(nodes []group.NodeID, index int) time.Duration {
-	if t.loadEstimates() == nil {
+	current := t.loadEstimates()
+	if current == nil {
 		return 0
 	}
-	roundTrips := make([]time.Duration, 0, 8)
+	roundTrips, now := make([]time.Duration, 0, 8), t.getElapsed()
 	for _, node := range nodes {
-		if !t.IsSilent(node) {
-			roundTrips = append(roundTrips, t.GetRoundTrip(node))
+		if known := current.peers[node]; known == nil {
+			roundTrips = append(roundTrips, 0)
+		} else if !current.isSilent(known, now) {
+			roundTrips = append(roundTrips, time.Duration(known.roundTripNanos.Load()))
 		}
 	}
 	if slices.Sort(roundTrips); len(roundTrips) == 0 {

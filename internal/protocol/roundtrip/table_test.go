@@ -67,3 +67,14 @@ func TestQuorumLeavesOutSilentVoters(t *testing.T) {
 	require.Zero(t, table.GetFarthestRoundTrip(voters))
 	require.Zero(t, (*Table)(nil).GetQuorumRoundTrip(voters))
 }
+
+func TestNearPeerStaysNearThroughAnOverload(t *testing.T) {
+	table := newTestTable()
+	table.fillWindow(2, 1)
+	table.now += nearPeriod - 1
+	table.fillWindow(2, 30)
+	require.False(t, table.HasDistantPeer())
+	table.now++
+	table.fillWindow(2, 30)
+	require.Equal(t, 30*time.Millisecond, table.GetRoundTrip(2))
+}
