@@ -42,7 +42,7 @@ type regionCluster struct {
 
 func getZone(id group.NodeID) string { return string(rune('a' + (id-1)%3)) }
 
-func startRegionCluster(t *testing.T, seed uint64, configure func(*config.Cluster)) *regionCluster {
+func newRegionConfig() *config.Cluster {
 	cluster := &config.Cluster{
 		ID: "test", ProtocolVersion: version.Fourth, DedupRetention: config.Duration(time.Hour),
 		Placement: placement.Table{PartitionCount: regionPartitionCount, NamedGroups: map[string]group.ID{"home": 0, "other": 1}},
@@ -50,7 +50,13 @@ func startRegionCluster(t *testing.T, seed uint64, configure func(*config.Cluste
 	for id := group.NodeID(1); id <= 9; id++ {
 		cluster.Nodes = append(cluster.Nodes, config.Peer{ID: id, Zone: getZone(id)})
 	}
-	if topology.PlaceReplicas(cluster, 5, 5); configure != nil {
+	topology.PlaceReplicas(cluster, 5, 5)
+	return cluster
+}
+
+func startRegionCluster(t *testing.T, seed uint64, configure func(*config.Cluster)) *regionCluster {
+	cluster := newRegionConfig()
+	if configure != nil {
 		configure(cluster)
 	}
 	c := &regionCluster{testCluster: &testCluster{t: t, scheduler: simloop.NewScheduler(seed), config: cluster}}
@@ -197,4 +203,13 @@ func TestLeadersLeaveALossyRegion(t *testing.T) {
 	c.faultyZone, c.stallPeriod = "a", time.Second
 	c.runLoad(8 * time.Second)
 	require.Equal(t, []string{"b"}, c.listLeaderZones())
+}
+
+func TestDelayOfAllMessagesDoesNotGatherTheLeaders(t *testing.T) {
+	t.Parallel()
+	c := &regionCluster{testCluster: &testCluster{t: t, scheduler: simloop.NewScheduler(1), config: newRegionConfig(), addedDelay: 10 * time.Millisecond}}
+	c.startMachines()
+	c.scheduler.RunFor(12 * time.Second)
+	require.NotEmpty(t, c.machines[1].ListRoundTrips())
+	require.Equal(t, []string{"a", "b", "c"}, c.listLeaderZones())
 }

@@ -40,6 +40,8 @@ type Reporter struct {
 
 	load             loadMeter
 	isRemovalBlocked atomic.Bool
+	// zoneRoundTrips were in the last report.
+	zoneRoundTrips []*nodepb.ZoneRoundTrip
 	// settled has the last result of checkCancelledMoves for each group.
 	settled map[group.ID]settledCatalog
 }

@@ -14,6 +14,7 @@ import (
 func (r *Reporter) listZoneRoundTrips() (encoded []*nodepb.ZoneRoundTrip) {
 	roundTrips := r.RoundTrips.ListRoundTrips()
 	if roundTrips == nil || !version.RoundTrips.AppliesAt(r.GetProtocolVersion()) {
+		r.zoneRoundTrips = nil
 		return nil
 	}
 	current, byZone := r.GetTopology(), map[string][]time.Duration{}
@@ -21,10 +22,16 @@ func (r *Reporter) listZoneRoundTrips() (encoded []*nodepb.ZoneRoundTrip) {
 		zone := topology.FindNode(current, uint32(id)).GetZone()
 		byZone[zone] = append(byZone[zone], roundTrip)
 	}
-	delete(byZone, topology.FindNode(current, uint32(r.NodeID)).GetZone())
+	ownZone := topology.FindNode(current, uint32(r.NodeID)).GetZone()
+	// If even the own zone seems distant, the samples show an overload, which gathering the leaders would worsen.
+	if topology.ComputeMedian(byZone[ownZone]) > 0 {
+		return r.zoneRoundTrips
+	}
+	delete(byZone, ownZone)
 	for _, zone := range slices.Sorted(maps.Keys(byZone)) {
 		encoded = append(encoded, &nodepb.ZoneRoundTrip{Zone: zone, Micros: uint32(topology.ComputeMedian(byZone[zone]).Microseconds())})
 	}
+	r.zoneRoundTrips = encoded
 	return encoded
 }
 
