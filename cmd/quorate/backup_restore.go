@@ -138,6 +138,11 @@ func (c *backupRestoreCommand) restoreCluster(ctx context.Context, options resto
 		return err
 	}
 	fmt.Printf("Wrote %s. Payments are held until they are matched; 'quorate effects lost' says if that needs you.\n", reportPath)
+	if options.ContinuesSchedule() {
+		fmt.Printf("The nodes continue the backups at %s, with the key file %s beside their configs.\n", c.URL, provision.DefaultBackupKeysName)
+	} else {
+		fmt.Println("The nodes write no backups until their configs have a backup section.")
+	}
 	if c.DevGatewayDir == "" {
 		return writeClusterFile(c.Directory, created, "")
 	}

@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -90,7 +89,7 @@ func (p *restoredPartition) openHistory(ctx context.Context, options *CutOptions
 	return nil
 }
 
-// sealReplicas requires that all replicas have the same position, and opens the partition there. Reads end with ctx.
+// sealReplicas requires that all replicas have the same position and rows, and opens the partition there. Reads end with ctx.
 func (p *restoredPartition) sealReplicas(ctx context.Context, options *CutOptions) error {
 	var sealed *backuppb.SealedPartition
 	for _, replica := range p.replicas {
@@ -101,10 +100,9 @@ func (p *restoredPartition) sealReplicas(ctx context.Context, options *CutOption
 		if sealed == nil {
 			sealed = response.Sealed
 		}
-		if actual, expected := response.Sealed.GetPosition(), sealed.GetPosition(); actual.GetIndex() != expected.GetIndex() || !bytes.Equal(actual.GetAuditRoot(), expected.GetAuditRoot()) {
-			return describeGroupError(p.Partition, fmt.Errorf("the replica on %s has root %x at index %d, expected root %x at index %d as on %s; "+
-				"delete both data directories, and repeat the restore", replica.target.Name, actual.GetAuditRoot(), actual.GetIndex(),
-				expected.GetAuditRoot(), expected.GetIndex(), p.replicas[0].target.Name))
+		if actual, expected := describeSealed(response.Sealed), describeSealed(sealed); actual != expected {
+			return describeGroupError(p.Partition, fmt.Errorf("the replica on %s has %s, expected %s as on %s; "+
+				"delete both data directories, and repeat the restore", replica.target.Name, actual, expected, p.replicas[0].target.Name))
 		}
 	}
 	machine, err := core.Open(core.Config{
@@ -123,6 +121,10 @@ func (p *restoredPartition) sealReplicas(ctx context.Context, options *CutOption
 		p.isArchiveUnreadable, err = true, nil
 	}
 	return describeGroupError(p.Partition, err)
+}
+
+func describeSealed(sealed *backuppb.SealedPartition) string {
+	return fmt.Sprintf("index %d, root %x and row hash %016x", sealed.GetPosition().GetIndex(), sealed.GetPosition().GetAuditRoot(), sealed.GetRowHash())
 }
 
 // compareChannels requires that both ends of every channel agree.

@@ -19,6 +19,7 @@ import (
 	"github.com/nivara-health/quorate/internal/process/backup/backuppb"
 	"github.com/nivara-health/quorate/internal/process/backup/export"
 	"github.com/nivara-health/quorate/internal/process/certificate"
+	"github.com/nivara-health/quorate/internal/process/connlimit"
 )
 
 // PeerPath takes the steps of a scheduled backup.
@@ -92,6 +93,7 @@ func (h PeerHandler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "only a node of this cluster may use this path", http.StatusUnauthorized)
 		return
 	}
+	connlimit.MarkAuthenticated(r.Context(), connlimit.RoleClient)
 	request := &backuppb.ExportRequest{}
 	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, export.MaxRequestBytes))
 	// A scheduled backup is not audited, so its steps never return rows.

@@ -39,7 +39,7 @@ type Options struct {
 	// Cut selects the history. CreateFromBackup sets all but its Manifest, Until, KeepTokens and Meter.
 	Cut     backup.CutOptions
 	Backups *blobstore.Store
-	// BackupLocation is that of Backups, with absolute paths. If the old nodes have written the backup, the new ones continue there.
+	// BackupLocation is that of Backups, with absolute paths. See ContinuesSchedule.
 	BackupLocation config.BlobStore
 	// OnNodes lets each new node restore its own data directory with ServeNode, at the address of its URL.
 	OnNodes bool
@@ -61,6 +61,10 @@ type Options struct {
 	// DryRun ends once the cut is verified. It creates no cluster, and contacts no old node.
 	DryRun bool
 }
+
+// ContinuesSchedule reports whether the new nodes write backups to BackupLocation, as the old ones did. A cluster with
+// a new archive may be a copy beside the original, whose backups it would supersede and whose retention it would drive.
+func (o *Options) ContinuesSchedule() bool { return len(o.Cut.Manifest.Schedule) > 0 && !o.NewArchive }
 
 // restoration is one call of CreateFromBackup.
 type restoration struct {
@@ -219,8 +223,8 @@ func (r *restoration) installCluster(ctx context.Context) error {
 		return err
 	}
 	cluster.Archive = config.MakeArchive(r.Archive.ListURLs(), "")
-	if schedule := r.Cut.Manifest.Schedule; len(schedule) > 0 {
-		err := json.Unmarshal(schedule, &cluster.Backup)
+	if r.ContinuesSchedule() {
+		err := json.Unmarshal(r.Cut.Manifest.Schedule, &cluster.Backup)
 		if err = errors.Join(err, copyKeyFile(r.BackupLocation.KeyFile, filepath.Join(cluster.Directory, provision.DefaultBackupKeysName))); err != nil {
 			return fmt.Errorf("continue the schedule of backups: %w", err)
 		}

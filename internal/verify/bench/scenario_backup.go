@@ -2,21 +2,26 @@ package bench
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
+	"github.com/nivara-health/quorate/internal/library/config"
 	"github.com/nivara-health/quorate/internal/process/backup"
+	"github.com/nivara-health/quorate/internal/process/backup/export"
+	"github.com/nivara-health/quorate/internal/process/provision"
 	"github.com/nivara-health/quorate/internal/verify/localcluster"
 )
 
-// Backup runs "quorate backup create" between two periods of normal load. It
-// then times "quorate backup restore", alone and with the archive of the last period.
+// Backup lets the nodes write a full backup between two periods of normal load, and then an
+// incremental one. It rehearses a restore of each, of which the first rolls the last period forward.
 type Backup struct{ Rate int }
 
 type backupSummary struct {
@@ -24,42 +29,67 @@ type backupSummary struct {
 	Normal      Latency `json:"normal"`
 	During      Latency `json:"during_backup"`
 	// StoredBytes is the backup's size after compression.
-	StoredBytes   int64         `json:"stored_bytes"`
-	BackupSeconds float64       `json:"backup_seconds"`
-	Alone         restoreResult `json:"restore_alone"`
-	RolledForward restoreResult `json:"restore_rolled_forward"`
+	StoredBytes   int64   `json:"stored_bytes"`
+	BackupSeconds float64 `json:"backup_seconds"`
+	// The incremental backup has the changes from the full one to the end of the load.
+	IncrementalBytes   int64         `json:"incremental_stored_bytes"`
+	IncrementalSeconds float64       `json:"incremental_seconds"`
+	Chain              restoreResult `json:"restore_chain"`
+	RolledForward      restoreResult `json:"restore_rolled_forward"`
 }
 
+// restoreResult has the fields of a rehearsal's report, and the leaves that it has rolled forward.
 type restoreResult struct {
-	Seconds   float64 `json:"seconds"`
-	LeafCount uint64  `json:"leaves"`
+	LoadedBytes        uint64  `json:"loaded_bytes"`
+	LoadSeconds        float64 `json:"load_seconds"`
+	RollForwardSeconds float64 `json:"roll_forward_seconds"`
+	TotalSeconds       float64 `json:"total_seconds"`
+	LeafCount          uint64  `json:"rolled_forward_leaves"`
 }
 
 // Configure selects the scenario in options.
 func (s Backup) Configure(options *Options) error {
 	options.Scenario = s.runTrial
+	addNodeConfiguration(options, func(node *config.Node) {
+		node.Backup = config.Backup{BlobStore: config.BlobStore{URL: ".", KeyFile: provision.DefaultBackupKeysName}, Interval: config.Duration(config.DefaultFullBackupInterval)}
+	})
 	return requireLocalCluster(options)
 }
 
-func (h *Harness) runBackupCommand(ctx context.Context, arguments ...string) (seconds float64, err error) {
-	directory, start := h.LocalCluster.Directory, time.Now()
-	arguments = append(arguments, "--url", filepath.Join(directory, "backups"), "--key-file", filepath.Join(directory, "backup-keys"))
-	if output, err := exec.CommandContext(ctx, h.LocalCluster.Nodes[0].Command[0], arguments...).CombinedOutput(); err != nil {
-		return 0, fmt.Errorf("quorate %s: %w: %s", strings.Join(arguments, " "), err, output)
+func (h *Harness) listBackupFlags() []string {
+	return []string{"--url", h.LocalCluster.Directory, "--key-file", filepath.Join(h.LocalCluster.Directory, provision.DefaultBackupKeysName)}
+}
+
+// runBackupCommand returns the first line of the command's output.
+func (h *Harness) runBackupCommand(ctx context.Context, arguments ...string) (firstLine string, seconds float64, err error) {
+	start := time.Now()
+	output, err := exec.CommandContext(ctx, h.LocalCluster.Nodes[0].Command[0], append([]string{"backup"}, arguments...)...).Output()
+	if failure, hasExited := errors.AsType[*exec.ExitError](err); hasExited {
+		return "", 0, fmt.Errorf("quorate backup %s: %w: %s", strings.Join(arguments, " "), err, failure.Stderr)
 	}
-	return time.Since(start).Seconds(), nil
+	firstLine, _, _ = strings.Cut(string(output), "\n")
+	return firstLine, time.Since(start).Seconds(), err
+}
+
+func (h *Harness) timeBackup(ctx context.Context, flags ...string) (name string, seconds float64, storedBytes int64, err error) {
+	name, seconds, err = h.runBackupCommand(ctx, append([]string{"create", "--on-nodes", "--cluster", h.LocalCluster.GetClusterFilePath()}, flags...)...)
+	if err == nil {
+		storedBytes, err = measureDirectory(filepath.Join(h.LocalCluster.Directory, export.PartPrefix, name))
+	}
+	return name, seconds, storedBytes, err
 }
 
 func (s Backup) runTrial(ctx context.Context, h *Harness) (*Trial, error) {
 	summary, events, duration := &backupSummary{OfferedRate: s.Rate}, newTimeline(h.LocalCluster.PartitionCount), h.options.Duration
 	var during, window interval
+	var fullName string
 	createBackup := func(ctx context.Context, windowStart time.Time) (err error) {
 		window.start = windowStart.Sub(events.origin)
 		if err := sleepFor(ctx, duration); err != nil {
 			return err
 		}
 		during.start = events.getOffset()
-		summary.BackupSeconds, err = h.runBackupCommand(ctx, "backup", "create", "--new-key", "--cluster", h.LocalCluster.GetClusterFilePath())
+		fullName, summary.BackupSeconds, summary.StoredBytes, err = h.timeBackup(ctx, "--full")
 		during.end = events.getOffset()
 		return err
 	}
@@ -74,25 +104,32 @@ func (s Backup) runTrial(ctx context.Context, h *Harness) (*Trial, error) {
 	summary.Normal, summary.During = events.summarizeUnaffected(normal, nil), events.summarizeUnaffected(during, nil)
 	h.summary = summary
 	var errs [3]error
-	summary.StoredBytes, errs[0] = measureDirectory(filepath.Join(h.LocalCluster.Directory, "backups"))
-	summary.Alone, errs[1] = h.timeRestore(ctx, "--no-roll-forward")
-	summary.RolledForward, errs[2] = h.timeRestore(ctx)
+	_, summary.IncrementalSeconds, summary.IncrementalBytes, errs[0] = h.timeBackup(ctx)
+	summary.Chain, errs[1] = h.timeRestore(ctx)
+	summary.RolledForward, errs[2] = h.timeRestore(ctx, "--name", fullName)
 	return trial, errors.Join(errs[:]...)
 }
 
-// timeRestore starts no restored node, which would stop the cluster.
+// timeRestore rehearses a restore on as many nodes as the cluster has.
 func (h *Harness) timeRestore(ctx context.Context, flags ...string) (result restoreResult, err error) {
 	archive, err := h.LocalCluster.LoadArchive()
 	if err != nil {
 		return result, err
 	}
-	directory := filepath.Join(h.LocalCluster.Directory, "restored")
-	defer os.RemoveAll(directory)
-	flags = append(append(flags, "--new-audit-authority"), localcluster.ListArchiveFlags(archive)...)
-	for _, node := range h.LocalCluster.Nodes {
-		flags = append(flags, "--node-url", node.URL)
+	ports, err := localcluster.ReservePorts(len(h.LocalCluster.Nodes))
+	if err != nil {
+		return result, err
 	}
-	if result.Seconds, err = h.runBackupCommand(ctx, append([]string{"backup", "restore", directory}, flags...)...); err != nil {
+	defer ports.Release()
+	directory, locationFlags := filepath.Join(h.LocalCluster.Directory, "restored"), append(h.listBackupFlags(), localcluster.ListArchiveFlags(archive)...)
+	defer os.RemoveAll(directory)
+	workers, err := localcluster.StartRestoreWorkers(h.LocalCluster.Nodes[0].Command[0], directory, ports.BasePort, len(h.LocalCluster.Nodes), locationFlags)
+	defer workers.Close()
+	if err != nil {
+		return result, err
+	}
+	reportPath := filepath.Join(directory, backup.ReportFileName)
+	if _, _, err = h.runBackupCommand(ctx, slices.Concat([]string{"rehearse", "--work-dir", directory, "--report", reportPath}, flags, locationFlags, workers.Flags)...); err != nil {
 		return result, err
 	}
 	report, err := backup.ReadReport(directory)
@@ -100,9 +137,10 @@ func (h *Harness) timeRestore(ctx context.Context, flags ...string) (result rest
 		return result, err
 	}
 	for _, partition := range report.Partitions {
-		result.LeafCount += partition.TreeSize
+		result.LeafCount += partition.RolledForwardLeafCount
 	}
-	return result, nil
+	encoded, err := os.ReadFile(reportPath)
+	return result, errors.Join(err, json.Unmarshal(encoded, &result))
 }
 
 func measureDirectory(directory string) (byteCount int64, err error) {
@@ -122,6 +160,9 @@ func measureDirectory(directory string) (byteCount int64, err error) {
 func (s *backupSummary) writeRows(writeRow rowWriter) {
 	writeRow("Backup", "%.1f s for %.1f MiB stored, at %d/s offered", s.BackupSeconds, float64(s.StoredBytes)/(1<<20), s.OfferedRate)
 	writeRow("", "p99 %.1f ms before it and %.1f ms during it (%.2fx)", s.Normal.P99, s.During.P99, computeRatio(s.During.P99, s.Normal.P99))
-	writeRow("Restore", "%.1f s alone, with %d leaves; %.1f s rolled forward to %d leaves",
-		s.Alone.Seconds, s.Alone.LeafCount, s.RolledForward.Seconds, s.RolledForward.LeafCount)
+	writeRow("Incremental", "%.1f s for %.1f MiB stored", s.IncrementalSeconds, float64(s.IncrementalBytes)/(1<<20))
+	for index, restore := range []restoreResult{s.Chain, s.RolledForward} {
+		writeRow([]string{"Restore", ""}[index], "%.1f s from the %s backup: %.1f s to load %.0f MiB on all nodes, %.1f s to roll %d leaves forward",
+			restore.TotalSeconds, []string{"incremental", "full"}[index], restore.LoadSeconds, float64(restore.LoadedBytes)/(1<<20), restore.RollForwardSeconds, restore.LeafCount)
+	}
 }

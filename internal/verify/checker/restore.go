@@ -8,6 +8,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -40,6 +41,9 @@ type restoreRun struct {
 	directory     string
 	keyRetention  time.Duration
 	locationCount int
+	// usesNodes lets the nodes write each backup and restore it. backupName is then the last one.
+	usesNodes  bool
+	backupName string
 	// original owns the stub and the first nodes.
 	original *localcluster.Cluster
 	archive  config.Archive
@@ -94,7 +98,7 @@ func (r *runner) runRestoreFault(ctx context.Context, faultName string, keyReten
 	}
 	ctx, cancel := context.WithTimeout(ctx, max(finalStateTimeout, time.Duration(len(steps))*recoveryTimeout))
 	defer cancel()
-	run := &restoreRun{runner: r, directory: filepath.Join(r.cluster.Directory, faultName), keyRetention: keyRetention}
+	run := &restoreRun{runner: r, directory: filepath.Join(r.cluster.Directory, faultName), keyRetention: keyRetention, usesNodes: faultName == faultRestore}
 	if faultName == faultRestoreLatest {
 		run.archive.URL, run.locationCount = r.RestoreArchiveURL, r.getArchiveLocationCount()
 	}
@@ -116,10 +120,19 @@ func (r *runner) runRestoreFault(ctx context.Context, faultName string, keyReten
 func (r *restoreRun) getPath(name string) string { return filepath.Join(r.directory, name) }
 
 func (r *restoreRun) setUp(ctx context.Context) (err error) {
+	if err := os.MkdirAll(r.getPath("backups"), 0o700); err != nil {
+		return err
+	}
+	if _, err := blobstore.AddKey(r.getPath("backup-keys")); err != nil {
+		return err
+	}
 	r.original, err = localcluster.Start(ctx, localcluster.Options{
 		Directory: r.getPath("original"), Executable: r.Executable, ArchiveLocationCount: r.locationCount,
-		Gateway:       config.Gateway{KeyRetention: config.Duration(r.keyRetention), RequestTimeout: config.Duration(time.Second)},
-		ConfigureNode: func(node *config.Node) { node.Archive.URL = cmp.Or(r.archive.URL, node.Archive.URL) },
+		Gateway: config.Gateway{KeyRetention: config.Duration(r.keyRetention), RequestTimeout: config.Duration(time.Second)},
+		ConfigureNode: func(node *config.Node) {
+			node.Archive.URL = cmp.Or(r.archive.URL, node.Archive.URL)
+			r.configureBackups(node)
+		},
 	})
 	if err != nil {
 		return err
@@ -131,9 +144,6 @@ func (r *restoreRun) setUp(ctx context.Context) (err error) {
 	r.archive, r.clusterFilePath, r.client = nodeConfig.Archive, r.original.GetClusterFilePath(), r.original.Client
 	for _, node := range r.original.Nodes {
 		r.nodes = append(r.nodes, node.Process)
-	}
-	if _, err := blobstore.AddKey(r.getPath("backup-keys")); err != nil {
-		return err
 	}
 	return errors.Join(r.createEntities(ctx), r.original.UpdateGatewaySettings(ctx, map[string]any{"key_retention_ms": r.keyRetention.Milliseconds()}))
 }
@@ -229,7 +239,7 @@ func (r *restoreRun) backUpAndLoseCluster(ctx context.Context) (backupTime time.
 	defer r.killNodes()
 	delay.SleepFor(ctx, r.FaultDuration/2)
 	backupTime = time.Now()
-	if err := r.runBackupCommand(ctx, "backup", "create", "--cluster", r.clusterFilePath); err != nil {
+	if err := r.createBackup(ctx); err != nil {
 		return backupTime, err
 	}
 	if err := r.original.UpdateGatewaySettings(ctx, map[string]any{"down": false}); err != nil {
@@ -249,13 +259,18 @@ func (r *restoreRun) restoreCluster(ctx context.Context, directory string, rolls
 	r.ports = append(r.ports, ports)
 	arguments := []string{"backup", "restore", directory, "--audit-authority-key", provision.GetAuditAuthorityKeyPath(r.original.Directory)}
 	arguments = append(arguments, localcluster.ListArchiveFlags(r.archive)...)
-	for index := range r.nodes {
-		arguments = append(arguments, "--node-url", fmt.Sprintf("http://127.0.0.1:%d", ports.BasePort+index))
-	}
 	if !rollsForward {
 		arguments = append(arguments, "--no-roll-forward")
 	}
-	if err := r.runBackupCommand(ctx, arguments...); err != nil {
+	if r.usesNodes {
+		err = r.restoreOnNodes(ctx, directory, ports.BasePort, arguments)
+	} else {
+		for index := range r.nodes {
+			arguments = append(arguments, "--node-url", fmt.Sprintf("http://127.0.0.1:%d", ports.BasePort+index))
+		}
+		err = r.runBackupCommand(ctx, arguments...)
+	}
+	if err != nil {
 		return nil, err
 	}
 	r.clusterFilePath = filepath.Join(directory, localcluster.ClusterFileName)

@@ -1208,6 +1208,7 @@ type SealedPartition struct {
 	// No entry follows position in the History.
 	IsAtEnd       bool       `protobuf:"varint,2,opt,name=is_at_end,json=isAtEnd,proto3" json:"is_at_end,omitempty"`
 	Stagings      []*Staging `protobuf:"bytes,3,rep,name=stagings,proto3" json:"stagings,omitempty"`
+	RowHash       uint64     `protobuf:"fixed64,4,opt,name=row_hash,json=rowHash,proto3" json:"row_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1261,6 +1262,13 @@ func (x *SealedPartition) GetStagings() []*Staging {
 		return x.Stagings
 	}
 	return nil
+}
+
+func (x *SealedPartition) GetRowHash() uint64 {
+	if x != nil {
+		return x.RowHash
+	}
+	return 0
 }
 
 // Staging is a deployment after the snapshot.
@@ -1584,11 +1592,12 @@ const file_internal_process_backup_backuppb_restore_proto_rawDesc = "" +
 	"\x0fChannelProgress\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\rR\x04peer\x12\x12\n" +
 	"\x04sent\x18\x02 \x01(\x04R\x04sent\x12\x1a\n" +
-	"\breceived\x18\x03 \x01(\x04R\breceived\"\x9e\x01\n" +
+	"\breceived\x18\x03 \x01(\x04R\breceived\"\xb9\x01\n" +
 	"\x0fSealedPartition\x127\n" +
 	"\bposition\x18\x01 \x01(\v2\x1b.quorate.backup.v1.PositionR\bposition\x12\x1a\n" +
 	"\tis_at_end\x18\x02 \x01(\bR\aisAtEnd\x126\n" +
-	"\bstagings\x18\x03 \x03(\v2\x1a.quorate.backup.v1.StagingR\bstagings\"[\n" +
+	"\bstagings\x18\x03 \x03(\v2\x1a.quorate.backup.v1.StagingR\bstagings\x12\x19\n" +
+	"\brow_hash\x18\x04 \x01(\x06R\arowHash\"[\n" +
 	"\aStaging\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1b\n" +
 	"\tcode_hash\x18\x02 \x01(\fR\bcodeHash\x12\x1d\n" +

@@ -484,6 +484,7 @@ func (m *SealedPartition) CloneVT() *SealedPartition {
 	r := new(SealedPartition)
 	r.Position = m.Position.CloneVT()
 	r.IsAtEnd = m.IsAtEnd
+	r.RowHash = m.RowHash
 	if rhs := m.Stagings; rhs != nil {
 		tmpContainer := make([]*Staging, len(rhs))
 		for k, v := range rhs {
@@ -1683,6 +1684,12 @@ func (m *SealedPartition) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RowHash != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RowHash))
+		i--
+		dAtA[i] = 0x21
+	}
 	if len(m.Stagings) > 0 {
 		for iNdEx := len(m.Stagings) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Stagings[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2403,6 +2410,9 @@ func (m *SealedPartition) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.RowHash != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5084,6 +5094,16 @@ func (m *SealedPartition) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RowHash", wireType)
+			}
+			m.RowHash = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RowHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8219,6 +8239,16 @@ func (m *SealedPartition) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RowHash", wireType)
+			}
+			m.RowHash = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RowHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

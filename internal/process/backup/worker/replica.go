@@ -55,8 +55,10 @@ func (r *replica) runStep(a *attempt, request *backuppb.WorkerRequest) (*backupp
 	case request.GetSeal() != nil && r.replay != nil:
 		sealed := r.replay.describeCommitted()
 		r.releaseResources()
-		r.isSealed = true
-		return &backuppb.WorkerResponse{Sealed: sealed}, nil
+		var err error
+		sealed.RowHash, err = r.state.GetHash()
+		r.isSealed = err == nil
+		return &backuppb.WorkerResponse{Sealed: sealed}, err
 	case request.GetRead() != nil && r.isSealed:
 		return r.readRows(request.GetRead()), nil
 	case request.GetInstall() != nil && !isPartition && !r.isSealed:
