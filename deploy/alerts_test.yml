@@ -16,6 +16,19 @@ tests:
         eval_time: 7m
         exp_samples: [{labels: '{alertname="QuorateGroupWithoutLeader", group="3"}', value: 1}]
 
+  - name: a backup is overdue only under a schedule
+    interval: 1m
+    input_series:
+      - {series: 'quorate_backup_timestamp_seconds{job="scheduled", instance="n1"}', values: 0x300}
+      - {series: 'quorate_backup_interval_seconds{job="scheduled", instance="n1"}', values: 3600x300}
+      - {series: 'quorate_backup_timestamp_seconds{job="unscheduled", instance="n1"}', values: 0x300}
+      - {series: 'quorate_backup_interval_seconds{job="unscheduled", instance="n1"}', values: 0x300}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertstate="firing"}', eval_time: 3h, exp_samples: []}
+      - expr: count by (alertname, job) (ALERTS{alertstate="firing"})
+        eval_time: 5h
+        exp_samples: [{labels: '{alertname="QuorateBackupOverdue", job="scheduled"}', value: 1}]
+
   - name: a blocked apply loop and a lasting throttle alert, and a short delay does not
     interval: 1m
     input_series:

@@ -124,10 +124,10 @@ func (h *Harness) timeRestore(ctx context.Context, flags ...string) (result rest
 	directory, locationFlags := filepath.Join(h.LocalCluster.Directory, "restored"), append(h.listBackupFlags(), localcluster.ListArchiveFlags(archive)...)
 	defer os.RemoveAll(directory)
 	workers, err := localcluster.StartRestoreWorkers(h.LocalCluster.Nodes[0].Command[0], directory, ports.BasePort, len(h.LocalCluster.Nodes), locationFlags)
-	defer workers.Close()
 	if err != nil {
 		return result, err
 	}
+	defer workers.Close()
 	reportPath := filepath.Join(directory, backup.ReportFileName)
 	if _, _, err = h.runBackupCommand(ctx, slices.Concat([]string{"rehearse", "--work-dir", directory, "--report", reportPath}, flags, locationFlags, workers.Flags)...); err != nil {
 		return result, err

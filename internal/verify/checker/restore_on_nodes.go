@@ -42,10 +42,10 @@ func (r *restoreRun) createBackup(ctx context.Context) error {
 func (r *restoreRun) restoreOnNodes(ctx context.Context, directory string, basePort int, arguments []string) error {
 	locationFlags := append(localcluster.ListArchiveFlags(r.archive), "--url", r.getPath("backups"), "--key-file", r.getPath("backup-keys"))
 	workers, err := localcluster.StartRestoreWorkers(r.nodes[0].Command[0], directory+"-workers", basePort, len(r.nodes), locationFlags)
-	defer workers.Close()
 	if err != nil {
 		return err
 	}
+	defer workers.Close()
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error {
 		return r.runBackupCommand(ctx, slices.Concat(arguments, workers.Flags, []string{"--on-nodes", "--name", r.backupName})...)

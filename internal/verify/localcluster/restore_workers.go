@@ -26,7 +26,11 @@ func StartRestoreWorkers(executable, directory string, basePort, nodeCount int, 
 		workers.Processes, workers.Flags = append(workers.Processes, process), append(workers.Flags, "--node-url", "http://"+address)
 		err = process.Start()
 	}
-	return workers, err
+	if err != nil {
+		workers.Close()
+		return nil, err
+	}
+	return workers, nil
 }
 
 // Close ends the workers that still run.
