@@ -198,6 +198,15 @@ func TestDependentRowFollowsItsOwner(t *testing.T) {
 	}
 }
 
+func TestDependentWithATimeOfItsOwnIsDeletedOnce(t *testing.T) {
+	c := newExpiringCluster(t)
+	c.putRow("a/1", "claim", oldUnixSeconds, "a/2")
+	c.putRow("a/2", "claim", oldUnixSeconds, "")
+	c.setRetention(rowRetention, 0)
+	c.runPass(0)
+	require.EqualValues(t, 2, c.getExpiry(0).ExpiredRowCount)
+}
+
 func TestLockedRowsAreDeletedByALaterPass(t *testing.T) {
 	c := newExpiringCluster(t)
 	c.putRow("a/1", "locked", oldUnixSeconds, "")

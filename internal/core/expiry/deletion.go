@@ -31,6 +31,8 @@ type deletion struct {
 	outcome      corepb.Outcome
 	remoteRows   map[group.ID][]*wire.DependentRow
 	consumedFuel uint64
+	// hasDeletedDatedDependent is true if a row that the step has found may be gone. Otherwise none is read again.
+	hasDeletedDatedDependent bool
 	// These are the memory of one run.
 	call     runner.Call
 	command  wire.Command
@@ -60,11 +62,11 @@ func (d *deletion) getRowTime(declared *schema.TableExpiry, stored []byte) (unix
 	return unixSeconds
 }
 
-// offerRow returns nil unless the row under key may be deleted. A row that is gone, or has no handler, has no dependents.
-func (d *deletion) offerRow(key []byte) *wire.ExpiryDecision {
+// offerRow returns nil unless the row under key, whose value is stored, may be deleted. A row that is gone, or has no handler, has no dependents.
+func (d *deletion) offerRow(key, stored []byte) *wire.ExpiryDecision {
 	entity, table, decision := state.GetRowEntity(key), state.GetRowTable(key), &wire.ExpiryDecision{}
 	entityType, entityID := placement.ParseEntity(entity)
-	declared, stored := d.version.FindExpiry(entityType, string(table)), d.base.Store.Get(key)
+	declared := d.version.FindExpiry(entityType, string(table))
 	if declared == nil || stored == nil {
 		return decision
 	}
@@ -97,12 +99,15 @@ func (d *deletion) isUnreachable(row *wire.DependentRow) bool {
 	return slices.Contains(d.base.Entry.OverduePeers, uint32(d.base.Locator.GetPartition(row.Entity)))
 }
 
-// tryDeleteOwner reports whether the row under key, whose time is below the floor, is gone.
-func (d *deletion) tryDeleteOwner(key []byte) bool {
+// tryDeleteOwner reports whether a row that the step has found below the floor is gone.
+func (d *deletion) tryDeleteOwner(key, stored []byte) bool {
+	if d.hasDeletedDatedDependent && d.base.Store.Get(key) == nil {
+		return true
+	}
 	if d.Holds.IsLocked(state.GetRowEntity(key)) {
 		return false
 	}
-	decision := d.offerRow(key)
+	decision := d.offerRow(key, stored)
 	if decision == nil || slices.ContainsFunc(decision.Dependents, d.isUnreachable) {
 		return false
 	}
@@ -133,7 +138,7 @@ func (d *deletion) tryDeleteDependent(row *wire.DependentRow) bool {
 		if d.consumedFuel >= 2*runner.ShortRunFuel {
 			return false
 		}
-		decision := d.offerRow(key)
+		decision := d.offerRow(key, d.base.Store.Get(key))
 		if decision == nil {
 			return false
 		}
@@ -141,6 +146,10 @@ func (d *deletion) tryDeleteDependent(row *wire.DependentRow) bool {
 			d.expiry.FailedRowCount++
 			return false
 		}
+	}
+	entityType, _ := placement.ParseEntity(row.Entity)
+	if declared := d.version.FindExpiry(entityType, row.Table); declared != nil && declared.TimeField != "" {
+		d.hasDeletedDatedDependent = true
 	}
 	d.deleteRow(key)
 	return true

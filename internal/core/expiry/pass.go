@@ -162,7 +162,7 @@ func (d *deletion) expireRow(row *corepb.Row) {
 			d.expiry.KeptRowCount++
 		}
 	case string(state.GetRowTable(row.Key)) != state.EffectKeyTable:
-		if !d.tryDeleteOwner(row.Key) {
+		if !d.tryDeleteOwner(row.Key, row.Value) {
 			d.expiry.KeptRowCount++
 		}
 	case !d.Holds.IsLocked(state.GetRowEntity(row.Key)):

@@ -27,12 +27,12 @@ const (
 	retentionDays        = 16
 	// daysPerPass is the rest of a large state: an eighth of the retention.
 	daysPerPass  = retentionDays / 8
-	expiryDays   = 5 * retentionDays
+	expiryDays   = 8 * retentionDays
 	roundsPerDay = 24 * 60 * 60 * 1000 / 4
 )
 
-// BenchmarkExpiry applies 80 days of claims on a simulated calendar, with and without a retention of 16 days, and logs the size of the
-// state. Its metrics are one replica's apply time for a claim with its payout, and for the passes, in the last 48 days. Run it with -benchtime 1x.
+// BenchmarkExpiry applies 128 days of claims on a simulated calendar, with and without a retention of 16 days, and logs the size of the
+// state. Its metrics are one replica's apply time for a claim with its payout, and for the passes, in the last 96 days. Run it with -benchtime 1x.
 func BenchmarkExpiry(b *testing.B) {
 	for _, hasRetention := range []bool{false, true} {
 		b.Run(fmt.Sprintf("retention=%t", hasRetention), func(b *testing.B) {
@@ -46,6 +46,7 @@ func BenchmarkExpiry(b *testing.B) {
 func measureExpiry(b *testing.B, hasRetention bool) {
 	table, loader := newApplyCluster(b, expiryPartitionCount)
 	r, random := newLogRecorder(b, table, loader, modulebuild.ClaimsDirectory), rand.New(rand.NewPCG(1, 1))
+	r.store.UpgradeFormat() // The ledger then stays out of the table files.
 	r.enrollExpiryEntities()
 	for partition := range group.ID(expiryPartitionCount) {
 		if hasRetention {
@@ -102,11 +103,13 @@ func (r *logRecorder) submitDay(random *rand.Rand) {
 			"service_date": %q, "lines": [{"procedure_code": "TEST", "billed_cents": %d}]}`,
 			r.commandCount, member%expiryPartitionCount, member, provider%expiryPartitionCount, provider, serviceDate, 1000+random.IntN(20000)))
 	}
-	for range 3 * roundsPerResultBatch {
-		for partition := range group.ID(expiryPartitionCount) {
-			r.addItem(partition, &corepb.Item{Operation: &corepb.Item_Reservation{Reservation: &corepb.Reservation{Gateway: "bank"}}})
-		}
+	for isBusy := true; isBusy; {
 		r.applyRound()
+		isBusy = false
+		for partition := range group.ID(expiryPartitionCount) {
+			r.addPayoutResults(partition)
+			isBusy = isBusy || len(r.leaders[partition].items) > 0
+		}
 	}
 }
 
