@@ -12,6 +12,7 @@ import (
 	"slices"
 
 	"github.com/nivara-health/quorate/internal/contract/group"
+	"github.com/nivara-health/quorate/internal/process/blobstore"
 	"github.com/nivara-health/quorate/internal/process/quorumstore"
 )
 
@@ -40,14 +41,17 @@ func (a *Archive) listLooseSegments(
 	return locations, vanished, nil
 }
 
-// listSegments returns the loose and the packed segments of a directory, in order of afterIndex.
+// listSegments returns the loose and the packed segments of a directory, in order of afterIndex. With
+// blobstore.ErrColdStorage it returns the loose ones, which include an epoch's last: writers and cold starts need no more.
 func (a *Archive) listSegments(ctx context.Context, epochPrefix string, directory uint64) ([]segmentLocation, error) {
 	loose, vanished, err := a.listLooseSegments(ctx, epochPrefix, directory)
 	if err != nil {
 		return nil, err
 	}
 	packed, err := a.findPackedSegments(ctx, epochPrefix, directory)
-	if err != nil {
+	if errors.Is(err, blobstore.ErrColdStorage) && vanished == nil {
+		return loose, err
+	} else if err != nil {
 		return nil, err
 	}
 	if vanished != nil {
@@ -172,12 +176,11 @@ func (a *Archive) findLastSegment(ctx context.Context, epochPrefix string) (segm
 	}
 	for _, unit := range slices.Backward(units) {
 		segments, err := a.listUnitSegments(ctx, epochPrefix, unit)
-		if err != nil {
-			return segmentLocation{}, err
-		}
 		if len(segments) > 0 {
 			// Segments can overlap, so the last name need not reach furthest.
 			return slices.MaxFunc(segments, func(a, b segmentLocation) int { return cmp.Compare(a.lastIndex, b.lastIndex) }), nil
+		} else if err != nil {
+			return segmentLocation{}, err
 		}
 	}
 	return segmentLocation{}, nil
@@ -223,15 +226,16 @@ func (f segmentFinder) searchSegments(
 	for distance := range min(leafIndex>>directoryLevel+1, maxSearchedDirectories) {
 		directory := getDirectory(epochPrefix, leafIndex-distance<<directoryLevel)
 		segments, isListed := f.listings[directory]
+		var err error
 		if !isListed {
-			var err error
-			if segments, err = f.archive.listSegments(ctx, epochPrefix, leafIndex>>directoryLevel-distance); err != nil {
-				return segmentLocation{}, err
+			if segments, err = f.archive.listSegments(ctx, epochPrefix, leafIndex>>directoryLevel-distance); err == nil {
+				f.listings[directory] = segments
 			}
-			f.listings[directory] = segments
 		}
 		if index := slices.IndexFunc(segments, isMatch); index >= 0 {
 			return segments[index], nil
+		} else if err != nil {
+			return segmentLocation{}, err
 		}
 	}
 	return segmentLocation{}, fmt.Errorf("%w: no segment under %s has leaf %d", ErrGap, epochPrefix, leafIndex)

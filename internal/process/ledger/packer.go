@@ -33,7 +33,7 @@ var ErrEarlierProtocol = fmt.Errorf("no partition has archived an entry of proto
 
 // PackOptions is the argument of Pack.
 type PackOptions struct {
-	// IncludesNewest packs all but the last segment of each epoch. Otherwise its last directory stays, which cold starts read.
+	// IncludesNewest packs all but the last segment of each epoch. Otherwise its last directory stays, which the repair follows.
 	IncludesNewest bool
 	// AllowsEarlierProtocol omits the check for ErrEarlierProtocol.
 	AllowsEarlierProtocol bool

@@ -16,12 +16,14 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/kv/kvtest"
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/core/coretest"
 	"github.com/nivara-health/quorate/internal/library/version"
 	"github.com/nivara-health/quorate/internal/process/blobstore"
 	"github.com/nivara-health/quorate/internal/process/blobstore/blobtest"
 	"github.com/nivara-health/quorate/internal/process/blobstore/faultstore"
 	"github.com/nivara-health/quorate/internal/process/ledger"
 	"github.com/nivara-health/quorate/internal/process/quorumstore"
+	"github.com/nivara-health/quorate/internal/process/replay"
 )
 
 var (
@@ -441,4 +443,56 @@ func TestConcurrentPackersAndAReaderAgree(t *testing.T) {
 		t.Logf("a replay of 300 packed segments takes %d requests and %d round trips", callCount, roundTripCount)
 		require.Less(t, callCount, 60)
 	})
+}
+
+// coldPackBackend has moved its packs to cold storage.
+type coldPackBackend struct{ *faultstore.Backend }
+
+func (b coldPackBackend) Pin(context.Context) (blobstore.Backend, error) { return b, nil }
+
+func (b coldPackBackend) ReadRange(ctx context.Context, name string, offset, length int64) ([]byte, error) {
+	if strings.Contains(name, "/packs/") {
+		return nil, blobstore.ErrColdStorage
+	}
+	return b.Backend.ReadRange(ctx, name, offset, length)
+}
+
+func TestColdStartAndArchivingContinueWithPacksInColdStorage(t *testing.T) {
+	t.Parallel()
+	p, backend := newPartitionInMemory(t, 3, 5)
+	_, err := p.archive.Pack(t.Context(), packAll)
+	require.NoError(t, err)
+	p.archive = ledger.NewArchiveAt(blobstore.NewWithBackend(coldPackBackend{backend}, faultstore.GetKeys))
+	p.beginEpoch(2)
+	end, err := ledger.ReadEnd(0, p.Machine)
+	require.NoError(t, err)
+	tails, err := p.archive.ListTails(t.Context(), end, cluster)
+	require.NoError(t, err)
+	require.Empty(t, tails)
+	p.archiveBacklog(0)
+	_, err = p.proveLeaf(p.receipts[0].LeafIndex, p.receipts[0].TreeSize)
+	require.ErrorIs(t, err, blobstore.ErrColdStorage)
+	require.ErrorIs(t, p.replayArchive(replay.Options{}).Err, blobstore.ErrColdStorage)
+}
+
+func TestDirectoryOfLargeSegmentsIsSplitBetweenPacks(t *testing.T) {
+	t.Parallel()
+	p, backend := newPartitionInMemory(t, 0, 0)
+	for segmentIndex := range 26 {
+		var items []*corepb.Item
+		for index := range 20 {
+			serial := uint64(20*segmentIndex + index)
+			command := coretest.NewCommand(coretest.MakeID(p.unixNanos, serial), fmt.Sprintf("fill:a/1:%d:150000", serial), "a/1")
+			items = append(items, &corepb.Item{Operation: &corepb.Item_Command{Command: command}})
+		}
+		p.applyItems(items...)
+		p.runCommands(1)
+		p.archiveBacklog(0)
+	}
+	expected := p.readContent(p.archive)
+	_, err := p.archive.Pack(t.Context(), packAll)
+	require.NoError(t, err)
+	segmentCount, packCount := countObjects(listLedgerNames(backend))
+	require.Equal(t, [2]int{1, 2}, [2]int{segmentCount, packCount})
+	require.True(t, equalContents(expected, p.readContent(p.archive)))
 }
