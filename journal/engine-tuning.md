@@ -47,6 +47,17 @@ Phases of 0.5 s, five nodes and 3 partitions on three cores, data on tmpfs. Cell
 Two equal variants of one run had a p99 of 33 and 48 ms and a p90 of 21 and 24, so p50 and p90 are the better evidence. The branch with the variants was not kept.
 Six runs at 36,000/s on a 32-core machine, whose host took up to a quarter of the CPU time, were all overloaded and showed nothing.
 
+## One partition on two cores
+
+Five such nodes had a p99 of 40 ms at 14,500 claims a second and of 68 at 18,000, in one run on a host that took CPU time. Their apply loops were busy enough for
+[parallel execution](parallel-execution.md), whose second worker then took the core that clients, the log and checkpoints need. Since the guest became cheaper, copying and
+validating a speculation also takes back much of its gain. One processor is now never a worker's. Phases of 0.7 s, cells as above:
+
+| Cluster | With the second worker | Without |
+|---|---|---|
+| One node on two cores, 26,000/s | 9.1, 30, 67; 52 | 7.8, 12, 31; 40 |
+| Two nodes, the second beside the generator, 22,000/s | 32, 199, 259; 80 | 22, 103, 150; 73 |
+
 ## What failed
 
 | Option | Result |
@@ -56,3 +67,4 @@ Six runs at 36,000/s on a 32-core machine, whose host took up to a quarter of th
 | Time slices of 0.2 ms for all threads | Phases: p90 28 against 27 ms in one run, 87 against 72 in another |
 | `GOMAXPROCS` of 3; another worker after 0.1 or 3 ms; 25 ms before an entry counts as late; half the sync's wait | Phases: within the spread |
 | A longest tick of 12.5 ms | Phases: 6% less CPU time, p50 19 against 16 ms, and no lower p99 |
+| `GOMAXPROCS` of 4 on two cores, so that the kernel preempts background work | Phases at 28,000/s: p90 18 against 17 ms. An apparent gain of 2 ms was a shorter tick, since the node took the processors for idle. |

@@ -17,7 +17,8 @@ const (
 )
 
 // parallelWorkers implements core.Workers with goroutines. Speculation costs CPU time, so only
-// a partition with a busy apply loop gets workers, and only its share of the node's processors.
+// a partition with a busy apply loop gets workers, and only its share of the node's processors. One processor
+// is left to clients, the log and checkpoints, which need as much time as the apply loop.
 type parallelWorkers struct {
 	processorCount int
 	// itemCount and nodeItemCount are the items that this replica and its node have applied lately.
@@ -50,7 +51,7 @@ func (w *parallelWorkers) GetWorkerCount(commandCount int) int {
 	if w.busySeconds < minUtilization*w.elapsedSeconds {
 		return 1
 	}
-	return min(int(w.getNodeShare()*float64(w.processorCount)+roundingMargin), commandCount/minCommandsPerWorker, maxWorkerCount)
+	return min(int(w.getNodeShare()*float64(w.processorCount)+roundingMargin), w.processorCount-1, commandCount/minCommandsPerWorker, maxWorkerCount)
 }
 
 // RunWorkers implements core.Workers.

@@ -27,3 +27,11 @@ func TestMostlyIdleApplyLoopGetsNoWorkers(t *testing.T) {
 	}
 	require.Less(t, workers.GetWorkerCount(128), 2)
 }
+
+func TestNodeWithTwoProcessorsUsesNoWorkers(t *testing.T) {
+	workers := parallelWorkers{processorCount: 2}
+	for now := time.Duration(0); now < time.Second; now += 5 * time.Millisecond {
+		workers.recordItems(80, workers.lastNodeTotal+80, now, now+4*time.Millisecond)
+	}
+	require.Less(t, workers.GetWorkerCount(128), 2)
+}
