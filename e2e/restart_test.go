@@ -108,8 +108,13 @@ func TestTwoLaggingNodesCatchUpWhileAThirdIsDead(t *testing.T) {
 	}
 	require.NoError(t, localcluster.StartNodes(lagging...))
 	c.waitForAnswers()
-	const step = "replica.confirm_snapshot_with_absent_witness"
-	require.Positive(t, c.readStepCounts(c.Nodes[0])[step]+c.readStepCounts(c.Nodes[1])[step])
+	// Two equal hashes confirm a snapshot only if no checkpoint was confirmed during the outage.
+	unwitnessedCount := 0
+	for _, node := range c.Nodes[:2] {
+		counts := c.readStepCounts(node)
+		unwitnessedCount += counts["replica.send_confirmed_checkpoint"] + counts["replica.confirm_snapshot_with_absent_witness"]
+	}
+	require.Positive(t, unwitnessedCount)
 	require.NoError(t, dead.Start())
 	c.verifyWorkload()
 }

@@ -77,12 +77,16 @@ func (c *changeCollector) replaceValue(key, previous, value []byte) {
 	}
 }
 
-// deleteRange reads the deleted rows up to Limits.DeletedBytes. More would delay the checkpoints of all
-// groups, so the hash then becomes unknown until all rows are next read, and nothing can be undone.
+// deleteRange reads the deleted rows up to Limits.DeletedBytes, or as far as an undo history can hold them. More would
+// delay the checkpoints of all groups, so the hash then becomes unknown until all rows are next read, and nothing can be undone.
 func (c *changeCollector) deleteRange(start, end []byte, scan func(visitFunc) error) {
 	c.redo.addRangeDeletion(start, end)
+	maxBytes := c.store.limits.DeletedBytes
+	if len(c.summary.undo.marks) > 0 {
+		maxBytes = max(maxBytes, c.store.limits.HistoryBytes)
+	}
 	c.noteError(scan(func(key, value []byte) bool {
-		if c.deletedBytes += len(key) + len(value); c.deletedBytes <= c.store.limits.DeletedBytes {
+		if c.deletedBytes += len(key) + len(value); c.deletedBytes <= maxBytes {
 			c.replaceValue(key, value, nil)
 			return true
 		}

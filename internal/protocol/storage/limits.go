@@ -85,7 +85,7 @@ func (l Limits) applyDefaults() Limits {
 		VerifyPassInterval:   cmp.Or(l.VerifyPassInterval, 6*time.Hour),
 		VerifyStepBytes:      cmp.Or(l.VerifyStepBytes, 256<<10),
 		DeletedBytes:         cmp.Or(l.DeletedBytes, 256<<20),
-		HistoryBytes:         cmp.Or(l.HistoryBytes, 256<<20),
+		HistoryBytes:         cmp.Or(l.HistoryBytes, 512<<20),
 		HistoryBlockBytes:    cmp.Or(l.HistoryBlockBytes, 64<<10),
 	}
 }

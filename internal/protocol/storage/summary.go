@@ -7,12 +7,9 @@ package storage
 import (
 	"bytes"
 
-	"github.com/nivara-health/quorate/internal/library/probe"
 	"github.com/nivara-health/quorate/internal/protocol/storage/segment"
 	"github.com/nivara-health/quorate/internal/protocol/storage/storagepb"
 )
-
-var stepCorrectHash = probe.NewStep("storage.correct_hash")
 
 // summary is guarded by State.commitMutex. A copy is independent of later changes.
 type summary struct {
@@ -67,7 +64,6 @@ func (s *State) correctSum(basis *summary, actual rowSum) (isChanged bool) {
 		return false
 	}
 	if basis.isSumKnown {
-		stepCorrectHash.Record()
 		s.store.hashMismatchCount.Add(1)
 		s.store.options.Logger.Error("the stored rows differ from those that were written", "group", s.id, "log_index", basis.marker.applied.Index)
 	}

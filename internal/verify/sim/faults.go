@@ -39,6 +39,7 @@ var faults = []fault{
 	{"old_disk", (*nemesis).rollBackDisk},
 	{"old_disk_with_lagging_peers", (*nemesis).rollBackDiskWithLaggingPeers},
 	{"dead_voter_with_lagging_peers", (*nemesis).killVoterWhileTwoLag},
+	{"last_witness_with_lagging_peers", (*nemesis).leaveOneWitness},
 	{"corruption_at_rest", (*nemesis).corruptStoppedDisk},
 	{"corruption_at_run_time", (*nemesis).corruptRunningDisk},
 	{"divergence", (*nemesis).divergeReplica},

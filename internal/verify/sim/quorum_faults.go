@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/nivara-health/quorate/internal/contract/group"
+	"github.com/nivara-health/quorate/internal/library/version"
 	"github.com/nivara-health/quorate/internal/protocol/node"
 )
 
@@ -31,7 +32,7 @@ func (n *nemesis) waitForFullReplication() bool {
 }
 
 // lacksSnapshotWitness reports whether some leader has compacted entries that every other running replica
-// lacks. Only that leader could confirm their snapshots, and one digest must never suffice.
+// lacks. Only that leader could confirm their snapshots, which needs a confirmed checkpoint.
 func (n *nemesis) lacksSnapshotWitness() bool {
 	reports := n.listReplicas()
 	return slices.ContainsFunc(reports, func(leader node.ReplicaReport) bool {
@@ -88,6 +89,32 @@ func (n *nemesis) killVoterWhileTwoLag(m *machine) bool {
 	n.verifier.requireService(m)
 	n.scheduleRepair(m.startProcess)
 	return true
+}
+
+// leaveOneWitness ends the outage of a minority at the moment when all other machines but m die. Only m can then confirm a snapshot.
+func (n *nemesis) leaveOneWitness(m *machine) bool {
+	if !n.hasConfirmedCheckpoints() || !n.waitForFullReplication() {
+		return false
+	}
+	others := n.drawOtherMachines(m, len(n.machines)-1)
+	lagging, down := others[:len(n.machines)/2], others[len(n.machines)/2:]
+	repair := n.isolateMachines(lagging)
+	n.runFor(lagDuration)
+	for _, other := range down {
+		other.losePower()
+	}
+	if repair(); n.drawChance(0.5) {
+		n.restartProcesses([]*machine{m})
+	}
+	n.verifier.requireService(down...)
+	for _, other := range down {
+		n.scheduleRepair(other.startProcess)
+	}
+	return true
+}
+
+func (s *simulation) hasConfirmedCheckpoints() bool {
+	return version.StateHashes.AppliesAt(s.upgradePlan.getOldestFaultedVersion())
 }
 
 // restartBareMajority restarts some or all of a bare majority while the rest is down.

@@ -32,6 +32,10 @@ func TestServiceResumesWhenAVoterDiesWhileTwoLag(t *testing.T) {
 	runFaultAlone(t, "dead_voter_with_lagging_peers", 3)
 }
 
+func TestServiceResumesWithOneWitness(t *testing.T) {
+	runFaultAlone(t, "last_witness_with_lagging_peers", 6)
+}
+
 func TestRestartsWithinOneBootKeepTheEpochs(t *testing.T) {
 	runFaultAlone(t, "restart_of_bare_majority", 10)
 }

@@ -130,14 +130,14 @@ func (o *operator) resolveIntents(partition group.ID, margin time.Duration) {
 }
 
 // requireService requires that a new claim of each member succeeds. It starts the
-// machines in down only if a group cannot commit without them.
+// machines in down only if a group of an earlier protocol cannot commit without them.
 func (v *verifier) requireService(down ...*machine) {
 	for m := range member(memberCount) {
 		v.waitUntil("a new claim to succeed", func() bool {
 			created, isDone := v.workload.createClaimFor(m, 0), false
 			v.workload.sendClaim(created, &client{}, func(*wire.Response) { isDone = true })
 			v.runUntil(recoveryTimeout, func() bool { return isDone })
-			if created.receipt == nil && len(down) > 0 {
+			if created.receipt == nil && len(down) > 0 && !v.hasConfirmedCheckpoints() {
 				v.startMissingWitnesses(down)
 			}
 			return created.receipt != nil || v.mode == ModeUnevenRollback && v.operator.waitForRecovery()
