@@ -93,7 +93,8 @@ the [manual](../README.md#documentation) describes the present. "Reverted" marks
 - [storage-lifetimes](storage-lifetimes.md): Storing rows by their lifetime (partly reverted)
 - [row-table](row-table.md): One table of rows, with an undo log
 - [segment-store](segment-store.md): Append-only records in segments
-- [confirmed-checkpoints](confirmed-checkpoints.md): Checkpoints as immutable files, and a hash of the state (a design, not built)
+- [confirmed-checkpoints](confirmed-checkpoints.md): A hash of the state, its histories, and a confirmed earlier state
+- [table-filters](table-filters.md): A start and new keys that read no old rows
 - [state-size](state-size.md): A large partition and its rebuild
 - [state-memory](state-memory.md): The state's memory, stalls and CPU (partly reverted)
 - [large-state](large-state.md): A large state on five machines (partly reverted)

@@ -1,64 +1,62 @@
-# Checkpoints as immutable files, and a hash of the state
-
-> A design. None of it is built, and only the figures marked as measured were.
+# A hash of the state, its histories, and a confirmed earlier state
 
 ## Problem
 
-A backup, a restore, a rebuild and the periodic comparison each read all rows of a group, on every voter, because a replica's rows are trusted only once others
-have hashed theirs. That cost grows with all history. It is also the cause of [K19](bugs/K19.md): the proof of a snapshot needs a second replica that is running.
+A backup, a rebuild and the periodic comparison each read all rows of a group, on every voter, because a replica's rows are trusted only once others
+have hashed theirs. That cost grows with all history. It also caused [K19](bugs/K19.md): the proof of a snapshot needed a second replica that is running.
+A backup could not be incremental, since nothing knew which rows had changed.
 
-## A hash in every write
+## The hash
 
-The sum of a hash of each key and value does not depend on the order of the writes, so it can be kept incrementally. I built the cheapest form as a prototype: the [row table](row-table.md)
-hashes the old and the new value in place, and the segment store hashes what it adds and deletes. **Measured**, in profiles of five nodes with 2 partitions at 5,000/s, µs a claim in those functions and in xxHash:
+A sum of a hash of each key and value does not depend on the order of the writes, so it can be kept incrementally.
 
-| Build | Samples |
-|---|---|
-| Without | 2.4; 2.3 |
-| With the hash | 6.3 |
-
-That is about 4 µs, before rollback and the expiry of dedup records, which would have to read each record a week after it was written. It was not kept, and cost is not the main reason.
-**Wrong guess:** that this hash removes K19. It shows that a replica's rows are those that it has written. The survivor must also show that another replica had the same hash at the snapshot's
-position, which is its last committed entry. It cannot in these cases:
-
-| Case | Why |
-|---|---|
-| The other replica acknowledged the last entries without executing them | Large entries, trailing followers and the control group execute after the commit. |
-| The survivor has restarted | Agreement is known only in memory. |
-| The other replica had disagreed, and then stopped | So is disagreement, and a survivor that forgot it would spread a wrong state. |
-
-Sending the state anyway would trade a stall for a wrong answer. The snapshot must instead be of an **earlier** position, whose proof is on disk. The receiver then executes the later entries itself, as the second witness.
-
-## The design
-
-1. **Agreed positions.** A group takes a checkpoint after the first entry whose log time passes a multiple of 10 s, offset by the group's ID. The control group has no load, and takes one after each entry.
-   Checkpoints for memory or for the log still happen at any position, and only add to the next agreed one's hash.
-2. **The hash is computed by the checkpoint**, on the commit loop. It adds each row that it writes, and subtracts the row's previous version. The table keeps that version's hash from the row's first write after a checkpoint.
-   Hot rows are then hashed twice in 10 s, and short-lived ones never. A blind write of a key that passes the filter reads the old value in the background.
-   Each run of a segment file stores the sum of its records, so deleting whole runs reads nothing, and a floor inside a run reads that run. A range deletion of other rows scans them.
-   From the prototype's share for rows, I expect 1 µs a claim or less.
-3. **Confirmation.** Replicas send each other the position and hash. One that a majority contradicts rebuilds, so a lost write is found within 10 s instead of 6 hours. Once a majority agrees, the replica records that durably.
-4. **Retention.** A replica keeps its last confirmed checkpoint, and the log after it, until a later one is confirmed. Nothing commits without a majority, so a majority's log grows by only one interval.
-   The checkpoint is a Pebble checkpoint of the group's key range, which links its tables, and the marker's list of segment files. Both survive a restart.
-5. **A rebuild sends those files.** The receiver verifies their checksums, sums the rows, and compares the sum with the confirmed hash. No other voter reads anything, and none need be running. That removes K19, `comparison_silence.go` and `comparison_deadlock.go`,
-   once no release that needs them is supported. The receiver ingests each level's tables in order, from the oldest. Their keys have the sender's generation, so Pebble must rewrite that prefix, or the receiver must adopt the number.
-6. **The first hash** of an existing state is one background scan of a snapshot. The changes since then are added to it, so nothing waits, and no entry changes: the hash is not replicated state.
-
-## Backups
-
-| Option | Uploaded for each claim | Verdict |
+| Option | Cost | Verdict |
 |---|---|---|
-| The tables of the confirmed checkpoint that the last backup lacks | Whatever compaction has rewritten. Claim keys fall all over the range, so a day's compactions rewrite most of a small state. The files also differ between replicas, so a change of the source starts again. | Only as the first, full backup |
-| Each checkpoint's own table, kept by a link until it is uploaded | 245 bytes before compression (**measured**), once | **Chosen.** Between two agreed positions the content is the same on every replica, so any of them can continue the chain. |
+| In every write, on the apply loop | A prototype took 4 µs a claim on five nodes, before rollback and the expiry of dedup records | Not kept. A range deletion would read its rows on the apply loop. |
+| **In each checkpoint, on the commit loop** | `BenchmarkClaim` with 8 groups, side by side on a busy machine, one run of 3 million claims: 12.6 µs of CPU a claim without, 13.8 with, and 13.2 with the [next change](table-filters.md) too. `collectChanges` is 1.1 µs of that profile. | Chosen. It also yields both histories. |
 
-Segment files are append-only, so a backup uploads the bytes after the last one's length. A manifest lists the files, the position and the hash. A job with its own credentials merges old deltas into a new base and checks
-the sum, so nodes neither read nor delete. A restore ingests the base and the deltas on each new node in parallel, and checks the sum. The consistent cut across partitions still needs the entries after each checkpoint, as today.
+A checkpoint is reduced to one sequence of changes, each with the key's previous and next value. The row table copies a previous value at the row's first write after a checkpoint.
+The segment store reports what its files gained and lost. The model test compares the sum with a scan after random writes, rollbacks, crashes and installations.
+It found one error: a cached row that a range deletion has made stale was never evicted, so the key filter lacked its key, and its previous value was taken as absent.
 
-## No routine step reads old data
+Such an error in production must not wipe healthy replicas. So **hashes only confirm**: a difference starts the old comparison of the rows, which alone outvotes a replica, and corrects each hash.
 
-| Step | Today | Then |
-|---|---|---|
-| Start | Verifies every block of Pebble | Verifies in the background, as the segment store does. Every read verifies its block anyway. |
-| Key filter | Loaded from all keys after each start; 160 MiB cover 80 million keys | Covers the keys since a cut-off. An older key is ruled out by its table's filter, which the last level must then have, read on demand. This is the least certain part: each new claim ID would cost a read. |
-| Periodic comparison | Every voter reads all rows every 6 hours | Each replica sums its own rows at a fixed rate, and compares that with its own confirmed hash. |
-| Scrub | A fixed number of keys a second | Unchanged, or removed |
+The hash shows what a replica has written, not what its disk still has. The sender of a snapshot therefore reports the sum of the rows that it has sent, and a background pass
+sums each replica's rows. A snapshot for that pass would have kept days of overwritten rows. Instead each checkpoint adds its changes below the pass's cursor.
+
+## Positions
+
+The earlier design had every group take checkpoints at agreed log times. That was not needed: a comparison already makes all voters end a checkpoint at one position, without a log entry.
+Its report changed from a digest to the stored hash, and all its rules for silent and restarting voters stayed. Other checkpoints keep their random phases, so replicas do not write at the same moment.
+
+## The earlier state
+
+**Wrong guess**, of the prototype: that a hash removes K19. The survivor must also show that another replica had that hash, and cannot for its last entries.
+The snapshot must be of an earlier position, whose proof is on disk. The receiver then executes the later entries itself.
+
+| Option | Verdict |
+|---|---|
+| An open Pebble snapshot | Ends with the process. |
+| A Pebble checkpoint | Links the tables of all groups, and needs a second database to read. |
+| Write a checkpoint only once it is confirmed, so that the engine is that state | Free, but memory, the log's space and a clean stop all force unconfirmed ones. |
+| **The previous values, in the batch of each later checkpoint** | Atomic and checksummed for nothing. The sender merges them over its present rows, and the receiver is unchanged. |
+
+None of the first three was built. The undo history is written only while the group is degraded, since K19 needs voters that have lagged for a whole log.
+
+The simulator found one hole. A checkpoint stops reading its deleted ranges at a limit, to bound its time, and then dropped the undo history too. It now reads as far as that history can hold.
+
+## Changes for backups
+
+| Option | Verdict |
+|---|---|
+| Pebble's tables that the last backup lacks | Compaction rewrites most of a state in a day, and the files differ between replicas. |
+| A link to each checkpoint's table | Small checkpoints have none, and the segment store is not in it. |
+| Files of changes | They need a manifest, a sync and a collector. |
+| **Blocks of operations in the engine, beside the undo history** | Chosen. Every voter that took part in the last backup can continue it. |
+
+A backup's comparison starts the recording, so a cluster without incremental backups pays nothing, and no setting is needed. The tail of the segment store is left out of
+all blocks but the last, because the next checkpoint deletes most of it.
+
+## Rebuild
+
+A rebuild still sends rows, not files. A table holds several groups under the sender's generation, and the receiver must read every row to check the hash.

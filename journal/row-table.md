@@ -90,7 +90,7 @@ The last two took 79 and 80 µs a claim on that node, in one run each, with othe
   A first window of 64 rows instead of 256 took the scrub with 16 partitions from 14 µs to 10, in one run each.
 - **Pacing the checkpoint's writer** was not kept. One node on two cores at 28,000/s, p99 in ms: unchanged 111, 71, 89; yielding every 200 µs 75, 86, 56; sleeping three times its work 60, 71, 61.
   Without any checkpoint it was 74, 81 and 79, so these differences are noise, and checkpoints are not what makes that tail.
-- A [hash of the state in every write](confirmed-checkpoints.md#a-hash-in-every-write).
+- A [hash of the state in every write](confirmed-checkpoints.md#the-hash).
 
 ## Tests
 

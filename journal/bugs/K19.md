@@ -7,13 +7,17 @@ No command succeeded in 30 s.
 
 The quorum needs the lagging follower, and its snapshot needs a second replica's digest.
 
-## Why it stays open
+## Fix
+
+While a group is degraded, every replica keeps a [confirmed checkpoint](../confirmed-checkpoints.md) on disk, and a lone survivor sends that. It applies from protocol 4.
+
+## Earlier attempts
 
 | Option | Verdict |
 |---|---|
 | Send on the leader's digest after a timeout | Built, as `minAgreeingCount = 1`. It ends the stall, but a diverged leader then copies its state: `TestDivergedLeaderWithoutAWitnessDoesNotSpreadItsState` fails. The two running replicas cannot tell the cases apart. |
 | Keep the log for an absent follower | Its size has no bound, so a full disk would replace the wait. |
-| Keep an incremental hash of the whole state in the output digest, and check the snapshot against it | Prototyped, at about 4 µs a claim. It is not enough: the survivor cannot show that another replica had that hash at its last entry. A [confirmed checkpoint on disk](../confirmed-checkpoints.md) would be, and is not built. |
+| Keep an incremental hash of the whole state in the output digest, and check the snapshot against it | Prototyped, at about 4 µs a claim. It is not enough: the survivor cannot show that another replica had that hash at its last entry. The proof must be of an earlier position. |
 | Before each compaction past an absent follower, confirm a snapshot and keep it open | Built and withdrawn; see below. |
 | Let the follower acknowledge entries before it has a state | They would commit, but no receipt could leave: that needs a second replica's output digest, computed from a state that is not the leader's copy. |
 | Replay the archive on the follower | Sound if the archive reaches the leader's log, but the archive is optional, and may lag. Not built. |
@@ -30,8 +34,7 @@ The commit "Keep a confirmed snapshot for a follower that lags past compaction" 
 The last two are the usual cases. To cover them, every replica would have to hold a snapshot and up to 1 GiB more log throughout each outage of a follower, and a restart of the
 survivor would still stall. Five tests that require that nothing is installed without a witness also failed.
 
-Nothing is lost: the group continues when the other follower returns, or after `cluster recover`. The simulator's `startMissingWitnesses` therefore stays.
+## Tests
 
-## Test
-
-`TestKnownBugRunningMajorityWaitsForASecondWitness` is an expected failure.
+`TestCheckpointIsConfirmedBeforeTheLogIsCompacted` is the former expected failure, and `TestLastWitnessSendsItsConfirmedCheckpoint` has the other cases above.
+The simulator's fault `last_witness_with_lagging_peers` requires service, and its `startMissingWitnesses` remains only for earlier protocols.

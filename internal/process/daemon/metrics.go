@@ -148,6 +148,7 @@ func (m *metrics) collect(emit emitter) {
 	emit("peer_duplicate_refusals_total", "Refused connections of a second process with a peer's identity.", float64(traffic.DuplicateCount))
 	stored := m.store.GetStatistics()
 	emit("key_filter_bytes", "Size of the key filters.", float64(stored.FilterBytes))
+	emit("state_hash_mismatches_total", "Times that a replica's stored rows differed from its state hash.", float64(stored.HashMismatchCount))
 	emit("read_cache_allocated_bytes_total", "Bytes added to the read cache.", float64(stored.ReadCacheAllocatedBytes))
 	emit("uncached_reads_total", "Reads that no cache or filter answered.", float64(stored.EngineReadCount))
 	emit("log_bytes", "Size of the node's Raft log.", float64(stored.LogBytes))

@@ -33,7 +33,7 @@ func TestServiceResumesWhenAVoterDiesWhileTwoLag(t *testing.T) {
 }
 
 func TestServiceResumesWithOneWitness(t *testing.T) {
-	runFaultAlone(t, "last_witness_with_lagging_peers", 6)
+	runFaultAlone(t, "last_witness_with_lagging_peers", 3)
 }
 
 func TestRestartsWithinOneBootKeepTheEpochs(t *testing.T) {
