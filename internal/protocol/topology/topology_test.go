@@ -25,11 +25,15 @@ type testCluster struct {
 }
 
 func newTestCluster(t *testing.T, nodeCount, partitionCount int) *testCluster {
+	return newClusterWithReplicas(t, nodeCount, partitionCount, 5)
+}
+
+func newClusterWithReplicas(t *testing.T, nodeCount, partitionCount, replicaCount int) *testCluster {
 	cluster := &config.Cluster{Placement: placement.Table{PartitionCount: partitionCount}}
 	for index := range nodeCount {
 		cluster.Nodes = append(cluster.Nodes, config.Peer{ID: group.NodeID(index + 1), URL: fmt.Sprint(index + 1), Zone: fmt.Sprint(index * 3 / nodeCount)})
 	}
-	PlaceReplicas(cluster, 5, 5)
+	PlaceReplicas(cluster, replicaCount, replicaCount)
 	return &testCluster{Topology: ConvertConfig(cluster), t: t, liveness: map[uint32]Liveness{}}
 }
 

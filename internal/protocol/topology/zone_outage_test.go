@@ -40,25 +40,26 @@ func (c *testCluster) setZoneLiveness(zone string, liveness Liveness) {
 
 // planRounds requires that no target gives a zone a majority of its voters.
 func (c *testCluster) planRounds(roundCount int) (moves []Move, last Outcome) {
+	replicaCount := len(c.Groups[0].Target)
 	for range roundCount {
 		last = Plan(c.Topology, c.observe())
 		moves = append(moves, last.Moves...)
 		for _, placed := range c.Groups {
 			require.False(c.t, (&placer{topology: c.Topology}).hasZoneMajority(ListTargetVoters(placed)), "%v", placed)
-			require.Len(c.t, slices.Compact(slices.Sorted(slices.Values(placed.Target))), 5)
-			require.Contains(c.t, []uint32{0, placed.Target[4]}, placed.NonVoter)
+			require.Len(c.t, slices.Compact(slices.Sorted(slices.Values(placed.Target))), replicaCount)
+			require.Contains(c.t, []uint32{0, placed.Target[replicaCount-1]}, placed.NonVoter)
 		}
 	}
 	return moves, last
 }
 
-// requireVoters requires that each group has voterCount current voters, and five current replicas.
+// requireVoters requires that each group has voterCount current voters, and that any non-voter is current.
 func (c *testCluster) requireVoters(voterCount int) {
 	c.t.Helper()
 	for index, report := range c.observe().Groups {
 		require.Len(c.t, report.CurrentNodes, voterCount, "%v", c.Groups[index])
 		require.Len(c.t, report.Voters, voterCount, "%v", c.Groups[index])
-		require.Equal(c.t, voterCount < 5, report.CurrentNonVoter != 0, "%v", c.Groups[index])
+		require.Equal(c.t, voterCount < len(c.Groups[index].Target), report.CurrentNonVoter != 0, "%v", c.Groups[index])
 	}
 }
 
@@ -83,6 +84,22 @@ func TestEachLostZoneHealsAfterItsDelayAndSpreadsAgain(t *testing.T) {
 				require.InDelta(t, 13*5/float64(nodeCount), CountReplicas(c.Topology, node.Id), 2)
 			}
 		}
+	}
+}
+
+func TestSevenReplicasHealAndThreeWait(t *testing.T) {
+	for replicaCount, expectedVoterCount := range map[int]int{3: 3, 7: 6} {
+		c := newClusterWithReplicas(t, 12, 12, replicaCount)
+		c.zones = NewZoneHistory(testDeadRounds)
+		c.setZoneLiveness("0", Dead)
+		if moves, _ := c.planRounds(testHealingRounds + testMoveRounds); expectedVoterCount == replicaCount {
+			require.Empty(t, moves)
+		} else {
+			c.requireVoters(expectedVoterCount)
+		}
+		c.setZoneLiveness("0", Alive)
+		c.planRounds(testMoveRounds)
+		c.requireVoters(replicaCount)
 	}
 }
 

@@ -153,6 +153,9 @@ func (r *regions) waitForHealing() {
 	if r.drawChance(0.5) {
 		r.nemesis.sendRequest(r.drawSurvivor(), r.nemesis.createDeployment(), func(*wire.Response) {})
 	}
+	if r.outage.kind == regionSlow && version.ZoneHealing.AppliesAt(r.upgradePlan.getOldestFaultedVersion()) {
+		r.waitForLeaders("the leaders to leave the slow region", func(status group.Status) bool { return getRegion(status.Leader) != r.outage.region })
+	}
 	// A slow or lossy region keeps the replicas that stay current.
 	if kind := r.outage.kind; kind == regionSlow || kind == regionLossy || !version.ZoneHealing.AppliesAt(r.upgradePlan.getOldestFaultedVersion()) {
 		r.runFor(r.drawDuration(maxRegionOutage))
