@@ -68,6 +68,12 @@ type regionOutage struct {
 	hasLocation bool
 }
 
+func (o *regionOutage) isImpairment() bool { return o.kind == regionSlow || o.kind == regionLossy }
+
+func (r *regions) hasHealing() bool {
+	return version.ZoneHealing.AppliesAt(r.upgradePlan.getOldestFaultedVersion())
+}
+
 // loseRegion requires that no other is lost.
 func (r *regions) loseRegion(region int) {
 	o := &regionOutage{region: region, kind: drawElement(r.random, regionFaults...), hasLocation: r.archive.locations.takeDown(region)}
@@ -135,8 +141,11 @@ func (r *regions) loseRegionsInTurn() {
 			oldDisks = append(oldDisks, m.disk.Clone())
 		}
 		r.loseRegion(region)
-		r.verifier.requireService()
-		r.waitForHealing()
+		// Below protocol 4, a leader stays in a slow or lossy region.
+		if r.hasHealing() || !r.outage.isImpairment() {
+			r.verifier.requireService()
+			r.waitForHealing()
+		}
 		if r.mode != ModeMinority {
 			r.scheduleReturn()
 			return
@@ -153,11 +162,11 @@ func (r *regions) waitForHealing() {
 	if r.drawChance(0.5) {
 		r.nemesis.sendRequest(r.drawSurvivor(), r.nemesis.createDeployment(), func(*wire.Response) {})
 	}
-	if r.outage.kind == regionSlow && version.ZoneHealing.AppliesAt(r.upgradePlan.getOldestFaultedVersion()) {
+	if r.outage.kind == regionSlow && r.hasHealing() {
 		r.waitForLeaders("the leaders to leave the slow region", func(status group.Status) bool { return getRegion(status.Leader) != r.outage.region })
 	}
 	// A slow or lossy region keeps the replicas that stay current.
-	if kind := r.outage.kind; kind == regionSlow || kind == regionLossy || !version.ZoneHealing.AppliesAt(r.upgradePlan.getOldestFaultedVersion()) {
+	if r.outage.isImpairment() || !r.hasHealing() {
 		r.runFor(r.drawDuration(maxRegionOutage))
 		r.verifier.requireService()
 		return
