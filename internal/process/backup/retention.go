@@ -4,6 +4,7 @@ package backup
 // leaves only backups that can be restored, and incomplete ones.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -127,7 +128,20 @@ type PruneOptions struct {
 	OnDelete func(name string)
 }
 
-// Prune keeps the backups of the period, the last one before it that can be restored, and the ancestors of both.
+// findNextParent returns the name of the backup that the newest cluster's nodes will continue, or "".
+func findNextParent(backups []*Listed) string {
+	var clusterID string
+	for _, listed := range slices.Backward(backups) {
+		if manifest := listed.Manifest; manifest != nil {
+			if clusterID = cmp.Or(clusterID, manifest.Cluster.ID); manifest.Cluster.ID == clusterID && len(manifest.Schedule) > 0 {
+				return listed.Name
+			}
+		}
+	}
+	return ""
+}
+
+// Prune keeps the backups of the period, the last one before it that can be restored, the nodes' last one, and their ancestors.
 // A restore that begins with the newest backup therefore has options.Keep to read it.
 func Prune(ctx context.Context, store ObjectStore, options PruneOptions) error {
 	backups, incomplete, err := ListBackups(ctx, store)
@@ -139,7 +153,7 @@ func Prune(ctx context.Context, store ObjectStore, options PruneOptions) error {
 		return timeText < options.Now.Add(-age).UTC().Format(nameTimeLayout)
 	}
 	var expiredNames []string
-	isParent, hasEarlierBackup := map[string]bool{}, false
+	isParent, hasEarlierBackup := map[string]bool{findNextParent(backups): true}, false
 	for _, listed := range slices.Backward(backups) {
 		switch {
 		case hasEarlierBackup && !isParent[listed.Name]:

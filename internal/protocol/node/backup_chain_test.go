@@ -333,6 +333,17 @@ func TestRetentionKeepsWhatARunningRestoreReads(t *testing.T) {
 	require.Equal(t, []string{third.Name}, c.listUsable())
 }
 
+func TestRetentionKeepsTheChainThatTheNodesContinue(t *testing.T) {
+	c := startChainTest(t)
+	c.isWriteOnly = true
+	c.requireBackup(backup.CreateOptions{})
+	direct := c.requireBackup(backup.CreateOptions{Store: c.store})
+	c.requireBackup(backup.CreateOptions{Store: c.store})
+	c.scheduler.RunFor(time.Minute)
+	require.Equal(t, []string{direct.Name}, c.pruneBackups(time.Second))
+	require.NotEmpty(t, c.requireBackup(backup.CreateOptions{}).ParentName)
+}
+
 func TestSchedulersOfSuccessiveLeadersKeepTheInterval(t *testing.T) {
 	c := startChainTest(t)
 	c.backups.Schedule.Interval = config.Duration(30 * time.Second)
