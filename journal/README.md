@@ -68,6 +68,8 @@ the [manual](../README.md#documentation) describes the present. "Reverted" marks
 - [archive-requests](archive-requests.md): An interval of segments that follows the load
 - [archive-packs](archive-packs.md): Packing old segments, and replaying from a backup
 - [backup](backup.md): A consistent backup of partitions that exchange messages
+- [incremental-backups](incremental-backups.md): Incremental backups that the nodes write
+- [parallel-restore](parallel-restore.md): A restore on the new nodes
 - [restore-fence](restore-fence.md): Fencing a restore's predecessors, and halting on old disks
 - [output-commit-review](output-commit-review.md): An independent test of restores under output commit
 - [signed-checkpoints](signed-checkpoints.md): Signed checkpoints and the membership chain

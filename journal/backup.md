@@ -18,7 +18,7 @@ Only the last was built. The others were rejected by reasoning, so they have no 
 | Snapshots at different moments, the entries up to a later commit position, and causal replay | Nothing on the command path and no change of the log. The restore has to execute entries, which rolling forward needs anyway. |
 
 The last gives one rule for the backup's own entries and for the archive's. Its price is that a restore needs all
-groups on one machine. If that becomes the limit, the third option is the way out.
+groups on one machine. That became the limit, and [a restore on the new nodes](parallel-restore.md) removed it.
 
 ## Wrong guesses
 

@@ -61,3 +61,16 @@ func FuzzLoadPart(f *testing.F) {
 		require.NoError(t, state.Err())
 	})
 }
+
+func FuzzCheckEntryIndexes(f *testing.F) {
+	f.Add(wire.Marshal(&backuppb.Block{Entries: []*backuppb.Entry{{Position: &backuppb.Position{Index: 1}}}}), uint64(1))
+	f.Fuzz(func(t *testing.T, encoded []byte, endIndex uint64) {
+		block, described := &backuppb.Block{}, &backuppb.GroupManifest{Snapshot: &backuppb.Position{}, End: &backuppb.Position{Index: endIndex}}
+		if block.UnmarshalVT(encoded) == nil && checkEntryIndexes(block.Entries, described) == nil {
+			require.EqualValues(t, endIndex, len(block.Entries))
+			for offset, entry := range block.Entries {
+				require.EqualValues(t, offset+1, convertEntry(entry).Index)
+			}
+		}
+	})
+}
