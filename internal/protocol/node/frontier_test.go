@@ -191,25 +191,44 @@ func (c *archivedCluster) runCommandsAt(commandsPerSecond int, homes []string, d
 	return maxLag
 }
 
-func TestSegmentsFollowTheLoadOfTheCluster(t *testing.T) {
-	t.Parallel()
-	const partitionCount = 64
+// startManyPartitions returns a cluster of three nodes, and a home on each partition.
+func startManyPartitions(t *testing.T, partitionCount, replicaCount int) (*archivedCluster, []string) {
 	cluster := &config.Cluster{
 		ID: "test", Placement: placement.Table{PartitionCount: partitionCount}, DedupRetention: config.Duration(time.Hour),
 		Nodes: []config.Peer{{ID: 1}, {ID: 2}, {ID: 3}},
 	}
-	topology.PlaceReplicas(cluster, 1, 1)
-	segmentCount := 0
-	c := &archivedCluster{isFailing: func(group.NodeID) bool {
-		segmentCount++
-		return false
-	}}
+	topology.PlaceReplicas(cluster, replicaCount, replicaCount)
+	c := &archivedCluster{}
 	c.startWithArchive(t, cluster)
 	c.deployModule()
 	homes := make([]string, partitionCount)
 	for index := 0; slices.Contains(homes, ""); index++ {
 		home := fmt.Sprint("account:", index)
 		homes[cluster.Placement.GetPartition(home)] = home
+	}
+	return c, homes
+}
+
+// A new leader's first sample names recent entries of other partitions, although its intents have waited already.
+func TestNoPartitionDefersItsSegmentAfterAChangeOfLeader(t *testing.T) {
+	t.Parallel()
+	c, homes := startManyPartitions(t, 64, 3)
+	c.runCommandsAt(140, homes, 16*time.Second)
+	c.machines[2].killProcess()
+	c.runCommandsAt(140, homes, 3*time.Second)
+	for _, backlog := range c.machines[1].ListArchiveBacklogs() {
+		require.Less(t, backlog.Lag, 3*time.Second, "partition %d", backlog.Partition)
+	}
+}
+
+func TestSegmentsFollowTheLoadOfTheCluster(t *testing.T) {
+	t.Parallel()
+	const partitionCount = 64
+	c, homes := startManyPartitions(t, partitionCount, 1)
+	segmentCount := 0
+	c.isFailing = func(group.NodeID) bool {
+		segmentCount++
+		return false
 	}
 	c.runCommandsAt(140, homes, 12*time.Second)
 	segmentCount = 0

@@ -57,7 +57,11 @@ func (n *Node) createGossiper(storedFrontier []byte) {
 		NodeID: n.config.ID, Loop: gossipLoop, Network: n.config.Network, Directory: n.directory, Guard: n.guard, Catalogs: n.catalogs,
 		Frontier: n.frontier, OwnRetention: time.Duration(n.config.Cluster.DedupRetention), GetUptime: n.config.GetUptime,
 		GetOwnArchiveLeaseExpiry: n.config.GetArchiveLeaseExpiry, HasServingRecord: n.config.HasServingRecord,
-		RoundTrips: n.roundTrips, HasArchiveAccess: n.hasArchiveAccess, OnLeaderChange: n.router.NotifyLeaderChange,
+		RoundTrips: n.roundTrips, HasArchiveAccess: n.hasArchiveAccess,
+		OnLeaderChange: func() {
+			n.router.NotifyLeaderChange()
+			n.frontier.RecordLeaderChange()
+		},
 		OnReport: func(from group.NodeID, message *nodepb.NodeReport) { n.reporter.HandleReport(from, message) },
 		OnStalling: func() {
 			n.config.Logger.Warn("the process stalls repeatedly; it declines leadership while its peers do not stall")

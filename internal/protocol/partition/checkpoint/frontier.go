@@ -19,6 +19,7 @@ type Frontier struct {
 	isChanged []bool
 	// publishedEntryCount is the sum of the positions' advances within their epochs.
 	publishedEntryCount atomic.Uint64
+	leaderChangeCount   atomic.Uint64
 }
 
 // NewFrontier returns a Frontier in which every position is unknown.
@@ -46,6 +47,10 @@ func (f *Frontier) PublishPositions(positions ...session.Position) {
 		}
 	}
 }
+
+// RecordLeaderChange makes this node's leaders write their next segments without deferral. A new leader has none of its
+// predecessor's samples, so its intents would otherwise wait for a second interval.
+func (f *Frontier) RecordLeaderChange() { f.leaderChangeCount.Add(1) }
 
 func (f *Frontier) countPublishedEntries() uint64 { return f.publishedEntryCount.Load() }
 
