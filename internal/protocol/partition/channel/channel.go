@@ -267,7 +267,7 @@ func (t *Table) Tick() bool {
 		return true
 	}
 	t.reviewUncoveredBatches()
-	waiting, timeout := len(t.comparison.uncovered) > 0, resendTimeout+t.getTimeoutExtension()
+	waiting, extension, now := len(t.comparison.uncovered) > 0, t.getTimeoutExtension(), t.config.Loop.GetElapsed()
 	for index, channel := range t.peers {
 		if channel == nil || t.isIdle[index] || t.isStopped {
 			continue
@@ -278,9 +278,9 @@ func (t *Table) Tick() bool {
 		unsettled := !channel.verified || unacknowledged || state.Mismatch && !channel.acknowledgement.GetMismatch() ||
 			!state.Mismatch && state.Stage != channels.StageConfirmed
 		waiting = waiting || unsettled
-		t.updatePath(channel, unsettled)
+		t.updatePath(channel, unsettled, now, pathTimeout+extension)
 		switch node := t.getPeerNode(channel); {
-		case unsettled && (node != channel.node || t.config.Loop.GetElapsed()-channel.progressTime > timeout):
+		case unsettled && (node != channel.node || now-channel.progressTime > resendTimeout+extension):
 			if unacknowledged {
 				stepResendMessages.Record()
 			}

@@ -25,7 +25,7 @@ const (
 	// Each unconfirmed peer lengthens a leader's timeouts by resendDelayPerPeer, which bounds its resends to 100 a second,
 	// and the interval of its ticks by tickDelayPerPeer. Peers announce their progress, so resends only replace lost batches.
 	resendDelayPerPeer = 10 * time.Millisecond
-	tickDelayPerPeer   = 200 * time.Microsecond
+	tickDelayPerPeer   = time.Millisecond
 )
 
 var (
@@ -105,7 +105,8 @@ func (c *peerChannel) recordRelease(next *channels.Summary) {
 func (t *Table) addOrigin(channel *peerChannel, message *corepb.PeerMessage) {
 	batch := message.ChannelBatch
 	message.PositionsRequested = channel.uncoveredBatch != nil && channel.isRequested
-	message.PositionsOmitted = (batch.ComparisonRequested || channel.isPeerComparing) && batch.SenderEpoch == t.comparison.baseEpoch &&
+	// A request without positions could cause a request in turn, without end.
+	message.PositionsOmitted = !message.PositionsRequested && (batch.ComparisonRequested || channel.isPeerComparing) && batch.SenderEpoch == t.comparison.baseEpoch &&
 		len(batch.Messages) == 0 && !batch.Mismatch && !channel.hasTraffic && !channel.needsPositions
 	if message.PositionsOmitted {
 		stepOmitPositions.Record()
@@ -142,7 +143,10 @@ func (t *Table) requestReview() {
 // reviewUncoveredBatches accepts the batches that are covered now, and asks for the positions of some others.
 func (t *Table) reviewUncoveredBatches() {
 	c, now, requestCount := &t.comparison, t.config.Loop.GetElapsed(), 0
-	c.needsReview = false
+	if c.needsReview = false; len(c.uncovered) == 0 {
+		return
+	}
+	timeout := resendTimeout + t.getTimeoutExtension()
 	c.uncovered = slices.DeleteFunc(c.uncovered, func(channel *peerChannel) bool {
 		switch batch := channel.uncoveredBatch; {
 		case batch == nil || t.isStopped || batch.SenderEpoch != channel.epoch:
@@ -151,7 +155,7 @@ func (t *Table) reviewUncoveredBatches() {
 			t.markChannelChanged(channel.peer)
 		case !channel.isRequested:
 			return false
-		case now-channel.requestTime <= resendTimeout+t.getTimeoutExtension(): // A batch is dropped only if its sender will resend it.
+		case now-channel.requestTime <= timeout:
 			requestCount++
 			return false
 		}

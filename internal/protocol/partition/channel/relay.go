@@ -42,14 +42,14 @@ type channelPath struct {
 }
 
 // updatePath runs on each tick. isWaiting says whether the channel waits for its peer.
-func (t *Table) updatePath(channel *peerChannel, isWaiting bool) {
-	path, now := &channel.path, t.config.Loop.GetElapsed()
+func (t *Table) updatePath(channel *peerChannel, isWaiting bool, now, timeout time.Duration) {
+	path := &channel.path
 	peerNode := cmp.Or(t.router.GetLeader(channel.peer), path.peerNode)
 	switch {
 	case peerNode != path.peerNode || path.relayNode != 0 && now > path.expiryTime:
 		*path = channelPath{}
 	case !isWaiting || !path.isWaiting || channel.getAcknowledgedSequence() != path.acknowledgedSequence:
-	case now-path.waitTime < pathTimeout+t.getTimeoutExtension():
+	case now-path.waitTime < timeout:
 		return
 	default:
 		*path = channelPath{relayNode: t.getNextRelay(path.relayNode), expiryTime: now + RelayLifetime}
