@@ -30,6 +30,19 @@ At 140 claims a second with 64 partitions, 10 s had 1,400 entries with a command
 Such items waited 200 ms for a request, which comes every 450 ms. They now wait 25 ms for each replica of the node, up to 2 s, so nothing changes with 8 partitions.
 Side by side, with the tick's own rule, that took **0.95** of the CPU time (0.92 to 1.06).
 
+Phases of 0.5 s then gave these cores for all five nodes, and p50 in ms:
+
+| Variant | Cores | p50 |
+|---|---|---|
+| The tick of 1.25 ms that such a node had | 0.68 | 2.0 |
+| No tick | 0.64 | 1.8 |
+| A tick of 5 ms | 0.66 | 2.4 |
+| No signed checkpoints; the next phase made up for them, so this overstates the gain | 0.59 | 1.7 |
+| No timer for a late entry; no wait before an awaited sync | 0.68; 0.67 | 1.9 |
+
+A node with less than one entry for each tick gains nothing from it, so the load's shortest interval is now 2.5 ms. A node with more than 16 replicas also logs signed checkpoints
+less often: every 7 s with 64, whose archive segments are 12 s apart anyway. Side by side, the two together took **0.95** of the CPU time (0.90 to 1.00).
+
 ## Background work yields its processor
 
 Near saturation the tail is the wait for a processor: a thread that wakes waits for the end of another's time slice, and a command wakes about a dozen threads.

@@ -70,6 +70,16 @@ func TestItemsWaitLongerOnANodeWithManyReplicas(t *testing.T) {
 	c.requireResult("210", c.call(newQuery("get:a/1:applied", "a/1")))
 }
 
+func TestNodeWithManyReplicasLogsFewerCheckpointsAndTheLastOne(t *testing.T) {
+	c := newTestCluster(t, 1, 1, 3)
+	g := c.groups[0]
+	g.getLeader().config.CountReplicas = func() int { return 64 }
+	require.Equal(t, 3, c.runSteadyLoad().checkpoints)
+	c.RunFor(10 * time.Second)
+	signed, _ := g.replicas[2].verifier.FindCheckpoint(1 << 40)
+	require.Equal(t, g.getLeader().machine.GetTree().GetSize(), signed.TreeSize)
+}
+
 func TestScrubStepsAreSharedByTheReplicasOfANode(t *testing.T) {
 	c := newTestCluster(t, 1, 1, 3)
 	c.groups[0].getLeader().config.CountReplicas = func() int { return 64 }

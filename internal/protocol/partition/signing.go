@@ -26,7 +26,7 @@ func (l *leader) newCollector() *checkpoint.Collector {
 	return checkpoint.NewCollector(l.verifier, checkpoint.CollectorConfig{
 		Loop: l.loop, ResendInterval: view.BusyTickInterval, OnCheckpoint: l.auditReader.ServeWaitingProofs,
 		Propose: l.addInternalItem, ProposeDeferred: l.addDeferrableItem,
-		IsRequested: l.auditReader.HasProofWaiters,
+		IsRequested: l.auditReader.HasProofWaiters, CountReplicas: func() int { return l.config.CountReplicas() },
 		OnRound: func() {
 			if l.armBusyTick(); l.auditReader.HasProofWaiters() {
 				l.busyTick.ArmAtMultiple(view.BusyTickInterval)

@@ -37,7 +37,8 @@ func newMessage(payload string) network.Message { return network.Message{Payload
 func TestIntervalGrowsWithTheBusyShareThatTheProcessCanInfluence(t *testing.T) {
 	for load, expected := range map[Load]time.Duration{
 		{BusyShare: 0.07, ProcessCores: 0.12}: 0,
-		{BusyShare: 0.1, ProcessCores: 0.2}:   MaxInterval / 8,
+		{BusyShare: 0.1, ProcessCores: 0.2}:   0,
+		{BusyShare: 0.2, ProcessCores: 0.2}:   MaxInterval / 4,
 		{BusyShare: 0.45, ProcessCores: 0.9}:  MaxInterval / 2,
 		{BusyShare: 1, ProcessCores: 8}:       MaxInterval,
 		{BusyShare: 1, ProcessCores: 0.05}:    0,

@@ -85,7 +85,8 @@ type Load struct {
 func computeInterval(load Load, entriesPerTick float64) time.Duration {
 	fixedNanos := float64(tickCost) + entriesPerTick*float64(entryCost)
 	exact := time.Duration(fixedNanos * min(load.BusyShare, load.ProcessCores) / saturatedCoreShare)
-	if exact <= minInterval/2 {
+	// Such a node has less than one entry for each tick, whose timers would only add wake-ups.
+	if exact <= minInterval {
 		return 0
 	}
 	interval := minInterval

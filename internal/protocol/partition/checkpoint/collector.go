@@ -17,6 +17,11 @@ const (
 	minCheckpointInterval = 4 * time.Millisecond
 	// logInterval separates the logged checkpoints of a growing tree. The next Advance follows it at 2 s.
 	logInterval = 1750 * time.Millisecond
+	// Each replica of the node beyond unpacedReplicaCount adds pausePerReplica to that, up to maxLogPause.
+	// A round wakes every voter for a signature, and costs as much as two entries.
+	unpacedReplicaCount = 16
+	pausePerReplica     = 100 * time.Millisecond
+	maxLogPause         = 5 * time.Second
 	// checkpointTimeout ends a round whose signers have left, or have archived its leaves.
 	checkpointTimeout = time.Second
 )
@@ -41,6 +46,8 @@ type CollectorConfig struct {
 	ResendInterval time.Duration
 	// Propose queues item for the log. With ProposeDeferred, it may wait for other items.
 	Propose, ProposeDeferred func(item *corepb.Item)
+	// CountReplicas counts the replicas of the node.
+	CountReplicas func() int
 	// OnRound precedes the requests of each round, which needs calls of Tick.
 	OnRound func()
 	// IsRequested reports whether a proof waits for a checkpoint.
@@ -70,6 +77,8 @@ type Collector struct {
 	// advancedSize is treeSize at the last Advance. nextLogTime is when a growing tree is logged again.
 	advancedSize uint64
 	nextLogTime  time.Duration
+	// pauseEndTime is the same for a tree that has stopped growing.
+	pauseEndTime time.Duration
 	// loggedSize and loggedMembership are what this leader has found in the log or proposed last.
 	loggedSize       uint64
 	loggedMembership string
@@ -168,7 +177,7 @@ func (c *Collector) Advance(mayLog bool) {
 	isGrowing := c.treeSize > c.advancedSize
 	c.advancedSize = c.treeSize
 	// In protocol 1, the logged checkpoints also pace the scrub.
-	if isGrowing && c.config.Loop.GetElapsed() < c.nextLogTime && c.verifier.machine.GetScrubber().HasScrubSteps() {
+	if now := c.config.Loop.GetElapsed(); (now < c.pauseEndTime || isGrowing && now < c.nextLogTime) && c.verifier.machine.GetScrubber().HasScrubSteps() {
 		c.SignIfRequested()
 		return
 	}
@@ -203,7 +212,9 @@ func (c *Collector) signCheckpoint() {
 func (c *Collector) logCheckpointIfDue() {
 	if checkpoint := c.verifier.checkpoint; c.isLogDue {
 		c.isLogDue, c.loggedSize = false, checkpoint.TreeSize
-		c.nextLogTime = c.config.Loop.GetElapsed() + logInterval
+		pause := min(time.Duration(max(c.config.CountReplicas()-unpacedReplicaCount, 0))*pausePerReplica, maxLogPause)
+		c.pauseEndTime = c.config.Loop.GetElapsed() + pause
+		c.nextLogTime = c.pauseEndTime + logInterval
 		signed := &corepb.SignedNote{Note: checkpoint.Note, MembershipHash: checkpoint.membership.hash[:]}
 		c.config.ProposeDeferred(makeNoteItem(signed))
 	}
