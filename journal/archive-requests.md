@@ -18,6 +18,9 @@ The goal was 60 requests a second, with a p99 from receipt to gateway call of 15
 The interval is 187.5 ms for each partition, from 2 to 12 s. So a cluster of up to 10 partitions behaves as before, and one of up to 64 writes at most 5.3 segments a second while it is lightly loaded.
 A leader's first segment, and each before its epoch is published, keeps 2 s.
 
+A new leader has none of its predecessor's samples, so its intents waited for a second interval: up to 21 s after a killed node. After a cold start, nothing was sent for 12 s beyond the payment hold.
+I had foreseen neither. Now no partition defers its next two segments after either event, which every node sees without a message. The longest wait after a kill was then 12.6 s, and calls began 3 s after the hold, in one run each.
+
 Three constants had assumed 2 s:
 
 - The queue of 64 samples spanned 6.4 s, so later entries would have waited for a second segment. Its second half now takes a sample every 400 ms.

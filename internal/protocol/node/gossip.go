@@ -60,7 +60,7 @@ func (n *Node) createGossiper(storedFrontier []byte) {
 		RoundTrips: n.roundTrips, HasArchiveAccess: n.hasArchiveAccess,
 		OnLeaderChange: func() {
 			n.router.NotifyLeaderChange()
-			n.frontier.RecordLeaderChange()
+			n.frontier.SuspendDeferral()
 		},
 		OnReport: func(from group.NodeID, message *nodepb.NodeReport) { n.reporter.HandleReport(from, message) },
 		OnStalling: func() {

@@ -19,7 +19,7 @@ type Frontier struct {
 	isChanged []bool
 	// publishedEntryCount is the sum of the positions' advances within their epochs.
 	publishedEntryCount atomic.Uint64
-	leaderChangeCount   atomic.Uint64
+	suspensionCount     atomic.Uint64
 }
 
 // NewFrontier returns a Frontier in which every position is unknown.
@@ -48,9 +48,9 @@ func (f *Frontier) PublishPositions(positions ...session.Position) {
 	}
 }
 
-// RecordLeaderChange makes this node's leaders write their next segments without deferral. A new leader has none of its
-// predecessor's samples, so its intents would otherwise wait for a second interval.
-func (f *Frontier) RecordLeaderChange() { f.leaderChangeCount.Add(1) }
+// SuspendDeferral makes this node's leaders write their next two segments without deferral. It follows an event
+// after which intents that have waited already need a new sample: a change of any leader, or the end of a payment hold.
+func (f *Frontier) SuspendDeferral() { f.suspensionCount.Add(1) }
 
 func (f *Frontier) countPublishedEntries() uint64 { return f.publishedEntryCount.Load() }
 

@@ -30,14 +30,14 @@ type segmentSchedule struct {
 	// The monotonic time of the last segment, and Frontier.countPublishedEntries then.
 	lastTime       time.Duration
 	lastEntryCount uint64
-	// leaderChangeCounts are the Frontier's at the last two segments, oldest first. The first
-	// segment after a change can precede the new leader's first sample, so neither is deferred.
-	leaderChangeCounts [2]uint64
+	// suspensionCounts are the Frontier's at the last two segments, oldest first. The first
+	// segment after a suspension can precede the sample that it is for, so neither is deferred.
+	suspensionCounts [2]uint64
 }
 
 func (s *segmentSchedule) recordSegment(now time.Duration) {
 	s.lastTime, s.lastEntryCount = now, s.frontier.countPublishedEntries()
-	s.leaderChangeCounts = [2]uint64{s.leaderChangeCounts[1], s.frontier.leaderChangeCount.Load()}
+	s.suspensionCounts = [2]uint64{s.suspensionCounts[1], s.frontier.suspensionCount.Load()}
 }
 
 // isDue takes the number of entries in the backlog. Without mayDefer, the load does not count.
@@ -46,7 +46,7 @@ func (s *segmentSchedule) isDue(now time.Duration, backlogEntryCount uint64, may
 	if elapsed < minSegmentInterval {
 		return false
 	}
-	mayDefer = mayDefer && s.leaderChangeCounts[0] == s.frontier.leaderChangeCount.Load()
+	mayDefer = mayDefer && s.suspensionCounts[0] == s.frontier.suspensionCount.Load()
 	return !mayDefer || elapsed >= GetSegmentInterval(partitionCount) || backlogEntryCount >= busyEntryCount ||
 		s.frontier.countPublishedEntries()-s.lastEntryCount >= uint64(partitionCount)*busyEntryCount
 }

@@ -18,6 +18,7 @@ func (d *Driver) updatePaymentHolds(holds []*wire.PaymentHold) {
 	if len(holds) == 0 {
 		d.holdReleaseIndex = d.Released.Position.Index
 		d.WaitUntilStable(d.Released.Position.Index, func(bool) {}) // It archives the entry at once.
+		d.Frontier.SuspendDeferral()                                // The new executor logs its settings, and sends once those are stable too.
 	}
 	d.StopExecutor()
 	d.executor = d.NewExecutor(d.Loop, d)
