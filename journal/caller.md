@@ -49,6 +49,10 @@ machine, in which the nodes and both kinds of client share four cores, so the fl
 With a fixed delay of 100 ms before an HTTP refusal, the nodes refused 4,200 to 7,200 requests a second, and the others' p50 was 3 to 16 times that without a flood. A random delay of
 100 to 500 ms gave 2,100 to 2,600 refusals, and 2 to 8 times.
 
+On a 32-core machine with no other work, still with the fixed delay, the others' p99 in three rounds was 2.8, 3.3 and 4.2 ms without a flood; 4.4, 4.2 and 4.4 ms beside a tenant's Go client; and 71.5, 10.8 and 7.6 ms
+beside its HTTP connections, whose first round also opens them. The HTTP flood raised the p50 from 1.4 to 2.4 ms. Without a tenant, the p99 was 145, 138 and 148 ms, and 18% were refused.
+So a flood no longer gets the others refused, but one over HTTP still delays them somewhat.
+
 ## What went wrong
 
 - The stream's check of a batch read every length-delimited field as a request, so it refused the new field with a renewed token. A test of the Go client passed anyway, because it reconnected.
