@@ -98,20 +98,19 @@ func (r *Comparer) updateCheckpoint(voterCount, currentCount int) {
 	if s.checkpoint.isOwned() {
 		return
 	}
-	switch confirmed, isRetaining := r.config.State.GetConfirmedCheckpoint(); {
-	case isRetaining && tick < s.nextCheckpointTick:
-		return
-	case s.degradedTicks >= minDegradedTicks && confirmed.Position != r.config.Host.GetCommitPosition():
-		if s.checkpoint != nil && s.checkpoint.hashComparison.KeepsState && tick < s.nextCheckpointTick {
-			return
-		}
-		s.checkpoint = r.beginComparison(&replicapb.HashComparison{KeepsState: true}, func() {}, func(uint64, error) {})
-	case !isDegraded && isRetaining:
-		s.checkpoint = r.beginComparison(&replicapb.HashComparison{ReleasesStates: true}, func() {}, func(uint64, error) {})
-	default:
+	confirmed, isRetaining := r.config.State.GetConfirmedCheckpoint()
+	keepsState := s.degradedTicks >= minDegradedTicks && confirmed.Position != r.config.Host.GetCommitPosition()
+	releasesStates := !isDegraded && isRetaining
+	isFirst := !isRetaining && (s.checkpoint == nil || !s.checkpoint.hashComparison.KeepsState)
+	if !keepsState && !releasesStates || !isFirst && tick < s.nextCheckpointTick {
 		return
 	}
-	s.nextCheckpointTick = tick + checkpointIntervalTicks
+	options := &replicapb.HashComparison{KeepsState: keepsState, ReleasesStates: releasesStates}
+	s.checkpoint, s.nextCheckpointTick = r.beginComparison(options, func() {}, func(uint64, error) {}), tick+checkpointIntervalTicks
+	if isFirst {
+		// The loss of a machine degrades many groups at once. Their later checkpoints need not coincide.
+		s.nextCheckpointTick -= r.config.RaftLoop.GetRandom().IntN(checkpointIntervalTicks)
+	}
 }
 
 // releaseStaleCheckpoint runs at each tick.
