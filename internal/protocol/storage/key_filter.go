@@ -1,9 +1,9 @@
 package storage
 
-// Half of a command's reads look for a key that is new. One Bloom filter rules out the keys that have left memory since
-// it was created, and the filters of the engine's older tables rule out the rest. So a filter is never loaded, and a
-// full one is replaced by an empty one. A filter over all keys had to be read from them after each start, and saturated.
-// The tables' filters alone would cost a test in each of about 20 levels. See journal/table-filters.md.
+// Half of a command's reads look for a key that is new. Two Bloom filters rule out the keys that have left memory since the
+// first of them began, and the filters of the engine's older tables rule out the rest. So no filter is ever loaded: a full
+// one displaces its predecessor. A filter over all keys had to be read from them after each start, and saturated. With only one,
+// each replacement made the 18 sublevels of level 0 older, and a test of each costs a cache miss. See journal/table-filters.md.
 
 import (
 	"sync/atomic"
@@ -14,9 +14,7 @@ import (
 )
 
 const (
-	// The first filters of all groups take 1/firstFilterDivisor of Limits.FilterBytes. A group that fills one doubles it within the budget.
-	firstFilterDivisor = 4
-	// The absent keys take 1/absentKeysDivisor of a group's equal part of that budget.
+	// The absent keys take 1/absentKeysDivisor of a group's equal part of Limits.FilterBytes.
 	absentKeysDivisor = 8
 	maxAbsentKeyCount = 2048
 )
@@ -25,9 +23,13 @@ var stepReplaceFilter = probe.NewStep("storage.replace_filter")
 
 // keyCoverage contains every key that has a value in the engine and no row in memory.
 type keyCoverage struct {
-	// evicted has the keys that were evicted since its creation, and older the others. older is nil if there are none.
-	evicted bloomFilter
-	older   disk.KeySet
+	// current has the keys that were evicted since it began, previous those of its own time, and older the others, or is nil.
+	current, previous bloomFilter
+	older             disk.KeySet
+}
+
+func (c *keyCoverage) mayBeEvicted(hash uint64) bool {
+	return c.current.mayContain(hash) || c.previous.mayContain(hash)
 }
 
 // allKeys stands for the older keys until the engine has flushed them.
@@ -36,8 +38,8 @@ type allKeys struct{}
 func (allKeys) MayContain([]byte) bool { return true }
 
 // mayContainKey takes the engine's key.
-func (c keyCoverage) mayContainKey(engineKey []byte) bool {
-	return c.evicted.mayContain(rowtable.HashKey(engineKey[statePrefixBytes:])) || c.older != nil && c.older.MayContain(engineKey)
+func (c *keyCoverage) mayContainKey(engineKey []byte) bool {
+	return c.mayBeEvicted(rowtable.HashKey(engineKey[statePrefixBytes:])) || c.older != nil && c.older.MayContain(engineKey)
 }
 
 // absentKey is a key that is not among the older ones. It fills a cache line, and is unused if length is 0.
@@ -51,9 +53,10 @@ type absentKey struct {
 type keyFilter struct {
 	state *State
 	keyCoverage
+	// keyCount counts the keys of current.
 	keyCount int
-	// successor is nil, or receives the evicted keys too, until the engine has flushed the earlier ones.
-	successor *filterSuccessor
+	// olderThanCurrent is nil, or receives the keys that precede current once the engine has flushed them.
+	olderThanCurrent *atomic.Pointer[disk.KeySet]
 	// absentKeys is indexed by hash. A new key is tested for its prefetch, its read and its write, and a table's filter may be on disk.
 	absentKeys []absentKey
 	engineKey  []byte
@@ -61,18 +64,15 @@ type keyFilter struct {
 	chargedBytes int
 }
 
-type filterSuccessor struct {
-	evicted  bloomFilter
-	keyCount int
-	older    atomic.Pointer[disk.KeySet]
-}
-
 // PrefetchHash implements rowtable.Filter.
-func (f *keyFilter) PrefetchHash(hash uint64) { f.evicted.prefetchBlock(hash) }
+func (f *keyFilter) PrefetchHash(hash uint64) {
+	f.current.prefetchBlock(hash)
+	f.previous.prefetchBlock(hash)
+}
 
 // MayContain implements rowtable.Filter.
 func (f *keyFilter) MayContain(key []byte, hash uint64) bool {
-	if f.evicted.mayContain(hash) {
+	if f.mayBeEvicted(hash) {
 		return true
 	}
 	if f.older == nil || f.isAbsentFromOlder(key, hash) {
@@ -93,7 +93,7 @@ func (f *keyFilter) MayContain(key []byte, hash uint64) bool {
 
 // IsKnownAbsent implements rowtable.Filter.
 func (f *keyFilter) IsKnownAbsent(key []byte, hash uint64) bool {
-	return f.isAbsentFromOlder(key, hash) && !f.evicted.mayContain(hash)
+	return f.isAbsentFromOlder(key, hash) && !f.mayBeEvicted(hash)
 }
 
 func (f *keyFilter) getAbsentKey(hash uint64) *absentKey {
@@ -108,21 +108,21 @@ func (f *keyFilter) isAbsentFromOlder(key []byte, hash uint64) bool {
 	return string(absent.bytes[:absent.length]) == string(key)
 }
 
-// AddHashes implements rowtable.Filter.
+// AddHashes implements rowtable.Filter. It allocates the first filter, so that an idle group has none.
 func (f *keyFilter) AddHashes(hashes []uint64) {
-	f.keyCount += f.addToFilter(&f.evicted, hashes)
-	if next := f.successor; next != nil {
-		next.keyCount += f.addToFilter(&next.evicted, hashes)
+	if f.current == nil {
+		f.allocateCurrent()
 	}
+	f.keyCount += f.current.addHashes(hashes)
 }
 
-// addToFilter allocates a first filter only now, so that an idle group has none, and the node's groups are known.
-func (f *keyFilter) addToFilter(filter *bloomFilter, hashes []uint64) (newCount int) {
-	if len(*filter) == 0 {
-		*filter = make(bloomFilter, max(f.getEqualShare()/firstFilterDivisor/cacheLineBytes, 1))
-		f.chargeMemory()
-	}
-	return filter.addHashes(hashes)
+// allocateCurrent takes half of the group's equal part of the budget. A busy group doubles its filter while the node has room.
+func (f *keyFilter) allocateCurrent() {
+	store := f.state.store
+	spareBytes := store.limits.FilterBytes - int(store.filterBytes.Load())
+	byteCount := max(f.getEqualShare()/2, min(2*len(f.previous)*cacheLineBytes, spareBytes/4), cacheLineBytes)
+	f.current, f.keyCount = make(bloomFilter, byteCount/cacheLineBytes), 0
+	f.chargeMemory()
 }
 
 func (f *keyFilter) getEqualShare() int {
@@ -130,10 +130,7 @@ func (f *keyFilter) getEqualShare() int {
 }
 
 func (f *keyFilter) chargeMemory() {
-	lineCount := len(f.evicted) + len(f.absentKeys)
-	if f.successor != nil {
-		lineCount += len(f.successor.evicted)
-	}
+	lineCount := len(f.current) + len(f.previous) + len(f.absentKeys)
 	f.state.store.filterBytes.Add(int64(lineCount*cacheLineBytes - f.chargedBytes))
 	f.chargedBytes = lineCount * cacheLineBytes
 }
@@ -144,28 +141,31 @@ func (f *keyFilter) resetFilter(older disk.KeySet) {
 	f.chargeMemory()
 }
 
-// maintainFilter replaces a filter that is full or rules out nothing.
+// maintainFilter replaces a full filter, and allKeys.
 func (f *keyFilter) maintainFilter() {
-	if next := f.successor; next != nil {
-		if older := next.older.Load(); older != nil {
-			f.keyCoverage, f.keyCount, f.successor, f.absentKeys = keyCoverage{next.evicted, *older}, next.keyCount, nil, nil
-			f.chargeMemory()
-		}
-		return
+	_, isUnknown := f.older.(allKeys)
+	isFull := f.keyCount > len(f.current)*keysPerFilterBlock
+	if isUnknown && f.olderThanCurrent == nil {
+		f.captureOlderKeys()
 	}
-	if _, isUnknown := f.older.(allKeys); isUnknown || f.keyCount > len(f.evicted)*keysPerFilterBlock {
-		f.beginSuccessor()
+	if f.olderThanCurrent != nil && (isUnknown || isFull) {
+		older := f.olderThanCurrent.Load()
+		if older == nil {
+			return
+		}
+		f.older, f.previous, f.absentKeys, f.olderThanCurrent = *older, nil, nil, nil
+		f.chargeMemory()
+	}
+	if isFull {
+		stepReplaceFilter.Record()
+		f.previous = f.current
+		f.allocateCurrent()
+		f.captureOlderKeys()
 	}
 }
 
-func (f *keyFilter) beginSuccessor() {
-	stepReplaceFilter.Record()
-	store, blockCount := f.state.store, len(f.evicted)
-	if int(store.filterBytes.Load())+2*blockCount*cacheLineBytes <= store.limits.FilterBytes {
-		blockCount *= 2
-	}
-	next := &filterSuccessor{evicted: make(bloomFilter, blockCount)}
-	f.successor = next
-	f.chargeMemory()
-	store.requestFlush(func() { next.older.Store(new(store.engine.CaptureKeys())) })
+func (f *keyFilter) captureOlderKeys() {
+	store, captured := f.state.store, new(atomic.Pointer[disk.KeySet])
+	f.olderThanCurrent = captured
+	store.requestFlush(func() { captured.Store(new(store.engine.CaptureKeys())) })
 }

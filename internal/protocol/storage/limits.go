@@ -23,7 +23,7 @@ type Limits struct {
 	FlushInterval time.Duration
 	// ReadCacheBytes is the node's budget for the rows in memory. New rows may exceed it until their checkpoint.
 	ReadCacheBytes int
-	// FilterBytes is the node's budget for the filters of its recent keys. They exceed it while one is replaced.
+	// FilterBytes is the node's budget for the filters of its recent keys. They exceed it if idle groups become busy after others.
 	FilterBytes int
 	// MinParallelReadCount is how many uncached rows an entry must declare for the read loop to help with them.
 	MinParallelReadCount int

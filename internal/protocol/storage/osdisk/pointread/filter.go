@@ -6,15 +6,18 @@ package pointread
 import (
 	"encoding/binary"
 	"hash/crc32"
+	"math/bits"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/sstable/block"
+
+	"github.com/nivara-health/quorate/internal/library/prefetch"
 )
 
 const (
-	// filterPolicy tests a Bloom filter of any number of bits for each key.
-	filterPolicy = bloom.FilterPolicy(0)
+	filterBlockName = "fullfilter.rocksdb.BuiltinBloomFilter"
 	// A filter is lines, the number of probes (1) and the number of lines (4).
 	filterLineBytes    = 64
 	filterTrailerBytes = 5
@@ -24,40 +27,67 @@ const (
 
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 
-// pagedFilter is a filter at offset of its table.
-type pagedFilter struct {
-	offset     uint64
+// tableFilter is a filter in memory, or else at offset of its table. The zero value may contain any key.
+type tableFilter struct {
 	lineCount  uint32
 	probeCount byte
+	lines      []byte
+	offset     uint64
 	checksums  []uint32
 }
 
-// newPagedFilter takes a verified filter, and returns nil unless that has the known layout.
-func newPagedFilter(filter []byte, offset uint64) *pagedFilter {
-	lineBytes := len(filter) - filterTrailerBytes
-	if lineBytes <= 0 || lineBytes != filterLineBytes*int(binary.LittleEndian.Uint32(filter[lineBytes+1:])) {
-		return nil
+// decodeFilter takes a verified block. It returns the zero value unless that has the known layout.
+func decodeFilter(encoded []byte) tableFilter {
+	lineBytes := len(encoded) - filterTrailerBytes
+	if lineBytes <= 0 || lineBytes != filterLineBytes*int(binary.LittleEndian.Uint32(encoded[lineBytes+1:])) {
+		return tableFilter{}
 	}
-	f := &pagedFilter{offset: offset, lineCount: uint32(lineBytes / filterLineBytes), probeCount: filter[lineBytes]}
-	for start := 0; start < lineBytes; start += filterPageBytes {
-		f.checksums = append(f.checksums, crc32.Checksum(filter[start:min(start+filterPageBytes, lineBytes)], castagnoliTable))
-	}
-	return f
+	return tableFilter{lineCount: uint32(lineBytes / filterLineBytes), probeCount: encoded[lineBytes], lines: encoded[:lineBytes]}
 }
 
-// mayContainKey is also true if the page cannot be read or is damaged.
-func (f *pagedFilter) mayContainKey(index *tableIndex, key []byte) bool {
-	reader := blockReaders.Get().(*blockReader)
-	defer blockReaders.Put(reader)
-	lineOffset := int(hashFilterKey(key)%f.lineCount) * filterLineBytes
-	pageOffset := lineOffset - lineOffset%filterPageBytes
-	page := reader.filterPage[:min(filterPageBytes, int(f.lineCount)*filterLineBytes-pageOffset)]
-	if index.readFile(page, f.offset+uint64(pageOffset)) != nil || crc32.Checksum(page, castagnoliTable) != f.checksums[pageOffset/filterPageBytes] {
+// releaseLines leaves the lines at offset of the file. Pebble never compresses a filter; one that it had would fail each checksum.
+func (f *tableFilter) releaseLines(offset uint64) {
+	for page := range slices.Chunk(f.lines, filterPageBytes) {
+		f.checksums = append(f.checksums, crc32.Checksum(page, castagnoliTable))
+	}
+	f.lines, f.offset = nil, offset
+}
+
+func (f *tableFilter) getLineOffset(hash uint32) int { return int(hash%f.lineCount) * filterLineBytes }
+
+func (f *tableFilter) prefetchLine(hash uint32) {
+	if f.lines != nil {
+		prefetch.LoadLine(&f.lines[f.getLineOffset(hash)])
+	}
+}
+
+func (f *tableFilter) testLine(line []byte, hash uint32) bool {
+	step := bits.RotateLeft32(hash, 15)
+	for range f.probeCount {
+		if line[hash/8%filterLineBytes]&(1<<(hash%8)) == 0 {
+			return false
+		}
+		hash += step
+	}
+	return true
+}
+
+// mayContainHash takes the hashFilterKey. It is also true if the filter's page cannot be read or is damaged.
+func (x *tableIndex) mayContainHash(hash uint32) bool {
+	f := &x.filter
+	if f.lineCount == 0 {
 		return true
 	}
-	oneLineFilter := reader.filterPage[lineOffset-pageOffset:][:filterLineBytes+filterTrailerBytes]
-	copy(oneLineFilter[filterLineBytes:], []byte{f.probeCount, 1, 0, 0, 0})
-	return filterPolicy.MayContain(pebble.TableFilter, oneLineFilter, key)
+	lineOffset := f.getLineOffset(hash)
+	if f.lines != nil {
+		return f.testLine(f.lines[lineOffset:], hash)
+	}
+	reader := blockReaders.Get().(*blockReader)
+	defer blockReaders.Put(reader)
+	pageOffset := lineOffset - lineOffset%filterPageBytes
+	page := reader.filterPage[:min(filterPageBytes, int(f.lineCount)*filterLineBytes-pageOffset)]
+	return x.readFile(page, f.offset+uint64(pageOffset)) != nil ||
+		crc32.Checksum(page, castagnoliTable) != f.checksums[pageOffset/filterPageBytes] || f.testLine(page[lineOffset-pageOffset:], hash)
 }
 
 // hashFilterKey is the hash of Pebble's table format, which its package bloom does not export.
@@ -78,14 +108,6 @@ func hashFilterKey(key []byte) uint32 {
 	return hash ^ hash>>24
 }
 
-// mayContainKey is true for a table that has no filter.
-func (x *tableIndex) mayContainKey(key []byte) bool {
-	if x.pagedFilter != nil {
-		return x.pagedFilter.mayContainKey(x, key)
-	}
-	return x.filter == nil || filterPolicy.MayContain(pebble.TableFilter, x.filter, key)
-}
-
 // buildFilter reads the keys of a table without a filter. Earlier releases wrote none in the last level.
 func (x *tableIndex) buildFilter(dataBlocks []block.HandleWithProperties) error {
 	const bitsPerKey = 10
@@ -99,6 +121,6 @@ func (x *tableIndex) buildFilter(dataBlocks []block.HandleWithProperties) error 
 			writer.AddKey(record.K.UserKey)
 		}
 	}
-	x.filter = writer.Finish(nil)
+	x.filter = decodeFilter(writer.Finish(nil))
 	return nil
 }

@@ -2,6 +2,7 @@ package pointread
 
 import (
 	"math"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 )
@@ -38,6 +39,9 @@ func (s *KeySet) MayContain(key []byte) bool {
 	if r.hasDeletedTable.Load() {
 		r.requestWork(nil)
 	}
+	// The cache misses of the filters overlap.
+	var buffer [24]*tableIndex
+	indexes, hash := buffer[:0], hashFilterKey(key)
 	for levelIndex, level := range current.levels {
 		if current.minSequences[levelIndex] > s.maxSequence {
 			continue
@@ -51,11 +55,10 @@ func (s *KeySet) MayContain(key []byte) bool {
 			r.requestWork(level[position])
 			return true
 		}
-		if index.mayContainKey(key) {
-			return true
-		}
+		index.filter.prefetchLine(hash)
+		indexes = append(indexes, index)
 	}
-	return false
+	return slices.ContainsFunc(indexes, func(index *tableIndex) bool { return index.mayContainHash(hash) })
 }
 
 func getMinSequence(level []*table) pebble.SeqNum {

@@ -99,7 +99,7 @@ func TestFilterPastTheBudgetIsReadFromItsFile(t *testing.T) {
 
 	// Zeros would rule out every key.
 	loaded := paged.view.Load().levels[0][0]
-	filter := loaded.index.Load().pagedFilter
+	filter := loaded.index.Load().filter
 	file, err := os.OpenFile(filepath.Join(paged.directory, loaded.name), os.O_WRONLY, 0)
 	require.NoError(t, err)
 	_, err = file.WriteAt(make([]byte, filter.lineCount*filterLineBytes), int64(filter.offset))
@@ -110,4 +110,19 @@ func TestFilterPastTheBudgetIsReadFromItsFile(t *testing.T) {
 
 func TestTableWithoutAFilterGetsOne(t *testing.T) {
 	require.Less(t, newLargeTableFixture(t, pebble.NoFilterPolicy).countFalsePositives(), largeTableKeyCount/50)
+}
+
+func TestFilterAgreesWithPebble(t *testing.T) {
+	policy := bloom.FilterPolicy(10)
+	writer := policy.NewWriter(pebble.TableFilter)
+	for index := range largeTableKeyCount {
+		writer.AddKey(formatLargeTableKey(2 * index))
+	}
+	encoded := writer.Finish(nil)
+	loaded := tableIndex{filter: decodeFilter(encoded)}
+	require.Equal(t, "fullfilter."+policy.Name(), filterBlockName)
+	for index := range 2 * largeTableKeyCount {
+		key := formatLargeTableKey(index)
+		require.Equal(t, policy.MayContain(pebble.TableFilter, encoded, key), loaded.mayContainHash(hashFilterKey(key)), "key %d", index)
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io/fs"
 	"slices"
 	"sync"
@@ -34,9 +35,7 @@ type tableIndex struct {
 	checksumType block.ChecksumType
 	// deletedKeys contains the table's range deletions.
 	deletedKeys KeyRange
-	// At most one of filter and pagedFilter is set.
-	filter      []byte
-	pagedFilter *pagedFilter
+	filter      tableFilter
 	indexBlocks []indexBlock
 	sizeBytes   int64
 }
@@ -55,7 +54,7 @@ type indexBlock struct {
 type blockReader struct {
 	stored, decompressed []byte
 	iterator             rowblk.Iter
-	filterPage           [filterPageBytes + filterTrailerBytes]byte
+	filterPage           [filterPageBytes]byte
 }
 
 var blockReaders = sync.Pool{New: func() any { return new(blockReader) }}
@@ -103,11 +102,11 @@ func (r *blockReader) openIndexBlock(index *tableIndex, selected *indexBlock) er
 }
 
 // findRecord searches for the table's latest record of key, and returns a copy of its value.
-func (x *tableIndex) findRecord(key []byte) ([]byte, searchResult) {
+func (x *tableIndex) findRecord(key []byte, hash uint32) ([]byte, searchResult) {
 	if x.file == nil || x.deletedKeys.compareWithKey(key) == 0 {
 		return nil, recordUnknown
 	}
-	if !x.mayContainKey(key) {
+	if !x.mayContainHash(hash) {
 		return nil, recordAbsent
 	}
 	position, _ := slices.BinarySearchFunc(x.indexBlocks, key, func(b indexBlock, key []byte) int { return bytes.Compare(b.lastKey, key) })
@@ -223,19 +222,19 @@ func (x *tableIndex) loadBlocks(table *sstable.Reader, maxResidentBytes int64) e
 }
 
 func (x *tableIndex) loadFilter(layout *sstable.Layout, maxResidentBytes int64) (err error) {
-	handle, hasFilter := layout.FilterByName("fullfilter." + filterPolicy.Name())
-	if hasFilter {
+	if handle, hasFilter := layout.FilterByName(filterBlockName); hasFilter {
 		var reader blockReader
-		x.filter, err = reader.readBlock(x, handle)
+		encoded, err := reader.readBlock(x, handle)
+		if x.filter = decodeFilter(encoded); err != nil {
+			return err
+		}
+		if int64(len(encoded)) > max(maxResidentBytes, filterPageBytes) {
+			x.filter.releaseLines(handle.Offset)
+		}
 	} else if maxResidentBytes > 0 {
 		err = x.buildFilter(layout.Data)
 	}
-	// Pebble never compresses a filter. One that it had would fail every checksum of a page.
-	if x.sizeBytes = int64(len(x.filter)); err == nil && hasFilter && x.sizeBytes > max(maxResidentBytes, filterPageBytes) {
-		if x.pagedFilter = newPagedFilter(x.filter, handle.Offset); x.pagedFilter != nil {
-			x.filter, x.sizeBytes = nil, int64(4*len(x.pagedFilter.checksums))
-		}
-	}
+	x.sizeBytes = int64(len(x.filter.lines) + crc32.Size*len(x.filter.checksums))
 	return err
 }
 

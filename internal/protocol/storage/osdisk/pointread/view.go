@@ -106,6 +106,7 @@ func (v *view) findValue(key []byte) (value []byte, isDecided bool, unloaded *ta
 			return nil, false, nil
 		}
 	}
+	hash := hashFilterKey(key)
 	for _, level := range v.levels {
 		position, isContained := findTable(level, key)
 		if !isContained {
@@ -115,7 +116,7 @@ func (v *view) findValue(key []byte) (value []byte, isDecided bool, unloaded *ta
 		if index == nil {
 			return nil, false, level[position]
 		}
-		if value, result := index.findRecord(key); result != recordAbsent {
+		if value, result := index.findRecord(key, hash); result != recordAbsent {
 			return value, result == recordFound, nil
 		}
 	}
