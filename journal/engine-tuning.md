@@ -71,6 +71,35 @@ validating a speculation also takes back much of its gain. One processor is now 
 | One node on two cores, 26,000/s | 9.1, 30, 67; 52 | 7.8, 12, 31; 40 |
 | Two nodes, the second beside the generator, 22,000/s | 32, 199, 259; 80 | 22, 103, 150; 73 |
 
+## Recovery near capacity
+
+[A run of the checker](promise-check.md#the-checker) at 7,000 operations a second on four cores took 62 s to recover from one kill. A shorter run at that rate took 10 to 19 s for a kill, and 50 s for a rolling restart.
+In its profile the cores were full, and the checker and the stub had a quarter of them. The restarted node got the same share as each peer, and applied entries twice as fast as they did.
+So it gains one second of log a second at best, and less once its reads miss the caches that the restart emptied. That rate was 80% of a new cluster's capacity, not of one with a feed and a growing state.
+
+Leaders could refuse requests while a voter lags. That was not built: a slow minority would then slow every client, and a node with its own cores does not need it.
+
+A restart of all nodes under full load takes 3 to 5 s, against 2 to 3 in `9722a29`. By reading, that is the replay since the last checkpoint, whose interval [rose from 4 to 10 s](row-table.md). It stays.
+
+## What remains
+
+One profile on a busy machine, with 3 partitions at 11,000/s on four cores and a tick of 10 ms, before the yields. It includes the state hash and the callers.
+
+| Stage | µs a claim |
+|---|---|
+| Applying entries, without the guest | 109 |
+| The guest | 28 |
+| Raft, the log and peer sockets | 37 |
+| Go's scheduler | 12 |
+| Checkpoints and segment files | 15 |
+| Client API and gateway | 11 |
+| Archive | 7 |
+| The heap's first page faults | 7 |
+| Other: proposal, release, channels, payouts, collector | 25 |
+
+Of the 109, SHA-256 has 11, misses in the row index 8 and CRCs 5; no other function has more than 4. The same code takes 15 µs a replica in a benchmark of the apply path alone, and 27 here,
+presumably through cold caches and shared physical cores. Flat Raft messages, one log checksum and fewer allocations in the client API were not built: each is under 1% of this profile, and all allocation is 4%.
+
 ## What failed
 
 | Option | Result |
@@ -81,3 +110,5 @@ validating a speculation also takes back much of its gain. One processor is now 
 | `GOMAXPROCS` of 3; another worker after 0.1 or 3 ms; 25 ms before an entry counts as late; half the sync's wait | Phases: within the spread |
 | A longest tick of 12.5 ms | Phases: 6% less CPU time, p50 19 against 16 ms, and no lower p99 |
 | `GOMAXPROCS` of 4 on two cores, so that the kernel preempts background work | Phases at 28,000/s: p90 18 against 17 ms. An apparent gain of 2 ms was a shorter tick, since the node took the processors for idle. |
+| Trailing batches two and four times as large | Phases: 335 and 328 µs against 330. Without the bound on entries, 465 against 495 in another run, with a p99 of 145 against 58 ms. |
+| The lowest free sandbox instance, instead of the processor's last one | Phases: 482 against 495 µs, and 340 against 330 |
