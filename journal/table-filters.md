@@ -23,6 +23,20 @@ A new key is tested for its prefetch, its read and its checkpoint. A small table
 
 ## Measurements
 
+`BenchmarkClaim` with 8 groups is storage's CPU time for a claim on one node. Each row is one run, side by side with the earlier build on a busy machine. All new builds include the [state hash](confirmed-checkpoints.md), at about 1 µs.
+
+| Build | Claims, millions | Earlier, µs | New, µs | Reads of absent keys, for each claim |
+|---|---|---|---|---|
+| One key filter | 3 | 12.6 | 13.2 | 0.0001 |
+| The same | 10 | 14.5 | 23.8 | 0.10 |
+| **Two generations; the tables' filters are prefetched together** | 8 | 13.5 | 14.3 | 0.0008 |
+| That with a quarter of the budget, so that most of the run is past it | 8 | 13.5 | 19.2 | 0.07 |
+
+**Wrong guess:** that one filter suffices, and a run of two minutes agreed. Each replacement made all of level 0 older for three minutes. A new key then had about four tests, each a
+cache miss with 1% of false positives. The last row is the price past the budget, and too high an estimate of it, since those filters last less long than level 0.
+
+Compaction is 1.5 µs of the third row, and 2.5 of the second: it begins after three minutes, when level 0 reaches its depth, and grows with the levels. Its profile is flat, in Pebble's merge and row writer. Nothing was changed there.
+
 `quorate bench --scenario history --nodes 3 --partitions 8 --old-claims 0,8000000 --rate 3000 --duration 15s --payouts bulk --members 50000 --providers 10000`,
 one run with the generator on the same four cores of a busy machine. Its checks passed.
 
@@ -30,3 +44,20 @@ one run with the generator on the same four cores of a busy machine. Its checks 
 |---|---|---|---|---|---|---|
 | 0 | 69 MB | 26,607/s | 123 µs | 1.8; 0.7 s | 2.5 s | 26; 38 ms |
 | 8 million | 2,487 MB | 26,307/s | 128 µs | 2.0; 0.8 s | 24 s | 34; 53 ms |
+
+On a quiet 32-core machine, with `--partitions 16 --rate 17000 --duration 25s` and three nodes on 24 cores; one run, with one key filter:
+
+| Old claims | Rows; on disk | Closed loop | CPU a claim | Start of the cluster; of a killed node | Rebuild | p99 during, over before |
+|---|---|---|---|---|---|---|
+| 0 | | 71,396/s | 197 µs | 2.0; 1.6 s | | 1.04 |
+| 25 million | 8,246; 3,829 MB | 67,386/s | 227 µs | 2.4; 1.3 s | 23 s, 358 MB/s | 4.7 (91 ms) |
+
+The page cache held all tables in both, and the copies began in the last level, so neither run has reads of the device or deep compactions.
+
+## Projection
+
+At 153 bytes a claim on disk, 20 billion claims are 1 TB on each of 15 nodes, with 25 GB of filters. This is arithmetic, not a measurement.
+
+- The first limit is the budget for the tables' metadata, which needs `cache_scale` 3.
+- A new claim tests about three keys against two or three filters in their files. If the page cache lacks those 25 GB, each test is a read of the device, on the apply loop. That would fail first.
+- A verification pass takes three days, and the rebuild of a node 100 minutes at the measured rate.

@@ -8,10 +8,9 @@ import (
 	"bytes"
 	"cmp"
 
-	"github.com/nivara-health/quorate/internal/library/yield"
-
 	"github.com/nivara-health/quorate/internal/contract/kv"
 	"github.com/nivara-health/quorate/internal/library/probe"
+	"github.com/nivara-health/quorate/internal/library/yield"
 	"github.com/nivara-health/quorate/internal/protocol/storage/segment"
 )
 

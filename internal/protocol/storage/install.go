@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/nivara-health/quorate/internal/library/probe"
+	"github.com/nivara-health/quorate/internal/library/yield"
 	"github.com/nivara-health/quorate/internal/protocol/storage/disk"
 	"github.com/nivara-health/quorate/internal/protocol/storage/segment"
 )
@@ -27,6 +28,7 @@ type Install struct {
 	isComplete bool
 	digest     StateDigest
 	sum        rowSum
+	pacer      yield.Pacer
 	// batch is nil, or holds batchBytes of rows that are not committed yet.
 	batch      disk.BulkBatch
 	batchBytes int
@@ -69,6 +71,7 @@ func (i *Install) WriteChunk(chunk []byte) error {
 		}
 		i.lastKey = append(slices.Grow(i.lastKey[:0], 1), key...)
 		i.segments.AddRecord(key, value)
+		i.pacer.RecordStep()
 		i.sum, rows = i.sum.addSum(sumRow(key, value)), remaining
 	}
 	if isLast {

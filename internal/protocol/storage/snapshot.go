@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"github.com/nivara-health/quorate/internal/library/yield"
 	"github.com/nivara-health/quorate/internal/protocol/storage/disk"
 	"github.com/nivara-health/quorate/internal/protocol/storage/segment"
 )
@@ -39,6 +40,7 @@ type Snapshot struct {
 	sequence uint64
 	digest   StateDigest
 	readSum  rowSum
+	pacer    yield.Pacer
 	// skippedChunk is the buffer that SkipChunk reuses.
 	skippedChunk []byte
 	// undone is in key order.
@@ -153,6 +155,7 @@ func (s *Snapshot) readChunkInto(buffer []byte, maxBytes int) (chunk []byte, isL
 			return false
 		}
 		chunk = protowire.AppendBytes(protowire.AppendBytes(chunk, key), value)
+		s.pacer.RecordStep()
 		s.readSum = s.readSum.addSum(sumRow(key, value))
 		return true
 	})

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"runtime"
 
+	"github.com/nivara-health/quorate/internal/library/yield"
 	"github.com/nivara-health/quorate/internal/protocol/storage/disk"
 )
 
@@ -58,9 +59,11 @@ func (b *bulkBatch) beginTable() {
 	result := make(chan error, 1)
 	b.results = append(b.results, result)
 	go func() {
+		var pacer yield.Pacer
 		for block := range blocks {
 			block.visitRows(func(key, value []byte) bool {
 				table.Set(key, value)
+				pacer.RecordStep()
 				return true
 			})
 			block.releaseBlock()

@@ -8,6 +8,8 @@ import (
 	"bytes"
 	"runtime"
 	"slices"
+
+	"github.com/nivara-health/quorate/internal/library/yield"
 )
 
 const (
@@ -95,7 +97,11 @@ func (a *readAhead) startReader(start, end []byte) rangeReader {
 	}
 	return rangeReader{blocks, startOperation(func() error {
 		defer close(blocks)
-		err := scanReader(a.snapshot.view, start, end, func(key, value []byte) bool { return !block.addRow(key, value) || sendBlock() })
+		var pacer yield.Pacer
+		err := scanReader(a.snapshot.view, start, end, func(key, value []byte) bool {
+			pacer.RecordStep()
+			return !block.addRow(key, value) || sendBlock()
+		})
 		sendBlock()
 		return err
 	})}

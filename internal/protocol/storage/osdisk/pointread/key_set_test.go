@@ -126,3 +126,13 @@ func TestFilterAgreesWithPebble(t *testing.T) {
 		require.Equal(t, policy.MayContain(pebble.TableFilter, encoded, key), loaded.mayContainHash(hashFilterKey(key)), "key %d", index)
 	}
 }
+
+func TestResidentFilterMakesRoomForAnotherTable(t *testing.T) {
+	f := newLargeTableFixture(t, bloom.FilterPolicy(10))
+	expectedCount := f.countFalsePositives()
+	f.limitBytes = f.loadedBytes / 2
+	f.ingestChange(makeRowChange(0, "value"))
+	f.requireValue(0, "value")
+	require.Equal(t, expectedCount, f.countFalsePositives())
+	require.Less(t, f.loadedBytes, f.limitBytes)
+}

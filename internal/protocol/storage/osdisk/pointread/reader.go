@@ -149,10 +149,28 @@ func (r *Reader) dropTable(number uint64) {
 		delete(r.tablesByNumber, number)
 		r.hasDeletedTable.Store(true)
 		if index := dropped.index.Load(); index != nil {
-			r.loadedCount--
-			r.loadedBytes -= index.sizeBytes
-			index.closeFile()
+			r.releaseIndex(index)
 		}
+	}
+}
+
+func (r *Reader) releaseIndex(index *tableIndex) {
+	r.loadedCount--
+	r.loadedBytes -= index.sizeBytes
+	index.closeFile()
+}
+
+// unloadLargestFilter makes room for many tables whose filters stay in their files, as that table's does after its next load.
+func (r *Reader) unloadLargestFilter() {
+	var largest *table
+	maxBytes := filterPageBytes
+	for _, candidate := range r.tablesByNumber {
+		if index := candidate.index.Load(); index != nil && len(index.filter.lines) > maxBytes {
+			largest, maxBytes = candidate, len(index.filter.lines)
+		}
+	}
+	if largest != nil {
+		r.releaseIndex(largest.index.Swap(nil))
 	}
 }
 
@@ -217,12 +235,18 @@ func (r *Reader) storeView(levels [][]pebble.SSTableInfo, startEpoch uint64) {
 }
 
 func (r *Reader) loadTable(requested *table) {
+	if requested == nil || requested.index.Load() != nil {
+		return
+	}
 	r.mutex.Lock()
+	if r.loadedBytes >= r.limitBytes {
+		r.unloadLargestFilter()
+	}
 	isFull := r.loadedBytes >= r.limitBytes || r.loadedCount >= r.options.MaxOpenFiles
 	// An eighth of the budget remains for paged tables, and another for the upper levels, which every read tests.
 	maxResidentBytes := r.limitBytes - r.limitBytes/8 - r.loadedBytes
 	r.mutex.Unlock()
-	if isFull || requested == nil || requested.index.Load() != nil {
+	if isFull {
 		return
 	}
 	if requested.isInLastLevel {
