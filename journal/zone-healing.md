@@ -50,3 +50,17 @@ up attracts up to four non-voters, and those groups have four copies until it re
 
 The control leader forgets all loads while a node is silent, because they mislead the balancing. Healing needs them just then, so it keeps its own averages.
 A share of the disk as the reserve was rejected: a large disk that other data has filled would never heal a small cluster.
+
+## What the simulator found
+
+With the zone limit removed from the planner, three of eight seeds failed the invariant on commits, as they should.
+
+A group stayed at four voters for good after a rotation of signing keys. Its leader had heard the non-voter's old key, and the followers its new one, so they refused the
+membership. Only signers were asked again. The fault was older than non-voters, but a learner had lived for seconds. Each resend of the round now asks the added nodes for their keys too.
+
+One failure was the test's own: it expected service beside a region with a round trip of 2 s under protocol 2, where leaders stay.
+
+## Measured
+
+One run on a quiet 32-core machine: nine nodes, 65 groups, 10,000 claims/s, `replace_after` 4 s, region a killed (`quorate bench --scenario region --region-fault kill --lose a`), before leaders were placed by distance.
+The 218 steps of the healing took 46 s, and the 268 of the return 32 s. The longest gaps were 628 and 309 ms. In 34 simulated returns, a partition lacked a leader for at most 135 ms, in a handover.

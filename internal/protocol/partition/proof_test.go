@@ -133,6 +133,31 @@ func TestLeaderCertifiesVotersAndKeysThatHaveChanged(t *testing.T) {
 	require.Len(t, proof.MembershipChain, 3)
 }
 
+func TestLearnerIsCertifiedAlthoughItsKeyChangesDuringTheRound(t *testing.T) {
+	c := newTestCluster(t, 1, 1, 3)
+	g, nextVoters := c.groups[0], []group.NodeID{1, 2, 4}
+	c.startNode(4)
+	askRepeatedly := func() (isCertified bool) {
+		for range 100 {
+			c.RunFor(10 * time.Millisecond)
+			isCertified = g.getLeader().MayChangeVoters(nextVoters)
+		}
+		return isCertified
+	}
+	// Only the leader hears the first key.
+	c.getReplicaDelays = func(from group.NodeID, to group.ID) []time.Duration {
+		if from == 2 || from == 3 {
+			return nil
+		}
+		return getDefaultDelays(from, to)
+	}
+	require.False(t, askRepeatedly())
+	g.replicas[3].config.Signer = audittest.DeriveSigner("n4", "rotated")
+	g.replicas[3].verifier = g.replicas[3].newVerifier()
+	c.getReplicaDelays = getDefaultDelays
+	require.True(t, askRepeatedly())
+}
+
 func TestReplicaSignsNoMembershipOfOtherNodesOrKeys(t *testing.T) {
 	c := newTestCluster(t, 1, 1, 3)
 	c.startNode(4)

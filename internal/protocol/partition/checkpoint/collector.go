@@ -35,6 +35,8 @@ type signatureRound struct {
 	// lines is indexed like signers.Members.
 	lines               []string
 	beginTime, sendTime time.Duration
+	// addedNodes are in a membership's text and not among its signers, so no signature shows when their keys change.
+	addedNodes []group.NodeID
 	// finish receives the signed note.
 	finish func(signedNote string)
 }
@@ -131,6 +133,9 @@ func (c *Collector) requestSignatures(round *signatureRound) {
 		if round.lines[index] == "" && member.Node != c.verifier.config.NodeID {
 			c.verifier.requestSignature(member.Node, round.text)
 		}
+	}
+	for _, node := range round.addedNodes {
+		c.verifier.requestSignature(node, "")
 	}
 }
 
@@ -274,5 +279,8 @@ func (c *Collector) certifyVoters() {
 			c.loggedMembership = text
 			c.config.Propose(makeNoteItem(&corepb.SignedNote{Note: signedNote, IsMembership: true}))
 		})
+		if c.membershipRound != nil {
+			c.membershipRound.addedNodes = slices.DeleteFunc(slices.Clone(nodes), func(node group.NodeID) bool { return parent.GetVerifierKey(node) != "" })
+		}
 	}
 }
