@@ -30,6 +30,8 @@ const (
 	// A leader whose quorum is distant has from ticksPerRoundTrip to twice as many ticks in a round trip, or
 	// fewer if it is busy. More would save little of a command's time, and each is an entry in flight.
 	ticksPerRoundTrip = 8
+	// Such leaders are gathered in one region, whose nodes alone tick. Each may spend distantBusyDivisor times as much on that.
+	distantBusyDivisor = 2
 	// minLoadedItemRate is the number of items a second from which a node counts as loaded.
 	minLoadedItemRate = 2000
 )
@@ -101,6 +103,9 @@ func (t *Ticker) SetLoad(load Load) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	entriesPerTick := float64(t.entryCount.Swap(0)) * float64(t.GetInterval()) / float64(max(load.Period, 1))
+	if t.distantIntervalNanos.Load() > 0 {
+		load.BusyShare /= distantBusyDivisor
+	}
 	t.intervalNanos.Store(int64(computeInterval(load, entriesPerTick)))
 	itemCount := t.itemCount.Load()
 	t.isLoaded.Store(float64(itemCount-t.sampledItemCount) >= minLoadedItemRate*load.Period.Seconds())
