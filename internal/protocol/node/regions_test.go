@@ -213,3 +213,16 @@ func TestDelayOfAllMessagesDoesNotGatherTheLeaders(t *testing.T) {
 	require.NotEmpty(t, c.machines[1].ListRoundTrips())
 	require.Equal(t, []string{"a", "b", "c"}, c.listLeaderZones())
 }
+
+func TestNearerRegionThatHasNotCaughtUpNarrowsNoWindow(t *testing.T) {
+	t.Parallel()
+	c := startRegionCluster(t, 1, nil)
+	c.faultyZone, c.addedLinkDelay = "a", -1
+	c.runLoad(5 * time.Second)
+	c.faultyZone, c.addedLinkDelay = "", 0
+	c.isDropped = func(to group.NodeID, message network.Message) bool {
+		return getZone(to) == "a" && message.Kind == network.KindReplica
+	}
+	maxLatency, _ := c.runLoad(2 * time.Second)
+	require.Less(t, maxLatency, regionRoundTrips["bc"]+localTime)
+}

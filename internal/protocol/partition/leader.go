@@ -125,6 +125,7 @@ func newLeader(dependencies leaderDependencies) *leader {
 func (l *leader) isStopped() bool { return l.view.GetReleased() != &l.released }
 
 func (l *leader) stop() {
+	l.view.ConfirmedRoundTrip = 0
 	l.paymentHolds.Replace(nil)
 	l.channels.Stop()
 	l.collector.Stop()

@@ -71,6 +71,7 @@ func (l *leader) updateFollowers() {
 // recordConfirmation samples the proposal at index, which a majority has just confirmed.
 func (l *leader) recordConfirmation(index uint64, latency time.Duration) {
 	s := &l.selection
+	l.view.ConfirmedRoundTrip = l.findConfirmedRoundTrip(index)
 	// A stall counts for little, but a long round trip is learned.
 	difference := min(latency, max(view.BusyTickInterval+l.view.GetQuorumRoundTrip(), 2*s.meanLatency)) - s.meanLatency
 	s.meanLatency += difference / smoothingDivisor
@@ -86,6 +87,20 @@ func (l *leader) recordConfirmation(index uint64, latency time.Duration) {
 	if s.sampleCount++; hasRecovered || isSettled && s.sampleCount >= sampledEntryCount {
 		l.selectFastestFollowers(index)
 	}
+}
+
+// findConfirmedRoundTrip returns the round trip to the nearest majority that has confirmed the entry at index.
+func (l *leader) findConfirmedRoundTrip(index uint64) time.Duration {
+	if !l.view.RoundTrips.HasDistantPeer() {
+		return 0
+	}
+	nodes := make([]group.NodeID, 0, 8)
+	for _, node := range l.status.Voters {
+		if node == l.config.NodeID || l.digests.Tracker.GetAgreedIndex(node) >= index {
+			nodes = append(nodes, node)
+		}
+	}
+	return l.view.RoundTrips.SelectRoundTrip(nodes, len(l.status.Voters)/2)
 }
 
 // selectFastestFollowers chooses among the voters that have confirmed the entry before index.

@@ -29,7 +29,7 @@ const (
 	maxSampleExcess = 250 * time.Millisecond
 )
 
-// Table has one writer. Its Get, Has, Is and List methods are safe for concurrent use, and a nil Table has only near peers.
+// Table has one writer. All methods but Publish and those that record are safe for concurrent use, and a nil Table has only near peers.
 type Table struct {
 	getElapsed func() time.Duration
 	peers      map[group.NodeID]*peer
@@ -162,16 +162,16 @@ func (e *estimates) isSilent(known *peer, now time.Duration) bool {
 
 // GetQuorumRoundTrip returns the time in which a majority of voters answers. This node, if it is one, answers at once.
 func (t *Table) GetQuorumRoundTrip(voters []group.NodeID) time.Duration {
-	return t.selectRoundTrip(voters, len(voters)/2)
+	return t.SelectRoundTrip(voters, len(voters)/2)
 }
 
 // GetFarthestRoundTrip returns the time in which all of nodes answer that are not silent.
 func (t *Table) GetFarthestRoundTrip(nodes []group.NodeID) time.Duration {
-	return t.selectRoundTrip(nodes, len(nodes))
+	return t.SelectRoundTrip(nodes, len(nodes))
 }
 
-// selectRoundTrip returns the one at index, or else the last, among the sorted round trips of the nodes that are not silent.
-func (t *Table) selectRoundTrip(nodes []group.NodeID, index int) time.Duration {
+// SelectRoundTrip returns the one at index, or else the last, among the sorted round trips of the nodes that are not silent.
+func (t *Table) SelectRoundTrip(nodes []group.NodeID, index int) time.Duration {
 	current := t.loadEstimates()
 	if current == nil {
 		return 0

@@ -60,6 +60,9 @@ type Replica struct {
 	// GetProtocolVersion returns the cluster's version, as far as this node knows.
 	GetProtocolVersion func() uint32
 
+	// ConfirmedRoundTrip is 0, or that of the majority that has confirmed the leader's last entry. Nearer voters may be catching up.
+	ConfirmedRoundTrip time.Duration
+
 	// Status and Committed are for reading. Committed describes the last committed entry.
 	Status    *group.Status
 	Committed *core.Summary
@@ -124,7 +127,7 @@ func (v *Replica) SendReplicaMessage(node group.NodeID, message *corepb.PeerMess
 
 // GetQuorumRoundTrip returns what distance adds to the time of an entry; 0 within one data centre.
 func (v *Replica) GetQuorumRoundTrip() time.Duration {
-	return v.RoundTrips.GetQuorumRoundTrip(v.Status.Voters)
+	return max(v.RoundTrips.GetQuorumRoundTrip(v.Status.Voters), v.ConfirmedRoundTrip)
 }
 
 // GetFarthestRoundTrip returns the round trip to the farthest running voter, which stands for that to any partition's leader.
