@@ -73,6 +73,8 @@ type machine struct {
 	// process and node are nil while the machine is down.
 	process *simloop.Process
 	node    *node.Node
+	// store is nil, or the last that was opened.
+	store *storage.Store
 	// heldInputs are the messages and requests that have arrived during a pause.
 	heldInputs  []func()
 	isPaused    bool
@@ -182,6 +184,8 @@ func (m *machine) startProcess() {
 		RestartMarker: restartmarker.Open(m.markerRegion, m.id.String()),
 	})
 	if err == nil {
+		m.verifyStateHashes()
+		m.store = store
 		m.node, err = node.New(node.Config{
 			ID: m.id, Cluster: s.cluster, Runtime: process, Network: m, Store: store, WrapState: m.wrapState, Signer: m.getSigner(), Logger: logger,
 			Loader: s.module, VerifyArtifact: func(*wire.Artifact) error { return nil },
@@ -214,6 +218,11 @@ func (m *machine) handleFault(err error) {
 		s.require(errors.Is(err, simdisk.ErrFull), "node %s stopped without an injected fault: %v", m.id, err)
 	}
 	s.Schedule(s.drawDuration(500*time.Millisecond), m.startProcess)
+}
+
+// verifyStateHashes relies on the simulated disk, which reports all its damage as an error.
+func (m *machine) verifyStateHashes() {
+	m.simulation.require(m.store == nil || m.store.GetStatistics().HashMismatchCount == 0, "node %s has kept a state hash that its rows do not have", m.id)
 }
 
 // endProcess ends the process without telling its peers.

@@ -30,6 +30,9 @@ type verifier struct {
 func (v *verifier) verifyPromises() {
 	isHalted := v.operator.waitForRecovery()
 	v.verifyNoDivergence()
+	for _, m := range v.machines {
+		m.verifyStateHashes()
+	}
 	if v.mode == ModeRestore {
 		v.waitForCatalog()
 	}
