@@ -90,6 +90,9 @@ func CreateFromBackup(ctx context.Context, options Options) (*provision.CreatedC
 	options.Cluster.Original = original
 	options.Cluster.PartitionCount, options.Cluster.DedupRetention = original.Placement.PartitionCount, time.Duration(original.DedupRetention)
 	options.Cluster.ReplaceAfter = time.Duration(original.ReplaceAfter)
+	if slices.Contains(options.Cluster.NodeZones, original.PreferredZone) {
+		options.Cluster.PreferredZone = original.PreferredZone
+	}
 	if err := checkAuditAuthority(options.Cluster.AuditAuthorityKey, original); err != nil {
 		return nil, nil, err
 	}
