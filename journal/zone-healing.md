@@ -58,6 +58,9 @@ With the zone limit removed from the planner, three of eight seeds failed the in
 A group stayed at four voters for good after a rotation of signing keys. Its leader had heard the non-voter's old key, and the followers its new one, so they refused the
 membership. Only signers were asked again. The fault was older than non-voters, but a learner had lived for seconds. Each resend of the round now asks the added nodes for their keys too.
 
+A simulated log keeps a few entries, so in one seed both remote survivors of a loss, trailing by three entries, needed a snapshot that only their leader could confirm. That is
+the documented case for an operator, whom the simulator now plays there too. A real log keeps `log_bytes`.
+
 One failure was the test's own: it expected service beside a region with a round trip of 2 s under protocol 2, where leaders stay.
 
 ## Measured

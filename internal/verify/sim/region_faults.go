@@ -29,6 +29,7 @@ const (
 	counterSecondRegionWiped  = "outcome.second_region_wiped"
 	counterRegionOldDisks     = "outcome.region_returned_with_old_disks"
 	counterRegionEmptyDisks   = "outcome.region_returned_with_empty_disks"
+	counterComparisonSkipped  = "outcome.snapshot_comparison_skipped"
 	counterRestoreWithoutZone = "outcome.restore_while_region_is_lost"
 )
 
@@ -49,7 +50,8 @@ var regionFaults = []regionFault{regionPowerLoss, regionPowerLoss, regionPowerLo
 
 func listRegionCounterNames() []string {
 	names := []string{
-		counterRegionHealed, counterRebootWithoutZone, counterSecondRegionWiped, counterRegionOldDisks, counterRegionEmptyDisks, counterRestoreWithoutZone,
+		counterRegionHealed, counterRebootWithoutZone, counterSecondRegionWiped, counterRegionOldDisks, counterRegionEmptyDisks,
+		counterRestoreWithoutZone, counterComparisonSkipped,
 	}
 	for _, kind := range slices.Compact(slices.Clone(regionFaults)) {
 		names = append(names, faultCounterPrefix+string(kind))
@@ -132,6 +134,9 @@ func (r *regions) injectFault() {
 
 // loseRegionsInTurn precedes all other faults. Before a rollback or a restore it loses one region, which stays lost.
 func (r *regions) loseRegionsInTurn() {
+	isFinished := false
+	defer func() { isFinished = true }()
+	r.watchWitnesses(&isFinished, 0)
 	for _, region := range r.random.Perm(regionCount) {
 		r.waitUntil("five current voters in each group, and the archive's locations", func() bool {
 			return r.isSpread() && (!r.archive.locations.isReplicated || r.archive.locations.mayFail())
@@ -155,6 +160,28 @@ func (r *regions) loseRegionsInTurn() {
 		}
 		r.verifier.requireSameEpochs(r.returnWithoutStall)
 	}
+}
+
+// watchWitnesses is the operator of docs/internals/divergence.md, who skips the comparison of a snapshot that only its leader can
+// confirm. The simulated logs are so short that a region's loss can leave both other survivors behind the leader's.
+func (r *regions) watchWitnesses(isFinished *bool, waitTime time.Duration) {
+	r.Schedule(time.Second, func() {
+		if *isFinished {
+			return
+		}
+		if waitTime += time.Second; !r.nemesis.lacksSnapshotWitness() {
+			waitTime = 0
+		}
+		for _, m := range r.machines {
+			for _, id := range r.listGroups() {
+				if report, _ := m.findReplica(id); waitTime == forcedRecoveryDelay && len(report.Status.CurrentNodes) == 1 {
+					r.counts[counterComparisonSkipped]++
+					r.require(m.node.ForceRecovery(id) == nil, "node %s refused to recover group %d", m.id, id)
+				}
+			}
+		}
+		r.watchWitnesses(isFinished, waitTime)
+	})
 }
 
 // waitForHealing deploys a module, reboots a further machine and empties a second region, each in some executions.
