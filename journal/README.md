@@ -47,6 +47,7 @@ the [manual](../README.md#documentation) describes the present. "Reverted" marks
 - [payment-gate-review](payment-gate-review.md): An independent test of the payment gate
 - [payment-policy](payment-policy.md): One function decides what happens to an intent
 - [stable-decisions](stable-decisions.md): Operators' decisions are acknowledged once a restore keeps them
+- [finished-keys](finished-keys.md): A payment hold that reads no old rows
 - [manual-hold](manual-hold.md): One manual hold in place of automatic repairs of lost history
 - [payment-matching](payment-matching.md): Payment matching after a loss of history
 - [key-scope](key-scope.md): Key scopes, and answers that settle

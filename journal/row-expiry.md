@@ -48,3 +48,44 @@ so a dated payout has `service_date` in its body. If the old claim has a pending
 | The floor and the retention in the control group | Partitions need them in their own logs anyway, and the deployment rule follows from the manifests alone. |
 
 The choice is a pass in key order, which asks a read-only handler about each row below the floor.
+
+## Measurements
+
+All are single runs on four cores of a busy machine, so compare the times only with each other.
+
+`BenchmarkExpiry` applies 20,000 claims a day to one replica of 8 partitions, on a simulated calendar, with the real sandbox and storage. The retention is 16 days, with a pass every second day.
+
+| Day | Claims | Without a retention: keys; table files | With it: keys; table files |
+|---|---|---|---|
+| 16 | 320,000 | 1,002,298; 75 MB | 982,298; 127 MB |
+| 32 | 640,000 | 1,962,296; 187 MB | 982,315; 82 MB |
+| 64 | 1,280,000 | 3,882,298; 378 MB | 982,315; 81 MB |
+| 96 | 1,920,000 | 5,802,295; 589 MB | 982,317; 86 MB |
+| 128 | 2,560,000 | 7,722,294; 797 MB | 982,312; 87 MB |
+
+| One replica's CPU time for a claim | Without | With |
+|---|---|---|
+| Apply loop: the claim and its payout | 21.7 µs | 23.6 µs |
+| Apply loop: eight passes, and the deletion | 0 | 27.0 µs |
+| The whole process, with the generator, checkpoints and compactions, over all 128 days | 40 µs | 83 µs |
+
+So expiring a claim costs a replica about as much as applying it: 0.6% of a core at 140 claims a second. Passes follow the age of the rows and not the present load, and a node's 200 steps a second bound them during a peak.
+A node that takes over about 12,000 claims a second for a whole retention would fall behind.
+
+In the first profile, 71% of a pass was the scan, of which two fifths ordered the row table's changed rows: a class that is scanned often is ordered whole. The handler was 7%. Reading each due row
+a second time was 15%, and is gone. Four passes in a retention would halve the scan, and keep up to a quarter more rows instead of an eighth. At the average load the disk is worth more than that CPU time.
+
+With passes running all the time and nothing to delete, three nodes at 3,000 claims a second used 442 and 460 µs a claim, against 406 and 418. The p99 was 23 and 35 ms, against 27 and 18.
+
+## What the tests found
+
+- The benchmark's state first grew by 45,000 keys in each retention. Its driver had left payouts unanswered, and their claims stayed, as they must.
+- The simulator's rebate had the fields of a claim's payout, so matching could give neither to its module, and the hold never ended. That is a documented limit; the simulator now renames one field.
+- Four mutations were tried in the simulator: no date in the key, a pending payout that does not keep its row, a floor that rises too fast, and no floor in attempts. The first three failed in all three seeds. The last passed until
+  half of the seeds left one partition without members and without a retention, because the operator and the deletions had spread the floor soon enough.
+- The alert's series existed only once a module had a floor, which the test of the alert rules refuses.
+
+## Not built
+
+- The three separate claims modules do not expire, because a dependent must belong to the module of its owner.
+- `quorate check` does not set a retention: its checker reads every claim back.

@@ -73,12 +73,22 @@ func formatExpiringProvider(index int) string { return fmt.Sprint("xp", index) }
 
 // placeExpiringEntities precedes the start of the nodes.
 func (e *expiryWorkload) placeExpiringEntities() {
-	for index := range expiringMemberCount {
-		e.cluster.Placement.NamedGroups[formatExpiringMember(index)] = e.drawPartition()
-	}
+	partitions := e.cluster.Placement.NamedGroups
 	for index := range expiringProviderCount {
-		e.cluster.Placement.NamedGroups[formatExpiringProvider(index)] = e.drawPartition()
+		partitions[formatExpiringProvider(index)] = e.drawPartition()
 	}
+	for index := range expiringMemberCount {
+		partition := e.drawPartition()
+		for e.isLeftWithoutSetting(partition) {
+			partition = e.drawPartition()
+		}
+		partitions[formatExpiringMember(index)] = partition
+	}
+}
+
+// isLeftWithoutSetting selects, in half of the seeds, a partition without members that learns of the floor only from attempts.
+func (e *expiryWorkload) isLeftWithoutSetting(partition group.ID) bool {
+	return e.seed%2 == 1 && partition == e.cluster.Placement.NamedGroups[formatExpiringProvider(1)]
 }
 
 // deployClaims precedes every backup.
@@ -148,7 +158,11 @@ func (e *expiryWorkload) sendOperatorRequest() {
 		return
 	}
 	if !e.drawChance(0.05) {
-		request := e.createSetting(e.drawPartition(), drawElement(e.random, 0, 2*time.Second, 2*time.Second, 8*time.Second), e.getCalendarDay(0))
+		partition := e.drawPartition()
+		if e.isLeftWithoutSetting(partition) {
+			return
+		}
+		request := e.createSetting(partition, drawElement(e.random, 0, 2*time.Second, 2*time.Second, 8*time.Second), e.getCalendarDay(0))
 		e.sendRequest(drawElement(e.random, e.machines...), request, func(*wire.Response) {})
 		return
 	}
