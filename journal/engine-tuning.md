@@ -71,6 +71,10 @@ validating a speculation also takes back much of its gain. One processor is now 
 | One node on two cores, 26,000/s | 9.1, 30, 67; 52 | 7.8, 12, 31; 40 |
 | Two nodes, the second beside the generator, 22,000/s | 32, 199, 259; 80 | 22, 103, 150; 73 |
 
+Five two-core nodes on a quiet machine then had, in one run each, a p50 of 13 ms and a p99 of 31 at 20,000/s, and 14 and 90 at 25,000/s. With eight full entries in flight instead of four,
+p99 was 91 and 127, so that was not kept. A stall of about 100 ms sets those figures. All replicas reach two things at the same entry: the first checkpoint of 64 MiB,
+and each new log segment, whose 32 MiB of zeros took 20 to 160 ms on a busy machine. The zeros now yield too; that was not timed by itself.
+
 ## Recovery near capacity
 
 [A run of the checker](promise-check.md#the-checker) at 7,000 operations a second on four cores took 62 s to recover from one kill. A shorter run at that rate took 10 to 19 s for a kill, and 50 s for a rolling restart.

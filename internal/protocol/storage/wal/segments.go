@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"github.com/nivara-health/quorate/internal/library/probe"
+	"github.com/nivara-health/quorate/internal/library/yield"
 	"github.com/nivara-health/quorate/internal/protocol/storage/disk"
 )
 
@@ -94,7 +95,9 @@ func (w *WAL) initializeSegment(s *segment) error {
 // extendWithZeros allocates the file's blocks, so that later syncs write no file system metadata.
 func extendWithZeros(file disk.File, size int64) error {
 	offset, err := file.GetSize()
+	var pacer yield.Pacer
 	for err == nil && offset < size {
+		pacer.YieldIfDue()
 		var count int
 		count, err = file.WriteAt(zeroBlock[:min(size-offset, int64(len(zeroBlock)))], offset)
 		offset += int64(count)
