@@ -1340,7 +1340,9 @@ type WorkerRecord struct {
 	// These may include entries that were never committed.
 	Stagings []*Staging `protobuf:"bytes,3,rep,name=stagings,proto3" json:"stagings,omitempty"`
 	// Each has the channels as they were before its epoch began.
-	EpochStarts   []*TracedEntry `protobuf:"bytes,4,rep,name=epoch_starts,json=epochStarts,proto3" json:"epoch_starts,omitempty"`
+	EpochStarts []*TracedEntry `protobuf:"bytes,4,rep,name=epoch_starts,json=epochStarts,proto3" json:"epoch_starts,omitempty"`
+	// Set before the first entry is applied.
+	History       *History `protobuf:"bytes,5,opt,name=history,proto3" json:"history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1399,6 +1401,13 @@ func (x *WorkerRecord) GetStagings() []*Staging {
 func (x *WorkerRecord) GetEpochStarts() []*TracedEntry {
 	if x != nil {
 		return x.EpochStarts
+	}
+	return nil
+}
+
+func (x *WorkerRecord) GetHistory() *History {
+	if x != nil {
+		return x.History
 	}
 	return nil
 }
@@ -1602,12 +1611,13 @@ const file_internal_process_backup_backuppb_restore_proto_rawDesc = "" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1b\n" +
 	"\tcode_hash\x18\x02 \x01(\fR\bcodeHash\x12\x1d\n" +
 	"\n" +
-	"unix_nanos\x18\x03 \x01(\x03R\tunixNanos\"\xe1\x01\n" +
+	"unix_nanos\x18\x03 \x01(\x03R\tunixNanos\"\x97\x02\n" +
 	"\fWorkerRecord\x12\x17\n" +
 	"\aplan_id\x18\x01 \x01(\fR\x06planId\x12=\n" +
 	"\bsnapshot\x18\x02 \x01(\v2!.quorate.backup.v1.LoadedSnapshotR\bsnapshot\x126\n" +
 	"\bstagings\x18\x03 \x03(\v2\x1a.quorate.backup.v1.StagingR\bstagings\x12A\n" +
-	"\fepoch_starts\x18\x04 \x03(\v2\x1e.quorate.backup.v1.TracedEntryR\vepochStarts\"\xa4\x02\n" +
+	"\fepoch_starts\x18\x04 \x03(\v2\x1e.quorate.backup.v1.TracedEntryR\vepochStarts\x124\n" +
+	"\ahistory\x18\x05 \x01(\v2\x1a.quorate.backup.v1.HistoryR\ahistory\"\xa4\x02\n" +
 	"\rWorkerMessage\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x01 \x01(\x06R\tsessionId\x12:\n" +
@@ -1676,13 +1686,14 @@ var file_internal_process_backup_backuppb_restore_proto_depIdxs = []int32{
 	11, // 17: quorate.backup.v1.WorkerRecord.snapshot:type_name -> quorate.backup.v1.LoadedSnapshot
 	17, // 18: quorate.backup.v1.WorkerRecord.stagings:type_name -> quorate.backup.v1.Staging
 	13, // 19: quorate.backup.v1.WorkerRecord.epoch_starts:type_name -> quorate.backup.v1.TracedEntry
-	0,  // 20: quorate.backup.v1.WorkerMessage.request:type_name -> quorate.backup.v1.WorkerRequest
-	10, // 21: quorate.backup.v1.WorkerMessage.response:type_name -> quorate.backup.v1.WorkerResponse
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	3,  // 20: quorate.backup.v1.WorkerRecord.history:type_name -> quorate.backup.v1.History
+	0,  // 21: quorate.backup.v1.WorkerMessage.request:type_name -> quorate.backup.v1.WorkerRequest
+	10, // 22: quorate.backup.v1.WorkerMessage.response:type_name -> quorate.backup.v1.WorkerResponse
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_internal_process_backup_backuppb_restore_proto_init() }

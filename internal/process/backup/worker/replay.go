@@ -3,11 +3,13 @@ package worker
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"fmt"
 	"iter"
 	"slices"
 
 	"github.com/nivara-health/quorate/internal/contract/group"
+	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core"
 	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/probe"
@@ -58,11 +60,20 @@ type replay struct {
 }
 
 func openReplay(a *attempt, id group.ID, state *storage.State, record *backuppb.WorkerRecord, selection *backuppb.History) (*replay, error) {
+	// The plan covers the names of the segments, but a failed read or a new record of a restore can change the selection too.
+	if record.History == nil {
+		record.History = selection.CloneVT()
+		if err := writeRecord(a.Store, id, record); err != nil {
+			return nil, err
+		}
+	} else if !bytes.Equal(wire.Marshal(record.History), wire.Marshal(selection)) {
+		return nil, errors.New("an earlier attempt has selected another history; delete the data directories, and repeat the restore")
+	}
 	recorded, err := backup.ReadRecordedEntries(a.ctx, a.Backups, a.manifest, id)
 	if err != nil {
 		return nil, err
 	}
-	r := &replay{attempt: a, history: &backup.History{History: selection.CloneVT(), Partition: id, Recorded: recorded}, state: state, record: record}
+	r := &replay{attempt: a, history: &backup.History{History: record.History, Partition: id, Recorded: recorded}, state: state, record: record}
 	applied := state.GetApplied()
 	if r.machine, err = a.openMachine(id, state.GetOverlay(), applied.Index); err != nil {
 		return nil, err
