@@ -43,7 +43,10 @@ The snapshot must be of an earlier position, whose proof is on disk. The receive
 
 None of the first three was built. The undo history is written only while the group is degraded, since K19 needs voters that have lagged for a whole log.
 
-The simulator found one hole. A checkpoint stops reading its deleted ranges at a limit, to bound its time, and then dropped the undo history too. It now reads as far as that history can hold.
+The simulator found two holes. A group that loses its majority within a second of a voter's lag confirms nothing, and the survivor's other groups then fill the log.
+So compaction now trails the applied index by 2.5 s, counted only while the group has a leader.
+
+Also, a checkpoint stops reading its deleted ranges at a limit, to bound its time, and then dropped the undo history too. It now reads as far as that history can hold.
 
 ## Changes for backups
 

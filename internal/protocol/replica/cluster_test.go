@@ -73,6 +73,7 @@ type machine struct {
 
 	// The remaining fields are nil while the process is down.
 	process     *simloop.Process
+	store       *storage.Store
 	replica     *Replica
 	application *testApplication
 }
@@ -126,6 +127,7 @@ func (m *machine) startProcess() {
 	}
 	store, err := storage.Open(options)
 	require.NoError(c.t, err)
+	m.store = store
 	config := Config{
 		NodeID: m.id, Create: !m.isCreated, Network: m, Logger: logger, SnapshotChunkBytes: 512,
 		RaftLoop: process.NewLoop("raft"), ApplyLoop: process.NewLoop("apply"), SnapshotLoop: process.NewLoop("snapshot"), DigestLoop: process.NewLoop("digest"),

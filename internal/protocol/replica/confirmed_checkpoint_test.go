@@ -173,3 +173,19 @@ func TestEveryVoterCanContinueABackup(t *testing.T) {
 		require.ErrorIs(t, err, storage.ErrChangesUnavailable)
 	}
 }
+
+// The survivor's other groups fill its log meanwhile.
+func TestFollowerThatLagsWhenTheMajorityIsLostCatchesUpFromTheLog(t *testing.T) {
+	c := startClusterWithMarkers(t, 3)
+	survivor, lagging := c.machines[0], c.machines[2]
+	c.isolateMachines(lagging)
+	c.waitForCommit()
+	c.machines[1].killProcess()
+	otherLog, _ := survivor.store.OpenGroup(1, survivor.process.NewLoop("other-raft"), survivor.process.NewLoop("other-apply"))
+	for range 300 {
+		otherLog.Append(storage.Update{Metadata: make([]byte, 1<<10)}, nil)
+		c.RunFor(tickPeriod)
+	}
+	c.healNetwork()
+	c.waitForCommit()
+}

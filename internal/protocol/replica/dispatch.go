@@ -95,5 +95,4 @@ func (r *Replica) collectApplied() {
 		}
 	}
 	q.batches = slices.Delete(q.batches, 0, appliedCount)
-	r.config.Log.AllowCompaction(r.applied.Index)
 }

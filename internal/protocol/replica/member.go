@@ -317,7 +317,9 @@ func (r *Replica) tickMember() {
 		m.election.Tick()
 	}
 	m.tickTransfers()
-	r.config.Log.AllowCompaction(r.applied.Index)
+	if m.leaderID != 0 {
+		r.config.Log.AllowCompaction(r.compactionLimit.observeLeaderTick(r.applied.Index))
+	}
 	m.isApplyCurrent = r.applied.Index >= m.commitIndexAtTicks[0]
 	copy(m.commitIndexAtTicks[1:], m.commitIndexAtTicks[:])
 	m.commitIndexAtTicks[0] = m.commitIndex

@@ -147,14 +147,15 @@ type Replica struct {
 	publishedStatus     group.Status
 	voteRules           membership.VoteRules
 
-	member         *member // Set in PhaseMember.
-	writes         pendingWrites
-	health         health.Monitor
-	shutdown       shutdown
-	snapshotConfig snapshot.Config
-	comparer       *snapshot.Comparer
-	queueReady     func()
-	witness        witnessProgress
+	member          *member // Set in PhaseMember.
+	writes          pendingWrites
+	compactionLimit compactionLimit
+	health          health.Monitor
+	shutdown        shutdown
+	snapshotConfig  snapshot.Config
+	comparer        *snapshot.Comparer
+	queueReady      func()
+	witness         witnessProgress
 }
 
 // New returns a replica that does nothing until Start.

@@ -122,8 +122,8 @@ func (l *Log) releaseRecords(walPosition, excessBytes uint64) (isReleased bool) 
 		}
 	}
 	if l.countSlotsBelow(walPosition) > 0 {
-		// A confirmed checkpoint is usually replaced within seconds, which copies nothing.
-		isBrieflyRetained := checkpointIndex < limit && excessBytes < uint64(l.store.limits.LogBytes)
+		// Entries that the state already has are usually released within seconds, which copies nothing.
+		isBrieflyRetained := min(checkpointIndex, limit) < l.state.getCommittedMarker().applied.Index && excessBytes < uint64(l.store.limits.LogBytes)
 		return limit == l.compactionLimit && !isBrieflyRetained && l.relocateEntries(excessBytes)
 	}
 	if l.checkpointPosition < walPosition {
