@@ -52,7 +52,16 @@ On a quiet 32-core machine, with `--partitions 16 --rate 17000 --duration 25s` a
 | 0 | | 71,396/s | 197 µs | 2.0; 1.6 s | | 1.04 |
 | 25 million | 8,246; 3,829 MB | 67,386/s | 227 µs | 2.4; 1.3 s | 23 s, 358 MB/s | 4.7 (91 ms) |
 
-The page cache held all tables in both, and the copies began in the last level, so neither run has reads of the device or deep compactions.
+A later run, with 15 million claims, two generations and a trace of each second, did not repeat that p99. It had no spike, and no `fdatasync` above 4 ms, so the cause of the 91 ms is unknown.
+
+| Rate of a sender | Rebuild | p99 before; during |
+|---|---|---|
+| The throttle's own (kept) | 13 s, 324 MB/s | 17; 27 ms |
+| Fixed at 128 MiB/s | 30 s, 162 MB/s | 16; 21 ms |
+
+Reading and writing a snapshot have [yielded their processors](engine-tuning.md) since then, which was not measured.
+
+The page cache held all tables in these runs, and the copies began in the last level, so none has reads of the device or deep compactions.
 
 ## Projection
 
