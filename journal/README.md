@@ -24,6 +24,7 @@ the [manual](../README.md#documentation) describes the present. "Reverted" marks
 - [deployment-cost](deployment-cost.md): The cost of a deployment
 - [claim-pricing](claim-pricing.md): Pricing claims by their service date
 - [row-expiry](row-expiry.md): Deleting old rows and effect keys without paying twice
+- [review-expiry-and-packs](review-expiry-and-packs.md): An independent test of row expiry, packs and the manual hold
 - [claim-id-case](claim-id-case.md): Claim IDs that differ in letter case
 
 ## Transactions and reads

@@ -626,3 +626,13 @@ only add lines or rename identifiers, and listed the 22 test names that are gone
 | `TestTableDamageAfterOpenIsFault` evicts its rows before the read | As strict: the read must reach the damaged table, and the assertions are unchanged. |
 | `TestStateLargerThanItsBudgets` waits 1 s after its flush, and bounds all row memory instead of the cache's chunks | Stricter in what it counts. The wait is accepted: written rows leave at the next eviction, and the old bound omitted them. |
 | The limit of methods is 55, for a goal of about 50 | The counts meet the goal: `Machine` and `Node` have 52, `Partition` 45. The test omits other directories, where `ledger.Archive` has over 90, `replica.Replica` 89, `client.Client` 88, `recovery.Recovery` 79, `server.Server` 77 and `storage.State` 59. |
+
+## Row expiry and packs
+
+| Change | Verdict |
+|---|---|
+| The frontier's lag that must not alert is 16 s instead of 9 s | Deliberate: the alert's threshold rose from 15 s to 20 s. The values that must fire are the same. |
+| `requireEqualLocations` expands packs to their segments | As strict: each location alone must list every segment. It no longer requires the same packs, which no reader needs. |
+| The simulator renames a rebate's `bank_account`, and omits claims' payouts from the check of rebates | As strict: no rebate has that field now, and the payouts have their own check. |
+| The simulated operator acknowledges `ambiguous_claim` | Accepted. The ledger's check omits exactly those payments. |
+| The simulator lets a claim with a lost payout remain after the last pass | Deliberately weaker, by the tester: such a claim must now stay. `TestResubmittedClaimStaysWhileALostRequestIsAboveTheFloor` checks when it expires. |

@@ -8,7 +8,7 @@ import (
 	"github.com/nivara-health/quorate/sdk"
 )
 
-// undatedMarginSeconds covers a row of an earlier release, whose service date may end two days after it was written.
+// undatedMarginSeconds covers a request whose service date is unknown, and may end two days after it was accepted.
 const undatedMarginSeconds = 2 * 24 * 60 * 60
 
 // ServiceTime is what the expiry of a claim depends on.
@@ -33,7 +33,8 @@ func NewExpiryHandler(nameMemberRow func(memberID, claimID string) sdk.Dependent
 	return providerClaims.ExpiryHandler("expire_claim", "service_end_unix_seconds",
 		func(ctx *sdk.Context, expiring sdk.ExpiringRow[providerClaim]) (sdk.ExpiryDecision, error) {
 			row, isUndated := &expiring.Row, expiring.Row.ServiceEndUnixSeconds == 0
-			if isUndated && expiring.UnixSeconds+undatedMarginSeconds >= ctx.GetExpiryFloor() || row.hasOpenPayout(ctx, expiring.EntityID) {
+			if floor := ctx.GetExpiryFloor(); isUndated && expiring.UnixSeconds+undatedMarginSeconds >= floor ||
+				row.LostEndUnixSeconds >= floor || row.hasOpenPayout(ctx, expiring.EntityID) {
 				return sdk.ExpiryDecision{Keep: true}, nil
 			}
 			memberRow := nameMemberRow(row.MemberID, row.ClaimID)

@@ -29,6 +29,8 @@ type providerClaim struct {
 	ServiceEndUnixSeconds int64 `quorate:"11,service_end_unix_seconds,optional"`
 	// KeyDate is the Payout.ServiceDate of every revision.
 	KeyDate string `quorate:"12,key_date,optional"`
+	// LostEndUnixSeconds is the claim's lostServiceEnd, or 0.
+	LostEndUnixSeconds int64 `quorate:"13,lost_end_unix_seconds,optional"`
 }
 
 // payoutState is the payout of one revision of a claim. PayoutCents is 0 if it has none.

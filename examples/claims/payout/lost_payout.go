@@ -52,7 +52,7 @@ func AcceptLostPayout(ctx *sdk.Context, lost sdk.LostPayment[Payout]) (sdk.LostP
 	} else if isIDReused {
 		claim, hasClaim = providerClaim{}, false
 	}
-	hasPendingVariant := false
+	reference, hasPendingVariant := lost.Payload.ClaimReference, false
 	if lost.Payload.MemberID == "" {
 		number, _ := strconv.ParseInt(strings.TrimPrefix(lost.Payload.ClaimID, formatReissuePrefix(providerID)), 10, 64)
 		provider.ReissuePayoutCount = max(provider.ReissuePayoutCount, number)
@@ -65,8 +65,12 @@ func AcceptLostPayout(ctx *sdk.Context, lost sdk.LostPayment[Payout]) (sdk.LostP
 		// A lost claim is resubmitted as revision 0, which has no subject of its own if it paid nothing.
 		isCorrectionOfLostClaim := !hasClaim && lost.Payload.Revision != 0
 		result.SubjectFields = claim.listSubjectFields(lost.Payload.Revision, hasPendingVariant || isCorrectionOfLostClaim)
+		if !hasClaim && !hasPendingVariant {
+			provider.expireLostPayouts(ctx, &reference)
+		}
+		claim.LostEndUnixSeconds = recordLostServiceEnd(ctx, &reference)
 	}
-	if payout := claim.findPayout(lost.Payload.Revision); payout != nil && payout.Answer == answerSettled {
+	if payout := claim.findPayout(lost.Payload.Revision); payout != nil && payout.Answer == answerSettled && claim.KeyDate == lost.Payload.ServiceDate {
 		return result, nil // RecordPayoutResult has booked it.
 	}
 	provider.PayoutIssuedCents += amountCents
@@ -81,13 +85,15 @@ func AcceptLostPayout(ctx *sdk.Context, lost sdk.LostPayment[Payout]) (sdk.LostP
 	case !hasClaim || claim.PayoutCents > 0 && claim.Answer == answerPending:
 		row.IsReserved = true
 		provider.ReservedCents += amountCents
-		lostClaims.Put(ctx, providerID, lost.Payload.formatCaselessKey(), lostClaim{ClaimID: lost.Payload.ClaimID})
+		if !hasClaim {
+			reference = provider.findLostClaim(ctx, reference)
+		}
+		lostClaims.Put(ctx, providerID, reference.formatCaselessKey(), lostClaim{ClaimID: reference.ClaimID})
 	default:
 		claim.ExcessCents += amountCents
 	}
 	if lost.Payload.Revision == 0 {
-		provider.LostPayoutCount++
-		lostPayouts.Put(ctx, providerID, key, row)
+		provider.storeLostPayout(ctx, &reference, row)
 	}
 	if hasClaim {
 		providerClaims.Put(ctx, providerID, key, claim)

@@ -43,8 +43,9 @@ func (p *Payout) formatBusinessKey(rowKey string) string {
 
 // PayClaim adds a claim to the ledger of provider, and pays planPaidCents less the overpayment that it recovers.
 func PayClaim(ctx *sdk.Context, provider *Provider, claim ClaimReference, planPaidCents int64, service ServiceTime) error {
-	owedCents := planPaidCents
+	owedCents, lostEndUnixSeconds := planPaidCents, int64(0)
 	if provider.hasLostPayouts() {
+		lostEndUnixSeconds = provider.expireLostPayouts(ctx, &claim)
 		owedCents = provider.deductLostCorrections(ctx, &claim, owedCents)
 	}
 	// An overpayment that a failed payout offsets never reached the provider.
@@ -60,6 +61,7 @@ func PayClaim(ctx *sdk.Context, provider *Provider, claim ClaimReference, planPa
 	row := providerClaim{
 		ClaimID: claim.ClaimID, MemberID: claim.MemberID, PlanPaidCents: planPaidCents,
 		payoutState: payoutState{PayoutCents: payoutCents}, ServiceEndUnixSeconds: service.EndUnixSeconds, KeyDate: service.getKeyDate(ctx),
+		LostEndUnixSeconds: lostEndUnixSeconds,
 	}
 	if provider.LostPayoutCount > 0 {
 		original := provider.findLostClaim(ctx, claim)

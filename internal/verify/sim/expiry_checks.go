@@ -154,7 +154,15 @@ func (e *expiryWorkload) sumPayments(providerID string) (paidCents int64, hasLos
 	return paidCents, hasLostPayout
 }
 
-// verifyProvider requires that only the claims with a failed payout remain, and that the ledger has exactly what the bank has paid.
+// hasLostPayout reports whether a lost payout has the ID of claim, which then stays for two days.
+func (e *expiryWorkload) hasLostPayout(claim expiringClaim) bool {
+	return slices.ContainsFunc(e.verifier.listLostPayments(), func(lost *wire.LostPayment) bool {
+		payout := parseClaimPayout(lost.Body)
+		return payout != nil && payout.MemberID == claim.MemberID && payout.ClaimID == claim.ClaimID
+	})
+}
+
+// verifyProvider requires that only the claims with a failed or lost payout remain, and that the ledger has exactly what the bank has paid.
 func (e *expiryWorkload) verifyProvider(provider int) {
 	providerID := formatExpiringProvider(provider)
 	request := fmt.Sprintf(`{"provider_id":%q}`, providerID)
@@ -182,15 +190,18 @@ func (e *expiryWorkload) verifyProvider(provider int) {
 	var failedCents int64
 	for _, kept := range page.Claims {
 		code := e.runQuery("get_claim", fmt.Sprintf(`{"member_id":%q,"claim_id":%q}`, kept.MemberID, kept.ClaimID), &struct{}{})
-		e.require(kept.PayoutStatus == "failed" && code == "", "expiry: provider %s keeps the claim %+v, and its member answers %q", providerID, kept, code)
-		failedCents += kept.PayoutCents
-		e.counts[counterFailedClaimKept]++
+		e.require((kept.PayoutStatus == "failed" || e.hasLostPayout(kept.expiringClaim)) && code == "",
+			"expiry: provider %s keeps the claim %+v, and its member answers %q", providerID, kept, code)
+		if kept.PayoutStatus == "failed" {
+			failedCents += kept.PayoutCents
+			e.counts[counterFailedClaimKept]++
+		}
 	}
 	e.require(provider != unreissuedProvider || hasLostPayout || failedCents == ledger.FailedCents,
 		"expiry: provider %s has %d failed cents, and its remaining claims have %d", providerID, ledger.FailedCents, failedCents)
 }
 
-// verifyHoldAfterKeyExpiry lets every claim and effect key expire. A cold start must then find no further lost payment.
+// verifyHoldAfterKeyExpiry lets every effect key expire, and every claim without a lost payout. A cold start must then find no further lost payment.
 func (e *expiryWorkload) verifyHoldAfterKeyExpiry() {
 	for provider := range expiringProviderCount {
 		e.runCommand("reissue_payouts", fmt.Sprintf(`{"provider_id":%q}`, formatExpiringProvider(provider)))
@@ -200,8 +211,9 @@ func (e *expiryWorkload) verifyHoldAfterKeyExpiry() {
 	e.runFor(time.Duration(expiry.KeyGraceNanos) + time.Minute + 2*time.Second)
 	e.expireClaims(time.Unix(0, e.GetUnixNanos()))
 	for index := range expiringMemberCount * expiringClaimIDCount {
-		request := fmt.Sprintf(`{"member_id":%q,"claim_id":"c%d"}`, formatExpiringMember(index%expiringMemberCount), index/expiringMemberCount)
-		e.require(e.runQuery("get_claim", request, &struct{}{}) == "unknown_claim", "expiry: the claim %s is still there", request)
+		claim := expiringClaim{MemberID: formatExpiringMember(index % expiringMemberCount), ClaimID: fmt.Sprint("c", index/expiringMemberCount)}
+		request := fmt.Sprintf(`{"member_id":%q,"claim_id":%q}`, claim.MemberID, claim.ClaimID)
+		e.require(e.runQuery("get_claim", request, &struct{}{}) == "unknown_claim" || e.hasLostPayout(claim), "expiry: the claim %s is still there", request)
 	}
 	var keyCount uint64
 	for partition := range e.cluster.Placement.PartitionCount {

@@ -1,0 +1,150 @@
+package main
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nivara-health/quorate/examples/claims/adjudication"
+	"github.com/nivara-health/quorate/examples/claims/payout"
+	"github.com/nivara-health/quorate/sdk/sdktest"
+)
+
+func newDatedPayout(revision, amountCents int64, serviceDate string) payout.Payout {
+	dated := newPayout(revision, amountCents)
+	dated.ServiceDate = serviceDate
+	return dated
+}
+
+// newRestoredFixture has a floor, and the time 2027-07-10.
+func newRestoredFixture(t *testing.T) *fixture {
+	f := newFixture(t, newPlan(0, 0, 0))
+	f.SetTime(f.parseDate("2027-07-10"))
+	f.RaiseExpiryFloor(f.parseDate("2027-06-01"))
+	return f
+}
+
+func TestLostPayoutsOfTwoClaimsWithOneIDAreNotPaidAgain(t *testing.T) {
+	first, second := newDatedPayout(0, 100, "2027-06-15"), newDatedPayout(0, 70, "2027-07-01")
+	variant := second
+	variant.ClaimID = "c1"
+	for _, lost := range [][]payout.Payout{{first, second}, {second, first}, {first, variant}, {variant, first}} {
+		f := newRestoredFixture(t)
+		f.acceptLostPayouts(lost...)
+		f.submitClaim(newDatedClaim("C1", "2027-06-15", 100))
+		f.reissuePayouts()
+		require.Empty(t, f.GetPendingIntents())
+		require.Equal(t, payout.Ledger{ClaimCount: 1, PayableCents: 100, PayoutIssuedCents: 170, PayoutSettledCents: 170, OverpaymentCents: 70}, f.getLedger())
+
+		require.Zero(t, f.expireBefore("2027-07-01"))
+		requireRejection[adjudication.Result](f, "duplicate_claim", "submit_claim", newDatedClaim("C1", "2027-07-01", 70))
+		f.submitClaim(newDatedClaim("C2", "2027-07-01", 70))
+		require.Empty(t, f.GetPendingIntents())
+		require.Zero(t, f.getLedger().OverpaymentCents)
+	}
+}
+
+// The client resubmits only the last replacement, which has an earlier date than the lost revision 0.
+func TestResubmittedClaimStaysWhileALostRequestIsAboveTheFloor(t *testing.T) {
+	lost, replacement := newPayout(0, 100), newDatedClaim("C1", "2027-06-15", 100)
+	for name, resubmitClaim := range map[string]func(*fixture){
+		"after the acceptance": func(f *fixture) {
+			f.acceptLostPayouts(lost)
+			f.submitClaim(replacement)
+		},
+		"before the acceptance": func(f *fixture) {
+			f.submitClaim(replacement)
+			f.acceptLostPayouts(lost)
+			f.declineOldestPayout()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newRestoredFixture(t)
+			resubmitClaim(f)
+			f.replaceClaim(replacement)
+			require.Zero(t, f.expireBefore("2027-07-11"))
+			f.SetTime(f.parseDate("2027-07-11"))
+			requireRejection[adjudication.Result](f, "duplicate_claim", "submit_claim", newDatedClaim("C1", "2027-07-11", 100))
+			require.Equal(t, 2, f.expireBefore("2027-07-13"))
+		})
+	}
+}
+
+func TestLostPayoutsDoNotSettleALaterClaimWithTheirID(t *testing.T) {
+	for name, lost := range map[string][]payout.Payout{
+		"original":   {newPayout(0, 100)},
+		"correction": {newPayout(1, 100)},
+		"both":       {newPayout(0, 60), newPayout(1, 40)},
+	} {
+		for _, claimID := range []string{"C1", "c1"} {
+			t.Run(name+" "+claimID, func(t *testing.T) {
+				f := newRestoredFixture(t)
+				f.acceptLostPayouts(lost...)
+				f.SetTime(f.parseDate("2028-08-15"))
+				f.RaiseExpiryFloor(f.parseDate("2027-07-13"))
+				f.submitClaim(newDatedClaim(claimID, "2028-08-01", 100))
+				require.Len(t, f.GetPendingIntents(), 1)
+				// The payout has the subject of a lost one, so an operator declines it.
+				f.declineOldestPayout()
+				require.Equal(t, payout.ReissueResult{ReissuedCents: 100}, f.reissuePayouts())
+				f.settleOldestPayout()
+				require.Equal(t, payout.Ledger{ClaimCount: 1, PayableCents: 100, PayoutIssuedCents: 200, PayoutSettledCents: 200, OverpaymentCents: 100}, f.getLedger())
+			})
+		}
+	}
+}
+
+func TestLostPayoutUnderAnotherDateIsBookedBesideASettledClaim(t *testing.T) {
+	f := newRestoredFixture(t)
+	f.submitClaim(newDatedClaim("C1", "2027-06-15", 100))
+	f.settleOldestPayout()
+	f.replaceClaim(newDatedClaim("C1", "2027-07-02", 100))
+	f.acceptLostPayouts(newDatedPayout(0, 70, "2027-07-01"))
+	require.Equal(t, payout.Ledger{ClaimCount: 1, PayableCents: 100, PayoutIssuedCents: 170, PayoutSettledCents: 170, OverpaymentCents: 70}, f.getLedger())
+}
+
+// Lost history submits, replaces and expires claims with one ID. The clients then repeat any of its requests, while the floor rises again.
+func TestRepeatedRequestsOfLostHistoryEmitNoPaidKey(t *testing.T) {
+	for seed := range uint64(100) {
+		random, original := rand.New(rand.NewPCG(seed, 0)), newRestoredFixture(t)
+		original.DisableReplay()
+		var requests []adjudication.SubmitClaimRequest
+		var paid []payout.Payout
+		var paidKeys []string
+		var bankCents int64
+		floor := original.parseDate("2027-06-01")
+		for range 12 {
+			claim := newDatedClaim("C1", floor.AddDate(0, 0, random.IntN(4)).Format(time.DateOnly), 1+random.Int64N(100))
+			if _, err := sdktest.Call[adjudication.Result](original.Harness, []string{"submit_claim", "replace_claim"}[random.IntN(2)], claim); err == nil {
+				requests = append(requests, claim)
+			}
+			for _, intent := range original.GetPendingIntents() {
+				paid, paidKeys = append(paid, original.getPendingPayouts()[0]), append(paidKeys, intent.BusinessKey)
+				bankCents += paid[len(paid)-1].AmountCents
+				original.settleOldestPayout()
+			}
+			floor = floor.AddDate(0, 0, random.IntN(3))
+			original.expireBefore(floor.Format(time.DateOnly))
+		}
+
+		f := newRestoredFixture(t)
+		f.DisableReplay()
+		random.Shuffle(len(paid), func(a, b int) { paid[a], paid[b] = paid[b], paid[a] })
+		f.acceptLostPayouts(paid...)
+		for _, claim := range requests {
+			f.expireBefore(f.parseDate(claim.ServiceDate).AddDate(0, 0, -random.IntN(3)).Format(time.DateOnly))
+			_, err := sdktest.Call[adjudication.Result](f.Harness, []string{"submit_claim", "replace_claim"}[random.IntN(3)/2], claim)
+			require.NotContains(t, sdktest.GetRejectionCode(err), "handler_", "seed %d: %v", seed, err)
+			f.reissuePayouts()
+			for _, intent := range f.GetPendingIntents() {
+				require.False(t, slices.Contains(paidKeys, intent.BusinessKey), "seed %d: the bank has paid %q", seed, intent.BusinessKey)
+				bankCents += f.getPendingPayouts()[0].AmountCents
+				f.settleOldestPayout()
+			}
+			require.Equal(t, bankCents, f.getLedger().PayoutSettledCents, "seed %d", seed)
+		}
+	}
+}
