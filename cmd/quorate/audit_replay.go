@@ -24,6 +24,9 @@ import (
 // maxTriedBackupCount bounds the backups that a partition loads to find one of its history from before the period.
 const maxTriedBackupCount = 3
 
+// minBackupAge exceeds the archive's usual lag. A backup has entries that are in no segment yet, and a replay reports those as a gap.
+const minBackupAge = time.Minute
+
 type auditReplayCommand struct {
 	archiveSourceFlags
 	Partition     []group.ID `placeholder:"N" help:"Partitions to replay. The default is all."`
@@ -90,7 +93,7 @@ func (c *auditReplayCommand) Run(ctx context.Context) (err error) {
 	}
 	location := backupLocationFlags{URL: c.BackupURL, KeyFile: c.BackupKeyFile}
 	return location.useStore(ctx, func(backups *blobstore.Store) (err error) {
-		if options.Backups, err = c.listBackups(ctx, backups); err != nil {
+		if options.Backups, err = c.listBackups(ctx, backups, time.Now()); err != nil {
 			return err
 		}
 		return c.useStore(ctx, run)
@@ -98,7 +101,7 @@ func (c *auditReplayCommand) Run(ctx context.Context) (err error) {
 }
 
 // listBackups returns the backups at which the replay may begin, newest first.
-func (c *auditReplayCommand) listBackups(ctx context.Context, store *blobstore.Store) (backups []replay.Backup, err error) {
+func (c *auditReplayCommand) listBackups(ctx context.Context, store *blobstore.Store, now time.Time) (backups []replay.Backup, err error) {
 	names := []string{c.Backup}
 	if c.Backup == "" {
 		if names, _, err = backup.ListNames(ctx, store); err != nil {
@@ -106,11 +109,14 @@ func (c *auditReplayCommand) listBackups(ctx context.Context, store *blobstore.S
 		}
 	}
 	periodStart := cmp.Or(c.Since, c.Until)
-	for _, name := range slices.Backward(names) {
+	for index, name := range slices.Backward(names) {
 		manifest, err := backup.ReadManifest(ctx, store, name)
 		if err != nil {
 			return nil, err
 		} else if c.Backup == "" && !periodStart.IsZero() && manifest.GetCutTime().After(periodStart) {
+			continue
+		}
+		if index > 0 && now.Sub(manifest.GetCutTime()) < minBackupAge {
 			continue
 		}
 		backups = append(backups, replay.Backup{Name: name, LoadPartition: func(ctx context.Context, id group.ID, state *storage.State) (uint64, error) {
