@@ -19,7 +19,7 @@ type Lineage struct {
 	lastIndexByTerm map[termID]uint64
 	// encodedEpochEnds caches EncodeEpochEnds. peerEpochEnds has the last that each peer has sent.
 	encodedEpochEnds []byte
-	peerEpochEnds    map[group.ID]session.Vector
+	peerEpochEnds    map[group.ID][]byte
 
 	partition group.ID
 	metadata  *corepb.Metadata

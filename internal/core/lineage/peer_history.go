@@ -41,7 +41,7 @@ func (l *Lineage) EncodeEpochEnds() []byte {
 }
 
 func (l *Lineage) loadPeerEpochEnds() {
-	l.peerEpochEnds = map[group.ID]session.Vector{}
+	l.peerEpochEnds = map[group.ID][]byte{}
 	l.store.Scan([]byte{state.PeerEpochEndsPrefix}, []byte{state.PeerEpochEndsPrefix + 1}, func(_, encoded []byte) bool {
 		l.indexPeerEpochEnds(encoded)
 		return true
@@ -54,7 +54,7 @@ func (l *Lineage) indexPeerEpochEnds(encoded []byte) {
 		l.store.RecordFault(fmt.Errorf("the epoch ends of a peer of partition %d are malformed", l.partition))
 		return
 	}
-	l.peerEpochEnds[ends[0].Partition] = ends
+	l.peerEpochEnds[ends[0].Partition] = bytes.Clone(encoded)
 }
 
 // RecordPeerEpochEnds precedes the messages of a batch of the peer's newest epoch.
@@ -62,16 +62,16 @@ func (l *Lineage) RecordPeerEpochEnds(batch *corepb.ChannelBatch) {
 	if len(batch.EpochEnds) == 0 || !version.DeciderReceipts.AppliesAt(l.metadata.Version) {
 		return
 	}
-	key := []byte{state.PeerEpochEndsPrefix, byte(batch.Sender >> 8), byte(batch.Sender)}
-	if !bytes.Equal(l.store.Get(key), batch.EpochEnds) {
-		l.store.Set(key, batch.EpochEnds)
+	if !bytes.Equal(l.peerEpochEnds[group.ID(batch.Sender)], batch.EpochEnds) {
+		l.store.Set([]byte{state.PeerEpochEndsPrefix, byte(batch.Sender >> 8), byte(batch.Sender)}, batch.EpochEnds)
 		l.indexPeerEpochEnds(batch.EpochEnds)
 	}
 }
 
 // isLostOnPeer reports whether another partition has said that it lacks position.
 func (l *Lineage) isLostOnPeer(position session.Position) bool {
-	ends := l.peerEpochEnds[position.Partition]
+	var buffer [4]session.Position
+	ends, _ := session.DecodeInto(buffer[:0], l.peerEpochEnds[position.Partition]) // indexPeerEpochEnds has checked it.
 	return len(ends) > 0 && position.Epoch < ends[len(ends)-1].Epoch && !slices.ContainsFunc(ends, func(end session.Position) bool {
 		return end.Epoch == position.Epoch && position.Index <= end.Index
 	})

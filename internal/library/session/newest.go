@@ -27,7 +27,7 @@ func (n *NewestPositions) MergeToken(token []byte) (bool, error) {
 	}
 	buffers := mergeBufferPool.Get().(*mergeBuffers)
 	defer mergeBufferPool.Put(buffers)
-	decoded, err := decodeInto(buffers.decoded, token)
+	decoded, err := DecodeInto(buffers.decoded, token)
 	if len(decoded) == 0 {
 		return false, err
 	}
@@ -74,7 +74,7 @@ func (n *NewestPositions) GetToken() []byte {
 func AddNewestPositions(token []byte, positions ...Position) []byte {
 	buffers := mergeBufferPool.Get().(*mergeBuffers)
 	defer mergeBufferPool.Put(buffers)
-	buffers.decoded, _ = decodeInto(buffers.decoded, token)
+	buffers.decoded, _ = DecodeInto(buffers.decoded, token)
 	buffers.merged = mergeInto(buffers.merged, buffers.decoded, positions, 1)
 	return buffers.merged.Encode()
 }

@@ -95,10 +95,10 @@ func (v Vector) Encode() []byte {
 var errMalformed = errors.New("session token is malformed")
 
 // Decode reverses Encode. An empty token is the empty vector.
-func Decode(token []byte) (Vector, error) { return decodeInto(nil, token) }
+func Decode(token []byte) (Vector, error) { return DecodeInto(nil, token) }
 
-// decodeInto overwrites buffer.
-func decodeInto(buffer Vector, token []byte) (Vector, error) {
+// DecodeInto is Decode, but overwrites buffer.
+func DecodeInto(buffer Vector, token []byte) (Vector, error) {
 	if len(token) == 0 {
 		return buffer[:0], nil
 	}

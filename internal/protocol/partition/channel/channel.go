@@ -133,8 +133,9 @@ func NewTable(config Config) *Table {
 	t := &Table{config: config, machine: config.Machine, router: config.Router}
 	t.triggerSend = loop.NewTrigger(config.Loop, t.sendChangedChannels)
 	t.peers, t.isIdle = make([]*peerChannel, config.PartitionCount), make([]bool, config.PartitionCount)
-	for index := range t.peers {
-		if peer := group.ID(index); peer != t.router.ID {
+	// Each leader begins after its own partition, so that no peer hears from all of them at once.
+	for offset := range t.peers {
+		if peer := group.ID((int(t.router.ID) + offset) % len(t.peers)); peer != t.router.ID {
 			summary := t.machine.GetChannels().SummarizeChannel(peer)
 			t.peers[peer] = &peerChannel{peer: peer, epoch: summary.PeerEpoch, released: summary, waitStartTime: config.Loop.GetElapsed()}
 			t.markChannelChanged(peer)
@@ -166,7 +167,7 @@ func (t *Table) Release(summary *core.Summary, channels []channels.Summary) {
 			if !t.awaitsAcknowledgement(state) {
 				state.waitStartTime = t.config.Loop.GetElapsed()
 			}
-			state.recordRelease(&channel)
+			t.releaseComparison(state, &channel)
 			state.released = channel
 			t.markChannelChanged(channel.Peer)
 		}
@@ -210,6 +211,7 @@ func (t *Table) sendChangedChannels() {
 		}
 	}
 	t.changed = t.changed[:0]
+	t.sendQueuedComparisons()
 	t.proposeLoopbackBatch()
 }
 
@@ -229,13 +231,10 @@ func (t *Table) getSendLimit(channel *peerChannel) uint64 {
 
 func (t *Table) sendNewMessages(channel *peerChannel) {
 	if channel.node == 0 && !channel.verified {
-		t.sendBatch(channel, t.getPeerNode(channel), true)
+		t.probePeer(channel, t.getPeerNode(channel))
 	}
 	for !t.isStopped && channel.sentSequence < t.getSendLimit(channel) && t.sendBatch(channel, t.getPeerNode(channel), false) {
 		t.config.ArmTick()
-	}
-	if channel.needsBatch && !t.isStopped {
-		t.sendBatch(channel, t.getPeerNode(channel), false)
 	}
 }
 
@@ -257,17 +256,19 @@ func (t *Table) sendBatch(channel *peerChannel, node group.NodeID, replyRequeste
 		return false
 	}
 	channel.sentSequence = batch.Start.GetSequence() + uint64(len(batch.Messages))
-	channel.reportedSequence, channel.needsBatch, channel.needsPositions = batch.Received.GetSequence(), false, false
+	channel.reportedSequence, channel.needsPositions = batch.Received.GetSequence(), false
+	channel.needsBatch, channel.needsReply = false, false
 	return true
 }
 
 // Tick acknowledges and resends. It reports whether any channel waits for its peer.
 func (t *Table) Tick() bool {
-	if t.skipsTick() {
+	t.comparison.sentCount = 0
+	if t.sendQueuedComparisons(); t.skipsTick() {
 		return true
 	}
 	t.reviewUncoveredBatches()
-	waiting, extension, now := len(t.comparison.uncovered) > 0, t.getTimeoutExtension(), t.config.Loop.GetElapsed()
+	waiting, extension, now := len(t.comparison.uncovered)+t.comparison.sentCount > 0, t.getTimeoutExtension(), t.config.Loop.GetElapsed()
 	for index, channel := range t.peers {
 		if channel == nil || t.isIdle[index] || t.isStopped {
 			continue
@@ -285,7 +286,7 @@ func (t *Table) Tick() bool {
 				stepResendMessages.Record()
 			}
 			channel.sentSequence = 0
-			t.sendBatch(channel, node, true)
+			t.probePeer(channel, node)
 		case state.Received.GetSequence() > channel.reportedSequence && channel.verified:
 			t.sendBatch(channel, node, false)
 		case !unsettled:

@@ -22,6 +22,9 @@ import (
 const (
 	// maxPositionRequestCount bounds the peers that a leader asks for their positions at a time.
 	maxPositionRequestCount = 4
+	// maxComparisonsPerTick bounds the batches that a leader sends unasked. A busy node's ticks are late, so its loops
+	// keep short turns. Without the bound they counted as stalled, and each new leader began again.
+	maxComparisonsPerTick = 16
 	// Each unconfirmed peer lengthens a leader's timeouts by resendDelayPerPeer, which bounds its resends to 100 a second,
 	// and the interval of its ticks by tickDelayPerPeer. Peers announce their progress, so resends only replace lost batches.
 	resendDelayPerPeer = 10 * time.Millisecond
@@ -38,6 +41,9 @@ type comparisonState struct {
 	// base describes the first entry with output commit that the leader has released in baseEpoch. It has no positions.
 	base      batchOrigin
 	baseEpoch uint64
+	// queue has the channels that wait to send a batch, and sentCount is how many have since the last tick.
+	queue     []*peerChannel
+	sentCount int
 	// uncovered has at most one batch of each peer.
 	uncovered []*peerChannel
 	// needsReview is true if reviewUncoveredBatches may make progress.
@@ -51,8 +57,8 @@ type peerComparison struct {
 	hasTraffic bool
 	// isPeerComparing is ChannelBatch.comparison_requested of the peer's last batch.
 	isPeerComparing bool
-	// needsBatch and needsPositions are true until the next batch has been sent.
-	needsBatch, needsPositions bool
+	// needsBatch, needsReply and needsPositions describe the next batch. isQueued is true while queue has the channel.
+	needsBatch, needsReply, needsPositions, isQueued bool
 	// uncoveredBatch has omitted positions that this partition lacks, or is nil. isListed is true while uncovered has the channel.
 	uncoveredBatch *corepb.ChannelBatch
 	isListed       bool
@@ -83,10 +89,9 @@ func (t *Table) releaseComparisons(summary *core.Summary) {
 		c.base = batchOrigin{index: summary.TokenPosition.Index, rootPrefix: core.GetRootPrefix(summary.AuditRoot)}
 	}
 	if summary.AllChannelsAgree && !t.released.AllChannelsAgree {
-		for _, channel := range t.peers {
-			if channel != nil && channel.isPeerComparing {
-				channel.needsBatch = true
-				t.markChannelChanged(channel.peer)
+		for offset := range t.peers {
+			if channel := t.peers[(int(t.router.ID)+offset)%len(t.peers)]; channel != nil && channel.isPeerComparing {
+				t.queueComparison(channel, false)
 			}
 		}
 	}
@@ -95,10 +100,43 @@ func (t *Table) releaseComparisons(summary *core.Summary) {
 	}
 }
 
-// recordRelease precedes the change of c.released to next.
-func (c *peerChannel) recordRelease(next *channels.Summary) {
+// releaseComparison precedes the change of c.released to next.
+func (t *Table) releaseComparison(c *peerChannel, next *channels.Summary) {
 	c.hasTraffic = c.hasTraffic || next.SentSequence != c.released.SentSequence || next.Received.GetSequence() != c.released.Received.GetSequence()
-	c.needsBatch = c.needsBatch || c.isPeerComparing && next.PeerEpoch != c.released.PeerEpoch
+	if c.isPeerComparing && next.PeerEpoch != c.released.PeerEpoch {
+		t.queueComparison(c, false)
+	}
+}
+
+// probePeer sends a batch that requests a reply. Until the peer is confirmed, the batch waits for its turn.
+func (t *Table) probePeer(channel *peerChannel, node group.NodeID) {
+	if channel.released.Stage == channels.StageConfirmed {
+		t.sendBatch(channel, node, true)
+	} else {
+		t.queueComparison(channel, true)
+	}
+}
+
+func (t *Table) queueComparison(channel *peerChannel, needsReply bool) {
+	channel.needsBatch, channel.needsReply = true, channel.needsReply || needsReply
+	if !channel.isQueued {
+		channel.isQueued, t.comparison.queue = true, append(t.comparison.queue, channel)
+		t.triggerSend()
+	}
+}
+
+// sendQueuedComparisons leaves a batch that cannot be sent to a later probe.
+func (t *Table) sendQueuedComparisons() {
+	c := &t.comparison
+	for ; len(c.queue) > 0 && c.sentCount < maxComparisonsPerTick && !t.isStopped; c.queue = c.queue[1:] {
+		channel := c.queue[0]
+		if channel.isQueued = false; channel.needsBatch && t.sendBatch(channel, t.getPeerNode(channel), channel.needsReply) {
+			c.sentCount++
+		}
+	}
+	if c.sentCount > 0 {
+		t.config.ArmTick()
+	}
 }
 
 // addOrigin completes the batch of message.
