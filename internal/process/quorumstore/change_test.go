@@ -151,3 +151,27 @@ func TestCopyOrAliasOfALocationIsRefused(t *testing.T) {
 		require.NoError(t, node.writeObject("new"))
 	})
 }
+
+// The status of each zone counts every location that is current or behind, so any two of those must be a quorum.
+func TestLocationIsJoiningUntilItsSetIsCommitted(t *testing.T) {
+	forEachPair(t, func(t *testing.T, emptied, lost int) {
+		backends, _ := createArchive(t)
+		backends[emptied] = faultstore.New()
+		repairer, observer := castVotes(t, clusterID, backends...), openNode(t, "n2", backends...)
+		expectedStates := []quorumstore.State{current, current, current}
+		expectedStates[emptied] = joining
+		copyCount := 0
+		repairer.content.beforeCopy = func() {
+			// The second copy is between the proposal and the commit.
+			if copyCount++; copyCount == 2 {
+				backends[lost].SetFaults(down)
+				require.ErrorIs(t, openNode(t, "", backends...).writeObject("new"), quorumstore.ErrNoQuorum)
+				backends[lost].SetFaults(faultstore.Faults{})
+				observer.requireStates(expectedStates...)
+			}
+		}
+		require.NoError(t, repairer.Repair(t.Context(), voters))
+		require.GreaterOrEqual(t, copyCount, 2)
+		observer.requireAllCurrent()
+	})
+}

@@ -169,6 +169,10 @@ func (v *view) getMembers() (members locationMask) {
 	return members
 }
 
+func (v *view) isInEverySet(index int) bool {
+	return !slices.ContainsFunc(v.sets, func(set memberSet) bool { return v.findMemberID(index, set) == "" })
+}
+
 // findUnchanged returns the locations that have the same role in v and in later, or 0 if the sets differ.
 func (v *view) findUnchanged(later *view) (unchanged locationMask) {
 	if !slices.Equal(v.sets, later.sets) {
