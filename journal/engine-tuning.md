@@ -57,6 +57,8 @@ Phases of 0.5 s, five nodes and 3 partitions on three cores, data on tmpfs. Cell
 | 10,500/s | 22, 44, 79; 233 | 18, 33, 57; 247 | 20, 37, 64; 228 | 19, 34, 67; 251 |
 | 11,500/s | 18, 31, 55; 196 | 15, 27, 40; 199 | | |
 
+The first version also yielded in a checkpoint that the apply loop was writing itself, for a flush or a comparison. A profile of the checker on full cores showed that, beside apply loops that stalled for a second. Such a checkpoint now suspends all yields.
+
 Two equal variants of one run had a p99 of 33 and 48 ms and a p90 of 21 and 24, so p50 and p90 are the better evidence. The branch with the variants was not kept.
 Six runs at 36,000/s on a 32-core machine, whose host took up to a quarter of the CPU time, were all overloaded and showed nothing.
 

@@ -24,13 +24,22 @@ const (
 
 var (
 	isEnabled atomic.Bool
-	origin    = time.Now()
+	// suspensionCount counts the calls of RunWithoutYields in progress.
+	suspensionCount atomic.Int32
+	origin          = time.Now()
 )
 
 // Enable is for a process that serves clients.
 func Enable() { isEnabled.Store(true) }
 
-// Pacer belongs to one sequence of background work. Its zero value is ready. Call it without a lock that awaited work needs.
+// RunWithoutYields is for awaited work that does background work itself, or waits for it. No Pacer of the process yields until work returns.
+func RunWithoutYields(work func()) {
+	suspensionCount.Add(1)
+	defer suspensionCount.Add(-1)
+	work()
+}
+
+// Pacer belongs to one sequence of background work. Its zero value is ready.
 type Pacer struct {
 	// resumeTime is the end of the last yield, since origin.
 	resumeTime time.Duration
@@ -60,7 +69,7 @@ func (p *Pacer) yieldIfDue(getElapsed func() time.Duration, yield func()) {
 		return
 	}
 	p.waitDebt, p.resumeTime = max(p.waitDebt-maxWaitRatio*workTime, 0), now
-	if p.waitDebt < maxWaitCredit {
+	if p.waitDebt < maxWaitCredit && suspensionCount.Load() == 0 {
 		yield()
 		p.resumeTime = getElapsed()
 		p.waitDebt += p.resumeTime - now

@@ -28,3 +28,10 @@ func TestWorkKeepsItsShareOfABusyProcessor(t *testing.T) {
 	_, elapsed := simulateWork(waitTime)
 	require.InDelta(t, (1+maxWaitRatio)*time.Second+maxWaitCredit, elapsed, float64(waitTime))
 }
+
+func TestNoWorkYieldsWhileItIsAwaited(t *testing.T) {
+	RunWithoutYields(func() {
+		yieldCount, _ := simulateWork(time.Microsecond)
+		require.Zero(t, yieldCount)
+	})
+}

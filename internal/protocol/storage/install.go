@@ -131,7 +131,7 @@ func (s *State) FinishInstall(install *Install, position Position, done func()) 
 		return
 	}
 	stepInstallState.Record()
-	s.commitFrozen()
+	yield.RunWithoutYields(s.commitFrozen)
 	marker := stateMarker{generation: install.generation, applied: position}
 	if s.commitInstall(install, marker) != nil {
 		return

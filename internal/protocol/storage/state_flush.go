@@ -5,6 +5,7 @@ import (
 
 	"github.com/nivara-health/quorate/internal/contract/loop"
 	"github.com/nivara-health/quorate/internal/library/probe"
+	"github.com/nivara-health/quorate/internal/library/yield"
 	"github.com/nivara-health/quorate/internal/protocol/storage/rowtable"
 	"github.com/nivara-health/quorate/internal/protocol/storage/segment"
 )
@@ -68,7 +69,7 @@ func (s *State) Close() {
 	}
 	a.isClosed.Store(true)
 	if s.overlay.RollBack(); s.isInEntry {
-		s.commitFrozen()
+		yield.RunWithoutYields(s.commitFrozen)
 		s.segments.RestoreCheckpoint()
 		s.stateMarker = s.frozenMarker
 	} else {
@@ -188,14 +189,14 @@ func (s *State) commitAll() {
 	if s.hasUnfrozenEntries() {
 		s.freezeDirty()
 	}
-	s.commitFrozen()
+	yield.RunWithoutYields(s.commitFrozen)
 	s.releaseFrozen()
 }
 
 // freezeDirty begins a checkpoint. It first writes the previous one itself, which slows the
 // apply loop down to the speed of the engine, and fails if that has ended in a fault.
 func (s *State) freezeDirty() (isFrozen bool) {
-	s.commitFrozen()
+	yield.RunWithoutYields(s.commitFrozen)
 	if s.releaseFrozen(); s.frozen != nil {
 		return false
 	}
@@ -213,7 +214,7 @@ func (s *State) freezeDirty() (isFrozen bool) {
 	return true
 }
 
-// commitFrozen runs on the apply loop or the commit loop.
+// commitFrozen runs on the commit loop, or without yields on the apply loop.
 func (s *State) commitFrozen() {
 	s.commitMutex.Lock()
 	defer s.commitMutex.Unlock()
