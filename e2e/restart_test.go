@@ -82,6 +82,28 @@ func (c *loadedCluster) waitForStep(node *localcluster.Node, step string, minCou
 	})
 }
 
+// waitForCompaction returns once no log of partition 0 on nodes has an entry that any of them has committed so far.
+func (c *loadedCluster) waitForCompaction(nodes []*localcluster.Node) {
+	c.t.Helper()
+	commitIndex := 0
+	waitForIndex := func(node *localcluster.Node, metric string, minIndex int) (index int) {
+		waitUntil(c.t, func() error {
+			indexes, err := c.ReadReplicaGauge(c.t.Context(), node, metric)
+			if index = indexes["0"]; err == nil && index < minIndex {
+				err = fmt.Errorf("%s of %s is %d, expected at least %d", metric, node.Name, index, minIndex)
+			}
+			return err
+		})
+		return index
+	}
+	for _, node := range nodes {
+		commitIndex = max(commitIndex, waitForIndex(node, "quorate_replica_commit_index", 1))
+	}
+	for _, node := range nodes {
+		waitForIndex(node, "quorate_replica_first_index", commitIndex+2)
+	}
+}
+
 // verifyWorkload ends the load, with every node running.
 func (c *loadedCluster) verifyWorkload() {
 	require.NoError(c.t, c.WaitUntilServing(c.t.Context()))
@@ -94,13 +116,11 @@ func (c *loadedCluster) verifyWorkload() {
 }
 
 func TestTwoLaggingNodesCatchUpWhileAThirdIsDead(t *testing.T) {
-	const logSegmentCount = 6 // More than a log of config.MinLogBytes holds.
 	c := startLoadedCluster(t)
 	lagging, dead := c.Nodes[3:], c.Nodes[2]
 	require.NoError(t, errors.Join(lagging[0].Pause(), lagging[1].Pause()))
-	for _, node := range c.Nodes[:3] {
-		c.waitForStep(node, "storage.remove_segment", c.readStepCounts(node)["storage.remove_segment"]+logSegmentCount)
-	}
+	c.waitForAnswers()
+	c.waitForCompaction(c.Nodes[:2])
 	dead.Kill()
 	// The end of their processes drops the entries that wait in their sockets.
 	for _, node := range lagging {

@@ -131,6 +131,7 @@ func (m *metrics) collect(emit emitter) {
 		emit("replica_divergences_total", "Times that the replica differed from the majority and was rebuilt.", float64(report.Divergence.Count), "group", name)
 		emit("replica_diverged_index", "The log index at which it last differed; 0 if it never has.", float64(report.Divergence.LogIndex), "group", name)
 		emit("replica_commit_index", "The last log index known to be committed.", float64(report.Details.CommitIndex), "group", name)
+		emit("replica_first_index", "The first index in the replica's log.", float64(report.Details.FirstIndex), "group", name)
 		emit("replica_applied_index", "The last log index applied.", float64(report.Details.AppliedIndex), "group", name)
 	}
 	for _, backlog := range m.ListArchiveBacklogs() {
