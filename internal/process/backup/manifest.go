@@ -61,6 +61,7 @@ type ObjectStore interface {
 	Lister
 	ListDirectories(ctx context.Context, prefix string) ([]string, error)
 	Delete(ctx context.Context, name string) error
+	RemoveEmptyDirectory(ctx context.Context, prefix string) error
 	// IsSynchronous is true for a simulated store, over which no goroutine may be started.
 	IsSynchronous() bool
 }
@@ -151,8 +152,21 @@ func ListNames(ctx context.Context, store ObjectStore) (complete, incomplete []s
 	if complete, err = listNamesUnder(ctx, store, manifestPrefix); err != nil {
 		return nil, nil, err
 	}
-	incomplete, err = listNamesUnder(ctx, directoryLister{store}, partPrefix)
-	return complete, slices.DeleteFunc(incomplete, func(name string) bool { return slices.Contains(complete, name) }), err
+	directories, err := listNamesUnder(ctx, directoryLister{store}, partPrefix)
+	if err != nil {
+		return nil, nil, err
+	}
+	for _, name := range slices.DeleteFunc(directories, func(name string) bool { return slices.Contains(complete, name) }) {
+		// A file system, and some object stores, still list a directory after the deletion of its last object.
+		names, err := listNamesUnder(ctx, store, partPrefix+name+"/")
+		if err != nil {
+			return nil, nil, err
+		}
+		if len(names) > 0 {
+			incomplete = append(incomplete, name)
+		}
+	}
+	return complete, incomplete, nil
 }
 
 func listNamesUnder(ctx context.Context, store Lister, prefix string) ([]string, error) {

@@ -115,7 +115,20 @@ func deleteObjects(ctx context.Context, store ObjectStore, name string) error {
 	if objectCount == 0 {
 		return fmt.Errorf("backup %s: %w", name, blobstore.ErrNotFound)
 	}
+	if err := removeDirectories(ctx, store, partPrefix+name+"/"); err != nil {
+		return fmt.Errorf("delete backup %s: %w", name, err)
+	}
 	return nil
+}
+
+// removeDirectories removes the empty directories of a backup's groups, and then backupDirectory.
+func removeDirectories(ctx context.Context, store ObjectStore, backupDirectory string) error {
+	directories, err := store.ListDirectories(ctx, backupDirectory)
+	if err != nil {
+		return err
+	}
+	directories = slices.DeleteFunc(directories, func(name string) bool { return !IsObjectName(name) })
+	return runForEach(ctx, 1, append(directories, backupDirectory), store.RemoveEmptyDirectory)
 }
 
 // PruneOptions is the argument of Prune.

@@ -1,0 +1,38 @@
+package backup
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nivara-health/quorate/internal/process/backup/export"
+	"github.com/nivara-health/quorate/internal/process/blobstore/blobtest"
+)
+
+const testBackupName = "20270107T191600.000Z-0123456789abcdef"
+
+func TestDeleteRemovesTheDirectoriesOfABackup(t *testing.T) {
+	t.Parallel()
+	store := blobtest.Open(t, blobtest.NewDirectory(t))
+	for partition := range uint32(2) {
+		require.NoError(t, store.Write(t.Context(), export.MakePartName(testBackupName, partition, 0), nil))
+	}
+	require.NoError(t, Delete(t.Context(), store, testBackupName))
+	directories, err := store.ListDirectories(t.Context(), partPrefix)
+	require.NoError(t, err)
+	require.Empty(t, directories)
+}
+
+func TestEmptyDirectoryIsNoIncompleteBackup(t *testing.T) {
+	t.Parallel()
+	store, partName := blobtest.Open(t, blobtest.NewDirectory(t)), export.MakePartName(testBackupName, 0, 0)
+	require.NoError(t, store.Write(t.Context(), partName, nil))
+	_, incomplete, err := ListNames(t.Context(), store)
+	require.NoError(t, err)
+	require.Equal(t, []string{testBackupName}, incomplete)
+
+	require.NoError(t, store.Delete(t.Context(), partName))
+	_, incomplete, err = ListNames(t.Context(), store)
+	require.NoError(t, err)
+	require.Empty(t, incomplete)
+}
