@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,7 +10,6 @@ import (
 	"sync"
 
 	"github.com/transparency-dev/merkle/compact"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/core/corepb"
@@ -45,11 +45,16 @@ func (a *Archive) fetchMissingNodes(ctx context.Context, partition group.ID, epo
 			missing = append(missing, compact.NewNodeID(0, index))
 		}
 	}
+	// A synchronous store gets the same requests in the same order in every run.
+	slices.SortFunc(missing, func(a, b compact.NodeID) int {
+		return cmp.Or(cmp.Compare(a.Index, b.Index), cmp.Compare(a.Level, b.Level))
+	})
 	f := &treeFetcher{partition: partition, epochs: epochs, archived: archived}
 	f.segmentFinder = a.newSegmentFinder()
 	if err := f.listDirectoriesOf(ctx, missing); err != nil {
 		return err
 	}
+	var locations []segmentLocation
 	idsBySegment := map[segmentLocation][]compact.NodeID{}
 	for _, id := range missing {
 		location, err := f.findSegment(ctx, getLastLeafIndex(id))
@@ -59,14 +64,14 @@ func (a *Archive) fetchMissingNodes(ctx context.Context, partition group.ID, epo
 		if err != nil {
 			return err
 		}
+		if idsBySegment[location] == nil {
+			locations = append(locations, location)
+		}
 		idsBySegment[location] = append(idsBySegment[location], id)
 	}
-	var readers errgroup.Group
-	readers.SetLimit(maxParallelReadCount)
-	for location, ids := range idsBySegment {
-		readers.Go(func() error { return f.readNodes(ctx, location, ids) })
-	}
-	return readers.Wait()
+	return a.store.RunTasks(ctx, len(locations), maxParallelReadCount, func(ctx context.Context, index int) error {
+		return f.readNodes(ctx, locations[index], idsBySegment[locations[index]])
+	})
 }
 
 func getLastLeafIndex(id compact.NodeID) uint64 {
