@@ -634,5 +634,5 @@ only add lines or rename identifiers, and listed the 22 test names that are gone
 | The frontier's lag that must not alert is 16 s instead of 9 s | Deliberate: the alert's threshold rose from 15 s to 20 s. The values that must fire are the same. |
 | `requireEqualLocations` expands packs to their segments | As strict: each location alone must list every segment. It no longer requires the same packs, which no reader needs. |
 | The simulator renames a rebate's `bank_account`, and omits claims' payouts from the check of rebates | As strict: no rebate has that field now, and the payouts have their own check. |
-| The simulated operator acknowledges `ambiguous_claim` | Accepted. The ledger's check omits exactly those payments. |
+| The simulated operator acknowledged `ambiguous_claim` | It hid unbooked payments from the ledger's check. The tester removed that rejection, and its unit test now asserts the ledger. |
 | The simulator lets a claim with a lost payout remain after the last pass | Deliberately weaker, by the tester: such a claim must now stay. `TestResubmittedClaimStaysWhileALostRequestIsAboveTheFloor` checks when it expires. |

@@ -33,9 +33,9 @@ This was written before the code. `F(p)` is the floor of a module on partition `
    The first release accepted any future date, so the member's row of such a claim is checked too, and stays until the floor has passed its year.
 
 One case needs the module. Lost history may have expired a claim and paid a new one with its ID, while the kept history still has the old row. The lost payout must not be taken for the old one,
-so a dated payout has `service_date` in its body. If the old claim has a pending payout as well, the handler refuses, and the operator decides.
+so a dated payout has `service_date` in its body. If the old claim has a pending payout as well, the two count as one claim.
 
-The argument missed the module's rows of lost payouts, which name a claim by its ID alone. [A review](review-expiry-and-packs.md) found four wrong answers there, and added a bound on each such ID's service dates.
+The argument missed the module's rows of lost payouts, which name a claim by its ID alone. [A review](review-expiry-and-packs.md) found six wrong answers there, and added a bound on each such ID's service dates.
 
 ## Options
 

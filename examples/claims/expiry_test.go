@@ -133,8 +133,9 @@ func TestLostPayoutOfAReusedIDIsNotTakenForTheEarlierClaim(t *testing.T) {
 
 	f = newFixture(t, newPlan(0, 0, 0))
 	f.submitClaim(newClaim("C1", 100))
-	err := sdktest.ReportLostPayment(f.Harness, "payout", sdk.LostPayment[payout.Payout]{Key: "K", Payload: lost})
-	require.Equal(t, "ambiguous_claim", sdktest.GetRejectionCode(err))
+	require.Equal(t, []string{"member_id", "claim_id", "revision"}, f.acceptLostPayouts(lost))
+	f.declineOldestPayout()
+	require.Equal(t, payout.Ledger{ClaimCount: 1, PayableCents: 100, PayoutIssuedCents: 100, PayoutSettledCents: 70, PayoutFailedCents: 30}, f.getLedger())
 }
 
 func TestLostDatedPayoutCoversAResubmissionWithoutAFloor(t *testing.T) {

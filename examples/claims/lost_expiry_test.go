@@ -106,6 +106,21 @@ func TestLostPayoutUnderAnotherDateIsBookedBesideASettledClaim(t *testing.T) {
 	require.Equal(t, payout.Ledger{ClaimCount: 1, PayableCents: 100, PayoutIssuedCents: 170, PayoutSettledCents: 170, OverpaymentCents: 70}, f.getLedger())
 }
 
+// Lost history has paid both claims. One of them is pending, so its own callback books it.
+func TestPendingPayoutThatTheBankHasAppliedIsBookedBesideALostOneWithItsID(t *testing.T) {
+	for _, dates := range [][2]string{{"2027-07-01", "2027-06-15"}, {"2027-06-15", "2027-07-01"}} {
+		f := newRestoredFixture(t)
+		f.submitClaim(newDatedClaim("C1", dates[0], 100))
+		f.replaceClaim(newDatedClaim("C1", dates[0], 150))
+		f.acceptLostPayouts(newDatedPayout(0, 70, dates[1]), newDatedPayout(1, 20, dates[1]))
+		f.settleOldestPayout()
+		f.settleOldestPayout()
+		require.Equal(t, payout.Ledger{ClaimCount: 1, PayableCents: 150, PayoutIssuedCents: 240, PayoutSettledCents: 240, OverpaymentCents: 90}, f.getLedger())
+		f.submitClaim(newDatedClaim("C2", dates[1], 90))
+		require.Empty(t, f.GetPendingIntents())
+	}
+}
+
 // Lost history submits, replaces and expires claims with one ID. The clients then repeat any of its requests, while the floor rises again.
 func TestRepeatedRequestsOfLostHistoryEmitNoPaidKey(t *testing.T) {
 	for seed := range uint64(100) {

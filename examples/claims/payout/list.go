@@ -29,7 +29,7 @@ type providerClaim struct {
 	ServiceEndUnixSeconds int64 `quorate:"11,service_end_unix_seconds,optional"`
 	// KeyDate is the Payout.ServiceDate of every revision.
 	KeyDate string `quorate:"12,key_date,optional"`
-	// LostEndUnixSeconds is the claim's lostServiceEnd, or 0.
+	// LostEndUnixSeconds is the bound in the claim's lostRequests, or 0.
 	LostEndUnixSeconds int64 `quorate:"13,lost_end_unix_seconds,optional"`
 }
 

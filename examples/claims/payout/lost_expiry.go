@@ -6,27 +6,41 @@ package payout
 // So each such ID has a bound on the service dates of its lost requests. Until the floor passes that bound, the ID is one claim,
 // which recovers all its lost payouts and does not expire. Afterwards no lost request can be repeated, so a claim with the ID is new.
 
-import "github.com/nivara-health/quorate/sdk"
+import (
+	"slices"
 
-type lostServiceEnd struct {
+	"github.com/nivara-health/quorate/sdk"
+)
+
+// lostRequests describes what lost history has done with a claim ID.
+type lostRequests struct {
 	sdk.UnknownFields
-	UnixSeconds int64 `quorate:"1,unix_seconds"`
+	// EndUnixSeconds is the bound on their service dates.
+	EndUnixSeconds int64    `quorate:"1,end_unix_seconds"`
+	BusinessKeys   []string `quorate:"2,business_keys"`
 }
 
-// recordLostServiceEnd returns the bound of claim, whose lost requests all precede the present.
-func recordLostServiceEnd(ctx *sdk.Context, claim *ClaimReference) (unixSeconds int64) {
-	end := lostServiceEnd{UnixSeconds: ctx.Now().Unix() + undatedMarginSeconds}
-	lostServiceEnds.Put(ctx, claim.ProviderID, claim.formatCaselessKey(), end)
-	return end.UnixSeconds
+// recordLostRequest returns the bound of the claim of payout, whose lost requests all precede the present.
+func recordLostRequest(ctx *sdk.Context, payout *Payout) (endUnixSeconds int64) {
+	lost, _ := lostRequestTable.Get(ctx, payout.ProviderID, payout.formatCaselessKey())
+	lost.EndUnixSeconds = ctx.Now().Unix() + undatedMarginSeconds
+	lost.BusinessKeys = append(lost.BusinessKeys, payout.formatBusinessKey(payout.formatKey()))
+	lostRequestTable.Put(ctx, payout.ProviderID, payout.formatCaselessKey(), lost)
+	return lost.EndUnixSeconds
+}
+
+// hasOnlyOtherLostKeys reports whether the ID of payout has lost payouts, of which none has its key. If it is applied, it has then moved money.
+func hasOnlyOtherLostKeys(ctx *sdk.Context, payout *Payout) bool {
+	lost, found := lostRequestTable.Get(ctx, payout.ProviderID, payout.formatCaselessKey())
+	return found && !slices.Contains(lost.BusinessKeys, payout.formatBusinessKey(payout.formatKey()))
 }
 
 // expireLostPayouts takes a claim that has no row, and returns its bound, or 0. If that is below
 // the floor, it deletes the rows of the lost payouts. Their amounts stay reserved, so no other claim recovers them.
 func (p *Provider) expireLostPayouts(ctx *sdk.Context, claim *ClaimReference) (endUnixSeconds int64) {
 	caselessKey := claim.formatCaselessKey()
-	end, found := lostServiceEnds.Get(ctx, claim.ProviderID, caselessKey)
-	if !found || end.UnixSeconds >= ctx.GetExpiryFloor() {
-		return end.UnixSeconds
+	if lost, found := lostRequestTable.Get(ctx, claim.ProviderID, caselessKey); !found || lost.EndUnixSeconds >= ctx.GetExpiryFloor() {
+		return lost.EndUnixSeconds
 	}
 	for _, reference := range [...]ClaimReference{p.findLostClaim(ctx, *claim), *claim} {
 		if _, found := lostPayouts.Get(ctx, claim.ProviderID, reference.formatKey()); found {

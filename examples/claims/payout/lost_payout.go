@@ -46,10 +46,9 @@ func AcceptLostPayout(ctx *sdk.Context, lost sdk.LostPayment[Payout]) (sdk.LostP
 	}
 	claim, hasClaim := providerClaims.Get(ctx, providerID, key)
 	// Lost history may have let the stored claim expire, and then paid a new one with its ID.
-	isIDReused := hasClaim && claim.mayHaveExpiredBefore(&lost.Payload)
-	if isIDReused && len(claim.listRevisions(answerPending)) > 0 {
-		return result, sdk.Reject("ambiguous_claim", "an earlier claim with this claim_id has a pending payout, which the lost one may or may not repeat")
-	} else if isIDReused {
+	// One with a pending payout may instead be that new one, resubmitted with another date, so it counts as the same claim.
+	isIDReused := hasClaim && claim.mayHaveExpiredBefore(&lost.Payload) && len(claim.listRevisions(answerPending)) == 0
+	if isIDReused {
 		claim, hasClaim = providerClaim{}, false
 	}
 	reference, hasPendingVariant := lost.Payload.ClaimReference, false
@@ -68,7 +67,7 @@ func AcceptLostPayout(ctx *sdk.Context, lost sdk.LostPayment[Payout]) (sdk.LostP
 		if !hasClaim && !hasPendingVariant {
 			provider.expireLostPayouts(ctx, &reference)
 		}
-		claim.LostEndUnixSeconds = recordLostServiceEnd(ctx, &reference)
+		claim.LostEndUnixSeconds = recordLostRequest(ctx, &lost.Payload)
 	}
 	if payout := claim.findPayout(lost.Payload.Revision); payout != nil && payout.Answer == answerSettled && claim.KeyDate == lost.Payload.ServiceDate {
 		return result, nil // RecordPayoutResult has booked it.
@@ -141,21 +140,30 @@ func (p *Provider) findLostClaim(ctx *sdk.Context, claim ClaimReference) ClaimRe
 // offsetLostPayout reports whether the bank has already paid under the key of row's revision 0, or of a reissue.
 // That payout then moves no money, so it is offset against the lost one, and answered.
 func (p *Provider) offsetLostPayout(ctx *sdk.Context, reference *ClaimReference, row *providerClaim) bool {
+	lostCents := p.releaseLostPayout(ctx, reference)
+	if lostCents == 0 {
+		return false
+	}
+	offsetCents := min(row.PayoutCents, lostCents, p.getRecoverableCents())
+	p.PayoutIssuedCents -= offsetCents
+	p.OverpaymentCents -= offsetCents
+	row.ExcessCents += lostCents - offsetCents
+	p.recordUnpaidPayout(ctx, reference, &row.payoutState, row.PayoutCents-offsetCents)
+	return true
+}
+
+// releaseLostPayout makes the lost payout of reference an ordinary overpayment, and returns its amount, or 0 if there is none.
+func (p *Provider) releaseLostPayout(ctx *sdk.Context, reference *ClaimReference) (amountCents int64) {
 	key := reference.formatKey()
 	lost, found := lostPayouts.Get(ctx, reference.ProviderID, key)
 	if !found {
-		return false
+		return 0
 	}
 	lostPayouts.Delete(ctx, reference.ProviderID, key)
 	if p.LostPayoutCount--; lost.IsReserved {
 		p.ReservedCents -= lost.AmountCents
 	}
-	offsetCents := min(row.PayoutCents, lost.AmountCents, p.getRecoverableCents())
-	p.PayoutIssuedCents -= offsetCents
-	p.OverpaymentCents -= offsetCents
-	row.ExcessCents += lost.AmountCents - offsetCents
-	p.recordUnpaidPayout(ctx, reference, &row.payoutState, row.PayoutCents-offsetCents)
-	return true
+	return lost.AmountCents
 }
 
 // recoverLostSurplus applies while the claim's lost payout is reserved for its pending revision 0 of pendingCents.

@@ -131,6 +131,10 @@ func (p *Provider) hasLostPayouts() bool { return p.LostPayoutCount > 0 || p.Res
 func (p *Provider) recordAnswer(ctx *sdk.Context, result *sdk.EffectResult[Payout], row *providerClaim) {
 	claim, revision := &result.Payload.ClaimReference, result.Payload.Revision
 	switch payout := row.findPayout(revision); {
+	case result.Applied && row.LostEndUnixSeconds != 0 && hasOnlyOtherLostKeys(ctx, &result.Payload):
+		if p.recordSettledPayout(payout); revision == 0 {
+			row.ExcessCents += p.releaseLostPayout(ctx, claim)
+		}
 	case revision == 0 && p.LostPayoutCount > 0 && p.offsetLostPayout(ctx, claim, row):
 	case !result.Applied || revision > 0 && slices.Contains(loadLostCorrections(ctx, claim).Revisions, revision):
 		p.recordUnpaidPayout(ctx, claim, payout, payout.PayoutCents)

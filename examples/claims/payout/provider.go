@@ -21,8 +21,8 @@ var (
 	lostClaims = sdk.NewTable[lostClaim](ProviderEntity, "lost_claims")
 	// lostCorrectionTable is keyed by formatCaselessKey.
 	lostCorrectionTable = sdk.NewTable[lostCorrections](ProviderEntity, "lost_corrections")
-	// lostServiceEnds is keyed by formatCaselessKey. It lacks the lost payouts that an earlier release has accepted.
-	lostServiceEnds = sdk.NewTable[lostServiceEnd](ProviderEntity, "lost_service_ends")
+	// lostRequestTable is keyed by formatCaselessKey. It lacks the lost payouts that an earlier release has accepted.
+	lostRequestTable = sdk.NewTable[lostRequests](ProviderEntity, "lost_requests")
 	// unregisteredProviders holds the ledger of a provider whose registration was lost with its payouts.
 	unregisteredProviders = sdk.NewRecord[Provider](ProviderEntity, "unregistered_provider")
 )

@@ -116,7 +116,7 @@ func (o *operator) acknowledgeUnhandledPayments() {
 		case payment.State != wire.LostPaymentState_LOST_PAYMENT_STATE_OPEN:
 		case payment.Kind == wire.LostPaymentKind_LOST_PAYMENT_KIND_DECISION:
 			step.Keys = append(step.Keys, payment.Key)
-		case strings.HasSuffix(payment.Detail, "has no lost-payment handler"), strings.HasSuffix(payment.Detail, "ambiguous_claim"):
+		case strings.HasSuffix(payment.Detail, "has no lost-payment handler"):
 			o.counts[counterLostOverridden]++
 			step.Keys = append(step.Keys, payment.Key)
 		default:
