@@ -65,6 +65,7 @@ the [manual](../README.md#documentation) describes the present. "Reverted" marks
 - [archive-identity](archive-identity.md): The archive's identity, and storage that counts as empty
 - [archive-locations](archive-locations.md): An archive in three locations
 - [archive-locations-review](archive-locations-review.md): Five faults of those locations, and what held on real processes
+- [regions-review](regions-review.md): An independent test of regions, confirmed checkpoints and omitted positions
 - [archive-cpu](archive-cpu.md): The archive's CPU time, and a follower as the writer of segments
 - [archive-read-ahead](archive-read-ahead.md): Reading the archive ahead, for restores, replays and the feed
 - [archive-requests](archive-requests.md): An interval of segments that follows the load

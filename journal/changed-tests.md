@@ -636,3 +636,8 @@ only add lines or rename identifiers, and listed the 22 test names that are gone
 | The simulator renames a rebate's `bank_account`, and omits claims' payouts from the check of rebates | As strict: no rebate has that field now, and the payouts have their own check. |
 | The simulated operator acknowledged `ambiguous_claim` | It hid unbooked payments from the ledger's check. The tester removed that rejection, and its unit test now asserts the ledger. |
 | The simulator lets a claim with a lost payout remain after the last pass | Deliberately weaker, by the tester: such a claim must now stay. `TestResubmittedClaimStaysWhileALostRequestIsAboveTheFloor` checks when it expires. |
+
+## The wait for the archive before a restore (`12dccbe4`)
+
+A second reader, a model that did not write the change, found `backupTest.waitUntilArchived` stricter. It keeps the condition on the tree size, and adds one on `last_archivable_index`. Both come from one status,
+and that index is of an entry that the archive must receive, so the wait ends. No assertion or timeout has changed.

@@ -258,6 +258,10 @@ func (p *planner) planMove(index int, reason Reason) (hasMoved bool) {
 		if to == nil && !isOptional {
 			to, isNonVoter = p.chooseCrowdedDestination(index, from, reason)
 		}
+		if to == nil && isNonVoter && reason == ReasonDead && p.Zones.isHealing(p.getZone(from)) {
+			setNonVoter(placement, from) // With its vote, a cold start would need every other machine with its data.
+			return true
+		}
 		// A busy destination is awaited, because a worse one would have to be corrected later.
 		if to == nil || p.incomingCounts[to.Id] >= maxIncomingCount || isOptional && !p.isImprovement(target, from, to.Id, excess, reason) {
 			continue

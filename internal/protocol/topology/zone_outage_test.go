@@ -228,3 +228,21 @@ func TestVoteForASilentNodeIsCancelled(t *testing.T) {
 	require.Equal(t, returned, placed.NonVoter)
 	require.Len(t, placed.Target, 5)
 }
+
+// A cold start of five voters would need the lost machine, if another zone returned with empty disks.
+func TestHealingTakesALostVoteThatNoNodeCanReceive(t *testing.T) {
+	c := newZonedCluster(t, 6)
+	for _, zone := range []string{"0", "1", "2"} {
+		c.setZoneLiveness(zone, Dead)
+		c.planRounds(testHealingRounds)
+		require.True(t, slices.ContainsFunc(c.Groups, func(placed *wire.GroupPlacement) bool { return len(placed.Replicas) == 5 }))
+		c.planRounds(testMoveRounds)
+		for index, report := range c.observe().Groups {
+			require.Len(t, report.CurrentNodes, 4, "%v", c.Groups[index])
+			require.Len(t, report.Voters, 4, "%v", c.Groups[index])
+		}
+		c.setZoneLiveness(zone, Alive)
+		c.planRounds(testMoveRounds)
+		c.requireVoters(5)
+	}
+}

@@ -1,0 +1,23 @@
+# An independent test of regions, confirmed checkpoints and omitted positions
+
+A model that wrote none of this code recorded clients and a gateway over plain HTTP, and checked each record against the guarantees. It has its own proxies, with round trips of 25, 45 and 65 ms.
+Clients and the gateway reached every node, so a region that was cut off still got requests and could still pay. Each loss began at the first moment at which the status said that the cluster would survive it.
+
+## What it found
+
+| Fault | How it showed | Fix |
+|---|---|---|
+| The status counted an emptied location as soon as its new set was proposed. Until the commit, a quorum also needs both other members of the old set. | The status allowed the loss of a second region 0.3 s after the proposal. Payouts then stopped until that region returned. The window is a comparison of the whole history, and a new cluster has it too. | The location is `joining` until it is in every active set. |
+| A lost region's only replica of a group kept its vote if no node could receive it, as with two nodes in each region. | After the healing, a second region returned with empty disks. That group could not cold-start, and every other partition waited for it. | The healing takes that vote in place. |
+| No test failed if a comparison omitted its positions after the channel's cursors had changed. | By planting that fault | `TestPositionsCoverTheCausesOfEachLoggedBatch` |
+
+## Omitted positions
+
+A restore keeps a batch if it keeps the sender's first entry with the batch's epoch and cursors. A batch without positions names an entry that is not earlier: the first that its leader released, with no cursor changed since.
+The receiver logs it only if its positions cover that entry, and positions are merged only as whole vectors, so they also cover that entry's causes. The batch's other fields, such as the logged epoch of the receiver, are later, but no restore depends on them.
+Neither reading nor 30 random histories of transactions, elections, cold starts and lost batches gave a payout that a restore could lose.
+
+## Left as it is
+
+The status counts a location that is `behind`. If that one was rolled back, the loss of another is a second fault, which can lose what the third has also missed. Counting only `current` locations would report
+that effects stop after every short outage, which is untrue.
