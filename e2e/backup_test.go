@@ -75,8 +75,14 @@ func (b *backupTest) runRestore(expectedExitCode int, directory string, flags ..
 
 // waitUntilArchived returns once the archive has everything that the partitions have applied.
 func (b *backupTest) waitUntilArchived() {
-	status, err := b.old.Client.GetStatus(b.Context())
-	require.NoError(b, err)
+	var status *client.Status
+	waitUntil(b.T, func() (err error) {
+		status, err = b.old.Client.GetStatus(b.Context())
+		if err == nil && slices.ContainsFunc(status.Partitions, func(partition client.PartitionStatus) bool { return partition.Error != "" }) {
+			return errors.New("a partition has not answered, so its indexes are zero")
+		}
+		return err
+	})
 	for _, partition := range status.Partitions {
 		waitUntil(b.T, func() error {
 			for entry, err := range ledger.NewArchiveAt(b.store).ReadEntries(b.Context(), group.ID(partition.ID), 0, ledger.Position{}) {

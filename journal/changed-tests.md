@@ -641,3 +641,4 @@ only add lines or rename identifiers, and listed the 22 test names that are gone
 
 A second reader, a model that did not write the change, found `backupTest.waitUntilArchived` stricter. It keeps the condition on the tree size, and adds one on `last_archivable_index`. Both come from one status,
 and that index is of an entry that the archive must receive, so the wait ends. No assertion or timeout has changed.
+Both versions waited for nothing if a stalled partition missed the status's 0.5 s, since its counts are then zero. The helper now repeats that status.
