@@ -86,12 +86,13 @@ func (m *Maintainer) ListStatuses() (statuses []Status) {
 	for index, location := range m.store.locations {
 		status := Status{URL: location.URL}
 		status.State, status.Detail = m.store.classifyLocation(current, index)
-		if status.State == StateJoining && m.refusals[index] != nil {
+		switch {
+		case status.State == StateJoining && m.refusals[index] != nil:
 			status.State, status.Detail = StateRefused, m.refusals[index].Error()
-		} else if status.State == StateCurrent && !current.isInEverySet(index) {
+		case status.State == StateCurrent && !current.isInEverySet(index):
 			// Until the commit, it cannot make up a quorum of the earlier set.
 			status.State, status.Detail = StateJoining, "it is a proposed member, until it has the objects that were written during its copy"
-		} else if status.State == StateCurrent && len(m.store.locations) > 1 {
+		case status.State == StateCurrent && len(m.store.locations) > 1:
 			if status.Detail = m.describeLag(current, index); status.Detail != "" {
 				status.State = StateBehind
 			}
