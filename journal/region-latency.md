@@ -92,6 +92,24 @@ The zones are ranked by the quorum's round trip plus the mean round trip of a cl
 **Wrong guess: a lossy region would be left like a slow one.** Its leaders never saw a peer ready for 2 s without a break, and one was still there after 13 s. A distant peer now stays ready
 through a delay of under 500 ms, and a zone needs 10 s of good round trips to get the leaders back. Leaving takes about 4 s, in which commands are slow but succeed.
 
+## The result
+
+The 32-core machine, nine nodes, 64 partitions, 10,000/s, one run each, in ms:
+
+| | `b9f51a24` | `0aa8e44a`, on a disturbed host | `63c02ca6`, each region on its own cores |
+|---|---|---|---|
+| p99 single, cross | 46, 86 | 41, 75 | 39, 74 |
+| The same without a | 87, 177 | 85, 170 | 82, 158 |
+| Gap when a goes silent | 573 | 613 | 585 |
+| Gap when it returns | 282 | 903 | 130 |
+| Cores of a node in a | 1.40 | 1.78 | |
+
+The second column adds the shorter tick, which took 3 ms from the single p50 and 5 from its p99, for about a quarter more CPU time. The long gaps at the return came from the emulation:
+region a caught up on all the cores that it shared with the others. `--node-cpus` is now divided between the regions. The last column's normal gap, between the arrivals of the
+coldest partition, was 108 ms.
+
+Fifteen nodes at 50,000/s saturated 24 cores, so their latency says nothing. A node in a used 1.97 cores, against 1.22 and 1.18 in b and c.
+
 ## Reads
 
 A session read is served in the client's region, but the majority's check of its rows leaves it: 25 ms from b and 45 from c in the simulator. A strong read under load takes 47 ms, because the witnesses wait for the commit of the entry that it has read. Letting them check executed entries would halve that, and was not built.

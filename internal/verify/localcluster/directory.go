@@ -272,7 +272,9 @@ func (c *Cluster) loadNodeConfigs() ([]*config.Node, error) {
 				return nil, err
 			}
 		}
-		node.cpus = c.options.NodeCPUs
+		if node.cpus = c.options.NodeCPUs; c.state.RoundTrips != (RoundTrips{}) {
+			node.cpus = selectRegionCPUs(node.cpus, node.Zone)
+		}
 		c.Nodes = append(c.Nodes, node)
 		nodeConfigs = append(nodeConfigs, nodeConfig)
 	}

@@ -69,7 +69,7 @@ type Options struct {
 	ModuleDirectory string
 	// LogHandlers makes nodes write the files that Cluster.FollowHandlerLogs reads.
 	LogHandlers bool
-	// NodeCPUs, if not empty, are the only CPUs on which nodes run. It requires Linux.
+	// NodeCPUs, if not empty, are the only CPUs on which nodes run. Regions divide them. It requires Linux.
 	NodeCPUs []int
 	// ConfigureNode edits each node's config when the cluster is created.
 	ConfigureNode func(node *config.Node)

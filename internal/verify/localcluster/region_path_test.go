@@ -51,3 +51,11 @@ func TestRoundTripsAreSymmetric(t *testing.T) {
 		require.Equal(t, expected*time.Millisecond, DefaultRoundTrips.GetRoundTrip(pair[:1], pair[1:]), pair)
 	}
 }
+
+func TestRegionsShareNoCPU(t *testing.T) {
+	cpus := []int{1, 2, 3, 4, 5, 6}
+	for region, expected := range map[string][]int{"a": {1, 2}, "b": {3, 4}, "c": {5, 6}} {
+		require.Equal(t, expected, selectRegionCPUs(cpus, region))
+		require.Equal(t, cpus[:4], selectRegionCPUs(cpus[:4], region))
+	}
+}

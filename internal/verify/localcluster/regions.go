@@ -51,6 +51,18 @@ func (r RoundTrips) String() string {
 	return fmt.Sprintf("%s,%s,%s", time.Duration(r[0]), time.Duration(r[1]), time.Duration(r[2]))
 }
 
+// selectRegionCPUs gives two fifths of cpus to each of a and b, which lead in turn, and the rest to c. On shared CPUs,
+// a region that catches up would stall the others. Fewer than five stay shared.
+func selectRegionCPUs(cpus []int, region string) []int {
+	index := slices.Index(RegionNames[:], region)
+	if len(cpus) < 5 || index < 0 {
+		return cpus
+	}
+	share := 2 * len(cpus) / 5
+	bounds := []int{0, share, 2 * share, len(cpus)}
+	return cpus[bounds[index]:bounds[index+1]]
+}
+
 // Regions controls the links between the regions of a cluster. Its methods take RegionNames, and are safe for concurrent use.
 type Regions struct {
 	RoundTrips RoundTrips
