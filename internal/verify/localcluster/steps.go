@@ -21,12 +21,12 @@ func (c *Cluster) ReadDivergenceCounts(ctx context.Context, node *Node) (map[str
 	return c.readCounter(ctx, node, "quorate_replica_divergences_total", "group")
 }
 
-// readCounter returns the values of a counter by its only label.
 // ReadReplicaGauge returns the node's metric called name, by group.
 func (c *Cluster) ReadReplicaGauge(ctx context.Context, node *Node, name string) (map[string]int, error) {
 	return c.readCounter(ctx, node, name, "group")
 }
 
+// readCounter returns the values of a counter by its only label.
 func (c *Cluster) readCounter(ctx context.Context, node *Node, name, label string) (map[string]int, error) {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
