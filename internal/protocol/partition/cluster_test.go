@@ -126,7 +126,7 @@ func newTestClusterAtVersion(t *testing.T, seed uint64, partitionCount, nodeCoun
 	c.gateway, c.protocolVersion = simgateway.New(c.Scheduler), protocolVersion
 	c.frontier = checkpoint.NewFrontier(partitionCount)
 	c.config = &config.Cluster{
-		Placement:      coretest.NewPlacement(partitionCount, []group.ID{0, 1, 2}[:partitionCount]...),
+		Placement:      coretest.NewPlacement(partitionCount, []group.ID{0, 1, 2}[:min(partitionCount, 3)]...),
 		DedupRetention: config.Duration(time.Minute),
 		Gateways: []config.Gateway{{
 			Name: coretest.Gateway, KeyRetention: config.Duration(time.Hour), RequestTimeout: config.Duration(time.Second),

@@ -8,6 +8,7 @@ import (
 
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/core/corepb"
 )
 
 // requireNoService requires that the partition of entityID refuses commands, and reads on every replica.
@@ -103,4 +104,48 @@ func TestHomeDoesNotServeIfTheNextPartitionLostTheAttemptToo(t *testing.T) {
 	c.RunFor(5 * time.Second)
 	require.False(t, c.groups[0].getLeader().machine.GetChannels().IsHalted())
 	c.requireNoService(0, "a/1")
+}
+
+func TestComparisonIsLoggedOnlyWithTheCausesOfThePeersEpoch(t *testing.T) {
+	c := newTestCluster(t, 1, 3, 1)
+	c.RunFor(time.Second)
+	c.requireResult("1 1", c.call(c.newCommand("add:b/1:a add:c/1:a", "b/1", "c/1")))
+	c.RunFor(time.Second)
+	cause := c.groups[1].getLeader().machine.Summarize().GetPositions().GetPositions(2)[0]
+	observer := c.groups[0].getLeader().machine.GetChannels()
+	require.False(t, observer.CoversPosition(cause))
+
+	c.groups[1].rollBack(len(c.groups[1].log))
+	c.groups[1].beginEpoch(2)
+	for range 10_000 {
+		c.RunFor(100 * time.Microsecond)
+		if observer.GetChannel(1).GetPeerEpoch() == 2 {
+			require.True(t, observer.CoversPosition(cause), "a restore that lacks the cause would discard the logged batch")
+			return
+		}
+	}
+	t.Fatal("partition 0 has not logged the new epoch of partition 1")
+}
+
+func TestColdStartLogsFewPositionsForEachPartition(t *testing.T) {
+	const partitionCount = 128
+	c := newTestCluster(t, 1, partitionCount, 1)
+	c.RunFor(time.Second)
+	for _, g := range c.groups {
+		g.rollBack(len(g.log))
+		g.beginEpoch(2)
+	}
+	c.RunFor(5 * time.Second)
+	vectorCount := 0
+	for _, g := range c.groups {
+		require.Empty(t, g.getLeader().machine.GetChannels().ListUnconfirmedPeers())
+		for _, logged := range g.log {
+			entry := &corepb.Entry{}
+			require.NoError(t, entry.UnmarshalVT(logged.Data))
+			for _, item := range entry.Items {
+				vectorCount += min(len(item.GetChannelBatch().GetPositions()), 1)
+			}
+		}
+	}
+	require.Less(t, vectorCount/partitionCount, partitionCount/2, "each partition logs up to three batches of each peer")
 }
