@@ -19,6 +19,9 @@ const restoreMarkerPrefix = "restores/"
 // ErrSuperseded means that a cluster has been restored on other nodes.
 var ErrSuperseded = errors.New("a restored cluster has replaced this one")
 
+// ErrNoMarker means that the archive does not record the restore of a restored cluster.
+var ErrNoMarker = errors.New("the archive does not record this restore: no node has started on its restored data directory")
+
 var restoreMarkerPattern = regexp.MustCompile(`^` + restoreMarkerPrefix + `(\w+-\d+)?$`)
 
 // IsRestoreMarkerName reports whether name is that of a restore marker in the archive, or of their directory.
@@ -64,8 +67,7 @@ func (a *Archive) ConfirmCurrent(ctx context.Context, cluster *config.Cluster) e
 		if isRecorded, err := pinned.CheckCurrent(ctx, cluster.ID); err != nil {
 			return err
 		} else if !isRecorded {
-			// The archive has moved without its markers, or an older release has restored the cluster.
-			return pinned.RecordRestore(ctx, cluster, Restore{})
+			return ErrNoMarker
 		}
 		return pinned.CheckOwner(ctx, cluster)
 	})

@@ -110,7 +110,8 @@ func CreateFromBackup(ctx context.Context, options Options) (*provision.CreatedC
 	}
 	if !options.DryRun {
 		if _, err := os.Lstat(directory); !errors.Is(err, fs.ErrNotExist) {
-			return nil, nil, errors.Join(fmt.Errorf("%s exists or is not accessible, expected a new directory", directory), err)
+			return nil, nil, errors.Join(fmt.Errorf("%s exists or is not accessible, expected a new directory; "+
+				"if a killed restore has left it without cluster.json, delete it", directory), err)
 		}
 		if err := options.Cluster.Validate(); err != nil {
 			return nil, nil, err

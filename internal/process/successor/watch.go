@@ -98,12 +98,23 @@ func (w *Watch) storeVerdict(verdict error) error {
 	return verdict
 }
 
+// confirmCurrent writes a missing marker only once the cluster has served: its archive has then moved without the markers,
+// or an older release has restored it. Until then the marker needs the cut, which only a restored data directory has.
+func (w *Watch) confirmCurrent(ctx context.Context) error {
+	hasServed := w.HasServingRecord()
+	err := w.archive.ConfirmCurrent(ctx, &w.node.Cluster)
+	if hasServed && errors.Is(err, ledger.ErrNoMarker) {
+		return w.archive.RecordRestore(ctx, &w.node.Cluster, ledger.Restore{})
+	}
+	return err
+}
+
 // check renews the lease, and returns only ErrSuperseded. A node must run while its archive is unreachable.
 func (w *Watch) check(ctx context.Context) error {
 	start := w.getUptime()
 	endCheck := func() { w.lastCheckStart.advanceTo(start) }
 	defer time.AfterFunc(successorCheckTimeout, endCheck).Stop()
-	switch err := w.archive.ConfirmCurrent(ctx, &w.node.Cluster); {
+	switch err := w.confirmCurrent(ctx); {
 	case errors.Is(err, ErrSuperseded):
 		return w.storeVerdict(err)
 	case err == nil:

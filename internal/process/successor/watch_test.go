@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nivara-health/quorate/internal/library/config"
+	"github.com/nivara-health/quorate/internal/library/version"
 	"github.com/nivara-health/quorate/internal/process/blobstore"
 	"github.com/nivara-health/quorate/internal/process/blobstore/blobtest"
 	"github.com/nivara-health/quorate/internal/process/ledger"
@@ -72,6 +73,37 @@ func TestOnlyTheArchiveRenewsTheLease(t *testing.T) {
 		require.NoError(t, archive.Initialize(t.Context(), &node.Cluster))
 		requireLease(config.ArchiveLeaseDuration)
 	})
+}
+
+// createRestoredNode returns a node with an empty data directory, and an archive without its cluster's marker.
+func createRestoredNode(t *testing.T) (*ledger.Archive, *config.Node) {
+	archive := ledger.NewArchiveAt(blobtest.Open(t, blobtest.NewDirectory(t)))
+	node := &config.Node{Cluster: config.Cluster{ID: "original", ProtocolVersion: version.Fourth}, DataDirectory: t.TempDir()}
+	require.NoError(t, archive.Initialize(t.Context(), &node.Cluster))
+	node.Cluster.ID, node.Cluster.IsRestored = config.MakeSuccessorID(node.Cluster.ID, time.Now()), true
+	return archive, node
+}
+
+// A node may start first, and on an empty data directory: its config names another one, or its restore was deleted.
+func TestNodeWithoutRestoredDataLeavesTheMarkerToTheOthers(t *testing.T) {
+	archive, node := createRestoredNode(t)
+	watch := newTestWatch(archive, node, filepath.Join(t.TempDir(), "n1.json"))
+	require.NoError(t, watch.permitStart(t.Context()))
+
+	keptEpochs := [][]ledger.KeptEpoch{{{Epoch: 3, LastLogIndex: 7}}}
+	require.NoError(t, archive.RecordRestore(t.Context(), &node.Cluster, ledger.Restore{KeptEpochs: keptEpochs}))
+	require.NoError(t, archive.RecordServing(t.Context(), &node.Cluster))
+	last, err := archive.ReadLastRestore(t.Context(), node.Cluster.ID)
+	require.NoError(t, err)
+	require.Equal(t, keptEpochs, last.KeptEpochs)
+}
+
+func TestServedClusterWritesItsMissingMarker(t *testing.T) {
+	archive, node := createRestoredNode(t)
+	watch := newTestWatch(archive, node, filepath.Join(t.TempDir(), "n1.json"))
+	require.NoError(t, watch.check(t.Context()))
+	require.NoError(t, archive.ConfirmCurrent(t.Context(), &node.Cluster))
+	require.Positive(t, watch.GetLeaseExpiry())
 }
 
 func TestStalledCheckDoesNotDelayTheStop(t *testing.T) {
