@@ -268,3 +268,16 @@ func TestEntryWithAnUnlistedCallerIsAFault(t *testing.T) {
 	_, err := c.partitions[0].Apply(group.Entry{Index: index, Data: wire.Marshal(&corepb.Entry{Version: version.Fourth, Items: []*corepb.Item{item}})})
 	require.ErrorContains(t, err, fmt.Sprintf("entry %d: item 0 has caller_number 1", index))
 }
+
+// The partitions of a node share their workspaces, so anything that one run leaves there differs between replicas.
+func TestRefusedCallLeavesNoCalleeInTheNextLeaf(t *testing.T) {
+	c := newTenantCluster(t, 0)
+	c.deployRequirements("inner", "i2", requireApprover("run1"))
+	refused := c.newCommand(formatCall("inner/run1", "add:a/1:a"), "a/1", "b/1")
+	result := c.executeAs(clinicB, refused)
+	require.Equal(t, "forbidden", c.formatResult(result))
+	require.Len(t, c.readReceiptLeaf(refused, result).CalleeCodeHashes, 1)
+
+	next := c.newCommand("add:a/1:a", "a/1", "b/1")
+	require.Empty(t, c.readReceiptLeaf(next, c.executeAs(clinicB, next)).CalleeCodeHashes)
+}

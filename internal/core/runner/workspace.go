@@ -112,9 +112,7 @@ func (w *Workspace) Reset() {
 // resetForRun invalidates the outcome of the previous run.
 func (w *Workspace) resetForRun(r *Runner, c *Call, fetched []*corepb.Read) {
 	w.Reset()
-	if w.calls.callCount > 0 {
-		w.calls = w.calls.reuseMemory()
-	}
+	w.calls = w.calls.reuseMemory()
 	w.runner, w.call, w.fetched, w.outcome = r, c, fetched, corepb.Outcome{}
 	w.setHandler(c.Version, c.Handler)
 }
