@@ -253,13 +253,20 @@ func (s *State) Flush(done func()) {
 	s.store.requestFlush(func() { a.post(done) })
 }
 
-// forceFlush starts a Flush from any goroutine, unless its previous one is still running.
+// forceFlush makes a checkpoint durable in the background, from any goroutine, unless its previous call
+// is still at that. It is the running checkpoint if there is one, so the caller may have to repeat the call.
 func (s *State) forceFlush() (isStarted bool) {
 	a := s.getAttachment()
 	if a == nil || a.isFlushForced.Swap(true) {
 		return false
 	}
-	a.post(func() { s.Flush(func() { a.isFlushForced.Store(false) }) })
+	a.post(func() {
+		if s.releaseFrozen(); s.frozen == nil && !s.isInEntry && s.hasUnfrozenEntries() {
+			s.commitInBackground()
+		}
+		// It follows the task that writes the checkpoint.
+		s.store.commitLoop.Post(func() { s.store.requestFlush(func() { a.isFlushForced.Store(false) }) })
+	})
 	return true
 }
 

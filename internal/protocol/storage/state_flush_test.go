@@ -26,3 +26,13 @@ func TestOnlyBuffersThatCanGrowIntoATableOutlastTheirInterval(t *testing.T) {
 		}
 	}
 }
+
+func TestFlushForTheLogWritesNothingOnTheApplyLoop(t *testing.T) {
+	f, _, state := openSimulatedGroup(t)
+	setRows(state, 1, Position{1, 1})
+	require.True(t, state.forceFlush())
+	require.True(t, f.scheduler.RunUntil(time.Second, func() bool { return state.frozenMarker.applied.Index == 1 }))
+	require.Zero(t, state.getCommittedMarker().applied.Index)
+	require.True(t, f.scheduler.RunUntil(f.limits.DirtyInterval/4, func() bool { return !state.attachment.isFlushForced.Load() }))
+	require.EqualValues(t, 1, state.GetDurableIndex())
+}
