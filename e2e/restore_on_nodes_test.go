@@ -171,3 +171,22 @@ func TestRehearsalReportsItsDurationAndLossBesideARunningCluster(t *testing.T) {
 	require.Contains(t, n.runBackupCommand(0, "verify", "--work-dir", t.TempDir()).stdout, "is intact")
 	n.registerAndArchive(n.old.Client, 0)
 }
+
+func TestRehearsalOmitsWhatIsArchivedWhileItRuns(t *testing.T) {
+	n := newNodeRestoreTest(startLineageTest(t, localcluster.Options{NodeCount: 1, PartitionCount: 1}), 1)
+	n.createBackup(n.old.GetClusterFilePath())
+	earlier, reportPath := n.registerAndArchive(n.old.Client, 0), filepath.Join(t.TempDir(), backup.ReportFileName)
+	command := startInBackground(t, newCommand(t, "backup", "rehearse", n.getNodeURLFlag(), "--work-dir", t.TempDir(), "--report", reportPath,
+		"--url", n.location.URL, "--key-file", n.location.KeyFile, "--archive", n.location.URL, "--archive-keys", n.location.KeyFile))
+	command.waitForOutput(t, "waiting for a node")
+	later := n.registerAndArchive(n.old.Client, 0)
+	n.startWorker(0)
+	<-command.exited
+	require.Zero(t, command.command.ProcessState.ExitCode(), command.readOutput())
+
+	report, err := backup.ReadReport(filepath.Dir(reportPath))
+	require.NoError(t, err)
+	n.requireKept(report, earlier)
+	require.Less(t, report.Partitions[0].LogIndex, later.LogIndex)
+	require.NotContains(t, command.readOutput(), "its last 0s would be lost")
+}

@@ -42,12 +42,12 @@ func (c *backupRehearseCommand) Run(ctx context.Context) error {
 type rehearsalReport struct {
 	*backup.Report
 	restoreTiming
-	// MaxLossSeconds is the period before StartTime in which a lost command may have been acknowledged.
+	// MaxLossSeconds is the period before ListTime in which a lost command may have been acknowledged.
 	MaxLossSeconds float64 `json:"max_loss_seconds"`
 }
 
 func (c *backupRestoreCommand) reportRehearsal(report *backup.Report, timing restoreTiming) error {
-	maxLoss := max(timing.StartTime.Sub(report.LostAfter), 0)
+	maxLoss := max(report.ListTime.Sub(report.LostAfter), 0)
 	fmt.Printf("Had the cluster been lost when this command began, at most its last %s would be lost. An idle partition counts from its last entry.\n",
 		maxLoss.Round(time.Millisecond))
 	if c.rehearsalReportPath == "" {

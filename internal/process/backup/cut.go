@@ -70,8 +70,8 @@ type CutOptions struct {
 	Archive Archive
 	// ArchiveVersion changes with the archive's content. A restore continues an interrupted one only if it is the same.
 	ArchiveVersion []byte
-	// IsArchiveGrowing lets the targets read an archive with another version. Only a rehearsal may set it.
-	IsArchiveGrowing bool
+	// RehearsedArchive, if it is set, lets the archive grow meanwhile, and excludes what it gains. Only a rehearsal may set it.
+	RehearsedArchive *ledger.Observation
 	// NoRollForward uses Archive only to check the backup, and to report what is discarded.
 	NoRollForward bool
 	// NewArchive, with NoRollForward, accepts an Archive that cannot be read.
@@ -183,7 +183,7 @@ func (b *cutBuilder) createPartitions() error {
 // computePlanID hashes all that decides the cut.
 func (b *cutBuilder) computePlanID() []byte {
 	planID := sha256.Sum256(fmt.Appendf(nil, "%s %d %t %t %t %t %x",
-		b.Manifest.Name, b.partitions[0].UntilUnixNanos, b.NoRollForward, b.NewArchive, b.Archive == nil, b.IsArchiveGrowing, b.ArchiveVersion))
+		b.Manifest.Name, b.partitions[0].UntilUnixNanos, b.NoRollForward, b.NewArchive, b.Archive == nil, b.RehearsedArchive != nil, b.ArchiveVersion))
 	return planID[:]
 }
 
@@ -210,7 +210,7 @@ func (b *cutBuilder) loadGroups(ctx context.Context) ([]*backuppb.Entry, error) 
 	}
 	err = runForEach(ctx, targetConcurrency, b.Targets, func(ctx context.Context, target *Target) error {
 		step := &backuppb.BeginStep{Manifest: encodedManifest, PlanId: b.computePlanID()}
-		if b.getRequiredArchive() != nil && !b.IsArchiveGrowing {
+		if b.getRequiredArchive() != nil && b.RehearsedArchive == nil {
 			step.ArchiveVersion = b.ArchiveVersion
 		}
 		for _, id := range target.Groups {

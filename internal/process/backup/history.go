@@ -74,7 +74,7 @@ func (h *History) ListEntries(ctx context.Context, archive EntryReader, after le
 				yield(nil, fmt.Errorf("%w: %w", ErrArchive, err))
 				return
 			}
-			if !yieldDecoded(&HistoryEntry{Entry: entry.Entry, Archived: entry}) {
+			if h.ArchiveEndIndex != 0 && entry.Index >= h.ArchiveEndIndex || !yieldDecoded(&HistoryEntry{Entry: entry.Entry, Archived: entry}) {
 				return
 			}
 		}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/library/config"
 	"github.com/nivara-health/quorate/internal/process/backup/backuppb"
 	"github.com/nivara-health/quorate/internal/process/ledger"
@@ -64,8 +65,23 @@ func (p *restoredPartition) selectLineage(ctx context.Context, options *CutOptio
 	}); index >= 0 {
 		p.LastBackupIndex = p.Recorded[index].Position.Index - 1
 	}
-	p.ArchiveEpoch = lineage.GetEpochID()
+	if p.ArchiveEpoch = lineage.GetEpochID(); options.RehearsedArchive != nil {
+		p.ArchiveEndIndex = findLastObservedIndex(options.RehearsedArchive.EpochEnds[p.Partition], lineage.Epochs[len(lineage.Epochs)-1]) + 1
+	}
 	return nil
+}
+
+// findLastObservedIndex ignores the epochs before current, whose discarded entries may reach further, unless ends has only those.
+func findLastObservedIndex(ends []ledger.EpochEnd, current *corepb.Epoch) uint64 {
+	var currentIndex, earlierIndex uint64
+	for _, end := range ends {
+		if end.EpochID >= current.Id {
+			currentIndex = max(currentIndex, end.Index, current.FirstIndex-1) // Its ancestors may have archived more of what it has inherited.
+		} else {
+			earlierIndex = max(earlierIndex, end.Index)
+		}
+	}
+	return cmp.Or(currentIndex, earlierIndex)
 }
 
 // checkUnarchivedEpoch repeats a cold start's comparison with the archive, for a backup whose epoch has archived nothing.

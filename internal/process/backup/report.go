@@ -38,6 +38,8 @@ type Report struct {
 	Partitions []*PartitionReport `json:"partitions"`
 	// HoldCauses is empty if the restored history has every intent that a gateway has received.
 	HoldCauses []config.HoldCause `json:"hold_causes,omitempty"`
+	// ListTime is when the restore had listed the archive, by its own clock.
+	ListTime time.Time `json:"-"`
 }
 
 // PartitionReport describes the end of one partition's restored history.

@@ -74,6 +74,7 @@ type restoration struct {
 	// observationErr is why fence has no Observation.
 	fence          successor.RestoreFence
 	observationErr error
+	listTime       time.Time
 	// nodes is nil without OnNodes.
 	nodes newNodes
 
@@ -135,6 +136,7 @@ func CreateFromBackup(ctx context.Context, options Options) (*provision.CreatedC
 	if err := r.restoreCluster(ctx); err != nil {
 		return nil, nil, err
 	}
+	r.cut.Report.ListTime = r.listTime
 	return r.created, r.cut.Report, nil
 }
 
@@ -156,7 +158,10 @@ func (r *restoration) restoreCluster(ctx context.Context) error {
 	// A location that cannot be listed yet has a better error below, or is a new archive.
 	r.fence.Observation, r.observationErr = r.archive.ReadObservation(ctx, r.Cluster.Original)
 	r.Cut.Store, r.Cut.Archive, r.Cut.NoRollForward, r.Cut.NewArchive = r.Backups, r.archive, !r.RollForward, r.NewArchive
-	r.Cut.ArchiveVersion, r.Cut.IsArchiveGrowing = computeArchiveVersion(r.fence.Observation), r.DryRun
+	r.Cut.ArchiveVersion, r.listTime = computeArchiveVersion(r.fence.Observation), time.Now()
+	if r.DryRun && r.observationErr == nil {
+		r.Cut.RehearsedArchive = r.fence.Observation
+	}
 	if !r.OnNodes {
 		return useScratch(filepath.Dir(r.directory), &r.Cut, func() error { return r.runAttempt(ctx, buildCutInScratch) })
 	}
@@ -182,14 +187,14 @@ func (r *restoration) runAttempt(ctx context.Context, buildCut func(context.Cont
 	if err := recordUnloggedScopes(r.cut, &r.Options); err != nil {
 		return err
 	}
-	if r.Cluster.Gateways, err = configureGateways(r.cut.Gateways, &r.Options); err != nil || r.DryRun {
-		return err
+	if r.Cluster.Gateways, err = configureGateways(r.cut.Gateways, &r.Options); err == nil && !r.DryRun {
+		err = r.continueArchive(ctx)
 	}
-	if err := r.continueArchive(ctx); err != nil {
-		return err
+	if err == nil && r.observationErr != nil && !r.NewArchive {
+		err = fmt.Errorf("list the archive: %w", r.observationErr)
 	}
-	if r.observationErr != nil && !r.NewArchive {
-		return fmt.Errorf("list the archive: %w", r.observationErr)
+	if err != nil || r.DryRun {
+		return err
 	}
 	r.fence.Nonce, r.Cluster.HoldCauses = strings.ToLower(rand.Text()), r.cut.Restore.HoldCauses
 	lastRestoreTime, err := r.archive.ReadLastRestoreTime(ctx, r.Cluster.Original.ID)

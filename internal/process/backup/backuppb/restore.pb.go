@@ -331,8 +331,10 @@ type History struct {
 	// If has_kept_epochs, they limit the history to the cut of an earlier restore.
 	HasKeptEpochs bool         `protobuf:"varint,5,opt,name=has_kept_epochs,json=hasKeptEpochs,proto3" json:"has_kept_epochs,omitempty"`
 	KeptEpochs    []*KeptEpoch `protobuf:"bytes,6,rep,name=kept_epochs,json=keptEpochs,proto3" json:"kept_epochs,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// If it is not 0, the archived entries from this index on were written after a rehearsal began, and count as absent.
+	ArchiveEndIndex uint64 `protobuf:"varint,7,opt,name=archive_end_index,json=archiveEndIndex,proto3" json:"archive_end_index,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *History) Reset() {
@@ -405,6 +407,13 @@ func (x *History) GetKeptEpochs() []*KeptEpoch {
 		return x.KeptEpochs
 	}
 	return nil
+}
+
+func (x *History) GetArchiveEndIndex() uint64 {
+	if x != nil {
+		return x.ArchiveEndIndex
+	}
+	return 0
 }
 
 type KeptEpoch struct {
@@ -1530,7 +1539,7 @@ const file_internal_process_backup_backuppb_restore_proto_rawDesc = "" +
 	"\x06groups\x18\x03 \x03(\rR\x06groups\x12'\n" +
 	"\x0farchive_version\x18\x04 \x01(\fR\x0earchiveVersion\"\n" +
 	"\n" +
-	"\bLoadStep\"\x96\x02\n" +
+	"\bLoadStep\"\xc2\x02\n" +
 	"\aHistory\x12*\n" +
 	"\x11last_backup_index\x18\x01 \x01(\x04R\x0flastBackupIndex\x12#\n" +
 	"\rarchive_epoch\x18\x02 \x01(\x04R\farchiveEpoch\x12)\n" +
@@ -1538,7 +1547,8 @@ const file_internal_process_backup_backuppb_restore_proto_rawDesc = "" +
 	"\x10until_unix_nanos\x18\x04 \x01(\x03R\x0euntilUnixNanos\x12&\n" +
 	"\x0fhas_kept_epochs\x18\x05 \x01(\bR\rhasKeptEpochs\x12=\n" +
 	"\vkept_epochs\x18\x06 \x03(\v2\x1c.quorate.backup.v1.KeptEpochR\n" +
-	"keptEpochs\"G\n" +
+	"keptEpochs\x12*\n" +
+	"\x11archive_end_index\x18\a \x01(\x04R\x0farchiveEndIndex\"G\n" +
 	"\tKeptEpoch\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12$\n" +
 	"\x0elast_log_index\x18\x02 \x01(\x04R\flastLogIndex\"O\n" +

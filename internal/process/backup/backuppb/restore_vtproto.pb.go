@@ -175,6 +175,7 @@ func (m *History) CloneVT() *History {
 	r.ExcludesArchive = m.ExcludesArchive
 	r.UntilUnixNanos = m.UntilUnixNanos
 	r.HasKeptEpochs = m.HasKeptEpochs
+	r.ArchiveEndIndex = m.ArchiveEndIndex
 	if rhs := m.KeptEpochs; rhs != nil {
 		tmpContainer := make([]*KeptEpoch, len(rhs))
 		for k, v := range rhs {
@@ -921,6 +922,11 @@ func (m *History) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ArchiveEndIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ArchiveEndIndex))
+		i--
+		dAtA[i] = 0x38
 	}
 	if len(m.KeptEpochs) > 0 {
 		for iNdEx := len(m.KeptEpochs) - 1; iNdEx >= 0; iNdEx-- {
@@ -2128,6 +2134,9 @@ func (m *History) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.ArchiveEndIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ArchiveEndIndex))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3355,6 +3364,25 @@ func (m *History) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ArchiveEndIndex", wireType)
+			}
+			m.ArchiveEndIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ArchiveEndIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6542,6 +6570,25 @@ func (m *History) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ArchiveEndIndex", wireType)
+			}
+			m.ArchiveEndIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ArchiveEndIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
