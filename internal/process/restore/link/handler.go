@@ -17,6 +17,8 @@ import (
 // statusWrongKey differs from every status with which a node refuses an unknown request.
 const statusWrongKey = http.StatusUnprocessableEntity
 
+var errTakenOver = errors.New("another restore has taken over its worker, or two node URLs reach the same one")
+
 // Handler serves a backup.Worker to one Client at a time.
 type Handler struct {
 	// Backups supplies the keys.
@@ -58,6 +60,9 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	} else if err := h.answerRequest(r.Context(), request, response); err != nil {
 		response.Response, response.Error, response.IsArchiveError = nil, err.Error(), errors.Is(err, backup.ErrArchive)
 	}
+	if response.Error != "" && r.Context().Err() != nil {
+		response.SessionId = 0 // The process is stopping, so the client waits as it does after a restart.
+	}
 	sealedResponse, err := sealMessage(h.Backups, makeResponseName(sealedRequest), response)
 	if err != nil {
 		http.Error(w, "the response cannot be encrypted", statusWrongKey)
@@ -97,7 +102,9 @@ func (h *Handler) answerRequest(ctx context.Context, request, response *backuppb
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(sessionContext, cancel)()
-	response.Response, err = h.Worker.RunStep(ctx, request.Request)
+	if response.Response, err = h.Worker.RunStep(ctx, request.Request); err != nil && sessionContext.Err() != nil {
+		return errTakenOver
+	}
 	return err
 }
 
@@ -108,7 +115,7 @@ func (h *Handler) admitRequest(request, response *backuppb.WorkerMessage) (sessi
 	group := request.Request.GetGroup()
 	switch {
 	case h.sessionID == 0 || request.SessionId != h.sessionID:
-		return nil, errors.New("another restore has taken over its worker, or two node URLs reach the same one")
+		return nil, errTakenOver
 	case request.IsClosing:
 	case request.Sequence <= h.sequenceByGroup[group]:
 		return nil, fmt.Errorf("sequence is %d, expected more than %d", request.Sequence, h.sequenceByGroup[group])

@@ -3,12 +3,14 @@ package link
 import (
 	"context"
 	"fmt"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"strings"
 	"sync/atomic"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/nivara-health/quorate/internal/process/backup"
@@ -88,4 +90,35 @@ func TestOnlyARestartOrAnOutageIsUnreachable(t *testing.T) {
 	server.restartHandler()
 	_, err = client.RunStep(t.Context(), request)
 	require.ErrorIs(t, err, ErrUnreachable)
+}
+
+// blockedWorker calls its function in each step, and then waits for the end of the step's context.
+type blockedWorker func()
+
+func (onStep blockedWorker) RunStep(ctx context.Context, _ *backuppb.WorkerRequest) (*backuppb.WorkerResponse, error) {
+	go onStep()
+	<-ctx.Done()
+	return nil, ctx.Err()
+}
+
+func TestInterruptedStepNamesItsCause(t *testing.T) {
+	processContext, stopProcess := context.WithCancel(t.Context())
+	defer stopProcess()
+	interruptions := make(chan func(), 1)
+	server := &testServer{Server: httptest.NewUnstartedServer(&Handler{Backups: createKeys(1), Worker: blockedWorker(func() { (<-interruptions)() })})}
+	server.Config.BaseContext = func(net.Listener) context.Context { return processContext }
+	server.Start()
+	t.Cleanup(server.Close)
+	first, second, request := server.createClient(t, 1), server.createClient(t, 1), &backuppb.WorkerRequest{Group: 7}
+	require.NoError(t, first.BeginSession(t.Context()))
+
+	takeOverErrors := make(chan error)
+	interruptions <- func() { takeOverErrors <- second.BeginSession(t.Context()) }
+	_, err := first.RunStep(t.Context(), request)
+	require.NoError(t, <-takeOverErrors)
+	assert.ErrorContains(t, err, "taken over")
+
+	interruptions <- stopProcess
+	_, err = second.RunStep(t.Context(), request)
+	require.ErrorIs(t, err, ErrUnreachable, "the command must wait for a worker that a signal has stopped")
 }
