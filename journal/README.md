@@ -73,6 +73,7 @@ the [manual](../README.md#documentation) describes the present. "Reverted" marks
 - [backup](backup.md): A consistent backup of partitions that exchange messages
 - [incremental-backups](incremental-backups.md): Incremental backups that the nodes write
 - [parallel-restore](parallel-restore.md): A restore on the new nodes
+- [parallel-restore-review](parallel-restore-review.md): An independent test of that restore, and of incremental backups
 - [restore-fence](restore-fence.md): Fencing a restore's predecessors, and halting on old disks
 - [output-commit-review](output-commit-review.md): An independent test of restores under output commit
 - [signed-checkpoints](signed-checkpoints.md): Signed checkpoints and the membership chain

@@ -642,3 +642,12 @@ only add lines or rename identifiers, and listed the 22 test names that are gone
 A second reader, a model that did not write the change, found `backupTest.waitUntilArchived` stricter. It keeps the condition on the tree size, and adds one on `last_archivable_index`. Both come from one status,
 and that index is of an entry that the archive must receive, so the wait ends. No assertion or timeout has changed.
 Both versions waited for nothing if a stalled partition missed the status's 0.5 s, since its counts are then zero. The helper now repeats that status.
+
+## Incremental backups and the parallel restore
+
+| Change | Verdict |
+|---|---|
+| `FuzzLoadPart` no longer checks entry indexes; `FuzzCheckEntryIndexes` does | Stricter: it also checks their number, and that no part faults the store. |
+| The seed of `FuzzParseManifest` has a valid name | As strict. The comparison with the object's name moved to `ReadManifest`, outside the fuzzed function. |
+| The checker's fault `restore` uses the nodes, kills a worker, and names its backup | As strict: no assertion has changed, and that backup was the newest one before. Two other faults keep the path on one machine. |
+| Half of the simulator's restores use a chain that the nodes wrote | Accepted: those seeds omit the check that a failed attempt leaves no parts, because nodes delete nothing. The other seeds keep it. |
