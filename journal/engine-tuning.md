@@ -83,6 +83,12 @@ and each new log segment, whose 32 MiB of zeros took 20 to 160 ms on a busy mach
 In its profile the cores were full, and the checker and the stub had a quarter of them. The restarted node got the same share as each peer, and applied entries twice as fast as they did.
 So it gains one second of log a second at best, and less once its reads miss the caches that the restart emptied. That rate was 80% of a new cluster's capacity, not of one with a feed and a growing state.
 
+Runs with all faults filled the cores during recovery even at 5,600 and 3,500 a second: a kill of two nodes took 42 s at the lower rate, and a snapshot 96 s. Two costs that no benchmark has stood out in one profile of that run.
+
+- **13% rebuilt the index of a reference table.** The checker changes a table of 20,000 rows about six times a second, and each of 40 replicas scanned it at its next read.
+  A changed table is now read from the store 1,024 times before it is indexed again.
+- **12% read previous values from Pebble for the state hash** of checkpoints, on all five nodes, two fifths of it on the apply loop. That remains.
+
 Leaders could refuse requests while a voter lags. That was not built: a slow minority would then slow every client, and a node with its own cores does not need it.
 
 A restart of all nodes under full load takes 3 to 5 s, against 2 to 3 in `9722a29`. By reading, that is the replay since the last checkpoint, whose interval [rose from 4 to 10 s](row-table.md). It stays.

@@ -24,6 +24,9 @@ const (
 	MaxIndexedBytes = 2 << 20
 	// meanBucketBytes keeps most buckets of small rows within one cache line.
 	meanBucketBytes = 32
+	// A changed table is read from the store rebuildReadCount times before it gets an index again.
+	// One that changes more often than that would cost each replica a whole scan for a few reads.
+	rebuildReadCount = 1024
 )
 
 // referenceIndex is an immutable hash table of one version of one reference table. The rows of a bucket are
@@ -119,10 +122,12 @@ func shareIndex(built *referenceIndex) *referenceIndex {
 	return built
 }
 
-// indexedTable has the key prefix of a table's copy, and its index, which is nil if the table is too large.
+// indexedTable has the key prefix of a table's copy, and its index, which is nil if the table is too large or has changed.
 type indexedTable struct {
 	prefix []byte
 	index  *referenceIndex
+	// readCount is nil unless the table has changed. It counts the reads since then.
+	readCount *atomic.Int32
 }
 
 // referenceIndexCache holds the indexes of a Machine's active version. Workers use it concurrently.
@@ -156,7 +161,7 @@ func (c *referenceIndexCache) findTable(key []byte) *indexedTable {
 // getValue returns the stored value of key, or nil, if its table has an index.
 func (c *referenceIndexCache) getValue(key []byte) (value []byte, isIndexed bool) {
 	table := c.findTable(key)
-	if table == nil {
+	if table == nil || table.readCount != nil && table.readCount.Add(1) > rebuildReadCount {
 		table = c.addTable(key)
 	}
 	if table.index != nil {
@@ -168,21 +173,29 @@ func (c *referenceIndexCache) getValue(key []byte) (value []byte, isIndexed bool
 func (c *referenceIndexCache) addTable(key []byte) *indexedTable {
 	c.storeMutex.Lock()
 	defer c.storeMutex.Unlock()
-	if table := c.findTable(key); table != nil {
+	if table := c.findTable(key); table != nil && table.readCount == nil {
 		return table
 	}
 	table := indexedTable{prefix: bytes.Clone(key[:bytes.IndexByte(key, 0)+1])}
 	if built := buildReferenceIndex(c.store, table.prefix); built != nil {
 		table.index = shareIndex(built)
 	}
-	c.tables.Store(new(append(slices.Clone(c.listTables()), table)))
+	c.replaceTable(table)
 	return &table
+}
+
+func (c *referenceIndexCache) replaceTable(table indexedTable) {
+	hasPrefix := func(other indexedTable) bool { return bytes.Equal(other.prefix, table.prefix) }
+	c.tables.Store(new(append(slices.DeleteFunc(slices.Clone(c.listTables()), hasPrefix), table)))
 }
 
 // discardTable must accompany each write of key in a copy. No worker may be running.
 func (c *referenceIndexCache) discardTable(key []byte) {
-	if c.findTable(key) != nil {
-		hasKey := func(table indexedTable) bool { return bytes.HasPrefix(key, table.prefix) }
-		c.tables.Store(new(slices.DeleteFunc(slices.Clone(c.listTables()), hasKey)))
+	switch table := c.findTable(key); {
+	case table == nil:
+	case table.readCount != nil:
+		table.readCount.Store(0)
+	default:
+		c.replaceTable(indexedTable{prefix: table.prefix, readCount: new(atomic.Int32)})
 	}
 }

@@ -39,7 +39,7 @@ func TestLargeReferenceIndexFindsEveryRowAndPrefetchesAnyRequest(t *testing.T) {
 		store.Set(fmt.Appendf(nil, "%s%d", prefix, number), fmt.Append(nil, strings.Repeat("v", number%300), number))
 	}
 	cache := &referenceIndexCache{}
-	cache.tables.Store(&[]indexedTable{{prefix, buildReferenceIndex(store, prefix)}})
+	cache.tables.Store(&[]indexedTable{{prefix: prefix, index: buildReferenceIndex(store, prefix)}})
 	for number := range 2 * rowCount {
 		key := fmt.Appendf(nil, "%s%d", prefix, number)
 		cache.findTable(key).index.prefetchKeys([][]byte{key[len(prefix):]})
@@ -67,4 +67,24 @@ func TestReplicasShareEqualIndexesAndIndexNoLargeTable(t *testing.T) {
 	}
 	require.Nil(t, findIndex(MaxIndexedBytes))
 	require.Same(t, findIndex(1), findIndex(1))
+}
+
+func TestChangedTableIsIndexedAgainOnlyAfterManyReads(t *testing.T) {
+	store, key := kvtest.NewStore(), state.AppendReferenceKey(nil, []byte("fees"), []byte("a"))
+	cache := &referenceIndexCache{store: store, storeMutex: &sync.Mutex{}}
+	store.Set(key, []byte("first"))
+	_, isIndexed := cache.getValue(key)
+	require.True(t, isIndexed)
+	for _, value := range []string{"second", "third"} {
+		store.Set(key, []byte(value))
+		cache.discardTable(key)
+		cache.prefetchRows(fieldsWithLines, []byte(requestWithLines))
+		for range rebuildReadCount {
+			_, isIndexed = cache.getValue(key)
+			require.False(t, isIndexed)
+		}
+	}
+	value, _ := cache.getValue(key)
+	require.Equal(t, "third", string(value))
+	require.Len(t, cache.listTables(), 1)
 }
