@@ -83,11 +83,14 @@ and each new log segment, whose 32 MiB of zeros took 20 to 160 ms on a busy mach
 In its profile the cores were full, and the checker and the stub had a quarter of them. The restarted node got the same share as each peer, and applied entries twice as fast as they did.
 So it gains one second of log a second at best, and less once its reads miss the caches that the restart emptied. That rate was 80% of a new cluster's capacity, not of one with a feed and a growing state.
 
-Runs with all faults filled the cores during recovery even at 5,600 and 3,500 a second: a kill of two nodes took 42 s at the lower rate, and a snapshot 96 s. Two costs that no benchmark has stood out in one profile of that run.
+Runs with all faults filled the cores during recovery even at 5,600 and 3,500 a second: a kill of two nodes took 42 s at the lower rate, and a snapshot 96 s. Two costs, which the benchmarks do not have, stood out in one profile of that run.
 
 - **13% rebuilt the index of a reference table.** The checker changes a table of 20,000 rows about six times a second, and each of 40 replicas scanned it at its next read.
   A changed table is now read from the store 1,024 times before it is indexed again.
 - **12% read previous values from Pebble for the state hash** of checkpoints, on all five nodes, two fifths of it on the apply loop. That remains.
+
+That run, at `373be485` with its data on tmpfs, had **no verdict**. It recovered from every fault under load, in up to 134 s, and ran four of the restores. A time limit of 20 minutes then ended it before it had checked
+its history. The nodes' logs had no panic or divergence. The run was not repeated with the index's fix, so that gain is only the profile's.
 
 Leaders could refuse requests while a voter lags. That was not built: a slow minority would then slow every client, and a node with its own cores does not need it.
 
