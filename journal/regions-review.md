@@ -11,6 +11,22 @@ Clients and the gateway reached every node, so a region that was cut off still g
 | A lost region's only replica of a group kept its vote if no node could receive it, as with two nodes in each region. | After the healing, a second region returned with empty disks. That group could not cold-start, and every other partition waited for it. | The healing takes that vote in place. |
 | No test failed if a comparison omitted its positions after the channel's cursors had changed. | By planting that fault | `TestPositionsCoverTheCausesOfEachLoggedBatch` |
 
+## What held on `ee2e3deb`
+
+Each scenario ran once on two cores, at 55% of the measured capacity: 197 operations a second in regions, and 256 otherwise. The logs and metrics showed no difference of a state hash.
+
+| Nodes | Scenario |
+|---|---|
+| 9 | Each region in turn is silent, killed or unable to send, and heals. It returns running, with empty disks and location, or with old ones. |
+| 6 | A slow region heals. One that cannot receive, and two killed ones, return before the healing with current, empty and old disks. |
+| 9 and 6 | After a healing, a second region stops sending to the third, and returns with empty disks. |
+| 6 | One region is silent while the others pay. All nodes and one of those two locations are then lost, and the cluster is restored. |
+| 6 | A rolling upgrade from `9722a29` in regions, followed by a region's loss, healing and return. |
+| 5 | A lone survivor sends its confirmed checkpoints, also after a deployment and its own restart. |
+| 5 | Each build rebuilds a node beside the other, a node is rolled back, and a lone survivor and a backup follow `finalize-upgrade`. |
+
+Not tested: lossy links, object storage, and a cold start or a change of voters between a confirmed checkpoint and its use.
+
 ## Omitted positions
 
 A restore keeps a batch if it keeps the sender's first entry with the batch's epoch and cursors. A batch without positions names an entry that is not earlier: the first that its leader released, with no cursor changed since.
