@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"net/http"
@@ -114,8 +115,13 @@ func (c *Client) ReleaseHold(ctx context.Context, gateway string, release HoldRe
 // are held. It returns once the hold cannot end without it; the matching follows.
 func (c *Client) SupplyStatement(ctx context.Context, gateway string, statement []byte) error {
 	path := formatGatewayPath(gateway, "/statement")
-	if len(statement) > maxUnpagedStatementBytes {
-		return c.postStatementPages(ctx, path, statement)
+	var page statementPage
+	err := json.Unmarshal(bytes.TrimPrefix(statement, []byte("\uFEFF")), &page)
+	switch isPaged := len(statement) > maxUnpagedStatementBytes; {
+	case page.NextCursor != "", err != nil && isPaged: // A node would keep a first page, and match nothing.
+		return newError(CodeInvalidRequest, "statement: expected one complete JSON listing, without next_cursor")
+	case isPaged:
+		return c.postStatementPages(ctx, path, page)
 	}
 	return c.postToGateway(ctx, path, statement)
 }

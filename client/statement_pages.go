@@ -1,7 +1,6 @@
 package client
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -26,11 +25,7 @@ type statementPage struct {
 }
 
 // postStatementPages sends all pages to one node, which joins them.
-func (c *Client) postStatementPages(ctx context.Context, path string, statement []byte) error {
-	var page statementPage
-	if json.Unmarshal(bytes.TrimPrefix(statement, []byte("\uFEFF")), &page) != nil || page.NextCursor != "" {
-		return newError(CodeInvalidRequest, "statement: expected one complete JSON listing, without next_cursor")
-	}
+func (c *Client) postStatementPages(ctx context.Context, path string, page statementPage) error {
 	if err := c.Connect(ctx); err != nil {
 		return err
 	}

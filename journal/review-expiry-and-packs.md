@@ -21,6 +21,9 @@ such a claim stays for a whole retention after the restore.
 
 The last two came from 30,000 random histories in `sdktest`, each cut, booked and resubmitted in order or shuffled. In 55 the ledger differed from the bank, and in none after the fix.
 
+`effects match` took the first page of a longer listing, which the node kept while it waited for the others. If the manual hold had been compared before, the command printed "Matched the statement",
+and the release ignored every payment in the file. The client now refuses a `next_cursor` at any size.
+
 Two commands failed without a loss. `audit replay` reported a gap for the seconds in which the newest backup is ahead of the archive (2 of 18 runs), and now prefers an older backup.
 `archive rekey` stops if `archive pack` deletes a segment that it has listed (4 of 78 runs), and advised a repair. It now says to run it again. Skipping the segment would hide a pack under an old key.
 
@@ -32,6 +35,7 @@ Two commands failed without a loss. `audit replay` reported a gap for the second
 | Claims of `9722a29`, a rolling upgrade, a rollback of the binary, and a second upgrade | Both binaries refuse the rollback to the released module. Its claims are `filing_limit` under a floor. |
 | `--until` before the floor rose, with 40 reused IDs and 60 lost payouts; resubmission; a cold start; a replay | The ledgers equalled the bank's payments after each step. |
 | 64 partitions at 60 claims a second, all nodes killed, packed, restored | The restore kept 2,123 of 2,660 claims, among them all 2,121 paid ones. The others were paid once after their resubmission. In a second run, a further restore with `--until` had 870 lost payments, and paid none again. |
+| A retention of 20 s, until 100 effect keys had expired; a cold start; a restore that lost 20 payouts | The cold start found no lost payment, and the restore exactly those 20. |
 | A manual hold of two gateways. One is removed from two configs, then from all; a cold start. The other is released each time. | No gateway was called until both were configured and released. `effects release --gateway` still prints that payments resume. |
 
-Not run: an object store, a wrong clock on real processes, and the deletion of rows of `9722a29` or of effect keys there.
+Not run: an object store, a wrong clock on real processes, the deletion of rows of `9722a29` there, and a statement that begins before an expired key.
