@@ -21,6 +21,7 @@ The tester read the code behind each promise of the manual, and then ran the com
 | That chain, restored on four nodes while workers and the command were killed, with `--keep-tokens` | 7,420 kept commands returned their receipts, and 740 others `too_old`. After their resubmission, all 8,160 claims were paid once. The tenant's token kept its limit. |
 | A schedule through the rolling upgrade, `finalize-upgrade`, a deployment, the feed, an added node, expiry and five kills | The released backup, the chain's last increment and a new full backup gave the same audit roots. No rehearsal changed a file. The third release refuses the newer full backup. |
 | Increments while each node in turn is paused beside two killed ones, six times | The chain verifies, and its restore paid 13,005 claims once. |
+| A schedule over TLS, and its restore on the nodes while workers got SIGTERM | The command continued. The restored nodes began a chain, which verifies. |
 | 40 calls of `prune --keep 1ms` beside a backup every second and manual ones | `list` accepted every backup after each. |
 | A restore beside the running cluster; two commands on the same workers; two restored clusters started at once | Stale; the later command took over; only the later cluster ran. |
 
@@ -28,4 +29,4 @@ The tester read the code behind each promise of the manual, and then ran the com
 
 - After the node that directs a backup is killed, the next scheduled one waits up to a minute for its leases.
 - `prune` deletes the parts of a backup that has run for over a day, as the manual says. Nodes that may not list do not notice.
-- Not run: separate machines, TLS, a real write-once bucket, a full disk, and a state over 40 MiB.
+- Not run: separate machines, a real write-once bucket, a full disk, and a state over 40 MiB.
