@@ -35,7 +35,7 @@ Two commands failed without a loss. `audit replay` reported a gap for the second
 | Claims of `9722a29`, a rolling upgrade, a rollback of the binary, and a second upgrade | Both binaries refuse the rollback to the released module. Its claims are `filing_limit` under a floor. |
 | `--until` before the floor rose, with 40 reused IDs and 60 lost payouts; resubmission; a cold start; a replay | The ledgers equalled the bank's payments after each step. |
 | 64 partitions at 60 claims a second, all nodes killed, packed, restored | The restore kept 2,123 of 2,660 claims, among them all 2,121 paid ones. The others were paid once after their resubmission. In a second run, a further restore with `--until` had 870 lost payments, and paid none again. |
-| A retention of 20 s, until 100 effect keys had expired; a cold start; a restore that lost 20 payouts | The cold start found no lost payment, and the restore exactly those 20. |
+| A retention of 20 s, until 100 effect keys had expired; a cold start; a restore that lost 20 payouts | The cold start found no lost payment, and the restore exactly those 20. A statement that began before those keys was refused. |
 | A manual hold of two gateways. One is removed from two configs, then from all; a cold start. The other is released each time. | No gateway was called until both were configured and released. `effects release --gateway` still prints that payments resume. |
 
-Not run: an object store, a wrong clock on real processes, the deletion of rows of `9722a29` there, and a statement that begins before an expired key.
+Not run: an object store, a wrong clock on real processes, and the deletion of rows of `9722a29` there.
