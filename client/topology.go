@@ -67,6 +67,15 @@ func (c *Client) GetPartition(ctx context.Context, entityID string) (int, error)
 	return int(current.placement.GetPartition(placement.FormatEntity("", entityID))), nil
 }
 
+// GetPartitionCount returns the number of partitions. Unlike GetStatus, it accepts the token of a tenant.
+func (c *Client) GetPartitionCount(ctx context.Context) (int, error) {
+	current, err := c.getTopology(ctx)
+	if err != nil {
+		return 0, err
+	}
+	return current.placement.PartitionCount, nil
+}
+
 func (c *Client) getTopology(ctx context.Context) (*topology, error) {
 	if current := c.router.topology.Load(); current != nil {
 		return current, nil

@@ -95,6 +95,12 @@ func (c tenantCluster) testClaims(t *testing.T) {
 	require.Equal(t, 1, strings.Count(pages, `"command_id"`), pages)
 	require.Contains(t, pages, expectedCaller)
 	require.Contains(t, readWholeFeed(t, admin, 0), expectedCaller)
+
+	clinicFile, err := json.Marshal(clinicA.ClusterFile)
+	require.NoError(t, err)
+	records := runCommand(t, 0, "feed", "read", "--cluster", writeTemporaryFile(t, string(clinicFile))).stdout
+	require.Equal(t, 1, strings.Count(records, `"command_id"`), records)
+	require.Contains(t, records, expectedCaller)
 }
 
 // readWholeFeed returns the concatenated pages of a partition's feed.

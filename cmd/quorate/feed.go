@@ -23,14 +23,11 @@ func listPartitions(ctx context.Context, clusterClient *client.Client, selected 
 	if len(selected) > 0 {
 		return slices.Compact(slices.Sorted(slices.Values(selected))), nil
 	}
-	status, err := clusterClient.GetStatus(ctx)
-	if err != nil {
-		return nil, err
+	partitionCount, err := clusterClient.GetPartitionCount(ctx)
+	for partition := range partitionCount {
+		partitions = append(partitions, partition)
 	}
-	for _, partition := range status.Partitions {
-		partitions = append(partitions, partition.ID)
-	}
-	return partitions, nil
+	return partitions, err
 }
 
 type feedEnableCommand struct{ clientFlags }
