@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/library/session"
 )
 
 // attemptKey is all that an outcome says about the attempt that it ends.
@@ -36,24 +38,45 @@ func (v *verifier) verifyAttemptNumbers(payload []byte) {
 	}
 }
 
-// hasKeptEpoch reports whether the partitions of m's family and, if includesAll, of m and its provider, had no cold start after
-// the rollback. Their majorities resumed with intact disks, so they have lost nothing and serve until they learn of a disagreement.
-func (v *verifier) hasKeptEpoch(m member, includesAll bool) bool {
-	names := []string{m.getFamilyID()}
+// listPartitions returns the partitions of m's family and, if includesAll, of m and its provider.
+func (s *simulation) listPartitions(m member, includesAll bool) []group.ID {
+	partitions := s.cluster.Placement.NamedGroups
 	if includesAll {
-		names = append(names, m.getID(), m.getProviderID())
+		return []group.ID{partitions[m.getFamilyID()], partitions[m.getID()], partitions[m.getProviderID()]}
 	}
-	return !slices.ContainsFunc(names, func(name string) bool {
-		partition := v.cluster.Placement.NamedGroups[name]
+	return []group.ID{partitions[m.getFamilyID()]}
+}
+
+// hasKeptEpoch reports whether the partitions of listPartitions had no cold start after the rollback. Their
+// majorities resumed with intact disks, so they have lost nothing and serve until they learn of a disagreement.
+func (v *verifier) hasKeptEpoch(m member, includesAll bool) bool {
+	return !slices.ContainsFunc(v.listPartitions(m, includesAll), func(partition group.ID) bool {
 		return v.getPartitionStatus(int(partition)).Epoch != v.nemesis.rollback.epochs[partition]
 	})
+}
+
+// isLedInKeptEpoch is hasKeptEpoch for the present, since a later fault can still cause a cold start. It requires
+// an elected leader, so a replica that answers from an old disk before its cold start does not satisfy it.
+func (w *workload) isLedInKeptEpoch(r *read) bool {
+	return w.nemesis.mayHalt() && !slices.ContainsFunc(w.listPartitions(r.member, r.isSummary), func(partition group.ID) bool {
+		leader, keptEpoch := w.findLeader(partition), w.nemesis.rollback.epochs[partition]
+		if leader == nil || w.hasEpochEnded(session.Position{Partition: partition, Epoch: keptEpoch}) {
+			return true
+		}
+		report, _ := leader.findReplica(partition)
+		return report.Details.Epoch != keptEpoch
+	})
+}
+
+func (v *verifier) isReadInKeptEpoch(r *read) bool {
+	return r.wasLedInKeptEpoch || v.hasKeptEpoch(r.member, r.isSummary)
 }
 
 // verifyNoServiceBeforeHalt requires that partitions which had a cold start after the rollback showed nothing of their state.
 func (v *verifier) verifyNoServiceBeforeHalt() {
 	restoreTime := v.nemesis.rollback.restoreTime
 	for _, r := range v.workload.reads {
-		v.require(r.startTime <= restoreTime || v.hasKeptEpoch(r.member, r.isSummary), "P4: a read succeeded between the rollback and the halt")
+		v.require(r.startTime <= restoreTime || v.isReadInKeptEpoch(r), "P4: a read succeeded between the rollback and the halt")
 	}
 	for _, c := range v.workload.claims {
 		v.require(c.startTime <= restoreTime || !c.isExecuted || v.hasKeptEpoch(c.member, true),

@@ -85,6 +85,8 @@ type read struct {
 	startTime, endTime       time.Duration
 	summary                  summary
 	token                    []byte
+	// wasLedInKeptEpoch is the result of isLedInKeptEpoch at endTime.
+	wasLedInKeptEpoch bool
 	// These are what the session had observed at startTime.
 	sessionClaims     []*claim
 	sessionReads      []*read

@@ -136,7 +136,9 @@ func (r *regions) injectFault() {
 func (r *regions) loseRegionsInTurn() {
 	isFinished := false
 	defer func() { isFinished = true }()
-	r.watchWitnesses(&isFinished, 0)
+	if !r.hasConfirmedCheckpoints() {
+		r.watchWitnesses(&isFinished, 0)
+	}
 	for _, region := range r.random.Perm(regionCount) {
 		r.waitUntil("five current voters in each group, and the archive's locations", func() bool {
 			return r.isSpread() && (!r.archive.locations.isReplicated || r.archive.locations.mayFail())

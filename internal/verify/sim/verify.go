@@ -186,7 +186,7 @@ func (v *verifier) verifyClaim(c *claim, isHalted bool) {
 func (v *verifier) verifyRead(r *read, isHalted bool) {
 	restoreTime, claims := v.nemesis.rollback.restoreTime, v.workload.claims
 	// The rollback has not reached partitions that kept their epoch: they must still show what the others have lost.
-	hasKeptEpoch := r.endTime > restoreTime && isHalted && v.hasKeptEpoch(r.member, r.isSummary)
+	hasKeptEpoch := r.endTime > restoreTime && isHalted && v.isReadInKeptEpoch(r)
 	isBeforeRollback := r.endTime <= restoreTime || hasKeptEpoch
 	isDiscarded := func(c *claim) bool { return c.discardTime != 0 && c.discardTime < r.endTime }
 	upperBound := computeSummary(r.member, claims, func(c *claim) bool {

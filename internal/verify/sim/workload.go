@@ -364,7 +364,7 @@ func (w *workload) sendReadTo(target *machine, send sendFunc, r *read, c *client
 				break
 			}
 			w.decodeResult(handlerName, response, destination)
-			r.endTime, r.token = w.GetElapsed(), response.SessionToken
+			r.endTime, r.token, r.wasLedInKeptEpoch = w.GetElapsed(), response.SessionToken, w.isLedInKeptEpoch(r)
 			w.reads, c.reads = append(w.reads, r), append(c.reads, r)
 			w.mergeToken(c, response)
 			if w.mayHaveLostSession(r) { // The response repeats the request's token, and c may be a new session by now.
