@@ -13,17 +13,25 @@ import (
 	"github.com/nivara-health/quorate/internal/library/version"
 )
 
+// queueBlockedPayout returns the length of the log once the send, which would emit an intent, is blocked.
+func (c matchedCluster) queueBlockedPayout() (entryCount int) {
+	c.activateChangedManifest(func(manifest *wire.Manifest) { coretest.AddTargets(manifest, "receiver") })
+	c.requireResult("", c.call(c.newCommand("send:a/2:receiver:emit.a/2.claim", "a/1")))
+	c.RunFor(time.Second)
+	return len(c.group.log)
+}
+
+func (c matchedCluster) discardSends(key string) wire.Code {
+	return c.sendOperation(&wire.EffectOperation{Action: wire.EffectAction_EFFECT_ACTION_DISCARD_SENDS, Key: key}).Code
+}
+
 func TestLostDiscardIsReportedAndItsPayoutIsHeld(t *testing.T) {
 	for _, protocolVersion := range []uint32{version.Second, version.Third, version.Fourth} {
 		c := matchedCluster{attachArchive(t, newTestClusterAtVersion(t, 1, 1, 1, protocolVersion))}
 		c.config.Gateways[0].ListURL, c.config.Gateways[0].LookupURL = "simulated", "simulated"
 		c.startMatcher()
-		c.activateChangedManifest(func(manifest *wire.Manifest) { coretest.AddTargets(manifest, "receiver") })
-		c.requireResult("", c.call(c.newCommand("send:a/2:receiver:emit.a/2.claim", "a/1")))
-		c.RunFor(time.Second)
-		entryCount := len(c.group.log)
-		discard := &wire.EffectOperation{Action: wire.EffectAction_EFFECT_ACTION_DISCARD_SENDS, Key: "receiver/run1"}
-		require.Equal(t, wire.Code_CODE_OK, c.sendOperation(discard).Code)
+		entryCount := c.queueBlockedPayout()
+		require.Equal(t, wire.Code_CODE_OK, c.discardSends("receiver/run1"))
 		c.protocolVersion = version.Fourth
 		c.loseHistory(entryCount)
 		c.activateChangedManifest(func(manifest *wire.Manifest) { manifest.Module = "receiver" })
@@ -34,6 +42,39 @@ func TestLostDiscardIsReportedAndItsPayoutIsHeld(t *testing.T) {
 		require.NoError(t, c.checkNoPayment())
 		require.EqualValues(t, 1, c.getOutbox().NeedsReviewCount)
 	}
+}
+
+func TestRepeatedDiscardReplacesALostOne(t *testing.T) {
+	c := newMatchedCluster(t)
+	entryCount := c.queueBlockedPayout()
+	require.Equal(t, wire.Code_CODE_OK, c.discardSends("receiver/run1"))
+	c.loseHistory(entryCount)
+	require.Equal(t, wire.Code_CODE_OK, c.discardSends("receiver/run1"))
+	c.releaseManualHold()
+	c.activateChangedManifest(func(manifest *wire.Manifest) { manifest.Module = "receiver" })
+	c.RunFor(time.Minute)
+	require.False(t, c.group.getLeader().IsHoldingPayments())
+	require.Zero(t, c.getOutbox().LastSequence)
+}
+
+func TestKeptOrRefusedDiscardIsNotReported(t *testing.T) {
+	c := newMatchedCluster(t)
+	c.queueBlockedPayout()
+	require.Equal(t, wire.Code_CODE_OK, c.discardSends("receiver/run1"))
+	require.Equal(t, wire.Code_CODE_NOT_FOUND, c.discardSends("receiver/run1/00"))
+	c.loseHistory(len(c.group.log))
+	require.False(t, c.group.getLeader().IsHoldingPayments())
+	require.Empty(t, c.listLostPayments(coretest.Gateway))
+}
+
+func TestLostDeclineOfALostCommandNeedsNoAcknowledgement(t *testing.T) {
+	c := newMatchedCluster(t)
+	entryCount := len(c.group.log)
+	c.emitRefusedIntent()
+	require.Equal(t, wire.Code_CODE_OK, c.resolveFirstIntent(wire.EffectAction_EFFECT_ACTION_RESOLVE_DECLINED))
+	c.loseHistory(entryCount)
+	c.requireUnaidedRelease()
+	require.Zero(t, c.countPayments())
 }
 
 func TestKeptResolutionIsNotReported(t *testing.T) {

@@ -47,6 +47,14 @@ func TestCheckpointsReachPebbleAsTablesOrBatches(t *testing.T) {
 		state.commitAll()
 		require.NoError(t, state.Err())
 		require.Equal(t, scanAllRows(expected), scanAllRows(state))
+
+		// Written rows stay in memory, which could hide what Pebble has.
+		var stored []string
+		require.NoError(t, state.scanEngine(nil, keySpaceEnd, new(int), func(key, value []byte) bool {
+			stored = append(stored, string(key)+"="+string(value))
+			return true
+		}))
+		require.Equal(t, scanAllRows(expected), stored)
 	})
 }
 

@@ -76,6 +76,13 @@ func TestEachLostZoneHealsAfterItsDelayAndSpreadsAgain(t *testing.T) {
 			}
 			c.planRounds(testMoveRounds)
 			c.requireVoters(4)
+			var replicaCounts []int
+			for _, node := range c.Nodes {
+				if node.Zone != zone {
+					replicaCounts = append(replicaCounts, CountReplicas(c.Topology, node.Id))
+				}
+			}
+			require.LessOrEqual(t, slices.Max(replicaCounts), slices.Min(replicaCounts)+2, "replicas of the surviving nodes: %v", replicaCounts)
 
 			c.setZoneLiveness(zone, Alive)
 			c.planRounds(testMoveRounds)
