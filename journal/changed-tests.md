@@ -651,3 +651,41 @@ Both versions waited for nothing if a stalled partition missed the status's 0.5 
 | The seed of `FuzzParseManifest` has a valid name | As strict. The comparison with the object's name moved to `ReadManifest`, outside the fuzzed function. |
 | The checker's fault `restore` uses the nodes, kills a worker, and names its backup | As strict: no assertion has changed, and that backup was the newest one before. Two other faults keep the path on one machine. |
 | Half of the simulator's restores use a chain that the nodes wrote | Accepted: those seeds omit the check that a failed attempt leaves no parts, because nodes delete nothing. The other seeds keep it. |
+
+## Zones, callers, checkpoints and the tick
+
+A model that wrote none of these changes read them.
+
+| Change | Verdict | Action |
+|---|---|---|
+| The test of 30 nodes expects a lost zone to heal to four voters | Deliberate, and stricter about voters in a zone. **Weaker:** it stopped checking the survivors' balance. It does not compare the non-voter's root. | `TestEachLostZoneHealsAfterItsDelayAndSpreadsAgain` checks the balance. |
+| The simulator requires no service beside a slow or lossy region below protocol 4 | Right: only protocol 4 moves leaders, and the checks after the region's return still apply. | |
+| The simulated operator skips a comparison that a region's loss blocks | **Too wide.** From protocol 4 a confirmed checkpoint must suffice, and the skip would hide its absence. | Only below protocol 4. Seeds 7000000 to 7000035 pass. |
+| The fixed seeds need not reach each variant of a region's loss | Accepted for its cost. Every earlier counter is still required. | |
+| The privacy test has zones; the model's quorum has a new name | As strict. For 3 and 5 machines the values are equal. | |
+| The TypeScript proof has a caller; the simulator has callers | Stricter | |
+| The tick has no level of 1.25 ms | Deliberate. Each expected value is exact. | |
+| The comparison's tests run twice, without checkpoints; K19 is a normal test; dead witnesses start only below protocol 4 | As strict, and the last two stricter. | |
+| Two lagging nodes may catch up by a confirmed checkpoint | Accepted. The test of the replica still requires the rule for an absent witness. | |
+| Six tests of loaded filters were replaced | Filters are no longer loaded. The bound on memory is 3/2 of the budget instead of 4/3, and that on reads 2% instead of 5%. | |
+
+## A read before a later cold start
+
+Seed 6000014 failed at `2ddac3ea` with "a read succeeded between the rollback and the halt". The check was wrong. Partition 2 had resumed with two intact disks, and
+answered four reads at 19.9 s, as [K14](bugs/K14.md) allows. Later faults caused its cold start at 26.3 s, and the check compared only the final epoch.
+
+A read is now also exempt if, when it ends, each of its partitions has an elected leader in the kept epoch and no replica in a later one. A replica that answers from an old disk
+before its cold start has no such leader. An exempt read must still contain every acknowledged claim. The check of commands is unchanged. With this change, that seed passes at that commit.
+
+## Nine tests of `9722a29` that lost their names
+
+| Test | Successor |
+|---|---|
+| `TestPauseIsConfirmedOnlyOnceTheArchiveHasRecordedIt` | `TestDecisionActsInAnArchiveOutageAndIsAcknowledgedAfterIt`, for four decisions |
+| `TestHoldOfARestoreOutlastsTheRequestTimeoutOfItsBackup` | `TestConfigWithLostScopesGetsAManualHold` and `TestLoweringTheRequestTimeoutDoesNotShortenAHold` |
+| `TestLostDiscardKeepsPaymentsHeld` | `TestLostDiscardIsReportedAndItsPayoutIsHeld` |
+| `TestRepeatedDiscardReplacesALostOne`, `TestKeptOrRefusedDiscardIsNotReported` | **None.** Both are restored, and pass. |
+| `TestFirstDeclineIsRefusedIfMatchingHasAddedAReason` | `TestDeclineNeedsTheRevisionIfMatchingHasAddedAReason`, which is stricter |
+| `TestResolutionThatHidesNoPaymentIsNotReported` | `TestKeptResolutionIsNotReported` had one case of two. The other now has a manual hold, which `TestLostDeclineOfALostCommandNeedsNoAcknowledgement` releases. |
+| `TestBuffersReachPebbleAsTablesOrBatches` | `TestCheckpointsReachPebbleAsTablesOrBatches` was **weaker**: it read through the rows in memory. It now also reads Pebble. |
+| `TestFindAcceptsWritesThatValuesKeepLocal` | It was an expected failure. `TestBuildAcceptsWritesThatValuesKeepLocal` requires all three cases. |
