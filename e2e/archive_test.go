@@ -109,12 +109,28 @@ func (f *archiveFixture) deleteOlderKeys() {
 	require.NoError(f.t, config.WriteFileAtomically(f.location.KeyFile, newestKey))
 }
 
+// submitClaimsUntilCompacted returns once no log on nodes has the first claim. A full log still keeps its last seconds.
+func (f *archiveFixture) submitClaimsUntilCompacted(nodes []*localcluster.Node) {
+	first := f.receipts[0]
+	for _, node := range nodes {
+		waitUntil(f.t, func() error {
+			indexes, err := f.cluster.ReadReplicaGauge(f.t.Context(), node, "quorate_replica_first_index")
+			if index := indexes[fmt.Sprint(first.Partition)]; err == nil && uint64(index) <= first.LogIndex {
+				f.submitClaims(1, "TEST")
+				err = fmt.Errorf("the first index of %s is %d, expected more than %d", node.Name, index, first.LogIndex)
+			}
+			return err
+		})
+	}
+}
+
 // requireProofsFromRebuiltNode asks a node whose state came from a snapshot.
 func (f *archiveFixture) requireProofsFromRebuiltNode() {
 	node := f.cluster.Nodes[0]
 	node.Kill()
 	require.NoError(f.t, node.WipeData())
 	f.submitClaims(300, "TEST")
+	f.submitClaimsUntilCompacted(f.cluster.Nodes[1:])
 	require.NoError(f.t, node.Start())
 	require.NoError(f.t, f.cluster.WaitUntilServing(f.t.Context()))
 	require.Positive(f.t, f.countStep(node, "replica.install_snapshot"))

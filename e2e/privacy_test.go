@@ -86,7 +86,7 @@ func TestNoPatientDataOrTokenReachesLogsOrMetrics(t *testing.T) {
 			metrics += string(cluster.callNode(t, index, http.MethodGet, "/metrics", "").body)
 		}
 		completed := fmt.Sprintf(`quorate_effects_completed_total{gateway="bank",group="1"} %d`, failingProviderCount+1)
-		return errors.Join(checkContains(metrics, completed), checkContains(actions, "/restart"))
+		return errors.Join(checkContains(metrics, completed), checkContains(actions, "/restart"), checkAlertSeries(metrics))
 	})
 	outputs := map[string]string{
 		"logs": readLogs(), "metrics": metrics, "operator actions": actions, "status": cluster.runClientCommand(t, 0, "status", "--json").stdout,
@@ -100,15 +100,19 @@ func TestNoPatientDataOrTokenReachesLogsOrMetrics(t *testing.T) {
 			require.NotContains(t, strings.ToLower(output), strings.ToLower(secret), name)
 		}
 	}
+}
 
-	// Every series that an alert rule reads exists, apart from those of TLS and of a missing leader.
+// checkAlertSeries requires every series that an alert rule reads, apart from those of TLS and of a missing leader.
+// Only a leader has some of them, so one reading of all nodes can lack them while a leader changes.
+func checkAlertSeries(metrics string) error {
 	rules, err := os.ReadFile("../deploy/alerts.yml")
-	require.NoError(t, err)
 	for _, name := range regexp.MustCompile(`quorate_\w+`).FindAllString(string(rules), -1) {
-		if !strings.HasPrefix(name, "quorate_certificate_") && name != "quorate_group_without_leader" {
-			require.Regexp(t, `(?m)^`+name+`[ {]`, metrics)
+		isExempt := strings.HasPrefix(name, "quorate_certificate_") || name == "quorate_group_without_leader"
+		if !isExempt && !regexp.MustCompile(`(?m)^`+name+`[ {]`).MatchString(metrics) {
+			return fmt.Errorf("the metrics lack the series %s", name)
 		}
 	}
+	return err
 }
 
 func checkContains(text, expected string) error {
