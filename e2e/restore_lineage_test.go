@@ -113,7 +113,11 @@ func (l *lineageTest) restoreToNodes(nodeCount int, flags ...string) (nodes []*r
 	require.NoError(l, err)
 	for _, node := range file.Nodes {
 		process := &localcluster.Process{Name: "restored", Command: node.Command, LogPath: directory + node.ID + ".log"}
-		l.Cleanup(process.Kill)
+		l.Cleanup(func() {
+			if process.Kill(); l.Failed() {
+				l.Logf("the end of %s:\n%s", process.LogPath, process.ReadLogTail())
+			}
+		})
 		nodes = append(nodes, &restoredNode{process, connection, clusterFilePath, report})
 	}
 	return nodes
