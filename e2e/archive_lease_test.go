@@ -71,11 +71,13 @@ func TestOriginalWithoutItsArchivePaysNothingAfterTheMatchedPeriod(t *testing.T)
 			l.queuePayout()
 			l.waitUntilArchived()
 			l.createBackup(l.old.GetClusterFilePath())
+			require.NoError(t, errors.Join(os.Remove(l.mountPath), os.Mkdir(l.mountPath, 0o700)))
+			l.waitForLastSegments(original.Process, l.old.Client)
 			restored := l.restoreToNode("--old-node-url", "http://"+reserveAddress(t)) // The original is unreachable.
 			if isPaused {
 				require.NoError(t, original.Pause())
 			}
-			require.NoError(t, errors.Join(os.Remove(l.mountPath), os.Mkdir(l.mountPath, 0o700), restored.Start()))
+			require.NoError(t, restored.Start())
 			l.waitForStatus(restored.client, 1, func(status client.PartitionStatus) bool {
 				return len(status.Outboxes) > 0 && status.Outboxes[0].Hold != nil && status.Outboxes[0].Hold.StatementUntil.Before(time.Now())
 			})

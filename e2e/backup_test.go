@@ -96,6 +96,26 @@ func (b *backupTest) waitUntilArchived() {
 	}
 }
 
+// waitUntilIdle also waits for the entries that follow a command by seconds: its payout's result, and the signed checkpoints.
+func (b *backupTest) waitUntilIdle() {
+	waitUntil(b.T, func() error {
+		status, err := b.old.Client.GetStatus(b.Context())
+		if err != nil {
+			return err
+		}
+		output, err := newCommand(b.T, "audit", "replay", "--cluster", b.old.GetClusterFilePath(), "--trust-root", b.old.GetClusterFile().TrustRoot).Output()
+		for _, partition := range status.Partitions {
+			isPending := func(outbox client.Outbox) bool { return outbox.PendingCount+outbox.CallbackPendingCount > 0 }
+			if partition.Error != "" || slices.ContainsFunc(partition.Outboxes, isPending) {
+				return fmt.Errorf("the status is %+v", partition)
+			}
+			err = errors.Join(err, checkContains(string(output), fmt.Sprintf("Partition %d: a majority has signed the first %d leaves", partition.ID, partition.TreeSize)))
+		}
+		return err
+	})
+	b.waitUntilArchived()
+}
+
 func TestBackupAndRestore(t *testing.T) {
 	blobtest.ForEachBackend(t, func(t *testing.T, location blobstore.Config) {
 		// The commands use the default credential chain, which must end at these variables.
@@ -132,7 +152,8 @@ func (b *backupTest) testBackupAndRestore() {
 	b.verifyRestoreUntil(untilTime, archived, last)
 	require.NoError(b, b.old.CheckProcesses(), "a restore that is not started must not affect the cluster")
 
-	// Two nodes and the stub are lost, and one node goes on running.
+	// Two nodes and the stub are lost, and one node goes on running. Another segment from it would make the restore stale.
+	b.waitUntilIdle()
 	survivor := b.old.Nodes[0]
 	localcluster.KillNodes(b.old.Nodes[1:]...)
 	b.old.Gateway.Kill()

@@ -4,8 +4,10 @@ package e2e
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -15,6 +17,19 @@ import (
 	"github.com/nivara-health/quorate/internal/verify/knownbug"
 	"github.com/nivara-health/quorate/internal/verify/localcluster"
 )
+
+// waitForLastSegments takes a single node that has lost its mount, and returns once no earlier write of a segment is running.
+// A segment that arrives after a restore has read the archive makes that restore stale.
+func (l *lineageTest) waitForLastSegments(node *localcluster.Process, target *client.Client) {
+	for partition := range l.old.PartitionCount {
+		failure := regexp.MustCompile(fmt.Sprintf(`cannot write to the archive.* group=%d `, partition))
+		l.waitForStatus(target, partition, func(status client.PartitionStatus) bool {
+			log, err := os.ReadFile(node.LogPath)
+			require.NoError(l, err)
+			return failure.Match(log) || status.Error == "" && status.ArchivedIndex >= status.LastArchivableIndex
+		})
+	}
+}
 
 // requireWaitsFor requires that restored serves only after old has stopped, and then runs none of its commands again.
 func (l *lineageTest) requireWaitsFor(old *localcluster.Process, oldClient *client.Client, restored *restoredNode) {
@@ -34,6 +49,7 @@ func TestRestoredNodeWaitsForAnOriginalWithoutItsArchive(t *testing.T) {
 	l.waitUntilArchived()
 	l.createBackup(l.old.GetClusterFilePath())
 	require.NoError(t, errors.Join(os.Remove(l.mountPath), os.Mkdir(l.mountPath, 0o700)))
+	l.waitForLastSegments(l.old.Nodes[0].Process, l.old.Client)
 	l.requireWaitsFor(l.old.Nodes[0].Process, l.old.Client, l.restoreToNode())
 }
 
@@ -46,6 +62,7 @@ func TestSecondRestoreWaitsForTheFirstRestoredCluster(t *testing.T) {
 	require.NoError(t, first.Start())
 	l.registerAndArchive(first.client, 0)
 	require.NoError(t, os.Remove(l.mountPath))
+	l.waitForLastSegments(first.Process, first.client)
 	l.requireWaitsFor(first.Process, first.client, l.restoreToNode())
 }
 
