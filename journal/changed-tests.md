@@ -676,6 +676,7 @@ answered four reads at 19.9 s, as [K14](bugs/K14.md) allows. Later faults caused
 
 A read is now also exempt if, when it ends, each of its partitions has an elected leader in the kept epoch and no replica in a later one. A replica that answers from an old disk
 before its cold start has no such leader. An exempt read must still contain every acknowledged claim. The check of commands is unchanged. With this change, that seed passes at that commit.
+A second reader, a model, accepts this: it is weaker only for reads that K14 already allows, and it uses the state at the read's end, which the final epoch only approximated.
 
 ## Nine tests of `9722a29` that lost their names
 
@@ -689,3 +690,18 @@ before its cold start has no such leader. An exempt read must still contain ever
 | `TestResolutionThatHidesNoPaymentIsNotReported` | `TestKeptResolutionIsNotReported` had one case of two. The other now has a manual hold, which `TestLostDeclineOfALostCommandNeedsNoAcknowledgement` releases. |
 | `TestBuffersReachPebbleAsTablesOrBatches` | `TestCheckpointsReachPebbleAsTablesOrBatches` was **weaker**: it read through the rows in memory. It now also reads Pebble. |
 | `TestFindAcceptsWritesThatValuesKeepLocal` | It was an expected failure. `TestBuildAcceptsWritesThatValuesKeepLocal` requires all three cases. |
+
+## Segments that follow the last command
+
+An idle partition logs a signed checkpoint about 2 s after its last command, and archives it up to 2 s later. A restore is stale if that segment arrives between its read of the archive and
+its first start. `TestOriginalWithoutItsArchivePaysNothingAfterTheMatchedPeriod` failed so once on starved cores, and in 10 of 10 runs with a delay of 4 s inserted after the restore. The product was right.
+
+| Test | Change | Strictness |
+|---|---|---|
+| That test | The original loses its mount just before the restore instead of just after it, and the test waits for running writes. | The assertions are the same. The lease is older at the first start by the duration of the restore, and by up to 2 s if a segment is pending. |
+| `TestRestoredNodeWaitsForAnOriginalWithoutItsArchive`, `TestSecondRestoreWaitsForTheFirstRestoredCluster` | They wait for running writes too. | The same. |
+| `TestBackupAndRestore` | It waits for the last payout and checkpoints before it leaves one old node running. | Stricter: it also replays the archive. |
+| `TestArchiveKeepsProofsAndReplays` | It submits claims until the first is compacted, since a full log keeps its last seconds. | Stricter. |
+| `TestNoPatientDataOrTokenReachesLogsOrMetrics` | It waits for a reading of the metrics with every series of the alerts, since only leaders have some. | The reading that it searches must still have all of them. |
+
+Only the first of these was seen to fail. The others were found by reading.
