@@ -22,7 +22,7 @@ import (
 // A segment that arrives after a restore has read the archive makes that restore stale.
 func (l *lineageTest) waitForLastSegments(node *localcluster.Process, target *client.Client) {
 	for partition := range l.old.PartitionCount {
-		failure := regexp.MustCompile(fmt.Sprintf(`cannot write to the archive.* group=%d `, partition))
+		failure := regexp.MustCompile(fmt.Sprintf(`cannot write to the archive.* partition=%d `, partition))
 		l.waitForStatus(target, partition, func(status client.PartitionStatus) bool {
 			log, err := os.ReadFile(node.LogPath)
 			require.NoError(l, err)
