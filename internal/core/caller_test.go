@@ -53,11 +53,10 @@ func newTenantCluster(t *testing.T, partitions ...group.ID) *testCluster {
 	return c
 }
 
-func requireApprover(handlerName string) func(*wire.Handler) {
-	return func(handler *wire.Handler) {
-		if handler.Name == handlerName {
-			handler.RequiredRoles = []string{"script:approver"}
-		}
+// requireApprover gives the handler run1 a required role.
+func requireApprover(handler *wire.Handler) {
+	if handler.Name == "run1" {
+		handler.RequiredRoles = []string{"script:approver"}
 	}
 }
 
@@ -106,7 +105,7 @@ func TestTenantRunsOnlyHandlersThatNameIt(t *testing.T) {
 
 func TestHandlerRequiresItsRoles(t *testing.T) {
 	c := newTenantCluster(t, 0)
-	c.deployRequirements("script", "s2", requireApprover("run1"))
+	c.deployRequirements("script", "s2", requireApprover)
 	for _, caller := range []wire.Caller{service, nil} {
 		require.Equal(t, wire.Code_CODE_FORBIDDEN, c.executeAs(caller, c.newCommand("add:a/1:a", "a/1")).Code)
 	}
@@ -233,7 +232,7 @@ func TestCallbackReadsTheCallerOfItsIntent(t *testing.T) {
 
 func TestCalleesAndReceiversApplyWhatTheyDeclare(t *testing.T) {
 	c := newTenantCluster(t, 0, 1, 2)
-	c.deployRequirements("inner", "i2", requireApprover("run1"))
+	c.deployRequirements("inner", "i2", requireApprover)
 	call := formatCall("inner/run1", "add:a/1:a")
 	require.Equal(t, "forbidden", c.runAs(clinicB, call, "a/1", "b/1"))
 	require.Equal(t, "1", c.runAs(approver, call, "a/1", "b/1"))
@@ -243,7 +242,7 @@ func TestCalleesAndReceiversApplyWhatTheyDeclare(t *testing.T) {
 
 	// A send that has been accepted is not lost to a later requirement.
 	c.runAs(clinicB, "timer:b/1:t:5000:add.b/1.a", "a/1", "b/1")
-	c.deployRequirements("script", "s2", requireApprover("run1"))
+	c.deployRequirements("script", "s2", requireApprover)
 	c.runSendsFor(6 * time.Second)
 	c.requireNoSends()
 	require.Equal(t, "1", c.runAs(operator, "get:b/1:a", "b/1"))
@@ -272,7 +271,7 @@ func TestEntryWithAnUnlistedCallerIsAFault(t *testing.T) {
 // The partitions of a node share their workspaces, so anything that one run leaves there differs between replicas.
 func TestRefusedCallLeavesNoCalleeInTheNextLeaf(t *testing.T) {
 	c := newTenantCluster(t, 0)
-	c.deployRequirements("inner", "i2", requireApprover("run1"))
+	c.deployRequirements("inner", "i2", requireApprover)
 	refused := c.newCommand(formatCall("inner/run1", "add:a/1:a"), "a/1", "b/1")
 	result := c.executeAs(clinicB, refused)
 	require.Equal(t, "forbidden", c.formatResult(result))
