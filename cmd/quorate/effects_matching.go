@@ -26,6 +26,8 @@ type holdSummary struct {
 	openCount      uint64
 	// isPaused is true if any partition has paused the gateway.
 	isPaused bool
+	// otherHeldGateways is sorted. The hold of any gateway stops the payments through all.
+	otherHeldGateways []string
 }
 
 func readHolds(ctx context.Context, clusterClient *client.Client, gateway string) (summary holdSummary, err error) {
@@ -37,13 +39,19 @@ func readHolds(ctx context.Context, clusterClient *client.Client, gateway string
 		if partition.Error != "" {
 			return summary, fmt.Errorf("the hold of partition %d is unknown: %s", partition.ID, partition.Error)
 		}
-		for _, outbox := range partition.Outboxes {
-			if outbox.Gateway == gateway {
-				summary.addOutbox(outbox)
-			}
-		}
+		summary.addPartition(gateway, partition.Outboxes)
 	}
 	return summary, nil
+}
+
+func (s *holdSummary) addPartition(gateway string, outboxes []client.Outbox) {
+	for _, outbox := range outboxes {
+		if outbox.Gateway == gateway {
+			s.addOutbox(outbox)
+		} else if index, found := slices.BinarySearch(s.otherHeldGateways, outbox.Gateway); !found && outbox.Hold != nil {
+			s.otherHeldGateways = slices.Insert(s.otherHeldGateways, index, outbox.Gateway)
+		}
+	}
 }
 
 func (s *holdSummary) addOutbox(outbox client.Outbox) {
@@ -69,7 +77,9 @@ func (s *holdSummary) addOutbox(outbox client.Outbox) {
 }
 
 func (s *holdSummary) describe() string {
-	if s.hold == nil {
+	if s.hold == nil && len(s.otherHeldGateways) > 0 {
+		return "it has no hold, but " + s.describeOtherHolds()
+	} else if s.hold == nil {
 		return "payments are not held"
 	}
 	reason := "the gateway's listing has not been matched yet; that waits for request_timeout, and the nodes log any further delay"
@@ -94,7 +104,14 @@ func (s *holdSummary) describeEnd(gateway string) string {
 	if s.isPaused {
 		return fmt.Sprintf("Gateway %s is still paused: no effect is sent, looked up or listed for review until 'quorate effects resume'.", gateway)
 	}
+	if len(s.otherHeldGateways) > 0 {
+		return fmt.Sprintf("Gateway %s has no hold, but %s; see 'quorate effects lost'.", gateway, s.describeOtherHolds())
+	}
 	return fmt.Sprintf("Payments through gateway %s resume.", gateway)
+}
+
+func (s *holdSummary) describeOtherHolds() string {
+	return "its payments wait for the hold of gateway " + strings.Join(s.otherHeldGateways, " and ")
 }
 
 func (s *holdSummary) needsOperator() bool {

@@ -16,3 +16,13 @@ func TestEndOfAHoldReportsAPauseOnAnyPartition(t *testing.T) {
 	summary.addOutbox(client.Outbox{})
 	require.Contains(t, summary.describeEnd("bank"), "Gateway bank is still paused")
 }
+
+func TestPaymentsAreNotSaidToResumeWhileAnotherGatewayIsHeld(t *testing.T) {
+	var summary holdSummary
+	hold := &client.PaymentHold{}
+	summary.addPartition("bank", []client.Outbox{{Gateway: "bank"}, {Gateway: "card"}, {Gateway: "wire", Hold: hold}})
+	summary.addPartition("bank", []client.Outbox{{Gateway: "ach", Hold: hold}, {Gateway: "bank"}, {Gateway: "wire", Hold: hold}})
+	require.Nil(t, summary.hold)
+	require.Equal(t, "Gateway bank has no hold, but its payments wait for the hold of gateway ach and wire; see 'quorate effects lost'.", summary.describeEnd("bank"))
+	require.Equal(t, "it has no hold, but its payments wait for the hold of gateway ach and wire", summary.describe())
+}

@@ -21,6 +21,9 @@ func (c *effectsReleaseCommand) Run(ctx context.Context) error {
 		switch {
 		case err != nil:
 			return err
+		case summary.hold == nil && len(summary.otherHeldGateways) > 0:
+			fmt.Println(summary.describeEnd(c.Gateway))
+			return nil
 		case summary.hold == nil:
 			fmt.Printf("Payments through gateway %s are not held.\n", c.Gateway)
 			return nil
