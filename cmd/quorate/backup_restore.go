@@ -29,7 +29,7 @@ type backupRestoreCommand struct {
 	NewArchive        bool      `help:"With --no-roll-forward: the old archive is lost for good, and --archive names a new one."`
 	AuditAuthorityKey string    `xor:"authority" placeholder:"FILE" help:"The old cluster's audit-authority-key, so that its trust root also verifies new proofs."`
 	NewAuditAuthority bool      `xor:"authority" help:"If that key is lost, sign under a new trust root. Proofs that auditors hold stay valid under the old one."`
-	KeepTokens        bool      `help:"Keep the backup's client tokens valid, even those revoked since."`
+	KeepTokens        bool      `help:"Keep the backup's client tokens and OIDC issuer, even if they were revoked since."`
 	OldNodeURL        []string  `placeholder:"URL" help:"URLs of the old nodes, if they differ from those at the time of the backup."`
 
 	GatewayListURL map[string]string `mapsep:"none" placeholder:"NAME=URL" help:"Set the list_url of a gateway, so that its payments are matched unaided."`
@@ -142,6 +142,9 @@ func (c *backupRestoreCommand) restoreCluster(ctx context.Context, options resto
 		fmt.Printf("The nodes continue the backups at %s, with the key file %s beside their configs.\n", c.URL, provision.DefaultBackupKeysName)
 	} else {
 		fmt.Println("The nodes write no backups until their configs have a backup section.")
+	}
+	if oidc := options.Cut.Manifest.Cluster.OIDC; oidc.Issuer != "" && !c.KeepTokens {
+		fmt.Printf("The nodes refuse OIDC tokens until their configs have an oidc section. The backup's issuer was %q.\n", oidc.Issuer)
 	}
 	if c.DevGatewayDir == "" {
 		return writeClusterFile(c.Directory, created, "")

@@ -85,7 +85,7 @@ type CutOptions struct {
 	Loader  execution.Loader
 	// Concurrency is the number of requests that the archive, and each Target, gets at a time. Up to 1, no goroutine is started.
 	Concurrency int
-	// KeepTokens keeps the client tokens of the backup valid, even those that were revoked after it.
+	// KeepTokens keeps the client tokens and the OIDC issuer of the backup valid, even those that were revoked or retired after it.
 	KeepTokens bool
 	// Meter may be nil.
 	Meter *RestoreMeter

@@ -50,7 +50,9 @@ type ClusterOptions struct {
 	Backup config.Backup
 	// Original is set by a restore to the cluster that the new one continues.
 	Original *config.Cluster
-	// A restore takes OIDC and TenantRequestsPerSecond from Original.
+	// KeepsOriginalOIDC takes OIDC from Original, although its issuer may have been retired since the backup.
+	KeepsOriginalOIDC bool
+	// A restore takes TenantRequestsPerSecond from Original.
 	OIDC                    config.OIDC
 	TenantRequestsPerSecond int
 	// RestoreTime is set with Original, and follows that of every restore that the archive records.
@@ -194,7 +196,10 @@ func buildCluster(options *ClusterOptions) (*config.Cluster, error) {
 	if original := options.Original; original != nil {
 		cluster.ID, cluster.Placement = config.MakeSuccessorID(original.ID, options.RestoreTime), original.Placement
 		cluster.HoldCauses = options.HoldCauses
-		cluster.OIDC, cluster.TenantRequestsPerSecond = original.OIDC, original.TenantRequestsPerSecond
+		cluster.TenantRequestsPerSecond = original.TenantRequestsPerSecond
+		if options.KeepsOriginalOIDC {
+			cluster.OIDC = original.OIDC
+		}
 		cluster.IsRestored, cluster.CreatedAt, cluster.LostGateways = true, original.CreatedAt, original.LostGateways
 	}
 	cluster.PredecessorRequestTimeout = options.PredecessorRequestTimeout

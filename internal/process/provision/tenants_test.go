@@ -12,7 +12,7 @@ func parseTenantSettings(settings string) (ClusterOptions, error) {
 	return parseSpecification([]byte(`{"nodes": [{"url": "http://127.0.0.1:7100"}], "partitions": 1, "replicas": 1, "dedup_retention": "1h", ` + settings + `}`))
 }
 
-func TestSettingsForTenantsOutlastARestore(t *testing.T) {
+func TestRestoreKeepsTheTenantLimitAndTheIssuerOnlyOnRequest(t *testing.T) {
 	options, err := parseTenantSettings(`"oidc": {"issuer": "https://id.example.com", "audience": "quorate"}, "tenant_requests_per_second": 50`)
 	require.NoError(t, err)
 	original, err := buildCluster(&options)
@@ -20,8 +20,13 @@ func TestSettingsForTenantsOutlastARestore(t *testing.T) {
 	options.Original, options.OIDC, options.TenantRequestsPerSecond = original, config.OIDC{}, 0
 	restored, err := buildCluster(&options)
 	require.NoError(t, err)
-	require.Equal(t, config.OIDC{Issuer: "https://id.example.com", Audience: "quorate"}, restored.OIDC)
+	require.Zero(t, restored.OIDC)
 	require.Equal(t, 50, restored.GetTenantRequestsPerSecond())
+
+	options.KeepsOriginalOIDC = true
+	restored, err = buildCluster(&options)
+	require.NoError(t, err)
+	require.Equal(t, config.OIDC{Issuer: "https://id.example.com", Audience: "quorate"}, restored.OIDC)
 }
 
 func TestInvalidSettingsForTenantsAreRefused(t *testing.T) {

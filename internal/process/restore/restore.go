@@ -88,7 +88,7 @@ type restoration struct {
 // After a dry run the CreatedCluster is nil.
 func CreateFromBackup(ctx context.Context, options Options) (*provision.CreatedCluster, *backup.Report, error) {
 	original := options.Cut.Manifest.Cluster
-	options.Cluster.Original = original
+	options.Cluster.Original, options.Cluster.KeepsOriginalOIDC = original, options.Cut.KeepTokens
 	options.Cluster.PartitionCount, options.Cluster.DedupRetention = original.Placement.PartitionCount, time.Duration(original.DedupRetention)
 	options.Cluster.ReplaceAfter = time.Duration(original.ReplaceAfter)
 	if slices.Contains(options.Cluster.NodeZones, original.PreferredZone) {
