@@ -163,3 +163,28 @@ func TestRepeatedRequestsOfLostHistoryEmitNoPaidKey(t *testing.T) {
 		}
 	}
 }
+
+// The claim is settled from the lost payout of another key, before that of its own key is accepted.
+func TestLostPayoutIsBookedAfterItsClaimWasOffsetAgainstAnother(t *testing.T) {
+	first, claim := newDatedPayout(0, 100, "2027-06-15"), newDatedClaim("C1", "2027-07-01", 70)
+	for name, offsetClaim := range map[string]func(*fixture){
+		"by its submission": func(f *fixture) {
+			f.acceptLostPayouts(first)
+			f.submitClaim(claim)
+		},
+		"by a decline": func(f *fixture) {
+			f.submitClaim(claim)
+			f.acceptLostPayouts(first)
+			f.declineOldestPayout()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newRestoredFixture(t)
+			offsetClaim(f)
+			f.acceptLostPayouts(newDatedPayout(0, 70, "2027-07-01"))
+			f.submitClaim(newDatedClaim("C2", "2027-06-15", 100))
+			require.Empty(t, f.GetPendingIntents())
+			require.Equal(t, payout.Ledger{ClaimCount: 2, PayableCents: 170, PayoutIssuedCents: 170, PayoutSettledCents: 170}, f.getLedger())
+		})
+	}
+}

@@ -18,6 +18,8 @@ type lostRequests struct {
 	// EndUnixSeconds is the bound on their service dates.
 	EndUnixSeconds int64    `quorate:"1,end_unix_seconds"`
 	BusinessKeys   []string `quorate:"2,business_keys"`
+	// OffsetKey is the key of a payout that was settled from the lost payouts of other keys. Lost history may have paid it too.
+	OffsetKey string `quorate:"3,offset_key,optional"`
 }
 
 // recordLostRequest returns the bound of the claim of payout, whose lost requests all precede the present.
@@ -33,6 +35,20 @@ func recordLostRequest(ctx *sdk.Context, payout *Payout) (endUnixSeconds int64) 
 func hasOnlyOtherLostKeys(ctx *sdk.Context, payout *Payout) bool {
 	lost, found := lostRequestTable.Get(ctx, payout.ProviderID, payout.formatCaselessKey())
 	return found && !slices.Contains(lost.BusinessKeys, payout.formatBusinessKey(payout.formatKey()))
+}
+
+// recordOffsetKey follows offsetLostPayout, which books no payment under the key of payout.
+func recordOffsetKey(ctx *sdk.Context, payout *Payout) {
+	if hasOnlyOtherLostKeys(ctx, payout) {
+		lost, _ := lostRequestTable.Get(ctx, payout.ProviderID, payout.formatCaselessKey())
+		lost.OffsetKey = payout.formatBusinessKey(payout.formatKey())
+		lostRequestTable.Put(ctx, payout.ProviderID, payout.formatCaselessKey(), lost)
+	}
+}
+
+func hasOffsetKey(ctx *sdk.Context, payout *Payout) bool {
+	lost, _ := lostRequestTable.Get(ctx, payout.ProviderID, payout.formatCaselessKey())
+	return lost.OffsetKey == payout.formatBusinessKey(payout.formatKey())
 }
 
 // expireLostPayouts takes a claim that has no row, and returns its bound, or 0. If that is below

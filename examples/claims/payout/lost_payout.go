@@ -69,7 +69,8 @@ func AcceptLostPayout(ctx *sdk.Context, lost sdk.LostPayment[Payout]) (sdk.LostP
 		}
 		claim.LostEndUnixSeconds = recordLostRequest(ctx, &lost.Payload)
 	}
-	if payout := claim.findPayout(lost.Payload.Revision); payout != nil && payout.Answer == answerSettled && claim.KeyDate == lost.Payload.ServiceDate {
+	if payout := claim.findPayout(lost.Payload.Revision); payout != nil && payout.Answer == answerSettled && claim.KeyDate == lost.Payload.ServiceDate &&
+		!hasOffsetKey(ctx, &lost.Payload) {
 		return result, nil // RecordPayoutResult has booked it.
 	}
 	provider.PayoutIssuedCents += amountCents

@@ -65,7 +65,9 @@ func PayClaim(ctx *sdk.Context, provider *Provider, claim ClaimReference, planPa
 	}
 	if provider.LostPayoutCount > 0 {
 		original := provider.findLostClaim(ctx, claim)
-		provider.offsetLostPayout(ctx, &original, &row)
+		if provider.offsetLostPayout(ctx, &original, &row) {
+			recordOffsetKey(ctx, &Payout{ClaimReference: claim, ServiceDate: row.KeyDate})
+		}
 	}
 	Providers.Put(ctx, claim.ProviderID, *provider)
 
@@ -136,6 +138,7 @@ func (p *Provider) recordAnswer(ctx *sdk.Context, result *sdk.EffectResult[Payou
 			row.ExcessCents += p.releaseLostPayout(ctx, claim)
 		}
 	case revision == 0 && p.LostPayoutCount > 0 && p.offsetLostPayout(ctx, claim, row):
+		recordOffsetKey(ctx, &result.Payload)
 	case !result.Applied || revision > 0 && slices.Contains(loadLostCorrections(ctx, claim).Revisions, revision):
 		p.recordUnpaidPayout(ctx, claim, payout, payout.PayoutCents)
 	default:

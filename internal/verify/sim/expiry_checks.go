@@ -154,11 +154,12 @@ func (e *expiryWorkload) sumPayments(providerID string) (paidCents int64, hasLos
 	return paidCents, hasLostPayout
 }
 
-// hasLostPayout reports whether a lost payout has the ID of claim, which then stays for two days.
+// hasLostPayout reports whether an accepted lost payout has the ID of claim, which then stays for two days.
 func (e *expiryWorkload) hasLostPayout(claim expiringClaim) bool {
 	return slices.ContainsFunc(e.verifier.listLostPayments(), func(lost *wire.LostPayment) bool {
 		payout := parseClaimPayout(lost.Body)
-		return payout != nil && payout.MemberID == claim.MemberID && payout.ClaimID == claim.ClaimID
+		return payout != nil && lost.State == wire.LostPaymentState_LOST_PAYMENT_STATE_ACCEPTED &&
+			payout.MemberID == claim.MemberID && payout.ClaimID == claim.ClaimID
 	})
 }
 
