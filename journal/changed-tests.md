@@ -705,3 +705,12 @@ its first start. `TestOriginalWithoutItsArchivePaysNothingAfterTheMatchedPeriod`
 | `TestNoPatientDataOrTokenReachesLogsOrMetrics` | It waits for a reading of the metrics with every series of the alerts, since only leaders have some. | The reading that it searches must still have all of them. |
 
 Only the first of these was seen to fail. The others were found by reading.
+
+## Lost payouts under expiry, and the restored issuer
+
+| Change | Verdict of a second reader, a model |
+|---|---|
+| `TestLostPayoutOfAReusedIDIsNotTakenForTheEarlierClaim` expects acceptance instead of `ambiguous_claim`, which the simulated operator no longer acknowledges | Stricter. The test asserts the subject and the whole ledger, and the simulator's check of the ledger now covers those payments. |
+| The simulator lets a claim with a lost payout remain | **Too wide.** Any record excused the claim, also a `resubmitted` or `overridden` one, for which no handler has run. Now only an `accepted` one does. The ledger's check still refuses a pending payout, and the unit test checks the time of expiry. |
+
+`TestSettingsForTenantsOutlastARestore` required that a restore keeps the OIDC issuer. Its successor requires none by default, and the same one with `--keep-tokens`. That reader made this change, and nobody else has read it.

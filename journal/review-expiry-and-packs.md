@@ -21,6 +21,9 @@ such a claim stays for a whole retention after the restore.
 
 The last two came from 30,000 random histories in `sdktest`, each cut, booked and resubmitted in order or shuffled. In 55 the ledger differed from the bank, and in none after the fix.
 
+A second reader found a seventh. Of two lost claims with one ID, one is resubmitted between the two lost-payment handlers, and is settled from the other's payout. Its own lost payout then looked
+booked, so the other claim was paid again. `lostRequests.OffsetKey` now tells such a claim from one that the bank has settled.
+
 `effects match` took the first page of a longer listing, which the node kept while it waited for the others. If the manual hold had been compared before, the command printed "Matched the statement",
 and the release ignored every payment in the file. The client now refuses a `next_cursor` at any size.
 
@@ -36,6 +39,6 @@ Two commands failed without a loss. `audit replay` reported a gap for the second
 | `--until` before the floor rose, with 40 reused IDs and 60 lost payouts; resubmission; a cold start; a replay | The ledgers equalled the bank's payments after each step. |
 | 64 partitions at 60 claims a second, all nodes killed, packed, restored | The restore kept 2,123 of 2,660 claims, among them all 2,121 paid ones. The others were paid once after their resubmission. In a second run, a further restore with `--until` had 870 lost payments, and paid none again. |
 | A retention of 20 s, until 100 effect keys had expired; a cold start; a restore that lost 20 payouts | The cold start found no lost payment, and the restore exactly those 20. A statement that began before those keys was refused. |
-| A manual hold of two gateways. One is removed from two configs, then from all; a cold start. The other is released each time. | No gateway was called until both were configured and released. `effects release --gateway` still prints that payments resume. |
+| A manual hold of two gateways. One is removed from two configs, then from all; a cold start. The other is released each time. | No gateway was called until both were configured and released. `effects release --gateway` printed that payments resume, and now names the other hold. |
 
 Not run: an object store, a wrong clock on real processes, and the deletion of rows of `9722a29` there.

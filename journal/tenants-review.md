@@ -9,7 +9,7 @@ upgraded and finalized. It had the claims module, and two modules written from t
 |---|---|---|
 | After one forbidden call between modules, replicas diverged. All three then differed, and the partition stopped. | The refusal recorded the callee's code hash but counted no call, and only a counted call made the next run reset the list. The hash entered later leaves. A node's partitions share workspaces, so each replica had it in other leaves. | Every run resets the list. `TestRefusedCallLeavesNoCalleeInTheNextLeaf` failed without that. |
 | `feed read` was `forbidden` for a tenant, whose feed is open. | It took the partitions from the status. | It uses the cluster's description. |
-| A restore takes the issuer from the backup, even one that was replaced since. Found by reading. | The configs are those of the backup. | The manual says so. |
+| A restore takes the issuer from the backup, even one that was replaced since. Found by reading. | The configs are those of the backup. | It is now kept only with `--keep-tokens`, like the client tokens. |
 
 The state machine's tests had a refused call, but no check of the next leaf. The simulator makes no refused call.
 
