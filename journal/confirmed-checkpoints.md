@@ -63,3 +63,8 @@ all blocks but the last, because the next checkpoint deletes most of it.
 ## Rebuild
 
 A rebuild still sends rows, not files. A table holds several groups under the sender's generation, and the receiver must read every row to check the hash.
+
+## Copies of large rows
+
+The copies of previous values were outside the row table's budget. A burst of 30 KB rows kept 342 MB of them, and a node's peak rose from 1,553-1,577 MiB to 1,933-2,110, around its limit of 2 GiB.
+A value above 1 KiB is now read from the engine instead, and the peak is 1,521-1,595 MiB in four runs. Collecting garbage sooner had gained nothing. Copies of small rows are still bounded only by the dirty bytes.

@@ -11,6 +11,9 @@ import (
 // unknownLength marks a previousValue that only the engine has.
 const unknownLength = math.MaxUint32
 
+// maxCopiedValueBytes bounds a copied value. Copies are outside the Budget, and a larger row costs more to write than to read again.
+const maxCopiedValueBytes = 1 << 10
+
 // previousValue locates, in writeSet.previousValues, the value that the engine has once all earlier checkpoints are written.
 type previousValue struct{ offset, length uint32 }
 
@@ -20,6 +23,9 @@ var previousValuesPool = sync.Pool{New: func() any { return new([]byte) }}
 func (t *Table) copyPreviousValue(r *row) previousValue {
 	if r.valueLength == 0 {
 		return previousValue{}
+	}
+	if r.valueLength > maxCopiedValueBytes {
+		return previousValue{length: unknownLength}
 	}
 	if class := GetKeyClass(r.getKey()); t.rangeClasses.contains(class) &&
 		(r.sequence < t.classFloors[class] || t.frozen != nil && t.frozen.isDeleted(r.getKey(), r.sequence, true)) {
