@@ -127,6 +127,8 @@ type Request struct {
 	EncodingCodeHash []byte `protobuf:"bytes,5,opt,name=encoding_code_hash,json=encodingCodeHash,proto3" json:"encoding_code_hash,omitempty"`
 	// The Caller of a command or query. The node that has authenticated the client overwrites it.
 	Caller []byte `protobuf:"bytes,6,opt,name=caller,proto3" json:"caller,omitempty"`
+	// The span that has caused a command or query, if there is one.
+	Trace *TraceContext `protobuf:"bytes,7,opt,name=trace,proto3" json:"trace,omitempty"`
 	// Types that are valid to be assigned to Operation:
 	//
 	//	*Request_Command
@@ -227,6 +229,13 @@ func (x *Request) GetEncodingCodeHash() []byte {
 func (x *Request) GetCaller() []byte {
 	if x != nil {
 		return x.Caller
+	}
+	return nil
+}
+
+func (x *Request) GetTrace() *TraceContext {
+	if x != nil {
+		return x.Trace
 	}
 	return nil
 }
@@ -528,6 +537,8 @@ type Command struct {
 	// Which fields the request's JSON had, in the format of internal/library/schema/presence.go.
 	// It is no part of the command's identity.
 	FieldPresence []byte `protobuf:"bytes,6,opt,name=field_presence,json=fieldPresence,proto3" json:"field_presence,omitempty"`
+	// From protocol 4. The leader overwrites it with Request.trace. It is no part of the command's identity.
+	Trace         *TraceContext `protobuf:"bytes,7,opt,name=trace,proto3" json:"trace,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -600,6 +611,13 @@ func (x *Command) GetHome() string {
 func (x *Command) GetFieldPresence() []byte {
 	if x != nil {
 		return x.FieldPresence
+	}
+	return nil
+}
+
+func (x *Command) GetTrace() *TraceContext {
+	if x != nil {
+		return x.Trace
 	}
 	return nil
 }
@@ -2992,8 +3010,7 @@ var File_internal_contract_wire_api_proto protoreflect.FileDescriptor
 const file_internal_contract_wire_api_proto_rawDesc = "" +
 	"\n" +
 	" internal/contract/wire/api.proto\x12\n" +
-	"quorate.v1\x1a+internal/contract/wire/administration.proto\x1a#internal/contract/wire/effect.proto\x1a#internal/contract/wire/expiry.proto\x1a!internal/contract/wire/feed.proto\x1a'internal/contract/wire/inspection.proto\x1a#internal/contract/wire/module.proto\x1a!internal/contract/wire/send.proto\x1a%internal/contract/wire/topology.proto\"\xf9\n" +
-	"\n" +
+	"quorate.v1\x1a+internal/contract/wire/administration.proto\x1a#internal/contract/wire/effect.proto\x1a#internal/contract/wire/expiry.proto\x1a!internal/contract/wire/feed.proto\x1a'internal/contract/wire/inspection.proto\x1a#internal/contract/wire/module.proto\x1a!internal/contract/wire/send.proto\x1a%internal/contract/wire/topology.proto\x1a\"internal/contract/wire/trace.proto\"\xa9\v\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12#\n" +
@@ -3001,7 +3018,8 @@ const file_internal_contract_wire_api_proto_rawDesc = "" +
 	"\x0ebatch_priority\x18\x04 \x01(\bR\rbatchPriority\x12(\n" +
 	"\x10has_renewable_id\x18x \x01(\bR\x0ehasRenewableId\x12,\n" +
 	"\x12encoding_code_hash\x18\x05 \x01(\fR\x10encodingCodeHash\x12\x16\n" +
-	"\x06caller\x18\x06 \x01(\fR\x06caller\x12/\n" +
+	"\x06caller\x18\x06 \x01(\fR\x06caller\x12.\n" +
+	"\x05trace\x18\a \x01(\v2\x18.quorate.v1.TraceContextR\x05trace\x12/\n" +
 	"\acommand\x18\n" +
 	" \x01(\v2\x13.quorate.v1.CommandH\x00R\acommand\x12)\n" +
 	"\x05query\x18\v \x01(\v2\x11.quorate.v1.QueryH\x00R\x05query\x120\n" +
@@ -3022,14 +3040,15 @@ const file_internal_contract_wire_api_proto_rawDesc = "" +
 	"\vchange_node\x18\x1e \x01(\v2\x16.quorate.v1.NodeChangeH\x00R\n" +
 	"changeNode\x12-\n" +
 	"\x04feed\x18Z \x01(\v2\x17.quorate.v1.FeedRequestH\x00R\x04feedB\v\n" +
-	"\toperation\"\xa0\x01\n" +
+	"\toperation\"\xd0\x01\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x16\n" +
 	"\x06module\x18\x02 \x01(\tR\x06module\x12\x18\n" +
 	"\ahandler\x18\x03 \x01(\tR\ahandler\x12\x18\n" +
 	"\apayload\x18\x04 \x01(\fR\apayload\x12\x12\n" +
 	"\x04home\x18\x05 \x01(\tR\x04home\x12%\n" +
-	"\x0efield_presence\x18\x06 \x01(\fR\rfieldPresence\"\xbf\x01\n" +
+	"\x0efield_presence\x18\x06 \x01(\fR\rfieldPresence\x12.\n" +
+	"\x05trace\x18\a \x01(\v2\x18.quorate.v1.TraceContextR\x05trace\"\xbf\x01\n" +
 	"\x05Query\x12\x16\n" +
 	"\x06module\x18\x01 \x01(\tR\x06module\x12\x18\n" +
 	"\ahandler\x18\x02 \x01(\tR\ahandler\x12\x18\n" +
@@ -3315,89 +3334,92 @@ var file_internal_contract_wire_api_proto_goTypes = []any{
 	(*GroupDescription)(nil),       // 29: quorate.v1.GroupDescription
 	nil,                            // 30: quorate.v1.PartitionStatus.ActiveCodeHashesEntry
 	nil,                            // 31: quorate.v1.ClusterDescription.PlacementGroupsEntry
-	(*ListEffectsRequest)(nil),     // 32: quorate.v1.ListEffectsRequest
-	(*EffectOperation)(nil),        // 33: quorate.v1.EffectOperation
-	(*TraceEffectsRequest)(nil),    // 34: quorate.v1.TraceEffectsRequest
-	(*DecidedLeafRequest)(nil),     // 35: quorate.v1.DecidedLeafRequest
-	(*EffectKeyRequest)(nil),       // 36: quorate.v1.EffectKeyRequest
-	(*ListFailedSendsRequest)(nil), // 37: quorate.v1.ListFailedSendsRequest
-	(*AdministrationRequest)(nil),  // 38: quorate.v1.AdministrationRequest
-	(*NodeChange)(nil),             // 39: quorate.v1.NodeChange
-	(*FeedRequest)(nil),            // 40: quorate.v1.FeedRequest
-	(*EffectList)(nil),             // 41: quorate.v1.EffectList
-	(*EffectTrace)(nil),            // 42: quorate.v1.EffectTrace
-	(*DecidedLeaf)(nil),            // 43: quorate.v1.DecidedLeaf
-	(*FailedSendList)(nil),         // 44: quorate.v1.FailedSendList
-	(*OperatorActionList)(nil),     // 45: quorate.v1.OperatorActionList
-	(*FeedResponse)(nil),           // 46: quorate.v1.FeedResponse
-	(*OutboxState)(nil),            // 47: quorate.v1.OutboxState
-	(*PartitionActivity)(nil),      // 48: quorate.v1.PartitionActivity
-	(*ExpiryStatus)(nil),           // 49: quorate.v1.ExpiryStatus
-	(*Subqueue)(nil),               // 50: quorate.v1.Subqueue
-	(*ModuleThrottle)(nil),         // 51: quorate.v1.ModuleThrottle
-	(*Catalog)(nil),                // 52: quorate.v1.Catalog
+	(*TraceContext)(nil),           // 32: quorate.v1.TraceContext
+	(*ListEffectsRequest)(nil),     // 33: quorate.v1.ListEffectsRequest
+	(*EffectOperation)(nil),        // 34: quorate.v1.EffectOperation
+	(*TraceEffectsRequest)(nil),    // 35: quorate.v1.TraceEffectsRequest
+	(*DecidedLeafRequest)(nil),     // 36: quorate.v1.DecidedLeafRequest
+	(*EffectKeyRequest)(nil),       // 37: quorate.v1.EffectKeyRequest
+	(*ListFailedSendsRequest)(nil), // 38: quorate.v1.ListFailedSendsRequest
+	(*AdministrationRequest)(nil),  // 39: quorate.v1.AdministrationRequest
+	(*NodeChange)(nil),             // 40: quorate.v1.NodeChange
+	(*FeedRequest)(nil),            // 41: quorate.v1.FeedRequest
+	(*EffectList)(nil),             // 42: quorate.v1.EffectList
+	(*EffectTrace)(nil),            // 43: quorate.v1.EffectTrace
+	(*DecidedLeaf)(nil),            // 44: quorate.v1.DecidedLeaf
+	(*FailedSendList)(nil),         // 45: quorate.v1.FailedSendList
+	(*OperatorActionList)(nil),     // 46: quorate.v1.OperatorActionList
+	(*FeedResponse)(nil),           // 47: quorate.v1.FeedResponse
+	(*OutboxState)(nil),            // 48: quorate.v1.OutboxState
+	(*PartitionActivity)(nil),      // 49: quorate.v1.PartitionActivity
+	(*ExpiryStatus)(nil),           // 50: quorate.v1.ExpiryStatus
+	(*Subqueue)(nil),               // 51: quorate.v1.Subqueue
+	(*ModuleThrottle)(nil),         // 52: quorate.v1.ModuleThrottle
+	(*Catalog)(nil),                // 53: quorate.v1.Catalog
 }
 var file_internal_contract_wire_api_proto_depIdxs = []int32{
-	2,  // 0: quorate.v1.Request.command:type_name -> quorate.v1.Command
-	3,  // 1: quorate.v1.Request.query:type_name -> quorate.v1.Query
-	4,  // 2: quorate.v1.Request.proof:type_name -> quorate.v1.ProofRequest
-	6,  // 3: quorate.v1.Request.root:type_name -> quorate.v1.RootRequest
-	7,  // 4: quorate.v1.Request.partition_status:type_name -> quorate.v1.PartitionStatusRequest
-	32, // 5: quorate.v1.Request.list_effects:type_name -> quorate.v1.ListEffectsRequest
-	33, // 6: quorate.v1.Request.effect_operation:type_name -> quorate.v1.EffectOperation
-	8,  // 7: quorate.v1.Request.stage_module:type_name -> quorate.v1.StageModule
-	9,  // 8: quorate.v1.Request.activate_module:type_name -> quorate.v1.ActivateModule
-	10, // 9: quorate.v1.Request.deploy:type_name -> quorate.v1.DeployRequest
-	5,  // 10: quorate.v1.Request.find_receipt:type_name -> quorate.v1.ReceiptRequest
-	34, // 11: quorate.v1.Request.trace_effects:type_name -> quorate.v1.TraceEffectsRequest
-	35, // 12: quorate.v1.Request.find_decided_leaf:type_name -> quorate.v1.DecidedLeafRequest
-	36, // 13: quorate.v1.Request.find_effect_key:type_name -> quorate.v1.EffectKeyRequest
-	37, // 14: quorate.v1.Request.list_failed_sends:type_name -> quorate.v1.ListFailedSendsRequest
-	38, // 15: quorate.v1.Request.administration:type_name -> quorate.v1.AdministrationRequest
-	39, // 16: quorate.v1.Request.change_node:type_name -> quorate.v1.NodeChange
-	40, // 17: quorate.v1.Request.feed:type_name -> quorate.v1.FeedRequest
-	0,  // 18: quorate.v1.Response.code:type_name -> quorate.v1.Code
-	12, // 19: quorate.v1.Response.rejection:type_name -> quorate.v1.Rejection
-	13, // 20: quorate.v1.Response.receipt:type_name -> quorate.v1.Receipt
-	14, // 21: quorate.v1.Response.proof:type_name -> quorate.v1.Proof
-	17, // 22: quorate.v1.Response.root:type_name -> quorate.v1.Root
-	18, // 23: quorate.v1.Response.partition_status:type_name -> quorate.v1.PartitionStatus
-	41, // 24: quorate.v1.Response.effects:type_name -> quorate.v1.EffectList
-	42, // 25: quorate.v1.Response.effect_trace:type_name -> quorate.v1.EffectTrace
-	43, // 26: quorate.v1.Response.decided_leaf:type_name -> quorate.v1.DecidedLeaf
-	44, // 27: quorate.v1.Response.failed_sends:type_name -> quorate.v1.FailedSendList
-	45, // 28: quorate.v1.Response.operator_actions:type_name -> quorate.v1.OperatorActionList
-	46, // 29: quorate.v1.Response.feed:type_name -> quorate.v1.FeedResponse
-	16, // 30: quorate.v1.Proof.code:type_name -> quorate.v1.CodeDescription
-	15, // 31: quorate.v1.Proof.callees:type_name -> quorate.v1.ProofCallee
-	16, // 32: quorate.v1.ProofCallee.code:type_name -> quorate.v1.CodeDescription
-	47, // 33: quorate.v1.PartitionStatus.outboxes:type_name -> quorate.v1.OutboxState
-	30, // 34: quorate.v1.PartitionStatus.active_code_hashes:type_name -> quorate.v1.PartitionStatus.ActiveCodeHashesEntry
-	48, // 35: quorate.v1.PartitionStatus.activity:type_name -> quorate.v1.PartitionActivity
-	19, // 36: quorate.v1.PartitionStatus.sends:type_name -> quorate.v1.SendQueueState
-	26, // 37: quorate.v1.PartitionStatus.activations:type_name -> quorate.v1.ActivationList
-	25, // 38: quorate.v1.PartitionStatus.gateway_errors:type_name -> quorate.v1.GatewayError
-	49, // 39: quorate.v1.PartitionStatus.expiries:type_name -> quorate.v1.ExpiryStatus
-	50, // 40: quorate.v1.SendQueueState.subqueues:type_name -> quorate.v1.Subqueue
-	51, // 41: quorate.v1.SendQueueState.throttles:type_name -> quorate.v1.ModuleThrottle
-	1,  // 42: quorate.v1.RequestBatch.requests:type_name -> quorate.v1.Request
-	11, // 43: quorate.v1.ResponseBatch.responses:type_name -> quorate.v1.Response
-	22, // 44: quorate.v1.ResponseBatch.leader_notices:type_name -> quorate.v1.LeaderNotice
-	52, // 45: quorate.v1.ClusterDescription.catalog:type_name -> quorate.v1.Catalog
-	31, // 46: quorate.v1.ClusterDescription.placement_groups:type_name -> quorate.v1.ClusterDescription.PlacementGroupsEntry
-	28, // 47: quorate.v1.ClusterDescription.nodes:type_name -> quorate.v1.NodeDescription
-	29, // 48: quorate.v1.ClusterDescription.partitions:type_name -> quorate.v1.GroupDescription
-	29, // 49: quorate.v1.ClusterDescription.control:type_name -> quorate.v1.GroupDescription
-	27, // 50: quorate.v1.ActivationList.activations:type_name -> quorate.v1.PendingActivation
-	23, // 51: quorate.v1.QuorateService.Describe:input_type -> quorate.v1.DescribeRequest
-	20, // 52: quorate.v1.QuorateService.Stream:input_type -> quorate.v1.RequestBatch
-	24, // 53: quorate.v1.QuorateService.Describe:output_type -> quorate.v1.ClusterDescription
-	21, // 54: quorate.v1.QuorateService.Stream:output_type -> quorate.v1.ResponseBatch
-	53, // [53:55] is the sub-list for method output_type
-	51, // [51:53] is the sub-list for method input_type
-	51, // [51:51] is the sub-list for extension type_name
-	51, // [51:51] is the sub-list for extension extendee
-	0,  // [0:51] is the sub-list for field type_name
+	32, // 0: quorate.v1.Request.trace:type_name -> quorate.v1.TraceContext
+	2,  // 1: quorate.v1.Request.command:type_name -> quorate.v1.Command
+	3,  // 2: quorate.v1.Request.query:type_name -> quorate.v1.Query
+	4,  // 3: quorate.v1.Request.proof:type_name -> quorate.v1.ProofRequest
+	6,  // 4: quorate.v1.Request.root:type_name -> quorate.v1.RootRequest
+	7,  // 5: quorate.v1.Request.partition_status:type_name -> quorate.v1.PartitionStatusRequest
+	33, // 6: quorate.v1.Request.list_effects:type_name -> quorate.v1.ListEffectsRequest
+	34, // 7: quorate.v1.Request.effect_operation:type_name -> quorate.v1.EffectOperation
+	8,  // 8: quorate.v1.Request.stage_module:type_name -> quorate.v1.StageModule
+	9,  // 9: quorate.v1.Request.activate_module:type_name -> quorate.v1.ActivateModule
+	10, // 10: quorate.v1.Request.deploy:type_name -> quorate.v1.DeployRequest
+	5,  // 11: quorate.v1.Request.find_receipt:type_name -> quorate.v1.ReceiptRequest
+	35, // 12: quorate.v1.Request.trace_effects:type_name -> quorate.v1.TraceEffectsRequest
+	36, // 13: quorate.v1.Request.find_decided_leaf:type_name -> quorate.v1.DecidedLeafRequest
+	37, // 14: quorate.v1.Request.find_effect_key:type_name -> quorate.v1.EffectKeyRequest
+	38, // 15: quorate.v1.Request.list_failed_sends:type_name -> quorate.v1.ListFailedSendsRequest
+	39, // 16: quorate.v1.Request.administration:type_name -> quorate.v1.AdministrationRequest
+	40, // 17: quorate.v1.Request.change_node:type_name -> quorate.v1.NodeChange
+	41, // 18: quorate.v1.Request.feed:type_name -> quorate.v1.FeedRequest
+	32, // 19: quorate.v1.Command.trace:type_name -> quorate.v1.TraceContext
+	0,  // 20: quorate.v1.Response.code:type_name -> quorate.v1.Code
+	12, // 21: quorate.v1.Response.rejection:type_name -> quorate.v1.Rejection
+	13, // 22: quorate.v1.Response.receipt:type_name -> quorate.v1.Receipt
+	14, // 23: quorate.v1.Response.proof:type_name -> quorate.v1.Proof
+	17, // 24: quorate.v1.Response.root:type_name -> quorate.v1.Root
+	18, // 25: quorate.v1.Response.partition_status:type_name -> quorate.v1.PartitionStatus
+	42, // 26: quorate.v1.Response.effects:type_name -> quorate.v1.EffectList
+	43, // 27: quorate.v1.Response.effect_trace:type_name -> quorate.v1.EffectTrace
+	44, // 28: quorate.v1.Response.decided_leaf:type_name -> quorate.v1.DecidedLeaf
+	45, // 29: quorate.v1.Response.failed_sends:type_name -> quorate.v1.FailedSendList
+	46, // 30: quorate.v1.Response.operator_actions:type_name -> quorate.v1.OperatorActionList
+	47, // 31: quorate.v1.Response.feed:type_name -> quorate.v1.FeedResponse
+	16, // 32: quorate.v1.Proof.code:type_name -> quorate.v1.CodeDescription
+	15, // 33: quorate.v1.Proof.callees:type_name -> quorate.v1.ProofCallee
+	16, // 34: quorate.v1.ProofCallee.code:type_name -> quorate.v1.CodeDescription
+	48, // 35: quorate.v1.PartitionStatus.outboxes:type_name -> quorate.v1.OutboxState
+	30, // 36: quorate.v1.PartitionStatus.active_code_hashes:type_name -> quorate.v1.PartitionStatus.ActiveCodeHashesEntry
+	49, // 37: quorate.v1.PartitionStatus.activity:type_name -> quorate.v1.PartitionActivity
+	19, // 38: quorate.v1.PartitionStatus.sends:type_name -> quorate.v1.SendQueueState
+	26, // 39: quorate.v1.PartitionStatus.activations:type_name -> quorate.v1.ActivationList
+	25, // 40: quorate.v1.PartitionStatus.gateway_errors:type_name -> quorate.v1.GatewayError
+	50, // 41: quorate.v1.PartitionStatus.expiries:type_name -> quorate.v1.ExpiryStatus
+	51, // 42: quorate.v1.SendQueueState.subqueues:type_name -> quorate.v1.Subqueue
+	52, // 43: quorate.v1.SendQueueState.throttles:type_name -> quorate.v1.ModuleThrottle
+	1,  // 44: quorate.v1.RequestBatch.requests:type_name -> quorate.v1.Request
+	11, // 45: quorate.v1.ResponseBatch.responses:type_name -> quorate.v1.Response
+	22, // 46: quorate.v1.ResponseBatch.leader_notices:type_name -> quorate.v1.LeaderNotice
+	53, // 47: quorate.v1.ClusterDescription.catalog:type_name -> quorate.v1.Catalog
+	31, // 48: quorate.v1.ClusterDescription.placement_groups:type_name -> quorate.v1.ClusterDescription.PlacementGroupsEntry
+	28, // 49: quorate.v1.ClusterDescription.nodes:type_name -> quorate.v1.NodeDescription
+	29, // 50: quorate.v1.ClusterDescription.partitions:type_name -> quorate.v1.GroupDescription
+	29, // 51: quorate.v1.ClusterDescription.control:type_name -> quorate.v1.GroupDescription
+	27, // 52: quorate.v1.ActivationList.activations:type_name -> quorate.v1.PendingActivation
+	23, // 53: quorate.v1.QuorateService.Describe:input_type -> quorate.v1.DescribeRequest
+	20, // 54: quorate.v1.QuorateService.Stream:input_type -> quorate.v1.RequestBatch
+	24, // 55: quorate.v1.QuorateService.Describe:output_type -> quorate.v1.ClusterDescription
+	21, // 56: quorate.v1.QuorateService.Stream:output_type -> quorate.v1.ResponseBatch
+	55, // [55:57] is the sub-list for method output_type
+	53, // [53:55] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_internal_contract_wire_api_proto_init() }
@@ -3413,6 +3435,7 @@ func file_internal_contract_wire_api_proto_init() {
 	file_internal_contract_wire_module_proto_init()
 	file_internal_contract_wire_send_proto_init()
 	file_internal_contract_wire_topology_proto_init()
+	file_internal_contract_wire_trace_proto_init()
 	file_internal_contract_wire_api_proto_msgTypes[0].OneofWrappers = []any{
 		(*Request_Command)(nil),
 		(*Request_Query)(nil),

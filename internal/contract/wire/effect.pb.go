@@ -358,7 +358,9 @@ type Intent struct {
 	// The note of the operation that last resent the intent. From protocol 4.
 	ResendNote string `protobuf:"bytes,40,opt,name=resend_note,json=resendNote,proto3" json:"resend_note,omitempty"`
 	// From protocol 4, for the first intent of a leaf: audit.Leaf.GetKeyMask. Without it, a result shares no leaf.
-	KeyMask       uint64 `protobuf:"fixed64,41,opt,name=key_mask,json=keyMask,proto3" json:"key_mask,omitempty"`
+	KeyMask uint64 `protobuf:"fixed64,41,opt,name=key_mask,json=keyMask,proto3" json:"key_mask,omitempty"`
+	// From protocol 4: that of the command that emitted it, which its gateway calls and its callback continue.
+	Trace         *TraceContext `protobuf:"bytes,70,opt,name=trace,proto3" json:"trace,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -552,6 +554,13 @@ func (x *Intent) GetKeyMask() uint64 {
 		return x.KeyMask
 	}
 	return 0
+}
+
+func (x *Intent) GetTrace() *TraceContext {
+	if x != nil {
+		return x.Trace
+	}
+	return nil
 }
 
 // CausePeriod is the log time in which consecutive steps that led to a send or an intent were due or ran.
@@ -1336,7 +1345,7 @@ var File_internal_contract_wire_effect_proto protoreflect.FileDescriptor
 const file_internal_contract_wire_effect_proto_rawDesc = "" +
 	"\n" +
 	"#internal/contract/wire/effect.proto\x12\n" +
-	"quorate.v1\x1a#internal/contract/wire/expiry.proto\x1a%internal/contract/wire/matching.proto\"\xd6\x06\n" +
+	"quorate.v1\x1a#internal/contract/wire/expiry.proto\x1a%internal/contract/wire/matching.proto\x1a\"internal/contract/wire/trace.proto\"\x86\a\n" +
 	"\x06Intent\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x10\n" +
@@ -1363,7 +1372,8 @@ const file_internal_contract_wire_effect_proto_rawDesc = "" +
 	"\brevision\x18\x1b \x01(\tR\brevision\x12\x1f\n" +
 	"\vresend_note\x18( \x01(\tR\n" +
 	"resendNote\x12\x19\n" +
-	"\bkey_mask\x18) \x01(\x06R\akeyMask\"^\n" +
+	"\bkey_mask\x18) \x01(\x06R\akeyMask\x12.\n" +
+	"\x05trace\x18F \x01(\v2\x18.quorate.v1.TraceContextR\x05trace\"^\n" +
 	"\vCausePeriod\x12(\n" +
 	"\x10start_unix_nanos\x18\x01 \x01(\x03R\x0estartUnixNanos\x12%\n" +
 	"\x0eduration_nanos\x18\x02 \x01(\x03R\rdurationNanos\"\x89\x02\n" +
@@ -1500,34 +1510,36 @@ var file_internal_contract_wire_effect_proto_goTypes = []any{
 	(*EffectOperation)(nil),     // 10: quorate.v1.EffectOperation
 	(*ListEffectsRequest)(nil),  // 11: quorate.v1.ListEffectsRequest
 	(*EffectList)(nil),          // 12: quorate.v1.EffectList
-	(*MatchingState)(nil),       // 13: quorate.v1.MatchingState
-	(*PaymentHold)(nil),         // 14: quorate.v1.PaymentHold
-	(*MatchingStep)(nil),        // 15: quorate.v1.MatchingStep
-	(*ExpirySetting)(nil),       // 16: quorate.v1.ExpirySetting
-	(*MatchingScan)(nil),        // 17: quorate.v1.MatchingScan
-	(*MatchingPage)(nil),        // 18: quorate.v1.MatchingPage
+	(*TraceContext)(nil),        // 13: quorate.v1.TraceContext
+	(*MatchingState)(nil),       // 14: quorate.v1.MatchingState
+	(*PaymentHold)(nil),         // 15: quorate.v1.PaymentHold
+	(*MatchingStep)(nil),        // 16: quorate.v1.MatchingStep
+	(*ExpirySetting)(nil),       // 17: quorate.v1.ExpirySetting
+	(*MatchingScan)(nil),        // 18: quorate.v1.MatchingScan
+	(*MatchingPage)(nil),        // 19: quorate.v1.MatchingPage
 }
 var file_internal_contract_wire_effect_proto_depIdxs = []int32{
 	0,  // 0: quorate.v1.Intent.state:type_name -> quorate.v1.IntentState
 	2,  // 1: quorate.v1.Intent.outcome:type_name -> quorate.v1.EffectOutcome
 	5,  // 2: quorate.v1.Intent.cause_periods:type_name -> quorate.v1.CausePeriod
 	1,  // 3: quorate.v1.Intent.review_reasons:type_name -> quorate.v1.ReviewReason
-	2,  // 4: quorate.v1.EffectResult.outcome:type_name -> quorate.v1.EffectOutcome
-	1,  // 5: quorate.v1.EffectResult.review_reasons:type_name -> quorate.v1.ReviewReason
-	13, // 6: quorate.v1.OutboxState.matching:type_name -> quorate.v1.MatchingState
-	14, // 7: quorate.v1.OutboxState.hold:type_name -> quorate.v1.PaymentHold
-	8,  // 8: quorate.v1.OutboxState.ended_reconciliations:type_name -> quorate.v1.EndedReconciliation
-	3,  // 9: quorate.v1.EffectOperation.action:type_name -> quorate.v1.EffectAction
-	15, // 10: quorate.v1.EffectOperation.matching:type_name -> quorate.v1.MatchingStep
-	16, // 11: quorate.v1.EffectOperation.expiry:type_name -> quorate.v1.ExpirySetting
-	17, // 12: quorate.v1.ListEffectsRequest.scan:type_name -> quorate.v1.MatchingScan
-	4,  // 13: quorate.v1.EffectList.intents:type_name -> quorate.v1.Intent
-	18, // 14: quorate.v1.EffectList.page:type_name -> quorate.v1.MatchingPage
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	13, // 4: quorate.v1.Intent.trace:type_name -> quorate.v1.TraceContext
+	2,  // 5: quorate.v1.EffectResult.outcome:type_name -> quorate.v1.EffectOutcome
+	1,  // 6: quorate.v1.EffectResult.review_reasons:type_name -> quorate.v1.ReviewReason
+	14, // 7: quorate.v1.OutboxState.matching:type_name -> quorate.v1.MatchingState
+	15, // 8: quorate.v1.OutboxState.hold:type_name -> quorate.v1.PaymentHold
+	8,  // 9: quorate.v1.OutboxState.ended_reconciliations:type_name -> quorate.v1.EndedReconciliation
+	3,  // 10: quorate.v1.EffectOperation.action:type_name -> quorate.v1.EffectAction
+	16, // 11: quorate.v1.EffectOperation.matching:type_name -> quorate.v1.MatchingStep
+	17, // 12: quorate.v1.EffectOperation.expiry:type_name -> quorate.v1.ExpirySetting
+	18, // 13: quorate.v1.ListEffectsRequest.scan:type_name -> quorate.v1.MatchingScan
+	4,  // 14: quorate.v1.EffectList.intents:type_name -> quorate.v1.Intent
+	19, // 15: quorate.v1.EffectList.page:type_name -> quorate.v1.MatchingPage
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_internal_contract_wire_effect_proto_init() }
@@ -1537,6 +1549,7 @@ func file_internal_contract_wire_effect_proto_init() {
 	}
 	file_internal_contract_wire_expiry_proto_init()
 	file_internal_contract_wire_matching_proto_init()
+	file_internal_contract_wire_trace_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

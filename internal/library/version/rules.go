@@ -100,6 +100,8 @@ const (
 	OutputCommit Rule = Fourth
 	// Callers logs who has sent each request, and has tenants and the roles of modules.
 	Callers Rule = Fourth
+	// Traces logs the trace context of a command, which its sends, intents and callbacks inherit.
+	Traces Rule = Fourth
 	// DedupPeriods counts dedup records by period, so that their deletion reads none.
 	DedupPeriods Rule = Fourth
 	// SegmentFiles lets a node keep dedup records and the ledger in files that earlier releases cannot read.

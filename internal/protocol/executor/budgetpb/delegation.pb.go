@@ -178,7 +178,8 @@ type DelegatedSend struct {
 	NotAfterUnixNanos int64  `protobuf:"varint,6,opt,name=not_after_unix_nanos,json=notAfterUnixNanos,proto3" json:"not_after_unix_nanos,omitempty"`
 	TimeoutNanos      int64  `protobuf:"varint,7,opt,name=timeout_nanos,json=timeoutNanos,proto3" json:"timeout_nanos,omitempty"`
 	// 0 from a leader of an earlier release.
-	SendByUnixNanos int64 `protobuf:"varint,8,opt,name=send_by_unix_nanos,json=sendByUnixNanos,proto3" json:"send_by_unix_nanos,omitempty"`
+	SendByUnixNanos int64  `protobuf:"varint,8,opt,name=send_by_unix_nanos,json=sendByUnixNanos,proto3" json:"send_by_unix_nanos,omitempty"`
+	Traceparent     string `protobuf:"bytes,9,opt,name=traceparent,proto3" json:"traceparent,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -267,6 +268,13 @@ func (x *DelegatedSend) GetSendByUnixNanos() int64 {
 		return x.SendByUnixNanos
 	}
 	return 0
+}
+
+func (x *DelegatedSend) GetTraceparent() string {
+	if x != nil {
+		return x.Traceparent
+	}
+	return ""
 }
 
 type DelegationResponse struct {
@@ -470,7 +478,7 @@ const file_internal_protocol_executor_budgetpb_delegation_proto_rawDesc = "" +
 	"\acontent\"~\n" +
 	"\x11DelegationRequest\x121\n" +
 	"\x14delegate_incarnation\x18\x01 \x01(\x06R\x13delegateIncarnation\x126\n" +
-	"\x05sends\x18\x02 \x03(\v2 .quorate.budget.v1.DelegatedSendR\x05sends\"\xf8\x01\n" +
+	"\x05sends\x18\x02 \x03(\v2 .quorate.budget.v1.DelegatedSendR\x05sends\"\x9a\x02\n" +
 	"\rDelegatedSend\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\agateway\x18\x02 \x01(\tR\agateway\x12\x14\n" +
@@ -479,7 +487,8 @@ const file_internal_protocol_executor_budgetpb_delegation_proto_rawDesc = "" +
 	"\x04body\x18\x05 \x01(\fR\x04body\x12/\n" +
 	"\x14not_after_unix_nanos\x18\x06 \x01(\x03R\x11notAfterUnixNanos\x12#\n" +
 	"\rtimeout_nanos\x18\a \x01(\x03R\ftimeoutNanos\x12+\n" +
-	"\x12send_by_unix_nanos\x18\b \x01(\x03R\x0fsendByUnixNanos\"\xd4\x01\n" +
+	"\x12send_by_unix_nanos\x18\b \x01(\x03R\x0fsendByUnixNanos\x12 \n" +
+	"\vtraceparent\x18\t \x01(\tR\vtraceparent\"\xd4\x01\n" +
 	"\x12DelegationResponse\x121\n" +
 	"\x14delegate_incarnation\x18\x01 \x01(\x06R\x13delegateIncarnation\x12\x17\n" +
 	"\alast_id\x18\x02 \x01(\x04R\x06lastId\x12\x1d\n" +
