@@ -117,6 +117,7 @@ the [manual](../README.md#documentation) describes the present. "Reverted" marks
 - [load-placement](load-placement.md): Placement by load
 - [hot-leader](hot-leader.md): Taking work off a hot leader
 - [region-latency](region-latency.md): Latency across three regions
+- [fifteen-machines](fifteen-machines.md): 50,000 commands a second on 15 machines in three regions
 - [admission](admission.md): One bound for admission
 - [overload](overload.md): Overload and failover
 - [overload-fairness](overload-fairness.md): Who waits in an overload

@@ -30,10 +30,27 @@ func TestEachCommandGetsOneReceiptAfterItsWork(t *testing.T) {
 	cancel()
 	require.NoError(t, nodes.Wait())
 	require.NoError(t, err)
-	for entryCount, latencies := range map[time.Duration][]time.Duration{1: single, 3: cross} {
+	for entryCount, latencies := range map[time.Duration][]time.Duration{1: single, 2: cross} {
 		require.NotEmpty(t, latencies)
 		for _, latency := range latencies {
 			require.GreaterOrEqual(t, latency, entryCount*work)
 		}
 	}
+}
+
+func TestFirstZoneHasEveryLeaderAndNoZoneHasAMajority(t *testing.T) {
+	zoned := layout{Nodes: make([]string, 15), Groups: 64, Zones: 3}
+	require.NoError(t, zoned.Validate())
+	leaderCounts := map[int]int{}
+	for group := range zoned.Groups {
+		leaderCounts[zoned.getReplica(group, 0)]++
+		replicaCounts := make([]int, zoned.Zones)
+		for rank := range zoned.getReplicaCount() {
+			replicaCounts[zoned.getReplica(group, rank)%zoned.Zones]++
+		}
+		require.Equal(t, []int{2, 2, 1}, replicaCounts)
+	}
+	require.Equal(t, map[int]int{0: 13, 3: 13, 6: 13, 9: 13, 12: 12}, leaderCounts)
+	zoned.Zones = 4
+	require.ErrorContains(t, zoned.Validate(), "--zones is 4")
 }

@@ -16,6 +16,7 @@ import (
 
 // A command is: ID (8), client (2), home (2), decider (2), stage (1), and padding to the size of a claim.
 // One whose decider is not its home is logged at the home, at the decider, and at the home again.
+// Its receipt leaves when the decision reaches the home, before the third entry.
 const (
 	commandBytes  = 200
 	receiptBytes  = 150
@@ -193,6 +194,8 @@ func (n *node) handleFrame(source *link, f frame) {
 	case kindRequest, kindForward:
 		if f.kind == kindRequest {
 			binary.LittleEndian.PutUint16(f.payload[clientOffset:], uint16(slices.Index(n.clients, source)))
+		} else if f.payload[stageOffset] == lastStage {
+			n.sendReceipt(f.group, f.payload)
 		}
 		n.leaders[f.group].waiting = append(n.leaders[f.group].waiting, f.payload...)
 	case kindAppend:
@@ -248,12 +251,18 @@ func (n *node) releaseEntries(group int) {
 	}
 }
 
+func (n *node) sendReceipt(home int, command []byte) {
+	client := n.clients[binary.LittleEndian.Uint16(command[clientOffset:])]
+	n.sendFrame(client, frame{kindReceipt, home, binary.LittleEndian.Uint64(command), command[:receiptBytes]})
+}
+
 func (n *node) releaseCommand(command []byte) {
 	home, decider := int(binary.LittleEndian.Uint16(command[homeOffset:])), int(binary.LittleEndian.Uint16(command[deciderOffset:]))
 	stage := command[stageOffset]
+	if home == decider {
+		n.sendReceipt(home, command)
+	}
 	if home == decider || stage == lastStage {
-		client := n.clients[binary.LittleEndian.Uint16(command[clientOffset:])]
-		n.sendFrame(client, frame{kindReceipt, home, binary.LittleEndian.Uint64(command), command[:receiptBytes]})
 		return
 	}
 	next := frame{kindForward, []int{decider, home}[stage], 0, slices.Clone(command)}
