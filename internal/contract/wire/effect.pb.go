@@ -107,6 +107,8 @@ const (
 	ReviewReason_REVIEW_REASON_REQUEST_REFUSED   ReviewReason = 20
 	// A look-up has found the key with another body.
 	ReviewReason_REVIEW_REASON_OTHER_BODY_AT_GATEWAY ReviewReason = 21
+	// Look-ups keep contradicting an earlier answer or an event about a tracked payment.
+	ReviewReason_REVIEW_REASON_NOT_CONFIRMED ReviewReason = 22
 )
 
 // Enum value maps for ReviewReason.
@@ -126,6 +128,7 @@ var (
 		19: "REVIEW_REASON_REPEATED_FAILURES",
 		20: "REVIEW_REASON_REQUEST_REFUSED",
 		21: "REVIEW_REASON_OTHER_BODY_AT_GATEWAY",
+		22: "REVIEW_REASON_NOT_CONFIRMED",
 	}
 	ReviewReason_value = map[string]int32{
 		"REVIEW_REASON_UNSPECIFIED":           0,
@@ -142,6 +145,7 @@ var (
 		"REVIEW_REASON_REPEATED_FAILURES":     19,
 		"REVIEW_REASON_REQUEST_REFUSED":       20,
 		"REVIEW_REASON_OTHER_BODY_AT_GATEWAY": 21,
+		"REVIEW_REASON_NOT_CONFIRMED":         22,
 	}
 )
 
@@ -179,6 +183,12 @@ const (
 	EffectOutcome_EFFECT_OUTCOME_APPLIED      EffectOutcome = 1
 	EffectOutcome_EFFECT_OUTCOME_DECLINED     EffectOutcome = 2
 	EffectOutcome_EFFECT_OUTCOME_NEEDS_REVIEW EffectOutcome = 3
+	// Only a tracked payment has the remaining ones. The gateway has taken it, and will decide later.
+	EffectOutcome_EFFECT_OUTCOME_ACCEPTED EffectOutcome = 4
+	// The money has come back, after the acceptance or after the payment was applied.
+	EffectOutcome_EFFECT_OUTCOME_RETURNED EffectOutcome = 5
+	// The payment is applied, and its return period has ended.
+	EffectOutcome_EFFECT_OUTCOME_FINAL EffectOutcome = 6
 )
 
 // Enum value maps for EffectOutcome.
@@ -188,12 +198,18 @@ var (
 		1: "EFFECT_OUTCOME_APPLIED",
 		2: "EFFECT_OUTCOME_DECLINED",
 		3: "EFFECT_OUTCOME_NEEDS_REVIEW",
+		4: "EFFECT_OUTCOME_ACCEPTED",
+		5: "EFFECT_OUTCOME_RETURNED",
+		6: "EFFECT_OUTCOME_FINAL",
 	}
 	EffectOutcome_value = map[string]int32{
 		"EFFECT_OUTCOME_UNSPECIFIED":  0,
 		"EFFECT_OUTCOME_APPLIED":      1,
 		"EFFECT_OUTCOME_DECLINED":     2,
 		"EFFECT_OUTCOME_NEEDS_REVIEW": 3,
+		"EFFECT_OUTCOME_ACCEPTED":     4,
+		"EFFECT_OUTCOME_RETURNED":     5,
+		"EFFECT_OUTCOME_FINAL":        6,
 	}
 )
 
@@ -238,6 +254,8 @@ const (
 	EffectAction_EFFECT_ACTION_RETRY_CALLBACK EffectAction = 6
 	// Makes an intent that needs review pending again, under its key and a new sequence. From protocol 2.
 	EffectAction_EFFECT_ACTION_RESEND EffectAction = 12
+	// Leaves a tracked payment that needs review to the gateway's look-ups. From protocol 4.
+	EffectAction_EFFECT_ACTION_RESOLVE_ACCEPTED EffectAction = 13
 	// From here on, an action addresses no outbox. This one adds only a leaf. Its note is the hexadecimal SHA-256 of an OperatorAction.
 	EffectAction_EFFECT_ACTION_RECORD EffectAction = 20
 	// Discards the blocked sends whose "module/handler" is the key.
@@ -249,6 +267,8 @@ const (
 	EffectAction_EFFECT_ACTION_DISABLE_FEED EffectAction = 91
 	// Applies EffectOperation.expiry. From protocol 4.
 	EffectAction_EFFECT_ACTION_SET_EXPIRY EffectAction = 100
+	// A gateway's event about the tracked payment with the key. It has no leaf and no dedup record. From protocol 4.
+	EffectAction_EFFECT_ACTION_ANNOUNCE EffectAction = 110
 )
 
 // Enum value maps for EffectAction.
@@ -262,12 +282,14 @@ var (
 		5:   "EFFECT_ACTION_RESOLVE_DECLINED",
 		6:   "EFFECT_ACTION_RETRY_CALLBACK",
 		12:  "EFFECT_ACTION_RESEND",
+		13:  "EFFECT_ACTION_RESOLVE_ACCEPTED",
 		20:  "EFFECT_ACTION_RECORD",
 		21:  "EFFECT_ACTION_DISCARD_SENDS",
 		40:  "EFFECT_ACTION_MATCH",
 		90:  "EFFECT_ACTION_ENABLE_FEED",
 		91:  "EFFECT_ACTION_DISABLE_FEED",
 		100: "EFFECT_ACTION_SET_EXPIRY",
+		110: "EFFECT_ACTION_ANNOUNCE",
 	}
 	EffectAction_value = map[string]int32{
 		"EFFECT_ACTION_UNSPECIFIED":        0,
@@ -278,12 +300,14 @@ var (
 		"EFFECT_ACTION_RESOLVE_DECLINED":   5,
 		"EFFECT_ACTION_RETRY_CALLBACK":     6,
 		"EFFECT_ACTION_RESEND":             12,
+		"EFFECT_ACTION_RESOLVE_ACCEPTED":   13,
 		"EFFECT_ACTION_RECORD":             20,
 		"EFFECT_ACTION_DISCARD_SENDS":      21,
 		"EFFECT_ACTION_MATCH":              40,
 		"EFFECT_ACTION_ENABLE_FEED":        90,
 		"EFFECT_ACTION_DISABLE_FEED":       91,
 		"EFFECT_ACTION_SET_EXPIRY":         100,
+		"EFFECT_ACTION_ANNOUNCE":           110,
 	}
 )
 
@@ -359,6 +383,11 @@ type Intent struct {
 	ResendNote string `protobuf:"bytes,40,opt,name=resend_note,json=resendNote,proto3" json:"resend_note,omitempty"`
 	// From protocol 4, for the first intent of a leaf: audit.Leaf.GetKeyMask. Without it, a result shares no leaf.
 	KeyMask uint64 `protobuf:"fixed64,41,opt,name=key_mask,json=keyMask,proto3" json:"key_mask,omitempty"`
+	// From protocol 4: those of the Effect. An intent that has them has a TrackedPayment.
+	LookupAfterNanos  int64 `protobuf:"varint,50,opt,name=lookup_after_nanos,json=lookupAfterNanos,proto3" json:"lookup_after_nanos,omitempty"`
+	ReturnPeriodNanos int64 `protobuf:"varint,51,opt,name=return_period_nanos,json=returnPeriodNanos,proto3" json:"return_period_nanos,omitempty"`
+	// The last outcome of the tracked payment that a callback has committed.
+	PreviousOutcome EffectOutcome `protobuf:"varint,52,opt,name=previous_outcome,json=previousOutcome,proto3,enum=quorate.v1.EffectOutcome" json:"previous_outcome,omitempty"`
 	// From protocol 4: that of the command that emitted it, which its gateway calls and its callback continue.
 	Trace         *TraceContext `protobuf:"bytes,70,opt,name=trace,proto3" json:"trace,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -556,6 +585,27 @@ func (x *Intent) GetKeyMask() uint64 {
 	return 0
 }
 
+func (x *Intent) GetLookupAfterNanos() int64 {
+	if x != nil {
+		return x.LookupAfterNanos
+	}
+	return 0
+}
+
+func (x *Intent) GetReturnPeriodNanos() int64 {
+	if x != nil {
+		return x.ReturnPeriodNanos
+	}
+	return 0
+}
+
+func (x *Intent) GetPreviousOutcome() EffectOutcome {
+	if x != nil {
+		return x.PreviousOutcome
+	}
+	return EffectOutcome_EFFECT_OUTCOME_UNSPECIFIED
+}
+
 func (x *Intent) GetTrace() *TraceContext {
 	if x != nil {
 		return x.Trace
@@ -616,6 +666,300 @@ func (x *CausePeriod) GetDurationNanos() int64 {
 	return 0
 }
 
+// TrackedPayment follows an intent from its commit until some time after its last outcome. From protocol 4.
+type TrackedPayment struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It has a payload only while a look-up may need one, and no state, outcome or answer.
+	Intent *Intent `protobuf:"bytes,1,opt,name=intent,proto3" json:"intent,omitempty"`
+	// Unspecified until the delivery or an operator gives one, and never EFFECT_OUTCOME_NEEDS_REVIEW.
+	Outcome EffectOutcome `protobuf:"varint,2,opt,name=outcome,proto3,enum=quorate.v1.EffectOutcome" json:"outcome,omitempty"`
+	// The log time of outcome.
+	ChangedUnixNanos int64 `protobuf:"varint,3,opt,name=changed_unix_nanos,json=changedUnixNanos,proto3" json:"changed_unix_nanos,omitempty"`
+	// The most advanced outcome that an event has stated.
+	AnnouncedOutcome EffectOutcome `protobuf:"varint,4,opt,name=announced_outcome,json=announcedOutcome,proto3,enum=quorate.v1.EffectOutcome" json:"announced_outcome,omitempty"`
+	// The time of the next PaymentReport. It is 0 while the intent is pending or needs review.
+	DueUnixNanos int64 `protobuf:"varint,5,opt,name=due_unix_nanos,json=dueUnixNanos,proto3" json:"due_unix_nanos,omitempty"`
+	// The length of the partition's lineage when due_unix_nanos was set. A later epoch makes the payment due at once.
+	EpochCount uint32 `protobuf:"varint,6,opt,name=epoch_count,json=epochCount,proto3" json:"epoch_count,omitempty"`
+	// The log time since which reports have confirmed nothing, or 0, and the cause of the last of them.
+	UnconfirmedUnixNanos int64  `protobuf:"varint,7,opt,name=unconfirmed_unix_nanos,json=unconfirmedUnixNanos,proto3" json:"unconfirmed_unix_nanos,omitempty"`
+	Detail               string `protobuf:"bytes,8,opt,name=detail,proto3" json:"detail,omitempty"`
+	// Whether an operator has given outcome.
+	IsResolved    bool `protobuf:"varint,9,opt,name=is_resolved,json=isResolved,proto3" json:"is_resolved,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TrackedPayment) Reset() {
+	*x = TrackedPayment{}
+	mi := &file_internal_contract_wire_effect_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TrackedPayment) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TrackedPayment) ProtoMessage() {}
+
+func (x *TrackedPayment) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_contract_wire_effect_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TrackedPayment.ProtoReflect.Descriptor instead.
+func (*TrackedPayment) Descriptor() ([]byte, []int) {
+	return file_internal_contract_wire_effect_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *TrackedPayment) GetIntent() *Intent {
+	if x != nil {
+		return x.Intent
+	}
+	return nil
+}
+
+func (x *TrackedPayment) GetOutcome() EffectOutcome {
+	if x != nil {
+		return x.Outcome
+	}
+	return EffectOutcome_EFFECT_OUTCOME_UNSPECIFIED
+}
+
+func (x *TrackedPayment) GetChangedUnixNanos() int64 {
+	if x != nil {
+		return x.ChangedUnixNanos
+	}
+	return 0
+}
+
+func (x *TrackedPayment) GetAnnouncedOutcome() EffectOutcome {
+	if x != nil {
+		return x.AnnouncedOutcome
+	}
+	return EffectOutcome_EFFECT_OUTCOME_UNSPECIFIED
+}
+
+func (x *TrackedPayment) GetDueUnixNanos() int64 {
+	if x != nil {
+		return x.DueUnixNanos
+	}
+	return 0
+}
+
+func (x *TrackedPayment) GetEpochCount() uint32 {
+	if x != nil {
+		return x.EpochCount
+	}
+	return 0
+}
+
+func (x *TrackedPayment) GetUnconfirmedUnixNanos() int64 {
+	if x != nil {
+		return x.UnconfirmedUnixNanos
+	}
+	return 0
+}
+
+func (x *TrackedPayment) GetDetail() string {
+	if x != nil {
+		return x.Detail
+	}
+	return ""
+}
+
+func (x *TrackedPayment) GetIsResolved() bool {
+	if x != nil {
+		return x.IsResolved
+	}
+	return false
+}
+
+// PaymentReport is the leader's report on a tracked payment that was due. From protocol 4.
+type PaymentReport struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Gateway string                 `protobuf:"bytes,1,opt,name=gateway,proto3" json:"gateway,omitempty"`
+	Key     string                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	// What a look-up has stated about the key and the body of the intent, if anything.
+	Outcome      EffectOutcome `protobuf:"varint,3,opt,name=outcome,proto3,enum=quorate.v1.EffectOutcome" json:"outcome,omitempty"`
+	ResponseBody []byte        `protobuf:"bytes,4,opt,name=response_body,json=responseBody,proto3" json:"response_body,omitempty"`
+	// Without an outcome, it says why there is none.
+	Detail string `protobuf:"bytes,5,opt,name=detail,proto3" json:"detail,omitempty"`
+	// Whether the gateway has answered about the key, so that repeating the look-up may change nothing.
+	IsAnswered bool `protobuf:"varint,6,opt,name=is_answered,json=isAnswered,proto3" json:"is_answered,omitempty"`
+	// The leader's clock before the look-up.
+	StartUnixNanos int64 `protobuf:"varint,7,opt,name=start_unix_nanos,json=startUnixNanos,proto3" json:"start_unix_nanos,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *PaymentReport) Reset() {
+	*x = PaymentReport{}
+	mi := &file_internal_contract_wire_effect_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PaymentReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PaymentReport) ProtoMessage() {}
+
+func (x *PaymentReport) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_contract_wire_effect_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PaymentReport.ProtoReflect.Descriptor instead.
+func (*PaymentReport) Descriptor() ([]byte, []int) {
+	return file_internal_contract_wire_effect_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *PaymentReport) GetGateway() string {
+	if x != nil {
+		return x.Gateway
+	}
+	return ""
+}
+
+func (x *PaymentReport) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *PaymentReport) GetOutcome() EffectOutcome {
+	if x != nil {
+		return x.Outcome
+	}
+	return EffectOutcome_EFFECT_OUTCOME_UNSPECIFIED
+}
+
+func (x *PaymentReport) GetResponseBody() []byte {
+	if x != nil {
+		return x.ResponseBody
+	}
+	return nil
+}
+
+func (x *PaymentReport) GetDetail() string {
+	if x != nil {
+		return x.Detail
+	}
+	return ""
+}
+
+func (x *PaymentReport) GetIsAnswered() bool {
+	if x != nil {
+		return x.IsAnswered
+	}
+	return false
+}
+
+func (x *PaymentReport) GetStartUnixNanos() int64 {
+	if x != nil {
+		return x.StartUnixNanos
+	}
+	return 0
+}
+
+// PaymentCounts summarizes the tracked payments of an outbox.
+type PaymentCounts struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// All that are stored.
+	TrackedCount uint64 `protobuf:"varint,1,opt,name=tracked_count,json=trackedCount,proto3" json:"tracked_count,omitempty"`
+	// Those whose outcome is accepted, and those that are applied and not final.
+	AcceptedCount    uint64 `protobuf:"varint,2,opt,name=accepted_count,json=acceptedCount,proto3" json:"accepted_count,omitempty"`
+	ReturnableCount  uint64 `protobuf:"varint,3,opt,name=returnable_count,json=returnableCount,proto3" json:"returnable_count,omitempty"`
+	UnconfirmedCount uint64 `protobuf:"varint,4,opt,name=unconfirmed_count,json=unconfirmedCount,proto3" json:"unconfirmed_count,omitempty"`
+	// It never falls.
+	ReturnedCount uint64 `protobuf:"varint,5,opt,name=returned_count,json=returnedCount,proto3" json:"returned_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PaymentCounts) Reset() {
+	*x = PaymentCounts{}
+	mi := &file_internal_contract_wire_effect_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PaymentCounts) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PaymentCounts) ProtoMessage() {}
+
+func (x *PaymentCounts) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_contract_wire_effect_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PaymentCounts.ProtoReflect.Descriptor instead.
+func (*PaymentCounts) Descriptor() ([]byte, []int) {
+	return file_internal_contract_wire_effect_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *PaymentCounts) GetTrackedCount() uint64 {
+	if x != nil {
+		return x.TrackedCount
+	}
+	return 0
+}
+
+func (x *PaymentCounts) GetAcceptedCount() uint64 {
+	if x != nil {
+		return x.AcceptedCount
+	}
+	return 0
+}
+
+func (x *PaymentCounts) GetReturnableCount() uint64 {
+	if x != nil {
+		return x.ReturnableCount
+	}
+	return 0
+}
+
+func (x *PaymentCounts) GetUnconfirmedCount() uint64 {
+	if x != nil {
+		return x.UnconfirmedCount
+	}
+	return 0
+}
+
+func (x *PaymentCounts) GetReturnedCount() uint64 {
+	if x != nil {
+		return x.ReturnedCount
+	}
+	return 0
+}
+
 // EffectResult is the executor's report on a pending intent. Repeats change nothing.
 type EffectResult struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -635,7 +979,7 @@ type EffectResult struct {
 
 func (x *EffectResult) Reset() {
 	*x = EffectResult{}
-	mi := &file_internal_contract_wire_effect_proto_msgTypes[2]
+	mi := &file_internal_contract_wire_effect_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -647,7 +991,7 @@ func (x *EffectResult) String() string {
 func (*EffectResult) ProtoMessage() {}
 
 func (x *EffectResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_contract_wire_effect_proto_msgTypes[2]
+	mi := &file_internal_contract_wire_effect_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -660,7 +1004,7 @@ func (x *EffectResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EffectResult.ProtoReflect.Descriptor instead.
 func (*EffectResult) Descriptor() ([]byte, []int) {
-	return file_internal_contract_wire_effect_proto_rawDescGZIP(), []int{2}
+	return file_internal_contract_wire_effect_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *EffectResult) GetGateway() string {
@@ -753,13 +1097,15 @@ type OutboxState struct {
 	LongestRequestTimeoutNanos int64 `protobuf:"varint,52,opt,name=longest_request_timeout_nanos,json=longestRequestTimeoutNanos,proto3" json:"longest_request_timeout_nanos,omitempty"`
 	// The log time of the last ScopeChange. Each one raises it by at least 1.
 	SettingsChangedUnixNanos int64 `protobuf:"varint,53,opt,name=settings_changed_unix_nanos,json=settingsChangedUnixNanos,proto3" json:"settings_changed_unix_nanos,omitempty"`
-	unknownFields            protoimpl.UnknownFields
-	sizeCache                protoimpl.SizeCache
+	// Unset until the first tracked payment.
+	Payments      *PaymentCounts `protobuf:"bytes,60,opt,name=payments,proto3" json:"payments,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *OutboxState) Reset() {
 	*x = OutboxState{}
-	mi := &file_internal_contract_wire_effect_proto_msgTypes[3]
+	mi := &file_internal_contract_wire_effect_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -771,7 +1117,7 @@ func (x *OutboxState) String() string {
 func (*OutboxState) ProtoMessage() {}
 
 func (x *OutboxState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_contract_wire_effect_proto_msgTypes[3]
+	mi := &file_internal_contract_wire_effect_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -784,7 +1130,7 @@ func (x *OutboxState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutboxState.ProtoReflect.Descriptor instead.
 func (*OutboxState) Descriptor() ([]byte, []int) {
-	return file_internal_contract_wire_effect_proto_rawDescGZIP(), []int{3}
+	return file_internal_contract_wire_effect_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *OutboxState) GetGateway() string {
@@ -948,6 +1294,13 @@ func (x *OutboxState) GetSettingsChangedUnixNanos() int64 {
 	return 0
 }
 
+func (x *OutboxState) GetPayments() *PaymentCounts {
+	if x != nil {
+		return x.Payments
+	}
+	return nil
+}
+
 // EndedReconciliation still applies to the intents that were emitted or caused before its end.
 type EndedReconciliation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -962,7 +1315,7 @@ type EndedReconciliation struct {
 
 func (x *EndedReconciliation) Reset() {
 	*x = EndedReconciliation{}
-	mi := &file_internal_contract_wire_effect_proto_msgTypes[4]
+	mi := &file_internal_contract_wire_effect_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -974,7 +1327,7 @@ func (x *EndedReconciliation) String() string {
 func (*EndedReconciliation) ProtoMessage() {}
 
 func (x *EndedReconciliation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_contract_wire_effect_proto_msgTypes[4]
+	mi := &file_internal_contract_wire_effect_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -987,7 +1340,7 @@ func (x *EndedReconciliation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndedReconciliation.ProtoReflect.Descriptor instead.
 func (*EndedReconciliation) Descriptor() ([]byte, []int) {
-	return file_internal_contract_wire_effect_proto_rawDescGZIP(), []int{4}
+	return file_internal_contract_wire_effect_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *EndedReconciliation) GetSinceUnixNanos() int64 {
@@ -1026,7 +1379,7 @@ type ScopeChange struct {
 
 func (x *ScopeChange) Reset() {
 	*x = ScopeChange{}
-	mi := &file_internal_contract_wire_effect_proto_msgTypes[5]
+	mi := &file_internal_contract_wire_effect_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1038,7 +1391,7 @@ func (x *ScopeChange) String() string {
 func (*ScopeChange) ProtoMessage() {}
 
 func (x *ScopeChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_contract_wire_effect_proto_msgTypes[5]
+	mi := &file_internal_contract_wire_effect_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1051,7 +1404,7 @@ func (x *ScopeChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScopeChange.ProtoReflect.Descriptor instead.
 func (*ScopeChange) Descriptor() ([]byte, []int) {
-	return file_internal_contract_wire_effect_proto_rawDescGZIP(), []int{5}
+	return file_internal_contract_wire_effect_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ScopeChange) GetGateway() string {
@@ -1103,15 +1456,16 @@ type EffectOperation struct {
 	Revision string        `protobuf:"bytes,7,opt,name=revision,proto3" json:"revision,omitempty"`
 	Matching *MatchingStep `protobuf:"bytes,30,opt,name=matching,proto3" json:"matching,omitempty"`
 	// From protocol 4, the leader sets the JSON payload of an intent that is resolved as applied. Only a manual hold reads it, in the archive.
-	AppliedBody   []byte         `protobuf:"bytes,31,opt,name=applied_body,json=appliedBody,proto3" json:"applied_body,omitempty"`
-	Expiry        *ExpirySetting `protobuf:"bytes,40,opt,name=expiry,proto3" json:"expiry,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AppliedBody      []byte         `protobuf:"bytes,31,opt,name=applied_body,json=appliedBody,proto3" json:"applied_body,omitempty"`
+	Expiry           *ExpirySetting `protobuf:"bytes,40,opt,name=expiry,proto3" json:"expiry,omitempty"`
+	AnnouncedOutcome EffectOutcome  `protobuf:"varint,50,opt,name=announced_outcome,json=announcedOutcome,proto3,enum=quorate.v1.EffectOutcome" json:"announced_outcome,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *EffectOperation) Reset() {
 	*x = EffectOperation{}
-	mi := &file_internal_contract_wire_effect_proto_msgTypes[6]
+	mi := &file_internal_contract_wire_effect_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1123,7 +1477,7 @@ func (x *EffectOperation) String() string {
 func (*EffectOperation) ProtoMessage() {}
 
 func (x *EffectOperation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_contract_wire_effect_proto_msgTypes[6]
+	mi := &file_internal_contract_wire_effect_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1136,7 +1490,7 @@ func (x *EffectOperation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EffectOperation.ProtoReflect.Descriptor instead.
 func (*EffectOperation) Descriptor() ([]byte, []int) {
-	return file_internal_contract_wire_effect_proto_rawDescGZIP(), []int{6}
+	return file_internal_contract_wire_effect_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *EffectOperation) GetOperationId() []byte {
@@ -1209,6 +1563,13 @@ func (x *EffectOperation) GetExpiry() *ExpirySetting {
 	return nil
 }
 
+func (x *EffectOperation) GetAnnouncedOutcome() EffectOutcome {
+	if x != nil {
+		return x.AnnouncedOutcome
+	}
+	return EffectOutcome_EFFECT_OUTCOME_UNSPECIFIED
+}
+
 type ListEffectsRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Gateway string                 `protobuf:"bytes,1,opt,name=gateway,proto3" json:"gateway,omitempty"`
@@ -1218,14 +1579,16 @@ type ListEffectsRequest struct {
 	// At most 1,000; 0 selects 100.
 	Limit uint32 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
 	// If set, it replaces the fields from pending to limit.
-	Scan          *MatchingScan `protobuf:"bytes,30,opt,name=scan,proto3" json:"scan,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Scan *MatchingScan `protobuf:"bytes,30,opt,name=scan,proto3" json:"scan,omitempty"`
+	// If set, the list has the gateway's tracked payments from this key on, instead of intents.
+	FirstPaymentKey *string `protobuf:"bytes,40,opt,name=first_payment_key,json=firstPaymentKey,proto3,oneof" json:"first_payment_key,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ListEffectsRequest) Reset() {
 	*x = ListEffectsRequest{}
-	mi := &file_internal_contract_wire_effect_proto_msgTypes[7]
+	mi := &file_internal_contract_wire_effect_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1237,7 +1600,7 @@ func (x *ListEffectsRequest) String() string {
 func (*ListEffectsRequest) ProtoMessage() {}
 
 func (x *ListEffectsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_contract_wire_effect_proto_msgTypes[7]
+	mi := &file_internal_contract_wire_effect_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1250,7 +1613,7 @@ func (x *ListEffectsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEffectsRequest.ProtoReflect.Descriptor instead.
 func (*ListEffectsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_contract_wire_effect_proto_rawDescGZIP(), []int{7}
+	return file_internal_contract_wire_effect_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ListEffectsRequest) GetGateway() string {
@@ -1288,17 +1651,25 @@ func (x *ListEffectsRequest) GetScan() *MatchingScan {
 	return nil
 }
 
+func (x *ListEffectsRequest) GetFirstPaymentKey() string {
+	if x != nil && x.FirstPaymentKey != nil {
+		return *x.FirstPaymentKey
+	}
+	return ""
+}
+
 type EffectList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Intents       []*Intent              `protobuf:"bytes,1,rep,name=intents,proto3" json:"intents,omitempty"`
 	Page          *MatchingPage          `protobuf:"bytes,30,opt,name=page,proto3" json:"page,omitempty"`
+	Payments      []*TrackedPayment      `protobuf:"bytes,40,rep,name=payments,proto3" json:"payments,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *EffectList) Reset() {
 	*x = EffectList{}
-	mi := &file_internal_contract_wire_effect_proto_msgTypes[8]
+	mi := &file_internal_contract_wire_effect_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1310,7 +1681,7 @@ func (x *EffectList) String() string {
 func (*EffectList) ProtoMessage() {}
 
 func (x *EffectList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_contract_wire_effect_proto_msgTypes[8]
+	mi := &file_internal_contract_wire_effect_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1323,7 +1694,7 @@ func (x *EffectList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EffectList.ProtoReflect.Descriptor instead.
 func (*EffectList) Descriptor() ([]byte, []int) {
-	return file_internal_contract_wire_effect_proto_rawDescGZIP(), []int{8}
+	return file_internal_contract_wire_effect_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *EffectList) GetIntents() []*Intent {
@@ -1340,12 +1711,19 @@ func (x *EffectList) GetPage() *MatchingPage {
 	return nil
 }
 
+func (x *EffectList) GetPayments() []*TrackedPayment {
+	if x != nil {
+		return x.Payments
+	}
+	return nil
+}
+
 var File_internal_contract_wire_effect_proto protoreflect.FileDescriptor
 
 const file_internal_contract_wire_effect_proto_rawDesc = "" +
 	"\n" +
 	"#internal/contract/wire/effect.proto\x12\n" +
-	"quorate.v1\x1a#internal/contract/wire/expiry.proto\x1a%internal/contract/wire/matching.proto\x1a\"internal/contract/wire/trace.proto\"\x86\a\n" +
+	"quorate.v1\x1a#internal/contract/wire/expiry.proto\x1a%internal/contract/wire/matching.proto\x1a\"internal/contract/wire/trace.proto\"\xaa\b\n" +
 	"\x06Intent\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x10\n" +
@@ -1372,11 +1750,41 @@ const file_internal_contract_wire_effect_proto_rawDesc = "" +
 	"\brevision\x18\x1b \x01(\tR\brevision\x12\x1f\n" +
 	"\vresend_note\x18( \x01(\tR\n" +
 	"resendNote\x12\x19\n" +
-	"\bkey_mask\x18) \x01(\x06R\akeyMask\x12.\n" +
+	"\bkey_mask\x18) \x01(\x06R\akeyMask\x12,\n" +
+	"\x12lookup_after_nanos\x182 \x01(\x03R\x10lookupAfterNanos\x12.\n" +
+	"\x13return_period_nanos\x183 \x01(\x03R\x11returnPeriodNanos\x12D\n" +
+	"\x10previous_outcome\x184 \x01(\x0e2\x19.quorate.v1.EffectOutcomeR\x0fpreviousOutcome\x12.\n" +
 	"\x05trace\x18F \x01(\v2\x18.quorate.v1.TraceContextR\x05trace\"^\n" +
 	"\vCausePeriod\x12(\n" +
 	"\x10start_unix_nanos\x18\x01 \x01(\x03R\x0estartUnixNanos\x12%\n" +
-	"\x0eduration_nanos\x18\x02 \x01(\x03R\rdurationNanos\"\x89\x02\n" +
+	"\x0eduration_nanos\x18\x02 \x01(\x03R\rdurationNanos\"\x9d\x03\n" +
+	"\x0eTrackedPayment\x12*\n" +
+	"\x06intent\x18\x01 \x01(\v2\x12.quorate.v1.IntentR\x06intent\x123\n" +
+	"\aoutcome\x18\x02 \x01(\x0e2\x19.quorate.v1.EffectOutcomeR\aoutcome\x12,\n" +
+	"\x12changed_unix_nanos\x18\x03 \x01(\x03R\x10changedUnixNanos\x12F\n" +
+	"\x11announced_outcome\x18\x04 \x01(\x0e2\x19.quorate.v1.EffectOutcomeR\x10announcedOutcome\x12$\n" +
+	"\x0edue_unix_nanos\x18\x05 \x01(\x03R\fdueUnixNanos\x12\x1f\n" +
+	"\vepoch_count\x18\x06 \x01(\rR\n" +
+	"epochCount\x124\n" +
+	"\x16unconfirmed_unix_nanos\x18\a \x01(\x03R\x14unconfirmedUnixNanos\x12\x16\n" +
+	"\x06detail\x18\b \x01(\tR\x06detail\x12\x1f\n" +
+	"\vis_resolved\x18\t \x01(\bR\n" +
+	"isResolved\"\xf8\x01\n" +
+	"\rPaymentReport\x12\x18\n" +
+	"\agateway\x18\x01 \x01(\tR\agateway\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\tR\x03key\x123\n" +
+	"\aoutcome\x18\x03 \x01(\x0e2\x19.quorate.v1.EffectOutcomeR\aoutcome\x12#\n" +
+	"\rresponse_body\x18\x04 \x01(\fR\fresponseBody\x12\x16\n" +
+	"\x06detail\x18\x05 \x01(\tR\x06detail\x12\x1f\n" +
+	"\vis_answered\x18\x06 \x01(\bR\n" +
+	"isAnswered\x12(\n" +
+	"\x10start_unix_nanos\x18\a \x01(\x03R\x0estartUnixNanos\"\xda\x01\n" +
+	"\rPaymentCounts\x12#\n" +
+	"\rtracked_count\x18\x01 \x01(\x04R\ftrackedCount\x12%\n" +
+	"\x0eaccepted_count\x18\x02 \x01(\x04R\racceptedCount\x12)\n" +
+	"\x10returnable_count\x18\x03 \x01(\x04R\x0freturnableCount\x12+\n" +
+	"\x11unconfirmed_count\x18\x04 \x01(\x04R\x10unconfirmedCount\x12%\n" +
+	"\x0ereturned_count\x18\x05 \x01(\x04R\rreturnedCount\"\x89\x02\n" +
 	"\fEffectResult\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x10\n" +
@@ -1384,7 +1792,7 @@ const file_internal_contract_wire_effect_proto_rawDesc = "" +
 	"\aoutcome\x18\x04 \x01(\x0e2\x19.quorate.v1.EffectOutcomeR\aoutcome\x12\x16\n" +
 	"\x06detail\x18\x05 \x01(\tR\x06detail\x12#\n" +
 	"\rresponse_body\x18\x14 \x01(\fR\fresponseBody\x12?\n" +
-	"\x0ereview_reasons\x18\x1a \x03(\x0e2\x18.quorate.v1.ReviewReasonR\rreviewReasons\"\xe5\b\n" +
+	"\x0ereview_reasons\x18\x1a \x03(\x0e2\x18.quorate.v1.ReviewReasonR\rreviewReasons\"\x9c\t\n" +
 	"\vOutboxState\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12#\n" +
 	"\rlast_sequence\x18\x02 \x01(\x04R\flastSequence\x12#\n" +
@@ -1409,7 +1817,8 @@ const file_internal_contract_wire_effect_proto_rawDesc = "" +
 	"\x13key_retention_nanos\x182 \x01(\x03R\x11keyRetentionNanos\x122\n" +
 	"\x15request_timeout_nanos\x183 \x01(\x03R\x13requestTimeoutNanos\x12A\n" +
 	"\x1dlongest_request_timeout_nanos\x184 \x01(\x03R\x1alongestRequestTimeoutNanos\x12=\n" +
-	"\x1bsettings_changed_unix_nanos\x185 \x01(\x03R\x18settingsChangedUnixNanos\"\x8a\x01\n" +
+	"\x1bsettings_changed_unix_nanos\x185 \x01(\x03R\x18settingsChangedUnixNanos\x125\n" +
+	"\bpayments\x18< \x01(\v2\x19.quorate.v1.PaymentCountsR\bpayments\"\x8a\x01\n" +
 	"\x13EndedReconciliation\x12(\n" +
 	"\x10since_unix_nanos\x18\x01 \x01(\x03R\x0esinceUnixNanos\x12$\n" +
 	"\x0eend_unix_nanos\x18\x02 \x01(\x03R\fendUnixNanos\x12#\n" +
@@ -1419,7 +1828,7 @@ const file_internal_contract_wire_effect_proto_rawDesc = "" +
 	"\tkey_scope\x18\x02 \x01(\x06R\bkeyScope\x12)\n" +
 	"\x10foreign_sequence\x18\x03 \x01(\x04R\x0fforeignSequence\x12.\n" +
 	"\x13key_retention_nanos\x18\x04 \x01(\x03R\x11keyRetentionNanos\x122\n" +
-	"\x15request_timeout_nanos\x18\x05 \x01(\x03R\x13requestTimeoutNanos\"\xea\x02\n" +
+	"\x15request_timeout_nanos\x18\x05 \x01(\x03R\x13requestTimeoutNanos\"\xb2\x03\n" +
 	"\x0fEffectOperation\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\fR\voperationId\x120\n" +
 	"\x06action\x18\x02 \x01(\x0e2\x18.quorate.v1.EffectActionR\x06action\x12\x18\n" +
@@ -1430,22 +1839,26 @@ const file_internal_contract_wire_effect_proto_rawDesc = "" +
 	"\brevision\x18\a \x01(\tR\brevision\x124\n" +
 	"\bmatching\x18\x1e \x01(\v2\x18.quorate.v1.MatchingStepR\bmatching\x12!\n" +
 	"\fapplied_body\x18\x1f \x01(\fR\vappliedBody\x121\n" +
-	"\x06expiry\x18( \x01(\v2\x19.quorate.v1.ExpirySettingR\x06expiry\"\xb3\x01\n" +
+	"\x06expiry\x18( \x01(\v2\x19.quorate.v1.ExpirySettingR\x06expiry\x12F\n" +
+	"\x11announced_outcome\x182 \x01(\x0e2\x19.quorate.v1.EffectOutcomeR\x10announcedOutcome\"\xfa\x01\n" +
 	"\x12ListEffectsRequest\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12\x18\n" +
 	"\apending\x18\x02 \x01(\bR\apending\x12%\n" +
 	"\x0efirst_sequence\x18\x03 \x01(\x04R\rfirstSequence\x12\x14\n" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\x12,\n" +
-	"\x04scan\x18\x1e \x01(\v2\x18.quorate.v1.MatchingScanR\x04scan\"h\n" +
+	"\x04scan\x18\x1e \x01(\v2\x18.quorate.v1.MatchingScanR\x04scan\x12/\n" +
+	"\x11first_payment_key\x18( \x01(\tH\x00R\x0ffirstPaymentKey\x88\x01\x01B\x14\n" +
+	"\x12_first_payment_key\"\xa0\x01\n" +
 	"\n" +
 	"EffectList\x12,\n" +
 	"\aintents\x18\x01 \x03(\v2\x12.quorate.v1.IntentR\aintents\x12,\n" +
-	"\x04page\x18\x1e \x01(\v2\x18.quorate.v1.MatchingPageR\x04page*\x8b\x01\n" +
+	"\x04page\x18\x1e \x01(\v2\x18.quorate.v1.MatchingPageR\x04page\x126\n" +
+	"\bpayments\x18( \x03(\v2\x1a.quorate.v1.TrackedPaymentR\bpayments*\x8b\x01\n" +
 	"\vIntentState\x12\x18\n" +
 	"\x14INTENT_STATE_PENDING\x10\x00\x12\x1d\n" +
 	"\x19INTENT_STATE_NEEDS_REVIEW\x10\x01\x12!\n" +
 	"\x1dINTENT_STATE_CALLBACK_PENDING\x10\x02\x12 \n" +
-	"\x1cINTENT_STATE_CALLBACK_FAILED\x10\x03*\xff\x03\n" +
+	"\x1cINTENT_STATE_CALLBACK_FAILED\x10\x03*\xa0\x04\n" +
 	"\fReviewReason\x12\x1d\n" +
 	"\x19REVIEW_REASON_UNSPECIFIED\x10\x00\x12#\n" +
 	"\x1fREVIEW_REASON_SAME_SUBJECT_PAID\x10\x01\x12!\n" +
@@ -1460,12 +1873,16 @@ const file_internal_contract_wire_effect_proto_rawDesc = "" +
 	"\x19REVIEW_REASON_KEY_EXPIRED\x10\x12\x12#\n" +
 	"\x1fREVIEW_REASON_REPEATED_FAILURES\x10\x13\x12!\n" +
 	"\x1dREVIEW_REASON_REQUEST_REFUSED\x10\x14\x12'\n" +
-	"#REVIEW_REASON_OTHER_BODY_AT_GATEWAY\x10\x15*\x89\x01\n" +
+	"#REVIEW_REASON_OTHER_BODY_AT_GATEWAY\x10\x15\x12\x1f\n" +
+	"\x1bREVIEW_REASON_NOT_CONFIRMED\x10\x16*\xdd\x01\n" +
 	"\rEffectOutcome\x12\x1e\n" +
 	"\x1aEFFECT_OUTCOME_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16EFFECT_OUTCOME_APPLIED\x10\x01\x12\x1b\n" +
 	"\x17EFFECT_OUTCOME_DECLINED\x10\x02\x12\x1f\n" +
-	"\x1bEFFECT_OUTCOME_NEEDS_REVIEW\x10\x03*\xba\x03\n" +
+	"\x1bEFFECT_OUTCOME_NEEDS_REVIEW\x10\x03\x12\x1b\n" +
+	"\x17EFFECT_OUTCOME_ACCEPTED\x10\x04\x12\x1b\n" +
+	"\x17EFFECT_OUTCOME_RETURNED\x10\x05\x12\x18\n" +
+	"\x14EFFECT_OUTCOME_FINAL\x10\x06*\xfa\x03\n" +
 	"\fEffectAction\x12\x1d\n" +
 	"\x19EFFECT_ACTION_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13EFFECT_ACTION_PAUSE\x10\x01\x12\x18\n" +
@@ -1474,13 +1891,15 @@ const file_internal_contract_wire_effect_proto_rawDesc = "" +
 	"\x1dEFFECT_ACTION_RESOLVE_APPLIED\x10\x04\x12\"\n" +
 	"\x1eEFFECT_ACTION_RESOLVE_DECLINED\x10\x05\x12 \n" +
 	"\x1cEFFECT_ACTION_RETRY_CALLBACK\x10\x06\x12\x18\n" +
-	"\x14EFFECT_ACTION_RESEND\x10\f\x12\x18\n" +
+	"\x14EFFECT_ACTION_RESEND\x10\f\x12\"\n" +
+	"\x1eEFFECT_ACTION_RESOLVE_ACCEPTED\x10\r\x12\x18\n" +
 	"\x14EFFECT_ACTION_RECORD\x10\x14\x12\x1f\n" +
 	"\x1bEFFECT_ACTION_DISCARD_SENDS\x10\x15\x12\x17\n" +
 	"\x13EFFECT_ACTION_MATCH\x10(\x12\x1d\n" +
 	"\x19EFFECT_ACTION_ENABLE_FEED\x10Z\x12\x1e\n" +
 	"\x1aEFFECT_ACTION_DISABLE_FEED\x10[\x12\x1c\n" +
-	"\x18EFFECT_ACTION_SET_EXPIRY\x10dB9Z7github.com/nivara-health/quorate/internal/contract/wireb\x06proto3"
+	"\x18EFFECT_ACTION_SET_EXPIRY\x10d\x12\x1a\n" +
+	"\x16EFFECT_ACTION_ANNOUNCE\x10nB9Z7github.com/nivara-health/quorate/internal/contract/wireb\x06proto3"
 
 var (
 	file_internal_contract_wire_effect_proto_rawDescOnce sync.Once
@@ -1495,7 +1914,7 @@ func file_internal_contract_wire_effect_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_contract_wire_effect_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_internal_contract_wire_effect_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_internal_contract_wire_effect_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_contract_wire_effect_proto_goTypes = []any{
 	(IntentState)(0),            // 0: quorate.v1.IntentState
 	(ReviewReason)(0),           // 1: quorate.v1.ReviewReason
@@ -1503,43 +1922,54 @@ var file_internal_contract_wire_effect_proto_goTypes = []any{
 	(EffectAction)(0),           // 3: quorate.v1.EffectAction
 	(*Intent)(nil),              // 4: quorate.v1.Intent
 	(*CausePeriod)(nil),         // 5: quorate.v1.CausePeriod
-	(*EffectResult)(nil),        // 6: quorate.v1.EffectResult
-	(*OutboxState)(nil),         // 7: quorate.v1.OutboxState
-	(*EndedReconciliation)(nil), // 8: quorate.v1.EndedReconciliation
-	(*ScopeChange)(nil),         // 9: quorate.v1.ScopeChange
-	(*EffectOperation)(nil),     // 10: quorate.v1.EffectOperation
-	(*ListEffectsRequest)(nil),  // 11: quorate.v1.ListEffectsRequest
-	(*EffectList)(nil),          // 12: quorate.v1.EffectList
-	(*TraceContext)(nil),        // 13: quorate.v1.TraceContext
-	(*MatchingState)(nil),       // 14: quorate.v1.MatchingState
-	(*PaymentHold)(nil),         // 15: quorate.v1.PaymentHold
-	(*MatchingStep)(nil),        // 16: quorate.v1.MatchingStep
-	(*ExpirySetting)(nil),       // 17: quorate.v1.ExpirySetting
-	(*MatchingScan)(nil),        // 18: quorate.v1.MatchingScan
-	(*MatchingPage)(nil),        // 19: quorate.v1.MatchingPage
+	(*TrackedPayment)(nil),      // 6: quorate.v1.TrackedPayment
+	(*PaymentReport)(nil),       // 7: quorate.v1.PaymentReport
+	(*PaymentCounts)(nil),       // 8: quorate.v1.PaymentCounts
+	(*EffectResult)(nil),        // 9: quorate.v1.EffectResult
+	(*OutboxState)(nil),         // 10: quorate.v1.OutboxState
+	(*EndedReconciliation)(nil), // 11: quorate.v1.EndedReconciliation
+	(*ScopeChange)(nil),         // 12: quorate.v1.ScopeChange
+	(*EffectOperation)(nil),     // 13: quorate.v1.EffectOperation
+	(*ListEffectsRequest)(nil),  // 14: quorate.v1.ListEffectsRequest
+	(*EffectList)(nil),          // 15: quorate.v1.EffectList
+	(*TraceContext)(nil),        // 16: quorate.v1.TraceContext
+	(*MatchingState)(nil),       // 17: quorate.v1.MatchingState
+	(*PaymentHold)(nil),         // 18: quorate.v1.PaymentHold
+	(*MatchingStep)(nil),        // 19: quorate.v1.MatchingStep
+	(*ExpirySetting)(nil),       // 20: quorate.v1.ExpirySetting
+	(*MatchingScan)(nil),        // 21: quorate.v1.MatchingScan
+	(*MatchingPage)(nil),        // 22: quorate.v1.MatchingPage
 }
 var file_internal_contract_wire_effect_proto_depIdxs = []int32{
 	0,  // 0: quorate.v1.Intent.state:type_name -> quorate.v1.IntentState
 	2,  // 1: quorate.v1.Intent.outcome:type_name -> quorate.v1.EffectOutcome
 	5,  // 2: quorate.v1.Intent.cause_periods:type_name -> quorate.v1.CausePeriod
 	1,  // 3: quorate.v1.Intent.review_reasons:type_name -> quorate.v1.ReviewReason
-	13, // 4: quorate.v1.Intent.trace:type_name -> quorate.v1.TraceContext
-	2,  // 5: quorate.v1.EffectResult.outcome:type_name -> quorate.v1.EffectOutcome
-	1,  // 6: quorate.v1.EffectResult.review_reasons:type_name -> quorate.v1.ReviewReason
-	14, // 7: quorate.v1.OutboxState.matching:type_name -> quorate.v1.MatchingState
-	15, // 8: quorate.v1.OutboxState.hold:type_name -> quorate.v1.PaymentHold
-	8,  // 9: quorate.v1.OutboxState.ended_reconciliations:type_name -> quorate.v1.EndedReconciliation
-	3,  // 10: quorate.v1.EffectOperation.action:type_name -> quorate.v1.EffectAction
-	16, // 11: quorate.v1.EffectOperation.matching:type_name -> quorate.v1.MatchingStep
-	17, // 12: quorate.v1.EffectOperation.expiry:type_name -> quorate.v1.ExpirySetting
-	18, // 13: quorate.v1.ListEffectsRequest.scan:type_name -> quorate.v1.MatchingScan
-	4,  // 14: quorate.v1.EffectList.intents:type_name -> quorate.v1.Intent
-	19, // 15: quorate.v1.EffectList.page:type_name -> quorate.v1.MatchingPage
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	2,  // 4: quorate.v1.Intent.previous_outcome:type_name -> quorate.v1.EffectOutcome
+	16, // 5: quorate.v1.Intent.trace:type_name -> quorate.v1.TraceContext
+	4,  // 6: quorate.v1.TrackedPayment.intent:type_name -> quorate.v1.Intent
+	2,  // 7: quorate.v1.TrackedPayment.outcome:type_name -> quorate.v1.EffectOutcome
+	2,  // 8: quorate.v1.TrackedPayment.announced_outcome:type_name -> quorate.v1.EffectOutcome
+	2,  // 9: quorate.v1.PaymentReport.outcome:type_name -> quorate.v1.EffectOutcome
+	2,  // 10: quorate.v1.EffectResult.outcome:type_name -> quorate.v1.EffectOutcome
+	1,  // 11: quorate.v1.EffectResult.review_reasons:type_name -> quorate.v1.ReviewReason
+	17, // 12: quorate.v1.OutboxState.matching:type_name -> quorate.v1.MatchingState
+	18, // 13: quorate.v1.OutboxState.hold:type_name -> quorate.v1.PaymentHold
+	11, // 14: quorate.v1.OutboxState.ended_reconciliations:type_name -> quorate.v1.EndedReconciliation
+	8,  // 15: quorate.v1.OutboxState.payments:type_name -> quorate.v1.PaymentCounts
+	3,  // 16: quorate.v1.EffectOperation.action:type_name -> quorate.v1.EffectAction
+	19, // 17: quorate.v1.EffectOperation.matching:type_name -> quorate.v1.MatchingStep
+	20, // 18: quorate.v1.EffectOperation.expiry:type_name -> quorate.v1.ExpirySetting
+	2,  // 19: quorate.v1.EffectOperation.announced_outcome:type_name -> quorate.v1.EffectOutcome
+	21, // 20: quorate.v1.ListEffectsRequest.scan:type_name -> quorate.v1.MatchingScan
+	4,  // 21: quorate.v1.EffectList.intents:type_name -> quorate.v1.Intent
+	22, // 22: quorate.v1.EffectList.page:type_name -> quorate.v1.MatchingPage
+	6,  // 23: quorate.v1.EffectList.payments:type_name -> quorate.v1.TrackedPayment
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_internal_contract_wire_effect_proto_init() }
@@ -1550,13 +1980,14 @@ func file_internal_contract_wire_effect_proto_init() {
 	file_internal_contract_wire_expiry_proto_init()
 	file_internal_contract_wire_matching_proto_init()
 	file_internal_contract_wire_trace_proto_init()
+	file_internal_contract_wire_effect_proto_msgTypes[10].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_contract_wire_effect_proto_rawDesc), len(file_internal_contract_wire_effect_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   9,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1028,10 +1028,13 @@ type Effect struct {
 	// Name of the hidden command that books a lost payment; empty if there is none.
 	LostPaymentHandler string `protobuf:"bytes,30,opt,name=lost_payment_handler,json=lostPaymentHandler,proto3" json:"lost_payment_handler,omitempty"`
 	// From protocol 4, it replaces the run of callback for an applied intent. Earlier releases keep it as an unknown
-	// field, which they encode last, so it has the greatest number.
+	// field, which they encode last, so it and the following have the greatest numbers.
 	AppliedUpdate *RowUpdate `protobuf:"bytes,40,opt,name=applied_update,json=appliedUpdate,proto3" json:"applied_update,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// If these are set, callback receives each status of a payment that finishes later. From protocol 4.
+	LookupAfterNanos  int64 `protobuf:"varint,50,opt,name=lookup_after_nanos,json=lookupAfterNanos,proto3" json:"lookup_after_nanos,omitempty"`
+	ReturnPeriodNanos int64 `protobuf:"varint,51,opt,name=return_period_nanos,json=returnPeriodNanos,proto3" json:"return_period_nanos,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Effect) Reset() {
@@ -1104,6 +1107,20 @@ func (x *Effect) GetAppliedUpdate() *RowUpdate {
 		return x.AppliedUpdate
 	}
 	return nil
+}
+
+func (x *Effect) GetLookupAfterNanos() int64 {
+	if x != nil {
+		return x.LookupAfterNanos
+	}
+	return 0
+}
+
+func (x *Effect) GetReturnPeriodNanos() int64 {
+	if x != nil {
+		return x.ReturnPeriodNanos
+	}
+	return 0
 }
 
 // RowUpdate is what a callback does in its ordinary case. Package sdk/rowupdate defines the syntax.
@@ -1291,9 +1308,12 @@ type CallbackRequest struct {
 	// ID of the intent's entity.
 	EntityId string `protobuf:"bytes,5,opt,name=entity_id,json=entityId,proto3" json:"entity_id,omitempty"`
 	// The gateway's answer that stated the outcome.
-	Body          []byte `protobuf:"bytes,6,opt,name=body,proto3" json:"body,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Body []byte `protobuf:"bytes,6,opt,name=body,proto3" json:"body,omitempty"`
+	// Set only for a tracked payment: an EffectOutcome in lower case.
+	Status         string `protobuf:"bytes,7,opt,name=status,proto3" json:"status,omitempty"`
+	PreviousStatus string `protobuf:"bytes,8,opt,name=previous_status,json=previousStatus,proto3" json:"previous_status,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *CallbackRequest) Reset() {
@@ -1366,6 +1386,20 @@ func (x *CallbackRequest) GetBody() []byte {
 		return x.Body
 	}
 	return nil
+}
+
+func (x *CallbackRequest) GetStatus() string {
+	if x != nil {
+		return x.Status
+	}
+	return ""
+}
+
+func (x *CallbackRequest) GetPreviousStatus() string {
+	if x != nil {
+		return x.PreviousStatus
+	}
+	return ""
 }
 
 // ModuleVersion is a deployed version without its code.
@@ -1663,14 +1697,16 @@ const file_internal_contract_wire_module_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12#\n" +
 	"\x03row\x18\x02 \x03(\v2\x11.quorate.v1.FieldR\x03row\x12)\n" +
 	"\x04kind\x18\n" +
-	" \x01(\x0e2\x15.quorate.v1.TableKindR\x04kind\"\xef\x01\n" +
+	" \x01(\x0e2\x15.quorate.v1.TableKindR\x04kind\"\xcd\x02\n" +
 	"\x06Effect\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\agateway\x18\x02 \x01(\tR\agateway\x12+\n" +
 	"\apayload\x18\x03 \x03(\v2\x11.quorate.v1.FieldR\apayload\x12\x1a\n" +
 	"\bcallback\x18\x04 \x01(\tR\bcallback\x120\n" +
 	"\x14lost_payment_handler\x18\x1e \x01(\tR\x12lostPaymentHandler\x12<\n" +
-	"\x0eapplied_update\x18( \x01(\v2\x15.quorate.v1.RowUpdateR\rappliedUpdate\"}\n" +
+	"\x0eapplied_update\x18( \x01(\v2\x15.quorate.v1.RowUpdateR\rappliedUpdate\x12,\n" +
+	"\x12lookup_after_nanos\x182 \x01(\x03R\x10lookupAfterNanos\x12.\n" +
+	"\x13return_period_nanos\x183 \x01(\x03R\x11returnPeriodNanos\"}\n" +
 	"\tRowUpdate\x12.\n" +
 	"\x04rows\x18\x01 \x03(\v2\x1a.quorate.v1.RowDeclarationR\x04rows\x12\x1e\n" +
 	"\n" +
@@ -1685,14 +1721,16 @@ const file_internal_contract_wire_module_proto_rawDesc = "" +
 	"\boptional\x18\x05 \x01(\bR\boptional\x12\x19\n" +
 	"\bbit_size\x18\x06 \x01(\rR\abitSize\x12)\n" +
 	"\x06fields\x18\a \x03(\v2\x11.quorate.v1.FieldR\x06fields\x12\x18\n" +
-	"\anonzero\x18\b \x01(\bR\anonzero\"\xa0\x01\n" +
+	"\anonzero\x18\b \x01(\bR\anonzero\"\xe1\x01\n" +
 	"\x0fCallbackRequest\x12\x18\n" +
 	"\apayload\x18\x01 \x01(\fR\apayload\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x18\n" +
 	"\aapplied\x18\x03 \x01(\bR\aapplied\x12\x16\n" +
 	"\x06detail\x18\x04 \x01(\tR\x06detail\x12\x1b\n" +
 	"\tentity_id\x18\x05 \x01(\tR\bentityId\x12\x12\n" +
-	"\x04body\x18\x06 \x01(\fR\x04body\"\x8e\x01\n" +
+	"\x04body\x18\x06 \x01(\fR\x04body\x12\x16\n" +
+	"\x06status\x18\a \x01(\tR\x06status\x12'\n" +
+	"\x0fprevious_status\x18\b \x01(\tR\x0epreviousStatus\"\x8e\x01\n" +
 	"\rModuleVersion\x12\x1b\n" +
 	"\tcode_hash\x18\x01 \x01(\fR\bcodeHash\x120\n" +
 	"\bmanifest\x18\x02 \x01(\v2\x14.quorate.v1.ManifestR\bmanifest\x12.\n" +

@@ -399,6 +399,7 @@ type Item struct {
 	//	*Item_FullScrubStep
 	//	*Item_ScrubStep
 	//	*Item_ExpiryStep
+	//	*Item_PaymentReport
 	Operation isItem_Operation `protobuf_oneof:"operation"`
 	// From protocol 4, for a command or query: 1 plus its caller's index in Entry.callers, or 0 if it has none.
 	CallerNumber uint32 `protobuf:"varint,14,opt,name=caller_number,json=callerNumber,proto3" json:"caller_number,omitempty"`
@@ -588,6 +589,15 @@ func (x *Item) GetExpiryStep() *ExpiryStep {
 	return nil
 }
 
+func (x *Item) GetPaymentReport() *wire.PaymentReport {
+	if x != nil {
+		if x, ok := x.Operation.(*Item_PaymentReport); ok {
+			return x.PaymentReport
+		}
+	}
+	return nil
+}
+
 func (x *Item) GetCallerNumber() uint32 {
 	if x != nil {
 		return x.CallerNumber
@@ -699,6 +709,10 @@ type Item_ExpiryStep struct {
 	ExpiryStep *ExpiryStep `protobuf:"bytes,60,opt,name=expiry_step,json=expiryStep,proto3,oneof"`
 }
 
+type Item_PaymentReport struct {
+	PaymentReport *wire.PaymentReport `protobuf:"bytes,130,opt,name=payment_report,json=paymentReport,proto3,oneof"`
+}
+
 func (*Item_Command) isItem_Operation() {}
 
 func (*Item_Query) isItem_Operation() {}
@@ -728,6 +742,8 @@ func (*Item_FullScrubStep) isItem_Operation() {}
 func (*Item_ScrubStep) isItem_Operation() {}
 
 func (*Item_ExpiryStep) isItem_Operation() {}
+
+func (*Item_PaymentReport) isItem_Operation() {}
 
 // ArchiveMark states that the archive durably has the entries in (after_index, last_index] and their leaves.
 type ArchiveMark struct {
@@ -4930,7 +4946,8 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\x10awaited_entities\x18\xc9\x01 \x03(\tR\x0fawaitedEntities\x12<\n" +
 	"\x1acorrected_epoch_unix_nanos\x18\xfa\x01 \x01(\x03R\x17correctedEpochUnixNanos\x12(\n" +
 	"\x0fgateway_configs\x18\x8e\x02 \x01(\fR\x0egatewayConfigs\x12*\n" +
-	"\x11round_trip_millis\x18\x0e \x01(\rR\x0froundTripMillis\"\xc4\t\n" +
+	"\x11round_trip_millis\x18\x0e \x01(\rR\x0froundTripMillis\"\x89\n" +
+	"\n" +
 	"\x04Item\x12/\n" +
 	"\acommand\x18\x01 \x01(\v2\x13.quorate.v1.CommandH\x00R\acommand\x12)\n" +
 	"\x05query\x18\x02 \x01(\v2\x11.quorate.v1.QueryH\x00R\x05query\x12D\n" +
@@ -4949,7 +4966,8 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\n" +
 	"scrub_step\x18* \x01(\v2\x1a.quorate.core.v1.ScrubStepH\x00R\tscrubStep\x12>\n" +
 	"\vexpiry_step\x18< \x01(\v2\x1b.quorate.core.v1.ExpiryStepH\x00R\n" +
-	"expiryStep\x12#\n" +
+	"expiryStep\x12C\n" +
+	"\x0epayment_report\x18\x82\x01 \x01(\v2\x19.quorate.v1.PaymentReportH\x00R\rpaymentReport\x12#\n" +
 	"\rcaller_number\x18\x0e \x01(\rR\fcallerNumber\x12&\n" +
 	"\x0eknown_gateways\x18\xd2\x01 \x03(\tR\rknownGateways\x12$\n" +
 	"\rsession_token\x18\xaa\x01 \x01(\fR\fsessionToken\x126\n" +
@@ -5427,15 +5445,16 @@ var file_internal_core_corepb_core_proto_goTypes = []any{
 	(*wire.StageModule)(nil),     // 57: quorate.v1.StageModule
 	(*wire.ActivateModule)(nil),  // 58: quorate.v1.ActivateModule
 	(*wire.ScopeChange)(nil),     // 59: quorate.v1.ScopeChange
-	(*wire.SendFailure)(nil),     // 60: quorate.v1.SendFailure
-	(*wire.CausePeriod)(nil),     // 61: quorate.v1.CausePeriod
-	(*wire.Rejection)(nil),       // 62: quorate.v1.Rejection
-	(*wire.Intent)(nil),          // 63: quorate.v1.Intent
-	(*wire.SendQueueState)(nil),  // 64: quorate.v1.SendQueueState
-	(*wire.ArchiveState)(nil),    // 65: quorate.v1.ArchiveState
-	(*wire.DependentRow)(nil),    // 66: quorate.v1.DependentRow
-	(*wire.ExpiryStatus)(nil),    // 67: quorate.v1.ExpiryStatus
-	(*wire.Receipt)(nil),         // 68: quorate.v1.Receipt
+	(*wire.PaymentReport)(nil),   // 60: quorate.v1.PaymentReport
+	(*wire.SendFailure)(nil),     // 61: quorate.v1.SendFailure
+	(*wire.CausePeriod)(nil),     // 62: quorate.v1.CausePeriod
+	(*wire.Rejection)(nil),       // 63: quorate.v1.Rejection
+	(*wire.Intent)(nil),          // 64: quorate.v1.Intent
+	(*wire.SendQueueState)(nil),  // 65: quorate.v1.SendQueueState
+	(*wire.ArchiveState)(nil),    // 66: quorate.v1.ArchiveState
+	(*wire.DependentRow)(nil),    // 67: quorate.v1.DependentRow
+	(*wire.ExpiryStatus)(nil),    // 68: quorate.v1.ExpiryStatus
+	(*wire.Receipt)(nil),         // 69: quorate.v1.Receipt
 }
 var file_internal_core_corepb_core_proto_depIdxs = []int32{
 	4,  // 0: quorate.core.v1.Entry.items:type_name -> quorate.core.v1.Item
@@ -5453,78 +5472,79 @@ var file_internal_core_corepb_core_proto_depIdxs = []int32{
 	32, // 12: quorate.core.v1.Item.full_scrub_step:type_name -> quorate.core.v1.FullScrubStep
 	27, // 13: quorate.core.v1.Item.scrub_step:type_name -> quorate.core.v1.ScrubStep
 	28, // 14: quorate.core.v1.Item.expiry_step:type_name -> quorate.core.v1.ExpiryStep
-	16, // 15: quorate.core.v1.Item.discovered:type_name -> quorate.core.v1.Read
-	8,  // 16: quorate.core.v1.ChannelBatch.start:type_name -> quorate.core.v1.ChannelCursor
-	8,  // 17: quorate.core.v1.ChannelBatch.received:type_name -> quorate.core.v1.ChannelCursor
-	13, // 18: quorate.core.v1.ChannelMessage.prepare:type_name -> quorate.core.v1.Attempt
-	18, // 19: quorate.core.v1.ChannelMessage.outcome:type_name -> quorate.core.v1.Outcome
-	12, // 20: quorate.core.v1.ChannelMessage.send:type_name -> quorate.core.v1.Send
-	11, // 21: quorate.core.v1.ChannelMessage.reference_update:type_name -> quorate.core.v1.ReferenceUpdate
-	0,  // 22: quorate.core.v1.ChannelMessage.reference_notice:type_name -> quorate.core.v1.ReferenceNotice
-	21, // 23: quorate.core.v1.ChannelMessage.send_backlog:type_name -> quorate.core.v1.SendBacklog
-	30, // 24: quorate.core.v1.ChannelMessage.expired_dependents:type_name -> quorate.core.v1.ExpiredDependents
-	17, // 25: quorate.core.v1.ReferenceUpdate.rows:type_name -> quorate.core.v1.Row
-	53, // 26: quorate.core.v1.Send.command:type_name -> quorate.v1.Command
-	60, // 27: quorate.core.v1.Send.failure:type_name -> quorate.v1.SendFailure
-	12, // 28: quorate.core.v1.Send.rejection_notice:type_name -> quorate.core.v1.Send
-	13, // 29: quorate.core.v1.Send.throttled_attempt:type_name -> quorate.core.v1.Attempt
-	61, // 30: quorate.core.v1.Send.cause_periods:type_name -> quorate.v1.CausePeriod
-	53, // 31: quorate.core.v1.Attempt.command:type_name -> quorate.v1.Command
-	16, // 32: quorate.core.v1.Attempt.discovered:type_name -> quorate.core.v1.Read
-	16, // 33: quorate.core.v1.Attempt.fetched:type_name -> quorate.core.v1.Read
-	15, // 34: quorate.core.v1.Attempt.first_run:type_name -> quorate.core.v1.RunInputs
-	12, // 35: quorate.core.v1.Attempt.send:type_name -> quorate.core.v1.Send
-	14, // 36: quorate.core.v1.Attempt.lock_retention:type_name -> quorate.core.v1.LockRetention
-	29, // 37: quorate.core.v1.Attempt.expiry_floors:type_name -> quorate.core.v1.ExpiryFloor
-	17, // 38: quorate.core.v1.Read.rows:type_name -> quorate.core.v1.Row
-	1,  // 39: quorate.core.v1.Outcome.status:type_name -> quorate.core.v1.OutcomeStatus
-	16, // 40: quorate.core.v1.Outcome.missing_read:type_name -> quorate.core.v1.Read
-	62, // 41: quorate.core.v1.Outcome.rejection:type_name -> quorate.v1.Rejection
-	17, // 42: quorate.core.v1.Outcome.writes:type_name -> quorate.core.v1.Row
-	63, // 43: quorate.core.v1.Outcome.intents:type_name -> quorate.v1.Intent
-	15, // 44: quorate.core.v1.Outcome.missing_read_run:type_name -> quorate.core.v1.RunInputs
-	12, // 45: quorate.core.v1.Outcome.sends:type_name -> quorate.core.v1.Send
-	19, // 46: quorate.core.v1.Outcome.deciding_entry:type_name -> quorate.core.v1.DecidingEntry
-	64, // 47: quorate.core.v1.Metadata.sends:type_name -> quorate.v1.SendQueueState
-	65, // 48: quorate.core.v1.Metadata.archive:type_name -> quorate.v1.ArchiveState
-	24, // 49: quorate.core.v1.Metadata.run_debts:type_name -> quorate.core.v1.RunDebt
-	25, // 50: quorate.core.v1.Metadata.dedup_collection:type_name -> quorate.core.v1.DedupCollection
-	23, // 51: quorate.core.v1.Metadata.references:type_name -> quorate.core.v1.ReferenceState
-	22, // 52: quorate.core.v1.Metadata.forwarded_sends:type_name -> quorate.core.v1.ForwardedSends
-	21, // 53: quorate.core.v1.Metadata.reported_backlogs:type_name -> quorate.core.v1.SendBacklog
-	21, // 54: quorate.core.v1.Metadata.peer_backlogs:type_name -> quorate.core.v1.SendBacklog
-	31, // 55: quorate.core.v1.Metadata.expiries:type_name -> quorate.core.v1.ExpiryState
-	29, // 56: quorate.core.v1.ExpiredDependents.floor:type_name -> quorate.core.v1.ExpiryFloor
-	66, // 57: quorate.core.v1.ExpiredDependents.rows:type_name -> quorate.v1.DependentRow
-	67, // 58: quorate.core.v1.ExpiryState.status:type_name -> quorate.v1.ExpiryStatus
-	68, // 59: quorate.core.v1.DedupRecord.receipt:type_name -> quorate.v1.Receipt
-	62, // 60: quorate.core.v1.DedupRecord.rejection:type_name -> quorate.v1.Rejection
-	13, // 61: quorate.core.v1.Hold.attempt:type_name -> quorate.core.v1.Attempt
-	10, // 62: quorate.core.v1.Waiter.message:type_name -> quorate.core.v1.ChannelMessage
-	8,  // 63: quorate.core.v1.Channel.sent:type_name -> quorate.core.v1.ChannelCursor
-	8,  // 64: quorate.core.v1.Channel.acknowledged:type_name -> quorate.core.v1.ChannelCursor
-	8,  // 65: quorate.core.v1.Channel.received:type_name -> quorate.core.v1.ChannelCursor
-	9,  // 66: quorate.core.v1.PeerMessage.channel_batch:type_name -> quorate.core.v1.ChannelBatch
-	2,  // 67: quorate.core.v1.PeerMessage.hop:type_name -> quorate.core.v1.Hop
-	52, // 68: quorate.core.v1.PeerMessage.digest_report:type_name -> quorate.core.v1.DigestReport
-	50, // 69: quorate.core.v1.PeerMessage.signature_request:type_name -> quorate.core.v1.SignatureRequest
-	51, // 70: quorate.core.v1.PeerMessage.signature_reply:type_name -> quorate.core.v1.SignatureReply
-	47, // 71: quorate.core.v1.PeerMessage.read_check_request:type_name -> quorate.core.v1.ReadCheckRequest
-	49, // 72: quorate.core.v1.PeerMessage.read_check_reply:type_name -> quorate.core.v1.ReadCheckReply
-	45, // 73: quorate.core.v1.PeerMessage.epoch_age:type_name -> quorate.core.v1.EpochAge
-	48, // 74: quorate.core.v1.PeerMessage.time_floor:type_name -> quorate.core.v1.TimeFloor
-	44, // 75: quorate.core.v1.PeerMessage.archive_request:type_name -> quorate.core.v1.ArchiveRequest
-	42, // 76: quorate.core.v1.PeerMessage.segment_request:type_name -> quorate.core.v1.SegmentRequest
-	43, // 77: quorate.core.v1.PeerMessage.segment_reply:type_name -> quorate.core.v1.SegmentReply
-	5,  // 78: quorate.core.v1.SegmentRequest.mark:type_name -> quorate.core.v1.ArchiveMark
-	5,  // 79: quorate.core.v1.SegmentReply.mark:type_name -> quorate.core.v1.ArchiveMark
-	16, // 80: quorate.core.v1.ReadSet.reads:type_name -> quorate.core.v1.Read
-	46, // 81: quorate.core.v1.ReadCheckRequest.read_set:type_name -> quorate.core.v1.ReadSet
-	82, // [82:82] is the sub-list for method output_type
-	82, // [82:82] is the sub-list for method input_type
-	82, // [82:82] is the sub-list for extension type_name
-	82, // [82:82] is the sub-list for extension extendee
-	0,  // [0:82] is the sub-list for field type_name
+	60, // 15: quorate.core.v1.Item.payment_report:type_name -> quorate.v1.PaymentReport
+	16, // 16: quorate.core.v1.Item.discovered:type_name -> quorate.core.v1.Read
+	8,  // 17: quorate.core.v1.ChannelBatch.start:type_name -> quorate.core.v1.ChannelCursor
+	8,  // 18: quorate.core.v1.ChannelBatch.received:type_name -> quorate.core.v1.ChannelCursor
+	13, // 19: quorate.core.v1.ChannelMessage.prepare:type_name -> quorate.core.v1.Attempt
+	18, // 20: quorate.core.v1.ChannelMessage.outcome:type_name -> quorate.core.v1.Outcome
+	12, // 21: quorate.core.v1.ChannelMessage.send:type_name -> quorate.core.v1.Send
+	11, // 22: quorate.core.v1.ChannelMessage.reference_update:type_name -> quorate.core.v1.ReferenceUpdate
+	0,  // 23: quorate.core.v1.ChannelMessage.reference_notice:type_name -> quorate.core.v1.ReferenceNotice
+	21, // 24: quorate.core.v1.ChannelMessage.send_backlog:type_name -> quorate.core.v1.SendBacklog
+	30, // 25: quorate.core.v1.ChannelMessage.expired_dependents:type_name -> quorate.core.v1.ExpiredDependents
+	17, // 26: quorate.core.v1.ReferenceUpdate.rows:type_name -> quorate.core.v1.Row
+	53, // 27: quorate.core.v1.Send.command:type_name -> quorate.v1.Command
+	61, // 28: quorate.core.v1.Send.failure:type_name -> quorate.v1.SendFailure
+	12, // 29: quorate.core.v1.Send.rejection_notice:type_name -> quorate.core.v1.Send
+	13, // 30: quorate.core.v1.Send.throttled_attempt:type_name -> quorate.core.v1.Attempt
+	62, // 31: quorate.core.v1.Send.cause_periods:type_name -> quorate.v1.CausePeriod
+	53, // 32: quorate.core.v1.Attempt.command:type_name -> quorate.v1.Command
+	16, // 33: quorate.core.v1.Attempt.discovered:type_name -> quorate.core.v1.Read
+	16, // 34: quorate.core.v1.Attempt.fetched:type_name -> quorate.core.v1.Read
+	15, // 35: quorate.core.v1.Attempt.first_run:type_name -> quorate.core.v1.RunInputs
+	12, // 36: quorate.core.v1.Attempt.send:type_name -> quorate.core.v1.Send
+	14, // 37: quorate.core.v1.Attempt.lock_retention:type_name -> quorate.core.v1.LockRetention
+	29, // 38: quorate.core.v1.Attempt.expiry_floors:type_name -> quorate.core.v1.ExpiryFloor
+	17, // 39: quorate.core.v1.Read.rows:type_name -> quorate.core.v1.Row
+	1,  // 40: quorate.core.v1.Outcome.status:type_name -> quorate.core.v1.OutcomeStatus
+	16, // 41: quorate.core.v1.Outcome.missing_read:type_name -> quorate.core.v1.Read
+	63, // 42: quorate.core.v1.Outcome.rejection:type_name -> quorate.v1.Rejection
+	17, // 43: quorate.core.v1.Outcome.writes:type_name -> quorate.core.v1.Row
+	64, // 44: quorate.core.v1.Outcome.intents:type_name -> quorate.v1.Intent
+	15, // 45: quorate.core.v1.Outcome.missing_read_run:type_name -> quorate.core.v1.RunInputs
+	12, // 46: quorate.core.v1.Outcome.sends:type_name -> quorate.core.v1.Send
+	19, // 47: quorate.core.v1.Outcome.deciding_entry:type_name -> quorate.core.v1.DecidingEntry
+	65, // 48: quorate.core.v1.Metadata.sends:type_name -> quorate.v1.SendQueueState
+	66, // 49: quorate.core.v1.Metadata.archive:type_name -> quorate.v1.ArchiveState
+	24, // 50: quorate.core.v1.Metadata.run_debts:type_name -> quorate.core.v1.RunDebt
+	25, // 51: quorate.core.v1.Metadata.dedup_collection:type_name -> quorate.core.v1.DedupCollection
+	23, // 52: quorate.core.v1.Metadata.references:type_name -> quorate.core.v1.ReferenceState
+	22, // 53: quorate.core.v1.Metadata.forwarded_sends:type_name -> quorate.core.v1.ForwardedSends
+	21, // 54: quorate.core.v1.Metadata.reported_backlogs:type_name -> quorate.core.v1.SendBacklog
+	21, // 55: quorate.core.v1.Metadata.peer_backlogs:type_name -> quorate.core.v1.SendBacklog
+	31, // 56: quorate.core.v1.Metadata.expiries:type_name -> quorate.core.v1.ExpiryState
+	29, // 57: quorate.core.v1.ExpiredDependents.floor:type_name -> quorate.core.v1.ExpiryFloor
+	67, // 58: quorate.core.v1.ExpiredDependents.rows:type_name -> quorate.v1.DependentRow
+	68, // 59: quorate.core.v1.ExpiryState.status:type_name -> quorate.v1.ExpiryStatus
+	69, // 60: quorate.core.v1.DedupRecord.receipt:type_name -> quorate.v1.Receipt
+	63, // 61: quorate.core.v1.DedupRecord.rejection:type_name -> quorate.v1.Rejection
+	13, // 62: quorate.core.v1.Hold.attempt:type_name -> quorate.core.v1.Attempt
+	10, // 63: quorate.core.v1.Waiter.message:type_name -> quorate.core.v1.ChannelMessage
+	8,  // 64: quorate.core.v1.Channel.sent:type_name -> quorate.core.v1.ChannelCursor
+	8,  // 65: quorate.core.v1.Channel.acknowledged:type_name -> quorate.core.v1.ChannelCursor
+	8,  // 66: quorate.core.v1.Channel.received:type_name -> quorate.core.v1.ChannelCursor
+	9,  // 67: quorate.core.v1.PeerMessage.channel_batch:type_name -> quorate.core.v1.ChannelBatch
+	2,  // 68: quorate.core.v1.PeerMessage.hop:type_name -> quorate.core.v1.Hop
+	52, // 69: quorate.core.v1.PeerMessage.digest_report:type_name -> quorate.core.v1.DigestReport
+	50, // 70: quorate.core.v1.PeerMessage.signature_request:type_name -> quorate.core.v1.SignatureRequest
+	51, // 71: quorate.core.v1.PeerMessage.signature_reply:type_name -> quorate.core.v1.SignatureReply
+	47, // 72: quorate.core.v1.PeerMessage.read_check_request:type_name -> quorate.core.v1.ReadCheckRequest
+	49, // 73: quorate.core.v1.PeerMessage.read_check_reply:type_name -> quorate.core.v1.ReadCheckReply
+	45, // 74: quorate.core.v1.PeerMessage.epoch_age:type_name -> quorate.core.v1.EpochAge
+	48, // 75: quorate.core.v1.PeerMessage.time_floor:type_name -> quorate.core.v1.TimeFloor
+	44, // 76: quorate.core.v1.PeerMessage.archive_request:type_name -> quorate.core.v1.ArchiveRequest
+	42, // 77: quorate.core.v1.PeerMessage.segment_request:type_name -> quorate.core.v1.SegmentRequest
+	43, // 78: quorate.core.v1.PeerMessage.segment_reply:type_name -> quorate.core.v1.SegmentReply
+	5,  // 79: quorate.core.v1.SegmentRequest.mark:type_name -> quorate.core.v1.ArchiveMark
+	5,  // 80: quorate.core.v1.SegmentReply.mark:type_name -> quorate.core.v1.ArchiveMark
+	16, // 81: quorate.core.v1.ReadSet.reads:type_name -> quorate.core.v1.Read
+	46, // 82: quorate.core.v1.ReadCheckRequest.read_set:type_name -> quorate.core.v1.ReadSet
+	83, // [83:83] is the sub-list for method output_type
+	83, // [83:83] is the sub-list for method input_type
+	83, // [83:83] is the sub-list for extension type_name
+	83, // [83:83] is the sub-list for extension extendee
+	0,  // [0:83] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_corepb_core_proto_init() }
@@ -5548,6 +5568,7 @@ func file_internal_core_corepb_core_proto_init() {
 		(*Item_FullScrubStep)(nil),
 		(*Item_ScrubStep)(nil),
 		(*Item_ExpiryStep)(nil),
+		(*Item_PaymentReport)(nil),
 	}
 	file_internal_core_corepb_core_proto_msgTypes[7].OneofWrappers = []any{
 		(*ChannelMessage_Prepare)(nil),

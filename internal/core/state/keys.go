@@ -20,6 +20,8 @@ const (
 	IntentMarkPrefix    = 'M'                    // gateway, 0, IntentMark.key -> IntentMark
 	DedupPeriodPrefix   = 'N'                    // millisecond after which no record of a period is stamped -> varint count of its dedup records
 	PeerEpochEndsPrefix = 'P'                    // peer -> ChannelBatch.epoch_ends
+	PaymentPrefix       = 'Q'                    // gateway, 0, idempotency key -> TrackedPayment
+	DuePaymentPrefix    = 'R'                    // gateway, 0, epoch count, due time, idempotency key -> RowFormat
 	EndedTermPrefix     = 'T'                    // epoch ID, term -> EndedTerm
 	LostPaymentPrefix   = 'U'                    // gateway, 0, idempotency key -> LostPayment
 	DeliveredPrefix     = 'V'                    // gateway, 0, idempotency key -> RowFormat, result of the lost-payment handler

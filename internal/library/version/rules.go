@@ -146,4 +146,6 @@ const (
 	RowExpiry Rule = Fourth
 	// FinishedKeys stores the keys of finished intents in order of time, so that matching reads no old row.
 	FinishedKeys Rule = Fourth
+	// TrackedPayments follows the intents of an effect with a settlement until they are declined, returned or final.
+	TrackedPayments Rule = Fourth
 )
