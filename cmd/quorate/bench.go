@@ -70,6 +70,7 @@ type scenarioFlags struct {
 	Operations       int           `default:"10400000" help:"state: operations to load before the measurement."`
 	LoadTimeout      time.Duration `default:"1h" help:"state: time after which the loading ends early."`
 	OldClaims        []int         `default:"0,50000000" placeholder:"N" help:"history: numbers of old claims to measure in turn."`
+	PageCacheMiB     int           `name:"page-cache-mib" placeholder:"N" help:"history: limit on the page cache of each node's files (Linux 6.5)."`
 	Preload          int           `default:"20000000" help:"steady: operations to load before the search."`
 	SteadyDuration   time.Duration `default:"10m" help:"steady: time for which the rate must hold."`
 	LiveIDs          int           `name:"live-ids" default:"12000000" help:"dedup: command IDs inside the retention at once."`
@@ -106,7 +107,7 @@ func (c *benchCommand) configureScenario(options *bench.Options) error {
 	case "state":
 		return bench.State{Rate: rate, OperationCount: f.Operations, LoadTimeout: f.LoadTimeout}.Configure(options)
 	case "history":
-		return bench.History{Rate: rate, ClaimCounts: f.OldClaims}.Configure(options)
+		return bench.History{Rate: rate, ClaimCounts: f.OldClaims, PageCacheMiB: f.PageCacheMiB}.Configure(options)
 	case "timeline":
 		if len(f.Rates) == 0 {
 			f.Rates = []int{rate}

@@ -100,17 +100,21 @@ func Run(ctx context.Context, options Options) (result *Result, err error) {
 		defer func() { err = errors.Join(err, h.LocalCluster.CheckProcesses(), h.LocalCluster.Close()) }()
 		h.ClusterFile = h.LocalCluster.GetClusterFile()
 	}
-	clientConfig := h.ClusterFile.GetConfig()
-	clientConfig.MaxInFlight, clientConfig.ObserveAttempt = maxInFlight, h.countAttempt
-	if h.Client, err = client.New(clientConfig); err != nil {
+	if h.Client, err = h.newClient(); err != nil {
 		return nil, err
 	}
-	defer h.Client.Close()
+	defer func() { h.Client.Close() }() // A restore replaces it.
 	if h.httpClient, err = h.ClusterFile.NewHTTPClient(); err != nil {
 		return nil, err
 	}
 	defer h.httpClient.CloseIdleConnections()
 	return h.runScenario(ctx)
+}
+
+func (h *Harness) newClient() (*client.Client, error) {
+	clientConfig := h.ClusterFile.GetConfig()
+	clientConfig.MaxInFlight, clientConfig.ObserveAttempt = maxInFlight, h.countAttempt
+	return client.New(clientConfig)
 }
 
 func (h *Harness) runScenario(ctx context.Context) (result *Result, err error) {

@@ -50,10 +50,15 @@ type restoreResult struct {
 // Configure selects the scenario in options.
 func (s Backup) Configure(options *Options) error {
 	options.Scenario = s.runTrial
+	enableBackups(options)
+	return requireLocalCluster(options)
+}
+
+// enableBackups schedules only the cluster's first backup.
+func enableBackups(options *Options) {
 	addNodeConfiguration(options, func(node *config.Node) {
 		node.Backup = config.Backup{BlobStore: config.BlobStore{URL: ".", KeyFile: provision.DefaultBackupKeysName}, Interval: config.Duration(config.DefaultFullBackupInterval)}
 	})
-	return requireLocalCluster(options)
 }
 
 func (h *Harness) listBackupFlags() []string {

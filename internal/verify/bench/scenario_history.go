@@ -9,6 +9,9 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/nivara-health/quorate/internal/verify/localcluster"
+	"github.com/nivara-health/quorate/internal/verify/workload"
 )
 
 const (
@@ -18,15 +21,24 @@ const (
 	idleTimeBeforeStop = 3 * time.Second
 )
 
-// History measures a start, the closed-loop rate and a rebuild under Rate, with each number of old claims in turn.
+// History measures a start, the closed-loop rate, and a backup and a rebuild under Rate, with each number of old claims
+// in turn. It then deletes every node's data and restores the last backup, so the answers are checked on the restored cluster.
 type History struct {
 	Rate        int
 	ClaimCounts []int
+	// PageCacheMiB, if not 0, limits the page cache of each node's files.
+	PageCacheMiB int
 }
 
 type historySummary struct {
 	OfferedRate int           `json:"offered_per_second"`
 	Sizes       []historySize `json:"sizes"`
+	// MaxCachedBytes is the largest sample of one node's page cache; 0 without a limit.
+	MaxCachedBytes int64 `json:"max_node_page_cache_bytes"`
+	// RestoreSeconds ends with the restore command, and RestoredStartSeconds then once every partition serves.
+	RestoreSeconds       float64 `json:"restore_seconds"`
+	RestoredStartSeconds float64 `json:"restored_start_seconds"`
+	Restored             Latency `json:"after_restore"`
 }
 
 type historySize struct {
@@ -37,6 +49,10 @@ type historySize struct {
 	// ClusterStartSeconds is the time from the start of all nodes until every partition serves.
 	ClusterStartSeconds float64     `json:"cluster_start_seconds"`
 	ClosedLoop          stateSample `json:"closed_loop"`
+	BackupSeconds       float64     `json:"backup_seconds"`
+	// BackupBytes is the size after compression.
+	BackupBytes  int64   `json:"backup_bytes"`
+	DuringBackup Latency `json:"during_backup"`
 	// Node has the figures of the rebuild and of one node's start.
 	Node stateSummary `json:"node"`
 }
@@ -47,13 +63,39 @@ func (s History) Configure(options *Options) error {
 	if len(s.ClaimCounts) == 0 || slices.Min(s.ClaimCounts) < 0 {
 		return fmt.Errorf("claim counts are %v, expected at least one, and none below 0", s.ClaimCounts)
 	}
+	if s.PageCacheMiB < 0 {
+		return fmt.Errorf("page cache limit is %d MiB, expected at least 0", s.PageCacheMiB)
+	}
 	options.Scenario = s.runTrials
+	enableBackups(options)
 	return errors.Join(requireReplicaOnEachNode(cluster), requireLocalCluster(options))
 }
 
 func (s History) runTrials(ctx context.Context, h *Harness) (trial *Trial, err error) {
 	summary := &historySummary{OfferedRate: s.Rate}
 	h.summary = summary
+	var limiters []*pageCacheLimiter
+	limitContext, stopLimiting := context.WithCancel(ctx)
+	tasks, limitContext := errgroup.WithContext(limitContext)
+	for _, node := range h.LocalCluster.Nodes {
+		if s.PageCacheMiB > 0 {
+			limiter := &pageCacheLimiter{directories: h.LocalCluster.ListDataDirectories(node), limitBytes: int64(s.PageCacheMiB) << 20}
+			limiters = append(limiters, limiter)
+			tasks.Go(func() error { return limiter.enforceUntilDone(limitContext) })
+		}
+	}
+	if trial, err = s.measureSizes(limitContext, h, summary); err == nil {
+		err = summary.measureRestore(limitContext, h)
+	}
+	stopLimiting()
+	err = cmp.Or(tasks.Wait(), err)
+	for _, limiter := range limiters {
+		summary.MaxCachedBytes = max(summary.MaxCachedBytes, limiter.maxCachedBytes)
+	}
+	return trial, err
+}
+
+func (s History) measureSizes(ctx context.Context, h *Harness, summary *historySummary) (trial *Trial, err error) {
 	if trial, err = h.RunTrial(ctx, TrialOptions{Rate: s.Rate}); err != nil {
 		return nil, err
 	}
@@ -113,6 +155,15 @@ func (s *historySize) measureSize(ctx context.Context, h *Harness, rate int) (tr
 	if s.ClosedLoop, err = h.runClosedLoop(ctx, func(int) bool { return time.Now().Before(end) }); err != nil {
 		return nil, err
 	}
+	if err := h.waitForPayouts(ctx); err != nil {
+		return nil, err
+	}
+	if s.DuringBackup, err = h.offerLoadDuring(ctx, rate, func(ctx context.Context) (err error) {
+		_, s.BackupSeconds, s.BackupBytes, err = h.timeBackup(ctx, "--full")
+		return err
+	}); err != nil {
+		return nil, err
+	}
 	node := h.LocalCluster.Nodes[len(h.LocalCluster.Nodes)-1]
 	if trial, err = (State{Rate: rate}).measureRebuild(ctx, h, node, &s.Node); err != nil {
 		return nil, err
@@ -124,9 +175,47 @@ func (s *historySize) measureSize(ctx context.Context, h *Harness, rate int) (tr
 	return trial, err
 }
 
+// measureRestore waits for the archive first, since the checks of a run allow no lost receipt.
+func (s *historySummary) measureRestore(ctx context.Context, h *Harness) error {
+	if err := cmp.Or(h.waitForPayouts(ctx), h.LocalCluster.WaitUntilArchived(ctx)); err != nil {
+		return err
+	}
+	h.options.ReportProgress("Deleting the data of every node, and restoring it")
+	cluster, start := h.LocalCluster, time.Now()
+	if err := cluster.ReplaceWithRestore(ctx, h.listBackupFlags()); err != nil {
+		return err
+	}
+	s.RestoreSeconds, start = time.Since(start).Seconds(), time.Now()
+	if err := cmp.Or(localcluster.StartNodes(cluster.Nodes...), cluster.WaitUntilServing(ctx)); err != nil {
+		return err
+	}
+	s.RestoredStartSeconds, h.ClusterFile = time.Since(start).Seconds(), cluster.GetClusterFile()
+	h.options.ReportProgress(fmt.Sprintf("Restored in %.1f s, and started in %.1f s", s.RestoreSeconds, s.RestoredStartSeconds))
+	restoredClient, err := h.newClient()
+	if err != nil {
+		return err
+	}
+	h.Client.Close()
+	h.Client = restoredClient
+	backend, err := workload.NewClusterBackend(ctx, h.Client)
+	if err != nil {
+		return err
+	}
+	h.run.ReplaceBackend(backend)
+	trial, err := h.RunTrial(ctx, TrialOptions{Rate: s.OfferedRate})
+	if err == nil {
+		s.Restored = trial.Commands
+	}
+	return err
+}
+
 func (s *historySummary) writeRows(writeRow rowWriter) {
 	for index := range s.Sizes {
 		s.Sizes[index].writeRows(s, writeRow)
+	}
+	writeRow("Restore", "%.1f s, and %.1f s until it serves; p99 %.1f ms after it", s.RestoreSeconds, s.RestoredStartSeconds, s.Restored.P99)
+	if s.MaxCachedBytes > 0 {
+		writeRow("Page cache", "at most %d MiB for a node's files", s.MaxCachedBytes>>20)
 	}
 }
 
@@ -137,6 +226,7 @@ func (s *historySize) writeRows(summary *historySummary, writeRow rowWriter) {
 	writeRow("  Rate", "%.0f operations/s (%.2fx), %.0f µs CPU each (%.2fx)",
 		s.ClosedLoop.OperationsPerSecond, computeRatio(s.ClosedLoop.OperationsPerSecond, first.OperationsPerSecond),
 		s.ClosedLoop.CPUPerOperation, computeRatio(s.ClosedLoop.CPUPerOperation, first.CPUPerOperation))
+	writeRow("  Backup", "%.1f s for %d MB stored; p99 %.1f ms during it", s.BackupSeconds, s.BackupBytes/1e6, s.DuringBackup.P99)
 	writeRow("  Rebuild", "%.1f s at %d/s: %.0f MB/s of rows; p99 %.1f ms before, %.1f ms during (%.2fx)", node.RebuildSeconds, summary.OfferedRate,
 		computeRatio(float64(s.RowBytes)/1e6, node.RebuildSeconds), node.Normal.P99, node.Rebuilding.P99, computeRatio(node.Rebuilding.P99, node.Normal.P99))
 	writeRow("  Start", "%.1f s for the cluster, %.1f s for a killed node", s.ClusterStartSeconds, node.StartSeconds)

@@ -198,25 +198,33 @@ func (s State) measureRebuild(ctx context.Context, h *Harness, node *localcluste
 		return nil, err
 	}
 	h.options.ReportProgress(fmt.Sprintf("Rebuilding %d MB on %s", summary.StateBytes/1e6, node.Name))
+	summary.Rebuilding, err = h.offerLoadDuring(ctx, s.Rate, func(ctx context.Context) (err error) {
+		summary.RebuildSeconds, err = h.timeNodeStart(ctx, node)
+		summary.RebuiltBytes = measureDirectoryBytes(stateDirectory)
+		return err
+	})
+	return trial, err
+}
+
+// offerLoadDuring runs trials at rate until task has returned, and returns the latency while it ran.
+func (h *Harness) offerLoadDuring(ctx context.Context, rate int, task func(context.Context) error) (latency Latency, err error) {
 	events := newTimeline(1)
 	var period interval
-	var rebuildErr error
-	rebuildContext, endRebuild := context.WithCancel(ctx)
-	rebuildDone := make(chan struct{})
+	var taskErr error
+	taskContext, endTask := context.WithCancel(ctx)
+	taskDone := make(chan struct{})
 	go func() {
-		defer close(rebuildDone)
-		defer endRebuild()
-		summary.RebuildSeconds, rebuildErr = h.timeNodeStart(rebuildContext, node)
+		defer close(taskDone)
+		defer endTask()
+		taskErr = task(taskContext)
 		period.end = events.getOffset()
-		summary.RebuiltBytes = measureDirectoryBytes(stateDirectory)
 	}()
-	for err == nil && rebuildContext.Err() == nil {
-		_, err = h.RunTrial(ctx, TrialOptions{Rate: s.Rate, ContinuesLoad: true, Observe: events.recordCompletion})
+	for err == nil && taskContext.Err() == nil {
+		_, err = h.RunTrial(ctx, TrialOptions{Rate: rate, ContinuesLoad: true, Observe: events.recordCompletion})
 	}
-	endRebuild()
-	<-rebuildDone
-	summary.Rebuilding = events.summarizeUnaffected(period, nil)
-	return trial, cmp.Or(err, rebuildErr)
+	endTask()
+	<-taskDone
+	return events.summarizeUnaffected(period, nil), cmp.Or(err, taskErr)
 }
 
 // timeNodeStart starts node, and returns the time until it has applied what each leader

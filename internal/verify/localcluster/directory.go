@@ -166,7 +166,7 @@ func (c *Cluster) createFiles() (err error) {
 	if err := config.WriteJSONFile(c.getPath(stateFileName), c.state); err != nil {
 		return err
 	}
-	_, err = c.loadNodeConfigs()
+	_, err = c.loadNodeConfigs(c.Directory)
 	return err
 }
 
@@ -178,7 +178,7 @@ func (c *Cluster) startRegions() (err error) {
 }
 
 func (c *Cluster) resumeFiles() error {
-	nodeConfigs, err := c.loadNodeConfigs()
+	nodeConfigs, err := c.loadNodeConfigs(c.Directory)
 	if err != nil {
 		return err
 	}
@@ -248,10 +248,10 @@ func (c *Cluster) updateNodeConfig(configPath string, nodeConfig *config.Node) e
 	return nodeConfig.Save(configPath)
 }
 
-// loadNodeConfigs fills c.Nodes and c.PartitionCount from the nodes' config files.
-func (c *Cluster) loadNodeConfigs() ([]*config.Node, error) {
+// loadNodeConfigs fills c.Nodes and c.PartitionCount from the config files in directory.
+func (c *Cluster) loadNodeConfigs(directory string) ([]*config.Node, error) {
 	var nodeConfigs []*config.Node
-	configPaths, err := provision.ListNodeConfigs(c.Directory)
+	configPaths, err := provision.ListNodeConfigs(directory)
 	if err != nil {
 		return nil, err
 	}

@@ -33,7 +33,7 @@ type Completion struct {
 }
 
 // Run sends one workload to a cluster and keeps a record of every answer.
-// Its methods are safe for concurrent use, except SetUp and Verify.
+// Its methods are safe for concurrent use, except SetUp, ReplaceBackend and Verify.
 type Run struct {
 	backend     Backend
 	generator   *Generator
@@ -78,6 +78,9 @@ func NewRun(backend Backend, parameters Parameters) (*Run, error) {
 
 // GetGenerator returns the generator of the run's operations.
 func (r *Run) GetGenerator() *Generator { return r.generator }
+
+// ReplaceBackend continues the run on a restored cluster. No operation may be in flight.
+func (r *Run) ReplaceBackend(backend Backend) { r.backend = backend }
 
 // SetUp registers every provider and enrolls every member.
 func (r *Run) SetUp(ctx context.Context) error {
