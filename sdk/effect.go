@@ -10,6 +10,8 @@ import (
 	"github.com/nivara-health/quorate/sdk/internal/guest"
 )
 
+var errPayloadMismatch = errors.New("the intent's payload does not match the effect's payload type")
+
 // Effect is a call to an external gateway, with a payload of type Payload.
 type Effect[Payload any] struct{ binding }
 
@@ -55,7 +57,7 @@ func (e *Effect[Payload]) Callback(name string, function func(*Context, EffectRe
 	run := func(call *guest.Call, encoded []byte) ([]byte, error) {
 		var result EffectResult[Payload]
 		if !guest.Decode(requestPlan, encoded, unsafe.Pointer(&result)) {
-			return nil, errors.New("the intent's payload does not match the effect's payload type")
+			return nil, errPayloadMismatch
 		}
 		return nil, function((*Context)(call.GetContextAddress()), result)
 	}

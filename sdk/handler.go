@@ -17,6 +17,8 @@ type Handler struct {
 	// effectEntityType is set for a callback, and appliedUpdate by UpdateWhenApplied.
 	effectEntityType string
 	appliedUpdate    *RowUpdate
+	// settlement is set by OnUpdate.
+	settlement Settlement
 	// expiry is set for an expiry handler.
 	expiry *guest.TableExpiry
 	err    error

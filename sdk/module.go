@@ -169,12 +169,12 @@ func (b *programBuilder) addHandler(handler Handler) error {
 		return b.addExpiry(handler.expiry)
 	}
 	if handler.effectName != "" {
-		return b.bindToEffect(handler.effectName, &handler.compiled)
+		return b.bindToEffect(handler.effectName, &handler.compiled, handler.settlement)
 	}
 	return nil
 }
 
-func (b *programBuilder) bindToEffect(effectName string, handler *guest.Handler) error {
+func (b *programBuilder) bindToEffect(effectName string, handler *guest.Handler, settlement Settlement) error {
 	for index := range b.program.Effects {
 		effect := &b.program.Effects[index]
 		if effect.Name != effectName {
@@ -187,7 +187,9 @@ func (b *programBuilder) bindToEffect(effectName string, handler *guest.Handler)
 		if *bound != "" {
 			return errors.New(`effect "` + effectName + `" already has the ` + role + ` "` + *bound + `"`)
 		}
-		*bound = handler.Name
+		if *bound = handler.Name; handler.Kind == guest.KindCallback {
+			effect.LookupAfterNanos, effect.ReturnPeriodNanos = uint64(settlement.LookupAfter), uint64(settlement.ReturnPeriod)
+		}
 		return nil
 	}
 	return errors.New(`the entity type of effect "` + effectName + `" is missing from Module.EntityTypes`)

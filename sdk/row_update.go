@@ -32,8 +32,8 @@ func (h Handler) UpdateWhenApplied(update RowUpdate) Handler {
 
 // bindUpdate leaves the statements unchecked: the build and sdktest check them, outside the Wasm binary.
 func (b *programBuilder) bindUpdate(handler *Handler) error {
-	if handler.compiled.Kind != guest.KindCallback {
-		return errors.New("only a callback can have UpdateWhenApplied")
+	if handler.compiled.Kind != guest.KindCallback || handler.settlement != (Settlement{}) {
+		return errors.New("only a callback can have UpdateWhenApplied, and not one from OnUpdate")
 	}
 	update := &guest.RowUpdate{Conditions: handler.appliedUpdate.Conditions, Assignments: handler.appliedUpdate.Assignments}
 	for _, row := range handler.appliedUpdate.Rows {

@@ -29,3 +29,9 @@ const (
 
 // MaxTimerDelayNanos bounds how far ahead a timer may be set: about 100 years.
 const MaxTimerDelayNanos int64 = 100 * 365 * 24 * 3600 * 1e9
+
+// The bounds of each period of an sdk.Settlement: 1 second and 10 years.
+const (
+	MinSettlementNanos = 1_000_000_000
+	MaxSettlementNanos = 3653 * 24 * 3600 * MinSettlementNanos
+)

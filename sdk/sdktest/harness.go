@@ -40,6 +40,7 @@ type Harness struct {
 	rows            map[rowAddress]string
 	usedEffectKeys  map[string]bool
 	pendingIntents  []Intent
+	trackedIntents  []trackedIntent
 	pendingSends    []Send
 	undeclaredReads []string
 	expiry          expiryState

@@ -20,6 +20,8 @@ type Intent struct {
 
 	payload string
 	caller  *sdk.Caller
+	// isTracked is true if the effect had OnUpdate when it was emitted.
+	isTracked bool
 }
 
 // GetPendingIntents returns the intents whose result has not been delivered, oldest first.
@@ -59,14 +61,31 @@ type Answer struct {
 // DeliverAnswer delivers a result with a body of the test's choice, like [Harness.Apply].
 func (h *Harness) DeliverAnswer(intent Intent, answer Answer) error {
 	h.t.Helper()
+	if intent.isTracked {
+		status := sdk.EffectDeclined
+		if answer.Applied {
+			status = sdk.EffectApplied
+		}
+		return h.DeliverUpdate(intent, status, answer.Detail, answer.Body)
+	}
 	index := slices.Index(h.pendingIntents, intent)
 	if index < 0 {
 		h.t.Fatalf("sdktest: intent %q is not pending", intent.Key)
 	}
+	err := h.runCallback(intent, answer, "", "")
+	if err == nil {
+		h.pendingIntents = slices.Delete(h.pendingIntents, index, index+1)
+	}
+	return err
+}
+
+// runCallback commits the callback of intent, if it has one. The statuses are empty unless intent is tracked.
+func (h *Harness) runCallback(intent Intent, answer Answer, status, previous sdk.EffectStatus) error {
+	h.t.Helper()
 	if callback := h.getHandler(h.requireEffect(intent).Callback); callback != nil {
 		request := guest.CallbackRequest{
 			Payload: []byte(intent.payload), Key: intent.Key, EntityID: intent.EntityID,
-			Applied: answer.Applied, Detail: answer.Detail, Body: answer.Body,
+			Applied: answer.Applied, Detail: answer.Detail, Body: answer.Body, Status: string(status), PreviousStatus: string(previous),
 		}
 		plan, err := codec.NewPlan(reflect.TypeOf(request))
 		if err != nil {
@@ -84,7 +103,6 @@ func (h *Harness) DeliverAnswer(intent Intent, answer Answer) error {
 		}
 		host.commit()
 	}
-	h.pendingIntents = slices.Delete(h.pendingIntents, index, index+1)
 	return nil
 }
 

@@ -139,7 +139,7 @@ func (t *transaction) Emit(entity, effectName, businessKey, payload string) {
 	t.recordUndeclaredRead(entity, fmt.Sprintf("%s key of effect %s", entity, effectName))
 	t.intents = append(t.intents, Intent{
 		Effect: effect.Name, Gateway: effect.Gateway, EntityType: entityType, EntityID: entityID,
-		BusinessKey: strings.Clone(businessKey), Key: key, payload: strings.Clone(payload), caller: t.caller,
+		BusinessKey: strings.Clone(businessKey), Key: key, payload: strings.Clone(payload), caller: t.caller, isTracked: effect.LookupAfterNanos != 0,
 	})
 }
 

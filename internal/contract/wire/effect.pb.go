@@ -268,7 +268,7 @@ const (
 	// Applies EffectOperation.expiry. From protocol 4.
 	EffectAction_EFFECT_ACTION_SET_EXPIRY EffectAction = 100
 	// A gateway's event about the tracked payment with the key. It has no leaf and no dedup record. From protocol 4.
-	EffectAction_EFFECT_ACTION_ANNOUNCE EffectAction = 110
+	EffectAction_EFFECT_ACTION_ANNOUNCE EffectAction = 120
 )
 
 // Enum value maps for EffectAction.
@@ -289,7 +289,7 @@ var (
 		90:  "EFFECT_ACTION_ENABLE_FEED",
 		91:  "EFFECT_ACTION_DISABLE_FEED",
 		100: "EFFECT_ACTION_SET_EXPIRY",
-		110: "EFFECT_ACTION_ANNOUNCE",
+		120: "EFFECT_ACTION_ANNOUNCE",
 	}
 	EffectAction_value = map[string]int32{
 		"EFFECT_ACTION_UNSPECIFIED":        0,
@@ -307,7 +307,7 @@ var (
 		"EFFECT_ACTION_ENABLE_FEED":        90,
 		"EFFECT_ACTION_DISABLE_FEED":       91,
 		"EFFECT_ACTION_SET_EXPIRY":         100,
-		"EFFECT_ACTION_ANNOUNCE":           110,
+		"EFFECT_ACTION_ANNOUNCE":           120,
 	}
 )
 
@@ -1899,7 +1899,7 @@ const file_internal_contract_wire_effect_proto_rawDesc = "" +
 	"\x19EFFECT_ACTION_ENABLE_FEED\x10Z\x12\x1e\n" +
 	"\x1aEFFECT_ACTION_DISABLE_FEED\x10[\x12\x1c\n" +
 	"\x18EFFECT_ACTION_SET_EXPIRY\x10d\x12\x1a\n" +
-	"\x16EFFECT_ACTION_ANNOUNCE\x10nB9Z7github.com/nivara-health/quorate/internal/contract/wireb\x06proto3"
+	"\x16EFFECT_ACTION_ANNOUNCE\x10xB9Z7github.com/nivara-health/quorate/internal/contract/wireb\x06proto3"
 
 var (
 	file_internal_contract_wire_effect_proto_rawDescOnce sync.Once

@@ -90,7 +90,7 @@ func (p *Program) EncodeManifest() []byte {
 	for _, effect := range p.Effects {
 		manifest = manifest.addMessage(4, message{}.addString(1, effect.Name).addString(2, effect.Gateway).
 			addFields(3, effect.Payload).addString(4, effect.Callback).addString(30, effect.LostPaymentHandler).
-			addUpdate(40, effect.AppliedUpdate))
+			addUpdate(40, effect.AppliedUpdate).addNumber(50, effect.LookupAfterNanos).addNumber(51, effect.ReturnPeriodNanos))
 	}
 	for _, target := range p.Targets {
 		manifest = manifest.addMessage(5, message{}.addString(1, target.Module).addString(2, target.Handler).addFields(3, target.Request))

@@ -102,6 +102,8 @@ type Effect struct {
 	Payload                 *codec.Plan
 	// AppliedUpdate is nil unless the callback declares one.
 	AppliedUpdate *RowUpdate
+	// These are 0 unless the callback receives each status of a payment that finishes later.
+	LookupAfterNanos, ReturnPeriodNanos uint64
 }
 
 // RowUpdate is what a callback does in its ordinary case.
@@ -118,6 +120,9 @@ type CallbackRequest struct {
 	Detail   string `quorate:"4,detail"`
 	EntityID string `quorate:"5,entity_id"`
 	Body     []byte `quorate:"6,body"`
+	// These are empty unless the payment is tracked.
+	Status         string `quorate:"7,status"`
+	PreviousStatus string `quorate:"8,previous_status"`
 }
 
 // Rejection is an error with a code that clients can act on.
