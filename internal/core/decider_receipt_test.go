@@ -33,18 +33,26 @@ func (c *testCluster) readReceiptLeaf(command *wire.Command, result state.Result
 	return leaf
 }
 
-// backUpAll returns a function that restores the present state of every partition in epoch 2, and compares their channels.
-func (c *testCluster) backUpAll() func() {
+// backUpPartitions returns a function that restores the present state of every partition.
+func (c *testCluster) backUpPartitions() func(epochID uint64) {
 	var restores []func(uint64)
 	for id := range group.ID(len(c.partitions)) {
 		restores = append(restores, c.backUp(id))
 	}
-	return func() {
+	return func(epochID uint64) {
 		for id, restore := range restores {
-			restore(2)
+			restore(epochID)
 			clear(c.partitions[id].completions)
 		}
-		for index := range 4 * len(restores) * len(restores) {
+	}
+}
+
+// backUpAll is backUpPartitions with epoch 2. Its function also compares the channels, and delivers their messages.
+func (c *testCluster) backUpAll() func() {
+	restorePartitions := c.backUpPartitions()
+	return func() {
+		restorePartitions(2)
+		for index := range 4 * len(c.partitions) * len(c.partitions) {
 			c.deliverOnLink(index)
 		}
 	}

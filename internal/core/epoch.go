@@ -31,6 +31,7 @@ func (m *Machine) beginEpoch(epoch *group.Epoch) {
 		m.raiseFence(max(epoch.UnixNanos, m.metadata.LogUnixNanos))
 		m.outboxes.BeginReconciliation()
 		m.channels.SummarizeComparisons()
+		m.references.AwaitOwnVersion()
 	}
 	m.entry.Seed, m.entry.SeedNumber = encoded, 0
 	requestHash := m.scratch.Digester.AddUint64(epoch.ID).AddUint64(uint64(m.metadata.FenceUnixNanos)).Sum()

@@ -208,6 +208,7 @@ func (m *Machine) applyItem(item *corepb.Item) state.Result {
 	case *corepb.Item_Query:
 		return m.coordinator.applyQuery(item)
 	case *corepb.Item_ChannelBatch:
+		m.references.AwaitOwnerVersion(operation.ChannelBatch)
 		m.channels.ApplyChannelBatch(operation.ChannelBatch, m.coordinator.applyMessage)
 	case *corepb.Item_EffectResult:
 		m.callbacks.applyEffectResult(operation.EffectResult)

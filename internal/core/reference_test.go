@@ -20,7 +20,6 @@ import (
 	"github.com/nivara-health/quorate/internal/library/audit"
 	"github.com/nivara-health/quorate/internal/library/schema"
 	"github.com/nivara-health/quorate/internal/library/version"
-	"github.com/nivara-health/quorate/internal/verify/knownbug"
 	"github.com/nivara-health/quorate/sdk/limits"
 )
 
@@ -217,37 +216,6 @@ func TestPartitionThatLosesAReferenceUpdateHalts(t *testing.T) {
 	restoreBackup(2)
 	c.deliver(0, 1)
 	require.Equal(t, wire.Code_CODE_UNAVAILABLE, c.submit(c.newCommand("get:@fees:k", "b/1")).Code)
-}
-
-func TestKnownBugRestoreServesTheReferenceVersionBeforeAKeptReceipt(t *testing.T) {
-	c := newTestCluster(t, 0, 1).addReferenceTables()
-	c.publishScript("put:@fees:k:old")
-	update := c.newPublishCommand("put:@fees:k:new")
-	pending := c.submit(update)
-	c.deliver(0, 1)
-	c.deliver(1, 0)
-	restoreOwner, restorePeer := c.backUp(0), c.backUp(1)
-	c.deliverAll()
-	receipt := c.getFinalResult(update.Home, pending).Record.Receipt.CloneVT()
-
-	clear(c.partitions[0].completions) // The restored owner ends the attempt again.
-	restoreOwner(2)
-	restorePeer(2)
-	for range 3 {
-		for sender := range group.ID(2) {
-			c.applyBatch(1-sender, c.partitions[sender].BuildChannelBatch(1-sender, 0, 0, 0).CloneVT())
-		}
-	}
-	require.Empty(t, c.partitions[1].channels.ListUnconfirmedPeers())
-	fee := c.readLocalFee("b/1")
-	c.deliverAll()
-	require.Equal(t, receipt.AuditRoot, c.submit(update).Record.Receipt.AuditRoot, "the restore has kept the receipt")
-	knownbug.ExpectFailure(t, "reference_version_after_restore", func() error {
-		if fee != "new" {
-			return fmt.Errorf("a command after the restore read the fee %q, expected \"new\"", fee)
-		}
-		return nil
-	})
 }
 
 func TestCorruptReferenceRowIsDetected(t *testing.T) {

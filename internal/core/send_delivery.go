@@ -7,6 +7,7 @@ import (
 	"github.com/nivara-health/quorate/internal/core/channels"
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/core/modules"
+	"github.com/nivara-health/quorate/internal/core/reference"
 	"github.com/nivara-health/quorate/internal/core/runner"
 	"github.com/nivara-health/quorate/internal/core/sendqueue"
 	"github.com/nivara-health/quorate/internal/core/state"
@@ -39,7 +40,7 @@ func (d *sendDeliverer) deliverDueSends() {
 	nextUnixNanos, isQueued := d.sends.GetNextSendTime()
 	queue, now := d.metadata.Sends, d.metadata.LogUnixNanos
 	if !isQueued || nextUnixNanos > now || now <= d.metadata.FenceUnixNanos || d.channels.IsHalted() ||
-		len(d.channels.ListUnconfirmedPeers()) > 0 || d.entry.Budget.IsArchiveBacklogFull {
+		len(d.channels.ListUnconfirmedPeers()) > 0 || reference.AwaitsVersion(d.metadata) || d.entry.Budget.IsArchiveBacklogFull {
 		return
 	}
 	d.entry.Budget.Class = state.WorkSends

@@ -6,6 +6,7 @@ package core
 import (
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/core/reference"
 	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/session"
 )
@@ -30,6 +31,8 @@ func (m *Machine) Summarize() Summary {
 		Archive:          m.getArchiveProgress(),
 		PeerPositions:    m.channels.GetPositions(),
 		AllChannelsAgree: m.channels.DoAllChannelsAgree(),
+
+		DecidedReferenceVersion: m.references.GetDecidedVersion(),
 	}
 }
 
@@ -45,6 +48,10 @@ func (m *Machine) BuildChannelBatch(
 	}
 	return batch
 }
+
+// AwaitsReferenceVersion reports whether a change of the reference tables may have a receipt and is not active here yet.
+// Until it is, the leader must propose no command or query, and no replica may answer a query.
+func (m *Machine) AwaitsReferenceVersion() bool { return reference.AwaitsVersion(m.metadata) }
 
 // GetRunUnixNanos returns the earliest time at which a handler can still run.
 func (m *Machine) GetRunUnixNanos() int64 { return state.GetRunTime(m.metadata) }

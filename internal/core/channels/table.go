@@ -198,6 +198,8 @@ func (t *Table) BuildEarlierBatch(
 		LoggedReceiverEpoch:  channel.PeerEpoch,
 		ComparisonRequested:  channel.Stage != StageConfirmed,
 		AllChannelsAgree:     summary.AllChannelsAgree,
+
+		DecidedReferenceVersion: summary.DecidedReferenceVersion,
 	}
 	if sequence > 0 {
 		batch.Start = new(cursor).setPosition(sequence, t.readSentHash(peer, sequence))

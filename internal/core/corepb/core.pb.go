@@ -1037,8 +1037,10 @@ type ChannelBatch struct {
 	// From protocol 4: ArchiveRequest.index and root_prefix of the released entry from which the sender built the batch.
 	SenderIndex      uint64 `protobuf:"varint,14,opt,name=sender_index,json=senderIndex,proto3" json:"sender_index,omitempty"`
 	SenderRootPrefix uint64 `protobuf:"fixed64,15,opt,name=sender_root_prefix,json=senderRootPrefix,proto3" json:"sender_root_prefix,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// From protocol 4, of the owner of the reference tables: the newest version that a command has decided.
+	DecidedReferenceVersion uint64 `protobuf:"varint,29,opt,name=decided_reference_version,json=decidedReferenceVersion,proto3" json:"decided_reference_version,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *ChannelBatch) Reset() {
@@ -1165,6 +1167,13 @@ func (x *ChannelBatch) GetSenderIndex() uint64 {
 func (x *ChannelBatch) GetSenderRootPrefix() uint64 {
 	if x != nil {
 		return x.SenderRootPrefix
+	}
+	return 0
+}
+
+func (x *ChannelBatch) GetDecidedReferenceVersion() uint64 {
+	if x != nil {
+		return x.DecidedReferenceVersion
 	}
 	return 0
 }
@@ -2370,6 +2379,8 @@ type Metadata struct {
 	DedupCollection *DedupCollection `protobuf:"bytes,61,opt,name=dedup_collection,json=dedupCollection,proto3" json:"dedup_collection,omitempty"`
 	// Unset until the first update is staged.
 	References *ReferenceState `protobuf:"bytes,80,opt,name=references,proto3" json:"references,omitempty"`
+	// From protocol 4: the reference version that the owner had decided at this partition's last cold start.
+	AwaitedReferenceVersion uint64 `protobuf:"varint,81,opt,name=awaited_reference_version,json=awaitedReferenceVersion,proto3" json:"awaited_reference_version,omitempty"`
 	// Other rows may have been computed from that value, and have valid checksums. Only a snapshot clears this.
 	HasReadCorruptValue bool `protobuf:"varint,62,opt,name=has_read_corrupt_value,json=hasReadCorruptValue,proto3" json:"has_read_corrupt_value,omitempty"`
 	// The greatest Entry.term of the current epoch. Unless it is 0, term_last_index is the index of the last Entry.
@@ -2560,6 +2571,13 @@ func (x *Metadata) GetReferences() *ReferenceState {
 		return x.References
 	}
 	return nil
+}
+
+func (x *Metadata) GetAwaitedReferenceVersion() uint64 {
+	if x != nil {
+		return x.AwaitedReferenceVersion
+	}
+	return 0
 }
 
 func (x *Metadata) GetHasReadCorruptValue() bool {
@@ -4999,7 +5017,7 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\"?\n" +
 	"\rChannelCursor\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x12\n" +
-	"\x04hash\x18\x02 \x01(\fR\x04hash\"\xcc\x04\n" +
+	"\x04hash\x18\x02 \x01(\fR\x04hash\"\x88\x05\n" +
 	"\fChannelBatch\x12\x16\n" +
 	"\x06sender\x18\x01 \x01(\rR\x06sender\x12!\n" +
 	"\fsender_epoch\x18\x02 \x01(\x04R\vsenderEpoch\x124\n" +
@@ -5016,7 +5034,8 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\n" +
 	"epoch_ends\x18\xe6\x01 \x01(\fR\tepochEnds\x12!\n" +
 	"\fsender_index\x18\x0e \x01(\x04R\vsenderIndex\x12,\n" +
-	"\x12sender_root_prefix\x18\x0f \x01(\x06R\x10senderRootPrefix\"\x96\x04\n" +
+	"\x12sender_root_prefix\x18\x0f \x01(\x06R\x10senderRootPrefix\x12:\n" +
+	"\x19decided_reference_version\x18\x1d \x01(\x04R\x17decidedReferenceVersion\"\x96\x04\n" +
 	"\x0eChannelMessage\x124\n" +
 	"\aprepare\x18\x01 \x01(\v2\x18.quorate.core.v1.AttemptH\x00R\aprepare\x124\n" +
 	"\aoutcome\x18\x02 \x01(\v2\x18.quorate.core.v1.OutcomeH\x00R\aoutcome\x12+\n" +
@@ -5127,7 +5146,7 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\tlog_index\x18\x02 \x01(\x04R\blogIndex\x12\x1b\n" +
 	"\ttree_size\x18\x03 \x01(\x04R\btreeSize\x12\x1d\n" +
 	"\n" +
-	"audit_root\x18\x04 \x01(\fR\tauditRoot\"\xd7\r\n" +
+	"audit_root\x18\x04 \x01(\fR\tauditRoot\"\x93\x0e\n" +
 	"\bMetadata\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12$\n" +
 	"\x0elog_unix_nanos\x18\x02 \x01(\x03R\flogUnixNanos\x12(\n" +
@@ -5149,7 +5168,8 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\x10dedup_collection\x18= \x01(\v2 .quorate.core.v1.DedupCollectionR\x0fdedupCollection\x12?\n" +
 	"\n" +
 	"references\x18P \x01(\v2\x1f.quorate.core.v1.ReferenceStateR\n" +
-	"references\x123\n" +
+	"references\x12:\n" +
+	"\x19awaited_reference_version\x18Q \x01(\x04R\x17awaitedReferenceVersion\x123\n" +
 	"\x16has_read_corrupt_value\x18> \x01(\bR\x13hasReadCorruptValue\x12\x13\n" +
 	"\x04term\x18\xaa\x01 \x01(\rR\x04term\x12'\n" +
 	"\x0fterm_last_index\x18\xab\x01 \x01(\x04R\rtermLastIndex\x122\n" +

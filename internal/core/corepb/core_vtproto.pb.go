@@ -426,6 +426,7 @@ func (m *ChannelBatch) CloneVT() *ChannelBatch {
 	r.AllChannelsAgree = m.AllChannelsAgree
 	r.SenderIndex = m.SenderIndex
 	r.SenderRootPrefix = m.SenderRootPrefix
+	r.DecidedReferenceVersion = m.DecidedReferenceVersion
 	if rhs := m.Messages; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -970,6 +971,7 @@ func (m *Metadata) CloneVT() *Metadata {
 	r.ParentTreeSize = m.ParentTreeSize
 	r.DedupCollection = m.DedupCollection.CloneVT()
 	r.References = m.References.CloneVT()
+	r.AwaitedReferenceVersion = m.AwaitedReferenceVersion
 	r.HasReadCorruptValue = m.HasReadCorruptValue
 	r.Term = m.Term
 	r.TermLastIndex = m.TermLastIndex
@@ -2720,6 +2722,13 @@ func (m *ChannelBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb2
 	}
+	if m.DecidedReferenceVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DecidedReferenceVersion))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xe8
+	}
 	if m.SenderRootPrefix != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SenderRootPrefix))
@@ -4206,6 +4215,13 @@ func (m *Metadata) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x5
 		i--
 		dAtA[i] = 0xd0
+	}
+	if m.AwaitedReferenceVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AwaitedReferenceVersion))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x88
 	}
 	if m.References != nil {
 		size, err := m.References.MarshalToSizedBufferVT(dAtA[:i])
@@ -6906,6 +6922,9 @@ func (m *ChannelBatch) SizeVT() (n int) {
 	if m.SenderRootPrefix != 0 {
 		n += 9
 	}
+	if m.DecidedReferenceVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DecidedReferenceVersion))
+	}
 	l = len(m.EpochEnds)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -7530,6 +7549,9 @@ func (m *Metadata) SizeVT() (n int) {
 	if m.References != nil {
 		l = m.References.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.AwaitedReferenceVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AwaitedReferenceVersion))
 	}
 	if m.DedupRetentionNanos != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DedupRetentionNanos))
@@ -10709,6 +10731,25 @@ func (m *ChannelBatch) UnmarshalVT(dAtA []byte) error {
 			}
 			m.SenderRootPrefix = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 29:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DecidedReferenceVersion", wireType)
+			}
+			m.DecidedReferenceVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DecidedReferenceVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 230:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field EpochEnds", wireType)
@@ -14484,6 +14525,25 @@ func (m *Metadata) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 81:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitedReferenceVersion", wireType)
+			}
+			m.AwaitedReferenceVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AwaitedReferenceVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 90:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DedupRetentionNanos", wireType)
@@ -22047,6 +22107,25 @@ func (m *ChannelBatch) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.SenderRootPrefix = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 29:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DecidedReferenceVersion", wireType)
+			}
+			m.DecidedReferenceVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DecidedReferenceVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 230:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field EpochEnds", wireType)
@@ -25759,6 +25838,25 @@ func (m *Metadata) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 81:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitedReferenceVersion", wireType)
+			}
+			m.AwaitedReferenceVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AwaitedReferenceVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 90:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DedupRetentionNanos", wireType)

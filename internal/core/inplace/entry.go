@@ -184,6 +184,8 @@ func (s *batchItem) decodeBatch(data []byte) (err error) {
 			batch.SenderIndex = value
 		case 15*number + fixed64Type:
 			batch.SenderRootPrefix = value
+		case 29*number + varintType:
+			batch.DecidedReferenceVersion = value
 		default:
 			err = mergeField(batch, data, offset, end)
 		}

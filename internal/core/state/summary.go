@@ -21,6 +21,8 @@ type Summary struct {
 	PeerPositions []byte
 	// AllChannelsAgree is that of a ChannelBatch.
 	AllChannelsAgree bool
+	// DecidedReferenceVersion is that of a ChannelBatch.
+	DecidedReferenceVersion uint64
 }
 
 // EncodePositions returns a token with the partition's position, and every position of another that it has seen.

@@ -112,6 +112,8 @@ const (
 	Packs Rule = Fourth
 	// DeciderReceipts lets a transaction's receipt name its decider.
 	DeciderReceipts Rule = Fourth
+	// AwaitedReferences makes a partition serve after a cold start only once it has every decided reference version.
+	AwaitedReferences Rule = Fourth
 	// LoggedGatewaySettings logs the settings and the configs of gateways.
 	LoggedGatewaySettings Rule = Fourth
 	// ManualHolds replaces automatic payment holds by manual ones.

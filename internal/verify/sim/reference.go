@@ -3,6 +3,8 @@ package sim
 // In some seeds, the module prices changes and reads its reference tables beside the claims.
 
 import (
+	"bytes"
+	"math"
 	"time"
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
@@ -39,6 +41,10 @@ type referenceWorkload struct {
 	restoreTime time.Duration
 	sessions    []*referenceSession
 	receipts    []referenceReceipt
+	// minGeneration is the least that a command or a strong query has read.
+	minGeneration int64
+	// earlierRaises have the receipts from before that rollback.
+	earlierRaises []referenceReceipt
 }
 
 type referenceSession struct {
@@ -86,6 +92,12 @@ func (r *referenceWorkload) scheduleRepeatedly(maxInterval time.Duration, action
 
 func (r *referenceWorkload) resetHistory() {
 	r.load.ForgetAnswers()
+	for _, receipt := range r.receipts {
+		if receipt.request.Handler == referenceload.HandlerRaise {
+			r.earlierRaises = append(r.earlierRaises, receipt)
+		}
+	}
+	r.minGeneration = math.MaxInt64
 	r.restoreTime, r.sessions, r.receipts = r.nemesis.rollback.restoreTime, nil, nil
 	for range referenceSessionCount {
 		r.sessions = append(r.sessions, &referenceSession{})
@@ -160,6 +172,9 @@ func (r *referenceWorkload) recordAnswer(operation *referenceOperation, response
 		err = r.load.RecordAnswer(request, &operation.session.seen, resultJSON, response.Rejection.GetCode())
 	}
 	r.require(err == nil, "reference tables: %v", err)
+	if !request.IsSessionRead {
+		r.minGeneration = min(r.minGeneration, request.Generation)
+	}
 	r.workload.mergeToken(&operation.session.client, response)
 	if request.Handler != referenceload.HandlerRead {
 		r.receipts = append(r.receipts, referenceReceipt{response.Receipt, request})
@@ -187,6 +202,15 @@ func (r *referenceWorkload) verifyReferenceTables() {
 			"P6: the leaf of %s at %s names reference version %d, expected %d",
 			receipt.request.Handler, receiptPosition{receipt.Receipt}, leaf.ReferenceVersion, receipt.request.Generation)
 	}
+	for _, receipt := range r.earlierRaises {
+		r.require(receipt.request.Generation <= r.minGeneration || !r.isReceiptKept(receipt.Receipt),
+			"reference tables: generation %d was read after a rollback that kept the receipt of generation %d", r.minGeneration, receipt.request.Generation)
+	}
+}
+
+func (r *referenceWorkload) isReceiptKept(receipt *wire.Receipt) bool {
+	proof := r.verifier.fetchProof(receipt.Partition, receipt.LeafIndex, receipt.TreeSize)
+	return proof != nil && bytes.Equal(proof.AuditRoot, receipt.AuditRoot)
 }
 
 // countExecutedSends requires that every send has run. Each generation has sent one command.

@@ -384,6 +384,7 @@ func (t *Table) acceptChannelBatch(channel *peerChannel, batch *corepb.ChannelBa
 		}
 		channel.acknowledgement = &corepb.ChannelBatch{
 			Sender: batch.Sender, SenderEpoch: batch.SenderEpoch, Received: batch.Received.CloneVT(), Mismatch: batch.Mismatch,
+			DecidedReferenceVersion: batch.DecidedReferenceVersion,
 		}
 	}
 }

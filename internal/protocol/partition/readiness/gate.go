@@ -67,7 +67,7 @@ func (g *Gate) getUnreadyReason() string {
 // maxListedPeers bounds the partitions that a message names.
 const maxListedPeers = 8
 
-// GetUnreadableReason says why the state may hold half of a transaction or lack archived entries, or is empty.
+// GetUnreadableReason says why the state may hold half of a transaction, or lack archived entries or a reference version, or is empty.
 func (g *Gate) GetUnreadableReason() string {
 	if reason := g.ColdStart.GetColdStartReason(); reason != "" {
 		return reason
@@ -79,6 +79,9 @@ func (g *Gate) GetUnreadableReason() string {
 	// A deposed leader takes its successor's messages for a mismatch, in an entry that never commits.
 	if g.GetMachine().GetChannels().IsHalted() && g.Committed.HaltReason == "" {
 		return "the replica waits for the commit of an entry"
+	}
+	if g.Committed.HaltReason == "" && g.GetMachine().AwaitsReferenceVersion() {
+		return "the partition has had a cold start and waits for a change of the reference tables to reach every partition"
 	}
 	return g.Committed.HaltReason
 }
