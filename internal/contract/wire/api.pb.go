@@ -146,6 +146,7 @@ type Request struct {
 	//	*Request_FindDecidedLeaf
 	//	*Request_FindEffectKey
 	//	*Request_ListFailedSends
+	//	*Request_ListJobs
 	//	*Request_Administration
 	//	*Request_ChangeNode
 	//	*Request_Feed
@@ -382,6 +383,15 @@ func (x *Request) GetListFailedSends() *ListFailedSendsRequest {
 	return nil
 }
 
+func (x *Request) GetListJobs() *ListJobsRequest {
+	if x != nil {
+		if x, ok := x.Operation.(*Request_ListJobs); ok {
+			return x.ListJobs
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetAdministration() *AdministrationRequest {
 	if x != nil {
 		if x, ok := x.Operation.(*Request_Administration); ok {
@@ -476,6 +486,11 @@ type Request_ListFailedSends struct {
 	ListFailedSends *ListFailedSendsRequest `protobuf:"bytes,50,opt,name=list_failed_sends,json=listFailedSends,proto3,oneof"`
 }
 
+type Request_ListJobs struct {
+	// To the owner of the jobs. From protocol 4.
+	ListJobs *ListJobsRequest `protobuf:"bytes,51,opt,name=list_jobs,json=listJobs,proto3,oneof"`
+}
+
 type Request_Administration struct {
 	Administration *AdministrationRequest `protobuf:"bytes,40,opt,name=administration,proto3,oneof"`
 }
@@ -517,6 +532,8 @@ func (*Request_FindDecidedLeaf) isRequest_Operation() {}
 func (*Request_FindEffectKey) isRequest_Operation() {}
 
 func (*Request_ListFailedSends) isRequest_Operation() {}
+
+func (*Request_ListJobs) isRequest_Operation() {}
 
 func (*Request_Administration) isRequest_Operation() {}
 
@@ -1148,6 +1165,7 @@ type Response struct {
 	//	*Response_DecidedLeaf
 	//	*Response_EffectKey
 	//	*Response_FailedSends
+	//	*Response_Jobs
 	//	*Response_OperatorActions
 	//	*Response_Feed
 	Detail        isResponse_Detail `protobuf_oneof:"detail"`
@@ -1383,6 +1401,15 @@ func (x *Response) GetFailedSends() *FailedSendList {
 	return nil
 }
 
+func (x *Response) GetJobs() *JobList {
+	if x != nil {
+		if x, ok := x.Detail.(*Response_Jobs); ok {
+			return x.Jobs
+		}
+	}
+	return nil
+}
+
 func (x *Response) GetOperatorActions() *OperatorActionList {
 	if x != nil {
 		if x, ok := x.Detail.(*Response_OperatorActions); ok {
@@ -1437,6 +1464,10 @@ type Response_FailedSends struct {
 	FailedSends *FailedSendList `protobuf:"bytes,50,opt,name=failed_sends,json=failedSends,proto3,oneof"`
 }
 
+type Response_Jobs struct {
+	Jobs *JobList `protobuf:"bytes,51,opt,name=jobs,proto3,oneof"`
+}
+
 type Response_OperatorActions struct {
 	OperatorActions *OperatorActionList `protobuf:"bytes,40,opt,name=operator_actions,json=operatorActions,proto3,oneof"`
 }
@@ -1460,6 +1491,8 @@ func (*Response_DecidedLeaf) isResponse_Detail() {}
 func (*Response_EffectKey) isResponse_Detail() {}
 
 func (*Response_FailedSends) isResponse_Detail() {}
+
+func (*Response_Jobs) isResponse_Detail() {}
 
 func (*Response_OperatorActions) isResponse_Detail() {}
 
@@ -3010,7 +3043,7 @@ var File_internal_contract_wire_api_proto protoreflect.FileDescriptor
 const file_internal_contract_wire_api_proto_rawDesc = "" +
 	"\n" +
 	" internal/contract/wire/api.proto\x12\n" +
-	"quorate.v1\x1a+internal/contract/wire/administration.proto\x1a#internal/contract/wire/effect.proto\x1a#internal/contract/wire/expiry.proto\x1a!internal/contract/wire/feed.proto\x1a'internal/contract/wire/inspection.proto\x1a#internal/contract/wire/module.proto\x1a!internal/contract/wire/send.proto\x1a%internal/contract/wire/topology.proto\x1a\"internal/contract/wire/trace.proto\"\xa9\v\n" +
+	"quorate.v1\x1a+internal/contract/wire/administration.proto\x1a#internal/contract/wire/effect.proto\x1a#internal/contract/wire/expiry.proto\x1a!internal/contract/wire/feed.proto\x1a'internal/contract/wire/inspection.proto\x1a internal/contract/wire/job.proto\x1a#internal/contract/wire/module.proto\x1a!internal/contract/wire/send.proto\x1a%internal/contract/wire/topology.proto\x1a\"internal/contract/wire/trace.proto\"\xe5\v\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12#\n" +
@@ -3035,7 +3068,8 @@ const file_internal_contract_wire_api_proto_rawDesc = "" +
 	"\rtrace_effects\x18\x1a \x01(\v2\x1f.quorate.v1.TraceEffectsRequestH\x00R\ftraceEffects\x12L\n" +
 	"\x11find_decided_leaf\x18\x1b \x01(\v2\x1e.quorate.v1.DecidedLeafRequestH\x00R\x0ffindDecidedLeaf\x12F\n" +
 	"\x0ffind_effect_key\x18\x1c \x01(\v2\x1c.quorate.v1.EffectKeyRequestH\x00R\rfindEffectKey\x12P\n" +
-	"\x11list_failed_sends\x182 \x01(\v2\".quorate.v1.ListFailedSendsRequestH\x00R\x0flistFailedSends\x12K\n" +
+	"\x11list_failed_sends\x182 \x01(\v2\".quorate.v1.ListFailedSendsRequestH\x00R\x0flistFailedSends\x12:\n" +
+	"\tlist_jobs\x183 \x01(\v2\x1b.quorate.v1.ListJobsRequestH\x00R\blistJobs\x12K\n" +
 	"\x0eadministration\x18( \x01(\v2!.quorate.v1.AdministrationRequestH\x00R\x0eadministration\x129\n" +
 	"\vchange_node\x18\x1e \x01(\v2\x16.quorate.v1.NodeChangeH\x00R\n" +
 	"changeNode\x12-\n" +
@@ -3081,7 +3115,7 @@ const file_internal_contract_wire_api_proto_rawDesc = "" +
 	"\rDeployRequest\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\fR\voperationId\x12/\n" +
 	"\x13compressed_artifact\x18\x02 \x01(\fR\x12compressedArtifact\x12\x1b\n" +
-	"\tcode_hash\x18\x03 \x01(\fR\bcodeHash\"\xb1\t\n" +
+	"\tcode_hash\x18\x03 \x01(\fR\bcodeHash\"\xdc\t\n" +
 	"\bResponse\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12$\n" +
 	"\x04code\x18\x02 \x01(\x0e2\x10.quorate.v1.CodeR\x04code\x12\x18\n" +
@@ -3111,7 +3145,8 @@ const file_internal_contract_wire_api_proto_rawDesc = "" +
 	"\fdecided_leaf\x18\x19 \x01(\v2\x17.quorate.v1.DecidedLeafH\x00R\vdecidedLeaf\x12\x1f\n" +
 	"\n" +
 	"effect_key\x18\x1a \x01(\tH\x00R\teffectKey\x12?\n" +
-	"\ffailed_sends\x182 \x01(\v2\x1a.quorate.v1.FailedSendListH\x00R\vfailedSends\x12K\n" +
+	"\ffailed_sends\x182 \x01(\v2\x1a.quorate.v1.FailedSendListH\x00R\vfailedSends\x12)\n" +
+	"\x04jobs\x183 \x01(\v2\x13.quorate.v1.JobListH\x00R\x04jobs\x12K\n" +
 	"\x10operator_actions\x18( \x01(\v2\x1e.quorate.v1.OperatorActionListH\x00R\x0foperatorActions\x12.\n" +
 	"\x04feed\x18Z \x01(\v2\x18.quorate.v1.FeedResponseH\x00R\x04feedB\b\n" +
 	"\x06detail\"9\n" +
@@ -3341,21 +3376,23 @@ var file_internal_contract_wire_api_proto_goTypes = []any{
 	(*DecidedLeafRequest)(nil),     // 36: quorate.v1.DecidedLeafRequest
 	(*EffectKeyRequest)(nil),       // 37: quorate.v1.EffectKeyRequest
 	(*ListFailedSendsRequest)(nil), // 38: quorate.v1.ListFailedSendsRequest
-	(*AdministrationRequest)(nil),  // 39: quorate.v1.AdministrationRequest
-	(*NodeChange)(nil),             // 40: quorate.v1.NodeChange
-	(*FeedRequest)(nil),            // 41: quorate.v1.FeedRequest
-	(*EffectList)(nil),             // 42: quorate.v1.EffectList
-	(*EffectTrace)(nil),            // 43: quorate.v1.EffectTrace
-	(*DecidedLeaf)(nil),            // 44: quorate.v1.DecidedLeaf
-	(*FailedSendList)(nil),         // 45: quorate.v1.FailedSendList
-	(*OperatorActionList)(nil),     // 46: quorate.v1.OperatorActionList
-	(*FeedResponse)(nil),           // 47: quorate.v1.FeedResponse
-	(*OutboxState)(nil),            // 48: quorate.v1.OutboxState
-	(*PartitionActivity)(nil),      // 49: quorate.v1.PartitionActivity
-	(*ExpiryStatus)(nil),           // 50: quorate.v1.ExpiryStatus
-	(*Subqueue)(nil),               // 51: quorate.v1.Subqueue
-	(*ModuleThrottle)(nil),         // 52: quorate.v1.ModuleThrottle
-	(*Catalog)(nil),                // 53: quorate.v1.Catalog
+	(*ListJobsRequest)(nil),        // 39: quorate.v1.ListJobsRequest
+	(*AdministrationRequest)(nil),  // 40: quorate.v1.AdministrationRequest
+	(*NodeChange)(nil),             // 41: quorate.v1.NodeChange
+	(*FeedRequest)(nil),            // 42: quorate.v1.FeedRequest
+	(*EffectList)(nil),             // 43: quorate.v1.EffectList
+	(*EffectTrace)(nil),            // 44: quorate.v1.EffectTrace
+	(*DecidedLeaf)(nil),            // 45: quorate.v1.DecidedLeaf
+	(*FailedSendList)(nil),         // 46: quorate.v1.FailedSendList
+	(*JobList)(nil),                // 47: quorate.v1.JobList
+	(*OperatorActionList)(nil),     // 48: quorate.v1.OperatorActionList
+	(*FeedResponse)(nil),           // 49: quorate.v1.FeedResponse
+	(*OutboxState)(nil),            // 50: quorate.v1.OutboxState
+	(*PartitionActivity)(nil),      // 51: quorate.v1.PartitionActivity
+	(*ExpiryStatus)(nil),           // 52: quorate.v1.ExpiryStatus
+	(*Subqueue)(nil),               // 53: quorate.v1.Subqueue
+	(*ModuleThrottle)(nil),         // 54: quorate.v1.ModuleThrottle
+	(*Catalog)(nil),                // 55: quorate.v1.Catalog
 }
 var file_internal_contract_wire_api_proto_depIdxs = []int32{
 	32, // 0: quorate.v1.Request.trace:type_name -> quorate.v1.TraceContext
@@ -3374,52 +3411,54 @@ var file_internal_contract_wire_api_proto_depIdxs = []int32{
 	36, // 13: quorate.v1.Request.find_decided_leaf:type_name -> quorate.v1.DecidedLeafRequest
 	37, // 14: quorate.v1.Request.find_effect_key:type_name -> quorate.v1.EffectKeyRequest
 	38, // 15: quorate.v1.Request.list_failed_sends:type_name -> quorate.v1.ListFailedSendsRequest
-	39, // 16: quorate.v1.Request.administration:type_name -> quorate.v1.AdministrationRequest
-	40, // 17: quorate.v1.Request.change_node:type_name -> quorate.v1.NodeChange
-	41, // 18: quorate.v1.Request.feed:type_name -> quorate.v1.FeedRequest
-	32, // 19: quorate.v1.Command.trace:type_name -> quorate.v1.TraceContext
-	0,  // 20: quorate.v1.Response.code:type_name -> quorate.v1.Code
-	12, // 21: quorate.v1.Response.rejection:type_name -> quorate.v1.Rejection
-	13, // 22: quorate.v1.Response.receipt:type_name -> quorate.v1.Receipt
-	14, // 23: quorate.v1.Response.proof:type_name -> quorate.v1.Proof
-	17, // 24: quorate.v1.Response.root:type_name -> quorate.v1.Root
-	18, // 25: quorate.v1.Response.partition_status:type_name -> quorate.v1.PartitionStatus
-	42, // 26: quorate.v1.Response.effects:type_name -> quorate.v1.EffectList
-	43, // 27: quorate.v1.Response.effect_trace:type_name -> quorate.v1.EffectTrace
-	44, // 28: quorate.v1.Response.decided_leaf:type_name -> quorate.v1.DecidedLeaf
-	45, // 29: quorate.v1.Response.failed_sends:type_name -> quorate.v1.FailedSendList
-	46, // 30: quorate.v1.Response.operator_actions:type_name -> quorate.v1.OperatorActionList
-	47, // 31: quorate.v1.Response.feed:type_name -> quorate.v1.FeedResponse
-	16, // 32: quorate.v1.Proof.code:type_name -> quorate.v1.CodeDescription
-	15, // 33: quorate.v1.Proof.callees:type_name -> quorate.v1.ProofCallee
-	16, // 34: quorate.v1.ProofCallee.code:type_name -> quorate.v1.CodeDescription
-	48, // 35: quorate.v1.PartitionStatus.outboxes:type_name -> quorate.v1.OutboxState
-	30, // 36: quorate.v1.PartitionStatus.active_code_hashes:type_name -> quorate.v1.PartitionStatus.ActiveCodeHashesEntry
-	49, // 37: quorate.v1.PartitionStatus.activity:type_name -> quorate.v1.PartitionActivity
-	19, // 38: quorate.v1.PartitionStatus.sends:type_name -> quorate.v1.SendQueueState
-	26, // 39: quorate.v1.PartitionStatus.activations:type_name -> quorate.v1.ActivationList
-	25, // 40: quorate.v1.PartitionStatus.gateway_errors:type_name -> quorate.v1.GatewayError
-	50, // 41: quorate.v1.PartitionStatus.expiries:type_name -> quorate.v1.ExpiryStatus
-	51, // 42: quorate.v1.SendQueueState.subqueues:type_name -> quorate.v1.Subqueue
-	52, // 43: quorate.v1.SendQueueState.throttles:type_name -> quorate.v1.ModuleThrottle
-	1,  // 44: quorate.v1.RequestBatch.requests:type_name -> quorate.v1.Request
-	11, // 45: quorate.v1.ResponseBatch.responses:type_name -> quorate.v1.Response
-	22, // 46: quorate.v1.ResponseBatch.leader_notices:type_name -> quorate.v1.LeaderNotice
-	53, // 47: quorate.v1.ClusterDescription.catalog:type_name -> quorate.v1.Catalog
-	31, // 48: quorate.v1.ClusterDescription.placement_groups:type_name -> quorate.v1.ClusterDescription.PlacementGroupsEntry
-	28, // 49: quorate.v1.ClusterDescription.nodes:type_name -> quorate.v1.NodeDescription
-	29, // 50: quorate.v1.ClusterDescription.partitions:type_name -> quorate.v1.GroupDescription
-	29, // 51: quorate.v1.ClusterDescription.control:type_name -> quorate.v1.GroupDescription
-	27, // 52: quorate.v1.ActivationList.activations:type_name -> quorate.v1.PendingActivation
-	23, // 53: quorate.v1.QuorateService.Describe:input_type -> quorate.v1.DescribeRequest
-	20, // 54: quorate.v1.QuorateService.Stream:input_type -> quorate.v1.RequestBatch
-	24, // 55: quorate.v1.QuorateService.Describe:output_type -> quorate.v1.ClusterDescription
-	21, // 56: quorate.v1.QuorateService.Stream:output_type -> quorate.v1.ResponseBatch
-	55, // [55:57] is the sub-list for method output_type
-	53, // [53:55] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	39, // 16: quorate.v1.Request.list_jobs:type_name -> quorate.v1.ListJobsRequest
+	40, // 17: quorate.v1.Request.administration:type_name -> quorate.v1.AdministrationRequest
+	41, // 18: quorate.v1.Request.change_node:type_name -> quorate.v1.NodeChange
+	42, // 19: quorate.v1.Request.feed:type_name -> quorate.v1.FeedRequest
+	32, // 20: quorate.v1.Command.trace:type_name -> quorate.v1.TraceContext
+	0,  // 21: quorate.v1.Response.code:type_name -> quorate.v1.Code
+	12, // 22: quorate.v1.Response.rejection:type_name -> quorate.v1.Rejection
+	13, // 23: quorate.v1.Response.receipt:type_name -> quorate.v1.Receipt
+	14, // 24: quorate.v1.Response.proof:type_name -> quorate.v1.Proof
+	17, // 25: quorate.v1.Response.root:type_name -> quorate.v1.Root
+	18, // 26: quorate.v1.Response.partition_status:type_name -> quorate.v1.PartitionStatus
+	43, // 27: quorate.v1.Response.effects:type_name -> quorate.v1.EffectList
+	44, // 28: quorate.v1.Response.effect_trace:type_name -> quorate.v1.EffectTrace
+	45, // 29: quorate.v1.Response.decided_leaf:type_name -> quorate.v1.DecidedLeaf
+	46, // 30: quorate.v1.Response.failed_sends:type_name -> quorate.v1.FailedSendList
+	47, // 31: quorate.v1.Response.jobs:type_name -> quorate.v1.JobList
+	48, // 32: quorate.v1.Response.operator_actions:type_name -> quorate.v1.OperatorActionList
+	49, // 33: quorate.v1.Response.feed:type_name -> quorate.v1.FeedResponse
+	16, // 34: quorate.v1.Proof.code:type_name -> quorate.v1.CodeDescription
+	15, // 35: quorate.v1.Proof.callees:type_name -> quorate.v1.ProofCallee
+	16, // 36: quorate.v1.ProofCallee.code:type_name -> quorate.v1.CodeDescription
+	50, // 37: quorate.v1.PartitionStatus.outboxes:type_name -> quorate.v1.OutboxState
+	30, // 38: quorate.v1.PartitionStatus.active_code_hashes:type_name -> quorate.v1.PartitionStatus.ActiveCodeHashesEntry
+	51, // 39: quorate.v1.PartitionStatus.activity:type_name -> quorate.v1.PartitionActivity
+	19, // 40: quorate.v1.PartitionStatus.sends:type_name -> quorate.v1.SendQueueState
+	26, // 41: quorate.v1.PartitionStatus.activations:type_name -> quorate.v1.ActivationList
+	25, // 42: quorate.v1.PartitionStatus.gateway_errors:type_name -> quorate.v1.GatewayError
+	52, // 43: quorate.v1.PartitionStatus.expiries:type_name -> quorate.v1.ExpiryStatus
+	53, // 44: quorate.v1.SendQueueState.subqueues:type_name -> quorate.v1.Subqueue
+	54, // 45: quorate.v1.SendQueueState.throttles:type_name -> quorate.v1.ModuleThrottle
+	1,  // 46: quorate.v1.RequestBatch.requests:type_name -> quorate.v1.Request
+	11, // 47: quorate.v1.ResponseBatch.responses:type_name -> quorate.v1.Response
+	22, // 48: quorate.v1.ResponseBatch.leader_notices:type_name -> quorate.v1.LeaderNotice
+	55, // 49: quorate.v1.ClusterDescription.catalog:type_name -> quorate.v1.Catalog
+	31, // 50: quorate.v1.ClusterDescription.placement_groups:type_name -> quorate.v1.ClusterDescription.PlacementGroupsEntry
+	28, // 51: quorate.v1.ClusterDescription.nodes:type_name -> quorate.v1.NodeDescription
+	29, // 52: quorate.v1.ClusterDescription.partitions:type_name -> quorate.v1.GroupDescription
+	29, // 53: quorate.v1.ClusterDescription.control:type_name -> quorate.v1.GroupDescription
+	27, // 54: quorate.v1.ActivationList.activations:type_name -> quorate.v1.PendingActivation
+	23, // 55: quorate.v1.QuorateService.Describe:input_type -> quorate.v1.DescribeRequest
+	20, // 56: quorate.v1.QuorateService.Stream:input_type -> quorate.v1.RequestBatch
+	24, // 57: quorate.v1.QuorateService.Describe:output_type -> quorate.v1.ClusterDescription
+	21, // 58: quorate.v1.QuorateService.Stream:output_type -> quorate.v1.ResponseBatch
+	57, // [57:59] is the sub-list for method output_type
+	55, // [55:57] is the sub-list for method input_type
+	55, // [55:55] is the sub-list for extension type_name
+	55, // [55:55] is the sub-list for extension extendee
+	0,  // [0:55] is the sub-list for field type_name
 }
 
 func init() { file_internal_contract_wire_api_proto_init() }
@@ -3432,6 +3471,7 @@ func file_internal_contract_wire_api_proto_init() {
 	file_internal_contract_wire_expiry_proto_init()
 	file_internal_contract_wire_feed_proto_init()
 	file_internal_contract_wire_inspection_proto_init()
+	file_internal_contract_wire_job_proto_init()
 	file_internal_contract_wire_module_proto_init()
 	file_internal_contract_wire_send_proto_init()
 	file_internal_contract_wire_topology_proto_init()
@@ -3452,6 +3492,7 @@ func file_internal_contract_wire_api_proto_init() {
 		(*Request_FindDecidedLeaf)(nil),
 		(*Request_FindEffectKey)(nil),
 		(*Request_ListFailedSends)(nil),
+		(*Request_ListJobs)(nil),
 		(*Request_Administration)(nil),
 		(*Request_ChangeNode)(nil),
 		(*Request_Feed)(nil),
@@ -3465,6 +3506,7 @@ func file_internal_contract_wire_api_proto_init() {
 		(*Response_DecidedLeaf)(nil),
 		(*Response_EffectKey)(nil),
 		(*Response_FailedSends)(nil),
+		(*Response_Jobs)(nil),
 		(*Response_OperatorActions)(nil),
 		(*Response_Feed)(nil),
 	}

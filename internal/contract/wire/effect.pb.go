@@ -267,6 +267,12 @@ const (
 	EffectAction_EFFECT_ACTION_DISABLE_FEED EffectAction = 91
 	// Applies EffectOperation.expiry. From protocol 4.
 	EffectAction_EFFECT_ACTION_SET_EXPIRY EffectAction = 100
+	// The key of these is a JobStatus.key. From protocol 4.
+	EffectAction_EFFECT_ACTION_PAUSE_JOB  EffectAction = 110
+	EffectAction_EFFECT_ACTION_RESUME_JOB EffectAction = 111
+	EffectAction_EFFECT_ACTION_CANCEL_JOB EffectAction = 112
+	// Ends the current run, and keeps the schedule.
+	EffectAction_EFFECT_ACTION_CANCEL_JOB_RUN EffectAction = 113
 	// A gateway's event about the tracked payment with the key. It has no leaf and no dedup record. From protocol 4.
 	EffectAction_EFFECT_ACTION_ANNOUNCE EffectAction = 120
 )
@@ -289,6 +295,10 @@ var (
 		90:  "EFFECT_ACTION_ENABLE_FEED",
 		91:  "EFFECT_ACTION_DISABLE_FEED",
 		100: "EFFECT_ACTION_SET_EXPIRY",
+		110: "EFFECT_ACTION_PAUSE_JOB",
+		111: "EFFECT_ACTION_RESUME_JOB",
+		112: "EFFECT_ACTION_CANCEL_JOB",
+		113: "EFFECT_ACTION_CANCEL_JOB_RUN",
 		120: "EFFECT_ACTION_ANNOUNCE",
 	}
 	EffectAction_value = map[string]int32{
@@ -307,6 +317,10 @@ var (
 		"EFFECT_ACTION_ENABLE_FEED":        90,
 		"EFFECT_ACTION_DISABLE_FEED":       91,
 		"EFFECT_ACTION_SET_EXPIRY":         100,
+		"EFFECT_ACTION_PAUSE_JOB":          110,
+		"EFFECT_ACTION_RESUME_JOB":         111,
+		"EFFECT_ACTION_CANCEL_JOB":         112,
+		"EFFECT_ACTION_CANCEL_JOB_RUN":     113,
 		"EFFECT_ACTION_ANNOUNCE":           120,
 	}
 )
@@ -1882,7 +1896,7 @@ const file_internal_contract_wire_effect_proto_rawDesc = "" +
 	"\x1bEFFECT_OUTCOME_NEEDS_REVIEW\x10\x03\x12\x1b\n" +
 	"\x17EFFECT_OUTCOME_ACCEPTED\x10\x04\x12\x1b\n" +
 	"\x17EFFECT_OUTCOME_RETURNED\x10\x05\x12\x18\n" +
-	"\x14EFFECT_OUTCOME_FINAL\x10\x06*\xfa\x03\n" +
+	"\x14EFFECT_OUTCOME_FINAL\x10\x06*\xf5\x04\n" +
 	"\fEffectAction\x12\x1d\n" +
 	"\x19EFFECT_ACTION_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13EFFECT_ACTION_PAUSE\x10\x01\x12\x18\n" +
@@ -1898,7 +1912,11 @@ const file_internal_contract_wire_effect_proto_rawDesc = "" +
 	"\x13EFFECT_ACTION_MATCH\x10(\x12\x1d\n" +
 	"\x19EFFECT_ACTION_ENABLE_FEED\x10Z\x12\x1e\n" +
 	"\x1aEFFECT_ACTION_DISABLE_FEED\x10[\x12\x1c\n" +
-	"\x18EFFECT_ACTION_SET_EXPIRY\x10d\x12\x1a\n" +
+	"\x18EFFECT_ACTION_SET_EXPIRY\x10d\x12\x1b\n" +
+	"\x17EFFECT_ACTION_PAUSE_JOB\x10n\x12\x1c\n" +
+	"\x18EFFECT_ACTION_RESUME_JOB\x10o\x12\x1c\n" +
+	"\x18EFFECT_ACTION_CANCEL_JOB\x10p\x12 \n" +
+	"\x1cEFFECT_ACTION_CANCEL_JOB_RUN\x10q\x12\x1a\n" +
 	"\x16EFFECT_ACTION_ANNOUNCE\x10xB9Z7github.com/nivara-health/quorate/internal/contract/wireb\x06proto3"
 
 var (

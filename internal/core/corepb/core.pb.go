@@ -241,8 +241,10 @@ type Entry struct {
 	GatewayConfigs []byte `protobuf:"bytes,270,opt,name=gateway_configs,json=gatewayConfigs,proto3" json:"gateway_configs,omitempty"`
 	// From protocol 4. The round trip from the leader to its farthest running voter, or 0 if all are near.
 	RoundTripMillis uint32 `protobuf:"varint,14,opt,name=round_trip_millis,json=roundTripMillis,proto3" json:"round_trip_millis,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// From protocol 4: the leader has a job's run and no payment hold. Only such an entry begins a visit.
+	MayVisitRows  bool `protobuf:"varint,430,opt,name=may_visit_rows,json=mayVisitRows,proto3" json:"may_visit_rows,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Entry) Reset() {
@@ -378,6 +380,13 @@ func (x *Entry) GetRoundTripMillis() uint32 {
 		return x.RoundTripMillis
 	}
 	return 0
+}
+
+func (x *Entry) GetMayVisitRows() bool {
+	if x != nil {
+		return x.MayVisitRows
+	}
+	return false
 }
 
 type Item struct {
@@ -1189,6 +1198,8 @@ type ChannelMessage struct {
 	//	*ChannelMessage_ReferenceNotice
 	//	*ChannelMessage_SendBacklog
 	//	*ChannelMessage_ExpiredDependents
+	//	*ChannelMessage_JobDirective
+	//	*ChannelMessage_JobReport
 	Body isChannelMessage_Body `protobuf_oneof:"body"`
 	// The version of the reference tables that is active on the sender.
 	ReferenceVersion uint64 `protobuf:"varint,82,opt,name=reference_version,json=referenceVersion,proto3" json:"reference_version,omitempty"`
@@ -1296,6 +1307,24 @@ func (x *ChannelMessage) GetExpiredDependents() *ExpiredDependents {
 	return nil
 }
 
+func (x *ChannelMessage) GetJobDirective() *JobDirective {
+	if x != nil {
+		if x, ok := x.Body.(*ChannelMessage_JobDirective); ok {
+			return x.JobDirective
+		}
+	}
+	return nil
+}
+
+func (x *ChannelMessage) GetJobReport() *JobReport {
+	if x != nil {
+		if x, ok := x.Body.(*ChannelMessage_JobReport); ok {
+			return x.JobReport
+		}
+	}
+	return nil
+}
+
 func (x *ChannelMessage) GetReferenceVersion() uint64 {
 	if x != nil {
 		return x.ReferenceVersion
@@ -1339,6 +1368,14 @@ type ChannelMessage_ExpiredDependents struct {
 	ExpiredDependents *ExpiredDependents `protobuf:"bytes,230,opt,name=expired_dependents,json=expiredDependents,proto3,oneof"`
 }
 
+type ChannelMessage_JobDirective struct {
+	JobDirective *JobDirective `protobuf:"bytes,240,opt,name=job_directive,json=jobDirective,proto3,oneof"`
+}
+
+type ChannelMessage_JobReport struct {
+	JobReport *JobReport `protobuf:"bytes,241,opt,name=job_report,json=jobReport,proto3,oneof"`
+}
+
 func (*ChannelMessage_Prepare) isChannelMessage_Body() {}
 
 func (*ChannelMessage_Outcome) isChannelMessage_Body() {}
@@ -1352,6 +1389,10 @@ func (*ChannelMessage_ReferenceNotice) isChannelMessage_Body() {}
 func (*ChannelMessage_SendBacklog) isChannelMessage_Body() {}
 
 func (*ChannelMessage_ExpiredDependents) isChannelMessage_Body() {}
+
+func (*ChannelMessage_JobDirective) isChannelMessage_Body() {}
+
+func (*ChannelMessage_JobReport) isChannelMessage_Body() {}
 
 // ReferenceUpdate takes the reference tables from the previous version to version.
 type ReferenceUpdate struct {
@@ -1485,7 +1526,10 @@ type Send struct {
 	// From protocol 3, oldest first. A timer has them in its reference.
 	CausePeriods []*wire.CausePeriod `protobuf:"bytes,14,rep,name=cause_periods,json=causePeriods,proto3" json:"cause_periods,omitempty"`
 	// From protocol 4: the wire.Caller of the sender. A timer has it in its reference.
-	Caller        []byte `protobuf:"bytes,15,opt,name=caller,proto3" json:"caller,omitempty"`
+	Caller []byte `protobuf:"bytes,15,opt,name=caller,proto3" json:"caller,omitempty"`
+	// From protocol 4. At most one of them is set.
+	JobControl    *JobControl `protobuf:"bytes,40,opt,name=job_control,json=jobControl,proto3" json:"job_control,omitempty"`
+	JobVisit      *JobVisit   `protobuf:"bytes,41,opt,name=job_visit,json=jobVisit,proto3" json:"job_visit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1621,6 +1665,20 @@ func (x *Send) GetCausePeriods() []*wire.CausePeriod {
 func (x *Send) GetCaller() []byte {
 	if x != nil {
 		return x.Caller
+	}
+	return nil
+}
+
+func (x *Send) GetJobControl() *JobControl {
+	if x != nil {
+		return x.JobControl
+	}
+	return nil
+}
+
+func (x *Send) GetJobVisit() *JobVisit {
+	if x != nil {
+		return x.JobVisit
 	}
 	return nil
 }
@@ -4947,7 +5005,7 @@ var File_internal_core_corepb_core_proto protoreflect.FileDescriptor
 
 const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/core/corepb/core.proto\x12\x0fquorate.core.v1\x1a internal/contract/wire/api.proto\x1a$internal/contract/wire/archive.proto\x1a#internal/contract/wire/effect.proto\x1a#internal/contract/wire/expiry.proto\x1a!internal/contract/wire/send.proto\"\xd4\x04\n" +
+	"\x1finternal/core/corepb/core.proto\x12\x0fquorate.core.v1\x1a internal/contract/wire/api.proto\x1a$internal/contract/wire/archive.proto\x1a#internal/contract/wire/effect.proto\x1a#internal/contract/wire/expiry.proto\x1a!internal/contract/wire/send.proto\x1a\x1einternal/core/corepb/job.proto\"\xfb\x04\n" +
 	"\x05Entry\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1d\n" +
 	"\n" +
@@ -4964,7 +5022,8 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\x10awaited_entities\x18\xc9\x01 \x03(\tR\x0fawaitedEntities\x12<\n" +
 	"\x1acorrected_epoch_unix_nanos\x18\xfa\x01 \x01(\x03R\x17correctedEpochUnixNanos\x12(\n" +
 	"\x0fgateway_configs\x18\x8e\x02 \x01(\fR\x0egatewayConfigs\x12*\n" +
-	"\x11round_trip_millis\x18\x0e \x01(\rR\x0froundTripMillis\"\x89\n" +
+	"\x11round_trip_millis\x18\x0e \x01(\rR\x0froundTripMillis\x12%\n" +
+	"\x0emay_visit_rows\x18\xae\x03 \x01(\bR\fmayVisitRows\"\x89\n" +
 	"\n" +
 	"\x04Item\x12/\n" +
 	"\acommand\x18\x01 \x01(\v2\x13.quorate.v1.CommandH\x00R\acommand\x12)\n" +
@@ -5035,7 +5094,7 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"epoch_ends\x18\xe6\x01 \x01(\fR\tepochEnds\x12!\n" +
 	"\fsender_index\x18\x0e \x01(\x04R\vsenderIndex\x12,\n" +
 	"\x12sender_root_prefix\x18\x0f \x01(\x06R\x10senderRootPrefix\x12:\n" +
-	"\x19decided_reference_version\x18\x1d \x01(\x04R\x17decidedReferenceVersion\"\x96\x04\n" +
+	"\x19decided_reference_version\x18\x1d \x01(\x04R\x17decidedReferenceVersion\"\x9b\x05\n" +
 	"\x0eChannelMessage\x124\n" +
 	"\aprepare\x18\x01 \x01(\v2\x18.quorate.core.v1.AttemptH\x00R\aprepare\x124\n" +
 	"\aoutcome\x18\x02 \x01(\v2\x18.quorate.core.v1.OutcomeH\x00R\aoutcome\x12+\n" +
@@ -5043,7 +5102,10 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\x10reference_update\x18P \x01(\v2 .quorate.core.v1.ReferenceUpdateH\x00R\x0freferenceUpdate\x12M\n" +
 	"\x10reference_notice\x18Q \x01(\x0e2 .quorate.core.v1.ReferenceNoticeH\x00R\x0freferenceNotice\x12B\n" +
 	"\fsend_backlog\x18\xdc\x01 \x01(\v2\x1c.quorate.core.v1.SendBacklogH\x00R\vsendBacklog\x12T\n" +
-	"\x12expired_dependents\x18\xe6\x01 \x01(\v2\".quorate.core.v1.ExpiredDependentsH\x00R\x11expiredDependents\x12+\n" +
+	"\x12expired_dependents\x18\xe6\x01 \x01(\v2\".quorate.core.v1.ExpiredDependentsH\x00R\x11expiredDependents\x12E\n" +
+	"\rjob_directive\x18\xf0\x01 \x01(\v2\x1d.quorate.core.v1.JobDirectiveH\x00R\fjobDirective\x12<\n" +
+	"\n" +
+	"job_report\x18\xf1\x01 \x01(\v2\x1a.quorate.core.v1.JobReportH\x00R\tjobReport\x12+\n" +
 	"\x11reference_version\x18R \x01(\x04R\x10referenceVersionB\x06\n" +
 	"\x04body\"\xad\x02\n" +
 	"\x0fReferenceUpdate\x12\x18\n" +
@@ -5056,7 +5118,7 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\n" +
 	"unix_nanos\x18\x06 \x01(\x03R\tunixNanos\x12,\n" +
 	"\x12decider_leaf_index\x18\a \x01(\x04R\x10deciderLeafIndex\x12*\n" +
-	"\x11decider_leaf_hash\x18\b \x01(\fR\x0fdeciderLeafHash\"\x8a\x05\n" +
+	"\x11decider_leaf_hash\x18\b \x01(\fR\x0fdeciderLeafHash\"\x80\x06\n" +
 	"\x04Send\x12$\n" +
 	"\x0edue_unix_nanos\x18\x01 \x01(\x03R\fdueUnixNanos\x12-\n" +
 	"\acommand\x18\x02 \x01(\v2\x13.quorate.v1.CommandR\acommand\x12.\n" +
@@ -5074,7 +5136,10 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\x11throttled_attempt\x18\f \x01(\v2\x18.quorate.core.v1.AttemptR\x10throttledAttempt\x12(\n" +
 	"\x10active_code_hash\x18\r \x01(\fR\x0eactiveCodeHash\x12<\n" +
 	"\rcause_periods\x18\x0e \x03(\v2\x17.quorate.v1.CausePeriodR\fcausePeriods\x12\x16\n" +
-	"\x06caller\x18\x0f \x01(\fR\x06caller\"\x9e\x06\n" +
+	"\x06caller\x18\x0f \x01(\fR\x06caller\x12<\n" +
+	"\vjob_control\x18( \x01(\v2\x1b.quorate.core.v1.JobControlR\n" +
+	"jobControl\x126\n" +
+	"\tjob_visit\x18) \x01(\v2\x19.quorate.core.v1.JobVisitR\bjobVisit\"\x9e\x06\n" +
 	"\aAttempt\x12\x14\n" +
 	"\x05route\x18\x01 \x03(\rR\x05route\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12-\n" +
@@ -5466,15 +5531,19 @@ var file_internal_core_corepb_core_proto_goTypes = []any{
 	(*wire.ActivateModule)(nil),  // 58: quorate.v1.ActivateModule
 	(*wire.ScopeChange)(nil),     // 59: quorate.v1.ScopeChange
 	(*wire.PaymentReport)(nil),   // 60: quorate.v1.PaymentReport
-	(*wire.SendFailure)(nil),     // 61: quorate.v1.SendFailure
-	(*wire.CausePeriod)(nil),     // 62: quorate.v1.CausePeriod
-	(*wire.Rejection)(nil),       // 63: quorate.v1.Rejection
-	(*wire.Intent)(nil),          // 64: quorate.v1.Intent
-	(*wire.SendQueueState)(nil),  // 65: quorate.v1.SendQueueState
-	(*wire.ArchiveState)(nil),    // 66: quorate.v1.ArchiveState
-	(*wire.DependentRow)(nil),    // 67: quorate.v1.DependentRow
-	(*wire.ExpiryStatus)(nil),    // 68: quorate.v1.ExpiryStatus
-	(*wire.Receipt)(nil),         // 69: quorate.v1.Receipt
+	(*JobDirective)(nil),         // 61: quorate.core.v1.JobDirective
+	(*JobReport)(nil),            // 62: quorate.core.v1.JobReport
+	(*wire.SendFailure)(nil),     // 63: quorate.v1.SendFailure
+	(*wire.CausePeriod)(nil),     // 64: quorate.v1.CausePeriod
+	(*JobControl)(nil),           // 65: quorate.core.v1.JobControl
+	(*JobVisit)(nil),             // 66: quorate.core.v1.JobVisit
+	(*wire.Rejection)(nil),       // 67: quorate.v1.Rejection
+	(*wire.Intent)(nil),          // 68: quorate.v1.Intent
+	(*wire.SendQueueState)(nil),  // 69: quorate.v1.SendQueueState
+	(*wire.ArchiveState)(nil),    // 70: quorate.v1.ArchiveState
+	(*wire.DependentRow)(nil),    // 71: quorate.v1.DependentRow
+	(*wire.ExpiryStatus)(nil),    // 72: quorate.v1.ExpiryStatus
+	(*wire.Receipt)(nil),         // 73: quorate.v1.Receipt
 }
 var file_internal_core_corepb_core_proto_depIdxs = []int32{
 	4,  // 0: quorate.core.v1.Entry.items:type_name -> quorate.core.v1.Item
@@ -5503,68 +5572,72 @@ var file_internal_core_corepb_core_proto_depIdxs = []int32{
 	0,  // 23: quorate.core.v1.ChannelMessage.reference_notice:type_name -> quorate.core.v1.ReferenceNotice
 	21, // 24: quorate.core.v1.ChannelMessage.send_backlog:type_name -> quorate.core.v1.SendBacklog
 	30, // 25: quorate.core.v1.ChannelMessage.expired_dependents:type_name -> quorate.core.v1.ExpiredDependents
-	17, // 26: quorate.core.v1.ReferenceUpdate.rows:type_name -> quorate.core.v1.Row
-	53, // 27: quorate.core.v1.Send.command:type_name -> quorate.v1.Command
-	61, // 28: quorate.core.v1.Send.failure:type_name -> quorate.v1.SendFailure
-	12, // 29: quorate.core.v1.Send.rejection_notice:type_name -> quorate.core.v1.Send
-	13, // 30: quorate.core.v1.Send.throttled_attempt:type_name -> quorate.core.v1.Attempt
-	62, // 31: quorate.core.v1.Send.cause_periods:type_name -> quorate.v1.CausePeriod
-	53, // 32: quorate.core.v1.Attempt.command:type_name -> quorate.v1.Command
-	16, // 33: quorate.core.v1.Attempt.discovered:type_name -> quorate.core.v1.Read
-	16, // 34: quorate.core.v1.Attempt.fetched:type_name -> quorate.core.v1.Read
-	15, // 35: quorate.core.v1.Attempt.first_run:type_name -> quorate.core.v1.RunInputs
-	12, // 36: quorate.core.v1.Attempt.send:type_name -> quorate.core.v1.Send
-	14, // 37: quorate.core.v1.Attempt.lock_retention:type_name -> quorate.core.v1.LockRetention
-	29, // 38: quorate.core.v1.Attempt.expiry_floors:type_name -> quorate.core.v1.ExpiryFloor
-	17, // 39: quorate.core.v1.Read.rows:type_name -> quorate.core.v1.Row
-	1,  // 40: quorate.core.v1.Outcome.status:type_name -> quorate.core.v1.OutcomeStatus
-	16, // 41: quorate.core.v1.Outcome.missing_read:type_name -> quorate.core.v1.Read
-	63, // 42: quorate.core.v1.Outcome.rejection:type_name -> quorate.v1.Rejection
-	17, // 43: quorate.core.v1.Outcome.writes:type_name -> quorate.core.v1.Row
-	64, // 44: quorate.core.v1.Outcome.intents:type_name -> quorate.v1.Intent
-	15, // 45: quorate.core.v1.Outcome.missing_read_run:type_name -> quorate.core.v1.RunInputs
-	12, // 46: quorate.core.v1.Outcome.sends:type_name -> quorate.core.v1.Send
-	19, // 47: quorate.core.v1.Outcome.deciding_entry:type_name -> quorate.core.v1.DecidingEntry
-	65, // 48: quorate.core.v1.Metadata.sends:type_name -> quorate.v1.SendQueueState
-	66, // 49: quorate.core.v1.Metadata.archive:type_name -> quorate.v1.ArchiveState
-	24, // 50: quorate.core.v1.Metadata.run_debts:type_name -> quorate.core.v1.RunDebt
-	25, // 51: quorate.core.v1.Metadata.dedup_collection:type_name -> quorate.core.v1.DedupCollection
-	23, // 52: quorate.core.v1.Metadata.references:type_name -> quorate.core.v1.ReferenceState
-	22, // 53: quorate.core.v1.Metadata.forwarded_sends:type_name -> quorate.core.v1.ForwardedSends
-	21, // 54: quorate.core.v1.Metadata.reported_backlogs:type_name -> quorate.core.v1.SendBacklog
-	21, // 55: quorate.core.v1.Metadata.peer_backlogs:type_name -> quorate.core.v1.SendBacklog
-	31, // 56: quorate.core.v1.Metadata.expiries:type_name -> quorate.core.v1.ExpiryState
-	29, // 57: quorate.core.v1.ExpiredDependents.floor:type_name -> quorate.core.v1.ExpiryFloor
-	67, // 58: quorate.core.v1.ExpiredDependents.rows:type_name -> quorate.v1.DependentRow
-	68, // 59: quorate.core.v1.ExpiryState.status:type_name -> quorate.v1.ExpiryStatus
-	69, // 60: quorate.core.v1.DedupRecord.receipt:type_name -> quorate.v1.Receipt
-	63, // 61: quorate.core.v1.DedupRecord.rejection:type_name -> quorate.v1.Rejection
-	13, // 62: quorate.core.v1.Hold.attempt:type_name -> quorate.core.v1.Attempt
-	10, // 63: quorate.core.v1.Waiter.message:type_name -> quorate.core.v1.ChannelMessage
-	8,  // 64: quorate.core.v1.Channel.sent:type_name -> quorate.core.v1.ChannelCursor
-	8,  // 65: quorate.core.v1.Channel.acknowledged:type_name -> quorate.core.v1.ChannelCursor
-	8,  // 66: quorate.core.v1.Channel.received:type_name -> quorate.core.v1.ChannelCursor
-	9,  // 67: quorate.core.v1.PeerMessage.channel_batch:type_name -> quorate.core.v1.ChannelBatch
-	2,  // 68: quorate.core.v1.PeerMessage.hop:type_name -> quorate.core.v1.Hop
-	52, // 69: quorate.core.v1.PeerMessage.digest_report:type_name -> quorate.core.v1.DigestReport
-	50, // 70: quorate.core.v1.PeerMessage.signature_request:type_name -> quorate.core.v1.SignatureRequest
-	51, // 71: quorate.core.v1.PeerMessage.signature_reply:type_name -> quorate.core.v1.SignatureReply
-	47, // 72: quorate.core.v1.PeerMessage.read_check_request:type_name -> quorate.core.v1.ReadCheckRequest
-	49, // 73: quorate.core.v1.PeerMessage.read_check_reply:type_name -> quorate.core.v1.ReadCheckReply
-	45, // 74: quorate.core.v1.PeerMessage.epoch_age:type_name -> quorate.core.v1.EpochAge
-	48, // 75: quorate.core.v1.PeerMessage.time_floor:type_name -> quorate.core.v1.TimeFloor
-	44, // 76: quorate.core.v1.PeerMessage.archive_request:type_name -> quorate.core.v1.ArchiveRequest
-	42, // 77: quorate.core.v1.PeerMessage.segment_request:type_name -> quorate.core.v1.SegmentRequest
-	43, // 78: quorate.core.v1.PeerMessage.segment_reply:type_name -> quorate.core.v1.SegmentReply
-	5,  // 79: quorate.core.v1.SegmentRequest.mark:type_name -> quorate.core.v1.ArchiveMark
-	5,  // 80: quorate.core.v1.SegmentReply.mark:type_name -> quorate.core.v1.ArchiveMark
-	16, // 81: quorate.core.v1.ReadSet.reads:type_name -> quorate.core.v1.Read
-	46, // 82: quorate.core.v1.ReadCheckRequest.read_set:type_name -> quorate.core.v1.ReadSet
-	83, // [83:83] is the sub-list for method output_type
-	83, // [83:83] is the sub-list for method input_type
-	83, // [83:83] is the sub-list for extension type_name
-	83, // [83:83] is the sub-list for extension extendee
-	0,  // [0:83] is the sub-list for field type_name
+	61, // 26: quorate.core.v1.ChannelMessage.job_directive:type_name -> quorate.core.v1.JobDirective
+	62, // 27: quorate.core.v1.ChannelMessage.job_report:type_name -> quorate.core.v1.JobReport
+	17, // 28: quorate.core.v1.ReferenceUpdate.rows:type_name -> quorate.core.v1.Row
+	53, // 29: quorate.core.v1.Send.command:type_name -> quorate.v1.Command
+	63, // 30: quorate.core.v1.Send.failure:type_name -> quorate.v1.SendFailure
+	12, // 31: quorate.core.v1.Send.rejection_notice:type_name -> quorate.core.v1.Send
+	13, // 32: quorate.core.v1.Send.throttled_attempt:type_name -> quorate.core.v1.Attempt
+	64, // 33: quorate.core.v1.Send.cause_periods:type_name -> quorate.v1.CausePeriod
+	65, // 34: quorate.core.v1.Send.job_control:type_name -> quorate.core.v1.JobControl
+	66, // 35: quorate.core.v1.Send.job_visit:type_name -> quorate.core.v1.JobVisit
+	53, // 36: quorate.core.v1.Attempt.command:type_name -> quorate.v1.Command
+	16, // 37: quorate.core.v1.Attempt.discovered:type_name -> quorate.core.v1.Read
+	16, // 38: quorate.core.v1.Attempt.fetched:type_name -> quorate.core.v1.Read
+	15, // 39: quorate.core.v1.Attempt.first_run:type_name -> quorate.core.v1.RunInputs
+	12, // 40: quorate.core.v1.Attempt.send:type_name -> quorate.core.v1.Send
+	14, // 41: quorate.core.v1.Attempt.lock_retention:type_name -> quorate.core.v1.LockRetention
+	29, // 42: quorate.core.v1.Attempt.expiry_floors:type_name -> quorate.core.v1.ExpiryFloor
+	17, // 43: quorate.core.v1.Read.rows:type_name -> quorate.core.v1.Row
+	1,  // 44: quorate.core.v1.Outcome.status:type_name -> quorate.core.v1.OutcomeStatus
+	16, // 45: quorate.core.v1.Outcome.missing_read:type_name -> quorate.core.v1.Read
+	67, // 46: quorate.core.v1.Outcome.rejection:type_name -> quorate.v1.Rejection
+	17, // 47: quorate.core.v1.Outcome.writes:type_name -> quorate.core.v1.Row
+	68, // 48: quorate.core.v1.Outcome.intents:type_name -> quorate.v1.Intent
+	15, // 49: quorate.core.v1.Outcome.missing_read_run:type_name -> quorate.core.v1.RunInputs
+	12, // 50: quorate.core.v1.Outcome.sends:type_name -> quorate.core.v1.Send
+	19, // 51: quorate.core.v1.Outcome.deciding_entry:type_name -> quorate.core.v1.DecidingEntry
+	69, // 52: quorate.core.v1.Metadata.sends:type_name -> quorate.v1.SendQueueState
+	70, // 53: quorate.core.v1.Metadata.archive:type_name -> quorate.v1.ArchiveState
+	24, // 54: quorate.core.v1.Metadata.run_debts:type_name -> quorate.core.v1.RunDebt
+	25, // 55: quorate.core.v1.Metadata.dedup_collection:type_name -> quorate.core.v1.DedupCollection
+	23, // 56: quorate.core.v1.Metadata.references:type_name -> quorate.core.v1.ReferenceState
+	22, // 57: quorate.core.v1.Metadata.forwarded_sends:type_name -> quorate.core.v1.ForwardedSends
+	21, // 58: quorate.core.v1.Metadata.reported_backlogs:type_name -> quorate.core.v1.SendBacklog
+	21, // 59: quorate.core.v1.Metadata.peer_backlogs:type_name -> quorate.core.v1.SendBacklog
+	31, // 60: quorate.core.v1.Metadata.expiries:type_name -> quorate.core.v1.ExpiryState
+	29, // 61: quorate.core.v1.ExpiredDependents.floor:type_name -> quorate.core.v1.ExpiryFloor
+	71, // 62: quorate.core.v1.ExpiredDependents.rows:type_name -> quorate.v1.DependentRow
+	72, // 63: quorate.core.v1.ExpiryState.status:type_name -> quorate.v1.ExpiryStatus
+	73, // 64: quorate.core.v1.DedupRecord.receipt:type_name -> quorate.v1.Receipt
+	67, // 65: quorate.core.v1.DedupRecord.rejection:type_name -> quorate.v1.Rejection
+	13, // 66: quorate.core.v1.Hold.attempt:type_name -> quorate.core.v1.Attempt
+	10, // 67: quorate.core.v1.Waiter.message:type_name -> quorate.core.v1.ChannelMessage
+	8,  // 68: quorate.core.v1.Channel.sent:type_name -> quorate.core.v1.ChannelCursor
+	8,  // 69: quorate.core.v1.Channel.acknowledged:type_name -> quorate.core.v1.ChannelCursor
+	8,  // 70: quorate.core.v1.Channel.received:type_name -> quorate.core.v1.ChannelCursor
+	9,  // 71: quorate.core.v1.PeerMessage.channel_batch:type_name -> quorate.core.v1.ChannelBatch
+	2,  // 72: quorate.core.v1.PeerMessage.hop:type_name -> quorate.core.v1.Hop
+	52, // 73: quorate.core.v1.PeerMessage.digest_report:type_name -> quorate.core.v1.DigestReport
+	50, // 74: quorate.core.v1.PeerMessage.signature_request:type_name -> quorate.core.v1.SignatureRequest
+	51, // 75: quorate.core.v1.PeerMessage.signature_reply:type_name -> quorate.core.v1.SignatureReply
+	47, // 76: quorate.core.v1.PeerMessage.read_check_request:type_name -> quorate.core.v1.ReadCheckRequest
+	49, // 77: quorate.core.v1.PeerMessage.read_check_reply:type_name -> quorate.core.v1.ReadCheckReply
+	45, // 78: quorate.core.v1.PeerMessage.epoch_age:type_name -> quorate.core.v1.EpochAge
+	48, // 79: quorate.core.v1.PeerMessage.time_floor:type_name -> quorate.core.v1.TimeFloor
+	44, // 80: quorate.core.v1.PeerMessage.archive_request:type_name -> quorate.core.v1.ArchiveRequest
+	42, // 81: quorate.core.v1.PeerMessage.segment_request:type_name -> quorate.core.v1.SegmentRequest
+	43, // 82: quorate.core.v1.PeerMessage.segment_reply:type_name -> quorate.core.v1.SegmentReply
+	5,  // 83: quorate.core.v1.SegmentRequest.mark:type_name -> quorate.core.v1.ArchiveMark
+	5,  // 84: quorate.core.v1.SegmentReply.mark:type_name -> quorate.core.v1.ArchiveMark
+	16, // 85: quorate.core.v1.ReadSet.reads:type_name -> quorate.core.v1.Read
+	46, // 86: quorate.core.v1.ReadCheckRequest.read_set:type_name -> quorate.core.v1.ReadSet
+	87, // [87:87] is the sub-list for method output_type
+	87, // [87:87] is the sub-list for method input_type
+	87, // [87:87] is the sub-list for extension type_name
+	87, // [87:87] is the sub-list for extension extendee
+	0,  // [0:87] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_corepb_core_proto_init() }
@@ -5572,6 +5645,7 @@ func file_internal_core_corepb_core_proto_init() {
 	if File_internal_core_corepb_core_proto != nil {
 		return
 	}
+	file_internal_core_corepb_job_proto_init()
 	file_internal_core_corepb_core_proto_msgTypes[1].OneofWrappers = []any{
 		(*Item_Command)(nil),
 		(*Item_Query)(nil),
@@ -5598,6 +5672,8 @@ func file_internal_core_corepb_core_proto_init() {
 		(*ChannelMessage_ReferenceNotice)(nil),
 		(*ChannelMessage_SendBacklog)(nil),
 		(*ChannelMessage_ExpiredDependents)(nil),
+		(*ChannelMessage_JobDirective)(nil),
+		(*ChannelMessage_JobReport)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
