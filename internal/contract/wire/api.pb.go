@@ -648,8 +648,11 @@ type Query struct {
 	// False selects a strong read.
 	SessionConsistency bool   `protobuf:"varint,5,opt,name=session_consistency,json=sessionConsistency,proto3" json:"session_consistency,omitempty"`
 	FieldPresence      []byte `protobuf:"bytes,6,opt,name=field_presence,json=fieldPresence,proto3" json:"field_presence,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// From protocol 4, and only from a node. The first replaces the fields 1 to 4: the result is the IndexPage of Request.group.
+	IndexScan     *IndexScan   `protobuf:"bytes,20,opt,name=index_scan,json=indexScan,proto3" json:"index_scan,omitempty"`
+	IndexInputs   *IndexInputs `protobuf:"bytes,21,opt,name=index_inputs,json=indexInputs,proto3" json:"index_inputs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Query) Reset() {
@@ -720,6 +723,20 @@ func (x *Query) GetSessionConsistency() bool {
 func (x *Query) GetFieldPresence() []byte {
 	if x != nil {
 		return x.FieldPresence
+	}
+	return nil
+}
+
+func (x *Query) GetIndexScan() *IndexScan {
+	if x != nil {
+		return x.IndexScan
+	}
+	return nil
+}
+
+func (x *Query) GetIndexInputs() *IndexInputs {
+	if x != nil {
+		return x.IndexInputs
 	}
 	return nil
 }
@@ -1155,6 +1172,8 @@ type Response struct {
 	HomeSequence uint64 `protobuf:"varint,12,opt,name=home_sequence,json=homeSequence,proto3" json:"home_sequence,omitempty"`
 	// With the receipt for a ReceiptRequest: the archive has lost the entry that names the command's home.
 	IsHomeUnverified bool `protobuf:"varint,230,opt,name=is_home_unverified,json=isHomeUnverified,proto3" json:"is_home_unverified,omitempty"`
+	// Between nodes only: the query has no result yet. Its node reads the page and repeats it.
+	MissingIndexScan *MissingIndexScan `protobuf:"bytes,240,opt,name=missing_index_scan,json=missingIndexScan,proto3" json:"missing_index_scan,omitempty"`
 	// Types that are valid to be assigned to Detail:
 	//
 	//	*Response_Proof
@@ -1320,6 +1339,13 @@ func (x *Response) GetIsHomeUnverified() bool {
 		return x.IsHomeUnverified
 	}
 	return false
+}
+
+func (x *Response) GetMissingIndexScan() *MissingIndexScan {
+	if x != nil {
+		return x.MissingIndexScan
+	}
+	return nil
 }
 
 func (x *Response) GetDetail() isResponse_Detail {
@@ -2000,7 +2026,8 @@ type PartitionStatus struct {
 	// The modules that have an expiry floor.
 	Expiries []*ExpiryStatus `protobuf:"bytes,150,rep,name=expiries,proto3" json:"expiries,omitempty"`
 	// GroupPlacement.non_voter if the leader sees it running and current, or else 0.
-	CurrentNonVoter uint32 `protobuf:"varint,160,opt,name=current_non_voter,json=currentNonVoter,proto3" json:"current_non_voter,omitempty"`
+	CurrentNonVoter uint32         `protobuf:"varint,160,opt,name=current_non_voter,json=currentNonVoter,proto3" json:"current_non_voter,omitempty"`
+	Indexes         []*IndexStatus `protobuf:"bytes,240,rep,name=indexes,proto3" json:"indexes,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -2236,6 +2263,13 @@ func (x *PartitionStatus) GetCurrentNonVoter() uint32 {
 		return x.CurrentNonVoter
 	}
 	return 0
+}
+
+func (x *PartitionStatus) GetIndexes() []*IndexStatus {
+	if x != nil {
+		return x.Indexes
+	}
+	return nil
 }
 
 // SendQueueState is the replicated summary of a partition's send queue.
@@ -3043,7 +3077,7 @@ var File_internal_contract_wire_api_proto protoreflect.FileDescriptor
 const file_internal_contract_wire_api_proto_rawDesc = "" +
 	"\n" +
 	" internal/contract/wire/api.proto\x12\n" +
-	"quorate.v1\x1a+internal/contract/wire/administration.proto\x1a#internal/contract/wire/effect.proto\x1a#internal/contract/wire/expiry.proto\x1a!internal/contract/wire/feed.proto\x1a'internal/contract/wire/inspection.proto\x1a internal/contract/wire/job.proto\x1a#internal/contract/wire/module.proto\x1a!internal/contract/wire/send.proto\x1a%internal/contract/wire/topology.proto\x1a\"internal/contract/wire/trace.proto\"\xe5\v\n" +
+	"quorate.v1\x1a+internal/contract/wire/administration.proto\x1a#internal/contract/wire/effect.proto\x1a#internal/contract/wire/expiry.proto\x1a!internal/contract/wire/feed.proto\x1a\"internal/contract/wire/index.proto\x1a'internal/contract/wire/inspection.proto\x1a internal/contract/wire/job.proto\x1a#internal/contract/wire/module.proto\x1a!internal/contract/wire/send.proto\x1a%internal/contract/wire/topology.proto\x1a\"internal/contract/wire/trace.proto\"\xe5\v\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12#\n" +
@@ -3082,14 +3116,17 @@ const file_internal_contract_wire_api_proto_rawDesc = "" +
 	"\apayload\x18\x04 \x01(\fR\apayload\x12\x12\n" +
 	"\x04home\x18\x05 \x01(\tR\x04home\x12%\n" +
 	"\x0efield_presence\x18\x06 \x01(\fR\rfieldPresence\x12.\n" +
-	"\x05trace\x18\a \x01(\v2\x18.quorate.v1.TraceContextR\x05trace\"\xbf\x01\n" +
+	"\x05trace\x18\a \x01(\v2\x18.quorate.v1.TraceContextR\x05trace\"\xb1\x02\n" +
 	"\x05Query\x12\x16\n" +
 	"\x06module\x18\x01 \x01(\tR\x06module\x12\x18\n" +
 	"\ahandler\x18\x02 \x01(\tR\ahandler\x12\x18\n" +
 	"\apayload\x18\x03 \x01(\fR\apayload\x12\x12\n" +
 	"\x04home\x18\x04 \x01(\tR\x04home\x12/\n" +
 	"\x13session_consistency\x18\x05 \x01(\bR\x12sessionConsistency\x12%\n" +
-	"\x0efield_presence\x18\x06 \x01(\fR\rfieldPresence\"J\n" +
+	"\x0efield_presence\x18\x06 \x01(\fR\rfieldPresence\x124\n" +
+	"\n" +
+	"index_scan\x18\x14 \x01(\v2\x15.quorate.v1.IndexScanR\tindexScan\x12:\n" +
+	"\findex_inputs\x18\x15 \x01(\v2\x17.quorate.v1.IndexInputsR\vindexInputs\"J\n" +
 	"\fProofRequest\x12\x1d\n" +
 	"\n" +
 	"leaf_index\x18\x01 \x01(\x04R\tleafIndex\x12\x1b\n" +
@@ -3115,7 +3152,8 @@ const file_internal_contract_wire_api_proto_rawDesc = "" +
 	"\rDeployRequest\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\fR\voperationId\x12/\n" +
 	"\x13compressed_artifact\x18\x02 \x01(\fR\x12compressedArtifact\x12\x1b\n" +
-	"\tcode_hash\x18\x03 \x01(\fR\bcodeHash\"\xdc\t\n" +
+	"\tcode_hash\x18\x03 \x01(\fR\bcodeHash\"\xa9\n" +
+	"\n" +
 	"\bResponse\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12$\n" +
 	"\x04code\x18\x02 \x01(\x0e2\x10.quorate.v1.CodeR\x04code\x12\x18\n" +
@@ -3136,7 +3174,8 @@ const file_internal_contract_wire_api_proto_rawDesc = "" +
 	"\rcatalog_epoch\x18x \x01(\x04R\fcatalogEpoch\x12*\n" +
 	"\x11catalog_log_index\x18y \x01(\x04R\x0fcatalogLogIndex\x12#\n" +
 	"\rhome_sequence\x18\f \x01(\x04R\fhomeSequence\x12-\n" +
-	"\x12is_home_unverified\x18\xe6\x01 \x01(\bR\x10isHomeUnverified\x12)\n" +
+	"\x12is_home_unverified\x18\xe6\x01 \x01(\bR\x10isHomeUnverified\x12K\n" +
+	"\x12missing_index_scan\x18\xf0\x01 \x01(\v2\x1c.quorate.v1.MissingIndexScanR\x10missingIndexScan\x12)\n" +
 	"\x05proof\x18\x14 \x01(\v2\x11.quorate.v1.ProofH\x00R\x05proof\x12&\n" +
 	"\x04root\x18\x15 \x01(\v2\x10.quorate.v1.RootH\x00R\x04root\x12H\n" +
 	"\x10partition_status\x18\x16 \x01(\v2\x1b.quorate.v1.PartitionStatusH\x00R\x0fpartitionStatus\x122\n" +
@@ -3193,7 +3232,7 @@ const file_internal_contract_wire_api_proto_rawDesc = "" +
 	"\x04Root\x12\x1b\n" +
 	"\ttree_size\x18\x01 \x01(\x04R\btreeSize\x12\x1d\n" +
 	"\n" +
-	"audit_root\x18\x02 \x01(\fR\tauditRoot\"\x81\v\n" +
+	"audit_root\x18\x02 \x01(\fR\tauditRoot\"\xb5\v\n" +
 	"\x0fPartitionStatus\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12#\n" +
@@ -3227,7 +3266,8 @@ const file_internal_contract_wire_api_proto_rawDesc = "" +
 	"\x12frontier_lag_nanos\x18\x8c\x01 \x01(\x03R\x10frontierLagNanos\x12.\n" +
 	"\x12awaited_partitions\x18\x8d\x01 \x03(\rR\x11awaitedPartitions\x125\n" +
 	"\bexpiries\x18\x96\x01 \x03(\v2\x18.quorate.v1.ExpiryStatusR\bexpiries\x12+\n" +
-	"\x11current_non_voter\x18\xa0\x01 \x01(\rR\x0fcurrentNonVoter\x1aC\n" +
+	"\x11current_non_voter\x18\xa0\x01 \x01(\rR\x0fcurrentNonVoter\x122\n" +
+	"\aindexes\x18\xf0\x01 \x03(\v2\x17.quorate.v1.IndexStatusR\aindexes\x1aC\n" +
 	"\x15ActiveCodeHashesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xd9\x03\n" +
@@ -3380,19 +3420,23 @@ var file_internal_contract_wire_api_proto_goTypes = []any{
 	(*AdministrationRequest)(nil),  // 40: quorate.v1.AdministrationRequest
 	(*NodeChange)(nil),             // 41: quorate.v1.NodeChange
 	(*FeedRequest)(nil),            // 42: quorate.v1.FeedRequest
-	(*EffectList)(nil),             // 43: quorate.v1.EffectList
-	(*EffectTrace)(nil),            // 44: quorate.v1.EffectTrace
-	(*DecidedLeaf)(nil),            // 45: quorate.v1.DecidedLeaf
-	(*FailedSendList)(nil),         // 46: quorate.v1.FailedSendList
-	(*JobList)(nil),                // 47: quorate.v1.JobList
-	(*OperatorActionList)(nil),     // 48: quorate.v1.OperatorActionList
-	(*FeedResponse)(nil),           // 49: quorate.v1.FeedResponse
-	(*OutboxState)(nil),            // 50: quorate.v1.OutboxState
-	(*PartitionActivity)(nil),      // 51: quorate.v1.PartitionActivity
-	(*ExpiryStatus)(nil),           // 52: quorate.v1.ExpiryStatus
-	(*Subqueue)(nil),               // 53: quorate.v1.Subqueue
-	(*ModuleThrottle)(nil),         // 54: quorate.v1.ModuleThrottle
-	(*Catalog)(nil),                // 55: quorate.v1.Catalog
+	(*IndexScan)(nil),              // 43: quorate.v1.IndexScan
+	(*IndexInputs)(nil),            // 44: quorate.v1.IndexInputs
+	(*MissingIndexScan)(nil),       // 45: quorate.v1.MissingIndexScan
+	(*EffectList)(nil),             // 46: quorate.v1.EffectList
+	(*EffectTrace)(nil),            // 47: quorate.v1.EffectTrace
+	(*DecidedLeaf)(nil),            // 48: quorate.v1.DecidedLeaf
+	(*FailedSendList)(nil),         // 49: quorate.v1.FailedSendList
+	(*JobList)(nil),                // 50: quorate.v1.JobList
+	(*OperatorActionList)(nil),     // 51: quorate.v1.OperatorActionList
+	(*FeedResponse)(nil),           // 52: quorate.v1.FeedResponse
+	(*OutboxState)(nil),            // 53: quorate.v1.OutboxState
+	(*PartitionActivity)(nil),      // 54: quorate.v1.PartitionActivity
+	(*ExpiryStatus)(nil),           // 55: quorate.v1.ExpiryStatus
+	(*IndexStatus)(nil),            // 56: quorate.v1.IndexStatus
+	(*Subqueue)(nil),               // 57: quorate.v1.Subqueue
+	(*ModuleThrottle)(nil),         // 58: quorate.v1.ModuleThrottle
+	(*Catalog)(nil),                // 59: quorate.v1.Catalog
 }
 var file_internal_contract_wire_api_proto_depIdxs = []int32{
 	32, // 0: quorate.v1.Request.trace:type_name -> quorate.v1.TraceContext
@@ -3416,49 +3460,53 @@ var file_internal_contract_wire_api_proto_depIdxs = []int32{
 	41, // 18: quorate.v1.Request.change_node:type_name -> quorate.v1.NodeChange
 	42, // 19: quorate.v1.Request.feed:type_name -> quorate.v1.FeedRequest
 	32, // 20: quorate.v1.Command.trace:type_name -> quorate.v1.TraceContext
-	0,  // 21: quorate.v1.Response.code:type_name -> quorate.v1.Code
-	12, // 22: quorate.v1.Response.rejection:type_name -> quorate.v1.Rejection
-	13, // 23: quorate.v1.Response.receipt:type_name -> quorate.v1.Receipt
-	14, // 24: quorate.v1.Response.proof:type_name -> quorate.v1.Proof
-	17, // 25: quorate.v1.Response.root:type_name -> quorate.v1.Root
-	18, // 26: quorate.v1.Response.partition_status:type_name -> quorate.v1.PartitionStatus
-	43, // 27: quorate.v1.Response.effects:type_name -> quorate.v1.EffectList
-	44, // 28: quorate.v1.Response.effect_trace:type_name -> quorate.v1.EffectTrace
-	45, // 29: quorate.v1.Response.decided_leaf:type_name -> quorate.v1.DecidedLeaf
-	46, // 30: quorate.v1.Response.failed_sends:type_name -> quorate.v1.FailedSendList
-	47, // 31: quorate.v1.Response.jobs:type_name -> quorate.v1.JobList
-	48, // 32: quorate.v1.Response.operator_actions:type_name -> quorate.v1.OperatorActionList
-	49, // 33: quorate.v1.Response.feed:type_name -> quorate.v1.FeedResponse
-	16, // 34: quorate.v1.Proof.code:type_name -> quorate.v1.CodeDescription
-	15, // 35: quorate.v1.Proof.callees:type_name -> quorate.v1.ProofCallee
-	16, // 36: quorate.v1.ProofCallee.code:type_name -> quorate.v1.CodeDescription
-	50, // 37: quorate.v1.PartitionStatus.outboxes:type_name -> quorate.v1.OutboxState
-	30, // 38: quorate.v1.PartitionStatus.active_code_hashes:type_name -> quorate.v1.PartitionStatus.ActiveCodeHashesEntry
-	51, // 39: quorate.v1.PartitionStatus.activity:type_name -> quorate.v1.PartitionActivity
-	19, // 40: quorate.v1.PartitionStatus.sends:type_name -> quorate.v1.SendQueueState
-	26, // 41: quorate.v1.PartitionStatus.activations:type_name -> quorate.v1.ActivationList
-	25, // 42: quorate.v1.PartitionStatus.gateway_errors:type_name -> quorate.v1.GatewayError
-	52, // 43: quorate.v1.PartitionStatus.expiries:type_name -> quorate.v1.ExpiryStatus
-	53, // 44: quorate.v1.SendQueueState.subqueues:type_name -> quorate.v1.Subqueue
-	54, // 45: quorate.v1.SendQueueState.throttles:type_name -> quorate.v1.ModuleThrottle
-	1,  // 46: quorate.v1.RequestBatch.requests:type_name -> quorate.v1.Request
-	11, // 47: quorate.v1.ResponseBatch.responses:type_name -> quorate.v1.Response
-	22, // 48: quorate.v1.ResponseBatch.leader_notices:type_name -> quorate.v1.LeaderNotice
-	55, // 49: quorate.v1.ClusterDescription.catalog:type_name -> quorate.v1.Catalog
-	31, // 50: quorate.v1.ClusterDescription.placement_groups:type_name -> quorate.v1.ClusterDescription.PlacementGroupsEntry
-	28, // 51: quorate.v1.ClusterDescription.nodes:type_name -> quorate.v1.NodeDescription
-	29, // 52: quorate.v1.ClusterDescription.partitions:type_name -> quorate.v1.GroupDescription
-	29, // 53: quorate.v1.ClusterDescription.control:type_name -> quorate.v1.GroupDescription
-	27, // 54: quorate.v1.ActivationList.activations:type_name -> quorate.v1.PendingActivation
-	23, // 55: quorate.v1.QuorateService.Describe:input_type -> quorate.v1.DescribeRequest
-	20, // 56: quorate.v1.QuorateService.Stream:input_type -> quorate.v1.RequestBatch
-	24, // 57: quorate.v1.QuorateService.Describe:output_type -> quorate.v1.ClusterDescription
-	21, // 58: quorate.v1.QuorateService.Stream:output_type -> quorate.v1.ResponseBatch
-	57, // [57:59] is the sub-list for method output_type
-	55, // [55:57] is the sub-list for method input_type
-	55, // [55:55] is the sub-list for extension type_name
-	55, // [55:55] is the sub-list for extension extendee
-	0,  // [0:55] is the sub-list for field type_name
+	43, // 21: quorate.v1.Query.index_scan:type_name -> quorate.v1.IndexScan
+	44, // 22: quorate.v1.Query.index_inputs:type_name -> quorate.v1.IndexInputs
+	0,  // 23: quorate.v1.Response.code:type_name -> quorate.v1.Code
+	12, // 24: quorate.v1.Response.rejection:type_name -> quorate.v1.Rejection
+	13, // 25: quorate.v1.Response.receipt:type_name -> quorate.v1.Receipt
+	45, // 26: quorate.v1.Response.missing_index_scan:type_name -> quorate.v1.MissingIndexScan
+	14, // 27: quorate.v1.Response.proof:type_name -> quorate.v1.Proof
+	17, // 28: quorate.v1.Response.root:type_name -> quorate.v1.Root
+	18, // 29: quorate.v1.Response.partition_status:type_name -> quorate.v1.PartitionStatus
+	46, // 30: quorate.v1.Response.effects:type_name -> quorate.v1.EffectList
+	47, // 31: quorate.v1.Response.effect_trace:type_name -> quorate.v1.EffectTrace
+	48, // 32: quorate.v1.Response.decided_leaf:type_name -> quorate.v1.DecidedLeaf
+	49, // 33: quorate.v1.Response.failed_sends:type_name -> quorate.v1.FailedSendList
+	50, // 34: quorate.v1.Response.jobs:type_name -> quorate.v1.JobList
+	51, // 35: quorate.v1.Response.operator_actions:type_name -> quorate.v1.OperatorActionList
+	52, // 36: quorate.v1.Response.feed:type_name -> quorate.v1.FeedResponse
+	16, // 37: quorate.v1.Proof.code:type_name -> quorate.v1.CodeDescription
+	15, // 38: quorate.v1.Proof.callees:type_name -> quorate.v1.ProofCallee
+	16, // 39: quorate.v1.ProofCallee.code:type_name -> quorate.v1.CodeDescription
+	53, // 40: quorate.v1.PartitionStatus.outboxes:type_name -> quorate.v1.OutboxState
+	30, // 41: quorate.v1.PartitionStatus.active_code_hashes:type_name -> quorate.v1.PartitionStatus.ActiveCodeHashesEntry
+	54, // 42: quorate.v1.PartitionStatus.activity:type_name -> quorate.v1.PartitionActivity
+	19, // 43: quorate.v1.PartitionStatus.sends:type_name -> quorate.v1.SendQueueState
+	26, // 44: quorate.v1.PartitionStatus.activations:type_name -> quorate.v1.ActivationList
+	25, // 45: quorate.v1.PartitionStatus.gateway_errors:type_name -> quorate.v1.GatewayError
+	55, // 46: quorate.v1.PartitionStatus.expiries:type_name -> quorate.v1.ExpiryStatus
+	56, // 47: quorate.v1.PartitionStatus.indexes:type_name -> quorate.v1.IndexStatus
+	57, // 48: quorate.v1.SendQueueState.subqueues:type_name -> quorate.v1.Subqueue
+	58, // 49: quorate.v1.SendQueueState.throttles:type_name -> quorate.v1.ModuleThrottle
+	1,  // 50: quorate.v1.RequestBatch.requests:type_name -> quorate.v1.Request
+	11, // 51: quorate.v1.ResponseBatch.responses:type_name -> quorate.v1.Response
+	22, // 52: quorate.v1.ResponseBatch.leader_notices:type_name -> quorate.v1.LeaderNotice
+	59, // 53: quorate.v1.ClusterDescription.catalog:type_name -> quorate.v1.Catalog
+	31, // 54: quorate.v1.ClusterDescription.placement_groups:type_name -> quorate.v1.ClusterDescription.PlacementGroupsEntry
+	28, // 55: quorate.v1.ClusterDescription.nodes:type_name -> quorate.v1.NodeDescription
+	29, // 56: quorate.v1.ClusterDescription.partitions:type_name -> quorate.v1.GroupDescription
+	29, // 57: quorate.v1.ClusterDescription.control:type_name -> quorate.v1.GroupDescription
+	27, // 58: quorate.v1.ActivationList.activations:type_name -> quorate.v1.PendingActivation
+	23, // 59: quorate.v1.QuorateService.Describe:input_type -> quorate.v1.DescribeRequest
+	20, // 60: quorate.v1.QuorateService.Stream:input_type -> quorate.v1.RequestBatch
+	24, // 61: quorate.v1.QuorateService.Describe:output_type -> quorate.v1.ClusterDescription
+	21, // 62: quorate.v1.QuorateService.Stream:output_type -> quorate.v1.ResponseBatch
+	61, // [61:63] is the sub-list for method output_type
+	59, // [59:61] is the sub-list for method input_type
+	59, // [59:59] is the sub-list for extension type_name
+	59, // [59:59] is the sub-list for extension extendee
+	0,  // [0:59] is the sub-list for field type_name
 }
 
 func init() { file_internal_contract_wire_api_proto_init() }
@@ -3470,6 +3518,7 @@ func file_internal_contract_wire_api_proto_init() {
 	file_internal_contract_wire_effect_proto_init()
 	file_internal_contract_wire_expiry_proto_init()
 	file_internal_contract_wire_feed_proto_init()
+	file_internal_contract_wire_index_proto_init()
 	file_internal_contract_wire_inspection_proto_init()
 	file_internal_contract_wire_job_proto_init()
 	file_internal_contract_wire_module_proto_init()

@@ -291,7 +291,8 @@ type Manifest struct {
 	// A version with an element reads the expiry floor. Earlier releases encode unknown fields last, so these have the greatest numbers.
 	Expiries []*TableExpiry `protobuf:"bytes,90,rep,name=expiries,proto3" json:"expiries,omitempty"`
 	// The entity types whose effect keys expire.
-	ExpiringKeyTypes []string `protobuf:"bytes,91,rep,name=expiring_key_types,json=expiringKeyTypes,proto3" json:"expiring_key_types,omitempty"`
+	ExpiringKeyTypes []string      `protobuf:"bytes,91,rep,name=expiring_key_types,json=expiringKeyTypes,proto3" json:"expiring_key_types,omitempty"`
+	Indexes          []*TableIndex `protobuf:"bytes,92,rep,name=indexes,proto3" json:"indexes,omitempty"`
 	// From protocol 4.
 	Jobs          []*JobDeclaration `protobuf:"bytes,93,rep,name=jobs,proto3" json:"jobs,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -394,6 +395,13 @@ func (x *Manifest) GetExpiries() []*TableExpiry {
 func (x *Manifest) GetExpiringKeyTypes() []string {
 	if x != nil {
 		return x.ExpiringKeyTypes
+	}
+	return nil
+}
+
+func (x *Manifest) GetIndexes() []*TableIndex {
+	if x != nil {
+		return x.Indexes
 	}
 	return nil
 }
@@ -1637,14 +1645,14 @@ var File_internal_contract_wire_module_proto protoreflect.FileDescriptor
 const file_internal_contract_wire_module_proto_rawDesc = "" +
 	"\n" +
 	"#internal/contract/wire/module.proto\x12\n" +
-	"quorate.v1\x1a+internal/contract/wire/administration.proto\x1a#internal/contract/wire/expiry.proto\x1a internal/contract/wire/job.proto\x1a%internal/contract/wire/topology.proto\"\xb0\x01\n" +
+	"quorate.v1\x1a+internal/contract/wire/administration.proto\x1a#internal/contract/wire/expiry.proto\x1a\"internal/contract/wire/index.proto\x1a internal/contract/wire/job.proto\x1a%internal/contract/wire/topology.proto\"\xb0\x01\n" +
 	"\bArtifact\x12\x12\n" +
 	"\x04wasm\x18\x01 \x01(\fR\x04wasm\x12\x1a\n" +
 	"\bmanifest\x18\x02 \x01(\fR\bmanifest\x12\x1d\n" +
 	"\n" +
 	"fuel_limit\x18\x03 \x01(\x04R\tfuelLimit\x12,\n" +
 	"\x12memory_limit_pages\x18\x04 \x01(\rR\x10memoryLimitPages\x12'\n" +
-	"\x0fsandbox_version\x18\x05 \x01(\rR\x0esandboxVersion\"\xe1\x03\n" +
+	"\x0fsandbox_version\x18\x05 \x01(\rR\x0esandboxVersion\"\x93\x04\n" +
 	"\bManifest\x12\x16\n" +
 	"\x06module\x18\x01 \x01(\tR\x06module\x12/\n" +
 	"\bhandlers\x18\x02 \x03(\v2\x13.quorate.v1.HandlerR\bhandlers\x129\n" +
@@ -1655,7 +1663,8 @@ const file_internal_contract_wire_module_proto_rawDesc = "" +
 	"\brequired\x18\x15 \x03(\tR\brequired\x12,\n" +
 	"\aimports\x18F \x03(\v2\x12.quorate.v1.ImportR\aimports\x123\n" +
 	"\bexpiries\x18Z \x03(\v2\x17.quorate.v1.TableExpiryR\bexpiries\x12,\n" +
-	"\x12expiring_key_types\x18[ \x03(\tR\x10expiringKeyTypes\x12.\n" +
+	"\x12expiring_key_types\x18[ \x03(\tR\x10expiringKeyTypes\x120\n" +
+	"\aindexes\x18\\ \x03(\v2\x16.quorate.v1.TableIndexR\aindexes\x12.\n" +
 	"\x04jobs\x18] \x03(\v2\x1a.quorate.v1.JobDeclarationR\x04jobs\"g\n" +
 	"\x06Target\x12\x16\n" +
 	"\x06module\x18\x01 \x01(\tR\x06module\x12\x18\n" +
@@ -1814,9 +1823,10 @@ var file_internal_contract_wire_module_proto_goTypes = []any{
 	(*CatalogModule)(nil),     // 19: quorate.v1.CatalogModule
 	(*Catalog)(nil),           // 20: quorate.v1.Catalog
 	(*TableExpiry)(nil),       // 21: quorate.v1.TableExpiry
-	(*JobDeclaration)(nil),    // 22: quorate.v1.JobDeclaration
-	(*Credential)(nil),        // 23: quorate.v1.Credential
-	(*Topology)(nil),          // 24: quorate.v1.Topology
+	(*TableIndex)(nil),        // 22: quorate.v1.TableIndex
+	(*JobDeclaration)(nil),    // 23: quorate.v1.JobDeclaration
+	(*Credential)(nil),        // 24: quorate.v1.Credential
+	(*Topology)(nil),          // 25: quorate.v1.Topology
 }
 var file_internal_contract_wire_module_proto_depIdxs = []int32{
 	9,  // 0: quorate.v1.Manifest.handlers:type_name -> quorate.v1.Handler
@@ -1825,35 +1835,36 @@ var file_internal_contract_wire_module_proto_depIdxs = []int32{
 	5,  // 3: quorate.v1.Manifest.targets:type_name -> quorate.v1.Target
 	6,  // 4: quorate.v1.Manifest.imports:type_name -> quorate.v1.Import
 	21, // 5: quorate.v1.Manifest.expiries:type_name -> quorate.v1.TableExpiry
-	22, // 6: quorate.v1.Manifest.jobs:type_name -> quorate.v1.JobDeclaration
-	16, // 7: quorate.v1.Target.request:type_name -> quorate.v1.Field
-	16, // 8: quorate.v1.Import.request:type_name -> quorate.v1.Field
-	16, // 9: quorate.v1.Import.result:type_name -> quorate.v1.Field
-	8,  // 10: quorate.v1.CallDeclaration.arguments:type_name -> quorate.v1.CallArgument
-	0,  // 11: quorate.v1.Handler.kind:type_name -> quorate.v1.HandlerKind
-	16, // 12: quorate.v1.Handler.request:type_name -> quorate.v1.Field
-	16, // 13: quorate.v1.Handler.result:type_name -> quorate.v1.Field
-	10, // 14: quorate.v1.Handler.entities:type_name -> quorate.v1.EntityDeclaration
-	7,  // 15: quorate.v1.Handler.calls:type_name -> quorate.v1.CallDeclaration
-	11, // 16: quorate.v1.EntityDeclaration.rows:type_name -> quorate.v1.RowDeclaration
-	13, // 17: quorate.v1.EntityType.tables:type_name -> quorate.v1.Table
-	16, // 18: quorate.v1.Table.row:type_name -> quorate.v1.Field
-	1,  // 19: quorate.v1.Table.kind:type_name -> quorate.v1.TableKind
-	16, // 20: quorate.v1.Effect.payload:type_name -> quorate.v1.Field
-	15, // 21: quorate.v1.Effect.applied_update:type_name -> quorate.v1.RowUpdate
-	11, // 22: quorate.v1.RowUpdate.rows:type_name -> quorate.v1.RowDeclaration
-	2,  // 23: quorate.v1.Field.kind:type_name -> quorate.v1.FieldKind
-	16, // 24: quorate.v1.Field.fields:type_name -> quorate.v1.Field
-	4,  // 25: quorate.v1.ModuleVersion.manifest:type_name -> quorate.v1.Manifest
-	18, // 26: quorate.v1.CatalogModule.versions:type_name -> quorate.v1.ModuleVersion
-	19, // 27: quorate.v1.Catalog.modules:type_name -> quorate.v1.CatalogModule
-	23, // 28: quorate.v1.Catalog.credentials:type_name -> quorate.v1.Credential
-	24, // 29: quorate.v1.Catalog.topology:type_name -> quorate.v1.Topology
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	22, // 6: quorate.v1.Manifest.indexes:type_name -> quorate.v1.TableIndex
+	23, // 7: quorate.v1.Manifest.jobs:type_name -> quorate.v1.JobDeclaration
+	16, // 8: quorate.v1.Target.request:type_name -> quorate.v1.Field
+	16, // 9: quorate.v1.Import.request:type_name -> quorate.v1.Field
+	16, // 10: quorate.v1.Import.result:type_name -> quorate.v1.Field
+	8,  // 11: quorate.v1.CallDeclaration.arguments:type_name -> quorate.v1.CallArgument
+	0,  // 12: quorate.v1.Handler.kind:type_name -> quorate.v1.HandlerKind
+	16, // 13: quorate.v1.Handler.request:type_name -> quorate.v1.Field
+	16, // 14: quorate.v1.Handler.result:type_name -> quorate.v1.Field
+	10, // 15: quorate.v1.Handler.entities:type_name -> quorate.v1.EntityDeclaration
+	7,  // 16: quorate.v1.Handler.calls:type_name -> quorate.v1.CallDeclaration
+	11, // 17: quorate.v1.EntityDeclaration.rows:type_name -> quorate.v1.RowDeclaration
+	13, // 18: quorate.v1.EntityType.tables:type_name -> quorate.v1.Table
+	16, // 19: quorate.v1.Table.row:type_name -> quorate.v1.Field
+	1,  // 20: quorate.v1.Table.kind:type_name -> quorate.v1.TableKind
+	16, // 21: quorate.v1.Effect.payload:type_name -> quorate.v1.Field
+	15, // 22: quorate.v1.Effect.applied_update:type_name -> quorate.v1.RowUpdate
+	11, // 23: quorate.v1.RowUpdate.rows:type_name -> quorate.v1.RowDeclaration
+	2,  // 24: quorate.v1.Field.kind:type_name -> quorate.v1.FieldKind
+	16, // 25: quorate.v1.Field.fields:type_name -> quorate.v1.Field
+	4,  // 26: quorate.v1.ModuleVersion.manifest:type_name -> quorate.v1.Manifest
+	18, // 27: quorate.v1.CatalogModule.versions:type_name -> quorate.v1.ModuleVersion
+	19, // 28: quorate.v1.Catalog.modules:type_name -> quorate.v1.CatalogModule
+	24, // 29: quorate.v1.Catalog.credentials:type_name -> quorate.v1.Credential
+	25, // 30: quorate.v1.Catalog.topology:type_name -> quorate.v1.Topology
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_internal_contract_wire_module_proto_init() }
@@ -1863,6 +1874,7 @@ func file_internal_contract_wire_module_proto_init() {
 	}
 	file_internal_contract_wire_administration_proto_init()
 	file_internal_contract_wire_expiry_proto_init()
+	file_internal_contract_wire_index_proto_init()
 	file_internal_contract_wire_job_proto_init()
 	file_internal_contract_wire_topology_proto_init()
 	type x struct{}

@@ -408,6 +408,7 @@ type Item struct {
 	//	*Item_FullScrubStep
 	//	*Item_ScrubStep
 	//	*Item_ExpiryStep
+	//	*Item_IndexStep
 	//	*Item_PaymentReport
 	Operation isItem_Operation `protobuf_oneof:"operation"`
 	// From protocol 4, for a command or query: 1 plus its caller's index in Entry.callers, or 0 if it has none.
@@ -598,6 +599,15 @@ func (x *Item) GetExpiryStep() *ExpiryStep {
 	return nil
 }
 
+func (x *Item) GetIndexStep() *IndexStep {
+	if x != nil {
+		if x, ok := x.Operation.(*Item_IndexStep); ok {
+			return x.IndexStep
+		}
+	}
+	return nil
+}
+
 func (x *Item) GetPaymentReport() *wire.PaymentReport {
 	if x != nil {
 		if x, ok := x.Operation.(*Item_PaymentReport); ok {
@@ -718,6 +728,10 @@ type Item_ExpiryStep struct {
 	ExpiryStep *ExpiryStep `protobuf:"bytes,60,opt,name=expiry_step,json=expiryStep,proto3,oneof"`
 }
 
+type Item_IndexStep struct {
+	IndexStep *IndexStep `protobuf:"bytes,61,opt,name=index_step,json=indexStep,proto3,oneof"`
+}
+
 type Item_PaymentReport struct {
 	PaymentReport *wire.PaymentReport `protobuf:"bytes,130,opt,name=payment_report,json=paymentReport,proto3,oneof"`
 }
@@ -751,6 +765,8 @@ func (*Item_FullScrubStep) isItem_Operation() {}
 func (*Item_ScrubStep) isItem_Operation() {}
 
 func (*Item_ExpiryStep) isItem_Operation() {}
+
+func (*Item_IndexStep) isItem_Operation() {}
 
 func (*Item_PaymentReport) isItem_Operation() {}
 
@@ -1722,7 +1738,9 @@ type Attempt struct {
 	// tells the decider that the home takes its leaf as the receipt.
 	HomeSequence uint64 `protobuf:"varint,230,opt,name=home_sequence,json=homeSequence,proto3" json:"home_sequence,omitempty"`
 	// From protocol 4: those of the last partition along the route, which has adopted those of the earlier ones.
-	ExpiryFloors  []*ExpiryFloor `protobuf:"bytes,240,rep,name=expiry_floors,json=expiryFloors,proto3" json:"expiry_floors,omitempty"`
+	ExpiryFloors []*ExpiryFloor `protobuf:"bytes,240,rep,name=expiry_floors,json=expiryFloors,proto3" json:"expiry_floors,omitempty"`
+	// From protocol 4: those of a query.
+	IndexInputs   *wire.IndexInputs `protobuf:"bytes,250,opt,name=index_inputs,json=indexInputs,proto3" json:"index_inputs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1886,6 +1904,13 @@ func (x *Attempt) GetHomeSequence() uint64 {
 func (x *Attempt) GetExpiryFloors() []*ExpiryFloor {
 	if x != nil {
 		return x.ExpiryFloors
+	}
+	return nil
+}
+
+func (x *Attempt) GetIndexInputs() *wire.IndexInputs {
+	if x != nil {
+		return x.IndexInputs
 	}
 	return nil
 }
@@ -2169,8 +2194,10 @@ type Outcome struct {
 	IsRescheduled bool `protobuf:"varint,203,opt,name=is_rescheduled,json=isRescheduled,proto3" json:"is_rescheduled,omitempty"`
 	// From protocol 4, for the home: set if the decider's leaf is the receipt.
 	DecidingEntry *DecidingEntry `protobuf:"bytes,230,opt,name=deciding_entry,json=decidingEntry,proto3" json:"deciding_entry,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// From protocol 4, for the home of a query: set instead of its result.
+	MissingIndexScan *wire.MissingIndexScan `protobuf:"bytes,250,opt,name=missing_index_scan,json=missingIndexScan,proto3" json:"missing_index_scan,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Outcome) Reset() {
@@ -2339,6 +2366,13 @@ func (x *Outcome) GetIsRescheduled() bool {
 func (x *Outcome) GetDecidingEntry() *DecidingEntry {
 	if x != nil {
 		return x.DecidingEntry
+	}
+	return nil
+}
+
+func (x *Outcome) GetMissingIndexScan() *wire.MissingIndexScan {
+	if x != nil {
+		return x.MissingIndexScan
 	}
 	return nil
 }
@@ -3221,6 +3255,114 @@ func (x *ExpiryStep) GetModule() string {
 	return ""
 }
 
+// IndexStep continues the build or the deletion of one index.
+type IndexStep struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	IndexId       uint64                 `protobuf:"fixed64,1,opt,name=index_id,json=indexId,proto3" json:"index_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IndexStep) Reset() {
+	*x = IndexStep{}
+	mi := &file_internal_core_corepb_core_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IndexStep) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IndexStep) ProtoMessage() {}
+
+func (x *IndexStep) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_corepb_core_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IndexStep.ProtoReflect.Descriptor instead.
+func (*IndexStep) Descriptor() ([]byte, []int) {
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *IndexStep) GetIndexId() uint64 {
+	if x != nil {
+		return x.IndexId
+	}
+	return 0
+}
+
+// IndexState adds the definition and the progress to an IndexStatus.
+type IndexState struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Status *wire.IndexStatus      `protobuf:"bytes,1,opt,name=status,proto3" json:"status,omitempty"`
+	// A version that declares the index.
+	CodeHash []byte `protobuf:"bytes,2,opt,name=code_hash,json=codeHash,proto3" json:"code_hash,omitempty"`
+	// The next store key: of a row in a build, and of an entry in a deletion.
+	Cursor        []byte `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IndexState) Reset() {
+	*x = IndexState{}
+	mi := &file_internal_core_corepb_core_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IndexState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IndexState) ProtoMessage() {}
+
+func (x *IndexState) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_corepb_core_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IndexState.ProtoReflect.Descriptor instead.
+func (*IndexState) Descriptor() ([]byte, []int) {
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *IndexState) GetStatus() *wire.IndexStatus {
+	if x != nil {
+		return x.Status
+	}
+	return nil
+}
+
+func (x *IndexState) GetCodeHash() []byte {
+	if x != nil {
+		return x.CodeHash
+	}
+	return nil
+}
+
+func (x *IndexState) GetCursor() []byte {
+	if x != nil {
+		return x.Cursor
+	}
+	return nil
+}
+
 type ExpiryFloor struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Module        string                 `protobuf:"bytes,1,opt,name=module,proto3" json:"module,omitempty"`
@@ -3231,7 +3373,7 @@ type ExpiryFloor struct {
 
 func (x *ExpiryFloor) Reset() {
 	*x = ExpiryFloor{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[26]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3243,7 +3385,7 @@ func (x *ExpiryFloor) String() string {
 func (*ExpiryFloor) ProtoMessage() {}
 
 func (x *ExpiryFloor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[26]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3256,7 +3398,7 @@ func (x *ExpiryFloor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpiryFloor.ProtoReflect.Descriptor instead.
 func (*ExpiryFloor) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{26}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ExpiryFloor) GetModule() string {
@@ -3284,7 +3426,7 @@ type ExpiredDependents struct {
 
 func (x *ExpiredDependents) Reset() {
 	*x = ExpiredDependents{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[27]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3296,7 +3438,7 @@ func (x *ExpiredDependents) String() string {
 func (*ExpiredDependents) ProtoMessage() {}
 
 func (x *ExpiredDependents) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[27]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3309,7 +3451,7 @@ func (x *ExpiredDependents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpiredDependents.ProtoReflect.Descriptor instead.
 func (*ExpiredDependents) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{27}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ExpiredDependents) GetFloor() *ExpiryFloor {
@@ -3341,7 +3483,7 @@ type ExpiryState struct {
 
 func (x *ExpiryState) Reset() {
 	*x = ExpiryState{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[28]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3353,7 +3495,7 @@ func (x *ExpiryState) String() string {
 func (*ExpiryState) ProtoMessage() {}
 
 func (x *ExpiryState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[28]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3366,7 +3508,7 @@ func (x *ExpiryState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpiryState.ProtoReflect.Descriptor instead.
 func (*ExpiryState) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{28}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ExpiryState) GetStatus() *wire.ExpiryStatus {
@@ -3413,7 +3555,7 @@ type FullScrubStep struct {
 
 func (x *FullScrubStep) Reset() {
 	*x = FullScrubStep{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[29]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3425,7 +3567,7 @@ func (x *FullScrubStep) String() string {
 func (*FullScrubStep) ProtoMessage() {}
 
 func (x *FullScrubStep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[29]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3438,7 +3580,7 @@ func (x *FullScrubStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FullScrubStep.ProtoReflect.Descriptor instead.
 func (*FullScrubStep) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{29}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{31}
 }
 
 // FullScrub is a pass over the whole state, which precedes the installation of a snapshot.
@@ -3454,7 +3596,7 @@ type FullScrub struct {
 
 func (x *FullScrub) Reset() {
 	*x = FullScrub{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[30]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3466,7 +3608,7 @@ func (x *FullScrub) String() string {
 func (*FullScrub) ProtoMessage() {}
 
 func (x *FullScrub) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[30]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3479,7 +3621,7 @@ func (x *FullScrub) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FullScrub.ProtoReflect.Descriptor instead.
 func (*FullScrub) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{30}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *FullScrub) GetFirstIndex() uint64 {
@@ -3520,7 +3662,7 @@ type Epoch struct {
 
 func (x *Epoch) Reset() {
 	*x = Epoch{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[31]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3532,7 +3674,7 @@ func (x *Epoch) String() string {
 func (*Epoch) ProtoMessage() {}
 
 func (x *Epoch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[31]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3545,7 +3687,7 @@ func (x *Epoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Epoch.ProtoReflect.Descriptor instead.
 func (*Epoch) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{31}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Epoch) GetId() uint64 {
@@ -3609,7 +3751,7 @@ type EndedTerm struct {
 
 func (x *EndedTerm) Reset() {
 	*x = EndedTerm{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[32]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3621,7 +3763,7 @@ func (x *EndedTerm) String() string {
 func (*EndedTerm) ProtoMessage() {}
 
 func (x *EndedTerm) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[32]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3634,7 +3776,7 @@ func (x *EndedTerm) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndedTerm.ProtoReflect.Descriptor instead.
 func (*EndedTerm) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{32}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *EndedTerm) GetEpoch() uint64 {
@@ -3674,7 +3816,7 @@ type DedupRecord struct {
 
 func (x *DedupRecord) Reset() {
 	*x = DedupRecord{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[33]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3686,7 +3828,7 @@ func (x *DedupRecord) String() string {
 func (*DedupRecord) ProtoMessage() {}
 
 func (x *DedupRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[33]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3699,7 +3841,7 @@ func (x *DedupRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DedupRecord.ProtoReflect.Descriptor instead.
 func (*DedupRecord) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{33}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *DedupRecord) GetRequestHash() []byte {
@@ -3753,7 +3895,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[34]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3765,7 +3907,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[34]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3778,7 +3920,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{34}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Hold) GetAttempt() *Attempt {
@@ -3827,7 +3969,7 @@ type Waiter struct {
 
 func (x *Waiter) Reset() {
 	*x = Waiter{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[35]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3839,7 +3981,7 @@ func (x *Waiter) String() string {
 func (*Waiter) ProtoMessage() {}
 
 func (x *Waiter) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[35]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3852,7 +3994,7 @@ func (x *Waiter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Waiter.ProtoReflect.Descriptor instead.
 func (*Waiter) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{35}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Waiter) GetHome() uint32 {
@@ -3927,7 +4069,7 @@ type Channel struct {
 
 func (x *Channel) Reset() {
 	*x = Channel{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[36]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3939,7 +4081,7 @@ func (x *Channel) String() string {
 func (*Channel) ProtoMessage() {}
 
 func (x *Channel) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[36]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3952,7 +4094,7 @@ func (x *Channel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Channel.ProtoReflect.Descriptor instead.
 func (*Channel) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{36}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Channel) GetPeer() uint32 {
@@ -4038,7 +4180,7 @@ type StoredMessage struct {
 
 func (x *StoredMessage) Reset() {
 	*x = StoredMessage{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[37]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4050,7 +4192,7 @@ func (x *StoredMessage) String() string {
 func (*StoredMessage) ProtoMessage() {}
 
 func (x *StoredMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[37]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4063,7 +4205,7 @@ func (x *StoredMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredMessage.ProtoReflect.Descriptor instead.
 func (*StoredMessage) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{37}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *StoredMessage) GetHash() []byte {
@@ -4124,7 +4266,7 @@ type PeerMessage struct {
 
 func (x *PeerMessage) Reset() {
 	*x = PeerMessage{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[38]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4136,7 +4278,7 @@ func (x *PeerMessage) String() string {
 func (*PeerMessage) ProtoMessage() {}
 
 func (x *PeerMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[38]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4149,7 +4291,7 @@ func (x *PeerMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerMessage.ProtoReflect.Descriptor instead.
 func (*PeerMessage) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{38}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *PeerMessage) GetChannelBatch() *ChannelBatch {
@@ -4312,7 +4454,7 @@ type SegmentRequest struct {
 
 func (x *SegmentRequest) Reset() {
 	*x = SegmentRequest{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[39]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4324,7 +4466,7 @@ func (x *SegmentRequest) String() string {
 func (*SegmentRequest) ProtoMessage() {}
 
 func (x *SegmentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[39]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4337,7 +4479,7 @@ func (x *SegmentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentRequest.ProtoReflect.Descriptor instead.
 func (*SegmentRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{39}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *SegmentRequest) GetEpoch() uint64 {
@@ -4381,7 +4523,7 @@ type SegmentReply struct {
 
 func (x *SegmentReply) Reset() {
 	*x = SegmentReply{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[40]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4393,7 +4535,7 @@ func (x *SegmentReply) String() string {
 func (*SegmentReply) ProtoMessage() {}
 
 func (x *SegmentReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[40]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4406,7 +4548,7 @@ func (x *SegmentReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentReply.ProtoReflect.Descriptor instead.
 func (*SegmentReply) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{40}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *SegmentReply) GetEpoch() uint64 {
@@ -4444,7 +4586,7 @@ type ArchiveRequest struct {
 
 func (x *ArchiveRequest) Reset() {
 	*x = ArchiveRequest{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[41]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4456,7 +4598,7 @@ func (x *ArchiveRequest) String() string {
 func (*ArchiveRequest) ProtoMessage() {}
 
 func (x *ArchiveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[41]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4469,7 +4611,7 @@ func (x *ArchiveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveRequest.ProtoReflect.Descriptor instead.
 func (*ArchiveRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{41}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ArchiveRequest) GetEpoch() uint64 {
@@ -4509,7 +4651,7 @@ type EpochAge struct {
 
 func (x *EpochAge) Reset() {
 	*x = EpochAge{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[42]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4521,7 +4663,7 @@ func (x *EpochAge) String() string {
 func (*EpochAge) ProtoMessage() {}
 
 func (x *EpochAge) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[42]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4534,7 +4676,7 @@ func (x *EpochAge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochAge.ProtoReflect.Descriptor instead.
 func (*EpochAge) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{42}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *EpochAge) GetEpoch() uint64 {
@@ -4583,7 +4725,7 @@ type ReadSet struct {
 
 func (x *ReadSet) Reset() {
 	*x = ReadSet{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[43]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4595,7 +4737,7 @@ func (x *ReadSet) String() string {
 func (*ReadSet) ProtoMessage() {}
 
 func (x *ReadSet) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[43]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4608,7 +4750,7 @@ func (x *ReadSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadSet.ProtoReflect.Descriptor instead.
 func (*ReadSet) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{43}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ReadSet) GetReads() []*Read {
@@ -4641,7 +4783,7 @@ type ReadCheckRequest struct {
 
 func (x *ReadCheckRequest) Reset() {
 	*x = ReadCheckRequest{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[44]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4653,7 +4795,7 @@ func (x *ReadCheckRequest) String() string {
 func (*ReadCheckRequest) ProtoMessage() {}
 
 func (x *ReadCheckRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[44]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4666,7 +4808,7 @@ func (x *ReadCheckRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadCheckRequest.ProtoReflect.Descriptor instead.
 func (*ReadCheckRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{44}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ReadCheckRequest) GetId() uint64 {
@@ -4724,7 +4866,7 @@ type TimeFloor struct {
 
 func (x *TimeFloor) Reset() {
 	*x = TimeFloor{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[45]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4736,7 +4878,7 @@ func (x *TimeFloor) String() string {
 func (*TimeFloor) ProtoMessage() {}
 
 func (x *TimeFloor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[45]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4749,7 +4891,7 @@ func (x *TimeFloor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimeFloor.ProtoReflect.Descriptor instead.
 func (*TimeFloor) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{45}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *TimeFloor) GetTerm() uint64 {
@@ -4785,7 +4927,7 @@ type ReadCheckReply struct {
 
 func (x *ReadCheckReply) Reset() {
 	*x = ReadCheckReply{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[46]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4797,7 +4939,7 @@ func (x *ReadCheckReply) String() string {
 func (*ReadCheckReply) ProtoMessage() {}
 
 func (x *ReadCheckReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[46]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4810,7 +4952,7 @@ func (x *ReadCheckReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadCheckReply.ProtoReflect.Descriptor instead.
 func (*ReadCheckReply) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{46}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ReadCheckReply) GetId() uint64 {
@@ -4844,7 +4986,7 @@ type SignatureRequest struct {
 
 func (x *SignatureRequest) Reset() {
 	*x = SignatureRequest{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[47]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4856,7 +4998,7 @@ func (x *SignatureRequest) String() string {
 func (*SignatureRequest) ProtoMessage() {}
 
 func (x *SignatureRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[47]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4869,7 +5011,7 @@ func (x *SignatureRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignatureRequest.ProtoReflect.Descriptor instead.
 func (*SignatureRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{47}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *SignatureRequest) GetText() string {
@@ -4891,7 +5033,7 @@ type SignatureReply struct {
 
 func (x *SignatureReply) Reset() {
 	*x = SignatureReply{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[48]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4903,7 +5045,7 @@ func (x *SignatureReply) String() string {
 func (*SignatureReply) ProtoMessage() {}
 
 func (x *SignatureReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[48]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4916,7 +5058,7 @@ func (x *SignatureReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignatureReply.ProtoReflect.Descriptor instead.
 func (*SignatureReply) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{48}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *SignatureReply) GetVerifierKey() string {
@@ -4952,7 +5094,7 @@ type DigestReport struct {
 
 func (x *DigestReport) Reset() {
 	*x = DigestReport{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[49]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4964,7 +5106,7 @@ func (x *DigestReport) String() string {
 func (*DigestReport) ProtoMessage() {}
 
 func (x *DigestReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[49]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4977,7 +5119,7 @@ func (x *DigestReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DigestReport.ProtoReflect.Descriptor instead.
 func (*DigestReport) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{49}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *DigestReport) GetEpoch() uint64 {
@@ -5005,7 +5147,7 @@ var File_internal_core_corepb_core_proto protoreflect.FileDescriptor
 
 const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/core/corepb/core.proto\x12\x0fquorate.core.v1\x1a internal/contract/wire/api.proto\x1a$internal/contract/wire/archive.proto\x1a#internal/contract/wire/effect.proto\x1a#internal/contract/wire/expiry.proto\x1a!internal/contract/wire/send.proto\x1a\x1einternal/core/corepb/job.proto\"\xfb\x04\n" +
+	"\x1finternal/core/corepb/core.proto\x12\x0fquorate.core.v1\x1a internal/contract/wire/api.proto\x1a$internal/contract/wire/archive.proto\x1a#internal/contract/wire/effect.proto\x1a#internal/contract/wire/expiry.proto\x1a\"internal/contract/wire/index.proto\x1a!internal/contract/wire/send.proto\x1a\x1einternal/core/corepb/job.proto\"\xfb\x04\n" +
 	"\x05Entry\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1d\n" +
 	"\n" +
@@ -5023,7 +5165,7 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\x1acorrected_epoch_unix_nanos\x18\xfa\x01 \x01(\x03R\x17correctedEpochUnixNanos\x12(\n" +
 	"\x0fgateway_configs\x18\x8e\x02 \x01(\fR\x0egatewayConfigs\x12*\n" +
 	"\x11round_trip_millis\x18\x0e \x01(\rR\x0froundTripMillis\x12%\n" +
-	"\x0emay_visit_rows\x18\xae\x03 \x01(\bR\fmayVisitRows\"\x89\n" +
+	"\x0emay_visit_rows\x18\xae\x03 \x01(\bR\fmayVisitRows\"\xc6\n" +
 	"\n" +
 	"\x04Item\x12/\n" +
 	"\acommand\x18\x01 \x01(\v2\x13.quorate.v1.CommandH\x00R\acommand\x12)\n" +
@@ -5043,7 +5185,9 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\n" +
 	"scrub_step\x18* \x01(\v2\x1a.quorate.core.v1.ScrubStepH\x00R\tscrubStep\x12>\n" +
 	"\vexpiry_step\x18< \x01(\v2\x1b.quorate.core.v1.ExpiryStepH\x00R\n" +
-	"expiryStep\x12C\n" +
+	"expiryStep\x12;\n" +
+	"\n" +
+	"index_step\x18= \x01(\v2\x1a.quorate.core.v1.IndexStepH\x00R\tindexStep\x12C\n" +
 	"\x0epayment_report\x18\x82\x01 \x01(\v2\x19.quorate.v1.PaymentReportH\x00R\rpaymentReport\x12#\n" +
 	"\rcaller_number\x18\x0e \x01(\rR\fcallerNumber\x12&\n" +
 	"\x0eknown_gateways\x18\xd2\x01 \x03(\tR\rknownGateways\x12$\n" +
@@ -5139,7 +5283,7 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\x06caller\x18\x0f \x01(\fR\x06caller\x12<\n" +
 	"\vjob_control\x18( \x01(\v2\x1b.quorate.core.v1.JobControlR\n" +
 	"jobControl\x126\n" +
-	"\tjob_visit\x18) \x01(\v2\x19.quorate.core.v1.JobVisitR\bjobVisit\"\x9e\x06\n" +
+	"\tjob_visit\x18) \x01(\v2\x19.quorate.core.v1.JobVisitR\bjobVisit\"\xdb\x06\n" +
 	"\aAttempt\x12\x14\n" +
 	"\x05route\x18\x01 \x03(\rR\x05route\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12-\n" +
@@ -5164,7 +5308,8 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\bpriority\x18\xc8\x01 \x01(\fR\bpriority\x12F\n" +
 	"\x0elock_retention\x18\xca\x01 \x01(\v2\x1e.quorate.core.v1.LockRetentionR\rlockRetention\x12$\n" +
 	"\rhome_sequence\x18\xe6\x01 \x01(\x04R\fhomeSequence\x12B\n" +
-	"\rexpiry_floors\x18\xf0\x01 \x03(\v2\x1c.quorate.core.v1.ExpiryFloorR\fexpiryFloorsJ\x06\b\xc9\x01\x10\xca\x01\"[\n" +
+	"\rexpiry_floors\x18\xf0\x01 \x03(\v2\x1c.quorate.core.v1.ExpiryFloorR\fexpiryFloors\x12;\n" +
+	"\findex_inputs\x18\xfa\x01 \x01(\v2\x17.quorate.v1.IndexInputsR\vindexInputsJ\x06\b\xc9\x01\x10\xca\x01\"[\n" +
 	"\rLockRetention\x12%\n" +
 	"\x0eattempt_number\x18\x01 \x01(\x04R\rattemptNumber\x12#\n" +
 	"\rrestart_count\x18\x02 \x01(\rR\frestartCount\"^\n" +
@@ -5182,7 +5327,7 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\fis_lookahead\x18Z \x01(\bR\visLookahead\"-\n" +
 	"\x03Row\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\xfe\x06\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\xcb\a\n" +
 	"\aOutcome\x12\x12\n" +
 	"\x04home\x18\x01 \x01(\rR\x04home\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x126\n" +
@@ -5205,7 +5350,8 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\x11reference_version\x18P \x01(\x04R\x10referenceVersion\x12$\n" +
 	"\rretains_locks\x18\xca\x01 \x01(\bR\fretainsLocks\x12&\n" +
 	"\x0eis_rescheduled\x18\xcb\x01 \x01(\bR\risRescheduled\x12F\n" +
-	"\x0edeciding_entry\x18\xe6\x01 \x01(\v2\x1e.quorate.core.v1.DecidingEntryR\rdecidingEntryJ\x06\b\xc8\x01\x10\xc9\x01J\x06\b\xc9\x01\x10\xca\x01\"~\n" +
+	"\x0edeciding_entry\x18\xe6\x01 \x01(\v2\x1e.quorate.core.v1.DecidingEntryR\rdecidingEntry\x12K\n" +
+	"\x12missing_index_scan\x18\xfa\x01 \x01(\v2\x1c.quorate.v1.MissingIndexScanR\x10missingIndexScanJ\x06\b\xc8\x01\x10\xc9\x01J\x06\b\xc9\x01\x10\xca\x01\"~\n" +
 	"\rDecidingEntry\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1b\n" +
 	"\tlog_index\x18\x02 \x01(\x04R\blogIndex\x12\x1b\n" +
@@ -5284,7 +5430,14 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\tScrubStep\"$\n" +
 	"\n" +
 	"ExpiryStep\x12\x16\n" +
-	"\x06module\x18\x01 \x01(\tR\x06module\"D\n" +
+	"\x06module\x18\x01 \x01(\tR\x06module\"&\n" +
+	"\tIndexStep\x12\x19\n" +
+	"\bindex_id\x18\x01 \x01(\x06R\aindexId\"r\n" +
+	"\n" +
+	"IndexState\x12/\n" +
+	"\x06status\x18\x01 \x01(\v2\x17.quorate.v1.IndexStatusR\x06status\x12\x1b\n" +
+	"\tcode_hash\x18\x02 \x01(\fR\bcodeHash\x12\x16\n" +
+	"\x06cursor\x18\x03 \x01(\fR\x06cursor\"D\n" +
 	"\vExpiryFloor\x12\x16\n" +
 	"\x06module\x18\x01 \x01(\tR\x06module\x12\x1d\n" +
 	"\n" +
@@ -5468,176 +5621,185 @@ func file_internal_core_corepb_core_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_core_corepb_core_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_core_corepb_core_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
+var file_internal_core_corepb_core_proto_msgTypes = make([]protoimpl.MessageInfo, 52)
 var file_internal_core_corepb_core_proto_goTypes = []any{
-	(ReferenceNotice)(0),         // 0: quorate.core.v1.ReferenceNotice
-	(OutcomeStatus)(0),           // 1: quorate.core.v1.OutcomeStatus
-	(Hop)(0),                     // 2: quorate.core.v1.Hop
-	(*Entry)(nil),                // 3: quorate.core.v1.Entry
-	(*Item)(nil),                 // 4: quorate.core.v1.Item
-	(*ArchiveMark)(nil),          // 5: quorate.core.v1.ArchiveMark
-	(*SignedNote)(nil),           // 6: quorate.core.v1.SignedNote
-	(*Reservation)(nil),          // 7: quorate.core.v1.Reservation
-	(*ChannelCursor)(nil),        // 8: quorate.core.v1.ChannelCursor
-	(*ChannelBatch)(nil),         // 9: quorate.core.v1.ChannelBatch
-	(*ChannelMessage)(nil),       // 10: quorate.core.v1.ChannelMessage
-	(*ReferenceUpdate)(nil),      // 11: quorate.core.v1.ReferenceUpdate
-	(*Send)(nil),                 // 12: quorate.core.v1.Send
-	(*Attempt)(nil),              // 13: quorate.core.v1.Attempt
-	(*LockRetention)(nil),        // 14: quorate.core.v1.LockRetention
-	(*RunInputs)(nil),            // 15: quorate.core.v1.RunInputs
-	(*Read)(nil),                 // 16: quorate.core.v1.Read
-	(*Row)(nil),                  // 17: quorate.core.v1.Row
-	(*Outcome)(nil),              // 18: quorate.core.v1.Outcome
-	(*DecidingEntry)(nil),        // 19: quorate.core.v1.DecidingEntry
-	(*Metadata)(nil),             // 20: quorate.core.v1.Metadata
-	(*SendBacklog)(nil),          // 21: quorate.core.v1.SendBacklog
-	(*ForwardedSends)(nil),       // 22: quorate.core.v1.ForwardedSends
-	(*ReferenceState)(nil),       // 23: quorate.core.v1.ReferenceState
-	(*RunDebt)(nil),              // 24: quorate.core.v1.RunDebt
-	(*DedupCollection)(nil),      // 25: quorate.core.v1.DedupCollection
-	(*ScrubProgress)(nil),        // 26: quorate.core.v1.ScrubProgress
-	(*ScrubStep)(nil),            // 27: quorate.core.v1.ScrubStep
-	(*ExpiryStep)(nil),           // 28: quorate.core.v1.ExpiryStep
-	(*ExpiryFloor)(nil),          // 29: quorate.core.v1.ExpiryFloor
-	(*ExpiredDependents)(nil),    // 30: quorate.core.v1.ExpiredDependents
-	(*ExpiryState)(nil),          // 31: quorate.core.v1.ExpiryState
-	(*FullScrubStep)(nil),        // 32: quorate.core.v1.FullScrubStep
-	(*FullScrub)(nil),            // 33: quorate.core.v1.FullScrub
-	(*Epoch)(nil),                // 34: quorate.core.v1.Epoch
-	(*EndedTerm)(nil),            // 35: quorate.core.v1.EndedTerm
-	(*DedupRecord)(nil),          // 36: quorate.core.v1.DedupRecord
-	(*Hold)(nil),                 // 37: quorate.core.v1.Hold
-	(*Waiter)(nil),               // 38: quorate.core.v1.Waiter
-	(*Channel)(nil),              // 39: quorate.core.v1.Channel
-	(*StoredMessage)(nil),        // 40: quorate.core.v1.StoredMessage
-	(*PeerMessage)(nil),          // 41: quorate.core.v1.PeerMessage
-	(*SegmentRequest)(nil),       // 42: quorate.core.v1.SegmentRequest
-	(*SegmentReply)(nil),         // 43: quorate.core.v1.SegmentReply
-	(*ArchiveRequest)(nil),       // 44: quorate.core.v1.ArchiveRequest
-	(*EpochAge)(nil),             // 45: quorate.core.v1.EpochAge
-	(*ReadSet)(nil),              // 46: quorate.core.v1.ReadSet
-	(*ReadCheckRequest)(nil),     // 47: quorate.core.v1.ReadCheckRequest
-	(*TimeFloor)(nil),            // 48: quorate.core.v1.TimeFloor
-	(*ReadCheckReply)(nil),       // 49: quorate.core.v1.ReadCheckReply
-	(*SignatureRequest)(nil),     // 50: quorate.core.v1.SignatureRequest
-	(*SignatureReply)(nil),       // 51: quorate.core.v1.SignatureReply
-	(*DigestReport)(nil),         // 52: quorate.core.v1.DigestReport
-	(*wire.Command)(nil),         // 53: quorate.v1.Command
-	(*wire.Query)(nil),           // 54: quorate.v1.Query
-	(*wire.EffectResult)(nil),    // 55: quorate.v1.EffectResult
-	(*wire.EffectOperation)(nil), // 56: quorate.v1.EffectOperation
-	(*wire.StageModule)(nil),     // 57: quorate.v1.StageModule
-	(*wire.ActivateModule)(nil),  // 58: quorate.v1.ActivateModule
-	(*wire.ScopeChange)(nil),     // 59: quorate.v1.ScopeChange
-	(*wire.PaymentReport)(nil),   // 60: quorate.v1.PaymentReport
-	(*JobDirective)(nil),         // 61: quorate.core.v1.JobDirective
-	(*JobReport)(nil),            // 62: quorate.core.v1.JobReport
-	(*wire.SendFailure)(nil),     // 63: quorate.v1.SendFailure
-	(*wire.CausePeriod)(nil),     // 64: quorate.v1.CausePeriod
-	(*JobControl)(nil),           // 65: quorate.core.v1.JobControl
-	(*JobVisit)(nil),             // 66: quorate.core.v1.JobVisit
-	(*wire.Rejection)(nil),       // 67: quorate.v1.Rejection
-	(*wire.Intent)(nil),          // 68: quorate.v1.Intent
-	(*wire.SendQueueState)(nil),  // 69: quorate.v1.SendQueueState
-	(*wire.ArchiveState)(nil),    // 70: quorate.v1.ArchiveState
-	(*wire.DependentRow)(nil),    // 71: quorate.v1.DependentRow
-	(*wire.ExpiryStatus)(nil),    // 72: quorate.v1.ExpiryStatus
-	(*wire.Receipt)(nil),         // 73: quorate.v1.Receipt
+	(ReferenceNotice)(0),          // 0: quorate.core.v1.ReferenceNotice
+	(OutcomeStatus)(0),            // 1: quorate.core.v1.OutcomeStatus
+	(Hop)(0),                      // 2: quorate.core.v1.Hop
+	(*Entry)(nil),                 // 3: quorate.core.v1.Entry
+	(*Item)(nil),                  // 4: quorate.core.v1.Item
+	(*ArchiveMark)(nil),           // 5: quorate.core.v1.ArchiveMark
+	(*SignedNote)(nil),            // 6: quorate.core.v1.SignedNote
+	(*Reservation)(nil),           // 7: quorate.core.v1.Reservation
+	(*ChannelCursor)(nil),         // 8: quorate.core.v1.ChannelCursor
+	(*ChannelBatch)(nil),          // 9: quorate.core.v1.ChannelBatch
+	(*ChannelMessage)(nil),        // 10: quorate.core.v1.ChannelMessage
+	(*ReferenceUpdate)(nil),       // 11: quorate.core.v1.ReferenceUpdate
+	(*Send)(nil),                  // 12: quorate.core.v1.Send
+	(*Attempt)(nil),               // 13: quorate.core.v1.Attempt
+	(*LockRetention)(nil),         // 14: quorate.core.v1.LockRetention
+	(*RunInputs)(nil),             // 15: quorate.core.v1.RunInputs
+	(*Read)(nil),                  // 16: quorate.core.v1.Read
+	(*Row)(nil),                   // 17: quorate.core.v1.Row
+	(*Outcome)(nil),               // 18: quorate.core.v1.Outcome
+	(*DecidingEntry)(nil),         // 19: quorate.core.v1.DecidingEntry
+	(*Metadata)(nil),              // 20: quorate.core.v1.Metadata
+	(*SendBacklog)(nil),           // 21: quorate.core.v1.SendBacklog
+	(*ForwardedSends)(nil),        // 22: quorate.core.v1.ForwardedSends
+	(*ReferenceState)(nil),        // 23: quorate.core.v1.ReferenceState
+	(*RunDebt)(nil),               // 24: quorate.core.v1.RunDebt
+	(*DedupCollection)(nil),       // 25: quorate.core.v1.DedupCollection
+	(*ScrubProgress)(nil),         // 26: quorate.core.v1.ScrubProgress
+	(*ScrubStep)(nil),             // 27: quorate.core.v1.ScrubStep
+	(*ExpiryStep)(nil),            // 28: quorate.core.v1.ExpiryStep
+	(*IndexStep)(nil),             // 29: quorate.core.v1.IndexStep
+	(*IndexState)(nil),            // 30: quorate.core.v1.IndexState
+	(*ExpiryFloor)(nil),           // 31: quorate.core.v1.ExpiryFloor
+	(*ExpiredDependents)(nil),     // 32: quorate.core.v1.ExpiredDependents
+	(*ExpiryState)(nil),           // 33: quorate.core.v1.ExpiryState
+	(*FullScrubStep)(nil),         // 34: quorate.core.v1.FullScrubStep
+	(*FullScrub)(nil),             // 35: quorate.core.v1.FullScrub
+	(*Epoch)(nil),                 // 36: quorate.core.v1.Epoch
+	(*EndedTerm)(nil),             // 37: quorate.core.v1.EndedTerm
+	(*DedupRecord)(nil),           // 38: quorate.core.v1.DedupRecord
+	(*Hold)(nil),                  // 39: quorate.core.v1.Hold
+	(*Waiter)(nil),                // 40: quorate.core.v1.Waiter
+	(*Channel)(nil),               // 41: quorate.core.v1.Channel
+	(*StoredMessage)(nil),         // 42: quorate.core.v1.StoredMessage
+	(*PeerMessage)(nil),           // 43: quorate.core.v1.PeerMessage
+	(*SegmentRequest)(nil),        // 44: quorate.core.v1.SegmentRequest
+	(*SegmentReply)(nil),          // 45: quorate.core.v1.SegmentReply
+	(*ArchiveRequest)(nil),        // 46: quorate.core.v1.ArchiveRequest
+	(*EpochAge)(nil),              // 47: quorate.core.v1.EpochAge
+	(*ReadSet)(nil),               // 48: quorate.core.v1.ReadSet
+	(*ReadCheckRequest)(nil),      // 49: quorate.core.v1.ReadCheckRequest
+	(*TimeFloor)(nil),             // 50: quorate.core.v1.TimeFloor
+	(*ReadCheckReply)(nil),        // 51: quorate.core.v1.ReadCheckReply
+	(*SignatureRequest)(nil),      // 52: quorate.core.v1.SignatureRequest
+	(*SignatureReply)(nil),        // 53: quorate.core.v1.SignatureReply
+	(*DigestReport)(nil),          // 54: quorate.core.v1.DigestReport
+	(*wire.Command)(nil),          // 55: quorate.v1.Command
+	(*wire.Query)(nil),            // 56: quorate.v1.Query
+	(*wire.EffectResult)(nil),     // 57: quorate.v1.EffectResult
+	(*wire.EffectOperation)(nil),  // 58: quorate.v1.EffectOperation
+	(*wire.StageModule)(nil),      // 59: quorate.v1.StageModule
+	(*wire.ActivateModule)(nil),   // 60: quorate.v1.ActivateModule
+	(*wire.ScopeChange)(nil),      // 61: quorate.v1.ScopeChange
+	(*wire.PaymentReport)(nil),    // 62: quorate.v1.PaymentReport
+	(*JobDirective)(nil),          // 63: quorate.core.v1.JobDirective
+	(*JobReport)(nil),             // 64: quorate.core.v1.JobReport
+	(*wire.SendFailure)(nil),      // 65: quorate.v1.SendFailure
+	(*wire.CausePeriod)(nil),      // 66: quorate.v1.CausePeriod
+	(*JobControl)(nil),            // 67: quorate.core.v1.JobControl
+	(*JobVisit)(nil),              // 68: quorate.core.v1.JobVisit
+	(*wire.IndexInputs)(nil),      // 69: quorate.v1.IndexInputs
+	(*wire.Rejection)(nil),        // 70: quorate.v1.Rejection
+	(*wire.Intent)(nil),           // 71: quorate.v1.Intent
+	(*wire.MissingIndexScan)(nil), // 72: quorate.v1.MissingIndexScan
+	(*wire.SendQueueState)(nil),   // 73: quorate.v1.SendQueueState
+	(*wire.ArchiveState)(nil),     // 74: quorate.v1.ArchiveState
+	(*wire.IndexStatus)(nil),      // 75: quorate.v1.IndexStatus
+	(*wire.DependentRow)(nil),     // 76: quorate.v1.DependentRow
+	(*wire.ExpiryStatus)(nil),     // 77: quorate.v1.ExpiryStatus
+	(*wire.Receipt)(nil),          // 78: quorate.v1.Receipt
 }
 var file_internal_core_corepb_core_proto_depIdxs = []int32{
 	4,  // 0: quorate.core.v1.Entry.items:type_name -> quorate.core.v1.Item
-	53, // 1: quorate.core.v1.Item.command:type_name -> quorate.v1.Command
-	54, // 2: quorate.core.v1.Item.query:type_name -> quorate.v1.Query
+	55, // 1: quorate.core.v1.Item.command:type_name -> quorate.v1.Command
+	56, // 2: quorate.core.v1.Item.query:type_name -> quorate.v1.Query
 	9,  // 3: quorate.core.v1.Item.channel_batch:type_name -> quorate.core.v1.ChannelBatch
-	55, // 4: quorate.core.v1.Item.effect_result:type_name -> quorate.v1.EffectResult
-	56, // 5: quorate.core.v1.Item.effect_operation:type_name -> quorate.v1.EffectOperation
-	57, // 6: quorate.core.v1.Item.stage_module:type_name -> quorate.v1.StageModule
-	58, // 7: quorate.core.v1.Item.activate_module:type_name -> quorate.v1.ActivateModule
+	57, // 4: quorate.core.v1.Item.effect_result:type_name -> quorate.v1.EffectResult
+	58, // 5: quorate.core.v1.Item.effect_operation:type_name -> quorate.v1.EffectOperation
+	59, // 6: quorate.core.v1.Item.stage_module:type_name -> quorate.v1.StageModule
+	60, // 7: quorate.core.v1.Item.activate_module:type_name -> quorate.v1.ActivateModule
 	7,  // 8: quorate.core.v1.Item.reservation:type_name -> quorate.core.v1.Reservation
-	59, // 9: quorate.core.v1.Item.scope_change:type_name -> quorate.v1.ScopeChange
+	61, // 9: quorate.core.v1.Item.scope_change:type_name -> quorate.v1.ScopeChange
 	6,  // 10: quorate.core.v1.Item.signed_note:type_name -> quorate.core.v1.SignedNote
 	5,  // 11: quorate.core.v1.Item.archive_mark:type_name -> quorate.core.v1.ArchiveMark
-	32, // 12: quorate.core.v1.Item.full_scrub_step:type_name -> quorate.core.v1.FullScrubStep
+	34, // 12: quorate.core.v1.Item.full_scrub_step:type_name -> quorate.core.v1.FullScrubStep
 	27, // 13: quorate.core.v1.Item.scrub_step:type_name -> quorate.core.v1.ScrubStep
 	28, // 14: quorate.core.v1.Item.expiry_step:type_name -> quorate.core.v1.ExpiryStep
-	60, // 15: quorate.core.v1.Item.payment_report:type_name -> quorate.v1.PaymentReport
-	16, // 16: quorate.core.v1.Item.discovered:type_name -> quorate.core.v1.Read
-	8,  // 17: quorate.core.v1.ChannelBatch.start:type_name -> quorate.core.v1.ChannelCursor
-	8,  // 18: quorate.core.v1.ChannelBatch.received:type_name -> quorate.core.v1.ChannelCursor
-	13, // 19: quorate.core.v1.ChannelMessage.prepare:type_name -> quorate.core.v1.Attempt
-	18, // 20: quorate.core.v1.ChannelMessage.outcome:type_name -> quorate.core.v1.Outcome
-	12, // 21: quorate.core.v1.ChannelMessage.send:type_name -> quorate.core.v1.Send
-	11, // 22: quorate.core.v1.ChannelMessage.reference_update:type_name -> quorate.core.v1.ReferenceUpdate
-	0,  // 23: quorate.core.v1.ChannelMessage.reference_notice:type_name -> quorate.core.v1.ReferenceNotice
-	21, // 24: quorate.core.v1.ChannelMessage.send_backlog:type_name -> quorate.core.v1.SendBacklog
-	30, // 25: quorate.core.v1.ChannelMessage.expired_dependents:type_name -> quorate.core.v1.ExpiredDependents
-	61, // 26: quorate.core.v1.ChannelMessage.job_directive:type_name -> quorate.core.v1.JobDirective
-	62, // 27: quorate.core.v1.ChannelMessage.job_report:type_name -> quorate.core.v1.JobReport
-	17, // 28: quorate.core.v1.ReferenceUpdate.rows:type_name -> quorate.core.v1.Row
-	53, // 29: quorate.core.v1.Send.command:type_name -> quorate.v1.Command
-	63, // 30: quorate.core.v1.Send.failure:type_name -> quorate.v1.SendFailure
-	12, // 31: quorate.core.v1.Send.rejection_notice:type_name -> quorate.core.v1.Send
-	13, // 32: quorate.core.v1.Send.throttled_attempt:type_name -> quorate.core.v1.Attempt
-	64, // 33: quorate.core.v1.Send.cause_periods:type_name -> quorate.v1.CausePeriod
-	65, // 34: quorate.core.v1.Send.job_control:type_name -> quorate.core.v1.JobControl
-	66, // 35: quorate.core.v1.Send.job_visit:type_name -> quorate.core.v1.JobVisit
-	53, // 36: quorate.core.v1.Attempt.command:type_name -> quorate.v1.Command
-	16, // 37: quorate.core.v1.Attempt.discovered:type_name -> quorate.core.v1.Read
-	16, // 38: quorate.core.v1.Attempt.fetched:type_name -> quorate.core.v1.Read
-	15, // 39: quorate.core.v1.Attempt.first_run:type_name -> quorate.core.v1.RunInputs
-	12, // 40: quorate.core.v1.Attempt.send:type_name -> quorate.core.v1.Send
-	14, // 41: quorate.core.v1.Attempt.lock_retention:type_name -> quorate.core.v1.LockRetention
-	29, // 42: quorate.core.v1.Attempt.expiry_floors:type_name -> quorate.core.v1.ExpiryFloor
-	17, // 43: quorate.core.v1.Read.rows:type_name -> quorate.core.v1.Row
-	1,  // 44: quorate.core.v1.Outcome.status:type_name -> quorate.core.v1.OutcomeStatus
-	16, // 45: quorate.core.v1.Outcome.missing_read:type_name -> quorate.core.v1.Read
-	67, // 46: quorate.core.v1.Outcome.rejection:type_name -> quorate.v1.Rejection
-	17, // 47: quorate.core.v1.Outcome.writes:type_name -> quorate.core.v1.Row
-	68, // 48: quorate.core.v1.Outcome.intents:type_name -> quorate.v1.Intent
-	15, // 49: quorate.core.v1.Outcome.missing_read_run:type_name -> quorate.core.v1.RunInputs
-	12, // 50: quorate.core.v1.Outcome.sends:type_name -> quorate.core.v1.Send
-	19, // 51: quorate.core.v1.Outcome.deciding_entry:type_name -> quorate.core.v1.DecidingEntry
-	69, // 52: quorate.core.v1.Metadata.sends:type_name -> quorate.v1.SendQueueState
-	70, // 53: quorate.core.v1.Metadata.archive:type_name -> quorate.v1.ArchiveState
-	24, // 54: quorate.core.v1.Metadata.run_debts:type_name -> quorate.core.v1.RunDebt
-	25, // 55: quorate.core.v1.Metadata.dedup_collection:type_name -> quorate.core.v1.DedupCollection
-	23, // 56: quorate.core.v1.Metadata.references:type_name -> quorate.core.v1.ReferenceState
-	22, // 57: quorate.core.v1.Metadata.forwarded_sends:type_name -> quorate.core.v1.ForwardedSends
-	21, // 58: quorate.core.v1.Metadata.reported_backlogs:type_name -> quorate.core.v1.SendBacklog
-	21, // 59: quorate.core.v1.Metadata.peer_backlogs:type_name -> quorate.core.v1.SendBacklog
-	31, // 60: quorate.core.v1.Metadata.expiries:type_name -> quorate.core.v1.ExpiryState
-	29, // 61: quorate.core.v1.ExpiredDependents.floor:type_name -> quorate.core.v1.ExpiryFloor
-	71, // 62: quorate.core.v1.ExpiredDependents.rows:type_name -> quorate.v1.DependentRow
-	72, // 63: quorate.core.v1.ExpiryState.status:type_name -> quorate.v1.ExpiryStatus
-	73, // 64: quorate.core.v1.DedupRecord.receipt:type_name -> quorate.v1.Receipt
-	67, // 65: quorate.core.v1.DedupRecord.rejection:type_name -> quorate.v1.Rejection
-	13, // 66: quorate.core.v1.Hold.attempt:type_name -> quorate.core.v1.Attempt
-	10, // 67: quorate.core.v1.Waiter.message:type_name -> quorate.core.v1.ChannelMessage
-	8,  // 68: quorate.core.v1.Channel.sent:type_name -> quorate.core.v1.ChannelCursor
-	8,  // 69: quorate.core.v1.Channel.acknowledged:type_name -> quorate.core.v1.ChannelCursor
-	8,  // 70: quorate.core.v1.Channel.received:type_name -> quorate.core.v1.ChannelCursor
-	9,  // 71: quorate.core.v1.PeerMessage.channel_batch:type_name -> quorate.core.v1.ChannelBatch
-	2,  // 72: quorate.core.v1.PeerMessage.hop:type_name -> quorate.core.v1.Hop
-	52, // 73: quorate.core.v1.PeerMessage.digest_report:type_name -> quorate.core.v1.DigestReport
-	50, // 74: quorate.core.v1.PeerMessage.signature_request:type_name -> quorate.core.v1.SignatureRequest
-	51, // 75: quorate.core.v1.PeerMessage.signature_reply:type_name -> quorate.core.v1.SignatureReply
-	47, // 76: quorate.core.v1.PeerMessage.read_check_request:type_name -> quorate.core.v1.ReadCheckRequest
-	49, // 77: quorate.core.v1.PeerMessage.read_check_reply:type_name -> quorate.core.v1.ReadCheckReply
-	45, // 78: quorate.core.v1.PeerMessage.epoch_age:type_name -> quorate.core.v1.EpochAge
-	48, // 79: quorate.core.v1.PeerMessage.time_floor:type_name -> quorate.core.v1.TimeFloor
-	44, // 80: quorate.core.v1.PeerMessage.archive_request:type_name -> quorate.core.v1.ArchiveRequest
-	42, // 81: quorate.core.v1.PeerMessage.segment_request:type_name -> quorate.core.v1.SegmentRequest
-	43, // 82: quorate.core.v1.PeerMessage.segment_reply:type_name -> quorate.core.v1.SegmentReply
-	5,  // 83: quorate.core.v1.SegmentRequest.mark:type_name -> quorate.core.v1.ArchiveMark
-	5,  // 84: quorate.core.v1.SegmentReply.mark:type_name -> quorate.core.v1.ArchiveMark
-	16, // 85: quorate.core.v1.ReadSet.reads:type_name -> quorate.core.v1.Read
-	46, // 86: quorate.core.v1.ReadCheckRequest.read_set:type_name -> quorate.core.v1.ReadSet
-	87, // [87:87] is the sub-list for method output_type
-	87, // [87:87] is the sub-list for method input_type
-	87, // [87:87] is the sub-list for extension type_name
-	87, // [87:87] is the sub-list for extension extendee
-	0,  // [0:87] is the sub-list for field type_name
+	29, // 15: quorate.core.v1.Item.index_step:type_name -> quorate.core.v1.IndexStep
+	62, // 16: quorate.core.v1.Item.payment_report:type_name -> quorate.v1.PaymentReport
+	16, // 17: quorate.core.v1.Item.discovered:type_name -> quorate.core.v1.Read
+	8,  // 18: quorate.core.v1.ChannelBatch.start:type_name -> quorate.core.v1.ChannelCursor
+	8,  // 19: quorate.core.v1.ChannelBatch.received:type_name -> quorate.core.v1.ChannelCursor
+	13, // 20: quorate.core.v1.ChannelMessage.prepare:type_name -> quorate.core.v1.Attempt
+	18, // 21: quorate.core.v1.ChannelMessage.outcome:type_name -> quorate.core.v1.Outcome
+	12, // 22: quorate.core.v1.ChannelMessage.send:type_name -> quorate.core.v1.Send
+	11, // 23: quorate.core.v1.ChannelMessage.reference_update:type_name -> quorate.core.v1.ReferenceUpdate
+	0,  // 24: quorate.core.v1.ChannelMessage.reference_notice:type_name -> quorate.core.v1.ReferenceNotice
+	21, // 25: quorate.core.v1.ChannelMessage.send_backlog:type_name -> quorate.core.v1.SendBacklog
+	32, // 26: quorate.core.v1.ChannelMessage.expired_dependents:type_name -> quorate.core.v1.ExpiredDependents
+	63, // 27: quorate.core.v1.ChannelMessage.job_directive:type_name -> quorate.core.v1.JobDirective
+	64, // 28: quorate.core.v1.ChannelMessage.job_report:type_name -> quorate.core.v1.JobReport
+	17, // 29: quorate.core.v1.ReferenceUpdate.rows:type_name -> quorate.core.v1.Row
+	55, // 30: quorate.core.v1.Send.command:type_name -> quorate.v1.Command
+	65, // 31: quorate.core.v1.Send.failure:type_name -> quorate.v1.SendFailure
+	12, // 32: quorate.core.v1.Send.rejection_notice:type_name -> quorate.core.v1.Send
+	13, // 33: quorate.core.v1.Send.throttled_attempt:type_name -> quorate.core.v1.Attempt
+	66, // 34: quorate.core.v1.Send.cause_periods:type_name -> quorate.v1.CausePeriod
+	67, // 35: quorate.core.v1.Send.job_control:type_name -> quorate.core.v1.JobControl
+	68, // 36: quorate.core.v1.Send.job_visit:type_name -> quorate.core.v1.JobVisit
+	55, // 37: quorate.core.v1.Attempt.command:type_name -> quorate.v1.Command
+	16, // 38: quorate.core.v1.Attempt.discovered:type_name -> quorate.core.v1.Read
+	16, // 39: quorate.core.v1.Attempt.fetched:type_name -> quorate.core.v1.Read
+	15, // 40: quorate.core.v1.Attempt.first_run:type_name -> quorate.core.v1.RunInputs
+	12, // 41: quorate.core.v1.Attempt.send:type_name -> quorate.core.v1.Send
+	14, // 42: quorate.core.v1.Attempt.lock_retention:type_name -> quorate.core.v1.LockRetention
+	31, // 43: quorate.core.v1.Attempt.expiry_floors:type_name -> quorate.core.v1.ExpiryFloor
+	69, // 44: quorate.core.v1.Attempt.index_inputs:type_name -> quorate.v1.IndexInputs
+	17, // 45: quorate.core.v1.Read.rows:type_name -> quorate.core.v1.Row
+	1,  // 46: quorate.core.v1.Outcome.status:type_name -> quorate.core.v1.OutcomeStatus
+	16, // 47: quorate.core.v1.Outcome.missing_read:type_name -> quorate.core.v1.Read
+	70, // 48: quorate.core.v1.Outcome.rejection:type_name -> quorate.v1.Rejection
+	17, // 49: quorate.core.v1.Outcome.writes:type_name -> quorate.core.v1.Row
+	71, // 50: quorate.core.v1.Outcome.intents:type_name -> quorate.v1.Intent
+	15, // 51: quorate.core.v1.Outcome.missing_read_run:type_name -> quorate.core.v1.RunInputs
+	12, // 52: quorate.core.v1.Outcome.sends:type_name -> quorate.core.v1.Send
+	19, // 53: quorate.core.v1.Outcome.deciding_entry:type_name -> quorate.core.v1.DecidingEntry
+	72, // 54: quorate.core.v1.Outcome.missing_index_scan:type_name -> quorate.v1.MissingIndexScan
+	73, // 55: quorate.core.v1.Metadata.sends:type_name -> quorate.v1.SendQueueState
+	74, // 56: quorate.core.v1.Metadata.archive:type_name -> quorate.v1.ArchiveState
+	24, // 57: quorate.core.v1.Metadata.run_debts:type_name -> quorate.core.v1.RunDebt
+	25, // 58: quorate.core.v1.Metadata.dedup_collection:type_name -> quorate.core.v1.DedupCollection
+	23, // 59: quorate.core.v1.Metadata.references:type_name -> quorate.core.v1.ReferenceState
+	22, // 60: quorate.core.v1.Metadata.forwarded_sends:type_name -> quorate.core.v1.ForwardedSends
+	21, // 61: quorate.core.v1.Metadata.reported_backlogs:type_name -> quorate.core.v1.SendBacklog
+	21, // 62: quorate.core.v1.Metadata.peer_backlogs:type_name -> quorate.core.v1.SendBacklog
+	33, // 63: quorate.core.v1.Metadata.expiries:type_name -> quorate.core.v1.ExpiryState
+	75, // 64: quorate.core.v1.IndexState.status:type_name -> quorate.v1.IndexStatus
+	31, // 65: quorate.core.v1.ExpiredDependents.floor:type_name -> quorate.core.v1.ExpiryFloor
+	76, // 66: quorate.core.v1.ExpiredDependents.rows:type_name -> quorate.v1.DependentRow
+	77, // 67: quorate.core.v1.ExpiryState.status:type_name -> quorate.v1.ExpiryStatus
+	78, // 68: quorate.core.v1.DedupRecord.receipt:type_name -> quorate.v1.Receipt
+	70, // 69: quorate.core.v1.DedupRecord.rejection:type_name -> quorate.v1.Rejection
+	13, // 70: quorate.core.v1.Hold.attempt:type_name -> quorate.core.v1.Attempt
+	10, // 71: quorate.core.v1.Waiter.message:type_name -> quorate.core.v1.ChannelMessage
+	8,  // 72: quorate.core.v1.Channel.sent:type_name -> quorate.core.v1.ChannelCursor
+	8,  // 73: quorate.core.v1.Channel.acknowledged:type_name -> quorate.core.v1.ChannelCursor
+	8,  // 74: quorate.core.v1.Channel.received:type_name -> quorate.core.v1.ChannelCursor
+	9,  // 75: quorate.core.v1.PeerMessage.channel_batch:type_name -> quorate.core.v1.ChannelBatch
+	2,  // 76: quorate.core.v1.PeerMessage.hop:type_name -> quorate.core.v1.Hop
+	54, // 77: quorate.core.v1.PeerMessage.digest_report:type_name -> quorate.core.v1.DigestReport
+	52, // 78: quorate.core.v1.PeerMessage.signature_request:type_name -> quorate.core.v1.SignatureRequest
+	53, // 79: quorate.core.v1.PeerMessage.signature_reply:type_name -> quorate.core.v1.SignatureReply
+	49, // 80: quorate.core.v1.PeerMessage.read_check_request:type_name -> quorate.core.v1.ReadCheckRequest
+	51, // 81: quorate.core.v1.PeerMessage.read_check_reply:type_name -> quorate.core.v1.ReadCheckReply
+	47, // 82: quorate.core.v1.PeerMessage.epoch_age:type_name -> quorate.core.v1.EpochAge
+	50, // 83: quorate.core.v1.PeerMessage.time_floor:type_name -> quorate.core.v1.TimeFloor
+	46, // 84: quorate.core.v1.PeerMessage.archive_request:type_name -> quorate.core.v1.ArchiveRequest
+	44, // 85: quorate.core.v1.PeerMessage.segment_request:type_name -> quorate.core.v1.SegmentRequest
+	45, // 86: quorate.core.v1.PeerMessage.segment_reply:type_name -> quorate.core.v1.SegmentReply
+	5,  // 87: quorate.core.v1.SegmentRequest.mark:type_name -> quorate.core.v1.ArchiveMark
+	5,  // 88: quorate.core.v1.SegmentReply.mark:type_name -> quorate.core.v1.ArchiveMark
+	16, // 89: quorate.core.v1.ReadSet.reads:type_name -> quorate.core.v1.Read
+	48, // 90: quorate.core.v1.ReadCheckRequest.read_set:type_name -> quorate.core.v1.ReadSet
+	91, // [91:91] is the sub-list for method output_type
+	91, // [91:91] is the sub-list for method input_type
+	91, // [91:91] is the sub-list for extension type_name
+	91, // [91:91] is the sub-list for extension extendee
+	0,  // [0:91] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_corepb_core_proto_init() }
@@ -5662,6 +5824,7 @@ func file_internal_core_corepb_core_proto_init() {
 		(*Item_FullScrubStep)(nil),
 		(*Item_ScrubStep)(nil),
 		(*Item_ExpiryStep)(nil),
+		(*Item_IndexStep)(nil),
 		(*Item_PaymentReport)(nil),
 	}
 	file_internal_core_corepb_core_proto_msgTypes[7].OneofWrappers = []any{
@@ -5681,7 +5844,7 @@ func file_internal_core_corepb_core_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_corepb_core_proto_rawDesc), len(file_internal_core_corepb_core_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   50,
+			NumMessages:   52,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
