@@ -105,7 +105,7 @@ func (c *call) markSent() *wire.Request {
 	if c.history.attemptCount > 0 {
 		request = &wire.Request{
 			SessionToken: request.SessionToken, BatchPriority: request.BatchPriority,
-			EncodingCodeHash: request.EncodingCodeHash, Operation: request.Operation,
+			EncodingCodeHash: request.EncodingCodeHash, Operation: request.Operation, Trace: request.Trace,
 		}
 	}
 	// An abandoned attempt does not clear this: its late refusal would still permit a new ID.

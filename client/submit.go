@@ -12,6 +12,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/contract/wire/protocol"
 	"github.com/nivara-health/quorate/internal/library/catalog"
+	"github.com/nivara-health/quorate/internal/library/tracecontext"
 )
 
 // Command is a request that may change state.
@@ -66,6 +67,7 @@ type Query struct {
 
 // Submit runs command exactly once, with retries, and returns its
 // result and receipt. A handler's rejection is a Result. The error is an *Error.
+// If ctx has an OpenTelemetry span, the command continues its trace.
 func (c *Client) Submit(ctx context.Context, command Command) (*Result, error) {
 	return waitForResult(func(done func(*Result, error)) { c.SubmitAsync(ctx, command, done) })
 }
@@ -162,6 +164,7 @@ func (c *Client) launchCall(ctx context.Context, pending *call, home string, sta
 		pending.history.id = c.NewCommandID()
 	}
 	pending.partition = int(c.router.topology.Load().placement.GetPartition(home))
+	pending.request.Trace = tracecontext.ReadContext(ctx)
 	if pending.session != nil {
 		pending.request.SessionToken = pending.session.getEncoded()
 	}

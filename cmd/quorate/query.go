@@ -5,6 +5,7 @@ import (
 
 	"github.com/nivara-health/quorate/client"
 	"github.com/nivara-health/quorate/internal/command/requestfile"
+	"github.com/nivara-health/quorate/internal/library/tracecontext"
 )
 
 type queryCommand struct {
@@ -13,6 +14,7 @@ type queryCommand struct {
 }
 
 func (c *queryCommand) Run(ctx context.Context) error {
+	ctx = tracecontext.AddTraceparent(ctx, c.Traceparent)
 	consistency := client.ConsistencyStrong
 	if c.Consistency == "session" {
 		consistency = client.ConsistencySession

@@ -19,6 +19,7 @@ type requestFlags struct {
 	File         string `short:"f" placeholder:"FILE" help:"JSON Lines file with one request a line; - is standard input."`
 	Concurrency  int    `default:"1024" help:"Lines in flight. They may run in any order; 1 keeps the order of the file."`
 	SessionToken string `placeholder:"TOKEN" help:"The session_token of an earlier answer."`
+	Traceparent  string `placeholder:"HEADER" env:"TRACEPARENT" help:"A W3C traceparent, whose trace the requests continue. A malformed one is ignored."`
 	clientFlags
 }
 

@@ -14,6 +14,7 @@ import (
 	"github.com/nivara-health/quorate/client"
 	"github.com/nivara-health/quorate/internal/command/progress"
 	"github.com/nivara-health/quorate/internal/command/requestfile"
+	"github.com/nivara-health/quorate/internal/library/tracecontext"
 )
 
 type submitCommand struct {
@@ -35,6 +36,7 @@ func (f *commandIDFlag) UnmarshalText(text []byte) (err error) {
 
 func (c *submitCommand) Run(ctx context.Context) error {
 	catchBrokenPipe()
+	ctx = tracecontext.AddTraceparent(ctx, c.Traceparent)
 	if c.File != "" && !c.ID.IsZero() {
 		return newUsageError("--id applies to a single request; use --with-ids for a file")
 	}

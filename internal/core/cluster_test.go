@@ -33,6 +33,8 @@ type testCluster struct {
 	protocolVersion uint32
 	// callers are written into each entry.
 	callers [][]byte
+	// observedLeaves are those of all entries.
+	observedLeaves []state.ObservedLeaf
 	// checksInvariants makes each entry read the whole store.
 	checksInvariants bool
 }
@@ -112,6 +114,7 @@ func (c *testCluster) applyEntry(id group.ID, entry group.Entry) []state.Result 
 	if c.checksInvariants {
 		require.NoError(c.t, partition.checkInvariants(partition.store))
 	}
+	c.observedLeaves = append(c.observedLeaves, applied.ObservedLeaves...)
 	for _, completion := range applied.Completions {
 		require.NotContains(c.t, partition.completions, completion.Attempt, "attempt ended twice")
 		partition.completions[completion.Attempt] = completion.Result

@@ -121,7 +121,7 @@ func (co *coordinator) finishCall(
 	}
 	input := &auditlog.LeafInput{
 		Kind: audit.KindCommand, CodeHash: c.Version.CodeHash[:], Seed: seed, UnixNanos: outcome.UnixNanos,
-		Outcome: outcome, Handler: c.Handler.Name, Home: c.Command.Home, Send: c.Send, Caller: c.Caller,
+		Outcome: outcome, Handler: c.Handler.Name, Home: c.Command.Home, Send: c.Send, Caller: c.Caller, Trace: c.Command.Trace,
 	}
 	if outcome.DecidingEntry != nil {
 		return co.committer.commitDecidedRequest(identity, input, c.HomeSequence)

@@ -40,6 +40,7 @@ func (co *coordinator) runReferenceWriter(c *runner.Call, identity state.Request
 	decision := &auditlog.LeafInput{
 		Kind: co.getDecidingLeafKind(attempt), CommandID: identity.ID, CodeHash: attempt.CodeHash, RequestHash: identity.RequestHash,
 		Seed: seed, UnixNanos: outcome.UnixNanos, Outcome: outcome, Handler: c.Handler.Name, Home: c.Command.Home, Caller: c.Caller,
+		Trace: c.Command.Trace,
 	}
 	leafIndex, leafHash := co.ledger.AppendLeaf(decision)
 	outcome.Home, outcome.Number = uint32(co.partition), attempt.Number

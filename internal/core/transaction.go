@@ -196,7 +196,7 @@ func (co *coordinator) decideAttempt(attempt *corepb.Attempt, c *runner.Call, id
 	leafIndex, leafHash := co.ledger.AppendLeaf(&auditlog.LeafInput{
 		Kind: co.getDecidingLeafKind(attempt), CommandID: identity.ID, CodeHash: attempt.CodeHash, RequestHash: identity.RequestHash,
 		Seed: seed, UnixNanos: outcome.UnixNanos, Outcome: outcome, Handler: c.Handler.Name, Home: c.Command.Home,
-		Send: attempt.Send, Caller: attempt.Caller,
+		Send: attempt.Send, Caller: attempt.Caller, Trace: attempt.Command.Trace,
 	})
 	outcome.Decider = uint32(co.partition)
 	co.scratch.deciderLeafHash = leafHash
@@ -306,6 +306,7 @@ func (co *coordinator) applyOutcome(outcome *corepb.Outcome, overload *wire.Reje
 			Kind: audit.KindParticipant, CommandID: attempt.Command.Id, CodeHash: attempt.CodeHash,
 			RequestHash: held.Identity.RequestHash, Seed: co.entry.DeriveSeed(), UnixNanos: outcome.UnixNanos,
 			Outcome: outcome, Handler: attempt.Command.Handler, Home: attempt.Command.Home, Send: attempt.Send, Caller: attempt.Caller,
+			Trace: attempt.Command.Trace,
 		})
 	}
 	co.runUnlockedCallbacks(held.LockedEntities)

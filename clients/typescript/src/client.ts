@@ -1,4 +1,5 @@
 import { setTimeout as sleepFor } from "node:timers/promises";
+import { isSpanContextValid, trace } from "@opentelemetry/api";
 import { RetryBudgets } from "./budget.js";
 import { Call } from "./call.js";
 import { isUUIDv7 } from "./clock.js";
@@ -27,6 +28,8 @@ interface HandlerOptions extends CallOptions {
   session?: Session | undefined;
   /** "batch" marks work that is refused first under overload. */
   priority?: "batch" | undefined;
+  /** A W3C traceparent, whose trace the call continues. A malformed one is ignored. Default: OpenTelemetry's active span. */
+  traceparent?: string | undefined;
 }
 
 export interface CommandOptions extends HandlerOptions {
@@ -178,6 +181,9 @@ export class Client {
     const headers: Record<string, string> = { authorization: this.#authorization, "content-type": "application/json" };
     if (options.session?.getToken()) headers["session-token"] = options.session.getToken();
     if (options.priority) headers["quorate-priority"] = options.priority;
+    const traceparent = options.traceparent ?? formatActiveSpan();
+    // The node checks the format. A value that is no header would fail the call.
+    if (/^[!-~]{1,512}$/.test(traceparent)) headers.traceparent = traceparent;
     return { path, headers, body };
   }
 
@@ -202,6 +208,12 @@ export class Client {
       call.stopTimeout();
     }
   }
+}
+
+/** Returns the traceparent of the active span, or "". It uses no propagator, which could add baggage. */
+function formatActiveSpan(): string {
+  const span = trace.getActiveSpan()?.spanContext();
+  return span && isSpanContextValid(span) ? `00-${span.traceId}-${span.spanId}-0${span.traceFlags & 3}` : "";
 }
 
 function formatPath(...segments: (string | number)[]): string {

@@ -7,6 +7,7 @@ import type { AddressInfo } from "node:net";
 import { test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { runInNewContext } from "node:vm";
+import { context as otelContext, ROOT_CONTEXT, trace, type ContextManager } from "@opentelemetry/api";
 import { Client, Session, stringifyJSON, type ClientConfig, type ErrorCode } from "@nivara-health/quorate";
 import { findFreePorts, waitUntil } from "./cluster.js";
 
@@ -15,6 +16,7 @@ type Reply = (response: ServerResponse, request: IncomingMessage) => void;
 interface Attempt {
   nodeIndex: number;
   id: unknown;
+  traceparent: unknown;
   timeMs: number;
 }
 
@@ -34,7 +36,7 @@ async function startNodes(context: TestContext, replies: Reply[], config: Partia
   const urls = await Promise.all(clockSkewsMs.map(async (skewMs, nodeIndex) => {
     const server = createServer((request, response) => {
       if (request.url === "/readyz") return void response.setHeader("quorate-time", Date.now() + skewMs).end();
-      const attemptCount = attempts.push({ nodeIndex, id: request.headers["idempotency-key"], timeMs: performance.now() });
+      const attemptCount = attempts.push({ nodeIndex, id: request.headers["idempotency-key"], traceparent: request.headers.traceparent, timeMs: performance.now() });
       replies[Math.min(attemptCount, replies.length) - 1]!(response, request);
     }).listen(0, "127.0.0.1");
     context.after(() => server.close().closeAllConnections());
@@ -56,6 +58,22 @@ test("every retry keeps the caller's ID", async (context) => {
   await client.submit("m", "c", {}, { id });
   assert.deepEqual(attempts.map((attempt) => attempt.id), replies.map(() => id));
   assert.equal(new Set(attempts.slice(0, 3).map((attempt) => attempt.nodeIndex)).size, 3);
+});
+
+test("every retry continues the trace of the option or of the active span", async (context) => {
+  const { client, attempts } = await startNodes(context, [dropConnection, sendReceipt]);
+  const [traceId, spanId] = ["0af7651916cd43dd8448eb211c80319c", "00f067aa0ba902b7"];
+  await client.submit("m", "c", {}, { traceparent: `00-${traceId}-${spanId}-00` });
+  await client.submit("m", "c", {}, { traceparent: "no\nheader" });
+  await client.submit("m", "c", {});
+  const active = trace.setSpanContext(ROOT_CONTEXT, { traceId, spanId, traceFlags: 1 });
+  otelContext.setGlobalContextManager({ active: () => active, disable() {} } as unknown as ContextManager);
+  context.after(() => otelContext.disable());
+  await client.submit("m", "c", {});
+  const [unsampled, sampled] = [`00-${traceId}-${spanId}-00`, `00-${traceId}-${spanId}-01`];
+  const traceparentById = new Map(attempts.map((attempt) => [attempt.id, attempt.traceparent]));
+  assert.deepEqual([attempts[0]!.traceparent, attempts[1]!.traceparent], [unsampled, unsampled]);
+  assert.deepEqual([...traceparentById.values()], [unsampled, undefined, undefined, sampled]);
 });
 
 test("a retry waits for Retry-After", async (context) => {

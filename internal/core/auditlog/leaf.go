@@ -26,6 +26,8 @@ type LeafInput struct {
 	Send *corepb.Send
 	// Caller is empty below protocol 4, and if no client has caused the leaf.
 	Caller wire.Caller
+	// Trace is that of the command, or nil. The leaf does not record it.
+	Trace *wire.TraceContext
 
 	// Only the change feed records these. intent is set for the result of an effect.
 	Handler, Home string
@@ -99,7 +101,7 @@ func (l *Ledger) AppendLeaf(input *LeafInput) (uint64, audit.Hash) {
 		l.changes.recordLeaf(l.tree.GetSize(), input)
 	}
 	l.entry.LastLeafCause = input.getCause()
-	l.entry.LastLeafCause.Caller = input.Caller
+	l.entry.LastLeafCause.Caller, l.entry.LastLeafCause.Trace = input.Caller, l.observeLeaf(input)
 	// The run clock may be ahead of the log time, with which a reconciliation ends.
 	l.entry.LastLeafCause.DueUnixNanos = min(l.entry.LastLeafCause.DueUnixNanos, l.metadata.LogUnixNanos)
 	return l.tree.Append(&leaf)

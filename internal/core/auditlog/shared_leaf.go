@@ -41,6 +41,7 @@ func (l *Ledger) AddToSharedLeaf(input *LeafInput) {
 		copy(shared.codeHash[:], input.CodeHash)
 		l.addLeafKey(&shared.digester)
 	}
+	l.observeLeaf(input)
 	shared.results = append(shared.results, audit.MakeEffectResultID(intent).ApplyMask(intent.KeyMask))
 	shared.digester.AddString(intent.Key).AddString(intent.Detail).AddBytes(intent.ResponseBody).AddBytes(input.Outcome.GetResult())
 	addChanges(&shared.digester, input.Outcome)

@@ -45,7 +45,7 @@ func (o *Table) LimitReconciliation(knownGateways []string) {
 // RecordCause takes an intent that the last leaf has emitted.
 func (o *Table) RecordCause(intent *wire.Intent, cause *state.LeafCause) {
 	outbox, now := o.FindOutbox(intent.Gateway), o.metadata.LogUnixNanos
-	intent.ReconcileSinceUnixNanos, intent.CausePeriods, intent.Caller = 0, nil, cause.Caller
+	intent.ReconcileSinceUnixNanos, intent.CausePeriods, intent.Caller, intent.Trace = 0, nil, cause.Caller, cause.Trace
 	if len(outbox.GetEndedReconciliations()) > 0 {
 		own := &wire.CausePeriod{StartUnixNanos: cause.DueUnixNanos, DurationNanos: now - cause.DueUnixNanos}
 		intent.ReconcileSinceUnixNanos = outbox.FindEndedReconciliationStart(append([]*wire.CausePeriod{own}, cause.Inherited...))

@@ -247,6 +247,9 @@ func (q *Queue) PostponeSend(send *corepb.Send, minDelayNanos, maxDelayNanos int
 // QueueNewSend queues a send that follows from the last leaf.
 func (q *Queue) QueueNewSend(send *corepb.Send) {
 	send.Caller = q.entry.LastLeafCause.Caller
+	if trace := q.entry.LastLeafCause.Trace; trace != nil && len(send.TimerRowKey) == 0 { // The trace of a recurring timer would never end.
+		send.Command.Trace = trace
+	}
 	if version.CausePeriods.AppliesAt(q.metadata.Version) {
 		send.CausePeriods = q.entry.LastLeafCause.ListPeriods(q.metadata.LogUnixNanos)
 	}

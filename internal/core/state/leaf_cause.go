@@ -26,6 +26,8 @@ type LeafCause struct {
 	IsFromClient bool
 	// Caller is what the leaf's sends and intents inherit. It is valid until they are stored.
 	Caller wire.Caller
+	// Trace is inherited too, except by timers. It may be nil.
+	Trace *wire.TraceContext
 }
 
 // ListPeriods returns the periods that the leaf's sends and intents carry. Its own work ends at nowUnixNanos.

@@ -48,6 +48,7 @@ type Applied struct {
 	// ChangedChannels are the peers whose channel has changed.
 	ChangedChannels []group.ID
 	OutboxesChanged bool
+	ObservedLeaves  []ObservedLeaf
 }
 
 // NewRefusal returns the Result of an item that was not executed.

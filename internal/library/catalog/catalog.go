@@ -89,6 +89,11 @@ func (c *Catalog) GetVersion(codeHash []byte) *schema.Module {
 	return c.versions[string(codeHash)]
 }
 
+// HasHandler reports whether any version of module has handler. c may be nil.
+func (c *Catalog) HasHandler(module, handler string) bool {
+	return c != nil && slices.ContainsFunc(c.modules[module], func(version moduleVersion) bool { return version.GetHandler(handler) != nil })
+}
+
 // BuildCommand converts a JSON request. Its error is an *Error; c may be nil.
 //
 // The catalog may be stale, and a retry must reach its dedup record after a

@@ -80,6 +80,7 @@ type instance struct {
 	backups       *nodeBackups
 	node          *node.Node
 	firstStart    *bootstrap.FirstStart
+	telemetry     *telemetry
 	// removedIDs is set before the node starts.
 	removedIDs []group.NodeID
 }
@@ -128,7 +129,8 @@ func (i *instance) run(ctx context.Context) (err error) {
 		CacheDirectory: cmp.Or(i.config.CacheDirectory, filepath.Join(i.config.DataDirectory, "cache")), Logger: i.logger,
 		WriteHandlerLog: i.writeHandlerLog, CompilerArguments: i.compilerArguments,
 	})
-	i.transport = i.createTransport()
+	i.transport, i.telemetry = i.createTransport(), i.openTelemetry()
+	defer i.telemetry.closeTracer()
 	i.gatewayClient = httpgateway.New()
 	// The connections of a replaced credential can double their count for a while.
 	i.gatewayClient.GetUnixNanos, i.gatewayClient.MaxConnectionCount = i.runtime.GetUnixNanos, getConnectionLimit()/4
@@ -203,6 +205,7 @@ func (i *instance) startNode() error {
 		HasServingRecord: i.successors.HasServingRecord, Backups: i.backups.getLocation(),
 	}
 	i.configureClock(&nodeConfig)
+	i.telemetry.configureNode(&nodeConfig)
 	i.configureRowFaults(&nodeConfig)
 	if i.node, err = node.New(nodeConfig); err != nil {
 		return err
@@ -232,7 +235,7 @@ func (i *instance) startNode() error {
 }
 
 func (i *instance) serve(ctx context.Context, listener net.Listener) error {
-	metrics := newMetrics(i.node, i.transport, i.store)
+	metrics := newMetrics(i.node, i.transport, i.store, i.telemetry)
 	host, err := i.openHost()
 	if err != nil {
 		return err

@@ -27,17 +27,14 @@ type metrics struct {
 	requests  *prometheus.CounterVec
 	// requestCounters avoids a label look-up per request.
 	requestCounters map[wire.Code]prometheus.Counter
-
-	commandDurations, queryDurations prometheus.Histogram
+	telemetry       *telemetry
 }
 
-func newMetrics(served *node.Node, transport *transport.Transport, store *storage.Store) *metrics {
-	m := &metrics{Node: served, transport: transport, store: store, requestCounters: map[wire.Code]prometheus.Counter{}}
+func newMetrics(served *node.Node, transport *transport.Transport, store *storage.Store, telemetry *telemetry) *metrics {
+	m := &metrics{Node: served, transport: transport, store: store, telemetry: telemetry, requestCounters: map[wire.Code]prometheus.Counter{}}
 	m.requests = prometheus.NewCounterVec(prometheus.CounterOpts{
 		Name: "quorate_requests_total", Help: "Client requests that this node routed, by response code.",
 	}, []string{"code"})
-	m.commandDurations = newDurationHistogram("command_duration_seconds", "Time from a command's arrival at this node to its receipt.")
-	m.queryDurations = newDurationHistogram("query_duration_seconds", "Time from a query's arrival at this node to its result.")
 	for number, name := range wire.Code_name {
 		if code := wire.Code(number); code != wire.Code_CODE_NOT_LEADER {
 			m.requestCounters[code] = m.requests.WithLabelValues(strings.ToLower(strings.TrimPrefix(name, "CODE_")))
@@ -48,22 +45,16 @@ func newMetrics(served *node.Node, transport *transport.Transport, store *storag
 
 // Handle implements server.Backend.
 func (m *metrics) Handle(request *wire.Request, respond func(*wire.Response)) {
-	var durations prometheus.Histogram
-	switch request.Operation.(type) {
-	case *wire.Request_Command:
-		durations = m.commandDurations
-	case *wire.Request_Query:
-		durations = m.queryDurations
-	}
-	start := time.Since(processStart)
+	series, start := m.telemetry.findSeries(request), time.Since(processStart)
+	respondAndTrace := m.telemetry.traceRequest(request, series, respond)
 	m.Node.Handle(request, func(response *wire.Response) {
-		if durations != nil && response.Code == wire.Code_CODE_OK {
-			durations.Observe((time.Since(processStart) - start).Seconds())
+		if series != nil {
+			series.RecordOutcome(response.Code, response.Rejection != nil, time.Since(processStart)-start)
 		}
 		if counter := m.requestCounters[response.Code]; counter != nil {
 			counter.Inc()
 		}
-		respond(response)
+		respondAndTrace(response)
 	})
 }
 
@@ -71,8 +62,9 @@ func (m *metrics) newHandler(collectHost func(emitter)) http.Handler {
 	return newMetricsHandler(func(emit emitter) {
 		m.collect(emit)
 		m.collectGroups(emit)
+		m.telemetry.collectSpanCounts(emit)
 		collectHost(emit)
-	}, m.requests, m.commandDurations, m.queryDurations)
+	}, m.requests, m.telemetry.commands, m.telemetry.queries, m.telemetry.sends)
 }
 
 // newWaitingMetricsHandler serves the metrics of a node that has not started its replicas.

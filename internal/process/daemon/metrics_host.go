@@ -3,7 +3,6 @@ package daemon
 import (
 	"strconv"
 
-	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sys/unix"
 
 	"github.com/nivara-health/quorate/internal/library/version"
@@ -40,11 +39,4 @@ func (i *instance) collectHost(emit emitter, host *host, clientServer *server.Se
 	if paths, err := host.listActionFiles(); err == nil {
 		emit("operator_actions_pending", "Operator actions that this node holds until the cluster records them.", float64(len(paths)))
 	}
-}
-
-// durationBuckets run from 1 ms to the 2 s within which a node answers.
-var durationBuckets = []float64{.001, .002, .004, .007, .01, .015, .025, .05, .1, .25, .5, 1, 2}
-
-func newDurationHistogram(name, help string) prometheus.Histogram {
-	return prometheus.NewHistogram(prometheus.HistogramOpts{Namespace: "quorate", Name: name, Help: help, Buckets: durationBuckets})
 }

@@ -71,7 +71,10 @@ func describeOperation(handler *wire.Handler) (collection string, operation obje
 	return collection, object{
 		"operationId": handler.Name,
 		"tags":        []string{collection},
-		"parameters":  []object{newReference("parameters", kindParameter), newReference("parameters", "SessionToken"), newReference("parameters", "Priority")},
+		"parameters": []object{
+			newReference("parameters", kindParameter), newReference("parameters", "SessionToken"),
+			newReference("parameters", "Priority"), newReference("parameters", "Traceparent"),
+		},
 		"requestBody": object{"required": true, "content": describeContent(newReference("schemas", handler.Name+"_request"))},
 		"responses":   object{"200": success, "default": newReference("responses", "Problem")},
 	}

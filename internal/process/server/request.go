@@ -14,6 +14,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/contract/wire/protocol"
+	"github.com/nivara-health/quorate/internal/library/tracecontext"
 	"github.com/nivara-health/quorate/internal/process/tenantlimit"
 )
 
@@ -124,7 +125,10 @@ func (p *parameters) newRequest() *wire.Request {
 	if priority != "" && priority != "batch" {
 		p.fail(`header %s must be "batch" or absent`, protocol.HeaderPriority)
 	}
-	return &wire.Request{SessionToken: token, BatchPriority: priority != "", Caller: getPrincipal(p.request.Context()).caller}
+	return &wire.Request{
+		SessionToken: token, BatchPriority: priority != "", Caller: getPrincipal(p.request.Context()).caller,
+		Trace: tracecontext.ParseHeader(p.request.Header[tracecontext.Header]),
+	}
 }
 
 // getChoice reports whether a query parameter equals alternative instead of defaultValue.

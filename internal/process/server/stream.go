@@ -18,6 +18,7 @@ import (
 	"github.com/nivara-health/quorate/internal/library/delay"
 	"github.com/nivara-health/quorate/internal/library/schema"
 	"github.com/nivara-health/quorate/internal/library/session"
+	"github.com/nivara-health/quorate/internal/library/tracecontext"
 	"github.com/nivara-health/quorate/internal/process/tenantlimit"
 )
 
@@ -124,7 +125,7 @@ func (s *stream) receiveBatches(ctx context.Context) error {
 			credential = nil
 		}
 		for _, request := range batch.Requests {
-			request.Caller = holder.caller
+			request.Caller, request.Trace = holder.caller, tracecontext.Sanitize(request.Trace)
 			isOverQuota = s.handleRequest(credential, holder.quota, hasLease, request) || isOverQuota
 		}
 		if batch.SendMicros != 0 {

@@ -108,6 +108,9 @@ func (c *bulkCall) appendSend(send *attempt, call *Call, now instant) bool {
 	if err != nil {
 		return false
 	}
+	if call.Traceparent != "" {
+		line = append(append(append(line, `,"traceparent":"`...), call.Traceparent...), '"')
+	}
 	line = time.Unix(0, call.NotAfterUnixNanos).UTC().AppendFormat(append(line, `,"not_after":"`...), time.RFC3339Nano)
 	c.body = append(append(append(line, `","body":`...), call.Body...), "}\n"...)
 	c.unansweredIndexes[call.Key], c.sends = len(c.sends), append(c.sends, *send)

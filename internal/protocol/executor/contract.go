@@ -74,6 +74,8 @@ type Call struct {
 	// ReceiveLines, if set, selects a POST of Body to Gateway.BulkURL. If the status is 200, it receives the answer
 	// as it arrives, in whole lines except at the end, before done and never concurrently. It retains no argument.
 	ReceiveLines func(lines []byte)
+	// Traceparent is the W3C header of a traced intent, or empty.
+	Traceparent string
 	// NeedsNewConnection forbids a connection that has carried another call.
 	NeedsNewConnection bool
 	// NotAfterUnixNanos is the wall time after which the call must have no effect.

@@ -89,7 +89,7 @@ func (g *delegate) startSend(leaderIncarnation uint64, send *budgetpb.DelegatedS
 		return
 	}
 	config.Client.StartCall(Call{
-		Gateway: target.gateway, Scope: send.Scope, Key: send.Key, Body: send.Body,
+		Gateway: target.gateway, Scope: send.Scope, Key: send.Key, Body: send.Body, Traceparent: send.Traceparent,
 		NotAfterUnixNanos: send.NotAfterUnixNanos, SendByUnixNanos: send.SendByUnixNanos,
 		Timeout: min(remaining, timeout),
 	}, func(reply Reply) {

@@ -112,7 +112,7 @@ func (f *follower) encodeSends(batch []*delegatedSend) *budgetpb.DelegationReque
 		request.Sends = append(request.Sends, &budgetpb.DelegatedSend{
 			Id: f.lastID + uint64(index) + 1, Gateway: call.Gateway.Name, Scope: call.Scope, Key: call.Key,
 			Body: call.Body, NotAfterUnixNanos: call.NotAfterUnixNanos, TimeoutNanos: int64(call.Timeout),
-			SendByUnixNanos: call.SendByUnixNanos,
+			SendByUnixNanos: call.SendByUnixNanos, Traceparent: call.Traceparent,
 		})
 	}
 	return request

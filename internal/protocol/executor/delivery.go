@@ -17,6 +17,7 @@ type delivery struct {
 	sequence, leafIndex uint64
 	key, entity         string
 	body                []byte
+	trace               *wire.TraceContext
 	// evictedBytes is the size of body while that is not in memory, and otherwise 0.
 	evictedBytes int
 	isMalformed  bool
@@ -88,6 +89,8 @@ type attempt struct {
 	window   *window
 	delivery *delivery
 	report   callReport
+	// finishSpan is nil unless the call has a span.
+	finishSpan func(status int, isFailure bool)
 }
 
 func (a *attempt) classifyReply(reply *Reply) verdict {
@@ -98,6 +101,9 @@ func (a *attempt) finishCall(result *verdict) {
 	result.startTime, result.endTime = a.report.startTime, a.window.limiter.loop.GetElapsed()
 	a.report.signal, a.report.failure, a.report.status = result.signal, result.failure, result.status
 	a.report.isRefusal = result.signal == signalFailure && result.outcome == wire.EffectOutcome_EFFECT_OUTCOME_NEEDS_REVIEW
+	if a.finishSpan != nil {
+		a.finishSpan(result.status, result.failure != "" || result.isCancelled)
+	}
 	a.window.limiter.releasePermit(&a.report)
 	a.window.executor.postCompletion(completion{a.window, a.delivery, *result})
 }
@@ -108,6 +114,7 @@ func (w *window) transmitCall(d *delivery, call Call) {
 		isLookup: call.IsLookup, wasThrottled: d.failures.status == http.StatusTooManyRequests,
 		entity: d.entity, isRetry: d.failures.count > 0, isSuspect: d.failures.isSuspect(), startTime: e.now.elapsed,
 	}}
+	started.startSpan(e.dispatcher.config.Tracer, &call)
 	if sender := w.limiter.bulkSender; sender != nil && sender.addSend(&started, &call, e.now) {
 		return
 	}

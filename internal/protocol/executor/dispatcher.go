@@ -38,6 +38,8 @@ type DispatcherConfig struct {
 	IsClockTrusted func() bool
 	Logger         *slog.Logger
 
+	// Tracer may be nil. Calls then pass their trace on without a span.
+	Tracer Tracer
 	// HasArchiveLease, if set, is safe for concurrent use. No leader starts a call while it returns false.
 	HasArchiveLease func() bool
 	// GetBusyShare returns the share of the node's processors that is in use. Without it, no call is delegated.

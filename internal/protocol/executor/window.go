@@ -166,8 +166,8 @@ func (w *window) loadIntent(intent *wire.Intent) {
 	loaded := &delivery{
 		sequence: intent.Sequence, leafIndex: w.lastLeafIndex, key: strings.Clone(intent.Key),
 		entity: strings.Clone(intent.Entity), reconcileSinceUnixNanos: intent.ReconcileSinceUnixNanos,
-		lostHistory: policy.NewReasonSet(intent.ReviewReasons...),
-		unusedTime:  now.addDuration(time.Duration(intent.CreatedUnixNanos - now.unixNanos)),
+		lostHistory: policy.NewReasonSet(intent.ReviewReasons...), trace: intent.Trace,
+		unusedTime: now.addDuration(time.Duration(intent.CreatedUnixNanos - now.unixNanos)),
 	}
 	if intent.ResendLeafIndex != 0 {
 		loaded.resendUnixNanos = intent.CreatedUnixNanos

@@ -30,6 +30,7 @@ import (
 	"github.com/nivara-health/quorate/internal/protocol/node/report"
 	"github.com/nivara-health/quorate/internal/protocol/node/router"
 	"github.com/nivara-health/quorate/internal/protocol/partition/checkpoint"
+	"github.com/nivara-health/quorate/internal/protocol/partition/release"
 	"github.com/nivara-health/quorate/internal/protocol/replica"
 	"github.com/nivara-health/quorate/internal/protocol/replica/snapshot"
 	"github.com/nivara-health/quorate/internal/protocol/roundtrip"
@@ -93,6 +94,9 @@ type Config struct {
 	LoadSettleCount int
 	// OnEntry is that of partition.Config.
 	OnEntry func(*core.Machine, kv.Store)
+	// ObserveCommit is that of partition.Config, and GatewayTracer the Tracer of executor.DispatcherConfig.
+	ObserveCommit func(*release.Commit)
+	GatewayTracer executor.Tracer
 	// WrapState lets a fault test intercept the store of each partition.
 	WrapState func(group.ID, kv.Store) kv.Store
 	Archive   *checkpoint.Archive
@@ -177,8 +181,8 @@ func New(configuration Config) (*Node, error) {
 // Start starts the replicas. Call it once, before any request. Earlier messages are dropped.
 func (n *Node) Start() {
 	n.dispatcher = executor.NewDispatcher(executor.DispatcherConfig{
-		WrapOutbox: n.config.WrapOutbox,
-		NodeID:     n.config.ID, Cluster: n.config.Cluster, Loop: n.gossipLoop, Network: n.config.Network,
+		WrapOutbox: n.config.WrapOutbox, Tracer: n.config.GatewayTracer,
+		NodeID: n.config.ID, Cluster: n.config.Cluster, Loop: n.gossipLoop, Network: n.config.Network,
 		Client: n.config.GatewayClient, IsClockTrusted: n.guard.IsTrusted, Logger: n.config.Logger,
 		GetBusyShare: n.GetBusyShare, HasArchiveLease: n.HasArchiveLease,
 		ListFollowers: func() []group.NodeID { return n.directory.ListFollowers(n.config.ID) },

@@ -155,6 +155,7 @@ func (p *Partition) Execute(entry group.Entry) (digest uint64, err error) {
 	executed := p.outputs.RecordExecution(entry, applied, p.outcomes.HasWaitingRequests())
 	if p.leader != nil {
 		p.leader.copyOutputs(executed, applied.ChangedChannels, applied.OutboxesChanged)
+		p.copyObservations(executed, applied.ObservedLeaves, startTime)
 	}
 	p.digests.Tracker.RecordExecution(digest)
 	p.outcomes.WakeLockWaiters()
@@ -215,6 +216,7 @@ func (p *Partition) getCommittedMachine() *core.Machine {
 // recordCommit follows the commit of the oldest executed entry.
 func (p *Partition) recordCommit() {
 	entry := p.outputs.CommitOldest()
+	p.reportCommits(entry)
 	if entry.NeedsRelease {
 		p.armBusyTick()
 	}

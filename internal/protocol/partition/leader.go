@@ -263,7 +263,7 @@ func (l *leader) proposeEntry() bool {
 			continue
 		}
 		r.InLog = true
-		item := makeItem(r.Request)
+		item := makeItem(r.Request, protocolVersion)
 		item.SessionToken, item.CallerNumber = l.getItemSessionToken(r), callers.internCaller(entry, r.Caller, protocolVersion)
 		item.MayPrecedePeerFence = r.HasRenewableId && l.machine.GetChannels().MayPrecedePeerFence(r.GetCommand().GetId()) && l.view.HasRule(version.EntryPositions)
 		if r.GetEffectOperation().GetAction() == wire.EffectAction_EFFECT_ACTION_END_RECONCILIATION && version.LeaderObservations.AppliesAt(entry.Version) {
@@ -284,11 +284,11 @@ func (l *leader) proposeEntry() bool {
 	return true
 }
 
-func makeItem(message *wire.Request) *corepb.Item {
+func makeItem(message *wire.Request, protocolVersion uint32) *corepb.Item {
 	item := &corepb.Item{}
 	switch operation := message.Operation.(type) {
 	case *wire.Request_Command:
-		item.Operation = &corepb.Item_Command{Command: operation.Command}
+		item.Operation = &corepb.Item_Command{Command: attachTrace(operation.Command, message.Trace, protocolVersion)}
 	case *wire.Request_Query:
 		item.Operation = &corepb.Item_Query{Query: operation.Query}
 	case *wire.Request_EffectOperation:

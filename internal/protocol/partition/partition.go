@@ -101,6 +101,8 @@ type Config struct {
 	Signer *audit.Signer
 	// OnEntry, if set, lets a simulation inspect the machine and Store after each executed entry.
 	OnEntry func(*core.Machine, kv.Store)
+	// ObserveCommit, if set, runs on the Loop of a leader. It must not block, or retain its argument.
+	ObserveCommit func(*release.Commit)
 	// OnFault reports a fault of the host that occurred outside Apply.
 	OnFault func(error)
 	Logger  *slog.Logger

@@ -30,7 +30,7 @@ func (c *testCluster) releaseHold() {
 		return
 	}
 	require.Contains(c.t, response.Message, "finalize-upgrade")
-	leader.leader.addInternalItem(makeItem(&wire.Request{Operation: &wire.Request_EffectOperation{EffectOperation: operation}}))
+	leader.leader.addInternalItem(makeItem(&wire.Request{Operation: &wire.Request_EffectOperation{EffectOperation: operation}}, 0))
 	c.RunFor(time.Second)
 }
 

@@ -29,7 +29,7 @@ func (c gatewayClient) StartCall(call executor.Call, done func(executor.Reply)) 
 		return
 	}
 	s.require(call.IsLookup || !s.operator.areEffectsPaused, "P3: node %s sent an intent while effects were paused", m.id)
-	if !call.IsLookup {
+	if s.workload.verifyCallTrace(call); !call.IsLookup {
 		s.outputs.recordSend(call)
 	}
 	if status := s.nemesis.forcedSendStatus; status != 0 && !call.IsLookup {

@@ -230,6 +230,7 @@ type sendFunc func(m *machine, request *wire.Request, done func(*wire.Response))
 func (w *workload) sendClaimTo(target *machine, send sendFunc, c *claim, sender *client, done func(*wire.Response)) {
 	request, sendTime := wrapCommand(c.command), w.GetElapsed()
 	request.BatchPriority, request.Caller = w.drawChance(0.2), w.getClaimCaller(c)
+	request.Trace = makeClaimTrace(c)
 	w.sendIntrusion(target, c)
 	c.unrefusedCount++
 	send(target, request, func(response *wire.Response) {

@@ -56,6 +56,17 @@ func FormatCode(code wire.Code) string {
 	return strings.ToLower(strings.TrimPrefix(code.String(), "CODE_"))
 }
 
+// FormatOutcome returns the label of an answer in metrics and spans: "ok", "rejected", or the name of an error.
+func FormatOutcome(code wire.Code, isRejected bool) string {
+	switch {
+	case code == wire.Code_CODE_NOT_LEADER: // A client gets this code instead.
+		return FormatCode(wire.Code_CODE_UNAVAILABLE)
+	case code == wire.Code_CODE_OK && isRejected:
+		return "rejected"
+	}
+	return FormatCode(code)
+}
+
 // IsUUIDv7 reports whether id has the length, version and variant of a UUIDv7.
 func IsUUIDv7(id []byte) bool { return len(id) == 16 && id[6]>>4 == 7 && id[8]>>6 == 2 }
 

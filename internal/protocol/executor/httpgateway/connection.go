@@ -120,6 +120,9 @@ func (e *endpoint) appendRequest(request []byte, call *executor.Call) []byte {
 		// A cached not_found would authorize a second send.
 		appendText("Cache-Control: no-cache, no-store\r\n")
 	}
+	if call.Traceparent != "" {
+		appendText("Traceparent: ", call.Traceparent, "\r\n")
+	}
 	appendText("Not-After: ")
 	request = time.Unix(0, call.NotAfterUnixNanos).UTC().AppendFormat(request, time.RFC3339Nano)
 	appendText("\r\n\r\n")

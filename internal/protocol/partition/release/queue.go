@@ -31,6 +31,9 @@ type Entry struct {
 	Channels     []channels.Summary
 	Outboxes     []*wire.OutboxState
 	PaymentHolds []*wire.PaymentHold
+	// Commits are set by that leader too, with the StartTime of the execution.
+	Commits   []Commit
+	StartTime time.Duration
 
 	NeedsRelease bool
 	CommitTime   time.Duration

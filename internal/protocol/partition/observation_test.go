@@ -1,0 +1,24 @@
+package partition
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/library/version"
+)
+
+func TestLeaderLogsOnlyTheTraceOfTheRequest(t *testing.T) {
+	command := &wire.Command{Id: []byte("id"), Module: "m", Handler: "h", Payload: []byte("p"), Home: "a:1", FieldPresence: []byte("f")}
+	require.Equal(t, 7, command.ProtoReflect().Descriptor().Fields().Len(), "attachTrace must copy a new field")
+	trace, traced := &wire.TraceContext{TraceIdHigh: 1, TraceIdLow: 2, SpanId: 3, Flags: 1}, command.CloneVT()
+	traced.Trace = trace
+
+	require.Same(t, command, attachTrace(command, nil, version.Fourth))
+	require.Same(t, command, attachTrace(command, trace, version.Third))
+	require.Equal(t, wire.Marshal(traced), wire.Marshal(attachTrace(command, trace, version.Fourth)))
+	require.Equal(t, wire.Marshal(command), wire.Marshal(attachTrace(traced, nil, version.Fourth)))
+	require.Equal(t, wire.Marshal(command), wire.Marshal(attachTrace(traced, trace, version.Third)))
+	require.Equal(t, 31, traced.SizeVT()-command.SizeVT())
+}
