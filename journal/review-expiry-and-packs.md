@@ -24,6 +24,18 @@ The last two came from 30,000 random histories in `sdktest`, each cut, booked an
 A second reader found a seventh. Of two lost claims with one ID, one is resubmitted between the two lost-payment handlers, and is settled from the other's payout. Its own lost payout then looked
 booked, so the other claim was paid again. `lostRequests.OffsetKey` now tells such a claim from one that the bank has settled.
 
+A third reader kept the random histories as a test, `TestLedgerEqualsTheBankAfterAnyLostHistoryOfOneClaimID`. It adds requests between two lost-payment handlers, letter case, declines, reversals and reissues,
+and checks that no reservation is stuck. Of 20,000 histories, 245 failed, in three ways:
+
+| Sequence | Wrong answer |
+|---|---|
+| The stored claim has a lost payout, and so stays. Another lost claim has its ID. | That payout was reserved for a claim that remained a duplicate. Under a new ID, as the manual advised, it was paid again. |
+| A lost claim is resubmitted with an earlier date, between the handlers of its original and of its correction. | The correction was reserved for a supposed new claim, and `reissue_payouts` paid it again. |
+| A correction is pending and paid. A lost claim has its ID in another letter case, and the same revision. | The applied correction was not booked. |
+
+Nothing is now reserved for a claim whose ID another stored claim has. An ordinary overpayment is always safe: whichever claim recovers it, the provider gets the right total. Deciding which of the two claims
+will be resubmitted was the cause of most of the ten cases. One more apparent failure, an expiry between two handlers, cannot happen, since no row expires during a hold.
+
 `effects match` took the first page of a longer listing, which the node kept while it waited for the others. If the manual hold had been compared before, the command printed "Matched the statement",
 and the release ignored every payment in the file. The client now refuses a `next_cursor` at any size.
 

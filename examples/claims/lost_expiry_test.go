@@ -188,3 +188,41 @@ func TestLostPayoutIsBookedAfterItsClaimWasOffsetAgainstAnother(t *testing.T) {
 		})
 	}
 }
+
+// The stored claim has a lost payout too, so it stays beyond the filing limit of the other, which needs a new ID.
+func TestLostPayoutIsNotReservedForAnIDThatAnotherClaimKeeps(t *testing.T) {
+	correction, other := newDatedPayout(1, 20, "2027-06-15"), newDatedPayout(0, 70, "2027-07-01")
+	variant := other
+	variant.ClaimID = "c1"
+	for _, lost := range [][]payout.Payout{{correction, other}, {other, correction}, {correction, variant}, {variant, correction}} {
+		f := newRestoredFixture(t)
+		f.submitClaim(newDatedClaim("C1", "2027-06-15", 100))
+		f.settleOldestPayout()
+		f.acceptLostPayouts(lost...)
+		f.replaceClaim(newDatedClaim("C1", "2027-06-15", 120))
+		f.submitClaim(newDatedClaim("C2", "2027-07-01", 70))
+		require.Empty(t, f.GetPendingIntents())
+		require.Equal(t, payout.Ledger{ClaimCount: 2, PayableCents: 190, PayoutIssuedCents: 190, PayoutSettledCents: 190}, f.getLedger())
+	}
+}
+
+// The last replacement, with an earlier date, is submitted as a new claim between the two lost-payment handlers.
+func TestReissueDoesNotRepeatALostCorrectionOfALaterDate(t *testing.T) {
+	f := newRestoredFixture(t)
+	f.acceptLostPayouts(newDatedPayout(0, 10, "2027-07-01"))
+	f.submitClaim(newDatedClaim("C1", "2027-06-15", 50))
+	f.acceptLostPayouts(newDatedPayout(1, 40, "2027-07-01"))
+	require.Equal(t, payout.ReissueResult{NettedCents: 40}, f.reissuePayouts())
+}
+
+func TestAppliedCorrectionIsBookedBesideALostOneInAnotherLetterCase(t *testing.T) {
+	f := newRestoredFixture(t)
+	f.submitClaim(newDatedClaim("C1", "2027-06-15", 100))
+	f.settleOldestPayout()
+	f.replaceClaim(newDatedClaim("C1", "2027-06-15", 120))
+	original, correction := newDatedPayout(0, 70, "2027-07-01"), newDatedPayout(1, 10, "2027-07-01")
+	original.ClaimID, correction.ClaimID = "c1", "c1"
+	f.acceptLostPayouts(original, correction)
+	f.settleOldestPayout()
+	require.Equal(t, payout.Ledger{ClaimCount: 1, PayableCents: 120, PayoutIssuedCents: 200, PayoutSettledCents: 200, OverpaymentCents: 80}, f.getLedger())
+}

@@ -19,3 +19,4 @@ The owner takes its own at the start of its epoch. A later epoch of the owner re
 A transaction that the cut keeps needs no wait. If it was sent after the receipt, its home had activated the version in an earlier entry.
 
 **Tests:** `TestRestoreServesNoReferenceVersionBeforeAKeptReceipt` in `internal/core` cuts a publication after each message. The simulator requires that nothing reads a version below that of a receipt that a rollback has kept.
+Without the wait, one of 17 restore seeds failed that check. `TestColdStartOnOldDisksServesNoReferenceVersionBeforeAKeptReceipt` in `internal/protocol/partition` covers the leader and its queries.

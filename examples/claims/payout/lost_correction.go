@@ -22,10 +22,13 @@ func loadLostCorrections(ctx *sdk.Context, claim *ClaimReference) lostCorrection
 	return lost
 }
 
-func (p *Provider) reserveLostCorrection(ctx *sdk.Context, payout *Payout) {
-	lost := loadLostCorrections(ctx, &payout.ClaimReference)
+func (p *Provider) recordLostCorrection(ctx *sdk.Context, payout *Payout, isReserved bool) {
+	lost, reservedCents := loadLostCorrections(ctx, &payout.ClaimReference), int64(0)
+	if isReserved {
+		reservedCents = payout.AmountCents
+	}
 	lost.Revisions = append(lost.Revisions, payout.Revision)
-	p.changeReservation(ctx, &payout.ClaimReference, lost, payout.AmountCents)
+	p.changeReservation(ctx, &payout.ClaimReference, lost, reservedCents)
 }
 
 // deductLostCorrections returns what a new claim is owed. It may be a lost

@@ -51,7 +51,8 @@ func AcceptLostPayout(ctx *sdk.Context, lost sdk.LostPayment[Payout]) (sdk.LostP
 	if isIDReused {
 		claim, hasClaim = providerClaim{}, false
 	}
-	reference, hasPendingVariant := lost.Payload.ClaimReference, false
+	// A claim whose ID another one has is a duplicate, perhaps until its filing limit, so nothing is reserved for it.
+	reference, isIDTaken, hasPendingVariant := lost.Payload.ClaimReference, isIDReused, false
 	if lost.Payload.MemberID == "" {
 		number, _ := strconv.ParseInt(strings.TrimPrefix(lost.Payload.ClaimID, formatReissuePrefix(providerID)), 10, 64)
 		provider.ReissuePayoutCount = max(provider.ReissuePayoutCount, number)
@@ -59,7 +60,8 @@ func AcceptLostPayout(ctx *sdk.Context, lost sdk.LostPayment[Payout]) (sdk.LostP
 		// cannot rule that out, since it is net of overpayments that may be lost too.
 		result.ReplacesEarlier = true
 	} else {
-		hasPendingVariant = !hasClaim && !isIDReused && provider.mayHavePendingVariant(ctx, &lost.Payload.ClaimReference)
+		hasVariant := !hasClaim && !isIDReused && hasStoredVariant(ctx, &reference)
+		isIDTaken, hasPendingVariant = isIDTaken || hasVariant, hasVariant && provider.hasPendingPayout()
 		result.ReplacesEarlier = hasPendingVariant
 		// A lost claim is resubmitted as revision 0, which has no subject of its own if it paid nothing.
 		isCorrectionOfLostClaim := !hasClaim && lost.Payload.Revision != 0
@@ -79,12 +81,13 @@ func AcceptLostPayout(ctx *sdk.Context, lost sdk.LostPayment[Payout]) (sdk.LostP
 	row := lostPayout{AmountCents: amountCents}
 	switch {
 	case lost.Payload.Revision != 0:
-		provider.reserveLostCorrection(ctx, &lost.Payload)
+		provider.recordLostCorrection(ctx, &lost.Payload, !isIDTaken)
 		provider.releaseLostCorrections(ctx, &lost.Payload.ClaimReference, &claim)
 	case lost.Payload.MemberID == "" || hasPendingVariant:
 	case !hasClaim || claim.PayoutCents > 0 && claim.Answer == answerPending:
-		row.IsReserved = true
-		provider.ReservedCents += amountCents
+		if row.IsReserved = !isIDTaken; row.IsReserved {
+			provider.ReservedCents += amountCents
+		}
 		if !hasClaim {
 			reference = provider.findLostClaim(ctx, reference)
 		}
@@ -121,11 +124,14 @@ func (c *providerClaim) listSubjectFields(lostRevision int64, mayHaveOtherKey bo
 	return []string{"member_id", "claim_id", "revision"}
 }
 
-// mayHavePendingVariant reports whether a payout is pending, and claim was resubmitted in another letter case.
-func (p *Provider) mayHavePendingVariant(ctx *sdk.Context, claim *ClaimReference) bool {
+// hasStoredVariant reports whether the provider has a claim whose ID is that of claim in another letter case.
+func hasStoredVariant(ctx *sdk.Context, claim *ClaimReference) bool {
 	keyPrefix := strings.TrimSuffix(claim.formatKey(), claim.ClaimID)
-	return p.PayoutIssuedCents > p.PayoutSettledCents+p.PayoutFailedCents &&
-		identifier.HasVariant(ctx, providerClaims, claim.ProviderID, keyPrefix, claim.ClaimID, false)
+	return identifier.HasVariant(ctx, providerClaims, claim.ProviderID, keyPrefix, claim.ClaimID, false)
+}
+
+func (p *Provider) hasPendingPayout() bool {
+	return p.PayoutIssuedCents > p.PayoutSettledCents+p.PayoutFailedCents
 }
 
 // findLostClaim returns claim with the letter case in which its lost payout, if any, names it.

@@ -133,7 +133,7 @@ func (p *Provider) hasLostPayouts() bool { return p.LostPayoutCount > 0 || p.Res
 func (p *Provider) recordAnswer(ctx *sdk.Context, result *sdk.EffectResult[Payout], row *providerClaim) {
 	claim, revision := &result.Payload.ClaimReference, result.Payload.Revision
 	switch payout := row.findPayout(revision); {
-	case result.Applied && row.LostEndUnixSeconds != 0 && hasOnlyOtherLostKeys(ctx, &result.Payload):
+	case result.Applied && hasOnlyOtherLostKeys(ctx, &result.Payload):
 		if p.recordSettledPayout(payout); revision == 0 {
 			row.ExcessCents += p.releaseLostPayout(ctx, claim)
 		}
