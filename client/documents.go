@@ -114,7 +114,7 @@ type ZoneStatus struct {
 	Archive       ArchiveSurvival `json:"archive"`
 }
 
-// ArchiveSurvival says whether the archive would outlast the loss of a zone.
+// ArchiveSurvival says whether the archive would keep a majority of intact locations after the loss of a zone.
 type ArchiveSurvival string
 
 // ArchiveSurvivalUnknown means that no location has a zone in the config of the node that answered.

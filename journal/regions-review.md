@@ -33,15 +33,15 @@ A restore keeps a batch if it keeps the sender's first entry with the batch's ep
 The receiver logs it only if its positions cover that entry, and positions are merged only as whole vectors, so they also cover that entry's causes. The batch's other fields, such as the logged epoch of the receiver, are later, but no restore depends on them.
 Neither reading nor 30 random histories of transactions, elections, cold starts and lost batches gave a payout that a restore could lose.
 
-## Left as it is
+## A rolled-back location
 
-The status counts a location that is `behind`. If that one was rolled back, the loss of another is a second fault, which can lose what the third has also missed. Counting only `current` locations would report
-that effects stop after every short outage, which is untrue.
+The status counted every location that is `behind`. If that one was rolled back, the loss of another is a second fault, which can lose what the third has also missed. Counting only `current` locations would raise
+the alarm after every short outage. The repair's cursors already tell the two cases apart, so only a rolled-back location is now left out (`Status.IsIntact`).
 
 ## The repeat after the last fixes
 
 On `51f07aec`, with a new seed, ten of the twelve scenarios passed. Neither the checker nor the run was changed or repeated.
 
-- The restore in regions found [a stale reference version](bugs/reference_version_after_restore.md), which is open.
+- The restore in regions found [a stale reference version](bugs/reference_version_after_restore.md), since fixed.
 - In the scenario with a dedup retention of 4 s, one command whose ID was 4 s old ran, and its only attempt was then answered `too_old`. The checker counts that code as a refusal, so three of its checks
   failed for that command. The contract says that `too_old` may have run, and the Go client treats it so. This reading has had no second reader.

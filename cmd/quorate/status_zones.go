@@ -26,7 +26,7 @@ func printZones(zones []client.ZoneStatus) {
 			reasons = append(reasons, "these groups would lack a majority: "+strings.Join(zone.FailingGroups, ","))
 		}
 		if zone.Archive == client.ArchiveStops {
-			reasons = append(reasons, "effects would stop without the archive")
+			reasons = append(reasons, "the archive would lack a majority of intact locations")
 		}
 		if zone.SurvivesLoss {
 			fmt.Printf("The cluster would survive the loss of zone %s.\n", zone.Name)

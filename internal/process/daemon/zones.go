@@ -11,22 +11,22 @@ import (
 )
 
 func (i *instance) assessArchive(zone string) client.ArchiveSurvival {
-	return assessLocations(i.config.Archive.ListLocations(), i.listLocationStates(), zone)
+	return assessLocations(i.config.Archive.ListLocations(), i.locations.ListStatuses(), zone)
 }
 
-// assessLocations reports whether a majority of the locations counts in quorums, and is outside zone.
-// states follows the order of locations, and may end with locations that the config lacks.
-func assessLocations(locations []config.BlobStore, states []quorumstore.State, zone string) client.ArchiveSurvival {
+// assessLocations reports whether a majority of the locations is intact and outside zone.
+// statuses follows the order of locations, and may end with locations that the config lacks.
+func assessLocations(locations []config.BlobStore, statuses []quorumstore.Status, zone string) client.ArchiveSurvival {
 	remainingCount := 0
 	for index, location := range locations {
-		if location.Zone != zone && (len(states) == 1 || states[index] == quorumstore.StateCurrent || states[index] == quorumstore.StateBehind) {
+		if location.Zone != zone && (len(statuses) == 1 || statuses[index].IsIntact()) {
 			remainingCount++
 		}
 	}
 	switch {
 	case !slices.ContainsFunc(locations, func(location config.BlobStore) bool { return location.Zone != "" }):
 		return client.ArchiveSurvivalUnknown
-	case 2*remainingCount > len(states):
+	case 2*remainingCount > len(statuses):
 		return client.ArchiveSurvives
 	}
 	return client.ArchiveStops

@@ -11,25 +11,28 @@ import (
 )
 
 func TestArchiveSurvivesAZoneOnlyWithAMajorityOutsideIt(t *testing.T) {
-	const current, behind, unreachable = quorumstore.StateCurrent, quorumstore.StateBehind, quorumstore.StateUnreachable
+	current, unreachable := quorumstore.Status{State: quorumstore.StateCurrent}, quorumstore.Status{State: quorumstore.StateUnreachable}
+	behind, rolledBack := quorumstore.Status{State: quorumstore.StateBehind}, quorumstore.Status{State: quorumstore.StateBehind, Detail: quorumstore.RolledBackDetail}
 	for _, example := range []struct {
 		zones    []string
-		states   []quorumstore.State
+		statuses []quorumstore.Status
 		expected client.ArchiveSurvival
 	}{
-		{[]string{"a", "b", "c"}, []quorumstore.State{current, current, behind}, client.ArchiveSurvives},
-		{[]string{"a", "b", "c"}, []quorumstore.State{unreachable, current, current}, client.ArchiveSurvives},
-		{[]string{"a", "b", "c"}, []quorumstore.State{current, current, unreachable}, client.ArchiveStops},
-		{[]string{"a", "a", "c"}, []quorumstore.State{current, current, current}, client.ArchiveStops},
-		{[]string{"a", "b"}, []quorumstore.State{current, current, quorumstore.StateUnconfigured}, client.ArchiveStops},
-		{[]string{"a"}, []quorumstore.State{current}, client.ArchiveStops},
-		{[]string{"b"}, []quorumstore.State{current}, client.ArchiveSurvives},
-		{[]string{""}, []quorumstore.State{current}, client.ArchiveSurvivalUnknown},
+		{[]string{"a", "b", "c"}, []quorumstore.Status{current, current, behind}, client.ArchiveSurvives},
+		{[]string{"a", "b", "c"}, []quorumstore.Status{unreachable, current, current}, client.ArchiveSurvives},
+		{[]string{"a", "b", "c"}, []quorumstore.Status{current, current, unreachable}, client.ArchiveStops},
+		{[]string{"a", "b", "c"}, []quorumstore.Status{current, current, rolledBack}, client.ArchiveStops},
+		{[]string{"a", "b", "c"}, []quorumstore.Status{rolledBack, current, current}, client.ArchiveSurvives},
+		{[]string{"a", "a", "c"}, []quorumstore.Status{current, current, current}, client.ArchiveStops},
+		{[]string{"a", "b"}, []quorumstore.Status{current, current, {State: quorumstore.StateUnconfigured}}, client.ArchiveStops},
+		{[]string{"a"}, []quorumstore.Status{current}, client.ArchiveStops},
+		{[]string{"b"}, []quorumstore.Status{current}, client.ArchiveSurvives},
+		{[]string{""}, []quorumstore.Status{current}, client.ArchiveSurvivalUnknown},
 	} {
 		var locations []config.BlobStore
 		for _, zone := range example.zones {
 			locations = append(locations, config.BlobStore{Zone: zone})
 		}
-		require.Equal(t, example.expected, assessLocations(locations, example.states, "a"), "%+v", example)
+		require.Equal(t, example.expected, assessLocations(locations, example.statuses, "a"), "%+v", example)
 	}
 }

@@ -33,6 +33,7 @@ func TestRepairOnlyAddsWhatALocationLacks(t *testing.T) {
 				expected := []quorumstore.State{current, current, current}
 				expected[faulty] = expectedState
 				node.requireStates(expected...)
+				require.Equal(t, fault == "outage", node.ListStatuses()[faulty].IsIntact())
 				node.requireObjects("a", "b", "old")
 
 				for _, backend := range backends {

@@ -11,6 +11,9 @@ import (
 // maxCursorAge is how long a location counts as current without a comparison.
 const maxCursorAge = 5 * time.Minute
 
+// RolledBackDetail is the Detail of a location that is StateBehind because it has lost acknowledged writes.
+const RolledBackDetail = "it has been rolled back, or has lost objects"
+
 // State says whether a location protects the archive.
 type State string
 
@@ -35,6 +38,12 @@ type Status struct {
 	URL    string
 	State  State
 	Detail string
+}
+
+// IsIntact reports whether the location counts in quorums, and has lost no write that it has acknowledged.
+// The loss of another location beside one that is rolled back is a second fault, which can hide what only those two had.
+func (s Status) IsIntact() bool {
+	return s.State == StateCurrent || s.State == StateBehind && s.Detail != RolledBackDetail
 }
 
 func (t *locationTable) describeCopy(originalIndex int) string {
@@ -117,7 +126,7 @@ func (m *Maintainer) describeLag(current *view, index int) string {
 	case newest.ID == "":
 		return "the locations have not been compared yet"
 	case !stored.isCurrentBeside(newest):
-		return "it has been rolled back, or has lost objects"
+		return RolledBackDetail
 	case m.store.getHealth(index).missTime.After(stored.StartTime):
 		return "it has missed writes"
 	case now.Sub(slices.MaxFunc([]time.Time{stored.StartTime, m.degradedTime}, time.Time.Compare)) > maxCursorAge:
