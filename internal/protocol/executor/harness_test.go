@@ -225,6 +225,7 @@ type testPartition struct {
 	state   *wire.OutboxState
 	// stableState is nil while all of state is stable.
 	stableState      *wire.OutboxState
+	trace            *wire.TraceContext
 	createdUnixNanos []int64
 	outcomes         []wire.EffectOutcome
 	reservedSequence uint64
@@ -337,6 +338,7 @@ func (l *testLeader) ScanPendingIntents(_ string, firstSequence uint64, visit fu
 		}
 		if !visit(&wire.Intent{
 			Entity:        entity,
+			Trace:         l.view.trace,
 			ReviewReasons: map[uint64][]wire.ReviewReason{l.view.replacedSequence: {wire.ReviewReason_REVIEW_REASON_POSSIBLY_REPLACED}}[sequence],
 			Sequence:      sequence, Key: l.view.getKey(sequence), LeafIndex: sequence - 1, CreatedUnixNanos: l.view.createdUnixNanos[sequence-1],
 		}) {

@@ -1,0 +1,26 @@
+package executor_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/protocol/executor"
+)
+
+func TestDelegatedSendsAndLookupsCarryTheTrace(t *testing.T) {
+	f := newDelegationFixture(t, 1, nil)
+	f.partition.trace = &wire.TraceContext{TraceIdHigh: 1, TraceIdLow: 2, SpanId: 3, Flags: 1}
+	countLookups := f.interceptCall
+	f.interceptCall = func(call executor.Call) *executor.Reply {
+		require.Equal(t, "00-00000000000000010000000000000002-0000000000000003-01", call.Traceparent)
+		return countLookups(call)
+	}
+	f.offerIntents(time.Second)
+	f.partition.electLeader(f.nodes[2])
+	f.requireAllApplied()
+	require.Positive(t, f.delegate.callCount)
+	require.Positive(t, f.lookupCount)
+}
