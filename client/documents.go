@@ -229,6 +229,12 @@ type Outbox struct {
 	AppliedCount         uint64 `json:"applied_count"`
 	DeclinedCount        uint64 `json:"declined_count"`
 	Paused               bool   `json:"paused"`
+	// Of the payments that finish later, AcceptedCount are accepted now, ReturnableCount are applied and not final, and
+	// UnconfirmedCount have look-ups that confirm nothing. ReturnedCount never falls, and AppliedCount includes those that were applied first.
+	AcceptedCount    uint64 `json:"accepted_count,omitempty"`
+	ReturnableCount  uint64 `json:"returnable_count,omitempty"`
+	UnconfirmedCount uint64 `json:"unconfirmed_count,omitempty"`
+	ReturnedCount    uint64 `json:"returned_count,omitempty"`
 	// ReconcileSince is set while commands that were lost after this time may have paid.
 	ReconcileSince time.Time `json:"reconcile_since,omitzero"`
 	// Hold is set while no call is made because payments have not been matched.
@@ -274,7 +280,7 @@ type Intent struct {
 	LeafIndex uint64    `json:"leaf_index"`
 	// State is pending, needs_review, callback_pending or callback_failed.
 	State string `json:"state"`
-	// Outcome is applied or declined in the two callback states.
+	// Outcome is what the callback receives, in the two callback states.
 	Outcome       string `json:"outcome,omitempty"`
 	Detail        string `json:"detail,omitempty"`
 	CallbackError string `json:"callback_error,omitempty"`
@@ -286,6 +292,9 @@ type Intent struct {
 	Resent bool `json:"resent,omitempty"`
 	// ResendNote is the operator's note for the last resend.
 	ResendNote string `json:"resend_note,omitempty"`
+	// IsTracked is true for a [Payment] that finishes later. PreviousOutcome is then the last status that its module has received.
+	IsTracked       bool   `json:"is_tracked,omitempty"`
+	PreviousOutcome string `json:"previous_outcome,omitempty"`
 }
 
 // EffectAction is an operator's action on an outbox or on one of its intents.
@@ -298,6 +307,7 @@ const (
 	EffectEndReconciliation EffectAction = "end_reconciliation"
 	EffectResolveApplied    EffectAction = "resolve_applied"
 	EffectResolveDeclined   EffectAction = "resolve_declined"
+	EffectResolveAccepted   EffectAction = "resolve_accepted"
 	EffectRetryCallback     EffectAction = "retry_callback"
 	EffectResend            EffectAction = "resend"
 )

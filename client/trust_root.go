@@ -103,7 +103,8 @@ func (t *TrustRoot) VerifyReceipt(proof *Proof, receipt Receipt) error {
 }
 
 // VerifyEffectResult verifies the proofs of the leaf that committed an intent and of a leaf with its result.
-// It returns the outcome for the idempotency key: "applied", "declined" or "needs_review".
+// It returns the outcome for the idempotency key: "applied", "declined" or "needs_review". A payment that finishes later has a
+// leaf for each status, so also "accepted", "returned" or "final", and its "applied" does not rule out a later return.
 // The leaves must have one epoch, or the proofs one origin.
 func (t *TrustRoot) VerifyEffectResult(intentProof, resultProof *Proof, key string) (outcome string, err error) {
 	intent, err := t.Verify(intentProof)

@@ -20,7 +20,8 @@ type devCommand struct {
 	regionFlags
 	BasePort *int   `placeholder:"${base_port}" help:"Port of the first node. The gateway stub uses the port below it."`
 	Module   string `type:"existingdir" placeholder:"DIR" help:"Module to deploy, and to redeploy on save. Its log messages are printed. A cluster without a module gets claims."`
-	TLS      bool   `help:"Give a new cluster certificates and https URLs."`
+	TLS      bool   `xor:"ach" help:"Give a new cluster certificates and https URLs."`
+	ACH      bool   `xor:"ach" help:"From now on, the stub accepts each payout, settles or returns it later, and sends events."`
 	gatewayFlags
 }
 
@@ -32,6 +33,7 @@ func (c *devCommand) Run(ctx context.Context) error {
 	options := localcluster.Options{
 		Directory:         c.DataDir,
 		DefaultBasePort:   defaultBasePort,
+		UseACH:            c.ACH,
 		UseTLS:            c.TLS,
 		ModuleDirectory:   c.Module,
 		LogHandlers:       c.Module != "",

@@ -20,6 +20,7 @@ const effectPageSize = 1000
 
 type effectsCommand struct {
 	List              effectsListCommand              `cmd:"" help:"List the effects that need an operator, or the pending ones."`
+	Payments          effectsPaymentsCommand          `cmd:"" help:"List the payments that finish later, with their status."`
 	Pause             effectsPauseCommand             `cmd:"" help:"Stop sending effects. Commands continue, and their effects queue."`
 	Resume            effectsResumeCommand            `cmd:"" help:"Send effects again."`
 	Resolve           effectsResolveCommand           `cmd:"" help:"Record the outcome of an effect that needs review, or run its failed callback again."`
@@ -248,7 +249,7 @@ func (c *effectsEndReconciliationCommand) Run(ctx context.Context) error {
 
 type effectsResolveCommand struct {
 	Key        string `arg:"" help:"Idempotency key, as 'effects list' shows it."`
-	Resolution string `arg:"" enum:"applied,declined,resend,retry-callback" help:"applied or declined, as the gateway's records show; resend, if they lack the key; or retry-callback."`
+	Resolution string `arg:"" enum:"applied,declined,accepted,resend,retry-callback" help:"applied or declined, as the gateway's records show; accepted, to leave a payment that finishes later to the gateway; resend, if they lack the key; or retry-callback."`
 	Revision   string `placeholder:"REVISION" help:"The revision that 'effects list' showed. Required if the effect was resent, or has gained a reason since it went to review."`
 	operationFlags
 }

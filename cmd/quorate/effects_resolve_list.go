@@ -21,14 +21,14 @@ const (
 )
 
 var actionByResolution = map[string]client.EffectAction{
-	"applied": client.EffectResolveApplied, "declined": client.EffectResolveDeclined,
+	"applied": client.EffectResolveApplied, "declined": client.EffectResolveDeclined, "accepted": client.EffectResolveAccepted,
 	"resend": client.EffectResend, "retry-callback": client.EffectRetryCallback,
 }
 
 // effectsResolveListCommand takes a file, not a filter, so that each resolution names a revision that the operator has read.
 type effectsResolveListCommand struct {
 	File       string `arg:"" help:"Lines of 'effects list --json'."`
-	Resolution string `arg:"" enum:"applied,declined,resend,retry-callback" help:"As for 'effects resolve'."`
+	Resolution string `arg:"" enum:"applied,declined,accepted,resend,retry-callback" help:"As for 'effects resolve'."`
 	Note       string `placeholder:"TEXT" help:"Reason, which the audit log records."`
 	clientFlags
 }

@@ -160,6 +160,9 @@ func describePartitionState(partition client.PartitionStatus) string {
 		if outbox.LastError != "" && outbox.PendingCount > 0 {
 			state += fmt.Sprintf("; last error of %s at %s: %s", outbox.Gateway, outbox.LastErrorAt.Format(time.RFC3339), outbox.LastError)
 		}
+		if outbox.UnconfirmedCount > 0 {
+			state += fmt.Sprintf("; %d payments at %s are unconfirmed", outbox.UnconfirmedCount, outbox.Gateway)
+		}
 		if count := outbox.NeedsReviewCount + outbox.CallbackFailedCount; count > 0 {
 			state += fmt.Sprintf("; %d effects need an operator", count)
 		}

@@ -38,6 +38,7 @@ type callbackRunner struct {
 	modules   *modules.Table
 	holds     *holds.Table
 	outboxes  *outbox.Table
+	payments  *outbox.Payments
 	losses    *losthistory.Table
 	sends     *sendqueue.Queue
 	runner    *runner.Runner
@@ -85,6 +86,10 @@ func (c *callbackRunner) applyResultToIntent(result *wire.EffectResult, intent *
 	if detail == "" && result.Outcome != wire.EffectOutcome_EFFECT_OUTCOME_NEEDS_REVIEW {
 		detail = intent.ResendNote
 	}
+	if intent.IsTracked() && result.Outcome.IsAfter(wire.EffectOutcome_EFFECT_OUTCOME_UNSPECIFIED) {
+		c.applyFirstAnswer(intent, result.Outcome, detail)
+		return
+	}
 	c.recordEffectOutcome(intent, result.Outcome, detail)
 }
 
@@ -96,6 +101,9 @@ func (c *callbackRunner) recordEffectOutcome(intent *wire.Intent, outcome wire.E
 		c.outboxes.ChangeOutbox(intent.Gateway).AppliedCount++
 	case wire.EffectOutcome_EFFECT_OUTCOME_DECLINED:
 		c.outboxes.ChangeOutbox(intent.Gateway).DeclinedCount++
+	case wire.EffectOutcome_EFFECT_OUTCOME_RETURNED:
+		c.outboxes.ChangeOutbox(intent.Gateway).Payments.ReturnedCount++
+	case wire.EffectOutcome_EFFECT_OUTCOME_ACCEPTED, wire.EffectOutcome_EFFECT_OUTCOME_FINAL:
 	default:
 		intent.State = wire.IntentState_INTENT_STATE_NEEDS_REVIEW
 		c.outboxes.InsertIntent(intent)
@@ -205,8 +213,9 @@ func (c *callbackRunner) runCallbackHandler(leaf *auditlog.LeafInput, target *ca
 
 // callbackTarget is what receives the results of the intents of one effect and one emitting version.
 type callbackTarget struct {
-	emitter *modules.Version
-	effect  string
+	emitter   *modules.Version
+	effect    string
+	isTracked bool
 	// handler is nil if the effect has no callback. The other fields are then unset.
 	handler *schema.Handler
 	version *modules.Version
@@ -219,16 +228,17 @@ type callbackTarget struct {
 // findTarget returns a target that is valid until the next call. No version changes during a batch, so that reuses it.
 func (c *callbackRunner) findTarget(intent *wire.Intent) *callbackTarget {
 	target, emitter := &c.scratch.callback.target, c.modules.GetVersion(intent.CodeHash)
-	if c.scratch.callback.batch.isOpen && target.emitter == emitter && target.effect == intent.Effect {
+	if c.scratch.callback.batch.isOpen && target.emitter == emitter && target.effect == intent.Effect && target.isTracked == intent.IsTracked() {
 		return target
 	}
-	if *target = (callbackTarget{emitter: emitter, effect: intent.Effect}); emitter == nil {
+	if *target = (callbackTarget{emitter: emitter, effect: intent.Effect, isTracked: intent.IsTracked()}); emitter == nil {
 		return target
 	}
 	// The emitting version serves where the active one lacks the effect: after a
-	// rollback, or on a partition that a deployment has not reached yet.
+	// rollback, or on a partition that a deployment has not reached yet. A plain callback would misread a status.
 	selected := c.modules.GetActiveVersion(emitter.Manifest.Module)
-	if selected == nil || selected.GetEffect(intent.Effect).GetCallback() == "" {
+	if selected == nil || selected.GetEffect(intent.Effect).GetCallback() == "" ||
+		intent.IsTracked() && selected.GetEffect(intent.Effect).LookupAfterNanos <= 0 {
 		selected = emitter
 	}
 	if target.handler = selected.GetHandler(selected.GetEffect(intent.Effect).GetCallback()); target.handler == nil {
@@ -251,6 +261,9 @@ func (c *callbackRunner) prepareCall(target *callbackTarget, intent *wire.Intent
 		Detail:   intent.Detail,
 		EntityId: entityID,
 		Body:     intent.ResponseBody,
+	}
+	if intent.IsTracked() {
+		request.Status, request.PreviousStatus = intent.Outcome.FormatName(), intent.PreviousOutcome.FormatName()
 	}
 	r, size := &c.scratch.callback, request.SizeVT()
 	r.id, r.request = audit.MakeEffectResultID(intent), slices.Grow(state.ResetBuffer(r.request), size)[:size]

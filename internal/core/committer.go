@@ -22,6 +22,7 @@ type committer struct {
 	ledger    *auditlog.Ledger
 	dedup     *dedup.Table
 	outboxes  *outbox.Table
+	payments  *outbox.Payments
 	sends     *sendqueue.Queue
 }
 
@@ -47,6 +48,9 @@ func (c *committer) applyChanges(outcome *corepb.Outcome, codeHash []byte, leafI
 		intent.KeyMask, c.entry.UnusedKeyMask = c.entry.UnusedKeyMask, 0
 		c.outboxes.RecordCause(intent, &c.entry.LastLeafCause)
 		c.outboxes.AddIntent(intent, intent.CodeHash, leafIndex)
+		if intent.IsTracked() {
+			c.payments.AddPayment(intent)
+		}
 	}
 	for _, send := range outcome.GetSends() {
 		c.sends.QueueNewSend(send)

@@ -51,6 +51,7 @@ func newMachine(config Config) *Machine {
 	m.channels = channels.NewTable(base, &m.lineage)
 	m.references = reference.NewPublisher(base, &m.ledger, &m.channels, &m.runner)
 	m.outboxes = outbox.NewTable(base, &m.modules)
+	m.payments = outbox.NewPayments(&m.outboxes, &m.lineage)
 	m.losses = losthistory.NewTable(base, &m.outboxes, &m.lineage, &m.modules)
 	m.sends = sendqueue.New(base, &m.modules, &m.holds)
 	m.scrubber = scrub.New(base)
@@ -58,14 +59,15 @@ func newMachine(config Config) *Machine {
 	m.floors = expiry.NewFloors(base, &m.modules)
 	m.sweeper = expiry.NewSweeper(base, expiry.Config{
 		Floors: &m.floors, Modules: &m.modules, Holds: &m.holds, Outboxes: &m.outboxes, Channels: &m.channels, Ledger: &m.ledger, Runner: &m.runner,
+		Payments: &m.payments,
 	})
 	m.committer = committer{
 		partition: config.Partition, store: &m.store, entry: &m.entry, lineage: &m.lineage, ledger: &m.ledger,
-		dedup: &m.dedup, outboxes: &m.outboxes, sends: &m.sends,
+		dedup: &m.dedup, outboxes: &m.outboxes, payments: &m.payments, sends: &m.sends,
 	}
 	m.callbacks = callbackRunner{
 		metadata: m.metadata, scratch: &m.scratch, store: &m.store, entry: &m.entry, modules: &m.modules,
-		holds: &m.holds, outboxes: &m.outboxes, losses: &m.losses,
+		holds: &m.holds, outboxes: &m.outboxes, payments: &m.payments, losses: &m.losses,
 		sends: &m.sends, runner: &m.runner, committer: &m.committer,
 	}
 	m.operations = operationRunner{
@@ -107,6 +109,9 @@ func (m *Machine) GetChannels() *channels.Table { return &m.channels }
 
 // GetOutboxes returns the Table of m.
 func (m *Machine) GetOutboxes() *outbox.Table { return &m.outboxes }
+
+// GetPayments returns the tracked payments of m.
+func (m *Machine) GetPayments() *outbox.Payments { return &m.payments }
 
 // GetLostHistory returns the state of payment matching.
 func (m *Machine) GetLostHistory() *losthistory.Table { return &m.losses }

@@ -66,6 +66,7 @@ type Machine struct {
 	channels    channels.Table
 	references  reference.Publisher
 	outboxes    outbox.Table
+	payments    outbox.Payments
 	losses      losthistory.Table
 	sends       sendqueue.Queue
 	scrubber    scrub.Scrubber
@@ -214,6 +215,8 @@ func (m *Machine) applyItem(item *corepb.Item) state.Result {
 		m.callbacks.applyEffectResult(operation.EffectResult)
 	case *corepb.Item_EffectResults:
 		m.callbacks.applyResultBatch(operation.EffectResults)
+	case *corepb.Item_PaymentReport:
+		m.callbacks.applyPaymentReport(operation.PaymentReport)
 	case *corepb.Item_Reservation:
 		m.outboxes.ApplyReservation(operation.Reservation.Gateway, operation.Reservation.Sequence)
 	case *corepb.Item_ScopeChange:

@@ -38,6 +38,9 @@ type operationRunner struct {
 
 // applyEffectOperation performs an operator's action once, and audits it.
 func (o *operationRunner) applyEffectOperation(operation *wire.EffectOperation, knownGateways []string) state.Result {
+	if operation.Action == wire.EffectAction_EFFECT_ACTION_ANNOUNCE && version.TrackedPayments.AppliesAt(o.metadata.Version) {
+		return o.callbacks.applyAnnouncement(operation.Gateway, operation.Key, operation.AnnouncedOutcome)
+	}
 	identity := state.RequestIdentity{
 		ID:       operation.OperationId,
 		DedupKey: state.MakeDedupKey(operation.OperationId, ""),
@@ -107,11 +110,17 @@ func (o *operationRunner) resolveParkedIntent(operation *wire.EffectOperation) s
 	switch {
 	case needsReview && operation.Action == wire.EffectAction_EFFECT_ACTION_RESOLVE_APPLIED:
 		o.outboxes.RemoveIntent(intent)
-		o.callbacks.recordEffectOutcome(intent, wire.EffectOutcome_EFFECT_OUTCOME_APPLIED, operation.Note)
+		o.callbacks.resolveIntent(intent, wire.EffectOutcome_EFFECT_OUTCOME_APPLIED, operation.Note)
 	case needsReview && operation.Action == wire.EffectAction_EFFECT_ACTION_RESOLVE_DECLINED:
 		o.outboxes.RemoveIntent(intent)
 		o.losses.RecordOperatorDecline(intent.Key)
-		o.callbacks.recordEffectOutcome(intent, wire.EffectOutcome_EFFECT_OUTCOME_DECLINED, operation.Note)
+		o.callbacks.resolveIntent(intent, wire.EffectOutcome_EFFECT_OUTCOME_DECLINED, operation.Note)
+	case needsReview && operation.Action == wire.EffectAction_EFFECT_ACTION_RESOLVE_ACCEPTED && intent.IsTracked():
+		o.outboxes.RemoveIntent(intent)
+		o.callbacks.resolveIntent(intent, wire.EffectOutcome_EFFECT_OUTCOME_ACCEPTED, operation.Note)
+	case isResend && intent.PreviousOutcome != wire.EffectOutcome_EFFECT_OUTCOME_UNSPECIFIED:
+		return state.NewRefusal(wire.Code_CODE_INVALID_REQUEST,
+			"the gateway has accepted the payment, so it is never sent again; resolve it as accepted, applied or declined")
 	case isResend:
 		o.outboxes.RemoveIntent(intent)
 		o.losses.ResetForResend(intent, operation.Note)

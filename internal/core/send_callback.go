@@ -43,6 +43,7 @@ func (c *callbackRunner) resumeCallback(reference *corepb.Send) {
 	intent := &wire.Intent{}
 	switch {
 	case !c.store.ReadRecord(reference.IntentKey, intent) || c.store.Err() != nil:
+	case intent.State == wire.IntentState_INTENT_STATE_NEEDS_REVIEW: // It has, and a later status of its payment has this key.
 	case c.holds.IsLocked(intent.Entity):
 		c.sends.PostponeSend(reference, sendqueue.MinConflictDelayNanos, sendqueue.MaxConflictDelayNanos)
 	default:

@@ -49,7 +49,7 @@ export interface ChangeRecord {
   result_error?: string;
   result_base64?: string;
   rejection?: Rejection;
-  effect_result?: FeedEffect & { outcome: "applied" | "declined" | "needs_review" };
+  effect_result?: FeedEffect & { outcome: "applied" | "declined" | "needs_review" | "accepted" | "returned" | "final" };
   changes: RowChange[];
   effects?: FeedEffect[];
   sends?: FeedSend[];

@@ -18,7 +18,7 @@ func FindResultKey(entryData []byte, keyPrefix string) (string, error) {
 	}
 	var decoded [wire.MaxBatchResultCount]wire.EffectResult
 	for _, item := range entry.Items {
-		if key := cmp.Or(item.GetEffectResult().GetKey(), item.GetEffectOperation().GetKey()); strings.HasPrefix(key, keyPrefix) {
+		if key := cmp.Or(item.GetEffectResult().GetKey(), item.GetEffectOperation().GetKey(), item.GetPaymentReport().GetKey()); strings.HasPrefix(key, keyPrefix) {
 			return strings.Clone(key), nil
 		}
 		if item.GetEffectResults() == nil {

@@ -134,7 +134,7 @@ type program struct{ version string }
 var errRejected = errors.New("rejected")
 
 // Invoke implements execution.Program. The callback increments row "applied"
-// or "declined" of its entity, and fails while row "broken" exists.
+// or "declined" of its entity, or "PREVIOUS>STATUS" for a tracked payment, and fails while row "broken" exists.
 func (p program) Invoke(invocation *execution.Invocation, host execution.Host) (execution.Outcome, error) {
 	if p.version == expiringVersion && invocation.HandlerIndex == expiryHandlerIndex {
 		return runExpiryHandler(invocation, host)
@@ -147,6 +147,9 @@ func (p program) Invoke(invocation *execution.Invocation, host execution.Host) (
 			return execution.Outcome{}, err
 		}
 		row := map[bool]string{true: "applied", false: "declined"}[request.Applied]
+		if request.Status != "" {
+			row = request.PreviousStatus + ">" + request.Status
+		}
 		script = fmt.Sprintf("add:%s:%s absent:%[1]s:broken", request.EntityId, row)
 		if len(request.Body) > 0 {
 			script += fmt.Sprintf(" put:%s:body:%s", request.EntityId, request.Body)

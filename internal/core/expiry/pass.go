@@ -43,6 +43,7 @@ type Config struct {
 	Modules  *modules.Table
 	Holds    *holds.Table
 	Outboxes *outbox.Table
+	Payments *outbox.Payments
 	Channels *channels.Table
 	Ledger   *auditlog.Ledger
 	Runner   *runner.Runner
@@ -165,7 +166,7 @@ func (d *deletion) expireRow(row *corepb.Row) {
 		if !d.tryDeleteOwner(row.Key, row.Value) {
 			d.expiry.KeptRowCount++
 		}
-	case !d.Holds.IsLocked(state.GetRowEntity(row.Key)):
+	case !d.Holds.IsLocked(state.GetRowEntity(row.Key)) && !d.Payments.IsKeyTracked(row.Key[len(row.Key)-runner.EffectKeyHashBytes:]):
 		finishedUnixNanos, isDated := state.ParseKeyRow(row.Value)
 		if !isDated {
 			finishedUnixNanos = status.UndatedUnixNanos

@@ -151,6 +151,7 @@ func (c *checker) checkOutboxes() {
 			})
 			return intentCount
 		}
+		c.checkPayments(outbox)
 		c.requireEqual("pending_count", outbox.PendingCount, countIntents(state.PendingPrefix))
 		c.requireEqual("the count of parked intents",
 			outbox.NeedsReviewCount+outbox.CallbackPendingCount+outbox.CallbackFailedCount, countIntents(state.ParkedPrefix))

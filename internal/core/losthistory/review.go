@@ -48,7 +48,8 @@ func getLegacyResendReasons(intent *wire.Intent) policy.ReasonSet {
 
 // computeRevision covers the epoch, because history that a cold start or a restore has lost may have resent the intent.
 func (t *Table) computeRevision(intent *wire.Intent, reasons policy.ReasonSet) string {
-	digest := sha256.Sum256(fmt.Appendf(nil, "%s %d %d %d %d", intent.Key, intent.Sequence, intent.State, reasons, t.lineage.GetEpoch()))
+	fields := fmt.Appendf(nil, "%s %d %d %d %d", intent.Key, intent.Sequence, intent.State, reasons, t.lineage.GetEpoch())
+	digest := sha256.Sum256(append(fields, intent.PreviousOutcome.FormatName()...))
 	return hex.EncodeToString(digest[:revisionBytes])
 }
 

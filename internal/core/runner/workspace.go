@@ -16,6 +16,7 @@ import (
 	"github.com/nivara-health/quorate/internal/library/audit"
 	"github.com/nivara-health/quorate/internal/library/placement"
 	"github.com/nivara-health/quorate/internal/library/schema"
+	"github.com/nivara-health/quorate/internal/library/version"
 	"github.com/nivara-health/quorate/sdk/limits"
 )
 
@@ -485,6 +486,9 @@ func (w *Workspace) Emit(entityName, effectName, businessKey, payload []byte) er
 	*intent = wire.Intent{}
 	intent.Key = unsafe.String(&w.buffer[keyOffset], len(w.buffer)-keyOffset)
 	intent.Gateway, intent.Effect, intent.Entity, intent.Payload = effect.Gateway, effect.Name, entity.name, w.copyBytes(payload)
+	if effect.LookupAfterNanos > 0 && version.TrackedPayments.AppliesAt(w.runner.metadata.Version) {
+		intent.LookupAfterNanos, intent.ReturnPeriodNanos = effect.LookupAfterNanos, effect.ReturnPeriodNanos
+	}
 	// The emitter's version converts the payload and selects the callback.
 	intent.CodeHash = w.getCalleeCodeHash()
 	return w.countWrittenBytes(len(payload))

@@ -39,6 +39,8 @@ type Gateway struct {
 	CertificateFile string `json:"certificate_file,omitempty"`
 	// AuthorityFile holds the PEM certificates that replace the system's authorities.
 	AuthorityFile string `json:"authority_file,omitempty"`
+	// WebhookSecretFile holds the secrets that may sign the gateway's events, one on each line. Without it, none is accepted.
+	WebhookSecretFile string `json:"webhook_secret_file,omitempty"`
 
 	// KeyScope, if set, identifies the gateway's set of idempotency keys in place of the URLs and credentials,
 	// so that changing those moves no intent to review. It is empty by default, because a wrong statement pays
@@ -62,6 +64,9 @@ type GatewayOutcome struct {
 	Declined []string `json:"declined,omitempty"`
 	// NotFound counts only in the answer to a look-up.
 	NotFound []string `json:"not_found,omitempty"`
+	// Accepted and Returned count only for an effect whose payments finish later.
+	Accepted []string `json:"accepted,omitempty"`
+	Returned []string `json:"returned,omitempty"`
 }
 
 // GetOutcome returns g.Outcome with its defaults.
@@ -76,14 +81,25 @@ func (g *Gateway) GetOutcome() GatewayOutcome {
 	setDefault(&outcome.Applied, "applied")
 	setDefault(&outcome.Declined, "declined")
 	setDefault(&outcome.NotFound, "not_found")
+	// A config from before these lists may have their defaults in another.
+	if !slices.Contains(outcome.listValues(), "accepted") {
+		setDefault(&outcome.Accepted, "accepted")
+	}
+	if !slices.Contains(outcome.listValues(), "returned") {
+		setDefault(&outcome.Returned, "returned")
+	}
 	return outcome
+}
+
+func (o *GatewayOutcome) listValues() []string {
+	return slices.Concat(o.Applied, o.Declined, o.NotFound, o.Accepted, o.Returned)
 }
 
 // listGatewayPaths returns the fields of all gateways that name a file.
 func (c *Cluster) listGatewayPaths() (paths []*string) {
 	for index := range c.Gateways {
 		g := &c.Gateways[index]
-		paths = append(paths, &g.BearerTokenFile, &g.HeadersFile, &g.CertificateFile, &g.AuthorityFile)
+		paths = append(paths, &g.BearerTokenFile, &g.HeadersFile, &g.CertificateFile, &g.AuthorityFile, &g.WebhookSecretFile)
 	}
 	return paths
 }
@@ -102,6 +118,8 @@ func (c *Cluster) validateGateways() error {
 			return fmt.Errorf("gateways[%d].lookup_url is not an http or https URL", index)
 		case gateway.ListURL != "" && !isHTTPURL(gateway.ListURL):
 			return fmt.Errorf("gateways[%d].list_url is not an http or https URL", index)
+		case gateway.WebhookSecretFile != "" && gateway.LookupURL == "":
+			return fmt.Errorf("gateways[%d] has a webhook_secret_file, expected a lookup_url too, which confirms each event", index)
 		case gateway.KeyRetention <= 0 || gateway.RequestTimeout <= 0:
 			return fmt.Errorf("gateways[%d] has key_retention %s and request_timeout %s, expected both above 0",
 				index, time.Duration(gateway.KeyRetention), time.Duration(gateway.RequestTimeout))
@@ -122,7 +140,7 @@ func validateOutcome(outcome GatewayOutcome) error {
 	if slices.Contains(strings.Split(outcome.Field, "."), "") {
 		return fmt.Errorf("outcome.field is %q, expected names joined by single dots", outcome.Field)
 	}
-	values := slices.Concat(outcome.Applied, outcome.Declined, outcome.NotFound)
+	values := outcome.listValues()
 	for index, value := range values {
 		if value == "" {
 			return errors.New("outcome has an empty value")

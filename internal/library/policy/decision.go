@@ -51,6 +51,7 @@ const (
 	// AnswerAbsent means that a look-up in the current scope found nothing, so recently that the gateway still
 	// deduplicates any send that has followed it.
 	AnswerAbsent
+	// AnswerApplied also stands for the acceptance of a tracked payment, after which it is never sent again.
 	AnswerApplied
 	AnswerDeclined
 )

@@ -51,6 +51,7 @@ func (s ReasonSet) Describe(detail string) string {
 var sentenceByReason = map[wire.ReviewReason]string{
 	wire.ReviewReason_REVIEW_REASON_MANUAL_HOLD: "it was unfinished when the manual hold was released, " +
 		"and lost history may have settled it by other means",
+	wire.ReviewReason_REVIEW_REASON_NOT_CONFIRMED: "the gateway has accepted the payment, but its look-ups do not confirm its status",
 }
 
 const sentenceSeparator = "; "

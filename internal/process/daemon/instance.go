@@ -255,7 +255,7 @@ func (i *instance) serve(ctx context.Context, listener net.Listener) error {
 		NodeURL: self.URL, ClusterID: i.config.Cluster.ID, ClusterSecret: i.config.ClusterSecret,
 		ListArchiveLocations: i.listLocations, AssessArchive: i.assessArchive,
 		Backend: metrics, NodeID: i.config.ID, Credentials: host.registry, Host: host, Profiler: i.createProfiler(),
-		Issuer: verifier, TenantRequestsPerSecond: i.config.Cluster.GetTenantRequestsPerSecond(),
+		Webhooks: i.gatewayClient, Issuer: verifier, TenantRequestsPerSecond: i.config.Cluster.GetTenantRequestsPerSecond(),
 		Metrics: metrics.newHandler(func(emit emitter) { i.collectHost(emit, host, clientServer) }), Logger: i.logger,
 	})
 	httpServer := &http.Server{Handler: i.createHandler(clientServer, self.URL, host.execute), ErrorLog: slog.NewLogLogger(i.logger.Handler(), slog.LevelWarn)}

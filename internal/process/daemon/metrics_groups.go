@@ -89,6 +89,10 @@ func collectPartition(emit emitter, status *wire.PartitionStatus) {
 		emitOutbox("effects_needing_review", "Intents that wait for an operator.", float64(outbox.NeedsReviewCount))
 		emitOutbox("effects_failed_callbacks", "Results whose callback has failed.", float64(outbox.CallbackFailedCount))
 		emitOutbox("effects_completed_total", "Intents that the gateway has applied or declined.", float64(outbox.AppliedCount+outbox.DeclinedCount))
+		emitOutbox("effects_accepted", "Payments that the gateway has accepted and not decided.", float64(outbox.Payments.GetAcceptedCount()))
+		emitOutbox("effects_returnable", "Applied payments whose return period has not ended.", float64(outbox.Payments.GetReturnableCount()))
+		emitOutbox("effects_unconfirmed", "Payments whose last look-up has confirmed nothing.", float64(outbox.Payments.GetUnconfirmedCount()))
+		emitOutbox("effects_returned_total", "Payments that have come back.", float64(outbox.Payments.GetReturnedCount()))
 		emitOutbox("effects_paused", "1 if an operator has paused delivery.", convertBool(outbox.Paused))
 		emitOutbox("effects_held", "1 while no call is made because payments have not been matched.", convertBool(outbox.Hold != nil))
 		emitOutbox("effects_lost_payments", "Payments that the history lacks and no operator has acknowledged.",

@@ -37,7 +37,7 @@ func (a *Archive) checkUnconfirmed(ctx context.Context, partition group.ID, line
 
 func isWorkItem(item *corepb.Item) bool {
 	return item.GetCommand() != nil || item.GetEffectResult() != nil || item.GetEffectResults() != nil ||
-		item.GetEffectOperation() != nil ||
+		item.GetEffectOperation() != nil || item.GetPaymentReport() != nil ||
 		item.GetActivateModule() != nil || len(item.GetChannelBatch().GetMessages()) > 0
 }
 

@@ -107,7 +107,7 @@ func (s *Server) getEffectTrace(_ http.ResponseWriter, r *http.Request) (any, *p
 	return effectTraceDocument{
 		Intents: convertSlice(trace.GetIntents(), func(intent *wire.Intent) client.Intent { return convertIntent(int(request.Group), intent) }),
 		Results: convertSlice(trace.GetResults(), func(result *wire.RecordedEffectResult) effectResult {
-			return effectResult{result.LeafIndex, convertTime(result.UnixNanos), formatOutcome(result.Outcome), result.KeyPrefix}
+			return effectResult{result.LeafIndex, convertTime(result.UnixNanos), result.Outcome.FormatName(), result.KeyPrefix}
 		}),
 		NextLeafIndex: trace.GetNextLeafIndex(), TreeSize: trace.GetTreeSize(),
 	}, nil

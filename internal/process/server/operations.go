@@ -113,19 +113,13 @@ func convertIntent(partition int, source *wire.Intent) client.Intent {
 		CreatedAt: convertTime(source.CreatedUnixNanos), LeafIndex: source.LeafIndex,
 		State:  strings.ToLower(strings.TrimPrefix(source.State.String(), "INTENT_STATE_")),
 		Detail: source.Detail, CallbackError: source.CallbackError, Revision: source.Revision, Resent: source.ResendLeafIndex != 0,
-		ResendNote: source.ResendNote,
+		ResendNote: source.ResendNote, IsTracked: source.IsTracked(), PreviousOutcome: source.PreviousOutcome.FormatName(),
+		Outcome: source.Outcome.FormatName(),
 	}
 	for _, reason := range source.ReviewReasons {
 		intent.Reasons = append(intent.Reasons, strings.ToLower(strings.TrimPrefix(reason.String(), "REVIEW_REASON_")))
 	}
-	if source.Outcome != wire.EffectOutcome_EFFECT_OUTCOME_UNSPECIFIED {
-		intent.Outcome = formatOutcome(source.Outcome)
-	}
 	return intent
-}
-
-func formatOutcome(outcome wire.EffectOutcome) string {
-	return strings.ToLower(strings.TrimPrefix(outcome.String(), "EFFECT_OUTCOME_"))
 }
 
 // effectOperationFields validates a client.EffectOperation as strictly as a command.
@@ -157,7 +151,7 @@ func (s *Server) postEffectOperation(w http.ResponseWriter, r *http.Request) (an
 		Gateway:     document.Gateway, Sequence: document.Sequence, Key: document.Key, Note: document.Note, Revision: document.Revision,
 	}
 	if operation.Action == wire.EffectAction_EFFECT_ACTION_UNSPECIFIED || operation.Action >= wire.EffectAction_EFFECT_ACTION_RECORD {
-		input.fail("field action: expected pause, resume, end_reconciliation, resolve_applied, resolve_declined, resend or retry_callback")
+		input.fail("field action: expected pause, resume, end_reconciliation, resolve_applied, resolve_declined, resolve_accepted, resend or retry_callback")
 	}
 	partition, gateways := input.getPartition(s.backend), s.selectGateways(&input, operation)
 	describeAction(r, "%s, gateway %s, sequence %d", operation.Action, strings.Join(gateways, " and "), operation.Sequence)

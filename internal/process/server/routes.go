@@ -39,6 +39,7 @@ func (s *Server) listClusterRoutes() []route {
 		{"GET /v1/partitions/{partition}/leaves/{leaf_index}/effect-key", access.RoleAudit, s.getEffectKey},
 		{"GET /v1/partitions/{partition}/decisions/{decider}/{decider_leaf_index}", access.RoleAudit, s.getDecidedLeaf},
 		{"GET /v1/partitions/{partition}/effects", access.RoleAudit, s.getEffects},
+		{"GET /v1/partitions/{partition}/payments", access.RoleAudit, s.getPayments},
 		{"POST /v1/partitions/{partition}/effects", access.RoleAdmin, s.postEffectOperation},
 		{"POST /v1/partitions/{partition}/sends/{target_module}/{handler}/discard", access.RoleAdmin, s.postSendDiscard},
 		{"POST /v1/partitions/{partition}/sends/{target_module}/{handler}/{command_id}/discard",
@@ -100,6 +101,9 @@ func (s *Server) newRouter(config Config) http.Handler {
 	mux.Handle("/healthz", methods{http.MethodGet: newHealthEndpoint(config.ClusterID)})
 	mux.Handle("/readyz", methods{http.MethodGet: s.getReadiness})
 	mux.Handle("GET "+console.Path, console.NewHandler())
+	if config.Webhooks != nil {
+		mux.Handle(gatewayEventsRoute, &eventReceiver{s, config.Webhooks, make(chan struct{}, maxEventCount)})
+	}
 
 	paths := map[string]methods{}
 	addRoutes := func(routes []route, allowsScopedToken bool) {

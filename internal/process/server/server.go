@@ -80,6 +80,8 @@ type Config struct {
 	// AssessArchive and ListArchiveLocations may be nil.
 	AssessArchive        func(zone string) client.ArchiveSurvival
 	ListArchiveLocations func() []client.ArchiveLocation
+	// Webhooks may be nil. The node then accepts no events.
+	Webhooks Webhooks
 	// Metrics serves /metrics and Profiler serves /debug/pprof/, if they are set.
 	Metrics, Profiler http.Handler
 	Logger            *slog.Logger

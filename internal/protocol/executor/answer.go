@@ -8,6 +8,7 @@ import (
 
 	"github.com/go-json-experiment/json/jsontext"
 
+	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/library/config"
 )
 
@@ -22,7 +23,25 @@ const (
 	statementApplied
 	statementDeclined
 	statementNotFound
+	statementAccepted
+	statementReturned
 )
+
+// getOutcome returns the outcome that s gives an intent, if any. Only a tracked one can be accepted or returned.
+func (s statement) getOutcome(isTracked bool) wire.EffectOutcome {
+	switch {
+	case s == statementApplied:
+		return wire.EffectOutcome_EFFECT_OUTCOME_APPLIED
+	case s == statementDeclined:
+		return wire.EffectOutcome_EFFECT_OUTCOME_DECLINED
+	case s == statementAccepted && isTracked:
+		return wire.EffectOutcome_EFFECT_OUTCOME_ACCEPTED
+	case s == statementReturned && isTracked:
+		return wire.EffectOutcome_EFFECT_OUTCOME_RETURNED
+	default:
+		return wire.EffectOutcome_EFFECT_OUTCOME_UNSPECIFIED
+	}
+}
 
 // answer is what a response body says about one key.
 type answer struct {
@@ -54,6 +73,10 @@ func parseAnswer(outcome *config.GatewayOutcome, body []byte, key string) answer
 		result.statement = statementDeclined
 	case slices.Contains(outcome.NotFound, value):
 		result.statement = statementNotFound
+	case slices.Contains(outcome.Accepted, value):
+		result.statement = statementAccepted
+	case slices.Contains(outcome.Returned, value):
+		result.statement = statementReturned
 	default:
 		result.statement = statementOther
 	}

@@ -55,6 +55,13 @@ type Outbox interface {
 	HasLoggedSettings() bool
 	// ProposeScopeChange commits change, unless leadership ends.
 	ProposeScopeChange(change *wire.ScopeChange)
+	// ListDuePayments returns the first maxCount tracked payments that are due at unixNanos. A due key changes
+	// with the due time. cursor is nil or the last nextCursor.
+	ListDuePayments(gateway string, cursor []byte, unixNanos int64, maxCount int) (dueKeys []string, nextCursor []byte)
+	// FindDuePayment returns a payment that the caller then owns, or nil after a fault of the host.
+	FindDuePayment(gateway, dueKey string) *wire.TrackedPayment
+	// ProposePaymentReport commits report, unless leadership ends.
+	ProposePaymentReport(report *wire.PaymentReport)
 	// ConfirmLeadership calls done(true) once a majority has confirmed this leader after the call, and
 	// ListOutboxes reflects every entry that was committed before it. Unless leadership ends, it calls done once.
 	ConfirmLeadership(done func(isConfirmed bool))

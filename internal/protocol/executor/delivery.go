@@ -12,6 +12,10 @@ import (
 // maxDetailBytes leaves room for a legacy sentence in wire.EffectResult.Detail.
 const maxDetailBytes = 200
 
+func limitDetail(detail string) string {
+	return strings.ToValidUTF8(detail[:min(len(detail), maxDetailBytes)], "")
+}
+
 // delivery is a pending intent in memory.
 type delivery struct {
 	sequence, leafIndex uint64
@@ -21,6 +25,8 @@ type delivery struct {
 	// evictedBytes is the size of body while that is not in memory, and otherwise 0.
 	evictedBytes int
 	isMalformed  bool
+	// isTracked is true if the gateway may accept the intent now and decide later.
+	isTracked bool
 	// unusedTime is a time before which no kept history has sent the key.
 	unusedTime instant
 	// reconcileSinceUnixNanos is that of the wire.Intent.
@@ -204,7 +210,7 @@ func (w *window) resolveDelivery(d *delivery, result *verdict) {
 	w.resultCount++
 	resolved := &wire.EffectResult{
 		Gateway: w.limiter.gateway.Name, Sequence: d.sequence, Key: d.key, Outcome: result.outcome,
-		Detail:        strings.ToValidUTF8(result.detail[:min(len(result.detail), maxDetailBytes)], ""),
+		Detail:        limitDetail(result.detail),
 		ReviewReasons: result.reviewReasons.ListReasons(),
 	}
 	if w.executor.outbox.HasKeyScopes() {

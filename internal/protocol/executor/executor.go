@@ -114,6 +114,9 @@ func (e *Executor) Stop() {
 	e.stopped = true
 	for _, w := range e.orderedWindows {
 		w.limiter.acquirePermits(&w.consumer, 0, 0, 0)
+		if w.poller != nil {
+			w.poller.startLookups(false)
+		}
 	}
 }
 
@@ -156,7 +159,9 @@ func (e *Executor) runWindows() {
 	}
 	for _, state := range e.outbox.ListOutboxes() {
 		if w := e.getWindow(state.Gateway); w != nil {
-			w.startCalls(state)
+			if w.startCalls(state); state.Payments != nil {
+				w.pollPayments(state)
+			}
 		}
 	}
 }

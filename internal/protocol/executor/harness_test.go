@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -242,7 +244,10 @@ type testPartition struct {
 	getEntity func(sequence uint64) string
 	// lastResult is the newest committed one.
 	lastResult *wire.EffectResult
-	leader     *testLeader
+	// duePayments are the keys of accepted payments, each until its report.
+	duePayments []string
+	reports     []*wire.PaymentReport
+	leader      *testLeader
 }
 
 // addPartition returns a partition with intentCount intents and no leader.
@@ -405,5 +410,21 @@ func (l *testLeader) proposeChange(apply func(*testPartition)) {
 			apply(l.partition)
 			l.partition.notifyLeader()
 		}
+	})
+}
+
+func (l *testLeader) ListDuePayments(_ string, _ []byte, _ int64, maxCount int) (dueKeys []string, _ []byte) {
+	return slices.Clone(l.view.duePayments[:min(maxCount, len(l.view.duePayments))]), nil
+}
+
+func (*testLeader) FindDuePayment(_, dueKey string) *wire.TrackedPayment {
+	return &wire.TrackedPayment{Intent: &wire.Intent{Key: dueKey, Sequence: math.MaxUint32}, Outcome: wire.EffectOutcome_EFFECT_OUTCOME_ACCEPTED}
+}
+
+func (l *testLeader) ProposePaymentReport(report *wire.PaymentReport) {
+	l.proposeChange(func(p *testPartition) {
+		index := slices.Index(p.duePayments, report.Key)
+		require.GreaterOrEqual(p.cluster.t, index, 0, "payment %s was reported twice", report.Key)
+		p.duePayments, p.reports = slices.Delete(p.duePayments, index, index+1), append(p.reports, report)
 	})
 }

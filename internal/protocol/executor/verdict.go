@@ -68,9 +68,9 @@ func classifyReply(outcome *config.GatewayOutcome, reply *Reply, d *delivery, is
 	case status == http.StatusUnauthorized || reply.NotSent:
 		result.signal = signalUnreachable
 	case isLookup:
-		result.classifyLookup(&stated, d.body)
+		result.classifyLookup(&stated, d)
 	default:
-		result.classifySend(&stated, reply.Replayed)
+		result.classifySend(&stated, reply.Replayed, d.isTracked)
 	}
 	result.bindsToScope = !isLookup && result.signal != signalUnreachable
 	switch {
@@ -87,10 +87,10 @@ func classifyReply(outcome *config.GatewayOutcome, reply *Reply, d *delivery, is
 
 func (v *verdict) getAnswer() policy.Answer {
 	switch {
-	case v.outcome == wire.EffectOutcome_EFFECT_OUTCOME_APPLIED:
-		return policy.AnswerApplied
 	case v.outcome == wire.EffectOutcome_EFFECT_OUTCOME_DECLINED:
 		return policy.AnswerDeclined
+	case v.signal == signalSuccess: // The log takes a returned payment as accepted, and checks its lost history later.
+		return policy.AnswerApplied
 	case v.isAbsent:
 		return policy.AnswerAbsent
 	default:
@@ -98,10 +98,9 @@ func (v *verdict) getAnswer() policy.Answer {
 	}
 }
 
-func (v *verdict) setOutcome(stated statement) {
-	v.outcome, v.signal = wire.EffectOutcome_EFFECT_OUTCOME_APPLIED, signalSuccess
-	if stated == statementDeclined {
-		v.outcome, v.detail = wire.EffectOutcome_EFFECT_OUTCOME_DECLINED, "declined by the gateway"
+func (v *verdict) setOutcome(outcome wire.EffectOutcome) {
+	if v.outcome, v.signal = outcome, signalSuccess; outcome.IsFinished() {
+		v.detail = outcome.FormatName() + " by the gateway"
 	}
 }
 
@@ -115,14 +114,14 @@ var (
 	}
 )
 
-func (v *verdict) classifySend(stated *answer, isReplayed bool) {
+func (v *verdict) classifySend(stated *answer, isReplayed, isTracked bool) {
+	outcome := stated.statement.getOutcome(isTracked)
 	isSuccess := v.status/100 == 2
 	isRefusal := v.status/100 == 4 && !slices.Contains(timeoutStatuses, v.status)
 	switch {
 	case slices.Contains(configurationStatuses, v.status):
-	case stated.statement == statementApplied && isSuccess,
-		stated.statement == statementDeclined && (isSuccess || isRefusal):
-		v.setOutcome(stated.statement)
+	case isSuccess && outcome != wire.EffectOutcome_EFFECT_OUTCOME_UNSPECIFIED, isRefusal && outcome.IsFinished():
+		v.setOutcome(outcome)
 	case isRefusal && v.status != http.StatusPaymentRequired:
 		v.outcome = wire.EffectOutcome_EFFECT_OUTCOME_NEEDS_REVIEW
 		v.reviewReasons, v.detail = policy.NewReasonSet(wire.ReviewReason_REVIEW_REASON_REQUEST_REFUSED), fmt.Sprintf("status %d", v.status)
@@ -137,21 +136,22 @@ func (v *verdict) classifySend(stated *answer, isReplayed bool) {
 
 // classifyLookup accepts only an answer that repeats the key. A bare 404, as a
 // wrong lookup_url produces, must never authorize a send.
-func (v *verdict) classifyLookup(stated *answer, body []byte) {
+func (v *verdict) classifyLookup(stated *answer, d *delivery) {
+	outcome := stated.statement.getOutcome(d.isTracked)
 	switch {
 	case !stated.hasKey:
 	case v.status == http.StatusNotFound && stated.statement == statementNotFound:
 		stepLookupNotFound.Record()
 		v.isAbsent, v.signal = true, signalNeutral
 	case v.status != http.StatusOK:
-	case stated.statement != statementApplied && stated.statement != statementDeclined:
+	case outcome == wire.EffectOutcome_EFFECT_OUTCOME_UNSPECIFIED:
 		v.isAboutKey, v.signal = true, signalNeutral
-	case !IsEqualJSON(stated.body, body):
+	case !IsEqualJSON(stated.body, d.body):
 		v.outcome, v.signal = wire.EffectOutcome_EFFECT_OUTCOME_NEEDS_REVIEW, signalNeutral
 		v.reviewReasons = policy.NewReasonSet(wire.ReviewReason_REVIEW_REASON_OTHER_BODY_AT_GATEWAY)
 	default:
 		stepLookupFound.Record()
-		v.setOutcome(stated.statement)
+		v.setOutcome(outcome)
 	}
 }
 

@@ -63,6 +63,9 @@ type window struct {
 	gate           policy.Gate
 	stableSequence uint64
 
+	// poller is nil until the outbox has a tracked payment.
+	poller *paymentPoller
+
 	scopes scopeTracker
 	// reload is nil until the first run outside a pause.
 	reload *credentialReload
@@ -166,7 +169,7 @@ func (w *window) loadIntent(intent *wire.Intent) {
 	loaded := &delivery{
 		sequence: intent.Sequence, leafIndex: w.lastLeafIndex, key: strings.Clone(intent.Key),
 		entity: strings.Clone(intent.Entity), reconcileSinceUnixNanos: intent.ReconcileSinceUnixNanos,
-		lostHistory: policy.NewReasonSet(intent.ReviewReasons...), trace: intent.Trace,
+		lostHistory: policy.NewReasonSet(intent.ReviewReasons...), trace: intent.Trace, isTracked: intent.IsTracked(),
 		unusedTime: now.addDuration(time.Duration(intent.CreatedUnixNanos - now.unixNanos)),
 	}
 	if intent.ResendLeafIndex != 0 {

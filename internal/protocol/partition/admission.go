@@ -12,6 +12,8 @@ const maxOperationNoteBytes = 256
 
 func getPriority(message *wire.Request) flow.Priority {
 	switch {
+	case message.GetEffectOperation().GetAction() == wire.EffectAction_EFFECT_ACTION_ANNOUNCE:
+		return flow.PriorityBatch // A day's events come at once, and their gateway repeats a refused one.
 	case message.GetCommand() == nil && message.GetQuery() == nil:
 		return flow.PriorityOperator
 	case message.BatchPriority:

@@ -61,6 +61,8 @@ type storedAnswer struct {
 	paidBody Location
 	status   uint16
 	isPaid   bool
+	// achIndex is 0 unless the latest call was accepted. It then selects the payout's status in achStatuses.
+	achIndex uint8
 }
 
 // Bank is the stub's decision logic. It has no clock, I/O or randomness of its
@@ -68,12 +70,15 @@ type storedAnswer struct {
 type Bank struct {
 	// Settings may change between calls.
 	Settings Settings
+	// IsACHPayout, if set, selects further payouts that are handled as with Settings.ACH.
+	IsACHPayout func(body []byte) bool
 
 	log        Log
 	random     *rand.Rand
 	answers    map[keyHash]storedAnswer
 	inFlight   map[keyHash]struct{}
 	payments   paymentList
+	ach        achState
 	tokens     float64
 	refillTime time.Time
 }
@@ -159,12 +164,15 @@ func (b *Bank) FinishCall(call *PendingCall, now time.Time) (Response, error) {
 	response.Dropped = b.drawPercent(b.Settings.DropResponsePercent)
 	record := Call{
 		Time: now, Key: request.Key, Body: request.Body, Outcome: result.outcome,
-		Method: http.MethodPost, Status: response.Status, Dropped: response.Dropped,
+		Method: http.MethodPost, Status: response.Status, Dropped: response.Dropped, KeySpace: request.KeySpace,
 	}
 	if request.IsLookup {
 		record.Method = http.MethodGet
 	}
 	b.storeAnswer(call.hash, &record, b.log.AppendCall(&record))
+	if record.Outcome == OutcomeAccepted {
+		b.addEvent(Event{request.Key, OutcomeAccepted})
+	}
 	return response, nil
 }
 
@@ -174,11 +182,15 @@ func (b *Bank) RestoreCall(call *Call, location Location) {
 }
 
 func (b *Bank) storeAnswer(hash keyHash, call *Call, location Location) {
+	if call.Outcome == OutcomeAccepted || call.Method == MethodEvent {
+		b.storeStatus(hash, call, location)
+		return
+	}
 	if !call.Outcome.isStored() {
 		return
 	}
 	answer := b.answers[hash]
-	answer.unixNanos, answer.body, answer.status = call.Time.UnixNano(), location, uint16(call.Status)
+	answer.unixNanos, answer.body, answer.status, answer.achIndex = call.Time.UnixNano(), location, uint16(call.Status), 0
 	if call.Outcome == OutcomeApplied {
 		b.payments.addPayment(call, location)
 	}
@@ -201,6 +213,8 @@ func (b *Bank) decidePayout(call *PendingCall, now time.Time) (decision, error) 
 	switch {
 	case b.drawPercent(b.Settings.DeclinePercent):
 		return decision{outcome: OutcomeDeclined, status: http.StatusPaymentRequired}, nil
+	case b.Settings.ACH || b.IsACHPayout != nil && b.IsACHPayout(call.request.Body):
+		return decision{outcome: OutcomeAccepted, status: http.StatusAccepted}, nil
 	case b.drawPercent(b.Settings.CachedErrorPercent):
 		return decision{outcome: OutcomeApplied, status: http.StatusInternalServerError}, nil
 	case b.drawPercent(b.Settings.UnpaidCachedErrorPercent):
@@ -217,6 +231,9 @@ func (b *Bank) decideLookup(call *PendingCall, _ time.Time) (decision, error) {
 	case answer.isPaid:
 		body, err := b.log.ReadBody(answer.paidBody)
 		return decision{outcome: OutcomeFound, payoutStatus: OutcomeApplied, payoutBody: body}, err
+	case answer.achIndex != 0:
+		body, err := b.log.ReadBody(answer.body)
+		return decision{outcome: OutcomeFound, payoutStatus: achStatuses[answer.achIndex], payoutBody: body}, err
 	case isInFlight:
 		return decision{outcome: OutcomeInFlight}, nil
 	case answer.status == http.StatusPaymentRequired:

@@ -4,13 +4,14 @@ import (
 	"encoding/json"
 	"net/http"
 	"net/url"
+	"slices"
 	"sort"
 	"strconv"
 	"time"
 )
 
 const (
-	// PaymentsPath lists the payouts that moved money.
+	// PaymentsPath lists the payouts that moved money or were accepted.
 	PaymentsPath = "/v1/payments"
 
 	// A page ends at either bound.
@@ -23,6 +24,8 @@ type paymentList struct {
 	payments []payment
 	// keys is the concatenation of their keys.
 	keys []byte
+	// hasWithdrawn is true if any payment is withdrawn.
+	hasWithdrawn bool
 }
 
 type payment struct {
@@ -30,14 +33,24 @@ type payment struct {
 	unixNanos        int64
 	keyStart, keyEnd int
 	body             Location
+	// isWithdrawn is true if the payout was accepted, and then declined or returned.
+	isWithdrawn bool
 }
 
 func (l *paymentList) addPayment(call *Call, body Location) {
-	added := payment{call.Time.UnixNano(), len(l.keys), len(l.keys) + len(call.Key), body}
+	added := payment{call.Time.UnixNano(), len(l.keys), len(l.keys) + len(call.Key), body, false}
 	if len(l.payments) > 0 {
 		added.unixNanos = max(added.unixNanos, l.payments[len(l.payments)-1].unixNanos)
 	}
 	l.payments, l.keys = append(l.payments, added), append(l.keys, call.Key...)
+}
+
+// withdrawPayment takes the time and the body of an accepted call.
+func (l *paymentList) withdrawPayment(unixNanos int64, body Location) {
+	later := l.payments[l.countBefore(time.Unix(0, unixNanos)):]
+	if index := slices.IndexFunc(later, func(listed payment) bool { return listed.body == body }); index >= 0 {
+		later[index].isWithdrawn, l.hasWithdrawn = true, true
+	}
 }
 
 // countBefore counts the payments before instant.
@@ -81,6 +94,9 @@ func (b *Bank) ListPayments(query url.Values, now time.Time) (Response, error) {
 		}, nil
 	}
 	payments := b.payments.payments[b.payments.countBefore(since):b.payments.countBefore(until.Add(1))]
+	if b.payments.hasWithdrawn {
+		payments = slices.DeleteFunc(slices.Clone(payments), func(listed payment) bool { return listed.isWithdrawn })
+	}
 	page, byteCount := paymentPage{
 		Since:        since,
 		Until:        until,

@@ -31,10 +31,12 @@ type Call struct {
 	// Body is null in the log for a look-up or an invalid request.
 	Body    json.RawMessage `json:"body"`
 	Outcome Outcome         `json:"outcome"`
-	// Method is POST, or GET for a look-up.
+	// Method is POST, GET for a look-up, or MethodEvent.
 	Method  string `json:"method"`
 	Status  int    `json:"status"`
 	Dropped bool   `json:"dropped,omitempty"`
+	// KeySpace is that of the Request.
+	KeySpace string `json:"-"`
 }
 
 // Location is the position of a call's body in a Log.

@@ -12,8 +12,12 @@ type Outcome string
 const (
 	// OutcomeApplied is logged exactly when money moved, even if the answer was 500 or dropped.
 	OutcomeApplied Outcome = "applied"
-	// OutcomeDeclined is a stored 402.
+	// OutcomeDeclined is a stored 402, or the end of an accepted payout.
 	OutcomeDeclined Outcome = "declined"
+	// OutcomeAccepted is a stored 202. A line with MethodEvent later applies, declines or returns the payout.
+	OutcomeAccepted Outcome = "accepted"
+	// OutcomeReturned means that the money of a payout has come back, or will not move.
+	OutcomeReturned Outcome = "returned"
 	// OutcomeFailed is a stored 500 that moved no money.
 	OutcomeFailed Outcome = "failed"
 	// OutcomeReplayed repeated a stored answer.
@@ -30,7 +34,7 @@ const (
 	OutcomeDown Outcome = "down"
 	// OutcomeInvalid had a malformed key, header or body.
 	OutcomeInvalid Outcome = "invalid"
-	// OutcomeFound is a look-up of an applied or declined payout.
+	// OutcomeFound is a look-up of a payout that the bank has executed.
 	OutcomeFound Outcome = "found"
 	// OutcomeNotFound is a look-up of any other key.
 	OutcomeNotFound Outcome = "not_found"
@@ -55,6 +59,7 @@ var statusByOutcome = map[Outcome]int{
 // bodyStatusByStoredStatus gives a replay the body of the original answer.
 var bodyStatusByStoredStatus = map[int]Outcome{
 	http.StatusOK:                  OutcomeApplied,
+	http.StatusAccepted:            OutcomeAccepted,
 	http.StatusPaymentRequired:     OutcomeDeclined,
 	http.StatusInternalServerError: "error",
 }

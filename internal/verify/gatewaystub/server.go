@@ -41,7 +41,11 @@ type Options struct {
 	// ShardURLs, if set, are the base URLs of all stubs of one bank. This stub is the one at ShardIndex.
 	ShardURLs  []string
 	ShardIndex int
-	Logger     *slog.Logger
+	// IsACH is the initial Settings.ACH. Events go to WebhookURLs, with a signature by the secret in WebhookSecretFile.
+	IsACH             bool
+	WebhookURLs       []string
+	WebhookSecretFile string
+	Logger            *slog.Logger
 	// OnListen, if set, receives the base URL once the keys are restored.
 	OnListen func(url string)
 }
@@ -67,6 +71,8 @@ func Run(ctx context.Context, options Options) error {
 		return fmt.Errorf("open the call log: %w", err)
 	}
 	defer s.log.file.Close()
+	s.bank.Settings.ACH, options.Logger = options.IsACH, logger
+	go s.advancePayouts(serveContext, &options)
 
 	httpServer := &http.Server{
 		Handler: s.newHandler(), ReadTimeout: readTimeout, IdleTimeout: idleTimeout,
@@ -120,6 +126,7 @@ func (s *server) openLog(dataDirectory string) error {
 func (s *server) newHandler() http.Handler {
 	mux := http.NewServeMux()
 	mux.HandleFunc("POST "+PayoutsPath, s.handleCall)
+	mux.HandleFunc("POST "+StatusPath, s.handleStatus)
 	mux.HandleFunc("POST "+BulkPath, s.handleBulkCall)
 	mux.HandleFunc("GET "+PayoutsPath, s.handleCall)
 	mux.HandleFunc("GET "+PaymentsPath, s.handleListing)

@@ -27,6 +27,17 @@ type Settings struct {
 	CachedErrorPercent float64 `json:"cached_error_percent"`
 	// UnpaidCachedErrorPercent of the remaining ones store and answer 500 without moving money.
 	UnpaidCachedErrorPercent float64 `json:"unpaid_cached_error_percent"`
+
+	// ACH accepts the payouts that are not declined, with 202, instead of moving money at once.
+	ACH bool `json:"ach"`
+	// SettleAfterMilliseconds is the age at which an accepted payout is applied; 0 is never.
+	SettleAfterMilliseconds float64 `json:"settle_after_ms"`
+	// ReturnPercent of the payouts that are applied in that way are returned ReturnAfterMilliseconds later.
+	ReturnPercent           float64 `json:"return_percent"`
+	ReturnAfterMilliseconds float64 `json:"return_after_ms"`
+	// DropEventPercent of the events are not sent, and DuplicateEventPercent are sent once more.
+	DropEventPercent      float64 `json:"drop_event_percent"`
+	DuplicateEventPercent float64 `json:"duplicate_event_percent"`
 }
 
 // mergeUpdate returns s with the fields that the JSON object update names.
@@ -47,6 +58,11 @@ func (s Settings) mergeUpdate(update []byte) (Settings, error) {
 		{"decline_percent", s.DeclinePercent, 100},
 		{"cached_error_percent", s.CachedErrorPercent, 100},
 		{"unpaid_cached_error_percent", s.UnpaidCachedErrorPercent, 100},
+		{"settle_after_ms", s.SettleAfterMilliseconds, 1e12},
+		{"return_percent", s.ReturnPercent, 100},
+		{"return_after_ms", s.ReturnAfterMilliseconds, 1e12},
+		{"drop_event_percent", s.DropEventPercent, 100},
+		{"duplicate_event_percent", s.DuplicateEventPercent, 100},
 	} {
 		if field.value < 0 || field.value > field.maximum {
 			return s, fmt.Errorf("%s is %v; expected 0 to %.0f", field.name, field.value, field.maximum)
@@ -57,11 +73,15 @@ func (s Settings) mergeUpdate(update []byte) (Settings, error) {
 
 // UpdateSettings changes the named fields of Settings, by their JSON names, in the stub at baseURL.
 func UpdateSettings(ctx context.Context, baseURL string, fields map[string]any) error {
-	update, err := json.Marshal(fields)
+	return postDocument(ctx, baseURL+controlPath, fields)
+}
+
+func postDocument(ctx context.Context, url string, document any) error {
+	body, err := json.Marshal(document)
 	if err != nil {
 		return err
 	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, baseURL+controlPath, bytes.NewReader(update))
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(body))
 	if err != nil {
 		return err
 	}

@@ -72,6 +72,9 @@ func (c *Cluster) startAll(ctx context.Context) (err error) {
 			return err
 		}
 	}
+	if err := c.createWebhookSecret(); err != nil {
+		return err
+	}
 	if err := c.prepareFiles(); err != nil {
 		return err
 	}
@@ -82,6 +85,11 @@ func (c *Cluster) startAll(ctx context.Context) (err error) {
 	}
 	c.Gateway = c.newProcess("gateway", "gateway-stub",
 		"--listen", formatAddress(c.state.BasePort-1), "--data-dir", c.getPath(gatewayDirectoryName))
+	achArguments, err := c.listACHArguments()
+	if err != nil {
+		return err
+	}
+	c.Gateway.Command = append(c.Gateway.Command, achArguments...)
 	if c.Client, err = client.New(c.GetClusterFile().GetConfig()); err != nil {
 		return err
 	}

@@ -240,7 +240,11 @@ func (c *Cluster) updateNodeConfig(configPath string, nodeConfig *config.Node) e
 		return err
 	}
 	// LoadNode made the paths absolute; relative ones keep the directory movable.
-	for _, path := range []*string{&nodeConfig.DataDirectory, &nodeConfig.CacheDirectory, &nodeConfig.TLS.CertificateFile, &nodeConfig.TLS.AuthorityFile} {
+	paths := []*string{&nodeConfig.DataDirectory, &nodeConfig.CacheDirectory, &nodeConfig.TLS.CertificateFile, &nodeConfig.TLS.AuthorityFile}
+	for index := range gateways {
+		paths = append(paths, &gateways[index].WebhookSecretFile)
+	}
+	for _, path := range paths {
 		if relativePath, err := filepath.Rel(c.Directory, *path); err == nil && filepath.IsLocal(relativePath) {
 			*path = relativePath
 		}

@@ -9,7 +9,7 @@ import (
 	"github.com/nivara-health/quorate/internal/verify/gatewaystub"
 )
 
-// addModuleGateways appends the stub under each name that initialArtifact has and gateways lacks.
+// addModuleGateways appends the stub under each name that initialArtifact has and gateways lacks, and adds the secret of ACH mode.
 func (c *Cluster) addModuleGateways(gateways []config.Gateway) ([]config.Gateway, error) {
 	manifest := &wire.Manifest{}
 	if err := manifest.UnmarshalVT(c.initialArtifact.GetManifest()); err != nil {
@@ -22,6 +22,7 @@ func (c *Cluster) addModuleGateways(gateways []config.Gateway) ([]config.Gateway
 			gateways = append(gateways, added)
 		}
 	}
+	c.addWebhookSecret(gateways)
 	return gateways, nil
 }
 

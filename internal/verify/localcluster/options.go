@@ -64,6 +64,8 @@ type Options struct {
 	AddModuleGateways bool
 	// UseBulkCalls gives the gateway of a new cluster the stub's bulk URL.
 	UseBulkCalls bool
+	// UseACH makes the stub accept payouts, and send signed events to the nodes. The cluster keeps that mode.
+	UseACH bool
 	// ModuleDirectory is a module to build and deploy. If it is empty, the
 	// claims module is deployed, unless the cluster already has a module.
 	ModuleDirectory string

@@ -14,7 +14,7 @@ func (o *operator) sendOperation(partition group.ID, operation *wire.EffectOpera
 	response := o.waitForResponse(o.drawMachine(), wrapOperation(partition, operation.CloneVT()))
 	isDecision := slices.Contains([]wire.EffectAction{
 		wire.EffectAction_EFFECT_ACTION_PAUSE, wire.EffectAction_EFFECT_ACTION_RESUME,
-		wire.EffectAction_EFFECT_ACTION_RESOLVE_APPLIED, wire.EffectAction_EFFECT_ACTION_RESOLVE_DECLINED,
+		wire.EffectAction_EFFECT_ACTION_RESOLVE_APPLIED, wire.EffectAction_EFFECT_ACTION_RESOLVE_DECLINED, wire.EffectAction_EFFECT_ACTION_RESOLVE_ACCEPTED,
 		wire.EffectAction_EFFECT_ACTION_RESEND, wire.EffectAction_EFFECT_ACTION_DISCARD_SENDS,
 	}, operation.Action)
 	if isDecision && response.Code == wire.Code_CODE_OK && version.StableDecisions.AppliesAt(o.cluster.ProtocolVersion) {

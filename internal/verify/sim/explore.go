@@ -36,7 +36,7 @@ func ListCounterNames() []string {
 	names = append(names, counterLostTransfer, counterLostOverridden, counterEntryTruncated, counterReservationUnreleased)
 	names = append(append(names, listProcedureCounterNames()...), locationCounterNames...)
 	names = append(names, listRegionCounterNames()...)
-	names = append(names, expiryCounterNames...)
+	names = append(append(names, expiryCounterNames...), achCounterNames...)
 	for _, f := range faults {
 		names = append(names, faultCounterPrefix+f.name)
 	}

@@ -32,6 +32,7 @@ const (
 	refundSeedCount     = 2
 	regionSeedCount     = 3
 	expirySeedCount     = 4
+	achSeedCount        = 4
 )
 
 func TestFixedSeedsKeepPromisesAndReachEveryStep(t *testing.T) {
@@ -87,6 +88,10 @@ func TestFixedSeedsKeepPromisesAndReachEveryStep(t *testing.T) {
 	}
 	for offset := uint64(0); offset < maxSeedCount && !t.Failed() && hasUnreachedExpiryCounter(counts); offset += expirySeedCount {
 		runSeeds(firstExpirySeed+offset, expirySeedCount)
+	}
+	for offset := uint64(0); offset < maxSeedCount && !t.Failed() &&
+		counts[counterPaymentReturned]*counts[counterPaymentFinal]*counts["core.unconfirm_payment"] == 0; offset += achSeedCount {
+		runSeeds(firstACHSeed+offset, achSeedCount)
 	}
 	for seed := uint64(minSeedCount); seed < maxSeedCount && !t.Failed() && len(listUnreached(counts)) > 0; seed += seedCountStep {
 		runSeeds(seed, seedCountStep)

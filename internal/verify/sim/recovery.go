@@ -110,7 +110,9 @@ func (o *operator) resolveIntents(partition group.ID, margin time.Duration) {
 			continue
 		}
 		action := wire.EffectAction_EFFECT_ACTION_RESOLVE_DECLINED
-		if slices.ContainsFunc(o.gateway.Log.Calls, func(call gatewaystub.Call) bool {
+		if selected, isDecided := o.ach.selectResolution(intent); isDecided {
+			action = selected
+		} else if slices.ContainsFunc(o.gateway.Log.Calls, func(call gatewaystub.Call) bool {
 			return call.Key == intent.Key && call.Outcome == gatewaystub.OutcomeApplied
 		}) {
 			action = wire.EffectAction_EFFECT_ACTION_RESOLVE_APPLIED

@@ -99,6 +99,7 @@ type simulation struct {
 	calls     *callWorkload
 	reference *referenceWorkload
 	expiry    *expiryWorkload
+	ach       *achWorkload
 	release   *releaseHistory
 	outputs   *outputHistory
 	verifier  *verifier
@@ -121,6 +122,7 @@ func newSimulation(module *Module, seed uint64, logOutput io.Writer) *simulation
 	s.release, s.verifier = newReleaseHistory(s), &verifier{simulation: s, attemptCommands: map[attemptKey][]byte{}}
 	s.reference, s.outputs = &referenceWorkload{simulation: s}, &outputHistory{simulation: s}
 	s.expiry = &expiryWorkload{simulation: s, statementStart: time.Date(2000, time.January, 1, 0, 0, 0, 0, time.UTC)}
+	s.ach = &achWorkload{simulation: s}
 	s.logger = s.createLogger(logOutput)
 	return s
 }
@@ -145,6 +147,9 @@ func Run(module *Module, seed uint64, logOutput io.Writer) (result Result) {
 	if isExpirySeed(seed) {
 		s.expiry.deployClaims()
 	}
+	if isACHSeed(seed) {
+		s.ach.deployTransfers()
+	}
 	if s.hasProcedures {
 		s.outputs.initialBackup = s.operator.createBackup(0)
 	}
@@ -159,6 +164,9 @@ func Run(module *Module, seed uint64, logOutput io.Writer) (result Result) {
 	}
 	if isExpirySeed(seed) {
 		s.expiry.startExpiringClaims()
+	}
+	if isACHSeed(seed) {
+		s.ach.startTransfers()
 	}
 	if isFeedSeed(seed) {
 		s.startFeedConsumers()

@@ -84,6 +84,7 @@ func (v *verifier) verifyPromises() {
 		consumer.verifyCopy()
 	}
 	v.calls.verifyOrders()
+	v.ach.verifyTransfers()
 	v.expiry.verifyExpiry()
 }
 
@@ -131,7 +132,8 @@ func (v *verifier) readAuditTree(status *wire.PartitionStatus, claimsByID map[st
 
 func (v *verifier) verifyGatewayLog(isHalted bool) {
 	for _, call := range v.gateway.Log.Calls {
-		if call.Method != http.MethodPost || parseNightlyTransfer(call.Body) != nil || parseRefund(call.Body) != nil || parseClaimPayout(call.Body) != nil {
+		if call.Method != http.MethodPost || parseNightlyTransfer(call.Body) != nil || parseRefund(call.Body) != nil || parseClaimPayout(call.Body) != nil ||
+			parseTransferID(call.Body) != "" {
 			continue
 		}
 		var body struct {

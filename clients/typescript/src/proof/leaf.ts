@@ -10,7 +10,7 @@ const resultsTag = 4;
 const callerTag = 5;
 const resultIdBytes = 16;
 const kindNames = ["command", "decision", "participant", "effect_result", "activation", "operation", "epoch", "effect_results", "expiry"];
-const outcomeNames = ["applied", "declined", "needs_review"];
+const outcomeNames = ["applied", "declined", "needs_review", "accepted", "returned", "final"];
 
 export interface Leaf {
   kind: string;

@@ -94,7 +94,8 @@ export class TrustRoot {
 
   /**
    * Verifies the proofs of the leaf that committed an intent and of a leaf with its result, and returns the outcome
-   * for the idempotency key: "applied", "declined" or "needs_review". The leaves must have one epoch, or the proofs one origin. Throws a ProofError.
+   * for the idempotency key: "applied", "declined" or "needs_review". A payment that finishes later has a leaf for each status, so also "accepted",
+   * "returned" or "final", and its "applied" does not rule out a later return. The leaves must have one epoch, or the proofs one origin. Throws a ProofError.
    */
   verifyEffectResult(intentProof: Proof, resultProof: Proof, key: string): string {
     const intent = this.verifyProof(intentProof);

@@ -40,6 +40,10 @@ export interface Outbox {
   callback_failed_count: number;
   applied_count: number;
   declined_count: number;
+  accepted_count?: number;
+  returnable_count?: number;
+  returned_count?: number;
+  unconfirmed_count?: number;
   paused: boolean;
   reconcile_since?: string;
   hold?: { since: string };
@@ -71,6 +75,9 @@ export interface LockHolder {
 }
 
 export interface Intent {
+  /** Set for a payment that finishes later. */
+  is_tracked?: boolean;
+  previous_outcome?: string;
   /** Absent while the intent is pending. */
   revision?: string;
   partition: number;

@@ -129,7 +129,10 @@ function listEffectRows({ partition, intents, results, next_leaf_index, tree_siz
     const intent = intents.find((intent) => intent.key === key);
     // A deferred or repeated callback records its outcome again, without another call to the gateway.
     const history = results.filter((result) => key.startsWith(result.key_prefix)).filter((result, index, all) => result.outcome !== all[index - 1]?.outcome);
-    const finalOutcome = history.find((result) => result.outcome !== "needs_review")?.outcome ?? (next_leaf_index < tree_size ? "resolved_in_a_newer_leaf" : "unknown");
+    const outcomes = history.map((result) => result.outcome).filter((outcome) => outcome !== "needs_review");
+    // A payment that finishes later has several outcomes.
+    const mayHaveChanged = next_leaf_index < tree_size && outcomes[0] === "accepted" && outcomes.every((outcome) => ["accepted", "applied"].includes(outcome));
+    const finalOutcome = outcomes.at(-1)?.concat(mayHaveChanged ? "_so_far" : "") ?? (next_leaf_index < tree_size ? "resolved_in_a_newer_leaf" : "unknown");
     const wholeKey = intent ? key : keys.get(key);
     return [
       typeof wholeKey === "string" ? createCode(wholeKey) : createElement("div", { className: "wrap" }, createCode(`${key}…`), createNote(`The whole key is unknown. ${wholeKey?.message}`)),

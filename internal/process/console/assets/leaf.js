@@ -12,7 +12,7 @@ const CALLEES_TAG = 2;
 const REFERENCE_TAG = 3;
 const RESULTS_TAG = 4;
 const CALLER_TAG = 5;
-const OUTCOME_NAMES = ["", "applied", "declined", "needs_review"];
+const OUTCOME_NAMES = ["", "applied", "declined", "needs_review", "accepted", "returned", "final"];
 
 /** @param {string} base64 */
 function decodeBase64(base64) {

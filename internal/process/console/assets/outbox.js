@@ -21,12 +21,18 @@ const PAGE_SIZE = 100;
 const RECENT_ERROR_MS = 60_000;
 const COUNT_HEADINGS = ["#Pending", "#Needs review", "#Callback failed", "#Applied", "#Declined"];
 const COUNT_FIELDS = /** @type {const} */ (["pending_count", "needs_review_count", "callback_failed_count", "applied_count", "declined_count"]);
+/** Only payments that finish later have these counts. */
+const PAYMENT_COUNTS = /** @type {const} */ ([
+  ["neutral", "accepted_count", "accepted"], ["neutral", "returnable_count", "applied, not final"], ["neutral", "returned_count", "returned"],
+  ["warning", "unconfirmed_count", "unconfirmed"],
+]);
 
 /** @type {Record<string, {action: string, title: string, description: string}[]>} */
 const ACTIONS_BY_STATE = {
   needs_review: [
     { action: "resolve_applied", title: "Resolve as applied", description: "Confirm only if the gateway's records show that it applied this key. This cannot be undone." },
     { action: "resolve_declined", title: "Resolve as declined", description: "Confirm only if the gateway's records show that it did not apply this key, and its request timeout has passed. The module may then pay again under a new key. This cannot be undone." },
+    { action: "resolve_accepted", title: "Resolve as accepted", description: "Confirm if the gateway's records have this key. It is never sent again, and look-ups follow its status. The other resolutions end those look-ups." },
     {
       action: "resend",
       title: "Send again",
@@ -117,12 +123,13 @@ function createIntentTable(api, intents, emptyText) {
 
 /** @param {string} state An intent's state, or an outcome. */
 export function createEffectBadge(state) {
-  return createBadge(state === "applied" ? "good" : state === "declined" ? "error" : state in ACTIONS_BY_STATE ? "warning" : "neutral", state.replaceAll("_", " "));
+  return createBadge(["applied", "final"].includes(state) ? "good" : ["declined", "returned"].includes(state) ? "error" : state in ACTIONS_BY_STATE ? "warning" : "neutral", state.replaceAll("_", " "));
 }
 
 /** @param {Api} api @param {Intent} intent */
-function createIntentButtons(api, { partition, gateway, sequence, key, revision, entity, state, detail }) {
-  return createGroup(...(ACTIONS_BY_STATE[state] ?? []).map(({ action, title, description }) => createButton(title, key, () => confirmAction(api, {
+function createIntentButtons(api, { partition, gateway, sequence, key, revision, entity, state, detail, is_tracked, previous_outcome }) {
+  const isOffered = (/** @type {{action: string}} */ { action }) => (action === "resolve_accepted" ? is_tracked : action !== "resend" || !previous_outcome);
+  return createGroup(...(ACTIONS_BY_STATE[state] ?? []).filter(isOffered).map(({ action, title, description }) => createButton(title, key, () => confirmAction(api, {
     title,
     description: [createFieldList({ Key: createCode(key), Gateway: gateway, Entity: entity, Detail: detail ?? "" }), createElement("p", {}, description)],
     noteLabel: state !== "needs_review" ? "" : `Note, which the callback receives as its detail${action === "resend" ? " unless the gateway gives one" : ""}`,
@@ -141,6 +148,10 @@ function createDeliveryState(api, outboxes, partitions) {
     !outbox.paused && !outbox.hold && outbox.pending_count > 0 && api.getNodeTimeMs() - Date.parse(outbox.last_error_at ?? "") < RECENT_ERROR_MS).length;
   const lostCount = computeSum(outboxes, (outbox) => outbox.lost_payment_count ?? 0);
   const unknownCount = countUnanswered(partitions);
+  const paymentBadges = PAYMENT_COUNTS.map(([severity, field, text]) => {
+    const count = computeSum(outboxes, (outbox) => outbox[field] ?? 0);
+    return count > 0 && createBadge(severity, `${formatNumber(count)} ${text}`);
+  });
   const counts = /** @type {const} */ ([
     ["good", "active", partitions.length - pausedCount - heldCount - retryingCount - unknownCount], ["warning", "retrying", retryingCount],
     ["warning", "paused", pausedCount], ["warning", "held", heldCount], ["error", "unknown", unknownCount],
@@ -149,6 +160,7 @@ function createDeliveryState(api, outboxes, partitions) {
   return createElement("div", {},
     createGroup(
       ...counts.map(([severity, state, count]) => count > 0 && createBadge(severity, count < partitions.length ? `${state} on ${count} of ${partitions.length}` : state)),
+      ...paymentBadges,
       lostCount > 0 && createBadge("error", `${formatNumber(lostCount)} lost payments`),
       outboxes.some((outbox) => outbox.reconcile_since) && createBadge("warning", "reconciling")),
     failed && createElement("p", { className: "note wrap" }, `Last error at ${formatTime(failed.last_error_at ?? 0)}: ${failed.last_error}`));

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/nivara-health/quorate/internal/library/config"
+	"github.com/nivara-health/quorate/internal/library/webhook"
 	"github.com/nivara-health/quorate/internal/protocol/executor"
 )
 
@@ -87,7 +88,7 @@ func (c *Client) AddGateways(gateways []config.Gateway, logger *slog.Logger) err
 		if err := c.reloadProfile(gateway); err != nil {
 			return fmt.Errorf("gateway %s: %w", gateway.Name, err)
 		}
-		if gateway.BearerTokenFile+gateway.HeadersFile+gateway.CertificateFile+gateway.AuthorityFile != "" {
+		if gateway.BearerTokenFile+gateway.HeadersFile+gateway.CertificateFile+gateway.AuthorityFile+gateway.WebhookSecretFile != "" {
 			c.running.Go(func() { c.watchFiles(gateway, logger.With("gateway", gateway.Name)) })
 		}
 	}
@@ -168,6 +169,14 @@ func (c *Client) getProfile(gateway *config.Gateway) *profile {
 
 // GetScope implements executor.Client, for a gateway that AddGateways has accepted.
 func (c *Client) GetScope(gateway *config.Gateway) uint64 { return c.getProfile(gateway).scope }
+
+// FindWebhook returns the gateway with name and the current secrets of its events, or nothing.
+func (c *Client) FindWebhook(name string) (*config.Gateway, webhook.Secrets) {
+	if current := c.getProfile(&config.Gateway{Name: name}); current != nil {
+		return current.gateway, current.webhookSecrets
+	}
+	return nil, nil
+}
 
 // StartCall implements executor.Client.
 func (c *Client) StartCall(call executor.Call, done func(executor.Reply)) {

@@ -20,6 +20,7 @@ import (
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/library/config"
+	"github.com/nivara-health/quorate/internal/library/webhook"
 )
 
 const (
@@ -40,11 +41,13 @@ var (
 )
 
 // credentialFiles holds the contents of a gateway's files. A field is empty exactly if the gateway has no such file.
-type credentialFiles struct{ bearerToken, headers, certificate, authority string }
+type credentialFiles struct{ bearerToken, headers, certificate, authority, webhookSecrets string }
 
 // profile is a gateway with one version of its files. Only the idle lists of its endpoints change.
 type profile struct {
 	files                                                    credentialFiles
+	gateway                                                  *config.Gateway
+	webhookSecrets                                           webhook.Secrets
 	scope                                                    uint64
 	sendEndpoint, lookupEndpoint, listEndpoint, bulkEndpoint *endpoint
 }
@@ -64,6 +67,7 @@ func readCredentialFiles(gateway *config.Gateway) (credentialFiles, error) {
 	files := credentialFiles{
 		readField("bearer_token_file", gateway.BearerTokenFile), readField("headers_file", gateway.HeadersFile),
 		readField("certificate_file", gateway.CertificateFile), readField("authority_file", gateway.AuthorityFile),
+		readField("webhook_secret_file", gateway.WebhookSecretFile),
 	}
 	return files, errors.Join(errs...)
 }
@@ -92,7 +96,10 @@ func newProfile(gateway *config.Gateway, files credentialFiles, maxConnectionCou
 	if err != nil {
 		return nil, err
 	}
-	created := &profile{files: files}
+	created := &profile{files: files, gateway: gateway}
+	if created.webhookSecrets, err = webhook.ParseSecrets(files.webhookSecrets); err != nil {
+		return nil, fmt.Errorf("webhook_secret_file: %w", err)
+	}
 	// Calls to equal URLs share their connections.
 	endpoints := map[string]*endpoint{}
 	for _, rawURL := range []string{gateway.URL, gateway.LookupURL, gateway.ListURL, gateway.BulkURL} {

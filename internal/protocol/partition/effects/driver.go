@@ -78,7 +78,7 @@ func (d *Driver) RecordRelease(outboxes []*wire.OutboxState, holds []*wire.Payme
 
 // RefuseOperation reports whether it has refused r, because r is an operation that the leader must not log.
 func (d *Driver) RefuseOperation(r *request.Request) bool {
-	return d.Holds.RefuseForMatching(r) || d.refuseStaleRevision(r) || d.refuseUnconfiguredGateway(r)
+	return d.refuseForeignEvent(r) || d.Holds.RefuseForMatching(r) || d.refuseStaleRevision(r) || d.refuseUnconfiguredGateway(r)
 }
 
 // AddToStatus adds what only the leader knows: the frontier, the state of the holds, and the last failed call of each gateway.

@@ -39,7 +39,7 @@ type committedDecision struct {
 func needsStableAnswer(action wire.EffectAction) bool {
 	switch action {
 	case wire.EffectAction_EFFECT_ACTION_PAUSE, wire.EffectAction_EFFECT_ACTION_RESUME,
-		wire.EffectAction_EFFECT_ACTION_RESOLVE_APPLIED, wire.EffectAction_EFFECT_ACTION_RESOLVE_DECLINED,
+		wire.EffectAction_EFFECT_ACTION_RESOLVE_APPLIED, wire.EffectAction_EFFECT_ACTION_RESOLVE_DECLINED, wire.EffectAction_EFFECT_ACTION_RESOLVE_ACCEPTED,
 		wire.EffectAction_EFFECT_ACTION_RESEND, wire.EffectAction_EFFECT_ACTION_DISCARD_SENDS, wire.EffectAction_EFFECT_ACTION_SET_EXPIRY:
 		return true
 	default:

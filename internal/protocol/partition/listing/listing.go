@@ -48,7 +48,13 @@ func (l *Lister) ServeEffectList(r *request.Request, operation *wire.ListEffects
 	}
 	l.RunWhenCurrent(r, func() {
 		list := &wire.EffectList{}
-		reads := l.GetMachine().RecordReads(func() { list.Intents = listIntents(l.GetMachine(), operation, limit) })
+		reads := l.GetMachine().RecordReads(func() {
+			if operation.FirstPaymentKey != nil {
+				list.Payments = listPayments(l.GetMachine(), operation, limit)
+			} else {
+				list.Intents = listIntents(l.GetMachine(), operation, limit)
+			}
+		})
 		if l.CheckMachine() {
 			l.HoldCheckedAnswer(r, &wire.Response{Detail: &wire.Response_Effects{Effects: list}}, reads)
 		}

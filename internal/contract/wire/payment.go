@@ -1,0 +1,45 @@
+package wire
+
+import "strings"
+
+// The stages of a tracked payment. It never returns to an earlier one, which makes its outcome
+// independent of the order and the repetition of what the gateway says.
+const (
+	stageUndelivered = iota
+	stageAccepted
+	stageApplied
+	stageFinished
+)
+
+func (o EffectOutcome) getStage() int {
+	switch o {
+	case EffectOutcome_EFFECT_OUTCOME_ACCEPTED:
+		return stageAccepted
+	case EffectOutcome_EFFECT_OUTCOME_APPLIED:
+		return stageApplied
+	case EffectOutcome_EFFECT_OUTCOME_DECLINED, EffectOutcome_EFFECT_OUTCOME_RETURNED, EffectOutcome_EFFECT_OUTCOME_FINAL:
+		return stageFinished
+	default:
+		return stageUndelivered
+	}
+}
+
+// IsAfter reports whether a tracked payment with the outcome earlier can advance to o.
+func (o EffectOutcome) IsAfter(earlier EffectOutcome) bool { return o.getStage() > earlier.getStage() }
+
+// IsFinished reports whether no outcome can follow o in a tracked payment.
+func (o EffectOutcome) IsFinished() bool { return o.getStage() == stageFinished }
+
+// FormatName returns the name that users see, such as "applied", or "" for EFFECT_OUTCOME_UNSPECIFIED.
+func (o EffectOutcome) FormatName() string {
+	if o == EffectOutcome_EFFECT_OUTCOME_UNSPECIFIED {
+		return ""
+	}
+	return strings.ToLower(strings.TrimPrefix(o.String(), "EFFECT_OUTCOME_"))
+}
+
+// IsTracked reports whether i has a TrackedPayment.
+func (i *Intent) IsTracked() bool { return i.LookupAfterNanos > 0 }
+
+// NeedsLookup reports whether the gateway can still change the outcome of a payment that is due.
+func (p *TrackedPayment) NeedsLookup() bool { return !p.Outcome.IsFinished() && !p.IsResolved }

@@ -1,0 +1,163 @@
+package outbox
+
+// A tracked payment has one row under its idempotency key and, unless the executor or an operator has its intent, one in
+// an index by due time. The leader reads only the head of that index, so a waiting payment costs no memory and no work. Keeping it in the
+// outbox instead would make it backlog, and keep the segment files of all later intents (journal/later-payments.md).
+//
+// The index begins with the count of epochs. So a restore or a cold start, which may have lost an event, makes every
+// payment due without a write.
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+
+	"github.com/nivara-health/quorate/internal/contract/kv"
+	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/core/lineage"
+	"github.com/nivara-health/quorate/internal/core/state"
+	"github.com/nivara-health/quorate/internal/library/audit"
+)
+
+// duePositionBytes is the size of the epoch count and the due time in a key of the index.
+const duePositionBytes = 4 + 8
+
+// Payments stores the tracked payments. Its counts are in the outboxes.
+type Payments struct {
+	outboxes *Table
+	lineage  *lineage.Lineage
+}
+
+// NewPayments returns the Payments of the store of outboxes.
+func NewPayments(outboxes *Table, epochs *lineage.Lineage) Payments {
+	return Payments{outboxes, epochs}
+}
+
+func makePaymentKey(prefix byte, gateway, suffix string) []byte {
+	return slices.Concat([]byte{prefix}, []byte(gateway), []byte{0}, []byte(suffix))
+}
+
+func makeDueBound(gateway string, epochCount uint32, dueUnixNanos int64) []byte {
+	key := binary.BigEndian.AppendUint32(makePaymentKey(state.DuePaymentPrefix, gateway, ""), epochCount)
+	return binary.BigEndian.AppendUint64(key, uint64(dueUnixNanos))
+}
+
+// MakeDueKey returns the key in the index of a payment that has a due time.
+func MakeDueKey(payment *wire.TrackedPayment) []byte {
+	return append(makeDueBound(payment.Intent.Gateway, payment.EpochCount, payment.DueUnixNanos), payment.Intent.Key...)
+}
+
+func (p *Payments) getEpochCount() uint32 { return uint32(len(p.lineage.ListEpochs())) }
+
+// FindPayment returns nil unless gateway has a tracked payment with key. Check Err afterwards.
+func (p *Payments) FindPayment(gateway, key string) *wire.TrackedPayment {
+	payment := &wire.TrackedPayment{}
+	if p.outboxes.FindOutbox(gateway).GetPayments().GetTrackedCount() == 0 ||
+		!p.outboxes.Store.ReadRecord(makePaymentKey(state.PaymentPrefix, gateway, key), payment) || payment.Intent == nil {
+		return nil
+	}
+	return payment
+}
+
+// IsKeyTracked reports whether any gateway has a tracked payment whose idempotency key encodes keyHash.
+func (p *Payments) IsKeyTracked(keyHash []byte) bool {
+	return slices.ContainsFunc(p.outboxes.States, func(outbox *wire.OutboxState) bool {
+		return outbox.Payments != nil && p.FindPayment(outbox.Gateway, audit.EffectKeyEncoding.EncodeToString(keyHash)) != nil
+	})
+}
+
+// AddPayment takes a tracked intent that has just been emitted, so that an event can precede the gateway's answer.
+func (p *Payments) AddPayment(intent *wire.Intent) {
+	p.InsertPayment(&wire.TrackedPayment{Intent: CopyIdentity(intent), ChangedUnixNanos: intent.CreatedUnixNanos})
+}
+
+// CopyIdentity returns the fields of intent that a payment keeps when it needs no look-up. They alias intent.
+func CopyIdentity(intent *wire.Intent) *wire.Intent {
+	return &wire.Intent{
+		Gateway: intent.Gateway, Key: intent.Key, Effect: intent.Effect, Entity: intent.Entity,
+		CreatedUnixNanos: intent.CreatedUnixNanos, LeafIndex: intent.LeafIndex,
+	}
+}
+
+// InsertPayment stores and counts payment. Its due time, if it has one, then belongs to the present epoch.
+func (p *Payments) InsertPayment(payment *wire.TrackedPayment) {
+	store := p.outboxes.Store
+	if payment.EpochCount = p.getEpochCount(); payment.DueUnixNanos != 0 {
+		store.Set(MakeDueKey(payment), []byte{state.RowFormat})
+	}
+	store.WriteRecord(makePaymentKey(state.PaymentPrefix, payment.Intent.Gateway, payment.Intent.Key), payment)
+	for _, count := range p.listCounts(payment) {
+		*count++
+	}
+}
+
+// RemovePayment reverses InsertPayment. It precedes any change of payment.
+func (p *Payments) RemovePayment(payment *wire.TrackedPayment) {
+	store := p.outboxes.Store
+	if payment.DueUnixNanos != 0 {
+		store.Delete(MakeDueKey(payment))
+	}
+	store.Delete(makePaymentKey(state.PaymentPrefix, payment.Intent.Gateway, payment.Intent.Key))
+	for _, count := range p.listCounts(payment) {
+		*count--
+	}
+}
+
+// listCounts returns the counters that include payment.
+func (p *Payments) listCounts(payment *wire.TrackedPayment) []*uint64 {
+	outbox := p.outboxes.ChangeOutbox(payment.Intent.Gateway)
+	if outbox.Payments == nil {
+		outbox.Payments = &wire.PaymentCounts{}
+	}
+	return SelectCounts(outbox.Payments, payment)
+}
+
+// SelectCounts returns the counters in counts that include payment.
+func SelectCounts(counts *wire.PaymentCounts, payment *wire.TrackedPayment) []*uint64 {
+	selected := []*uint64{&counts.TrackedCount}
+	if payment.Outcome == wire.EffectOutcome_EFFECT_OUTCOME_ACCEPTED {
+		selected = append(selected, &counts.AcceptedCount)
+	} else if payment.Outcome == wire.EffectOutcome_EFFECT_OUTCOME_APPLIED {
+		selected = append(selected, &counts.ReturnableCount)
+	}
+	if payment.UnconfirmedUnixNanos != 0 {
+		selected = append(selected, &counts.UnconfirmedCount)
+	}
+	return selected
+}
+
+// ScanPayments visits the payments of gateway from firstKey on, until visit returns false. Check Err afterwards.
+func (p *Payments) ScanPayments(gateway, firstKey string, visit func(*wire.TrackedPayment) bool) {
+	store, end := p.outboxes.Store, kv.GetPrefixEnd(makePaymentKey(state.PaymentPrefix, gateway, ""))
+	store.Scan(makePaymentKey(state.PaymentPrefix, gateway, firstKey), end, func(key, value []byte) bool {
+		payment := &wire.TrackedPayment{}
+		store.DecodeRecord(key, value, payment)
+		return store.Err() == nil && visit(payment)
+	})
+}
+
+// ListDueKeys returns the first maxCount keys of the index, from cursor on, that are due at unixNanos. The next cursor, which
+// is nil at first, precedes every key that the index has or will get. It spares a scan the keys that were deleted.
+func (p *Payments) ListDueKeys(gateway string, cursor []byte, unixNanos int64, maxCount int) (dueKeys []string, nextCursor []byte) {
+	if cursor == nil {
+		cursor = makeDueBound(gateway, 0, 0)
+	}
+	end := makeDueBound(gateway, p.getEpochCount(), unixNanos+1)
+	if bytes.Compare(cursor, end) >= 0 {
+		return nil, cursor
+	}
+	nextCursor = makeDueBound(gateway, p.getEpochCount(), min(p.outboxes.metadata.LogUnixNanos, unixNanos))
+	p.outboxes.Store.Scan(cursor, end, func(key, _ []byte) bool {
+		if bytes.Compare(key, nextCursor) < 0 {
+			nextCursor = bytes.Clone(key)
+		}
+		dueKeys = append(dueKeys, string(key))
+		return len(dueKeys) < maxCount
+	})
+	return dueKeys, nextCursor
+}
+
+// FindDuePayment takes a result of ListDueKeys. It returns nil only after a fault of the host.
+func (p *Payments) FindDuePayment(gateway, dueKey string) *wire.TrackedPayment {
+	return p.FindPayment(gateway, dueKey[1+len(gateway)+1+duePositionBytes:])
+}

@@ -1,0 +1,182 @@
+package executor
+
+// The poller looks up the tracked payments that are due, and reports each result. It never sends, so it needs no send lease.
+// Its state is only which payments it has begun: the log has their due times, and the backoff after a failure.
+//
+// It must not delay deliveries. So it has the least weight in the limiter and half of the concurrency at most, and
+// neither opens nor closes the breaker.
+
+import (
+	"net/http"
+	"time"
+
+	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/library/probe"
+)
+
+const (
+	// maxPollCount bounds the payments between their loading and the commit of their reports.
+	maxPollCount = 256
+	// A payment that is still due reportCommitTimeout after its report is loaded again.
+	reportCommitTimeout = time.Minute
+)
+
+var stepPollPayment = probe.NewStep("executor.poll_payment")
+
+// poll is one turn of a due payment.
+type poll struct {
+	// subject has the key and the body that a look-up must find.
+	subject delivery
+	// expiryTime is 0 until the report has been proposed.
+	expiryTime time.Duration
+}
+
+// paymentPoller serves one outbox. It belongs to the apply loop.
+type paymentPoller struct {
+	executor *Executor
+	limiter  *limiter
+	consumer consumer
+	// polls is indexed by the results of Outbox.ListDuePayments.
+	polls map[string]*poll
+	// waiting have no permit yet.
+	waiting []*poll
+	// failureCount counts the look-ups without an answer since the last one that had one. No call starts before resumeTime.
+	failureCount int
+	resumeTime   time.Duration
+	// hasBacklog is true while consumer is registered with the limiter.
+	hasBacklog                      bool
+	inFlightCount, maxInFlightCount int
+	cursor                          []byte
+	nextLoadTime                    time.Duration
+}
+
+func newPaymentPoller(e *Executor, target *limiter) *paymentPoller {
+	partitionCount := max(e.dispatcher.config.Cluster.Placement.PartitionCount, 1)
+	p := &paymentPoller{executor: e, limiter: target, maxInFlightCount: max(target.gateway.MaxConcurrency/(2*partitionCount), 1)}
+	p.consumer.notifyGrant = e.scheduleRun
+	return p
+}
+
+// startLookups takes whether the gateway may be called.
+func (p *paymentPoller) startLookups(mayCall bool) {
+	e, requestedCount := p.executor, 0
+	if mayCall && e.now.elapsed >= p.nextLoadTime && e.isClockTrusted() {
+		p.nextLoadTime = e.now.elapsed - e.now.elapsed%tickPeriod + tickPeriod
+		p.loadPayments()
+	}
+	if mayCall && len(p.waiting) > 0 && e.now.elapsed >= p.resumeTime && e.isClockTrusted() {
+		requestedCount = min(len(p.waiting), p.maxInFlightCount-p.inFlightCount)
+	}
+	if requestedCount == 0 && !p.hasBacklog {
+		return
+	}
+	var backlog uint64
+	if p.hasBacklog = requestedCount > 0; p.hasBacklog {
+		backlog = uint64(len(p.waiting))
+	}
+	p.consumer.retryCount.Store(backlog)
+	permitCount := p.limiter.acquirePermits(&p.consumer, requestedCount, 0, backlog)
+	for _, next := range p.waiting[:permitCount] {
+		p.startLookup(next)
+	}
+	p.waiting = p.waiting[permitCount:]
+}
+
+// loadPayments forgets the polls whose reports have been applied, and adds those that have become due.
+func (p *paymentPoller) loadPayments() {
+	e, gateway := p.executor, p.limiter.gateway
+	if len(p.waiting) > maxPollCount/2 {
+		return
+	}
+	var dueKeys []string
+	dueKeys, p.cursor = e.outbox.ListDuePayments(gateway.Name, p.cursor, e.now.unixNanos, maxPollCount)
+	if len(dueKeys)+len(p.polls) == 0 {
+		return
+	}
+	earlier := p.polls
+	p.polls = make(map[string]*poll, len(dueKeys))
+	for _, dueKey := range dueKeys {
+		if begun := earlier[dueKey]; begun != nil && (begun.expiryTime == 0 || e.now.elapsed < begun.expiryTime) {
+			p.polls[dueKey] = begun
+		} else if payment := e.outbox.FindDuePayment(gateway.Name, dueKey); payment != nil {
+			p.polls[dueKey] = p.beginPoll(payment)
+		}
+	}
+}
+
+// beginPoll reports payment at once unless it needs a call.
+func (p *paymentPoller) beginPoll(payment *wire.TrackedPayment) *poll {
+	begun := &poll{subject: delivery{key: payment.Intent.Key, isTracked: true}}
+	report := &wire.PaymentReport{IsAnswered: true, StartUnixNanos: p.executor.now.unixNanos}
+	switch {
+	case !payment.NeedsLookup():
+	case p.limiter.gateway.LookupURL != "":
+		// A payload without an encoding equals no body at the gateway.
+		begun.subject.body, _ = p.executor.outbox.EncodePayload(payment.Intent)
+		p.waiting = append(p.waiting, begun)
+		return begun
+	case payment.Outcome == wire.EffectOutcome_EFFECT_OUTCOME_APPLIED:
+		report.Outcome = payment.Outcome // Such a gateway has no way to report a return.
+	default:
+		report.Detail = "the gateway has no lookup_url"
+	}
+	p.proposeReport(begun, report)
+	return begun
+}
+
+func (p *paymentPoller) startLookup(begun *poll) {
+	stepPollPayment.Record()
+	e, gateway, startTime := p.executor, p.limiter.gateway, p.executor.now
+	p.inFlightCount++
+	timeout := time.Duration(gateway.RequestTimeout)
+	call := Call{Gateway: gateway, IsLookup: true, Key: begun.subject.key, Timeout: timeout, NotAfterUnixNanos: startTime.unixNanos + int64(timeout)}
+	e.dispatcher.config.Client.StartCall(call, func(reply Reply) {
+		result := classifyReply(&p.limiter.outcome, &reply, &begun.subject, true)
+		ended := callReport{isLookup: true, startTime: startTime.elapsed}
+		if result.signal == signalThrottled {
+			ended.signal, ended.status = result.signal, result.status
+		}
+		p.limiter.releasePermit(&ended)
+		e.loop.Post(func() { p.finishLookup(begun, &result, startTime) })
+	})
+}
+
+func (p *paymentPoller) finishLookup(begun *poll, result *verdict, startTime instant) {
+	e := p.executor
+	if p.inFlightCount--; e.stopped {
+		return
+	}
+	report := &wire.PaymentReport{IsAnswered: true, StartUnixNanos: startTime.unixNanos}
+	switch {
+	case result.signal == signalSuccess:
+		report.Outcome, report.ResponseBody, report.Detail = result.outcome, result.body, result.detail
+	case result.isAbsent:
+		report.Detail = "the look-up does not find the key"
+	case result.reviewReasons != 0:
+		report.Detail = "the look-up finds the key with another body"
+	default:
+		report.IsAnswered, report.Detail = result.isAboutKey && result.status == http.StatusOK, result.failure
+	}
+	// An outage then costs the log a few reports a second, however many payments are due.
+	if p.failureCount++; report.IsAnswered {
+		p.failureCount, p.resumeTime = 0, 0
+	} else if p.failureCount >= maxPollCount/16 {
+		p.resumeTime = e.now.elapsed + maxTrialInterval
+	}
+	p.proposeReport(begun, report)
+	e.scheduleRun()
+}
+
+func (p *paymentPoller) proposeReport(begun *poll, report *wire.PaymentReport) {
+	report.Gateway, report.Key, report.Detail = p.limiter.gateway.Name, begun.subject.key, limitDetail(report.Detail)
+	begun.subject.body, begun.expiryTime = nil, p.executor.now.elapsed+reportCommitTimeout
+	p.executor.outbox.ProposePaymentReport(report)
+}
+
+// pollPayments requires that state has tracked payments.
+func (w *window) pollPayments(state *wire.OutboxState) {
+	if w.poller == nil {
+		w.poller = newPaymentPoller(w.executor, w.limiter)
+	}
+	w.poller.startLookups(!state.Paused && w.executor.hasArchiveLease())
+}

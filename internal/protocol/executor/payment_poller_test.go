@@ -1,0 +1,108 @@
+package executor_test
+
+import (
+	"fmt"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/library/config"
+	"github.com/nivara-health/quorate/internal/protocol/executor"
+	"github.com/nivara-health/quorate/internal/verify/gatewaystub"
+)
+
+// addDuePayments returns a led partition with paymentCount accepted payments that are due.
+func (c *testCluster) addDuePayments(paymentCount int) *testPartition {
+	p := c.addPartition(0)
+	p.state.Payments = &wire.PaymentCounts{TrackedCount: uint64(paymentCount)}
+	for index := range paymentCount {
+		p.duePayments = append(p.duePayments, fmt.Sprintf("due-%d", index))
+	}
+	p.electLeader(c.nodes[0])
+	return p
+}
+
+func makeLookupReply(key, bodyKey, status string) *executor.Reply {
+	return &executor.Reply{Status: http.StatusOK, Body: fmt.Appendf(nil,
+		`{"idempotency_key":%q,"status":%q,"body":{"claim_id":%q,"amount_cents":4294967295}}`, key, status, bodyKey)}
+}
+
+func TestOnlyAnAnswerWithTheKeyAndTheBodyStatesAnOutcome(t *testing.T) {
+	c := newTestCluster(t, 1, 1, nil)
+	replies := map[string]*executor.Reply{
+		"due-0": makeLookupReply("due-0", "due-0", "returned"),
+		"due-1": makeLookupReply("due-1", "other", "returned"),
+		"due-2": makeLookupReply("due-0", "due-2", "returned"),
+		"due-3": makeLookupReply("due-3", "due-3", "unlisted"),
+		"due-4": {Status: http.StatusNotFound},
+		"due-5": nil, // The bank does not know the key.
+	}
+	c.interceptCall = func(call executor.Call) *executor.Reply {
+		require.True(t, call.IsLookup)
+		return replies[call.Key]
+	}
+	p := c.addDuePayments(len(replies))
+	c.RunFor(time.Minute)
+	descriptions := map[string]string{}
+	for _, report := range p.reports {
+		descriptions[report.Key] = fmt.Sprint(report.Outcome.FormatName(), " ", report.IsAnswered)
+	}
+	require.Equal(t, map[string]string{
+		"due-0": "returned true", "due-1": " true", "due-2": " false", "due-3": " true", "due-4": " false", "due-5": " true",
+	}, descriptions)
+	require.Equal(t, len(replies), c.callCount)
+}
+
+func TestPausedOutboxMakesNoLookup(t *testing.T) {
+	c := newTestCluster(t, 1, 1, nil)
+	p := c.addDuePayments(10)
+	p.state.Paused = true
+	c.RunFor(time.Minute)
+	require.Zero(t, c.callCount)
+	p.state.Paused = false
+	require.True(t, c.RunUntil(time.Second, func() bool { return len(p.reports) == 10 }))
+}
+
+func TestDuePaymentsDoNotDelayDeliveries(t *testing.T) {
+	const intentCount = 2000
+	for name, configure := range map[string]func(*testCluster){
+		"answered": func(*testCluster) {},
+		"failing": func(c *testCluster) {
+			c.interceptCall = func(call executor.Call) *executor.Reply {
+				return map[bool]*executor.Reply{true: {Status: http.StatusServiceUnavailable}}[call.IsLookup]
+			}
+		},
+		"timing out": func(c *testCluster) {
+			c.gateway.GetTransitDelay = func(call executor.Call) time.Duration {
+				return map[bool]time.Duration{true: time.Hour, false: time.Millisecond}[call.IsLookup]
+			}
+		},
+	} {
+		c := newTestCluster(t, 1, 3, func(gateway *config.Gateway) { gateway.MaxConcurrency = 100 })
+		configure(c)
+		p := c.addDuePayments(20_000)
+		c.RunFor(3 * time.Second)
+		p.addIntents(intentCount)
+		// At the gateway's rate, the intents alone take 2 s.
+		require.True(t, c.RunUntil(3*time.Second, func() bool { return c.countPending() == 0 }), "%s: %d are pending", name, c.countPending())
+		require.Equal(t, intentCount, c.countCalls(gatewaystub.OutcomeApplied), name)
+		if name == "answered" {
+			require.True(t, c.RunUntil(25*time.Second, func() bool { return len(p.duePayments) == 0 }), "%d are due", len(p.duePayments))
+		} else {
+			require.Less(t, len(p.reports), 500, "%s: an outage must not fill the log", name)
+		}
+	}
+}
+
+func TestAcceptanceDoesNotSettleAnUntrackedIntent(t *testing.T) {
+	c := newTestCluster(t, 1, 1, nil)
+	c.settings.ACH = true
+	p := c.addPartition(1)
+	p.electLeader(c.nodes[0])
+	require.True(t, c.RunUntil(time.Hour, func() bool { return c.countPending() == 0 }))
+	require.Equal(t, needsReview, p.outcomes[0])
+	require.Equal(t, 1, c.countCalls(gatewaystub.OutcomeAccepted))
+}

@@ -1,0 +1,230 @@
+package sim
+
+// In some seeds, transfers that finish later run beside the other modules. Their events come late, twice and out of order. In half of
+// those seeds the periods are seconds, and events are also lost. In the others they are days, so only an
+// event, or the look-up after a restore or a cold start, can tell the module of a change.
+
+import (
+	"encoding/json"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/library/schema"
+	"github.com/nivara-health/quorate/internal/library/version"
+	"github.com/nivara-health/quorate/internal/verify/gatewaystub"
+)
+
+const (
+	firstACHSeed, achSeedLimit = 8_000_000, 9_000_000
+
+	achDirectory = "internal/testmodules/ach"
+	achModule    = "ach"
+
+	maxACHInterval   = 500 * time.Millisecond
+	maxStatusDelay   = 3 * time.Second
+	maxEventDelay    = 2 * time.Second
+	achTickPeriod    = 50 * time.Millisecond
+	shortLookupAfter = 5 * time.Second
+	// shortReturnPeriod exceeds maxStatusDelay by more than any error of a trusted clock.
+	shortReturnPeriod = 15 * time.Second
+
+	counterPaymentReturned = "outcome.payment_returned_after_settlement"
+	counterPaymentFinal    = "outcome.payment_final"
+)
+
+var (
+	achCounterNames = []string{counterPaymentReturned, counterPaymentFinal}
+	validHistory    = regexp.MustCompile(`^pending( accepted)?( declined| applied( returned| final)?)$|^pending accepted returned$`)
+)
+
+func isACHSeed(seed uint64) bool {
+	return firstACHSeed <= seed && seed < achSeedLimit && version.TrackedPayments.AppliesAt(getUpgradePlan(seed).initialVersion)
+}
+
+// parseTransferID returns "" for the body of another effect.
+func parseTransferID(body []byte) string {
+	var transfer struct {
+		ID string `json:"transfer_id"`
+	}
+	_ = json.Unmarshal(body, &transfer) // A look-up has no body.
+	return transfer.ID
+}
+
+// achTransfer is what the bank and the operator know of one transfer.
+type achTransfer struct {
+	id string
+	// status is empty until the bank has executed a send.
+	status gatewaystub.Outcome
+	// isOverruled is true if the operator has ended its look-ups.
+	isOverruled bool
+}
+
+type achWorkload struct {
+	*simulation
+	transfers     []*achTransfer
+	transferByKey map[string]*achTransfer
+	// readCallCount lines of the bank's log have been read, and changeCount of its changes are still to come.
+	readCallCount, changeCount int
+}
+
+func (a *achWorkload) hasShortPeriods() bool { return a.seed/2%2 == 0 }
+
+// deployTransfers precedes every backup.
+func (a *achWorkload) deployTransfers() {
+	example := a.module.examples[achModule]
+	manifest, deployed := example.schema.Manifest.CloneVT(), &compiledModule{artifact: example.artifact.CloneVT(), program: example.program}
+	if a.hasShortPeriods() {
+		manifest.Effects[0].LookupAfterNanos, manifest.Effects[0].ReturnPeriodNanos = int64(shortLookupAfter), int64(shortReturnPeriod)
+	}
+	deployed.artifact.Manifest = wire.Marshal(manifest)
+	a.waitForSuccess(a.createDeploymentOf(deployed))
+	a.gateway.Bank.IsACHPayout = func(body []byte) bool { return parseTransferID(body) != "" }
+	a.transferByKey = map[string]*achTransfer{}
+}
+
+func (a *achWorkload) startTransfers() {
+	a.scheduleTransfer()
+	a.runBankTick()
+}
+
+func (a *achWorkload) createTransferCommand(handler string, transfer *achTransfer) *wire.Command {
+	return a.encodeCommand(a.module.examples[achModule], handler, fmt.Sprintf(`{"transfer_id":%q}`, transfer.id))
+}
+
+func (a *achWorkload) scheduleTransfer() {
+	a.Schedule(a.drawDuration(maxACHInterval), func() {
+		if a.workload.isStopped {
+			return
+		}
+		a.scheduleTransfer()
+		transfer := &achTransfer{id: fmt.Sprint(len(a.transfers))}
+		a.transfers = append(a.transfers, transfer)
+		command := a.createTransferCommand("send_transfer", transfer)
+		command.Id = a.generateID(0)
+		a.sendRequest(drawElement(a.random, a.machines...), wrapCommand(command), func(*wire.Response) {})
+	})
+}
+
+// runBankTick reads the sends that the bank has executed, and plans their later changes.
+func (a *achWorkload) runBankTick() {
+	a.Schedule(achTickPeriod, a.runBankTick)
+	for ; a.readCallCount < len(a.gateway.Log.Calls); a.readCallCount++ {
+		call := a.gateway.Log.Calls[a.readCallCount]
+		id := parseTransferID(call.Body)
+		if id == "" || call.Method == gatewaystub.MethodEvent || call.Outcome != gatewaystub.OutcomeAccepted && call.Outcome != gatewaystub.OutcomeDeclined {
+			continue
+		}
+		transfer := a.transfers[slices.IndexFunc(a.transfers, func(sent *achTransfer) bool { return sent.id == id })]
+		a.require(transfer.status == "" || transfer.status == gatewaystub.OutcomeDeclined, "P3: transfer %s was sent again after its acceptance", id)
+		if transfer.status, a.transferByKey[call.Key] = call.Outcome, transfer; call.Outcome == gatewaystub.OutcomeAccepted {
+			applied, returned := gatewaystub.OutcomeApplied, gatewaystub.OutcomeReturned
+			a.scheduleEvent(call.Key, transfer, call.Outcome)
+			a.scheduleChanges(&call, transfer, drawElement(a.random,
+				[]gatewaystub.Outcome{applied}, []gatewaystub.Outcome{applied, returned}, []gatewaystub.Outcome{returned}, []gatewaystub.Outcome{gatewaystub.OutcomeDeclined}))
+		}
+	}
+}
+
+func (a *achWorkload) scheduleChanges(call *gatewaystub.Call, transfer *achTransfer, statuses []gatewaystub.Outcome) {
+	if len(statuses) == 0 {
+		return
+	}
+	a.changeCount++
+	a.Schedule(a.drawDuration(maxStatusDelay), func() {
+		a.changeCount--
+		err := a.gateway.Bank.ChangeStatus(call.KeySpace, call.Key, statuses[0], time.Unix(0, a.GetUnixNanos()))
+		a.require(err == nil, "change the status of transfer %s: %v", transfer.id, err)
+		transfer.status = statuses[0]
+		for range drawElement(a.random, 1, 1, 2) {
+			a.scheduleEvent(call.Key, transfer, transfer.status)
+		}
+		a.scheduleChanges(call, transfer, statuses[1:])
+	})
+}
+
+// scheduleEvent repeats the event until its partition has acknowledged it, or has no such payment.
+func (a *achWorkload) scheduleEvent(key string, transfer *achTransfer, status gatewaystub.Outcome) {
+	if a.hasShortPeriods() && a.drawChance(0.3) {
+		return
+	}
+	a.Schedule(a.drawDuration(maxEventDelay), func() {
+		partition := a.cluster.Placement.GetPartition(a.createTransferCommand("send_transfer", transfer).Home)
+		request := &wire.Request{Group: uint32(partition), Operation: &wire.Request_EffectOperation{EffectOperation: &wire.EffectOperation{
+			OperationId: a.generateID(0), Action: wire.EffectAction_EFFECT_ACTION_ANNOUNCE, Gateway: gatewayName, Key: key,
+			AnnouncedOutcome: wire.EffectOutcome(wire.EffectOutcome_value["EFFECT_OUTCOME_"+strings.ToUpper(string(status))]),
+		}}}
+		a.sendRequest(drawElement(a.random, a.machines...), request, func(response *wire.Response) {
+			a.require(response.Code != wire.Code_CODE_TOO_OLD || transfer.isOverruled, "an event of transfer %s was refused: %s", transfer.id, response.Message)
+			if !slices.Contains([]wire.Code{wire.Code_CODE_OK, wire.Code_CODE_NOT_FOUND, wire.Code_CODE_TOO_OLD}, response.Code) {
+				a.scheduleEvent(key, transfer, status)
+			}
+		})
+	})
+}
+
+// selectResolution acts as the operator of docs/modules/later-payments.md. isDecided is false unless the bank has accepted intent.
+func (a *achWorkload) selectResolution(intent *wire.Intent) (_ wire.EffectAction, isDecided bool) {
+	transfer := a.transferByKey[intent.Key]
+	switch {
+	case transfer == nil || transfer.status == gatewaystub.OutcomeDeclined && intent.PreviousOutcome == wire.EffectOutcome_EFFECT_OUTCOME_UNSPECIFIED:
+		return 0, false
+	case intent.PreviousOutcome == wire.EffectOutcome_EFFECT_OUTCOME_UNSPECIFIED || transfer.status == gatewaystub.OutcomeAccepted:
+		return wire.EffectAction_EFFECT_ACTION_RESOLVE_ACCEPTED, true
+	case transfer.status == gatewaystub.OutcomeApplied:
+		transfer.isOverruled = true
+		return wire.EffectAction_EFFECT_ACTION_RESOLVE_APPLIED, true
+	}
+	return wire.EffectAction_EFFECT_ACTION_RESOLVE_DECLINED, true
+}
+
+func (a *achWorkload) readStatuses(transfer *achTransfer) []string {
+	response := a.waitForSuccess(wrapQuery(a.createTransferCommand("get_history", transfer), false))
+	var history struct{ Statuses []string }
+	encoded, err := schema.DecodeToJSON(a.module.examples[achModule].schema.GetHandler("get_history").Result, response.Result)
+	if err == nil {
+		err = json.Unmarshal(encoded, &history)
+	}
+	a.require(err == nil, "decode the history of transfer %s: %v", transfer.id, err)
+	return history.Statuses
+}
+
+// isInAgreement reports whether a module's last status is the last that it can learn of transfer.
+func (a *achWorkload) isInAgreement(transfer *achTransfer, last string) bool {
+	switch {
+	case transfer.isOverruled && last == "final":
+		return true
+	case transfer.status != gatewaystub.OutcomeApplied:
+		return last == "declined" || last == "returned"
+	}
+	return last == "final" || last == "applied" && !a.hasShortPeriods()
+}
+
+// verifyTransfers requires that every transfer that the history has kept comes to the bank's status, by valid steps.
+func (a *achWorkload) verifyTransfers() {
+	a.waitUntil("the bank's changes", func() bool { return a.changeCount == 0 })
+	// Only an operator can end a payment that no look-up finds, and with long periods its review comes after days.
+	hasNewCredential := slices.ContainsFunc(a.machines, func(m *machine) bool { return m.credentialIndex > 0 })
+	for _, transfer := range a.transfers {
+		var statuses []string
+		a.waitUntil(fmt.Sprintf("transfer %s to become %q", transfer.id, transfer.status), func() bool {
+			if statuses = a.readStatuses(transfer); len(statuses) == 0 || a.isInAgreement(transfer, statuses[len(statuses)-1]) {
+				return true
+			}
+			a.logger.Debug("transfer", "id", transfer.id, "statuses", statuses)
+			a.operator.waitForRecovery()
+			return hasNewCredential && !a.hasShortPeriods()
+		})
+		history := strings.Join(statuses, " ")
+		a.require(history == "" || validHistory.MatchString(history) || history == "pending accepted" && hasNewCredential,
+			"P3: transfer %s has had the statuses %q", transfer.id, history)
+		if strings.HasSuffix(history, "applied returned") {
+			a.counts[counterPaymentReturned]++
+		} else if strings.HasSuffix(history, "final") {
+			a.counts[counterPaymentFinal]++
+		}
+	}
+}
