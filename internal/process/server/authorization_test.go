@@ -42,6 +42,7 @@ var expectedRoles = map[string]access.Role{
 	"GET /v1/partitions/{partition}/leaves/{leaf_index}/effect-key":           access.RoleAudit,
 	"GET /v1/partitions/{partition}/decisions/{decider}/{decider_leaf_index}": access.RoleAudit,
 	"GET /v1/partitions/{partition}/leaves/{leaf_index}/effects":              access.RoleAudit,
+	"GET /v1/partitions/{partition}/payments":                                 access.RoleAudit,
 	"GET /v1/activity":                                                        access.RoleMonitor,
 	"GET /v1/modules/{module}/openapi":                                        access.RoleAny,
 	"GET /v1/token":                                                           access.RoleAny,

@@ -93,6 +93,9 @@ func (s *simulation) createCluster(protocolVersion uint32) {
 		ListURL: drawElement(s.random, "simulated", ""), BulkURL: drawElement(s.random, "simulated", ""),
 		FirstProtocolScope: simgateway.DefaultScope,
 	}
+	if isACHSeed(s.seed) {
+		gateway.LookupURL = "simulated" // Events need it.
+	}
 	s.gateway.Bank.Settings = getHealthyGatewaySettings()
 	s.cluster = &config.Cluster{
 		ProtocolVersion: protocolVersion,
