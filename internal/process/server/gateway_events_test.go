@@ -1,0 +1,90 @@
+package server_test
+
+import (
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/library/config"
+	"github.com/nivara-health/quorate/internal/library/webhook"
+	"github.com/nivara-health/quorate/internal/process/server"
+	"github.com/nivara-health/quorate/internal/process/server/servertest"
+	"github.com/nivara-health/quorate/internal/verify/gatewaystub"
+)
+
+const eventKey = "cfwix7ynz4zcbuhe4hjchcrzgtasky6u"
+
+// bankWebhook has the secrets of the gateway "bank".
+type bankWebhook struct{ secrets webhook.Secrets }
+
+func (b bankWebhook) FindWebhook(name string) (*config.Gateway, webhook.Secrets) {
+	if name != "bank" {
+		return nil, nil
+	}
+	return &config.Gateway{Name: name, Outcome: &config.GatewayOutcome{Field: "data.state", Returned: []string{"R01"}}}, b.secrets
+}
+
+// startEventNode returns a node, and a function that posts a signed event to it and returns the status.
+func startEventNode(t *testing.T) (*servertest.Node, func(gateway, body string) int) {
+	secretPath, secret := filepath.Join(t.TempDir(), "secret"), gatewaystub.GenerateWebhookSecret()
+	require.NoError(t, os.WriteFile(secretPath, []byte(secret), 0o600))
+	secrets, err := webhook.ParseSecrets(secret)
+	require.NoError(t, err)
+	node := servertest.StartConfiguredCluster(t, 1, func(config *server.Config) { config.Webhooks = bankWebhook{secrets} }).Nodes[0]
+	return node, func(gateway, body string) int {
+		request, err := gatewaystub.NewWebhookRequest(t.Context(), node.URL+"/v1/gateways/"+gateway+"/events", secretPath, []byte(body))
+		require.NoError(t, err)
+		response, err := http.DefaultClient.Do(request)
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		return response.StatusCode
+	}
+}
+
+func formatEvent(key, state string) string {
+	return fmt.Sprintf(`{"idempotency_key": %q, "data": {"state": %q}}`, key, state)
+}
+
+func TestInvalidEventReachesNoPartition(t *testing.T) {
+	node, postEvent := startEventNode(t)
+	require.Equal(t, http.StatusUnauthorized, postEvent("card", formatEvent(eventKey, "R01")))
+	require.Equal(t, http.StatusUnauthorized, sendRequest(t, node, "POST /v1/gateways/bank/events", formatEvent(eventKey, "R01")).status, "a token is no signature")
+	for body, expectedStatus := range map[string]int{
+		formatEvent(eventKey, "R01") + strings.Repeat(" ", webhook.MaxBodyBytes): http.StatusRequestEntityTooLarge,
+		formatEvent(eventKey, "returned"):                                        http.StatusBadRequest,
+		formatEvent(eventKey, "not_found"):                                       http.StatusBadRequest,
+		formatEvent("", "R01"):                                                   http.StatusBadRequest,
+		formatEvent("foreign", "R01"):                                            http.StatusNotFound,
+		"[" + formatEvent(eventKey, "R01") + "]":                                 http.StatusBadRequest,
+	} {
+		require.Equal(t, expectedStatus, postEvent("bank", body), "%.80s", body)
+	}
+	require.Zero(t, node.RequestCount.Load())
+}
+
+func TestEventIsAcknowledgedOnlyByItsPartition(t *testing.T) {
+	const notFound, noAnswer = wire.Code_CODE_NOT_FOUND, wire.Code(-1)
+	node, postEvent := startEventNode(t)
+	for codes, expectedStatus := range map[[servertest.PartitionCount]wire.Code]int{
+		{noAnswer, wire.Code_CODE_UNAVAILABLE, wire.Code_CODE_OK}:              http.StatusNoContent,
+		{noAnswer, notFound, wire.Code_CODE_TOO_OLD}:                           http.StatusGone,
+		{notFound, notFound, notFound}:                                         http.StatusNotFound,
+		{notFound, wire.Code_CODE_UNAVAILABLE, notFound}:                       http.StatusServiceUnavailable,
+		{wire.Code_CODE_UNAVAILABLE, wire.Code_CODE_OUTCOME_UNKNOWN, notFound}: http.StatusGatewayTimeout,
+	} {
+		node.Intercept(func(request *wire.Request, respond func(*wire.Response)) {
+			if code := codes[request.Group]; code != noAnswer {
+				respond(&wire.Response{Code: code})
+			}
+		})
+		require.Equal(t, expectedStatus, postEvent("bank", "\uFEFF"+formatEvent(eventKey, "R01")), codes)
+		operation := node.LastRequest.Load().GetEffectOperation()
+		require.Equal(t, "bank "+eventKey+" returned", operation.Gateway+" "+operation.Key+" "+operation.AnnouncedOutcome.FormatName())
+	}
+}
