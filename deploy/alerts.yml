@@ -157,6 +157,13 @@ groups:
         annotations:
           summary: "Intents of gateway {{ $labels.gateway }} wait for an operator."
           runbook: docs/operating/runbook.md#gateway-outage
+      - alert: QuoratePaymentsUnconfirmed
+        expr: sum by (job, gateway) (quorate_effects_unconfirmed) > 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "The look-ups of gateway {{ $labels.gateway }} do not confirm some accepted payments."
+          runbook: docs/operating/runbook.md#unconfirmed-payments
       - alert: QuorateReplicaDiverged
         expr: increase(quorate_replica_divergences_total[1h]) > 0
         labels: {severity: critical}

@@ -105,6 +105,18 @@ tests:
         eval_time: 7m
         exp_samples: [{labels: '{alertname="QuorateExpiryHandlerFails"}', value: 1}]
 
+  - name: unconfirmed payments alert after an hour
+    interval: 1m
+    input_series:
+      - {series: 'quorate_effects_unconfirmed{job="quorate", instance="n1", group="0", gateway="bank"}', values: 3x70}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 50m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 65m
+        exp_samples: [{labels: '{alertname="QuoratePaymentsUnconfirmed"}', value: 1}]
+
   - name: a send queue alerts before it is full
     interval: 1m
     input_series:

@@ -69,7 +69,7 @@ func (a achTest) listProvenOutcomes(payment client.Payment) (outcomes []string) 
 	trustRoot, err := client.LoadTrustRoot(a.old.GetClusterFile().TrustRoot)
 	require.NoError(a, err)
 	fetchProof := func(leafIndex uint64) *client.Proof {
-		proof, err := a.old.Client.GetProof(a.Context(), client.Receipt{Partition: payment.Partition, LeafIndex: leafIndex})
+		proof, err := a.old.Client.GetProof(a.Context(), client.Receipt{Partition: payment.Partition, LeafIndex: leafIndex, TreeSize: leafIndex + 1})
 		require.NoError(a, err)
 		return proof
 	}

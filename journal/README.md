@@ -43,6 +43,7 @@ the [manual](../README.md#documentation) describes the present. "Reverted" marks
 
 ## Effects and payments
 
+- [later-payments](later-payments.md): Following an ACH transfer by look-ups, which events only trigger
 - [effect-delivery](effect-delivery.md): Applying a payout once despite lost replies and changes of leader
 - [output-commit](output-commit.md): Sending an intent only once the archive has its causes
 - [payment-gate-review](payment-gate-review.md): An independent test of the payment gate
