@@ -214,6 +214,7 @@ type PartitionStatus struct {
 	Sends            SendQueue       `json:"sends"`
 	// Expiries lists the modules that have an expiry floor.
 	Expiries []Expiry `json:"expiries,omitempty"`
+	Indexes  []Index  `json:"indexes,omitempty"`
 	// FrontierLagSeconds is how long the leader's oldest entry that a restore could lose has been committed.
 	FrontierLagSeconds float64 `json:"frontier_lag_seconds,omitempty"`
 }

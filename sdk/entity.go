@@ -15,6 +15,7 @@ type EntityType struct {
 	tables  []guest.Table
 	effects []guest.Effect
 	timers  []string
+	indexes []*guest.Index
 	// err is the first error among the declarations of its tables and effects.
 	err error
 }
@@ -35,20 +36,21 @@ func (e *EntityType) Declare(idTemplate string, rows ...RowDeclaration) EntityDe
 type binding struct {
 	compiled   guest.Binding
 	entityType string
+	owner      *EntityType
 }
 
 func (e *EntityType) addTable(name string, kind guest.TableKind, rowType reflect.Type) binding {
 	plan, err := codec.NewRowPlan(rowType)
 	e.recordError("table", name, err)
 	e.tables = append(e.tables, guest.Table{Name: name, Kind: kind, Row: plan})
-	return binding{guest.NewBinding(e.name, name, plan), e.name}
+	return binding{guest.NewBinding(e.name, name, plan), e.name, e}
 }
 
 func (e *EntityType) addEffect(name, gateway string, payloadType reflect.Type) binding {
 	plan, err := codec.NewPlan(payloadType)
 	e.recordError("effect", name, err)
 	e.effects = append(e.effects, guest.Effect{Name: name, Gateway: gateway, Payload: plan})
-	return binding{guest.NewBinding(e.name, name, plan), e.name}
+	return binding{guest.NewBinding(e.name, name, plan), e.name, e}
 }
 
 func (e *EntityType) recordError(kind, name string, err error) {

@@ -29,7 +29,7 @@ import (
 // Module is the unit of deployment.
 type Module struct {
 	Name string
-	// EntityTypes lists every entity type that the handlers use. Each brings its tables and effects.
+	// EntityTypes lists every entity type that the handlers use. Each brings its tables, indexes and effects.
 	EntityTypes []*EntityType
 	// ReferenceTables lists every reference table that the handlers use.
 	ReferenceTables []AnyReferenceTable
@@ -136,6 +136,9 @@ func (b *programBuilder) addEntityType(entityType *EntityType) error {
 		if err := codec.ValidateName(effect.Gateway); err != nil {
 			return wrapError("gateway of effect", effect.Name, err)
 		}
+	}
+	if err := b.addIndexes(entityType); err != nil {
+		return err
 	}
 	b.program.EntityTypes = append(b.program.EntityTypes, guest.EntityType{
 		Name: entityType.name, Tables: entityType.tables, Timers: entityType.timers, Effects: entityType.effects,

@@ -119,24 +119,15 @@ func (r *Record[Row]) Delete(ctx *Context, entityID string) {
 
 // scanRows returns encoded rows, of which the first rowCount form the page.
 func (b *binding) scanRows(ctx *Context, entityID string, keys Range) (encoded []byte, rowCount int, nextStart string) {
-	if keys.Limit < 0 || keys.Limit > MaxScanLimit {
-		guest.Abort(`Range.Limit for table "` + b.compiled.Name + `" is out of range, expected 0 to 1000`)
-	}
-	if keys.Limit == 0 {
-		keys.Limit = DefaultScanLimit
-	}
-	start, end := max(keys.Start, keys.Prefix), getPrefixEnd(keys.Prefix)
-	if end == "" || keys.End != "" && keys.End < end {
-		end = keys.End
-	}
+	start, end, limit := keys.resolveBounds("table", b.compiled.Name)
 	if end != "" && start >= end {
 		return nil, 0, ""
 	}
 	// The row after the page supplies nextStart.
-	encoded = ctx.call.Scan(b.compiled.EntityPrefix, entityID, b.compiled.Name, start, end, min(keys.Limit+1, MaxScanLimit))
+	encoded = ctx.call.Scan(b.compiled.EntityPrefix, entityID, b.compiled.Name, start, end, min(limit+1, MaxScanLimit))
 	var key string
 	remaining := encoded
-	for ; len(remaining) > 0 && rowCount < keys.Limit; rowCount++ {
+	for ; len(remaining) > 0 && rowCount < limit; rowCount++ {
 		key, _, remaining = guest.CutRow(remaining)
 	}
 	if rowCount == MaxScanLimit {
@@ -147,6 +138,21 @@ func (b *binding) scanRows(ctx *Context, entityID string, keys Range) (encoded [
 		nextStart, _, _ = guest.CutRow(remaining)
 	}
 	return encoded, rowCount, nextStart
+}
+
+// resolveBounds takes the table or index that is scanned. An empty end is unbounded.
+func (r Range) resolveBounds(kind, name string) (start, end string, limit int) {
+	if r.Limit < 0 || r.Limit > MaxScanLimit {
+		guest.Abort(`Range.Limit for ` + kind + ` "` + name + `" is out of range, expected 0 to 1000`)
+	}
+	if limit = r.Limit; limit == 0 {
+		limit = DefaultScanLimit
+	}
+	start, end = max(r.Start, r.Prefix), getPrefixEnd(r.Prefix)
+	if end == "" || r.End != "" && r.End < end {
+		end = r.End
+	}
+	return start, end, limit
 }
 
 // getPrefixEnd returns the least key above every key with prefix, or "" if there is none.

@@ -74,6 +74,9 @@ func printStatus(status *client.Status, isLocal bool) error {
 	}
 	err := partitions.Flush()
 	printExpirySummary(status.Partitions)
+	for _, line := range describeIndexes(status.Partitions) {
+		fmt.Println(line)
+	}
 	printAwaitedPartitions(status.AwaitedPartitions)
 	printArchiveLocations(status.ArchiveLocations)
 	printZones(status.Zones)

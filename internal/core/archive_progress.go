@@ -6,17 +6,18 @@ package core
 import (
 	"encoding/binary"
 
+	"github.com/nivara-health/quorate/internal/core/channels"
+	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/core/state"
-
 	"github.com/nivara-health/quorate/internal/library/version"
 )
 
-func (m *Machine) getArchiveProgress() state.ArchiveProgress {
-	archive, epochs := m.metadata.Archive, m.lineage.ListEpochs()
+func getArchiveProgress(metadata *corepb.Metadata, epochs []*corepb.Epoch, peers *channels.Table) state.ArchiveProgress {
+	archive := metadata.Archive
 	progress := state.ArchiveProgress{
-		HasOutputCommit: version.OutputCommit.AppliesAt(m.metadata.Version), ArchivedIndex: archive.ArchivedIndex, RequiredIndex: archive.RequiredIndex,
+		HasOutputCommit: version.OutputCommit.AppliesAt(metadata.Version), ArchivedIndex: archive.ArchivedIndex, RequiredIndex: archive.RequiredIndex,
 	}
-	if progress.HasOutputCommit && len(epochs) > 0 && len(m.channels.ListUnconfirmedPeers()) == 0 {
+	if progress.HasOutputCommit && len(epochs) > 0 && len(peers.ListUnconfirmedPeers()) == 0 {
 		progress.FirstPublishableIndex = max(archive.OutputCommitIndex, epochs[len(epochs)-1].FirstIndex)
 	}
 	return progress

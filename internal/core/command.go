@@ -16,6 +16,7 @@ import (
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/core/expiry"
 	"github.com/nivara-health/quorate/internal/core/holds"
+	"github.com/nivara-health/quorate/internal/core/index"
 	"github.com/nivara-health/quorate/internal/core/modules"
 	"github.com/nivara-health/quorate/internal/core/reference"
 	"github.com/nivara-health/quorate/internal/core/runner"
@@ -48,9 +49,13 @@ type coordinator struct {
 	committer  *committer
 	callbacks  *callbackRunner
 	sweeper    *expiry.Sweeper
+	indexes    *index.Table
 }
 
 func (co *coordinator) applyQuery(item *corepb.Item) (result state.Result) {
+	if co.isIndexScan(item.GetQuery()) {
+		return co.applyIndexScan(item.GetQuery().IndexScan)
+	}
 	var resolved runner.Call
 	if refusal := co.calls.ResolveQuery(&resolved, item.GetQuery(), co.entry.GetCaller(item), co.metadata.Version); refusal != nil {
 		return *refusal
@@ -117,7 +122,7 @@ func (co *coordinator) finishCall(
 	case c.IsQuery():
 		receipt := &wire.Receipt{CodeHash: c.Version.CodeHash[:]}
 		record := &corepb.DedupRecord{Result: bytes.Clone(outcome.Result), Rejection: outcome.Rejection, Receipt: receipt}
-		return state.Result{Record: record}
+		return state.Result{Record: record, MissingIndexScan: outcome.MissingIndexScan.CloneVT()}
 	}
 	input := &auditlog.LeafInput{
 		Kind: audit.KindCommand, CodeHash: c.Version.CodeHash[:], Seed: seed, UnixNanos: outcome.UnixNanos,
@@ -133,6 +138,9 @@ func (co *coordinator) finishCall(
 // Result's receipt, only the code hash is set. It returns false if the query
 // must be proposed: it needs another partition, or only a majority can verify its rows. Check Err afterwards.
 func (m *Machine) RunQuery(query *wire.Query, caller wire.Caller, unixNanos int64, seed audit.Hash) (state.Result, bool) {
+	if query.IndexScan != nil {
+		return m.coordinator.runIndexScan(query.IndexScan)
+	}
 	var resolved runner.Call
 	if refusal := m.calls.ResolveQuery(&resolved, query, caller, m.metadata.Version); refusal != nil {
 		return *refusal, true

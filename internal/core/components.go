@@ -8,6 +8,7 @@ import (
 	"github.com/nivara-health/quorate/internal/core/dedup"
 	"github.com/nivara-health/quorate/internal/core/expiry"
 	"github.com/nivara-health/quorate/internal/core/holds"
+	"github.com/nivara-health/quorate/internal/core/index"
 	"github.com/nivara-health/quorate/internal/core/lineage"
 	"github.com/nivara-health/quorate/internal/core/losthistory"
 	"github.com/nivara-health/quorate/internal/core/modules"
@@ -56,6 +57,7 @@ func newMachine(config Config) *Machine {
 	m.sends = sendqueue.New(base, &m.modules, &m.holds)
 	m.scrubber = scrub.New(base)
 	m.notes = notes.NewStore(base, &m.scrubber)
+	m.indexes = index.NewTable(base, &m.modules)
 	m.floors = expiry.NewFloors(base, &m.modules)
 	m.sweeper = expiry.NewSweeper(base, expiry.Config{
 		Floors: &m.floors, Modules: &m.modules, Holds: &m.holds, Outboxes: &m.outboxes, Channels: &m.channels, Ledger: &m.ledger, Runner: &m.runner,
@@ -80,6 +82,7 @@ func newMachine(config Config) *Machine {
 		entry: &m.entry, lineage: &m.lineage, ledger: &m.ledger, modules: &m.modules, calls: m.calls, holds: &m.holds,
 		waiters: &m.waiters, dedup: &m.dedup, channels: &m.channels, references: &m.references, sends: &m.sends,
 		scrubber: &m.scrubber, runner: &m.runner, committer: &m.committer, callbacks: &m.callbacks, sweeper: &m.sweeper,
+		indexes: &m.indexes,
 	}
 	m.deliveries = sendDeliverer{
 		partition: config.Partition, metadata: m.metadata, scratch: &m.scratch, store: &m.store, locator: &m.locator,

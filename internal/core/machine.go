@@ -22,6 +22,7 @@ import (
 	"github.com/nivara-health/quorate/internal/core/dedup"
 	"github.com/nivara-health/quorate/internal/core/expiry"
 	"github.com/nivara-health/quorate/internal/core/holds"
+	"github.com/nivara-health/quorate/internal/core/index"
 	"github.com/nivara-health/quorate/internal/core/lineage"
 	"github.com/nivara-health/quorate/internal/core/losthistory"
 	"github.com/nivara-health/quorate/internal/core/modules"
@@ -73,6 +74,7 @@ type Machine struct {
 	notes       notes.Store
 	floors      expiry.Floors
 	sweeper     expiry.Sweeper
+	indexes     index.Table
 	runner      runner.Runner
 	committer   committer
 	callbacks   callbackRunner
@@ -95,6 +97,7 @@ func Open(config Config, appliedIndex uint64) (*Machine, error) {
 	m.lineage.Load()
 	m.outboxes.LoadOutboxes()
 	m.modules.Load()
+	m.indexes.Load()
 	m.holds.Load()
 	m.waiters.Load()
 	positionsErr := m.channels.Load()
@@ -114,6 +117,7 @@ func (m *Machine) Apply(entry group.Entry) (*state.Applied, error) {
 	clear(applied.Completions)
 	*applied = state.Applied{
 		Results: applied.Results[:0], Completions: applied.Completions[:0], ChangedChannels: applied.ChangedChannels[:0],
+		ObservedLeaves: applied.ObservedLeaves[:0],
 	}
 	if entry.Epoch == nil && len(entry.Data) == 0 {
 		return applied, m.Err()
@@ -142,6 +146,7 @@ func (m *Machine) applyItems(data []byte) {
 	}
 	m.ledger.GetChangeLog().RecordVersion(entry.Version)
 	m.losses.RecordHoldUpgrade(entry)
+	addsIndexes := version.SecondaryIndexes.BeginsBetween(m.metadata.Version, entry.Version)
 	// The version never falls, even under a leader that has not heard of an upgrade.
 	m.metadata.Version = max(m.metadata.Version, entry.Version)
 	if err := version.CheckSupported(m.metadata.Version); err != nil {
@@ -163,6 +168,9 @@ func (m *Machine) applyItems(data []byte) {
 	m.dedup.AdoptRetention(entry)
 	m.storeGatewayConfigs(entry.GatewayConfigs)
 	m.dedup.AdvanceFloor(entry.ElapsedNanos, entry.DedupRetentionNanos)
+	if addsIndexes {
+		m.indexes.RecordUpgrade()
+	}
 	m.floors.AdvanceFloors(entry.ElapsedNanos)
 	m.entry.SeedNumber = state.GetFirstSeedNumber(len(entry.Items) + 1) // No item or due send has this range.
 	m.coordinator.advanceRunClock(m.metadata.LogUnixNanos)
@@ -199,6 +207,10 @@ func (m *Machine) applyItem(item *corepb.Item) state.Result {
 	}
 	if step := item.GetExpiryStep(); step != nil && !m.channels.IsHalted() {
 		m.sweeper.ApplyStep(step.Module)
+		return state.Result{}
+	}
+	if step := item.GetIndexStep(); step != nil {
+		m.indexes.ApplyStep(step)
 		return state.Result{}
 	}
 	m.ledger.RequireArchiving()
@@ -276,6 +288,7 @@ func (m *Machine) GetStatus() *wire.PartitionStatus {
 		Sends:               m.metadata.Sends.CloneVT(),
 		Outboxes:            m.outboxes.CopyOutboxes(),
 		Expiries:            state.ListExpiries(m.metadata),
+		Indexes:             m.indexes.ListStatuses(),
 		ActiveCodeHashes:    m.modules.ListActiveCodeHashes(),
 	}
 	m.holds.DescribeLocks(status)

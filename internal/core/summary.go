@@ -28,7 +28,7 @@ func (m *Machine) Summarize() Summary {
 		AuditRoot:        m.ledger.GetTree().GetRoot(),
 		RunUnixNanos:     m.GetRunUnixNanos(),
 		HaltReason:       m.channels.GetHaltReason(),
-		Archive:          m.getArchiveProgress(),
+		Archive:          getArchiveProgress(m.metadata, m.lineage.ListEpochs(), &m.channels),
 		PeerPositions:    m.channels.GetPositions(),
 		AllChannelsAgree: m.channels.DoAllChannelsAgree(),
 

@@ -63,6 +63,7 @@ func (co *coordinator) beginAttempt(c *runner.Call, identity state.RequestIdenti
 	attempt.Number, attempt.Command = co.metadata.LastAttemptNumber+1, c.Command
 	attempt.CodeHash, attempt.Send, attempt.Caller = c.Version.CodeHash[:], c.Send, c.Caller
 	attempt.CalleeCodeHashes, attempt.SessionToken = c.Linkage.GetCalleeCodeHashes(), c.SessionToken
+	attempt.IndexInputs = c.IndexInputs
 	if !isRestart {
 		attempt.Priority = co.makePriority(attempt, c.QueryWaitNanos)
 	}
@@ -250,6 +251,7 @@ func (co *coordinator) distributeOutcome(attempt *corepb.Attempt, holders []uint
 		if index == 0 {
 			share.Result, share.Rejection, share.ThrottleNanos = outcome.Result, outcome.Rejection, outcome.ThrottleNanos
 			share.MissingRead, share.MissingReadRun, share.IsRescheduled = outcome.MissingRead, outcome.MissingReadRun, outcome.IsRescheduled
+			share.MissingIndexScan = outcome.MissingIndexScan
 		}
 		if group.ID(holder) == co.partition {
 			co.applyOutcome(share, nil)

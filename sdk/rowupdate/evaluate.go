@@ -5,17 +5,12 @@ package rowupdate
 import (
 	"encoding/binary"
 	"strconv"
+
+	"github.com/nivara-health/quorate/sdk/internal/rawfield"
 )
 
 // MaxValueBytes is the size of a row or a payload above which no update applies. An update consumes no fuel, so this bounds its work.
 const MaxValueBytes = 16 << 10
-
-// Wire types of the Protocol Buffers format.
-const (
-	wireVarint  = 0
-	wireFixed64 = 1
-	wireBytes   = 2
-)
 
 // Values holds the operands of one evaluation.
 type Values [2 * MaxStatementCount]int64
@@ -46,8 +41,8 @@ func (u *Update) AppendKey(buffer []byte, rowIndex int, payload []byte) []byte {
 
 func findString(encoded []byte, fieldNumber uint32) []byte {
 	for offset := 0; offset < len(encoded); {
-		tag, length, end := readField(encoded, offset)
-		if tag == uint64(fieldNumber)<<3|wireBytes {
+		tag, length, end := rawfield.ReadField(encoded, offset)
+		if tag == uint64(fieldNumber)<<3|rawfield.WireBytes {
 			return encoded[end-int(length) : end]
 		}
 		offset = end
@@ -82,7 +77,7 @@ func (s *source) loadVariables(values *Values, encoded []byte) bool {
 	}
 	remaining, previousNumber := s.variables, uint64(0)
 	for offset := 0; offset < len(encoded); {
-		tag, value, end := readField(encoded, offset)
+		tag, value, end := rawfield.ReadField(encoded, offset)
 		number := tag >> 3
 		if number == 0 || number < previousNumber {
 			return false
@@ -91,7 +86,7 @@ func (s *source) loadVariables(values *Values, encoded []byte) bool {
 			remaining = remaining[1:]
 		}
 		if len(remaining) > 0 && uint64(remaining[0].Number) == number {
-			if tag&7 != wireVarint || number == previousNumber || !remaining[0].storeValue(values, value) {
+			if tag&7 != rawfield.WireVarint || number == previousNumber || !remaining[0].storeValue(values, value) {
 				return false
 			}
 		}
@@ -148,7 +143,7 @@ func (u *Update) AppendRow(buffer []byte, rowIndex int, row []byte, values *Valu
 			value = value<<1 ^ value>>63
 		}
 		if value != 0 {
-			buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(assigned.Number)<<3|wireVarint), uint64(value))
+			buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(assigned.Number)<<3|rawfield.WireVarint), uint64(value))
 		}
 	}
 	return append(buffer, row[copiedOffset:]...)
@@ -157,7 +152,7 @@ func (u *Update) AppendRow(buffer []byte, rowIndex int, row []byte, values *Valu
 // locateField returns the bytes of a field at or after offset. For an absent field, the range is empty and is where it belongs.
 func locateField(encoded []byte, offset int, fieldNumber uint32) (start, end int) {
 	for offset < len(encoded) {
-		tag, _, next := readField(encoded, offset)
+		tag, _, next := rawfield.ReadField(encoded, offset)
 		if tag>>3 == uint64(fieldNumber) {
 			return offset, next
 		} else if tag>>3 > uint64(fieldNumber) {
@@ -166,43 +161,4 @@ func locateField(encoded []byte, offset int, fieldNumber uint32) (start, end int
 		offset = next
 	}
 	return offset, offset
-}
-
-// readField returns the tag of the field at offset, its varint or its length, and the offset after it.
-// For a malformed field, tag is 0 and end is len(encoded).
-func readField(encoded []byte, offset int) (tag, value uint64, end int) {
-	// Most fields have a tag of one byte, and a varint or a length of one byte.
-	if offset+1 < len(encoded) && encoded[offset]|encoded[offset+1] < 0x80 {
-		tag, value, end = uint64(encoded[offset]), uint64(encoded[offset+1]), offset+2
-		if tag&7 == wireVarint {
-			return tag, value, end
-		} else if end += int(value); tag&7 == wireBytes && end <= len(encoded) {
-			return tag, value, end
-		}
-	}
-	tag, end = readVarint(encoded, offset)
-	switch tag & 7 {
-	case wireVarint:
-		value, end = readVarint(encoded, end)
-	case wireFixed64:
-		end += 8
-	case wireBytes:
-		value, end = readVarint(encoded, end)
-		end += int(min(value, uint64(len(encoded))))
-	default:
-		end = len(encoded) + 1
-	}
-	if end > len(encoded) {
-		return 0, 0, len(encoded)
-	}
-	return tag, value, end
-}
-
-// readVarint returns an end beyond len(encoded) for a malformed varint.
-func readVarint(encoded []byte, offset int) (value uint64, end int) {
-	value, length := binary.Uvarint(encoded[min(offset, len(encoded)):])
-	if length <= 0 {
-		return 0, len(encoded) + 1
-	}
-	return value, offset + length
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/nivara-health/quorate/sdk/internal/codec"
 	"github.com/nivara-health/quorate/sdk/internal/guest"
 	"github.com/nivara-health/quorate/sdk/limits"
+	"github.com/nivara-health/quorate/sdk/rowindex"
 	"github.com/nivara-health/quorate/sdk/rowupdate"
 )
 
@@ -29,6 +30,7 @@ type Harness struct {
 	program *guest.Program
 	// updates is indexed by effect.
 	updates map[string]*rowupdate.Update
+	indexes []*rowindex.Index
 	now     time.Time
 	// caller is never nil, and never modified.
 	caller *sdk.Caller
@@ -68,6 +70,9 @@ func (h *Harness) Deploy(module *sdk.Module) {
 		h.t.Fatalf("sdktest: %v", err)
 	}
 	if h.updates, err = compileUpdates(program); err != nil {
+		h.t.Fatalf("sdktest: module %q: %v", program.Name, err)
+	}
+	if h.indexes, err = compileIndexes(program); err != nil {
 		h.t.Fatalf("sdktest: module %q: %v", program.Name, err)
 	}
 	if h.expiry.floorUnixSeconds != 0 && len(program.Expiries) == 0 {
@@ -198,7 +203,7 @@ func (h *Harness) runTransaction(handler *guest.Handler, caller *sdk.Caller, dec
 	switch {
 	case host.violation != "":
 		// In the sandbox, a handler cannot recover from a broken rule.
-		return host, nil, sdk.Reject(guest.CodeHandlerError, host.violation)
+		return host, nil, sdk.Reject(cmp.Or(host.violationCode, guest.CodeHandlerError), host.violation)
 	case rejection != nil:
 		return host, nil, &sdk.Rejection{Code: rejection.Code, Message: rejection.Message}
 	case len(result) > limits.MaxResultBytes:

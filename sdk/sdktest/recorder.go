@@ -98,13 +98,17 @@ func (r *recordingHost) Get(entity, table, key string, buffer []byte) int {
 
 func (r *recordingHost) Scan(entity, table, start, end string, limit int, buffer []byte) int {
 	length := r.transaction.Scan(entity, table, start, end, limit, buffer)
-	var answer [][]byte
+	r.addCall("Scan", r.splitRows(buffer, length), entity, table, start, end, strconv.Itoa(limit))
+	return length
+}
+
+// splitRows returns the keys and values of a scan's answer in turn.
+func (r *recordingHost) splitRows(buffer []byte, length int) (answer [][]byte) {
 	for rows := r.copyAnswer(buffer, length); len(rows) > 0; {
 		key, value, remaining := guest.CutRow(rows)
 		answer, rows = append(answer, []byte(key), value), remaining
 	}
-	r.addCall("Scan", answer, entity, table, start, end, strconv.Itoa(limit))
-	return length
+	return answer
 }
 
 func (r *recordingHost) Put(entity, table, key, value string) {

@@ -38,6 +38,9 @@ type transaction struct {
 	caller *sdk.Caller
 	// isReferenceWriter is set if the handler can access only reference tables, and can write them.
 	isReferenceWriter bool
+	// mayScanIndexes is set for the query of a client, and stays so in its callees.
+	mayScanIndexes bool
+	indexScanCount int
 
 	entities map[string]bool
 	// writes holds nil for a deleted row.
@@ -48,14 +51,14 @@ type transaction struct {
 	undeclaredReads         []string
 	readBytes, writtenBytes int
 	pendingAnswer           string
-	// violation describes the first rule that the handler broke.
-	violation string
+	// violation describes the first rule that the handler broke. An empty violationCode stands for handler_error.
+	violation, violationCode string
 }
 
 func newTransaction(harness *Harness, kind guest.HandlerKind, declared declarations) *transaction {
 	return &transaction{
 		harness: harness, kind: kind, declared: declared, isReferenceWriter: harness.isReferenceWriter(kind, declared),
-		entities: map[string]bool{}, writes: map[rowAddress]*string{}, now: harness.now,
+		entities: map[string]bool{}, writes: map[rowAddress]*string{}, now: harness.now, mayScanIndexes: kind == guest.KindQuery,
 	}
 }
 
@@ -99,9 +102,7 @@ func (t *transaction) Scan(entity, table, start, end string, limit int, buffer [
 	}
 	var answer []byte
 	for _, key := range slices.Sorted(maps.Keys(values))[:min(limit, len(values))] {
-		answer = binary.LittleEndian.AppendUint32(answer, uint32(len(key)))
-		answer = binary.LittleEndian.AppendUint32(answer, uint32(len(values[key])))
-		answer = append(append(answer, key...), values[key]...)
+		answer = appendScannedRow(answer, key, values[key])
 		address := rowAddress{entity, table, key}
 		if stored, isStored := t.harness.rows[address]; isStored {
 			t.countReadBytes(address.countStoredBytes() + len(stored))
@@ -110,10 +111,18 @@ func (t *transaction) Scan(entity, table, start, end string, limit int, buffer [
 	return t.sendAnswer(string(answer), buffer)
 }
 
+// appendScannedRow reverses guest.CutRow.
+func appendScannedRow(answer []byte, key, value string) []byte {
+	answer = binary.LittleEndian.AppendUint32(answer, uint32(len(key)))
+	answer = binary.LittleEndian.AppendUint32(answer, uint32(len(value)))
+	return append(append(answer, key...), value...)
+}
+
 func (t *transaction) ReadPending(destination []byte) { copy(destination, t.pendingAnswer) }
 
 func (t *transaction) Put(entity, table, key, value string) {
 	t.writtenBytes += rowAddress{entity, table, ""}.countStoredBytes()
+	t.checkIndexKeys(rowAddress{entity, table, key}, value)
 	t.checkWrite(key, value)
 	t.writes[t.checkWrittenAddress(entity, table, key)] = new(strings.Clone(value))
 }

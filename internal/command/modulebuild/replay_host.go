@@ -45,10 +45,22 @@ func (h *replayHost) Get(entity, table, key []byte) ([]byte, bool, error) {
 
 func (h *replayHost) Scan(entity, table, start, end []byte, limit int) (rows []execution.Row, err error) {
 	answer, err := h.takeAnswer("Scan", entity, table, start, end, []byte(strconv.Itoa(limit)))
+	return convertRows(answer), err
+}
+
+func (h *replayHost) ScanIndex(name, start, end, cursor []byte, limit int) (rows []execution.Row, nextCursor string, err error) {
+	answer, err := h.takeAnswer("ScanIndex", name, start, end, cursor, []byte(strconv.Itoa(limit)))
+	if rows = convertRows(answer); len(rows) == 0 {
+		return nil, "", err
+	}
+	return rows[1:], rows[0].Key, err
+}
+
+func convertRows(answer [][]byte) (rows []execution.Row) {
 	for ; len(answer) >= 2; answer = answer[2:] {
 		rows = append(rows, execution.Row{Key: string(answer[0]), Value: answer[1]})
 	}
-	return rows, err
+	return rows
 }
 
 func (h *replayHost) Put(entity, table, key, value []byte) error {

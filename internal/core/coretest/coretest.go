@@ -202,6 +202,8 @@ func (p program) runStep(host execution.Host, step []string) ([]string, error) {
 		return nil, host.Emit(entity, []byte("payout"), key, nil)
 	case "send", "timer", "cancel":
 		return runSendStep(host.(execution.SendHost), step)
+	case "index", "tag":
+		return runIndexStep(host.(execution.IndexHost), step)
 	case "call":
 		return runCallStep(host.(execution.CallHost), step)
 	case "fail":

@@ -162,8 +162,9 @@ func (d *deletion) deleteRow(key []byte) {
 
 // deleteKey keeps key.
 func (d *deletion) deleteKey(key []byte) {
-	d.base.Store.Delete(key)
-	d.outcome.Writes = append(d.outcome.Writes, &corepb.Row{Key: key})
+	write := &corepb.Row{Key: key}
+	d.base.Store.ApplyWrite(write)
+	d.outcome.Writes = append(d.outcome.Writes, write)
 }
 
 // commitDeletions appends the leaf, whose record in the change feed lists the deleted rows, and sends the remote dependents.

@@ -93,8 +93,9 @@ func (f *Floors) RecordActivation(replaced, activated *modules.Version) {
 	}
 }
 
-// FindDueStep returns the status of the module whose pass has read the fewest rows, among those that are running or are due at unixNanos, or nil.
-func (f *Floors) FindDueStep(unixNanos int64) (due *wire.ExpiryStatus) {
+// FindDueStep returns the step of the module whose pass has read the fewest rows, among those that are running or are due at unixNanos, or nil.
+func (f *Floors) FindDueStep(unixNanos int64) *corepb.Item {
+	var due *wire.ExpiryStatus
 	var leastVisitedCount uint64
 	for _, expiry := range f.metadata.Expiries {
 		status, active := expiry.Status, f.modules.GetActiveVersion(expiry.Status.Module)
@@ -103,7 +104,10 @@ func (f *Floors) FindDueStep(unixNanos int64) (due *wire.ExpiryStatus) {
 			due, leastVisitedCount = status, expiry.VisitedCount
 		}
 	}
-	return due
+	if due == nil {
+		return nil
+	}
+	return &corepb.Item{Operation: &corepb.Item_ExpiryStep{ExpiryStep: &corepb.ExpiryStep{Module: due.Module}}}
 }
 
 // CountSteps rises with each step of any module.

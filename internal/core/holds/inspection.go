@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/library/placement"
@@ -63,6 +64,15 @@ func (t *Table) ListParticipantHolds() *ParticipantHolds {
 			holds.ids = append(holds.ids, id)
 		}
 	}
+	return holds
+}
+
+// ListHoldsOnEntities returns the current ones that lock an entity whose name has prefix.
+func (t *Table) ListHoldsOnEntities(prefix string) *ParticipantHolds {
+	holds := t.ListParticipantHolds()
+	holds.ids = slices.DeleteFunc(holds.ids, func(id AttemptID) bool {
+		return !slices.ContainsFunc(t.byAttempt[id].LockedEntities, func(entity string) bool { return strings.HasPrefix(entity, prefix) })
+	})
 	return holds
 }
 

@@ -36,6 +36,8 @@ type Call struct {
 	// priority and HomeSequence are those of the attempt, if there is one.
 	priority     []byte
 	HomeSequence uint64
+	// IndexInputs is nil unless this repeats a query that has lacked the page of an index scan.
+	IndexInputs *wire.IndexInputs
 	// QueryWaitNanos, SessionToken and MayPrecedePeerFence are those of the request's Item.
 	QueryWaitNanos      int64
 	SessionToken        []byte
@@ -106,6 +108,7 @@ func (t CallResolver) ResolveAttempt(c *Call, resolver *schema.Resolver, attempt
 		return refusal
 	}
 	c.SessionToken, c.priority, c.Caller = attempt.SessionToken, attempt.Priority, attempt.Caller
+	c.IndexInputs = attempt.IndexInputs
 	return c.resolveEntities(resolver, linked)
 }
 
@@ -169,6 +172,9 @@ func (t CallResolver) ResolveQuery(c *Call, query *wire.Query, caller wire.Calle
 	}
 	if version.Callers.AppliesAt(protocolVersion) {
 		c.Caller = caller
+	}
+	if version.SecondaryIndexes.AppliesAt(protocolVersion) {
+		c.IndexInputs = query.IndexInputs
 	}
 	return c.AuthorizeClient(protocolVersion)
 }

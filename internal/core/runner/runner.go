@@ -123,6 +123,10 @@ func (r *Runner) invokeHandler(c *Call, fetched []*corepb.Read, unixNanos int64,
 	invocation.Seed, invocation.FuelLimit, invocation.ResultBuffer = r.getHandlerSeed(c, seed), c.fuelLimit, space.shortResult[:0]
 	invocation.ChecksPackageState, invocation.LimitsInstructions = hasSandboxChecks, hasSandboxChecks
 	invocation.Caller = c.Caller
+	if inputs := c.IndexInputs; inputs != nil {
+		invocation.UnixNanos = inputs.UnixNanos
+		copy(invocation.Seed[:], inputs.Seed)
+	}
 	copy(space.invocation.CommandID[:], c.Command.Id)
 	space.prepareReferences()
 
@@ -196,6 +200,9 @@ func cloneOutcome(outcome *corepb.Outcome) *corepb.Outcome {
 func (r *Runner) DescribeInterruption(outcome *corepb.Outcome, err error) {
 	if violation, isViolation := errors.AsType[ruleError](err); isViolation {
 		outcome.Rejection = &wire.Rejection{Code: execution.RejectionHandlerError, Message: string(violation)}
+		return
+	}
+	if describeScanInterruption(outcome, err) {
 		return
 	}
 	outcome.Status = corepb.OutcomeStatus_OUTCOME_STATUS_CONFLICT

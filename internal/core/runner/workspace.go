@@ -18,6 +18,7 @@ import (
 	"github.com/nivara-health/quorate/internal/library/schema"
 	"github.com/nivara-health/quorate/internal/library/version"
 	"github.com/nivara-health/quorate/sdk/limits"
+	"github.com/nivara-health/quorate/sdk/rowindex"
 )
 
 const (
@@ -74,6 +75,7 @@ type Workspace struct {
 	// shortResult spares most results an allocation.
 	shortResult [256]byte
 	localReads  localReads
+	indexKeys   rowindex.Keys
 }
 
 // runState is the part of a workspace that each run begins afresh.
@@ -91,7 +93,7 @@ type runState struct {
 	sends        []*corepb.Send
 	references   referenceUse
 
-	undeclaredReadCount, readBytes, writtenBytes int
+	undeclaredReadCount, indexScanCount, readBytes, writtenBytes int
 
 	// consumedFuel is set once the run has ended.
 	consumedFuel uint64
@@ -375,6 +377,11 @@ func (w *Workspace) Put(entityName, table, key, value []byte) error {
 	}
 	if len(value) > maxValueBytes {
 		return NewRuleError("row has %d bytes, limit is %d", len(value), maxValueBytes)
+	}
+	if len(w.version.ListIndexes()) > 0 {
+		if err := w.checkIndexKeys(entity.name, table, key, value); err != nil {
+			return err
+		}
 	}
 	return w.writeKey(entity, w.copyRow(value))
 }

@@ -17,6 +17,8 @@ const (
 	DependentPrefix     = 'E'                    // module, 0, row key -> DependentRow whose deletion has been deferred
 	FinishedKeysPrefix  = 'F'                    // log time, log index -> RowFormat, the wire.FinishedKey of each intent that the entry has finished
 	GatewayConfigsKey   = 'G'                    // -> log time, Entry.gateway_configs
+	IndexStatePrefix    = 'I'                    // index ID -> IndexState
+	IndexEntryPrefix    = 'J'                    // index ID, index key, entity ID, 0, row key -> RowFormat
 	IntentMarkPrefix    = 'M'                    // gateway, 0, IntentMark.key -> IntentMark
 	DedupPeriodPrefix   = 'N'                    // millisecond after which no record of a period is stamped -> varint count of its dedup records
 	PeerEpochEndsPrefix = 'P'                    // peer -> ChannelBatch.epoch_ends

@@ -15,6 +15,8 @@ type Result struct {
 	Message string
 	// Record is the answer. Its receipt is complete once Apply has returned.
 	Record *corepb.DedupRecord
+	// MissingIndexScan is set beside the Record, which is then empty, of a query that lacks a page.
+	MissingIndexScan *wire.MissingIndexScan
 	// RequestID is the ID of the command or operation that Record answers. A query has none.
 	RequestID [CommandIDBytes]byte
 	Replayed  bool

@@ -16,6 +16,8 @@ type Store struct {
 	Checksums ChecksumStore
 	// Fault makes the Machine unusable.
 	Fault error
+	// BeforeRowWrite is nil unless the partition has an index. It precedes each ApplyWrite, and keeps no argument.
+	BeforeRowWrite func(key, value []byte)
 
 	buffers *BufferSlot
 }
@@ -86,8 +88,11 @@ func (s *Store) WriteRecord(key []byte, record wire.Message) {
 	s.Set(key, s.buffers.ValueBuffer)
 }
 
-// ApplyWrite stores a row, or deletes it if its value is empty.
+// ApplyWrite stores a row, or deletes it if its value is empty. It is the only way to change the row of a module's table.
 func (s *Store) ApplyWrite(write *corepb.Row) {
+	if s.BeforeRowWrite != nil {
+		s.BeforeRowWrite(write.Key, write.Value)
+	}
 	if len(write.Value) == 0 {
 		s.Delete(write.Key)
 	} else {

@@ -8,6 +8,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/modules"
 	"github.com/nivara-health/quorate/internal/core/state"
+	"github.com/nivara-health/quorate/internal/core/tablescan"
 	"github.com/nivara-health/quorate/internal/library/feed"
 	"github.com/nivara-health/quorate/internal/library/schema"
 )
@@ -16,8 +17,6 @@ const (
 	// These bound the rows that one page visits, those of other tables included.
 	maxExportVisitCount = 32 << 10
 	maxExportVisitBytes = 8 << 20
-	// After maxSkippedRowCount consecutive rows of other tables, a scan seeks to the end of the current table.
-	maxSkippedRowCount = 32
 )
 
 // RowScanner is a snapshot of a partition's store.
@@ -55,55 +54,32 @@ func (p *Page) LimitJSONBytes(fields modules.RowFields) {
 	}
 }
 
-type pageReader struct {
-	Page
-	snapshot                         RowScanner
-	checksums                        state.ChecksumStore
-	maxBytes, visitCount, visitBytes int
-}
-
 // ReadPage returns about maxBytes of the rows of tables from startKey on, which is nil for the first page.
 // It uses no Machine, so it may run off the apply loop. The error is ErrCorruptValue, or that of snapshot.
-func ReadPage(snapshot RowScanner, tables []*wire.ExportedTable, startKey []byte, maxBytes int) (Page, error) {
-	r := &pageReader{snapshot: snapshot, maxBytes: maxBytes}
-	for len(tables) > 0 && r.NextKey == nil {
-		entityType, names := tables[0].EntityType, map[string]bool{}
-		for ; len(tables) > 0 && tables[0].EntityType == entityType; tables = tables[1:] {
-			names[tables[0].Name] = true
-		}
-		start := append([]byte{state.RowPrefix}, entityType+":"...)
-		end := kv.GetPrefixEnd(start)
-		if bytes.Compare(startKey, start) > 0 {
-			start = startKey
-		}
-		for start != nil && bytes.Compare(start, end) < 0 {
-			var err error
-			if start, err = r.scanRows(start, end, names); err != nil {
-				return Page{}, err
+func ReadPage(snapshot RowScanner, tables []*wire.ExportedTable, startKey []byte, maxBytes int) (page Page, err error) {
+	var checksums state.ChecksumStore
+	scanner := tablescan.Scanner{
+		MaxVisitCount: maxExportVisitCount, MaxVisitBytes: maxExportVisitBytes, IsFull: func() bool { return len(page.Rows) >= maxBytes },
+		Scan: func(start, end []byte, visit func(key, value []byte) bool) {
+			if err == nil {
+				err = snapshot.Scan(start, end, visit)
 			}
-		}
+		},
 	}
-	if r.checksums.CorruptCount > 0 {
-		return Page{}, state.ErrCorruptValue
+	for len(tables) > 0 && page.NextKey == nil && err == nil {
+		entityType, names := tables[0].EntityType, []string{}
+		for ; len(tables) > 0 && tables[0].EntityType == entityType; tables = tables[1:] {
+			names = append(names, tables[0].Name)
+		}
+		page.NextKey = scanner.ScanTables(entityType, names, startKey, func(key, stored []byte) {
+			page.Rows = feed.AppendRow(page.Rows, key[1:], checksums.VerifyValue(key, stored)[1:])
+		})
 	}
-	return r.Page, nil
-}
-
-// scanRows returns the key to seek to, or nil at end and when the page is full.
-func (r *pageReader) scanRows(start, end []byte, tableNames map[string]bool) (seekKey []byte, err error) {
-	skippedCount := 0
-	err = r.snapshot.Scan(start, end, func(key, stored []byte) bool {
-		if len(r.Rows) >= r.maxBytes || r.visitCount == maxExportVisitCount || r.visitBytes >= maxExportVisitBytes {
-			r.NextKey = bytes.Clone(key)
-			return false
-		}
-		r.visitCount, r.visitBytes = r.visitCount+1, r.visitBytes+len(key)+len(stored)
-		if table := state.GetRowTable(key); tableNames[string(table)] {
-			r.Rows, skippedCount = feed.AppendRow(r.Rows, key[1:], r.checksums.VerifyValue(key, stored)[1:]), 0
-		} else if skippedCount++; skippedCount == maxSkippedRowCount {
-			seekKey = kv.GetPrefixEnd(kv.AppendRowKey(nil, state.GetRowEntity(key), string(table), ""))
-		}
-		return seekKey == nil
-	})
-	return seekKey, err
+	if err == nil && checksums.CorruptCount > 0 {
+		err = state.ErrCorruptValue
+	}
+	if err != nil {
+		return Page{}, err
+	}
+	return page, nil
 }

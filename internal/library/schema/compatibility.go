@@ -16,7 +16,7 @@ func CheckCompatibility(catalog *wire.Catalog, candidate *wire.Manifest) error {
 	if err != nil {
 		return err
 	}
-	if err = errors.Join(validateRequired(candidate), validateSettlements(candidate), module.updateErr, module.requirementErr, module.expiryErr); err != nil {
+	if err = errors.Join(validateRequired(candidate), validateSettlements(candidate), module.updateErr, module.requirementErr, module.expiryErr, module.indexErr); err != nil {
 		return err
 	}
 	for _, deployed := range catalog.GetModules() {

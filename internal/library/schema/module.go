@@ -46,6 +46,9 @@ type Module struct {
 	// expiries is empty if expiryErr is set.
 	expiries  []*TableExpiry
 	expiryErr error
+	// indexErr describes the declarations that indexes omits.
+	indexes  []*Index
+	indexErr error
 	// importIndexes is indexed by "module/handler".
 	importIndexes map[string]int
 	// tables is indexed by entity type, then by table name.
@@ -85,6 +88,7 @@ func Compile(manifest *wire.Manifest) (*Module, error) {
 		return nil, err
 	}
 	module.addExpiries()
+	module.addIndexes()
 	return module, nil
 }
 

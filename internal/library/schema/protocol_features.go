@@ -19,6 +19,10 @@ func CheckProtocolFeatures(manifest *wire.Manifest, readsCaller bool, protocolVe
 		return fmt.Errorf("module %s uses GetCaller or RequireRole, which need protocol version %d; "+
 			"run 'quorate cluster finalize-upgrade' first", manifest.Module, version.Fourth)
 	}
+	if len(manifest.Indexes) > 0 && !version.SecondaryIndexes.AppliesAt(protocolVersion) {
+		return fmt.Errorf("module %s has an index, which needs protocol version %d; "+
+			"run 'quorate cluster finalize-upgrade' first", manifest.Module, version.Fourth)
+	}
 	for _, handler := range manifest.Handlers {
 		if handler.RejectedTarget != "" && !version.RejectionHandlers.AppliesAt(protocolVersion) {
 			return fmt.Errorf("handler %s uses OnRejection, which needs protocol version %d; "+

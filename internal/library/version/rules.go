@@ -146,6 +146,8 @@ const (
 	TimeFloors Rule = Fourth
 	// RowExpiry lets an operator give a module an expiry floor, below which its rows and effect keys are deleted.
 	RowExpiry Rule = Fourth
+	// SecondaryIndexes builds and maintains the indexes that modules declare, and lets queries scan them.
+	SecondaryIndexes Rule = Fourth
 	// FinishedKeys stores the keys of finished intents in order of time, so that matching reads no old row.
 	FinishedKeys Rule = Fourth
 	// TrackedPayments follows the intents of an effect with a settlement until they are declined, returned or final.

@@ -81,6 +81,17 @@ func collectPartition(emit emitter, status *wire.PartitionStatus) {
 	}
 	// The alert needs this series from the start.
 	emit("expiry_failed_rows", "Rows whose expiry handler has failed in the last pass.", float64(failedRowCount), "group", name)
+	var unbuiltIndexCount, oversizedRowCount uint64
+	for _, index := range status.Indexes {
+		if index.RetiredUnixNanos != 0 {
+			continue
+		}
+		if oversizedRowCount += index.OversizedRowCount; index.Phase != wire.IndexPhase_INDEX_PHASE_READY {
+			unbuiltIndexCount++
+		}
+	}
+	emit("indexes_building", "Declared indexes that cannot be scanned yet.", float64(unbuiltIndexCount), "group", name)
+	emit("index_oversized_rows", "Rows whose keys exceed a limit of an index, whose scans then fail.", float64(oversizedRowCount), "group", name)
 	for _, outbox := range status.Outboxes {
 		emitOutbox := func(metric, help string, value float64) {
 			emit(metric, help, value, "group", "gateway", name, outbox.Gateway)

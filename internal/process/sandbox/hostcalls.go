@@ -46,6 +46,7 @@ var abiFunctions = map[string]hostFunction{
 	"read_input":   {"i:", (*instance).handleReadInput},
 	"read_pending": {"i:", (*instance).handleReadPending},
 	"scan":         {"iiiiiiiiiii:i", (*instance).handleScan},
+	"scan_index":   {"iiiiiiiiiii:i", (*instance).handleScanIndex},
 	"delete":       {"iiiiii:", (*instance).handleDelete},
 	"send":         {"iiii:", (*instance).handleSend},
 	"set_timer":    {"iiiiiiiiI:", (*instance).handleSetTimer},
@@ -141,6 +142,22 @@ func (in *instance) handleScan(stack []uint64) {
 	rows, err := in.accessHost().Scan(
 		in.readPair(stack, 0), in.readPair(stack, 1), in.readPair(stack, 2), in.readPair(stack, 3), int(uint32(stack[8])))
 	in.abortOnError(err)
+	in.deliverRows(rows, stack)
+}
+
+func (in *instance) handleScanIndex(stack []uint64) {
+	host, canScan := in.accessHost().(execution.IndexHost)
+	if !canScan {
+		in.abort(execution.RejectionHandlerError, "indexes are not available")
+	}
+	rows, nextCursor, err := host.ScanIndex(
+		in.readPair(stack, 0), in.readPair(stack, 1), in.readPair(stack, 2), in.readPair(stack, 3), int(uint32(stack[8])))
+	in.abortOnError(err)
+	in.deliverRows(append([]execution.Row{{Key: nextCursor}}, rows...), stack)
+}
+
+// deliverRows answers a scan, whose last two parameters are the buffer.
+func (in *instance) deliverRows(rows []execution.Row, stack []uint64) {
 	in.chargeFuel(len(rows) * rowFuel)
 	var answer []byte
 	for _, row := range rows {

@@ -156,6 +156,7 @@ func convertPartitionStatus(report *wire.PartitionStatus) client.PartitionStatus
 		ActiveCodeHashes:    map[string]client.Hash{},
 		Outboxes:            convertSlice(report.Outboxes, convertOutbox),
 		Expiries:            convertSlice(report.Expiries, convertExpiry),
+		Indexes:             convertSlice(report.Indexes, convertIndex),
 	}
 	if sends := report.Sends; sends != nil {
 		status.Sends = client.SendQueue{

@@ -18,7 +18,7 @@ func (n *Node) isAwaitingArchiveCheck() bool {
 
 func needsArchiveCheck(request *wire.Request) bool {
 	switch request.Operation.(type) {
-	case *wire.Request_Command, *wire.Request_Query, *wire.Request_FindReceipt, *wire.Request_Feed:
+	case *wire.Request_Command, *wire.Request_FindReceipt, *wire.Request_Feed:
 		return true
 	}
 	return false

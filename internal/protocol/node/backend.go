@@ -27,6 +27,8 @@ func (n *Node) Handle(request *wire.Request, respond func(*wire.Response)) {
 		return
 	case *wire.Request_Query:
 		request.Group = uint32(n.config.Cluster.Placement.GetPartition(operation.Query.GetHome()))
+		n.indexQueries.HandleQuery(request, respond)
+		return
 	case *wire.Request_Administration, *wire.Request_ChangeNode, *wire.Request_Deploy:
 		request.Group = uint32(group.ControlID)
 	case *wire.Request_StageModule, *wire.Request_ActivateModule:

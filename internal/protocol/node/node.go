@@ -27,6 +27,7 @@ import (
 	"github.com/nivara-health/quorate/internal/protocol/node/catalogcache"
 	"github.com/nivara-health/quorate/internal/protocol/node/directory"
 	"github.com/nivara-health/quorate/internal/protocol/node/gossip"
+	"github.com/nivara-health/quorate/internal/protocol/node/indexquery"
 	"github.com/nivara-health/quorate/internal/protocol/node/report"
 	"github.com/nivara-health/quorate/internal/protocol/node/router"
 	"github.com/nivara-health/quorate/internal/protocol/partition/checkpoint"
@@ -122,6 +123,7 @@ type Node struct {
 	config        Config
 	directory     directory.Directory
 	router        *router.Router
+	indexQueries  *indexquery.Coordinator
 	gossiper      *gossip.Gossiper
 	catalogs      *catalogcache.Cache
 	reporter      *report.Reporter
@@ -167,7 +169,9 @@ func New(configuration Config) (*Node, error) {
 	if n.config.ReadIdleShare != nil {
 		n.throttle = &replica.Throttle{IsLoaded: n.ticker.IsLoaded, ReadIdleShare: n.config.ReadIdleShare}
 	}
-	n.router = router.New(n.config.ID, n.config.Runtime.NewLoop("router"), n.config.Network, n.directory)
+	routerLoop := n.config.Runtime.NewLoop("router")
+	n.router = router.New(n.config.ID, routerLoop, n.config.Network, n.directory)
+	n.indexQueries = &indexquery.Coordinator{Loop: routerLoop, PartitionCount: n.config.Cluster.Placement.PartitionCount, Route: n.routeAfterArchiveCheck}
 	n.router.FindNearFollower = neighborhood{n.config.ID, n.roundTrips, n.topology.Load, n.GetLiveness}.findNearFollower
 	n.exports, n.digestLoop = n.createExportService(), n.config.Runtime.NewLoop("digest")
 	n.createGossiper(storedFrontier)

@@ -14,12 +14,12 @@ import (
 	"github.com/nivara-health/quorate/internal/library/version"
 	"github.com/nivara-health/quorate/internal/protocol/partition/archiving"
 	"github.com/nivara-health/quorate/internal/protocol/partition/auditread"
+	"github.com/nivara-health/quorate/internal/protocol/partition/backgroundstep"
 	"github.com/nivara-health/quorate/internal/protocol/partition/changefeed"
 	"github.com/nivara-health/quorate/internal/protocol/partition/channel"
 	"github.com/nivara-health/quorate/internal/protocol/partition/checkpoint"
 	"github.com/nivara-health/quorate/internal/protocol/partition/effects"
 	"github.com/nivara-health/quorate/internal/protocol/partition/epochclock"
-	"github.com/nivara-health/quorate/internal/protocol/partition/expirystep"
 	"github.com/nivara-health/quorate/internal/protocol/partition/flow"
 	"github.com/nivara-health/quorate/internal/protocol/partition/outcome"
 	"github.com/nivara-health/quorate/internal/protocol/partition/paymenthold"
@@ -72,10 +72,10 @@ type leader struct {
 
 	// internalItems finish work that has been admitted, so they precede new
 	// requests and are never refused. Their senders' windows bound them.
-	internalItems []*corepb.Item
-	deferral      itemDeferral
-	pacing        backgroundPacing
-	expirySteps   expirystep.Proposer
+	internalItems           []*corepb.Item
+	deferral                itemDeferral
+	pacing                  backgroundPacing
+	expirySteps, indexSteps backgroundstep.Proposer
 	// lastStampTime is the monotonic time of this term's last proposal.
 	lastStampTime  time.Duration
 	triggerPropose func()
@@ -108,7 +108,8 @@ func newLeader(dependencies leaderDependencies) *leader {
 		OnLaterEpoch: l.checkLostEpoch, ArmTick: l.armBusyTick, AcceptsMessages: l.readiness.AcceptsMessages,
 		ReadTrustedClock: l.config.ReadTrustedClock, OnMessages: l.answerDecidedCommands, GetAttemptDelay: l.view.GetAttemptDelay,
 	})
-	l.collector, l.expirySteps = l.newCollector(), l.newExpiryProposer()
+	l.collector = l.newCollector()
+	l.createStepProposers()
 	l.archiving.ReplaceArchiver(l.addDeferrableItem)
 	// A term begins with committed state, which the first confirmation releases.
 	initial := &release.Entry{Entry: group.Entry{Index: l.outputs.GetExecutedIndex()}, Summary: l.machine.Summarize()}
@@ -314,6 +315,7 @@ func (l *leader) proposeHousekeeping() {
 	}
 	l.deferral.deferItems(len(l.internalItems)-itemCount, l.config.CountReplicas(), l.loop.GetElapsed())
 	l.expirySteps.ResumeSteps()
+	l.indexSteps.ResumeSteps()
 	l.proposeDueSends()
 	collectionInterval := time.Duration(dedup.GetCollectionIntervalNanos(l.getDedupRetentionNanos()))
 	isCollectionDue := l.machine.GetDedup().HasDedupRecords() &&

@@ -5,7 +5,7 @@ package partition
 import (
 	"time"
 
-	"github.com/nivara-health/quorate/internal/protocol/partition/expirystep"
+	"github.com/nivara-health/quorate/internal/protocol/partition/backgroundstep"
 	"github.com/nivara-health/quorate/internal/protocol/partition/flow"
 )
 
@@ -75,14 +75,21 @@ func (b *backgroundPacing) takeScrubStep(treeSize uint64, replicaCount int) bool
 	return true
 }
 
-// newExpiryProposer deletes nothing during a payment hold, in which the history may lack what has been paid.
-func (l *leader) newExpiryProposer() expirystep.Proposer {
-	return expirystep.Proposer{
-		Loop: l.loop, Floors: l.machine.GetExpiryFloors(), ReadTrustedClock: l.config.ReadTrustedClock, CountReplicas: l.config.CountReplicas,
-		Propose: l.addDeferrableItem,
-		MayExpire: func() bool {
-			return !l.isStopped() && l.machine.GetExpiryFloors().HasFloors() && !l.status.HandingOver && l.readiness.GetUnavailableReason() == "" &&
-				!l.view.IsArchiveBacklogFull() && len(l.paymentHolds.ListPaymentHolds()) == 0
+// newStepProposer leaves FindStep and CountSteps to its caller. hasWork spares an ordinary partition the other checks.
+func (l *leader) newStepProposer(hasWork func() bool) backgroundstep.Proposer {
+	return backgroundstep.Proposer{
+		Loop: l.loop, ReadTrustedClock: l.config.ReadTrustedClock, CountReplicas: l.config.CountReplicas, Propose: l.addDeferrableItem,
+		MayPropose: func() bool {
+			return !l.isStopped() && hasWork() && !l.status.HandingOver && l.readiness.GetUnavailableReason() == "" && !l.view.IsArchiveBacklogFull()
 		},
 	}
+}
+
+// createStepProposers deletes no row during a payment hold, in which the history may lack what has been paid.
+func (l *leader) createStepProposers() {
+	floors, indexes := l.machine.GetExpiryFloors(), l.machine.GetIndexes()
+	l.expirySteps = l.newStepProposer(func() bool { return floors.HasFloors() && len(l.paymentHolds.ListPaymentHolds()) == 0 })
+	l.expirySteps.CountSteps, l.expirySteps.FindStep = floors.CountSteps, floors.FindDueStep
+	l.indexSteps = l.newStepProposer(indexes.HasIndexes)
+	l.indexSteps.CountSteps, l.indexSteps.FindStep = indexes.CountSteps, indexes.FindDueStep
 }

@@ -118,7 +118,7 @@ func (r *logRecorder) runPasses() {
 		isRunning = false
 		for partition, machine := range r.machines {
 			if due := machine.GetExpiryFloors().FindDueStep(int64(r.getUnixMillis()) * 1e6); due != nil {
-				r.addItem(group.ID(partition), &corepb.Item{Operation: &corepb.Item_ExpiryStep{ExpiryStep: &corepb.ExpiryStep{Module: due.Module}}})
+				r.addItem(group.ID(partition), due)
 				isRunning = true
 			}
 		}

@@ -94,11 +94,8 @@ func (e *expiryWorkload) isLeftWithoutSetting(partition group.ID) bool {
 // deployClaims precedes every backup.
 func (e *expiryWorkload) deployClaims() {
 	example := e.module.examples[claimsModule]
-	manifest := example.schema.Manifest.CloneVT()
-	manifest.Expiries, manifest.ExpiringKeyTypes = nil, nil
-	earlier := &compiledModule{artifact: example.artifact.CloneVT(), program: example.program}
-	earlier.artifact.Manifest = wire.Marshal(manifest)
-	for _, deployed := range []*compiledModule{earlier, example, example} {
+	earlier := changeManifest(example, func(manifest *wire.Manifest) { manifest.Expiries, manifest.ExpiringKeyTypes = nil, nil })
+	for _, deployed := range []*compiledModule{earlier, example, changeManifest(example, e.indexes.addClaimIndexes)} {
 		e.codeHashes = append(e.codeHashes, e.waitForSuccess(e.createDeploymentOf(deployed)).CodeHash)
 	}
 	for index := range expiringMemberCount {

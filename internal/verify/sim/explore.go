@@ -37,6 +37,7 @@ func ListCounterNames() []string {
 	names = append(append(names, listProcedureCounterNames()...), locationCounterNames...)
 	names = append(names, listRegionCounterNames()...)
 	names = append(append(names, expiryCounterNames...), achCounterNames...)
+	names = append(names, indexCounterNames...)
 	for _, f := range faults {
 		names = append(names, faultCounterPrefix+f.name)
 	}

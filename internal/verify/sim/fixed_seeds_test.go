@@ -32,6 +32,7 @@ const (
 	refundSeedCount     = 2
 	regionSeedCount     = 3
 	expirySeedCount     = 4
+	indexSeedCount      = 4
 	achSeedCount        = 4
 )
 
@@ -93,6 +94,9 @@ func TestFixedSeedsKeepPromisesAndReachEveryStep(t *testing.T) {
 		counts[counterPaymentReturned]*counts[counterPaymentFinal]*counts["core.unconfirm_payment"] == 0; offset += achSeedCount {
 		runSeeds(firstACHSeed+offset, achSeedCount)
 	}
+	for offset := uint64(0); offset < maxSeedCount && !t.Failed() && hasUnreachedIndexCounter(counts); offset += indexSeedCount {
+		runSeeds(firstIndexSeed+offset, indexSeedCount)
+	}
 	for seed := uint64(minSeedCount); seed < maxSeedCount && !t.Failed() && len(listUnreached(counts)) > 0; seed += seedCountStep {
 		runSeeds(seed, seedCountStep)
 	}
@@ -117,6 +121,12 @@ func hasUnreachedLocationCounter(counts map[string]uint64) bool {
 
 func hasUnreachedExpiryCounter(counts map[string]uint64) bool {
 	return slices.ContainsFunc(expiryCounterNames, func(name string) bool { return counts[name] == 0 })
+}
+
+var indexStepNames = []string{"core.drop_index", "node.read_whole_index_page", "partition.index_scan_awaits_outcomes"}
+
+func hasUnreachedIndexCounter(counts map[string]uint64) bool {
+	return slices.ContainsFunc(slices.Concat(indexCounterNames, indexStepNames), func(name string) bool { return counts[name] == 0 })
 }
 
 func hasUnreachedFeedCounter(counts map[string]uint64) bool {

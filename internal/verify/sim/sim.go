@@ -99,6 +99,7 @@ type simulation struct {
 	calls     *callWorkload
 	reference *referenceWorkload
 	expiry    *expiryWorkload
+	indexes   *indexWorkload
 	ach       *achWorkload
 	release   *releaseHistory
 	outputs   *outputHistory
@@ -123,6 +124,7 @@ func newSimulation(module *Module, seed uint64, logOutput io.Writer) *simulation
 	s.reference, s.outputs = &referenceWorkload{simulation: s}, &outputHistory{simulation: s}
 	s.expiry = &expiryWorkload{simulation: s, statementStart: time.Date(2000, time.January, 1, 0, 0, 0, 0, time.UTC)}
 	s.ach = &achWorkload{simulation: s}
+	s.indexes = &indexWorkload{simulation: s}
 	s.logger = s.createLogger(logOutput)
 	return s
 }
@@ -147,6 +149,9 @@ func Run(module *Module, seed uint64, logOutput io.Writer) (result Result) {
 	if isExpirySeed(seed) {
 		s.expiry.deployClaims()
 	}
+	if isIndexSeed(seed) {
+		s.indexes.deployTickets()
+	}
 	if isACHSeed(seed) {
 		s.ach.deployTransfers()
 	}
@@ -164,6 +169,9 @@ func Run(module *Module, seed uint64, logOutput io.Writer) (result Result) {
 	}
 	if isExpirySeed(seed) {
 		s.expiry.startExpiringClaims()
+	}
+	if isIndexSeed(seed) {
+		s.indexes.startTickets()
 	}
 	if isACHSeed(seed) {
 		s.ach.startTransfers()

@@ -86,6 +86,7 @@ func (v *verifier) verifyPromises() {
 	v.calls.verifyOrders()
 	v.ach.verifyTransfers()
 	v.expiry.verifyExpiry()
+	v.indexes.verifyIndexes()
 }
 
 // verifyRoots compares the newest root, which covers every earlier position.

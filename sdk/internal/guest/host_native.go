@@ -9,6 +9,8 @@ type Host interface {
 	Get(entity, table, key string, buffer []byte) int
 	// Scan answers like Get, with rows in the format of CutRow.
 	Scan(entity, table, start, end string, limit int, buffer []byte) int
+	// ScanIndex answers like Scan, with the rows of Call.ScanIndex.
+	ScanIndex(name, start, end, cursor string, limit int, buffer []byte) int
 	ReadPending(destination []byte)
 	Put(entity, table, key, value string)
 	Delete(entity, table, key string)

@@ -37,6 +37,7 @@ type Program struct {
 	Required         []string
 	Expiries         []TableExpiry
 	ExpiringKeyTypes []string
+	Indexes          []Index
 }
 
 // Handler is a command, query or callback. A callback has no Request, Result or Entities.

@@ -27,7 +27,7 @@ type Call struct {
 	// Operation is the name of a method of the host.
 	Operation string
 	Arguments [][]byte
-	// Answer is a row that Get has found, or the keys and rows of Scan in turn.
+	// Answer is a row that Get has found, or the keys and rows of Scan in turn. For ScanIndex, the first key is the next cursor.
 	// For CancelTimer, it has one element if the timer was pending.
 	// For Call, it is the result, or the code and the message of a rejection.
 	Answer [][]byte

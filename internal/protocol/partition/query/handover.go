@@ -46,7 +46,7 @@ type Tracker struct {
 // TrackSlowQuery takes a request that now waits for attempt.
 func (t *Tracker) TrackSlowQuery(r *request.Request, attempt uint64) {
 	query, now := r.GetQuery(), t.Loop.GetElapsed()
-	if query == nil || now-r.Arrival < request.Timeout/2 || !version.LockPriorities.AppliesAt(t.GetMachine().GetProtocolVersion()) {
+	if query == nil || query.IndexInputs != nil || now-r.Arrival < request.Timeout/2 || !version.LockPriorities.AppliesAt(t.GetMachine().GetProtocolVersion()) {
 		return
 	}
 	t.forgetStalledQueries()
@@ -66,8 +66,9 @@ func (t *Tracker) forgetStalledQueries() {
 }
 
 // AwaitHandover reports whether the query r waits for the attempts of an equal one, of the same caller, that has expired.
+// The pages of an index are not read again by the next attempt, so a query that has any neither gives nor takes one.
 func (t *Tracker) AwaitHandover(r *request.Request) bool {
-	if t.forgetStalledQueries(); len(t.slowQueries) == 0 {
+	if t.forgetStalledQueries(); len(t.slowQueries) == 0 || r.GetQuery().IndexInputs != nil {
 		return false
 	}
 	query := r.GetQuery()

@@ -58,15 +58,17 @@ type Runner struct {
 	Config
 	// sessionWaiters wait for this replica to reach their session's position.
 	sessionWaiters []*request.Request
+	scanWaits      []scanWait
 }
 
 // DropSessionWaiters follows the loss of the machine, which has answered them.
-func (q *Runner) DropSessionWaiters() { q.sessionWaiters = nil }
+func (q *Runner) DropSessionWaiters() { q.sessionWaiters, q.scanWaits = nil, nil }
 
 // BeginQuery answers r, queues it for the log, or lets it wait.
 func (q *Runner) BeginQuery(r *request.Request) {
 	isReached := q.GetMachine().GetLineage().CheckSession(r.Session) == lineage.SessionReached
 	switch isSessionRead := r.GetQuery().SessionConsistency; {
+	case isSessionRead && isReached && q.awaitOutcomes(r):
 	case isSessionRead && isReached:
 		stepSessionRead.Record()
 		if response := q.runQuery(r); response != nil {
@@ -86,7 +88,7 @@ func (q *Runner) BeginQuery(r *request.Request) {
 				q.Requests.Answer(r, request.NewLostSessionResponse(q.ID))
 			}
 		})
-	case q.Floor.HoldRead(r), q.HoldAtBarrier(r):
+	case q.Floor.HoldRead(r), q.HoldAtBarrier(r), q.awaitOutcomes(r):
 	default:
 		stepStrongRead.Record()
 		if response := q.runQuery(r); response != nil {
@@ -97,6 +99,7 @@ func (q *Runner) BeginQuery(r *request.Request) {
 
 // WakeSessionWaiters follows each executed entry and each tick.
 func (q *Runner) WakeSessionWaiters() {
+	q.wakeScans()
 	waiters := q.sessionWaiters
 	q.sessionWaiters = nil
 	for _, r := range waiters {

@@ -109,7 +109,7 @@ func (t *Table) MakeResponse(r *Request, result state.Result, summary *core.Summ
 		}
 		return refusal
 	}
-	response := &wire.Response{Replayed: result.Replayed, SessionToken: t.makeSessionToken(r, summary)}
+	response := &wire.Response{Replayed: result.Replayed, SessionToken: t.makeSessionToken(r, summary), MissingIndexScan: result.MissingIndexScan}
 	if record := result.Record; record != nil {
 		response.Result, response.Rejection, response.CodeHash = record.Result, record.Rejection, record.Receipt.CodeHash
 	}

@@ -1,0 +1,88 @@
+package index
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/nivara-health/quorate/internal/contract/kv"
+	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/library/schema"
+	"github.com/nivara-health/quorate/sdk/limits"
+)
+
+// ErrBuilding is in the chain of an error that ends by itself.
+var ErrBuilding = errors.New("it is still being built")
+
+// CheckReadable returns nil only if the index has the entries of all rows of this partition.
+func (t *Table) CheckReadable(definition *schema.Index) error {
+	return checkComplete(t.findIndex(definition.ID))
+}
+
+// checkComplete accepts nil.
+func checkComplete(index *storedIndex) error {
+	switch {
+	case index == nil || index.Status.Phase == wire.IndexPhase_INDEX_PHASE_DROPPING && index.Status.RetiredUnixNanos != 0:
+		return errors.New("the active version of its module does not declare it; a deployment may be in progress")
+	case index.Status.Phase != wire.IndexPhase_INDEX_PHASE_READY:
+		return fmt.Errorf("%w; 'quorate status' shows the progress", ErrBuilding)
+	case index.Status.OversizedRowCount > 0:
+		return fmt.Errorf("it lacks %d rows that have a key of more than %d bytes, or more than %d keys; change or delete them",
+			index.Status.OversizedRowCount, limits.MaxKeyBytes, limits.MaxIndexKeyCount)
+	}
+	return nil
+}
+
+// FindEntityPrefix returns "type:" for the index's table, or "" if the partition has no index with id.
+func (t *Table) FindEntityPrefix(id uint64) string {
+	if index := t.findIndex(id); index != nil {
+		return index.definition.EntityType + ":"
+	}
+	return ""
+}
+
+// ScanEntries visits the entries whose positions are in [start, end) in order, each with the store key of its row, until
+// visit returns false. An empty end is unbounded. The arguments are valid only during the call, and visit must not write.
+// It requires that CheckReadable has succeeded.
+func (t *Table) ScanEntries(definition *schema.Index, start, end []byte, visit func(position, rowKey []byte) bool) {
+	index := t.findIndex(definition.ID)
+	prefix, endKey := index.entryPrefix, slices.Concat(index.entryPrefix, end)
+	if len(end) == 0 {
+		endKey = kv.GetPrefixEnd(prefix)
+	}
+	startKey, storeKey := slices.Concat(prefix, start), slices.Clone(index.rowPrefix)
+	if bytes.Compare(startKey, endKey) >= 0 {
+		return
+	}
+	t.store.Scan(startKey, endKey, func(entryKey, _ []byte) bool {
+		position := entryKey[len(prefix):]
+		entityID, rowKey := definition.SplitPosition(position)
+		storeKey = append(append(storeKey[:len(index.rowPrefix)], entityID...), 0)
+		storeKey = append(append(append(storeKey, definition.Table...), 0), rowKey...)
+		return visit(position, storeKey)
+	})
+}
+
+// ReadPage returns this partition's answer to scan. It ignores locks: its caller waits for the outcomes that it needs.
+func (t *Table) ReadPage(scan *wire.IndexScan) (page *wire.IndexPage, err error) {
+	index := t.findIndex(scan.IndexId)
+	if err := checkComplete(index); err != nil {
+		return nil, err
+	}
+	page, byteCount := &wire.IndexPage{}, 0
+	t.ScanEntries(index.definition, scan.Start, scan.End, func(position, rowKey []byte) bool {
+		if page.HasMore = len(page.Entries) > 0 && scan.IsPageFull(len(page.Entries), byteCount); page.HasMore {
+			return false
+		}
+		stored := t.store.Get(rowKey)
+		if len(stored) == 0 {
+			err = errors.New("the replica lacks the row of an entry")
+			return false
+		}
+		entry := &wire.IndexEntry{Position: bytes.Clone(position), Row: stored[1:]}
+		page.Entries, byteCount = append(page.Entries, entry), byteCount+entry.CountBytes()
+		return true
+	})
+	return page, err
+}

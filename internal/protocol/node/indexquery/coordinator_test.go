@@ -1,0 +1,165 @@
+package indexquery
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nivara-health/quorate/internal/contract/group"
+	"github.com/nivara-health/quorate/internal/contract/loop/simloop"
+	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/library/session"
+)
+
+// fakeCluster has a home whose handler makes scan, and returns its page.
+type fakeCluster struct {
+	*simloop.Scheduler
+	coordinator *Coordinator
+	scan        *wire.IndexScan
+	// entries is sorted for each partition.
+	entries [][]*wire.IndexEntry
+	// refusals has nil for a partition that never answers.
+	refusals       map[uint32]*wire.Response
+	readEntryCount int
+}
+
+func newFakeCluster(partitionCount int) *fakeCluster {
+	c := &fakeCluster{
+		Scheduler: simloop.NewScheduler(1), entries: make([][]*wire.IndexEntry, partitionCount),
+		scan: &wire.IndexScan{Name: "payer/pended", Limit: 100, MaxBytes: 1 << 20},
+	}
+	c.coordinator = &Coordinator{Loop: c.NewProcess().NewLoop("router"), PartitionCount: partitionCount, Route: c.routeRequest}
+	return c
+}
+
+func selectPage(entries []*wire.IndexEntry, scan *wire.IndexScan) *wire.IndexPage {
+	page, byteCount := &wire.IndexPage{}, 0
+	for _, entry := range entries {
+		if page.HasMore = len(page.Entries) > 0 && scan.IsPageFull(len(page.Entries), byteCount); page.HasMore {
+			break
+		}
+		page.Entries, byteCount = append(page.Entries, entry), byteCount+entry.CountBytes()
+	}
+	return page
+}
+
+func (c *fakeCluster) routeRequest(request *wire.Request, respond func(*wire.Response)) {
+	query := request.GetQuery()
+	refusal, isRefused := c.refusals[request.Group]
+	switch {
+	case query.IndexScan == nil && query.IndexInputs == nil:
+		respond(&wire.Response{MissingIndexScan: &wire.MissingIndexScan{Scan: c.scan}})
+	case query.IndexScan == nil:
+		respond(&wire.Response{Result: wire.Marshal(query.IndexInputs.Pages[0]), SessionToken: request.SessionToken})
+	case !isRefused:
+		page := selectPage(c.entries[request.Group], query.IndexScan)
+		c.readEntryCount += len(page.Entries)
+		respond(&wire.Response{Result: wire.Marshal(page), SessionToken: session.Vector{{Partition: group.ID(request.Group), Epoch: 1, Index: 7}}.Encode()})
+	case refusal != nil:
+		respond(refusal)
+	}
+}
+
+// beginQuery returns a response that stays empty until the answer.
+func (c *fakeCluster) beginQuery(query *wire.Query, tenant string) **wire.Response {
+	var answer *wire.Response
+	request := &wire.Request{Tag: 9, Caller: wire.NewCaller("test", tenant, nil), Operation: &wire.Request_Query{Query: query}}
+	c.coordinator.HandleQuery(request, func(response *wire.Response) {
+		if answer != nil || response.Tag != request.Tag {
+			panic("the query has a second answer, or one without its tag")
+		}
+		answer = response
+	})
+	return &answer
+}
+
+func (c *fakeCluster) runFor(duration time.Duration) {
+	c.RunUntil(duration, func() bool { return false })
+}
+
+func (c *fakeCluster) runQuery() *wire.Response {
+	answer := c.beginQuery(&wire.Query{}, "")
+	c.runFor(2 * time.Second)
+	return *answer
+}
+
+func TestMergedPageEqualsThePageOfOneSortedList(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for range 300 {
+		c := newFakeCluster(1 + random.IntN(20))
+		c.scan.Limit, c.scan.MaxBytes = uint32(1+random.IntN(150)), uint32(1+random.IntN(20_000))
+		var all []*wire.IndexEntry
+		partition, changeProbability := 0, random.Float64()*random.Float64()
+		for number := range random.IntN(400) {
+			if random.Float64() < changeProbability {
+				partition = random.IntN(len(c.entries))
+			}
+			entry := &wire.IndexEntry{Position: fmt.Appendf(nil, "%04d", number), Row: make([]byte, 1+random.IntN(1<<random.IntN(11)))}
+			all, c.entries[partition] = append(all, entry), append(c.entries[partition], entry)
+		}
+		response := c.runQuery()
+		require.True(t, bytes.Equal(wire.Marshal(selectPage(all, c.scan)), response.Result))
+		positions, err := session.Decode(response.SessionToken)
+		require.NoError(t, err)
+		require.Len(t, positions, len(c.entries), "the token covers every partition")
+		require.Empty(t, c.coordinator.tenantQueryCounts)
+	}
+}
+
+func TestEvenlySpreadPageReadsAFewEntriesOfEachPartition(t *testing.T) {
+	c := newFakeCluster(64)
+	for number := range 64 * 100 {
+		c.entries[number%64] = append(c.entries[number%64], &wire.IndexEntry{Position: fmt.Appendf(nil, "%04d", number)})
+	}
+	require.Equal(t, wire.Code_CODE_OK, c.runQuery().Code)
+	require.Equal(t, 64*9, c.readEntryCount)
+}
+
+func TestQueryFailsWithAnyPartition(t *testing.T) {
+	for _, test := range []struct {
+		refusal         *wire.Response
+		expectedCode    wire.Code
+		expectedMessage string
+	}{
+		{nil, wire.Code_CODE_UNAVAILABLE, "index payer/pended: partition 2 did not answer in time"},
+		{&wire.Response{Code: wire.Code_CODE_NOT_FOUND, Message: "cause"}, wire.Code_CODE_UNAVAILABLE, "index payer/pended on partition 2: cause"},
+		{&wire.Response{Code: wire.Code_CODE_SESSION_LOST, Message: "cause"}, wire.Code_CODE_SESSION_LOST, "index payer/pended on partition 2: cause"},
+		{&wire.Response{Result: wire.Marshal(&wire.IndexPage{HasMore: true})}, wire.Code_CODE_UNAVAILABLE, "index payer/pended on partition 2: the page is malformed"},
+	} {
+		c := newFakeCluster(4)
+		c.refusals = map[uint32]*wire.Response{2: test.refusal}
+		response := c.runQuery()
+		require.Equal(t, test.expectedCode, response.Code)
+		require.Equal(t, test.expectedMessage, response.Message)
+	}
+}
+
+func TestClientCanNeitherReadNorSupplyAPage(t *testing.T) {
+	c := newFakeCluster(1)
+	for _, query := range []*wire.Query{{IndexScan: c.scan}, {IndexInputs: &wire.IndexInputs{}}} {
+		require.Equal(t, wire.Code_CODE_FORBIDDEN, (*c.beginQuery(query, "clinic")).Code)
+	}
+}
+
+func TestUnfinishedQueriesAreBoundedForATenantAndForTheNode(t *testing.T) {
+	c := newFakeCluster(2)
+	c.refusals = map[uint32]*wire.Response{1: nil}
+	countRefusals := func(tenant string, queryCount int) int {
+		var answers []**wire.Response
+		for range queryCount {
+			answers = append(answers, c.beginQuery(&wire.Query{}, tenant))
+		}
+		c.runFor(100 * time.Millisecond)
+		return len(slices.DeleteFunc(answers, func(answer **wire.Response) bool { return (*answer).GetCode() != wire.Code_CODE_OVERLOADED }))
+	}
+	require.Equal(t, MaxQueryCount, countRefusals("flood", MaxTenantQueryCount+MaxQueryCount))
+	require.Zero(t, countRefusals("other", 1))
+	require.Equal(t, MaxTenantQueryCount+1, countRefusals("", MaxQueryCount))
+	c.runFor(Timeout)
+	require.Zero(t, countRefusals("flood", MaxTenantQueryCount))
+}

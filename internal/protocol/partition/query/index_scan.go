@@ -1,0 +1,58 @@
+package query
+
+// A command is acknowledged once it is decided, which may be before this partition has logged its share of the writes.
+// No lock says which keys those will have, so a scan waits for the attempts that lock an entity of its table's type. It waits
+// only for those that it finds on arrival, since any other is decided later. It thus takes no lock, and no load starves it.
+
+import (
+	"github.com/nivara-health/quorate/internal/core/holds"
+	"github.com/nivara-health/quorate/internal/library/probe"
+	"github.com/nivara-health/quorate/internal/protocol/partition/request"
+)
+
+var stepAwaitOutcomes = probe.NewStep("partition.index_scan_awaits_outcomes")
+
+// scanWait is the state of a scan that has waited.
+type scanWait struct {
+	request *request.Request
+	holds   *holds.ParticipantHolds
+}
+
+// awaitOutcomes reports whether r is a scan that waits. It requires a state that r could otherwise read.
+func (q *Runner) awaitOutcomes(r *request.Request) bool {
+	scan := r.GetQuery().IndexScan
+	if scan == nil || r.AwaitedOutcomesTerm == q.Status.Term {
+		return false
+	}
+	machine := q.GetMachine()
+	undecided := machine.GetHolds().ListHoldsOnEntities(machine.GetIndexes().FindEntityPrefix(scan.IndexId))
+	if r.AwaitedOutcomesTerm = q.Status.Term; undecided.HaveEnded(machine.GetHolds()) {
+		return false
+	}
+	stepAwaitOutcomes.Record()
+	q.addScanWait(scanWait{r, undecided})
+	return true
+}
+
+func (q *Runner) addScanWait(wait scanWait) {
+	if q.scanWaits = append(q.scanWaits, wait); !q.IsLeading() {
+		q.RequestCommit(q.GetExecutedIndex() + 1)
+	}
+}
+
+// wakeScans also ends the waits of an earlier term, whose state may have lacked attempts. They then begin again.
+func (q *Runner) wakeScans() {
+	waits := q.scanWaits
+	q.scanWaits = nil
+	for _, wait := range waits {
+		switch r, machine := wait.request, q.GetMachine(); {
+		case r.IsAnswered():
+		case machine == nil || r.AwaitedOutcomesTerm != q.Status.Term || wait.holds.HaveEnded(machine.GetHolds()):
+			q.DispatchRequest(r)
+		case !q.IsLeading() && q.Loop.GetElapsed()-r.Arrival > SessionWaitTimeout+q.GetFarthestRoundTrip():
+			q.Requests.Redirect(r) // The leader may have the outcomes.
+		default:
+			q.addScanWait(wait)
+		}
+	}
+}
