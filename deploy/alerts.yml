@@ -129,6 +129,13 @@ groups:
         annotations:
           summary: "The expiry handler of a module fails, so its rows stay."
           runbook: docs/operating/runbook.md#failed-expiry
+      - alert: QuorateIndexHasOversizedRows
+        expr: max by (job) (quorate_index_oversized_rows) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "An index lacks rows whose keys exceed a limit, so its scans fail."
+          runbook: docs/operating/runbook.md#oversized-index-keys
       - alert: QuorateSendQueueFilling
         # Half of one module's limit.
         expr: max by (job, group) (quorate_sends_queued_bytes) >= 512 * 1024 * 1024

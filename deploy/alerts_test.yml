@@ -117,6 +117,15 @@ tests:
         eval_time: 65m
         exp_samples: [{labels: '{alertname="QuoratePaymentsUnconfirmed"}', value: 1}]
 
+  - name: a row that an index lacks alerts
+    interval: 1m
+    input_series:
+      - {series: 'quorate_index_oversized_rows{job="quorate", instance="n1", group="0"}', values: 1x10}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 7m
+        exp_samples: [{labels: '{alertname="QuorateIndexHasOversizedRows"}', value: 1}]
+
   - name: a send queue alerts before it is full
     interval: 1m
     input_series:
