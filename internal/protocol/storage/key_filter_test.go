@@ -2,6 +2,7 @@ package storage
 
 import (
 	"fmt"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -119,4 +120,54 @@ func TestKeyReadAsAbsentIsReadableOnceWrittenAndEvicted(t *testing.T) {
 		require.True(t, entry%50 != 49 || state.filter.MayContain(key, rowtable.HashKey(key)))
 	}
 	require.Equal(t, []byte("value"), state.Get(key))
+}
+
+// After an installation the filter stands for all keys, until the engine has flushed the installed ones.
+func TestKeysWrittenBeforeAnInstalledStateHasItsFilterStayReadable(t *testing.T) {
+	const rowCount, keysPerEntry, entryCount = 1000, 10, 100
+	f := newSimulatedFixture(t, 1)
+	f.limits = Limits{DirtyBytes: 1, ReadCacheBytes: 1}
+	f.openStore()
+	_, source := f.openGroup(0)
+	_, target := f.openGroup(1)
+	setRows(source, rowCount, Position{1, 1})
+	target.FinishInstall(copyState(t, markState(t, source, Marks{IsBackup: true}), target, 1<<20), Position{1, 1}, func() {})
+	require.IsType(t, allKeys{}, target.filter.older)
+	// The captured keys are withheld until later ones have been evicted.
+	pending, withheld := target.filter.olderThanCurrent, new(atomic.Pointer[disk.KeySet])
+	target.filter.olderThanCurrent = withheld
+	f.waitForCallback(target.Flush)
+	require.NotNil(t, pending.Load())
+	for range entryCount {
+		addNewKeys(target, keysPerEntry)
+		f.scheduler.RunFor(50 * time.Millisecond)
+	}
+	require.Positive(t, target.filter.keyCount)
+	withheld.Store(pending.Load())
+	target.filter.maintainFilter()
+	require.NotEqual(t, allKeys{}, target.filter.older)
+	for index := range rowCount {
+		require.NotNil(t, target.Get(fmt.Appendf(nil, "row%06d", index)))
+	}
+	for index := range keysPerEntry * entryCount {
+		require.NotNil(t, target.Get(makeNewKey(uint64(2+index/keysPerEntry), index%keysPerEntry)))
+	}
+}
+
+func TestShortLivedKeysDoNotFillTheFilter(t *testing.T) {
+	const keysPerEntry = 100
+	f := newSimulatedFixture(t, 1)
+	f.limits = Limits{ReadCacheBytes: 1}
+	f.openStore()
+	_, state := f.openGroup(0)
+	for range 100 {
+		addNewKeys(state, keysPerEntry)
+		entryIndex := state.GetApplied().Index
+		for index := range keysPerEntry {
+			state.Delete(makeNewKey(entryIndex, index))
+		}
+		state.FinishEntry(Position{entryIndex + 1, 1})
+		f.waitForCallback(state.Flush)
+	}
+	require.Zero(t, state.filter.keyCount)
 }
