@@ -53,8 +53,21 @@ Such a node protected only its own groups, and only if its replicas answered bef
 it now asks every peer, and waits while one has a log and is past its own first minute. A late founder of a new cluster waits only until its peers have archived something.
 `TestRestoredBootstrapMarkersFoundNoGroupBesideAnIntactNode` fails without this. Waiting for an answer of every peer would also cover a stopped one, but a new cluster must start with a majority, as released.
 
+## A machine that has kept its config
+
+"Every input equals that of a first start" was untrue of the likeliest case: a provisioning tool copies the marker again to a machine that has lost only its data volume and its mount. The directory of its config
+has survived. The first start therefore renames the marker to `nN.json.founded`, and a marker beside that file is ignored, whatever the archive says. The rename is atomic, and the file names its cluster, so a new cluster in the
+same directory starts. `TestMarkerRestoredBesideItsUsedCopyFoundsNoGroupWithoutTheArchive` fails without this.
+
+| Other option | Why not |
+|---|---|
+| Take any file that a node writes beside its config as the evidence | A node that was started before its marker had been copied writes those too, and would never found its groups. |
+| Ask the gateway whether it has payments of this cluster | Its keys do not name the cluster, it is optional, and a first start would wait for the bank. |
+| Let clients remember that the cluster has served | A new client has no such record, and plain HTTP has none at all. |
+| A shorter lifetime of markers | It only moves the boundary, and makes a slow installation need `cluster bootstrap`. |
+
 ## What remains
 
-A cluster that loses most disks and its archive on its first day, has its markers restored on that day, and has no intact node running, still founds empty groups. No copy is deleted.
+A cluster that loses most machines whole and its archive on its first day, has its markers restored on that day, and has no intact node running, still founds empty groups. No copy is deleted.
 Every input of those nodes then equals that of a first start.
 `TestKnownBugBootstrapMarkerRestoredOnTheFirstDayFoundsGroupsWithoutTheArchive` shows it.

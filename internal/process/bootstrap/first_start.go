@@ -1,6 +1,8 @@
 // Package bootstrap decides whether a node with a bootstrap marker may found its groups.
 package bootstrap
 
+// A used marker stays beside its config. On new machines, which lack that, only the archive and the peers can show an earlier start.
+//
 // Restored bootstrap markers on machines without the archive's mount look like a new cluster to each node. But each
 // then has its own empty mount point, so a node founds its groups only once its location has the votes of most
 // nodes. A node whose mount is missing at a true first start learns that from a peer instead.
@@ -92,7 +94,7 @@ func (s *FirstStart) WaitForChosenLocation(ctx context.Context) error {
 		case ledger.LocationUnchosen:
 			return false, refuseUnusableArchive(s.Node, voteErr)
 		case ledger.LocationShowsEarlierStart:
-			return true, discardRestoredMarker(s.ConfigPath, s.Logger)
+			return true, discardRestoredMarker(s.ConfigPath, s.Node.Archive.URL, s.Logger)
 		case ledger.LocationWithoutHistory:
 			if isExpired.Load() {
 				return false, nil

@@ -14,13 +14,18 @@ import (
 	"github.com/nivara-health/quorate/internal/process/quorumstore"
 )
 
-// RemoveRestoredMarker deletes a marker that the archive shows to have been used before. With
+// RemoveRestoredMarker deletes a marker that its used copy or the archive shows to have been used before. With
 // an empty disk, the node would otherwise found its groups again, and answer as if they had no history.
 func RemoveRestoredMarker(
 	ctx context.Context, configPath string, node *config.Node, logger *slog.Logger,
 ) error {
 	if hasMarker, err := provision.HasBootstrapMarker(configPath, node); !hasMarker {
 		return err
+	}
+	if isUsed, err := provision.HasUsedBootstrapMarker(configPath, node); err != nil {
+		return err
+	} else if isUsed {
+		return discardRestoredMarker(configPath, provision.GetUsedMarkerPath(configPath), logger)
 	}
 	archive, err := ledger.OpenNodeArchive(ctx, node)
 	if err != nil {
@@ -30,12 +35,12 @@ func RemoveRestoredMarker(
 	if hasFounded, err := waitForArchive(ctx, archive, node, logger); !hasFounded {
 		return err
 	}
-	return discardRestoredMarker(configPath, logger)
+	return discardRestoredMarker(configPath, node.Archive.URL, logger)
 }
 
-func discardRestoredMarker(configPath string, logger *slog.Logger) error {
-	logger.Error("ignoring a restored bootstrap marker, because the archive shows that this node has run before",
-		"path", provision.GetBootstrapMarkerPath(configPath))
+func discardRestoredMarker(configPath, evidenceLocation string, logger *slog.Logger) error {
+	logger.Error("ignoring a restored bootstrap marker, because this node has run before",
+		"path", provision.GetBootstrapMarkerPath(configPath), "evidence", evidenceLocation)
 	return provision.RemoveBootstrapMarker(configPath)
 }
 

@@ -20,6 +20,12 @@ import (
 	"github.com/nivara-health/quorate/internal/verify/knownbug"
 )
 
+// replaceMachine leaves the stopped node with an empty disk, its marker, and no record of the marker's use.
+func (n *testNode) replaceMachine(marker []byte) {
+	require.NoError(n.t, errors.Join(os.RemoveAll(n.DataDirectory), os.Remove(provision.GetUsedMarkerPath(n.ConfigPath)),
+		os.WriteFile(provision.GetBootstrapMarkerPath(n.ConfigPath), marker, 0o600)))
+}
+
 // restoreMarkerOnEmptyDisk returns the stopped only node of a cluster whose archive has a history.
 func restoreMarkerOnEmptyDisk(t *testing.T) *testNode {
 	node := createNodes(t, 1, nil)[0]
@@ -37,8 +43,7 @@ func restoreMarkerOnEmptyDisk(t *testing.T) *testNode {
 		return err == nil
 	}, testTimeout, pollInterval)
 	node.stop()
-	require.NoError(t, os.RemoveAll(node.DataDirectory))
-	require.NoError(t, os.WriteFile(markerPath, marker, 0o600))
+	node.replaceMachine(marker)
 	return node
 }
 
@@ -129,8 +134,8 @@ func TestRestoredBootstrapMarkersFoundNoGroupBesideAnIntactNode(t *testing.T) {
 		nodeConfig, err := config.LoadNode(node.ConfigPath)
 		require.NoError(t, err)
 		nodeConfig.Archive.URL = emptyLocation
-		require.NoError(t, errors.Join(nodeConfig.Save(node.ConfigPath), os.RemoveAll(node.DataDirectory),
-			os.WriteFile(provision.GetBootstrapMarkerPath(node.ConfigPath), marker, 0o600)))
+		require.NoError(t, nodeConfig.Save(node.ConfigPath))
+		node.replaceMachine(marker)
 	}
 	nodes[0].start()
 	require.Eventually(t, func() bool {
@@ -144,6 +149,22 @@ func TestRestoredBootstrapMarkersFoundNoGroupBesideAnIntactNode(t *testing.T) {
 		return strings.Contains(body, "a running node has a history")
 	}, testTimeout, pollInterval)
 	require.False(t, nodes[1].becomesReady(2*time.Second))
+}
+
+func TestMarkerRestoredBesideItsUsedCopyFoundsNoGroupWithoutTheArchive(t *testing.T) {
+	node := createNodes(t, 1, nil)[0]
+	markerPath := provision.GetBootstrapMarkerPath(node.ConfigPath)
+	marker, err := os.ReadFile(markerPath)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(provision.GetUsedMarkerPath(node.ConfigPath), []byte("earlier-cluster\n"), 0o600))
+	startNodes(node)
+	node.stop()
+	require.NoError(t, errors.Join(os.RemoveAll(node.DataDirectory), os.WriteFile(markerPath, marker, 0o600),
+		os.RemoveAll(filepath.Join(filepath.Dir(node.ConfigPath), provision.DefaultArchiveName))))
+	node.start()
+	node.waitForMetric(`quorate_replica_leading{group="0"} 0`)
+	require.NoFileExists(t, markerPath)
+	require.False(t, node.becomesReady(3*time.Second))
 }
 
 func TestKnownBugBootstrapMarkerRestoredOnTheFirstDayFoundsGroupsWithoutTheArchive(t *testing.T) {
@@ -180,8 +201,8 @@ func TestRestoredBootstrapMarkersOnSeparateMountPointsFoundNoGroup(t *testing.T)
 	}
 	for index, node := range nodes {
 		node.stop()
-		require.NoError(t, errors.Join(os.RemoveAll(node.DataDirectory), os.Remove(mountPaths[index]),
-			os.WriteFile(provision.GetBootstrapMarkerPath(node.ConfigPath), marker, 0o600)))
+		require.NoError(t, os.Remove(mountPaths[index]))
+		node.replaceMachine(marker)
 	}
 	for _, node := range nodes {
 		node.start()

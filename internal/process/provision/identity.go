@@ -70,9 +70,18 @@ func HasBootstrapMarker(configPath string, node *config.Node) (bool, error) {
 	return err == nil, err
 }
 
-// RemoveBootstrapMarker ends the first start, durably.
+// HasUsedBootstrapMarker reports whether the node has ended a first start in this cluster, beside the same config.
+func HasUsedBootstrapMarker(configPath string, node *config.Node) (bool, error) {
+	content, err := os.ReadFile(GetUsedMarkerPath(configPath))
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	return strings.TrimSpace(string(content)) == node.Cluster.ID, err
+}
+
+// RemoveBootstrapMarker ends the first start, durably. It renames the marker, so that no crash separates its removal from the record of its use.
 func RemoveBootstrapMarker(configPath string) error {
-	if err := os.Remove(GetBootstrapMarkerPath(configPath)); err != nil {
+	if err := os.Rename(GetBootstrapMarkerPath(configPath), GetUsedMarkerPath(configPath)); err != nil {
 		return fmt.Errorf("consume the bootstrap marker: %w", err)
 	}
 	return config.SyncDirectory(filepath.Dir(configPath))
@@ -83,3 +92,6 @@ const PlacementValueName = "placement/1"
 
 // GetBootstrapMarkerPath returns the path of the file that lets the node of configPath found its groups.
 func GetBootstrapMarkerPath(configPath string) string { return configPath + ".bootstrap" }
+
+// GetUsedMarkerPath returns the path that the bootstrap marker has after its use.
+func GetUsedMarkerPath(configPath string) string { return configPath + ".founded" }

@@ -37,6 +37,18 @@ func TestListingWaitsForTheLongerRequestTimeoutOfLostHistory(t *testing.T) {
 	require.Equal(t, "slow", c.listLostPayments(coretest.Gateway)[1].Key)
 }
 
+func TestMatchedPeriodOfARestoreOutlastsTheArchiveLeaseOfTheOriginal(t *testing.T) {
+	cluster := newTestCluster(t, 1, 1, 1)
+	cluster.config.ID, cluster.config.IsRestored = "restored", true
+	c := attachArchive(t, cluster)
+	c.call(c.newCommand("emit:a/1:claim", "a/1"))
+	c.RunFor(10 * time.Second)
+	// The original renewed its lease just before the restored node began to wait, and its last call takes the whole timeout.
+	lastPaymentUnixNanos := c.GetUnixNanos() + int64(config.ArchiveLeaseDuration-config.PredecessorStopTime+matching.GetSettlingTime(&c.config.Gateways[0]))
+	c.loseUnarchivedEntries()
+	require.GreaterOrEqual(t, c.group.getLeader().paymentHolds.ListPaymentHolds()[0].StatementUntilUnixNanos, lastPaymentUnixNanos)
+}
+
 func TestHoldCoversTheLostTimeAsSoonAsTheArchiveReturns(t *testing.T) {
 	c := newArchivedCluster(t)
 	c.loseCommandsWithSlowClocks(30 * time.Second)
