@@ -713,4 +713,41 @@ Only the first of these was seen to fail. The others were found by reading.
 | `TestLostPayoutOfAReusedIDIsNotTakenForTheEarlierClaim` expects acceptance instead of `ambiguous_claim`, which the simulated operator no longer acknowledges | Stricter. The test asserts the subject and the whole ledger, and the simulator's check of the ledger now covers those payments. |
 | The simulator lets a claim with a lost payout remain | **Too wide.** Any record excused the claim, also a `resubmitted` or `overridden` one, for which no handler has run. Now only an `accepted` one does. The ledger's check still refuses a pending payout, and the unit test checks the time of expiry. |
 
-`TestSettingsForTenantsOutlastARestore` required that a restore keeps the OIDC issuer. Its successor requires none by default, and the same one with `--keep-tokens`. That reader made this change, and nobody else has read it.
+`TestSettingsForTenantsOutlastARestore` required that a restore keeps the OIDC issuer. Its successor requires none by default, and the same one with `--keep-tokens`. That reader made this change. A third finds it stricter: both outcomes are asserted, and the tenants' limit still is.
+
+## The last edits before `96d24372`
+
+A model that wrote none of these changes read them, and planted the faults that are named.
+
+| Change | Verdict | Action |
+|---|---|---|
+| `TestOriginalWithoutItsArchivePaysNothingAfterTheMatchedPeriod` removes the mount before the restore | Right, and the assertions are the same. **Weaker in its margin:** the lease is seconds older at the first start, so a matched period that is too short by that much passes. With 2 s taken off the period, every test of the partition passed too. | `TestMatchedPeriodOfARestoreOutlastsTheArchiveLeaseOfTheOriginal` checks the period in simulated time, and fails with 1 s taken off. |
+| The other five waits of "Segments that follow the last command" | As strict or stricter. Each waits for the condition that the test needs, and no assertion is gone. The wait for running writes first matched a wrong log attribute, which `1f480ca3` corrected. | |
+| Only an `accepted` lost payout lets the simulator keep a claim | Stricter | |
+| `requireApprover` lost a parameter; the reference index's test names the fields of a literal; a discard's set-up moved into a helper | As strict | |
+| Two lagging nodes wait for `quorate_replica_first_index` instead of six removed segments | Stricter: it is the condition that makes a snapshot necessary. | |
+
+### A command that ran, and was answered `too_old`
+
+An independent recorder, with a dedup retention of 4 s, reported a command whose only HTTP request ran and was answered `too_old`. **The checker was wrong.** The request lasted from 8.84 s to 9.46 s, and the command ran at 8.97 s.
+The node that had received it lost all its connections at 8.93 s, so it could not learn the outcome, and the ID passed the floor before the answer. A node delivers a request again in that case, and the home answers a repeat below the floor with `too_old`.
+That is the contract: it will never run now, and may have run before. An undecided transaction is found before the floor is compared, so none commits after that answer.
+
+The checker had counted every `too_old` as a refusal. It now excepts one that names the retention, if the ID was within the retention when the request began. It also has a new check, that no command runs after any `too_old`.
+With that change the same record passes, the other eleven keep their verdicts, and the planted fault "every attempt of a committed write is refused" is still detected.
+
+### Six tests of `9722a29` that went with its storage
+
+| Test | Property today |
+|---|---|
+| `TestCachesShareTheirBudgetAndKeepHotRows` | `TestTablesShareTheirBudgetAndKeepHotRows` has the same bounds on the budget, and permits half as many misses. |
+| `TestFilterAtItsBudgetIsNotReloadedWithoutDeletions`, `TestFiltersAreReplacedOneAtATime` | Gone with the loading of filters. Their purpose, a bound on reads of old rows, is `TestStartAndNewKeysReadNoOldRow`, which permits none. |
+| `TestFilterSizeFollowsLiveKeys` | `TestFiltersStayUsefulWithinTheirBudget` bounds memory and reads. **Nothing tested** that deleted keys cost the filter nothing: `TestShortLivedKeysDoNotFillTheFilter` is new. |
+| `TestKeyReadAsAbsentWhileFilterLoadsIsReadableOnceWritten` | `TestKeyReadAsAbsentIsReadableOnceWrittenAndEvicted`, which also replaces the filter twice |
+| `TestKeysWrittenWhileFilterLoadsStayReadable` | The same interval now follows the installation of a state. Only the random model covered it, and caught a planted fault after 44 s. `TestKeysWrittenBeforeAnInstalledStateHasItsFilterStayReadable` is new, and catches it at once. |
+
+### Previous values of large rows (`96d24372`)
+
+No fault was found. A row in memory is never flagged as inserted, so its previous value is read from the engine without the filter, and only after the earlier checkpoint is written. The model of the state caught a planted
+fault there. The commit had no test of its own: `TestPreviousValueIsCopiedOnlyIfItIsSmall` is new. The copies of small rows stay outside the row budget, but each is smaller than its row in the same write set,
+so `NodeDirtyBytes` bounds them: 160 MiB for the dirty sets, and as much for those being written.
