@@ -50,11 +50,11 @@ func (a achTest) changeStatus(payment client.Payment, status gatewaystub.Outcome
 	require.NoError(a, gatewaystub.ChangeStatus(a.Context(), a.old.GetGatewayURL(), payment.Key, status))
 }
 
-// waitForEventStatus repeats an event at the first node, as a gateway does, until it gets expectedStatus.
-func (a achTest) waitForEventStatus(expectedStatus int, secretPath, key, status string) {
+// waitForEventStatus repeats the event that key is applied at the first node, as a gateway does, until it gets expectedStatus.
+func (a achTest) waitForEventStatus(expectedStatus int, secretPath, key string) {
 	waitUntil(a.T, func() error {
 		request, err := gatewaystub.NewWebhookRequest(a.Context(), a.old.Nodes[0].URL+"/v1/gateways/bank/events", secretPath,
-			fmt.Appendf(nil, `{"idempotency_key": %q, "status": %q, "bank_reference": 7}`, key, status))
+			fmt.Appendf(nil, `{"idempotency_key": %q, "status": "applied", "bank_reference": 7}`, key))
 		require.NoError(a, err)
 		response, err := http.DefaultClient.Do(request)
 		if err == nil && response.Body.Close() == nil && response.StatusCode != expectedStatus {
@@ -106,16 +106,16 @@ func TestTransferIsFollowedThroughEventsAndARestore(t *testing.T) {
 
 	secretPath, newSecretPath, newSecret := cluster.GetWebhookSecretPath(), filepath.Join(t.TempDir(), "secret"), gatewaystub.GenerateWebhookSecret()
 	require.NoError(t, os.WriteFile(newSecretPath, []byte(newSecret), 0o600))
-	a.waitForEventStatus(http.StatusUnauthorized, newSecretPath, returned.Key, "applied")
+	a.waitForEventStatus(http.StatusUnauthorized, newSecretPath, returned.Key)
 	require.NoError(t, config.WriteFileAtomically(secretPath, []byte(newSecret)))
-	a.waitForEventStatus(http.StatusNoContent, newSecretPath, returned.Key, "applied")
-	a.waitForEventStatus(http.StatusNotFound, newSecretPath, strings.Repeat("a", len(returned.Key)), "applied")
+	a.waitForEventStatus(http.StatusNoContent, newSecretPath, returned.Key)
+	a.waitForEventStatus(http.StatusNotFound, newSecretPath, strings.Repeat("a", len(returned.Key)))
 
 	// The restore loses an acknowledged event, and the bank sends no other.
 	require.NoError(t, cluster.UpdateGatewaySettings(t.Context(), map[string]any{"duplicate_event_percent": 0, "drop_event_percent": 100}))
 	a.createBackup()
 	a.changeStatus(lost, gatewaystub.OutcomeApplied)
-	a.waitForEventStatus(http.StatusNoContent, newSecretPath, lost.Key, "applied")
+	a.waitForEventStatus(http.StatusNoContent, newSecretPath, lost.Key)
 	a.waitForStatuses("r01/lost", "pending accepted applied")
 	a.restoreToOwnNodes()
 	a.waitForStatuses("r01/lost", "pending accepted")

@@ -44,3 +44,5 @@ which is free, because the look-up can be repeated.
 
 - The first version reported successful look-ups to the circuit breaker. That would have hidden an outage of the send URL, so they are neutral now.
 - Two of the first eight simulator seeds timed out. They had drawn a gateway without `lookup_url`, which the config refuses together with events.
+- A look-up with the right key and body was taken as proof. Seed 8000020 disproved that. A restore lost a payment's decline, the credential changed, and the operator rightly resent it. A look-up under the old
+  credential then found the first send, and the module got `declined` for a payment that the bank applied. Only a resend gives a key two executions, so a decline or return of a resent payment now needs review.

@@ -100,6 +100,11 @@ func (c *callbackRunner) applyPaymentReport(report *wire.PaymentReport) {
 		// Lost history may have paid by other means, which the module would repeat.
 		payment.AnnouncedOutcome, intent.ResponseBody = stated, report.ResponseBody
 		c.reviewPayment(payment, 0, stated.FormatName()+" by the gateway")
+	case stated.IsFinished() && intent.ResendLeafIndex != 0:
+		// Only a resend gives a key two executions, and a look-up under an earlier credential finds the first.
+		payment.AnnouncedOutcome, intent.ResponseBody = stated, report.ResponseBody
+		c.reviewPayment(payment, policy.NewReasonSet(wire.ReviewReason_REVIEW_REASON_NOT_CONFIRMED),
+			"the look-up states "+stated.FormatName()+", which may be about a send from before the resend")
 	case stated.IsAfter(payment.Outcome):
 		intent.ResponseBody = report.ResponseBody
 		c.advancePayment(payment, intent, stated, report.Detail)
@@ -152,7 +157,7 @@ func (c *callbackRunner) schedulePayment(payment *wire.TrackedPayment) {
 		payment.DueUnixNanos = now + payment.Intent.LookupAfterNanos
 	}
 	// ListDueKeys relies on no key entering the index before the log time.
-	payment.DueUnixNanos, payment.UnconfirmedUnixNanos, payment.Detail = max(payment.DueUnixNanos, now+1), 0, ""
+	payment.DueUnixNanos, payment.UnconfirmedUnixNanos, payment.Detail = max(payment.DueUnixNanos, now), 0, ""
 	c.payments.InsertPayment(payment)
 }
 

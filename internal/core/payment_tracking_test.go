@@ -289,3 +289,28 @@ func TestKeyOfATrackedPaymentDoesNotExpire(t *testing.T) {
 	c.reportLookup(0)
 	require.Equal(t, 1, countKeysLater())
 }
+
+func TestDeclineOfAResentPaymentNeedsReview(t *testing.T) {
+	c := newTrackingCluster(t)
+	c.requestReview("", wire.ReviewReason_REVIEW_REASON_OTHER_KEY_SCOPE)
+	require.Equal(t, wire.Code_CODE_OK, c.resolveReview(wire.EffectAction_EFFECT_ACTION_RESEND))
+	c.reportResult(0, c.listIntents(0, true)[0], outcomeAccepted)
+	c.reportLookup(outcomeDeclined) // A leader with the old credential has found the first send.
+	require.Equal(t, ">accepted=1", c.readUpdates())
+	require.Contains(t, c.describeParkedIntent().Detail, "before the resend")
+	require.Equal(t, wire.Code_CODE_OK, c.resolveReview(wire.EffectAction_EFFECT_ACTION_RESOLVE_ACCEPTED))
+	c.reportLookup(outcomeApplied)
+	require.Equal(t, ">accepted=1 accepted>applied=1", c.readUpdates())
+}
+
+func TestEventIsDueForALeaderWhoseClockIsBehindTheLog(t *testing.T) {
+	c := newAcceptedCluster(t)
+	listDueKeys := func(cursor []byte) ([]string, []byte) {
+		return c.partitions[0].payments.ListDueKeys(coretest.Gateway, cursor, c.unixNanos-int64(time.Hour), 10)
+	}
+	dueKeys, cursor := listDueKeys(nil)
+	require.Empty(t, dueKeys)
+	c.announceOutcome(outcomeApplied)
+	dueKeys, _ = listDueKeys(cursor)
+	require.Equal(t, c.intent.Key, c.partitions[0].payments.FindDuePayment(coretest.Gateway, dueKeys[0]).Intent.Key)
+}

@@ -115,9 +115,10 @@ func (p *Payments) listCounts(payment *wire.TrackedPayment) []*uint64 {
 // SelectCounts returns the counters in counts that include payment.
 func SelectCounts(counts *wire.PaymentCounts, payment *wire.TrackedPayment) []*uint64 {
 	selected := []*uint64{&counts.TrackedCount}
-	if payment.Outcome == wire.EffectOutcome_EFFECT_OUTCOME_ACCEPTED {
+	switch payment.Outcome {
+	case wire.EffectOutcome_EFFECT_OUTCOME_ACCEPTED:
 		selected = append(selected, &counts.AcceptedCount)
-	} else if payment.Outcome == wire.EffectOutcome_EFFECT_OUTCOME_APPLIED {
+	case wire.EffectOutcome_EFFECT_OUTCOME_APPLIED:
 		selected = append(selected, &counts.ReturnableCount)
 	}
 	if payment.UnconfirmedUnixNanos != 0 {
@@ -142,12 +143,10 @@ func (p *Payments) ListDueKeys(gateway string, cursor []byte, unixNanos int64, m
 	if cursor == nil {
 		cursor = makeDueBound(gateway, 0, 0)
 	}
-	end := makeDueBound(gateway, p.getEpochCount(), unixNanos+1)
-	if bytes.Compare(cursor, end) >= 0 {
-		return nil, cursor
-	}
-	nextCursor = makeDueBound(gateway, p.getEpochCount(), min(p.outboxes.metadata.LogUnixNanos, unixNanos))
-	p.outboxes.Store.Scan(cursor, end, func(key, _ []byte) bool {
+	// An event is due at its log time, which may be ahead of the leader's clock.
+	logUnixNanos := p.outboxes.metadata.LogUnixNanos
+	nextCursor = makeDueBound(gateway, p.getEpochCount(), logUnixNanos)
+	p.outboxes.Store.Scan(cursor, makeDueBound(gateway, p.getEpochCount(), max(unixNanos, logUnixNanos)+1), func(key, _ []byte) bool {
 		if bytes.Compare(key, nextCursor) < 0 {
 			nextCursor = bytes.Clone(key)
 		}

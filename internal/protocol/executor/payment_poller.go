@@ -129,7 +129,10 @@ func (p *paymentPoller) startLookup(begun *poll) {
 	e, gateway, startTime := p.executor, p.limiter.gateway, p.executor.now
 	p.inFlightCount++
 	timeout := time.Duration(gateway.RequestTimeout)
-	call := Call{Gateway: gateway, IsLookup: true, Key: begun.subject.key, Timeout: timeout, NotAfterUnixNanos: startTime.unixNanos + int64(timeout)}
+	call := Call{
+		Gateway: gateway, Scope: e.dispatcher.config.Client.GetScope(gateway), IsLookup: true, Key: begun.subject.key,
+		Timeout: timeout, NotAfterUnixNanos: startTime.unixNanos + int64(timeout),
+	}
 	e.dispatcher.config.Client.StartCall(call, func(reply Reply) {
 		result := classifyReply(&p.limiter.outcome, &reply, &begun.subject, true)
 		ended := callReport{isLookup: true, startTime: startTime.elapsed}

@@ -115,6 +115,9 @@ func (a *achWorkload) runBankTick() {
 	for ; a.readCallCount < len(a.gateway.Log.Calls); a.readCallCount++ {
 		call := a.gateway.Log.Calls[a.readCallCount]
 		id := parseTransferID(call.Body)
+		if id != "" {
+			a.logger.Debug("bank", "transfer_id", id, "key", call.Key, "method", call.Method, "outcome", call.Outcome)
+		}
 		if id == "" || call.Method == gatewaystub.MethodEvent || call.Outcome != gatewaystub.OutcomeAccepted && call.Outcome != gatewaystub.OutcomeDeclined {
 			continue
 		}
@@ -169,6 +172,7 @@ func (a *achWorkload) scheduleEvent(key string, transfer *achTransfer, status ga
 // selectResolution acts as the operator of docs/modules/later-payments.md. isDecided is false unless the bank has accepted intent.
 func (a *achWorkload) selectResolution(intent *wire.Intent) (_ wire.EffectAction, isDecided bool) {
 	transfer := a.transferByKey[intent.Key]
+	a.logger.Debug("review", "key", intent.Key, "previous_outcome", intent.PreviousOutcome, "reasons", intent.ReviewReasons)
 	switch {
 	case transfer == nil || transfer.status == gatewaystub.OutcomeDeclined && intent.PreviousOutcome == wire.EffectOutcome_EFFECT_OUTCOME_UNSPECIFIED:
 		return 0, false
