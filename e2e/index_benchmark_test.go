@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -94,8 +95,10 @@ func runOnIndexCluster(b *testing.B, moduleDirectory string, measure func(indexB
 
 // runClaims runs the checked load of "quorate bench", and describes its result.
 func (c indexBenchmark) runClaims() string {
-	command := exec.CommandContext(c.b.Context(), executable, "bench", "--json", "--cluster", c.GetClusterFilePath(), "--payouts", "bulk",
+	command := exec.CommandContext(c.b.Context(), executable, "bench", "--json", "--cluster", c.GetClusterFilePath(),
 		"--rate", strconv.Itoa(*indexClaimRate), "--members", strconv.Itoa(*indexMemberCount), "--duration", indexLoadDuration.String())
+	var messages strings.Builder
+	command.Stderr = &messages
 	output, err := command.Output()
 	var result struct {
 		Trials []struct {
@@ -105,7 +108,7 @@ func (c indexBenchmark) runClaims() string {
 		ChecksPassed bool `json:"checks_passed"`
 	}
 	if json.Unmarshal(output, &result) != nil || !result.ChecksPassed {
-		c.b.Errorf("quorate bench: %v: %.1000s", err, output)
+		c.b.Errorf("quorate bench: %v: %s %.1000s", err, &messages, output)
 		return ""
 	}
 	return fmt.Sprintf("%.0f µs of CPU a claim, p99 %.1f ms", result.Trials[0].CPUMicroseconds, result.Trials[0].Commands["p99_ms"])
@@ -131,8 +134,8 @@ func BenchmarkIndexPage(b *testing.B) {
 				fmt.Printf("index of %s: %s\n", keyFields, c.runClaims())
 			}()
 			// The load begins with the enrollment of its members.
-			for _, isFull := c.readPage(ctx, client.ConsistencyStrong, ""); !isFull && ctx.Err() == nil; _, isFull = c.readPage(ctx, client.ConsistencyStrong, "") {
-				time.Sleep(scanInterval)
+			for cursor := ""; cursor == "" && ctx.Err() == nil; time.Sleep(scanInterval) {
+				cursor, _ = c.readPage(ctx, client.ConsistencyStrong, "")
 			}
 			underLoad := c.measurePages(indexLoadDuration)
 			<-ctx.Done()
@@ -141,8 +144,8 @@ func BenchmarkIndexPage(b *testing.B) {
 	}
 }
 
-// readPage reports whether the query has returned 100 rows.
-func (c indexBenchmark) readPage(ctx context.Context, consistency client.Consistency, cursor string) (nextCursor string, isFull bool) {
+// readPage returns no rows if the query fails.
+func (c indexBenchmark) readPage(ctx context.Context, consistency client.Consistency, cursor string) (nextCursor string, rowCount int) {
 	request := fmt.Sprintf(`{"member_id":"M%d","cursor":%q}`, rand.Int(), cursor)
 	result, err := c.Client.Query(ctx, client.Query{Module: "claims", Name: "scan", Request: request, Consistency: consistency})
 	var page struct {
@@ -150,9 +153,9 @@ func (c indexBenchmark) readPage(ctx context.Context, consistency client.Consist
 		Cursor    string   `json:"cursor"`
 	}
 	if err != nil || result.Decode(&page) != nil {
-		return "", false
+		return "", 0
 	}
-	return page.Cursor, len(page.MemberIDs) == 100
+	return page.Cursor, len(page.MemberIDs)
 }
 
 // measurePages walks the index with one reader of each consistency. Each begins a page in every scanInterval, or after its last.
@@ -162,18 +165,19 @@ func (c indexBenchmark) measurePages(duration time.Duration) string {
 	for number, consistency := range []client.Consistency{client.ConsistencyStrong, client.ConsistencySession} {
 		readers.Go(func() error {
 			var latencies []time.Duration
-			cursor, shortCount := "", 0
+			cursor, totalRowCount, failedCount := "", 0, 0
 			for end := time.Now().Add(duration); time.Now().Before(end); {
-				start, isFull := time.Now(), false
-				if cursor, isFull = c.readPage(c.b.Context(), consistency, cursor); !isFull {
-					shortCount++
+				start, rowCount := time.Now(), 0
+				if cursor, rowCount = c.readPage(c.b.Context(), consistency, cursor); rowCount == 0 {
+					failedCount++
 				}
+				totalRowCount += rowCount
 				latencies = append(latencies, time.Since(start).Round(100*time.Microsecond))
 				time.Sleep(scanInterval - time.Since(start))
 			}
 			slices.Sort(latencies)
-			descriptions[number] = fmt.Sprintf("p50 %s, p99 %s of %d pages (%d short or failed)",
-				latencies[len(latencies)/2], latencies[len(latencies)*99/100], len(latencies), shortCount)
+			descriptions[number] = fmt.Sprintf("p50 %s, p99 %s of %d pages of %d rows, %d failed",
+				latencies[len(latencies)/2], latencies[len(latencies)*99/100], len(latencies), totalRowCount/len(latencies), failedCount)
 			return nil
 		})
 	}
