@@ -19,6 +19,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/nivara-health/quorate/client"
+	"github.com/nivara-health/quorate/internal/command/modulebuild"
+	"github.com/nivara-health/quorate/internal/contract/execution"
 	"github.com/nivara-health/quorate/internal/verify/localcluster"
 )
 
@@ -142,6 +144,43 @@ func BenchmarkIndexPage(b *testing.B) {
 			fmt.Printf("  under load: %s\n  idle: %s\n", underLoad, c.measurePages(indexLoadDuration))
 		})
 	}
+}
+
+// BenchmarkIndexBuild runs the load twice, and deploys an index once the second run submits claims. Run it with -benchtime 1x.
+func BenchmarkIndexBuild(b *testing.B) {
+	artifact, err := modulebuild.Build(b.Context(), createClaimsModule(b, providerKeyFields))
+	require.NoError(b, err)
+	runOnIndexCluster(b, createClaimsModule(b, ""), func(c indexBenchmark) {
+		start := time.Now()
+		fmt.Println("without a build:", c.runClaims())
+		setupDuration := time.Since(start) - indexLoadDuration
+		description := make(chan string)
+		go func() { description <- c.runClaims() }()
+		time.Sleep(setupDuration)
+		_, err := c.Client.Deploy(b.Context(), execution.CompressArtifact(artifact))
+		require.NoError(b, err)
+		start = time.Now()
+		visitedRowCount, isReady := c.readBuildProgress()
+		for ; !isReady; visitedRowCount, isReady = c.readBuildProgress() {
+			time.Sleep(100 * time.Millisecond)
+		}
+		fmt.Printf("the build has read %d rows in %.1f s\n", visitedRowCount, time.Since(start).Seconds())
+		fmt.Println("with the deployment and the build:", <-description)
+	})
+}
+
+func (c indexBenchmark) readBuildProgress() (visitedRowCount uint64, isReady bool) {
+	status, err := c.Client.GetStatus(c.b.Context())
+	require.NoError(c.b, err)
+	readyCount := 0
+	for _, partition := range status.Partitions {
+		for _, index := range partition.Indexes {
+			if visitedRowCount += index.VisitedRowCount; index.Phase == client.IndexReady {
+				readyCount++
+			}
+		}
+	}
+	return visitedRowCount, readyCount == len(status.Partitions)
 }
 
 // readPage returns no rows if the query fails.

@@ -229,6 +229,20 @@ func TestIndexOfAnEarlyActivationBeginsWithProtocolFour(t *testing.T) {
 	require.Equal(t, "a/1:early", c.scanIndex("by_time"))
 }
 
+func TestLoggedScanReturnsThePageOfAnUnloggedOne(t *testing.T) {
+	c := newIndexedCluster(t, "by_time=time1")
+	c.putRows(1)
+	query := &wire.Query{IndexScan: c.runQuery(coretest.NewQuery("index:by_time:::20", "a/1")).MissingIndexScan.Scan}
+	for maxBytes, expectedCount := range map[uint32]int{1 << 20: 20, 1: 1} {
+		query.IndexScan.MaxBytes = maxBytes
+		logged, page := c.applyItems(0, &corepb.Item{Operation: &corepb.Item_Query{Query: query}})[0].Record.Result, &wire.IndexPage{}
+		require.Equal(t, c.runQuery(query).Record.Result, logged)
+		require.NoError(t, page.UnmarshalVT(logged))
+		require.Len(t, page.Entries, expectedCount)
+		require.True(t, page.HasMore)
+	}
+}
+
 func TestOnlyAQueryScansAndOnlyEightTimes(t *testing.T) {
 	c := newIndexedCluster(t, "by_time=time1")
 	require.Equal(t, "only a query can scan index by_time", c.execute(c.newCommand("index:by_time:::1", "a/1")).Record.Rejection.GetMessage())

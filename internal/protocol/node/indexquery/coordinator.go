@@ -92,6 +92,9 @@ func (q *query) finish(response *wire.Response) {
 	if q.tenantQueryCounts[tenant]--; q.tenantQueryCounts[tenant] == 0 {
 		delete(q.tenantQueryCounts, tenant)
 	}
+	if response.Code == wire.Code_CODE_SESSION_LOST && len(q.request.SessionToken) == 0 {
+		response.Code = wire.Code_CODE_UNAVAILABLE // Only what this query has read is lost, so a retry succeeds.
+	}
 	response.Tag = q.request.Tag
 	*q = query{Coordinator: q.Coordinator} // The timer keeps q.
 	respond(response)

@@ -26,6 +26,7 @@ type fakeCluster struct {
 	// refusals has nil for a partition that never answers.
 	refusals       map[uint32]*wire.Response
 	readEntryCount int
+	sessionToken   []byte
 }
 
 func newFakeCluster(partitionCount int) *fakeCluster {
@@ -68,7 +69,7 @@ func (c *fakeCluster) routeRequest(request *wire.Request, respond func(*wire.Res
 // beginQuery returns a response that stays empty until the answer.
 func (c *fakeCluster) beginQuery(query *wire.Query, tenant string) **wire.Response {
 	var answer *wire.Response
-	request := &wire.Request{Tag: 9, Caller: wire.NewCaller("test", tenant, nil), Operation: &wire.Request_Query{Query: query}}
+	request := &wire.Request{Tag: 9, SessionToken: c.sessionToken, Caller: wire.NewCaller("test", tenant, nil), Operation: &wire.Request_Query{Query: query}}
 	c.coordinator.HandleQuery(request, func(response *wire.Response) {
 		if answer != nil || response.Tag != request.Tag {
 			panic("the query has a second answer, or one without its tag")
@@ -128,7 +129,7 @@ func TestQueryFailsWithAnyPartition(t *testing.T) {
 	}{
 		{nil, wire.Code_CODE_UNAVAILABLE, "index payer/pended: partition 2 did not answer in time"},
 		{&wire.Response{Code: wire.Code_CODE_NOT_FOUND, Message: "cause"}, wire.Code_CODE_UNAVAILABLE, "index payer/pended on partition 2: cause"},
-		{&wire.Response{Code: wire.Code_CODE_SESSION_LOST, Message: "cause"}, wire.Code_CODE_SESSION_LOST, "index payer/pended on partition 2: cause"},
+		{&wire.Response{Code: wire.Code_CODE_OVERLOADED, Message: "cause"}, wire.Code_CODE_OVERLOADED, "index payer/pended on partition 2: cause"},
 		{&wire.Response{Result: wire.Marshal(&wire.IndexPage{HasMore: true})}, wire.Code_CODE_UNAVAILABLE, "index payer/pended on partition 2: the page is malformed"},
 	} {
 		c := newFakeCluster(4)
@@ -137,6 +138,14 @@ func TestQueryFailsWithAnyPartition(t *testing.T) {
 		require.Equal(t, test.expectedCode, response.Code)
 		require.Equal(t, test.expectedMessage, response.Message)
 	}
+}
+
+func TestOnlyAClientWithATokenLosesItsSession(t *testing.T) {
+	c := newFakeCluster(2)
+	c.refusals = map[uint32]*wire.Response{1: {Code: wire.Code_CODE_SESSION_LOST}}
+	require.Equal(t, wire.Code_CODE_UNAVAILABLE, c.runQuery().Code)
+	c.sessionToken = session.Vector{{Partition: 1, Epoch: 1, Index: 9}}.Encode()
+	require.Equal(t, wire.Code_CODE_SESSION_LOST, c.runQuery().Code)
 }
 
 func TestClientCanNeitherReadNorSupplyAPage(t *testing.T) {
