@@ -474,6 +474,7 @@ func (m *Response) CloneVT() *Response {
 	r.HomeSequence = m.HomeSequence
 	r.IsHomeUnverified = m.IsHomeUnverified
 	r.MissingIndexScan = m.MissingIndexScan.CloneVT()
+	r.IndexReadCount = m.IndexReadCount
 	if rhs := m.Result; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -2244,6 +2245,13 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.IndexReadCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IndexReadCount))
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0x88
 	}
 	if m.MissingIndexScan != nil {
 		size, err := m.MissingIndexScan.MarshalToSizedBufferVT(dAtA[:i])
@@ -4631,6 +4639,9 @@ func (m *Response) SizeVT() (n int) {
 	if m.MissingIndexScan != nil {
 		l = m.MissingIndexScan.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IndexReadCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.IndexReadCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8743,6 +8754,25 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 241:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IndexReadCount", wireType)
+			}
+			m.IndexReadCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.IndexReadCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16220,6 +16250,25 @@ func (m *Response) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 241:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IndexReadCount", wireType)
+			}
+			m.IndexReadCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.IndexReadCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

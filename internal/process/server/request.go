@@ -175,6 +175,9 @@ func (s *Server) execute(ctx context.Context, request *wire.Request, timeout tim
 	defer timer.Stop()
 	select {
 	case response := <-responses:
+		if response.IndexReadCount > 0 {
+			s.authorizer.tenants.chargeRequests(ctx, int(response.IndexReadCount))
+		}
 		switch response.Code {
 		case wire.Code_CODE_OK:
 			return response, nil

@@ -160,7 +160,12 @@ func (s *stream) renewToken(ctx context.Context, token string) error {
 // handleRequest takes a nil credential once the token is no longer valid, and a nil quota without a tenant.
 func (s *stream) handleRequest(credential *wire.Credential, quota *tenantlimit.Quota, hasLease bool, request *wire.Request) (isOverQuota bool) {
 	tag, size, isCommand := request.Tag, request.SizeVT(), request.GetCommand() != nil
-	respond := func(response *wire.Response) { s.queueResponse(tag, size, isCommand, response) }
+	respond := func(response *wire.Response) {
+		if response.IndexReadCount > 0 && quota != nil {
+			quota.ChargeRequests(int(response.IndexReadCount), s.server.authorizer.tenants.getElapsed())
+		}
+		s.queueResponse(tag, size, isCommand, response)
+	}
 	quotaRefusal := s.server.authorizer.tenants.admitRequest(quota, size)
 	refusal := cmp.Or(s.admitRequest(size), validateRequest(request),
 		s.server.authorizer.authorizeStreamRequest(credential, hasLease, request), quotaRefusal)

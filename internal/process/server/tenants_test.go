@@ -161,6 +161,22 @@ func TestTenantOverItsRateIsRefusedAlone(t *testing.T) {
 	require.Greater(t, node.Server.GetTenantRefusalCount(), uint64(1))
 }
 
+func TestIndexReadsCountTowardTheRateOfTheirTenant(t *testing.T) {
+	node := servertest.StartConfiguredCluster(t, 1, func(config *server.Config) { config.TenantRequestsPerSecond = 1000 }).Nodes[0]
+	node.Intercept(func(_ *wire.Request, respond func(*wire.Response)) {
+		respond(&wire.Response{Code: wire.Code_CODE_UNAVAILABLE, Message: "a partition is down", IndexReadCount: 1_000_000})
+	})
+	token := addTenantToken(node, "scanning", "P1")
+	requireProblem(t, sendWithToken(t, node, token, queryRoute, queryJSON), http.StatusServiceUnavailable, "unavailable", "a partition is down")
+	requireProblem(t, sendWithToken(t, node, token, queryRoute, queryJSON), http.StatusTooManyRequests, "overloaded", "tenant_requests_per_second")
+
+	stream := openStream(t, node, addTenantToken(node, "streaming", "P2"))
+	for _, expectedCode := range []wire.Code{wire.Code_CODE_UNAVAILABLE, wire.Code_CODE_OVERLOADED} {
+		require.NoError(t, stream.Send(&wire.RequestBatch{Requests: []*wire.Request{{Operation: &wire.Request_Query{Query: &wire.Query{}}}}}))
+		require.Equal(t, expectedCode, receiveResponses(t, stream, 1)[0].Code)
+	}
+}
+
 func startNodeWithIssuer(t *testing.T) (*servertest.Node, *issuertest.Issuer) {
 	mock := issuertest.Start(t)
 	verifier := issuer.NewVerifier(issuer.Options{OIDC: mock.GetConfig(), GetTime: time.Now, Logger: slog.New(slog.DiscardHandler)})

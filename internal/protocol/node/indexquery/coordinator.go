@@ -48,6 +48,8 @@ type query struct {
 	session session.Vector
 	// merge is the scan in progress, or nil.
 	merge *pageMerge
+	// readCount counts the requests for a page of a partition.
+	readCount int
 }
 
 // HandleQuery is Route for the query of a client. One that scans no index is answered without a step on Loop.
@@ -95,7 +97,7 @@ func (q *query) finish(response *wire.Response) {
 	if response.Code == wire.Code_CODE_SESSION_LOST && len(q.request.SessionToken) == 0 {
 		response.Code = wire.Code_CODE_UNAVAILABLE // Only what this query has read is lost, so a retry succeeds.
 	}
-	response.Tag = q.request.Tag
+	response.Tag, response.IndexReadCount = q.request.Tag, uint32(q.readCount)
 	*q = query{Coordinator: q.Coordinator} // The timer keeps q.
 	respond(response)
 }
@@ -164,6 +166,7 @@ func (q *query) handleRun(response *wire.Response) {
 func (q *query) advanceScan() {
 	page, scan, partitions := q.merge.mergePages()
 	sessionToken := q.session.Encode()
+	q.readCount += len(partitions)
 	for _, partition := range partitions {
 		q.sendQuery(partition, &wire.Query{IndexScan: scan}, sessionToken, func(response *wire.Response) { q.handlePage(partition, response) })
 	}

@@ -117,7 +117,7 @@ func TestEvenlySpreadPageReadsAFewEntriesOfEachPartition(t *testing.T) {
 	for number := range 64 * 100 {
 		c.entries[number%64] = append(c.entries[number%64], &wire.IndexEntry{Position: fmt.Appendf(nil, "%04d", number)})
 	}
-	require.Equal(t, wire.Code_CODE_OK, c.runQuery().Code)
+	require.EqualValues(t, 64, c.runQuery().IndexReadCount)
 	require.Equal(t, 64*9, c.readEntryCount)
 }
 
