@@ -21,7 +21,9 @@ type Handler struct {
 	settlement Settlement
 	// expiry is set for an expiry handler.
 	expiry *guest.TableExpiry
-	err    error
+	// completedJob is set for a job's completion handler.
+	completedJob string
+	err          error
 }
 
 // Empty is the result of a handler that returns no data.

@@ -37,6 +37,8 @@ type Module struct {
 	Handlers []Handler
 	// Targets lists every command that the handlers send, also through a [Timer].
 	Targets []AnyTarget
+	// Jobs lists every result of [NewJob].
+	Jobs []AnyJob
 	// Imports lists every handler of another module that the handlers call.
 	Imports []AnyImport
 	// Dropped lists the permanent names of earlier versions whose data this version abandons, such as
@@ -86,6 +88,9 @@ func (b *programBuilder) addModule(module *Module) error {
 		if err := b.addReferenceTable(table.getEntityType()); err != nil {
 			return wrapError("reference table", table.getEntityType().name, err)
 		}
+	}
+	if err := b.addJobs(module.Jobs); err != nil {
+		return err
 	}
 	for _, handler := range module.Handlers {
 		if err := b.addHandler(handler); err != nil {
@@ -170,6 +175,9 @@ func (b *programBuilder) addHandler(handler Handler) error {
 	b.program.Handlers = append(b.program.Handlers, handler.compiled)
 	if handler.expiry != nil {
 		return b.addExpiry(handler.expiry)
+	}
+	if handler.completedJob != "" {
+		return b.bindCompletion(handler.completedJob, handler.compiled.Name)
 	}
 	if handler.effectName != "" {
 		return b.bindToEffect(handler.effectName, &handler.compiled, handler.settlement)

@@ -48,7 +48,7 @@ type benchCommand struct {
 }
 
 type scenarioFlags struct {
-	Scenario         string        `enum:",backup,deployment,failover,history,overload,interference,interfaces,outage,region,stranded,state,steady,timeline,dedup" default:"" placeholder:"NAME" help:"Run backup, deployment, failover, history, overload, interference, interfaces, outage, region, stranded, state, steady, timeline or dedup. Except for steady, --rate then defaults to 25000."`
+	Scenario         string        `enum:",backup,deployment,failover,history,overload,interference,interfaces,job,outage,region,stranded,state,steady,timeline,dedup" default:"" placeholder:"NAME" help:"Run backup, deployment, failover, history, overload, interference, interfaces, job, outage, region, stranded, state, steady, timeline or dedup. Except for steady, --rate then defaults to 25000."`
 	Faults           []string      `enum:"kill,pause,cut,restart,slow" default:"kill,pause" help:"failover: faults of the leader's node, one trial each: kill, pause, cut, restart or slow."`
 	Lose             []string      `default:"a" placeholder:"REGION" help:"region: the regions to lose in turn, each for --duration: a, b, c, or none."`
 	RegionFault      string        `enum:"silent,kill,cut,outbound,inbound,slow,lossy" default:"silent" help:"region: how each is lost: silent, kill, cut, outbound, inbound, slow or lossy."`
@@ -56,6 +56,9 @@ type scenarioFlags struct {
 	FaultDuration    time.Duration `default:"5s" help:"failover, stranded: how long each fault lasts."`
 	OverloadFactor   int           `default:"3" help:"overload: the offered multiple of --rate, which is the capacity."`
 	LargeClaims      int           `default:"100" help:"interference: claims of 999 lines a second."`
+	Jobs             []string      `enum:"reprice,transfer,rank" default:"reprice,transfer" help:"job: the jobs to run in turn: reprice (one partition), transfer (two) or rank (two, by an index)."`
+	JobRows          int           `default:"1000000" help:"job: rows that each job visits."`
+	JobRate          int           `default:"17500" help:"job: visits a second."`
 	DropPercent      float64       `default:"10" help:"outage: share of the gateway's replies that are lost."`
 	QueuedPayouts    int           `default:"2000000" help:"outage: payouts to queue while the gateway is down."`
 	GatewayRate      int           `default:"10000" help:"outage: calls a second that the gateway accepts."`
@@ -97,6 +100,8 @@ func (c *benchCommand) configureScenario(options *bench.Options) error {
 		return bench.Interference{Rate: rate, LargeClaimRate: f.LargeClaims}.Configure(options)
 	case "interfaces":
 		return bench.Interfaces{Rate: rate}.Configure(options)
+	case "job":
+		return bench.Job{Rate: rate, RowCount: f.JobRows, RowsPerSecond: f.JobRate, Names: f.Jobs}.Configure(options)
 	case "outage":
 		return bench.Outage{
 			Rate: rate, PayoutCount: f.QueuedPayouts, GatewayRate: f.GatewayRate, GatewayLatency: f.GatewayLatency, KillInterval: f.KillInterval,

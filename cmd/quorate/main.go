@@ -39,6 +39,7 @@ type commandLine struct {
 	Module      moduleCommand      `cmd:"" help:"Build, deploy and list modules."`
 	Effects     effectsCommand     `cmd:"" help:"Inspect and operate the outbox."`
 	Sends       sendsCommand       `cmd:"" help:"List and discard failed and blocked sends."`
+	Jobs        jobsCommand        `cmd:"" help:"List, pause, resume and cancel the jobs that modules have started."`
 	Feed        feedCommand        `cmd:"" help:"Read committed results and row changes, and export tables."`
 	Expiry      expiryCommand      `cmd:"" help:"Set how long a module's rows are kept."`
 	Token       tokenCommand       `cmd:"" help:"Create, list, rotate and revoke bearer tokens."`

@@ -19,6 +19,7 @@ func (m *Machine) activateModule(activation *wire.ActivateModule) state.Result {
 		return state.Result{}
 	}
 	m.floors.RecordActivation(replaced, version)
+	m.jobs.Runs.RecordActivation(module)
 	m.indexes.RecordActivation(version)
 	for _, affected := range m.modules.ListModuleAndCallers(module) {
 		sendqueue.ExpediteRetries(m.metadata, affected)

@@ -35,6 +35,8 @@ type testCluster struct {
 	callers [][]byte
 	// observedLeaves are those of all entries.
 	observedLeaves []state.ObservedLeaf
+	// mayVisitRows is written into each entry.
+	mayVisitRows bool
 	// checksInvariants makes each entry read the whole store.
 	checksInvariants bool
 }
@@ -127,7 +129,7 @@ func (c *testCluster) applyItems(id group.ID, items ...*corepb.Item) []state.Res
 	partition := c.partitions[id]
 	entry := &corepb.Entry{
 		Version: c.protocolVersion, UnixNanos: c.unixNanos, ElapsedNanos: int64(partition.elapsed), DedupRetentionNanos: int64(retention),
-		Seed: binary.BigEndian.AppendUint64(nil, uint64(c.unixNanos)), Items: items, Callers: c.callers,
+		Seed: binary.BigEndian.AppendUint64(nil, uint64(c.unixNanos)), Items: items, Callers: c.callers, MayVisitRows: c.mayVisitRows,
 	}
 	partition.elapsed = 0
 	return c.applyEntry(id, group.Entry{Data: wire.Marshal(entry)})

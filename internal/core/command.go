@@ -7,6 +7,7 @@ import (
 
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/core/dedup"
+	"github.com/nivara-health/quorate/internal/core/jobs"
 	"github.com/nivara-health/quorate/internal/core/lineage"
 	"github.com/nivara-health/quorate/internal/core/scrub"
 
@@ -49,6 +50,7 @@ type coordinator struct {
 	committer  *committer
 	callbacks  *callbackRunner
 	sweeper    *expiry.Sweeper
+	jobs       *jobs.Table
 	indexes    *index.Table
 }
 
@@ -190,6 +192,8 @@ func (co *coordinator) applyMessage(encoded []byte, sender uint32) {
 		co.sends.RecordPeerBacklog(message.GetSendBacklog())
 	case err == nil && message.GetExpiredDependents() != nil:
 		co.sweeper.ApplyDependents(message.GetExpiredDependents())
+	case err == nil && (message.GetJobDirective() != nil || message.GetJobReport() != nil):
+		co.jobs.ApplyMessage(message, group.ID(sender))
 	case err == nil && message.GetReferenceUpdate() != nil:
 		co.references.ApplyUpdate(message.GetReferenceUpdate())
 	case err == nil && message.GetReferenceNotice() != corepb.ReferenceNotice_REFERENCE_NOTICE_UNSPECIFIED:

@@ -9,6 +9,7 @@ import (
 	"github.com/nivara-health/quorate/internal/core/expiry"
 	"github.com/nivara-health/quorate/internal/core/holds"
 	"github.com/nivara-health/quorate/internal/core/index"
+	"github.com/nivara-health/quorate/internal/core/jobs"
 	"github.com/nivara-health/quorate/internal/core/lineage"
 	"github.com/nivara-health/quorate/internal/core/losthistory"
 	"github.com/nivara-health/quorate/internal/core/modules"
@@ -63,6 +64,7 @@ func newMachine(config Config) *Machine {
 		Floors: &m.floors, Modules: &m.modules, Holds: &m.holds, Outboxes: &m.outboxes, Channels: &m.channels, Ledger: &m.ledger, Runner: &m.runner,
 		Payments: &m.payments,
 	})
+	m.jobs.Init(base, jobs.Config{Modules: &m.modules, Holds: &m.holds, Channels: &m.channels, Sends: &m.sends, Indexes: &m.indexes})
 	m.committer = committer{
 		partition: config.Partition, store: &m.store, entry: &m.entry, lineage: &m.lineage, ledger: &m.ledger,
 		dedup: &m.dedup, outboxes: &m.outboxes, payments: &m.payments, sends: &m.sends,
@@ -75,19 +77,19 @@ func newMachine(config Config) *Machine {
 	m.operations = operationRunner{
 		metadata: m.metadata, scratch: &m.scratch, store: &m.store, locator: &m.locator, entry: &m.entry,
 		lineage: &m.lineage, modules: &m.modules, dedup: &m.dedup, outboxes: &m.outboxes, losses: &m.losses, sends: &m.sends,
-		runner: &m.runner, committer: &m.committer, callbacks: &m.callbacks, floors: &m.floors,
+		runner: &m.runner, committer: &m.committer, callbacks: &m.callbacks, floors: &m.floors, jobs: &m.jobs,
 	}
 	m.coordinator = coordinator{
 		partition: config.Partition, metadata: m.metadata, scratch: &m.scratch, store: &m.store, locator: &m.locator,
 		entry: &m.entry, lineage: &m.lineage, ledger: &m.ledger, modules: &m.modules, calls: m.calls, holds: &m.holds,
 		waiters: &m.waiters, dedup: &m.dedup, channels: &m.channels, references: &m.references, sends: &m.sends,
-		scrubber: &m.scrubber, runner: &m.runner, committer: &m.committer, callbacks: &m.callbacks, sweeper: &m.sweeper,
+		scrubber: &m.scrubber, runner: &m.runner, committer: &m.committer, callbacks: &m.callbacks, sweeper: &m.sweeper, jobs: &m.jobs,
 		indexes: &m.indexes,
 	}
 	m.deliveries = sendDeliverer{
 		partition: config.Partition, metadata: m.metadata, scratch: &m.scratch, store: &m.store, locator: &m.locator,
 		entry: &m.entry, modules: &m.modules, calls: m.calls, channels: &m.channels, sends: &m.sends, runner: &m.runner,
-		callbacks: &m.callbacks, coordinator: &m.coordinator,
+		callbacks: &m.callbacks, coordinator: &m.coordinator, jobs: &m.jobs,
 	}
 	return m
 }
@@ -127,6 +129,9 @@ func (m *Machine) GetScrubber() *scrub.Scrubber { return &m.scrubber }
 
 // GetExpiryFloors returns the Floors of m.
 func (m *Machine) GetExpiryFloors() *expiry.Floors { return &m.floors }
+
+// GetJobs returns the jobs.Table of m.
+func (m *Machine) GetJobs() *jobs.Table { return &m.jobs }
 
 // GetNotes returns the Store of m.
 func (m *Machine) GetNotes() *notes.Store { return &m.notes }

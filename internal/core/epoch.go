@@ -42,8 +42,8 @@ func (m *Machine) beginEpoch(epoch *group.Epoch) {
 
 // boundFirstReconciliation precedes the advance of the log time. A cold start before the first entry has
 // no log time from which to reconcile, but no command that it may have lost is older than the cluster.
-func (m *Machine) boundFirstReconciliation(entry *corepb.Entry) {
-	if m.metadata.LogUnixNanos == 0 && m.metadata.ReconcileSinceUnixNanos != 0 && entry.CreatedUnixNanos > 0 {
-		m.metadata.ReconcileSinceUnixNanos = min(entry.CreatedUnixNanos, entry.UnixNanos)
+func boundFirstReconciliation(metadata *corepb.Metadata, entry *corepb.Entry) {
+	if metadata.LogUnixNanos == 0 && metadata.ReconcileSinceUnixNanos != 0 && entry.CreatedUnixNanos > 0 {
+		metadata.ReconcileSinceUnixNanos = min(entry.CreatedUnixNanos, entry.UnixNanos)
 	}
 }

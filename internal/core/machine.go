@@ -23,6 +23,7 @@ import (
 	"github.com/nivara-health/quorate/internal/core/expiry"
 	"github.com/nivara-health/quorate/internal/core/holds"
 	"github.com/nivara-health/quorate/internal/core/index"
+	"github.com/nivara-health/quorate/internal/core/jobs"
 	"github.com/nivara-health/quorate/internal/core/lineage"
 	"github.com/nivara-health/quorate/internal/core/losthistory"
 	"github.com/nivara-health/quorate/internal/core/modules"
@@ -75,6 +76,7 @@ type Machine struct {
 	floors      expiry.Floors
 	sweeper     expiry.Sweeper
 	indexes     index.Table
+	jobs        jobs.Table
 	runner      runner.Runner
 	committer   committer
 	callbacks   callbackRunner
@@ -100,6 +102,7 @@ func Open(config Config, appliedIndex uint64) (*Machine, error) {
 	m.indexes.Load()
 	m.holds.Load()
 	m.waiters.Load()
+	m.jobs.Runs.Load()
 	positionsErr := m.channels.Load()
 	return m, errors.Join(m.Err(), positionsErr, treeErr)
 }
@@ -156,14 +159,14 @@ func (m *Machine) applyItems(data []byte) {
 	m.store.Checksums.IsEnabled = version.RowChecksums.AppliesAt(m.metadata.Version)
 	m.lineage.RecordTerm(entry.Term)
 	m.ledger.RecordEntry(state.LedgerItemsSuffix, data)
-	m.boundFirstReconciliation(entry)
+	boundFirstReconciliation(m.metadata, entry)
 	m.finalizeFence(entry.UnixNanos)
 	m.correctFence(entry)
 	m.runner.RenewCommandSeed(entry)
 	m.entry.Budget = state.NewEntryBudget(m.metadata.Version, entry)
 	m.metadata.LogUnixNanos = max(m.metadata.LogUnixNanos, entry.UnixNanos)
 	m.entry.Seed, m.metadata.RoundTripMillis = entry.Seed, entry.RoundTripMillis
-	m.entry.Callers = entry.Callers
+	m.entry.Callers, m.entry.MayVisitRows = entry.Callers, entry.MayVisitRows
 	m.entry.OverduePeers, m.entry.AwaitedEntities = entry.OverduePeers, entry.AwaitedEntities
 	m.dedup.AdoptRetention(entry)
 	m.storeGatewayConfigs(entry.GatewayConfigs)
@@ -187,7 +190,7 @@ func (m *Machine) applyItems(data []byte) {
 	m.coordinator.applyAttemptMessage(m.entry.Budget.DeferredMessage, nil)
 	m.entry.Budget.DeferredMessage = nil
 	m.coordinator.resumeWaiters()
-	m.deliveries.deliverDueSends()
+	m.deliveries.runDueWork()
 	m.deliveries.reportSendBacklogs()
 }
 

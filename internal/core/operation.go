@@ -6,6 +6,7 @@ import (
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/core/dedup"
 	"github.com/nivara-health/quorate/internal/core/expiry"
+	"github.com/nivara-health/quorate/internal/core/jobs"
 	"github.com/nivara-health/quorate/internal/core/lineage"
 	"github.com/nivara-health/quorate/internal/core/losthistory"
 	"github.com/nivara-health/quorate/internal/core/modules"
@@ -34,6 +35,7 @@ type operationRunner struct {
 	committer *committer
 	callbacks *callbackRunner
 	floors    *expiry.Floors
+	jobs      *jobs.Table
 }
 
 // applyEffectOperation performs an operator's action once, and audits it.
@@ -71,6 +73,11 @@ func (o *operationRunner) applyEffectOperation(operation *wire.EffectOperation, 
 	case wire.EffectAction_EFFECT_ACTION_RECORD:
 	case wire.EffectAction_EFFECT_ACTION_SET_EXPIRY:
 		if refusal := o.floors.ApplySetting(operation.Expiry); refusal.Code != wire.Code_CODE_OK {
+			return refusal
+		}
+	case wire.EffectAction_EFFECT_ACTION_PAUSE_JOB, wire.EffectAction_EFFECT_ACTION_RESUME_JOB,
+		wire.EffectAction_EFFECT_ACTION_CANCEL_JOB, wire.EffectAction_EFFECT_ACTION_CANCEL_JOB_RUN:
+		if refusal := o.jobs.Owner.ApplyAction(operation.Action, operation.Key); refusal.Code != wire.Code_CODE_OK {
 			return refusal
 		}
 	case wire.EffectAction_EFFECT_ACTION_DISCARD_SENDS:

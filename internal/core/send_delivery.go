@@ -6,6 +6,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/core/channels"
 	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/core/jobs"
 	"github.com/nivara-health/quorate/internal/core/modules"
 	"github.com/nivara-health/quorate/internal/core/reference"
 	"github.com/nivara-health/quorate/internal/core/runner"
@@ -32,15 +33,26 @@ type sendDeliverer struct {
 	runner      *runner.Runner
 	callbacks   *callbackRunner
 	coordinator *coordinator
+	jobs        *jobs.Table
 }
 
-// deliverDueSends runs at the end of each entry.
+// runDueWork runs at the end of each entry.
+func (d *sendDeliverer) runDueWork() {
+	d.deliverDueSends()
+	d.advanceJobs()
+	d.sends.Budget.FinishEntry(d.metadata)
+}
+
+// mayDeliver is false until a cold start has ended, and while the partition refuses commands.
+func (d *sendDeliverer) mayDeliver() bool {
+	return d.metadata.LogUnixNanos > d.metadata.FenceUnixNanos && !d.channels.IsHalted() &&
+		len(d.channels.ListUnconfirmedPeers()) == 0 && !reference.AwaitsVersion(d.metadata) && !d.entry.Budget.IsArchiveBacklogFull
+}
+
 func (d *sendDeliverer) deliverDueSends() {
-	defer d.sends.Budget.FinishEntry(d.metadata)
 	nextUnixNanos, isQueued := d.sends.GetNextSendTime()
 	queue, now := d.metadata.Sends, d.metadata.LogUnixNanos
-	if !isQueued || nextUnixNanos > now || now <= d.metadata.FenceUnixNanos || d.channels.IsHalted() ||
-		len(d.channels.ListUnconfirmedPeers()) > 0 || reference.AwaitsVersion(d.metadata) || d.entry.Budget.IsArchiveBacklogFull {
+	if !isQueued || nextUnixNanos > now || !d.mayDeliver() {
 		return
 	}
 	d.entry.Budget.Class = state.WorkSends
@@ -82,14 +94,22 @@ func (d *sendDeliverer) dispatchSend(send *corepb.Send) {
 	case send == nil || d.store.Err() != nil:
 	case len(send.IntentKey) > 0:
 		d.callbacks.resumeCallback(send)
+	case send.JobControl != nil:
+		d.jobs.Owner.ApplyControl(send)
+	case send.JobVisit != nil:
+		d.resumeVisit(send)
 	case d.mustDelaySends(sendqueue.GetBudgetKey(send.Command.Module, send)):
 		// Only a send of protocol 1 leaves a queue while its module is throttled.
 		d.sends.QueueSend(send)
-	case send.Failure != nil && d.sends.IsDiscarded(send.Command, send.Failure.FirstUnixNanos+1):
+	case d.isDiscarded(send):
 		d.metadata.Sends.DiscardedCount++
 	default:
 		d.deliverSend(send)
 	}
+}
+
+func (d *sendDeliverer) isDiscarded(send *corepb.Send) bool {
+	return send.Failure != nil && d.sends.IsDiscarded(send.Command, send.Failure.FirstUnixNanos+1)
 }
 
 func (d *sendDeliverer) deliverSend(send *corepb.Send) {
@@ -124,7 +144,7 @@ func (d *sendDeliverer) runSend(send *corepb.Send, resolved *runner.Call) state.
 	}
 	resolved.Send = &corepb.Send{
 		SenderModule: send.SenderModule, Failure: send.Failure, RejectionNotice: send.RejectionNotice,
-		ActiveCodeHash: d.modules.JoinActiveCodeHashes(send.Command.Module), CausePeriods: send.CausePeriods,
+		ActiveCodeHash: d.modules.JoinActiveCodeHashes(send.Command.Module), CausePeriods: send.CausePeriods, JobVisit: send.JobVisit,
 	}
 	if version.SendFallback.AppliesAt(d.metadata.Version) {
 		resolved.Send.AcceptingCodeHash = send.AcceptingCodeHash

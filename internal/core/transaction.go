@@ -295,6 +295,9 @@ func (co *coordinator) applyOutcome(outcome *corepb.Outcome, overload *wire.Reje
 			completion.QueryAttempt = attempt
 		}
 		co.entry.Applied.Completions = append(co.entry.Applied.Completions, completion)
+		if attempt.Send.GetJobVisit() != nil {
+			co.jobs.Runs.RecordResult(attempt.Send, completion.Result)
+		}
 		if state.IsSent(attempt.Command.Id) {
 			co.sends.SettleSendAttempt(attempt, outcome, completion.Result)
 		}
@@ -369,6 +372,9 @@ func planRestart(ended *corepb.Attempt, outcome *corepb.Outcome) *corepb.Attempt
 func (co *coordinator) decideWithinBudget(attempt *corepb.Attempt, c *runner.Call, identity state.RequestIdentity) *corepb.Outcome {
 	if c.Send = attempt.Send; c.Send == nil {
 		return co.decideAttempt(attempt, c, identity)
+	}
+	if co.isStaleVisit(attempt) {
+		return &corepb.Outcome{Status: corepb.OutcomeStatus_OUTCOME_STATUS_THROTTLED}
 	}
 	key := sendqueue.GetBudgetKey(c.Command.Module, c.Send)
 	// A starving send would lose its locks, and a scheduled one its time. Neither would ever commit if each of its runs throttles its module.

@@ -46,6 +46,7 @@ type Harness struct {
 	pendingSends    []Send
 	undeclaredReads []string
 	expiry          expiryState
+	jobs            []*startedJob
 }
 
 // New returns a harness with no rows, whose clock reads 2030-01-01T00:00:00Z. It fails the test if module is invalid.

@@ -167,6 +167,9 @@ func (t *transaction) addSend(timer rowAddress, targetName, request string, dela
 	t.enforceRule(t.sendCount <= limits.MaxSendCount, "the handler sends more than %d commands", limits.MaxSendCount)
 	target := targets[index]
 	err := cmp.Or(checkRepresentable(target.Request, []byte(request)), t.harness.checkSentRequest(target, t.caller, request))
+	if control := decodeJobControl(target, request); control != nil {
+		err = cmp.Or(t.checkJobControl(control), err)
+	}
 	t.enforceRule(err == nil, "request for %s: %v", targetName, err)
 	t.sends = append(t.sends, Send{
 		Module: target.Module, Command: target.Handler, DueTime: t.now.Add(delay),
@@ -180,7 +183,7 @@ func (t *transaction) commitSends() {
 		return isReplaced
 	})
 	t.harness.pendingSends = pending
-	t.harness.queueSends(t.sends...)
+	t.harness.queueSends(slices.DeleteFunc(t.sends, t.harness.tryApplyJobControl)...)
 }
 
 func (h *Harness) queueSends(sends ...Send) {

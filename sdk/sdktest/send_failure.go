@@ -4,6 +4,7 @@ import (
 	"reflect"
 	"time"
 
+	"github.com/nivara-health/quorate/sdk"
 	"github.com/nivara-health/quorate/sdk/internal/guest"
 )
 
@@ -37,13 +38,18 @@ func (h *Harness) settleDelivery(delivery Delivery, receiver *guest.Program) {
 // newRejectionNotice requires that the request of handler is an sdk.RejectedSend.
 func newRejectionNotice(send Send, handler *guest.Handler, rejection *guest.Rejection, now time.Time) Send {
 	request := reflect.New(handler.Request.Type)
-	fields, module := request.Elem(), send.sender.Name
+	fields := request.Elem()
 	send.target.Request.Decode([]byte(send.request), fields.FieldByName("Request").Addr().UnsafePointer())
 	fields.FieldByName("Code").SetString(rejection.Code)
 	fields.FieldByName("Message").SetString(rejection.Message)
+	return newNotice(send.sender, send.caller, handler, request, now)
+}
+
+// newNotice returns the runtime's send to a handler of program. request points to its request.
+func newNotice(program *guest.Program, caller *sdk.Caller, handler *guest.Handler, request reflect.Value, now time.Time) Send {
 	return Send{
-		Module: module, Command: handler.Name, DueTime: now, sender: send.sender, caller: send.caller,
-		target:  guest.Target{Name: module + "/" + handler.Name, Request: handler.Request},
+		Module: program.Name, Command: handler.Name, DueTime: now, sender: program, caller: caller,
+		target:  guest.Target{Name: program.Name + "/" + handler.Name, Request: handler.Request},
 		request: string(handler.Request.Append(nil, request.UnsafePointer())),
 	}
 }

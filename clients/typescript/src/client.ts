@@ -8,6 +8,7 @@ import type { HTTPRequest, HTTPResponse } from "./connection.js";
 import type { CommandResponse, Proof, QueryResponse, Receipt } from "./documents.js";
 import { QuorateError } from "./errors.js";
 import { decodePage, feedPollDelayMs, formatPagePath, maxFeedWaitMs, type ChangePage, type ChangeRequest, type RowPage } from "./feed.js";
+import { formatJobPath, type Job, type JobAction, type JobFailureList, type JobKey, type JobPage } from "./jobs.js";
 import { isObject, parseJSON, stringifyJSON, type JSONObject } from "./json.js";
 import { NodeSet } from "./nodes.js";
 import { parseProof } from "./proof/document.js";
@@ -149,6 +150,34 @@ export class Client {
       pageToken = page.next_page_token;
       yield page;
     } while (pageToken);
+  }
+
+  /** Yields every job that a module has started. It needs the role monitor, as `getJob` does. */
+  async *listJobs(options: CallOptions = {}): AsyncGenerator<Job, void> {
+    let cursor: string | undefined = "";
+    do {
+      const page: JobPage = await this.#fetchDocument(`/v1/jobs?cursor=${encodeURIComponent(cursor)}`, options, (body) => JSON.parse(body) as JobPage);
+      cursor = page.next_cursor;
+      yield* page.jobs;
+    } while (cursor);
+  }
+
+  /** Fails with `not_found` until the job's start, which follows the receipt of the command that has made it. */
+  getJob(key: JobKey, options: CallOptions = {}): Promise<Job> {
+    return this.#fetchDocument(formatJobPath(key), options, (body) => JSON.parse(body) as Job);
+  }
+
+  /** Returns at most 1,000 failed rows of the job's current or last run. It needs the role admin, as `operateJob` does. */
+  listJobFailures(key: JobKey, options: CallOptions = {}): Promise<JobFailureList> {
+    return this.#fetchDocument(formatJobPath(key, "failures"), options, (body) => JSON.parse(body) as JobFailureList);
+  }
+
+  /** Applies `action` once, with retries. Visits commit while the job is then "pausing" or "cancelling". */
+  operateJob(key: JobKey, action: JobAction, options: CallOptions = {}): Promise<void> {
+    return this.#runCall(options, async (call) => {
+      call.commandId = await call.stampCommandId();
+      await call.sendUntilAnswered(this.#buildRequest(call, formatJobPath(key, action), {}, {}), ({ body }) => JSON.parse(body) as unknown);
+    });
   }
 
   /** Ends unfinished calls and closes the sockets. An idle client does not keep the process alive. */

@@ -6,6 +6,7 @@ export type { Caller, CommandResponse, Outcome, Proof, QueryResponse, Receipt, R
 export { ProofError, QuorateError } from "./errors.js";
 export type { ErrorCode } from "./errors.js";
 export type { ChangePage, ChangeRecord, ChangeRequest, FeedEffect, FeedSend, FeedTimer, RowChange, RowPage } from "./feed.js";
+export type { Job, JobAction, JobFailure, JobFailureList, JobKey, JobPage, JobRun, JobState } from "./jobs.js";
 export { parseJSON, stringifyJSON } from "./json.js";
 export type { JSONObject, JSONValue } from "./json.js";
 export { parseProof } from "./proof/document.js";

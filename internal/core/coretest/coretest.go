@@ -140,8 +140,10 @@ func (p program) Invoke(invocation *execution.Invocation, host execution.Host) (
 		return runExpiryHandler(invocation, host)
 	}
 	script, _ := protowire.ConsumeString(invocation.Request[1:])
-	switch invocation.HandlerIndex {
-	case 0:
+	switch index := invocation.HandlerIndex; {
+	case index >= completionHandlerIndex && strings.HasPrefix(p.version, JobVersionPrefix):
+		script = makeJobScript(invocation)
+	case index == 0:
 		request := &wire.CallbackRequest{}
 		if err := request.UnmarshalVT(invocation.Request); err != nil {
 			return execution.Outcome{}, err
@@ -155,7 +157,7 @@ func (p program) Invoke(invocation *execution.Invocation, host execution.Host) (
 			script += fmt.Sprintf(" put:%s:body:%s", request.EntityId, request.Body)
 		}
 		script += " panic:" + PanickingCallbackVersion + " loop:" + LoopingCallbackVersion
-	case rejectionHandlerIndex:
+	case index == rejectionHandlerIndex:
 		script = makeRejectionScript(invocation.Request)
 	}
 	script = strings.NewReplacer("$seed", fmt.Sprintf("%x", invocation.Seed), "$time", strconv.FormatInt(invocation.UnixNanos, 10),
@@ -204,6 +206,8 @@ func (p program) runStep(host execution.Host, step []string) ([]string, error) {
 		return runSendStep(host.(execution.SendHost), step)
 	case "index", "tag":
 		return runIndexStep(host.(execution.IndexHost), step)
+	case "rank", "start", "stop":
+		return nil, runJobStep(host.(execution.SendHost), step)
 	case "call":
 		return runCallStep(host.(execution.CallHost), step)
 	case "fail":

@@ -76,7 +76,11 @@ func (t *Table) replaceEntries(index *storedIndex, oldKeys, newKeys [][]byte, en
 	for len(oldKeys) > 0 || len(newKeys) > 0 {
 		switch {
 		case len(newKeys) == 0 || len(oldKeys) > 0 && bytes.Compare(oldKeys[0], newKeys[0]) < 0:
-			t.store.Delete(buildEntryKey(oldKeys[0]))
+			entryKey := buildEntryKey(oldKeys[0])
+			if t.OnEntryDeleted != nil {
+				t.OnEntryDeleted(index.definition, entryKey[len(index.entryPrefix):])
+			}
+			t.store.Delete(entryKey)
 			oldKeys = oldKeys[1:]
 		case len(oldKeys) == 0 || !bytes.Equal(oldKeys[0], newKeys[0]):
 			t.store.Set(buildEntryKey(newKeys[0]), entryValue)

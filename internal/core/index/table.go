@@ -37,6 +37,8 @@ type storedIndex struct {
 
 // Table holds the indexes of a partition. Each is a stored record, from which Load builds it again.
 type Table struct {
+	// OnEntryDeleted, unless it is nil, precedes the deletion of an entry by the write of its row. It may write other keys.
+	OnEntryDeleted func(definition *schema.Index, position []byte)
 	// indexes is sorted by ID.
 	indexes []*storedIndex
 	// stepCount is not replicated.

@@ -41,6 +41,7 @@ func Check(store kv.Store, memory Memory) error {
 	c.checkChannels()
 	c.checkOutboxes()
 	c.checkSendQueue()
+	c.checkJobRuns()
 	c.checkIndexes()
 	if store.Err() != nil {
 		return nil //nolint:nilerr // The machine reports that fault itself.

@@ -206,12 +206,15 @@ func (t CallResolver) ResolveSend(send *corepb.Send, protocolVersion uint32) (Ca
 
 // resolveSentCommand accepts a nil receiver. After an error, the call has a handler if only its declarations failed.
 func (t CallResolver) resolveSentCommand(send *corepb.Send, receiver *modules.Version) (Call, error) {
-	command := send.Command
-	handler, err := FindReceivingHandler(command, receiver)
+	handler, err := FindReceivingHandler(send.Command, receiver)
 	if err != nil {
 		return Call{}, err
 	}
-	linked := t.Modules.LinkActiveVersions(receiver)
+	return t.resolveSentHandler(send, receiver, handler)
+}
+
+func (t CallResolver) resolveSentHandler(send *corepb.Send, receiver *modules.Version, handler *schema.Handler) (Call, error) {
+	command, linked := send.Command, t.Modules.LinkActiveVersions(receiver)
 	declared, err := new(schema.Resolver).ResolveWithCalls(handler, command.Payload, linked.GetCallees())
 	if err == nil {
 		err = handler.AuthorizeInherited(send.Caller, command.Payload)

@@ -103,6 +103,11 @@ func (w *Workspace) buildSend(targetName, request []byte, delayNanos int64) (*co
 	if sender := w.version; version.SendSubqueues.AppliesAt(w.runner.metadata.Version) {
 		send.SenderModule, send.RejectionNotice = sender.Manifest.Module, buildRejectionNotice(sender, targetName)
 	}
+	if target.ControlledJob != nil {
+		control, err := w.buildJobControl(target.ControlledJob, request)
+		send.JobControl = control
+		return send, err
+	}
 	if target.Module != receiver.Manifest.Module {
 		receiver = w.runner.modules.GetActiveVersion(target.Module)
 	}
@@ -138,7 +143,7 @@ func FindReceivingHandler(command *wire.Command, receiver *modules.Version) (*sc
 		return nil, errors.New("the module is not deployed")
 	}
 	handler := receiver.GetHandler(command.Handler)
-	if handler == nil || handler.Kind != wire.HandlerKind_HANDLER_KIND_COMMAND {
+	if handler == nil || handler.Kind != wire.HandlerKind_HANDLER_KIND_COMMAND || handler.IsJobVisit {
 		return nil, errors.New("the active version has no such command")
 	}
 	return handler, handler.CheckPresence(command.FieldPresence)

@@ -83,6 +83,11 @@ func (b *sendBudget) ChargeFuel(metadata *corepb.Metadata, key BudgetKey, fuel u
 	}
 }
 
+// IsHalfSpent reports whether key has used half of the entry's allowance. A job stops there, so that it seldom throttles its module.
+func (b *sendBudget) IsHalfSpent(key BudgetKey) bool {
+	return b.consumedFuel[key] >= EntryFuelAllowance/2
+}
+
 // FinishEntry renews the allowances, and removes the throttles that have ended.
 func (b *sendBudget) FinishEntry(metadata *corepb.Metadata) {
 	clear(b.consumedFuel)

@@ -24,6 +24,8 @@ type Entry struct {
 	// OverduePeers and AwaitedEntities are those of the Entry.
 	OverduePeers    []uint32
 	AwaitedEntities []string
+	// MayVisitRows is that of the Entry.
+	MayVisitRows bool
 	// Callers are those of the Entry.
 	Callers [][]byte
 

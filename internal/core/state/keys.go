@@ -21,6 +21,7 @@ const (
 	IndexEntryPrefix    = 'J'                    // index ID, index key, entity ID, 0, row key -> RowFormat
 	IntentMarkPrefix    = 'M'                    // gateway, 0, IntentMark.key -> IntentMark
 	DedupPeriodPrefix   = 'N'                    // millisecond after which no record of a period is stamped -> varint count of its dedup records
+	JobPrefix           = 'O'                    // see package jobs
 	PeerEpochEndsPrefix = 'P'                    // peer -> ChannelBatch.epoch_ends
 	PaymentPrefix       = 'Q'                    // gateway, 0, idempotency key -> TrackedPayment
 	DuePaymentPrefix    = 'R'                    // gateway, 0, epoch count, due time, idempotency key -> RowFormat

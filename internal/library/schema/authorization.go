@@ -79,6 +79,10 @@ func (h *Handler) checkRequirements(caller wire.Caller, payload []byte) error {
 	if h.TenantField != "" && caller.HasTenant() && !caller.BelongsTo(h.readTenant(payload)) {
 		return fmt.Errorf("field %s is not the caller's tenant", h.TenantField)
 	}
+	return h.checkRoles(caller)
+}
+
+func (h *Handler) checkRoles(caller wire.Caller) error {
 	for _, role := range h.RequiredRoles {
 		if !caller.HasRole(role) && !caller.HasRole(string(access.RoleAdmin)) {
 			return fmt.Errorf("handler %s requires the role %s", h.Name, role)

@@ -76,7 +76,11 @@ func (m *Module) checkOwnership(other *wire.Manifest) error {
 func (m *Module) checkEarlierVersion(earlier *wire.Manifest, isActive bool) error {
 	for _, handler := range earlier.GetHandlers() {
 		if current := m.GetHandler(handler.Name); current != nil {
-			if err := checkHandler(handler, current.Handler, isActive); err != nil {
+			check := checkHandler
+			if current.IsJobVisit {
+				check = checkJobVisit
+			}
+			if err := check(handler, current.Handler, isActive); err != nil {
 				return fmt.Errorf("handler %s: %w", handler.Name, err)
 			}
 		}

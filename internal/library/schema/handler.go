@@ -31,6 +31,8 @@ type Handler struct {
 	*wire.Handler
 	// Index identifies the handler to the guest.
 	Index int
+	// IsJobVisit is true if only the runs of a job can run the handler.
+	IsJobVisit bool
 
 	request  []compiledField
 	entities []entityTemplate

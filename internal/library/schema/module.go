@@ -38,6 +38,7 @@ type Module struct {
 	handlers NameIndex[Handler]
 	effects  NameIndex[wire.Effect]
 	targets  map[string]*Target
+	jobs     map[string]*Job
 	// updates is indexed by effect. updateErr describes those that it omits.
 	updates   NameIndex[AppliedUpdate]
 	updateErr error
@@ -84,11 +85,14 @@ func Compile(manifest *wire.Manifest) (*Module, error) {
 			return nil, fmt.Errorf("effect %.64q: %w", effect.GetName(), err)
 		}
 	}
+	module.addIndexes()
+	if err := module.addJobs(); err != nil {
+		return nil, err
+	}
 	if err := errors.Join(module.addTargets(), module.addReferenceTables(), validateDropped(manifest)); err != nil {
 		return nil, err
 	}
 	module.addExpiries()
-	module.addIndexes()
 	return module, nil
 }
 

@@ -23,6 +23,9 @@ func CheckProtocolFeatures(manifest *wire.Manifest, readsCaller bool, protocolVe
 		return fmt.Errorf("module %s has an index, which needs protocol version %d; "+
 			"run 'quorate cluster finalize-upgrade' first", manifest.Module, version.Fourth)
 	}
+	if len(manifest.Jobs) > 0 && !version.Jobs.AppliesAt(protocolVersion) {
+		return fmt.Errorf("module %s has jobs, which need protocol version %d; run 'quorate cluster finalize-upgrade' first", manifest.Module, version.Fourth)
+	}
 	for _, handler := range manifest.Handlers {
 		if handler.RejectedTarget != "" && !version.RejectionHandlers.AppliesAt(protocolVersion) {
 			return fmt.Errorf("handler %s uses OnRejection, which needs protocol version %d; "+

@@ -46,6 +46,9 @@ func listStoredNames(manifest *wire.Manifest) (names []storedName) {
 		}
 		names = append(names, storedName{"effect " + effect.Name, children})
 	}
+	for _, job := range manifest.GetJobs() {
+		names = append(names, storedName{text: "job " + job.Name})
+	}
 	return names
 }
 

@@ -14,6 +14,8 @@ type Target struct {
 	*wire.Target
 	// Presence names every field of the sender's request.
 	Presence []byte
+	// ControlledJob is nil unless the target starts and cancels that job. It then has no handler.
+	ControlledJob *Job
 }
 
 // GetTarget returns the target with name, "module/handler", or nil.
@@ -29,13 +31,13 @@ func (m *Module) addTargets() error {
 		if err = errors.Join(validateName(target.GetModule()), validateName(target.GetHandler()), err); err == nil && m.targets[name] != nil {
 			err = errors.New("name is declared twice")
 		}
-		if err == nil && target.Module == m.Manifest.Module {
+		if err == nil && target.Module == m.Manifest.Module && m.findControlledJob(target) == nil {
 			err = checkTarget(target, m.Manifest, true)
 		}
 		if err != nil {
 			return fmt.Errorf("target %.129q: %w", name, err)
 		}
-		m.targets[name] = &Target{target, EncodeDeclaredPresence(target.Request)}
+		m.targets[name] = &Target{target, EncodeDeclaredPresence(target.Request), m.findControlledJob(target)}
 	}
 	return nil
 }

@@ -150,6 +150,8 @@ const (
 	SecondaryIndexes Rule = Fourth
 	// FinishedKeys stores the keys of finished intents in order of time, so that matching reads no old row.
 	FinishedKeys Rule = Fourth
+	// Jobs lets a module visit the rows of a table or an index.
+	Jobs Rule = Fourth
 	// TrackedPayments follows the intents of an effect with a settlement until they are declined, returned or final.
 	TrackedPayments Rule = Fourth
 )

@@ -25,7 +25,7 @@ import (
 type LostDecision struct {
 	// Action is a wire.EffectAction in lower case, "deploy", "change_settings", or "unreadable" for entries that are damaged.
 	Action string `json:"action"`
-	// Target is an idempotency key, a target of sends, a code hash, a gateway, or the prefix of the damaged objects.
+	// Target is an idempotency key, a target of sends, the key of a job, a code hash, a gateway, or the prefix of the damaged objects.
 	Target  string    `json:"target"`
 	Gateway string    `json:"gateway,omitempty"`
 	Note    string    `json:"note,omitempty"`
@@ -186,7 +186,8 @@ func describeDecision(item *corepb.Item) LostDecision {
 		return describeStaging(item.GetStageModule())
 	case item.GetActivateModule() != nil:
 		return LostDecision{Action: "deploy", Target: hex.EncodeToString(item.GetActivateModule().CodeHash)}
-	case isResolution, action == wire.EffectAction_EFFECT_ACTION_DISCARD_SENDS,
+	case isResolution, action == wire.EffectAction_EFFECT_ACTION_DISCARD_SENDS, action == wire.EffectAction_EFFECT_ACTION_PAUSE_JOB,
+		action == wire.EffectAction_EFFECT_ACTION_CANCEL_JOB, action == wire.EffectAction_EFFECT_ACTION_CANCEL_JOB_RUN,
 		action == wire.EffectAction_EFFECT_ACTION_PAUSE, action == wire.EffectAction_EFFECT_ACTION_RESUME:
 		return LostDecision{
 			Action: strings.ToLower(strings.TrimPrefix(action.String(), "EFFECT_ACTION_")), Target: cmp.Or(operation.Key, operation.Gateway),

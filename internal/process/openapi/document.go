@@ -33,6 +33,9 @@ func BuildDocument(manifest *wire.Manifest, codeHash []byte) ([]byte, error) {
 		collection, operation := describeOperation(handler)
 		paths[fmt.Sprintf("/v1/%s/%s/%s", collection, manifest.Module, handler.Name)] = object{"post": operation}
 	}
+	if err := addJobs(manifest, paths, components["schemas"]); err != nil {
+		return nil, err
+	}
 	return json.Marshal(orderedObject{
 		{"openapi", "3.0.3"},
 		{"info", object{

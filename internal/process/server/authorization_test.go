@@ -43,13 +43,15 @@ var expectedRoles = map[string]access.Role{
 	"GET /v1/partitions/{partition}/decisions/{decider}/{decider_leaf_index}": access.RoleAudit,
 	"GET /v1/partitions/{partition}/leaves/{leaf_index}/effects":              access.RoleAudit,
 	"GET /v1/partitions/{partition}/payments":                                 access.RoleAudit,
-	"GET /v1/activity":                                                        access.RoleMonitor,
-	"GET /v1/modules/{module}/openapi":                                        access.RoleAny,
-	"GET /v1/token":                                                           access.RoleAny,
-	"GET /v1/status":                                                          access.RoleAny,
-	"GET /v1/modules":                                                         access.RoleAny,
-	"GET " + wireconnect.QuorateServiceDescribeProcedure:                      access.RoleAny,
-	"GET " + wireconnect.QuorateServiceStreamProcedure:                        access.RoleAny,
+	"GET /v1/jobs": access.RoleMonitor,
+	"GET /v1/jobs/{target_module}/{name}/{job_id}": access.RoleMonitor,
+	"GET /v1/activity":                 access.RoleMonitor,
+	"GET /v1/modules/{module}/openapi": access.RoleAny,
+	"GET /v1/token":                    access.RoleAny,
+	"GET /v1/status":                   access.RoleAny,
+	"GET /v1/modules":                  access.RoleAny,
+	"GET " + wireconnect.QuorateServiceDescribeProcedure: access.RoleAny,
+	"GET " + wireconnect.QuorateServiceStreamProcedure:   access.RoleAny,
 }
 
 func newCredential(token string, role access.Role, modules ...string) *wire.Credential {

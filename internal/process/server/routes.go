@@ -29,7 +29,7 @@ type route struct {
 // listClusterRoutes returns the routes that concern the whole cluster. Except
 // for access.RoleAny, they refuse a token that is limited to some modules.
 func (s *Server) listClusterRoutes() []route {
-	return []route{
+	return append(jobRoutes{s}.listRoutes(), []route{
 		{"GET /v1/status", access.RoleAny, s.getStatus},
 		{"GET " + modulesPath, access.RoleAny, s.getModules},
 		{"GET /v1/modules/{module}/openapi", access.RoleAny, s.getOpenAPI},
@@ -74,7 +74,7 @@ func (s *Server) listClusterRoutes() []route {
 		{"POST /v1/protocol-version/{version}", access.RoleAdmin, s.postProtocolVersion},
 		{"POST " + export.BeginPath, access.RoleAdmin, s.postExportStep},
 		{"POST " + export.StepPath, access.RoleAdmin, s.postExportStep},
-	}
+	}...)
 }
 
 // listModuleRoutes returns the routes that accept a token that is limited to some modules.

@@ -28,6 +28,9 @@ const (
 	actionResolveDeclined = "resolve_declined"
 	actionSetExpiry       = "set_expiry"
 	actionDiscardSends    = "discard_sends"
+	actionPauseJob        = "pause_job"
+	actionCancelJob       = "cancel_job"
+	actionCancelJobRun    = "cancel_job_run"
 	actionChangeSettings  = "change_settings"
 	actionUnreadable      = "unreadable"
 )
@@ -86,6 +89,8 @@ func (p *pass) findRemedy(decision *decisionRecord, payment *candidate) string {
 		return "no module knows this payment; if it was made, add it to a statement for 'quorate effects match', and otherwise acknowledge this"
 	case actionSetExpiry:
 		return p.findExpiryRemedy(&decision.LostDecision)
+	case actionPauseJob, actionCancelJob, actionCancelJobRun:
+		return "this job continues after the hold; repeat 'quorate jobs pause' or 'cancel' if it must not, and then acknowledge this"
 	case actionDiscardSends:
 		return "these sends can run again; repeat 'quorate sends discard' for those that must not, and then acknowledge this"
 	}

@@ -244,6 +244,8 @@ func (l *leader) proposeEntry() bool {
 		entry.RoundTripMillis = uint32(l.view.GetFarthestRoundTrip().Milliseconds())
 	}
 
+	entry.MayVisitRows = l.mayVisitRows()
+
 	byteCount, itemWeight := 0, 0
 	for len(entry.Items) < len(l.internalItems) && itemWeight < flow.MaxEntryItems && byteCount < maxEntryBytes {
 		item := l.internalItems[len(entry.Items)]

@@ -64,6 +64,8 @@ func (p *Partition) dispatchRequest(r *request.Request) {
 		p.auditReader.ServeEffectKey(r, operation.FindEffectKey)
 	case *wire.Request_ListFailedSends:
 		p.lister.ServeFailedSendList(r, operation.ListFailedSends)
+	case *wire.Request_ListJobs:
+		p.lister.ServeJobList(r, operation.ListJobs, len(p.paymentHolds.ListPaymentHolds()) > 0)
 	case *wire.Request_Feed:
 		p.feedReader.ServeFeedRequest(r, operation.Feed)
 	case *wire.Request_ListEffects:

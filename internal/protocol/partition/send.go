@@ -13,6 +13,11 @@ func (l *leader) proposeDueSends() {
 		return
 	}
 	dueUnixNanos, isQueued := l.machine.GetNextDueTime()
+	if runs := &l.machine.GetJobs().Runs; len(runs.ListRuns()) > 0 {
+		if jobUnixNanos := runs.GetNextDueTime(l.mayVisitRows()); !isQueued || jobUnixNanos < dueUnixNanos {
+			dueUnixNanos, isQueued = jobUnixNanos, true
+		}
+	}
 	if !isQueued || l.readiness.GetUnavailableReason() != "" {
 		return
 	}
@@ -22,4 +27,10 @@ func (l *leader) proposeDueSends() {
 	} else if remaining <= view.IdleTickInterval {
 		l.busyTick.ArmAtMultiple(view.BusyTickInterval)
 	}
+}
+
+// mayVisitRows is false during a payment hold. A restore may have lost visits that have paid, and their
+// repetitions must see what the lost-payment handlers book.
+func (l *leader) mayVisitRows() bool {
+	return len(l.machine.GetJobs().Runs.ListRuns()) > 0 && len(l.paymentHolds.ListPaymentHolds()) == 0
 }

@@ -71,6 +71,8 @@ func (v *verifier) verifyCaller(leaf *audit.Leaf, c *claim, earlier []*audit.Lea
 	switch isRun := leaf.Kind == audit.KindCommand || leaf.Kind == audit.KindDecision; {
 	case isRun && c != nil:
 		expected = v.getClaimCaller(c)
+	case isRun && string(leaf.Caller.GetSubject()) == billingSubject:
+		return // verifyJobs checks the tenant of each run.
 	case isRun && !state.IsSent(leaf.CommandID[:]):
 		expected = makeServiceCaller(leaf.CommandID[:])
 	case isRun || leaf.Kind == audit.KindEffectResult:

@@ -38,6 +38,7 @@ func ListCounterNames() []string {
 	names = append(names, listRegionCounterNames()...)
 	names = append(append(names, expiryCounterNames...), achCounterNames...)
 	names = append(names, indexCounterNames...)
+	names = append(names, jobCounterNames...)
 	for _, f := range faults {
 		names = append(names, faultCounterPrefix+f.name)
 	}

@@ -32,6 +32,7 @@ const (
 	refundSeedCount     = 2
 	regionSeedCount     = 3
 	expirySeedCount     = 4
+	jobSeedCount        = 4
 	indexSeedCount      = 4
 	achSeedCount        = 4
 )
@@ -97,6 +98,9 @@ func TestFixedSeedsKeepPromisesAndReachEveryStep(t *testing.T) {
 	for offset := uint64(0); offset < maxSeedCount && !t.Failed() && hasUnreachedIndexCounter(counts); offset += indexSeedCount {
 		runSeeds(firstIndexSeed+offset, indexSeedCount)
 	}
+	for offset := uint64(0); offset < maxSeedCount && !t.Failed() && hasUnreachedJobCounter(counts); offset += jobSeedCount {
+		runSeeds(firstJobSeed+offset, jobSeedCount)
+	}
 	for seed := uint64(minSeedCount); seed < maxSeedCount && !t.Failed() && len(listUnreached(counts)) > 0; seed += seedCountStep {
 		runSeeds(seed, seedCountStep)
 	}
@@ -127,6 +131,10 @@ var indexStepNames = []string{"core.drop_index", "node.read_whole_index_page", "
 
 func hasUnreachedIndexCounter(counts map[string]uint64) bool {
 	return slices.ContainsFunc(slices.Concat(indexCounterNames, indexStepNames), func(name string) bool { return counts[name] == 0 })
+}
+
+func hasUnreachedJobCounter(counts map[string]uint64) bool {
+	return slices.ContainsFunc(jobCounterNames, func(name string) bool { return counts[name] == 0 })
 }
 
 func hasUnreachedFeedCounter(counts map[string]uint64) bool {

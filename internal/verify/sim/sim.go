@@ -99,6 +99,7 @@ type simulation struct {
 	calls     *callWorkload
 	reference *referenceWorkload
 	expiry    *expiryWorkload
+	jobs      *jobWorkload
 	indexes   *indexWorkload
 	ach       *achWorkload
 	release   *releaseHistory
@@ -125,6 +126,7 @@ func newSimulation(module *Module, seed uint64, logOutput io.Writer) *simulation
 	s.expiry = &expiryWorkload{simulation: s, statementStart: time.Date(2000, time.January, 1, 0, 0, 0, 0, time.UTC)}
 	s.ach = &achWorkload{simulation: s}
 	s.indexes = &indexWorkload{simulation: s}
+	s.jobs = &jobWorkload{simulation: s}
 	s.logger = s.createLogger(logOutput)
 	return s
 }
@@ -155,6 +157,9 @@ func Run(module *Module, seed uint64, logOutput io.Writer) (result Result) {
 	if isACHSeed(seed) {
 		s.ach.deployTransfers()
 	}
+	if isJobSeed(seed) {
+		s.jobs.deployBilling()
+	}
 	if s.hasProcedures {
 		s.outputs.initialBackup = s.operator.createBackup(0)
 	}
@@ -175,6 +180,9 @@ func Run(module *Module, seed uint64, logOutput io.Writer) (result Result) {
 	}
 	if isACHSeed(seed) {
 		s.ach.startTransfers()
+	}
+	if isJobSeed(seed) {
+		s.jobs.startJobLoad()
 	}
 	if isFeedSeed(seed) {
 		s.startFeedConsumers()

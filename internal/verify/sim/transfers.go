@@ -151,5 +151,5 @@ func (t *transferWorkload) checkTransfers() error {
 			return nil, nil
 		}
 		return schema.DecodeToJSON(t.module.examples[request.Module].schema.GetHandler(request.Handler).Result, response.Result)
-	}, executedCount-t.reference.countExecutedSends()-t.expiry.executedSendCount)
+	}, executedCount-t.reference.countExecutedSends()-t.expiry.executedSendCount-t.jobs.executedSendCount)
 }

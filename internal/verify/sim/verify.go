@@ -41,6 +41,7 @@ func (v *verifier) verifyPromises() {
 	}
 	if !isHalted {
 		v.requireService()
+		v.jobs.finishJobs()
 		if v.hasProcedures {
 			v.operator.decideAfterAcknowledgements()
 		}
@@ -60,6 +61,7 @@ func (v *verifier) verifyPromises() {
 	v.verifyFencedAttempts()
 	v.verifyGatewayLog(isHalted)
 	v.verifyMatching(isHalted)
+	v.jobs.verifyChargePayments()
 	for _, c := range v.workload.claims {
 		v.verifyClaim(c, isHalted)
 	}
@@ -85,6 +87,7 @@ func (v *verifier) verifyPromises() {
 	}
 	v.calls.verifyOrders()
 	v.ach.verifyTransfers()
+	v.jobs.verifyJobs()
 	v.expiry.verifyExpiry()
 	v.indexes.verifyIndexes()
 }
@@ -124,6 +127,7 @@ func (v *verifier) readAuditTree(status *wire.PartitionStatus, claimsByID map[st
 			v.coldStartUnixNanos = append(v.coldStartUnixNanos, leaf.UnixNanos)
 		}
 		v.expiry.recordLeaf(leaf)
+		v.jobs.recordLeaf(leaf)
 		if c := claimsByID[string(leaf.CommandID[:])]; c != nil && leaf.Kind == audit.KindCommand {
 			v.require(!c.isExecuted, "P2: claim %d has a second leaf, at index %d of partition %d", c.index, leafIndex, status.Partition)
 			c.isExecuted, c.logIndex = true, leaf.LogIndex
@@ -133,7 +137,7 @@ func (v *verifier) readAuditTree(status *wire.PartitionStatus, claimsByID map[st
 
 func (v *verifier) verifyGatewayLog(isHalted bool) {
 	for _, call := range v.gateway.Log.Calls {
-		if call.Method != http.MethodPost || parseNightlyTransfer(call.Body) != nil || parseRefund(call.Body) != nil || parseClaimPayout(call.Body) != nil ||
+		if call.Method != http.MethodPost || parseNightlyTransfer(call.Body) != nil || parseRefund(call.Body) != nil || parseChargePayment(call.Body) != nil || parseClaimPayout(call.Body) != nil ||
 			parseTransferID(call.Body) != "" {
 			continue
 		}

@@ -101,7 +101,7 @@ func (p *Program) EncodeManifest() []byte {
 	for _, name := range p.Required {
 		manifest = manifest.addString(21, name)
 	}
-	return manifest.addImports(p.Imports).addExpiries(p).addIndexes(p.Indexes)
+	return manifest.addImports(p.Imports).addExpiries(p).addIndexes(p.Indexes).addJobs(p.Jobs)
 }
 
 func encodeHandler(handler *Handler) message {

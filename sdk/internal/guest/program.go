@@ -37,6 +37,7 @@ type Program struct {
 	Required         []string
 	Expiries         []TableExpiry
 	ExpiringKeyTypes []string
+	Jobs             []Job
 	Indexes          []Index
 }
 

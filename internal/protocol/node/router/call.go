@@ -77,7 +77,7 @@ func (c *call) refuse(refusal *wire.Response) {
 func isWrite(request *wire.Request) bool {
 	switch request.Operation.(type) {
 	case *wire.Request_Query, *wire.Request_Proof, *wire.Request_FindReceipt, *wire.Request_Root, *wire.Request_PartitionStatus, *wire.Request_ListEffects,
-		*wire.Request_TraceEffects, *wire.Request_FindDecidedLeaf, *wire.Request_FindEffectKey, *wire.Request_ListFailedSends, *wire.Request_Feed:
+		*wire.Request_TraceEffects, *wire.Request_FindDecidedLeaf, *wire.Request_FindEffectKey, *wire.Request_ListFailedSends, *wire.Request_ListJobs, *wire.Request_Feed:
 		return false
 	default:
 		return true

@@ -40,6 +40,8 @@ func needsStableAnswer(action wire.EffectAction) bool {
 	switch action {
 	case wire.EffectAction_EFFECT_ACTION_PAUSE, wire.EffectAction_EFFECT_ACTION_RESUME,
 		wire.EffectAction_EFFECT_ACTION_RESOLVE_APPLIED, wire.EffectAction_EFFECT_ACTION_RESOLVE_DECLINED, wire.EffectAction_EFFECT_ACTION_RESOLVE_ACCEPTED,
+		wire.EffectAction_EFFECT_ACTION_PAUSE_JOB, wire.EffectAction_EFFECT_ACTION_RESUME_JOB,
+		wire.EffectAction_EFFECT_ACTION_CANCEL_JOB, wire.EffectAction_EFFECT_ACTION_CANCEL_JOB_RUN,
 		wire.EffectAction_EFFECT_ACTION_RESEND, wire.EffectAction_EFFECT_ACTION_DISCARD_SENDS, wire.EffectAction_EFFECT_ACTION_SET_EXPIRY:
 		return true
 	default:

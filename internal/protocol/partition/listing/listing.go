@@ -1,4 +1,4 @@
-// Package listing answers the requests that list the intents, the payments or the failed sends of a partition.
+// Package listing answers the requests that list the intents, the payments, the failed sends or the jobs of a partition.
 package listing
 
 import (
@@ -76,6 +76,17 @@ func (l *Lister) ServeFailedSendList(r *request.Request, operation *wire.ListFai
 	l.RunWhenCurrent(r, func() {
 		detail := &wire.Response_FailedSends{}
 		reads := l.GetMachine().RecordReads(func() { detail.FailedSends = l.GetMachine().GetSends().ListFailedSends(operation.Cursor) })
+		if l.CheckMachine() {
+			l.HoldCheckedAnswer(r, &wire.Response{Detail: detail}, reads)
+		}
+	})
+}
+
+// ServeJobList answers with a page of jobs.
+func (l *Lister) ServeJobList(r *request.Request, operation *wire.ListJobsRequest, isHoldingPayments bool) {
+	l.RunWhenCurrent(r, func() {
+		detail := &wire.Response_Jobs{}
+		reads := l.GetMachine().RecordReads(func() { detail.Jobs = l.GetMachine().GetJobs().Owner.ListJobs(operation, isHoldingPayments) })
 		if l.CheckMachine() {
 			l.HoldCheckedAnswer(r, &wire.Response{Detail: detail}, reads)
 		}

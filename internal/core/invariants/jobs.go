@@ -1,0 +1,37 @@
+package invariants
+
+import (
+	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/core/jobs"
+	"github.com/nivara-health/quorate/internal/core/state"
+)
+
+// checkJobRuns requires that each run counts exactly its visits in the send queue and in attempts. A cancelled run drops them uncounted.
+func (c *checker) checkJobRuns() {
+	progresses := jobs.ReadProgresses(&c.store)
+	if len(progresses) == 0 {
+		return
+	}
+	sends := state.ReadAll[corepb.Send](&c.store, state.SubqueuePrefix)
+	for _, hold := range state.ReadAll[corepb.Hold](&c.store, state.HoldPrefix) {
+		if route := hold.Attempt.GetRoute(); len(route) > 0 && route[0] == c.Status.Partition && hold.ExpiryUnixNanos == 0 {
+			sends = append(sends, hold.Attempt.Send)
+		}
+	}
+	for _, progress := range progresses {
+		var pendingCount, retryingCount uint64
+		isPending := map[string]bool{}
+		for _, send := range sends {
+			if visit := send.GetJobVisit(); visit.GetSerial() == progress.Directive.GetSerial() {
+				c.require(!isPending[string(visit.GetRowKey())], "run %d has two pending visits of one row", visit.GetSerial())
+				if isPending[string(visit.GetRowKey())], pendingCount = true, pendingCount+1; send.GetFailure() != nil {
+					retryingCount++
+				}
+			}
+		}
+		if !progress.Directive.GetIsCancelled() {
+			c.requireEqual("pending_count of a job's run", uint64(progress.PendingCount), pendingCount)
+			c.requireEqual("retrying_count of a job's run", uint64(progress.RetryingCount), retryingCount)
+		}
+	}
+}

@@ -1,0 +1,232 @@
+package jobs
+
+// A job that can still have a run is in exactly one of three states: its run is unfinished, its timer is in the send queue,
+// or it is overdue and paused. Only the end of a run queues the next timer, so runs never overlap.
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/nivara-health/quorate/internal/contract/group"
+	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/core/state"
+	"github.com/nivara-health/quorate/internal/library/placement"
+	"github.com/nivara-health/quorate/internal/library/schema"
+	"github.com/nivara-health/quorate/internal/library/version"
+	"github.com/nivara-health/quorate/sdk/jobrules"
+	"github.com/nivara-health/quorate/sdk/limits"
+)
+
+const (
+	// MaxRunCount bounds a module's unfinished runs without a tenant, and separately those with one. Each tenant has at most one.
+	MaxRunCount = 16
+	// A run that would exceed these limits is tried again after a quarter of its wait, within these bounds.
+	minAdmissionDelayNanos = 200 * state.NanosPerMillisecond
+	maxAdmissionDelayNanos = 60 * state.NanosPerSecond
+	// MaxListedFailureCount bounds the stored failures of one run.
+	MaxListedFailureCount = 1000
+)
+
+// Owner stores the started jobs. It has no state in memory.
+type Owner struct{ *environment }
+
+func makeRecordKey(key string) []byte { return append([]byte{state.JobPrefix, recordKind}, key...) }
+
+// readRecord returns nil if no job has key.
+func (o *Owner) readRecord(key string) *corepb.JobRecord {
+	if record := (&corepb.JobRecord{}); o.base.Store.ReadRecord(makeRecordKey(key), record) && record.Status != nil {
+		return record
+	}
+	return nil
+}
+
+func (o *Owner) storeRecord(record *corepb.JobRecord) {
+	if !isRunning(record) && record.Status.NextDueUnixNanos == 0 { // The request may have patient data.
+		record.Specification, record.CausePeriods = &corepb.JobSpecification{Caller: record.Specification.GetCaller()}, nil
+	}
+	o.base.Store.WriteRecord(makeRecordKey(record.Status.Key), record)
+}
+
+func (o *Owner) readState() *corepb.JobOwnerState {
+	ownerState := &corepb.JobOwnerState{}
+	o.base.Store.ReadRecord([]byte{state.JobPrefix, ownerStateKind}, ownerState)
+	return ownerState
+}
+
+func (o *Owner) storeState(ownerState *corepb.JobOwnerState) {
+	o.base.Store.WriteRecord([]byte{state.JobPrefix, ownerStateKind}, ownerState)
+}
+
+func isRunning(record *corepb.JobRecord) bool {
+	return len(record.Status.Run.GetUnfinishedPartitions()) > 0
+}
+
+// ApplyControl takes a due send with a JobControl, on any partition.
+func (o *Owner) ApplyControl(send *corepb.Send) {
+	if o.base.Partition != placement.JobOwnerPartition {
+		send.Entity = ""
+		o.Channels.SendMessage(placement.JobOwnerPartition, &corepb.ChannelMessage{Body: &corepb.ChannelMessage_Send{Send: send}})
+		return
+	}
+	control := send.JobControl
+	record := o.readRecord(control.Key)
+	switch {
+	case control.IsCancellation && record == nil: // Sends have no order, so the start may follow.
+		record = &corepb.JobRecord{Status: &wire.JobStatus{Key: control.Key, IsCancelled: true}, Specification: &corepb.JobSpecification{Caller: send.Caller}}
+	case control.IsCancellation:
+		o.cancelJob(record)
+	case control.Start != nil && record == nil:
+		options := control.Start.GetOptions()
+		record = &corepb.JobRecord{Specification: control.Start, CausePeriods: send.CausePeriods, Status: &wire.JobStatus{
+			Key: control.Key, RowsPerSecond: getRowsPerSecond(options), IntervalNanos: options.GetIntervalNanos(),
+			NextDueUnixNanos: cmp.Or(options.GetStartUnixSeconds()*state.NanosPerSecond, send.DueUnixNanos),
+		}}
+		o.queueTimer(record)
+	case control.Start != nil || record == nil || record.Status.IsCancelled:
+		return
+	case record.Status.IsPaused:
+		record.IsOverdue = true
+	case !o.tryBeginRun(record):
+		o.Sends.PostponeSend(send, minAdmissionDelayNanos, maxAdmissionDelayNanos)
+		return
+	}
+	o.storeRecord(record)
+}
+
+func getRowsPerSecond(options *wire.JobControlRequest) int64 {
+	return cmp.Or(options.GetRowsPerSecond(), limits.DefaultJobRowsPerSecond)
+}
+
+// newSend returns a send from a job's module to its own handler.
+func (e *environment) newSend(module, handler string, dueUnixNanos int64) *corepb.Send {
+	return &corepb.Send{DueUnixNanos: dueUnixNanos, SenderModule: module, Command: &wire.Command{
+		Id: state.MakeSentID(e.base.Entry.DeriveSeed(), dueUnixNanos), Module: module, Handler: handler,
+	}}
+}
+
+// listCausePeriods returns those of work that a run causes now. A restore may have lost any part of the run since its due time.
+func (e *environment) listCausePeriods(inherited []*wire.CausePeriod, dueUnixNanos int64) []*wire.CausePeriod {
+	cause := state.LeafCause{DueUnixNanos: dueUnixNanos, Inherited: inherited}
+	return cause.ListPeriods(e.base.Metadata.LogUnixNanos)
+}
+
+func (o *Owner) queueTimer(record *corepb.JobRecord) {
+	key := placement.ParseJobKey(record.Status.Key)
+	timer := o.newSend(key.Module, key.Name+schema.JobControlSuffix, max(record.Status.NextDueUnixNanos, o.base.Metadata.LogUnixNanos))
+	timer.JobControl = &corepb.JobControl{Key: record.Status.Key}
+	o.Sends.QueueSend(timer)
+}
+
+func admitsRun(runningKeys []string, added placement.JobKey) bool {
+	runCount := 0
+	for _, text := range runningKeys {
+		running := placement.ParseJobKey(text)
+		if running.Module != added.Module || (running.Tenant == "") != (added.Tenant == "") {
+			continue
+		}
+		if runCount++; added.Tenant != "" && running.Tenant == added.Tenant {
+			return false
+		}
+	}
+	return runCount < MaxRunCount
+}
+
+func (o *Owner) tryBeginRun(record *corepb.JobRecord) bool {
+	status, ownerState, now := record.Status, o.readState(), o.base.Metadata.LogUnixNanos
+	key, dueUnixNanos := placement.ParseJobKey(status.Key), status.NextDueUnixNanos
+	if !admitsRun(ownerState.RunningKeys, key) {
+		return false
+	}
+	ownerState.LastRunSerial, ownerState.RunningKeys = ownerState.LastRunSerial+1, append(ownerState.RunningKeys, status.Key)
+	o.storeState(ownerState)
+	if record.ListedFailureCount > 0 {
+		o.deleteRunKeys(failureKind, status.Run.GetSerial())
+	}
+	status.RunCount, status.NextDueUnixNanos = status.RunCount+1, jobrules.GetNextDueTime(dueUnixNanos, now, status.IntervalNanos)
+	status.Run = &wire.JobRunStatus{
+		Serial: ownerState.LastRunSerial, RunId: jobrules.FormatRunID(key.ID, dueUnixNanos, status.IntervalNanos), DueUnixNanos: dueUnixNanos,
+		BeginUnixNanos: now, Counts: &wire.JobCounts{}, UnfinishedPartitions: o.listPartitions(record.Specification),
+	}
+	record.ListedFailureCount, record.PartitionCount = 0, uint32(len(status.Run.UnfinishedPartitions))
+	o.sendDirectives(record, &corepb.JobRunStart{
+		Key: status.Key, RunId: status.Run.RunId, DueUnixNanos: dueUnixNanos, Specification: record.Specification, CausePeriods: record.CausePeriods,
+	})
+	return true
+}
+
+// listPartitions returns those that can have a row of the job.
+func (o *Owner) listPartitions(specification *corepb.JobSpecification) (partitions []uint32) {
+	if entityID := specification.Options.GetEntityId(); entityID != "" {
+		return []uint32{uint32(o.base.Locator.GetPartition(placement.FormatEntity(specification.Declaration.GetEntityType(), entityID)))}
+	}
+	for partition := range o.base.Locator.Placement.PartitionCount {
+		partitions = append(partitions, uint32(partition))
+	}
+	return partitions
+}
+
+// sendDirectives takes a nil start after the first call of a run. It does nothing between runs.
+func (o *Owner) sendDirectives(record *corepb.JobRecord, start *corepb.JobRunStart) {
+	run := record.Status.Run
+	for _, partition := range run.GetUnfinishedPartitions() {
+		o.sendMessage(group.ID(partition), &corepb.ChannelMessage{Body: &corepb.ChannelMessage_JobDirective{JobDirective: &corepb.JobDirective{
+			Serial: run.Serial, Revision: record.Revision, IsPaused: record.Status.IsPaused, IsCancelled: run.IsCancelled,
+			PartitionCount: record.PartitionCount, Start: start,
+		}}})
+	}
+}
+
+// cancelJob leaves a finished job as it is.
+func (o *Owner) cancelJob(record *corepb.JobRecord) {
+	if status := record.Status; status.NextDueUnixNanos != 0 {
+		status.IsCancelled, status.NextDueUnixNanos, record.IsOverdue = true, 0, false
+	}
+	o.cancelRun(record)
+}
+
+func (o *Owner) cancelRun(record *corepb.JobRecord) {
+	if status := record.Status; isRunning(record) && !status.Run.IsCancelled {
+		status.Run.IsCancelled, status.IsCancelled = true, status.NextDueUnixNanos == 0
+		o.sendDirectives(record, nil)
+	}
+}
+
+// ApplyAction returns the refusal of an operator's action on the job with key, or the zero Result.
+func (o *Owner) ApplyAction(action wire.EffectAction, key string) state.Result {
+	if !version.Jobs.AppliesAt(o.base.Metadata.Version) {
+		return state.NewRefusal(wire.Code_CODE_INVALID_REQUEST, "jobs need 'quorate cluster finalize-upgrade'")
+	}
+	record := o.readRecord(key)
+	switch {
+	case record == nil:
+		return state.NewRefusal(wire.Code_CODE_NOT_FOUND, "no job has been started with that module, name, ID and tenant")
+	case action == wire.EffectAction_EFFECT_ACTION_CANCEL_JOB:
+		o.cancelJob(record)
+	case action == wire.EffectAction_EFFECT_ACTION_CANCEL_JOB_RUN && !isRunning(record):
+		return state.NewRefusal(wire.Code_CODE_INVALID_REQUEST, "the job has no unfinished run")
+	case action == wire.EffectAction_EFFECT_ACTION_CANCEL_JOB_RUN:
+		o.cancelRun(record)
+	default:
+		o.setPaused(record, action == wire.EffectAction_EFFECT_ACTION_PAUSE_JOB)
+	}
+	o.storeRecord(record)
+	return state.Result{}
+}
+
+func (o *Owner) setPaused(record *corepb.JobRecord, isPaused bool) {
+	status := record.Status
+	if status.IsPaused == isPaused {
+		return
+	}
+	if status.IsPaused = isPaused; isRunning(record) {
+		if status.Run.UnpausedPartitions = nil; isPaused {
+			record.Revision, status.Run.UnpausedPartitions = record.Revision+1, slices.Clone(status.Run.UnfinishedPartitions)
+		}
+		o.sendDirectives(record, nil)
+	}
+	if record.IsOverdue {
+		record.IsOverdue = false
+		o.queueTimer(record)
+	}
+}

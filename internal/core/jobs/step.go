@@ -1,0 +1,175 @@
+package jobs
+
+// A step is the part of a run in one entry. It joins the entries that clients cause, so that a run at a given rate adds
+// a little to each of them. Steps of their own, as expiry has, would be larger, and each would delay the commands behind it.
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/nivara-health/quorate/internal/contract/kv"
+	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/core/state"
+)
+
+const (
+	// MaxPendingVisitCount bounds the visits of one run that wait on one partition, for a lock, an outcome or a retry.
+	MaxPendingVisitCount = 1024
+	// A step visits at most maxStepVisitCount rows, and reads at most about maxStepKeyCount keys to find them.
+	maxStepVisitCount = 512
+	maxStepKeyCount   = 2048
+	// These convert seeks, point reads and the bytes of values to the cost of keys.
+	keysPerSeek      = 16
+	keysPerPointRead = 3
+	bytesPerKey      = 512
+	// minStepIntervalNanos bounds the share of a partition's time that goes to keys which the job does not select.
+	minStepIntervalNanos = 5 * state.NanosPerMillisecond
+	// maxBurstNanos is how much of a delay a run makes up for. It exceeds the interval at which an idle leader proposes steps.
+	maxBurstNanos = 50 * state.NanosPerMillisecond
+)
+
+// candidate is a row that the scan has reached at position.
+type candidate struct{ position, rowKey []byte }
+
+// candidateBatch has the candidates from a cursor up to next, which is nil at the end of the phase.
+type candidateBatch struct {
+	candidates []candidate
+	next       []byte
+	// maxCandidateCount and remainingKeyCount end the batch.
+	maxCandidateCount, remainingKeyCount int
+}
+
+// tryRead reports whether the batch covers the key at position. Otherwise it ends there.
+func (b *candidateBatch) tryRead(position []byte, extraKeyCount int) bool {
+	if len(b.candidates) == b.maxCandidateCount || b.remainingKeyCount <= 0 {
+		b.next = bytes.Clone(position)
+		return false
+	}
+	b.remainingKeyCount -= 1 + extraKeyCount
+	return true
+}
+
+func (r *Run) getVisitIntervalNanos() int64 {
+	rowsPerSecond := getRowsPerSecond(r.start.Specification.Options)
+	return (state.NanosPerSecond*int64(max(r.progress.Directive.PartitionCount, 1)) + rowsPerSecond - 1) / rowsPerSecond
+}
+
+func (r *Run) canSelectRows() bool {
+	progress := r.progress
+	return progress.Phase != corepb.JobPhase_JOB_PHASE_SELECTED && progress.PendingCount < MaxPendingVisitCount && r.CanVisit() &&
+		r.checkSource(r.job) == nil && !slices.ContainsFunc(progress.AwaitedAttempts, r.isAttemptUndecided)
+}
+
+// RunStep passes the visit of each row that is due to dispatch, which must run or queue it. The step ends once that returns false.
+func (r *Run) RunStep(dispatch func(*corepb.Send) (mayContinue bool)) {
+	progress, now := r.progress, r.base.Metadata.LogUnixNanos
+	if now < max(progress.NextVisitUnixNanos, progress.NextStepUnixNanos) || !r.canSelectRows() {
+		return
+	}
+	progress.NextVisitUnixNanos, progress.NextStepUnixNanos = max(progress.NextVisitUnixNanos, now-maxBurstNanos), now+minStepIntervalNanos
+	progress.AwaitedAttempts, r.isChanged = nil, true
+	intervalNanos, causePeriods := r.getVisitIntervalNanos(), r.listCausePeriods(r.start.CausePeriods, r.start.DueUnixNanos)
+	remainingCount := int(min((now-progress.NextVisitUnixNanos)/intervalNanos+1, maxStepVisitCount))
+	for keyCount := maxStepKeyCount; keyCount > 0 && progress.Phase != corepb.JobPhase_JOB_PHASE_SELECTED && r.base.Store.Err() == nil; {
+		// The candidate after the last visit shows whether the scan has ended.
+		batch := candidateBatch{maxCandidateCount: remainingCount + 1, remainingKeyCount: keyCount - keysPerSeek}
+		r.readCandidates(&batch)
+		for _, reached := range batch.candidates {
+			if progress.Cursor = reached.position; !r.isSelectable(reached.rowKey) {
+				continue
+			}
+			if remainingCount == 0 || progress.PendingCount == MaxPendingVisitCount {
+				return
+			}
+			remainingCount, progress.NextVisitUnixNanos = remainingCount-1, progress.NextVisitUnixNanos+intervalNanos
+			progress.Cursor = append(slices.Clip(reached.position), 0)
+			if !dispatch(r.selectRow(reached.rowKey, causePeriods)) {
+				remainingCount = 0
+			}
+		}
+		if progress.Cursor, keyCount = batch.next, min(batch.remainingKeyCount, keyCount-keysPerSeek); batch.next == nil {
+			r.endPhase()
+		}
+	}
+}
+
+func (r *Run) endPhase() {
+	if r.progress.Phase == corepb.JobPhase_JOB_PHASE_SCANNING && r.hasIndex() {
+		r.progress.Phase = corepb.JobPhase_JOB_PHASE_MOVED_ROWS
+	} else {
+		r.progress.Phase = corepb.JobPhase_JOB_PHASE_SELECTED
+	}
+}
+
+func (r *Run) readCandidates(batch *candidateBatch) {
+	switch {
+	case !r.hasIndex():
+		r.readTable(batch)
+	case r.progress.Phase == corepb.JobPhase_JOB_PHASE_SCANNING:
+		r.readIndex(batch)
+	default:
+		r.readMovedRows(batch)
+	}
+}
+
+// isSelectable spares the rate the rows that a visit would skip. It reads no row of a table that has no tenant's run.
+func (r *Run) isSelectable(rowKey []byte) bool {
+	if r.hasIndex() && r.isSelected(rowKey) {
+		return false
+	}
+	return !r.hasIndex() && r.key.Tenant == "" || r.BuildRequest(rowKey) != nil
+}
+
+func (r *Run) selectRow(rowKey []byte, causePeriods []*wire.CausePeriod) *corepb.Send {
+	serial := r.progress.Directive.Serial
+	if r.progress.PendingCount++; r.hasIndex() {
+		r.base.Store.Set(makeRunKey(selectedKind, serial, rowKey), []byte{state.RowFormat})
+	}
+	send := r.newSend(r.key.Module, r.key.Name, r.base.Metadata.LogUnixNanos)
+	send.Command.Home, send.Caller, send.CausePeriods = state.GetRowEntity(rowKey), r.start.Specification.Caller, causePeriods
+	send.JobVisit = &corepb.JobVisit{Serial: serial, RowKey: rowKey}
+	return send
+}
+
+// readTable reads the entities in key order. It seeks past the other tables of an entity once they prove to be long.
+func (r *Run) readTable(batch *candidateBatch) {
+	options, declaration := r.start.Specification.Options, r.start.Specification.Declaration
+	prefix := append([]byte{state.RowPrefix}, declaration.EntityType+":"...)
+	if options.EntityId != "" {
+		prefix = append(prefix, options.EntityId+"\x00"...)
+	}
+	// These bound what follows an entity and its separator in a key.
+	lowerSuffix, upperSuffix := append([]byte(declaration.Table+"\x00"), options.StartKey...), []byte(declaration.Table+"\x01")
+	if len(options.EndKey) > 0 {
+		upperSuffix = append([]byte(declaration.Table+"\x00"), options.EndKey...)
+	}
+	end := kv.GetPrefixEnd(prefix)
+	for seekKey := slices.MaxFunc([][]byte{prefix, r.progress.Cursor}, bytes.Compare); seekKey != nil && bytes.Compare(seekKey, end) < 0; {
+		start, skippedEntity, skippedCount := seekKey, []byte(nil), 0
+		seekKey = nil
+		r.base.Store.Scan(start, end, func(key, value []byte) bool {
+			if !batch.tryRead(key, len(value)/bytesPerKey) {
+				return false
+			}
+			entity := key[:bytes.IndexByte(key, 0)+1]
+			isBefore, isAfter := bytes.Compare(key[len(entity):], lowerSuffix) < 0, bytes.Compare(key[len(entity):], upperSuffix) >= 0
+			if !isBefore && !isAfter {
+				rowKey := bytes.Clone(key)
+				batch.candidates = append(batch.candidates, candidate{rowKey, rowKey})
+				return true
+			}
+			if skippedCount++; !bytes.Equal(entity, skippedEntity) {
+				skippedEntity, skippedCount = append(skippedEntity[:0], entity...), 1
+			}
+			if skippedCount < keysPerSeek {
+				return true
+			}
+			if seekKey = kv.GetPrefixEnd(entity); !isAfter {
+				seekKey = slices.Concat(entity, lowerSuffix)
+			}
+			batch.remainingKeyCount -= keysPerSeek
+			return false
+		})
+	}
+}

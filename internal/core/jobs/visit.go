@@ -1,0 +1,100 @@
+package jobs
+
+// A visit's request is built anew for each try, from the row and the version of that moment. A send's is fixed, and so
+// would keep a row's wrong field, or the projection of a version that a fix has replaced.
+
+import (
+	"bytes"
+	"unicode/utf8"
+
+	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/core/modules"
+	"github.com/nivara-health/quorate/internal/core/state"
+	"github.com/nivara-health/quorate/internal/library/placement"
+	"github.com/nivara-health/quorate/internal/library/probe"
+)
+
+const (
+	maxFailureMessageBytes = 512
+	// FailureDiscarded is the code of a failure whose retries an operator has discarded.
+	FailureDiscarded = "discarded"
+)
+
+var stepCommitVisit = probe.NewStep("core.commit_job_visit")
+
+// GetVersion returns the version for which CanVisit has last returned true.
+func (r *Run) GetVersion() *modules.Version { return r.version }
+
+// BuildRequest returns nil if the row is gone, or the run no longer selects it. It requires that CanVisit has just returned true.
+func (r *Run) BuildRequest(rowKey []byte) []byte {
+	stored := r.base.Store.Get(rowKey)
+	entity := state.GetRowEntity(rowKey)
+	_, entityID := placement.ParseEntity(entity)
+	key := rowKey[len(entity)+len(r.job.Table)+3:]
+	if len(stored) == 0 || r.hasIndex() && !r.hasIndexKeyInRange(entityID, key, stored[1:]) {
+		return nil
+	}
+	request := wire.JobVisitRequest{
+		JobId: r.key.ID, RunId: r.start.RunId, Request: r.start.Specification.Options.Request,
+		DueUnixSeconds: r.start.DueUnixNanos / state.NanosPerSecond, EntityId: entityID, Row: r.job.ProjectRow(stored[1:]),
+	}
+	if utf8.Valid(key) {
+		request.Key = string(key)
+	} else {
+		request.BinaryKey = key
+	}
+	encoded := wire.Marshal(&request)
+	if r.key.Tenant != "" && r.job.Visit.AuthorizeInherited(r.start.Specification.Caller, encoded) != nil {
+		return nil
+	}
+	return encoded
+}
+
+// IsRequestCurrent reports whether the attempt of a visit, whose row was not locked, would still begin with request.
+func (t *Runs) IsRequestCurrent(visit *corepb.JobVisit, request []byte) bool {
+	run := t.FindRun(visit.Serial)
+	return run != nil && run.CanVisit() && bytes.Equal(run.BuildRequest(visit.RowKey), request)
+}
+
+// RecordResult takes a try of the visit in send, before the send queue settles it.
+func (t *Runs) RecordResult(send *corepb.Send, result state.Result) {
+	run := t.FindRun(send.JobVisit.Serial)
+	switch {
+	case run == nil:
+	case result.Record != nil && result.Record.Rejection == nil:
+		stepCommitVisit.Record()
+		run.progress.UnreportedCounts.VisitedCount++
+		run.EndVisit(send, nil)
+	case result.Record != nil:
+		run.EndVisit(send, result.Record.Rejection)
+	case result.SendFailure != nil && send.Failure == nil:
+		run.progress.RetryingCount++
+		run.progress.UnreportedCounts.RetryingCount++
+		run.reportFailure(send, result.SendFailure, true)
+	}
+}
+
+// EndVisit takes a visit that will not be tried again. cause is nil unless it counts as failed.
+func (r *Run) EndVisit(send *corepb.Send, cause *wire.Rejection) {
+	progress, wasRetrying := r.progress, send.Failure != nil
+	progress.PendingCount, r.isChanged = progress.PendingCount-1, true
+	if wasRetrying {
+		progress.RetryingCount--
+		progress.UnreportedCounts.RetryingCount--
+	}
+	if cause != nil {
+		progress.RejectedCount++
+		progress.UnreportedCounts.FailedCount++
+	}
+	if wasRetrying || cause != nil && progress.RejectedCount <= MaxListedFailureCount {
+		r.reportFailure(send, cause, false)
+	}
+}
+
+// reportFailure removes the row from the list if cause is nil.
+func (r *Run) reportFailure(send *corepb.Send, cause *wire.Rejection, isRetrying bool) {
+	r.sendReport(&corepb.JobReport{Failure: &wire.JobFailure{
+		RowKey: send.JobVisit.RowKey, Code: cause.GetCode(), Message: truncateText(cause.GetMessage(), maxFailureMessageBytes), IsRetrying: isRetrying,
+	}})
+}

@@ -1,0 +1,254 @@
+package sdktest
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"reflect"
+	"slices"
+	"strings"
+	"time"
+	"unicode/utf8"
+	"unsafe"
+
+	"github.com/nivara-health/quorate/sdk"
+	"github.com/nivara-health/quorate/sdk/internal/guest"
+	"github.com/nivara-health/quorate/sdk/jobrules"
+	"github.com/nivara-health/quorate/sdk/rowindex"
+)
+
+// JobRun describes one run of a job.
+type JobRun struct {
+	Name, JobID, RunID string
+	// VisitedCount counts the visits that have committed without an error.
+	VisitedCount int
+	// Failures has the rejected visits, and those that wait for a retry.
+	Failures []JobFailure
+	// IsFinished is false while a visit waits for a retry. It is also true once the run is cancelled.
+	IsFinished bool
+}
+
+// JobFailure is a row whose visit has ended with Err.
+type JobFailure struct {
+	EntityID, Key string
+	Err           error
+}
+
+// jobControl is the decoded send that starts or cancels a job.
+type jobControl struct {
+	guest.JobOptions
+	name, encodedRequest string
+}
+
+// startedJob has a zero nextDueTime once no further run follows.
+type startedJob struct {
+	jobControl
+	tenant               string
+	caller               *sdk.Caller
+	declared             guest.Job
+	nextDueTime, dueTime time.Time
+	isCancelled          bool
+	// run is nil between runs.
+	run *JobRun
+	// isSelected has the rows that run has reached, and retries those of them whose visit must be repeated.
+	isSelected map[rowAddress]bool
+	retries    []rowAddress
+}
+
+// decodeJobControl returns nil unless target is that of a job.
+func decodeJobControl(target guest.Target, encoded string) *jobControl {
+	name, isControl := strings.CutSuffix(target.Handler, guest.JobControlSuffix)
+	if !isControl {
+		return nil
+	}
+	decoded := reflect.New(target.Request.Type)
+	target.Request.Decode([]byte(encoded), decoded.UnsafePointer())
+	request := target.Request.GetField("request").Struct.Append(nil, decoded.Elem().FieldByName("Request").Addr().UnsafePointer())
+	return &jobControl{decoded.Elem().FieldByName("JobOptions").Interface().(guest.JobOptions), name, string(request)}
+}
+
+// checkJobControl applies a cluster's rules for a start or a cancellation.
+func (t *transaction) checkJobControl(control *jobControl) error {
+	job, visit := t.harness.program.FindJob(control.name), t.harness.getHandler(control.name)
+	if t.caller != nil && t.caller.Tenant != "" && visit.TenantField == "" {
+		return fmt.Errorf("job %s declares no tenant, so a caller with a tenant cannot use it", job.Name)
+	}
+	if err := cmp.Or(jobrules.ValidateID(control.JobID), authorizeInherited(&guest.Handler{Name: job.Name, RequiredRoles: visit.RequiredRoles}, t.caller, nil)); err != nil {
+		return err
+	}
+	if control.EntityID != "" {
+		if err := validateEntity(job.EntityType + ":" + control.EntityID); err != nil {
+			return err
+		}
+	}
+	return jobrules.Start{
+		RequestBytes: len(control.encodedRequest), BoundBytes: max(len(control.StartKey), len(control.EndKey)), RowsPerSecond: control.RowsPerSecond,
+		StartUnixSeconds: control.StartUnixSeconds, IntervalNanos: control.IntervalNanos, HasEntityID: control.EntityID != "", HasIndex: job.Index != "",
+	}.Validate(t.now.UnixNano())
+}
+
+// tryApplyJobControl reports whether send, which has committed, starts or cancels a job.
+func (h *Harness) tryApplyJobControl(send Send) bool {
+	control := decodeJobControl(send.target, send.request)
+	if control == nil {
+		return false
+	}
+	job := &startedJob{jobControl: *control, caller: send.caller, declared: *h.program.FindJob(control.name), nextDueTime: h.now}
+	if send.caller != nil {
+		job.tenant = send.caller.Tenant
+	}
+	if control.StartUnixSeconds != 0 {
+		job.nextDueTime = time.Unix(control.StartUnixSeconds, 0)
+	}
+	if index := slices.IndexFunc(h.jobs, func(other *startedJob) bool {
+		return other.name == job.name && other.JobID == job.JobID && other.tenant == job.tenant
+	}); index >= 0 {
+		job = h.jobs[index]
+	} else {
+		h.jobs = append(h.jobs, job)
+	}
+	if control.IsCancellation {
+		job.isCancelled, job.nextDueTime = true, time.Time{}
+	}
+	return true
+}
+
+// RunJobs begins the run of each job that is due at the harness's time, and visits its rows, without a limit on their rate. It
+// returns those runs. The completion of one that has finished is then a pending send, for [Harness.DeliverSends].
+//
+// Each call retries the visits that have ended in a panic or in an error that is not from sdk.Reject. A job that the
+// deployed version cannot run waits. As on a cluster, a test must not depend on the order of the visits.
+func (h *Harness) RunJobs() (runs []JobRun) {
+	h.t.Helper()
+	for _, job := range slices.Clone(h.jobs) {
+		if job.run == nil && !job.nextDueTime.IsZero() && !job.nextDueTime.After(h.now) {
+			job.beginRun(h.now)
+		}
+		if job.run == nil || !h.canRunJob(job) {
+			continue
+		}
+		h.visitRows(job)
+		job.run.IsFinished = job.isCancelled || len(job.retries) == 0
+		run := *job.run
+		if run.Failures = slices.Clone(run.Failures); run.IsFinished {
+			h.queueCompletion(job)
+			job.run = nil
+		}
+		runs = append(runs, run)
+	}
+	return runs
+}
+
+func (j *startedJob) beginRun(now time.Time) {
+	j.dueTime, j.nextDueTime, j.isSelected = j.nextDueTime, time.Time{}, map[rowAddress]bool{}
+	j.run = &JobRun{Name: j.name, JobID: j.JobID, RunID: jobrules.FormatRunID(j.JobID, j.dueTime.UnixNano(), j.IntervalNanos)}
+	if unixNanos := jobrules.GetNextDueTime(j.dueTime.UnixNano(), now.UnixNano(), j.IntervalNanos); unixNanos != 0 {
+		j.nextDueTime = time.Unix(0, unixNanos)
+	}
+}
+
+func (h *Harness) canRunJob(job *startedJob) bool {
+	active := h.program.FindJob(job.name)
+	return active != nil && active.EntityType == job.declared.EntityType && active.Table == job.declared.Table && active.Index == job.declared.Index &&
+		(job.tenant == "" || h.getHandler(job.name).TenantField != "")
+}
+
+// visitRows reaches the rows that exist before the first visit, and no others: a cluster promises no more.
+func (h *Harness) visitRows(job *startedJob) {
+	h.t.Helper()
+	addresses := job.retries
+	job.retries = nil
+	job.run.Failures = slices.DeleteFunc(job.run.Failures, func(failure JobFailure) bool { return isRetried(failure.Err) })
+	if len(job.isSelected) == 0 {
+		addresses = slices.SortedFunc(maps.Keys(h.rows), func(a, b rowAddress) int { return cmp.Compare(a.String(), b.String()) })
+	}
+	for _, address := range addresses {
+		request := h.buildVisitRequest(job, address)
+		if request == nil || job.isCancelled {
+			continue
+		}
+		job.isSelected[address] = true
+		handler := h.getHandler(job.name)
+		declared := expandSentRequest(handler, string(request))
+		err := declared.validate()
+		if err == nil {
+			_, err = h.invoke(handler, job.caller, declared, request)
+		}
+		if err == nil {
+			job.run.VisitedCount++
+			continue
+		}
+		_, entityID, _ := strings.Cut(address.entity, ":")
+		if job.run.Failures = append(job.run.Failures, JobFailure{entityID, address.key, err}); isRetried(err) {
+			job.retries = append(job.retries, address)
+		}
+	}
+}
+
+func isRetried(err error) bool {
+	code := GetRejectionCode(err)
+	return code == guest.CodeHandlerError || code == guest.CodeHandlerPanic
+}
+
+func (j *startedJob) containsKey(key string) bool {
+	return key >= string(j.StartKey) && (len(j.EndKey) == 0 || key < string(j.EndKey))
+}
+
+// buildVisitRequest returns nil unless job selects the row at address, as it is now.
+func (h *Harness) buildVisitRequest(job *startedJob, address rowAddress) []byte {
+	row, found := h.rows[address]
+	entityID, hasType := strings.CutPrefix(address.entity, job.declared.EntityType+":")
+	if !found || !hasType || address.table != job.declared.Table || job.EntityID != "" && entityID != job.EntityID || !h.isInJobRange(job, address) {
+		return nil
+	}
+	handler := h.getHandler(job.name)
+	request := job.newRunRequest(handler)
+	fields := request.Elem()
+	fields.FieldByName("EntityID").SetString(entityID)
+	if utf8.ValidString(address.key) {
+		fields.FieldByName("Key").SetString(address.key)
+	} else {
+		fields.FieldByName("BinaryKey").SetBytes([]byte(address.key))
+	}
+	handler.Request.GetField("row").Struct.Decode([]byte(row), fields.FieldByName("Row").Addr().UnsafePointer())
+	encoded := handler.Request.Append(nil, request.UnsafePointer())
+	if authorizeInherited(handler, job.caller, encoded) != nil {
+		return nil
+	}
+	return encoded
+}
+
+func (h *Harness) isInJobRange(job *startedJob, address rowAddress) bool {
+	if job.declared.Index == "" {
+		return job.containsKey(address.key)
+	}
+	index := h.findIndex(job.declared.Index)
+	entityID, _ := address.findIndexedEntity(index)
+	keys, _ := index.ListKeys(&rowindex.Keys{}, []byte(h.rows[address])) // A row that exceeds a limit has no entries.
+	return slices.ContainsFunc(keys, func(key []byte) bool {
+		return job.containsKey(string(rowindex.AppendPosition(nil, key, entityID, address.key)))
+	})
+}
+
+// newRunRequest returns a pointer to the request of handler, with the fields that sdk.JobVisit and sdk.JobResult share.
+func (j *startedJob) newRunRequest(handler *guest.Handler) reflect.Value {
+	request := reflect.New(handler.Request.Type)
+	fields, own := request.Elem(), handler.Request.GetField("request")
+	fields.FieldByName("JobID").SetString(j.JobID)
+	fields.FieldByName("RunID").SetString(j.run.RunID)
+	fields.FieldByName("DueUnixSeconds").SetInt(j.dueTime.Unix())
+	own.Struct.Decode([]byte(j.encodedRequest), unsafe.Add(request.UnsafePointer(), own.Offset))
+	return request
+}
+
+func (h *Harness) queueCompletion(job *startedJob) {
+	handler := h.getHandler(h.program.FindJob(job.name).CompletionHandler)
+	if handler == nil {
+		return
+	}
+	request := job.newRunRequest(handler)
+	request.Elem().FieldByName("VisitedCount").SetInt(int64(job.run.VisitedCount))
+	request.Elem().FieldByName("FailedCount").SetInt(int64(len(job.run.Failures)))
+	request.Elem().FieldByName("IsCancelled").SetBool(job.isCancelled)
+	h.queueSends(newNotice(h.program, job.caller, handler, request, h.now))
+}
