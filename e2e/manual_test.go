@@ -36,11 +36,15 @@ type manualShell struct {
 //	diff file=NAME  is applied to that file
 //	text            lists lines that the output must contain; "..." matches any text
 //	console         is skipped: it installs Quorate, which install_test.go covers
-func followPage(t *testing.T, page, quorate string) {
+//
+// replacements are pairs of old and new text for the sh blocks.
+func followPage(t *testing.T, page, quorate string, replacements ...string) {
 	registerSources()
 	content, err := os.ReadFile(filepath.Join("..", "docs", page))
 	require.NoError(t, err)
-	shell := startManualShell(t, quorate)
+	shell, basePort := startManualShell(t, quorate), reserveBasePort(t)
+	replacer := strings.NewReplacer(append(replacements,
+		"quorate dev ", fmt.Sprintf("quorate dev --base-port %d ", basePort), "127.0.0.1:7099", fmt.Sprintf("127.0.0.1:%d", basePort-1))...)
 	blocks := codeBlockPattern.FindAllStringSubmatch(string(content), -1)
 	require.NotEmpty(t, blocks)
 	require.Len(t, blocks, strings.Count(string(content), "```")/2, "a code block of %s has an unknown header", page)
@@ -51,7 +55,7 @@ func followPage(t *testing.T, page, quorate string) {
 		case fileName != "":
 			require.NoError(t, os.WriteFile(filepath.Join(shell.directory, fileName), []byte(text), 0o600))
 		case language == "sh":
-			shell.runScript(t, strings.ReplaceAll(text, "quorate dev ", fmt.Sprintf("quorate dev --base-port %d ", reserveBasePort(t))))
+			shell.runScript(t, replacer.Replace(text))
 		case language == "text":
 			shell.waitForLines(t, text)
 		default:
