@@ -12,7 +12,7 @@ import (
 
 const (
 	// hugeHeapBytes hold a heap with full caches, and initialHugeHeapBytes that of a small state.
-	hugeHeapBytes        = 1280 << 20
+	hugeHeapBytes        = 1792 << 20
 	initialHugeHeapBytes = 384 << 20
 	hugePageBytes        = 2 << 20
 	// maxHeapBytes bounds the addresses of the heap, which grows upwards.
