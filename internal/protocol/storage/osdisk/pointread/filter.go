@@ -12,8 +12,6 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/sstable/block"
-
-	"github.com/nivara-health/quorate/internal/library/prefetch"
 )
 
 const (
@@ -54,12 +52,6 @@ func (f *tableFilter) releaseLines(offset uint64) {
 }
 
 func (f *tableFilter) getLineOffset(hash uint32) int { return int(hash%f.lineCount) * filterLineBytes }
-
-func (f *tableFilter) prefetchLine(hash uint32) {
-	if f.lines != nil {
-		prefetch.LoadLine(&f.lines[f.getLineOffset(hash)])
-	}
-}
 
 func (f *tableFilter) testLine(line []byte, hash uint32) bool {
 	step := bits.RotateLeft32(hash, 15)

@@ -1,11 +1,6 @@
 package pointread
 
-import (
-	"math"
-	"slices"
-
-	"github.com/cockroachdb/pebble/v2"
-)
+import "github.com/cockroachdb/pebble/v2"
 
 // KeySet is the keys of the tables that have a record from before its capture. It is safe for concurrent use.
 type KeySet struct {
@@ -39,32 +34,18 @@ func (s *KeySet) MayContain(key []byte) bool {
 	if r.hasDeletedTable.Load() {
 		r.requestWork(nil)
 	}
-	// The cache misses of the filters overlap.
-	var buffer [24]*tableIndex
-	indexes, hash := buffer[:0], hashFilterKey(key)
-	for levelIndex, level := range current.levels {
-		if current.minSequences[levelIndex] > s.maxSequence {
-			continue
-		}
-		position, isContained := findTable(level, key)
-		if !isContained || level[position].minSequence > s.maxSequence {
-			continue
-		}
-		index := level[position].index.Load()
+	var buffer [maxStackCandidateCount]*table
+	candidates, hash := current.listCandidates(buffer[:0], key, s.maxSequence), hashFilterKey(key)
+	prefetchFilters(candidates, hash)
+	for _, candidate := range candidates {
+		index := candidate.index.Load()
 		if index == nil {
-			r.requestWork(level[position])
+			r.requestWork(candidate)
 			return true
 		}
-		index.filter.prefetchLine(hash)
-		indexes = append(indexes, index)
+		if index.mayContainHash(hash) {
+			return true
+		}
 	}
-	return slices.ContainsFunc(indexes, func(index *tableIndex) bool { return index.mayContainHash(hash) })
-}
-
-func getMinSequence(level []*table) pebble.SeqNum {
-	minSequence := pebble.SeqNum(math.MaxUint64)
-	for _, member := range level {
-		minSequence = min(minSequence, member.minSequence)
-	}
-	return minSequence
+	return false
 }

@@ -98,7 +98,7 @@ func TestFilterPastTheBudgetIsReadFromItsFile(t *testing.T) {
 	require.Less(t, paged.loadedBytes, resident.loadedBytes/10)
 
 	// Zeros would rule out every key.
-	loaded := paged.view.Load().levels[0][0]
+	loaded := paged.view.Load().levelZero.tables[0]
 	filter := loaded.index.Load().filter
 	file, err := os.OpenFile(filepath.Join(paged.directory, loaded.name), os.O_WRONLY, 0)
 	require.NoError(t, err)

@@ -212,8 +212,9 @@ func (r *Reader) storeView(levels [][]pebble.SSTableInfo, startEpoch uint64) {
 	if r.epoch != startEpoch {
 		return
 	}
-	built := &view{epoch: r.epoch, unflushedWrites: slices.Clone(r.unflushedWrites), levels: make([][]*table, len(levels))}
+	built := &view{epoch: r.epoch, unflushedWrites: slices.Clone(r.unflushedWrites)}
 	for level, infos := range levels {
+		tables := make([]*table, len(infos))
 		for index := range infos {
 			number := uint64(infos[index].BackingSSTNum)
 			if infos[index].Virtual {
@@ -222,12 +223,13 @@ func (r *Reader) storeView(levels [][]pebble.SSTableInfo, startEpoch uint64) {
 			if r.tablesByNumber[number] == nil {
 				r.tablesByNumber[number] = newTable(&infos[index], level == len(levels)-1)
 			}
-			built.levels[level] = append(built.levels[level], r.tablesByNumber[number])
+			tables[index] = r.tablesByNumber[number]
 		}
-	}
-	built.splitLevelZero()
-	for _, level := range built.levels {
-		built.minSequences = append(built.minSequences, getMinSequence(level))
+		if level == 0 {
+			built.levelZero = newOverlapIndex(tables)
+		} else if len(tables) > 0 {
+			built.lowerLevels = append(built.lowerLevels, tables)
+		}
 	}
 	r.view.Store(built)
 	r.lastView.Store(built)

@@ -290,7 +290,7 @@ func TestDamagedTableGivesNoWrongValue(t *testing.T) {
 	f.ingestChange(change{rows: map[int][]byte{0: []byte("old"), 1: []byte("deleted")}})
 	f.ingestChange(change{deletedStart: 1, deletedEnd: 2, rows: map[int][]byte{0: []byte("new")}})
 	f.requireValue(0, "new")
-	damaged := f.view.Load().levels[0][0]
+	damaged := f.view.Load().levelZero.findTables(formatKey(0))[0]
 	path := filepath.Join(f.directory, damaged.name)
 	original, err := os.ReadFile(path)
 	require.NoError(t, err)

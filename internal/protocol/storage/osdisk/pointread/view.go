@@ -2,10 +2,13 @@ package pointread
 
 import (
 	"bytes"
+	"math"
 	"slices"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/nivara-health/quorate/internal/library/prefetch"
 )
 
 // KeyRange is the smallest closed interval that contains some keys. The zero value is empty.
@@ -36,9 +39,9 @@ type table struct {
 	name   string
 	// keys includes the table's range deletions.
 	keys KeyRange
-	// isEndExclusive is true if keys.last is only the end of a range deletion. The next table may begin there.
-	isEndExclusive bool
-	minSequence    pebble.SeqNum
+	// endKey is the least key above the table. That is keys.last if it is only the end of a range deletion.
+	endKey      []byte
+	minSequence pebble.SeqNum
 	// isInLastLevel is as of the first view with the table.
 	isInLastLevel bool
 	// index is nil until the table is loaded.
@@ -46,57 +49,67 @@ type table struct {
 }
 
 func newTable(info *pebble.SSTableInfo, isInLastLevel bool) *table {
+	endKey := info.Largest.UserKey
+	if !info.Largest.IsExclusiveSentinel() {
+		endKey = slices.Concat(endKey, []byte{0})
+	}
 	return &table{
 		number: uint64(info.BackingSSTNum), name: info.BackingSSTNum.String() + ".sst",
-		keys: KeyRange{info.Smallest.UserKey, info.Largest.UserKey}, isEndExclusive: info.Largest.IsExclusiveSentinel(),
+		keys: KeyRange{info.Smallest.UserKey, info.Largest.UserKey}, endKey: endKey,
 		minSequence: info.SmallestSeqNum, isInLastLevel: isInLastLevel,
 	}
 }
 
 func (t *table) compareWithKey(key []byte) int {
-	if t.isEndExclusive && bytes.Equal(t.keys.last, key) {
+	if bytes.Compare(t.endKey, key) <= 0 {
 		return -1
 	}
-	return t.keys.compareWithKey(key)
+	return max(bytes.Compare(t.keys.first, key), 0)
 }
+
+// maxStackCandidateCount exceeds the usual depth of level 0 and the levels below it.
+const maxStackCandidateCount = 32
 
 // view is an immutable list of a database's tables. A compaction changes no value, so it leaves a view correct.
 type view struct {
 	epoch           uint64
 	unflushedWrites []unflushedWrite
-	// The tables of a level are disjoint and ascending. The first level with a record of a key has its latest.
-	levels [][]*table
-	// minSequences has the least of each level.
-	minSequences []pebble.SeqNum
+	levelZero       overlapIndex
+	// lowerLevels are those that have tables. The tables of each are disjoint and ascending.
+	lowerLevels [][]*table
 }
 
-// splitLevelZero replaces level 0, which Pebble lists from the oldest table, by its sublevels.
-// Each table goes above all older ones that it overlaps.
-func (v *view) splitLevelZero() {
-	var sublevels [][]*table
-	for _, added := range v.levels[0] {
-		depth := len(sublevels)
-		for depth > 0 && !hasOverlap(sublevels[depth-1], added.keys) {
-			depth--
+// listCandidates appends the tables whose ranges contain key, and that have a record up
+// to maxSequence. The first of them with a record of key has the latest of their records.
+func (v *view) listCandidates(candidates []*table, key []byte, maxSequence pebble.SeqNum) []*table {
+	if v.levelZero.minSequence <= maxSequence {
+		for _, candidate := range v.levelZero.findTables(key) {
+			if candidate.minSequence <= maxSequence {
+				candidates = append(candidates, candidate)
+			}
 		}
-		if depth == len(sublevels) {
-			sublevels = append(sublevels, nil)
-		}
-		index, _ := findTable(sublevels[depth], added.keys.first)
-		sublevels[depth] = slices.Insert(sublevels[depth], index, added)
 	}
-	slices.Reverse(sublevels)
-	v.levels = append(sublevels, v.levels[1:]...)
+	for _, level := range v.lowerLevels {
+		position, isContained := slices.BinarySearchFunc(level, key, (*table).compareWithKey)
+		if isContained && level[position].minSequence <= maxSequence {
+			candidates = append(candidates, level[position])
+		}
+	}
+	return candidates
 }
 
-// findTable returns the index of the first table that does not end before key, and whether that contains key.
-func findTable(level []*table, key []byte) (index int, isContained bool) {
-	return slices.BinarySearchFunc(level, key, (*table).compareWithKey)
-}
-
-func hasOverlap(level []*table, keys KeyRange) bool {
-	index, _ := findTable(level, keys.first)
-	return index < len(level) && bytes.Compare(level[index].keys.first, keys.last) <= 0
+// prefetchFilters overlaps the cache misses of the tests of hash.
+func prefetchFilters(candidates []*table, hash uint32) {
+	var buffer [maxStackCandidateCount]*byte
+	lines := buffer[:0]
+	for _, candidate := range candidates {
+		if index := candidate.index.Load(); index != nil && index.filter.lines != nil {
+			lines = append(lines, &index.filter.lines[index.filter.getLineOffset(hash)])
+		}
+	}
+	for _, line := range lines {
+		prefetch.LoadLine(line)
+	}
 }
 
 // findValue implements Reader.Get. It returns an unloaded table if that prevents a decision.
@@ -106,15 +119,13 @@ func (v *view) findValue(key []byte) (value []byte, isDecided bool, unloaded *ta
 			return nil, false, nil
 		}
 	}
-	hash := hashFilterKey(key)
-	for _, level := range v.levels {
-		position, isContained := findTable(level, key)
-		if !isContained {
-			continue
-		}
-		index := level[position].index.Load()
+	var buffer [maxStackCandidateCount]*table
+	candidates, hash := v.listCandidates(buffer[:0], key, math.MaxUint64), hashFilterKey(key)
+	prefetchFilters(candidates, hash)
+	for _, candidate := range candidates {
+		index := candidate.index.Load()
 		if index == nil {
-			return nil, false, level[position]
+			return nil, false, candidate
 		}
 		if value, result := index.findRecord(key, hash); result != recordAbsent {
 			return value, result == recordFound, nil
