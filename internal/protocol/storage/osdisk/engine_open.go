@@ -22,9 +22,10 @@ const DefaultBlockCacheBytes = 224 << 20
 
 const (
 	defaultMemTableBytes = 16 << 20
-	bloomBitsPerKey      = 10
 	maxMemTableCount     = 3
 	maxCompactionCount   = 3
+	// A read tests about 20 filters of level 0, and each false positive costs a block. The two sizes have 0.4% and 1.2% of those.
+	levelZeroBloomBitsPerKey, bloomBitsPerKey = 14, 10
 	// maxOpenTableCount allows for about a terabyte.
 	maxOpenTableCount = 32 << 10
 	// openVerifiedBytes bounds the time of a start. Package storage reads the other tables in the background.
@@ -78,7 +79,7 @@ func newPebbleOptions(settings Options, faults *faultReporter, pacer *compaction
 	}
 	options.TargetFileSizes[0] = 4 << 20
 	options.Levels[0].BlockSize, options.Levels[0].IndexBlockSize = 8<<10, 4<<10
-	options.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
+	options.Levels[0].FilterPolicy, options.Levels[1].FilterPolicy = bloom.FilterPolicy(levelZeroBloomBitsPerKey), bloom.FilterPolicy(bloomBitsPerKey)
 	// Row blocks cost a third less CPU to write and to compact. See checkTableVersion.
 	options.Experimental.EnableColumnarBlocks = func() bool { return false }
 	// Tables of level 0 are short-lived, so compressing them saves little disk space.
