@@ -47,7 +47,7 @@ func (c *changeCollector) collectChanges() error {
 		c.deleteRange(start, end, func(visit visitFunc) error { return c.scanRows(start, end, visit) })
 	}
 	c.noteError(c.files.VisitAppended(func(key, value []byte) { c.addChange(key, nil, value) }))
-	c.checkpoint.rows.VisitChanges(c.readRow, func(key, previous, value []byte) {
+	c.checkpoint.rows.VisitChanges(c, func(key, previous, value []byte) {
 		if previous == nil {
 			var err error
 			previous, err = c.files.ReadHiddenValue(key)
@@ -101,8 +101,15 @@ func (c *changeCollector) scanRows(start, end []byte, visit visitFunc) error {
 	return c.prefix.scanRows(c.store.engine, start, end, visit)
 }
 
-// readRow returns the value of key in the engine. Nearly all the keys that it gets are new.
-func (c *changeCollector) readRow(key []byte, isInserted bool) []byte {
+// PrefetchHashes implements rowtable.EngineReader.
+func (c *changeCollector) PrefetchHashes(hashes []uint64) {
+	for _, hash := range hashes {
+		c.checkpoint.filter.PrefetchHash(hash)
+	}
+}
+
+// ReadRow implements rowtable.EngineReader. Nearly all the keys that it gets are new.
+func (c *changeCollector) ReadRow(key []byte, isInserted bool) []byte {
 	c.engineKey = c.prefix.encodeKey(c.engineKey, key)
 	if isLedgerKey(key) && c.followsLastLedgerKey(key) || !isLedgerKey(key) && isInserted && !c.checkpoint.filter.mayContainKey(c.engineKey) {
 		return nil

@@ -65,9 +65,9 @@ type keyFilter struct {
 }
 
 // PrefetchHash implements rowtable.Filter.
-func (f *keyFilter) PrefetchHash(hash uint64) {
-	f.current.prefetchBlock(hash)
-	f.previous.prefetchBlock(hash)
+func (c *keyCoverage) PrefetchHash(hash uint64) {
+	c.current.prefetchBlock(hash)
+	c.previous.prefetchBlock(hash)
 }
 
 // MayContain implements rowtable.Filter.

@@ -46,18 +46,41 @@ func (s *writeSet) releasePreviousValues() {
 	}
 }
 
+// EngineReader has the previous values that a Table has not kept.
+type EngineReader interface {
+	// PrefetchHashes precedes the calls of ReadRow with isInserted for the keys that have hashes.
+	PrefetchHashes(hashes []uint64)
+	// ReadRow takes isInserted if the Filter had key in case the engine has it.
+	ReadRow(key []byte, isInserted bool) []byte
+}
+
+// prefetchBatch prepares the first prefetchDistance of addresses, and starts to load the rows of the next as many.
+func (c *Checkpoint) prefetchBatch(addresses []rowAddress, engine EngineReader, hashes []uint64) {
+	batchLength := min(prefetchDistance, len(addresses))
+	for _, address := range addresses[:batchLength] {
+		if r := c.arena.getRow(address); r.flags&(flagInserted|flagNew) == flagInserted {
+			hashes = append(hashes, HashKey(r.getKey()))
+		}
+	}
+	engine.PrefetchHashes(hashes)
+	for _, address := range addresses[batchLength:min(2*prefetchDistance, len(addresses))] {
+		c.arena.getRow(address).prefetchLines()
+	}
+}
+
 // VisitChanges visits the rows in no order. previous is the value that remains of key in the engine after the deleted
-// ranges, and value replaces it. Either may be nil. readEngine returns the values that the Table has not kept.
-// Its isInserted means that the Filter had key if the engine has it.
-func (c *Checkpoint) VisitChanges(readEngine func(key []byte, isInserted bool) []byte, visit func(key, previous, value []byte)) {
-	rangeClasses := c.set.getRangeClasses()
+// ranges, and value replaces it. Either may be nil.
+func (c *Checkpoint) VisitChanges(engine EngineReader, visit func(key, previous, value []byte)) {
+	rangeClasses, hashBuffer := c.set.getRangeClasses(), make([]uint64, 0, prefetchDistance)
 	for classIndex, class := range c.set.classes {
 		if class == nil {
 			continue
 		}
 		hasRanges := rangeClasses.contains(byte(classIndex))
 		for index, address := range class.addresses {
-			c.arena.getRow(class.addresses[min(index+prefetchDistance, len(class.addresses)-1)]).prefetchLines()
+			if index%prefetchDistance == 0 {
+				c.prefetchBatch(class.addresses[index:], engine, hashBuffer)
+			}
 			r := c.arena.getRow(address)
 			key, value, previous := r.getKey(), r.getValue(), []byte(nil)
 			switch kept := class.previous[index]; {
@@ -67,7 +90,7 @@ func (c *Checkpoint) VisitChanges(readEngine func(key []byte, isInserted bool) [
 				}
 			case kept.length == 0 || r.flags&flagNew != 0:
 			case kept.length == unknownLength:
-				previous = readEngine(key, r.flags&flagInserted != 0)
+				previous = engine.ReadRow(key, r.flags&flagInserted != 0)
 			default:
 				previous = (*c.set.previousValues)[kept.offset:][:kept.length]
 			}
