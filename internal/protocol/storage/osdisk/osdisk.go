@@ -96,13 +96,19 @@ func (d *Disk) ListFiles() ([]string, error) {
 	return names, err
 }
 
-// OpenFile implements disk.Disk.
+// OpenFile implements disk.Disk. Each retry of an older command opens a file, and
+// os.OpenFile would add four system calls in a failed attempt to register it with the poller.
 func (d *Disk) OpenFile(name string) (disk.File, error) {
-	opened, err := os.OpenFile(d.getPath(name), os.O_RDWR|os.O_CREATE, fileMode)
-	if err != nil {
-		return nil, err
+	path := d.getPath(name)
+	for {
+		descriptor, err := unix.Open(path, unix.O_RDWR|unix.O_CREAT|unix.O_CLOEXEC, fileMode)
+		if err == nil {
+			return file{os.NewFile(uintptr(descriptor), path)}, nil
+		}
+		if !errors.Is(err, unix.EINTR) {
+			return nil, &os.PathError{Op: "open", Path: path, Err: err}
+		}
 	}
-	return file{opened}, nil
 }
 
 // RenameFile implements disk.Disk.

@@ -8,6 +8,12 @@ import (
 )
 
 // The second write is to a frozen row in one case, and to a clean row in the other.
+type engineReaderFunc func(key []byte, isInserted bool) []byte
+
+func (engineReaderFunc) PrefetchHashes([]uint64) {}
+
+func (f engineReaderFunc) ReadRow(key []byte, isInserted bool) []byte { return f(key, isInserted) }
+
 func TestPreviousValueIsCopiedOnlyIfItIsSmall(t *testing.T) {
 	for _, byteCount := range []int{maxCopiedValueBytes, maxCopiedValueBytes + 1} {
 		for _, isFrozen := range []bool{false, true} {
@@ -22,11 +28,11 @@ func TestPreviousValueIsCopiedOnlyIfItIsSmall(t *testing.T) {
 			s.Set(key, []byte("c"))
 			isCopied, isRead := s.dirty.previousValues != nil, false
 			var changes [][2]string
-			s.BeginCheckpoint().VisitChanges(func(key []byte, isInserted bool) []byte {
+			s.BeginCheckpoint().VisitChanges(engineReaderFunc(func(key []byte, isInserted bool) []byte {
 				require.False(t, isInserted, "the filter lacks the key of a row that has never been evicted")
 				isRead = true
 				return s.engine.Get(key)
-			}, func(_, previous, value []byte) { changes = append(changes, [2]string{string(previous), string(value)}) })
+			}), func(_, previous, value []byte) { changes = append(changes, [2]string{string(previous), string(value)}) })
 			require.Equal(t, [][2]string{{string(expected), "c"}}, changes)
 			require.Equal(t, byteCount <= maxCopiedValueBytes, isCopied)
 			require.NotEqual(t, isCopied, isRead)
