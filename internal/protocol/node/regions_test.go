@@ -226,3 +226,16 @@ func TestNearerRegionThatHasNotCaughtUpNarrowsNoWindow(t *testing.T) {
 	maxLatency, _ := c.runLoad(2 * time.Second)
 	require.Less(t, maxLatency, regionRoundTrips["bc"]+localTime)
 }
+
+// The region regains a vote and the leaders at the same moment.
+func TestHandoverToARegionThatWasLostTakesNoLongerThanAnother(t *testing.T) {
+	t.Parallel()
+	// The region counts as lost after 3 s.
+	c := startRegionCluster(t, 1, func(cluster *config.Cluster) { cluster.ReplaceAfter = config.Duration(30 * time.Second) })
+	c.faultyZone, c.addedLinkDelay = "a", -1
+	c.scheduler.RunFor(10 * time.Second)
+	c.faultyZone, c.addedLinkDelay = "", 0
+	_, longestGap := c.runLoad(7 * time.Second)
+	require.Equal(t, []string{"a"}, c.listLeaderZones())
+	require.Less(t, longestGap, 4*regionRoundTrips["ab"]+localTime)
+}

@@ -6,7 +6,11 @@ package replica
 import (
 	"time"
 
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/nivara-health/quorate/internal/library/probe"
+	"github.com/nivara-health/quorate/internal/protocol/replica/health"
 )
 
 const (
@@ -23,6 +27,13 @@ type handover struct {
 	isAnnounced    bool
 	isOverdue      bool
 	isTransferring bool
+}
+
+// takeover is a leader's MsgTimeoutNow at its successor. Raft drops that while a committed change of configuration is
+// unapplied, and the leader would then refuse commands for a whole lease. To Raft, repeating it is only a duplicate message.
+type takeover struct {
+	order       *raftpb.Message
+	arrivalTick int
 }
 
 func (r *Replica) isWillingToLead() bool { return !r.shutdown.isRequested && r.health.IsHealthy() }
@@ -44,6 +55,10 @@ func (r *Replica) chooseSuccessor(m *member) *peer {
 			}
 		}
 		return lastResort
+	}
+	// A drain would also wait for the entries of a change of configuration, without commands.
+	if len(m.configuration.OutgoingVoters) > 0 || r.applied.Index < m.leadership.configurationChangeIndex {
+		return nil
 	}
 	if preferred := r.findPreferredPeer(m); preferred != nil && r.health.PermitReturn(r.config.Group, preferred.raftID, preferred.readyTicks) {
 		return preferred
@@ -92,4 +107,20 @@ func (r *Replica) beginHandover(l *leadership, target *peer) {
 		h.isOverdue = true
 		r.queueReady()
 	})
+}
+
+// advanceTakeover steps the order until the member campaigns, or until the leader is about to give up the transfer.
+func (r *Replica) advanceTakeover(m *member) {
+	order := m.takeover.order
+	if order == nil {
+		return
+	}
+	if !r.canCampaign(m) || r.health.GetTickCount()-m.takeover.arrivalTick > health.ResponsiveTicks {
+		m.takeover.order = nil
+		return
+	}
+	_ = m.node.Step(order) // Fails only for a response.
+	if status := m.node.BasicStatus(); status.RaftState != raft.StateFollower || status.GetTerm() != order.GetTerm() {
+		m.takeover.order = nil
+	}
 }

@@ -65,6 +65,7 @@ type member struct {
 
 	election   *election.Timer
 	leadership *leadership // Set while node is the leader.
+	takeover   takeover
 	receiver   *snapshot.Receiver
 	transfers  transferState
 	recorder   recovery.Recorder
@@ -143,6 +144,7 @@ func (r *Replica) processReady() {
 	if m.leadership != nil {
 		m.submitWork()
 	}
+	r.advanceTakeover(m)
 	r.drainReady(m)
 	if m.leadership != nil {
 		r.changeConfiguration(m)

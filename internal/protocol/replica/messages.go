@@ -218,9 +218,9 @@ func (r *Replica) handleRaftMessage(m *member, envelope *replicapb.Envelope) {
 			m.election.ObserveCandidate()
 		}
 	case raftpb.MsgTimeoutNow:
-		if !r.canCampaign(m) {
-			return
-		}
+		m.takeover = takeover{order: message, arrivalTick: r.health.GetTickCount()}
+		r.queueReady()
+		return
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
 		if m.leadership != nil && message.GetTerm() == m.term {
 			m.leadership.recordResponse(envelope.From, envelope.Raft.AcceptsLeadership)

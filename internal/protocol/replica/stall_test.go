@@ -5,8 +5,11 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/loop/simloop"
+	"github.com/nivara-health/quorate/internal/protocol/replica/replicapb"
 )
 
 // stallApplyLoops delays the next task of each machine's apply loop by a minute.
@@ -57,4 +60,25 @@ func TestApplyDelayShowsAStallUntilItEnds(t *testing.T) {
 	require.Zero(t, c.machines[0].replica.GetApplyDelay())
 	c.RunFor(31 * time.Second)
 	require.Zero(t, c.machines[1].replica.GetApplyDelay())
+}
+
+func TestSuccessorCampaignsOnceItHasAppliedAChangeOfConfiguration(t *testing.T) {
+	c := startClusterWithSpares(t, 1, 3, 4)
+	c.RunFor(time.Second)
+	leader, orderCount := c.machines[0], 0
+	require.Same(t, leader, c.getLeader())
+	c.GetTaskDelay = func(process *simloop.Process, loopName string) time.Duration {
+		if loopName == "apply" && process != leader.process {
+			return 5 * time.Millisecond
+		}
+		return 0
+	}
+	c.dropMessage = func(from, _ group.NodeID, envelope *replicapb.Envelope) bool {
+		if from == leader.id && envelope.Raft.GetType() == int32(raftpb.MsgTimeoutNow) {
+			orderCount++
+		}
+		return false
+	}
+	c.moveTo(2, 3, 4)
+	require.Equal(t, 1, orderCount)
 }

@@ -107,3 +107,58 @@ func TestZoneThatHasLostTheLeadersWaitsLongerToGetThemBack(t *testing.T) {
 	c.runFor(roundDuration)
 	require.Equal(t, zones[:1], ListLeaderZones(c.Topology))
 }
+
+func TestLeaderWaitsForTheLoadOfANearerZoneBeforeItMovesFarther(t *testing.T) {
+	c, zones := newRegionCluster(t, 25, 45, 65)
+	c.runFor(rankSettleTime)
+	c.setEvenLoad(0.5)
+	for range time.Minute / roundDuration {
+		// So it is after each move to those nodes.
+		for _, id := range c.listZoneNodes(zones[1]) {
+			delete(c.history.nodes, id)
+		}
+		c.runFor(roundDuration)
+		_, byZone := c.countFirstNodes("")
+		require.Zero(t, byZone[zones[2]])
+	}
+	require.Greater(t, c.getMaxBusyShare(), overloadedShare+0.05)
+}
+
+func TestReturningZoneMovesNoLeaderBetweenTheOthers(t *testing.T) {
+	c, zones := newRegionCluster(t, 25, 45, 65)
+	c.runFor(rankSettleTime)
+	c.zones, c.isLagging = NewZoneHistory(10*testDeadRounds), map[uint32]bool{}
+	c.setZoneLiveness(zones[0], Silent)
+	c.planRounds(2 * testDeadRounds)
+	// The elections were won by the longest logs, and left one node overloaded.
+	var leaders []uint32
+	for _, placement := range c.Groups {
+		isInNextZone := func(id uint32) bool { return FindNode(c.Topology, id).Zone == zones[1] }
+		candidates := slices.DeleteFunc(slices.Clone(placement.Target), func(id uint32) bool { return !isInNextZone(id) })
+		leaders = append(leaders, slices.Min(append(candidates, slices.Max(placement.Target))))
+	}
+	c.setZoneLiveness(zones[0], Alive)
+	for _, id := range c.listZoneNodes(zones[0]) {
+		c.isLagging[id] = true
+	}
+	c.setEvenLoad(0.3)
+	c.foreignShares[leaders[0]] = 0.5
+	for round := range 2 * DefaultSettleCount {
+		for _, node := range c.Nodes {
+			c.history.RecordReport(node.Id, c.measureNode(node.Id, 0), round)
+		}
+		observation := c.observe()
+		for index, report := range observation.Groups {
+			report.Leader = leaders[index]
+		}
+		observation.Loads, observation.Distances = c.history, c.distances
+		require.Equal(t, zones[:1], Plan(c.Topology, observation).LostZones)
+		for index, placement := range c.Groups[:len(c.Groups)-1] {
+			require.Equal(t, leaders[index], placement.Target[0], "partition %d in round %d", index, round)
+		}
+	}
+	clear(c.isLagging)
+	c.planRounds(testDeadRounds)
+	_, byZone := c.countFirstNodes("")
+	require.Equal(t, map[string]int{zones[0]: 60}, byZone)
+}

@@ -155,12 +155,20 @@ func (l *loadPlanner) isPermitted(move loadMove) bool {
 	target := l.topology.Groups[move.groupIndex].Target
 	position, currentNodes := slices.Index(target, move.from.Id), l.Groups[move.groupIndex].CurrentNodes
 	if move.isLeadership {
-		return position == 0 && slices.Contains(target, move.to.Id) && slices.Contains(currentNodes, move.to.Id)
+		return position == 0 && slices.Contains(target, move.to.Id) && slices.Contains(currentNodes, move.to.Id) && !l.skipsUnsettledNode(move, currentNodes)
 	}
 	return position > 0 && !slices.Contains(target, move.to.Id) && len(currentNodes) >= len(target) &&
 		l.moveCount < l.moveLimit && l.incomingCounts[move.to.Id] < maxIncomingCount &&
 		l.countByZone(subtractIDs(target, []uint32{move.from.Id}))[move.to.Zone] < l.getZoneLimit(len(target)) &&
 		l.mayTakeVote(target, move.from.Id)(move.to.TopologyNode)
+}
+
+// skipsUnsettledNode reports whether move leaves for a worse rank while the load of a better placed replica is still unknown.
+func (l *loadPlanner) skipsUnsettledNode(move loadMove, currentNodes []uint32) bool {
+	return move.to.LeaderRank > move.from.LeaderRank && slices.ContainsFunc(currentNodes, func(id uint32) bool {
+		return l.getLeaderRank(id) < move.to.LeaderRank &&
+			!slices.ContainsFunc(l.estimates, func(estimate *nodeEstimate) bool { return estimate.Id == id })
+	})
 }
 
 func (l *loadPlanner) applyMove(chosen loadMove) {

@@ -84,26 +84,26 @@ func acceptAnyNode(uint32) bool { return true }
 
 // balanceLeaders reorders the partitions' targets until no preferred leader is
 // ineligible, has a worse rank than another eligible replica of its partition, or leads two partitions more than one of its own rank.
-// It undoes no placement by load.
-func (p *placer) balanceLeaders(isEligible func(id uint32) bool) {
+// It undoes no placement by load, and moves the leader of a partition whose index isPinned only to a better rank.
+func (p *placer) balanceLeaders(isEligible func(id uint32) bool, isPinned map[int]bool) {
 	partitions := p.topology.Groups[:len(p.topology.Groups)-1]
 	leaderCounts := map[uint32]int{}
 	for _, placement := range partitions {
 		leaderCounts[placement.Target[0]]++
 	}
-	isUneven := func(from, to uint32) bool {
+	isUneven := func(partition int, from, to uint32) bool {
 		if p.getLeaderRank(to) != p.getLeaderRank(from) {
 			return p.getLeaderRank(to) < p.getLeaderRank(from) && !isRelieved(FindNode(p.topology, to))
 		}
-		return leaderCounts[to]+1 < leaderCounts[from] &&
+		return !isPinned[partition] && leaderCounts[to]+1 < leaderCounts[from] &&
 			!FindNode(p.topology, from).GetReceivedLoad() && !isRelieved(FindNode(p.topology, to))
 	}
 	for hasChanged := true; hasChanged; {
 		hasChanged = false
-		for _, placement := range partitions {
+		for partition, placement := range partitions {
 			target := ListTargetVoters(placement)
 			for index, id := range target {
-				if isEligible(id) && (!isEligible(target[0]) || isUneven(target[0], id)) {
+				if isEligible(id) && (!isEligible(target[0]) || isUneven(partition, target[0], id)) {
 					leaderCounts[target[0]]--
 					leaderCounts[id]++
 					target[0], target[index], hasChanged = id, target[0], true
@@ -164,7 +164,7 @@ func PlaceReplicas(cluster *config.Cluster, replicaCount, controlReplicaCount in
 		})
 		zoneLeaderCounts[FindNode(t, placement.Target[0]).Zone]++
 	}
-	p.balanceLeaders(acceptAnyNode)
+	p.balanceLeaders(acceptAnyNode, nil)
 	spreadSuccessors(t.Groups[:partitionCount])
 	cluster.PartitionReplicas = make([][]group.NodeID, partitionCount)
 	for index := range partitionCount {

@@ -146,16 +146,39 @@ func Plan(t *wire.Topology, observation Observation) Outcome {
 	p.planMoves(moveLimit)
 	if !p.IsMassOutage && !p.DisableBalancing {
 		p.AreRanksChanged = p.Distances.updateRanks(t)
-		// A silent node stays preferred until it is dead, so that a restart moves no other leader.
-		p.balanceLeaders(func(id uint32) bool {
-			return isActive(FindNode(t, id)) && p.GetLiveness(id) != Dead && !p.Zones.isLost(p.getZone(id))
-		})
-		if p.Loads != nil {
-			p.balanceLoad(moveLimit)
-		}
+		p.planLeaders(moveLimit)
 		p.orderSuccessors()
 	}
 	return p.Outcome
+}
+
+// planLeaders moves no leader by count or load while a lost zone is returning, since that zone will soon take them back.
+func (p *planner) planLeaders(moveLimit int) {
+	// A silent node stays preferred until it is dead, so that a restart moves no other leader.
+	isEligible := func(id uint32) bool {
+		return isActive(FindNode(p.topology, id)) && p.GetLiveness(id) != Dead && !p.Zones.isLost(p.getZone(id))
+	}
+	isZoneReturning := slices.ContainsFunc(p.topology.Nodes, func(node *wire.TopologyNode) bool {
+		return isActive(node) && p.isAlive(node.Id) && p.Zones.isLost(node.Zone) && !p.Zones.isHealing(node.Zone)
+	})
+	isPinned := map[int]bool{}
+	for index, report := range p.Groups[:len(p.Groups)-1] {
+		if !isZoneReturning || report == nil || !isEligible(report.Leader) {
+			continue
+		}
+		target := ListTargetVoters(p.topology.Groups[index])
+		if position := slices.Index(target, report.Leader); position == 0 || position > 0 && !isEligible(target[0]) {
+			target[0], target[position], isPinned[index] = report.Leader, target[0], true
+		}
+	}
+	p.balanceLeaders(isEligible, isPinned)
+	switch {
+	case p.Loads == nil:
+	case isZoneReturning:
+		clear(p.Loads.nodes) // Snapshots distort the loads.
+	default:
+		p.balanceLoad(moveLimit)
+	}
 }
 
 func (p *planner) planMoves(moveLimit int) {
