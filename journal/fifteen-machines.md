@@ -14,3 +14,47 @@ The smallest cluster that answers it has those 15 machines, an S3 server in each
 
 The floor took three entries for a command across two groups, and spread its leaders over all nodes. Quorate now answers at the decision and gathers its leaders in one region, so that floor would have been
 slower than the system it bounds. It now answers after two entries, and `--zones` gives it the same placement.
+
+## The first run
+
+Commit `96d24372`. It held 50,000 commands a second for 380 s without a failed command, and both generators' checks passed. The hosts were overcommitted: each machine lost 0.3 to 2.9 of its 8 cores to steal time, and one
+generator 4.5. Most of that is the delay with which an idle core wakes, since the floor caused as much with a third of the work. Times are in ms.
+
+| Period | Single p50, p99 | Cross p50, p99 | Longest gap |
+|---|---|---|---|
+| The floor with `--slot 1ms`, before and after; range over the generators | 33-39, 64-85 | 68-73, 112-135 | |
+| Normal | 52, 197 | 101, 257 | 244 |
+| Without a | 89, 263 | 172, 435 | 954 |
+| a returns | 84, 591 | 165, 657 | 576 |
+| Rebuild, in 22 s | 57, 168 | 126, 294 | 461 |
+| Full backup of 6.2 GiB, in 31 s | 51, 145 | 116, 271 | 632, when one disk stalled |
+| Rolling restart, in 96 s | 47, 118 | 106, 221 | 270 |
+
+The floor without a slot had a p99 of 97 and 163 ms, and with 3 ms 91 and 151. The p99 followed the leader's machine: 72 ms on one with 4% steal time, and 130 on those with 13% to 22%.
+At the loss, most partitions had gaps of 560 to 610 ms. Those above 800 needed a follower on a machine with 33% steal time.
+
+### The return
+
+The gap at a return was 130 ms after a loss of 15 s, and 480 to 730 ms after one of 60 s. I expected snapshots or the catch-up to be the cause. It was the 30 s after which a region counts as lost, in three ways.
+The first two rows are simulated time; the test needs no load to show them.
+
+| Cause | Change | Gap |
+|---|---|---|
+| The region regains a vote and the leaders in one round of the planner. Raft drops `MsgTimeoutNow` while a committed change of configuration is unapplied, and the leader then refuses commands for its lease. | The successor repeats the message for up to two ticks. | From 476-527 to 116 ms |
+| The drain before that handover also waited for the change's two entries. | A planned handover begins after the change. | From 116 to 89 ms |
+| A mass outage ends at the region's first report, but the region stays lost for 20 s more. The planner then replaced its preferred leaders by count, ignoring who led: 13 leaders moved within b, at four round trips of 65 ms. The snapshots' load moved nine more, eight of them to c. | Meanwhile the actual leader is the preferred one, and nothing moves by count or load. | Those moves had gaps of 200 to 500 ms. |
+
+### Placement by load
+
+Steal time counts as busy, so nodes that used 3.3 of 8 cores gave up leaders, and after five minutes only half were in a. I first took that for the cause of the tail, but the p99 fell as they left: a leader's p50 was
+58 ms on a slow machine in a, and 46 in b. Only the moves to c gained nothing, with 63 ms. Several were made because the nodes of b had just received a leader, so that their load was unknown. A leader now waits for those measurements.
+
+### The restore
+
+All nodes were killed and wiped after the checks. The restore took 142 s: 41 s to load 31 GiB, and 97 s to roll 140 s of history forward. The nodes were ready 22 s later, and again served 50,000 commands a second.
+Payments stayed held for 150 s, not the 19 s of a quiet cluster: the listing's minute of clock margin had 2.8 million payments, and each batch of 500,000 reads all pending intents again. That is left as it is.
+
+## The second question
+
+The p99 is twice the floor's. Two rules may amplify a machine's delays, and neither shows on one machine: the window takes jitter for a bottleneck, and a leader sends each entry to only two followers, where the floor takes the
+fastest two of four. Does either matter, or the tick? One build switches between the variants every 6 s. A further run then checks the return.
