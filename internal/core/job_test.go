@@ -359,3 +359,22 @@ func TestTenantReachesOnlyItsOwnRowsAndJobs(t *testing.T) {
 	require.Empty(t, c.listVisits("b/2"))
 	require.Contains(t, c.getJob("table/third/north").Jobs[0].WaitingReason, "declares no tenant")
 }
+
+func TestCompletionRunsUnderTheStartingVersionOnlyIfTheActiveOneLacksTheJob(t *testing.T) {
+	for _, hasJob := range []bool{false, true} {
+		c := newJobCluster(t, 0)
+		c.putRows("a/1", 2, "")
+		c.run("start:table:j:"+countVisit+":1", "a/1")
+		c.runFor(100 * time.Millisecond)
+		c.deployChanged(coretest.JobVersionPrefix+"2", c.controlIndex+1, func(manifest *wire.Manifest) {
+			if hasJob {
+				coretest.AddJobs(manifest)
+				manifest.Jobs[0].CompletionHandler = ""
+			}
+		})
+		c.operate(0, wire.EffectAction_EFFECT_ACTION_CANCEL_JOB, "table/j/")
+		c.runFor(100 * time.Millisecond)
+		require.Equal(t, map[bool]string{false: "1", true: "-"}[hasJob], c.run("get:a/done:j", "a/done"))
+		c.requireNoRuns()
+	}
+}

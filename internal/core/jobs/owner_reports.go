@@ -5,7 +5,6 @@ import (
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
-	"github.com/nivara-health/quorate/internal/core/modules"
 	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/placement"
 	"github.com/nivara-health/quorate/internal/library/probe"
@@ -71,29 +70,25 @@ func (o *Owner) endRun(record *corepb.JobRecord) {
 	}
 }
 
-// findCompletionHandler returns nil unless version, which may be nil, has a handler for the completion of the job with name.
-func findCompletionHandler(version *modules.Version, name string) *schema.Handler {
-	if version == nil || version.FindJob(name) == nil {
-		return nil
-	}
-	return version.GetHandler(version.FindJob(name).CompletionHandler)
-}
-
-// queueCompletion uses the handler of the active version or, if that cannot take the request, the one of the version that has started the job.
+// queueCompletion uses the active version or, if that cannot run the job, the one that has started it.
 func (o *Owner) queueCompletion(record *corepb.JobRecord) {
 	key, run, specification := placement.ParseJobKey(record.Status.Key), record.Status.Run, record.Specification
-	payload := wire.Marshal(&wire.JobCompletionRequest{
+	version := o.Modules.GetActiveVersion(key.Module)
+	job, err := findRunnableJob(version, specification)
+	if err != nil {
+		version = o.Modules.GetVersion(specification.CodeHash)
+		job, err = findRunnableJob(version, specification)
+	}
+	if err != nil || job.CompletionHandler == "" {
+		return
+	}
+	send := o.newSend(key.Module, job.CompletionHandler, o.base.Metadata.LogUnixNanos)
+	send.Command.Payload = wire.Marshal(&wire.JobCompletionRequest{
 		JobId: key.ID, RunId: run.RunId, Request: specification.Options.GetRequest(), DueUnixSeconds: run.DueUnixNanos / state.NanosPerSecond,
 		VisitedCount: run.Counts.VisitedCount, FailedCount: run.Counts.FailedCount, IsCancelled: run.IsCancelled,
 	})
-	for _, version := range []*modules.Version{o.Modules.GetActiveVersion(key.Module), o.Modules.GetVersion(specification.CodeHash)} {
-		if handler := findCompletionHandler(version, key.Name); handler != nil && handler.ValidateRequest(payload) == nil {
-			send := o.newSend(key.Module, handler.Name, o.base.Metadata.LogUnixNanos)
-			send.Command.Payload, send.Command.FieldPresence = payload, schema.EncodeDeclaredPresence(handler.Request)
-			send.AcceptingCodeHash, send.Caller = version.CodeHash[:], specification.Caller
-			send.CausePeriods = o.listCausePeriods(record.CausePeriods, run.DueUnixNanos)
-			o.Sends.QueueSend(send)
-			return
-		}
-	}
+	send.Command.FieldPresence = schema.EncodeDeclaredPresence(version.GetHandler(job.CompletionHandler).Request)
+	send.AcceptingCodeHash, send.Caller = version.CodeHash[:], specification.Caller
+	send.CausePeriods = o.listCausePeriods(record.CausePeriods, run.DueUnixNanos)
+	o.Sends.QueueSend(send)
 }

@@ -21,7 +21,7 @@ const (
 	maxStepKeyCount   = 2048
 	// These convert seeks, point reads and the bytes of values to the cost of keys.
 	keysPerSeek      = 16
-	keysPerPointRead = 3
+	keysPerPointRead = 7
 	bytesPerKey      = 512
 	// minStepIntervalNanos bounds the share of a partition's time that goes to keys which the job does not select.
 	minStepIntervalNanos = 5 * state.NanosPerMillisecond
@@ -113,12 +113,9 @@ func (r *Run) readCandidates(batch *candidateBatch) {
 	}
 }
 
-// isSelectable spares the rate the rows that a visit would skip. It reads no row of a table that has no tenant's run.
+// isSelectable spares the rate the rows of an index that a visit would skip. The scan of a table has checked its own.
 func (r *Run) isSelectable(rowKey []byte) bool {
-	if r.hasIndex() && r.isSelected(rowKey) {
-		return false
-	}
-	return !r.hasIndex() && r.key.Tenant == "" || r.BuildRequest(rowKey) != nil
+	return !r.hasIndex() || !r.isSelected(rowKey) && r.BuildRequest(rowKey) != nil
 }
 
 func (r *Run) selectRow(rowKey []byte, causePeriods []*wire.CausePeriod) *corepb.Send {
@@ -155,8 +152,10 @@ func (r *Run) readTable(batch *candidateBatch) {
 			entity := key[:bytes.IndexByte(key, 0)+1]
 			isBefore, isAfter := bytes.Compare(key[len(entity):], lowerSuffix) < 0, bytes.Compare(key[len(entity):], upperSuffix) >= 0
 			if !isBefore && !isAfter {
-				rowKey := bytes.Clone(key)
-				batch.candidates = append(batch.candidates, candidate{rowKey, rowKey})
+				if entityID := entity[len(declaration.EntityType)+2 : len(entity)-1]; len(value) > 0 && r.job.BelongsTo(r.key.Tenant, entityID, value[1:]) {
+					rowKey := bytes.Clone(key)
+					batch.candidates = append(batch.candidates, candidate{rowKey, rowKey})
+				}
 				return true
 			}
 			if skippedCount++; !bytes.Equal(entity, skippedEntity) {

@@ -32,7 +32,7 @@ func (r *Run) BuildRequest(rowKey []byte) []byte {
 	entity := state.GetRowEntity(rowKey)
 	_, entityID := placement.ParseEntity(entity)
 	key := rowKey[len(entity)+len(r.job.Table)+3:]
-	if len(stored) == 0 || r.hasIndex() && !r.hasIndexKeyInRange(entityID, key, stored[1:]) {
+	if len(stored) == 0 || !r.job.BelongsTo(r.key.Tenant, []byte(entityID), stored[1:]) || r.hasIndex() && !r.hasIndexKeyInRange(entityID, key, stored[1:]) {
 		return nil
 	}
 	request := wire.JobVisitRequest{
@@ -44,11 +44,7 @@ func (r *Run) BuildRequest(rowKey []byte) []byte {
 	} else {
 		request.BinaryKey = key
 	}
-	encoded := wire.Marshal(&request)
-	if r.key.Tenant != "" && r.job.Visit.AuthorizeInherited(r.start.Specification.Caller, encoded) != nil {
-		return nil
-	}
-	return encoded
+	return wire.Marshal(&request)
 }
 
 // IsRequestCurrent reports whether the attempt of a visit, whose row was not locked, would still begin with request.

@@ -31,13 +31,8 @@ type Job struct {
 	rowTags []uint64
 }
 
-// FindJob returns nil if the module, which may be nil, lacks the job.
-func (m *Module) FindJob(name string) *Job {
-	if m == nil {
-		return nil
-	}
-	return m.jobs[name]
-}
+// FindJob returns nil if the module lacks the job.
+func (m *Module) FindJob(name string) *Job { return m.jobs[name] }
 
 // GetIndexID returns 0 if the job has no index.
 func (j *Job) GetIndexID() uint64 {
@@ -103,6 +98,18 @@ func (j *Job) AuthorizeCaller(caller wire.Caller) error {
 		return fmt.Errorf("job %s declares no tenant, so a caller with a tenant cannot use it", j.Name)
 	}
 	return j.Visit.checkRoles(caller)
+}
+
+// BelongsTo reports whether a run of tenant, which is empty if it has none, may visit an encoded row of the entity with entityID.
+func (j *Job) BelongsTo(tenant string, entityID, row []byte) bool {
+	switch tags := j.Visit.tenantTags; {
+	case tenant == "":
+		return true
+	case j.Visit.TenantField == "entity_id":
+		return string(entityID) == tenant
+	default:
+		return len(tags) == 2 && tags[0]/protofield.Number == jobRowNumber && string(findBytesField(row, tags[1])) == tenant
+	}
 }
 
 // ValidateRequest checks the job's own request, in binary form.
