@@ -40,6 +40,18 @@ status instead. The end of the return period is the status `final`, not `applied
 A first design replaced the status of a failed callback by the next one. The send queue's reference to that callback could then run a later review as a callback. Now a payment waits for its callback,
 which is free, because the look-up can be repeated.
 
+## Measured
+
+One run of each, with three nodes, eight partitions, the stub and the client on four cores of a busy machine. CPU is that of the three nodes together, for the module `internal/testmodules/ach`.
+
+| Case | Result |
+|---|---|
+| 1,000,000 transfers submitted, sent singly and accepted | 73 s, and 176 µs of CPU for each |
+| Idle, with none and with those waiting | 0.08 and 0.10 cores |
+| 41,953 of them settled at once, with events | 11.7 s, and 680 µs for each event with its look-up and callback. Each had exactly one look-up. |
+
+An event thus costs four times as much as the payment. It was not profiled. Its HTTP request, its eight messages and the single look-up are the candidates, and a route that takes many events would be the first thing to try.
+
 ## Wrong guesses
 
 - The first version reported successful look-ups to the circuit breaker. That would have hidden an outage of the send URL, so they are neutral now.

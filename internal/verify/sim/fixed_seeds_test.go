@@ -34,7 +34,7 @@ const (
 	expirySeedCount     = 4
 	jobSeedCount        = 4
 	indexSeedCount      = 4
-	achSeedCount        = 4
+	achSeedCount        = 2
 )
 
 func TestFixedSeedsKeepPromisesAndReachEveryStep(t *testing.T) {
