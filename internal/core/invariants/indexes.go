@@ -26,7 +26,7 @@ func (c *checker) checkIndexes() {
 		positions[id] = append(positions[id], string(key[9:]))
 	})
 	for _, index := range stored {
-		if status := index.Status; status.Phase != wire.IndexPhase_INDEX_PHASE_DROPPING {
+		if status := index.Status; status.Phase != wire.IndexPhase_INDEX_PHASE_DROPPING && !c.MayHaveCorruptRows {
 			if module := c.readModule(index.CodeHash); module != nil {
 				c.checkEntries(index, module.FindIndex(status.Name), positions[status.IndexId])
 			}

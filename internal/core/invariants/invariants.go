@@ -21,6 +21,8 @@ import (
 type Memory struct {
 	Status   *wire.PartitionStatus
 	IsLocked func(entity string) bool
+	// MayHaveCorruptRows is true while a test has damaged the modules' rows. No invariant then reads them.
+	MayHaveCorruptRows bool
 }
 
 type checker struct {
