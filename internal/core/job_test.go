@@ -378,3 +378,26 @@ func TestCompletionRunsUnderTheStartingVersionOnlyIfTheActiveOneLacksTheJob(t *t
 		c.requireNoRuns()
 	}
 }
+
+func TestRunsBeyondTheLimitWaitAndEveryJobIsListed(t *testing.T) {
+	const jobCount = jobs.MaxListedJobCount + 10
+	c := newJobCluster(t, 0)
+	c.checksInvariants, c.mayVisitRows = false, false
+	c.putRows("a/1", 1, "")
+	for index := range jobCount {
+		c.run(fmt.Sprintf("start:table:j%03d:%s", index, countVisit), "a/1")
+	}
+	c.runFor(100 * time.Millisecond)
+	require.Len(t, c.partitions[0].jobs.Runs.ListRuns(), jobs.MaxRunCount)
+	owner := &c.partitions[0].jobs.Owner
+	first := owner.ListJobs(&wire.ListJobsRequest{}, false)
+	second := owner.ListJobs(&wire.ListJobsRequest{Cursor: first.NextCursor}, false)
+	require.Len(t, append(first.Jobs, second.Jobs...), jobCount)
+	require.Empty(t, second.NextCursor)
+	require.Contains(t, second.Jobs[0].WaitingReason, "limit of unfinished runs")
+
+	c.mayVisitRows = true
+	c.runFor(5 * time.Second)
+	require.Equal(t, fmt.Sprint("nk0=", jobCount), c.listVisits("a/1"))
+	c.requireNoRuns()
+}

@@ -9,9 +9,10 @@ import (
 	"github.com/nivara-health/quorate/internal/core/state"
 )
 
-// A queued visit of a run that is paused or has to wait is tried again after a quarter of its age, within these bounds.
+// A visit that cannot begin is tried again after a quarter of its age, within these bounds. The lock that it meets is mostly that of the
+// visit of its entity's previous row, so a send's shorter delay would repeat it in each entry until all those rows have had their turn.
 const (
-	minWaitingVisitDelayNanos = 100 * state.NanosPerMillisecond
+	minWaitingVisitDelayNanos = 64 * state.NanosPerMillisecond
 	maxWaitingVisitDelayNanos = 5 * state.NanosPerSecond
 )
 
@@ -60,7 +61,7 @@ func (d *sendDeliverer) resumeVisit(send *corepb.Send) {
 func (d *sendDeliverer) runVisit(run *jobs.Run, send *corepb.Send) {
 	// The holder of the lock may have committed a change of the row.
 	if d.coordinator.holds.IsLocked(send.Command.Home) {
-		d.sends.PostponeSend(send, sendqueue.MinConflictDelayNanos, sendqueue.MaxConflictDelayNanos)
+		d.sends.PostponeSend(send, minWaitingVisitDelayNanos, sendqueue.MaxConflictDelayNanos)
 		return
 	}
 	if send.Command.Payload = run.BuildRequest(send.JobVisit.RowKey); send.Command.Payload == nil {
