@@ -215,6 +215,8 @@ type PartitionStatus struct {
 	// Expiries lists the modules that have an expiry floor.
 	Expiries []Expiry `json:"expiries,omitempty"`
 	Indexes  []Index  `json:"indexes,omitempty"`
+	// BlockedJobRunCount counts the unpaused runs of jobs that the active version of their module cannot continue.
+	BlockedJobRunCount uint32 `json:"blocked_job_run_count,omitempty"`
 	// FrontierLagSeconds is how long the leader's oldest entry that a restore could lose has been committed.
 	FrontierLagSeconds float64 `json:"frontier_lag_seconds,omitempty"`
 }

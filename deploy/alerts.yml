@@ -136,6 +136,13 @@ groups:
         annotations:
           summary: "An index lacks rows whose keys exceed a limit, so its scans fail."
           runbook: docs/operating/runbook.md#oversized-index-keys
+      - alert: QuorateJobIsBlocked
+        expr: max by (job) (quorate_job_runs_blocked) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The active version of a module cannot continue a job's run."
+          runbook: docs/operating/runbook.md#blocked-jobs
       - alert: QuorateSendQueueFilling
         # Half of one module's limit.
         expr: max by (job, group) (quorate_sends_queued_bytes) >= 512 * 1024 * 1024

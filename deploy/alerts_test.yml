@@ -126,6 +126,15 @@ tests:
         eval_time: 7m
         exp_samples: [{labels: '{alertname="QuorateIndexHasOversizedRows"}', value: 1}]
 
+  - name: a blocked job alerts
+    interval: 1m
+    input_series:
+      - {series: 'quorate_job_runs_blocked{job="quorate", instance="n1", group="0"}', values: 1x10}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 7m
+        exp_samples: [{labels: '{alertname="QuorateJobIsBlocked"}', value: 1}]
+
   - name: a send queue alerts before it is full
     interval: 1m
     input_series:

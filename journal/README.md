@@ -23,6 +23,7 @@ the [manual](../README.md#documentation) describes the present. "Reverted" marks
 - [author-loop](author-loop.md): The author's loop, and resumable files
 - [deployment-cost](deployment-cost.md): The cost of a deployment
 - [claim-pricing](claim-pricing.md): Pricing claims by their service date
+- [jobs](jobs.md): Visiting each row once, at a rate, through restores and moves in an index
 - [secondary-indexes](secondary-indexes.md): Declared keys, entries beside their rows, and pages merged from all partitions
 - [row-expiry](row-expiry.md): Deleting old rows and effect keys without paying twice
 - [review-expiry-and-packs](review-expiry-and-packs.md): An independent test of row expiry, packs and the manual hold

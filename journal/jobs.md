@@ -48,7 +48,18 @@ index is dropped, so each activation restarts the scan, and the stored rows keep
 
 ## Measurements
 
-MEASUREMENTS
+`quorate bench --scenario job` alternates the standard claims alone and beside a job over another module's rows, five to an entity, and checks every row afterwards.
+
+These are from a busy machine: three nodes on three cores, two partitions, 2,500 claims and 4,400 visits a second. They give the CPU time that a visit adds on one replica; the latencies were mostly noise.
+
+| Visit | µs | Runs |
+|---|---|---|
+| On one partition | 27 | 1 |
+| On two, and a locked visit is tried again after 2 ms or more, like a send | 77, 78 | 2 |
+| On two, after 64 ms or more | 61, 66 | 2 |
+| On two, in the order of an index whose keys it changes, after 2 ms or more | 97 | 1 |
+
+The rows of one entity wait for each other's locks. With the shorter delay, each was read from the queue and written back in every entry.
 
 ## Not built
 

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strconv"
 	"time"
 
@@ -74,6 +75,12 @@ func describeJob(job client.Job) string {
 		return fmt.Sprintf("began %s; %d partitions are unfinished", run.BeganAt.Format(time.RFC3339), len(run.UnfinishedPartitions))
 	default:
 		return fmt.Sprintf("began %s; took %v", run.BeganAt.Format(time.RFC3339), run.EndedAt.Sub(run.BeganAt).Round(time.Millisecond))
+	}
+}
+
+func printBlockedJobs(partitions []client.PartitionStatus) {
+	if slices.ContainsFunc(partitions, func(partition client.PartitionStatus) bool { return partition.BlockedJobRunCount > 0 }) {
+		fmt.Println("A job waits for a version of its module that can run it; see 'quorate jobs list --unfinished'.")
 	}
 }
 

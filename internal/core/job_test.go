@@ -178,6 +178,7 @@ func TestIndexJobSurvivesTheRebuildOfItsIndex(t *testing.T) {
 	c.advanceTime(2 * time.Hour)
 	indexedCluster{expiringCluster{c.testCluster}}.finishIndexSteps()
 	require.Contains(t, c.getJob("index/j/").Jobs[0].WaitingReason, "lacks the job")
+	require.EqualValues(t, 1, c.partitions[0].GetStatus().BlockedJobRunCount)
 	c.run("put:a/1:third:\x0a\x011", "a/1")
 	c.deployJobs("1")
 	c.runFor(4 * time.Second)

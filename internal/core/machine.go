@@ -292,6 +292,7 @@ func (m *Machine) GetStatus() *wire.PartitionStatus {
 		Outboxes:            m.outboxes.CopyOutboxes(),
 		Expiries:            state.ListExpiries(m.metadata),
 		Indexes:             m.indexes.ListStatuses(),
+		BlockedJobRunCount:  m.jobs.Runs.CountBlockedRuns(),
 		ActiveCodeHashes:    m.modules.ListActiveCodeHashes(),
 	}
 	m.holds.DescribeLocks(status)

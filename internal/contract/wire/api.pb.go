@@ -2035,10 +2035,12 @@ type PartitionStatus struct {
 	// The modules that have an expiry floor.
 	Expiries []*ExpiryStatus `protobuf:"bytes,150,rep,name=expiries,proto3" json:"expiries,omitempty"`
 	// GroupPlacement.non_voter if the leader sees it running and current, or else 0.
-	CurrentNonVoter uint32         `protobuf:"varint,160,opt,name=current_non_voter,json=currentNonVoter,proto3" json:"current_non_voter,omitempty"`
-	Indexes         []*IndexStatus `protobuf:"bytes,240,rep,name=indexes,proto3" json:"indexes,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	CurrentNonVoter uint32 `protobuf:"varint,160,opt,name=current_non_voter,json=currentNonVoter,proto3" json:"current_non_voter,omitempty"`
+	// The unpaused runs of jobs that the active version of their module cannot continue.
+	BlockedJobRunCount uint32         `protobuf:"varint,241,opt,name=blocked_job_run_count,json=blockedJobRunCount,proto3" json:"blocked_job_run_count,omitempty"`
+	Indexes            []*IndexStatus `protobuf:"bytes,240,rep,name=indexes,proto3" json:"indexes,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *PartitionStatus) Reset() {
@@ -2270,6 +2272,13 @@ func (x *PartitionStatus) GetExpiries() []*ExpiryStatus {
 func (x *PartitionStatus) GetCurrentNonVoter() uint32 {
 	if x != nil {
 		return x.CurrentNonVoter
+	}
+	return 0
+}
+
+func (x *PartitionStatus) GetBlockedJobRunCount() uint32 {
+	if x != nil {
+		return x.BlockedJobRunCount
 	}
 	return 0
 }
@@ -3242,7 +3251,7 @@ const file_internal_contract_wire_api_proto_rawDesc = "" +
 	"\x04Root\x12\x1b\n" +
 	"\ttree_size\x18\x01 \x01(\x04R\btreeSize\x12\x1d\n" +
 	"\n" +
-	"audit_root\x18\x02 \x01(\fR\tauditRoot\"\xb5\v\n" +
+	"audit_root\x18\x02 \x01(\fR\tauditRoot\"\xe9\v\n" +
 	"\x0fPartitionStatus\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12#\n" +
@@ -3277,6 +3286,7 @@ const file_internal_contract_wire_api_proto_rawDesc = "" +
 	"\x12awaited_partitions\x18\x8d\x01 \x03(\rR\x11awaitedPartitions\x125\n" +
 	"\bexpiries\x18\x96\x01 \x03(\v2\x18.quorate.v1.ExpiryStatusR\bexpiries\x12+\n" +
 	"\x11current_non_voter\x18\xa0\x01 \x01(\rR\x0fcurrentNonVoter\x122\n" +
+	"\x15blocked_job_run_count\x18\xf1\x01 \x01(\rR\x12blockedJobRunCount\x122\n" +
 	"\aindexes\x18\xf0\x01 \x03(\v2\x17.quorate.v1.IndexStatusR\aindexes\x1aC\n" +
 	"\x15ActiveCodeHashesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +

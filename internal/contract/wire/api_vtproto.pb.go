@@ -820,6 +820,7 @@ func (m *PartitionStatus) CloneVT() *PartitionStatus {
 	r.LastArchivableIndex = m.LastArchivableIndex
 	r.FrontierLagNanos = m.FrontierLagNanos
 	r.CurrentNonVoter = m.CurrentNonVoter
+	r.BlockedJobRunCount = m.BlockedJobRunCount
 	if rhs := m.AuditRoot; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -3059,6 +3060,13 @@ func (m *PartitionStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BlockedJobRunCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BlockedJobRunCount))
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0x88
+	}
 	if len(m.Indexes) > 0 {
 		for iNdEx := len(m.Indexes) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Indexes[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -5081,6 +5089,9 @@ func (m *PartitionStatus) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.BlockedJobRunCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.BlockedJobRunCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10918,6 +10929,25 @@ func (m *PartitionStatus) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 241:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BlockedJobRunCount", wireType)
+			}
+			m.BlockedJobRunCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BlockedJobRunCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -18410,6 +18440,25 @@ func (m *PartitionStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 241:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BlockedJobRunCount", wireType)
+			}
+			m.BlockedJobRunCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BlockedJobRunCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

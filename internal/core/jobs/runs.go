@@ -145,6 +145,16 @@ func (r *Run) CanVisit() bool {
 	return r.jobErr == nil && !r.progress.Directive.IsPaused && !r.IsCancelled()
 }
 
+// CountBlockedRuns counts the runs that wait for a deployment.
+func (t *Runs) CountBlockedRuns() (runCount uint32) {
+	for _, run := range t.list {
+		if !run.CanVisit() && !run.progress.Directive.IsPaused && !run.IsCancelled() {
+			runCount++
+		}
+	}
+	return runCount
+}
+
 // GetBudgetKey returns the budget of the first tries of the visits.
 func (r *Run) GetBudgetKey() sendqueue.BudgetKey { return sendqueue.BudgetKey{Module: r.key.Module} }
 

@@ -90,6 +90,7 @@ func collectPartition(emit emitter, status *wire.PartitionStatus) {
 			unbuiltIndexCount++
 		}
 	}
+	emit("job_runs_blocked", "Unpaused runs of jobs that the active version of their module cannot continue.", float64(status.BlockedJobRunCount), "group", name)
 	emit("indexes_building", "Declared indexes that cannot be scanned yet.", float64(unbuiltIndexCount), "group", name)
 	emit("index_oversized_rows", "Rows whose keys exceed a limit of an index, whose scans then fail.", float64(oversizedRowCount), "group", name)
 	for _, outbox := range status.Outboxes {

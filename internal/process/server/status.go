@@ -155,6 +155,7 @@ func convertPartitionStatus(report *wire.PartitionStatus) client.PartitionStatus
 		CurrentReplicas:     convertSlice(report.CurrentNodes, formatNode),
 		ActiveCodeHashes:    map[string]client.Hash{},
 		Outboxes:            convertSlice(report.Outboxes, convertOutbox),
+		BlockedJobRunCount:  report.BlockedJobRunCount,
 		Expiries:            convertSlice(report.Expiries, convertExpiry),
 		Indexes:             convertSlice(report.Indexes, convertIndex),
 	}
