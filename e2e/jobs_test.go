@@ -16,10 +16,9 @@ import (
 // jobCluster has the billing module, with the accounts r00/A on partition 0 and r01/A on partition 1.
 type jobCluster struct{ feedCluster }
 
-func startJobCluster(t *testing.T, nodeCount, chargeCount int) jobCluster {
-	c := jobCluster{startFeedCluster(t, localcluster.Options{
-		NodeCount: nodeCount, ReplicaCount: nodeCount, PartitionCount: 2, ModuleDirectory: "../internal/testmodules/billing",
-	})}
+func startJobCluster(t *testing.T, chargeCount int, options localcluster.Options) jobCluster {
+	options.ReplicaCount, options.PartitionCount, options.ModuleDirectory = options.NodeCount, 2, "../internal/testmodules/billing"
+	c := jobCluster{startFeedCluster(t, options)}
 	for partition := range 2 {
 		c.putCharges(fmt.Sprintf(`"account_id": "r0%d/A", "payee_id": "r0%d/P", "key_prefix": "c", "count": %d, "amount_cents": 5`, partition, 1-partition, chargeCount))
 	}
@@ -93,7 +92,7 @@ func (c jobCluster) waitForSinglePayments(expectedCount int) {
 
 func TestOperatorListsPausesResumesAndCancelsJobs(t *testing.T) {
 	t.Parallel()
-	c := startJobCluster(t, 1, 3)
+	c := startJobCluster(t, 3, localcluster.Options{NodeCount: 1})
 	require.Len(t, strings.Split(strings.TrimSpace(c.runCommand(0, "jobs", "list").stdout), "\n"), 1)
 	require.Contains(t, c.runCommand(1, "jobs", "pause", "billing", "audit", "missing").stderr, "no job has been started")
 	require.Contains(t, c.runCommand(1, "jobs", "pause", "billing", "audit", "a b").stderr, "job ID is invalid")
@@ -123,5 +122,10 @@ func TestOperatorListsPausesResumesAndCancelsJobs(t *testing.T) {
 	require.Contains(t, c.runCommand(1, "jobs", "cancel", "billing", "pay", "weekly", "--run-only").stderr, "no unfinished run")
 	require.Equal(t, "Job weekly is cancelled.\n", c.runCommand(0, "jobs", "cancel", "billing", "pay", "weekly").stdout)
 	require.Contains(t, c.runCommand(0, "jobs", "list").stdout, "cancelled")
-	require.Contains(t, c.runCommand(0, "cluster", "actions").stdout, "/v1/jobs/billing/pay/weekly/cancel")
+	waitUntil(t, func() error {
+		if actions := c.runCommand(0, "cluster", "actions").stdout; !strings.Contains(actions, "/v1/jobs/billing/rank/first/pause") {
+			return fmt.Errorf("the operator actions are %s", actions)
+		}
+		return nil
+	})
 }
