@@ -106,8 +106,10 @@ func TestIndexChangesWithTheOutcomeOfATransaction(t *testing.T) {
 	c.submit(c.newCommand("date:a/2:committed:1: date:b/1:committed:1:", "a/2", "b/1"))
 	require.Empty(t, c.scanIndex("by_time"))
 	table := c.partitions[0].GetHolds()
-	require.True(t, table.ListHoldsOnEntities("other:").HaveEnded(table))
-	undecided := table.ListHoldsOnEntities("account:")
+	lastIndex := c.partitions[0].entry.Index
+	require.True(t, table.ListHoldsOnEntities("other:", lastIndex).HaveEnded(table))
+	require.True(t, table.ListHoldsOnEntities("account:", lastIndex-2).HaveEnded(table), "a session that precedes both locks waits for neither")
+	undecided := table.ListHoldsOnEntities("account:", lastIndex-1)
 	require.False(t, undecided.HaveEnded(table))
 
 	c.deliverAll()

@@ -67,11 +67,12 @@ func (t *Table) ListParticipantHolds() *ParticipantHolds {
 	return holds
 }
 
-// ListHoldsOnEntities returns the current ones that lock an entity whose name has prefix.
-func (t *Table) ListHoldsOnEntities(prefix string) *ParticipantHolds {
+// ListHoldsOnEntities returns the current ones that lock an entity whose name has prefix, and may have been added by the entry at lastIndex.
+func (t *Table) ListHoldsOnEntities(prefix string, lastIndex uint64) *ParticipantHolds {
 	holds := t.ListParticipantHolds()
 	holds.ids = slices.DeleteFunc(holds.ids, func(id AttemptID) bool {
-		return !slices.ContainsFunc(t.byAttempt[id].LockedEntities, func(entity string) bool { return strings.HasPrefix(entity, prefix) })
+		held := t.byAttempt[id]
+		return held.addedIndex > lastIndex || !slices.ContainsFunc(held.LockedEntities, func(entity string) bool { return strings.HasPrefix(entity, prefix) })
 	})
 	return holds
 }

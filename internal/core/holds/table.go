@@ -54,6 +54,8 @@ type Hold struct {
 	Identity state.RequestIdentity
 	// route is set on the home.
 	route *homeRoute
+	// addedIndex is the log index of the entry that has added the hold, or 0 after Load. It is not replicated.
+	addedIndex uint64
 }
 
 // decodedHold is a hold with the memory of its parts. They alias its stored record, which is encoded once.
@@ -80,11 +82,12 @@ type Table struct {
 	metadata  *corepb.Metadata
 	buffers   *state.BufferSlot
 	store     *state.Store
+	entry     *state.Entry
 }
 
 // NewTable returns a table that has not read the store.
 func NewTable(base state.Base) Table {
-	return Table{partition: base.Partition, metadata: base.Metadata, buffers: base.Buffers, store: base.Store}
+	return Table{partition: base.Partition, metadata: base.Metadata, buffers: base.Buffers, store: base.Store, entry: base.Entry}
 }
 
 // Load indexes the stored holds and retained locks.
@@ -140,6 +143,7 @@ func (t *Table) AddHold(encodedAttempt []byte, entities []string, requestHash *a
 	}
 	id, command := getAttemptID(added.Attempt), added.Attempt.Command
 	added.Identity = state.RequestIdentity{ID: command.Id, DedupKey: state.MakeDedupKey(command.Id, command.Home), RequestHash: *requestHash}
+	added.addedIndex = t.entry.Index
 	t.store.Set(t.buffers.BuildSequenceKey(state.HoldPrefix, id.Home, id.Number), record)
 	t.indexHold(added)
 }

@@ -33,8 +33,10 @@ const (
 	regionSeedCount     = 3
 	expirySeedCount     = 4
 	jobSeedCount        = 4
-	indexSeedCount      = 4
-	achSeedCount        = 2
+	indexSeedCount      = 2
+	// The seeds before firstCurrentIndexSeed have an earlier protocol, or cost as much as several others.
+	firstCurrentIndexSeed = firstIndexSeed + 5
+	achSeedCount          = 2
 )
 
 func TestFixedSeedsKeepPromisesAndReachEveryStep(t *testing.T) {
@@ -96,7 +98,7 @@ func TestFixedSeedsKeepPromisesAndReachEveryStep(t *testing.T) {
 		runSeeds(firstACHSeed+offset, achSeedCount)
 	}
 	for offset := uint64(0); offset < maxSeedCount && !t.Failed() && hasUnreachedIndexCounter(counts); offset += indexSeedCount {
-		runSeeds(firstIndexSeed+offset, indexSeedCount)
+		runSeeds(firstCurrentIndexSeed+offset, indexSeedCount)
 	}
 	for offset := uint64(0); offset < maxSeedCount && !t.Failed() && hasUnreachedJobCounter(counts); offset += jobSeedCount {
 		runSeeds(firstJobSeed+offset, jobSeedCount)

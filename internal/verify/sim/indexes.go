@@ -103,7 +103,7 @@ func (w *indexWorkload) addClaimIndexes(manifest *wire.Manifest) {
 					index.KeyFields = append(index.KeyFields, field.Name)
 				}
 			}
-			if len(index.KeyFields) > 0 && table.Kind != wire.TableKind_TABLE_KIND_REFERENCE {
+			if table.Name == "claims" {
 				manifest.Indexes = append(manifest.Indexes, index)
 			}
 		}

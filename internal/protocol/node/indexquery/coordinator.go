@@ -48,6 +48,8 @@ type query struct {
 	session session.Vector
 	// merge is the scan in progress, or nil.
 	merge *pageMerge
+	// scanToken is session at the start of that scan. A later one would make its second requests wait for more.
+	scanToken []byte
 	// readCount counts the requests for a page of a partition.
 	readCount int
 }
@@ -118,7 +120,6 @@ func (q *query) expire() {
 
 // sendQuery calls handle on Loop, unless q has been answered by then.
 func (q *query) sendQuery(partition uint32, operation *wire.Query, sessionToken []byte, handle func(*wire.Response)) {
-	operation.SessionConsistency = q.request.GetQuery().SessionConsistency
 	request := &wire.Request{
 		Group: partition, SessionToken: sessionToken, BatchPriority: q.request.BatchPriority, Caller: q.request.Caller,
 		Operation: &wire.Request_Query{Query: operation},
@@ -158,28 +159,30 @@ func (q *query) handleRun(response *wire.Response) {
 	keptCount := min(int(missing.ScanNumber), len(q.inputs.Pages))
 	q.inputs.Scans, q.inputs.Pages = q.inputs.Scans[:keptCount:keptCount], q.inputs.Pages[:keptCount:keptCount]
 	q.inputs.UnixNanos, q.inputs.Seed = missing.UnixNanos, missing.Seed
-	q.merge = newPageMerge(missing.Scan, q.PartitionCount)
+	q.merge, q.scanToken = newPageMerge(missing.Scan, q.PartitionCount), q.session.Encode()
 	q.advanceScan()
 }
 
 // advanceScan asks the partitions that the page lacks, or repeats the query once there is none.
 func (q *query) advanceScan() {
 	page, scan, partitions := q.merge.mergePages()
-	sessionToken := q.session.Encode()
+	first := q.request.GetQuery()
 	q.readCount += len(partitions)
 	for _, partition := range partitions {
-		q.sendQuery(partition, &wire.Query{IndexScan: scan}, sessionToken, func(response *wire.Response) { q.handlePage(partition, response) })
+		operation := &wire.Query{IndexScan: scan, SessionConsistency: first.SessionConsistency}
+		q.sendQuery(partition, operation, q.scanToken, func(response *wire.Response) { q.handlePage(partition, response) })
 	}
 	if page == nil {
 		return
 	}
 	stepRepeatQuery.Record()
 	q.inputs.Scans, q.inputs.Pages, q.merge = append(q.inputs.Scans, q.merge.scan), append(q.inputs.Pages, page), nil
-	first := q.request.GetQuery()
+	// The token now covers a read of every partition that followed the query's arrival, so a session read is as strong as those.
 	q.sendQuery(q.request.Group, &wire.Query{
-		Module: first.Module, Handler: first.Handler, Payload: first.Payload, Home: first.Home, FieldPresence: first.FieldPresence,
+		SessionConsistency: true,
+		Module:             first.Module, Handler: first.Handler, Payload: first.Payload, Home: first.Home, FieldPresence: first.FieldPresence,
 		IndexInputs: &wire.IndexInputs{UnixNanos: q.inputs.UnixNanos, Seed: q.inputs.Seed, Scans: q.inputs.Scans, Pages: q.inputs.Pages},
-	}, sessionToken, q.handleRun)
+	}, q.session.Encode(), q.handleRun)
 }
 
 func (q *query) handlePage(partition uint32, response *wire.Response) {

@@ -5,8 +5,12 @@ package query
 // only for those that it finds on arrival, since any other is decided later. It thus takes no lock, and no load starves it.
 
 import (
+	"math"
+
+	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/holds"
 	"github.com/nivara-health/quorate/internal/library/probe"
+	"github.com/nivara-health/quorate/internal/library/session"
 	"github.com/nivara-health/quorate/internal/protocol/partition/request"
 )
 
@@ -18,6 +22,46 @@ type scanWait struct {
 	holds   *holds.ParticipantHolds
 }
 
+// answerMissingScan waits for no commit and no read check: the run that gets the page makes the scan again, and has both.
+// Only the time is kept, so a strong read needs a confirmed leader. The token makes the later reads follow that time.
+func (q *Runner) answerMissingScan(r *request.Request, missing *wire.MissingIndexScan) {
+	token := r.Session.Merge(session.Vector{session.NewTimePosition(missing.UnixNanos)}).Encode()
+	answer := func() { q.Requests.Answer(r, &wire.Response{MissingIndexScan: missing, SessionToken: token}) }
+	if r.GetQuery().SessionConsistency {
+		answer()
+	} else {
+		q.RunWhenCurrent(r, answer)
+	}
+}
+
+// continueStrongScan confirms the leader before the wait for outcomes. Another strong read is
+// confirmed by the next entry, but a page would then wait for the latest next entry of all partitions.
+func (q *Runner) continueStrongScan(r *request.Request) {
+	if term := q.Status.Term; r.ConfirmedTerm != term {
+		q.RunWhenCurrent(r, func() {
+			r.ConfirmedTerm = term
+			q.DispatchRequest(r)
+		})
+	} else if !q.awaitOutcomes(r) {
+		if response := q.runQuery(r); response != nil {
+			q.HoldAnswer(r, response)
+		}
+	}
+}
+
+// findLastAwaitedIndex returns that of the last entry whose attempts r may know to be decided.
+// A token that covers a decision also covers the attempt's lock on every other partition.
+func (q *Runner) findLastAwaitedIndex(r *request.Request) (lastIndex uint64) {
+	if !r.GetQuery().SessionConsistency {
+		return math.MaxUint64
+	}
+	for _, position := range r.Session.GetPositions(q.ID) {
+		_, logIndex := session.UnpackIndex(position.Index)
+		lastIndex = max(lastIndex, logIndex)
+	}
+	return lastIndex
+}
+
 // awaitOutcomes reports whether r is a scan that waits. It requires a state that r could otherwise read.
 func (q *Runner) awaitOutcomes(r *request.Request) bool {
 	scan := r.GetQuery().IndexScan
@@ -25,7 +69,7 @@ func (q *Runner) awaitOutcomes(r *request.Request) bool {
 		return false
 	}
 	machine := q.GetMachine()
-	undecided := machine.GetHolds().ListHoldsOnEntities(machine.GetIndexes().FindEntityPrefix(scan.IndexId))
+	undecided := machine.GetHolds().ListHoldsOnEntities(machine.GetIndexes().FindEntityPrefix(scan.IndexId), q.findLastAwaitedIndex(r))
 	if r.AwaitedOutcomesTerm = q.Status.Term; undecided.HaveEnded(machine.GetHolds()) {
 		return false
 	}

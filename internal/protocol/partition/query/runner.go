@@ -88,7 +88,9 @@ func (q *Runner) BeginQuery(r *request.Request) {
 				q.Requests.Answer(r, request.NewLostSessionResponse(q.ID))
 			}
 		})
-	case q.Floor.HoldRead(r), q.HoldAtBarrier(r), q.awaitOutcomes(r):
+	case q.Floor.HoldRead(r), q.HoldAtBarrier(r):
+	case r.GetQuery().IndexScan != nil:
+		q.continueStrongScan(r)
 	default:
 		stepStrongRead.Record()
 		if response := q.runQuery(r); response != nil {
@@ -149,6 +151,8 @@ func (q *Runner) runQuery(r *request.Request) *wire.Response {
 		q.Enqueue(r)
 	case result.Conflict:
 		q.RetryAfterConflict(r, result.LockedEntity)
+	case result.MissingIndexScan != nil:
+		q.answerMissingScan(r, result.MissingIndexScan)
 	default:
 		summary := q.GetMachine().Summarize()
 		summary.RunUnixNanos = max(summary.RunUnixNanos, unixNanos)

@@ -32,9 +32,9 @@ type Request struct {
 	ReadsCommittedLeaves bool
 	// HasMetBarrier is true once a readBarrier has seen the request.
 	HasMetBarrier bool
-	// AwaitedOutcomesTerm is the last Raft term in which an index scan has looked for undecided attempts, or 0.
-	AwaitedOutcomesTerm uint64
-	ConflictCount       int
+	// For an index scan: the last Raft terms in which it has confirmed its leader, and has looked for undecided attempts, or 0.
+	ConfirmedTerm, AwaitedOutcomesTerm uint64
+	ConflictCount                      int
 	// NeedsCheck is true if a held answer may leave only through a read check, whose ID is 0 between runs.
 	NeedsCheck bool
 	CheckID    uint64
