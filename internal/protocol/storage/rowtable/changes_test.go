@@ -7,13 +7,13 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// The second write is to a frozen row in one case, and to a clean row in the other.
 type engineReaderFunc func(key []byte, isInserted bool) []byte
 
 func (engineReaderFunc) PrefetchHashes([]uint64) {}
 
 func (f engineReaderFunc) ReadRow(key []byte, isInserted bool) []byte { return f(key, isInserted) }
 
+// The second write is to a frozen row in one case, and to a clean row in the other.
 func TestPreviousValueIsCopiedOnlyIfItIsSmall(t *testing.T) {
 	for _, byteCount := range []int{maxCopiedValueBytes, maxCopiedValueBytes + 1} {
 		for _, isFrozen := range []bool{false, true} {
