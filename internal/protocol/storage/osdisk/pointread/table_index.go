@@ -55,12 +55,29 @@ type blockReader struct {
 	stored, decompressed []byte
 	iterator             rowblk.Iter
 	filterPage           [filterPageBytes]byte
+	// lastData is the block at lastHandle of lastIndex, unless that is nil. A bulk
+	// update reads its rows in order, and would fetch and decompress a block for each.
+	lastIndex  *tableIndex
+	lastHandle block.Handle
+	lastData   []byte
 }
 
 var blockReaders = sync.Pool{New: func() any { return new(blockReader) }}
 
 // readBlock returns a verified block, which is valid until the next call.
-func (r *blockReader) readBlock(index *tableIndex, handle block.Handle) ([]byte, error) {
+func (r *blockReader) readBlock(index *tableIndex, handle block.Handle) (_ []byte, err error) {
+	if r.lastIndex != index || r.lastHandle != handle {
+		r.lastIndex = nil
+		if r.lastData, err = r.fetchBlock(index, handle); err != nil {
+			return nil, err
+		}
+		r.lastIndex, r.lastHandle = index, handle
+	}
+	return r.lastData, nil
+}
+
+// fetchBlock overwrites the memory of lastData, also if it fails.
+func (r *blockReader) fetchBlock(index *tableIndex, handle block.Handle) ([]byte, error) {
 	size := int(handle.Length + block.TrailerLen)
 	r.stored = slices.Grow(r.stored[:0], size)[:size]
 	if err := index.readFile(r.stored, handle.Offset); err != nil {
