@@ -108,12 +108,17 @@ func (c *changeCollector) PrefetchHashes(hashes []uint64) {
 	}
 }
 
-// ReadRow implements rowtable.EngineReader. Nearly all the keys that it gets are new.
-func (c *changeCollector) ReadRow(key []byte, isInserted bool) []byte {
-	c.engineKey = c.prefix.encodeKey(c.engineKey, key)
-	if isLedgerKey(key) && c.followsLastLedgerKey(key) || !isLedgerKey(key) && isInserted && !c.checkpoint.filter.mayContainKey(c.engineKey) {
-		return nil
+// MayHaveRow implements rowtable.EngineReader. Nearly all the keys that it gets are new.
+func (c *changeCollector) MayHaveRow(key []byte, isInserted bool) bool {
+	if c.engineKey = c.prefix.encodeKey(c.engineKey, key); isLedgerKey(key) {
+		return !c.followsLastLedgerKey(key)
 	}
+	return !isInserted || c.checkpoint.filter.mayContainKey(c.engineKey)
+}
+
+// ReadRow implements rowtable.EngineReader.
+func (c *changeCollector) ReadRow(key []byte) []byte {
+	c.engineKey = c.prefix.encodeKey(c.engineKey, key)
 	value, err := c.store.engine.Get(c.engineKey)
 	c.noteError(err)
 	return value

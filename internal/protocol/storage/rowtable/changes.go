@@ -48,10 +48,12 @@ func (s *writeSet) releasePreviousValues() {
 
 // EngineReader has the previous values that a Table has not kept.
 type EngineReader interface {
-	// PrefetchHashes precedes the calls of ReadRow with isInserted for the keys that have hashes.
+	// PrefetchHashes precedes the calls of MayHaveRow with isInserted for the keys that have hashes.
 	PrefetchHashes(hashes []uint64)
-	// ReadRow takes isInserted if the Filter had key in case the engine has it.
-	ReadRow(key []byte, isInserted bool) []byte
+	// MayHaveRow takes isInserted if the Filter had key in case the engine has it.
+	MayHaveRow(key []byte, isInserted bool) bool
+	// ReadRow receives its keys in ascending order, so that neighbours share the read of a block.
+	ReadRow(key []byte) []byte
 }
 
 // prefetchBatch prepares the first prefetchDistance of addresses, and starts to load the rows of the next as many.
@@ -72,6 +74,7 @@ func (c *Checkpoint) prefetchBatch(addresses []rowAddress, engine EngineReader, 
 // ranges, and value replaces it. Either may be nil.
 func (c *Checkpoint) VisitChanges(engine EngineReader, visit func(key, previous, value []byte)) {
 	rangeClasses, hashBuffer := c.set.getRangeClasses(), make([]uint64, 0, prefetchDistance)
+	var unreadAddresses []rowAddress
 	for classIndex, class := range c.set.classes {
 		if class == nil {
 			continue
@@ -89,14 +92,27 @@ func (c *Checkpoint) VisitChanges(engine EngineReader, visit func(key, previous,
 					continue
 				}
 			case kept.length == 0 || r.flags&flagNew != 0:
-			case kept.length == unknownLength:
-				previous = engine.ReadRow(key, r.flags&flagInserted != 0)
-			default:
+			case kept.length != unknownLength:
 				previous = (*c.set.previousValues)[kept.offset:][:kept.length]
+			case engine.MayHaveRow(key, r.flags&flagInserted != 0):
+				unreadAddresses = append(unreadAddresses, address)
+				continue
 			}
 			if string(previous) != string(value) {
 				visit(key, previous, value)
 			}
+		}
+	}
+	c.visitUnreadChanges(unreadAddresses, engine, visit)
+}
+
+func (c *Checkpoint) visitUnreadChanges(addresses []rowAddress, engine EngineReader, visit func(key, previous, value []byte)) {
+	sorter := rowSorterPool.Get().(*rowSorter)
+	defer rowSorterPool.Put(sorter)
+	for _, item := range sorter.sortRows(&c.arena, addresses, func(*row) bool { return true }) {
+		r := c.arena.getRow(item.address)
+		if previous := engine.ReadRow(r.getKey()); string(previous) != string(r.getValue()) {
+			visit(r.getKey(), previous, r.getValue())
 		}
 	}
 }
