@@ -38,3 +38,7 @@ The receiving node labels each answer through an immutable map, which it extends
 so the core lists their leaves, and the leader counts them at the commit. Callbacks are not counted by handler: the outboxes' counters cover them.
 
 Tests check by counting that an untraced request allocates nothing for the header, the client's context or the labels, and that the leader logs the same command as before.
+
+Allocation counts of untraced work, before and after: `BenchmarkSubmitAsync` has 23 for each command in both. `BenchmarkSimulatedDrain`, with 2 million intents, went from
+81.1 to 83.1 million, because the new field took `executor.Call` beyond the 128 bytes that a closure captures by value, in the simulated gateway. With its two bools adjacent, it has 81.1 million again.
+The CPU cost of a traced command was not measured.

@@ -74,6 +74,8 @@ type Call struct {
 	Scope uint64
 	// IsLookup selects a GET of Gateway.LookupURL instead of a POST of Body to Gateway.URL.
 	IsLookup bool
+	// NeedsNewConnection forbids a connection that has carried another call.
+	NeedsNewConnection bool
 	// ListQuery, if set with IsLookup, selects a GET of Gateway.ListURL with this encoded query instead.
 	ListQuery string
 	Key       string
@@ -83,8 +85,6 @@ type Call struct {
 	ReceiveLines func(lines []byte)
 	// Traceparent is the W3C header of a traced intent, or empty.
 	Traceparent string
-	// NeedsNewConnection forbids a connection that has carried another call.
-	NeedsNewConnection bool
 	// NotAfterUnixNanos is the wall time after which the call must have no effect.
 	NotAfterUnixNanos int64
 	// SendByUnixNanos, unless it is 0, is the wall time after which no transmission of the call may begin.
