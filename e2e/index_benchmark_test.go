@@ -137,7 +137,7 @@ func BenchmarkIndexPage(b *testing.B) {
 			}()
 			// The load begins with the enrollment of its members.
 			for cursor := ""; cursor == "" && ctx.Err() == nil; time.Sleep(scanInterval) {
-				cursor, _ = c.readPage(ctx, client.ConsistencyStrong, "")
+				cursor, _ = c.readPage(ctx, nil, client.ConsistencyStrong, "")
 			}
 			underLoad := c.measurePages(indexLoadDuration)
 			<-ctx.Done()
@@ -184,9 +184,9 @@ func (c indexBenchmark) readBuildProgress() (visitedRowCount uint64, isReady boo
 }
 
 // readPage returns no rows if the query fails.
-func (c indexBenchmark) readPage(ctx context.Context, consistency client.Consistency, cursor string) (nextCursor string, rowCount int) {
+func (c indexBenchmark) readPage(ctx context.Context, session *client.Session, consistency client.Consistency, cursor string) (nextCursor string, rowCount int) {
 	request := fmt.Sprintf(`{"member_id":"M%d","cursor":%q}`, rand.Int(), cursor)
-	result, err := c.Client.Query(ctx, client.Query{Module: "claims", Name: "scan", Request: request, Consistency: consistency})
+	result, err := c.Client.Query(ctx, client.Query{Module: "claims", Name: "scan", Request: request, Session: session, Consistency: consistency})
 	var page struct {
 		MemberIDs []string `json:"member_ids"`
 		Cursor    string   `json:"cursor"`
@@ -197,17 +197,17 @@ func (c indexBenchmark) readPage(ctx context.Context, consistency client.Consist
 	return page.Cursor, len(page.MemberIDs)
 }
 
-// measurePages walks the index with one reader of each consistency. Each begins a page in every scanInterval, or after its last.
+// measurePages walks the index with one reader of each consistency, whose session covers its earlier pages. Each begins a page in every scanInterval, or after its last.
 func (c indexBenchmark) measurePages(duration time.Duration) string {
 	var readers errgroup.Group
 	var descriptions [2]string
 	for number, consistency := range []client.Consistency{client.ConsistencyStrong, client.ConsistencySession} {
 		readers.Go(func() error {
 			var latencies []time.Duration
-			cursor, totalRowCount, failedCount := "", 0, 0
+			session, cursor, totalRowCount, failedCount := &client.Session{}, "", 0, 0
 			for end := time.Now().Add(duration); time.Now().Before(end); {
 				start, rowCount := time.Now(), 0
-				if cursor, rowCount = c.readPage(c.b.Context(), consistency, cursor); rowCount == 0 {
+				if cursor, rowCount = c.readPage(c.b.Context(), session, consistency, cursor); rowCount == 0 {
 					failedCount++
 				}
 				totalRowCount += rowCount

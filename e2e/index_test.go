@@ -68,7 +68,7 @@ func (c *ticketCluster) putTickets(firstNumber, ticketCount int) *errgroup.Group
 }
 
 // requireEveryTicket walks the tag "all". A page may fail, as during a build, but none may be wrong.
-func (c *ticketCluster) requireEveryTicket(consistency client.Consistency) {
+func (c *ticketCluster) requireEveryTicket(consistency client.Consistency, session *client.Session) {
 	var listed []string
 	for cursor, hasMore := "", true; hasMore; hasMore = cursor != "" {
 		var page struct {
@@ -79,7 +79,7 @@ func (c *ticketCluster) requireEveryTicket(consistency client.Consistency) {
 			Cursor string `json:"cursor"`
 		}
 		waitUntil(c.t, func() error {
-			result, err := c.Client.Query(c.t.Context(), client.Query{Module: "tickets", Name: "list_tickets", Consistency: consistency,
+			result, err := c.Client.Query(c.t.Context(), client.Query{Module: "tickets", Name: "list_tickets", Consistency: consistency, Session: session,
 				Request: fmt.Sprintf(`{"owner":"o0","index":"by_tag","prefix":"all","limit":70,"cursor":%q}`, cursor)})
 			if err != nil {
 				return err
@@ -110,7 +110,7 @@ func TestIndexEqualsItsTableThroughABuildARollbackAndARestore(t *testing.T) {
 	puts := c.putTickets(200, 50)
 	c.Nodes[0].Kill()
 	require.NoError(t, puts.Wait())
-	c.requireEveryTicket(client.ConsistencyStrong)
+	c.requireEveryTicket(client.ConsistencyStrong, nil)
 	require.NoError(t, c.Nodes[0].Start())
 	require.NoError(t, c.WaitUntilServing(t.Context()))
 	c.testInterfaces()
@@ -122,14 +122,17 @@ func TestIndexEqualsItsTableThroughABuildARollbackAndARestore(t *testing.T) {
 	require.NoError(t, c.Client.RollBack(t.Context(), "tickets", modules[0].Versions[0].CodeHash))
 	require.NoError(t, c.putTickets(250, 20).Wait())
 	require.NoError(t, c.Client.RollBack(t.Context(), "tickets", modules[0].Versions[1].CodeHash))
-	c.requireEveryTicket(client.ConsistencySession)
+	// The strong pages give the session a token that covers the puts and the activation.
+	session := &client.Session{}
+	c.requireEveryTicket(client.ConsistencyStrong, session)
+	c.requireEveryTicket(client.ConsistencySession, session)
 
 	require.NoError(t, c.WaitUntilArchived(t.Context()))
 	require.NoError(t, c.ReplaceWithRestore(t.Context(), backupFlags))
 	require.NoError(t, localcluster.StartNodes(c.Nodes...))
 	require.NoError(t, c.WaitUntilServing(t.Context()))
 	require.NoError(t, c.putTickets(270, 10).Wait())
-	c.requireEveryTicket(client.ConsistencyStrong)
+	c.requireEveryTicket(client.ConsistencyStrong, nil)
 }
 
 // testInterfaces requires that ticket 249 has the least priority.
