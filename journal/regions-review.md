@@ -45,3 +45,5 @@ On `51f07aec`, with a new seed, ten of the twelve scenarios passed. Neither the 
 - The restore in regions found [a stale reference version](bugs/reference_version_after_restore.md), since fixed.
 - In the scenario with a dedup retention of 4 s, one command whose ID was 4 s old ran, and its only attempt was then answered `too_old`. The checker counts that code as a refusal, so three of its checks
   failed for that command. The contract says that `too_old` may have run, and the Go client treats it so. A second reader [agrees](changed-tests.md#a-command-that-ran-and-was-answered-too_old), and has corrected the checker.
+
+On `9fc3955c`, with both corrections, those two scenarios and the restore in one region passed once each, with the same seed. The seed does not fix the timing, so that alone does not show the fix.
