@@ -61,10 +61,22 @@ These are from a busy machine: three nodes on three cores, two partitions, 2,500
 
 The rows of one entity wait for each other's locks. With the shorter delay, each was read from the queue and written back in every entry.
 
+On a quiet machine, with five nodes on 24 cores, eight partitions and 20,000 claims a second, each job visited a million rows in 57.2 s. This is one run, with a scan in each step:
+
+| Period | Alone | One partition | Alone | Two partitions | Alone | One partition | Alone |
+|---|---|---|---|---|---|---|---|
+| The claims' p99, ms | 14.4 | 28.4 | 19.5 | 31.1 | 19.1 | 26.0 | 19.8 |
+
+That is 1.67, 1.61 and 1.34 times the mean of the neighbouring periods, and the target is 1.25. I had guessed 1.15, from the visits' own work. In a profile the scan cost more than the visits: 42% of it
+was the seek in Pebble, and 36% the ordering of changed rows, which the row table does for all rows of a partition once it is scanned 64 times between two checkpoints.
+
+A table is therefore read 2,000 keys ahead, and the keys are stored. On one node with one core, 5,000 claims and 4,400 visits a second, with both builds side by side, a visit added 24 and 53 µs in two
+successive jobs before, and 8 and 37 µs afterwards.
+
 ## Not built
 
-- **Reading ahead.** Each step seeks in Pebble, which was 42% of the scan's samples, and the scan about half of a local visit. A batch of keys that outlasts a step would have to be replicated state.
-- **Ordering only the scanned rows.** A scan in every entry makes the row table order all changed rows of the partition, also the clients'. That was another 36% of the scan.
+- **Reading an index ahead.** Its scan still seeks in each step.
+- **Passing the scanned row to its visit.** The visit reads it again by its key, which is a point read once it has left memory.
 - **Slowing down under load.** The rate is fixed, and only the fuel share and the entry's budget limit a job.
 - **Calendar schedules and time zones.** A completion handler can start the next run at any time.
 - **Repeating the rejected rows of a finished run.** A new job with `EntityID` and `Keys` does that.

@@ -402,3 +402,26 @@ func TestRunsBeyondTheLimitWaitAndEveryJobIsListed(t *testing.T) {
 	require.Equal(t, fmt.Sprint("nk0=", jobCount), c.listVisits("a/1"))
 	c.requireNoRuns()
 }
+
+func TestReplicaThatRestartsSelectsTheSameRowsAcrossBatches(t *testing.T) {
+	var states []map[string]string
+	for _, restarts := range []bool{false, true} {
+		c := newJobCluster(t, 0)
+		c.checksInvariants = false
+		for index := range 3 {
+			c.putRows(fmt.Sprint("a/", index), 900, "")
+		}
+		c.run("start:table:j:"+countVisit+":5000", "a/1")
+		for index := range 40 {
+			if c.runFor(20 * time.Millisecond); restarts {
+				c.reopen(0)
+			}
+			c.run(fmt.Sprintf("rank:a/2:k5-%d:2: delete:a/2:k%[1]d", index), "a/2")
+		}
+		require.Equal(t, []int{900, 900}, []int{c.countVisits("a/0"), c.countVisits("a/1")})
+		require.NotContains(t, c.listVisits("a/2"), "=2")
+		c.requireNoRuns()
+		states = append(states, readPairs(c.partitions[0].store, state.MetadataKey, state.RowPrefix+1))
+	}
+	require.Equal(t, states[0], states[1])
+}

@@ -751,6 +751,60 @@ func (x *JobProgress) GetNextReportUnixNanos() int64 {
 	return 0
 }
 
+// JobBatch has the store keys that the scan of a table has read ahead. Those from JobProgress.cursor on remain.
+type JobBatch struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	RowKeys [][]byte               `protobuf:"bytes,1,rep,name=row_keys,json=rowKeys,proto3" json:"row_keys,omitempty"`
+	// The cursor after them, or empty at the end of the table.
+	NextCursor    []byte `protobuf:"bytes,2,opt,name=next_cursor,json=nextCursor,proto3" json:"next_cursor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *JobBatch) Reset() {
+	*x = JobBatch{}
+	mi := &file_internal_core_corepb_job_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *JobBatch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*JobBatch) ProtoMessage() {}
+
+func (x *JobBatch) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_corepb_job_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use JobBatch.ProtoReflect.Descriptor instead.
+func (*JobBatch) Descriptor() ([]byte, []int) {
+	return file_internal_core_corepb_job_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *JobBatch) GetRowKeys() [][]byte {
+	if x != nil {
+		return x.RowKeys
+	}
+	return nil
+}
+
+func (x *JobBatch) GetNextCursor() []byte {
+	if x != nil {
+		return x.NextCursor
+	}
+	return nil
+}
+
 type AwaitedAttempt struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Home          uint32                 `protobuf:"varint,1,opt,name=home,proto3" json:"home,omitempty"`
@@ -761,7 +815,7 @@ type AwaitedAttempt struct {
 
 func (x *AwaitedAttempt) Reset() {
 	*x = AwaitedAttempt{}
-	mi := &file_internal_core_corepb_job_proto_msgTypes[8]
+	mi := &file_internal_core_corepb_job_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -773,7 +827,7 @@ func (x *AwaitedAttempt) String() string {
 func (*AwaitedAttempt) ProtoMessage() {}
 
 func (x *AwaitedAttempt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_job_proto_msgTypes[8]
+	mi := &file_internal_core_corepb_job_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -786,7 +840,7 @@ func (x *AwaitedAttempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitedAttempt.ProtoReflect.Descriptor instead.
 func (*AwaitedAttempt) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_job_proto_rawDescGZIP(), []int{8}
+	return file_internal_core_corepb_job_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *AwaitedAttempt) GetHome() uint32 {
@@ -815,7 +869,7 @@ type JobVisit struct {
 
 func (x *JobVisit) Reset() {
 	*x = JobVisit{}
-	mi := &file_internal_core_corepb_job_proto_msgTypes[9]
+	mi := &file_internal_core_corepb_job_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -827,7 +881,7 @@ func (x *JobVisit) String() string {
 func (*JobVisit) ProtoMessage() {}
 
 func (x *JobVisit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_job_proto_msgTypes[9]
+	mi := &file_internal_core_corepb_job_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -840,7 +894,7 @@ func (x *JobVisit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobVisit.ProtoReflect.Descriptor instead.
 func (*JobVisit) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_job_proto_rawDescGZIP(), []int{9}
+	return file_internal_core_corepb_job_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *JobVisit) GetSerial() uint64 {
@@ -918,7 +972,11 @@ const file_internal_core_corepb_job_proto_rawDesc = "" +
 	"\x15next_visit_unix_nanos\x18\n" +
 	" \x01(\x03R\x12nextVisitUnixNanos\x12/\n" +
 	"\x14next_step_unix_nanos\x18\v \x01(\x03R\x11nextStepUnixNanos\x123\n" +
-	"\x16next_report_unix_nanos\x18\f \x01(\x03R\x13nextReportUnixNanos\"<\n" +
+	"\x16next_report_unix_nanos\x18\f \x01(\x03R\x13nextReportUnixNanos\"F\n" +
+	"\bJobBatch\x12\x19\n" +
+	"\brow_keys\x18\x01 \x03(\fR\arowKeys\x12\x1f\n" +
+	"\vnext_cursor\x18\x02 \x01(\fR\n" +
+	"nextCursor\"<\n" +
 	"\x0eAwaitedAttempt\x12\x12\n" +
 	"\x04home\x18\x01 \x01(\rR\x04home\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\";\n" +
@@ -943,7 +1001,7 @@ func file_internal_core_corepb_job_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_core_corepb_job_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_core_corepb_job_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_internal_core_corepb_job_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_internal_core_corepb_job_proto_goTypes = []any{
 	(JobPhase)(0),                  // 0: quorate.core.v1.JobPhase
 	(*JobControl)(nil),             // 1: quorate.core.v1.JobControl
@@ -954,31 +1012,32 @@ var file_internal_core_corepb_job_proto_goTypes = []any{
 	(*JobRunStart)(nil),            // 6: quorate.core.v1.JobRunStart
 	(*JobReport)(nil),              // 7: quorate.core.v1.JobReport
 	(*JobProgress)(nil),            // 8: quorate.core.v1.JobProgress
-	(*AwaitedAttempt)(nil),         // 9: quorate.core.v1.AwaitedAttempt
-	(*JobVisit)(nil),               // 10: quorate.core.v1.JobVisit
-	(*wire.JobControlRequest)(nil), // 11: quorate.v1.JobControlRequest
-	(*wire.JobDeclaration)(nil),    // 12: quorate.v1.JobDeclaration
-	(*wire.JobStatus)(nil),         // 13: quorate.v1.JobStatus
-	(*wire.CausePeriod)(nil),       // 14: quorate.v1.CausePeriod
-	(*wire.JobCounts)(nil),         // 15: quorate.v1.JobCounts
-	(*wire.JobFailure)(nil),        // 16: quorate.v1.JobFailure
+	(*JobBatch)(nil),               // 9: quorate.core.v1.JobBatch
+	(*AwaitedAttempt)(nil),         // 10: quorate.core.v1.AwaitedAttempt
+	(*JobVisit)(nil),               // 11: quorate.core.v1.JobVisit
+	(*wire.JobControlRequest)(nil), // 12: quorate.v1.JobControlRequest
+	(*wire.JobDeclaration)(nil),    // 13: quorate.v1.JobDeclaration
+	(*wire.JobStatus)(nil),         // 14: quorate.v1.JobStatus
+	(*wire.CausePeriod)(nil),       // 15: quorate.v1.CausePeriod
+	(*wire.JobCounts)(nil),         // 16: quorate.v1.JobCounts
+	(*wire.JobFailure)(nil),        // 17: quorate.v1.JobFailure
 }
 var file_internal_core_corepb_job_proto_depIdxs = []int32{
 	2,  // 0: quorate.core.v1.JobControl.start:type_name -> quorate.core.v1.JobSpecification
-	11, // 1: quorate.core.v1.JobSpecification.options:type_name -> quorate.v1.JobControlRequest
-	12, // 2: quorate.core.v1.JobSpecification.declaration:type_name -> quorate.v1.JobDeclaration
-	13, // 3: quorate.core.v1.JobRecord.status:type_name -> quorate.v1.JobStatus
+	12, // 1: quorate.core.v1.JobSpecification.options:type_name -> quorate.v1.JobControlRequest
+	13, // 2: quorate.core.v1.JobSpecification.declaration:type_name -> quorate.v1.JobDeclaration
+	14, // 3: quorate.core.v1.JobRecord.status:type_name -> quorate.v1.JobStatus
 	2,  // 4: quorate.core.v1.JobRecord.specification:type_name -> quorate.core.v1.JobSpecification
-	14, // 5: quorate.core.v1.JobRecord.cause_periods:type_name -> quorate.v1.CausePeriod
+	15, // 5: quorate.core.v1.JobRecord.cause_periods:type_name -> quorate.v1.CausePeriod
 	6,  // 6: quorate.core.v1.JobDirective.start:type_name -> quorate.core.v1.JobRunStart
 	2,  // 7: quorate.core.v1.JobRunStart.specification:type_name -> quorate.core.v1.JobSpecification
-	14, // 8: quorate.core.v1.JobRunStart.cause_periods:type_name -> quorate.v1.CausePeriod
-	15, // 9: quorate.core.v1.JobReport.counts:type_name -> quorate.v1.JobCounts
-	16, // 10: quorate.core.v1.JobReport.failure:type_name -> quorate.v1.JobFailure
+	15, // 8: quorate.core.v1.JobRunStart.cause_periods:type_name -> quorate.v1.CausePeriod
+	16, // 9: quorate.core.v1.JobReport.counts:type_name -> quorate.v1.JobCounts
+	17, // 10: quorate.core.v1.JobReport.failure:type_name -> quorate.v1.JobFailure
 	5,  // 11: quorate.core.v1.JobProgress.directive:type_name -> quorate.core.v1.JobDirective
 	0,  // 12: quorate.core.v1.JobProgress.phase:type_name -> quorate.core.v1.JobPhase
-	9,  // 13: quorate.core.v1.JobProgress.awaited_attempts:type_name -> quorate.core.v1.AwaitedAttempt
-	15, // 14: quorate.core.v1.JobProgress.unreported_counts:type_name -> quorate.v1.JobCounts
+	10, // 13: quorate.core.v1.JobProgress.awaited_attempts:type_name -> quorate.core.v1.AwaitedAttempt
+	16, // 14: quorate.core.v1.JobProgress.unreported_counts:type_name -> quorate.v1.JobCounts
 	15, // [15:15] is the sub-list for method output_type
 	15, // [15:15] is the sub-list for method input_type
 	15, // [15:15] is the sub-list for extension type_name
@@ -997,7 +1056,7 @@ func file_internal_core_corepb_job_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_corepb_job_proto_rawDesc), len(file_internal_core_corepb_job_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

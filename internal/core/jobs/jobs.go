@@ -29,6 +29,7 @@ const (
 	failureKind    = 'f' // serial, row's store key -> JobFailure
 	startKind      = 's' // serial -> JobRunStart
 	progressKind   = 'p' // serial -> JobProgress
+	batchKind      = 'b' // serial -> JobBatch
 	selectedKind   = 'v' // serial, row's store key -> RowFormat, for each row that a run over an index has selected
 	movedKind      = 'm' // serial, row's store key -> RowFormat, for each row that has lost an index entry before the scan reached it
 )

@@ -37,6 +37,8 @@ type Run struct {
 	key      placement.JobKey
 	// isChanged is true if progress differs from its stored record.
 	isChanged bool
+	// batch is nil, or has the remaining rows of the stored JobBatch.
+	batch *candidateBatch
 	// job and jobErr cache findRunnableJob for version.
 	version *modules.Version
 	job     *schema.Job
@@ -60,7 +62,9 @@ func ReadProgresses(store *state.Store) (progresses []*corepb.JobProgress) {
 // Load reads the unfinished runs.
 func (t *Runs) Load() {
 	for _, progress := range ReadProgresses(t.base.Store) {
-		t.addRun(progress)
+		if run := t.addRun(progress); run != nil {
+			run.loadBatch()
+		}
 	}
 }
 
@@ -241,6 +245,7 @@ func (t *Runs) finishRun(run *Run) {
 	t.list = slices.DeleteFunc(t.list, func(other *Run) bool { return other == run })
 	t.base.Store.Delete(makeRunKey(startKind, serial, nil))
 	t.base.Store.Delete(makeRunKey(progressKind, serial, nil))
+	run.replaceBatch(nil)
 	if run.hasIndex() {
 		t.deleteRunKeys(selectedKind, serial)
 		t.deleteRunKeys(movedKind, serial)

@@ -71,11 +71,16 @@ func (r *Run) RunStep(dispatch func(*corepb.Send) (mayContinue bool)) {
 	progress.AwaitedAttempts, r.isChanged = nil, true
 	intervalNanos, causePeriods := r.getVisitIntervalNanos(), r.listCausePeriods(r.start.CausePeriods, r.start.DueUnixNanos)
 	remainingCount := int(min((now-progress.NextVisitUnixNanos)/intervalNanos+1, maxStepVisitCount))
-	for keyCount := maxStepKeyCount; keyCount > 0 && progress.Phase != corepb.JobPhase_JOB_PHASE_SELECTED && r.base.Store.Err() == nil; {
-		// The candidate after the last visit shows whether the scan has ended.
-		batch := candidateBatch{maxCandidateCount: remainingCount + 1, remainingKeyCount: keyCount - keysPerSeek}
-		r.readCandidates(&batch)
-		for _, reached := range batch.candidates {
+	batch := r.batch
+	defer func() { r.replaceBatch(batch) }()
+	for keyCount := maxStepKeyCount; keyCount > 0 && progress.Phase != corepb.JobPhase_JOB_PHASE_SELECTED && r.base.Store.Err() == nil; batch = nil {
+		if batch == nil {
+			// The candidate after the last visit shows whether the scan has ended.
+			batch = r.readCandidates(remainingCount+1, keyCount-keysPerSeek)
+			keyCount = batch.remainingKeyCount
+		}
+		for ; len(batch.candidates) > 0; batch.candidates = batch.candidates[1:] {
+			reached := batch.candidates[0]
 			if progress.Cursor = reached.position; !r.isSelectable(reached.rowKey) {
 				continue
 			}
@@ -88,7 +93,7 @@ func (r *Run) RunStep(dispatch func(*corepb.Send) (mayContinue bool)) {
 				remainingCount = 0
 			}
 		}
-		if progress.Cursor, keyCount = batch.next, min(batch.remainingKeyCount, keyCount-keysPerSeek); batch.next == nil {
+		if progress.Cursor = batch.next; batch.next == nil {
 			r.endPhase()
 		}
 	}
@@ -102,15 +107,19 @@ func (r *Run) endPhase() {
 	}
 }
 
-func (r *Run) readCandidates(batch *candidateBatch) {
+// readCandidates reads about keyCount keys of a table, and of an index only up to candidateCount.
+func (r *Run) readCandidates(candidateCount, keyCount int) *candidateBatch {
+	batch := &candidateBatch{maxCandidateCount: candidateCount, remainingKeyCount: keyCount}
 	switch {
 	case !r.hasIndex():
+		batch.maxCandidateCount = maxStepKeyCount
 		r.readTable(batch)
 	case r.progress.Phase == corepb.JobPhase_JOB_PHASE_SCANNING:
 		r.readIndex(batch)
 	default:
 		r.readMovedRows(batch)
 	}
+	return batch
 }
 
 // isSelectable spares the rate the rows of an index that a visit would skip. The scan of a table has checked its own.

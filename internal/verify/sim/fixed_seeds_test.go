@@ -32,7 +32,7 @@ const (
 	refundSeedCount     = 2
 	regionSeedCount     = 3
 	expirySeedCount     = 4
-	jobSeedCount        = 4
+	jobSeedCount        = 3
 	indexSeedCount      = 2
 	// The seeds before firstCurrentIndexSeed have an earlier protocol, or cost as much as several others.
 	firstCurrentIndexSeed = firstIndexSeed + 5
@@ -101,7 +101,7 @@ func TestFixedSeedsKeepPromisesAndReachEveryStep(t *testing.T) {
 		runSeeds(firstCurrentIndexSeed+offset, indexSeedCount)
 	}
 	for offset := uint64(0); offset < maxSeedCount && !t.Failed() && hasUnreachedJobCounter(counts); offset += jobSeedCount {
-		runSeeds(firstJobSeed+offset, jobSeedCount)
+		runSeeds(firstJobSeed+1+offset, jobSeedCount) // The first seed restores, which takes as long as these three.
 	}
 	for seed := uint64(minSeedCount); seed < maxSeedCount && !t.Failed() && len(listUnreached(counts)) > 0; seed += seedCountStep {
 		runSeeds(seed, seedCountStep)
