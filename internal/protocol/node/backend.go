@@ -103,15 +103,11 @@ func (n *Node) ConfirmDistribution(done func(isOnMajority bool)) {
 	n.catalogs.ConfirmDistribution(n.config.ID, n.topology.Load, done)
 }
 
-// IsReady reports whether the hosted voters have caught up and apply entries, every group's
-// leader is known and past its fence, and the node has a catalog and a token lease and awaits no check of the archive.
+// IsReady reports whether the hosted voters have a leader, have caught up and apply
+// entries, and the node has a catalog and a token lease and awaits no check of the archive.
 func (n *Node) IsReady() bool {
-	for _, entry := range n.directory {
-		if !entry.IsReady() {
-			return false
-		}
-	}
-	return n.GetCatalog() != nil && n.HasTokenLease() && !n.isAwaitingArchiveCheck() && !n.isStopping.Load()
+	return n.directory.IsReady(n.config.Runtime.GetElapsed()-n.creationTime) &&
+		n.GetCatalog() != nil && n.HasTokenLease() && !n.isAwaitingArchiveCheck() && !n.isStopping.Load()
 }
 
 // GetUnixNanos returns the time that clients should follow, or 0 while the clock is untrusted.

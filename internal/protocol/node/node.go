@@ -117,6 +117,8 @@ type Config struct {
 // Node implements network.Receiver and server.Backend. It is safe for
 // concurrent use, and runs until its Runtime stops.
 type Node struct {
+	// creationTime is monotonic.
+	creationTime  time.Duration
 	ticker        *tick.Ticker
 	ranking       tick.Ranking
 	roundTrips    *roundtrip.Table
@@ -162,7 +164,7 @@ func New(configuration Config) (*Node, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read the stored frontier: %w", err)
 	}
-	n := &Node{config: configuration, directory: directory.New(configuration.Cluster.Placement.PartitionCount)}
+	n := &Node{config: configuration, creationTime: configuration.Runtime.GetElapsed(), directory: directory.New(configuration.Cluster.Placement.PartitionCount)}
 	n.roundTrips = roundtrip.NewTable(n.config.Runtime.GetElapsed)
 	n.ranking.RoundTrips = n.roundTrips
 	n.ticker = tick.New(n.config.Runtime.NewSharedLoop("tick"), n.config.Network)

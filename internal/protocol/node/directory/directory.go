@@ -82,15 +82,6 @@ func (e *Entry) IsFenced(unixNanos int64) bool {
 	return hosted != nil && hosted.Partition != nil && unixNanos <= hosted.Partition.GetFenceUnixNanos()
 }
 
-// IsReady judges a hosted voter by its own state, and any other group by its leader's claim.
-func (e *Entry) IsReady() bool {
-	hosted := e.Hosted.Load()
-	if hosted != nil && (hosted.Replica.GetDetails().Required || e.Status.Load().Leading) {
-		return e.GetLeader() != 0 && hosted.isReady()
-	}
-	return e.hasUnfencedClaim.Load()
-}
-
 // hasMissedColdStart reports whether the group has a leader in a later epoch, where the hosted replica has no vote.
 func (e *Entry) hasMissedColdStart() bool {
 	return recovery.IsInLaterRound(e.claimedTerm.Load(), e.Status.Load().Term)
