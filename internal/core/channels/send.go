@@ -88,7 +88,7 @@ func (t *Table) StoreDeferredMessages(entry *corepb.DecidingEntry) {
 }
 
 func (t *Table) storeMessage(changed *channel, encoded []byte, senderModule string) {
-	changed.Sent = t.advanceCursor(&changed.sent, changed.Sent, encoded)
+	changed.Sent = t.advanceCursor(&changed.getCursors().sent, changed.Sent, encoded)
 	record := inplace.AppendStoredMessage(state.ResetBuffer(t.buffers.ValueBuffer), changed.Sent.Hash, encoded, senderModule)
 	t.buffers.ValueBuffer = record
 	t.store.Set(t.buffers.BuildSequenceKey(state.MessagePrefix, group.ID(changed.Peer), changed.Sent.Sequence), record)

@@ -56,9 +56,19 @@ type Table struct {
 // channel is the stored record of one channel, with the memory of its cursors, which change in place.
 type channel struct {
 	corepb.Channel
-	sent, acknowledged, received cursor
+	// cursors is nil until one changes. A node can have a million channels that only compare.
+	cursors *channelCursors
 	// isChanged is true if the current entry lists the channel in Applied.ChangedChannels.
 	isChanged bool
+}
+
+type channelCursors struct{ sent, acknowledged, received cursor }
+
+func (c *channel) getCursors() *channelCursors {
+	if c.cursors == nil {
+		c.cursors = &channelCursors{}
+	}
+	return c.cursors
 }
 
 type cursor struct {
@@ -124,7 +134,7 @@ func (t *Table) changeChannel(peer group.ID) *channel {
 	if t.GetChannel(peer) == nil {
 		// The sent cursor keeps the stored record from being empty.
 		created := &channel{}
-		created.Peer, created.Sent = uint32(peer), &created.sent.ChannelCursor
+		created.Peer, created.Sent = uint32(peer), &corepb.ChannelCursor{}
 		t.addChannel(created)
 	}
 	changed := t.byPeer[peer]
@@ -277,7 +287,7 @@ func (t *Table) ApplyChannelBatch(batch *corepb.ChannelBatch, applyMessage func(
 			stepDuplicateMessage.Record() // Or a message after a gap, which the sender repeats.
 			continue
 		}
-		channel.Received = t.advanceCursor(&channel.received, channel.Received, encoded)
+		channel.Received = t.advanceCursor(&channel.getCursors().received, channel.Received, encoded)
 		applyMessage(encoded, batch.Sender)
 	}
 	t.mergePositions(batch.Positions)
@@ -289,7 +299,7 @@ func (t *Table) deleteAcknowledgedMessages(channel *channel, peerReceived *corep
 		t.store.Delete(t.buffers.BuildSequenceKey(state.MessagePrefix, group.ID(channel.Peer), sequence+1))
 	}
 	if peerReceived.GetSequence() > channel.Acknowledged.GetSequence() {
-		channel.Acknowledged = channel.acknowledged.setPosition(peerReceived.Sequence, peerReceived.Hash)
+		channel.Acknowledged = channel.getCursors().acknowledged.setPosition(peerReceived.Sequence, peerReceived.Hash)
 	}
 }
 

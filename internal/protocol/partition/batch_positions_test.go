@@ -111,3 +111,28 @@ func TestPositionsCoverTheCausesOfEachLoggedBatch(t *testing.T) {
 	}
 	require.Positive(t, omittedCount)
 }
+
+// Few of these batches are logged, so the test above would rarely find a wrong entry in one.
+func TestBatchWithoutPositionsNamesAnEntryWithItsReceivedCursor(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(5) {
+		c := newTestCluster(t, seed, 3, 3)
+		batchesByReceiver := map[group.ID][]*corepb.ChannelBatch{}
+		c.observeBatch = func(to group.ID, message *corepb.PeerMessage) {
+			if message.PositionsOmitted && message.Hop == corepb.Hop_HOP_UNSPECIFIED {
+				batchesByReceiver[to] = append(batchesByReceiver[to], message.ChannelBatch)
+			}
+		}
+		c.runTransactionsAndColdStarts(rand.New(rand.NewPCG(seed, 0)))
+		histories := [][]replayedEntry{c.replayEntries(0), c.replayEntries(1), c.replayEntries(2)}
+		require.Len(t, batchesByReceiver, len(c.groups))
+		for receiver, batches := range batchesByReceiver {
+			for _, batch := range batches {
+				_, index := session.UnpackIndex(batch.SenderIndex)
+				origin := histories[batch.Sender][index-1]
+				require.Equal(t, batch.SenderEpoch, origin.position.Epoch, "seed %d", seed)
+				require.Equal(t, batch.Received.GetSequence(), origin.receivedSequences[receiver], "seed %d: batch %v", seed, batch)
+			}
+		}
+	}
+}

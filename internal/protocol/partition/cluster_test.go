@@ -43,6 +43,8 @@ type testCluster struct {
 	// getDelays returns the delay of each copy of a channel message that is delivered.
 	getDelays func(from group.NodeID, to group.ID) []time.Duration
 	isLinkCut func(from, to group.NodeID) bool
+	// observeBatch, if set, receives each message with a channel batch.
+	observeBatch func(to group.ID, message *corepb.PeerMessage)
 	// getReplicaDelays does the same for digests, read checks and signatures.
 	getReplicaDelays func(from group.NodeID, to group.ID) []time.Duration
 	isClockUntrusted bool
@@ -104,6 +106,9 @@ func (n testNetwork) Send(to group.NodeID, lane network.Lane, message network.Me
 	getDelays := c.getDelays
 	peerMessage := &corepb.PeerMessage{}
 	require.NoError(c.t, peerMessage.UnmarshalVT(message.Payload))
+	if c.observeBatch != nil && peerMessage.ChannelBatch != nil {
+		c.observeBatch(message.Group, peerMessage)
+	}
 	if lane == network.LaneUrgent || peerMessage.DigestReport != nil || peerMessage.ReadCheckRequest != nil || peerMessage.ReadCheckReply != nil {
 		getDelays = c.getReplicaDelays
 	}

@@ -107,6 +107,7 @@ func newLeader(dependencies leaderDependencies) *leader {
 		CheckMachine: l.view.CheckMachine, Propose: l.addInternalItem, CountProposed: func() int { return len(l.internalItems) },
 		OnLaterEpoch: l.checkLostEpoch, ArmTick: l.armBusyTick, AcceptsMessages: l.readiness.AcceptsMessages,
 		ReadTrustedClock: l.config.ReadTrustedClock, OnMessages: l.answerDecidedCommands, GetAttemptDelay: l.view.GetAttemptDelay,
+		CountReplicas: l.config.CountReplicas,
 	})
 	l.collector = l.newCollector()
 	l.createStepProposers()

@@ -47,6 +47,8 @@ type peerChannel struct {
 	// lastHeardNode sent the last batch; it is used while the peer's leader is unknown.
 	lastHeardNode group.NodeID
 	path          channelPath
+	// awaitsReply is true from a request for a reply until a batch arrives that requests none.
+	awaitsReply bool
 
 	// released is the channel after the last released entry. Every batch is built from it.
 	released channels.Summary
@@ -74,7 +76,8 @@ type peerChannel struct {
 	proposedStage channels.ComparisonStage
 	// isChanged is true while Table.changed has the peer.
 	isChanged bool
-	peerComparison
+	peerOmission
+	peerPacing
 }
 
 func (c *peerChannel) getAcknowledgedSequence() uint64 {
@@ -103,6 +106,8 @@ type Config struct {
 	OnLaterEpoch func(epoch uint64)
 	// GetAttemptDelay returns what distance adds to each timeout.
 	GetAttemptDelay func() time.Duration
+	// CountReplicas returns how many replicas the node hosts.
+	CountReplicas func() int
 	// ArmTick asks for a call of Tick.
 	ArmTick func()
 }
@@ -117,10 +122,11 @@ type Table struct {
 	// origin describes released. Its positions are nil until a batch needs them.
 	origin batchOrigin
 	// peers is indexed by partition; this partition's own element is nil.
-	peers      []*peerChannel
-	loopback   loopbackChannel
-	comparison comparisonState
-	changed    []group.ID
+	peers    []*peerChannel
+	loopback loopbackChannel
+	omission omissionState
+	pacing   pacingState
+	changed  []group.ID
 	// isIdle is indexed like peers. A tick skips an idle channel until it changes.
 	isIdle      []bool
 	isStopped   bool
@@ -130,9 +136,10 @@ type Table struct {
 // NewTable contacts every peer, even one that the partition has no
 // record of: after a cold start, that record may be what was lost.
 func NewTable(config Config) *Table {
-	t := &Table{config: config, machine: config.Machine, router: config.Router}
+	t := &Table{config: config, machine: config.Machine, router: config.Router, pacing: pacingState{credit: firstProbeCount}}
 	t.triggerSend = loop.NewTrigger(config.Loop, t.sendChangedChannels)
 	t.peers, t.isIdle = make([]*peerChannel, config.PartitionCount), make([]bool, config.PartitionCount)
+	t.adoptEpochBase()
 	// Each leader begins after its own partition, so that no peer hears from all of them at once.
 	for offset := range t.peers {
 		if peer := group.ID((int(t.router.ID) + offset) % len(t.peers)); peer != t.router.ID {
@@ -159,7 +166,8 @@ func (t *Table) ListPeers() (peers []group.ID) {
 
 // Release takes a released entry, and the channels that it has changed.
 func (t *Table) Release(summary *core.Summary, channels []channels.Summary) {
-	t.releaseComparisons(summary)
+	t.releaseBase(summary)
+	t.announceAgreement(summary)
 	t.released, t.origin = *summary, batchOrigin{}
 	for _, channel := range channels {
 		if channel.Peer != t.router.ID {
@@ -167,7 +175,12 @@ func (t *Table) Release(summary *core.Summary, channels []channels.Summary) {
 			if !t.awaitsAcknowledgement(state) {
 				state.waitStartTime = t.config.Loop.GetElapsed()
 			}
-			t.releaseComparison(state, &channel)
+			if channel.Received.GetSequence() != state.released.Received.GetSequence() {
+				t.recordReceipt(state)
+			}
+			if state.isPeerComparing && channel.PeerEpoch != state.released.PeerEpoch {
+				t.queueBatch(state, false)
+			}
 			state.released = channel
 			t.markChannelChanged(channel.Peer)
 		}
@@ -202,7 +215,7 @@ func (t *Table) markChannelChanged(peer group.ID) {
 }
 
 func (t *Table) sendChangedChannels() {
-	if t.comparison.needsReview {
+	if t.omission.needsReview {
 		t.reviewUncoveredBatches()
 	}
 	for _, peer := range t.changed {
@@ -211,7 +224,7 @@ func (t *Table) sendChangedChannels() {
 		}
 	}
 	t.changed = t.changed[:0]
-	t.sendQueuedComparisons()
+	t.sendQueuedBatches()
 	t.proposeLoopbackBatch()
 }
 
@@ -240,6 +253,8 @@ func (t *Table) sendNewMessages(channel *peerChannel) {
 
 // sendBatch sends both cursors and the next messages, if there are any, to node.
 func (t *Table) sendBatch(channel *peerChannel, node group.NodeID, replyRequested bool) bool {
+	node = cmp.Or(channel.path.relayNode, channel.path.returnNode, node)
+	channel.awaitsReply = channel.awaitsReply || replyRequested
 	// The cursors of a leader that has diverged would halt the peer.
 	if node == 0 || t.released.AuditRoot == nil {
 		return false
@@ -263,40 +278,59 @@ func (t *Table) sendBatch(channel *peerChannel, node group.NodeID, replyRequeste
 
 // Tick acknowledges and resends. It reports whether any channel waits for its peer.
 func (t *Table) Tick() bool {
-	t.comparison.sentCount = 0
-	if t.sendQueuedComparisons(); t.skipsTick() {
+	t.renewCredit()
+	if t.sendQueuedBatches(); t.skipsTick() {
 		return true
 	}
 	t.reviewUncoveredBatches()
-	waiting, extension, now := len(t.comparison.uncovered)+t.comparison.sentCount > 0, t.getTimeoutExtension(), t.config.Loop.GetElapsed()
+	now, attemptDelay := t.config.Loop.GetElapsed(), t.config.GetAttemptDelay()
+	busyTimeouts := channelTimeouts{resend: resendTimeout + attemptDelay, path: pathTimeout + attemptDelay}
+	quietTimeouts := channelTimeouts{resend: t.getProbeTimeout(), path: busyTimeouts.path + time.Duration(len(t.peers))*pathDelayPerPeer}
+	isWaiting, quietCount := false, 0
 	for index, channel := range t.peers {
-		if channel == nil || t.isIdle[index] || t.isStopped {
-			continue
-		}
-		state := &channel.released
-		unacknowledged := t.getSendLimit(channel) > channel.getAcknowledgedSequence()
-		// A halted partition keeps telling its peer, until the peer has halted too.
-		unsettled := !channel.verified || unacknowledged || state.Mismatch && !channel.acknowledgement.GetMismatch() ||
-			!state.Mismatch && state.Stage != channels.StageConfirmed
-		waiting = waiting || unsettled
-		t.updatePath(channel, unsettled, now, pathTimeout+extension)
-		switch node := t.getPeerNode(channel); {
-		case unsettled && (node != channel.node || now-channel.progressTime > resendTimeout+extension):
-			if unacknowledged {
-				stepResendMessages.Record()
-			}
-			channel.sentSequence = 0
-			t.probePeer(channel, node)
-		case state.Received.GetSequence() > channel.reportedSequence && channel.verified:
-			t.sendBatch(channel, node, false)
-		case !unsettled:
-			t.isIdle[index] = channel.path.relayNode == 0 && channel.path.returnNode == 0
-		}
-		if !t.isStopped {
-			t.sendNewMessages(channel)
+		switch {
+		case channel == nil || t.isIdle[index] || t.isStopped:
+		case !t.isQuiet(channel):
+			isWaiting = t.tickChannel(channel, now, busyTimeouts) || isWaiting
+		case channel.isQueued && channel.needsBatch && channel.released.Received.GetSequence() <= channel.reportedSequence:
+			t.isIdle[index] = true
+		case t.tickChannel(channel, now, quietTimeouts):
+			quietCount++
 		}
 	}
-	return waiting
+	t.pacing.waitingCount = quietCount + len(t.pacing.queue)
+	return isWaiting || t.pacing.waitingCount+len(t.omission.uncovered) > 0
+}
+
+type channelTimeouts struct{ resend, path time.Duration }
+
+// tickChannel reports whether channel waits for its peer.
+func (t *Table) tickChannel(channel *peerChannel, now time.Duration, timeouts channelTimeouts) (isWaiting bool) {
+	state := &channel.released
+	unacknowledged := t.getSendLimit(channel) > channel.getAcknowledgedSequence()
+	// A halted partition keeps telling its peer, until the peer has halted too.
+	awaitsProgress := unacknowledged || state.Mismatch && !channel.acknowledgement.GetMismatch()
+	// A peer's confirmation is of no use until this partition has compared all its channels.
+	awaitsStage := !state.Mismatch && (state.Stage == channels.StageUncompared || state.Stage == channels.StageCompared && t.released.AllChannelsAgree)
+	isWaiting = awaitsProgress || awaitsStage || !channel.verified
+	// A peer that answers, but has not finished its other comparisons, is no sign of a broken path.
+	t.updatePath(channel, awaitsProgress || isWaiting && channel.awaitsReply, now, timeouts.path)
+	switch node := t.getPeerNode(channel); {
+	case isWaiting && (node != channel.node || now-channel.progressTime > timeouts.resend):
+		if unacknowledged {
+			stepResendMessages.Record()
+		}
+		channel.sentSequence = 0
+		t.probePeer(channel, node)
+	case state.Received.GetSequence() > channel.reportedSequence && channel.verified:
+		t.sendBatch(channel, node, false)
+	case !isWaiting:
+		t.isIdle[channel.peer] = channel.path.relayNode == 0 && channel.path.returnNode == 0
+	}
+	if !t.isStopped {
+		t.sendNewMessages(channel)
+	}
+	return isWaiting
 }
 
 // ReceiveBatch takes a message with a ChannelBatch.
@@ -318,7 +352,9 @@ func (t *Table) ReceiveBatch(from group.NodeID, message *corepb.PeerMessage) {
 		channel.epoch, channel.verified, channel.acknowledgement = batch.SenderEpoch, false, nil
 	}
 	channel.recordSender(from, message.Hop)
+	channel.awaitsReply = channel.awaitsReply && message.ReplyRequested
 	channel.isPeerComparing, channel.needsPositions = batch.ComparisonRequested, channel.needsPositions || message.PositionsRequested
+	channel.isReceiptUnlogged = batch.AcknowledgedSequence < channel.released.Received.GetSequence()
 	if message.ReceiverEpoch > t.machine.GetLineage().GetEpoch() {
 		t.config.OnLaterEpoch(message.ReceiverEpoch) // Usually this leader is of an epoch that has ended.
 		return
@@ -367,7 +403,7 @@ func (t *Table) acceptChannelBatch(channel *peerChannel, batch *corepb.ChannelBa
 		// Only apply decides: a deposed leader's state may merely be stale.
 		channel.nextMismatchTime = t.config.Loop.GetElapsed() + resendTimeout
 		t.proposeBatch(batch)
-	case !mismatch:
+	case !mismatch && t.advancesComparison(channel, batch):
 		t.proposeComparison(channel, batch)
 	}
 	channel.verified = true
@@ -410,17 +446,19 @@ func (t *Table) ProposeAcknowledgements() {
 	}
 }
 
-// proposeComparison logs the cursors of batch if either end waits for that after a cold start.
+// advancesComparison reports whether either end waits, after a cold start, for the cursors of batch to be logged.
+func (t *Table) advancesComparison(channel *peerChannel, batch *corepb.ChannelBatch) bool {
+	table := t.machine.GetChannels()
+	return table.GetBatchStage(batch) > max(channel.proposedStage, table.GetComparisonStage(channel.peer)) ||
+		batch.ComparisonRequested && batch.SenderEpoch > max(channel.proposedEpoch, table.GetChannel(channel.peer).GetPeerEpoch())
+}
+
 func (t *Table) proposeComparison(channel *peerChannel, batch *corepb.ChannelBatch) {
-	loggedEpoch := max(channel.proposedEpoch, t.machine.GetChannels().GetChannel(channel.peer).GetPeerEpoch())
-	stage := t.machine.GetChannels().GetBatchStage(batch)
-	if stage <= max(channel.proposedStage, t.machine.GetChannels().GetComparisonStage(channel.peer)) &&
-		(!batch.ComparisonRequested || batch.SenderEpoch <= loggedEpoch) {
-		return
-	}
 	channel.proposedEpoch = batch.SenderEpoch
-	channel.proposedStage = max(channel.proposedStage, stage)
+	channel.proposedStage = max(channel.proposedStage, t.machine.GetChannels().GetBatchStage(batch))
 	cursors := batch.CloneVT()
-	cursors.Messages = nil
-	t.proposeBatch(cursors)
+	if cursors.Messages = nil; len(cursors.Positions) > 0 {
+		t.awaitPositions(cursors)
+	}
+	t.gatherComparison(cursors)
 }

@@ -66,14 +66,14 @@ func (t *Table) getNextRelay(previous group.NodeID) group.NodeID {
 	return 0
 }
 
-// sendOnPath sends message to the peer's leader, which is on node as far as this node knows.
+// sendOnPath sends message to the peer's leader through node, which is the next hop of the channel's path.
 func (t *Table) sendOnPath(channel *peerChannel, node group.NodeID, message *corepb.PeerMessage) bool {
 	switch path := &channel.path; {
 	case path.relayNode != 0:
 		message.Hop, message.RelayPartition = corepb.Hop_HOP_TO_RELAY, uint32(channel.peer)
-		return t.router.Send(path.relayNode, t.router.ID, message)
+		return t.router.Send(node, t.router.ID, message)
 	case path.returnNode != 0:
-		message.Hop, node = corepb.Hop_HOP_RETURN_TO_RELAY, path.returnNode
+		message.Hop = corepb.Hop_HOP_RETURN_TO_RELAY
 	}
 	return t.router.Send(node, channel.peer, message)
 }

@@ -34,7 +34,8 @@ func (g *Gate) MarkUnready() { g.isReady.Store(false) }
 
 // UpdateReadiness ignores a full archive backlog, whose repair may be a rolling restart.
 func (g *Gate) UpdateReadiness(verifier *checkpoint.Verifier) {
-	if !g.IsReady() && g.Status.CaughtUp && g.getUnreadyReason() == "" &&
+	// The first test of the peers spares the formatting of a reason at each tick of a cold start.
+	if !g.IsReady() && g.Status.CaughtUp && len(g.GetMachine().GetChannels().ListUnconfirmedPeers()) == 0 && g.getUnreadyReason() == "" &&
 		g.GetMachine().GetModules().PreloadActiveVersions() && !g.awaitsKeyCertification(verifier) {
 		g.isReady.Store(true)
 	}
