@@ -38,7 +38,9 @@ type historySummary struct {
 	// RestoreSeconds ends with the restore command, and RestoredStartSeconds then once every partition serves.
 	RestoreSeconds       float64 `json:"restore_seconds"`
 	RestoredStartSeconds float64 `json:"restored_start_seconds"`
-	Restored             Latency `json:"after_restore"`
+	// RolledForwardLeafCount leaves of the archive follow the backup.
+	RolledForwardLeafCount uint64  `json:"rolled_forward_leaves"`
+	Restored               Latency `json:"after_restore"`
 }
 
 type historySize struct {
@@ -47,9 +49,11 @@ type historySize struct {
 	RowBytes    int64   `json:"row_bytes"`
 	LoadSeconds float64 `json:"load_seconds"`
 	// ClusterStartSeconds is the time from the start of all nodes until every partition serves.
-	ClusterStartSeconds float64     `json:"cluster_start_seconds"`
-	ClosedLoop          stateSample `json:"closed_loop"`
-	BackupSeconds       float64     `json:"backup_seconds"`
+	ClusterStartSeconds float64 `json:"cluster_start_seconds"`
+	// ColdClosedLoop follows that start, with empty caches. ClosedLoop follows the backup.
+	ColdClosedLoop stateSample `json:"cold_closed_loop"`
+	ClosedLoop     stateSample `json:"closed_loop"`
+	BackupSeconds  float64     `json:"backup_seconds"`
 	// BackupBytes is the size after compression.
 	BackupBytes  int64   `json:"backup_bytes"`
 	DuringBackup Latency `json:"during_backup"`
@@ -146,22 +150,31 @@ func (s *historySize) loadOldClaims(ctx context.Context, h *Harness) error {
 	return cmp.Or(err, h.waitUntilCurrent(ctx))
 }
 
+// sampleClosedLoop keeps the payouts of the period apart from those before and after it.
+func (h *Harness) sampleClosedLoop(ctx context.Context) (stateSample, error) {
+	if err := h.waitForPayouts(ctx); err != nil {
+		return stateSample{}, err
+	}
+	end := time.Now().Add(h.options.Duration)
+	sample, err := h.runClosedLoop(ctx, func(int) bool { return time.Now().Before(end) })
+	return sample, cmp.Or(err, h.waitForPayouts(ctx))
+}
+
 func (s *historySize) measureSize(ctx context.Context, h *Harness, rate int) (trial *Trial, err error) {
 	samplingContext, stopSampling := context.WithCancel(ctx)
 	defer stopSampling()
 	maxResidentBytes := make(chan int64, 1)
 	go func() { maxResidentBytes <- h.sampleMaxResidentBytes(samplingContext) }()
-	end := time.Now().Add(h.options.Duration)
-	if s.ClosedLoop, err = h.runClosedLoop(ctx, func(int) bool { return time.Now().Before(end) }); err != nil {
-		return nil, err
-	}
-	if err := h.waitForPayouts(ctx); err != nil {
+	if s.ColdClosedLoop, err = h.sampleClosedLoop(ctx); err != nil {
 		return nil, err
 	}
 	if s.DuringBackup, err = h.offerLoadDuring(ctx, rate, func(ctx context.Context) (err error) {
 		_, s.BackupSeconds, s.BackupBytes, err = h.timeBackup(ctx, "--full")
 		return err
 	}); err != nil {
+		return nil, err
+	}
+	if s.ClosedLoop, err = h.sampleClosedLoop(ctx); err != nil {
 		return nil, err
 	}
 	node := h.LocalCluster.Nodes[len(h.LocalCluster.Nodes)-1]
@@ -182,8 +195,12 @@ func (s *historySummary) measureRestore(ctx context.Context, h *Harness) error {
 	}
 	h.options.ReportProgress("Deleting the data of every node, and restoring it")
 	cluster, start := h.LocalCluster, time.Now()
-	if err := cluster.ReplaceWithRestore(ctx, h.listBackupFlags()); err != nil {
+	report, err := cluster.ReplaceWithRestore(ctx, h.listBackupFlags())
+	if err != nil {
 		return err
+	}
+	for _, partition := range report.Partitions {
+		s.RolledForwardLeafCount += partition.RolledForwardLeafCount
 	}
 	s.RestoreSeconds, start = time.Since(start).Seconds(), time.Now()
 	if err := cmp.Or(localcluster.StartNodes(cluster.Nodes...), cluster.WaitUntilServing(ctx)); err != nil {
@@ -213,19 +230,24 @@ func (s *historySummary) writeRows(writeRow rowWriter) {
 	for index := range s.Sizes {
 		s.Sizes[index].writeRows(s, writeRow)
 	}
-	writeRow("Restore", "%.1f s, and %.1f s until it serves; p99 %.1f ms after it", s.RestoreSeconds, s.RestoredStartSeconds, s.Restored.P99)
+	writeRow("Restore", "%.1f s with %d leaves rolled forward, and %.1f s until it serves; p99 %.1f ms after it",
+		s.RestoreSeconds, s.RolledForwardLeafCount, s.RestoredStartSeconds, s.Restored.P99)
 	if s.MaxCachedBytes > 0 {
 		writeRow("Page cache", "at most %d MiB for a node's files", s.MaxCachedBytes>>20)
 	}
 }
 
 func (s *historySize) writeRows(summary *historySummary, writeRow rowWriter) {
-	node, first := &s.Node, summary.Sizes[0].ClosedLoop
+	node, first := &s.Node, &summary.Sizes[0]
 	writeRow("Old claims", "%d, written in %.0f s: %d MB of rows, %d MB on disk; at most %d MiB resident",
 		s.ClaimCount, s.LoadSeconds, s.RowBytes/1e6, node.StateBytes/1e6, node.MaxNodeResidentBytes>>20)
-	writeRow("  Rate", "%.0f operations/s (%.2fx), %.0f µs CPU each (%.2fx)",
-		s.ClosedLoop.OperationsPerSecond, computeRatio(s.ClosedLoop.OperationsPerSecond, first.OperationsPerSecond),
-		s.ClosedLoop.CPUPerOperation, computeRatio(s.ClosedLoop.CPUPerOperation, first.CPUPerOperation))
+	writeRate := func(label string, sample, baseline stateSample) {
+		writeRow(label, "%.0f operations/s (%.2fx), %.0f µs CPU each (%.2fx)",
+			sample.OperationsPerSecond, computeRatio(sample.OperationsPerSecond, baseline.OperationsPerSecond),
+			sample.CPUPerOperation, computeRatio(sample.CPUPerOperation, baseline.CPUPerOperation))
+	}
+	writeRate("  Cold rate", s.ColdClosedLoop, first.ColdClosedLoop)
+	writeRate("  Rate", s.ClosedLoop, first.ClosedLoop)
 	writeRow("  Backup", "%.1f s for %d MB stored; p99 %.1f ms during it", s.BackupSeconds, s.BackupBytes/1e6, s.DuringBackup.P99)
 	writeRow("  Rebuild", "%.1f s at %d/s: %.0f MB/s of rows; p99 %.1f ms before, %.1f ms during (%.2fx)", node.RebuildSeconds, summary.OfferedRate,
 		computeRatio(float64(s.RowBytes)/1e6, node.RebuildSeconds), node.Normal.P99, node.Rebuilding.P99, computeRatio(node.Rebuilding.P99, node.Normal.P99))
