@@ -28,12 +28,62 @@ Five empty nodes on 10 cores, one run each.
 | With the bound of 16 | 8.4 s, 64 CPU-s | Not ready after 65 s; 7,649 warnings |
 | The same, with a stall timeout of 50 s; not kept | | Not ready after 90 s; no warning, 887 CPU-s, 17 GB written, 3.4 GB on a node |
 
-**The target of 60 s for 1,024 partitions is missed.** Four times the pairs should cost about 250 CPU-seconds. A profile of 700 partitions on busy cores was flat: 13% garbage collection, 10% reopening
+That build missed the target of 60 s for 1,024 partitions. Four times the pairs should cost about 250 CPU-seconds. A profile of 700 partitions on busy cores was flat: 13% garbage collection, 10% reopening
 machines after leader changes, 9% receiving batches, 7% applying them, 6% archiving and 5% checkpoints. A node that hosts every partition has two million rows for channels and epoch ends, and as many structures in memory.
-The next step is to store nothing for a pair that has never exchanged a message.
+
+## The storms
+
+The profile was flat because the cause was a count. The nodes' step counters showed three feedback loops, each of which begins once answers are late:
+
+| Loop | Evidence, on one of five nodes | Rule |
+|---|---|---|
+| A peer that answered, but was not confirmed yet, counted as a broken path. Once both ends used a relay, each reply looked like a change of leader and caused another probe. | 513,950 relayed batches for 52,000 channels, with 512 partitions | Only an unanswered request counts against a path. A reply records the hop that it really took. |
+| A new leader named its own first entry, which no peer covered. Every peer asked for its positions, and logged them. An answer also freed its request's slot before it was merged. | 158 requests for each leader | All leaders name the epoch's first entry while a peer is unconfirmed. Requests wait for the last answer's entry. |
+| Once two partitions had confirmed each other, a new leader's probe and its reply carried positions again, and were repeated every 200 ms. The load caused more elections. | 3.4 GB sent with 724 partitions, most of it after nine tenths of the channels were confirmed | Any batch without messages omits positions, and is accepted without them if it can never be logged. Quiet channels are paced. |
+
+A compared peer is also no longer polled until the partition has compared all others, and comparisons wait 1 ms for each unconfirmed peer to share an entry.
+The barrier is unchanged: the same three batches of each peer are logged, under the same condition of covered causes.
+
+Counts in the deterministic tests of `quiet_channel_test.go`, where each rule shows by itself:
+
+| Count | Before | After |
+|---|---|---|
+| Batches among five compared partitions in 10 s, while a sixth is silent | 3,200 | 0 |
+| Relayed batches in 10 s, while one peer answers but logs nothing | 240 | 0 |
+| Batches with positions after a change of leader: during a comparison; on settled channels | 32; 13 | 0; 0 |
+| Entries of a partition, in a cold start of 128 | 32 | 10 |
+
+Five empty nodes on five cores of a busy machine with a shared disk, one run each:
+
+| Build | 512 partitions | Sent by a node |
+|---|---|---|
+| Before | 39 s, 193 CPU-s | 749 MB |
+| Only the rule for paths | 37 s, 179 CPU-s | 748 MB |
+| Also the epoch's first entry, shared entries and fewer polls | 13 s, 62 CPU-s | 143 MB |
+
+With one core a node, neither 724 nor 1,024 partitions were ready after 70 s, with any of these builds. Slow syncs or late loops began elections, and a fifth of the CPU time then reopened machines:
+every replica with an uncommitted entry rolls back, which reads two rows for each peer. That loop remains.
+
+**The target of 60 s for 1,024 partitions is still missed.** Three such clusters ran side by side on the quiet machine, each on 10 cores, and all on one disk. None was ready after 100 s.
+
+| Batches in a tick of a node's leaders, times five | Leaders elected on one node, of 205 needed | Confirmed channels after 85 s, of a million on a node |
+|---|---|---|
+| 4,096 (kept) | 913 | 128,000 |
+| 8,192 | 1,041 | 103,000 |
+| 16,384, with half the wait for an entry | 1,462 | 20,000 |
+
+They wrote 5.5 GB instead of 17, so the messages are no longer the cause. The elections are: with the first setting, a node suspected a leader only 119 times, so most were probably handovers.
+The next steps are to defer those while a partition compares, and to roll back without reading the channels again.
+
+## Not built
+
+- **Storing nothing for a pair without messages.** With 8% of the claims across partitions, every pair has had one within hours, so it would help only an empty cluster.
+- **Smaller session tokens.** A position takes about 11.5 bytes, of which the epoch's random bits and the index cannot go, and a token needs every partition that its home has heard from.
+- **One copy of a module for all partitions.** Each partition's log and archive hold the artifact, so that each replays alone.
 
 ## What failed
 
 - **Two leaders asked each other for positions without end**, if neither had anything to log, since a request was itself a batch without positions. The default simulator seeds passed once by chance;
   seeds 4, 2016, 3001 and 9033 then exceeded their event limit. A request now carries its sender's positions.
 - **Wrong guess:** that the handovers of stalled leaders were the cause at 1,024 partitions. Without them it still did not finish.
+- **Wrong guess:** that a slower pace alone would do. At a quarter of the rate, the costs that grow with time, such as entries, segments and ticks, filled one core a node instead.

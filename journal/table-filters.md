@@ -63,10 +63,34 @@ Reading and writing a snapshot have [yielded their processors](engine-tuning.md)
 
 The page cache held all tables in these runs, and the copies began in the last level, so none has reads of the device or deep compactions.
 
+## Less memory than state
+
+A cgroup needs privileges, so `--page-cache-mib` drops random files of the benchmark's own nodes from the page cache. The scenario also backs up under load, deletes all data, restores it, and checks every answer on the restored cluster.
+One run of `a503596e` on the quiet machine, as above but with `--page-cache-mib 2048 --duration 15s`. Its checks passed.
+
+| Old claims | Rows; on disk; resident | Closed loop after a start | CPU a claim | Full backup | Rebuild | p99 during, over before | Killed node's start |
+|---|---|---|---|---|---|---|---|
+| 0 | | 65,682/s | 223 µs | | | | 1.2 s |
+| 50 million | 14,925 MB; 8,598 MB; 1,540 MiB | 42,858/s | 385 µs | 85 s, 5,533 MB | 49 s, 303 MB/s | 2.26 (43 ms) | 2.8 s |
+
+The restore took 151 s, including the roll-forward of all load since the backup, and the cluster served 13 s later. Its first 15 s had a p99 of 548 ms.
+
+**That rate is 0.65 of the small state's, and misses the target of 0.8.** In a profile of the same period with 6 million claims, a fifth of the CPU time read rows from tables, and the apply loops waited for the device.
+Background work was not the cause: the period followed a start, so each member's first claim missed the row cache. The scenario now also measures the rate after the backup, which has not been run at this size.
+
 ## Projection
 
-At 153 bytes a claim on disk, 20 billion claims are 1 TB on each of 15 nodes, with 25 GB of filters. This is arithmetic, not a measurement.
+Two measured sizes, each one run with three nodes on the quiet machine, and 20 billion claims with five replicas on 15 nodes: 6.7 billion on each. The last column is arithmetic, not a measurement.
+
+| For one node | 25 million | 50 million, 2 GiB of page cache | 6.7 billion |
+|---|---|---|---|
+| Rows; on disk | 8.2; 3.8 GB | 14.9; 8.6 GB | 2.0 TB; 1.0 to 1.2 TB |
+| Rebuild | 23 s | 49 s | 1.7 to 1.8 hours |
+| Start after a kill | 1.3 s | 2.8 s | It reads no old rows, but opens 130 times the tables. Not projected. |
+| Full backup at the default 100 MiB/s, of a fifth of its replicas | | 85 s for a third | 1.1 hours at that limit, 1.9 at the measured rate |
+| Restore, if all of its time grew with the rows | | 151 s | At most 5.6 hours, against a target of 4 |
+| Key filters, at 1.25 bytes a key (computed) | 0.09 GB | 0.19 GB | 25 GB |
 
 - The first limit is the budget for the tables' metadata, which needs `cache_scale` 3.
 - A new claim tests about three keys against two or three filters in their files. If the page cache lacks those 25 GB, each test is a read of the device, on the apply loop. That would fail first.
-- A verification pass takes three days, and the rebuild of a node 100 minutes at the measured rate.
+- A verification pass takes three days.

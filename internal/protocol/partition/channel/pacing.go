@@ -17,7 +17,7 @@ const (
 	// A leader sends firstProbeCount quiet batches at once. In each tick it then sends probesPerNodeTick over
 	// the node's replicas, and at most maxProbesPerTick. A busy node's ticks are late, so its loops keep short turns.
 	firstProbeCount   = 64
-	probesPerNodeTick = 8192
+	probesPerNodeTick = 4096
 	maxProbesPerTick  = 16
 	// budgetLifetime is how often the node's replicas are counted.
 	budgetLifetime = time.Second
