@@ -5,11 +5,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/nivara-health/quorate/internal/process/backup"
 	"github.com/nivara-health/quorate/internal/verify/localcluster"
 	"github.com/nivara-health/quorate/internal/verify/workload"
 )
@@ -195,7 +197,10 @@ func (s *historySummary) measureRestore(ctx context.Context, h *Harness) error {
 	}
 	h.options.ReportProgress("Deleting the data of every node, and restoring it")
 	cluster, start := h.LocalCluster, time.Now()
-	report, err := cluster.ReplaceWithRestore(ctx, h.listBackupFlags())
+	if err := cluster.ReplaceWithRestore(ctx, h.listBackupFlags()); err != nil {
+		return err
+	}
+	report, err := backup.ReadReport(filepath.Dir(cluster.Nodes[0].ConfigPath))
 	if err != nil {
 		return err
 	}

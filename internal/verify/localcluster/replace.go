@@ -10,7 +10,6 @@ import (
 	"slices"
 
 	"github.com/nivara-health/quorate/client"
-	"github.com/nivara-health/quorate/internal/process/backup"
 	"github.com/nivara-health/quorate/internal/process/provision"
 )
 
@@ -42,42 +41,41 @@ func (c *Cluster) WaitUntilArchived(ctx context.Context) error {
 
 // ReplaceWithRestore kills the nodes, deletes their data, and restores the newest backup that backupFlags name on the same ports, without TLS.
 // Nodes and Client then belong to the restored cluster, which is not started. Start cannot resume it.
-func (c *Cluster) ReplaceWithRestore(ctx context.Context, backupFlags []string) (*backup.Report, error) {
+func (c *Cluster) ReplaceWithRestore(ctx context.Context, backupFlags []string) error {
 	archive, err := c.LoadArchive()
 	if err != nil {
-		return nil, err
+		return err
 	}
 	KillNodes(c.Nodes...)
 	for _, node := range c.Nodes {
 		if err := node.WipeData(); err != nil {
-			return nil, err
+			return err
 		}
 	}
 	directory, locationFlags := c.getPath(restoredDirectoryName), slices.Concat(backupFlags, ListArchiveFlags(archive))
 	workers, err := StartRestoreWorkers(c.options.Executable, c.getPath(workerDirectoryName), c.state.BasePort, len(c.Nodes), locationFlags)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer workers.Close()
 	arguments := []string{"backup", "restore", directory, "--on-nodes", "--audit-authority-key", provision.GetAuditAuthorityKeyPath(c.Directory)}
 	output, err := exec.CommandContext(ctx, c.options.Executable, slices.Concat(arguments, locationFlags, workers.Flags)...).CombinedOutput()
 	if err := errors.Join(err, os.WriteFile(c.getPath(logDirectoryName, "restore.log"), output, 0o600)); err != nil {
-		return nil, fmt.Errorf("quorate backup restore: %w: %s", err, output)
+		return fmt.Errorf("quorate backup restore: %w: %s", err, output)
 	}
 	file, err := client.LoadClusterFile(filepath.Join(directory, ClusterFileName))
 	if err := errors.Join(err, workers.MoveData(directory)); err != nil {
-		return nil, err
+		return err
 	}
 	c.Nodes, c.state.Token = nil, file.Token
 	if _, err := c.loadNodeConfigs(directory); err != nil {
-		return nil, err
+		return err
 	}
 	restoredClient, err := client.New(c.GetClusterFile().GetConfig())
 	if err != nil {
-		return nil, err
+		return err
 	}
 	c.Client.Close()
 	c.Client = restoredClient
-	report, err := backup.ReadReport(directory)
-	return report, errors.Join(err, c.WriteClusterFile())
+	return c.WriteClusterFile()
 }
