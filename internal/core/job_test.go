@@ -179,7 +179,7 @@ func TestIndexJobSurvivesTheRebuildOfItsIndex(t *testing.T) {
 	indexedCluster{expiringCluster{c.testCluster}}.finishIndexSteps()
 	require.Contains(t, c.getJob("index/j/").Jobs[0].WaitingReason, "lacks the job")
 	require.EqualValues(t, 1, c.partitions[0].GetStatus().BlockedJobRunCount)
-	c.run("put:a/1:third:\x0a\x011", "a/1")
+	c.run("rank:a/1:third:1:", "a/1")
 	c.deployJobs("1")
 	c.runFor(4 * time.Second)
 	require.Equal(t, "nfirst=1 nsecond=1 nthird=1", c.listVisits("a/1"))
