@@ -87,3 +87,5 @@ The next steps are to defer those while a partition compares, and to roll back w
   seeds 4, 2016, 3001 and 9033 then exceeded their event limit. A request now carries its sender's positions.
 - **Wrong guess:** that the handovers of stalled leaders were the cause at 1,024 partitions. Without them it still did not finish.
 - **Wrong guess:** that a slower pace alone would do. At a quarter of the rate, the costs that grow with time, such as entries, segments and ticks, filled one core a node instead.
+- **A cold start stalled for good if one announcement was lost**, on a channel that had carried messages. The resend that follows a timeout cancelled the queued probe, and requested no reply.
+  Simulator seed 127 found it. A queued probe now stays due until a batch has requested a reply.

@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -126,4 +127,35 @@ func TestComparisonsShareTheirEntries(t *testing.T) {
 		entryCount += len(g.log)
 	}
 	require.Less(t, entryCount/partitionCount, partitionCount/8, "each partition logs up to three batches of each peer")
+}
+
+func TestLostAnnouncementIsPolledForOnAChannelThatHasCarriedMessages(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 1, 2, 3)
+	c.requireResult("1 1", c.call(c.newCommand("add:a/1:a add:b/1:a", "a/1", "b/1")))
+	c.RunFor(2 * time.Second)
+	c.groups[1].commitInterval, c.groups[1].lastCommitTime = time.Second, c.GetElapsed()
+	c.groups[0].beginEpoch(2)
+	c.RunFor(100 * time.Millisecond)
+	c.blockMessagesTo(0)
+	c.RunFor(3 * time.Second)
+	require.NotEmpty(t, c.groups[0].getLeader().machine.GetChannels().ListUnconfirmedPeers())
+	c.getDelays = getDefaultDelays
+	c.RunFor(5 * time.Second)
+	require.Empty(t, c.groups[0].getLeader().machine.GetChannels().ListUnconfirmedPeers())
+}
+
+func TestComparisonsEndOnceBatchesAreNoLongerLost(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(10) {
+		c := newTestCluster(t, seed, 3, 3)
+		c.runTransactionsAndColdStarts(rand.New(rand.NewPCG(seed, 1)))
+		c.groups[seed%3].beginEpoch(100)
+		c.RunFor(300 * time.Millisecond)
+		c.getDelays = getDefaultDelays
+		c.RunFor(5 * time.Second)
+		for _, g := range c.groups {
+			require.Empty(t, g.getLeader().machine.GetChannels().ListUnconfirmedPeers(), "seed %d", seed)
+		}
+	}
 }

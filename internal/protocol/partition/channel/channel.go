@@ -272,7 +272,9 @@ func (t *Table) sendBatch(channel *peerChannel, node group.NodeID, replyRequeste
 	}
 	channel.sentSequence = batch.Start.GetSequence() + uint64(len(batch.Messages))
 	channel.reportedSequence, channel.needsPositions = batch.Received.GetSequence(), false
-	channel.needsBatch, channel.needsReply = false, false
+	// A queued probe is still due unless this batch has requested its reply.
+	channel.needsReply = channel.needsReply && !replyRequested
+	channel.needsBatch = channel.needsReply
 	return true
 }
 
