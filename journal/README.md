@@ -155,6 +155,7 @@ the [manual](../README.md#documentation) describes the present. "Reverted" marks
 - [parallel-execution](parallel-execution.md): Parallel execution on a hot partition
 - [engine-budget](engine-budget.md): The rewritten engine against its budget, step by step
 - [engine-tuning](engine-tuning.md): Tuning the rewritten engine
+- [engine-large-state](engine-large-state.md): The engine on a large state, and what its targets still miss
 - [node-tick](node-tick.md): One tick for all the groups of a node
 - [short-path](short-path.md): The short path for an entry, and where the milliseconds remain
 - [claim-tail](claim-tail.md): Which of a claim's milliseconds are waits by design (reverted)
