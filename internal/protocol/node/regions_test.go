@@ -239,3 +239,16 @@ func TestHandoverToARegionThatWasLostTakesNoLongerThanAnother(t *testing.T) {
 	require.Equal(t, []string{"a"}, c.listLeaderZones())
 	require.Less(t, longestGap, 4*regionRoundTrips["ab"]+localTime)
 }
+
+func TestLateHeartbeatsDoNotProlongTheLossOfARegion(t *testing.T) {
+	t.Parallel()
+	c := startRegionCluster(t, 1, nil)
+	c.faultyZone, c.addedLinkDelay = "a", 120*time.Millisecond
+	c.scheduler.RunFor(300 * time.Millisecond)
+	c.faultyZone, c.addedLinkDelay = "", 0
+	c.runLoad(time.Second)
+	require.Equal(t, []string{"a"}, c.listLeaderZones())
+	c.faultyZone, c.addedLinkDelay = "a", -1
+	_, longestGap := c.runLoad(1500 * time.Millisecond)
+	require.Less(t, longestGap, 250*time.Millisecond+regionRoundTrips["ab"]+4*(regionRoundTrips["bc"]+localTime))
+}

@@ -193,7 +193,7 @@ func (r *Replica) handleRaftMessage(m *member, envelope *replicapb.Envelope) {
 		}
 		if isCurrent {
 			m.isTrailing = envelope.Raft.IsTrailing
-			m.election.ObserveLeaderContact()
+			m.election.ObserveLeaderContact(membership.GetNodeID(envelope.From))
 		}
 		if isCurrent && message.GetIndex() == m.transfers.installedIndex {
 			m.transfers.installedIndex = 0
@@ -202,7 +202,7 @@ func (r *Replica) handleRaftMessage(m *member, envelope *replicapb.Envelope) {
 		m.lastAckIndex = 0
 		if isCurrent {
 			m.transfers.retention.ObserveIndex(envelope.Raft.RetainedIndex, envelope.Raft.DownloadBytes)
-			m.election.ObserveLeaderContact()
+			m.election.ObserveLeaderContact(membership.GetNodeID(envelope.From))
 		}
 	case raftpb.MsgPreVote:
 		r.handlePreVote(m, message)

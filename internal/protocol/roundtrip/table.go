@@ -29,7 +29,7 @@ const (
 	maxSampleExcess = 250 * time.Millisecond
 )
 
-// Table has one writer. All methods but Publish and those that record are safe for concurrent use, and a nil Table has only near peers.
+// Table has one writer. All methods but Publish, RecordContact and RecordSample are safe for concurrent use, and a nil Table has only near peers.
 type Table struct {
 	getElapsed func() time.Duration
 	peers      map[group.NodeID]*peer
@@ -43,6 +43,8 @@ type peer struct {
 	nearEndTime time.Duration
 	// roundTripNanos and contactNanos, an elapsed time, have other readers.
 	roundTripNanos, contactNanos atomic.Int64
+	// leaderContactNanos is the elapsed time of its last message as a leader, to any replica of this node.
+	leaderContactNanos atomic.Int64
 }
 
 // estimates has the peers with minSampleCount samples.
@@ -154,6 +156,27 @@ func (t *Table) ListRoundTrips() map[group.NodeID]time.Duration {
 func (t *Table) IsSilent(node group.NodeID) bool {
 	current := t.loadEstimates()
 	return current != nil && current.peers[node] != nil && current.isSilent(current.peers[node], t.getElapsed())
+}
+
+// RecordLeaderContact notes a message that node has sent as the leader of any group.
+func (t *Table) RecordLeaderContact(node group.NodeID, now time.Duration) {
+	if current := t.loadEstimates(); current != nil && current.peers[node] != nil {
+		current.peers[node].leaderContactNanos.Store(int64(now))
+	}
+}
+
+// HasOtherLeaderFallenSilent reports whether a distant node other than leader has sent its last message as a leader within margin of contactTime.
+func (t *Table) HasOtherLeaderFallenSilent(leader group.NodeID, contactTime, margin time.Duration) bool {
+	current := t.loadEstimates()
+	if current == nil {
+		return false
+	}
+	for node, known := range current.peers {
+		if node != leader && known.roundTripNanos.Load() > 0 && (time.Duration(known.leaderContactNanos.Load())-contactTime).Abs() <= margin {
+			return true
+		}
+	}
+	return false
 }
 
 func (e *estimates) isSilent(known *peer, now time.Duration) bool {

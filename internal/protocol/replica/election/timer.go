@@ -22,6 +22,8 @@ const (
 	// silenceCampaignDelay follows health.FastTimeout. A leader that was only stalled may still return in it.
 	silenceCampaignDelay = campaignStagger
 
+	// jointSilenceMargin separates the last messages of two leaders that have fallen silent together.
+	jointSilenceMargin = health.TickPeriod
 	// suspicionTicks after a disconnect, the lease is only health.ResponsiveTicks.
 	suspicionTicks = health.LeaseTicks - 1
 	// candidateTicks is how long another candidate is given to win.
@@ -117,12 +119,13 @@ func (t *Timer) CampaignNow() {
 }
 
 // ObserveLeaderContact notes a message from the leader of the current term.
-func (t *Timer) ObserveLeaderContact() {
+func (t *Timer) ObserveLeaderContact(leader group.NodeID) {
 	t.silentTicks, t.retryTicks, t.campaignCount, t.delayEndTick = 0, 0, 0, 0
 	t.generation++
 	t.isFastTimeoutOver, t.isCampaigning, t.voteEndTick = false, false, 0
 	now := t.loop.GetElapsed()
 	t.monitor.ObserveLeaderContact(now)
+	t.roundTrips.RecordLeaderContact(leader, now)
 	if now < t.hintEndTime {
 		t.postUnlessCanceled(MessageDelay, func() {
 			if t.host.GetLeader() == t.lastLeader {
@@ -186,7 +189,10 @@ func (t *Timer) armFastTimeout() {
 	}
 	t.postUnlessCanceled(deadline-now, func() {
 		t.isFastTimeoutOver = health.IsTimerPunctual(deadline, t.loop.GetElapsed())
-		if t.monitor.IsSilenceConclusive(deadline, t.loop.GetElapsed()) {
+		// A busy machine stalls alone. Two distant leaders that fall silent together have lost their region.
+		isRegionSilent := t.isFastTimeoutOver &&
+			t.roundTrips.HasOtherLeaderFallenSilent(t.host.GetLeader(), deadline-health.FastTimeout, jointSilenceMargin)
+		if isRegionSilent || t.monitor.IsSilenceConclusive(deadline, t.loop.GetElapsed()) {
 			stepFastTimeout.Record()
 			// The leader may also return while the requests travel.
 			t.abandonLeader(max(silenceCampaignDelay-t.roundTrips.GetQuorumRoundTrip(t.host.GetVoters())/2, 0))
