@@ -252,3 +252,18 @@ func TestLateHeartbeatsDoNotProlongTheLossOfARegion(t *testing.T) {
 	_, longestGap := c.runLoad(1500 * time.Millisecond)
 	require.Less(t, longestGap, 250*time.Millisecond+regionRoundTrips["ab"]+4*(regionRoundTrips["bc"]+localTime))
 }
+
+func TestFirstCandidateWinsAlthoughItsRequestToTheSecondIsLate(t *testing.T) {
+	t.Parallel()
+	c := startRegionCluster(t, 1, nil)
+	getLinkDelay := c.getLinkDelay
+	c.getLinkDelay = func(from, to group.NodeID) time.Duration {
+		if getZone(from) == "b" && getZone(to) == "b" {
+			return regionRoundTrips["bc"]/2 - 2*time.Millisecond
+		}
+		return getLinkDelay(from, to)
+	}
+	c.faultyZone, c.addedLinkDelay = "a", -1
+	_, longestGap := c.runLoad(1500 * time.Millisecond)
+	require.Less(t, longestGap, 250*time.Millisecond+regionRoundTrips["ab"]+4*(regionRoundTrips["bc"]+localTime))
+}

@@ -64,6 +64,8 @@ func (t *Timer) answerPreVote(request PreVote) {
 	order := cmp.Or(cmp.Compare(request.LastPosition.Term, own.Term), cmp.Compare(request.LastPosition.Index, own.Index))
 	// The candidate has yet to receive this member's request, if the two have crossed.
 	mayHaveCrossed := t.isCampaigning && t.loop.GetElapsed()-t.campaignTime < campaignStagger+t.roundTrips.GetRoundTrip(request.Candidate)/2
+	// Distant voters may still grant this member's request. If both candidates yielded, neither would win.
+	mayStillWin := mayHaveCrossed || t.isCampaigning && t.loop.GetElapsed()-t.campaignTime < 3*t.getRoundTrip()
 	switch {
 	case order < 0:
 		if t.delayEndTick == 0 {
@@ -72,7 +74,7 @@ func (t *Timer) answerPreVote(request PreVote) {
 		if t.host.IsWillingToLead() && !mayHaveCrossed && t.monitor.GetTickCount() >= t.voteEndTick {
 			t.scheduleCampaignAfter(t.getRankDelay(MessageDelay))
 		}
-	case order == 0 && mayHaveCrossed && slices.Index(voters, t.nodeID) < slices.Index(voters, request.Candidate):
+	case order == 0 && mayStillWin && slices.Index(voters, t.nodeID) < slices.Index(voters, request.Candidate):
 		return
 	default:
 		t.isCampaigning, t.yieldEndTime = false, t.loop.GetElapsed()+campaignStagger+t.getRoundTrip()
