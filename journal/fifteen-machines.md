@@ -51,10 +51,47 @@ Steal time counts as busy, so nodes that used 3.3 of 8 cores gave up leaders, an
 
 ### The restore
 
-All nodes were killed and wiped after the checks. The restore took 142 s: 41 s to load 31 GiB, and 97 s to roll 140 s of history forward. The nodes were ready 22 s later, and again served 50,000 commands a second.
+All nodes were killed and wiped after the checks. The restore took 142 s: 41 s to load 31 GiB, and 97 s to roll 140 s of history forward. All 64 audit roots were those before the kill. The nodes were ready 22 s later, and again served 50,000 commands a second.
+One generator passed its checks there; the other could not check its proofs, because I had given it a wrong path to the trust root.
 Payments stayed held for 150 s, not the 19 s of a quiet cluster: the listing's minute of clock margin had 2.8 million payments, and each batch of 500,000 reads all pending intents again. That is left as it is.
 
 ## The second question
 
 The p99 is twice the floor's. Two rules may amplify a machine's delays, and neither shows on one machine: the window takes jitter for a bottleneck, and a leader sends each entry to only two followers, where the floor takes the
 fastest two of four. Does either matter, or the tick? One build switches between the variants every 6 s. A further run then checks the return.
+
+Other machines, with less steal time; five rounds of each variant. Cells are single p50 and p99 in ms, at the generator with less steal time. The floor had 30 and 55 there just before.
+
+| Variant | All rounds | p99 of each round |
+|---|---|---|
+| As it is | 38, 69 | 56, 51, 64, 52, 88 |
+| The window allows 50 ms beyond the round trip, not 10 | 38, 56 | 51, 52, 52, 59, 65 |
+| Every follower gets each entry at once | 38, 60 | 57, 53, 53, 58, 71 |
+| Both | 38, 58 | 54, 53, 62, 58, 56, 67 |
+| Both, and a tick of 2.5 ms instead of 5 | 36, 54 | 58, 50, 54, 52, 55 |
+| Both, and a tick of 10 ms | 41, 62 | 68, 58, 55, 58, 59 |
+
+**None was kept.** The gains in p99 are within the spread of the rounds. The wider window also had the higher p50 in three of four pairs of runs on four saturated cores: 584, 512, 215 and 586 ms against 210, 217, 409 and 123.
+The shorter tick gains 2 ms for CPU time, which decides when leaders leave their region. So the tail is that of the machines: with little steal time, the p99 is near the floor's.
+
+## The second run
+
+Commit `b4ce5358` with the wider window, on those machines. Its checks passed. The p99 was 78 and 132 ms, against the floor's 42 to 61 and 77 to 94 before and after. No leader moved before the region took them back,
+and the gap at the return was 318 ms. **The gap at the loss was 1,291 ms.** The worst partitions had their leader on the machine with the most steal time, and the next worst needed such a follower.
+
+One heartbeat or timer that is 75 ms late disables the timeout of 250 ms for 5 s. That suits one busy leader, but a region's loss shows more: several leaders fall silent together.
+I simulated nine nodes that stall at random, after one late heartbeat. Cells are the time until a successor leads, in ms, over 150 to 360 elections.
+
+| Change | Stalls of 16 ms on average: p50, p97 | Of 28 ms |
+|---|---|---|
+| None | 690, 780 | |
+| A follower also concludes from the silence of a second distant leader | 375, 575 | 415, 760 |
+| A candidate that sees a rival in its term campaigns again after a round trip; not kept | 375, 575 | 415, 760 |
+| The first candidate does not yield to an equal log for three round trips | 375, 455 | 405, 600 |
+| That, and a voter waits two round trips for a candidate; not kept | 375, 455 | 405, 625 |
+
+I guessed that the tail was split votes. The traces had none: two candidates had each yielded to the other, because a request took longer than the stagger of 25 ms.
+
+## The third question
+
+Do the loss and the return now meet their limits, in repeated runs of the finished code, and does its restore still keep every root?
