@@ -80,6 +80,7 @@ The next steps are to defer those while a partition compares, and to roll back w
 - **Storing nothing for a pair without messages.** With 8% of the claims across partitions, every pair has had one within hours, so it would help only an empty cluster.
 - **Smaller session tokens.** A position takes about 11.5 bytes, of which the epoch's random bits and the index cannot go, and a token needs every partition that its home has heard from.
 - **One copy of a module for all partitions.** Each partition's log and archive hold the artifact, so that each replays alone.
+  A deployment to 128 partitions on five nodes added 860 MiB on disk, which projects to 7 GB for 1,024.
 
 ## What failed
 
