@@ -37,7 +37,9 @@ One node with 8 partitions on three cores, 5 million members, in a closed loop. 
 | A data file is opened without Go's poller | Four system calls fewer for each retry of an older command. `BenchmarkRetry` took 1 to 9% less in three pairs. |
 
 The first four together, on one node restarted with 16 million claims, then 5 million new members and 30,000 claims a second: 77 µs a claim and a p99 of 92 ms before, 68 and 61 after. That is one run each.
-None of these changes gains more than 1% on a small state.
+**On five nodes the gain is within the spread.** `e9decdb7` and `33d69b3c`, which lacks the two changes for expiry, ran side by side on a quiet machine with 5 million members. While loading 6 million claims they served
+34,500 and 35,100 a second, at 280 and 273 µs. At 28,000/s just afterwards both were near saturation, with 342 and 338 µs and a p99 of 410 and 475 ms; the two clusters shared one disk.
+That state is too small for tests of older tables to matter. None of the changes gains more than 1% on a small state.
 
 ## What failed, or was not kept
 
@@ -62,8 +64,8 @@ None of these changes gains more than 1% on a small state.
 
 **A run with all faults at 80% of capacity still has no verdict.** It was not tried: the third run, with nine kinds of fault, took 6.6 minutes, and its checks grow with its history.
 
-The recovering node gets one share of full cores, and so gains little on its peers. No single cost stands out any more. The state hash's reads took 0.7 to 3.6%, and mostly fetched a provider's
-claim that a late payout result had just read and then changed. Keeping such a value for the checkpoint would halve those reads, and was not built.
+The recovering node gets one share of full cores, and so gains little on its peers. No single cost stands out any more. The state hash's reads took 0.7 to 3.6%. In the one run that counted them, they mostly fetched existing rows
+of providers, presumably claims that a late payout result had just read and then changed. Keeping such a value for the checkpoint would save that second read, and was not built.
 
 **Wrong guess:** that the checker's log of 2 MiB, which holds half a second of that load, makes recovery slow. With 16 MiB, copying the log went from 3.7% to 1.6%, but a kill took 25 s against 22. The checker is unchanged.
 **Another:** that the reference table's updates caused the hash's reads. A count by key showed none of its rows among the frequent ones.
