@@ -23,7 +23,9 @@ type Handler struct {
 	expiry *guest.TableExpiry
 	// completedJob is set for a job's completion handler.
 	completedJob string
-	err          error
+	// conflictingJob is set by OnIDConflict.
+	conflictingJob string
+	err            error
 }
 
 // Empty is the result of a handler that returns no data.

@@ -133,8 +133,9 @@ type JobOptions struct {
 
 // Start starts the job once this handler has committed. It counts as a send, and the job inherits the handler's caller.
 //
-// jobID has up to 128 letters, digits and characters of "_.:-". Each ID is used once, for each job and tenant: a later Start with
-// it is ignored. Build it from business identifiers, so that it is the same if the command is ever resubmitted.
+// jobID has up to 128 letters, digits and characters of "_.:-". Build it from business identifiers, so that it is the same
+// if the command is ever resubmitted. Each ID is used once, for each job and tenant. A later Start with it is
+// ignored if it has the same request and options, and otherwise is a conflict; see [Job.OnIDConflict].
 func (j *Job[Request]) Start(ctx *Context, jobID string, request Request, options JobOptions) {
 	control := jobControlRequest[Request]{options.convert(jobID), request}
 	ctx.call.Send(&j.control, unsafe.Pointer(&control))
@@ -185,6 +186,24 @@ func (j *Job[Request]) OnCompletion(
 	return handler
 }
 
+// JobStart has two arguments of [Job.Start].
+type JobStart[Request any] struct {
+	JobID   string  `quorate:"1,job_id"`
+	Request Request `quorate:"2,request"`
+}
+
+// OnIDConflict declares the command that is sent once for each Start whose ID an earlier one has used with another request or other
+// options. Such a Start starts nothing. Without this command it stays a failed send, which alerts the operator.
+// List it in [Module.Handlers]. Clients cannot call it. Its entities are declared as for [Job.OnCompletion].
+func (j *Job[Request]) OnIDConflict(
+	name string, function func(*Context, JobStart[Request]) error, home EntityDeclaration, others ...EntityDeclaration,
+) Handler {
+	run := func(ctx *Context, start JobStart[Request]) (Empty, error) { return Empty{}, function(ctx, start) }
+	handler := Command(name, run, home, others...).HideFromClients()
+	handler.conflictingJob = j.declared.Name
+	return handler
+}
+
 // addJobs requires that every entity type has been added, and precedes the handlers.
 func (b *programBuilder) addJobs(jobs []AnyJob) error {
 	for _, listed := range jobs {
@@ -232,6 +251,18 @@ func projectVisitRequest(visit *guest.Handler) (*codec.Plan, error) {
 		row.Fields[index].Optional, row.Fields[index].Nonzero = false, false
 	}
 	return &request, nil
+}
+
+// bindIDConflict makes handler, which is not yet in the program, receive the rejections of the job's starts.
+func (b *programBuilder) bindIDConflict(jobName string, handler *guest.Handler) error {
+	handler.RejectedTarget = b.program.Name + "/" + jobName + guest.JobControlSuffix
+	switch {
+	case b.program.FindJob(jobName) == nil:
+		return errors.New(`job "` + jobName + `" is missing from Module.Jobs`)
+	case slices.ContainsFunc(b.program.Handlers, func(other guest.Handler) bool { return other.RejectedTarget == handler.RejectedTarget }):
+		return errors.New(`job "` + jobName + `" already has a handler of OnIDConflict`)
+	}
+	return nil
 }
 
 func (b *programBuilder) bindCompletion(jobName, handlerName string) error {

@@ -172,6 +172,11 @@ func (b *programBuilder) addHandler(handler Handler) error {
 			return err
 		}
 	}
+	if handler.conflictingJob != "" {
+		if err := b.bindIDConflict(handler.conflictingJob, &handler.compiled); err != nil {
+			return err
+		}
+	}
 	b.program.Handlers = append(b.program.Handlers, handler.compiled)
 	if handler.expiry != nil {
 		return b.addExpiry(handler.expiry)

@@ -320,6 +320,47 @@ func TestCancellationBeforeTheStartPreventsIt(t *testing.T) {
 	c.requireNoRuns()
 }
 
+func TestStartWithAUsedIDAndAnotherRequestFailsUntilItIsDiscarded(t *testing.T) {
+	for _, delay := range []time.Duration{0, time.Second} {
+		c := newJobCluster(t, 0, 1)
+		c.putRows("b/1", 2, "")
+		c.run("start:table:j:"+countVisit+":10", "b/1")
+		c.runFor(20*time.Millisecond + delay)
+		c.run("start:table:j:"+countVisit+":10 start:table:j:"+countVisit+":11 start:table:j:add.$id.other:10", "b/1")
+		c.runFor(4 * time.Second)
+		c.reopen(0)
+		failed := c.partitions[0].sends.ListFailedSends(nil).Sends
+		require.Len(t, failed, 2, "an equal start is a repeat")
+		require.Equal(t, []string{"table.control", "job_id_conflict"}, []string{failed[0].Handler, failed[0].Failure.Code})
+		require.EqualValues(t, 2, c.partitions[0].GetStatus().Sends.FailedCount)
+
+		require.Equal(t, wire.Code_CODE_OK, c.operate(0, wire.EffectAction_EFFECT_ACTION_DISCARD_SENDS, "table.control"))
+		c.runFor(100 * time.Millisecond)
+		require.Equal(t, "nk0=1 nk1=1", c.listVisits("b/1"))
+		c.requireCompletion("j", "2/0/false/")
+		c.requireNoRuns()
+	}
+}
+
+func TestStartWithAUsedIDAndAnotherRequestReachesItsHandlerOnce(t *testing.T) {
+	c := newJobCluster(t, 0, 1)
+	c.deployChanged(coretest.JobVersionPrefix+"conflicts", c.controlIndex+1, func(manifest *wire.Manifest) {
+		coretest.AddJobs(manifest)
+		coretest.AddConflictHandler(manifest)
+	})
+	for _, script := range []string{"first", "first", "second"} {
+		c.callers = [][]byte{wire.NewCaller(script+"-caller", "", []string{"admin"})}
+		command := c.newCommand("start:table:j:"+script, "b/1")
+		item := makeCommandItem(command)
+		item.CallerNumber = 1
+		require.NotNil(t, c.applyItems(1, item)[0].Record)
+		c.runFor(200 * time.Millisecond)
+	}
+	require.Equal(t, "1 second/second-caller", c.run("get:a/conflicts:j get:a/conflicts:last", "a/conflicts"))
+	c.requireCompletion("j", "0/0/false/first-caller")
+	c.requireNoRuns()
+}
+
 func TestTenantReachesOnlyItsOwnRowsAndJobs(t *testing.T) {
 	c := newJobCluster(t, 0, 1)
 	c.putRows("b/1", 2, "north")

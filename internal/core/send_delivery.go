@@ -94,7 +94,7 @@ func (d *sendDeliverer) dispatchSend(send *corepb.Send) {
 	case send == nil || d.store.Err() != nil:
 	case len(send.IntentKey) > 0:
 		d.callbacks.resumeCallback(send)
-	case send.JobControl != nil:
+	case send.JobControl != nil && !d.isDiscarded(send):
 		d.jobs.Owner.ApplyControl(send)
 	case send.JobVisit != nil:
 		d.resumeVisit(send)

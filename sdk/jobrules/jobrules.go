@@ -10,6 +10,12 @@ import (
 	"github.com/nivara-health/quorate/sdk/limits"
 )
 
+// These describe the failure of a start whose job ID is used by another request. The format takes that ID.
+const (
+	CodeIDConflict   = "job_id_conflict"
+	IDConflictFormat = "job ID %s was started with another request or other options, so this start has no effect"
+)
+
 var idPattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_.:-]*$`)
 
 // ValidateID checks the ID of a started job. It is a segment of a URL's path.

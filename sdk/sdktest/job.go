@@ -102,15 +102,29 @@ func (h *Harness) tryApplyJobControl(send Send) bool {
 	}
 	if index := slices.IndexFunc(h.jobs, func(other *startedJob) bool {
 		return other.name == job.name && other.JobID == job.JobID && other.tenant == job.tenant
-	}); index >= 0 {
-		job = h.jobs[index]
-	} else {
+	}); index < 0 {
 		h.jobs = append(h.jobs, job)
+	} else if job = h.jobs[index]; !control.IsCancellation && !job.IsCancellation && !reflect.DeepEqual(*control, job.jobControl) {
+		h.reportIDConflict(send, control)
 	}
 	if control.IsCancellation {
 		job.isCancelled, job.nextDueTime = true, time.Time{}
 	}
 	return true
+}
+
+// reportIDConflict fails the test where a cluster would alert its operator.
+func (h *Harness) reportIDConflict(send Send, control *jobControl) {
+	index := slices.IndexFunc(h.program.Handlers, func(handler guest.Handler) bool { return handler.RejectedTarget == send.target.Name })
+	if index < 0 {
+		h.t.Fatalf("sdktest: "+jobrules.IDConflictFormat+", and job %s has no handler of OnIDConflict", control.JobID, control.name)
+		return
+	}
+	handler := &h.program.Handlers[index]
+	request, own := reflect.New(handler.Request.Type), handler.Request.GetField("request")
+	request.Elem().FieldByName("JobID").SetString(control.JobID)
+	own.Struct.Decode([]byte(control.encodedRequest), unsafe.Add(request.UnsafePointer(), own.Offset))
+	h.queueSends(newNotice(h.program, send.caller, handler, request, h.now))
 }
 
 // RunJobs begins the run of each job that is due at the harness's time, and visits its rows, without a limit on their rate. It

@@ -231,8 +231,10 @@ type JobRecord struct {
 	PartitionCount uint32 `protobuf:"varint,6,opt,name=partition_count,json=partitionCount,proto3" json:"partition_count,omitempty"`
 	// The stored failures of the run.
 	ListedFailureCount uint32 `protobuf:"varint,7,opt,name=listed_failure_count,json=listedFailureCount,proto3" json:"listed_failure_count,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The SHA-256 of the start's JobControlRequest, or empty if a cancellation has preceded it.
+	StartHash     []byte `protobuf:"bytes,8,opt,name=start_hash,json=startHash,proto3" json:"start_hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *JobRecord) Reset() {
@@ -312,6 +314,13 @@ func (x *JobRecord) GetListedFailureCount() uint32 {
 		return x.ListedFailureCount
 	}
 	return 0
+}
+
+func (x *JobRecord) GetStartHash() []byte {
+	if x != nil {
+		return x.StartHash
+	}
+	return nil
 }
 
 // JobOwnerState is stored on the owner.
@@ -926,7 +935,7 @@ const file_internal_core_corepb_job_proto_rawDesc = "" +
 	"\vdeclaration\x18\x02 \x01(\v2\x1a.quorate.v1.JobDeclarationR\vdeclaration\x12\x1b\n" +
 	"\tcode_hash\x18\x03 \x01(\fR\bcodeHash\x12\x19\n" +
 	"\bindex_id\x18\x04 \x01(\x06R\aindexId\x12\x16\n" +
-	"\x06caller\x18\x05 \x01(\fR\x06caller\"\xd7\x02\n" +
+	"\x06caller\x18\x05 \x01(\fR\x06caller\"\xf6\x02\n" +
 	"\tJobRecord\x12-\n" +
 	"\x06status\x18\x01 \x01(\v2\x15.quorate.v1.JobStatusR\x06status\x12G\n" +
 	"\rspecification\x18\x02 \x01(\v2!.quorate.core.v1.JobSpecificationR\rspecification\x12<\n" +
@@ -935,7 +944,9 @@ const file_internal_core_corepb_job_proto_rawDesc = "" +
 	"is_overdue\x18\x04 \x01(\bR\tisOverdue\x12\x1a\n" +
 	"\brevision\x18\x05 \x01(\x04R\brevision\x12'\n" +
 	"\x0fpartition_count\x18\x06 \x01(\rR\x0epartitionCount\x120\n" +
-	"\x14listed_failure_count\x18\a \x01(\rR\x12listedFailureCount\"Z\n" +
+	"\x14listed_failure_count\x18\a \x01(\rR\x12listedFailureCount\x12\x1d\n" +
+	"\n" +
+	"start_hash\x18\b \x01(\fR\tstartHash\"Z\n" +
 	"\rJobOwnerState\x12&\n" +
 	"\x0flast_run_serial\x18\x01 \x01(\x04R\rlastRunSerial\x12!\n" +
 	"\frunning_keys\x18\x02 \x03(\tR\vrunningKeys\"\xdf\x01\n" +

@@ -35,6 +35,8 @@ const (
 	JobVersionPrefix = "jobs"
 
 	completionHandlerIndex = 2 + 2*maxIDCount
+	// conflictHandlerIndex follows the visits of the three jobs.
+	conflictHandlerIndex = completionHandlerIndex + 4
 )
 
 // AddJobs requires that no other handler has been added to manifest.
@@ -73,6 +75,17 @@ func AddJobs(manifest *wire.Manifest) {
 	}
 }
 
+// AddConflictHandler follows AddJobs. The handler takes the conflicting starts of TableJob, and increments row JOB_ID of entity a/conflicts.
+// It stores the start's script and subject in its row last.
+func AddConflictHandler(manifest *wire.Manifest) {
+	request := &wire.Field{Number: 2, Name: "request", Kind: wire.FieldKind_FIELD_KIND_STRUCT, Fields: []*wire.Field{schematest.NewString(1, "script")}}
+	manifest.Handlers = append(manifest.Handlers, &wire.Handler{
+		Name: "count_conflict", Kind: wire.HandlerKind_HANDLER_KIND_COMMAND, HiddenFromClients: true,
+		RejectedTarget: moduleName + "/" + TableJob + schema.JobControlSuffix, Request: []*wire.Field{schematest.NewString(1, "job_id"), request},
+		Entities: []*wire.EntityDeclaration{{EntityType: entityType, IdTemplate: "a/conflicts"}},
+	})
+}
+
 func appendString(message []byte, number protowire.Number, value string) []byte {
 	if value == "" {
 		return message
@@ -86,12 +99,17 @@ func getOnlyString(message []byte) string {
 	return value
 }
 
-// makeJobScript returns the script of a visit or of a completion. The runtime has encoded their requests.
+// makeJobScript returns the script of a visit, a completion or a conflict. The runtime has encoded their requests.
 func makeJobScript(invocation *execution.Invocation) string {
 	if invocation.HandlerIndex == completionHandlerIndex {
 		result := &wire.JobCompletionRequest{}
 		_ = result.UnmarshalVT(invocation.Request)
 		return fmt.Sprintf("add:a/done:%s put:a/counts:%[1]s:%d/%d/%t/$subject", FormatRunKey(result.RunId), result.VisitedCount, result.FailedCount, result.IsCancelled)
+	}
+	if invocation.HandlerIndex == conflictHandlerIndex {
+		start := &wire.JobControlRequest{}
+		_ = start.UnmarshalVT(invocation.Request)
+		return fmt.Sprintf("add:a/conflicts:%s put:a/conflicts:last:%s/$subject", start.JobId, getOnlyString(start.Request))
 	}
 	visit := &wire.JobVisitRequest{}
 	_ = visit.UnmarshalVT(invocation.Request)

@@ -78,12 +78,15 @@ func (o *Owner) ApplyControl(send *corepb.Send) {
 		o.cancelJob(record)
 	case control.Start != nil && record == nil:
 		options := control.Start.GetOptions()
-		record = &corepb.JobRecord{Specification: control.Start, CausePeriods: send.CausePeriods, Status: &wire.JobStatus{
+		record = &corepb.JobRecord{Specification: control.Start, StartHash: hashStart(send), CausePeriods: send.CausePeriods, Status: &wire.JobStatus{
 			Key: control.Key, RowsPerSecond: getRowsPerSecond(options), IntervalNanos: options.GetIntervalNanos(),
 			NextDueUnixNanos: cmp.Or(options.GetStartUnixSeconds()*state.NanosPerSecond, send.DueUnixNanos),
 		}}
 		o.queueTimer(record)
-	case control.Start != nil || record == nil || record.Status.IsCancelled:
+	case control.Start != nil:
+		o.refuseStart(send, record)
+		return
+	case record == nil || record.Status.IsCancelled:
 		return
 	case record.Status.IsPaused:
 		record.IsOverdue = true

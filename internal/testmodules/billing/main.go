@@ -52,6 +52,7 @@ var module = &sdk.Module{
 		rankJob.OnCompletion("finish_rank", recordResult, reportEntity.Declare("{job_id}")),
 		auditJob.OnCompletion("finish_audit", recordResult, reportEntity.Declare("{job_id}")),
 		payJob.OnCompletion("finish_pay", recordResult, reportEntity.Declare("{job_id}")),
+		auditJob.OnIDConflict("refuse_audit", recordConflict, reportEntity.Declare("{job_id}")),
 		payments.Callback("record_payment", recordPayment),
 		payments.LostPaymentHandler("book_lost_payment", bookLostPayment, accountEntity.Declare("{payload.account_id}")),
 	},
@@ -237,6 +238,11 @@ func recordResult(ctx *sdk.Context, result sdk.JobResult[jobRequest]) error {
 	row.VisitedCount, row.FailedCount, row.IsCancelled = result.VisitedCount, result.FailedCount, result.IsCancelled
 	reports.Put(ctx, result.JobID, result.RunID, row)
 	return nil
+}
+
+func recordConflict(ctx *sdk.Context, start sdk.JobStart[jobRequest]) error {
+	runID := "conflict with step " + strconv.FormatInt(start.Request.Step, 10)
+	return recordResult(ctx, sdk.JobResult[jobRequest]{JobID: start.JobID, RunID: runID})
 }
 
 type page[Row any] struct {

@@ -64,6 +64,19 @@ func TestJobVisitsTheSelectedRowsOnce(t *testing.T) {
 	}
 }
 
+func TestStartWithAUsedIDAndAnotherRequestReachesItsHandler(t *testing.T) {
+	h := newHarness(t)
+	h.SetCaller(sdk.Caller{Subject: "clinic", Tenant: "Q"})
+	for _, step := range []int64{1, 1, 2} {
+		require.NoError(t, h.startJob(startRequest{Name: "audit", JobID: "j2", Tenant: "Q", Step: step}))
+	}
+	require.Len(t, h.RunJobs(), 1)
+	h.SetCaller(sdk.Caller{Subject: "office"})
+	require.Equal(t, []report{
+		{RunID: "conflict with step 2", CompletionCount: 1, Tenant: "Q"}, {RunID: "j2", CompletionCount: 1, VisitedCount: 2, Tenant: "Q"},
+	}, h.listReports("j2"))
+}
+
 func TestRejectedVisitIsFinalAndFailedOneIsRetried(t *testing.T) {
 	h := newHarness(t)
 	h.putCharges(chargesRequest{AccountID: "A", PayeeID: "P", KeyPrefix: "\xc3\xa9", Count: 1})
@@ -154,7 +167,10 @@ func TestInvalidJobDeclarationIsRefused(t *testing.T) {
 	for expectedText, change := range map[string]func(*sdk.Module){
 		"is missing from Module.Jobs":        func(m *sdk.Module) { m.Jobs = nil },
 		"already has the completion handler": func(m *sdk.Module) { m.Handlers = append(slices.Clip(m.Handlers), completion) },
-		"the name is used twice":             func(m *sdk.Module) { m.Jobs = append(slices.Clip(m.Jobs), repriceJob) },
+		"already has a handler of OnIDConflict": func(m *sdk.Module) {
+			m.Handlers = append(slices.Clip(m.Handlers), auditJob.OnIDConflict("refuse_again", recordConflict, reportEntity.Declare("{job_id}")))
+		},
+		"the name is used twice": func(m *sdk.Module) { m.Jobs = append(slices.Clip(m.Jobs), repriceJob) },
 		`tenant field "request.step"`: func(m *sdk.Module) {
 			m.Jobs = append(slices.Clip(m.Jobs), sdk.NewJob("other", charges, repriceCharge).RequireTenant("request.step"))
 		},
