@@ -7,6 +7,7 @@ import "github.com/nivara-health/quorate/sdk"
 const (
 	reviewerRole = "payer:reviewer"
 	financeRole  = "payer:finance"
+	planID       = "plan"
 )
 
 var (
@@ -18,6 +19,9 @@ var (
 	// payments is keyed by the ID of the payment run.
 	payments  = sdk.NewTable[Payment](providerEntity, "payments")
 	transfers = sdk.NewEffect[Transfer](providerEntity, "payer_transfer", "bank")
+
+	// usedJobIDs is in the entity planID, and is keyed by a job's name and ID.
+	usedJobIDs = sdk.NewTable[UsedJobID](providerEntity, "used_job_ids")
 
 	// fees is keyed by the procedure code.
 	fees = sdk.NewReferenceTable[Fee]("payer_fees")
@@ -35,8 +39,8 @@ var (
 var (
 	member   = memberEntity.Declare("{member_id}", claims.Declare("{provider_id}"+keySeparator+"{control_number}"))
 	provider = providerEntity.Declare("{provider_id}", providers.Declare())
-	// Every handler needs a home. This one has no rows, and serves those that only scan an index or start a job.
-	plan = providerEntity.Declare("plan")
+	// Every handler needs a home. This one serves those that only scan an index or start a job.
+	plan = providerEntity.Declare(planID)
 )
 
 var module = &sdk.Module{

@@ -121,6 +121,8 @@ func TestRepricingChangesOnlyPricedClaimsOfItsProcedure(t *testing.T) {
 		f.runJobsAfter(7 * day)
 		f.requireStatement(-2000, "pending")
 	}
+	require.Equal(t, "duplicate_job", getRejectionCode[sdk.Empty](f, "start_repricing", RepricingRequest{"correction", "A"}))
+	require.Equal(t, "duplicate_job", getRejectionCode[sdk.Empty](f, "schedule_payments", ScheduleRequest{"weekly", "2031-03-11T06:00:00Z"}))
 }
 
 func TestReturnedTransferIsPaidAgainToANewAccount(t *testing.T) {

@@ -67,6 +67,9 @@ func SchedulePayments(ctx *sdk.Context, request ScheduleRequest) (sdk.Empty, err
 	if err != nil {
 		return sdk.Empty{}, sdk.Reject("invalid_time", "start_time is not in the format of RFC 3339")
 	}
+	if err := reserveJobID(ctx, "payment_run", request.JobID); err != nil {
+		return sdk.Empty{}, err
+	}
 	paymentRun.Start(ctx, request.JobID, sdk.Empty{}, sdk.JobOptions{StartTime: startTime, Interval: 7 * day})
 	return sdk.Empty{}, nil
 }

@@ -24,8 +24,24 @@ type RepricingRequest struct {
 	ProcedureCode string `quorate:"2,procedure_code"`
 }
 
+// UsedJobID marks the ID of a started job.
+type UsedJobID struct{ sdk.UnknownFields }
+
+// reserveJobID rejects a used ID, with which Start would start nothing.
+func reserveJobID(ctx *sdk.Context, jobName, jobID string) error {
+	key := jobName + keySeparator + jobID
+	if _, isUsed := usedJobIDs.Get(ctx, planID, key); isUsed {
+		return sdk.Reject("duplicate_job", "a job has been started with job_id")
+	}
+	usedJobIDs.Put(ctx, planID, key, UsedJobID{})
+	return nil
+}
+
 // StartRepricing applies the current fee to the procedure's priced claims.
 func StartRepricing(ctx *sdk.Context, request RepricingRequest) (sdk.Empty, error) {
+	if err := reserveJobID(ctx, "repricing", request.JobID); err != nil {
+		return sdk.Empty{}, err
+	}
 	repricing.Start(ctx, request.JobID, sdk.Empty{}, sdk.JobOptions{Keys: sdk.Range{Prefix: pricedClaims.MakeKey(request.ProcedureCode)}})
 	return sdk.Empty{}, nil
 }
