@@ -186,7 +186,8 @@ func describeDecision(item *corepb.Item) LostDecision {
 		return describeStaging(item.GetStageModule())
 	case item.GetActivateModule() != nil:
 		return LostDecision{Action: "deploy", Target: hex.EncodeToString(item.GetActivateModule().CodeHash)}
-	case isResolution, action == wire.EffectAction_EFFECT_ACTION_DISCARD_SENDS, action == wire.EffectAction_EFFECT_ACTION_PAUSE_JOB,
+	case isResolution, action == wire.EffectAction_EFFECT_ACTION_DISCARD_SENDS,
+		action == wire.EffectAction_EFFECT_ACTION_PAUSE_JOB, action == wire.EffectAction_EFFECT_ACTION_RESUME_JOB,
 		action == wire.EffectAction_EFFECT_ACTION_CANCEL_JOB, action == wire.EffectAction_EFFECT_ACTION_CANCEL_JOB_RUN,
 		action == wire.EffectAction_EFFECT_ACTION_PAUSE, action == wire.EffectAction_EFFECT_ACTION_RESUME:
 		return LostDecision{

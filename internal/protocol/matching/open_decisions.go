@@ -29,6 +29,7 @@ const (
 	actionSetExpiry       = "set_expiry"
 	actionDiscardSends    = "discard_sends"
 	actionPauseJob        = "pause_job"
+	actionResumeJob       = "resume_job"
 	actionCancelJob       = "cancel_job"
 	actionCancelJobRun    = "cancel_job_run"
 	actionChangeSettings  = "change_settings"
@@ -91,6 +92,8 @@ func (p *pass) findRemedy(decision *decisionRecord, payment *candidate) string {
 		return p.findExpiryRemedy(&decision.LostDecision)
 	case actionPauseJob, actionCancelJob, actionCancelJobRun:
 		return "this job continues after the hold; repeat 'quorate jobs pause' or 'cancel' if it must not, and then acknowledge this"
+	case actionResumeJob: // No backlog or alert shows the payments that a paused job omits.
+		return "this job may be paused again; repeat 'quorate jobs resume' if it must run, and then acknowledge this"
 	case actionDiscardSends:
 		return "these sends can run again; repeat 'quorate sends discard' for those that must not, and then acknowledge this"
 	}

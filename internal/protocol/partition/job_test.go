@@ -74,3 +74,19 @@ func TestLostCancellationKeepsTheHoldAndTheJobWaiting(t *testing.T) {
 	require.EqualValues(t, 1, c.getJob().Run.Counts.VisitedCount)
 	require.Equal(t, 1, c.countPayments())
 }
+
+func TestLostResumptionOfAJobKeepsTheHold(t *testing.T) {
+	c := newJobCluster(t)
+	c.startMatcher()
+	c.RunFor(800 * time.Millisecond)
+	operate := func(action wire.EffectAction) {
+		require.Equal(t, wire.Code_CODE_OK, c.sendOperation(&wire.EffectOperation{Action: action, Key: "script/table/j/"}).Code)
+	}
+	operate(wire.EffectAction_EFFECT_ACTION_PAUSE_JOB)
+	entryCount := len(c.group.log)
+	operate(wire.EffectAction_EFFECT_ACTION_RESUME_JOB)
+	c.loseHistory(entryCount)
+	c.RunFor(time.Minute)
+	require.True(t, c.getJob().IsPaused)
+	c.requireBlockedRelease("resume_job:script/table/j/", "quorate jobs resume")
+}
