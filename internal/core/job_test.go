@@ -444,6 +444,22 @@ func TestRunsBeyondTheLimitWaitAndEveryJobIsListed(t *testing.T) {
 	c.requireNoRuns()
 }
 
+func TestRecurringJobsThatAreAlwaysDueStarveNoWaitingRun(t *testing.T) {
+	c := newJobCluster(t, 0)
+	c.checksInvariants = false
+	c.putRows("a/1", 3, "")
+	for index := range jobs.MaxRunCount {
+		c.run(fmt.Sprintf("start:table:busy%d::1:%d:1", index, startUnixNanos/1e9), "a/1")
+	}
+	c.runFor(100 * time.Millisecond)
+	c.run("start:table:waiting:"+countVisit, "a/1")
+	c.runFor(8 * time.Second)
+	c.requireCompletion("waiting", "3/0/false/")
+	for index := range jobs.MaxRunCount {
+		require.Greater(t, c.getJob(fmt.Sprintf("table/busy%d/", index)).Jobs[0].RunCount, uint64(2))
+	}
+}
+
 func TestReplicaThatRestartsSelectsTheSameRowsAcrossBatches(t *testing.T) {
 	var states []map[string]string
 	for _, restarts := range []bool{false, true} {

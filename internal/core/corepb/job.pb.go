@@ -328,9 +328,11 @@ type JobOwnerState struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	LastRunSerial uint64                 `protobuf:"varint,1,opt,name=last_run_serial,json=lastRunSerial,proto3" json:"last_run_serial,omitempty"`
 	// The keys of the jobs with an unfinished run.
-	RunningKeys   []string `protobuf:"bytes,2,rep,name=running_keys,json=runningKeys,proto3" json:"running_keys,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RunningKeys []string `protobuf:"bytes,2,rep,name=running_keys,json=runningKeys,proto3" json:"running_keys,omitempty"`
+	// For each of running_keys: the log time before which its next run leaves the slot to the runs that it has kept waiting, or 0.
+	YieldUnixNanos []int64 `protobuf:"varint,3,rep,packed,name=yield_unix_nanos,json=yieldUnixNanos,proto3" json:"yield_unix_nanos,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *JobOwnerState) Reset() {
@@ -373,6 +375,13 @@ func (x *JobOwnerState) GetLastRunSerial() uint64 {
 func (x *JobOwnerState) GetRunningKeys() []string {
 	if x != nil {
 		return x.RunningKeys
+	}
+	return nil
+}
+
+func (x *JobOwnerState) GetYieldUnixNanos() []int64 {
+	if x != nil {
+		return x.YieldUnixNanos
 	}
 	return nil
 }
@@ -946,10 +955,11 @@ const file_internal_core_corepb_job_proto_rawDesc = "" +
 	"\x0fpartition_count\x18\x06 \x01(\rR\x0epartitionCount\x120\n" +
 	"\x14listed_failure_count\x18\a \x01(\rR\x12listedFailureCount\x12\x1d\n" +
 	"\n" +
-	"start_hash\x18\b \x01(\fR\tstartHash\"Z\n" +
+	"start_hash\x18\b \x01(\fR\tstartHash\"\x84\x01\n" +
 	"\rJobOwnerState\x12&\n" +
 	"\x0flast_run_serial\x18\x01 \x01(\x04R\rlastRunSerial\x12!\n" +
-	"\frunning_keys\x18\x02 \x03(\tR\vrunningKeys\"\xdf\x01\n" +
+	"\frunning_keys\x18\x02 \x03(\tR\vrunningKeys\x12(\n" +
+	"\x10yield_unix_nanos\x18\x03 \x03(\x03R\x0eyieldUnixNanos\"\xdf\x01\n" +
 	"\fJobDirective\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x1b\n" +

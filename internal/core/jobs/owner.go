@@ -82,7 +82,7 @@ func (o *Owner) ApplyControl(send *corepb.Send) {
 			Key: control.Key, RowsPerSecond: getRowsPerSecond(options), IntervalNanos: options.GetIntervalNanos(),
 			NextDueUnixNanos: cmp.Or(options.GetStartUnixSeconds()*state.NanosPerSecond, send.DueUnixNanos),
 		}}
-		o.queueTimer(record)
+		o.queueTimer(record, 0)
 	case control.Start != nil:
 		o.refuseStart(send, record)
 		return
@@ -91,7 +91,7 @@ func (o *Owner) ApplyControl(send *corepb.Send) {
 	case record.Status.IsPaused:
 		record.IsOverdue = true
 	case !o.tryBeginRun(record):
-		o.Sends.PostponeSend(send, minAdmissionDelayNanos, maxAdmissionDelayNanos)
+		o.postponeRun(send)
 		return
 	}
 	o.storeRecord(record)
@@ -114,25 +114,43 @@ func (e *environment) listCausePeriods(inherited []*wire.CausePeriod, dueUnixNan
 	return cause.ListPeriods(e.base.Metadata.LogUnixNanos)
 }
 
-func (o *Owner) queueTimer(record *corepb.JobRecord) {
+func (o *Owner) queueTimer(record *corepb.JobRecord, minUnixNanos int64) {
 	key := placement.ParseJobKey(record.Status.Key)
-	timer := o.newSend(key.Module, key.Name+schema.JobControlSuffix, max(record.Status.NextDueUnixNanos, o.base.Metadata.LogUnixNanos))
+	timer := o.newSend(key.Module, key.Name+schema.JobControlSuffix, max(record.Status.NextDueUnixNanos, o.base.Metadata.LogUnixNanos, minUnixNanos))
 	timer.JobControl = &corepb.JobControl{Key: record.Status.Key}
 	o.Sends.QueueSend(timer)
 }
 
-func admitsRun(runningKeys []string, added placement.JobKey) bool {
-	runCount := 0
-	for _, text := range runningKeys {
+// listBlockingRuns returns the indexes of the runningKeys because of which added exceeds a limit, or nil.
+func listBlockingRuns(runningKeys []string, added placement.JobKey) (indexes []int) {
+	for index, text := range runningKeys {
 		running := placement.ParseJobKey(text)
 		if running.Module != added.Module || (running.Tenant == "") != (added.Tenant == "") {
 			continue
 		}
-		if runCount++; added.Tenant != "" && running.Tenant == added.Tenant {
-			return false
+		if indexes = append(indexes, index); added.Tenant != "" && running.Tenant == added.Tenant {
+			return []int{index}
 		}
 	}
-	return runCount < MaxRunCount
+	if len(indexes) < MaxRunCount {
+		return nil
+	}
+	return indexes
+}
+
+func admitsRun(runningKeys []string, added placement.JobKey) bool {
+	return listBlockingRuns(runningKeys, added) == nil
+}
+
+// postponeRun queues the timer of a run that exceeds a limit. The blocking jobs yield until it
+// is due: one whose runs outlast its interval would otherwise take its slot back each time.
+func (o *Owner) postponeRun(timer *corepb.Send) {
+	o.Sends.PostponeSend(timer, minAdmissionDelayNanos, maxAdmissionDelayNanos)
+	ownerState := o.readState()
+	for _, index := range listBlockingRuns(ownerState.RunningKeys, placement.ParseJobKey(timer.JobControl.Key)) {
+		ownerState.YieldUnixNanos[index] = max(ownerState.YieldUnixNanos[index], timer.DueUnixNanos+1)
+	}
+	o.storeState(ownerState)
 }
 
 func (o *Owner) tryBeginRun(record *corepb.JobRecord) bool {
@@ -142,6 +160,7 @@ func (o *Owner) tryBeginRun(record *corepb.JobRecord) bool {
 		return false
 	}
 	ownerState.LastRunSerial, ownerState.RunningKeys = ownerState.LastRunSerial+1, append(ownerState.RunningKeys, status.Key)
+	ownerState.YieldUnixNanos = append(ownerState.YieldUnixNanos, 0)
 	o.storeState(ownerState)
 	if record.ListedFailureCount > 0 {
 		o.deleteRunKeys(failureKind, status.Run.GetSerial())
@@ -230,6 +249,6 @@ func (o *Owner) setPaused(record *corepb.JobRecord, isPaused bool) {
 	}
 	if record.IsOverdue {
 		record.IsOverdue = false
-		o.queueTimer(record)
+		o.queueTimer(record, 0)
 	}
 }

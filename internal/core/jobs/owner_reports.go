@@ -1,6 +1,7 @@
 package jobs
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
@@ -62,11 +63,18 @@ func (o *Owner) endRun(record *corepb.JobRecord) {
 	stepEndRun.Record()
 	status, ownerState := record.Status, o.readState()
 	status.Run.EndUnixNanos = o.base.Metadata.LogUnixNanos
-	ownerState.RunningKeys = slices.DeleteFunc(ownerState.RunningKeys, func(key string) bool { return key == status.Key })
+	index := slices.Index(ownerState.RunningKeys, status.Key)
+	if index < 0 {
+		o.base.Store.RecordFault(fmt.Errorf("the owner's state lacks run %d of a job", status.Run.Serial))
+		return
+	}
+	yieldUnixNanos := ownerState.YieldUnixNanos[index]
+	ownerState.RunningKeys = slices.Delete(ownerState.RunningKeys, index, index+1)
+	ownerState.YieldUnixNanos = slices.Delete(ownerState.YieldUnixNanos, index, index+1)
 	o.storeState(ownerState)
 	o.queueCompletion(record)
 	if record.CausePeriods = nil; status.NextDueUnixNanos != 0 {
-		o.queueTimer(record)
+		o.queueTimer(record, yieldUnixNanos)
 	}
 }
 
