@@ -71,7 +71,7 @@ func (v *verifier) verifyCaller(leaf *audit.Leaf, c *claim, earlier []*audit.Lea
 	switch isRun := leaf.Kind == audit.KindCommand || leaf.Kind == audit.KindDecision; {
 	case isRun && c != nil:
 		expected = v.getClaimCaller(c)
-	case isRun && string(leaf.Caller.GetSubject()) == billingSubject:
+	case isRun && v.jobs.isTenantLeaf(leaf):
 		return // verifyJobs checks the tenant of each run.
 	case isRun && !state.IsSent(leaf.CommandID[:]):
 		expected = makeServiceCaller(leaf.CommandID[:])
@@ -83,7 +83,8 @@ func (v *verifier) verifyCaller(leaf *audit.Leaf, c *claim, earlier []*audit.Lea
 				break
 			}
 		}
-		v.require(!bytes.Equal(leaf.Caller, intruder), "leaf %d of partition %d has inherited a refused caller", len(earlier), leaf.Partition)
+		v.require(!bytes.Equal(leaf.Caller, intruder) && string(leaf.Caller.GetSubject()) != billingSubject,
+			"leaf %d of partition %d has inherited a refused caller, or that of a job outside its module", len(earlier), leaf.Partition)
 		return
 	}
 	v.require(bytes.Equal(leaf.Caller, expected) || len(leaf.Caller) == 0 && !v.logsEveryCaller(),

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/audit"
 	"github.com/nivara-health/quorate/internal/library/placement"
@@ -58,10 +59,24 @@ type runVisits struct {
 	payeeIDs                               []string
 }
 
+func makeBillingCaller(tenant string) wire.Caller {
+	return wire.NewCaller(billingSubject, tenant, []string{"submit"})
+}
+
+func (j *jobWorkload) isBillingLeaf(leaf *audit.Leaf) bool {
+	return slices.ContainsFunc(j.codeHashes, func(codeHash []byte) bool { return bytes.Equal(codeHash, leaf.CodeHash[:]) })
+}
+
+// isTenantLeaf reports whether leaf is of the billing module, and has the caller of a tenant that has started a job.
+func (j *jobWorkload) isTenantLeaf(leaf *audit.Leaf) bool {
+	return j.isBillingLeaf(leaf) && slices.ContainsFunc(j.keys, func(key placement.JobKey) bool {
+		return key.Tenant != "" && bytes.Equal(leaf.Caller, makeBillingCaller(key.Tenant))
+	})
+}
+
 // recordLeaf counts the visits and the completions.
 func (j *jobWorkload) recordLeaf(leaf *audit.Leaf) {
-	isOwnCode := func(codeHash []byte) bool { return bytes.Equal(codeHash, leaf.CodeHash[:]) }
-	if leaf.Kind == audit.KindCommand && state.IsSent(leaf.CommandID[:]) && slices.ContainsFunc(j.codeHashes, isOwnCode) {
+	if leaf.Kind == audit.KindCommand && state.IsSent(leaf.CommandID[:]) && j.isBillingLeaf(leaf) {
 		j.executedSendCount++
 	}
 }

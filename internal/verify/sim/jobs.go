@@ -139,7 +139,7 @@ func (j *jobWorkload) sendJobStart(name string) {
 	for range 2 {
 		request := j.createRequest("start_job", `{"name":%q,"job_id":%q,"tenant":%q,%s}`, name, key.ID, key.Tenant, options)
 		if key.Tenant != "" {
-			request.Caller = wire.NewCaller(billingSubject, key.Tenant, []string{"submit"})
+			request.Caller = makeBillingCaller(key.Tenant)
 		}
 		j.sendToAnyNode(request)
 	}
