@@ -79,18 +79,18 @@ func (c *Coordinator) beginQuery(q *query, response *wire.Response, deadline tim
 	c.tenantQueryCounts[tenant]++
 	switch {
 	case tenant != "" && c.tenantQueryCounts[tenant] > MaxTenantQueryCount:
-		q.refuse(wire.Code_CODE_OVERLOADED, "the tenant has %d unfinished queries that scan an index on this node", MaxTenantQueryCount)
+		q.sendRefusal(wire.Code_CODE_OVERLOADED, "the tenant has %d unfinished queries that scan an index on this node", MaxTenantQueryCount)
 	case c.queryCount > MaxQueryCount:
-		q.refuse(wire.Code_CODE_OVERLOADED, "the node has %d unfinished queries that scan an index", MaxQueryCount)
+		q.sendRefusal(wire.Code_CODE_OVERLOADED, "the node has %d unfinished queries that scan an index", MaxQueryCount)
 	default:
-		c.Loop.PostAfter(max(deadline-c.Loop.GetElapsed(), 0), q.expire)
+		c.Loop.PostAfter(max(deadline-c.Loop.GetElapsed(), 0), q.handleTimeout)
 		q.handleRun(response)
 	}
 }
 
 func (q *query) getTenant() string { return string(wire.Caller(q.request.Caller).GetTenant()) }
 
-func (q *query) finish(response *wire.Response) {
+func (q *query) sendResponse(response *wire.Response) {
 	tenant, respond := q.getTenant(), q.respond
 	q.queryCount--
 	if q.tenantQueryCounts[tenant]--; q.tenantQueryCounts[tenant] == 0 {
@@ -104,17 +104,17 @@ func (q *query) finish(response *wire.Response) {
 	respond(response)
 }
 
-func (q *query) refuse(code wire.Code, format string, arguments ...any) {
-	q.finish(&wire.Response{Code: code, Message: fmt.Sprintf(format, arguments...)})
+func (q *query) sendRefusal(code wire.Code, format string, arguments ...any) {
+	q.sendResponse(&wire.Response{Code: code, Message: fmt.Sprintf(format, arguments...)})
 }
 
-func (q *query) expire() {
+func (q *query) handleTimeout() {
 	switch {
 	case q.respond == nil:
 	case q.merge != nil:
-		q.refuse(wire.Code_CODE_UNAVAILABLE, "index %s: partition %d did not answer in time", q.merge.scan.Name, q.merge.findAwaitedPartition())
+		q.sendRefusal(wire.Code_CODE_UNAVAILABLE, "index %s: partition %d did not answer in time", q.merge.scan.Name, q.merge.findAwaitedPartition())
 	default:
-		q.refuse(wire.Code_CODE_UNAVAILABLE, "partition %d did not finish the query in time", q.request.Group)
+		q.sendRefusal(wire.Code_CODE_UNAVAILABLE, "partition %d did not finish the query in time", q.request.Group)
 	}
 }
 
@@ -138,7 +138,7 @@ func (q *query) sendQuery(partition uint32, operation *wire.Query, sessionToken 
 func (q *query) adoptSession(response *wire.Response) bool {
 	positions, err := session.Decode(response.SessionToken)
 	if err != nil {
-		q.refuse(wire.Code_CODE_UNAVAILABLE, "a partition's answer: %v", err)
+		q.sendRefusal(wire.Code_CODE_UNAVAILABLE, "a partition's answer: %v", err)
 		return false
 	}
 	q.session = q.session.Merge(positions)
@@ -149,7 +149,7 @@ func (q *query) adoptSession(response *wire.Response) bool {
 func (q *query) handleRun(response *wire.Response) {
 	missing := response.MissingIndexScan
 	if missing == nil {
-		q.finish(response)
+		q.sendResponse(response)
 		return
 	}
 	if !q.adoptSession(response) {
@@ -189,11 +189,11 @@ func (q *query) handlePage(partition uint32, response *wire.Response) {
 	name, page := q.merge.scan.Name, &wire.IndexPage{}
 	switch err := page.UnmarshalVTUnsafe(response.Result); {
 	case response.Code == wire.Code_CODE_SESSION_LOST || response.Code == wire.Code_CODE_OVERLOADED:
-		q.refuse(response.Code, "index %s on partition %d: %s", name, partition, response.Message)
+		q.sendRefusal(response.Code, "index %s on partition %d: %s", name, partition, response.Message)
 	case response.Code != wire.Code_CODE_OK:
-		q.refuse(wire.Code_CODE_UNAVAILABLE, "index %s on partition %d: %s", name, partition, response.Message)
+		q.sendRefusal(wire.Code_CODE_UNAVAILABLE, "index %s on partition %d: %s", name, partition, response.Message)
 	case err != nil || page.HasMore && len(page.Entries) == 0:
-		q.refuse(wire.Code_CODE_UNAVAILABLE, "index %s on partition %d: the page is malformed", name, partition)
+		q.sendRefusal(wire.Code_CODE_UNAVAILABLE, "index %s on partition %d: the page is malformed", name, partition)
 	case q.adoptSession(response) && q.merge.addPage(partition, page):
 		q.advanceScan()
 	}
