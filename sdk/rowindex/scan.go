@@ -2,6 +2,7 @@ package rowindex
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"encoding/base64"
 	"encoding/binary"
 	"fmt"
@@ -18,7 +19,7 @@ const (
 )
 
 const (
-	idBytes          = 8
+	checksumBytes    = 8
 	maxPositionBytes = 2*limits.MaxKeyBytes + limits.MaxEntityIDBytes + 1
 )
 
@@ -46,10 +47,11 @@ func (i *Index) FindStart(scan *Scan) ([]byte, *ScanRejection) {
 		return scan.Start, rejection
 	}
 	decoded, err := base64.RawURLEncoding.AppendDecode(nil, scan.Cursor)
-	if err != nil || len(decoded) < idBytes || len(decoded) > idBytes+maxPositionBytes || binary.BigEndian.Uint64(decoded) != i.ID {
-		return nil, i.newRejection(CodeInvalidCursor, "the cursor is malformed, or belongs to another index or to an earlier definition; begin without one")
+	if err != nil || len(decoded) < checksumBytes || len(decoded) > checksumBytes+maxPositionBytes ||
+		!bytes.Equal(decoded[:checksumBytes], i.computeCursorChecksum(decoded[checksumBytes:])) {
+		return nil, i.newRejection(CodeInvalidCursor, "the cursor is truncated or changed, or belongs to another index or to an earlier definition; begin without one")
 	}
-	if next := append(decoded, 0)[idBytes:]; bytes.Compare(next, scan.Start) > 0 {
+	if next := append(decoded, 0)[checksumBytes:]; bytes.Compare(next, scan.Start) > 0 {
 		return next, nil
 	}
 	return scan.Start, nil
@@ -76,5 +78,12 @@ func (i *Index) newRejection(code, format string, arguments ...any) *ScanRejecti
 
 // EncodeCursor returns the cursor of the page that follows lastPosition.
 func (i *Index) EncodeCursor(lastPosition []byte) string {
-	return base64.RawURLEncoding.EncodeToString(append(binary.BigEndian.AppendUint64(nil, i.ID), lastPosition...))
+	return base64.RawURLEncoding.EncodeToString(append(i.computeCursorChecksum(lastPosition), lastPosition...))
+}
+
+// computeCursorChecksum binds a cursor to the index and to position. Any bytes are a
+// position, so with only the index's ID a truncated or changed cursor would repeat or omit rows.
+func (i *Index) computeCursorChecksum(position []byte) []byte {
+	hash := sha256.Sum256(append(binary.BigEndian.AppendUint64(nil, i.ID), position...))
+	return hash[:checksumBytes]
 }

@@ -144,6 +144,27 @@ func TestLargeRowsEndAPageEarly(t *testing.T) {
 	require.Equal(t, "021 3", h.listKeys(byCents, sdk.Range{}))
 }
 
+// A cursor that still decoded would name another position, so the next page would repeat or omit rows.
+func TestTruncatedOrChangedCursorIsRejected(t *testing.T) {
+	h := newIndexHarness(t)
+	byCents := sdk.NewIndex(h.claims, "by_cents", "cents")
+	h.deployClaims(indexedClaim{Cents: 1}, indexedClaim{Cents: 2}, indexedClaim{Cents: 3})
+	page, err := h.scanPage(byCents, sdk.Range{Limit: 2}, "")
+	require.NoError(t, err)
+	cursor := page.NextCursor
+	require.NotEmpty(t, cursor)
+	for offset := 1; offset < len(cursor); offset++ {
+		replacement := "A"
+		if cursor[offset-1] == 'A' {
+			replacement = "B"
+		}
+		for _, damaged := range []string{cursor[:offset], cursor[:offset-1] + replacement + cursor[offset:], cursor + "AAAA"} {
+			_, err := h.scanPage(byCents, sdk.Range{}, damaged)
+			require.Equal(t, "invalid_cursor", sdktest.GetRejectionCode(err), "cursor %s, changed to %s", cursor, damaged)
+		}
+	}
+}
+
 func TestMisusedIndexGivesAClearError(t *testing.T) {
 	h := newIndexHarness(t)
 	byNote, byCents := sdk.NewIndex(h.claims, "by_note", "note"), sdk.NewIndex(h.claims, "by_cents", "cents")
