@@ -30,7 +30,12 @@ var ScrubBounds = [...][2]byte{
 	{state.RowPrefix, state.RowPrefix + 1},
 	{kv.LedgerPrefix + 1, state.DedupPrefix}, {state.DedupPrefix, state.DedupPrefix + 1},
 	{state.DedupPrefix + 1, state.RowPrefix}, {state.RowPrefix + 1, 0xFF},
+	{0, state.IndexEntryPrefix}, {state.IndexEntryPrefix, kv.LedgerPrefix},
 }
+
+// firstRangeBeforeLedger divides ScrubBounds. The ranges from it on need version.ScrubsKeysBeforeLedger,
+// and have a rotation of their own, so that they do not slow the pass over the others.
+const firstRangeBeforeLedger = 5
 
 var stepAddChecksum = probe.NewStep("core.add_checksum")
 
@@ -50,7 +55,7 @@ func New(base state.Base) Scrubber {
 // HasScrubSteps reports whether the scrub advances by ScrubStep items, which the leader paces.
 func (s *Scrubber) HasScrubSteps() bool { return version.ScrubSteps.AppliesAt(s.metadata.Version) }
 
-// ScrubState mixes the next rows, and the next keys of one other range, into the
+// ScrubState mixes the next rows, and the next keys of two other ranges, into the
 // output digest. State that differs is thus found before a command depends on it.
 func (s *Scrubber) ScrubState(maxKeys int) {
 	s.AddChecksumsAfter(func() { s.hashNextKeys(maxKeys) })
@@ -58,12 +63,18 @@ func (s *Scrubber) ScrubState(maxKeys int) {
 
 func (s *Scrubber) hashNextKeys(maxKeys int) {
 	key, progress := []byte{state.SignedNotePrefix, state.ScrubSuffix}, &corepb.ScrubProgress{}
-	if !s.store.ReadRecord(key, progress) {
-		progress.Cursors = make([][]byte, len(ScrubBounds))
-	}
+	s.store.ReadRecord(key, progress)
 	progress.StepCount++
+	indexes, rangeCount := []uint64{0, 1 + progress.StepCount%(firstRangeBeforeLedger-1)}, firstRangeBeforeLedger
+	if version.ScrubsKeysBeforeLedger.AppliesAt(s.metadata.Version) {
+		rangeCount = len(ScrubBounds)
+		indexes = append(indexes, firstRangeBeforeLedger+progress.StepCount%uint64(rangeCount-firstRangeBeforeLedger))
+	}
+	for len(progress.Cursors) < rangeCount {
+		progress.Cursors = append(progress.Cursors, nil)
+	}
 	digest := xxhash.NewWithSeed(s.metadata.OutputDigest)
-	for _, index := range []uint64{0, 1 + progress.StepCount%uint64(len(ScrubBounds)-1)} {
+	for _, index := range indexes {
 		start, end := progress.Cursors[index], ScrubBounds[index][1:]
 		if len(start) == 0 {
 			start = ScrubBounds[index][:1]

@@ -148,6 +148,8 @@ const (
 	RowExpiry Rule = Fourth
 	// SecondaryIndexes builds and maintains the indexes that modules declare, and lets queries scan them.
 	SecondaryIndexes Rule = Fourth
+	// ScrubsKeysBeforeLedger extends the scrub to the keys that sort before the ledger, such as index entries.
+	ScrubsKeysBeforeLedger Rule = Fourth
 	// FinishedKeys stores the keys of finished intents in order of time, so that matching reads no old row.
 	FinishedKeys Rule = Fourth
 	// Jobs lets a module visit the rows of a table or an index.
