@@ -21,7 +21,7 @@ func listUnscrubbedPrefixes(t *testing.T, protocolVersion uint32) (prefixes stri
 		for range scrub.ScrubBounds {
 			partition.scrubber.ScrubState(scrub.StepScrubbedKeys)
 		}
-		checksums.Store.Delete(key)
+		checksums.Delete(key)
 		if checksums.CorruptCount == corruptCount {
 			prefixes += string(prefix)
 		}

@@ -2,10 +2,12 @@ package hazard
 
 import (
 	"go/ast"
+	"go/build"
 	"go/importer"
 	"go/parser"
 	"go/token"
 	"go/types"
+	"os/exec"
 	"slices"
 	"strings"
 	"testing"
@@ -24,6 +26,14 @@ func (n *node) advance() { n.step++ }
 func (n node) plusOne() int { n.step++; return n.step }
 var handler = run
 `
+
+// The importer needs GOROOT, which a test binary built with -trimpath lacks.
+func TestMain(m *testing.M) {
+	if output, err := exec.Command("go", "env", "GOROOT").Output(); err == nil {
+		build.Default.GOROOT = strings.TrimSpace(string(output))
+	}
+	m.Run()
+}
 
 func TestFindReportsOnlyWhatAHandlerCanChangeOrRead(t *testing.T) {
 	checkFindings(t, map[string][]string{
