@@ -26,6 +26,7 @@ the [manual](../README.md#documentation) describes the present. "Reverted" marks
 - [jobs](jobs.md): Visiting each row once, at a rate, through restores and moves in an index
 - [secondary-indexes](secondary-indexes.md): Declared keys, entries beside their rows, and pages merged from all partitions
 - [row-expiry](row-expiry.md): Deleting old rows and effect keys without paying twice
+- [indexes-review](indexes-review.md): A payer module from the docs alone, and an independent test of indexes and their tenants
 - [review-expiry-and-packs](review-expiry-and-packs.md): An independent test of row expiry, packs and the manual hold
 - [payer-example](payer-example.md): The payer example
 - [claim-id-case](claim-id-case.md): Claim IDs that differ in letter case

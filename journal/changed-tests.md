@@ -751,3 +751,10 @@ With that change the same record passes, the other eleven keep their verdicts, a
 No fault was found. A row in memory is never flagged as inserted, so its previous value is read from the engine without the filter, and only after the earlier checkpoint is written. The model of the state caught a planted
 fault there. The commit had no test of its own: `TestPreviousValueIsCopiedOnlyIfItIsSmall` is new. The copies of small rows stay outside the row budget, but each is smaller than its row in the same write set,
 so `NodeDirtyBytes` bounds them: 160 MiB for the dirty sets, and as much for those being written.
+
+## Secondary indexes
+
+| Change | Verdict |
+|---|---|
+| The third version of the simulator's expiry seeds has indexes | As strict. No check is gone, the second version still expires rows without an index, and deployments draw from all three. |
+| `BenchmarkExpiry` logs the item that `FindDueStep` returns | As strict: it is the item that the benchmark built before. |
