@@ -95,3 +95,30 @@ I guessed that the tail was split votes. The traces had none: two candidates had
 ## The third question
 
 Do the loss and the return now meet their limits, in repeated runs of the finished code, and does its restore still keep every root?
+
+Commit `e02ad74c`. **The run answers only the second half**, because its hosts were the busiest: nodes lost up to 4.4 of 8 cores to steal time, and the floor's own p99 was 127 to 152 and 205 to 240 ms.
+All checks passed, no command failed, and the restore kept all 64 roots. It took 82 s, and the nodes were ready 25 s later. Without load, the payment hold lasted 86 s. The last three rows are of the restored cluster. Times are in ms.
+
+| Period | Single p50, p99 | Cross p50, p99 | Longest gap |
+|---|---|---|---|
+| Normal | 65, 663 | 141, 762 | 315 |
+| Without a | 168, 1,680 | 271, 1,608 | 922 |
+| a returns | 92, 641 | 168, 716 | 265 |
+| Rebuild, in 38 s | 83, 541 | 175, 688 | 745 |
+| Rolling restart, in 112 s | 56, 185 | 122, 295 | 304 |
+| Normal, 28 s | 61, 777 | 130, 967 | 1,618, when one leader's process stalled |
+| Without a | 107, 6,205 | 228, 4,119 | 2,089 |
+| a returns | 100, 812 | 206, 817 | 878 |
+
+In the second loss, the partitions with four survivors had gaps of 700 to 1,100 ms. Those of 1.7 to 2.1 s had three, so each needed a follower in c, on machines with up to 50% steal time. I did not trace whether its election or its
+backlog took the time. Afterwards the hottest partition stalled repeatedly; it also had only three replicas left.
+
+## What remains open
+
+- A p99 within 1.3 times the floor's was seen only in the rounds of the second question, at 1.2 to 1.3 times. The three full runs had 1.6 to 5 times. A machine that lacks processor time costs Quorate more than the floor, which does less work and has fewer threads.
+- The changes to elections are measured only in the simulation. The machines differed too much between runs to show them.
+- All leaders return at once, while snapshots still run. The gaps at the return were 265 to 878 ms, against a target of 150.
+- Placement by load gives up the best region at 60%, stolen time included, whatever that adds to a client's round trip.
+- `backup restore-node` reached 3.1 GiB in the first run. A serving node had at most 1.5 GiB.
+
+One trial of the second question was void: its duration was no multiple of the interval, and my script waited five minutes for it.
