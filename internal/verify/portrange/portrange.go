@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
-	"runtime"
 	"strconv"
 	"syscall"
 )
@@ -54,14 +53,34 @@ func (r *PortReservation) Release() { closeListeners(r.guards) }
 
 // CheckPortsFree returns an error if one of the ports is in use.
 func CheckPortsFree(firstPort, portCount int) error {
-	// A child forked meanwhile would keep the ports bound until its exec. On other systems net.Listen takes this lock.
-	if runtime.GOOS == "linux" {
-		syscall.ForkLock.RLock()
-		defer syscall.ForkLock.RUnlock()
+	// A child forked meanwhile would keep a port bound until its exec.
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
+	for port := firstPort; port < firstPort+portCount; port++ {
+		descriptor, err := bindPort(port)
+		if err != nil {
+			return fmt.Errorf("port %d is not available: bind 127.0.0.1:%[1]d: %w", port, err)
+		}
+		_ = syscall.Close(descriptor)
 	}
-	listeners, err := listenOnPorts(firstPort, portCount)
-	closeListeners(listeners)
-	return err
+	return nil
+}
+
+// bindPort returns a socket that is bound to port and does not listen. On Linux, such a socket conflicts with a listener
+// but keeps none from starting. That matters because Go's first exec clones the process once without ForkLock, and the
+// clone keeps a copy of each descriptor until it has exited.
+func bindPort(port int) (descriptor int, err error) {
+	if descriptor, err = syscall.Socket(syscall.AF_INET, syscall.SOCK_STREAM, 0); err != nil {
+		return 0, err
+	}
+	if err = syscall.SetsockoptInt(descriptor, syscall.SOL_SOCKET, syscall.SO_REUSEADDR, 1); err == nil {
+		err = syscall.Bind(descriptor, &syscall.SockaddrInet4{Port: port, Addr: [4]byte{127, 0, 0, 1}})
+	}
+	if err != nil {
+		_ = syscall.Close(descriptor)
+		return 0, err
+	}
+	return descriptor, nil
 }
 
 func listenOnPorts(firstPort, portCount int) ([]net.Listener, error) {
