@@ -48,11 +48,8 @@ func (w *workload) mayReadCorruptRow(r *read) bool {
 		w.cluster.Placement.NamedGroups[r.member.getFamilyID()] == w.getDivergingPartition()
 }
 
-// divergeReplica corrupts the rows of one entry on one replica, and waits for its
-// rebuild. Meanwhile a follower may need a snapshot, and one other fault may occur.
-// No process ends, because that could discard the corruption before it is detected.
-func (n *nemesis) divergeReplica(m *machine) bool {
-	partition := n.getDivergingPartition()
+// waitUntilDivergenceIsPermitted reports whether all other faults have been repaired in time, and none is pending.
+func (n *nemesis) waitUntilDivergenceIsPermitted() bool {
 	isHealthy := func() bool {
 		return n.activeCount == 0 && n.areAllReady() && !slices.ContainsFunc(n.machines, func(other *machine) bool {
 			other.updateDamage()
@@ -62,9 +59,16 @@ func (n *nemesis) divergeReplica(m *machine) bool {
 	if n.mode != ModeMinority || n.onReceipt != nil {
 		return false
 	}
-	if n.runUntil(2*maxFaultDuration, isHealthy); !isHealthy() || n.onReceipt != nil {
+	n.runUntil(2*maxFaultDuration, isHealthy)
+	return isHealthy() && n.onReceipt == nil
+}
+
+// divergeReplica makes one replica diverge, while a follower may need a snapshot.
+func (n *nemesis) divergeReplica(m *machine) bool {
+	if !n.waitUntilDivergenceIsPermitted() {
 		return false
 	}
+	partition := n.getDivergingPartition()
 	// Of three replicas, one that needs a snapshot leaves no majority that could outvote the diverged one.
 	hasThreeReplicas, isolationChance := len(n.cluster.GetReplicas(partition)) == 3, 0.5
 	if hasThreeReplicas {
@@ -84,6 +88,13 @@ func (n *nemesis) divergeReplica(m *machine) bool {
 	if m.node != nil && n.drawChance(0.5) {
 		m = n.machines[max(m.node.GetLeader(partition), 1)-1]
 	}
+	return n.corruptNextEntry(m)
+}
+
+// corruptNextEntry corrupts the rows of one entry on m's replica, and waits for its rebuild. Meanwhile one
+// other fault may occur. No process ends, because that could discard the corruption before it is detected.
+func (n *nemesis) corruptNextEntry(m *machine) bool {
+	partition := n.getDivergingPartition()
 	before, isHosted := m.findReplica(partition)
 	if !isHosted {
 		return false

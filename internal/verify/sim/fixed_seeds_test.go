@@ -103,7 +103,11 @@ func TestFixedSeedsKeepPromisesAndReachEveryStep(t *testing.T) {
 	for offset := uint64(0); offset < maxSeedCount && !t.Failed() && hasUnreachedJobCounter(counts); offset += jobSeedCount {
 		runSeeds(firstJobSeed+1+offset, jobSeedCount) // The first seed restores, which takes as long as these three.
 	}
+	for _, step := range rareSteps {
+		reachRareStep(t, module, step, counts)
+	}
 	for seed := uint64(minSeedCount); seed < maxSeedCount && !t.Failed() && len(listUnreached(counts)) > 0; seed += seedCountStep {
+		t.Logf("unreached before seed %d: %v", seed, listUnreached(counts))
 		runSeeds(seed, seedCountStep)
 	}
 	require.Empty(t, listUnreached(counts), "faults and steps with a count of zero")

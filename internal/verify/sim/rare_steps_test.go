@@ -1,0 +1,83 @@
+//go:build long && !race
+
+package sim
+
+// Independent faults reach some steps in fewer than one seed of a hundred, and any change to the protocol changes which.
+// Each of these steps therefore has a fault that aims at it, and that runs alone.
+
+import (
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nivara-health/quorate/internal/library/probe"
+)
+
+// rareStep is reached by fault in many of the seeds that isEligible selects.
+type rareStep struct {
+	counterName string
+	fault       fault
+	isEligible  func(seed uint64) bool
+}
+
+var rareSteps = []rareStep{
+	{"executor.delegation_refused", fault{"pause_of_delegate", (*nemesis).pauseDelegate}, func(uint64) bool { return true }},
+	// From protocol 4, a confirmed checkpoint lets the lagging replica break the tie.
+	{counterUndecidedDivergence, fault{"divergence_without_witness", (*nemesis).divergeWithoutWitness}, func(seed uint64) bool {
+		return GetMode(seed) == ModeMinority && hasFaultsAtOldestProtocol(seed)
+	}},
+}
+
+// reachRareStep runs eligible seeds with only the step's fault while its entry in counts is zero.
+func reachRareStep(t *testing.T, module *Module, step rareStep, counts map[string]uint64) {
+	allFaults := faults
+	defer func() { faults = allFaults }()
+	faults = []fault{step.fault}
+	for seed, runCount := uint64(0), 0; runCount < maxSeedCount && !t.Failed() && counts[step.counterName] == 0; seed++ {
+		if !step.isEligible(seed) {
+			continue
+		}
+		runCount++
+		result := Run(module, seed, nil)
+		require.NoError(t, result.Err, "seed %d with only fault %s", seed, step.fault.name)
+		counts[step.counterName] += result.Counts[step.counterName]
+		maps.Copy(counts, probe.GetCounts())
+	}
+}
+
+// pauseDelegate pauses a node that makes another's sends, until those that it has received are too old to be made.
+func (n *nemesis) pauseDelegate(*machine) bool {
+	index := slices.IndexFunc(n.machines, func(m *machine) bool { return m.node != nil && m.node.GetDelegate() != 0 })
+	if index < 0 {
+		return false
+	}
+	delegate := n.machines[n.machines[index].node.GetDelegate()-1]
+	delegate.pauseProcess()
+	n.runFor(maxFaultDuration / 2)
+	delegate.resumeProcess()
+	return true
+}
+
+// divergeWithoutWitness makes one of three replicas diverge while another needs a snapshot, so that no majority can outvote it.
+func (n *nemesis) divergeWithoutWitness(*machine) bool {
+	if !n.waitUntilDivergenceIsPermitted() {
+		return false
+	}
+	partition := n.getDivergingPartition()
+	voters := n.getVoters(partition)
+	if len(voters) != 3 {
+		return false
+	}
+	order := n.random.Perm(len(voters))
+	lagging, diverging := n.machines[voters[order[0]]-1], n.machines[voters[order[1]]-1]
+	report, _ := lagging.findReplica(partition)
+	repair := n.isolateMachines([]*machine{lagging})
+	for deadline := n.GetElapsed() + faultPeriod; n.GetElapsed() < deadline && !n.needsSnapshot(partition, report.Details.LastIndex); {
+		n.runFor(200 * time.Millisecond)
+	}
+	n.Schedule(maxFaultDuration/2, repair)
+	return n.corruptNextEntry(diverging)
+}
