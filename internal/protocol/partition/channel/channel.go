@@ -427,7 +427,14 @@ func (t *Table) acceptChannelBatch(channel *peerChannel, batch *corepb.ChannelBa
 	}
 }
 
+// proposeBatch keeps the order in which batches were accepted. Apply estimates a peer's fence only from the first batch of
+// its epoch, and ignores a batch that follows one of a later epoch, although proposedStage counts it.
 func (t *Table) proposeBatch(batch *corepb.ChannelBatch) {
+	t.proposeGathered()
+	t.proposeItem(batch)
+}
+
+func (t *Table) proposeItem(batch *corepb.ChannelBatch) {
 	t.config.Propose(&corepb.Item{Operation: &corepb.Item_ChannelBatch{ChannelBatch: batch}})
 }
 

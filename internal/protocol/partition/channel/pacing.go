@@ -2,7 +2,7 @@ package channel
 
 // A channel is quiet if no message waits for it: its batches only compare both ends. Their number grows with the square of
 // the partitions, and if they overload the nodes, each election and each timeout adds more. They are therefore sent at a
-// bounded rate, share their entries, and time out later the more of them are outstanding. Only speed depends on this file.
+// bounded rate, share their entries, and time out later the more of them are outstanding. Batches still enter the log in order.
 
 import (
 	"time"
@@ -150,7 +150,7 @@ func (t *Table) proposeGathered() {
 		return
 	}
 	for _, batch := range t.pacing.gathered {
-		t.proposeBatch(batch)
+		t.proposeItem(batch)
 	}
 	t.pacing.gathered = nil
 }
