@@ -159,3 +159,18 @@ func TestComparisonsEndOnceBatchesAreNoLongerLost(t *testing.T) {
 		}
 	}
 }
+
+func TestSettledLeaderLeavesARelayThatLosesItsReplies(t *testing.T) {
+	t.Parallel()
+	c := newRelayingCluster(t, 2)
+	c.blockMessagesTo(1)
+	c.groups[0].elect(2, true)
+	c.RunFor(2500 * time.Millisecond) // Partition 0 has tried the direct path and node 1, and now relays through node 3.
+	c.getDelays = getDefaultDelays
+	require.Positive(t, c.countBatches(time.Second, countEveryBatch).relayed)
+
+	c.isLinkCut = func(from, to group.NodeID) bool { return from == 3 && to == 1 }
+	c.groups[1].beginEpoch(2)
+	c.RunFor(5 * time.Second)
+	require.Empty(t, c.groups[1].getLeader().machine.GetChannels().ListUnconfirmedPeers())
+}

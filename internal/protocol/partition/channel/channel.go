@@ -353,7 +353,7 @@ func (t *Table) ReceiveBatch(from group.NodeID, message *corepb.PeerMessage) {
 	if batch.SenderEpoch > channel.epoch {
 		channel.epoch, channel.verified, channel.acknowledgement = batch.SenderEpoch, false, nil
 	}
-	channel.recordSender(from, message.Hop)
+	channel.recordSender(from, message)
 	channel.awaitsReply = channel.awaitsReply && message.ReplyRequested
 	channel.isPeerComparing, channel.needsPositions = batch.ComparisonRequested, channel.needsPositions || message.PositionsRequested
 	channel.isReceiptUnlogged = batch.AcknowledgedSequence < channel.released.Received.GetSequence()

@@ -78,14 +78,17 @@ func (t *Table) sendOnPath(channel *peerChannel, node group.NodeID, message *cor
 	return t.router.Send(node, channel.peer, message)
 }
 
-// recordSender notes the path on which a batch has arrived.
-func (c *peerChannel) recordSender(from group.NodeID, hop corepb.Hop) {
+// recordSender notes the path on which message has arrived.
+func (c *peerChannel) recordSender(from group.NodeID, message *corepb.PeerMessage) {
 	c.path.returnNode = 0
-	switch hop {
+	switch message.Hop {
 	case corepb.Hop_HOP_UNSPECIFIED:
 		c.lastHeardNode = from
 	case corepb.Hop_HOP_FROM_RELAY:
-		c.path.returnNode = from
+		// The peer has missed the replies. Only a channel that waits would ever find that its own relay loses them.
+		if c.path.returnNode = from; message.ReplyRequested && !c.path.isWaiting {
+			c.path.relayNode = 0
+		}
 	default:
 	}
 }
