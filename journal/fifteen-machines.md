@@ -51,7 +51,7 @@ Steal time counts as busy, so nodes that used 3.3 of 8 cores gave up leaders, an
 
 ### The restore
 
-All nodes were killed and wiped after the checks. The restore took 142 s: 41 s to load 31 GiB, and 97 s to roll 140 s of history forward. All 64 audit roots were those before the kill. The nodes were ready 22 s later, and again served 50,000 commands a second.
+All nodes were killed and wiped after the checks. The restore took 142 s: 41 s to load 31 GiB, and 97 s to roll 143 s of history forward. All 64 audit roots were those before the kill. The nodes were ready 22 s later, and again served 50,000 commands a second.
 One generator passed its checks there; the other could not check its proofs, because I had given it a wrong path to the trust root.
 Payments stayed held for 150 s, not the 19 s of a quiet cluster: the listing's minute of clock margin had 2.8 million payments, and each batch of 500,000 reads all pending intents again. That is left as it is.
 
@@ -122,3 +122,5 @@ backlog took the time. Afterwards the hottest partition stalled repeatedly; it a
 - `backup restore-node` reached 3.1 GiB in the first run. A serving node had at most 1.5 GiB.
 
 One trial of the second question was void: its duration was no multiple of the interval, and my script waited five minutes for it.
+
+Nine real processes on four shared, busy cores at 1,500 commands a second had a gap at the return of 541 ms before the changes, and 390 ms after them, in one run each. There the returning region's catch-up takes the others' processors.
