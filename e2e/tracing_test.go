@@ -126,6 +126,7 @@ func TestTraceReachesTheGatewayWithoutPatientData(t *testing.T) {
 	c := startFeedCluster(t, localcluster.Options{NodeCount: 3, ReplicaCount: 3, PartitionCount: 2, ConfigureNode: func(node *config.Node) {
 		gateway := &node.Cluster.Gateways[0]
 		gateway.URL, gateway.BulkURL, gateway.LookupURL, gateway.ListURL = mock.URL+"/single", mock.URL+"/bulk", "", ""
+		gateway.IsBulkTraced = true
 	}})
 	restartNode := func(node *localcluster.Node) {
 		node.Kill()

@@ -50,7 +50,7 @@ the [manual](../README.md#documentation) describes the present. "Reverted" marks
 - [later-payments](later-payments.md): Following an ACH transfer by look-ups, which events only trigger
 - [effect-delivery](effect-delivery.md): Applying a payout once despite lost replies and changes of leader
 - [output-commit](output-commit.md): Sending an intent only once the archive has its causes
-- [payment-gate-review](payment-gate-review.md): An independent test of the payment gate
+- [later-payments-review](later-payments-review.md): An independent test of those payments and of tracing; lost payments and late returns
 - [payment-policy](payment-policy.md): One function decides what happens to an intent
 - [stable-decisions](stable-decisions.md): Operators' decisions are acknowledged once a restore keeps them
 - [finished-keys](finished-keys.md): A payment hold that reads no old rows

@@ -24,7 +24,7 @@ whenever its leader dies or has no collector. All spans are therefore children o
 
 Timers do not inherit it. A weekly timer would keep one trace for years, and every waiting timer would be 31 bytes larger.
 
-In a bulk call the context is a member of the line. Sending traced intents as single calls would have ended bulk calls for any instrumented client,
+In a bulk call the context is a member of the line, if the gateway has `bulk_traceparent` ([why it is off](later-payments-review.md)). Sending traced intents as single calls would have ended bulk calls for any instrumented client,
 because such a client sends a `traceparent` with every request, sampled or not.
 
 ## The exporter

@@ -14,7 +14,8 @@ import (
 // EffectStatus is how far a payment that finishes later has come.
 type EffectStatus string
 
-// A payment has each status at most once, and ends with EffectDeclined, EffectReturned or EffectFinal.
+// A payment has each status at most once, and ends with EffectDeclined, EffectReturned or EffectFinal, unless an operator
+// confirms a return after EffectFinal.
 const (
 	// EffectAccepted means that the gateway has taken the payment, and will decide later. A payment can skip it.
 	EffectAccepted EffectStatus = "accepted"
@@ -22,9 +23,9 @@ const (
 	EffectApplied EffectStatus = "applied"
 	// EffectDeclined means that the gateway will not pay. It never follows EffectApplied.
 	EffectDeclined EffectStatus = "declined"
-	// EffectReturned means that the money has come back. It follows EffectAccepted or EffectApplied.
+	// EffectReturned means that the money has come back. It follows EffectAccepted, EffectApplied or, after a review, EffectFinal.
 	EffectReturned EffectStatus = "returned"
-	// EffectFinal means that no return will be reported. It always follows EffectApplied.
+	// EffectFinal means that Settlement.ReturnPeriod has passed without a return. It always follows EffectApplied.
 	EffectFinal EffectStatus = "final"
 )
 

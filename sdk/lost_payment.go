@@ -36,6 +36,9 @@ type LostPaymentResult struct {
 // access only entity, whose templates name fields as in "{payload.provider_id}".
 // While it returns an error, or if the effect has no such handler, payments are
 // held until the same intent is emitted again or an operator decides.
+//
+// For an effect with [Effect.OnUpdate], its run stands for the status EffectAccepted, and OnUpdate receives the later ones.
+// entity must then be the one that has emitted the payment.
 func (e *Effect[Payload]) LostPaymentHandler(
 	name string, function func(*Context, LostPayment[Payload]) (LostPaymentResult, error), entity EntityDeclaration,
 ) Handler {

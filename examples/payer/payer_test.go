@@ -157,7 +157,9 @@ func TestLostTransferIsNotPaidAgain(t *testing.T) {
 	f.submitClaim(north, "lost", "A", 5000)
 	f.submitClaim(north, "new", "A", 700)
 	f.runJobsAfter(day)
-	f.requireStatement(700, "untracked")
+	f.requireStatement(700, "accepted")
 	f.runJobsAfter(7 * day)
 	require.Equal(t, int64(700), sdktest.GetPayload[Transfer](f.Harness, f.GetPendingIntents()[0]).AmountCents)
+	require.NoError(t, f.Return(f.GetTrackedIntents()[0], ""))
+	f.requireStatement(15_000, "returned", "pending")
 }

@@ -20,7 +20,7 @@ type Provider struct {
 }
 
 // Payment is a provider's transfer of one run.
-// Its status is "pending", an sdk.EffectStatus, or "untracked" after a restore has lost it.
+// Its status is "pending" or an sdk.EffectStatus.
 type Payment struct {
 	sdk.UnknownFields
 	Transfer
@@ -110,7 +110,7 @@ func RecordTransferStatus(ctx *sdk.Context, update sdk.EffectUpdate[Transfer]) e
 
 // BookLostTransfer deducts a transfer that a restore has lost, so that its claims are not paid again. No job runs before it.
 func BookLostTransfer(ctx *sdk.Context, lost sdk.LostPayment[Transfer]) (sdk.LostPaymentResult, error) {
-	bookTransfer(ctx, lost.Payload, "untracked")
+	bookTransfer(ctx, lost.Payload, string(sdk.EffectAccepted))
 	return sdk.LostPaymentResult{SendsHeld: true}, nil // No transfer of another provider can cover the same claims.
 }
 

@@ -111,7 +111,9 @@ func (c *callbackRunner) recordEffectOutcome(intent *wire.Intent, outcome wire.E
 		c.commitOwnLeaf(&leaf)
 		return
 	}
-	c.outboxes.RecordFinishedKey(intent)
+	if !intent.IsLost {
+		c.outboxes.RecordFinishedKey(intent)
+	}
 	c.runCallback(intent)
 }
 

@@ -101,6 +101,7 @@ func (o *operationRunner) deliverPayment(g losthistory.Gateway, step *wire.LostP
 	}
 	if leaf.Outcome.Rejection == nil {
 		o.store.Set(deliveredKey, append([]byte{state.RowFormat}, leaf.Outcome.Result...))
+		o.callbacks.trackLostPayment(g.Gateway, step, command.Home, active)
 		g.RecordReplacement(command.Home, step.Effect, leaf.Outcome.Result)
 	}
 	return state.Result{}

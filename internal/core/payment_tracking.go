@@ -17,7 +17,7 @@ import (
 const (
 	// minLookupDelayNanos is the first delay after a report that confirms nothing. Each further one doubles it.
 	minLookupDelayNanos = state.NanosPerSecond
-	// finishedPaymentRetentionNanos is how long a repeated event of a finished payment is recognized.
+	// finishedPaymentRetentionNanos is how long a repeated event of a finished payment is recognized, and a final one is looked up.
 	finishedPaymentRetentionNanos = 7 * 24 * 3600 * state.NanosPerSecond
 )
 
@@ -49,7 +49,7 @@ func (c *callbackRunner) applyAnnouncement(gateway, key string, announced wire.E
 
 // isContradicted reports whether announced cannot have preceded the outcome of a payment that needs no look-up.
 func isContradicted(payment *wire.TrackedPayment, announced wire.EffectOutcome) bool {
-	if payment.Outcome == wire.EffectOutcome_EFFECT_OUTCOME_APPLIED || payment.Outcome == wire.EffectOutcome_EFFECT_OUTCOME_FINAL {
+	if payment.Outcome.IsPaid() {
 		return announced.IsFinished()
 	}
 	return payment.IsResolved && announced == wire.EffectOutcome_EFFECT_OUTCOME_APPLIED
@@ -57,6 +57,9 @@ func isContradicted(payment *wire.TrackedPayment, announced wire.EffectOutcome) 
 
 // applyFirstAnswer takes the result of the delivery of a tracked intent, which has been removed from the outbox.
 func (c *callbackRunner) applyFirstAnswer(intent *wire.Intent, outcome wire.EffectOutcome, detail string) {
+	if c.finishRepeatedIntent(intent, outcome, detail) {
+		return
+	}
 	payment := c.takePayment(intent)
 	// A returned payment was accepted. Recording that first keeps it from a resend, and leaves one path for every return.
 	if outcome == wire.EffectOutcome_EFFECT_OUTCOME_RETURNED {
@@ -68,7 +71,7 @@ func (c *callbackRunner) applyFirstAnswer(intent *wire.Intent, outcome wire.Effe
 // takePayment removes the payment of a tracked intent.
 func (c *callbackRunner) takePayment(intent *wire.Intent) *wire.TrackedPayment {
 	payment := c.payments.FindPayment(intent.Gateway, intent.Key)
-	if payment == nil { // The host has a fault.
+	if payment == nil { // The host has a fault, or a lost payment with the key has been deleted.
 		return &wire.TrackedPayment{Intent: outbox.CopyIdentity(intent)}
 	}
 	c.payments.RemovePayment(payment)
@@ -84,14 +87,12 @@ func (c *callbackRunner) applyPaymentReport(report *wire.PaymentReport) {
 	c.payments.RemovePayment(payment)
 	intent, stated := payment.Intent, report.Outcome
 	isApplied := payment.Outcome == wire.EffectOutcome_EFFECT_OUTCOME_APPLIED
-	if isApplied && stated == wire.EffectOutcome_EFFECT_OUTCOME_DECLINED {
+	if payment.Outcome.IsPaid() && stated == wire.EffectOutcome_EFFECT_OUTCOME_DECLINED {
 		stated = wire.EffectOutcome_EFFECT_OUTCOME_RETURNED
 	}
 	switch {
-	case payment.Outcome.IsFinished():
-		if now < payment.ChangedUnixNanos+finishedPaymentRetentionNanos {
-			c.schedulePayment(payment)
-		}
+	case payment.Outcome.IsFinished() && !payment.NeedsLookup():
+		c.retainPayment(payment)
 	case c.outboxes.FindIntent(intent.Gateway, intent.Sequence, intent.Key) != nil:
 		c.retryLookup(payment, "the callback of its last status has not committed")
 	case payment.IsResolved:
@@ -105,6 +106,8 @@ func (c *callbackRunner) applyPaymentReport(report *wire.PaymentReport) {
 		payment.AnnouncedOutcome, intent.ResponseBody = stated, report.ResponseBody
 		c.reviewPayment(payment, policy.NewReasonSet(wire.ReviewReason_REVIEW_REASON_NOT_CONFIRMED),
 			"the look-up states "+stated.FormatName()+", which may be about a send from before the resend")
+	case payment.Outcome.IsFinished():
+		c.applyReportAfterFinal(payment, report)
 	case stated.IsAfter(payment.Outcome):
 		intent.ResponseBody = report.ResponseBody
 		c.advancePayment(payment, intent, stated, report.Detail)
@@ -114,6 +117,27 @@ func (c *callbackRunner) applyPaymentReport(report *wire.PaymentReport) {
 		intent.ResponseBody = report.ResponseBody
 		c.advancePayment(payment, intent, wire.EffectOutcome_EFFECT_OUTCOME_FINAL, report.Detail)
 	default:
+		c.schedulePayment(payment)
+	}
+}
+
+// applyReportAfterFinal takes a removed payment. A return needs an operator, because the module may have deleted the payment's rows.
+func (c *callbackRunner) applyReportAfterFinal(payment *wire.TrackedPayment, report *wire.PaymentReport) {
+	switch {
+	case report.Outcome.IsFinished():
+		payment.AnnouncedOutcome, payment.Intent.ResponseBody = wire.EffectOutcome_EFFECT_OUTCOME_RETURNED, report.ResponseBody
+		c.reviewPayment(payment, policy.NewReasonSet(wire.ReviewReason_REVIEW_REASON_NOT_CONFIRMED),
+			"the payment is final, but the look-up states "+report.Outcome.FormatName())
+	case !report.IsAnswered || payment.AnnouncedOutcome.IsAfter(payment.Outcome):
+		c.recordUnconfirmedReport(payment, report)
+	default: // The gateway may have forgotten the key by now.
+		c.retainPayment(payment)
+	}
+}
+
+// retainPayment stores a removed payment that is finished, unless its retention has ended.
+func (c *callbackRunner) retainPayment(payment *wire.TrackedPayment) {
+	if c.metadata.LogUnixNanos < payment.ChangedUnixNanos+finishedPaymentRetentionNanos {
 		c.schedulePayment(payment)
 	}
 }
@@ -164,12 +188,10 @@ func (c *callbackRunner) schedulePayment(payment *wire.TrackedPayment) {
 // advancePayment gives a removed payment its next outcome, and runs the callback with intent, which is in no outbox.
 func (c *callbackRunner) advancePayment(payment *wire.TrackedPayment, intent *wire.Intent, outcome wire.EffectOutcome, detail string) {
 	stepAdvancePayment.Record()
-	if payment.Intent = outbox.CopyIdentity(intent); !outcome.IsFinished() {
-		kept := intent.CloneVT()
-		kept.State, kept.Outcome, kept.PreviousOutcome, kept.Detail, kept.ResponseBody, kept.ReviewReasons = 0, 0, 0, "", nil, nil
-		kept.Trace = nil // A later status would extend the trace by days.
-		payment.Intent = kept
-	}
+	kept := intent.CloneVT()
+	kept.State, kept.Outcome, kept.PreviousOutcome, kept.Detail, kept.ResponseBody, kept.ReviewReasons = 0, 0, 0, "", nil, nil
+	kept.Trace = nil // A later status would extend the trace by days.
+	payment.Intent = kept
 	intent.PreviousOutcome, payment.Outcome, payment.ChangedUnixNanos = payment.Outcome, outcome, c.metadata.LogUnixNanos
 	c.schedulePayment(payment)
 	c.recordEffectOutcome(intent, outcome, detail)
@@ -191,8 +213,11 @@ func (c *callbackRunner) resolveIntent(intent *wire.Intent, outcome wire.EffectO
 		c.recordEffectOutcome(intent, outcome, note)
 		return
 	}
+	if c.finishRepeatedIntent(intent, outcome, note) {
+		return
+	}
 	payment := c.takePayment(intent)
-	if outcome == wire.EffectOutcome_EFFECT_OUTCOME_DECLINED && (payment.Outcome == wire.EffectOutcome_EFFECT_OUTCOME_APPLIED ||
+	if outcome == wire.EffectOutcome_EFFECT_OUTCOME_DECLINED && (payment.Outcome.IsPaid() ||
 		payment.Outcome == wire.EffectOutcome_EFFECT_OUTCOME_ACCEPTED && payment.AnnouncedOutcome == wire.EffectOutcome_EFFECT_OUTCOME_RETURNED) {
 		outcome = wire.EffectOutcome_EFFECT_OUTCOME_RETURNED
 	}

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/audit"
 	"github.com/nivara-health/quorate/internal/library/version"
+	"github.com/nivara-health/quorate/internal/verify/knownbug"
 )
 
 const (
@@ -115,11 +117,69 @@ func TestAcceptedPaymentLeavesTheOutboxAndEndsAsFinal(t *testing.T) {
 	require.Equal(t, []wire.EffectOutcome{outcomeAccepted, outcomeApplied, outcomeFinal}, c.listAuditedOutcomes())
 
 	require.Equal(t, wire.Code_CODE_OK, c.announceOutcome(outcomeApplied))
-	require.Equal(t, wire.Code_CODE_TOO_OLD, c.announceOutcome(outcomeReturned), "a return that no module learns of is never acknowledged")
 	c.advanceTime(time.Duration(finishedPaymentRetentionNanos))
 	c.reportLookup(0)
 	require.Equal(t, wire.Code_CODE_NOT_FOUND, c.announceOutcome(outcomeApplied))
 	require.Empty(t, readPairs(c.partitions[0].store, state.PaymentPrefix, state.DuePaymentPrefix+1))
+}
+
+func newFinalCluster(t require.TestingT) trackingCluster {
+	c := newTrackingCluster(t)
+	c.reportResult(0, c.intent, outcomeApplied)
+	c.advanceTime(returnPeriod + time.Second)
+	c.reportLookup(outcomeApplied)
+	require.Equal(t, outcomeFinal, c.getPayment().Outcome)
+	return c
+}
+
+func TestReturnAfterFinalReachesTheModuleThroughAReview(t *testing.T) {
+	for name, makeDue := range map[string]func(trackingCluster){
+		"event":      func(c trackingCluster) { require.Equal(t, wire.Code_CODE_OK, c.announceOutcome(outcomeReturned)) },
+		"restore":    func(c trackingCluster) { c.backUpAll()() },
+		"lost event": func(c trackingCluster) { c.advanceTime(time.Duration(finishedPaymentRetentionNanos)) },
+	} {
+		c := newFinalCluster(t)
+		require.False(t, c.isDue())
+		makeDue(c)
+		require.True(t, c.isDue(), name)
+		c.applyReport(&wire.PaymentReport{Detail: "look-up: status 503"})
+		c.reportLookup(outcomeReturned)
+		c.advanceTime(time.Duration(2 * finishedPaymentRetentionNanos))
+		c.reopen(0)
+		require.False(t, c.isDue(), name)
+		require.Contains(t, c.describeParkedIntent().Detail, "the payment is final, but the look-up states returned")
+		require.Equal(t, ">applied=1 applied>final=1", c.readUpdates())
+		require.Equal(t, wire.Code_CODE_INVALID_REQUEST, c.resolveReview(wire.EffectAction_EFFECT_ACTION_RESEND))
+		require.Equal(t, wire.Code_CODE_OK, c.resolveReview(wire.EffectAction_EFFECT_ACTION_RESOLVE_DECLINED))
+		require.Equal(t, wire.Code_CODE_OK, c.announceOutcome(outcomeReturned))
+		c.reportLookup(outcomeReturned)
+		require.Equal(t, ">applied=1 applied>final=1 final>returned=1", c.readUpdates())
+	}
+}
+
+func TestOperatorCanKeepAPaymentFinal(t *testing.T) {
+	c := newFinalCluster(t)
+	c.announceOutcome(outcomeReturned)
+	for range 2 {
+		c.reportLookup(outcomeApplied)
+		c.advanceTime(lookupAfter)
+	}
+	require.Equal(t, wire.Code_CODE_OK, c.resolveReview(wire.EffectAction_EFFECT_ACTION_RESOLVE_APPLIED))
+	require.Equal(t, wire.Code_CODE_TOO_OLD, c.announceOutcome(outcomeReturned), "a return that no module learns of is never acknowledged")
+	require.Equal(t, ">applied=1 applied>final=1", c.readUpdates())
+	require.Empty(t, c.listIntents(0, false))
+}
+
+func TestKnownBugReturnOfAPaymentThatIsNoLongerListed(t *testing.T) {
+	c := newFinalCluster(t)
+	c.advanceTime(time.Duration(finishedPaymentRetentionNanos))
+	c.reportLookup(outcomeApplied)
+	knownbug.ExpectFailure(t, "return_of_unlisted_payment", func() error {
+		if code := c.announceOutcome(outcomeReturned); code != wire.Code_CODE_OK {
+			return fmt.Errorf("the event of the return has code %s", code)
+		}
+		return nil
+	})
 }
 
 func TestOrderOfEventsAndAnswersDoesNotChangeTheResult(t *testing.T) {

@@ -1,6 +1,7 @@
 package sdktest
 
 import (
+	"strings"
 	"unsafe"
 
 	"github.com/nivara-health/quorate/sdk"
@@ -14,6 +15,8 @@ import (
 // Unless the handler's result has SendsHeld, they are declined, as that operator would. With SendsHeld they stay pending, and
 // the test acts as the operator: call [Harness.Apply] for one with the lost payment's key and payload, and [Harness.Decline]
 // for the others of the handler's entity or of the payment's subject, which a cluster refuses to send.
+//
+// If the effect has OnUpdate, the payment becomes the last of [Harness.GetTrackedIntents], with the status accepted.
 func ReportLostPayment[Payload any](h *Harness, effectName string, payment sdk.LostPayment[Payload]) error {
 	h.t.Helper()
 	declaredHandler := h.getHandler(h.requireEffect(Intent{Effect: effectName}).LostPaymentHandler)
@@ -30,6 +33,13 @@ func ReportLostPayment[Payload any](h *Harness, effectName string, payment sdk.L
 	}
 	held := h.GetPendingIntents()
 	encoded, err := h.invoke(&handler, nil, declared, handler.Request.Append(nil, unsafe.Pointer(&payment)))
+	if effect := h.requireEffect(Intent{Effect: effectName}); err == nil && effect.LookupAfterNanos != 0 {
+		entityType, entityID, _ := strings.Cut(declared.entities[0], ":")
+		h.trackedIntents = append(h.trackedIntents, trackedIntent{Intent{
+			Effect: effect.Name, Gateway: effect.Gateway, EntityType: entityType, EntityID: entityID, Key: payment.Key,
+			payload: string(effect.Payload.Append(nil, unsafe.Pointer(&payment.Payload))), isTracked: true,
+		}, sdk.EffectAccepted})
+	}
 	var result sdk.LostPaymentResult
 	handler.Result.Decode(encoded, unsafe.Pointer(&result))
 	for _, intent := range held {

@@ -12,17 +12,20 @@ type trackedIntent struct {
 	status sdk.EffectStatus
 }
 
-// nextStatuses has the statuses that a cluster can deliver after each one that is not the last.
+// nextStatuses has the statuses that a cluster can deliver after each one that can have a successor.
 var nextStatuses = map[sdk.EffectStatus][]sdk.EffectStatus{
 	"":                 {sdk.EffectAccepted, sdk.EffectApplied, sdk.EffectDeclined},
 	sdk.EffectAccepted: {sdk.EffectApplied, sdk.EffectDeclined, sdk.EffectReturned},
 	sdk.EffectApplied:  {sdk.EffectReturned, sdk.EffectFinal},
+	sdk.EffectFinal:    {sdk.EffectReturned},
 }
 
 // GetTrackedIntents returns the intents of effects with OnUpdate that are accepted, or applied and not final.
 func (h *Harness) GetTrackedIntents() (intents []Intent) {
 	for _, tracked := range h.trackedIntents {
-		intents = append(intents, tracked.Intent)
+		if tracked.status != sdk.EffectFinal {
+			intents = append(intents, tracked.Intent)
+		}
 	}
 	return intents
 }
@@ -33,7 +36,7 @@ func (h *Harness) Accept(intent Intent) error {
 	return h.DeliverUpdate(intent, sdk.EffectAccepted, "", []byte(`{"status":"accepted"}`))
 }
 
-// Return delivers the update that an accepted or applied payment has come back, like [Harness.DeliverUpdate].
+// Return delivers the update that an accepted, applied or final payment has come back, like [Harness.DeliverUpdate].
 func (h *Harness) Return(intent Intent, detail string) error {
 	h.t.Helper()
 	return h.DeliverUpdate(intent, sdk.EffectReturned, detail, []byte(`{"status":"returned"}`))

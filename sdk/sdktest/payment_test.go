@@ -58,7 +58,8 @@ func TestUpdatesNameThePreviousStatus(t *testing.T) {
 	require.NoError(t, h.Return(returned, ""))
 	require.NoError(t, h.Finalize(final))
 	require.Empty(t, h.GetTrackedIntents())
-	require.Equal(t, []string{"a >accepted", "a accepted>applied", "b >applied", "a applied>returned", "b applied>final"}, steps)
+	require.NoError(t, h.Return(final, ""))
+	require.Equal(t, []string{"a >accepted", "a accepted>applied", "b >applied", "a applied>returned", "b applied>final", "b final>returned"}, steps)
 }
 
 func TestUntrackedIntentIsFinalWithItsResult(t *testing.T) {

@@ -402,6 +402,8 @@ type Intent struct {
 	ReturnPeriodNanos int64 `protobuf:"varint,51,opt,name=return_period_nanos,json=returnPeriodNanos,proto3" json:"return_period_nanos,omitempty"`
 	// The last outcome of the tracked payment that a callback has committed.
 	PreviousOutcome EffectOutcome `protobuf:"varint,52,opt,name=previous_outcome,json=previousOutcome,proto3,enum=quorate.v1.EffectOutcome" json:"previous_outcome,omitempty"`
+	// True if it stands for a lost payment, whose handler has committed at leaf_index. It is never pending, and has no effect key.
+	IsLost bool `protobuf:"varint,53,opt,name=is_lost,json=isLost,proto3" json:"is_lost,omitempty"`
 	// From protocol 4: that of the command that emitted it, which its gateway calls and its callback continue.
 	Trace         *TraceContext `protobuf:"bytes,70,opt,name=trace,proto3" json:"trace,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -620,6 +622,13 @@ func (x *Intent) GetPreviousOutcome() EffectOutcome {
 	return EffectOutcome_EFFECT_OUTCOME_UNSPECIFIED
 }
 
+func (x *Intent) GetIsLost() bool {
+	if x != nil {
+		return x.IsLost
+	}
+	return false
+}
+
 func (x *Intent) GetTrace() *TraceContext {
 	if x != nil {
 		return x.Trace
@@ -683,7 +692,7 @@ func (x *CausePeriod) GetDurationNanos() int64 {
 // TrackedPayment follows an intent from its commit until some time after its last outcome. From protocol 4.
 type TrackedPayment struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// It has a payload only while a look-up may need one, and no state, outcome or answer.
+	// It has a payload only once there is an outcome, and no state, outcome or answer.
 	Intent *Intent `protobuf:"bytes,1,opt,name=intent,proto3" json:"intent,omitempty"`
 	// Unspecified until the delivery or an operator gives one, and never EFFECT_OUTCOME_NEEDS_REVIEW.
 	Outcome EffectOutcome `protobuf:"varint,2,opt,name=outcome,proto3,enum=quorate.v1.EffectOutcome" json:"outcome,omitempty"`
@@ -1737,7 +1746,7 @@ var File_internal_contract_wire_effect_proto protoreflect.FileDescriptor
 const file_internal_contract_wire_effect_proto_rawDesc = "" +
 	"\n" +
 	"#internal/contract/wire/effect.proto\x12\n" +
-	"quorate.v1\x1a#internal/contract/wire/expiry.proto\x1a%internal/contract/wire/matching.proto\x1a\"internal/contract/wire/trace.proto\"\xaa\b\n" +
+	"quorate.v1\x1a#internal/contract/wire/expiry.proto\x1a%internal/contract/wire/matching.proto\x1a\"internal/contract/wire/trace.proto\"\xc3\b\n" +
 	"\x06Intent\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x10\n" +
@@ -1767,7 +1776,8 @@ const file_internal_contract_wire_effect_proto_rawDesc = "" +
 	"\bkey_mask\x18) \x01(\x06R\akeyMask\x12,\n" +
 	"\x12lookup_after_nanos\x182 \x01(\x03R\x10lookupAfterNanos\x12.\n" +
 	"\x13return_period_nanos\x183 \x01(\x03R\x11returnPeriodNanos\x12D\n" +
-	"\x10previous_outcome\x184 \x01(\x0e2\x19.quorate.v1.EffectOutcomeR\x0fpreviousOutcome\x12.\n" +
+	"\x10previous_outcome\x184 \x01(\x0e2\x19.quorate.v1.EffectOutcomeR\x0fpreviousOutcome\x12\x17\n" +
+	"\ais_lost\x185 \x01(\bR\x06isLost\x12.\n" +
 	"\x05trace\x18F \x01(\v2\x18.quorate.v1.TraceContextR\x05trace\"^\n" +
 	"\vCausePeriod\x12(\n" +
 	"\x10start_unix_nanos\x18\x01 \x01(\x03R\x0estartUnixNanos\x12%\n" +

@@ -8,7 +8,8 @@ const (
 	stageUndelivered = iota
 	stageAccepted
 	stageApplied
-	stageFinished
+	stageFinal
+	stageUnpaid
 )
 
 func (o EffectOutcome) getStage() int {
@@ -17,8 +18,10 @@ func (o EffectOutcome) getStage() int {
 		return stageAccepted
 	case EffectOutcome_EFFECT_OUTCOME_APPLIED:
 		return stageApplied
-	case EffectOutcome_EFFECT_OUTCOME_DECLINED, EffectOutcome_EFFECT_OUTCOME_RETURNED, EffectOutcome_EFFECT_OUTCOME_FINAL:
-		return stageFinished
+	case EffectOutcome_EFFECT_OUTCOME_FINAL:
+		return stageFinal
+	case EffectOutcome_EFFECT_OUTCOME_DECLINED, EffectOutcome_EFFECT_OUTCOME_RETURNED:
+		return stageUnpaid
 	default:
 		return stageUndelivered
 	}
@@ -27,8 +30,13 @@ func (o EffectOutcome) getStage() int {
 // IsAfter reports whether a tracked payment with the outcome earlier can advance to o.
 func (o EffectOutcome) IsAfter(earlier EffectOutcome) bool { return o.getStage() > earlier.getStage() }
 
-// IsFinished reports whether no outcome can follow o in a tracked payment.
-func (o EffectOutcome) IsFinished() bool { return o.getStage() == stageFinished }
+// IsFinished reports whether no outcome can follow o in a tracked payment without an operator.
+func (o EffectOutcome) IsFinished() bool { return o.getStage() >= stageFinal }
+
+// IsPaid reports whether o is applied or final.
+func (o EffectOutcome) IsPaid() bool {
+	return o.getStage() == stageApplied || o.getStage() == stageFinal
+}
 
 // FormatName returns the name that users see, such as "applied", or "" for EFFECT_OUTCOME_UNSPECIFIED.
 func (o EffectOutcome) FormatName() string {
@@ -41,5 +49,7 @@ func (o EffectOutcome) FormatName() string {
 // IsTracked reports whether i has a TrackedPayment.
 func (i *Intent) IsTracked() bool { return i.LookupAfterNanos > 0 }
 
-// NeedsLookup reports whether the gateway can still change the outcome of a payment that is due.
-func (p *TrackedPayment) NeedsLookup() bool { return !p.Outcome.IsFinished() && !p.IsResolved }
+// NeedsLookup reports whether the gateway can still change or contradict the outcome of a payment that is due.
+func (p *TrackedPayment) NeedsLookup() bool {
+	return p.Outcome.getStage() != stageUnpaid && !p.IsResolved
+}

@@ -159,7 +159,8 @@ func (t *Table) selectLostHistoryReasons(intent *wire.Intent, mark *wire.IntentM
 	addReason(wire.ReviewReason_REVIEW_REASON_SAME_SUBJECT_PAID, kind == wire.IntentMarkKind_INTENT_MARK_KIND_SAME_SUBJECT)
 	addReason(wire.ReviewReason_REVIEW_REASON_OTHER_BODY_PAID, hasOtherBody)
 	addReason(wire.ReviewReason_REVIEW_REASON_LOST_RESOLUTION, isResolved && !hasOtherBody)
-	addReason(wire.ReviewReason_REVIEW_REASON_PAID_IN_STATEMENT, mark.GetIsInStatement() && !hasOtherBody)
+	// A lost payment is itself the listed one, and the advice of this reason would hide its return.
+	addReason(wire.ReviewReason_REVIEW_REASON_PAID_IN_STATEMENT, mark.GetIsInStatement() && !hasOtherBody && !intent.IsLost)
 	addReason(wire.ReviewReason_REVIEW_REASON_UNKNOWN_RESOLUTION, isResolutionUnknown)
 	addReason(wire.ReviewReason_REVIEW_REASON_POSSIBLY_REPLACED, t.MayBeReplaced(intent))
 	addReason(wire.ReviewReason_REVIEW_REASON_MANUAL_HOLD, intent.Sequence <= t.outboxes.FindOutbox(intent.Gateway).GetMatching().GetLastHeldSequence())

@@ -67,11 +67,15 @@ func (p *Payments) IsKeyTracked(keyHash []byte) bool {
 }
 
 // AddPayment takes a tracked intent that has just been emitted, so that an event can precede the gateway's answer.
+// A lost payment with the same key keeps its row.
 func (p *Payments) AddPayment(intent *wire.Intent) {
+	if p.outboxes.FindOutbox(intent.Gateway).GetMatching() != nil && p.FindPayment(intent.Gateway, intent.Key) != nil {
+		return
+	}
 	p.InsertPayment(&wire.TrackedPayment{Intent: CopyIdentity(intent), ChangedUnixNanos: intent.CreatedUnixNanos})
 }
 
-// CopyIdentity returns the fields of intent that a payment keeps when it needs no look-up. They alias intent.
+// CopyIdentity returns the fields of intent that a payment has before its first outcome, and in a listing. They alias intent.
 func CopyIdentity(intent *wire.Intent) *wire.Intent {
 	return &wire.Intent{
 		Gateway: intent.Gateway, Key: intent.Key, Effect: intent.Effect, Entity: intent.Entity,

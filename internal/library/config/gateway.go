@@ -17,6 +17,9 @@ type Gateway struct {
 	// BulkURL receives many intents in one POST, and shares its keys with URL. It saves the nodes most of the cost
 	// of a call, and is empty by default because few gateways have it (journal/bulk-gateway-calls.md).
 	BulkURL string `json:"bulk_url,omitempty"`
+	// IsBulkTraced adds the member traceparent to the bulk line of a traced intent, so that the gateway can continue the trace. It is off
+	// by default, because any client or proxy could then make a strict gateway refuse lines. Set it if yours accepts the member (journal/tracing.md).
+	IsBulkTraced bool `json:"bulk_traceparent,omitzero"`
 	// LookupURL finds an intent by its idempotency_key parameter; empty if the gateway has no look-up.
 	LookupURL string `json:"lookup_url,omitempty"`
 	// ListURL lists the payments of a period; empty if the gateway cannot. It is matched after each cold start.

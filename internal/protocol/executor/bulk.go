@@ -108,7 +108,7 @@ func (c *bulkCall) appendSend(send *attempt, call *Call, now instant) bool {
 	if err != nil {
 		return false
 	}
-	if call.Traceparent != "" {
+	if call.Traceparent != "" && call.Gateway.IsBulkTraced {
 		line = append(append(append(line, `,"traceparent":"`...), call.Traceparent...), '"')
 	}
 	line = time.Unix(0, call.NotAfterUnixNanos).UTC().AppendFormat(append(line, `,"not_after":"`...), time.RFC3339Nano)

@@ -1,12 +1,14 @@
 package executor_test
 
 import (
+	"bytes"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/library/config"
 	"github.com/nivara-health/quorate/internal/protocol/executor"
 )
 
@@ -23,4 +25,20 @@ func TestDelegatedSendsAndLookupsCarryTheTrace(t *testing.T) {
 	f.requireAllApplied()
 	require.Positive(t, f.delegate.callCount)
 	require.Positive(t, f.lookupCount)
+}
+
+func TestBulkLineHasATraceOnlyIfTheGatewayAcceptsIt(t *testing.T) {
+	for _, isBulkTraced := range []bool{false, true} {
+		c, p := newLedPartition(t, func(gateway *config.Gateway) { gateway.BulkURL, gateway.IsBulkTraced = "bulk", isBulkTraced })
+		p.trace = &wire.TraceContext{TraceIdHigh: 1, TraceIdLow: 2, SpanId: 3, Flags: 1}
+		var lines []byte
+		c.interceptCall = func(call executor.Call) *executor.Reply {
+			lines = append(lines, call.Body...)
+			return nil
+		}
+		p.addIntents(1)
+		c.drainAndVerify(time.Minute)
+		require.Contains(t, string(lines), "not_after")
+		require.Equal(t, isBulkTraced, bytes.Contains(lines, []byte("traceparent")))
+	}
 }
