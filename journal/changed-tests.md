@@ -758,3 +758,20 @@ so `NodeDirtyBytes` bounds them: 160 MiB for the dirty sets, and as much for tho
 |---|---|
 | The third version of the simulator's expiry seeds has indexes | As strict. No check is gone, the second version still expires rows without an index, and deployments draw from all three. |
 | `BenchmarkExpiry` logs the item that `FindDueStep` returns | As strict: it is the item that the benchmark built before. |
+
+## Later payments, tracing and the awaited reference version
+
+| Change | Verdict of a second reader, a model |
+|---|---|
+| The expected failure `reference_version_after_restore` became `TestRestoreServesNoReferenceVersionBeforeAKeptReceipt` | Stricter. It has every cut and a second cold start. It skips a waiting partition, but requires that all serve in the end, and a test of the partition checks that none answers meanwhile. Job visits share the timers' gate. |
+| The tests of restored markers also delete `nN.json.founded` | As strict. Without that, the new file would hide the archive's and the peers' evidence. |
+| `TestArchiveSurvivesAZoneOnlyWithAMajorityOutsideIt` takes statuses | Stricter. Its eight cases are unchanged, and two are new. |
+| The simulated operator has a branch for accepted payments; one route got a role; `makeItem` got an argument | As strict. That branch applies only to a transfer of the ACH module. |
+
+That reader changed three tests, with the behaviour that they assert:
+
+| Test | Before | Now |
+|---|---|---|
+| `TestAcceptedPaymentLeavesTheOutboxAndEndsAsFinal` | A return after `final` is refused | It reaches the module (`TestReturnAfterFinalReachesTheModuleThroughAReview`). `TestOperatorCanKeepAPaymentFinal` has the refusal. |
+| The payer's `TestLostTransferIsNotPaidAgain` | The status is `untracked` | It is `accepted`, and the return restores the balance. |
+| The end-to-end test of tracing | Bulk lines have the trace | The same, with `bulk_traceparent`. A unit test has the default. |
