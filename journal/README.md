@@ -24,6 +24,7 @@ the [manual](../README.md#documentation) describes the present. "Reverted" marks
 - [deployment-cost](deployment-cost.md): The cost of a deployment
 - [claim-pricing](claim-pricing.md): Pricing claims by their service date
 - [jobs](jobs.md): Visiting each row once, at a rate, through restores and moves in an index
+- [jobs-review](jobs-review.md): An independent test of jobs
 - [secondary-indexes](secondary-indexes.md): Declared keys, entries beside their rows, and pages merged from all partitions
 - [row-expiry](row-expiry.md): Deleting old rows and effect keys without paying twice
 - [indexes-review](indexes-review.md): A payer module from the docs alone, and an independent test of indexes and their tenants

@@ -775,3 +775,10 @@ That reader changed three tests, with the behaviour that they assert:
 | `TestAcceptedPaymentLeavesTheOutboxAndEndsAsFinal` | A return after `final` is refused | It reaches the module (`TestReturnAfterFinalReachesTheModuleThroughAReview`). `TestOperatorCanKeepAPaymentFinal` has the refusal. |
 | The payer's `TestLostTransferIsNotPaidAgain` | The status is `untracked` | It is `accepted`, and the return restores the balance. |
 | The end-to-end test of tracing | Bulk lines have the trace | The same, with `bulk_traceparent`. A unit test has the default. |
+
+## The tests of jobs
+
+| Change | Verdict |
+|---|---|
+| `authorization_test.go` gives two new routes the role `monitor` | As strict. The failures, which can quote a row, and the actions still need `admin`. |
+| The simulator's check of a leaf's caller skipped the subject `payee` | **Weaker than needed.** A leaf of any module or tenant passed with that subject. The exception now needs the billing module's code and the exact caller of a tenant that has started a job, and any other sent command with that subject fails. `verifyJobs` checks the tenant of each completion and of each visited row. |

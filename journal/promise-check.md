@@ -586,3 +586,45 @@ The faults were then divided among shorter runs at the same rate, at `d93ca2b0`.
 | 2123 | `stuck-state`, `rollback-lagging` | Yes | 175,307 | Passed |
 
 **Not checked.** Separate machines, 64 partitions, manual holds, lost-payment handlers beside a declared update, and the TypeScript client under faults. The suspicions above were not each given a test of their own.
+
+## Independent check of indexes, jobs and later payments
+
+A model that wrote none of these features gave the recorder three more scenarios, with a module of their own and the stub in ACH mode as the bank. [What reading found](jobs-review.md) is fixed; no run found a violation.
+
+Three recurring jobs run throughout: one over a table with visits on two partitions, one over an index of a list whose keys it changes, and a payment run. Clients add, move and delete rows, and others expire.
+Each payment names the credits that it covers. The bank declines 5% and returns 15%, drops 5% of its answers and 10% of its events, and repeats 20% of the events.
+
+| Promise | Check |
+|---|---|
+| An index equals its table | Both final indexes equal the final rows. Each strong scan under load is ordered, and has every acknowledged permanent row once. |
+| Each row is visited once | No row has two visits in a run. Each permanent row that was acknowledged before the start or the due time has one. No visit got a row outside its range. |
+| A visit is a transaction, and a run completes once | The visits, their writes on other partitions and the completion's count agree. Runs do not overlap. |
+| A pause, a rollback and a payment hold stop the visits | No visit has a time within one. |
+| No second payment, and none omitted | In the bank's log, a credit is paid again only after a decline or a return. At the end each has one settled payment. |
+| The books equal the bank's log | Each payment has the bank's last status and credits, and each status once, in order. |
+| Replicas and the archive agree | No node logs a divergence, and `audit replay` passes. |
+
+Each scenario measures what its two cores answer in a closed loop beside the jobs, and offers 55% of that. These runs are at `6b0d4617`, on a busy machine:
+
+| Faults | Nodes | Offered, a second | Commands | Visits | Payments |
+|---|---|---|---|---|---|
+| Kills, pauses, cut and flapping links, a wipe, a job's pause, a rollback, a cold start beside a former leader, old disks | 5 | 268 | 17,580 | 6,211 | 706 |
+| A restore of the latest cut, a kill, a restore that loses 8 s, resubmitted credits, a release and its reviews | 3 | 574 | 32,867 | 3,246 | 342, of which 75 were lost |
+| The upgrade from `9722a29`, whose rows are then indexed; a kill, a rollback during a cut, a cold start | 3 | 804 | 17,168 | 2,327 | 244 |
+
+In each, at least one run had visits both before and after a pause, a rollback or the hold. During the upgrade, the released build, mixed builds and the unfinalized cluster all refused the module with jobs.
+
+**Each check can fail.** Every run ends with 20 edits of its record, at least one for each check, and all were detected. Two builds had planted faults:
+
+| Planted fault | Violations |
+|---|---|
+| Moved rows are not recorded; some selected rows are forgotten | 262 missed rows; 191 repeated ones |
+| A stale visit is not refused | 1 visit out of range |
+| A pause is ignored; the completion is sent twice | 42 visits; all 36 runs |
+| A row's third index key is omitted | 1,089 entries instead of 1,241 |
+| Jobs ignore the payment hold | 87 visits in the hold, and **584 credits paid twice** |
+
+**The whole set** of 15 scenarios passed at `8ccf177b`, at its first attempt, on cores that it shared with CI. The twelve older ones offered 156 or 173 operations a second, which is 55% of the capacity at their start.
+In one, the only deployment compiled for 58 s and the recorder gave it up at 60 s, so that run has no verdict on deployments. Lost payments became tracked after that commit, so the books' check lost its exception for them, and the three new scenarios ran again.
+
+**Not checked.** Separate machines, tenants, more than four partitions, a visit that calls a module, a return after `final`, and a second payment under one key, which the stub never forgets.
