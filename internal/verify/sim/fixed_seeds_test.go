@@ -23,129 +23,104 @@ const (
 	seedCountStep = 10
 	maxSeedCount  = 400
 
-	minRestoreSeedCount = 6
-	minFeedSeedCount    = 10
-	referenceSeedCount  = 8
-	callSeedCount       = 8
-	procedureSeedCount  = 16
-	locationSeedCount   = 8
-	refundSeedCount     = 2
-	regionSeedCount     = 3
-	expirySeedCount     = 4
-	jobSeedCount        = 3
-	indexSeedCount      = 2
 	// The seeds before firstCurrentIndexSeed have an earlier protocol, or cost as much as several others.
 	firstCurrentIndexSeed = firstIndexSeed + 5
-	achSeedCount          = 2
 )
 
+// seedRange has the seeds firstSeed, firstSeed+interval, and so on.
+type seedRange struct {
+	firstSeed, interval uint64
+	// minCount seeds always run. Another searchCount run in each round that finds one of counterNames at zero.
+	minCount, searchCount uint64
+	counterNames          []string
+	// startedCount counts the seeds that takeSeeds has returned.
+	startedCount uint64
+}
+
+// listSeedRanges returns the ranges with the slowest seeds first, so that all workers end a round at about the same time.
+func listSeedRanges() []*seedRange {
+	return []*seedRange{
+		{firstSeed: firstRegionSeed, interval: 1, minCount: 3, searchCount: 3, counterNames: []string{counterRegionHealed, "replica.add_voter"}},
+		{firstSeed: firstCurrentIndexSeed, interval: 1, minCount: 2, searchCount: 2, counterNames: slices.Concat(indexCounterNames, indexStepNames)},
+		// firstJobSeed restores, which takes as long as the next three.
+		{firstSeed: firstJobSeed + 1, interval: 1, minCount: 3, searchCount: 3, counterNames: jobCounterNames},
+		{firstSeed: firstACHSeed, interval: 1, minCount: 2, searchCount: 2, counterNames: []string{counterPaymentReturned, counterPaymentFinal, "core.unconfirm_payment"}},
+		{firstSeed: firstExpirySeed, interval: 1, minCount: 4, searchCount: 4, counterNames: expiryCounterNames},
+		{firstSeed: firstLocationSeed, interval: locationSeedInterval, minCount: 8, searchCount: 4, counterNames: locationCounterNames},
+		{firstSeed: firstProcedureSeed, interval: 1, minCount: 16, searchCount: 4, counterNames: listProcedureCounterNames()},
+		{firstSeed: firstRestoreSeed, interval: restoreSeedInterval, minCount: 6, searchCount: 4, counterNames: slices.Concat(restoreCounterNames, restoreStepNames)},
+		{firstSeed: firstFeedSeed, interval: feedSeedPeriod, minCount: 10, searchCount: 4, counterNames: feedCounterNames},
+		{firstSeed: firstCallSeed, interval: 1, minCount: 8, searchCount: 4, counterNames: []string{counterCalleeReplaced}},
+		{firstSeed: firstRefundSeed, interval: 1, minCount: 2},
+		{firstSeed: firstReferenceSeed, interval: referenceSeedInterval, minCount: 8},
+	}
+}
+
+// takeSeeds returns the next count seeds, or fewer at maxSeedCount.
+func (r *seedRange) takeSeeds(count uint64) (seeds []uint64) {
+	for end := min(r.startedCount+count, maxSeedCount); r.startedCount < end; r.startedCount++ {
+		seeds = append(seeds, r.firstSeed+r.startedCount*r.interval)
+	}
+	return seeds
+}
+
+// The counts are read only between rounds, so the seeds that run depend on neither timing nor the number of processors.
+//
+//ci:cpus 8
 func TestFixedSeedsKeepPromisesAndReachEveryStep(t *testing.T) {
 	module := buildTestModule(t)
 	counts := map[string]uint64{}
-	var countsMutex sync.Mutex
-	runSeeds := func(firstSeed, seedCount uint64) {
-		seedCounts := RunSeeds(t.Context(), module, firstSeed, seedCount, runtime.GOMAXPROCS(0), func(result Result) {
-			assert.NoError(t, result.Err, "replay with: go run ./cmd/quorate-sim replay %d", result.Seed)
-		})
-		countsMutex.Lock()
-		defer countsMutex.Unlock()
-		for name, count := range seedCounts {
-			counts[name] += count
+	ranges, plainRange := listSeedRanges(), &seedRange{interval: 1}
+	var seeds []uint64
+	for _, r := range ranges {
+		seeds = append(seeds, r.takeSeeds(r.minCount)...)
+	}
+	for seeds = append(seeds, plainRange.takeSeeds(minSeedCount)...); len(seeds) > 0 && !t.Failed(); {
+		runRound(t, module, seeds, counts)
+		seeds = nil
+		for _, r := range ranges {
+			if slices.ContainsFunc(r.counterNames, func(name string) bool { return counts[name] == 0 }) {
+				seeds = append(seeds, r.takeSeeds(r.searchCount)...)
+			}
 		}
-		maps.Copy(counts, probe.GetCounts())
-	}
-	runSpacedSeeds := func(firstSeed, seedInterval, seedCount uint64) {
-		var workers errgroup.Group
-		workers.SetLimit(runtime.GOMAXPROCS(0))
-		for index := range seedCount {
-			workers.Go(func() error {
-				runSeeds(firstSeed+index*seedInterval, 1)
-				return nil
-			})
-		}
-		require.NoError(t, workers.Wait())
-	}
-	runSeeds(0, minSeedCount)
-	runSpacedSeeds(firstRestoreSeed, restoreSeedInterval, minRestoreSeedCount)
-	for index := uint64(minRestoreSeedCount); index < maxSeedCount && !t.Failed() && hasUnreachedRestoreCounter(counts); index++ {
-		runSeeds(firstRestoreSeed+index*restoreSeedInterval, 1)
-	}
-	runSpacedSeeds(firstReferenceSeed, referenceSeedInterval, referenceSeedCount)
-	runSeeds(firstRefundSeed, refundSeedCount)
-	runSeeds(firstCallSeed, callSeedCount)
-	for seed := uint64(firstCallSeed + callSeedCount); seed < firstCallSeed+maxSeedCount && !t.Failed() &&
-		counts[counterCalleeReplaced] == 0; seed++ {
-		runSeeds(seed, 1)
-	}
-	runSpacedSeeds(firstFeedSeed, feedSeedPeriod, minFeedSeedCount)
-	for index := uint64(minFeedSeedCount); index < maxSeedCount && !t.Failed() && hasUnreachedFeedCounter(counts); index++ {
-		runSeeds(firstFeedSeed+index*feedSeedPeriod, 1)
-	}
-	for offset := uint64(0); offset < maxSeedCount && !t.Failed() && hasUnreachedProcedureCounter(counts); offset += procedureSeedCount {
-		runSeeds(firstProcedureSeed+offset, procedureSeedCount)
-	}
-	for index := uint64(0); index < maxSeedCount && !t.Failed() && hasUnreachedLocationCounter(counts); index += locationSeedCount {
-		runSpacedSeeds(firstLocationSeed+index*locationSeedInterval, locationSeedInterval, locationSeedCount)
-	}
-	for offset := uint64(0); offset < maxSeedCount && !t.Failed() && counts[counterRegionHealed]*counts["replica.add_voter"] == 0; offset += regionSeedCount {
-		runSeeds(firstRegionSeed+offset, regionSeedCount)
-	}
-	for offset := uint64(0); offset < maxSeedCount && !t.Failed() && hasUnreachedExpiryCounter(counts); offset += expirySeedCount {
-		runSeeds(firstExpirySeed+offset, expirySeedCount)
-	}
-	for offset := uint64(0); offset < maxSeedCount && !t.Failed() &&
-		counts[counterPaymentReturned]*counts[counterPaymentFinal]*counts["core.unconfirm_payment"] == 0; offset += achSeedCount {
-		runSeeds(firstACHSeed+offset, achSeedCount)
-	}
-	for offset := uint64(0); offset < maxSeedCount && !t.Failed() && hasUnreachedIndexCounter(counts); offset += indexSeedCount {
-		runSeeds(firstCurrentIndexSeed+offset, indexSeedCount)
-	}
-	for offset := uint64(0); offset < maxSeedCount && !t.Failed() && hasUnreachedJobCounter(counts); offset += jobSeedCount {
-		runSeeds(firstJobSeed+1+offset, jobSeedCount) // The first seed restores, which takes as long as these three.
 	}
 	for _, step := range rareSteps {
 		reachRareStep(t, module, step, counts)
 	}
-	for seed := uint64(minSeedCount); seed < maxSeedCount && !t.Failed() && len(listUnreached(counts)) > 0; seed += seedCountStep {
-		t.Logf("unreached before seed %d: %v", seed, listUnreached(counts))
-		runSeeds(seed, seedCountStep)
+	for plainRange.startedCount < maxSeedCount && !t.Failed() && len(listUnreached(counts)) > 0 {
+		runRound(t, module, plainRange.takeSeeds(seedCountStep), counts)
 	}
 	require.Empty(t, listUnreached(counts), "faults and steps with a count of zero")
+}
+
+// runRound runs seeds on all processors, and adds their counts to counts.
+func runRound(t *testing.T, module *Module, seeds []uint64, counts map[string]uint64) {
+	var countsMutex sync.Mutex
+	var workers errgroup.Group
+	workers.SetLimit(runtime.GOMAXPROCS(0))
+	for _, seed := range seeds {
+		workers.Go(func() error {
+			seedCounts := RunSeeds(t.Context(), module, seed, 1, 1, func(result Result) {
+				assert.NoError(t, result.Err, "replay with: go run ./cmd/quorate-sim replay %d", result.Seed)
+			})
+			countsMutex.Lock()
+			defer countsMutex.Unlock()
+			for name, count := range seedCounts {
+				counts[name] += count
+			}
+			return nil
+		})
+	}
+	require.NoError(t, workers.Wait())
+	maps.Copy(counts, probe.GetCounts())
+	t.Logf("unreached after a round of %d seeds from %d: %v", len(seeds), seeds[0], listUnreached(counts))
 }
 
 var restoreStepNames = []string{
 	"backup.apply_archived_entry", "backup.discard_executed_entries", "backup.resume_group", "backup.load_changes", "backup.replica_lacks_changes",
 }
 
-func hasUnreachedRestoreCounter(counts map[string]uint64) bool {
-	return slices.ContainsFunc(append(restoreCounterNames, restoreStepNames...), func(name string) bool { return counts[name] == 0 })
-}
-
-func hasUnreachedProcedureCounter(counts map[string]uint64) bool {
-	return slices.ContainsFunc(listProcedureCounterNames(), func(name string) bool { return counts[name] == 0 })
-}
-
-func hasUnreachedLocationCounter(counts map[string]uint64) bool {
-	return slices.ContainsFunc(locationCounterNames, func(name string) bool { return counts[name] == 0 })
-}
-
-func hasUnreachedExpiryCounter(counts map[string]uint64) bool {
-	return slices.ContainsFunc(expiryCounterNames, func(name string) bool { return counts[name] == 0 })
-}
-
 var indexStepNames = []string{"core.drop_index", "node.read_whole_index_page", "partition.index_scan_awaits_outcomes"}
-
-func hasUnreachedIndexCounter(counts map[string]uint64) bool {
-	return slices.ContainsFunc(slices.Concat(indexCounterNames, indexStepNames), func(name string) bool { return counts[name] == 0 })
-}
-
-func hasUnreachedJobCounter(counts map[string]uint64) bool {
-	return slices.ContainsFunc(jobCounterNames, func(name string) bool { return counts[name] == 0 })
-}
-
-func hasUnreachedFeedCounter(counts map[string]uint64) bool {
-	return slices.ContainsFunc(feedCounterNames, func(name string) bool { return counts[name] == 0 })
-}
 
 // listUnreached omits the variants of a region's loss, because a seed with regions costs as much as several others.
 func listUnreached(counts map[string]uint64) []string {
