@@ -782,3 +782,16 @@ That reader changed three tests, with the behaviour that they assert:
 |---|---|
 | `authorization_test.go` gives two new routes the role `monitor` | As strict. The failures, which can quote a row, and the actions still need `admin`. |
 | The simulator's check of a leaf's caller skipped the subject `payee` | **Weaker than needed.** A leaf of any module or tenant passed with that subject. The exception now needs the billing module's code and the exact caller of a tenant that has started a job, and any other sent command with that subject fails. `verifyJobs` checks the tenant of each completion and of each visited row. |
+
+## The search of the fixed seeds, and the probe of a port
+
+`TestFixedSeedsKeepPromisesAndReachEveryStep` failed after 400 plain seeds and 2,853 CPU-seconds, because none had reached `outcome.undecided_divergence`. A confirmed checkpoint now lets the lagging replica break the tie,
+so only a group below protocol 4 is left undecided. The `divergence` fault alone reached it in none of 16 injections, and an aimed fault in none of 12 injections in seeds of any protocol.
+
+| Change | Assertion |
+|---|---|
+| If a count is still zero, a fault that aims at it runs alone (`rare_steps_test.go`). `divergence_without_witness` reached its outcome in 5 of 10 seeds of protocol 1. `pause_of_delegate` reached `executor.delegation_refused` in at least 2 of 18 seeds. | The same: every count must be above zero, and every seed that runs must keep every promise. |
+| All ranges share one pool of workers, in rounds. Before, each range waited for its slowest seed. | The same first seeds of each range, now unconditionally. A search adds up to four seeds a round, and also counts what the other ranges have reached. |
+| `CheckPortsFree` binds without listening. One end-to-end run had found its own reserved port in use: Go's first `exec` clones the process without `ForkLock`, and the clone kept the probe's listener. | No test changed. A program that probes during its first `exec` failed in 129 of 400 runs, and now in none. `TestInheritedProbeSocketBlocksNoListener` is new. |
+
+`TestLargeTimersOfManyPartitionsStayWithinTheMemoryLimit` is unchanged. With 1,792 MiB of the heap on huge pages, its node peaked at 1,510 to 1,683 MiB in eight runs, against a limit of 2,048.
