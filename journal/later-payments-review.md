@@ -29,16 +29,19 @@ Keeping every row of an entity with an open payment was rejected, since a provid
 ## Real processes
 
 Each cluster had three nodes and four partitions, and four clients sent traced commands. The module recorded every status, and its rows were compared with the stub's call log.
-No payment was sent twice, every payment ended with the bank's status, and `audit replay` matched. A lost payment that had come back before the listing was rightly booked nowhere.
+No payment was sent twice, every payment ended with the bank's status, and `audit replay`, which the third run omitted, matched. A lost payment that had come back before the listing was rightly booked nowhere.
 
 | Payments | Steps |
 |---|---|
 | 2,246 | Lost and repeated events, lost answers, five kills of a node, a pause, and `--no-roll-forward`. 471 lost payments were followed, 39 of which a command emitted again. 74 returns came after `final`. |
 | 1,124 | TLS, a rollback to a version without `OnUpdate` and back, a full restart, and a cold start on old disks with `--accept-data-loss`. The TypeScript client verified 358 proofs of five outcomes. |
+| 971 | A move to another bank and back. That bank got only look-ups, every payment needed review, and each ended right after its resolution. |
 | 5,068 | The released stub with bulk calls, a rolling upgrade from `9722a29` with one node rolled back, `finalize-upgrade` with paused intents, and `bulk_traceparent`. No entity ID was in a span or a metric, and a retry with another trace got the first receipt. |
 
 Events with another secret, a time 400 s off, an unknown gateway or key, 70 KB, or a false status got the documented answers, and changed no status.
 
 The first run showed a trap. The return of a lost payment had the reason `paid_in_statement`, for which the manual advised `applied`, and that ends the look-ups. A lost payment no longer gets that reason, and the manual covers the other payments.
 
-Not run: a change of the gateway or the expiry of keys on real processes, a lost payment in the simulator, whose ACH module has no handler for one, and a real OpenTelemetry Collector.
+Only 1 of 18 simulator seeds had an unconfirmed payment, for which the fixed seeds search. Some events now precede the bank's change, and 7 of 12 seeds have one.
+
+Not run: the expiry of keys on real processes, a lost payment in the simulator, whose ACH module has no handler for one, and a real OpenTelemetry Collector.

@@ -1,6 +1,6 @@
 package sim
 
-// In some seeds, transfers that finish later run beside the other modules. Their events come late, twice and out of order. In half of
+// In some seeds, transfers that finish later run beside the other modules. Their events come early, late, twice and out of order. In half of
 // those seeds the periods are seconds, and events are also lost. In the others they are days, so only an
 // event, or the look-up after a restore or a cold start, can tell the module of a change.
 
@@ -137,6 +137,9 @@ func (a *achWorkload) scheduleChanges(call *gatewaystub.Call, transfer *achTrans
 		return
 	}
 	a.changeCount++
+	if a.drawChance(0.3) { // The bank's look-ups lag behind this event.
+		a.scheduleEvent(call.Key, transfer, statuses[0])
+	}
 	a.Schedule(a.drawDuration(maxStatusDelay), func() {
 		a.changeCount--
 		err := a.gateway.Bank.ChangeStatus(call.KeySpace, call.Key, statuses[0], time.Unix(0, a.GetUnixNanos()))
