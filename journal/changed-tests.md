@@ -790,8 +790,8 @@ so only a group below protocol 4 is left undecided. The `divergence` fault alone
 
 | Change | Assertion |
 |---|---|
-| If a count is still zero, a fault that aims at it runs alone (`rare_steps_test.go`). `divergence_without_witness` reached its outcome in 5 of 10 seeds of protocol 1. `pause_of_delegate` reached `executor.delegation_refused` in at least 2 of 18 seeds. | The same: every count must be above zero, and every seed that runs must keep every promise. |
-| All ranges share one pool of workers, in rounds. Before, each range waited for its slowest seed. | The same first seeds of each range, now unconditionally. A search adds up to four seeds a round, and also counts what the other ranges have reached. |
+| If a count is still zero, a fault that aims at it runs alone (`rare_steps_test.go`). `divergence_without_witness` reached its outcome in 5 of 10 seeds of protocol 1. `pause_of_delegate` reached `executor.delegation_refused` in at least 2 of 18 seeds. An ordinary fault that no seed has injected also runs alone. | The same: every count must be above zero, and every seed that runs must keep every promise. |
+| All ranges share one pool of workers, in rounds. Before, each range waited for its slowest seed. | The same first seeds of each range, now unconditionally. A search adds up to six seeds a round, also counts what the other ranges have reached, and skips the index and job seeds that restore: 11000012 passes, but takes six minutes. |
 | `CheckPortsFree` binds without listening. One end-to-end run had found its own reserved port in use: Go's first `exec` clones the process without `ForkLock`, and the clone kept the probe's listener. | No test changed. A program that probes during its first `exec` failed in 129 of 400 runs, and now in none. `TestInheritedProbeSocketBlocksNoListener` is new. |
 
 `TestLargeTimersOfManyPartitionsStayWithinTheMemoryLimit` is unchanged. With 1,792 MiB of the heap on huge pages, its node peaked at 1,510 to 1,683 MiB in eight runs, against a limit of 2,048.

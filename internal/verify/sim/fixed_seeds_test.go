@@ -33,17 +33,18 @@ type seedRange struct {
 	// minCount seeds always run. Another searchCount run in each round that finds one of counterNames at zero.
 	minCount, searchCount uint64
 	counterNames          []string
-	// startedCount counts the seeds that takeSeeds has returned.
-	startedCount uint64
+	// skipsRestores is set where a seed with a restore takes minutes.
+	skipsRestores bool
+	// nextIndex counts the seeds that takeSeeds has returned or skipped.
+	nextIndex uint64
 }
 
 // listSeedRanges returns the ranges with the slowest seeds first, so that all workers end a round at about the same time.
 func listSeedRanges() []*seedRange {
 	return []*seedRange{
 		{firstSeed: firstRegionSeed, interval: 1, minCount: 3, searchCount: 3, counterNames: []string{counterRegionHealed, "replica.add_voter"}},
-		{firstSeed: firstCurrentIndexSeed, interval: 1, minCount: 2, searchCount: 2, counterNames: slices.Concat(indexCounterNames, indexStepNames)},
-		// firstJobSeed restores, which takes as long as the next three.
-		{firstSeed: firstJobSeed + 1, interval: 1, minCount: 3, searchCount: 3, counterNames: jobCounterNames},
+		{firstSeed: firstCurrentIndexSeed, interval: 1, minCount: 2, searchCount: 2, counterNames: slices.Concat(indexCounterNames, indexStepNames), skipsRestores: true},
+		{firstSeed: firstJobSeed, interval: 1, minCount: 3, searchCount: 6, counterNames: jobCounterNames, skipsRestores: true},
 		{firstSeed: firstACHSeed, interval: 1, minCount: 2, searchCount: 2, counterNames: []string{counterPaymentReturned, counterPaymentFinal, "core.unconfirm_payment"}},
 		{firstSeed: firstExpirySeed, interval: 1, minCount: 4, searchCount: 4, counterNames: expiryCounterNames},
 		{firstSeed: firstLocationSeed, interval: locationSeedInterval, minCount: 8, searchCount: 4, counterNames: locationCounterNames},
@@ -58,8 +59,10 @@ func listSeedRanges() []*seedRange {
 
 // takeSeeds returns the next count seeds, or fewer at maxSeedCount.
 func (r *seedRange) takeSeeds(count uint64) (seeds []uint64) {
-	for end := min(r.startedCount+count, maxSeedCount); r.startedCount < end; r.startedCount++ {
-		seeds = append(seeds, r.firstSeed+r.startedCount*r.interval)
+	for ; uint64(len(seeds)) < count && r.nextIndex < maxSeedCount; r.nextIndex++ {
+		if seed := r.firstSeed + r.nextIndex*r.interval; !r.skipsRestores || GetMode(seed) != ModeRestore {
+			seeds = append(seeds, seed)
+		}
 	}
 	return seeds
 }
@@ -84,10 +87,10 @@ func TestFixedSeedsKeepPromisesAndReachEveryStep(t *testing.T) {
 			}
 		}
 	}
-	for _, step := range rareSteps {
+	for _, step := range listRareSteps() {
 		reachRareStep(t, module, step, counts)
 	}
-	for plainRange.startedCount < maxSeedCount && !t.Failed() && len(listUnreached(counts)) > 0 {
+	for plainRange.nextIndex < maxSeedCount && !t.Failed() && len(listUnreached(counts)) > 0 {
 		runRound(t, module, plainRange.takeSeeds(seedCountStep), counts)
 	}
 	require.Empty(t, listUnreached(counts), "faults and steps with a count of zero")

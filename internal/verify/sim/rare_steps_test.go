@@ -23,20 +23,28 @@ type rareStep struct {
 	isEligible  func(seed uint64) bool
 }
 
-var rareSteps = []rareStep{
-	{"executor.delegation_refused", fault{"pause_of_delegate", (*nemesis).pauseDelegate}, func(uint64) bool { return true }},
-	// From protocol 4, a confirmed checkpoint lets the lagging replica break the tie.
-	{counterUndecidedDivergence, fault{"divergence_without_witness", (*nemesis).divergeWithoutWitness}, func(seed uint64) bool {
-		return GetMode(seed) == ModeMinority && hasFaultsAtOldestProtocol(seed)
-	}},
+// listRareSteps ends with the injection of each ordinary fault, since some apply only in a rare state.
+func listRareSteps() []rareStep {
+	isAnySeed := func(uint64) bool { return true }
+	divergence := fault{"divergence_without_witness", (*nemesis).divergeWithoutWitness}
+	steps := []rareStep{
+		{"executor.delegation_refused", fault{"pause_of_delegate", (*nemesis).pauseDelegate}, isAnySeed},
+		// From protocol 4, a confirmed checkpoint lets the lagging replica break the tie.
+		{counterUndecidedDivergence, divergence, func(seed uint64) bool { return GetMode(seed) == ModeMinority && hasFaultsAtOldestProtocol(seed) }},
+		{"replica.resolve_dispute", divergence, func(seed uint64) bool { return GetMode(seed) == ModeMinority }},
+	}
+	for _, f := range faults {
+		steps = append(steps, rareStep{faultCounterPrefix + f.name, f, isAnySeed})
+	}
+	return steps
 }
 
-// reachRareStep runs eligible seeds with only the step's fault while its entry in counts is zero.
+// reachRareStep runs up to minSeedCount eligible seeds with only the step's fault while its entry in counts is zero.
 func reachRareStep(t *testing.T, module *Module, step rareStep, counts map[string]uint64) {
 	allFaults := faults
 	defer func() { faults = allFaults }()
 	faults = []fault{step.fault}
-	for seed, runCount := uint64(0), 0; runCount < maxSeedCount && !t.Failed() && counts[step.counterName] == 0; seed++ {
+	for seed, runCount := uint64(0), 0; runCount < minSeedCount && !t.Failed() && counts[step.counterName] == 0; seed++ {
 		if !step.isEligible(seed) {
 			continue
 		}
@@ -45,6 +53,7 @@ func reachRareStep(t *testing.T, module *Module, step rareStep, counts map[strin
 		require.NoError(t, result.Err, "seed %d with only fault %s", seed, step.fault.name)
 		counts[step.counterName] += result.Counts[step.counterName]
 		maps.Copy(counts, probe.GetCounts())
+		t.Logf("%s is %d after seed %d with only fault %s", step.counterName, counts[step.counterName], seed, step.fault.name)
 	}
 }
 
