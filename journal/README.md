@@ -88,6 +88,7 @@ the [manual](../README.md#documentation) describes the present. "Reverted" marks
 
 - [replica-recovery](replica-recovery.md): Recovering a replica whose disk may be an old copy
 - [cold-start-comparison](cold-start-comparison.md): The comparison of channels after a cold start
+- [cold-start-review](cold-start-review.md): An independent test of that comparison, of point reads and of handovers
 - [restart-marker](restart-marker.md): Keeping a vote across a restart
 - [stale-configuration](stale-configuration.md): A configuration from a history that no disk had
 - [adopted-suffix](adopted-suffix.md): Positions in a suffix that a cold start adopts (reverted)

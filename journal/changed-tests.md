@@ -795,3 +795,12 @@ so only a group below protocol 4 is left undecided. The `divergence` fault alone
 | `CheckPortsFree` binds without listening. One end-to-end run had found its own reserved port in use: Go's first `exec` clones the process without `ForkLock`, and the clone kept the probe's listener. | No test changed. A program that probes during its first `exec` failed in 129 of 400 runs, and now in none. `TestInheritedProbeSocketBlocksNoListener` is new. |
 
 `TestLargeTimersOfManyPartitionsStayWithinTheMemoryLimit` is unchanged. With 1,792 MiB of the heap on huge pages, its node peaked at 1,510 to 1,683 MiB in eight runs, against a limit of 2,048.
+
+## Second reading of the simulator's search, the floor and point reads
+
+| Change | Verdict |
+|---|---|
+| The aimed faults and the single pool of `TestFixedSeedsKeepPromisesAndReachEveryStep` | As strict. The first seeds, the final assertion and the check of every seed are unchanged. The two rarest steps may now be reached only under their own fault, not in a combination. |
+| `checkIndexes` skips the entries on a machine with planted corruption | Acceptable. The exception is a little wider than the fault: it covers every partition of a machine that has ever diverged, while any replica is corrupt. The other index invariants still run there. |
+| The floor's command across two groups takes at least twice the work, instead of three times | Deliberately replaced behaviour: the receipt now leaves before the third entry, and the bound is that of the remaining two. |
+| Two tests of `pointread` find their table through the overlap index | As strict. Each damages the same table, and no assertion changed. |
