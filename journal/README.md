@@ -179,6 +179,7 @@ the [manual](../README.md#documentation) describes the present. "Reverted" marks
 - [five-machine-latency](five-machine-latency.md): Latency on five machines, against the floor and `10794c2` (reverted)
 - [earlier-cluster-runs](earlier-cluster-runs.md): Earlier runs on separate machines
 - [earlier-measurements](earlier-measurements.md): Earlier measurements on one machine
+- [superseded-figures](superseded-figures.md): Figures of builds before the present one
 
 ## Verification
 

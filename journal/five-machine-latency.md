@@ -8,7 +8,7 @@ separates the waits by design, about 2.6 ms, from those for a processor. Postgre
 
 ## `c438c75`
 
-[Performance](../docs/performance.md#five-machines) has the runs. Each workload had its own seven machines, and the three ran at the same time, which may have caused
+[Performance](superseded-figures.md#five-machines) has the runs. Each workload had its own seven machines, and the three ran at the same time, which may have caused
 some of the steal time. The order was the release, the floor and Quorate, three times. Each cell divides a run's p99 by that of the floor's run before it.
 
 | Workload | Single | Cross | Reads, over the floor's single |
