@@ -804,3 +804,17 @@ so only a group below protocol 4 is left undecided. The `divergence` fault alone
 | `checkIndexes` skips the entries on a machine with planted corruption | Acceptable. The exception is a little wider than the fault: it covers every partition of a machine that has ever diverged, while any replica is corrupt. The other index invariants still run there. |
 | The floor's command across two groups takes at least twice the work, instead of three times | Deliberately replaced behaviour: the receipt now leaves before the third entry, and the bound is that of the remaining two. |
 | Two tests of `pointread` find their table through the overlap index | As strict. Each damages the same table, and no assertion changed. |
+
+## Second reading of lost payments, the job's caller and the probe
+
+A model that wrote none of these changes read them, and ran nothing.
+
+| Change | Verdict |
+|---|---|
+| `TestAcceptedPaymentLeavesTheOutboxAndEndsAsFinal` no longer expects `too_old` for a return after `final` | Deliberately replaced behaviour, and as strict. The successor requires that the module gets the return exactly once, after an event, a restore or a lost event. The old assertion stands unchanged in `TestOperatorCanKeepAPaymentFinal`. |
+| The payer's `TestLostTransferIsNotPaidAgain` expects `accepted` | Stricter. Both amounts that rule out a second payment are unchanged, and the balance after a return is new. |
+| The end-to-end test of tracing sets `bulk_traceparent`; `TestUpdatesNameThePreviousStatus` adds a return after `final` | As strict. No assertion is gone, and a unit test checks both values of the setting. |
+| Some simulated events precede the bank's change | As strict. They are additional, and no check changed. |
+| The simulator's exception for the subject `payee` | Stricter. Every leaf that it skips was skipped before, and any other command with that subject now reaches a check. |
+| `CheckPortsFree` binds without listening | As strict. It still fails on a listener, which the new test asserts. The guards of a reservation still listen, so two reservations cannot overlap. |
+| `followPage` reserves one port range for a page instead of one for each block, and takes replacements; the harnesses of the core and the executor have new fields; `backUpAll` is split | As strict. No assertion changed. |
