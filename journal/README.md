@@ -180,6 +180,7 @@ the [manual](../README.md#documentation) describes the present. "Reverted" marks
 - [earlier-cluster-runs](earlier-cluster-runs.md): Earlier runs on separate machines
 - [earlier-measurements](earlier-measurements.md): Earlier measurements on one machine
 - [superseded-figures](superseded-figures.md): Figures of builds before the present one
+- [final-check](final-check.md): The last check of protocol 4
 
 ## Verification
 
