@@ -14,7 +14,7 @@ import (
 )
 
 func TestNodeChangesUpgradeAndResolutionRunOnceAfterALostReply(t *testing.T) {
-	l := startPairLoad(t, localcluster.Options{PartitionCount: 2, NodeCount: 6, Executable: buildWithProtocolVersions(t, "1-5")})
+	l := startPairLoad(t, localcluster.Options{PartitionCount: 2, NodeCount: 6, Executable: buildWithProtocolVersions(t, "1-6")})
 	ctx, cluster, admin := t.Context(), l.cluster, l.cluster.Client
 	restartControlLeader := func() error { return restartControlLeader(ctx, cluster) }
 	getNodeState := func(index int) client.NodeState {

@@ -30,7 +30,7 @@ func buildWithProtocolVersions(t *testing.T, versions string) string {
 }
 
 func TestRollingUpgradeUnderLoadWithTLS(t *testing.T) {
-	nextBuild, laterBuild := buildWithProtocolVersions(t, "1-5"), buildWithProtocolVersions(t, "5-6")
+	nextBuild, laterBuild := buildWithProtocolVersions(t, "1-6"), buildWithProtocolVersions(t, "6-7")
 	installedPath := filepath.Join(t.TempDir(), "quorate")
 	install := func(build string) {
 		require.NoError(t, os.Symlink(build, installedPath+".new"))
@@ -74,29 +74,29 @@ func TestRollingUpgradeUnderLoadWithTLS(t *testing.T) {
 	require.NoError(t, cluster.WaitUntilServing(t.Context()))
 
 	// n2 and n3 still run the first build.
-	require.Contains(t, runClusterCommand(0, "finalize-upgrade").stdout, "stays at protocol version 4")
+	require.Contains(t, runClusterCommand(0, "finalize-upgrade").stdout, "stays at protocol version 5")
 	install(laterBuild)
-	require.Contains(t, runClusterCommand(1, "restart").stderr, "implements protocol versions 5-6, but the cluster runs 4")
+	require.Contains(t, runClusterCommand(1, "restart").stderr, "implements protocol versions 6-7, but the cluster runs 5")
 	install(nextBuild)
 	runClusterCommand(0, "restart")
-	require.Contains(t, runClusterCommand(0, "finalize-upgrade").stdout, "from 4 to 5")
+	require.Contains(t, runClusterCommand(0, "finalize-upgrade").stdout, "from 5 to 6")
 	for _, node := range cluster.Nodes {
 		waitUntil(t, func() error {
 			process, err := cluster.Client.GetProcess(t.Context(), node.URL)
-			if err == nil && process.ProtocolVersion != 5 {
+			if err == nil && process.ProtocolVersion != 6 {
 				return fmt.Errorf("%s runs protocol version %d", node.Name, process.ProtocolVersion)
 			}
 			return err
 		})
 	}
-	// This build reads only state whose entries have version 5.
+	// This build reads only state whose entries have version 6.
 	install(laterBuild)
 	runClusterCommand(0, "restart", "--node", "n2")
 
 	// The first build neither starts on the upgraded data, nor joins with an empty disk.
 	outdated := cluster.Nodes[4]
 	localcluster.KillNodes(outdated)
-	require.Contains(t, runCommand(t, 1, "node", "--config", outdated.ConfigPath).stderr, "the protocol version is 5, but this build implements 1-4")
+	require.Contains(t, runCommand(t, 1, "node", "--config", outdated.ConfigPath).stderr, "the protocol version is 6, but this build implements 1-5")
 	require.NoError(t, outdated.WipeData())
 	outdatedProcess := startInBackground(t, newCommand(t, "node", "--config", outdated.ConfigPath))
 	outdatedProcess.waitForOutput(t, "upgrade the older binary")

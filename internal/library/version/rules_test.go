@@ -41,7 +41,7 @@ func getQualifiedName(expression ast.Expr) string {
 
 func isVersionComparison(left, right ast.Expr) bool {
 	literal, isLiteral := right.(*ast.BasicLit)
-	return slices.Contains([]string{"version.First", "version.Second", "version.Third", "version.Fourth"}, getQualifiedName(right)) ||
+	return slices.Contains([]string{"version.First", "version.Second", "version.Third", "version.Fourth", "version.Fifth"}, getQualifiedName(right)) ||
 		isLiteral && literal.Value != "0" && protocolVersionName.MatchString(getQualifiedName(left))
 }
 
@@ -82,7 +82,7 @@ func TestProductionCodeComparesNoProtocolVersion(t *testing.T) {
 			fileCount++
 			for node := range ast.Preorder(file) {
 				if containsVersionComparison(node) {
-					t.Errorf("%s compares a protocol version; name a Rule in rules.go and call its AppliesAt", files.Position(node.Pos()))
+					t.Errorf("%s compares a protocol version; name a Rule in this package and call its AppliesAt", files.Position(node.Pos()))
 				}
 			}
 			return nil

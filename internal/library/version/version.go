@@ -20,6 +20,7 @@ const (
 	Second = 2
 	Third  = 3
 	Fourth = 4
+	Fifth  = 5
 )
 
 // OldestPeer is the version that the build of every peer must implement, whichever version the cluster runs.
@@ -27,7 +28,7 @@ const (
 const OldestPeer = Third
 
 // supportedText is a string so that the upgrade test can link a build with another range.
-var supportedText = "1-4"
+var supportedText = "1-5"
 
 // Supported is the range of protocol versions that this build implements.
 var Supported = mustParseRange(supportedText)
