@@ -11,6 +11,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/nivara-health/quorate/internal/process/fairshare"
 )
 
 // Role is what a connection has authenticated as.
@@ -24,12 +26,17 @@ const (
 	RolePeer
 )
 
+// tenantPercent of the clients' connections may be those of tenants.
+const tenantPercent = 75
+
 type listener struct {
 	*net.TCPListener
 	limit int
+	// clientSlots counts the connections with RoleClient.
+	clientSlots *fairshare.Budget
 
-	mutex                  sync.Mutex
-	openCount, clientCount int
+	mutex     sync.Mutex
+	openCount int
 	// evictable holds each open *connection with roleNone, oldest first.
 	evictable                                 list.List
 	smallHeaders, largeHeaders, clientHeaders headerBudget
@@ -40,10 +47,12 @@ type connection struct {
 	listener               *listener
 	isRequestAuthenticated atomic.Bool
 	// The other fields belong to listener.mutex.
-	charge   headerCharge
-	element  *list.Element
-	role     Role
-	isClosed bool
+	charge  headerCharge
+	element *list.Element
+	role    Role
+	// clientSlot is nil without RoleClient.
+	clientSlot *fairshare.Account
+	isClosed   bool
 	// budgetWait is how long the current request has waited for a headerBudget.
 	budgetWait time.Duration
 }
@@ -51,8 +60,9 @@ type connection struct {
 // NewListener returns a listener that keeps at most limit connections open.
 func NewListener(inner *net.TCPListener, limit int) net.Listener {
 	return &listener{
-		TCPListener: inner, limit: limit, clientHeaders: headerBudget{maxBytes: clientHeaderBudgetBytes},
-		smallHeaders: headerBudget{maxBytes: smallHeaderBudgetBytes}, largeHeaders: headerBudget{maxBytes: largeHeaderBudgetBytes},
+		TCPListener: inner, limit: limit, clientSlots: fairshare.NewBudget(tenantPercent),
+		clientHeaders: headerBudget{maxBytes: clientHeaderBudgetBytes},
+		smallHeaders:  headerBudget{maxBytes: smallHeaderBudgetBytes}, largeHeaders: headerBudget{maxBytes: largeHeaderBudgetBytes},
 	}
 }
 
@@ -93,8 +103,8 @@ func (c *connection) removeFromCounts() {
 	c.isClosed = true
 	c.releaseCharge()
 	c.listener.evictable.Remove(c.element)
-	if c.listener.openCount--; c.role == RoleClient {
-		c.listener.clientCount--
+	if c.listener.openCount--; c.clientSlot != nil {
+		c.clientSlot.Close(1)
 	}
 }
 
@@ -114,6 +124,15 @@ func unwrapTLS(accepted net.Conn) net.Conn {
 
 // MarkAuthenticated protects the connection of a request's ctx from eviction.
 func MarkAuthenticated(ctx context.Context, role Role) {
+	markConnection(ctx, role, fairshare.Caller{Class: fairshare.ClassOperator})
+}
+
+// MarkClient is MarkAuthenticated with RoleClient, for as many connections as the share of caller has.
+func MarkClient(ctx context.Context, caller fairshare.Caller) {
+	markConnection(ctx, RoleClient, caller)
+}
+
+func markConnection(ctx context.Context, role Role, caller fairshare.Caller) {
 	c, isLimited := ctx.Value(contextKey{}).(*connection)
 	if !isLimited {
 		return
@@ -123,11 +142,14 @@ func MarkAuthenticated(ctx context.Context, role Role) {
 	defer l.mutex.Unlock()
 	c.isRequestAuthenticated.Store(true)
 	c.releaseCharge()
-	if c.isClosed || c.role != roleNone || role == RoleClient && l.clientCount >= l.limit*3/4 {
+	if c.isClosed || c.role != roleNone {
 		return
 	}
-	l.evictable.Remove(c.element)
-	if c.role = role; role == RoleClient {
-		l.clientCount++
+	if role == RoleClient {
+		if c.clientSlot = l.clientSlots.ReserveSlot(caller, int64(l.limit*3/4)); c.clientSlot == nil {
+			return
+		}
 	}
+	l.evictable.Remove(c.element)
+	c.role = role
 }

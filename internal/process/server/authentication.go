@@ -12,6 +12,7 @@ import (
 	"github.com/nivara-health/quorate/internal/library/access"
 	"github.com/nivara-health/quorate/internal/library/version"
 	"github.com/nivara-health/quorate/internal/process/connlimit"
+	"github.com/nivara-health/quorate/internal/process/fairshare"
 	"github.com/nivara-health/quorate/internal/process/issuer"
 	"github.com/nivara-health/quorate/internal/process/tenantlimit"
 )
@@ -23,12 +24,23 @@ type principal struct {
 	// tenant is empty, and quota nil, unless the token has a tenant.
 	tenant string
 	quota  *tenantlimit.Quota
+	// shareholder has the share of each budget that the holder's requests use.
+	shareholder fairshare.Caller
 	// issued is nil for one of the cluster's own tokens.
 	issued *issuer.Token
 }
 
 func newPrincipal(credential *wire.Credential, issued *issuer.Token) *principal {
-	return &principal{credential: credential, caller: access.MakeCaller(credential), tenant: access.GetTenant(credential), issued: issued}
+	holder := &principal{credential: credential, caller: access.MakeCaller(credential), tenant: access.GetTenant(credential), issued: issued}
+	switch {
+	case holder.tenant != "":
+		holder.shareholder = fairshare.Caller{Class: fairshare.ClassTenant, Name: holder.tenant}
+	case access.HasRole(credential, access.RoleAdmin):
+		holder.shareholder = fairshare.Caller{Class: fairshare.ClassOperator}
+	default:
+		holder.shareholder = fairshare.Caller{Class: fairshare.ClassService, Name: string(credential.TokenHash)}
+	}
+	return holder
 }
 
 type principalKey struct{}
@@ -67,7 +79,7 @@ func (a *authorizer) isStillValid(holder *principal) bool {
 // getBearerToken returns "" if r has none.
 func getBearerToken(r *http.Request) string {
 	if scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " "); strings.EqualFold(scheme, "Bearer") {
-		return token
+		return strings.TrimLeft(token, " ") // RFC 9110 allows several spaces.
 	}
 	return ""
 }
@@ -77,7 +89,7 @@ func (a *authorizer) authenticateRequests(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		holder, failure := a.authenticateToken(r.Context(), getBearerToken(r))
 		if failure == nil && holder.tenant != "" {
-			if holder.quota, failure = a.tenants.openQuota(r.Context(), holder.tenant); failure == nil {
+			if holder.quota, failure = a.tenants.openQuota(r.Context(), holder.tenant, countHeaderBytes(r)); failure == nil {
 				defer holder.quota.Close()
 			}
 		}
@@ -88,7 +100,7 @@ func (a *authorizer) authenticateRequests(next http.Handler) http.Handler {
 			failure.write(w)
 			return
 		}
-		connlimit.MarkAuthenticated(r.Context(), connlimit.RoleClient)
+		connlimit.MarkClient(r.Context(), holder.shareholder)
 		next.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), principalKey{}, holder)))
 	})
 }

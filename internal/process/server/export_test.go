@@ -14,4 +14,7 @@ func (s *Server) ListRoutePatterns() (patterns []string) {
 func (s *Server) GuardRouteWithoutRole() { s.guardRoute(route{pattern: "GET /v1/x"}, false) }
 
 // GetStreamBytes returns the sum of the streams' charges.
-func (s *Server) GetStreamBytes() int64 { return s.streamBytes.Load() }
+func (s *Server) GetStreamBytes() int64 { return s.streamMemory.GetUsedCount() }
+
+// GetRequestBytes returns the sum of the charges of the unfinished HTTP requests.
+func (s *Server) GetRequestBytes() int64 { return s.requestMemory.GetUsedCount() }

@@ -7,7 +7,6 @@ import (
 	"net/url"
 	"slices"
 	"strings"
-	"sync"
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/library/access"
@@ -19,37 +18,15 @@ import (
 // maxFeedRequestCount bounds a node's unfinished requests for pages. Most of them wait for a record.
 const maxFeedRequestCount = 1024
 
-// feedLimiter keeps the consumers of a node from taking the CPU time and the memory that its commands need.
-type feedLimiter struct {
-	mutex        sync.Mutex
-	requestCount int
-	// conversionMutex limits the conversion to JSON to one core.
-	conversionMutex sync.Mutex
-}
-
-// addRequests reports whether the count stays within limit, and otherwise leaves it unchanged.
-func (l *feedLimiter) addRequests(count, limit int) bool {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if l.requestCount+count > limit {
-		return false
-	}
-	l.requestCount += count
-	return true
-}
-
 func (s *Server) limitFeedRequests(serve endpoint) endpoint {
 	return func(w http.ResponseWriter, r *http.Request) (any, *problem) {
-		limit := maxFeedRequestCount
-		if getPrincipal(r.Context()).tenant != "" {
-			limit = maxTenantFeedRequestCount
-			s.authorizer.tenants.chargeRequests(r.Context(), feedPageRequestCount-1)
-		}
-		if !s.feedLimiter.addRequests(1, limit) {
+		s.authorizer.tenants.chargeRequests(r.Context(), feedPageRequestCount-1)
+		slot := s.feedSlots.ReserveSlot(getPrincipal(r.Context()).shareholder, maxFeedRequestCount)
+		if slot == nil {
 			return nil, newProblem(wire.Code_CODE_OVERLOADED,
-				"node %v has %d unfinished requests for the change feed", s.nodeID, limit)
+				"node %v has too many unfinished requests for the change feed, in all (limit is %d) or of this caller", s.nodeID, maxFeedRequestCount)
 		}
-		defer s.feedLimiter.addRequests(-1, maxFeedRequestCount)
+		defer slot.Close(1)
 		return serve(w, r)
 	}
 }

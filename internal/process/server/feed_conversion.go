@@ -40,7 +40,7 @@ func (f partitionFeed) convertPage(format pageFormatter) (any, *problem) {
 func (f partitionFeed) convertWithCatalog(
 	format pageFormatter, lostVersions []*schema.Module,
 ) (page []byte, hasUndeclaredField bool, _ *problem) {
-	mutex, modules := &f.server.feedLimiter.conversionMutex, f.server.backend.GetCatalog()
+	mutex, modules := &f.server.feedConversionMutex, f.server.backend.GetCatalog()
 	fetched := map[execution.CodeHash]*schema.Module{}
 	getVersion := func(codeHash []byte) (_ *schema.Module, err error) {
 		if found := cmp.Or(modules.GetVersion(codeHash), fetched[execution.CodeHash(codeHash)]); found != nil {

@@ -77,11 +77,9 @@ func TestBatchOfManyEmptyMessagesIsNotDecoded(t *testing.T) {
 	}
 }
 
-func TestStreamsShareOneMemoryLimit(t *testing.T) {
-	node := servertest.StartCluster(t, 1).Nodes[0]
-	// Each stream holds 48 MiB of results, which share their memory, for a client that does not read.
+// openUnreadStreams opens 12 streams that each ask for 48 times result, and read nothing until closeStreams.
+func openUnreadStreams(t *testing.T, node *servertest.Node, token string, result []byte) (closeStreams func()) {
 	const streamCount, queryCount = 12, 48
-	result := make([]byte, 1<<20)
 	node.Intercept(func(_ *wire.Request, respond func(*wire.Response)) { respond(&wire.Response{Result: result}) })
 	batch := wire.Marshal(&wire.RequestBatch{Requests: slices.Repeat([]*wire.Request{{Operation: &wire.Request_Query{Query: &wire.Query{}}}}, queryCount)})
 	var handlers sync.WaitGroup
@@ -90,18 +88,35 @@ func TestStreamsShareOneMemoryLimit(t *testing.T) {
 		reader, writer := io.Pipe()
 		request := httptest.NewRequest(http.MethodPost, wireconnect.QuorateServiceStreamProcedure, reader)
 		request.ProtoMajor = 2
-		request.Header = http.Header{"Authorization": {"Bearer " + servertest.Token}, "Content-Type": {"application/connect+proto"}}
+		request.Header = http.Header{"Authorization": {"Bearer " + token}, "Content-Type": {"application/connect+proto"}}
 		response := &unreadResponse{ResponseRecorder: httptest.NewRecorder(), statuses: make(chan int, 8), isClosed: isClosed}
 		handlers.Go(func() { node.Server.ServeHTTP(response, request) })
 		// The stream reads the first byte of the next envelope once it has handled the batch.
 		_, err := writer.Write(bytes.Join([][]byte{{0, 0, 0, 0, byte(len(batch))}, batch, {0}}, nil))
 		require.NoError(t, err)
 	}
+	return func() {
+		close(isClosed)
+		handlers.Wait()
+	}
+}
+
+func TestTenantsUnreadStreamsLeaveMemoryForOthers(t *testing.T) {
+	node, result := servertest.StartCluster(t, 1).Nodes[0], make([]byte, 1<<20)
+	defer openUnreadStreams(t, node, addTenantToken(node, "idle", "P1"), result)()
+	require.Less(t, node.Server.GetStreamBytes(), int64(96<<20), "its share is 77 MiB, and a stream without a charge may take one more result")
+	for _, token := range []string{addTenantToken(node, "other", "P2"), servertest.Token} {
+		require.Equal(t, wire.Code_CODE_OK, receiveResponses(t, openStream(t, node, token, newCommand(result)), 1)[0].Code)
+	}
+}
+
+func TestStreamsShareOneMemoryLimit(t *testing.T) {
+	node, result := servertest.StartCluster(t, 1).Nodes[0], make([]byte, 1<<20)
+	closeStreams := openUnreadStreams(t, node, servertest.Token, result)
 	require.InDelta(t, 512, node.RequestCount.Load(), 3)
 	require.Equal(t, wire.Code_CODE_OVERLOADED, receiveResponses(t, openStream(t, node, servertest.Token, newCommand(result)), 1)[0].Code)
 	require.Equal(t, wire.Code_CODE_OK, receiveResponses(t, openStream(t, node, servertest.Token, newCommand(nil)), 1)[0].Code)
-	close(isClosed)
-	handlers.Wait()
+	closeStreams()
 	require.Equal(t, wire.Code_CODE_OK, receiveResponses(t, openStream(t, node, servertest.Token, newCommand(result)), 1)[0].Code)
 }
 

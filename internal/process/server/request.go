@@ -1,10 +1,8 @@
 package server
 
 import (
-	"bytes"
 	"context"
 	"errors"
-	"io"
 	"net/http"
 	"strconv"
 	"strings"
@@ -15,78 +13,10 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/contract/wire/protocol"
 	"github.com/nivara-health/quorate/internal/library/tracecontext"
-	"github.com/nivara-health/quorate/internal/process/tenantlimit"
 )
 
-const (
-	// requestTimeout only guards against a stuck backend, which has shorter timeouts of its own.
-	requestTimeout  = 10 * time.Second
-	bodyReadTimeout = 30 * time.Second
-	// maxReservedBytes bounds the memory of unfinished HTTP requests; each is
-	// charged its body, or its route's limit if its length is unknown, and requestOverheadBytes.
-	maxReservedBytes     = 512 << 20
-	requestOverheadBytes = 32 << 10
-	// maxDiscardBytes of an oversized body are read, so that a client that is
-	// still sending gets the answer instead of a connection reset.
-	maxDiscardBytes = 16 << 20
-)
-
-// reservedBody is a request's body, with the share of maxReservedBytes that the request holds until it ends.
-type reservedBody struct {
-	io.ReadCloser
-	server    *Server
-	byteCount int64
-	// mayChangeState rules out a refusal that says that the request was not executed.
-	mayChangeState bool
-}
-
-func (b *reservedBody) reserveBytes(byteCount, limit int64) *problem {
-	if b.server.reservedBytes.Add(byteCount) > limit {
-		b.server.reservedBytes.Add(-byteCount)
-		return newProblem(wire.Code_CODE_OVERLOADED, "node %v has too many unfinished HTTP requests", b.server.nodeID)
-	}
-	b.byteCount += byteCount
-	return nil
-}
-
-func (s *Server) limitMemory(next http.Handler) http.Handler {
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		limited, body := *r, &reservedBody{ReadCloser: r.Body, server: s}
-		limited.Body = body
-		defer func() { s.reservedBytes.Add(-body.byteCount) }()
-		if failure := body.reserveBytes(requestOverheadBytes, maxReservedBytes); failure != nil {
-			failure.write(w)
-			return
-		}
-		next.ServeHTTP(w, &limited)
-	})
-}
-
-// readBody requires a request that has passed through limitMemory.
-func readBody(w http.ResponseWriter, r *http.Request, maxBytes int64) ([]byte, *problem) {
-	cost := maxBytes
-	if r.ContentLength >= 0 {
-		cost = min(cost, r.ContentLength)
-	}
-	if failure := r.Body.(*reservedBody).reserveBytes(cost, maxReservedBytes); failure != nil {
-		return nil, failure
-	}
-	// Only test recorders lack deadlines.
-	controller := http.NewResponseController(w)
-	_ = controller.SetReadDeadline(time.Now().Add(bodyReadTimeout))
-	body := bytes.NewBuffer(make([]byte, 0, min(max(r.ContentLength, 0), maxBytes)+bytes.MinRead))
-	_, err := body.ReadFrom(io.LimitReader(r.Body, maxBytes+1))
-	r.Body.(*reservedBody).server.authorizer.tenants.chargeRequests(r.Context(), body.Len()/tenantlimit.BytesPerRequest)
-	if err != nil {
-		return nil, newInvalidRequest("body is truncated, or did not arrive within %v", bodyReadTimeout)
-	}
-	if int64(body.Len()) > maxBytes {
-		_, _ = io.CopyN(io.Discard, r.Body, maxDiscardBytes)
-		return nil, newProblem(wire.Code_CODE_TOO_LARGE, "body has more than %d bytes", maxBytes)
-	}
-	_ = controller.SetReadDeadline(time.Time{})
-	return body.Bytes(), nil
-}
+// requestTimeout only guards against a stuck backend, which has shorter timeouts of its own.
+const requestTimeout = 10 * time.Second
 
 // parameters parses a request's path, query and headers, and keeps the first failure.
 type parameters struct {

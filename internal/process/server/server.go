@@ -13,7 +13,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"sync/atomic"
+	"sync"
 	"time"
 
 	"github.com/nivara-health/quorate/client"
@@ -23,6 +23,7 @@ import (
 	"github.com/nivara-health/quorate/internal/library/access"
 	"github.com/nivara-health/quorate/internal/library/catalog"
 	"github.com/nivara-health/quorate/internal/process/connlimit"
+	"github.com/nivara-health/quorate/internal/process/fairshare"
 	"github.com/nivara-health/quorate/internal/process/issuer"
 	"github.com/nivara-health/quorate/internal/process/tenantlimit"
 	"github.com/nivara-health/quorate/internal/protocol/matching"
@@ -102,11 +103,11 @@ type Server struct {
 	// lifetime ends with Close.
 	lifetime context.Context
 	cancel   context.CancelFunc
-	// reservedBytes is the memory charged to unfinished HTTP requests.
-	reservedBytes atomic.Int64
-	streamCount   atomic.Int32
-	streamBytes   atomic.Int64
-	feedLimiter   feedLimiter
+	// requestMemory and streamMemory count the bytes of unfinished HTTP requests and of streams.
+	requestMemory, streamMemory *fairshare.Budget
+	streamSlots, feedSlots      *fairshare.Budget
+	// feedConversionMutex limits the conversion of pages to JSON to one core, which leaves the others to commands.
+	feedConversionMutex sync.Mutex
 	// conversions has one element for each large result that is being converted to JSON.
 	conversions chan struct{}
 
@@ -130,6 +131,8 @@ func New(config Config) *Server {
 	s.host, s.processID, s.nodeURL = config.Host, rand.Text(), strings.TrimSuffix(config.NodeURL, "/")
 	s.conversions, s.listArchiveLocations = make(chan struct{}, maxConversionCount), config.ListArchiveLocations
 	s.assessArchive = config.AssessArchive
+	s.requestMemory, s.streamMemory = fairshare.NewBudget(tenantPercent), fairshare.NewBudget(tenantPercent)
+	s.streamSlots, s.feedSlots = fairshare.NewBudget(tenantPercent), fairshare.NewBudget(tenantFeedPercent)
 	s.lifetime, s.cancel = context.WithCancel(context.Background())
 
 	s.router = s.newRouter(config)

@@ -19,6 +19,7 @@ import (
 	"github.com/nivara-health/quorate/internal/library/schema"
 	"github.com/nivara-health/quorate/internal/library/session"
 	"github.com/nivara-health/quorate/internal/library/tracecontext"
+	"github.com/nivara-health/quorate/internal/process/fairshare"
 	"github.com/nivara-health/quorate/internal/process/tenantlimit"
 )
 
@@ -49,18 +50,21 @@ func (s streamService) Describe(ctx context.Context, request *connect.Request[wi
 }
 
 func (s streamService) Stream(ctx context.Context, batches *batchStream) error {
-	defer s.streamCount.Add(-1)
-	holder, limit := getPrincipal(ctx), int32(maxStreams)
-	if holder.tenant != "" {
-		limit = maxTenantStreams
+	holder := getPrincipal(ctx)
+	slot := s.streamSlots.ReserveSlot(holder.shareholder, maxStreams)
+	if slot != nil {
+		defer slot.Close(1)
 	}
-	if s.streamCount.Add(1) > limit || s.lifetime.Err() != nil {
-		return connect.NewError(connect.CodeUnavailable, fmt.Errorf("node %v is stopping or has %d streams", s.nodeID, limit))
+	if slot == nil || s.lifetime.Err() != nil {
+		return connect.NewError(connect.CodeUnavailable,
+			fmt.Errorf("node %v is stopping or has too many streams, in all (limit is %d) or of this caller", s.nodeID, maxStreams))
 	}
 	current := &stream{
 		server: s.Server, batches: batches,
 		wakeup: make(chan struct{}, 1), pacer: protocol.NewBatchPacer(),
+		account: s.streamMemory.OpenAccount(holder.shareholder), memoryLimit: getStreamMemoryLimit(holder.shareholder),
 	}
+	defer current.account.Close(0)
 	current.drained.L = &current.mutex
 	current.holder.Store(holder)
 	ctx.Value(meteredBodyKey{}).(*meteredBody).chargeBytes = current.chargeBatch
@@ -80,6 +84,9 @@ type stream struct {
 	batches *batchStream
 	// holder changes with a renewal of the token, but keeps its tenant and its quota.
 	holder atomic.Pointer[principal]
+	// account and memoryLimit are those of the first holder.
+	account     *fairshare.Account
+	memoryLimit int64
 	// wakeup tells the sender that queue or stopReason has changed.
 	wakeup chan struct{}
 	pacer  *protocol.BatchPacer
@@ -98,7 +105,7 @@ type stream struct {
 	// requestCount and requestBytes cover the requests that the backend has not answered.
 	requestCount int
 	requestBytes int
-	// batchBytes and sendingBytes are held by the receiver and the sender. chargedBytes is part of Server.streamBytes.
+	// batchBytes and sendingBytes are held by the receiver and the sender. chargedBytes is part of account.
 	batchBytes, sendingBytes, chargedBytes int
 	// stopReason is set once the stream should end after its last response.
 	stopReason error
@@ -216,8 +223,8 @@ func (s *stream) admitRequest(size int) *wire.Response {
 		return wire.NewErrorResponse(wire.Code_CODE_UNAVAILABLE, "node %v is stopping", s.server.nodeID)
 	case s.requestCount > maxStreamRequests || s.requestBytes > maxStreamRequestBytes || s.queuedBytes > maxQueuedResponseBytes:
 		return &wire.Response{Code: wire.Code_CODE_OVERLOADED, Message: "the stream has too many unfinished requests"}
-	case s.updateCharge() > maxStreamBytes:
-		return &wire.Response{Code: wire.Code_CODE_OVERLOADED, Message: "the node's streams have too many unfinished requests"}
+	case s.exceedsShare(s.memoryLimit):
+		return &wire.Response{Code: wire.Code_CODE_OVERLOADED, Message: "the node's streams have too many unfinished requests, in all or of this caller"}
 	}
 	return nil
 }
@@ -243,7 +250,7 @@ func (s *stream) queueResponse(tag uint64, requestSize int, isCommand bool, resp
 	s.mutex.Lock()
 	s.requestCount--
 	s.requestBytes -= requestSize
-	if (s.updateCharge() > maxStreamBytes || s.queuedBytes > maxQueuedResponseBytes) && response.Code == wire.Code_CODE_OK {
+	if (s.exceedsShare(s.memoryLimit) || s.queuedBytes > maxQueuedResponseBytes) && response.Code == wire.Code_CODE_OK {
 		response = &wire.Response{Code: wire.Code_CODE_OVERLOADED, Message: "the stream has too many unread responses"}
 		if isCommand {
 			response.Code = wire.Code_CODE_OUTCOME_UNKNOWN

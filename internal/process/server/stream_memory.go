@@ -9,18 +9,27 @@ import (
 	"net/http"
 
 	"connectrpc.com/connect"
+
+	"github.com/nivara-health/quorate/internal/process/fairshare"
 )
 
 const (
-	// Past maxStreamBytes, a stream with a charge refuses requests and drops results.
-	// Past maxReceivingStreamBytes, it ends instead of receiving a batch.
-	maxStreamBytes          = 512 << 20
-	maxReceivingStreamBytes = maxStreamBytes * 5 / 4
+	// maxStreamBytes is the memory for a node's streams.
+	maxStreamBytes = 512 << 20
 	// A charge is rounded down to streamChargeUnit, so a stream that holds little is never refused for the others.
 	streamChargeUnit = 64 << 10
 	// decodedRequestBytes estimates a request's memory beyond its encoded size.
 	decodedRequestBytes = 256
 )
+
+// getStreamMemoryLimit returns the size of the budget of which caller has a share. Past that share, a stream with a charge refuses
+// requests and drops results. Refusals take memory too, so a quarter beyond it the stream ends instead of receiving a batch.
+func getStreamMemoryLimit(caller fairshare.Caller) int64 {
+	if caller.Class == fairshare.ClassOperator {
+		return maxStreamBytes
+	}
+	return maxStreamBytes * 4 / 5 // That quarter must not reach the operators' reserve.
+}
 
 // meteredBody passes the size of each read to chargeBytes, whose error ends the body.
 type meteredBody struct {
@@ -52,9 +61,9 @@ func meterBody(next http.Handler) http.Handler {
 func (s *stream) chargeBatch(byteCount int) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.batchBytes += byteCount; s.updateCharge() > maxReceivingStreamBytes {
+	if s.batchBytes += byteCount; s.exceedsShare(s.memoryLimit * 5 / 4) {
 		return connect.NewError(connect.CodeResourceExhausted,
-			fmt.Errorf("the streams of node %v hold more than %d bytes", s.server.nodeID, maxReceivingStreamBytes))
+			fmt.Errorf("the streams of node %v hold too much memory, in all or of this caller", s.server.nodeID))
 	}
 	return nil
 }
@@ -66,17 +75,20 @@ func (s *stream) releaseBatch() {
 	s.updateCharge()
 }
 
-// updateCharge requires mutex. It returns the sum of the node's charges, or 0 if this stream has none.
-func (s *stream) updateCharge() int64 {
+// exceedsShare requires mutex. It updates the stream's charge, and is false if that is 0.
+func (s *stream) exceedsShare(limit int64) bool {
+	s.updateCharge()
+	return s.chargedBytes != 0 && !s.account.IsWithinShare(limit)
+}
+
+// updateCharge requires mutex.
+func (s *stream) updateCharge() {
 	charge := s.batchBytes + s.requestBytes + s.requestCount*decodedRequestBytes + s.queuedBytes + s.sendingBytes
 	if charge -= charge % streamChargeUnit; s.isClosed {
 		charge = 0
 	}
 	if charge != s.chargedBytes {
-		s.server.streamBytes.Add(int64(charge - s.chargedBytes))
+		s.account.AddUnits(int64(charge - s.chargedBytes))
+		s.chargedBytes = charge
 	}
-	if s.chargedBytes = charge; charge == 0 {
-		return 0
-	}
-	return s.server.streamBytes.Load()
 }

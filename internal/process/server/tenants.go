@@ -24,9 +24,9 @@ const (
 	maxHTTPRefusalDelay = 500 * time.Millisecond
 	// A page of the feed costs a tenant as much as feedPageRequestCount requests.
 	feedPageRequestCount = 100
-	// All tenants together leave a part of a node's streams, and of its requests for pages, to the other tokens.
-	maxTenantStreams          = maxStreams * 3 / 4
-	maxTenantFeedRequestCount = maxFeedRequestCount / 2
+	// All tenants together may hold tenantPercent of a node's streams and memory for clients, and tenantFeedPercent of its requests for pages.
+	tenantPercent     = 75
+	tenantFeedPercent = 50
 )
 
 // tenantRoutes has the patterns of the multiplexer that are open to a tenant. None has a second method.
@@ -57,12 +57,12 @@ type tenantAdmission struct {
 func (t *tenantAdmission) getElapsed() time.Duration { return time.Since(t.startTime) }
 
 // openQuota admits one HTTP request or stream. The caller must close the quota.
-func (t *tenantAdmission) openQuota(ctx context.Context, tenant string) (*tenantlimit.Quota, *problem) {
+func (t *tenantAdmission) openQuota(ctx context.Context, tenant string, headerBytes int) (*tenantlimit.Quota, *problem) {
 	var failure *problem
 	if quota := t.limiter.OpenQuota(tenant, t.getElapsed()); quota == nil {
 		t.refusalCount.Add(1)
 		failure = newProblem(wire.Code_CODE_OVERLOADED, "the tenant has %d unfinished requests and streams on this node", tenantlimit.MaxOpenCount)
-	} else if refusal := t.admitRequest(quota, 0); refusal == nil {
+	} else if refusal := t.admitRequest(quota, headerBytes); refusal == nil {
 		return quota, nil
 	} else {
 		quota.Close()

@@ -231,3 +231,8 @@ func TestClientSendsItsNewTokenOnOpenStreams(t *testing.T) {
 		require.Equal(t, []byte(wire.NewCaller("oidc:"+subject, tenant, []string{"read"})), node.LastRequest.Load().Caller)
 	}
 }
+
+func TestBearerTokenMayFollowSeveralSpaces(t *testing.T) {
+	node := servertest.StartCluster(t, 1).Nodes[0]
+	require.Equal(t, http.StatusOK, sendRequest(t, node, "GET /v1/token", "", "Authorization", "bearer   "+servertest.Token).status)
+}
