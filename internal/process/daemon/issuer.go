@@ -13,7 +13,9 @@ func (i *instance) startIssuerVerifier(ctx context.Context) *issuer.Verifier {
 	if i.config.Cluster.OIDC == (config.OIDC{}) {
 		return nil
 	}
-	verifier := issuer.NewVerifier(issuer.Options{OIDC: i.config.Cluster.OIDC, GetTime: time.Now, Logger: i.logger})
+	verifier := issuer.NewVerifier(issuer.Options{
+		OIDC: i.config.Cluster.OIDC, GetTime: time.Now, Logger: i.logger, KeyFile: i.configPath + ".oidc-keys",
+	})
 	go verifier.MaintainKeys(ctx)
 	return verifier
 }

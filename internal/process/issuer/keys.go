@@ -1,11 +1,10 @@
 package issuer
 
-// oidc.RemoteKeySet is not used. It fetches the keys again for every token with a wrong signature, so anybody could make a node
+// The key set of coreos/go-oidc is not used. It fetches the keys again for every token with a wrong signature, so anybody could make a node
 // flood the issuer, and never otherwise, so it would accept a withdrawn key for as long as that verifies every token.
 
 import (
 	"context"
-	"crypto"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -16,7 +15,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/coreos/go-oidc/v3/oidc"
 	"github.com/go-jose/go-jose/v4"
 
 	"github.com/nivara-health/quorate/internal/library/config"
@@ -75,22 +73,43 @@ func (v *Verifier) startFetch() (_ *fetch, isNew bool) {
 	v.lastFetch, v.isFetching = started, true
 	go func() {
 		defer close(started.done)
-		keys, err := v.fetchKeys()
-		started.err = err
-		v.finishFetch(keys, err)
+		started.err = v.updateKeys()
+		v.finishFetch(started.err)
 	}()
 	return started, true
 }
 
-func (v *Verifier) finishFetch(keys []*signingKey, err error) {
+// updateKeys replaces the keys with the issuer's. The stored ones serve only if that fails, since it may have withdrawn any of them.
+func (v *Verifier) updateKeys() error {
+	encodedKeys, err := v.fetchKeys()
+	if err != nil {
+		v.loadKeyFileOnce.Do(v.loadKeyFile)
+		return err
+	}
+	v.loadKeyFileOnce.Do(func() {})
+	keys, err := parseKeys(encodedKeys)
+	expiry := v.options.GetTime().Add(MaxKeyAge)
+	v.replaceKeys(keys, expiry)
+	v.saveKeyFile(encodedKeys, expiry)
+	if err != nil && len(keys) > 0 {
+		v.options.Logger.Warn("the OIDC issuer lists a signing key that the node cannot use", "error", err)
+		return nil
+	}
+	return err
+}
+
+func (v *Verifier) finishFetch(err error) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	if hadFailed := v.hasFailed.Swap(err != nil); err != nil && !hadFailed {
 		v.options.Logger.Error("cannot fetch the signing keys of the OIDC issuer", "error", err)
 	}
-	if v.isFetching = false; err != nil {
-		return
-	}
+	v.isFetching = false
+}
+
+func (v *Verifier) replaceKeys(keys []*signingKey, expiry time.Time) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
 	for _, known := range v.keys {
 		index := slices.IndexFunc(keys, func(key *signingKey) bool {
 			return key.thumbprint == known.thumbprint && key.KeyID == known.KeyID && key.Algorithm == known.Algorithm
@@ -102,7 +121,7 @@ func (v *Verifier) finishFetch(keys []*signingKey, err error) {
 		}
 	}
 	for _, key := range keys {
-		key.expiryUnixNanos.Store(v.options.GetTime().Add(MaxKeyAge).UnixNano())
+		key.expiryUnixNanos.Store(expiry.UnixNano())
 	}
 	v.keys = keys
 }
@@ -134,10 +153,14 @@ func (v *Verifier) MaintainKeys(ctx context.Context) {
 // HasFetchFailed reports whether the last fetch of the keys has failed.
 func (v *Verifier) HasFetchFailed() bool { return v.hasFailed.Load() }
 
-func (v *Verifier) fetchKeys() (keys []*signingKey, _ error) {
+// fetchKeys returns the issuer's JSON Web Keys.
+func (v *Verifier) fetchKeys() ([]json.RawMessage, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), fetchTimeout)
 	defer cancel()
-	var discovery oidc.ProviderConfig
+	var discovery struct {
+		IssuerURL string `json:"issuer"`
+		JWKSURL   string `json:"jwks_uri"`
+	}
 	if err := v.fetchDocument(ctx, strings.TrimSuffix(v.options.Issuer, "/")+"/.well-known/openid-configuration", &discovery); err != nil {
 		return nil, fmt.Errorf("discovery: %w", err)
 	}
@@ -157,17 +180,7 @@ func (v *Verifier) fetchKeys() (keys []*signingKey, _ error) {
 	if set.Keys == nil || len(set.Keys) > maxKeyCount {
 		return nil, fmt.Errorf("the document at jwks_uri has no member keys, or more than %d keys", maxKeyCount)
 	}
-	for _, encoded := range set.Keys {
-		// RFC 7517 lets a set have keys of kinds that its reader does not support.
-		key := &signingKey{}
-		if key.UnmarshalJSON(encoded) != nil || !key.IsPublic() || key.Use != "" && key.Use != "sig" {
-			continue
-		}
-		if thumbprint, err := key.Thumbprint(crypto.SHA256); err == nil {
-			key.thumbprint, keys = string(thumbprint), append(keys, key)
-		}
-	}
-	return keys, nil
+	return set.Keys, nil
 }
 
 func (v *Verifier) fetchDocument(ctx context.Context, address string, document any) error {

@@ -12,13 +12,11 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/coreos/go-oidc/v3/oidc"
 	"github.com/go-jose/go-jose/v4"
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
@@ -50,6 +48,8 @@ type Options struct {
 	config.OIDC
 	GetTime func() time.Time
 	Logger  *slog.Logger
+	// KeyFile, if set, is the path at which the keys outlast a restart.
+	KeyFile string
 }
 
 // Verifier checks tokens against the issuer's keys. It is safe for concurrent use.
@@ -57,6 +57,8 @@ type Verifier struct {
 	options    Options
 	httpClient *http.Client
 	hasFailed  atomic.Bool
+	// loadKeyFileOnce is spent by the first fetch, whatever its result.
+	loadKeyFileOnce sync.Once
 
 	mutex      sync.Mutex
 	keys       []*signingKey
@@ -101,37 +103,18 @@ func (v *Verifier) VerifyToken(ctx context.Context, encoded string) (*Token, err
 	if token != nil && token.IsValidAt(v.options.GetTime()) {
 		return token, nil
 	}
-	signature := &signatureCheck{verifier: v}
-	checks := &oidc.Config{ClientID: v.options.Audience, Now: v.options.GetTime}
-	for _, algorithm := range algorithms {
-		checks.SupportedSigningAlgs = append(checks.SupportedSigningAlgs, string(algorithm))
-	}
-	claims, err := oidc.NewVerifier(v.options.Issuer, signature, checks).Verify(ctx, encoded)
+	payload, key, err := v.verifySignature(ctx, encoded)
 	if err != nil {
-		return nil, describeFailure(err, signature)
+		return nil, err
 	}
-	credential, err := v.buildCredential(claims)
+	credential, err := v.buildCredential(payload)
 	if err != nil {
 		return nil, err
 	}
 	credential.TokenHash = hash[:]
-	token = &Token{Credential: credential, key: signature.key}
+	token = &Token{Credential: credential, key: key}
 	v.cacheToken(hash, token)
 	return token, nil
-}
-
-// describeFailure replaces the library's error, which quotes claims and does not wrap the error of signature.
-func describeFailure(err error, signature *signatureCheck) error {
-	_, isExpired := errors.AsType[*oidc.TokenExpiredError](err)
-	switch {
-	case signature.err != nil:
-		return signature.err
-	case signature.key == nil:
-		return fmt.Errorf("it is malformed, or its algorithm is none of %v", algorithms)
-	case isExpired:
-		return errors.New("it has expired, or has no claim exp")
-	}
-	return errors.New("its claim iss or aud is not the configured one, its claim nbf is in the future, or a standard claim has the wrong type")
 }
 
 func (v *Verifier) cacheToken(hash [sha256.Size]byte, token *Token) {
@@ -150,86 +133,41 @@ func (v *Verifier) cacheToken(hash [sha256.Size]byte, token *Token) {
 	v.verified[hash] = token
 }
 
-func (v *Verifier) buildCredential(verified *oidc.IDToken) (*wire.Credential, error) {
-	var claims map[string]any
-	if verified.Claims(&claims) != nil {
-		return nil, errors.New("its claims are not a JSON object")
-	}
-	if err := cmp.Or(access.ValidateCallerField(verified.Subject), access.ValidateCallerField(SubjectPrefix+verified.Subject)); err != nil {
-		return nil, fmt.Errorf("its claim sub, with the prefix %q, %w", SubjectPrefix, err)
-	}
-	tenant, _ := claims[v.options.TenantClaim].(string)
-	if err := access.ValidateCallerField(tenant); err != nil {
-		return nil, fmt.Errorf("its claim %s is missing, is no string, or %w", v.options.TenantClaim, err)
-	}
-	roles := listTenantRoles(claims[v.options.RolesClaim])
-	if len(roles) == 0 || len(roles) > wire.MaxCallerRoleCount {
-		return nil, fmt.Errorf("its claim %s has %d roles that a tenant can have, expected 1 to %d", v.options.RolesClaim, len(roles), wire.MaxCallerRoleCount)
-	}
-	// UnixNano is undefined after the year 2262.
-	expiry := v.options.GetTime().AddDate(100, 0, 0)
-	if verified.Expiry.Before(expiry) {
-		expiry = verified.Expiry
-	}
-	return &wire.Credential{Name: SubjectPrefix + verified.Subject, Roles: access.QualifyRoles(roles, tenant), ExpiresUnixNanos: expiry.UnixNano()}, nil
-}
-
-// listTenantRoles takes an array, or a string with spaces as in the claim "scope". An issuer also lists the roles of other services.
-func listTenantRoles(claim any) []string {
-	text, _ := claim.(string)
-	roles := strings.Fields(text)
-	elements, _ := claim.([]any)
-	for _, element := range elements {
-		role, _ := element.(string)
-		roles = append(roles, role)
-	}
-	slices.Sort(roles)
-	return slices.DeleteFunc(slices.Compact(roles), func(role string) bool { return !access.IsTenantRole(role) })
-}
-
-// signatureCheck is the oidc.KeySet of one verification. It records the key that has signed the token, or the error.
-type signatureCheck struct {
-	verifier *Verifier
-	key      *signingKey
-	err      error
-}
-
-// VerifySignature implements oidc.KeySet. A token that no known key has signed makes the node look for a new one.
-func (c *signatureCheck) VerifySignature(ctx context.Context, encoded string) ([]byte, error) {
+// verifySignature returns the payload of a token, and the key that has signed it. A token that no known key has signed makes the node look for a new one.
+func (v *Verifier) verifySignature(ctx context.Context, encoded string) ([]byte, *signingKey, error) {
 	signed, err := jose.ParseSignedCompact(encoded, algorithms)
-	if err != nil {
-		return nil, err
+	if err != nil { // It may quote the token.
+		return nil, nil, fmt.Errorf("it is malformed, or its algorithm is none of %v", algorithms)
 	}
-	if payload, _ := c.tryKeys(signed); c.key != nil {
-		return payload, nil
+	if payload, key, _ := v.tryKeys(signed); key != nil {
+		return payload, key, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, fetchWaitTimeout)
 	defer cancel()
-	last, isNew := c.verifier.startFetch()
+	last, isNew := v.startFetch()
 	fetchErr := last.waitForResult(ctx)
-	payload, triedCount := c.tryKeys(signed)
-	if c.key != nil {
-		return payload, nil
+	payload, key, triedCount := v.tryKeys(signed)
+	if key != nil {
+		return payload, key, nil
 	}
 	// A fetch that began before this request may precede the issuer's newest key.
-	isKeyKnown := triedCount > 0 && signed.Signatures[0].Header.KeyID != ""
-	if c.err = errors.New("no current key of the issuer has signed it"); !isKeyKnown && (fetchErr != nil || !isNew) {
-		c.err = ErrKeysUnavailable
+	if isKeyKnown := triedCount > 0 && signed.Signatures[0].Header.KeyID != ""; !isKeyKnown && (fetchErr != nil || !isNew) {
+		return nil, nil, ErrKeysUnavailable
 	}
-	return nil, c.err
+	return nil, nil, errors.New("no current key of the issuer has signed it")
 }
 
-func (c *signatureCheck) tryKeys(signed *jose.JSONWebSignature) (payload []byte, triedCount int) {
+// tryKeys returns a nil signer if no valid key has signed the token.
+func (v *Verifier) tryKeys(signed *jose.JSONWebSignature) (payload []byte, signer *signingKey, triedCount int) {
 	header := signed.Signatures[0].Header
-	for _, key := range c.verifier.listKeys(header.KeyID) {
+	for _, key := range v.listKeys(header.KeyID) {
 		triedCount++
 		if key.Algorithm != "" && key.Algorithm != header.Algorithm {
 			continue
 		}
 		if payload, err := signed.Verify(&key.JSONWebKey); err == nil {
-			c.key = key
-			return payload, triedCount
+			return payload, key, triedCount
 		}
 	}
-	return nil, triedCount
+	return nil, nil, triedCount
 }

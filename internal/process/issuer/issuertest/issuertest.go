@@ -34,7 +34,8 @@ type Issuer struct {
 	t     testing.TB
 	mutex sync.Mutex
 	// keys are published. The last one signs.
-	keys []jose.JSONWebKey
+	keys    []jose.JSONWebKey
+	editKey func(members map[string]any)
 }
 
 // Start returns an issuer with one key, which stops when the test ends.
@@ -54,11 +55,15 @@ func (i *Issuer) GetConfig() config.OIDC { return config.OIDC{Issuer: i.URL, Aud
 func (i *Issuer) serveDocument(w http.ResponseWriter, r *http.Request) {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
-	var set jose.JSONWebKeySet
-	for _, key := range i.keys {
-		set.Keys = append(set.Keys, key.Public())
+	keys := make([]map[string]any, len(i.keys))
+	for index, key := range i.keys {
+		encoded, _ := key.Public().MarshalJSON()
+		_ = json.Unmarshal(encoded, &keys[index])
+		if i.editKey != nil {
+			i.editKey(keys[index])
+		}
 	}
-	var document any = set
+	var document any = map[string]any{"keys": keys}
 	if r.URL.Path == "/.well-known/openid-configuration" {
 		i.FetchCount.Add(1)
 		document = map[string]string{"issuer": i.URL, "jwks_uri": i.URL + "/keys"}
@@ -79,6 +84,13 @@ func (i *Issuer) AddKey() {
 	i.keys = append(i.keys, jose.JSONWebKey{Key: private, KeyID: rand.Text(), Algorithm: string(jose.ES256), Use: "sig"})
 }
 
+// EditPublishedKeys applies editKey to the JSON of each key that the issuer serves.
+func (i *Issuer) EditPublishedKeys(editKey func(members map[string]any)) {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	i.editKey = editKey
+}
+
 // WithdrawOldKeys leaves only the newest key.
 func (i *Issuer) WithdrawOldKeys() {
 	i.mutex.Lock()
@@ -97,6 +109,11 @@ func (i *Issuer) IssueToken(tenant string, overrides map[string]any) string {
 	maps.DeleteFunc(claims, func(_ string, value any) bool { return value == nil })
 	payload, err := json.Marshal(claims)
 	require.NoError(i.t, err)
+	return i.SignPayload(payload)
+}
+
+// SignPayload returns a token with exactly that payload.
+func (i *Issuer) SignPayload(payload []byte) string {
 	i.mutex.Lock()
 	key := i.keys[len(i.keys)-1]
 	i.mutex.Unlock()
