@@ -6,6 +6,8 @@ package tracecontext
 import (
 	"context"
 	"encoding/binary"
+	"strconv"
+	"strings"
 
 	"go.opentelemetry.io/otel/propagation"
 	"go.opentelemetry.io/otel/trace"
@@ -16,11 +18,21 @@ import (
 // Header is the canonical form of the W3C header's name.
 const Header = "Traceparent"
 
-// definedFlags are "sampled" and "random". The standard requires the other bits to be zero.
+// definedFlags are "sampled" and "random". The standard requires a sender to clear the other bits.
 const definedFlags = 3
+
+// traceparentBytes is the length of version 00, which ends with the two digits of its flags.
+const traceparentBytes = 55
 
 // AddTraceparent returns ctx with traceparent as its span. It returns ctx itself if traceparent is malformed.
 func AddTraceparent(ctx context.Context, traceparent string) context.Context {
+	// A receiver must ignore the flags that it does not know, but the library refuses them in version 00.
+	if len(traceparent) == traceparentBytes {
+		prefix, digits := traceparent[:traceparentBytes-2], traceparent[traceparentBytes-2:]
+		if flags, err := strconv.ParseUint(digits, 16, 8); err == nil && flags > definedFlags && digits == strings.ToLower(digits) {
+			traceparent = prefix + "0" + strconv.FormatUint(flags&definedFlags, 16)
+		}
+	}
 	return propagation.TraceContext{}.Extract(ctx, propagation.MapCarrier{"traceparent": traceparent})
 }
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/url"
+	"regexp"
 	"strings"
 	"sync/atomic"
 
@@ -31,6 +32,9 @@ func findEndpoint(getVariable func(name string) string) (string, error) {
 	if name, protocol := findSetting("PROTOCOL"); protocol != "" && protocol != "http/protobuf" {
 		return "", fmt.Errorf("%s is %q, expected http/protobuf", name, protocol)
 	}
+	if err := validateVariables(getVariable); err != nil {
+		return "", err
+	}
 	parsed, err := url.Parse(endpoint)
 	if err != nil || parsed.Hostname() == "" || parsed.Scheme != "http" && parsed.Scheme != "https" {
 		return "", errors.New(name + " is not an http or https URL with a host")
@@ -41,6 +45,27 @@ func findEndpoint(getVariable func(name string) string) (string, error) {
 		parsed.Path = "/"
 	}
 	return parsed.String(), nil
+}
+
+// headerNamePattern is a token of RFC 9110.
+var headerNamePattern = regexp.MustCompile("^[0-9A-Za-z!#$%&'*+.^_`|~-]+$")
+
+// validateVariables refuses the malformed values that the library would print to standard error, with any credential in them.
+// It reads the general variables too where a specific one overrides them.
+func validateVariables(getVariable func(name string) string) error {
+	for _, prefix := range []string{"OTEL_EXPORTER_OTLP_", "OTEL_EXPORTER_OTLP_TRACES_"} {
+		if _, err := url.Parse(strings.TrimSpace(getVariable(prefix + "ENDPOINT"))); err != nil {
+			return errors.New(prefix + "ENDPOINT is not an http or https URL with a host")
+		}
+		for index, header := range strings.Split(getVariable(prefix+"HEADERS"), ",") {
+			name, value, hasValue := strings.Cut(strings.TrimSpace(header), "=")
+			_, err := url.PathUnescape(value)
+			if (name != "" || hasValue) && (!hasValue || err != nil || !headerNamePattern.MatchString(strings.TrimSpace(name))) {
+				return fmt.Errorf("entry %d of %sHEADERS is not NAME=VALUE with a percent-encoded value", index+1, prefix)
+			}
+		}
+	}
+	return nil
 }
 
 // countingExporter logs only the first of consecutive failures. The SDK would print each to standard error.

@@ -14,6 +14,8 @@ import (
 
 func TestOnlyAValidVariableNamesACollector(t *testing.T) {
 	const general, specific = "OTEL_EXPORTER_OTLP_ENDPOINT", "OTEL_EXPORTER_OTLP_TRACES_ENDPOINT"
+	const headers = "OTEL_EXPORTER_OTLP_HEADERS"
+	const malformedHeader = "entry 2 of " + headers + " is not NAME=VALUE with a percent-encoded value"
 	for _, test := range []struct {
 		variables               map[string]string
 		expected, expectedError string
@@ -29,6 +31,14 @@ func TestOnlyAValidVariableNamesACollector(t *testing.T) {
 		{
 			variables:     map[string]string{general: "http://a.test", "OTEL_EXPORTER_OTLP_PROTOCOL": "grpc"},
 			expectedError: `OTEL_EXPORTER_OTLP_PROTOCOL is "grpc", expected http/protobuf`,
+		},
+		{variables: map[string]string{general: "http://a.test", headers: "a=b%20c, d = e,"}, expected: "http://a.test/v1/traces"},
+		{variables: map[string]string{general: "http://a.test", headers: "a=b,Authorization: Bearer secret"}, expectedError: malformedHeader},
+		{variables: map[string]string{general: "http://a.test", headers: "a=b,Authorization: Basic secret=="}, expectedError: malformedHeader},
+		{variables: map[string]string{general: "http://a.test", headers: "a=b,key=secret%"}, expectedError: malformedHeader},
+		{
+			variables:     map[string]string{general: "http://a:secret%@a.test", specific: "http://b.test"},
+			expectedError: general + " is not an http or https URL with a host",
 		},
 	} {
 		endpoint, err := findEndpoint(func(name string) string { return test.variables[name] })
