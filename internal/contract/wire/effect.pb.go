@@ -109,6 +109,11 @@ const (
 	ReviewReason_REVIEW_REASON_OTHER_BODY_AT_GATEWAY ReviewReason = 21
 	// Look-ups keep contradicting an earlier answer or an event about a tracked payment.
 	ReviewReason_REVIEW_REASON_NOT_CONFIRMED ReviewReason = 22
+	// These come from an event, from protocol 5.
+	// It contradicts an operator's resolution of a tracked payment.
+	ReviewReason_REVIEW_REASON_EVENT_AFTER_RESOLUTION ReviewReason = 23
+	// No tracked payment has its key. The intent stands for the event, and has no effect, entity, payload or leaf.
+	ReviewReason_REVIEW_REASON_UNMATCHED_EVENT ReviewReason = 24
 )
 
 // Enum value maps for ReviewReason.
@@ -129,23 +134,27 @@ var (
 		20: "REVIEW_REASON_REQUEST_REFUSED",
 		21: "REVIEW_REASON_OTHER_BODY_AT_GATEWAY",
 		22: "REVIEW_REASON_NOT_CONFIRMED",
+		23: "REVIEW_REASON_EVENT_AFTER_RESOLUTION",
+		24: "REVIEW_REASON_UNMATCHED_EVENT",
 	}
 	ReviewReason_value = map[string]int32{
-		"REVIEW_REASON_UNSPECIFIED":           0,
-		"REVIEW_REASON_SAME_SUBJECT_PAID":     1,
-		"REVIEW_REASON_OTHER_BODY_PAID":       2,
-		"REVIEW_REASON_LOST_RESOLUTION":       3,
-		"REVIEW_REASON_PAID_IN_STATEMENT":     4,
-		"REVIEW_REASON_UNKNOWN_RESOLUTION":    5,
-		"REVIEW_REASON_POSSIBLY_REPLACED":     6,
-		"REVIEW_REASON_MANUAL_HOLD":           7,
-		"REVIEW_REASON_MALFORMED_PAYLOAD":     16,
-		"REVIEW_REASON_OTHER_KEY_SCOPE":       17,
-		"REVIEW_REASON_KEY_EXPIRED":           18,
-		"REVIEW_REASON_REPEATED_FAILURES":     19,
-		"REVIEW_REASON_REQUEST_REFUSED":       20,
-		"REVIEW_REASON_OTHER_BODY_AT_GATEWAY": 21,
-		"REVIEW_REASON_NOT_CONFIRMED":         22,
+		"REVIEW_REASON_UNSPECIFIED":            0,
+		"REVIEW_REASON_SAME_SUBJECT_PAID":      1,
+		"REVIEW_REASON_OTHER_BODY_PAID":        2,
+		"REVIEW_REASON_LOST_RESOLUTION":        3,
+		"REVIEW_REASON_PAID_IN_STATEMENT":      4,
+		"REVIEW_REASON_UNKNOWN_RESOLUTION":     5,
+		"REVIEW_REASON_POSSIBLY_REPLACED":      6,
+		"REVIEW_REASON_MANUAL_HOLD":            7,
+		"REVIEW_REASON_MALFORMED_PAYLOAD":      16,
+		"REVIEW_REASON_OTHER_KEY_SCOPE":        17,
+		"REVIEW_REASON_KEY_EXPIRED":            18,
+		"REVIEW_REASON_REPEATED_FAILURES":      19,
+		"REVIEW_REASON_REQUEST_REFUSED":        20,
+		"REVIEW_REASON_OTHER_BODY_AT_GATEWAY":  21,
+		"REVIEW_REASON_NOT_CONFIRMED":          22,
+		"REVIEW_REASON_EVENT_AFTER_RESOLUTION": 23,
+		"REVIEW_REASON_UNMATCHED_EVENT":        24,
 	}
 )
 
@@ -275,6 +284,8 @@ const (
 	EffectAction_EFFECT_ACTION_CANCEL_JOB_RUN EffectAction = 113
 	// A gateway's event about the tracked payment with the key. It has no leaf and no dedup record. From protocol 4.
 	EffectAction_EFFECT_ACTION_ANNOUNCE EffectAction = 120
+	// Gives an operator an event that no module can take. It has no leaf and no dedup record. From protocol 5.
+	EffectAction_EFFECT_ACTION_ESCALATE_EVENT EffectAction = 121
 )
 
 // Enum value maps for EffectAction.
@@ -300,6 +311,7 @@ var (
 		112: "EFFECT_ACTION_CANCEL_JOB",
 		113: "EFFECT_ACTION_CANCEL_JOB_RUN",
 		120: "EFFECT_ACTION_ANNOUNCE",
+		121: "EFFECT_ACTION_ESCALATE_EVENT",
 	}
 	EffectAction_value = map[string]int32{
 		"EFFECT_ACTION_UNSPECIFIED":        0,
@@ -322,6 +334,7 @@ var (
 		"EFFECT_ACTION_CANCEL_JOB":         112,
 		"EFFECT_ACTION_CANCEL_JOB_RUN":     113,
 		"EFFECT_ACTION_ANNOUNCE":           120,
+		"EFFECT_ACTION_ESCALATE_EVENT":     121,
 	}
 )
 
@@ -708,9 +721,11 @@ type TrackedPayment struct {
 	UnconfirmedUnixNanos int64  `protobuf:"varint,7,opt,name=unconfirmed_unix_nanos,json=unconfirmedUnixNanos,proto3" json:"unconfirmed_unix_nanos,omitempty"`
 	Detail               string `protobuf:"bytes,8,opt,name=detail,proto3" json:"detail,omitempty"`
 	// Whether an operator has given outcome.
-	IsResolved    bool `protobuf:"varint,9,opt,name=is_resolved,json=isResolved,proto3" json:"is_resolved,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsResolved bool `protobuf:"varint,9,opt,name=is_resolved,json=isResolved,proto3" json:"is_resolved,omitempty"`
+	// The reviews that an operator has ended. From protocol 5.
+	ResolutionCount uint32 `protobuf:"varint,10,opt,name=resolution_count,json=resolutionCount,proto3" json:"resolution_count,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *TrackedPayment) Reset() {
@@ -804,6 +819,13 @@ func (x *TrackedPayment) GetIsResolved() bool {
 		return x.IsResolved
 	}
 	return false
+}
+
+func (x *TrackedPayment) GetResolutionCount() uint32 {
+	if x != nil {
+		return x.ResolutionCount
+	}
+	return 0
 }
 
 // PaymentReport is the leader's report on a tracked payment that was due. From protocol 4.
@@ -1121,9 +1143,11 @@ type OutboxState struct {
 	// The log time of the last ScopeChange. Each one raises it by at least 1.
 	SettingsChangedUnixNanos int64 `protobuf:"varint,53,opt,name=settings_changed_unix_nanos,json=settingsChangedUnixNanos,proto3" json:"settings_changed_unix_nanos,omitempty"`
 	// Unset until the first tracked payment.
-	Payments      *PaymentCounts `protobuf:"bytes,60,opt,name=payments,proto3" json:"payments,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Payments *PaymentCounts `protobuf:"bytes,60,opt,name=payments,proto3" json:"payments,omitempty"`
+	// If any outbox has it, a new one starts paused. A resume of any gateway clears it. From protocol 5.
+	PausesLaterGateways bool `protobuf:"varint,61,opt,name=pauses_later_gateways,json=pausesLaterGateways,proto3" json:"pauses_later_gateways,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *OutboxState) Reset() {
@@ -1324,6 +1348,13 @@ func (x *OutboxState) GetPayments() *PaymentCounts {
 	return nil
 }
 
+func (x *OutboxState) GetPausesLaterGateways() bool {
+	if x != nil {
+		return x.PausesLaterGateways
+	}
+	return false
+}
+
 // EndedReconciliation still applies to the intents that were emitted or caused before its end.
 type EndedReconciliation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1482,8 +1513,10 @@ type EffectOperation struct {
 	AppliedBody      []byte         `protobuf:"bytes,31,opt,name=applied_body,json=appliedBody,proto3" json:"applied_body,omitempty"`
 	Expiry           *ExpirySetting `protobuf:"bytes,40,opt,name=expiry,proto3" json:"expiry,omitempty"`
 	AnnouncedOutcome EffectOutcome  `protobuf:"varint,50,opt,name=announced_outcome,json=announcedOutcome,proto3,enum=quorate.v1.EffectOutcome" json:"announced_outcome,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// For a pause, from protocol 5: OutboxState.pauses_later_gateways.
+	PausesLaterGateways bool `protobuf:"varint,51,opt,name=pauses_later_gateways,json=pausesLaterGateways,proto3" json:"pauses_later_gateways,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *EffectOperation) Reset() {
@@ -1591,6 +1624,13 @@ func (x *EffectOperation) GetAnnouncedOutcome() EffectOutcome {
 		return x.AnnouncedOutcome
 	}
 	return EffectOutcome_EFFECT_OUTCOME_UNSPECIFIED
+}
+
+func (x *EffectOperation) GetPausesLaterGateways() bool {
+	if x != nil {
+		return x.PausesLaterGateways
+	}
+	return false
 }
 
 type ListEffectsRequest struct {
@@ -1781,7 +1821,7 @@ const file_internal_contract_wire_effect_proto_rawDesc = "" +
 	"\x05trace\x18F \x01(\v2\x18.quorate.v1.TraceContextR\x05trace\"^\n" +
 	"\vCausePeriod\x12(\n" +
 	"\x10start_unix_nanos\x18\x01 \x01(\x03R\x0estartUnixNanos\x12%\n" +
-	"\x0eduration_nanos\x18\x02 \x01(\x03R\rdurationNanos\"\x9d\x03\n" +
+	"\x0eduration_nanos\x18\x02 \x01(\x03R\rdurationNanos\"\xc8\x03\n" +
 	"\x0eTrackedPayment\x12*\n" +
 	"\x06intent\x18\x01 \x01(\v2\x12.quorate.v1.IntentR\x06intent\x123\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x19.quorate.v1.EffectOutcomeR\aoutcome\x12,\n" +
@@ -1793,7 +1833,9 @@ const file_internal_contract_wire_effect_proto_rawDesc = "" +
 	"\x16unconfirmed_unix_nanos\x18\a \x01(\x03R\x14unconfirmedUnixNanos\x12\x16\n" +
 	"\x06detail\x18\b \x01(\tR\x06detail\x12\x1f\n" +
 	"\vis_resolved\x18\t \x01(\bR\n" +
-	"isResolved\"\xf8\x01\n" +
+	"isResolved\x12)\n" +
+	"\x10resolution_count\x18\n" +
+	" \x01(\rR\x0fresolutionCount\"\xf8\x01\n" +
 	"\rPaymentReport\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x123\n" +
@@ -1816,7 +1858,7 @@ const file_internal_contract_wire_effect_proto_rawDesc = "" +
 	"\aoutcome\x18\x04 \x01(\x0e2\x19.quorate.v1.EffectOutcomeR\aoutcome\x12\x16\n" +
 	"\x06detail\x18\x05 \x01(\tR\x06detail\x12#\n" +
 	"\rresponse_body\x18\x14 \x01(\fR\fresponseBody\x12?\n" +
-	"\x0ereview_reasons\x18\x1a \x03(\x0e2\x18.quorate.v1.ReviewReasonR\rreviewReasons\"\x9c\t\n" +
+	"\x0ereview_reasons\x18\x1a \x03(\x0e2\x18.quorate.v1.ReviewReasonR\rreviewReasons\"\xd0\t\n" +
 	"\vOutboxState\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12#\n" +
 	"\rlast_sequence\x18\x02 \x01(\x04R\flastSequence\x12#\n" +
@@ -1842,7 +1884,8 @@ const file_internal_contract_wire_effect_proto_rawDesc = "" +
 	"\x15request_timeout_nanos\x183 \x01(\x03R\x13requestTimeoutNanos\x12A\n" +
 	"\x1dlongest_request_timeout_nanos\x184 \x01(\x03R\x1alongestRequestTimeoutNanos\x12=\n" +
 	"\x1bsettings_changed_unix_nanos\x185 \x01(\x03R\x18settingsChangedUnixNanos\x125\n" +
-	"\bpayments\x18< \x01(\v2\x19.quorate.v1.PaymentCountsR\bpayments\"\x8a\x01\n" +
+	"\bpayments\x18< \x01(\v2\x19.quorate.v1.PaymentCountsR\bpayments\x122\n" +
+	"\x15pauses_later_gateways\x18= \x01(\bR\x13pausesLaterGateways\"\x8a\x01\n" +
 	"\x13EndedReconciliation\x12(\n" +
 	"\x10since_unix_nanos\x18\x01 \x01(\x03R\x0esinceUnixNanos\x12$\n" +
 	"\x0eend_unix_nanos\x18\x02 \x01(\x03R\fendUnixNanos\x12#\n" +
@@ -1852,7 +1895,7 @@ const file_internal_contract_wire_effect_proto_rawDesc = "" +
 	"\tkey_scope\x18\x02 \x01(\x06R\bkeyScope\x12)\n" +
 	"\x10foreign_sequence\x18\x03 \x01(\x04R\x0fforeignSequence\x12.\n" +
 	"\x13key_retention_nanos\x18\x04 \x01(\x03R\x11keyRetentionNanos\x122\n" +
-	"\x15request_timeout_nanos\x18\x05 \x01(\x03R\x13requestTimeoutNanos\"\xb2\x03\n" +
+	"\x15request_timeout_nanos\x18\x05 \x01(\x03R\x13requestTimeoutNanos\"\xe6\x03\n" +
 	"\x0fEffectOperation\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\fR\voperationId\x120\n" +
 	"\x06action\x18\x02 \x01(\x0e2\x18.quorate.v1.EffectActionR\x06action\x12\x18\n" +
@@ -1864,7 +1907,8 @@ const file_internal_contract_wire_effect_proto_rawDesc = "" +
 	"\bmatching\x18\x1e \x01(\v2\x18.quorate.v1.MatchingStepR\bmatching\x12!\n" +
 	"\fapplied_body\x18\x1f \x01(\fR\vappliedBody\x121\n" +
 	"\x06expiry\x18( \x01(\v2\x19.quorate.v1.ExpirySettingR\x06expiry\x12F\n" +
-	"\x11announced_outcome\x182 \x01(\x0e2\x19.quorate.v1.EffectOutcomeR\x10announcedOutcome\"\xfa\x01\n" +
+	"\x11announced_outcome\x182 \x01(\x0e2\x19.quorate.v1.EffectOutcomeR\x10announcedOutcome\x122\n" +
+	"\x15pauses_later_gateways\x183 \x01(\bR\x13pausesLaterGateways\"\xfa\x01\n" +
 	"\x12ListEffectsRequest\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12\x18\n" +
 	"\apending\x18\x02 \x01(\bR\apending\x12%\n" +
@@ -1882,7 +1926,7 @@ const file_internal_contract_wire_effect_proto_rawDesc = "" +
 	"\x14INTENT_STATE_PENDING\x10\x00\x12\x1d\n" +
 	"\x19INTENT_STATE_NEEDS_REVIEW\x10\x01\x12!\n" +
 	"\x1dINTENT_STATE_CALLBACK_PENDING\x10\x02\x12 \n" +
-	"\x1cINTENT_STATE_CALLBACK_FAILED\x10\x03*\xa0\x04\n" +
+	"\x1cINTENT_STATE_CALLBACK_FAILED\x10\x03*\xed\x04\n" +
 	"\fReviewReason\x12\x1d\n" +
 	"\x19REVIEW_REASON_UNSPECIFIED\x10\x00\x12#\n" +
 	"\x1fREVIEW_REASON_SAME_SUBJECT_PAID\x10\x01\x12!\n" +
@@ -1898,7 +1942,9 @@ const file_internal_contract_wire_effect_proto_rawDesc = "" +
 	"\x1fREVIEW_REASON_REPEATED_FAILURES\x10\x13\x12!\n" +
 	"\x1dREVIEW_REASON_REQUEST_REFUSED\x10\x14\x12'\n" +
 	"#REVIEW_REASON_OTHER_BODY_AT_GATEWAY\x10\x15\x12\x1f\n" +
-	"\x1bREVIEW_REASON_NOT_CONFIRMED\x10\x16*\xdd\x01\n" +
+	"\x1bREVIEW_REASON_NOT_CONFIRMED\x10\x16\x12(\n" +
+	"$REVIEW_REASON_EVENT_AFTER_RESOLUTION\x10\x17\x12!\n" +
+	"\x1dREVIEW_REASON_UNMATCHED_EVENT\x10\x18*\xdd\x01\n" +
 	"\rEffectOutcome\x12\x1e\n" +
 	"\x1aEFFECT_OUTCOME_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16EFFECT_OUTCOME_APPLIED\x10\x01\x12\x1b\n" +
@@ -1906,7 +1952,7 @@ const file_internal_contract_wire_effect_proto_rawDesc = "" +
 	"\x1bEFFECT_OUTCOME_NEEDS_REVIEW\x10\x03\x12\x1b\n" +
 	"\x17EFFECT_OUTCOME_ACCEPTED\x10\x04\x12\x1b\n" +
 	"\x17EFFECT_OUTCOME_RETURNED\x10\x05\x12\x18\n" +
-	"\x14EFFECT_OUTCOME_FINAL\x10\x06*\xf5\x04\n" +
+	"\x14EFFECT_OUTCOME_FINAL\x10\x06*\x97\x05\n" +
 	"\fEffectAction\x12\x1d\n" +
 	"\x19EFFECT_ACTION_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13EFFECT_ACTION_PAUSE\x10\x01\x12\x18\n" +
@@ -1927,7 +1973,8 @@ const file_internal_contract_wire_effect_proto_rawDesc = "" +
 	"\x18EFFECT_ACTION_RESUME_JOB\x10o\x12\x1c\n" +
 	"\x18EFFECT_ACTION_CANCEL_JOB\x10p\x12 \n" +
 	"\x1cEFFECT_ACTION_CANCEL_JOB_RUN\x10q\x12\x1a\n" +
-	"\x16EFFECT_ACTION_ANNOUNCE\x10xB9Z7github.com/nivara-health/quorate/internal/contract/wireb\x06proto3"
+	"\x16EFFECT_ACTION_ANNOUNCE\x10x\x12 \n" +
+	"\x1cEFFECT_ACTION_ESCALATE_EVENT\x10yB9Z7github.com/nivara-health/quorate/internal/contract/wireb\x06proto3"
 
 var (
 	file_internal_contract_wire_effect_proto_rawDescOnce sync.Once

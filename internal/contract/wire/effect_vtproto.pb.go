@@ -123,6 +123,7 @@ func (m *TrackedPayment) CloneVT() *TrackedPayment {
 	r.UnconfirmedUnixNanos = m.UnconfirmedUnixNanos
 	r.Detail = m.Detail
 	r.IsResolved = m.IsResolved
+	r.ResolutionCount = m.ResolutionCount
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -241,6 +242,7 @@ func (m *OutboxState) CloneVT() *OutboxState {
 	r.LongestRequestTimeoutNanos = m.LongestRequestTimeoutNanos
 	r.SettingsChangedUnixNanos = m.SettingsChangedUnixNanos
 	r.Payments = m.Payments.CloneVT()
+	r.PausesLaterGateways = m.PausesLaterGateways
 	if rhs := m.EndedReconciliations; rhs != nil {
 		tmpContainer := make([]*EndedReconciliation, len(rhs))
 		for k, v := range rhs {
@@ -313,6 +315,7 @@ func (m *EffectOperation) CloneVT() *EffectOperation {
 	r.Matching = m.Matching.CloneVT()
 	r.Expiry = m.Expiry.CloneVT()
 	r.AnnouncedOutcome = m.AnnouncedOutcome
+	r.PausesLaterGateways = m.PausesLaterGateways
 	if rhs := m.OperationId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -724,6 +727,11 @@ func (m *TrackedPayment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ResolutionCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ResolutionCount))
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.IsResolved {
 		i--
 		if m.IsResolved {
@@ -1049,6 +1057,18 @@ func (m *OutboxState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PausesLaterGateways {
+		i--
+		if m.PausesLaterGateways {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe8
+	}
 	if m.Payments != nil {
 		size, err := m.Payments.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1366,6 +1386,18 @@ func (m *EffectOperation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.PausesLaterGateways {
+		i--
+		if m.PausesLaterGateways {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x98
 	}
 	if m.AnnouncedOutcome != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AnnouncedOutcome))
@@ -1773,6 +1805,9 @@ func (m *TrackedPayment) SizeVT() (n int) {
 	if m.IsResolved {
 		n += 2
 	}
+	if m.ResolutionCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ResolutionCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1961,6 +1996,9 @@ func (m *OutboxState) SizeVT() (n int) {
 		l = m.Payments.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.PausesLaterGateways {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2056,6 +2094,9 @@ func (m *EffectOperation) SizeVT() (n int) {
 	}
 	if m.AnnouncedOutcome != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.AnnouncedOutcome))
+	}
+	if m.PausesLaterGateways {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3272,6 +3313,25 @@ func (m *TrackedPayment) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsResolved = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ResolutionCount", wireType)
+			}
+			m.ResolutionCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ResolutionCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4523,6 +4583,26 @@ func (m *OutboxState) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 61:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PausesLaterGateways", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.PausesLaterGateways = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5157,6 +5237,26 @@ func (m *EffectOperation) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 51:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PausesLaterGateways", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.PausesLaterGateways = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6726,6 +6826,25 @@ func (m *TrackedPayment) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsResolved = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ResolutionCount", wireType)
+			}
+			m.ResolutionCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ResolutionCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7999,6 +8118,26 @@ func (m *OutboxState) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 61:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PausesLaterGateways", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.PausesLaterGateways = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8647,6 +8786,26 @@ func (m *EffectOperation) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 51:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PausesLaterGateways", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.PausesLaterGateways = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

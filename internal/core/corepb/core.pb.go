@@ -410,6 +410,7 @@ type Item struct {
 	//	*Item_ExpiryStep
 	//	*Item_IndexStep
 	//	*Item_PaymentReport
+	//	*Item_JobCancellations
 	Operation isItem_Operation `protobuf_oneof:"operation"`
 	// From protocol 4, for a command or query: 1 plus its caller's index in Entry.callers, or 0 if it has none.
 	CallerNumber uint32 `protobuf:"varint,14,opt,name=caller_number,json=callerNumber,proto3" json:"caller_number,omitempty"`
@@ -617,6 +618,15 @@ func (x *Item) GetPaymentReport() *wire.PaymentReport {
 	return nil
 }
 
+func (x *Item) GetJobCancellations() *JobCancellations {
+	if x != nil {
+		if x, ok := x.Operation.(*Item_JobCancellations); ok {
+			return x.JobCancellations
+		}
+	}
+	return nil
+}
+
 func (x *Item) GetCallerNumber() uint32 {
 	if x != nil {
 		return x.CallerNumber
@@ -736,6 +746,11 @@ type Item_PaymentReport struct {
 	PaymentReport *wire.PaymentReport `protobuf:"bytes,130,opt,name=payment_report,json=paymentReport,proto3,oneof"`
 }
 
+type Item_JobCancellations struct {
+	// A prefix of Metadata.job_cancellations. From protocol 5.
+	JobCancellations *JobCancellations `protobuf:"bytes,131,opt,name=job_cancellations,json=jobCancellations,proto3,oneof"`
+}
+
 func (*Item_Command) isItem_Operation() {}
 
 func (*Item_Query) isItem_Operation() {}
@@ -769,6 +784,8 @@ func (*Item_ExpiryStep) isItem_Operation() {}
 func (*Item_IndexStep) isItem_Operation() {}
 
 func (*Item_PaymentReport) isItem_Operation() {}
+
+func (*Item_JobCancellations) isItem_Operation() {}
 
 // ArchiveMark states that the archive durably has the entries in (after_index, last_index] and their leaves.
 type ArchiveMark struct {
@@ -2505,8 +2522,10 @@ type Metadata struct {
 	Expiries []*ExpiryState `protobuf:"bytes,400,rep,name=expiries,proto3" json:"expiries,omitempty"`
 	// From protocol 4: the finished keys before this log time have been deleted.
 	FinishedKeysUnixNanos int64 `protobuf:"varint,401,opt,name=finished_keys_unix_nanos,json=finishedKeysUnixNanos,proto3" json:"finished_keys_unix_nanos,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// Those that no item has named yet. From protocol 5.
+	JobCancellations *JobCancellations `protobuf:"bytes,531,opt,name=job_cancellations,json=jobCancellations,proto3" json:"job_cancellations,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Metadata) Reset() {
@@ -2789,6 +2808,13 @@ func (x *Metadata) GetFinishedKeysUnixNanos() int64 {
 		return x.FinishedKeysUnixNanos
 	}
 	return 0
+}
+
+func (x *Metadata) GetJobCancellations() *JobCancellations {
+	if x != nil {
+		return x.JobCancellations
+	}
+	return nil
 }
 
 // SendBacklog reports a module's share of a home's send queue, rounded down to 0 or to one of its limits.
@@ -5165,8 +5191,7 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\x1acorrected_epoch_unix_nanos\x18\xfa\x01 \x01(\x03R\x17correctedEpochUnixNanos\x12(\n" +
 	"\x0fgateway_configs\x18\x8e\x02 \x01(\fR\x0egatewayConfigs\x12*\n" +
 	"\x11round_trip_millis\x18\x0e \x01(\rR\x0froundTripMillis\x12%\n" +
-	"\x0emay_visit_rows\x18\xae\x03 \x01(\bR\fmayVisitRows\"\xc6\n" +
-	"\n" +
+	"\x0emay_visit_rows\x18\xae\x03 \x01(\bR\fmayVisitRows\"\x99\v\n" +
 	"\x04Item\x12/\n" +
 	"\acommand\x18\x01 \x01(\v2\x13.quorate.v1.CommandH\x00R\acommand\x12)\n" +
 	"\x05query\x18\x02 \x01(\v2\x11.quorate.v1.QueryH\x00R\x05query\x12D\n" +
@@ -5188,7 +5213,8 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"expiryStep\x12;\n" +
 	"\n" +
 	"index_step\x18= \x01(\v2\x1a.quorate.core.v1.IndexStepH\x00R\tindexStep\x12C\n" +
-	"\x0epayment_report\x18\x82\x01 \x01(\v2\x19.quorate.v1.PaymentReportH\x00R\rpaymentReport\x12#\n" +
+	"\x0epayment_report\x18\x82\x01 \x01(\v2\x19.quorate.v1.PaymentReportH\x00R\rpaymentReport\x12Q\n" +
+	"\x11job_cancellations\x18\x83\x01 \x01(\v2!.quorate.core.v1.JobCancellationsH\x00R\x10jobCancellations\x12#\n" +
 	"\rcaller_number\x18\x0e \x01(\rR\fcallerNumber\x12&\n" +
 	"\x0eknown_gateways\x18\xd2\x01 \x03(\tR\rknownGateways\x12$\n" +
 	"\rsession_token\x18\xaa\x01 \x01(\fR\fsessionToken\x126\n" +
@@ -5357,7 +5383,7 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\tlog_index\x18\x02 \x01(\x04R\blogIndex\x12\x1b\n" +
 	"\ttree_size\x18\x03 \x01(\x04R\btreeSize\x12\x1d\n" +
 	"\n" +
-	"audit_root\x18\x04 \x01(\fR\tauditRoot\"\x93\x0e\n" +
+	"audit_root\x18\x04 \x01(\fR\tauditRoot\"\xe4\x0e\n" +
 	"\bMetadata\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12$\n" +
 	"\x0elog_unix_nanos\x18\x02 \x01(\x03R\flogUnixNanos\x12(\n" +
@@ -5397,7 +5423,8 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\x19period_dedup_record_count\x18\xfd\x02 \x01(\x04R\x16periodDedupRecordCount\x12+\n" +
 	"\x11round_trip_millis\x18\xa4\x03 \x01(\rR\x0froundTripMillis\x129\n" +
 	"\bexpiries\x18\x90\x03 \x03(\v2\x1c.quorate.core.v1.ExpiryStateR\bexpiries\x128\n" +
-	"\x18finished_keys_unix_nanos\x18\x91\x03 \x01(\x03R\x15finishedKeysUnixNanos\"e\n" +
+	"\x18finished_keys_unix_nanos\x18\x91\x03 \x01(\x03R\x15finishedKeysUnixNanos\x12O\n" +
+	"\x11job_cancellations\x18\x93\x04 \x01(\v2!.quorate.core.v1.JobCancellationsR\x10jobCancellations\"e\n" +
 	"\vSendBacklog\x12#\n" +
 	"\rsender_module\x18\x01 \x01(\tR\fsenderModule\x12\x12\n" +
 	"\x04peer\x18\x02 \x01(\rR\x04peer\x12\x1d\n" +
@@ -5686,22 +5713,23 @@ var file_internal_core_corepb_core_proto_goTypes = []any{
 	(*wire.ActivateModule)(nil),   // 60: quorate.v1.ActivateModule
 	(*wire.ScopeChange)(nil),      // 61: quorate.v1.ScopeChange
 	(*wire.PaymentReport)(nil),    // 62: quorate.v1.PaymentReport
-	(*JobDirective)(nil),          // 63: quorate.core.v1.JobDirective
-	(*JobReport)(nil),             // 64: quorate.core.v1.JobReport
-	(*wire.SendFailure)(nil),      // 65: quorate.v1.SendFailure
-	(*wire.CausePeriod)(nil),      // 66: quorate.v1.CausePeriod
-	(*JobControl)(nil),            // 67: quorate.core.v1.JobControl
-	(*JobVisit)(nil),              // 68: quorate.core.v1.JobVisit
-	(*wire.IndexInputs)(nil),      // 69: quorate.v1.IndexInputs
-	(*wire.Rejection)(nil),        // 70: quorate.v1.Rejection
-	(*wire.Intent)(nil),           // 71: quorate.v1.Intent
-	(*wire.MissingIndexScan)(nil), // 72: quorate.v1.MissingIndexScan
-	(*wire.SendQueueState)(nil),   // 73: quorate.v1.SendQueueState
-	(*wire.ArchiveState)(nil),     // 74: quorate.v1.ArchiveState
-	(*wire.IndexStatus)(nil),      // 75: quorate.v1.IndexStatus
-	(*wire.DependentRow)(nil),     // 76: quorate.v1.DependentRow
-	(*wire.ExpiryStatus)(nil),     // 77: quorate.v1.ExpiryStatus
-	(*wire.Receipt)(nil),          // 78: quorate.v1.Receipt
+	(*JobCancellations)(nil),      // 63: quorate.core.v1.JobCancellations
+	(*JobDirective)(nil),          // 64: quorate.core.v1.JobDirective
+	(*JobReport)(nil),             // 65: quorate.core.v1.JobReport
+	(*wire.SendFailure)(nil),      // 66: quorate.v1.SendFailure
+	(*wire.CausePeriod)(nil),      // 67: quorate.v1.CausePeriod
+	(*JobControl)(nil),            // 68: quorate.core.v1.JobControl
+	(*JobVisit)(nil),              // 69: quorate.core.v1.JobVisit
+	(*wire.IndexInputs)(nil),      // 70: quorate.v1.IndexInputs
+	(*wire.Rejection)(nil),        // 71: quorate.v1.Rejection
+	(*wire.Intent)(nil),           // 72: quorate.v1.Intent
+	(*wire.MissingIndexScan)(nil), // 73: quorate.v1.MissingIndexScan
+	(*wire.SendQueueState)(nil),   // 74: quorate.v1.SendQueueState
+	(*wire.ArchiveState)(nil),     // 75: quorate.v1.ArchiveState
+	(*wire.IndexStatus)(nil),      // 76: quorate.v1.IndexStatus
+	(*wire.DependentRow)(nil),     // 77: quorate.v1.DependentRow
+	(*wire.ExpiryStatus)(nil),     // 78: quorate.v1.ExpiryStatus
+	(*wire.Receipt)(nil),          // 79: quorate.v1.Receipt
 }
 var file_internal_core_corepb_core_proto_depIdxs = []int32{
 	4,  // 0: quorate.core.v1.Entry.items:type_name -> quorate.core.v1.Item
@@ -5721,85 +5749,87 @@ var file_internal_core_corepb_core_proto_depIdxs = []int32{
 	28, // 14: quorate.core.v1.Item.expiry_step:type_name -> quorate.core.v1.ExpiryStep
 	29, // 15: quorate.core.v1.Item.index_step:type_name -> quorate.core.v1.IndexStep
 	62, // 16: quorate.core.v1.Item.payment_report:type_name -> quorate.v1.PaymentReport
-	16, // 17: quorate.core.v1.Item.discovered:type_name -> quorate.core.v1.Read
-	8,  // 18: quorate.core.v1.ChannelBatch.start:type_name -> quorate.core.v1.ChannelCursor
-	8,  // 19: quorate.core.v1.ChannelBatch.received:type_name -> quorate.core.v1.ChannelCursor
-	13, // 20: quorate.core.v1.ChannelMessage.prepare:type_name -> quorate.core.v1.Attempt
-	18, // 21: quorate.core.v1.ChannelMessage.outcome:type_name -> quorate.core.v1.Outcome
-	12, // 22: quorate.core.v1.ChannelMessage.send:type_name -> quorate.core.v1.Send
-	11, // 23: quorate.core.v1.ChannelMessage.reference_update:type_name -> quorate.core.v1.ReferenceUpdate
-	0,  // 24: quorate.core.v1.ChannelMessage.reference_notice:type_name -> quorate.core.v1.ReferenceNotice
-	21, // 25: quorate.core.v1.ChannelMessage.send_backlog:type_name -> quorate.core.v1.SendBacklog
-	32, // 26: quorate.core.v1.ChannelMessage.expired_dependents:type_name -> quorate.core.v1.ExpiredDependents
-	63, // 27: quorate.core.v1.ChannelMessage.job_directive:type_name -> quorate.core.v1.JobDirective
-	64, // 28: quorate.core.v1.ChannelMessage.job_report:type_name -> quorate.core.v1.JobReport
-	17, // 29: quorate.core.v1.ReferenceUpdate.rows:type_name -> quorate.core.v1.Row
-	55, // 30: quorate.core.v1.Send.command:type_name -> quorate.v1.Command
-	65, // 31: quorate.core.v1.Send.failure:type_name -> quorate.v1.SendFailure
-	12, // 32: quorate.core.v1.Send.rejection_notice:type_name -> quorate.core.v1.Send
-	13, // 33: quorate.core.v1.Send.throttled_attempt:type_name -> quorate.core.v1.Attempt
-	66, // 34: quorate.core.v1.Send.cause_periods:type_name -> quorate.v1.CausePeriod
-	67, // 35: quorate.core.v1.Send.job_control:type_name -> quorate.core.v1.JobControl
-	68, // 36: quorate.core.v1.Send.job_visit:type_name -> quorate.core.v1.JobVisit
-	55, // 37: quorate.core.v1.Attempt.command:type_name -> quorate.v1.Command
-	16, // 38: quorate.core.v1.Attempt.discovered:type_name -> quorate.core.v1.Read
-	16, // 39: quorate.core.v1.Attempt.fetched:type_name -> quorate.core.v1.Read
-	15, // 40: quorate.core.v1.Attempt.first_run:type_name -> quorate.core.v1.RunInputs
-	12, // 41: quorate.core.v1.Attempt.send:type_name -> quorate.core.v1.Send
-	14, // 42: quorate.core.v1.Attempt.lock_retention:type_name -> quorate.core.v1.LockRetention
-	31, // 43: quorate.core.v1.Attempt.expiry_floors:type_name -> quorate.core.v1.ExpiryFloor
-	69, // 44: quorate.core.v1.Attempt.index_inputs:type_name -> quorate.v1.IndexInputs
-	17, // 45: quorate.core.v1.Read.rows:type_name -> quorate.core.v1.Row
-	1,  // 46: quorate.core.v1.Outcome.status:type_name -> quorate.core.v1.OutcomeStatus
-	16, // 47: quorate.core.v1.Outcome.missing_read:type_name -> quorate.core.v1.Read
-	70, // 48: quorate.core.v1.Outcome.rejection:type_name -> quorate.v1.Rejection
-	17, // 49: quorate.core.v1.Outcome.writes:type_name -> quorate.core.v1.Row
-	71, // 50: quorate.core.v1.Outcome.intents:type_name -> quorate.v1.Intent
-	15, // 51: quorate.core.v1.Outcome.missing_read_run:type_name -> quorate.core.v1.RunInputs
-	12, // 52: quorate.core.v1.Outcome.sends:type_name -> quorate.core.v1.Send
-	19, // 53: quorate.core.v1.Outcome.deciding_entry:type_name -> quorate.core.v1.DecidingEntry
-	72, // 54: quorate.core.v1.Outcome.missing_index_scan:type_name -> quorate.v1.MissingIndexScan
-	73, // 55: quorate.core.v1.Metadata.sends:type_name -> quorate.v1.SendQueueState
-	74, // 56: quorate.core.v1.Metadata.archive:type_name -> quorate.v1.ArchiveState
-	24, // 57: quorate.core.v1.Metadata.run_debts:type_name -> quorate.core.v1.RunDebt
-	25, // 58: quorate.core.v1.Metadata.dedup_collection:type_name -> quorate.core.v1.DedupCollection
-	23, // 59: quorate.core.v1.Metadata.references:type_name -> quorate.core.v1.ReferenceState
-	22, // 60: quorate.core.v1.Metadata.forwarded_sends:type_name -> quorate.core.v1.ForwardedSends
-	21, // 61: quorate.core.v1.Metadata.reported_backlogs:type_name -> quorate.core.v1.SendBacklog
-	21, // 62: quorate.core.v1.Metadata.peer_backlogs:type_name -> quorate.core.v1.SendBacklog
-	33, // 63: quorate.core.v1.Metadata.expiries:type_name -> quorate.core.v1.ExpiryState
-	75, // 64: quorate.core.v1.IndexState.status:type_name -> quorate.v1.IndexStatus
-	31, // 65: quorate.core.v1.ExpiredDependents.floor:type_name -> quorate.core.v1.ExpiryFloor
-	76, // 66: quorate.core.v1.ExpiredDependents.rows:type_name -> quorate.v1.DependentRow
-	77, // 67: quorate.core.v1.ExpiryState.status:type_name -> quorate.v1.ExpiryStatus
-	78, // 68: quorate.core.v1.DedupRecord.receipt:type_name -> quorate.v1.Receipt
-	70, // 69: quorate.core.v1.DedupRecord.rejection:type_name -> quorate.v1.Rejection
-	13, // 70: quorate.core.v1.Hold.attempt:type_name -> quorate.core.v1.Attempt
-	10, // 71: quorate.core.v1.Waiter.message:type_name -> quorate.core.v1.ChannelMessage
-	8,  // 72: quorate.core.v1.Channel.sent:type_name -> quorate.core.v1.ChannelCursor
-	8,  // 73: quorate.core.v1.Channel.acknowledged:type_name -> quorate.core.v1.ChannelCursor
-	8,  // 74: quorate.core.v1.Channel.received:type_name -> quorate.core.v1.ChannelCursor
-	9,  // 75: quorate.core.v1.PeerMessage.channel_batch:type_name -> quorate.core.v1.ChannelBatch
-	2,  // 76: quorate.core.v1.PeerMessage.hop:type_name -> quorate.core.v1.Hop
-	54, // 77: quorate.core.v1.PeerMessage.digest_report:type_name -> quorate.core.v1.DigestReport
-	52, // 78: quorate.core.v1.PeerMessage.signature_request:type_name -> quorate.core.v1.SignatureRequest
-	53, // 79: quorate.core.v1.PeerMessage.signature_reply:type_name -> quorate.core.v1.SignatureReply
-	49, // 80: quorate.core.v1.PeerMessage.read_check_request:type_name -> quorate.core.v1.ReadCheckRequest
-	51, // 81: quorate.core.v1.PeerMessage.read_check_reply:type_name -> quorate.core.v1.ReadCheckReply
-	47, // 82: quorate.core.v1.PeerMessage.epoch_age:type_name -> quorate.core.v1.EpochAge
-	50, // 83: quorate.core.v1.PeerMessage.time_floor:type_name -> quorate.core.v1.TimeFloor
-	46, // 84: quorate.core.v1.PeerMessage.archive_request:type_name -> quorate.core.v1.ArchiveRequest
-	44, // 85: quorate.core.v1.PeerMessage.segment_request:type_name -> quorate.core.v1.SegmentRequest
-	45, // 86: quorate.core.v1.PeerMessage.segment_reply:type_name -> quorate.core.v1.SegmentReply
-	5,  // 87: quorate.core.v1.SegmentRequest.mark:type_name -> quorate.core.v1.ArchiveMark
-	5,  // 88: quorate.core.v1.SegmentReply.mark:type_name -> quorate.core.v1.ArchiveMark
-	16, // 89: quorate.core.v1.ReadSet.reads:type_name -> quorate.core.v1.Read
-	48, // 90: quorate.core.v1.ReadCheckRequest.read_set:type_name -> quorate.core.v1.ReadSet
-	91, // [91:91] is the sub-list for method output_type
-	91, // [91:91] is the sub-list for method input_type
-	91, // [91:91] is the sub-list for extension type_name
-	91, // [91:91] is the sub-list for extension extendee
-	0,  // [0:91] is the sub-list for field type_name
+	63, // 17: quorate.core.v1.Item.job_cancellations:type_name -> quorate.core.v1.JobCancellations
+	16, // 18: quorate.core.v1.Item.discovered:type_name -> quorate.core.v1.Read
+	8,  // 19: quorate.core.v1.ChannelBatch.start:type_name -> quorate.core.v1.ChannelCursor
+	8,  // 20: quorate.core.v1.ChannelBatch.received:type_name -> quorate.core.v1.ChannelCursor
+	13, // 21: quorate.core.v1.ChannelMessage.prepare:type_name -> quorate.core.v1.Attempt
+	18, // 22: quorate.core.v1.ChannelMessage.outcome:type_name -> quorate.core.v1.Outcome
+	12, // 23: quorate.core.v1.ChannelMessage.send:type_name -> quorate.core.v1.Send
+	11, // 24: quorate.core.v1.ChannelMessage.reference_update:type_name -> quorate.core.v1.ReferenceUpdate
+	0,  // 25: quorate.core.v1.ChannelMessage.reference_notice:type_name -> quorate.core.v1.ReferenceNotice
+	21, // 26: quorate.core.v1.ChannelMessage.send_backlog:type_name -> quorate.core.v1.SendBacklog
+	32, // 27: quorate.core.v1.ChannelMessage.expired_dependents:type_name -> quorate.core.v1.ExpiredDependents
+	64, // 28: quorate.core.v1.ChannelMessage.job_directive:type_name -> quorate.core.v1.JobDirective
+	65, // 29: quorate.core.v1.ChannelMessage.job_report:type_name -> quorate.core.v1.JobReport
+	17, // 30: quorate.core.v1.ReferenceUpdate.rows:type_name -> quorate.core.v1.Row
+	55, // 31: quorate.core.v1.Send.command:type_name -> quorate.v1.Command
+	66, // 32: quorate.core.v1.Send.failure:type_name -> quorate.v1.SendFailure
+	12, // 33: quorate.core.v1.Send.rejection_notice:type_name -> quorate.core.v1.Send
+	13, // 34: quorate.core.v1.Send.throttled_attempt:type_name -> quorate.core.v1.Attempt
+	67, // 35: quorate.core.v1.Send.cause_periods:type_name -> quorate.v1.CausePeriod
+	68, // 36: quorate.core.v1.Send.job_control:type_name -> quorate.core.v1.JobControl
+	69, // 37: quorate.core.v1.Send.job_visit:type_name -> quorate.core.v1.JobVisit
+	55, // 38: quorate.core.v1.Attempt.command:type_name -> quorate.v1.Command
+	16, // 39: quorate.core.v1.Attempt.discovered:type_name -> quorate.core.v1.Read
+	16, // 40: quorate.core.v1.Attempt.fetched:type_name -> quorate.core.v1.Read
+	15, // 41: quorate.core.v1.Attempt.first_run:type_name -> quorate.core.v1.RunInputs
+	12, // 42: quorate.core.v1.Attempt.send:type_name -> quorate.core.v1.Send
+	14, // 43: quorate.core.v1.Attempt.lock_retention:type_name -> quorate.core.v1.LockRetention
+	31, // 44: quorate.core.v1.Attempt.expiry_floors:type_name -> quorate.core.v1.ExpiryFloor
+	70, // 45: quorate.core.v1.Attempt.index_inputs:type_name -> quorate.v1.IndexInputs
+	17, // 46: quorate.core.v1.Read.rows:type_name -> quorate.core.v1.Row
+	1,  // 47: quorate.core.v1.Outcome.status:type_name -> quorate.core.v1.OutcomeStatus
+	16, // 48: quorate.core.v1.Outcome.missing_read:type_name -> quorate.core.v1.Read
+	71, // 49: quorate.core.v1.Outcome.rejection:type_name -> quorate.v1.Rejection
+	17, // 50: quorate.core.v1.Outcome.writes:type_name -> quorate.core.v1.Row
+	72, // 51: quorate.core.v1.Outcome.intents:type_name -> quorate.v1.Intent
+	15, // 52: quorate.core.v1.Outcome.missing_read_run:type_name -> quorate.core.v1.RunInputs
+	12, // 53: quorate.core.v1.Outcome.sends:type_name -> quorate.core.v1.Send
+	19, // 54: quorate.core.v1.Outcome.deciding_entry:type_name -> quorate.core.v1.DecidingEntry
+	73, // 55: quorate.core.v1.Outcome.missing_index_scan:type_name -> quorate.v1.MissingIndexScan
+	74, // 56: quorate.core.v1.Metadata.sends:type_name -> quorate.v1.SendQueueState
+	75, // 57: quorate.core.v1.Metadata.archive:type_name -> quorate.v1.ArchiveState
+	24, // 58: quorate.core.v1.Metadata.run_debts:type_name -> quorate.core.v1.RunDebt
+	25, // 59: quorate.core.v1.Metadata.dedup_collection:type_name -> quorate.core.v1.DedupCollection
+	23, // 60: quorate.core.v1.Metadata.references:type_name -> quorate.core.v1.ReferenceState
+	22, // 61: quorate.core.v1.Metadata.forwarded_sends:type_name -> quorate.core.v1.ForwardedSends
+	21, // 62: quorate.core.v1.Metadata.reported_backlogs:type_name -> quorate.core.v1.SendBacklog
+	21, // 63: quorate.core.v1.Metadata.peer_backlogs:type_name -> quorate.core.v1.SendBacklog
+	33, // 64: quorate.core.v1.Metadata.expiries:type_name -> quorate.core.v1.ExpiryState
+	63, // 65: quorate.core.v1.Metadata.job_cancellations:type_name -> quorate.core.v1.JobCancellations
+	76, // 66: quorate.core.v1.IndexState.status:type_name -> quorate.v1.IndexStatus
+	31, // 67: quorate.core.v1.ExpiredDependents.floor:type_name -> quorate.core.v1.ExpiryFloor
+	77, // 68: quorate.core.v1.ExpiredDependents.rows:type_name -> quorate.v1.DependentRow
+	78, // 69: quorate.core.v1.ExpiryState.status:type_name -> quorate.v1.ExpiryStatus
+	79, // 70: quorate.core.v1.DedupRecord.receipt:type_name -> quorate.v1.Receipt
+	71, // 71: quorate.core.v1.DedupRecord.rejection:type_name -> quorate.v1.Rejection
+	13, // 72: quorate.core.v1.Hold.attempt:type_name -> quorate.core.v1.Attempt
+	10, // 73: quorate.core.v1.Waiter.message:type_name -> quorate.core.v1.ChannelMessage
+	8,  // 74: quorate.core.v1.Channel.sent:type_name -> quorate.core.v1.ChannelCursor
+	8,  // 75: quorate.core.v1.Channel.acknowledged:type_name -> quorate.core.v1.ChannelCursor
+	8,  // 76: quorate.core.v1.Channel.received:type_name -> quorate.core.v1.ChannelCursor
+	9,  // 77: quorate.core.v1.PeerMessage.channel_batch:type_name -> quorate.core.v1.ChannelBatch
+	2,  // 78: quorate.core.v1.PeerMessage.hop:type_name -> quorate.core.v1.Hop
+	54, // 79: quorate.core.v1.PeerMessage.digest_report:type_name -> quorate.core.v1.DigestReport
+	52, // 80: quorate.core.v1.PeerMessage.signature_request:type_name -> quorate.core.v1.SignatureRequest
+	53, // 81: quorate.core.v1.PeerMessage.signature_reply:type_name -> quorate.core.v1.SignatureReply
+	49, // 82: quorate.core.v1.PeerMessage.read_check_request:type_name -> quorate.core.v1.ReadCheckRequest
+	51, // 83: quorate.core.v1.PeerMessage.read_check_reply:type_name -> quorate.core.v1.ReadCheckReply
+	47, // 84: quorate.core.v1.PeerMessage.epoch_age:type_name -> quorate.core.v1.EpochAge
+	50, // 85: quorate.core.v1.PeerMessage.time_floor:type_name -> quorate.core.v1.TimeFloor
+	46, // 86: quorate.core.v1.PeerMessage.archive_request:type_name -> quorate.core.v1.ArchiveRequest
+	44, // 87: quorate.core.v1.PeerMessage.segment_request:type_name -> quorate.core.v1.SegmentRequest
+	45, // 88: quorate.core.v1.PeerMessage.segment_reply:type_name -> quorate.core.v1.SegmentReply
+	5,  // 89: quorate.core.v1.SegmentRequest.mark:type_name -> quorate.core.v1.ArchiveMark
+	5,  // 90: quorate.core.v1.SegmentReply.mark:type_name -> quorate.core.v1.ArchiveMark
+	16, // 91: quorate.core.v1.ReadSet.reads:type_name -> quorate.core.v1.Read
+	48, // 92: quorate.core.v1.ReadCheckRequest.read_set:type_name -> quorate.core.v1.ReadSet
+	93, // [93:93] is the sub-list for method output_type
+	93, // [93:93] is the sub-list for method input_type
+	93, // [93:93] is the sub-list for extension type_name
+	93, // [93:93] is the sub-list for extension extendee
+	0,  // [0:93] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_corepb_core_proto_init() }
@@ -5826,6 +5856,7 @@ func file_internal_core_corepb_core_proto_init() {
 		(*Item_ExpiryStep)(nil),
 		(*Item_IndexStep)(nil),
 		(*Item_PaymentReport)(nil),
+		(*Item_JobCancellations)(nil),
 	}
 	file_internal_core_corepb_core_proto_msgTypes[7].OneofWrappers = []any{
 		(*ChannelMessage_Prepare)(nil),

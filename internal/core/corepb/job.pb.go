@@ -929,6 +929,61 @@ func (x *JobVisit) GetRowKey() []byte {
 	return nil
 }
 
+// JobCancellations lists the jobs that a partition's handlers have cancelled. From protocol 5.
+type JobCancellations struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The number of the partition's cancellations that precede keys.
+	FirstIndex uint64 `protobuf:"varint,1,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
+	// Each is a JobStatus.key.
+	Keys          []string `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *JobCancellations) Reset() {
+	*x = JobCancellations{}
+	mi := &file_internal_core_corepb_job_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *JobCancellations) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*JobCancellations) ProtoMessage() {}
+
+func (x *JobCancellations) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_corepb_job_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use JobCancellations.ProtoReflect.Descriptor instead.
+func (*JobCancellations) Descriptor() ([]byte, []int) {
+	return file_internal_core_corepb_job_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *JobCancellations) GetFirstIndex() uint64 {
+	if x != nil {
+		return x.FirstIndex
+	}
+	return 0
+}
+
+func (x *JobCancellations) GetKeys() []string {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
 var File_internal_core_corepb_job_proto protoreflect.FileDescriptor
 
 const file_internal_core_corepb_job_proto_rawDesc = "" +
@@ -1003,7 +1058,11 @@ const file_internal_core_corepb_job_proto_rawDesc = "" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\";\n" +
 	"\bJobVisit\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x17\n" +
-	"\arow_key\x18\x02 \x01(\fR\x06rowKey*T\n" +
+	"\arow_key\x18\x02 \x01(\fR\x06rowKey\"G\n" +
+	"\x10JobCancellations\x12\x1f\n" +
+	"\vfirst_index\x18\x01 \x01(\x04R\n" +
+	"firstIndex\x12\x12\n" +
+	"\x04keys\x18\x02 \x03(\tR\x04keys*T\n" +
 	"\bJobPhase\x12\x16\n" +
 	"\x12JOB_PHASE_SCANNING\x10\x00\x12\x18\n" +
 	"\x14JOB_PHASE_MOVED_ROWS\x10\x01\x12\x16\n" +
@@ -1022,7 +1081,7 @@ func file_internal_core_corepb_job_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_core_corepb_job_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_core_corepb_job_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_internal_core_corepb_job_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_core_corepb_job_proto_goTypes = []any{
 	(JobPhase)(0),                  // 0: quorate.core.v1.JobPhase
 	(*JobControl)(nil),             // 1: quorate.core.v1.JobControl
@@ -1036,29 +1095,30 @@ var file_internal_core_corepb_job_proto_goTypes = []any{
 	(*JobBatch)(nil),               // 9: quorate.core.v1.JobBatch
 	(*AwaitedAttempt)(nil),         // 10: quorate.core.v1.AwaitedAttempt
 	(*JobVisit)(nil),               // 11: quorate.core.v1.JobVisit
-	(*wire.JobControlRequest)(nil), // 12: quorate.v1.JobControlRequest
-	(*wire.JobDeclaration)(nil),    // 13: quorate.v1.JobDeclaration
-	(*wire.JobStatus)(nil),         // 14: quorate.v1.JobStatus
-	(*wire.CausePeriod)(nil),       // 15: quorate.v1.CausePeriod
-	(*wire.JobCounts)(nil),         // 16: quorate.v1.JobCounts
-	(*wire.JobFailure)(nil),        // 17: quorate.v1.JobFailure
+	(*JobCancellations)(nil),       // 12: quorate.core.v1.JobCancellations
+	(*wire.JobControlRequest)(nil), // 13: quorate.v1.JobControlRequest
+	(*wire.JobDeclaration)(nil),    // 14: quorate.v1.JobDeclaration
+	(*wire.JobStatus)(nil),         // 15: quorate.v1.JobStatus
+	(*wire.CausePeriod)(nil),       // 16: quorate.v1.CausePeriod
+	(*wire.JobCounts)(nil),         // 17: quorate.v1.JobCounts
+	(*wire.JobFailure)(nil),        // 18: quorate.v1.JobFailure
 }
 var file_internal_core_corepb_job_proto_depIdxs = []int32{
 	2,  // 0: quorate.core.v1.JobControl.start:type_name -> quorate.core.v1.JobSpecification
-	12, // 1: quorate.core.v1.JobSpecification.options:type_name -> quorate.v1.JobControlRequest
-	13, // 2: quorate.core.v1.JobSpecification.declaration:type_name -> quorate.v1.JobDeclaration
-	14, // 3: quorate.core.v1.JobRecord.status:type_name -> quorate.v1.JobStatus
+	13, // 1: quorate.core.v1.JobSpecification.options:type_name -> quorate.v1.JobControlRequest
+	14, // 2: quorate.core.v1.JobSpecification.declaration:type_name -> quorate.v1.JobDeclaration
+	15, // 3: quorate.core.v1.JobRecord.status:type_name -> quorate.v1.JobStatus
 	2,  // 4: quorate.core.v1.JobRecord.specification:type_name -> quorate.core.v1.JobSpecification
-	15, // 5: quorate.core.v1.JobRecord.cause_periods:type_name -> quorate.v1.CausePeriod
+	16, // 5: quorate.core.v1.JobRecord.cause_periods:type_name -> quorate.v1.CausePeriod
 	6,  // 6: quorate.core.v1.JobDirective.start:type_name -> quorate.core.v1.JobRunStart
 	2,  // 7: quorate.core.v1.JobRunStart.specification:type_name -> quorate.core.v1.JobSpecification
-	15, // 8: quorate.core.v1.JobRunStart.cause_periods:type_name -> quorate.v1.CausePeriod
-	16, // 9: quorate.core.v1.JobReport.counts:type_name -> quorate.v1.JobCounts
-	17, // 10: quorate.core.v1.JobReport.failure:type_name -> quorate.v1.JobFailure
+	16, // 8: quorate.core.v1.JobRunStart.cause_periods:type_name -> quorate.v1.CausePeriod
+	17, // 9: quorate.core.v1.JobReport.counts:type_name -> quorate.v1.JobCounts
+	18, // 10: quorate.core.v1.JobReport.failure:type_name -> quorate.v1.JobFailure
 	5,  // 11: quorate.core.v1.JobProgress.directive:type_name -> quorate.core.v1.JobDirective
 	0,  // 12: quorate.core.v1.JobProgress.phase:type_name -> quorate.core.v1.JobPhase
 	10, // 13: quorate.core.v1.JobProgress.awaited_attempts:type_name -> quorate.core.v1.AwaitedAttempt
-	16, // 14: quorate.core.v1.JobProgress.unreported_counts:type_name -> quorate.v1.JobCounts
+	17, // 14: quorate.core.v1.JobProgress.unreported_counts:type_name -> quorate.v1.JobCounts
 	15, // [15:15] is the sub-list for method output_type
 	15, // [15:15] is the sub-list for method input_type
 	15, // [15:15] is the sub-list for extension type_name
@@ -1077,7 +1137,7 @@ func file_internal_core_corepb_job_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_corepb_job_proto_rawDesc), len(file_internal_core_corepb_job_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

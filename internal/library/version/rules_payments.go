@@ -1,0 +1,15 @@
+package version
+
+// The rules of protocol 5 about payments and operators' decisions.
+const (
+	// EventEvidence refuses a resolution whose operator has not seen an event, or an earlier resolution, of its payment.
+	EventEvidence Rule = Fifth
+	// EscalatedEvents gives an operator each event that no module can take.
+	EscalatedEvents Rule = Fifth
+	// ConfirmedStatements ignores a statement's mark of a key once the gateway has confirmed that payment.
+	ConfirmedStatements Rule = Fifth
+	// LoggedJobCancellations names in the log each job that a handler has cancelled, so that its loss is reported.
+	LoggedJobCancellations Rule = Fifth
+	// LaterGatewayPauses extends a pause of all gateways to those that have no outbox yet.
+	LaterGatewayPauses Rule = Fifth
+)
