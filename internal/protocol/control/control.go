@@ -29,6 +29,8 @@ type Config struct {
 	// VerifyArtifact may compile for many seconds. It runs on VerifyLoop.
 	VerifyArtifact func(artifact *wire.Artifact) error
 	VerifyLoop     loop.Loop
+	// ReadTrustedClock is clockguard.Guard.ReadTrustedClock.
+	ReadTrustedClock func() (unixNanos int64, isTrusted bool)
 	// Partitions routes a request to the leader of its group.
 	Partitions group.Service
 	// PublishCatalog receives each committed catalog, encoded. It must not block.
@@ -45,6 +47,8 @@ type Control struct {
 	status  group.Status
 	// unansweredCount is the only field that other loops use.
 	unansweredCount atomic.Int64
+	// isClockCheckScheduled is set while a deployment waits for a trusted clock.
+	isClockCheckScheduled bool
 
 	// The remaining fields belong to the current term of leadership.
 	submissions     []*submission

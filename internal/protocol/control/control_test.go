@@ -43,6 +43,8 @@ type fixture struct {
 	catalog     *wire.Catalog
 	partitions  [partitionCount]fakePartition
 	isCompiling bool
+	// isClockUntrusted is the verdict of the clock guard.
+	isClockUntrusted bool
 	// afterStage runs after each successful StageModule.
 	afterStage func(partition *fakePartition)
 }
@@ -75,7 +77,8 @@ func (f *fixture) startLeader() {
 			f.catalog = &wire.Catalog{}
 			require.NoError(f.t, f.catalog.UnmarshalVT(encoded))
 		},
-		Logger: slog.New(slog.DiscardHandler),
+		ReadTrustedClock: func() (int64, bool) { return f.loop.GetUnixNanos(), !f.isClockUntrusted },
+		Logger:           slog.New(slog.DiscardHandler),
 	})
 	require.NoError(f.t, f.control.Restore(f.logIndex))
 	f.term++

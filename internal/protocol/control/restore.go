@@ -29,7 +29,7 @@ type RestoreOptions struct {
 	Partitions []RestoredPartition
 	// UnixNanos dates the versions that only the partitions know, unless they do.
 	UnixNanos int64
-	// Until, if it is set, must follow every deployment in Store and Entries.
+	// Until, if it is set, is the time at which the Partitions end.
 	Until time.Time
 	// KeepTokens keeps the credentials, although one may have been revoked since.
 	KeepTokens bool
@@ -52,9 +52,6 @@ func RestoreState(options RestoreOptions) error {
 			return err
 		}
 	}
-	if err := m.checkDeployedBefore(options.Until); err != nil {
-		return err
-	}
 	stagedCounts := map[string]int{}
 	for _, partition := range options.Partitions {
 		for _, version := range partition.ListStagedVersions() {
@@ -64,6 +61,9 @@ func RestoreState(options RestoreOptions) error {
 				m.storeArtifact(version.CodeHash, partition.ReadCompressedArtifact(version.CodeHash))
 			}
 		}
+	}
+	if err := m.checkDeployedBefore(options.Until, stagedCounts); err != nil {
+		return err
 	}
 	for _, module := range m.catalog.Modules {
 		m.resumeNewestActivation(module, options.Partitions)
@@ -95,12 +95,15 @@ func RestoreState(options RestoreOptions) error {
 	return m.store.Err()
 }
 
-func (m *machine) checkDeployedBefore(until time.Time) error {
-	for _, module := range m.catalog.Modules {
-		for _, version := range module.Versions {
-			if deployed := time.Unix(0, version.DeployedUnixNanos).UTC(); !until.IsZero() && until.Before(deployed) {
+// checkDeployedBefore refuses a deployment that began after until. One that has finished, or that a partition has staged,
+// precedes until by the order of the backup. Only the others are judged by their stamps, which a fast clock may have given.
+func (m *machine) checkDeployedBefore(until time.Time, stagedCounts map[string]int) error {
+	for _, pending := range m.state.Pending {
+		for _, version := range m.findModule(pending.Module).Versions {
+			isUnstaged := bytes.Equal(version.CodeHash, pending.CodeHash) && stagedCounts[string(version.CodeHash)] == 0
+			if deployed := time.Unix(0, version.DeployedUnixNanos).UTC(); isUnstaged && !until.IsZero() && until.Before(deployed) {
 				return fmt.Errorf("until is %s, expected a time after the deployment of %s at %s, or an earlier backup",
-					until.Format(time.RFC3339Nano), module.Name, deployed.Format(time.RFC3339Nano))
+					until.Format(time.RFC3339Nano), pending.Module, deployed.Format(time.RFC3339Nano))
 			}
 		}
 	}

@@ -86,3 +86,26 @@ func TestRestoreKeepsNoTokenOfTheOldConfigsValid(t *testing.T) {
 	require.Len(t, kept, 1)
 	require.Equal(t, credentials[2].TokenHash, kept[0].TokenHash)
 }
+
+func TestDeploymentWaitsForATrustedClock(t *testing.T) {
+	f := newFixture(t)
+	f.isClockUntrusted = true
+	response := f.deploy(1, firstVersion)
+	require.Empty(t, f.catalog.Modules)
+	f.isClockUntrusted = false
+	f.scheduler.RunFor(5 * time.Second)
+	f.requireActive(response.CodeHash)
+}
+
+func TestUntilIsComparedOnlyWithTheStampOfAnUnstagedDeployment(t *testing.T) {
+	f := newFixture(t)
+	options := control.RestoreOptions{Store: f.store, Until: time.Unix(0, f.loop.GetUnixNanos()-1)}
+	f.requireActive(f.deploy(1, firstVersion).CodeHash)
+	require.NoError(t, control.RestoreState(options), "a finished deployment is in every snapshot")
+
+	f.partitions[0].isDown = true
+	f.deploy(2, secondVersion)
+	require.ErrorContains(t, control.RestoreState(options), "expected a time after the deployment of counter")
+	options.Partitions = []control.RestoredPartition{deployedPartition{string(f.catalog.Modules[0].Versions[1].CodeHash)}}
+	require.NoError(t, control.RestoreState(options), "a partition has staged it before until")
+}

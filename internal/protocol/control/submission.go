@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/nivara-health/quorate/internal/contract/execution"
 	"github.com/nivara-health/quorate/internal/contract/wire"
@@ -19,6 +20,7 @@ const (
 	// MaxCatalogBytes bounds the manifests of all versions of all modules together.
 	MaxCatalogBytes = 16 << 20
 
+	clockCheckInterval = 100 * time.Millisecond
 	maxSubmissionCount = 8
 	// maxWaiterCount bounds the repeats of one operation that wait for its outcome.
 	maxWaiterCount         = 16
@@ -37,7 +39,7 @@ type phase int
 
 const (
 	phaseVerifying phase = iota
-	// phaseVerified lasts while another deployment of the module is pending.
+	// phaseVerified lasts while another deployment of the module is pending, or the clock is untrusted.
 	phaseVerified
 	phaseProposed
 	phaseCommitted
@@ -279,10 +281,26 @@ func (c *Control) proposeDeployment(s *submission) {
 		s.respond(wire.Code_CODE_TOO_LARGE, fmt.Sprintf("the catalog would have %d bytes, limit %d", size, MaxCatalogBytes))
 		return
 	}
+	unixNanos, isTrusted := c.config.ReadTrustedClock()
+	if !isTrusted {
+		c.scheduleClockCheck()
+		return
+	}
 	deploymentProposedStep.Record()
-	s.phase = phaseProposed
-	s.version.DeployedUnixNanos = c.config.Loop.GetUnixNanos()
+	s.phase, s.version.DeployedUnixNanos = phaseProposed, unixNanos
 	c.propose(&controlpb.Entry{Change: &controlpb.Entry_Begin{Begin: &controlpb.BeginDeployment{
 		OperationId: s.request.OperationId, Version: wire.Marshal(s.version), CompressedArtifact: s.request.CompressedArtifact,
 	}}})
+}
+
+func (c *Control) scheduleClockCheck() {
+	if c.isClockCheckScheduled {
+		return
+	}
+	c.isClockCheckScheduled = true
+	c.config.Loop.PostAfter(clockCheckInterval, func() {
+		if c.isClockCheckScheduled = false; c.status.Leading {
+			c.advanceSubmissions()
+		}
+	})
 }

@@ -33,9 +33,7 @@ type seedRange struct {
 	// minCount seeds always run. Another searchCount run in each round that finds one of counterNames at zero.
 	minCount, searchCount uint64
 	counterNames          []string
-	// skipsRestores is set where a seed with a restore takes minutes.
-	skipsRestores bool
-	// nextIndex counts the seeds that takeSeeds has returned or skipped.
+	// nextIndex counts the seeds that takeSeeds has returned.
 	nextIndex uint64
 }
 
@@ -43,8 +41,8 @@ type seedRange struct {
 func listSeedRanges() []*seedRange {
 	return []*seedRange{
 		{firstSeed: firstRegionSeed, interval: 1, minCount: 3, searchCount: 3, counterNames: []string{counterRegionHealed, "replica.add_voter"}},
-		{firstSeed: firstCurrentIndexSeed, interval: 1, minCount: 2, searchCount: 2, counterNames: slices.Concat(indexCounterNames, indexStepNames), skipsRestores: true},
-		{firstSeed: firstJobSeed, interval: 1, minCount: 3, searchCount: 6, counterNames: jobCounterNames, skipsRestores: true},
+		{firstSeed: firstCurrentIndexSeed, interval: 1, minCount: 2, searchCount: 2, counterNames: slices.Concat(indexCounterNames, indexStepNames)},
+		{firstSeed: firstJobSeed, interval: 1, minCount: 3, searchCount: 6, counterNames: jobCounterNames},
 		{firstSeed: firstACHSeed, interval: 1, minCount: 2, searchCount: 2, counterNames: []string{counterPaymentReturned, counterPaymentFinal, "core.unconfirm_payment"}},
 		{firstSeed: firstExpirySeed, interval: 1, minCount: 4, searchCount: 4, counterNames: expiryCounterNames},
 		{firstSeed: firstLocationSeed, interval: locationSeedInterval, minCount: 8, searchCount: 4, counterNames: locationCounterNames},
@@ -60,9 +58,7 @@ func listSeedRanges() []*seedRange {
 // takeSeeds returns the next count seeds, or fewer at maxSeedCount.
 func (r *seedRange) takeSeeds(count uint64) (seeds []uint64) {
 	for ; uint64(len(seeds)) < count && r.nextIndex < maxSeedCount; r.nextIndex++ {
-		if seed := r.firstSeed + r.nextIndex*r.interval; !r.skipsRestores || GetMode(seed) != ModeRestore {
-			seeds = append(seeds, seed)
-		}
+		seeds = append(seeds, r.firstSeed+r.nextIndex*r.interval)
 	}
 	return seeds
 }
