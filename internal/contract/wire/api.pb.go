@@ -971,8 +971,10 @@ type StageModule struct {
 	// compiled the version, or is refused with CODE_NOT_FOUND if it is not stored.
 	CompressedArtifact []byte `protobuf:"bytes,1,opt,name=compressed_artifact,json=compressedArtifact,proto3" json:"compressed_artifact,omitempty"`
 	CodeHash           []byte `protobuf:"bytes,2,opt,name=code_hash,json=codeHash,proto3" json:"code_hash,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// As in ActivateModule.
+	ProtocolVersion uint32 `protobuf:"varint,3,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *StageModule) Reset() {
@@ -1019,15 +1021,24 @@ func (x *StageModule) GetCodeHash() []byte {
 	return nil
 }
 
+func (x *StageModule) GetProtocolVersion() uint32 {
+	if x != nil {
+		return x.ProtocolVersion
+	}
+	return 0
+}
+
 // ActivateModule makes a staged version current, unless the module has
 // already been activated by a greater (control_epoch, control_index).
 type ActivateModule struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	CodeHash      []byte                 `protobuf:"bytes,1,opt,name=code_hash,json=codeHash,proto3" json:"code_hash,omitempty"`
-	ControlEpoch  uint64                 `protobuf:"varint,2,opt,name=control_epoch,json=controlEpoch,proto3" json:"control_epoch,omitempty"`
-	ControlIndex  uint64                 `protobuf:"varint,3,opt,name=control_index,json=controlIndex,proto3" json:"control_index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	CodeHash     []byte                 `protobuf:"bytes,1,opt,name=code_hash,json=codeHash,proto3" json:"code_hash,omitempty"`
+	ControlEpoch uint64                 `protobuf:"varint,2,opt,name=control_epoch,json=controlEpoch,proto3" json:"control_epoch,omitempty"`
+	ControlIndex uint64                 `protobuf:"varint,3,opt,name=control_index,json=controlIndex,proto3" json:"control_index,omitempty"`
+	// Only in a request: the control group's protocol version, which the leader adopts for the entry.
+	ProtocolVersion uint32 `protobuf:"varint,4,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ActivateModule) Reset() {
@@ -1077,6 +1088,13 @@ func (x *ActivateModule) GetControlEpoch() uint64 {
 func (x *ActivateModule) GetControlIndex() uint64 {
 	if x != nil {
 		return x.ControlIndex
+	}
+	return 0
+}
+
+func (x *ActivateModule) GetProtocolVersion() uint32 {
+	if x != nil {
+		return x.ProtocolVersion
 	}
 	return 0
 }
@@ -3159,14 +3177,16 @@ const file_internal_contract_wire_api_proto_rawDesc = "" +
 	"\x16PartitionStatusRequest\x12\x14\n" +
 	"\x05local\x18\x01 \x01(\bR\x05local\x12)\n" +
 	"\x10include_activity\x18\x02 \x01(\bR\x0fincludeActivity\x12-\n" +
-	"\x12confirm_leadership\x18\x03 \x01(\bR\x11confirmLeadership\"[\n" +
+	"\x12confirm_leadership\x18\x03 \x01(\bR\x11confirmLeadership\"\x86\x01\n" +
 	"\vStageModule\x12/\n" +
 	"\x13compressed_artifact\x18\x01 \x01(\fR\x12compressedArtifact\x12\x1b\n" +
-	"\tcode_hash\x18\x02 \x01(\fR\bcodeHash\"w\n" +
+	"\tcode_hash\x18\x02 \x01(\fR\bcodeHash\x12)\n" +
+	"\x10protocol_version\x18\x03 \x01(\rR\x0fprotocolVersion\"\xa2\x01\n" +
 	"\x0eActivateModule\x12\x1b\n" +
 	"\tcode_hash\x18\x01 \x01(\fR\bcodeHash\x12#\n" +
 	"\rcontrol_epoch\x18\x02 \x01(\x04R\fcontrolEpoch\x12#\n" +
-	"\rcontrol_index\x18\x03 \x01(\x04R\fcontrolIndex\"\x80\x01\n" +
+	"\rcontrol_index\x18\x03 \x01(\x04R\fcontrolIndex\x12)\n" +
+	"\x10protocol_version\x18\x04 \x01(\rR\x0fprotocolVersion\"\x80\x01\n" +
 	"\rDeployRequest\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\fR\voperationId\x12/\n" +
 	"\x13compressed_artifact\x18\x02 \x01(\fR\x12compressedArtifact\x12\x1b\n" +

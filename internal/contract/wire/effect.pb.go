@@ -418,9 +418,11 @@ type Intent struct {
 	// True if it stands for a lost payment, whose handler has committed at leaf_index. It is never pending, and has no effect key.
 	IsLost bool `protobuf:"varint,53,opt,name=is_lost,json=isLost,proto3" json:"is_lost,omitempty"`
 	// From protocol 4: that of the command that emitted it, which its gateway calls and its callback continue.
-	Trace         *TraceContext `protobuf:"bytes,70,opt,name=trace,proto3" json:"trace,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Trace *TraceContext `protobuf:"bytes,70,opt,name=trace,proto3" json:"trace,omitempty"`
+	// From protocol 5: no row of entity with this time or a later one expires until the intent and its payment have finished.
+	AwaitedUnixSeconds int64 `protobuf:"zigzag64,90,opt,name=awaited_unix_seconds,json=awaitedUnixSeconds,proto3" json:"awaited_unix_seconds,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Intent) Reset() {
@@ -647,6 +649,13 @@ func (x *Intent) GetTrace() *TraceContext {
 		return x.Trace
 	}
 	return nil
+}
+
+func (x *Intent) GetAwaitedUnixSeconds() int64 {
+	if x != nil {
+		return x.AwaitedUnixSeconds
+	}
+	return 0
 }
 
 // CausePeriod is the log time in which consecutive steps that led to a send or an intent were due or ran.
@@ -1786,7 +1795,7 @@ var File_internal_contract_wire_effect_proto protoreflect.FileDescriptor
 const file_internal_contract_wire_effect_proto_rawDesc = "" +
 	"\n" +
 	"#internal/contract/wire/effect.proto\x12\n" +
-	"quorate.v1\x1a#internal/contract/wire/expiry.proto\x1a%internal/contract/wire/matching.proto\x1a\"internal/contract/wire/trace.proto\"\xc3\b\n" +
+	"quorate.v1\x1a#internal/contract/wire/expiry.proto\x1a%internal/contract/wire/matching.proto\x1a\"internal/contract/wire/trace.proto\"\xf5\b\n" +
 	"\x06Intent\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x10\n" +
@@ -1818,7 +1827,8 @@ const file_internal_contract_wire_effect_proto_rawDesc = "" +
 	"\x13return_period_nanos\x183 \x01(\x03R\x11returnPeriodNanos\x12D\n" +
 	"\x10previous_outcome\x184 \x01(\x0e2\x19.quorate.v1.EffectOutcomeR\x0fpreviousOutcome\x12\x17\n" +
 	"\ais_lost\x185 \x01(\bR\x06isLost\x12.\n" +
-	"\x05trace\x18F \x01(\v2\x18.quorate.v1.TraceContextR\x05trace\"^\n" +
+	"\x05trace\x18F \x01(\v2\x18.quorate.v1.TraceContextR\x05trace\x120\n" +
+	"\x14awaited_unix_seconds\x18Z \x01(\x12R\x12awaitedUnixSeconds\"^\n" +
 	"\vCausePeriod\x12(\n" +
 	"\x10start_unix_nanos\x18\x01 \x01(\x03R\x0estartUnixNanos\x12%\n" +
 	"\x0eduration_nanos\x18\x02 \x01(\x03R\rdurationNanos\"\xc8\x03\n" +

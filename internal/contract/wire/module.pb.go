@@ -294,7 +294,9 @@ type Manifest struct {
 	ExpiringKeyTypes []string      `protobuf:"bytes,91,rep,name=expiring_key_types,json=expiringKeyTypes,proto3" json:"expiring_key_types,omitempty"`
 	Indexes          []*TableIndex `protobuf:"bytes,92,rep,name=indexes,proto3" json:"indexes,omitempty"`
 	// From protocol 4.
-	Jobs          []*JobDeclaration `protobuf:"bytes,93,rep,name=jobs,proto3" json:"jobs,omitempty"`
+	Jobs []*JobDeclaration `protobuf:"bytes,93,rep,name=jobs,proto3" json:"jobs,omitempty"`
+	// Set with expiring_key_types by an SDK that refuses a key whose date is below the floor. From protocol 5, no other version's keys expire.
+	HasDatedKeys  bool `protobuf:"varint,110,opt,name=has_dated_keys,json=hasDatedKeys,proto3" json:"has_dated_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -411,6 +413,13 @@ func (x *Manifest) GetJobs() []*JobDeclaration {
 		return x.Jobs
 	}
 	return nil
+}
+
+func (x *Manifest) GetHasDatedKeys() bool {
+	if x != nil {
+		return x.HasDatedKeys
+	}
+	return false
 }
 
 // Target is a command that the module sends, with the request as the sender declares it.
@@ -1652,7 +1661,7 @@ const file_internal_contract_wire_module_proto_rawDesc = "" +
 	"\n" +
 	"fuel_limit\x18\x03 \x01(\x04R\tfuelLimit\x12,\n" +
 	"\x12memory_limit_pages\x18\x04 \x01(\rR\x10memoryLimitPages\x12'\n" +
-	"\x0fsandbox_version\x18\x05 \x01(\rR\x0esandboxVersion\"\x93\x04\n" +
+	"\x0fsandbox_version\x18\x05 \x01(\rR\x0esandboxVersion\"\xb9\x04\n" +
 	"\bManifest\x12\x16\n" +
 	"\x06module\x18\x01 \x01(\tR\x06module\x12/\n" +
 	"\bhandlers\x18\x02 \x03(\v2\x13.quorate.v1.HandlerR\bhandlers\x129\n" +
@@ -1665,7 +1674,8 @@ const file_internal_contract_wire_module_proto_rawDesc = "" +
 	"\bexpiries\x18Z \x03(\v2\x17.quorate.v1.TableExpiryR\bexpiries\x12,\n" +
 	"\x12expiring_key_types\x18[ \x03(\tR\x10expiringKeyTypes\x120\n" +
 	"\aindexes\x18\\ \x03(\v2\x16.quorate.v1.TableIndexR\aindexes\x12.\n" +
-	"\x04jobs\x18] \x03(\v2\x1a.quorate.v1.JobDeclarationR\x04jobs\"g\n" +
+	"\x04jobs\x18] \x03(\v2\x1a.quorate.v1.JobDeclarationR\x04jobs\x12$\n" +
+	"\x0ehas_dated_keys\x18n \x01(\bR\fhasDatedKeys\"g\n" +
 	"\x06Target\x12\x16\n" +
 	"\x06module\x18\x01 \x01(\tR\x06module\x12\x18\n" +
 	"\ahandler\x18\x02 \x01(\tR\ahandler\x12+\n" +

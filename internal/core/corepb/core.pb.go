@@ -1233,6 +1233,8 @@ type ChannelMessage struct {
 	//	*ChannelMessage_ExpiredDependents
 	//	*ChannelMessage_JobDirective
 	//	*ChannelMessage_JobReport
+	//	*ChannelMessage_ExpiryRound
+	//	*ChannelMessage_ExpiryVerdict
 	Body isChannelMessage_Body `protobuf_oneof:"body"`
 	// The version of the reference tables that is active on the sender.
 	ReferenceVersion uint64 `protobuf:"varint,82,opt,name=reference_version,json=referenceVersion,proto3" json:"reference_version,omitempty"`
@@ -1358,6 +1360,24 @@ func (x *ChannelMessage) GetJobReport() *JobReport {
 	return nil
 }
 
+func (x *ChannelMessage) GetExpiryRound() *ExpiryRound {
+	if x != nil {
+		if x, ok := x.Body.(*ChannelMessage_ExpiryRound); ok {
+			return x.ExpiryRound
+		}
+	}
+	return nil
+}
+
+func (x *ChannelMessage) GetExpiryVerdict() *ExpiryVerdict {
+	if x != nil {
+		if x, ok := x.Body.(*ChannelMessage_ExpiryVerdict); ok {
+			return x.ExpiryVerdict
+		}
+	}
+	return nil
+}
+
 func (x *ChannelMessage) GetReferenceVersion() uint64 {
 	if x != nil {
 		return x.ReferenceVersion
@@ -1409,6 +1429,15 @@ type ChannelMessage_JobReport struct {
 	JobReport *JobReport `protobuf:"bytes,241,opt,name=job_report,json=jobReport,proto3,oneof"`
 }
 
+type ChannelMessage_ExpiryRound struct {
+	// From protocol 5. They replace expired_dependents.
+	ExpiryRound *ExpiryRound `protobuf:"bytes,231,opt,name=expiry_round,json=expiryRound,proto3,oneof"`
+}
+
+type ChannelMessage_ExpiryVerdict struct {
+	ExpiryVerdict *ExpiryVerdict `protobuf:"bytes,232,opt,name=expiry_verdict,json=expiryVerdict,proto3,oneof"`
+}
+
 func (*ChannelMessage_Prepare) isChannelMessage_Body() {}
 
 func (*ChannelMessage_Outcome) isChannelMessage_Body() {}
@@ -1426,6 +1455,10 @@ func (*ChannelMessage_ExpiredDependents) isChannelMessage_Body() {}
 func (*ChannelMessage_JobDirective) isChannelMessage_Body() {}
 
 func (*ChannelMessage_JobReport) isChannelMessage_Body() {}
+
+func (*ChannelMessage_ExpiryRound) isChannelMessage_Body() {}
+
+func (*ChannelMessage_ExpiryVerdict) isChannelMessage_Body() {}
 
 // ReferenceUpdate takes the reference tables from the previous version to version.
 type ReferenceUpdate struct {
@@ -3390,9 +3423,11 @@ func (x *IndexState) GetCursor() []byte {
 }
 
 type ExpiryFloor struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Module        string                 `protobuf:"bytes,1,opt,name=module,proto3" json:"module,omitempty"`
-	UnixNanos     int64                  `protobuf:"varint,2,opt,name=unix_nanos,json=unixNanos,proto3" json:"unix_nanos,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Module    string                 `protobuf:"bytes,1,opt,name=module,proto3" json:"module,omitempty"`
+	UnixNanos int64                  `protobuf:"varint,2,opt,name=unix_nanos,json=unixNanos,proto3" json:"unix_nanos,omitempty"`
+	// ExpiryState.expiring_names.
+	ExpiringNames []string `protobuf:"bytes,3,rep,name=expiring_names,json=expiringNames,proto3" json:"expiring_names,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3441,7 +3476,342 @@ func (x *ExpiryFloor) GetUnixNanos() int64 {
 	return 0
 }
 
-// ExpiredDependents lists the receiver's rows that depend on rows which the sender has deleted below floor.
+func (x *ExpiryFloor) GetExpiringNames() []string {
+	if x != nil {
+		return x.ExpiringNames
+	}
+	return nil
+}
+
+// DependentMark names one dependent row as it was before its owner was deleted. From protocol 5.
+type DependentMark struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Row   *wire.DependentRow     `protobuf:"bytes,1,opt,name=row,proto3" json:"row,omitempty"`
+	// Unique on the row's partition. In a message, 0 stands for a row that has no mark.
+	Serial uint64 `protobuf:"varint,2,opt,name=serial,proto3" json:"serial,omitempty"`
+	// The time of the owner.
+	UnixSeconds int64 `protobuf:"zigzag64,3,opt,name=unix_seconds,json=unixSeconds,proto3" json:"unix_seconds,omitempty"`
+	// The owner has been deleted.
+	IsDue bool `protobuf:"varint,4,opt,name=is_due,json=isDue,proto3" json:"is_due,omitempty"`
+	// Only stored: the rounds whose verdict has not arrived.
+	RoundCount    uint32 `protobuf:"varint,5,opt,name=round_count,json=roundCount,proto3" json:"round_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DependentMark) Reset() {
+	*x = DependentMark{}
+	mi := &file_internal_core_corepb_core_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DependentMark) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DependentMark) ProtoMessage() {}
+
+func (x *DependentMark) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_corepb_core_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DependentMark.ProtoReflect.Descriptor instead.
+func (*DependentMark) Descriptor() ([]byte, []int) {
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *DependentMark) GetRow() *wire.DependentRow {
+	if x != nil {
+		return x.Row
+	}
+	return nil
+}
+
+func (x *DependentMark) GetSerial() uint64 {
+	if x != nil {
+		return x.Serial
+	}
+	return 0
+}
+
+func (x *DependentMark) GetUnixSeconds() int64 {
+	if x != nil {
+		return x.UnixSeconds
+	}
+	return 0
+}
+
+func (x *DependentMark) GetIsDue() bool {
+	if x != nil {
+		return x.IsDue
+	}
+	return false
+}
+
+func (x *DependentMark) GetRoundCount() uint32 {
+	if x != nil {
+		return x.RoundCount
+	}
+	return 0
+}
+
+type ExpiringOwner struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RowKey        []byte                 `protobuf:"bytes,1,opt,name=row_key,json=rowKey,proto3" json:"row_key,omitempty"`
+	Dependents    []*DependentMark       `protobuf:"bytes,2,rep,name=dependents,proto3" json:"dependents,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExpiringOwner) Reset() {
+	*x = ExpiringOwner{}
+	mi := &file_internal_core_corepb_core_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExpiringOwner) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExpiringOwner) ProtoMessage() {}
+
+func (x *ExpiringOwner) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_corepb_core_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExpiringOwner.ProtoReflect.Descriptor instead.
+func (*ExpiringOwner) Descriptor() ([]byte, []int) {
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *ExpiringOwner) GetRowKey() []byte {
+	if x != nil {
+		return x.RowKey
+	}
+	return nil
+}
+
+func (x *ExpiringOwner) GetDependents() []*DependentMark {
+	if x != nil {
+		return x.Dependents
+	}
+	return nil
+}
+
+// ExpiryRound marks the dependents of owners on each of its partitions, and then returns to that of the owners.
+type ExpiryRound struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Floor  *ExpiryFloor           `protobuf:"bytes,1,opt,name=floor,proto3" json:"floor,omitempty"`
+	Owners []*ExpiringOwner       `protobuf:"bytes,2,rep,name=owners,proto3" json:"owners,omitempty"`
+	// The partitions after the receiver. The last is that of the owners.
+	RemainingRoute []uint32 `protobuf:"varint,3,rep,packed,name=remaining_route,json=remainingRoute,proto3" json:"remaining_route,omitempty"`
+	// Those of the owners' partition when the round began.
+	Epoch              uint64 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	PeerFenceUnixNanos int64  `protobuf:"varint,5,opt,name=peer_fence_unix_nanos,json=peerFenceUnixNanos,proto3" json:"peer_fence_unix_nanos,omitempty"`
+	// A partition of the route was overdue.
+	IsCancelled   bool `protobuf:"varint,6,opt,name=is_cancelled,json=isCancelled,proto3" json:"is_cancelled,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExpiryRound) Reset() {
+	*x = ExpiryRound{}
+	mi := &file_internal_core_corepb_core_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExpiryRound) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExpiryRound) ProtoMessage() {}
+
+func (x *ExpiryRound) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_corepb_core_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExpiryRound.ProtoReflect.Descriptor instead.
+func (*ExpiryRound) Descriptor() ([]byte, []int) {
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *ExpiryRound) GetFloor() *ExpiryFloor {
+	if x != nil {
+		return x.Floor
+	}
+	return nil
+}
+
+func (x *ExpiryRound) GetOwners() []*ExpiringOwner {
+	if x != nil {
+		return x.Owners
+	}
+	return nil
+}
+
+func (x *ExpiryRound) GetRemainingRoute() []uint32 {
+	if x != nil {
+		return x.RemainingRoute
+	}
+	return nil
+}
+
+func (x *ExpiryRound) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *ExpiryRound) GetPeerFenceUnixNanos() int64 {
+	if x != nil {
+		return x.PeerFenceUnixNanos
+	}
+	return 0
+}
+
+func (x *ExpiryRound) GetIsCancelled() bool {
+	if x != nil {
+		return x.IsCancelled
+	}
+	return false
+}
+
+// ExpiryVerdict ends a round for the receiver's marks.
+type ExpiryVerdict struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Floor         *ExpiryFloor           `protobuf:"bytes,1,opt,name=floor,proto3" json:"floor,omitempty"`
+	Marks         []*DependentMark       `protobuf:"bytes,2,rep,name=marks,proto3" json:"marks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExpiryVerdict) Reset() {
+	*x = ExpiryVerdict{}
+	mi := &file_internal_core_corepb_core_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExpiryVerdict) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExpiryVerdict) ProtoMessage() {}
+
+func (x *ExpiryVerdict) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_corepb_core_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExpiryVerdict.ProtoReflect.Descriptor instead.
+func (*ExpiryVerdict) Descriptor() ([]byte, []int) {
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *ExpiryVerdict) GetFloor() *ExpiryFloor {
+	if x != nil {
+		return x.Floor
+	}
+	return nil
+}
+
+func (x *ExpiryVerdict) GetMarks() []*DependentMark {
+	if x != nil {
+		return x.Marks
+	}
+	return nil
+}
+
+// AwaitedTimes counts the unfinished intents and tracked payments of an entity by Intent.awaited_unix_seconds. From protocol 5.
+type AwaitedTimes struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Ascending. An intent may be counted under an earlier time than its own.
+	UnixSeconds   []int64  `protobuf:"zigzag64,1,rep,packed,name=unix_seconds,json=unixSeconds,proto3" json:"unix_seconds,omitempty"`
+	Counts        []uint64 `protobuf:"varint,2,rep,packed,name=counts,proto3" json:"counts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AwaitedTimes) Reset() {
+	*x = AwaitedTimes{}
+	mi := &file_internal_core_corepb_core_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AwaitedTimes) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AwaitedTimes) ProtoMessage() {}
+
+func (x *AwaitedTimes) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_corepb_core_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AwaitedTimes.ProtoReflect.Descriptor instead.
+func (*AwaitedTimes) Descriptor() ([]byte, []int) {
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *AwaitedTimes) GetUnixSeconds() []int64 {
+	if x != nil {
+		return x.UnixSeconds
+	}
+	return nil
+}
+
+func (x *AwaitedTimes) GetCounts() []uint64 {
+	if x != nil {
+		return x.Counts
+	}
+	return nil
+}
+
+// ExpiredDependents lists the receiver's rows that depend on rows which the sender has deleted below floor. Protocol 4 only.
 type ExpiredDependents struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Floor         *ExpiryFloor           `protobuf:"bytes,1,opt,name=floor,proto3" json:"floor,omitempty"`
@@ -3452,7 +3822,7 @@ type ExpiredDependents struct {
 
 func (x *ExpiredDependents) Reset() {
 	*x = ExpiredDependents{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[29]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3464,7 +3834,7 @@ func (x *ExpiredDependents) String() string {
 func (*ExpiredDependents) ProtoMessage() {}
 
 func (x *ExpiredDependents) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[29]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3477,7 +3847,7 @@ func (x *ExpiredDependents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpiredDependents.ProtoReflect.Descriptor instead.
 func (*ExpiredDependents) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{29}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ExpiredDependents) GetFloor() *ExpiryFloor {
@@ -3503,13 +3873,21 @@ type ExpiryState struct {
 	VisitedCount   uint64 `protobuf:"varint,3,opt,name=visited_count,json=visitedCount,proto3" json:"visited_count,omitempty"`
 	KeptRowCount   uint64 `protobuf:"varint,4,opt,name=kept_row_count,json=keptRowCount,proto3" json:"kept_row_count,omitempty"`
 	FailedRowCount uint64 `protobuf:"varint,5,opt,name=failed_row_count,json=failedRowCount,proto3" json:"failed_row_count,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The remaining fields exist from protocol 5.
+	// Sorted: "TYPE/TABLE" for each table whose rows may have expired, and "TYPE/" for the effect keys of an entity type.
+	ExpiringNames []string `protobuf:"bytes,6,rep,name=expiring_names,json=expiringNames,proto3" json:"expiring_names,omitempty"`
+	// The stored DependentMarks, and the last serial.
+	MarkCount      uint64 `protobuf:"varint,7,opt,name=mark_count,json=markCount,proto3" json:"mark_count,omitempty"`
+	LastMarkSerial uint64 `protobuf:"varint,8,opt,name=last_mark_serial,json=lastMarkSerial,proto3" json:"last_mark_serial,omitempty"`
+	// AwaitedTimes counts exactly the intents and tracked payments whose store keys precede this one.
+	AwaitedCursor []byte `protobuf:"bytes,9,opt,name=awaited_cursor,json=awaitedCursor,proto3" json:"awaited_cursor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ExpiryState) Reset() {
 	*x = ExpiryState{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[30]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3521,7 +3899,7 @@ func (x *ExpiryState) String() string {
 func (*ExpiryState) ProtoMessage() {}
 
 func (x *ExpiryState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[30]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3534,7 +3912,7 @@ func (x *ExpiryState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpiryState.ProtoReflect.Descriptor instead.
 func (*ExpiryState) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{30}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ExpiryState) GetStatus() *wire.ExpiryStatus {
@@ -3572,6 +3950,34 @@ func (x *ExpiryState) GetFailedRowCount() uint64 {
 	return 0
 }
 
+func (x *ExpiryState) GetExpiringNames() []string {
+	if x != nil {
+		return x.ExpiringNames
+	}
+	return nil
+}
+
+func (x *ExpiryState) GetMarkCount() uint64 {
+	if x != nil {
+		return x.MarkCount
+	}
+	return 0
+}
+
+func (x *ExpiryState) GetLastMarkSerial() uint64 {
+	if x != nil {
+		return x.LastMarkSerial
+	}
+	return 0
+}
+
+func (x *ExpiryState) GetAwaitedCursor() []byte {
+	if x != nil {
+		return x.AwaitedCursor
+	}
+	return nil
+}
+
 // FullScrubStep hashes the next keys of a FullScrub into the output digest.
 type FullScrubStep struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3581,7 +3987,7 @@ type FullScrubStep struct {
 
 func (x *FullScrubStep) Reset() {
 	*x = FullScrubStep{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[31]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3593,7 +3999,7 @@ func (x *FullScrubStep) String() string {
 func (*FullScrubStep) ProtoMessage() {}
 
 func (x *FullScrubStep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[31]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3606,7 +4012,7 @@ func (x *FullScrubStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FullScrubStep.ProtoReflect.Descriptor instead.
 func (*FullScrubStep) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{31}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{36}
 }
 
 // FullScrub is a pass over the whole state, which precedes the installation of a snapshot.
@@ -3622,7 +4028,7 @@ type FullScrub struct {
 
 func (x *FullScrub) Reset() {
 	*x = FullScrub{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[32]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3634,7 +4040,7 @@ func (x *FullScrub) String() string {
 func (*FullScrub) ProtoMessage() {}
 
 func (x *FullScrub) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[32]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3647,7 +4053,7 @@ func (x *FullScrub) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FullScrub.ProtoReflect.Descriptor instead.
 func (*FullScrub) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{32}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *FullScrub) GetFirstIndex() uint64 {
@@ -3688,7 +4094,7 @@ type Epoch struct {
 
 func (x *Epoch) Reset() {
 	*x = Epoch{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[33]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3700,7 +4106,7 @@ func (x *Epoch) String() string {
 func (*Epoch) ProtoMessage() {}
 
 func (x *Epoch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[33]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3713,7 +4119,7 @@ func (x *Epoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Epoch.ProtoReflect.Descriptor instead.
 func (*Epoch) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{33}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Epoch) GetId() uint64 {
@@ -3777,7 +4183,7 @@ type EndedTerm struct {
 
 func (x *EndedTerm) Reset() {
 	*x = EndedTerm{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[34]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3789,7 +4195,7 @@ func (x *EndedTerm) String() string {
 func (*EndedTerm) ProtoMessage() {}
 
 func (x *EndedTerm) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[34]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3802,7 +4208,7 @@ func (x *EndedTerm) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndedTerm.ProtoReflect.Descriptor instead.
 func (*EndedTerm) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{34}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *EndedTerm) GetEpoch() uint64 {
@@ -3842,7 +4248,7 @@ type DedupRecord struct {
 
 func (x *DedupRecord) Reset() {
 	*x = DedupRecord{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[35]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3854,7 +4260,7 @@ func (x *DedupRecord) String() string {
 func (*DedupRecord) ProtoMessage() {}
 
 func (x *DedupRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[35]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3867,7 +4273,7 @@ func (x *DedupRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DedupRecord.ProtoReflect.Descriptor instead.
 func (*DedupRecord) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{35}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *DedupRecord) GetRequestHash() []byte {
@@ -3921,7 +4327,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[36]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3933,7 +4339,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[36]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3946,7 +4352,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{36}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Hold) GetAttempt() *Attempt {
@@ -3995,7 +4401,7 @@ type Waiter struct {
 
 func (x *Waiter) Reset() {
 	*x = Waiter{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[37]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4007,7 +4413,7 @@ func (x *Waiter) String() string {
 func (*Waiter) ProtoMessage() {}
 
 func (x *Waiter) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[37]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4020,7 +4426,7 @@ func (x *Waiter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Waiter.ProtoReflect.Descriptor instead.
 func (*Waiter) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{37}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Waiter) GetHome() uint32 {
@@ -4095,7 +4501,7 @@ type Channel struct {
 
 func (x *Channel) Reset() {
 	*x = Channel{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[38]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4107,7 +4513,7 @@ func (x *Channel) String() string {
 func (*Channel) ProtoMessage() {}
 
 func (x *Channel) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[38]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4120,7 +4526,7 @@ func (x *Channel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Channel.ProtoReflect.Descriptor instead.
 func (*Channel) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{38}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Channel) GetPeer() uint32 {
@@ -4206,7 +4612,7 @@ type StoredMessage struct {
 
 func (x *StoredMessage) Reset() {
 	*x = StoredMessage{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[39]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4218,7 +4624,7 @@ func (x *StoredMessage) String() string {
 func (*StoredMessage) ProtoMessage() {}
 
 func (x *StoredMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[39]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4231,7 +4637,7 @@ func (x *StoredMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredMessage.ProtoReflect.Descriptor instead.
 func (*StoredMessage) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{39}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *StoredMessage) GetHash() []byte {
@@ -4292,7 +4698,7 @@ type PeerMessage struct {
 
 func (x *PeerMessage) Reset() {
 	*x = PeerMessage{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[40]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4304,7 +4710,7 @@ func (x *PeerMessage) String() string {
 func (*PeerMessage) ProtoMessage() {}
 
 func (x *PeerMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[40]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4317,7 +4723,7 @@ func (x *PeerMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerMessage.ProtoReflect.Descriptor instead.
 func (*PeerMessage) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{40}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *PeerMessage) GetChannelBatch() *ChannelBatch {
@@ -4480,7 +4886,7 @@ type SegmentRequest struct {
 
 func (x *SegmentRequest) Reset() {
 	*x = SegmentRequest{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[41]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4492,7 +4898,7 @@ func (x *SegmentRequest) String() string {
 func (*SegmentRequest) ProtoMessage() {}
 
 func (x *SegmentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[41]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4505,7 +4911,7 @@ func (x *SegmentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentRequest.ProtoReflect.Descriptor instead.
 func (*SegmentRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{41}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *SegmentRequest) GetEpoch() uint64 {
@@ -4549,7 +4955,7 @@ type SegmentReply struct {
 
 func (x *SegmentReply) Reset() {
 	*x = SegmentReply{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[42]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4561,7 +4967,7 @@ func (x *SegmentReply) String() string {
 func (*SegmentReply) ProtoMessage() {}
 
 func (x *SegmentReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[42]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4574,7 +4980,7 @@ func (x *SegmentReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentReply.ProtoReflect.Descriptor instead.
 func (*SegmentReply) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{42}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *SegmentReply) GetEpoch() uint64 {
@@ -4612,7 +5018,7 @@ type ArchiveRequest struct {
 
 func (x *ArchiveRequest) Reset() {
 	*x = ArchiveRequest{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[43]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4624,7 +5030,7 @@ func (x *ArchiveRequest) String() string {
 func (*ArchiveRequest) ProtoMessage() {}
 
 func (x *ArchiveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[43]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4637,7 +5043,7 @@ func (x *ArchiveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveRequest.ProtoReflect.Descriptor instead.
 func (*ArchiveRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{43}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ArchiveRequest) GetEpoch() uint64 {
@@ -4677,7 +5083,7 @@ type EpochAge struct {
 
 func (x *EpochAge) Reset() {
 	*x = EpochAge{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[44]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4689,7 +5095,7 @@ func (x *EpochAge) String() string {
 func (*EpochAge) ProtoMessage() {}
 
 func (x *EpochAge) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[44]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4702,7 +5108,7 @@ func (x *EpochAge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochAge.ProtoReflect.Descriptor instead.
 func (*EpochAge) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{44}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *EpochAge) GetEpoch() uint64 {
@@ -4751,7 +5157,7 @@ type ReadSet struct {
 
 func (x *ReadSet) Reset() {
 	*x = ReadSet{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[45]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4763,7 +5169,7 @@ func (x *ReadSet) String() string {
 func (*ReadSet) ProtoMessage() {}
 
 func (x *ReadSet) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[45]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4776,7 +5182,7 @@ func (x *ReadSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadSet.ProtoReflect.Descriptor instead.
 func (*ReadSet) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{45}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ReadSet) GetReads() []*Read {
@@ -4809,7 +5215,7 @@ type ReadCheckRequest struct {
 
 func (x *ReadCheckRequest) Reset() {
 	*x = ReadCheckRequest{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[46]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4821,7 +5227,7 @@ func (x *ReadCheckRequest) String() string {
 func (*ReadCheckRequest) ProtoMessage() {}
 
 func (x *ReadCheckRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[46]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4834,7 +5240,7 @@ func (x *ReadCheckRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadCheckRequest.ProtoReflect.Descriptor instead.
 func (*ReadCheckRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{46}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *ReadCheckRequest) GetId() uint64 {
@@ -4892,7 +5298,7 @@ type TimeFloor struct {
 
 func (x *TimeFloor) Reset() {
 	*x = TimeFloor{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[47]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4904,7 +5310,7 @@ func (x *TimeFloor) String() string {
 func (*TimeFloor) ProtoMessage() {}
 
 func (x *TimeFloor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[47]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4917,7 +5323,7 @@ func (x *TimeFloor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimeFloor.ProtoReflect.Descriptor instead.
 func (*TimeFloor) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{47}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *TimeFloor) GetTerm() uint64 {
@@ -4953,7 +5359,7 @@ type ReadCheckReply struct {
 
 func (x *ReadCheckReply) Reset() {
 	*x = ReadCheckReply{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[48]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4965,7 +5371,7 @@ func (x *ReadCheckReply) String() string {
 func (*ReadCheckReply) ProtoMessage() {}
 
 func (x *ReadCheckReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[48]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4978,7 +5384,7 @@ func (x *ReadCheckReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadCheckReply.ProtoReflect.Descriptor instead.
 func (*ReadCheckReply) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{48}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *ReadCheckReply) GetId() uint64 {
@@ -5012,7 +5418,7 @@ type SignatureRequest struct {
 
 func (x *SignatureRequest) Reset() {
 	*x = SignatureRequest{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[49]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5024,7 +5430,7 @@ func (x *SignatureRequest) String() string {
 func (*SignatureRequest) ProtoMessage() {}
 
 func (x *SignatureRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[49]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5037,7 +5443,7 @@ func (x *SignatureRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignatureRequest.ProtoReflect.Descriptor instead.
 func (*SignatureRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{49}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *SignatureRequest) GetText() string {
@@ -5059,7 +5465,7 @@ type SignatureReply struct {
 
 func (x *SignatureReply) Reset() {
 	*x = SignatureReply{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[50]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5071,7 +5477,7 @@ func (x *SignatureReply) String() string {
 func (*SignatureReply) ProtoMessage() {}
 
 func (x *SignatureReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[50]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5084,7 +5490,7 @@ func (x *SignatureReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignatureReply.ProtoReflect.Descriptor instead.
 func (*SignatureReply) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{50}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *SignatureReply) GetVerifierKey() string {
@@ -5120,7 +5526,7 @@ type DigestReport struct {
 
 func (x *DigestReport) Reset() {
 	*x = DigestReport{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[51]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5132,7 +5538,7 @@ func (x *DigestReport) String() string {
 func (*DigestReport) ProtoMessage() {}
 
 func (x *DigestReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[51]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5145,7 +5551,7 @@ func (x *DigestReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DigestReport.ProtoReflect.Descriptor instead.
 func (*DigestReport) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{51}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *DigestReport) GetEpoch() uint64 {
@@ -5264,7 +5670,7 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"epoch_ends\x18\xe6\x01 \x01(\fR\tepochEnds\x12!\n" +
 	"\fsender_index\x18\x0e \x01(\x04R\vsenderIndex\x12,\n" +
 	"\x12sender_root_prefix\x18\x0f \x01(\x06R\x10senderRootPrefix\x12:\n" +
-	"\x19decided_reference_version\x18\x1d \x01(\x04R\x17decidedReferenceVersion\"\x9b\x05\n" +
+	"\x19decided_reference_version\x18\x1d \x01(\x04R\x17decidedReferenceVersion\"\xa9\x06\n" +
 	"\x0eChannelMessage\x124\n" +
 	"\aprepare\x18\x01 \x01(\v2\x18.quorate.core.v1.AttemptH\x00R\aprepare\x124\n" +
 	"\aoutcome\x18\x02 \x01(\v2\x18.quorate.core.v1.OutcomeH\x00R\aoutcome\x12+\n" +
@@ -5275,7 +5681,9 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\x12expired_dependents\x18\xe6\x01 \x01(\v2\".quorate.core.v1.ExpiredDependentsH\x00R\x11expiredDependents\x12E\n" +
 	"\rjob_directive\x18\xf0\x01 \x01(\v2\x1d.quorate.core.v1.JobDirectiveH\x00R\fjobDirective\x12<\n" +
 	"\n" +
-	"job_report\x18\xf1\x01 \x01(\v2\x1a.quorate.core.v1.JobReportH\x00R\tjobReport\x12+\n" +
+	"job_report\x18\xf1\x01 \x01(\v2\x1a.quorate.core.v1.JobReportH\x00R\tjobReport\x12B\n" +
+	"\fexpiry_round\x18\xe7\x01 \x01(\v2\x1c.quorate.core.v1.ExpiryRoundH\x00R\vexpiryRound\x12H\n" +
+	"\x0eexpiry_verdict\x18\xe8\x01 \x01(\v2\x1e.quorate.core.v1.ExpiryVerdictH\x00R\rexpiryVerdict\x12+\n" +
 	"\x11reference_version\x18R \x01(\x04R\x10referenceVersionB\x06\n" +
 	"\x04body\"\xad\x02\n" +
 	"\x0fReferenceUpdate\x12\x18\n" +
@@ -5464,20 +5872,51 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"IndexState\x12/\n" +
 	"\x06status\x18\x01 \x01(\v2\x17.quorate.v1.IndexStatusR\x06status\x12\x1b\n" +
 	"\tcode_hash\x18\x02 \x01(\fR\bcodeHash\x12\x16\n" +
-	"\x06cursor\x18\x03 \x01(\fR\x06cursor\"D\n" +
+	"\x06cursor\x18\x03 \x01(\fR\x06cursor\"k\n" +
 	"\vExpiryFloor\x12\x16\n" +
 	"\x06module\x18\x01 \x01(\tR\x06module\x12\x1d\n" +
 	"\n" +
-	"unix_nanos\x18\x02 \x01(\x03R\tunixNanos\"u\n" +
+	"unix_nanos\x18\x02 \x01(\x03R\tunixNanos\x12%\n" +
+	"\x0eexpiring_names\x18\x03 \x03(\tR\rexpiringNames\"\xae\x01\n" +
+	"\rDependentMark\x12*\n" +
+	"\x03row\x18\x01 \x01(\v2\x18.quorate.v1.DependentRowR\x03row\x12\x16\n" +
+	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12!\n" +
+	"\funix_seconds\x18\x03 \x01(\x12R\vunixSeconds\x12\x15\n" +
+	"\x06is_due\x18\x04 \x01(\bR\x05isDue\x12\x1f\n" +
+	"\vround_count\x18\x05 \x01(\rR\n" +
+	"roundCount\"h\n" +
+	"\rExpiringOwner\x12\x17\n" +
+	"\arow_key\x18\x01 \x01(\fR\x06rowKey\x12>\n" +
+	"\n" +
+	"dependents\x18\x02 \x03(\v2\x1e.quorate.core.v1.DependentMarkR\n" +
+	"dependents\"\x8e\x02\n" +
+	"\vExpiryRound\x122\n" +
+	"\x05floor\x18\x01 \x01(\v2\x1c.quorate.core.v1.ExpiryFloorR\x05floor\x126\n" +
+	"\x06owners\x18\x02 \x03(\v2\x1e.quorate.core.v1.ExpiringOwnerR\x06owners\x12'\n" +
+	"\x0fremaining_route\x18\x03 \x03(\rR\x0eremainingRoute\x12\x14\n" +
+	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x121\n" +
+	"\x15peer_fence_unix_nanos\x18\x05 \x01(\x03R\x12peerFenceUnixNanos\x12!\n" +
+	"\fis_cancelled\x18\x06 \x01(\bR\visCancelled\"y\n" +
+	"\rExpiryVerdict\x122\n" +
+	"\x05floor\x18\x01 \x01(\v2\x1c.quorate.core.v1.ExpiryFloorR\x05floor\x124\n" +
+	"\x05marks\x18\x02 \x03(\v2\x1e.quorate.core.v1.DependentMarkR\x05marks\"I\n" +
+	"\fAwaitedTimes\x12!\n" +
+	"\funix_seconds\x18\x01 \x03(\x12R\vunixSeconds\x12\x16\n" +
+	"\x06counts\x18\x02 \x03(\x04R\x06counts\"u\n" +
 	"\x11ExpiredDependents\x122\n" +
 	"\x05floor\x18\x01 \x01(\v2\x1c.quorate.core.v1.ExpiryFloorR\x05floor\x12,\n" +
-	"\x04rows\x18\x02 \x03(\v2\x18.quorate.v1.DependentRowR\x04rows\"\xcc\x01\n" +
+	"\x04rows\x18\x02 \x03(\v2\x18.quorate.v1.DependentRowR\x04rows\"\xe3\x02\n" +
 	"\vExpiryState\x120\n" +
 	"\x06status\x18\x01 \x01(\v2\x18.quorate.v1.ExpiryStatusR\x06status\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\fR\x06cursor\x12#\n" +
 	"\rvisited_count\x18\x03 \x01(\x04R\fvisitedCount\x12$\n" +
 	"\x0ekept_row_count\x18\x04 \x01(\x04R\fkeptRowCount\x12(\n" +
-	"\x10failed_row_count\x18\x05 \x01(\x04R\x0efailedRowCount\"\x0f\n" +
+	"\x10failed_row_count\x18\x05 \x01(\x04R\x0efailedRowCount\x12%\n" +
+	"\x0eexpiring_names\x18\x06 \x03(\tR\rexpiringNames\x12\x1d\n" +
+	"\n" +
+	"mark_count\x18\a \x01(\x04R\tmarkCount\x12(\n" +
+	"\x10last_mark_serial\x18\b \x01(\x04R\x0elastMarkSerial\x12%\n" +
+	"\x0eawaited_cursor\x18\t \x01(\fR\rawaitedCursor\"\x0f\n" +
 	"\rFullScrubStep\"c\n" +
 	"\tFullScrub\x12\x1f\n" +
 	"\vfirst_index\x18\x01 \x01(\x04R\n" +
@@ -5648,7 +6087,7 @@ func file_internal_core_corepb_core_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_core_corepb_core_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_core_corepb_core_proto_msgTypes = make([]protoimpl.MessageInfo, 52)
+var file_internal_core_corepb_core_proto_msgTypes = make([]protoimpl.MessageInfo, 57)
 var file_internal_core_corepb_core_proto_goTypes = []any{
 	(ReferenceNotice)(0),          // 0: quorate.core.v1.ReferenceNotice
 	(OutcomeStatus)(0),            // 1: quorate.core.v1.OutcomeStatus
@@ -5682,154 +6121,167 @@ var file_internal_core_corepb_core_proto_goTypes = []any{
 	(*IndexStep)(nil),             // 29: quorate.core.v1.IndexStep
 	(*IndexState)(nil),            // 30: quorate.core.v1.IndexState
 	(*ExpiryFloor)(nil),           // 31: quorate.core.v1.ExpiryFloor
-	(*ExpiredDependents)(nil),     // 32: quorate.core.v1.ExpiredDependents
-	(*ExpiryState)(nil),           // 33: quorate.core.v1.ExpiryState
-	(*FullScrubStep)(nil),         // 34: quorate.core.v1.FullScrubStep
-	(*FullScrub)(nil),             // 35: quorate.core.v1.FullScrub
-	(*Epoch)(nil),                 // 36: quorate.core.v1.Epoch
-	(*EndedTerm)(nil),             // 37: quorate.core.v1.EndedTerm
-	(*DedupRecord)(nil),           // 38: quorate.core.v1.DedupRecord
-	(*Hold)(nil),                  // 39: quorate.core.v1.Hold
-	(*Waiter)(nil),                // 40: quorate.core.v1.Waiter
-	(*Channel)(nil),               // 41: quorate.core.v1.Channel
-	(*StoredMessage)(nil),         // 42: quorate.core.v1.StoredMessage
-	(*PeerMessage)(nil),           // 43: quorate.core.v1.PeerMessage
-	(*SegmentRequest)(nil),        // 44: quorate.core.v1.SegmentRequest
-	(*SegmentReply)(nil),          // 45: quorate.core.v1.SegmentReply
-	(*ArchiveRequest)(nil),        // 46: quorate.core.v1.ArchiveRequest
-	(*EpochAge)(nil),              // 47: quorate.core.v1.EpochAge
-	(*ReadSet)(nil),               // 48: quorate.core.v1.ReadSet
-	(*ReadCheckRequest)(nil),      // 49: quorate.core.v1.ReadCheckRequest
-	(*TimeFloor)(nil),             // 50: quorate.core.v1.TimeFloor
-	(*ReadCheckReply)(nil),        // 51: quorate.core.v1.ReadCheckReply
-	(*SignatureRequest)(nil),      // 52: quorate.core.v1.SignatureRequest
-	(*SignatureReply)(nil),        // 53: quorate.core.v1.SignatureReply
-	(*DigestReport)(nil),          // 54: quorate.core.v1.DigestReport
-	(*wire.Command)(nil),          // 55: quorate.v1.Command
-	(*wire.Query)(nil),            // 56: quorate.v1.Query
-	(*wire.EffectResult)(nil),     // 57: quorate.v1.EffectResult
-	(*wire.EffectOperation)(nil),  // 58: quorate.v1.EffectOperation
-	(*wire.StageModule)(nil),      // 59: quorate.v1.StageModule
-	(*wire.ActivateModule)(nil),   // 60: quorate.v1.ActivateModule
-	(*wire.ScopeChange)(nil),      // 61: quorate.v1.ScopeChange
-	(*wire.PaymentReport)(nil),    // 62: quorate.v1.PaymentReport
-	(*JobCancellations)(nil),      // 63: quorate.core.v1.JobCancellations
-	(*JobDirective)(nil),          // 64: quorate.core.v1.JobDirective
-	(*JobReport)(nil),             // 65: quorate.core.v1.JobReport
-	(*wire.SendFailure)(nil),      // 66: quorate.v1.SendFailure
-	(*wire.CausePeriod)(nil),      // 67: quorate.v1.CausePeriod
-	(*JobControl)(nil),            // 68: quorate.core.v1.JobControl
-	(*JobVisit)(nil),              // 69: quorate.core.v1.JobVisit
-	(*wire.IndexInputs)(nil),      // 70: quorate.v1.IndexInputs
-	(*wire.Rejection)(nil),        // 71: quorate.v1.Rejection
-	(*wire.Intent)(nil),           // 72: quorate.v1.Intent
-	(*wire.MissingIndexScan)(nil), // 73: quorate.v1.MissingIndexScan
-	(*wire.SendQueueState)(nil),   // 74: quorate.v1.SendQueueState
-	(*wire.ArchiveState)(nil),     // 75: quorate.v1.ArchiveState
-	(*wire.IndexStatus)(nil),      // 76: quorate.v1.IndexStatus
-	(*wire.DependentRow)(nil),     // 77: quorate.v1.DependentRow
-	(*wire.ExpiryStatus)(nil),     // 78: quorate.v1.ExpiryStatus
-	(*wire.Receipt)(nil),          // 79: quorate.v1.Receipt
+	(*DependentMark)(nil),         // 32: quorate.core.v1.DependentMark
+	(*ExpiringOwner)(nil),         // 33: quorate.core.v1.ExpiringOwner
+	(*ExpiryRound)(nil),           // 34: quorate.core.v1.ExpiryRound
+	(*ExpiryVerdict)(nil),         // 35: quorate.core.v1.ExpiryVerdict
+	(*AwaitedTimes)(nil),          // 36: quorate.core.v1.AwaitedTimes
+	(*ExpiredDependents)(nil),     // 37: quorate.core.v1.ExpiredDependents
+	(*ExpiryState)(nil),           // 38: quorate.core.v1.ExpiryState
+	(*FullScrubStep)(nil),         // 39: quorate.core.v1.FullScrubStep
+	(*FullScrub)(nil),             // 40: quorate.core.v1.FullScrub
+	(*Epoch)(nil),                 // 41: quorate.core.v1.Epoch
+	(*EndedTerm)(nil),             // 42: quorate.core.v1.EndedTerm
+	(*DedupRecord)(nil),           // 43: quorate.core.v1.DedupRecord
+	(*Hold)(nil),                  // 44: quorate.core.v1.Hold
+	(*Waiter)(nil),                // 45: quorate.core.v1.Waiter
+	(*Channel)(nil),               // 46: quorate.core.v1.Channel
+	(*StoredMessage)(nil),         // 47: quorate.core.v1.StoredMessage
+	(*PeerMessage)(nil),           // 48: quorate.core.v1.PeerMessage
+	(*SegmentRequest)(nil),        // 49: quorate.core.v1.SegmentRequest
+	(*SegmentReply)(nil),          // 50: quorate.core.v1.SegmentReply
+	(*ArchiveRequest)(nil),        // 51: quorate.core.v1.ArchiveRequest
+	(*EpochAge)(nil),              // 52: quorate.core.v1.EpochAge
+	(*ReadSet)(nil),               // 53: quorate.core.v1.ReadSet
+	(*ReadCheckRequest)(nil),      // 54: quorate.core.v1.ReadCheckRequest
+	(*TimeFloor)(nil),             // 55: quorate.core.v1.TimeFloor
+	(*ReadCheckReply)(nil),        // 56: quorate.core.v1.ReadCheckReply
+	(*SignatureRequest)(nil),      // 57: quorate.core.v1.SignatureRequest
+	(*SignatureReply)(nil),        // 58: quorate.core.v1.SignatureReply
+	(*DigestReport)(nil),          // 59: quorate.core.v1.DigestReport
+	(*wire.Command)(nil),          // 60: quorate.v1.Command
+	(*wire.Query)(nil),            // 61: quorate.v1.Query
+	(*wire.EffectResult)(nil),     // 62: quorate.v1.EffectResult
+	(*wire.EffectOperation)(nil),  // 63: quorate.v1.EffectOperation
+	(*wire.StageModule)(nil),      // 64: quorate.v1.StageModule
+	(*wire.ActivateModule)(nil),   // 65: quorate.v1.ActivateModule
+	(*wire.ScopeChange)(nil),      // 66: quorate.v1.ScopeChange
+	(*wire.PaymentReport)(nil),    // 67: quorate.v1.PaymentReport
+	(*JobCancellations)(nil),      // 68: quorate.core.v1.JobCancellations
+	(*JobDirective)(nil),          // 69: quorate.core.v1.JobDirective
+	(*JobReport)(nil),             // 70: quorate.core.v1.JobReport
+	(*wire.SendFailure)(nil),      // 71: quorate.v1.SendFailure
+	(*wire.CausePeriod)(nil),      // 72: quorate.v1.CausePeriod
+	(*JobControl)(nil),            // 73: quorate.core.v1.JobControl
+	(*JobVisit)(nil),              // 74: quorate.core.v1.JobVisit
+	(*wire.IndexInputs)(nil),      // 75: quorate.v1.IndexInputs
+	(*wire.Rejection)(nil),        // 76: quorate.v1.Rejection
+	(*wire.Intent)(nil),           // 77: quorate.v1.Intent
+	(*wire.MissingIndexScan)(nil), // 78: quorate.v1.MissingIndexScan
+	(*wire.SendQueueState)(nil),   // 79: quorate.v1.SendQueueState
+	(*wire.ArchiveState)(nil),     // 80: quorate.v1.ArchiveState
+	(*wire.IndexStatus)(nil),      // 81: quorate.v1.IndexStatus
+	(*wire.DependentRow)(nil),     // 82: quorate.v1.DependentRow
+	(*wire.ExpiryStatus)(nil),     // 83: quorate.v1.ExpiryStatus
+	(*wire.Receipt)(nil),          // 84: quorate.v1.Receipt
 }
 var file_internal_core_corepb_core_proto_depIdxs = []int32{
-	4,  // 0: quorate.core.v1.Entry.items:type_name -> quorate.core.v1.Item
-	55, // 1: quorate.core.v1.Item.command:type_name -> quorate.v1.Command
-	56, // 2: quorate.core.v1.Item.query:type_name -> quorate.v1.Query
-	9,  // 3: quorate.core.v1.Item.channel_batch:type_name -> quorate.core.v1.ChannelBatch
-	57, // 4: quorate.core.v1.Item.effect_result:type_name -> quorate.v1.EffectResult
-	58, // 5: quorate.core.v1.Item.effect_operation:type_name -> quorate.v1.EffectOperation
-	59, // 6: quorate.core.v1.Item.stage_module:type_name -> quorate.v1.StageModule
-	60, // 7: quorate.core.v1.Item.activate_module:type_name -> quorate.v1.ActivateModule
-	7,  // 8: quorate.core.v1.Item.reservation:type_name -> quorate.core.v1.Reservation
-	61, // 9: quorate.core.v1.Item.scope_change:type_name -> quorate.v1.ScopeChange
-	6,  // 10: quorate.core.v1.Item.signed_note:type_name -> quorate.core.v1.SignedNote
-	5,  // 11: quorate.core.v1.Item.archive_mark:type_name -> quorate.core.v1.ArchiveMark
-	34, // 12: quorate.core.v1.Item.full_scrub_step:type_name -> quorate.core.v1.FullScrubStep
-	27, // 13: quorate.core.v1.Item.scrub_step:type_name -> quorate.core.v1.ScrubStep
-	28, // 14: quorate.core.v1.Item.expiry_step:type_name -> quorate.core.v1.ExpiryStep
-	29, // 15: quorate.core.v1.Item.index_step:type_name -> quorate.core.v1.IndexStep
-	62, // 16: quorate.core.v1.Item.payment_report:type_name -> quorate.v1.PaymentReport
-	63, // 17: quorate.core.v1.Item.job_cancellations:type_name -> quorate.core.v1.JobCancellations
-	16, // 18: quorate.core.v1.Item.discovered:type_name -> quorate.core.v1.Read
-	8,  // 19: quorate.core.v1.ChannelBatch.start:type_name -> quorate.core.v1.ChannelCursor
-	8,  // 20: quorate.core.v1.ChannelBatch.received:type_name -> quorate.core.v1.ChannelCursor
-	13, // 21: quorate.core.v1.ChannelMessage.prepare:type_name -> quorate.core.v1.Attempt
-	18, // 22: quorate.core.v1.ChannelMessage.outcome:type_name -> quorate.core.v1.Outcome
-	12, // 23: quorate.core.v1.ChannelMessage.send:type_name -> quorate.core.v1.Send
-	11, // 24: quorate.core.v1.ChannelMessage.reference_update:type_name -> quorate.core.v1.ReferenceUpdate
-	0,  // 25: quorate.core.v1.ChannelMessage.reference_notice:type_name -> quorate.core.v1.ReferenceNotice
-	21, // 26: quorate.core.v1.ChannelMessage.send_backlog:type_name -> quorate.core.v1.SendBacklog
-	32, // 27: quorate.core.v1.ChannelMessage.expired_dependents:type_name -> quorate.core.v1.ExpiredDependents
-	64, // 28: quorate.core.v1.ChannelMessage.job_directive:type_name -> quorate.core.v1.JobDirective
-	65, // 29: quorate.core.v1.ChannelMessage.job_report:type_name -> quorate.core.v1.JobReport
-	17, // 30: quorate.core.v1.ReferenceUpdate.rows:type_name -> quorate.core.v1.Row
-	55, // 31: quorate.core.v1.Send.command:type_name -> quorate.v1.Command
-	66, // 32: quorate.core.v1.Send.failure:type_name -> quorate.v1.SendFailure
-	12, // 33: quorate.core.v1.Send.rejection_notice:type_name -> quorate.core.v1.Send
-	13, // 34: quorate.core.v1.Send.throttled_attempt:type_name -> quorate.core.v1.Attempt
-	67, // 35: quorate.core.v1.Send.cause_periods:type_name -> quorate.v1.CausePeriod
-	68, // 36: quorate.core.v1.Send.job_control:type_name -> quorate.core.v1.JobControl
-	69, // 37: quorate.core.v1.Send.job_visit:type_name -> quorate.core.v1.JobVisit
-	55, // 38: quorate.core.v1.Attempt.command:type_name -> quorate.v1.Command
-	16, // 39: quorate.core.v1.Attempt.discovered:type_name -> quorate.core.v1.Read
-	16, // 40: quorate.core.v1.Attempt.fetched:type_name -> quorate.core.v1.Read
-	15, // 41: quorate.core.v1.Attempt.first_run:type_name -> quorate.core.v1.RunInputs
-	12, // 42: quorate.core.v1.Attempt.send:type_name -> quorate.core.v1.Send
-	14, // 43: quorate.core.v1.Attempt.lock_retention:type_name -> quorate.core.v1.LockRetention
-	31, // 44: quorate.core.v1.Attempt.expiry_floors:type_name -> quorate.core.v1.ExpiryFloor
-	70, // 45: quorate.core.v1.Attempt.index_inputs:type_name -> quorate.v1.IndexInputs
-	17, // 46: quorate.core.v1.Read.rows:type_name -> quorate.core.v1.Row
-	1,  // 47: quorate.core.v1.Outcome.status:type_name -> quorate.core.v1.OutcomeStatus
-	16, // 48: quorate.core.v1.Outcome.missing_read:type_name -> quorate.core.v1.Read
-	71, // 49: quorate.core.v1.Outcome.rejection:type_name -> quorate.v1.Rejection
-	17, // 50: quorate.core.v1.Outcome.writes:type_name -> quorate.core.v1.Row
-	72, // 51: quorate.core.v1.Outcome.intents:type_name -> quorate.v1.Intent
-	15, // 52: quorate.core.v1.Outcome.missing_read_run:type_name -> quorate.core.v1.RunInputs
-	12, // 53: quorate.core.v1.Outcome.sends:type_name -> quorate.core.v1.Send
-	19, // 54: quorate.core.v1.Outcome.deciding_entry:type_name -> quorate.core.v1.DecidingEntry
-	73, // 55: quorate.core.v1.Outcome.missing_index_scan:type_name -> quorate.v1.MissingIndexScan
-	74, // 56: quorate.core.v1.Metadata.sends:type_name -> quorate.v1.SendQueueState
-	75, // 57: quorate.core.v1.Metadata.archive:type_name -> quorate.v1.ArchiveState
-	24, // 58: quorate.core.v1.Metadata.run_debts:type_name -> quorate.core.v1.RunDebt
-	25, // 59: quorate.core.v1.Metadata.dedup_collection:type_name -> quorate.core.v1.DedupCollection
-	23, // 60: quorate.core.v1.Metadata.references:type_name -> quorate.core.v1.ReferenceState
-	22, // 61: quorate.core.v1.Metadata.forwarded_sends:type_name -> quorate.core.v1.ForwardedSends
-	21, // 62: quorate.core.v1.Metadata.reported_backlogs:type_name -> quorate.core.v1.SendBacklog
-	21, // 63: quorate.core.v1.Metadata.peer_backlogs:type_name -> quorate.core.v1.SendBacklog
-	33, // 64: quorate.core.v1.Metadata.expiries:type_name -> quorate.core.v1.ExpiryState
-	63, // 65: quorate.core.v1.Metadata.job_cancellations:type_name -> quorate.core.v1.JobCancellations
-	76, // 66: quorate.core.v1.IndexState.status:type_name -> quorate.v1.IndexStatus
-	31, // 67: quorate.core.v1.ExpiredDependents.floor:type_name -> quorate.core.v1.ExpiryFloor
-	77, // 68: quorate.core.v1.ExpiredDependents.rows:type_name -> quorate.v1.DependentRow
-	78, // 69: quorate.core.v1.ExpiryState.status:type_name -> quorate.v1.ExpiryStatus
-	79, // 70: quorate.core.v1.DedupRecord.receipt:type_name -> quorate.v1.Receipt
-	71, // 71: quorate.core.v1.DedupRecord.rejection:type_name -> quorate.v1.Rejection
-	13, // 72: quorate.core.v1.Hold.attempt:type_name -> quorate.core.v1.Attempt
-	10, // 73: quorate.core.v1.Waiter.message:type_name -> quorate.core.v1.ChannelMessage
-	8,  // 74: quorate.core.v1.Channel.sent:type_name -> quorate.core.v1.ChannelCursor
-	8,  // 75: quorate.core.v1.Channel.acknowledged:type_name -> quorate.core.v1.ChannelCursor
-	8,  // 76: quorate.core.v1.Channel.received:type_name -> quorate.core.v1.ChannelCursor
-	9,  // 77: quorate.core.v1.PeerMessage.channel_batch:type_name -> quorate.core.v1.ChannelBatch
-	2,  // 78: quorate.core.v1.PeerMessage.hop:type_name -> quorate.core.v1.Hop
-	54, // 79: quorate.core.v1.PeerMessage.digest_report:type_name -> quorate.core.v1.DigestReport
-	52, // 80: quorate.core.v1.PeerMessage.signature_request:type_name -> quorate.core.v1.SignatureRequest
-	53, // 81: quorate.core.v1.PeerMessage.signature_reply:type_name -> quorate.core.v1.SignatureReply
-	49, // 82: quorate.core.v1.PeerMessage.read_check_request:type_name -> quorate.core.v1.ReadCheckRequest
-	51, // 83: quorate.core.v1.PeerMessage.read_check_reply:type_name -> quorate.core.v1.ReadCheckReply
-	47, // 84: quorate.core.v1.PeerMessage.epoch_age:type_name -> quorate.core.v1.EpochAge
-	50, // 85: quorate.core.v1.PeerMessage.time_floor:type_name -> quorate.core.v1.TimeFloor
-	46, // 86: quorate.core.v1.PeerMessage.archive_request:type_name -> quorate.core.v1.ArchiveRequest
-	44, // 87: quorate.core.v1.PeerMessage.segment_request:type_name -> quorate.core.v1.SegmentRequest
-	45, // 88: quorate.core.v1.PeerMessage.segment_reply:type_name -> quorate.core.v1.SegmentReply
-	5,  // 89: quorate.core.v1.SegmentRequest.mark:type_name -> quorate.core.v1.ArchiveMark
-	5,  // 90: quorate.core.v1.SegmentReply.mark:type_name -> quorate.core.v1.ArchiveMark
-	16, // 91: quorate.core.v1.ReadSet.reads:type_name -> quorate.core.v1.Read
-	48, // 92: quorate.core.v1.ReadCheckRequest.read_set:type_name -> quorate.core.v1.ReadSet
-	93, // [93:93] is the sub-list for method output_type
-	93, // [93:93] is the sub-list for method input_type
-	93, // [93:93] is the sub-list for extension type_name
-	93, // [93:93] is the sub-list for extension extendee
-	0,  // [0:93] is the sub-list for field type_name
+	4,   // 0: quorate.core.v1.Entry.items:type_name -> quorate.core.v1.Item
+	60,  // 1: quorate.core.v1.Item.command:type_name -> quorate.v1.Command
+	61,  // 2: quorate.core.v1.Item.query:type_name -> quorate.v1.Query
+	9,   // 3: quorate.core.v1.Item.channel_batch:type_name -> quorate.core.v1.ChannelBatch
+	62,  // 4: quorate.core.v1.Item.effect_result:type_name -> quorate.v1.EffectResult
+	63,  // 5: quorate.core.v1.Item.effect_operation:type_name -> quorate.v1.EffectOperation
+	64,  // 6: quorate.core.v1.Item.stage_module:type_name -> quorate.v1.StageModule
+	65,  // 7: quorate.core.v1.Item.activate_module:type_name -> quorate.v1.ActivateModule
+	7,   // 8: quorate.core.v1.Item.reservation:type_name -> quorate.core.v1.Reservation
+	66,  // 9: quorate.core.v1.Item.scope_change:type_name -> quorate.v1.ScopeChange
+	6,   // 10: quorate.core.v1.Item.signed_note:type_name -> quorate.core.v1.SignedNote
+	5,   // 11: quorate.core.v1.Item.archive_mark:type_name -> quorate.core.v1.ArchiveMark
+	39,  // 12: quorate.core.v1.Item.full_scrub_step:type_name -> quorate.core.v1.FullScrubStep
+	27,  // 13: quorate.core.v1.Item.scrub_step:type_name -> quorate.core.v1.ScrubStep
+	28,  // 14: quorate.core.v1.Item.expiry_step:type_name -> quorate.core.v1.ExpiryStep
+	29,  // 15: quorate.core.v1.Item.index_step:type_name -> quorate.core.v1.IndexStep
+	67,  // 16: quorate.core.v1.Item.payment_report:type_name -> quorate.v1.PaymentReport
+	68,  // 17: quorate.core.v1.Item.job_cancellations:type_name -> quorate.core.v1.JobCancellations
+	16,  // 18: quorate.core.v1.Item.discovered:type_name -> quorate.core.v1.Read
+	8,   // 19: quorate.core.v1.ChannelBatch.start:type_name -> quorate.core.v1.ChannelCursor
+	8,   // 20: quorate.core.v1.ChannelBatch.received:type_name -> quorate.core.v1.ChannelCursor
+	13,  // 21: quorate.core.v1.ChannelMessage.prepare:type_name -> quorate.core.v1.Attempt
+	18,  // 22: quorate.core.v1.ChannelMessage.outcome:type_name -> quorate.core.v1.Outcome
+	12,  // 23: quorate.core.v1.ChannelMessage.send:type_name -> quorate.core.v1.Send
+	11,  // 24: quorate.core.v1.ChannelMessage.reference_update:type_name -> quorate.core.v1.ReferenceUpdate
+	0,   // 25: quorate.core.v1.ChannelMessage.reference_notice:type_name -> quorate.core.v1.ReferenceNotice
+	21,  // 26: quorate.core.v1.ChannelMessage.send_backlog:type_name -> quorate.core.v1.SendBacklog
+	37,  // 27: quorate.core.v1.ChannelMessage.expired_dependents:type_name -> quorate.core.v1.ExpiredDependents
+	69,  // 28: quorate.core.v1.ChannelMessage.job_directive:type_name -> quorate.core.v1.JobDirective
+	70,  // 29: quorate.core.v1.ChannelMessage.job_report:type_name -> quorate.core.v1.JobReport
+	34,  // 30: quorate.core.v1.ChannelMessage.expiry_round:type_name -> quorate.core.v1.ExpiryRound
+	35,  // 31: quorate.core.v1.ChannelMessage.expiry_verdict:type_name -> quorate.core.v1.ExpiryVerdict
+	17,  // 32: quorate.core.v1.ReferenceUpdate.rows:type_name -> quorate.core.v1.Row
+	60,  // 33: quorate.core.v1.Send.command:type_name -> quorate.v1.Command
+	71,  // 34: quorate.core.v1.Send.failure:type_name -> quorate.v1.SendFailure
+	12,  // 35: quorate.core.v1.Send.rejection_notice:type_name -> quorate.core.v1.Send
+	13,  // 36: quorate.core.v1.Send.throttled_attempt:type_name -> quorate.core.v1.Attempt
+	72,  // 37: quorate.core.v1.Send.cause_periods:type_name -> quorate.v1.CausePeriod
+	73,  // 38: quorate.core.v1.Send.job_control:type_name -> quorate.core.v1.JobControl
+	74,  // 39: quorate.core.v1.Send.job_visit:type_name -> quorate.core.v1.JobVisit
+	60,  // 40: quorate.core.v1.Attempt.command:type_name -> quorate.v1.Command
+	16,  // 41: quorate.core.v1.Attempt.discovered:type_name -> quorate.core.v1.Read
+	16,  // 42: quorate.core.v1.Attempt.fetched:type_name -> quorate.core.v1.Read
+	15,  // 43: quorate.core.v1.Attempt.first_run:type_name -> quorate.core.v1.RunInputs
+	12,  // 44: quorate.core.v1.Attempt.send:type_name -> quorate.core.v1.Send
+	14,  // 45: quorate.core.v1.Attempt.lock_retention:type_name -> quorate.core.v1.LockRetention
+	31,  // 46: quorate.core.v1.Attempt.expiry_floors:type_name -> quorate.core.v1.ExpiryFloor
+	75,  // 47: quorate.core.v1.Attempt.index_inputs:type_name -> quorate.v1.IndexInputs
+	17,  // 48: quorate.core.v1.Read.rows:type_name -> quorate.core.v1.Row
+	1,   // 49: quorate.core.v1.Outcome.status:type_name -> quorate.core.v1.OutcomeStatus
+	16,  // 50: quorate.core.v1.Outcome.missing_read:type_name -> quorate.core.v1.Read
+	76,  // 51: quorate.core.v1.Outcome.rejection:type_name -> quorate.v1.Rejection
+	17,  // 52: quorate.core.v1.Outcome.writes:type_name -> quorate.core.v1.Row
+	77,  // 53: quorate.core.v1.Outcome.intents:type_name -> quorate.v1.Intent
+	15,  // 54: quorate.core.v1.Outcome.missing_read_run:type_name -> quorate.core.v1.RunInputs
+	12,  // 55: quorate.core.v1.Outcome.sends:type_name -> quorate.core.v1.Send
+	19,  // 56: quorate.core.v1.Outcome.deciding_entry:type_name -> quorate.core.v1.DecidingEntry
+	78,  // 57: quorate.core.v1.Outcome.missing_index_scan:type_name -> quorate.v1.MissingIndexScan
+	79,  // 58: quorate.core.v1.Metadata.sends:type_name -> quorate.v1.SendQueueState
+	80,  // 59: quorate.core.v1.Metadata.archive:type_name -> quorate.v1.ArchiveState
+	24,  // 60: quorate.core.v1.Metadata.run_debts:type_name -> quorate.core.v1.RunDebt
+	25,  // 61: quorate.core.v1.Metadata.dedup_collection:type_name -> quorate.core.v1.DedupCollection
+	23,  // 62: quorate.core.v1.Metadata.references:type_name -> quorate.core.v1.ReferenceState
+	22,  // 63: quorate.core.v1.Metadata.forwarded_sends:type_name -> quorate.core.v1.ForwardedSends
+	21,  // 64: quorate.core.v1.Metadata.reported_backlogs:type_name -> quorate.core.v1.SendBacklog
+	21,  // 65: quorate.core.v1.Metadata.peer_backlogs:type_name -> quorate.core.v1.SendBacklog
+	38,  // 66: quorate.core.v1.Metadata.expiries:type_name -> quorate.core.v1.ExpiryState
+	68,  // 67: quorate.core.v1.Metadata.job_cancellations:type_name -> quorate.core.v1.JobCancellations
+	81,  // 68: quorate.core.v1.IndexState.status:type_name -> quorate.v1.IndexStatus
+	82,  // 69: quorate.core.v1.DependentMark.row:type_name -> quorate.v1.DependentRow
+	32,  // 70: quorate.core.v1.ExpiringOwner.dependents:type_name -> quorate.core.v1.DependentMark
+	31,  // 71: quorate.core.v1.ExpiryRound.floor:type_name -> quorate.core.v1.ExpiryFloor
+	33,  // 72: quorate.core.v1.ExpiryRound.owners:type_name -> quorate.core.v1.ExpiringOwner
+	31,  // 73: quorate.core.v1.ExpiryVerdict.floor:type_name -> quorate.core.v1.ExpiryFloor
+	32,  // 74: quorate.core.v1.ExpiryVerdict.marks:type_name -> quorate.core.v1.DependentMark
+	31,  // 75: quorate.core.v1.ExpiredDependents.floor:type_name -> quorate.core.v1.ExpiryFloor
+	82,  // 76: quorate.core.v1.ExpiredDependents.rows:type_name -> quorate.v1.DependentRow
+	83,  // 77: quorate.core.v1.ExpiryState.status:type_name -> quorate.v1.ExpiryStatus
+	84,  // 78: quorate.core.v1.DedupRecord.receipt:type_name -> quorate.v1.Receipt
+	76,  // 79: quorate.core.v1.DedupRecord.rejection:type_name -> quorate.v1.Rejection
+	13,  // 80: quorate.core.v1.Hold.attempt:type_name -> quorate.core.v1.Attempt
+	10,  // 81: quorate.core.v1.Waiter.message:type_name -> quorate.core.v1.ChannelMessage
+	8,   // 82: quorate.core.v1.Channel.sent:type_name -> quorate.core.v1.ChannelCursor
+	8,   // 83: quorate.core.v1.Channel.acknowledged:type_name -> quorate.core.v1.ChannelCursor
+	8,   // 84: quorate.core.v1.Channel.received:type_name -> quorate.core.v1.ChannelCursor
+	9,   // 85: quorate.core.v1.PeerMessage.channel_batch:type_name -> quorate.core.v1.ChannelBatch
+	2,   // 86: quorate.core.v1.PeerMessage.hop:type_name -> quorate.core.v1.Hop
+	59,  // 87: quorate.core.v1.PeerMessage.digest_report:type_name -> quorate.core.v1.DigestReport
+	57,  // 88: quorate.core.v1.PeerMessage.signature_request:type_name -> quorate.core.v1.SignatureRequest
+	58,  // 89: quorate.core.v1.PeerMessage.signature_reply:type_name -> quorate.core.v1.SignatureReply
+	54,  // 90: quorate.core.v1.PeerMessage.read_check_request:type_name -> quorate.core.v1.ReadCheckRequest
+	56,  // 91: quorate.core.v1.PeerMessage.read_check_reply:type_name -> quorate.core.v1.ReadCheckReply
+	52,  // 92: quorate.core.v1.PeerMessage.epoch_age:type_name -> quorate.core.v1.EpochAge
+	55,  // 93: quorate.core.v1.PeerMessage.time_floor:type_name -> quorate.core.v1.TimeFloor
+	51,  // 94: quorate.core.v1.PeerMessage.archive_request:type_name -> quorate.core.v1.ArchiveRequest
+	49,  // 95: quorate.core.v1.PeerMessage.segment_request:type_name -> quorate.core.v1.SegmentRequest
+	50,  // 96: quorate.core.v1.PeerMessage.segment_reply:type_name -> quorate.core.v1.SegmentReply
+	5,   // 97: quorate.core.v1.SegmentRequest.mark:type_name -> quorate.core.v1.ArchiveMark
+	5,   // 98: quorate.core.v1.SegmentReply.mark:type_name -> quorate.core.v1.ArchiveMark
+	16,  // 99: quorate.core.v1.ReadSet.reads:type_name -> quorate.core.v1.Read
+	53,  // 100: quorate.core.v1.ReadCheckRequest.read_set:type_name -> quorate.core.v1.ReadSet
+	101, // [101:101] is the sub-list for method output_type
+	101, // [101:101] is the sub-list for method input_type
+	101, // [101:101] is the sub-list for extension type_name
+	101, // [101:101] is the sub-list for extension extendee
+	0,   // [0:101] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_corepb_core_proto_init() }
@@ -5868,6 +6320,8 @@ func file_internal_core_corepb_core_proto_init() {
 		(*ChannelMessage_ExpiredDependents)(nil),
 		(*ChannelMessage_JobDirective)(nil),
 		(*ChannelMessage_JobReport)(nil),
+		(*ChannelMessage_ExpiryRound)(nil),
+		(*ChannelMessage_ExpiryVerdict)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -5875,7 +6329,7 @@ func file_internal_core_corepb_core_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_corepb_core_proto_rawDesc), len(file_internal_core_corepb_core_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   52,
+			NumMessages:   57,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
