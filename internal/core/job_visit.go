@@ -75,8 +75,9 @@ func (d *sendDeliverer) runVisit(run *jobs.Run, send *corepb.Send) {
 	} else {
 		result = d.runSend(send, &resolved)
 	}
-	d.jobs.Runs.RecordResult(send, result)
-	d.sends.SettleSend(send, result)
+	if isAbandoned := d.jobs.Runs.RecordResult(send, result); !isAbandoned {
+		d.sends.SettleSend(send, result)
+	}
 }
 
 // isStaleVisit reports whether attempt is a visit whose row may no longer be selected. A home that

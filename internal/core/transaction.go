@@ -295,10 +295,8 @@ func (co *coordinator) applyOutcome(outcome *corepb.Outcome, overload *wire.Reje
 			completion.QueryAttempt = attempt
 		}
 		co.entry.Applied.Completions = append(co.entry.Applied.Completions, completion)
-		if attempt.Send.GetJobVisit() != nil {
-			co.jobs.Runs.RecordResult(attempt.Send, completion.Result)
-		}
-		if state.IsSent(attempt.Command.Id) {
+		isAbandoned := attempt.Send.GetJobVisit() != nil && co.jobs.Runs.RecordResult(attempt.Send, completion.Result)
+		if state.IsSent(attempt.Command.Id) && !isAbandoned {
 			co.sends.SettleSendAttempt(attempt, outcome, completion.Result)
 		}
 		if outcome.RetainsLocks || attempt.LockRetention != nil {

@@ -71,3 +71,12 @@ func GetNextDueTime(dueUnixNanos, beginUnixNanos, intervalNanos int64) int64 {
 	}
 	return dueUnixNanos + (max(beginUnixNanos-dueUnixNanos, 0)/intervalNanos+1)*intervalNanos
 }
+
+// minRetryNanos is the time for which a failing visit is retried, however short the interval of its job.
+const minRetryNanos = 3600 * 1_000_000_000
+
+// IsVisitOverdue reports whether a visit that has failed again at nowUnixNanos counts as failed for good. One row
+// must not keep all others from their next run, which also visits that row again. nextDueUnixNanos is 0 if no run follows.
+func IsVisitOverdue(firstFailureUnixNanos, nextDueUnixNanos, nowUnixNanos int64) bool {
+	return nextDueUnixNanos != 0 && nowUnixNanos >= max(nextDueUnixNanos, firstFailureUnixNanos+minRetryNanos)
+}

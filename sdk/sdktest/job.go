@@ -42,6 +42,8 @@ type jobControl struct {
 
 // startedJob has a zero nextDueTime once no further run follows.
 type startedJob struct {
+	// firstVisitTime is when the current run has first tried its rows.
+	firstVisitTime time.Time
 	jobControl
 	tenant               string
 	caller               *sdk.Caller
@@ -130,8 +132,8 @@ func (h *Harness) reportIDConflict(send Send, control *jobControl) {
 // RunJobs begins the run of each job that is due at the harness's time, and visits its rows, without a limit on their rate. It
 // returns those runs. The completion of one that has finished is then a pending send, for [Harness.DeliverSends].
 //
-// Each call retries the visits that have ended in a panic or in an error that is not from sdk.Reject. A job that the
-// deployed version cannot run waits. As on a cluster, a test must not depend on the order of the visits.
+// Each call retries the visits that have ended in a panic or in an error that is not from sdk.Reject, until the job's
+// next run is due and an hour has passed. A job that the deployed version cannot run waits. As on a cluster, a test must not depend on the order of the visits.
 func (h *Harness) RunJobs() (runs []JobRun) {
 	h.t.Helper()
 	for _, job := range slices.Clone(h.jobs) {
@@ -172,8 +174,11 @@ func (h *Harness) visitRows(job *startedJob) {
 	h.t.Helper()
 	addresses := job.retries
 	job.retries = nil
+	isOverdue := len(addresses) > 0 && !job.nextDueTime.IsZero() &&
+		jobrules.IsVisitOverdue(job.firstVisitTime.UnixNano(), job.nextDueTime.UnixNano(), h.now.UnixNano())
 	job.run.Failures = slices.DeleteFunc(job.run.Failures, func(failure JobFailure) bool { return isRetried(failure.Err) })
 	if len(job.isSelected) == 0 {
+		job.firstVisitTime = h.now
 		addresses = slices.SortedFunc(maps.Keys(h.rows), func(a, b rowAddress) int { return cmp.Compare(a.String(), b.String()) })
 	}
 	for _, address := range addresses {
@@ -193,7 +198,7 @@ func (h *Harness) visitRows(job *startedJob) {
 			continue
 		}
 		_, entityID, _ := strings.Cut(address.entity, ":")
-		if job.run.Failures = append(job.run.Failures, JobFailure{entityID, address.key, err}); isRetried(err) {
+		if job.run.Failures = append(job.run.Failures, JobFailure{entityID, address.key, err}); isRetried(err) && !isOverdue {
 			job.retries = append(job.retries, address)
 		}
 	}

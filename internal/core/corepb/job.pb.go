@@ -329,7 +329,7 @@ type JobOwnerState struct {
 	LastRunSerial uint64                 `protobuf:"varint,1,opt,name=last_run_serial,json=lastRunSerial,proto3" json:"last_run_serial,omitempty"`
 	// The keys of the jobs with an unfinished run.
 	RunningKeys []string `protobuf:"bytes,2,rep,name=running_keys,json=runningKeys,proto3" json:"running_keys,omitempty"`
-	// For each of running_keys: the log time before which its next run leaves the slot to the runs that it has kept waiting, or 0.
+	// Below protocol 5, for each of running_keys: the log time before which its next run leaves the slot to the runs that it has kept waiting, or 0.
 	YieldUnixNanos []int64 `protobuf:"varint,3,rep,packed,name=yield_unix_nanos,json=yieldUnixNanos,proto3" json:"yield_unix_nanos,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -386,6 +386,60 @@ func (x *JobOwnerState) GetYieldUnixNanos() []int64 {
 	return nil
 }
 
+// JobWaitLink is an element of a circular list of waiting runs, or the list's head. From protocol 5.
+type JobWaitLink struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Each is a JobStatus.key, or the name of the list.
+	Previous      string `protobuf:"bytes,1,opt,name=previous,proto3" json:"previous,omitempty"`
+	Next          string `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *JobWaitLink) Reset() {
+	*x = JobWaitLink{}
+	mi := &file_internal_core_corepb_job_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *JobWaitLink) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*JobWaitLink) ProtoMessage() {}
+
+func (x *JobWaitLink) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_corepb_job_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use JobWaitLink.ProtoReflect.Descriptor instead.
+func (*JobWaitLink) Descriptor() ([]byte, []int) {
+	return file_internal_core_corepb_job_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *JobWaitLink) GetPrevious() string {
+	if x != nil {
+		return x.Previous
+	}
+	return ""
+}
+
+func (x *JobWaitLink) GetNext() string {
+	if x != nil {
+		return x.Next
+	}
+	return ""
+}
+
 // JobDirective is the owner's message to each unfinished partition of a run. It replaces the previous one.
 type JobDirective struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -404,7 +458,7 @@ type JobDirective struct {
 
 func (x *JobDirective) Reset() {
 	*x = JobDirective{}
-	mi := &file_internal_core_corepb_job_proto_msgTypes[4]
+	mi := &file_internal_core_corepb_job_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -416,7 +470,7 @@ func (x *JobDirective) String() string {
 func (*JobDirective) ProtoMessage() {}
 
 func (x *JobDirective) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_job_proto_msgTypes[4]
+	mi := &file_internal_core_corepb_job_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -429,7 +483,7 @@ func (x *JobDirective) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobDirective.ProtoReflect.Descriptor instead.
 func (*JobDirective) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_job_proto_rawDescGZIP(), []int{4}
+	return file_internal_core_corepb_job_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *JobDirective) GetSerial() uint64 {
@@ -481,13 +535,15 @@ type JobRunStart struct {
 	DueUnixNanos  int64                  `protobuf:"varint,3,opt,name=due_unix_nanos,json=dueUnixNanos,proto3" json:"due_unix_nanos,omitempty"`
 	Specification *JobSpecification      `protobuf:"bytes,4,opt,name=specification,proto3" json:"specification,omitempty"`
 	CausePeriods  []*wire.CausePeriod    `protobuf:"bytes,5,rep,name=cause_periods,json=causePeriods,proto3" json:"cause_periods,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// From protocol 5: when the job's next run is due, or 0.
+	NextDueUnixNanos int64 `protobuf:"varint,6,opt,name=next_due_unix_nanos,json=nextDueUnixNanos,proto3" json:"next_due_unix_nanos,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *JobRunStart) Reset() {
 	*x = JobRunStart{}
-	mi := &file_internal_core_corepb_job_proto_msgTypes[5]
+	mi := &file_internal_core_corepb_job_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -499,7 +555,7 @@ func (x *JobRunStart) String() string {
 func (*JobRunStart) ProtoMessage() {}
 
 func (x *JobRunStart) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_job_proto_msgTypes[5]
+	mi := &file_internal_core_corepb_job_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -512,7 +568,7 @@ func (x *JobRunStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobRunStart.ProtoReflect.Descriptor instead.
 func (*JobRunStart) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_job_proto_rawDescGZIP(), []int{5}
+	return file_internal_core_corepb_job_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *JobRunStart) GetKey() string {
@@ -550,6 +606,13 @@ func (x *JobRunStart) GetCausePeriods() []*wire.CausePeriod {
 	return nil
 }
 
+func (x *JobRunStart) GetNextDueUnixNanos() int64 {
+	if x != nil {
+		return x.NextDueUnixNanos
+	}
+	return 0
+}
+
 // JobReport is a partition's message to the owner.
 type JobReport struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -567,7 +630,7 @@ type JobReport struct {
 
 func (x *JobReport) Reset() {
 	*x = JobReport{}
-	mi := &file_internal_core_corepb_job_proto_msgTypes[6]
+	mi := &file_internal_core_corepb_job_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -579,7 +642,7 @@ func (x *JobReport) String() string {
 func (*JobReport) ProtoMessage() {}
 
 func (x *JobReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_job_proto_msgTypes[6]
+	mi := &file_internal_core_corepb_job_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -592,7 +655,7 @@ func (x *JobReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobReport.ProtoReflect.Descriptor instead.
 func (*JobReport) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_job_proto_rawDescGZIP(), []int{6}
+	return file_internal_core_corepb_job_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *JobReport) GetKey() string {
@@ -657,7 +720,7 @@ type JobProgress struct {
 
 func (x *JobProgress) Reset() {
 	*x = JobProgress{}
-	mi := &file_internal_core_corepb_job_proto_msgTypes[7]
+	mi := &file_internal_core_corepb_job_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -669,7 +732,7 @@ func (x *JobProgress) String() string {
 func (*JobProgress) ProtoMessage() {}
 
 func (x *JobProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_job_proto_msgTypes[7]
+	mi := &file_internal_core_corepb_job_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -682,7 +745,7 @@ func (x *JobProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobProgress.ProtoReflect.Descriptor instead.
 func (*JobProgress) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_job_proto_rawDescGZIP(), []int{7}
+	return file_internal_core_corepb_job_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *JobProgress) GetDirective() *JobDirective {
@@ -781,7 +844,7 @@ type JobBatch struct {
 
 func (x *JobBatch) Reset() {
 	*x = JobBatch{}
-	mi := &file_internal_core_corepb_job_proto_msgTypes[8]
+	mi := &file_internal_core_corepb_job_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -793,7 +856,7 @@ func (x *JobBatch) String() string {
 func (*JobBatch) ProtoMessage() {}
 
 func (x *JobBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_job_proto_msgTypes[8]
+	mi := &file_internal_core_corepb_job_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -806,7 +869,7 @@ func (x *JobBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobBatch.ProtoReflect.Descriptor instead.
 func (*JobBatch) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_job_proto_rawDescGZIP(), []int{8}
+	return file_internal_core_corepb_job_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *JobBatch) GetRowKeys() [][]byte {
@@ -833,7 +896,7 @@ type AwaitedAttempt struct {
 
 func (x *AwaitedAttempt) Reset() {
 	*x = AwaitedAttempt{}
-	mi := &file_internal_core_corepb_job_proto_msgTypes[9]
+	mi := &file_internal_core_corepb_job_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -845,7 +908,7 @@ func (x *AwaitedAttempt) String() string {
 func (*AwaitedAttempt) ProtoMessage() {}
 
 func (x *AwaitedAttempt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_job_proto_msgTypes[9]
+	mi := &file_internal_core_corepb_job_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -858,7 +921,7 @@ func (x *AwaitedAttempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitedAttempt.ProtoReflect.Descriptor instead.
 func (*AwaitedAttempt) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_job_proto_rawDescGZIP(), []int{9}
+	return file_internal_core_corepb_job_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *AwaitedAttempt) GetHome() uint32 {
@@ -887,7 +950,7 @@ type JobVisit struct {
 
 func (x *JobVisit) Reset() {
 	*x = JobVisit{}
-	mi := &file_internal_core_corepb_job_proto_msgTypes[10]
+	mi := &file_internal_core_corepb_job_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -899,7 +962,7 @@ func (x *JobVisit) String() string {
 func (*JobVisit) ProtoMessage() {}
 
 func (x *JobVisit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_job_proto_msgTypes[10]
+	mi := &file_internal_core_corepb_job_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -912,7 +975,7 @@ func (x *JobVisit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobVisit.ProtoReflect.Descriptor instead.
 func (*JobVisit) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_job_proto_rawDescGZIP(), []int{10}
+	return file_internal_core_corepb_job_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *JobVisit) GetSerial() uint64 {
@@ -942,7 +1005,7 @@ type JobCancellations struct {
 
 func (x *JobCancellations) Reset() {
 	*x = JobCancellations{}
-	mi := &file_internal_core_corepb_job_proto_msgTypes[11]
+	mi := &file_internal_core_corepb_job_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -954,7 +1017,7 @@ func (x *JobCancellations) String() string {
 func (*JobCancellations) ProtoMessage() {}
 
 func (x *JobCancellations) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_job_proto_msgTypes[11]
+	mi := &file_internal_core_corepb_job_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -967,7 +1030,7 @@ func (x *JobCancellations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobCancellations.ProtoReflect.Descriptor instead.
 func (*JobCancellations) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_job_proto_rawDescGZIP(), []int{11}
+	return file_internal_core_corepb_job_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *JobCancellations) GetFirstIndex() uint64 {
@@ -1014,20 +1077,24 @@ const file_internal_core_corepb_job_proto_rawDesc = "" +
 	"\rJobOwnerState\x12&\n" +
 	"\x0flast_run_serial\x18\x01 \x01(\x04R\rlastRunSerial\x12!\n" +
 	"\frunning_keys\x18\x02 \x03(\tR\vrunningKeys\x12(\n" +
-	"\x10yield_unix_nanos\x18\x03 \x03(\x03R\x0eyieldUnixNanos\"\xdf\x01\n" +
+	"\x10yield_unix_nanos\x18\x03 \x03(\x03R\x0eyieldUnixNanos\"=\n" +
+	"\vJobWaitLink\x12\x1a\n" +
+	"\bprevious\x18\x01 \x01(\tR\bprevious\x12\x12\n" +
+	"\x04next\x18\x02 \x01(\tR\x04next\"\xdf\x01\n" +
 	"\fJobDirective\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x1b\n" +
 	"\tis_paused\x18\x03 \x01(\bR\bisPaused\x12!\n" +
 	"\fis_cancelled\x18\x04 \x01(\bR\visCancelled\x12'\n" +
 	"\x0fpartition_count\x18\x05 \x01(\rR\x0epartitionCount\x122\n" +
-	"\x05start\x18\x06 \x01(\v2\x1c.quorate.core.v1.JobRunStartR\x05start\"\xe3\x01\n" +
+	"\x05start\x18\x06 \x01(\v2\x1c.quorate.core.v1.JobRunStartR\x05start\"\x92\x02\n" +
 	"\vJobRunStart\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x15\n" +
 	"\x06run_id\x18\x02 \x01(\tR\x05runId\x12$\n" +
 	"\x0edue_unix_nanos\x18\x03 \x01(\x03R\fdueUnixNanos\x12G\n" +
 	"\rspecification\x18\x04 \x01(\v2!.quorate.core.v1.JobSpecificationR\rspecification\x12<\n" +
-	"\rcause_periods\x18\x05 \x03(\v2\x17.quorate.v1.CausePeriodR\fcausePeriods\"\xc8\x01\n" +
+	"\rcause_periods\x18\x05 \x03(\v2\x17.quorate.v1.CausePeriodR\fcausePeriods\x12-\n" +
+	"\x13next_due_unix_nanos\x18\x06 \x01(\x03R\x10nextDueUnixNanos\"\xc8\x01\n" +
 	"\tJobReport\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12-\n" +
 	"\x06counts\x18\x02 \x01(\v2\x15.quorate.v1.JobCountsR\x06counts\x12'\n" +
@@ -1081,44 +1148,45 @@ func file_internal_core_corepb_job_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_core_corepb_job_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_core_corepb_job_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_internal_core_corepb_job_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_internal_core_corepb_job_proto_goTypes = []any{
 	(JobPhase)(0),                  // 0: quorate.core.v1.JobPhase
 	(*JobControl)(nil),             // 1: quorate.core.v1.JobControl
 	(*JobSpecification)(nil),       // 2: quorate.core.v1.JobSpecification
 	(*JobRecord)(nil),              // 3: quorate.core.v1.JobRecord
 	(*JobOwnerState)(nil),          // 4: quorate.core.v1.JobOwnerState
-	(*JobDirective)(nil),           // 5: quorate.core.v1.JobDirective
-	(*JobRunStart)(nil),            // 6: quorate.core.v1.JobRunStart
-	(*JobReport)(nil),              // 7: quorate.core.v1.JobReport
-	(*JobProgress)(nil),            // 8: quorate.core.v1.JobProgress
-	(*JobBatch)(nil),               // 9: quorate.core.v1.JobBatch
-	(*AwaitedAttempt)(nil),         // 10: quorate.core.v1.AwaitedAttempt
-	(*JobVisit)(nil),               // 11: quorate.core.v1.JobVisit
-	(*JobCancellations)(nil),       // 12: quorate.core.v1.JobCancellations
-	(*wire.JobControlRequest)(nil), // 13: quorate.v1.JobControlRequest
-	(*wire.JobDeclaration)(nil),    // 14: quorate.v1.JobDeclaration
-	(*wire.JobStatus)(nil),         // 15: quorate.v1.JobStatus
-	(*wire.CausePeriod)(nil),       // 16: quorate.v1.CausePeriod
-	(*wire.JobCounts)(nil),         // 17: quorate.v1.JobCounts
-	(*wire.JobFailure)(nil),        // 18: quorate.v1.JobFailure
+	(*JobWaitLink)(nil),            // 5: quorate.core.v1.JobWaitLink
+	(*JobDirective)(nil),           // 6: quorate.core.v1.JobDirective
+	(*JobRunStart)(nil),            // 7: quorate.core.v1.JobRunStart
+	(*JobReport)(nil),              // 8: quorate.core.v1.JobReport
+	(*JobProgress)(nil),            // 9: quorate.core.v1.JobProgress
+	(*JobBatch)(nil),               // 10: quorate.core.v1.JobBatch
+	(*AwaitedAttempt)(nil),         // 11: quorate.core.v1.AwaitedAttempt
+	(*JobVisit)(nil),               // 12: quorate.core.v1.JobVisit
+	(*JobCancellations)(nil),       // 13: quorate.core.v1.JobCancellations
+	(*wire.JobControlRequest)(nil), // 14: quorate.v1.JobControlRequest
+	(*wire.JobDeclaration)(nil),    // 15: quorate.v1.JobDeclaration
+	(*wire.JobStatus)(nil),         // 16: quorate.v1.JobStatus
+	(*wire.CausePeriod)(nil),       // 17: quorate.v1.CausePeriod
+	(*wire.JobCounts)(nil),         // 18: quorate.v1.JobCounts
+	(*wire.JobFailure)(nil),        // 19: quorate.v1.JobFailure
 }
 var file_internal_core_corepb_job_proto_depIdxs = []int32{
 	2,  // 0: quorate.core.v1.JobControl.start:type_name -> quorate.core.v1.JobSpecification
-	13, // 1: quorate.core.v1.JobSpecification.options:type_name -> quorate.v1.JobControlRequest
-	14, // 2: quorate.core.v1.JobSpecification.declaration:type_name -> quorate.v1.JobDeclaration
-	15, // 3: quorate.core.v1.JobRecord.status:type_name -> quorate.v1.JobStatus
+	14, // 1: quorate.core.v1.JobSpecification.options:type_name -> quorate.v1.JobControlRequest
+	15, // 2: quorate.core.v1.JobSpecification.declaration:type_name -> quorate.v1.JobDeclaration
+	16, // 3: quorate.core.v1.JobRecord.status:type_name -> quorate.v1.JobStatus
 	2,  // 4: quorate.core.v1.JobRecord.specification:type_name -> quorate.core.v1.JobSpecification
-	16, // 5: quorate.core.v1.JobRecord.cause_periods:type_name -> quorate.v1.CausePeriod
-	6,  // 6: quorate.core.v1.JobDirective.start:type_name -> quorate.core.v1.JobRunStart
+	17, // 5: quorate.core.v1.JobRecord.cause_periods:type_name -> quorate.v1.CausePeriod
+	7,  // 6: quorate.core.v1.JobDirective.start:type_name -> quorate.core.v1.JobRunStart
 	2,  // 7: quorate.core.v1.JobRunStart.specification:type_name -> quorate.core.v1.JobSpecification
-	16, // 8: quorate.core.v1.JobRunStart.cause_periods:type_name -> quorate.v1.CausePeriod
-	17, // 9: quorate.core.v1.JobReport.counts:type_name -> quorate.v1.JobCounts
-	18, // 10: quorate.core.v1.JobReport.failure:type_name -> quorate.v1.JobFailure
-	5,  // 11: quorate.core.v1.JobProgress.directive:type_name -> quorate.core.v1.JobDirective
+	17, // 8: quorate.core.v1.JobRunStart.cause_periods:type_name -> quorate.v1.CausePeriod
+	18, // 9: quorate.core.v1.JobReport.counts:type_name -> quorate.v1.JobCounts
+	19, // 10: quorate.core.v1.JobReport.failure:type_name -> quorate.v1.JobFailure
+	6,  // 11: quorate.core.v1.JobProgress.directive:type_name -> quorate.core.v1.JobDirective
 	0,  // 12: quorate.core.v1.JobProgress.phase:type_name -> quorate.core.v1.JobPhase
-	10, // 13: quorate.core.v1.JobProgress.awaited_attempts:type_name -> quorate.core.v1.AwaitedAttempt
-	17, // 14: quorate.core.v1.JobProgress.unreported_counts:type_name -> quorate.v1.JobCounts
+	11, // 13: quorate.core.v1.JobProgress.awaited_attempts:type_name -> quorate.core.v1.AwaitedAttempt
+	18, // 14: quorate.core.v1.JobProgress.unreported_counts:type_name -> quorate.v1.JobCounts
 	15, // [15:15] is the sub-list for method output_type
 	15, // [15:15] is the sub-list for method input_type
 	15, // [15:15] is the sub-list for extension type_name
@@ -1137,7 +1205,7 @@ func file_internal_core_corepb_job_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_corepb_job_proto_rawDesc), len(file_internal_core_corepb_job_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

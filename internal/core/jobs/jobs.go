@@ -26,6 +26,8 @@ import (
 const (
 	ownerStateKind = 'o' // -> JobOwnerState
 	recordKind     = 'j' // JobStatus.key -> JobRecord
+	slotWaitKind   = 'w' // JobStatus.key, or the name of a module's list -> JobWaitLink
+	tenantWaitKind = 't' // JobStatus.key, or the name of a tenant's list -> JobWaitLink
 	failureKind    = 'f' // serial, row's store key -> JobFailure
 	startKind      = 's' // serial -> JobRunStart
 	progressKind   = 'p' // serial -> JobProgress

@@ -1,7 +1,7 @@
 package jobs
 
-// A job that can still have a run is in exactly one of three states: its run is unfinished, its timer is in the send queue,
-// or it is overdue and paused. Only the end of a run queues the next timer, so runs never overlap.
+// A job that can still have a run is in exactly one of four states: its run is unfinished, its timer is in the send queue,
+// its due run waits in a list, or it is overdue and paused. Only the end of a run queues the next timer, so runs never overlap.
 
 import (
 	"cmp"
@@ -21,7 +21,7 @@ import (
 const (
 	// MaxRunCount bounds a module's unfinished runs without a tenant, and separately those with one. Each tenant has at most one.
 	MaxRunCount = 16
-	// A run that would exceed these limits is tried again after a quarter of its wait, within these bounds.
+	// Without version.JobWaitLists, a run that would exceed these limits is tried again after a quarter of its wait, within these bounds.
 	minAdmissionDelayNanos = 200 * state.NanosPerMillisecond
 	maxAdmissionDelayNanos = 60 * state.NanosPerSecond
 	// MaxListedFailureCount bounds the stored failures of one run.
@@ -90,7 +90,12 @@ func (o *Owner) ApplyControl(send *corepb.Send) {
 		return
 	case record.Status.IsPaused:
 		record.IsOverdue = true
-	case !o.tryBeginRun(record):
+	case admitsRun(o.readState().RunningKeys, placement.ParseJobKey(control.Key)):
+		o.beginRun(record)
+	case version.JobWaitLists.AppliesAt(o.base.Metadata.Version):
+		o.addWaitingRun(control.Key)
+		return
+	default:
 		o.postponeRun(send)
 		return
 	}
@@ -153,12 +158,9 @@ func (o *Owner) postponeRun(timer *corepb.Send) {
 	o.storeState(ownerState)
 }
 
-func (o *Owner) tryBeginRun(record *corepb.JobRecord) bool {
+func (o *Owner) beginRun(record *corepb.JobRecord) {
 	status, ownerState, now := record.Status, o.readState(), o.base.Metadata.LogUnixNanos
 	key, dueUnixNanos := placement.ParseJobKey(status.Key), status.NextDueUnixNanos
-	if !admitsRun(ownerState.RunningKeys, key) {
-		return false
-	}
 	ownerState.LastRunSerial, ownerState.RunningKeys = ownerState.LastRunSerial+1, append(ownerState.RunningKeys, status.Key)
 	ownerState.YieldUnixNanos = append(ownerState.YieldUnixNanos, 0)
 	o.storeState(ownerState)
@@ -171,10 +173,13 @@ func (o *Owner) tryBeginRun(record *corepb.JobRecord) bool {
 		BeginUnixNanos: now, Counts: &wire.JobCounts{}, UnfinishedPartitions: o.listPartitions(record.Specification),
 	}
 	record.ListedFailureCount, record.PartitionCount = 0, uint32(len(status.Run.UnfinishedPartitions))
-	o.sendDirectives(record, &corepb.JobRunStart{
+	start := &corepb.JobRunStart{
 		Key: status.Key, RunId: status.Run.RunId, DueUnixNanos: dueUnixNanos, Specification: record.Specification, CausePeriods: record.CausePeriods,
-	})
-	return true
+	}
+	if version.OverdueVisitsFail.AppliesAt(o.base.Metadata.Version) {
+		start.NextDueUnixNanos = status.NextDueUnixNanos
+	}
+	o.sendDirectives(record, start)
 }
 
 // listPartitions returns those that can have a row of the job.
@@ -203,6 +208,7 @@ func (o *Owner) sendDirectives(record *corepb.JobRecord, start *corepb.JobRunSta
 func (o *Owner) cancelJob(record *corepb.JobRecord) {
 	if status := record.Status; status.NextDueUnixNanos != 0 {
 		status.IsCancelled, status.NextDueUnixNanos, record.IsOverdue = true, 0, false
+		o.removeWaitingRun(status.Key)
 	}
 	o.cancelRun(record)
 }
@@ -250,5 +256,7 @@ func (o *Owner) setPaused(record *corepb.JobRecord, isPaused bool) {
 	if record.IsOverdue {
 		record.IsOverdue = false
 		o.queueTimer(record, 0)
+	} else if isPaused {
+		record.IsOverdue = o.removeWaitingRun(status.Key)
 	}
 }

@@ -76,6 +76,7 @@ func (o *Owner) endRun(record *corepb.JobRecord) {
 	if record.CausePeriods = nil; status.NextDueUnixNanos != 0 {
 		o.queueTimer(record, yieldUnixNanos)
 	}
+	o.beginWaitingRun(placement.ParseJobKey(status.Key))
 }
 
 // queueCompletion uses the active version or, if that cannot run the job, the one that has started it.

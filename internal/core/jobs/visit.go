@@ -13,6 +13,7 @@ import (
 	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/placement"
 	"github.com/nivara-health/quorate/internal/library/probe"
+	"github.com/nivara-health/quorate/sdk/jobrules"
 )
 
 const (
@@ -53,8 +54,8 @@ func (t *Runs) IsRequestCurrent(visit *corepb.JobVisit, request []byte) bool {
 	return run != nil && run.CanVisit() && bytes.Equal(run.BuildRequest(visit.RowKey), request)
 }
 
-// RecordResult takes a try of the visit in send, before the send queue settles it.
-func (t *Runs) RecordResult(send *corepb.Send, result state.Result) {
+// RecordResult takes a try of the visit in send, before the send queue settles it. That must not retry an abandoned one.
+func (t *Runs) RecordResult(send *corepb.Send, result state.Result) (isAbandoned bool) {
 	run := t.FindRun(send.JobVisit.Serial)
 	switch {
 	case run == nil:
@@ -68,7 +69,11 @@ func (t *Runs) RecordResult(send *corepb.Send, result state.Result) {
 		run.progress.RetryingCount++
 		run.progress.UnreportedCounts.RetryingCount++
 		run.reportFailure(send, result.SendFailure, true)
+	case result.SendFailure != nil && jobrules.IsVisitOverdue(send.Failure.FirstUnixNanos, run.start.NextDueUnixNanos, t.base.Metadata.LogUnixNanos):
+		run.EndVisit(send, result.SendFailure)
+		return true
 	}
+	return false
 }
 
 // EndVisit takes a visit that will not be tried again. cause is nil unless it counts as failed.

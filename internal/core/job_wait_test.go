@@ -1,0 +1,111 @@
+package core
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/core/coretest"
+	"github.com/nivara-health/quorate/internal/core/jobs"
+)
+
+// newTenantJobCluster lets tenants run scripts on the entities that have their name. No row is visited yet.
+func newTenantJobCluster(t *testing.T) *jobCluster {
+	c := newJobCluster(t, 0, 1)
+	c.controlIndex, c.mayVisitRows = c.controlIndex+1, false
+	c.deployChanged(coretest.JobVersionPrefix+"tenants", c.controlIndex, func(manifest *wire.Manifest) {
+		coretest.AddJobs(manifest)
+		manifest.Handlers[2].TenantField = "id0"
+	})
+	return c
+}
+
+func (c *testCluster) runAsTenant(tenant, script string) string {
+	c.callers = [][]byte{wire.NewCaller("clinic", tenant, []string{"submit"})}
+	command := c.newCommand(script, tenant)
+	item := makeCommandItem(command)
+	item.CallerNumber = 1
+	return describeResult(c.applyItems(c.placement.GetPartition(command.Home), item)[0])
+}
+
+func (c *jobCluster) startAsTenant(tenant, jobID string) {
+	require.Empty(c.t, c.runAsTenant(tenant, "start:table:"+jobID+":"+countVisit))
+	c.runFor(60 * time.Millisecond)
+}
+
+func TestWaitingRunsTakeNoTimerAndTenantsTakeTurns(t *testing.T) {
+	c := newTenantJobCluster(t)
+	for index := range jobs.MaxRunCount {
+		c.startAsTenant(fmt.Sprint("a/running", index), "j")
+	}
+	for index := range 5 {
+		c.startAsTenant("a/busy", fmt.Sprint("j", index))
+	}
+	c.startAsTenant("a/other", "j")
+	c.requireNoSends()
+	c.reopen(0)
+
+	// Each cancellation frees one slot.
+	for _, keys := range [][2]string{{"j/a/running0", "j0/a/busy"}, {"j0/a/busy", "j/a/other"}, {"j/a/other", "j1/a/busy"}} {
+		require.Nil(t, c.getJob("table/" + keys[1]).Jobs[0].Run)
+		c.operate(0, wire.EffectAction_EFFECT_ACTION_CANCEL_JOB, "table/"+keys[0])
+		c.runFor(60 * time.Millisecond)
+		require.NotNil(t, c.getJob("table/" + keys[1]).Jobs[0].Run, keys[1])
+	}
+	c.mayVisitRows = true
+	c.runFor(time.Second)
+	require.NotNil(t, c.getJob("table/j4/a/busy").Jobs[0].Run)
+	c.requireNoRuns()
+	c.requireReplayMatches()
+}
+
+func TestPausedOrCancelledRunLeavesItsTurnToTheNext(t *testing.T) {
+	c := newTenantJobCluster(t)
+	for index := range jobs.MaxRunCount {
+		c.startAsTenant(fmt.Sprint("a/running", index), "j")
+	}
+	for _, jobID := range []string{"cancelled", "paused", "kept", "stopped"} {
+		c.startAsTenant("a/busy", jobID)
+	}
+	c.operate(0, wire.EffectAction_EFFECT_ACTION_CANCEL_JOB, "table/cancelled/a/busy")
+	c.operate(0, wire.EffectAction_EFFECT_ACTION_PAUSE_JOB, "table/paused/a/busy")
+	c.runAsTenant("a/busy", "stop:table:stopped")
+	c.runFor(60 * time.Millisecond)
+	c.mayVisitRows = true
+	c.runFor(time.Second)
+	for jobID, expectedCount := range map[string]uint64{"cancelled": 0, "paused": 0, "kept": 1, "stopped": 0} {
+		require.Equal(t, expectedCount, c.getJob("table/" + jobID + "/a/busy").Jobs[0].RunCount, jobID)
+	}
+	c.operate(0, wire.EffectAction_EFFECT_ACTION_RESUME_JOB, "table/paused/a/busy")
+	c.runFor(time.Second)
+	c.requireCompletion("paused", "0/0/false/clinic")
+	c.requireNoRuns()
+}
+
+func TestFailingRowDoesNotKeepTheOthersFromTheirNextRun(t *testing.T) {
+	for _, peer := range []string{"b/2", "a/1"} {
+		c := newJobCluster(t, 0, 1)
+		c.putRows("b/1", 1, "b/1")
+		c.putRows("b/3", 1, peer)
+		// The visit panics for the row of b/3, and is rejected for that of b/1.
+		c.run("put:b/1:rk0:1", "b/1")
+		c.run(fmt.Sprintf("start:peer:daily:absent.$id.r$key,panic::%d:86400 start:peer:once:absent.$id.r$key,panic", startUnixNanos/1e9), "a/1")
+		for _, step := range []struct {
+			delay            time.Duration
+			expectedRunCount uint64
+		}{{0, 1}, {23 * time.Hour, 1}, {2 * time.Hour, 2}} {
+			c.advanceTime(step.delay)
+			c.runFor(3 * time.Second)
+			require.Equal(t, step.expectedRunCount, c.getJob("peer/daily/").Jobs[0].RunCount, peer)
+		}
+		c.requireCompletion("daily@2027-01-01T00:00:00Z", "0/2/false/")
+		c.runFor(2 * time.Second)
+		for _, key := range []string{"peer/daily/", "peer/once/"} {
+			require.EqualValues(t, 1, c.getJob(key).Jobs[0].Run.Counts.RetryingCount, key)
+		}
+		c.requireReplayMatches()
+	}
+}

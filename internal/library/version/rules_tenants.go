@@ -1,0 +1,11 @@
+package version
+
+// These rules keep one caller from stopping the others.
+const (
+	// JobWaitLists keeps the runs that exceed a limit in lists, from which the end of a run takes the next, instead of polling for each.
+	JobWaitLists Rule = Fifth
+	// OverdueVisitsFail ends the retries of a visit that delays the next run of its job.
+	OverdueVisitsFail Rule = Fifth
+	// CallerRunDebts charges an aborted run to its caller, and to all callers of its handler only if several have such a debt.
+	CallerRunDebts Rule = Fifth
+)
