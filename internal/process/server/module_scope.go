@@ -1,6 +1,6 @@
 package server
 
-// Deployed code can send to and call other modules, so a token that is limited to some modules may not add such a dependency.
+// Deployed code can send to and call other modules, and pay through a gateway, so a token that is limited to some modules may not add such a dependency.
 
 import (
 	"context"
@@ -11,7 +11,7 @@ import (
 	"github.com/nivara-health/quorate/internal/library/access"
 )
 
-// listForeignDependencies describes the sends and calls of manifest to modules that credential lacks.
+// listForeignDependencies describes the sends and calls of manifest to modules that credential lacks, and its effects if credential is limited.
 func listForeignDependencies(credential *wire.Credential, manifest *wire.Manifest) (dependencies []string) {
 	addDependency := func(verb, module, handler string) {
 		if !access.HasModule(credential, module) {
@@ -24,10 +24,15 @@ func listForeignDependencies(credential *wire.Credential, manifest *wire.Manifes
 	for _, imported := range manifest.GetImports() {
 		addDependency("calls", imported.Module, imported.Handler)
 	}
+	for _, effect := range manifest.GetEffects() {
+		if access.IsScoped(credential) {
+			dependencies = append(dependencies, "emits "+effect.Name+" to gateway "+effect.Gateway)
+		}
+	}
 	return dependencies
 }
 
-// authorizeManifest allows a foreign dependency only if the module's active version has it, as a token for both has then approved it.
+// authorizeManifest allows a foreign dependency only if the module's active version has it, as a token with wider rights has then approved it.
 func (a *authorizer) authorizeManifest(ctx context.Context, manifest *wire.Manifest) *problem {
 	credential := getCredential(ctx)
 	dependencies := listForeignDependencies(credential, manifest)
