@@ -168,3 +168,23 @@ func TestOneTransactionAtATimeCommitsBeyondTheBoundOfItsDebt(t *testing.T) {
 	}
 	c.requireReplayMatches()
 }
+
+func TestAbortedRunsRefuseOnlyTheirTenantUnlessManyHaveThem(t *testing.T) {
+	c := newTenantJobCluster(t)
+	abortRuns := func(tenant string) {
+		for range 20 {
+			require.Contains(t, []string{"fuel_exhausted", "CODE_OVERLOADED"}, c.runAsTenant(tenant, "loop"))
+		}
+		require.Equal(t, "CODE_OVERLOADED", c.runAsTenant(tenant, "get:"+tenant+":a"))
+	}
+	for index := range 4 {
+		abortRuns(fmt.Sprint("a/looping", index))
+		c.reopen(0)
+		require.Equal(t, "-", c.runAsTenant("a/other", "get:a/other:a"))
+	}
+	abortRuns("a/fifth")
+	require.Equal(t, "CODE_OVERLOADED", c.runAsTenant("a/other", "get:a/other:a"))
+	c.advanceTime(time.Second)
+	require.Equal(t, "-", c.runAsTenant("a/other", "get:a/other:a"))
+	c.requireReplayMatches()
+}

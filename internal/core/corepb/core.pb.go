@@ -3056,7 +3056,9 @@ type RunDebt struct {
 	DoublingCount uint32 `protobuf:"varint,4,opt,name=doubling_count,json=doublingCount,proto3" json:"doubling_count,omitempty"`
 	// From protocol 3, for a whole version: Attempt.priority of the last unthrottled run that was charged,
 	// or one zero byte if that was a first run on the home that needs an attempt.
-	Priority      []byte `protobuf:"bytes,5,opt,name=priority,proto3" json:"priority,omitempty"`
+	Priority []byte `protobuf:"bytes,5,opt,name=priority,proto3" json:"priority,omitempty"`
+	// From protocol 5, for a handler: the tenant, or else the subject, that alone owes this. Empty for all callers.
+	Debtor        []byte `protobuf:"bytes,6,opt,name=debtor,proto3" json:"debtor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3122,6 +3124,13 @@ func (x *RunDebt) GetDoublingCount() uint32 {
 func (x *RunDebt) GetPriority() []byte {
 	if x != nil {
 		return x.Priority
+	}
+	return nil
+}
+
+func (x *RunDebt) GetDebtor() []byte {
+	if x != nil {
+		return x.Debtor
 	}
 	return nil
 }
@@ -5848,13 +5857,14 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\tis_staged\x18\x02 \x01(\bR\bisStaged\x12\x1d\n" +
 	"\n" +
 	"sent_count\x18\x03 \x01(\rR\tsentCount\x12!\n" +
-	"\fnotice_count\x18\x04 \x01(\rR\vnoticeCount\"\xb4\x01\n" +
+	"\fnotice_count\x18\x04 \x01(\rR\vnoticeCount\"\xcc\x01\n" +
 	"\aRunDebt\x12\x1b\n" +
 	"\tcode_hash\x18\x01 \x01(\fR\bcodeHash\x12#\n" +
 	"\rhandler_index\x18\x02 \x01(\x05R\fhandlerIndex\x12$\n" +
 	"\x0eend_unix_nanos\x18\x03 \x01(\x03R\fendUnixNanos\x12%\n" +
 	"\x0edoubling_count\x18\x04 \x01(\rR\rdoublingCount\x12\x1a\n" +
-	"\bpriority\x18\x05 \x01(\fR\bpriority\"S\n" +
+	"\bpriority\x18\x05 \x01(\fR\bpriority\x12\x16\n" +
+	"\x06debtor\x18\x06 \x01(\fR\x06debtor\"S\n" +
 	"\x0fDedupCollection\x12(\n" +
 	"\x10start_unix_nanos\x18\x01 \x01(\x03R\x0estartUnixNanos\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\fR\x06cursor\"H\n" +

@@ -3,7 +3,8 @@ package runner
 // A run blocks its partition's apply loop, and its cost is known only afterwards. The fuel of a client's
 // command or query beyond ShortRunFuel is therefore a debt of its module version, which time repays.
 // A version in debt is throttled: its runs get only ShortRunFuel, so that its ordinary requests continue.
-// A run that needs more is aborted and refused. Aborted runs are a debt of their handler, which then gets no run.
+// A run that needs more is aborted and refused. Aborted runs are a debt of their caller, which then gets no run of that handler.
+// If many callers have one, the fault is the handler's, and the debt is that of all.
 
 import (
 	"bytes"
@@ -29,6 +30,8 @@ const (
 	MaxDebtNanos = int64(64_000 * state.NanosPerMillisecond)
 	// maxDoublingCount makes the default fuel limit cost MaxDebtNanos.
 	maxDoublingCount = 4
+	// maxDebtorCount bounds the callers with a debt of their own for one handler. The aborted runs of each take a twentieth of the partition's time.
+	maxDebtorCount = 4
 	// versionDebtIndex is the HandlerIndex of a whole version's debt.
 	versionDebtIndex = -1
 )
@@ -49,6 +52,8 @@ type runThrottle struct {
 	hasOtherModules bool
 	// hasPriorities is true if a debt names the request that may continue beyond its bound.
 	hasPriorities bool
+	// hasDebtors is true if a handler's debt can be that of one caller.
+	hasDebtors bool
 }
 
 // unknownPriority stands for that of a first run on the home, whose attempt has yet to begin.
@@ -60,25 +65,54 @@ func (r *Runner) getEntryThrottle(c *Call) runThrottle {
 	if !version.FuelThrottle.AppliesAt(r.metadata.Version) || c.Send != nil {
 		return runThrottle{}
 	}
-	return runThrottle{&r.metadata.RunDebts, r.metadata.LogUnixNanos, r.modules.CountActiveModules() > 1, version.ThrottlePriorities.AppliesAt(r.metadata.Version)}
+	return runThrottle{
+		&r.metadata.RunDebts, r.metadata.LogUnixNanos, r.modules.CountActiveModules() > 1,
+		version.ThrottlePriorities.AppliesAt(r.metadata.Version), version.CallerRunDebts.AppliesAt(r.metadata.Version),
+	}
 }
 
 // getQueryThrottle returns this replica's own throttle, for the queries that take no entry.
 func (r *Runner) getQueryThrottle(unixNanos int64) runThrottle {
-	return runThrottle{&r.queryDebts, unixNanos, r.modules.CountActiveModules() > 1, false}
+	return runThrottle{&r.queryDebts, unixNanos, r.modules.CountActiveModules() > 1, false, true}
 }
 
-func (t runThrottle) findDebt(c *Call, handlerIndex int) *corepb.RunDebt {
+func isDebtOf(debt *corepb.RunDebt, c *Call, handlerIndex int) bool {
+	return int(debt.HandlerIndex) == handlerIndex && bytes.Equal(debt.CodeHash, c.Version.CodeHash[:])
+}
+
+// findDebt takes an empty debtor for the debt of all callers.
+func (t runThrottle) findDebt(c *Call, handlerIndex int, debtor []byte) *corepb.RunDebt {
 	for _, debt := range *t.debts {
-		if int(debt.HandlerIndex) == handlerIndex && bytes.Equal(debt.CodeHash, c.Version.CodeHash[:]) {
+		if isDebtOf(debt, c, handlerIndex) && bytes.Equal(debt.Debtor, debtor) {
 			return debt
 		}
 	}
 	return nil
 }
 
-func (t runThrottle) getDebtNanos(c *Call, handlerIndex int) int64 {
-	return max(t.findDebt(c, handlerIndex).GetEndUnixNanos()-t.unixNanos, 0)
+func (t runThrottle) getDebtNanos(debt *corepb.RunDebt) int64 {
+	return max(debt.GetEndUnixNanos()-t.unixNanos, 0)
+}
+
+func getDebtor(caller wire.Caller) []byte {
+	if caller.HasTenant() {
+		return caller.GetTenant()
+	}
+	return caller.GetSubject()
+}
+
+// selectDebtor returns who owes an aborted run of c, or nil for all callers.
+func (t runThrottle) selectDebtor(c *Call) []byte {
+	debtor, otherCount := getDebtor(c.Caller), 0
+	for _, debt := range *t.debts {
+		if isDebtOf(debt, c, c.Handler.Index) && len(debt.Debtor) > 0 && !bytes.Equal(debt.Debtor, debtor) {
+			otherCount++
+		}
+	}
+	if !t.hasDebtors || otherCount >= maxDebtorCount {
+		return nil
+	}
+	return debtor
 }
 
 // limitFuel sets c.fuelLimit, and reports whether c may run. isRestart exempts an attempt whose first
@@ -92,15 +126,15 @@ func (t runThrottle) limitFuel(c *Call, isRestart bool) (mayRun bool) {
 	if isRestart {
 		freeDebtNanos = MaxDebtNanos / 2
 	}
-	if t.getDebtNanos(c, versionDebtIndex) > freeDebtNanos {
+	if t.getDebtNanos(t.findDebt(c, versionDebtIndex, nil)) > freeDebtNanos {
 		c.fuelLimit = ShortRunFuel
 	}
-	return t.getDebtNanos(c, c.Handler.Index) <= freeDebtNanos
+	return max(t.getDebtNanos(t.findDebt(c, c.Handler.Index, nil)), t.getDebtNanos(t.findDebt(c, c.Handler.Index, getDebtor(c.Caller)))) <= freeDebtNanos
 }
 
 // isLastCharged reports whether the last unthrottled run that was charged to the version of c may be of its request.
 func (t runThrottle) isLastCharged(c *Call) bool {
-	debt := t.findDebt(c, versionDebtIndex)
+	debt := t.findDebt(c, versionDebtIndex, nil)
 	return debt != nil && len(c.priority) > 0 && (bytes.Equal(debt.Priority, unknownPriority) || bytes.Equal(debt.Priority, c.priority))
 }
 
@@ -124,12 +158,13 @@ func (t runThrottle) chargeRun(c *Call, outcome *corepb.Outcome, consumedFuel ui
 		return
 	}
 	handlerIndex, nanos := versionDebtIndex, int64(consumedFuel-ShortRunFuel)*ThrottleNanosPerFuel
+	var debtor []byte
 	if IsAborted(outcome) {
-		handlerIndex, nanos = c.Handler.Index, int64(consumedFuel)*RetryThrottleNanosPerFuel
+		handlerIndex, nanos, debtor = c.Handler.Index, int64(consumedFuel)*RetryThrottleNanosPerFuel, t.selectDebtor(c)
 	}
-	debt := t.findDebt(c, handlerIndex)
+	debt := t.findDebt(c, handlerIndex, debtor)
 	if debt == nil {
-		debt = &corepb.RunDebt{CodeHash: bytes.Clone(c.Version.CodeHash[:]), HandlerIndex: int32(handlerIndex)}
+		debt = &corepb.RunDebt{CodeHash: bytes.Clone(c.Version.CodeHash[:]), HandlerIndex: int32(handlerIndex), Debtor: bytes.Clone(debtor)}
 		*t.debts = append(*t.debts, debt)
 	}
 	// A decider's short runs can be charged together. That must not lift their limit.
@@ -142,14 +177,14 @@ func (t runThrottle) chargeRun(c *Call, outcome *corepb.Outcome, consumedFuel ui
 		nanos <<= debt.DoublingCount
 		debt.DoublingCount = min(debt.DoublingCount+1, maxDoublingCount)
 	}
-	debt.EndUnixNanos = t.unixNanos + min(t.getDebtNanos(c, handlerIndex)+nanos, MaxDebtNanos)
+	debt.EndUnixNanos = t.unixNanos + min(t.getDebtNanos(debt)+nanos, MaxDebtNanos)
 }
 
 // expireDebts also shortens the debts that were stamped before the clock stepped back.
 func (t runThrottle) expireDebts() {
 	*t.debts = slices.DeleteFunc(*t.debts, func(debt *corepb.RunDebt) bool {
 		debt.EndUnixNanos = min(debt.EndUnixNanos, t.unixNanos+MaxDebtNanos)
-		return debt.EndUnixNanos+MaxDebtNanos < t.unixNanos
+		return debt.EndUnixNanos+MaxDebtNanos < t.unixNanos || len(debt.Debtor) > 0 && debt.EndUnixNanos <= t.unixNanos
 	})
 }
 

@@ -181,3 +181,18 @@ func TestInvalidJobDeclarationIsRefused(t *testing.T) {
 		require.ErrorContains(t, err, expectedText)
 	}
 }
+
+func TestFailingVisitEndsOnceTheNextRunIsDue(t *testing.T) {
+	h, day := newHarness(t), 24*time.Hour
+	start := time.Date(2030, time.January, 7, 6, 0, 0, 0, time.UTC)
+	h.SetTime(start)
+	h.putCharges(chargesRequest{AccountID: "C", PayeeID: "P", KeyPrefix: "late", Count: 1, AmountCents: 1, InvalidMillis: (7 * day).Milliseconds()})
+	require.NoError(t, h.startJob(startRequest{Name: "audit", JobID: "daily", StartUnixSeconds: start.Unix(), IntervalSeconds: int64(day.Seconds())}))
+	for _, offset := range []time.Duration{0, day - 1, day} {
+		h.SetTime(start.Add(offset))
+		run := h.RunJobs()[0]
+		require.Len(t, run.Failures, 1)
+		require.Equal(t, offset == day, run.IsFinished)
+	}
+	require.Equal(t, "daily@2030-01-08T06:00:00Z", h.RunJobs()[0].RunID)
+}
