@@ -2,7 +2,6 @@ package core
 
 import (
 	"github.com/nivara-health/quorate/internal/contract/wire"
-	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/core/index"
 	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/version"
@@ -22,7 +21,7 @@ func (co *coordinator) readIndexPage(scan *wire.IndexScan) state.Result {
 	if err != nil {
 		return state.NewRefusal(wire.Code_CODE_UNAVAILABLE, "%v", err)
 	}
-	return state.Result{Record: &corepb.DedupRecord{Result: wire.Marshal(page), Receipt: &wire.Receipt{}}}
+	return newEncodedResult(page)
 }
 
 // applyIndexScan takes a scan that is logged because writes have overtaken its read check, or its rows have no checksum.

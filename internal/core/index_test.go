@@ -108,9 +108,9 @@ func TestIndexChangesWithTheOutcomeOfATransaction(t *testing.T) {
 	require.Empty(t, c.scanIndex("by_time"))
 	table := c.partitions[0].GetHolds()
 	lastIndex := c.partitions[0].entry.Index
-	require.True(t, table.ListHoldsOnEntities("other:", lastIndex).HaveEnded(table))
-	require.True(t, table.ListHoldsOnEntities("account:", lastIndex-2).HaveEnded(table), "a session that precedes both locks waits for neither")
-	undecided := table.ListHoldsOnEntities("account:", lastIndex-1)
+	require.True(t, table.ListCommandHolds("other:", lastIndex).HaveEnded(table))
+	require.True(t, table.ListCommandHolds("account:", lastIndex-2).HaveEnded(table), "a session that precedes both locks waits for neither")
+	undecided := table.ListCommandHolds("account:", lastIndex-1)
 	require.False(t, undecided.HaveEnded(table))
 
 	c.deliverAll()

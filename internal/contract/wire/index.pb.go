@@ -225,9 +225,12 @@ type IndexScan struct {
 	End   []byte `protobuf:"bytes,4,opt,name=end,proto3" json:"end,omitempty"`
 	Limit uint32 `protobuf:"varint,5,opt,name=limit,proto3" json:"limit,omitempty"`
 	// The page ends with the entry that reaches this many bytes of positions and rows.
-	MaxBytes      uint32 `protobuf:"varint,6,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MaxBytes uint32 `protobuf:"varint,6,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
+	// From protocol 5: the node decrypts the handler's cursor, which may be empty, and sets IndexPage.next_cursor. start ignores it.
+	HasEncryptedCursors bool   `protobuf:"varint,7,opt,name=has_encrypted_cursors,json=hasEncryptedCursors,proto3" json:"has_encrypted_cursors,omitempty"`
+	Cursor              []byte `protobuf:"bytes,8,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *IndexScan) Reset() {
@@ -302,14 +305,31 @@ func (x *IndexScan) GetMaxBytes() uint32 {
 	return 0
 }
 
+func (x *IndexScan) GetHasEncryptedCursors() bool {
+	if x != nil {
+		return x.HasEncryptedCursors
+	}
+	return false
+}
+
+func (x *IndexScan) GetCursor() []byte {
+	if x != nil {
+		return x.Cursor
+	}
+	return nil
+}
+
 // IndexPage answers an IndexScan, for one partition or for all.
 type IndexPage struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Entries []*IndexEntry          `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
 	// Whether the range may have entries after the last. entries is then not empty.
-	HasMore       bool `protobuf:"varint,2,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HasMore bool `protobuf:"varint,2,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
+	// With IndexScan.has_encrypted_cursors, on the page of all partitions.
+	NextCursor      string `protobuf:"bytes,3,opt,name=next_cursor,json=nextCursor,proto3" json:"next_cursor,omitempty"`
+	IsCursorInvalid bool   `protobuf:"varint,4,opt,name=is_cursor_invalid,json=isCursorInvalid,proto3" json:"is_cursor_invalid,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *IndexPage) Reset() {
@@ -352,6 +372,20 @@ func (x *IndexPage) GetEntries() []*IndexEntry {
 func (x *IndexPage) GetHasMore() bool {
 	if x != nil {
 		return x.HasMore
+	}
+	return false
+}
+
+func (x *IndexPage) GetNextCursor() string {
+	if x != nil {
+		return x.NextCursor
+	}
+	return ""
+}
+
+func (x *IndexPage) GetIsCursorInvalid() bool {
+	if x != nil {
+		return x.IsCursorInvalid
 	}
 	return false
 }
@@ -415,8 +449,10 @@ type IndexInputs struct {
 	UnixNanos int64  `protobuf:"varint,1,opt,name=unix_nanos,json=unixNanos,proto3" json:"unix_nanos,omitempty"`
 	Seed      []byte `protobuf:"bytes,2,opt,name=seed,proto3" json:"seed,omitempty"`
 	// The first scans of a run in order, and the page of each.
-	Scans         []*IndexScan `protobuf:"bytes,3,rep,name=scans,proto3" json:"scans,omitempty"`
-	Pages         []*IndexPage `protobuf:"bytes,4,rep,name=pages,proto3" json:"pages,omitempty"`
+	Scans []*IndexScan `protobuf:"bytes,3,rep,name=scans,proto3" json:"scans,omitempty"`
+	Pages []*IndexPage `protobuf:"bytes,4,rep,name=pages,proto3" json:"pages,omitempty"`
+	// Replaces the fields 1 to 4 of the Query, which is then never logged. An earlier release refuses it for its empty module.
+	CutRead       *CutRead `protobuf:"bytes,5,opt,name=cut_read,json=cutRead,proto3" json:"cut_read,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -479,21 +515,548 @@ func (x *IndexInputs) GetPages() []*IndexPage {
 	return nil
 }
 
+func (x *IndexInputs) GetCutRead() *CutRead {
+	if x != nil {
+		return x.CutRead
+	}
+	return nil
+}
+
+// CutRead is a request of a query that reads all partitions at one consistent cut. It has at most one of scan, reads and run.
+// Without them it asks for a CutPosition. The result is a CutAnswer, except that of a run.
+type CutRead struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The partition's own position in the cut. Without it, the partition answers with its last entry, and keeps the rows of that.
+	Position *CutPosition `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`
+	// Without position: whether the answer must cover all that was acknowledged before the request.
+	IsStrong bool `protobuf:"varint,2,opt,name=is_strong,json=isStrong,proto3" json:"is_strong,omitempty"`
+	// The CutPosition.tree_size of each partition, and the greatest reference_version.
+	TreeSizes        []uint64   `protobuf:"varint,3,rep,packed,name=tree_sizes,json=treeSizes,proto3" json:"tree_sizes,omitempty"`
+	ReferenceVersion uint64     `protobuf:"varint,4,opt,name=reference_version,json=referenceVersion,proto3" json:"reference_version,omitempty"`
+	Scan             *IndexScan `protobuf:"bytes,5,opt,name=scan,proto3" json:"scan,omitempty"`
+	// All but the first are hints, which the answer may omit.
+	Reads         []*RowRead `protobuf:"bytes,6,rep,name=reads,proto3" json:"reads,omitempty"`
+	Run           *CutRun    `protobuf:"bytes,7,opt,name=run,proto3" json:"run,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CutRead) Reset() {
+	*x = CutRead{}
+	mi := &file_internal_contract_wire_index_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CutRead) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CutRead) ProtoMessage() {}
+
+func (x *CutRead) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_contract_wire_index_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CutRead.ProtoReflect.Descriptor instead.
+func (*CutRead) Descriptor() ([]byte, []int) {
+	return file_internal_contract_wire_index_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *CutRead) GetPosition() *CutPosition {
+	if x != nil {
+		return x.Position
+	}
+	return nil
+}
+
+func (x *CutRead) GetIsStrong() bool {
+	if x != nil {
+		return x.IsStrong
+	}
+	return false
+}
+
+func (x *CutRead) GetTreeSizes() []uint64 {
+	if x != nil {
+		return x.TreeSizes
+	}
+	return nil
+}
+
+func (x *CutRead) GetReferenceVersion() uint64 {
+	if x != nil {
+		return x.ReferenceVersion
+	}
+	return 0
+}
+
+func (x *CutRead) GetScan() *IndexScan {
+	if x != nil {
+		return x.Scan
+	}
+	return nil
+}
+
+func (x *CutRead) GetReads() []*RowRead {
+	if x != nil {
+		return x.Reads
+	}
+	return nil
+}
+
+func (x *CutRead) GetRun() *CutRun {
+	if x != nil {
+		return x.Run
+	}
+	return nil
+}
+
+// CutPosition describes a partition after one entry.
+type CutPosition struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Epoch            uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	LogIndex         uint64                 `protobuf:"varint,2,opt,name=log_index,json=logIndex,proto3" json:"log_index,omitempty"`
+	TreeSize         uint64                 `protobuf:"varint,3,opt,name=tree_size,json=treeSize,proto3" json:"tree_size,omitempty"`
+	ReferenceVersion uint64                 `protobuf:"varint,4,opt,name=reference_version,json=referenceVersion,proto3" json:"reference_version,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *CutPosition) Reset() {
+	*x = CutPosition{}
+	mi := &file_internal_contract_wire_index_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CutPosition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CutPosition) ProtoMessage() {}
+
+func (x *CutPosition) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_contract_wire_index_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CutPosition.ProtoReflect.Descriptor instead.
+func (*CutPosition) Descriptor() ([]byte, []int) {
+	return file_internal_contract_wire_index_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *CutPosition) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *CutPosition) GetLogIndex() uint64 {
+	if x != nil {
+		return x.LogIndex
+	}
+	return 0
+}
+
+func (x *CutPosition) GetTreeSize() uint64 {
+	if x != nil {
+		return x.TreeSize
+	}
+	return 0
+}
+
+func (x *CutPosition) GetReferenceVersion() uint64 {
+	if x != nil {
+		return x.ReferenceVersion
+	}
+	return 0
+}
+
+// CutRun is a query with what it has read of other partitions.
+type CutRun struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Those of the Query.
+	Module        string     `protobuf:"bytes,1,opt,name=module,proto3" json:"module,omitempty"`
+	Handler       string     `protobuf:"bytes,2,opt,name=handler,proto3" json:"handler,omitempty"`
+	Payload       []byte     `protobuf:"bytes,3,opt,name=payload,proto3" json:"payload,omitempty"`
+	Home          string     `protobuf:"bytes,4,opt,name=home,proto3" json:"home,omitempty"`
+	FieldPresence []byte     `protobuf:"bytes,5,opt,name=field_presence,json=fieldPresence,proto3" json:"field_presence,omitempty"`
+	Reads         []*RowRead `protobuf:"bytes,6,rep,name=reads,proto3" json:"reads,omitempty"`
+	// The greatest of each module in the answers so far.
+	ExpiryFloors []*ModuleFloor `protobuf:"bytes,7,rep,name=expiry_floors,json=expiryFloors,proto3" json:"expiry_floors,omitempty"`
+	// Set once the home has authorized the query and named another partition for its runs.
+	Location      *RunLocation `protobuf:"bytes,8,opt,name=location,proto3" json:"location,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CutRun) Reset() {
+	*x = CutRun{}
+	mi := &file_internal_contract_wire_index_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CutRun) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CutRun) ProtoMessage() {}
+
+func (x *CutRun) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_contract_wire_index_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CutRun.ProtoReflect.Descriptor instead.
+func (*CutRun) Descriptor() ([]byte, []int) {
+	return file_internal_contract_wire_index_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *CutRun) GetModule() string {
+	if x != nil {
+		return x.Module
+	}
+	return ""
+}
+
+func (x *CutRun) GetHandler() string {
+	if x != nil {
+		return x.Handler
+	}
+	return ""
+}
+
+func (x *CutRun) GetPayload() []byte {
+	if x != nil {
+		return x.Payload
+	}
+	return nil
+}
+
+func (x *CutRun) GetHome() string {
+	if x != nil {
+		return x.Home
+	}
+	return ""
+}
+
+func (x *CutRun) GetFieldPresence() []byte {
+	if x != nil {
+		return x.FieldPresence
+	}
+	return nil
+}
+
+func (x *CutRun) GetReads() []*RowRead {
+	if x != nil {
+		return x.Reads
+	}
+	return nil
+}
+
+func (x *CutRun) GetExpiryFloors() []*ModuleFloor {
+	if x != nil {
+		return x.ExpiryFloors
+	}
+	return nil
+}
+
+func (x *CutRun) GetLocation() *RunLocation {
+	if x != nil {
+		return x.Location
+	}
+	return nil
+}
+
+// RunLocation is the partition of a query's last declared entity, with the versions that were active on its home.
+type RunLocation struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Partition        uint32                 `protobuf:"varint,1,opt,name=partition,proto3" json:"partition,omitempty"`
+	CodeHash         []byte                 `protobuf:"bytes,2,opt,name=code_hash,json=codeHash,proto3" json:"code_hash,omitempty"`
+	CalleeCodeHashes []byte                 `protobuf:"bytes,3,opt,name=callee_code_hashes,json=calleeCodeHashes,proto3" json:"callee_code_hashes,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *RunLocation) Reset() {
+	*x = RunLocation{}
+	mi := &file_internal_contract_wire_index_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RunLocation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RunLocation) ProtoMessage() {}
+
+func (x *RunLocation) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_contract_wire_index_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RunLocation.ProtoReflect.Descriptor instead.
+func (*RunLocation) Descriptor() ([]byte, []int) {
+	return file_internal_contract_wire_index_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *RunLocation) GetPartition() uint32 {
+	if x != nil {
+		return x.Partition
+	}
+	return 0
+}
+
+func (x *RunLocation) GetCodeHash() []byte {
+	if x != nil {
+		return x.CodeHash
+	}
+	return nil
+}
+
+func (x *RunLocation) GetCalleeCodeHashes() []byte {
+	if x != nil {
+		return x.CalleeCodeHashes
+	}
+	return nil
+}
+
+type RowRead struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Partition uint32                 `protobuf:"varint,1,opt,name=partition,proto3" json:"partition,omitempty"`
+	// A quorate.core Read, which has its rows in an answer.
+	Encoded       []byte `protobuf:"bytes,2,opt,name=encoded,proto3" json:"encoded,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RowRead) Reset() {
+	*x = RowRead{}
+	mi := &file_internal_contract_wire_index_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RowRead) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RowRead) ProtoMessage() {}
+
+func (x *RowRead) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_contract_wire_index_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RowRead.ProtoReflect.Descriptor instead.
+func (*RowRead) Descriptor() ([]byte, []int) {
+	return file_internal_contract_wire_index_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *RowRead) GetPartition() uint32 {
+	if x != nil {
+		return x.Partition
+	}
+	return 0
+}
+
+func (x *RowRead) GetEncoded() []byte {
+	if x != nil {
+		return x.Encoded
+	}
+	return nil
+}
+
+type ModuleFloor struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Module        string                 `protobuf:"bytes,1,opt,name=module,proto3" json:"module,omitempty"`
+	UnixNanos     int64                  `protobuf:"varint,2,opt,name=unix_nanos,json=unixNanos,proto3" json:"unix_nanos,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ModuleFloor) Reset() {
+	*x = ModuleFloor{}
+	mi := &file_internal_contract_wire_index_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ModuleFloor) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ModuleFloor) ProtoMessage() {}
+
+func (x *ModuleFloor) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_contract_wire_index_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ModuleFloor.ProtoReflect.Descriptor instead.
+func (*ModuleFloor) Descriptor() ([]byte, []int) {
+	return file_internal_contract_wire_index_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *ModuleFloor) GetModule() string {
+	if x != nil {
+		return x.Module
+	}
+	return ""
+}
+
+func (x *ModuleFloor) GetUnixNanos() int64 {
+	if x != nil {
+		return x.UnixNanos
+	}
+	return 0
+}
+
+type CutAnswer struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Position *CutPosition           `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`
+	Page     *IndexPage             `protobuf:"bytes,2,opt,name=page,proto3" json:"page,omitempty"`
+	Reads    []*RowRead             `protobuf:"bytes,3,rep,name=reads,proto3" json:"reads,omitempty"`
+	// With page or reads: the partition's expiry floors.
+	ExpiryFloors []*ModuleFloor `protobuf:"bytes,4,rep,name=expiry_floors,json=expiryFloors,proto3" json:"expiry_floors,omitempty"`
+	// With position, from partition 0 under protocol 5: the key of all cursors.
+	CursorKey     []byte `protobuf:"bytes,5,opt,name=cursor_key,json=cursorKey,proto3" json:"cursor_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CutAnswer) Reset() {
+	*x = CutAnswer{}
+	mi := &file_internal_contract_wire_index_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CutAnswer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CutAnswer) ProtoMessage() {}
+
+func (x *CutAnswer) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_contract_wire_index_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CutAnswer.ProtoReflect.Descriptor instead.
+func (*CutAnswer) Descriptor() ([]byte, []int) {
+	return file_internal_contract_wire_index_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *CutAnswer) GetPosition() *CutPosition {
+	if x != nil {
+		return x.Position
+	}
+	return nil
+}
+
+func (x *CutAnswer) GetPage() *IndexPage {
+	if x != nil {
+		return x.Page
+	}
+	return nil
+}
+
+func (x *CutAnswer) GetReads() []*RowRead {
+	if x != nil {
+		return x.Reads
+	}
+	return nil
+}
+
+func (x *CutAnswer) GetExpiryFloors() []*ModuleFloor {
+	if x != nil {
+		return x.ExpiryFloors
+	}
+	return nil
+}
+
+func (x *CutAnswer) GetCursorKey() []byte {
+	if x != nil {
+		return x.CursorKey
+	}
+	return nil
+}
+
 // MissingIndexScan ends the run of a query whose IndexInputs lack the page of a scan.
 type MissingIndexScan struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	UnixNanos int64                  `protobuf:"varint,1,opt,name=unix_nanos,json=unixNanos,proto3" json:"unix_nanos,omitempty"`
 	Seed      []byte                 `protobuf:"bytes,2,opt,name=seed,proto3" json:"seed,omitempty"`
 	// How many scans of the run precede it.
-	ScanNumber    uint32     `protobuf:"varint,3,opt,name=scan_number,json=scanNumber,proto3" json:"scan_number,omitempty"`
-	Scan          *IndexScan `protobuf:"bytes,4,opt,name=scan,proto3" json:"scan,omitempty"`
+	ScanNumber uint32     `protobuf:"varint,3,opt,name=scan_number,json=scanNumber,proto3" json:"scan_number,omitempty"`
+	Scan       *IndexScan `protobuf:"bytes,4,opt,name=scan,proto3" json:"scan,omitempty"`
+	// The answer to a CutRead may have one of these instead: rows that its run lacks, the partition that must run it,
+	// or that the replica cannot read at the cut, so that the query needs another.
+	Reads         []*RowRead   `protobuf:"bytes,5,rep,name=reads,proto3" json:"reads,omitempty"`
+	Location      *RunLocation `protobuf:"bytes,6,opt,name=location,proto3" json:"location,omitempty"`
+	IsCutLost     bool         `protobuf:"varint,7,opt,name=is_cut_lost,json=isCutLost,proto3" json:"is_cut_lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MissingIndexScan) Reset() {
 	*x = MissingIndexScan{}
-	mi := &file_internal_contract_wire_index_proto_msgTypes[6]
+	mi := &file_internal_contract_wire_index_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -505,7 +1068,7 @@ func (x *MissingIndexScan) String() string {
 func (*MissingIndexScan) ProtoMessage() {}
 
 func (x *MissingIndexScan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_contract_wire_index_proto_msgTypes[6]
+	mi := &file_internal_contract_wire_index_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -518,7 +1081,7 @@ func (x *MissingIndexScan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MissingIndexScan.ProtoReflect.Descriptor instead.
 func (*MissingIndexScan) Descriptor() ([]byte, []int) {
-	return file_internal_contract_wire_index_proto_rawDescGZIP(), []int{6}
+	return file_internal_contract_wire_index_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *MissingIndexScan) GetUnixNanos() int64 {
@@ -549,6 +1112,27 @@ func (x *MissingIndexScan) GetScan() *IndexScan {
 	return nil
 }
 
+func (x *MissingIndexScan) GetReads() []*RowRead {
+	if x != nil {
+		return x.Reads
+	}
+	return nil
+}
+
+func (x *MissingIndexScan) GetLocation() *RunLocation {
+	if x != nil {
+		return x.Location
+	}
+	return nil
+}
+
+func (x *MissingIndexScan) GetIsCutLost() bool {
+	if x != nil {
+		return x.IsCutLost
+	}
+	return false
+}
+
 // IndexStatus is the replicated state of one index on one partition.
 type IndexStatus struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -560,7 +1144,7 @@ type IndexStatus struct {
 	RetiredUnixNanos int64 `protobuf:"varint,5,opt,name=retired_unix_nanos,json=retiredUnixNanos,proto3" json:"retired_unix_nanos,omitempty"`
 	// The rows that the build has read, those of the entity type's other tables included.
 	VisitedRowCount uint64 `protobuf:"varint,6,opt,name=visited_row_count,json=visitedRowCount,proto3" json:"visited_row_count,omitempty"`
-	// Rows whose keys exceed a limit. They have no entries, so every scan is refused while there is one.
+	// Rows whose keys exceed a limit. They have no entries, so a scan whose range may have one is refused.
 	OversizedRowCount uint64 `protobuf:"varint,7,opt,name=oversized_row_count,json=oversizedRowCount,proto3" json:"oversized_row_count,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
@@ -568,7 +1152,7 @@ type IndexStatus struct {
 
 func (x *IndexStatus) Reset() {
 	*x = IndexStatus{}
-	mi := &file_internal_contract_wire_index_proto_msgTypes[7]
+	mi := &file_internal_contract_wire_index_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -580,7 +1164,7 @@ func (x *IndexStatus) String() string {
 func (*IndexStatus) ProtoMessage() {}
 
 func (x *IndexStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_contract_wire_index_proto_msgTypes[7]
+	mi := &file_internal_contract_wire_index_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -593,7 +1177,7 @@ func (x *IndexStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexStatus.ProtoReflect.Descriptor instead.
 func (*IndexStatus) Descriptor() ([]byte, []int) {
-	return file_internal_contract_wire_index_proto_rawDescGZIP(), []int{7}
+	return file_internal_contract_wire_index_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *IndexStatus) GetModule() string {
@@ -663,34 +1247,84 @@ const file_internal_contract_wire_index_proto_rawDesc = "" +
 	"\ftenant_field\x18\x06 \x01(\tR\vtenantField\";\n" +
 	"\vIndexFilter\x12\x14\n" +
 	"\x05field\x18\x01 \x01(\tR\x05field\x12\x16\n" +
-	"\x06values\x18\x02 \x03(\fR\x06values\"\x95\x01\n" +
+	"\x06values\x18\x02 \x03(\fR\x06values\"\xe1\x01\n" +
 	"\tIndexScan\x12\x19\n" +
 	"\bindex_id\x18\x01 \x01(\x06R\aindexId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
 	"\x05start\x18\x03 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x04 \x01(\fR\x03end\x12\x14\n" +
 	"\x05limit\x18\x05 \x01(\rR\x05limit\x12\x1b\n" +
-	"\tmax_bytes\x18\x06 \x01(\rR\bmaxBytes\"X\n" +
+	"\tmax_bytes\x18\x06 \x01(\rR\bmaxBytes\x122\n" +
+	"\x15has_encrypted_cursors\x18\a \x01(\bR\x13hasEncryptedCursors\x12\x16\n" +
+	"\x06cursor\x18\b \x01(\fR\x06cursor\"\xa5\x01\n" +
 	"\tIndexPage\x120\n" +
 	"\aentries\x18\x01 \x03(\v2\x16.quorate.v1.IndexEntryR\aentries\x12\x19\n" +
-	"\bhas_more\x18\x02 \x01(\bR\ahasMore\":\n" +
+	"\bhas_more\x18\x02 \x01(\bR\ahasMore\x12\x1f\n" +
+	"\vnext_cursor\x18\x03 \x01(\tR\n" +
+	"nextCursor\x12*\n" +
+	"\x11is_cursor_invalid\x18\x04 \x01(\bR\x0fisCursorInvalid\":\n" +
 	"\n" +
 	"IndexEntry\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\fR\bposition\x12\x10\n" +
-	"\x03row\x18\x02 \x01(\fR\x03row\"\x9a\x01\n" +
+	"\x03row\x18\x02 \x01(\fR\x03row\"\xca\x01\n" +
 	"\vIndexInputs\x12\x1d\n" +
 	"\n" +
 	"unix_nanos\x18\x01 \x01(\x03R\tunixNanos\x12\x12\n" +
 	"\x04seed\x18\x02 \x01(\fR\x04seed\x12+\n" +
 	"\x05scans\x18\x03 \x03(\v2\x15.quorate.v1.IndexScanR\x05scans\x12+\n" +
-	"\x05pages\x18\x04 \x03(\v2\x15.quorate.v1.IndexPageR\x05pages\"\x91\x01\n" +
+	"\x05pages\x18\x04 \x03(\v2\x15.quorate.v1.IndexPageR\x05pages\x12.\n" +
+	"\bcut_read\x18\x05 \x01(\v2\x13.quorate.v1.CutReadR\acutRead\"\xa3\x02\n" +
+	"\aCutRead\x123\n" +
+	"\bposition\x18\x01 \x01(\v2\x17.quorate.v1.CutPositionR\bposition\x12\x1b\n" +
+	"\tis_strong\x18\x02 \x01(\bR\bisStrong\x12\x1d\n" +
+	"\n" +
+	"tree_sizes\x18\x03 \x03(\x04R\ttreeSizes\x12+\n" +
+	"\x11reference_version\x18\x04 \x01(\x04R\x10referenceVersion\x12)\n" +
+	"\x04scan\x18\x05 \x01(\v2\x15.quorate.v1.IndexScanR\x04scan\x12)\n" +
+	"\x05reads\x18\x06 \x03(\v2\x13.quorate.v1.RowReadR\x05reads\x12$\n" +
+	"\x03run\x18\a \x01(\v2\x12.quorate.v1.CutRunR\x03run\"\x8a\x01\n" +
+	"\vCutPosition\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1b\n" +
+	"\tlog_index\x18\x02 \x01(\x04R\blogIndex\x12\x1b\n" +
+	"\ttree_size\x18\x03 \x01(\x04R\btreeSize\x12+\n" +
+	"\x11reference_version\x18\x04 \x01(\x04R\x10referenceVersion\"\xad\x02\n" +
+	"\x06CutRun\x12\x16\n" +
+	"\x06module\x18\x01 \x01(\tR\x06module\x12\x18\n" +
+	"\ahandler\x18\x02 \x01(\tR\ahandler\x12\x18\n" +
+	"\apayload\x18\x03 \x01(\fR\apayload\x12\x12\n" +
+	"\x04home\x18\x04 \x01(\tR\x04home\x12%\n" +
+	"\x0efield_presence\x18\x05 \x01(\fR\rfieldPresence\x12)\n" +
+	"\x05reads\x18\x06 \x03(\v2\x13.quorate.v1.RowReadR\x05reads\x12<\n" +
+	"\rexpiry_floors\x18\a \x03(\v2\x17.quorate.v1.ModuleFloorR\fexpiryFloors\x123\n" +
+	"\blocation\x18\b \x01(\v2\x17.quorate.v1.RunLocationR\blocation\"v\n" +
+	"\vRunLocation\x12\x1c\n" +
+	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x1b\n" +
+	"\tcode_hash\x18\x02 \x01(\fR\bcodeHash\x12,\n" +
+	"\x12callee_code_hashes\x18\x03 \x01(\fR\x10calleeCodeHashes\"A\n" +
+	"\aRowRead\x12\x1c\n" +
+	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x18\n" +
+	"\aencoded\x18\x02 \x01(\fR\aencoded\"D\n" +
+	"\vModuleFloor\x12\x16\n" +
+	"\x06module\x18\x01 \x01(\tR\x06module\x12\x1d\n" +
+	"\n" +
+	"unix_nanos\x18\x02 \x01(\x03R\tunixNanos\"\xf3\x01\n" +
+	"\tCutAnswer\x123\n" +
+	"\bposition\x18\x01 \x01(\v2\x17.quorate.v1.CutPositionR\bposition\x12)\n" +
+	"\x04page\x18\x02 \x01(\v2\x15.quorate.v1.IndexPageR\x04page\x12)\n" +
+	"\x05reads\x18\x03 \x03(\v2\x13.quorate.v1.RowReadR\x05reads\x12<\n" +
+	"\rexpiry_floors\x18\x04 \x03(\v2\x17.quorate.v1.ModuleFloorR\fexpiryFloors\x12\x1d\n" +
+	"\n" +
+	"cursor_key\x18\x05 \x01(\fR\tcursorKey\"\x91\x02\n" +
 	"\x10MissingIndexScan\x12\x1d\n" +
 	"\n" +
 	"unix_nanos\x18\x01 \x01(\x03R\tunixNanos\x12\x12\n" +
 	"\x04seed\x18\x02 \x01(\fR\x04seed\x12\x1f\n" +
 	"\vscan_number\x18\x03 \x01(\rR\n" +
 	"scanNumber\x12)\n" +
-	"\x04scan\x18\x04 \x01(\v2\x15.quorate.v1.IndexScanR\x04scan\"\x8c\x02\n" +
+	"\x04scan\x18\x04 \x01(\v2\x15.quorate.v1.IndexScanR\x04scan\x12)\n" +
+	"\x05reads\x18\x05 \x03(\v2\x13.quorate.v1.RowReadR\x05reads\x123\n" +
+	"\blocation\x18\x06 \x01(\v2\x17.quorate.v1.RunLocationR\blocation\x12\x1e\n" +
+	"\vis_cut_lost\x18\a \x01(\bR\tisCutLost\"\x8c\x02\n" +
 	"\vIndexStatus\x12\x16\n" +
 	"\x06module\x18\x01 \x01(\tR\x06module\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x19\n" +
@@ -718,7 +1352,7 @@ func file_internal_contract_wire_index_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_contract_wire_index_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_contract_wire_index_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_contract_wire_index_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_internal_contract_wire_index_proto_goTypes = []any{
 	(IndexPhase)(0),          // 0: quorate.v1.IndexPhase
 	(*TableIndex)(nil),       // 1: quorate.v1.TableIndex
@@ -727,21 +1361,42 @@ var file_internal_contract_wire_index_proto_goTypes = []any{
 	(*IndexPage)(nil),        // 4: quorate.v1.IndexPage
 	(*IndexEntry)(nil),       // 5: quorate.v1.IndexEntry
 	(*IndexInputs)(nil),      // 6: quorate.v1.IndexInputs
-	(*MissingIndexScan)(nil), // 7: quorate.v1.MissingIndexScan
-	(*IndexStatus)(nil),      // 8: quorate.v1.IndexStatus
+	(*CutRead)(nil),          // 7: quorate.v1.CutRead
+	(*CutPosition)(nil),      // 8: quorate.v1.CutPosition
+	(*CutRun)(nil),           // 9: quorate.v1.CutRun
+	(*RunLocation)(nil),      // 10: quorate.v1.RunLocation
+	(*RowRead)(nil),          // 11: quorate.v1.RowRead
+	(*ModuleFloor)(nil),      // 12: quorate.v1.ModuleFloor
+	(*CutAnswer)(nil),        // 13: quorate.v1.CutAnswer
+	(*MissingIndexScan)(nil), // 14: quorate.v1.MissingIndexScan
+	(*IndexStatus)(nil),      // 15: quorate.v1.IndexStatus
 }
 var file_internal_contract_wire_index_proto_depIdxs = []int32{
-	2, // 0: quorate.v1.TableIndex.filters:type_name -> quorate.v1.IndexFilter
-	5, // 1: quorate.v1.IndexPage.entries:type_name -> quorate.v1.IndexEntry
-	3, // 2: quorate.v1.IndexInputs.scans:type_name -> quorate.v1.IndexScan
-	4, // 3: quorate.v1.IndexInputs.pages:type_name -> quorate.v1.IndexPage
-	3, // 4: quorate.v1.MissingIndexScan.scan:type_name -> quorate.v1.IndexScan
-	0, // 5: quorate.v1.IndexStatus.phase:type_name -> quorate.v1.IndexPhase
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	2,  // 0: quorate.v1.TableIndex.filters:type_name -> quorate.v1.IndexFilter
+	5,  // 1: quorate.v1.IndexPage.entries:type_name -> quorate.v1.IndexEntry
+	3,  // 2: quorate.v1.IndexInputs.scans:type_name -> quorate.v1.IndexScan
+	4,  // 3: quorate.v1.IndexInputs.pages:type_name -> quorate.v1.IndexPage
+	7,  // 4: quorate.v1.IndexInputs.cut_read:type_name -> quorate.v1.CutRead
+	8,  // 5: quorate.v1.CutRead.position:type_name -> quorate.v1.CutPosition
+	3,  // 6: quorate.v1.CutRead.scan:type_name -> quorate.v1.IndexScan
+	11, // 7: quorate.v1.CutRead.reads:type_name -> quorate.v1.RowRead
+	9,  // 8: quorate.v1.CutRead.run:type_name -> quorate.v1.CutRun
+	11, // 9: quorate.v1.CutRun.reads:type_name -> quorate.v1.RowRead
+	12, // 10: quorate.v1.CutRun.expiry_floors:type_name -> quorate.v1.ModuleFloor
+	10, // 11: quorate.v1.CutRun.location:type_name -> quorate.v1.RunLocation
+	8,  // 12: quorate.v1.CutAnswer.position:type_name -> quorate.v1.CutPosition
+	4,  // 13: quorate.v1.CutAnswer.page:type_name -> quorate.v1.IndexPage
+	11, // 14: quorate.v1.CutAnswer.reads:type_name -> quorate.v1.RowRead
+	12, // 15: quorate.v1.CutAnswer.expiry_floors:type_name -> quorate.v1.ModuleFloor
+	3,  // 16: quorate.v1.MissingIndexScan.scan:type_name -> quorate.v1.IndexScan
+	11, // 17: quorate.v1.MissingIndexScan.reads:type_name -> quorate.v1.RowRead
+	10, // 18: quorate.v1.MissingIndexScan.location:type_name -> quorate.v1.RunLocation
+	0,  // 19: quorate.v1.IndexStatus.phase:type_name -> quorate.v1.IndexPhase
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_internal_contract_wire_index_proto_init() }
@@ -755,7 +1410,7 @@ func file_internal_contract_wire_index_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_contract_wire_index_proto_rawDesc), len(file_internal_contract_wire_index_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   8,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

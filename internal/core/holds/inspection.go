@@ -67,13 +67,24 @@ func (t *Table) ListParticipantHolds() *ParticipantHolds {
 	return holds
 }
 
-// ListHoldsOnEntities returns the current ones that lock an entity whose name has prefix, and may have been added by the entry at lastIndex.
-func (t *Table) ListHoldsOnEntities(prefix string, lastIndex uint64) *ParticipantHolds {
-	holds := t.ListParticipantHolds()
-	holds.ids = slices.DeleteFunc(holds.ids, func(id AttemptID) bool {
-		held := t.byAttempt[id]
-		return held.addedIndex > lastIndex || !slices.ContainsFunc(held.LockedEntities, func(entity string) bool { return strings.HasPrefix(entity, prefix) })
-	})
+// isCommandHoldAt reports whether h may have been added by the entry at lastIndex, and may end with writes. It accepts nil.
+func (h *Hold) isCommandHoldAt(lastIndex uint64) bool {
+	return h != nil && h.addedIndex <= lastIndex && len(h.Attempt.GetCommand().GetId()) > 0
+}
+
+// IsLockedByCommand reports whether the attempt of a command has held entity since the entry at lastIndex.
+func (t *Table) IsLockedByCommand(entity string, lastIndex uint64) bool {
+	return t.lockedEntities[entity].isCommandHoldAt(lastIndex)
+}
+
+// ListCommandHolds returns those of IsLockedByCommand, for all entities whose name has prefix.
+func (t *Table) ListCommandHolds(prefix string, lastIndex uint64) *ParticipantHolds {
+	holds := &ParticipantHolds{}
+	for entity, held := range t.lockedEntities {
+		if held.isCommandHoldAt(lastIndex) && strings.HasPrefix(entity, prefix) {
+			holds.ids = append(holds.ids, getAttemptID(held.Attempt))
+		}
+	}
 	return holds
 }
 

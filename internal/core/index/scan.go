@@ -10,6 +10,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/library/schema"
 	"github.com/nivara-health/quorate/sdk/limits"
+	"github.com/nivara-health/quorate/sdk/rowindex"
 )
 
 // ErrBuilding is in the chain of an error that ends by itself.
@@ -65,13 +66,23 @@ func (t *Table) ScanEntries(definition *schema.Index, start, end []byte, visit f
 }
 
 // ReadPage returns this partition's answer to scan. It ignores locks: its caller waits for the outcomes that it needs.
-func (t *Table) ReadPage(scan *wire.IndexScan) (page *wire.IndexPage, err error) {
+func (t *Table) ReadPage(scan *wire.IndexScan) (*wire.IndexPage, error) {
+	return t.ReadEarlierPage(scan, nil)
+}
+
+// ReadEarlierPage is ReadPage while the store shows earlier values of the rows with changedKeys, which are sorted.
+// The stored entries are those of the current values, so it derives the entries of those rows again.
+func (t *Table) ReadEarlierPage(scan *wire.IndexScan, changedKeys []string) (page *wire.IndexPage, err error) {
 	index := t.findIndex(scan.IndexId)
 	if err := checkComplete(index); err != nil {
 		return nil, err
 	}
+	derived, err := t.deriveEntries(index, scan, changedKeys)
+	if err != nil {
+		return nil, err
+	}
 	page, byteCount := &wire.IndexPage{}, 0
-	t.ScanEntries(index.definition, scan.Start, scan.End, func(position, rowKey []byte) bool {
+	addEntry := func(position, rowKey []byte) bool {
 		if page.HasMore = len(page.Entries) > 0 && scan.IsPageFull(len(page.Entries), byteCount); page.HasMore {
 			return false
 		}
@@ -83,6 +94,52 @@ func (t *Table) ReadPage(scan *wire.IndexScan) (page *wire.IndexPage, err error)
 		entry := &wire.IndexEntry{Position: bytes.Clone(position), Row: stored[1:]}
 		page.Entries, byteCount = append(page.Entries, entry), byteCount+entry.CountBytes()
 		return true
+	}
+	isContinued := true
+	t.ScanEntries(index.definition, scan.Start, scan.End, func(position, rowKey []byte) bool {
+		for ; isContinued && len(derived) > 0 && bytes.Compare(derived[0].position, position) < 0; derived = derived[1:] {
+			isContinued = addEntry(derived[0].position, derived[0].rowKey)
+		}
+		if _, isChanged := slices.BinarySearch(changedKeys, string(rowKey)); isContinued && !isChanged {
+			isContinued = addEntry(position, rowKey)
+		}
+		return isContinued
 	})
+	for ; isContinued && len(derived) > 0; derived = derived[1:] {
+		isContinued = addEntry(derived[0].position, derived[0].rowKey)
+	}
 	return page, err
+}
+
+type derivedEntry struct{ position, rowKey []byte }
+
+// deriveEntries returns the first entries in the range of scan that the rows with storeKeys have: one more than a page can hold.
+func (t *Table) deriveEntries(index *storedIndex, scan *wire.IndexScan, storeKeys []string) (entries []derivedEntry, err error) {
+	keptCount := int(scan.Limit) + 1
+	keepFirstEntries := func() {
+		slices.SortFunc(entries, func(a, b derivedEntry) int { return bytes.Compare(a.position, b.position) })
+		entries = entries[:min(len(entries), keptCount)]
+	}
+	for _, key := range storeKeys {
+		storeKey := []byte(key)
+		entityID, rowKey, isInTable := index.splitRowKey(storeKey)
+		if !isInTable {
+			continue
+		}
+		keys, isOversized := index.listKeys(&t.newKeys, t.store.Get(storeKey))
+		if isOversized {
+			return nil, errors.New("a row exceeded the limits of its keys when the query began")
+		}
+		for _, indexKey := range keys {
+			position := rowindex.AppendPosition(nil, indexKey, entityID, rowKey)
+			if bytes.Compare(position, scan.Start) >= 0 && (len(scan.End) == 0 || bytes.Compare(position, scan.End) < 0) {
+				entries = append(entries, derivedEntry{position, storeKey})
+			}
+		}
+		if len(entries) > 2*keptCount {
+			keepFirstEntries()
+		}
+	}
+	keepFirstEntries()
+	return entries, nil
 }

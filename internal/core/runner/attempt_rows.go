@@ -92,7 +92,7 @@ func (r *Runner) FetchLocalRows(attempt *corepb.Attempt, c *Call) (entities []st
 	attempt.Fetched = append(local.fetched[:0], attempt.Fetched...)
 	var omittedIndexes []int
 	for index, read := range local.reads {
-		if r.fillRead(read); read.IsLookahead {
+		if r.FillRead(read); read.IsLookahead {
 			trimLookahead(read, maxHintBytes-byteCount)
 		}
 		isHint := index < local.hintCount || read.IsLookahead
@@ -111,8 +111,8 @@ func (r *Runner) FetchLocalRows(attempt *corepb.Attempt, c *Call) (entities []st
 	return local.entities, ""
 }
 
-// fillRead adds the local rows that read selects.
-func (r *Runner) fillRead(read *corepb.Read) {
+// FillRead adds the local rows that read selects.
+func (r *Runner) FillRead(read *corepb.Read) {
 	if read.Limit > 0 {
 		read.Rows = r.store.ReadRange(read)
 	} else if value := r.store.Get(read.Key); value != nil {

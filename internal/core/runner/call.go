@@ -38,6 +38,9 @@ type Call struct {
 	HomeSequence uint64
 	// IndexInputs is nil unless this repeats a query that has lacked the page of an index scan.
 	IndexInputs *wire.IndexInputs
+	// Cut is nil unless the query runs at a cut, outside the log. CutReads then has its rows of other partitions.
+	Cut      *wire.CutRead
+	CutReads []*corepb.Read
 	// QueryWaitNanos, SessionToken and MayPrecedePeerFence are those of the request's Item.
 	QueryWaitNanos      int64
 	SessionToken        []byte

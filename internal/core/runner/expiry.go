@@ -11,14 +11,14 @@ import (
 // group deploys no such version, but it can lose its catalog, and an attempt, a send or a callback can keep an old version.
 func (w *Workspace) setExpiryFloor(invocation *execution.Invocation) error {
 	expiry := state.FindExpiry(w.runner.metadata, w.version.Manifest.Module)
-	if invocation.ExpiryFloorUnixSeconds = 0; expiry == nil {
+	if invocation.ExpiryFloorUnixSeconds = w.getCutFloorUnixSeconds(); expiry == nil {
 		return nil
 	}
 	if !w.version.HasExpiry() {
 		return NewRuleError("module %s has an expiry floor, and version %.6x has no expiry handler; deploy a version that has one",
 			w.version.Manifest.Module, w.version.CodeHash)
 	}
-	invocation.ExpiryFloorUnixSeconds = expiry.Status.FloorUnixNanos / state.NanosPerSecond
+	invocation.ExpiryFloorUnixSeconds = max(invocation.ExpiryFloorUnixSeconds, expiry.Status.FloorUnixNanos/state.NanosPerSecond)
 	return nil
 }
 

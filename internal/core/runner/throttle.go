@@ -208,7 +208,7 @@ func (r *Runner) RunQuery(c *Call, unixNanos int64, seed audit.Hash) *corepb.Out
 	if !throttle.admitRun(c, false) {
 		return newThrottledOutcome()
 	}
-	outcome := r.RunHandler(c, nil, unixNanos, seed)
+	outcome := r.RunHandler(c, c.CutReads, unixNanos, seed)
 	throttle.chargeRun(c, outcome, r.workspace.consumedFuel)
 	return outcome
 }

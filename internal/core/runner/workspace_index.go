@@ -12,6 +12,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/execution"
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/version"
 	"github.com/nivara-health/quorate/sdk/limits"
 	"github.com/nivara-health/quorate/sdk/rowindex"
@@ -70,6 +71,24 @@ func (w *Workspace) findIndexPage(scan *wire.IndexScan) (*wire.IndexPage, error)
 	return nil, missingScanError{&wire.MissingIndexScan{
 		UnixNanos: w.invocation.UnixNanos, Seed: bytes.Clone(w.invocation.Seed[:]), ScanNumber: uint32(number), Scan: scan.CloneVT(),
 	}}
+}
+
+// isLocked ignores the locks that were taken after the cut of a query, if it has one.
+func (w *Workspace) isLocked(entity string) bool {
+	if cut := w.call.Cut; cut != nil {
+		return w.runner.holds.IsLockedByCommand(entity, cut.Position.LogIndex)
+	}
+	return w.runner.holds.IsLocked(entity)
+}
+
+// getCutFloorUnixSeconds returns the greatest expiry floor of the running module on the partitions that a query has read at its cut, or 0.
+func (w *Workspace) getCutFloorUnixSeconds() int64 {
+	for _, floor := range w.call.Cut.GetRun().GetExpiryFloors() {
+		if floor.Module == w.version.Manifest.Module {
+			return floor.UnixNanos / state.NanosPerSecond
+		}
+	}
+	return 0
 }
 
 // describeScanInterruption reports whether err is that of ScanIndex, and has filled outcome.

@@ -18,6 +18,7 @@ type Store struct {
 	Fault error
 	// BeforeRowWrite is nil unless the partition has an index. It precedes each ApplyWrite, and keeps no argument.
 	BeforeRowWrite func(key, value []byte)
+	History        RowHistory
 
 	buffers *BufferSlot
 }
@@ -92,6 +93,9 @@ func (s *Store) WriteRecord(key []byte, record wire.Message) {
 func (s *Store) ApplyWrite(write *corepb.Row) {
 	if s.BeforeRowWrite != nil {
 		s.BeforeRowWrite(write.Key, write.Value)
+	}
+	if s.History.IsRecording() {
+		s.History.recordWrite(s.Checksums.Store, write.Key)
 	}
 	if len(write.Value) == 0 {
 		s.Delete(write.Key)

@@ -58,6 +58,7 @@ func (p *Partition) runIdleTick() {
 	if p.coldStartCheck.AdvanceColdStartCheck(); p.machine == nil {
 		return
 	}
+	p.queries.DropExpiredRows()
 	p.epochClock.CheckEpochClock()
 	p.digests.PollDigests(p.digests.Tracker.ListDifferingPeers()) // A diverged peer then polls the others.
 	if p.status.CaughtUp && p.machine != nil {

@@ -44,6 +44,8 @@ type listedTicket struct {
 type ticketPage struct {
 	Tickets []listedTicket `quorate:"1,tickets"`
 	Cursor  string         `quorate:"2,cursor,optional"`
+	// DeskTickets are the rows of listRequest.ReadsDeskID: all of them by a scan of the table, and then each by its key.
+	DeskTickets []listedTicket `quorate:"3,desk_tickets,optional"`
 }
 
 var (
@@ -88,6 +90,12 @@ func listTickets(ctx *sdk.Context, request listRequest) (page ticketPage, err er
 		page.Tickets = append(page.Tickets, listedTicket{entry.EntityID, entry.Key, entry.Row})
 	}
 	page.Cursor = scanned.NextCursor
+	if request.ReadsDeskID != "" {
+		for _, entry := range tickets.Scan(ctx, request.ReadsDeskID, sdk.Range{Prefix: "k"}).Entries {
+			row, _ := tickets.Get(ctx, request.ReadsDeskID, entry.Key)
+			page.DeskTickets = append(page.DeskTickets, listedTicket{request.ReadsDeskID, entry.Key, entry.Row}, listedTicket{request.ReadsDeskID, entry.Key, row})
+		}
+	}
 	return page, nil
 }
 

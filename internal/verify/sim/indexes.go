@@ -61,6 +61,12 @@ type listedTicket struct {
 	Ticket ticket `json:"ticket"`
 }
 
+type ticketPage struct {
+	Tickets     []listedTicket `json:"tickets"`
+	Cursor      string         `json:"cursor"`
+	DeskTickets []listedTicket `json:"desk_tickets"`
+}
+
 // ticketScan is a list_tickets request with what its pages have shown so far.
 type ticketScan struct {
 	Owner       string `json:"owner"`
@@ -84,6 +90,8 @@ type indexWorkload struct {
 	lastRevision int64
 	// isRejected has the revisions whose command rejects after its writes.
 	isRejected map[int64]bool
+	// desksByRevision has the two desks that each command writes.
+	desksByRevision map[int64][2]int
 	// restoreTime is that of the rollback after which the remaining fields were reset.
 	restoreTime time.Duration
 	revisions   map[ticketAddress]int64
@@ -133,7 +141,7 @@ func changeManifest(module *compiledModule, change func(*wire.Manifest)) *compil
 
 // deployTickets precedes every backup. It ends with a build of the module's own indexes over existing rows.
 func (w *indexWorkload) deployTickets() {
-	w.isRejected, w.revisions = map[int64]bool{}, map[ticketAddress]int64{}
+	w.isRejected, w.desksByRevision, w.revisions = map[int64]bool{}, map[int64][2]int{}, map[ticketAddress]int64{}
 	deploy := func(change func(*wire.Manifest)) {
 		deployed := w.waitForSuccess(w.createDeploymentOf(changeManifest(w.module.examples[ticketsModule], change)))
 		w.codeHashes = slices.Insert(w.codeHashes, 0, deployed.CodeHash)
@@ -206,7 +214,7 @@ func (w *indexWorkload) sendPut() {
 	if keyNumber == deletedTicketKey && w.drawChance(0.5) {
 		action = "delete"
 	}
-	w.isRejected[row.Revision] = action != ""
+	w.isRejected[row.Revision], w.desksByRevision[row.Revision] = action != "", desks
 	w.sendRequest(drawElement(w.random, w.machines...), w.createPut(desks[0], desks[1], key, row, action), func(response *wire.Response) {
 		if w.detectRollback(); response.Code != wire.Code_CODE_OK || action != "" || keyNumber == deletedTicketKey || restoreTime != w.restoreTime {
 			return
@@ -281,20 +289,46 @@ func (w *indexWorkload) recordPage(scan *ticketScan, response *wire.Response) bo
 	if expectedCode != "" {
 		return false
 	}
-	var page struct {
-		Tickets []listedTicket
-		Cursor  string
-	}
+	var page ticketPage
 	encoded, err := schema.DecodeToJSON(w.module.examples[ticketsModule].schema.GetHandler("list_tickets").Result, response.Result)
 	w.require(err == nil && json.Unmarshal(encoded, &page) == nil, "indexes: decode a page: %v", err)
 	if scan.Index == "by_tag" && scan.Prefix == "" {
 		w.require(len(page.Tickets) == scan.Limit && page.Cursor != "", "indexes: a page of all tags has %d rows, expected %d", len(page.Tickets), scan.Limit)
 		return false
 	}
+	w.verifyAtomicity(scan, &page)
 	if scan.listed, scan.Cursor = append(scan.listed, page.Tickets...), page.Cursor; scan.Cursor == "" {
 		w.verifyScan(scan, versionIndex)
 	}
 	return scan.Cursor != ""
+}
+
+// isInRange reports whether the row at address, if it exists, has an entry in the range of scan whatever its revision.
+func (s *ticketScan) isInRange(address ticketAddress) bool {
+	return s.Index == "by_tag" || s.Index == "by_owner" && formatTicketOwner(int(address.Key[1]-'0')) == s.Prefix
+}
+
+// verifyAtomicity requires that the index scan, the table scan and the point reads of one query have all of a command's writes or none.
+func (w *indexWorkload) verifyAtomicity(scan *ticketScan, page *ticketPage) {
+	rows, revisions := slices.Concat(page.Tickets, page.DeskTickets), map[ticketAddress]int64{}
+	for _, row := range rows {
+		revision, isFound := revisions[row.ticketAddress]
+		w.require(!isFound || revision == row.Ticket.Revision, "indexes: one query has read revisions %d and %d of %v", revision, row.Ticket.Revision, row.ticketAddress)
+		revisions[row.ticketAddress] = row.Ticket.Revision
+	}
+	for _, row := range rows {
+		if row.Key == "big" || row.Key == fmt.Sprint("k", deletedTicketKey) {
+			continue
+		}
+		for _, desk := range w.desksByRevision[row.Ticket.Revision] {
+			other := ticketAddress{fmt.Sprint("d", desk), row.Key}
+			revision, isFound := revisions[other]
+			if isFound || other.DeskID == scan.ReadsDeskID || scan.Cursor == "" && page.Cursor == "" && scan.isInRange(other) {
+				w.require(revision >= row.Ticket.Revision,
+					"indexes: one query has read revision %d of %v, and revision %d of %v, which the same command wrote", row.Ticket.Revision, row.ticketAddress, revision, other)
+			}
+		}
+	}
 }
 
 // verifyScan takes all pages. Only a scan of the tag "all", in which no row moves, has several.
@@ -324,8 +358,7 @@ func (w *indexWorkload) verifyScan(scan *ticketScan, versionIndex int) {
 	}
 	for number := range deskCount * ticketKeyCount {
 		address := ticketAddress{fmt.Sprint("d", number/ticketKeyCount), fmt.Sprint("k", number%ticketKeyCount)}
-		isInRange := scan.Index == "by_tag" || scan.Index == "by_owner" && formatTicketOwner(number%ticketKeyCount) == scan.Prefix
-		w.require(!isInRange || scan.minRevisions[address] == 0 || revisions[address] != 0, "indexes: index %s omits %v after its receipt", scan.Index, address)
+		w.require(!scan.isInRange(address) || scan.minRevisions[address] == 0 || revisions[address] != 0, "indexes: index %s omits %v after its receipt", scan.Index, address)
 	}
 	w.counts[counterCompleteScan]++
 }

@@ -1,12 +1,14 @@
 // Package indexquery completes the queries that scan secondary indexes, on the node that the client has asked.
 //
-// A query's home answers that it lacks the page of a scan. The node reads that from every partition, merges it, and
+// A query's home answers that it lacks the page of a scan. The node selects a cut, reads that from every partition, merges it, and
 // repeats the query with it. A page needs an answer of each partition: the first refusal ends the query. The home could
 // do the same, but would then merge on its apply loop, and all scans of one handler would load one node.
 package indexquery
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/nivara-health/quorate/internal/contract/loop"
@@ -48,9 +50,10 @@ type query struct {
 	session session.Vector
 	// merge is the scan in progress, or nil.
 	merge *pageMerge
-	// scanToken is session at the start of that scan. A later one would make its second requests wait for more.
-	scanToken []byte
-	// readCount counts the requests for a page of a partition.
+	cut   *cut
+	// indexName is that of the last scan.
+	indexName string
+	// readCount counts the requests for a page or for rows of a partition.
 	readCount int
 }
 
@@ -111,23 +114,27 @@ func (q *query) sendRefusal(code wire.Code, format string, arguments ...any) {
 func (q *query) handleTimeout() {
 	switch {
 	case q.respond == nil:
-	case q.merge != nil:
-		q.sendRefusal(wire.Code_CODE_UNAVAILABLE, "index %s: partition %d did not answer in time", q.merge.scan.Name, q.merge.findAwaitedPartition())
+	case len(q.cut.awaited) > 0:
+		q.sendRefusal(wire.Code_CODE_UNAVAILABLE, "index %s: partition %d did not answer in time", q.indexName, slices.Min(slices.Collect(maps.Keys(q.cut.awaited))))
 	default:
-		q.sendRefusal(wire.Code_CODE_UNAVAILABLE, "partition %d did not finish the query in time", q.request.Group)
+		q.sendRefusal(wire.Code_CODE_UNAVAILABLE, "partition %d did not finish the query in time", q.getRunPartition())
 	}
 }
 
-// sendQuery calls handle on Loop, unless q has been answered by then.
+// sendQuery calls handle on Loop, unless q has been answered, or has replaced its cut, by then.
 func (q *query) sendQuery(partition uint32, operation *wire.Query, sessionToken []byte, handle func(*wire.Response)) {
 	request := &wire.Request{
 		Group: partition, SessionToken: sessionToken, BatchPriority: q.request.BatchPriority, Caller: q.request.Caller,
 		Operation: &wire.Request_Query{Query: operation},
 	}
-	queryLoop := q.Loop
+	queryLoop, current := q.Loop, q.cut
 	q.Route(request, func(response *wire.Response) {
 		queryLoop.Post(func() {
-			if q.respond != nil {
+			switch {
+			case q.cut != current:
+			case response.MissingIndexScan.GetIsCutLost():
+				q.replaceCut()
+			default:
 				handle(response)
 			}
 		})
@@ -145,56 +152,105 @@ func (q *query) adoptSession(response *wire.Response) bool {
 	return true
 }
 
-// handleRun takes an answer of the home.
+// decodeAnswer reports whether partition has given a valid answer, and otherwise has answered q.
+func (q *query) decodeAnswer(partition uint32, response *wire.Response, answer interface{ UnmarshalVTUnsafe([]byte) error }, isValid func() bool) bool {
+	switch err := answer.UnmarshalVTUnsafe(response.Result); {
+	case response.Code == wire.Code_CODE_SESSION_LOST || response.Code == wire.Code_CODE_OVERLOADED:
+		q.sendRefusal(response.Code, "index %s on partition %d: %s", q.indexName, partition, response.Message)
+	case response.Code != wire.Code_CODE_OK:
+		q.sendRefusal(wire.Code_CODE_UNAVAILABLE, "index %s on partition %d: %s", q.indexName, partition, response.Message)
+	case err != nil || !isValid():
+		q.sendRefusal(wire.Code_CODE_UNAVAILABLE, "index %s on partition %d: the page is malformed", q.indexName, partition)
+	default:
+		return q.adoptSession(response)
+	}
+	return false
+}
+
+// handleRun takes the answer to a run of the handler.
 func (q *query) handleRun(response *wire.Response) {
-	missing := response.MissingIndexScan
-	if missing == nil {
+	switch missing := response.MissingIndexScan; {
+	case missing == nil:
 		q.sendResponse(response)
-		return
+	case !q.adoptSession(response):
+	case q.cut == nil:
+		q.inputs.UnixNanos, q.inputs.Seed, q.indexName = missing.UnixNanos, missing.Seed, missing.Scan.GetName()
+		q.beginCut(func() { q.beginScan(missing) })
+	case missing.Location != nil:
+		q.cut.location = missing.Location
+		q.repeatQuery()
+	case len(missing.Reads) > 0:
+		q.fetchRows(missing.Reads)
+	default:
+		q.beginScan(missing)
 	}
-	if !q.adoptSession(response) {
-		return
-	}
+}
+
+func (q *query) beginScan(missing *wire.MissingIndexScan) {
 	// The pages from that number on belong to scans that the handler no longer makes. The router may still read the earlier lists.
 	keptCount := min(int(missing.ScanNumber), len(q.inputs.Pages))
 	q.inputs.Scans, q.inputs.Pages = q.inputs.Scans[:keptCount:keptCount], q.inputs.Pages[:keptCount:keptCount]
-	q.inputs.UnixNanos, q.inputs.Seed = missing.UnixNanos, missing.Seed
-	q.merge, q.scanToken = newPageMerge(missing.Scan, q.PartitionCount), q.session.Encode()
+	q.merge, q.indexName = newPageMerge(missing.Scan, q.PartitionCount), missing.Scan.Name
 	q.advanceScan()
 }
 
 // advanceScan asks the partitions that the page lacks, or repeats the query once there is none.
 func (q *query) advanceScan() {
 	page, scan, partitions := q.merge.mergePages()
-	first := q.request.GetQuery()
 	q.readCount += len(partitions)
 	for _, partition := range partitions {
-		operation := &wire.Query{IndexScan: scan, SessionConsistency: first.SessionConsistency}
-		q.sendQuery(partition, operation, q.scanToken, func(response *wire.Response) { q.handlePage(partition, response) })
+		operation := &wire.Query{IndexScan: scan, SessionConsistency: q.request.GetQuery().SessionConsistency}
+		if q.cut.positions != nil {
+			operation = q.cut.makeQuery(partition, &wire.IndexInputs{CutRead: &wire.CutRead{Scan: scan}})
+		}
+		q.cut.awaited[partition] = true
+		q.sendQuery(partition, operation, q.cut.token, func(response *wire.Response) { q.handlePage(partition, response) })
 	}
-	if page == nil {
-		return
+	if page != nil {
+		q.inputs.Scans, q.inputs.Pages, q.merge = append(q.inputs.Scans, q.merge.scan), append(q.inputs.Pages, page), nil
+		q.repeatQuery()
 	}
-	stepRepeatQuery.Record()
-	q.inputs.Scans, q.inputs.Pages, q.merge = append(q.inputs.Scans, q.merge.scan), append(q.inputs.Pages, page), nil
-	// The token now covers a read of every partition that followed the query's arrival, so a session read is as strong as those.
-	q.sendQuery(q.request.Group, &wire.Query{
-		SessionConsistency: true,
-		Module:             first.Module, Handler: first.Handler, Payload: first.Payload, Home: first.Home, FieldPresence: first.FieldPresence,
-		IndexInputs: &wire.IndexInputs{UnixNanos: q.inputs.UnixNanos, Seed: q.inputs.Seed, Scans: q.inputs.Scans, Pages: q.inputs.Pages},
-	}, q.session.Encode(), q.handleRun)
 }
 
 func (q *query) handlePage(partition uint32, response *wire.Response) {
-	name, page := q.merge.scan.Name, &wire.IndexPage{}
-	switch err := page.UnmarshalVTUnsafe(response.Result); {
-	case response.Code == wire.Code_CODE_SESSION_LOST || response.Code == wire.Code_CODE_OVERLOADED:
-		q.sendRefusal(response.Code, "index %s on partition %d: %s", name, partition, response.Message)
-	case response.Code != wire.Code_CODE_OK:
-		q.sendRefusal(wire.Code_CODE_UNAVAILABLE, "index %s on partition %d: %s", name, partition, response.Message)
-	case err != nil || page.HasMore && len(page.Entries) == 0:
-		q.sendRefusal(wire.Code_CODE_UNAVAILABLE, "index %s on partition %d: the page is malformed", name, partition)
-	case q.adoptSession(response) && q.merge.addPage(partition, page):
+	answer := &wire.CutAnswer{Page: &wire.IndexPage{}}
+	var message interface{ UnmarshalVTUnsafe([]byte) error } = answer
+	if q.cut.positions == nil {
+		message = answer.Page
+	}
+	if !q.decodeAnswer(partition, response, message, func() bool { return !answer.Page.HasMore || len(answer.Page.Entries) > 0 }) {
+		return
+	}
+	q.cut.adoptFloors(answer.ExpiryFloors)
+	q.merge.pages[partition] = answer.Page
+	if delete(q.cut.awaited, partition); len(q.cut.awaited) == 0 {
 		q.advanceScan()
 	}
+}
+
+func (q *query) getRunPartition() uint32 {
+	if location := q.cut.location; location != nil {
+		return location.Partition
+	}
+	return q.request.Group
+}
+
+// repeatQuery runs the handler with all that q has read.
+func (q *query) repeatQuery() {
+	stepRepeatQuery.Record()
+	first, partition := q.request.GetQuery(), q.getRunPartition()
+	inputs := &wire.IndexInputs{UnixNanos: q.inputs.UnixNanos, Seed: q.inputs.Seed, Scans: q.inputs.Scans, Pages: q.inputs.Pages}
+	// Without a cut, the token covers a read of every partition that followed the query's arrival, so a session read is as strong as those.
+	operation := &wire.Query{
+		SessionConsistency: true, IndexInputs: inputs,
+		Module: first.Module, Handler: first.Handler, Payload: first.Payload, Home: first.Home, FieldPresence: first.FieldPresence,
+	}
+	if q.cut.positions != nil {
+		inputs.CutRead = &wire.CutRead{Run: &wire.CutRun{
+			Module: first.Module, Handler: first.Handler, Payload: first.Payload, Home: first.Home, FieldPresence: first.FieldPresence,
+			Reads: q.cut.reads, ExpiryFloors: q.cut.expiryFloors, Location: q.cut.location,
+		}}
+		operation = q.cut.makeQuery(partition, inputs)
+	}
+	q.sendQuery(partition, operation, q.session.Encode(), q.handleRun)
 }

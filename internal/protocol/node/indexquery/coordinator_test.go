@@ -27,7 +27,15 @@ type fakeCluster struct {
 	refusals       map[uint32]*wire.Response
 	readEntryCount int
 	sessionToken   []byte
+	// knownPositions are in the token of every partition.
+	knownPositions    session.Vector
+	hasEarlierRelease bool
+	// lostCutCount reads are answered with is_cut_lost.
+	lostCutCount int
+	lastRun      *wire.CutRead
 }
+
+const lastLogIndex = 7
 
 func newFakeCluster(partitionCount int) *fakeCluster {
 	c := &fakeCluster{
@@ -51,16 +59,33 @@ func selectPage(entries []*wire.IndexEntry, scan *wire.IndexScan) *wire.IndexPag
 
 func (c *fakeCluster) routeRequest(request *wire.Request, respond func(*wire.Response)) {
 	query := request.GetQuery()
+	cut := query.GetCutRead()
 	refusal, isRefused := c.refusals[request.Group]
+	token := session.Vector{{Partition: group.ID(request.Group), Epoch: 1, Index: lastLogIndex}}.Merge(c.knownPositions).Encode()
 	switch {
 	case query.IndexScan == nil && query.IndexInputs == nil:
 		respond(&wire.Response{MissingIndexScan: &wire.MissingIndexScan{Scan: c.scan}})
-	case query.IndexScan == nil:
+	case cut != nil && c.hasEarlierRelease && request.Group == 0:
+		respond(&wire.Response{Code: wire.Code_CODE_NOT_FOUND})
+	case len(cut.GetTreeSizes()) > 0 && c.lostCutCount > 0:
+		c.lostCutCount--
+		respond(&wire.Response{MissingIndexScan: &wire.MissingIndexScan{IsCutLost: true}})
+	case cut.GetRun() != nil && len(query.IndexInputs.Pages) == 0:
+		respond(&wire.Response{MissingIndexScan: &wire.MissingIndexScan{Scan: c.scan}})
+	case len(query.IndexInputs.GetPages()) > 0:
+		c.lastRun = cut
 		respond(&wire.Response{Result: wire.Marshal(query.IndexInputs.Pages[0]), SessionToken: request.SessionToken})
+	case query.IndexScan != nil:
+		respond(&wire.Response{Result: wire.Marshal(selectPage(c.entries[request.Group], query.IndexScan)), SessionToken: token})
+	case cut.Scan == nil:
+		logIndex := max(cut.Position.GetLogIndex(), lastLogIndex)
+		respond(&wire.Response{Result: wire.Marshal(&wire.CutAnswer{Position: &wire.CutPosition{Epoch: 1, LogIndex: logIndex, TreeSize: 10 * logIndex}}), SessionToken: token})
 	case !isRefused:
-		page := selectPage(c.entries[request.Group], query.IndexScan)
-		c.readEntryCount += len(page.Entries)
-		respond(&wire.Response{Result: wire.Marshal(page), SessionToken: session.Vector{{Partition: group.ID(request.Group), Epoch: 1, Index: 7}}.Encode()})
+		answer := &wire.CutAnswer{
+			Page: selectPage(c.entries[request.Group], cut.Scan), ExpiryFloors: []*wire.ModuleFloor{{Module: "payer", UnixNanos: int64(request.Group % 2)}},
+		}
+		c.readEntryCount += len(answer.Page.Entries)
+		respond(&wire.Response{Result: wire.Marshal(answer), SessionToken: token})
 	case refusal != nil:
 		respond(refusal)
 	}
@@ -121,6 +146,29 @@ func TestEvenlySpreadPageReadsAFewEntriesOfEachPartition(t *testing.T) {
 	require.Equal(t, 64*9, c.readEntryCount)
 }
 
+func TestCutIncludesTheEntriesThatAnyPartitionKnows(t *testing.T) {
+	c := newFakeCluster(3)
+	c.knownPositions = session.Vector{{Partition: 1, Epoch: 1, Index: 9}}
+	require.Equal(t, wire.Code_CODE_OK, c.runQuery().Code)
+	require.Equal(t, []uint64{70, 90, 70}, c.lastRun.TreeSizes)
+}
+
+func TestRunGetsTheGreatestExpiryFloorOfAllPages(t *testing.T) {
+	c := newFakeCluster(3)
+	c.runQuery()
+	require.Len(t, c.lastRun.Run.ExpiryFloors, 1)
+	require.EqualValues(t, 1, c.lastRun.Run.ExpiryFloors[0].UnixNanos)
+}
+
+func TestQueryContinuesAfterALostCutAndBesideAnEarlierRelease(t *testing.T) {
+	for _, hasEarlierRelease := range []bool{false, true} {
+		c := newFakeCluster(3)
+		c.entries[1], c.lostCutCount, c.hasEarlierRelease = []*wire.IndexEntry{{Position: []byte("1")}}, 5, hasEarlierRelease
+		require.Equal(t, wire.Marshal(&wire.IndexPage{Entries: c.entries[1]}), c.runQuery().Result)
+		require.Equal(t, hasEarlierRelease, c.lastRun == nil)
+	}
+}
+
 func TestQueryFailsWithAnyPartition(t *testing.T) {
 	for _, test := range []struct {
 		refusal         *wire.Response
@@ -130,7 +178,7 @@ func TestQueryFailsWithAnyPartition(t *testing.T) {
 		{nil, wire.Code_CODE_UNAVAILABLE, "index payer/pended: partition 2 did not answer in time"},
 		{&wire.Response{Code: wire.Code_CODE_NOT_FOUND, Message: "cause"}, wire.Code_CODE_UNAVAILABLE, "index payer/pended on partition 2: cause"},
 		{&wire.Response{Code: wire.Code_CODE_OVERLOADED, Message: "cause"}, wire.Code_CODE_OVERLOADED, "index payer/pended on partition 2: cause"},
-		{&wire.Response{Result: wire.Marshal(&wire.IndexPage{HasMore: true})}, wire.Code_CODE_UNAVAILABLE, "index payer/pended on partition 2: the page is malformed"},
+		{&wire.Response{Result: wire.Marshal(&wire.CutAnswer{Page: &wire.IndexPage{HasMore: true}})}, wire.Code_CODE_UNAVAILABLE, "index payer/pended on partition 2: the page is malformed"},
 	} {
 		c := newFakeCluster(4)
 		c.refusals = map[uint32]*wire.Response{2: test.refusal}

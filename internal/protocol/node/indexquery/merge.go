@@ -1,8 +1,7 @@
 package indexquery
 
 // Asking each partition for a whole page would read as many pages as there are partitions. Each is asked for its expected
-// share with a margin instead, and for a whole page only if its share ends before the merged page does. That second
-// answer replaces the first, so the entries of a partition always come from one of its states.
+// share with a margin instead, and for a whole page only if its share ends before the merged page does.
 
 import (
 	"bytes"
@@ -19,9 +18,8 @@ var stepReadWholePage = probe.NewStep("node.read_whole_index_page")
 type pageMerge struct {
 	scan *wire.IndexScan
 	// pages has nil for a partition that has not been asked, or whose answer is awaited.
-	pages        []*wire.IndexPage
-	awaitedCount int
-	hasBegun     bool
+	pages    []*wire.IndexPage
+	hasBegun bool
 }
 
 func newPageMerge(scan *wire.IndexScan, partitionCount int) *pageMerge {
@@ -38,22 +36,13 @@ func (m *pageMerge) planShare() *wire.IndexScan {
 	return share
 }
 
-// addPage reports whether no other answer is awaited.
-func (m *pageMerge) addPage(partition uint32, page *wire.IndexPage) bool {
-	m.pages[partition] = page
-	m.awaitedCount--
-	return m.awaitedCount == 0
-}
-
-func (m *pageMerge) findAwaitedPartition() int { return slices.Index(m.pages, nil) }
-
 // mergePages requires that no answer is awaited. It returns the page, or else a scan and the partitions that must answer it.
 func (m *pageMerge) mergePages() (merged *wire.IndexPage, scan *wire.IndexScan, partitions []uint32) {
 	if !m.hasBegun {
 		for partition := range m.pages {
 			partitions = append(partitions, uint32(partition))
 		}
-		m.hasBegun, m.awaitedCount = true, len(partitions)
+		m.hasBegun = true
 		return nil, m.planShare(), partitions
 	}
 	merged, isFull := m.selectFirstEntries()
@@ -64,7 +53,7 @@ func (m *pageMerge) mergePages() (merged *wire.IndexPage, scan *wire.IndexScan, 
 			m.pages[partition], partitions = nil, append(partitions, uint32(partition))
 		}
 	}
-	if m.awaitedCount = len(partitions); m.awaitedCount > 0 {
+	if len(partitions) > 0 {
 		return nil, m.scan, partitions
 	}
 	return merged, nil, nil

@@ -1,20 +1,17 @@
 package query
 
-// A command is acknowledged once it is decided, which may be before this partition has logged its share of the writes.
-// No lock says which keys those will have, so a scan waits for the attempts that lock an entity of its table's type. It waits
-// only for those that it finds on arrival, since any other is decided later. It thus takes no lock, and no load starves it.
+// A page that is not read at a cut is requested only while a node of the cluster has an earlier release. A command is acknowledged
+// once it is decided, which may be before this partition has logged its share of the writes. Such a scan therefore
+// waits for the attempts that lock an entity of its table's type on its arrival.
 
 import (
 	"math"
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/holds"
-	"github.com/nivara-health/quorate/internal/library/probe"
 	"github.com/nivara-health/quorate/internal/library/session"
 	"github.com/nivara-health/quorate/internal/protocol/partition/request"
 )
-
-var stepAwaitOutcomes = probe.NewStep("partition.index_scan_awaits_outcomes")
 
 // scanWait is the state of a scan that has waited.
 type scanWait struct {
@@ -27,22 +24,29 @@ type scanWait struct {
 func (q *Runner) answerMissingScan(r *request.Request, missing *wire.MissingIndexScan) {
 	token := r.Session.Merge(session.Vector{session.NewTimePosition(missing.UnixNanos)}).Encode()
 	answer := func() { q.Requests.Answer(r, &wire.Response{MissingIndexScan: missing, SessionToken: token}) }
-	if r.GetQuery().SessionConsistency {
+	if r.GetQuery().SessionConsistency || r.GetQuery().GetCutRead() != nil {
 		answer()
 	} else {
 		q.RunWhenCurrent(r, answer)
 	}
 }
 
-// continueStrongScan confirms the leader before the wait for outcomes. Another strong read is
+// confirmLeader reports whether r waits for the confirmation of this term's leader. Another strong read is
 // confirmed by the next entry, but a page would then wait for the latest next entry of all partitions.
+func (q *Runner) confirmLeader(r *request.Request) bool {
+	term := q.Status.Term
+	if r.ConfirmedTerm == term {
+		return false
+	}
+	q.RunWhenCurrent(r, func() {
+		r.ConfirmedTerm = term
+		q.DispatchRequest(r)
+	})
+	return true
+}
+
 func (q *Runner) continueStrongScan(r *request.Request) {
-	if term := q.Status.Term; r.ConfirmedTerm != term {
-		q.RunWhenCurrent(r, func() {
-			r.ConfirmedTerm = term
-			q.DispatchRequest(r)
-		})
-	} else if !q.awaitOutcomes(r) {
+	if !q.confirmLeader(r) && !q.awaitOutcomes(r) {
 		if response := q.runQuery(r); response != nil {
 			q.HoldAnswer(r, response)
 		}
@@ -69,7 +73,7 @@ func (q *Runner) awaitOutcomes(r *request.Request) bool {
 		return false
 	}
 	machine := q.GetMachine()
-	undecided := machine.GetHolds().ListHoldsOnEntities(machine.GetIndexes().FindEntityPrefix(scan.IndexId), q.findLastAwaitedIndex(r))
+	undecided := machine.GetHolds().ListCommandHolds(machine.GetIndexes().FindEntityPrefix(scan.IndexId), q.findLastAwaitedIndex(r))
 	if r.AwaitedOutcomesTerm = q.Status.Term; undecided.HaveEnded(machine.GetHolds()) {
 		return false
 	}

@@ -88,7 +88,10 @@ func (q *Runner) BeginQuery(r *request.Request) {
 				q.Requests.Answer(r, request.NewLostSessionResponse(q.ID))
 			}
 		})
-	case q.Floor.HoldRead(r), q.HoldAtBarrier(r):
+	case q.Floor.HoldRead(r):
+	case r.GetQuery().GetCutRead() != nil:
+		q.continueCutRead(r, r.GetQuery().GetCutRead())
+	case q.HoldAtBarrier(r):
 	case r.GetQuery().IndexScan != nil:
 		q.continueStrongScan(r)
 	default:
@@ -97,6 +100,11 @@ func (q *Runner) BeginQuery(r *request.Request) {
 			q.AddRead(r, response)
 		}
 	}
+}
+
+// DropExpiredRows follows each idle tick.
+func (q *Runner) DropExpiredRows() {
+	q.GetMachine().GetCutReader().DropExpiredRows(q.Loop.GetElapsed())
 }
 
 // WakeSessionWaiters follows each executed entry and each tick.
@@ -149,6 +157,8 @@ func (q *Runner) runQuery(r *request.Request) *wire.Response {
 	case !isLocal:
 		stepProposeQuery.Record()
 		q.Enqueue(r)
+	case result.Conflict && r.GetQuery().GetCutRead() != nil:
+		q.awaitCutOutcomes(r, result.LockedEntity)
 	case result.Conflict:
 		q.RetryAfterConflict(r, result.LockedEntity)
 	case result.MissingIndexScan != nil:

@@ -140,9 +140,10 @@ func (k *Checker) ReceiveReply(from group.NodeID, reply *corepb.ReadCheckReply) 
 }
 
 // repeatRequest follows a difference that a later write may explain. A query goes through the log, where no write overtakes it.
+// One at a cut runs again, and then takes the rows that have changed from its history.
 func (k *Checker) repeatRequest(r *request.Request) {
 	stepReadOvertaken.Record()
-	if r.CheckID = 0; r.GetQuery() != nil {
+	if r.CheckID = 0; r.GetQuery() != nil && r.GetQuery().GetCutRead() == nil {
 		k.Enqueue(r)
 	} else {
 		k.DispatchRequest(r)
