@@ -137,8 +137,8 @@ func TestCutIsLostWithItsHistory(t *testing.T) {
 		"expiry":  func(c indexedCluster) { c.partitions[0].GetCutReader().DropExpiredRows(time.Second) },
 		"restart": func(c indexedCluster) { c.reopen(0) },
 		"size": func(c indexedCluster) {
-			for range 2 + state.MaxRowHistoryBytes>>19 {
-				c.run(fmt.Sprint("fill:a/1:large:", 1<<19), "a/1")
+			for range 2 + state.MaxRowHistoryBytes>>17 {
+				c.run(fmt.Sprint("fill:a/1:large:", 1<<17), "a/1")
 			}
 		},
 	} {
