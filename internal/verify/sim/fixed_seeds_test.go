@@ -119,7 +119,7 @@ var restoreStepNames = []string{
 	"backup.apply_archived_entry", "backup.discard_executed_entries", "backup.resume_group", "backup.load_changes", "backup.replica_lacks_changes",
 }
 
-var indexStepNames = []string{"core.drop_index", "node.extend_cut", "node.read_whole_index_page", "partition.index_scan_awaits_outcomes"}
+var indexStepNames = []string{"core.drop_index", "node.extend_cut", "node.replace_cut", "node.read_whole_index_page", "partition.index_scan_awaits_outcomes"}
 
 // listUnreached omits the variants of a region's loss, because a seed with regions costs as much as several others.
 func listUnreached(counts map[string]uint64) []string {
