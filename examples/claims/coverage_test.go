@@ -110,3 +110,35 @@ func TestChangedStartMonthKeepsTheTotals(t *testing.T) {
 	require.Zero(t, f.checkEligibility("2021-02-01").OutOfPocketCents)
 	require.Zero(t, f.checkEligibility("2021-07-01").OutOfPocketCents)
 }
+
+func TestOmittedStartMonthChangesNothing(t *testing.T) {
+	f := newFixture(t, newPeriod(5000, "2020-07-01", "2021-03-31", 7).Plan)
+	f.requireVisitPayment("2021-02-01", 4200)
+	requireResult[sdk.Empty](f, "update_member", newPeriod(5000, "2020-07-01", "2021-04-30", 0))
+	f.requireVisitPayment("2021-02-02", 9200)
+	requireResult[sdk.Empty](f, "renew_member", newPeriod(5000, "2021-05-01", "2022-06-30", 0))
+	f.requireVisitPayment("2021-06-30", 9200)
+	f.requireVisitPayment("2021-07-01", 4200)
+}
+
+func TestStartMonthThatWouldSplitTotalsIsRejected(t *testing.T) {
+	for name, prepare := range map[string]func(*fixture){
+		"covered months": func(*fixture) {},
+		"months that were covered": func(f *fixture) {
+			requireResult[sdk.Empty](f, "update_member", newPeriod(5000, "2020-07-01", "2020-12-31", 0))
+		},
+		"months of another period": func(f *fixture) {
+			requireResult[sdk.Empty](f, "update_member", newPeriod(5000, "2020-07-01", "2020-12-31", 0))
+			requireResult[sdk.Empty](f, "renew_member", newPeriod(5000, "2021-01-01", "2021-06-30", 0))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, newPeriod(5000, "2020-07-01", "2021-06-30", 7).Plan)
+			f.requireVisitPayment("2021-02-01", 4200)
+			prepare(f)
+			requireRejection[sdk.Empty](f, "invalid_claim", "update_member", newPeriod(5000, "2020-07-01", "2020-12-31", 1))
+			f.reverseClaim("2021-02-01")
+			requireResult[sdk.Empty](f, "update_member", newPeriod(5000, "2020-07-01", "2020-12-31", 1))
+		})
+	}
+}

@@ -2,6 +2,7 @@ package main
 
 import (
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -162,4 +163,17 @@ func TestLostTransferIsNotPaidAgain(t *testing.T) {
 	require.Equal(t, int64(700), sdktest.GetPayload[Transfer](f.Harness, f.GetPendingIntents()[0]).AmountCents)
 	require.NoError(t, f.Return(f.GetTrackedIntents()[0], ""))
 	f.requireStatement(15_000, "returned", "pending")
+}
+
+func TestOversizedBankAccountFailsOnlyItsProvider(t *testing.T) {
+	f := newFixture(t)
+	require.Equal(t, "invalid_account", getRejectionCode[Provider](f, "set_bank_account", BankAccountRequest{south, strings.Repeat("S", 257)}))
+	require.NoError(t, f.Run(func(ctx *sdk.Context) error { // As an earlier version has stored it.
+		providers.Put(ctx, south, Provider{BankAccount: strings.Repeat("S", 262_120), BalanceCents: 500})
+		return nil
+	}))
+	f.submitClaim(north, "1", "A", 600)
+	f.AdvanceTime(day)
+	require.Len(t, f.RunJobs()[0].Failures, 1)
+	f.requireStatement(0, "pending")
 }

@@ -8,7 +8,12 @@ import (
 	"github.com/nivara-health/quorate/sdk"
 )
 
-const day = 24 * time.Hour
+const (
+	day                 = 24 * time.Hour
+	maxBankAccountBytes = 256
+)
+
+var errLongBankAccount = sdk.Reject("invalid_account", "bank_account has more than 256 bytes")
 
 var achSettlement = sdk.Settlement{LookupAfter: 3 * day, ReturnPeriod: 60 * day}
 
@@ -49,6 +54,9 @@ type BankAccountRequest struct {
 
 // SetBankAccount applies from the next payment run.
 func SetBankAccount(ctx *sdk.Context, request BankAccountRequest) (Provider, error) {
+	if len(request.BankAccount) > maxBankAccountBytes {
+		return Provider{}, errLongBankAccount
+	}
 	row, _ := providers.Get(ctx, request.ProviderID)
 	row.BankAccount = request.BankAccount
 	providers.Put(ctx, request.ProviderID, row)
@@ -79,6 +87,9 @@ func PayProvider(ctx *sdk.Context, visit sdk.JobVisit[Provider, sdk.Empty]) erro
 	// The run has a payment only if lost history has made it.
 	if _, isPaid := payments.Get(ctx, visit.EntityID, visit.RunID); isPaid || visit.Row.BankAccount == "" || visit.Row.BalanceCents <= 0 {
 		return nil
+	}
+	if len(visit.Row.BankAccount) > maxBankAccountBytes {
+		return errLongBankAccount // An earlier version has stored it. The run reports the row, and continues.
 	}
 	transfer := Transfer{ProviderID: visit.EntityID, RunID: visit.RunID, BankAccount: visit.Row.BankAccount, AmountCents: visit.Row.BalanceCents}
 	transfers.Emit(ctx, visit.EntityID, visit.RunID, transfer)

@@ -1,6 +1,10 @@
 package eligibility
 
-import "github.com/nivara-health/quorate/sdk"
+import (
+	"cmp"
+
+	"github.com/nivara-health/quorate/sdk"
+)
 
 // maxPeriodCount bounds a member's row. It allows 20 years of monthly renewals.
 const maxPeriodCount = 240
@@ -12,7 +16,7 @@ type Plan struct {
 	OutOfPocketMaxCents int64  `quorate:"4,out_of_pocket_max_cents"`
 	CoverageStart       string `quorate:"5,coverage_start"`
 	CoverageEnd         string `quorate:"6,coverage_end"`
-	// PlanYearStartMonth is 1 to 12, or 0 if it is absent, which means January.
+	// PlanYearStartMonth is 1 to 12, or 0 if it is absent. A member then keeps its month, and a new one has January.
 	PlanYearStartMonth int `quorate:"12,plan_year_start_month,nonzero"`
 }
 
@@ -51,6 +55,7 @@ func (m *Member) addPeriod(plan Plan) error {
 	if len(m.EarlierPeriods)+1 >= maxPeriodCount {
 		return sdk.Reject("invalid_claim", "member_id has 240 coverage periods, which is the limit")
 	}
+	plan.PlanYearStartMonth = cmp.Or(plan.PlanYearStartMonth, m.PlanYearStartMonth)
 	m.EarlierPeriods, m.Plan = append(m.EarlierPeriods, Period{Plan: m.Plan}), plan
 	return nil
 }
@@ -67,7 +72,10 @@ func (m *Member) replacePeriod(plan Plan) error {
 		return sdk.Reject("invalid_claim",
 			"coverage_start to coverage_end must overlap exactly one of the member's coverage periods")
 	}
-	m.realignAccumulators(period, &plan)
+	plan.PlanYearStartMonth = cmp.Or(plan.PlanYearStartMonth, period.PlanYearStartMonth)
+	if err := m.realignAccumulators(period, &plan); err != nil {
+		return err
+	}
 	*period = plan
 	return nil
 }

@@ -26,7 +26,12 @@ type Accumulator struct {
 	StartOffsetMonths int `quorate:"5,start_offset_months,optional"`
 	// OriginalOffsetMonths is its first StartOffsetMonths, so that a change of the start month can be undone.
 	OriginalOffsetMonths int `quorate:"6,original_offset_months,optional"`
+	// HasUncoveredMonths is true once update_member has ended the coverage of a month in which it may have been charged.
+	HasUncoveredMonths bool `quorate:"7,has_uncovered_months,optional"`
 }
+
+// getOriginalPlanYear returns the plan year that has the service dates of all its claims.
+func (a *Accumulator) getOriginalPlanYear() int { return 12*a.Year + a.OriginalOffsetMonths }
 
 // getPlanYear returns the month index at which the accumulator's plan year starts.
 func (a *Accumulator) getPlanYear() int { return 12*a.Year + a.StartOffsetMonths }
@@ -124,35 +129,46 @@ func (m *Member) addAccumulator(planYear int) *Accumulator {
 	return &m.Accumulators[len(m.Accumulators)-1]
 }
 
-// realignAccumulators assigns the spending of period to the plan years of replacement. No row has the service dates
-// by which it could be split. So an accumulator goes to the one plan year that contains all its covered months,
-// or else to the plan year that starts in the same calendar year.
-func (m *Member) realignAccumulators(period, replacement *Plan) {
-	if period.getStartOffsetMonths() == replacement.getStartOffsetMonths() {
-		return
-	}
+var errUnsplittableTotals = sdk.Reject("invalid_claim",
+	"plan_year_start_month would split the totals of a plan year; end the period with its present month, and add one with renew_member")
+
+// realignAccumulators assigns the spending of period to the plan years of replacement. No row has the service dates by which
+// it could be split, so it rejects a start month unless all months in which an accumulator may have been charged stay in one plan year.
+func (m *Member) realignAccumulators(period, replacement *Plan) error {
 	for index := range m.Accumulators {
 		accumulator := &m.Accumulators[index]
-		if !m.isExclusivePlanYear(period, accumulator.getPlanYear()) {
+		if accumulator.getPlanYear()%12 != period.getStartOffsetMonths() {
 			continue
 		}
-		january := 12 * accumulator.Year
-		accumulator.StartOffsetMonths = replacement.getStartOffsetMonths()
-		first, last := period.findCoveredMonths(january + accumulator.OriginalOffsetMonths)
-		if first <= last && replacement.getPlanYear(first) == replacement.getPlanYear(last) {
-			accumulator.StartOffsetMonths = replacement.getPlanYear(first) - january
+		originalYear := accumulator.getOriginalPlanYear()
+		first, last := period.findCoveredMonths(originalYear)
+		isShared := m.isCoveredByAnotherPeriod(period, accumulator.getPlanYear())
+		if isShared && first > last && !accumulator.HasUncoveredMonths {
+			continue
 		}
+		if accumulator.HasUncoveredMonths || first > last {
+			first, last = originalYear, originalYear+11
+		}
+		if replacement.getStartOffsetMonths() != period.getStartOffsetMonths() && accumulator.OutOfPocketCents != 0 {
+			if isShared || replacement.getPlanYear(first) != replacement.getPlanYear(last) {
+				return errUnsplittableTotals
+			}
+			accumulator.StartOffsetMonths = replacement.getPlanYear(first) - 12*accumulator.Year
+		}
+		newFirst, newLast := replacement.findCoveredMonths(originalYear)
+		accumulator.HasUncoveredMonths = newFirst > first || newLast < last || accumulator.HasUncoveredMonths
 	}
+	return nil
 }
 
-// isExclusivePlanYear reports whether planYear has the start month of period, and no other period counts in it.
-func (m *Member) isExclusivePlanYear(period *Plan, planYear int) bool {
+// isCoveredByAnotherPeriod reports whether a period other than period counts in planYear.
+func (m *Member) isCoveredByAnotherPeriod(period *Plan, planYear int) bool {
 	for index := range len(m.EarlierPeriods) + 1 {
 		if other := m.getPeriod(index); other != period && other.getStartOffsetMonths() == planYear%12 {
 			if first, last := other.findCoveredMonths(planYear); first <= last {
-				return false
+				return true
 			}
 		}
 	}
-	return period.getStartOffsetMonths() == planYear%12
+	return false
 }

@@ -33,6 +33,8 @@ type planYear struct {
 type planYearTotals struct {
 	Totals
 	chargedIn, countedIn planYear
+	// hasUncoveredMonths is true once a month of chargedIn has lost its coverage.
+	hasUncoveredMonths bool
 }
 
 type member struct {
@@ -64,15 +66,20 @@ func (e *Enrollment) getPlanYear(date string) planYear {
 	return planYear{day.Year(), e.getStartMonth()}
 }
 
-// listCoveredDays returns the dates of year that e covers.
-func (e *Enrollment) listCoveredDays(year planYear) (dates []string) {
-	start := time.Date(year.year, year.month, 1, 0, 0, 0, 0, time.UTC)
-	for day := start; day.Before(start.AddDate(1, 0, 0)); day = day.AddDate(0, 0, 1) {
-		if date := day.Format(time.DateOnly); e.overlapsDates(date, date) {
-			dates = append(dates, date)
-		}
+func (y planYear) listMonths() (firstDays []time.Time) {
+	for offset := range time.Month(12) {
+		firstDays = append(firstDays, time.Date(y.year, y.month+offset, 1, 0, 0, 0, 0, time.UTC))
 	}
-	return dates
+	return firstDays
+}
+
+// listCoveredMonths returns the months of year of which e covers a day.
+func (e *Enrollment) listCoveredMonths(year planYear) []time.Time {
+	return slices.DeleteFunc(year.listMonths(), func(month time.Time) bool { return !e.coversMonth(month) })
+}
+
+func (e *Enrollment) coversMonth(firstDay time.Time) bool {
+	return e.overlapsDates(firstDay.Format(time.DateOnly), firstDay.AddDate(0, 1, -1).Format(time.DateOnly))
 }
 
 // EnrollMember models enroll_member.
@@ -98,6 +105,7 @@ func (m *Model) RenewMember(enrollment Enrollment) Rejection {
 	case enrollment.CoverageStart <= renewed.periods[len(renewed.periods)-1].CoverageEnd:
 		return InvalidClaim
 	}
+	enrollment.PlanYearStartMonth = cmp.Or(enrollment.PlanYearStartMonth, renewed.periods[len(renewed.periods)-1].PlanYearStartMonth)
 	renewed.periods = append(renewed.periods, enrollment)
 	return ""
 }
@@ -120,32 +128,43 @@ func (m *Model) UpdateMember(enrollment Enrollment) Rejection {
 	if overlapCount > 1 || index > 0 && enrollment.CoverageStart <= updated.periods[index-1].CoverageEnd {
 		return InvalidClaim
 	}
-	replaced := updated.periods[index]
-	updated.periods[index] = enrollment
-	if replaced.getStartMonth() != enrollment.getStartMonth() {
-		updated.moveTotals(&replaced, &enrollment)
+	enrollment.PlanYearStartMonth = cmp.Or(enrollment.PlanYearStartMonth, updated.periods[index].PlanYearStartMonth)
+	moved := make([]planYearTotals, len(updated.totals))
+	for number, totals := range updated.totals {
+		if moved[number] = *totals; !updated.moveTotals(&moved[number], index, &enrollment) {
+			return InvalidClaim
+		}
 	}
+	for number, totals := range updated.totals {
+		*totals = moved[number]
+	}
+	updated.periods[index] = enrollment
 	return ""
 }
 
-// moveTotals reassigns the plan years that had the start month of replaced, and that no period uses any longer.
-func (m *member) moveTotals(replaced, replacement *Enrollment) {
-	for _, totals := range m.totals {
-		month := totals.countedIn.month
-		if month != replaced.getStartMonth() || slices.ContainsFunc(m.periods, func(period Enrollment) bool {
-			return period.getStartMonth() == month && len(period.listCoveredDays(totals.countedIn)) > 0
-		}) {
-			continue
-		}
-		var years []planYear
-		for _, date := range replaced.listCoveredDays(totals.chargedIn) {
-			years = append(years, replacement.getPlanYear(date))
-		}
-		totals.countedIn = planYear{totals.chargedIn.year, replacement.getStartMonth()}
-		if years = slices.Compact(years); len(years) == 1 {
-			totals.countedIn = years[0]
-		}
+// moveTotals reports whether totals stay exact when replacement replaces the period at index.
+func (m *member) moveTotals(totals *planYearTotals, index int, replacement *Enrollment) bool {
+	replaced, startMonth := &m.periods[index], totals.countedIn.month
+	isShared := slices.ContainsFunc(slices.Concat(m.periods[:index], m.periods[index+1:]), func(period Enrollment) bool {
+		return period.getStartMonth() == startMonth && len(period.listCoveredMonths(totals.countedIn)) > 0
+	})
+	months := replaced.listCoveredMonths(totals.chargedIn)
+	switch {
+	case startMonth != replaced.getStartMonth() || isShared && len(months) == 0 && !totals.hasUncoveredMonths:
+		return true
+	case len(months) == 0 || totals.hasUncoveredMonths:
+		months = totals.chargedIn.listMonths()
 	}
+	var years []planYear
+	for _, month := range months {
+		years = append(years, replacement.getPlanYear(month.Format(time.DateOnly)))
+		totals.hasUncoveredMonths = totals.hasUncoveredMonths || !replacement.coversMonth(month)
+	}
+	if replacement.getStartMonth() == startMonth || totals.Totals == (Totals{}) {
+		return true
+	}
+	totals.countedIn = years[0]
+	return !isShared && len(slices.Compact(years)) == 1
 }
 
 // findPeriod returns the period that covers date, or else the last one before date, or else the first.
