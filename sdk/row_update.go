@@ -24,7 +24,7 @@ type RowUpdate struct {
 //
 // The callback still runs for a decline, if a row is missing, a condition is false or a value overflows its
 // field, and below protocol version 4. So it must itself do exactly what update does, wherever update applies.
-// Package sdktest runs both, and fails the test if they differ.
+// Package sdktest runs both for each result, and the build for generated ones. Either fails if they differ.
 func (h Handler) UpdateWhenApplied(update RowUpdate) Handler {
 	h.appliedUpdate = &update
 	return h

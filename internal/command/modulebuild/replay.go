@@ -27,21 +27,27 @@ var errOldSDK = errors.New("the module's SDK is too old to check its tests in th
 
 // BuildAndReplayTests is Build for an author's module. It also runs the module's sdktest tests, repeats each
 // of their invocations in the sandbox, and fails if one behaves differently there. It returns their number.
+// It also fails if a callback differs from its declared update.
 func BuildAndReplayTests(ctx context.Context, directory string) (_ *wire.Artifact, replayedCount int, err error) {
 	artifact, err := Build(ctx, directory)
 	// A test that builds its own module must not run itself again.
 	if err != nil || os.Getenv(recording.DirectoryVariable) != "" {
 		return artifact, 0, err
 	}
-	replayedCount, err = replayTests(ctx, directory, artifact)
+	loader := sandbox.NewLoader(sandbox.Options{})
+	defer loader.Close()
+	replayedCount, err = replayTests(ctx, directory, artifact, loader)
 	if errors.Is(err, errOldSDK) {
-		replayedCount, err = replayTestsWithCurrentSDK(ctx, directory)
+		replayedCount, err = replayTestsWithCurrentSDK(ctx, directory, loader)
+	}
+	if err == nil {
+		err = checkDeclaredUpdates(ctx, directory, artifact, loader)
 	}
 	return artifact, replayedCount, err
 }
 
 // replayTestsWithCurrentSDK checks a temporary copy of a project whose own SDK cannot record its tests.
-func replayTestsWithCurrentSDK(ctx context.Context, directory string) (replayedCount int, err error) {
+func replayTestsWithCurrentSDK(ctx context.Context, directory string, loader execution.Loader) (replayedCount int, err error) {
 	copyDirectory, err := os.MkdirTemp("", "quorate-project-")
 	if err != nil {
 		return 0, fmt.Errorf("create a directory for the project's copy: %w", err)
@@ -55,7 +61,7 @@ func replayTestsWithCurrentSDK(ctx context.Context, directory string) (replayedC
 		return 0, fmt.Errorf("%w; run 'quorate module update-sdk %s' (a copy with today's SDK failed: %w)",
 			errOldSDK, directory, err)
 	}
-	return replayTests(ctx, copyDirectory, artifact)
+	return replayTests(ctx, copyDirectory, artifact, loader)
 }
 
 // copyProject copies the regular files of source, outside hidden directories such as .git, and updates the copy's SDK.
@@ -83,7 +89,7 @@ func copyProject(source, destination string) error {
 	return UpdateSDK(destination)
 }
 
-func replayTests(ctx context.Context, directory string, artifact *wire.Artifact) (replayedCount int, err error) {
+func replayTests(ctx context.Context, directory string, artifact *wire.Artifact, loader execution.Loader) (replayedCount int, err error) {
 	recordingDirectory, err := os.MkdirTemp("", "quorate-recording-")
 	if err != nil {
 		return 0, fmt.Errorf("create recording directory: %w", err)
@@ -93,7 +99,7 @@ func replayTests(ctx context.Context, directory string, artifact *wire.Artifact)
 	if err != nil || len(paths) == 0 {
 		return 0, err
 	}
-	replayedCount, err = replayRecordings(ctx, artifact, paths)
+	replayedCount, err = replayRecordings(ctx, artifact, paths, loader)
 	if errors.Is(err, errDivergence) {
 		err = explainDivergence(ctx, directory, err)
 	}
@@ -152,9 +158,7 @@ type replayer struct {
 	replayedCount int
 }
 
-func replayRecordings(ctx context.Context, artifact *wire.Artifact, paths []string) (replayedCount int, err error) {
-	loader := sandbox.NewLoader(sandbox.Options{})
-	defer loader.Close()
+func replayRecordings(ctx context.Context, artifact *wire.Artifact, paths []string, loader execution.Loader) (replayedCount int, err error) {
 	r := &replayer{manifestHash: sha256.Sum256(artifact.Manifest)}
 	r.program, err = loader.Load(execution.ComputeCodeHash(artifact), func() (*wire.Artifact, error) { return artifact, nil })
 	if err = errors.Join(err, r.manifest.UnmarshalVT(artifact.Manifest)); err != nil {
