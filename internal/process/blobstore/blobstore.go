@@ -19,6 +19,8 @@ var (
 	ErrDamaged = errors.New("object is damaged")
 	// ErrColdStorage means that an object exists, but that a lifecycle rule has made it unreadable.
 	ErrColdStorage = errors.New("object is in cold storage; restore it to a readable storage class")
+	// ErrListingDenied means that the credentials lack the permission to list.
+	ErrListingDenied = errors.New("listing is not permitted")
 	// ErrUnknownKey means that the key file lacks an object's key.
 	ErrUnknownKey = errors.New("not in the key file")
 )

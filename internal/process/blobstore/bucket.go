@@ -55,11 +55,18 @@ func (b bucketBackend) ReadRange(ctx context.Context, name string, offset, lengt
 		return nil, ErrNotFound
 	} else if _, isCold := errors.AsType[*types.InvalidObjectState](err); isCold {
 		return nil, ErrColdStorage
+	} else if hasStatus(err, http.StatusRequestedRangeNotSatisfiable) {
+		return nil, nil // The object ends at or before offset.
 	} else if err != nil {
 		return nil, err
 	}
 	defer reader.Close()
 	return readContent(ctx, reader, reader.Size()-offset, length)
+}
+
+func hasStatus(err error, statusCode int) bool {
+	responseErr, isResponse := errors.AsType[*awshttp.ResponseError](err)
+	return isResponse && responseErr.HTTPStatusCode() == statusCode
 }
 
 func (b bucketBackend) List(ctx context.Context, prefix string, isRecursive bool) (names []string, err error) {
@@ -72,10 +79,11 @@ func (b bucketBackend) List(ctx context.Context, prefix string, isRecursive bool
 		// The iterator returns io.EOF itself at the end. A broken connection wraps it.
 		if err == io.EOF { //nolint:errorlint // See above.
 			return names, nil
+		} else if hasStatus(err, http.StatusForbidden) {
+			return nil, fmt.Errorf("%w: %w", ErrListingDenied, err)
 		} else if err != nil {
 			return nil, err
 		}
-		extendTimeout(ctx, 0)
 		if isValidName(object.Key) && (object.IsDir || !strings.HasSuffix(object.Key, "/")) {
 			names = append(names, object.Key)
 		}
@@ -122,6 +130,7 @@ func openS3(ctx context.Context, configuration Config) (*blob.Bucket, error) {
 				transport.MaxIdleConns, transport.MaxIdleConnsPerHost = maxCallCount, maxCallCount
 			})
 		}
+		options.HTTPClient = listingValidator{options.HTTPClient}
 		// Every block is authenticated when it is decrypted.
 		options.ResponseChecksumValidation = aws.ResponseChecksumValidationWhenRequired
 	})

@@ -99,13 +99,23 @@ func decodeHeader(keys []Key, name string, content []byte) (*header, error) {
 	if len(content) < headerBytes {
 		return nil, fmt.Errorf("%w: its header is truncated", ErrDamaged)
 	}
-	h := &header{keyID: KeyID(content[keyIDOffset:])}
+	h := &header{keyID: GetKeyID(content)}
+	sealed := content[plainHeaderBytes:headerBytes]
+	openHeader := func(key Key) ([]byte, error) {
+		keyID, associatedData := key.GetID(), slices.Concat(content[:plainHeaderBytes], []byte(name))
+		copy(associatedData[keyIDOffset:], keyID[:])
+		return newCipher(key).Open(nil, sealed[:nonceBytes], sealed[nonceBytes:], associatedData)
+	}
 	keyIndex := slices.IndexFunc(keys, func(key Key) bool { return key.GetID() == h.keyID })
 	if keyIndex < 0 {
+		for _, key := range keys {
+			if _, err := openHeader(key); err == nil {
+				return nil, fmt.Errorf("%w: its key ID is %s, expected %s", ErrDamaged, h.keyID, key.GetID())
+			}
+		}
 		return nil, fmt.Errorf("it is encrypted under key %s, which is %w", h.keyID, ErrUnknownKey)
 	}
-	sealed := content[plainHeaderBytes:headerBytes]
-	secret, err := newCipher(keys[keyIndex]).Open(nil, sealed[:nonceBytes], sealed[nonceBytes:], slices.Concat(content[:plainHeaderBytes], []byte(name)))
+	secret, err := openHeader(keys[keyIndex])
 	if err != nil {
 		return nil, fmt.Errorf("%w: its header fails authentication", ErrDamaged)
 	}
@@ -183,7 +193,7 @@ func (s *Store) openObject(ctx context.Context, name string, length int64) (*Obj
 		}
 	}
 	if object.header, err = decodeHeader(keys, name, object.initialContent); errors.Is(err, ErrUnknownKey) {
-		err = s.describeUnknownKey(ctx, KeyID(object.initialContent[keyIDOffset:]), err)
+		err = s.describeUnknownKey(ctx, GetKeyID(object.initialContent), err)
 	}
 	if err != nil {
 		return nil, describeError("read", name, err)

@@ -23,11 +23,12 @@ func (s *Store) Rekey(ctx context.Context, name string) (bool, error) {
 	if err != nil || object.header.keyID == keys[0].GetID() {
 		return false, err
 	}
-	if object, err = s.LoadObject(ctx, name); err != nil {
+	content, object, err := s.ReadVerified(ctx, name)
+	if err != nil {
 		return false, err
 	}
-	copy(object.initialContent, object.header.encode(keys[0], name))
-	return true, s.WriteEncoded(ctx, name, object.initialContent)
+	copy(content, object.header.encode(keys[0], name))
+	return true, s.WriteEncoded(ctx, name, content)
 }
 
 // RekeyAll calls Rekey for every object, until the first error. It may be repeated after an interruption.

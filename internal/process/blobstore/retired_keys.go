@@ -31,7 +31,7 @@ func (s *Store) readAllKeys(ctx context.Context) ([]Key, error) {
 		for _, name := range names {
 			content, err := extended.Read(ctx, name)
 			// A damaged object yields no key. An object that needs that key still fails with ErrUnknownKey.
-			if err != nil && !errors.Is(err, ErrUnknownKey) && !errors.Is(err, ErrDamaged) {
+			if err != nil && !IsUndecryptable(err) {
 				return nil, err
 			}
 			if len(content) == len(Key{}) && !slices.Contains(keys, Key(content)) {
@@ -55,6 +55,19 @@ func (s *Store) SaveRetiredKeys(ctx context.Context) error {
 func (s *Store) AddRetiredKeys(ctx context.Context) (*Store, error) {
 	keys, err := s.readAllKeys(ctx)
 	return &Store{s.backend, func() ([]Key, error) { return keys, nil }, s.limits}, err
+}
+
+// RequireCurrentKey returns an error if the store keeps the first key as a retired one.
+func (s *Store) RequireCurrentKey(ctx context.Context) error {
+	keys, err := s.keys()
+	if err != nil {
+		return err
+	}
+	names, err := s.List(ctx, RetiredKeyPrefix+keys[0].GetID().String())
+	if len(names) > 0 {
+		return fmt.Errorf("the first key of the key file, %s, is retired; expected the current key file", keys[0].GetID())
+	}
+	return err
 }
 
 // describeUnknownKey adds ErrRetiredKey to err if the store keeps the key with keyID.

@@ -11,7 +11,6 @@ import (
 	"github.com/transparency-dev/merkle/compact"
 
 	"github.com/nivara-health/quorate/internal/contract/group"
-	"github.com/nivara-health/quorate/internal/core/auditlog"
 	"github.com/nivara-health/quorate/internal/core/lineage"
 	"github.com/nivara-health/quorate/internal/library/audit"
 	"github.com/nivara-health/quorate/internal/process/ledger/ledgerpb"
@@ -97,7 +96,7 @@ func (r *entryReader) skipGap(index uint64) error {
 }
 
 func (r *entryReader) readEpoch(ctx context.Context, epochPrefix string, endIndex uint64) error {
-	locations := r.scanRemainingSegments(ctx, epochPrefix, endIndex)
+	locations := r.archive.scanSegmentsAfter(ctx, epochPrefix, r.position, endIndex)
 	if r.yield == nil {
 		for location, err := range locations {
 			if err != nil {
@@ -121,24 +120,6 @@ func (r *entryReader) readEpoch(ctx context.Context, epochPrefix string, endInde
 		}
 	}
 	return nil
-}
-
-// scanRemainingSegments yields each segment that begins before endIndex, and reaches beyond the position and the previous one.
-func (r *entryReader) scanRemainingSegments(ctx context.Context, epochPrefix string, endIndex uint64) iter.Seq2[segmentLocation, error] {
-	firstLeafIndex := r.position.TreeSize - min(r.position.TreeSize, auditlog.MaxSegmentLeafCount)
-	reachedIndex := r.position.Index
-	return func(yield func(segmentLocation, error) bool) {
-		for location, err := range r.archive.scanSegments(ctx, epochPrefix, firstLeafIndex) {
-			if err == nil && location.afterIndex+1 >= endIndex {
-				return
-			} else if err == nil && location.lastIndex <= reachedIndex {
-				continue
-			}
-			if reachedIndex = location.lastIndex; !yield(location, err) {
-				return
-			}
-		}
-	}
 }
 
 func (r *entryReader) yieldEntries(segment loadedSegment, endIndex uint64) (err error) {

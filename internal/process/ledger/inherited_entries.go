@@ -8,7 +8,6 @@ import (
 	"reflect"
 
 	"github.com/nivara-health/quorate/internal/contract/group"
-	"github.com/nivara-health/quorate/internal/core/auditlog"
 )
 
 // readInheritedEntries follows the segments of the last epoch of lineage.
@@ -50,7 +49,7 @@ func (r *entryReader) readInheritedEntries(ctx context.Context, lineage *Lineage
 // containsEntry reports whether an epoch has archived expected, which follows minLeafIndex.
 // It has another entry at that index if a cold start has adopted the uncommitted entries of an old disk.
 func (a *Archive) containsEntry(ctx context.Context, epochPrefix string, minLeafIndex uint64, expected *group.Entry) (bool, error) {
-	for extent, err := range a.scanSegments(ctx, epochPrefix, minLeafIndex-min(minLeafIndex, auditlog.MaxSegmentLeafCount)) {
+	for extent, err := range a.scanSegmentsAfter(ctx, epochPrefix, Position{expected.Index - 1, minLeafIndex}, expected.Index+1) {
 		if err != nil {
 			return false, err
 		}

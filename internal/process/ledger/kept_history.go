@@ -7,10 +7,10 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/nivara-health/quorate/internal/contract/group"
-	"github.com/nivara-health/quorate/internal/core/auditlog"
 	"github.com/nivara-health/quorate/internal/core/corepb"
 )
 
@@ -42,12 +42,9 @@ func (h *keptHistory) containsEntry(ctx context.Context, fork *corepb.Epoch, ent
 // loadSegment reads the first segment that reaches index. It leaves no entries if the archive has lost that one.
 func (h *keptHistory) loadSegment(ctx context.Context, fork *corepb.Epoch, epochPrefix string, index uint64) error {
 	h.epochPrefix, h.entries = "", nil
-	for extent, err := range h.archive.scanSegments(ctx, epochPrefix, getFirstScannedLeaf(fork)) {
+	for extent, err := range h.archive.scanSegmentsAfter(ctx, epochPrefix, Position{index - 1, fork.ArchivedTreeSize}, math.MaxUint64) {
 		if err != nil {
 			return err
-		}
-		if extent.lastIndex < index {
-			continue
 		}
 		segment, err := h.archive.loadSegment(ctx, extent)
 		if err == nil {
@@ -63,5 +60,5 @@ func (h *keptHistory) loadSegment(ctx context.Context, fork *corepb.Epoch, epoch
 
 // getFirstScannedLeaf returns a leaf index that is at or before each segment with entries after fork.ArchivedIndex.
 func getFirstScannedLeaf(fork *corepb.Epoch) uint64 {
-	return fork.ArchivedTreeSize - min(fork.ArchivedTreeSize, auditlog.MaxSegmentLeafCount)
+	return getFirstOverlappingLeaf(fork.ArchivedTreeSize)
 }

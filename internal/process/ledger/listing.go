@@ -12,7 +12,6 @@ import (
 	"slices"
 
 	"github.com/nivara-health/quorate/internal/contract/group"
-	"github.com/nivara-health/quorate/internal/process/blobstore"
 	"github.com/nivara-health/quorate/internal/process/quorumstore"
 )
 
@@ -41,18 +40,16 @@ func (a *Archive) listLooseSegments(
 	return locations, vanished, nil
 }
 
-// listSegments returns the loose and the packed segments of a directory, in order of afterIndex. With
-// blobstore.ErrColdStorage it returns the loose ones, which include an epoch's last: writers and cold starts need no more.
+// listSegments returns the loose and the packed segments of a directory, in order of afterIndex. If isUnreadable holds for
+// its error, it returns all but those of that pack. They include an epoch's last: writers and cold starts need no more.
 func (a *Archive) listSegments(ctx context.Context, epochPrefix string, directory uint64) ([]segmentLocation, error) {
 	loose, vanished, err := a.listLooseSegments(ctx, epochPrefix, directory)
 	if err != nil {
 		return nil, err
 	}
-	packed, err := a.findPackedSegments(ctx, epochPrefix, directory)
-	if errors.Is(err, blobstore.ErrColdStorage) && vanished == nil {
-		return loose, err
-	} else if err != nil {
-		return nil, err
+	packed, packErr := a.findPackedSegments(ctx, epochPrefix, directory)
+	if packErr != nil && !isUnreadable(packErr) {
+		return nil, packErr
 	}
 	if vanished != nil {
 		isPacked := makeSegmentSet(packed)
@@ -62,7 +59,7 @@ func (a *Archive) listSegments(ctx context.Context, epochPrefix string, director
 			}
 		}
 	}
-	return mergeSegments(append(loose, packed...)), nil
+	return mergeSegments(append(loose, packed...)), packErr
 }
 
 func makeSegmentSet(locations []segmentLocation) map[segmentRange]bool {
@@ -137,30 +134,54 @@ func (a *Archive) listUnitSegments(ctx context.Context, epochPrefix string, unit
 	return mergeSegments(packed), err
 }
 
-// scanSegments yields an epoch's segments from the directory of leafIndex on, and then at most one error.
-func (a *Archive) scanSegments(ctx context.Context, epochPrefix string, leafIndex uint64) iter.Seq2[segmentLocation, error] {
-	return func(yield func(segmentLocation, error) bool) {
+// unitListing lacks the segments of a pack if packErr is set.
+type unitListing struct {
+	segments []segmentLocation
+	packErr  error
+}
+
+// takeSegments yields the segments and forgets each, so that the listing keeps no chunk that has been read.
+func (l unitListing) takeSegments(yield func(segmentLocation) bool) {
+	for index, location := range l.segments {
+		if l.segments[index] = (segmentLocation{}); !yield(location) {
+			return
+		}
+	}
+}
+
+// scanUnits yields the listings of an epoch from the directory of leafIndex on, and then at most one error.
+func (a *Archive) scanUnits(ctx context.Context, epochPrefix string, leafIndex uint64) iter.Seq2[unitListing, error] {
+	return func(yield func(unitListing, error) bool) {
 		units, err := a.listUnits(ctx, epochPrefix)
 		if err != nil {
-			yield(segmentLocation{}, err)
+			yield(unitListing{}, err)
 			return
 		}
 		units = slices.DeleteFunc(units, func(unit listingUnit) bool { return unit.last < leafIndex>>directoryLevel })
-		lister := readAhead[listingUnit, []segmentLocation]{
+		readAhead[listingUnit, unitListing]{
 			limits: a.limits, initialCount: 1, maxCount: maxListingWindowCount,
-			load: func(ctx context.Context, unit listingUnit) ([]segmentLocation, error) {
+			load: func(ctx context.Context, unit listingUnit) (unitListing, error) {
 				unit.first = max(unit.first, leafIndex>>directoryLevel)
-				return a.listUnitSegments(ctx, epochPrefix, unit)
+				segments, err := a.listUnitSegments(ctx, epochPrefix, unit)
+				if isUnreadable(err) {
+					return unitListing{segments, err}, nil
+				}
+				return unitListing{segments: segments}, err
 			},
-		}
-		for locations, err := range lister.loadInOrder(ctx, iterateValues(units)) {
-			if err != nil {
+		}.loadInOrder(ctx, iterateValues(units))(yield)
+	}
+}
+
+// scanSegments yields all of an epoch's segments from the directory of leafIndex on, and then at most one error.
+func (a *Archive) scanSegments(ctx context.Context, epochPrefix string, leafIndex uint64) iter.Seq2[segmentLocation, error] {
+	return func(yield func(segmentLocation, error) bool) {
+		for listing, err := range a.scanUnits(ctx, epochPrefix, leafIndex) {
+			if err = cmp.Or(err, listing.packErr); err != nil {
 				yield(segmentLocation{}, err)
 				return
 			}
-			for index, location := range locations {
-				// The listing must not keep the chunks that have been read.
-				if locations[index] = (segmentLocation{}); !yield(location, nil) {
+			for location := range listing.takeSegments {
+				if !yield(location, nil) {
 					return
 				}
 			}
@@ -168,22 +189,34 @@ func (a *Archive) scanSegments(ctx context.Context, epochPrefix string, leafInde
 	}
 }
 
-// findLastSegment returns the zero segmentLocation if the epoch has no segment.
-func (a *Archive) findLastSegment(ctx context.Context, epochPrefix string) (segmentLocation, error) {
+// findLastSegment returns the segment that reaches furthest, or the zero segmentLocation if the epoch has none.
+// Segments can overlap, so that one need not have the last name, nor be in the last directory.
+func (a *Archive) findLastSegment(ctx context.Context, epochPrefix string) (last segmentLocation, _ error) {
 	units, err := a.listUnits(ctx, epochPrefix)
 	if err != nil {
-		return segmentLocation{}, err
+		return last, err
 	}
 	for _, unit := range slices.Backward(units) {
+		firstDirectory := getFirstOverlappingLeaf(last.endLeaf) >> directoryLevel
+		if unit.last < firstDirectory {
+			break
+		}
+		unit.first = max(unit.first, firstDirectory)
 		segments, err := a.listUnitSegments(ctx, epochPrefix, unit)
-		if len(segments) > 0 {
-			// Segments can overlap, so the last name need not reach furthest.
-			return slices.MaxFunc(segments, func(a, b segmentLocation) int { return cmp.Compare(a.lastIndex, b.lastIndex) }), nil
-		} else if err != nil {
+		if err != nil && !isUnreadable(err) {
 			return segmentLocation{}, err
 		}
+		for _, location := range segments {
+			if location.lastIndex > last.lastIndex {
+				last = location
+			}
+		}
+		// The packer leaves the last segment loose, so a pack has it only if that copy is lost.
+		if last.lastIndex == 0 && err != nil {
+			return last, err
+		}
 	}
-	return segmentLocation{}, nil
+	return last, nil
 }
 
 // loadLastSegment returns no entries if the epoch has no segment.
@@ -223,7 +256,11 @@ func (a *Archive) newSegmentFinder() segmentFinder {
 func (f segmentFinder) searchSegments(
 	ctx context.Context, epochPrefix string, leafIndex uint64, isMatch func(segmentLocation) bool,
 ) (segmentLocation, error) {
+	var packErr error
 	for distance := range min(leafIndex>>directoryLevel+1, maxSearchedDirectories) {
+		if packErr != nil && leafIndex>>directoryLevel-distance < getFirstOverlappingLeaf(leafIndex)>>directoryLevel {
+			break
+		}
 		directory := getDirectory(epochPrefix, leafIndex-distance<<directoryLevel)
 		segments, isListed := f.listings[directory]
 		var err error
@@ -234,9 +271,11 @@ func (f segmentFinder) searchSegments(
 		}
 		if index := slices.IndexFunc(segments, isMatch); index >= 0 {
 			return segments[index], nil
+		} else if isUnreadable(err) {
+			packErr = err
 		} else if err != nil {
 			return segmentLocation{}, err
 		}
 	}
-	return segmentLocation{}, fmt.Errorf("%w: no segment under %s has leaf %d", ErrGap, epochPrefix, leafIndex)
+	return segmentLocation{}, cmp.Or(packErr, fmt.Errorf("%w: no segment under %s has leaf %d", ErrGap, epochPrefix, leafIndex))
 }

@@ -90,6 +90,9 @@ func (f *treeFetcher) listDirectoriesOf(ctx context.Context, ids []compact.NodeI
 	return f.archive.store.RunTasks(ctx, len(directories), maxParallelReadCount, func(ctx context.Context, index int) error {
 		leafIndex := leafIndexes[directories[index]]
 		segments, err := f.archive.listSegments(ctx, f.findLeafEpochPrefix(leafIndex), leafIndex>>directoryLevel)
+		if isUnreadable(err) {
+			return nil // The search decides whether it needs that pack.
+		}
 		f.mutex.Lock()
 		defer f.mutex.Unlock()
 		f.listings[directories[index]] = segments

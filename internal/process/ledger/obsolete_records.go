@@ -4,16 +4,17 @@ import (
 	"context"
 	"errors"
 	"regexp"
+	"strings"
 
 	"github.com/nivara-health/quorate/internal/process/blobstore"
 )
 
 // obsoleteRecordPattern matches the records that earlier releases kept beside the ledger. Nothing reads them.
-var obsoleteRecordPattern = regexp.MustCompile(`^ledger/(scopes|resolutions|pauses|versions)/.`)
+var obsoleteRecordPattern = regexp.MustCompile(`^ledger/(scopes|resolutions|pauses|versions)/`)
 
 // IsUnreadableObsoleteRecord reports whether name is such a record that no current or retired key decrypts.
 func (a *Archive) IsUnreadableObsoleteRecord(ctx context.Context, name string) bool {
-	if !obsoleteRecordPattern.MatchString(name) {
+	if !obsoleteRecordPattern.MatchString(name) || strings.HasSuffix(name, "/") {
 		return false
 	}
 	_, err := a.store.Read(ctx, name)
@@ -21,5 +22,5 @@ func (a *Archive) IsUnreadableObsoleteRecord(ctx context.Context, name string) b
 }
 
 func isUndecryptable(err error) bool {
-	return errors.Is(err, blobstore.ErrUnknownKey) || errors.Is(err, blobstore.ErrDamaged)
+	return blobstore.IsUndecryptable(err)
 }

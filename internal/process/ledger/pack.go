@@ -165,9 +165,10 @@ func (a *Archive) listPacks(ctx context.Context, prefix string) (packs []packNam
 }
 
 // listPackedSegments returns the segments in packs whose directory is from firstDirectory to lastDirectory.
+// With an error for which isUnreadable holds, it returns those of the other packs.
 func (a *Archive) listPackedSegments(
 	ctx context.Context, epochPrefix string, packs []packName, firstDirectory, lastDirectory uint64,
-) (locations []segmentLocation, _ error) {
+) (locations []segmentLocation, unreadableErr error) {
 	for _, pack := range packs {
 		if pack.lastDirectory < firstDirectory || pack.firstDirectory > lastDirectory {
 			continue
@@ -177,14 +178,16 @@ func (a *Archive) listPackedSegments(
 		if err == nil {
 			packed, err = readPackIndex(ctx, object, epochPrefix, pack.name)
 		}
-		if err != nil && !errors.Is(err, blobstore.ErrNotFound) { // See listPacks.
+		if isUnreadable(err) {
+			unreadableErr = err
+		} else if err != nil && !errors.Is(err, blobstore.ErrNotFound) { // See listPacks.
 			return nil, err
 		}
 		locations = append(locations, slices.DeleteFunc(packed, func(location segmentLocation) bool {
 			return location.getDirectoryNumber() < firstDirectory || location.getDirectoryNumber() > lastDirectory
 		})...)
 	}
-	return locations, nil
+	return locations, unreadableErr
 }
 
 // findPackedSegments returns the packed segments of one directory. A segment may be in several packs.

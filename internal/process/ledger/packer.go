@@ -81,6 +81,7 @@ func (a *Archive) Pack(ctx context.Context, options PackOptions) (PackReport, er
 
 // checkReadersKnowPacks requires a current history that ends in a protocol which no earlier release can run.
 func (a *Archive) checkReadersKnowPacks(ctx context.Context, partitions []group.ID) error {
+	var unreadableErr error
 	for _, partition := range partitions {
 		lineage, err := a.ReadLineage(ctx, partition, 0)
 		if errors.Is(err, ErrEmpty) {
@@ -89,7 +90,9 @@ func (a *Archive) checkReadersKnowPacks(ctx context.Context, partitions []group.
 			return err
 		}
 		segment, err := a.loadLastSegment(ctx, getEpochPrefix(partition, lineage.GetEpochID()))
-		if err != nil {
+		if isUnreadable(err) {
+			unreadableErr = err
+		} else if err != nil {
 			return err
 		}
 		for _, entry := range segment.entries {
@@ -98,7 +101,7 @@ func (a *Archive) checkReadersKnowPacks(ctx context.Context, partitions []group.
 			}
 		}
 	}
-	return ErrEarlierProtocol
+	return cmp.Or(unreadableErr, ErrEarlierProtocol)
 }
 
 func (p *packer) packPartition(ctx context.Context, partition group.ID) error {
@@ -158,7 +161,7 @@ func (p *packer) packSpan(ctx context.Context, last segmentLocation, directories
 
 // skipUnreadable returns nil, and records err, if that is the fault of one object.
 func (p *packer) skipUnreadable(err error) error {
-	if !isUndecryptable(err) && !errors.Is(err, blobstore.ErrColdStorage) {
+	if !isUnreadable(err) {
 		return err
 	}
 	p.mutex.Lock()

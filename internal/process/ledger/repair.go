@@ -7,7 +7,6 @@ package ledger
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"maps"
 	"path"
@@ -95,7 +94,8 @@ func (c repairedContent) CopyMissing(ctx context.Context, mirror *quorumstore.Mi
 		r.previous = nil
 	}
 	for _, prefix := range []string{restoreMarkerPrefix, FounderPrefix, blobstore.RetiredKeyPrefix} {
-		if err := r.copyTree(ctx, prefix, func(name string) bool { return !strings.HasPrefix(name, probePrefix) }); err != nil {
+		isOwned := func(name string) bool { return !strings.HasPrefix(name, probePrefix) }
+		if err := r.copyTree(ctx, quorumstore.Directory{Prefix: prefix, IsOwned: isOwned, HasUnreadContent: prefix == FounderPrefix}); err != nil {
 			return nil, err
 		}
 	}
@@ -120,11 +120,11 @@ func (c repairedContent) CopyMissing(ctx context.Context, mirror *quorumstore.Mi
 	return json.Marshal(next)
 }
 
-func (r *repair) copyTree(ctx context.Context, prefix string, isOwned func(string) bool) error {
-	entries, err := r.CopyDirectory(ctx, quorumstore.Directory{Prefix: prefix, IsOwned: isOwned})
+func (r *repair) copyTree(ctx context.Context, directory quorumstore.Directory) error {
+	entries, err := r.CopyDirectory(ctx, directory)
 	for index := 0; index < len(entries) && err == nil; index++ {
-		if strings.HasSuffix(entries[index].Name, "/") {
-			err = r.copyTree(ctx, entries[index].Name, isOwned)
+		if directory.Prefix = entries[index].Name; strings.HasSuffix(directory.Prefix, "/") {
+			err = r.copyTree(ctx, directory)
 		}
 	}
 	return err
@@ -141,7 +141,7 @@ func getLineageVersion(encoded []byte) uint64 {
 
 // copyPartition also takes a directory of obsolete records.
 func (r *repair) copyPartition(ctx context.Context, prefix string) (map[string]epochProgress, error) {
-	entries, err := r.CopyDirectory(ctx, quorumstore.Directory{Prefix: prefix, IsOwned: IsArchiveName})
+	entries, err := r.CopyDirectory(ctx, quorumstore.Directory{Prefix: prefix, IsOwned: IsArchiveName, HasUnreadContent: obsoleteRecordPattern.MatchString(prefix)})
 	progress := map[string]epochProgress{}
 	for index := 0; index < len(entries) && err == nil; index++ {
 		directory := quorumstore.Directory{Prefix: entries[index].Name, IsOwned: IsArchiveName}
@@ -245,7 +245,7 @@ func (r *repair) copyLooseSegments(ctx context.Context, epochPrefix string, dire
 		Prefix: getDirectory(epochPrefix, directory<<directoryLevel), IsOwned: IsArchiveName,
 		ListReplaced: func() (map[string]bool, error) {
 			packed, err := r.archive.findPackedSegments(ctx, epochPrefix, directory)
-			if isUndecryptable(err) || errors.Is(err, blobstore.ErrColdStorage) {
+			if isUnreadable(err) {
 				err = nil // An unreadable pack replaces nothing.
 			}
 			isReplaced := map[string]bool{}

@@ -12,7 +12,7 @@ import (
 
 type openObjectFunc func(ctx context.Context, name string) (*quorumstore.Object, error)
 
-// movingSegment is a blockSource that moves to a pack when its segment is missing or damaged. It belongs to one goroutine.
+// movingSegment is a blockSource that moves to a pack when its segment is missing or undecryptable. It belongs to one goroutine.
 type movingSegment struct {
 	archive  *Archive
 	location segmentLocation
@@ -50,11 +50,11 @@ func (s *movingSegment) useSource(ctx context.Context, use func(blockSource) err
 	if s.current != nil {
 		err = use(s.current)
 	}
-	if !errors.Is(err, blobstore.ErrNotFound) && !errors.Is(err, blobstore.ErrDamaged) {
+	if !errors.Is(err, blobstore.ErrNotFound) && !blobstore.IsUndecryptable(err) {
 		return err
 	}
 	candidates, listErr := s.archive.findPackedSegments(ctx, s.location.epochPrefix, s.location.getDirectoryNumber())
-	if listErr != nil {
+	if listErr != nil && !isUnreadable(listErr) {
 		return listErr
 	}
 	for _, candidate := range candidates {
@@ -63,8 +63,11 @@ func (s *movingSegment) useSource(ctx context.Context, use func(blockSource) err
 		}
 		if err = use(candidate.packed); err == nil {
 			s.current = candidate.packed
-			break
+			return nil
 		}
+	}
+	if errors.Is(err, blobstore.ErrNotFound) && listErr != nil {
+		return listErr
 	}
 	return err
 }

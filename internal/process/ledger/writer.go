@@ -193,7 +193,11 @@ func (a *Archive) checkLastSegment(ctx context.Context, end End) error {
 	if location.epochPrefix != epochPrefix || !isMatch(location) {
 		var err error
 		finder := a.newSegmentFinder()
-		if location, err = finder.searchSegments(ctx, epochPrefix, end.TreeSize, isMatch); err != nil {
+		if location, err = finder.searchSegments(ctx, epochPrefix, end.TreeSize, isMatch); errors.Is(err, blobstore.ErrColdStorage) {
+			// The end is in a cold pack. The name of the next segment has its position too.
+			_, err = finder.searchSegments(ctx, epochPrefix, end.TreeSize, func(r segmentLocation) bool { return r.afterIndex == end.Index && r.beginLeaf == end.TreeSize })
+			return err
+		} else if err != nil {
 			return err
 		}
 	}

@@ -103,6 +103,9 @@ func (m *Maintainer) RepairAll(ctx context.Context) error {
 	} else if len(m.store.locations) == 1 {
 		return errors.New("the archive has 1 location, expected several to repair one from")
 	}
+	if err := m.store.requireCurrentKeys(ctx); err != nil {
+		return err
+	}
 	return m.compareMembers(ctx, true, nil)
 }
 

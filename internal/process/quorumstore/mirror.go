@@ -3,7 +3,6 @@ package quorumstore
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -45,6 +44,8 @@ type Directory struct {
 	IsOwned func(name string) bool
 	// GetVersion is set for objects that are replaced. The copy whose first block has the greatest version is the source.
 	GetVersion func(firstBlock []byte) uint64
+	// HasUnreadContent is set if only the objects' names count. A rekey leaves such objects under their keys.
+	HasUnreadContent bool
 	// ListReplaced, if set, returns the names that need no copy. It is called after the listing, and only if one may.
 	ListReplaced func() (map[string]bool, error)
 }
@@ -119,7 +120,7 @@ func (m *Mirror) CopyDirectory(ctx context.Context, directory Directory) (entrie
 			}
 		}
 		if !isReplaced[name] {
-			if err := m.copyObject(ctx, name, holders, directory.GetVersion); err != nil {
+			if err := m.copyObject(ctx, name, holders, directory); err != nil {
 				return nil, err
 			}
 		}
@@ -134,11 +135,11 @@ type storedCopy struct {
 	err     error
 }
 
+func (c storedCopy) isValid() bool { return c.err == nil && c.content != nil }
+
 func readStoredCopy(ctx context.Context, store *blobstore.Store, name string, getVersion func([]byte) uint64) (stored storedCopy, _ error) {
 	var object *blobstore.Object
-	if stored.content, stored.err = store.ReadEncoded(ctx, name); stored.err == nil {
-		object, stored.err = store.VerifyEncoded(name, stored.content)
-	}
+	stored.content, object, stored.err = store.ReadVerified(ctx, name)
 	if stored.err == nil && getVersion != nil {
 		var block []byte
 		block, stored.err = object.ReadBlock(ctx, 0)
@@ -165,55 +166,70 @@ func (m *Mirror) readStoredCopies(ctx context.Context, name string, holders loca
 	})
 }
 
-func (m *Mirror) copyObject(ctx context.Context, name string, holders locationMask, getVersion func([]byte) uint64) error {
+// copyObject writes only an authenticated copy, and replaces none that another key file could read.
+func (m *Mirror) copyObject(ctx context.Context, name string, holders locationMask, directory Directory) error {
 	sources := holders
-	if !m.verifiesCopies && getVersion == nil {
+	if !m.verifiesCopies && directory.GetVersion == nil {
 		sources = m.session.table.findFastest(holders)
 	}
-	copies, err := m.readStoredCopies(ctx, name, sources, getVersion)
-	if err == nil && sources != holders && slices.ContainsFunc(copies, func(stored storedCopy) bool { return stored.err != nil }) {
-		sources = holders
-		copies, err = m.readStoredCopies(ctx, name, sources, getVersion)
+	copies, err := m.readStoredCopies(ctx, name, sources, directory.GetVersion)
+	if err == nil && sources != holders && !slices.ContainsFunc(copies, storedCopy.isValid) {
+		copies, err = m.readStoredCopies(ctx, name, holders, directory.GetVersion)
 	}
 	if err != nil {
 		return err
 	}
-	source, unreadable := chooseSource(copies, sources)
-	targets := m.participants &^ holders
-	if source.err == nil && m.verifiesCopies {
-		targets |= unreadable
-	}
-	// An unreadable object is copied too, since its name is evidence. A lost key makes only the records of older releases unreadable.
-	isLost := errors.Is(source.err, blobstore.ErrDamaged) && m.verifiesCopies
-	if isLost || source.content == nil && source.err != nil && targets != 0 {
-		m.mutex.Lock()
-		defer m.mutex.Unlock()
-		m.skipErr = cmp.Or(m.skipErr, fmt.Errorf("no location has a readable copy: %w", source.err))
+	source, targets := chooseSource(copies), m.participants&^holders
+	switch {
+	case directory.HasUnreadContent && blobstore.IsUndecryptable(source.err):
+		source.content, err = m.session.table.locations[0].Store.Encode(name, nil)
+	case source.err != nil:
+		if targets != 0 || blobstore.IsUndecryptable(source.err) {
+			m.recordSkip(fmt.Errorf("no location has a readable copy; supply its key or an intact copy, or else move it out of the archive: %w", source.err))
+		}
 		return nil
+	case m.verifiesCopies && !directory.HasUnreadContent:
+		targets |= m.findReplaceable(ctx, copies)
 	}
-	_, err = callEach(ctx, m.session, targets, func(ctx context.Context, _ int, store *blobstore.Store) (struct{}, error) {
-		return struct{}{}, store.WriteEncoded(ctx, name, source.content)
-	})
+	if err == nil {
+		_, err = callEach(ctx, m.session, targets, func(ctx context.Context, _ int, store *blobstore.Store) (struct{}, error) {
+			return struct{}{}, store.WriteEncoded(ctx, name, source.content)
+		})
+	}
 	if err == nil {
 		m.copiedCount.Add(uint64(targets.countLocations()))
 	}
 	return err
 }
 
-// chooseSource returns the valid copy with the greatest version, or else one with content, or else any.
-func chooseSource(copies []storedCopy, sources locationMask) (source storedCopy, unreadable locationMask) {
-	hasSource := false
+func (m *Mirror) recordSkip(err error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.skipErr = cmp.Or(m.skipErr, err)
+}
+
+// findReplaceable returns the locations whose copy is damaged, or under a retired key.
+func (m *Mirror) findReplaceable(ctx context.Context, copies []storedCopy) (replaceable locationMask) {
 	for index, stored := range copies {
-		if !sources.has(index) {
+		if !blobstore.IsUndecryptable(stored.err) {
 			continue
 		}
-		if isUnreadable(stored.err) {
-			unreadable |= makeMask(index)
-		}
-		isBetter := stored.err == nil && (source.err != nil || stored.version > source.version) || source.err != nil && source.content == nil
-		if !hasSource || isBetter {
-			source, hasSource = stored, true
+		if err := m.session.checkReplaceable(ctx, m.participants, stored); err != nil {
+			m.recordSkip(fmt.Errorf("%s: %w", m.session.table.locations[index].URL, err))
+		} else {
+			replaceable |= makeMask(index)
 		}
 	}
-	return source, unreadable
+	return replaceable
+}
+
+// chooseSource returns the valid copy with the greatest version, or else an undecryptable one, or else any with an error.
+func chooseSource(copies []storedCopy) (source storedCopy) {
+	for _, stored := range copies {
+		if stored.isValid() && (!source.isValid() || stored.version > source.version) ||
+			stored.err != nil && !source.isValid() && !blobstore.IsUndecryptable(source.err) {
+			source = stored
+		}
+	}
+	return source
 }

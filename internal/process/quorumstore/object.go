@@ -21,11 +21,7 @@ type copyResult[T any] struct {
 
 // isAnswer reports whether err describes an object, and not a failure of its location.
 func isAnswer(err error) bool {
-	return errors.Is(err, blobstore.ErrNotFound) || isUnreadable(err) || errors.Is(err, blobstore.ErrColdStorage)
-}
-
-func isUnreadable(err error) bool {
-	return errors.Is(err, blobstore.ErrDamaged) || errors.Is(err, blobstore.ErrUnknownKey)
+	return errors.Is(err, blobstore.ErrNotFound) || blobstore.IsUndecryptable(err) || errors.Is(err, blobstore.ErrColdStorage)
 }
 
 // readCopies returns the valid copies that read has found: all if preferred is 0, and otherwise any one. Without

@@ -98,6 +98,8 @@ func getDeletedKeys() ([]blobstore.Key, error) { return []blobstore.Key{{1}}, ni
 func TestLocationFromBeforeAKeyRotationStaysBehindUntilRepairAll(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		backends, node := createArchive(t)
+		rotatedStore := blobstore.NewWithBackend(backends[0], func() ([]blobstore.Key, error) { return []blobstore.Key{{}, {1}}, nil })
+		require.NoError(t, rotatedStore.SaveRetiredKeys(t.Context()))
 		oldStore := blobstore.NewWithBackend(backends[1], getDeletedKeys)
 		require.NoError(t, oldStore.Write(t.Context(), objectPrefix+"old", []byte("old")))
 		require.NoError(t, oldStore.Write(t.Context(), quorumstore.CursorName, nil, nil))

@@ -31,6 +31,9 @@ func (s *Store) ReplaceObjects(ctx context.Context, replacedNames []string, name
 	if err := s.RequireAllMembers(ctx); err != nil {
 		return err
 	}
+	if err := s.requireCurrentKeys(ctx); err != nil {
+		return err
+	}
 	current := s.beginSession()
 	defer current.endSession()
 	err := current.callAll(ctx, func(ctx context.Context, index int, store *blobstore.Store) error {
@@ -62,6 +65,9 @@ func (s *Store) ReplaceObjects(ctx context.Context, replacedNames []string, name
 func (s *session) storeVerifiedCopy(ctx context.Context, index int, store *blobstore.Store, name string, content []byte) error {
 	stored, err := readStoredCopy(ctx, store, name, nil)
 	if err != nil || stored.err == nil {
+		return err
+	}
+	if err := s.checkReplaceable(ctx, s.table.getAllMask(), stored); err != nil {
 		return err
 	}
 	if err = s.checkBeforeWrite(ctx, index, store); err == nil {

@@ -14,7 +14,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"math/bits"
 	"slices"
 	"strings"
 	"time"
@@ -195,22 +194,25 @@ func (s *session) writeEncoded(ctx context.Context, name string, content []byte,
 	return err
 }
 
-// completeWrite copies an object without authenticating it: only its existence is at stake, and its key may be gone.
+// completeWrite copies an object whose existence the caller may act on. It must succeed even if the key is gone, so
+// the bytes on which two reads agree suffice.
 func (s *session) completeWrite(ctx context.Context, name string, holders locationMask) error {
-	contents, succeeded, err := callLocations(ctx, s, fanOut[[]byte]{
+	copies, _, err := callLocations(ctx, s, fanOut[storedCopy]{
 		stages: []locationMask{holders}, isQuorum: func(succeeded locationMask) bool { return succeeded != 0 },
-		call: func(ctx context.Context, _ int, store *blobstore.Store) ([]byte, error) {
-			content, err := store.ReadEncoded(ctx, name)
-			if errors.Is(err, blobstore.ErrNotFound) {
-				err = fmt.Errorf("%s was listed, and has disappeared", name)
+		call: func(ctx context.Context, _ int, store *blobstore.Store) (storedCopy, error) {
+			stored, _ := readStoredCopy(ctx, store, name, nil) // stored.err has the error too.
+			if errors.Is(stored.err, blobstore.ErrNotFound) {
+				return stored, fmt.Errorf("%s was listed, and has disappeared", name)
+			} else if blobstore.IsUndecryptable(stored.err) {
+				return stored, nil
 			}
-			return content, err
+			return stored, stored.err
 		},
 	})
 	if err != nil {
 		return err
 	}
-	return s.writeEncoded(ctx, name, contents[bits.TrailingZeros(uint(succeeded))], holders)
+	return s.writeEncoded(ctx, name, chooseSource(copies).content, holders)
 }
 
 func mergeListings(listings [][]string) []string {

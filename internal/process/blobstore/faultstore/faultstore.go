@@ -24,6 +24,8 @@ type Faults struct {
 	Latency, WriteLatency time.Duration
 	// BeforeWrite, if set, runs before each write.
 	BeforeWrite func(name string)
+	// AfterRead, if set, may alter the content of each response.
+	AfterRead func(name string, content []byte)
 }
 
 // Backend is a location in memory that, like an endpoint, cannot be pinned. It is safe for concurrent use.
@@ -119,19 +121,23 @@ func (b *Backend) Write(ctx context.Context, name string, content []byte) error 
 
 // ReadRange implements blobstore.Backend.
 func (b *Backend) ReadRange(ctx context.Context, name string, offset, length int64) ([]byte, error) {
-	if _, err := b.beginCall(ctx); err != nil {
+	faults, err := b.beginCall(ctx)
+	if err != nil {
 		return nil, err
 	}
 	b.mutex.Lock()
-	defer b.mutex.Unlock()
 	content, found := b.objects[name]
+	b.mutex.Unlock()
 	if !found {
 		return nil, blobstore.ErrNotFound
 	}
 	if content = content[min(offset, int64(len(content))):]; length >= 0 {
 		content = content[:min(length, int64(len(content)))]
 	}
-	return slices.Clone(content), nil
+	if content = slices.Clone(content); faults.AfterRead != nil {
+		faults.AfterRead(name, content)
+	}
+	return content, nil
 }
 
 // List implements blobstore.Backend.
