@@ -201,6 +201,9 @@ type archiveRekeyCommand struct {
 func (c *archiveRekeyCommand) Run(ctx context.Context) error {
 	return c.useStore(ctx, func(store *quorumstore.Store) (err error) {
 		locations := slices.Clone(store.GetLocations())
+		if len(c.Archive) == 1 && findForeignKind(ctx, locations[0].Store) == kindArchive {
+			return cmp.Or(rekeyLocations(ctx, locations), checkBackups(ctx, locations[0].Store))
+		}
 		if err := store.RequireAllMembers(ctx); err != nil {
 			return err
 		}
@@ -232,8 +235,12 @@ func rekeyLocations(ctx context.Context, locations []quorumstore.Location) error
 	var totalCount, totalRewrittenCount int64
 	defer func() { fmt.Printf("Rewrote %d of %d objects.\n", totalRewrittenCount, totalCount) }()
 	for _, location := range locations {
-		archive := ledger.NewArchive(quorumstore.NewUnchecked(location.Store))
+		archive, foreignKind := ledger.NewArchive(quorumstore.NewUnchecked(location.Store)), findForeignKind(ctx, location.Store)
 		objectCount, rewrittenCount, err := location.Store.RekeyAll(ctx, func(name string) bool {
+			if isBackup := backup.IsObjectName(name); foreignKind == kindBackups && isBackup || foreignKind == kindArchive && !isBackup {
+				fmt.Fprintf(os.Stderr, "Skipping %s, which is under another key file.\n", name)
+				return false
+			}
 			isOwned := ledger.IsArchiveName(name) || backup.IsObjectName(name) || ledger.IsRestoreMarkerName(name)
 			if !isOwned && name != ledger.FounderPrefix && name != blobstore.RetiredKeyPrefix && !quorumstore.IsOwnDirectory(name) {
 				fmt.Fprintf(os.Stderr, "Skipping %s, which is not part of an archive or a backup.\n", name)
@@ -263,7 +270,34 @@ func (c *archiveRekeyCommand) checkComplete(ctx context.Context, store *quorumst
 	return err
 }
 
+// objectKind tells the two users of one location apart. Each may have a key file of its own.
+type objectKind int
+
+const (
+	kindNone objectKind = iota
+	kindArchive
+	kindBackups
+)
+
+// findForeignKind returns the kind whose key the key file lacks, if that has the key of the other.
+func findForeignKind(ctx context.Context, store *blobstore.Store) objectKind {
+	isForeign := func(err error) bool {
+		return errors.Is(err, blobstore.ErrUnknownKey) && !errors.Is(err, blobstore.ErrRetiredKey)
+	}
+	archiveErr, backupErr := ledger.CheckKey(ctx, store), backup.CheckKey(ctx, store)
+	switch {
+	case isForeign(archiveErr) && backupErr == nil:
+		return kindArchive
+	case isForeign(backupErr) && archiveErr == nil:
+		return kindBackups
+	}
+	return kindNone
+}
+
 func checkBackups(ctx context.Context, store *blobstore.Store) error {
+	if findForeignKind(ctx, store) == kindBackups {
+		return nil
+	}
 	names, _, err := backup.ListNames(ctx, store)
 	for index := 0; index < len(names) && err == nil; index++ {
 		var manifest *backup.Manifest

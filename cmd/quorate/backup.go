@@ -214,10 +214,11 @@ func (c *backupPruneCommand) Run(ctx context.Context) error {
 }
 
 type backupDeleteCommand struct {
-	Name string `arg:"" help:"The backup, as 'backup list' names it."`
+	Name          string `arg:"" help:"The backup, as 'backup list' names it."`
+	ClusterIsGone bool   `help:"Also delete the nodes' last backup. Nodes that still run, and may not list, would continue it."`
 	backupLocationFlags
 }
 
 func (c *backupDeleteCommand) Run(ctx context.Context) error {
-	return c.useStore(ctx, func(store *blobstore.Store) error { return backup.Delete(ctx, store, c.Name) })
+	return c.useStore(ctx, func(store *blobstore.Store) error { return backup.Delete(ctx, store, c.Name, c.ClusterIsGone) })
 }

@@ -19,13 +19,12 @@ type workDirectoryFlags struct {
 
 type backupRehearseCommand struct {
 	backupLocationFlags
-	Name        string   `placeholder:"NAME" help:"The backup; by default the newest complete one."`
-	Archive     []string `required:"" sep:"none" placeholder:"URL" help:"The cluster's archive, which is only read. Repeat it for each location."`
-	ArchiveKeys string   `required:"" placeholder:"FILE" help:"Encryption keys of the archive."`
-	NodeURL     []string `placeholder:"URL" help:"Rehearse on the machines that run 'backup restore-node' at these URLs, instead of this one."`
-	NodeZone    []string `placeholder:"ZONE" help:"Zone of each node, in the order of --node-url."`
-	Replicas    *int     `placeholder:"${replicas}" help:"With --node-url, the replicas of each partition; by default at most the number of nodes."`
-	Report      string   `placeholder:"FILE" help:"Also write the report as JSON."`
+	Name string `placeholder:"NAME" help:"The backup; by default the newest complete one."`
+	restoredArchiveFlags
+	NodeURL  []string `placeholder:"URL" help:"Rehearse on the machines that run 'backup restore-node' at these URLs, instead of this one."`
+	NodeZone []string `placeholder:"ZONE" help:"Zone of each node, in the order of --node-url."`
+	Replicas *int     `placeholder:"${replicas}" help:"With --node-url, the replicas of each partition; by default at most the number of nodes."`
+	Report   string   `placeholder:"FILE" help:"Also write the report as JSON."`
 	workDirectoryFlags
 }
 
@@ -33,7 +32,7 @@ func (c *backupRehearseCommand) Run(ctx context.Context) error {
 	return (&backupRestoreCommand{
 		// A dry run uses only the parent of its directory.
 		Directory: filepath.Join(c.WorkDir, "rehearsal"), backupLocationFlags: c.backupLocationFlags, Name: c.Name,
-		Archive: c.Archive, ArchiveKeys: c.ArchiveKeys, NodeURL: c.NodeURL, NodeZone: c.NodeZone, Replicas: c.Replicas,
+		restoredArchiveFlags: c.restoredArchiveFlags, NodeURL: c.NodeURL, NodeZone: c.NodeZone, Replicas: c.Replicas,
 		OnNodes: len(c.NodeURL) > 0, DryRun: true, rehearsalReportPath: c.Report,
 	}).Run(ctx)
 }

@@ -18,12 +18,33 @@ import (
 	"github.com/nivara-health/quorate/internal/verify/localcluster"
 )
 
+// restoredArchiveFlags name the archive that a restore reads. They ignore QUORATE_CLUSTER, whose files may be lost.
+type restoredArchiveFlags struct {
+	Archive     []string `xor:"archive" sep:"none" placeholder:"URL" help:"The old cluster's archive. Repeat it for each location; of three, one may be lost."`
+	Config      string   `xor:"archive" type:"existingfile" placeholder:"FILE" help:"Instead of --archive, a node's config: its locations, with their own credentials, and its key file."`
+	ArchiveKeys string   `placeholder:"FILE" help:"Encryption keys of the archive."`
+}
+
+func (f restoredArchiveFlags) loadArchive() (config.Archive, error) {
+	archive, err := archiveFlags{f.Archive, f.ArchiveKeys}.getArchive()
+	if err != nil || archive.URL != "" && archive.KeyFile != "" {
+		return archive, err
+	} else if f.Config == "" {
+		return archive, newUsageError("expected --config, or both --archive and --archive-keys")
+	}
+	node, err := config.LoadNode(f.Config)
+	if err != nil {
+		return archive, err
+	}
+	node.Archive.KeyFile = cmp.Or(archive.KeyFile, node.Archive.KeyFile)
+	return node.Archive, nil
+}
+
 type backupRestoreCommand struct {
 	Directory string `arg:"" help:"New directory that receives the configs and data directories."`
 	backupLocationFlags
-	Name              string    `placeholder:"NAME" help:"The backup; by default the newest complete one."`
-	Archive           []string  `required:"" sep:"none" placeholder:"URL" help:"The old cluster's archive, which the new one continues. Repeat it for each location; of three, one may be lost."`
-	ArchiveKeys       string    `required:"" placeholder:"FILE" help:"Encryption keys of the archive."`
+	Name string `placeholder:"NAME" help:"The backup; by default the newest complete one."`
+	restoredArchiveFlags
 	Until             time.Time `xor:"end" placeholder:"TIME" help:"Roll forward only to this RFC 3339 time."`
 	NoRollForward     bool      `xor:"end" help:"Restore the backup alone, and discard what the archive has after it."`
 	NewArchive        bool      `help:"With --no-roll-forward: the old archive is lost for good, and --archive names a new one."`
@@ -71,7 +92,7 @@ func (c *backupRestoreCommand) Run(ctx context.Context) error {
 	} else if !c.NewAuditAuthority && !c.DryRun {
 		return newUsageError("expected --audit-authority-key or, if that key is lost, --new-audit-authority")
 	}
-	archive, err := archiveFlags{c.Archive, c.ArchiveKeys}.getArchive()
+	archive, err := c.loadArchive()
 	if err != nil {
 		return err
 	}
@@ -90,6 +111,11 @@ func (c *backupRestoreCommand) Run(ctx context.Context) error {
 			Cluster: provision.ClusterOptions{Directory: c.Directory, NodeURLs: c.NodeURL, NodeZones: c.NodeZone, Gateways: manifest.Cluster.Gateways, AuditAuthorityKey: string(authorityKey)},
 			Archive: archive, OnUnusedLocations: printUnusedLocations, RollForward: !c.NoRollForward, DryRun: c.DryRun,
 			NewArchive: c.NewArchive, PredecessorURLs: c.OldNodeURL, ListURLByGateway: c.GatewayListURL,
+		}
+		if !c.DryRun {
+			if options.Schedule, err = backup.FindSchedule(ctx, store, manifest); err != nil {
+				return err
+			}
 		}
 		return c.addRemedy(c.restoreCluster(ctx, options))
 	})
@@ -120,6 +146,14 @@ func (c *backupRestoreCommand) restoreCluster(ctx context.Context, options resto
 	options.Cluster.ReplicaCount = cmp.Or(options.Cluster.ReplicaCount, min(len(options.Cluster.NodeURLs), localcluster.DefaultReplicaCount))
 	monitor := startRestoreMonitor()
 	options.Cut.Meter = &monitor.meter
+	options.WriteFiles = func(stagingPath string, created *provision.CreatedCluster, report *backup.Report) error {
+		if err := config.WriteJSONFile(filepath.Join(stagingPath, backup.ReportFileName), report); err != nil {
+			return err
+		} else if c.DevGatewayDir != "" {
+			return dev.WriteFiles(stagingPath, created.Token)
+		}
+		return saveClusterFile(stagingPath, created, "")
+	}
 	created, report, err := restore.CreateFromBackup(ctx, options)
 	timing := monitor.stopMonitor()
 	if errors.Is(err, restore.ErrUnknownGateway) {
@@ -134,9 +168,6 @@ func (c *backupRestoreCommand) restoreCluster(ctx context.Context, options resto
 		return c.reportRehearsal(report, timing)
 	}
 	reportPath := filepath.Join(c.Directory, backup.ReportFileName)
-	if err := config.WriteJSONFile(reportPath, report); err != nil {
-		return err
-	}
 	fmt.Printf("Wrote %s. Payments are held until they are matched; 'quorate effects lost' says if that needs you.\n", reportPath)
 	if options.ContinuesSchedule() {
 		fmt.Printf("The nodes continue the backups at %s, with the key file %s beside their configs.\n", c.URL, provision.DefaultBackupKeysName)
@@ -147,10 +178,10 @@ func (c *backupRestoreCommand) restoreCluster(ctx context.Context, options resto
 		fmt.Printf("The nodes refuse OIDC tokens until their configs have an oidc section. The backup's issuer was %q.\n", oidc.Issuer)
 	}
 	if c.DevGatewayDir == "" {
-		return writeClusterFile(c.Directory, created, "")
+		return printStartCommands(c.Directory, created)
 	}
 	fmt.Printf("Start the cluster with: quorate dev --data-dir %s\n", c.Directory)
-	return dev.WriteFiles(c.Directory, created.Token)
+	return nil
 }
 
 func printRestoreReport(report *backup.Report) error {

@@ -14,12 +14,11 @@ type backupRestoreNodeCommand struct {
 	Directory string `arg:"" help:"The node's data directory: a new one, or that of an unfinished restore."`
 	Listen    string `required:"" placeholder:"HOST:PORT" help:"The address of this node's URL."`
 	backupLocationFlags
-	Archive     []string `required:"" sep:"none" placeholder:"URL" help:"The old cluster's archive, as for 'backup restore'."`
-	ArchiveKeys string   `required:"" placeholder:"FILE" help:"Encryption keys of the archive."`
+	restoredArchiveFlags
 }
 
 func (c *backupRestoreNodeCommand) Run(ctx context.Context) error {
-	archive, err := archiveFlags{c.Archive, c.ArchiveKeys}.getArchive()
+	archive, err := c.loadArchive()
 	if err != nil {
 		return err
 	}

@@ -10,7 +10,6 @@ import (
 	"path/filepath"
 	"reflect"
 	"slices"
-	"strings"
 
 	"github.com/nivara-health/quorate/client"
 	"github.com/nivara-health/quorate/internal/library/config"
@@ -122,6 +121,13 @@ func (c *clusterCreateCommand) createCluster(options provision.ClusterOptions) e
 
 // writeClusterFile writes cluster.json, and prints the nodes' commands.
 func writeClusterFile(directory string, created *provision.CreatedCluster, gatewayURL string) error {
+	if err := saveClusterFile(directory, created, gatewayURL); err != nil {
+		return err
+	}
+	return printStartCommands(directory, created)
+}
+
+func saveClusterFile(directory string, created *provision.CreatedCluster, gatewayURL string) error {
 	executable, err := os.Executable()
 	if err != nil {
 		return err
@@ -136,13 +142,17 @@ func writeClusterFile(directory string, created *provision.CreatedCluster, gatew
 			ID: node.ID.String(), URL: node.URL, DataDirectory: node.DataDirectory, Command: []string{executable, "node", "--config", node.ConfigPath},
 		})
 	}
-	path := filepath.Join(directory, localcluster.ClusterFileName)
-	if err := config.WriteJSONFile(path, file); err != nil {
+	return config.WriteJSONFile(filepath.Join(directory, localcluster.ClusterFileName), file)
+}
+
+func printStartCommands(directory string, created *provision.CreatedCluster) error {
+	executable, err := os.Executable()
+	if err != nil {
 		return err
 	}
-	fmt.Printf("Wrote %s. It holds the only copy of the token. Start each node:\n", path)
-	for _, node := range file.Nodes {
-		fmt.Println(" ", strings.Join(node.Command, " "))
+	fmt.Printf("Wrote %s. It holds the only copy of the token. Start each node:\n", filepath.Join(directory, localcluster.ClusterFileName))
+	for _, node := range created.Nodes {
+		fmt.Println(" ", executable, "node --config", node.ConfigPath)
 	}
 	return nil
 }

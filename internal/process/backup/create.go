@@ -54,8 +54,9 @@ type CreateOptions struct {
 	// These three apply without Store. IsScheduled returns a *NotDueError unless the interval has passed.
 	// IsNewLocation accepts an empty location that has held backups.
 	IsScheduled, IsFull, IsNewLocation bool
-	// Meter may be nil.
-	Meter *CreateMeter
+	// Meter and FailedNodes may be nil.
+	Meter       *CreateMeter
+	FailedNodes *FailedNodes
 	// findSilentURLs, if set, says which nodes to try last, because each would cost a timeout.
 	findSilentURLs func(ctx context.Context, urls []string) map[string]bool
 }
@@ -111,6 +112,8 @@ func Create(ctx context.Context, options CreateOptions) (*Manifest, error) {
 	defer cancel()
 	if err != nil {
 		err = errors.Join(err, c.destination.discardObjects(cleanupContext))
+	} else {
+		c.FailedNodes.clearCounts()
 	}
 	c.broadcastStep(cleanupContext, backuppb.ExportRequest_STEP_CLOSE)
 	return manifest, err
@@ -258,6 +261,7 @@ func (c *creation) openExport(ctx context.Context, g *groupExport) error {
 	}
 	failures := []error{errors.New("no replica can take a snapshot")}
 	for ; len(candidates) > 0; candidates = candidates[1:] {
+		sortFailedLast(c.FailedNodes, candidates, func(other candidate) uint32 { return other.node })
 		next := candidates[0]
 		c.renewLeases(ctx)
 		if err := c.beginLease(ctx, next.node); err != nil {

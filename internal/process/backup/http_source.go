@@ -58,6 +58,7 @@ func CreateFromCluster(ctx context.Context, file *client.ClusterFile, options Cr
 	if options.Store == nil {
 		options.Concurrency = nodeConcurrency
 	}
+	options.FailedNodes = &FailedNodes{}
 	for attemptCount := 1; ; attemptCount++ {
 		source := &httpSource{seeds: seeds, token: file.Token, getPath: export.GetPath, httpClient: httpClient, isSilentByURL: map[string]bool{}}
 		options.Source, options.findSilentURLs, options.ExportID = source, source.findSilentURLs, rand.Uint64()

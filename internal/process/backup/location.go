@@ -27,3 +27,16 @@ func CheckLocation(ctx context.Context, store Lister) error {
 	}
 	return ErrNoLocation
 }
+
+// CheckKey returns nil if the key file of store decrypts its newest backup or, without one, its identity.
+func CheckKey(ctx context.Context, store ObjectStore) error {
+	names, err := listNamesUnder(ctx, store, manifestPrefix)
+	name := identityName
+	if len(names) > 0 {
+		name = manifestPrefix + names[len(names)-1]
+	}
+	if err == nil {
+		_, err = store.Read(ctx, name)
+	}
+	return err
+}

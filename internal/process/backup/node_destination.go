@@ -20,9 +20,11 @@ const (
 	uploadsPerNode = 4
 	// maxChainLength bounds the manifests that a restore reads, whatever the schedule says.
 	maxChainLength = 2000
+	// maxBucketListingAttempts is low, because the S3 client repeats each request too.
+	maxBucketListingAttempts = 3
 )
 
-// errUnlisted means that the nodes may not list their location.
+// errUnlisted means that the nodes may not list their bucket, or that its listings fail.
 var errUnlisted = errors.New("the location cannot be listed")
 
 // NotDueError is the result of a scheduled creation that has found a recent or a running backup.
@@ -40,9 +42,10 @@ type nodeDestination struct {
 	// lastChain is that of the last complete backup, or nil.
 	lastChain *backuppb.Chain
 	// writerNode writes the manifest, and checks that it sees the parts of all others.
-	writerNode  uint32
-	isUnlisted  atomic.Bool
-	limitByNode map[uint32]*rateLimit
+	writerNode uint32
+	// hasListingFailed accompanies isUnlisted unless the permission is missing.
+	isUnlisted, hasListingFailed atomic.Bool
+	limitByNode                  map[uint32]*rateLimit
 }
 
 func (d *nodeDestination) listAnsweringNodes() []uint32 {
@@ -68,7 +71,7 @@ func (d *nodeDestination) prepareManifest(ctx context.Context) error {
 	}
 	isChainListed, err := d.checkLocation(ctx)
 	if err != nil || d.lastChain == nil {
-		return err
+		return d.FailedNodes.recordResult(ctx, d.writerNode, err)
 	}
 	for index, g := range d.groups {
 		g.lastSnapshot = d.lastChain.Snapshots[index]
@@ -83,6 +86,7 @@ func (d *nodeDestination) prepareManifest(ctx context.Context) error {
 // findLastChain takes the schedule of the first node that has one. A node that has missed a backup knows an earlier chain.
 func (d *nodeDestination) findLastChain(ctx context.Context) (isBackupRunning bool, _ error) {
 	nodes := d.listAnsweringNodes()
+	sortFailedLast(d.FailedNodes, nodes, func(node uint32) uint32 { return node })
 	responses, failures := make([]*backuppb.ExportResponse, len(nodes)), make([]error, len(nodes))
 	_ = runForEach(ctx, d.Concurrency, nodes, func(ctx context.Context, node uint32) error {
 		index := slices.Index(nodes, node)
@@ -120,7 +124,7 @@ func (d *nodeDestination) checkLocation(ctx context.Context) (isChainListed bool
 	err := CheckLocation(ctx, d)
 	switch {
 	case errors.Is(err, errUnlisted):
-		return true, nil
+		return !d.hasListingFailed.Load(), nil
 	case errors.Is(err, ErrNoLocation) && d.lastChain != nil && !d.IsNewLocation:
 		return false, fmt.Errorf("%s has held backups and is now empty: mount it, or run 'quorate backup create --on-nodes --new-location'", d.schedule.URL)
 	case errors.Is(err, ErrNoLocation):
@@ -130,7 +134,7 @@ func (d *nodeDestination) checkLocation(ctx context.Context) (isChainListed bool
 	}
 	names, err := listNamesUnder(ctx, d, manifestPrefix)
 	if errors.Is(err, errUnlisted) {
-		return true, nil
+		return !d.hasListingFailed.Load(), nil
 	}
 	return !slices.ContainsFunc(d.lastChain.GetBackupNames(), func(name string) bool { return !slices.Contains(names, name) }), err
 }
@@ -141,8 +145,16 @@ func (d *nodeDestination) List(ctx context.Context, prefix string) ([]string, er
 		return nil, errUnlisted
 	}
 	var response *backuppb.ExportResponse
+	failureCount := 0
 	err := d.retryStep(ctx, func() (err error) {
 		response, err = d.sendStep(ctx, d.writerNode, &backuppb.ExportRequest{Step: backuppb.ExportRequest_STEP_LIST_OBJECTS, ObjectName: prefix})
+		// A bucket that takes writes still gets a backup, but a full one: its chain may lack a parent.
+		if response.GetError() != "" && d.schedule.IsS3() {
+			if failureCount++; failureCount == maxBucketListingAttempts {
+				d.hasListingFailed.Store(true)
+				return nil
+			}
+		}
 		return err
 	})
 	if err == nil && !response.IsListed {
@@ -186,20 +198,23 @@ func (d *nodeDestination) storePart(ctx context.Context, g *groupExport) (stored
 		return err
 	})
 	d.waitAndRenew(ctx, d.limitByNode[g.node].addBytes(stored.GetByteCount(), startUnixNanos, d.Source.GetUnixNanos()))
-	return stored, err
+	return stored, d.FailedNodes.recordResult(ctx, g.node, err)
 }
 
 func (d *nodeDestination) storeManifest(ctx context.Context, manifest *Manifest) error {
 	// A node's mount may be missing. One listing of all parts could outlast a step.
-	err := runForEach(ctx, d.Concurrency, manifest.Groups, func(ctx context.Context, described *backuppb.GroupManifest) error {
+	err := runForEach(ctx, d.Concurrency, d.groups, func(ctx context.Context, g *groupExport) error {
 		d.renewLeases(ctx)
-		return checkParts(ctx, d, fmt.Sprintf("%s%s/%05d/", partPrefix, manifest.Name, described.Group), manifest.Name, described)
+		if err := checkParts(ctx, d, fmt.Sprintf("%s%s/%05d/", partPrefix, manifest.Name, g.Group), manifest.Name, g.GroupManifest); !errors.Is(err, errUnlisted) {
+			return d.FailedNodes.recordResult(ctx, g.node, err)
+		}
+		return nil
 	})
-	if err != nil && !errors.Is(err, errUnlisted) {
+	if err != nil {
 		return fmt.Errorf("node n%d does not see what all nodes have written to %s: %w", d.writerNode, d.schedule.URL, err)
 	}
 	if err := d.writeObject(ctx, manifestPrefix+manifest.Name, wire.Marshal(manifest.Manifest)); err != nil {
-		return err
+		return d.FailedNodes.recordResult(ctx, d.writerNode, err)
 	}
 	chain := &backuppb.Chain{ClusterId: d.clusterID, FirstCutUnixNanos: manifest.CutUnixNanos, LastCutUnixNanos: manifest.CutUnixNanos}
 	if manifest.ParentName != "" {

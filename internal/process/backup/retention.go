@@ -9,17 +9,11 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
-	"time"
 
 	"github.com/nivara-health/quorate/internal/process/blobstore"
 )
 
-const (
-	objectConcurrency = 32
-	// maxCreationTime is the age from which an incomplete backup counts as abandoned.
-	maxCreationTime = 24 * time.Hour
-)
+const objectConcurrency = 32
 
 func getConcurrency(store ObjectStore) int {
 	if store.IsSynchronous() {
@@ -49,7 +43,7 @@ func ListBackups(ctx context.Context, store ObjectStore) (backups []*Listed, inc
 		backups = append(backups, backupByName[name])
 	}
 	err = runForEach(ctx, getConcurrency(store), backups, func(ctx context.Context, listed *Listed) error {
-		if listed.Manifest, listed.Err = ReadManifest(ctx, store, listed.Name); listed.Err == nil {
+		if listed.Manifest, listed.Err = rereadManifest(ctx, store, listed.Name); listed.Err == nil {
 			listed.Err = listed.Manifest.CheckParts(ctx, store)
 		}
 		if errors.Is(listed.Err, blobstore.ErrTimeout) {
@@ -73,28 +67,56 @@ func ListBackups(ctx context.Context, store ObjectStore) (backups []*Listed, inc
 	return backups, incomplete, nil
 }
 
-// Delete removes a complete or incomplete backup, unless another continues it.
-func Delete(ctx context.Context, store ObjectStore, name string) error {
+// rereadManifest is ReadManifest for a caller that acts on damage, which one corrupt response does not show.
+func rereadManifest(ctx context.Context, store ObjectStore, name string) (*Manifest, error) {
+	manifest, err := ReadManifest(ctx, store, name)
+	if blobstore.IsUndecryptable(err) {
+		return ReadManifest(ctx, store, name)
+	}
+	return manifest, err
+}
+
+// requireNoManifest confirms what a listing has shown.
+func requireNoManifest(ctx context.Context, store ObjectStore, name string) error {
+	if _, err := ReadManifest(ctx, store, name); !errors.Is(err, blobstore.ErrNotFound) {
+		return errors.Join(fmt.Errorf("the listing lacks the manifest of backup %s, which may exist; nothing is deleted", name), err)
+	}
+	return nil
+}
+
+// Delete removes a complete or incomplete backup, unless another continues it or, without mayEndChain, the nodes' next one would.
+func Delete(ctx context.Context, store ObjectStore, name string, mayEndChain bool) error {
 	if err := validateName(name); err != nil {
 		return err
 	}
 	names, err := listNamesUnder(ctx, store, manifestPrefix)
+	firstIndex, isListed := slices.BinarySearch(names, name)
+	if err == nil && !isListed {
+		err = requireNoManifest(ctx, store, name)
+	}
 	if err != nil {
 		return err
 	}
-	laterNames := slices.DeleteFunc(names, func(otherName string) bool { return otherName <= name })
-	err = runForEach(ctx, getConcurrency(store), laterNames, func(ctx context.Context, laterName string) error {
-		switch later, err := ReadManifest(ctx, store, laterName); {
+	var backups []*Listed
+	for _, listedName := range names[firstIndex:] {
+		backups = append(backups, &Listed{Name: listedName})
+	}
+	err = runForEach(ctx, getConcurrency(store), backups, func(ctx context.Context, listed *Listed) (err error) {
+		switch listed.Manifest, err = rereadManifest(ctx, store, listed.Name); {
 		case errors.Is(err, blobstore.ErrDamaged) || errors.Is(err, blobstore.ErrNotFound):
+		case errors.Is(err, blobstore.ErrUnknownKey) && listed.Name == name:
 		case err != nil:
 			return fmt.Errorf("find the backups that continue %s: %w", name, err)
-		case later.ParentName == name:
-			return fmt.Errorf("backup %s continues %s; delete that one first, or use 'quorate backup prune'", laterName, name)
+		case listed.Manifest.ParentName == name:
+			return fmt.Errorf("backup %s continues %s; delete that one first, or use 'quorate backup prune'", listed.Name, name)
 		}
 		return nil
 	})
 	if err != nil {
 		return err
+	}
+	if !mayEndChain && findNextParent(backups) == name {
+		return fmt.Errorf("the nodes continue backup %s; run 'quorate backup create --on-nodes --full' first or, if that cluster is gone, add --cluster-is-gone", name)
 	}
 	return deleteObjects(ctx, store, name)
 }
@@ -131,16 +153,6 @@ func removeDirectories(ctx context.Context, store ObjectStore, backupDirectory s
 	return runForEach(ctx, 1, append(directories, backupDirectory), store.RemoveEmptyDirectory)
 }
 
-// PruneOptions is the argument of Prune.
-type PruneOptions struct {
-	Now time.Time
-	// Keep is the period before Now to any time of which a restore must stay possible.
-	Keep   time.Duration
-	DryRun bool
-	// OnDelete receives each backup's name after its deletion.
-	OnDelete func(name string)
-}
-
 // findNextParent returns the name of the backup that the newest cluster's nodes will continue, or "".
 func findNextParent(backups []*Listed) string {
 	var clusterID string
@@ -154,43 +166,20 @@ func findNextParent(backups []*Listed) string {
 	return ""
 }
 
-// Prune keeps the backups of the period, the last one before it that can be restored, the nodes' last one, and their ancestors.
-// A restore that begins with the newest backup therefore has options.Keep to read it.
-func Prune(ctx context.Context, store ObjectStore, options PruneOptions) error {
-	backups, incomplete, err := ListBackups(ctx, store)
-	if err != nil {
-		return err
+// FindSchedule returns the schedule with which the nodes of the cluster of manifest have written to store, or nil.
+// A backup through the command has none of its own.
+func FindSchedule(ctx context.Context, store ObjectStore, manifest *Manifest) ([]byte, error) {
+	if len(manifest.Schedule) > 0 {
+		return manifest.Schedule, nil
 	}
-	isBefore := func(name string, age time.Duration) bool {
-		timeText, _, _ := strings.Cut(name, "-")
-		return timeText < options.Now.Add(-age).UTC().Format(nameTimeLayout)
-	}
-	var expiredNames []string
-	isParent, hasEarlierBackup := map[string]bool{findNextParent(backups): true}, false
-	for _, listed := range slices.Backward(backups) {
-		switch {
-		case hasEarlierBackup && !isParent[listed.Name]:
-			expiredNames = append(expiredNames, listed.Name)
-		case listed.Manifest == nil:
-			return fmt.Errorf("the parent of a backup that is kept is unknown, so nothing is deleted: %w", listed.Err)
-		default:
-			isParent[listed.Manifest.ParentName] = true
-			hasEarlierBackup = hasEarlierBackup || listed.Err == nil && isBefore(listed.Name, options.Keep)
+	names, err := listNamesUnder(ctx, store, manifestPrefix)
+	for _, name := range slices.Backward(names) {
+		// An unreadable backup must not prevent the restore of another.
+		if other, err := ReadManifest(ctx, store, name); err == nil && other.Cluster.ID == manifest.Cluster.ID && len(other.Schedule) > 0 {
+			return other.Schedule, nil
+		} else if errors.Is(err, blobstore.ErrTimeout) {
+			return nil, err
 		}
 	}
-	for _, name := range incomplete {
-		// The parts of a kept backup's parent stay, in case its manifest is recovered.
-		if isBefore(name, maxCreationTime) && !isParent[name] {
-			expiredNames = append(expiredNames, name)
-		}
-	}
-	for _, name := range expiredNames {
-		if !options.DryRun {
-			if err := deleteObjects(ctx, store, name); err != nil && !errors.Is(err, blobstore.ErrNotFound) {
-				return err
-			}
-		}
-		options.OnDelete(name)
-	}
-	return nil
+	return nil, err
 }

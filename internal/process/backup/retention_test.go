@@ -17,7 +17,7 @@ func TestDeleteRemovesTheDirectoriesOfABackup(t *testing.T) {
 	for partition := range uint32(2) {
 		require.NoError(t, store.Write(t.Context(), export.MakePartName(testBackupName, partition, 0), nil))
 	}
-	require.NoError(t, Delete(t.Context(), store, testBackupName))
+	require.NoError(t, Delete(t.Context(), store, testBackupName, false))
 	directories, err := store.ListDirectories(t.Context(), partPrefix)
 	require.NoError(t, err)
 	require.Empty(t, directories)

@@ -23,8 +23,9 @@ const (
 
 // nodeBackups is a node's part in the scheduled backups. It is nil without a schedule.
 type nodeBackups struct {
-	location  *export.Location
-	scheduler backup.Scheduler
+	location    *export.Location
+	scheduler   backup.Scheduler
+	failedNodes backup.FailedNodes
 }
 
 // openBackups returns nil without a backup section. closeBackups cancels the writes.
@@ -86,7 +87,7 @@ func (i *instance) createScheduledBackup(ctx context.Context) (*backup.Manifest,
 	return backup.CreateFromPeers(ctx, backup.Peers{
 		Self: i.config.ID, Nodes: i.node.Describe().Nodes, DialAddresses: i.config.DialAddresses,
 		ClusterSecret: i.config.ClusterSecret, Certificates: i.certificates,
-	}, backup.CreateOptions{IsScheduled: true, ExportID: rand.Uint64(), Meter: meter})
+	}, backup.CreateOptions{IsScheduled: true, ExportID: rand.Uint64(), Meter: meter, FailedNodes: &i.backups.failedNodes})
 }
 
 func (b *nodeBackups) collectMetrics(emit emitter, store *storage.Store) {

@@ -213,6 +213,12 @@ func (a *Archive) writeIdentity(ctx context.Context, cluster *config.Cluster) er
 	return a.store.Write(ctx, identityName, []byte(originalID))
 }
 
+// CheckKey returns nil if the key file of location decrypts the identity of an archive there.
+func CheckKey(ctx context.Context, location *blobstore.Store) error {
+	_, _, err := location.ReadVerified(ctx, identityName)
+	return err
+}
+
 // CheckOwner requires that the location is an archive, and not that of another cluster.
 func (a *Archive) CheckOwner(ctx context.Context, cluster *config.Cluster) error {
 	hasIdentity, err := a.refuseForeign(ctx, cluster, true)

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
@@ -41,6 +42,8 @@ type Options struct {
 	Backups *blobstore.Store
 	// BackupLocation is that of Backups, with absolute paths. See ContinuesSchedule.
 	BackupLocation config.BlobStore
+	// Schedule is the result of backup.FindSchedule.
+	Schedule []byte
 	// OnNodes lets each new node restore its own data directory with ServeNode, at the address of its URL.
 	OnNodes bool
 	// Cluster describes the new nodes. Its Directory must not exist.
@@ -60,11 +63,13 @@ type Options struct {
 	PredecessorURLs []string
 	// DryRun ends once the cut is verified. It creates no cluster, and contacts no old node.
 	DryRun bool
+	// WriteFiles adds the caller's files to stagingPath, which then becomes Cluster.Directory. created has the final paths.
+	WriteFiles func(stagingPath string, created *provision.CreatedCluster, report *backup.Report) error
 }
 
 // ContinuesSchedule reports whether the new nodes write backups to BackupLocation, as the old ones did. A cluster with
 // a new archive may be a copy beside the original, whose backups it would supersede and whose retention it would drive.
-func (o *Options) ContinuesSchedule() bool { return len(o.Cut.Manifest.Schedule) > 0 && !o.NewArchive }
+func (o *Options) ContinuesSchedule() bool { return len(o.Schedule) > 0 && !o.NewArchive }
 
 // restoration is one call of CreateFromBackup.
 type restoration struct {
@@ -111,8 +116,7 @@ func CreateFromBackup(ctx context.Context, options Options) (*provision.CreatedC
 	}
 	if !options.DryRun {
 		if _, err := os.Lstat(directory); !errors.Is(err, fs.ErrNotExist) {
-			return nil, nil, errors.Join(fmt.Errorf("%s exists or is not accessible, expected a new directory; "+
-				"if a killed restore has left it without cluster.json, delete it", directory), err)
+			return nil, nil, errors.Join(fmt.Errorf("%s exists or is not accessible, expected a new directory", directory), err)
 		}
 		if err := options.Cluster.Validate(); err != nil {
 			return nil, nil, err
@@ -136,7 +140,6 @@ func CreateFromBackup(ctx context.Context, options Options) (*provision.CreatedC
 	if err := r.restoreCluster(ctx); err != nil {
 		return nil, nil, err
 	}
-	r.cut.Report.ListTime = r.listTime
 	return r.created, r.cut.Report, nil
 }
 
@@ -184,6 +187,7 @@ func (r *restoration) runAttempt(ctx context.Context, buildCut func(context.Cont
 	if r.cut, err = buildCut(ctx, r.Cut); err != nil {
 		return err
 	}
+	r.cut.Report.ListTime = r.listTime
 	if err := recordUnloggedScopes(r.cut, &r.Options); err != nil {
 		return err
 	}
@@ -202,13 +206,17 @@ func (r *restoration) runAttempt(ctx context.Context, buildCut func(context.Cont
 		return fmt.Errorf("read the earlier restores: %w", err)
 	}
 	r.Cluster.RestoreTime = time.UnixMicro(max(time.Now().UnixMicro(), lastRestoreTime+1))
-	if err := os.Mkdir(r.directory, 0o700); err != nil {
-		return err
+	// A disaster's restore must not fail because it may only read the backups.
+	if err := backup.RecordRestore(ctx, r.Backups, r.Cut.Manifest.Name, r.Cluster.RestoreTime); err != nil {
+		slog.Warn("the backups' location cannot record this restore; run no 'quorate backup prune' until the restored cluster has a backup", "error", err)
 	}
-	if err := r.installCluster(ctx); err != nil {
-		return errors.Join(err, os.RemoveAll(r.directory))
-	}
-	return nil
+	return writeDirectoryAtomically(r.directory, func(stagingPath string) error {
+		if err := r.installCluster(ctx, stagingPath); err != nil {
+			return err
+		}
+		moveCreatedPaths(r.created, stagingPath, r.directory)
+		return r.WriteFiles(stagingPath, r.created, r.cut.Report)
+	})
 }
 
 // checkAuditAuthority accepts an empty key, which selects a new authority.
@@ -226,14 +234,15 @@ func checkAuditAuthority(authorityKey string, original *config.Cluster) error {
 	return nil
 }
 
-func (r *restoration) installCluster(ctx context.Context) error {
+func (r *restoration) installCluster(ctx context.Context, directory string) error {
 	cluster := r.Cluster
+	cluster.Directory = directory
 	if err := copyKeyFile(r.Archive.KeyFile, filepath.Join(cluster.Directory, provision.DefaultArchiveKeysName)); err != nil {
 		return err
 	}
-	cluster.Archive = config.MakeArchive(r.Archive.ListURLs(), "")
+	cluster.Archive, cluster.Archive.KeyFile = r.Archive, ""
 	if r.ContinuesSchedule() {
-		err := json.Unmarshal(r.Cut.Manifest.Schedule, &cluster.Backup)
+		err := json.Unmarshal(r.Schedule, &cluster.Backup)
 		if err = errors.Join(err, copyKeyFile(r.BackupLocation.KeyFile, filepath.Join(cluster.Directory, provision.DefaultBackupKeysName))); err != nil {
 			return fmt.Errorf("continue the schedule of backups: %w", err)
 		}

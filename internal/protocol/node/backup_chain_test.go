@@ -31,6 +31,7 @@ type chainTest struct {
 	store *blobstore.Store
 	// isWriteOnly denies the nodes a listing. losesParts drops their parts, as a missing mount does.
 	isWriteOnly, losesParts bool
+	listingErr              error
 	// beforeStep, if set, may fail a step.
 	beforeStep func(node group.NodeID, request *backuppb.ExportRequest) error
 }
@@ -59,7 +60,9 @@ func (c *chainTest) Write(ctx context.Context, name string, blocks ...[]byte) er
 
 func (c *chainTest) List(ctx context.Context, prefix string) ([]string, error) {
 	if c.isWriteOnly {
-		return nil, errors.New("access denied")
+		return nil, blobstore.ErrListingDenied
+	} else if c.listingErr != nil {
+		return nil, c.listingErr
 	}
 	return c.store.List(ctx, prefix)
 }
@@ -276,8 +279,8 @@ func TestDamageAnywhereInAChainIsFound(t *testing.T) {
 	*full.GetGroup(0).RowHash++
 	require.ErrorContains(t, c.loadBackup(full), "have hash")
 
-	require.ErrorContains(t, backup.Delete(ctx, c.store, full.Name), "continues")
-	require.NoError(t, backup.Delete(ctx, c.store, last.Name))
+	require.ErrorContains(t, backup.Delete(ctx, c.store, full.Name, true), "continues")
+	require.NoError(t, backup.Delete(ctx, c.store, last.Name, true))
 	require.Empty(t, c.requireBackup(backup.CreateOptions{}).ParentName, "the nodes must notice that their last backup is gone")
 }
 

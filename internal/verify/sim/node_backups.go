@@ -64,7 +64,7 @@ func (l *backupLocation) Write(ctx context.Context, name string, blocks ...[]byt
 
 func (l *backupLocation) List(ctx context.Context, prefix string) ([]string, error) {
 	if l.isUnlisted {
-		return nil, errors.New("access denied")
+		return nil, blobstore.ErrListingDenied
 	}
 	return l.store.List(ctx, prefix)
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/nivara-health/quorate/internal/library/config"
 	"github.com/nivara-health/quorate/internal/library/version"
 	"github.com/nivara-health/quorate/internal/process/backup/backuppb"
+	"github.com/nivara-health/quorate/internal/process/blobstore"
 	"github.com/nivara-health/quorate/internal/protocol/storage"
 )
 
@@ -89,8 +90,8 @@ func (s *Service) runLocationStep(request *backuppb.ExportRequest, held *lease, 
 		location.RunTask(func(ctx context.Context) {
 			names, err := location.Store.List(ctx, name)
 			response := &backuppb.ExportResponse{IsListed: err == nil, ObjectNames: names}
-			if location.Schedule.IsS3() {
-				err = nil // The node may lack the permission.
+			if errors.Is(err, blobstore.ErrListingDenied) {
+				err = nil
 			}
 			s.config.Loop.Post(func() { respond(response, err) })
 		})

@@ -33,6 +33,8 @@ const (
 	// These are followed by a backup's name.
 	ManifestPrefix = rootPrefix + "manifests/"
 	PartPrefix     = rootPrefix + "parts/"
+	// RestorePrefix is followed by the time of a restore, "-" and the name of its backup.
+	RestorePrefix = rootPrefix + "restores/"
 )
 
 // MakePartName returns the name of the object with a group's part number index.

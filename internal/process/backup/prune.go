@@ -1,0 +1,176 @@
+package backup
+
+// Prune deletes a backup only for one that replaces it: the base, from which a restore reaches any time of the kept period.
+// The base has been read whole, and no restore is known to have discarded it. See journal/backup-retention.md.
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/nivara-health/quorate/internal/contract/group"
+	"github.com/nivara-health/quorate/internal/process/backup/export"
+	"github.com/nivara-health/quorate/internal/process/blobstore"
+)
+
+const (
+	// maxCreationTime is the age from which an incomplete backup counts as abandoned, once a later one is complete.
+	maxCreationTime = 24 * time.Hour
+	// maxPartReadCount bounds the parts that Prune holds in memory.
+	maxPartReadCount = 8
+)
+
+// PruneOptions is the argument of Prune.
+type PruneOptions struct {
+	Now time.Time
+	// Keep is the period before Now to any time of which a restore must stay possible.
+	Keep   time.Duration
+	DryRun bool
+	// OnDelete receives each backup's name after its deletion.
+	OnDelete func(name string)
+}
+
+func formatNameTime(t time.Time) string { return t.UTC().Format(nameTimeLayout) }
+
+// isBefore reports whether the backup called name began before t.
+func isBefore(name string, t time.Time) bool { return name < formatNameTime(t) }
+
+// RecordRestore makes Prune keep the backup called name until one that began after restoreTime replaces it.
+// The restore may discard the history of every backup in between.
+func RecordRestore(ctx context.Context, store ObjectStore, name string, restoreTime time.Time) error {
+	return store.Write(ctx, export.RestorePrefix+formatNameTime(restoreTime)+"-"+name, nil)
+}
+
+// pruner is one call of Prune.
+type pruner struct {
+	PruneOptions
+	store      ObjectStore
+	backups    []*Listed
+	incomplete []string
+	records    []string
+}
+
+// prunePlan has what a base replaces. Each backup precedes its parent.
+type prunePlan struct {
+	complete, incomplete, records []string
+}
+
+// Prune keeps the backups of the period, the last one before it that can be restored, the nodes' last one, those that a
+// restore since then has used, and their ancestors. A restore that begins with the newest backup therefore has options.Keep
+// to read it. If a backup turns out to be damaged, Prune keeps an earlier one too, and returns that error at its end.
+func Prune(ctx context.Context, store ObjectStore, options PruneOptions) (err error) {
+	p := &pruner{PruneOptions: options, store: store}
+	if p.backups, p.incomplete, err = ListBackups(ctx, store); err != nil {
+		return err
+	}
+	if p.records, err = store.List(ctx, export.RestorePrefix); err != nil {
+		return err
+	}
+	var damageErr error
+	for {
+		base := p.findBase()
+		plan, err := p.planDeletions(base)
+		if err != nil {
+			return err
+		}
+		if len(plan.complete) > 0 {
+			base.Err = p.readChainParts(ctx, base)
+		}
+		if len(plan.complete) == 0 || base.Err == nil {
+			return errors.Join(p.deletePlanned(ctx, plan), damageErr)
+		}
+		if !blobstore.IsUndecryptable(base.Err) {
+			return fmt.Errorf("backup %s would replace others and cannot be read, so nothing is deleted: %w", base.Name, base.Err)
+		}
+		damageErr = cmp.Or(damageErr, fmt.Errorf("backup %s cannot be restored, so an earlier one is kept; begin a new chain: %w", base.Name, base.Err))
+	}
+}
+
+// findBase returns the last backup before the period that lacks no object, or nil. It must be of the newest backup's
+// cluster, whose restore may have discarded those of its predecessors.
+func (p *pruner) findBase() *Listed {
+	var clusterID string
+	for _, listed := range slices.Backward(p.backups) {
+		if listed.Manifest == nil {
+			continue
+		}
+		clusterID = cmp.Or(clusterID, listed.Manifest.Cluster.ID)
+		if listed.Err == nil && listed.Manifest.Cluster.ID == clusterID && isBefore(listed.Name, p.Now.Add(-p.Keep)) {
+			return listed
+		}
+	}
+	return nil
+}
+
+func (p *pruner) planDeletions(base *Listed) (plan prunePlan, _ error) {
+	var baseName, newestName string
+	if base != nil {
+		baseName = base.Name
+	}
+	isKept := map[string]bool{findNextParent(p.backups): true}
+	for _, record := range p.records {
+		timeText, name, _ := strings.Cut(strings.TrimPrefix(record, export.RestorePrefix), "-")
+		if baseName < timeText {
+			isKept[name] = true
+		} else if IsObjectName(record) {
+			plan.records = append(plan.records, record)
+		}
+	}
+	for _, listed := range slices.Backward(p.backups) {
+		switch {
+		case listed.Name < baseName && !isKept[listed.Name]:
+			plan.complete = append(plan.complete, listed.Name)
+		case listed.Manifest == nil:
+			return plan, fmt.Errorf("the parent of a backup that is kept is unknown, so nothing is deleted: %w", listed.Err)
+		default:
+			isKept[listed.Manifest.ParentName], newestName = true, max(newestName, listed.Name)
+		}
+	}
+	for _, name := range p.incomplete {
+		// No scheduled backup begins while another runs. The parts of a kept backup's parent stay, in case its manifest is recovered.
+		if name < newestName && isBefore(name, p.Now.Add(-maxCreationTime)) && !isKept[name] {
+			plan.incomplete = append(plan.incomplete, name)
+		}
+	}
+	return plan, nil
+}
+
+// readChainParts compares each part that a restore of base reads with its manifest.
+func (p *pruner) readChainParts(ctx context.Context, base *Listed) error {
+	chain, err := ReadChain(ctx, p.store, base.Manifest)
+	if err != nil {
+		return err
+	}
+	var parts []partReference
+	for _, described := range base.Manifest.Groups {
+		parts = append(parts, chain.listParts(group.ID(described.Group))...)
+	}
+	return runForEach(ctx, min(getConcurrency(p.store), maxPartReadCount), parts, func(ctx context.Context, part partReference) error {
+		_, err := part.readPart(ctx, p.store)
+		return err
+	})
+}
+
+func (p *pruner) deletePlanned(ctx context.Context, plan prunePlan) error {
+	for _, name := range plan.incomplete {
+		if err := requireNoManifest(ctx, p.store, name); err != nil {
+			return err
+		}
+	}
+	for _, name := range slices.Concat(plan.complete, plan.incomplete) {
+		if !p.DryRun {
+			if err := deleteObjects(ctx, p.store, name); err != nil && !errors.Is(err, blobstore.ErrNotFound) {
+				return err
+			}
+		}
+		p.OnDelete(name)
+	}
+	if p.DryRun {
+		return nil
+	}
+	return runForEach(ctx, 1, plan.records, p.store.Delete)
+}

@@ -1,0 +1,133 @@
+package node_test
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nivara-health/quorate/internal/contract/group"
+	"github.com/nivara-health/quorate/internal/process/backup"
+	"github.com/nivara-health/quorate/internal/process/backup/backuppb"
+	"github.com/nivara-health/quorate/internal/process/backup/export"
+	"github.com/nivara-health/quorate/internal/process/blobstore"
+)
+
+// faultyBackupStore omits hiddenNames from its listings of the manifests, and fails one read of corruptName.
+type faultyBackupStore struct {
+	*blobstore.Store
+	hiddenNames []string
+	corruptName string
+}
+
+func (s *faultyBackupStore) List(ctx context.Context, prefix string) ([]string, error) {
+	names, err := s.Store.List(ctx, prefix)
+	return slices.DeleteFunc(names, func(name string) bool {
+		return prefix == export.ManifestPrefix && slices.Contains(s.hiddenNames, name[len(prefix):])
+	}), err
+}
+
+func (s *faultyBackupStore) Read(ctx context.Context, name string) ([]byte, error) {
+	if name == s.corruptName {
+		s.corruptName = ""
+		return nil, blobstore.ErrDamaged
+	}
+	return s.Store.Read(ctx, name)
+}
+
+// pruneLater prunes store as if delay had passed.
+func (c *chainTest) pruneLater(store backup.ObjectStore, delay time.Duration) (deletedNames []string, _ error) {
+	err := backup.Prune(c.t.Context(), store, backup.PruneOptions{
+		Now: time.Unix(0, c.GetUnixNanos()).Add(delay), Keep: time.Hour, OnDelete: func(name string) { deletedNames = append(deletedNames, name) },
+	})
+	return deletedNames, err
+}
+
+func TestOneWrongResponseDeletesNoBackup(t *testing.T) {
+	c := startChainTest(t)
+	full, incremental := c.requireBackup(backup.CreateOptions{}), c.requireBackup(backup.CreateOptions{})
+	later := c.requireBackup(backup.CreateOptions{IsFull: true})
+	names := []string{full.Name, incremental.Name, later.Name}
+	for _, store := range []*faultyBackupStore{{Store: c.store, hiddenNames: names}, {Store: c.store, corruptName: export.ManifestPrefix + incremental.Name}} {
+		require.Error(t, backup.Delete(t.Context(), store, full.Name, true))
+	}
+	_, err := c.pruneLater(&faultyBackupStore{Store: c.store, hiddenNames: names[:2]}, 48*time.Hour)
+	require.ErrorContains(t, err, "the listing lacks")
+	require.Equal(t, names, c.listUsable())
+}
+
+func TestPruneReadsTheBackupThatReplacesOthers(t *testing.T) {
+	c := startChainTest(t)
+	first, second := c.requireBackup(backup.CreateOptions{}), c.requireBackup(backup.CreateOptions{IsFull: true})
+	damaged := c.requireBackup(backup.CreateOptions{IsFull: true})
+	require.NoError(t, c.store.WriteEncoded(t.Context(), export.MakePartName(damaged.Name, 1, 0), []byte("damaged")))
+	deletedNames, err := c.pruneLater(c.store, 2*time.Hour)
+	require.ErrorIs(t, err, blobstore.ErrDamaged)
+	require.Equal(t, []string{first.Name}, deletedNames)
+	require.NoError(t, c.loadBackup(second))
+}
+
+func TestPruneKeepsARestoredBackupUntilALaterOneReplacesIt(t *testing.T) {
+	c := startChainTest(t)
+	direct := backup.CreateOptions{Store: c.store}
+	restored, discarded, newest := c.requireBackup(direct), c.requireBackup(direct), c.requireBackup(direct)
+	c.scheduler.RunFor(time.Second)
+	require.NoError(t, backup.RecordRestore(t.Context(), c.store, restored.Name, time.Unix(0, c.GetUnixNanos())))
+	deletedNames, err := c.pruneLater(c.store, 2*time.Hour)
+	require.NoError(t, err)
+	require.Equal(t, []string{discarded.Name}, deletedNames)
+
+	c.scheduler.RunFor(time.Second)
+	c.requireBackup(direct)
+	deletedNames, err = c.pruneLater(c.store, 2*time.Hour)
+	require.NoError(t, err)
+	require.Equal(t, []string{newest.Name, restored.Name}, deletedNames)
+	records, err := c.store.List(t.Context(), export.RestorePrefix)
+	require.NoError(t, err)
+	require.Empty(t, records)
+}
+
+func TestPruneKeepsABackupThatStillRuns(t *testing.T) {
+	c := startChainTest(t)
+	c.isWriteOnly = true
+	c.beforeStep = func(_ group.NodeID, request *backuppb.ExportRequest) error {
+		_, err := c.pruneLater(c.store, 48*time.Hour)
+		return err
+	}
+	c.requireBackup(backup.CreateOptions{})
+}
+
+func TestDeleteRefusesTheBackupThatTheNodesContinue(t *testing.T) {
+	c := startChainTest(t)
+	c.isWriteOnly = true
+	first := c.requireBackup(backup.CreateOptions{})
+	c.requireBackup(backup.CreateOptions{Store: c.store})
+	require.ErrorContains(t, backup.Delete(t.Context(), c.store, first.Name, false), "the nodes continue")
+	c.requireBackup(backup.CreateOptions{IsFull: true})
+	require.NoError(t, backup.Delete(t.Context(), c.store, first.Name, false))
+}
+
+func TestNodesBeginANewChainIfAPermittedListingFails(t *testing.T) {
+	c := startChainTest(t)
+	c.requireBackup(backup.CreateOptions{})
+	c.listingErr = errors.New("status 500")
+	require.Empty(t, c.requireBackup(backup.CreateOptions{}).ParentName)
+}
+
+func TestRepeatedBackupAvoidsANodeThatCannotWrite(t *testing.T) {
+	c := startChainTest(t)
+	for _, failingNode := range []group.NodeID{1, 2, 3} {
+		c.beforeStep = func(node group.NodeID, request *backuppb.ExportRequest) error {
+			if node == failingNode && (request.Step == backuppb.ExportRequest_STEP_STORE_PART || request.Step == backuppb.ExportRequest_STEP_WRITE_OBJECT) {
+				return errors.New("access denied")
+			}
+			return nil
+		}
+		options := backup.CreateOptions{FailedNodes: &backup.FailedNodes{}}
+		_, _ = c.tryBackup(options) // It succeeds if the node has no part.
+		c.requireBackup(options)
+	}
+}
