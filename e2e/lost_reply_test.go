@@ -31,11 +31,11 @@ func TestNodeChangesUpgradeAndResolutionRunOnceAfterALostReply(t *testing.T) {
 	})
 	require.Equal(t, client.NodeActive, getNodeState(5))
 
-	runWithLostReply(t, cluster, func(lossy *client.Client) error { return lossy.RaiseProtocolVersion(ctx, 5) }, restartControlLeader)
+	runWithLostReply(t, cluster, func(lossy *client.Client) error { return lossy.RaiseProtocolVersion(ctx, 6) }, restartControlLeader)
 	for _, node := range cluster.Nodes {
 		waitUntil(t, func() error {
-			if process, err := admin.GetProcess(ctx, node.URL); err != nil || process.ProtocolVersion != 5 {
-				return errors.Join(err, errors.New(node.Name+" does not use protocol version 5"))
+			if process, err := admin.GetProcess(ctx, node.URL); err != nil || process.ProtocolVersion != 6 {
+				return errors.Join(err, errors.New(node.Name+" does not use protocol version 6"))
 			}
 			return nil
 		})

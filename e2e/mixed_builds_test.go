@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nivara-health/quorate/client"
+	"github.com/nivara-health/quorate/internal/library/version"
 	"github.com/nivara-health/quorate/internal/verify/callload"
 	"github.com/nivara-health/quorate/internal/verify/referenceload"
 	"github.com/nivara-health/quorate/internal/verify/transferload"
@@ -59,10 +60,16 @@ func TestMixedBuildsApplyEntriesAlike(t *testing.T) {
 	}
 }
 
+//ci:cpus 4
+func TestMixedBuildsApplyEntriesOfProtocol4Alike(t *testing.T) { verifyMixedBuilds(t, fourthRelease) }
+
 var tenantTokenArguments = []string{"token", "create", "clinic", "--role", "submit", "--tenant", "r01/P"}
 
 // requireNoCallersBeforeUpgrade holds whichever build takes the request or leads the control group.
-func requireNoCallersBeforeUpgrade(t *testing.T, cluster *devCluster) {
+func requireNoCallersBeforeUpgrade(t *testing.T, cluster *devCluster, source release) {
+	if version.Callers.AppliesAt(source.protocolVersion) {
+		return
+	}
 	require.Regexp(t, `needs protocol version 4|unknown object member name "tenant"`, cluster.runClientCommand(t, 1, tenantTokenArguments...).stderr)
 	require.Regexp(t, `need protocol version 4|unknown import "get_caller"`, cluster.runClientCommand(t, 1, "module", "deploy", clinicsDirectory).stderr)
 }
@@ -96,13 +103,13 @@ func verifyMixedBuilds(t *testing.T, source release) {
 		requireNoRebuild(t, directory)
 	}
 
-	if source != thirdRelease {
+	if source.protocolVersion < thirdRelease.protocolVersion {
 		upgradeToThirdRelease(t, cluster, installedPath)
 	}
 	installBinary(t, executable, installedPath)
 	runPhase("cluster", "restart", "--node", "n1")
 	runPhase("feed", "enable")
-	requireNoCallersBeforeUpgrade(t, cluster)
+	requireNoCallersBeforeUpgrade(t, cluster, source)
 	runPhase("cluster", "restart", "--node", "n2")
 	runPhase("module", "deploy", filepath.Join("..", transferload.TransfersDirectory))
 	runPhase("cluster", "restart", "--node", "n3")
@@ -111,7 +118,7 @@ func verifyMixedBuilds(t *testing.T, source release) {
 	runPhase("cluster", "restart", "--node", "n4")
 	runPhase("feed", "disable")
 	runPhase("cluster", "restart")
-	requireNoCallersBeforeUpgrade(t, cluster)
+	requireNoCallersBeforeUpgrade(t, cluster, source)
 	runPhase("cluster", "finalize-upgrade")
 	cluster.runClientCommand(t, 0, tenantTokenArguments...)
 	fixtureCluster{t, directory}.waitForArchive(connection)

@@ -38,6 +38,7 @@ var (
 	firstRelease        = release{"10794c2", version.First, "X1 ", "99213-25"}
 	secondRelease       = release{"fc25118", version.Second, "X1", "TEST-25"}
 	thirdRelease        = release{"9722a29", version.Third, "X1", "TEST-25"}
+	fourthRelease       = release{"3cee434d", version.Fourth, "X1", "TEST-25"}
 	releasedFixturePath = firstRelease.getFixturePath()
 )
 
@@ -46,7 +47,7 @@ func (r release) getFixturePath() string {
 }
 
 func runForEachRelease(t *testing.T, test func(*testing.T, release)) {
-	for _, source := range []release{firstRelease, secondRelease, thirdRelease} {
+	for _, source := range []release{firstRelease, secondRelease, thirdRelease, fourthRelease} {
 		t.Run(source.commit, func(t *testing.T) { test(t, source) })
 	}
 }
@@ -69,7 +70,7 @@ func listLoopbackAddresses(basePort, count int) (addresses []string) {
 
 func (f fixtureCluster) startBinary(binaryPath string, arguments ...string) *backgroundProcess {
 	command := newCommand(f.T, arguments...)
-	command.Path = binaryPath
+	command.Path, command.Args[0] = binaryPath, binaryPath // A restart executes the latter.
 	return startInBackground(f.T, command)
 }
 

@@ -108,8 +108,8 @@ func (w *fixtureWriter) writeAnsweredPayouts(stubURL string) {
 	w.waitForReview(w.connection)
 }
 
-// hasDecisionRecords reports whether the release writes pauses, resolutions and key scopes as objects of the archive.
-func (r release) hasDecisionRecords() bool { return r == thirdRelease }
+// hasDecisionRecords reports whether the release keeps pauses, resolutions and key scopes in the archive.
+func (r release) hasDecisionRecords() bool { return r.protocolVersion >= thirdRelease.protocolVersion }
 
 func (w *fixtureWriter) writeTokens() {
 	for _, name := range []string{"reader", "revoked"} {

@@ -57,7 +57,14 @@ func upgradeToThirdRelease(t *testing.T, cluster *devCluster, installedPath stri
 
 //ci:cpus 4
 func TestUpgradeFromReleasedBuildUnderLoad(t *testing.T) {
-	runForEachRelease(t, verifyUpgradeUnderLoad)
+	for _, source := range []release{firstRelease, secondRelease, thirdRelease} {
+		t.Run(source.commit, func(t *testing.T) { verifyUpgradeUnderLoad(t, source) })
+	}
+}
+
+//ci:cpus 4
+func TestUpgradeFromReleasedProtocol4UnderLoad(t *testing.T) {
+	verifyUpgradeUnderLoad(t, fourthRelease)
 }
 
 // The released binary writes the configs, builds the claims module and runs the gateway stub.
@@ -69,7 +76,7 @@ func verifyUpgradeUnderLoad(t *testing.T, source release) {
 	cluster, connection := startDevBinary(t, installedPath, directory, "--base-port", strconv.Itoa(reserveBasePort(t)))
 
 	run := setUpWorkload(t, connection, workloadSize{providerCount: 100, memberCount: 1000, readShare: 0.1})
-	if source != thirdRelease {
+	if source.protocolVersion < thirdRelease.protocolVersion {
 		released = upgradeToThirdRelease(t, cluster, installedPath)
 	}
 	var isFinished atomic.Bool
@@ -108,7 +115,7 @@ func verifyUpgradeUnderLoad(t *testing.T, source release) {
 		}
 	}
 
-	active, old, newest := source.protocolVersion, thirdRelease.protocolVersion, version.Supported.Newest
+	active, old, newest := source.protocolVersion, max(source.protocolVersion, thirdRelease.protocolVersion), version.Supported.Newest
 	runPhase(old, old, old, old, old)
 	restartNodes(executable, "n1", "n2")
 	runPhase(newest, newest, old, old, old)
@@ -146,7 +153,11 @@ func verifyUpgradeUnderLoad(t *testing.T, source release) {
 	defer cancelRefusal()
 	output, err := exec.CommandContext(refusalContext, released, "node", "--config", filepath.Join(directory, "n1.json")).CombinedOutput()
 	require.Error(t, err)
-	require.Contains(t, string(output), "the data directory has format version 2, but this binary supports only version 1")
+	expectedRefusal := "the data directory has format version 2, but this binary supports only version 1"
+	if source == fourthRelease {
+		expectedRefusal = "the protocol version is 5, but this build implements 1-4"
+	}
+	require.Contains(t, string(output), expectedRefusal)
 }
 
 // requireNoRebuild reads the logs of a dev cluster. Equal roots do not suffice: a replica whose output digest
