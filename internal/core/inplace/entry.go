@@ -82,7 +82,7 @@ func (d *EntryDecoder) DecodeEntry(data []byte) (*corepb.Entry, error) {
 		case 15*number + bytesType:
 			entry.Callers = append(entry.Callers, protofield.GetBytes(data, value, end))
 		default:
-			err = mergeField(entry, data, offset, end)
+			end, err = mergeField(entry, data, offset, end)
 		}
 		if offset = end; err != nil {
 			return nil, err
@@ -91,12 +91,14 @@ func (d *EntryDecoder) DecodeEntry(data []byte) (*corepb.Entry, error) {
 	return entry, nil
 }
 
-// mergeField takes the end that protofield.Read has returned for offset.
-func mergeField(message interface{ UnmarshalVTUnsafe(encoded []byte) error }, data []byte, offset, end int) error {
+// mergeField takes the end that protofield.Read has returned for offset, and returns the offset of the next field.
+// The generated decoder accepts some fields that Read does not, and alone decides whether data is malformed:
+// what a leader has decoded and logged must be readable on every replica.
+func mergeField(message interface{ UnmarshalVTUnsafe(encoded []byte) error }, data []byte, offset, end int) (int, error) {
 	if end < 0 {
-		return protofield.ErrMalformed
+		end = len(data)
 	}
-	return message.UnmarshalVTUnsafe(data[offset:end])
+	return end, message.UnmarshalVTUnsafe(data[offset:end])
 }
 
 func (d *EntryDecoder) decodeItem(data []byte) (err error) {
@@ -148,7 +150,8 @@ func decodeCommand(command *wire.Command, data []byte) error {
 		case 6*number + bytesType:
 			command.FieldPresence = protofield.GetBytes(data, value, end)
 		default:
-			if err := mergeField(command, data, offset, end); err != nil {
+			var err error
+			if end, err = mergeField(command, data, offset, end); err != nil {
 				return err
 			}
 		}
@@ -187,7 +190,7 @@ func (s *batchItem) decodeBatch(data []byte) (err error) {
 		case 29*number + varintType:
 			batch.DecidedReferenceVersion = value
 		default:
-			err = mergeField(batch, data, offset, end)
+			end, err = mergeField(batch, data, offset, end)
 		}
 		offset = end
 	}
@@ -203,7 +206,7 @@ func decodeCursor(cursor *corepb.ChannelCursor, data []byte) (err error) {
 		case 2*number + bytesType:
 			cursor.Hash = protofield.GetBytes(data, value, end)
 		default:
-			err = mergeField(cursor, data, offset, end)
+			end, err = mergeField(cursor, data, offset, end)
 		}
 		offset = end
 	}

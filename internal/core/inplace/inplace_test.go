@@ -88,13 +88,34 @@ func checkDecoder[M generatedMessage](t *testing.T, newMessage func() M, decode 
 		first, second := wire.Marshal(drawMessage(t, newMessage())), wire.Marshal(drawMessage(t, newMessage()))
 		prefix := first[:rapid.IntRange(0, len(first)).Draw(t, "prefixLength")]
 		for _, encoded := range [][]byte{first, slices.Concat(first, second), slices.Concat(second, []byte("\xfa\x7f\x00")), prefix} {
-			expected := newMessage()
-			expectedErr := expected.UnmarshalVT(encoded)
-			decoded, err := decode(encoded)
-			if require.Equal(t, expectedErr == nil, err == nil); err == nil {
-				require.Equal(t, wire.Marshal(expected), wire.Marshal(decoded))
-			}
+			compareDecoders(t, newMessage(), decode, encoded)
 		}
+	})
+}
+
+// compareDecoders takes an empty message as expected.
+func compareDecoders[M generatedMessage](t require.TestingT, expected M, decode func(encoded []byte) (M, error), encoded []byte) {
+	expectedErr := expected.UnmarshalVT(encoded)
+	decoded, err := decode(encoded)
+	if require.Equal(t, expectedErr == nil, err == nil, "generated decoder: %v; this one: %v", expectedErr, err); err == nil {
+		require.Equal(t, wire.Marshal(expected), wire.Marshal(decoded))
+	}
+}
+
+// The seeds have commands with unknown fields that only the generated decoder's skipping accepts: a varint above 64 bits, and a group with another end tag.
+func FuzzDecodersAgreeWithGeneratedCode(f *testing.F) {
+	for _, unknown := range []string{"\xa0\x01\xff\xff\xff\xff\xff\xff\xff\xff\xff\x02", "\xa3\x01\xac\x01"} {
+		command := &wire.Command{Module: "claims"}
+		require.NoError(f, command.UnmarshalVT([]byte(unknown)))
+		attempt := &corepb.Attempt{Route: []uint32{0, 1}, Command: command}
+		f.Add(wire.Marshal(&corepb.Entry{Items: []*corepb.Item{{Operation: &corepb.Item_Command{Command: command}}}}))
+		f.Add(AppendPrepare(nil, 0, attempt, attempt.SizeVT()))
+		f.Add(EncodeHold(wire.Marshal(attempt), []string{"a"}))
+	}
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		compareDecoders(t, &corepb.Entry{}, new(EntryDecoder).DecodeEntry, encoded)
+		compareDecoders(t, &corepb.ChannelMessage{}, new(MessageDecoder).DecodeMessage, encoded)
+		compareDecoders(t, &corepb.Hold{}, new(HoldDecoder).DecodeHold, encoded)
 	})
 }
 

@@ -43,7 +43,7 @@ func (d *MessageDecoder) DecodeMessage(data []byte) (*corepb.ChannelMessage, err
 		case tag == outcomeTag && message.GetOutcome() == &d.outcome:
 			err = d.mergeOutcome(protofield.GetBytes(data, value, end))
 		default:
-			err = mergeField(message, data, offset, end)
+			end, err = mergeField(message, data, offset, end)
 		}
 		offset = end
 	}
@@ -79,7 +79,7 @@ func (d *MessageDecoder) mergeOutcome(data []byte) (err error) {
 			}
 			err = outcome.DecidingEntry.UnmarshalVTUnsafe(protofield.GetBytes(data, value, end))
 		default:
-			err = mergeField(outcome, data, offset, end)
+			end, err = mergeField(outcome, data, offset, end)
 		}
 		offset = end
 	}
@@ -96,7 +96,7 @@ func decodeRow(row *corepb.Row, data []byte) (err error) {
 		case 2*number + bytesType:
 			row.Value = protofield.GetBytes(data, value, end)
 		default:
-			err = mergeField(row, data, offset, end)
+			end, err = mergeField(row, data, offset, end)
 		}
 		offset = end
 	}
@@ -115,7 +115,7 @@ func decodeRead(read *corepb.Read, data []byte) (err error) {
 		case 4*number + bytesType:
 			err = decodeRow(ExtendList(&read.Rows), protofield.GetBytes(data, value, end))
 		default:
-			err = mergeField(read, data, offset, end)
+			end, err = mergeField(read, data, offset, end)
 		}
 		offset = end
 	}
@@ -157,7 +157,7 @@ func (d *attemptDecoder) decodeAttempt(data []byte) (err error) {
 		case 230*number + varintType:
 			attempt.HomeSequence = value
 		default:
-			err = mergeField(attempt, data, offset, end)
+			end, err = mergeField(attempt, data, offset, end)
 		}
 		offset = end
 	}
@@ -197,7 +197,7 @@ func (d *HoldDecoder) DecodeHold(data []byte) (*corepb.Hold, error) {
 		case tag == 2*number+bytesType:
 			hold.LockedEntities = append(hold.LockedEntities, protofield.GetString(data, value, end))
 		default:
-			err = mergeField(hold, data, offset, end)
+			end, err = mergeField(hold, data, offset, end)
 		}
 		offset = end
 	}

@@ -12,12 +12,13 @@ import (
 	"github.com/nivara-health/quorate/internal/protocol/partition/release"
 )
 
-// attachTrace returns command, or a copy, with the trace that an entry of protocolVersion logs.
+// attachTrace returns command, or a copy, with the trace that an entry of protocolVersion logs. It drops the fields
+// that this build does not know: nothing has validated them, and a replica of another build may read them differently.
 func attachTrace(command *wire.Command, trace *wire.TraceContext, protocolVersion uint32) *wire.Command {
 	if !version.Traces.AppliesAt(protocolVersion) {
 		trace = nil
 	}
-	if command.Trace == trace {
+	if command.Trace == trace && len(command.ProtoReflect().GetUnknown()) == 0 {
 		return command
 	}
 	return &wire.Command{

@@ -22,3 +22,11 @@ func TestLeaderLogsOnlyTheTraceOfTheRequest(t *testing.T) {
 	require.Equal(t, wire.Marshal(command), wire.Marshal(attachTrace(traced, trace, version.Third)))
 	require.Equal(t, 31, traced.SizeVT()-command.SizeVT())
 }
+
+func TestLeaderLogsNoUnknownFieldOfACommand(t *testing.T) {
+	known := &wire.Command{Module: "claims"}
+	received := known.CloneVT()
+	require.NoError(t, received.UnmarshalVT([]byte("\xa3\x01\xac\x01")))
+	item := makeItem(&wire.Request{Operation: &wire.Request_Command{Command: received}}, version.Fourth)
+	require.Equal(t, wire.Marshal(known), wire.Marshal(item.GetCommand()))
+}
