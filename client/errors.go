@@ -61,6 +61,8 @@ type Error struct {
 	isEncodingLost bool
 	// isAbandoned is true if the attempt's node may still answer it. See abandonedAttempt.
 	isAbandoned bool
+	// isFinal ends a call although Code is retryable, because its token has been refused.
+	isFinal bool
 }
 
 // Error implements error.

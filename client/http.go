@@ -57,7 +57,7 @@ func (c *Client) runAttempts(ctx context.Context, id CommandID, timeout time.Dur
 		if ctx.Err() == nil || history.lastFailure == nil || failure.Code != CodeUnavailable && failure.Code != history.lastFailure.Code {
 			history.recordFailure(failure)
 		}
-		if !canRetry || !failure.Code.IsRetryable() || !delay.SleepFor(ctx, getBackoff(history.attemptCount, failure.Code)) {
+		if !canRetry || failure.isFinal || !failure.Code.IsRetryable() || !delay.SleepFor(ctx, getBackoff(history.attemptCount, failure.Code)) {
 			break
 		}
 	}
@@ -144,9 +144,13 @@ func (c *Client) sendHTTP(ctx context.Context, destination *node, call httpCall,
 		return newError(CodeOutcomeUnknown, "node %s answered %s without a problem document", destination.url, response.Status)
 	}
 	isDirect := destination.isDescribed.Load() || response.Header.Get(protocol.HeaderDirect) == "true"
-	if !call.id.IsZero() && !isDirect && problem.Code.IsRetryable() && problem.Code != CodeOutcomeUnknown {
-		return newError(CodeOutcomeUnknown, "%s may be a load balancer that has repeated the request; its last answer was %s: %s",
+	// These describe only one delivery: a token can expire or be revoked between two.
+	isTransient := problem.Code.IsRetryable() || problem.Code == CodeUnauthenticated || problem.Code == CodeForbidden
+	if !call.id.IsZero() && !isDirect && isTransient && problem.Code != CodeOutcomeUnknown {
+		failure := newError(CodeOutcomeUnknown, "%s may be a load balancer that has repeated the request; its last answer was %s: %s",
 			destination.url, problem.Code, problem.Detail)
+		failure.isFinal = !problem.Code.IsRetryable()
+		return failure
 	}
 	return &Error{Code: problem.Code, Message: problem.Detail}
 }

@@ -105,7 +105,9 @@ export class Call {
           }
           failure = parseProblem(outcome);
           // A refusal describes one delivery, and a load balancer may have made an earlier one to another node.
-          this.#mayHaveExecuted ||= isRetryableCode(failure.code) && outcome.headers["quorate-direct"] !== "true";
+          // A token can expire or be revoked between the two.
+          const isTransient = isRetryableCode(failure.code) || failure.code === "unauthenticated" || failure.code === "forbidden";
+          this.#mayHaveExecuted ||= isTransient && outcome.headers["quorate-direct"] !== "true";
         } catch {
           // The parser's message may quote the body. A proxy's status does not show whether the node executed the request.
           failure = { code: "outcome_unknown", detail: `${node.connection.url}: malformed response with status ${outcome.status}` };

@@ -102,6 +102,14 @@ test("a refusal through a load balancer neither renews the ID nor counts as not 
   assert.deepEqual(attempts.map((attempt) => attempt.id), [attempts[0]!.id, attempts[0]!.id]);
 });
 
+test("a token that a load balancer's last node refuses may have been valid at its first", async (context) => {
+  for (const [status, code] of [[401, "unauthenticated"], [403, "forbidden"]] as const) {
+    const { client, attempts } = await startNodes(context, [refuseWith(status, code, "0", false)]);
+    await assert.rejects(client.submit("m", "c", {}), { code: "outcome_unknown", message: new RegExp(code) });
+    assert.equal(attempts.length, 1);
+  }
+});
+
 test("a command tells the node its URL, and whether its ID can still be renewed", async (context) => {
   const headers: unknown[] = [];
   const replies = [refuseWith(503, "unavailable"), dropConnection, sendReceipt].map((reply): Reply => (response, request) => {

@@ -49,7 +49,9 @@ func (d *Table) FindEarlierResult(identity state.RequestIdentity) (state.Result,
 	// Pending attempts come first: the floor may have passed them.
 	if pending := d.holds.FindHomeHold(&identity.DedupKey); pending != nil {
 		if pending.Identity.RequestHash != identity.RequestHash {
-			return refuseIDConflict(), true
+			refusal := refuseIDConflict()
+			refusal.IsUndecided = true
+			return refusal, true
 		}
 		stepJoinAttempt.Record()
 		return state.Result{PendingAttempt: pending.Attempt.Number, Replayed: true}, true

@@ -24,6 +24,9 @@ type Result struct {
 	PendingAttempt uint64
 	// Conflict means that nothing was executed and that another try may succeed.
 	Conflict bool
+	// IsUndecided marks a refusal whose cause is another request's attempt, which may yet end without a record.
+	// The leader treats it as a Conflict. Code stays, since it is part of the output digest.
+	IsUndecided bool
 	// LockedEntity is the cause of a Conflict, if it is on this partition.
 	LockedEntity string
 	// IsAtCapacity marks a refusal that fewer requests to this partition would have avoided.

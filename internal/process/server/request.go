@@ -129,10 +129,8 @@ func (s *Server) execute(ctx context.Context, request *wire.Request, timeout tim
 
 // newUnknownOutcome reports a request without an answer. Only a write can still take effect.
 func newUnknownOutcome(request *wire.Request, detail string) *problem {
-	switch request.Operation.(type) {
-	case *wire.Request_Command, *wire.Request_Deploy, *wire.Request_EffectOperation, *wire.Request_Administration:
+	if request.IsWrite() {
 		return newProblem(wire.Code_CODE_OUTCOME_UNKNOWN, "%s", detail)
-	default:
-		return newProblem(wire.Code_CODE_UNAVAILABLE, "%s", detail)
 	}
+	return newProblem(wire.Code_CODE_UNAVAILABLE, "%s", detail)
 }

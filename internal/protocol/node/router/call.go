@@ -67,21 +67,11 @@ func (c *call) finish(response *wire.Response) {
 
 // refuse finishes the call with refusal, which says "not executed", only if that is true of every attempt.
 func (c *call) refuse(refusal *wire.Response) {
-	if isWrite(c.request) && (c.mayHaveExecuted || c.outstandingCount > 0) {
+	if c.request.IsWrite() && (c.mayHaveExecuted || c.outstandingCount > 0) {
 		outcomeUnknownStep.Record()
 		refusal = wire.NewErrorResponse(wire.Code_CODE_OUTCOME_UNKNOWN, "the request may have reached a leader; retry with the same ID (%s)", refusal.Message)
 	}
 	c.finish(refusal)
-}
-
-func isWrite(request *wire.Request) bool {
-	switch request.Operation.(type) {
-	case *wire.Request_Query, *wire.Request_Proof, *wire.Request_FindReceipt, *wire.Request_Root, *wire.Request_PartitionStatus, *wire.Request_ListEffects,
-		*wire.Request_TraceEffects, *wire.Request_FindDecidedLeaf, *wire.Request_FindEffectKey, *wire.Request_ListFailedSends, *wire.Request_ListJobs, *wire.Request_Feed:
-		return false
-	default:
-		return true
-	}
 }
 
 // isFinal reports whether code is true of a call whatever became of its other attempts.

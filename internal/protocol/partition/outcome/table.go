@@ -226,7 +226,7 @@ func (t *Table) HandleResult(r *request.Request, result state.Result, summary *c
 	case result.FullRoute != "" && r.GetCommand() != nil:
 		r.InLog = false
 		t.routeQueues.HandleRefusal(t.Requests, r, &result)
-	case result.Conflict:
+	case result.Conflict || result.IsUndecided:
 		r.InLog = false
 		t.RetryAfterConflict(r, result.LockedEntity)
 	default:
