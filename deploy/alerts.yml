@@ -43,6 +43,12 @@ groups:
         annotations:
           summary: "Partition {{ $labels.group }} has halted."
           runbook: docs/operating/runbook.md#restore
+      - alert: QuorateReplicaHalted
+        expr: quorate_replica_halted == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "The replica of partition {{ $labels.group }} on {{ $labels.instance }} cannot apply a log entry."
+          runbook: docs/operating/runbook.md#halted-replica
       - alert: QuoratePartitionNotServing
         expr: max by (job, group) (quorate_partition_serving) == 0
         for: 1m

@@ -40,6 +40,16 @@ tests:
         eval_time: 8m
         exp_samples: [{labels: '{alertname="QuorateApplyLoopStuck"}', value: 1}, {labels: '{alertname="QuorateModuleThrottled"}', value: 1}]
 
+  - name: a halted replica alerts at once
+    interval: 1m
+    input_series:
+      - {series: 'quorate_replica_halted{job="quorate", instance="n1", group="0"}', values: 0 0 1}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 1m, exp_samples: []}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 2m
+        exp_samples: [{labels: '{alertname="QuorateReplicaHalted"}', value: 1}]
+
   - name: three of five voters leave no spare one, and four do
     interval: 1m
     input_series:

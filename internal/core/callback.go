@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/nivara-health/quorate/internal/contract/execution"
-	"github.com/nivara-health/quorate/internal/contract/kv"
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/auditlog"
 	"github.com/nivara-health/quorate/internal/core/corepb"
@@ -274,28 +273,4 @@ func (c *callbackRunner) prepareCall(target *callbackTarget, intent *wire.Intent
 	r.declared[0] = schema.Access{Entity: intent.Entity}
 	r.call = runner.Call{Command: &r.command, Version: target.version, Handler: target.handler, Declared: r.declared[:], IsAllLocal: true, Caller: intent.Caller}
 	return &r.call
-}
-
-func makeCallbackPrefix(entity string) []byte {
-	return append(append([]byte{state.CallbackPrefix}, entity...), 0)
-}
-
-// runPendingCallbacks runs the callbacks that waited for a lock on entity.
-func (c *callbackRunner) runPendingCallbacks(entity string) {
-	if c.holds.IsLocked(entity) || !c.outboxes.HasPendingCallbacks() {
-		return
-	}
-	prefix := makeCallbackPrefix(entity)
-	var intentKeys [][]byte
-	c.store.Scan(prefix, kv.GetPrefixEnd(prefix), func(_, intentKey []byte) bool {
-		intentKeys = append(intentKeys, slices.Clone(intentKey))
-		return true
-	})
-	for _, intentKey := range intentKeys {
-		c.store.Delete(slices.Concat(prefix, intentKey))
-		if intent := (&wire.Intent{}); c.store.ReadRecord(intentKey, intent) {
-			c.outboxes.RemoveIntent(intent)
-			c.runCallback(intent)
-		}
-	}
 }

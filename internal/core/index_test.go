@@ -16,7 +16,6 @@ import (
 	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/audit"
 	"github.com/nivara-health/quorate/internal/library/version"
-	"github.com/nivara-health/quorate/internal/verify/knownbug"
 	"github.com/nivara-health/quorate/sdk/limits"
 )
 
@@ -275,27 +274,4 @@ func TestQueryAcrossPartitionsRepeatsItsTimeAndSeedForAScan(t *testing.T) {
 	query.IndexInputs = &wire.IndexInputs{UnixNanos: missing.UnixNanos, Seed: missing.Seed, Scans: []*wire.IndexScan{missing.Scan}, Pages: []*wire.IndexPage{page}}
 	require.Equal(t, "b/9:row 1", c.formatResult(runAttempts()))
 	c.requireReplayMatches()
-}
-
-func TestDeletedEntriesCountTowardTheWriteLimit(t *testing.T) {
-	const rowCount, tagBytes = 24, 200
-	c := newIndexedCluster(t, "by_tag=tags")
-	c.checksInvariants = false
-	tags, deletions := make([]string, limits.MaxIndexKeyCount), make([]string, rowCount)
-	for number := range tags {
-		tags[number] = fmt.Sprintf("%0*d", tagBytes, number)
-	}
-	for key := range deletions {
-		c.run(fmt.Sprintf("tag:a/1:%d:%s", key, strings.Join(tags, ",")), "a/1")
-		deletions[key] = fmt.Sprintf("delete:a/1:%d", key)
-	}
-	entryCount := c.countEntries()
-	require.Equal(t, rowCount*len(tags), entryCount)
-	c.execute(c.newCommand(strings.Join(deletions, " "), "a/1"))
-	knownbug.ExpectFailure(t, "deleted_index_entries_are_uncounted", func() error {
-		if deletedBytes := (entryCount - c.countEntries()) * tagBytes; deletedBytes > limits.MaxWrittenBytes {
-			return fmt.Errorf("one command deleted %d bytes of index keys, limit is %d", deletedBytes, limits.MaxWrittenBytes)
-		}
-		return nil
-	})
 }

@@ -110,11 +110,12 @@ func Open(config Config, appliedIndex uint64) (*Machine, error) {
 // Err returns the first fault of the host. After one, nothing that the Machine returned may be released.
 func (m *Machine) Err() error { return m.store.Err() }
 
-// Apply applies the next entry. An error is a fault of the host.
-func (m *Machine) Apply(entry group.Entry) (*state.Applied, error) {
+// Apply applies the next entry. An error makes the Machine unusable, and is a fault of the host unless it is group.ErrEntryFailed.
+func (m *Machine) Apply(entry group.Entry) (applied *state.Applied, err error) {
+	defer func() { err = m.store.ClassifyFailure(recover(), m.scrubber.HasReadCorruptValue) }()
 	m.prefetchState()
 	m.entry.Index = entry.Index
-	applied := &m.entry.Applied
+	applied = &m.entry.Applied
 	m.dedup.DiscardRecords()
 	clear(applied.Results)
 	clear(applied.Completions)
@@ -123,7 +124,7 @@ func (m *Machine) Apply(entry group.Entry) (*state.Applied, error) {
 		ObservedLeaves: applied.ObservedLeaves[:0],
 	}
 	if entry.Epoch == nil && len(entry.Data) == 0 {
-		return applied, m.Err()
+		return applied, nil
 	}
 	ownScratch := m.scratch.borrowScratch()
 	if entry.Epoch != nil {
@@ -134,7 +135,7 @@ func (m *Machine) Apply(entry group.Entry) (*state.Applied, error) {
 	}
 	m.finishEntry()
 	m.scratch.returnScratch(ownScratch)
-	return applied, m.Err()
+	return applied, nil
 }
 
 func (m *Machine) applyItems(data []byte) {
@@ -153,7 +154,7 @@ func (m *Machine) applyItems(data []byte) {
 	// The version never falls, even under a leader that has not heard of an upgrade.
 	m.metadata.Version = max(m.metadata.Version, entry.Version)
 	if err := version.CheckSupported(m.metadata.Version); err != nil {
-		m.store.RecordFault(fmt.Errorf("entry %d: %w", m.entry.Index, err))
+		m.store.RecordHostFault(fmt.Errorf("entry %d: %w", m.entry.Index, err))
 		return
 	}
 	m.store.Checksums.IsEnabled = version.RowChecksums.AppliesAt(m.metadata.Version)

@@ -9,19 +9,28 @@ import (
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/core/outbox"
 	"github.com/nivara-health/quorate/internal/core/sendqueue"
+	"github.com/nivara-health/quorate/internal/core/state"
 )
 
 // deferThrottledCallback reports whether the callback must wait for
 // its module's throttle or for another entry's budget, and then queues it.
 func (c *callbackRunner) deferThrottledCallback(intent *wire.Intent, module string, failure *wire.SendFailure) bool {
-	if budget := &c.entry.Budget; !budget.IsSpent(budget.GetCallbackClass()) &&
-		!sendqueue.IsThrottled(c.metadata, sendqueue.BudgetKey{Module: module, IsRetry: failure != nil}) {
+	if !c.mustDeferCallback(module, failure) {
 		return false
 	}
 	intent.State = wire.IntentState_INTENT_STATE_CALLBACK_PENDING
 	c.outboxes.InsertIntent(intent)
-	c.sends.QueueSend(c.sends.NewCallbackReference(outbox.GetIntentKey(intent), module, failure))
+	c.queueCallback(intent, module, failure)
 	return true
+}
+
+func (c *callbackRunner) mustDeferCallback(module string, failure *wire.SendFailure) bool {
+	budget := &c.entry.Budget
+	return budget.IsSpent(budget.GetCallbackClass()) || sendqueue.IsThrottled(c.metadata, sendqueue.BudgetKey{Module: module, IsRetry: failure != nil})
+}
+
+func (c *callbackRunner) queueCallback(intent *wire.Intent, module string, failure *wire.SendFailure) {
+	c.sends.QueueSend(c.sends.NewCallbackReference(outbox.GetIntentKey(intent), module, failure))
 }
 
 // settleCallback charges a callback's run, and schedules a retry if the runtime has rejected it.
@@ -38,10 +47,12 @@ func (c *callbackRunner) settleCallback(
 	}
 }
 
-// resumeCallback runs the callback that reference names, unless it has committed meanwhile.
+// resumeCallback runs the callback that reference names, unless it has committed meanwhile, or those that an unlock has left.
 func (c *callbackRunner) resumeCallback(reference *corepb.Send) {
 	intent := &wire.Intent{}
 	switch {
+	case reference.IntentKey[0] == state.CallbackPrefix:
+		c.runPendingCallbacks(state.GetRowEntity(reference.IntentKey))
 	case !c.store.ReadRecord(reference.IntentKey, intent) || c.store.Err() != nil:
 	case intent.State == wire.IntentState_INTENT_STATE_NEEDS_REVIEW: // It has, and a later status of its payment has this key.
 	case c.holds.IsLocked(intent.Entity):

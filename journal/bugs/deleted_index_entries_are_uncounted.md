@@ -1,10 +1,14 @@
-# The deletion of index entries counts toward no limit (open)
+# The deletion of index entries counted toward no limit
 
-**Found** by [a review of indexes](../indexes-review.md). One command deleted 1,000 rows with 1,000 keys each. Five nodes on three cores answered it after 1.6 s, the partition answered no query for about 3 s, and its replicas logged a stalled apply loop. Nothing was lost.
+**Found by** [a review of indexes](../indexes-review.md) as a stall of 3 s. A model tester then deleted 7,000 rows with 1,000 entries each in one command
+(`indexed_deletion_crashes_every_start`): every replica ran out of memory, again at each start.
 
-**Cause.** A run is charged for the entries of the rows that it puts. Those that a `Delete` or a `Put` removes depend on the previous row, which the run need not have read, and which may be on another partition.
-The entries of an index that the running version lacks are not charged either.
+**Cause.** A run was charged for the entries that it adds. Those that a write removes depend on the previous row, which the run need not have read.
 
-**Options.** Reading each previous row in the run costs another attempt for a remote one, and lets a deployment make a `Delete` fail. Deleting entries in later steps breaks the rule that every entry has its row. Neither was built.
+**Fix.** From protocol 5, a run is rejected once the rows that it replaces count as over 100,000 entries, and every changed entry is charged to the log entry's
+budget. An index that no active version declares is dropped if it outgrows that. [The options](../oversized-entries.md) have the reasons and the remaining cases.
 
-**Test.** `TestDeletedEntriesCountTowardTheWriteLimit` in `internal/core` is the expected failure.
+**Cost.** One more read for each write to an indexed table of the last declared entity. A run can write 100 rows with an indexed list outside that entity.
+
+**Test.** `TestRunCannotRemoveUnboundedIndexEntries`, `TestRemovedIndexEntriesSpendTheBudgetOfTheLogEntry` and `TestRetiredIndexIsDroppedRatherThanMaintainedWithoutBound`
+in `internal/core`, and `TestHarnessLimitsTheIndexEntriesThatARunRemoves` in `sdk/sdktest`.

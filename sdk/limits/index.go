@@ -10,6 +10,8 @@ const (
 	MaxIndexFilterValueCount = 64
 	// MaxIndexKeyCount bounds the list elements that give one row a key in one index.
 	MaxIndexKeyCount = 1000
+	// MaxRemovedIndexEntryCount bounds the entries that the rows which one run replaces or deletes may have had.
+	MaxRemovedIndexEntryCount = 100_000
 	// MaxIndexScanCount bounds the scans of one query, each of which asks every partition.
 	MaxIndexScanCount = 8
 	// MaxIndexPageBytes ends a page with the entry that reaches it, so that a result can hold the whole page.

@@ -2,6 +2,8 @@ package sdktest_test
 
 import (
 	"math"
+	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -199,4 +201,25 @@ func TestMisusedIndexGivesAClearError(t *testing.T) {
 		h.claims.Put(ctx, "m0", "long", indexedClaim{Note: strings.Repeat("x", sdk.MaxKeyBytes)})
 		return nil
 	}), "index by_note: a key has more than 512 bytes")
+}
+
+func TestHarnessLimitsTheIndexEntriesThatARunRemoves(t *testing.T) {
+	const rowCount = limits.MaxRemovedIndexEntryCount/limits.MaxIndexKeyCount + 1
+	h := newIndexHarness(t)
+	sdk.NewIndex(h.claims, "by_code", "lines.code")
+	var claim indexedClaim
+	for number := range limits.MaxIndexKeyCount {
+		claim.Lines = append(claim.Lines, indexedLine{Code: strconv.Itoa(number)})
+	}
+	h.deployClaims(slices.Repeat([]indexedClaim{claim}, rowCount)...)
+	deleteClaims := func(count int) error {
+		return h.Run(func(ctx *sdk.Context) error {
+			for number := range count {
+				h.claims.Delete(ctx, "m"+string(rune('0'+number%2)), string(rune('0'+number)))
+			}
+			return nil
+		})
+	}
+	require.ErrorContains(t, deleteClaims(rowCount), "index entries")
+	require.NoError(t, deleteClaims(rowCount/2))
 }

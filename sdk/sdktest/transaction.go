@@ -50,6 +50,7 @@ type transaction struct {
 	sendCount               int
 	undeclaredReads         []string
 	readBytes, writtenBytes int
+	removedEntryCount       int
 	pendingAnswer           string
 	// violation describes the first rule that the handler broke. An empty violationCode stands for handler_error.
 	violation, violationCode string
@@ -124,12 +125,14 @@ func (t *transaction) Put(entity, table, key, value string) {
 	t.writtenBytes += rowAddress{entity, table, ""}.countStoredBytes()
 	t.checkIndexKeys(rowAddress{entity, table, key}, value)
 	t.checkWrite(key, value)
+	t.countRemovedEntries(rowAddress{entity, table, key})
 	t.writes[t.checkWrittenAddress(entity, table, key)] = new(strings.Clone(value))
 }
 
 func (t *transaction) Delete(entity, table, key string) {
 	t.writtenBytes += rowAddress{entity, table, ""}.countStoredBytes()
 	t.checkWrite(key, "")
+	t.countRemovedEntries(rowAddress{entity, table, key})
 	t.writes[t.checkWrittenAddress(entity, table, key)] = nil
 }
 
@@ -192,9 +195,14 @@ func (t *transaction) sendAnswer(answer string, buffer []byte) int {
 	return len(answer)
 }
 
-func (t *transaction) recordUndeclaredRead(entity, description string) {
+// isLastEntity is true for every entity in a run that declares none.
+func (t *transaction) isLastEntity(entity string) bool {
 	entities := t.declared.entities
-	if len(entities) == 0 || entity == entities[len(entities)-1] || t.readsReferenceCopy(entity) {
+	return len(entities) == 0 || entity == entities[len(entities)-1]
+}
+
+func (t *transaction) recordUndeclaredRead(entity, description string) {
+	if t.isLastEntity(entity) || t.readsReferenceCopy(entity) {
 		return
 	}
 	t.undeclaredReads = append(t.undeclaredReads, description)

@@ -3,6 +3,7 @@
 package group
 
 import (
+	"errors"
 	"strconv"
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
@@ -83,6 +84,10 @@ type Status struct {
 	CurrentNonVoter NodeID
 }
 
+// ErrEntryFailed marks an error of Apply or Execute that follows from the entry and the state, and not from the host.
+// Every replica of the group would meet it, again at each start, so it halts the replica and spares the node's others.
+var ErrEntryFailed = errors.New("a log entry cannot be applied")
+
 // Application is a replicated state machine with the code that serves it.
 // Its methods run on the group's apply loop.
 type Application interface {
@@ -91,7 +96,7 @@ type Application interface {
 	// and follows each installation of a snapshot.
 	Restore(appliedIndex uint64) error
 	// Apply is called for every entry, in order. When it returns, the store
-	// must hold the entry's whole effect. An error is a fault of the host.
+	// must hold the entry's whole effect. An error other than ErrEntryFailed is a fault of the host.
 	Apply(entry Entry) error
 	// UpdateStatus reports each change of Status, in order with Apply.
 	UpdateStatus(status Status)

@@ -69,8 +69,11 @@ func (t *Table) updateEntries(storeKey, stored []byte) {
 
 // replaceEntries writes only the difference between two sorted lists of one row's keys.
 func (t *Table) replaceEntries(index *storedIndex, oldKeys, newKeys [][]byte, entityID, rowKey []byte) {
+	entryCount, byteCount := 0, 0
+	defer func() { t.chargeEntries(index, entryCount, byteCount) }()
 	buildEntryKey := func(key []byte) []byte {
 		t.entryKey = rowindex.AppendPosition(append(t.entryKey[:0], index.entryPrefix...), key, entityID, rowKey)
+		entryCount, byteCount = entryCount+1, byteCount+len(t.entryKey)
 		return t.entryKey
 	}
 	for len(oldKeys) > 0 || len(newKeys) > 0 {

@@ -49,12 +49,13 @@ type Table struct {
 
 	metadata *corepb.Metadata
 	store    *state.Store
+	entry    *state.Entry
 	modules  *modules.Table
 }
 
 // NewTable returns a Table that has not read the store. It must not move after Load.
 func NewTable(base state.Base, versions *modules.Table) Table {
-	return Table{metadata: base.Metadata, store: base.Store, modules: versions}
+	return Table{metadata: base.Metadata, store: base.Store, entry: base.Entry, modules: versions}
 }
 
 func makeKey(prefix byte, id uint64) []byte { return binary.BigEndian.AppendUint64([]byte{prefix}, id) }

@@ -180,7 +180,7 @@ func (t *Table) PreloadVersion(codeHash []byte) bool {
 		version.preloaded = true
 		artifact, err := t.ReadArtifact(version)
 		if err != nil {
-			t.store.RecordFault(err)
+			t.store.RecordHostFault(err)
 			return false
 		}
 		t.loader.Preload(version.CodeHash, artifact)

@@ -214,6 +214,6 @@ func (r *Runner) DescribeInterruption(outcome *corepb.Outcome, err error) {
 		outcome.Status = corepb.OutcomeStatus_OUTCOME_STATUS_MISSING_READ
 		outcome.MissingRead = r.workspace.missingRead
 	default:
-		r.store.RecordFault(fmt.Errorf("run a handler at log index %d: %w", r.entry.Index, err))
+		r.store.RecordHostFault(fmt.Errorf("run a handler at log index %d: %w", r.entry.Index, err))
 	}
 }

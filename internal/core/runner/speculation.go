@@ -145,9 +145,14 @@ func (r *Runner) prepareShadows(workerCount int) {
 	}
 }
 
-// runChain runs on a shadowRunner. A fault leaves no outcome, so the Machine itself meets it again.
+// runChain runs on a shadowRunner. A fault or a panic leaves no outcome, so the Machine itself meets it again.
 // A run that may throttle its module or spend the entry's budget stops every worker: either would prevent their runs.
 func (r *Runner) runChain(first *speculation, unixNanos int64, isStopped *atomic.Bool) {
+	defer func() {
+		if recover() != nil {
+			isStopped.Store(true)
+		}
+	}()
 	overlay := r.store.Store.(*overlayStore)
 	clear(overlay.written)
 	for current := first; current != nil && !isStopped.Load(); current = current.next {
@@ -225,8 +230,8 @@ func (o *overlayStore) Get(key []byte) []byte {
 	value, isWritten := o.written[string(key)]
 	if !isWritten {
 		o.mutex.Lock()
+		defer o.mutex.Unlock()
 		value = o.Store.Get(key)
-		o.mutex.Unlock()
 	}
 	o.reads = append(o.reads, observedRow{bytes.Clone(key), value})
 	return value

@@ -93,7 +93,7 @@ type runState struct {
 	sends        []*corepb.Send
 	references   referenceUse
 
-	undeclaredReadCount, indexScanCount, readBytes, writtenBytes int
+	undeclaredReadCount, indexScanCount, readBytes, writtenBytes, removedEntryCount int
 
 	// consumedFuel is set once the run has ended.
 	consumedFuel uint64
@@ -383,6 +383,9 @@ func (w *Workspace) Put(entityName, table, key, value []byte) error {
 			return err
 		}
 	}
+	if err := w.countRemovedEntries(entity, table); err != nil {
+		return err
+	}
 	return w.writeKey(entity, w.copyRow(value))
 }
 
@@ -390,6 +393,9 @@ func (w *Workspace) Put(entityName, table, key, value []byte) error {
 func (w *Workspace) Delete(entityName, table, key []byte) error {
 	entity, err := w.openRow(entityName, table, key)
 	if err != nil {
+		return err
+	}
+	if err := w.countRemovedEntries(entity, table); err != nil {
 		return err
 	}
 	return w.writeKey(entity, nil)

@@ -44,6 +44,8 @@ type EntryBudget struct {
 	// entry's items, so that overload cannot make every attempt start again before any has finished.
 	DeferredMessage      *corepb.ChannelMessage
 	DeferredRestartCount uint32
+	// UnusedIndexEntryCount counts the changed entries of indexes that are retired or being built.
+	UnusedIndexEntryCount int
 }
 
 // NewEntryBudget returns the unspent budget of entry.

@@ -37,6 +37,7 @@ import (
 	"github.com/nivara-health/quorate/internal/protocol/replica/recovery"
 	"github.com/nivara-health/quorate/internal/protocol/restartmarker"
 	"github.com/nivara-health/quorate/internal/protocol/storage"
+	"github.com/nivara-health/quorate/internal/protocol/storage/osdisk"
 	"github.com/nivara-health/quorate/internal/protocol/storage/disk"
 )
 
@@ -85,7 +86,11 @@ type instance struct {
 	removedIDs []group.NodeID
 }
 
+// reportFault stops the node, unless err has halted only the replica of one partition, which has logged it.
 func (i *instance) reportFault(err error) {
+	if errors.Is(err, group.ErrEntryFailed) {
+		return
+	}
 	select {
 	case i.faults <- err:
 	default:
@@ -121,6 +126,9 @@ func (i *instance) run(ctx context.Context) (err error) {
 		Limits: storage.Limits{LogBytes: i.config.LogBytes}.ScaleCaches(i.config.GetCacheScale()),
 		Disk:   i.disk, Runtime: i.runtime, Logger: i.logger,
 		OnFault: i.reportFault, RestartMarker: i.restartMarker, EntryMemory: i.entryMemory,
+		MapSpillFile: func(byteCount int) ([]byte, func(), error) {
+			return osdisk.MapSpillFile(i.config.DataDirectory, byteCount)
+		},
 	}); err != nil {
 		i.runtime.Stop()
 		return err

@@ -24,6 +24,7 @@ func (m *metrics) collectGroups(emit emitter) {
 	for _, report := range reports {
 		name := node.FormatGroupID(report.Group)
 		emit("replica_apply_delay_seconds", "How long the apply loop has been blocked.", report.ApplyDelay.Seconds(), "group", name)
+		emit("replica_halted", "1 if the replica has stopped at a log entry that it cannot apply.", convertBool(report.Details.FailureReason != ""), "group", name)
 		if !report.Status.Leading {
 			continue
 		}

@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"cmp"
 	"encoding/binary"
 	"log/slog"
 	"slices"
@@ -76,6 +77,10 @@ type testCluster struct {
 	addedDelay time.Duration
 	// getLinkDelay, if set, lengthens it further. A message for which it is negative is lost.
 	getLinkDelay func(from, to group.NodeID) time.Duration
+	// loader, if set, replaces emptyModule.
+	loader execution.Loader
+	// onFault, if set, receives the faults, which otherwise fail the test.
+	onFault func(error)
 	// isDropped, if set, selects messages to lose.
 	isDropped func(to group.NodeID, message network.Message) bool
 	// observeMessage, if set, sees each message that is not lost.
@@ -140,13 +145,21 @@ func (m *machine) startProcess() {
 	}
 	m.Node, err = node.New(node.Config{
 		ID: m.id, Cluster: c.config, Runtime: m.process, Network: m, Store: store, Logger: slog.New(slog.DiscardHandler),
-		Loader: emptyModule{}, VerifyArtifact: func(*wire.Artifact) error { return nil },
+		Loader: cmp.Or[execution.Loader](c.loader, emptyModule{}), VerifyArtifact: func(*wire.Artifact) error { return nil },
 		Create: !m.isCreated, OnCreated: func() { m.isCreated, m.isConnected = true, true },
-		OnFault: func(err error) { c.t.Errorf("node %s: %v", m.id, err) }, GetArchiveLeaseExpiry: getArchiveLeaseExpiry,
+		OnFault: m.reportFault, GetArchiveLeaseExpiry: getArchiveLeaseExpiry,
 		IsAwaitingArchiveCheck: func() bool { return m.isAwaitingArchiveCheck }, Archive: archive, Backups: c.backups, ReadCPUShares: m.readCPUShares,
 	})
 	require.NoError(c.t, err)
 	m.Start()
+}
+
+func (m *machine) reportFault(err error) {
+	if m.cluster.onFault == nil {
+		m.cluster.t.Errorf("node %s: %v", m.id, err)
+		return
+	}
+	m.cluster.onFault(err)
 }
 
 func (m *machine) killProcess() {

@@ -66,7 +66,7 @@ type Config struct {
 	// set Create again, it must deliver no message or request to the node.
 	Create    bool
 	OnCreated func()
-	// OnFault reports that a replica has stopped for good. The caller should stop the node.
+	// OnFault reports that a replica has stopped for good. The caller should stop the node, unless err is group.ErrEntryFailed.
 	OnFault func(err error)
 
 	// The remaining fields are optional.

@@ -92,6 +92,9 @@ func (a *applier) HandleDivergence(index uint64, agreeingNodes []group.NodeID) {
 func (a *applier) fail(err error) {
 	if !a.hasFailed {
 		a.hasFailed = true
+		// The node may keep running, so the entry must hold none of its memory, and it must not take this replica for a leader.
+		a.dropExecuted()
+		a.updateStatus(group.Status{})
 		a.replica.tasks.post(func() { a.replica.fail(err) })
 	}
 }
@@ -228,6 +231,9 @@ func (a *applier) dropExecuted() {
 func (a *applier) updateStatus(status group.Status) {
 	if !a.IsStateUsable() {
 		status.Leading, status.CaughtUp = false, false
+	}
+	if a.hasFailed {
+		status.Leader = 0
 	}
 	a.application.UpdateStatus(status)
 	a.status.Store(&status)

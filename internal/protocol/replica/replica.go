@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -118,6 +119,8 @@ type Details struct {
 	// HasAppliedBacklog is true once the replica has caught up, and has then also applied what was committed
 	// meanwhile. Until then it confirms no new entry, so its group cannot spare another voter in its place.
 	HasAppliedBacklog bool
+	// FailureReason is the first line of the error that has ended in PhaseFailed.
+	FailureReason string
 }
 
 // Replica implements group.Replica. Its other exported methods are safe for concurrent use.
@@ -156,6 +159,7 @@ type Replica struct {
 	comparer        *snapshot.Comparer
 	queueReady      func()
 	witness         witnessProgress
+	failureReason   string
 }
 
 // New returns a replica that does nothing until Start.
@@ -226,6 +230,10 @@ func (r *Replica) GetApplyDelay() time.Duration { return r.health.GetApplyDelay(
 // none can, within two seconds.
 func (r *Replica) HandOver(done func()) {
 	r.config.RaftLoop.Post(func() {
+		if r.tasks.hasFailed {
+			done()
+			return
+		}
 		r.shutdown.addRequest(r.member, r.health.GetTickCount(), done)
 		r.queueReady()
 	})
@@ -252,8 +260,9 @@ func (r *Replica) LeaveEpoch(lostEpoch uint64) {
 func (r *Replica) fail(err error) {
 	r.recovery.Stop()
 	r.tasks.hasFailed = true
+	r.failureReason, _, _ = strings.Cut(err.Error(), "\n")
 	r.publishDetails()
-	r.shutdown.finishIfDue(r.member, r.health.GetTickCount())
+	r.shutdown.finishIfDue(nil, r.health.GetTickCount())
 	r.logger.Error("replica stopped", "error", err)
 	if r.config.OnFault != nil {
 		r.config.OnFault(fmt.Errorf("group %d: %w", r.config.Group, err))
@@ -350,12 +359,13 @@ func (r *Replica) getPhase() Phase {
 
 func (r *Replica) publishDetails() {
 	details := Details{
-		Phase:        r.getPhase(),
-		LastIndex:    r.config.Log.GetLastPosition().Index,
-		CommitIndex:  r.dispatched.Index,
-		AppliedIndex: r.applied.Index,
-		Complete:     r.recovery.IsComplete(),
-		Required:     r.recovery.IsRequired(),
+		Phase:         r.getPhase(),
+		LastIndex:     r.config.Log.GetLastPosition().Index,
+		CommitIndex:   r.dispatched.Index,
+		AppliedIndex:  r.applied.Index,
+		Complete:      r.recovery.IsComplete(),
+		Required:      r.recovery.IsRequired(),
+		FailureReason: r.failureReason,
 	}
 	if m := r.member; m != nil {
 		details.Epoch, details.CommitIndex = m.epoch, max(m.commitIndex, r.dispatched.Index)

@@ -28,6 +28,7 @@ func Open(options Options) (*Store, error) {
 	}
 	s := &Store{options: options, limits: options.Limits.applyDefaults()}
 	s.rowBudget = rowtable.NewBudget(s.limits.ReadCacheBytes)
+	s.rowBudget.EnableSpilling(options.MapSpillFile)
 	s.missHistory = newMissHistory(s.limits.ReadCacheBytes)
 	// Errors during Open are returned, not reported to OnFault.
 	var isOpen openFlag

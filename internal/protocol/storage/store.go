@@ -42,6 +42,8 @@ type Options struct {
 	Limits  Limits
 	// EntryMemory, if not nil, bounds the large entries that the groups execute at once.
 	EntryMemory *EntryMemory
+	// MapSpillFile, if not nil, keeps the writes of an oversized entry off the heap.
+	MapSpillFile rowtable.MapFileFunc
 	// RestartMarker, if not nil, follows the log. Any fault invalidates it.
 	RestartMarker *restartmarker.Marker
 }

@@ -53,6 +53,14 @@ func (e *Entry) GetService() group.Service {
 	return nil
 }
 
+// GetFailureReason is empty unless the hosted replica has stopped for good.
+func (e *Entry) GetFailureReason() string {
+	if hosted := e.Hosted.Load(); hosted != nil {
+		return hosted.Replica.GetDetails().FailureReason
+	}
+	return ""
+}
+
 // GetReplicas returns the voters that the topology records.
 func (e *Entry) GetReplicas() []group.NodeID {
 	return topology.DecodeNodeIDs(e.Placement.Load().GetReplicas())

@@ -10,6 +10,9 @@ const startPeriod = 15 * time.Second
 func (d Directory) IsReady(processAge time.Duration) bool {
 	knowsLeader := false
 	for _, entry := range d {
+		if entry.GetFailureReason() != "" { // The same entry halts all its replicas, whose nodes must still serve the other groups.
+			continue
+		}
 		hasLeader := entry.GetLeader() != 0
 		if hosted := entry.Hosted.Load(); hosted != nil && (hosted.Replica.GetDetails().Required || entry.Status.Load().Leading) {
 			if !hasLeader || !hosted.isReady() {

@@ -241,6 +241,9 @@ func (r *Router) advance(c *call, now time.Duration) {
 		c.holdDeadline = now + holdTimeout
 	}
 	switch {
+	case leader == 0 && c.group.GetFailureReason() != "":
+		c.refuse(wire.NewErrorResponse(wire.Code_CODE_UNAVAILABLE, "%s has no leader, and has halted on node %s: %s",
+			directory.DescribeGroup(c.group.ID), r.nodeID, c.group.GetFailureReason()))
 	case now >= c.deadline || c.outstandingCount == 0 && now >= c.holdDeadline:
 		requestExpiredStep.Record()
 		if leader == 0 && c.attemptCount == 0 {

@@ -40,6 +40,8 @@ type chunk struct {
 	allocatedBytes int64
 	// firstSequence is the Table's next sequence at that time.
 	firstSequence uint64
+	// spillFile is nil for a chunk on the heap.
+	spillFile *spillFile
 }
 
 // chunkQueue is oldest first.
@@ -65,6 +67,8 @@ type arena struct {
 	freeNumbers []uint32
 	budget      *Budget
 	reported    arenaSizes
+	// spillFile receives the next chunk while the arena is oversized.
+	spillFile *spillFile
 	// allocatedRowCount counts the rows since the last eviction.
 	allocatedRowCount int
 	// isEvictionDue means that a chunk was added since then, or that eviction has not finished.
@@ -120,7 +124,7 @@ func (a *arena) addChunk(id queueID, rowBytes int, nextSequence uint64) *chunk {
 	} else if added.number, a.chunks = uint32(len(a.chunks)), append(a.chunks, nil); added.number == maxChunkCount {
 		panic("rowtable: the rows of one group exceed maxChunkCount")
 	}
-	a.chunks[added.number] = a.budget.allocateMemory(added.capacity)
+	a.chunks[added.number] = a.allocateChunk(&added)
 	added.allocatedBytes = a.budget.allocatedBytes[id].Add(int64(added.capacity))
 	queue.heldBytes, a.isEvictionDue = queue.heldBytes+added.capacity, true
 	if isExclusive {
@@ -138,7 +142,8 @@ func (a *arena) addChunk(id queueID, rowBytes int, nextSequence uint64) *chunk {
 // takeOldestChunk leaves the chunk's rows readable until freeChunk.
 func (a *arena) takeOldestChunk(id queueID) (oldest chunk) {
 	if queue := &a.queues[id]; len(queue.closed) > 0 {
-		oldest, queue.closed = queue.closed[0], queue.closed[1:]
+		oldest, queue.closed[0] = queue.closed[0], chunk{}
+		queue.closed = queue.closed[1:]
 		queue.liveBytes -= oldest.capacity - oldest.usedBytes
 	} else {
 		oldest, queue.open = queue.open, chunk{}
@@ -147,7 +152,9 @@ func (a *arena) takeOldestChunk(id queueID) (oldest chunk) {
 }
 
 func (a *arena) freeChunk(id queueID, freed chunk) {
-	a.budget.freeMemory(a.chunks[freed.number], freed.capacity)
+	if freed.spillFile == nil {
+		a.budget.freeMemory(a.chunks[freed.number], freed.capacity)
+	}
 	a.chunks[freed.number], a.freeNumbers = nil, append(a.freeNumbers, freed.number)
 	a.queues[id].heldBytes -= freed.capacity
 }

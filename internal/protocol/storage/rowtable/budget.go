@@ -27,6 +27,9 @@ type Budget struct {
 	// These are the sums of the Tables' arenaSizes.
 	indexBytes, liveHotBytes, heldBytes atomic.Int64
 	freeChunks                          sync.Pool
+	// mapFile, unless it is nil, backs the chunks of a Table beyond spillBytes.
+	mapFile    MapFileFunc
+	spillBytes int
 }
 
 // NewBudget returns a Budget of limitBytes.

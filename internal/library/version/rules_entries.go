@@ -1,0 +1,9 @@
+package version
+
+// The rules of protocol 5 that bound the work of one entry.
+const (
+	// BoundedUnlocks leaves the callbacks that have waited for a lock to later entries, once the budget is spent.
+	BoundedUnlocks Rule = Fifth
+	// IndexWriteBudgets limits the index entries that one run removes, and charges all changed ones to the entry's budget.
+	IndexWriteBudgets Rule = Fifth
+)
