@@ -16,7 +16,7 @@ type tokenCommand struct {
 	Create tokenCreateCommand `cmd:"" help:"Create a token, and print it."`
 	List   tokenListCommand   `cmd:"" help:"List the tokens."`
 	Rotate tokenRotateCommand `cmd:"" help:"Replace a token with a new one, and print that."`
-	Revoke tokenRevokeCommand `cmd:"" help:"Refuse a token from now on. A node that is cut off learns of it later; see docs/operating/security.md."`
+	Revoke tokenRevokeCommand `cmd:"" help:"Refuse a token from now on, and pause its jobs. A node that is cut off learns of it later; see docs/operating/security.md."`
 }
 
 type newTokenFlags struct {
@@ -122,7 +122,8 @@ func formatTokenState(token client.Token) string {
 }
 
 type tokenRevokeCommand struct {
-	ID string `arg:"" help:"ID of the token, from 'token list'."`
+	ID       string `arg:"" help:"ID of the token, from 'token list'."`
+	KeepJobs bool   `help:"Do not pause the jobs that were started under the token's name, as after a routine rotation."`
 	clientFlags
 }
 
@@ -131,7 +132,16 @@ func (c *tokenRevokeCommand) Run(ctx context.Context) error {
 		if err := clusterClient.RevokeTokenEverywhere(ctx, c.ID); err != nil {
 			return err
 		}
-		fmt.Printf("Revoked token %s.\n", c.ID)
+		if fmt.Printf("Revoked token %s.\n", c.ID); c.KeepJobs {
+			return nil
+		}
+		paused, err := clusterClient.PauseJobsOfToken(ctx, c.ID)
+		for _, job := range paused {
+			fmt.Printf("Paused its job %s %s %s. 'quorate jobs resume' continues it, and 'quorate jobs cancel' ends it.\n", job.Module, job.Name, job.ID)
+		}
+		if err != nil {
+			return fmt.Errorf("the token is revoked, but its jobs may still run, so repeat this command: %w", err)
+		}
 		return nil
 	})
 }
