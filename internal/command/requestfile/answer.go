@@ -1,10 +1,12 @@
 package requestfile
 
 import (
+	"strings"
 	"encoding/json"
 	"errors"
 	"fmt"
 
+	"github.com/nivara-health/quorate/internal/library/schema"
 	"github.com/nivara-health/quorate/client"
 )
 
@@ -54,8 +56,15 @@ func (a Answer) GetPossiblyExecutedID() client.CommandID {
 
 // AffectsAllLines reports whether every other line would fail in the same way.
 func (a Answer) AffectsAllLines() bool {
-	code := client.GetCode(unwrapCatalogRefusal(a.Err))
-	return code == client.CodeNotFound || code == client.CodeUnauthenticated || code == client.CodeForbidden || code == client.CodeSessionLost
+	refusal := unwrapCatalogRefusal(a.Err)
+	code := client.GetCode(refusal)
+	return code == client.CodeNotFound || code == client.CodeUnauthenticated || code == client.CodeSessionLost ||
+		code == client.CodeForbidden && !namesForeignTenant(refusal)
+}
+
+// namesForeignTenant reports whether err refuses a line for its tenant field, and not the token for its roles.
+func namesForeignTenant(err error) bool {
+	return client.GetCode(err) == client.CodeForbidden && strings.Contains(err.Error(), schema.ForeignTenantMessage)
 }
 
 // stopsJob reports whether the answer is an error that is not final for its line.

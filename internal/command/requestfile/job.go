@@ -177,8 +177,9 @@ func (j *Job) sendCommand(ctx context.Context, line numberedLine, done func(*cli
 	}
 	sendUntilAdmitted(ctx, send, func(result *client.Result, err error) {
 		refusal := unwrapCatalogRefusal(err)
-		if client.GetCode(refusal) == client.CodeInvalidRequest {
-			line.record.mayHaveRun = client.GetCode(err) != client.CodeInvalidRequest
+		if isForeign := namesForeignTenant(refusal); isForeign || client.GetCode(refusal) == client.CodeInvalidRequest {
+			// An earlier run may have had another tenant's token, and this one is not shown that receipt.
+			line.record.mayHaveRun = client.GetCode(err) != client.GetCode(refusal) || isForeign && line.hasStoredID && !line.isRenewable
 			go func() { done(nil, j.markInvalid(line, refusal)) }()
 			return
 		}
@@ -194,7 +195,7 @@ func (r idRecord) describeRefusal(cause string) error {
 	refusal := &client.Error{Code: client.CodeInvalidRequest, CommandID: r.commandID, Message: cause + "; submit it in a new file"}
 	if r.mayHaveRun {
 		refusal.Code = client.CodeTooOld
-		refusal.Message = cause + "; it may have run under a module version that a restore or a cold start has lost, and will not run now"
+		refusal.Message = cause + "; it may have run under a module version that a restore or a cold start has lost, or with another token, and will not run now"
 	}
 	return refusal
 }

@@ -262,3 +262,29 @@ func TestLineThatARestoreMadeInvalidGetsItsReceiptAfterAnother(t *testing.T) {
 	c.Target, c.intercept = "cluster=a-20", func(string) error { return nil }
 	c.requireCompletion(t, Counts{Rejected: 1})
 }
+
+func TestLineOfAnotherTenantFailsAlone(t *testing.T) {
+	foreign := &client.Error{Code: client.CodeForbidden, Message: "field provider_id is not the caller's tenant"}
+	cluster := newFakeCluster(t, formatLines(20))
+	errs := map[string]error{"request 4": foreign, "request 9": &client.Error{Code: client.CodeOutcomeUnknown}}
+	cluster.intercept = func(line string) error { return errs[line] }
+	counts, err := cluster.runJob(t.Context())
+	require.ErrorContains(t, err, "line 9: outcome_unknown")
+	require.Equal(t, Counts{Rejected: 7, Failed: 1}, counts)
+
+	// Line 9 may have run with the token of the first run.
+	errs["request 9"] = foreign
+	counts, err = cluster.runJob(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, Counts{Rejected: 18, Failed: 2}, counts)
+	results := strings.Split(string(readFile(t, cluster.ResultsPath)), "\n")
+	require.Contains(t, results[3], `"code":"forbidden"`)
+	require.Contains(t, results[8], "it may have run")
+
+	// A line that was reported as refused never runs.
+	clear(errs)
+	require.NoError(t, os.Remove(cluster.ResultsPath))
+	counts, err = cluster.runJob(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, Counts{Rejected: 18, Failed: 2}, counts)
+}

@@ -75,9 +75,12 @@ func (h *Handler) AuthorizeInherited(caller wire.Caller, payload []byte) error {
 	return h.checkRequirements(caller, payload)
 }
 
+// ForeignTenantMessage is part of the one refusal as forbidden that depends on the request. The command line looks for it, so it must not change.
+const ForeignTenantMessage = "is not the caller's tenant"
+
 func (h *Handler) checkRequirements(caller wire.Caller, payload []byte) error {
 	if h.TenantField != "" && caller.HasTenant() && !caller.BelongsTo(h.readTenant(payload)) {
-		return fmt.Errorf("field %s is not the caller's tenant", h.TenantField)
+		return fmt.Errorf("field %s %s", h.TenantField, ForeignTenantMessage)
 	}
 	return h.checkRoles(caller)
 }
