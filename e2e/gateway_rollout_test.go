@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io/fs"
 	"net/http"
+	"net/url"
 	"os"
 	"path/filepath"
 	"slices"
@@ -64,7 +65,7 @@ func TestPauseCoversGatewaysThatTheAnsweringNodeLacks(t *testing.T) {
 
 func TestCredentialInAGatewayURLIsNotLogged(t *testing.T) {
 	f := startBankFixture(t, func(gateway *config.Gateway) {
-		gateway.URL = strings.Replace(gateway.URL, "://", "://private-user:private-password@", 1)
+		gateway.URL = strings.Replace(gateway.URL, "://", "://private-user:private-password@", 1) + "/private-path?key=private-key"
 	})
 	f.submitPayout("paid", fixedAnswer{})
 	f.waitForSends("paid", 1)
@@ -99,5 +100,9 @@ func TestRestoreTakesTheCredentialOfAURLFromTheBackup(t *testing.T) {
 	original.Kill()
 	node, err := config.ReadNode(d.restoreToNode().getConfigPath())
 	require.NoError(t, err)
-	require.Equal(t, expectedURL, node.Cluster.Gateways[0].URL)
+	// Neither the backup nor the log has the last path, and the older one must not take its place.
+	expected, err := url.Parse(expectedURL)
+	require.NoError(t, err)
+	require.Regexp(t, "^http://user:password@"+expected.Host+config.OmittedTargetPrefix+"[0-9a-f]{8}$", node.Cluster.Gateways[0].URL)
+	require.NotContains(t, node.Cluster.Gateways[0].LookupURL, config.OmittedTargetPrefix)
 }

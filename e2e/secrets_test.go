@@ -32,3 +32,12 @@ func TestEmptyFlagDoesNotWidenACommand(t *testing.T) {
 	}
 	require.Contains(t, runCommand(t, 2, "audit", "verify", "--trust-root", clusterFilePath, "--request", "", clusterFilePath).stderr, "--request is empty")
 }
+
+func TestNewClusterRefusesAnUnencryptedGateway(t *testing.T) {
+	arguments := []string{
+		"cluster", "create", t.TempDir(), "--node-url", "http://" + reserveAddress(t),
+		"--gateway-url", "http://bank.invalid/payouts", "--gateway-key-retention", "24h",
+	}
+	require.Contains(t, runCommand(t, 2, arguments...).stderr, "gateways[0].url is an http URL")
+	runCommand(t, 0, append(arguments, "--gateway-allow-plain-http")...)
+}

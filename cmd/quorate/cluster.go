@@ -40,10 +40,11 @@ type clusterCreateCommand struct {
 	NodeURL   []string `required:"" xor:"nodes" placeholder:"URL" help:"URLs of the nodes n1, n2 and so on, such as https://10.0.0.1:7100. http is allowed only on loopback."`
 	NodeZone  []string `placeholder:"NAME" help:"The zone of each of --node-url."`
 	replicationFlags
-	GatewayURL       string `placeholder:"URL" help:"URL that receives each effect. Without it the cluster has no gateway."`
-	GatewayBulkURL   string `placeholder:"URL" help:"URL that receives many effects in one call."`
-	GatewayLookupURL string `placeholder:"URL" help:"URL that finds an effect by its idempotency_key parameter."`
-	GatewayListURL   string `placeholder:"URL" help:"URL that lists the payments of a period, for matching after a cold start or a restore."`
+	GatewayURL            string `placeholder:"URL" help:"URL that receives each effect. Without it the cluster has no gateway."`
+	GatewayBulkURL        string `placeholder:"URL" help:"URL that receives many effects in one call."`
+	GatewayLookupURL      string `placeholder:"URL" help:"URL that finds an effect by its idempotency_key parameter."`
+	GatewayListURL        string `placeholder:"URL" help:"URL that lists the payments of a period, for matching after a cold start or a restore."`
+	GatewayAllowPlainHTTP bool   `name:"gateway-allow-plain-http" help:"Allow http gateway URLs on other hosts than loopback, as for the stub."`
 	gatewayFlags
 	archiveFlags
 	BackupURL string `placeholder:"URL" help:"The nodes write a backup there every hour: s3://BUCKET/PREFIX, or a directory that all of them mount."`
@@ -66,6 +67,7 @@ func (c *clusterCreateCommand) Run() error {
 func (c *clusterCreateCommand) createFromFlags() error {
 	gateway := config.Gateway{
 		URL: c.GatewayURL, BulkURL: c.GatewayBulkURL, LookupURL: c.GatewayLookupURL, ListURL: c.GatewayListURL,
+		AllowsPlainHTTP: c.GatewayAllowPlainHTTP,
 	}
 	options := localcluster.Options{NodeCount: len(c.NodeURL), Gateway: gateway}
 	if err := errors.Join(c.fillOptions(&options), c.fillGateway(&options.Gateway)); err != nil {
@@ -101,6 +103,11 @@ func (c *clusterCreateCommand) createCluster(options provision.ClusterOptions) e
 	}
 	if count := len(options.Archive.ListURLs()); count != 1 && count != config.ReplicatedLocationCount {
 		return newUsageError("the archive has %d locations, expected 1 or %d", count, config.ReplicatedLocationCount)
+	}
+	for index, gateway := range options.Gateways {
+		if err := gateway.CheckEncryption(); err != nil {
+			return newUsageError("gateways[%d].%v", index, err)
+		}
 	}
 	options.Directory = c.Directory
 	options.PartitionCount = cmp.Or(options.PartitionCount, localcluster.DefaultPartitionCount)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"net/url"
 	"slices"
 	"strings"
 	"time"
@@ -24,6 +25,9 @@ type Gateway struct {
 	LookupURL string `json:"lookup_url,omitempty"`
 	// ListURL lists the payments of a period; empty if the gateway cannot. It is matched after each cold start.
 	ListURL string `json:"list_url,omitempty"`
+	// AllowsPlainHTTP permits http URLs on other hosts than loopback. It is off by default, because payouts and credentials
+	// then travel in the clear, and anybody on the path can forge an answer. Set it for the stub, or on an encrypted network (journal/bugs/gateway_over_plain_http.md).
+	AllowsPlainHTTP bool `json:"allow_plain_http,omitzero"`
 	// KeyRetention is how long the gateway remembers an idempotency key.
 	KeyRetention Duration `json:"key_retention"`
 	// RequestTimeout bounds one call, and sets its Not-After header.
@@ -96,6 +100,19 @@ func (g *Gateway) GetOutcome() GatewayOutcome {
 
 func (o *GatewayOutcome) listValues() []string {
 	return slices.Concat(o.Applied, o.Declined, o.NotFound, o.Accepted, o.Returned)
+}
+
+// CheckEncryption refuses a URL whose calls would leave the machine unencrypted. It is
+// no part of Cluster.Validate, because the backup of an earlier release may have such a URL.
+func (g *Gateway) CheckEncryption() error {
+	for index, rawURL := range []string{g.URL, g.BulkURL, g.LookupURL, g.ListURL} {
+		if parsed, err := url.Parse(rawURL); err == nil && parsed.Scheme == "http" && !isLoopbackHost(parsed.Hostname()) && !g.AllowsPlainHTTP {
+			return fmt.Errorf("%s is an http URL on another host than loopback, expected https; "+
+				`if the network is encrypted, or the gateway is the stub, set "allow_plain_http": true (--gateway-allow-plain-http)`,
+				[]string{"url", "bulk_url", "lookup_url", "list_url"}[index])
+		}
+	}
+	return nil
 }
 
 // listGatewayPaths returns the fields of all gateways that name a file.

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nivara-health/quorate/internal/library/config"
+	"github.com/nivara-health/quorate/internal/library/version"
 )
 
 func TestLoggedURLsGetACredentialOnlyFromTheSameOrigin(t *testing.T) {
@@ -14,7 +15,7 @@ func TestLoggedURLsGetACredentialOnlyFromTheSameOrigin(t *testing.T) {
 			{Name: "bank", URL: rawURL, BulkURL: rawURL, LookupURL: rawURL, ListURL: rawURL, ScopeURLs: [3]string{rawURL, rawURL, rawURL}},
 			{Name: "other", URL: "https://bank/a@b"},
 		}
-		encoded := config.EncodeGateways(gateways)
+		encoded := config.EncodeGateways(gateways, version.Fifth)
 		require.NotContains(t, string(encoded), "secret")
 		decoded, err := config.DecodeGateways(encoded, gateways)
 		require.NoError(t, err)
@@ -28,4 +29,23 @@ func TestLoggedURLsGetACredentialOnlyFromTheSameOrigin(t *testing.T) {
 			require.Contains(t, decoded[0].URL, config.OmittedUserInfo)
 		}
 	}
+}
+
+func TestLoggedURLsGetTheirPathAndQueryFromTheBackup(t *testing.T) {
+	original := config.Gateway{Name: "bank", URL: "https://bank/secret/%70ay?key=secret", ListURL: "https://bank?secret"}
+	gateways := []config.Gateway{original, {Name: "added", URL: "https://other/secret/%70ay?key=secret", ListURL: "https://other"}}
+	encoded := config.EncodeGateways(gateways, version.Fifth)
+	require.NotContains(t, string(encoded), "secret")
+	decoded, err := config.DecodeGateways(encoded, gateways[:1])
+	require.NoError(t, err)
+	require.Equal(t, gateways, decoded)
+
+	original.URL += "2"
+	decoded, err = config.DecodeGateways(encoded, []config.Gateway{original})
+	require.NoError(t, err)
+	require.Contains(t, decoded[0].URL, "https://bank"+config.OmittedTargetPrefix)
+
+	decoded, err = config.DecodeGateways(config.EncodeGateways(gateways, version.Fourth), nil)
+	require.NoError(t, err)
+	require.Equal(t, gateways, decoded, "the fourth release restores such an entry")
 }

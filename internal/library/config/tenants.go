@@ -45,12 +45,16 @@ func (c *Cluster) validateTenants() error {
 	return nil
 }
 
+func isLoopbackHost(host string) bool {
+	address, _ := netip.ParseAddr(host)
+	return address.IsLoopback() || host == "localhost"
+}
+
 // ValidateIssuerURL returns an error unless signing keys that come from address cannot have been replaced on their way.
 func ValidateIssuerURL(address string) error {
 	parsed, err := url.Parse(address)
 	if err == nil && parsed.Hostname() != "" && parsed.User == nil {
-		host, _ := netip.ParseAddr(parsed.Hostname())
-		if parsed.Scheme == "https" || parsed.Scheme == "http" && (host.IsLoopback() || parsed.Hostname() == "localhost") {
+		if parsed.Scheme == "https" || parsed.Scheme == "http" && isLoopbackHost(parsed.Hostname()) {
 			return nil
 		}
 	}

@@ -1,6 +1,6 @@
 package version
 
-// These rules keep one caller from stopping the others.
+// These rules keep one caller from stopping the others, and secrets out of the log.
 const (
 	// JobWaitLists keeps the runs that exceed a limit in lists, from which the end of a run takes the next, instead of polling for each.
 	JobWaitLists Rule = Fifth
@@ -8,4 +8,6 @@ const (
 	OverdueVisitsFail Rule = Fifth
 	// CallerRunDebts charges an aborted run to its caller, and to all callers of its handler only if several have such a debt.
 	CallerRunDebts Rule = Fifth
+	// OmittedGatewayTargets logs a fingerprint in place of the path and query of a gateway's URL.
+	OmittedGatewayTargets Rule = Fifth
 )

@@ -7,26 +7,28 @@ import (
 	"github.com/nivara-health/quorate/internal/library/config"
 )
 
-// gatewayConfigRecord has the node's gateways until the leader has proposed them. A config changes only
+// gatewayConfigRecord makes the leader propose the node's gateways if the log has others. A config changes only
 // with a restart, and even an idle leader begins its term with an entry, for a scrub step.
 type gatewayConfigRecord struct {
-	// unlogged is nil if the log has them.
-	unlogged []byte
+	gateways []config.Gateway
+	logged   []byte
+	// comparedVersion is the protocol version under which gateways are encoded as logged, or 0.
+	comparedVersion uint32
 }
 
 func newGatewayConfigRecord(machine *core.Machine, gateways []config.Gateway) gatewayConfigRecord {
-	current := config.EncodeGateways(gateways)
 	logged, _ := machine.GetGatewayConfigs()
-	if bytes.Equal(current, logged) {
-		return gatewayConfigRecord{}
-	}
-	return gatewayConfigRecord{unlogged: current}
+	return gatewayConfigRecord{gateways: gateways, logged: bytes.Clone(logged)}
 }
 
 // takeUnlogged returns Entry.GatewayConfigs for the next entry, which has protocolVersion.
 func (r *gatewayConfigRecord) takeUnlogged(protocolVersion uint32) (configs []byte) {
-	if core.LogsGatewaySettings(protocolVersion) {
-		configs, *r = r.unlogged, gatewayConfigRecord{}
+	if !core.LogsGatewaySettings(protocolVersion) || r.comparedVersion == protocolVersion {
+		return nil
 	}
-	return configs
+	previous := r.logged
+	if r.logged, r.comparedVersion = config.EncodeGateways(r.gateways, protocolVersion), protocolVersion; bytes.Equal(r.logged, previous) {
+		return nil
+	}
+	return r.logged
 }

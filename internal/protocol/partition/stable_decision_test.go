@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nivara-health/quorate/internal/library/version"
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/coretest"
 	"github.com/nivara-health/quorate/internal/library/config"
@@ -109,6 +110,6 @@ func TestIdleLeaderLogsAChangeOfItsGateways(t *testing.T) {
 	c.RunFor(10 * time.Second)
 	c.loseUnarchivedEntries()
 	logged, unixNanos := c.group.getLeader().machine.GetGatewayConfigs()
-	require.Equal(t, config.EncodeGateways(c.config.Gateways), logged)
+	require.Equal(t, config.EncodeGateways(c.config.Gateways, version.Fifth), logged)
 	require.Less(t, unixNanos, c.GetUnixNanos()-int64(time.Minute))
 }

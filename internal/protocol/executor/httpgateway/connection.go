@@ -61,6 +61,9 @@ func parseEndpoint(rawURL, headers string, tlsConfig *tls.Config) (*endpoint, er
 		// The parser's error would quote the URL's password.
 		return nil, errors.New("gateway URL is not an absolute http or https URL")
 	}
+	if strings.HasPrefix(parsed.Path, config.OmittedTargetPrefix) {
+		return nil, fmt.Errorf("gateway URL has %s, because the backup lacks its path and query; put them into the config", parsed.Path)
+	}
 	query, err := url.ParseQuery(parsed.RawQuery)
 	hasIrregularQuery := err != nil
 	if hasIrregularQuery {

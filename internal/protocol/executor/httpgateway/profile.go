@@ -89,7 +89,7 @@ func readTextFile(path string) (string, error) {
 
 func newProfile(gateway *config.Gateway, files credentialFiles, maxConnectionCount int) (*profile, error) {
 	headers, err := files.formatHeaders()
-	if err != nil {
+	if err = cmp.Or(err, gateway.CheckEncryption()); err != nil {
 		return nil, err
 	}
 	tlsConfig, err := files.buildTLSConfig()
