@@ -208,7 +208,7 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} cannot fetch the OIDC issuer's keys, and will refuse its tokens after a restart or 24 hours."
+          summary: "{{ $labels.instance }} cannot fetch the OIDC issuer's keys, and will refuse its tokens after 24 hours."
           runbook: docs/operating/runbook.md#certificates-and-tokens
       - alert: QuorateDuplicateNode
         expr: sum by (job) (increase(quorate_peer_duplicate_refusals_total[10m])) > 0

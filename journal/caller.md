@@ -57,7 +57,9 @@ So a flood no longer gets the others refused, but one over HTTP still delays the
 
 - The stream's check of a batch read every length-delimited field as a request, so it refused the new field with a renewed token. A test of the Go client passed anyway, because it reconnected.
 
-## What remains
+## What remained
+
+[Shares](caller-shares.md), [debts of callers](bugs/tenant_exhausts_module_fuel.md), [stored keys](bugs/oidc_keys_only_in_memory.md) and [one parser of claims](bugs/oidc_claim_names_ignore_case.md) came later.
 
 - The limits count requests, not fuel. A tenant's long runs throttle their module for all its callers.
 - A node keeps the issuer's keys only in memory, and a single OIDC token cannot be revoked.

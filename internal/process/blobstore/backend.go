@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"regexp"
+	"slices"
 	"strings"
 )
 
@@ -40,8 +41,16 @@ func readContent(ctx context.Context, reader io.Reader, availableBytes, length i
 	if length >= 0 {
 		availableBytes = min(availableBytes, length)
 	}
-	content := make([]byte, max(availableBytes, 0))
-	extendTimeout(ctx, len(content))
-	_, err := io.ReadFull(reader, content)
-	return content, err
+	// availableBytes comes from a header of the storage, so it decides neither an allocation nor a timeout by itself.
+	const maxChunkBytes = 256 << 20
+	content := []byte{}
+	for int64(len(content)) < availableBytes {
+		start, chunkBytes := len(content), int(min(availableBytes-int64(len(content)), maxChunkBytes))
+		content = slices.Grow(content, chunkBytes)[:start+chunkBytes]
+		extendTimeout(ctx, chunkBytes)
+		if _, err := io.ReadFull(reader, content[start:]); err != nil {
+			return content, err
+		}
+	}
+	return content, nil
 }

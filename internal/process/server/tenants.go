@@ -70,7 +70,7 @@ func (t *tenantAdmission) openQuota(ctx context.Context, tenant string, headerBy
 		failure.retryDelayMillis = refusal.RetryDelayMillis
 	}
 	// Equal delays would return all of a flood's connections at the same moment.
-	delay.SleepFor(ctx, tenantRefusalDelay+rand.N(maxHTTPRefusalDelay-tenantRefusalDelay))
+	delay.SleepFor(ctx, t.limiter.ScheduleRefusal(tenant, t.getElapsed())+tenantRefusalDelay+rand.N(maxHTTPRefusalDelay-tenantRefusalDelay))
 	return nil, failure
 }
 

@@ -19,6 +19,9 @@ const (
 	BurstDuration = 250 * time.Millisecond
 	// BytesPerRequest of a body cost as much as one more request.
 	BytesPerRequest = 4 << 10
+	// A refusal costs a node about as much as a small query, so a tenant gets one in each refusalInterval, or after MaxRefusalBacklog.
+	refusalInterval   = 10 * time.Millisecond
+	MaxRefusalBacklog = 1400 * time.Millisecond
 	// sweepInterval is the time between two deletions of the idle tenants.
 	sweepInterval = time.Minute
 )
@@ -43,6 +46,8 @@ type Quota struct {
 	openCount       atomic.Int32
 	// repaidTime is when the rate will have covered all that has been charged.
 	repaidTime atomic.Int64
+	// lastRefusalTime is when the last scheduled refusal is due. It belongs to Limiter.mutex.
+	lastRefusalTime time.Duration
 }
 
 // OpenQuota counts one more unfinished request or stream of tenant, until Close. It returns nil if that would exceed MaxOpenCount.
@@ -65,6 +70,18 @@ func (l *Limiter) OpenQuota(tenant string, now time.Duration) *Quota {
 	}
 	quota.openCount.Add(1)
 	return quota
+}
+
+// ScheduleRefusal returns the time for which the refusal of an HTTP request of tenant waits for the earlier ones.
+// A client that ignores refusals then gets few, however many connections it uses.
+func (l *Limiter) ScheduleRefusal(tenant string, now time.Duration) (delay time.Duration) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if quota := l.quotas[tenant]; quota != nil {
+		delay = min(max(quota.lastRefusalTime+refusalInterval-now, 0), MaxRefusalBacklog)
+		quota.lastRefusalTime = now + delay
+	}
+	return delay
 }
 
 // Close reverses OpenQuota.

@@ -46,3 +46,14 @@ func TestOpenCountIsBoundedAndOnlyIdleTenantsAreForgotten(t *testing.T) {
 	require.Same(t, indebted, limiter.OpenQuota("indebted", sweepInterval))
 	require.Len(t, limiter.quotas, 2)
 }
+
+func TestRefusalsOfOneTenantWaitForEachOther(t *testing.T) {
+	limiter := New(1000)
+	limiter.OpenQuota("a", 0)
+	limiter.OpenQuota("b", 0)
+	for index := range 200 {
+		require.Equal(t, min(time.Duration(index)*refusalInterval, MaxRefusalBacklog), limiter.ScheduleRefusal("a", time.Second))
+	}
+	require.Zero(t, limiter.ScheduleRefusal("b", time.Second))
+	require.Zero(t, limiter.ScheduleRefusal("a", 3*time.Second))
+}
