@@ -138,6 +138,7 @@ the [manual](../README.md#documentation) describes the present. "Reverted" marks
 - [typescript-client](typescript-client.md): The TypeScript client, OpenAPI, and the time of one request
 - [config-files](config-files.md): Config files with one reading
 - [caller](caller.md): The caller of a request, tenants and OIDC
+- [caller-shares](caller-shares.md): Shares of a node's budgets
 - [tracing](tracing.md): Trace context and handler metrics
 - [tenants-review](tenants-review.md): An independent test of callers, tenants and OIDC
 - [security](security.md): TLS, tokens, operator actions and upgrades

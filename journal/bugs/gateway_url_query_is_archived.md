@@ -6,8 +6,10 @@
 
 **Cause.** Only the [user information](url_credential_in_log.md) was omitted.
 
-**Fix.** From protocol 5 the log has 32 bits of their hash. A restore takes them from any URL of the backup that matches.
+**Fix.** From protocol 5 the log has 32 bits of their hash, and a copy under the archive key, which a rotation makes unreadable. A restore takes that copy, or any URL of the backup with the same hash.
 
-**Cost.** If a path was introduced after the backup, the restored node does not start until an operator supplies it. Encrypting it instead would keep the secret in the archive for good.
+The hash alone was built first. A restore then lost every query that was changed after its backup, which `TestAcknowledgedDecisionsAndGatewayChangesSurviveARestore` forbids.
 
-**Test.** `TestLoggedURLsGetTheirPathAndQueryFromTheBackup` and `TestCredentialInAGatewayURLIsNotLogged`. `TestRestoreTakesTheCredentialOfAURLFromTheBackup` changes a path after its backup, and now expects the placeholder.
+**Cost.** If the key has been retired and the backup lacks the path, the restored node does not start until an operator supplies it.
+
+**Test.** `TestCredentialInAGatewayURLIsNotLogged` in `e2e`, and `TestSealedPathAndQueryNeedTheArchiveKey` and `TestLoggedURLsGetTheirPathAndQueryFromTheBackup` in `internal/library/config`.

@@ -58,6 +58,8 @@ type Gateway struct {
 	// FirstProtocolScope is the only key scope in which the cluster sends under protocol 1, or wire.ScopeUnused
 	// if it is unknown. The node sets it at its start, whatever the config says, and a backup carries it.
 	FirstProtocolScope uint64 `json:"first_protocol_scope,omitempty"`
+	// SealedTargets is set by SealTargets, and is only logged.
+	SealedTargets string `json:"-"`
 	// LostScopes is set by a restore.
 	LostScopes *LostScopes `json:"lost_scopes,omitempty"`
 }

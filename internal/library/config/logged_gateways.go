@@ -1,11 +1,8 @@
 package config
 
 import (
-	"crypto/sha256"
-	"encoding/hex"
 	"encoding/json"
 	"net/url"
-	"slices"
 	"strings"
 
 	"github.com/nivara-health/quorate/internal/library/version"
@@ -14,38 +11,48 @@ import (
 // OmittedUserInfo replaces the user information of a logged URL. That includes the name, which can be an API key.
 const OmittedUserInfo = "OMITTED-CREDENTIAL"
 
-// OmittedTargetPrefix and a fingerprint replace the path and query of a logged URL, which can hold a secret too.
-const OmittedTargetPrefix = "/OMITTED-PATH-"
+// loggedGateway is a Gateway without the parts of its URLs that can hold a secret.
+type loggedGateway struct {
+	Gateway
+	SealedTargets []byte `json:"sealed_targets,omitempty"`
+}
 
 // EncodeGateways returns the JSON form in which a partition logs gateways for a restore.
 func EncodeGateways(gateways []Gateway, protocolVersion uint32) []byte {
-	gateways = slices.Clone(gateways)
-	for index := range gateways {
-		gateways[index].FirstProtocolScope, gateways[index].LostScopes = 0, nil // They describe history, not the gateway.
-		for _, field := range gateways[index].listURLFields() {
+	var logged []loggedGateway
+	if gateways != nil {
+		logged = make([]loggedGateway, len(gateways))
+	}
+	for index, gateway := range gateways {
+		gateway.FirstProtocolScope, gateway.LostScopes = 0, nil // They describe history, not the gateway.
+		for _, field := range gateway.listURLFields() {
 			if prefix, userInfo, suffix := splitUserInfo(*field); userInfo != "" {
 				*field = prefix + OmittedUserInfo + suffix
 			}
-			if authority, target := splitTarget(*field); target != "" && version.OmittedGatewayTargets.AppliesAt(protocolVersion) {
-				*field = authority + formatOmittedTarget(target)
-			}
 		}
+		if version.OmittedGatewayTargets.AppliesAt(protocolVersion) {
+			gateway.omitTargets()
+			logged[index].SealedTargets = []byte(gateway.SealedTargets)
+		}
+		logged[index].Gateway = gateway
 	}
-	encoded, _ := json.Marshal(gateways) // No field can fail to encode.
+	encoded, _ := json.Marshal(logged) // No field can fail to encode.
 	return encoded
 }
 
-// DecodeGateways reverses EncodeGateways. A URL gets the user information of the same field in originals
-// if that has the same scheme and host, and otherwise keeps OmittedUserInfo. It gets the path and query of any URL in originals with their fingerprint.
-func DecodeGateways(encoded []byte, originals []Gateway) (gateways []Gateway, err error) {
-	err = json.Unmarshal(encoded, &gateways)
-	for _, original := range originals {
-		for index := range gateways {
-			gateways[index].copyTargets(&original)
+// DecodeGateways reverses EncodeGateways. A URL gets the user information of the same field in originals if that has the same
+// scheme and host, and otherwise keeps OmittedUserInfo. Its path and query come from originals, or need one of archiveKeys.
+func DecodeGateways(encoded []byte, originals []Gateway, archiveKeys [][32]byte) (gateways []Gateway, err error) {
+	var logged []loggedGateway
+	err = json.Unmarshal(encoded, &logged)
+	for _, gateway := range logged {
+		gateway.restoreTargets(unsealTargets(gateway.SealedTargets, archiveKeys))
+		for _, original := range originals {
+			if gateway.restoreTargets(original.listTargets()); gateway.Name == original.Name {
+				gateway.copyUserInfo(&original)
+			}
 		}
-		if index := slices.IndexFunc(gateways, func(gateway Gateway) bool { return gateway.Name == original.Name }); index >= 0 {
-			gateways[index].copyUserInfo(&original)
-		}
+		gateways = append(gateways, gateway.Gateway)
 	}
 	return gateways, err
 }
@@ -59,30 +66,6 @@ func (g *Gateway) copyUserInfo(original *Gateway) {
 			*field = prefix + originalUserInfo + suffix
 		}
 	}
-}
-
-func (g *Gateway) copyTargets(original *Gateway) {
-	for _, originalURL := range original.listURLFields() {
-		_, originalTarget := splitTarget(*originalURL)
-		for _, field := range g.listURLFields() {
-			if authority, target := splitTarget(*field); target == formatOmittedTarget(originalTarget) {
-				*field = authority + originalTarget
-			}
-		}
-	}
-}
-
-// splitTarget cuts rawURL before its path. It keeps the spelling, on which a key scope depends.
-func splitTarget(rawURL string) (authority, target string) {
-	_, rest, _ := strings.Cut(rawURL, "://")
-	target = rest[strings.IndexAny(rest+"/", "/?#"):]
-	return strings.TrimSuffix(rawURL, target), target
-}
-
-// formatOmittedTarget has only 32 bits of the hash, which tell a config's targets apart, and do not determine a secret that is longer.
-func formatOmittedTarget(target string) string {
-	hash := sha256.Sum256([]byte(target))
-	return OmittedTargetPrefix + hex.EncodeToString(hash[:4])
 }
 
 func (g *Gateway) listURLFields() []*string {

@@ -17,14 +17,14 @@ func TestLoggedURLsGetACredentialOnlyFromTheSameOrigin(t *testing.T) {
 		}
 		encoded := config.EncodeGateways(gateways, version.Fifth)
 		require.NotContains(t, string(encoded), "secret")
-		decoded, err := config.DecodeGateways(encoded, gateways)
+		decoded, err := config.DecodeGateways(encoded, gateways, nil)
 		require.NoError(t, err)
 		require.Equal(t, gateways, decoded)
 
 		for _, original := range []config.Gateway{
 			{Name: "other", URL: rawURL}, {Name: "bank", URL: "https://secret@other"}, {Name: "bank", URL: "https://bank"},
 		} {
-			decoded, err = config.DecodeGateways(encoded, []config.Gateway{original})
+			decoded, err = config.DecodeGateways(encoded, []config.Gateway{original}, nil)
 			require.NoError(t, err)
 			require.Contains(t, decoded[0].URL, config.OmittedUserInfo)
 		}
@@ -36,16 +36,34 @@ func TestLoggedURLsGetTheirPathAndQueryFromTheBackup(t *testing.T) {
 	gateways := []config.Gateway{original, {Name: "added", URL: "https://other/secret/%70ay?key=secret", ListURL: "https://other"}}
 	encoded := config.EncodeGateways(gateways, version.Fifth)
 	require.NotContains(t, string(encoded), "secret")
-	decoded, err := config.DecodeGateways(encoded, gateways[:1])
+	decoded, err := config.DecodeGateways(encoded, gateways[:1], nil)
 	require.NoError(t, err)
 	require.Equal(t, gateways, decoded)
 
 	original.URL += "2"
-	decoded, err = config.DecodeGateways(encoded, []config.Gateway{original})
+	decoded, err = config.DecodeGateways(encoded, []config.Gateway{original}, nil)
 	require.NoError(t, err)
 	require.Contains(t, decoded[0].URL, "https://bank"+config.OmittedTargetPrefix)
 
-	decoded, err = config.DecodeGateways(config.EncodeGateways(gateways, version.Fourth), nil)
+	decoded, err = config.DecodeGateways(config.EncodeGateways(gateways, version.Fourth), nil, nil)
 	require.NoError(t, err)
 	require.Equal(t, gateways, decoded, "the fourth release restores such an entry")
+}
+
+func TestSealedPathAndQueryNeedTheArchiveKey(t *testing.T) {
+	expected := config.Gateway{Name: "bank", URL: "https://bank/secret?key=secret", ListURL: "https://bank?secret"}
+	encodeSealed := func() []byte {
+		sealed := expected
+		sealed.SealTargets([32]byte{1})
+		require.NotContains(t, sealed.SealedTargets, "secret")
+		return config.EncodeGateways([]config.Gateway{sealed}, version.Fifth)
+	}
+	require.Equal(t, encodeSealed(), encodeSealed())
+	require.NotContains(t, string(encodeSealed()), "secret")
+	decoded, err := config.DecodeGateways(encodeSealed(), nil, [][32]byte{{2}, {1}})
+	require.NoError(t, err)
+	require.Equal(t, []config.Gateway{expected}, decoded)
+	decoded, err = config.DecodeGateways(encodeSealed(), nil, [][32]byte{{2}})
+	require.NoError(t, err)
+	require.Contains(t, decoded[0].URL, config.OmittedTargetPrefix)
 }

@@ -8,6 +8,6 @@ const (
 	OverdueVisitsFail Rule = Fifth
 	// CallerRunDebts charges an aborted run to its caller, and to all callers of its handler only if several have such a debt.
 	CallerRunDebts Rule = Fifth
-	// OmittedGatewayTargets logs a fingerprint in place of the path and query of a gateway's URL.
+	// OmittedGatewayTargets logs the path and query of a gateway's URL only under the archive's key.
 	OmittedGatewayTargets Rule = Fifth
 )

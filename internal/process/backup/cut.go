@@ -68,6 +68,8 @@ type CutOptions struct {
 	Manifest *Manifest
 	// Archive is nil to restore the backup alone.
 	Archive Archive
+	// ArchiveKeyFile, if it is set, decrypts the paths and queries of the logged gateways.
+	ArchiveKeyFile string
 	// ArchiveVersion changes with the archive's content. A restore continues an interrupted one only if it is the same.
 	ArchiveVersion []byte
 	// RehearsedArchive, if it is set, lets the archive grow meanwhile, and excludes what it gains. Only a rehearsal may set it.
@@ -284,7 +286,7 @@ func (b *cutBuilder) describeCut(ctx context.Context) (*Cut, error) {
 	if err != nil {
 		return nil, err
 	}
-	if cut.Gateways, err = readCurrentGateways(b.Manifest, b.partitions); err != nil {
+	if cut.Gateways, err = readCurrentGateways(b.Manifest, b.partitions, b.ArchiveKeyFile); err != nil {
 		return nil, err
 	}
 	cut.RequestTimeout = findLongestRequestTimeout(cut.Gateways, b.Manifest.Cluster, b.partitions)

@@ -7,11 +7,18 @@ import (
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/library/config"
+	"github.com/nivara-health/quorate/internal/process/blobstore"
 )
 
 // readCurrentGateways returns the gateways that were in force at the cut of partitions: those that a leader has logged
 // last, or else those of the backup. The cut may fall into a rolling change, so a key retention is the shortest of any partition.
-func readCurrentGateways(manifest *Manifest, partitions []*restoredPartition) ([]config.Gateway, error) {
+func readCurrentGateways(manifest *Manifest, partitions []*restoredPartition, archiveKeyFile string) ([]config.Gateway, error) {
+	// Without the key, a URL has the path and query of the backup, or a placeholder with which no node starts.
+	var archiveKeys [][32]byte
+	keys, _ := blobstore.ReadKeys(archiveKeyFile)
+	for _, key := range keys {
+		archiveKeys = append(archiveKeys, key)
+	}
 	current, currentUnixNanos := slices.Clone(manifest.Cluster.Gateways), int64(0)
 	retentionByName := map[string]config.Duration{}
 	for _, p := range partitions {
@@ -21,7 +28,7 @@ func readCurrentGateways(manifest *Manifest, partitions []*restoredPartition) ([
 		} else if encoded == nil {
 			continue
 		}
-		logged, err := config.DecodeGateways(encoded, manifest.Cluster.Gateways)
+		logged, err := config.DecodeGateways(encoded, manifest.Cluster.Gateways, archiveKeys)
 		if err != nil {
 			return nil, fmt.Errorf("decode the logged gateways: %w", err)
 		}

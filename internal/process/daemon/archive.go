@@ -5,6 +5,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/nivara-health/quorate/internal/process/blobstore"
 	"github.com/nivara-health/quorate/internal/process/bootstrap"
 	"github.com/nivara-health/quorate/internal/process/ledger"
 	"github.com/nivara-health/quorate/internal/process/successor"
@@ -19,6 +20,13 @@ const (
 // openArchive returns the node's archive, and a function that cancels its requests and closes it.
 func (i *instance) openArchive() (archive *checkpoint.Archive, closeArchive func(), err error) {
 	configuration := i.config.Archive
+	keys, err := blobstore.ReadKeys(configuration.KeyFile)
+	if err != nil {
+		return nil, nil, err
+	}
+	for index := range i.config.Cluster.Gateways {
+		i.config.Cluster.Gateways[index].SealTargets(keys[0])
+	}
 	ctx, cancel := context.WithCancel(context.Background())
 	client, err := ledger.OpenNodeArchive(ctx, i.config)
 	if err != nil {

@@ -142,6 +142,7 @@ func CompleteGateway(gateway config.Gateway) config.Gateway {
 		BulkURL:           gateway.BulkURL,
 		LookupURL:         gateway.LookupURL,
 		ListURL:           gateway.ListURL,
+		AllowsPlainHTTP:   gateway.AllowsPlainHTTP,
 		KeyRetention:      config.Duration(DefaultGatewayKeyRetention),
 		RequestTimeout:    config.Duration(DefaultGatewayRequestTimeout),
 		RequestsPerSecond: DefaultGatewayRequestsPerSecond,
