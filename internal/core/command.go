@@ -193,8 +193,7 @@ func (co *coordinator) applyMessage(encoded []byte, sender uint32) {
 		co.sends.QueueForwardedSend(message.GetSend(), sender)
 	case err == nil && message.GetSendBacklog() != nil:
 		co.sends.RecordPeerBacklog(message.GetSendBacklog())
-	case err == nil && message.GetExpiredDependents() != nil:
-		co.sweeper.ApplyDependents(message.GetExpiredDependents())
+	case err == nil && co.sweeper.ApplyMessage(message):
 	case err == nil && (message.GetJobDirective() != nil || message.GetJobReport() != nil):
 		co.jobs.ApplyMessage(message, group.ID(sender))
 	case err == nil && message.GetReferenceUpdate() != nil:

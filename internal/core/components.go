@@ -61,9 +61,10 @@ func newMachine(config Config) *Machine {
 	m.indexes = index.NewTable(base, &m.modules)
 	m.floors = expiry.NewFloors(base, &m.modules)
 	m.sweeper = expiry.NewSweeper(base, expiry.Config{
-		Floors: &m.floors, Modules: &m.modules, Holds: &m.holds, Outboxes: &m.outboxes, Channels: &m.channels, Ledger: &m.ledger, Runner: &m.runner,
+		Floors: &m.floors, Lineage: &m.lineage, Holds: &m.holds, Outboxes: &m.outboxes, Channels: &m.channels, Ledger: &m.ledger, Runner: &m.runner,
 		Payments: &m.payments,
 	})
+	m.store.InvalidateMark = m.sweeper.InvalidateMark
 	m.jobs.Init(base, jobs.Config{Modules: &m.modules, Holds: &m.holds, Channels: &m.channels, Sends: &m.sends, Indexes: &m.indexes})
 	m.committer = committer{
 		partition: config.Partition, store: &m.store, entry: &m.entry, lineage: &m.lineage, ledger: &m.ledger,

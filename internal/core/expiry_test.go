@@ -34,6 +34,7 @@ type expiringCluster struct{ *testCluster }
 func newExpiringCluster(t *testing.T) expiringCluster {
 	c := expiringCluster{newTestCluster(t, 0, 1)}
 	c.deployArtifact(coretest.NewExpiringArtifact(1))
+	c.checksInvariants = true
 	return c
 }
 
@@ -124,7 +125,7 @@ func TestFloorNeverFallsAndStopsWithTheRetention(t *testing.T) {
 	c.applyStep(0)
 	require.Equal(t, floor, c.getExpiry(0).FloorUnixNanos)
 	require.True(t, c.hasRow("a/1", "old"))
-	require.Nil(t, c.partitions[0].floors.FindDueStep(c.unixNanos))
+	require.Nil(t, c.partitions[0].floors.FindDueStep(c.unixNanos, nil))
 }
 
 func TestClockJumpExpiresNothingEarly(t *testing.T) {
@@ -282,8 +283,8 @@ func TestPassTakesBoundedStepsAcrossRestarts(t *testing.T) {
 	c.reopen(0)
 	require.Equal(t, 2+3, c.runPass(0))
 	require.EqualValues(t, oldCount, c.getExpiry(0).ExpiredRowCount)
-	require.Nil(t, c.partitions[0].floors.FindDueStep(c.unixNanos))
-	require.NotNil(t, c.partitions[0].floors.FindDueStep(c.unixNanos+int64(time.Minute)))
+	require.Nil(t, c.partitions[0].floors.FindDueStep(c.unixNanos, nil))
+	require.NotNil(t, c.partitions[0].floors.FindDueStep(c.unixNanos+int64(time.Minute), nil))
 }
 
 func TestUndatedRowIsAsYoungAsItCanBe(t *testing.T) {
@@ -305,26 +306,45 @@ func TestUndatedRowIsAsYoungAsItCanBe(t *testing.T) {
 	require.True(t, c.hasRow("a/1", "live"))
 }
 
-func TestEffectKeyExpiresByTheTimeOfItsResult(t *testing.T) {
+func TestEffectKeyExpiresByItsDateAndTheTimeOfItsResult(t *testing.T) {
 	c := newExpiringCluster(t)
+	c.setRetention(rowRetention, 0)
+	c.run("emit:a/1:late_result/"+c.formatToday()+" emit:a/1:late_date/2999-01-01 emit:a/1:unfinished/"+c.formatToday(), "a/1")
+	c.advanceTime(3 * rowRetention)
+	for _, intent := range c.listIntents(0, true)[:2] {
+		c.reportResult(0, intent, wire.EffectOutcome_EFFECT_OUTCOME_DECLINED)
+	}
+	finishUnixNanos := c.unixNanos
+	require.Equal(t, 3, c.countKeysAfter(rowRetention+time.Duration(expiry.KeyGraceNanos)-time.Second))
+	require.Zero(t, c.listEffectKeys().ExpiredKeyUnixNanos)
+	require.Equal(t, 2, c.countKeysAfter(3*time.Second))
+	require.GreaterOrEqual(t, c.listEffectKeys().ExpiredKeyUnixNanos, finishUnixNanos)
+	require.Equal(t, 2, c.countKeysAfter(100*rowRetention))
+	require.Contains(t, c.listEffectKeys().Keys, c.listIntents(0, true)[0].Key)
+}
+
+func (c expiringCluster) countKeysAfter(duration time.Duration) int {
+	c.advanceTime(duration)
+	c.runPass(0)
+	return len(c.listEffectKeys().Keys)
+}
+
+func TestEffectKeyExpiresByTheTimeOfItsResultUnderProtocol4(t *testing.T) {
+	c := expiringCluster{newTestClusterAtVersion(t, version.Fourth, 0, 1)}
+	c.deployArtifact(coretest.NewExpiringArtifact(1))
 	c.run("emit:a/1:earlier put:a/1:keep:1", "a/1")
 	c.reportResult(0, c.listIntents(0, true)[0], wire.EffectOutcome_EFFECT_OUTCOME_APPLIED)
 	c.run("emit:a/1:unfinished_earlier", "a/1")
 	c.setRetention(rowRetention, 0)
 	c.run("emit:a/1:unfinished", "a/1")
-	countKeysAfter := func(duration time.Duration) int {
-		c.advanceTime(duration)
-		c.runPass(0)
-		return len(c.listEffectKeys().Keys)
-	}
-	require.Equal(t, 3, countKeysAfter(2*rowRetention), "the undated key of a pending intent looks like any other")
+	require.Equal(t, 3, c.countKeysAfter(2*rowRetention), "the undated key of a pending intent looks like any other")
 	require.Zero(t, c.listEffectKeys().ExpiredKeyUnixNanos)
 
 	c.reportResult(0, c.listIntents(0, true)[0], wire.EffectOutcome_EFFECT_OUTCOME_DECLINED)
 	finishUnixNanos := c.unixNanos
-	require.Equal(t, 2, countKeysAfter(0))
-	require.Equal(t, 2, countKeysAfter(rowRetention+time.Duration(expiry.KeyGraceNanos)-time.Second))
-	require.Equal(t, 1, countKeysAfter(3*time.Second))
+	require.Equal(t, 2, c.countKeysAfter(0))
+	require.Equal(t, 2, c.countKeysAfter(rowRetention+time.Duration(expiry.KeyGraceNanos)-time.Second))
+	require.Equal(t, 1, c.countKeysAfter(3*time.Second))
 	require.GreaterOrEqual(t, c.listEffectKeys().ExpiredKeyUnixNanos, finishUnixNanos)
 	require.Equal(t, []string{c.listIntents(0, true)[0].Key}, c.listEffectKeys().Keys)
 }

@@ -325,14 +325,9 @@ func TestPaymentIsNotTrackedBelowProtocolFour(t *testing.T) {
 
 func TestKeyOfATrackedPaymentDoesNotExpire(t *testing.T) {
 	expiring := newExpiringCluster(t)
-	artifact, manifest := coretest.NewExpiringArtifact(1), &wire.Manifest{}
-	require.NoError(t, manifest.UnmarshalVT(artifact.Manifest))
-	addSettlement(manifest)
-	artifact.Manifest = wire.Marshal(manifest)
-	expiring.deployArtifact(artifact)
-	expiring.run("emit:a/1:undated put:a/1:keep:1", "a/1")
+	expiring.deployArtifact(expiring.changeExpiringArtifact(addSettlement))
 	expiring.setRetention(rowRetention, 0)
-	expiring.run("emit:a/1:dated", "a/1")
+	expiring.run("emit:a/1:first/"+expiring.formatToday()+" emit:a/1:second/"+expiring.formatToday(), "a/1")
 	intents := expiring.listIntents(0, true)
 	countKeysLater := func() int {
 		expiring.advanceTime(10 * rowRetention)

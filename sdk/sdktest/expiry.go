@@ -10,6 +10,7 @@ import (
 	"unsafe"
 
 	"github.com/nivara-health/quorate/sdk"
+	"github.com/nivara-health/quorate/sdk/effectdate"
 	"github.com/nivara-health/quorate/sdk/internal/codec"
 	"github.com/nivara-health/quorate/sdk/internal/guest"
 	"github.com/nivara-health/quorate/sdk/limits"
@@ -54,9 +55,15 @@ func (h *Harness) ExpireRows() (deletedCount int) {
 	return rowCount - len(h.rows)
 }
 
+// isExpiredKey reports whether a cluster may have deleted businessKey, and so refuses it.
+func (h *Harness) isExpiredKey(entityType, businessKey string) bool {
+	endUnixSeconds, isDated := effectdate.ParseEnd(businessKey)
+	return isDated && h.expiry.floorUnixSeconds != 0 && endUnixSeconds < h.expiry.floorUnixSeconds && slices.Contains(h.program.ExpiringKeyTypes, entityType)
+}
+
 func (h *Harness) tryDeleteDependent(dependent sdk.DependentRow) bool {
 	address := rowAddress{dependent.Entity, dependent.Table, dependent.Key}
-	if _, found := h.rows[address]; found && dependent.NeedsCheck && h.findExpiry(address) != nil {
+	if _, found := h.rows[address]; found && dependent.NeedsCheck {
 		decision := h.offerRow(address)
 		if decision.Keep {
 			return false
@@ -115,6 +122,9 @@ func (h *Harness) offerRow(address rowAddress) (decision sdk.ExpiryDecision) {
 		entityType, _, _ := strings.Cut(dependent.Entity, ":")
 		if h.program.FindTable(entityType, dependent.Table) == nil || validateEntity(dependent.Entity) != nil || len(dependent.Key) > sdk.MaxKeyBytes {
 			h.t.Fatalf("sdktest: expiry handler %q names a dependent in table %q that is no valid row of the module", handler.Name, dependent.Table)
+		}
+		if dependent.NeedsCheck && h.findExpiry(rowAddress{dependent.Entity, dependent.Table, dependent.Key}) == nil {
+			h.t.Fatalf("sdktest: expiry handler %q names a dependent with NeedsCheck in table %q, which has no expiry handler", handler.Name, dependent.Table)
 		}
 	}
 	return decision

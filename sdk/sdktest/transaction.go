@@ -146,6 +146,7 @@ func (t *transaction) Emit(entity, effectName, businessKey, payload string) {
 	key := sdk.EffectKey(effectName, entity, businessKey)
 	t.enforceRule(!t.harness.usedEffectKeys[key] && !slices.ContainsFunc(t.intents, func(intent Intent) bool { return intent.Key == key }),
 		"effect %q was already emitted with this business key", effectName)
+	t.enforceRule(!t.harness.isExpiredKey(entityType, businessKey), "the business key of effect %q ends with a date below the expiry floor", effectName)
 	t.enforceRule(len(t.intents) < limits.MaxIntentCount, "the handler emits more than %d intents", limits.MaxIntentCount)
 	// The runtime reads the entity's record of used keys.
 	t.recordUndeclaredRead(entity, fmt.Sprintf("%s key of effect %s", entity, effectName))

@@ -61,6 +61,8 @@ func (p *Provider) payIncrease(ctx *sdk.Context, claim *ClaimReference, row *pro
 		return errLedgerOverflow
 	case len(row.Corrections) >= maxCorrectionCount:
 		return sdk.Reject("invalid_claim", "claim_id has 100 replacements with a payout, which is the limit")
+	case isKeyDateExpired(ctx, row.KeyDate):
+		return sdk.Reject("filing_limit", "the claim's first service_date is below the expiry floor, so no increase can be paid")
 	}
 	p.PayoutIssuedCents += payout.AmountCents
 	row.Corrections = append(row.Corrections,

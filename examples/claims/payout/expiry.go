@@ -5,6 +5,7 @@ package payout
 import (
 	"slices"
 
+	"github.com/nivara-health/quorate/examples/claims/eligibility"
 	"github.com/nivara-health/quorate/sdk"
 )
 
@@ -26,6 +27,12 @@ func (t ServiceTime) getKeyDate(ctx *sdk.Context) string {
 		return ""
 	}
 	return t.Date
+}
+
+// isKeyDateExpired reports whether the runtime refuses the keys that end with keyDate, which may be empty.
+func isKeyDateExpired(ctx *sdk.Context, keyDate string) bool {
+	date, err := eligibility.ParseDate("service_date", keyDate)
+	return err == nil && date.GetEndUnixSeconds() < ctx.GetExpiryFloor()
 }
 
 // NewExpiryHandler returns the handler by which a provider's claim expires, together with the member's row that nameMemberRow returns.

@@ -2555,6 +2555,8 @@ type Metadata struct {
 	Expiries []*ExpiryState `protobuf:"bytes,400,rep,name=expiries,proto3" json:"expiries,omitempty"`
 	// From protocol 4: the finished keys before this log time have been deleted.
 	FinishedKeysUnixNanos int64 `protobuf:"varint,401,opt,name=finished_keys_unix_nanos,json=finishedKeysUnixNanos,proto3" json:"finished_keys_unix_nanos,omitempty"`
+	// From protocol 5: AwaitedTimes counts exactly the intents and tracked payments whose store keys precede this one.
+	AwaitedCursor []byte `protobuf:"bytes,402,opt,name=awaited_cursor,json=awaitedCursor,proto3" json:"awaited_cursor,omitempty"`
 	// Those that no item has named yet. From protocol 5.
 	JobCancellations *JobCancellations `protobuf:"bytes,531,opt,name=job_cancellations,json=jobCancellations,proto3" json:"job_cancellations,omitempty"`
 	unknownFields    protoimpl.UnknownFields
@@ -2841,6 +2843,13 @@ func (x *Metadata) GetFinishedKeysUnixNanos() int64 {
 		return x.FinishedKeysUnixNanos
 	}
 	return 0
+}
+
+func (x *Metadata) GetAwaitedCursor() []byte {
+	if x != nil {
+		return x.AwaitedCursor
+	}
+	return nil
 }
 
 func (x *Metadata) GetJobCancellations() *JobCancellations {
@@ -3888,10 +3897,8 @@ type ExpiryState struct {
 	// The stored DependentMarks, and the last serial.
 	MarkCount      uint64 `protobuf:"varint,7,opt,name=mark_count,json=markCount,proto3" json:"mark_count,omitempty"`
 	LastMarkSerial uint64 `protobuf:"varint,8,opt,name=last_mark_serial,json=lastMarkSerial,proto3" json:"last_mark_serial,omitempty"`
-	// AwaitedTimes counts exactly the intents and tracked payments whose store keys precede this one.
-	AwaitedCursor []byte `protobuf:"bytes,9,opt,name=awaited_cursor,json=awaitedCursor,proto3" json:"awaited_cursor,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ExpiryState) Reset() {
@@ -3978,13 +3985,6 @@ func (x *ExpiryState) GetLastMarkSerial() uint64 {
 		return x.LastMarkSerial
 	}
 	return 0
-}
-
-func (x *ExpiryState) GetAwaitedCursor() []byte {
-	if x != nil {
-		return x.AwaitedCursor
-	}
-	return nil
 }
 
 // FullScrubStep hashes the next keys of a FullScrub into the output digest.
@@ -5800,7 +5800,7 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\tlog_index\x18\x02 \x01(\x04R\blogIndex\x12\x1b\n" +
 	"\ttree_size\x18\x03 \x01(\x04R\btreeSize\x12\x1d\n" +
 	"\n" +
-	"audit_root\x18\x04 \x01(\fR\tauditRoot\"\xe4\x0e\n" +
+	"audit_root\x18\x04 \x01(\fR\tauditRoot\"\x8c\x0f\n" +
 	"\bMetadata\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12$\n" +
 	"\x0elog_unix_nanos\x18\x02 \x01(\x03R\flogUnixNanos\x12(\n" +
@@ -5840,7 +5840,8 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\x19period_dedup_record_count\x18\xfd\x02 \x01(\x04R\x16periodDedupRecordCount\x12+\n" +
 	"\x11round_trip_millis\x18\xa4\x03 \x01(\rR\x0froundTripMillis\x129\n" +
 	"\bexpiries\x18\x90\x03 \x03(\v2\x1c.quorate.core.v1.ExpiryStateR\bexpiries\x128\n" +
-	"\x18finished_keys_unix_nanos\x18\x91\x03 \x01(\x03R\x15finishedKeysUnixNanos\x12O\n" +
+	"\x18finished_keys_unix_nanos\x18\x91\x03 \x01(\x03R\x15finishedKeysUnixNanos\x12&\n" +
+	"\x0eawaited_cursor\x18\x92\x03 \x01(\fR\rawaitedCursor\x12O\n" +
 	"\x11job_cancellations\x18\x93\x04 \x01(\v2!.quorate.core.v1.JobCancellationsR\x10jobCancellations\"e\n" +
 	"\vSendBacklog\x12#\n" +
 	"\rsender_module\x18\x01 \x01(\tR\fsenderModule\x12\x12\n" +
@@ -5915,7 +5916,7 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\x06counts\x18\x02 \x03(\x04R\x06counts\"u\n" +
 	"\x11ExpiredDependents\x122\n" +
 	"\x05floor\x18\x01 \x01(\v2\x1c.quorate.core.v1.ExpiryFloorR\x05floor\x12,\n" +
-	"\x04rows\x18\x02 \x03(\v2\x18.quorate.v1.DependentRowR\x04rows\"\xe3\x02\n" +
+	"\x04rows\x18\x02 \x03(\v2\x18.quorate.v1.DependentRowR\x04rows\"\xbc\x02\n" +
 	"\vExpiryState\x120\n" +
 	"\x06status\x18\x01 \x01(\v2\x18.quorate.v1.ExpiryStatusR\x06status\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\fR\x06cursor\x12#\n" +
@@ -5925,8 +5926,7 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\x0eexpiring_names\x18\x06 \x03(\tR\rexpiringNames\x12\x1d\n" +
 	"\n" +
 	"mark_count\x18\a \x01(\x04R\tmarkCount\x12(\n" +
-	"\x10last_mark_serial\x18\b \x01(\x04R\x0elastMarkSerial\x12%\n" +
-	"\x0eawaited_cursor\x18\t \x01(\fR\rawaitedCursor\"\x0f\n" +
+	"\x10last_mark_serial\x18\b \x01(\x04R\x0elastMarkSerial\"\x0f\n" +
 	"\rFullScrubStep\"c\n" +
 	"\tFullScrub\x12\x1f\n" +
 	"\vfirst_index\x18\x01 \x01(\x04R\n" +

@@ -1117,6 +1117,11 @@ func (m *Metadata) CloneVT() *Metadata {
 		}
 		r.Expiries = tmpContainer
 	}
+	if rhs := m.AwaitedCursor; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.AwaitedCursor = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1565,11 +1570,6 @@ func (m *ExpiryState) CloneVT() *ExpiryState {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
 		r.ExpiringNames = tmpContainer
-	}
-	if rhs := m.AwaitedCursor; rhs != nil {
-		tmpBytes := make([]byte, len(rhs))
-		copy(tmpBytes, rhs)
-		r.AwaitedCursor = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -4581,6 +4581,15 @@ func (m *Metadata) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
+	if len(m.AwaitedCursor) > 0 {
+		i -= len(m.AwaitedCursor)
+		copy(dAtA[i:], m.AwaitedCursor)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.AwaitedCursor)))
+		i--
+		dAtA[i] = 0x19
+		i--
+		dAtA[i] = 0x92
+	}
 	if m.FinishedKeysUnixNanos != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FinishedKeysUnixNanos))
 		i--
@@ -5911,13 +5920,6 @@ func (m *ExpiryState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if len(m.AwaitedCursor) > 0 {
-		i -= len(m.AwaitedCursor)
-		copy(dAtA[i:], m.AwaitedCursor)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.AwaitedCursor)))
-		i--
-		dAtA[i] = 0x4a
 	}
 	if m.LastMarkSerial != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastMarkSerial))
@@ -8725,6 +8727,10 @@ func (m *Metadata) SizeVT() (n int) {
 	if m.FinishedKeysUnixNanos != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FinishedKeysUnixNanos))
 	}
+	l = len(m.AwaitedCursor)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	if m.RoundTripMillis != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RoundTripMillis))
 	}
@@ -9151,10 +9157,6 @@ func (m *ExpiryState) SizeVT() (n int) {
 	}
 	if m.LastMarkSerial != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastMarkSerial))
-	}
-	l = len(m.AwaitedCursor)
-	if l > 0 {
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -16648,6 +16650,40 @@ func (m *Metadata) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 402:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitedCursor", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AwaitedCursor = append(m.AwaitedCursor[:0], dAtA[iNdEx:postIndex]...)
+			if m.AwaitedCursor == nil {
+				m.AwaitedCursor = []byte{}
+			}
+			iNdEx = postIndex
 		case 420:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RoundTripMillis", wireType)
@@ -19240,40 +19276,6 @@ func (m *ExpiryState) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 9:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AwaitedCursor", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.AwaitedCursor = append(m.AwaitedCursor[:0], dAtA[iNdEx:postIndex]...)
-			if m.AwaitedCursor == nil {
-				m.AwaitedCursor = []byte{}
-			}
-			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -29688,6 +29690,37 @@ func (m *Metadata) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 402:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitedCursor", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AwaitedCursor = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
 		case 420:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RoundTripMillis", wireType)
@@ -32279,37 +32312,6 @@ func (m *ExpiryState) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 9:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AwaitedCursor", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.AwaitedCursor = dAtA[iNdEx:postIndex]
-			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -30,7 +30,7 @@ func NewExpiringArtifact(timeFieldNumber uint32) *wire.Artifact {
 	}
 	manifest.EntityTypes[0].Tables[0].Row = []*wire.Field{newTime(1), schematest.NewString(2, "action"), newTime(3)}
 	manifest.Expiries = []*wire.TableExpiry{{EntityType: entityType, Table: string(table), TimeField: newTime(timeFieldNumber).Name, Handler: "expire"}}
-	manifest.ExpiringKeyTypes = []string{entityType}
+	manifest.ExpiringKeyTypes, manifest.HasDatedKeys = []string{entityType}, true
 	artifact.Manifest = wire.Marshal(manifest)
 	return artifact
 }

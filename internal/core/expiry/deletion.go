@@ -1,14 +1,12 @@
 package expiry
 
-// A dependent row is deleted after its owner, in the same entry if it is local and unlocked. Otherwise a channel message
-// or a stored record names it until it is gone. A transaction would do the same at the cost of a second command for each row.
+// A row is deleted only in an entry in which all of these hold: the active version has judged it, no attempt locks its
+// entity, and no unfinished payment awaits it. Whatever fails one of them stays for the next pass.
 
 import (
 	"bytes"
-	"maps"
 	"slices"
 
-	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/kv"
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/auditlog"
@@ -19,6 +17,7 @@ import (
 	"github.com/nivara-health/quorate/internal/library/audit"
 	"github.com/nivara-health/quorate/internal/library/placement"
 	"github.com/nivara-health/quorate/internal/library/schema"
+	"github.com/nivara-health/quorate/internal/library/version"
 	"github.com/nivara-health/quorate/sdk/limits"
 )
 
@@ -26,10 +25,13 @@ import (
 type deletion struct {
 	*Sweeper
 	expiry *corepb.ExpiryState
-	// version is the active one, or nil if that has no expiry handler.
-	version      *modules.Version
-	outcome      corepb.Outcome
-	remoteRows   map[group.ID][]*wire.DependentRow
+	// version is the active one, or nil if that may not run under the floor.
+	version *modules.Version
+	// isChecked is false below version.CheckedExpiry.
+	isChecked, isMessage bool
+	outcome              corepb.Outcome
+	// rounds are those that the step begins, one for each route.
+	rounds       []*corepb.ExpiryRound
 	consumedFuel uint64
 	// hasDeletedDatedDependent is true if a row that the step has found may be gone. Otherwise none is read again.
 	hasDeletedDatedDependent bool
@@ -40,15 +42,19 @@ type deletion struct {
 }
 
 func (s *Sweeper) beginDeletion(expiry *corepb.ExpiryState) *deletion {
-	d := &deletion{Sweeper: s, expiry: expiry, remoteRows: map[group.ID][]*wire.DependentRow{}}
-	if active := s.Modules.GetActiveVersion(expiry.Status.Module); active != nil && active.HasExpiry() {
-		d.version = active
+	return &deletion{
+		Sweeper: s, expiry: expiry, version: s.Floors.findJudgingVersion(expiry), isChecked: version.CheckedExpiry.AppliesAt(s.base.Metadata.Version),
 	}
-	return d
 }
 
-func (d *deletion) makeDependentKey(rowKey []byte) []byte {
-	return slices.Concat([]byte{state.DependentPrefix}, []byte(d.expiry.Status.Module), []byte{0}, rowKey)
+// beginMessage adopts the floor of the message's sender.
+func (s *Sweeper) beginMessage(floor *corepb.ExpiryFloor) *deletion {
+	s.Floors.AdoptFloors(floor)
+	d := s.beginDeletion(state.FindExpiry(s.base.Metadata, floor.GetModule()))
+	if d.isMessage = true; d.isChecked {
+		s.Outboxes.CountEarlierIntents()
+	}
+	return d
 }
 
 func makeRowKey(row *wire.DependentRow) []byte {
@@ -62,19 +68,36 @@ func (d *deletion) getRowTime(declared *schema.TableExpiry, stored []byte) (unix
 	return unixSeconds
 }
 
-// offerRow returns nil unless the row under key, whose value is stored, may be deleted. A row that is gone, or has no handler, has no dependents.
+// isBelowFloor accepts a nil declared.
+func (d *deletion) isBelowFloor(declared *schema.TableExpiry, stored []byte) bool {
+	return declared != nil && declared.TimeField != "" && d.getRowTime(declared, stored) < d.expiry.Status.FloorUnixNanos/state.NanosPerSecond
+}
+
+// findExpiry returns nil unless the table of the row under key has an expiry handler.
+func (d *deletion) findExpiry(key []byte) *schema.TableExpiry {
+	entityType, _ := placement.ParseEntity(state.GetRowEntity(key))
+	return d.version.FindExpiry(entityType, string(state.GetRowTable(key)))
+}
+
+// hasFuel reports whether another handler may run. An entry can have any number of messages, so those share its budget.
+func (d *deletion) hasFuel() bool {
+	return d.consumedFuel < 2*runner.ShortRunFuel && !(d.isMessage && d.base.Entry.Budget.IsSpent(state.WorkMessages))
+}
+
+// offerRow returns nil unless the handler of its table lets the row under key, whose value is stored, expire.
 func (d *deletion) offerRow(key, stored []byte) *wire.ExpiryDecision {
-	entity, table, decision := state.GetRowEntity(key), state.GetRowTable(key), &wire.ExpiryDecision{}
-	entityType, entityID := placement.ParseEntity(entity)
-	declared := d.version.FindExpiry(entityType, string(table))
-	if declared == nil || stored == nil {
-		return decision
+	entity, declared, decision := state.GetRowEntity(key), d.findExpiry(key), &wire.ExpiryDecision{}
+	if declared == nil {
+		return nil
 	}
-	request := wire.ExpiryRequest{Row: stored[1:], EntityId: entityID, Key: key[3+len(entity)+len(table):], UnixSeconds: d.getRowTime(declared, stored)}
+	_, entityID := placement.ParseEntity(entity)
+	request := wire.ExpiryRequest{Row: stored[1:], EntityId: entityID, Key: key[3+len(entity)+len(declared.Table):], UnixSeconds: d.getRowTime(declared, stored)}
 	d.command, d.declared[0] = wire.Command{Payload: wire.Marshal(&request), Home: entity}, schema.Access{Entity: entity}
 	d.call = runner.Call{Command: &d.command, Version: d.version, Handler: declared.Handler, Declared: d.declared[:], IsAllLocal: true}
 	outcome := d.Runner.RunShortHandler(&d.call, state.GetRunTime(d.base.Metadata), audit.Hash{})
-	d.consumedFuel += d.Runner.GetConsumedFuel()
+	if d.consumedFuel += d.Runner.GetConsumedFuel(); d.isMessage && d.isChecked {
+		d.base.Entry.Budget.ChargeRun(state.WorkMessages, outcome, d.Runner.GetConsumedFuel())
+	}
 	if outcome.Status != corepb.OutcomeStatus_OUTCOME_STATUS_COMMITTED || outcome.Rejection != nil ||
 		len(outcome.Writes)+len(outcome.Intents)+len(outcome.Sends) > 0 || decision.UnmarshalVT(outcome.Result) != nil ||
 		len(decision.Dependents) > limits.MaxDependentRowCount || slices.ContainsFunc(decision.Dependents, d.isInvalidDependent) {
@@ -87,11 +110,12 @@ func (d *deletion) offerRow(key, stored []byte) *wire.ExpiryDecision {
 	return decision
 }
 
-// isInvalidDependent confines a handler to the tables of its module.
+// isInvalidDependent confines a handler to the tables of its module, and to the checks that it has.
 func (d *deletion) isInvalidDependent(row *wire.DependentRow) bool {
 	entityType, entityID := placement.ParseEntity(row.Entity)
 	table := d.version.GetTables(entityType)[row.Table]
-	return table == nil || table.Kind == wire.TableKind_TABLE_KIND_REFERENCE || placement.ValidateEntityID(entityID) != nil || len(row.Key) > limits.MaxKeyBytes
+	return table == nil || table.Kind == wire.TableKind_TABLE_KIND_REFERENCE || placement.ValidateEntityID(entityID) != nil || len(row.Key) > limits.MaxKeyBytes ||
+		d.isChecked && row.NeedsCheck && d.version.FindExpiry(entityType, row.Table) == nil
 }
 
 // isUnreachable keeps the channel to a partition that is down from growing by a message for each step.
@@ -99,60 +123,90 @@ func (d *deletion) isUnreachable(row *wire.DependentRow) bool {
 	return slices.Contains(d.base.Entry.OverduePeers, uint32(d.base.Locator.GetPartition(row.Entity)))
 }
 
-// tryDeleteOwner reports whether a row that the step has found below the floor is gone.
-func (d *deletion) tryDeleteOwner(key, stored []byte) bool {
-	if d.hasDeletedDatedDependent && d.base.Store.Get(key) == nil {
-		return true
-	}
-	if d.Holds.IsLocked(state.GetRowEntity(key)) {
-		return false
+// isInUse reports whether a row of entity with the time unixSeconds must stay, whatever its handler says.
+func (d *deletion) isInUse(entity string, unixSeconds int64) bool {
+	return d.Holds.IsLocked(entity) || d.Outboxes.IsRowAwaited(entity, unixSeconds)
+}
+
+func (d *deletion) isDeletedAsDependent(key []byte) bool {
+	return d.hasDeletedDatedDependent && d.base.Store.Get(key) == nil
+}
+
+// judgeOwner returns nil unless the row under key, which is below the floor, may be deleted now.
+func (d *deletion) judgeOwner(key, stored []byte) *corepb.ExpiringOwner {
+	unixSeconds := d.getRowTime(d.findExpiry(key), stored)
+	if d.isInUse(state.GetRowEntity(key), unixSeconds) {
+		return nil
 	}
 	decision := d.offerRow(key, stored)
-	if decision == nil || slices.ContainsFunc(decision.Dependents, d.isUnreachable) {
+	if decision == nil {
+		return nil
+	}
+	owner := &corepb.ExpiringOwner{RowKey: key}
+	for _, row := range decision.Dependents {
+		owner.Dependents = append(owner.Dependents, &corepb.DependentMark{Row: row, UnixSeconds: unixSeconds})
+	}
+	return owner
+}
+
+// tryDeleteOwner reports whether a row that the step has found below the floor is gone, or has joined a round.
+func (d *deletion) tryDeleteOwner(key, stored []byte) bool {
+	if d.isDeletedAsDependent(key) {
+		return true
+	}
+	owner := d.judgeOwner(key, stored)
+	if owner == nil || slices.ContainsFunc(owner.Dependents, func(mark *corepb.DependentMark) bool { return d.isUnreachable(mark.Row) }) {
 		return false
 	}
-	d.deleteRow(key)
-	for _, dependent := range decision.Dependents {
-		if partition := d.base.Locator.GetPartition(dependent.Entity); partition == d.base.Partition {
-			d.deleteOrDefer(dependent)
-		} else {
-			d.remoteRows[partition] = append(d.remoteRows[partition], dependent)
-		}
+	if route := d.listRemotePartitions(owner); len(route) > 0 {
+		d.addToRound(owner, route)
+	} else {
+		d.deleteOwner(owner)
 	}
 	return true
 }
 
-func (d *deletion) deleteOrDefer(row *wire.DependentRow) {
-	if !d.tryDeleteDependent(row) {
-		d.base.Store.WriteRecord(d.makeDependentKey(makeRowKey(row)), row)
+// deleteOwner also takes its local dependents.
+func (d *deletion) deleteOwner(owner *corepb.ExpiringOwner) {
+	d.deleteRow(owner.RowKey)
+	for _, mark := range owner.Dependents {
+		if d.base.Locator.IsLocal(mark.Row.Entity) {
+			d.deleteOrMark(mark.Row, mark.UnixSeconds)
+		}
 	}
 }
 
-// tryDeleteDependent reads the row only for a check, since it is seldom in memory.
-func (d *deletion) tryDeleteDependent(row *wire.DependentRow) bool {
-	key := makeRowKey(row)
-	if d.version == nil || d.Holds.IsLocked(row.Entity) {
-		return false
-	}
-	if row.NeedsCheck {
-		if d.consumedFuel >= 2*runner.ShortRunFuel {
-			return false
-		}
-		decision := d.offerRow(key, d.base.Store.Get(key))
-		if decision == nil {
-			return false
-		}
-		if len(decision.Dependents) > 0 { // A chain could be of any length.
-			d.expiry.FailedRowCount++
-			return false
-		}
+// tryDeleteDependent reports whether the row of mark, whose owner has been deleted, is gone.
+func (d *deletion) tryDeleteDependent(mark *corepb.DependentMark) bool {
+	row, key := mark.Row, makeRowKey(mark.Row)
+	stored := d.base.Store.Get(key)
+	if stored == nil {
+		return true
 	}
 	entityType, _ := placement.ParseEntity(row.Entity)
-	if declared := d.version.FindExpiry(entityType, row.Table); declared != nil && declared.TimeField != "" {
+	if d.version == nil || d.version.GetTables(entityType)[row.Table] == nil || d.isInUse(row.Entity, mark.UnixSeconds) ||
+		row.NeedsCheck && !(d.hasFuel() && d.checkDependent(key, stored)) {
+		return false
+	}
+	d.deleteDependent(key)
+	return true
+}
+
+// checkDependent reports whether the handler of its own table lets the dependent under key expire.
+func (d *deletion) checkDependent(key, stored []byte) bool {
+	decision := d.offerRow(key, stored)
+	if len(decision.GetDependents()) > 0 { // A chain could be of any length.
+		d.expiry.FailedRowCount++
+		return false
+	}
+	return decision != nil
+}
+
+func (d *deletion) deleteDependent(key []byte) {
+	if declared := d.findExpiry(key); declared != nil && declared.TimeField != "" {
 		d.hasDeletedDatedDependent = true
 	}
 	d.deleteRow(key)
-	return true
 }
 
 func (d *deletion) deleteRow(key []byte) {
@@ -167,7 +221,7 @@ func (d *deletion) deleteKey(key []byte) {
 	d.outcome.Writes = append(d.outcome.Writes, write)
 }
 
-// commitDeletions appends the leaf, whose record in the change feed lists the deleted rows, and sends the remote dependents.
+// commitDeletions appends the leaf, whose record in the change feed lists the deleted rows.
 func (d *deletion) commitDeletions() {
 	if len(d.outcome.Writes) == 0 {
 		return
@@ -180,10 +234,5 @@ func (d *deletion) commitDeletions() {
 	})
 	if changes := d.Ledger.GetChangeLog(); changes.IsRecording {
 		changes.RecordChanges(&d.outcome)
-	}
-	for _, partition := range slices.Sorted(maps.Keys(d.remoteRows)) {
-		d.Channels.SendMessage(partition, &corepb.ChannelMessage{Body: &corepb.ChannelMessage_ExpiredDependents{ExpiredDependents: &corepb.ExpiredDependents{
-			Floor: &corepb.ExpiryFloor{Module: status.Module, UnixNanos: status.FloorUnixNanos}, Rows: d.remoteRows[partition],
-		}}})
 	}
 }

@@ -3,15 +3,19 @@
 // A floor only rises, and a row is deleted only below its partition's floor. Every message that shows the absence of a
 // row, or causes it, first raises the receiver's floor to the sender's. So a run that misses an expired row has a floor
 // above that row's time, and can refuse to repeat its command. journal/row-expiry.md has the whole argument.
+//
+// A floor comes with the names of the tables that expire under it, and a version that ignores one of those does not run.
 package expiry
 
 import (
+	"slices"
 	"strings"
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/core/modules"
 	"github.com/nivara-health/quorate/internal/core/state"
+	"github.com/nivara-health/quorate/internal/library/schema"
 	"github.com/nivara-health/quorate/internal/library/version"
 )
 
@@ -29,7 +33,14 @@ func NewFloors(base state.Base, versions *modules.Table) Floors {
 // AdvanceFloors lets each floor follow log time, but by no more than elapsedNanos, so that a clock that jumps ahead deletes nothing early.
 func (f *Floors) AdvanceFloors(elapsedNanos int64) {
 	for _, expiry := range f.metadata.Expiries {
-		if status := expiry.Status; status.RetentionNanos > 0 {
+		status := expiry.Status
+		// This follows the first setting, or the upgrade.
+		if len(expiry.ExpiringNames) == 0 && (status.RetentionNanos > 0 || status.ExpiredRowCount > 0) && version.CheckedExpiry.AppliesAt(f.metadata.Version) {
+			if active := f.modules.GetActiveVersion(status.Module); active != nil {
+				expiry.ExpiringNames = active.ListExpiringNames()
+			}
+		}
+		if status.RetentionNanos > 0 {
 			status.FloorUnixNanos = max(status.FloorUnixNanos, min(f.metadata.LogUnixNanos-status.RetentionNanos, status.FloorUnixNanos+elapsedNanos))
 		}
 	}
@@ -74,14 +85,39 @@ func (f *Floors) ApplySetting(setting *wire.ExpirySetting) state.Result {
 // AdoptFloors takes those of another partition.
 func (f *Floors) AdoptFloors(floors ...*corepb.ExpiryFloor) {
 	for _, floor := range floors {
-		f.raiseFloor(floor.GetModule(), floor.GetUnixNanos())
+		f.addExpiringNames(f.raiseFloor(floor.GetModule(), floor.GetUnixNanos()), floor.GetExpiringNames())
 	}
+}
+
+// addExpiringNames ends the runs of the versions that ignore one of names. Those may have written rows without a time until now.
+func (f *Floors) addExpiringNames(expiry *corepb.ExpiryState, names []string) {
+	for _, name := range names {
+		if index, isFound := slices.BinarySearch(expiry.ExpiringNames, name); !isFound {
+			expiry.ExpiringNames = slices.Insert(slices.Clip(expiry.ExpiringNames), index, strings.Clone(name))
+			if !schema.IsEffectKeyName(name) {
+				expiry.Status.UndatedUnixNanos = f.metadata.LogUnixNanos
+			}
+		}
+	}
+}
+
+// findJudgingVersion returns the active version of the module of expiry, or nil if that may not run under the floor.
+func (f *Floors) findJudgingVersion(expiry *corepb.ExpiryState) *modules.Version {
+	active := f.modules.GetActiveVersion(expiry.Status.Module)
+	if active == nil || !active.HasExpiry() || active.FindIgnoredExpiry(expiry.ExpiringNames, active.Module) != "" {
+		return nil
+	}
+	return active
+}
+
+func describeFloor(expiry *corepb.ExpiryState) *corepb.ExpiryFloor {
+	return &corepb.ExpiryFloor{Module: expiry.Status.Module, UnixNanos: expiry.Status.FloorUnixNanos, ExpiringNames: expiry.ExpiringNames}
 }
 
 // ListFloors returns nil if no module has one.
 func (f *Floors) ListFloors() (floors []*corepb.ExpiryFloor) {
 	for _, expiry := range f.metadata.Expiries {
-		floors = append(floors, &corepb.ExpiryFloor{Module: expiry.Status.Module, UnixNanos: expiry.Status.FloorUnixNanos})
+		floors = append(floors, describeFloor(expiry))
 	}
 	return floors
 }
@@ -94,15 +130,23 @@ func (f *Floors) RecordActivation(replaced, activated *modules.Version) {
 }
 
 // FindDueStep returns the step of the module whose pass has read the fewest rows, among those that are running or are due at unixNanos, or nil.
-func (f *Floors) FindDueStep(unixNanos int64) *corepb.Item {
+//
+// findDeployed, which may be nil or return nil, gives the last version that every partition has activated. No step ends the runs
+// of that version, so a deployment that lets a further table expire fails no command.
+func (f *Floors) FindDueStep(unixNanos int64, findDeployed func(module string) *schema.Module) *corepb.Item {
 	var due *wire.ExpiryStatus
 	var leastVisitedCount uint64
 	for _, expiry := range f.metadata.Expiries {
-		status, active := expiry.Status, f.modules.GetActiveVersion(expiry.Status.Module)
-		if status.RetentionNanos > 0 && status.NextPassUnixNanos <= unixNanos && active != nil && active.HasExpiry() &&
-			(due == nil || expiry.VisitedCount < leastVisitedCount) {
-			due, leastVisitedCount = status, expiry.VisitedCount
+		status, active := expiry.Status, f.findJudgingVersion(expiry)
+		if status.RetentionNanos == 0 || status.NextPassUnixNanos > unixNanos || active == nil || due != nil && expiry.VisitedCount >= leastVisitedCount {
+			continue
 		}
+		if findDeployed != nil {
+			if deployed := findDeployed(status.Module); deployed != nil && deployed.FindIgnoredExpiry(active.ListExpiringNames(), active.Module) != "" {
+				continue
+			}
+		}
+		due, leastVisitedCount = status, expiry.VisitedCount
 	}
 	if due == nil {
 		return nil

@@ -9,12 +9,11 @@ import (
 	"unsafe"
 
 	"github.com/nivara-health/quorate/internal/contract/kv"
-	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/auditlog"
 	"github.com/nivara-health/quorate/internal/core/channels"
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/core/holds"
-	"github.com/nivara-health/quorate/internal/core/modules"
+	"github.com/nivara-health/quorate/internal/core/lineage"
 	"github.com/nivara-health/quorate/internal/core/outbox"
 	"github.com/nivara-health/quorate/internal/core/runner"
 	"github.com/nivara-health/quorate/internal/core/state"
@@ -40,7 +39,7 @@ const (
 // Config has the components that a Sweeper uses.
 type Config struct {
 	Floors   *Floors
-	Modules  *modules.Table
+	Lineage  *lineage.Lineage
 	Holds    *holds.Table
 	Outboxes *outbox.Table
 	Payments *outbox.Payments
@@ -62,6 +61,15 @@ func resetPass(expiry *corepb.ExpiryState) {
 	expiry.Cursor, expiry.VisitedCount, expiry.KeptRowCount, expiry.FailedRowCount = nil, 0, 0, 0
 }
 
+// stepRules has what differs between a deletion and an uncheckedDeletion.
+type stepRules interface {
+	// newKeyFilter returns a function that reports whether the stored row of an effect key is due.
+	newKeyFilter() func(stored []byte) bool
+	tryDeleteStoredDependent(record *corepb.Row) bool
+	tryDeleteOwner(key, stored []byte) bool
+	sendMessages()
+}
+
 // ApplyStep continues the pass of module. A step that no longer applies only counts, so that its leader proposes the next.
 func (s *Sweeper) ApplyStep(module string) {
 	expiry := state.FindExpiry(s.base.Metadata, module)
@@ -73,15 +81,24 @@ func (s *Sweeper) ApplyStep(module string) {
 	if expiry.Status.RetentionNanos == 0 || d.version == nil {
 		return
 	}
-	due, nextKey := d.findDueRows()
+	var rules stepRules = d
+	if !d.isChecked {
+		rules = d.beginUnchecked()
+	} else if s.Floors.addExpiringNames(expiry, d.version.ListExpiringNames()); !s.Outboxes.CountEarlierIntents() {
+		return
+	}
+	due, nextKey := d.findDueRows(rules.newKeyFilter())
 	for _, row := range due {
 		if d.consumedFuel >= runner.ShortRunFuel {
 			nextKey = row.Key
 			break
 		}
-		d.expireRow(row)
+		if !d.tryExpireRow(rules, row) {
+			expiry.KeptRowCount++
+		}
 	}
 	d.commitDeletions()
+	rules.sendMessages()
 	if expiry.Cursor, expiry.Status.NextPassUnixNanos = nextKey, 0; nextKey == nil {
 		s.finishPass(expiry)
 	}
@@ -97,7 +114,7 @@ func (s *Sweeper) finishPass(expiry *corepb.ExpiryState) {
 
 // listPrefixes returns those of the keys that a pass reads, in order.
 func (d *deletion) listPrefixes() [][]byte {
-	prefixes := [][]byte{d.makeDependentKey(nil)}
+	prefixes := [][]byte{makeDependentKey(d.expiry, unmarkedKind, nil), makeDependentKey(d.expiry, markKind, nil)}
 	addEntityType := func(name string) { prefixes = append(prefixes, append([]byte{state.RowPrefix}, name+":"...)) }
 	for _, entityType := range d.version.Manifest.ExpiringKeyTypes {
 		addEntityType(entityType)
@@ -111,12 +128,19 @@ func (d *deletion) listPrefixes() [][]byte {
 	return slices.CompactFunc(prefixes, bytes.Equal)
 }
 
+// newKeyFilter accepts only a key with a date below the floor, because the runtime refuses to emit such a key.
+func (d *deletion) newKeyFilter() func(stored []byte) bool {
+	floorUnixNanos := d.expiry.Status.FloorUnixNanos
+	return func(stored []byte) bool {
+		finishedUnixNanos, _ := state.ParseKeyRow(stored)
+		endUnixSeconds, hasDate := state.ParseKeyDate(stored)
+		return d.version.Manifest.HasDatedKeys && hasDate && endUnixSeconds < floorUnixNanos/state.NanosPerSecond &&
+			finishedUnixNanos != 0 && finishedUnixNanos < floorUnixNanos-KeyGraceNanos
+	}
+}
+
 // findDueRows returns copies of the step's rows that are below the floor, and the key of the next step, or nil at the end.
-func (d *deletion) findDueRows() (due []*corepb.Row, nextKey []byte) {
-	status := d.expiry.Status
-	keyFloorUnixNanos := status.FloorUnixNanos - KeyGraceNanos
-	// An undated key does not show whether its intent has finished.
-	areUndatedKeysDue := status.UndatedUnixNanos < keyFloorUnixNanos && !d.Outboxes.HasIntentCreatedBy(status.UndatedUnixNanos)
+func (d *deletion) findDueRows(isKeyDue func(stored []byte) bool) (due []*corepb.Row, nextKey []byte) {
 	var visitedCount, visitedBytes, offeredCount int
 	for _, prefix := range d.listPrefixes() {
 		start, end := slices.MaxFunc([][]byte{prefix, d.expiry.Cursor}, bytes.Compare), kv.GetPrefixEnd(prefix)
@@ -133,13 +157,11 @@ func (d *deletion) findDueRows() (due []*corepb.Row, nextKey []byte) {
 			visitedCount, visitedBytes = visitedCount+1, visitedBytes+len(value)
 			isDue := key[0] == state.DependentPrefix
 			if table := state.GetRowTable(key); !isDue && len(table) == 0 {
-				if finishedUnixNanos, isDated := state.ParseKeyRow(value); hasExpiringKeys &&
-					(isDated && finishedUnixNanos != 0 && finishedUnixNanos < keyFloorUnixNanos || !isDated && areUndatedKeysDue) {
+				if hasExpiringKeys && isKeyDue(value) {
 					due = append(due, &corepb.Row{Key: bytes.Clone(key), Value: bytes.Clone(value)})
 				}
 			} else if !isDue {
-				declared := d.version.FindExpiry(entityType, unsafe.String(&table[0], len(table)))
-				isDue = declared != nil && declared.TimeField != "" && d.getRowTime(declared, value) < status.FloorUnixNanos/state.NanosPerSecond
+				isDue = d.isBelowFloor(d.version.FindExpiry(entityType, unsafe.String(&table[0], len(table))), value)
 			}
 			if isDue {
 				due, offeredCount = append(due, &corepb.Row{Key: bytes.Clone(key), Value: bytes.Clone(value)}), offeredCount+1
@@ -151,21 +173,13 @@ func (d *deletion) findDueRows() (due []*corepb.Row, nextKey []byte) {
 	return due, nextKey
 }
 
-// expireRow takes a result of findDueRows.
-func (d *deletion) expireRow(row *corepb.Row) {
+// tryExpireRow takes a result of findDueRows, and is false if it keeps a row of the module.
+func (d *deletion) tryExpireRow(rules stepRules, row *corepb.Row) bool {
 	switch status := d.expiry.Status; {
 	case row.Key[0] == state.DependentPrefix:
-		dependent := &wire.DependentRow{}
-		d.base.Store.DecodeRecord(row.Key, row.Value, dependent)
-		if d.tryDeleteDependent(dependent) {
-			d.base.Store.Delete(row.Key)
-		} else {
-			d.expiry.KeptRowCount++
-		}
+		return rules.tryDeleteStoredDependent(row)
 	case string(state.GetRowTable(row.Key)) != state.EffectKeyTable:
-		if !d.tryDeleteOwner(row.Key, row.Value) {
-			d.expiry.KeptRowCount++
-		}
+		return rules.tryDeleteOwner(row.Key, row.Value)
 	case !d.Holds.IsLocked(state.GetRowEntity(row.Key)) && !d.Payments.IsKeyTracked(row.Key[len(row.Key)-runner.EffectKeyHashBytes:]):
 		finishedUnixNanos, isDated := state.ParseKeyRow(row.Value)
 		if !isDated {
@@ -174,14 +188,5 @@ func (d *deletion) expireRow(row *corepb.Row) {
 		status.ExpiredKeyUnixNanos, status.ExpiredKeyCount = max(status.ExpiredKeyUnixNanos, finishedUnixNanos), status.ExpiredKeyCount+1
 		d.deleteKey(row.Key)
 	}
-}
-
-// ApplyDependents takes the message of a partition that has deleted their owners.
-func (s *Sweeper) ApplyDependents(message *corepb.ExpiredDependents) {
-	s.Floors.AdoptFloors(message.Floor)
-	d := s.beginDeletion(state.FindExpiry(s.base.Metadata, message.Floor.GetModule()))
-	for _, dependent := range message.Rows {
-		d.deleteOrDefer(dependent)
-	}
-	d.commitDeletions()
+	return true
 }

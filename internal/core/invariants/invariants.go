@@ -45,6 +45,8 @@ func Check(store kv.Store, memory Memory) error {
 	c.checkSendQueue()
 	c.checkJobRuns()
 	c.checkIndexes()
+	c.checkMarks()
+	c.checkAwaitedTimes()
 	if store.Err() != nil {
 		return nil //nolint:nilerr // The machine reports that fault itself.
 	}

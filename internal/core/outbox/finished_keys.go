@@ -38,6 +38,13 @@ func (o *Table) RecordFinishedKey(intent *wire.Intent) {
 		// The entity may be locked, but its attempt reads only that the row exists.
 		o.buffers.KeyBuffer = append(kv.AppendRowKey(o.buffers.KeyBuffer[:0], intent.Entity, state.EffectKeyTable, ""), hash[:]...)
 		o.buffers.ValueBuffer = state.AppendFinishedKeyRow(o.buffers.ValueBuffer[:0], o.metadata.LogUnixNanos)
+		if version.CheckedExpiry.AppliesAt(o.metadata.Version) {
+			endUnixSeconds, hasDate := state.ParseKeyDate(o.Store.Get(o.buffers.KeyBuffer))
+			if !hasDate {
+				return
+			}
+			o.buffers.ValueBuffer = state.AppendKeyDate(o.buffers.ValueBuffer, endUnixSeconds)
+		}
 		o.Store.Set(o.buffers.KeyBuffer, o.buffers.ValueBuffer)
 	}
 }

@@ -79,7 +79,7 @@ func (p *Payments) AddPayment(intent *wire.Intent) {
 func CopyIdentity(intent *wire.Intent) *wire.Intent {
 	return &wire.Intent{
 		Gateway: intent.Gateway, Key: intent.Key, Effect: intent.Effect, Entity: intent.Entity,
-		CreatedUnixNanos: intent.CreatedUnixNanos, LeafIndex: intent.LeafIndex,
+		CreatedUnixNanos: intent.CreatedUnixNanos, LeafIndex: intent.LeafIndex, AwaitedUnixSeconds: intent.AwaitedUnixSeconds,
 	}
 }
 
@@ -89,7 +89,9 @@ func (p *Payments) InsertPayment(payment *wire.TrackedPayment) {
 	if payment.EpochCount = p.getEpochCount(); payment.DueUnixNanos != 0 {
 		store.Set(MakeDueKey(payment), []byte{state.RowFormat})
 	}
-	store.WriteRecord(makePaymentKey(state.PaymentPrefix, payment.Intent.Gateway, payment.Intent.Key), payment)
+	key := makePaymentKey(state.PaymentPrefix, payment.Intent.Gateway, payment.Intent.Key)
+	store.WriteRecord(key, payment)
+	p.outboxes.countAwaitedRows(key, payment.Intent, addAwaitedTime)
 	for _, count := range p.listCounts(payment) {
 		*count++
 	}
@@ -101,7 +103,9 @@ func (p *Payments) RemovePayment(payment *wire.TrackedPayment) {
 	if payment.DueUnixNanos != 0 {
 		store.Delete(MakeDueKey(payment))
 	}
-	store.Delete(makePaymentKey(state.PaymentPrefix, payment.Intent.Gateway, payment.Intent.Key))
+	key := makePaymentKey(state.PaymentPrefix, payment.Intent.Gateway, payment.Intent.Key)
+	store.Delete(key)
+	p.outboxes.countAwaitedRows(key, payment.Intent, removeAwaitedTime)
 	for _, count := range p.listCounts(payment) {
 		*count--
 	}

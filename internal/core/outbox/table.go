@@ -172,6 +172,7 @@ func (o *Table) getStateCount(intent *wire.Intent) *uint64 {
 func (o *Table) InsertIntent(intent *wire.Intent) {
 	o.buffers.KeyBuffer = appendKeyOfIntent(o.buffers.KeyBuffer[:0], intent)
 	o.Store.WriteRecord(o.buffers.KeyBuffer, intent)
+	o.countAwaitedRows(o.buffers.KeyBuffer, intent, addAwaitedTime)
 	*o.getStateCount(intent)++
 	if intent.ResendLeafIndex != 0 {
 		o.Store.Set(appendKeyOfIntent(makeResentPrefix(intent.LeafIndex), intent), GetIntentKey(intent))
@@ -182,6 +183,7 @@ func (o *Table) InsertIntent(intent *wire.Intent) {
 func (o *Table) RemoveIntent(intent *wire.Intent) {
 	o.buffers.KeyBuffer = appendKeyOfIntent(o.buffers.KeyBuffer[:0], intent)
 	o.Store.Delete(o.buffers.KeyBuffer)
+	o.countAwaitedRows(o.buffers.KeyBuffer, intent, removeAwaitedTime)
 	*o.getStateCount(intent)--
 	if intent.ResendLeafIndex != 0 {
 		o.Store.Delete(appendKeyOfIntent(makeResentPrefix(intent.LeafIndex), intent))

@@ -95,6 +95,10 @@ type runState struct {
 
 	undeclaredReadCount, indexScanCount, readBytes, writtenBytes, removedEntryCount int
 
+	// tracksRowTimes is set under an expiry floor. The others describe the rows of expiring tables that the run has accessed.
+	tracksRowTimes, hasRowTime bool
+	earliestRowUnixSeconds     int64
+
 	// consumedFuel is set once the run has ended.
 	consumedFuel uint64
 
@@ -233,6 +237,7 @@ func (w *Workspace) Get(entityName, table, key []byte) ([]byte, bool, error) {
 	if err != nil || len(stored) == 0 {
 		return nil, false, err
 	}
+	w.recordRowTime(entity, table, stored[1:])
 	return stored[1:], true, nil
 }
 
@@ -331,6 +336,7 @@ func (w *Workspace) Scan(entityName, table, start, end []byte, limit int) ([]exe
 	page := make([]execution.Row, min(limit, len(rows)))
 	for index := range page {
 		page[index] = execution.Row{Key: string(rows[index].Key[len(w.key):]), Value: rows[index].Value[1:]}
+		w.recordRowTime(entity, table, page[index].Value)
 	}
 	return page, nil
 }
@@ -386,6 +392,7 @@ func (w *Workspace) Put(entityName, table, key, value []byte) error {
 	if err := w.countRemovedEntries(entity, table); err != nil {
 		return err
 	}
+	w.recordRowTime(entity, table, value)
 	return w.writeKey(entity, w.copyRow(value))
 }
 
@@ -490,13 +497,18 @@ func (w *Workspace) Emit(entityName, effectName, businessKey, payload []byte) er
 	if len(stored) > 0 {
 		return NewRuleError("effect %s has already been emitted with this business key", effect.Name)
 	}
-	if err := w.writeKey(entity, w.copyRow(w.getNewKeyRow())); err != nil {
+	keyRow, err := w.makeKeyRow(entity.name, effect, businessKey)
+	if err != nil {
+		return err
+	}
+	if err := w.writeKey(entity, w.copyRow(keyRow)); err != nil {
 		return err
 	}
 	keyOffset := len(w.buffer)
 	w.buffer = audit.EffectKeyEncoding.AppendEncode(w.buffer, keyHash[:EffectKeyHashBytes])
 	intent := inplace.ExtendList(&w.intents)
 	*intent = wire.Intent{}
+	intent.AwaitedUnixSeconds = w.getAwaitedTime()
 	intent.Key = unsafe.String(&w.buffer[keyOffset], len(w.buffer)-keyOffset)
 	intent.Gateway, intent.Effect, intent.Entity, intent.Payload = effect.Gateway, effect.Name, entity.name, w.copyBytes(payload)
 	if effect.LookupAfterNanos > 0 && version.TrackedPayments.AppliesAt(w.runner.metadata.Version) {

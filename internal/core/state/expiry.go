@@ -28,10 +28,10 @@ func ListExpiries(metadata *corepb.Metadata) (statuses []*wire.ExpiryStatus) {
 	return statuses
 }
 
-// The row of an effect key is empty unless its module has a floor. It then has a varint: 0 until the intent has its
-// result, and afterwards the log time of that result in seconds.
+// The row of an effect key is empty unless it can expire. It then has a varint: 0 until the intent has its result, and
+// afterwards the log time of that result in seconds. From protocol 5, a second varint has the last second of the key's date.
 
-// UnfinishedKeyRow is the row, without RowFormat, of a key that is emitted under a floor. Nobody modifies it.
+// UnfinishedKeyRow is the row, without RowFormat, of a key that can expire, up to its date. Nobody modifies it.
 var UnfinishedKeyRow = []byte{0}
 
 // AppendFinishedKeyRow appends the stored row of a key whose intent has its result at unixNanos.
@@ -43,4 +43,19 @@ func AppendFinishedKeyRow(buffer []byte, unixNanos int64) []byte {
 func ParseKeyRow(stored []byte) (finishedUnixNanos int64, isDated bool) {
 	unixSeconds, length := binary.Uvarint(stored[1:])
 	return int64(unixSeconds) * NanosPerSecond, length > 0
+}
+
+// AppendKeyDate completes a key's row.
+func AppendKeyDate(row []byte, endUnixSeconds int64) []byte {
+	return binary.AppendVarint(row, endUnixSeconds)
+}
+
+// ParseKeyDate returns the last second of the date in a stored key row, and whether there is one. stored may be nil.
+func ParseKeyDate(stored []byte) (endUnixSeconds int64, hasDate bool) {
+	if len(stored) <= 1 {
+		return 0, false
+	}
+	_, finishedBytes := binary.Uvarint(stored[1:])
+	endUnixSeconds, dateBytes := binary.Varint(stored[1+max(finishedBytes, 0):])
+	return endUnixSeconds, dateBytes > 0
 }

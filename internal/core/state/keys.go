@@ -14,7 +14,7 @@ import (
 // Integers are big-endian, and 0 is a NUL separator.
 const (
 	DeclinedPrefix      = 'D'                    // idempotency key that an operator has resolved as declined -> RowFormat
-	DependentPrefix     = 'E'                    // module, 0, row key -> DependentRow whose deletion has been deferred
+	DependentPrefix     = 'E'                    // module, kind, row key -> see package expiry; 0, entity -> AwaitedTimes
 	FinishedKeysPrefix  = 'F'                    // log time, log index -> RowFormat, the wire.FinishedKey of each intent that the entry has finished
 	GatewayConfigsKey   = 'G'                    // -> log time, Entry.gateway_configs
 	IndexStatePrefix    = 'I'                    // index ID -> IndexState

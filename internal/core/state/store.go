@@ -19,6 +19,8 @@ type Store struct {
 	// BeforeRowWrite is nil unless the partition has an index. It precedes each ApplyWrite, and keeps no argument.
 	BeforeRowWrite func(key, value []byte)
 	History        RowHistory
+	// InvalidateMark also precedes each ApplyWrite. It is nil except in a Machine.
+	InvalidateMark func(write *corepb.Row)
 
 	buffers *BufferSlot
 }
@@ -91,6 +93,9 @@ func (s *Store) WriteRecord(key []byte, record wire.Message) {
 
 // ApplyWrite stores a row, or deletes it if its value is empty. It is the only way to change the row of a module's table.
 func (s *Store) ApplyWrite(write *corepb.Row) {
+	if s.InvalidateMark != nil {
+		s.InvalidateMark(write)
+	}
 	if s.BeforeRowWrite != nil {
 		s.BeforeRowWrite(write.Key, write.Value)
 	}

@@ -38,7 +38,7 @@ func CheckCompatibility(catalog *wire.Catalog, candidate *wire.Manifest) error {
 // against it, and their pending intents and sends fall back on their own code.
 func CheckRollback(catalog *wire.Catalog, candidate *wire.Manifest) error {
 	return checkModules(catalog, candidate, func(deployed *wire.CatalogModule, target *wire.Manifest) error {
-		return cmp.Or(checkRequiredNames(deployed, target), checkRevertedRename(deployed, target))
+		return cmp.Or(checkRequiredNames(deployed, target), checkRevertedRename(deployed, target), checkTimeFieldsKept(deployed, target))
 	})
 }
 

@@ -7,8 +7,10 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/library/protofield"
@@ -48,6 +50,55 @@ func (m *Module) FindExpiry(entityType, table string) *TableExpiry {
 		}
 	}
 	return nil
+}
+
+// ListExpiringNames returns, in order, "TYPE/TABLE" for each table with an expiry handler, and the FormatEffectKeyName of each
+// entity type whose effect keys expire.
+func (m *Module) ListExpiringNames() (names []string) {
+	for _, expiry := range m.expiries {
+		names = append(names, expiry.EntityType+"/"+expiry.Table)
+	}
+	for _, entityType := range m.Manifest.ExpiringKeyTypes {
+		if m.HasExpiringKeys(entityType) {
+			names = append(names, FormatEffectKeyName(entityType))
+		}
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
+// FormatEffectKeyName returns the expiring name of the effect keys of entityType.
+func FormatEffectKeyName(entityType string) string { return entityType + "/" }
+
+// IsEffectKeyName reports whether name is a result of FormatEffectKeyName.
+func IsEffectKeyName(name string) bool { return strings.HasSuffix(name, "/") }
+
+// HasExpiringKeys reports whether the keys with a date that m emits for entityType can expire.
+func (m *Module) HasExpiringKeys(entityType string) bool {
+	return m.Manifest.HasDatedKeys && m.HasExpiry() && slices.Contains(m.Manifest.ExpiringKeyTypes, entityType)
+}
+
+// FindIgnoredExpiry returns the first of names whose table m has without an expiry handler, or with another time field than
+// active expires it by, or "". Such a version would take an expired row for one that has never existed.
+func (m *Module) FindIgnoredExpiry(names []string, active *Module) string {
+	for _, name := range names {
+		entityType, table, _ := strings.Cut(name, "/")
+		declared := m.FindExpiry(entityType, table)
+		if declared == nil && m.GetTables(entityType)[table] != nil {
+			return name
+		}
+		if declared != nil && m != active {
+			if current := active.FindExpiry(entityType, table); current != nil && isOtherTimeField(declared.TableExpiry, current.TableExpiry) {
+				return name
+			}
+		}
+	}
+	return ""
+}
+
+// isOtherTimeField reports whether later deletes rows by a time that earlier does not compare with the floor.
+func isOtherTimeField(earlier, later *wire.TableExpiry) bool {
+	return later.TimeField != "" && later.TimeField != earlier.TimeField
 }
 
 // HasSameTimeFields reports whether m and other take the times of the same tables from the same fields.
@@ -109,6 +160,39 @@ func checkExpiryKept(deployed *wire.CatalogModule, target *wire.Manifest) error 
 		if len(version.Manifest.GetExpiries()) > 0 && len(target.Expiries) == 0 {
 			return fmt.Errorf("module %s cannot run a version without an expiry handler: version %.6x has one, so its rows may have "+
 				"expired, and a version that ignores the expiry floor would repeat their commands", deployed.Name, version.CodeHash)
+		}
+		for _, expiry := range version.Manifest.GetExpiries() {
+			if findDeclaredExpiry(target, expiry) == nil && newNameSet(target).stored["table "+expiry.EntityType+"/"+expiry.Table] {
+				return fmt.Errorf("module %s cannot run a version without an expiry handler for table %s/%s: version %.6x has one, so those rows "+
+					"may have expired, and a version that ignores that would repeat their commands; to keep the remaining rows, let the handler return Keep",
+					deployed.Name, expiry.EntityType, expiry.Table, version.CodeHash)
+			}
+		}
+	}
+	return nil
+}
+
+// checkTimeFieldsKept compares the target of a rollback with the later versions, of whose time fields it knows nothing.
+func checkTimeFieldsKept(deployed *wire.CatalogModule, target *wire.Manifest) error {
+	for _, version := range slices.Backward(deployed.Versions) {
+		if proto.Equal(version.Manifest, target) {
+			break
+		}
+		for _, expiry := range version.Manifest.GetExpiries() {
+			if declared := findDeclaredExpiry(target, expiry); declared != nil && isOtherTimeField(declared, expiry) {
+				return fmt.Errorf("module %s cannot roll back to a version that ignores time field %s of table %s/%s: version %.6x expires its rows "+
+					"by that field; deploy a corrected version instead", deployed.Name, expiry.TimeField, expiry.EntityType, expiry.Table, version.CodeHash)
+			}
+		}
+	}
+	return nil
+}
+
+// findDeclaredExpiry returns the declaration of manifest for the table of other, or nil.
+func findDeclaredExpiry(manifest *wire.Manifest, other *wire.TableExpiry) *wire.TableExpiry {
+	for _, expiry := range manifest.Expiries {
+		if expiry.EntityType == other.EntityType && expiry.Table == other.Table {
+			return expiry
 		}
 	}
 	return nil

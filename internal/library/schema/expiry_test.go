@@ -59,3 +59,25 @@ func TestRowTimeIsReadFromItsField(t *testing.T) {
 		require.Equal(t, expected, module.FindExpiry("account", "invoices").ReadUnixSeconds([]byte(row)))
 	}
 }
+
+func TestNoVersionIgnoresTheExpiryOfOneOfItsTables(t *testing.T) {
+	addNotes := func(expiries ...*wire.TableExpiry) *wire.Manifest {
+		manifest := newExpiringManifest()
+		tables := &manifest.EntityTypes[0].Tables
+		*tables = append(*tables, &wire.Table{Name: "notes", Row: (*tables)[0].Row})
+		manifest.Expiries = append(manifest.Expiries, expiries...)
+		return manifest
+	}
+	hiding, ignoring := newExpiringManifest(), addNotes()
+	checking := addNotes(&wire.TableExpiry{EntityType: "account", Table: "notes", Handler: "expire"})
+	expiring := addNotes(&wire.TableExpiry{EntityType: "account", Table: "notes", TimeField: "time", Handler: "expire"})
+	catalog := &wire.Catalog{Modules: []*wire.CatalogModule{{
+		Name: "billing", Versions: []*wire.ModuleVersion{{Manifest: hiding}, {Manifest: ignoring}, {Manifest: checking}, {Manifest: expiring}},
+	}}}
+	require.ErrorContains(t, CheckRollback(catalog, ignoring), "without an expiry handler for table account/notes")
+	require.ErrorContains(t, CheckCompatibility(catalog, ignoring), "without an expiry handler for table account/notes")
+	require.ErrorContains(t, CheckRollback(catalog, checking), "ignores time field time of table account/notes")
+	require.NoError(t, CheckCompatibility(catalog, checking))
+	require.NoError(t, CheckRollback(catalog, hiding))
+	require.NoError(t, CheckRollback(catalog, expiring))
+}

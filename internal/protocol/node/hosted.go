@@ -6,6 +6,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/kv"
 	"github.com/nivara-health/quorate/internal/contract/loop"
+	"github.com/nivara-health/quorate/internal/library/schema"
 	"github.com/nivara-health/quorate/internal/protocol/control"
 	"github.com/nivara-health/quorate/internal/protocol/node/directory"
 	"github.com/nivara-health/quorate/internal/protocol/partition"
@@ -67,11 +68,20 @@ func (n *Node) createPartition(id group.ID, applyLoop loop.Loop, state *storage.
 		GetPeerDedupRetention: n.gossiper.GetPeerRetention,
 		Exports:               n.createExportSource(state, owner), FeedPageBytes: n.config.SnapshotChunkBytes, Memory: state.GetMemoryCharge(),
 		Ticker: n.ticker, Ranking: &n.ranking, CountReplicas: n.directory.CountPartitionReplicas, ProcessorCount: n.config.ProcessorCount, Workers: n.config.Workers,
-		RoundTrips:         n.roundTrips,
-		OnEntry:            n.config.OnEntry,
-		ObserveCommit:      n.config.ObserveCommit,
-		GetProtocolVersion: n.GetProtocolVersion, Signer: n.config.Signer, GetLeader: n.GetLeader, NewExecutor: n.dispatcher.NewExecutor, OnFault: n.config.OnFault, Logger: n.config.Logger,
+		RoundTrips:          n.roundTrips,
+		FindDeployedVersion: n.findDeployedVersion,
+		OnEntry:             n.config.OnEntry,
+		ObserveCommit:       n.config.ObserveCommit,
+		GetProtocolVersion:  n.GetProtocolVersion, Signer: n.config.Signer, GetLeader: n.GetLeader, NewExecutor: n.dispatcher.NewExecutor, OnFault: n.config.OnFault, Logger: n.config.Logger,
 	})
+}
+
+func (n *Node) findDeployedVersion(module string) *schema.Module {
+	modules := n.GetCatalog()
+	if _, codeHash, refusal := modules.GetActiveVersion(module); refusal == nil {
+		return modules.GetVersion(codeHash)
+	}
+	return nil
 }
 
 func (n *Node) updateStatus(entry *directory.Entry, status group.Status) {

@@ -50,8 +50,10 @@ func (c matchedCluster) getExpiry() *wire.ExpiryStatus {
 
 // payAndExpire returns the statement's line of a payment whose key has expired.
 func (c matchedCluster) payAndExpire() string {
+	yesterday := time.Unix(0, c.GetUnixNanos()).UTC().Truncate(24*time.Hour).AddDate(0, 0, -1)
+	c.sendOperation(coretest.NewExpirySetting(int64(time.Minute), yesterday.UnixNano()))
+	c.call(c.newCommand("emit:a/1:claim/"+yesterday.Format(time.DateOnly), "a/1"))
 	c.setRowRetention(time.Minute)
-	c.call(c.newCommand("emit:a/1:claim", "a/1"))
 	c.RunFor(time.Duration(expiry.KeyGraceNanos) + 2*time.Minute)
 	require.Equal(c.t, 1, c.countPayments())
 	require.EqualValues(c.t, 1, c.getExpiry().ExpiredKeyCount)

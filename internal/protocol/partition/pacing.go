@@ -5,6 +5,8 @@ package partition
 import (
 	"time"
 
+	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/library/version"
 	"github.com/nivara-health/quorate/internal/protocol/partition/backgroundstep"
 	"github.com/nivara-health/quorate/internal/protocol/partition/flow"
 )
@@ -86,10 +88,14 @@ func (l *leader) newStepProposer(hasWork func() bool) backgroundstep.Proposer {
 }
 
 // createStepProposers deletes no row during a payment hold, in which the history may lack what has been paid.
+// Nor does it below version.CheckedExpiry, whose steps can delete rows that are still needed.
 func (l *leader) createStepProposers() {
 	floors, indexes := l.machine.GetExpiryFloors(), l.machine.GetIndexes()
-	l.expirySteps = l.newStepProposer(func() bool { return floors.HasFloors() && len(l.paymentHolds.ListPaymentHolds()) == 0 })
-	l.expirySteps.CountSteps, l.expirySteps.FindStep = floors.CountSteps, floors.FindDueStep
+	l.expirySteps = l.newStepProposer(func() bool {
+		return floors.HasFloors() && l.view.HasRule(version.CheckedExpiry) && len(l.paymentHolds.ListPaymentHolds()) == 0
+	})
+	l.expirySteps.CountSteps = floors.CountSteps
+	l.expirySteps.FindStep = func(unixNanos int64) *corepb.Item { return floors.FindDueStep(unixNanos, l.config.FindDeployedVersion) }
 	l.indexSteps = l.newStepProposer(indexes.HasIndexes)
 	l.indexSteps.CountSteps, l.indexSteps.FindStep = indexes.CountSteps, indexes.FindDueStep
 }

@@ -21,6 +21,7 @@ import (
 	"github.com/nivara-health/quorate/internal/core/runner"
 	"github.com/nivara-health/quorate/internal/library/audit"
 	"github.com/nivara-health/quorate/internal/library/config"
+	"github.com/nivara-health/quorate/internal/library/schema"
 	"github.com/nivara-health/quorate/internal/library/version"
 	"github.com/nivara-health/quorate/internal/protocol/executor"
 	"github.com/nivara-health/quorate/internal/protocol/partition/archiving"
@@ -67,6 +68,8 @@ type Config struct {
 	// GetProtocolVersion returns the version for a new entry: the cluster's, never the build's
 	// newest, which other replicas may lack. If it is nil, that is version.First.
 	GetProtocolVersion func() uint32
+	// FindDeployedVersion returns the last version of module that every partition has activated, or nil. It may be nil.
+	FindDeployedVersion func(module string) *schema.Module
 	// GetLeader returns the node that leads a partition, or 0 if it is unknown.
 	GetLeader   func(group.ID) group.NodeID
 	NewExecutor func(loop.Loop, executor.Outbox) *executor.Executor

@@ -117,7 +117,7 @@ func (r *logRecorder) runPasses() {
 	for isRunning := true; isRunning; r.applyRound() {
 		isRunning = false
 		for partition, machine := range r.machines {
-			if due := machine.GetExpiryFloors().FindDueStep(int64(r.getUnixMillis()) * 1e6); due != nil {
+			if due := machine.GetExpiryFloors().FindDueStep(int64(r.getUnixMillis())*1e6, nil); due != nil {
 				r.addItem(group.ID(partition), due)
 				isRunning = true
 			}

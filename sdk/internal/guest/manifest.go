@@ -101,7 +101,7 @@ func (p *Program) EncodeManifest() []byte {
 	for _, name := range p.Required {
 		manifest = manifest.addString(21, name)
 	}
-	return manifest.addImports(p.Imports).addExpiries(p).addIndexes(p.Indexes).addJobs(p.Jobs)
+	return manifest.addImports(p.Imports).addExpiries(p).addIndexes(p.Indexes).addJobs(p.Jobs).addBool(110, len(p.ExpiringKeyTypes) > 0)
 }
 
 func encodeHandler(handler *Handler) message {

@@ -1,0 +1,91 @@
+package expiry
+
+// A dependent's key may have a new row as soon as its owner is gone. So a dependent that is not deleted in its owner's
+// entry has a mark from before that entry, which stands for the row as it was then. A write of the row removes the mark, and
+// only a marked row is deleted. The mark of a checked dependent survives an update, since its handler judges the present row.
+
+import (
+	"slices"
+
+	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/core/state"
+)
+
+// The byte after the module in a key of state.DependentPrefix.
+const (
+	unmarkedKind = 0 // -> wire.DependentRow of protocol 4
+	markKind     = 1 // -> corepb.DependentMark
+)
+
+func makeDependentKey(expiry *corepb.ExpiryState, kind byte, rowKey []byte) []byte {
+	return slices.Concat([]byte{state.DependentPrefix}, []byte(expiry.Status.Module), []byte{kind}, rowKey)
+}
+
+// readMark returns nil if the row under rowKey has none.
+func (s *Sweeper) readMark(expiry *corepb.ExpiryState, rowKey []byte) *corepb.DependentMark {
+	mark := &corepb.DependentMark{}
+	if expiry.MarkCount == 0 || !s.base.Store.ReadRecord(makeDependentKey(expiry, markKind, rowKey), mark) {
+		return nil
+	}
+	return mark
+}
+
+func (s *Sweeper) removeMark(expiry *corepb.ExpiryState, rowKey []byte) {
+	expiry.MarkCount--
+	s.base.Store.Delete(makeDependentKey(expiry, markKind, rowKey))
+}
+
+// InvalidateMark precedes each write of a row.
+func (s *Sweeper) InvalidateMark(write *corepb.Row) {
+	for _, expiry := range s.base.Metadata.Expiries {
+		if expiry.MarkCount == 0 {
+			continue
+		}
+		if mark := s.readMark(expiry, write.Key); mark != nil && (len(write.Value) == 0 || !mark.Row.GetNeedsCheck()) {
+			s.removeMark(expiry, write.Key)
+		}
+	}
+}
+
+// markRow adds named to the mark of its row, which must exist, and returns the serial.
+func (d *deletion) markRow(named *corepb.DependentMark) uint64 {
+	mark := d.readMark(d.expiry, makeRowKey(named.Row))
+	if mark == nil {
+		d.expiry.MarkCount, d.expiry.LastMarkSerial = d.expiry.MarkCount+1, d.expiry.LastMarkSerial+1
+		mark = &corepb.DependentMark{Row: named.Row, Serial: d.expiry.LastMarkSerial, UnixSeconds: named.UnixSeconds}
+	}
+	mark.Row.NeedsCheck, mark.UnixSeconds = mark.Row.NeedsCheck || named.Row.NeedsCheck, max(mark.UnixSeconds, named.UnixSeconds)
+	if mark.IsDue = mark.IsDue || named.IsDue; !named.IsDue {
+		mark.RoundCount++
+	}
+	d.storeMark(mark)
+	return mark.Serial
+}
+
+func (d *deletion) storeMark(mark *corepb.DependentMark) {
+	d.base.Store.WriteRecord(makeDependentKey(d.expiry, markKind, makeRowKey(mark.Row)), mark)
+}
+
+// deleteOrMark takes a local dependent in the entry that deletes its owner, whose time is unixSeconds, and reports whether it is gone.
+func (d *deletion) deleteOrMark(row *wire.DependentRow, unixSeconds int64) bool {
+	mark := &corepb.DependentMark{Row: row, UnixSeconds: unixSeconds, IsDue: true}
+	if d.tryDeleteDependent(mark) {
+		return true
+	}
+	d.markRow(mark)
+	return false
+}
+
+// tryDeleteStoredDependent takes a record of state.DependentPrefix, and is false if its row is due and stays.
+func (d *deletion) tryDeleteStoredDependent(record *corepb.Row) bool {
+	if record.Key[1+len(d.expiry.Status.Module)] == unmarkedKind {
+		row := &wire.DependentRow{}
+		d.base.Store.DecodeRecord(record.Key, record.Value, row)
+		d.base.Store.Delete(record.Key)
+		return d.adoptUnmarked(row)
+	}
+	mark := &corepb.DependentMark{}
+	d.base.Store.DecodeRecord(record.Key, record.Value, mark)
+	return !mark.IsDue || d.tryDeleteDependent(mark)
+}
