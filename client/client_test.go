@@ -266,10 +266,12 @@ func TestOperations(t *testing.T) {
 	require.NoError(t, err)
 	require.True(t, node.LastRequest.Load().GetPartitionStatus().Local)
 
-	codeHash, err := connection.Deploy(ctx, []byte("artifact"))
+	deployment := &client.Session{}
+	codeHash, err := connection.Deploy(ctx, []byte("artifact"), deployment)
 	require.NoError(t, err)
+	require.NotEmpty(t, deployment.GetToken())
 	require.Equal(t, schematest.GetCodeHash(1), codeHash[:])
-	require.Equal(t, "artifact", string(node.LastRequest.Load().GetDeploy().CompressedArtifact))
+	require.Equal(t, "artifact", string(node.LastDeployment.Load().CompressedArtifact))
 	modules, err := connection.ListModules(ctx)
 	require.NoError(t, err)
 	require.Equal(t, []client.Module{{Name: "claims", ActiveCodeHash: receipt.CodeHash, Versions: []client.ModuleVersion{

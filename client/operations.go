@@ -43,20 +43,27 @@ func (c *Client) GetRoot(ctx context.Context, nodeURL string, partition int, tre
 }
 
 // Deploy activates a built module on every partition, and returns its code hash.
-func (c *Client) Deploy(ctx context.Context, compressedArtifact []byte) (Hash, error) {
-	return c.runDeployment(ctx, "/v1/modules", compressedArtifact)
+// Each of sessions advances past the activation, so that no earlier version answers its queries.
+func (c *Client) Deploy(ctx context.Context, compressedArtifact []byte, sessions ...*Session) (Hash, error) {
+	return c.runDeployment(ctx, "/v1/modules", compressedArtifact, sessions)
 }
 
-func (c *Client) runDeployment(ctx context.Context, path string, body []byte) (Hash, error) {
+func (c *Client) runDeployment(ctx context.Context, path string, body []byte, sessions []*Session) (Hash, error) {
 	if err := c.Connect(ctx); err != nil {
 		return Hash{}, err
 	}
 	var deployed struct {
-		CodeHash Hash `json:"code_hash"`
+		CodeHash     Hash   `json:"code_hash"`
+		SessionToken string `json:"session_token"`
 	}
 	call := httpCall{method: http.MethodPost, path: path, id: c.NewCommandID(), body: body, timeout: deployTimeout}
 	if err := c.callHTTP(ctx, call, &deployed); err != nil {
 		return Hash{}, err
+	}
+	for _, session := range sessions {
+		if err := session.MergeToken(deployed.SessionToken); err != nil {
+			return Hash{}, err
+		}
 	}
 	// If this fails, the first request that needs the new version loads it.
 	_ = c.refreshTopology(ctx)

@@ -41,6 +41,8 @@ func copyModuleSources(t testing.TB, directory string) string {
 type ticketCluster struct {
 	feedCluster
 	expected []string
+	// session, which may be nil, is that of the puts.
+	session *client.Session
 }
 
 // putTickets retries through faults. Each ticket is on two desks, which are mostly on two partitions.
@@ -57,7 +59,7 @@ func (c *ticketCluster) putTickets(firstNumber, ticketCount int) *errgroup.Group
 		c.expected = append(c.expected, desks[0]+"/"+key, desks[1]+"/"+key)
 		puts.Go(func() error {
 			for { // put_ticket is idempotent, so a new command ID is safe.
-				_, err := c.Client.Submit(c.t.Context(), client.Command{Module: "tickets", Name: "put_ticket", Request: string(request)})
+				_, err := c.Client.Submit(c.t.Context(), client.Command{Module: "tickets", Name: "put_ticket", Request: string(request), Session: c.session})
 				if code := client.GetCode(err); err == nil || c.t.Context().Err() != nil || !code.IsRetryable() && code != client.CodeTooOld {
 					return err
 				}
@@ -121,11 +123,14 @@ func TestIndexEqualsItsTableThroughABuildARollbackAndARestore(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, c.Client.RollBack(t.Context(), "tickets", modules[0].Versions[0].CodeHash))
 	require.NoError(t, c.putTickets(250, 20).Wait())
-	require.NoError(t, c.Client.RollBack(t.Context(), "tickets", modules[0].Versions[1].CodeHash))
-	// The strong pages give the session a token that covers the puts and the activation.
 	session := &client.Session{}
-	c.requireEveryTicket(client.ConsistencyStrong, session)
+	require.NoError(t, c.Client.RollBack(t.Context(), "tickets", modules[0].Versions[1].CodeHash, session))
+	require.NotEmpty(t, session.GetToken())
 	c.requireEveryTicket(client.ConsistencySession, session)
+	c.session = &client.Session{} // The tokens of writes suffice too.
+	require.NoError(t, c.putTickets(280, 20).Wait())
+	c.requireEveryTicket(client.ConsistencySession, c.session)
+	c.session = nil
 
 	require.NoError(t, c.WaitUntilArchived(t.Context()))
 	require.NoError(t, c.ReplaceWithRestore(t.Context(), backupFlags))

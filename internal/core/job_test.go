@@ -402,7 +402,7 @@ func TestTenantReachesOnlyItsOwnRowsAndJobs(t *testing.T) {
 	require.Contains(t, c.getJob("table/third/north").Jobs[0].WaitingReason, "declares no tenant")
 }
 
-func TestCompletionRunsUnderTheStartingVersionOnlyIfTheActiveOneLacksTheJob(t *testing.T) {
+func TestCompletionRunsUnderTheStartingVersionIfTheActiveOneLacksItsHandler(t *testing.T) {
 	for _, hasJob := range []bool{false, true} {
 		c := newJobCluster(t, 0)
 		c.putRows("a/1", 2, "")
@@ -416,7 +416,7 @@ func TestCompletionRunsUnderTheStartingVersionOnlyIfTheActiveOneLacksTheJob(t *t
 		})
 		c.operate(0, wire.EffectAction_EFFECT_ACTION_CANCEL_JOB, "table/j/")
 		c.runFor(100 * time.Millisecond)
-		require.Equal(t, map[bool]string{false: "1", true: "-"}[hasJob], c.run("get:a/done:j", "a/done"))
+		require.Equal(t, "1", c.run("get:a/done:j", "a/done"))
 		c.requireNoRuns()
 	}
 }

@@ -909,8 +909,10 @@ type PartitionStatusRequest struct {
 	IncludeActivity bool `protobuf:"varint,2,opt,name=include_activity,json=includeActivity,proto3" json:"include_activity,omitempty"`
 	// True makes the leader confirm with a majority that it still leads. Older releases ignore it.
 	ConfirmLeadership bool `protobuf:"varint,3,opt,name=confirm_leadership,json=confirmLeadership,proto3" json:"confirm_leadership,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// True adds a Response.session_token that covers the committed entries. Older releases ignore it.
+	IncludeSessionToken bool `protobuf:"varint,20,opt,name=include_session_token,json=includeSessionToken,proto3" json:"include_session_token,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *PartitionStatusRequest) Reset() {
@@ -960,6 +962,13 @@ func (x *PartitionStatusRequest) GetIncludeActivity() bool {
 func (x *PartitionStatusRequest) GetConfirmLeadership() bool {
 	if x != nil {
 		return x.ConfirmLeadership
+	}
+	return false
+}
+
+func (x *PartitionStatusRequest) GetIncludeSessionToken() bool {
+	if x != nil {
+		return x.IncludeSessionToken
 	}
 	return false
 }
@@ -3173,11 +3182,12 @@ const file_internal_contract_wire_api_proto_rawDesc = "" +
 	"\x04home\x18\x02 \x01(\tR\x04home\x12,\n" +
 	"\x12decider_leaf_index\x18\x03 \x01(\x04R\x10deciderLeafIndex\"*\n" +
 	"\vRootRequest\x12\x1b\n" +
-	"\ttree_size\x18\x01 \x01(\x04R\btreeSize\"\x88\x01\n" +
+	"\ttree_size\x18\x01 \x01(\x04R\btreeSize\"\xbc\x01\n" +
 	"\x16PartitionStatusRequest\x12\x14\n" +
 	"\x05local\x18\x01 \x01(\bR\x05local\x12)\n" +
 	"\x10include_activity\x18\x02 \x01(\bR\x0fincludeActivity\x12-\n" +
-	"\x12confirm_leadership\x18\x03 \x01(\bR\x11confirmLeadership\"\x86\x01\n" +
+	"\x12confirm_leadership\x18\x03 \x01(\bR\x11confirmLeadership\x122\n" +
+	"\x15include_session_token\x18\x14 \x01(\bR\x13includeSessionToken\"\x86\x01\n" +
 	"\vStageModule\x12/\n" +
 	"\x13compressed_artifact\x18\x01 \x01(\fR\x12compressedArtifact\x12\x1b\n" +
 	"\tcode_hash\x18\x02 \x01(\fR\bcodeHash\x12)\n" +

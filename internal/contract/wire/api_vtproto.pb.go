@@ -363,6 +363,7 @@ func (m *PartitionStatusRequest) CloneVT() *PartitionStatusRequest {
 	r.Local = m.Local
 	r.IncludeActivity = m.IncludeActivity
 	r.ConfirmLeadership = m.ConfirmLeadership
+	r.IncludeSessionToken = m.IncludeSessionToken
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2025,6 +2026,18 @@ func (m *PartitionStatusRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IncludeSessionToken {
+		i--
+		if m.IncludeSessionToken {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.ConfirmLeadership {
 		i--
@@ -4525,6 +4538,9 @@ func (m *PartitionStatusRequest) SizeVT() (n int) {
 	}
 	if m.ConfirmLeadership {
 		n += 2
+	}
+	if m.IncludeSessionToken {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7440,6 +7456,26 @@ func (m *PartitionStatusRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ConfirmLeadership = bool(v != 0)
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IncludeSessionToken", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IncludeSessionToken = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15012,6 +15048,26 @@ func (m *PartitionStatusRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.ConfirmLeadership = bool(v != 0)
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IncludeSessionToken", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IncludeSessionToken = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -10,6 +10,7 @@ import (
 	"github.com/nivara-health/quorate/internal/library/placement"
 	"github.com/nivara-health/quorate/internal/library/probe"
 	"github.com/nivara-health/quorate/internal/library/schema"
+	"github.com/nivara-health/quorate/internal/library/version"
 )
 
 var stepEndRun = probe.NewStep("core.end_job_run")
@@ -79,14 +80,14 @@ func (o *Owner) endRun(record *corepb.JobRecord) {
 	o.beginWaitingRun(placement.ParseJobKey(status.Key))
 }
 
-// queueCompletion uses the active version or, if that cannot run the job, the one that has started it.
+// queueCompletion uses the active version or, if that cannot run the job or lacks its completion handler, the one that has started it.
 func (o *Owner) queueCompletion(record *corepb.JobRecord) {
 	key, run, specification := placement.ParseJobKey(record.Status.Key), record.Status.Run, record.Specification
-	version := o.Modules.GetActiveVersion(key.Module)
-	job, err := findRunnableJob(version, specification)
-	if err != nil {
-		version = o.Modules.GetVersion(specification.CodeHash)
-		job, err = findRunnableJob(version, specification)
+	selected := o.Modules.GetActiveVersion(key.Module)
+	job, err := findRunnableJob(selected, specification)
+	if err != nil || job.CompletionHandler == "" && version.CompletionFallback.AppliesAt(o.base.Metadata.Version) {
+		selected = o.Modules.GetVersion(specification.CodeHash)
+		job, err = findRunnableJob(selected, specification)
 	}
 	if err != nil || job.CompletionHandler == "" {
 		return
@@ -96,8 +97,8 @@ func (o *Owner) queueCompletion(record *corepb.JobRecord) {
 		JobId: key.ID, RunId: run.RunId, Request: specification.Options.GetRequest(), DueUnixSeconds: run.DueUnixNanos / state.NanosPerSecond,
 		VisitedCount: run.Counts.VisitedCount, FailedCount: run.Counts.FailedCount, IsCancelled: run.IsCancelled,
 	})
-	send.Command.FieldPresence = schema.EncodeDeclaredPresence(version.GetHandler(job.CompletionHandler).Request)
-	send.AcceptingCodeHash, send.Caller = version.CodeHash[:], specification.Caller
+	send.Command.FieldPresence = schema.EncodeDeclaredPresence(selected.GetHandler(job.CompletionHandler).Request)
+	send.AcceptingCodeHash, send.Caller = selected.CodeHash[:], specification.Caller
 	send.CausePeriods = o.listCausePeriods(record.CausePeriods, run.DueUnixNanos)
 	o.Sends.QueueSend(send)
 }

@@ -156,6 +156,18 @@ func TestSendOfACalleeBelongsToItsModule(t *testing.T) {
 	}
 }
 
+func TestDeletionFromATableThatItsVersionLacksIsConverted(t *testing.T) {
+	var e feed.Encoder
+	e.BeginBlock(7, 50, firstLeafIndex)
+	e.BeginRecord(audit.KindExpiry, 1e9, nil, "", "")
+	e.AddCode(oldBilling)
+	e.AddDelete([]byte("account:A\x00notes\x00k"))
+	e.AddDelete([]byte("dropped:A\x00notes\x00k"))
+	page, err := formatPage(feed.Converter{Modules: []string{"billing"}}, e.FinishBlock(), firstLeafIndex, 10)
+	require.NoError(t, err)
+	require.Equal(t, 2, strings.Count(string(page), `"table":"notes","key":"k","is_deleted":true`))
+}
+
 func TestGapsAndDamageAreErrors(t *testing.T) {
 	_, err := formatPage(feed.Converter{}, encodeSampleBlock(), firstLeafIndex-1, 10)
 	require.ErrorContains(t, err, "begins at leaf 100, expected 99")

@@ -68,6 +68,9 @@ func (c *Converter) findOwner(entity []byte) *schema.Module {
 			return version
 		}
 	}
+	if len(c.versions) == 1 { // An expiry of protocol 4 may have deleted a row of an entity type that its version lacks.
+		return c.versions[0]
+	}
 	return nil
 }
 
@@ -327,7 +330,7 @@ func (c *Converter) appendChange(output []byte, change Change) ([]byte, error) {
 	if owner != nil {
 		table = owner.GetTables(string(entityType))[string(change.Table)]
 	}
-	if table == nil {
+	if owner == nil || table == nil && !change.IsDeleted {
 		return nil, fmt.Errorf("none of %d versions declares the table %s/%s", len(c.versions), entityType, change.Table)
 	}
 	output = appendText(append(appendSeparator(output), '{'), "module", owner.Manifest.Module)

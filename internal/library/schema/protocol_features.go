@@ -26,6 +26,11 @@ func CheckProtocolFeatures(manifest *wire.Manifest, readsCaller bool, protocolVe
 	if len(manifest.Jobs) > 0 && !version.Jobs.AppliesAt(protocolVersion) {
 		return fmt.Errorf("module %s has jobs, which need protocol version %d; run 'quorate cluster finalize-upgrade' first", manifest.Module, version.Fourth)
 	}
+	for _, effect := range manifest.Effects {
+		if effect.LookupAfterNanos > 0 && !version.TrackedPayments.AppliesAt(protocolVersion) {
+			return fmt.Errorf("effect %s uses OnUpdate, which needs protocol version %d; run 'quorate cluster finalize-upgrade' first", effect.Name, version.Fourth)
+		}
+	}
 	for _, handler := range manifest.Handlers {
 		if handler.RejectedTarget != "" && !version.RejectionHandlers.AppliesAt(protocolVersion) {
 			return fmt.Errorf("handler %s uses OnRejection, which needs protocol version %d; "+

@@ -70,19 +70,11 @@ func (s *Server) postModule(w http.ResponseWriter, r *http.Request) (any, *probl
 	if failure := s.authorizer.authorizeArtifact(r.Context(), artifact); failure != nil {
 		return nil, failure
 	}
-	describeAction(r, "artifact with SHA-256 %x", sha256.Sum256(artifact))
-	return s.runDeployment(r, deploy)
-}
-
-func (s *Server) runDeployment(r *http.Request, deploy *wire.DeployRequest) (any, *problem) {
-	request := &wire.Request{Group: uint32(group.ControlID), Operation: &wire.Request_Deploy{Deploy: deploy}}
-	response, failure := s.execute(r.Context(), request, deployTimeout)
-	if failure != nil {
+	if failure := s.checkProtocolFeatures(r.Context(), artifact); failure != nil {
 		return nil, failure
 	}
-	describeAction(r, "code hash %x", response.CodeHash)
-	refreshCatalog(r.Context(), s.backend)
-	return map[string]any{"code_hash": convertHash(response.CodeHash)}, nil
+	describeAction(r, "artifact with SHA-256 %x", sha256.Sum256(artifact))
+	return s.runDeployment(r, deploy)
 }
 
 func (s *Server) getEffects(_ http.ResponseWriter, r *http.Request) (any, *problem) {

@@ -18,6 +18,7 @@ import (
 	"github.com/nivara-health/quorate/internal/library/config"
 	"github.com/nivara-health/quorate/internal/library/placement"
 	"github.com/nivara-health/quorate/internal/library/schema/schematest"
+	"github.com/nivara-health/quorate/internal/library/version"
 	"github.com/nivara-health/quorate/internal/protocol/control"
 )
 
@@ -65,7 +66,7 @@ func (f *fixture) startLeader() {
 	f.process = f.scheduler.NewProcess()
 	f.loop = f.process.NewLoop("apply")
 	f.control = control.New(control.Config{
-		Cluster: &config.Cluster{Placement: placement.Table{PartitionCount: partitionCount}, Gateways: []config.Gateway{{Name: "bank"}}},
+		Cluster: &config.Cluster{ProtocolVersion: version.First, Placement: placement.Table{PartitionCount: partitionCount}, Gateways: []config.Gateway{{Name: "bank"}}},
 		Loop:    f.loop, Store: f.store, Replica: f, Partitions: f, VerifyLoop: f.process.NewLoop("verify"),
 		VerifyArtifact: func(artifact *wire.Artifact) error {
 			if string(artifact.Wasm) == "invalid" {
@@ -98,6 +99,9 @@ func (f *fixture) Propose(_ uint64, data []byte) {
 func (f *fixture) Handle(request *wire.Request, respond func(*wire.Response)) {
 	partition, code := &f.partitions[request.Group], wire.Code_CODE_OK
 	activation := request.GetActivateModule()
+	if activation != nil || len(request.GetStageModule().CompressedArtifact) > 0 {
+		require.Equal(f.t, max(version.First, f.catalog.ProtocolVersion), max(activation.GetProtocolVersion(), request.GetStageModule().GetProtocolVersion()))
+	}
 	switch {
 	case partition.isDown:
 		code = wire.Code_CODE_UNAVAILABLE

@@ -122,10 +122,12 @@ func (r *rollout) send(partition int, step rolloutStep, retryCount int) {
 	case stepCompile:
 		request.Operation = &wire.Request_StageModule{StageModule: &wire.StageModule{CodeHash: r.codeHashes[0]}}
 	case stepTransfer:
-		request.Operation = &wire.Request_StageModule{StageModule: &wire.StageModule{CompressedArtifact: r.artifact, CodeHash: r.codeHashes[0]}}
+		request.Operation = &wire.Request_StageModule{StageModule: &wire.StageModule{
+			CompressedArtifact: r.artifact, CodeHash: r.codeHashes[0], ProtocolVersion: r.control.getProtocolVersion(),
+		}}
 	case stepActivate:
 		request.Operation = &wire.Request_ActivateModule{ActivateModule: &wire.ActivateModule{
-			CodeHash: r.pending.CodeHash, ControlEpoch: r.pending.Epoch, ControlIndex: r.pending.LogIndex,
+			CodeHash: r.pending.CodeHash, ControlEpoch: r.pending.Epoch, ControlIndex: r.pending.LogIndex, ProtocolVersion: r.control.getProtocolVersion(),
 		}}
 	}
 	config := &r.control.config

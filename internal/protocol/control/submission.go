@@ -259,19 +259,22 @@ func (m *machine) predictCatalog() *wire.Catalog {
 	return predicted
 }
 
+func (c *Control) getProtocolVersion() uint32 {
+	return max(c.config.Cluster.ProtocolVersion, c.machine.catalog.ProtocolVersion)
+}
+
 func (c *Control) proposeDeployment(s *submission) {
 	catalog, manifest := c.machine.catalog, s.version.Manifest
 	checkManifest, isRollback := schema.CheckCompatibility, hasVersion(c.machine.findModule(manifest.Module), s.version.CodeHash)
 	if isRollback {
 		checkManifest = schema.CheckRollback
 	}
-	protocolVersion := max(c.config.Cluster.ProtocolVersion, catalog.ProtocolVersion)
 	var pendingCodeHashes [][]byte
 	for _, pending := range c.machine.state.Pending {
 		pendingCodeHashes = append(pendingCodeHashes, pending.CodeHash)
 	}
 	err := cmp.Or(checkManifest(catalog, manifest), checkManifest(c.machine.predictCatalog(), manifest),
-		schema.CheckProtocolFeatures(manifest, s.readsCaller, protocolVersion), schema.CheckCalls(catalog, pendingCodeHashes, manifest))
+		schema.CheckProtocolFeatures(manifest, s.readsCaller, c.getProtocolVersion()), schema.CheckCalls(catalog, pendingCodeHashes, manifest))
 	if err != nil {
 		s.respond(wire.Code_CODE_INVALID_REQUEST, err.Error())
 		return

@@ -115,9 +115,12 @@ func (p *pass) runHandler(record *wire.LostPayment, target *receiver, marks *wir
 		if err == nil {
 			record.State, record.Detail, record.Effect = wire.LostPaymentState_LOST_PAYMENT_STATE_ACCEPTED, "", target.delivery.Effect
 			addSubjectMark(marks, &wire.PaymentSubject{Module: target.delivery.Module, Effect: record.Effect, Fields: result.SubjectFields}, record.Body)
-			if !result.SendsHeld && !slices.Contains(marks.ReplacedEffects, record.Effect) {
-				marks.ReplacedEffects = append(marks.ReplacedEffects, record.Effect)
+			replaced := slices.Concat(marks.ReplacedEffects, p.listEffectsOfOtherVersions(target.delivery))
+			if !result.SendsHeld {
+				replaced = append(replaced, record.Effect)
 			}
+			slices.Sort(replaced)
+			marks.ReplacedEffects = slices.Compact(replaced)
 		}
 		done(err)
 	})

@@ -42,6 +42,8 @@ type pass struct {
 	hasOtherScope bool
 	// expiredKeyUnixNanos is the greatest of all partitions and modules.
 	expiredKeyUnixNanos int64
+	// otherEffectsByName caches listEffectsOfOtherVersions.
+	otherEffectsByName map[string][]string
 }
 
 func (p *pass) run(done func(error)) {

@@ -27,6 +27,9 @@ func (l *leader) admit(r *request.Request) {
 	if l.effects.RefuseOperation(r) {
 		return
 	}
+	if !l.adoptDeploymentProtocol(r) {
+		return
+	}
 	if noteBytes := len(r.GetEffectOperation().GetNote()); noteBytes > maxOperationNoteBytes {
 		l.requests.Refuse(r, wire.Code_CODE_INVALID_REQUEST, "note has %d bytes, limit is %d", noteBytes, maxOperationNoteBytes)
 		return

@@ -67,6 +67,9 @@ type leaderDependencies struct {
 
 // leader is a Partition's state for one term of leadership.
 type leader struct {
+	// deploymentProtocolVersion is the greatest that a request of the control group has named.
+	deploymentProtocolVersion uint32
+
 	leaderDependencies
 	term uint64
 
@@ -221,7 +224,7 @@ func (l *leader) proposeEntry() bool {
 	}
 	now, seed := l.loop.GetElapsed(), query.GenerateSeed(l.loop.GetRandom())
 	entry := &corepb.Entry{
-		Version:             l.config.GetProtocolVersion(),
+		Version:             max(l.config.GetProtocolVersion(), l.deploymentProtocolVersion),
 		UnixNanos:           l.timeFloor.AdjustReading(unixNanos),
 		DedupRetentionNanos: l.getDedupRetentionNanos(),
 		Seed:                seed[:],
@@ -298,9 +301,12 @@ func makeItem(message *wire.Request, protocolVersion uint32) *corepb.Item {
 	case *wire.Request_EffectOperation:
 		item.Operation = &corepb.Item_EffectOperation{EffectOperation: operation.EffectOperation}
 	case *wire.Request_StageModule:
-		item.Operation = &corepb.Item_StageModule{StageModule: operation.StageModule}
+		stage := operation.StageModule
+		item.Operation = &corepb.Item_StageModule{StageModule: &wire.StageModule{CompressedArtifact: stage.CompressedArtifact, CodeHash: stage.CodeHash}}
 	case *wire.Request_ActivateModule:
-		item.Operation = &corepb.Item_ActivateModule{ActivateModule: operation.ActivateModule}
+		activation := operation.ActivateModule.CloneVT()
+		activation.ProtocolVersion = 0 // Entry.version has it.
+		item.Operation = &corepb.Item_ActivateModule{ActivateModule: activation}
 	}
 	return item
 }

@@ -42,7 +42,11 @@ func (p *Partition) answerStatus(r *request.Request, operation *wire.PartitionSt
 	for _, node := range p.status.CurrentNodes {
 		status.CurrentNodes = append(status.CurrentNodes, uint32(node))
 	}
-	p.requests.Answer(r, &wire.Response{Detail: &wire.Response_PartitionStatus{PartitionStatus: status}})
+	response := &wire.Response{Detail: &wire.Response_PartitionStatus{PartitionStatus: status}}
+	if operation.IncludeSessionToken {
+		response.SessionToken = new(machine.Summarize()).EncodePositions()
+	}
+	p.requests.Answer(r, response)
 }
 
 func (p *Partition) describeActivity(machine *core.Machine) *wire.PartitionActivity {

@@ -6,6 +6,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/core/coretest"
+	"github.com/nivara-health/quorate/internal/library/session"
 	"github.com/nivara-health/quorate/internal/library/version"
 )
 
@@ -18,4 +21,29 @@ func TestIdlePartitionLogsAFinalizedUpgradeOnce(t *testing.T) {
 	c.RunFor(5 * time.Second)
 	require.Equal(t, uint32(version.Third), g.getLeader().machine.GetProtocolVersion())
 	require.Len(t, g.log, entryCount+1)
+}
+
+func TestPartitionAdoptsTheProtocolOfADeploymentBeforeItsNodeHearsOfIt(t *testing.T) {
+	leader := newTestClusterAtVersion(t, 1, 1, 3, version.Third).groups[0].getLeader()
+	stage, activation := coretest.NewDeployment("v2", 2)
+	stage.ProtocolVersion, activation.ProtocolVersion = version.Fourth, version.Fifth
+	require.Zero(t, leader.call(&wire.Request{Operation: &wire.Request_StageModule{StageModule: stage}}).Code)
+	require.Equal(t, uint32(version.Fourth), leader.machine.GetProtocolVersion())
+	activate := &wire.Request{Operation: &wire.Request_ActivateModule{ActivateModule: activation}}
+	require.Zero(t, leader.call(activate).Code)
+	require.Equal(t, uint32(version.Fifth), leader.machine.GetProtocolVersion())
+
+	activation.ProtocolVersion = version.Supported.Newest + 1
+	require.Equal(t, wire.Code_CODE_UNAVAILABLE, leader.call(activate).Code)
+}
+
+func TestTokenOfAStatusCoversTheActivation(t *testing.T) {
+	leader := newTestClusterAtVersion(t, 1, 1, 3, version.Supported.Newest).groups[0].getLeader()
+	status := &wire.PartitionStatusRequest{ConfirmLeadership: true, IncludeSessionToken: true}
+	response := leader.call(&wire.Request{Operation: &wire.Request_PartitionStatus{PartitionStatus: status}})
+	positions, err := session.Decode(response.SessionToken)
+	require.NoError(t, err)
+	require.Len(t, positions, 1)
+	_, logIndex := session.UnpackIndex(positions[0].Index)
+	require.Equal(t, response.GetPartitionStatus().AppliedIndex, logIndex)
 }

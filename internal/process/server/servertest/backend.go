@@ -47,6 +47,8 @@ type Node struct {
 	TickIntervalNanos atomic.Int64
 	// LastRequest is the newest request that reached Handle.
 	LastRequest atomic.Pointer[wire.Request]
+	// LastDeployment is the newest such deployment.
+	LastDeployment atomic.Pointer[wire.DeployRequest]
 
 	process
 	cluster      *Cluster
@@ -66,6 +68,9 @@ func (n *Node) Refuse(code wire.Code) {
 // Handle implements server.Backend.
 func (n *Node) Handle(request *wire.Request, respond func(*wire.Response)) {
 	n.LastRequest.Store(request)
+	if deploy := request.GetDeploy(); deploy != nil {
+		n.LastDeployment.Store(deploy)
+	}
 	n.RequestCount.Add(1)
 	if interceptor := n.interceptor.Load(); interceptor != nil && *interceptor != nil {
 		(*interceptor)(request, respond)

@@ -1,0 +1,80 @@
+package server
+
+import (
+	"context"
+	"encoding/base64"
+	"net/http"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/nivara-health/quorate/internal/contract/execution"
+	"github.com/nivara-health/quorate/internal/contract/group"
+	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/library/catalog"
+	"github.com/nivara-health/quorate/internal/library/session"
+	"github.com/nivara-health/quorate/internal/library/version"
+)
+
+// These bound the requests of readPositions.
+const (
+	maxPositionRequestCount = 64
+	positionTimeout         = 3 * time.Second
+)
+
+// checkProtocolFeatures repeats a check of the control group, whose leader may run a release that ignores a feature of the module.
+func (s *Server) checkProtocolFeatures(ctx context.Context, compressedArtifact []byte) *problem {
+	if s.host.GetProtocolVersion() == version.Supported.Newest {
+		return nil
+	}
+	artifact, err := execution.DecompressArtifact(compressedArtifact)
+	if err != nil || catalog.CheckArtifactFeatures(artifact, s.host.GetProtocolVersion()) == nil {
+		return nil // The control group describes a malformed artifact.
+	}
+	if failure := confirmCatalog(ctx, s.backend); failure != nil {
+		return failure
+	}
+	if err := catalog.CheckArtifactFeatures(artifact, s.host.GetProtocolVersion()); err != nil {
+		return newInvalidRequest("%v", err)
+	}
+	return nil
+}
+
+func (s *Server) runDeployment(r *http.Request, deploy *wire.DeployRequest) (any, *problem) {
+	request := &wire.Request{Group: uint32(group.ControlID), Operation: &wire.Request_Deploy{Deploy: deploy}}
+	response, failure := s.execute(r.Context(), request, deployTimeout)
+	if failure != nil {
+		return nil, failure
+	}
+	describeAction(r, "code hash %x", response.CodeHash)
+	refreshCatalog(r.Context(), s.backend)
+	positions, failure := s.readPositions(r.Context())
+	if failure != nil {
+		return nil, newProblem(wire.Code_CODE_OUTCOME_UNKNOWN, "the version is active; repeat the request for its session token: %s", failure.detail)
+	}
+	return map[string]any{"code_hash": convertHash(response.CodeHash), "session_token": base64.RawURLEncoding.EncodeToString(positions.Encode())}, nil
+}
+
+// readPositions covers everything that the partitions have committed. The control group could collect the positions
+// of the activations themselves, but would have none for a request that is repeated after their completion.
+func (s *Server) readPositions(ctx context.Context) (positions session.Vector, failure *problem) {
+	var mutex sync.Mutex
+	var requests errgroup.Group
+	requests.SetLimit(maxPositionRequestCount)
+	for _, partition := range s.backend.Describe().Partitions {
+		requests.Go(func() error {
+			operation := &wire.Request_PartitionStatus{PartitionStatus: &wire.PartitionStatusRequest{ConfirmLeadership: true, IncludeSessionToken: true}}
+			response, refusal := s.execute(ctx, &wire.Request{Group: partition.Id, Operation: operation}, positionTimeout)
+			position, _ := session.Decode(response.GetSessionToken()) // A node has encoded it.
+			mutex.Lock()
+			defer mutex.Unlock()
+			if positions = positions.Merge(position); refusal != nil {
+				failure = refusal
+			}
+			return nil
+		})
+	}
+	_ = requests.Wait()
+	return positions, failure
+}
