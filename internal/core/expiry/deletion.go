@@ -28,8 +28,8 @@ type deletion struct {
 	// version is the active one, or nil if that may not run under the floor.
 	version *modules.Version
 	// isChecked is false below version.CheckedExpiry.
-	isChecked, isMessage bool
-	outcome              corepb.Outcome
+	isChecked bool
+	outcome   corepb.Outcome
 	// rounds are those that the step begins, one for each route.
 	rounds       []*corepb.ExpiryRound
 	consumedFuel uint64
@@ -51,7 +51,7 @@ func (s *Sweeper) beginDeletion(expiry *corepb.ExpiryState) *deletion {
 func (s *Sweeper) beginMessage(floor *corepb.ExpiryFloor) *deletion {
 	s.Floors.AdoptFloors(floor)
 	d := s.beginDeletion(state.FindExpiry(s.base.Metadata, floor.GetModule()))
-	if d.isMessage = true; d.isChecked {
+	if d.isChecked {
 		s.Outboxes.CountEarlierIntents()
 	}
 	return d
@@ -79,9 +79,14 @@ func (d *deletion) findExpiry(key []byte) *schema.TableExpiry {
 	return d.version.FindExpiry(entityType, string(state.GetRowTable(key)))
 }
 
-// hasFuel reports whether another handler may run. An entry can have any number of messages, so those share its budget.
+// isBudgetSpent ends the deletions of an entry, which can have any number of messages. It covers their handlers and index entries.
+func (d *deletion) isBudgetSpent() bool {
+	return d.isChecked && d.base.Entry.Budget.IsSpent(d.base.Entry.Budget.Class)
+}
+
+// hasFuel reports whether another handler may run.
 func (d *deletion) hasFuel() bool {
-	return d.consumedFuel < 2*runner.ShortRunFuel && !(d.isMessage && d.base.Entry.Budget.IsSpent(state.WorkMessages))
+	return d.consumedFuel < 2*runner.ShortRunFuel && !d.isBudgetSpent()
 }
 
 // offerRow returns nil unless the handler of its table lets the row under key, whose value is stored, expire.
@@ -95,8 +100,8 @@ func (d *deletion) offerRow(key, stored []byte) *wire.ExpiryDecision {
 	d.command, d.declared[0] = wire.Command{Payload: wire.Marshal(&request), Home: entity}, schema.Access{Entity: entity}
 	d.call = runner.Call{Command: &d.command, Version: d.version, Handler: declared.Handler, Declared: d.declared[:], IsAllLocal: true}
 	outcome := d.Runner.RunShortHandler(&d.call, state.GetRunTime(d.base.Metadata), audit.Hash{})
-	if d.consumedFuel += d.Runner.GetConsumedFuel(); d.isMessage && d.isChecked {
-		d.base.Entry.Budget.ChargeRun(state.WorkMessages, outcome, d.Runner.GetConsumedFuel())
+	if d.consumedFuel += d.Runner.GetConsumedFuel(); d.isChecked {
+		d.base.Entry.Budget.ChargeRun(d.base.Entry.Budget.Class, outcome, d.Runner.GetConsumedFuel())
 	}
 	if outcome.Status != corepb.OutcomeStatus_OUTCOME_STATUS_COMMITTED || outcome.Rejection != nil ||
 		len(outcome.Writes)+len(outcome.Intents)+len(outcome.Sends) > 0 || decision.UnmarshalVT(outcome.Result) != nil ||
@@ -184,7 +189,7 @@ func (d *deletion) tryDeleteDependent(mark *corepb.DependentMark) bool {
 		return true
 	}
 	entityType, _ := placement.ParseEntity(row.Entity)
-	if d.version == nil || d.version.GetTables(entityType)[row.Table] == nil || d.isInUse(row.Entity, mark.UnixSeconds) ||
+	if d.version == nil || d.version.GetTables(entityType)[row.Table] == nil || d.isBudgetSpent() || d.isInUse(row.Entity, mark.UnixSeconds) ||
 		row.NeedsCheck && !(d.hasFuel() && d.checkDependent(key, stored)) {
 		return false
 	}

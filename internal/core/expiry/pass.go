@@ -19,7 +19,7 @@ import (
 	"github.com/nivara-health/quorate/internal/core/state"
 )
 
-// A step ends at any of these bounds, or once its handlers have used runner.ShortRunFuel.
+// A step ends at any of these bounds, or once its handlers have used runner.ShortRunFuel, or the entry's budget is spent.
 const (
 	MaxVisitedRowCount = 1024
 	maxVisitedBytes    = 1 << 20
@@ -89,7 +89,7 @@ func (s *Sweeper) ApplyStep(module string) {
 	}
 	due, nextKey := d.findDueRows(rules.newKeyFilter())
 	for _, row := range due {
-		if d.consumedFuel >= runner.ShortRunFuel {
+		if d.consumedFuel >= runner.ShortRunFuel || d.isBudgetSpent() {
 			nextKey = row.Key
 			break
 		}

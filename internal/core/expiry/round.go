@@ -15,10 +15,15 @@ import (
 
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/core/state"
 )
 
 // ApplyMessage reports whether message is one of expiry, and has then applied it.
 func (s *Sweeper) ApplyMessage(message *corepb.ChannelMessage) bool {
+	if budget := &s.base.Entry.Budget; message.GetExpiryRound() != nil || message.GetExpiryVerdict() != nil {
+		defer func(class state.WorkClass) { budget.Class = class }(budget.Class)
+		budget.Class = state.WorkMessages
+	}
 	switch round := message.GetExpiryRound(); {
 	case len(round.GetRemainingRoute()) > 0:
 		s.beginMessage(round.Floor).markDependents(round)
