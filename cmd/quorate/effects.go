@@ -194,6 +194,7 @@ func (f *operationFlags) operateOutboxes(ctx context.Context, action client.Effe
 		} else if err := checkOneGateway(selection.gateways); err != nil {
 			return err
 		}
+		var laterFailures []error
 		failuresByIndex := make([][]error, len(selection.gateways))
 		var operations sync.WaitGroup
 		for index, gateway := range selection.gateways {
@@ -203,8 +204,16 @@ func (f *operationFlags) operateOutboxes(ctx context.Context, action client.Effe
 				})
 			})
 		}
+		if action == client.EffectPause && !selection.isGatewayNamed { // A pause that names no gateway covers later ones too.
+			laterFailures = operatePartitions(selection.partitions, func(partition int) error {
+				return selection.client.OperateEffects(ctx, client.EffectOperation{Partition: partition, Action: action, Note: f.Note})
+			})
+		}
 		operations.Wait()
 		partitionCount, failures := len(selection.partitions), slices.Concat(failuresByIndex...)
+		if len(failures) == 0 { // An earlier build requires the name, and could not cover later gateways anyway.
+			failures = slices.DeleteFunc(laterFailures, func(err error) bool { return client.GetCode(err) == client.CodeInvalidRequest })
+		}
 		for index, gateway := range selection.gateways {
 			fmt.Printf("%s gateway %s on %d of %d partitions.\n", description, gateway, partitionCount-len(failuresByIndex[index]), partitionCount)
 		}
@@ -250,7 +259,7 @@ func (c *effectsEndReconciliationCommand) Run(ctx context.Context) error {
 type effectsResolveCommand struct {
 	Key        string `arg:"" help:"Idempotency key, as 'effects list' shows it."`
 	Resolution string `arg:"" enum:"applied,declined,accepted,resend,retry-callback" help:"applied or declined, as the gateway's records show; accepted, to leave a payment that finishes later to the gateway; resend, if they lack the key; or retry-callback."`
-	Revision   string `placeholder:"REVISION" help:"The revision that 'effects list' showed. Required if the effect was resent, or has gained a reason since it went to review."`
+	Revision   string `placeholder:"REVISION" help:"The revision that 'effects list' showed. Required if the effect has had an earlier review, has gained a reason, or has an event that states another status."`
 	operationFlags
 }
 

@@ -93,3 +93,21 @@ func TestRecurringTimerLeavesAnEndedReconciliation(t *testing.T) {
 	starts, since := listDailyPaymentStarts(t)
 	require.Equal(t, []int64{since, since, since, since, since, 0, 0}, starts)
 }
+
+func TestLongChainIsStillLookedUpAfterAManualHold(t *testing.T) {
+	const setTimer = "timer:a/1:t:86400000:get.a/1.next"
+	c, _ := newReconcilingCluster(t, "emit:a/1:$time "+setTimer)
+	c.partitions[0].outboxes.ChangeOutbox(coretest.Gateway).Matching = &wire.MatchingState{IsManuallyReleased: true}
+	c.run(setTimer, "a/1")
+	c.applyItems(0, c.newOperation(wire.EffectAction_EFFECT_ACTION_END_RECONCILIATION, nil))
+	for range 7 {
+		c.runSendsFor(25 * time.Hour)
+	}
+	c.run("emit:a/1:unrelated", "a/1")
+	intents := c.listIntents(0, true)
+	require.Len(t, intents, 8)
+	for index, intent := range intents {
+		c.partitions[0].losses.ApplyMarks(intent)
+		require.Equal(t, index < 7, intent.ReconcileSinceUnixNanos != 0, "intent %d", index)
+	}
+}

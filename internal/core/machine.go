@@ -233,6 +233,8 @@ func (m *Machine) applyItem(item *corepb.Item) state.Result {
 		m.callbacks.applyResultBatch(operation.EffectResults)
 	case *corepb.Item_PaymentReport:
 		m.callbacks.applyPaymentReport(operation.PaymentReport)
+	case *corepb.Item_JobCancellations:
+		m.sends.ApplyLoggedCancellations(operation.JobCancellations)
 	case *corepb.Item_Reservation:
 		m.outboxes.ApplyReservation(operation.Reservation.Gateway, operation.Reservation.Sequence)
 	case *corepb.Item_ScopeChange:

@@ -43,6 +43,9 @@ func (o *operationRunner) applyEffectOperation(operation *wire.EffectOperation, 
 	if operation.Action == wire.EffectAction_EFFECT_ACTION_ANNOUNCE && version.TrackedPayments.AppliesAt(o.metadata.Version) {
 		return o.callbacks.applyAnnouncement(operation.Gateway, operation.Key, operation.AnnouncedOutcome)
 	}
+	if operation.Action == wire.EffectAction_EFFECT_ACTION_ESCALATE_EVENT && version.EscalatedEvents.AppliesAt(o.metadata.Version) {
+		return o.callbacks.escalateEvent(operation.Gateway, operation.Key, operation.AnnouncedOutcome)
+	}
 	identity := state.RequestIdentity{
 		ID:       operation.OperationId,
 		DedupKey: state.MakeDedupKey(operation.OperationId, ""),
@@ -65,6 +68,9 @@ func (o *operationRunner) applyEffectOperation(operation *wire.EffectOperation, 
 	switch operation.Action {
 	case wire.EffectAction_EFFECT_ACTION_PAUSE:
 		o.outboxes.SetPaused(operation.Gateway, true)
+		if operation.PausesLaterGateways && version.LaterGatewayPauses.AppliesAt(o.metadata.Version) {
+			o.outboxes.ChangeOutbox(operation.Gateway).PausesLaterGateways = true
+		}
 	case wire.EffectAction_EFFECT_ACTION_RESUME:
 		o.outboxes.SetPaused(operation.Gateway, false)
 	case wire.EffectAction_EFFECT_ACTION_END_RECONCILIATION:
@@ -97,11 +103,26 @@ func (o *operationRunner) applyEffectOperation(operation *wire.EffectOperation, 
 	})
 }
 
+// checkRevision returns the zero Result unless the cluster knows something about intent that the operator has not seen.
+func (o *operationRunner) checkRevision(intent *wire.Intent, operation *wire.EffectOperation) (refusal state.Result) {
+	revision := operation.Revision
+	if version.EventEvidence.AppliesAt(o.metadata.Version) {
+		revision, refusal = o.losses.CheckStatedOutcome(intent, operation)
+	}
+	if refusal.Code != wire.Code_CODE_OK || !o.losses.HasReviewReasons() {
+		return refusal
+	}
+	return o.losses.CheckRevision(intent, revision)
+}
+
 func (o *operationRunner) resolveParkedIntent(operation *wire.EffectOperation) state.Result {
 	intent := o.outboxes.ReadIntent(state.MakeIntentKey(state.ParkedPrefix, operation.Gateway, operation.Sequence), operation.Key)
 	if intent == nil {
 		return state.NewRefusal(wire.Code_CODE_NOT_FOUND,
 			"no intent with sequence %d and that key awaits an operator", operation.Sequence)
+	}
+	if intent.IsUnmatchedEvent() {
+		return o.closeUnmatchedEvent(intent, operation.Action)
 	}
 	needsReview := intent.State == wire.IntentState_INTENT_STATE_NEEDS_REVIEW
 	isResend := needsReview && operation.Action == wire.EffectAction_EFFECT_ACTION_RESEND && o.outboxes.HasKeyScopes()
@@ -109,10 +130,8 @@ func (o *operationRunner) resolveParkedIntent(operation *wire.EffectOperation) s
 		return state.NewRefusal(wire.Code_CODE_INVALID_REQUEST, "a resend could pay twice, so resolve the intent as "+
 			"declined, or as applied if its own key was paid: %s", conflicts.Describe(""))
 	}
-	if o.losses.HasReviewReasons() {
-		if refusal := o.losses.CheckRevision(intent, operation.Revision); refusal.Code != wire.Code_CODE_OK {
-			return refusal
-		}
+	if refusal := o.checkRevision(intent, operation); refusal.Code != wire.Code_CODE_OK {
+		return refusal
 	}
 	switch {
 	case needsReview && operation.Action == wire.EffectAction_EFFECT_ACTION_RESOLVE_APPLIED:

@@ -12,6 +12,7 @@ import (
 	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/policy"
 	"github.com/nivara-health/quorate/internal/library/probe"
+	"github.com/nivara-health/quorate/internal/library/version"
 )
 
 const (
@@ -33,7 +34,7 @@ func (c *callbackRunner) applyAnnouncement(gateway, key string, announced wire.E
 	switch {
 	case payment == nil:
 		return state.NewRefusal(wire.Code_CODE_NOT_FOUND, "no tracked payment has the key")
-	case !payment.NeedsLookup() && isContradicted(payment, announced):
+	case !payment.NeedsLookup() && c.isContradicted(payment, announced):
 		return state.NewRefusal(wire.Code_CODE_TOO_OLD, "the payment has ended as %s, so its module will not learn that it is %s",
 			payment.Outcome.FormatName(), announced.FormatName())
 	case payment.NeedsLookup() && announced.IsAfter(payment.Outcome) && announced.IsAfter(payment.AnnouncedOutcome):
@@ -48,9 +49,12 @@ func (c *callbackRunner) applyAnnouncement(gateway, key string, announced wire.E
 }
 
 // isContradicted reports whether announced cannot have preceded the outcome of a payment that needs no look-up.
-func isContradicted(payment *wire.TrackedPayment, announced wire.EffectOutcome) bool {
+func (c *callbackRunner) isContradicted(payment *wire.TrackedPayment, announced wire.EffectOutcome) bool {
 	if payment.Outcome.IsPaid() {
 		return announced.IsFinished()
+	}
+	if payment.Outcome == wire.EffectOutcome_EFFECT_OUTCOME_RETURNED && version.EscalatedEvents.AppliesAt(c.metadata.Version) {
+		return false
 	}
 	return payment.IsResolved && announced == wire.EffectOutcome_EFFECT_OUTCOME_APPLIED
 }
@@ -97,7 +101,7 @@ func (c *callbackRunner) applyPaymentReport(report *wire.PaymentReport) {
 		c.retryLookup(payment, "the callback of its last status has not committed")
 	case payment.IsResolved:
 		c.advancePayment(payment, intent, wire.EffectOutcome_EFFECT_OUTCOME_FINAL, "")
-	case stated.IsFinished() && c.losses.FindLostHistoryReasons(intent) != 0:
+	case stated.IsFinished() && c.losses.FindLostHistoryReasons(describeReview(payment)) != 0:
 		// Lost history may have paid by other means, which the module would repeat.
 		payment.AnnouncedOutcome, intent.ResponseBody = stated, report.ResponseBody
 		c.reviewPayment(payment, 0, stated.FormatName()+" by the gateway")
@@ -197,12 +201,19 @@ func (c *callbackRunner) advancePayment(payment *wire.TrackedPayment, intent *wi
 	c.recordEffectOutcome(intent, outcome, detail)
 }
 
+// describeReview returns the intent with which payment would go to review.
+func describeReview(payment *wire.TrackedPayment) *wire.Intent {
+	intent := payment.Intent.CloneVT()
+	intent.PreviousOutcome = payment.Outcome
+	return intent
+}
+
 // reviewPayment hands a removed payment to an operator. It has no due time until the resolution.
 func (c *callbackRunner) reviewPayment(payment *wire.TrackedPayment, reasons policy.ReasonSet, detail string) {
-	intent := payment.Intent.CloneVT()
+	intent := describeReview(payment)
 	payment.DueUnixNanos, payment.UnconfirmedUnixNanos, payment.Detail, payment.Intent.ResponseBody = 0, 0, "", nil
 	c.payments.InsertPayment(payment)
-	intent.PreviousOutcome, intent.ReviewReasons = payment.Outcome, (reasons | c.losses.FindLostHistoryReasons(intent)).ListReasons()
+	intent.ReviewReasons = (reasons | c.losses.FindLostHistoryReasons(intent)).ListReasons()
 	c.recordEffectOutcome(intent, wire.EffectOutcome_EFFECT_OUTCOME_NEEDS_REVIEW, detail)
 }
 
@@ -222,6 +233,9 @@ func (c *callbackRunner) resolveIntent(intent *wire.Intent, outcome wire.EffectO
 		outcome = wire.EffectOutcome_EFFECT_OUTCOME_RETURNED
 	}
 	payment.IsResolved, payment.AnnouncedOutcome = outcome != wire.EffectOutcome_EFFECT_OUTCOME_ACCEPTED, 0
+	if version.EventEvidence.AppliesAt(c.metadata.Version) {
+		payment.ResolutionCount++
+	}
 	if outcome.IsAfter(payment.Outcome) {
 		c.advancePayment(payment, intent, outcome, note)
 	} else {

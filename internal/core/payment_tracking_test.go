@@ -1,7 +1,6 @@
 package core
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -14,7 +13,6 @@ import (
 	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/audit"
 	"github.com/nivara-health/quorate/internal/library/version"
-	"github.com/nivara-health/quorate/internal/verify/knownbug"
 )
 
 const (
@@ -168,18 +166,6 @@ func TestOperatorCanKeepAPaymentFinal(t *testing.T) {
 	require.Equal(t, wire.Code_CODE_TOO_OLD, c.announceOutcome(outcomeReturned), "a return that no module learns of is never acknowledged")
 	require.Equal(t, ">applied=1 applied>final=1", c.readUpdates())
 	require.Empty(t, c.listIntents(0, false))
-}
-
-func TestKnownBugReturnOfAPaymentThatIsNoLongerListed(t *testing.T) {
-	c := newFinalCluster(t)
-	c.advanceTime(time.Duration(finishedPaymentRetentionNanos))
-	c.reportLookup(outcomeApplied)
-	knownbug.ExpectFailure(t, "return_of_unlisted_payment", func() error {
-		if code := c.announceOutcome(outcomeReturned); code != wire.Code_CODE_OK {
-			return fmt.Errorf("the event of the return has code %s", code)
-		}
-		return nil
-	})
 }
 
 func TestOrderOfEventsAndAnswersDoesNotChangeTheResult(t *testing.T) {

@@ -1,11 +1,19 @@
-# The return of a payment that is no longer followed reaches no module (open)
+# The return of a payment that was no longer followed reached nobody
 
-**Found** as what [the review](../later-payments-review.md) leaves of the returns that only got a warning.
+**Found** as what [the review](../later-payments-review.md) left of the returns that only got a warning. A model tester added `reordered_event_reports_contradiction`: a repeated `applied` after a resolved return got 410.
 
-**Cause.** A payment's row, with its entity and payload, is deleted 7 days after `final`, and a key names neither. An operator's `applied` ends the look-ups, because it
-may mean a payment by other means. A lost payment that an operator has booked has no entity. The event gets 404 or 410, and the node logs a warning.
+**Cause.** A payment's row is deleted 7 days after `final`, and an operator's resolution ends its look-ups. The event got 404 or 410. The test for a contradiction took a return for a decline.
 
-**Not tried.** Keeping every row for good would undo expiry. Storing the event on partition 0, looking up its body and finding its module as matching does needs a
-handler that names the entity, which an effect may lack.
+**Fix.** From protocol 5, the node escalates such an event, and acknowledges it once that is stable. With a row, the payment needs review again, and the resolution gives its module the return.
+Without one, partition 0 gets a review that has only the key, once for each key and status. Below protocol 5 the answer is 503, so the gateway repeats the event.
 
-**Test.** `TestKnownBugReturnOfAPaymentThatIsNoLongerListed` in `internal/core` is the expected failure.
+| Where to keep an event without a payment | Verdict |
+|---|---|
+| Every row, for good | Rejected. It would undo expiry. |
+| A record of `effects lost` | Rejected. An open one keeps a payment hold, and matching owns its states. |
+| An intent that needs review | Chosen. The list, the console, the alert and the commands exist. Matching and the audit trace skip it. |
+
+**Cost.** One small permanent row for each such event. Without a row, the operator still books the return, since a key names no entity.
+
+**Tests.** `TestReturnOfAPaymentThatIsNoLongerListedNeedsReviewOnce`, `TestReturnAfterAResolutionReachesTheModuleThroughAReview`, `TestSettlementOfADeclinedPaymentNeedsReview`,
+`TestEventThatNoModuleCanTakeIsEscalated`, `TestEscalatedEventIsAcknowledgedOnceArchivedAndReportedIfLost`.

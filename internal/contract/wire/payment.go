@@ -1,6 +1,9 @@
 package wire
 
-import "strings"
+import (
+	"slices"
+	"strings"
+)
 
 // The stages of a tracked payment. It never returns to an earlier one, which makes its outcome
 // independent of the order and the repetition of what the gateway says.
@@ -48,6 +51,11 @@ func (o EffectOutcome) FormatName() string {
 
 // IsTracked reports whether i has a TrackedPayment.
 func (i *Intent) IsTracked() bool { return i.LookupAfterNanos > 0 }
+
+// IsUnmatchedEvent reports whether i stands for an event without a payment, so that it has no effect, entity, payload or leaf.
+func (i *Intent) IsUnmatchedEvent() bool {
+	return slices.Contains(i.ReviewReasons, ReviewReason_REVIEW_REASON_UNMATCHED_EVENT)
+}
 
 // NeedsLookup reports whether the gateway can still change or contradict the outcome of a payment that is due.
 func (p *TrackedPayment) NeedsLookup() bool {

@@ -135,6 +135,11 @@ func (t *Table) ApplyMarks(intent *wire.Intent) {
 		outbox.FindReconciliationStart(intent.Sequence, intent.ReconcileSinceUnixNanos) == 0 {
 		intent.ReconcileSinceUnixNanos = intent.CreatedUnixNanos
 	}
+	// A long chain has dropped the causes that would show whether it repeats lost history.
+	if matching := outbox.GetMatching(); state.MayOmitCauses(intent.CausePeriods) && len(outbox.GetEndedReconciliations()) > 0 &&
+		(matching.GetIsManuallyReleased() || matching.GetLastHeldSequence() > 0 || matching.GetMarks() != nil) {
+		intent.ReconcileSinceUnixNanos = wire.SelectEarlierStart(intent.ReconcileSinceUnixNanos, intent.CreatedUnixNanos)
+	}
 	mark, isResolutionUnknown := t.findMark(intent)
 	intent.ReconcileSinceUnixNanos = wire.SelectEarlierStart(intent.ReconcileSinceUnixNanos, mark.GetSinceUnixNanos())
 	intent.ReviewReasons = (t.selectLostHistoryReasons(intent, mark, isResolutionUnknown) | getLegacyResendReasons(intent)).ListReasons()
@@ -159,8 +164,10 @@ func (t *Table) selectLostHistoryReasons(intent *wire.Intent, mark *wire.IntentM
 	addReason(wire.ReviewReason_REVIEW_REASON_SAME_SUBJECT_PAID, kind == wire.IntentMarkKind_INTENT_MARK_KIND_SAME_SUBJECT)
 	addReason(wire.ReviewReason_REVIEW_REASON_OTHER_BODY_PAID, hasOtherBody)
 	addReason(wire.ReviewReason_REVIEW_REASON_LOST_RESOLUTION, isResolved && !hasOtherBody)
-	// A lost payment is itself the listed one, and the advice of this reason would hide its return.
-	addReason(wire.ReviewReason_REVIEW_REASON_PAID_IN_STATEMENT, mark.GetIsInStatement() && !hasOtherBody && !intent.IsLost)
+	// A lost payment is itself the listed one, and so is one that has had a status. The advice of this reason would hide its return.
+	isListedPayment := intent.IsLost ||
+		intent.PreviousOutcome != wire.EffectOutcome_EFFECT_OUTCOME_UNSPECIFIED && version.ConfirmedStatements.AppliesAt(t.metadata.Version)
+	addReason(wire.ReviewReason_REVIEW_REASON_PAID_IN_STATEMENT, mark.GetIsInStatement() && !hasOtherBody && !isListedPayment)
 	addReason(wire.ReviewReason_REVIEW_REASON_UNKNOWN_RESOLUTION, isResolutionUnknown)
 	addReason(wire.ReviewReason_REVIEW_REASON_POSSIBLY_REPLACED, t.MayBeReplaced(intent))
 	addReason(wire.ReviewReason_REVIEW_REASON_MANUAL_HOLD, intent.Sequence <= t.outboxes.FindOutbox(intent.Gateway).GetMatching().GetLastHeldSequence())

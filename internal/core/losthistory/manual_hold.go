@@ -151,3 +151,8 @@ func (t *Table) RecordOperatorDecline(key string) {
 		t.store.Set(append([]byte{state.DeclinedPrefix}, key...), []byte{state.RowFormat})
 	}
 }
+
+// HasOperatorDecline reports whether RecordOperatorDecline has taken key. Check Err afterwards.
+func (t *Table) HasOperatorDecline(key string) bool {
+	return t.store.Get(append([]byte{state.DeclinedPrefix}, key...)) != nil
+}

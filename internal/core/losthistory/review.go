@@ -37,6 +37,9 @@ func (t *Table) findCurrentReasons(intent *wire.Intent) policy.ReasonSet {
 		return 0
 	}
 	initial, _ := getInitialReasons(intent)
+	if intent.IsUnmatchedEvent() {
+		return initial
+	}
 	return initial | t.FindLostHistoryReasons(intent) | getLegacyResendReasons(intent)
 }
 
@@ -49,6 +52,9 @@ func getLegacyResendReasons(intent *wire.Intent) policy.ReasonSet {
 // computeRevision covers the epoch, because history that a cold start or a restore has lost may have resent the intent.
 func (t *Table) computeRevision(intent *wire.Intent, reasons policy.ReasonSet) string {
 	fields := fmt.Appendf(nil, "%s %d %d %d %d", intent.Key, intent.Sequence, intent.State, reasons, t.lineage.GetEpoch())
+	if count := t.findReviewedPayment(intent).GetResolutionCount(); count > 0 {
+		fields = fmt.Appendf(fields, " %d", count)
+	}
 	digest := sha256.Sum256(append(fields, intent.PreviousOutcome.FormatName()...))
 	return hex.EncodeToString(digest[:revisionBytes])
 }
@@ -63,6 +69,7 @@ func (t *Table) DescribeForOperator(intent *wire.Intent) {
 		intent.Detail = reasons.Describe(detail)
 	}
 	intent.ReviewReasons, intent.Revision = reasons.ListReasons(), t.computeRevision(intent, reasons)
+	t.addStatedOutcome(intent)
 }
 
 // CheckRevision returns the refusal of a resolution whose operator has read revision of intent, or the zero Result.
@@ -73,6 +80,9 @@ func (t *Table) CheckRevision(intent *wire.Intent, revision string) state.Result
 	case revision == "" && reasons&^initial != 0:
 		return state.NewRefusal(wire.Code_CODE_INVALID_REQUEST, "revision is required, because the intent has gained a review reason; "+
 			"list the intent again, and name its revision. The new reason: %s", (reasons &^ initial).Describe(""))
+	case revision == "" && t.findReviewedPayment(intent).GetResolutionCount() > 0:
+		return state.NewRefusal(wire.Code_CODE_INVALID_REQUEST,
+			"revision is required, because this is not the payment's first review; list the intent again, and name its revision")
 	case revision != "" && revision != t.computeRevision(intent, reasons):
 		return state.NewRefusal(wire.Code_CODE_INVALID_REQUEST,
 			"revision %.16q is not the intent's current one; list the intent again, and decide on what that shows", revision)

@@ -2,6 +2,7 @@ package losthistory
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/nivara-health/quorate/internal/core/inplace"
 
@@ -70,7 +71,7 @@ func (t *Table) ScanForMatching(gateway string, scan *wire.MatchingScan) *wire.M
 		}
 		return true
 	})
-	for _, intent := range intents {
+	for _, intent := range slices.DeleteFunc(intents, (*wire.Intent).IsUnmatchedEvent) {
 		body, _ := t.outboxes.EncodePayload(intent) // An empty body equals no payment's.
 		page.Intents = append(page.Intents, &wire.ScannedIntent{
 			Sequence: intent.Sequence, Key: intent.Key, Effect: intent.Effect, Body: body,

@@ -17,7 +17,7 @@ func (o *Table) ListLeafIntents(leafIndex uint64) (intents []*wire.Intent) {
 		for _, pending := range []bool{true, false} {
 			firstSequence := o.findFirstSequence(outbox, pending, leafIndex)
 			o.ScanIntents(outbox.Gateway, pending, firstSequence, func(intent *wire.Intent) bool {
-				if intent.Payload = nil; intent.LeafIndex == leafIndex && intent.ResendLeafIndex == 0 {
+				if intent.Payload = nil; intent.LeafIndex == leafIndex && intent.ResendLeafIndex == 0 && !intent.IsUnmatchedEvent() {
 					intents = append(intents, intent)
 				}
 				return getQueuingLeafIndex(intent) <= leafIndex

@@ -66,6 +66,7 @@ func (o *Table) ChangeOutbox(gateway string) *wire.OutboxState {
 	if !found {
 		created := &wire.OutboxState{
 			Gateway: strings.Clone(gateway), ReconcileSinceUnixNanos: o.metadata.ReconcileSinceUnixNanos,
+			Paused: slices.ContainsFunc(o.States, (*wire.OutboxState).GetPausesLaterGateways),
 		}
 		if o.HasKeyScopes() {
 			created.KeyScope = wire.ScopeUnused
@@ -98,6 +99,9 @@ func (o *Table) SetPaused(gateway string, isPaused bool) {
 	outbox := o.ChangeOutbox(gateway)
 	if outbox.Paused = isPaused; !isPaused {
 		outbox.FirstPausedSequence = 0
+		for _, other := range o.States {
+			other.PausesLaterGateways = false
+		}
 	}
 	if version.PauseTimes.AppliesAt(o.metadata.Version) {
 		outbox.PauseChangedUnixNanos = max(outbox.PauseChangedUnixNanos+1, o.metadata.LogUnixNanos)

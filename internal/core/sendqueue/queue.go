@@ -246,6 +246,7 @@ func (q *Queue) PostponeSend(send *corepb.Send, minDelayNanos, maxDelayNanos int
 
 // QueueNewSend queues a send that follows from the last leaf.
 func (q *Queue) QueueNewSend(send *corepb.Send) {
+	q.recordJobCancellation(send.JobControl)
 	send.Caller = q.entry.LastLeafCause.Caller
 	if trace := q.entry.LastLeafCause.Trace; trace != nil && len(send.TimerRowKey) == 0 { // The trace of a recurring timer would never end.
 		send.Command.Trace = trace

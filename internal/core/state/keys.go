@@ -30,6 +30,7 @@ const (
 	DeliveredPrefix     = 'V'                    // gateway, 0, idempotency key -> RowFormat, result of the lost-payment handler
 	ReplacedPrefix      = 'W'                    // gateway, 0, effect or nothing, 0, entity or nothing -> RowFormat, last sequence that a lost payment may have replaced, and without an entity the start of the loss
 	ResentPrefix        = 'X'                    // emitting leaf index, key of a resent intent -> that key
+	UnmatchedPrefix     = 'Y'                    // gateway, 0, idempotency key, 0, status of an event that has had its review -> RowFormat
 	ActivePrefix        = 'a'                    // module -> ActivateModule
 	ChannelPrefix       = 'c'                    // peer -> Channel
 	DedupPrefix         = kv.DedupPrefix         // command ID, home entity -> DedupRecord

@@ -5,7 +5,7 @@ package state
 // or ran, and the outbox that finally gets an intent compares those with its own ended reconciliations.
 //
 // Old periods are dropped, or a recurring timer would stay under reconciliation for good. The keys that lost
-// history has paid stay under it regardless (package losthistory).
+// history has paid stay under it regardless, and the intents of such a long chain are still looked up (package losthistory).
 
 import (
 	"github.com/nivara-health/quorate/internal/contract/wire"
@@ -43,3 +43,6 @@ func (c *LeafCause) ListPeriods(nowUnixNanos int64) []*wire.CausePeriod {
 	last.DurationNanos = max(last.DurationNanos, nowUnixNanos-last.StartUnixNanos)
 	return periods[max(len(periods)-maxCausePeriodCount, 0):]
 }
+
+// MayOmitCauses reports whether ListPeriods may have dropped a period that precedes periods.
+func MayOmitCauses(periods []*wire.CausePeriod) bool { return len(periods) >= maxCausePeriodCount }

@@ -52,6 +52,11 @@ var sentenceByReason = map[wire.ReviewReason]string{
 	wire.ReviewReason_REVIEW_REASON_MANUAL_HOLD: "it was unfinished when the manual hold was released, " +
 		"and lost history may have settled it by other means",
 	wire.ReviewReason_REVIEW_REASON_NOT_CONFIRMED: "the gateway has accepted the payment, but its look-ups do not confirm its status",
+	wire.ReviewReason_REVIEW_REASON_PAID_IN_STATEMENT: "a statement lists it as paid, but the gateway has not confirmed that; " +
+		"resolve it as applied, unless the gateway has since declined or returned it",
+	wire.ReviewReason_REVIEW_REASON_EVENT_AFTER_RESOLUTION: "an event contradicts an operator's resolution",
+	wire.ReviewReason_REVIEW_REASON_UNMATCHED_EVENT: "no tracked payment has the key of an event, so no module learns of it; " +
+		"correct the module's books with a command of your own, and then resolve this as the gateway's records show",
 }
 
 const sentenceSeparator = "; "

@@ -9,7 +9,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/nivara-health/quorate/internal/contract/execution"
@@ -17,10 +16,11 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/library/audit"
+	"github.com/nivara-health/quorate/internal/library/policy"
 	"github.com/nivara-health/quorate/internal/process/blobstore"
 )
 
-// LostDecision is an operator's request in an archived entry that a restore or a cold start has discarded.
+// LostDecision is an operator's request, a handler's cancellation of a job or an escalated event in an archived entry that a restore or a cold start has discarded.
 // The entry may have refused it.
 type LostDecision struct {
 	// Action is a wire.EffectAction in lower case, "deploy", "change_settings", or "unreadable" for entries that are damaged.
@@ -30,7 +30,7 @@ type LostDecision struct {
 	Gateway string    `json:"gateway,omitempty"`
 	Note    string    `json:"note,omitempty"`
 	Time    time.Time `json:"time"`
-	// Payment is the intent's JSON payload for "resolve_applied". An entry below protocol 4 lacks it.
+	// Payment is the intent's JSON payload for "resolve_applied" and "resolve_accepted". An entry below protocol 4 lacks it.
 	Payment json.RawMessage `json:"payment,omitempty"`
 	// Module and Required come from the manifest of a "deploy". They are empty if its artifact was staged in kept history.
 	Module   string   `json:"module,omitempty"`
@@ -154,9 +154,16 @@ func describeDecisions(entry *Entry) (decisions []LostDecision, _ error) {
 	}
 	for _, item := range decoded.Items {
 		if decision := describeDecision(item); decision.Action != "" && !isIneffectiveResume(entry, item.GetEffectOperation()) {
-			decision.Time = time.Unix(0, decoded.UnixNanos).UTC()
 			decisions = append(decisions, decision)
 		}
+		for _, key := range item.GetJobCancellations().GetKeys() {
+			decisions = append(decisions, LostDecision{
+				Action: policy.FormatActionName(wire.EffectAction_EFFECT_ACTION_CANCEL_JOB), Target: key, Note: "cancelled by a handler",
+			})
+		}
+	}
+	for index := range decisions {
+		decisions[index].Time = time.Unix(0, decoded.UnixNanos).UTC()
 	}
 	return decisions, nil
 }
@@ -173,8 +180,7 @@ func isIneffectiveResume(entry *Entry, operation *wire.EffectOperation) bool {
 // describeDecision returns the zero LostDecision unless item is an operator's decision that concerns payments.
 func describeDecision(item *corepb.Item) LostDecision {
 	operation := item.GetEffectOperation()
-	action := operation.GetAction()
-	isResolution := action == wire.EffectAction_EFFECT_ACTION_RESOLVE_APPLIED || action == wire.EffectAction_EFFECT_ACTION_RESOLVE_DECLINED
+	treatment := policy.GetOperatorDecision(operation.GetAction())
 	switch settings := item.GetScopeChange(); {
 	case settings != nil:
 		return LostDecision{
@@ -186,13 +192,10 @@ func describeDecision(item *corepb.Item) LostDecision {
 		return describeStaging(item.GetStageModule())
 	case item.GetActivateModule() != nil:
 		return LostDecision{Action: "deploy", Target: hex.EncodeToString(item.GetActivateModule().CodeHash)}
-	case isResolution, action == wire.EffectAction_EFFECT_ACTION_DISCARD_SENDS,
-		action == wire.EffectAction_EFFECT_ACTION_PAUSE_JOB, action == wire.EffectAction_EFFECT_ACTION_RESUME_JOB,
-		action == wire.EffectAction_EFFECT_ACTION_CANCEL_JOB, action == wire.EffectAction_EFFECT_ACTION_CANCEL_JOB_RUN,
-		action == wire.EffectAction_EFFECT_ACTION_PAUSE, action == wire.EffectAction_EFFECT_ACTION_RESUME:
+	case treatment.IsStable:
 		return LostDecision{
-			Action: strings.ToLower(strings.TrimPrefix(action.String(), "EFFECT_ACTION_")), Target: cmp.Or(operation.Key, operation.Gateway),
-			Gateway: operation.Gateway, Note: operation.Note, IsResolution: isResolution, Payment: operation.AppliedBody,
+			Action: policy.FormatActionName(operation.Action), Target: cmp.Or(operation.Key, operation.Gateway),
+			Gateway: operation.Gateway, Note: operation.Note, IsResolution: treatment.IsResolution, Payment: operation.AppliedBody,
 		}
 	}
 	return LostDecision{}

@@ -2,6 +2,7 @@ package server_test
 
 import (
 	"fmt"
+	"net"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/library/config"
+	"github.com/nivara-health/quorate/internal/library/version"
 	"github.com/nivara-health/quorate/internal/library/webhook"
 	"github.com/nivara-health/quorate/internal/process/server"
 	"github.com/nivara-health/quorate/internal/process/server/servertest"
@@ -72,9 +74,10 @@ func TestEventIsAcknowledgedOnlyByItsPartition(t *testing.T) {
 	const notFound, noAnswer = wire.Code_CODE_NOT_FOUND, wire.Code(-1)
 	node, postEvent := startEventNode(t)
 	for codes, expectedStatus := range map[[servertest.PartitionCount]wire.Code]int{
-		{noAnswer, wire.Code_CODE_UNAVAILABLE, wire.Code_CODE_OK}:              http.StatusNoContent,
-		{noAnswer, notFound, wire.Code_CODE_TOO_OLD}:                           http.StatusGone,
-		{notFound, notFound, notFound}:                                         http.StatusNotFound,
+		{noAnswer, wire.Code_CODE_UNAVAILABLE, wire.Code_CODE_OK}: http.StatusNoContent,
+		// Below protocol 5, no operator can take these.
+		{noAnswer, notFound, wire.Code_CODE_TOO_OLD}:                           http.StatusServiceUnavailable,
+		{notFound, notFound, notFound}:                                         http.StatusServiceUnavailable,
 		{notFound, wire.Code_CODE_UNAVAILABLE, notFound}:                       http.StatusServiceUnavailable,
 		{wire.Code_CODE_UNAVAILABLE, wire.Code_CODE_OUTCOME_UNKNOWN, notFound}: http.StatusGatewayTimeout,
 	} {
@@ -87,4 +90,47 @@ func TestEventIsAcknowledgedOnlyByItsPartition(t *testing.T) {
 		operation := node.LastRequest.Load().GetEffectOperation()
 		require.Equal(t, "bank "+eventKey+" returned", operation.Gateway+" "+operation.Key+" "+operation.AnnouncedOutcome.FormatName())
 	}
+}
+
+func TestEventThatNoModuleCanTakeIsEscalated(t *testing.T) {
+	node, postEvent := startEventNode(t)
+	node.Host.ProtocolVersion.Store(version.Fifth)
+	for _, test := range []struct {
+		state             string
+		code              wire.Code
+		expectedStatus    int
+		expectedPartition uint32
+	}{
+		{"R01", wire.Code_CODE_NOT_FOUND, http.StatusNoContent, 0},
+		{"declined", wire.Code_CODE_NOT_FOUND, http.StatusNoContent, 0},
+		{"applied", wire.Code_CODE_TOO_OLD, http.StatusNoContent, 2},
+		{"applied", wire.Code_CODE_NOT_FOUND, http.StatusNotFound, 0},
+	} {
+		node.Intercept(func(request *wire.Request, respond func(*wire.Response)) {
+			switch isEscalation := request.GetEffectOperation().Action == wire.EffectAction_EFFECT_ACTION_ESCALATE_EVENT; {
+			case isEscalation && request.Group == test.expectedPartition:
+				respond(&wire.Response{})
+			case request.Group == 2:
+				respond(&wire.Response{Code: test.code})
+			default:
+				respond(&wire.Response{Code: wire.Code_CODE_NOT_FOUND})
+			}
+		})
+		require.Equal(t, test.expectedStatus, postEvent("bank", formatEvent(eventKey, test.state)), "%+v", test)
+	}
+}
+
+func TestRequestsWithoutABodyKeepNoSignedEventOut(t *testing.T) {
+	node, postEvent := startEventNode(t)
+	node.Intercept(func(_ *wire.Request, respond func(*wire.Response)) { respond(&wire.Response{}) })
+	for range 300 {
+		connection, err := (&net.Dialer{}).DialContext(t.Context(), "tcp", strings.TrimPrefix(node.URL, "http://"))
+		require.NoError(t, err)
+		t.Cleanup(func() { _ = connection.Close() })
+		_, err = fmt.Fprint(connection, "POST /v1/gateways/bank/events HTTP/1.1\r\nHost: node\r\nExpect: 100-continue\r\nContent-Length: 2\r\n\r\n")
+		require.NoError(t, err)
+		_, err = connection.Read(make([]byte, 1)) // The node has begun to read the body, or has refused it.
+		require.NoError(t, err)
+	}
+	require.Equal(t, http.StatusNoContent, postEvent("bank", formatEvent(eventKey, "R01")))
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/nivara-health/quorate/client"
 	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/library/version"
 )
 
 // randomIDOffset is the index of the first byte of a UUIDv7 that follows its time, version and variant.
@@ -35,13 +36,14 @@ func listModuleGateways(description *wire.ClusterDescription) (gateways []string
 	return slices.Compact(gateways)
 }
 
-// selectGateways returns the gateways that operation addresses, or records a failure in input.
+// selectGateways returns the gateways that operation addresses, or records a failure in input. It extends a pause of all to later ones.
 func (s *Server) selectGateways(input *parameters, operation *wire.EffectOperation) []string {
 	if operation.Gateway != "" {
 		return []string{operation.Gateway}
 	}
 	gateways := s.listGateways()
 	if operation.Action == wire.EffectAction_EFFECT_ACTION_PAUSE {
+		operation.PausesLaterGateways = version.LaterGatewayPauses.AppliesAt(s.host.GetProtocolVersion())
 		gateways = append(gateways, listModuleGateways(s.backend.Describe())...)
 		slices.Sort(gateways)
 		gateways = slices.Compact(gateways)

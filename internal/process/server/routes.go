@@ -102,7 +102,7 @@ func (s *Server) newRouter(config Config) http.Handler {
 	mux.Handle("/readyz", methods{http.MethodGet: s.getReadiness})
 	mux.Handle("GET "+console.Path, console.NewHandler())
 	if config.Webhooks != nil {
-		mux.Handle(gatewayEventsRoute, &eventReceiver{s, config.Webhooks, make(chan struct{}, maxEventCount)})
+		mux.Handle(gatewayEventsRoute, &eventReceiver{server: s, webhooks: config.Webhooks, semaphore: make(chan struct{}, maxEventCount)})
 	}
 
 	paths := map[string]methods{}

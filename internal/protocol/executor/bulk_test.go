@@ -135,6 +135,8 @@ func TestIntentThatFailsAWholeBulkCallIsIsolated(t *testing.T) {
 	}
 	p.addIntents(5)
 	c.RunFor(300 * time.Millisecond)
+	require.Equal(t, []wire.EffectOutcome{pending, applied, applied, applied, applied}, p.outcomes, "the line of the bulk call can still take effect")
+	c.RunFor(time.Duration(c.config.Gateways[0].RequestTimeout) + time.Second)
 	require.Equal(t, []wire.EffectOutcome{needsReview, applied, applied, applied, applied}, p.outcomes)
 }
 

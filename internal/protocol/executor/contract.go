@@ -29,6 +29,8 @@ type Outbox interface {
 	// ListOutboxes returns one summary per gateway, in a deterministic order. It omits none, not even
 	// during a hold: a new Executor learns from it which intents an earlier one may have sent.
 	ListOutboxes() []*wire.OutboxState
+	// GetTakeoverTime returns the elapsed time since which no earlier Executor, on any node, can have renewed its send lease.
+	GetTakeoverTime() time.Duration
 	// IsHeld reports whether no intent may be loaded and no call may start.
 	IsHeld() bool
 	// ScanPendingIntents visits pending intents in ascending order from

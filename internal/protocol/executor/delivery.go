@@ -34,6 +34,9 @@ type delivery struct {
 	// resendUnixNanos is 0, or the log time at which an operator found that no history had applied the key.
 	resendUnixNanos int64
 
+	// sendDeadline is the elapsed time after which no send with an unknown outcome can take effect.
+	sendDeadline time.Duration
+
 	earlierSend policy.EarlierSend
 	// scope is that of every send that may have had an effect, or wire.ScopeUnrecorded if it is unknown.
 	scope       uint64
@@ -177,6 +180,7 @@ func (w *window) retryDelivery(d *delivery, result *verdict) {
 	e := w.executor
 	if result.mayBeApplied {
 		d.earlierSend, d.lastLookup = policy.SendUnknown, lookup{}
+		d.sendDeadline = max(d.sendDeadline, result.startTime+time.Duration(w.limiter.gateway.RequestTimeout)+notAfterMargin)
 	} else if result.bindsToScope {
 		d.earlierSend = max(d.earlierSend, policy.SendRefused)
 	}
@@ -196,13 +200,6 @@ func (w *window) retryDelivery(d *delivery, result *verdict) {
 	w.retries.recordSignal(d, result.signal, e.now.elapsed)
 	w.retries.addDelivery(d)
 	w.evictBody(d)
-}
-
-// requestReview adds every other reason that the operator must know before a resolution.
-func (w *window) requestReview(d *delivery, reasons policy.ReasonSet, detail string) {
-	reasons |= w.collectHistory(d, w.scopes.current).FindSendBlockers()
-	w.limiter.logger.Warn("intent needs review", "key", d.key, "reason", reasons.Describe(detail))
-	w.resolveDelivery(d, &verdict{outcome: wire.EffectOutcome_EFFECT_OUTCOME_NEEDS_REVIEW, reviewReasons: reasons, detail: detail})
 }
 
 func (w *window) resolveDelivery(d *delivery, result *verdict) {

@@ -87,7 +87,7 @@ func (d *Dispatcher) NewExecutor(applyLoop loop.Loop, outbox Outbox) *Executor {
 	for _, state := range outbox.ListOutboxes() {
 		if w := e.getWindow(state.Gateway); w != nil {
 			w.scopes.inheritIntents(state, min(state.LastSequence, w.getSendLimit(state)))
-			w.initialResolvedCount = getResolvedCount(state)
+			w.initialResolvedCount, w.inheritedDeadline = getResolvedCount(state), w.computeInheritedDeadline(state)
 		}
 	}
 	applyLoop.Post(e.runTick)

@@ -295,13 +295,14 @@ type testLeader struct {
 	loop     loop.Loop
 	executor *executor.Executor
 
+	electionTime      time.Duration
 	isCutOff          bool
 	confirmationDelay time.Duration
 }
 
 func (p *testPartition) electLeader(node *testNode) {
 	leader := &testLeader{partition: p, view: p, node: node, loop: node.NewLoop("apply")}
-	p.leader = leader
+	p.leader, leader.electionTime = leader, leader.loop.GetElapsed()
 	leader.loop.Post(func() { leader.executor = node.dispatcher.NewExecutor(leader.loop, leader) })
 }
 
@@ -314,6 +315,8 @@ func (p *testPartition) deposeLeader() *testLeader {
 }
 
 func (l *testLeader) stopExecutor() { l.loop.Post(func() { l.executor.Stop() }) }
+
+func (l *testLeader) GetTakeoverTime() time.Duration { return l.electionTime }
 
 func (*testLeader) IsHeld() bool { return false }
 

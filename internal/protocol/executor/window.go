@@ -31,7 +31,7 @@ const (
 )
 
 // window holds the intents of one outbox that are in memory. Each delivery is in
-// one of its four queues, or has a call in flight.
+// one of its five queues, or has a call in flight.
 type window struct {
 	executor *Executor
 	limiter  *limiter
@@ -52,6 +52,11 @@ type window struct {
 	// retries wait for their backoff, and then move to due.
 	retries retryQueue
 	due     []*delivery
+	// deferredReviews wait for their delivery.sendDeadline, which is next checked at nextReviewTime.
+	deferredReviews []deferredReview
+	nextReviewTime  time.Duration
+	// inheritedDeadline is the sendDeadline of the intents that an earlier executor may have sent.
+	inheritedDeadline time.Duration
 	// preferDue alternates, so that neither due nor unsent can starve the other.
 	preferDue bool
 	// isUnreachable is true if the latest call did not reach the gateway. A trial with an unsent intent would
@@ -120,6 +125,7 @@ func (w *window) startCalls(state *wire.OutboxState) {
 		AreSettingsStable: isScopeRecorded && stable.GetSettingsChangedUnixNanos() == state.SettingsChangedUnixNanos,
 		HasLease:          hasWork && e.hasSendLease() && e.isClockTrusted(),
 	}
+	w.proposeDueReviews()
 	if w.awaitsPacer = false; !w.gate.IsOpen() {
 		if w.hasBacklog {
 			w.limiter.acquirePermits(&w.consumer, 0, 0, 0)
@@ -148,8 +154,8 @@ func (w *window) startCalls(state *wire.OutboxState) {
 
 func (w *window) loadIntents(state *wire.OutboxState) {
 	size := uint64(min(max(2*w.limiter.gateway.MaxConcurrency, minWindowSize), maxWindowSize))
-	// Intents that wait for a retry have room of their own, so that they keep no other out.
-	size += uint64(min(w.countRetries(), maxWindowSize))
+	// Intents that wait for a retry or a review have room of their own, so that they keep no other out.
+	size += uint64(min(w.countRetries()+len(w.deferredReviews), maxWindowSize))
 	committedCount := w.countCommitted(state)
 	hasCapacity := func() bool {
 		return len(w.unsent) < readAheadCount && w.loadedCount < committedCount+size && w.byteCount < maxWindowBytes
@@ -178,6 +184,7 @@ func (w *window) loadIntent(intent *wire.Intent) {
 	if intent.Sequence <= w.scopes.inheritedSequence {
 		stepInherited.Record()
 		loaded.earlierSend, loaded.scope = policy.SendUnknown, w.scopes.getInheritedScope(intent.Sequence)
+		loaded.sendDeadline = w.inheritedDeadline
 	}
 	body, err := w.executor.outbox.EncodePayload(intent)
 	loaded.body, loaded.isMalformed = body, err != nil

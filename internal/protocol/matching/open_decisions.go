@@ -15,25 +15,19 @@ import (
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/library/config"
+	"github.com/nivara-health/quorate/internal/library/policy"
 	"github.com/nivara-health/quorate/internal/library/schema"
 	"github.com/nivara-health/quorate/internal/process/ledger"
 )
 
 // These are values of ledger.LostDecision.Action.
 const (
-	actionDeploy          = "deploy"
-	actionPause           = "pause"
-	actionResume          = "resume"
-	actionResolveApplied  = "resolve_applied"
-	actionResolveDeclined = "resolve_declined"
-	actionSetExpiry       = "set_expiry"
-	actionDiscardSends    = "discard_sends"
-	actionPauseJob        = "pause_job"
-	actionResumeJob       = "resume_job"
-	actionCancelJob       = "cancel_job"
-	actionCancelJobRun    = "cancel_job_run"
-	actionChangeSettings  = "change_settings"
-	actionUnreadable      = "unreadable"
+	actionDeploy         = "deploy"
+	actionPause          = "pause"
+	actionResume         = "resume"
+	actionSetExpiry      = "set_expiry"
+	actionChangeSettings = "change_settings"
+	actionUnreadable     = "unreadable"
 )
 
 // decisionRecord is a lost decision with its record on RecordPartition.
@@ -53,63 +47,54 @@ func mayBarVersion(decision *ledger.LostDecision) bool {
 	return decision.Action == actionDeploy && (decision.Module == "" || len(decision.Required) > 0)
 }
 
+// getTreatment returns the zero value unless d is a wire.EffectAction.
+func (d *decisionRecord) getTreatment() policy.OperatorDecision {
+	return policy.GetOperatorDecision(policy.ParseActionName(d.Action))
+}
+
 // isRestriction is false if the loss of d is harmless. The key of a lost decline gets a mark.
 func (d *decisionRecord) isRestriction() bool {
-	switch d.Action {
-	case actionResume, actionResolveDeclined:
-		return false
-	case actionDeploy:
+	if d.Action == actionDeploy {
 		return mayBarVersion(&d.LostDecision)
 	}
-	return !d.isReverted
+	treatment := d.getTreatment()
+	return !d.isReverted && (!treatment.IsStable || treatment.Remedy != "")
 }
 
 // findRemedy returns what the operator must still do for decision, or "". payment describes the intents with its key.
 func (p *pass) findRemedy(decision *decisionRecord, payment *candidate) string {
-	if !decision.isRestriction() {
+	switch {
+	case !decision.isRestriction() || p.isRemedyInForce(decision, payment):
 		return ""
-	}
-	switch decision.Action {
-	case actionDeploy:
+	case decision.Action == actionDeploy:
 		return p.findDeploymentRemedy(&decision.LostDecision)
-	case actionChangeSettings:
+	case decision.Action == actionChangeSettings:
 		// This node's config does not show that the others have been corrected, so an open record stays open.
 		return cmp.Or(decision.record.Detail, p.findSettingsRemedy(&decision.LostDecision))
-	case actionPause:
-		isPaused := func(outbox *wire.OutboxState) bool { return outbox.Gateway == decision.Gateway && outbox.Paused }
-		if !slices.ContainsFunc(p.outboxes, func(outboxes []*wire.OutboxState) bool { return !slices.ContainsFunc(outboxes, isPaused) }) {
-			return ""
-		}
-		return "repeat 'quorate effects pause', or acknowledge this to let payments resume"
-	case actionResolveApplied:
-		// The review of the key's intent, its callback, or the record of a listed payment books it.
-		isKept := payment.hasOtherBody && decision.Payment == nil && !payment.isEmittedDuringHold
-		if isKept || payment.hasSameBody || payment.isEmitted && !payment.hasOtherBody || p.records[decision.Target] != nil {
-			return ""
-		}
-		return "no module knows this payment; if it was made, add it to a statement for 'quorate effects match', and otherwise acknowledge this"
-	case actionSetExpiry:
-		return p.findExpiryRemedy(&decision.LostDecision)
-	case actionPauseJob, actionCancelJob, actionCancelJobRun:
-		return "this job continues after the hold; repeat 'quorate jobs pause' or 'cancel' if it must not, and then acknowledge this"
-	case actionResumeJob: // No backlog or alert shows the payments that a paused job omits.
-		return "this job may be paused again; repeat 'quorate jobs resume' if it must run, and then acknowledge this"
-	case actionDiscardSends:
-		return "these sends can run again; repeat 'quorate sends discard' for those that must not, and then acknowledge this"
 	}
-	return "the archive cannot show the decisions of this history; repeat them from your own records, and then acknowledge this"
+	return cmp.Or(decision.getTreatment().Remedy,
+		"the archive cannot show the decisions of this history; repeat them from your own records, and then acknowledge this")
 }
 
-// findExpiryRemedy keeps the hold, and so the rows, while a partition would delete what the lost setting keeps.
-func (p *pass) findExpiryRemedy(decision *ledger.LostDecision) string {
-	deletesMore := func(expiry *wire.ExpiryStatus) bool {
-		return expiry.Module == decision.Target && expiry.RetentionNanos > 0 &&
-			(decision.RowRetentionNanos == 0 || expiry.RetentionNanos < decision.RowRetentionNanos)
+// isRemedyInForce reports whether the cluster shows that an operator's action needs no repetition.
+func (p *pass) isRemedyInForce(decision *decisionRecord, payment *candidate) bool {
+	switch {
+	case decision.Action == actionPause:
+		isPaused := func(outbox *wire.OutboxState) bool { return outbox.Gateway == decision.Gateway && outbox.Paused }
+		return !slices.ContainsFunc(p.outboxes, func(outboxes []*wire.OutboxState) bool { return !slices.ContainsFunc(outboxes, isPaused) })
+	case decision.getTreatment().IsPayment:
+		// The review of the key's intent, its callback, or the record of a listed payment books it.
+		isKept := payment.hasOtherBody && decision.Payment == nil && !payment.isEmittedDuringHold
+		return isKept || payment.hasSameBody || payment.isEmitted && !payment.hasOtherBody || p.records[decision.Target] != nil
+	case decision.Action == actionSetExpiry:
+		// The hold keeps the rows while a partition would delete what the lost setting keeps.
+		deletesMore := func(expiry *wire.ExpiryStatus) bool {
+			return expiry.Module == decision.Target && expiry.RetentionNanos > 0 &&
+				(decision.RowRetentionNanos == 0 || expiry.RetentionNanos < decision.RowRetentionNanos)
+		}
+		return !slices.ContainsFunc(p.expiries, func(expiries []*wire.ExpiryStatus) bool { return slices.ContainsFunc(expiries, deletesMore) })
 	}
-	if !slices.ContainsFunc(p.expiries, func(expiries []*wire.ExpiryStatus) bool { return slices.ContainsFunc(expiries, deletesMore) }) {
-		return ""
-	}
-	return "lost history has kept this module's rows for longer; repeat 'quorate expiry set' or 'stop', or acknowledge this to let them expire"
+	return false
 }
 
 // findDeploymentRemedy reads the partitions' active versions, which run the handlers. The catalog can be ahead of them.
@@ -151,7 +136,7 @@ func (p *pass) findSettingsRemedy(decision *ledger.LostDecision) string {
 func (p *pass) updateDecisions(decisions []*decisionRecord, areNew bool, done func(error)) {
 	reader := &listingReader{pass: p, batch: map[string]*candidate{}}
 	for _, decision := range decisions {
-		if decision.Action == actionResolveApplied {
+		if decision.getTreatment().IsPayment {
 			reader.batch[decision.Target] = &candidate{body: decision.Payment}
 		}
 	}

@@ -90,3 +90,16 @@ func TestLostResumptionOfAJobKeepsTheHold(t *testing.T) {
 	require.True(t, c.getJob().IsPaused)
 	c.requireBlockedRelease("resume_job:script/table/j/", "quorate jobs resume")
 }
+
+func TestLostCancellationByAHandlerKeepsTheHold(t *testing.T) {
+	c := newJobCluster(t)
+	c.startMatcher()
+	c.RunFor(800 * time.Millisecond)
+	entryCount := len(c.group.log)
+	c.call(c.newCommand("stop:table:j", "a/1"))
+	c.RunFor(5 * time.Second)
+	require.Nil(t, c.group.getLeader().machine.GetSends().FindUnloggedCancellations(0))
+	c.loseHistory(entryCount)
+	c.requireBlockedRelease("cancel_job:script/table/j/", "quorate jobs pause")
+	require.Equal(t, 1, c.countPayments())
+}

@@ -18,7 +18,11 @@ import (
 type achCluster struct{ matchedCluster }
 
 func newACHCluster(t *testing.T, period time.Duration) achCluster {
-	c := achCluster{newMatchedCluster(t)}
+	return achCluster{newMatchedCluster(t)}.deployTracking(period)
+}
+
+func (c achCluster) deployTracking(period time.Duration) achCluster {
+	t := c.t
 	c.gateway.Bank.Settings.ACH, c.gateway.Bank.Settings.KeyRetentionMilliseconds = true, 1
 	artifact, manifest := coretest.NewArtifact("ach"), &wire.Manifest{}
 	require.NoError(t, manifest.UnmarshalVT(artifact.Manifest))

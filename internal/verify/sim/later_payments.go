@@ -12,6 +12,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/library/schema"
 	"github.com/nivara-health/quorate/internal/library/version"
@@ -59,8 +60,14 @@ type achTransfer struct {
 	id string
 	// status is empty until the bank has executed a send.
 	status gatewaystub.Outcome
-	// isOverruled is true if the operator has ended its look-ups.
+	// key and keySpace are those of that send.
+	key, keySpace string
+	// receiptTime is 0 unless its command has had a receipt.
+	receiptTime time.Duration
+	// isOverruled is true if the operator has ended its look-ups, so that only an event reports its return.
 	isOverruled bool
+	// isReturnAnnounced is true if the bank has sent an event after that return, and repeats it until it is acknowledged.
+	isReturnAnnounced bool
 }
 
 type achWorkload struct {
@@ -105,7 +112,11 @@ func (a *achWorkload) scheduleTransfer() {
 		a.transfers = append(a.transfers, transfer)
 		command := a.createTransferCommand("send_transfer", transfer)
 		command.Id = a.generateID(0)
-		a.sendRequest(drawElement(a.random, a.machines...), wrapCommand(command), func(*wire.Response) {})
+		a.sendRequest(drawElement(a.random, a.machines...), wrapCommand(command), func(response *wire.Response) {
+			if response.Code == wire.Code_CODE_OK && response.Rejection == nil {
+				transfer.receiptTime = a.GetElapsed()
+			}
+		})
 	})
 }
 
@@ -123,6 +134,7 @@ func (a *achWorkload) runBankTick() {
 		}
 		transfer := a.transfers[slices.IndexFunc(a.transfers, func(sent *achTransfer) bool { return sent.id == id })]
 		a.require(transfer.status == "" || transfer.status == gatewaystub.OutcomeDeclined, "P3: transfer %s was sent again after its acceptance", id)
+		transfer.key, transfer.keySpace = call.Key, call.KeySpace
 		if transfer.status, a.transferByKey[call.Key] = call.Outcome, transfer; call.Outcome == gatewaystub.OutcomeAccepted {
 			applied, returned := gatewaystub.OutcomeApplied, gatewaystub.OutcomeReturned
 			a.scheduleEvent(call.Key, transfer, call.Outcome)
@@ -152,24 +164,46 @@ func (a *achWorkload) scheduleChanges(call *gatewaystub.Call, transfer *achTrans
 	})
 }
 
-// scheduleEvent repeats the event until its partition has acknowledged it, or has no such payment.
+// scheduleEvent loses the event, or repeats it until it is acknowledged or names no payment.
 func (a *achWorkload) scheduleEvent(key string, transfer *achTransfer, status gatewaystub.Outcome) {
 	if a.hasShortPeriods() && a.drawChance(0.3) {
 		return
 	}
+	transfer.isReturnAnnounced = transfer.isReturnAnnounced || status == gatewaystub.OutcomeReturned && transfer.status == status
+	a.repeatEvent(transfer, &wire.EffectOperation{
+		Action: wire.EffectAction_EFFECT_ACTION_ANNOUNCE, Gateway: gatewayName, Key: key,
+		AnnouncedOutcome: wire.EffectOutcome(wire.EffectOutcome_value["EFFECT_OUTCOME_"+strings.ToUpper(string(status))]),
+	})
+}
+
+func (a *achWorkload) getPartition(transfer *achTransfer) group.ID {
+	return a.cluster.Placement.GetPartition(a.createTransferCommand("send_transfer", transfer).Home)
+}
+
+// repeatEvent acts as the gateway and as the node's webhook, but asks only the transfer's partition.
+func (a *achWorkload) repeatEvent(transfer *achTransfer, event *wire.EffectOperation) {
 	a.Schedule(a.drawDuration(maxEventDelay), func() {
-		partition := a.cluster.Placement.GetPartition(a.createTransferCommand("send_transfer", transfer).Home)
-		request := &wire.Request{Group: uint32(partition), Operation: &wire.Request_EffectOperation{EffectOperation: &wire.EffectOperation{
-			OperationId: a.generateID(0), Action: wire.EffectAction_EFFECT_ACTION_ANNOUNCE, Gateway: gatewayName, Key: key,
-			AnnouncedOutcome: wire.EffectOutcome(wire.EffectOutcome_value["EFFECT_OUTCOME_"+strings.ToUpper(string(status))]),
-		}}}
-		a.sendRequest(drawElement(a.random, a.machines...), request, func(response *wire.Response) {
+		operation := event.CloneVT()
+		operation.OperationId = a.generateID(0)
+		a.sendRequest(drawElement(a.random, a.machines...), wrapOperation(a.getPartition(transfer), operation), func(response *wire.Response) {
 			a.require(response.Code != wire.Code_CODE_TOO_OLD || transfer.isOverruled, "an event of transfer %s was refused: %s", transfer.id, response.Message)
-			if !slices.Contains([]wire.Code{wire.Code_CODE_OK, wire.Code_CODE_NOT_FOUND, wire.Code_CODE_TOO_OLD}, response.Code) {
-				a.scheduleEvent(key, transfer, status)
+			a.require(response.Code != wire.Code_CODE_NOT_FOUND || a.mayHaveLostOutputs(), "the event of transfer %s has found no payment", transfer.id)
+			switch {
+			case response.Code == wire.Code_CODE_OK, response.Code == wire.Code_CODE_NOT_FOUND && !event.AnnouncedOutcome.IsFinished():
+			case response.Code == wire.Code_CODE_TOO_OLD, response.Code == wire.Code_CODE_NOT_FOUND:
+				escalated := event.CloneVT()
+				escalated.Action = wire.EffectAction_EFFECT_ACTION_ESCALATE_EVENT
+				a.repeatEvent(transfer, escalated)
+			default:
+				a.repeatEvent(transfer, event)
 			}
 		})
 	})
+}
+
+// mayHaveLostOutputs reports whether a rollback may have discarded an intent that was sent, or an acknowledged decision.
+func (a *achWorkload) mayHaveLostOutputs() bool {
+	return slices.ContainsFunc(a.nemesis.rollbacks, func(r rollback) bool { return !r.keepsOutputs })
 }
 
 // selectResolution acts as the operator of docs/modules/later-payments.md. isDecided is false unless the bank has accepted intent.
@@ -177,6 +211,8 @@ func (a *achWorkload) selectResolution(intent *wire.Intent) (_ wire.EffectAction
 	transfer := a.transferByKey[intent.Key]
 	a.logger.Debug("review", "key", intent.Key, "previous_outcome", intent.PreviousOutcome, "reasons", intent.ReviewReasons)
 	switch {
+	case intent.IsUnmatchedEvent():
+		return wire.EffectAction_EFFECT_ACTION_RESOLVE_DECLINED, true
 	case transfer == nil || transfer.status == gatewaystub.OutcomeDeclined && intent.PreviousOutcome == wire.EffectOutcome_EFFECT_OUTCOME_UNSPECIFIED:
 		return 0, false
 	case intent.PreviousOutcome == wire.EffectOutcome_EFFECT_OUTCOME_UNSPECIFIED || transfer.status == gatewaystub.OutcomeAccepted:
@@ -202,7 +238,7 @@ func (a *achWorkload) readStatuses(transfer *achTransfer) []string {
 // isInAgreement reports whether a module's last status is the last that it can learn of transfer.
 func (a *achWorkload) isInAgreement(transfer *achTransfer, last string) bool {
 	switch {
-	case transfer.isOverruled && last == "final":
+	case transfer.isOverruled && last == "final" && !a.mustLearnOfReturn(transfer):
 		return true
 	case transfer.status != gatewaystub.OutcomeApplied:
 		return last == "declined" || last == "returned"
@@ -210,23 +246,48 @@ func (a *achWorkload) isInAgreement(transfer *achTransfer, last string) bool {
 	return last == "final" || last == "applied" && !a.hasShortPeriods()
 }
 
-// verifyTransfers requires that every transfer that the history has kept comes to the bank's status, by valid steps.
+// mustLearnOfReturn takes an overruled transfer. The loss of its escalated event is reported only to the operator.
+func (a *achWorkload) mustLearnOfReturn(transfer *achTransfer) bool {
+	return transfer.isReturnAnnounced && !a.mayHaveLostOutputs() && version.EscalatedEvents.AppliesAt(a.upgradePlan.initialVersion)
+}
+
+// isAwaitingReview reports whether no look-up can find transfer, and the cluster shows that. With long periods, its review comes after days.
+func (a *achWorkload) isAwaitingReview(transfer *achTransfer) bool {
+	hasOtherCredential := func(m *machine) bool { return int(m.credentialIndex) != len(transfer.keySpace) }
+	if a.hasShortPeriods() || transfer.key == "" || !slices.ContainsFunc(a.machines, hasOtherCredential) {
+		return false
+	}
+	payments := a.waitForSuccess(&wire.Request{Group: uint32(a.getPartition(transfer)), Operation: &wire.Request_ListEffects{
+		ListEffects: &wire.ListEffectsRequest{Gateway: gatewayName, FirstPaymentKey: &transfer.key, Limit: 1},
+	}}).GetEffects().GetPayments()
+	return len(payments) > 0 && payments[0].Intent.Key == transfer.key && payments[0].UnconfirmedUnixNanos != 0
+}
+
+// mayLackRow reports whether the history may lack the command of transfer.
+func (a *achWorkload) mayLackRow(transfer *achTransfer) bool {
+	return (transfer.receiptTime == 0 || a.nemesis.mayBeDiscarded(transfer.receiptTime, clientTimeout)) && (transfer.status == "" || a.mayHaveLostOutputs())
+}
+
+// verifyTransfers requires that every transfer that the history must have kept comes to the bank's status, by valid steps.
 func (a *achWorkload) verifyTransfers() {
 	a.waitUntil("the bank's changes", func() bool { return a.changeCount == 0 })
-	// Only an operator can end a payment that no look-up finds, and with long periods its review comes after days.
-	hasNewCredential := slices.ContainsFunc(a.machines, func(m *machine) bool { return m.credentialIndex > 0 })
 	for _, transfer := range a.transfers {
 		var statuses []string
+		isAwaitingReview := false
 		a.waitUntil(fmt.Sprintf("transfer %s to become %q", transfer.id, transfer.status), func() bool {
 			if statuses = a.readStatuses(transfer); len(statuses) == 0 || a.isInAgreement(transfer, statuses[len(statuses)-1]) {
 				return true
 			}
 			a.logger.Debug("transfer", "id", transfer.id, "statuses", statuses)
 			a.operator.waitForRecovery()
-			return hasNewCredential && !a.hasShortPeriods()
+			isAwaitingReview = a.isAwaitingReview(transfer)
+			return isAwaitingReview
 		})
 		history := strings.Join(statuses, " ")
-		a.require(history == "" || validHistory.MatchString(history) || history == "pending accepted" && hasNewCredential,
+		if transfer.isOverruled {
+			history = strings.Replace(history, "final returned", "returned", 1)
+		}
+		a.require(history == "" && a.mayLackRow(transfer) || validHistory.MatchString(history) || history == "pending accepted" && isAwaitingReview,
 			"P3: transfer %s has had the statuses %q", transfer.id, history)
 		if strings.HasSuffix(history, "applied returned") {
 			a.counts[counterPaymentReturned]++

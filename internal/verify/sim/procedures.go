@@ -23,7 +23,7 @@ const (
 	procedureSendsDiscard = "sends_discard"
 
 	procedureBacklogCount = 12
-	// reviewMargin is what docs/concepts/effects.md adds to the request timeout before a resolution.
+	// reviewMargin is how much longer than the request timeout an inherited intent stays pending before its review.
 	reviewMargin = 3 * time.Second
 )
 
@@ -142,8 +142,8 @@ func (n *nemesis) pauseEffectsDuringLeaderPause(*machine) bool {
 func (n *nemesis) resolveDuringLeaderPause(*machine) bool {
 	return n.verifier.isEveryLossMatched() && n.runDuringLeaderPause(func(partition group.ID) {
 		n.forcedSendStatus = http.StatusUnprocessableEntity
-		n.runFor(time.Second)
-		n.operator.resolveIntents(partition, reviewMargin)
+		n.runFor(time.Second + time.Duration(n.cluster.Gateways[0].RequestTimeout) + reviewMargin)
+		n.operator.resolveIntents(partition)
 	})
 }
 

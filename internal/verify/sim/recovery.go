@@ -89,7 +89,7 @@ func (o *operator) isIdle(status *wire.PartitionStatus) bool {
 			o.operateHold(outbox.Hold)
 		}
 		if outbox.NeedsReviewCount > 0 && status.Serving && outbox.Hold == nil {
-			o.resolveIntents(group.ID(status.Partition), maxClockError)
+			o.resolveIntents(group.ID(status.Partition))
 		}
 		if outbox.Paused && status.Serving {
 			o.require(o.mayHaveLostResume, "P3: partition %d is paused, although no resume was lost", status.Partition)
@@ -99,12 +99,11 @@ func (o *operator) isIdle(status *wire.PartitionStatus) bool {
 	return status.Serving && workCount == 0
 }
 
-// resolveIntents acts as the operator of docs/concepts/effects.md, who consults the gateway's records.
-func (o *operator) resolveIntents(partition group.ID, margin time.Duration) {
+// resolveIntents acts as the operator of docs/concepts/effects.md, who consults the gateway's records right after the listing.
+func (o *operator) resolveIntents(partition group.ID) {
 	list := o.waitForResponse(o.drawMachine(), &wire.Request{
 		Group: uint32(partition), Operation: &wire.Request_ListEffects{ListEffects: &wire.ListEffectsRequest{Gateway: gatewayName}},
 	})
-	o.runFor(time.Duration(o.cluster.Gateways[0].RequestTimeout) + margin)
 	for _, intent := range list.GetEffects().GetIntents() {
 		if intent.State != wire.IntentState_INTENT_STATE_NEEDS_REVIEW {
 			continue

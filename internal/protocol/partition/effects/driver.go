@@ -3,6 +3,8 @@
 package effects
 
 import (
+	"time"
+
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/loop"
 	"github.com/nivara-health/quorate/internal/contract/wire"
@@ -42,11 +44,15 @@ type Driver struct {
 	decisions        map[decisionKey]*committedDecision
 	// holdReleaseIndex is the entry with which the last payment hold of this term has ended, or 0.
 	holdReleaseIndex uint64
+	// takeoverTime is the start of the term, or the last time at which it has replaced an executor that could send.
+	takeoverTime time.Duration
+	// nextCancellationIndex follows the FirstIndex of the last corepb.JobCancellations that this term has proposed.
+	nextCancellationIndex uint64
 }
 
 // NewDriver takes the outboxes and the holds of the committed state with which a term begins, and starts the executor.
 func NewDriver(config Config, outboxes []*wire.OutboxState, holds []*wire.PaymentHold) *Driver {
-	d := &Driver{Config: config, releasedOutboxes: outboxes, decisions: map[decisionKey]*committedDecision{}}
+	d := &Driver{Config: config, releasedOutboxes: outboxes, decisions: map[decisionKey]*committedDecision{}, takeoverTime: config.Loop.GetElapsed()}
 	d.stability = stabilityState{sampler: checkpoint.NewSampler(d.Frontier), tick: view.TickTimer{Loop: d.Loop, Task: d.advanceStability}}
 	d.Holds.Replace(holds)
 	if !d.GetMachine().GetChannels().IsHalted() {
@@ -71,14 +77,22 @@ func (d *Driver) RecordRelease(outboxes []*wire.OutboxState, holds []*wire.Payme
 	d.sampleRelease()
 	d.updatePaymentHolds(holds)
 	d.wakeReleaseWaiters()
+	d.logJobCancellations()
 	if d.executor != nil {
 		d.executor.Notify()
 	}
 }
 
+func (d *Driver) logJobCancellations() {
+	if unlogged := d.GetMachine().GetSends().FindUnloggedCancellations(d.nextCancellationIndex); unlogged != nil {
+		d.nextCancellationIndex = unlogged.FirstIndex + 1
+		d.Propose(&corepb.Item{Operation: &corepb.Item_JobCancellations{JobCancellations: unlogged}})
+	}
+}
+
 // RefuseOperation reports whether it has refused r, because r is an operation that the leader must not log.
 func (d *Driver) RefuseOperation(r *request.Request) bool {
-	return d.refuseForeignEvent(r) || d.Holds.RefuseForMatching(r) || d.refuseStaleRevision(r) || d.refuseUnconfiguredGateway(r)
+	return d.refuseEvent(r) || d.Holds.RefuseForMatching(r) || d.refuseStaleRevision(r) || d.refuseUnseenEvent(r) || d.refuseUnconfiguredGateway(r)
 }
 
 // AddToStatus adds what only the leader knows: the frontier, the state of the holds, and the last failed call of each gateway.

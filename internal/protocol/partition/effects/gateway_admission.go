@@ -7,6 +7,7 @@ import (
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/library/config"
+	"github.com/nivara-health/quorate/internal/library/policy"
 	"github.com/nivara-health/quorate/internal/protocol/partition/request"
 )
 
@@ -32,7 +33,7 @@ func (d *Driver) refuseUnconfiguredGateway(r *request.Request) bool {
 	switch action := operation.Action; {
 	case action == wire.EffectAction_EFFECT_ACTION_PAUSE || action == wire.EffectAction_EFFECT_ACTION_RESUME:
 		isRefused = !d.KnowsGateway(operation.Gateway)
-	case needsStableAnswer(action):
+	case policy.GetOperatorDecision(action).IsStable:
 		// The not_found of a resolution confirms any earlier one, so only a stable entry may give it.
 		code = wire.Code_CODE_INVALID_REQUEST
 		isRefused = d.GetMachine().GetOutboxes().FindIntent(operation.Gateway, operation.Sequence, operation.Key) != nil

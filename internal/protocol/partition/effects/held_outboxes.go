@@ -1,6 +1,8 @@
 package effects
 
 import (
+	"time"
+
 	"github.com/nivara-health/quorate/internal/contract/wire"
 )
 
@@ -10,10 +12,17 @@ func (d *Driver) IsHeld() bool {
 	return d.Holds.IsHoldingPayments() || d.GetStableIndex() < d.holdReleaseIndex
 }
 
+// GetTakeoverTime implements executor.Outbox.
+func (d *Driver) GetTakeoverTime() time.Duration { return d.takeoverTime }
+
 // updatePaymentHolds replaces the executor if the holds change, so that none keeps a held intent in memory.
 func (d *Driver) updatePaymentHolds(holds []*wire.PaymentHold) {
+	wasHeld := d.Holds.IsHoldingPayments()
 	if !d.Holds.Replace(holds) || d.executor == nil {
 		return
+	}
+	if !wasHeld {
+		d.takeoverTime = d.Loop.GetElapsed()
 	}
 	if len(holds) == 0 {
 		d.holdReleaseIndex = d.Released.Position.Index

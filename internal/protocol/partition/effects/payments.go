@@ -3,7 +3,6 @@ package effects
 import (
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
-	"github.com/nivara-health/quorate/internal/protocol/partition/request"
 )
 
 // ListDuePayments implements executor.Outbox. It may read entries that are not released, since a look-up changes nothing
@@ -20,17 +19,4 @@ func (d *Driver) FindDuePayment(gateway, dueKey string) *wire.TrackedPayment {
 // ProposePaymentReport implements executor.Outbox.
 func (d *Driver) ProposePaymentReport(report *wire.PaymentReport) {
 	d.ProposeDeferred(&corepb.Item{Operation: &corepb.Item_PaymentReport{PaymentReport: report}})
-}
-
-// refuseForeignEvent reports whether it has refused r. A key does not name its partition, so each gets the event, and only its own logs it.
-func (d *Driver) refuseForeignEvent(r *request.Request) bool {
-	operation := r.GetEffectOperation()
-	if operation.GetAction() != wire.EffectAction_EFFECT_ACTION_ANNOUNCE ||
-		d.GetMachine().GetPayments().FindPayment(operation.Gateway, operation.Key) != nil {
-		return false
-	}
-	if d.CheckMachine() {
-		d.Requests.Refuse(r, wire.Code_CODE_NOT_FOUND, "no tracked payment has the key")
-	}
-	return true
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/library/policy"
 	"github.com/nivara-health/quorate/internal/library/version"
 	"github.com/nivara-health/quorate/internal/protocol/partition/paymenthold"
 	"github.com/nivara-health/quorate/internal/protocol/partition/request"
@@ -36,24 +37,11 @@ type committedDecision struct {
 	answers  []request.HeldAnswer
 }
 
-func needsStableAnswer(action wire.EffectAction) bool {
-	switch action {
-	case wire.EffectAction_EFFECT_ACTION_PAUSE, wire.EffectAction_EFFECT_ACTION_RESUME,
-		wire.EffectAction_EFFECT_ACTION_RESOLVE_APPLIED, wire.EffectAction_EFFECT_ACTION_RESOLVE_DECLINED, wire.EffectAction_EFFECT_ACTION_RESOLVE_ACCEPTED,
-		wire.EffectAction_EFFECT_ACTION_PAUSE_JOB, wire.EffectAction_EFFECT_ACTION_RESUME_JOB,
-		wire.EffectAction_EFFECT_ACTION_CANCEL_JOB, wire.EffectAction_EFFECT_ACTION_CANCEL_JOB_RUN,
-		wire.EffectAction_EFFECT_ACTION_RESEND, wire.EffectAction_EFFECT_ACTION_DISCARD_SENDS, wire.EffectAction_EFFECT_ACTION_SET_EXPIRY:
-		return true
-	default:
-		return false
-	}
-}
-
 // HoldUntilStable reports whether it has taken over response, which the released entry at index has computed for r.
 // driver is nil unless the replica leads.
 func HoldUntilStable(replica *view.Replica, holds *paymenthold.Holds, driver *Driver, r *request.Request, response *wire.Response, index uint64) bool {
 	operation := r.GetEffectOperation()
-	if !needsStableAnswer(operation.GetAction()) || replica.Archive == nil ||
+	if !policy.GetOperatorDecision(operation.GetAction()).IsStable || replica.Archive == nil ||
 		response.Code != wire.Code_CODE_OK && response.Code != wire.Code_CODE_NOT_FOUND {
 		return false
 	}
@@ -110,10 +98,10 @@ func (d *Driver) answerWhenInForce(key decisionKey, requiredIndex uint64) {
 	d.Loop.PostAfter(decisionPollInterval, func() { d.answerWhenInForce(key, requiredIndex) })
 }
 
-// AttachAppliedBody logs the payment of a "resolve applied" with it, since a loss of history can discard the intent too.
+// AttachAppliedBody logs the payment of a "resolve applied" or "resolve accepted" with it, since a loss of history can discard the intent too.
 func (d *Driver) AttachAppliedBody(r *request.Request) {
 	operation, outboxes := r.GetEffectOperation(), d.GetMachine().GetOutboxes()
-	if operation.GetAction() != wire.EffectAction_EFFECT_ACTION_RESOLVE_APPLIED || !d.HasRule(version.StableDecisions) {
+	if !policy.GetOperatorDecision(operation.GetAction()).IsPayment || !d.HasRule(version.StableDecisions) {
 		return
 	}
 	if intent := outboxes.FindIntent(operation.Gateway, operation.Sequence, operation.Key); intent != nil {

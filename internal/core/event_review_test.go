@@ -1,0 +1,138 @@
+package core
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/core/coretest"
+)
+
+const (
+	actionAccepted = wire.EffectAction_EFFECT_ACTION_RESOLVE_ACCEPTED
+	actionApplied  = wire.EffectAction_EFFECT_ACTION_RESOLVE_APPLIED
+	actionDeclined = wire.EffectAction_EFFECT_ACTION_RESOLVE_DECLINED
+	actionResend   = wire.EffectAction_EFFECT_ACTION_RESEND
+)
+
+func (c trackingCluster) escalateOutcome(outcome wire.EffectOutcome) wire.Code {
+	item := c.newOperation(wire.EffectAction_EFFECT_ACTION_ESCALATE_EVENT, &wire.Intent{Key: c.intent.Key})
+	item.GetEffectOperation().AnnouncedOutcome = outcome
+	return c.applyItems(0, item)[0].Code
+}
+
+func (c trackingCluster) resolveListed(action wire.EffectAction, listed *wire.Intent) wire.Code {
+	return c.applyItems(0, c.newOperation(action, listed))[0].Code
+}
+
+func newReviewedCluster(t *testing.T) trackingCluster {
+	c := newTrackingCluster(t)
+	c.requestReview("", wire.ReviewReason_REVIEW_REASON_OTHER_KEY_SCOPE)
+	return c
+}
+
+func TestResolutionThatContradictsAnUnseenEventIsRefused(t *testing.T) {
+	for announced, agreeingAction := range map[wire.EffectOutcome]wire.EffectAction{
+		outcomeAccepted: actionAccepted, outcomeApplied: actionApplied, outcomeDeclined: actionDeclined, outcomeReturned: actionDeclined,
+	} {
+		for _, action := range []wire.EffectAction{actionAccepted, actionApplied, actionDeclined, actionResend} {
+			c := newReviewedCluster(t)
+			stale := c.describeParkedIntent()
+			require.Equal(t, wire.Code_CODE_OK, c.announceOutcome(announced))
+			require.Contains(t, c.describeParkedIntent().Detail, "an event states "+announced.FormatName())
+			if action == agreeingAction {
+				require.Equal(t, wire.Code_CODE_OK, c.resolveListed(action, stale))
+				continue
+			}
+			require.Equal(t, wire.Code_CODE_INVALID_REQUEST, c.resolveListed(action, stale), "%s after %s", action, announced)
+			require.Equal(t, wire.Code_CODE_INVALID_REQUEST, c.resolveListed(action, c.intent), "without a revision")
+			require.Equal(t, action != actionResend, c.resolveReview(action) == wire.Code_CODE_OK, "%s after %s", action, announced)
+		}
+	}
+}
+
+func TestEachReviewOfAPaymentHasItsOwnRevision(t *testing.T) {
+	c := newAcceptedCluster(t)
+	beginReview := func() *wire.Intent {
+		for range 2 {
+			c.advanceTime(lookupAfter)
+			c.reportLookup(0)
+		}
+		return c.describeParkedIntent()
+	}
+	first := beginReview()
+	require.Equal(t, wire.Code_CODE_OK, c.resolveListed(actionAccepted, first))
+	second := beginReview()
+	require.Equal(t, wire.Code_CODE_INVALID_REQUEST, c.resolveListed(actionDeclined, first))
+	require.Equal(t, wire.Code_CODE_INVALID_REQUEST, c.resolveListed(actionDeclined, c.intent), "without a revision")
+	require.Equal(t, wire.Code_CODE_OK, c.resolveListed(actionDeclined, second))
+}
+
+func TestReturnAfterAResolutionReachesTheModuleThroughAReview(t *testing.T) {
+	c := newReviewedCluster(t)
+	require.Equal(t, wire.Code_CODE_OK, c.resolveReview(actionApplied))
+	c.reportLookup(0)
+	for range 2 {
+		require.Equal(t, wire.Code_CODE_TOO_OLD, c.announceOutcome(outcomeReturned))
+		require.Equal(t, wire.Code_CODE_OK, c.escalateOutcome(outcomeReturned))
+		c.advanceTime(time.Duration(finishedPaymentRetentionNanos))
+	}
+	require.Len(t, c.listIntents(0, false), 1)
+	require.Equal(t, []wire.ReviewReason{wire.ReviewReason_REVIEW_REASON_EVENT_AFTER_RESOLUTION}, c.describeParkedIntent().ReviewReasons)
+	require.Equal(t, wire.Code_CODE_OK, c.resolveReview(actionDeclined))
+	require.Equal(t, ">applied=1 applied>final=1 final>returned=1", c.readUpdates())
+	for _, repeated := range []wire.EffectOutcome{outcomeAccepted, outcomeApplied, outcomeReturned} {
+		require.Equal(t, wire.Code_CODE_OK, c.announceOutcome(repeated), "%s precedes or repeats the return", repeated)
+	}
+}
+
+func TestSettlementOfADeclinedPaymentNeedsReview(t *testing.T) {
+	c := newReviewedCluster(t)
+	c.run("put:a/1:broken:1", "a/1")
+	require.Equal(t, wire.Code_CODE_OK, c.resolveReview(actionDeclined))
+	require.Equal(t, wire.Code_CODE_UNAVAILABLE, c.escalateOutcome(outcomeApplied), "the callback has failed")
+	c.run("delete:a/1:broken", "a/1")
+	require.Equal(t, wire.Code_CODE_OK, c.resolveReview(wire.EffectAction_EFFECT_ACTION_RETRY_CALLBACK))
+	require.Equal(t, wire.Code_CODE_OK, c.escalateOutcome(outcomeApplied))
+	require.Contains(t, c.describeParkedIntent().Detail, "correct its books")
+	require.Equal(t, wire.Code_CODE_INVALID_REQUEST, c.resolveReview(actionResend))
+	require.Equal(t, wire.Code_CODE_OK, c.resolveReview(actionApplied))
+	require.Equal(t, ">declined=1", c.readUpdates())
+	require.Empty(t, c.listIntents(0, false))
+}
+
+func TestReturnOfAPaymentThatIsNoLongerListedNeedsReviewOnce(t *testing.T) {
+	c := newFinalCluster(t)
+	c.advanceTime(time.Duration(finishedPaymentRetentionNanos))
+	c.reportLookup(outcomeApplied)
+	require.Equal(t, wire.Code_CODE_NOT_FOUND, c.announceOutcome(outcomeReturned))
+	for range 2 {
+		require.Equal(t, wire.Code_CODE_OK, c.escalateOutcome(outcomeReturned))
+		c.reopen(0)
+	}
+	require.EqualValues(t, 1, c.partitions[0].outboxes.ListOutboxes()[0].NeedsReviewCount)
+	listed := c.describeParkedIntent()
+	require.Equal(t, c.intent.Key, listed.Key)
+	require.Contains(t, listed.Detail, "the event states returned")
+	require.Empty(t, c.partitions[0].outboxes.ListLeafIntents(listed.LeafIndex))
+	scan := &wire.MatchingScan{Kind: wire.MatchingScanKind_MATCHING_SCAN_KIND_INTENTS}
+	scan.Cursor = c.partitions[0].losses.ScanForMatching(coretest.Gateway, scan).NextCursor
+	require.Empty(t, c.partitions[0].losses.ScanForMatching(coretest.Gateway, scan).Intents, "matching would take it for another body")
+
+	require.Equal(t, wire.Code_CODE_INVALID_REQUEST, c.resolveReview(actionResend))
+	require.Equal(t, wire.Code_CODE_OK, c.resolveReview(actionDeclined))
+	require.Equal(t, wire.Code_CODE_OK, c.escalateOutcome(outcomeReturned))
+	require.Empty(t, c.listIntents(0, false))
+	require.Equal(t, ">applied=1 applied>final=1", c.readUpdates())
+}
+
+func TestStatementDoesNotWithholdTheReturnOfAConfirmedPayment(t *testing.T) {
+	c := newTrackingCluster(t)
+	c.addMarks(&wire.IntentMarkList{Marks: []*wire.IntentMark{{Key: c.intent.Key, Kind: wire.IntentMarkKind_INTENT_MARK_KIND_PAID, IsInStatement: true}}})
+	require.Equal(t, []bool{true}, c.listReviewRequirements(), "the mark prevents a send")
+	c.reportResult(0, c.intent, outcomeAccepted)
+	c.reportLookup(outcomeReturned)
+	require.Equal(t, ">accepted=1 accepted>returned=1", c.readUpdates())
+}

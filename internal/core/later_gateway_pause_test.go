@@ -1,0 +1,27 @@
+package core
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/core/coretest"
+)
+
+func TestPauseOfAllGatewaysCoversALaterOneUntilAResume(t *testing.T) {
+	for _, test := range []struct{ pausesAll, isResumed, expectedPause bool }{{true, false, true}, {true, true, false}, {false, false, false}} {
+		c := newTestCluster(t, 0)
+		operateOther := func(action wire.EffectAction) {
+			item := c.newOperation(action, nil)
+			item.GetEffectOperation().Gateway, item.GetEffectOperation().PausesLaterGateways = "other", test.pausesAll
+			require.Equal(t, wire.Code_CODE_OK, c.applyItems(0, item)[0].Code)
+		}
+		if operateOther(wire.EffectAction_EFFECT_ACTION_PAUSE); test.isResumed {
+			operateOther(wire.EffectAction_EFFECT_ACTION_RESUME)
+		}
+		c.reopen(0)
+		c.run("emit:a/1:claim", "a/1")
+		require.Equal(t, test.expectedPause, c.partitions[0].outboxes.FindOutbox(coretest.Gateway).Paused, "%+v", test)
+	}
+}

@@ -1,0 +1,101 @@
+package partition
+
+import (
+	"errors"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/core/coretest"
+	"github.com/nivara-health/quorate/internal/library/version"
+	"github.com/nivara-health/quorate/internal/protocol/executor"
+)
+
+const (
+	eventAccepted = wire.EffectOutcome_EFFECT_OUTCOME_ACCEPTED
+	eventApplied  = wire.EffectOutcome_EFFECT_OUTCOME_APPLIED
+	eventReturned = wire.EffectOutcome_EFFECT_OUTCOME_RETURNED
+)
+
+// emitReviewedPayment returns the listed intent.
+func (c achCluster) emitReviewedPayment() *wire.Intent {
+	c.gateway.InterceptCall = func(executor.Call) *executor.Reply { return &executor.Reply{Status: http.StatusBadRequest} }
+	c.call(c.newCommand("emit:a/1:claim", "a/1"))
+	c.RunFor(10 * time.Second)
+	c.gateway.InterceptCall = nil
+	return c.listParkedIntents()[0]
+}
+
+func (c achCluster) resolveListed(action wire.EffectAction, listed *wire.Intent) wire.Code {
+	return c.sendOperation(&wire.EffectOperation{Action: action, Sequence: listed.Sequence, Key: listed.Key, Revision: listed.Revision}).Code
+}
+
+func (c achCluster) escalateReturn(key string) wire.Code {
+	return c.sendOperation(&wire.EffectOperation{Action: wire.EffectAction_EFFECT_ACTION_ESCALATE_EVENT, Key: key, AnnouncedOutcome: eventReturned}).Code
+}
+
+func TestDeposedLeaderDoesNotDenyAPayment(t *testing.T) {
+	c := newTestCluster(t, 1, 1, 3)
+	g := c.groups[0]
+	deposed := g.getLeader()
+	deposed.isIsolated = true
+	g.elect(g.status.Leader%3+1, false)
+	event := &wire.Request{Operation: &wire.Request_EffectOperation{EffectOperation: &wire.EffectOperation{
+		Action: wire.EffectAction_EFFECT_ACTION_ANNOUNCE, Gateway: coretest.Gateway, Key: "key", AnnouncedOutcome: eventReturned,
+	}}}
+	require.Equal(t, wire.Code_CODE_NOT_LEADER, deposed.call(event).Code)
+	require.Equal(t, wire.Code_CODE_NOT_FOUND, c.call(event).Code)
+}
+
+func TestNoPaymentIsDeniedDuringAHold(t *testing.T) {
+	c := newACHCluster(t, time.Hour)
+	entryCount := len(c.group.log)
+	c.resubmitClaim()
+	c.loseHistory(entryCount)
+	require.Equal(t, wire.Code_CODE_UNAVAILABLE, c.sendEvent(c.getKey(), eventReturned))
+}
+
+func TestSettlementOfAnUntrackedPaymentContradictsItsDecline(t *testing.T) {
+	c := achCluster{newMatchedCluster(t)}
+	listed := c.emitReviewedPayment()
+	require.Equal(t, wire.Code_CODE_OK, c.resolveListed(wire.EffectAction_EFFECT_ACTION_RESOLVE_DECLINED, listed))
+	require.Equal(t, wire.Code_CODE_TOO_OLD, c.sendEvent(listed.Key, eventApplied))
+}
+
+func TestLeaderChecksEventsBelowProtocolFive(t *testing.T) {
+	c := achCluster{matchedCluster{attachArchive(t, newTestClusterAtVersion(t, 1, 1, 1, version.Fourth))}}.deployTracking(time.Hour)
+	stale := c.emitReviewedPayment()
+	require.Equal(t, wire.Code_CODE_OK, c.sendEvent(stale.Key, eventAccepted))
+	require.Equal(t, wire.Code_CODE_INVALID_REQUEST, c.resolveListed(wire.EffectAction_EFFECT_ACTION_RESOLVE_DECLINED, stale))
+	require.Equal(t, wire.Code_CODE_INVALID_REQUEST, c.resolveListed(wire.EffectAction_EFFECT_ACTION_RESEND, c.listParkedIntents()[0]))
+	require.Equal(t, wire.Code_CODE_OK, c.resolveListed(wire.EffectAction_EFFECT_ACTION_RESOLVE_DECLINED, c.listParkedIntents()[0]))
+	require.Equal(t, wire.Code_CODE_UNAVAILABLE, c.escalateReturn("other"))
+}
+
+func TestLostAcceptanceIsReported(t *testing.T) {
+	c := newACHCluster(t, time.Hour)
+	listed := c.emitReviewedPayment()
+	entryCount := len(c.group.log)
+	require.Equal(t, wire.Code_CODE_OK, c.resolveListed(wire.EffectAction_EFFECT_ACTION_RESOLVE_ACCEPTED, listed))
+	c.loseHistory(entryCount)
+	c.requireUnaidedRelease()
+	require.Contains(t, c.listLostPayments(coretest.Gateway)[0].Key, "resolve_accepted:"+listed.Key)
+	require.Contains(t, c.listParkedIntents()[0].ReviewReasons, wire.ReviewReason_REVIEW_REASON_LOST_RESOLUTION)
+}
+
+func TestEscalatedEventIsAcknowledgedOnceArchivedAndReportedIfLost(t *testing.T) {
+	c := newACHCluster(t, time.Hour)
+	entryCount := len(c.group.log)
+	c.archiveErr = errors.New("outage")
+	require.Equal(t, wire.Code_CODE_OUTCOME_UNKNOWN, c.escalateReturn("key"))
+	c.archiveErr = nil
+	c.RunFor(10 * time.Second)
+	require.Equal(t, wire.Code_CODE_OK, c.escalateReturn("key"))
+	c.resubmitClaim()
+	require.Len(t, c.gateway.Log.Calls, 1, "the review delays no later intent")
+	c.loseHistory(entryCount)
+	c.requireBlockedRelease("escalate_event:key", "has reached no module")
+}
