@@ -20,6 +20,6 @@ type Index struct {
 	RetiredAt time.Time `json:"retired_at,omitzero"`
 	// VisitedRowCount counts the rows that the build has read, those of the entity type's other tables included.
 	VisitedRowCount uint64 `json:"visited_row_count"`
-	// OversizedRowCount counts the rows whose keys exceed a limit. Scans fail while there is one.
+	// OversizedRowCount counts the rows whose keys exceed a limit. A scan fails if its range may contain one.
 	OversizedRowCount uint64 `json:"oversized_row_count"`
 }

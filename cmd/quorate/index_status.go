@@ -33,7 +33,7 @@ func describeIndexes(partitions []client.PartitionStatus) (lines []string) {
 		sum, line := summaries[key], "Index "+key[0]+": "
 		switch {
 		case sum.oversizedRowCount > 0:
-			line += fmt.Sprintf("scans fail until %d rows whose keys exceed a limit are changed or deleted.", sum.oversizedRowCount)
+			line += fmt.Sprintf("%d rows have keys that exceed a limit. Scans of their ranges fail until they are changed or deleted.", sum.oversizedRowCount)
 		case sum.readyCount < len(partitions):
 			line += fmt.Sprintf("built on %d of %d partitions, %d rows read. Scans fail until all have it.", sum.readyCount, len(partitions), sum.visitedRowCount)
 		default:

@@ -20,7 +20,7 @@ func TestStatusCallsAnIndexReadyOnlyIfEveryPartitionCanScanIt(t *testing.T) {
 	require.Equal(t, []string{
 		"Index payer/a: ready.",
 		"Index payer/b: built on 1 of 2 partitions, 20 rows read. Scans fail until all have it.",
-		"Index payer/c: scans fail until 3 rows whose keys exceed a limit are changed or deleted.",
+		"Index payer/c: 3 rows have keys that exceed a limit. Scans of their ranges fail until they are changed or deleted.",
 	}, describeIndexes([]client.PartitionStatus{{Indexes: ready}, {Indexes: mixed}}))
 	require.Contains(t, describeIndexes([]client.PartitionStatus{{Indexes: ready}, {Error: "unavailable"}})[0], "built on 1 of 2")
 }

@@ -45,6 +45,9 @@ func (r CutReader) DropExpiredRows(now time.Duration) { r.machine.store.History.
 // RetainPosition answers with the position of the last entry, and keeps the rows of that and of each later one until expiryTime.
 func (r CutReader) RetainPosition(expiryTime time.Duration) state.Result {
 	answer := &wire.CutAnswer{Position: r.getLastPosition()}
+	if r.machine.partition == 0 {
+		answer.CursorKey = r.machine.indexes.GetCursorKey()
+	}
 	r.machine.store.History.RetainPosition(answer.Position, expiryTime)
 	return newEncodedResult(answer)
 }

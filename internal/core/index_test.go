@@ -70,7 +70,14 @@ func (c indexedCluster) scanIndex(name string) string {
 }
 
 func (c indexedCluster) countEntries() int {
-	return len(readPairs(c.partitions[0].store, state.IndexEntryPrefix, state.IndexEntryPrefix+1))
+	return len(c.readIndexPairs(state.IndexEntryPrefix))
+}
+
+// readIndexPairs omits the key of the cursors, which outlives every index.
+func (c indexedCluster) readIndexPairs(startPrefix byte) map[string]string {
+	pairs := readPairs(c.partitions[0].store, startPrefix, state.IndexEntryPrefix+1)
+	delete(pairs, string(rune(state.IndexEntryPrefix)))
+	return pairs
 }
 
 // putRows gives each of entityCount entities 50 rows with the action "x".
@@ -148,7 +155,7 @@ func TestIndexIsBuiltInStepsUnderWritesAndRestarts(t *testing.T) {
 	c.requireReplayMatches()
 
 	restore(2)
-	require.ErrorIs(t, c.partitions[0].indexes.CheckReadable(c.partitions[0].modules.GetActiveVersion("script").FindIndex("by_time")), index.ErrBuilding)
+	require.ErrorIs(t, c.partitions[0].indexes.CheckReadable(c.partitions[0].modules.GetActiveVersion("script").FindIndex("by_time"), nil, nil), index.ErrBuilding)
 	c.finishIndexSteps()
 	require.Equal(t, 40*50, c.countEntries())
 }
@@ -176,7 +183,7 @@ func TestVersionWithoutTheIndexMaintainsItUntilItIsDropped(t *testing.T) {
 	c.deployIndexes()
 	c.advanceTime(time.Duration(index.RetirementNanos))
 	c.finishIndexSteps()
-	require.Empty(t, readPairs(c.partitions[0].store, state.IndexStatePrefix, state.IndexEntryPrefix+1))
+	require.Empty(t, c.readIndexPairs(state.IndexStatePrefix))
 	require.Nil(t, c.partitions[0].Machine.store.BeforeRowWrite, "a partition without indexes has no hook")
 	c.requireReplayMatches()
 }
@@ -208,7 +215,7 @@ func TestOversizedKeysAreRefusedOrBlockScans(t *testing.T) {
 	c.submit(c.newCommand("tag:a/2:many:"+manyTags, "a/2", "b/1"))
 	c.deployIndexes("by_tag=tags")
 	c.deliverAll()
-	require.Contains(t, c.scanIndex("by_tag"), "it lacks 2 rows")
+	require.Contains(t, c.scanIndex("by_tag"), "the range may contain a row that has a key of more than 512 bytes")
 
 	for tags, message := range map[string]string{longTag: "a key has more than 512 bytes", manyTags: "more than 1000 elements of a list have a key"} {
 		require.Equal(t, "index by_tag: "+message, c.execute(c.newCommand("tag:a/1:new:"+tags, "a/1")).Record.Rejection.GetMessage())

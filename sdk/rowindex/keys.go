@@ -57,6 +57,24 @@ func (i *Index) ListKeys(memory *Keys, row []byte) ([][]byte, error) {
 	}
 }
 
+// FindKeyPrefix returns what all keys of an encoded row begin with, also if they exceed a limit:
+// the key fields before the first one in a list, cut to limits.MaxKeyBytes.
+func (i *Index) FindKeyPrefix(row []byte) (prefix []byte) {
+	for _, path := range i.keys {
+		if path.isInList || len(prefix) >= limits.MaxKeyBytes {
+			break
+		}
+		prefix = appendPart(prefix, path.kind, findValue(fieldValue{content: row}, path.numbers))
+	}
+	return prefix[:min(len(prefix), limits.MaxKeyBytes)]
+}
+
+// MayHaveKeyInRange reports whether a position of an encoded row may be in [start, end), by FindKeyPrefix. An empty end is unbounded.
+func (i *Index) MayHaveKeyInRange(row, start, end []byte) bool {
+	prefix := i.FindKeyPrefix(row)
+	return bytes.HasPrefix(start, prefix) || bytes.Compare(prefix, start) > 0 && (len(end) == 0 || bytes.Compare(prefix, end) < 0)
+}
+
 func (i *Index) passesFilters(memory *Keys, source fieldValue, isElement bool) bool {
 	for index := range i.filters {
 		if filter := &i.filters[index]; filter.isInList == isElement {

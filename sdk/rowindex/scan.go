@@ -49,7 +49,7 @@ func (i *Index) FindStart(scan *Scan) ([]byte, *ScanRejection) {
 	decoded, err := base64.RawURLEncoding.AppendDecode(nil, scan.Cursor)
 	if err != nil || len(decoded) < checksumBytes || len(decoded) > checksumBytes+maxPositionBytes ||
 		!bytes.Equal(decoded[:checksumBytes], i.computeCursorChecksum(decoded[checksumBytes:])) {
-		return nil, i.newRejection(CodeInvalidCursor, "the cursor is truncated or changed, or belongs to another index or to an earlier definition; begin without one")
+		return nil, i.RejectCursor()
 	}
 	if next := append(decoded, 0)[checksumBytes:]; bytes.Compare(next, scan.Start) > 0 {
 		return next, nil
@@ -72,11 +72,16 @@ func (i *Index) authorizeTenant(scan *Scan) *ScanRejection {
 	return nil
 }
 
+// RejectCursor returns the rejection for a cursor that no page of the index has had.
+func (i *Index) RejectCursor() *ScanRejection {
+	return i.newRejection(CodeInvalidCursor, "the cursor is truncated or changed, or belongs to another index or to an earlier definition; begin without one")
+}
+
 func (i *Index) newRejection(code, format string, arguments ...any) *ScanRejection {
 	return &ScanRejection{code, "index " + i.Name + ": " + fmt.Sprintf(format, arguments...)}
 }
 
-// EncodeCursor returns the cursor of the page that follows lastPosition.
+// EncodeCursor returns the cursor of the page that follows lastPosition, without encryption: for sdktest, and below protocol 5.
 func (i *Index) EncodeCursor(lastPosition []byte) string {
 	return base64.RawURLEncoding.EncodeToString(append(i.computeCursorChecksum(lastPosition), lastPosition...))
 }

@@ -67,7 +67,7 @@ func (a rowAddress) findIndexedEntity(index *rowindex.Index) (entityID string, i
 	return entityID, isIndexed && a.table == index.Table
 }
 
-// listIndexEntries returns the entries in [start, end) in order. It fails the test where a cluster would refuse every scan.
+// listIndexEntries returns the entries in [start, end) in order. It fails the test where a cluster would refuse the scan.
 func (h *Harness) listIndexEntries(index *rowindex.Index, start []byte, end string) (entries []indexEntry) {
 	var memory rowindex.Keys
 	for address, row := range h.rows {
@@ -76,7 +76,7 @@ func (h *Harness) listIndexEntries(index *rowindex.Index, start []byte, end stri
 			continue
 		}
 		keys, err := index.ListKeys(&memory, []byte(row))
-		if err != nil {
+		if err != nil && index.MayHaveKeyInRange([]byte(row), start, []byte(end)) {
 			h.t.Fatalf("sdktest: index %q cannot be scanned while it lacks row %v: %v", index.Name, address, err)
 		}
 		for _, key := range keys {

@@ -1146,8 +1146,10 @@ type IndexStatus struct {
 	VisitedRowCount uint64 `protobuf:"varint,6,opt,name=visited_row_count,json=visitedRowCount,proto3" json:"visited_row_count,omitempty"`
 	// Rows whose keys exceed a limit. They have no entries, so a scan whose range may have one is refused.
 	OversizedRowCount uint64 `protobuf:"varint,7,opt,name=oversized_row_count,json=oversizedRowCount,proto3" json:"oversized_row_count,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// From protocol 5: those of them for which the prefix of their keys is stored. Any other may be in every range.
+	PrefixedRowCount uint64 `protobuf:"varint,8,opt,name=prefixed_row_count,json=prefixedRowCount,proto3" json:"prefixed_row_count,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *IndexStatus) Reset() {
@@ -1225,6 +1227,13 @@ func (x *IndexStatus) GetVisitedRowCount() uint64 {
 func (x *IndexStatus) GetOversizedRowCount() uint64 {
 	if x != nil {
 		return x.OversizedRowCount
+	}
+	return 0
+}
+
+func (x *IndexStatus) GetPrefixedRowCount() uint64 {
+	if x != nil {
+		return x.PrefixedRowCount
 	}
 	return 0
 }
@@ -1324,7 +1333,7 @@ const file_internal_contract_wire_index_proto_rawDesc = "" +
 	"\x04scan\x18\x04 \x01(\v2\x15.quorate.v1.IndexScanR\x04scan\x12)\n" +
 	"\x05reads\x18\x05 \x03(\v2\x13.quorate.v1.RowReadR\x05reads\x123\n" +
 	"\blocation\x18\x06 \x01(\v2\x17.quorate.v1.RunLocationR\blocation\x12\x1e\n" +
-	"\vis_cut_lost\x18\a \x01(\bR\tisCutLost\"\x8c\x02\n" +
+	"\vis_cut_lost\x18\a \x01(\bR\tisCutLost\"\xba\x02\n" +
 	"\vIndexStatus\x12\x16\n" +
 	"\x06module\x18\x01 \x01(\tR\x06module\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x19\n" +
@@ -1332,7 +1341,8 @@ const file_internal_contract_wire_index_proto_rawDesc = "" +
 	"\x05phase\x18\x04 \x01(\x0e2\x16.quorate.v1.IndexPhaseR\x05phase\x12,\n" +
 	"\x12retired_unix_nanos\x18\x05 \x01(\x03R\x10retiredUnixNanos\x12*\n" +
 	"\x11visited_row_count\x18\x06 \x01(\x04R\x0fvisitedRowCount\x12.\n" +
-	"\x13oversized_row_count\x18\a \x01(\x04R\x11oversizedRowCount*W\n" +
+	"\x13oversized_row_count\x18\a \x01(\x04R\x11oversizedRowCount\x12,\n" +
+	"\x12prefixed_row_count\x18\b \x01(\x04R\x10prefixedRowCount*W\n" +
 	"\n" +
 	"IndexPhase\x12\x18\n" +
 	"\x14INDEX_PHASE_BUILDING\x10\x00\x12\x15\n" +

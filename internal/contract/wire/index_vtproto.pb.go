@@ -450,6 +450,7 @@ func (m *IndexStatus) CloneVT() *IndexStatus {
 	r.RetiredUnixNanos = m.RetiredUnixNanos
 	r.VisitedRowCount = m.VisitedRowCount
 	r.OversizedRowCount = m.OversizedRowCount
+	r.PrefixedRowCount = m.PrefixedRowCount
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1490,6 +1491,11 @@ func (m *IndexStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PrefixedRowCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PrefixedRowCount))
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.OversizedRowCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OversizedRowCount))
 		i--
@@ -1969,6 +1975,9 @@ func (m *IndexStatus) SizeVT() (n int) {
 	}
 	if m.OversizedRowCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.OversizedRowCount))
+	}
+	if m.PrefixedRowCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PrefixedRowCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4818,6 +4827,25 @@ func (m *IndexStatus) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.OversizedRowCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PrefixedRowCount", wireType)
+			}
+			m.PrefixedRowCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PrefixedRowCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -7704,6 +7732,25 @@ func (m *IndexStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.OversizedRowCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PrefixedRowCount", wireType)
+			}
+			m.PrefixedRowCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PrefixedRowCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

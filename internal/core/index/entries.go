@@ -5,6 +5,7 @@ import (
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/state"
+	"github.com/nivara-health/quorate/internal/library/version"
 	"github.com/nivara-health/quorate/sdk/rowindex"
 )
 
@@ -55,15 +56,15 @@ func (t *Table) updateEntries(storeKey, stored []byte) {
 		oldKeys, wasOversized := index.listKeys(&t.oldKeys, previous)
 		newKeys, isOversized := index.listKeys(&t.newKeys, stored)
 		t.replaceEntries(index, oldKeys, newKeys, entityID, rowKey)
-		if isOversized == wasOversized {
-			continue
+		if wasOversized {
+			t.countOversizedRow(index, previous, -1)
 		}
 		if isOversized {
-			index.Status.OversizedRowCount++
-		} else {
-			index.Status.OversizedRowCount--
+			t.countOversizedRow(index, stored, 1)
 		}
-		t.storeState(index)
+		if isOversized != wasOversized || isOversized && version.OversizedKeyPrefixes.AppliesAt(t.metadata.Version) {
+			t.storeState(index)
+		}
 	}
 }
 

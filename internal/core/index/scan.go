@@ -16,21 +16,23 @@ import (
 // ErrBuilding is in the chain of an error that ends by itself.
 var ErrBuilding = errors.New("it is still being built")
 
-// CheckReadable returns nil only if the index has the entries of all rows of this partition.
-func (t *Table) CheckReadable(definition *schema.Index) error {
-	return checkComplete(t.findIndex(definition.ID))
+// CheckReadable returns nil only if the index has all entries in [start, end) of the rows of this partition. An empty end is unbounded.
+func (t *Table) CheckReadable(definition *schema.Index, start, end []byte) error {
+	return t.checkComplete(t.findIndex(definition.ID), start, end)
 }
 
-// checkComplete accepts nil.
-func checkComplete(index *storedIndex) error {
+// checkComplete accepts a nil index.
+func (t *Table) checkComplete(index *storedIndex, start, end []byte) error {
 	switch {
 	case index == nil || index.Status.Phase == wire.IndexPhase_INDEX_PHASE_DROPPING && index.Status.RetiredUnixNanos != 0:
 		return errors.New("the active version of its module does not declare it; a deployment may be in progress")
 	case index.Status.Phase != wire.IndexPhase_INDEX_PHASE_READY:
 		return fmt.Errorf("%w; 'quorate status' shows the progress", ErrBuilding)
-	case index.Status.OversizedRowCount > 0:
+	case index.Status.OversizedRowCount > index.Status.PrefixedRowCount:
 		return fmt.Errorf("it lacks %d rows that have a key of more than %d bytes, or more than %d keys; change or delete them",
 			index.Status.OversizedRowCount, limits.MaxKeyBytes, limits.MaxIndexKeyCount)
+	case index.Status.OversizedRowCount > 0 && t.mayLackRow(index, start, end):
+		return errOversizedRow
 	}
 	return nil
 }
@@ -74,7 +76,7 @@ func (t *Table) ReadPage(scan *wire.IndexScan) (*wire.IndexPage, error) {
 // The stored entries are those of the current values, so it derives the entries of those rows again.
 func (t *Table) ReadEarlierPage(scan *wire.IndexScan, changedKeys []string) (page *wire.IndexPage, err error) {
 	index := t.findIndex(scan.IndexId)
-	if err := checkComplete(index); err != nil {
+	if err := t.checkComplete(index, scan.Start, scan.End); err != nil {
 		return nil, err
 	}
 	derived, err := t.deriveEntries(index, scan, changedKeys)
@@ -126,9 +128,10 @@ func (t *Table) deriveEntries(index *storedIndex, scan *wire.IndexScan, storeKey
 		if !isInTable {
 			continue
 		}
-		keys, isOversized := index.listKeys(&t.newKeys, t.store.Get(storeKey))
-		if isOversized {
-			return nil, errors.New("a row exceeded the limits of its keys when the query began")
+		stored := t.store.Get(storeKey)
+		keys, isOversized := index.listKeys(&t.newKeys, stored)
+		if isOversized && index.definition.MayHaveKeyInRange(stored[1:], scan.Start, scan.End) {
+			return nil, errOversizedRow
 		}
 		for _, indexKey := range keys {
 			position := rowindex.AppendPosition(nil, indexKey, entityID, rowKey)

@@ -44,6 +44,9 @@ func (t *Table) FindDueStep(unixNanos int64) *corepb.Item {
 			due = status
 		}
 	}
+	if due == nil && t.needsCursorKey() { // The indexes precede the upgrade.
+		due = t.indexes[0].Status
+	}
 	if due == nil {
 		return nil
 	}
@@ -56,6 +59,7 @@ func (t *Table) CountSteps() uint64 { return t.stepCount }
 // ApplyStep continues the work on an index. A step that no longer applies only counts, so that its leader proposes the next.
 func (t *Table) ApplyStep(step *corepb.IndexStep) {
 	t.stepCount++
+	t.createCursorKey()
 	if index := t.findIndex(step.IndexId); index != nil {
 		t.advanceIndex(index)
 	}
@@ -89,7 +93,7 @@ func (t *Table) advanceIndex(index *storedIndex) {
 // addNextEntries returns the next cursor, or nil after the last row.
 func (t *Table) addNextEntries(index *storedIndex) (nextKey []byte) {
 	stepBuild.Record()
-	var entryKeys [][]byte
+	var entryKeys, oversizedRows [][]byte
 	scanner := tablescan.Scanner{
 		Scan: t.store.Scan, MaxVisitCount: MaxVisitedRowCount, MaxVisitBytes: maxVisitedBytes,
 		IsFull: func() bool { return len(entryKeys) >= maxChangedEntryCount },
@@ -98,7 +102,7 @@ func (t *Table) addNextEntries(index *storedIndex) (nextKey []byte) {
 		entityID, rowKey, _ := index.splitRowKey(storeKey)
 		keys, isOversized := index.listKeys(&t.newKeys, stored)
 		if isOversized {
-			index.Status.OversizedRowCount++
+			oversizedRows = append(oversizedRows, bytes.Clone(stored))
 		}
 		for _, key := range keys {
 			entryKey := append(make([]byte, 0, len(index.entryPrefix)+len(key)+len(storeKey)), index.entryPrefix...)
@@ -106,6 +110,9 @@ func (t *Table) addNextEntries(index *storedIndex) (nextKey []byte) {
 		}
 	})
 	index.Status.VisitedRowCount += uint64(scanner.VisitCount)
+	for _, stored := range oversizedRows {
+		t.countOversizedRow(index, stored, 1)
+	}
 	for _, entryKey := range entryKeys {
 		t.store.Set(entryKey, entryValue)
 	}
@@ -116,21 +123,31 @@ func (t *Table) addNextEntries(index *storedIndex) (nextKey []byte) {
 // would make the next checkpoint read all entries for the state hash, or lose that hash.
 func (t *Table) deleteNextEntries(index *storedIndex) (nextKey []byte) {
 	stepDrop.Record()
-	start := index.entryPrefix
-	if len(index.Cursor) > 0 {
-		start = index.Cursor
+	if status := index.Status; status.PrefixedRowCount > 0 {
+		if counts := MakeOversizedCountKey(status.IndexId, nil); t.deleteNextKeys(counts, counts) == nil {
+			status.PrefixedRowCount = 0
+		}
+		return index.entryPrefix
 	}
-	var entryKeys [][]byte
-	t.store.Scan(start, kv.GetPrefixEnd(index.entryPrefix), func(entryKey, _ []byte) bool {
-		if len(entryKeys) == maxChangedEntryCount {
-			nextKey = bytes.Clone(entryKey)
+	if len(index.Cursor) > 0 {
+		return t.deleteNextKeys(index.entryPrefix, index.Cursor)
+	}
+	return t.deleteNextKeys(index.entryPrefix, index.entryPrefix)
+}
+
+// deleteNextKeys deletes one step's keys with prefix from start on, and returns the next of them, or nil.
+func (t *Table) deleteNextKeys(prefix, start []byte) (nextKey []byte) {
+	var keys [][]byte
+	t.store.Scan(start, kv.GetPrefixEnd(prefix), func(key, _ []byte) bool {
+		if len(keys) == maxChangedEntryCount {
+			nextKey = bytes.Clone(key)
 			return false
 		}
-		entryKeys = append(entryKeys, bytes.Clone(entryKey))
+		keys = append(keys, bytes.Clone(key))
 		return true
 	})
-	for _, entryKey := range entryKeys {
-		t.store.Delete(entryKey)
+	for _, key := range keys {
+		t.store.Delete(key)
 	}
 	return nextKey
 }

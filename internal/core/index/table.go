@@ -41,6 +41,8 @@ type Table struct {
 	OnEntryDeleted func(definition *schema.Index, position []byte)
 	// indexes is sorted by ID.
 	indexes []*storedIndex
+	// cursorKey is a stored record too.
+	cursorKey []byte
 	// stepCount is not replicated.
 	stepCount uint64
 	// These are the memory of one write.
@@ -62,6 +64,7 @@ func makeKey(prefix byte, id uint64) []byte { return binary.BigEndian.AppendUint
 
 // Load follows that of the modules.
 func (t *Table) Load() {
+	t.loadCursorKey()
 	for _, stored := range state.ReadAll[corepb.IndexState](t.store, state.IndexStatePrefix) {
 		var definition *schema.Index
 		if declaring := t.modules.GetVersion(stored.CodeHash); declaring != nil {
@@ -125,6 +128,7 @@ func (t *Table) RecordActivation(active *modules.Version) {
 			t.storeState(index)
 		}
 	}
+	t.createCursorKey()
 }
 
 // retireIndexes keeps at most as many retired indexes of the module as one version can declare, and drops the oldest others.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
+	indexes "github.com/nivara-health/quorate/internal/core/index"
 	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/schema"
 	"github.com/nivara-health/quorate/internal/library/version"
@@ -22,8 +23,10 @@ func (c *checker) checkIndexes() {
 	}), "the stored indexes differ from those in memory")
 	positions := map[uint64][]string{}
 	c.scanPrefix([]byte{state.IndexEntryPrefix}, func(key, _ []byte) {
-		id := binary.BigEndian.Uint64(key[1:])
-		positions[id] = append(positions[id], string(key[9:]))
+		if len(key) > 1 { // Otherwise it is the key of the cursors.
+			id := binary.BigEndian.Uint64(key[1:])
+			positions[id] = append(positions[id], string(key[9:]))
+		}
 	})
 	for _, index := range stored {
 		if status := index.Status; status.Phase != wire.IndexPhase_INDEX_PHASE_DROPPING && !c.MayHaveCorruptRows {
@@ -32,6 +35,9 @@ func (c *checker) checkIndexes() {
 			}
 		}
 		delete(positions, index.Status.IndexId)
+		if index.Status.PrefixedRowCount > 0 {
+			delete(positions, ^index.Status.IndexId)
+		}
 	}
 	c.requireEqual("the count of unknown indexes with entries", uint64(len(positions)), 0)
 	if !version.SecondaryIndexes.AppliesAt(c.metadata.Version) {
@@ -57,6 +63,7 @@ func (c *checker) readModule(codeHash []byte) *schema.Module {
 func (c *checker) checkEntries(index *corepb.IndexState, definition *schema.Index, positions []string) {
 	var expected []string
 	var memory rowindex.Keys
+	rowCountsByPrefix := map[string]uint64{}
 	oversizedCount, prefix := uint64(0), string(state.RowPrefix)+definition.EntityType+":"
 	c.scanPrefix([]byte(prefix), func(storeKey, row []byte) {
 		parts := strings.SplitN(string(storeKey[len(prefix):]), "\x00", 3)
@@ -66,6 +73,7 @@ func (c *checker) checkEntries(index *corepb.IndexState, definition *schema.Inde
 		keys, err := definition.ListKeys(&memory, row[1:])
 		if err != nil {
 			oversizedCount++
+			rowCountsByPrefix[string(definition.FindKeyPrefix(row[1:]))]++
 		}
 		for _, key := range keys {
 			expected = append(expected, string(key)+parts[0]+"\x00"+parts[2])
@@ -74,4 +82,11 @@ func (c *checker) checkEntries(index *corepb.IndexState, definition *schema.Inde
 	slices.Sort(expected)
 	c.require(slices.Equal(positions, expected), "the %d entries of index %s differ from the %d of its table", len(positions), definition.Name, len(expected))
 	c.requireEqual("oversized_row_count", index.Status.OversizedRowCount, oversizedCount)
+	countPrefix, prefixedCount := indexes.MakeOversizedCountKey(definition.ID, nil), uint64(0)
+	c.scanPrefix(countPrefix, func(key, value []byte) {
+		rowCount, _ := binary.Uvarint(value[1:])
+		c.require(rowCount <= rowCountsByPrefix[string(key[len(countPrefix):])], "index %s counts too many oversized rows for a prefix", definition.Name)
+		prefixedCount += rowCount
+	})
+	c.requireEqual("prefixed_row_count", index.Status.PrefixedRowCount, prefixedCount)
 }

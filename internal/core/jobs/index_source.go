@@ -17,12 +17,12 @@ import (
 	"github.com/nivara-health/quorate/sdk/rowindex"
 )
 
-// checkSource returns an error while this partition cannot read the index of job.
-func (e *environment) checkSource(job *schema.Job) error {
+// checkSource returns an error while this partition cannot read the range of specification in the index of job.
+func (e *environment) checkSource(job *schema.Job, specification *corepb.JobSpecification) error {
 	if job.SourceIndex == nil {
 		return nil
 	}
-	if err := e.Indexes.CheckReadable(job.SourceIndex); err != nil {
+	if err := e.Indexes.CheckReadable(job.SourceIndex, specification.Options.GetStartKey(), specification.Options.GetEndKey()); err != nil {
 		return fmt.Errorf("index %s: %w", job.Index, err)
 	}
 	return nil

@@ -50,7 +50,7 @@ func (o *Owner) findWaitingReason(record *corepb.JobRecord, isHoldingPayments bo
 	}
 	job, err := findRunnableJob(o.Modules.GetActiveVersion(key.Module), record.Specification)
 	if err == nil {
-		err = o.checkSource(job)
+		err = o.checkSource(job, record.Specification)
 	}
 	switch {
 	case err != nil:

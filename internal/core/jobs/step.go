@@ -58,7 +58,7 @@ func (r *Run) getVisitIntervalNanos() int64 {
 func (r *Run) canSelectRows() bool {
 	progress := r.progress
 	return progress.Phase != corepb.JobPhase_JOB_PHASE_SELECTED && progress.PendingCount < MaxPendingVisitCount && r.CanVisit() &&
-		r.checkSource(r.job) == nil && !slices.ContainsFunc(progress.AwaitedAttempts, r.isAttemptUndecided)
+		r.checkSource(r.job, r.start.Specification) == nil && !slices.ContainsFunc(progress.AwaitedAttempts, r.isAttemptUndecided)
 }
 
 // RunStep passes the visit of each row that is due to dispatch, which must run or queue it. The step ends once that returns false.

@@ -20,6 +20,9 @@ import (
 
 var _ execution.IndexHost = (*Workspace)(nil)
 
+// maxCursorBytes exceeds the length of every valid cursor.
+const maxCursorBytes = 4096
+
 // missingScanError ends a run.
 type missingScanError struct{ *wire.MissingIndexScan }
 
@@ -38,22 +41,30 @@ func (w *Workspace) ScanIndex(name, start, end, cursor []byte, limit int) (rows 
 	case w.indexScanCount == limits.MaxIndexScanCount:
 		return nil, "", NewRuleError("the query makes more than %d index scans", limits.MaxIndexScanCount)
 	}
-	start, rejection := index.FindStart(&rowindex.Scan{Start: start, End: end, Cursor: cursor, Limit: limit, Tenant: w.call.Caller.GetTenant()})
-	if rejection != nil {
+	scan := &wire.IndexScan{
+		IndexId: index.ID, Name: w.version.Manifest.Module + "/" + index.Name, End: end, Limit: uint32(limit), MaxBytes: limits.MaxIndexPageBytes,
+	}
+	if version.EncryptedCursors.AppliesAt(w.runner.metadata.Version) {
+		scan.HasEncryptedCursors, scan.Cursor, cursor = true, cursor[:min(len(cursor), maxCursorBytes)], nil
+	}
+	var rejection *rowindex.ScanRejection
+	if scan.Start, rejection = index.FindStart(&rowindex.Scan{Start: start, End: end, Cursor: cursor, Limit: limit, Tenant: w.call.Caller.GetTenant()}); rejection != nil {
 		return nil, "", rejection
 	}
-	page, err := w.findIndexPage(&wire.IndexScan{
-		IndexId: index.ID, Name: w.version.Manifest.Module + "/" + index.Name, Start: start, End: end,
-		Limit: uint32(limit), MaxBytes: limits.MaxIndexPageBytes,
-	})
+	page, err := w.findIndexPage(scan)
 	if err != nil {
 		return nil, "", err
+	}
+	if scan.HasEncryptedCursors && page.IsCursorInvalid {
+		return nil, "", index.RejectCursor()
 	}
 	rows, byteCount := make([]execution.Row, len(page.Entries)), 0
 	for number, entry := range page.Entries {
 		rows[number], byteCount = execution.Row{Key: string(entry.Position), Value: entry.Row}, byteCount+entry.CountBytes()
 	}
-	if page.HasMore && len(rows) > 0 {
+	if scan.HasEncryptedCursors {
+		nextCursor = page.NextCursor
+	} else if page.HasMore && len(rows) > 0 {
 		nextCursor = index.EncodeCursor(page.Entries[len(rows)-1].Position)
 	}
 	return rows, nextCursor, w.countReadBytes(byteCount)
@@ -64,7 +75,8 @@ func (w *Workspace) findIndexPage(scan *wire.IndexScan) (*wire.IndexPage, error)
 	inputs, number := w.call.IndexInputs, w.indexScanCount
 	if w.indexScanCount++; number < min(len(inputs.GetScans()), len(inputs.GetPages())) {
 		if read := inputs.Scans[number]; read.IndexId == scan.IndexId && read.Limit == scan.Limit &&
-			bytes.Equal(read.Start, scan.Start) && bytes.Equal(read.End, scan.End) {
+			bytes.Equal(read.Start, scan.Start) && bytes.Equal(read.End, scan.End) &&
+			(!scan.HasEncryptedCursors || read.HasEncryptedCursors && bytes.Equal(read.Cursor, scan.Cursor)) {
 			return inputs.Pages[number], nil
 		}
 	}

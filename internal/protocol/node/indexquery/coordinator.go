@@ -51,7 +51,8 @@ type query struct {
 	// merge is the scan in progress, or nil.
 	merge *pageMerge
 	cut   *cut
-	// indexName is that of the last scan.
+	// scan is the last as the handler has made it, and indexName its name.
+	scan      *wire.IndexScan
 	indexName string
 	// readCount counts the requests for a page or for rows of a partition.
 	readCount int
@@ -190,8 +191,30 @@ func (q *query) beginScan(missing *wire.MissingIndexScan) {
 	// The pages from that number on belong to scans that the handler no longer makes. The router may still read the earlier lists.
 	keptCount := min(int(missing.ScanNumber), len(q.inputs.Pages))
 	q.inputs.Scans, q.inputs.Pages = q.inputs.Scans[:keptCount:keptCount], q.inputs.Pages[:keptCount:keptCount]
-	q.merge, q.indexName = newPageMerge(missing.Scan, q.PartitionCount), missing.Scan.Name
+	q.scan, q.indexName = missing.Scan, missing.Scan.Name
+	remaining, isValid := q.scan.CloneVT(), true
+	if q.scan.HasEncryptedCursors {
+		if q.cut.cursorKey == nil {
+			q.sendRefusal(wire.Code_CODE_UNAVAILABLE, "index %s: partition 0 has no key for cursors yet; a deployment or an upgrade may be in progress", q.indexName)
+			return
+		}
+		remaining.Start, isValid = newCursorCipher(q.cut.cursorKey, q.scan.IndexId).findStart(q.scan.Start, q.scan.Cursor)
+		remaining.Cursor = nil
+	}
+	if !isValid {
+		q.finishScan(&wire.IndexPage{IsCursorInvalid: true})
+		return
+	}
+	q.merge = newPageMerge(remaining, q.PartitionCount)
 	q.advanceScan()
+}
+
+func (q *query) finishScan(page *wire.IndexPage) {
+	if q.scan.HasEncryptedCursors && page.HasMore {
+		page.NextCursor = newCursorCipher(q.cut.cursorKey, q.scan.IndexId).encryptPosition(getLastPosition(page))
+	}
+	q.inputs.Scans, q.inputs.Pages, q.merge = append(q.inputs.Scans, q.scan), append(q.inputs.Pages, page), nil
+	q.repeatQuery()
 }
 
 // advanceScan asks the partitions that the page lacks, or repeats the query once there is none.
@@ -207,8 +230,7 @@ func (q *query) advanceScan() {
 		q.sendQuery(partition, operation, q.cut.token, func(response *wire.Response) { q.handlePage(partition, response) })
 	}
 	if page != nil {
-		q.inputs.Scans, q.inputs.Pages, q.merge = append(q.inputs.Scans, q.merge.scan), append(q.inputs.Pages, page), nil
-		q.repeatQuery()
+		q.finishScan(page)
 	}
 }
 

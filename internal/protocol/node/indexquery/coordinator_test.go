@@ -2,6 +2,7 @@ package indexquery
 
 import (
 	"bytes"
+	"encoding/base64"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -49,6 +50,9 @@ func newFakeCluster(partitionCount int) *fakeCluster {
 func selectPage(entries []*wire.IndexEntry, scan *wire.IndexScan) *wire.IndexPage {
 	page, byteCount := &wire.IndexPage{}, 0
 	for _, entry := range entries {
+		if bytes.Compare(entry.Position, scan.Start) < 0 {
+			continue
+		}
 		if page.HasMore = len(page.Entries) > 0 && scan.IsPageFull(len(page.Entries), byteCount); page.HasMore {
 			break
 		}
@@ -79,7 +83,7 @@ func (c *fakeCluster) routeRequest(request *wire.Request, respond func(*wire.Res
 		respond(&wire.Response{Result: wire.Marshal(selectPage(c.entries[request.Group], query.IndexScan)), SessionToken: token})
 	case cut.Scan == nil:
 		logIndex := max(cut.Position.GetLogIndex(), lastLogIndex)
-		respond(&wire.Response{Result: wire.Marshal(&wire.CutAnswer{Position: &wire.CutPosition{Epoch: 1, LogIndex: logIndex, TreeSize: 10 * logIndex}}), SessionToken: token})
+		respond(&wire.Response{Result: wire.Marshal(&wire.CutAnswer{Position: &wire.CutPosition{Epoch: 1, LogIndex: logIndex, TreeSize: 10 * logIndex}, CursorKey: []byte("key")}), SessionToken: token})
 	case !isRefused:
 		answer := &wire.CutAnswer{
 			Page: selectPage(c.entries[request.Group], cut.Scan), ExpiryFloors: []*wire.ModuleFloor{{Module: "payer", UnixNanos: int64(request.Group % 2)}},
@@ -167,6 +171,30 @@ func TestQueryContinuesAfterALostCutAndBesideAnEarlierRelease(t *testing.T) {
 		require.Equal(t, wire.Marshal(&wire.IndexPage{Entries: c.entries[1]}), c.runQuery().Result)
 		require.Equal(t, hasEarlierRelease, c.lastRun == nil)
 	}
+}
+
+func TestCursorHidesItsPositionAndCannotBeChanged(t *testing.T) {
+	c := newFakeCluster(2)
+	c.scan.Limit, c.scan.HasEncryptedCursors = 1, true
+	c.entries[0], c.entries[1] = []*wire.IndexEntry{{Position: []byte("patient-1\x80\x00")}}, []*wire.IndexEntry{{Position: []byte("patient-2")}}
+	readPage := func(cursor string) *wire.IndexPage {
+		page := &wire.IndexPage{}
+		c.scan.Cursor = []byte(cursor)
+		require.NoError(t, page.UnmarshalVT(c.runQuery().Result))
+		return page
+	}
+	cursor := readPage("").NextCursor
+	decoded, err := base64.RawURLEncoding.DecodeString(cursor)
+	require.NoError(t, err)
+	require.NotContains(t, string(decoded), "patient")
+	require.Equal(t, wire.Marshal(&wire.IndexPage{Entries: c.entries[1]}), wire.Marshal(readPage(cursor)))
+
+	decoded[20]++
+	for _, changed := range []string{"x", cursor[:len(cursor)-1], cursor[:8], base64.RawURLEncoding.EncodeToString(decoded)} {
+		require.True(t, readPage(changed).IsCursorInvalid, changed)
+	}
+	c.scan.IndexId++
+	require.True(t, readPage(cursor).IsCursorInvalid, "the cursor of another index")
 }
 
 func TestQueryFailsWithAnyPartition(t *testing.T) {

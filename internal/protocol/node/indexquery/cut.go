@@ -31,7 +31,8 @@ type cut struct {
 	treeSizes        []uint64
 	referenceVersion uint64
 	// token covers the cut. A later one would make a request wait for more.
-	token []byte
+	token     []byte
+	cursorKey []byte
 
 	// These are the fields of the next CutRun.
 	reads        []*wire.RowRead
@@ -68,7 +69,9 @@ func (q *query) requestPosition(partition uint32, read *wire.CutRead, next func(
 		if !q.decodeAnswer(partition, response, answer, func() bool { return answer.Position != nil }) {
 			return
 		}
-		q.cut.positions[partition] = answer.Position
+		if q.cut.positions[partition] = answer.Position; len(answer.CursorKey) > 0 {
+			q.cut.cursorKey = answer.CursorKey
+		}
 		switch delete(q.cut.awaited, partition); {
 		case len(q.cut.awaited) > 0:
 		case read.Position == nil:
