@@ -101,3 +101,26 @@ func TestRestoreTakesTheCredentialOfAURLFromTheBackup(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, expectedURL, node.Cluster.Gateways[0].URL)
 }
+
+func TestPauseCoversGatewaysThatALaterDeploymentNames(t *testing.T) {
+	cluster := startLocalCluster(t, localcluster.Options{NodeCount: 2, PartitionCount: 1, ReplicaCount: 1, ConfigureNode: func(node *config.Node) {
+		node.Cluster.PartitionReplicas, node.Cluster.ControlReplicas = [][]group.NodeID{{1}}, []group.NodeID{1}
+		node.Cluster.DisableBalancing, node.Cluster.Gateways = true, slices.Clone(node.Cluster.Gateways[:1])
+		if cards, wires := node.Cluster.Gateways[0], node.Cluster.Gateways[0]; node.ID == 1 {
+			cards.Name, wires.Name = "cards", "wires"
+			node.Cluster.Gateways = append(node.Cluster.Gateways, cards, wires)
+		}
+	}})
+	file, filePath := cluster.GetClusterFile(), filepath.Join(t.TempDir(), "cluster.json")
+	file.Nodes = file.Nodes[1:]
+	require.NoError(t, config.WriteJSONFile(filePath, file))
+	runCommand(t, 0, "effects", "pause", "--cluster", filePath)
+	runCommand(t, 0, "module", "deploy", "testdata/twogateways", "--cluster", cluster.GetClusterFilePath())
+	runCommand(t, 0, "submit", "orders", "place_order", `{"id": "1", "amount_cents": 1}`, "--cluster", cluster.GetClusterFilePath())
+	status, err := cluster.Client.GetStatus(t.Context())
+	require.NoError(t, err)
+	require.Len(t, status.Partitions[0].Outboxes, 3)
+	for _, outbox := range status.Partitions[0].Outboxes {
+		require.True(t, outbox.Paused, outbox.Gateway)
+	}
+}

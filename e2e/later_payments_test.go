@@ -52,9 +52,13 @@ func (a achTest) changeStatus(payment client.Payment, status gatewaystub.Outcome
 
 // waitForEventStatus repeats the event that key is applied at the first node, as a gateway does, until it gets expectedStatus.
 func (a achTest) waitForEventStatus(expectedStatus int, secretPath, key string) {
+	a.waitForAnswer(expectedStatus, secretPath, key, "applied")
+}
+
+func (a achTest) waitForAnswer(expectedStatus int, secretPath, key, announced string) {
 	waitUntil(a.T, func() error {
 		request, err := gatewaystub.NewWebhookRequest(a.Context(), a.old.Nodes[0].URL+"/v1/gateways/bank/events", secretPath,
-			fmt.Appendf(nil, `{"idempotency_key": %q, "status": "applied", "bank_reference": 7}`, key))
+			fmt.Appendf(nil, `{"idempotency_key": %q, "status": %q, "bank_reference": 7}`, key, announced))
 		require.NoError(a, err)
 		response, err := http.DefaultClient.Do(request)
 		if err == nil && response.Body.Close() == nil && response.StatusCode != expectedStatus {
@@ -133,4 +137,18 @@ func TestTransferIsFollowedThroughEventsAndARestore(t *testing.T) {
 	log, err := os.ReadFile(cluster.Nodes[0].LogPath)
 	require.NoError(t, err)
 	require.NotContains(t, string(log), strings.TrimSpace(strings.TrimPrefix(newSecret, "whsec_")))
+}
+
+func TestReturnOfAnUnknownKeyNeedsReview(t *testing.T) {
+	t.Parallel()
+	cluster := startLocalCluster(t, localcluster.Options{NodeCount: 1, PartitionCount: 2, UseACH: true, ModuleDirectory: "../internal/testmodules/ach"})
+	a, key := achTest{&nightlyTest{T: t, old: cluster, clusterFilePath: cluster.GetClusterFilePath()}}, strings.Repeat("a", 32)
+	a.waitForAnswer(http.StatusNoContent, cluster.GetWebhookSecretPath(), key, "returned")
+	intents := parseJSONLines[client.Intent](t, a.run(0, "effects", "list", "--json").stdout)
+	require.Len(t, intents, 1)
+	require.Equal(t, []string{"unmatched_event"}, intents[0].Reasons)
+	require.Contains(t, a.run(1, "effects", "resolve", key, "resend").stderr, "an event without a payment")
+	a.run(0, "effects", "resolve", key, "declined", "--note", "booked with a command")
+	a.waitForAnswer(http.StatusNoContent, cluster.GetWebhookSecretPath(), key, "returned")
+	require.Empty(t, a.run(0, "effects", "list", "--json").stdout)
 }

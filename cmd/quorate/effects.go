@@ -266,7 +266,7 @@ type effectsResolveCommand struct {
 func (c *effectsResolveCommand) Run(ctx context.Context) error {
 	action := actionByResolution[c.Resolution]
 	return c.useOutboxes(ctx, func(selection *outboxSelection) error {
-		intent, err := selection.findIntent(ctx, c.Key)
+		intent, err := selection.findIntent(ctx, c.Key, c.Revision)
 		switch {
 		case err != nil:
 			return err
@@ -295,7 +295,9 @@ func (c *effectsResolveCommand) Run(ctx context.Context) error {
 }
 
 // findIntent returns the intent with key that is not pending, or nil if every partition has answered without one.
-func (s *outboxSelection) findIntent(ctx context.Context, key string) (found *client.Intent, failures error) {
+// The review of an unmatched event can have the key of an intent, which precedes it unless revision says otherwise.
+func (s *outboxSelection) findIntent(ctx context.Context, key, revision string) (found *client.Intent, failures error) {
+	var event *client.Intent
 	for intent, err := range s.iterateIntents(ctx, false) {
 		switch {
 		case found != nil && (err != nil || intent.Partition != found.Partition):
@@ -303,14 +305,18 @@ func (s *outboxSelection) findIntent(ctx context.Context, key string) (found *cl
 		case err != nil:
 			failures = errors.Join(failures, err)
 		case intent.Key != key:
+		case slices.Contains(intent.Reasons, "unmatched_event") && intent.Revision == revision:
+			return &intent, nil
+		case slices.Contains(intent.Reasons, "unmatched_event"):
+			event = &intent
 		case found != nil && found.Gateway != intent.Gateway:
 			return nil, checkOneGateway([]string{found.Gateway, intent.Gateway})
 		default:
 			found = &intent
 		}
 	}
-	if found != nil {
-		return found, nil
+	if found != nil || failures == nil {
+		return cmp.Or(found, event), nil
 	}
 	return nil, failures
 }

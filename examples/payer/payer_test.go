@@ -150,6 +150,18 @@ func TestReturnedTransferIsPaidAgainToANewAccount(t *testing.T) {
 	f.requireStatement(0, "returned", "final")
 }
 
+func TestOnlyTheBanksDeclineClearsTheAccount(t *testing.T) {
+	f := newFixture(t)
+	f.submitClaim(north, "1", "A", 20_000)
+	f.runJobsAfter(day)
+	require.NoError(t, f.DeliverUpdate(f.GetPendingIntents()[0], sdk.EffectDeclined, "a lost payment may have replaced it", nil))
+	f.runJobsAfter(7 * day)
+	f.requireStatement(0, "declined", "pending")
+	require.NoError(t, f.Decline(f.GetPendingIntents()[0], ""))
+	f.runJobsAfter(7 * day)
+	f.requireStatement(10_000, "declined", "declined")
+}
+
 func TestLostTransferIsNotPaidAgain(t *testing.T) {
 	f := newFixture(t)
 	f.submitClaim(north, "1", "A", 20_000)

@@ -102,7 +102,7 @@ func bookTransfer(ctx *sdk.Context, transfer Transfer, status string) {
 	payments.Put(ctx, transfer.ProviderID, transfer.RunID, Payment{Transfer: transfer, Status: status})
 }
 
-// RecordTransferStatus gets each status once, in order. After a decline or a return, the amount is owed again, but not to that account.
+// RecordTransferStatus gets each status once, in order. After the bank's decline or return, the amount is owed again, but not to that account.
 func RecordTransferStatus(ctx *sdk.Context, update sdk.EffectUpdate[Transfer]) error {
 	transfer := update.Payload
 	payment, _ := payments.Get(ctx, transfer.ProviderID, transfer.RunID)
@@ -111,7 +111,8 @@ func RecordTransferStatus(ctx *sdk.Context, update sdk.EffectUpdate[Transfer]) e
 	if update.Status == sdk.EffectDeclined || update.Status == sdk.EffectReturned {
 		row, _ := providers.Get(ctx, transfer.ProviderID)
 		row.BalanceCents += transfer.AmountCents
-		if row.BankAccount == transfer.BankAccount {
+		// An operator's decline has no answer of the bank, and says nothing about the account.
+		if row.BankAccount == transfer.BankAccount && (update.Status == sdk.EffectReturned || len(update.Body) > 0) {
 			row.BankAccount = ""
 		}
 		providers.Put(ctx, transfer.ProviderID, row)

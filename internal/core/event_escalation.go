@@ -52,8 +52,11 @@ func (c *callbackRunner) reviewUnmatchedEvent(gateway, key string, announced wir
 }
 
 // closeUnmatchedEvent applies an operator's action to the intent that stands for an event.
-func (o *operationRunner) closeUnmatchedEvent(intent *wire.Intent, action wire.EffectAction) state.Result {
-	if action != wire.EffectAction_EFFECT_ACTION_RESOLVE_APPLIED && action != wire.EffectAction_EFFECT_ACTION_RESOLVE_DECLINED {
+func (o *operationRunner) closeUnmatchedEvent(intent *wire.Intent, operation *wire.EffectOperation) state.Result {
+	if refusal := o.checkRevision(intent, operation); refusal.Code != wire.Code_CODE_OK {
+		return refusal
+	}
+	if action := operation.Action; action != wire.EffectAction_EFFECT_ACTION_RESOLVE_APPLIED && action != wire.EffectAction_EFFECT_ACTION_RESOLVE_DECLINED {
 		return state.NewRefusal(wire.Code_CODE_INVALID_REQUEST,
 			"this review is of an event without a payment; correct the module's books, and then resolve it as applied or declined")
 	}

@@ -122,6 +122,8 @@ func TestReturnOfAPaymentThatIsNoLongerListedNeedsReviewOnce(t *testing.T) {
 	require.Empty(t, c.partitions[0].losses.ScanForMatching(coretest.Gateway, scan).Intents, "matching would take it for another body")
 
 	require.Equal(t, wire.Code_CODE_INVALID_REQUEST, c.resolveReview(actionResend))
+	listed.Revision = "other"
+	require.Equal(t, wire.Code_CODE_INVALID_REQUEST, c.resolveListed(actionDeclined, listed))
 	require.Equal(t, wire.Code_CODE_OK, c.resolveReview(actionDeclined))
 	require.Equal(t, wire.Code_CODE_OK, c.escalateOutcome(outcomeReturned))
 	require.Empty(t, c.listIntents(0, false))
@@ -135,4 +137,20 @@ func TestStatementDoesNotWithholdTheReturnOfAConfirmedPayment(t *testing.T) {
 	c.reportResult(0, c.intent, outcomeAccepted)
 	c.reportLookup(outcomeReturned)
 	require.Equal(t, ">accepted=1 accepted>returned=1", c.readUpdates())
+}
+
+func TestEventDoesNotWaitForTheLookupsAfterARestore(t *testing.T) {
+	c := newAcceptedCluster(t)
+	c.run("emit:a/1:k1 emit:a/1:k2 emit:a/1:k3 emit:a/1:k4", "a/1")
+	for _, intent := range c.listIntents(0, true) {
+		c.reportResult(0, intent, outcomeAccepted)
+	}
+	c.backUpAll()()
+	payments := &c.partitions[0].payments
+	_, cursor := payments.ListDueKeys(coretest.Gateway, nil, c.unixNanos, 4)
+	c.announceOutcome(outcomeReturned)
+	dueKeys, cursor := payments.ListDueKeys(coretest.Gateway, cursor, c.unixNanos, 4)
+	require.Equal(t, c.intent.Key, payments.FindDuePayment(coretest.Gateway, dueKeys[len(dueKeys)-1]).Intent.Key)
+	dueKeys, _ = payments.ListDueKeys(coretest.Gateway, cursor, c.unixNanos, 10)
+	require.Len(t, dueKeys, 5)
 }

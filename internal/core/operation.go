@@ -122,7 +122,7 @@ func (o *operationRunner) resolveParkedIntent(operation *wire.EffectOperation) s
 			"no intent with sequence %d and that key awaits an operator", operation.Sequence)
 	}
 	if intent.IsUnmatchedEvent() {
-		return o.closeUnmatchedEvent(intent, operation.Action)
+		return o.closeUnmatchedEvent(intent, operation)
 	}
 	needsReview := intent.State == wire.IntentState_INTENT_STATE_NEEDS_REVIEW
 	isResend := needsReview && operation.Action == wire.EffectAction_EFFECT_ACTION_RESEND && o.outboxes.HasKeyScopes()

@@ -145,23 +145,35 @@ func (p *Payments) ScanPayments(gateway, firstKey string, visit func(*wire.Track
 	})
 }
 
-// ListDueKeys returns the first maxCount keys of the index, from cursor on, that are due at unixNanos. The next cursor, which
-// is nil at first, precedes every key that the index has or will get. It spares a scan the keys that were deleted.
+// ListDueKeys returns up to maxCount keys of the index, from cursor on, that are due at unixNanos. Those of earlier epochs get half
+// of that, so that an event does not wait for the look-up of every payment. The next cursor, which is
+// nil at first, precedes every key that the index has or will get. It spares a scan the keys that were deleted.
 func (p *Payments) ListDueKeys(gateway string, cursor []byte, unixNanos int64, maxCount int) (dueKeys []string, nextCursor []byte) {
+	epochStart := makeDueBound(gateway, p.getEpochCount(), 0)
 	if cursor == nil {
-		cursor = makeDueBound(gateway, 0, 0)
+		cursor = slices.Concat(makeDueBound(gateway, 0, 0), epochStart)
+	}
+	// scanDueKeys extends dueKeys to at most keyCount. It lowers nextStart, a result of makeDueBound, to its first key.
+	scanDueKeys := func(start, end, nextStart []byte, keyCount int) []byte {
+		p.outboxes.Store.Scan(start, end, func(key, _ []byte) bool {
+			if bytes.Compare(key, nextStart) < 0 {
+				nextStart = bytes.Clone(key[:len(epochStart)])
+			}
+			dueKeys = append(dueKeys, string(key))
+			return len(dueKeys) < keyCount
+		})
+		return nextStart
+	}
+	earlierStart, currentStart := cursor[:len(epochStart)], cursor[len(epochStart):]
+	if bytes.Compare(earlierStart, epochStart) < 0 {
+		earlierStart = scanDueKeys(earlierStart, epochStart, epochStart, maxCount/2)
 	}
 	// An event is due at its log time, which may be ahead of the leader's clock.
-	logUnixNanos := p.outboxes.metadata.LogUnixNanos
-	nextCursor = makeDueBound(gateway, p.getEpochCount(), logUnixNanos)
-	p.outboxes.Store.Scan(cursor, makeDueBound(gateway, p.getEpochCount(), max(unixNanos, logUnixNanos)+1), func(key, _ []byte) bool {
-		if bytes.Compare(key, nextCursor) < 0 {
-			nextCursor = bytes.Clone(key)
-		}
-		dueKeys = append(dueKeys, string(key))
-		return len(dueKeys) < maxCount
-	})
-	return dueKeys, nextCursor
+	if logUnixNanos := p.outboxes.metadata.LogUnixNanos; len(dueKeys) < maxCount {
+		end := makeDueBound(gateway, p.getEpochCount(), max(unixNanos, logUnixNanos)+1)
+		currentStart = scanDueKeys(currentStart, end, makeDueBound(gateway, p.getEpochCount(), logUnixNanos), maxCount)
+	}
+	return dueKeys, slices.Concat(earlierStart, currentStart)
 }
 
 // FindDuePayment takes a result of ListDueKeys. It returns nil only after a fault of the host.

@@ -31,13 +31,12 @@ const PAYMENT_COUNTS = /** @type {const} */ ([
 const ACTIONS_BY_STATE = {
   needs_review: [
     { action: "resolve_applied", title: "Resolve as applied", description: "Confirm only if the gateway's records show that it applied this key. This cannot be undone." },
-    { action: "resolve_declined", title: "Resolve as declined", description: "Confirm only if the gateway's records show that it did not apply this key, and its request timeout has passed. The module may then pay again under a new key. This cannot be undone." },
+    { action: "resolve_declined", title: "Resolve as declined", description: "Confirm only if the gateway's records show that it did not apply this key. The module may then pay again under a new key. This cannot be undone." },
     { action: "resolve_accepted", title: "Resolve as accepted", description: "Confirm if the gateway's records have this key. It is never sent again, and look-ups follow its status. The other resolutions end those look-ups." },
     {
       action: "resend",
       title: "Send again",
-      description: "Confirm only if the gateway's records, under every credential that was in use, lack this key, " +
-        "and its request timeout has passed. Otherwise it may be paid twice.",
+      description: "Confirm only if the gateway's records, under every credential that was in use, lack this key. Otherwise it may be paid twice.",
     },
   ],
   callback_failed: [{ action: "retry_callback", title: "Retry callback", description: "Runs the callback again, with the module's active version." }],
@@ -111,8 +110,8 @@ async function createOutboxPage(api, outbox, firstSequence) {
 /** @param {Api} api @param {Intent[]} intents @param {string} emptyText */
 function createIntentTable(api, intents, emptyText) {
   return createTable(["Intent", "Entity", "State", "Last queued", ""], intents.map((intent) => [
-    createElement("div", {}, createCode(intent.key), createNote(`${intent.effect} to ${intent.gateway} · `,
-      createLink("command", buildPath`#command/${intent.partition}/${intent.leaf_index}`))),
+    createElement("div", {}, createCode(intent.key), intent.effect ? createNote(`${intent.effect} to ${intent.gateway} · `,
+      createLink("command", buildPath`#command/${intent.partition}/${intent.leaf_index}`)) : createNote(`event from ${intent.gateway}`)),
     createElement("span", { className: "wrap" }, intent.entity),
     createElement("div", { className: "wrap" }, createEffectBadge(intent.state), createNote([intent.outcome, intent.detail, intent.callback_error].filter(Boolean).join(": ").replace(/^needs_review: /, "")),
       intent.resend_note && createNote(`Sent again: ${intent.resend_note}`)),
@@ -128,7 +127,7 @@ export function createEffectBadge(state) {
 
 /** @param {Api} api @param {Intent} intent */
 function createIntentButtons(api, { partition, gateway, sequence, key, revision, entity, state, detail, is_tracked, previous_outcome }) {
-  const isOffered = (/** @type {{action: string}} */ { action }) => (action === "resolve_accepted" ? is_tracked : action !== "resend" || !previous_outcome);
+  const isOffered = (/** @type {{action: string}} */ { action }) => (action === "resolve_accepted" ? is_tracked : action !== "resend" || (!!entity && !previous_outcome));
   return createGroup(...(ACTIONS_BY_STATE[state] ?? []).filter(isOffered).map(({ action, title, description }) => createButton(title, key, () => confirmAction(api, {
     title,
     description: [createFieldList({ Key: createCode(key), Gateway: gateway, Entity: entity, Detail: detail ?? "" }), createElement("p", {}, description)],

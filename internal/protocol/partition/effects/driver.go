@@ -55,6 +55,7 @@ func NewDriver(config Config, outboxes []*wire.OutboxState, holds []*wire.Paymen
 	d := &Driver{Config: config, releasedOutboxes: outboxes, decisions: map[decisionKey]*committedDecision{}, takeoverTime: config.Loop.GetElapsed()}
 	d.stability = stabilityState{sampler: checkpoint.NewSampler(d.Frontier), tick: view.TickTimer{Loop: d.Loop, Task: d.advanceStability}}
 	d.Holds.Replace(holds)
+	d.Loop.Post(d.logJobCancellations)
 	if !d.GetMachine().GetChannels().IsHalted() {
 		d.executor = d.NewExecutor(d.Loop, d)
 	}
@@ -84,6 +85,9 @@ func (d *Driver) RecordRelease(outboxes []*wire.OutboxState, holds []*wire.Payme
 }
 
 func (d *Driver) logJobCancellations() {
+	if d.isStopped() {
+		return
+	}
 	if unlogged := d.GetMachine().GetSends().FindUnloggedCancellations(d.nextCancellationIndex); unlogged != nil {
 		d.nextCancellationIndex = unlogged.FirstIndex + 1
 		d.Propose(&corepb.Item{Operation: &corepb.Item_JobCancellations{JobCancellations: unlogged}})
