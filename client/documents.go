@@ -107,17 +107,19 @@ type Status struct {
 // ZoneStatus says what the loss of a zone would do now.
 type ZoneStatus struct {
 	Name string `json:"name"`
-	// SurvivesLoss is true if FailingGroups is empty and Archive is not ArchiveStops.
+	// SurvivesLoss is true if FailingGroups and UnknownGroups are empty, and Archive is ArchiveSurvives.
 	SurvivesLoss bool `json:"survives_loss"`
-	// FailingGroups would lack a current majority, or have not answered. Each is a partition's number, or "control".
-	FailingGroups []string        `json:"failing_groups"`
+	// FailingGroups have no leader, or would lack a current majority whose nodes reach each other. Each is a partition's number, or "control".
+	FailingGroups []string `json:"failing_groups"`
+	// UnknownGroups have a leader that has not answered.
+	UnknownGroups []string        `json:"unknown_groups,omitempty"`
 	Archive       ArchiveSurvival `json:"archive"`
 }
 
 // ArchiveSurvival says whether the archive would keep a majority of intact locations after the loss of a zone.
 type ArchiveSurvival string
 
-// ArchiveSurvivalUnknown means that no location has a zone in the config of the node that answered.
+// ArchiveSurvivalUnknown means that it depends on a location without a zone in the config of the node that answered.
 const (
 	ArchiveSurvives        ArchiveSurvival = "survives"
 	ArchiveStops           ArchiveSurvival = "stops"

@@ -111,7 +111,8 @@ func (c *Client) sendHTTP(ctx context.Context, destination *node, call httpCall,
 		request.Header.Set(protocol.HeaderIdempotencyKey, call.id.String())
 		request.Header.Set(protocol.HeaderNodeURL, destination.url)
 		// Otherwise net/http would repeat the request itself, and hide an attempt with an unknown outcome.
-		request.GetBody = nil
+		// It also does so for http.NoBody, by which NewRequest replaces an empty reader.
+		request.Body, request.GetBody = io.NopCloser(bytes.NewReader(call.body)), nil
 	}
 	response, err := c.httpClient.Do(request)
 	if isConnectFailure(err) {

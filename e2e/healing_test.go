@@ -91,7 +91,7 @@ func TestThirtyNodesHealAfterLosingNodesAndAZone(t *testing.T) {
 	localcluster.KillNodes(zoneNodes...)
 	c.waitUntilHealed("the loss of a zone", 4, append(zoneNames, "n1")...)
 	c.waitForStatusLine("The cluster would NOT survive the loss of zone z1: these groups would lack a majority: 0,1,")
-	c.waitForStatusLine("The cluster would survive the loss of zone z3.")
+	c.waitForStatusLine("It is unknown whether the cluster can lose zone z3: a location of the archive has no zone in the node's config.")
 	c.runClusterCommand(0, append([]string{"remove"}, zoneNames...)...)
 	c.waitUntilHealed("the removal of the lost zone", 4, append(zoneNames, "n1")...)
 

@@ -19,7 +19,7 @@ import (
 
 type clusterCommand struct {
 	Create          clusterCreateCommand          `cmd:"" help:"Write the config files of a new cluster, without starting it."`
-	Bootstrap       clusterBootstrapCommand       `cmd:"" help:"Let a cluster that has never run start over 24 hours after its creation."`
+	Bootstrap       clusterBootstrapCommand       `cmd:"" help:"Let a cluster that has never run start from copies of its files."`
 	Nodes           clusterNodesCommand           `cmd:"" help:"List the nodes and the replicas that are moving."`
 	Add             clusterAddCommand             `cmd:"" help:"Add a node, and write its config beside the cluster file."`
 	SetURL          clusterSetURLCommand          `cmd:"" name:"set-url" help:"Change the URL of a stopped node."`

@@ -21,20 +21,29 @@ func describeReplicas(partition client.PartitionStatus) string {
 
 func printZones(zones []client.ZoneStatus) {
 	for _, zone := range zones {
-		var reasons []string
-		if len(zone.FailingGroups) > 0 {
-			reasons = append(reasons, "these groups would lack a majority: "+strings.Join(zone.FailingGroups, ","))
-		}
-		if zone.Archive == client.ArchiveStops {
-			reasons = append(reasons, "the archive would lack a majority of intact locations")
-		}
-		if zone.SurvivesLoss {
-			fmt.Printf("The cluster would survive the loss of zone %s.\n", zone.Name)
-		} else {
-			fmt.Printf("The cluster would NOT survive the loss of zone %s: %s.\n", zone.Name, strings.Join(reasons, "; "))
-		}
+		fmt.Println(describeZone(zone))
 	}
-	if len(zones) > 0 && zones[0].Archive == client.ArchiveSurvivalUnknown {
-		fmt.Println("That omits the archive, because none of its locations has a zone in the node's config.")
+}
+
+func describeZone(zone client.ZoneStatus) string {
+	var failures, unknowns []string
+	if len(zone.FailingGroups) > 0 {
+		failures = append(failures, "these groups would lack a majority: "+strings.Join(zone.FailingGroups, ","))
 	}
+	if len(zone.UnknownGroups) > 0 {
+		unknowns = append(unknowns, "these groups have not answered: "+strings.Join(zone.UnknownGroups, ","))
+	}
+	switch zone.Archive {
+	case client.ArchiveStops:
+		failures = append(failures, "the archive would lack a majority of intact locations")
+	case client.ArchiveSurvivalUnknown:
+		unknowns = append(unknowns, "a location of the archive has no zone in the node's config")
+	}
+	switch {
+	case len(failures) > 0:
+		return fmt.Sprintf("The cluster would NOT survive the loss of zone %s: %s.", zone.Name, strings.Join(failures, "; "))
+	case len(unknowns) > 0:
+		return fmt.Sprintf("It is unknown whether the cluster can lose zone %s: %s.", zone.Name, strings.Join(unknowns, "; "))
+	}
+	return fmt.Sprintf("The cluster would survive the loss of zone %s.", zone.Name)
 }

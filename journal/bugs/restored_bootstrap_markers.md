@@ -66,8 +66,11 @@ same directory starts. `TestMarkerRestoredBesideItsUsedCopyFoundsNoGroupWithoutT
 | Let clients remember that the cluster has served | A new client has no such record, and plain HTTP has none at all. |
 | A shorter lifetime of markers | It only moves the boundary, and makes a slow installation need `cluster bootstrap`. |
 
-## What remains
+## The first day
 
-A cluster that loses most machines whole and its archive on its first day, has its markers restored on that day, and has no intact node running, still founds empty groups. No copy is deleted.
-Every input of those nodes then equals that of a first start.
-`TestKnownBugBootstrapMarkerRestoredOnTheFirstDayFoundsGroupsWithoutTheArchive` shows it.
+A cluster that lost most machines and its archive within those 24 hours still founded empty groups, since every input equalled that of a first start.
+So a first start on several machines now takes `cluster bootstrap`, and the lifetime is gone. Binding the marker to its file, which was rejected above
+because markers are copied, decides who needs no request: it holds its own inode, its time of birth and the boot ID, and founds a cluster by itself only while
+those match. `cluster create` followed by `node` thus still works on one machine, and no copy, disk image or backup does.
+
+`TestRestoredBootstrapMarkerFoundsNoGroupWithoutTheArchive` fails without this, and `TestOneRequestFoundsAClusterWithCopiedMarkers` covers the request. They replace the tests of expired markers.

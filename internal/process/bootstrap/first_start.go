@@ -8,8 +8,8 @@ package bootstrap
 // nodes. A node whose mount is missing at a true first start learns that from a peer instead.
 //
 // Machines that share one empty location wait while a running peer has a history that the location lacks. Without such a peer they
-// differ from a new cluster only in the time. So a marker founds a cluster by itself only for MarkerLifetime after the
-// cluster's creation, and later on an operator's request.
+// do not differ from a new cluster to which the markers were copied. So only the file that the cluster's creation has written
+// founds a cluster by itself, and a copy does so on an operator's request.
 
 import (
 	"cmp"
@@ -42,10 +42,7 @@ const (
 	peerQueryTimeout                   = time.Second
 	maxPeerQueryCount                  = 64
 
-	// MarkerLifetime counts from the cluster's creation.
-	MarkerLifetime = 24 * time.Hour
-
-	expiredMarkerReason = "the bootstrap marker is over 24 hours old, and the archive has no history; if the cluster has never run, " +
+	copiedMarkerReason = "a first start waits for a request, since the bootstrap marker is a copy or precedes this boot; if the cluster has never run, " +
 		"run 'quorate cluster bootstrap'; otherwise stop the node, delete its marker, and check archive.url"
 	peerHistoryReason = "a running node has a history that the archive lacks, so this bootstrap marker may be a restored one; " +
 		"if the cluster has run before, stop the node, delete its marker, and check archive.url"
@@ -82,10 +79,12 @@ func (s *FirstStart) WaitForChosenLocation(ctx context.Context) error {
 	}
 	defer archive.Close()
 	reason := waitingReason
-	var isExpired atomic.Bool
-	if time.Since(s.Node.Cluster.CreatedAt).Abs() > MarkerLifetime {
-		reason = expiredMarkerReason
-		isExpired.Store(true)
+	var needsRequest atomic.Bool
+	if isOriginal, err := provision.IsOriginalMarker(s.ConfigPath); err != nil {
+		return err
+	} else if !isOriginal {
+		reason = copiedMarkerReason
+		needsRequest.Store(true)
 	}
 	var voteErr error
 	vote := func() (isDone bool, _ error) {
@@ -96,14 +95,14 @@ func (s *FirstStart) WaitForChosenLocation(ctx context.Context) error {
 		case ledger.LocationShowsEarlierStart:
 			return true, discardRestoredMarker(s.ConfigPath, s.Node.Archive.URL, s.Logger)
 		case ledger.LocationWithoutHistory:
-			if isExpired.Load() {
-				return false, nil
-			}
 			if s.hasPeerWithHistory(ctx) {
 				if reason != peerHistoryReason {
 					reason = peerHistoryReason
 					s.Logger.Error(reason, "archive", s.Node.Archive.URL)
 				}
+				return false, nil
+			}
+			if needsRequest.Load() {
 				return false, nil
 			}
 			s.newClusterExpiry = s.GetUptime() + newClusterPeriod
@@ -121,7 +120,7 @@ func (s *FirstStart) WaitForChosenLocation(ctx context.Context) error {
 
 	s.Logger.Warn(reason, "archive", s.Node.Archive.URL, "error", voteErr)
 	closePort, err := s.ServeWhileWaiting(reason, func() {
-		isExpired.Store(false)
+		needsRequest.Store(false)
 		s.Logger.Warn("an operator has requested the bootstrap; " + waitingReason)
 	})
 	if err != nil {

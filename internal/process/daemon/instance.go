@@ -37,8 +37,8 @@ import (
 	"github.com/nivara-health/quorate/internal/protocol/replica/recovery"
 	"github.com/nivara-health/quorate/internal/protocol/restartmarker"
 	"github.com/nivara-health/quorate/internal/protocol/storage"
-	"github.com/nivara-health/quorate/internal/protocol/storage/osdisk"
 	"github.com/nivara-health/quorate/internal/protocol/storage/disk"
+	"github.com/nivara-health/quorate/internal/protocol/storage/osdisk"
 )
 
 const (
@@ -261,7 +261,7 @@ func (i *instance) serve(ctx context.Context, listener net.Listener) error {
 	var clientServer *server.Server
 	clientServer = server.New(server.Config{
 		NodeURL: self.URL, ClusterID: i.config.Cluster.ID, ClusterSecret: i.config.ClusterSecret,
-		ListArchiveLocations: i.listLocations, AssessArchive: i.assessArchive,
+		ListArchiveLocations: i.listLocations, AssessArchive: i.assessArchive, Links: i.node,
 		Backend: metrics, NodeID: i.config.ID, Credentials: host.registry, Host: host, Profiler: i.createProfiler(),
 		Webhooks: i.gatewayClient, Issuer: verifier, TenantRequestsPerSecond: i.config.Cluster.GetTenantRequestsPerSecond(),
 		Metrics: metrics.newHandler(func(emit emitter) { i.collectHost(emit, host, clientServer) }), Logger: i.logger,

@@ -17,7 +17,6 @@ import (
 	"github.com/nivara-health/quorate/internal/process/bootstrap"
 	"github.com/nivara-health/quorate/internal/process/ledger"
 	"github.com/nivara-health/quorate/internal/process/provision"
-	"github.com/nivara-health/quorate/internal/verify/knownbug"
 )
 
 // replaceMachine leaves the stopped node with an empty disk, its marker, and no record of the marker's use.
@@ -77,36 +76,30 @@ func TestRestoredBootstrapMarkerWaitsForAnUnreachableArchive(t *testing.T) {
 	require.False(t, node.becomesReady(time.Second))
 }
 
-func expireBootstrapMarker(node *config.Node) {
-	node.Cluster.CreatedAt = node.Cluster.CreatedAt.Add(-bootstrap.MarkerLifetime - time.Minute)
-}
-
-func (n *testNode) waitForExpiredMarker() {
+func (n *testNode) waitForCopiedMarker() {
 	require.Eventually(n.t, func() bool {
 		_, body := n.sendRequest(http.MethodGet, "/readyz", "")
 		return strings.Contains(body, "cluster bootstrap")
 	}, testTimeout, pollInterval)
 }
 
-func TestExpiredBootstrapMarkerFoundsNoGroupWithoutTheArchive(t *testing.T) {
+func TestRestoredBootstrapMarkerFoundsNoGroupWithoutTheArchive(t *testing.T) {
 	node := restoreMarkerOnEmptyDisk(t)
 	require.NoError(t, os.RemoveAll(filepath.Join(filepath.Dir(node.ConfigPath), provision.DefaultArchiveName)))
-	nodeConfig, err := config.LoadNode(node.ConfigPath)
-	require.NoError(t, err)
-	expireBootstrapMarker(nodeConfig)
-	require.NoError(t, nodeConfig.Save(node.ConfigPath))
 	node.start()
 	require.False(t, node.becomesReady(3*time.Second))
-	node.waitForExpiredMarker()
+	node.waitForCopiedMarker()
 }
 
-func TestOneRequestFoundsAClusterWithExpiredMarkers(t *testing.T) {
-	nodes := createNodes(t, 3, expireBootstrapMarker)
+func TestOneRequestFoundsAClusterWithCopiedMarkers(t *testing.T) {
+	nodes := createNodes(t, 3, nil)
 	for _, node := range nodes {
+		marker, err := os.ReadFile(provision.GetBootstrapMarkerPath(node.ConfigPath))
+		require.NoError(t, errors.Join(err, config.WriteFileAtomically(provision.GetBootstrapMarkerPath(node.ConfigPath), marker)))
 		node.start()
 	}
 	for _, node := range nodes {
-		node.waitForExpiredMarker()
+		node.waitForCopiedMarker()
 	}
 	nodes[0].requireStatus(http.StatusUnauthorized, http.MethodPost, "/v1/bootstrap", "wrong")
 	admin := nodes[0].newClient(nodes[0].token)
@@ -148,6 +141,7 @@ func TestRestoredBootstrapMarkersFoundNoGroupBesideAnIntactNode(t *testing.T) {
 		_, body := nodes[2].sendRequest(http.MethodGet, "/readyz", "")
 		return strings.Contains(body, "a running node has a history")
 	}, testTimeout, pollInterval)
+	require.NoError(t, nodes[2].newClient(nodes[2].token).Bootstrap(t.Context(), nodes[2].URL))
 	require.False(t, nodes[1].becomesReady(2*time.Second))
 }
 
@@ -165,18 +159,6 @@ func TestMarkerRestoredBesideItsUsedCopyFoundsNoGroupWithoutTheArchive(t *testin
 	node.waitForMetric(`quorate_replica_leading{group="0"} 0`)
 	require.NoFileExists(t, markerPath)
 	require.False(t, node.becomesReady(3*time.Second))
-}
-
-func TestKnownBugBootstrapMarkerRestoredOnTheFirstDayFoundsGroupsWithoutTheArchive(t *testing.T) {
-	node := restoreMarkerOnEmptyDisk(t)
-	require.NoError(t, os.RemoveAll(filepath.Join(filepath.Dir(node.ConfigPath), provision.DefaultArchiveName)))
-	node.start()
-	knownbug.ExpectFailure(t, "restored_bootstrap_markers", func() error {
-		if node.becomesReady(testTimeout) {
-			return errors.New("the node is ready with empty groups")
-		}
-		return nil
-	})
 }
 
 func TestRestoredBootstrapMarkersOnSeparateMountPointsFoundNoGroup(t *testing.T) {
@@ -206,6 +188,8 @@ func TestRestoredBootstrapMarkersOnSeparateMountPointsFoundNoGroup(t *testing.T)
 	}
 	for _, node := range nodes {
 		node.start()
+		node.waitForCopiedMarker()
+		require.NoError(t, node.newClient(node.token).Bootstrap(t.Context(), node.URL))
 	}
 	require.False(t, nodes[0].becomesReady(4*time.Second))
 	for index, node := range nodes {

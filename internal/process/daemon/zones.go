@@ -17,17 +17,20 @@ func (i *instance) assessArchive(zone string) client.ArchiveSurvival {
 // assessLocations reports whether a majority of the locations is intact and outside zone.
 // statuses follows the order of locations, and may end with locations that the config lacks.
 func assessLocations(locations []config.BlobStore, statuses []quorumstore.Status, zone string) client.ArchiveSurvival {
-	remainingCount := 0
+	remainingCount, zonelessCount := 0, 0
 	for index, location := range locations {
 		if location.Zone != zone && (len(statuses) == 1 || statuses[index].IsIntact()) {
 			remainingCount++
+			if location.Zone == "" {
+				zonelessCount++
+			}
 		}
 	}
 	switch {
-	case !slices.ContainsFunc(locations, func(location config.BlobStore) bool { return location.Zone != "" }):
-		return client.ArchiveSurvivalUnknown
-	case 2*remainingCount > len(statuses):
+	case 2*(remainingCount-zonelessCount) > len(statuses):
 		return client.ArchiveSurvives
+	case 2*remainingCount > len(statuses):
+		return client.ArchiveSurvivalUnknown
 	}
 	return client.ArchiveStops
 }
@@ -42,9 +45,9 @@ func (i *instance) collectZones(emit emitter) {
 	for _, zone := range topology.ListZones(current) {
 		losesGroup := slices.ContainsFunc(reports, func(report node.ReplicaReport) bool {
 			status := report.Status
-			return status.Leading && !topology.KeepsMajority(current, topology.EncodeNodeIDs(status.CurrentNodes), len(status.Voters), zone)
+			return status.Leading && !topology.KeepsMajority(current, topology.EncodeNodeIDs(status.CurrentNodes), len(status.Voters), zone, i.node.IsLinkBroken)
 		})
-		emit("zone_loss_survivable", "1 if the archive and the groups that this node leads would outlast the loss of the zone now.",
-			convertBool(!losesGroup && i.assessArchive(zone) != client.ArchiveStops), "zone", zone)
+		emit("zone_loss_survivable", "1 if the archive and the groups that this node leads are known to outlast the loss of the zone now.",
+			convertBool(!losesGroup && i.assessArchive(zone) == client.ArchiveSurvives), "zone", zone)
 	}
 }

@@ -27,6 +27,8 @@ func TestArchiveSurvivesAZoneOnlyWithAMajorityOutsideIt(t *testing.T) {
 		{[]string{"a", "b"}, []quorumstore.Status{current, current, {State: quorumstore.StateUnconfigured}}, client.ArchiveStops},
 		{[]string{"a"}, []quorumstore.Status{current}, client.ArchiveStops},
 		{[]string{"b"}, []quorumstore.Status{current}, client.ArchiveSurvives},
+		{[]string{"", "", "c"}, []quorumstore.Status{current, current, current}, client.ArchiveSurvivalUnknown},
+		{[]string{"", "b", "c"}, []quorumstore.Status{current, current, current}, client.ArchiveSurvives},
 		{[]string{""}, []quorumstore.Status{current}, client.ArchiveSurvivalUnknown},
 	} {
 		var locations []config.BlobStore

@@ -261,7 +261,7 @@ func writeClusterFiles(created *CreatedCluster, nodes []*config.Node, trustRoot 
 		configPath := created.Nodes[index].ConfigPath
 		// A restored node must never found an empty group.
 		if _, restoreTime := config.SplitClusterID(node.Cluster.ID); restoreTime == 0 {
-			if err := config.WriteFileAtomically(GetBootstrapMarkerPath(configPath), []byte(node.Cluster.ID+"\n")); err != nil {
+			if err := writeBootstrapMarker(configPath, node.Cluster.ID); err != nil {
 				return err
 			}
 		}

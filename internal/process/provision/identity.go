@@ -64,7 +64,7 @@ func HasBootstrapMarker(configPath string, node *config.Node) (bool, error) {
 	if errors.Is(err, fs.ErrNotExist) {
 		return false, nil
 	}
-	if err == nil && strings.TrimSpace(string(content)) != node.Cluster.ID {
+	if clusterID, _ := parseMarker(content); err == nil && clusterID != node.Cluster.ID {
 		err = fmt.Errorf("%s does not name cluster %s", GetBootstrapMarkerPath(configPath), node.Cluster.ID)
 	}
 	return err == nil, err
@@ -76,7 +76,8 @@ func HasUsedBootstrapMarker(configPath string, node *config.Node) (bool, error) 
 	if errors.Is(err, fs.ErrNotExist) {
 		return false, nil
 	}
-	return strings.TrimSpace(string(content)) == node.Cluster.ID, err
+	clusterID, _ := parseMarker(content)
+	return clusterID == node.Cluster.ID, err
 }
 
 // RemoveBootstrapMarker ends the first start, durably. It renames the marker, so that no crash separates its removal from the record of its use.

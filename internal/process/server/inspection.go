@@ -70,7 +70,7 @@ func (s *Server) getActivity(_ http.ResponseWriter, r *http.Request) (any, *prob
 	for partition := range document.Partitions {
 		requests.Go(func() {
 			operation := &wire.Request_PartitionStatus{PartitionStatus: &wire.PartitionStatusRequest{IncludeActivity: true}}
-			response, failure := s.execute(r.Context(), &wire.Request{Group: uint32(partition), Operation: operation}, statusTimeout)
+			response, failure := s.execute(r.Context(), &wire.Request{Group: uint32(partition), Operation: operation}, s.getStatusTimeout())
 			if failure != nil {
 				document.Partitions[partition] = partitionActivity{ID: partition, Error: protocol.FormatCode(failure.code) + ": " + failure.detail}
 				return

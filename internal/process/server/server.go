@@ -81,6 +81,8 @@ type Config struct {
 	// AssessArchive and ListArchiveLocations may be nil.
 	AssessArchive        func(zone string) client.ArchiveSurvival
 	ListArchiveLocations func() []client.ArchiveLocation
+	// Links may be nil. All peers are then near and reach each other.
+	Links Links
 	// Webhooks may be nil. The node then accepts no events.
 	Webhooks Webhooks
 	// Metrics serves /metrics and Profiler serves /debug/pprof/, if they are set.
@@ -96,6 +98,7 @@ type Server struct {
 	authorizer           *authorizer
 	host                 Host
 	assessArchive        func(zone string) client.ArchiveSurvival
+	links                Links
 	listArchiveLocations func() []client.ArchiveLocation
 	processID            string
 	logger               *slog.Logger
@@ -123,6 +126,7 @@ type methods map[string]endpoint
 // New returns a Server.
 func New(config Config) *Server {
 	s := &Server{backend: config.Backend, nodeID: config.NodeID, logger: cmp.Or(config.Logger, slog.Default())}
+	s.links = cmp.Or[Links](config.Links, localLinks{})
 	s.authorizer = &authorizer{
 		backend: config.Backend, nodeID: config.NodeID, credentials: config.Credentials, clusterSecret: config.ClusterSecret,
 		host: config.Host, issuer: config.Issuer,

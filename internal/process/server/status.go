@@ -17,8 +17,11 @@ import (
 	"github.com/nivara-health/quorate/internal/protocol/topology"
 )
 
-// statusTimeout bounds the wait for all partitions, which are asked at once.
-const statusTimeout = 500 * time.Millisecond
+// getStatusTimeout bounds the wait for all groups, which are asked at once. A request takes a round trip
+// to its leader, and there another for the read check.
+func (s *Server) getStatusTimeout() time.Duration {
+	return 500*time.Millisecond + 3*s.links.GetFarthestRoundTrip()
+}
 
 // frontierLagMargin exceeds the time in which a healthy partition writes and publishes a segment that is due.
 const frontierLagMargin = 3 * time.Second
@@ -97,7 +100,7 @@ func (s *Server) getLiveness(id uint32) client.Liveness {
 func (s *Server) fetchControlReport(ctx context.Context) *wire.PartitionStatus {
 	administration := &wire.AdministrationRequest{Operation: &wire.AdministrationRequest_GetStatus{GetStatus: true}}
 	request := &wire.Request{Group: uint32(group.ControlID), Operation: &wire.Request_Administration{Administration: administration}}
-	response, _ := s.execute(ctx, request, statusTimeout)
+	response, _ := s.execute(ctx, request, s.getStatusTimeout())
 	return response.GetPartitionStatus()
 }
 
@@ -118,7 +121,7 @@ func (s *Server) getPartitionStatus(
 	ctx context.Context, partition *wire.GroupDescription, isLocal bool,
 ) (client.PartitionStatus, *wire.PartitionStatus) {
 	operation := &wire.Request_PartitionStatus{PartitionStatus: &wire.PartitionStatusRequest{Local: isLocal}}
-	response, failure := s.execute(ctx, &wire.Request{Group: partition.Id, Operation: operation}, statusTimeout)
+	response, failure := s.execute(ctx, &wire.Request{Group: partition.Id, Operation: operation}, s.getStatusTimeout())
 	status := convertPartitionStatus(response.GetPartitionStatus())
 	status.ID, status.Leader = int(partition.Id), formatNode(partition.LeaderNode)
 	status.Replicas = convertSlice(partition.ReplicaNodes, formatNode)

@@ -2,11 +2,25 @@ package server
 
 import (
 	"strconv"
+	"time"
 
 	"github.com/nivara-health/quorate/client"
+	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/protocol/topology"
 )
+
+// Links is what a node knows of the network between nodes.
+type Links interface {
+	IsLinkBroken(first, second group.NodeID) bool
+	GetFarthestRoundTrip() time.Duration
+}
+
+type localLinks struct{}
+
+func (localLinks) IsLinkBroken(_, _ group.NodeID) bool { return false }
+
+func (localLinks) GetFarthestRoundTrip() time.Duration { return 0 }
 
 // addPlacement completes status from the leaders' reports: those of the partitions, then that of the control group. Each may be nil.
 func (s *Server) addPlacement(status *client.Status, reports []*wire.PartitionStatus, isLocal bool) {
@@ -27,21 +41,28 @@ func (s *Server) addPlacement(status *client.Status, reports []*wire.PartitionSt
 		}
 	}
 	if !isLocal {
-		status.Zones = convertSlice(topology.ListZones(current), func(zone string) client.ZoneStatus { return s.assessZone(current, reports, zone) })
+		status.Zones = convertSlice(topology.ListZones(current), func(zone string) client.ZoneStatus { return s.assessZone(status, current, reports, zone) })
 	}
 }
 
-func (s *Server) assessZone(current *wire.Topology, reports []*wire.PartitionStatus, zone string) client.ZoneStatus {
+func (s *Server) assessZone(status *client.Status, current *wire.Topology, reports []*wire.PartitionStatus, zone string) client.ZoneStatus {
 	assessed := client.ZoneStatus{Name: zone, Archive: client.ArchiveSurvivalUnknown, FailingGroups: []string{}}
 	for index, placement := range current.Groups {
-		if !topology.KeepsMajority(current, reports[index].GetCurrentNodes(), len(placement.Replicas), zone) {
+		leader := status.Control.Leader
+		if index < len(status.Partitions) {
+			leader = status.Partitions[index].Leader
+		}
+		switch {
+		case reports[index] == nil && leader != "":
+			assessed.UnknownGroups = append(assessed.UnknownGroups, formatGroupIndex(current, index))
+		case !topology.KeepsMajority(current, reports[index].GetCurrentNodes(), len(placement.Replicas), zone, s.links.IsLinkBroken):
 			assessed.FailingGroups = append(assessed.FailingGroups, formatGroupIndex(current, index))
 		}
 	}
 	if s.assessArchive != nil {
 		assessed.Archive = s.assessArchive(zone)
 	}
-	assessed.SurvivesLoss = len(assessed.FailingGroups) == 0 && assessed.Archive != client.ArchiveStops
+	assessed.SurvivesLoss = len(assessed.FailingGroups)+len(assessed.UnknownGroups) == 0 && assessed.Archive == client.ArchiveSurvives
 	return assessed
 }
 

@@ -3,6 +3,7 @@ package topology
 import (
 	"slices"
 
+	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/wire"
 )
 
@@ -17,13 +18,19 @@ func ListZones(t *wire.Topology) (zones []string) {
 	return slices.Compact(zones)
 }
 
-// KeepsMajority reports whether the current voters outside zone are a majority of voterCount.
-func KeepsMajority(t *wire.Topology, currentNodes []uint32, voterCount int, zone string) bool {
-	remainingCount := 0
-	for _, id := range currentNodes {
-		if FindNode(t, id).GetZone() != zone {
-			remainingCount++
+// KeepsMajority reports whether a majority of voterCount is current, outside zone, and without a broken link among them.
+// Links to one of them would not suffice, since only those with the newest log can be elected.
+func KeepsMajority(t *wire.Topology, currentNodes []uint32, voterCount int, zone string, isLinkBroken func(first, second group.NodeID) bool) bool {
+	survivors := slices.DeleteFunc(DecodeNodeIDs(currentNodes), func(id group.NodeID) bool { return FindNode(t, uint32(id)).GetZone() == zone })
+	return hasConnectedSubset(survivors, voterCount/2+1, isLinkBroken)
+}
+
+func hasConnectedSubset(nodes []group.NodeID, size int, isLinkBroken func(first, second group.NodeID) bool) bool {
+	for index, first := range nodes {
+		reachable := slices.DeleteFunc(slices.Clone(nodes[index+1:]), func(second group.NodeID) bool { return isLinkBroken(first, second) })
+		if size == 1 || len(reachable) >= size-1 && hasConnectedSubset(reachable, size-1, isLinkBroken) {
+			return true
 		}
 	}
-	return 2*remainingCount > voterCount
+	return false
 }

@@ -43,7 +43,8 @@ export function openOverview(container) {
 /** @param {NonNullable<Status["zones"]>} zones */
 function createZoneTable(zones) {
   return createTable(["Zone", "If it were lost now", "Groups without a majority", "Archive"], zones.map(({ name, survives_loss, failing_groups, archive }) => [
-    name, survives_loss ? createBadge("good", "the cluster survives") : createBadge("error", "the cluster does not survive"),
+    name, survives_loss ? createBadge("good", "the cluster survives")
+      : failing_groups.length > 0 || archive === "stops" ? createBadge("error", "the cluster does not survive") : createBadge("warning", "unknown"),
     failing_groups.join(", ") || "none", archive,
   ]));
 }

@@ -161,11 +161,12 @@ test("a zone whose loss the cluster would not survive is named", async (t) => {
   status.zones = [
     { name: "east", survives_loss: false, failing_groups: ["1", "control"], archive: "stops" },
     { name: "west", survives_loss: true, failing_groups: [], archive: "survives" },
+    { name: "north", survives_loss: false, failing_groups: [], archive: "unknown" },
   ];
   Object.assign(status.partitions[0] ?? {}, { non_voter: { node: "n9", current: false } });
   const page = await openConsole(t);
   await page.route("**/v1/status", (route) => route.fulfill({ json: status }));
-  await waitForText(page, "Zones", "eastthe cluster does not survive1, controlstopswestthe cluster survivesnonesurvives");
+  await waitForText(page, "Zones", "eastthe cluster does not survive1, controlstopswestthe cluster survivesnonesurvivesnorthunknownnoneunknown");
   await waitForText(page, "Partitions", "n9 no vote, behind");
 });
 

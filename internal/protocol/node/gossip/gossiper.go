@@ -80,6 +80,7 @@ type Gossiper struct {
 	processID     uint64
 	stalls        health.StallDetector
 	liveness      livenessTracker
+	links         linkTracker
 	// triggerBroadcast sends a heartbeat to every peer.
 	triggerBroadcast func()
 	// claims is indexed like directory.
@@ -122,6 +123,8 @@ type peerState struct {
 	receivedAt time.Duration
 	// retentionNanos is the dedup retention in its last clock reply, however old.
 	retentionNanos int64
+	// silentIntervalCount counts the intervals for which only others have heard it.
+	silentIntervalCount int
 }
 
 // Start begins the heartbeats.
@@ -146,6 +149,7 @@ func (g *Gossiper) Start() {
 		g.expireClaims(func(known *claim) bool { return known.updatedAt < oldest })
 		g.sendHeartbeats(min(len(g.peers), gossipFanOut))
 		g.updateLiveness()
+		g.updateLinks()
 		g.RoundTrips.Publish(func(id group.NodeID) bool { return g.findPeer(id) != nil }, max(getGossipCycle(len(g.peers)), 2*Interval)+Interval/4)
 		g.OnTick()
 	})
@@ -155,7 +159,7 @@ func (g *Gossiper) sendHeartbeats(peerCount int) {
 	heartbeat := &nodepb.Heartbeat{
 		ProcessId: g.processID, UptimeNanos: int64(g.GetUptime()), ClockTrusted: g.Guard.IsTrusted(), Catalog: g.Catalogs.GetPosition(),
 		RelayedClaims: g.listRelayedClaims(), StallFree: g.stalls.IsStallFree(g.Loop.GetElapsed()),
-		ArchivedPositions: g.encodeFrontier(), HasArchiveAccess: g.HasArchiveAccess(),
+		ArchivedPositions: g.encodeFrontier(), HasArchiveAccess: g.HasArchiveAccess(), BrokenLinks: g.links.listBrokenLinks(g.Loop.GetElapsed()),
 	}
 	for _, entry := range g.Directory {
 		if status := entry.Status.Load(); status.Leading {
@@ -226,6 +230,7 @@ func (g *Gossiper) handleHeartbeat(from group.NodeID, heartbeat *nodepb.Heartbea
 	}
 	g.mergeFrontier(heartbeat.ArchivedPositions)
 	g.liveness.recordHeartbeat(from, heartbeat, g.Loop.GetElapsed())
+	g.links.recordHeartbeat(heartbeat, g.Loop.GetElapsed())
 	if !g.liveness.hasLease(g.Loop.GetElapsed()) {
 		g.updateLiveness()
 	}

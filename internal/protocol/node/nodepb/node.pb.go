@@ -298,8 +298,10 @@ type Heartbeat struct {
 	ArchivedPositions []byte `protobuf:"bytes,30,opt,name=archived_positions,json=archivedPositions,proto3" json:"archived_positions,omitempty"`
 	// The sender has lately read the archive, and none of its segment writes is stalled.
 	HasArchiveAccess bool `protobuf:"varint,31,opt,name=has_archive_access,json=hasArchiveAccess,proto3" json:"has_archive_access,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The broken links that the sender has observed or heard of. Earlier releases than the fifth neither report nor relay them.
+	BrokenLinks   []*BrokenLink `protobuf:"bytes,32,rep,name=broken_links,json=brokenLinks,proto3" json:"broken_links,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Heartbeat) Reset() {
@@ -409,6 +411,75 @@ func (x *Heartbeat) GetHasArchiveAccess() bool {
 	return false
 }
 
+func (x *Heartbeat) GetBrokenLinks() []*BrokenLink {
+	if x != nil {
+		return x.BrokenLinks
+	}
+	return nil
+}
+
+// BrokenLink says that receiver gets no heartbeat from its neighbor sender, although that is up.
+type BrokenLink struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Sender   uint32                 `protobuf:"varint,1,opt,name=sender,proto3" json:"sender,omitempty"`
+	Receiver uint32                 `protobuf:"varint,2,opt,name=receiver,proto3" json:"receiver,omitempty"`
+	// The gossip intervals since receiver observed that.
+	Age           uint32 `protobuf:"varint,3,opt,name=age,proto3" json:"age,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BrokenLink) Reset() {
+	*x = BrokenLink{}
+	mi := &file_internal_protocol_node_nodepb_node_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BrokenLink) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BrokenLink) ProtoMessage() {}
+
+func (x *BrokenLink) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_node_nodepb_node_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BrokenLink.ProtoReflect.Descriptor instead.
+func (*BrokenLink) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_node_nodepb_node_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *BrokenLink) GetSender() uint32 {
+	if x != nil {
+		return x.Sender
+	}
+	return 0
+}
+
+func (x *BrokenLink) GetReceiver() uint32 {
+	if x != nil {
+		return x.Receiver
+	}
+	return 0
+}
+
+func (x *BrokenLink) GetAge() uint32 {
+	if x != nil {
+		return x.Age
+	}
+	return 0
+}
+
 // LeaderChanges relays the claims of new leaders at once, and has no reply.
 // The first release ignores it, and learns them from the next Heartbeat.
 type LeaderChanges struct {
@@ -420,7 +491,7 @@ type LeaderChanges struct {
 
 func (x *LeaderChanges) Reset() {
 	*x = LeaderChanges{}
-	mi := &file_internal_protocol_node_nodepb_node_proto_msgTypes[4]
+	mi := &file_internal_protocol_node_nodepb_node_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -432,7 +503,7 @@ func (x *LeaderChanges) String() string {
 func (*LeaderChanges) ProtoMessage() {}
 
 func (x *LeaderChanges) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_node_nodepb_node_proto_msgTypes[4]
+	mi := &file_internal_protocol_node_nodepb_node_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -445,7 +516,7 @@ func (x *LeaderChanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderChanges.ProtoReflect.Descriptor instead.
 func (*LeaderChanges) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_node_nodepb_node_proto_rawDescGZIP(), []int{4}
+	return file_internal_protocol_node_nodepb_node_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *LeaderChanges) GetClaims() []*LeaderClaim {
@@ -470,7 +541,7 @@ type LeaderClaim struct {
 
 func (x *LeaderClaim) Reset() {
 	*x = LeaderClaim{}
-	mi := &file_internal_protocol_node_nodepb_node_proto_msgTypes[5]
+	mi := &file_internal_protocol_node_nodepb_node_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -482,7 +553,7 @@ func (x *LeaderClaim) String() string {
 func (*LeaderClaim) ProtoMessage() {}
 
 func (x *LeaderClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_node_nodepb_node_proto_msgTypes[5]
+	mi := &file_internal_protocol_node_nodepb_node_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -495,7 +566,7 @@ func (x *LeaderClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderClaim.ProtoReflect.Descriptor instead.
 func (*LeaderClaim) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_node_nodepb_node_proto_rawDescGZIP(), []int{5}
+	return file_internal_protocol_node_nodepb_node_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LeaderClaim) GetGroup() uint32 {
@@ -550,7 +621,7 @@ type NodeReport struct {
 
 func (x *NodeReport) Reset() {
 	*x = NodeReport{}
-	mi := &file_internal_protocol_node_nodepb_node_proto_msgTypes[6]
+	mi := &file_internal_protocol_node_nodepb_node_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -562,7 +633,7 @@ func (x *NodeReport) String() string {
 func (*NodeReport) ProtoMessage() {}
 
 func (x *NodeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_node_nodepb_node_proto_msgTypes[6]
+	mi := &file_internal_protocol_node_nodepb_node_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -575,7 +646,7 @@ func (x *NodeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
 func (*NodeReport) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_node_nodepb_node_proto_rawDescGZIP(), []int{6}
+	return file_internal_protocol_node_nodepb_node_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *NodeReport) GetGroups() []*GroupReport {
@@ -617,7 +688,7 @@ type ZoneRoundTrip struct {
 
 func (x *ZoneRoundTrip) Reset() {
 	*x = ZoneRoundTrip{}
-	mi := &file_internal_protocol_node_nodepb_node_proto_msgTypes[7]
+	mi := &file_internal_protocol_node_nodepb_node_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -629,7 +700,7 @@ func (x *ZoneRoundTrip) String() string {
 func (*ZoneRoundTrip) ProtoMessage() {}
 
 func (x *ZoneRoundTrip) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_node_nodepb_node_proto_msgTypes[7]
+	mi := &file_internal_protocol_node_nodepb_node_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -642,7 +713,7 @@ func (x *ZoneRoundTrip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ZoneRoundTrip.ProtoReflect.Descriptor instead.
 func (*ZoneRoundTrip) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_node_nodepb_node_proto_rawDescGZIP(), []int{7}
+	return file_internal_protocol_node_nodepb_node_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ZoneRoundTrip) GetZone() string {
@@ -675,7 +746,7 @@ type LoadReport struct {
 
 func (x *LoadReport) Reset() {
 	*x = LoadReport{}
-	mi := &file_internal_protocol_node_nodepb_node_proto_msgTypes[8]
+	mi := &file_internal_protocol_node_nodepb_node_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -687,7 +758,7 @@ func (x *LoadReport) String() string {
 func (*LoadReport) ProtoMessage() {}
 
 func (x *LoadReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_node_nodepb_node_proto_msgTypes[8]
+	mi := &file_internal_protocol_node_nodepb_node_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -700,7 +771,7 @@ func (x *LoadReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadReport.ProtoReflect.Descriptor instead.
 func (*LoadReport) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_node_nodepb_node_proto_rawDescGZIP(), []int{8}
+	return file_internal_protocol_node_nodepb_node_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *LoadReport) GetProcessorCount() uint32 {
@@ -756,7 +827,7 @@ type ReplicaLoad struct {
 
 func (x *ReplicaLoad) Reset() {
 	*x = ReplicaLoad{}
-	mi := &file_internal_protocol_node_nodepb_node_proto_msgTypes[9]
+	mi := &file_internal_protocol_node_nodepb_node_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -768,7 +839,7 @@ func (x *ReplicaLoad) String() string {
 func (*ReplicaLoad) ProtoMessage() {}
 
 func (x *ReplicaLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_node_nodepb_node_proto_msgTypes[9]
+	mi := &file_internal_protocol_node_nodepb_node_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -781,7 +852,7 @@ func (x *ReplicaLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaLoad.ProtoReflect.Descriptor instead.
 func (*ReplicaLoad) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_node_nodepb_node_proto_rawDescGZIP(), []int{9}
+	return file_internal_protocol_node_nodepb_node_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReplicaLoad) GetPartition() uint32 {
@@ -822,7 +893,7 @@ type GroupReport struct {
 
 func (x *GroupReport) Reset() {
 	*x = GroupReport{}
-	mi := &file_internal_protocol_node_nodepb_node_proto_msgTypes[10]
+	mi := &file_internal_protocol_node_nodepb_node_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -834,7 +905,7 @@ func (x *GroupReport) String() string {
 func (*GroupReport) ProtoMessage() {}
 
 func (x *GroupReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_node_nodepb_node_proto_msgTypes[10]
+	mi := &file_internal_protocol_node_nodepb_node_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -847,7 +918,7 @@ func (x *GroupReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupReport.ProtoReflect.Descriptor instead.
 func (*GroupReport) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_node_nodepb_node_proto_rawDescGZIP(), []int{10}
+	return file_internal_protocol_node_nodepb_node_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GroupReport) GetGroup() uint32 {
@@ -917,7 +988,7 @@ type ClockReply struct {
 
 func (x *ClockReply) Reset() {
 	*x = ClockReply{}
-	mi := &file_internal_protocol_node_nodepb_node_proto_msgTypes[11]
+	mi := &file_internal_protocol_node_nodepb_node_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -929,7 +1000,7 @@ func (x *ClockReply) String() string {
 func (*ClockReply) ProtoMessage() {}
 
 func (x *ClockReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_node_nodepb_node_proto_msgTypes[11]
+	mi := &file_internal_protocol_node_nodepb_node_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -942,7 +1013,7 @@ func (x *ClockReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockReply.ProtoReflect.Descriptor instead.
 func (*ClockReply) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_node_nodepb_node_proto_rawDescGZIP(), []int{11}
+	return file_internal_protocol_node_nodepb_node_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ClockReply) GetProcessId() uint64 {
@@ -1025,7 +1096,7 @@ type CatalogPosition struct {
 
 func (x *CatalogPosition) Reset() {
 	*x = CatalogPosition{}
-	mi := &file_internal_protocol_node_nodepb_node_proto_msgTypes[12]
+	mi := &file_internal_protocol_node_nodepb_node_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1037,7 +1108,7 @@ func (x *CatalogPosition) String() string {
 func (*CatalogPosition) ProtoMessage() {}
 
 func (x *CatalogPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_node_nodepb_node_proto_msgTypes[12]
+	mi := &file_internal_protocol_node_nodepb_node_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1050,7 +1121,7 @@ func (x *CatalogPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogPosition.ProtoReflect.Descriptor instead.
 func (*CatalogPosition) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_node_nodepb_node_proto_rawDescGZIP(), []int{12}
+	return file_internal_protocol_node_nodepb_node_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CatalogPosition) GetEpoch() uint64 {
@@ -1078,7 +1149,7 @@ type CatalogRequest struct {
 
 func (x *CatalogRequest) Reset() {
 	*x = CatalogRequest{}
-	mi := &file_internal_protocol_node_nodepb_node_proto_msgTypes[13]
+	mi := &file_internal_protocol_node_nodepb_node_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1090,7 +1161,7 @@ func (x *CatalogRequest) String() string {
 func (*CatalogRequest) ProtoMessage() {}
 
 func (x *CatalogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_node_nodepb_node_proto_msgTypes[13]
+	mi := &file_internal_protocol_node_nodepb_node_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1103,7 +1174,7 @@ func (x *CatalogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogRequest.ProtoReflect.Descriptor instead.
 func (*CatalogRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_node_nodepb_node_proto_rawDescGZIP(), []int{13}
+	return file_internal_protocol_node_nodepb_node_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CatalogRequest) GetTag() uint64 {
@@ -1134,7 +1205,7 @@ type CatalogReply struct {
 
 func (x *CatalogReply) Reset() {
 	*x = CatalogReply{}
-	mi := &file_internal_protocol_node_nodepb_node_proto_msgTypes[14]
+	mi := &file_internal_protocol_node_nodepb_node_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1146,7 +1217,7 @@ func (x *CatalogReply) String() string {
 func (*CatalogReply) ProtoMessage() {}
 
 func (x *CatalogReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_node_nodepb_node_proto_msgTypes[14]
+	mi := &file_internal_protocol_node_nodepb_node_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1159,7 +1230,7 @@ func (x *CatalogReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogReply.ProtoReflect.Descriptor instead.
 func (*CatalogReply) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_node_nodepb_node_proto_rawDescGZIP(), []int{14}
+	return file_internal_protocol_node_nodepb_node_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CatalogReply) GetTag() uint64 {
@@ -1211,7 +1282,7 @@ const file_internal_protocol_node_nodepb_node_proto_rawDesc = "" +
 	" \x01(\v2\x1b.quorate.node.v1.NodeReportH\x00R\n" +
 	"nodeReport\x12G\n" +
 	"\x0eleader_changes\x18n \x01(\v2\x1e.quorate.node.v1.LeaderChangesH\x00R\rleaderChangesB\t\n" +
-	"\acontent\"\xed\x03\n" +
+	"\acontent\"\xad\x04\n" +
 	"\tHeartbeat\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x01 \x01(\x06R\tprocessId\x12!\n" +
@@ -1226,7 +1297,13 @@ const file_internal_protocol_node_nodepb_node_proto_rawDesc = "" +
 	"\rcontact_nodes\x18\x14 \x03(\rR\fcontactNodes\x12!\n" +
 	"\fcontact_ages\x18\x15 \x03(\rR\vcontactAges\x12-\n" +
 	"\x12archived_positions\x18\x1e \x01(\fR\x11archivedPositions\x12,\n" +
-	"\x12has_archive_access\x18\x1f \x01(\bR\x10hasArchiveAccess\"E\n" +
+	"\x12has_archive_access\x18\x1f \x01(\bR\x10hasArchiveAccess\x12>\n" +
+	"\fbroken_links\x18  \x03(\v2\x1b.quorate.node.v1.BrokenLinkR\vbrokenLinks\"R\n" +
+	"\n" +
+	"BrokenLink\x12\x16\n" +
+	"\x06sender\x18\x01 \x01(\rR\x06sender\x12\x1a\n" +
+	"\breceiver\x18\x02 \x01(\rR\breceiver\x12\x10\n" +
+	"\x03age\x18\x03 \x01(\rR\x03age\"E\n" +
 	"\rLeaderChanges\x124\n" +
 	"\x06claims\x18\x01 \x03(\v2\x1c.quorate.node.v1.LeaderClaimR\x06claims\"|\n" +
 	"\vLeaderClaim\x12\x14\n" +
@@ -1306,49 +1383,51 @@ func file_internal_protocol_node_nodepb_node_proto_rawDescGZIP() []byte {
 	return file_internal_protocol_node_nodepb_node_proto_rawDescData
 }
 
-var file_internal_protocol_node_nodepb_node_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_internal_protocol_node_nodepb_node_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_protocol_node_nodepb_node_proto_goTypes = []any{
 	(*ForwardBatch)(nil),    // 0: quorate.node.v1.ForwardBatch
 	(*Forward)(nil),         // 1: quorate.node.v1.Forward
 	(*Gossip)(nil),          // 2: quorate.node.v1.Gossip
 	(*Heartbeat)(nil),       // 3: quorate.node.v1.Heartbeat
-	(*LeaderChanges)(nil),   // 4: quorate.node.v1.LeaderChanges
-	(*LeaderClaim)(nil),     // 5: quorate.node.v1.LeaderClaim
-	(*NodeReport)(nil),      // 6: quorate.node.v1.NodeReport
-	(*ZoneRoundTrip)(nil),   // 7: quorate.node.v1.ZoneRoundTrip
-	(*LoadReport)(nil),      // 8: quorate.node.v1.LoadReport
-	(*ReplicaLoad)(nil),     // 9: quorate.node.v1.ReplicaLoad
-	(*GroupReport)(nil),     // 10: quorate.node.v1.GroupReport
-	(*ClockReply)(nil),      // 11: quorate.node.v1.ClockReply
-	(*CatalogPosition)(nil), // 12: quorate.node.v1.CatalogPosition
-	(*CatalogRequest)(nil),  // 13: quorate.node.v1.CatalogRequest
-	(*CatalogReply)(nil),    // 14: quorate.node.v1.CatalogReply
+	(*BrokenLink)(nil),      // 4: quorate.node.v1.BrokenLink
+	(*LeaderChanges)(nil),   // 5: quorate.node.v1.LeaderChanges
+	(*LeaderClaim)(nil),     // 6: quorate.node.v1.LeaderClaim
+	(*NodeReport)(nil),      // 7: quorate.node.v1.NodeReport
+	(*ZoneRoundTrip)(nil),   // 8: quorate.node.v1.ZoneRoundTrip
+	(*LoadReport)(nil),      // 9: quorate.node.v1.LoadReport
+	(*ReplicaLoad)(nil),     // 10: quorate.node.v1.ReplicaLoad
+	(*GroupReport)(nil),     // 11: quorate.node.v1.GroupReport
+	(*ClockReply)(nil),      // 12: quorate.node.v1.ClockReply
+	(*CatalogPosition)(nil), // 13: quorate.node.v1.CatalogPosition
+	(*CatalogRequest)(nil),  // 14: quorate.node.v1.CatalogRequest
+	(*CatalogReply)(nil),    // 15: quorate.node.v1.CatalogReply
 }
 var file_internal_protocol_node_nodepb_node_proto_depIdxs = []int32{
 	1,  // 0: quorate.node.v1.ForwardBatch.forwards:type_name -> quorate.node.v1.Forward
 	3,  // 1: quorate.node.v1.Gossip.heartbeat:type_name -> quorate.node.v1.Heartbeat
-	11, // 2: quorate.node.v1.Gossip.clock_reply:type_name -> quorate.node.v1.ClockReply
-	13, // 3: quorate.node.v1.Gossip.catalog_request:type_name -> quorate.node.v1.CatalogRequest
-	14, // 4: quorate.node.v1.Gossip.catalog_reply:type_name -> quorate.node.v1.CatalogReply
-	6,  // 5: quorate.node.v1.Gossip.node_report:type_name -> quorate.node.v1.NodeReport
-	4,  // 6: quorate.node.v1.Gossip.leader_changes:type_name -> quorate.node.v1.LeaderChanges
-	12, // 7: quorate.node.v1.Heartbeat.catalog:type_name -> quorate.node.v1.CatalogPosition
-	5,  // 8: quorate.node.v1.Heartbeat.claims:type_name -> quorate.node.v1.LeaderClaim
-	5,  // 9: quorate.node.v1.Heartbeat.relayed_claims:type_name -> quorate.node.v1.LeaderClaim
-	5,  // 10: quorate.node.v1.LeaderChanges.claims:type_name -> quorate.node.v1.LeaderClaim
-	10, // 11: quorate.node.v1.NodeReport.groups:type_name -> quorate.node.v1.GroupReport
-	8,  // 12: quorate.node.v1.NodeReport.load:type_name -> quorate.node.v1.LoadReport
-	7,  // 13: quorate.node.v1.NodeReport.round_trips:type_name -> quorate.node.v1.ZoneRoundTrip
-	9,  // 14: quorate.node.v1.LoadReport.replicas:type_name -> quorate.node.v1.ReplicaLoad
-	12, // 15: quorate.node.v1.GroupReport.settled_catalog:type_name -> quorate.node.v1.CatalogPosition
-	12, // 16: quorate.node.v1.ClockReply.catalog:type_name -> quorate.node.v1.CatalogPosition
-	12, // 17: quorate.node.v1.CatalogRequest.known:type_name -> quorate.node.v1.CatalogPosition
-	12, // 18: quorate.node.v1.CatalogReply.position:type_name -> quorate.node.v1.CatalogPosition
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	12, // 2: quorate.node.v1.Gossip.clock_reply:type_name -> quorate.node.v1.ClockReply
+	14, // 3: quorate.node.v1.Gossip.catalog_request:type_name -> quorate.node.v1.CatalogRequest
+	15, // 4: quorate.node.v1.Gossip.catalog_reply:type_name -> quorate.node.v1.CatalogReply
+	7,  // 5: quorate.node.v1.Gossip.node_report:type_name -> quorate.node.v1.NodeReport
+	5,  // 6: quorate.node.v1.Gossip.leader_changes:type_name -> quorate.node.v1.LeaderChanges
+	13, // 7: quorate.node.v1.Heartbeat.catalog:type_name -> quorate.node.v1.CatalogPosition
+	6,  // 8: quorate.node.v1.Heartbeat.claims:type_name -> quorate.node.v1.LeaderClaim
+	6,  // 9: quorate.node.v1.Heartbeat.relayed_claims:type_name -> quorate.node.v1.LeaderClaim
+	4,  // 10: quorate.node.v1.Heartbeat.broken_links:type_name -> quorate.node.v1.BrokenLink
+	6,  // 11: quorate.node.v1.LeaderChanges.claims:type_name -> quorate.node.v1.LeaderClaim
+	11, // 12: quorate.node.v1.NodeReport.groups:type_name -> quorate.node.v1.GroupReport
+	9,  // 13: quorate.node.v1.NodeReport.load:type_name -> quorate.node.v1.LoadReport
+	8,  // 14: quorate.node.v1.NodeReport.round_trips:type_name -> quorate.node.v1.ZoneRoundTrip
+	10, // 15: quorate.node.v1.LoadReport.replicas:type_name -> quorate.node.v1.ReplicaLoad
+	13, // 16: quorate.node.v1.GroupReport.settled_catalog:type_name -> quorate.node.v1.CatalogPosition
+	13, // 17: quorate.node.v1.ClockReply.catalog:type_name -> quorate.node.v1.CatalogPosition
+	13, // 18: quorate.node.v1.CatalogRequest.known:type_name -> quorate.node.v1.CatalogPosition
+	13, // 19: quorate.node.v1.CatalogReply.position:type_name -> quorate.node.v1.CatalogPosition
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_node_nodepb_node_proto_init() }
@@ -1370,7 +1449,7 @@ func file_internal_protocol_node_nodepb_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_node_nodepb_node_proto_rawDesc), len(file_internal_protocol_node_nodepb_node_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
