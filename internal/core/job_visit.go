@@ -69,6 +69,10 @@ func (d *sendDeliverer) runVisit(run *jobs.Run, send *corepb.Send) {
 		return
 	}
 	d.entry.Budget.ChargeBytes(state.WorkSends, len(send.Command.Payload))
+	if !run.AdmitVisit(send) {
+		d.sends.QueueSend(send)
+		return
+	}
 	var result state.Result
 	if resolved, err := d.calls.ResolveVisit(send, run.GetVersion()); err != nil {
 		result.SendFailure = &wire.Rejection{Code: execution.RejectionHandlerError, Message: err.Error()}

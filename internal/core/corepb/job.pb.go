@@ -714,8 +714,10 @@ type JobProgress struct {
 	NextVisitUnixNanos  int64 `protobuf:"varint,10,opt,name=next_visit_unix_nanos,json=nextVisitUnixNanos,proto3" json:"next_visit_unix_nanos,omitempty"`
 	NextStepUnixNanos   int64 `protobuf:"varint,11,opt,name=next_step_unix_nanos,json=nextStepUnixNanos,proto3" json:"next_step_unix_nanos,omitempty"`
 	NextReportUnixNanos int64 `protobuf:"varint,12,opt,name=next_report_unix_nanos,json=nextReportUnixNanos,proto3" json:"next_report_unix_nanos,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// From protocol 5: the scan has not reached a row, so it does not wait for next_visit_unix_nanos.
+	IsBeforeFirstRow bool `protobuf:"varint,13,opt,name=is_before_first_row,json=isBeforeFirstRow,proto3" json:"is_before_first_row,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *JobProgress) Reset() {
@@ -832,6 +834,13 @@ func (x *JobProgress) GetNextReportUnixNanos() int64 {
 	return 0
 }
 
+func (x *JobProgress) GetIsBeforeFirstRow() bool {
+	if x != nil {
+		return x.IsBeforeFirstRow
+	}
+	return false
+}
+
 // JobBatch has the store keys that the scan of a table has read ahead. Those from JobProgress.cursor on remain.
 type JobBatch struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -943,9 +952,11 @@ type JobVisit struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Serial uint64                 `protobuf:"varint,1,opt,name=serial,proto3" json:"serial,omitempty"`
 	// The store key.
-	RowKey        []byte `protobuf:"bytes,2,opt,name=row_key,json=rowKey,proto3" json:"row_key,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RowKey []byte `protobuf:"bytes,2,opt,name=row_key,json=rowKey,proto3" json:"row_key,omitempty"`
+	// From protocol 5: the log time for which the rate was last charged, or 0 if that was the row's selection.
+	ChargedUnixNanos int64 `protobuf:"varint,3,opt,name=charged_unix_nanos,json=chargedUnixNanos,proto3" json:"charged_unix_nanos,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *JobVisit) Reset() {
@@ -990,6 +1001,13 @@ func (x *JobVisit) GetRowKey() []byte {
 		return x.RowKey
 	}
 	return nil
+}
+
+func (x *JobVisit) GetChargedUnixNanos() int64 {
+	if x != nil {
+		return x.ChargedUnixNanos
+	}
+	return 0
 }
 
 // JobCancellations lists the jobs that a partition's handlers have cancelled. From protocol 5.
@@ -1101,7 +1119,7 @@ const file_internal_core_corepb_job_proto_rawDesc = "" +
 	"\x0fpaused_revision\x18\x03 \x01(\x04R\x0epausedRevision\x12\x1f\n" +
 	"\vis_finished\x18\x04 \x01(\bR\n" +
 	"isFinished\x120\n" +
-	"\afailure\x18\x05 \x01(\v2\x16.quorate.v1.JobFailureR\afailure\"\xd8\x04\n" +
+	"\afailure\x18\x05 \x01(\v2\x16.quorate.v1.JobFailureR\afailure\"\x87\x05\n" +
 	"\vJobProgress\x12;\n" +
 	"\tdirective\x18\x01 \x01(\v2\x1d.quorate.core.v1.JobDirectiveR\tdirective\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\fR\x06cursor\x12/\n" +
@@ -1115,17 +1133,19 @@ const file_internal_core_corepb_job_proto_rawDesc = "" +
 	"\x15next_visit_unix_nanos\x18\n" +
 	" \x01(\x03R\x12nextVisitUnixNanos\x12/\n" +
 	"\x14next_step_unix_nanos\x18\v \x01(\x03R\x11nextStepUnixNanos\x123\n" +
-	"\x16next_report_unix_nanos\x18\f \x01(\x03R\x13nextReportUnixNanos\"F\n" +
+	"\x16next_report_unix_nanos\x18\f \x01(\x03R\x13nextReportUnixNanos\x12-\n" +
+	"\x13is_before_first_row\x18\r \x01(\bR\x10isBeforeFirstRow\"F\n" +
 	"\bJobBatch\x12\x19\n" +
 	"\brow_keys\x18\x01 \x03(\fR\arowKeys\x12\x1f\n" +
 	"\vnext_cursor\x18\x02 \x01(\fR\n" +
 	"nextCursor\"<\n" +
 	"\x0eAwaitedAttempt\x12\x12\n" +
 	"\x04home\x18\x01 \x01(\rR\x04home\x12\x16\n" +
-	"\x06number\x18\x02 \x01(\x04R\x06number\";\n" +
+	"\x06number\x18\x02 \x01(\x04R\x06number\"i\n" +
 	"\bJobVisit\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x17\n" +
-	"\arow_key\x18\x02 \x01(\fR\x06rowKey\"G\n" +
+	"\arow_key\x18\x02 \x01(\fR\x06rowKey\x12,\n" +
+	"\x12charged_unix_nanos\x18\x03 \x01(\x03R\x10chargedUnixNanos\"G\n" +
 	"\x10JobCancellations\x12\x1f\n" +
 	"\vfirst_index\x18\x01 \x01(\x04R\n" +
 	"firstIndex\x12\x12\n" +

@@ -274,6 +274,7 @@ func (m *JobProgress) CloneVT() *JobProgress {
 	r.NextVisitUnixNanos = m.NextVisitUnixNanos
 	r.NextStepUnixNanos = m.NextStepUnixNanos
 	r.NextReportUnixNanos = m.NextReportUnixNanos
+	r.IsBeforeFirstRow = m.IsBeforeFirstRow
 	if rhs := m.Cursor; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -358,6 +359,7 @@ func (m *JobVisit) CloneVT() *JobVisit {
 	}
 	r := new(JobVisit)
 	r.Serial = m.Serial
+	r.ChargedUnixNanos = m.ChargedUnixNanos
 	if rhs := m.RowKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1087,6 +1089,16 @@ func (m *JobProgress) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsBeforeFirstRow {
+		i--
+		if m.IsBeforeFirstRow {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x68
+	}
 	if m.NextReportUnixNanos != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NextReportUnixNanos))
 		i--
@@ -1302,6 +1314,11 @@ func (m *JobVisit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ChargedUnixNanos != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ChargedUnixNanos))
+		i--
+		dAtA[i] = 0x18
 	}
 	if len(m.RowKey) > 0 {
 		i -= len(m.RowKey)
@@ -1686,6 +1703,9 @@ func (m *JobProgress) SizeVT() (n int) {
 	if m.NextReportUnixNanos != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.NextReportUnixNanos))
 	}
+	if m.IsBeforeFirstRow {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1738,6 +1758,9 @@ func (m *JobVisit) SizeVT() (n int) {
 	l = len(m.RowKey)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ChargedUnixNanos != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ChargedUnixNanos))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3649,6 +3672,26 @@ func (m *JobProgress) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsBeforeFirstRow", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsBeforeFirstRow = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3959,6 +4002,25 @@ func (m *JobVisit) UnmarshalVT(dAtA []byte) error {
 				m.RowKey = []byte{}
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChargedUnixNanos", wireType)
+			}
+			m.ChargedUnixNanos = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ChargedUnixNanos |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5986,6 +6048,26 @@ func (m *JobProgress) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsBeforeFirstRow", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsBeforeFirstRow = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6289,6 +6371,25 @@ func (m *JobVisit) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.RowKey = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChargedUnixNanos", wireType)
+			}
+			m.ChargedUnixNanos = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ChargedUnixNanos |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -98,7 +98,7 @@ func (t *Runs) applyDirective(directive *corepb.JobDirective) {
 	if stored.Start = nil; start == nil {
 		if run := t.FindRun(directive.Serial); run != nil {
 			run.progress.Directive, run.isChanged = stored, true
-			run.progress.NextVisitUnixNanos = min(run.progress.NextVisitUnixNanos, t.base.Metadata.LogUnixNanos+run.getVisitIntervalNanos())
+			run.progress.NextVisitUnixNanos = min(run.progress.NextVisitUnixNanos, t.base.Metadata.LogUnixNanos+run.getVisitIntervalNanos()+run.getStaggerNanos())
 		}
 		return
 	}
@@ -106,6 +106,9 @@ func (t *Runs) applyDirective(directive *corepb.JobDirective) {
 	run := t.addRun(&corepb.JobProgress{Directive: stored, UnreportedCounts: &wire.JobCounts{}, NextVisitUnixNanos: t.base.Metadata.LogUnixNanos})
 	if run == nil {
 		return
+	}
+	if staggerNanos := run.getStaggerNanos(); staggerNanos > 0 {
+		run.progress.NextVisitUnixNanos, run.progress.IsBeforeFirstRow = run.progress.NextVisitUnixNanos+staggerNanos, true
 	}
 	// A client can have the receipt of a transaction whose rows are not here yet, and can then have started the job.
 	run.isChanged = true
@@ -201,7 +204,7 @@ func (t *Runs) GetNextDueTime(mayVisitRows bool) int64 {
 		}
 		if mayVisitRows && run.canSelectRows() {
 			throttleEnd := sendqueue.FindThrottle(t.base.Metadata.Sends, run.GetBudgetKey()).GetEndUnixNanos()
-			unixNanos = min(unixNanos, max(run.progress.NextVisitUnixNanos, run.progress.NextStepUnixNanos, throttleEnd))
+			unixNanos = min(unixNanos, max(run.getNextStepTime(), throttleEnd))
 		}
 	}
 	return unixNanos

@@ -50,11 +50,6 @@ func (b *candidateBatch) tryRead(position []byte, extraKeyCount int) bool {
 	return true
 }
 
-func (r *Run) getVisitIntervalNanos() int64 {
-	rowsPerSecond := getRowsPerSecond(r.start.Specification.Options)
-	return (state.NanosPerSecond*int64(max(r.progress.Directive.PartitionCount, 1)) + rowsPerSecond - 1) / rowsPerSecond
-}
-
 func (r *Run) canSelectRows() bool {
 	progress := r.progress
 	return progress.Phase != corepb.JobPhase_JOB_PHASE_SELECTED && progress.PendingCount < MaxPendingVisitCount && r.CanVisit() &&
@@ -64,13 +59,16 @@ func (r *Run) canSelectRows() bool {
 // RunStep passes the visit of each row that is due to dispatch, which must run or queue it. The step ends once that returns false.
 func (r *Run) RunStep(dispatch func(*corepb.Send) (mayContinue bool)) {
 	progress, now := r.progress, r.base.Metadata.LogUnixNanos
-	if now < max(progress.NextVisitUnixNanos, progress.NextStepUnixNanos) || !r.canSelectRows() {
+	if now < r.getNextStepTime() || !r.canSelectRows() {
 		return
 	}
 	progress.NextVisitUnixNanos, progress.NextStepUnixNanos = max(progress.NextVisitUnixNanos, now-maxBurstNanos), now+minStepIntervalNanos
 	progress.AwaitedAttempts, r.isChanged = nil, true
 	intervalNanos, causePeriods := r.getVisitIntervalNanos(), r.listCausePeriods(r.start.CausePeriods, r.start.DueUnixNanos)
 	remainingCount := int(min((now-progress.NextVisitUnixNanos)/intervalNanos+1, maxStepVisitCount))
+	if now < progress.NextVisitUnixNanos {
+		remainingCount = 0
+	}
 	batch := r.batch
 	defer func() { r.replaceBatch(batch) }()
 	for keyCount := maxStepKeyCount; keyCount > 0 && progress.Phase != corepb.JobPhase_JOB_PHASE_SELECTED && r.base.Store.Err() == nil; batch = nil {
@@ -84,7 +82,7 @@ func (r *Run) RunStep(dispatch func(*corepb.Send) (mayContinue bool)) {
 			if progress.Cursor = reached.position; !r.isSelectable(reached.rowKey) {
 				continue
 			}
-			if remainingCount == 0 || progress.PendingCount == MaxPendingVisitCount {
+			if progress.IsBeforeFirstRow = false; remainingCount == 0 || progress.PendingCount == MaxPendingVisitCount {
 				return
 			}
 			remainingCount, progress.NextVisitUnixNanos = remainingCount-1, progress.NextVisitUnixNanos+intervalNanos

@@ -6,6 +6,8 @@ const (
 	JobWaitLists Rule = Fifth
 	// OverdueVisitsFail ends the retries of a visit that delays the next run of its job.
 	OverdueVisitsFail Rule = Fifth
+	// PacedVisits charges a job's rate again for a visit that has waited, and staggers the first visits of its partitions.
+	PacedVisits Rule = Fifth
 	// CallerRunDebts charges an aborted run to its caller, and to all callers of its handler only if several have such a debt.
 	CallerRunDebts Rule = Fifth
 	// OmittedGatewayTargets logs the path and query of a gateway's URL only under the archive's key.
