@@ -51,3 +51,17 @@ func TestPartitionWithoutRowsFinishesBeforeItsTurn(t *testing.T) {
 	c.runFor(500 * time.Millisecond)
 	c.requireCompletion("j", "1/0/false/")
 }
+
+func TestVisitThatFailsBeforeItsRunKeepsItsBackoffAfterADeployment(t *testing.T) {
+	c := newJobCluster(t, 0, 1)
+	c.putRows("b/1", 1, "a/1")
+	c.run("start:peer:j:panic", "a/1")
+	c.runFor(200 * time.Millisecond)
+	c.run("rank:b/1:k0:2:", "b/1") // The row now names no valid entity.
+	c.deployJobs("2")
+	c.runFor(2 * time.Second)
+	failed := c.partitions[1].sends.ListFailedSends(nil).Sends
+	require.Len(t, failed, 1)
+	require.Equal(t, "handler_error", failed[0].Failure.Code)
+	require.Less(t, int(failed[0].Failure.TryCount), 5)
+}

@@ -11,7 +11,7 @@
 | Design | Why not |
 |---|---|
 | Key by provider too | A service that resubmits a claim with a corrected provider pays it twice. |
-| Do so only for a caller with a tenant | It is safe, since the keys of payouts already depend on the provider. But `GetCaller` makes the module undeployable below protocol 4, where upgrades and the simulator deploy it. It can be done once they no longer do. |
+| Do so only for a caller with a tenant | The keys of payouts already depend on the provider, but the booking of lost payouts assumes one provider for each ID. It reserves nothing for a lost claim whose ID another has, because that claim cannot return. With shared IDs it can, after another claim has recovered its payout. `GetCaller` also makes the module undeployable below protocol 4, where the simulator deploys it. This design needs a model of lost history with shared IDs first. |
 | Free the ID of a reversed claim | The first clinic need not reverse its claim. |
 
 **Test.** `TestTenantsDoNotShareTheClaimIDsOfAMember` in `examples/claims` is an expected failure.

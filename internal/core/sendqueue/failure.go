@@ -55,6 +55,9 @@ func (q *Queue) ScheduleRetry(send *corepb.Send, cause *wire.Rejection) {
 	if len(send.ActiveCodeHash) > 0 && !slices.Equal(send.ActiveCodeHash, active) {
 		delay = MinConflictDelayNanos
 	}
+	if version.RetriesForgetTheirAttempt.AppliesAt(q.metadata.Version) {
+		send.ActiveCodeHash = nil // The next try may fail before it runs.
+	}
 	q.PostponeSend(send, delay, delay)
 }
 

@@ -8,6 +8,8 @@ const (
 	OverdueVisitsFail Rule = Fifth
 	// PacedVisits charges a job's rate again for a visit that has waited, and staggers the first visits of its partitions.
 	PacedVisits Rule = Fifth
+	// RetriesForgetTheirAttempt queues a failed send without the versions of its attempt, so a deployment shortens only one backoff.
+	RetriesForgetTheirAttempt Rule = Fifth
 	// CallerRunDebts charges an aborted run to its caller, and to all callers of its handler only if several have such a debt.
 	CallerRunDebts Rule = Fifth
 	// OmittedGatewayTargets logs the path and query of a gateway's URL only under the archive's key.
