@@ -266,6 +266,8 @@ const (
 	// The keys of the intents that have had their result since MatchingScan.since_unix_nanos, for any gateway. It omits
 	// those of earlier protocols, and those below the dedup floor. From protocol 4.
 	MatchingScanKind_MATCHING_SCAN_KIND_FINISHED_KEYS MatchingScanKind = 5
+	// The stored ListingSegments, in order. From protocol 5.
+	MatchingScanKind_MATCHING_SCAN_KIND_LISTING_SEGMENTS MatchingScanKind = 6
 )
 
 // Enum value maps for MatchingScanKind.
@@ -276,13 +278,15 @@ var (
 		2: "MATCHING_SCAN_KIND_LOST_PAYMENTS",
 		4: "MATCHING_SCAN_KIND_DECLINED_KEYS",
 		5: "MATCHING_SCAN_KIND_FINISHED_KEYS",
+		6: "MATCHING_SCAN_KIND_LISTING_SEGMENTS",
 	}
 	MatchingScanKind_value = map[string]int32{
-		"MATCHING_SCAN_KIND_KEYS":          0,
-		"MATCHING_SCAN_KIND_INTENTS":       1,
-		"MATCHING_SCAN_KIND_LOST_PAYMENTS": 2,
-		"MATCHING_SCAN_KIND_DECLINED_KEYS": 4,
-		"MATCHING_SCAN_KIND_FINISHED_KEYS": 5,
+		"MATCHING_SCAN_KIND_KEYS":             0,
+		"MATCHING_SCAN_KIND_INTENTS":          1,
+		"MATCHING_SCAN_KIND_LOST_PAYMENTS":    2,
+		"MATCHING_SCAN_KIND_DECLINED_KEYS":    4,
+		"MATCHING_SCAN_KIND_FINISHED_KEYS":    5,
+		"MATCHING_SCAN_KIND_LISTING_SEGMENTS": 6,
 	}
 )
 
@@ -661,9 +665,11 @@ type PaymentHold struct {
 	// A restore would keep the stage.
 	IsStageStable bool `protobuf:"varint,42,opt,name=is_stage_stable,json=isStageStable,proto3" json:"is_stage_stable,omitempty"`
 	// The partition is at protocol 4 or later. Otherwise no node of this build ends the hold.
-	IsReleasable  bool `protobuf:"varint,43,opt,name=is_releasable,json=isReleasable,proto3" json:"is_releasable,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsReleasable bool `protobuf:"varint,43,opt,name=is_releasable,json=isReleasable,proto3" json:"is_releasable,omitempty"`
+	// The partition accepts MatchingStep.save_listing.
+	CanSaveListing bool `protobuf:"varint,44,opt,name=can_save_listing,json=canSaveListing,proto3" json:"can_save_listing,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *PaymentHold) Reset() {
@@ -783,6 +789,13 @@ func (x *PaymentHold) GetIsStageStable() bool {
 func (x *PaymentHold) GetIsReleasable() bool {
 	if x != nil {
 		return x.IsReleasable
+	}
+	return false
+}
+
+func (x *PaymentHold) GetCanSaveListing() bool {
+	if x != nil {
+		return x.CanSaveListing
 	}
 	return false
 }
@@ -1307,6 +1320,7 @@ type MatchingStep struct {
 	//	*MatchingStep_RequireStatement
 	//	*MatchingStep_ChangeManualHold
 	//	*MatchingStep_ReserveStatement
+	//	*MatchingStep_SaveListing
 	Step          isMatchingStep_Step `protobuf_oneof:"step"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1439,6 +1453,15 @@ func (x *MatchingStep) GetReserveStatement() []byte {
 	return nil
 }
 
+func (x *MatchingStep) GetSaveListing() *ListingSegment {
+	if x != nil {
+		if x, ok := x.Step.(*MatchingStep_SaveListing); ok {
+			return x.SaveListing
+		}
+	}
+	return nil
+}
+
 type isMatchingStep_Step interface {
 	isMatchingStep_Step()
 }
@@ -1490,6 +1513,11 @@ type MatchingStep_ReserveStatement struct {
 	ReserveStatement []byte `protobuf:"bytes,41,opt,name=reserve_statement,json=reserveStatement,proto3,oneof"`
 }
 
+type MatchingStep_SaveListing struct {
+	// Refused without a hold, and unless the segment has index 0 or follows the last stored one. From protocol 5.
+	SaveListing *ListingSegment `protobuf:"bytes,42,opt,name=save_listing,json=saveListing,proto3,oneof"`
+}
+
 func (*MatchingStep_Record) isMatchingStep_Step() {}
 
 func (*MatchingStep_Deliver) isMatchingStep_Step() {}
@@ -1510,6 +1538,274 @@ func (*MatchingStep_ChangeManualHold) isMatchingStep_Step() {}
 
 func (*MatchingStep_ReserveStatement) isMatchingStep_Step() {}
 
+func (*MatchingStep_SaveListing) isMatchingStep_Step() {}
+
+// ListingSegment has consecutive pages of a gateway's listing. A partition stores the segments of one listing until its release.
+type ListingSegment struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Random, and equal in all segments of a listing.
+	ListingId uint64 `protobuf:"varint,1,opt,name=listing_id,json=listingId,proto3" json:"listing_id,omitempty"`
+	// The segment with index 0 replaces all stored ones, and has no pages.
+	Index uint32 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	// Set only at index 0.
+	Header *ListingHeader `protobuf:"bytes,3,opt,name=header,proto3" json:"header,omitempty"`
+	// The concatenated FinishedKey of each payment whose intent has had its result.
+	FinishedKeys []byte `protobuf:"bytes,4,opt,name=finished_keys,json=finishedKeys,proto3" json:"finished_keys,omitempty"`
+	// The key and the body of each other payment.
+	Payments []*LostPayment `protobuf:"bytes,5,rep,name=payments,proto3" json:"payments,omitempty"`
+	// The position after the last page.
+	Position      *ListingPosition `protobuf:"bytes,6,opt,name=position,proto3" json:"position,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListingSegment) Reset() {
+	*x = ListingSegment{}
+	mi := &file_internal_contract_wire_matching_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListingSegment) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListingSegment) ProtoMessage() {}
+
+func (x *ListingSegment) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_contract_wire_matching_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListingSegment.ProtoReflect.Descriptor instead.
+func (*ListingSegment) Descriptor() ([]byte, []int) {
+	return file_internal_contract_wire_matching_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *ListingSegment) GetListingId() uint64 {
+	if x != nil {
+		return x.ListingId
+	}
+	return 0
+}
+
+func (x *ListingSegment) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *ListingSegment) GetHeader() *ListingHeader {
+	if x != nil {
+		return x.Header
+	}
+	return nil
+}
+
+func (x *ListingSegment) GetFinishedKeys() []byte {
+	if x != nil {
+		return x.FinishedKeys
+	}
+	return nil
+}
+
+func (x *ListingSegment) GetPayments() []*LostPayment {
+	if x != nil {
+		return x.Payments
+	}
+	return nil
+}
+
+func (x *ListingSegment) GetPosition() *ListingPosition {
+	if x != nil {
+		return x.Position
+	}
+	return nil
+}
+
+// ListingHeader fixes the work of a comparison.
+type ListingHeader struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One for each partition.
+	Epochs         []uint64 `protobuf:"varint,1,rep,packed,name=epochs,proto3" json:"epochs,omitempty"`
+	SinceUnixNanos int64    `protobuf:"varint,2,opt,name=since_unix_nanos,json=sinceUnixNanos,proto3" json:"since_unix_nanos,omitempty"`
+	UntilUnixNanos int64    `protobuf:"varint,3,opt,name=until_unix_nanos,json=untilUnixNanos,proto3" json:"until_unix_nanos,omitempty"`
+	KeyScope       uint64   `protobuf:"varint,4,opt,name=key_scope,json=keyScope,proto3" json:"key_scope,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *ListingHeader) Reset() {
+	*x = ListingHeader{}
+	mi := &file_internal_contract_wire_matching_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListingHeader) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListingHeader) ProtoMessage() {}
+
+func (x *ListingHeader) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_contract_wire_matching_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListingHeader.ProtoReflect.Descriptor instead.
+func (*ListingHeader) Descriptor() ([]byte, []int) {
+	return file_internal_contract_wire_matching_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *ListingHeader) GetEpochs() []uint64 {
+	if x != nil {
+		return x.Epochs
+	}
+	return nil
+}
+
+func (x *ListingHeader) GetSinceUnixNanos() int64 {
+	if x != nil {
+		return x.SinceUnixNanos
+	}
+	return 0
+}
+
+func (x *ListingHeader) GetUntilUnixNanos() int64 {
+	if x != nil {
+		return x.UntilUnixNanos
+	}
+	return 0
+}
+
+func (x *ListingHeader) GetKeyScope() uint64 {
+	if x != nil {
+		return x.KeyScope
+	}
+	return 0
+}
+
+// ListingPosition is what a reader needs to continue a listing, and to check its remaining pages.
+type ListingPosition struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	PageCount uint64                 `protobuf:"varint,1,opt,name=page_count,json=pageCount,proto3" json:"page_count,omitempty"`
+	// The payments of those pages.
+	ReadCount uint64 `protobuf:"varint,2,opt,name=read_count,json=readCount,proto3" json:"read_count,omitempty"`
+	// The payment_count of the first and of the last page.
+	FirstTotalCount uint64 `protobuf:"varint,3,opt,name=first_total_count,json=firstTotalCount,proto3" json:"first_total_count,omitempty"`
+	LastTotalCount  uint64 `protobuf:"varint,4,opt,name=last_total_count,json=lastTotalCount,proto3" json:"last_total_count,omitempty"`
+	// The earliest start that a page has stated.
+	SinceUnixNanos int64 `protobuf:"varint,5,opt,name=since_unix_nanos,json=sinceUnixNanos,proto3" json:"since_unix_nanos,omitempty"`
+	// The last page's own cursor, its next_cursor, and the concatenated FinishedKey of its payments.
+	LastCursor    string `protobuf:"bytes,6,opt,name=last_cursor,json=lastCursor,proto3" json:"last_cursor,omitempty"`
+	NextCursor    string `protobuf:"bytes,7,opt,name=next_cursor,json=nextCursor,proto3" json:"next_cursor,omitempty"`
+	LastKeys      []byte `protobuf:"bytes,8,opt,name=last_keys,json=lastKeys,proto3" json:"last_keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListingPosition) Reset() {
+	*x = ListingPosition{}
+	mi := &file_internal_contract_wire_matching_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListingPosition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListingPosition) ProtoMessage() {}
+
+func (x *ListingPosition) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_contract_wire_matching_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListingPosition.ProtoReflect.Descriptor instead.
+func (*ListingPosition) Descriptor() ([]byte, []int) {
+	return file_internal_contract_wire_matching_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *ListingPosition) GetPageCount() uint64 {
+	if x != nil {
+		return x.PageCount
+	}
+	return 0
+}
+
+func (x *ListingPosition) GetReadCount() uint64 {
+	if x != nil {
+		return x.ReadCount
+	}
+	return 0
+}
+
+func (x *ListingPosition) GetFirstTotalCount() uint64 {
+	if x != nil {
+		return x.FirstTotalCount
+	}
+	return 0
+}
+
+func (x *ListingPosition) GetLastTotalCount() uint64 {
+	if x != nil {
+		return x.LastTotalCount
+	}
+	return 0
+}
+
+func (x *ListingPosition) GetSinceUnixNanos() int64 {
+	if x != nil {
+		return x.SinceUnixNanos
+	}
+	return 0
+}
+
+func (x *ListingPosition) GetLastCursor() string {
+	if x != nil {
+		return x.LastCursor
+	}
+	return ""
+}
+
+func (x *ListingPosition) GetNextCursor() string {
+	if x != nil {
+		return x.NextCursor
+	}
+	return ""
+}
+
+func (x *ListingPosition) GetLastKeys() []byte {
+	if x != nil {
+		return x.LastKeys
+	}
+	return nil
+}
+
 type LostPaymentList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Payments      []*LostPayment         `protobuf:"bytes,1,rep,name=payments,proto3" json:"payments,omitempty"`
@@ -1519,7 +1815,7 @@ type LostPaymentList struct {
 
 func (x *LostPaymentList) Reset() {
 	*x = LostPaymentList{}
-	mi := &file_internal_contract_wire_matching_proto_msgTypes[11]
+	mi := &file_internal_contract_wire_matching_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1531,7 +1827,7 @@ func (x *LostPaymentList) String() string {
 func (*LostPaymentList) ProtoMessage() {}
 
 func (x *LostPaymentList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_contract_wire_matching_proto_msgTypes[11]
+	mi := &file_internal_contract_wire_matching_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1544,7 +1840,7 @@ func (x *LostPaymentList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostPaymentList.ProtoReflect.Descriptor instead.
 func (*LostPaymentList) Descriptor() ([]byte, []int) {
-	return file_internal_contract_wire_matching_proto_rawDescGZIP(), []int{11}
+	return file_internal_contract_wire_matching_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *LostPaymentList) GetPayments() []*LostPayment {
@@ -1570,7 +1866,7 @@ type LostPaymentDelivery struct {
 
 func (x *LostPaymentDelivery) Reset() {
 	*x = LostPaymentDelivery{}
-	mi := &file_internal_contract_wire_matching_proto_msgTypes[12]
+	mi := &file_internal_contract_wire_matching_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1582,7 +1878,7 @@ func (x *LostPaymentDelivery) String() string {
 func (*LostPaymentDelivery) ProtoMessage() {}
 
 func (x *LostPaymentDelivery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_contract_wire_matching_proto_msgTypes[12]
+	mi := &file_internal_contract_wire_matching_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1595,7 +1891,7 @@ func (x *LostPaymentDelivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostPaymentDelivery.ProtoReflect.Descriptor instead.
 func (*LostPaymentDelivery) Descriptor() ([]byte, []int) {
-	return file_internal_contract_wire_matching_proto_rawDescGZIP(), []int{12}
+	return file_internal_contract_wire_matching_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *LostPaymentDelivery) GetKey() string {
@@ -1647,7 +1943,7 @@ type HeldIntentList struct {
 
 func (x *HeldIntentList) Reset() {
 	*x = HeldIntentList{}
-	mi := &file_internal_contract_wire_matching_proto_msgTypes[13]
+	mi := &file_internal_contract_wire_matching_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1659,7 +1955,7 @@ func (x *HeldIntentList) String() string {
 func (*HeldIntentList) ProtoMessage() {}
 
 func (x *HeldIntentList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_contract_wire_matching_proto_msgTypes[13]
+	mi := &file_internal_contract_wire_matching_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1672,7 +1968,7 @@ func (x *HeldIntentList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldIntentList.ProtoReflect.Descriptor instead.
 func (*HeldIntentList) Descriptor() ([]byte, []int) {
-	return file_internal_contract_wire_matching_proto_rawDescGZIP(), []int{13}
+	return file_internal_contract_wire_matching_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *HeldIntentList) GetEpoch() uint64 {
@@ -1714,7 +2010,7 @@ type HoldRelease struct {
 
 func (x *HoldRelease) Reset() {
 	*x = HoldRelease{}
-	mi := &file_internal_contract_wire_matching_proto_msgTypes[14]
+	mi := &file_internal_contract_wire_matching_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1726,7 +2022,7 @@ func (x *HoldRelease) String() string {
 func (*HoldRelease) ProtoMessage() {}
 
 func (x *HoldRelease) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_contract_wire_matching_proto_msgTypes[14]
+	mi := &file_internal_contract_wire_matching_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1739,7 +2035,7 @@ func (x *HoldRelease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldRelease.ProtoReflect.Descriptor instead.
 func (*HoldRelease) Descriptor() ([]byte, []int) {
-	return file_internal_contract_wire_matching_proto_rawDescGZIP(), []int{14}
+	return file_internal_contract_wire_matching_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *HoldRelease) GetEpoch() uint64 {
@@ -1789,7 +2085,7 @@ type LostPaymentAcknowledgement struct {
 
 func (x *LostPaymentAcknowledgement) Reset() {
 	*x = LostPaymentAcknowledgement{}
-	mi := &file_internal_contract_wire_matching_proto_msgTypes[15]
+	mi := &file_internal_contract_wire_matching_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1801,7 +2097,7 @@ func (x *LostPaymentAcknowledgement) String() string {
 func (*LostPaymentAcknowledgement) ProtoMessage() {}
 
 func (x *LostPaymentAcknowledgement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_contract_wire_matching_proto_msgTypes[15]
+	mi := &file_internal_contract_wire_matching_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1814,7 +2110,7 @@ func (x *LostPaymentAcknowledgement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostPaymentAcknowledgement.ProtoReflect.Descriptor instead.
 func (*LostPaymentAcknowledgement) Descriptor() ([]byte, []int) {
-	return file_internal_contract_wire_matching_proto_rawDescGZIP(), []int{15}
+	return file_internal_contract_wire_matching_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *LostPaymentAcknowledgement) GetKeys() []string {
@@ -1844,13 +2140,16 @@ type MatchingScan struct {
 	// Empty for the first page.
 	Cursor         []byte `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	SinceUnixNanos int64  `protobuf:"varint,3,opt,name=since_unix_nanos,json=sinceUnixNanos,proto3" json:"since_unix_nanos,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// For MATCHING_SCAN_KIND_INTENTS: that of the first page. A build of protocol 4 ignores both fields, and returns more intents.
+	LastSequence  uint64 `protobuf:"varint,4,opt,name=last_sequence,json=lastSequence,proto3" json:"last_sequence,omitempty"`
+	OmitsPending  bool   `protobuf:"varint,5,opt,name=omits_pending,json=omitsPending,proto3" json:"omits_pending,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MatchingScan) Reset() {
 	*x = MatchingScan{}
-	mi := &file_internal_contract_wire_matching_proto_msgTypes[16]
+	mi := &file_internal_contract_wire_matching_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1862,7 +2161,7 @@ func (x *MatchingScan) String() string {
 func (*MatchingScan) ProtoMessage() {}
 
 func (x *MatchingScan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_contract_wire_matching_proto_msgTypes[16]
+	mi := &file_internal_contract_wire_matching_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1875,7 +2174,7 @@ func (x *MatchingScan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MatchingScan.ProtoReflect.Descriptor instead.
 func (*MatchingScan) Descriptor() ([]byte, []int) {
-	return file_internal_contract_wire_matching_proto_rawDescGZIP(), []int{16}
+	return file_internal_contract_wire_matching_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *MatchingScan) GetKind() MatchingScanKind {
@@ -1899,6 +2198,20 @@ func (x *MatchingScan) GetSinceUnixNanos() int64 {
 	return 0
 }
 
+func (x *MatchingScan) GetLastSequence() uint64 {
+	if x != nil {
+		return x.LastSequence
+	}
+	return 0
+}
+
+func (x *MatchingScan) GetOmitsPending() bool {
+	if x != nil {
+		return x.OmitsPending
+	}
+	return false
+}
+
 type MatchingPage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty on the last page.
@@ -1910,13 +2223,16 @@ type MatchingPage struct {
 	FinishedKeys []byte `protobuf:"bytes,6,opt,name=finished_keys,json=finishedKeys,proto3" json:"finished_keys,omitempty"`
 	// For MATCHING_SCAN_KIND_KEYS: the greatest ExpiryStatus.expired_key_unix_nanos.
 	ExpiredKeyUnixNanos int64 `protobuf:"varint,7,opt,name=expired_key_unix_nanos,json=expiredKeyUnixNanos,proto3" json:"expired_key_unix_nanos,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// For MATCHING_SCAN_KIND_INTENTS: the scan ends at this sequence, which was the outbox's last one at its first page.
+	LastSequence    uint64            `protobuf:"varint,8,opt,name=last_sequence,json=lastSequence,proto3" json:"last_sequence,omitempty"`
+	ListingSegments []*ListingSegment `protobuf:"bytes,9,rep,name=listing_segments,json=listingSegments,proto3" json:"listing_segments,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *MatchingPage) Reset() {
 	*x = MatchingPage{}
-	mi := &file_internal_contract_wire_matching_proto_msgTypes[17]
+	mi := &file_internal_contract_wire_matching_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1928,7 +2244,7 @@ func (x *MatchingPage) String() string {
 func (*MatchingPage) ProtoMessage() {}
 
 func (x *MatchingPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_contract_wire_matching_proto_msgTypes[17]
+	mi := &file_internal_contract_wire_matching_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1941,7 +2257,7 @@ func (x *MatchingPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MatchingPage.ProtoReflect.Descriptor instead.
 func (*MatchingPage) Descriptor() ([]byte, []int) {
-	return file_internal_contract_wire_matching_proto_rawDescGZIP(), []int{17}
+	return file_internal_contract_wire_matching_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *MatchingPage) GetNextCursor() []byte {
@@ -1986,12 +2302,26 @@ func (x *MatchingPage) GetExpiredKeyUnixNanos() int64 {
 	return 0
 }
 
+func (x *MatchingPage) GetLastSequence() uint64 {
+	if x != nil {
+		return x.LastSequence
+	}
+	return 0
+}
+
+func (x *MatchingPage) GetListingSegments() []*ListingSegment {
+	if x != nil {
+		return x.ListingSegments
+	}
+	return nil
+}
+
 type ScannedIntent struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Sequence uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	Key      string                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
 	Effect   string                 `protobuf:"bytes,3,opt,name=effect,proto3" json:"effect,omitempty"`
-	// JSON; empty if the payload cannot be encoded.
+	// A result of AbridgePaymentBody; empty if the payload cannot be encoded.
 	Body             []byte `protobuf:"bytes,4,opt,name=body,proto3" json:"body,omitempty"`
 	CreatedUnixNanos int64  `protobuf:"varint,5,opt,name=created_unix_nanos,json=createdUnixNanos,proto3" json:"created_unix_nanos,omitempty"`
 	IsPending        bool   `protobuf:"varint,6,opt,name=is_pending,json=isPending,proto3" json:"is_pending,omitempty"`
@@ -2001,7 +2331,7 @@ type ScannedIntent struct {
 
 func (x *ScannedIntent) Reset() {
 	*x = ScannedIntent{}
-	mi := &file_internal_contract_wire_matching_proto_msgTypes[18]
+	mi := &file_internal_contract_wire_matching_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2013,7 +2343,7 @@ func (x *ScannedIntent) String() string {
 func (*ScannedIntent) ProtoMessage() {}
 
 func (x *ScannedIntent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_contract_wire_matching_proto_msgTypes[18]
+	mi := &file_internal_contract_wire_matching_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2026,7 +2356,7 @@ func (x *ScannedIntent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScannedIntent.ProtoReflect.Descriptor instead.
 func (*ScannedIntent) Descriptor() ([]byte, []int) {
-	return file_internal_contract_wire_matching_proto_rawDescGZIP(), []int{18}
+	return file_internal_contract_wire_matching_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ScannedIntent) GetSequence() uint64 {
@@ -2107,7 +2437,7 @@ const file_internal_contract_wire_matching_proto_rawDesc = "" +
 	"\x10ManualHoldChange\x12*\n" +
 	"\x04hold\x18\x01 \x01(\v2\x16.quorate.v1.ManualHoldR\x04hold\x12)\n" +
 	"\x10statement_digest\x18\x02 \x01(\fR\x0fstatementDigest\x12/\n" +
-	"\x14has_new_lost_payment\x18\x03 \x01(\bR\x11hasNewLostPayment\"\xc8\x04\n" +
+	"\x14has_new_lost_payment\x18\x03 \x01(\bR\x11hasNewLostPayment\"\xf2\x04\n" +
 	"\vPaymentHold\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12(\n" +
 	"\x10since_unix_nanos\x18\x02 \x01(\x03R\x0esinceUnixNanos\x12;\n" +
@@ -2121,7 +2451,8 @@ const file_internal_contract_wire_matching_proto_rawDesc = "" +
 	"\x06causes\x18( \x03(\tR\x06causes\x121\n" +
 	"\x05stage\x18) \x01(\x0e2\x1b.quorate.v1.ManualHoldStageR\x05stage\x12&\n" +
 	"\x0fis_stage_stable\x18* \x01(\bR\risStageStable\x12#\n" +
-	"\ris_releasable\x18+ \x01(\bR\fisReleasableJ\x04\b\x14\x10\x15J\x04\b\x1f\x10 \"\xe8\x02\n" +
+	"\ris_releasable\x18+ \x01(\bR\fisReleasable\x12(\n" +
+	"\x10can_save_listing\x18, \x01(\bR\x0ecanSaveListingJ\x04\b\x14\x10\x15J\x04\b\x1f\x10 \"\xe8\x02\n" +
 	"\vLostPayment\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x12\n" +
 	"\x04body\x18\x02 \x01(\fR\x04body\x12$\n" +
@@ -2163,7 +2494,7 @@ const file_internal_contract_wire_matching_proto_rawDesc = "" +
 	"\bsubjects\x18\x02 \x03(\v2\x1a.quorate.v1.PaymentSubjectR\bsubjects\x127\n" +
 	"\x18unknown_until_unix_nanos\x18\x03 \x01(\x03R\x15unknownUntilUnixNanos\x12?\n" +
 	"\x1creplaceable_until_unix_nanos\x18\x04 \x01(\x03R\x19replaceableUntilUnixNanos\x127\n" +
-	"\x18unknown_since_unix_nanos\x18\x05 \x01(\x03R\x15unknownSinceUnixNanos\"\xd8\x04\n" +
+	"\x18unknown_since_unix_nanos\x18\x05 \x01(\x03R\x15unknownSinceUnixNanos\"\x99\x05\n" +
 	"\fMatchingStep\x125\n" +
 	"\x06record\x18\x01 \x01(\v2\x1b.quorate.v1.LostPaymentListH\x00R\x06record\x12;\n" +
 	"\adeliver\x18\x02 \x01(\v2\x1f.quorate.v1.LostPaymentDeliveryH\x00R\adeliver\x126\n" +
@@ -2175,8 +2506,35 @@ const file_internal_contract_wire_matching_proto_rawDesc = "" +
 	"\x04mark\x18\v \x01(\v2\x1a.quorate.v1.IntentMarkListH\x00R\x04mark\x12-\n" +
 	"\x11require_statement\x18\x1e \x01(\fH\x00R\x10requireStatement\x12L\n" +
 	"\x12change_manual_hold\x18( \x01(\v2\x1c.quorate.v1.ManualHoldChangeH\x00R\x10changeManualHold\x12-\n" +
-	"\x11reserve_statement\x18) \x01(\fH\x00R\x10reserveStatementB\x06\n" +
-	"\x04step\"F\n" +
+	"\x11reserve_statement\x18) \x01(\fH\x00R\x10reserveStatement\x12?\n" +
+	"\fsave_listing\x18* \x01(\v2\x1a.quorate.v1.ListingSegmentH\x00R\vsaveListingB\x06\n" +
+	"\x04step\"\x8b\x02\n" +
+	"\x0eListingSegment\x12\x1d\n" +
+	"\n" +
+	"listing_id\x18\x01 \x01(\x04R\tlistingId\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\rR\x05index\x121\n" +
+	"\x06header\x18\x03 \x01(\v2\x19.quorate.v1.ListingHeaderR\x06header\x12#\n" +
+	"\rfinished_keys\x18\x04 \x01(\fR\ffinishedKeys\x123\n" +
+	"\bpayments\x18\x05 \x03(\v2\x17.quorate.v1.LostPaymentR\bpayments\x127\n" +
+	"\bposition\x18\x06 \x01(\v2\x1b.quorate.v1.ListingPositionR\bposition\"\x98\x01\n" +
+	"\rListingHeader\x12\x16\n" +
+	"\x06epochs\x18\x01 \x03(\x04R\x06epochs\x12(\n" +
+	"\x10since_unix_nanos\x18\x02 \x01(\x03R\x0esinceUnixNanos\x12(\n" +
+	"\x10until_unix_nanos\x18\x03 \x01(\x03R\x0euntilUnixNanos\x12\x1b\n" +
+	"\tkey_scope\x18\x04 \x01(\x04R\bkeyScope\"\xae\x02\n" +
+	"\x0fListingPosition\x12\x1d\n" +
+	"\n" +
+	"page_count\x18\x01 \x01(\x04R\tpageCount\x12\x1d\n" +
+	"\n" +
+	"read_count\x18\x02 \x01(\x04R\treadCount\x12*\n" +
+	"\x11first_total_count\x18\x03 \x01(\x04R\x0ffirstTotalCount\x12(\n" +
+	"\x10last_total_count\x18\x04 \x01(\x04R\x0elastTotalCount\x12(\n" +
+	"\x10since_unix_nanos\x18\x05 \x01(\x03R\x0esinceUnixNanos\x12\x1f\n" +
+	"\vlast_cursor\x18\x06 \x01(\tR\n" +
+	"lastCursor\x12\x1f\n" +
+	"\vnext_cursor\x18\a \x01(\tR\n" +
+	"nextCursor\x12\x1b\n" +
+	"\tlast_keys\x18\b \x01(\fR\blastKeys\"F\n" +
 	"\x0fLostPaymentList\x123\n" +
 	"\bpayments\x18\x01 \x03(\v2\x17.quorate.v1.LostPaymentR\bpayments\"\xa1\x01\n" +
 	"\x13LostPaymentDelivery\x12\x10\n" +
@@ -2199,11 +2557,13 @@ const file_internal_contract_wire_matching_proto_rawDesc = "" +
 	"\x1aLostPaymentAcknowledgement\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\tR\x04keys\x12\x1c\n" +
 	"\toverrides\x18\x02 \x01(\bR\toverrides\x12#\n" +
-	"\rdeclines_held\x18\x03 \x01(\bR\fdeclinesHeld\"\x82\x01\n" +
+	"\rdeclines_held\x18\x03 \x01(\bR\fdeclinesHeld\"\xcc\x01\n" +
 	"\fMatchingScan\x120\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1c.quorate.v1.MatchingScanKindR\x04kind\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\fR\x06cursor\x12(\n" +
-	"\x10since_unix_nanos\x18\x03 \x01(\x03R\x0esinceUnixNanos\"\x96\x02\n" +
+	"\x10since_unix_nanos\x18\x03 \x01(\x03R\x0esinceUnixNanos\x12#\n" +
+	"\rlast_sequence\x18\x04 \x01(\x04R\flastSequence\x12#\n" +
+	"\romits_pending\x18\x05 \x01(\bR\fomitsPending\"\x82\x03\n" +
 	"\fMatchingPage\x12\x1f\n" +
 	"\vnext_cursor\x18\x01 \x01(\fR\n" +
 	"nextCursor\x12\x12\n" +
@@ -2211,7 +2571,9 @@ const file_internal_contract_wire_matching_proto_rawDesc = "" +
 	"\aintents\x18\x03 \x03(\v2\x19.quorate.v1.ScannedIntentR\aintents\x12<\n" +
 	"\rlost_payments\x18\x04 \x03(\v2\x17.quorate.v1.LostPaymentR\flostPayments\x12#\n" +
 	"\rfinished_keys\x18\x06 \x01(\fR\ffinishedKeys\x123\n" +
-	"\x16expired_key_unix_nanos\x18\a \x01(\x03R\x13expiredKeyUnixNanosJ\x04\b\x05\x10\x06\"\xb6\x01\n" +
+	"\x16expired_key_unix_nanos\x18\a \x01(\x03R\x13expiredKeyUnixNanos\x12#\n" +
+	"\rlast_sequence\x18\b \x01(\x04R\flastSequence\x12E\n" +
+	"\x10listing_segments\x18\t \x03(\v2\x1a.quorate.v1.ListingSegmentR\x0flistingSegmentsJ\x04\b\x05\x10\x06\"\xb6\x01\n" +
 	"\rScannedIntent\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x16\n" +
@@ -2241,13 +2603,14 @@ const file_internal_contract_wire_matching_proto_rawDesc = "" +
 	"\x1cINTENT_MARK_KIND_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15INTENT_MARK_KIND_PAID\x10\x01\x12\x1d\n" +
 	"\x19INTENT_MARK_KIND_RESOLVED\x10\x02\x12!\n" +
-	"\x1dINTENT_MARK_KIND_SAME_SUBJECT\x10\x03*\xc7\x01\n" +
+	"\x1dINTENT_MARK_KIND_SAME_SUBJECT\x10\x03*\xf0\x01\n" +
 	"\x10MatchingScanKind\x12\x1b\n" +
 	"\x17MATCHING_SCAN_KIND_KEYS\x10\x00\x12\x1e\n" +
 	"\x1aMATCHING_SCAN_KIND_INTENTS\x10\x01\x12$\n" +
 	" MATCHING_SCAN_KIND_LOST_PAYMENTS\x10\x02\x12$\n" +
 	" MATCHING_SCAN_KIND_DECLINED_KEYS\x10\x04\x12$\n" +
-	" MATCHING_SCAN_KIND_FINISHED_KEYS\x10\x05\"\x04\b\x03\x10\x03B9Z7github.com/nivara-health/quorate/internal/contract/wireb\x06proto3"
+	" MATCHING_SCAN_KIND_FINISHED_KEYS\x10\x05\x12'\n" +
+	"#MATCHING_SCAN_KIND_LISTING_SEGMENTS\x10\x06\"\x04\b\x03\x10\x03B9Z7github.com/nivara-health/quorate/internal/contract/wireb\x06proto3"
 
 var (
 	file_internal_contract_wire_matching_proto_rawDescOnce sync.Once
@@ -2262,7 +2625,7 @@ func file_internal_contract_wire_matching_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_contract_wire_matching_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_internal_contract_wire_matching_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_internal_contract_wire_matching_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_internal_contract_wire_matching_proto_goTypes = []any{
 	(ManualHoldStage)(0),               // 0: quorate.v1.ManualHoldStage
 	(LostPaymentState)(0),              // 1: quorate.v1.LostPaymentState
@@ -2280,14 +2643,17 @@ var file_internal_contract_wire_matching_proto_goTypes = []any{
 	(*IntentMarkList)(nil),             // 13: quorate.v1.IntentMarkList
 	(*IntentMarkState)(nil),            // 14: quorate.v1.IntentMarkState
 	(*MatchingStep)(nil),               // 15: quorate.v1.MatchingStep
-	(*LostPaymentList)(nil),            // 16: quorate.v1.LostPaymentList
-	(*LostPaymentDelivery)(nil),        // 17: quorate.v1.LostPaymentDelivery
-	(*HeldIntentList)(nil),             // 18: quorate.v1.HeldIntentList
-	(*HoldRelease)(nil),                // 19: quorate.v1.HoldRelease
-	(*LostPaymentAcknowledgement)(nil), // 20: quorate.v1.LostPaymentAcknowledgement
-	(*MatchingScan)(nil),               // 21: quorate.v1.MatchingScan
-	(*MatchingPage)(nil),               // 22: quorate.v1.MatchingPage
-	(*ScannedIntent)(nil),              // 23: quorate.v1.ScannedIntent
+	(*ListingSegment)(nil),             // 16: quorate.v1.ListingSegment
+	(*ListingHeader)(nil),              // 17: quorate.v1.ListingHeader
+	(*ListingPosition)(nil),            // 18: quorate.v1.ListingPosition
+	(*LostPaymentList)(nil),            // 19: quorate.v1.LostPaymentList
+	(*LostPaymentDelivery)(nil),        // 20: quorate.v1.LostPaymentDelivery
+	(*HeldIntentList)(nil),             // 21: quorate.v1.HeldIntentList
+	(*HoldRelease)(nil),                // 22: quorate.v1.HoldRelease
+	(*LostPaymentAcknowledgement)(nil), // 23: quorate.v1.LostPaymentAcknowledgement
+	(*MatchingScan)(nil),               // 24: quorate.v1.MatchingScan
+	(*MatchingPage)(nil),               // 25: quorate.v1.MatchingPage
+	(*ScannedIntent)(nil),              // 26: quorate.v1.ScannedIntent
 }
 var file_internal_contract_wire_matching_proto_depIdxs = []int32{
 	14, // 0: quorate.v1.MatchingState.marks:type_name -> quorate.v1.IntentMarkState
@@ -2301,24 +2667,29 @@ var file_internal_contract_wire_matching_proto_depIdxs = []int32{
 	12, // 8: quorate.v1.IntentMarkList.marks:type_name -> quorate.v1.IntentMark
 	11, // 9: quorate.v1.IntentMarkList.subjects:type_name -> quorate.v1.PaymentSubject
 	11, // 10: quorate.v1.IntentMarkState.subjects:type_name -> quorate.v1.PaymentSubject
-	16, // 11: quorate.v1.MatchingStep.record:type_name -> quorate.v1.LostPaymentList
-	17, // 12: quorate.v1.MatchingStep.deliver:type_name -> quorate.v1.LostPaymentDelivery
-	18, // 13: quorate.v1.MatchingStep.decline:type_name -> quorate.v1.HeldIntentList
-	19, // 14: quorate.v1.MatchingStep.release:type_name -> quorate.v1.HoldRelease
-	20, // 15: quorate.v1.MatchingStep.acknowledge:type_name -> quorate.v1.LostPaymentAcknowledgement
-	16, // 16: quorate.v1.MatchingStep.reopen:type_name -> quorate.v1.LostPaymentList
+	19, // 11: quorate.v1.MatchingStep.record:type_name -> quorate.v1.LostPaymentList
+	20, // 12: quorate.v1.MatchingStep.deliver:type_name -> quorate.v1.LostPaymentDelivery
+	21, // 13: quorate.v1.MatchingStep.decline:type_name -> quorate.v1.HeldIntentList
+	22, // 14: quorate.v1.MatchingStep.release:type_name -> quorate.v1.HoldRelease
+	23, // 15: quorate.v1.MatchingStep.acknowledge:type_name -> quorate.v1.LostPaymentAcknowledgement
+	19, // 16: quorate.v1.MatchingStep.reopen:type_name -> quorate.v1.LostPaymentList
 	13, // 17: quorate.v1.MatchingStep.mark:type_name -> quorate.v1.IntentMarkList
 	7,  // 18: quorate.v1.MatchingStep.change_manual_hold:type_name -> quorate.v1.ManualHoldChange
-	9,  // 19: quorate.v1.LostPaymentList.payments:type_name -> quorate.v1.LostPayment
-	23, // 20: quorate.v1.HeldIntentList.intents:type_name -> quorate.v1.ScannedIntent
-	4,  // 21: quorate.v1.MatchingScan.kind:type_name -> quorate.v1.MatchingScanKind
-	23, // 22: quorate.v1.MatchingPage.intents:type_name -> quorate.v1.ScannedIntent
-	9,  // 23: quorate.v1.MatchingPage.lost_payments:type_name -> quorate.v1.LostPayment
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	16, // 19: quorate.v1.MatchingStep.save_listing:type_name -> quorate.v1.ListingSegment
+	17, // 20: quorate.v1.ListingSegment.header:type_name -> quorate.v1.ListingHeader
+	9,  // 21: quorate.v1.ListingSegment.payments:type_name -> quorate.v1.LostPayment
+	18, // 22: quorate.v1.ListingSegment.position:type_name -> quorate.v1.ListingPosition
+	9,  // 23: quorate.v1.LostPaymentList.payments:type_name -> quorate.v1.LostPayment
+	26, // 24: quorate.v1.HeldIntentList.intents:type_name -> quorate.v1.ScannedIntent
+	4,  // 25: quorate.v1.MatchingScan.kind:type_name -> quorate.v1.MatchingScanKind
+	26, // 26: quorate.v1.MatchingPage.intents:type_name -> quorate.v1.ScannedIntent
+	9,  // 27: quorate.v1.MatchingPage.lost_payments:type_name -> quorate.v1.LostPayment
+	16, // 28: quorate.v1.MatchingPage.listing_segments:type_name -> quorate.v1.ListingSegment
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_internal_contract_wire_matching_proto_init() }
@@ -2337,6 +2708,7 @@ func file_internal_contract_wire_matching_proto_init() {
 		(*MatchingStep_RequireStatement)(nil),
 		(*MatchingStep_ChangeManualHold)(nil),
 		(*MatchingStep_ReserveStatement)(nil),
+		(*MatchingStep_SaveListing)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2344,7 +2716,7 @@ func file_internal_contract_wire_matching_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_contract_wire_matching_proto_rawDesc), len(file_internal_contract_wire_matching_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   19,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
