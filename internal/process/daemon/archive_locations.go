@@ -24,6 +24,8 @@ const (
 	// A comparison takes about as many requests as a segment of each partition, so current
 	// locations are also compared no more often than every segmentsPerRepair intervals of segments.
 	segmentsPerRepair = 3
+	// firstScrubDelay leaves a node that has just started to its other work.
+	firstScrubDelay = 15 * time.Minute
 )
 
 // maintainLocations returns when ctx ends.
@@ -62,6 +64,7 @@ func (i *instance) repairLocations(ctx context.Context) {
 		lastTime    time.Time
 		lastMessage string
 	)
+	nextScrubTime := time.Now().Add(firstScrubDelay)
 	currentInterval := max(maxRepairInterval, segmentsPerRepair*checkpoint.GetSegmentInterval(i.config.Cluster.Placement.PartitionCount))
 	for interval := minRepairInterval; delay.SleepFor(ctx, minRepairInterval); {
 		if states := i.listLocationStates(); areAllCurrent(states) {
@@ -79,7 +82,23 @@ func (i *instance) repairLocations(ctx context.Context) {
 			}
 		}
 		lastTime, lastMessage, interval = time.Now(), message, min(2*interval, maxRepairInterval)
+		if lastTime.After(nextScrubTime) && areAllCurrent(i.listLocationStates()) {
+			nextScrubTime = lastTime.Add(i.scrubLocations(ctx))
+		}
 	}
+}
+
+// scrubLocations returns the delay before the next step.
+func (i *instance) scrubLocations(ctx context.Context) time.Duration {
+	copiedCount := i.locations.GetCopiedCount()
+	stepDelay, err := i.ledgerArchive.ScrubLocations(ctx, i.locations, time.Now())
+	if copiedCount = i.locations.GetCopiedCount() - copiedCount; copiedCount > 0 {
+		i.logger.Warn("replaced missing or damaged copies in the archive; run 'quorate archive repair' to check all others now", "copy_count", copiedCount)
+	}
+	if err != nil && ctx.Err() == nil {
+		i.logger.Error("cannot verify the archive's older objects", "error", err)
+	}
+	return stepDelay
 }
 
 func (i *instance) listVoters() quorumstore.Voters {

@@ -93,7 +93,7 @@ func (c repairedContent) CopyMissing(ctx context.Context, mirror *quorumstore.Mi
 	if json.Unmarshal(progress, &r.previous) != nil {
 		r.previous = nil
 	}
-	for _, prefix := range []string{restoreMarkerPrefix, FounderPrefix, blobstore.RetiredKeyPrefix} {
+	for _, prefix := range []string{restoreMarkerPrefix, FounderPrefix} {
 		isOwned := func(name string) bool { return !strings.HasPrefix(name, probePrefix) }
 		if err := r.copyTree(ctx, quorumstore.Directory{Prefix: prefix, IsOwned: isOwned, HasUnreadContent: prefix == FounderPrefix}); err != nil {
 			return nil, err
@@ -241,7 +241,11 @@ func (r *repair) copyAllSegments(ctx context.Context, epochPrefix string) (last 
 // copyLooseSegments returns the entries of a directory. It copies no segment that a pack has, since the packer would
 // have to delete it again. So the caller must copy the directory's packs afterwards.
 func (r *repair) copyLooseSegments(ctx context.Context, epochPrefix string, directory uint64) ([]quorumstore.Entry, error) {
-	return r.CopyDirectory(ctx, quorumstore.Directory{
+	return r.CopyDirectory(ctx, r.describeLooseSegments(ctx, epochPrefix, directory))
+}
+
+func (r *repair) describeLooseSegments(ctx context.Context, epochPrefix string, directory uint64) quorumstore.Directory {
+	return quorumstore.Directory{
 		Prefix: getDirectory(epochPrefix, directory<<directoryLevel), IsOwned: IsArchiveName,
 		ListReplaced: func() (map[string]bool, error) {
 			packed, err := r.archive.findPackedSegments(ctx, epochPrefix, directory)
@@ -254,7 +258,7 @@ func (r *repair) copyLooseSegments(ctx context.Context, epochPrefix string, dire
 			}
 			return isReplaced, err
 		},
-	})
+	}
 }
 
 func (r *repair) copyPacksOfDirectory(ctx context.Context, epochPrefix string, directory uint64) error {

@@ -13,7 +13,7 @@ import (
 	"github.com/nivara-health/quorate/internal/process/blobstore"
 )
 
-// CursorName is the only object that a repair replaces.
+// CursorName is the object that each comparison replaces.
 const CursorName = maintenancePrefix + "cursor"
 
 // cursor is the first block of CursorName, in JSON. The second is the progress of Content.CopyMissing.
@@ -45,12 +45,15 @@ func readCursor(ctx context.Context, store *blobstore.Store, readsProgress bool)
 	return stored, err
 }
 
-func (c cursor) writeTo(ctx context.Context, store *blobstore.Store) error {
+func (c cursor) writeToEach(ctx context.Context, s *session, locations locationMask) error {
 	block, err := json.Marshal(c)
 	if err != nil {
 		return err
 	}
-	return store.Write(ctx, CursorName, block, c.progress)
+	_, err = callEach(ctx, s, locations, func(ctx context.Context, _ int, store *blobstore.Store) (struct{}, error) {
+		return struct{}{}, store.Write(ctx, CursorName, block, c.progress)
+	})
+	return err
 }
 
 // isCurrentBeside tolerates a write of newest that has not reached the location of c.

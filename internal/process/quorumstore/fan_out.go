@@ -14,9 +14,10 @@ import (
 
 const (
 	// A location may answer each call freeLag after a quorum, and all calls of a session lagBudget later still.
-	// It then becomes a suspect, until it answers within freeLag again.
+	// It then becomes a suspect, until it answers within returnLag again: the lag that the 8 calls of a segment can afford.
 	freeLag   = 300 * time.Millisecond
 	lagBudget = 2 * time.Second
+	returnLag = freeLag + lagBudget/8
 	// urgentLagBudget replaces both in an urgent session.
 	urgentLagBudget = time.Second
 	// hedgeDelay is how long a stage may take before the next one begins too.
@@ -155,7 +156,7 @@ func (r *fanOutRun[T]) recordAnswer(received answer[T]) {
 	table := r.session.table
 	if received.err == nil {
 		r.succeeded |= makeMask(received.index)
-		if r.getLag() > freeLag && errors.Is(table.getHealth(received.index).failure, errLagging) {
+		if r.getLag() > returnLag && errors.Is(table.getHealth(received.index).failure, errLagging) {
 			received.err = errLagging
 		}
 	} else if received.index == 0 {

@@ -1,6 +1,7 @@
 package quorumstore
 
 // A key that the key file lacks is either older than its keys, or newer. Only a copy under an older one may be replaced.
+// A rekey ends by storing the older keys in each location, so a member that lacks one has been rolled back to before it.
 
 import (
 	"context"
@@ -30,4 +31,25 @@ func (s *session) checkReplaceable(ctx context.Context, locations locationMask, 
 		return err
 	}
 	return fmt.Errorf("%w; use the current key file or, if that key is lost, delete this copy", stored.err)
+}
+
+// copyRetiredKeys follows the copy of all other objects. It sets m.outdated, and copies no key to those members.
+func (m *Mirror) copyRetiredKeys(ctx context.Context) error {
+	listings, err := callEach(ctx, m.session, m.participants, func(ctx context.Context, _ int, store *blobstore.Store) ([]string, error) {
+		return store.ListDirectories(ctx, blobstore.RetiredKeyPrefix)
+	})
+	names := mergeListings(listings)
+	for index, listed := range listings {
+		if !m.verifiesCopies && m.participants.has(index) && m.session.view.isInEverySet(index) && len(listed) < len(names) {
+			m.outdated |= makeMask(index)
+		}
+	}
+	m.participants &^= m.outdated
+	for index := 0; index < len(names) && err == nil; index++ {
+		if holders := findHolders(listings, names[index]); m.participants&^holders != 0 || m.verifiesCopies {
+			err = m.copyObject(ctx, names[index], holders, Directory{})
+		}
+	}
+	m.participants |= m.outdated
+	return err
 }

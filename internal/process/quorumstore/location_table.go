@@ -1,14 +1,21 @@
 package quorumstore
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 	"sync"
 	"time"
 )
 
-// suspectRetryInterval is how long calls omit a location that has failed, unless a quorum needs it. A node probes more often.
-const suspectRetryInterval = 15 * time.Second
+const (
+	// suspectRetryInterval is how long calls omit a location that has failed, unless a quorum needs it. A node probes more often.
+	suspectRetryInterval = 15 * time.Second
+	// writeProbeInterval is the age of a node's last write to a member from which a probe writes too.
+	writeProbeInterval = 9 * time.Second
+	// maxSilence is how long a location may leave a short request unanswered, and still be shown as reachable.
+	maxSilence = 3 * time.Second
+)
 
 // health is what the calls of one process have shown of a location.
 type health struct {
@@ -16,6 +23,11 @@ type health struct {
 	failure error
 	// attemptTime is that of the last failure. missTime is the last time at which the location may have missed a write.
 	attemptTime, missTime time.Time
+	// lastFailure stays set until a write succeeds, at writeTime: reads do not show that a location takes writes.
+	lastFailure error
+	writeTime   time.Time
+	// requestTime is that of the first short request since the last result, or zero.
+	requestTime time.Time
 	// latency is that of the last listing of its records, or of a read that another location won.
 	latency time.Duration
 }
@@ -70,10 +82,47 @@ func (t *locationTable) getHealth(index int) health {
 func (t *locationTable) recordResult(index int, failure error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if current := &t.health[index]; failure != nil || current.failure != nil {
+	current := &t.health[index]
+	if failure != nil || current.failure != nil {
 		now := t.options.GetTime()
 		current.failure, current.attemptTime, current.missTime = failure, now, now
 	}
+	current.lastFailure, current.requestTime = cmp.Or(failure, current.lastFailure), time.Time{}
+}
+
+// recordShortRequest precedes a call whose duration does not depend on any object's size.
+func (t *locationTable) recordShortRequest(index int) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.health[index].requestTime.IsZero() {
+		t.health[index].requestTime = t.options.GetTime()
+	}
+}
+
+// recordWrite returns err, which is the result of a write.
+func (t *locationTable) recordWrite(index int, err error) error {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if err == nil {
+		t.health[index].lastFailure, t.health[index].writeTime = nil, t.options.GetTime()
+	}
+	return err
+}
+
+func (t *locationTable) isWriteProbeDue(index int) bool {
+	current := t.getHealth(index)
+	return current.lastFailure != nil || t.options.GetTime().Sub(current.writeTime).Abs() >= writeProbeInterval
+}
+
+// describeDoubt returns "" unless a member whose last call has succeeded may not work all the same.
+func (t *locationTable) describeDoubt(index int) string {
+	switch current := t.getHealth(index); {
+	case current.lastFailure != nil:
+		return "it has taken no write since this failure: " + current.lastFailure.Error()
+	case !current.requestTime.IsZero() && t.options.GetTime().Sub(current.requestTime) > maxSilence:
+		return fmt.Sprintf("it has not answered within %s", maxSilence)
+	}
+	return ""
 }
 
 func (t *locationTable) recordLatency(index int, latency time.Duration) {

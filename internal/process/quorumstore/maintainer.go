@@ -14,6 +14,9 @@ import (
 	"github.com/nivara-health/quorate/internal/process/blobstore"
 )
 
+// probePrefix is followed by a node's name. That node overwrites the object to learn whether a location takes writes.
+const probePrefix = maintenancePrefix + "probes/"
+
 // Content is what a Maintainer must know of the objects.
 type Content interface {
 	// CopyMissing completes the participants of mirror. progress is its result for an earlier
@@ -67,7 +70,13 @@ func (m *Maintainer) Probe(ctx context.Context) error {
 	refusals := make([]error, len(m.store.locations))
 	cursors, succeeded, err := callLocations(ctx, s, fanOut[cursor]{
 		stages: []locationMask{reachable & members}, isQuorum: s.view.isQuorum,
-		call: func(ctx context.Context, _ int, store *blobstore.Store) (cursor, error) {
+		call: func(ctx context.Context, index int, store *blobstore.Store) (cursor, error) {
+			m.store.recordShortRequest(index)
+			if m.voter != "" && len(s.view.sets) > 0 && m.store.isWriteProbeDue(index) {
+				if err := m.store.recordWrite(index, store.Write(ctx, probePrefix+m.voter, nil)); err != nil {
+					return cursor{}, err
+				}
+			}
 			return readCursor(ctx, store, false)
 		},
 	})
@@ -139,7 +148,9 @@ func (m *Maintainer) compareMembers(ctx context.Context, verifiesCopies bool, kn
 	s := m.store.beginSession()
 	defer s.endSession()
 	participants := m.store.getReachable() & s.view.getMembers()
-	if participants.countLocations() < 2 {
+	if verifiesCopies {
+		participants = m.store.getAllMask()
+	} else if participants.countLocations() < 2 {
 		return nil
 	}
 	next := cursor{ID: m.store.options.GenerateID(), StartTime: m.store.options.GetTime()}
@@ -154,7 +165,8 @@ func (m *Maintainer) compareMembers(ctx context.Context, verifiesCopies bool, kn
 	} else if key == m.partialKey {
 		progress = m.partial
 	}
-	if next.progress, err = m.copyMissing(ctx, &Mirror{session: s, participants: participants, verifiesCopies: verifiesCopies}, progress); err != nil {
+	mirror := &Mirror{session: s, participants: participants, verifiesCopies: verifiesCopies}
+	if next.progress, err = m.copyMissing(ctx, mirror, progress); err != nil {
 		return err
 	}
 	m.partial, m.partialKey = next.progress, key
@@ -162,17 +174,34 @@ func (m *Maintainer) compareMembers(ctx context.Context, verifiesCopies bool, kn
 	if _, laterKey, err := readCursors(ctx, s, participants); err != nil || laterKey != key || !s.view.hasAllMembers(participants) {
 		return err
 	}
+	newest, outdated := findNewestCursor(cursors, participants), mirror.outdated
 	for index, stored := range cursors {
-		if stored.hasUnknownKey && !verifiesCopies && findNewestCursor(cursors, participants).ID != "" {
-			return fmt.Errorf("%s has objects under a key that the key file lacks; if it was rolled back "+
+		if stored.hasUnknownKey && !verifiesCopies && newest.ID != "" {
+			outdated |= makeMask(index)
+		}
+	}
+	if outdated != 0 {
+		return m.reportOutdated(ctx, s, cursors, outdated, next)
+	}
+	next.PreviousID = common.ID
+	return next.writeToEach(ctx, s, participants)
+}
+
+// reportOutdated gives only the other members a cursor, unless theirs differs already. Every node then sees a rollback.
+func (m *Maintainer) reportOutdated(ctx context.Context, s *session, cursors []cursor, outdated locationMask, next cursor) (err error) {
+	others := s.view.getMembers() &^ outdated
+	newest, needsCursor := findNewestCursor(cursors, s.view.getMembers()), false
+	for index, stored := range cursors {
+		needsCursor = needsCursor || outdated.has(index) && stored.isCurrentBeside(newest) || others.has(index) && !stored.isCurrentBeside(newest)
+		if outdated.has(index) {
+			err = fmt.Errorf("%s has objects under a key that the key file lacks; if it was rolled back "+
 				"to before a rotation, run 'quorate archive repair'", m.store.locations[index].URL)
 		}
 	}
-	next.PreviousID = common.ID
-	_, err = callEach(ctx, s, participants, func(ctx context.Context, _ int, store *blobstore.Store) (struct{}, error) {
-		return struct{}{}, next.writeTo(ctx, store)
-	})
-	return err
+	if !needsCursor {
+		return err
+	}
+	return errors.Join(err, next.writeToEach(ctx, s, others))
 }
 
 // readCursors also returns a key that identifies the participants and their cursors.
@@ -194,8 +223,11 @@ func (m *Maintainer) copyMissing(ctx context.Context, mirror *Mirror, progress [
 	err := s.writeSets(ctx, mirror.participants, s.view.sets)
 	if err == nil {
 		nextProgress, err = m.content.CopyMissing(ctx, mirror, progress)
-		m.copiedCount.Add(mirror.copiedCount.Load())
 	}
+	if err == nil && mirror.skipErr == nil {
+		err = mirror.copyRetiredKeys(ctx)
+	}
+	m.copiedCount.Add(mirror.copiedCount.Load())
 	if err == nil {
 		err = s.requireUnchanged(ctx, mirror.participants, s.view.sets)
 	}

@@ -23,7 +23,9 @@ type Mirror struct {
 	participants locationMask
 	// verifiesCopies makes it authenticate every copy, and replace those that are unreadable.
 	verifiesCopies bool
-	copiedCount    atomic.Uint64
+	// outdated are the participants that may have objects under a retired key.
+	outdated                   locationMask
+	copiedCount, readByteCount atomic.Uint64
 
 	mutex sync.Mutex
 	// skipErr is that of the first object that could not be copied, although every location answered.
@@ -40,7 +42,7 @@ type Entry struct {
 // Directory says what CopyDirectory does with the objects directly under Prefix.
 type Directory struct {
 	Prefix string
-	// IsOwned is false for the objects and directories of other programs.
+	// IsOwned is false for the objects and directories of other programs. It gets the names in order, each after the copy of the last.
 	IsOwned func(name string) bool
 	// GetVersion is set for objects that are replaced. The copy whose first block has the greatest version is the source.
 	GetVersion func(firstBlock []byte) uint64
@@ -162,7 +164,9 @@ func (m *Mirror) ReadMaxVersion(ctx context.Context, name string, getVersion fun
 
 func (m *Mirror) readStoredCopies(ctx context.Context, name string, holders locationMask, getVersion func([]byte) uint64) ([]storedCopy, error) {
 	return callEach(ctx, m.session, holders, func(ctx context.Context, _ int, store *blobstore.Store) (storedCopy, error) {
-		return readStoredCopy(ctx, store, name, getVersion)
+		stored, err := readStoredCopy(ctx, store, name, getVersion)
+		m.readByteCount.Add(uint64(len(stored.content)))
+		return stored, err
 	})
 }
 

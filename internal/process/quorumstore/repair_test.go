@@ -95,11 +95,17 @@ func TestRotationOfAllLocationsNeedsNoRepairAll(t *testing.T) {
 
 func getDeletedKeys() ([]blobstore.Key, error) { return []blobstore.Key{{1}}, nil }
 
+// retireDeletedKey is the last step of a rekey.
+func retireDeletedKey(t *testing.T, backend *faultstore.Backend) {
+	rekeyed := blobstore.NewWithBackend(backend, func() ([]blobstore.Key, error) { return []blobstore.Key{{}, {1}}, nil })
+	require.NoError(t, rekeyed.SaveRetiredKeys(t.Context()))
+}
+
 func TestLocationFromBeforeAKeyRotationStaysBehindUntilRepairAll(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		backends, node := createArchive(t)
-		rotatedStore := blobstore.NewWithBackend(backends[0], func() ([]blobstore.Key, error) { return []blobstore.Key{{}, {1}}, nil })
-		require.NoError(t, rotatedStore.SaveRetiredKeys(t.Context()))
+		retireDeletedKey(t, backends[0])
+		retireDeletedKey(t, backends[2])
 		oldStore := blobstore.NewWithBackend(backends[1], getDeletedKeys)
 		require.NoError(t, oldStore.Write(t.Context(), objectPrefix+"old", []byte("old")))
 		require.NoError(t, oldStore.Write(t.Context(), quorumstore.CursorName, nil, nil))

@@ -147,6 +147,7 @@ func (s *session) listRecords(ctx context.Context, stages []locationMask) (*view
 		},
 		call: func(ctx context.Context, index int, store *blobstore.Store) (map[string]records, error) {
 			start := table.options.GetTime()
+			table.recordShortRequest(index)
 			names, err := store.List(ctx, recordPrefix)
 			if err != nil {
 				return nil, err

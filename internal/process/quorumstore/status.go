@@ -95,7 +95,9 @@ func (m *Maintainer) ListStatuses() (statuses []Status) {
 	for index, location := range m.store.locations {
 		status := Status{URL: location.URL}
 		status.State, status.Detail = m.store.classifyLocation(current, index)
-		switch {
+		switch doubt := m.store.describeDoubt(index); {
+		case status.State == StateCurrent && len(current.sets) > 0 && doubt != "":
+			status.State, status.Detail = StateUnreachable, doubt
 		case status.State == StateJoining && m.refusals[index] != nil:
 			status.State, status.Detail = StateRefused, m.refusals[index].Error()
 		case status.State == StateCurrent && !current.isInEverySet(index):

@@ -187,7 +187,7 @@ func (s *session) writeEncoded(ctx context.Context, name string, content []byte,
 			return struct{}{}, nil
 		}
 		if err = s.checkBeforeWrite(ctx, index, store); err == nil {
-			err = store.WriteEncoded(ctx, name, content)
+			err = s.table.recordWrite(index, store.WriteEncoded(ctx, name, content))
 		}
 		return struct{}{}, err
 	})
