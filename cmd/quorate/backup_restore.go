@@ -50,7 +50,7 @@ type backupRestoreCommand struct {
 	NewArchive        bool      `help:"With --no-roll-forward: the old archive is lost for good, and --archive names a new one."`
 	AuditAuthorityKey string    `xor:"authority" placeholder:"FILE" help:"The old cluster's audit-authority-key, so that its trust root also verifies new proofs."`
 	NewAuditAuthority bool      `xor:"authority" help:"If that key is lost, sign under a new trust root. Proofs that auditors hold stay valid under the old one."`
-	KeepTokens        bool      `help:"Keep the backup's client tokens and OIDC issuer, even if they were revoked since."`
+	KeepTokens        bool      `help:"Keep the backup's client tokens and OIDC issuer, except those that the archive records as withdrawn since."`
 	OldNodeURL        []string  `placeholder:"URL" help:"URLs of the old nodes, if they differ from those at the time of the backup."`
 
 	GatewayListURL map[string]string `mapsep:"none" placeholder:"NAME=URL" help:"Set the list_url of a gateway, so that its payments are matched unaided."`

@@ -18,6 +18,7 @@ const controlChunkBytes = 4 << 20
 func restoreControl(entries []*backuppb.Entry, partitions []*restoredPartition, options *CutOptions) error {
 	state := options.Scratch.OpenOfflineState(group.ControlID)
 	restore := control.RestoreOptions{Store: state, UnixNanos: options.Manifest.CutUnixNanos, Until: options.Until, KeepTokens: options.KeepTokens}
+	restore.RestrictCredential = options.AccessRecords.RestrictCredential
 	for _, entry := range entries {
 		restore.Entries = append(restore.Entries, convertEntry(entry))
 	}

@@ -35,3 +35,25 @@ func TestFailedActionDoesNotWaitForItsRecordInAnOutage(t *testing.T) {
 	require.ErrorContains(t, h.EndAction(t.Context(), action), "not replicated")
 	require.FileExists(t, h.getPath(action))
 }
+
+func TestRecoveryActionWithoutAMajorityOutlivesItsNode(t *testing.T) {
+	nodes := createNodes(t, 5, nil)
+	startNodes(nodes...)
+	for _, node := range nodes[2:] {
+		node.stop()
+	}
+	const request = "POST /v1/clock/confirm"
+	// A copy that a busy machine delays is given up, so the action is repeated until one exists.
+	require.Eventually(t, func() bool {
+		statusCode, _ := nodes[0].sendRequest(http.MethodPost, "/v1/clock/confirm", nodes[0].token)
+		paths, _ := (&actionSpool{directory: nodes[1].ConfigPath + ".actions"}).listActionFiles()
+		return statusCode == http.StatusOK && len(paths) > 0
+	}, testTimeout, pollInterval)
+	nodes[0].stop()
+	startNodes(nodes[2:]...)
+	admin := nodes[1].newClient(nodes[1].token)
+	require.Eventually(t, func() bool {
+		actions, _ := admin.ListOperatorActions(t.Context(), "")
+		return len(actions) > 0 && actions[0].Request == request && actions[0].Node == "n1" && actions[0].Status == http.StatusOK
+	}, testTimeout, pollInterval)
+}

@@ -84,10 +84,7 @@ func (i *instance) createScheduledBackup(ctx context.Context) (*backup.Manifest,
 				"byte_count", meter.ByteCount.Load())
 		}
 	})
-	return backup.CreateFromPeers(ctx, backup.Peers{
-		Self: i.config.ID, Nodes: i.node.Describe().Nodes, DialAddresses: i.config.DialAddresses,
-		ClusterSecret: i.config.ClusterSecret, Certificates: i.certificates,
-	}, backup.CreateOptions{IsScheduled: true, ExportID: rand.Uint64(), Meter: meter, FailedNodes: &i.backups.failedNodes})
+	return backup.CreateFromPeers(ctx, i.describePeers(), backup.CreateOptions{IsScheduled: true, ExportID: rand.Uint64(), Meter: meter, FailedNodes: &i.backups.failedNodes})
 }
 
 func (b *nodeBackups) collectMetrics(emit emitter, store *storage.Store) {

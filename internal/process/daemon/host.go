@@ -16,6 +16,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/library/access"
 	"github.com/nivara-health/quorate/internal/library/version"
+	"github.com/nivara-health/quorate/internal/process/peerhttp"
 	"github.com/nivara-health/quorate/internal/protocol/node"
 )
 
@@ -38,6 +39,9 @@ type host struct {
 	restarts       chan struct{}
 	recordRemovals func(context.Context) error
 	checkConfig    func() error
+	describePeers  func() peerhttp.Peers
+	clusterSecret  []byte
+	access         *accessRecorder
 	// removalMutex keeps an action from beginning while updateRemovalBlock finds none.
 	removalMutex sync.RWMutex
 }
@@ -62,6 +66,7 @@ func (i *instance) openHost() (*host, error) {
 		Node: i.node, actionSpool: i.newActionSpool(), credentialFile: credentials,
 		executable: i.executable, logger: i.logger, restarts: make(chan struct{}, 1),
 		recordRemovals: i.newRemovalRecorder(i.getTopology), checkConfig: i.checkStoredConfig,
+		describePeers: i.describePeers, clusterSecret: i.config.ClusterSecret, access: &accessRecorder{instance: i, registry: credentials.registry},
 	}, nil
 }
 
@@ -100,6 +105,7 @@ func (h *host) startSynchronizing() (stop func()) {
 	// Each task has its own goroutine, so that an unavailable partition 0 does not delay a revocation.
 	for name, task := range map[string]func(context.Context) error{
 		"tokens": h.synchronizeCredentials, "operator actions": h.forwardActions, "removed nodes": h.recordRemovals,
+		"archived revocations": h.access.recordIfLeading,
 	} {
 		running.Go(func() {
 			for hasFailed := false; ctx.Err() == nil; {

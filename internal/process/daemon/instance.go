@@ -266,7 +266,7 @@ func (i *instance) serve(ctx context.Context, listener net.Listener) error {
 		Webhooks: i.gatewayClient, Issuer: verifier, TenantRequestsPerSecond: i.config.Cluster.GetTenantRequestsPerSecond(),
 		Metrics: metrics.newHandler(func(emit emitter) { i.collectHost(emit, host, clientServer) }), Logger: i.logger,
 	})
-	httpServer := &http.Server{Handler: i.createHandler(clientServer, self.URL, host.execute), ErrorLog: slog.NewLogLogger(i.logger.Handler(), slog.LevelWarn)}
+	httpServer := &http.Server{Handler: i.createHandler(clientServer, self.URL, host), ErrorLog: slog.NewLogLogger(i.logger.Handler(), slog.LevelWarn)}
 	server.ConfigureHTTPServer(httpServer)
 	defer httpServer.Close()
 	defer clientServer.Close()
@@ -301,15 +301,16 @@ func (i *instance) serve(ctx context.Context, listener net.Listener) error {
 	return err
 }
 
-func (i *instance) createHandler(clientServer *server.Server, nodeURL string, execute executeFunc) http.Handler {
+func (i *instance) createHandler(clientServer *server.Server, nodeURL string, host *host) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("/", clientServer)
 	mux.Handle(transport.Path, i.transport)
 	mux.Handle("POST "+backup.PeerPath, backup.PeerHandler{ClusterSecret: i.config.ClusterSecret, Export: i.node.Export})
+	mux.HandleFunc("POST "+actionCopyPath, host.serveActionCopy)
 	mux.Handle("GET "+predecessor.ArchivedEndsPath, predecessor.EndsHandler{
 		NodeURL: nodeURL, KeyFile: i.config.Archive.KeyFile,
 		ListEnds: func(ctx context.Context) []ledger.RequiredEnd {
-			return i.listArchivedEnds(ctx, execute)
+			return i.listArchivedEnds(ctx, host.execute)
 		},
 	})
 	mux.HandleFunc(bootstrap.NewClusterPath, func(w http.ResponseWriter, _ *http.Request) {

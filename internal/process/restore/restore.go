@@ -93,7 +93,7 @@ type restoration struct {
 // After a dry run the CreatedCluster is nil.
 func CreateFromBackup(ctx context.Context, options Options) (*provision.CreatedCluster, *backup.Report, error) {
 	original := options.Cut.Manifest.Cluster
-	options.Cluster.Original, options.Cluster.KeepsOriginalOIDC = original, options.Cut.KeepTokens
+	options.Cluster.Original = original
 	options.Cluster.PartitionCount, options.Cluster.DedupRetention = original.Placement.PartitionCount, time.Duration(original.DedupRetention)
 	options.Cluster.ReplaceAfter = time.Duration(original.ReplaceAfter)
 	if slices.Contains(options.Cluster.NodeZones, original.PreferredZone) {
@@ -127,6 +127,15 @@ func CreateFromBackup(ctx context.Context, options Options) (*provision.CreatedC
 		if err := archive.CheckBegun(ctx, original.Placement.PartitionCount); err != nil {
 			return nil, nil, fmt.Errorf("%w: %w", backup.ErrArchive, err)
 		}
+	}
+	if options.Cut.KeepTokens && !options.NewArchive {
+		if options.Cut.AccessRecords, err = archive.ReadAccessRecords(ctx, original.ID); err != nil {
+			return nil, nil, fmt.Errorf("%w: list the revoked tokens: %w", backup.ErrArchive, err)
+		}
+	}
+	options.Cluster.KeepsOriginalOIDC = options.Cut.KeepTokens && !options.Cut.AccessRecords.IsIssuerReplaced(original.OIDC)
+	if options.Cut.KeepTokens && !options.Cluster.KeepsOriginalOIDC && original.OIDC.Issuer != "" {
+		slog.Warn("the backup's OIDC issuer has been replaced since, so the restored configs have no oidc section", "issuer", original.OIDC.Issuer)
 	}
 	if len(options.PredecessorURLs) == 0 {
 		options.PredecessorURLs = listPredecessorURLs(ctx, archive, &options)

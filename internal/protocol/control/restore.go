@@ -31,8 +31,9 @@ type RestoreOptions struct {
 	UnixNanos int64
 	// Until, if it is set, is the time at which the Partitions end.
 	Until time.Time
-	// KeepTokens keeps the credentials, although one may have been revoked since.
-	KeepTokens bool
+	// KeepTokens keeps the credentials. RestrictCredential, if it is set, applies what has been withdrawn of each since.
+	KeepTokens         bool
+	RestrictCredential func(*wire.Credential)
 }
 
 // RestoreState prepares a backed-up state for a new cluster, offline. The
@@ -89,6 +90,9 @@ func RestoreState(options RestoreOptions) error {
 	for _, credential := range m.catalog.Credentials {
 		// A rotated one stays listed, so that an old config's token_hash cannot revive it.
 		credential.Revoked = credential.Revoked || credential.CreatedUnixNanos == 0
+		if options.RestrictCredential != nil {
+			options.RestrictCredential(credential)
+		}
 	}
 	m.state.Catalog = wire.Marshal(m.catalog)
 	m.store.Set(stateKey, wire.Marshal(m.state))
