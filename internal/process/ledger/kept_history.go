@@ -57,8 +57,3 @@ func (h *keptHistory) loadSegment(ctx context.Context, fork *corepb.Epoch, epoch
 	}
 	return nil
 }
-
-// getFirstScannedLeaf returns a leaf index that is at or before each segment with entries after fork.ArchivedIndex.
-func getFirstScannedLeaf(fork *corepb.Epoch) uint64 {
-	return getFirstOverlappingLeaf(fork.ArchivedTreeSize)
-}

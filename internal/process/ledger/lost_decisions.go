@@ -8,6 +8,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -71,12 +72,12 @@ func (a *Archive) ListLostDecisions(ctx context.Context, partition group.ID, epo
 		if unixNanos != 0 && unixNanos < sinceUnixNanos {
 			continue
 		}
-		for extent, err := range a.scanSegments(ctx, prefix, getFirstScannedLeaf(fork)) {
-			if err == nil && extent.lastIndex > fork.ArchivedIndex {
+		for extent, err := range a.scanSegmentsAfter(ctx, prefix, Position{fork.ArchivedIndex, fork.ArchivedTreeSize}, math.MaxUint64) {
+			if err == nil {
 				decisions, err = kept.appendLostDecisions(ctx, decisions, extent, fork)
 			}
 			// Damage is a reason to restore to an earlier cut, so it must not prevent that restore's release.
-			if isUndecryptable(err) {
+			if blobstore.IsUndecryptable(err) {
 				decisions = append(decisions, LostDecision{Action: "unreadable", Target: prefix, Time: time.Unix(0, fork.UnixNanos).UTC()})
 			} else if err != nil {
 				return nil, err

@@ -18,9 +18,5 @@ func (a *Archive) IsUnreadableObsoleteRecord(ctx context.Context, name string) b
 		return false
 	}
 	_, err := a.store.Read(ctx, name)
-	return isUndecryptable(err) && !errors.Is(err, blobstore.ErrRetiredKey)
-}
-
-func isUndecryptable(err error) bool {
-	return blobstore.IsUndecryptable(err)
+	return blobstore.IsUndecryptable(err) && !errors.Is(err, blobstore.ErrRetiredKey)
 }

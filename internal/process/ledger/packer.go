@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/core/corepb"
@@ -37,12 +38,16 @@ type PackOptions struct {
 	IncludesNewest bool
 	// AllowsEarlierProtocol omits the check for ErrEarlierProtocol.
 	AllowsEarlierProtocol bool
+	// MinPackAge is how long a pack must have existed, by GetTime, before its segments are deleted. At 0, GetTime may be nil.
+	MinPackAge time.Duration
+	GetTime    func() time.Time
 	// OnPack, if set, receives the totals after each pack, one call at a time.
 	OnPack func(PackReport)
 }
 
 // PackReport counts the packs that every location has been verified to hold, and the segments deleted for them.
-type PackReport struct{ PackCount, SegmentCount int }
+// DeferredPackCount counts the new packs whose segments a later run deletes.
+type PackReport struct{ PackCount, SegmentCount, DeferredPackCount int }
 
 // packer performs one Pack.
 type packer struct {
@@ -183,10 +188,7 @@ func (p *packer) resumePack(ctx context.Context, pack packName, segments []segme
 		}
 	}
 	if len(replaced) > 0 {
-		var content []byte
-		if content, err = p.archive.store.ReadEncoded(ctx, pack.name); err == nil {
-			err = p.replaceSegments(ctx, pack.name, content, replaced)
-		}
+		err = p.replaceSegments(ctx, pack.name, replaced, func() ([]byte, error) { return p.archive.store.ReadEncoded(ctx, pack.name) })
 	}
 	if err != nil {
 		return segments, p.skipUnreadable(err)
@@ -240,15 +242,20 @@ func (p *packer) packSegments(ctx context.Context, segments []segmentLocation) e
 
 func (p *packer) writePack(ctx context.Context, builder *packBuilder) error {
 	name, blocks := builder.finishPack()
-	content, err := p.archive.store.GetLocations()[0].Store.Encode(name, blocks...)
+	return p.replaceSegments(ctx, name, builder.locations, func() ([]byte, error) {
+		return p.archive.store.GetLocations()[0].Store.Encode(name, blocks...)
+	})
+}
+
+// replaceSegments first reads each of segments from the encoded pack, as a restore would.
+func (p *packer) replaceSegments(ctx context.Context, name string, segments []segmentLocation, readContent func() ([]byte, error)) error {
+	if isDeferred, err := p.deferDeletion(ctx, name, readContent); isDeferred || err != nil {
+		return err
+	}
+	content, err := readContent()
 	if err != nil {
 		return err
 	}
-	return p.replaceSegments(ctx, name, content, builder.locations)
-}
-
-// replaceSegments first reads each of segments from content, which is the encoded pack, as a restore would.
-func (p *packer) replaceSegments(ctx context.Context, name string, content []byte, segments []segmentLocation) error {
 	object, err := p.archive.store.GetLocations()[0].Store.VerifyEncoded(name, content)
 	if err != nil {
 		return err
@@ -272,14 +279,22 @@ func (p *packer) replaceSegments(ctx context.Context, name string, content []byt
 		}
 		replacedNames = append(replacedNames, segment.name)
 	}
-	if err := p.archive.store.ReplaceObjects(ctx, replacedNames, name, content); err != nil {
-		return err
+	report := PackReport{PackCount: 1, SegmentCount: len(replacedNames)}
+	if p.MinPackAge > 0 {
+		replacedNames = append(replacedNames, getPackTimeName(name))
 	}
+	if err = p.archive.store.ReplaceObjects(ctx, replacedNames, name, content); err == nil {
+		p.addToReport(report)
+	}
+	return err
+}
+
+func (p *packer) addToReport(added PackReport) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.report.PackCount++
-	if p.report.SegmentCount += len(replacedNames); p.OnPack != nil {
+	p.report.PackCount += added.PackCount
+	p.report.SegmentCount += added.SegmentCount
+	if p.report.DeferredPackCount += added.DeferredPackCount; p.OnPack != nil {
 		p.OnPack(p.report)
 	}
-	return nil
 }

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/nivara-health/quorate/internal/contract/group"
+	"github.com/nivara-health/quorate/internal/process/blobstore"
 )
 
 const recordedDecisionPrefix = "ledger/resolutions/"
@@ -39,7 +40,7 @@ func (a *Archive) listRecordedDecisions(ctx context.Context, partition group.ID,
 			continue
 		}
 		encoded, err := a.store.Read(ctx, name)
-		if err != nil && !isUndecryptable(err) {
+		if err != nil && !blobstore.IsUndecryptable(err) {
 			return nil, fmt.Errorf("read %s: %w", name, err)
 		}
 		var record recordedDecision

@@ -12,7 +12,7 @@ import (
 
 type openObjectFunc func(ctx context.Context, name string) (*quorumstore.Object, error)
 
-// movingSegment is a blockSource that moves to a pack when its segment is missing or undecryptable. It belongs to one goroutine.
+// movingSegment is a blockSource that moves to a pack when its segment is missing or unreadable. It belongs to one goroutine.
 type movingSegment struct {
 	archive  *Archive
 	location segmentLocation
@@ -50,7 +50,7 @@ func (s *movingSegment) useSource(ctx context.Context, use func(blockSource) err
 	if s.current != nil {
 		err = use(s.current)
 	}
-	if !errors.Is(err, blobstore.ErrNotFound) && !blobstore.IsUndecryptable(err) {
+	if !errors.Is(err, blobstore.ErrNotFound) && !isUnreadable(err) {
 		return err
 	}
 	candidates, listErr := s.archive.findPackedSegments(ctx, s.location.epochPrefix, s.location.getDirectoryNumber())

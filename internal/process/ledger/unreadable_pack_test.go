@@ -1,8 +1,11 @@
 package ledger_test
 
 import (
+	"maps"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -106,4 +109,24 @@ func TestVotesUnderADeletedKeyDoNotKeepALocationFromJoining(t *testing.T) {
 	p.requireRepair()
 	require.Contains(t, p.backends[2].CopyObjects(), ledger.FounderPrefix+"original/n1")
 	require.NoError(t, p.maintainer.RepairAll(t.Context()))
+}
+
+// A copier lists the archive, and then reads what it has listed.
+func TestCopyThatOverlapsThePackerMissesNoSegment(t *testing.T) {
+	p, now := newPackablePartition(t), time.Now()
+	expected, options := p.readContent(p.archive), packAll
+	options.MinPackAge, options.GetTime = 12*time.Hour, func() time.Time { return now }
+	for runIndex := range 3 {
+		listedNames := listLedgerNames(p.backends[0])
+		_, err := p.archive.Pack(t.Context(), options)
+		require.NoError(t, err)
+		objects, copied := p.backends[0].CopyObjects(), faultstore.New()
+		maps.DeleteFunc(objects, func(name string, _ []byte) bool { return !slices.Contains(listedNames, name) })
+		copied.ReplaceObjects(objects)
+		require.True(t, equalContents(expected, p.readContent(openNodeLocations(copied))))
+		segmentCount, _ := countObjects(listLedgerNames(p.backends[0]))
+		require.Equal(t, runIndex == 2, segmentCount == 1)
+		now = now.Add(7 * time.Hour)
+	}
+	p.requireOnePack(1)
 }
