@@ -64,7 +64,9 @@ type expiryWorkload struct {
 	// maxFloorOffsetNanos is the greatest floor that the operator has confirmed, less the elapsed time at that request.
 	maxFloorOffsetNanos int64
 	// statementStart is the earliest start of a statement that has no expired key.
-	statementStart    time.Time
+	statementStart time.Time
+	// executedSendCount counts the sends to the versions in sendingCodeHashes, which include those of the purchases.
+	sendingCodeHashes [][]byte
 	executedSendCount uint64
 }
 
@@ -98,6 +100,7 @@ func (e *expiryWorkload) deployClaims() {
 	for _, deployed := range []*compiledModule{earlier, example, changeManifest(example, e.indexes.addClaimIndexes)} {
 		e.codeHashes = append(e.codeHashes, e.waitForSuccess(e.createDeploymentOf(deployed)).CodeHash)
 	}
+	e.sendingCodeHashes = append(e.sendingCodeHashes, e.codeHashes...)
 	for index := range expiringMemberCount {
 		e.runCommand("enroll_member", fmt.Sprintf(`{"member_id":%q,"deductible_cents":0,"coinsurance_percent":0,"out_of_pocket_max_cents":0,
 			"coverage_start":"2025-01-01","coverage_end":"2027-12-31"}`, formatExpiringMember(index)))

@@ -55,7 +55,7 @@ func parseClaimPayout(body []byte) *claimPayout {
 // verifyExpiryInvariants follows each entry: no clock has moved a floor, and every unfinished payout has its claim's row.
 func (e *expiryWorkload) verifyExpiryInvariants(status *wire.PartitionStatus, store kv.Store) {
 	for _, expiry := range status.Expiries {
-		e.require(expiry.FloorUnixNanos <= e.maxFloorOffsetNanos+int64(e.GetElapsed()),
+		e.require(expiry.Module != claimsModule || expiry.FloorUnixNanos <= e.maxFloorOffsetNanos+int64(e.GetElapsed()),
 			"expiry: the floor of partition %d has risen faster than time, to %s", status.Partition, time.Unix(0, expiry.FloorUnixNanos).UTC())
 	}
 	if len(status.Expiries) == 0 {
@@ -85,7 +85,7 @@ func (e *expiryWorkload) verifyExpiryInvariants(status *wire.PartitionStatus, st
 // recordLeaf counts the sends by which the claims module reports its lost claims.
 func (e *expiryWorkload) recordLeaf(leaf *audit.Leaf) {
 	isOwnCode := func(codeHash []byte) bool { return bytes.Equal(codeHash, leaf.CodeHash[:]) }
-	if leaf.Kind == audit.KindCommand && state.IsSent(leaf.CommandID[:]) && slices.ContainsFunc(e.codeHashes, isOwnCode) {
+	if leaf.Kind == audit.KindCommand && state.IsSent(leaf.CommandID[:]) && slices.ContainsFunc(e.sendingCodeHashes, isOwnCode) {
 		e.executedSendCount++
 	}
 }

@@ -36,6 +36,7 @@ func ListCounterNames() []string {
 	names = append(names, counterLostTransfer, counterLostOverridden, counterEntryTruncated, counterReservationUnreleased)
 	names = append(append(names, listProcedureCounterNames()...), locationCounterNames...)
 	names = append(names, listRegionCounterNames()...)
+	names = append(names, purchaseCounterNames...)
 	names = append(append(names, expiryCounterNames...), achCounterNames...)
 	names = append(names, indexCounterNames...)
 	names = append(names, jobCounterNames...)

@@ -94,7 +94,9 @@ func (s *simulation) startFeedConsumers() {
 		if active := catalog.GetVersion(module.ActiveCodeHash); active != nil {
 			for _, entityType := range active.Manifest.EntityTypes {
 				for _, table := range entityType.Tables {
-					tables = append(tables, &wire.ExportedTable{EntityType: entityType.Name, Name: table.Name})
+					if table.Name != appealsTable { // No export can name it while a version without it is active.
+						tables = append(tables, &wire.ExportedTable{EntityType: entityType.Name, Name: table.Name})
+					}
 				}
 			}
 		}

@@ -93,7 +93,7 @@ func (s *simulation) createCluster(protocolVersion uint32) {
 		ListURL: drawElement(s.random, "simulated", ""), BulkURL: drawElement(s.random, "simulated", ""),
 		FirstProtocolScope: simgateway.DefaultScope,
 	}
-	if isACHSeed(s.seed) {
+	if isACHSeed(s.seed) || isPurchaseSeed(s.seed) {
 		gateway.LookupURL = "simulated" // Events need it.
 	}
 	s.gateway.Bank.Settings = getHealthyGatewaySettings()
@@ -117,6 +117,9 @@ func (s *simulation) createCluster(protocolVersion uint32) {
 		nodeCount = s.placeRegions()
 	}
 	s.placeEntities()
+	if isPurchaseSeed(s.seed) {
+		s.purchases.placePurchaseEntities()
+	}
 	if isExpirySeed(s.seed) {
 		s.expiry.placeExpiringEntities()
 	}

@@ -44,7 +44,8 @@ func BuildModule(ctx context.Context, directory string) (*Module, error) {
 	m, root := &Module{loader: sandbox.NewLoader(sandbox.Options{})}, filepath.Join(directory, "..", "..", "..")
 	directories := []string{directory, filepath.Join(root, transferload.TransfersDirectory), filepath.Join(root, transferload.StatementsDirectory),
 		filepath.Join(root, nondeterministicDirectory), filepath.Join(root, nightlyDirectory), filepath.Join(root, achDirectory),
-		filepath.Join(root, referenceload.ModuleDirectory), filepath.Join(root, claimsDirectory), filepath.Join(root, billingDirectory), filepath.Join(root, ticketsDirectory)}
+		filepath.Join(root, referenceload.ModuleDirectory), filepath.Join(root, claimsDirectory), filepath.Join(root, billingDirectory), filepath.Join(root, ticketsDirectory),
+		filepath.Join(root, purchasesDirectory)}
 	for _, name := range callload.ModuleNames {
 		directories = append(directories, filepath.Join(root, callload.Directory, name))
 	}

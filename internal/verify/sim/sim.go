@@ -99,6 +99,7 @@ type simulation struct {
 	calls     *callWorkload
 	reference *referenceWorkload
 	expiry    *expiryWorkload
+	purchases *purchaseWorkload
 	jobs      *jobWorkload
 	indexes   *indexWorkload
 	ach       *achWorkload
@@ -124,6 +125,7 @@ func newSimulation(module *Module, seed uint64, logOutput io.Writer) *simulation
 	s.release, s.verifier = newReleaseHistory(s), &verifier{simulation: s, attemptCommands: map[attemptKey][]byte{}}
 	s.reference, s.outputs = &referenceWorkload{simulation: s}, &outputHistory{simulation: s}
 	s.expiry = &expiryWorkload{simulation: s, statementStart: time.Date(2000, time.January, 1, 0, 0, 0, 0, time.UTC)}
+	s.purchases = &purchaseWorkload{simulation: s}
 	s.ach = &achWorkload{simulation: s}
 	s.indexes = &indexWorkload{simulation: s}
 	s.jobs = &jobWorkload{simulation: s}
@@ -151,6 +153,9 @@ func Run(module *Module, seed uint64, logOutput io.Writer) (result Result) {
 	if isExpirySeed(seed) {
 		s.expiry.deployClaims()
 	}
+	if isPurchaseSeed(seed) {
+		s.purchases.deployPurchases()
+	}
 	if isIndexSeed(seed) {
 		s.indexes.deployTickets()
 	}
@@ -174,6 +179,9 @@ func Run(module *Module, seed uint64, logOutput io.Writer) (result Result) {
 	}
 	if isExpirySeed(seed) {
 		s.expiry.startExpiringClaims()
+	}
+	if isPurchaseSeed(seed) {
+		s.purchases.startPurchases()
 	}
 	if isIndexSeed(seed) {
 		s.indexes.startTickets()

@@ -42,6 +42,7 @@ func (v *verifier) verifyPromises() {
 	if !isHalted {
 		v.requireService()
 		v.jobs.finishJobs()
+		v.purchases.finishTimers()
 		if v.hasProcedures {
 			v.operator.decideAfterAcknowledgements()
 		}
@@ -89,6 +90,7 @@ func (v *verifier) verifyPromises() {
 	v.ach.verifyTransfers()
 	v.jobs.verifyJobs()
 	v.expiry.verifyExpiry()
+	v.purchases.verifyPurchases()
 	v.indexes.verifyIndexes()
 }
 
@@ -138,7 +140,7 @@ func (v *verifier) readAuditTree(status *wire.PartitionStatus, claimsByID map[st
 func (v *verifier) verifyGatewayLog(isHalted bool) {
 	for _, call := range v.gateway.Log.Calls {
 		if call.Method != http.MethodPost || parseNightlyTransfer(call.Body) != nil || parseRefund(call.Body) != nil || parseChargePayment(call.Body) != nil || parseClaimPayout(call.Body) != nil ||
-			parseTransferID(call.Body) != "" {
+			parseTransferID(call.Body) != "" || isPurchasePayment(call.Body) {
 			continue
 		}
 		var body struct {
