@@ -12,6 +12,8 @@ refuses a duplicate, the provider's row takes the bank's answer, and the key tel
 | The provider's row, before the answer | The callback books the payout as a reissue. |
 | The key | Matching books an old payment as lost, and so as an overpayment that never happened. |
 
+[Checked expiry](checked-expiry.md) replaces steps 4 to 7 from protocol 5.
+
 ## The argument
 
 This was written before the code. `F(p)` is the floor of a module on partition `p`. A claim's **time** is the end of the latest service date of any of its revisions.

@@ -29,7 +29,7 @@ type ExpiringRow[Row any] struct {
 type ExpiryDecision struct {
 	// Keep leaves the row for the next pass.
 	Keep bool `quorate:"1,keep"`
-	// Dependents are at most 16 rows of any entities, which are deleted with the row or soon after it. No handler may write one in between.
+	// Dependents are at most 16 rows of any entities, which are deleted with the row or soon after it. One that is written in between stays.
 	Dependents []DependentRow `quorate:"2,dependents"`
 }
 
@@ -38,24 +38,24 @@ type DependentRow struct {
 	Entity string `quorate:"1,entity"`
 	Table  string `quorate:"2,table"`
 	Key    string `quorate:"3,key"`
-	// NeedsCheck offers the row to the expiry handler of its own table first, which costs a read. That handler
+	// NeedsCheck offers the row to the expiry handler of its own table first. That handler
 	// can keep it, and is then asked in each pass. It can name no further dependents.
 	NeedsCheck bool `quorate:"4,needs_check"`
 }
 
-// NameDependent names a row for [ExpiryDecision.Dependents].
+// NameDependent names a row for [ExpiryDecision.Dependents]. The row stays unless the table has an [Table.ExpiryHandler].
 func (t *Table[Row]) NameDependent(entityID, key string) DependentRow {
 	return DependentRow{Entity: t.compiled.EntityPrefix + entityID, Table: t.compiled.Name, Key: key}
 }
 
 // ExpiryHandler lets the rows of the table expire, once an operator has given the module a retention. List it in
-// [Module.Handlers]. From its deployment on, every version of the module needs an expiry handler.
+// [Module.Handlers]. From its deployment on, every version of the module that has the table needs one for it.
 //
 // timeField names a top-level int64 field of Row, as in its tag, that holds Unix seconds. Set it in every new row.
 // The runtime offers each row whose time is below [Context.GetExpiryFloor] to function, and deletes it unless that keeps it
-// or fails. If timeField is empty, rows are offered only as checked dependents.
+// or fails. If timeField is empty, rows expire only as dependents, and only checked ones are offered.
 //
-// function may only read, and only the row's entity. It must keep a row that the callback of an unfinished intent needs.
+// function may only read, and only the row's entity. The runtime keeps the rows that the entity's unfinished intents await.
 func (t *Table[Row]) ExpiryHandler(name, timeField string, function func(*Context, ExpiringRow[Row]) (ExpiryDecision, error)) Handler {
 	requestPlan, err := codec.NewPlan(reflect.TypeFor[guest.ExpiryRequest]())
 	resultPlan, resultErr := codec.NewPlan(reflect.TypeFor[ExpiryDecision]())

@@ -47,8 +47,8 @@ type Module struct {
 	// Required lists permanent names of this version, written as in Dropped, without which an earlier version
 	// would misread or corrupt its data. Once it has been deployed, a rollback to a version that lacks one is refused.
 	Required []string
-	// ExpiringEffectKeys lists the entity types that forget an effect key once the expiry floor has passed the time of its
-	// result. The gateway may remember it, so never emit its business key again: add the row's time to those that can recur.
+	// ExpiringEffectKeys lists the entity types that forget a business key which ends with a date, YYYY-MM-DD, once the expiry
+	// floor has passed that date and the time of its result. Emitting such a key with a date below the floor fails.
 	ExpiringEffectKeys []*EntityType
 }
 

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/nivara-health/quorate/client"
+	"github.com/nivara-health/quorate/internal/library/version"
 )
 
 const (
@@ -96,8 +97,16 @@ func (f *clientFlags) applyExpirySetting(ctx context.Context, module string, set
 			return fmt.Errorf("%d of %d partitions have not confirmed the setting, and the command is safe to repeat: %w", len(failures), len(status.Partitions), failures[0])
 		}
 		fmt.Printf("%d partitions %s.\n", len(status.Partitions), outcome)
+		printPassDelay(ctx, clusterClient)
 		return nil
 	})
+}
+
+// printPassDelay explains why no row is deleted during an upgrade.
+func printPassDelay(ctx context.Context, cluster *client.Client) {
+	if process, err := cluster.GetProcess(ctx, ""); err == nil && !version.CheckedExpiry.AppliesAt(process.ProtocolVersion) {
+		fmt.Println("Passes wait for 'quorate cluster finalize-upgrade'.")
+	}
 }
 
 type expiryStatusCommand struct {
@@ -132,6 +141,7 @@ func (c *expiryStatusCommand) Run(ctx context.Context) error {
 			}
 		case len(expiries) > 0:
 			err = errors.Join(err, printExpiryTable(expiries))
+			printPassDelay(ctx, clusterClient)
 		case err == nil:
 			fmt.Println("No module has a retention, so no row expires.")
 		}

@@ -103,6 +103,16 @@ func TestClaimExpiresByTheLatestDateOfAnyRevision(t *testing.T) {
 	require.Equal(t, 2, f.expireBefore("2027-09-02"))
 }
 
+func TestIncreaseIsRefusedOnceTheDateOfItsKeyIsBelowTheFloor(t *testing.T) {
+	f := newSettledClaimFixture(t)
+	f.expireBefore("2027-07-01")
+	f.submitClaim(newDatedClaim("C2", "2027-07-01", 100))
+	f.replaceClaim(newDatedClaim("C2", "2027-08-01", 150))
+	f.expireBefore("2027-07-02")
+	requireRejection[adjudication.Result](f, "filing_limit", "replace_claim", newDatedClaim("C2", "2027-08-01", 200))
+	f.replaceClaim(newDatedClaim("C2", "2027-08-01", 120))
+}
+
 func TestClaimOfAnEarlierReleaseExpiresAfterAnyDateThatItCanHave(t *testing.T) {
 	f := newFixture(t, newPlan(0, 0, 0))
 	f.SetTime(f.parseDate("2027-06-14").Add(23 * time.Hour))

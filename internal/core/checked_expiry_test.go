@@ -144,6 +144,31 @@ func TestDependentWaitsForAVersionThatCanJudgeIt(t *testing.T) {
 	}
 }
 
+func TestDependentExpiresOnlyOnceItsTableBarsEarlierVersions(t *testing.T) {
+	c := newExpiringCluster(t)
+	c.putRow("a/1", "claim", oldUnixSeconds, "a/2/notes")
+	addNotes := func(manifest *wire.Manifest) {
+		tables := &manifest.EntityTypes[0].Tables
+		*tables = append(*tables, &wire.Table{Name: "notes"})
+	}
+	c.deployArtifact(c.changeExpiringArtifact(addNotes))
+	noteKey := []byte("raccount:a/2\x00notes\x00claim")
+	c.run("put:a/2/notes:claim:1", "a/2")
+	c.setRetention(rowRetention, 0)
+	c.runPass(0)
+	require.NotNil(t, c.partitions[0].store.Get(noteKey))
+	require.EqualValues(t, 1, c.getExpiry(0).FailedRowCount)
+
+	c.deployArtifact(c.changeExpiringArtifact(func(manifest *wire.Manifest) {
+		addNotes(manifest)
+		manifest.Expiries = append(manifest.Expiries, &wire.TableExpiry{EntityType: "account", Table: "notes", Handler: "expire"})
+	}))
+	c.runPass(0)
+	require.Nil(t, c.partitions[0].store.Get(noteKey))
+	c.deployArtifact(c.changeExpiringArtifact(addNotes)) // The control group has lost its catalog.
+	require.Contains(t, c.execute(c.newCommand("echo:x", "a/2")).Record.Rejection.GetMessage(), "rows of table account/notes may have expired")
+}
+
 func TestUpgradeKeepsTheUncheckedDependentsOfProtocol4(t *testing.T) {
 	c := expiringCluster{newTestClusterAtVersion(t, version.Fourth, 0, 1)}
 	c.deployArtifact(coretest.NewExpiringArtifact(1))
@@ -253,6 +278,26 @@ func TestDependentStaysWhileItsEntityAwaitsAPayment(t *testing.T) {
 	c.reportResult(1, c.listIntents(1, true)[0], wire.EffectOutcome_EFFECT_OUTCOME_APPLIED)
 	c.runPass(1)
 	require.False(t, c.hasRow("b/1", "claim"))
+}
+
+func TestKeptDependentStaysWhileThePaymentThatEndsItIsUnfinished(t *testing.T) {
+	// The row's own time is far ahead, as if its table had no time field.
+	update := fmt.Sprintf("date:b/1:claim:%d", 2*startUnixSeconds)
+	for script, delay := range map[string]time.Duration{"get:b/1:claim": 0, update: 2 * rowRetention} {
+		c := newExpiringCluster(t)
+		c.putRow("a/1", "claim", oldUnixSeconds, "?b/1")
+		c.run(update+" put:b/1:keep:1", "b/1")
+		c.setRetention(rowRetention, 0, 1)
+		c.runPass(0)
+		c.deliverAll()
+		c.advanceTime(delay)
+		c.run(script+" delete:b/1:keep emit:b/1:appeal", "b/1")
+		c.runPass(1)
+		require.True(t, c.hasRow("b/1", "claim"), script)
+		c.reportResult(1, c.listIntents(1, true)[0], wire.EffectOutcome_EFFECT_OUTCOME_APPLIED)
+		c.runPass(1)
+		require.False(t, c.hasRow("b/1", "claim"), script)
+	}
 }
 
 func TestRowsOfAPayeeThatAlwaysAwaitsAPaymentExpire(t *testing.T) {

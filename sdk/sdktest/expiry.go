@@ -123,8 +123,8 @@ func (h *Harness) offerRow(address rowAddress) (decision sdk.ExpiryDecision) {
 		if h.program.FindTable(entityType, dependent.Table) == nil || validateEntity(dependent.Entity) != nil || len(dependent.Key) > sdk.MaxKeyBytes {
 			h.t.Fatalf("sdktest: expiry handler %q names a dependent in table %q that is no valid row of the module", handler.Name, dependent.Table)
 		}
-		if dependent.NeedsCheck && h.findExpiry(rowAddress{dependent.Entity, dependent.Table, dependent.Key}) == nil {
-			h.t.Fatalf("sdktest: expiry handler %q names a dependent with NeedsCheck in table %q, which has no expiry handler", handler.Name, dependent.Table)
+		if h.findExpiry(rowAddress{dependent.Entity, dependent.Table, dependent.Key}) == nil {
+			h.t.Fatalf("sdktest: expiry handler %q names a dependent in table %q, which has no expiry handler; declare one with an empty time field", handler.Name, dependent.Table)
 		}
 	}
 	return decision

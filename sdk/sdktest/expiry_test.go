@@ -22,7 +22,9 @@ func TestHarnessExpiresRowsAndTheirDependents(t *testing.T) {
 	expireVisit := func(_ *sdk.Context, expiring sdk.ExpiringRow[visit]) (sdk.ExpiryDecision, error) {
 		return sdk.ExpiryDecision{Keep: expiring.Row.Note == "keep", Dependents: []sdk.DependentRow{copies.NameDependent("other", expiring.Key)}}, nil
 	}
-	module := &sdk.Module{Name: "visits", EntityTypes: []*sdk.EntityType{site}, Handlers: []sdk.Handler{visits.ExpiryHandler("expire", "unix_seconds", expireVisit)}}
+	module := &sdk.Module{Name: "visits", EntityTypes: []*sdk.EntityType{site}, Handlers: []sdk.Handler{
+		visits.ExpiryHandler("expire", "unix_seconds", expireVisit), copies.ExpiryHandler("expire_copy", "", expireVisit),
+	}}
 	harness := sdktest.New(t, module)
 	harness.SetTime(time.Unix(300, 0))
 	require.NoError(t, harness.Run(func(ctx *sdk.Context) error {
@@ -42,7 +44,27 @@ func TestHarnessExpiresRowsAndTheirDependents(t *testing.T) {
 		return nil
 	}))
 
-	module.Handlers = append(module.Handlers, copies.ExpiryHandler("expire_copy", "note", expireVisit))
+	module.Handlers[1] = copies.ExpiryHandler("expire_copy", "note", expireVisit)
 	_, err := module.Compile()
 	require.ErrorContains(t, err, `time field "note" is not a top-level int64 field`)
+}
+
+func TestHarnessRefusesAKeyWhoseDateIsBelowTheFloor(t *testing.T) {
+	site := sdk.NewEntityType("site")
+	visits, fees := sdk.NewTable[visit](site, "visits"), sdk.NewEffect[sdk.Empty](site, "fee", "bank")
+	expire := func(*sdk.Context, sdk.ExpiringRow[visit]) (sdk.ExpiryDecision, error) {
+		return sdk.ExpiryDecision{}, nil
+	}
+	harness := sdktest.New(t, &sdk.Module{
+		Name: "visits", EntityTypes: []*sdk.EntityType{site}, ExpiringEffectKeys: []*sdk.EntityType{site},
+		Handlers: []sdk.Handler{visits.ExpiryHandler("expire", "unix_seconds", expire)},
+	})
+	harness.RaiseExpiryFloor(time.Date(2027, time.March, 2, 0, 0, 0, 0, time.UTC))
+	for key, isRefused := range map[string]bool{"a/2027-03-01": true, "2027-03-01": true, "a/2027-03-02": false, "2027-03-01/a": false, "a/2027-02-30": false, "": false} {
+		err := harness.Run(func(ctx *sdk.Context) error {
+			fees.Emit(ctx, "first", key, sdk.Empty{})
+			return nil
+		})
+		require.Equal(t, isRefused, err != nil, "key %q: %v", key, err)
+	}
 }

@@ -17,6 +17,7 @@ import (
 
 	"github.com/nivara-health/quorate/internal/contract/execution"
 	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/core/runner"
 	"github.com/nivara-health/quorate/internal/process/sandbox"
 	"github.com/nivara-health/quorate/sdk/sdktest/recording"
 )
@@ -206,6 +207,9 @@ func (r *replayer) replayInvocation(recorded *recording.Invocation) error {
 	invocation.HandlerIndex = slices.IndexFunc(r.manifest.Handlers, func(handler *wire.Handler) bool {
 		return handler.Name == recorded.HandlerName
 	})
+	if slices.ContainsFunc(r.manifest.Expiries, func(expiry *wire.TableExpiry) bool { return expiry.Handler == recorded.HandlerName }) {
+		invocation.FuelLimit = runner.ShortRunFuel
+	}
 	copy(invocation.Seed[:], recorded.Seed)
 	copy(invocation.CommandID[:], recorded.CommandID)
 	host := &replayHost{remaining: recorded.Calls}

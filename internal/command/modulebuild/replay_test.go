@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -81,6 +82,26 @@ func TestBuildRefusesWhatPassesOnlyOutsideTheSandbox(t *testing.T) {
 			require.ErrorContains(t, err, test.expected)
 		})
 	}
+}
+
+func TestBuildGivesAnExpiryHandlerItsFuelLimit(t *testing.T) {
+	t.Parallel()
+	directory := writeKeyedModule(t, "crypto/sha256", `var _ = func() bool {
+		module.Handlers = append(module.Handlers, notes.ExpiryHandler("expire", "time", func(*sdk.Context, sdk.ExpiringRow[Note]) (sdk.ExpiryDecision, error) {
+			return sdk.ExpiryDecision{Keep: sha256.Sum256(make([]byte, 1<<20))[0] == 0}, nil
+		}))
+		return true
+	}()
+	type Note struct {
+		sdk.UnknownFields
+		Time int64 "quorate:\"1,time\""
+	}
+	var notes = sdk.NewTable[Note](owner, "notes")`, `notes.Put(ctx, "a", "n", Note{Time: 1}); return "k"`)
+	writeSource(t, directory, "main_test.go", strings.NewReplacer(
+		`"testing"`, `"testing"; "time"`, "\n}\n", "\nharness.RaiseExpiryFloor(time.Unix(2, 0)); harness.ExpireRows()\n}\n").Replace(keyedTestSource))
+	_, _, err := BuildAndReplayTests(t.Context(), directory)
+	require.ErrorContains(t, err, "handler expire")
+	require.ErrorContains(t, err, "fuel_exhausted")
 }
 
 func TestTimeZonesAndContextValuesAreEqualInTheSandbox(t *testing.T) {

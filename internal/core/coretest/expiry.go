@@ -3,6 +3,7 @@ package coretest
 // The version of NewExpiringArtifact has one more step, "date:ID:KEY:SECONDS:ACTION", which stores a row with a time,
 // and $floor stands for the expiry floor. Its expiry handler keeps a row while the entity has row "keep". Otherwise,
 // ACTION is empty, "fail", "write", "loop", or the ID of an entity whose row KEY is a dependent, with "?" first for a check.
+// An ID that ends with "/notes" selects the table of that name.
 
 import (
 	"strconv"
@@ -68,7 +69,8 @@ func runExpiryHandler(invocation *execution.Invocation, host execution.Host) (ou
 	case "loop":
 		outcome.Rejection, outcome.ConsumedFuel = &wire.Rejection{Code: execution.RejectionFuelExhausted}, invocation.FuelLimit
 	default:
-		decision.Dependents = []*wire.DependentRow{{Entity: entityType + ":" + entityID, Table: string(table), Key: request.Key, NeedsCheck: needsCheck}}
+		dependent, tableName := resolveTable(entityID)
+		decision.Dependents = []*wire.DependentRow{{Entity: string(dependent), Table: string(tableName), Key: request.Key, NeedsCheck: needsCheck}}
 	}
 	outcome.Result = wire.Marshal(decision)
 	return outcome, err

@@ -33,5 +33,8 @@ func resolveTable(entityID string) (entity, tableName []byte) {
 	if name, isReference := strings.CutPrefix(entityID, "@"); isReference {
 		return []byte(placement.FormatEntity(name, schema.ReferenceEntityID)), []byte(schema.ReferenceTableName)
 	}
+	if owner, isNote := strings.CutSuffix(entityID, "/notes"); isNote {
+		return []byte(placement.FormatEntity(entityType, owner)), []byte("notes")
+	}
 	return []byte(placement.FormatEntity(entityType, entityID)), table
 }

@@ -115,12 +115,11 @@ func (d *deletion) offerRow(key, stored []byte) *wire.ExpiryDecision {
 	return decision
 }
 
-// isInvalidDependent confines a handler to the tables of its module, and to the checks that it has.
+// isInvalidDependent confines a handler to the tables of its module.
 func (d *deletion) isInvalidDependent(row *wire.DependentRow) bool {
 	entityType, entityID := placement.ParseEntity(row.Entity)
 	table := d.version.GetTables(entityType)[row.Table]
-	return table == nil || table.Kind == wire.TableKind_TABLE_KIND_REFERENCE || placement.ValidateEntityID(entityID) != nil || len(row.Key) > limits.MaxKeyBytes ||
-		d.isChecked && row.NeedsCheck && d.version.FindExpiry(entityType, row.Table) == nil
+	return table == nil || table.Kind == wire.TableKind_TABLE_KIND_REFERENCE || placement.ValidateEntityID(entityID) != nil || len(row.Key) > limits.MaxKeyBytes
 }
 
 // isUnreachable keeps the channel to a partition that is down from growing by a message for each step.
@@ -181,20 +180,37 @@ func (d *deletion) deleteOwner(owner *corepb.ExpiringOwner) {
 	}
 }
 
-// tryDeleteDependent reports whether the row of mark, whose owner has been deleted, is gone.
+// tryDeleteDependent reports whether the row of mark, whose owner has been deleted, is gone. Otherwise it may change mark.
 func (d *deletion) tryDeleteDependent(mark *corepb.DependentMark) bool {
 	row, key := mark.Row, makeRowKey(mark.Row)
 	stored := d.base.Store.Get(key)
 	if stored == nil {
 		return true
 	}
-	entityType, _ := placement.ParseEntity(row.Entity)
-	if d.version == nil || d.version.GetTables(entityType)[row.Table] == nil || d.isBudgetSpent() || d.isInUse(row.Entity, mark.UnixSeconds) ||
-		row.NeedsCheck && !(d.hasFuel() && d.checkDependent(key, stored)) {
+	if !d.canExpireTable(row) || d.isBudgetSpent() || d.isInUse(row.Entity, mark.UnixSeconds) ||
+		row.NeedsCheck && !d.hasFuel() {
+		return false
+	}
+	if row.NeedsCheck && !d.checkDependent(key, stored) {
+		d.renewMark(mark)
 		return false
 	}
 	d.deleteDependent(key)
 	return true
+}
+
+// canExpireTable requires an expiry handler of the table of row, also if nothing calls it. Only that declaration bars the versions
+// that rely on the table's rows.
+func (d *deletion) canExpireTable(row *wire.DependentRow) bool {
+	entityType, _ := placement.ParseEntity(row.Entity)
+	if d.version == nil || d.version.GetTables(entityType)[row.Table] == nil {
+		return false
+	}
+	if d.version.FindExpiry(entityType, row.Table) == nil {
+		d.expiry.FailedRowCount++
+		return false
+	}
+	return slices.Contains(d.expiry.ExpiringNames, schema.FormatTableName(entityType, row.Table))
 }
 
 // checkDependent reports whether the handler of its own table lets the dependent under key expire.

@@ -42,10 +42,21 @@ func (s *Sweeper) InvalidateMark(write *corepb.Row) {
 		if expiry.MarkCount == 0 {
 			continue
 		}
-		if mark := s.readMark(expiry, write.Key); mark != nil && (len(write.Value) == 0 || !mark.Row.GetNeedsCheck()) {
+		switch mark := s.readMark(expiry, write.Key); {
+		case mark == nil:
+		case len(write.Value) == 0 || !mark.Row.GetNeedsCheck():
 			s.removeMark(expiry, write.Key)
+		default:
+			s.renewMark(mark)
+			// The value of write may be in the buffer of WriteRecord.
+			s.base.Store.Set(makeDependentKey(expiry, markKind, write.Key), wire.Marshal(mark))
 		}
 	}
+}
+
+// renewMark gives the present time to a checked dependent that is still in use, so that the payments of the present await it.
+func (s *Sweeper) renewMark(mark *corepb.DependentMark) {
+	mark.UnixSeconds = max(mark.UnixSeconds, s.base.Metadata.LogUnixNanos/state.NanosPerSecond)
 }
 
 // markRow adds named to the mark of its row, which must exist, and returns the serial.
@@ -87,5 +98,9 @@ func (d *deletion) tryDeleteStoredDependent(record *corepb.Row) bool {
 	}
 	mark := &corepb.DependentMark{}
 	d.base.Store.DecodeRecord(record.Key, record.Value, mark)
-	return !mark.IsDue || d.tryDeleteDependent(mark)
+	if !mark.IsDue || d.tryDeleteDependent(mark) {
+		return true
+	}
+	d.storeMark(mark)
+	return false
 }

@@ -52,11 +52,11 @@ func (m *Module) FindExpiry(entityType, table string) *TableExpiry {
 	return nil
 }
 
-// ListExpiringNames returns, in order, "TYPE/TABLE" for each table with an expiry handler, and the FormatEffectKeyName of each
+// ListExpiringNames returns, in order, the FormatTableName of each table with an expiry handler, and the FormatEffectKeyName of each
 // entity type whose effect keys expire.
 func (m *Module) ListExpiringNames() (names []string) {
 	for _, expiry := range m.expiries {
-		names = append(names, expiry.EntityType+"/"+expiry.Table)
+		names = append(names, FormatTableName(expiry.EntityType, expiry.Table))
 	}
 	for _, entityType := range m.Manifest.ExpiringKeyTypes {
 		if m.HasExpiringKeys(entityType) {
@@ -66,6 +66,9 @@ func (m *Module) ListExpiringNames() (names []string) {
 	slices.Sort(names)
 	return slices.Compact(names)
 }
+
+// FormatTableName returns the expiring name of a table.
+func FormatTableName(entityType, table string) string { return entityType + "/" + table }
 
 // FormatEffectKeyName returns the expiring name of the effect keys of entityType.
 func FormatEffectKeyName(entityType string) string { return entityType + "/" }

@@ -12,6 +12,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/coretest"
 	"github.com/nivara-health/quorate/internal/core/expiry"
+	"github.com/nivara-health/quorate/internal/library/version"
 	"github.com/nivara-health/quorate/internal/protocol/matching"
 )
 
@@ -77,6 +78,21 @@ func TestIdleLeaderExpiresRowsExceptDuringAPaymentHold(t *testing.T) {
 	c.startMatcher()
 	c.RunFor(time.Minute)
 	require.EqualValues(t, 2, c.getExpiry().ExpiredRowCount)
+}
+
+func TestNoPassRunsUntilTheUpgradeIsFinalized(t *testing.T) {
+	c := newTestClusterAtVersion(t, 1, 1, 3, version.Fourth)
+	leader, artifact := c.groups[0].getLeader(), coretest.NewExpiringArtifact(1)
+	codeHash, setting := execution.ComputeCodeHash(artifact), coretest.NewExpirySetting(int64(time.Second), math.MaxInt64)
+	setting.OperationId = coretest.MakeID(c.GetUnixNanos(), 1000)
+	leader.call(&wire.Request{Operation: &wire.Request_StageModule{StageModule: &wire.StageModule{CompressedArtifact: execution.CompressArtifact(artifact), CodeHash: codeHash[:]}}})
+	leader.call(&wire.Request{Operation: &wire.Request_ActivateModule{ActivateModule: &wire.ActivateModule{CodeHash: codeHash[:], ControlEpoch: 2}}})
+	leader.call(&wire.Request{Operation: &wire.Request_EffectOperation{EffectOperation: setting}})
+	c.RunFor(5 * time.Second)
+	require.Zero(t, leader.machine.GetStatus().Expiries[0].StepCount)
+	c.protocolVersion = version.Fifth
+	c.RunFor(5 * time.Second)
+	require.NotZero(t, leader.machine.GetStatus().Expiries[0].PassCount)
 }
 
 func TestHoldReadsNoRowsUnlessAKeyIsMissing(t *testing.T) {

@@ -197,6 +197,10 @@ func expirePurchase(_ *sdk.Context, expiring sdk.ExpiringRow[purchase]) (decisio
 	return decision, nil
 }
 
+func expireShipment(*sdk.Context, sdk.ExpiringRow[marker]) (sdk.ExpiryDecision, error) {
+	return sdk.ExpiryDecision{}, nil
+}
+
 func checkAppeal(_ *sdk.Context, expiring sdk.ExpiringRow[appeal]) (sdk.ExpiryDecision, error) {
 	return sdk.ExpiryDecision{Keep: expiring.Row.IsOpen}, nil
 }
@@ -218,6 +222,7 @@ func init() {
 			credits.OnUpdate("record_credit", sdk.Settlement{LookupAfter: 5 * time.Second, ReturnPeriod: 5 * time.Second}, recordCredit),
 			drafts.ExpiryHandler("expire_draft", "issued_unix_seconds", expirePurchase),
 			purchases.ExpiryHandler("expire_purchase", "issued_unix_seconds", expirePurchase),
+			shipments.ExpiryHandler("expire_shipment", "", expireShipment),
 			appeals.ExpiryHandler("check_appeal", "", checkAppeal),
 		},
 	})
