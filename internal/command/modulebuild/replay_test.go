@@ -88,7 +88,7 @@ func TestBuildGivesAnExpiryHandlerItsFuelLimit(t *testing.T) {
 	t.Parallel()
 	directory := writeKeyedModule(t, "crypto/sha256", `var _ = func() bool {
 		module.Handlers = append(module.Handlers, notes.ExpiryHandler("expire", "time", func(*sdk.Context, sdk.ExpiringRow[Note]) (sdk.ExpiryDecision, error) {
-			return sdk.ExpiryDecision{Keep: sha256.Sum256(make([]byte, 1<<20))[0] == 0}, nil
+			return sdk.ExpiryDecision{Keep: sha256.Sum256(make([]byte, 1<<17))[0] == 0}, nil
 		}))
 		return true
 	}()
