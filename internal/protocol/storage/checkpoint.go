@@ -1,6 +1,8 @@
 package storage
 
 import (
+	"errors"
+	"math"
 	"sync/atomic"
 
 	"github.com/nivara-health/quorate/internal/contract/group"
@@ -32,24 +34,29 @@ func (c *checkpoint) writeBatch(store *Store, id group.ID, next summary) (summar
 	prefix, limits := newStatePrefix(id, c.marker.generation), &store.limits
 	changes := changeCollector{
 		store: store, prefix: prefix, checkpoint: c, summary: &next, files: c.segments.CompareWith(next.segments), lastLedgerKeys: map[byte][]byte{},
-		redo: next.redo.newWriter(limits.HistoryBlockBytes), undo: next.undo.newWriter(limits.HistoryBlockBytes),
+		redo: next.redo.newWriter(store, prefix, redoTag, math.MaxUint64), undo: next.undo.newWriter(store, prefix, undoTag, uint64(limits.HistoryBytes)),
 	}
+	defer changes.redo.discardBlocks()
+	defer changes.undo.discardBlocks()
 	if err := changes.collectChanges(); err != nil {
 		return next, store.recordFault(err)
 	}
 	next.marker, next.segments = c.marker, c.segments
 	// Changes that outgrow half the state save a backup little. A size that is not known may be negative.
-	addRedo := next.redo.addBlocks(&changes.redo, uint64(max(int64(limits.HistoryBytes), int64(next.sum.byteCount)/2)), redoTag)
-	addUndo := next.undo.addBlocks(&changes.undo, uint64(limits.HistoryBytes), undoTag)
+	addRedo := next.redo.addBlocks(&changes.redo, uint64(max(int64(limits.HistoryBytes), int64(next.sum.byteCount)/2)))
+	addUndo := next.undo.addBlocks(&changes.undo, uint64(limits.HistoryBytes))
+	if err := errors.Join(changes.redo.commitOverflow(), changes.undo.commitOverflow()); err != nil {
+		return next, err
+	}
 
-	batch := store.engine.NewSortedBatch(c.rows.CountBytes() + len(manifest.Tail) + changes.redo.byteCount + changes.undo.byteCount)
+	batch := store.engine.NewSortedBatch(c.rows.CountBytes() + len(manifest.Tail) + changes.redo.bufferedBytes + changes.undo.bufferedBytes)
 	for start, end := range c.rows.GetDeletedRanges() {
 		batch.DeleteRange(prefix.encodeKey(nil, start), prefix.encodeKey(nil, end))
 	}
 	next.addMarkerToBatch(batch, id, manifest)
 	c.addRowsToBatch(batch, prefix)
-	addRedo(batch, prefix)
-	addUndo(batch, prefix)
+	addRedo(batch)
+	addUndo(batch)
 	return next, store.commitBatch(batch)
 }
 

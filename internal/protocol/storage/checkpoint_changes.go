@@ -91,7 +91,8 @@ func (c *changeCollector) deleteRange(start, end []byte, scan func(visitFunc) er
 		}
 		stepSkipDeletedRows.Record()
 		u := c.summary
-		u.isSumKnown, u.pass, u.undo.marks, c.undo = false, verificationPass{}, nil, historyWriter{}
+		u.isSumKnown, u.pass, u.undo.marks = false, verificationPass{}, nil
+		c.undo.discardBlocks()
 		u.revision++
 		return false
 	}))

@@ -1,7 +1,7 @@
 package storage
 
 // A history lists the changes of a group's checkpoints since its oldest mark, and records nothing without a mark.
-// Its blocks are keys of the engine, written in their checkpoint's batch. So they share its atomicity and checksums,
+// Its blocks are keys of the engine, and count from their checkpoint's batch on. So they share its atomicity and checksums,
 // and end with its generation. Files of their own would need a manifest, a sync and a collector.
 //
 // A block is a sequence of operations: a kind (1), and two length-prefixed strings.
@@ -95,62 +95,26 @@ func (h *history) dropMarks(isObsolete func(historyMark) bool) {
 
 // addBlocks accounts for the blocks of w, and keeps the marks that have at most maxBytes after them.
 // It returns the function that adds the engine's changes to a sorted batch, after the rows.
-func (h *history) addBlocks(w *historyWriter, maxBytes uint64, tag byte) func(disk.Batch, statePrefix) {
+func (h *history) addBlocks(w *historyWriter, maxBytes uint64) func(disk.Batch) {
 	previous := *h
-	h.nextBlock, h.byteCount = h.nextBlock+uint64(len(w.blocks)), h.byteCount+uint64(w.byteCount)
+	h.byteCount += w.byteCount
 	h.dropMarks(func(mark historyMark) bool { return h.byteCount-mark.byteCount > maxBytes })
 	if h.firstBlock = h.nextBlock; len(h.marks) > 0 {
-		h.firstBlock = h.marks[0].nextBlock
+		h.firstBlock, h.nextBlock = h.marks[0].nextBlock, w.firstBuffered+uint64(len(w.blocks))
+	} else {
+		w.discardBlocks()
 	}
-	return func(batch disk.Batch, prefix statePrefix) {
+	return func(batch disk.Batch) {
 		// A range deletion here would make package pointread pass the reads of all the table's rows to Pebble.
-		for number := previous.firstBlock; number < min(h.firstBlock, previous.nextBlock); number++ {
-			batch.Delete(prefix.encodeBlockKey(tag, number))
+		for number := previous.firstBlock; number < h.firstBlock; number++ {
+			batch.Delete(w.prefix.encodeBlockKey(w.tag, number))
 		}
-		for number := max(h.firstBlock, previous.nextBlock); number < h.nextBlock; number++ {
-			batch.Set(prefix.encodeBlockKey(tag, number), w.blocks[number-previous.nextBlock])
-		}
+		w.addBufferedBlocks(batch)
 	}
 }
 
 func (p statePrefix) encodeBlockKey(tag byte, number uint64) []byte {
 	return binary.BigEndian.AppendUint64(append(p.encodeKey(nil, keySpaceEnd), tag), number)
-}
-
-// historyWriter collects the blocks of one checkpoint. The zero value ignores its operations.
-type historyWriter struct {
-	blockBytes, byteCount int
-	blocks                [][]byte
-}
-
-func (h *history) newWriter(blockBytes int) historyWriter {
-	if len(h.marks) == 0 {
-		return historyWriter{}
-	}
-	return historyWriter{blockBytes: blockBytes}
-}
-
-func (w *historyWriter) addWrite(key, value []byte) {
-	if w.blockBytes > 0 {
-		w.addOperation(operationWrite, key, value)
-	}
-}
-
-func (w *historyWriter) addRangeDeletion(start, end []byte) {
-	if w.blockBytes > 0 {
-		w.addOperation(operationDeleteRange, start, end)
-	}
-}
-
-func (w *historyWriter) addOperation(kind byte, first, second []byte) {
-	size := 1 + protowire.SizeBytes(len(first)) + protowire.SizeBytes(len(second))
-	if count := len(w.blocks); count == 0 {
-		w.blocks = append(w.blocks, nil) // The only block of most checkpoints is small.
-	} else if len(w.blocks[count-1])+size > w.blockBytes {
-		w.blocks = append(w.blocks, make([]byte, 0, w.blockBytes))
-	}
-	block := &w.blocks[len(w.blocks)-1]
-	*block, w.byteCount = appendOperation(*block, kind, first, second), w.byteCount+size
 }
 
 func appendOperation(block []byte, kind byte, first, second []byte) []byte {

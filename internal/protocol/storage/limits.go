@@ -38,6 +38,8 @@ type Limits struct {
 	DeletedBytes int
 	// HistoryBytes bounds a group's undo history, and its redo history unless half of its state is more.
 	HistoryBytes, HistoryBlockBytes int
+	// HistoryBufferBytes is how much of each history a checkpoint keeps in memory.
+	HistoryBufferBytes int
 }
 
 // GetSmallLimits returns limits under which a few hundred entries cause
@@ -61,6 +63,7 @@ func GetSmallLimits() Limits {
 		VerifyStepBytes:      512,
 		DeletedBytes:         32 << 10,
 		HistoryBlockBytes:    512,
+		HistoryBufferBytes:   1 << 10,
 	}
 }
 
@@ -87,6 +90,7 @@ func (l Limits) applyDefaults() Limits {
 		DeletedBytes:         cmp.Or(l.DeletedBytes, 256<<20),
 		HistoryBytes:         cmp.Or(l.HistoryBytes, 512<<20),
 		HistoryBlockBytes:    cmp.Or(l.HistoryBlockBytes, 64<<10),
+		HistoryBufferBytes:   cmp.Or(l.HistoryBufferBytes, 8<<20),
 	}
 }
 

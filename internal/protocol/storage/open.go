@@ -174,7 +174,7 @@ func (s *Store) loadMarker(id group.ID, encoded []byte, storedKeys disk.KeySet) 
 		return fmt.Errorf("group %d: %w", id, err)
 	}
 	state.loadSummary(loaded)
-	return nil
+	return errors.Join(state.deleteUnnamedBlocks(&loaded.redo, redoTag), state.deleteUnnamedBlocks(&loaded.undo, undoTag))
 }
 
 // reconcileLogs makes each log continue its group's state. It checks all

@@ -74,7 +74,7 @@ type Engine interface {
 	// NewBatch returns a Batch for about sizeHint bytes.
 	NewBatch(sizeHint int) Batch
 	// NewSortedBatch is NewBatch for a caller that first adds disjoint range
-	// deletions in ascending order, and then distinct keys in ascending order.
+	// deletions in ascending order, and then distinct keys in ascending order. A large one is not held in memory.
 	NewSortedBatch(sizeHint int) Batch
 	NewBulkBatch() BulkBatch
 	NewSnapshot() Snapshot
@@ -102,6 +102,8 @@ type Batch interface {
 	MarkBoundary(nextKey []byte)
 	// Commit makes the writes visible and releases the Batch.
 	Commit() error
+	// Discard releases the Batch without an effect.
+	Discard()
 }
 
 // BulkBatch is a Batch for many megabytes of distinct keys in ascending order, in a range that has no key yet.

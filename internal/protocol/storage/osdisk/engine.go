@@ -193,6 +193,8 @@ func (b *batch) DeleteRange(start, end []byte) {
 
 func (*batch) MarkBoundary([]byte) {}
 
+func (b *batch) Discard() { _ = b.writes.Close() } // It fails only for a closed batch.
+
 func (b *batch) Commit() error {
 	commitWrites := func() error { return errors.Join(b.writes.Commit(pebble.NoSync), b.writes.Close()) }
 	err := b.engine.faults.runInterruptibly(func() error { return b.engine.reader.RunWrite(b.keys, commitWrites) })

@@ -101,6 +101,14 @@ func (b *tableBatch) Commit() error {
 	return b.engine.ingestTables(b.closeWriter(), append(b.earlierPaths, b.path)...)
 }
 
+// Discard ignores errors, since the next opening deletes the files that remain.
+func (b *tableBatch) Discard() {
+	_ = b.closeWriter()
+	for _, path := range append(b.earlierPaths, b.path) {
+		_ = b.engine.options.FS.Remove(path)
+	}
+}
+
 func (b *tableBatch) closeWriter() error {
 	if b.writer == nil {
 		return b.err

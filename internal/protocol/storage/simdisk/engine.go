@@ -148,6 +148,8 @@ func (b *batch) DeleteRange(start, end []byte) {
 
 func (*batch) MarkBoundary([]byte) {}
 
+func (*batch) Discard() {}
+
 func (b *batch) Commit() error {
 	e := b.engine
 	for _, write := range b.writes {
