@@ -44,3 +44,19 @@ func TestKnownBugGroupOfTwoHasNoProofsUntilAReplacedKeyReturns(t *testing.T) {
 	replica.replaceSigner(rotated.WithPreviousKeys(previous))
 	g.getLeader().requireProof(receipt)
 }
+
+func TestKeyRotationAfterAMoveAwayAndBackKeepsProofs(t *testing.T) {
+	c := newTestCluster(t, 1, 1, 3)
+	g := c.groups[0]
+	c.startNode(4)
+	g.setVoters(1, 2, 4)
+	c.RunFor(3 * view.IdleTickInterval)
+	g.setVoters(1, 2, 3)
+	c.RunFor(3 * view.IdleTickInterval)
+	g.replicas[1].isIsolated, g.replicas[3].isIsolated = true, true
+	returned := g.replicas[2]
+	returned.replaceSigner(audittest.DeriveSigner("n3", "rotated").WithPreviousKeys(returned.config.Signer))
+	g.submitCommand()
+	c.RunFor(10 * view.IdleTickInterval)
+	g.getLeader().requireProof(g.submitCommand())
+}

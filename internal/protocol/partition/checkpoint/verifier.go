@@ -122,17 +122,21 @@ func (v *Verifier) findMembership(hash []byte) *certifiedMembership {
 }
 
 // findClosestMembership returns the certified membership that differs least from
-// nodes and their heard keys, the newest of equals, and the number of differences.
+// nodes and their heard keys, the newest of equals, and a measure of the difference. Another node
+// outweighs all changed keys: a voter can still sign with its previous key, and a node that has left cannot.
 func (v *Verifier) findClosestMembership(nodes []group.NodeID) (closest *certifiedMembership, leastDifference int) {
 	memberships, usableKeys := v.loadMemberships(), map[group.NodeID]string{}
 	for _, node := range nodes {
 		usableKeys[node] = v.getUsableKey(node)
 	}
 	for _, membership := range memberships {
-		difference := len(nodes) + len(membership.Members)
+		nodeWeight := len(nodes) + 1
+		difference := (len(nodes) + len(membership.Members)) * nodeWeight
 		for _, member := range membership.Members {
-			if key, isListed := usableKeys[member.Node]; isListed && (key == "" || key == member.VerifierKey) {
-				difference -= 2
+			if key, isListed := usableKeys[member.Node]; isListed {
+				if difference -= 2 * nodeWeight; key != "" && key != member.VerifierKey {
+					difference++
+				}
 			}
 		}
 		if closest == nil || difference <= leastDifference {
