@@ -31,4 +31,4 @@ they were listed, each with a leaf, after its kill and a restart of all. Expired
 
 ## Limit
 
-The record of a recovery action or of an unacknowledged action is lost if its node is destroyed before the outage ends. No quorum existed that could have stored it.
+The record of a recovery action or of an unacknowledged action is lost if its node reaches [no peer](bugs/operator_record_stays_on_dead_node.md), and is destroyed before the outage ends. No quorum existed that could have stored it.

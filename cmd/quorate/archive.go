@@ -242,7 +242,7 @@ func rekeyLocations(ctx context.Context, locations []quorumstore.Location) error
 				return false
 			}
 			isOwned := ledger.IsArchiveName(name) || backup.IsObjectName(name) || ledger.IsRestoreMarkerName(name)
-			if !isOwned && name != ledger.FounderPrefix && name != blobstore.RetiredKeyPrefix && !quorumstore.IsOwnDirectory(name) {
+			if !isOwned && !slices.Contains([]string{ledger.FounderPrefix, ledger.PackTimePrefix, blobstore.RetiredKeyPrefix}, name) && !quorumstore.IsOwnDirectory(name) {
 				fmt.Fprintf(os.Stderr, "Skipping %s, which is not part of an archive or a backup.\n", name)
 			}
 			return isOwned && !archive.IsUnreadableObsoleteRecord(ctx, name)

@@ -10,11 +10,13 @@ import (
 	"time"
 
 	"github.com/nivara-health/quorate/internal/process/blobstore"
-	"github.com/nivara-health/quorate/internal/process/quorumstore"
 )
 
+// PackTimePrefix is under ledger/, where the packer may delete. Its objects are neither repaired nor rekeyed.
+const PackTimePrefix = "ledger/pack-times/"
+
 // getPackTimeName returns the object with a time at which every location had the pack. It is deleted with the segments.
-func getPackTimeName(packName string) string { return quorumstore.PackTimePrefix + path.Base(packName) }
+func getPackTimeName(packName string) string { return PackTimePrefix + path.Base(packName) }
 
 // readPackAge returns isRecorded false if that object is missing or unreadable.
 func (p *packer) readPackAge(ctx context.Context, packName string) (age time.Duration, isRecorded bool, _ error) {

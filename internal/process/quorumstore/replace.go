@@ -13,9 +13,6 @@ import (
 // maxParallelDeleteCount bounds the objects that one ReplaceObjects deletes at once.
 const maxParallelDeleteCount = 64
 
-// PackTimePrefix begins the names of the packer's own records, which are neither repaired nor rekeyed.
-const PackTimePrefix = maintenancePrefix + "packs/"
-
 // ReadEncoded returns the stored bytes of any copy that passes authentication.
 func (s *Store) ReadEncoded(ctx context.Context, name string) ([]byte, error) {
 	contents, err := readCopies(ctx, s, s.getAllMask(), func(ctx context.Context, _ int, store *blobstore.Store) ([]byte, error) {

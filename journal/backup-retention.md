@@ -1,0 +1,39 @@
+# What maintenance must know before it overwrites or deletes
+
+## Problem
+
+Model testers made `rekey`, `repair`, `prune` and `delete` destroy the last good copy with one wrong response, an outdated key file, or an earlier restore.
+Each command acted on something that it had not established. Nothing here was timed.
+
+## Writing a copy
+
+| Option | Result |
+|---|---|
+| Turn on the S3 client's response checksums | Covers neither directories nor stores without them. Rejected. |
+| Copy an unreadable object once two reads agree | A proxy that always alters it would give two bad replicas that count. Kept only to complete a listed write, where existence is a safety matter. |
+| Write only what `ReadVerified` has authenticated | Chosen. An object that is damaged everywhere now keeps a new location from joining, until an operator moves it. |
+
+The first version also blocked on the founders' votes, which no rekey rewrites. Only their names count, so they are written anew.
+
+An unknown key is older or newer than the key file. A majority of readable copies does not tell which; a retired key's record that the file decrypts does.
+An altered key ID looked like an unknown key, so the header is now also tried under each known one.
+
+## Deleting a backup
+
+`prune` has no access to the archive, which alone says what a restore has discarded.
+
+| Option | Result |
+|---|---|
+| Require the archive's flags | Breaks every scheduled `prune`, and gives it the archive's key. Rejected. |
+| Count the period from the newest backup | Passes the tester's script, and still loses a restore from the first of three backups. Rejected. |
+| The restore leaves a record beside the backups | Chosen. A restore that may only read them warns instead, and is unprotected until its cluster has a backup. |
+
+Reading the replacing chain costs one full backup for each chain that expires.
+
+Nodes that may not list cannot see a deleted parent. Always writing full backups there would cost 168 times the default's traffic, so `delete` refuses instead.
+A backup of theirs that runs for over a day is still deleted if an operator completes another one meanwhile.
+
+## Finding rot
+
+A scrub at full speed would read the archive three times at the price of egress. It is limited to 256 KiB/s from each location, and one pass in 30 days.
+It copies no retired key, because a missing one is the only sign of a rollback to before a rekey.
