@@ -12,7 +12,7 @@ import (
 
 var (
 	claimTable = sdk.NewTable[adjudication.Claim](eligibility.MemberEntity, "claims")
-	lostClaims = adjudication.NewLostClaims(eligibility.MemberEntity)
+	lostClaims = adjudication.NewLostClaims(eligibility.MemberEntity, claimTable, releaseLostClaim)
 )
 
 // SubmitClaim adjudicates a claim, charges the member's share and pays the provider.

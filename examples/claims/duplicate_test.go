@@ -39,6 +39,17 @@ func TestMasksThatARollbackMayHaveOutdatedAreRebuilt(t *testing.T) {
 	requireRejection[adjudication.Result](f, "duplicate_claim", "submit_claim", newClaim("x1", 100))
 }
 
+func TestIDInAnotherCaseBeyondTheFirstTenThousandClaimsIsADuplicate(t *testing.T) {
+	f := newFixture(t, newPlan(0, 0, 0))
+	f.storeUncheckedClaims(100, "z1")
+	var earlierIDs []string
+	for index := range 10_600 {
+		earlierIDs = append(earlierIDs, fmt.Sprint("A", index))
+	}
+	f.storeClaimRows(earlierIDs...)
+	requireRejection[adjudication.Result](f, "duplicate_claim", "submit_claim", newClaim("Z1", 100))
+}
+
 func TestPaddedIDBeyondTheFirstTenThousandClaimsIsADuplicate(t *testing.T) {
 	for _, format := range []string{"A%d", " A%d", "X1%d"} {
 		f := newFixture(t, newPlan(0, 0, 0))

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -91,10 +92,28 @@ func TestLostPayoutsDoNotSettleALaterClaimWithTheirID(t *testing.T) {
 				f.declineOldestPayout()
 				require.Equal(t, payout.ReissueResult{ReissuedCents: 100}, f.reissuePayouts())
 				f.settleOldestPayout()
-				require.Equal(t, payout.Ledger{ClaimCount: 1, PayableCents: 100, PayoutIssuedCents: 200, PayoutSettledCents: 200, OverpaymentCents: 100}, f.getLedger())
+				require.Equal(t, payout.Ledger{ClaimCount: 1, PayableCents: 200, PayoutIssuedCents: 200, PayoutSettledCents: 200}, f.getLedger())
 			})
 		}
 	}
+}
+
+func TestLostPayoutBecomesPayableOnceItsClaimCannotBeResubmitted(t *testing.T) {
+	f, variant := newRestoredFixture(t), newPayout(0, 60)
+	variant.ClaimID = "c1"
+	f.acceptLostPayouts(variant, newPayout(1, 40))
+	for number := range 20 {
+		f.reportLostPayout(newReference(fmt.Sprint("A", number)), 1)
+	}
+	f.submitClaim(newDatedClaim("A0", "2027-07-01", 1))
+	f.reissuePayouts()
+	require.EqualValues(t, 119, f.getLedger().OverpaymentCents, "the claims can still be resubmitted")
+
+	f.SetTime(f.parseDate("2028-08-15"))
+	f.RaiseExpiryFloor(f.parseDate("2027-07-13"))
+	f.reissuePayouts()
+	f.submitClaim(newDatedClaim("C2", "2028-08-01", 500))
+	require.Equal(t, payout.Ledger{ClaimCount: 2, PayableCents: 620, PayoutIssuedCents: 620, PayoutSettledCents: 120}, f.getLedger())
 }
 
 func TestLostPayoutUnderAnotherDateIsBookedBesideASettledClaim(t *testing.T) {

@@ -95,3 +95,19 @@ func TestLostClaimOfAnotherProviderIsADuplicate(t *testing.T) {
 	require.NoError(t, err)
 	require.Empty(t, f.GetPendingIntents())
 }
+
+func TestLostPayoutIsRecoveredIfAnotherProviderHasTakenItsClaim(t *testing.T) {
+	f, otherClaim := newFixture(t, newPlan(0, 0, 0)), newClaim("c1", 150)
+	otherClaim.ProviderID = "r09/P4"
+	requireResult[sdk.Empty](f, "register_provider", payout.AccountRequest{ProviderID: otherClaim.ProviderID, BankAccount: "account-2"})
+	f.submitClaim(otherClaim)
+	f.settleOldestPayout()
+	for _, lost := range []payout.Payout{newPayout(0, 100), newPayout(1, 50)} {
+		require.NoError(t, sdktest.ReportLostPayment(f.Harness, "payout", sdk.LostPayment[payout.Payout]{Key: "K", Payload: lost}))
+	}
+	f.DeliverSends()
+	_, err := sdktest.Call[adjudication.Result](f.Harness, "submit_claim", newClaim("C2", 150))
+	require.NoError(t, err)
+	require.Empty(t, f.GetPendingIntents())
+	require.Equal(t, payout.Ledger{ClaimCount: 1, PayableCents: 150, PayoutIssuedCents: 150, PayoutSettledCents: 150}, f.getLedger())
+}

@@ -21,13 +21,16 @@ var (
 	provider = payout.DeclareProvider()
 )
 
-var recordLostClaim = payout.NewLostClaimTarget("claims")
+var (
+	recordLostClaim  = payout.NewLostClaimTarget("claims")
+	releaseLostClaim = payout.NewReleaseTarget("claims")
+)
 
 var module = &sdk.Module{
 	Name:            "claims",
 	EntityTypes:     []*sdk.EntityType{eligibility.MemberEntity, payout.ProviderEntity},
 	ReferenceTables: []sdk.AnyReferenceTable{adjudication.Fees},
-	Targets:         []sdk.AnyTarget{recordLostClaim},
+	Targets:         []sdk.AnyTarget{recordLostClaim, releaseLostClaim},
 	Handlers: append([]sdk.Handler{
 		sdk.Command("enroll_member", eligibility.EnrollMember, member),
 		sdk.Command("update_member", eligibility.UpdateMember, member),

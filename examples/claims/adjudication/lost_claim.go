@@ -5,15 +5,9 @@ import (
 	"strings"
 
 	"github.com/nivara-health/quorate/examples/claims/identifier"
+	"github.com/nivara-health/quorate/examples/claims/payout"
 	"github.com/nivara-health/quorate/sdk"
 )
-
-// LostClaim names a claim that was paid in lost history.
-type LostClaim struct {
-	ClaimID    string `quorate:"1,claim_id"`
-	MemberID   string `quorate:"2,member_id"`
-	ProviderID string `quorate:"3,provider_id"`
-}
 
 type paidProviders struct {
 	sdk.UnknownFields
@@ -32,11 +26,14 @@ type LostClaims struct {
 	// Summary is declared by submit_claim, so that a usual claim has no undeclared read.
 	Summary   *sdk.Record[lostClaimSummary]
 	providers *sdk.Table[paidProviders]
+	claims    *ClaimTable
+	release   *sdk.Target[payout.ClaimReference]
 }
 
-// NewLostClaims declares its tables in the entity type that holds a member's claims.
-func NewLostClaims(entityType *sdk.EntityType) LostClaims {
+// NewLostClaims declares its tables in the entity type that holds a member's claims. release is from payout.NewReleaseTarget.
+func NewLostClaims(entityType *sdk.EntityType, claims *ClaimTable, release *sdk.Target[payout.ClaimReference]) LostClaims {
 	return LostClaims{
+		claims: claims, release: release,
 		Summary:   sdk.NewRecord[lostClaimSummary](entityType, "lost_claim_summary"),
 		providers: sdk.NewTable[paidProviders](entityType, "lost_claim_providers"),
 	}
@@ -45,7 +42,12 @@ func NewLostClaims(entityType *sdk.EntityType) LostClaims {
 func formatCaselessID(claimID string) string { return strings.ToUpper(identifier.TrimPadding(claimID)) }
 
 // RecordClaim is the command record_lost_claim. The member need not be enrolled, since that may be lost too.
-func (l LostClaims) RecordClaim(ctx *sdk.Context, claim LostClaim) (sdk.Empty, error) {
+func (l LostClaims) RecordClaim(ctx *sdk.Context, claim payout.ClaimReference) (sdk.Empty, error) {
+	// A claim that was resubmitted with another provider before this command has made the lost one a duplicate.
+	hasOtherProvider := func(stored *Claim) bool { return stored.ProviderID != claim.ProviderID }
+	if identifier.HasMatchingVariant(ctx, l.claims, claim.MemberID, "", identifier.TrimPadding(claim.ClaimID), false, hasOtherProvider) {
+		l.release.Send(ctx, claim)
+	}
 	key := formatCaselessID(claim.ClaimID)
 	paid, _ := l.providers.Get(ctx, claim.MemberID, key)
 	if !slices.Contains(paid.ProviderIDs, claim.ProviderID) {

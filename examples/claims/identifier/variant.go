@@ -24,6 +24,13 @@ type variantPattern struct {
 func HasVariant[Row any](
 	ctx *sdk.Context, claims *sdk.Table[Row], entityID, keyPrefix, claimID string, allowsPadding bool,
 ) bool {
+	return HasMatchingVariant(ctx, claims, entityID, keyPrefix, claimID, allowsPadding, func(*Row) bool { return true })
+}
+
+// HasMatchingVariant is HasVariant for the claims that isMatch accepts.
+func HasMatchingVariant[Row any](
+	ctx *sdk.Context, claims *sdk.Table[Row], entityID, keyPrefix, claimID string, allowsPadding bool, isMatch func(*Row) bool,
+) bool {
 	pattern := variantPattern{keyPrefix + convertCase(claimID, 'a'), keyPrefix + convertCase(claimID, 'A'), allowsPadding}
 	bounds := sdk.Range{Limit: variantPageSize}
 	if !allowsPadding {
@@ -32,7 +39,7 @@ func HasVariant[Row any](
 	for {
 		page := claims.Scan(ctx, entityID, bounds)
 		for index := range page.Entries {
-			if pattern.matchesID(page.Entries[index].Key) {
+			if pattern.matchesID(page.Entries[index].Key) && isMatch(&page.Entries[index].Row) {
 				return true
 			}
 		}

@@ -52,12 +52,15 @@ func hasOffsetKey(ctx *sdk.Context, payout *Payout) bool {
 }
 
 // expireLostPayouts takes a claim that has no row, and returns its bound, or 0. If that is below
-// the floor, it deletes the rows of the lost payouts. Their amounts stay reserved, so no other claim recovers them.
+// the floor, it deletes the rows of the lost payouts. What is still reserved was paid for a valid claim, so it becomes payable.
 func (p *Provider) expireLostPayouts(ctx *sdk.Context, claim *ClaimReference) (endUnixSeconds int64) {
 	caselessKey := claim.formatCaselessKey()
 	if lost, found := lostRequestTable.Get(ctx, claim.ProviderID, caselessKey); !found || lost.EndUnixSeconds >= ctx.GetExpiryFloor() {
 		return lost.EndUnixSeconds
 	}
+	paidCents := p.endReservations(ctx, claim)
+	p.OverpaymentCents -= paidCents
+	p.PayableCents += paidCents
 	for _, reference := range [...]ClaimReference{p.findLostClaim(ctx, *claim), *claim} {
 		if _, found := lostPayouts.Get(ctx, claim.ProviderID, reference.formatKey()); found {
 			lostPayouts.Delete(ctx, claim.ProviderID, reference.formatKey())

@@ -35,12 +35,8 @@ func (r *ClaimReference) formatCaselessKey() string {
 // adjudicated to another amount or to none, and the key of a reissue may never be used again.
 func AcceptLostPayout(ctx *sdk.Context, lost sdk.LostPayment[Payout]) (sdk.LostPaymentResult, error) {
 	providerID, amountCents, key := lost.Payload.ProviderID, lost.Payload.AmountCents, lost.Payload.formatKey()
-	result, record := sdk.LostPaymentResult{SendsHeld: true}, Providers
-	provider, isRegistered := record.Get(ctx, providerID)
-	if !isRegistered {
-		record = unregisteredProviders
-		provider, _ = record.Get(ctx, providerID)
-	}
+	result := sdk.LostPaymentResult{SendsHeld: true}
+	provider, record := loadLedger(ctx, providerID)
 	if amountCents <= 0 || amountCents > math.MaxInt64-provider.PayoutIssuedCents {
 		return result, sdk.Reject("invalid_claim", "amount_cents is not positive, or overflows the provider's ledger")
 	}

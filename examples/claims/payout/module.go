@@ -37,6 +37,7 @@ func ListHandlers(recordLostClaim *sdk.Target[ClaimReference]) []sdk.Handler {
 		sdk.Query("get_ledger", GetLedger, provider).RequireTenant(TenantField),
 		Payouts.Callback("record_payout_result", RecordPayoutResult).UpdateWhenApplied(settleOriginalPayout),
 		Payouts.LostPaymentHandler("accept_lost_payout", acceptAndReport, ProviderEntity.Declare("{payload.provider_id}")),
+		sdk.Command("release_lost_claim", releaseLostClaim, provider).HideFromClients(),
 	}
 }
 

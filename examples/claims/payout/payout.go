@@ -45,6 +45,7 @@ func (p *Payout) formatBusinessKey(rowKey string) string {
 func PayClaim(ctx *sdk.Context, provider *Provider, claim ClaimReference, planPaidCents int64, service ServiceTime) error {
 	owedCents, lostEndUnixSeconds := planPaidCents, int64(0)
 	if provider.hasLostPayouts() {
+		provider.expireNextLostPayouts(ctx, claim.ProviderID)
 		lostEndUnixSeconds = provider.expireLostPayouts(ctx, &claim)
 		owedCents = provider.deductLostCorrections(ctx, &claim, owedCents)
 	}
@@ -183,6 +184,10 @@ func ReissuePayouts(ctx *sdk.Context, request ProviderRequest) (ReissueResult, e
 	provider, err := LoadProvider(ctx, request.ProviderID)
 	if err != nil {
 		return ReissueResult{}, err
+	}
+	if provider.ReservedCents > 0 {
+		provider.expireNextLostPayouts(ctx, request.ProviderID)
+		Providers.Put(ctx, request.ProviderID, provider)
 	}
 	if provider.PayoutFailedCents == 0 {
 		return ReissueResult{}, nil

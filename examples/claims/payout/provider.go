@@ -72,6 +72,9 @@ type Provider struct {
 	LostPayoutCount int64 `quorate:"20,lost_payout_count"`
 	// ReservedCents of the overpayment are lost payouts that only their own claims may recover.
 	ReservedCents int64 `quorate:"21,reserved_cents"`
+	// The pass of expireNextLostPayouts continues at LostPassCursor, while the floor is above NextLostPassUnixSeconds.
+	LostPassCursor          string `quorate:"22,lost_pass_cursor,optional"`
+	NextLostPassUnixSeconds int64  `quorate:"23,next_lost_pass_unix_seconds,optional"`
 }
 
 // ProviderRequest is the request of get_ledger and reissue_payouts.

@@ -111,7 +111,7 @@ func (w *indexWorkload) addClaimIndexes(manifest *wire.Manifest) {
 					index.KeyFields = append(index.KeyFields, field.Name)
 				}
 			}
-			if table.Name == "claims" {
+			if len(index.KeyFields) > 0 && table.Kind != wire.TableKind_TABLE_KIND_REFERENCE {
 				manifest.Indexes = append(manifest.Indexes, index)
 			}
 		}

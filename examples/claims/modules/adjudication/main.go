@@ -13,7 +13,9 @@ import (
 var (
 	claimantEntity = sdk.NewEntityType("claimant")
 	claimTable     = sdk.NewTable[adjudication.Claim](claimantEntity, "claims")
-	lostClaims     = adjudication.NewLostClaims(claimantEntity)
+	lostClaims     = adjudication.NewLostClaims(claimantEntity, claimTable, releaseLostClaim)
+
+	releaseLostClaim = payout.NewReleaseTarget("payout")
 )
 
 var (
@@ -35,6 +37,7 @@ var module = &sdk.Module{
 	Imports: []sdk.AnyImport{
 		checkMember, chargeMember, refundMember, checkProvider, payClaim, replacePayment, reversePayment,
 	},
+	Targets:  []sdk.AnyTarget{releaseLostClaim},
 	Required: []string{adjudication.RequiredField},
 	Handlers: []sdk.Handler{
 		// The provider is the contended entity, so the call of payout comes last.
