@@ -4,7 +4,6 @@ package core
 
 import (
 	"slices"
-	"time"
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
@@ -39,16 +38,16 @@ func (r CutReader) finishEntry() {
 	}
 }
 
-// DropExpiredRows ends the retention of the positions whose expiryTime is not after now.
-func (r CutReader) DropExpiredRows(now time.Duration) { r.machine.store.History.DropExpired(now) }
+// DropExpiredRows ends the retention of the positions whose expiryNanos is not after nowNanos. Both are monotonic times of the replica.
+func (r CutReader) DropExpiredRows(nowNanos int64) { r.machine.store.History.DropExpired(nowNanos) }
 
-// RetainPosition answers with the position of the last entry, and keeps the rows of that and of each later one until expiryTime.
-func (r CutReader) RetainPosition(expiryTime time.Duration) state.Result {
+// RetainPosition answers with the position of the last entry, and keeps the rows of that and of each later one until expiryNanos.
+func (r CutReader) RetainPosition(expiryNanos int64) state.Result {
 	answer := &wire.CutAnswer{Position: r.getLastPosition()}
 	if r.machine.partition == 0 {
 		answer.CursorKey = r.machine.indexes.GetCursorKey()
 	}
-	r.machine.store.History.RetainPosition(answer.Position, expiryTime)
+	r.machine.store.History.RetainPosition(answer.Position, expiryNanos)
 	return newEncodedResult(answer)
 }
 

@@ -8,7 +8,6 @@ import (
 	"cmp"
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/nivara-health/quorate/internal/contract/kv"
 	"github.com/nivara-health/quorate/internal/contract/wire"
@@ -35,8 +34,8 @@ type historyEntry struct {
 	position  *wire.CutPosition
 	rows      []replacedRow
 	byteCount int
-	// expiryTime is 0 unless a query has been given position.
-	expiryTime time.Duration
+	// expiryNanos is 0 unless a query has been given position.
+	expiryNanos int64
 }
 
 // RowHistory is empty, and costs a write one comparison, unless a query needs it.
@@ -50,17 +49,17 @@ type RowHistory struct {
 // IsRecording reports whether writes are kept.
 func (h *RowHistory) IsRecording() bool { return len(h.entries) > 0 }
 
-// RetainPosition keeps the state at position, which is that of the last entry, readable until expiryTime.
-func (h *RowHistory) RetainPosition(position *wire.CutPosition, expiryTime time.Duration) {
+// RetainPosition keeps the state at position, which is that of the last entry, readable until expiryNanos.
+func (h *RowHistory) RetainPosition(position *wire.CutPosition, expiryNanos int64) {
 	if !h.IsRecording() {
 		h.entries = []historyEntry{{position: position}}
 	}
-	h.entries[len(h.entries)-1].expiryTime = expiryTime
+	h.entries[len(h.entries)-1].expiryNanos = expiryNanos
 }
 
-// DropExpired drops the entries before the first position that is still retained at now.
-func (h *RowHistory) DropExpired(now time.Duration) {
-	for h.IsRecording() && h.entries[0].expiryTime <= now {
+// DropExpired drops the entries before the first position that is still retained at nowNanos.
+func (h *RowHistory) DropExpired(nowNanos int64) {
+	for h.IsRecording() && h.entries[0].expiryNanos <= nowNanos {
 		h.dropOldestEntry()
 	}
 }

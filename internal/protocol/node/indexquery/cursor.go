@@ -59,7 +59,8 @@ func (c *cursorCipher) findStart(start, cursor []byte) (_ []byte, isValid bool) 
 	if err != nil {
 		return nil, false
 	}
-	next := append(padded[:bytes.LastIndexByte(padded, paddingMarker)], 0)
+	next := padded[:bytes.LastIndexByte(padded, paddingMarker)+1]
+	next[len(next)-1] = 0 // The least position after the cursor's.
 	if bytes.Compare(next, start) > 0 {
 		return next, true
 	}

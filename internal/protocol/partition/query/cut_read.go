@@ -26,7 +26,7 @@ func (q *Runner) continueCutRead(r *request.Request, cut *wire.CutRead) {
 			q.Requests.Refuse(r, wire.Code_CODE_UNAVAILABLE, "%s", reason)
 			return
 		}
-		result := q.GetMachine().GetCutReader().RetainPosition(q.Loop.GetElapsed() + cutRetention)
+		result := q.GetMachine().GetCutReader().RetainPosition(int64(q.Loop.GetElapsed() + cutRetention))
 		if q.CheckMachine() {
 			summary := q.GetMachine().Summarize()
 			q.HoldAnswer(r, q.Requests.MakeResponse(r, result, &summary))

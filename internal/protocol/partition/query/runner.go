@@ -104,7 +104,7 @@ func (q *Runner) BeginQuery(r *request.Request) {
 
 // DropExpiredRows follows each idle tick.
 func (q *Runner) DropExpiredRows() {
-	q.GetMachine().GetCutReader().DropExpiredRows(q.Loop.GetElapsed())
+	q.GetMachine().GetCutReader().DropExpiredRows(int64(q.Loop.GetElapsed()))
 }
 
 // WakeSessionWaiters follows each executed entry and each tick.
