@@ -9,6 +9,7 @@ import (
 	"crypto/cipher"
 	"crypto/hkdf"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -18,10 +19,15 @@ import (
 
 const (
 	signingKeysValueName = "signing-keys/1"
+	// verifierKeyValueName holds the public part of the last start's key, which another cluster_secret can still read.
+	verifierKeyValueName = "verifier-key/1"
 	// maxSigningKeyCount includes the current key.
 	maxSigningKeyCount  = 8
 	signingKeySeparator = "\x00"
 )
+
+var errSecretAndKeyChanged = errors.New("signing_key and cluster_secret have both changed since the last start, so no previous key could certify the new one; " +
+	"start all nodes with the new cluster_secret and their previous signing_key first, and then change the keys")
 
 // loadSigner returns the config's key with the previous ones, and stores it for later starts.
 func (i *instance) loadSigner() (*audit.Signer, error) {
@@ -29,11 +35,20 @@ func (i *instance) loadSigner() (*audit.Signer, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read the previous keys: %w", err)
 	}
-	signer, updated, err := addSigningKey(stored, i.config.SigningKey, i.config.ClusterSecret)
-	if err == nil {
-		i.store.SetNodeValue(signingKeysValueName, updated, nil)
+	lastVerifierKey, err := i.store.GetNodeValue(verifierKeyValueName)
+	if err != nil {
+		return nil, fmt.Errorf("read the last verifier key: %w", err)
 	}
-	return signer, err
+	signer, updated, err := addSigningKey(stored, i.config.SigningKey, i.config.ClusterSecret)
+	if err != nil {
+		return nil, err
+	}
+	if len(lastVerifierKey) > 0 && !slices.ContainsFunc(signer.ListKeys(), func(key *audit.Signer) bool { return key.GetVerifierKey() == string(lastVerifierKey) }) {
+		return nil, errSecretAndKeyChanged
+	}
+	i.store.SetNodeValue(signingKeysValueName, updated, nil)
+	i.store.SetNodeValue(verifierKeyValueName, []byte(signer.GetVerifierKey()), nil)
+	return signer, nil
 }
 
 // addSigningKey puts privateKey first in the encrypted list stored. It drops a list of another clusterSecret.

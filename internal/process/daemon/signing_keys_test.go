@@ -1,11 +1,14 @@
 package daemon
 
 import (
+	"bytes"
+	"context"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/nivara-health/quorate/internal/library/audit"
+	"github.com/nivara-health/quorate/internal/library/config"
 )
 
 func TestPreviousSigningKeysAreKeptEncrypted(t *testing.T) {
@@ -24,4 +27,24 @@ func TestPreviousSigningKeysAreKeptEncrypted(t *testing.T) {
 		}
 	}
 	require.Equal(t, 1, countKeys(audit.GenerateNodeKey(1), "another secret"))
+}
+
+func TestNodeRefusesANewKeyTogetherWithANewSecret(t *testing.T) {
+	node := createNodes(t, 1, nil)[0]
+	startNodes(node)
+	node.stop()
+	changed, err := config.LoadNode(node.ConfigPath)
+	require.NoError(t, err)
+	previousKey := changed.SigningKey
+	changed.SigningKey, changed.ClusterSecret = audit.GenerateNodeKey(1), bytes.Repeat([]byte{1}, len(changed.ClusterSecret))
+	require.NoError(t, changed.Save(node.ConfigPath))
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	defer cancel()
+	require.ErrorIs(t, node.run(ctx), errSecretAndKeyChanged)
+
+	for _, changed.SigningKey = range []string{previousKey, changed.SigningKey} {
+		require.NoError(t, changed.Save(node.ConfigPath))
+		startNodes(node)
+		node.stop()
+	}
 }

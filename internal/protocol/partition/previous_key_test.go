@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/library/audit/audittest"
 	"github.com/nivara-health/quorate/internal/protocol/partition/view"
@@ -50,10 +51,12 @@ func TestKeyRotationAfterAMoveAwayAndBackKeepsProofs(t *testing.T) {
 	g := c.groups[0]
 	c.startNode(4)
 	g.setVoters(1, 2, 4)
+	g.getLeader().requireProof(g.submitCommand())
 	c.RunFor(3 * view.IdleTickInterval)
 	g.setVoters(1, 2, 3)
 	c.RunFor(3 * view.IdleTickInterval)
-	g.replicas[1].isIsolated, g.replicas[3].isIsolated = true, true
+	g.replicas[1].isIsolated = true
+	c.isLinkCut = func(from, _ group.NodeID) bool { return from == 2 || from == 4 }
 	returned := g.replicas[2]
 	returned.replaceSigner(audittest.DeriveSigner("n3", "rotated").WithPreviousKeys(returned.config.Signer))
 	g.submitCommand()
