@@ -50,7 +50,7 @@ func TestDeferredDeletionSparesANewRowUnderItsKey(t *testing.T) {
 			c.run("put:a/2:claim:1", "a/2")
 		}
 		c.setRetention(rowRetention, 0)
-		c.lockEntity("a/2", "b/1")
+		c.lockEntity("a/2")
 		c.runPass(0)
 		c.deliverAll()
 		require.Equal(t, "-", c.run("get:a/1:claim put:a/2:claim:1", "a/1"))
@@ -176,7 +176,7 @@ func TestUpgradeKeepsTheUncheckedDependentsOfProtocol4(t *testing.T) {
 	c.putRow("a/1", "checked", oldUnixSeconds, "?a/2")
 	c.run("put:a/2:checked:1", "a/2")
 	c.setRetention(rowRetention, 0)
-	c.lockEntity("a/2", "b/1")
+	c.lockEntity("a/2")
 	c.runPass(0)
 	c.deliverAll()
 	c.run("put:a/2:unchecked:new", "a/2")

@@ -105,7 +105,7 @@ func TestTransactionIsInACutExactlyIfItsDecisionIs(t *testing.T) {
 
 	c.deliverAll()
 	c.run("date:a/1:later:2:", "a/1")
-	c.lockEntity("a/1", "b/1")
+	c.lockEntity("a/1")
 	require.Equal(t, "a/1:half", decided.listRows(0, 10), "a lock after the cut delays nothing")
 	require.Empty(t, undecided.listRows(0, 10)+undecided.listRows(1, 10))
 }
@@ -118,7 +118,7 @@ func TestRunAtACutReadsLocalAndRemoteRowsOfThatCut(t *testing.T) {
 	require.Contains(t, expected, "k=1 m=1")
 	cut := c.takeCut()
 	c.run("put:a/1:k:2 put:a/1:l:2 delete:a/1:m delete:b/1:k put:b/1:l:2 put:b/1:m:2", "a/1", "b/1")
-	c.lockEntity("a/1", "b/1")
+	c.lockEntity("a/1")
 	require.Equal(t, expected, cut.runScript(script, "a/1"))
 	require.Equal(t, expected, cut.runScript(script, "a/1", "b/1"), "the run moves to the last declared entity")
 }

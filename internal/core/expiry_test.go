@@ -81,8 +81,8 @@ func (c expiringCluster) listEffectKeys() *wire.MatchingPage {
 }
 
 // lockEntity leaves an attempt undecided until the next deliverAll.
-func (c expiringCluster) lockEntity(entityID, deciderEntityID string) {
-	require.NotZero(c.t, c.submit(c.newCommand("echo:x", entityID, deciderEntityID)).PendingAttempt)
+func (c expiringCluster) lockEntity(entityID string) {
+	require.NotZero(c.t, c.submit(c.newCommand("echo:x", entityID, "b/1")).PendingAttempt)
 }
 
 func TestOnlyRowsBelowAConfiguredFloorExpire(t *testing.T) {
@@ -214,7 +214,7 @@ func TestLockedRowsAreDeletedByALaterPass(t *testing.T) {
 	c.putRow("a/2", "claim", oldUnixSeconds, "a/1")
 	c.run("put:a/1:claim:1", "a/1")
 	c.setRetention(rowRetention, 0)
-	c.lockEntity("a/1", "b/1")
+	c.lockEntity("a/1")
 	c.runPass(0)
 	require.True(t, c.hasRow("a/1", "locked") && c.hasRow("a/1", "claim"))
 	require.False(t, c.hasRow("a/2", "claim"))

@@ -120,7 +120,7 @@ func TestIndexChangesWithTheOutcomeOfATransaction(t *testing.T) {
 	require.False(t, undecided.HaveEnded(table))
 
 	c.deliverAll()
-	c.lockEntity("a/3", "b/1")
+	c.lockEntity("a/3")
 	require.True(t, undecided.HaveEnded(table), "a later attempt does not prolong the wait")
 	require.Equal(t, "a/2:committed", c.scanIndex("by_time"))
 }
