@@ -1,13 +1,13 @@
 package requestfile
 
 import (
-	"strings"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"strings"
 
-	"github.com/nivara-health/quorate/internal/library/schema"
 	"github.com/nivara-health/quorate/client"
+	"github.com/nivara-health/quorate/internal/library/schema"
 )
 
 // linePrefix begins the document of every answer that has a line number.

@@ -171,7 +171,7 @@ func (r *restoration) restoreCluster(ctx context.Context) error {
 	r.fence.Observation, r.observationErr = r.archive.ReadObservation(ctx, r.Cluster.Original)
 	r.Cut.Store, r.Cut.Archive, r.Cut.NoRollForward, r.Cut.NewArchive = r.Backups, r.archive, !r.RollForward, r.NewArchive
 	r.Cut.ArchiveVersion, r.listTime = computeArchiveVersion(r.fence.Observation), time.Now()
-	r.Cut.ArchiveKeyFile = r.Options.Archive.KeyFile
+	r.Cut.ArchiveKeyFile = r.Archive.KeyFile
 	if r.DryRun && r.observationErr == nil {
 		r.Cut.RehearsedArchive = r.fence.Observation
 	}

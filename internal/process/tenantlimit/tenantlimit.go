@@ -19,9 +19,9 @@ const (
 	BurstDuration = 250 * time.Millisecond
 	// BytesPerRequest of a body cost as much as one more request.
 	BytesPerRequest = 4 << 10
-	// A refusal costs a node about as much as a small query, so a tenant gets one in each refusalInterval, or after MaxRefusalBacklog.
+	// A refusal costs a node about as much as a small query, so a tenant gets one in each refusalInterval, or after maxRefusalBacklog.
 	refusalInterval   = 10 * time.Millisecond
-	MaxRefusalBacklog = 1400 * time.Millisecond
+	maxRefusalBacklog = 1400 * time.Millisecond
 	// sweepInterval is the time between two deletions of the idle tenants.
 	sweepInterval = time.Minute
 )
@@ -78,7 +78,7 @@ func (l *Limiter) ScheduleRefusal(tenant string, now time.Duration) (delay time.
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if quota := l.quotas[tenant]; quota != nil {
-		delay = min(max(quota.lastRefusalTime+refusalInterval-now, 0), MaxRefusalBacklog)
+		delay = min(max(quota.lastRefusalTime+refusalInterval-now, 0), maxRefusalBacklog)
 		quota.lastRefusalTime = now + delay
 	}
 	return delay

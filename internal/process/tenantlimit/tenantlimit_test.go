@@ -52,7 +52,7 @@ func TestRefusalsOfOneTenantWaitForEachOther(t *testing.T) {
 	limiter.OpenQuota("a", 0)
 	limiter.OpenQuota("b", 0)
 	for index := range 200 {
-		require.Equal(t, min(time.Duration(index)*refusalInterval, MaxRefusalBacklog), limiter.ScheduleRefusal("a", time.Second))
+		require.Equal(t, min(time.Duration(index)*refusalInterval, maxRefusalBacklog), limiter.ScheduleRefusal("a", time.Second))
 	}
 	require.Zero(t, limiter.ScheduleRefusal("b", time.Second))
 	require.Zero(t, limiter.ScheduleRefusal("a", 3*time.Second))
