@@ -77,11 +77,12 @@ func (b bucketBackend) List(ctx context.Context, prefix string, isRecursive bool
 	for objects := b.bucket.List(options); ; {
 		object, err := objects.Next(ctx)
 		// The iterator returns io.EOF itself at the end. A broken connection wraps it.
-		if err == io.EOF { //nolint:errorlint // See above.
+		switch {
+		case err == io.EOF: //nolint:errorlint // See above.
 			return names, nil
-		} else if hasStatus(err, http.StatusForbidden) {
+		case hasStatus(err, http.StatusForbidden):
 			return nil, fmt.Errorf("%w: %w", ErrListingDenied, err)
-		} else if err != nil {
+		case err != nil:
 			return nil, err
 		}
 		if isValidName(object.Key) && (object.IsDir || !strings.HasSuffix(object.Key, "/")) {

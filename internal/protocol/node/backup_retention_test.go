@@ -93,7 +93,7 @@ func TestPruneKeepsARestoredBackupUntilALaterOneReplacesIt(t *testing.T) {
 func TestPruneKeepsABackupThatStillRuns(t *testing.T) {
 	c := startChainTest(t)
 	c.isWriteOnly = true
-	c.beforeStep = func(_ group.NodeID, request *backuppb.ExportRequest) error {
+	c.beforeStep = func(group.NodeID, *backuppb.ExportRequest) error {
 		_, err := c.pruneLater(c.store, 48*time.Hour)
 		return err
 	}
