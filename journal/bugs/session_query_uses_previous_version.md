@@ -6,6 +6,7 @@
 
 **Cause.** A deployment returned no session token.
 
-**Fix.** The node asks each partition's leader for its position once the deployment has completed, and returns the merged token. That also serves a repeated request, for which the control group has no positions. It costs one request for each partition.
+**Fix.** The control leader merges the tokens of the activations, and the deployment returns that. For a request that is repeated afterwards, the node asks each partition's leader for its position.
+Asking them always was simpler, but made a completed deployment wait for a leader whose heartbeats were stalled.
 
-**Test.** `TestIndexEqualsItsTableThroughABuildARollbackAndARestore` in `e2e` uses only that token, and then only those of writes. `TestTokenOfAStatusCoversTheActivation` is in `internal/protocol/partition`.
+**Test.** `TestIndexEqualsItsTableThroughABuildARollbackAndARestore` in `e2e` uses only that token, and then only those of writes. `TestTokenOfADeploymentCoversEveryActivation` and `TestTokenOfAStatusCoversTheActivation` are in `internal/protocol/control` and `partition`.

@@ -49,15 +49,19 @@ func (s *Server) runDeployment(r *http.Request, deploy *wire.DeployRequest) (any
 	}
 	describeAction(r, "code hash %x", response.CodeHash)
 	refreshCatalog(r.Context(), s.backend)
-	positions, failure := s.readPositions(r.Context())
-	if failure != nil {
-		return nil, newProblem(wire.Code_CODE_OUTCOME_UNKNOWN, "the version is active; repeat the request for its session token: %s", failure.detail)
+	token := response.SessionToken
+	if len(token) == 0 {
+		positions, failure := s.readPositions(r.Context())
+		if failure != nil {
+			return nil, newProblem(wire.Code_CODE_OUTCOME_UNKNOWN, "the version is active; repeat the request for its session token: %s", failure.detail)
+		}
+		token = positions.Encode()
 	}
-	return map[string]any{"code_hash": convertHash(response.CodeHash), "session_token": base64.RawURLEncoding.EncodeToString(positions.Encode())}, nil
+	return map[string]any{"code_hash": convertHash(response.CodeHash), "session_token": base64.RawURLEncoding.EncodeToString(token)}, nil
 }
 
-// readPositions covers everything that the partitions have committed. The control group could collect the positions
-// of the activations themselves, but would have none for a request that is repeated after their completion.
+// readPositions covers everything that the partitions have committed. The control group has no positions
+// for a request that is repeated after the activations.
 func (s *Server) readPositions(ctx context.Context) (positions session.Vector, failure *problem) {
 	var mutex sync.Mutex
 	var requests errgroup.Group

@@ -18,6 +18,7 @@ import (
 	"github.com/nivara-health/quorate/internal/library/config"
 	"github.com/nivara-health/quorate/internal/library/placement"
 	"github.com/nivara-health/quorate/internal/library/schema/schematest"
+	"github.com/nivara-health/quorate/internal/library/session"
 	"github.com/nivara-health/quorate/internal/library/version"
 	"github.com/nivara-health/quorate/internal/protocol/control"
 )
@@ -123,7 +124,7 @@ func (f *fixture) Handle(request *wire.Request, respond func(*wire.Response)) {
 		require.True(f.t, slices.ContainsFunc(f.catalog.Modules[0].Versions, isInCatalog))
 		partition.active = activation
 	}
-	respond(&wire.Response{Code: code})
+	respond(&wire.Response{Code: code, SessionToken: session.Vector{{Partition: group.ID(request.Group), Epoch: 1, Index: 1}}.Encode()})
 }
 
 // deploy returns the response, which has CODE_OK and no code hash until one arrives.
@@ -135,7 +136,7 @@ func (f *fixture) submitDeployment(operationNumber byte, request *wire.DeployReq
 	result := &wire.Response{}
 	request.OperationId = append(make([]byte, 15), operationNumber)
 	f.control.Handle(&wire.Request{Operation: &wire.Request_Deploy{Deploy: request}}, func(response *wire.Response) {
-		result.Code, result.Message, result.CodeHash = response.Code, response.Message, response.CodeHash
+		result.Code, result.Message, result.CodeHash, result.SessionToken = response.Code, response.Message, response.CodeHash, response.SessionToken
 	})
 	f.scheduler.RunFor(5 * time.Second)
 	return result
@@ -163,6 +164,12 @@ func buildArtifact(wasm, homeID, gateway string) []byte {
 }
 
 var firstVersion, secondVersion = buildArtifact("1", "home", "bank"), buildArtifact("2", "home", "bank")
+
+func TestTokenOfADeploymentCoversEveryActivation(t *testing.T) {
+	positions, err := session.Decode(newFixture(t).deploy(1, firstVersion).SessionToken)
+	require.NoError(t, err)
+	require.Len(t, positions, partitionCount)
+}
 
 func TestDeploysUpgradesAndRollsBack(t *testing.T) {
 	f := newFixture(t)

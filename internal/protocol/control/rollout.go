@@ -1,12 +1,14 @@
 package control
 
 import (
+	"bytes"
 	"encoding/hex"
 	"slices"
 	"time"
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/library/probe"
+	"github.com/nivara-health/quorate/internal/library/session"
 	"github.com/nivara-health/quorate/internal/protocol/control/controlpb"
 )
 
@@ -53,6 +55,8 @@ type rollout struct {
 	transferCount int
 	// refusals holds, by partition, why its last step failed.
 	refusals map[uint32]string
+	// positions covers the activations so far.
+	positions session.Vector
 }
 
 func (c *Control) advanceRollouts() {
@@ -86,6 +90,11 @@ func (r *rollout) advance() {
 	if r.nextPartition == partitionCount && r.inFlightCount == 0 {
 		if r.isActivating {
 			rolloutCompletedStep.Record()
+			for _, s := range r.control.submissions {
+				if bytes.Equal(s.request.OperationId, r.pending.OperationId) {
+					s.sessionToken = r.positions.Encode()
+				}
+			}
 			r.control.propose(&controlpb.Entry{Change: &controlpb.Entry_Complete{Complete: r.pending.OperationId}})
 			return
 		}
@@ -160,6 +169,10 @@ func (r *rollout) handleResponse(partition int, step rolloutStep, retryCount int
 	case step == stepCompile && r.isActivating:
 		r.send(partition, stepActivate, retryCount)
 	default:
+		if step == stepActivate {
+			positions, _ := session.Decode(response.SessionToken) // A partition has encoded it.
+			r.positions = r.positions.Merge(positions)
+		}
 		r.inFlightCount--
 		r.advance()
 	}

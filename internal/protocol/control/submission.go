@@ -53,6 +53,8 @@ type submission struct {
 	requestHash [sha256.Size]byte
 	phase       phase
 	version     *wire.ModuleVersion
+	// sessionToken covers the activations. It is empty if the request has arrived after them.
+	sessionToken []byte
 	// waiters is empty once the submission is answered.
 	waiters []func(*wire.Response)
 }
@@ -61,7 +63,7 @@ func (s *submission) respond(code wire.Code, message string) {
 	for _, respond := range s.waiters {
 		response := &wire.Response{Code: code, Message: message}
 		if code == wire.Code_CODE_OK {
-			response.CodeHash = s.version.CodeHash
+			response.CodeHash, response.SessionToken = s.version.CodeHash, s.sessionToken
 		}
 		respond(response)
 	}
