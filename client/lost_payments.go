@@ -15,7 +15,7 @@ type PaymentHold struct {
 	// Since is the time after which commands may have paid and then been lost.
 	Since time.Time `json:"since"`
 	// Causes is empty unless the hold is manual: it then ends only after [Client.ReleaseHold]. A cause is
-	// "earlier_cut", "new_archive", "accepted_loss", "earlier_protocol" or "lost_payment".
+	// "earlier_cut", "new_archive", "accepted_loss", "earlier_protocol", "unreadable_history" or "lost_payment".
 	Causes []string  `json:"causes,omitempty"`
 	Stage  HoldStage `json:"stage"`
 	// NeedsUpgrade is true if the hold cannot advance until the cluster's upgrade is finalized.

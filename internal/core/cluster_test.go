@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math"
 	"time"
@@ -24,6 +25,9 @@ const (
 
 // testCluster runs one Machine for each partition, and lets the test carry their channel batches.
 type testCluster struct {
+	// dedupRetention replaces retention unless it is 0.
+	dedupRetention time.Duration
+
 	t          require.TestingT
 	placement  placement.Table
 	partitions []*testPartition
@@ -128,7 +132,7 @@ func (c *testCluster) applyItems(id group.ID, items ...*corepb.Item) []state.Res
 	c.advanceTime(time.Microsecond)
 	partition := c.partitions[id]
 	entry := &corepb.Entry{
-		Version: c.protocolVersion, UnixNanos: c.unixNanos, ElapsedNanos: int64(partition.elapsed), DedupRetentionNanos: int64(retention),
+		Version: c.protocolVersion, UnixNanos: c.unixNanos, ElapsedNanos: int64(partition.elapsed), DedupRetentionNanos: int64(cmp.Or(c.dedupRetention, retention)),
 		Seed: binary.BigEndian.AppendUint64(nil, uint64(c.unixNanos)), Items: items, Callers: c.callers, MayVisitRows: c.mayVisitRows,
 	}
 	partition.elapsed = 0

@@ -15,7 +15,7 @@ import (
 
 const heldIntentDetail = "never sent: it was emitted before the module knew of a lost payment"
 
-func (o *operationRunner) applyMatchingStep(identity state.RequestIdentity, operation *wire.EffectOperation) state.Result {
+func (o *operationRunner) applyMatchingStep(identity state.RequestIdentity, operation *wire.EffectOperation, knownGateways []string) state.Result {
 	g := o.losses.SelectGateway(operation.Gateway)
 	leaf := &auditlog.LeafInput{
 		Kind:      audit.KindOperation,
@@ -34,7 +34,7 @@ func (o *operationRunner) applyMatchingStep(identity state.RequestIdentity, oper
 	case *wire.MatchingStep_Decline:
 		refusal = o.declineIntents(g, step.Decline)
 	case *wire.MatchingStep_Release:
-		refusal = g.ReleaseHold(step.Release)
+		refusal = g.ReleaseHold(step.Release, knownGateways)
 	case *wire.MatchingStep_Reopen:
 		refusal = g.ReopenPayments(step.Reopen.GetPayments())
 	case *wire.MatchingStep_Mark:
@@ -45,6 +45,8 @@ func (o *operationRunner) applyMatchingStep(identity state.RequestIdentity, oper
 		refusal = g.ReserveStatement(step.ReserveStatement)
 	case *wire.MatchingStep_ChangeManualHold:
 		refusal = g.ChangeManualHold(step.ChangeManualHold)
+	case *wire.MatchingStep_SaveListing:
+		refusal = g.SaveListingSegment(step.SaveListing)
 	default:
 		refusal = state.NewRefusal(wire.Code_CODE_INVALID_REQUEST, "the operation has no matching step")
 	}

@@ -63,7 +63,7 @@ func (o *operationRunner) applyEffectOperation(operation *wire.EffectOperation, 
 		return result
 	}
 	if operation.Action == wire.EffectAction_EFFECT_ACTION_MATCH && version.PaymentMatching.AppliesAt(o.metadata.Version) {
-		return o.applyMatchingStep(identity, operation)
+		return o.applyMatchingStep(identity, operation, knownGateways)
 	}
 	switch operation.Action {
 	case wire.EffectAction_EFFECT_ACTION_PAUSE:

@@ -25,8 +25,30 @@ func (s *PaymentSubject) MakeMarkKey(body []byte) string {
 	return "subject " + digestJSON(values)
 }
 
+// MaxPaymentBodyBytes bounds a body in matching's pages and records. Zero values make a payload's JSON far larger than its stored form.
+const MaxPaymentBodyBytes = 2 << 20
+
+// An abridged body has one field, whose name no payload can have.
+const abridgedBodyPrefix, abridgedBodySuffix = `{"digest of a large body":"`, `"}`
+
+// AbridgePaymentBody returns body, or if that exceeds MaxPaymentBodyBytes, a JSON object with the same DigestPaymentBody.
+func AbridgePaymentBody(body []byte) []byte {
+	if len(body) <= MaxPaymentBodyBytes {
+		return body
+	}
+	return []byte(abridgedBodyPrefix + DigestPaymentBody(body) + abridgedBodySuffix)
+}
+
+// IsAbridgedBody reports whether AbridgePaymentBody has replaced body.
+func IsAbridgedBody(body []byte) bool { return bytes.HasPrefix(body, []byte(abridgedBodyPrefix)) }
+
 // DigestPaymentBody ignores white space and the order of fields.
-func DigestPaymentBody(body []byte) string { return digestJSON(decodePaymentBody(body)) }
+func DigestPaymentBody(body []byte) string {
+	if IsAbridgedBody(body) {
+		return strings.TrimSuffix(string(body[len(abridgedBodyPrefix):]), abridgedBodySuffix)
+	}
+	return digestJSON(decodePaymentBody(body))
+}
 
 func decodePaymentBody(body []byte) map[string]any {
 	var valueByField map[string]any

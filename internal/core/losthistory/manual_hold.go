@@ -126,7 +126,7 @@ func (g Gateway) checkRelease(step *wire.HoldRelease) state.Result {
 }
 
 // endHold decides, from protocol 4, which intents a release leaves in doubt.
-func (g Gateway) endHold() {
+func (g Gateway) endHold(knownGateways []string) {
 	t := g.table
 	loss, isHeld := t.FindPossibleLoss(g.Gateway)
 	if !isHeld || !t.HasManualHolds() {
@@ -142,6 +142,9 @@ func (g Gateway) endHold() {
 	} else if !loss.IsOfPeer && t.outboxes.FindOutbox(g.Gateway).ReconcileSinceUnixNanos >= loss.SinceUnixNanos {
 		// No payment was lost, and the reconciliation is not that of an earlier manual hold.
 		t.outboxes.EndReconciliation(g.Gateway)
+		if version.ReleaseLimitsReconciliation.AppliesAt(t.metadata.Version) {
+			t.outboxes.LimitReconciliation(knownGateways)
+		}
 	}
 }
 

@@ -2,6 +2,7 @@ package losthistory
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"github.com/nivara-health/quorate/internal/core/inplace"
@@ -18,6 +19,8 @@ import (
 const (
 	maxMatchingPageKeyCount = 8192
 	maxMatchingPageBytes    = 1 << 20
+	// maxMatchingBodyBytes counts JSON, in which zero values take space.
+	maxMatchingBodyBytes = 4 << 20
 )
 
 // ScanForMatching returns one page of scan. Check Err afterwards.
@@ -36,19 +39,27 @@ func (t *Table) ScanForMatching(gateway string, scan *wire.MatchingScan) *wire.M
 		if prefix = []byte{state.FinishedKeysPrefix}; len(cursor) == 0 {
 			cursor = outbox.AppendFinishedKeysBound(nil, scan.SinceUnixNanos)
 		}
+	case wire.MatchingScanKind_MATCHING_SCAN_KIND_LISTING_SEGMENTS:
+		prefix = makeListingPrefix(gateway)
 	case wire.MatchingScanKind_MATCHING_SCAN_KIND_INTENTS:
+		page.LastSequence = cmp.Or(scan.LastSequence, t.outboxes.FindOutbox(gateway).GetLastSequence())
 		// Only an operator moves an intent from ParkedPrefix to PendingPrefix, so this order misses no other.
-		if prefix = MakePaymentKey(state.ParkedPrefix, gateway, ""); !bytes.HasPrefix(cursor, prefix) {
+		if prefix = MakePaymentKey(state.ParkedPrefix, gateway, ""); !scan.OmitsPending && !bytes.HasPrefix(cursor, prefix) {
 			page.NextCursor, prefix = prefix, MakePaymentKey(state.PendingPrefix, gateway, "")
 		}
 	}
-	start := prefix
+	start, end := prefix, kv.GetPrefixEnd(prefix)
 	if bytes.HasPrefix(cursor, prefix) {
 		start = cursor
 	}
+	if scan.Kind == wire.MatchingScanKind_MATCHING_SCAN_KIND_INTENTS {
+		if end = state.MakeIntentKey(prefix[0], gateway, page.LastSequence+1); bytes.Compare(start, end) >= 0 {
+			return page
+		}
+	}
 	var intents []*wire.Intent
 	keyCount, byteCount := 0, 0
-	t.store.Scan(start, kv.GetPrefixEnd(prefix), func(key, value []byte) bool {
+	t.store.Scan(start, end, func(key, value []byte) bool {
 		if keyCount == maxMatchingPageKeyCount || byteCount >= maxMatchingPageBytes {
 			page.NextCursor = bytes.Clone(key)
 			return false
@@ -66,17 +77,30 @@ func (t *Table) ScanForMatching(gateway string, scan *wire.MatchingScan) *wire.M
 			page.Keys = append(page.Keys, string(key[1:]))
 		case state.LostPaymentPrefix:
 			t.store.DecodeRecord(key, value, inplace.ExtendList(&page.LostPayments))
+		case state.ListingPrefix:
+			t.store.DecodeRecord(key, value, inplace.ExtendList(&page.ListingSegments))
 		default:
 			t.store.DecodeRecord(key, value, inplace.ExtendList(&intents))
 		}
 		return true
 	})
+	t.addScannedIntents(page, intents)
+	return page
+}
+
+// addScannedIntents ends page early if the bodies of intents are large.
+func (t *Table) addScannedIntents(page *wire.MatchingPage, intents []*wire.Intent) {
+	byteCount := 0
 	for _, intent := range slices.DeleteFunc(intents, (*wire.Intent).IsUnmatchedEvent) {
+		if byteCount >= maxMatchingBodyBytes {
+			page.NextCursor = outbox.GetIntentKey(intent)
+			return
+		}
 		body, _ := t.outboxes.EncodePayload(intent) // An empty body equals no payment's.
+		byteCount += len(body)
 		page.Intents = append(page.Intents, &wire.ScannedIntent{
-			Sequence: intent.Sequence, Key: intent.Key, Effect: intent.Effect, Body: body,
+			Sequence: intent.Sequence, Key: intent.Key, Effect: intent.Effect, Body: wire.AbridgePaymentBody(body),
 			CreatedUnixNanos: intent.CreatedUnixNanos, IsPending: intent.State == wire.IntentState_INTENT_STATE_PENDING,
 		})
 	}
-	return page
 }

@@ -234,15 +234,16 @@ func (g Gateway) AcknowledgePayments(step *wire.LostPaymentAcknowledgement) stat
 	return state.Result{}
 }
 
-// ReleaseHold ends the hold of the epoch that step names, if that is the current one.
-func (g Gateway) ReleaseHold(step *wire.HoldRelease) state.Result {
+// ReleaseHold ends the hold of the epoch that step names, if that is the current one. knownGateways is that of the log item.
+func (g Gateway) ReleaseHold(step *wire.HoldRelease, knownGateways []string) state.Result {
 	if step.Epoch != g.table.lineage.GetEpoch() {
 		return state.NewRefusal(wire.Code_CODE_UNAVAILABLE, "the hold of epoch %d has ended", step.Epoch)
 	}
 	if refusal := g.checkRelease(step); refusal.Code != wire.Code_CODE_OK {
 		return refusal
 	}
-	g.endHold()
+	g.endHold(knownGateways)
+	g.deleteListing()
 	matching := g.changeState()
 	matching.StatementDigest, matching.UnmatchedStatementCount = nil, 0
 	matching.ReleasedEpoch, matching.ReleasedClusterId = step.Epoch, strings.Clone(step.ClusterId)

@@ -16,6 +16,12 @@ import (
 	"github.com/nivara-health/quorate/internal/library/version"
 )
 
+const (
+	// MinFinishedKeyRetentionNanos exceeds the two minutes before a loss that an ordinary hold asks for.
+	MinFinishedKeyRetentionNanos = 180_000 * state.NanosPerMillisecond
+	finishedKeyCollectionNanos   = 1000 * state.NanosPerMillisecond
+)
+
 // AppendFinishedKeysBound appends the least store key of the keys that were finished from unixNanos on.
 func AppendFinishedKeysBound(buffer []byte, unixNanos int64) []byte {
 	return binary.BigEndian.AppendUint64(append(buffer, state.FinishedKeysPrefix), uint64(max(unixNanos, 0)))
@@ -49,7 +55,7 @@ func (o *Table) RecordFinishedKey(intent *wire.Intent) {
 	}
 }
 
-// StoreFinishedKeys ends the entry at index. The keys are kept for as long as dedup records.
+// StoreFinishedKeys ends the entry at index. The keys are kept for as long as dedup records, and for MinFinishedKeyRetentionNanos.
 func (o *Table) StoreFinishedKeys(index uint64) {
 	if len(o.finishedKeys) == 0 {
 		return
@@ -58,7 +64,12 @@ func (o *Table) StoreFinishedKeys(index uint64) {
 	o.buffers.KeyBuffer = binary.BigEndian.AppendUint64(AppendFinishedKeysBound(o.buffers.KeyBuffer[:0], metadata.LogUnixNanos), index)
 	o.Store.Set(o.buffers.KeyBuffer, o.finishedKeys)
 	o.finishedKeys = state.ResetBuffer(o.finishedKeys)
-	if start, end := metadata.FinishedKeysUnixNanos, metadata.CollectedUnixNanos; start < end {
+	start, end := metadata.FinishedKeysUnixNanos, metadata.CollectedUnixNanos
+	if version.RetainedFinishedKeys.AppliesAt(metadata.Version) {
+		// The rounding keeps the deletions rare.
+		end = min(end, metadata.LogUnixNanos-metadata.LogUnixNanos%finishedKeyCollectionNanos-MinFinishedKeyRetentionNanos)
+	}
+	if start < end {
 		if metadata.FinishedKeysUnixNanos = end; start != 0 {
 			o.Store.DeleteRange(AppendFinishedKeysBound(nil, start), AppendFinishedKeysBound(nil, end))
 		}

@@ -19,6 +19,7 @@ const (
 	GatewayConfigsKey   = 'G'                    // -> log time, Entry.gateway_configs
 	IndexStatePrefix    = 'I'                    // index ID -> IndexState
 	IndexEntryPrefix    = 'J'                    // index ID, index key, entity ID, 0, row key -> RowFormat
+	ListingPrefix       = 'K'                    // gateway, 0, index -> wire.ListingSegment
 	IntentMarkPrefix    = 'M'                    // gateway, 0, IntentMark.key -> IntentMark
 	DedupPeriodPrefix   = 'N'                    // millisecond after which no record of a period is stamped -> varint count of its dedup records
 	JobPrefix           = 'O'                    // see package jobs

@@ -13,6 +13,8 @@ const (
 	HoldCauseAcceptedLoss HoldCause = "accepted_loss"
 	// HoldCauseEarlierProtocol means that the history ends below protocol 4, which sends intents before it archives them.
 	HoldCauseEarlierProtocol HoldCause = "earlier_protocol"
+	// HoldCauseUnreadableHistory means that the last lost entries in the archive cannot be read, so their time is unknown.
+	HoldCauseUnreadableHistory HoldCause = "unreadable_history"
 	// HoldCauseLostPayment means that a gateway has paid a key that the history lacks, has with another body, or has declined.
 	HoldCauseLostPayment HoldCause = "lost_payment"
 )

@@ -5,6 +5,8 @@ package ledger
 import (
 	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -17,6 +19,9 @@ import (
 // maxDiscardedTimeLead bounds how far a stamp that a restore has discarded may be ahead of every clock, and still count.
 // It is also the longest wait of a cluster that was restored to leave a future log time.
 const maxDiscardedTimeLead = 5 * time.Minute
+
+// ErrUnreadableLoss means that the archive shows discarded entries, and that reading the last of them has failed.
+var ErrUnreadableLoss = errors.New("cannot read the last discarded entries")
 
 // discardedEpoch has archived entries without which successor began.
 type discardedEpoch struct {
@@ -89,7 +94,7 @@ func (a *Archive) FindLostTime(
 	for _, epoch := range discarded {
 		unixNanos, err := a.readLastStamp(ctx, getEpochPrefix(partition, epoch.id))
 		if err != nil {
-			return lostUnixNanos, err
+			return lostUnixNanos, fmt.Errorf("%w: %w", ErrUnreadableLoss, err)
 		}
 		if unixNanos > epoch.successor.UnixNanos+core.MaxClockSkewNanos {
 			lostUnixNanos = max(lostUnixNanos, unixNanos)
@@ -99,6 +104,9 @@ func (a *Archive) FindLostTime(
 		return lostUnixNanos, nil
 	}
 	unixNanos, err := a.findDiscardedTime(ctx, partition, predecessorEpochIDs, epochs[len(epochs)-1].UnixNanos, cluster.ID)
+	if err != nil {
+		err = fmt.Errorf("%w: %w", ErrUnreadableLoss, err)
+	}
 	return max(lostUnixNanos, unixNanos), err
 }
 

@@ -4,21 +4,11 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"maps"
-	"net/http"
-	"net/url"
 	"slices"
-	"time"
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/library/config"
 	"github.com/nivara-health/quorate/internal/protocol/executor"
-)
-
-// A listing is compared in batches of comparisonBatchCount payments, and only
-// those that may be lost stay in memory: at most maxCandidateCount.
-const (
-	comparisonBatchCount = 500_000
-	maxCandidateCount    = 2_000_000
 )
 
 // comparison is what a listing says about one set of epochs.
@@ -27,7 +17,9 @@ type comparison struct {
 	epochs   []uint64
 	period   period
 	supplied *Statement
-	// candidates is nil until the whole listing has been compared.
+	scope    uint64
+	// reader is nil, and candidates is not, once the whole listing has been compared.
+	reader     *listingReader
 	candidates map[string]*candidate
 }
 
@@ -38,6 +30,8 @@ type candidate struct {
 	isEmitted bool
 	// An intent has been seen with the key, and with the same or another body.
 	hasSameBody, hasOtherBody bool
+	// otherGateway is set instead if the kept history has that intent, with the same body, at another gateway.
+	otherGateway string
 	// intentPartition has that intent.
 	intentPartition int
 	// isEmittedDuringHold is true if that intent follows its partition's cold start, so that only lost history can have sent the key.
@@ -50,7 +44,11 @@ type candidate struct {
 	mayHaveExpired bool
 }
 
-func (c *candidate) isLost() bool { return !c.hasSameBody || c.isRepeated || c.isDeclined }
+func (c *candidate) hasIntent() bool { return c.hasSameBody || c.hasOtherBody || c.otherGateway != "" }
+
+func (c *candidate) isLost() bool {
+	return !c.hasSameBody && c.otherGateway == "" || c.isRepeated || c.isDeclined
+}
 
 func (c *candidate) getKind() wire.LostPaymentKind {
 	switch {
@@ -68,9 +66,8 @@ func (p *pass) selectComparison(done func(error)) {
 	required, previous := getRequiredPeriod(p.holds), p.comparison
 	var err error
 	switch p.comparison = nil; {
-	case previous != nil && previous.supplied == p.supplied && slices.Equal(previous.epochs, p.epochs) &&
-		previous.period.sinceUnixNanos <= required.sinceUnixNanos && previous.period.untilUnixNanos >= required.untilUnixNanos &&
-		(!p.hasOtherScope || p.supplied != nil):
+	case previous != nil && previous.supplied.isEquivalent(p.supplied) && slices.Equal(previous.epochs, p.epochs) && previous.period.covers(required) &&
+		(p.supplied != nil || !p.hasOtherScope && !p.hasUnknownEnd() && previous.scope == p.scope):
 		p.comparison = previous
 	case p.supplied != nil:
 		if err = p.checkStatement(p.supplied, required); err != nil {
@@ -83,10 +80,13 @@ func (p *pass) selectComparison(done func(error)) {
 	case p.hasOtherScope:
 		err = errors.New("the gateway's URL or credential has changed, so its listing may omit payments; " +
 			"supply a statement that covers the earlier ones with 'quorate effects match'")
+	case p.hasUnknownEnd():
+		err = errors.New("the archive cannot show when the lost history ends; supply a statement " +
+			"that ends at the gateway's present time with 'quorate effects match'")
 	default:
-		// The hold may be younger than its epoch, as after an upgrade, so calls may have begun until now.
+		// The hold may be younger than its epoch, so calls may have begun until now. A stored listing replaces this period.
 		required.untilUnixNanos = max(required.untilUnixNanos, p.Loop.GetUnixNanos()+int64(GetSettlingTime(p.gateway)))
-		p.comparison = &comparison{epochs: p.epochs, period: required}
+		p.comparison = &comparison{epochs: p.epochs, period: required, scope: p.scope}
 	}
 	done(err)
 }
@@ -95,16 +95,9 @@ func (p *pass) checkStatement(statement *Statement, required period) error {
 	return cmp.Or(statement.checkPeriod(required, p.Loop.GetUnixNanos()), p.checkListingStart(statement.getSinceUnixNanos(), required))
 }
 
-// listingReader compares one listing.
-type listingReader struct {
-	*pass
-	// batch has the payments that have not been compared, and kept the candidates among the others.
-	batch, kept map[string]*candidate
-	count       int
-	// expectedCount is the first page's PaymentCount.
-	expectedCount *int
-	// sinceUnixNanos is the earliest start that a page has stated.
-	sinceUnixNanos int64
+// hasUnknownEnd reports whether the holds' period may end before the last lost payment.
+func (p *pass) hasUnknownEnd() bool {
+	return slices.Contains(p.causes, string(config.HoldCauseUnreadableHistory))
 }
 
 func (p *pass) compareListing(done func(error)) {
@@ -113,124 +106,62 @@ func (p *pass) compareListing(done func(error)) {
 		p.scanIntents(c.candidates, done)
 		return
 	}
-	reader := &listingReader{pass: p, batch: map[string]*candidate{}, kept: map[string]*candidate{}, sinceUnixNanos: c.period.sinceUnixNanos}
-	finish := func(err error) {
+	if c.reader == nil {
+		c.reader = p.createListingReader()
+	}
+	startTime := p.Loop.GetElapsed()
+	c.reader.pass, p.readingDeadline = p, startTime+maxReadingDuration
+	c.reader.advance(func(err error) {
+		p.readingDeadline, p.readingDuration = 0, p.Loop.GetElapsed()-startTime
 		if err != nil {
 			done(fmt.Errorf("compare the gateway's listing: %w", err))
 			return
 		}
-		c.candidates = reader.kept
-		p.scanIntents(c.candidates, done)
-	}
-	switch {
-	case c.supplied != nil:
-		reader.addPage(c.supplied, finish)
-	case p.Loop.GetUnixNanos() < c.period.untilUnixNanos:
-		done(errNothingToDo)
-	default:
-		reader.fetchPage("", finish)
-	}
-}
-
-func (r *listingReader) fetchPage(cursor string, done func(error)) {
-	requested, timeout := r.comparison.period, time.Duration(r.gateway.RequestTimeout)
-	query := url.Values{
-		"since": {formatTime(requested.sinceUnixNanos)},
-		"until": {formatTime(requested.untilUnixNanos)},
-	}
-	if cursor != "" {
-		query.Set("cursor", cursor)
-	}
-	call := executor.Call{
-		Gateway: r.gateway, Scope: r.scope, IsLookup: true, ListQuery: query.Encode(),
-		Timeout: timeout, NotAfterUnixNanos: r.Loop.GetUnixNanos() + int64(timeout),
-	}
-	r.Client.StartCall(call, func(reply executor.Reply) {
-		r.Loop.Post(func() {
-			if reply.Status != http.StatusOK {
-				done(cmp.Or(reply.Err, fmt.Errorf("list_url answered status %d, expected 200", reply.Status)))
-			} else if page, err := parsePage(reply.Body); err != nil {
-				done(err)
-			} else {
-				r.addPage(page, done)
-			}
-		})
-	})
-}
-
-func (r *listingReader) checkPage(page *Statement) error {
-	if r.expectedCount = cmp.Or(r.expectedCount, page.PaymentCount); *r.expectedCount != *page.PaymentCount {
-		return fmt.Errorf("payment_count has changed from %d to %d between pages", *r.expectedCount, *page.PaymentCount)
-	}
-	return cmp.Or(page.checkPeriod(r.comparison.period, r.Loop.GetUnixNanos()), page.checkCount(r.count))
-}
-
-func (r *listingReader) addPage(page *Statement, done func(error)) {
-	r.count += len(page.Payments)
-	if err := r.checkPage(page); err != nil {
-		done(err)
-		return
-	}
-	r.sinceUnixNanos = min(r.sinceUnixNanos, page.getSinceUnixNanos())
-	for _, payment := range page.Payments {
-		if earlier := cmp.Or(r.batch[payment.Key], r.kept[payment.Key]); earlier != nil {
-			earlier.isRepeated = true
-		} else {
-			r.batch[payment.Key] = &candidate{body: payment.Body}
-		}
-	}
-	fetchNext := func(done func(error)) { r.fetchPage(page.NextCursor, done) }
-	switch {
-	case page.NextCursor == "":
-		r.compareBatch(done)
-	case len(r.batch) >= comparisonBatchCount:
-		runSteps(done, r.compareBatch, fetchNext)
-	default:
-		fetchNext(done)
-	}
-}
-
-func (r *listingReader) compareBatch(done func(error)) {
-	if len(r.batch) == 0 {
+		c.candidates, c.reader = c.reader.kept, nil
 		done(nil)
-		return
-	}
-	runSteps(done, r.findEmittedKeys, r.classifyUnknownKeys, r.scanDeclinedKeys, r.keepCandidates)
-}
-
-func (r *listingReader) keepCandidates(done func(error)) {
-	maps.DeleteFunc(r.batch, func(_ string, payment *candidate) bool {
-		return payment.isEmitted && !payment.hasSameBody && !payment.hasOtherBody && !payment.isRepeated && !payment.isDeclined
 	})
-	maps.Copy(r.kept, r.batch)
-	if clear(r.batch); len(r.kept) > maxCandidateCount {
-		done(fmt.Errorf("%d payments are lost or pending, limit is %d", len(r.kept), maxCandidateCount))
-		return
-	}
-	done(nil)
 }
 
-// scanIntents compares the bodies of every partition's intents with those of payments.
+// scanIntents compares the bodies of payments with those of their intents.
 func (p *pass) scanIntents(payments map[string]*candidate, done func(error)) {
-	if len(payments) == 0 {
-		done(nil)
-		return
-	}
-	gateways := p.ClusterConfig.Gateways
-	p.runForEach(len(p.holds)*len(gateways), func(index int, done func(error)) {
-		gateway := gateways[index%len(gateways)].Name
-		compareBodies := func(page *wire.MatchingPage) {
-			for _, intent := range page.Intents {
-				if payment := payments[intent.Key]; payment != nil {
-					// Another gateway would not recognize the repeat.
-					payment.hasSameBody = gateway == p.gateway.Name && executor.IsEqualJSON(payment.body, intent.Body)
-					payment.hasOtherBody, payment.intentPartition = !payment.hasSameBody, index/len(gateways)
-					payment.isPending = intent.IsPending
-					hold := p.holds[payment.intentPartition]
-					payment.isEmittedDuringHold = hold != nil && !hold.IsForPeer && intent.CreatedUnixNanos > hold.SinceUnixNanos
-				}
-			}
+	p.runScan(p.createBodyScan(payments, false, func(*candidate) bool { return true }), done)
+}
+
+// createBodyScan returns a scan that ends once it has found the intent of each of payments that isExpected accepts.
+func (p *pass) createBodyScan(payments map[string]*candidate, omitsPending bool, isExpected func(*candidate) bool) *clusterScan {
+	expected := map[*candidate]struct{}{}
+	for _, payment := range payments {
+		if isExpected(payment) {
+			expected[payment] = struct{}{}
 		}
-		p.scanOutbox(gateway, index/len(gateways), &wire.MatchingScan{Kind: wire.MatchingScanKind_MATCHING_SCAN_KIND_INTENTS}, compareBodies, done)
-	}, done)
+	}
+	scan := p.createIntentScan(omitsPending, func(outbox outboxCursor, intent *wire.ScannedIntent) {
+		if payment := payments[intent.Key]; payment != nil {
+			delete(expected, payment)
+			p.compareIntent(payment, outbox, intent)
+		}
+	})
+	scan.isSatisfied = func() bool { return len(expected) == 0 }
+	return scan
+}
+
+func (p *pass) compareIntent(payment *candidate, outbox outboxCursor, intent *wire.ScannedIntent) {
+	hold, isEqual := p.holds[outbox.partition], areBodiesEqual(payment.body, intent.Body)
+	payment.intentPartition, payment.isPending, payment.otherGateway = outbox.partition, intent.IsPending, ""
+	payment.isEmittedDuringHold = hold != nil && !hold.IsForPeer && intent.CreatedUnixNanos > hold.SinceUnixNanos
+	// An intent never changes its gateway, so a kept one has paid through its own, whose payments this one lists too.
+	// Lost history may have paid a later one through this gateway, and the other would not recognize the repeat.
+	if isEqual && outbox.gateway != p.gateway.Name && !payment.isEmittedDuringHold {
+		payment.otherGateway = outbox.gateway
+	}
+	payment.hasSameBody = isEqual && outbox.gateway == p.gateway.Name
+	payment.hasOtherBody = !payment.hasSameBody && payment.otherGateway == ""
+}
+
+// areBodiesEqual takes results of wire.AbridgePaymentBody. White space can make only one of them large.
+func areBodiesEqual(listed, emitted []byte) bool {
+	if wire.IsAbridgedBody(listed) != wire.IsAbridgedBody(emitted) {
+		return wire.DigestPaymentBody(listed) == wire.DigestPaymentBody(emitted)
+	}
+	return executor.IsEqualJSON(listed, emitted)
 }

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/library/catalog"
 	"github.com/nivara-health/quorate/internal/library/schema"
 )
 
@@ -66,7 +67,7 @@ func (p *pass) deliverPayments(done func(error)) {
 		p.runForEach(len(p.holds), func(partition int, done func(error)) { p.writeMarks(partition, &marks, done) }, done)
 	}
 	runSteps(func(err error) { done(cmp.Or(err, deliveryErr)) },
-		func(done func(error)) { p.scanIntents(payments, done) }, deliverAll, markPartitions,
+		func(done func(error)) { p.scanIntents(payments, done) }, p.readOtherRecords, deliverAll, markPartitions,
 		func(done func(error)) { p.writeRecords(changed, done) })
 }
 
@@ -75,6 +76,7 @@ func (p *pass) deliverPayments(done func(error)) {
 func (p *pass) deliverPayment(record *wire.LostPayment, payment *candidate, marks *wire.IntentMarkList, done func(error)) {
 	target, err := p.findReceiver(record)
 	isMissing, rejected := record.Kind == wire.LostPaymentKind_LOST_PAYMENT_KIND_MISSING, p.rejectionByKey[record.Key]
+	sharedState, sharedDetail := p.findSharedState(record, err == nil)
 	switch {
 	case record.Kind == wire.LostPaymentKind_LOST_PAYMENT_KIND_UNLISTED:
 		record.Detail = cmp.Or(record.Detail, "the last listing or statement lacks this key")
@@ -82,12 +84,16 @@ func (p *pass) deliverPayment(record *wire.LostPayment, payment *candidate, mark
 		record.Detail = "the gateway lists this key more than once"
 	case record.Kind == wire.LostPaymentKind_LOST_PAYMENT_KIND_POSSIBLY_EXPIRED:
 		record.Detail = "its key may have expired, so it may not be lost; check it against your records, and book it only if it is"
-	case isMissing && payment.hasSameBody: // The intent's callback books it.
+	case isMissing && (payment.hasSameBody || p.sharesListing(payment.otherGateway)): // The intent's callback books it.
 		record.State, record.Detail = wire.LostPaymentState_LOST_PAYMENT_STATE_RESUBMITTED, ""
+	case sharedDetail != "":
+		record.State, record.Detail = sharedState, sharedDetail
+	case wire.IsAbridgedBody(record.Body):
+		record.Detail = fmt.Sprintf("its body has more than %d bytes, so no handler can take it; get it from the gateway, and book it", wire.MaxPaymentBodyBytes)
 	case err != nil:
 		record.Detail = err.Error()
 	case rejected.codeHash != target.codeHash || p.Loop.GetElapsed() >= rejected.retryTime:
-		target.delivery.RequiresUnusedKey = isMissing && !payment.hasOtherBody && !record.HasOtherBody
+		target.delivery.RequiresUnusedKey = isMissing && !payment.hasIntent() && !record.HasOtherBody
 		p.runHandler(record, target, marks, done)
 		return
 	}
@@ -126,27 +132,24 @@ func (p *pass) runHandler(record *wire.LostPayment, target *receiver, marks *wir
 	})
 }
 
-// findReceiver requires that exactly one deployed effect of the gateway has the payment's fields.
-func (p *pass) findReceiver(record *wire.LostPayment) (*receiver, error) {
-	modules := p.Cluster.GetCatalog()
-	var (
-		owner      *wire.CatalogModule
-		effect     *wire.Effect
-		matchCount int
-	)
+// findEffects returns the number of deployed effects of gateway that have the fields of body, and the last one.
+func findEffects(modules *catalog.Catalog, gateway string, body []byte) (owner *wire.CatalogModule, effect *wire.Effect, matchCount int) {
 	for _, module := range modules.GetWireCatalog().GetModules() {
 		if active := modules.GetVersion(module.ActiveCodeHash); active != nil {
 			for _, declared := range active.Manifest.Effects {
-				if _, err := schema.EncodeJSON(
-					declared.Payload,
-					record.Body,
-				); err == nil &&
-					declared.Gateway == p.gateway.Name {
+				if _, err := schema.EncodeJSON(declared.Payload, body); err == nil && declared.Gateway == gateway {
 					owner, effect, matchCount = module, declared, matchCount+1
 				}
 			}
 		}
 	}
+	return owner, effect, matchCount
+}
+
+// findReceiver requires that exactly one deployed effect of the gateway has the payment's fields.
+func (p *pass) findReceiver(record *wire.LostPayment) (*receiver, error) {
+	modules := p.Cluster.GetCatalog()
+	owner, effect, matchCount := findEffects(modules, p.gateway.Name, record.Body)
 	if matchCount != 1 {
 		return nil, fmt.Errorf("%d deployed effects have the fields of its body, expected 1", matchCount)
 	}

@@ -5,7 +5,9 @@ package matching
 // resolved it earlier. Taking it for lost without those rows would book a payment twice.
 
 import (
+	"crypto/sha256"
 	"fmt"
+	"iter"
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/library/audit"
@@ -17,8 +19,65 @@ var (
 	stepScanAllKeys     = probe.NewStep("matching.scan_all_keys")
 )
 
+// maxIndexedKeyCount bounds a keyIndex to about 200 MB. The payments of further keys join the batches.
+const maxIndexedKeyCount = 8_000_000
+
+type keyFlags uint8
+
+const (
+	keyFinished keyFlags = 1 << iota
+	// keyInDoubt is set if an operator has declined the key, or if it has an intent that is not pending.
+	keyInDoubt
+	keyListed
+)
+
+// keyIndex has the keys that were finished in a listing's period, and those that it has listed. A nil one stays empty.
+type keyIndex struct {
+	flagsByKey map[wire.FinishedKey]keyFlags
+	// isRead is true once all partitions have been scanned.
+	isRead bool
+}
+
+// addFlags returns the earlier flags of key.
+func (x *keyIndex) addFlags(key wire.FinishedKey, added keyFlags) keyFlags {
+	if x == nil {
+		return 0
+	}
+	flags := x.flagsByKey[key]
+	if flags != 0 || len(x.flagsByKey) < maxIndexedKeyCount {
+		x.flagsByKey[key] = flags | added
+	}
+	return flags
+}
+
+func (x *keyIndex) clearListedKeys() {
+	if x == nil {
+		return
+	}
+	for key, flags := range x.flagsByKey {
+		x.flagsByKey[key] = flags &^ keyListed
+	}
+}
+
+// makeShortKey also takes a key that no partition can have emitted.
+func makeShortKey(key string) wire.FinishedKey {
+	if hash, isValid := audit.DecodeEffectKey(key); isValid {
+		return wire.FinishedKey(hash[:])
+	}
+	hash := sha256.Sum256([]byte(key))
+	return wire.FinishedKey(hash[:])
+}
+
+func splitKeys(concatenated []byte) iter.Seq[wire.FinishedKey] {
+	return func(yield func(wire.FinishedKey) bool) {
+		for keys := concatenated; len(keys) >= len(wire.FinishedKey{}) && yield(wire.FinishedKey(keys)); {
+			keys = keys[len(wire.FinishedKey{}):]
+		}
+	}
+}
+
 // isUnknown reports whether no scan has found the key.
-func (c *candidate) isUnknown() bool { return !c.isEmitted && !c.hasSameBody && !c.hasOtherBody }
+func (c *candidate) isUnknown() bool { return !c.isEmitted && !c.hasIntent() }
 
 func (r *listingReader) hasUnknownKey() bool {
 	for _, payment := range r.batch {
@@ -29,60 +88,113 @@ func (r *listingReader) hasUnknownKey() bool {
 	return false
 }
 
-// findEmittedKeys reads keys before intents. So if an emitted key has no
-// intent, that intent had finished, under its own body or after a look-up of it.
-func (r *listingReader) findEmittedKeys(done func(error)) {
-	scanIntents := func(done func(error)) { r.scanIntents(r.batch, done) }
-	runSteps(done, r.scanFinishedKeys, scanIntents, func(done func(error)) {
-		if !r.hasUnknownKey() {
-			done(nil)
-			return
+// createScanStep returns a step that calls createScan at its first run, and continues that scan at each later one.
+func (r *listingReader) createScanStep(createScan func() *clusterScan) step {
+	var scan *clusterScan
+	return func(done func(error)) {
+		if scan == nil {
+			scan = createScan()
 		}
-		stepScanAllKeys.Record()
-		runSteps(done, r.scanAllKeys, scanIntents)
+		r.runScan(scan, done)
+	}
+}
+
+// listIndexSteps returns the steps that fill r.keys. The keys in doubt are first, so that the bound omits none.
+func (r *listingReader) listIndexSteps() []step {
+	addKeyInDoubt := func(key string) { r.keys.addFlags(makeShortKey(key), keyInDoubt) }
+	return []step{
+		r.createScanStep(func() *clusterScan {
+			return r.createIntentScan(true, func(_ outboxCursor, intent *wire.ScannedIntent) { addKeyInDoubt(intent.Key) })
+		}),
+		r.createScanStep(func() *clusterScan {
+			return r.createKeyScan(wire.MatchingScanKind_MATCHING_SCAN_KIND_DECLINED_KEYS, addKeyInDoubt)
+		}),
+		r.createScanStep(func() *clusterScan {
+			return r.createFinishedKeyScan(func(key wire.FinishedKey) { r.keys.addFlags(key, keyFinished) })
+		}),
+		func(done func(error)) {
+			r.keys.isRead = true
+			done(nil)
+		},
+	}
+}
+
+// listBatchSteps returns the steps that describe each payment of the batch. They read keys before intents.
+// So if an emitted key has no intent, that intent had finished, under its own body or after a look-up of it.
+func (r *listingReader) listBatchSteps() []step {
+	isStatement, hasScannedRows := r.comparison.supplied != nil, false
+	scanIf := func(isNeeded func() bool, createScan func() *clusterScan) step {
+		return r.createScanStep(func() *clusterScan {
+			if !isNeeded() {
+				return &clusterScan{}
+			}
+			return createScan()
+		})
+	}
+	scanIntents := func(omitsPending bool, isExpected func(*candidate) bool) step {
+		return r.createScanStep(func() *clusterScan { return r.createBodyScan(r.batch, omitsPending, isExpected) })
+	}
+	return []step{
+		scanIf(func() bool { return isStatement }, r.createBatchFinishedKeyScan),
+		scanIntents(true, func(payment *candidate) bool { return !isStatement && payment.isEmitted }),
+		scanIntents(false, func(payment *candidate) bool { return isStatement || payment.isUnknown() }),
+		// The index lacks a key that has finished since, or before a page's earlier start.
+		scanIf(func() bool { return !isStatement && r.hasUnknownKey() }, r.createBatchFinishedKeyScan),
+		scanIf(r.hasUnknownKey, func() *clusterScan {
+			stepScanAllKeys.Record()
+			hasScannedRows = true
+			return r.createRowScan()
+		}),
+		scanIntents(false, func(payment *candidate) bool { return hasScannedRows && !payment.hasIntent() }),
+		r.classifyUnknownKeys,
+		r.createScanStep(func() *clusterScan {
+			return r.createKeyScan(wire.MatchingScanKind_MATCHING_SCAN_KIND_DECLINED_KEYS, func(key string) {
+				if payment := r.batch[key]; payment != nil {
+					payment.isDeclined = true
+				}
+			})
+		}),
+	}
+}
+
+func (r *listingReader) createFinishedKeyScan(visit func(wire.FinishedKey)) *clusterScan {
+	scan := &wire.MatchingScan{Kind: wire.MatchingScanKind_MATCHING_SCAN_KIND_FINISHED_KEYS, SinceUnixNanos: r.position.SinceUnixNanos - int64(ClockMargin)}
+	return r.createPartitionScan(scan, func(page *wire.MatchingPage) {
+		for key := range splitKeys(page.FinishedKeys) {
+			visit(key)
+		}
 	})
 }
 
-func (r *listingReader) scanFinishedKeys(done func(error)) {
+func (r *listingReader) createBatchFinishedKeyScan() *clusterScan {
 	payments := make(map[wire.FinishedKey]*candidate, len(r.batch))
 	for key, payment := range r.batch {
-		if hash, isValid := audit.DecodeEffectKey(key); isValid {
-			payments[wire.FinishedKey(hash[:])] = payment
-		}
+		payments[makeShortKey(key)] = payment
 	}
-	scan := &wire.MatchingScan{Kind: wire.MatchingScanKind_MATCHING_SCAN_KIND_FINISHED_KEYS, SinceUnixNanos: r.sinceUnixNanos - int64(ClockMargin)}
-	r.scanAllPartitions(scan, func(page *wire.MatchingPage) {
-		for keys := page.FinishedKeys; len(keys) >= len(wire.FinishedKey{}); keys = keys[len(wire.FinishedKey{}):] {
-			if payment := payments[wire.FinishedKey(keys)]; payment != nil {
-				stepFindFinishedKey.Record()
-				payment.isEmitted = true
-			}
+	return r.createFinishedKeyScan(func(key wire.FinishedKey) {
+		if payment := payments[key]; payment != nil {
+			stepFindFinishedKey.Record()
+			payment.isEmitted = true
 		}
-	}, done)
+	})
 }
 
-func (r *listingReader) scanAllKeys(done func(error)) {
-	r.scanKeys(wire.MatchingScanKind_MATCHING_SCAN_KIND_KEYS, func(payment *candidate) { payment.isEmitted = true }, done)
+// createRowScan returns a scan of every row for the keys of the batch.
+func (r *listingReader) createRowScan() *clusterScan {
+	return r.createKeyScan(wire.MatchingScanKind_MATCHING_SCAN_KIND_KEYS, func(key string) {
+		if payment := r.batch[key]; payment != nil {
+			payment.isEmitted = true
+		}
+	})
 }
 
-func (r *listingReader) scanDeclinedKeys(done func(error)) {
-	r.scanKeys(wire.MatchingScanKind_MATCHING_SCAN_KIND_DECLINED_KEYS, func(payment *candidate) { payment.isDeclined = true }, done)
-}
-
-// scanKeys visits each payment of the batch whose key any partition's scan of kind has.
-func (r *listingReader) scanKeys(kind wire.MatchingScanKind, visit func(*candidate), done func(error)) {
-	r.scanAllPartitions(&wire.MatchingScan{Kind: kind}, func(page *wire.MatchingPage) {
+func (r *listingReader) createKeyScan(kind wire.MatchingScanKind, visit func(key string)) *clusterScan {
+	return r.createPartitionScan(&wire.MatchingScan{Kind: kind}, func(page *wire.MatchingPage) {
 		r.expiredKeyUnixNanos = max(r.expiredKeyUnixNanos, page.ExpiredKeyUnixNanos)
 		for _, key := range page.Keys {
-			if payment := r.batch[key]; payment != nil {
-				visit(payment)
-			}
+			visit(key)
 		}
-	}, done)
-}
-
-func (r *listingReader) scanAllPartitions(scan *wire.MatchingScan, visit func(*wire.MatchingPage), done func(error)) {
-	r.runForEach(len(r.holds), func(partition int, done func(error)) { r.scanOutbox(r.gateway.Name, partition, scan, visit, done) }, done)
+	})
 }
 
 // getUnexpiredStart returns the time, by the gateway's clock, from which no payment has an expired key. It is 0 if none has one.
@@ -104,12 +216,12 @@ func (p *pass) checkListingStart(sinceUnixNanos int64, required period) error {
 
 // classifyUnknownKeys keeps a payment whose key may have expired from being booked as lost.
 func (r *listingReader) classifyUnknownKeys(done func(error)) {
-	if start := r.getUnexpiredStart(); start == 0 || r.sinceUnixNanos >= start || !r.hasUnknownKey() {
+	if start := r.getUnexpiredStart(); start == 0 || r.position.SinceUnixNanos >= start || !r.hasUnknownKey() {
 		done(nil)
 		return
 	}
-	if err := r.checkListingStart(r.sinceUnixNanos, r.comparison.period); err != nil {
-		done(err)
+	if err := r.checkListingStart(r.position.SinceUnixNanos, r.comparison.period); err != nil {
+		done(r.discardListing(err))
 		return
 	}
 	for _, payment := range r.batch {

@@ -26,7 +26,7 @@ func (p *pass) markKeys(done func(error)) {
 	// Only an intent that the executor settles needs no mark: the gateway has paid it in the present key scope.
 	areSettledUnaided := p.comparison.supplied == nil && len(p.causes) == 0
 	for _, key := range slices.Sorted(maps.Keys(p.comparison.candidates)) {
-		if payment := p.comparison.candidates[key]; !payment.isLost() && (!payment.isPending || !areSettledUnaided) {
+		if payment := p.comparison.candidates[key]; !payment.isLost() && p.needsMark(payment, areSettledUnaided) {
 			ownMarks[payment.intentPartition] = append(ownMarks[payment.intentPartition], createPaidMark(key, payment.body, sinceUnixNanos))
 		}
 	}
@@ -41,6 +41,14 @@ func (p *pass) markKeys(done func(error)) {
 		}
 	}
 	runSteps(done, steps...)
+}
+
+// needsMark takes a payment that is not lost. The intent of another gateway is that one's concern if it has the same listing.
+func (p *pass) needsMark(payment *candidate, areSettledUnaided bool) bool {
+	if payment.otherGateway != "" {
+		return !p.sharesListing(payment.otherGateway)
+	}
+	return !payment.isPending || !areSettledUnaided
 }
 
 // createPaidMark returns a mark that keeps key from being sent, even if the gateway has forgotten it.

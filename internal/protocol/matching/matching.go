@@ -2,7 +2,7 @@
 //
 // A partition's leader holds its payments from the cold start on. The node that leads the lowest held partition,
 // or one that an operator gives a statement, repeats a pass until the holds end. It lists the gateway's payments, once
-// every earlier call has expired. If the history has them all, and no loss is known, it releases the holds.
+// every earlier call has expired (listing_reader.go). If the history has them all, and no loss is known, it releases the holds.
 // Otherwise the hold is manual (manual_hold.go):
 //
 //  1. Record the lost payments and the lost decisions of operators on RecordPartition, and mark their keys.
@@ -35,13 +35,13 @@ const (
 	RecordPartition = 0
 
 	tickPeriod = 500 * time.Millisecond
-	// A node spends at most one part in restFactor+1 of its time in passes, unless that would rest for over maxRest.
+	// A node spends at most one part in restFactor+1 of its time on work that passes repeat, unless that would rest for over maxRest.
 	restFactor = 4
 	maxRest    = 30 * time.Second
 	// maxConcurrency bounds the requests of one pass that are in flight.
 	maxConcurrency = 32
-	// maxPageRetryCount lets a long scan outlast a change of leader. The release checks that the epochs are the same.
-	maxPageRetryCount = 20
+	// suspensionTimeout is how long a node that has lost the leadership keeps its progress, in case that returns.
+	suspensionTimeout = time.Minute
 	// maxRequestRetryCount lets a pass outlast lost messages, and still end with a warning if a partition is down.
 	maxRequestRetryCount = 5
 )
@@ -105,7 +105,9 @@ type gatewayMatcher struct {
 
 	isRunning    bool
 	nextPassTime time.Duration
-	lastError    string
+	// responsibleTime is the end of the last pass for which this node was responsible.
+	responsibleTime time.Duration
+	lastError       string
 }
 
 func (g *gatewayMatcher) runTick() {
@@ -116,19 +118,31 @@ func (g *gatewayMatcher) runTick() {
 		g.operatorInput, g.nextInput = *g.nextInput, nil
 	}
 	if g.supplied == nil && g.attestedEpochs == nil && len(g.ListHoldingPartitions()) == 0 {
-		g.comparison, g.decisions = nil, nil
+		g.suspendComparison()
 		return
 	}
 	g.isRunning = true
-	startTime := g.Loop.GetElapsed()
-	(&pass{gatewayMatcher: g}).run(func(err error) {
+	startTime, p := g.Loop.GetElapsed(), &pass{gatewayMatcher: g}
+	p.run(func(err error) {
 		now := g.Loop.GetElapsed()
-		g.isRunning, g.nextPassTime = false, now+min(restFactor*(now-startTime), maxRest)
+		g.isRunning, g.nextPassTime = false, now+min(restFactor*(now-startTime-p.readingDuration), maxRest)
+		if p.wasResponsible {
+			g.responsibleTime = now
+		}
 		if err != nil && err.Error() != g.lastError {
 			g.lastError = err.Error()
 			g.Logger.Warn("payments are held until they are matched", "gateway", g.gateway.Name, "reason", err)
 		}
 	})
+}
+
+// suspendComparison runs while another node, or none, is responsible.
+func (g *gatewayMatcher) suspendComparison() {
+	if g.Loop.GetElapsed() >= g.responsibleTime+suspensionTimeout {
+		g.comparison, g.decisions = nil, nil
+	} else if g.comparison != nil && g.comparison.reader != nil {
+		g.comparison.reader.suspend()
+	}
 }
 
 // step is an asynchronous action. It calls done once, on the loop.
@@ -226,35 +240,6 @@ func (g *gatewayMatcher) commitOutboxStep(
 		}
 		return &wire.Request{Group: uint32(partition), Operation: &wire.Request_EffectOperation{EffectOperation: operation}}
 	}, fail, accept)
-}
-
-// scanOutbox visits every page of scan, whose cursor it ignores.
-func (g *gatewayMatcher) scanOutbox(gateway string, partition int, scan *wire.MatchingScan, visit func(*wire.MatchingPage), done func(error)) {
-	var readPage func(cursor []byte)
-	retryCount := 0
-	readPage = func(cursor []byte) {
-		list := &wire.ListEffectsRequest{Gateway: gateway, Scan: &wire.MatchingScan{Kind: scan.Kind, SinceUnixNanos: scan.SinceUnixNanos, Cursor: cursor}}
-		request := &wire.Request{Group: uint32(partition), Operation: &wire.Request_ListEffects{ListEffects: list}}
-		retryPage := func(err error) {
-			if retryCount++; retryCount > maxPageRetryCount {
-				done(err)
-				return
-			}
-			g.Loop.PostAfter(tickPeriod, func() { readPage(cursor) })
-		}
-		g.sendRequest(request, retryPage, func(response *wire.Response) {
-			retryCount = 0
-			page := response.GetEffects().GetPage()
-			if page == nil {
-				done(fmt.Errorf("partition %d answered a scan without a page", partition))
-			} else if visit(page); len(page.NextCursor) == 0 {
-				done(nil)
-			} else {
-				readPage(page.NextCursor)
-			}
-		})
-	}
-	readPage(nil)
 }
 
 // splitBatches returns batches of at most maxBatchCount elements, which end once they have maxBatchBytes.

@@ -142,7 +142,7 @@ func (p *pass) updateDecisions(decisions []*decisionRecord, areNew bool, done fu
 	}
 	var steps []step
 	if areNew && len(reader.batch) > 0 {
-		steps = append(steps, reader.scanAllKeys)
+		steps = append(steps, reader.createScanStep(reader.createRowScan))
 	}
 	runSteps(done, append(steps, func(done func(error)) { p.scanIntents(reader.batch, done) }, func(done func(error)) {
 		var changed []*wire.LostPayment

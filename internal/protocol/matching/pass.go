@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/wire"
@@ -44,6 +45,12 @@ type pass struct {
 	expiredKeyUnixNanos int64
 	// otherEffectsByName caches listEffectsOfOtherVersions.
 	otherEffectsByName map[string][]string
+	// otherRecords has the lost payments of each other gateway by key, during their delivery.
+	otherRecords map[string]map[string]*wire.LostPayment
+
+	wasResponsible bool
+	// readingDeadline is 0 unless the listingReader runs. readingDuration is the time that it has taken.
+	readingDeadline, readingDuration time.Duration
 }
 
 func (p *pass) run(done func(error)) {
@@ -194,12 +201,25 @@ func (p *pass) requireResponsibility(done func(error)) {
 	if p.getStage() > wire.ManualHoldStage_MANUAL_HOLD_STAGE_COMPARING {
 		p.supplied, p.comparison, p.decisions = nil, nil, nil
 	}
-	if lowest < 0 || p.supplied == nil && p.attestedEpochs == nil && !slices.Contains(p.ListHoldingPartitions(), group.ID(lowest)) {
-		p.comparison = nil
+	if p.wasResponsible = p.isResponsible(); !p.wasResponsible {
+		p.suspendComparison()
 		done(errNothingToDo)
 		return
 	}
 	done(nil)
+}
+
+func (p *pass) isResponsible() bool {
+	lowest := p.findLowestHeldPartition()
+	return lowest >= 0 && (p.supplied != nil || p.attestedEpochs != nil || slices.Contains(p.ListHoldingPartitions(), group.ID(lowest)))
+}
+
+// checkContinuation precedes each page, so that a superseded pass ends.
+func (p *pass) checkContinuation() error {
+	if !p.isResponsible() || p.readingDeadline != 0 && p.Loop.GetElapsed() >= p.readingDeadline {
+		return errNothingToDo
+	}
+	return nil
 }
 
 // requireExpiredCalls keeps a release without a listing from preceding the last call of the earlier history.
@@ -228,15 +248,20 @@ func (p *pass) confirmEpochs(done func(error)) {
 	})
 }
 
-// commitOnHeldPartitions commits the step that createStep returns for each hold.
+// commitOnHeldPartitions commits the step that createStep returns for each hold. The lowest
+// partition is last, so that it keeps the responsibility and the stored listing until the end.
 func (p *pass) commitOnHeldPartitions(createStep func(partition int, hold *wire.PaymentHold) *wire.MatchingStep, done func(error)) {
-	p.runForEach(len(p.holds), func(partition int, done func(error)) {
+	lowest := p.findLowestHeldPartition()
+	commitOnPartition := func(partition int, done func(error)) {
 		if p.holds[partition] == nil {
 			done(nil)
 			return
 		}
 		p.commitStep(partition, createStep(partition, p.holds[partition]), done, func(*wire.Response) { done(nil) })
-	}, done)
+	}
+	runSteps(done, func(done func(error)) {
+		p.runForEach(len(p.holds)-lowest-1, func(offset int, done func(error)) { commitOnPartition(lowest+1+offset, done) }, done)
+	}, func(done func(error)) { commitOnPartition(lowest, done) })
 }
 
 func (p *pass) releaseHolds(done func(error)) {
@@ -248,6 +273,7 @@ func (p *pass) releaseHolds(done func(error)) {
 	}, func(err error) {
 		if err == nil {
 			stepReleaseHold.Record()
+			p.comparison = nil
 			p.Logger.Info("payments are matched and resume", "gateway", p.gateway.Name)
 		}
 		done(err)

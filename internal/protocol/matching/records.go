@@ -13,9 +13,13 @@ var stepRecordLostPayment = probe.NewStep("matching.record_lost_payment")
 
 func (p *pass) readRecords(done func(error)) {
 	p.records = map[string]*wire.LostPayment{}
-	p.scanOutbox(p.gateway.Name, RecordPartition, &wire.MatchingScan{Kind: wire.MatchingScanKind_MATCHING_SCAN_KIND_LOST_PAYMENTS}, func(page *wire.MatchingPage) {
+	p.scanRecords(p.gateway.Name, p.records, done)
+}
+
+func (p *pass) scanRecords(gateway string, records map[string]*wire.LostPayment, done func(error)) {
+	p.scanOutbox(gateway, RecordPartition, wire.MatchingScanKind_MATCHING_SCAN_KIND_LOST_PAYMENTS, func(page *wire.MatchingPage) {
 		for _, record := range page.LostPayments {
-			p.records[record.Key] = record
+			records[record.Key] = record
 		}
 	}, done)
 }

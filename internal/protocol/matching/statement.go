@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/library/config"
 	"github.com/nivara-health/quorate/internal/protocol/executor"
 )
@@ -17,8 +18,7 @@ const (
 	// clockSkewMargin exceeds the difference between two nodes' clocks, and between two partitions' log times.
 	clockSkewMargin = time.Second
 
-	maxKeyBytes  = 255
-	maxBodyBytes = 2 << 20
+	maxKeyBytes = 255
 )
 
 // GetSettlingTime returns the time after which every call of a deposed leader is past its Not-After.
@@ -58,6 +58,15 @@ func (s *Statement) getSinceUnixNanos() int64 {
 // period is inclusive.
 type period struct{ sinceUnixNanos, untilUnixNanos int64 }
 
+func (p period) covers(other period) bool {
+	return p.sinceUnixNanos <= other.sinceUnixNanos && p.untilUnixNanos >= other.untilUnixNanos
+}
+
+// isEquivalent reports whether both are nil, or have the same payments and start.
+func (s *Statement) isEquivalent(other *Statement) bool {
+	return s == other || s != nil && other != nil && bytes.Equal(s.digest, other.digest) && s.Since.Equal(other.Since)
+}
+
 func formatTime(unixNanos int64) string {
 	return time.Unix(0, unixNanos).UTC().Format(time.RFC3339Nano)
 }
@@ -85,9 +94,10 @@ func parsePage(encoded []byte) (*Statement, error) {
 				maxKeyBytes,
 			)
 		}
-		if len(payment.Body) == 0 || payment.Body[0] != '{' || len(payment.Body) > maxBodyBytes {
-			return nil, fmt.Errorf("payments[%d].body is not a JSON object of at most %d bytes", index, maxBodyBytes)
+		if len(payment.Body) == 0 || payment.Body[0] != '{' {
+			return nil, fmt.Errorf("payments[%d].body is not a JSON object", index)
 		}
+		page.Payments[index].Body = wire.AbridgePaymentBody(payment.Body)
 	}
 	return page, nil
 }

@@ -9,24 +9,28 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/coretest"
 	"github.com/nivara-health/quorate/internal/library/config"
+	"github.com/nivara-health/quorate/internal/library/version"
 )
 
 func TestGatewayThatIsAddedAfterAReconciliationDoesNotInheritIt(t *testing.T) {
-	c := newTestCluster(t, 1, 1, 3)
-	g := c.groups[0]
-	hasLoss := func(gateway string) bool {
-		_, found := g.getLeader().machine.GetLostHistory().FindPossibleLoss(gateway)
-		return found
-	}
-	for epochID := uint64(2); epochID <= 3; epochID++ {
-		g.beginEpoch(epochID)
-		c.RunFor(5 * time.Second)
-		c.releaseHold()
-		cluster := g.getLeader().config.Cluster
-		cluster.Gateways = append(cluster.Gateways[:1], config.Gateway{Name: "unused"})
-		require.True(t, hasLoss("added"))
-		require.Equal(t, wire.Code_CODE_OK, c.operateOutbox(wire.EffectAction_EFFECT_ACTION_END_RECONCILIATION).Code)
-		require.Equal(t, []bool{false, true, false}, []bool{hasLoss(coretest.Gateway), hasLoss("unused"), hasLoss("added")})
+	for _, protocolVersion := range []uint32{version.Fourth, version.Fifth} {
+		c := newTestClusterAtVersion(t, 1, 1, 3, protocolVersion)
+		g := c.groups[0]
+		hasLoss := func(gateway string) bool {
+			_, found := g.getLeader().machine.GetLostHistory().FindPossibleLoss(gateway)
+			return found
+		}
+		for epochID := uint64(2); epochID <= 3; epochID++ {
+			g.beginEpoch(epochID)
+			c.RunFor(5 * time.Second)
+			cluster := g.getLeader().config.Cluster
+			cluster.Gateways = append(cluster.Gateways[:1], config.Gateway{Name: "unused"})
+			require.True(t, hasLoss("added"))
+			c.releaseHold()
+			require.Equal(t, protocolVersion == version.Fourth, hasLoss("added"), "from protocol 5 the release needs no operator")
+			require.Equal(t, wire.Code_CODE_OK, c.operateOutbox(wire.EffectAction_EFFECT_ACTION_END_RECONCILIATION).Code)
+			require.Equal(t, []bool{false, true, false}, []bool{hasLoss(coretest.Gateway), hasLoss("unused"), hasLoss("added")})
+		}
 	}
 }
 

@@ -273,7 +273,7 @@ func (l *leader) proposeEntry() bool {
 		item := makeItem(r.Request, protocolVersion)
 		item.SessionToken, item.CallerNumber = l.getItemSessionToken(r), callers.internCaller(entry, r.Caller, protocolVersion)
 		item.MayPrecedePeerFence = r.HasRenewableId && l.machine.GetChannels().MayPrecedePeerFence(r.GetCommand().GetId()) && l.view.HasRule(version.EntryPositions)
-		if r.GetEffectOperation().GetAction() == wire.EffectAction_EFFECT_ACTION_END_RECONCILIATION && version.LeaderObservations.AppliesAt(entry.Version) {
+		if needsKnownGateways(r.GetEffectOperation(), entry.Version) {
 			item.KnownGateways = listKnownGateways(l.config.Cluster)
 		}
 		if query := r.GetQuery(); query != nil && version.LockPriorities.AppliesAt(entry.Version) {

@@ -20,11 +20,20 @@ import (
 	"time"
 
 	"github.com/nivara-health/quorate/internal/library/config"
+	"github.com/nivara-health/quorate/internal/library/schema"
 	"github.com/nivara-health/quorate/internal/protocol/executor"
 )
 
 // maxResponseBytes bounds a response, headers included.
 const maxResponseBytes = 4 << 20
+
+// getResponseLimit gives a page of a listing room for the largest body that a send can have.
+func getResponseLimit(call *executor.Call) int64 {
+	if call.ListQuery != "" {
+		return maxResponseBytes + schema.MaxJSONOutputBytes
+	}
+	return maxResponseBytes
+}
 
 var invisiblePattern = regexp.MustCompile(`[^!-~]+`)
 
@@ -194,7 +203,7 @@ func (w *worker) makeCall(ctx context.Context, next *job) executor.Reply {
 	}
 	if err != nil {
 		defer w.closeConnection()
-		return executor.Reply{Err: err, NotSent: w.responseCount == 0 && w.limitedReader.N == maxResponseBytes && isCertificateRefusal(err)}
+		return executor.Reply{Err: err, NotSent: w.responseCount == 0 && w.limitedReader.N == getResponseLimit(&next.call) && isCertificateRefusal(err)}
 	}
 	w.responseCount++
 	return reply
@@ -207,7 +216,7 @@ func (w *worker) writeRequest(call *executor.Call) error {
 	}
 	_, err := w.connection.Write(w.request)
 	if err != nil && w.responseCount == 0 {
-		w.socket.isPolling, w.limitedReader.N = true, maxResponseBytes
+		w.socket.isPolling, w.limitedReader.N = true, getResponseLimit(call)
 		if _, readErr := w.reader.Peek(1); isCertificateRefusal(readErr) {
 			return readErr
 		}
@@ -257,7 +266,7 @@ func (w *worker) discardConnection() {
 }
 
 func (w *worker) readReply(next *job) (executor.Reply, error) {
-	w.limitedReader.N = maxResponseBytes
+	w.limitedReader.N = getResponseLimit(&next.call)
 	// Closing a body would drain it. Each is read to its end here, or its connection is closed.
 	response, err := http.ReadResponse(w.reader, nil) //nolint:bodyclose // See above.
 	for err == nil && response.StatusCode < http.StatusOK {

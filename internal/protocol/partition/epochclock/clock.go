@@ -12,6 +12,7 @@ package epochclock
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -19,6 +20,7 @@ import (
 	"github.com/nivara-health/quorate/internal/core"
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/library/version"
+	"github.com/nivara-health/quorate/internal/process/ledger"
 	"github.com/nivara-health/quorate/internal/protocol/partition/view"
 )
 
@@ -30,9 +32,9 @@ const (
 	lostTimeTimeout = 5 * time.Second
 	// maxLostTimeRetryDelay bounds the doubling delay after a failed read of the archive.
 	maxLostTimeRetryDelay = 30 * time.Second
-	// maxHoldReadCount bounds the reads for which a payment hold waits while the rest of the archive can be read.
-	// A damaged segment of lost history would otherwise hold payments for good.
-	maxHoldReadCount = 10
+	// After maxUnreadableCount reads in which the archive has answered, but not with the lost entries, a payment
+	// hold becomes manual. A damaged segment of lost history would otherwise hold payments for good.
+	maxUnreadableCount = 10
 	// unarchivedPeriod exceeds the time by which a working archive trails the log.
 	unarchivedPeriod = 3 * time.Second
 )
@@ -64,8 +66,8 @@ type epochEstimate struct {
 	lostUntilUnixNanos int64
 	// hasLostTime is true after a read without an error.
 	hasLostTime bool
-	// holdReadCount counts the finished reads of AwaitsLostTime.
-	holdReadCount    int
+	// unreadableCount counts the reads that have ended with ledger.ErrUnreadableLoss.
+	unreadableCount  int
 	isReadingForHold bool
 }
 
@@ -211,15 +213,21 @@ func (k *Clock) AwaitsLostTime() bool {
 		return true
 	}
 	c := &k.estimate
-	if c.hasLostTime || c.holdReadCount == maxHoldReadCount {
+	if c.hasLostTime || k.IsLostTimeUnreadable() {
 		// The holds are derived again with the entry that moves the fence.
 		return c.lostUntilUnixNanos > k.GetMachine().GetFenceBase()+minClockStepNanos
 	}
 	if !c.isReadingForHold {
 		c.isReadingForHold = true
-		k.readLostTime(k.GetMachine().GetLineage().ListEpochs(), func() { c.isReadingForHold, c.holdReadCount = false, c.holdReadCount+1 })
+		k.readLostTime(k.GetMachine().GetLineage().ListEpochs(), func() { c.isReadingForHold = false })
 	}
 	return true
+}
+
+// IsLostTimeUnreadable reports whether AwaitsLostTime has given up, so that no period is known to cover the lost history.
+func (k *Clock) IsLostTimeUnreadable() bool {
+	c := &k.estimate
+	return !c.hasLostTime && c.unreadableCount >= maxUnreadableCount && c.epoch == k.GetMachine().GetLineage().GetEpoch()
 }
 
 // readLostTime reads the archive once. It calls done unless the last of epochs has ended.
@@ -233,6 +241,9 @@ func (k *Clock) readLostTime(epochs []*corepb.Epoch, done func()) {
 			}
 			if err != nil && !c.hasArchiveResult {
 				k.Logger.Warn("cannot compare the time of the cold start with the archive", "partition", k.ID, "error", err)
+			}
+			if errors.Is(err, ledger.ErrUnreadableLoss) {
+				c.unreadableCount++
 			}
 			if c.hasArchiveResult, c.hasLostTime = true, c.hasLostTime || err == nil; unixNanos != 0 {
 				c.lostUntilUnixNanos = max(c.lostUntilUnixNanos, unixNanos+int64(unarchivedPeriod))

@@ -38,6 +38,8 @@ func (h *Holds) listHoldCauses(loss losthistory.PossibleLoss) []string {
 	discardingEpoch := h.archivedLoss.discardingEpoch
 	addCause(config.HoldCauseAcceptedLoss, discardingEpoch != 0 && !slices.Contains(causes, string(config.HoldCauseNewArchive)) &&
 		!losses.HasRelease(func(epoch uint64, _ string) bool { return epoch >= discardingEpoch }))
+	addCause(config.HoldCauseUnreadableHistory, h.Clock.IsLostTimeUnreadable() &&
+		!losses.HasRelease(func(epoch uint64, _ string) bool { return epoch == h.GetMachine().GetLineage().GetEpoch() }))
 	return causes
 }
 

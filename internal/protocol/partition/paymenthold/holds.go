@@ -114,6 +114,10 @@ func (h *Holds) CompleteHolds(outboxes []*wire.OutboxState, getStableOutbox func
 		loss, _ := h.GetMachine().GetLostHistory().FindPossibleLoss(hold.Gateway)
 		hold.IsArchiveUnchecked = !hold.IsForPeer && (!h.checkArchivedLoss() || h.Clock.AwaitsLostTime())
 		hold.Causes, hold.IsReleasable = h.listHoldCauses(loss), h.canReleaseHolds()
+		hold.CanSaveListing = h.HasRule(version.StoredListings)
+		if slices.Contains(hold.Causes, string(config.HoldCauseUnreadableHistory)) {
+			hold.NeedsStatement = hold.Stage == wire.ManualHoldStage_MANUAL_HOLD_STAGE_COMPARING
+		}
 		if len(hold.Causes) > 0 {
 			h.coverPendingIntents(hold)
 		}
