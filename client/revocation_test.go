@@ -52,6 +52,7 @@ func TestRotationWithUnknownOutcomeReturnsTheSecret(t *testing.T) {
 			panic(http.ErrAbortHandler)
 		}
 		w.Header().Set("Content-Type", "application/problem+json")
+		w.Header().Set("Quorate-Direct", "true")
 		w.WriteHeader(http.StatusUnauthorized)
 		fmt.Fprint(w, `{"status": 401, "code": "unauthenticated"}`)
 	}))

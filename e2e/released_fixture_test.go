@@ -213,19 +213,8 @@ func verifyClusterOpensAndContinues(t *testing.T, source release) {
 	require.ErrorContains(t, connection.OperateEffects(t.Context(), decline), "payments are held")
 	f.supplyStatement(connection) // The fixture has no restart markers, so its start is a cold start.
 	waitUntil(t, func() error { return connection.ReleaseHold(t.Context(), "bank", client.HoldRelease{}) })
-	// A loss below protocol 4 gets the manual hold, so UNSENT and N2 need review too. A look-up settles LOST_REPLY.
-	var intents []client.Intent
-	waitUntil(t, func() (err error) {
-		intents, err = connection.ListEffects(t.Context(), client.EffectFilter{})
-		if err == nil && len(intents) != 2 {
-			err = fmt.Errorf("partition 0 has %d intents in review, expected 2", len(intents))
-		}
-		return err
-	})
-	for _, intent := range intents {
-		require.NoError(t, connection.OperateEffects(t.Context(), client.EffectOperation{
-			Sequence: intent.Sequence, Key: intent.Key, Revision: intent.Revision, Action: client.EffectResend,
-		}))
+	if !version.OutputCommit.AppliesAt(source.protocolVersion) {
+		f.resendReviewedIntents(connection)
 	}
 	waitUntil(t, func() error {
 		decline.Revision = f.waitForReview(connection).Revision
@@ -252,6 +241,23 @@ func verifyClusterOpensAndContinues(t *testing.T, source release) {
 	require.ElementsMatch(t, []string{"aB1", source.largeClaimID, "R1", "LOST_REPLY", "UNSENT", "N2"}, paidClaimIDs)
 	f.verifyReceipts(connection, receipts)
 	f.waitForArchive(connection)
+}
+
+// resendReviewedIntents follows a loss below protocol 4. That gets the manual hold, so UNSENT and N2 need review too. A look-up settles LOST_REPLY.
+func (f fixtureCluster) resendReviewedIntents(connection *client.Client) {
+	var intents []client.Intent
+	waitUntil(f.T, func() (err error) {
+		intents, err = connection.ListEffects(f.Context(), client.EffectFilter{})
+		if err == nil && len(intents) != 2 {
+			err = fmt.Errorf("partition 0 has %d intents in review, expected 2", len(intents))
+		}
+		return err
+	})
+	for _, intent := range intents {
+		require.NoError(f.T, connection.OperateEffects(f.Context(), client.EffectOperation{
+			Sequence: intent.Sequence, Key: intent.Key, Revision: intent.Revision, Action: client.EffectResend,
+		}))
+	}
 }
 
 // supplyStatement lists what the gateway has applied. It is refused unless payments are held.

@@ -818,3 +818,14 @@ A model that wrote none of these changes read them, and ran nothing.
 | The simulator's exception for the subject `payee` | Stricter. Every leaf that it skips was skipped before, and any other command with that subject now reaches a check. |
 | `CheckPortsFree` binds without listening | As strict. It still fails on a listener, which the new test asserts. The guards of a reservation still listen, so two reservations cannot overlap. |
 | `followPage` reserves one port range for a page instead of one for each block, and takes replacements; the harnesses of the core and the executor have new fields; `backUpAll` is split | As strict. No assertion changed. |
+
+## Protocol 5: the lead's changes
+
+| Test | Change | Reason |
+|---|---|---|
+| `TestRotationWithUnknownOutcomeReturnsTheSecret` | Its mock node sends `Quorate-Direct`. | A real node does, and an indirect 401 is now an unknown outcome. |
+| `TestReleasedClusterOpensAndContinues` | The fourth release's case has no intents to resend. | Its loss gets the automatic hold. The ledgers and the gateway's payments are checked alike. |
+| `TestRollingUpgradeUnderLoadWithTLS`, `TestNodeChangesUpgradeAndResolutionRunOnceAfterALostReply` | Each version is one higher. | Protocol 5 exists. |
+
+The fourth release stamps the record of an operator's action by the process's clock, so no action finishes under the fixture's clock of 2021. Its fixture was written by
+`3cee434d` with one line overlaid, which adds the same offset to that ID. No format depends on it.

@@ -74,3 +74,4 @@ because markers are copied, decides who needs no request: it holds its own inode
 those match. `cluster create` followed by `node` thus still works on one machine, and no copy, disk image or backup does.
 
 `TestRestoredBootstrapMarkerFoundsNoGroupWithoutTheArchive` fails without this, and `TestOneRequestFoundsAClusterWithCopiedMarkers` covers the request. They replace the tests of expired markers.
+A marker that an earlier release has written names no file, so it needs the request too.
