@@ -35,8 +35,21 @@ My first idea was to compare the position in the outcome's batch instead. It dif
 ## Checks
 
 Eight simulator seeds from 11000005 completed 1,632 scans, extended 471 cuts and replaced 128. With the cut disabled, seeds 11000005 and 11000006 fail the new check within 5 simulated seconds.
+Seeds 11000003, 11000004, 11000018 and 11000019 pass with rollbacks and a restore. CI has the last two; the restore takes 11 minutes and 5 GB.
+
+On real processes, four writers ran beside a reader through a rolling upgrade from `3cee434d`. No page failed at any stage. With one old node left, 75 of 408 were wrong; with none, 0 of 341 before `finalize-upgrade` and 0 of 301 after it.
 
 ## Cost
 
 One more round to every leader, and sometimes a second, neither with a read check. Session scans go to leaders, and wait for all transactions in flight on the table's entity type.
 A query that reads another partition's entity no longer puts its pages into the logs.
+
+`BenchmarkIndexPage` ran once for each build: 16 partitions and 1,500 claims/s, which saturated four cores of a busy machine. The claims' own p99 was 77 ms in the first run and 91 ms in the second. No page failed.
+
+| p50 / p99 in ms, for its two indexes | `3cee434d` | With the cut |
+|---|---|---|
+| Strong, under load | 100 / 179 and 112 / 241 | 112 / 234 and 146 / 290 |
+| Session, under load | 49 / 109 and 54 / 139 | 108 / 199 and 136 / 234 |
+| Strong, idle | 12 / 20 and 13 / 26 | 13 / 31 and 25 / 89 |
+
+A session page now costs what a strong one does.

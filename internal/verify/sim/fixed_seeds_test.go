@@ -25,6 +25,8 @@ const (
 
 	// The seeds before firstCurrentIndexSeed have an earlier protocol, or cost as much as several others.
 	firstCurrentIndexSeed = firstIndexSeed + 5
+	// firstRollbackIndexSeed has ModeRollback, and the next ModeUnevenRollback.
+	firstRollbackIndexSeed = firstIndexSeed + 18
 )
 
 // seedRange has the seeds firstSeed, firstSeed+interval, and so on.
@@ -41,6 +43,7 @@ type seedRange struct {
 func listSeedRanges() []*seedRange {
 	return []*seedRange{
 		{firstSeed: firstRegionSeed, interval: 1, minCount: 3, searchCount: 3, counterNames: []string{counterRegionHealed, "replica.add_voter"}},
+		{firstSeed: firstRollbackIndexSeed, interval: 1, minCount: 2},
 		{firstSeed: firstCurrentIndexSeed, interval: 1, minCount: 2, searchCount: 2, counterNames: slices.Concat(indexCounterNames, indexStepNames)},
 		{firstSeed: firstJobSeed, interval: 1, minCount: 3, searchCount: 6, counterNames: jobCounterNames},
 		{firstSeed: firstACHSeed, interval: 1, minCount: 2, searchCount: 2, counterNames: []string{counterPaymentReturned, counterPaymentFinal, "core.unconfirm_payment"}},
