@@ -355,3 +355,23 @@ func TestEventIsDueForALeaderWhoseClockIsBehindTheLog(t *testing.T) {
 	dueKeys, _ = listDueKeys(cursor)
 	require.Equal(t, c.intent.Key, c.partitions[0].payments.FindDuePayment(coretest.Gateway, dueKeys[0]).Intent.Key)
 }
+
+func TestSweepReturnsEachDueKeyAndThenLaterEvents(t *testing.T) {
+	c := newAcceptedCluster(t)
+	c.run("emit:a/1:k1 emit:a/1:k2 emit:a/1:k3", "a/1")
+	for _, intent := range c.listIntents(0, true) {
+		c.reportResult(0, intent, outcomeAccepted)
+	}
+	c.advanceTime(365 * 24 * time.Hour)
+	c.applyItems(0)
+	payments := &c.partitions[0].payments
+	expectedKeys, headCursor := payments.ListDueKeys(coretest.Gateway, nil, c.unixNanos, 10)
+	firstKeys, cursor := payments.SweepDueKeys(coretest.Gateway, headCursor, nil, 3)
+	lastKeys, cursor := payments.SweepDueKeys(coretest.Gateway, headCursor, cursor, 3)
+	require.Len(t, lastKeys, 1)
+	require.Equal(t, expectedKeys, append(firstKeys, lastKeys...))
+	c.announceOutcome(outcomeReturned)
+	dueKeys, _ := payments.SweepDueKeys(coretest.Gateway, headCursor, cursor, 3)
+	require.Len(t, dueKeys, 1)
+	require.Equal(t, c.intent.Key, payments.FindDuePayment(coretest.Gateway, dueKeys[0]).Intent.Key)
+}

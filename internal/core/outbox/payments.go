@@ -176,6 +176,25 @@ func (p *Payments) ListDueKeys(gateway string, cursor []byte, unixNanos int64, m
 	return dueKeys, slices.Concat(earlierStart, currentStart)
 }
 
+// SweepDueKeys returns up to maxCount keys of the present epoch that are due at the log time, as that of an event is. It
+// begins at cursor, which is nil or the last nextCursor, unless headCursor, a result of ListDueKeys, is later.
+func (p *Payments) SweepDueKeys(gateway string, headCursor, cursor []byte, maxCount int) (dueKeys []string, nextCursor []byte) {
+	start, logUnixNanos := headCursor[len(headCursor)/2:], p.outboxes.metadata.LogUnixNanos
+	if bytes.Compare(cursor, start) > 0 {
+		start = cursor
+	}
+	nextCursor = makeDueBound(gateway, p.getEpochCount(), logUnixNanos)
+	p.outboxes.Store.Scan(start, makeDueBound(gateway, p.getEpochCount(), logUnixNanos+1), func(key, _ []byte) bool {
+		if len(dueKeys) == maxCount {
+			nextCursor = bytes.Clone(key)
+			return false
+		}
+		dueKeys = append(dueKeys, string(key))
+		return true
+	})
+	return dueKeys, nextCursor
+}
+
 // FindDuePayment takes a result of ListDueKeys. It returns nil only after a fault of the host.
 func (p *Payments) FindDuePayment(gateway, dueKey string) *wire.TrackedPayment {
 	return p.FindPayment(gateway, dueKey[1+len(gateway)+1+duePositionBytes:])

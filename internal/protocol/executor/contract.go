@@ -60,6 +60,8 @@ type Outbox interface {
 	// ListDuePayments returns the first maxCount tracked payments that are due at unixNanos. A due key changes
 	// with the due time. cursor is nil or the last nextCursor.
 	ListDuePayments(gateway string, cursor []byte, unixNanos int64, maxCount int) (dueKeys []string, nextCursor []byte)
+	// SweepDuePayments is ListDuePayments, with headCursor as its cursor, but each call continues after the keys of the last one.
+	SweepDuePayments(gateway string, headCursor, cursor []byte, maxCount int) (dueKeys []string, nextCursor []byte)
 	// FindDuePayment returns a payment that the caller then owns, or nil after a fault of the host.
 	FindDuePayment(gateway, dueKey string) *wire.TrackedPayment
 	// ProposePaymentReport commits report, unless leadership ends.

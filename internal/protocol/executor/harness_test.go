@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"math"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -420,8 +421,22 @@ func (l *testLeader) ListDuePayments(_ string, _ []byte, _ int64, maxCount int) 
 	return slices.Clone(l.view.duePayments[:min(maxCount, len(l.view.duePayments))]), nil
 }
 
+// SweepDuePayments takes the last key as its cursor.
+func (l *testLeader) SweepDuePayments(_ string, _, cursor []byte, maxCount int) (dueKeys []string, nextCursor []byte) {
+	remaining := l.view.duePayments[slices.Index(l.view.duePayments, string(cursor))+1:]
+	if dueKeys = slices.Clone(remaining[:min(maxCount, len(remaining))]); len(dueKeys) == 0 {
+		return nil, cursor
+	}
+	return dueKeys, []byte(dueKeys[len(dueKeys)-1])
+}
+
+// FindDuePayment gives an event to each key that begins with "announced".
 func (*testLeader) FindDuePayment(_, dueKey string) *wire.TrackedPayment {
-	return &wire.TrackedPayment{Intent: &wire.Intent{Key: dueKey, Sequence: math.MaxUint32}, Outcome: wire.EffectOutcome_EFFECT_OUTCOME_ACCEPTED}
+	payment := &wire.TrackedPayment{Intent: &wire.Intent{Key: dueKey, Sequence: math.MaxUint32}, Outcome: wire.EffectOutcome_EFFECT_OUTCOME_ACCEPTED}
+	if strings.HasPrefix(dueKey, "announced") {
+		payment.AnnouncedOutcome = wire.EffectOutcome_EFFECT_OUTCOME_RETURNED
+	}
+	return payment
 }
 
 func (l *testLeader) ProposePaymentReport(report *wire.PaymentReport) {

@@ -71,10 +71,11 @@ type limiter struct {
 	backlog         uint64
 	waiting         []*consumer
 	// notified are the consumers that have been told of permits, and have not collected them.
-	notified []*consumer
-	breaker  gatewayBreaker
-	evidence gatewayEvidence
-	throttle throttle
+	notified   []*consumer
+	breaker    gatewayBreaker
+	evidence   gatewayEvidence
+	throttle   throttle
+	congestion congestionWindow
 	// scarceLeaseCount counts the consecutive leases with no more concurrency than the node had just used.
 	scarceLeaseCount int
 
@@ -92,6 +93,7 @@ func newLimiter(gateway *config.Gateway, nodeCount int, l loop.Loop, logger *slo
 		gateway: gateway, loop: l, logger: logger.With("gateway", gateway.Name),
 		fallback: getFallbackShare(gateway, nodeCount), throttle: throttle{maxRate: math.Inf(1)},
 		outcome: gateway.GetOutcome(), breaker: gatewayBreaker{failedEntities: map[string]struct{}{}},
+		congestion: newCongestionWindow(time.Duration(gateway.RequestTimeout)),
 	}
 }
 
@@ -139,6 +141,7 @@ func (l *limiter) releasePermit(report *callReport) {
 	now := l.loop.GetElapsed()
 	l.evidence.recordCall(report)
 	l.inFlightCount--
+	l.congestion.recordCall(report, l.inFlightCount, now)
 	wasOpen := l.breaker.isOpen()
 	l.breaker.recordCall(report, now)
 	isOpen := l.breaker.isOpen()
@@ -186,7 +189,11 @@ func (l *limiter) permitsDelegation() bool {
 func (l *limiter) getConcurrency() int {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return int(l.getShare(l.loop.GetElapsed()).concurrency)
+	return l.getUsableConcurrency(l.loop.GetElapsed())
+}
+
+func (l *limiter) getUsableConcurrency(now time.Duration) int {
+	return min(int(l.getShare(now).concurrency), l.congestion.concurrency)
 }
 
 func (l *limiter) setLease(lease share, expiry time.Duration) {
@@ -208,6 +215,7 @@ func (l *limiter) runTick() {
 	l.revokeUncollectedPermits(now)
 	currentRate := float64(max(l.startedCount, 0)) / max(now-l.tickTime, reportPeriod).Seconds()
 	l.throttle.updateRate(currentRate)
+	l.congestion.runTick(l.peakInFlightCount, now)
 	l.demand = share{currentRate * demandHeadroom, math.Ceil(float64(l.peakInFlightCount) * demandHeadroom)}
 	if l.wasSaturated && !l.breaker.isOpen() {
 		backlog := float64(l.backlog)
@@ -265,7 +273,7 @@ func (l *limiter) distributePermits(caller *consumer) {
 	}
 	now := l.loop.GetElapsed()
 	rate := l.refillTokens(now)
-	available := min(int(l.tokens), int(l.getShare(now).concurrency)-l.inFlightCount, l.breaker.getAllowance(now))
+	available := min(int(l.tokens), l.getUsableConcurrency(now)-l.inFlightCount, l.breaker.getAllowance(now))
 	if available > 0 {
 		l.breaker.recordStart(now)
 	}

@@ -5,8 +5,12 @@ package executor
 //
 // It must not delay deliveries. So it has the least weight in the limiter and half of the concurrency at most, and
 // neither opens nor closes the breaker.
+//
+// The first look-up after an event precedes all others, and no failures pause it: each event costs one call and one report.
 
 import (
+	"cmp"
+	"maps"
 	"net/http"
 	"time"
 
@@ -19,6 +23,8 @@ const (
 	maxPollCount = 256
 	// A payment that is still due reportCommitTimeout after its report is loaded again.
 	reportCommitTimeout = time.Minute
+	// maxSweepCount bounds the payments that one tick reads in search of events, and maxSweptPollCount those found in a reportCommitTimeout.
+	maxSweepCount, maxSweptPollCount = 256, 16_384
 )
 
 var stepPollPayment = probe.NewStep("executor.poll_payment")
@@ -31,6 +37,8 @@ type poll struct {
 	expiryTime time.Duration
 }
 
+func (p *poll) hasExpired(now time.Duration) bool { return p.expiryTime != 0 && now >= p.expiryTime }
+
 // paymentPoller serves one outbox. It belongs to the apply loop.
 type paymentPoller struct {
 	executor *Executor
@@ -38,9 +46,13 @@ type paymentPoller struct {
 	consumer consumer
 	// polls is indexed by the results of Outbox.ListDuePayments.
 	polls map[string]*poll
-	// waiting have no permit yet.
-	waiting []*poll
-	// failureCount counts the look-ups without an answer since the last one that had one. No call starts before resumeTime.
+	// sweptPolls has the announced payments that were found beyond those, from sweepCursor on, while isBehind.
+	sweptPolls  map[string]*poll
+	sweepCursor []byte
+	isBehind    bool
+	// announced and waiting have no permit yet.
+	announced, waiting []*poll
+	// failureCount counts the look-ups without an answer since the last one that had one. No call of waiting starts before resumeTime.
 	failureCount int
 	resumeTime   time.Duration
 	// hasBacklog is true while consumer is registered with the limiter.
@@ -53,7 +65,7 @@ type paymentPoller struct {
 func newPaymentPoller(e *Executor, target *limiter) *paymentPoller {
 	partitionCount := max(e.dispatcher.config.Cluster.Placement.PartitionCount, 1)
 	p := &paymentPoller{executor: e, limiter: target, maxInFlightCount: max(target.gateway.MaxConcurrency/(2*partitionCount), 1)}
-	p.consumer.notifyGrant = e.scheduleRun
+	p.consumer.notifyGrant, p.sweptPolls = e.scheduleRun, map[string]*poll{}
 	return p
 }
 
@@ -63,45 +75,77 @@ func (p *paymentPoller) startLookups(mayCall bool) {
 	if mayCall && e.now.elapsed >= p.nextLoadTime && e.isClockTrusted() {
 		p.nextLoadTime = e.now.elapsed - e.now.elapsed%tickPeriod + tickPeriod
 		p.loadPayments()
+		p.sweepAnnouncedPayments()
 	}
-	if mayCall && len(p.waiting) > 0 && e.now.elapsed >= p.resumeTime && e.isClockTrusted() {
-		requestedCount = min(len(p.waiting), p.maxInFlightCount-p.inFlightCount)
+	readyCount := len(p.announced)
+	if e.now.elapsed >= p.resumeTime {
+		readyCount += len(p.waiting)
+	}
+	if mayCall && readyCount > 0 && e.isClockTrusted() {
+		requestedCount = min(readyCount, p.maxInFlightCount-p.inFlightCount)
 	}
 	if requestedCount == 0 && !p.hasBacklog {
 		return
 	}
 	var backlog uint64
 	if p.hasBacklog = requestedCount > 0; p.hasBacklog {
-		backlog = uint64(len(p.waiting))
+		backlog = uint64(readyCount)
 	}
 	p.consumer.retryCount.Store(backlog)
 	permitCount := p.limiter.acquirePermits(&p.consumer, requestedCount, 0, backlog)
-	for _, next := range p.waiting[:permitCount] {
-		p.startLookup(next)
+	for _, queue := range []*[]*poll{&p.announced, &p.waiting} {
+		count := min(permitCount, len(*queue))
+		for _, next := range (*queue)[:count] {
+			p.startLookup(next)
+		}
+		*queue, permitCount = (*queue)[count:], permitCount-count
 	}
-	p.waiting = p.waiting[permitCount:]
 }
 
 // loadPayments forgets the polls whose reports have been applied, and adds those that have become due.
 func (p *paymentPoller) loadPayments() {
 	e, gateway := p.executor, p.limiter.gateway
-	if len(p.waiting) > maxPollCount/2 {
+	if p.isBehind = len(p.waiting) > maxPollCount/2; p.isBehind {
 		return
 	}
 	var dueKeys []string
 	dueKeys, p.cursor = e.outbox.ListDuePayments(gateway.Name, p.cursor, e.now.unixNanos, maxPollCount)
-	if len(dueKeys)+len(p.polls) == 0 {
+	if p.isBehind = len(dueKeys) == maxPollCount; len(dueKeys)+len(p.polls) == 0 {
 		return
 	}
 	earlier := p.polls
 	p.polls = make(map[string]*poll, len(dueKeys))
 	for _, dueKey := range dueKeys {
-		if begun := earlier[dueKey]; begun != nil && (begun.expiryTime == 0 || e.now.elapsed < begun.expiryTime) {
+		if begun := cmp.Or(earlier[dueKey], p.sweptPolls[dueKey]); begun != nil && !begun.hasExpired(e.now.elapsed) {
 			p.polls[dueKey] = begun
 		} else if payment := e.outbox.FindDuePayment(gateway.Name, dueKey); payment != nil {
 			p.polls[dueKey] = p.beginPoll(payment)
 		}
 	}
+}
+
+// sweepAnnouncedPayments reads each due payment once, so that an event does not wait for the look-ups that were due before it.
+func (p *paymentPoller) sweepAnnouncedPayments() {
+	e, gateway := p.executor, p.limiter.gateway
+	maps.DeleteFunc(p.sweptPolls, func(_ string, begun *poll) bool { return begun.hasExpired(e.now.elapsed) })
+	if !p.isBehind || len(p.announced) > maxPollCount/2 || len(p.sweptPolls) >= maxSweptPollCount {
+		return
+	}
+	var dueKeys []string
+	dueKeys, p.sweepCursor = e.outbox.SweepDuePayments(gateway.Name, p.cursor, p.sweepCursor, maxSweepCount)
+	for _, dueKey := range dueKeys {
+		if p.polls[dueKey] != nil || p.sweptPolls[dueKey] != nil {
+			continue
+		}
+		if payment := e.outbox.FindDuePayment(gateway.Name, dueKey); payment != nil && isNewlyAnnounced(payment) {
+			p.sweptPolls[dueKey] = p.beginPoll(payment)
+		}
+	}
+}
+
+// isNewlyAnnounced reports whether no look-up has followed an event of payment.
+func isNewlyAnnounced(payment *wire.TrackedPayment) bool {
+	return payment.AnnouncedOutcome.IsAfter(payment.Outcome) && payment.UnconfirmedUnixNanos == 0
 }
 
 // beginPoll reports payment at once unless it needs a call.
@@ -113,7 +157,11 @@ func (p *paymentPoller) beginPoll(payment *wire.TrackedPayment) *poll {
 	case p.limiter.gateway.LookupURL != "":
 		// A payload without an encoding equals no body at the gateway.
 		begun.subject.body, _ = p.executor.outbox.EncodePayload(payment.Intent)
-		p.waiting = append(p.waiting, begun)
+		if isNewlyAnnounced(payment) {
+			p.announced = append(p.announced, begun)
+		} else {
+			p.waiting = append(p.waiting, begun)
+		}
 		return begun
 	case payment.Outcome == wire.EffectOutcome_EFFECT_OUTCOME_APPLIED:
 		report.Outcome = payment.Outcome // Such a gateway has no way to report a return.

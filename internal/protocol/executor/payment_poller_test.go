@@ -3,6 +3,7 @@ package executor_test
 import (
 	"fmt"
 	"net/http"
+	"slices"
 	"testing"
 	"time"
 
@@ -94,6 +95,26 @@ func TestDuePaymentsDoNotDelayDeliveries(t *testing.T) {
 		} else {
 			require.Less(t, len(p.reports), 500, "%s: an outage must not fill the log", name)
 		}
+	}
+}
+
+func TestFailingLookupsDoNotDelayAnEvent(t *testing.T) {
+	for _, failingCount := range []int{100, 5000} {
+		c := newTestCluster(t, 1, 1, func(gateway *config.Gateway) { gateway.MaxConcurrency = 30 })
+		c.interceptCall = func(call executor.Call) *executor.Reply {
+			if call.Key == "announced" {
+				return makeLookupReply(call.Key, call.Key, "returned")
+			}
+			return &executor.Reply{Status: http.StatusInternalServerError}
+		}
+		p := c.addDuePayments(failingCount)
+		c.RunFor(time.Second)
+		p.duePayments = append(p.duePayments, "announced")
+		isReturn := func(report *wire.PaymentReport) bool {
+			return report.Outcome == wire.EffectOutcome_EFFECT_OUTCOME_RETURNED
+		}
+		require.True(t, c.RunUntil(3*time.Second, func() bool { return slices.ContainsFunc(p.reports, isReturn) }), "%d fail", failingCount)
+		require.Less(t, len(p.reports), 100)
 	}
 }
 

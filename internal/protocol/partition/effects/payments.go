@@ -11,6 +11,11 @@ func (d *Driver) ListDuePayments(gateway string, cursor []byte, unixNanos int64,
 	return d.GetMachine().GetPayments().ListDueKeys(gateway, cursor, unixNanos, maxCount)
 }
 
+// SweepDuePayments implements executor.Outbox.
+func (d *Driver) SweepDuePayments(gateway string, headCursor, cursor []byte, maxCount int) (dueKeys []string, nextCursor []byte) {
+	return d.GetMachine().GetPayments().SweepDueKeys(gateway, headCursor, cursor, maxCount)
+}
+
 // FindDuePayment implements executor.Outbox.
 func (d *Driver) FindDuePayment(gateway, dueKey string) *wire.TrackedPayment {
 	return d.GetMachine().GetPayments().FindDuePayment(gateway, dueKey)
