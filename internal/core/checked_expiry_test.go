@@ -188,21 +188,39 @@ func TestUpgradeKeepsTheUncheckedDependentsOfProtocol4(t *testing.T) {
 	c.requireReplayMatches()
 }
 
+func scheduleWithoutExpiry(manifest *wire.Manifest) {
+	expireOnlyNotes(manifest)
+	addTargets(manifest)
+}
+
+func removeTimerHandler(manifest *wire.Manifest) {
+	manifest.Handlers[slices.IndexFunc(manifest.Handlers, func(handler *wire.Handler) bool { return handler.Name == "run1" })].Name = "renamed"
+}
+
 func TestTimerDoesNotFallBackOnAVersionThatIgnoresAnExpiringTable(t *testing.T) {
 	c := newExpiringCluster(t)
-	c.deployArtifact(c.changeExpiringArtifact(func(manifest *wire.Manifest) {
-		expireOnlyNotes(manifest)
-		addTargets(manifest)
-	}))
+	c.deployArtifact(c.changeExpiringArtifact(scheduleWithoutExpiry))
 	c.setRetention(rowRetention, 0)
 	c.run("timer:a/1:due:1000:add.a/1.a", "a/1")
-	c.deployArtifact(c.changeExpiringArtifact(func(manifest *wire.Manifest) {
-		manifest.Handlers[slices.IndexFunc(manifest.Handlers, func(handler *wire.Handler) bool { return handler.Name == "run1" })].Name = "renamed"
-	}))
+	c.deployArtifact(c.changeExpiringArtifact(removeTimerHandler))
 	c.runPass(0)
 	c.runSendsFor(time.Second)
 	require.False(t, c.hasRow("a/1", "a"))
 	require.EqualValues(t, 1, c.partitions[0].GetStatus().Sends.FailedCount)
+}
+
+func TestUndatedRowOfAnEarlierVersionsTimerGetsAWholeRetention(t *testing.T) {
+	c := newExpiringCluster(t)
+	c.deployArtifact(c.changeExpiringArtifact(scheduleWithoutExpiry))
+	c.setRetention(rowRetention, 0)
+	c.run("timer:a/1:due:1000:add.a/1.a", "a/1")
+	c.deployArtifact(c.changeExpiringArtifact(removeTimerHandler))
+	c.runSendsFor(2 * rowRetention)
+	c.runPass(0)
+	require.True(t, c.hasRow("a/1", "a"))
+	c.advanceTime(rowRetention + 2*time.Second)
+	c.runPass(0)
+	require.False(t, c.hasRow("a/1", "a"))
 }
 
 func TestDeploymentThatLetsATableExpireFailsNoCommand(t *testing.T) {

@@ -8,4 +8,4 @@
 
 **Fix.** The control group compares each table and, for a rollback, its time field. From protocol 5, a floor names its tables, and a version that ignores one fails. Its timers wait for a deployment that can run them. Rows without a time count from the moment at which such a version is barred. [Checked expiry](../checked-expiry.md) has the design and its cost.
 
-**Test.** `TestNoVersionIgnoresTheExpiryOfOneOfItsTables` in `internal/library/schema`; `TestTimerDoesNotFallBackOnAVersionThatIgnoresAnExpiringTable` and `TestDeploymentThatLetsATableExpireFailsNoCommand` in `internal/core`.
+**Test.** `TestNoVersionIgnoresTheExpiryOfOneOfItsTables` in `internal/library/schema`; `TestTimerDoesNotFallBackOnAVersionThatIgnoresAnExpiringTable`, `TestUndatedRowOfAnEarlierVersionsTimerGetsAWholeRetention` and `TestDeploymentThatLetsATableExpireFailsNoCommand` in `internal/core`.
