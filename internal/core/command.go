@@ -74,6 +74,7 @@ func (co *coordinator) applyQuery(item *corepb.Item) (result state.Result) {
 			result = co.runCall(&resolved, state.RequestIdentity{})
 		}
 	})
+	co.chargeResult(result.Record.GetResult())
 	return result
 }
 

@@ -134,7 +134,7 @@ func (m *Machine) Apply(entry group.Entry) (applied *state.Applied, err error) {
 		m.applyItems(entry.Data)
 	}
 	m.finishEntry()
-	m.scratch.returnScratch(ownScratch)
+	m.scratch.returnScratch(ownScratch, len(entry.Data)+m.entry.Budget.CountAllBytes())
 	return applied, nil
 }
 

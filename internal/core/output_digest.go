@@ -40,12 +40,15 @@ func appendResult(input []byte, result *state.Result) []byte {
 		input = append(input, 1)
 	}
 	if record := result.Record; record != nil && (result.Replayed || record.Receipt.GetTreeSize() == 0 || record.HomeSequence != 0) {
-		receipt := record.Receipt
+		receipt, resultHash := record.Receipt, result.OmittedResultHash
+		if !result.IsResultOmitted {
+			resultHash = xxhash.Sum64(record.Result)
+		}
 		if record.HomeSequence != 0 {
 			input = binary.AppendUvarint(binary.AppendUvarint(input, record.HomeSequence), uint64(receipt.GetPartition()))
 		}
 		for _, number := range []uint64{
-			xxhash.Sum64(record.Result),
+			resultHash,
 			receipt.GetEpoch(), receipt.GetLogIndex(), receipt.GetLeafIndex(), receipt.GetTreeSize(),
 		} {
 			input = binary.AppendUvarint(input, number)

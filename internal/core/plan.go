@@ -50,6 +50,7 @@ func (co *coordinator) applyCommands(items []*corepb.Item, firstIndex int) int {
 				result = co.runCall(&p.calls[index], planned.identity)
 			}
 		}
+		co.chargeReplay(&result)
 		applied.Results = append(applied.Results, result)
 	}
 	return len(p.commands)

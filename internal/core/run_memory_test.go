@@ -18,6 +18,8 @@ func (busyMemory) TryAcquirePermit() bool { return false }
 
 func (m busyMemory) AcquirePermit() error { return m.waitForPermit() }
 
+func (busyMemory) ChargeOutput(int) {}
+
 func TestWaitForMemoryKeepsNoWritesAndChangesNoResult(t *testing.T) {
 	c := newTestCluster(t, 0)
 	partition, waitCount := c.partitions[0], 0

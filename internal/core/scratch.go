@@ -37,6 +37,9 @@ func (s *scratch) resetAttempt() *corepb.Attempt {
 	return &s.attempt
 }
 
+// maxPooledEntryBytes is the size of an entry above which its scratch is not reused.
+const maxPooledEntryBytes = 1 << 20
+
 // scratchPool serves the entries of all Machines. A processor's last scratch
 // is likely to be in its cache, whereas that of one partition among many is not.
 var scratchPool = sync.Pool{New: func() any { return &scratch{} }}
@@ -63,11 +66,14 @@ func (s *scratchSlot) borrowScratch() (own *scratch) {
 }
 
 // returnScratch is not deferred: after a panic, the scratch may hold a part of an entry.
-func (s *scratchSlot) returnScratch(own *scratch) {
+// entryBytes is the size of the entry and its outputs. Stale pointers of a scratch keep those in memory while its next entry waits.
+func (s *scratchSlot) returnScratch(own *scratch, entryBytes int) {
 	// The results of a run must not reach another partition, whose replicas would each see different ones.
 	s.workspace.Reset()
 	s.planner.resolver.Reset()
 	s.ReleaseLargeBuffers()
-	scratchPool.Put(s.scratch)
+	if entryBytes <= maxPooledEntryBytes {
+		scratchPool.Put(s.scratch)
+	}
 	s.setScratch(own)
 }

@@ -14,6 +14,8 @@ type Memory interface {
 	TryAcquirePermit() bool
 	// AcquirePermit waits for a permit. An error is a fault of the host.
 	AcquirePermit() error
+	// ChargeOutput counts byteCount like a write of the entry, and so may wait for a permit.
+	ChargeOutput(byteCount int)
 }
 
 // RunHandler is invokeHandler, but discards a large outcome for which the node has no memory, and computes it again after

@@ -63,6 +63,9 @@ type Runner struct {
 	// lastReferenceReader is the last handler that accessed a reference table. Only its runs pay for a prefetch.
 	lastReferenceReader *schema.Handler
 
+	// entryMemory is set for a worker. It is the Memory of its Machine, which it uses under storeMutex.
+	entryMemory Memory
+
 	speculator speculator
 	workspace  *Workspace
 

@@ -84,6 +84,7 @@ func (r *Runner) SpeculateCommands(commands []Call, firstIndex int) {
 	var takenCount atomic.Int64
 	var isStopped atomic.Bool
 	r.Workers.RunWorkers(workerCount, func(workerIndex int) {
+		defer r.speculator.shadows[workerIndex].releaseMemory()
 		for index := takenCount.Add(1) - 1; index < int64(len(chains)); index = takenCount.Add(1) - 1 {
 			r.speculator.shadows[workerIndex].runner.runChain(chains[index], state.GetRunTime(r.metadata), &isStopped)
 		}
@@ -131,9 +132,16 @@ func (r *Runner) newShadow() *shadowRunner {
 	shadow.runner = Runner{
 		Loader: r.Loader, metadata: r.metadata, locator: r.locator, entry: r.entry, holds: r.holds,
 		buffers: &shadow.buffers, workspace: &Workspace{}, store: &shadow.store, modules: &shadow.modules,
-		referenceIndexes: r.referenceIndexes,
+		referenceIndexes: r.referenceIndexes, entryMemory: r.Memory,
 	}
 	return shadow
+}
+
+// releaseMemory drops the rows of the last chain, which an idle partition would otherwise keep.
+func (s *shadowRunner) releaseMemory() {
+	clear(s.overlay.written)
+	s.overlay.reads = nil
+	s.runner.workspace.resetOutcome()
 }
 
 func (r *Runner) prepareShadows(workerCount int) {
@@ -189,7 +197,9 @@ func (r *Runner) chargeSpeculation(outcome *corepb.Outcome, mutex *sync.Mutex) b
 	defer mutex.Unlock()
 	r.entry.Budget.ChargeRun(state.WorkSpeculation, outcome, r.workspace.consumedFuel)
 	r.entry.Budget.ChargeBytes(state.WorkSpeculation, r.workspace.readBytes)
-	return r.entry.Budget.IsSpent(state.WorkSpeculation)
+	// Without a permit, these outcomes would stay in memory while the entry waits for one.
+	return r.entry.Budget.IsSpent(state.WorkSpeculation) ||
+		r.entry.Budget.CountBytes(state.WorkSpeculation) > largeRunBytes && r.entryMemory != nil && !r.entryMemory.TryAcquirePermit()
 }
 
 // takeSpeculation returns what executing c with seed would return now, or nil if that is not known. It requires c.speculation.

@@ -116,6 +116,12 @@ func (w *Workspace) Reset() {
 	w.writes, w.intents = w.writes[:0], w.intents[:0]
 }
 
+// resetOutcome is Reset, and also invalidates the outcome of the last run.
+func (w *Workspace) resetOutcome() {
+	w.Reset()
+	w.outcome = corepb.Outcome{}
+}
+
 // resetForRun invalidates the outcome of the previous run.
 func (w *Workspace) resetForRun(r *Runner, c *Call, fetched []*corepb.Read) {
 	w.Reset()
@@ -130,8 +136,17 @@ func (w *Workspace) setHandler(version *modules.Version, handler *schema.Handler
 
 func (w *Workspace) isQuery() bool { return w.kind == wire.HandlerKind_HANDLER_KIND_QUERY }
 
+// reserveBytes replaces a large buffer that lacks byteCount bytes. Growing it would keep each of its sizes
+// in memory, since the earlier writes refer to them. The new one exceeds MaxReusedBufferBytes too.
+func (w *Workspace) reserveBytes(byteCount int) {
+	if size := len(w.buffer) + byteCount; size > cap(w.buffer) && size > state.MaxReusedBufferBytes {
+		w.buffer = make([]byte, 0, byteCount+state.MaxReusedBufferBytes)
+	}
+}
+
 // copyBytes returns a copy of data in the run's buffer.
 func (w *Workspace) copyBytes(data []byte) []byte {
+	w.reserveBytes(len(data))
 	start := len(w.buffer)
 	w.buffer = append(w.buffer, data...)
 	return w.buffer[start:len(w.buffer):len(w.buffer)]
@@ -139,6 +154,7 @@ func (w *Workspace) copyBytes(data []byte) []byte {
 
 // copyRow returns the stored form of value in the run's buffer.
 func (w *Workspace) copyRow(value []byte) []byte {
+	w.reserveBytes(1 + len(value))
 	start := len(w.buffer)
 	w.buffer = append(append(w.buffer, state.RowFormat), value...)
 	return w.buffer[start:len(w.buffer):len(w.buffer)]

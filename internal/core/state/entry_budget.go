@@ -46,6 +46,8 @@ type EntryBudget struct {
 	DeferredRestartCount uint32
 	// UnusedIndexEntryCount counts the changed entries of indexes that are retired or being built.
 	UnusedIndexEntryCount int
+	// ReplayedBytes counts the large results that retries have kept. It changes no state and no digest.
+	ReplayedBytes int
 }
 
 // NewEntryBudget returns the unspent budget of entry.
@@ -68,6 +70,17 @@ func (b *EntryBudget) ChargeRun(class WorkClass, outcome *corepb.Outcome, consum
 // ChargeBytes charges byteCount to class.
 func (b *EntryBudget) ChargeBytes(class WorkClass, byteCount int) {
 	b.usages[class].byteCount += byteCount
+}
+
+// CountBytes returns the bytes that have been charged to class.
+func (b *EntryBudget) CountBytes(class WorkClass) int { return b.usages[class].byteCount }
+
+// CountAllBytes returns the bytes that have been charged to any class of replicated work.
+func (b *EntryBudget) CountAllBytes() (byteCount int) {
+	for _, usage := range b.usages[:WorkSpeculation] {
+		byteCount += usage.byteCount
+	}
+	return byteCount
 }
 
 // GetCallbackClass puts a callback that has waited in the send queue with the sends.

@@ -20,6 +20,9 @@ type Result struct {
 	// RequestID is the ID of the command or operation that Record answers. A query has none.
 	RequestID [CommandIDBytes]byte
 	Replayed  bool
+	// IsResultOmitted marks a replay whose Record lacks its Result, which has the xxHash OmittedResultHash. It must not be returned.
+	IsResultOmitted   bool
+	OmittedResultHash uint64
 	// PendingAttempt is the number under which a later Completion reports the result.
 	PendingAttempt uint64
 	// Conflict means that nothing was executed and that another try may succeed.

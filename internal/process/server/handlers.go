@@ -85,6 +85,11 @@ func (s *Server) runHandler(w http.ResponseWriter, input *parameters, request *w
 	}
 	var result []byte
 	if response.Rejection == nil {
+		releaseResult, failure := reserveResult(input.request, response.Result)
+		if failure != nil {
+			return nil, failure
+		}
+		defer releaseResult()
 		result, err = s.decodeResult(ctx, input.request.PathValue("handler"), response)
 		if errors.Is(err, catalog.ErrUnrepresentableResult) {
 			return formatAnswer(w, response, "result_error", mustMarshal(err.Error())), nil

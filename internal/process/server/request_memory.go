@@ -42,6 +42,13 @@ func (b *reservedBody) reserveBytes(byteCount, limit int64) *problem {
 	return nil
 }
 
+func (b *reservedBody) releaseBytes(byteCount int64) {
+	if byteCount > 0 {
+		b.account.AddUnits(-byteCount)
+		b.byteCount -= byteCount
+	}
+}
+
 func (s *Server) limitMemory(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		account := s.requestMemory.OpenAccount(getPrincipal(r.Context()).shareholder)
@@ -84,8 +91,7 @@ func readBody(w http.ResponseWriter, r *http.Request, maxBytes int64) ([]byte, *
 		failure = newProblem(wire.Code_CODE_TOO_LARGE, "body has more than %d bytes", expectedBytes)
 	}
 	if failure != nil {
-		source.account.AddUnits(initialCharge - source.byteCount)
-		source.byteCount = initialCharge
+		source.releaseBytes(source.byteCount - initialCharge)
 		_, _ = io.CopyN(io.Discard, source, maxDiscardBytes)
 		return nil, failure
 	}

@@ -33,6 +33,13 @@ func reserveResponse(r *http.Request, document []byte) *problem {
 	return newProblem(code, "node %v has too many unfinished requests and unread responses", body.server.nodeID)
 }
 
+// reserveResult charges a result that waits for its conversion, until release.
+func reserveResult(r *http.Request, result []byte) (release func(), failure *problem) {
+	body := r.Body.(*reservedBody)
+	initialCharge := body.byteCount
+	return func() { body.releaseBytes(body.byteCount - initialCharge) }, reserveResponse(r, slices.Clip(result))
+}
+
 // writeBody gives up on a client that is gone or has stopped reading.
 func writeBody(w http.ResponseWriter, body []byte) {
 	timed := duplexWriter{ResponseWriter: w, controller: http.NewResponseController(w)}

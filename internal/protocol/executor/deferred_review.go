@@ -31,7 +31,8 @@ func (w *window) computeInheritedDeadline(state *wire.OutboxState) time.Duration
 
 // requestReview hands d to an operator once no send of it can take effect.
 func (w *window) requestReview(d *delivery, reasons policy.ReasonSet, detail string) {
-	w.byteCount, d.body = w.byteCount-len(d.body), nil
+	w.releaseBody(d)
+	d.body = nil
 	if review := (deferredReview{d, reasons, detail}); !w.tryReview(review) {
 		w.deferredReviews = append(w.deferredReviews, review)
 	}

@@ -24,6 +24,7 @@ type delivery struct {
 	trace               *wire.TraceContext
 	// evictedBytes is the size of body while that is not in memory, and otherwise 0.
 	evictedBytes int
+	isReloaded   bool
 	isMalformed  bool
 	// isTracked is true if the gateway may accept the intent now and decide later.
 	isTracked bool
@@ -87,6 +88,7 @@ func (w *window) startCall(d *delivery) {
 	default:
 		w.limiter.releasePermit(&callReport{})
 		w.due = append(w.due, d)
+		w.evictBody(d)
 		return
 	}
 	call.NotAfterUnixNanos = e.now.unixNanos + int64(call.Timeout)
@@ -203,7 +205,7 @@ func (w *window) retryDelivery(d *delivery, result *verdict) {
 }
 
 func (w *window) resolveDelivery(d *delivery, result *verdict) {
-	w.byteCount -= len(d.body)
+	w.releaseBody(d)
 	w.resultCount++
 	resolved := &wire.EffectResult{
 		Gateway: w.limiter.gateway.Name, Sequence: d.sequence, Key: d.key, Outcome: result.outcome,

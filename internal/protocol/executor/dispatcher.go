@@ -58,6 +58,7 @@ type Dispatcher struct {
 	limiters    []*limiter
 	coordinator *coordinator
 	delegator   *delegator
+	memory      windowMemory
 
 	// The remaining fields belong to config.Loop.
 	coordinators     []group.NodeID

@@ -111,8 +111,12 @@ func (e *Executor) Notify() {
 
 // Stop ends delivery. Calls in flight finish, and their replies are discarded.
 func (e *Executor) Stop() {
+	if e.stopped {
+		return
+	}
 	e.stopped = true
 	for _, w := range e.orderedWindows {
+		w.releaseMemory()
 		w.limiter.acquirePermits(&w.consumer, 0, 0, 0)
 		if w.poller != nil {
 			w.poller.startLookups(false)

@@ -14,8 +14,6 @@ const (
 	// bounds. An intent counts until its result is committed.
 	minWindowSize = 4096
 	maxWindowSize = 65536
-	// maxWindowBytes stops loading once a window's bodies reach it.
-	maxWindowBytes = 32 << 20
 	// readAheadCount is how many unsent intents a window loads.
 	readAheadCount = 256
 	// implicitReservation is how far sends may run ahead of the count of resolved
@@ -83,6 +81,8 @@ type window struct {
 	initialResolvedCount uint64
 	// byteCount is the size of the bodies in memory, and evictedBytes that of the others.
 	byteCount, evictedBytes int
+	// reloadedBytes is the part of byteCount that was evicted before, and has not been since.
+	reloadedBytes int
 
 	proposedReservation uint64
 	// timedReservation was proposed at proposeTime and is not committed yet, or is 0. The previous one took commitTime.
@@ -95,6 +95,7 @@ type window struct {
 
 func newWindow(e *Executor, target *limiter) *window {
 	w := &window{executor: e, limiter: target, nextSequence: 1}
+	e.dispatcher.memory.windowCount.Add(1)
 	w.scopes = newScopeTracker(target.gateway, e.dispatcher.config.Client.GetScope(target.gateway))
 	w.consumer.notifyGrant = func() { e.loop.Post(e.runWindows) }
 	return w
@@ -158,7 +159,7 @@ func (w *window) loadIntents(state *wire.OutboxState) {
 	size += uint64(min(w.countRetries()+len(w.deferredReviews), maxWindowSize))
 	committedCount := w.countCommitted(state)
 	hasCapacity := func() bool {
-		return len(w.unsent) < readAheadCount && w.loadedCount < committedCount+size && w.byteCount < maxWindowBytes
+		return len(w.unsent) < readAheadCount && w.loadedCount < committedCount+size && w.byteCount < w.getByteLimit()
 	}
 	if w.nextSequence > state.LastSequence || len(w.unsent) >= readAheadCount/2 || !hasCapacity() {
 		return
@@ -193,7 +194,7 @@ func (w *window) loadIntent(intent *wire.Intent) {
 	}
 	w.nextSequence = intent.Sequence + 1
 	w.loadedCount++
-	w.byteCount += len(loaded.body)
+	w.addBodyBytes(len(loaded.body))
 	w.unsent = append(w.unsent, loaded)
 }
 

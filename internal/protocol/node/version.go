@@ -13,7 +13,9 @@ func (n *Node) GetProtocolVersion() uint32 {
 
 // upgradeStorageFormat waits for the protocol version that ends the rollback to an earlier release.
 func (n *Node) upgradeStorageFormat() {
-	if version.SegmentFiles.AppliesAt(n.GetProtocolVersion()) {
+	if active := n.GetProtocolVersion(); version.StagedLogEntries.AppliesAt(active) {
+		n.config.Store.EnableStagedEntries()
+	} else if version.SegmentFiles.AppliesAt(active) {
 		n.config.Store.UpgradeFormat()
 	}
 }

@@ -260,6 +260,7 @@ func (r *Replica) LeaveEpoch(lostEpoch uint64) {
 func (r *Replica) fail(err error) {
 	r.recovery.Stop()
 	r.tasks.hasFailed = true
+	r.config.Log.RetainEntriesAfter(0) // No tick would end it, and the node may keep running.
 	r.failureReason, _, _ = strings.Cut(err.Error(), "\n")
 	r.publishDetails()
 	r.shutdown.finishIfDue(nil, r.health.GetTickCount())

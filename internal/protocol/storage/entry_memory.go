@@ -4,7 +4,7 @@ package storage
 // An entry therefore starts freely, and waits for one of the node's few permits when it turns out to be large.
 // Small entries never wait, so a slow handler delays only large ones.
 //
-// No holder of memory waits for a permit. An entry keeps its permit until it has been executed. If it is not
+// While a group waits for a permit, it keeps evicting the rows that its checkpoints have written. An entry keeps its permit until it has been executed. If it is not
 // committed then, its bytes stay charged, and its replica executes nothing until the commit or the rollback.
 //
 // A group may be unable to commit for any length of time. So while the charges are at their limit, no group of the node
@@ -20,7 +20,10 @@ import (
 const (
 	// largeEntryBytes is the size of a group's unfinished writes above which they need a permit.
 	largeEntryBytes = 1 << 20
-	maxPermitCount  = 4
+	// That size is lower, down to minLargeEntryBytes, if such writes of all the node's groups would exceed maxSmallEntryBytes.
+	minLargeEntryBytes = 64 << 10
+	maxSmallEntryBytes = 128 << 20
+	maxPermitCount     = 4
 	// maxUncommittedBytes is the size of a node's executed, uncommitted large entries at which no permit is granted.
 	maxUncommittedBytes = 128 << 20
 	// releaseTimeout is how long maxUncommittedBytes withholds permits after each change of the charges.
@@ -57,7 +60,8 @@ func (m *EntryMemory) Close() {
 	m.changed.Broadcast()
 }
 
-func (m *EntryMemory) acquirePermit(mayWait bool) bool {
+// acquirePermit waits only if onWake is set. It calls that before each wait, without the mutex.
+func (m *EntryMemory) acquirePermit(onWake func()) bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	ticket := m.nextTicket
@@ -65,12 +69,17 @@ func (m *EntryMemory) acquirePermit(mayWait bool) bool {
 		return ticket == m.servedTicket && m.permitCount < maxPermitCount &&
 			(!m.isFull.Load() || !time.Now().Before(m.releaseDeadline))
 	}
-	if !mayWait && !isGranted() {
+	if onWake == nil && !isGranted() {
 		return false
 	}
-	for m.nextTicket++; !isGranted(); m.changed.Wait() {
+	for m.nextTicket++; !isGranted(); {
 		if m.isClosed {
 			return false
+		}
+		m.mutex.Unlock()
+		onWake()
+		if m.mutex.Lock(); !isGranted() && !m.isClosed {
+			m.changed.Wait()
 		}
 	}
 	m.servedTicket++
@@ -96,6 +105,7 @@ func (m *EntryMemory) addCharge(permitCount, uncommittedBytes int) {
 type MemoryCharge struct {
 	// memory is nil if nothing is bounded.
 	memory    *EntryMemory
+	state     *State
 	hasPermit bool
 	// writtenBytes counts the writes of the current entry and of the uncommitted ones.
 	writtenBytes, uncommittedBytes int
@@ -105,26 +115,30 @@ type MemoryCharge struct {
 func (s *State) GetMemoryCharge() *MemoryCharge { return &s.charge }
 
 // TryAcquirePermit gives the current entry a permit if that needs no wait, and reports whether it has one.
-func (c *MemoryCharge) TryAcquirePermit() bool { return c.acquirePermit(false) }
+func (c *MemoryCharge) TryAcquirePermit() bool { return c.acquirePermit(nil) }
 
 // AcquirePermit waits until the current entry has a permit. It fails only after EntryMemory.Close.
 func (c *MemoryCharge) AcquirePermit() error {
-	if !c.acquirePermit(true) {
+	if !c.acquirePermit(c.state.releaseWrittenRows) {
 		return errMemoryClosed
 	}
 	return nil
 }
 
-func (c *MemoryCharge) acquirePermit(mayWait bool) bool {
+func (c *MemoryCharge) acquirePermit(onWake func()) bool {
 	if c.memory == nil {
 		return true
 	}
-	c.hasPermit = c.hasPermit || c.memory.acquirePermit(mayWait)
+	c.hasPermit = c.hasPermit || c.memory.acquirePermit(onWake)
 	return c.hasPermit
 }
 
+// ChargeOutput counts memory that the current entry keeps until its commit, like a write.
+func (c *MemoryCharge) ChargeOutput(byteCount int) { c.state.overlay.chargeWrite(byteCount) }
+
 func (c *MemoryCharge) chargeWrite(byteCount int) {
-	if c.writtenBytes += byteCount; c.writtenBytes > largeEntryBytes {
+	c.writtenBytes += byteCount
+	if c.writtenBytes > largeEntryBytes || c.writtenBytes > minLargeEntryBytes && c.writtenBytes*int(c.state.store.groupCount.Load()) > maxSmallEntryBytes {
 		_ = c.AcquirePermit() // A stopping node finishes the entry without one.
 	}
 }

@@ -98,11 +98,11 @@ func TestEachChargeAboveTheLimitRestartsTheReleaseTimeout(t *testing.T) {
 		memory := NewEntryMemory()
 		memory.addCharge(0, maxUncommittedBytes)
 		time.Sleep(releaseTimeout)
-		require.True(t, memory.acquirePermit(false))
+		require.True(t, memory.acquirePermit(nil))
 		memory.addCharge(-1, largeEntryBytes)
-		require.False(t, memory.acquirePermit(false), "one short stall would release every waiting entry")
+		require.False(t, memory.acquirePermit(nil), "one short stall would release every waiting entry")
 		time.Sleep(releaseTimeout)
-		require.True(t, memory.acquirePermit(false))
+		require.True(t, memory.acquirePermit(nil))
 	})
 }
 

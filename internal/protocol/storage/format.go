@@ -15,7 +15,9 @@ const (
 	formatOfFirstRelease = 1
 	// formatWithSegments adds segment files, whose records an earlier release would take for absent.
 	formatWithSegments = 2
-	latestFormat       = formatWithSegments
+	// formatWithStagedEntries adds log records that an earlier release would take for appends.
+	formatWithStagedEntries = 3
+	latestFormat            = formatWithStagedEntries
 
 	formatFileName = "FORMAT"
 	formatPrefix   = "quorate-storage %d"
@@ -71,29 +73,37 @@ func writeFormat(device disk.Disk, version int) error {
 	return device.SyncDirectory()
 }
 
-// UpgradeFormat raises the format version in the background, after which earlier releases refuse the data
+// UpgradeFormat enables segment files in the background, after which releases without them refuse the data
 // directory. Call it once no rollback is possible any more. It is idempotent, and safe for concurrent use.
-func (s *Store) UpgradeFormat() {
-	if s.isFormatUpgraded.Swap(true) {
-		return
+func (s *Store) UpgradeFormat() { s.requestFormat(formatWithSegments) }
+
+// EnableStagedEntries is UpgradeFormat, and also enables the relocation of logs in steps.
+func (s *Store) EnableStagedEntries() { s.requestFormat(formatWithStagedEntries) }
+
+func (s *Store) requestFormat(version int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if version > max(s.requestedFormat, int(s.format.Load())) {
+		s.requestedFormat = version
+		s.flushLoop.Post(func() {
+			s.options.Disk.RunSync(s.flushLoop, func() { _ = s.raiseFormat(version) }) // An error is the Store's fault.
+		})
 	}
-	s.flushLoop.Post(func() {
-		s.options.Disk.RunSync(s.flushLoop, func() { _ = s.UpgradeFormatOffline() }) // An error is the Store's fault.
-	})
 }
 
 // UpgradeFormatOffline is UpgradeFormat for a process that runs no replica. It returns once the version is durable.
-func (s *Store) UpgradeFormatOffline() error {
-	if s.Err() == nil && s.recordFault(writeFormat(s.options.Disk, latestFormat)) == nil {
-		s.adoptFormat(latestFormat)
+func (s *Store) UpgradeFormatOffline() error { return s.raiseFormat(formatWithSegments) }
+
+func (s *Store) raiseFormat(version int) error {
+	if version > int(s.format.Load()) && s.Err() == nil && s.recordFault(writeFormat(s.options.Disk, version)) == nil {
+		s.adoptFormat(version)
 	}
 	return s.Err()
 }
 
 // adoptFormat follows once version is durable.
 func (s *Store) adoptFormat(version int) {
-	if version >= formatWithSegments {
-		s.isFormatUpgraded.Store(true)
+	if s.format.Store(int64(version)); version >= formatWithSegments {
 		s.segments.EnableFiles()
 	}
 }

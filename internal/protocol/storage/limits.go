@@ -13,6 +13,8 @@ type Limits struct {
 	MinSegmentBytes, MaxSegmentBytes int
 	// LogBytes is the size of the node's log above which it is compacted.
 	LogBytes int
+	// RelocationStepBytes is how much of a log that cannot be compacted is copied for each sync.
+	RelocationStepBytes int
 	// EntryCacheBytes is the length of the log's tail that stays in memory.
 	EntryCacheBytes int
 	// A group's dirty keys are written when they reach DirtyBytes, and every DirtyInterval.
@@ -57,6 +59,7 @@ func GetSmallLimits() Limits {
 		ReadCacheBytes:  8 << 10,
 		FilterBytes:     2 << 10,
 
+		RelocationStepBytes:  1 << 10,
 		MinParallelReadCount: 2,
 		Segments:             segment.GetSmallLimits(),
 		VerifyPassInterval:   10 * time.Second,
@@ -81,6 +84,7 @@ func (l Limits) applyDefaults() Limits {
 		ReadCacheBytes:  cmp.Or(l.ReadCacheBytes, 768<<20),
 		FilterBytes:     cmp.Or(l.FilterBytes, 64<<20),
 
+		RelocationStepBytes:  cmp.Or(l.RelocationStepBytes, 4<<20),
 		MinParallelReadCount: cmp.Or(l.MinParallelReadCount, 32),
 		Segments:             l.Segments,
 		OpenVerifiedBytes:    cmp.Or(l.OpenVerifiedBytes, 128<<20),

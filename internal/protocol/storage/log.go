@@ -67,6 +67,8 @@ type Log struct {
 	// base is the position before slots[0].
 	base  Position
 	slots []entrySlot
+	// staged has the copies that a running relocation has made of the first slots.
+	staged []entrySlot
 	// evictedCount is the length of the prefix of slots that is not cached.
 	evictedCount int
 	hardState    HardState
@@ -81,8 +83,8 @@ type Log struct {
 	compactionLimit    uint64
 	retainedIndex      uint64
 	isReleaseQueued    bool
-	// replayedFirstIndex is the index of slots[0] during Open.
-	replayedFirstIndex uint64
+	// These are the indexes of slots[0] and staged[0] during Open.
+	replayedFirstIndex, stagedFirstIndex uint64
 }
 
 func newLog(store *Store, id group.ID, state *State) *Log {
@@ -236,7 +238,7 @@ func (l *Log) applyUpdate(update Update) {
 	previous := l.hardState
 	if update.Reset != nil {
 		header.Base = storagepb.LogRecord_BASE_RESET
-		l.base, l.slots, l.evictedCount = *update.Reset, nil, 0
+		l.base, l.slots, l.staged, l.evictedCount = *update.Reset, nil, nil, 0
 		l.hardState.Commit = l.base.Index
 		if l.loop != nil {
 			l.compactionLimit = 0
@@ -276,7 +278,9 @@ func (l *Log) truncateSuffix(index uint64) (isValid bool) {
 	count := int(index - l.base.Index - 1)
 	clear(l.slots[count:])
 	l.slots, l.evictedCount = l.slots[:count], min(l.evictedCount, count)
-	l.hardState.Commit = min(l.hardState.Commit, index-1)
+	if l.hardState.Commit = min(l.hardState.Commit, index-1); count < len(l.staged) {
+		l.staged = nil
+	}
 	return true
 }
 
@@ -303,8 +307,12 @@ func (l *Log) writeRecord(header *storagepb.LogRecord, entries []*raftpb.Entry, 
 	l.walEnd = position + uint64(recordPrefixBytes+headerSize)
 	for _, entry := range entries {
 		slot := entrySlot{term: entry.GetTerm(), position: l.walEnd, size: getEncodedSize(entry), cached: entry}
-		l.slots = append(l.slots, slot)
-		l.walEnd += uint64(slot.size)
+		if l.walEnd += uint64(slot.size); header.IsStaged {
+			slot.cached = nil
+			l.staged = append(l.staged, slot)
+		} else {
+			l.slots = append(l.slots, slot)
+		}
 	}
 }
 

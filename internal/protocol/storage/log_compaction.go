@@ -9,13 +9,9 @@ import (
 	"github.com/nivara-health/quorate/internal/protocol/storage/storagepb"
 )
 
-// maxRelocationBytes bounds the log that one group copies forward in one task.
-const maxRelocationBytes = 128 << 20
-
 var (
 	stepCompactLog      = probe.NewStep("storage.compact_log")
 	stepForceStateFlush = probe.NewStep("storage.force_state_flush")
-	stepRelocateLog     = probe.NewStep("storage.relocate_log")
 )
 
 // AllowCompaction permits the Store to drop the entries up to index, which it
@@ -66,7 +62,7 @@ func (l *Log) compactPrefix(index uint64) {
 	l.base = Position{Index: index, Term: l.slots[count-1].term}
 	clear(l.slots[:count])
 	l.slots, l.evictedCount = l.slots[count:], max(l.evictedCount-count, 0)
-	l.checkpointPosition = 0
+	l.checkpointPosition, l.staged = 0, l.staged[min(count, len(l.staged)):]
 }
 
 // evictEntries drops the cached entries that are synced and no longer in the log's tail.
@@ -124,30 +120,10 @@ func (l *Log) releaseRecords(walPosition, excessBytes uint64) (isReleased bool) 
 	if l.countSlotsBelow(walPosition) > 0 {
 		// Entries that the state already has are usually released within seconds, which copies nothing.
 		isBrieflyRetained := min(checkpointIndex, limit) < l.state.getCommittedMarker().applied.Index && excessBytes < uint64(l.store.limits.LogBytes)
-		return limit == l.compactionLimit && !isBrieflyRetained && l.relocateEntries(excessBytes)
+		return limit == l.compactionLimit && !isBrieflyRetained && l.relocateEntries(excessBytes) && l.hasReleased(walPosition)
 	}
 	if l.checkpointPosition < walPosition {
 		l.writeRecord(&storagepb.LogRecord{Base: storagepb.LogRecord_BASE_COMPACTED}, nil, 0)
 	}
-	return true
-}
-
-// relocateEntries copies a log that cannot be compacted to the end of the
-// write-ahead log. It waits until the excess is twice the copy, so that
-// copying stays proportional to the space that it frees.
-func (l *Log) relocateEntries(excessBytes uint64) (isRelocated bool) {
-	budget := int(min(excessBytes/2, maxRelocationBytes))
-	for _, slot := range l.slots {
-		if budget -= slot.size; budget < 0 {
-			return false
-		}
-	}
-	entries, err := l.readEntries(l.base.Index+1, l.getLastIndex()+1, math.MaxUint64)
-	if err != nil {
-		return false
-	}
-	stepRelocateLog.Record()
-	l.slots, l.evictedCount = nil, 0
-	l.writeRecord(&storagepb.LogRecord{Base: storagepb.LogRecord_BASE_RESET}, entries, 0)
 	return true
 }

@@ -96,7 +96,9 @@ func (s *Store) replayRecord(position uint64, data []byte) (size int, err error)
 			return 0, errTruncatedRecord
 		}
 		entry := decodeEntryPosition(encoded)
-		if err := l.replayEntry(entry.Index, entrySlot{term: entry.Term, position: position + uint64(size), size: entrySize}); err != nil {
+		if slot := (entrySlot{term: entry.Term, position: position + uint64(size), size: entrySize}); header.IsStaged {
+			l.replayStagedEntry(entry.Index, slot)
+		} else if err := l.replayEntry(entry.Index, slot); err != nil {
 			return 0, err
 		}
 		size += entrySize
@@ -114,8 +116,11 @@ func (l *Log) replayHeader(header *storagepb.LogRecord) {
 	}
 	if header.Base != storagepb.LogRecord_BASE_UNCHANGED {
 		l.base = Position{Index: header.BaseIndex, Term: header.BaseTerm}
+		if header.AdoptsStaged {
+			l.slots, l.replayedFirstIndex, l.staged = l.staged, l.stagedFirstIndex, nil
+		}
 		droppedCount := l.countReplayedBelow(l.base.Index + 1)
-		if header.Base == storagepb.LogRecord_BASE_RESET {
+		if header.Base == storagepb.LogRecord_BASE_RESET && !header.AdoptsStaged {
 			droppedCount = len(l.slots)
 		}
 		l.slots = l.slots[droppedCount:]
@@ -146,6 +151,6 @@ func (l *Log) finishReplay() error {
 	if len(l.slots) > 0 && l.replayedFirstIndex != l.base.Index+1 {
 		return fmt.Errorf("%w: group %d: the log begins at index %d, expected %d", ErrCorrupt, l.id, l.replayedFirstIndex, l.base.Index+1)
 	}
-	l.evictedCount = len(l.slots)
+	l.evictedCount, l.staged = len(l.slots), nil
 	return nil
 }

@@ -70,9 +70,10 @@ type State struct {
 
 // attachment is one period between OpenGroup and Close.
 type attachment struct {
-	loop          loop.Loop
-	isClosed      atomic.Bool
-	isFlushForced atomic.Bool
+	loop             loop.Loop
+	isClosed         atomic.Bool
+	isFlushForced    atomic.Bool
+	isEvictionQueued atomic.Bool
 }
 
 func (a *attachment) post(task func()) {
@@ -86,11 +87,8 @@ func (a *attachment) post(task func()) {
 var _ kv.Store = (*State)(nil)
 
 func newState(store *Store, id group.ID) *State {
-	s := &State{
-		charge: MemoryCharge{memory: store.options.EntryMemory},
-		store:  store,
-		id:     id,
-	}
+	s := &State{store: store, id: id}
+	s.charge = MemoryCharge{memory: store.options.EntryMemory, state: s}
 	s.overlay.state, s.rows = s, rowtable.New(store.rowBudget, &s.filter)
 	s.segments = store.segments.NewStore(segmentRows{s})
 	s.filter.state = s

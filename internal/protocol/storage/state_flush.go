@@ -171,6 +171,7 @@ func (s *State) commitInBackground() {
 	s.store.commitLoop.Post(s.commitFrozen)
 	if isCommitLoopBehind {
 		s.commitAll()
+		s.rows.EvictRows()
 	}
 }
 
@@ -263,6 +264,10 @@ func (s *State) forceFlush() (isStarted bool) {
 	a.post(func() {
 		if s.releaseFrozen(); s.frozen == nil && !s.isInEntry && s.hasUnfrozenEntries() {
 			s.commitInBackground()
+		}
+		if s.isInEntry && s.frozen == nil && !s.hasUnflushedBatch() { // The replica has halted within an entry.
+			a.isFlushForced.Store(false)
+			return
 		}
 		// It follows the task that writes the checkpoint.
 		s.store.commitLoop.Post(func() { s.store.requestFlush(func() { a.isFlushForced.Store(false) }) })

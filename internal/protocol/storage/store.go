@@ -69,9 +69,9 @@ type Store struct {
 	wal      *wal.WAL
 	engine   disk.Engine
 	segments *segment.Directory
-	// isFormatUpgraded is set once the upgrade has been requested.
-	isFormatUpgraded atomic.Bool
-	fault            atomic.Pointer[error]
+	// format is the durable version.
+	format atomic.Int64
+	fault  atomic.Pointer[error]
 
 	gate                                       taskGate
 	writeLoop, fileLoop, commitLoop, flushLoop loop.Loop
@@ -79,15 +79,19 @@ type Store struct {
 
 	rowBudget   *rowtable.Budget
 	missHistory missHistory
+	// evictedAllocationBytes is the clock of rowBudget at the last request for evictions. It belongs to fileLoop.
+	evictedAllocationBytes int64
 	// filterBytes, dirtyBytes and frozenBytes are sums over all groups.
 	filterBytes, dirtyBytes, frozenBytes atomic.Int64
+	groupCount                           atomic.Int64
 	engineReadCount, hashMismatchCount   atomic.Uint64
 
 	mutex sync.Mutex
 	// groups is sorted by ID, and is replaced on each change.
-	groups        []*groupStorage
-	flushWaiters  []func()
-	isFlushQueued bool
+	groups          []*groupStorage
+	flushWaiters    []func()
+	isFlushQueued   bool
+	requestedFormat int
 }
 
 type groupStorage struct {
@@ -115,6 +119,7 @@ func (s *Store) getOrCreateGroup(id group.ID) *groupStorage {
 	if !found {
 		state := newState(s, id)
 		s.groups = slices.Insert(slices.Clone(s.groups), index, &groupStorage{id: id, log: newLog(s, id, state), state: state})
+		s.groupCount.Add(1)
 	}
 	return s.groups[index]
 }

@@ -229,6 +229,8 @@ func (t *Table) HandleResult(r *request.Request, result state.Result, summary *c
 	case result.Conflict || result.IsUndecided:
 		r.InLog = false
 		t.RetryAfterConflict(r, result.LockedEntity)
+	case result.IsResultOmitted:
+		t.Requests.Refuse(r, wire.Code_CODE_OUTCOME_UNKNOWN, "partition %d is returning too many large results to retries; repeat the request", t.ID)
 	default:
 		t.answerResult(r, result, summary)
 	}

@@ -41,6 +41,11 @@ func NewBudget(limitBytes int) *Budget {
 // GetHeldBytes returns the memory of all Tables, as of their last evictions.
 func (b *Budget) GetHeldBytes() int64 { return b.heldBytes.Load() + b.indexBytes.Load() }
 
+// GetAllocatedBytes counts the chunks that all rows have ever allocated.
+func (b *Budget) GetAllocatedBytes() int64 {
+	return b.allocatedBytes[recentQueue].Load() + b.GetAllocatedHotBytes()
+}
+
 // GetAllocatedHotBytes counts the chunks that hot rows have ever allocated, evicted ones included.
 func (b *Budget) GetAllocatedHotBytes() int64 { return b.allocatedBytes[hotQueue].Load() }
 

@@ -27,6 +27,7 @@ func (t *Table) BeginCheckpoint() *Checkpoint {
 		}
 	}
 	t.RedoEntries()
+	t.reportSizes()
 	return &Checkpoint{set: t.frozen, arena: arena{chunks: t.arena.chunks}}
 }
 

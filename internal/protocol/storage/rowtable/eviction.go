@@ -45,6 +45,9 @@ func (t *Table) EvictRows() (hasMore bool) {
 	return hasMore
 }
 
+// IsScanning reports whether the caller runs within a scan, where FinishCheckpoint is not allowed.
+func (t *Table) IsScanning() bool { return t.scanDepth > 0 }
+
 // IsEvictionDue is false if only the allocations of other Tables can have made a chunk expire.
 func (t *Table) IsEvictionDue() bool { return t.arena.isEvictionDue && t.frozen == nil }
 

@@ -84,11 +84,15 @@ type LogRecord struct {
 	TruncateFrom uint64 `protobuf:"varint,5,opt,name=truncate_from,json=truncateFrom,proto3" json:"truncate_from,omitempty"`
 	EntryCount   uint32 `protobuf:"varint,6,opt,name=entry_count,json=entryCount,proto3" json:"entry_count,omitempty"`
 	// The hard state, which every record repeats.
-	Term          uint64 `protobuf:"varint,7,opt,name=term,proto3" json:"term,omitempty"`
-	Vote          uint64 `protobuf:"varint,8,opt,name=vote,proto3" json:"vote,omitempty"`
-	Commit        uint64 `protobuf:"varint,9,opt,name=commit,proto3" json:"commit,omitempty"`
-	HasMetadata   bool   `protobuf:"varint,10,opt,name=has_metadata,json=hasMetadata,proto3" json:"has_metadata,omitempty"`
-	Metadata      []byte `protobuf:"bytes,11,opt,name=metadata,proto3" json:"metadata,omitempty"`
+	Term        uint64 `protobuf:"varint,7,opt,name=term,proto3" json:"term,omitempty"`
+	Vote        uint64 `protobuf:"varint,8,opt,name=vote,proto3" json:"vote,omitempty"`
+	Commit      uint64 `protobuf:"varint,9,opt,name=commit,proto3" json:"commit,omitempty"`
+	HasMetadata bool   `protobuf:"varint,10,opt,name=has_metadata,json=hasMetadata,proto3" json:"has_metadata,omitempty"`
+	Metadata    []byte `protobuf:"bytes,11,opt,name=metadata,proto3" json:"metadata,omitempty"`
+	// From format version 3: the entries are copies, which replace no entry yet.
+	IsStaged bool `protobuf:"varint,12,opt,name=is_staged,json=isStaged,proto3" json:"is_staged,omitempty"`
+	// From format version 3, with BASE_RESET: the copies after base_index replace the dropped entries.
+	AdoptsStaged  bool `protobuf:"varint,13,opt,name=adopts_staged,json=adoptsStaged,proto3" json:"adopts_staged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -198,6 +202,20 @@ func (x *LogRecord) GetMetadata() []byte {
 		return x.Metadata
 	}
 	return nil
+}
+
+func (x *LogRecord) GetIsStaged() bool {
+	if x != nil {
+		return x.IsStaged
+	}
+	return false
+}
+
+func (x *LogRecord) GetAdoptsStaged() bool {
+	if x != nil {
+		return x.AdoptsStaged
+	}
+	return false
 }
 
 // StateMarker is written in the same batch as the state that it describes.
@@ -733,7 +751,7 @@ var File_internal_protocol_storage_storagepb_storage_proto protoreflect.FileDesc
 
 const file_internal_protocol_storage_storagepb_storage_proto_rawDesc = "" +
 	"\n" +
-	"1internal/protocol/storage/storagepb/storage.proto\x12\x12quorate.storage.v1\"\x9a\x03\n" +
+	"1internal/protocol/storage/storagepb/storage.proto\x12\x12quorate.storage.v1\"\xdc\x03\n" +
 	"\tLogRecord\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x126\n" +
 	"\x04base\x18\x02 \x01(\x0e2\".quorate.storage.v1.LogRecord.BaseR\x04base\x12\x1d\n" +
@@ -748,7 +766,9 @@ const file_internal_protocol_storage_storagepb_storage_proto_rawDesc = "" +
 	"\x06commit\x18\t \x01(\x04R\x06commit\x12!\n" +
 	"\fhas_metadata\x18\n" +
 	" \x01(\bR\vhasMetadata\x12\x1a\n" +
-	"\bmetadata\x18\v \x01(\fR\bmetadata\">\n" +
+	"\bmetadata\x18\v \x01(\fR\bmetadata\x12\x1b\n" +
+	"\tis_staged\x18\f \x01(\bR\bisStaged\x12#\n" +
+	"\radopts_staged\x18\r \x01(\bR\fadoptsStaged\">\n" +
 	"\x04Base\x12\x12\n" +
 	"\x0eBASE_UNCHANGED\x10\x00\x12\x12\n" +
 	"\x0eBASE_COMPACTED\x10\x01\x12\x0e\n" +

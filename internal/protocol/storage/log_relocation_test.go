@@ -1,0 +1,112 @@
+package storage
+
+import (
+	"fmt"
+	"math"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+func requireLogEntries(t *testing.T, log *Log, expected []*raftpb.Entry) {
+	t.Helper()
+	actual, err := log.Entries(log.base.Index+1, log.getLastIndex()+1, math.MaxUint64)
+	require.NoError(t, err)
+	require.Len(t, actual, len(expected)-int(log.base.Index))
+	for _, entry := range actual {
+		require.Equal(t, expected[entry.GetIndex()-1].GetTerm(), entry.GetTerm())
+		require.Equal(t, expected[entry.GetIndex()-1].GetData(), entry.GetData())
+	}
+}
+
+func TestStalledGroupOfAnySizeStopsNoCompaction(t *testing.T) {
+	const entryBytes, entryCount = 1 << 20, maxRelocationBytes>>20 + 2
+	f := newRealFixture(t, 1)
+	f.limits = Limits{LogBytes: 16 << 20, MinSegmentBytes: 4 << 20, MaxSegmentBytes: 4 << 20}
+	f.openStore()
+	f.store.EnableStagedEntries()
+	haltedLog, haltedState := f.openGroup(0)
+	busyLog, busyState := f.openGroup(1)
+	f.appendEntries(haltedLog, entryCount, entryBytes)
+	haltedState.FinishEntry(Position{entryCount / 2, 1})
+	haltedLog.AllowCompaction(1)
+	haltedState.Set([]byte("row"), []byte("of an entry that never finishes"))
+	firstPosition := haltedLog.slots[0].position
+	for count := 0; haltedLog.slots[0].position == firstPosition; count++ {
+		require.Less(t, count, 2*entryCount, "the halted group still holds the oldest segment")
+		f.appendEntries(busyLog, 1, entryBytes)
+		busyState.FinishEntry(busyLog.GetLastPosition())
+		busyLog.AllowCompaction(math.MaxUint64)
+		f.scheduler.RunFor(maintenanceInterval)
+	}
+	f.scheduler.RunFor(10 * time.Second)
+	require.Less(t, f.store.GetStatistics().LogBytes, uint64(entryCount*entryBytes+2*f.limits.LogBytes))
+	require.Zero(t, haltedLog.base.Index)
+	require.EqualValues(t, entryCount, haltedLog.getLastIndex())
+}
+
+// The stalled group appends, truncates and compacts between the steps of its relocations, and the power fails in some.
+func TestRelocationInStepsKeepsEverySyncedEntry(t *testing.T) {
+	stagedCrashCount := 0
+	for seed := range uint64(40) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			f := newSimulatedFixture(t, seed)
+			f.limits.LogBytes = 8 << 10
+			f.openStore()
+			f.store.EnableStagedEntries()
+			log, state := f.openGroup(0)
+			busyLog, busyState := f.openGroup(1)
+			var expected []*raftpb.Entry
+			term, isOpen, random := uint64(1), true, f.scheduler.GetRandom()
+			appendEntry := func() {
+				expected = append(expected, newEntry(uint64(len(expected)+1), term, 600))
+				f.waitForCallback(func(done func()) { log.Append(Update{Entries: expected[len(expected)-1:]}, done) })
+			}
+			for range 600 {
+				for isOpen && len(expected) < int(state.GetApplied().Index)+12 {
+					appendEntry()
+				}
+				busyLog.Append(Update{Entries: []*raftpb.Entry{newEntry(busyLog.getLastIndex()+1, 1, 500)}}, nil)
+				busyState.FinishEntry(busyLog.GetLastPosition())
+				busyLog.AllowCompaction(math.MaxUint64)
+				stagedCount := len(log.staged)
+				f.scheduler.RunUntil(20*time.Millisecond, func() bool { return len(log.staged) != stagedCount })
+				if len(log.staged) == 0 && random.IntN(30) > 0 {
+					continue
+				}
+				switch applied, choice := state.GetApplied().Index, random.IntN(24); {
+				case choice == 0:
+					stagedCrashCount += min(len(log.staged), 1)
+					f.losePower()
+					f.openStore()
+					f.store.EnableStagedEntries()
+					log, state = f.openGroup(0)
+					busyLog, busyState = f.openGroup(1)
+					isOpen = true
+				case !isOpen:
+				case choice == 1:
+					expected, term = expected[:int(applied)+random.IntN(12)], term+1
+					appendEntry()
+				case choice == 2:
+					appendEntry()
+				case choice == 3:
+					index := applied + 1 + random.Uint64N(11)
+					state.FinishEntry(Position{index, expected[index-1].GetTerm()})
+					f.waitForCallback(state.Flush)
+					log.Compact(index)
+				case choice == 4:
+					log.Close()
+					isOpen = false
+				}
+				requireLogEntries(t, log, expected)
+			}
+			f.losePower()
+			f.openStore()
+			log, _ = f.openGroup(0)
+			requireLogEntries(t, log, expected)
+		})
+	}
+	require.Positive(t, stagedCrashCount)
+}

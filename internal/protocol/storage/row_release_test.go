@@ -1,0 +1,59 @@
+package storage
+
+import (
+	"fmt"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nivara-health/quorate/internal/contract/group"
+)
+
+func writeCheckpointOfRows(f *fixture, state *State) {
+	for index := range 16 {
+		state.Set(fmt.Appendf(nil, "row%d", index), make([]byte, f.limits.DirtyBytes/16))
+	}
+	state.FinishEntry(Position{Index: 1, Term: 1})
+}
+
+func TestIdleGroupsReleaseTheirWrittenRows(t *testing.T) {
+	f := newSimulatedFixture(t, 1)
+	f.limits.DirtyInterval = time.Hour
+	f.openStore()
+	for id := range group.ID(100) {
+		_, state := f.openGroup(id)
+		writeCheckpointOfRows(f, state)
+		f.scheduler.RunFor(2 * maintenanceInterval)
+	}
+	heldBytes := 0
+	for _, g := range f.store.listGroups() {
+		heldBytes += (g.state.rows.CountChunks() - 1) * f.limits.ReadCacheBytes / 16
+	}
+	require.Less(t, heldBytes, 2*(f.limits.ReadCacheBytes+f.limits.NodeDirtyBytes))
+}
+
+func TestGroupThatWaitsForAPermitReleasesItsWrittenRows(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, states := openBoundedStates(t, 2)
+		defer f.entryMemory.Close()
+		writeCheckpointOfRows(f, states[0])
+		states[0].commitFrozen()
+		f.entryMemory.addCharge(maxPermitCount, 0)
+		go func() { _ = states[0].GetMemoryCharge().AcquirePermit() }()
+		synctest.Wait()
+		writeCheckpointOfRows(f, states[1])
+		f.entryMemory.addCharge(0, 0)
+		synctest.Wait()
+		require.Equal(t, 1, states[0].rows.CountChunks(), "only the reserved number 0 remains")
+	})
+}
+
+func TestEntriesOfManyGroupsAreLargeEarlier(t *testing.T) {
+	_, states := openBoundedStates(t, 4*maxSmallEntryBytes/largeEntryBytes)
+	states[0].GetMemoryCharge().ChargeOutput(largeEntryBytes / 4)
+	require.False(t, states[0].charge.hasPermit)
+	states[0].GetMemoryCharge().ChargeOutput(1)
+	require.True(t, states[0].charge.hasPermit)
+}
