@@ -188,7 +188,7 @@ func TestLaterFormatIsRefusedButNotCorrupt(t *testing.T) {
 	_, err = file.WriteAt([]byte(encodeFormat(latestFormat+1)), 0)
 	require.NoError(t, err)
 	err = f.tryOpen()
-	require.ErrorContains(t, err, "format version 3")
+	require.ErrorContains(t, err, "format version 4")
 	require.NotErrorIs(t, err, ErrCorrupt)
 }
 
