@@ -21,8 +21,9 @@ type EntryReader interface {
 type History struct {
 	*backuppb.History
 	Partition group.ID
-	// Recorded are the backup's entries.
+	// Recorded are the backup's entries. Some may lack their Data, which ListEntries reads.
 	Recorded []*backuppb.Entry
+	omitted  omittedData
 }
 
 // HistoryEntry is an entry of the backup or of the archive.
@@ -58,10 +59,16 @@ func (h *History) ListEntries(ctx context.Context, archive EntryReader, after le
 			}
 			return yield(entry, nil)
 		}
+		reader := dataReader{omittedData: &h.omitted}
 		for _, entry := range h.Recorded {
 			if position := entry.Position; position.Index > after.Index && position.Index <= h.LastBackupIndex {
 				after = ledger.Position{Index: position.Index, TreeSize: position.TreeSize}
-				if !yieldDecoded(&HistoryEntry{Entry: convertEntry(entry), Recorded: position}) {
+				data, err := reader.readData(ctx, entry)
+				if err != nil {
+					yield(nil, err)
+					return
+				}
+				if !yieldDecoded(&HistoryEntry{Entry: convertEntry(&backuppb.Entry{Position: position, Epoch: entry.Epoch, Data: data}), Recorded: position}) {
 					return
 				}
 			}

@@ -70,7 +70,7 @@ func (p *restoredPartition) openHistory(ctx context.Context, options *CutOptions
 		return describeGroupError(p.Partition, fmt.Errorf("until is %s, expected a time after its snapshot at %s, or an earlier backup",
 			options.Until.Format(time.RFC3339Nano), logTime.Format(time.RFC3339Nano)))
 	}
-	p.Recorded, err = ReadRecordedEntries(ctx, options.Store, options.Manifest, p.Partition)
+	err = p.LoadRecorded(ctx, options.Store, options.Manifest)
 	if err == nil && options.Archive != nil {
 		err = p.selectLineage(ctx, options)
 	}

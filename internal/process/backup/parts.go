@@ -80,15 +80,22 @@ func (r *partReader) readNext(ctx context.Context) (partReference, *backuppb.Par
 
 // ReadRecordedEntries returns the entries that a backup has after a group's snapshot. They end its last parts.
 func ReadRecordedEntries(ctx context.Context, store ObjectStore, manifest *Manifest, id group.ID) ([]*backuppb.Entry, error) {
+	return readEntries(ctx, store, manifest, id, func(partReference, *backuppb.Entry) {})
+}
+
+// readEntries is ReadRecordedEntries. It first passes each entry, last first, to trimEntry, which may change it.
+func readEntries(ctx context.Context, store ObjectStore, manifest *Manifest, id group.ID, trimEntry func(partReference, *backuppb.Entry)) ([]*backuppb.Entry, error) {
 	described := manifest.GetGroup(id)
 	var entries []*backuppb.Entry
 	for index := len(described.PartHashes) - 1; index >= 0 && described.Snapshot.Index+uint64(len(entries)) < described.End.Index; index-- {
-		part, err := partReference{manifest.Name, described, index}.readPart(ctx, store)
+		reference := partReference{manifest.Name, described, index}
+		part, err := reference.readPart(ctx, store)
 		if err != nil {
 			return nil, err
 		}
 		for _, block := range slices.Backward(part.Blocks) {
 			for _, entry := range slices.Backward(block.Entries) {
+				trimEntry(reference, entry)
 				entries = append(entries, entry.CloneVT()) // The copy releases the part's rows.
 			}
 		}

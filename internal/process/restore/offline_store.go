@@ -17,7 +17,7 @@ type offlineStore struct {
 
 func openOfflineStore(disk *osdisk.Disk) (*offlineStore, error) {
 	loops := systemloop.New()
-	store, err := storage.Open(storage.Options{Disk: disk, Runtime: loops, Logger: slog.Default()})
+	store, err := storage.Open(storage.Options{Disk: disk, Runtime: loops, Logger: slog.Default(), MapSpillFile: disk.GetSpillMapper()})
 	if err != nil {
 		loops.Stop()
 		return nil, err

@@ -5,8 +5,6 @@ package storage
 // A Pebble snapshot would not survive a restart, and a Pebble checkpoint would keep the tables of all groups.
 
 import (
-	"bytes"
-	"fmt"
 	"math"
 	"slices"
 )
@@ -78,53 +76,4 @@ func (s *State) ReleaseCheckpoints(index uint64) {
 
 func (s *State) updateUndoMarks(update func(*history) (isChanged bool)) {
 	s.store.commitLoop.Post(func() { s.updateSummary(func(u *summary) bool { return update(&u.undo) }) })
-}
-
-// undoneRow is a row of an earlier state that has changed since. value is empty if key was absent.
-type undoneRow struct{ key, value []byte }
-
-// RewindToConfirmed makes an unread Snapshot read its state's confirmed checkpoint, and changes Position.
-// It returns the zero value if there is none. GetRowHash must be compared with the result.
-func (s *Snapshot) RewindToConfirmed() (ConfirmedCheckpoint, error) {
-	if err := s.openView(); err != nil {
-		return ConfirmedCheckpoint{}, err
-	}
-	confirmed, undo := s.summary.getConfirmed(), &s.summary.undo
-	if confirmed == (ConfirmedCheckpoint{}) {
-		return confirmed, nil
-	}
-	var decodeErr error
-	_, err := s.scanBlocks(undoTag, undo.marks[0].nextBlock, undo.nextBlock, func(block []byte) bool {
-		decodeErr = visitOperations(bytes.Clone(block), func(_ byte, key, value []byte) { s.undone = append(s.undone, undoneRow{key, value}) })
-		return decodeErr == nil
-	})
-	if decodeErr != nil {
-		err = s.state.store.recordFault(fmt.Errorf("%w: group %d: undo history: %w", ErrCorrupt, s.state.id, decodeErr))
-	}
-	// The first change of a key has its value at the checkpoint.
-	slices.SortStableFunc(s.undone, func(x, y undoneRow) int { return bytes.Compare(x.key, y.key) })
-	s.undone = slices.CompactFunc(s.undone, func(x, y undoneRow) bool { return bytes.Equal(x.key, y.key) })
-	s.Position, s.isRewound = confirmed.Position, true
-	return confirmed, err
-}
-
-// scanRewound merges s.undone over the present rows.
-func (s *Snapshot) scanRewound(start, end []byte, visit visitFunc) error {
-	first, _ := slices.BinarySearchFunc(s.undone, start, func(row undoneRow, key []byte) int { return bytes.Compare(row.key, key) })
-	undone, shouldContinue := s.undone[first:], true
-	visitUndoneBelow := func(bound []byte) {
-		for ; shouldContinue && len(undone) > 0 && bytes.Compare(undone[0].key, bound) < 0; undone = undone[1:] {
-			shouldContinue = len(undone[0].value) == 0 || visit(undone[0].key, undone[0].value)
-		}
-	}
-	err := s.segments.Scan(start, end, s.scanRows, func(key, value []byte) bool {
-		if visitUndoneBelow(key); shouldContinue && (len(undone) == 0 || !bytes.Equal(undone[0].key, key)) {
-			shouldContinue = visit(key, value)
-		}
-		return shouldContinue
-	})
-	if err == nil {
-		visitUndoneBelow(end)
-	}
-	return err
 }

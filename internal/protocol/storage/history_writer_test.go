@@ -88,6 +88,7 @@ func TestCheckpointKeepsItsUndoHistoryOutOfMemory(t *testing.T) {
 				return
 			}
 			require.Equal(t, confirmed, actual)
+			require.Less(t, getLiveHeapBytes()-initialBytes, 24<<20, "the rewound snapshot holds its whole history")
 			readSnapshot(t, snapshot)
 			require.Equal(t, confirmed.Hash, snapshot.GetRowHash())
 		})

@@ -59,7 +59,7 @@ func GetSmallLimits() Limits {
 		ReadCacheBytes:  8 << 10,
 		FilterBytes:     2 << 10,
 
-		RelocationStepBytes:  1 << 10,
+		RelocationStepBytes:  8 << 10,
 		MinParallelReadCount: 2,
 		Segments:             segment.GetSmallLimits(),
 		VerifyPassInterval:   10 * time.Second,

@@ -53,7 +53,7 @@ func TestRelocationInStepsKeepsEverySyncedEntry(t *testing.T) {
 	for seed := range uint64(40) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			f := newSimulatedFixture(t, seed)
-			f.limits.LogBytes = 8 << 10
+			f.limits.LogBytes, f.limits.RelocationStepBytes = 8<<10, 1<<10
 			f.openStore()
 			f.store.EnableStagedEntries()
 			log, state := f.openGroup(0)

@@ -13,7 +13,11 @@ import (
 	"github.com/nivara-health/quorate/internal/protocol/storage/rowtable"
 )
 
-const maxParallelReadCount = 4096
+const (
+	maxParallelReadCount = 4096
+	// The values stay until the group's next entry, so each group has an equal share of nodeParallelReadBytes.
+	nodeParallelReadBytes = 64 << 20
+)
 
 var stepUseParallelRead = probe.NewStep("storage.use_parallel_read")
 
@@ -34,6 +38,8 @@ type parallelReads struct {
 	// readsByHash is used from the apply loop only.
 	readsByHash map[uint64]*engineRead
 	nextIndex   atomic.Int64
+	// No further read begins once availableBytes is negative.
+	availableBytes atomic.Int64
 }
 
 // beginParallelReads replaces the reads with those of the keys at indexes, unless they are too few.
@@ -43,6 +49,7 @@ func (s *State) beginParallelReads(keys [][]byte, indexes []int) {
 	}
 	indexes = indexes[:min(len(indexes), maxParallelReadCount)]
 	p := &parallelReads{store: s.store, readsByHash: make(map[uint64]*engineRead, len(indexes))}
+	p.availableBytes.Store(nodeParallelReadBytes / s.store.groupCount.Load())
 	for _, index := range indexes {
 		key, hash := keys[index], rowtable.HashKey(keys[index])
 		if _, isDecided := s.rows.Get(key, hash, false); !isDecided && p.readsByHash[hash] == nil {
@@ -65,7 +72,7 @@ func (p *parallelReads) startReads() {
 
 // performReads performs the reads that no loop has begun, in order, until shouldStop is set. It may be nil.
 func (p *parallelReads) performReads(shouldStop *atomic.Bool) {
-	for shouldStop == nil || !shouldStop.Load() {
+	for (shouldStop == nil || !shouldStop.Load()) && p.availableBytes.Load() >= 0 {
 		index := int(p.nextIndex.Add(1)) - 1
 		if index >= len(p.reads) {
 			return
@@ -77,6 +84,7 @@ func (p *parallelReads) performReads(shouldStop *atomic.Bool) {
 func (p *parallelReads) performRead(read *engineRead) {
 	read.once.Do(func() {
 		read.value = p.store.readEngine(read.engineKey)
+		p.availableBytes.Add(-int64(len(read.value)))
 		read.isDone.Store(true)
 	})
 }
@@ -88,7 +96,7 @@ func (p *parallelReads) getValue(key []byte, hash uint64) (value []byte, isFound
 		return nil, false
 	}
 	read := p.readsByHash[hash]
-	if read == nil || !bytes.Equal(read.engineKey[statePrefixBytes:], key) {
+	if read == nil || !bytes.Equal(read.engineKey[statePrefixBytes:], key) || p.availableBytes.Load() < 0 && !read.isDone.Load() {
 		return nil, false
 	}
 	stepUseParallelRead.Record()

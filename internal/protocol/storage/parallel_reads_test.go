@@ -64,3 +64,20 @@ func TestParallelReadNeverHidesLaterValue(t *testing.T) {
 		}
 	}
 }
+
+func TestParallelReadsKeepOnlyTheirShareOfMemory(t *testing.T) {
+	const rowCount, valueBytes, groupCount = 100, 100, nodeParallelReadBytes / 2000
+	f, state := openStateWithRows(t, rowCount)
+	f.store.groupCount.Store(groupCount)
+	keys := makeRowKeys(rowCount)
+	state.PrefetchKeys(keys)
+	f.scheduler.RunFor(time.Millisecond)
+	for _, key := range keys {
+		require.Len(t, state.Get(key), valueBytes)
+	}
+	keptBytes := 0
+	for _, read := range state.parallelReads.reads {
+		keptBytes += len(read.value)
+	}
+	require.InDelta(t, nodeParallelReadBytes/groupCount, keptBytes, valueBytes)
+}

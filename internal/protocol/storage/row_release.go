@@ -11,12 +11,24 @@ func (s *State) releaseWrittenRows() {
 	}
 }
 
-// requestEvictions makes every group evict, if the rows of those that have not done so exceed the node's budget.
-func (s *Store) requestEvictions() {
-	// Dirty and frozen rows may exceed the budget. Without further allocations, no further chunk expires.
+// IsRowBudgetExceeded reports whether groups hold rows that they could evict, beyond the node's budget.
+func (s *Store) IsRowBudgetExceeded() bool {
 	unwrittenBytes := s.dirtyBytes.Load() + min(s.frozenBytes.Load(), int64(s.limits.NodeDirtyBytes))
+	return s.rowBudget.GetHeldBytes()-unwrittenBytes > s.rowBudget.GetLimitBytes()
+}
+
+// EvictRowsOffline frees the expired rows of an offline state, which has no loop to do so while it is not used.
+func (s *State) EvictRowsOffline() {
+	s.releaseFrozen()
+	for stepCount := s.rows.CountChunks(); s.rows.EvictRows() && stepCount > 0; {
+		stepCount--
+	}
+}
+
+// requestEvictions makes every open group evict. Without further allocations, no further chunk expires.
+func (s *Store) requestEvictions() {
 	allocatedBytes := s.rowBudget.GetAllocatedBytes()
-	if s.rowBudget.GetHeldBytes()-unwrittenBytes <= int64(s.limits.ReadCacheBytes) || allocatedBytes-s.evictedAllocationBytes < int64(s.limits.DirtyBytes) {
+	if !s.IsRowBudgetExceeded() || allocatedBytes-s.evictedAllocationBytes < int64(s.limits.DirtyBytes) {
 		return
 	}
 	s.evictedAllocationBytes = allocatedBytes

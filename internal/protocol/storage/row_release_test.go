@@ -57,3 +57,17 @@ func TestEntriesOfManyGroupsAreLargeEarlier(t *testing.T) {
 	states[0].GetMemoryCharge().ChargeOutput(1)
 	require.True(t, states[0].charge.hasPermit)
 }
+
+func TestOfflineStatesReleaseTheirWrittenRowsOnRequest(t *testing.T) {
+	f := newSimulatedFixture(t, 1)
+	f.openStore()
+	for id := range group.ID(20) {
+		writeCheckpointOfRows(f, f.store.OpenOfflineState(id))
+		f.scheduler.RunFor(time.Second)
+	}
+	require.True(t, f.store.IsRowBudgetExceeded())
+	for _, g := range f.store.listGroups() {
+		g.state.EvictRowsOffline()
+	}
+	require.Less(t, f.store.rowBudget.GetHeldBytes(), int64(2*f.limits.ReadCacheBytes))
+}

@@ -42,10 +42,9 @@ type Snapshot struct {
 	readSum  rowSum
 	pacer    yield.Pacer
 	// skippedChunk is the buffer that SkipChunk reuses.
-	skippedChunk []byte
-	// undone is in key order.
-	undone              []undoneRow
-	isOpened, isRewound bool
+	skippedChunk                  []byte
+	undone                        undoWindow
+	isOpened, isRewound, isClosed bool
 }
 
 // NewSnapshot captures the state between two entries, and writes its dirty rows
@@ -184,6 +183,10 @@ func (s *Snapshot) GetDigest() uint64 { return s.digest.GetDigest() }
 func (s *Snapshot) Close() {
 	s.segments.Close()
 	state := s.state
+	if s.isRewound && !s.isClosed {
+		state.store.rewoundCount.Add(-1)
+	}
+	s.isClosed = true
 	state.commitMutex.Lock()
 	defer state.commitMutex.Unlock()
 	if s.view != nil {

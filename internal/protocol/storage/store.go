@@ -83,8 +83,9 @@ type Store struct {
 	evictedAllocationBytes int64
 	// filterBytes, dirtyBytes and frozenBytes are sums over all groups.
 	filterBytes, dirtyBytes, frozenBytes atomic.Int64
-	groupCount                           atomic.Int64
-	engineReadCount, hashMismatchCount   atomic.Uint64
+	// rewoundCount counts the open Snapshots that read a confirmed checkpoint.
+	groupCount, rewoundCount           atomic.Int64
+	engineReadCount, hashMismatchCount atomic.Uint64
 
 	mutex sync.Mutex
 	// groups is sorted by ID, and is replaced on each change.

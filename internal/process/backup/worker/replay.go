@@ -69,11 +69,11 @@ func openReplay(a *attempt, id group.ID, state *storage.State, record *backuppb.
 	} else if !bytes.Equal(wire.Marshal(record.History), wire.Marshal(selection)) {
 		return nil, errors.New("an earlier attempt has selected another history; delete the data directories, and repeat the restore")
 	}
-	recorded, err := backup.ReadRecordedEntries(a.ctx, a.Backups, a.manifest, id)
+	r := &replay{attempt: a, history: &backup.History{History: record.History, Partition: id}, state: state, record: record}
+	err := r.history.LoadRecorded(a.ctx, a.Backups, a.manifest)
 	if err != nil {
 		return nil, err
 	}
-	r := &replay{attempt: a, history: &backup.History{History: record.History, Partition: id, Recorded: recorded}, state: state, record: record}
 	applied := state.GetApplied()
 	if r.machine, err = a.openMachine(id, state.GetOverlay(), applied.Index); err != nil {
 		return nil, err

@@ -19,6 +19,9 @@ import (
 	"github.com/nivara-health/quorate/internal/protocol/storage"
 )
 
+// maxLoadConcurrency bounds the memory of loads, each of which has four parts in flight.
+const maxLoadConcurrency = 8
+
 // Config holds the dependencies of a Worker.
 type Config struct {
 	// Store runs no replica.
@@ -27,7 +30,7 @@ type Config struct {
 	// Archive is nil to load a backup alone.
 	Archive backup.EntryReader
 	Loader  execution.Loader
-	// LoadConcurrency is the number of groups that are loaded at a time.
+	// LoadConcurrency is the number of groups that are loaded at a time, up to maxLoadConcurrency.
 	LoadConcurrency int
 	// MaxUncommittedEntries bounds each partition's execution ahead of the cut; 0 selects the default.
 	MaxUncommittedEntries int
@@ -63,7 +66,7 @@ func New(config Config) *Worker { return &Worker{config: config} }
 func (w *Worker) RunStep(ctx context.Context, request *backuppb.WorkerRequest) (*backuppb.WorkerResponse, error) {
 	switch step := request.Step.(type) {
 	case *backuppb.WorkerRequest_Begin:
-		return &backuppb.WorkerResponse{LoadConcurrency: uint32(w.config.LoadConcurrency)}, w.beginAttempt(ctx, step.Begin)
+		return &backuppb.WorkerResponse{LoadConcurrency: uint32(min(w.config.LoadConcurrency, maxLoadConcurrency))}, w.beginAttempt(ctx, step.Begin)
 	case *backuppb.WorkerRequest_Finish:
 		return &backuppb.WorkerResponse{}, w.finishAttempt(step.Finish.Term)
 	}
@@ -75,7 +78,21 @@ func (w *Worker) RunStep(ctx context.Context, request *backuppb.WorkerRequest) (
 	// A caller that gives up ends the attempt, which unblocks the step.
 	defer context.AfterFunc(ctx, w.attempt.cancel)()
 	response, err := w.attempt.replicaByID[group.ID(request.Group)].runStep(w.attempt, request)
+	w.attempt.evictIdleRows()
 	return response, errors.Join(err, w.config.Store.Err())
+}
+
+// evictIdleRows skips the replicas that are in a step, which evict their own rows.
+func (a *attempt) evictIdleRows() {
+	for _, idle := range a.replicas {
+		if !a.Store.IsRowBudgetExceeded() {
+			return
+		}
+		if idle.mutex.TryLock() {
+			idle.state.EvictRowsOffline()
+			idle.mutex.Unlock()
+		}
+	}
 }
 
 func (w *Worker) beginAttempt(ctx context.Context, step *backuppb.BeginStep) error {

@@ -28,3 +28,11 @@ func MapSpillFile(directory string, byteCount int) (memory []byte, unmap func(),
 	}
 	return memory, func() { _ = unix.Munmap(memory) }, nil
 }
+
+// GetSpillMapper returns MapSpillFile for the data directory, or nil if nothing may reach the disk in the clear.
+func (d *Disk) GetSpillMapper() func(byteCount int) (memory []byte, unmap func(), err error) {
+	if d.options.IsScratch {
+		return nil
+	}
+	return func(byteCount int) ([]byte, func(), error) { return MapSpillFile(d.dataDirectory, byteCount) }
+}

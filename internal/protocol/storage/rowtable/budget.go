@@ -41,6 +41,9 @@ func NewBudget(limitBytes int) *Budget {
 // GetHeldBytes returns the memory of all Tables, as of their last evictions.
 func (b *Budget) GetHeldBytes() int64 { return b.heldBytes.Load() + b.indexBytes.Load() }
 
+// GetLimitBytes returns the size of b.
+func (b *Budget) GetLimitBytes() int64 { return b.limitBytes }
+
 // GetAllocatedBytes counts the chunks that all rows have ever allocated.
 func (b *Budget) GetAllocatedBytes() int64 {
 	return b.allocatedBytes[recentQueue].Load() + b.GetAllocatedHotBytes()
