@@ -59,6 +59,7 @@ the [manual](../README.md#documentation) describes the present. "Reverted" marks
 - [finished-keys](finished-keys.md): A payment hold that reads no old rows
 - [manual-hold](manual-hold.md): One manual hold in place of automatic repairs of lost history
 - [payment-matching](payment-matching.md): Payment matching after a loss of history
+- [resumable-matching](resumable-matching.md): Matching that keeps its progress
 - [key-scope](key-scope.md): Key scopes, and answers that settle
 - [answer-attribution](answer-attribution.md): Which call a gateway's answer belongs to
 - [failing-intents](failing-intents.md): Intents that fail by themselves

@@ -8,7 +8,9 @@
 
 **Fix.** The hold also waits for that read, and repeats it at once.
 
-**Cost and limit.** If it fails ten times although the hold's other read has succeeded, the hold goes on without it. A damaged segment of lost history would otherwise hold payments for good.
-With slow clocks, that is [K4](K4.md): the archive does not show the loss.
+**Second fix.** After ten failed reads the hold went on without the time, so that a damaged segment could not hold payments for good. An outage that began after the hold's other read was enough for that.
+Now only reads count in which the archive has shown discarded entries, and has not returned them. After ten, the hold is manual with the cause `unreadable_history`. That alone would still compare too short a listing, so it also needs a statement, all of whose payments are compared.
 
-**Test.** `TestHoldCoversTheLostTimeAsSoonAsTheArchiveReturns` in `internal/protocol/partition` fails without the fix.
+**Cost.** A restore that omits a damaged last segment needs a statement, even with `list_url`.
+
+**Test.** `TestHoldCoversTheLostTimeAsSoonAsTheArchiveReturns` in `internal/protocol/partition` fails without the fix. `TestLossWithAnUnreadableEndNeedsAStatement` fails without the second.

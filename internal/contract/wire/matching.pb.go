@@ -1554,7 +1554,9 @@ type ListingSegment struct {
 	// The key and the body of each other payment.
 	Payments []*LostPayment `protobuf:"bytes,5,rep,name=payments,proto3" json:"payments,omitempty"`
 	// The position after the last page.
-	Position      *ListingPosition `protobuf:"bytes,6,opt,name=position,proto3" json:"position,omitempty"`
+	Position *ListingPosition `protobuf:"bytes,6,opt,name=position,proto3" json:"position,omitempty"`
+	// Set only after the last page, if a listed key has made the partitions read their rows.
+	RowScan       *RowScanProgress `protobuf:"bytes,7,opt,name=row_scan,json=rowScan,proto3" json:"row_scan,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1631,6 +1633,76 @@ func (x *ListingSegment) GetPosition() *ListingPosition {
 	return nil
 }
 
+func (x *ListingSegment) GetRowScan() *RowScanProgress {
+	if x != nil {
+		return x.RowScan
+	}
+	return nil
+}
+
+// RowScanProgress is the state of a scan of MATCHING_SCAN_KIND_KEYS for the payments of all segments.
+type RowScanProgress struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The partitions that have unread rows, and the cursor of each.
+	Partitions []uint32 `protobuf:"varint,1,rep,packed,name=partitions,proto3" json:"partitions,omitempty"`
+	Cursors    [][]byte `protobuf:"bytes,2,rep,name=cursors,proto3" json:"cursors,omitempty"`
+	// The listed keys that the scan has found since the previous segment.
+	EmittedKeys   []string `protobuf:"bytes,3,rep,name=emitted_keys,json=emittedKeys,proto3" json:"emitted_keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RowScanProgress) Reset() {
+	*x = RowScanProgress{}
+	mi := &file_internal_contract_wire_matching_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RowScanProgress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RowScanProgress) ProtoMessage() {}
+
+func (x *RowScanProgress) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_contract_wire_matching_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RowScanProgress.ProtoReflect.Descriptor instead.
+func (*RowScanProgress) Descriptor() ([]byte, []int) {
+	return file_internal_contract_wire_matching_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *RowScanProgress) GetPartitions() []uint32 {
+	if x != nil {
+		return x.Partitions
+	}
+	return nil
+}
+
+func (x *RowScanProgress) GetCursors() [][]byte {
+	if x != nil {
+		return x.Cursors
+	}
+	return nil
+}
+
+func (x *RowScanProgress) GetEmittedKeys() []string {
+	if x != nil {
+		return x.EmittedKeys
+	}
+	return nil
+}
+
 // ListingHeader fixes the work of a comparison.
 type ListingHeader struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1645,7 +1717,7 @@ type ListingHeader struct {
 
 func (x *ListingHeader) Reset() {
 	*x = ListingHeader{}
-	mi := &file_internal_contract_wire_matching_proto_msgTypes[12]
+	mi := &file_internal_contract_wire_matching_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1657,7 +1729,7 @@ func (x *ListingHeader) String() string {
 func (*ListingHeader) ProtoMessage() {}
 
 func (x *ListingHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_contract_wire_matching_proto_msgTypes[12]
+	mi := &file_internal_contract_wire_matching_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1670,7 +1742,7 @@ func (x *ListingHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListingHeader.ProtoReflect.Descriptor instead.
 func (*ListingHeader) Descriptor() ([]byte, []int) {
-	return file_internal_contract_wire_matching_proto_rawDescGZIP(), []int{12}
+	return file_internal_contract_wire_matching_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListingHeader) GetEpochs() []uint64 {
@@ -1722,7 +1794,7 @@ type ListingPosition struct {
 
 func (x *ListingPosition) Reset() {
 	*x = ListingPosition{}
-	mi := &file_internal_contract_wire_matching_proto_msgTypes[13]
+	mi := &file_internal_contract_wire_matching_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1734,7 +1806,7 @@ func (x *ListingPosition) String() string {
 func (*ListingPosition) ProtoMessage() {}
 
 func (x *ListingPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_contract_wire_matching_proto_msgTypes[13]
+	mi := &file_internal_contract_wire_matching_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1747,7 +1819,7 @@ func (x *ListingPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListingPosition.ProtoReflect.Descriptor instead.
 func (*ListingPosition) Descriptor() ([]byte, []int) {
-	return file_internal_contract_wire_matching_proto_rawDescGZIP(), []int{13}
+	return file_internal_contract_wire_matching_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListingPosition) GetPageCount() uint64 {
@@ -1815,7 +1887,7 @@ type LostPaymentList struct {
 
 func (x *LostPaymentList) Reset() {
 	*x = LostPaymentList{}
-	mi := &file_internal_contract_wire_matching_proto_msgTypes[14]
+	mi := &file_internal_contract_wire_matching_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1827,7 +1899,7 @@ func (x *LostPaymentList) String() string {
 func (*LostPaymentList) ProtoMessage() {}
 
 func (x *LostPaymentList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_contract_wire_matching_proto_msgTypes[14]
+	mi := &file_internal_contract_wire_matching_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1840,7 +1912,7 @@ func (x *LostPaymentList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostPaymentList.ProtoReflect.Descriptor instead.
 func (*LostPaymentList) Descriptor() ([]byte, []int) {
-	return file_internal_contract_wire_matching_proto_rawDescGZIP(), []int{14}
+	return file_internal_contract_wire_matching_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *LostPaymentList) GetPayments() []*LostPayment {
@@ -1866,7 +1938,7 @@ type LostPaymentDelivery struct {
 
 func (x *LostPaymentDelivery) Reset() {
 	*x = LostPaymentDelivery{}
-	mi := &file_internal_contract_wire_matching_proto_msgTypes[15]
+	mi := &file_internal_contract_wire_matching_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1878,7 +1950,7 @@ func (x *LostPaymentDelivery) String() string {
 func (*LostPaymentDelivery) ProtoMessage() {}
 
 func (x *LostPaymentDelivery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_contract_wire_matching_proto_msgTypes[15]
+	mi := &file_internal_contract_wire_matching_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1891,7 +1963,7 @@ func (x *LostPaymentDelivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostPaymentDelivery.ProtoReflect.Descriptor instead.
 func (*LostPaymentDelivery) Descriptor() ([]byte, []int) {
-	return file_internal_contract_wire_matching_proto_rawDescGZIP(), []int{15}
+	return file_internal_contract_wire_matching_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *LostPaymentDelivery) GetKey() string {
@@ -1943,7 +2015,7 @@ type HeldIntentList struct {
 
 func (x *HeldIntentList) Reset() {
 	*x = HeldIntentList{}
-	mi := &file_internal_contract_wire_matching_proto_msgTypes[16]
+	mi := &file_internal_contract_wire_matching_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1955,7 +2027,7 @@ func (x *HeldIntentList) String() string {
 func (*HeldIntentList) ProtoMessage() {}
 
 func (x *HeldIntentList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_contract_wire_matching_proto_msgTypes[16]
+	mi := &file_internal_contract_wire_matching_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1968,7 +2040,7 @@ func (x *HeldIntentList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldIntentList.ProtoReflect.Descriptor instead.
 func (*HeldIntentList) Descriptor() ([]byte, []int) {
-	return file_internal_contract_wire_matching_proto_rawDescGZIP(), []int{16}
+	return file_internal_contract_wire_matching_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *HeldIntentList) GetEpoch() uint64 {
@@ -2010,7 +2082,7 @@ type HoldRelease struct {
 
 func (x *HoldRelease) Reset() {
 	*x = HoldRelease{}
-	mi := &file_internal_contract_wire_matching_proto_msgTypes[17]
+	mi := &file_internal_contract_wire_matching_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2022,7 +2094,7 @@ func (x *HoldRelease) String() string {
 func (*HoldRelease) ProtoMessage() {}
 
 func (x *HoldRelease) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_contract_wire_matching_proto_msgTypes[17]
+	mi := &file_internal_contract_wire_matching_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2035,7 +2107,7 @@ func (x *HoldRelease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldRelease.ProtoReflect.Descriptor instead.
 func (*HoldRelease) Descriptor() ([]byte, []int) {
-	return file_internal_contract_wire_matching_proto_rawDescGZIP(), []int{17}
+	return file_internal_contract_wire_matching_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *HoldRelease) GetEpoch() uint64 {
@@ -2085,7 +2157,7 @@ type LostPaymentAcknowledgement struct {
 
 func (x *LostPaymentAcknowledgement) Reset() {
 	*x = LostPaymentAcknowledgement{}
-	mi := &file_internal_contract_wire_matching_proto_msgTypes[18]
+	mi := &file_internal_contract_wire_matching_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2097,7 +2169,7 @@ func (x *LostPaymentAcknowledgement) String() string {
 func (*LostPaymentAcknowledgement) ProtoMessage() {}
 
 func (x *LostPaymentAcknowledgement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_contract_wire_matching_proto_msgTypes[18]
+	mi := &file_internal_contract_wire_matching_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2110,7 +2182,7 @@ func (x *LostPaymentAcknowledgement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostPaymentAcknowledgement.ProtoReflect.Descriptor instead.
 func (*LostPaymentAcknowledgement) Descriptor() ([]byte, []int) {
-	return file_internal_contract_wire_matching_proto_rawDescGZIP(), []int{18}
+	return file_internal_contract_wire_matching_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *LostPaymentAcknowledgement) GetKeys() []string {
@@ -2149,7 +2221,7 @@ type MatchingScan struct {
 
 func (x *MatchingScan) Reset() {
 	*x = MatchingScan{}
-	mi := &file_internal_contract_wire_matching_proto_msgTypes[19]
+	mi := &file_internal_contract_wire_matching_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2161,7 +2233,7 @@ func (x *MatchingScan) String() string {
 func (*MatchingScan) ProtoMessage() {}
 
 func (x *MatchingScan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_contract_wire_matching_proto_msgTypes[19]
+	mi := &file_internal_contract_wire_matching_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2174,7 +2246,7 @@ func (x *MatchingScan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MatchingScan.ProtoReflect.Descriptor instead.
 func (*MatchingScan) Descriptor() ([]byte, []int) {
-	return file_internal_contract_wire_matching_proto_rawDescGZIP(), []int{19}
+	return file_internal_contract_wire_matching_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *MatchingScan) GetKind() MatchingScanKind {
@@ -2232,7 +2304,7 @@ type MatchingPage struct {
 
 func (x *MatchingPage) Reset() {
 	*x = MatchingPage{}
-	mi := &file_internal_contract_wire_matching_proto_msgTypes[20]
+	mi := &file_internal_contract_wire_matching_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2244,7 +2316,7 @@ func (x *MatchingPage) String() string {
 func (*MatchingPage) ProtoMessage() {}
 
 func (x *MatchingPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_contract_wire_matching_proto_msgTypes[20]
+	mi := &file_internal_contract_wire_matching_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2257,7 +2329,7 @@ func (x *MatchingPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MatchingPage.ProtoReflect.Descriptor instead.
 func (*MatchingPage) Descriptor() ([]byte, []int) {
-	return file_internal_contract_wire_matching_proto_rawDescGZIP(), []int{20}
+	return file_internal_contract_wire_matching_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *MatchingPage) GetNextCursor() []byte {
@@ -2331,7 +2403,7 @@ type ScannedIntent struct {
 
 func (x *ScannedIntent) Reset() {
 	*x = ScannedIntent{}
-	mi := &file_internal_contract_wire_matching_proto_msgTypes[21]
+	mi := &file_internal_contract_wire_matching_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2343,7 +2415,7 @@ func (x *ScannedIntent) String() string {
 func (*ScannedIntent) ProtoMessage() {}
 
 func (x *ScannedIntent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_contract_wire_matching_proto_msgTypes[21]
+	mi := &file_internal_contract_wire_matching_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2356,7 +2428,7 @@ func (x *ScannedIntent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScannedIntent.ProtoReflect.Descriptor instead.
 func (*ScannedIntent) Descriptor() ([]byte, []int) {
-	return file_internal_contract_wire_matching_proto_rawDescGZIP(), []int{21}
+	return file_internal_contract_wire_matching_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ScannedIntent) GetSequence() uint64 {
@@ -2508,7 +2580,7 @@ const file_internal_contract_wire_matching_proto_rawDesc = "" +
 	"\x12change_manual_hold\x18( \x01(\v2\x1c.quorate.v1.ManualHoldChangeH\x00R\x10changeManualHold\x12-\n" +
 	"\x11reserve_statement\x18) \x01(\fH\x00R\x10reserveStatement\x12?\n" +
 	"\fsave_listing\x18* \x01(\v2\x1a.quorate.v1.ListingSegmentH\x00R\vsaveListingB\x06\n" +
-	"\x04step\"\x8b\x02\n" +
+	"\x04step\"\xc3\x02\n" +
 	"\x0eListingSegment\x12\x1d\n" +
 	"\n" +
 	"listing_id\x18\x01 \x01(\x04R\tlistingId\x12\x14\n" +
@@ -2516,7 +2588,14 @@ const file_internal_contract_wire_matching_proto_rawDesc = "" +
 	"\x06header\x18\x03 \x01(\v2\x19.quorate.v1.ListingHeaderR\x06header\x12#\n" +
 	"\rfinished_keys\x18\x04 \x01(\fR\ffinishedKeys\x123\n" +
 	"\bpayments\x18\x05 \x03(\v2\x17.quorate.v1.LostPaymentR\bpayments\x127\n" +
-	"\bposition\x18\x06 \x01(\v2\x1b.quorate.v1.ListingPositionR\bposition\"\x98\x01\n" +
+	"\bposition\x18\x06 \x01(\v2\x1b.quorate.v1.ListingPositionR\bposition\x126\n" +
+	"\brow_scan\x18\a \x01(\v2\x1b.quorate.v1.RowScanProgressR\arowScan\"n\n" +
+	"\x0fRowScanProgress\x12\x1e\n" +
+	"\n" +
+	"partitions\x18\x01 \x03(\rR\n" +
+	"partitions\x12\x18\n" +
+	"\acursors\x18\x02 \x03(\fR\acursors\x12!\n" +
+	"\femitted_keys\x18\x03 \x03(\tR\vemittedKeys\"\x98\x01\n" +
 	"\rListingHeader\x12\x16\n" +
 	"\x06epochs\x18\x01 \x03(\x04R\x06epochs\x12(\n" +
 	"\x10since_unix_nanos\x18\x02 \x01(\x03R\x0esinceUnixNanos\x12(\n" +
@@ -2625,7 +2704,7 @@ func file_internal_contract_wire_matching_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_contract_wire_matching_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_internal_contract_wire_matching_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_internal_contract_wire_matching_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_internal_contract_wire_matching_proto_goTypes = []any{
 	(ManualHoldStage)(0),               // 0: quorate.v1.ManualHoldStage
 	(LostPaymentState)(0),              // 1: quorate.v1.LostPaymentState
@@ -2644,16 +2723,17 @@ var file_internal_contract_wire_matching_proto_goTypes = []any{
 	(*IntentMarkState)(nil),            // 14: quorate.v1.IntentMarkState
 	(*MatchingStep)(nil),               // 15: quorate.v1.MatchingStep
 	(*ListingSegment)(nil),             // 16: quorate.v1.ListingSegment
-	(*ListingHeader)(nil),              // 17: quorate.v1.ListingHeader
-	(*ListingPosition)(nil),            // 18: quorate.v1.ListingPosition
-	(*LostPaymentList)(nil),            // 19: quorate.v1.LostPaymentList
-	(*LostPaymentDelivery)(nil),        // 20: quorate.v1.LostPaymentDelivery
-	(*HeldIntentList)(nil),             // 21: quorate.v1.HeldIntentList
-	(*HoldRelease)(nil),                // 22: quorate.v1.HoldRelease
-	(*LostPaymentAcknowledgement)(nil), // 23: quorate.v1.LostPaymentAcknowledgement
-	(*MatchingScan)(nil),               // 24: quorate.v1.MatchingScan
-	(*MatchingPage)(nil),               // 25: quorate.v1.MatchingPage
-	(*ScannedIntent)(nil),              // 26: quorate.v1.ScannedIntent
+	(*RowScanProgress)(nil),            // 17: quorate.v1.RowScanProgress
+	(*ListingHeader)(nil),              // 18: quorate.v1.ListingHeader
+	(*ListingPosition)(nil),            // 19: quorate.v1.ListingPosition
+	(*LostPaymentList)(nil),            // 20: quorate.v1.LostPaymentList
+	(*LostPaymentDelivery)(nil),        // 21: quorate.v1.LostPaymentDelivery
+	(*HeldIntentList)(nil),             // 22: quorate.v1.HeldIntentList
+	(*HoldRelease)(nil),                // 23: quorate.v1.HoldRelease
+	(*LostPaymentAcknowledgement)(nil), // 24: quorate.v1.LostPaymentAcknowledgement
+	(*MatchingScan)(nil),               // 25: quorate.v1.MatchingScan
+	(*MatchingPage)(nil),               // 26: quorate.v1.MatchingPage
+	(*ScannedIntent)(nil),              // 27: quorate.v1.ScannedIntent
 }
 var file_internal_contract_wire_matching_proto_depIdxs = []int32{
 	14, // 0: quorate.v1.MatchingState.marks:type_name -> quorate.v1.IntentMarkState
@@ -2667,29 +2747,30 @@ var file_internal_contract_wire_matching_proto_depIdxs = []int32{
 	12, // 8: quorate.v1.IntentMarkList.marks:type_name -> quorate.v1.IntentMark
 	11, // 9: quorate.v1.IntentMarkList.subjects:type_name -> quorate.v1.PaymentSubject
 	11, // 10: quorate.v1.IntentMarkState.subjects:type_name -> quorate.v1.PaymentSubject
-	19, // 11: quorate.v1.MatchingStep.record:type_name -> quorate.v1.LostPaymentList
-	20, // 12: quorate.v1.MatchingStep.deliver:type_name -> quorate.v1.LostPaymentDelivery
-	21, // 13: quorate.v1.MatchingStep.decline:type_name -> quorate.v1.HeldIntentList
-	22, // 14: quorate.v1.MatchingStep.release:type_name -> quorate.v1.HoldRelease
-	23, // 15: quorate.v1.MatchingStep.acknowledge:type_name -> quorate.v1.LostPaymentAcknowledgement
-	19, // 16: quorate.v1.MatchingStep.reopen:type_name -> quorate.v1.LostPaymentList
+	20, // 11: quorate.v1.MatchingStep.record:type_name -> quorate.v1.LostPaymentList
+	21, // 12: quorate.v1.MatchingStep.deliver:type_name -> quorate.v1.LostPaymentDelivery
+	22, // 13: quorate.v1.MatchingStep.decline:type_name -> quorate.v1.HeldIntentList
+	23, // 14: quorate.v1.MatchingStep.release:type_name -> quorate.v1.HoldRelease
+	24, // 15: quorate.v1.MatchingStep.acknowledge:type_name -> quorate.v1.LostPaymentAcknowledgement
+	20, // 16: quorate.v1.MatchingStep.reopen:type_name -> quorate.v1.LostPaymentList
 	13, // 17: quorate.v1.MatchingStep.mark:type_name -> quorate.v1.IntentMarkList
 	7,  // 18: quorate.v1.MatchingStep.change_manual_hold:type_name -> quorate.v1.ManualHoldChange
 	16, // 19: quorate.v1.MatchingStep.save_listing:type_name -> quorate.v1.ListingSegment
-	17, // 20: quorate.v1.ListingSegment.header:type_name -> quorate.v1.ListingHeader
+	18, // 20: quorate.v1.ListingSegment.header:type_name -> quorate.v1.ListingHeader
 	9,  // 21: quorate.v1.ListingSegment.payments:type_name -> quorate.v1.LostPayment
-	18, // 22: quorate.v1.ListingSegment.position:type_name -> quorate.v1.ListingPosition
-	9,  // 23: quorate.v1.LostPaymentList.payments:type_name -> quorate.v1.LostPayment
-	26, // 24: quorate.v1.HeldIntentList.intents:type_name -> quorate.v1.ScannedIntent
-	4,  // 25: quorate.v1.MatchingScan.kind:type_name -> quorate.v1.MatchingScanKind
-	26, // 26: quorate.v1.MatchingPage.intents:type_name -> quorate.v1.ScannedIntent
-	9,  // 27: quorate.v1.MatchingPage.lost_payments:type_name -> quorate.v1.LostPayment
-	16, // 28: quorate.v1.MatchingPage.listing_segments:type_name -> quorate.v1.ListingSegment
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	19, // 22: quorate.v1.ListingSegment.position:type_name -> quorate.v1.ListingPosition
+	17, // 23: quorate.v1.ListingSegment.row_scan:type_name -> quorate.v1.RowScanProgress
+	9,  // 24: quorate.v1.LostPaymentList.payments:type_name -> quorate.v1.LostPayment
+	27, // 25: quorate.v1.HeldIntentList.intents:type_name -> quorate.v1.ScannedIntent
+	4,  // 26: quorate.v1.MatchingScan.kind:type_name -> quorate.v1.MatchingScanKind
+	27, // 27: quorate.v1.MatchingPage.intents:type_name -> quorate.v1.ScannedIntent
+	9,  // 28: quorate.v1.MatchingPage.lost_payments:type_name -> quorate.v1.LostPayment
+	16, // 29: quorate.v1.MatchingPage.listing_segments:type_name -> quorate.v1.ListingSegment
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_internal_contract_wire_matching_proto_init() }
@@ -2716,7 +2797,7 @@ func file_internal_contract_wire_matching_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_contract_wire_matching_proto_rawDesc), len(file_internal_contract_wire_matching_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -143,7 +143,7 @@ func (r *listingReader) listBatchSteps() []step {
 		scanIf(r.hasUnknownKey, func() *clusterScan {
 			stepScanAllKeys.Record()
 			hasScannedRows = true
-			return r.createRowScan()
+			return r.createStoredRowScan()
 		}),
 		scanIntents(false, func(payment *candidate) bool { return hasScannedRows && !payment.hasIntent() }),
 		r.classifyUnknownKeys,
@@ -183,7 +183,9 @@ func (r *listingReader) createBatchFinishedKeyScan() *clusterScan {
 func (r *listingReader) createRowScan() *clusterScan {
 	return r.createKeyScan(wire.MatchingScanKind_MATCHING_SCAN_KIND_KEYS, func(key string) {
 		if payment := r.batch[key]; payment != nil {
-			payment.isEmitted = true
+			if payment.isEmitted = true; r.storage.rowScan != nil {
+				r.storage.emittedKeys = append(r.storage.emittedKeys, key)
+			}
 		}
 	})
 }

@@ -6,6 +6,7 @@ package matching
 //  2. Read the keys that the partitions have finished in it (emitted_keys.go), while the last calls expire.
 //  3. Read the listing (listing_pages.go). A payment with a finished key needs no more work.
 //  4. Find the intents of the other payments. They are the oldest of their outboxes, so that scan ends early.
+//  5. Only if a key is still unknown, read every row (stored_row_scan.go).
 //
 // journal/resumable-matching.md has the alternatives.
 
@@ -31,6 +32,7 @@ type listingReader struct {
 	*pass
 	// batch has the payments that have not been compared, and kept the candidates among the others.
 	batch, kept map[string]*candidate
+	batchCount  int
 	// keys is nil for a statement, whose payments are all in memory and form one batch.
 	keys *keyIndex
 	// position has no pages until the first one has been accepted.
@@ -53,6 +55,7 @@ func (p *pass) createListingReader() *listingReader {
 func (r *listingReader) clearListing() {
 	r.batch, r.kept, r.steps, r.storage = map[string]*candidate{}, map[string]*candidate{}, nil, listingStorage{}
 	r.position, r.pager.repeatedPageTotal = &wire.ListingPosition{SinceUnixNanos: r.comparison.period.sinceUnixNanos}, nil
+	r.batchCount = 0
 	r.keys.clearListedKeys()
 }
 
@@ -77,6 +80,10 @@ func (r *listingReader) advance(done func(error)) {
 		}
 	}
 	switch statement := r.comparison.supplied; {
+	case r.storage.needsLoad:
+		r.loadListing(resume)
+	case r.isRowScanSaveDue():
+		r.saveRowScan(resume)
 	case len(r.steps) > 0:
 		r.steps[0](func(err error) {
 			if err == nil {
@@ -86,8 +93,6 @@ func (r *listingReader) advance(done func(error)) {
 		})
 	case r.checkContinuation() != nil:
 		done(errNothingToDo)
-	case r.storage.needsLoad:
-		r.loadListing(resume)
 	case r.isSaveDue():
 		r.saveSegment(resume)
 	case r.hasLastPage() && len(r.batch) == 0:
@@ -96,7 +101,7 @@ func (r *listingReader) advance(done func(error)) {
 		r.steps = r.listIndexSteps()
 		resume(nil)
 	case r.hasLastPage() || len(r.batch) >= comparisonBatchCount:
-		r.steps = append(r.listBatchSteps(), r.keepCandidates)
+		r.steps, r.batchCount = append(r.listBatchSteps(), r.keepCandidates), r.batchCount+1
 		resume(nil)
 	case statement != nil && r.Loop.GetElapsed() < r.pager.nextCallTime:
 		done(errNothingToDo)

@@ -31,6 +31,11 @@ type listingStorage struct {
 	savedPageCount uint64
 	byteCount      int
 	saveTime       time.Duration
+	// loadedRowScan joins those of the loaded segments, or is nil. rowScan is the reader's own, until its end is stored.
+	loadedRowScan *wire.RowScanProgress
+	rowScan       *clusterScan
+	// emittedKeys are the keys that rowScan has found since the last segment.
+	emittedKeys []string
 }
 
 func (s *listingStorage) addPayment(payment Payment, isFinished bool) {
@@ -99,8 +104,11 @@ func (r *listingReader) loadListing(done func(error)) {
 				r.keys.addFlags(key, keyFinished|keyListed)
 			}
 			for _, payment := range segment.Payments {
+				// It joins the batch even if it has finished since, so that all nodes scan the rows for the same keys.
+				r.keys.addFlags(makeShortKey(payment.Key), keyInDoubt)
 				r.addPayment(payment.Key, payment.Body)
 			}
+			r.storage.loadRowScan(segment.RowScan)
 			if r.storage.recordSegment(segment, r.Loop.GetElapsed()); segment.Position != nil {
 				r.position = segment.Position
 			}

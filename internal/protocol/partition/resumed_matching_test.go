@@ -37,6 +37,8 @@ type pagedListing struct {
 	// interceptPage, if set, may answer in place of the listing.
 	interceptPage func(offset int) *executor.Reply
 	callTimes     []time.Duration
+	// rowKeys, unless nil, replaces the keys of the partition's rows. Each takes a slow page.
+	rowKeys []string
 	// leaderIndex selects the matcher whose node leads the partition.
 	leaderIndex     int
 	pageCountByKind map[wire.MatchingScanKind]int
@@ -65,6 +67,15 @@ func newPagedListing(t *testing.T) *pagedListing {
 func (l *pagedListing) Handle(request *wire.Request, respond func(*wire.Response)) {
 	if scan := request.GetListEffects().GetScan(); scan != nil {
 		l.pageCountByKind[scan.Kind]++
+	}
+	if scan := request.GetListEffects().GetScan(); scan != nil && scan.Kind == wire.MatchingScanKind_MATCHING_SCAN_KIND_KEYS && l.rowKeys != nil {
+		index, _ := strconv.Atoi(string(scan.Cursor))
+		page := &wire.MatchingPage{Keys: l.rowKeys[index : index+1]}
+		if index+1 < len(l.rowKeys) {
+			page.NextCursor = []byte(strconv.Itoa(index + 1))
+		}
+		l.Schedule(listingPageLatency, func() { respond(&wire.Response{Detail: &wire.Response_Effects{Effects: &wire.EffectList{Page: page}}}) })
+		return
 	}
 	l.matchedCluster.Handle(request, respond)
 }
@@ -133,6 +144,23 @@ func TestSuccessorFindsTheLostAndRepeatedPaymentsOfEarlierPages(t *testing.T) {
 	l.changeLeaders(40)
 	require.True(t, l.isHeld())
 	require.ElementsMatch(t, []string{"lost", repeated.Key}, l.listLostKeys())
+}
+
+func TestEachLeaderContinuesTheScanOfAllRows(t *testing.T) {
+	const rowPageCount, leaderCount = 200, 20
+	l := newPagedListing(t)
+	l.call(l.newCommand("emit:a/1:resubmitted", "a/1"))
+	resubmittedKey := l.scanForMatching(coretest.Gateway, wire.MatchingScanKind_MATCHING_SCAN_KIND_INTENTS).Intents[0].Key
+	l.rowKeys = slices.Concat([]string{"old first", resubmittedKey}, make([]string, rowPageCount-3), []string{"old last"})
+	for _, key := range []string{"old first", "old last", "lost", resubmittedKey} {
+		l.payments = append(l.payments, matching.Payment{Key: key, Body: []byte(`{"other":1}`)})
+	}
+	for l.leaderIndex = 0; l.leaderIndex < leaderCount; l.leaderIndex++ {
+		l.startNode(l.leaderIndex)
+		l.RunFor(25 * listingPageLatency)
+	}
+	require.ElementsMatch(t, []string{"lost", resubmittedKey}, l.listLostKeys())
+	require.Less(t, l.pageCountByKind[wire.MatchingScanKind_MATCHING_SCAN_KIND_KEYS], 3*rowPageCount/2)
 }
 
 func TestStoredListingDoesNotOutlastAColdStart(t *testing.T) {
