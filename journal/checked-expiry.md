@@ -60,3 +60,8 @@ so `Manifest.has_dated_keys` tells them apart, and its keys stay.
 
 A step names its version's tables, which would fail the commands of a partition that still runs the previous version. So a leader waits until its catalog shows the deployment complete.
 A client's attempt that is still in flight then ends as a conflict, and is repeated under the new version.
+
+## The simulator
+
+Seeds from 13000000 combine these rules with rollbacks, timers, later payments and restores. Of three mutations in seeds 13000001 to 13000003, ignoring the awaited rows failed in all, and letting
+an earlier version's timer run failed in one. A mark that survives a write failed in none, so only the tests in `internal/core` cover that.

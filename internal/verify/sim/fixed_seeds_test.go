@@ -48,7 +48,8 @@ func listSeedRanges() []*seedRange {
 		{firstSeed: firstJobSeed, interval: 1, minCount: 3, searchCount: 6, counterNames: jobCounterNames},
 		{firstSeed: firstACHSeed, interval: 1, minCount: 2, searchCount: 2, counterNames: []string{counterPaymentReturned, counterPaymentFinal, "core.unconfirm_payment"}},
 		{firstSeed: firstExpirySeed, interval: 1, minCount: 4, searchCount: 4, counterNames: expiryCounterNames},
-		{firstSeed: firstPurchaseSeed, interval: 1, minCount: 4, searchCount: 2, counterNames: purchaseCounterNames},
+		// The first seed of this range begins at an earlier protocol, and so has no purchases.
+		{firstSeed: firstPurchaseSeed + 1, interval: 1, minCount: 4, searchCount: 2, counterNames: purchaseCounterNames},
 		{firstSeed: firstLocationSeed, interval: locationSeedInterval, minCount: 8, searchCount: 4, counterNames: locationCounterNames},
 		{firstSeed: firstProcedureSeed, interval: 1, minCount: 16, searchCount: 4, counterNames: listProcedureCounterNames()},
 		{firstSeed: firstRestoreSeed, interval: restoreSeedInterval, minCount: 6, searchCount: 4, counterNames: slices.Concat(restoreCounterNames, restoreStepNames)},
