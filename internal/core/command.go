@@ -142,7 +142,7 @@ func (co *coordinator) finishCall(
 // must be proposed: it needs another partition, or only a majority can verify its rows. Check Err afterwards.
 func (m *Machine) RunQuery(query *wire.Query, caller wire.Caller, unixNanos int64, seed audit.Hash) (state.Result, bool) {
 	if query.GetCutRead() != nil {
-		return m.GetCutReader().read(query.IndexInputs, caller, unixNanos, seed), true
+		return NewCutReader(m).read(query.IndexInputs, caller, unixNanos, seed), true
 	}
 	if query.IndexScan != nil {
 		return m.coordinator.runIndexScan(query.IndexScan)

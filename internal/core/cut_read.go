@@ -20,8 +20,8 @@ const maxCutHintBytes = 256 << 10
 // CutReader reads a Machine without changing its replicated state.
 type CutReader struct{ machine *Machine }
 
-// GetCutReader returns the CutReader of m.
-func (m *Machine) GetCutReader() CutReader { return CutReader{m} }
+// NewCutReader returns the CutReader of m.
+func NewCutReader(m *Machine) CutReader { return CutReader{m} }
 
 func (r CutReader) getLastPosition() *wire.CutPosition {
 	m := r.machine

@@ -24,7 +24,7 @@ type testCut struct {
 func (c indexedCluster) takeCut() *testCut {
 	cut := &testCut{indexedCluster: c}
 	for id := range group.ID(2) {
-		position := c.decodeAnswer(c.partitions[id].GetCutReader().RetainPosition(state.NanosPerSecond)).Position
+		position := c.decodeAnswer(NewCutReader(c.partitions[id].Machine).RetainPosition(state.NanosPerSecond)).Position
 		cut.positions, cut.treeSizes = append(cut.positions, position), append(cut.treeSizes, position.TreeSize)
 	}
 	return cut
@@ -133,7 +133,7 @@ func TestRunAtACutHasTheExpiryFloorsOfItsReads(t *testing.T) {
 
 func TestCutIsLostWithItsHistory(t *testing.T) {
 	for name, loseHistory := range map[string]func(indexedCluster){
-		"expiry":  func(c indexedCluster) { c.partitions[0].GetCutReader().DropExpiredRows(state.NanosPerSecond) },
+		"expiry":  func(c indexedCluster) { NewCutReader(c.partitions[0].Machine).DropExpiredRows(state.NanosPerSecond) },
 		"restart": func(c indexedCluster) { c.reopen(0) },
 		"size": func(c indexedCluster) {
 			for range 2 + state.MaxRowHistoryBytes>>17 {
@@ -143,7 +143,7 @@ func TestCutIsLostWithItsHistory(t *testing.T) {
 	} {
 		c := newIndexedCluster(t, "by_time=time1")
 		cut := c.takeCut()
-		c.partitions[0].GetCutReader().DropExpiredRows(state.NanosPerSecond - 1)
+		NewCutReader(c.partitions[0].Machine).DropExpiredRows(state.NanosPerSecond - 1)
 		require.Empty(t, cut.listRows(0, 1), name)
 		loseHistory(c)
 		require.True(t, cut.readPage(0, 1).MissingIndexScan.GetIsCutLost(), name)

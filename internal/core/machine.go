@@ -269,7 +269,7 @@ func (m *Machine) finishEntry() {
 	m.ledger.RequireOutputArchiving()
 	m.scrubber.DigestCorruptReads()
 	m.advanceOutputDigest()
-	m.GetCutReader().finishEntry()
+	NewCutReader(m).finishEntry()
 	m.metadata.TreeSize = m.ledger.GetTree().GetSize()
 	m.store.WriteRecord(m.scratch.BuildKey(state.MetadataKey, ""), m.metadata)
 }

@@ -19,7 +19,7 @@ import (
 // group deploys no such version, but it can lose its catalog, and an attempt, a send or a callback can keep an old version.
 func (w *Workspace) setExpiryFloor(invocation *execution.Invocation) error {
 	expiry := state.FindExpiry(w.runner.metadata, w.version.Manifest.Module)
-	if invocation.ExpiryFloorUnixSeconds = w.getCutFloorUnixSeconds(); expiry == nil {
+	if invocation.ExpiryFloorUnixSeconds = w.call.getCutFloorUnixSeconds(w.version.Manifest.Module); expiry == nil {
 		return nil
 	}
 	if !w.version.HasExpiry() {

@@ -210,7 +210,7 @@ func (w *Workspace) addEntity(name []byte) (*touchedEntity, error) {
 		return nil, NewRuleError("a command whose home is a reference table may access no entity")
 	case w.kind == wire.HandlerKind_HANDLER_KIND_CALLBACK && entity.name != w.call.Command.Home:
 		return nil, NewRuleError("a callback may access only the entity of its intent")
-	case entity.local && w.isLocked(entity.name):
+	case entity.local && w.call.isLocked(w.runner.holds, entity.name):
 		w.lockedEntity = string(name)
 		return nil, errLocked
 	}

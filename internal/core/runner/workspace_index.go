@@ -12,6 +12,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/execution"
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/core/holds"
 	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/version"
 	"github.com/nivara-health/quorate/sdk/limits"
@@ -51,7 +52,8 @@ func (w *Workspace) ScanIndex(name, start, end, cursor []byte, limit int) (rows 
 	if scan.Start, rejection = index.FindStart(&rowindex.Scan{Start: start, End: end, Cursor: cursor, Limit: limit, Tenant: w.call.Caller.GetTenant()}); rejection != nil {
 		return nil, "", rejection
 	}
-	page, err := w.findIndexPage(scan)
+	page, err := w.call.findIndexPage(scan, w.indexScanCount, &w.invocation)
+	w.indexScanCount++
 	if err != nil {
 		return nil, "", err
 	}
@@ -70,10 +72,9 @@ func (w *Workspace) ScanIndex(name, start, end, cursor []byte, limit int) (rows 
 	return rows, nextCursor, w.countReadBytes(byteCount)
 }
 
-// findIndexPage takes the next scan of the run. It differs from the last run's if a row or a version has changed.
-func (w *Workspace) findIndexPage(scan *wire.IndexScan) (*wire.IndexPage, error) {
-	inputs, number := w.call.IndexInputs, w.indexScanCount
-	if w.indexScanCount++; number < min(len(inputs.GetScans()), len(inputs.GetPages())) {
+// findIndexPage takes the scan of a run that has made number others. It differs from the last run's if a row or a version has changed.
+func (c *Call) findIndexPage(scan *wire.IndexScan, number int, invocation *execution.Invocation) (*wire.IndexPage, error) {
+	if inputs := c.IndexInputs; number < min(len(inputs.GetScans()), len(inputs.GetPages())) {
 		if read := inputs.Scans[number]; read.IndexId == scan.IndexId && read.Limit == scan.Limit &&
 			bytes.Equal(read.Start, scan.Start) && bytes.Equal(read.End, scan.End) &&
 			(!scan.HasEncryptedCursors || read.HasEncryptedCursors && bytes.Equal(read.Cursor, scan.Cursor)) {
@@ -81,22 +82,22 @@ func (w *Workspace) findIndexPage(scan *wire.IndexScan) (*wire.IndexPage, error)
 		}
 	}
 	return nil, missingScanError{&wire.MissingIndexScan{
-		UnixNanos: w.invocation.UnixNanos, Seed: bytes.Clone(w.invocation.Seed[:]), ScanNumber: uint32(number), Scan: scan.CloneVT(),
+		UnixNanos: invocation.UnixNanos, Seed: bytes.Clone(invocation.Seed[:]), ScanNumber: uint32(number), Scan: scan.CloneVT(),
 	}}
 }
 
 // isLocked ignores the locks that were taken after the cut of a query, if it has one.
-func (w *Workspace) isLocked(entity string) bool {
-	if cut := w.call.Cut; cut != nil {
-		return w.runner.holds.IsLockedByCommand(entity, cut.Position.LogIndex)
+func (c *Call) isLocked(table *holds.Table, entity string) bool {
+	if c.Cut != nil {
+		return table.IsLockedByCommand(entity, c.Cut.Position.LogIndex)
 	}
-	return w.runner.holds.IsLocked(entity)
+	return table.IsLocked(entity)
 }
 
-// getCutFloorUnixSeconds returns the greatest expiry floor of the running module on the partitions that a query has read at its cut, or 0.
-func (w *Workspace) getCutFloorUnixSeconds() int64 {
-	for _, floor := range w.call.Cut.GetRun().GetExpiryFloors() {
-		if floor.Module == w.version.Manifest.Module {
+// getCutFloorUnixSeconds returns the greatest expiry floor of module on the partitions that a query has read at its cut, or 0.
+func (c *Call) getCutFloorUnixSeconds(module string) int64 {
+	for _, floor := range c.Cut.GetRun().GetExpiryFloors() {
+		if floor.Module == module {
 			return floor.UnixNanos / state.NanosPerSecond
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/core"
 	"github.com/nivara-health/quorate/internal/library/probe"
 	"github.com/nivara-health/quorate/internal/protocol/partition/request"
 )
@@ -26,13 +27,13 @@ func (q *Runner) continueCutRead(r *request.Request, cut *wire.CutRead) {
 			q.Requests.Refuse(r, wire.Code_CODE_UNAVAILABLE, "%s", reason)
 			return
 		}
-		result := q.GetMachine().GetCutReader().RetainPosition(int64(q.Loop.GetElapsed() + cutRetention))
+		result := core.NewCutReader(q.GetMachine()).RetainPosition(int64(q.Loop.GetElapsed() + cutRetention))
 		if q.CheckMachine() {
 			summary := q.GetMachine().Summarize()
 			q.HoldAnswer(r, q.Requests.MakeResponse(r, result, &summary))
 		}
 	case len(cut.TreeSizes) == 0: // Another partition has seen that entry released, so the answer need not wait.
-		result := q.GetMachine().GetCutReader().FindPosition(cut.Position)
+		result := core.NewCutReader(q.GetMachine()).FindPosition(cut.Position)
 		q.Requests.Answer(r, &wire.Response{Result: result.Record.Result, MissingIndexScan: result.MissingIndexScan})
 	default:
 		if response := q.runQuery(r); response != nil {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/core"
 	"github.com/nivara-health/quorate/internal/core/lineage"
 	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/probe"
@@ -104,7 +105,7 @@ func (q *Runner) BeginQuery(r *request.Request) {
 
 // DropExpiredRows follows each idle tick.
 func (q *Runner) DropExpiredRows() {
-	q.GetMachine().GetCutReader().DropExpiredRows(int64(q.Loop.GetElapsed()))
+	core.NewCutReader(q.GetMachine()).DropExpiredRows(int64(q.Loop.GetElapsed()))
 }
 
 // WakeSessionWaiters follows each executed entry and each tick.
