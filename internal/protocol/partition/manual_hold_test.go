@@ -153,3 +153,14 @@ func TestReleaseWaitsForTheArchive(t *testing.T) {
 	c.RunFor(time.Minute)
 	require.False(t, c.group.getLeader().IsHoldingPayments())
 }
+
+func TestHoldStaysManualUntilItsReleaseHasCommitted(t *testing.T) {
+	c := newMatchedCluster(t)
+	c.loseAPayment(5 * time.Second)
+	c.RunFor(time.Minute)
+	holds := c.group.getLeader().paymentHolds
+	outboxes := []*wire.OutboxState{{Hold: holds.ListPaymentHolds()[0]}}
+	c.releaseManualHold()
+	holds.CompleteHolds(outboxes, func(string) *wire.OutboxState { return nil })
+	require.NotEmpty(t, outboxes[0].Hold.Causes)
+}

@@ -56,7 +56,7 @@ func (h *Holds) ListPaymentHolds() (holds []*wire.PaymentHold) {
 				(gateway.ListURL == "" || len(loss.StatementDigest) > 0 || loss.ManualHold.GetHasOtherScope()),
 			StatementSinceUnixNanos: max(loss.SinceUnixNanos-int64(matching.ClockMargin), 1), StatementUntilUnixNanos: until,
 			PeerFenceUnixNanos: loss.PeerFenceUnixNanos, IsForPeer: loss.IsOfPeer,
-			StatementDigest: loss.StatementDigest, Stage: loss.Stage,
+			StatementDigest: loss.StatementDigest, Stage: loss.Stage, Causes: slices.Clone(loss.ManualHold.GetCauses()),
 		})
 	}
 	return holds
@@ -111,9 +111,12 @@ func (h *Holds) CompleteHolds(outboxes []*wire.OutboxState, getStableOutbox func
 		if hold == nil {
 			continue
 		}
-		loss, _ := h.GetMachine().GetLostHistory().FindPossibleLoss(hold.Gateway)
+		loss, isHeld := h.GetMachine().GetLostHistory().FindPossibleLoss(hold.Gateway)
 		hold.IsArchiveUnchecked = !hold.IsForPeer && (!h.checkArchivedLoss() || h.Clock.AwaitsLostTime())
-		hold.Causes, hold.IsReleasable = h.listHoldCauses(loss), h.canReleaseHolds()
+		// The machine executes a release before it commits, and no longer has the causes then.
+		if hold.IsReleasable = h.canReleaseHolds(); isHeld || len(hold.Causes) == 0 {
+			hold.Causes = h.listHoldCauses(loss)
+		}
 		hold.CanSaveListing = h.HasRule(version.StoredListings)
 		if slices.Contains(hold.Causes, string(config.HoldCauseUnreadableHistory)) {
 			hold.NeedsStatement = hold.Stage == wire.ManualHoldStage_MANUAL_HOLD_STAGE_COMPARING
