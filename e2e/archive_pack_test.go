@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nivara-health/quorate/internal/library/version"
 	"github.com/nivara-health/quorate/internal/process/blobstore/blobtest"
 )
 
@@ -17,8 +18,11 @@ func TestReleasedArchivePacksReplaysAndRestores(t *testing.T) {
 	runForEachRelease(t, func(t *testing.T, source release) {
 		f, _ := unpackFormatFixture(t, source.getFixturePath())
 		pack := []string{"archive", "pack", "--all", "--config", f.getPath("n1.json")}
-		require.Contains(t, runCommand(t, 1, pack...).stderr, "earlier releases cannot read packs")
-		require.Regexp(t, `Replaced [1-9]\d* segments`, runCommand(t, 0, append(pack, "--allow-earlier-protocol")...).stdout)
+		if !version.Packs.AppliesAt(source.protocolVersion) {
+			require.Contains(t, runCommand(t, 1, pack...).stderr, "earlier releases cannot read packs")
+			pack = append(pack, "--allow-earlier-protocol")
+		}
+		require.Regexp(t, `Replaced [1-9]\d* segments`, runCommand(t, 0, pack...).stdout)
 		require.NoError(t, f.replayArchive(f.readRoots()))
 		replay := []string{"audit", "replay", "--config", f.getPath("n1.json"), "--trust-root", f.getPath("trust-root"),
 			"--backup-url", f.getPath("backups"), "--backup-key-file", f.getPath("backup-keys")}
