@@ -65,3 +65,5 @@ A client's attempt that is still in flight then ends as a conflict, and is repea
 
 Seeds from 13000000 combine these rules with rollbacks, timers, later payments and restores. Of three mutations in seeds 13000001 to 13000003, ignoring the awaited rows failed in all, and letting
 an earlier version's timer run failed in one. A mark that survives a write failed in none, so only the tests in `internal/core` cover that.
+
+`BenchmarkExpiry`, reduced to 2,000 claims a day for 64 days, stays level at 118,000 keys, against 408,000 without a retention. So the keys of `claims` still expire. The machine was too busy for its times.
