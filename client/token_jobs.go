@@ -41,9 +41,12 @@ func (c *Client) listActiveJobsOfToken(ctx context.Context, tokenID string) (key
 		return nil, err
 	}
 	tokens, err := c.ListTokens(ctx)
+	if err != nil {
+		return nil, err
+	}
 	index := slices.IndexFunc(tokens, func(token Token) bool { return token.ID == tokenID })
 	if index < 0 {
-		return nil, errors.Join(err, errors.New("no token has that ID"))
+		return nil, errors.New("no token has that ID")
 	}
 	for cursor := ""; ; {
 		page, err := c.ListJobs(ctx, cursor)

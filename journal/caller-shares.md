@@ -14,6 +14,7 @@ so about 25 are needed to leave less than 256 KiB of 384 MiB. Services and opera
 A service may hold four times what it leaves, since one often carries a cluster's whole load.
 
 **What went wrong.** A stream ends only a quarter beyond its share, because refusals take memory too. That quarter would have reached the operators' reserve, so the others' shares are of four fifths of the budget.
+It also let one service [take all of those](bugs/service_fills_stream_memory.md), so the bound is now twice the share. A share of a smaller limit [for responses](bugs/caller_share_blocks_large_responses.md) had the same fault.
 A test expected a tenant's 77 MiB and saw 87: a stream that holds under 64 KiB may always take one more result.
 
 **What remains.** Tokens with the role `admin` share the reserve, so a load with such a token can still use it up.

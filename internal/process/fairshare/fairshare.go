@@ -77,6 +77,9 @@ func (a *Account) Close(heldCount int64) {
 	}
 }
 
+// GetUsedCount returns the units of this caller.
+func (a *Account) GetUsedCount() int64 { return a.usedCount.Load() }
+
 // AddUnits charges count, which may be negative, whatever the caller's share.
 func (a *Account) AddUnits(count int64) {
 	a.usedCount.Add(count)
@@ -87,8 +90,18 @@ func (a *Account) AddUnits(count int64) {
 }
 
 // IsWithinShare reports whether the caller holds at most its share of a budget of limit units.
-func (a *Account) IsWithinShare(limit int64) bool {
-	freeCount, ownCount := limit-a.budget.usedCount.Load(), a.usedCount.Load()
+func (a *Account) IsWithinShare(limit int64) bool { return a.admitsOwnCount(a.GetUsedCount(), limit) }
+
+// IsWithinHardLimit allows twice the share, which still leaves a part of the budget to others. Operators may exceed limit by a quarter.
+func (a *Account) IsWithinHardLimit(limit int64) bool {
+	if a.caller.Class == ClassOperator {
+		return a.IsWithinShare(limit * 5 / 4)
+	}
+	return a.admitsOwnCount(a.GetUsedCount()/2, limit)
+}
+
+func (a *Account) admitsOwnCount(ownCount, limit int64) bool {
+	freeCount := limit - a.budget.usedCount.Load()
 	switch a.caller.Class {
 	case ClassOperator:
 		return freeCount >= 0

@@ -88,11 +88,6 @@ func getBearerToken(r *http.Request) string {
 func (a *authorizer) authenticateRequests(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		holder, failure := a.authenticateToken(r.Context(), getBearerToken(r))
-		if failure == nil && holder.tenant != "" {
-			if holder.quota, failure = a.tenants.openQuota(r.Context(), holder.tenant, countHeaderBytes(r)); failure == nil {
-				defer holder.quota.Close()
-			}
-		}
 		if failure != nil {
 			if failure.code == wire.Code_CODE_UNAUTHENTICATED {
 				w.Header().Set("WWW-Authenticate", "Bearer")
@@ -100,7 +95,15 @@ func (a *authorizer) authenticateRequests(next http.Handler) http.Handler {
 			failure.write(w)
 			return
 		}
+		// A delayed refusal must not hold the budget for unauthenticated headers, which all callers need.
 		connlimit.MarkClient(r.Context(), holder.shareholder)
+		if holder.tenant != "" {
+			if holder.quota, failure = a.tenants.openQuota(holder.tenant, countHeaderBytes(r)); failure != nil {
+				a.tenants.writeRefusal(w, r, holder, failure)
+				return
+			}
+			defer holder.quota.Close()
+		}
 		next.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), principalKey{}, holder)))
 	})
 }

@@ -67,11 +67,12 @@ func startUploads(t *testing.T, node *servertest.Node, token, path string, count
 
 // A statement has up to 32 MiB, so 15 of them and their overhead fill the node's 512 MiB.
 func TestUnfinishedBodiesAreChargedTheirBuffer(t *testing.T) {
+	node := servertest.StartCluster(t, 1).Nodes[0]
 	for _, contentLength := range []int64{-1, 32 << 20} {
 		t.Run(strconv.FormatInt(contentLength, 10), func(t *testing.T) {
-			node := servertest.StartCluster(t, 1).Nodes[0]
 			require.Equal(t, 15, startUploads(t, node, servertest.Token, "/v1/gateways/bank/statement", 17, contentLength, 17<<20))
 		})
+		require.Zero(t, node.Server.GetRequestBytes())
 	}
 }
 

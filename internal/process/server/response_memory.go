@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// A response above requestOverheadBytes is refused beyond maxReservedResponseBytes,
-	// so that clients that do not read leave the rest of maxReservedBytes to others.
+	// A response above requestOverheadBytes is refused once its caller holds maxReservedResponseBytes,
+	// so that operators who do not read leave the rest of maxReservedBytes to others.
 	maxReservedResponseBytes = maxReservedBytes / 2
 	// A client has writeTimeout for each responseChunkBytes, and for each batch of a stream.
 	writeTimeout       = time.Minute
@@ -23,7 +23,11 @@ const (
 // reserveResponse charges an encoded document to its request, if that has passed through limitMemory.
 func reserveResponse(r *http.Request, document []byte) *problem {
 	body, isLimited := r.Body.(*reservedBody)
-	if !isLimited || len(document) <= requestOverheadBytes || body.reserveBytes(int64(cap(document)), maxReservedResponseBytes) == nil {
+	if !isLimited || len(document) <= requestOverheadBytes {
+		return nil
+	}
+	byteCount := int64(cap(document))
+	if body.account.GetUsedCount()+byteCount <= maxReservedResponseBytes && body.reserveBytes(byteCount, maxReservedBytes) == nil {
 		return nil
 	}
 	code := wire.Code_CODE_OVERLOADED

@@ -127,15 +127,15 @@ type methods map[string]endpoint
 func New(config Config) *Server {
 	s := &Server{backend: config.Backend, nodeID: config.NodeID, logger: cmp.Or(config.Logger, slog.Default())}
 	s.links = cmp.Or[Links](config.Links, localLinks{})
+	s.requestMemory, s.streamMemory = fairshare.NewBudget(tenantPercent), fairshare.NewBudget(tenantPercent)
 	s.authorizer = &authorizer{
 		backend: config.Backend, nodeID: config.NodeID, credentials: config.Credentials, clusterSecret: config.ClusterSecret,
 		host: config.Host, issuer: config.Issuer,
-		tenants: tenantAdmission{limiter: tenantlimit.New(config.TenantRequestsPerSecond), startTime: time.Now()},
+		tenants: tenantAdmission{limiter: tenantlimit.New(config.TenantRequestsPerSecond), requestMemory: s.requestMemory, startTime: time.Now()},
 	}
 	s.host, s.processID, s.nodeURL = config.Host, rand.Text(), strings.TrimSuffix(config.NodeURL, "/")
 	s.conversions, s.listArchiveLocations = make(chan struct{}, maxConversionCount), config.ListArchiveLocations
 	s.assessArchive = config.AssessArchive
-	s.requestMemory, s.streamMemory = fairshare.NewBudget(tenantPercent), fairshare.NewBudget(tenantPercent)
 	s.streamSlots, s.feedSlots = fairshare.NewBudget(tenantPercent), fairshare.NewBudget(tenantFeedPercent)
 	s.lifetime, s.cancel = context.WithCancel(context.Background())
 

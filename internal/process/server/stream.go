@@ -223,7 +223,7 @@ func (s *stream) admitRequest(size int) *wire.Response {
 		return wire.NewErrorResponse(wire.Code_CODE_UNAVAILABLE, "node %v is stopping", s.server.nodeID)
 	case s.requestCount > maxStreamRequests || s.requestBytes > maxStreamRequestBytes || s.queuedBytes > maxQueuedResponseBytes:
 		return &wire.Response{Code: wire.Code_CODE_OVERLOADED, Message: "the stream has too many unfinished requests"}
-	case s.exceedsShare(s.memoryLimit):
+	case s.exceedsShare():
 		return &wire.Response{Code: wire.Code_CODE_OVERLOADED, Message: "the node's streams have too many unfinished requests, in all or of this caller"}
 	}
 	return nil
@@ -250,7 +250,7 @@ func (s *stream) queueResponse(tag uint64, requestSize int, isCommand bool, resp
 	s.mutex.Lock()
 	s.requestCount--
 	s.requestBytes -= requestSize
-	if (s.exceedsShare(s.memoryLimit) || s.queuedBytes > maxQueuedResponseBytes) && response.Code == wire.Code_CODE_OK {
+	if (s.exceedsShare() || s.queuedBytes > maxQueuedResponseBytes) && response.Code == wire.Code_CODE_OK {
 		response = &wire.Response{Code: wire.Code_CODE_OVERLOADED, Message: "the stream has too many unread responses"}
 		if isCommand {
 			response.Code = wire.Code_CODE_OUTCOME_UNKNOWN

@@ -23,12 +23,12 @@ const (
 )
 
 // getStreamMemoryLimit returns the size of the budget of which caller has a share. Past that share, a stream with a charge refuses
-// requests and drops results. Refusals take memory too, so a quarter beyond it the stream ends instead of receiving a batch.
+// requests and drops results. Refusals take memory too, so past its hard limit the stream ends instead of receiving a batch.
 func getStreamMemoryLimit(caller fairshare.Caller) int64 {
 	if caller.Class == fairshare.ClassOperator {
 		return maxStreamBytes
 	}
-	return maxStreamBytes * 4 / 5 // That quarter must not reach the operators' reserve.
+	return maxStreamBytes * 4 / 5 // Any stream without a charge may take one more result, which must not reach the operators' reserve.
 }
 
 // meteredBody passes the size of each read to chargeBytes, whose error ends the body.
@@ -61,7 +61,8 @@ func meterBody(next http.Handler) http.Handler {
 func (s *stream) chargeBatch(byteCount int) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.batchBytes += byteCount; s.exceedsShare(s.memoryLimit * 5 / 4) {
+	s.batchBytes += byteCount
+	if s.updateCharge(); s.chargedBytes != 0 && !s.account.IsWithinHardLimit(s.memoryLimit) {
 		return connect.NewError(connect.CodeResourceExhausted,
 			fmt.Errorf("the streams of node %v hold too much memory, in all or of this caller", s.server.nodeID))
 	}
@@ -76,9 +77,9 @@ func (s *stream) releaseBatch() {
 }
 
 // exceedsShare requires mutex. It updates the stream's charge, and is false if that is 0.
-func (s *stream) exceedsShare(limit int64) bool {
+func (s *stream) exceedsShare() bool {
 	s.updateCharge()
-	return s.chargedBytes != 0 && !s.account.IsWithinShare(limit)
+	return s.chargedBytes != 0 && !s.account.IsWithinShare(s.memoryLimit)
 }
 
 // updateCharge requires mutex.

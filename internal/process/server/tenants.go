@@ -14,6 +14,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/wire/wireconnect"
 	"github.com/nivara-health/quorate/internal/library/audit"
 	"github.com/nivara-health/quorate/internal/library/delay"
+	"github.com/nivara-health/quorate/internal/process/fairshare"
 	"github.com/nivara-health/quorate/internal/process/tenantlimit"
 )
 
@@ -22,6 +23,8 @@ const (
 	// stream's next batch, keeps a client that ignores refusals from spending a processor on them.
 	tenantRefusalDelay  = 100 * time.Millisecond
 	maxHTTPRefusalDelay = 500 * time.Millisecond
+	// waitingRefusalBytes is charged for a delayed refusal, beside its headers.
+	waitingRefusalBytes = 8 << 10
 	// A page of the feed costs a tenant as much as feedPageRequestCount requests.
 	feedPageRequestCount = 100
 	// All tenants together may hold tenantPercent of a node's streams and memory for clients, and tenantFeedPercent of its requests for pages.
@@ -49,29 +52,43 @@ func isOpenToTenants(r *http.Request) bool {
 
 // tenantAdmission applies a node's limits for tenants.
 type tenantAdmission struct {
-	limiter      *tenantlimit.Limiter
-	startTime    time.Time
-	refusalCount atomic.Uint64
+	limiter       *tenantlimit.Limiter
+	requestMemory *fairshare.Budget
+	startTime     time.Time
+	refusalCount  atomic.Uint64
 }
 
 func (t *tenantAdmission) getElapsed() time.Duration { return time.Since(t.startTime) }
 
 // openQuota admits one HTTP request or stream. The caller must close the quota.
-func (t *tenantAdmission) openQuota(ctx context.Context, tenant string, headerBytes int) (*tenantlimit.Quota, *problem) {
-	var failure *problem
-	if quota := t.limiter.OpenQuota(tenant, t.getElapsed()); quota == nil {
+func (t *tenantAdmission) openQuota(tenant string, headerBytes int) (*tenantlimit.Quota, *problem) {
+	quota := t.limiter.OpenQuota(tenant, t.getElapsed())
+	if quota == nil {
 		t.refusalCount.Add(1)
-		failure = newProblem(wire.Code_CODE_OVERLOADED, "the tenant has %d unfinished requests and streams on this node", tenantlimit.MaxOpenCount)
-	} else if refusal := t.admitRequest(quota, headerBytes); refusal == nil {
-		return quota, nil
-	} else {
-		quota.Close()
-		failure = newProblem(refusal.Code, "%s", refusal.Message)
-		failure.retryDelayMillis = refusal.RetryDelayMillis
+		return nil, newProblem(wire.Code_CODE_OVERLOADED, "the tenant has %d unfinished requests and streams on this node", tenantlimit.MaxOpenCount)
 	}
-	// Equal delays would return all of a flood's connections at the same moment.
-	delay.SleepFor(ctx, t.limiter.ScheduleRefusal(tenant, t.getElapsed())+tenantRefusalDelay+rand.N(maxHTTPRefusalDelay-tenantRefusalDelay))
+	refusal := t.admitRequest(quota, headerBytes)
+	if refusal == nil {
+		return quota, nil
+	}
+	quota.Close()
+	failure := newProblem(refusal.Code, "%s", refusal.Message)
+	failure.retryDelayMillis = refusal.RetryDelayMillis
 	return nil, failure
+}
+
+// writeRefusal delays a failure of openQuota, unless the tenant's share has no memory left for the waiting request.
+func (t *tenantAdmission) writeRefusal(w http.ResponseWriter, r *http.Request, holder *principal, failure *problem) {
+	account, byteCount := t.requestMemory.OpenAccount(holder.shareholder), int64(waitingRefusalBytes+countHeaderBytes(r))
+	if account.ReserveUnits(byteCount, maxReservedBytes) {
+		// Equal delays would return all of a flood's connections at the same moment.
+		jitter := rand.N(maxHTTPRefusalDelay - tenantRefusalDelay)
+		delay.SleepFor(r.Context(), t.limiter.ScheduleRefusal(holder.tenant, t.getElapsed())+tenantRefusalDelay+jitter)
+	} else {
+		byteCount = 0
+	}
+	defer account.Close(byteCount)
+	failure.write(w)
 }
 
 // admitRequest returns nil or the refusal. quota is nil without a tenant.
