@@ -28,6 +28,7 @@ the [manual](../README.md#documentation) describes the present. "Reverted" marks
 - [jobs-review](jobs-review.md): An independent test of jobs
 - [secondary-indexes](secondary-indexes.md): Declared keys, entries beside their rows, and pages merged from all partitions
 - [row-expiry](row-expiry.md): Deleting old rows and effect keys without paying twice
+- [checked-expiry](checked-expiry.md): Marks for dependents, the rows of unfinished payments, and keys with a date
 - [index-snapshots](index-snapshots.md): One consistent cut for all reads of a query, without locks or repeats
 - [indexes-review](indexes-review.md): A payer module from the docs alone, and an independent test of indexes and their tenants
 - [review-expiry-and-packs](review-expiry-and-packs.md): An independent test of row expiry, packs and the manual hold
