@@ -67,3 +67,6 @@ Seeds from 13000000 combine these rules with rollbacks, timers, later payments a
 an earlier version's timer run failed in one. A mark that survives a write failed in none, so only the tests in `internal/core` cover that.
 
 `BenchmarkExpiry`, reduced to 2,000 claims a day for 64 days, stays level at 118,000 keys, against 408,000 without a retention. So the keys of `claims` still expire. The machine was too busy for its times.
+
+Seed 13000017 found that an owner could stay for good. A step waits for a request's entry, so a polling query locked the owner just after each step, and its outcome followed the round on the channel.
+A round now makes up to three further trips for its locked owners. `TestRoundOutlastsTheLockOfARequestThatFollowsItsStep` has the case.

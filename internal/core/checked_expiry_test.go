@@ -101,6 +101,19 @@ func TestOwnerIsJudgedAgainAtTheEndOfItsRound(t *testing.T) {
 	}
 }
 
+// A step often shares the entry of a request, whose lock then lasts just beyond the return of the round.
+func TestRoundOutlastsTheLockOfARequestThatFollowsItsStep(t *testing.T) {
+	c := newExpiringCluster(t)
+	c.putRow("a/1", "claim", oldUnixSeconds, "b/1")
+	c.run("put:b/1:claim:1", "b/1")
+	c.setRetention(rowRetention, 0)
+	c.runPass(0)
+	c.lockEntity("a/1")
+	c.deliverAll()
+	require.False(t, c.hasRow("a/1", "claim") || c.hasRow("b/1", "claim"))
+	c.requireNoMarks()
+}
+
 func TestOverlappingRoundsDeleteTheirDependentOnce(t *testing.T) {
 	c := newExpiringCluster(t)
 	c.putRow("a/1", "claim", oldUnixSeconds, "b/1")

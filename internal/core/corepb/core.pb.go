@@ -3645,7 +3645,9 @@ type ExpiryRound struct {
 	Epoch              uint64 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	PeerFenceUnixNanos int64  `protobuf:"varint,5,opt,name=peer_fence_unix_nanos,json=peerFenceUnixNanos,proto3" json:"peer_fence_unix_nanos,omitempty"`
 	// A partition of the route was overdue.
-	IsCancelled   bool `protobuf:"varint,6,opt,name=is_cancelled,json=isCancelled,proto3" json:"is_cancelled,omitempty"`
+	IsCancelled bool `protobuf:"varint,6,opt,name=is_cancelled,json=isCancelled,proto3" json:"is_cancelled,omitempty"`
+	// How often the round has returned to locked owners. Such a round already has its marks, and only makes another trip.
+	RetryCount    uint32 `protobuf:"varint,7,opt,name=retry_count,json=retryCount,proto3" json:"retry_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3720,6 +3722,13 @@ func (x *ExpiryRound) GetIsCancelled() bool {
 		return x.IsCancelled
 	}
 	return false
+}
+
+func (x *ExpiryRound) GetRetryCount() uint32 {
+	if x != nil {
+		return x.RetryCount
+	}
+	return 0
 }
 
 // ExpiryVerdict ends a round for the receiver's marks.
@@ -5900,14 +5909,16 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\arow_key\x18\x01 \x01(\fR\x06rowKey\x12>\n" +
 	"\n" +
 	"dependents\x18\x02 \x03(\v2\x1e.quorate.core.v1.DependentMarkR\n" +
-	"dependents\"\x8e\x02\n" +
+	"dependents\"\xaf\x02\n" +
 	"\vExpiryRound\x122\n" +
 	"\x05floor\x18\x01 \x01(\v2\x1c.quorate.core.v1.ExpiryFloorR\x05floor\x126\n" +
 	"\x06owners\x18\x02 \x03(\v2\x1e.quorate.core.v1.ExpiringOwnerR\x06owners\x12'\n" +
 	"\x0fremaining_route\x18\x03 \x03(\rR\x0eremainingRoute\x12\x14\n" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x121\n" +
 	"\x15peer_fence_unix_nanos\x18\x05 \x01(\x03R\x12peerFenceUnixNanos\x12!\n" +
-	"\fis_cancelled\x18\x06 \x01(\bR\visCancelled\"y\n" +
+	"\fis_cancelled\x18\x06 \x01(\bR\visCancelled\x12\x1f\n" +
+	"\vretry_count\x18\a \x01(\rR\n" +
+	"retryCount\"y\n" +
 	"\rExpiryVerdict\x122\n" +
 	"\x05floor\x18\x01 \x01(\v2\x1c.quorate.core.v1.ExpiryFloorR\x05floor\x124\n" +
 	"\x05marks\x18\x02 \x03(\v2\x1e.quorate.core.v1.DependentMarkR\x05marks\"I\n" +

@@ -1443,6 +1443,7 @@ func (m *ExpiryRound) CloneVT() *ExpiryRound {
 	r.Epoch = m.Epoch
 	r.PeerFenceUnixNanos = m.PeerFenceUnixNanos
 	r.IsCancelled = m.IsCancelled
+	r.RetryCount = m.RetryCount
 	if rhs := m.Owners; rhs != nil {
 		tmpContainer := make([]*ExpiringOwner, len(rhs))
 		for k, v := range rhs {
@@ -5630,6 +5631,11 @@ func (m *ExpiryRound) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RetryCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetryCount))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.IsCancelled {
 		i--
 		if m.IsCancelled {
@@ -9042,6 +9048,9 @@ func (m *ExpiryRound) SizeVT() (n int) {
 	}
 	if m.IsCancelled {
 		n += 2
+	}
+	if m.RetryCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RetryCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -18565,6 +18574,25 @@ func (m *ExpiryRound) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsCancelled = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetryCount", wireType)
+			}
+			m.RetryCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RetryCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -31600,6 +31628,25 @@ func (m *ExpiryRound) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsCancelled = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetryCount", wireType)
+			}
+			m.RetryCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RetryCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -18,6 +18,10 @@ import (
 	"github.com/nivara-health/quorate/internal/core/state"
 )
 
+// maxRoundRetryCount bounds the further trips of a round whose owners are locked. A step often shares the entry of a request, whose
+// outcome then follows the round on the channel. Without another trip, such an owner would be locked at every return.
+const maxRoundRetryCount = 3
+
 // ApplyMessage reports whether message is one of expiry, and has then applied it.
 func (s *Sweeper) ApplyMessage(message *corepb.ChannelMessage) bool {
 	if budget := &s.base.Entry.Budget; message.GetExpiryRound() != nil || message.GetExpiryVerdict() != nil {
@@ -76,7 +80,7 @@ func (d *deletion) forwardRound(round *corepb.ExpiryRound) {
 func (d *deletion) markDependents(round *corepb.ExpiryRound) {
 	for _, owner := range round.Owners {
 		for _, mark := range owner.Dependents {
-			if d.base.Locator.IsLocal(mark.Row.Entity) && d.base.Store.Get(makeRowKey(mark.Row)) != nil {
+			if round.RetryCount == 0 && d.base.Locator.IsLocal(mark.Row.Entity) && d.base.Store.Get(makeRowKey(mark.Row)) != nil {
 				mark.Serial = d.markRow(mark.CloneVT())
 			}
 		}
@@ -92,7 +96,12 @@ func (d *deletion) finishRound(round *corepb.ExpiryRound) {
 	mayDelete := !round.IsCancelled && d.version != nil && d.expiry.Status.RetentionNanos > 0 &&
 		round.Epoch == d.Lineage.GetEpoch() && round.PeerFenceUnixNanos == d.base.Metadata.PeerFenceUnixNanos
 	marksByPartition := map[group.ID][]*corepb.DependentMark{}
+	var lockedOwners []*corepb.ExpiringOwner
 	for _, owner := range round.Owners {
+		if mayDelete && round.RetryCount < maxRoundRetryCount && d.Holds.IsLocked(state.GetRowEntity(owner.RowKey)) {
+			lockedOwners = append(lockedOwners, owner)
+			continue
+		}
 		isDeleted := mayDelete && d.tryDeleteMarkedOwner(owner)
 		for _, mark := range owner.Dependents {
 			if partition := d.base.Locator.GetPartition(mark.Row.Entity); mark.Serial != 0 {
@@ -104,6 +113,11 @@ func (d *deletion) finishRound(round *corepb.ExpiryRound) {
 	for _, partition := range slices.Sorted(maps.Keys(marksByPartition)) {
 		verdict := &corepb.ExpiryVerdict{Floor: describeFloor(d.expiry), Marks: marksByPartition[partition]}
 		d.Channels.SendMessage(partition, &corepb.ChannelMessage{Body: &corepb.ChannelMessage_ExpiryVerdict{ExpiryVerdict: verdict}})
+	}
+	if len(lockedOwners) > 0 {
+		round.Owners, round.RetryCount = lockedOwners, round.RetryCount+1
+		round.RemainingRoute = []uint32{d.listRemotePartitions(lockedOwners[0])[0], uint32(d.base.Partition)}
+		d.forwardRound(round)
 	}
 }
 
