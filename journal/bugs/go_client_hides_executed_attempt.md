@@ -8,3 +8,4 @@ Only the error of the second dial was returned, and that means "not executed".
 **Fix.** An operation always has a body that cannot be rewound.
 
 **Test.** `TestTransportDoesNotRepeatAnOperationWithoutABody` in `client`.
+The tester's script now gets `outcome_unknown`, but still exits with 1: its pattern also matches the last failure that this message quotes.

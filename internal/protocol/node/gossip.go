@@ -22,19 +22,6 @@ func (n *Node) GetLeaderTable() *wire.LeaderTable { return n.gossiper.GetLeaderT
 // GetLiveness is that of gossip.Gossiper.
 func (n *Node) GetLiveness() map[group.NodeID]bool { return n.gossiper.GetLiveness() }
 
-// IsLinkBroken is that of gossip.Gossiper.
-func (n *Node) IsLinkBroken(first, second group.NodeID) bool {
-	return n.gossiper.IsLinkBroken(first, second)
-}
-
-// GetFarthestRoundTrip returns the longest estimate for a neighbor, which is 0 within one data centre.
-func (n *Node) GetFarthestRoundTrip() (farthest time.Duration) {
-	for _, roundTrip := range n.roundTrips.ListRoundTrips() {
-		farthest = max(farthest, roundTrip)
-	}
-	return farthest
-}
-
 // HasTokenLease is that of gossip.Gossiper.
 func (n *Node) HasTokenLease() bool { return n.gossiper.HasTokenLease() }
 

@@ -6,6 +6,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/kv"
 	"github.com/nivara-health/quorate/internal/contract/loop"
+	"github.com/nivara-health/quorate/internal/library/catalog"
 	"github.com/nivara-health/quorate/internal/library/schema"
 	"github.com/nivara-health/quorate/internal/protocol/control"
 	"github.com/nivara-health/quorate/internal/protocol/node/directory"
@@ -69,15 +70,14 @@ func (n *Node) createPartition(id group.ID, applyLoop loop.Loop, state *storage.
 		Exports:               n.createExportSource(state, owner), FeedPageBytes: n.config.SnapshotChunkBytes, Memory: state.GetMemoryCharge(),
 		Ticker: n.ticker, Ranking: &n.ranking, CountReplicas: n.directory.CountPartitionReplicas, ProcessorCount: n.config.ProcessorCount, Workers: n.config.Workers,
 		RoundTrips:          n.roundTrips,
-		FindDeployedVersion: n.findDeployedVersion,
+		FindDeployedVersion: func(module string) *schema.Module { return findDeployedVersion(n.GetCatalog(), module) },
 		OnEntry:             n.config.OnEntry,
 		ObserveCommit:       n.config.ObserveCommit,
 		GetProtocolVersion:  n.GetProtocolVersion, Signer: n.config.Signer, GetLeader: n.GetLeader, NewExecutor: n.dispatcher.NewExecutor, OnFault: n.config.OnFault, Logger: n.config.Logger,
 	})
 }
 
-func (n *Node) findDeployedVersion(module string) *schema.Module {
-	modules := n.GetCatalog()
+func findDeployedVersion(modules *catalog.Catalog, module string) *schema.Module {
 	if _, codeHash, refusal := modules.GetActiveVersion(module); refusal == nil {
 		return modules.GetVersion(codeHash)
 	}

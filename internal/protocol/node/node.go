@@ -117,6 +117,7 @@ type Config struct {
 // Node implements network.Receiver and server.Backend. It is safe for
 // concurrent use, and runs until its Runtime stops.
 type Node struct {
+	gossip.Links
 	// creationTime is monotonic.
 	creationTime  time.Duration
 	ticker        *tick.Ticker
@@ -177,6 +178,7 @@ func New(configuration Config) (*Node, error) {
 	n.router.FindNearFollower = neighborhood{n.config.ID, n.roundTrips, n.topology.Load, n.GetLiveness}.findNearFollower
 	n.exports, n.digestLoop = n.createExportService(), n.config.Runtime.NewLoop("digest")
 	n.createGossiper(storedFrontier)
+	n.Links = n.gossiper.GetLinks()
 	n.matcher = n.createMatcher()
 	n.adoptTopology(topology.ConvertConfig(configuration.Cluster))
 	n.catalogs.Adopt(cachedCatalog)

@@ -71,9 +71,23 @@ func (g *Gossiper) updateLinks() {
 	}
 }
 
-// IsLinkBroken reports whether one of two neighbors has lately not heard the other, while both were up. It is safe for concurrent use.
-func (g *Gossiper) IsLinkBroken(first, second group.NodeID) bool {
-	published := g.links.published.Load()
+// Links is what a Gossiper knows of the network between nodes. It is safe for concurrent use.
+type Links struct{ gossiper *Gossiper }
+
+// GetLinks returns a view that stays current.
+func (g *Gossiper) GetLinks() Links { return Links{g} }
+
+// GetFarthestRoundTrip returns the longest estimate for a neighbor, which is 0 within one data centre.
+func (l Links) GetFarthestRoundTrip() (farthest time.Duration) {
+	for _, roundTrip := range l.gossiper.RoundTrips.ListRoundTrips() {
+		farthest = max(farthest, roundTrip)
+	}
+	return farthest
+}
+
+// IsLinkBroken reports whether one of two neighbors has lately not heard the other, while both were up.
+func (l Links) IsLinkBroken(first, second group.NodeID) bool {
+	published := l.gossiper.links.published.Load()
 	if published == nil {
 		return false
 	}
