@@ -17,6 +17,7 @@ the [manual](../README.md#documentation) describes the present. "Reverted" marks
 - [failed-sends](failed-sends.md): Failed sends, and each module's share
 - [permanent-names](permanent-names.md): Refusing deployments that orphan data
 - [unrepresentable-values](unrepresentable-values.md): Values that JSON cannot carry
+- [node-memory-budget](node-memory-budget.md): One memory budget for a node
 - [oversized-entries](oversized-entries.md): Entries whose work outgrows their input
 - [host-work](host-work.md): Host work and a module's share
 - [instruction-limit](instruction-limit.md): An instruction limit that grows with the input

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"os"
 	"slices"
 	"strings"
 	"time"
@@ -17,6 +16,7 @@ import (
 	"github.com/nivara-health/quorate/internal/library/config"
 	"github.com/nivara-health/quorate/internal/library/handlerlog"
 	"github.com/nivara-health/quorate/internal/process/bootstrap"
+	"github.com/nivara-health/quorate/internal/process/memorybudget"
 	"github.com/nivara-health/quorate/internal/process/provision"
 	"github.com/nivara-health/quorate/internal/protocol/storage"
 	storagedisk "github.com/nivara-health/quorate/internal/protocol/storage/disk"
@@ -61,7 +61,7 @@ func Run(ctx context.Context, options Options) error {
 	logger := cmp.Or(options.Logger, slog.Default()).With("node", nodeConfig.ID.String())
 	heapContext, stopHeapTuning := context.WithCancel(ctx)
 	defer stopHeapTuning()
-	if os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
+	if !memorybudget.IsCollectorTuned() {
 		go limitGarbage(heapContext)
 	}
 	yield.Enable()

@@ -23,6 +23,7 @@ import (
 	"github.com/nivara-health/quorate/internal/process/bootstrap"
 	"github.com/nivara-health/quorate/internal/process/certificate"
 	"github.com/nivara-health/quorate/internal/process/ledger"
+	"github.com/nivara-health/quorate/internal/process/memorybudget"
 	"github.com/nivara-health/quorate/internal/process/predecessor"
 	"github.com/nivara-health/quorate/internal/process/provision"
 	"github.com/nivara-health/quorate/internal/process/quorumstore"
@@ -133,6 +134,7 @@ func (i *instance) run(ctx context.Context) (err error) {
 		i.runtime.Stop()
 		return err
 	}
+	defer memorybudget.StartEnforcement(i.store, i.config.GetCacheScale())()
 	i.loader = sandbox.NewLoader(sandbox.Options{
 		CacheDirectory: cmp.Or(i.config.CacheDirectory, filepath.Join(i.config.DataDirectory, "cache")), Logger: i.logger,
 		WriteHandlerLog: i.writeHandlerLog, CompilerArguments: i.compilerArguments,

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 
 	"github.com/nivara-health/quorate/internal/contract/loop/systemloop"
+	"github.com/nivara-health/quorate/internal/process/memorybudget"
 	"github.com/nivara-health/quorate/internal/protocol/storage"
 	"github.com/nivara-health/quorate/internal/protocol/storage/osdisk"
 )
@@ -12,7 +13,8 @@ import (
 // offlineStore is a store that runs no replica.
 type offlineStore struct {
 	*storage.Store
-	loops *systemloop.Runtime
+	loops           *systemloop.Runtime
+	stopEnforcement func()
 }
 
 func openOfflineStore(disk *osdisk.Disk) (*offlineStore, error) {
@@ -22,12 +24,13 @@ func openOfflineStore(disk *osdisk.Disk) (*offlineStore, error) {
 		loops.Stop()
 		return nil, err
 	}
-	return &offlineStore{store, loops}, nil
+	return &offlineStore{store, loops, memorybudget.StartEnforcement(store, 1)}, nil
 }
 
 // closeStore makes the store durable.
 func (s *offlineStore) closeStore() error {
 	defer s.loops.Stop()
+	defer s.stopEnforcement()
 	return errors.Join(s.Close(), s.Err())
 }
 

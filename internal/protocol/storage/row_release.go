@@ -11,32 +11,47 @@ func (s *State) releaseWrittenRows() {
 	}
 }
 
+// GetRowBytes returns the memory of the row tables.
+func (s *Store) GetRowBytes() int64 { return s.rowBudget.GetHeldBytes() }
+
+// LimitRowCache shrinks the cache so that GetRowBytes fits limitBytes, to no less than a quarter of Limits.ReadCacheBytes, or restores it.
+func (s *Store) LimitRowCache(limitBytes int64) {
+	s.rowBudget.SetLimitBytes(limitBytes - s.countUnwrittenBytes())
+}
+
+func (s *Store) countUnwrittenBytes() int64 {
+	return s.dirtyBytes.Load() + min(s.frozenBytes.Load(), int64(s.limits.NodeDirtyBytes))
+}
+
 // IsRowBudgetExceeded reports whether groups hold rows that they could evict, beyond the node's budget.
 func (s *Store) IsRowBudgetExceeded() bool {
-	unwrittenBytes := s.dirtyBytes.Load() + min(s.frozenBytes.Load(), int64(s.limits.NodeDirtyBytes))
-	return s.rowBudget.GetHeldBytes()-unwrittenBytes > s.rowBudget.GetLimitBytes()
+	return s.GetRowBytes()-s.countUnwrittenBytes() > s.rowBudget.GetLimitBytes()
 }
 
 // EvictRowsOffline frees the expired rows of an offline state, which has no loop to do so while it is not used.
 func (s *State) EvictRowsOffline() {
 	s.releaseFrozen()
+	s.segments.ReleaseMemory()
 	for stepCount := s.rows.CountChunks(); s.rows.EvictRows() && stepCount > 0; {
 		stepCount--
 	}
 }
 
-// requestEvictions makes every open group evict. Without further allocations, no further chunk expires.
+// requestEvictions makes every open group evict rows and drop its flushed memtables, if either exceed their budget.
 func (s *Store) requestEvictions() {
-	allocatedBytes := s.rowBudget.GetAllocatedBytes()
-	if !s.IsRowBudgetExceeded() || allocatedBytes-s.evictedAllocationBytes < int64(s.limits.DirtyBytes) {
+	// No further chunk expires until this has changed.
+	expiredBytes := s.rowBudget.GetAllocatedBytes() - s.rowBudget.GetLimitBytes()
+	hasChanged := max(expiredBytes-s.evictedBytes, s.evictedBytes-expiredBytes) >= int64(s.limits.DirtyBytes)
+	if (!hasChanged || !s.IsRowBudgetExceeded()) && !s.segments.IsFarAboveBudget() {
 		return
 	}
-	s.evictedAllocationBytes = allocatedBytes
+	s.evictedBytes = expiredBytes
 	for _, g := range s.listGroups() {
 		if state, a := g.state, g.state.getAttachment(); a != nil && !a.isEvictionQueued.Swap(true) {
 			a.post(func() {
 				a.isEvictionQueued.Store(false)
 				state.releaseFrozen()
+				state.segments.ReleaseMemory()
 				state.evictInSteps(a, state.rows.CountChunks())
 			})
 		}

@@ -71,3 +71,21 @@ func TestOfflineStatesReleaseTheirWrittenRowsOnRequest(t *testing.T) {
 	}
 	require.Less(t, f.store.rowBudget.GetHeldBytes(), int64(2*f.limits.ReadCacheBytes))
 }
+
+func TestLowerLimitShrinksTheCacheOfAnIdleGroup(t *testing.T) {
+	f := newSimulatedFixture(t, 1)
+	f.limits.ReadCacheBytes, f.limits.DirtyInterval = 1<<20, time.Hour
+	f.openStore()
+	_, state := f.openGroup(0)
+	for index := range uint64(700) {
+		state.Set(fmt.Appendf(nil, "rmember%d\x00", index), make([]byte, 1000))
+		state.FinishEntry(Position{index + 1, 1})
+	}
+	f.waitForCallback(state.Flush)
+	f.scheduler.RunFor(time.Second)
+	require.Greater(t, f.store.GetRowBytes(), int64(600<<10))
+	f.store.LimitRowCache(400 << 10)
+	f.scheduler.RunFor(time.Second)
+	require.LessOrEqual(t, f.store.GetRowBytes(), int64(400<<10))
+	require.Len(t, state.Get([]byte("rmember0\x00")), 1000)
+}

@@ -79,8 +79,8 @@ type Store struct {
 
 	rowBudget   *rowtable.Budget
 	missHistory missHistory
-	// evictedAllocationBytes is the clock of rowBudget at the last request for evictions. It belongs to fileLoop.
-	evictedAllocationBytes int64
+	// evictedBytes is how much of the allocations of rowBudget had expired at the last request for evictions. It belongs to fileLoop.
+	evictedBytes int64
 	// filterBytes, dirtyBytes and frozenBytes are sums over all groups.
 	filterBytes, dirtyBytes, frozenBytes atomic.Int64
 	// rewoundCount counts the open Snapshots that read a confirmed checkpoint.

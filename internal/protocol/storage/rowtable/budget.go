@@ -20,8 +20,10 @@ const (
 // have allocated its queue's limit since, so busy groups get more memory without a shared lock.
 // Recent rows that are dirty or frozen may exceed it; the caller bounds them by its checkpoints.
 type Budget struct {
-	limitBytes int64
-	chunkBytes int
+	// limitBytes is at most maxLimitBytes.
+	limitBytes    atomic.Int64
+	maxLimitBytes int64
+	chunkBytes    int
 	// allocatedBytes counts all chunks that each queue has ever allocated.
 	allocatedBytes [queueCount]atomic.Int64
 	// These are the sums of the Tables' arenaSizes.
@@ -35,14 +37,21 @@ type Budget struct {
 // NewBudget returns a Budget of limitBytes.
 func NewBudget(limitBytes int) *Budget {
 	chunkBytes := min(max(limitBytes/minChunksPerBudget, minChunkBytes), maxChunkBytes)
-	return &Budget{limitBytes: int64(limitBytes), chunkBytes: chunkBytes &^ (rowAlignment - 1)}
+	b := &Budget{maxLimitBytes: int64(limitBytes), chunkBytes: chunkBytes &^ (rowAlignment - 1)}
+	b.limitBytes.Store(b.maxLimitBytes)
+	return b
+}
+
+// SetLimitBytes changes the size of b, between a quarter of its initial size and all of it.
+func (b *Budget) SetLimitBytes(limitBytes int64) {
+	b.limitBytes.Store(min(max(limitBytes, b.maxLimitBytes/4), b.maxLimitBytes))
 }
 
 // GetHeldBytes returns the memory of all Tables, as of their last evictions.
 func (b *Budget) GetHeldBytes() int64 { return b.heldBytes.Load() + b.indexBytes.Load() }
 
 // GetLimitBytes returns the size of b.
-func (b *Budget) GetLimitBytes() int64 { return b.limitBytes }
+func (b *Budget) GetLimitBytes() int64 { return b.limitBytes.Load() }
 
 // GetAllocatedBytes counts the chunks that all rows have ever allocated.
 func (b *Budget) GetAllocatedBytes() int64 {
@@ -53,11 +62,12 @@ func (b *Budget) GetAllocatedBytes() int64 {
 func (b *Budget) GetAllocatedHotBytes() int64 { return b.allocatedBytes[hotQueue].Load() }
 
 func (b *Budget) getQueueLimit(id queueID) int64 {
-	recentBytes := b.limitBytes / recentDivisor
+	limitBytes := b.limitBytes.Load()
+	recentBytes := limitBytes / recentDivisor
 	if id == recentQueue {
 		return recentBytes
 	}
-	return max(b.limitBytes-recentBytes-b.indexBytes.Load(), b.limitBytes/2)
+	return max(limitBytes-recentBytes-b.indexBytes.Load(), limitBytes/2)
 }
 
 func (b *Budget) isFull() bool {

@@ -20,7 +20,7 @@ type MapFileFunc func(byteCount int) (memory []byte, unmap func(), err error)
 
 // EnableSpilling precedes the first use of b. mapFile may be nil.
 func (b *Budget) EnableSpilling(mapFile MapFileFunc) {
-	b.mapFile, b.spillBytes = mapFile, int(b.limitBytes)+spillMarginBytes
+	b.mapFile, b.spillBytes = mapFile, int(b.maxLimitBytes)+spillMarginBytes
 }
 
 // spillFile is unmapped once no chunk and no arena refers to it.

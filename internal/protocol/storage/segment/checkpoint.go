@@ -31,8 +31,7 @@ func (s *Store) BeginCheckpoint() *Checkpoint {
 		s.reportSize()
 		tail = s.encodeTail()
 	}
-	s.lastCheckpoint = s.versions.addCheckpoint(s.lastVersion, tail)
-	return s.lastCheckpoint
+	return s.setLastCheckpoint(s.lastVersion, tail)
 }
 
 // WriteFiles returns the Manifest, once its files are durable.
@@ -65,8 +64,7 @@ func (s *Store) loadVersion(loaded *version, tail []byte) *Checkpoint {
 	_ = loaded.writeFiles() // It has nothing to write.
 	s.resetStreams(loaded)
 	s.loadTail(tail)
-	s.lastCheckpoint = s.versions.addCheckpoint(loaded, tail)
-	return s.lastCheckpoint
+	return s.setLastCheckpoint(loaded, tail)
 }
 
 // Snapshot keeps the files of a Checkpoint. It is used from any one loop.

@@ -114,3 +114,17 @@ func TestAppendAllocatesAlmostNothing(t *testing.T) {
 	})
 	require.Zero(t, allocationCount)
 }
+
+func TestTailsOfANodeShareOneBudget(t *testing.T) {
+	f := newFixture(t, 1, Limits{MaxMemtableBytes: 64 << 10, NodeMemtableBytes: 256 << 10})
+	f.directory.EnableFiles()
+	tailBytes := 0
+	for range 100 {
+		f.resetRows(f.markers[0])
+		store := f.directory.NewStore(&f.rows)
+		store.Set(makeKey("igateway\x00", 1, ""), make([]byte, 16<<10))
+		tailBytes += len(store.BeginCheckpoint().tail)
+	}
+	require.Positive(t, tailBytes)
+	require.Less(t, tailBytes, f.limits.NodeMemtableBytes)
+}

@@ -37,9 +37,9 @@ type Directory struct {
 	onFault  func(error)
 	cache    metadataCache
 
-	areFilesEnabled           atomic.Bool
-	lastFileNumber, readCount atomic.Uint64
-	memtableBytes, storeCount atomic.Int64
+	areFilesEnabled                      atomic.Bool
+	lastFileNumber, readCount            atomic.Uint64
+	memtableBytes, tailBytes, storeCount atomic.Int64
 
 	mutex       sync.Mutex
 	versionSets []*versionSet

@@ -88,3 +88,8 @@ func (s *Store) beginFlush() {
 		s.directory.postTask(func() { _ = created.writeFiles() }) // It reports its error as the node's fault.
 	}
 }
+
+// IsFarAboveBudget reports whether the node's memtables have twice their budget. Store.ReleaseMemory may then free some.
+func (d *Directory) IsFarAboveBudget() bool {
+	return d.memtableBytes.Load() > 2*int64(d.limits.NodeMemtableBytes)
+}

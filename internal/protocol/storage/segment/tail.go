@@ -18,7 +18,7 @@ var stepLoadTail = probe.NewStep("segment.load_tail")
 func (s *stream) checkpointRecent(committedEntry uint64) {
 	s.recent.releaseDeletedPrefix(committedEntry)
 	retainedStart := uint64(retainNothing)
-	if s.kind.isShortLived() && s.directory.areFilesEnabled.Load() && s.recent.size <= s.directory.limits.MaxMemtableBytes/2 {
+	if s.kind.isShortLived() && s.directory.areFilesEnabled.Load() && s.recent.size <= s.directory.getTailLimit() {
 		retainedStart = s.checkpointedEnd
 	}
 	if !s.recent.isEmpty() {
@@ -27,6 +27,26 @@ func (s *stream) checkpointRecent(committedEntry uint64) {
 	if s.recent.isEmpty() || s.recent.slots != nil || s.recent.records[s.recent.firstIndex].position < retainedStart {
 		s.drainRecent(committedEntry, s.canSeal(), retainedStart)
 	}
+}
+
+// getTailLimit returns the size of a memtable that may stay in the tail. Each group keeps its last tail in memory,
+// so beyond half of the memtables' budget it gets only its share of that.
+func (d *Directory) getTailLimit() int {
+	limitBytes, nodeBytes := d.limits.MaxMemtableBytes/2, d.limits.NodeMemtableBytes/2
+	if d.tailBytes.Load() > int64(nodeBytes) {
+		return min(limitBytes, nodeBytes/int(2*d.storeCount.Load()))
+	}
+	return limitBytes
+}
+
+// setLastCheckpoint replaces the last Checkpoint by one of loaded and tail.
+func (s *Store) setLastCheckpoint(loaded *version, tail []byte) *Checkpoint {
+	if s.lastCheckpoint != nil {
+		s.directory.tailBytes.Add(-int64(cap(s.lastCheckpoint.tail)))
+	}
+	s.directory.tailBytes.Add(int64(cap(tail)))
+	s.lastCheckpoint = s.versions.addCheckpoint(loaded, tail)
+	return s.lastCheckpoint
 }
 
 // encodeTail returns the committed records of the recent memtables, or nil if there is none.
@@ -45,6 +65,9 @@ func (s *Store) encodeTail() (tail []byte) {
 			key := m.getKey(&m.records[index])
 			tail, previousKey = appendBlockRecord(tail, encodingPlain, previousKey, nil, key, m.getValue(&m.records[index])), key
 		}
+	}
+	if len(tail) < maxBytes/2 { // The memtables have uncommitted or deleted records too.
+		return bytes.Clone(tail)
 	}
 	return tail
 }
