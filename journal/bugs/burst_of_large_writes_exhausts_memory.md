@@ -13,8 +13,9 @@
 | Five times a run's writes | Each write referred to another size of a growing buffer. | A large buffer is continued, not copied. |
 | Speculated outcomes, up to 16 MiB | Workers ran before the entry had a permit, and kept their last rows. | They stop without a permit, and drop their rows. |
 
-The first fix alone left the peak at 2,340 MiB. An entry also needs a permit earlier on a node with over 128 groups, so that small entries add up to at most 128 MiB.
+The first fix alone left the peak at 2,340 MiB. Only 128 groups at a time may now exceed 64 KiB without a permit, since 1,024 entries just below 1 MiB would need none.
+A fixed share of 128 KiB was tried first, but would have slowed one hot partition on a node with many idle ones.
 
-**Cost.** On 1,024 partitions, entries from 128 KiB on share the four permits.
+**Cost.** Beyond those 128 groups, entries from 64 KiB on share the four permits.
 
 **Test.** `TestIdleGroupsReleaseTheirWrittenRows`, `TestGroupThatWaitsForAPermitReleasesItsWrittenRows` and `TestEntriesOfManyGroupsAreLargeEarlier` in `internal/protocol/storage`.

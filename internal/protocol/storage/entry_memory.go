@@ -20,10 +20,10 @@ import (
 const (
 	// largeEntryBytes is the size of a group's unfinished writes above which they need a permit.
 	largeEntryBytes = 1 << 20
-	// That size is lower, down to minLargeEntryBytes, if such writes of all the node's groups would exceed maxSmallEntryBytes.
-	minLargeEntryBytes = 64 << 10
-	maxSmallEntryBytes = 128 << 20
-	maxPermitCount     = 4
+	// Only maxMediumCount groups at a time may exceed mediumEntryBytes without one.
+	mediumEntryBytes = 64 << 10
+	maxMediumCount   = 128
+	maxPermitCount   = 4
 	// maxUncommittedBytes is the size of a node's executed, uncommitted large entries at which no permit is granted.
 	maxUncommittedBytes = 128 << 20
 	// releaseTimeout is how long maxUncommittedBytes withholds permits after each change of the charges.
@@ -43,6 +43,8 @@ type EntryMemory struct {
 	// isFull is whether uncommittedBytes is at its limit. That withholds permits until releaseDeadline.
 	isFull          atomic.Bool
 	releaseDeadline time.Time
+	// mediumCount counts the MemoryCharges with isMedium.
+	mediumCount atomic.Int64
 }
 
 // NewEntryMemory returns an EntryMemory for one Store.
@@ -104,9 +106,9 @@ func (m *EntryMemory) addCharge(permitCount, uncommittedBytes int) {
 // MemoryCharge is one group's share of the EntryMemory. It belongs to the apply loop.
 type MemoryCharge struct {
 	// memory is nil if nothing is bounded.
-	memory    *EntryMemory
-	state     *State
-	hasPermit bool
+	memory              *EntryMemory
+	state               *State
+	hasPermit, isMedium bool
 	// writtenBytes counts the writes of the current entry and of the uncommitted ones.
 	writtenBytes, uncommittedBytes int
 }
@@ -138,9 +140,18 @@ func (c *MemoryCharge) ChargeOutput(byteCount int) { c.state.overlay.chargeWrite
 
 func (c *MemoryCharge) chargeWrite(byteCount int) {
 	c.writtenBytes += byteCount
-	if c.writtenBytes > largeEntryBytes || c.writtenBytes > minLargeEntryBytes && c.writtenBytes*int(c.state.store.groupCount.Load()) > maxSmallEntryBytes {
+	if c.writtenBytes > largeEntryBytes || c.writtenBytes > mediumEntryBytes && !c.hasPermit && !c.tryCountAsMedium() {
 		_ = c.AcquirePermit() // A stopping node finishes the entry without one.
 	}
+}
+
+func (c *MemoryCharge) tryCountAsMedium() bool {
+	if !c.isMedium && c.memory != nil {
+		if c.isMedium = c.memory.mediumCount.Add(1) <= maxMediumCount; !c.isMedium {
+			c.memory.mediumCount.Add(-1)
+		}
+	}
+	return c.isMedium
 }
 
 // releasePermit also replaces the charge for the uncommitted entries.
@@ -156,5 +167,8 @@ func (c *MemoryCharge) releaseAll() {
 	if c.releasePermit(0); c.uncommittedBytes > 0 {
 		c.memory.addCharge(0, -c.uncommittedBytes)
 	}
-	c.writtenBytes, c.uncommittedBytes = 0, 0
+	if c.isMedium {
+		c.memory.mediumCount.Add(-1)
+	}
+	c.writtenBytes, c.uncommittedBytes, c.isMedium = 0, 0, false
 }

@@ -51,11 +51,14 @@ func TestGroupThatWaitsForAPermitReleasesItsWrittenRows(t *testing.T) {
 }
 
 func TestEntriesOfManyGroupsAreLargeEarlier(t *testing.T) {
-	_, states := openBoundedStates(t, 4*maxSmallEntryBytes/largeEntryBytes)
-	states[0].GetMemoryCharge().ChargeOutput(largeEntryBytes / 4)
-	require.False(t, states[0].charge.hasPermit)
-	states[0].GetMemoryCharge().ChargeOutput(1)
-	require.True(t, states[0].charge.hasPermit)
+	_, states := openBoundedStates(t, maxMediumCount+2)
+	for index, state := range states[:maxMediumCount+1] {
+		state.GetMemoryCharge().ChargeOutput(mediumEntryBytes + 1)
+		require.Equal(t, index == maxMediumCount, state.charge.hasPermit)
+	}
+	states[0].FinishEntry(Position{Index: 1, Term: 1})
+	states[maxMediumCount+1].GetMemoryCharge().ChargeOutput(mediumEntryBytes + 1)
+	require.False(t, states[maxMediumCount+1].charge.hasPermit)
 }
 
 func TestOfflineStatesReleaseTheirWrittenRowsOnRequest(t *testing.T) {
