@@ -1,0 +1,1 @@
+# One memory budget for a node
