@@ -148,7 +148,8 @@ func TestReturnOfAnUnknownKeyNeedsReview(t *testing.T) {
 	require.Len(t, intents, 1)
 	require.Equal(t, []string{"unmatched_event"}, intents[0].Reasons)
 	require.Contains(t, a.run(1, "effects", "resolve", key, "resend").stderr, "an event without a payment")
-	a.run(0, "effects", "resolve", key, "declined", "--note", "booked with a command")
+	require.Contains(t, a.run(1, "effects", "resolve", key, "declined").stderr, "revision is required")
+	a.run(0, "effects", "resolve", key, "declined", "--revision", intents[0].Revision, "--note", "booked with a command")
 	a.waitForAnswer(http.StatusNoContent, cluster.GetWebhookSecretPath(), key, "returned")
 	require.Empty(t, a.run(0, "effects", "list", "--json").stdout)
 }

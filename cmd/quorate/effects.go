@@ -259,7 +259,7 @@ func (c *effectsEndReconciliationCommand) Run(ctx context.Context) error {
 type effectsResolveCommand struct {
 	Key        string `arg:"" help:"Idempotency key, as 'effects list' shows it."`
 	Resolution string `arg:"" enum:"applied,declined,accepted,resend,retry-callback" help:"applied or declined, as the gateway's records show; accepted, to leave a payment that finishes later to the gateway; resend, if they lack the key; or retry-callback."`
-	Revision   string `placeholder:"REVISION" help:"The revision that 'effects list' showed. Required if the effect has had an earlier review, has gained a reason, or has an event that states another status."`
+	Revision   string `placeholder:"REVISION" help:"The revision that 'effects list' showed. Required for an unmatched event, and if the effect has had an earlier review, has gained a reason, or has an event that states another status."`
 	operationFlags
 }
 

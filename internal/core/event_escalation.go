@@ -23,6 +23,9 @@ func (c *callbackRunner) escalateEvent(gateway, key string, announced wire.Effec
 		return result
 	}
 	switch parked := c.outboxes.FindIntent(gateway, payment.Intent.Sequence, key); {
+	case parked != nil && parked.State != wire.IntentState_INTENT_STATE_NEEDS_REVIEW:
+		return state.NewRefusal(wire.Code_CODE_UNAVAILABLE, "the callback of the payment's last status has not committed")
+	case !payment.Outcome.IsPaid() && !c.markEvent(gateway, key, announced):
 	case parked == nil:
 		detail := "it was resolved as " + payment.Outcome.FormatName() + ", but an event states " + announced.FormatName()
 		if !payment.Outcome.IsPaid() {
@@ -31,19 +34,36 @@ func (c *callbackRunner) escalateEvent(gateway, key string, announced wire.Effec
 		c.payments.RemovePayment(payment)
 		payment.AnnouncedOutcome = announced
 		c.reviewPayment(payment, policy.NewReasonSet(wire.ReviewReason_REVIEW_REASON_EVENT_AFTER_RESOLUTION), detail)
-	case parked.State != wire.IntentState_INTENT_STATE_NEEDS_REVIEW:
-		return state.NewRefusal(wire.Code_CODE_UNAVAILABLE, "the callback of the payment's last status has not committed")
+	case announced.IsAfter(payment.AnnouncedOutcome):
+		c.payments.RemovePayment(payment)
+		payment.AnnouncedOutcome = announced
+		c.payments.InsertPayment(payment)
 	}
 	return state.Result{}
 }
 
-// reviewUnmatchedEvent does so once for each key and status, since a second review could have the operator book it twice.
+func makeEventMarkerKey(gateway, key string, announced wire.EffectOutcome) []byte {
+	return losthistory.MakePaymentKey(state.UnmatchedPrefix, gateway, key+"\x00"+announced.FormatName())
+}
+
+// hasEventMarker reports whether an operator has been asked to book the status announced of key.
+func (c *callbackRunner) hasEventMarker(gateway, key string, announced wire.EffectOutcome) bool {
+	return c.store.Get(makeEventMarkerKey(gateway, key, announced)) != nil
+}
+
+// markEvent reports whether this is the first event with its key and status. A second review could have the operator book it twice.
+func (c *callbackRunner) markEvent(gateway, key string, announced wire.EffectOutcome) bool {
+	if c.hasEventMarker(gateway, key, announced) {
+		return false
+	}
+	c.store.Set(makeEventMarkerKey(gateway, key, announced), []byte{state.RowFormat})
+	return true
+}
+
 func (c *callbackRunner) reviewUnmatchedEvent(gateway, key string, announced wire.EffectOutcome) {
-	markerKey := losthistory.MakePaymentKey(state.UnmatchedPrefix, gateway, key+"\x00"+announced.FormatName())
-	if c.store.Get(markerKey) != nil {
+	if !c.markEvent(gateway, key, announced) {
 		return
 	}
-	c.store.Set(markerKey, []byte{state.RowFormat})
 	// The leaf index keeps the order of the outbox.
 	c.outboxes.AddIntent(&wire.Intent{
 		Gateway: gateway, Key: strings.Clone(key), State: wire.IntentState_INTENT_STATE_NEEDS_REVIEW, Outcome: wire.EffectOutcome_EFFECT_OUTCOME_NEEDS_REVIEW,
@@ -53,12 +73,12 @@ func (c *callbackRunner) reviewUnmatchedEvent(gateway, key string, announced wir
 
 // closeUnmatchedEvent applies an operator's action to the intent that stands for an event.
 func (o *operationRunner) closeUnmatchedEvent(intent *wire.Intent, operation *wire.EffectOperation) state.Result {
-	if refusal := o.checkRevision(intent, operation); refusal.Code != wire.Code_CODE_OK {
-		return refusal
-	}
 	if action := operation.Action; action != wire.EffectAction_EFFECT_ACTION_RESOLVE_APPLIED && action != wire.EffectAction_EFFECT_ACTION_RESOLVE_DECLINED {
 		return state.NewRefusal(wire.Code_CODE_INVALID_REQUEST,
 			"this review is of an event without a payment; correct the module's books, and then resolve it as applied or declined")
+	}
+	if refusal := o.checkRevision(intent, operation); refusal.Code != wire.Code_CODE_OK {
+		return refusal
 	}
 	o.outboxes.RemoveIntent(intent)
 	return state.Result{}

@@ -122,8 +122,10 @@ func TestReturnOfAPaymentThatIsNoLongerListedNeedsReviewOnce(t *testing.T) {
 	require.Empty(t, c.partitions[0].losses.ScanForMatching(coretest.Gateway, scan).Intents, "matching would take it for another body")
 
 	require.Equal(t, wire.Code_CODE_INVALID_REQUEST, c.resolveReview(actionResend))
-	listed.Revision = "other"
-	require.Equal(t, wire.Code_CODE_INVALID_REQUEST, c.resolveListed(actionDeclined, listed))
+	for _, revision := range []string{"other", ""} {
+		listed.Revision = revision
+		require.Equal(t, wire.Code_CODE_INVALID_REQUEST, c.resolveListed(actionDeclined, listed), "revision %q", revision)
+	}
 	require.Equal(t, wire.Code_CODE_OK, c.resolveReview(actionDeclined))
 	require.Equal(t, wire.Code_CODE_OK, c.escalateOutcome(outcomeReturned))
 	require.Empty(t, c.listIntents(0, false))
@@ -153,4 +155,44 @@ func TestEventDoesNotWaitForTheLookupsAfterARestore(t *testing.T) {
 	require.Equal(t, c.intent.Key, payments.FindDuePayment(coretest.Gateway, dueKeys[len(dueKeys)-1]).Intent.Key)
 	dueKeys, _ = payments.ListDueKeys(coretest.Gateway, cursor, c.unixNanos, 10)
 	require.Len(t, dueKeys, 5)
+}
+
+// newContradictedCluster has the review of a payment that an operator has declined, and that an event states as applied.
+func newContradictedCluster(t *testing.T) trackingCluster {
+	c := newReviewedCluster(t)
+	require.Equal(t, wire.Code_CODE_OK, c.resolveReview(actionDeclined))
+	c.deliverRefusedEvent(outcomeApplied)
+	require.Len(t, c.listIntents(0, false), 1)
+	return c
+}
+
+func (c trackingCluster) deliverRefusedEvent(outcome wire.EffectOutcome) {
+	require.Equal(c.t, wire.Code_CODE_TOO_OLD, c.announceOutcome(outcome))
+	require.Equal(c.t, wire.Code_CODE_OK, c.escalateOutcome(outcome))
+}
+
+func TestEachEventOfADeclinedPaymentCorrectsTheBooksOnce(t *testing.T) {
+	c := newContradictedCluster(t)
+	require.Equal(t, wire.Code_CODE_OK, c.resolveReview(actionApplied))
+	c.deliverRefusedEvent(outcomeApplied)
+	require.Empty(t, c.listIntents(0, false))
+
+	c.deliverRefusedEvent(outcomeReturned)
+	require.Contains(t, c.describeParkedIntent().Detail, "states returned")
+	require.Equal(t, wire.Code_CODE_OK, c.resolveReview(actionDeclined))
+	c.deliverRefusedEvent(outcomeReturned)
+	require.Empty(t, c.listIntents(0, false))
+	require.Equal(t, ">declined=1", c.readUpdates())
+}
+
+func TestReturnDuringTheReviewOfADeclinedPaymentChangesItsRevision(t *testing.T) {
+	c := newContradictedCluster(t)
+	stale := c.describeParkedIntent()
+	c.deliverRefusedEvent(outcomeReturned)
+	require.Contains(t, c.describeParkedIntent().Detail, "states returned")
+	for _, action := range []wire.EffectAction{actionAccepted, actionApplied, actionDeclined} {
+		require.Equal(t, wire.Code_CODE_INVALID_REQUEST, c.resolveListed(action, stale), action)
+	}
+	require.Equal(t, wire.Code_CODE_OK, c.resolveReview(actionDeclined))
+	require.Empty(t, c.listIntents(0, false))
 }

@@ -25,3 +25,16 @@ func TestPauseOfAllGatewaysCoversALaterOneUntilAResume(t *testing.T) {
 		require.Equal(t, test.expectedPause, c.partitions[0].outboxes.FindOutbox(coretest.Gateway).Paused, "%+v", test)
 	}
 }
+
+func TestResumeOfOneGatewayKeepsAnAddedOnePaused(t *testing.T) {
+	c := newTestCluster(t, 0)
+	for _, action := range []wire.EffectAction{wire.EffectAction_EFFECT_ACTION_PAUSE, wire.EffectAction_EFFECT_ACTION_RESUME} {
+		item := c.newOperation(action, nil)
+		item.GetEffectOperation().Gateway, item.GetEffectOperation().PausesLaterGateways = "other", true
+		item.KnownGateways = []string{coretest.Gateway, "other"}
+		require.Equal(t, wire.Code_CODE_OK, c.applyItems(0, item)[0].Code)
+	}
+	c.run("emit:a/1:claim", "a/1")
+	require.True(t, c.partitions[0].outboxes.FindOutbox(coretest.Gateway).Paused)
+	require.False(t, c.partitions[0].outboxes.FindOutbox("other").Paused)
+}

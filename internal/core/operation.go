@@ -72,6 +72,7 @@ func (o *operationRunner) applyEffectOperation(operation *wire.EffectOperation, 
 			o.outboxes.ChangeOutbox(operation.Gateway).PausesLaterGateways = true
 		}
 	case wire.EffectAction_EFFECT_ACTION_RESUME:
+		o.outboxes.PauseAddedGateways(knownGateways)
 		o.outboxes.SetPaused(operation.Gateway, false)
 	case wire.EffectAction_EFFECT_ACTION_END_RECONCILIATION:
 		o.outboxes.EndReconciliation(operation.Gateway)

@@ -53,8 +53,12 @@ func (c *callbackRunner) isContradicted(payment *wire.TrackedPayment, announced 
 	if payment.Outcome.IsPaid() {
 		return announced.IsFinished()
 	}
-	if payment.Outcome == wire.EffectOutcome_EFFECT_OUTCOME_RETURNED && version.EscalatedEvents.AppliesAt(c.metadata.Version) {
+	switch {
+	case !version.EscalatedEvents.AppliesAt(c.metadata.Version):
+	case payment.Outcome == wire.EffectOutcome_EFFECT_OUTCOME_RETURNED:
 		return false
+	case announced.IsFinished(): // An operator has booked the payment as paid after its decline, or is about to.
+		return c.hasEventMarker(payment.Intent.Gateway, payment.Intent.Key, wire.EffectOutcome_EFFECT_OUTCOME_APPLIED)
 	}
 	return payment.IsResolved && announced == wire.EffectOutcome_EFFECT_OUTCOME_APPLIED
 }

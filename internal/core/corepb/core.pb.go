@@ -415,6 +415,7 @@ type Item struct {
 	// From protocol 4, for a command or query: 1 plus its caller's index in Entry.callers, or 0 if it has none.
 	CallerNumber uint32 `protobuf:"varint,14,opt,name=caller_number,json=callerNumber,proto3" json:"caller_number,omitempty"`
 	// From protocol 3, with the end of a reconciliation: every gateway that lost history may have called, if that is known.
+	// From protocol 5, with a resume: the leader's gateways.
 	KnownGateways []string `protobuf:"bytes,210,rep,name=known_gateways,json=knownGateways,proto3" json:"known_gateways,omitempty"`
 	// From protocol 3: the session token of a query. Of a command's, only the positions that another partition may have lost.
 	SessionToken []byte `protobuf:"bytes,170,opt,name=session_token,json=sessionToken,proto3" json:"session_token,omitempty"`

@@ -60,12 +60,14 @@ func agreesWithOutcome(action wire.EffectAction, stated wire.EffectOutcome) bool
 // CheckStatedOutcome returns the refusal of operation on intent, or the zero Result and the revision for CheckRevision. Check Err afterwards.
 func (t *Table) CheckStatedOutcome(intent *wire.Intent, operation *wire.EffectOperation) (revision string, refusal state.Result) {
 	revision, seenStatus, _ := strings.Cut(operation.Revision, statusSeparator)
+	// No resolution of a declined payment reaches its module, so the action does not show which status the operator has booked.
+	hasBookedSeenStatus := seenStatus != "" && intent.PreviousOutcome == wire.EffectOutcome_EFFECT_OUTCOME_DECLINED
 	switch stated := t.findStatedOutcome(intent); {
 	case stated == wire.EffectOutcome_EFFECT_OUTCOME_UNSPECIFIED:
 	case operation.Action == wire.EffectAction_EFFECT_ACTION_RESEND:
 		refusal = state.NewRefusal(wire.Code_CODE_INVALID_REQUEST, "the gateway has stated that the payment is %s, so it "+
 			"has had the key, and that is never sent again; resolve it as accepted, applied or declined", stated.FormatName())
-	case seenStatus != stated.FormatName() && !agreesWithOutcome(operation.Action, stated):
+	case seenStatus != stated.FormatName() && (hasBookedSeenStatus || !agreesWithOutcome(operation.Action, stated)):
 		refusal = state.NewRefusal(wire.Code_CODE_INVALID_REQUEST, "the gateway has stated that the payment is %s, and the revision "+
 			"does not show that; list the intent again, decide on what that shows, and name its revision", stated.FormatName())
 	}

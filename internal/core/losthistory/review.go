@@ -83,6 +83,9 @@ func (t *Table) CheckRevision(intent *wire.Intent, revision string) state.Result
 	case revision == "" && t.findReviewedPayment(intent).GetResolutionCount() > 0:
 		return state.NewRefusal(wire.Code_CODE_INVALID_REQUEST,
 			"revision is required, because this is not the payment's first review; list the intent again, and name its revision")
+	case revision == "" && intent.IsUnmatchedEvent():
+		return state.NewRefusal(wire.Code_CODE_INVALID_REQUEST,
+			"revision is required, because this review is of an event, and its key can have had others; list it, and name its revision")
 	case revision != "" && revision != t.computeRevision(intent, reasons):
 		return state.NewRefusal(wire.Code_CODE_INVALID_REQUEST,
 			"revision %.16q is not the intent's current one; list the intent again, and decide on what that shows", revision)

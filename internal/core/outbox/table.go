@@ -66,7 +66,7 @@ func (o *Table) ChangeOutbox(gateway string) *wire.OutboxState {
 	if !found {
 		created := &wire.OutboxState{
 			Gateway: strings.Clone(gateway), ReconcileSinceUnixNanos: o.metadata.ReconcileSinceUnixNanos,
-			Paused: slices.ContainsFunc(o.States, (*wire.OutboxState).GetPausesLaterGateways),
+			Paused: o.pausesLaterGateways(),
 		}
 		if o.HasKeyScopes() {
 			created.KeyScope = wire.ScopeUnused
@@ -91,6 +91,19 @@ func (o *Table) ApplyScopeChange(change *wire.ScopeChange) {
 		outbox.LongestRequestTimeoutNanos = int64(outbox.GetLongestRequestTimeout(changedUnixNanos))
 		outbox.KeyRetentionNanos, outbox.RequestTimeoutNanos = change.KeyRetentionNanos, change.RequestTimeoutNanos
 		outbox.SettingsChangedUnixNanos = changedUnixNanos
+	}
+}
+
+func (o *Table) pausesLaterGateways() bool {
+	return slices.ContainsFunc(o.States, (*wire.OutboxState).GetPausesLaterGateways)
+}
+
+// PauseAddedGateways precedes a resume. It gives each of knownGateways that a pause of all has covered an outbox, which keeps that pause.
+func (o *Table) PauseAddedGateways(knownGateways []string) {
+	if o.pausesLaterGateways() {
+		for _, gateway := range knownGateways {
+			o.ChangeOutbox(gateway)
+		}
 	}
 }
 

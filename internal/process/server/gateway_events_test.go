@@ -92,6 +92,24 @@ func TestEventIsAcknowledgedOnlyByItsPartition(t *testing.T) {
 	}
 }
 
+func TestEventIsNotEscalatedWhileAPartitionMayHaveItsPayment(t *testing.T) {
+	node, postEvent := startEventNode(t)
+	node.Host.ProtocolVersion.Store(version.Fifth)
+	for failedPartition := range uint32(servertest.PartitionCount) {
+		node.Intercept(func(request *wire.Request, respond func(*wire.Response)) {
+			switch {
+			case request.GetEffectOperation().Action == wire.EffectAction_EFFECT_ACTION_ESCALATE_EVENT:
+				respond(&wire.Response{})
+			case request.Group == failedPartition:
+				respond(&wire.Response{Code: wire.Code_CODE_UNAVAILABLE})
+			default:
+				respond(&wire.Response{Code: wire.Code_CODE_NOT_FOUND})
+			}
+		})
+		require.Equal(t, http.StatusServiceUnavailable, postEvent("bank", formatEvent(eventKey, "R01")), "partition %d", failedPartition)
+	}
+}
+
 func TestEventThatNoModuleCanTakeIsEscalated(t *testing.T) {
 	node, postEvent := startEventNode(t)
 	node.Host.ProtocolVersion.Store(version.Fifth)

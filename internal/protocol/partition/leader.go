@@ -273,9 +273,7 @@ func (l *leader) proposeEntry() bool {
 		item := makeItem(r.Request, protocolVersion)
 		item.SessionToken, item.CallerNumber = l.getItemSessionToken(r), callers.internCaller(entry, r.Caller, protocolVersion)
 		item.MayPrecedePeerFence = r.HasRenewableId && l.machine.GetChannels().MayPrecedePeerFence(r.GetCommand().GetId()) && l.view.HasRule(version.EntryPositions)
-		if needsKnownGateways(r.GetEffectOperation(), entry.Version) {
-			item.KnownGateways = listKnownGateways(l.config.Cluster)
-		}
+		item.KnownGateways = listKnownGateways(l.config.Cluster, r.GetEffectOperation(), entry.Version)
 		if query := r.GetQuery(); query != nil && version.LockPriorities.AppliesAt(entry.Version) {
 			item.Discovered, item.QueryWaitNanos = l.loggedQueries.Reads.FindReads(query, now), int64(l.loggedQueries.Waits.GetWait(query, now))
 		}
