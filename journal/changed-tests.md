@@ -829,3 +829,16 @@ A model that wrote none of these changes read them, and ran nothing.
 
 The fourth release stamps the record of an operator's action by the process's clock, so no action finishes under the fixture's clock of 2021. Its fixture was written by
 `3cee434d` with one line overlaid, which adds the same offset to that ID. No format depends on it.
+
+## Protocol 5: reviews and events
+
+A model that wrote none of these changes read them.
+
+| Change | Verdict |
+|---|---|
+| `TestIntentThatFailsAWholeBulkCallIsIsolated` waits for the review | As strict. The other four intents must still be applied after 300 ms, the final assertion is unchanged, and it now also forbids an early review. |
+| `TestEventIsAcknowledgedOnlyByItsPartition` expects 503 instead of 404 and 410 | **Weaker.** Three rows now have one status, so a denial that hides an unavailable partition would pass, and would escalate the event of a tracked payment. `TestEventIsNotEscalatedWhileAPartitionMayHaveItsPayment` restores that check. |
+| The simulated operator no longer waits between the list and the gateway's records; `resolveDuringLeaderPause` waits as long before the list | Stricter. The product must now provide that wait. |
+| The simulator's checks of later payments | Stricter. A missing row, an unfinished transfer and a denied event each need a specific cause, and an announced return must reach an overruled transfer. `final returned` is new, and only for such a transfer. It asks only the transfer's partition, and never declines a payment that the bank then applies, so only unit tests cover those paths. |
+
+The end-to-end test of an unmatched event now requires a refusal without `--revision`, and then passes one.
