@@ -64,6 +64,8 @@ type Outbox interface {
 	SweepDuePayments(gateway string, headCursor, cursor []byte, maxCount int) (dueKeys []string, nextCursor []byte)
 	// FindDuePayment returns a payment that the caller then owns, or nil after a fault of the host.
 	FindDuePayment(gateway, dueKey string) *wire.TrackedPayment
+	// HasPaymentEvent reports whether an event has named the tracked payment of a pending intent, or the host has a fault.
+	HasPaymentEvent(gateway, key string) bool
 	// ProposePaymentReport commits report, unless leadership ends.
 	ProposePaymentReport(report *wire.PaymentReport)
 	// ConfirmLeadership calls done(true) once a majority has confirmed this leader after the call, and

@@ -69,6 +69,10 @@ func (w *window) startCall(d *delivery) {
 		w.retries.addDelivery(d)
 		return
 	}
+	// An event refutes the finding behind a resend, unless a look-up shows that it is about the resend itself.
+	if d.isTracked && d.resendUnixNanos != 0 && e.outbox.HasPaymentEvent(gateway.Name, d.key) {
+		d.lostHistory |= policy.NewReasonSet(wire.ReviewReason_REVIEW_REASON_NOT_CONFIRMED)
+	}
 	w.advanceUnusedTime(d)
 	facts, sendTimeout := w.collectFacts(d)
 	call := Call{Gateway: gateway, Scope: w.scopes.current, Key: d.key}

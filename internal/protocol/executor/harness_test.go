@@ -430,6 +430,8 @@ func (l *testLeader) SweepDuePayments(_ string, _, cursor []byte, maxCount int) 
 	return dueKeys, []byte(dueKeys[len(dueKeys)-1])
 }
 
+func (*testLeader) HasPaymentEvent(_, _ string) bool { return false }
+
 // FindDuePayment gives an event to each key that begins with "announced".
 func (*testLeader) FindDuePayment(_, dueKey string) *wire.TrackedPayment {
 	payment := &wire.TrackedPayment{Intent: &wire.Intent{Key: dueKey, Sequence: math.MaxUint32}, Outcome: wire.EffectOutcome_EFFECT_OUTCOME_ACCEPTED}

@@ -99,3 +99,26 @@ func TestEscalatedEventIsAcknowledgedOnceArchivedAndReportedIfLost(t *testing.T)
 	c.loseHistory(entryCount)
 	c.requireBlockedRelease("escalate_event:key", "has reached no module")
 }
+
+func TestWaitingResendIsNotSentAfterAnEvent(t *testing.T) {
+	for _, hasEvent := range []bool{false, true} {
+		c := newACHCluster(t, time.Hour)
+		listed := c.emitReviewedPayment()
+		c.gateway.InterceptCall = func(executor.Call) *executor.Reply { return &executor.Reply{Status: http.StatusServiceUnavailable} }
+		require.Equal(t, wire.Code_CODE_OK, c.resolveListed(wire.EffectAction_EFFECT_ACTION_RESEND, listed))
+		c.RunFor(time.Second)
+		if hasEvent {
+			require.Equal(t, wire.Code_CODE_OK, c.sendEvent(listed.Key, eventAccepted))
+		}
+		isSent := false
+		c.gateway.InterceptCall = func(call executor.Call) *executor.Reply {
+			isSent = isSent || !call.IsLookup
+			return nil
+		}
+		c.RunFor(time.Minute)
+		require.Equal(t, !hasEvent, isSent)
+		if hasEvent {
+			require.Equal(t, []wire.ReviewReason{wire.ReviewReason_REVIEW_REASON_NOT_CONFIRMED}, c.listParkedIntents()[0].ReviewReasons)
+		}
+	}
+}

@@ -21,6 +21,13 @@ func (d *Driver) FindDuePayment(gateway, dueKey string) *wire.TrackedPayment {
 	return d.GetMachine().GetPayments().FindDuePayment(gateway, dueKey)
 }
 
+// HasPaymentEvent implements executor.Outbox. The events of a lost payment with the key say nothing about its resend.
+func (d *Driver) HasPaymentEvent(gateway, key string) bool {
+	payment := d.GetMachine().GetPayments().FindPayment(gateway, key)
+	return d.GetMachine().Err() != nil ||
+		payment.GetAnnouncedOutcome() != wire.EffectOutcome_EFFECT_OUTCOME_UNSPECIFIED && !payment.GetIntent().GetIsLost()
+}
+
 // ProposePaymentReport implements executor.Outbox.
 func (d *Driver) ProposePaymentReport(report *wire.PaymentReport) {
 	d.ProposeDeferred(&corepb.Item{Operation: &corepb.Item_PaymentReport{PaymentReport: report}})
