@@ -138,7 +138,7 @@ func (c *Client) ConfirmClock(ctx context.Context, nodeURL string) error {
 	return c.operateNode(ctx, nodeURL, "/v1/clock/confirm")
 }
 
-// Bootstrap allows the node at nodeURL to found its groups although its bootstrap marker has expired.
+// Bootstrap allows the node at nodeURL to found its groups although its bootstrap marker is a copy.
 // It returns CodeNotFound if the node does not wait for its first start.
 func (c *Client) Bootstrap(ctx context.Context, nodeURL string) error {
 	return c.operateNode(ctx, nodeURL, "/v1/bootstrap")

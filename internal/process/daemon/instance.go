@@ -316,7 +316,7 @@ func (i *instance) createHandler(clientServer *server.Server, nodeURL string, ho
 		},
 	})
 	mux.HandleFunc(bootstrap.NewClusterPath, func(w http.ResponseWriter, _ *http.Request) {
-		hasLog := func(report node.ReplicaReport) bool { return report.Details.LastIndex > 0 }
+		hasLog := func(report node.ReplicaReport) bool { return report.Details.LastIndex > recovery.GenesisIndex }
 		i.firstStart.ServeNewCluster(w, slices.ContainsFunc(i.node.ListReplicas(), hasLog))
 	})
 	return mux

@@ -225,3 +225,28 @@ func TestFounderWithoutItsMountFollowsItsPeersOverTLS(t *testing.T) {
 	startNodes(nodes[1:]...)
 	nodes[0].waitForMetric("quorate_ready 1")
 }
+
+func TestLateFounderJoinsPeersWithoutAnEpoch(t *testing.T) {
+	nodes := createNodes(t, 3, nil)
+	nodes[0].start()
+	nodes[1].start()
+	for _, node := range nodes[:2] {
+		require.Eventually(t, func() bool {
+			_, err := os.Stat(provision.GetBootstrapMarkerPath(node.ConfigPath))
+			return errors.Is(err, os.ErrNotExist)
+		}, testTimeout, pollInterval)
+	}
+	// A restart ends the minute in which a node confirms that its cluster is new.
+	for _, node := range nodes[:2] {
+		node.stop()
+		node.start()
+		require.Eventually(t, func() bool {
+			_, body := node.sendRequest(http.MethodGet, "/readyz", "")
+			return strings.Contains(body, "is not ready")
+		}, testTimeout, pollInterval)
+	}
+	nodes[2].start()
+	for _, node := range nodes {
+		node.waitForMetric("quorate_ready 1")
+	}
+}
