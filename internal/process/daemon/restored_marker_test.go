@@ -143,6 +143,7 @@ func TestRestoredBootstrapMarkersFoundNoGroupBesideAnIntactNode(t *testing.T) {
 	}, testTimeout, pollInterval)
 	require.NoError(t, nodes[2].newClient(nodes[2].token).Bootstrap(t.Context(), nodes[2].URL))
 	require.False(t, nodes[1].becomesReady(2*time.Second))
+	require.FileExists(t, provision.GetBootstrapMarkerPath(nodes[2].ConfigPath), "the request must not outweigh a peer's history")
 }
 
 func TestMarkerRestoredBesideItsUsedCopyFoundsNoGroupWithoutTheArchive(t *testing.T) {
