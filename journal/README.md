@@ -174,6 +174,7 @@ the [manual](../README.md#documentation) describes the present. "Reverted" marks
 
 ## Measurements
 
+- [where-the-time-goes](where-the-time-goes.md): A command's time at full size, by phase and by machine, and why the slowest were slowest
 - [baseline](baseline.md): The commit against which later versions are measured
 - [load-generator](load-generator.md): Load generator and verifier
 - [gateway-stubs](gateway-stubs.md): Several stubs, and several generators
