@@ -17,7 +17,7 @@ func TestReleasedArchivePacksReplaysAndRestores(t *testing.T) {
 	t.Parallel()
 	runForEachRelease(t, func(t *testing.T, source release) {
 		f, _ := unpackFormatFixture(t, source.getFixturePath())
-		pack := []string{"archive", "pack", "--all", "--config", f.getPath("n1.json")}
+		pack := []string{"archive", "pack", "--all", "--min-pack-age", "0s", "--config", f.getPath("n1.json")}
 		if !version.Packs.AppliesAt(source.protocolVersion) {
 			require.Contains(t, runCommand(t, 1, pack...).stderr, "earlier releases cannot read packs")
 			pack = append(pack, "--allow-earlier-protocol")
@@ -47,8 +47,9 @@ func TestPackedArchiveServesProofsAndSurvivesAKeyRotation(t *testing.T) {
 		}
 		return err
 	})
-	output := runCommand(t, 0, "archive", "pack", "--all", "--archive", f.location.URL, "--archive-keys", f.location.KeyFile).stdout
-	require.Regexp(t, `Replaced [1-9]\d* segments`, output)
+	pack := []string{"archive", "pack", "--all", "--archive", f.location.URL, "--archive-keys", f.location.KeyFile}
+	require.Regexp(t, `Replaced 0 segments.*\nWrote [1-9]`, runCommand(t, 0, pack...).stdout, "a copy of the archive may be in progress")
+	require.Regexp(t, `Replaced [1-9]\d* segments`, runCommand(t, 0, append(pack, "--min-pack-age", "0s")...).stdout)
 	for _, receipt := range f.receipts {
 		waitUntil(t, func() error {
 			proof, err := f.cluster.Client.GetProof(t.Context(), receipt)

@@ -175,7 +175,8 @@ func (b *backupTest) testBackupAndRestore() {
 	require.NoError(b, errors.Join(os.RemoveAll(restored.Nodes[0].DataDirectory), survivor.CopyData(restored.Nodes[0].DataDirectory)))
 	require.Contains(b, runCommand(b.T, 1, restored.Nodes[0].Command[1:]...).stderr, "belongs to node n1 of cluster")
 
-	b.runBackupCommand(0, "delete", name)
+	require.Contains(b, b.runBackupCommand(1, "delete", name).stderr, "a restored cluster continues")
+	b.runBackupCommand(0, "delete", name, "--cluster-is-gone")
 	require.NotContains(b, b.runBackupCommand(0, "list").stdout, name)
 }
 

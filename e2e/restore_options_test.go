@@ -3,6 +3,7 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -14,8 +15,10 @@ import (
 
 	"github.com/nivara-health/quorate/client"
 	"github.com/nivara-health/quorate/internal/library/config"
+	"github.com/nivara-health/quorate/internal/process/backup/export"
 	"github.com/nivara-health/quorate/internal/process/blobstore/blobtest"
 	"github.com/nivara-health/quorate/internal/process/provision"
+	"github.com/nivara-health/quorate/internal/verify/knownbug"
 	"github.com/nivara-health/quorate/internal/verify/localcluster"
 )
 
@@ -53,8 +56,9 @@ func TestRestoreAndRekeyTakeTheLocationsOfANodeConfig(t *testing.T) {
 	l := startLineageTest(t, localcluster.Options{NodeCount: 1, PartitionCount: 1, ConfigureNode: func(node *config.Node) {
 		node.Archive.AccessKeyID, node.Archive.SecretAccessKey = "own", "secret"
 		node.Backup = config.Backup{BlobStore: config.BlobStore{URL: node.Archive.URL, KeyFile: backupKeyFile}, Interval: config.Duration(2 * time.Hour)}
+		node.Backup.AccessKeyID, node.Backup.SecretAccessKey = "backups", "secret"
 	}})
-	backupFlags := []string{"--url", l.location.URL, "--key-file", backupKeyFile}
+	backupFlags := []string{"--url", l.mountPath, "--key-file", backupKeyFile}
 	runCommand(t, 0, "backup", "create", "--on-nodes", "--cluster", l.old.GetClusterFilePath())
 	l.runBackupCommand(0, append([]string{"create", "--cluster", l.old.GetClusterFilePath()}, backupFlags...)...)
 	l.waitUntilArchived()
@@ -77,5 +81,70 @@ func TestRestoreAndRekeyTakeTheLocationsOfANodeConfig(t *testing.T) {
 	node, err := config.LoadNode(provision.GetConfigPath(directory, 1))
 	require.NoError(t, err)
 	require.Equal(t, "own", node.Archive.AccessKeyID)
+	require.Equal(t, "backups", node.Backup.AccessKeyID)
 	require.Equal(t, 2*time.Hour, node.Backup.GetInterval(), "the newest backup has no schedule of its own")
+}
+
+func TestRestoreThatDiscardsABackupNeedsItsRecord(t *testing.T) {
+	l := startLineageTest(t, localcluster.Options{NodeCount: 1, PartitionCount: 1})
+	firstName := l.createBackup(l.old.GetClusterFilePath())
+	l.registerProvider(l.old.Client, 0)
+	secondName := l.createBackup(l.old.GetClusterFilePath())
+	l.waitUntilArchived()
+	l.old.Nodes[0].Kill()
+	// A file with the name of the records' directory fails their writes, also for root.
+	require.NoError(t, os.WriteFile(filepath.Join(l.location.URL, export.RestorePrefix), nil, 0o600))
+
+	directory := filepath.Join(t.TempDir(), "restored")
+	result := l.runRestore(1, directory, "--name", firstName, "--no-roll-forward", "--node-url", "http://"+reserveAddress(t))
+	require.Contains(t, result.stderr, "discards the history of backup "+secondName)
+	require.NoDirExists(t, directory)
+	l.restoreToNode("--name", firstName)
+	l.restoreToNode("--name", secondName, "--no-roll-forward")
+}
+
+func TestRestoreFromAnotherLocationContinuesTheSchedule(t *testing.T) {
+	location := blobtest.NewDirectory(t)
+	require.NoError(t, os.MkdirAll(location.URL, 0o700))
+	l := startLineageTest(t, localcluster.Options{NodeCount: 1, PartitionCount: 1, ConfigureNode: func(node *config.Node) {
+		node.Backup = config.Backup{BlobStore: location}
+	}})
+	l.createBackup(l.old.GetClusterFilePath())
+	l.waitUntilArchived()
+	l.old.Nodes[0].Kill()
+	directory := filepath.Join(t.TempDir(), "restored")
+	l.runRestore(0, directory, "--node-url", "http://"+reserveAddress(t))
+	node, err := config.LoadNode(provision.GetConfigPath(directory, 1))
+	require.NoError(t, err)
+	knownbug.ExpectFailure(t, "restore_ends_backup_schedule", func() error {
+		if !node.Backup.IsEnabled() {
+			return errors.New("the restored config has no backup section")
+		}
+		return nil
+	})
+}
+
+func TestKeptTokensOmitOneRevokedInAnArchiveOutage(t *testing.T) {
+	l := startLineageTest(t, localcluster.Options{NodeCount: 1, PartitionCount: 1})
+	_, created, err := l.old.Client.CreateToken(t.Context(), client.TokenRequest{Name: "revoked", Roles: []string{"read"}})
+	require.NoError(t, err)
+	l.createBackup(l.old.GetClusterFilePath())
+	l.waitUntilArchived()
+	require.NoError(t, os.Remove(l.mountPath))
+	runCommand(t, 0, "token", "revoke", created.ID, "--cluster", l.old.GetClusterFilePath())
+	l.old.Nodes[0].Kill()
+
+	restored := l.restoreToNode("--keep-tokens")
+	require.NoError(t, restored.Start())
+	var tokens []client.Token
+	waitUntil(t, func() (err error) {
+		tokens, err = restored.client.ListTokens(t.Context())
+		return err
+	})
+	knownbug.ExpectFailure(t, "unarchived_revocation_is_revived", func() error {
+		if slices.ContainsFunc(tokens, func(token client.Token) bool { return token.ID == created.ID && !token.Revoked }) {
+			return errors.New("the revoked token is valid")
+		}
+		return nil
+	})
 }

@@ -26,12 +26,12 @@ An altered key ID looked like an unknown key, so the header is now also tried un
 |---|---|
 | Require the archive's flags | Breaks every scheduled `prune`, and gives it the archive's key. Rejected. |
 | Count the period from the newest backup | Passes the tester's script, and still loses a restore from the first of three backups. Rejected. |
-| The restore leaves a record beside the backups | Chosen. A restore that may only read them warns instead, and is unprotected until its cluster has a backup. |
+| The restore leaves a record beside the backups | Chosen. A restore that may only read them warns instead, or fails if it discards a later backup's history. |
 
 Reading the replacing chain costs one full backup for each chain that expires.
 
 Nodes that may not list cannot see a deleted parent. Always writing full backups there would cost 168 times the default's traffic, so `delete` refuses instead.
-A backup of theirs that runs for over a day is still deleted if an operator completes another one meanwhile.
+The write time of its last part tells [a running backup](bugs/running_backup_is_deleted.md) from an abandoned one.
 
 ## Finding rot
 

@@ -842,3 +842,22 @@ A model that wrote none of these changes read them.
 | The simulator's checks of later payments | Stricter. A missing row, an unfinished transfer and a denied event each need a specific cause, and an announced return must reach an overruled transfer. `final returned` is new, and only for such a transfer. It asks only the transfer's partition, and never declines a payment that the bank then applies, so only unit tests cover those paths. |
 
 The end-to-end test of an unmatched event now requires a refusal without `--revision`, and then passes one.
+
+## Protocol 5: the archive and the backups
+
+A model that wrote none of these changes read them.
+
+| Change | Verdict |
+|---|---|
+| `TestLocationFromBeforeAKeyRotationStaysBehindUntilRepairAll` stores the retired key in the other two locations | As strict. No assertion changed, and each finished rekey stores that key. Without it, the repair now deliberately replaces nothing. |
+| `TestReleasedArchivePacksReplaysAndRestores` expects the refusal only below the protocol of packs | As strict. The earlier fixtures keep both assertions, and the fourth must pack without the flag. |
+| `TestDamageAnywhereInAChainIsFound` deletes with `mayEndChain` | As strict. The refusal of a parent now holds even with it, and `TestDeleteRefusesTheBackupThatTheNodesContinue` covers the default. |
+| The chain test and the simulator deny a listing with `ErrListingDenied` | As strict for a missing permission, which they stood for. Another failure now begins a new chain; a test checks that, but the simulator never injects one. |
+
+That model then changed these, which nobody else has read.
+
+| Test | Change | Reason |
+|---|---|---|
+| `TestReleasedArchivePacksReplaysAndRestores`, `TestPackedArchiveServesProofsAndSurvivesAKeyRotation` | They pass `--min-pack-age 0s`. The second first requires that nothing is deleted without it. | `--all` no longer deletes at once. |
+| `TestDeleteRemovesTheDirectoriesOfABackup`, and the last step of the end-to-end test of a backup | They require a refusal, and then delete with `--cluster-is-gone`. | One backup may still run, and a restore has used the other. |
+| `TestRestoreAndRekeyTakeTheLocationsOfANodeConfig` | It names the backups by the config's URL, and also requires their credentials. | A restore keeps them for that URL. |

@@ -215,7 +215,7 @@ func (c *backupPruneCommand) Run(ctx context.Context) error {
 
 type backupDeleteCommand struct {
 	Name          string `arg:"" help:"The backup, as 'backup list' names it."`
-	ClusterIsGone bool   `help:"Also delete the nodes' last backup. Nodes that still run, and may not list, would continue it."`
+	ClusterIsGone bool   `help:"Also delete a backup that a cluster may need: the nodes' last one, one that may still run, or a restored cluster's only one."`
 	backupLocationFlags
 }
 

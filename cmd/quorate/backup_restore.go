@@ -96,7 +96,7 @@ func (c *backupRestoreCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	location, err := archiveFlags{[]string{c.URL}, c.KeyFile}.getArchive()
+	location, err := c.loadBackupLocation()
 	if err != nil {
 		return err
 	}
@@ -107,7 +107,7 @@ func (c *backupRestoreCommand) Run(ctx context.Context) error {
 		}
 		options := restore.Options{
 			Cut:     backup.CutOptions{Manifest: manifest, Until: c.Until, KeepTokens: c.KeepTokens},
-			Backups: store, BackupLocation: location.BlobStore, OnNodes: c.OnNodes,
+			Backups: store, BackupLocation: location, OnNodes: c.OnNodes,
 			Cluster: provision.ClusterOptions{Directory: c.Directory, NodeURLs: c.NodeURL, NodeZones: c.NodeZone, Gateways: manifest.Cluster.Gateways, AuditAuthorityKey: string(authorityKey)},
 			Archive: archive, OnUnusedLocations: printUnusedLocations, RollForward: !c.NoRollForward, DryRun: c.DryRun,
 			NewArchive: c.NewArchive, PredecessorURLs: c.OldNodeURL, ListURLByGateway: c.GatewayListURL,
@@ -119,6 +119,20 @@ func (c *backupRestoreCommand) Run(ctx context.Context) error {
 		}
 		return c.addRemedy(c.restoreCluster(ctx, options))
 	})
+}
+
+// loadBackupLocation adds the credentials with which the nodes of --config have written there. The command does not use them.
+func (c *backupRestoreCommand) loadBackupLocation() (config.BlobStore, error) {
+	paths, err := archiveFlags{[]string{c.URL}, c.KeyFile}.getArchive()
+	location := paths.BlobStore
+	if err != nil || c.Config == "" {
+		return location, err
+	}
+	node, err := config.LoadNode(c.Config)
+	if err == nil && node.Backup.URL == location.URL {
+		location.AccessKeyID, location.SecretAccessKey = node.Backup.AccessKeyID, node.Backup.SecretAccessKey
+	}
+	return location, err
 }
 
 func (c *backupRestoreCommand) addRemedy(err error) error {

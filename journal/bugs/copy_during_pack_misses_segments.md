@@ -7,8 +7,9 @@
 **Cause.** One run did both.
 
 **Fix.** A run records when every location had the pack, and only a run 12 hours later deletes its segments. "Any later
-run" would fail for a run that is repeated after an interruption. `--all` still deletes at once.
+run" would fail for a run that is repeated after an interruption. `--all` deleted at once at first, and a model tester's copy
+then lacked five segments. Only `--min-pack-age 0s` does now.
 
 **Cost.** One more day of loose segments, and a second read of each pack.
 
-**Test.** `TestCopyThatOverlapsThePackerMissesNoSegment`.
+**Test.** `TestCopyThatOverlapsThePackerMissesNoSegment` and, for `--all`, `TestPackedArchiveServesProofsAndSurvivesAKeyRotation` (e2e).

@@ -9,6 +9,6 @@
 **Fix.** A restore records its backup beside the others, and `prune` keeps it until one from after the restore replaces
 it. Only the newest cluster's backup replaces others. See [the design](../backup-retention.md).
 
-**Cost.** A restore needs the right to write that record, and warns without it.
+**Cost.** A restore needs the right to write that record, and [warns or fails](restored_backup_is_deleted.md) without it.
 
 **Test.** `TestPruneKeepsARestoredBackupUntilALaterOneReplacesIt`.

@@ -60,6 +60,7 @@ type ObjectStore interface {
 	Read(ctx context.Context, name string) ([]byte, error)
 	Lister
 	ListDirectories(ctx context.Context, prefix string) ([]string, error)
+	ReadWriteTime(ctx context.Context, name string) (time.Time, error)
 	Delete(ctx context.Context, name string) error
 	RemoveEmptyDirectory(ctx context.Context, prefix string) error
 	// IsSynchronous is true for a simulated store, over which no goroutine may be started.

@@ -9,7 +9,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/nivara-health/quorate/internal/contract/group"
@@ -18,7 +17,7 @@ import (
 )
 
 const (
-	// maxCreationTime is the age from which an incomplete backup counts as abandoned, once a later one is complete.
+	// maxCreationTime is the age from which an incomplete backup counts as abandoned, once a later one is complete and it gets no parts.
 	maxCreationTime = 24 * time.Hour
 	// maxPartReadCount bounds the parts that Prune holds in memory.
 	maxPartReadCount = 8
@@ -38,12 +37,6 @@ func formatNameTime(t time.Time) string { return t.UTC().Format(nameTimeLayout) 
 
 // isBefore reports whether the backup called name began before t.
 func isBefore(name string, t time.Time) bool { return name < formatNameTime(t) }
-
-// RecordRestore makes Prune keep the backup called name until one that began after restoreTime replaces it.
-// The restore may discard the history of every backup in between.
-func RecordRestore(ctx context.Context, store ObjectStore, name string, restoreTime time.Time) error {
-	return store.Write(ctx, export.RestorePrefix+formatNameTime(restoreTime)+"-"+name, nil)
-}
 
 // pruner is one call of Prune.
 type pruner struct {
@@ -113,7 +106,7 @@ func (p *pruner) planDeletions(base *Listed) (plan prunePlan, _ error) {
 	}
 	isKept := map[string]bool{findNextParent(p.backups): true}
 	for _, record := range p.records {
-		timeText, name, _ := strings.Cut(strings.TrimPrefix(record, export.RestorePrefix), "-")
+		timeText, name := parseRestoreRecord(record)
 		if baseName < timeText {
 			isKept[name] = true
 		} else if IsObjectName(record) {
@@ -131,7 +124,7 @@ func (p *pruner) planDeletions(base *Listed) (plan prunePlan, _ error) {
 		}
 	}
 	for _, name := range p.incomplete {
-		// No scheduled backup begins while another runs. The parts of a kept backup's parent stay, in case its manifest is recovered.
+		// The parts of a kept backup's parent stay, in case its manifest is recovered.
 		if name < newestName && isBefore(name, p.Now.Add(-maxCreationTime)) && !isKept[name] {
 			plan.incomplete = append(plan.incomplete, name)
 		}
@@ -156,12 +149,16 @@ func (p *pruner) readChainParts(ctx context.Context, base *Listed) error {
 }
 
 func (p *pruner) deletePlanned(ctx context.Context, plan prunePlan) error {
+	var abandonedNames []string
 	for _, name := range plan.incomplete {
-		if err := requireNoManifest(ctx, p.store, name); err != nil {
+		isRunning, err := hasRecentPart(ctx, p.store, name, p.Now)
+		if err = errors.Join(err, requireNoManifest(ctx, p.store, name)); err != nil {
 			return err
+		} else if !isRunning {
+			abandonedNames = append(abandonedNames, name)
 		}
 	}
-	for _, name := range slices.Concat(plan.complete, plan.incomplete) {
+	for _, name := range slices.Concat(plan.complete, abandonedNames) {
 		if !p.DryRun {
 			if err := deleteObjects(ctx, p.store, name); err != nil && !errors.Is(err, blobstore.ErrNotFound) {
 				return err

@@ -8,12 +8,18 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path"
 	"slices"
+	"time"
 
 	"github.com/nivara-health/quorate/internal/process/blobstore"
 )
 
-const objectConcurrency = 32
+const (
+	objectConcurrency = 32
+	// maxPartInterval is how long after its last part an incomplete backup counts as running. Its leases last a minute.
+	maxPartInterval = time.Hour
+)
 
 func getConcurrency(store ObjectStore) int {
 	if store.IsSynchronous() {
@@ -84,7 +90,39 @@ func requireNoManifest(ctx context.Context, store ObjectStore, name string) erro
 	return nil
 }
 
-// Delete removes a complete or incomplete backup, unless another continues it or, without mayEndChain, the nodes' next one would.
+// hasRecentPart reports whether the incomplete backup called name may still run. Nodes that may not list would not notice
+// the deletion of its parts, and would complete and continue it.
+func hasRecentPart(ctx context.Context, store ObjectStore, name string, now time.Time) (bool, error) {
+	partNames, err := store.List(ctx, partPrefix+name+"/")
+	partNames = slices.DeleteFunc(partNames, func(name string) bool { return !IsObjectName(name) })
+	for index, partName := range partNames {
+		// A group's parts are written in the order of their names.
+		if index+1 < len(partNames) && path.Dir(partNames[index+1]) == path.Dir(partName) {
+			continue
+		}
+		if writeTime, err := store.ReadWriteTime(ctx, partName); err != nil || now.Sub(writeTime) < maxPartInterval {
+			return true, err
+		}
+	}
+	return false, err
+}
+
+// checkNotInUse returns an error if a cluster may need the backup called name. backups has it, if it is complete, and the later ones.
+func checkNotInUse(ctx context.Context, store ObjectStore, name string, backups []*Listed) error {
+	if findNextParent(backups) == name {
+		return fmt.Errorf("the nodes continue backup %s; run 'quorate backup create --on-nodes --full' first or, if that cluster is gone, add --cluster-is-gone", name)
+	}
+	if len(backups) > 0 && backups[0].Name == name {
+		return checkNotRestored(ctx, store, name, backups)
+	}
+	isRunning, err := hasRecentPart(ctx, store, name, time.Now())
+	if err == nil && isRunning {
+		return fmt.Errorf("backup %s may still run, since it has stored a part within %s; wait or, if that cluster is gone, add --cluster-is-gone", name, maxPartInterval)
+	}
+	return err
+}
+
+// Delete removes a complete or incomplete backup, unless another continues it or, without mayEndChain, a cluster may need it.
 func Delete(ctx context.Context, store ObjectStore, name string, mayEndChain bool) error {
 	if err := validateName(name); err != nil {
 		return err
@@ -112,11 +150,11 @@ func Delete(ctx context.Context, store ObjectStore, name string, mayEndChain boo
 		}
 		return nil
 	})
+	if err == nil && !mayEndChain {
+		err = checkNotInUse(ctx, store, name, backups)
+	}
 	if err != nil {
 		return err
-	}
-	if !mayEndChain && findNextParent(backups) == name {
-		return fmt.Errorf("the nodes continue backup %s; run 'quorate backup create --on-nodes --full' first or, if that cluster is gone, add --cluster-is-gone", name)
 	}
 	return deleteObjects(ctx, store, name)
 }

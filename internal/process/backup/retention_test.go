@@ -17,7 +17,8 @@ func TestDeleteRemovesTheDirectoriesOfABackup(t *testing.T) {
 	for partition := range uint32(2) {
 		require.NoError(t, store.Write(t.Context(), export.MakePartName(testBackupName, partition, 0), nil))
 	}
-	require.NoError(t, Delete(t.Context(), store, testBackupName, false))
+	require.ErrorContains(t, Delete(t.Context(), store, testBackupName, false), "may still run")
+	require.NoError(t, Delete(t.Context(), store, testBackupName, true))
 	directories, err := store.ListDirectories(t.Context(), partPrefix)
 	require.NoError(t, err)
 	require.Empty(t, directories)

@@ -280,7 +280,7 @@ func (p *packer) replaceSegments(ctx context.Context, name string, segments []se
 		replacedNames = append(replacedNames, segment.name)
 	}
 	report := PackReport{PackCount: 1, SegmentCount: len(replacedNames)}
-	if p.MinPackAge > 0 {
+	if p.GetTime != nil { // An earlier run may have had a greater MinPackAge.
 		replacedNames = append(replacedNames, getPackTimeName(name))
 	}
 	if err = p.archive.store.ReplaceObjects(ctx, replacedNames, name, content); err == nil {

@@ -40,7 +40,7 @@ type Options struct {
 	// Cut selects the history. CreateFromBackup sets all but its Manifest, Until, KeepTokens and Meter.
 	Cut     backup.CutOptions
 	Backups *blobstore.Store
-	// BackupLocation is that of Backups, with absolute paths. See ContinuesSchedule.
+	// BackupLocation is that of Backups, with absolute paths and the nodes' credentials. See ContinuesSchedule.
 	BackupLocation config.BlobStore
 	// Schedule is the result of backup.FindSchedule.
 	Schedule []byte
@@ -216,9 +216,8 @@ func (r *restoration) runAttempt(ctx context.Context, buildCut func(context.Cont
 		return fmt.Errorf("read the earlier restores: %w", err)
 	}
 	r.Cluster.RestoreTime = time.UnixMicro(max(time.Now().UnixMicro(), lastRestoreTime+1))
-	// A disaster's restore must not fail because it may only read the backups.
-	if err := backup.RecordRestore(ctx, r.Backups, r.Cut.Manifest.Name, r.Cluster.RestoreTime); err != nil {
-		slog.Warn("the backups' location cannot record this restore; run no 'quorate backup prune' until the restored cluster has a backup", "error", err)
+	if err := r.recordRestore(ctx); err != nil {
+		return err
 	}
 	return writeDirectoryAtomically(r.directory, func(stagingPath string) error {
 		if err := r.installCluster(ctx, stagingPath); err != nil {
@@ -227,6 +226,22 @@ func (r *restoration) runAttempt(ctx context.Context, buildCut func(context.Cont
 		moveCreatedPaths(r.created, stagingPath, r.directory)
 		return r.WriteFiles(stagingPath, r.created, r.cut.Report)
 	})
+}
+
+// recordRestore accepts a location that it may only read, unless a prune could then leave only discarded backups.
+// A restore with NewArchive discards nothing of the original's history.
+func (r *restoration) recordRestore(ctx context.Context) error {
+	recordErr := backup.RecordRestore(ctx, r.Backups, r.Cut.Manifest.Name, r.Cluster.RestoreTime)
+	if recordErr == nil {
+		return nil
+	}
+	if !r.NewArchive {
+		if err := backup.CheckLaterBackupsAreKept(ctx, r.Backups, r.cut.Report); err != nil {
+			return fmt.Errorf("%w; let this command write to the backups' location, or restore from a writable copy: %w", err, recordErr)
+		}
+	}
+	slog.Warn("the backups' location cannot record this restore; delete no backup until the restored cluster has one", "error", recordErr)
+	return nil
 }
 
 // checkAuditAuthority accepts an empty key, which selects a new authority.
@@ -256,7 +271,7 @@ func (r *restoration) installCluster(ctx context.Context, directory string) erro
 		if err = errors.Join(err, copyKeyFile(r.BackupLocation.KeyFile, filepath.Join(cluster.Directory, provision.DefaultBackupKeysName))); err != nil {
 			return fmt.Errorf("continue the schedule of backups: %w", err)
 		}
-		cluster.Backup.BlobStore = config.BlobStore{URL: r.BackupLocation.URL}
+		cluster.Backup.BlobStore, cluster.Backup.KeyFile = r.BackupLocation, ""
 	}
 	// Each node keeps these scopes in a file of its own.
 	cluster.Gateways = slices.Clone(cluster.Gateways)

@@ -100,6 +100,42 @@ func TestPruneKeepsABackupThatStillRuns(t *testing.T) {
 	c.requireBackup(backup.CreateOptions{})
 }
 
+// datedBackupStore reports writeTime for every object.
+type datedBackupStore struct {
+	*blobstore.Store
+	writeTime time.Time
+}
+
+func (s datedBackupStore) ReadWriteTime(context.Context, string) (time.Time, error) {
+	return s.writeTime, nil
+}
+
+func TestIncompleteBackupIsDeletedOnlyOnceItGetsNoParts(t *testing.T) {
+	c := startChainTest(t)
+	name, pruneTime := "20261231T000000.000Z-0123456789abcdef", time.Unix(0, c.GetUnixNanos()).Add(48*time.Hour)
+	require.NoError(t, c.store.Write(t.Context(), export.MakePartName(name, 0, 0), nil))
+	c.requireBackup(backup.CreateOptions{Store: c.store})
+	require.ErrorContains(t, backup.Delete(t.Context(), c.store, name, false), "may still run")
+	deletedNames, err := c.pruneLater(datedBackupStore{c.store, pruneTime}, 48*time.Hour)
+	require.NoError(t, err)
+	require.Empty(t, deletedNames)
+	deletedNames, err = c.pruneLater(datedBackupStore{c.store, pruneTime.Add(-2 * time.Hour)}, 48*time.Hour)
+	require.NoError(t, err)
+	require.Equal(t, []string{name}, deletedNames)
+}
+
+func TestDeleteRefusesARestoredBackupUntilALaterOneIsComplete(t *testing.T) {
+	c := startChainTest(t)
+	direct := backup.CreateOptions{Store: c.store}
+	restored, _ := c.requireBackup(direct), c.requireBackup(direct)
+	c.scheduler.RunFor(time.Second)
+	require.NoError(t, backup.RecordRestore(t.Context(), c.store, restored.Name, time.Unix(0, c.GetUnixNanos())))
+	require.ErrorContains(t, backup.Delete(t.Context(), c.store, restored.Name, false), "a restored cluster continues")
+	c.scheduler.RunFor(time.Second)
+	c.requireBackup(direct)
+	require.NoError(t, backup.Delete(t.Context(), c.store, restored.Name, false))
+}
+
 func TestDeleteRefusesTheBackupThatTheNodesContinue(t *testing.T) {
 	c := startChainTest(t)
 	c.isWriteOnly = true

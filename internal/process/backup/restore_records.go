@@ -1,0 +1,65 @@
+package backup
+
+// Only the archive says which backups a restore has discarded, and Prune and Delete do not read it.
+// So a restore leaves a record beside the backups.
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/nivara-health/quorate/internal/contract/group"
+	"github.com/nivara-health/quorate/internal/process/backup/export"
+	"github.com/nivara-health/quorate/internal/process/blobstore"
+)
+
+// RecordRestore makes Prune and Delete keep the backup called name until one that began after restoreTime replaces it.
+// The restore may discard the history of every backup in between.
+func RecordRestore(ctx context.Context, store ObjectStore, name string, restoreTime time.Time) error {
+	return store.Write(ctx, export.RestorePrefix+formatNameTime(restoreTime)+"-"+name, nil)
+}
+
+// parseRestoreRecord returns timeText in the format with which the names of backups begin.
+func parseRestoreRecord(record string) (timeText, backupName string) {
+	timeText, backupName, _ = strings.Cut(strings.TrimPrefix(record, export.RestorePrefix), "-")
+	return timeText, backupName
+}
+
+// checkNotRestored returns an error if a restore has used the backup called name, and none of backups began after that.
+func checkNotRestored(ctx context.Context, store ObjectStore, name string, backups []*Listed) error {
+	records, err := store.List(ctx, export.RestorePrefix)
+	for _, record := range records {
+		timeText, restoredName := parseRestoreRecord(record)
+		if restoredName == name && !slices.ContainsFunc(backups, func(listed *Listed) bool { return listed.Manifest != nil && listed.Name > timeText }) {
+			return fmt.Errorf("a restored cluster continues backup %s, and has no backup here; create one first or, if that cluster is gone, add --cluster-is-gone", name)
+		}
+	}
+	return err
+}
+
+// CheckLaterBackupsAreKept returns an error if store has a backup after report.Backup whose history the restore discards.
+// Without a record of the restore, Prune would take that backup for a replacement.
+func CheckLaterBackupsAreKept(ctx context.Context, store ObjectStore, report *Report) error {
+	names, err := listNamesUnder(ctx, store, manifestPrefix)
+	for _, name := range slices.Backward(names) {
+		if name <= report.Backup {
+			break
+		}
+		later, err := rereadManifest(ctx, store, name)
+		if errors.Is(err, blobstore.ErrDamaged) {
+			continue
+		} else if err != nil {
+			return err
+		}
+		if later.Cluster.ID != report.ClusterID || slices.ContainsFunc(report.Partitions, func(kept *PartitionReport) bool {
+			return later.GetGroup(group.ID(kept.Partition)).GetSnapshot().GetIndex() > kept.LogIndex
+		}) {
+			return fmt.Errorf("the restore discards the history of backup %s, for which 'quorate backup prune' would delete %s", name, report.Backup)
+		}
+		break // The snapshots of earlier backups precede those of this one.
+	}
+	return err
+}
