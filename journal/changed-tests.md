@@ -861,3 +861,17 @@ That model then changed these, which nobody else has read.
 | `TestReleasedArchivePacksReplaysAndRestores`, `TestPackedArchiveServesProofsAndSurvivesAKeyRotation` | They pass `--min-pack-age 0s`. The second first requires that nothing is deleted without it. | `--all` no longer deletes at once. |
 | `TestDeleteRemovesTheDirectoriesOfABackup`, and the last step of the end-to-end test of a backup | They require a refusal, and then delete with `--cluster-is-gone`. | One backup may still run, and a restore has used the other. |
 | `TestRestoreAndRekeyTakeTheLocationsOfANodeConfig` | It names the backups by the config's URL, and also requires their credentials. | A restore keeps them for that URL. |
+
+## Second reading of callers' shares, bootstrap markers and the survival verdict
+
+A model that wrote none of these changes read them, and planted the faults that are named.
+
+| Change | Verdict | Action |
+|---|---|---|
+| `TestUnfinishedBodiesAreChargedTheirBuffer` replaces `TestUnfinishedBodiesAreChargedTheLimitOfTheirRoute` | It fails with a doubled limit. **Weaker:** each case had a new node, so a charge that was never released passed. | Both cases share one node again, which must end without a charge. |
+| The new tests of connection shares, paced refusals, plain HTTP and a revoked token's jobs | Each fails with its fix reverted. **The server could omit the first two** and pass its tests of tenants. | `TestRefusedTenantsConnectionCountsAsAuthenticated` and `TestTenantsRefusalsArePacedAndCharged` fail then. |
+| The tests of expired markers now copy the marker, and the expected failure `restored_bootstrap_markers` is gone | Stricter. `TestRestoredBootstrapMarkerFoundsNoGroupWithoutTheArchive` is that failure's case. | |
+| `TestRestoredBootstrapMarkersFoundNoGroupBesideAnIntactNode` requests the bootstrap | **Too weak:** it passed although the request outweighed a peer's history. | It requires that the marker is unused, and fails with that fault. |
+| `TestThirtyNodesHealAfterLosingNodesAndAZone` expects "unknown" for zone z3 | Right, since its archive has no zone, and the line still excludes a failing or silent group. No test printed "would survive" any more. | `TestZoneIsSaidToSurviveOnlyOnEvidence` does. |
+| The expected failure `deleted_index_entries_are_uncounted` is gone | Deliberately replaced bound: 100,000 entries instead of `MaxWrittenBytes`, so its 24,000 entries remain allowed. The successor checks both sides of the new bound. | |
+| `TestRotationWithUnknownOutcomeReturnsTheSecret` sends `Quorate-Direct` | As strict. The command line still gets definite 401 and 403 from real nodes. | |
