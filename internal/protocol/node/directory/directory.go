@@ -55,7 +55,7 @@ func (e *Entry) GetService() group.Service {
 
 // GetFailureReason is empty unless the hosted replica has stopped for good.
 func (e *Entry) GetFailureReason() string {
-	if hosted := e.Hosted.Load(); hosted != nil {
+	if hosted := e.Hosted.Load(); hosted != nil && hosted.Replica != nil {
 		return hosted.Replica.GetDetails().FailureReason
 	}
 	return ""
