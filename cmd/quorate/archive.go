@@ -246,7 +246,7 @@ func rekeyLocations(ctx context.Context, locations []quorumstore.Location) error
 				fmt.Fprintf(os.Stderr, "Skipping %s, which is not part of an archive or a backup.\n", name)
 			}
 			return isOwned && !archive.IsUnreadableObsoleteRecord(ctx, name)
-		})
+		}, archive.IsSegmentPacked)
 		totalCount, totalRewrittenCount = totalCount+objectCount, totalRewrittenCount+rewrittenCount
 		if errors.Is(err, blobstore.ErrNotFound) {
 			return fmt.Errorf("%s: %w; it was listed, so 'quorate archive pack' may have deleted it; run this command again", location.URL, err)

@@ -57,7 +57,7 @@ func TestUnreadableDirectoryFailsTheListing(t *testing.T) {
 		_, err := store.List(t.Context(), prefix)
 		require.Error(t, err, prefix)
 	}
-	_, _, err := store.RekeyAll(t.Context(), func(string) bool { return true })
+	_, _, err := store.RekeyAll(t.Context(), func(string) bool { return true }, nil)
 	require.Error(t, err)
 }
 

@@ -2,6 +2,7 @@ package blobstore
 
 import (
 	"context"
+	"errors"
 	"strings"
 	"sync/atomic"
 
@@ -33,8 +34,9 @@ func (s *Store) Rekey(ctx context.Context, name string) (bool, error) {
 
 // RekeyAll calls Rekey for every object, until the first error. It may be repeated after an interruption.
 // It skips each object and each directory, whose name ends with "/", for which isOwned is false.
+// It also skips an object that is damaged or under a retired key if isReplaced, which may be nil, is true for it.
 func (s *Store) RekeyAll(
-	ctx context.Context, isOwned func(string) bool,
+	ctx context.Context, isOwned func(string) bool, isReplaced func(ctx context.Context, name string) bool,
 ) (objectCount, rewrittenCount int64, err error) {
 	var rewritten atomic.Int64
 	workers, ctx := errgroup.WithContext(ctx)
@@ -56,6 +58,8 @@ func (s *Store) RekeyAll(
 				isRewritten, err := s.Rekey(ctx, names[index])
 				if isRewritten && err == nil {
 					rewritten.Add(1)
+				} else if (errors.Is(err, ErrDamaged) || errors.Is(err, ErrRetiredKey)) && isReplaced != nil && isReplaced(ctx, names[index]) {
+					return nil
 				}
 				return err
 			})

@@ -5,6 +5,8 @@ package ledger
 import (
 	"context"
 	"errors"
+	"path"
+	"slices"
 
 	"github.com/nivara-health/quorate/internal/process/blobstore"
 	"github.com/nivara-health/quorate/internal/process/quorumstore"
@@ -70,4 +72,24 @@ func (s *movingSegment) useSource(ctx context.Context, use func(blockSource) err
 		return listErr
 	}
 	return err
+}
+
+// IsSegmentPacked reports whether name is that of a segment whose entries can be read from a pack. No repair replaces its loose copies.
+func (a *Archive) IsSegmentPacked(ctx context.Context, name string) bool {
+	epochPrefix := path.Dir(path.Dir(name)) + "/"
+	extent, err := parseSegmentName(epochPrefix, name)
+	if err != nil {
+		return false
+	}
+	candidates, _ := a.findPackedSegments(ctx, epochPrefix, extent.getDirectoryNumber()) // One readable pack suffices.
+	return slices.ContainsFunc(candidates, func(candidate segmentLocation) bool {
+		if candidate.segmentRange != extent {
+			return false
+		}
+		segment, err := readSegmentHeader(ctx, candidate, candidate.packed)
+		if err == nil {
+			_, err = segment.readEntries(ctx)
+		}
+		return err == nil
+	})
 }

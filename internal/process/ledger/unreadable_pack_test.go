@@ -12,6 +12,7 @@ import (
 	"github.com/nivara-health/quorate/internal/process/blobstore"
 	"github.com/nivara-health/quorate/internal/process/blobstore/faultstore"
 	"github.com/nivara-health/quorate/internal/process/ledger"
+	"github.com/nivara-health/quorate/internal/process/quorumstore"
 )
 
 func TestLastSegmentMayBeginInAnEarlierDirectory(t *testing.T) {
@@ -96,6 +97,21 @@ func TestLooseSegmentsUnderADeletedKeyDoNotHideTheirPack(t *testing.T) {
 		require.NoError(t, rolledBack.Write(t.Context(), name, nil))
 	}
 	require.True(t, equalContents(expected, p.readContent(p.archive)))
+}
+
+func TestRekeySkipsADamagedSegmentOnlyIfAPackHasIt(t *testing.T) {
+	p := newPackablePartition(t)
+	names, err := p.archive.ListSegmentNames(t.Context(), 0)
+	require.NoError(t, err)
+	p.requirePack()
+	store := blobstore.NewWithBackend(p.backends[2], faultstore.GetKeys)
+	rekeyAfterDamage := func(name string) error {
+		require.NoError(t, store.WriteEncoded(t.Context(), name, []byte("damaged")))
+		_, _, err := store.RekeyAll(t.Context(), ledger.IsArchiveName, ledger.NewArchive(quorumstore.NewUnchecked(store)).IsSegmentPacked)
+		return err
+	}
+	require.NoError(t, rekeyAfterDamage(names[0]))
+	require.ErrorIs(t, rekeyAfterDamage(names[len(names)-1]), blobstore.ErrDamaged)
 }
 
 func TestVotesUnderADeletedKeyDoNotKeepALocationFromJoining(t *testing.T) {

@@ -120,7 +120,7 @@ func TestForeignFilesDoNoHarm(t *testing.T) {
 	}
 	_, err = blobstore.AddKey(location.KeyFile)
 	require.NoError(t, err)
-	objectCount, rewrittenCount, err := p.blobs.RekeyAll(t.Context(), ledger.IsArchiveName)
+	objectCount, rewrittenCount, err := p.blobs.RekeyAll(t.Context(), ledger.IsArchiveName, nil)
 	require.NoError(t, err)
 	require.Equal(t, [2]int{len(names), len(names)}, [2]int{int(objectCount), int(rewrittenCount)})
 	require.NoError(t, p.archive.CheckComplete(t.Context(), nil))
