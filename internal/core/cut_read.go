@@ -174,10 +174,10 @@ func (r CutReader) runHandler(inputs *wire.IndexInputs, caller wire.Caller, unix
 	}
 	c.Cut = cut
 	switch outcome := m.runner.RunQuery(&c, max(unixNanos, state.GetRunTime(m.metadata)), seed); {
-	case outcome.ReferenceVersion != 0 && outcome.ReferenceVersion != cut.ReferenceVersion:
-		return newMissingResult(&wire.MissingIndexScan{IsCutLost: true})
 	case outcome.Status == corepb.OutcomeStatus_OUTCOME_STATUS_MISSING_READ:
 		return newMissingResult(&wire.MissingIndexScan{Reads: r.listMissingReads(&c, outcome.MissingRead)})
+	case outcome.ReferenceVersion != 0 && outcome.ReferenceVersion < cut.ReferenceVersion: // Only lost history leaves it behind the owner.
+		return newMissingResult(&wire.MissingIndexScan{IsCutLost: true})
 	default:
 		return m.coordinator.finishCall(&c, state.RequestIdentity{}, outcome, seed, m.runner.GetLockedEntity())
 	}

@@ -17,8 +17,9 @@ import (
 // testCut is the cut of the last entries of an indexedCluster.
 type testCut struct {
 	indexedCluster
-	positions []*wire.CutPosition
-	treeSizes []uint64
+	positions        []*wire.CutPosition
+	treeSizes        []uint64
+	referenceVersion uint64
 }
 
 func (c indexedCluster) takeCut() *testCut {
@@ -26,6 +27,7 @@ func (c indexedCluster) takeCut() *testCut {
 	for id := range group.ID(2) {
 		position := c.decodeAnswer(NewCutReader(c.partitions[id].Machine).RetainPosition(state.NanosPerSecond)).Position
 		cut.positions, cut.treeSizes = append(cut.positions, position), append(cut.treeSizes, position.TreeSize)
+		cut.referenceVersion = max(cut.referenceVersion, position.ReferenceVersion)
 	}
 	return cut
 }
@@ -39,7 +41,7 @@ func (c indexedCluster) decodeAnswer(result state.Result) *wire.CutAnswer {
 }
 
 func (c *testCut) read(id group.ID, read *wire.CutRead) state.Result {
-	read.Position, read.TreeSizes = c.positions[id], c.treeSizes
+	read.Position, read.TreeSizes, read.ReferenceVersion = c.positions[id], c.treeSizes, c.referenceVersion
 	result, isLocal := c.partitions[id].RunQuery(&wire.Query{IndexInputs: &wire.IndexInputs{CutRead: read}}, nil, c.unixNanos, audit.Hash{})
 	require.True(c.t, isLocal)
 	return result
@@ -71,10 +73,16 @@ func (c *testCut) runScript(script string, entityIDs ...string) string {
 		switch missing := result.MissingIndexScan; {
 		case missing == nil:
 			return c.formatResult(result)
+		case missing.IsCutLost:
+			return "the cut is lost"
 		case missing.Location != nil:
 			run.Location = missing.Location
 		default:
-			answer := c.decodeAnswer(c.read(group.ID(missing.Reads[0].Partition), &wire.CutRead{Reads: missing.Reads}))
+			fetched := c.read(group.ID(missing.Reads[0].Partition), &wire.CutRead{Reads: missing.Reads})
+			if fetched.Conflict {
+				return "waits for " + fetched.LockedEntity
+			}
+			answer := c.decodeAnswer(fetched)
 			run.Reads, run.ExpiryFloors = append(run.Reads, answer.Reads...), answer.ExpiryFloors
 		}
 	}
@@ -129,6 +137,30 @@ func TestRunAtACutHasTheExpiryFloorsOfItsReads(t *testing.T) {
 	cut, floorUnixNanos := c.takeCut(), c.getExpiry(1).FloorUnixNanos
 	require.Equal(t, floorUnixNanos, c.decodeAnswer(cut.readPage(1, 1)).ExpiryFloors[0].UnixNanos)
 	require.Contains(t, cut.runScript("get:b/1:k echo:$floor", "a/1"), fmt.Sprint(floorUnixNanos/state.NanosPerSecond))
+}
+
+func TestRunAtACutReadsItsReferenceVersionThroughLaterChanges(t *testing.T) {
+	c := indexedCluster{expiringCluster{newTestCluster(t, 0, 1).addReferenceTables()}}
+	beforeFirstChange := c.takeCut()
+	readFees := func(cut *testCut) string { return cut.runScript("get:@fees:k scan:@fees:::10", "a/1", "b/1") }
+	const ownerWait = "waits for " + state.ReferenceOwnerEntity
+
+	c.submit(c.newPublishCommand("put:@fees:k:1 put:@fees:m:1"))
+	c.deliver(0, 1)
+	c.deliver(1, 0)
+	activeOnOwner := c.takeCut()
+	require.Equal(t, ownerWait, readFees(activeOnOwner), "partition 1 has only staged the version of the cut")
+	c.deliverAll()
+	c.submit(c.newPublishCommand("put:@fees:k:2 put:@fees:l:2 delete:@fees:m"))
+	c.deliver(0, 1)
+	require.Equal(t, "1 k=1 m=1", readFees(activeOnOwner), "a later version is staged")
+	c.deliverAll()
+	second := c.takeCut()
+	c.publishScript("put:@fees:k:3")
+	require.Equal(t, "1 k=1 m=1", readFees(activeOnOwner))
+	require.Equal(t, "2 k=2 l=2", readFees(second))
+	require.Equal(t, "-", beforeFirstChange.runScript("get:@fees:k", "a/1", "b/1"))
+	c.requireReplayMatches()
 }
 
 func TestCutIsLostWithItsHistory(t *testing.T) {

@@ -33,6 +33,9 @@ func (w *Workspace) prepareReferences() {
 		isQuery:    w.isQuery(),
 		needsOwner: references.GetIsStaged() && w.isQuery() && !w.runner.locator.IsLocal(state.ReferenceOwnerEntity),
 	}
+	if cut := w.call.Cut; cut != nil { // Its version is fixed. The owner's lock at the cut ends once every partition has that.
+		w.references.needsOwner = references.GetVersion() < cut.ReferenceVersion
+	}
 	switch {
 	case references != nil || w.references.isWriter:
 		// The owner can publish before this partition's leader has heard of the upgrade.

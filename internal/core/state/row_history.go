@@ -129,13 +129,12 @@ func (h *RowHistory) FindPosition(position *wire.CutPosition) *wire.CutPosition 
 
 // ReadAtCut calls read while s shows the rows at cut, whose position FindPosition must have found. It passes the sorted keys of
 // the rows that have changed since. A transaction's writes count from its decision, so those that s has logged later may be included.
-// Its entities were locked in between.
+// Its entities were locked in between. Likewise, the reference tables have the version of cut, if s has activated that by now.
 func (s *Store) ReadAtCut(cut *wire.CutRead, read func(changedKeys []string)) {
 	view := &cutView{Store: s.Checksums.Store, storedByKey: map[string][]byte{}}
 	for _, entry := range s.History.entries[s.History.findEntry(cut.Position)+1:] {
 		for _, row := range entry.rows {
-			isInCut := row.isDecided && int(row.decider) < len(cut.TreeSizes) && row.deciderLeafIndex < cut.TreeSizes[row.decider]
-			if _, isFound := view.storedByKey[string(row.key)]; !isFound && !isInCut && row.key[0] == RowPrefix {
+			if _, isFound := view.storedByKey[string(row.key)]; !isFound && row.isUndone(entry.position, cut) {
 				view.storedByKey[string(row.key)] = row.stored
 			}
 		}
@@ -143,6 +142,15 @@ func (s *Store) ReadAtCut(cut *wire.CutRead, read func(changedKeys []string)) {
 	view.keys, s.Checksums.Store = slices.Sorted(maps.Keys(view.storedByKey)), view
 	read(view.keys)
 	s.Checksums.Store = view.Store
+}
+
+// isUndone reports whether a read at cut omits the write of r, whose entry has position and follows the cut.
+func (r *replacedRow) isUndone(position *wire.CutPosition, cut *wire.CutRead) bool {
+	if r.key[0] == ReferencePrefix { // While another partition can be ahead, an entry activates at most one version.
+		return position.ReferenceVersion > cut.ReferenceVersion
+	}
+	isInCut := r.isDecided && int(r.decider) < len(cut.TreeSizes) && r.deciderLeafIndex < cut.TreeSizes[r.decider]
+	return r.key[0] == RowPrefix && !isInCut
 }
 
 // cutView replaces the rows that have changed, for reading.

@@ -171,6 +171,9 @@ func (q *query) decodeAnswer(partition uint32, response *wire.Response, answer i
 // handleRun takes the answer to a run of the handler.
 func (q *query) handleRun(response *wire.Response) {
 	switch missing := response.MissingIndexScan; {
+	case q.cut != nil && q.cut.positions != nil && mayBeFromEarlierRelease(response):
+		// The first run has accepted the query, so a leader or a version has changed since. A retry judges it again.
+		q.sendRefusal(wire.Code_CODE_UNAVAILABLE, "partition %d changed its leader or a module during the query", q.getRunPartition())
 	case missing == nil:
 		q.sendResponse(response)
 	case !q.adoptSession(response):

@@ -31,6 +31,8 @@ type fakeCluster struct {
 	// knownPositions are in the token of every partition.
 	knownPositions    session.Vector
 	hasEarlierRelease bool
+	// runRefusal, unless nil, answers each run at a cut.
+	runRefusal *wire.Response
 	// lostCutCount reads are answered with is_cut_lost.
 	lostCutCount int
 	lastRun      *wire.CutRead
@@ -71,6 +73,8 @@ func (c *fakeCluster) routeRequest(request *wire.Request, respond func(*wire.Res
 		respond(&wire.Response{MissingIndexScan: &wire.MissingIndexScan{Scan: c.scan}})
 	case cut != nil && c.hasEarlierRelease && request.Group == 0:
 		respond(&wire.Response{Code: wire.Code_CODE_NOT_FOUND})
+	case cut.GetRun() != nil && c.runRefusal != nil:
+		respond(c.runRefusal)
 	case len(cut.GetTreeSizes()) > 0 && c.lostCutCount > 0:
 		c.lostCutCount--
 		respond(&wire.Response{MissingIndexScan: &wire.MissingIndexScan{IsCutLost: true}})
@@ -170,6 +174,18 @@ func TestQueryContinuesAfterALostCutAndBesideAnEarlierRelease(t *testing.T) {
 		c.entries[1], c.lostCutCount, c.hasEarlierRelease = []*wire.IndexEntry{{Position: []byte("1")}}, 5, hasEarlierRelease
 		require.Equal(t, wire.Marshal(&wire.IndexPage{Entries: c.entries[1]}), c.runQuery().Result)
 		require.Equal(t, hasEarlierRelease, c.lastRun == nil)
+	}
+}
+
+func TestRunOnANewLeaderOfAnEarlierReleaseIsRetryable(t *testing.T) {
+	for refusalCode, expectedCode := range map[wire.Code]wire.Code{
+		wire.Code_CODE_INVALID_REQUEST: wire.Code_CODE_UNAVAILABLE,
+		wire.Code_CODE_NOT_FOUND:       wire.Code_CODE_UNAVAILABLE,
+		wire.Code_CODE_OVERLOADED:      wire.Code_CODE_OVERLOADED,
+	} {
+		c := newFakeCluster(3)
+		c.runRefusal = &wire.Response{Code: refusalCode}
+		require.Equal(t, expectedCode, c.runQuery().Code, refusalCode)
 	}
 }
 

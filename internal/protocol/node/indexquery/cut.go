@@ -57,11 +57,16 @@ func (q *query) replaceCut() {
 	q.beginCut(q.repeatQuery)
 }
 
+// mayBeFromEarlierRelease takes the answer to a CutRead, in which an earlier release finds no home and no module.
+func mayBeFromEarlierRelease(response *wire.Response) bool {
+	return response.Code == wire.Code_CODE_INVALID_REQUEST || response.Code == wire.Code_CODE_NOT_FOUND
+}
+
 func (q *query) requestPosition(partition uint32, read *wire.CutRead, next func()) {
 	q.cut.awaited[partition] = true
 	q.sendQuery(partition, &wire.Query{IndexInputs: &wire.IndexInputs{CutRead: read}}, q.cut.token, func(response *wire.Response) {
-		if response.Code == wire.Code_CODE_INVALID_REQUEST || response.Code == wire.Code_CODE_NOT_FOUND {
-			q.cut = &cut{token: q.session.Encode(), awaited: map[uint32]bool{}} // An earlier release has found no module in the request.
+		if mayBeFromEarlierRelease(response) {
+			q.cut = &cut{token: q.session.Encode(), awaited: map[uint32]bool{}}
 			next()
 			return
 		}
