@@ -9,6 +9,8 @@
 **Fix.** The build runs the callback in the sandbox on 8,192 generated payloads and rows that meet the update's conditions, and fails with the first difference. The values include the literals of the module's source, so
 a branch on one amount or status is reached. Running both on the cluster would remove the update's whole gain, and a sample would report a difference only after others were booked.
 
+A second model tester then found that it generated no row for a `Scan` or of a reference table: a callback that deducted such a fee passed, and the cluster booked 900 for 875. It now generates both.
+
 **Cost.** A callback that agrees only on the rows that its module really stores is refused too. The check is no proof: it can miss a branch that needs a computed value or several exact ones, and does not reach a version that is already deployed.
 
 **Test.** `TestBuildComparesACallbackWithItsDeclaredUpdate` in `internal/command/modulebuild`. `TestBuildFindsADifferenceThatNeedsAComputedValue` shows what is still open.

@@ -14,6 +14,7 @@ import (
 
 	"github.com/nivara-health/quorate/internal/contract/execution"
 	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/library/placement"
 	"github.com/nivara-health/quorate/internal/library/schema"
 	"github.com/nivara-health/quorate/sdk/rowupdate"
 )
@@ -59,9 +60,21 @@ type updateCheck struct {
 	values  *valueGenerator
 }
 
+// rowAddress has the entity of a reference table as its table.
 type rowAddress struct{ table, key string }
 
+func makeRowAddress(entity, table, key []byte) rowAddress {
+	if string(table) == schema.ReferenceTableName {
+		table = entity
+	}
+	return rowAddress{string(table), string(key)}
+}
+
 func (c *updateCheck) getRowFields(table string) []*wire.Field {
+	if schema.IsReferenceEntity(c.module, table) {
+		entityType, _ := placement.ParseEntity(table)
+		return c.module.GetTableIndex(entityType).GetValue(schema.ReferenceTableName).GetRow()
+	}
 	return c.module.GetTableIndex(c.update.EntityType).GetValue(table).GetRow()
 }
 
@@ -137,6 +150,7 @@ type updateHost struct {
 	rows, expected map[rowAddress][]byte
 	// hasBlindWrite is true after the write of a row that was neither declared nor read.
 	hasBlindWrite bool
+	scannedTables []string
 }
 
 // findDifference runs the callback, and returns "" if it agrees with the update.
@@ -174,8 +188,8 @@ func (h *updateHost) findDifference(payload []byte) string {
 }
 
 // Get generates half of the rows that the update does not declare, since the callback must not depend on them.
-func (h *updateHost) Get(_, table, key []byte) (row []byte, isFound bool, err error) {
-	address := rowAddress{string(table), string(key)}
+func (h *updateHost) Get(entity, table, key []byte) (row []byte, isFound bool, err error) {
+	address := makeRowAddress(entity, table, key)
 	row, isKnown := h.rows[address]
 	if fields, values := h.check.getRowFields(address.table), h.check.values; !isKnown && len(fields) > 0 && values.random.IntN(2) == 0 {
 		row, err = encodeStruct(fields, values.generateStruct(fields))
@@ -187,9 +201,17 @@ func (h *updateHost) Get(_, table, key []byte) (row []byte, isFound bool, err er
 	return row, row != nil, err
 }
 
-func (h *updateHost) Scan(_, table, start, end []byte, limit int) (rows []execution.Row, err error) {
+// Scan may generate one more row in the range, unless an earlier scan of the table has. A callback that reads all pages must end.
+func (h *updateHost) Scan(entity, table, start, end []byte, limit int) (rows []execution.Row, err error) {
+	scanned := makeRowAddress(entity, table, nil).table
+	if !slices.Contains(h.scannedTables, scanned) {
+		h.scannedTables = append(h.scannedTables, scanned)
+		if _, _, err := h.Get(entity, table, slices.Concat(start, []byte(h.check.values.generateString()))); err != nil {
+			return nil, err
+		}
+	}
 	for address, row := range h.rows {
-		if row != nil && address.table == string(table) && address.key >= string(start) && (len(end) == 0 || address.key < string(end)) {
+		if row != nil && address.table == scanned && address.key >= string(start) && (len(end) == 0 || address.key < string(end)) {
 			rows = append(rows, execution.Row{Key: address.key, Value: row})
 		}
 	}

@@ -32,8 +32,10 @@ type Payment struct {
 var (
 	account  = sdk.NewEntityType("account")
 	invoices = sdk.NewTable[Invoice](account, "invoices")
+	credits  = sdk.NewTable[Invoice](account, "credits")
+	fees     = sdk.NewReferenceTable[Invoice]("fees")
 	payments = sdk.NewEffect[Payment](account, "payment", "bank")
-	module   = &sdk.Module{Name: "billing", EntityTypes: []*sdk.EntityType{account}, Handlers: []sdk.Handler{
+	module   = &sdk.Module{Name: "billing", EntityTypes: []*sdk.EntityType{account}, ReferenceTables: []sdk.AnyReferenceTable{fees}, Handlers: []sdk.Handler{
 		payments.Callback("record_payment", recordPayment).UpdateWhenApplied(sdk.RowUpdate{
 			Rows:        []sdk.RowDeclaration{invoices.Declare("{invoice_id}")},
 			Conditions:  []string{"invoices.stage == payload.stage", "payload.stage == 77"},
@@ -63,6 +65,9 @@ func TestBuildComparesACallbackWithItsDeclaredUpdate(t *testing.T) {
 		"one amount":                     {"if result.Payload.AmountCents == 123_456 { invoice.PaidCents -= 25 }", `"amount_cents":123456`},
 		"one status":                     {`if invoice.Status == "void" { return sdk.Reject("is_void", "") }`, "ends with is_void"},
 		"another row":                    {`invoices.Delete(ctx, result.EntityID, key+"/draft")`, "/draft"},
+		"a reference row":                {`fee, _ := fees.Get(ctx, "wire"); invoice.PaidCents -= fee.PaidCents`, "leaves row"},
+		"scanned rows":                   {`invoice.PaidCents -= int64(len(credits.Scan(ctx, result.EntityID, sdk.Range{Prefix: key + "/", Limit: 9}).Entries))`, "leaves row"},
+		"unused rows":                    {`fees.Get(ctx, "wire"); fees.Scan(ctx, sdk.Range{Limit: 9}); invoices.Scan(ctx, result.EntityID, sdk.Range{Limit: 9})`, ""},
 		"an intent":                      {"payments.Emit(ctx, result.EntityID, key, result.Payload)", "emits an intent"},
 	} {
 		t.Run(name, func(t *testing.T) {
