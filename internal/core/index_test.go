@@ -216,6 +216,7 @@ func TestOversizedKeysAreRefusedOrBlockScans(t *testing.T) {
 	c.deployIndexes("by_tag=tags")
 	c.deliverAll()
 	require.Contains(t, c.scanIndex("by_tag"), "the range may contain a row that has a key of more than 512 bytes")
+	require.EqualValues(t, 2, c.partitions[0].indexes.ListStatuses()[0].OversizedRowCount)
 
 	for tags, message := range map[string]string{longTag: "a key has more than 512 bytes", manyTags: "more than 1000 elements of a list have a key"} {
 		require.Equal(t, "index by_tag: "+message, c.execute(c.newCommand("tag:a/1:new:"+tags, "a/1")).Record.Rejection.GetMessage())

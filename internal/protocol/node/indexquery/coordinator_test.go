@@ -31,6 +31,8 @@ type fakeCluster struct {
 	// knownPositions are in the token of every partition.
 	knownPositions    session.Vector
 	hasEarlierRelease bool
+	// refusesPositions applies refusals to the request for a position, instead of that for a page.
+	refusesPositions bool
 	// runRefusal, unless nil, answers each run at a cut.
 	runRefusal *wire.Response
 	// lostCutCount reads are answered with is_cut_lost.
@@ -83,6 +85,10 @@ func (c *fakeCluster) routeRequest(request *wire.Request, respond func(*wire.Res
 	case len(query.IndexInputs.GetPages()) > 0:
 		c.lastRun = cut
 		respond(&wire.Response{Result: wire.Marshal(query.IndexInputs.Pages[0]), SessionToken: request.SessionToken})
+	case isRefused && (query.IndexScan != nil || c.refusesPositions):
+		if refusal != nil {
+			respond(refusal)
+		}
 	case query.IndexScan != nil:
 		respond(&wire.Response{Result: wire.Marshal(selectPage(c.entries[request.Group], query.IndexScan)), SessionToken: token})
 	case cut.Scan == nil:
@@ -229,6 +235,21 @@ func TestQueryFailsWithAnyPartition(t *testing.T) {
 		response := c.runQuery()
 		require.Equal(t, test.expectedCode, response.Code)
 		require.Equal(t, test.expectedMessage, response.Message)
+	}
+}
+
+func TestQueryFailsWithAnyPartitionBeforeItsCutOrWithoutOne(t *testing.T) {
+	for _, refusesPositions := range []bool{false, true} {
+		for refusal, expectedMessage := range map[*wire.Response]string{
+			nil: "index payer/pended: partition 2 did not answer in time",
+			{Code: wire.Code_CODE_UNAVAILABLE, Message: "cause"}: "index payer/pended on partition 2: cause",
+		} {
+			c := newFakeCluster(4)
+			c.refusals, c.refusesPositions, c.hasEarlierRelease = map[uint32]*wire.Response{2: refusal}, refusesPositions, !refusesPositions
+			response := c.runQuery()
+			require.Equal(t, wire.Code_CODE_UNAVAILABLE, response.Code)
+			require.Equal(t, expectedMessage, response.Message)
+		}
 	}
 }
 
