@@ -875,3 +875,17 @@ A model that wrote none of these changes read them, and planted the faults that 
 | `TestThirtyNodesHealAfterLosingNodesAndAZone` expects "unknown" for zone z3 | Right, since its archive has no zone, and the line still excludes a failing or silent group. No test printed "would survive" any more. | `TestZoneIsSaidToSurviveOnlyOnEvidence` does. |
 | The expected failure `deleted_index_entries_are_uncounted` is gone | Deliberately replaced bound: 100,000 entries instead of `MaxWrittenBytes`, so its 24,000 entries remain allowed. The successor checks both sides of the new bound. | |
 | `TestRotationWithUnknownOutcomeReturnsTheSecret` sends `Quorate-Direct` | As strict. The command line still gets definite 401 and 403 from real nodes. | |
+
+## Second reading of index snapshots and the claims' fixes
+
+A model that wrote none of these changes read them, and ran the added checks.
+
+| Change | Verdict | Action |
+|---|---|---|
+| The reference model rejects a start month that would split totals | Deliberately replaced behaviour, and every total is still compared. But it has the module's rule branch for branch, so it cannot show that the rule is right. | `TestAcceptedUpdatesKeepEachChargeInThePlanYearOfItsDate` judges by each charge's date. It fails with the rule of `3cee434d`. |
+| `TestLostPayoutsDoNotSettleALaterClaimWithTheirID` expects 100 cents as payable instead of overpaid | Deliberately replaced, and as strict: the ledger is compared whole, and the issued, settled and reissued amounts are unchanged. | |
+| The end-to-end test of indexes reads with the tokens of a rollback and of writes | Stricter for sessions. It had lost the strong scan after the rollback. | Restored |
+| `internal/core/index_test.go` omits the cursors' key, and expects the new message for oversized rows | Only that one key is omitted. The old message also proved that both rows were counted. The deleted expected failure has its successors in `index_budget_test.go`. | The count is asserted again |
+| The coordinator's fake answers requests for positions, and applies a scan's start | Narrower: a partition could refuse only a page at a cut. | A new test refuses a position, and a page without a cut |
+
+No changed line of `guarantees.md` promises less than that of `3cee434d`. One promised too much: it called every strong read linearizable, although a scan may show only the later of two unrelated commands. It has that condition now.
