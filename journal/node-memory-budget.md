@@ -1,1 +1,47 @@
 # One memory budget for a node
+
+Budgets were for each partition, so input within every limit ended a node that hosts many. The manual allows 2 GiB.
+
+## Design
+
+1. **Whatever grows with input has a bound for the node.** It waits, leaves data on disk, or answers with a retryable error. None of that changes a state or a digest.
+
+| Use | Bound for the node | Beyond it |
+|---|---|---|
+| [Histories of a checkpoint](bugs/deletion_while_degraded_crashes_survivors.md) | 8 MiB for each that is being written | Streamed to a table |
+| [Large entries](bugs/burst_of_large_writes_exhausts_memory.md), with their [results](bugs/retries_of_large_results_exhaust_memory.md) | Four at a time, and 128 medium ones | Wait |
+| [Bodies of intents](bugs/gateway_outage_exhausts_memory.md) | 128 MiB | Stay on disk |
+| [Undo windows, parallel reads and tails](bugs/memory_kept_for_each_group.md) | 64 MiB each | Read again |
+| [Writes of segments](bugs/segments_wait_in_memory.md) | 64 MiB | Wait |
+| [A restore's entries](bugs/restore_memory_unbounded.md) | 128 MiB | Read again |
+
+2. **The sum is enforced on the process.** With the caches and the server's budgets, these bounds add up to over 3 GiB. Package `memorybudget` samples the process every 100 ms.
+   It sets the runtime's limit to what the memory outside Go leaves of the budget, but at least 128 MiB above the live heap, and takes any deficit from the row cache.
+
+| Other option | Verdict |
+|---|---|
+| One pool from which every use reserves | Not built. Its holders wait for each other: an entry for a checkpoint, a checkpoint's log for a commit. A group without a majority would also keep its part indefinitely. |
+| Smaller bounds that add up to 2 GiB | The row cache would be half its size at all times, for a combination that is rare. |
+| A fixed `GOMEMLIMIT` | It ignores Pebble and the modules' instances, and collects without pause above it. |
+
+## Measurements
+
+Peak resident memory in MiB, single runs on three shared cores. The loads ran together: 4,096 transactions of 3.75 MB, bursts of 2,048 retries of 1 MB results, intents of 130 KB for a gateway that is down,
+and the deletion of 780 MB of rows. Of three nodes, one was killed first. The memory had no cap: `RLIMIT_DATA` counts reserved addresses, which were 2.5 to 3.7 GiB.
+
+| Cluster | Part 1 only | Both parts |
+|---|---|---|
+| Three nodes, 64 partitions | 1,817 and 2,500 | 1,614 and 1,861 |
+| The same, after reads of 720 MB of rows | | Missed: 2,093 and 2,359 |
+| One node, 256 partitions, after reads of 720 MB of rows | | 1,941 |
+| One node, 1,024 partitions | | Missed: a live heap of 2.3 GB before the loads began |
+
+The run of 1,024 partitions preceded the bound on writes of segments, which had 380 MB of that heap. A leader also keeps about 530 bytes for each other partition, which is 530 MB if one node leads them all.
+
+The first guess for the burst, that waiting groups keep their rows, was only half of it. The profile then showed 840 MB behind stale pointers in pooled scratch memory.
+
+## Still open
+
+- [Segments that wait for the archive](bugs/segments_wait_in_memory.md).
+- Admission counts requests, not what they will write. The node with 256 partitions accepted the whole burst, and was still writing it after 100 s, at 150 MB a second. It refused other commands meanwhile.
+- A checkpoint still reads up to 256 MiB of deleted ranges on the shared commit loop. That costs time and, beyond it, the state hash, but no memory.

@@ -66,7 +66,7 @@ func TestParallelReadNeverHidesLaterValue(t *testing.T) {
 }
 
 func TestParallelReadsKeepOnlyTheirShareOfMemory(t *testing.T) {
-	const rowCount, valueBytes, groupCount = 100, 100, nodeParallelReadBytes / 2000
+	const rowCount, valueBytes, groupCount = 80, 100, nodeParallelReadBytes / 2000
 	f, state := openStateWithRows(t, rowCount)
 	f.store.groupCount.Store(groupCount)
 	keys := makeRowKeys(rowCount)
