@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// maxReplayedBytes bounds the stored results that one entry returns.
-	maxReplayedBytes = 16 << 20
+	// maxReplayedBytes bounds the stored results that one entry returns. Each replica keeps them until its next entry.
+	maxReplayedBytes = 2 << 20
 	// A result of up to maxUnchargedResultBytes is about as large as the other memory of its request.
 	maxUnchargedResultBytes = 1 << 10
 )
