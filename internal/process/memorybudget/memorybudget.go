@@ -21,8 +21,8 @@ const (
 	// A node's budget is baseBudgetBytes, and scaledCacheBytes for each step of cache_scale above 1.
 	baseBudgetBytes  = 2 << 30
 	scaledCacheBytes = 1056 << 20
-	// budgetMarginBytes is for the program's text, and for growth between two samples.
-	budgetMarginBytes = 256 << 20
+	// budgetMarginBytes is for the program's text, and for growth until the evictions take effect.
+	budgetMarginBytes = 320 << 20
 	// minGarbageBytes bounds the collector's work.
 	minGarbageBytes = 128 << 20
 	sampleInterval  = 100 * time.Millisecond

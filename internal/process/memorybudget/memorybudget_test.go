@@ -14,7 +14,7 @@ import (
 )
 
 func TestGarbageGivesWayBeforeTheRowCache(t *testing.T) {
-	usage := memoryUsage{liveBytes: 1200 << 20, rowBytes: 768 << 20, runtimeBytes: 100 << 20, foreignBytes: 200 << 20}
+	usage := memoryUsage{liveBytes: 1100 << 20, rowBytes: 768 << 20, runtimeBytes: 100 << 20, foreignBytes: 200 << 20}
 	runtimeLimitBytes, rowLimitBytes := usage.divideBudget(baseBudgetBytes)
 	require.EqualValues(t, baseBudgetBytes-budgetMarginBytes, runtimeLimitBytes+usage.foreignBytes)
 	require.Greater(t, rowLimitBytes, usage.rowBytes)
