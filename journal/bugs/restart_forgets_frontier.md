@@ -18,3 +18,5 @@ until that node ran, although it had been idle for longer than a segment interva
 that reached the archive in the last 21 s before all nodes crashed can still be forgotten, and effects then wait for one replica of that partition.
 
 **Test.** `TestRestartOfAllNodesKeepsThePositionOfAPartitionWithoutReplicas` in `internal/protocol/node`
+
+**Open part.** `TestCrashOfAllNodesKeepsARecentPositionOfAPartitionWithoutReplicas`, in the same package, is the expected failure for such a recent position.

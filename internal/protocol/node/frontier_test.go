@@ -163,15 +163,7 @@ func TestRestartOfAllNodesKeepsThePositionOfAPartitionWithoutReplicas(t *testing
 			}
 		}
 		c.scheduler.RunFor(map[bool]time.Duration{true: 100 * time.Millisecond, false: 20 * time.Second}[isGraceful])
-		for _, m := range c.machines[1:] {
-			m.killProcess()
-		}
-		for _, id := range []int{1, 2, 3, 5} {
-			c.machines[id].startProcess()
-		}
-		c.scheduler.RunFor(10 * time.Second)
-		c.machines[1].requireSuccess(c.newCommand())
-		c.scheduler.RunFor(10 * time.Second)
+		c.submitAfterRestartWithoutNode4()
 		require.Zero(t, c.countLaggingLeaders(), "graceful: %t", isGraceful)
 	}
 }
@@ -241,4 +233,16 @@ func TestSegmentsFollowTheLoadOfTheCluster(t *testing.T) {
 	homes = append(slices.Repeat(busyHomes, 20), homes[idleIndex])
 	c.runCommandsAt(4000, homes, 5*time.Second)
 	require.Less(t, c.runCommandsAt(4000, homes, 7*time.Second), 5*time.Second)
+}
+
+func (c *archivedCluster) submitAfterRestartWithoutNode4() {
+	for _, m := range c.machines[1:] {
+		m.killProcess()
+	}
+	for _, id := range []int{1, 2, 3, 5} {
+		c.machines[id].startProcess()
+	}
+	c.scheduler.RunFor(10 * time.Second)
+	c.machines[1].requireSuccess(c.newCommand())
+	c.scheduler.RunFor(10 * time.Second)
 }

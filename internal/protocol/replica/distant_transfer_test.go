@@ -1,0 +1,43 @@
+package replica
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nivara-health/quorate/internal/contract/group"
+	"github.com/nivara-health/quorate/internal/contract/loop"
+	"github.com/nivara-health/quorate/internal/verify/knownbug"
+)
+
+// The links have no limit of bandwidth, so only the window of chunks slows the transfer.
+func TestDistantReplicaCatchesUpUnderLoad(t *testing.T) {
+	const timeout = 30 * time.Second
+	checkWithRoundTrip := func(roundTrip time.Duration) error {
+		c := startCluster(t, 5)
+		receiver := c.machines[4]
+		c.RunFor(10 * time.Second)
+		c.getDelay = func(from, to group.NodeID) time.Duration {
+			if from == receiver.id || to == receiver.id {
+				return roundTrip / 2
+			}
+			return time.Millisecond
+		}
+		receiver.replaceDisk(nil)
+		receiver.startProcess()
+		for _, m := range c.machines {
+			m.replica.snapshotConfig.MaxRetainedBytes = 32 << 10
+			m.replica.snapshotConfig.ChunkBytes = proposalBytes
+		}
+		loop.PostEvery(c.getLeader().replica.config.ApplyLoop, 5*time.Millisecond, c.getLeader().application.generateLoad)
+		lastIndex := c.history.lastIndex
+		if !c.RunUntil(timeout, func() bool { return receiver.application.applied.Index >= lastIndex }) {
+			return fmt.Errorf("at a round trip of %v, the replica has installed no snapshot after %v", roundTrip, timeout)
+		}
+		return nil
+	}
+	require.NoError(t, checkWithRoundTrip(20*time.Millisecond))
+	knownbug.ExpectFailure(t, "distant_replica_never_catches_up", func() error { return checkWithRoundTrip(300 * time.Millisecond) })
+}
