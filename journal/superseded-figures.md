@@ -139,3 +139,34 @@ Higher rates, for 60 s each with `--provider-skew 0.5`:
 | 50,000 | 12 | 44 | 87 | 13,000 |
 | 100,000 | 19 | 67 | 142 | 19,000 |
 | 250,000 | 36 | 469 | 1,892 | 1.1 million |
+
+## Comparisons of commits
+
+[One machine](../docs/performance.md#one-machine), where "Quorate" is `b063bac7`. The builds ran alternately, and the host took 4%, 4% and 26% of the CPU time from the three rounds.
+
+| Flags | System | CPU a claim, µs | p50, ms | Single p99 | Cross p99 |
+|---|---|---|---|---|---|
+| `--rate 20000 --payouts bulk` | Quorate | 372; 314; 480 | 25; 12; 11,000 | 721; 57; 36,000 | 1,001; 103; 37,000 |
+| | Release `9722a29` | 463; 468; timeout | 51; 22 | 1,800; 5,906 | 2,290; 6,443 |
+| `--rate 10000 --payouts bulk --partitions 64` | Quorate | 689; 562; 665 | 22; 14; 463 | 144; 50; 3,441 | 270; 88; 4,231 |
+| | Release `9722a29` | 861; 833; 743 | 28; 15; 614 | 163; 156; 37,000 | 403; 370; 15,000 |
+| `--rate 20000` | Quorate | 353; 375; 466 | 15; 54; 12,000 | 31; 425; 29,000 | 51; 610; 29,000 |
+| | Release `9722a29` | 469; 479; 611 | 28; 321; 15,000 | 105; 34,000; 89,000 | 243; 35,000; 90,000 |
+| `--rate 5000 --duration 15s` | Quorate | 645; 727; 858 | 7; 8; 56 | 13; 16; 137 | 20; 27; 235 |
+| | The first version, `65dad41` | 1,737; 1,760; 1,237 | 3; 5; 112 | 16; 26; 514 | 39; 61; 920 |
+
+[Fifteen machines](../docs/performance.md#fifteen-machines-in-three-regions). Each run had other machines, on overcommitted hosts, so the differences are not those of the commits. Times are in ms, and each p99 is single, then cross.
+
+| | `96d24372` | `b4ce5358`† | `e02ad74c` |
+|---|---|---|---|
+| Cores of a node lost to the host | 0.3 to 2.9 | 0.1 to 1.5 | 0.2 to 4.4 |
+| The floor's p99, before and after | 64-85, 112-135 | 42-61, 77-94 | 127-152, 205-240 |
+| Normal: single p50; p99 | 52; 197, 257 | 40; 78, 132 | 65; 663, 762 |
+| Without a: p99; longest gap | 263, 435; 954 | 216, 339; 1,291 | 1,680, 1,608; 922 |
+| a returns: p99; longest gap | 591, 657; 576 | 189, 292; 318 | 641, 716; 265 |
+| A leading node is killed and wiped: p99; rebuilt in | 168, 294; 22 s | 107, 207; 18 s | 541, 688; 38 s |
+| Rolling restart: p99; longest gap; duration | 118, 221; 270; 96 s | 90, 171; 167; 86 s | 185, 295; 304; 112 s |
+| Restore of all nodes: history rolled forward; duration until ready | 143 s; 164 s | | 23 s; 107 s |
+| Payment hold after it | 150 s, under load for 40 s | | 86 s |
+
+† With an experimental window of entries in flight, which was not kept.
