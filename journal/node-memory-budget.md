@@ -32,9 +32,12 @@ and the deletion of 780 MB of rows. Of three nodes, one was killed first. The me
 | Cluster | Part 1 only | Both parts |
 |---|---|---|
 | Three nodes, 64 partitions | 1,817 and 2,500 | 1,614 and 1,861 |
-| The same, after reads of 720 MB of rows | | Missed: 2,093 and 2,359 |
+| The same, after reads of 720 MB of rows | | Missed: 2,169 and 2,263 |
 | One node, 256 partitions, after reads of 720 MB of rows | | 1,941 |
 | One node, 1,024 partitions | | Missed: a live heap of 2.3 GB before the loads began |
+
+That miss is of the final code. Entries that kept 16 MiB of replayed results gave up to 2,384, and 2 MiB gave 1,998 and 2,064 once. The other rows precede that change.
+Rows still had 1,087 MB at the peak, so the cache shrinks too slowly. The likely causes are untested: a group evicts nothing while its checkpoint waits, and each referenced row survives one eviction.
 
 The run of 1,024 partitions preceded the bound on writes of segments, which had 380 MB of that heap. A leader also keeps about 530 bytes for each other partition, which is 530 MB if one node leads them all.
 
@@ -42,6 +45,7 @@ The first guess for the burst, that waiting groups keep their rows, was only hal
 
 ## Still open
 
+- The peak with a full row cache, above.
 - [Segments that wait for the archive](bugs/segments_wait_in_memory.md).
 - Admission counts requests, not what they will write. The node with 256 partitions accepted the whole burst, and was still writing it after 100 s, at 150 MB a second. It refused other commands meanwhile.
 - A checkpoint still reads up to 256 MiB of deleted ranges on the shared commit loop. That costs time and, beyond it, the state hash, but no memory.
