@@ -153,9 +153,9 @@ func verifyUpgradeUnderLoad(t *testing.T, source release) {
 	defer cancelRefusal()
 	output, err := exec.CommandContext(refusalContext, released, "node", "--config", filepath.Join(directory, "n1.json")).CombinedOutput()
 	require.Error(t, err)
-	expectedRefusal := "the data directory has format version 2, but this binary supports only version 1"
+	expectedRefusal := "the data directory has format version 3, but this binary supports only version 1"
 	if source == fourthRelease {
-		expectedRefusal = "the protocol version is 5, but this build implements 1-4"
+		expectedRefusal = "the data directory has format version 3, but this binary supports only versions up to 2"
 	}
 	require.Contains(t, string(output), expectedRefusal)
 }

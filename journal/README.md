@@ -174,6 +174,7 @@ the [manual](../README.md#documentation) describes the present. "Reverted" marks
 
 ## Measurements
 
+- [protocol-5-cost](protocol-5-cost.md): What the fixes of protocol 5 cost the main job
 - [where-the-time-goes](where-the-time-goes.md): A command's time at full size, by phase and by machine, and why the slowest were slowest
 - [baseline](baseline.md): The commit against which later versions are measured
 - [load-generator](load-generator.md): Load generator and verifier
