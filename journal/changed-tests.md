@@ -889,3 +889,11 @@ A model that wrote none of these changes read them, and ran the added checks.
 | The coordinator's fake answers requests for positions, and applies a scan's start | Narrower: a partition could refuse only a page at a cut. | A new test refuses a position, and a page without a cut |
 
 No changed line of `guarantees.md` promises less than that of `3cee434d`. One promised too much: it called every strong read linearizable, although a scan may show only the later of two unrelated commands. It has that condition now.
+
+## Protocol 5: payment matching
+
+A model that did not write this change read it.
+
+| Change | Verdict |
+|---|---|
+| `TestGatewayThatIsAddedAfterAReconciliationDoesNotInheritIt` runs at protocols 4 and 5, and at 5 expects no inherited hold after the release | As strict. Protocol 4 keeps every assertion, and so still covers `end-reconciliation`. At 5 the inverted one is [the fix](bugs/added_gateway_stops_payouts.md), and is now preceded by a check that the hold existed. A configured gateway that was not released must still keep its hold. The config changes before the release because the release now logs it. Nothing checked that a restored cluster's release names no gateways; `TestRestoredClusterDoesNotKnowTheGatewaysOfItsLostHistory` now does. |

@@ -18,7 +18,7 @@ The options below were rejected by reasoning. None was built.
 | Which side stays in memory | The finished keys, 12 bytes each | The listing: it needs each body or its digest, and can be read only after the wait |
 | Progress across leaders | Segments in the log, and for a minute in the deposed node's memory | An owner with a lease: it survives a move, but not the kill that usually causes one. Only the cursor: a key that is listed before and after the change would not show as paid twice. |
 | The period's end | The first leader's present plus the settling time, stored | The hold's own end: it needs no entry, but lists less than before |
-| Returns between pages | Read the previous page again, and require an overlap | Accept a lower count: with an offset as cursor, a return shifts one unread payment onto a page that was read, and the counts still agree. Demand a snapshot: no bank has to offer one today. |
+| Returns between pages | Read the previous two pages again, require an overlap, and count the keys that have left them | Accept a lower count: with an offset as cursor, a return shifts one unread payment onto a page that was read, and the counts still agree. Demand a snapshot: no bank has to offer one today. |
 | Where the scan of intents ends | When the listed keys are found, and at the first page's last sequence | At the cold start's sequence: it reads a backlog from before the loss |
 | A key without an intent or a finished key | Read all rows once | Take it for lost: a bank whose clock is ahead lists older payments, which would be booked twice. An index by key: a random write for each payment, and absent from existing data. |
 | Parallel pages | None | Slices of the period: a gateway may widen each, and the overlaps would look like repeats |
@@ -42,10 +42,11 @@ The hold was not timed on a cluster at 50,000 commands a second. Its least time 
 ## What changed in strictness
 
 - A repeated key is now found anywhere among 8 million, and was found only within a batch of 500,000.
-- While payments are returned, the count of all pages is checked within the number of those returns, instead of exactly.
-- A fetched listing no longer compares the body of a pending intent whose key has already had a result. The history has that payment.
+- While payments are returned, the count of all pages is exact only if the cursor is an offset. Otherwise it is checked within the number of those returns ([`return_excuses_omitted_payment`](bugs/return_excuses_omitted_payment.md)).
+- A fetched listing no longer compares the body of a pending intent whose key has already had a result. The history has that payment. A second reader found no such intent: a key is emitted once in a history, a review is no result, and `resend` is refused after an acceptance.
 
 ## Wrong guesses
 
+- Reading one page again assumes that a page's count and its payments are one snapshot ([`return_inside_page_hides_lost_payment`](bugs/return_inside_page_hides_lost_payment.md)).
 - Applying the keys of a stored row scan as soon as they are loaded would hide a resubmitted intent with another body: the first scan of intents would end without it.
 - A manual hold alone does not repair a period that is too short ([`hold_precedes_lost_time`](bugs/hold_precedes_lost_time.md)).

@@ -1783,13 +1783,16 @@ type ListingPosition struct {
 	FirstTotalCount uint64 `protobuf:"varint,3,opt,name=first_total_count,json=firstTotalCount,proto3" json:"first_total_count,omitempty"`
 	LastTotalCount  uint64 `protobuf:"varint,4,opt,name=last_total_count,json=lastTotalCount,proto3" json:"last_total_count,omitempty"`
 	// The earliest start that a page has stated.
-	SinceUnixNanos int64 `protobuf:"varint,5,opt,name=since_unix_nanos,json=sinceUnixNanos,proto3" json:"since_unix_nanos,omitempty"`
-	// The last page's own cursor, its next_cursor, and the concatenated FinishedKey of its payments.
-	LastCursor    string `protobuf:"bytes,6,opt,name=last_cursor,json=lastCursor,proto3" json:"last_cursor,omitempty"`
-	NextCursor    string `protobuf:"bytes,7,opt,name=next_cursor,json=nextCursor,proto3" json:"next_cursor,omitempty"`
-	LastKeys      []byte `protobuf:"bytes,8,opt,name=last_keys,json=lastKeys,proto3" json:"last_keys,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SinceUnixNanos int64  `protobuf:"varint,5,opt,name=since_unix_nanos,json=sinceUnixNanos,proto3" json:"since_unix_nanos,omitempty"`
+	NextCursor     string `protobuf:"bytes,7,opt,name=next_cursor,json=nextCursor,proto3" json:"next_cursor,omitempty"`
+	// The last two pages at most, which are read again after a fall of payment_count.
+	RecentPages []*ListingPage `protobuf:"bytes,9,rep,name=recent_pages,json=recentPages,proto3" json:"recent_pages,omitempty"`
+	// The concatenated FinishedKey of the payments that were read, and that a repeated page has yet to list.
+	ExpectedKeys []byte `protobuf:"bytes,10,opt,name=expected_keys,json=expectedKeys,proto3" json:"expected_keys,omitempty"`
+	// The keys that have left the start of a repeated page. Each proves a return of a payment that was read.
+	MissingKeyCount uint64 `protobuf:"varint,11,opt,name=missing_key_count,json=missingKeyCount,proto3" json:"missing_key_count,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ListingPosition) Reset() {
@@ -1857,13 +1860,6 @@ func (x *ListingPosition) GetSinceUnixNanos() int64 {
 	return 0
 }
 
-func (x *ListingPosition) GetLastCursor() string {
-	if x != nil {
-		return x.LastCursor
-	}
-	return ""
-}
-
 func (x *ListingPosition) GetNextCursor() string {
 	if x != nil {
 		return x.NextCursor
@@ -1871,9 +1867,76 @@ func (x *ListingPosition) GetNextCursor() string {
 	return ""
 }
 
-func (x *ListingPosition) GetLastKeys() []byte {
+func (x *ListingPosition) GetRecentPages() []*ListingPage {
 	if x != nil {
-		return x.LastKeys
+		return x.RecentPages
+	}
+	return nil
+}
+
+func (x *ListingPosition) GetExpectedKeys() []byte {
+	if x != nil {
+		return x.ExpectedKeys
+	}
+	return nil
+}
+
+func (x *ListingPosition) GetMissingKeyCount() uint64 {
+	if x != nil {
+		return x.MissingKeyCount
+	}
+	return 0
+}
+
+type ListingPage struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Cursor string                 `protobuf:"bytes,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// The concatenated FinishedKey of its payments.
+	Keys          []byte `protobuf:"bytes,2,opt,name=keys,proto3" json:"keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListingPage) Reset() {
+	*x = ListingPage{}
+	mi := &file_internal_contract_wire_matching_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListingPage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListingPage) ProtoMessage() {}
+
+func (x *ListingPage) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_contract_wire_matching_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListingPage.ProtoReflect.Descriptor instead.
+func (*ListingPage) Descriptor() ([]byte, []int) {
+	return file_internal_contract_wire_matching_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *ListingPage) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+func (x *ListingPage) GetKeys() []byte {
+	if x != nil {
+		return x.Keys
 	}
 	return nil
 }
@@ -1887,7 +1950,7 @@ type LostPaymentList struct {
 
 func (x *LostPaymentList) Reset() {
 	*x = LostPaymentList{}
-	mi := &file_internal_contract_wire_matching_proto_msgTypes[15]
+	mi := &file_internal_contract_wire_matching_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1899,7 +1962,7 @@ func (x *LostPaymentList) String() string {
 func (*LostPaymentList) ProtoMessage() {}
 
 func (x *LostPaymentList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_contract_wire_matching_proto_msgTypes[15]
+	mi := &file_internal_contract_wire_matching_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1912,7 +1975,7 @@ func (x *LostPaymentList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostPaymentList.ProtoReflect.Descriptor instead.
 func (*LostPaymentList) Descriptor() ([]byte, []int) {
-	return file_internal_contract_wire_matching_proto_rawDescGZIP(), []int{15}
+	return file_internal_contract_wire_matching_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *LostPaymentList) GetPayments() []*LostPayment {
@@ -1938,7 +2001,7 @@ type LostPaymentDelivery struct {
 
 func (x *LostPaymentDelivery) Reset() {
 	*x = LostPaymentDelivery{}
-	mi := &file_internal_contract_wire_matching_proto_msgTypes[16]
+	mi := &file_internal_contract_wire_matching_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1950,7 +2013,7 @@ func (x *LostPaymentDelivery) String() string {
 func (*LostPaymentDelivery) ProtoMessage() {}
 
 func (x *LostPaymentDelivery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_contract_wire_matching_proto_msgTypes[16]
+	mi := &file_internal_contract_wire_matching_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1963,7 +2026,7 @@ func (x *LostPaymentDelivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostPaymentDelivery.ProtoReflect.Descriptor instead.
 func (*LostPaymentDelivery) Descriptor() ([]byte, []int) {
-	return file_internal_contract_wire_matching_proto_rawDescGZIP(), []int{16}
+	return file_internal_contract_wire_matching_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *LostPaymentDelivery) GetKey() string {
@@ -2015,7 +2078,7 @@ type HeldIntentList struct {
 
 func (x *HeldIntentList) Reset() {
 	*x = HeldIntentList{}
-	mi := &file_internal_contract_wire_matching_proto_msgTypes[17]
+	mi := &file_internal_contract_wire_matching_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2027,7 +2090,7 @@ func (x *HeldIntentList) String() string {
 func (*HeldIntentList) ProtoMessage() {}
 
 func (x *HeldIntentList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_contract_wire_matching_proto_msgTypes[17]
+	mi := &file_internal_contract_wire_matching_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2040,7 +2103,7 @@ func (x *HeldIntentList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldIntentList.ProtoReflect.Descriptor instead.
 func (*HeldIntentList) Descriptor() ([]byte, []int) {
-	return file_internal_contract_wire_matching_proto_rawDescGZIP(), []int{17}
+	return file_internal_contract_wire_matching_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *HeldIntentList) GetEpoch() uint64 {
@@ -2082,7 +2145,7 @@ type HoldRelease struct {
 
 func (x *HoldRelease) Reset() {
 	*x = HoldRelease{}
-	mi := &file_internal_contract_wire_matching_proto_msgTypes[18]
+	mi := &file_internal_contract_wire_matching_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2094,7 +2157,7 @@ func (x *HoldRelease) String() string {
 func (*HoldRelease) ProtoMessage() {}
 
 func (x *HoldRelease) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_contract_wire_matching_proto_msgTypes[18]
+	mi := &file_internal_contract_wire_matching_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2107,7 +2170,7 @@ func (x *HoldRelease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldRelease.ProtoReflect.Descriptor instead.
 func (*HoldRelease) Descriptor() ([]byte, []int) {
-	return file_internal_contract_wire_matching_proto_rawDescGZIP(), []int{18}
+	return file_internal_contract_wire_matching_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *HoldRelease) GetEpoch() uint64 {
@@ -2157,7 +2220,7 @@ type LostPaymentAcknowledgement struct {
 
 func (x *LostPaymentAcknowledgement) Reset() {
 	*x = LostPaymentAcknowledgement{}
-	mi := &file_internal_contract_wire_matching_proto_msgTypes[19]
+	mi := &file_internal_contract_wire_matching_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2169,7 +2232,7 @@ func (x *LostPaymentAcknowledgement) String() string {
 func (*LostPaymentAcknowledgement) ProtoMessage() {}
 
 func (x *LostPaymentAcknowledgement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_contract_wire_matching_proto_msgTypes[19]
+	mi := &file_internal_contract_wire_matching_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2182,7 +2245,7 @@ func (x *LostPaymentAcknowledgement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostPaymentAcknowledgement.ProtoReflect.Descriptor instead.
 func (*LostPaymentAcknowledgement) Descriptor() ([]byte, []int) {
-	return file_internal_contract_wire_matching_proto_rawDescGZIP(), []int{19}
+	return file_internal_contract_wire_matching_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *LostPaymentAcknowledgement) GetKeys() []string {
@@ -2221,7 +2284,7 @@ type MatchingScan struct {
 
 func (x *MatchingScan) Reset() {
 	*x = MatchingScan{}
-	mi := &file_internal_contract_wire_matching_proto_msgTypes[20]
+	mi := &file_internal_contract_wire_matching_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2233,7 +2296,7 @@ func (x *MatchingScan) String() string {
 func (*MatchingScan) ProtoMessage() {}
 
 func (x *MatchingScan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_contract_wire_matching_proto_msgTypes[20]
+	mi := &file_internal_contract_wire_matching_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2246,7 +2309,7 @@ func (x *MatchingScan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MatchingScan.ProtoReflect.Descriptor instead.
 func (*MatchingScan) Descriptor() ([]byte, []int) {
-	return file_internal_contract_wire_matching_proto_rawDescGZIP(), []int{20}
+	return file_internal_contract_wire_matching_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *MatchingScan) GetKind() MatchingScanKind {
@@ -2304,7 +2367,7 @@ type MatchingPage struct {
 
 func (x *MatchingPage) Reset() {
 	*x = MatchingPage{}
-	mi := &file_internal_contract_wire_matching_proto_msgTypes[21]
+	mi := &file_internal_contract_wire_matching_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2316,7 +2379,7 @@ func (x *MatchingPage) String() string {
 func (*MatchingPage) ProtoMessage() {}
 
 func (x *MatchingPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_contract_wire_matching_proto_msgTypes[21]
+	mi := &file_internal_contract_wire_matching_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2329,7 +2392,7 @@ func (x *MatchingPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MatchingPage.ProtoReflect.Descriptor instead.
 func (*MatchingPage) Descriptor() ([]byte, []int) {
-	return file_internal_contract_wire_matching_proto_rawDescGZIP(), []int{21}
+	return file_internal_contract_wire_matching_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *MatchingPage) GetNextCursor() []byte {
@@ -2403,7 +2466,7 @@ type ScannedIntent struct {
 
 func (x *ScannedIntent) Reset() {
 	*x = ScannedIntent{}
-	mi := &file_internal_contract_wire_matching_proto_msgTypes[22]
+	mi := &file_internal_contract_wire_matching_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2415,7 +2478,7 @@ func (x *ScannedIntent) String() string {
 func (*ScannedIntent) ProtoMessage() {}
 
 func (x *ScannedIntent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_contract_wire_matching_proto_msgTypes[22]
+	mi := &file_internal_contract_wire_matching_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2428,7 +2491,7 @@ func (x *ScannedIntent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScannedIntent.ProtoReflect.Descriptor instead.
 func (*ScannedIntent) Descriptor() ([]byte, []int) {
-	return file_internal_contract_wire_matching_proto_rawDescGZIP(), []int{22}
+	return file_internal_contract_wire_matching_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ScannedIntent) GetSequence() uint64 {
@@ -2600,7 +2663,7 @@ const file_internal_contract_wire_matching_proto_rawDesc = "" +
 	"\x06epochs\x18\x01 \x03(\x04R\x06epochs\x12(\n" +
 	"\x10since_unix_nanos\x18\x02 \x01(\x03R\x0esinceUnixNanos\x12(\n" +
 	"\x10until_unix_nanos\x18\x03 \x01(\x03R\x0euntilUnixNanos\x12\x1b\n" +
-	"\tkey_scope\x18\x04 \x01(\x04R\bkeyScope\"\xae\x02\n" +
+	"\tkey_scope\x18\x04 \x01(\x04R\bkeyScope\"\x89\x03\n" +
 	"\x0fListingPosition\x12\x1d\n" +
 	"\n" +
 	"page_count\x18\x01 \x01(\x04R\tpageCount\x12\x1d\n" +
@@ -2609,11 +2672,15 @@ const file_internal_contract_wire_matching_proto_rawDesc = "" +
 	"\x11first_total_count\x18\x03 \x01(\x04R\x0ffirstTotalCount\x12(\n" +
 	"\x10last_total_count\x18\x04 \x01(\x04R\x0elastTotalCount\x12(\n" +
 	"\x10since_unix_nanos\x18\x05 \x01(\x03R\x0esinceUnixNanos\x12\x1f\n" +
-	"\vlast_cursor\x18\x06 \x01(\tR\n" +
-	"lastCursor\x12\x1f\n" +
 	"\vnext_cursor\x18\a \x01(\tR\n" +
-	"nextCursor\x12\x1b\n" +
-	"\tlast_keys\x18\b \x01(\fR\blastKeys\"F\n" +
+	"nextCursor\x12:\n" +
+	"\frecent_pages\x18\t \x03(\v2\x17.quorate.v1.ListingPageR\vrecentPages\x12#\n" +
+	"\rexpected_keys\x18\n" +
+	" \x01(\fR\fexpectedKeys\x12*\n" +
+	"\x11missing_key_count\x18\v \x01(\x04R\x0fmissingKeyCountJ\x04\b\x06\x10\aJ\x04\b\b\x10\t\"9\n" +
+	"\vListingPage\x12\x16\n" +
+	"\x06cursor\x18\x01 \x01(\tR\x06cursor\x12\x12\n" +
+	"\x04keys\x18\x02 \x01(\fR\x04keys\"F\n" +
 	"\x0fLostPaymentList\x123\n" +
 	"\bpayments\x18\x01 \x03(\v2\x17.quorate.v1.LostPaymentR\bpayments\"\xa1\x01\n" +
 	"\x13LostPaymentDelivery\x12\x10\n" +
@@ -2704,7 +2771,7 @@ func file_internal_contract_wire_matching_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_contract_wire_matching_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_internal_contract_wire_matching_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_internal_contract_wire_matching_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_internal_contract_wire_matching_proto_goTypes = []any{
 	(ManualHoldStage)(0),               // 0: quorate.v1.ManualHoldStage
 	(LostPaymentState)(0),              // 1: quorate.v1.LostPaymentState
@@ -2726,14 +2793,15 @@ var file_internal_contract_wire_matching_proto_goTypes = []any{
 	(*RowScanProgress)(nil),            // 17: quorate.v1.RowScanProgress
 	(*ListingHeader)(nil),              // 18: quorate.v1.ListingHeader
 	(*ListingPosition)(nil),            // 19: quorate.v1.ListingPosition
-	(*LostPaymentList)(nil),            // 20: quorate.v1.LostPaymentList
-	(*LostPaymentDelivery)(nil),        // 21: quorate.v1.LostPaymentDelivery
-	(*HeldIntentList)(nil),             // 22: quorate.v1.HeldIntentList
-	(*HoldRelease)(nil),                // 23: quorate.v1.HoldRelease
-	(*LostPaymentAcknowledgement)(nil), // 24: quorate.v1.LostPaymentAcknowledgement
-	(*MatchingScan)(nil),               // 25: quorate.v1.MatchingScan
-	(*MatchingPage)(nil),               // 26: quorate.v1.MatchingPage
-	(*ScannedIntent)(nil),              // 27: quorate.v1.ScannedIntent
+	(*ListingPage)(nil),                // 20: quorate.v1.ListingPage
+	(*LostPaymentList)(nil),            // 21: quorate.v1.LostPaymentList
+	(*LostPaymentDelivery)(nil),        // 22: quorate.v1.LostPaymentDelivery
+	(*HeldIntentList)(nil),             // 23: quorate.v1.HeldIntentList
+	(*HoldRelease)(nil),                // 24: quorate.v1.HoldRelease
+	(*LostPaymentAcknowledgement)(nil), // 25: quorate.v1.LostPaymentAcknowledgement
+	(*MatchingScan)(nil),               // 26: quorate.v1.MatchingScan
+	(*MatchingPage)(nil),               // 27: quorate.v1.MatchingPage
+	(*ScannedIntent)(nil),              // 28: quorate.v1.ScannedIntent
 }
 var file_internal_contract_wire_matching_proto_depIdxs = []int32{
 	14, // 0: quorate.v1.MatchingState.marks:type_name -> quorate.v1.IntentMarkState
@@ -2747,12 +2815,12 @@ var file_internal_contract_wire_matching_proto_depIdxs = []int32{
 	12, // 8: quorate.v1.IntentMarkList.marks:type_name -> quorate.v1.IntentMark
 	11, // 9: quorate.v1.IntentMarkList.subjects:type_name -> quorate.v1.PaymentSubject
 	11, // 10: quorate.v1.IntentMarkState.subjects:type_name -> quorate.v1.PaymentSubject
-	20, // 11: quorate.v1.MatchingStep.record:type_name -> quorate.v1.LostPaymentList
-	21, // 12: quorate.v1.MatchingStep.deliver:type_name -> quorate.v1.LostPaymentDelivery
-	22, // 13: quorate.v1.MatchingStep.decline:type_name -> quorate.v1.HeldIntentList
-	23, // 14: quorate.v1.MatchingStep.release:type_name -> quorate.v1.HoldRelease
-	24, // 15: quorate.v1.MatchingStep.acknowledge:type_name -> quorate.v1.LostPaymentAcknowledgement
-	20, // 16: quorate.v1.MatchingStep.reopen:type_name -> quorate.v1.LostPaymentList
+	21, // 11: quorate.v1.MatchingStep.record:type_name -> quorate.v1.LostPaymentList
+	22, // 12: quorate.v1.MatchingStep.deliver:type_name -> quorate.v1.LostPaymentDelivery
+	23, // 13: quorate.v1.MatchingStep.decline:type_name -> quorate.v1.HeldIntentList
+	24, // 14: quorate.v1.MatchingStep.release:type_name -> quorate.v1.HoldRelease
+	25, // 15: quorate.v1.MatchingStep.acknowledge:type_name -> quorate.v1.LostPaymentAcknowledgement
+	21, // 16: quorate.v1.MatchingStep.reopen:type_name -> quorate.v1.LostPaymentList
 	13, // 17: quorate.v1.MatchingStep.mark:type_name -> quorate.v1.IntentMarkList
 	7,  // 18: quorate.v1.MatchingStep.change_manual_hold:type_name -> quorate.v1.ManualHoldChange
 	16, // 19: quorate.v1.MatchingStep.save_listing:type_name -> quorate.v1.ListingSegment
@@ -2760,17 +2828,18 @@ var file_internal_contract_wire_matching_proto_depIdxs = []int32{
 	9,  // 21: quorate.v1.ListingSegment.payments:type_name -> quorate.v1.LostPayment
 	19, // 22: quorate.v1.ListingSegment.position:type_name -> quorate.v1.ListingPosition
 	17, // 23: quorate.v1.ListingSegment.row_scan:type_name -> quorate.v1.RowScanProgress
-	9,  // 24: quorate.v1.LostPaymentList.payments:type_name -> quorate.v1.LostPayment
-	27, // 25: quorate.v1.HeldIntentList.intents:type_name -> quorate.v1.ScannedIntent
-	4,  // 26: quorate.v1.MatchingScan.kind:type_name -> quorate.v1.MatchingScanKind
-	27, // 27: quorate.v1.MatchingPage.intents:type_name -> quorate.v1.ScannedIntent
-	9,  // 28: quorate.v1.MatchingPage.lost_payments:type_name -> quorate.v1.LostPayment
-	16, // 29: quorate.v1.MatchingPage.listing_segments:type_name -> quorate.v1.ListingSegment
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	20, // 24: quorate.v1.ListingPosition.recent_pages:type_name -> quorate.v1.ListingPage
+	9,  // 25: quorate.v1.LostPaymentList.payments:type_name -> quorate.v1.LostPayment
+	28, // 26: quorate.v1.HeldIntentList.intents:type_name -> quorate.v1.ScannedIntent
+	4,  // 27: quorate.v1.MatchingScan.kind:type_name -> quorate.v1.MatchingScanKind
+	28, // 28: quorate.v1.MatchingPage.intents:type_name -> quorate.v1.ScannedIntent
+	9,  // 29: quorate.v1.MatchingPage.lost_payments:type_name -> quorate.v1.LostPayment
+	16, // 30: quorate.v1.MatchingPage.listing_segments:type_name -> quorate.v1.ListingSegment
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_internal_contract_wire_matching_proto_init() }
@@ -2797,7 +2866,7 @@ func file_internal_contract_wire_matching_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_contract_wire_matching_proto_rawDesc), len(file_internal_contract_wire_matching_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

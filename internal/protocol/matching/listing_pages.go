@@ -1,7 +1,8 @@
 package matching
 
 // A listing is no snapshot: a payment that is returned leaves it, and if the gateway's cursor is an offset, the next page then
-// omits another one. So after a fall of payment_count the last page is read again, and must overlap its earlier reading.
+// omits another one. That page may still have the earlier payment_count, if the gateway counts before it selects. So after a
+// fall of payment_count the last two pages are read again, and the first one must overlap its earlier reading.
 
 import (
 	"cmp"
@@ -27,6 +28,8 @@ const (
 	maxRetryAfter = 5 * time.Minute
 	// A cursor may have expired, so the listing is discarded after this many refusals, or failures, of one page.
 	maxPageRefusalCount, maxPageFailureCount = 3, 20
+	// maxRecentPageCount pages are read again after a fall of payment_count.
+	maxRecentPageCount = 2
 )
 
 // pager paces the calls of a listing.
@@ -37,7 +40,7 @@ type pager struct {
 	// The counts and lastErr describe the calls since the last page.
 	failureCount, refusalCount int
 	lastErr                    error
-	// repeatedPageTotal is the lower payment_count for which the last page must be read again, or nil.
+	// repeatedPageTotal is the lower payment_count for which the recent pages must be read again, or nil.
 	repeatedPageTotal *uint64
 }
 
@@ -79,7 +82,7 @@ func (r *listingReader) fetchPage(done func(error)) {
 	r.pager.nextCallTime = now + max(rateDivisor*time.Second/time.Duration(max(r.gateway.RequestsPerSecond, 1)), r.pager.throttledInterval)
 	requested, timeout, cursor := r.comparison.period, time.Duration(r.gateway.RequestTimeout), r.position.NextCursor
 	if r.pager.repeatedPageTotal != nil {
-		cursor = r.position.LastCursor
+		cursor = r.position.RecentPages[0].Cursor
 	}
 	query := url.Values{"since": {formatTime(requested.sinceUnixNanos)}, "until": {formatTime(requested.untilUnixNanos)}}
 	if cursor != "" {
@@ -112,50 +115,102 @@ func (r *listingReader) receivePage(cursor string, reply *executor.Reply) error 
 
 // addPage discards the listing if page does not fit the earlier ones.
 func (r *listingReader) addPage(cursor string, page *Statement) error {
-	position, payments, total := r.position, page.Payments, uint64(max(*page.PaymentCount, 0))
+	position, total := r.position, uint64(max(*page.PaymentCount, 0))
 	if position.PageCount == 0 {
 		position.FirstTotalCount, position.LastTotalCount = total, total
 	}
-	var err error
-	switch previousTotal := *cmp.Or(r.pager.repeatedPageTotal, &position.LastTotalCount); {
+	previousTotal := *cmp.Or(r.pager.repeatedPageTotal, &position.LastTotalCount)
+	switch {
 	case total > previousTotal:
-		err = fmt.Errorf("payment_count has risen from %d to %d between pages", previousTotal, total)
+		return r.discardListing(fmt.Errorf("payment_count has risen from %d to %d between pages", previousTotal, total))
 	case r.pager.repeatedPageTotal != nil:
-		payments, err = r.omitRepeatedPayments(payments)
+		if err := rewindPosition(position, page.Payments); err != nil {
+			return r.discardListing(err)
+		}
 	case total < previousTotal:
 		r.pager.repeatedPageTotal = &total
 		return nil
 	}
+	payments := omitExpectedPayments(position, page.Payments)
 	position.ReadCount += uint64(len(payments))
-	// The count exceeds the last page's by the payments that were returned after their own page.
-	returnedCount := min(position.FirstTotalCount-min(total, position.FirstTotalCount), position.ReadCount-min(total, position.ReadCount))
-	if err = cmp.Or(err, page.checkCount(int(position.ReadCount-returnedCount))); err != nil {
+	if err := page.checkCount(countUnreturnedPayments(position, total)); err != nil {
 		return r.discardListing(err)
 	}
 	for _, payment := range payments {
 		r.storage.addPayment(payment, r.addPayment(payment.Key, payment.Body))
 	}
-	position.PageCount, position.LastTotalCount, position.LastCursor, position.NextCursor = position.PageCount+1, total, cursor, page.NextCursor
-	position.SinceUnixNanos, position.LastKeys, r.pager.repeatedPageTotal = min(position.SinceUnixNanos, page.getSinceUnixNanos()), nil, nil
-	for index := 0; index < len(page.Payments) && page.NextCursor != ""; index++ {
-		key := makeShortKey(page.Payments[index].Key)
-		position.LastKeys = append(position.LastKeys, key[:]...)
-	}
+	// If the count has fallen again with a repeated page, that may have been after its selection, so the next page repeats it once more.
+	position.PageCount, position.LastTotalCount, position.NextCursor = position.PageCount+1, previousTotal, page.NextCursor
+	position.SinceUnixNanos, r.pager.repeatedPageTotal = min(position.SinceUnixNanos, page.getSinceUnixNanos()), nil
+	addRecentPage(position, cursor, page)
 	return nil
 }
 
-// omitRepeatedPayments takes the second reading of the last page, and returns the payments that the first one lacked.
-func (r *listingReader) omitRepeatedPayments(payments []Payment) ([]Payment, error) {
+func addRecentPage(position *wire.ListingPosition, cursor string, page *Statement) {
+	if page.NextCursor == "" {
+		position.RecentPages = nil
+		return
+	}
+	recent := &wire.ListingPage{Cursor: cursor}
+	for _, payment := range page.Payments {
+		key := makeShortKey(payment.Key)
+		recent.Keys = append(recent.Keys, key[:]...)
+	}
+	position.RecentPages = append(position.RecentPages[max(len(position.RecentPages)+1-maxRecentPageCount, 0):], recent)
+}
+
+// rewindPosition takes the payments of the first recent page as it is now, and expects the keys of the recent pages again.
+// It omits those that have shifted to an earlier page, since only a second payment can bring such a key back.
+func rewindPosition(position *wire.ListingPosition, payments []Payment) error {
+	first, shiftCount := position.RecentPages[0], 0
+	if first.Cursor != "" {
+		if shiftCount = -1; len(payments) > 0 {
+			shiftCount = slices.Index(slices.Collect(splitKeys(first.Keys)), makeShortKey(payments[0].Key))
+		}
+		if shiftCount < 0 {
+			return errors.New("payment_count has fallen, and the pages have shifted by more than their size")
+		}
+	}
+	first.Keys = first.Keys[shiftCount*len(wire.FinishedKey{}):]
+	for _, recent := range position.RecentPages {
+		position.ExpectedKeys = append(position.ExpectedKeys, recent.Keys...)
+	}
+	position.RecentPages, position.MissingKeyCount = nil, position.MissingKeyCount+uint64(shiftCount)
+	return nil
+}
+
+// omitExpectedPayments returns the payments that have not been read before, and removes the keys of the others from position.ExpectedKeys.
+func omitExpectedPayments(position *wire.ListingPosition, payments []Payment) (unread []Payment) {
+	if len(position.ExpectedKeys) == 0 {
+		return payments
+	}
 	countByKey := map[wire.FinishedKey]int{}
-	for key := range splitKeys(r.position.LastKeys) {
+	for key := range splitKeys(position.ExpectedKeys) {
 		countByKey[key]++
 	}
-	if r.position.LastCursor != "" && (len(payments) == 0 || countByKey[makeShortKey(payments[0].Key)] == 0) {
-		return nil, errors.New("payment_count has fallen, and the pages have shifted by more than their size")
+	for _, payment := range payments {
+		if key := makeShortKey(payment.Key); countByKey[key] > 0 {
+			countByKey[key]--
+		} else {
+			unread = append(unread, payment)
+		}
 	}
-	return slices.DeleteFunc(payments, func(payment Payment) bool {
-		key := makeShortKey(payment.Key)
-		countByKey[key]--
-		return countByKey[key] >= 0
-	}), nil
+	var remaining []byte
+	for key := range splitKeys(position.ExpectedKeys) {
+		if countByKey[key] > 0 {
+			countByKey[key]--
+			remaining = append(remaining, key[:]...)
+		}
+	}
+	position.ExpectedKeys = remaining
+	return unread
+}
+
+// countUnreturnedPayments returns the possible number of read payments that are still listed, and of several the nearest to total.
+// The returns among them are at most the fall of payment_count, and at least the keys that the repeated pages have lacked. If the
+// cursor is an offset, each such return shifts one key off a repeated page, so the last page's count is checked exactly.
+func countUnreturnedPayments(position *wire.ListingPosition, total uint64) int {
+	minReturnCount := int(position.MissingKeyCount) + len(position.ExpectedKeys)/len(wire.FinishedKey{})
+	readCount := int(position.ReadCount)
+	return readCount - min(max(readCount-int(total), minReturnCount), int(position.FirstTotalCount-total))
 }

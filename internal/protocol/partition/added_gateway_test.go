@@ -37,6 +37,8 @@ func TestGatewayThatIsAddedAfterAReconciliationDoesNotInheritIt(t *testing.T) {
 func TestRestoredClusterDoesNotKnowTheGatewaysOfItsLostHistory(t *testing.T) {
 	restored := &config.Cluster{IsRestored: true, Gateways: []config.Gateway{{Name: "bank"}}}
 	require.Empty(t, listKnownGateways(restored, &wire.EffectOperation{Action: wire.EffectAction_EFFECT_ACTION_END_RECONCILIATION}, version.Fifth))
+	release := &wire.MatchingStep{Step: &wire.MatchingStep_Release{Release: &wire.HoldRelease{}}}
+	require.Empty(t, listKnownGateways(restored, &wire.EffectOperation{Action: wire.EffectAction_EFFECT_ACTION_MATCH, Matching: release}, version.Fifth))
 	require.Equal(t, []string{"bank"}, listKnownGateways(restored, &wire.EffectOperation{Action: wire.EffectAction_EFFECT_ACTION_RESUME}, version.Fifth),
 		"a resume needs only the present ones")
 }

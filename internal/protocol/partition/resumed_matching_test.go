@@ -36,7 +36,9 @@ type pagedListing struct {
 	payments []matching.Payment
 	// interceptPage, if set, may answer in place of the listing.
 	interceptPage func(offset int) *executor.Reply
-	callTimes     []time.Duration
+	// alterPage, if set, may change a page that is about to be sent.
+	alterPage func(offset int, page map[string]any)
+	callTimes []time.Duration
 	// rowKeys, unless nil, replaces the keys of the partition's rows. Each takes a slow page.
 	rowKeys []string
 	// leaderIndex selects the matcher whose node leads the partition.
@@ -93,6 +95,9 @@ func (l *pagedListing) StartCall(call executor.Call, done func(executor.Reply)) 
 	page := map[string]any{"since": query.Get("since"), "until": query.Get("until"), "payment_count": len(l.payments), "payments": l.payments[min(offset, end):end]}
 	if end < len(l.payments) {
 		page["next_cursor"] = strconv.Itoa(end)
+	}
+	if l.alterPage != nil {
+		l.alterPage(offset, page)
 	}
 	body, err := json.Marshal(page)
 	l.Schedule(listingPageLatency, func() { done(executor.Reply{Status: http.StatusOK, Body: body, Err: err}) })

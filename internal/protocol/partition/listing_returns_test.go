@@ -1,0 +1,154 @@
+package partition
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nivara-health/quorate/internal/protocol/executor"
+	"github.com/nivara-health/quorate/internal/protocol/matching"
+	"github.com/nivara-health/quorate/internal/verify/knownbug"
+)
+
+var lostListedPayment = matching.Payment{Key: "lost", Body: []byte(`{}`)}
+
+// returnPayment removes the payment at index from the listing.
+func (l *pagedListing) returnPayment(index int) {
+	l.payments = slices.Delete(slices.Clone(l.payments), index, index+1)
+}
+
+// omitLostPaymentOnce makes the first page that has lostListedPayment lack it.
+func (l *pagedListing) omitLostPaymentOnce() {
+	l.alterPage = func(_ int, page map[string]any) {
+		payments := page["payments"].([]matching.Payment)
+		if index := slices.IndexFunc(payments, func(payment matching.Payment) bool { return payment.Key == lostListedPayment.Key }); index >= 0 {
+			page["payments"], l.alterPage = slices.Delete(slices.Clone(payments), index, index+1), nil
+		}
+	}
+}
+
+func TestReturnBetweenTheCountAndTheRowsOfAPageHidesNoLostPayment(t *testing.T) {
+	for _, pageIndex := range []int{1, 5, listingPageCount - 1} {
+		for _, changeCount := range []int{1, 40} {
+			l, hasReturned := newPagedListing(t), false
+			l.payments[pageIndex*listingPageSize] = lostListedPayment
+			l.interceptPage = func(offset int) *executor.Reply {
+				if l.alterPage = nil; offset == pageIndex*listingPageSize && !hasReturned {
+					hasReturned = true
+					l.returnPayment(0)
+					l.alterPage = func(_ int, page map[string]any) { page["payment_count"] = listedPaymentCount }
+				}
+				return nil
+			}
+			l.changeLeaders(changeCount)
+			l.leaderIndex--
+			l.RunFor(3 * time.Minute)
+			require.Equal(t, []string{lostListedPayment.Key}, l.listLostKeys(), "page %d, %d leaders", pageIndex, changeCount)
+		}
+	}
+}
+
+func TestReturnInsideARepeatedPageReportsNoRepeat(t *testing.T) {
+	for racingCallCount := 6; racingCallCount <= 9; racingCallCount++ {
+		l := newPagedListing(t)
+		l.interceptPage = func(int) *executor.Reply {
+			paymentCount := len(l.payments)
+			if l.alterPage = nil; len(l.callTimes) == racingCallCount {
+				l.alterPage = func(_ int, page map[string]any) { page["payment_count"] = paymentCount }
+			}
+			if len(l.callTimes) == 5 || len(l.callTimes) == racingCallCount {
+				l.returnPayment(0)
+			}
+			// These leave slack in the count.
+			for index := 0; len(l.callTimes) == 20 && index < 2*listingPageSize; index++ {
+				l.returnPayment(len(l.payments) - 1)
+			}
+			return nil
+		}
+		l.startNode(0)
+		l.RunFor(3 * time.Minute)
+		require.False(t, l.isHeld(), "return during call %d", racingCallCount)
+	}
+}
+
+func TestReturnDoesNotExcuseAPageThatLacksAPayment(t *testing.T) {
+	l := newPagedListing(t)
+	l.payments[10*listingPageSize+2] = lostListedPayment
+	l.omitLostPaymentOnce()
+	l.interceptPage = func(int) *executor.Reply {
+		if len(l.callTimes) == 5 {
+			l.returnPayment(0)
+		}
+		return nil
+	}
+	l.startNode(0)
+	l.RunFor(3 * time.Minute)
+	require.Equal(t, []string{lostListedPayment.Key}, l.listLostKeys())
+}
+
+func TestSuccessiveReturnsNeitherRepeatAPaymentNorRestartTheListing(t *testing.T) {
+	for _, firstCallCount := range []int{2, 6} {
+		for _, callInterval := range []int{1, 2, 3} {
+			l, returnCount := newPagedListing(t), 0
+			l.interceptPage = func(int) *executor.Reply {
+				if callCount := len(l.callTimes) - firstCallCount; callCount >= 0 && callCount%callInterval == 0 && returnCount < 2*listingPageSize {
+					// The first return shifts the pages, and the others leave slack in the count.
+					l.returnPayment(min(returnCount, 1) * len(l.payments) / 2)
+					returnCount++
+				}
+				return nil
+			}
+			firstPageCount := 0
+			l.alterPage = func(offset int, _ map[string]any) {
+				if offset == 0 {
+					firstPageCount++
+				}
+			}
+			l.startNode(0)
+			l.RunFor(3 * time.Minute)
+			require.False(t, l.isHeld(), "returns from call %d, at every %d calls", firstCallCount, callInterval)
+			require.True(t, firstCallCount == 2 || firstPageCount == 1, "the first page was read %d times", firstPageCount)
+		}
+	}
+}
+
+func TestRepeatOfAPaymentThatHasShiftedOffARepeatedPageIsFound(t *testing.T) {
+	l := newPagedListing(t)
+	repeated := l.payments[2*listingPageSize]
+	l.payments = append(l.payments, repeated)
+	l.interceptPage = func(int) *executor.Reply {
+		if len(l.callTimes) == 5 {
+			l.returnPayment(0)
+		}
+		return nil
+	}
+	l.startNode(0)
+	l.RunFor(3 * time.Minute)
+	require.Equal(t, []string{repeated.Key}, l.listLostKeys())
+}
+
+func TestKnownBugReturnExcusesAnOmittedPaymentUnlessPagesShift(t *testing.T) {
+	const returnCallCount = 5
+	l := newPagedListing(t)
+	l.payments[10*listingPageSize+2] = lostListedPayment
+	// A cursor stays valid as if it named a payment: the first one is returned, and keeps its offset.
+	l.alterPage = func(_ int, page map[string]any) {
+		if len(l.callTimes) >= returnCallCount {
+			page["payment_count"] = listedPaymentCount - 1
+		}
+		page["payments"] = slices.DeleteFunc(slices.Clone(page["payments"].([]matching.Payment)), func(payment matching.Payment) bool {
+			return payment.Key == lostListedPayment.Key || len(l.callTimes) >= returnCallCount && payment.Key == l.payments[0].Key
+		})
+	}
+	l.startNode(0)
+	l.RunFor(3 * time.Minute)
+	knownbug.ExpectFailure(t, "return_excuses_omitted_payment", func() error {
+		if !l.isHeld() {
+			return errors.New("the hold has ended, although the listing lacks a payment that it counts")
+		}
+		return nil
+	})
+}
