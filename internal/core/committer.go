@@ -6,6 +6,7 @@ import (
 	"github.com/nivara-health/quorate/internal/core/auditlog"
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/core/dedup"
+	"github.com/nivara-health/quorate/internal/core/expiry"
 	"github.com/nivara-health/quorate/internal/core/lineage"
 	"github.com/nivara-health/quorate/internal/core/outbox"
 	"github.com/nivara-health/quorate/internal/core/sendqueue"
@@ -21,6 +22,7 @@ type committer struct {
 	lineage   *lineage.Lineage
 	ledger    *auditlog.Ledger
 	dedup     *dedup.Table
+	floors    *expiry.Floors
 	outboxes  *outbox.Table
 	payments  *outbox.Payments
 	sends     *sendqueue.Queue
@@ -47,6 +49,7 @@ func (c *committer) applyChanges(outcome *corepb.Outcome, codeHash []byte, leafI
 			intent.CodeHash = codeHash
 		}
 		intent.KeyMask, c.entry.UnusedKeyMask = c.entry.UnusedKeyMask, 0
+		c.floors.LimitAwaitedTime(intent)
 		c.outboxes.RecordCause(intent, &c.entry.LastLeafCause)
 		c.outboxes.AddIntent(intent, intent.CodeHash, leafIndex)
 		if intent.IsTracked() {

@@ -68,7 +68,7 @@ func newMachine(config Config) *Machine {
 	m.jobs.Init(base, jobs.Config{Modules: &m.modules, Holds: &m.holds, Channels: &m.channels, Sends: &m.sends, Indexes: &m.indexes})
 	m.committer = committer{
 		partition: config.Partition, store: &m.store, entry: &m.entry, lineage: &m.lineage, ledger: &m.ledger,
-		dedup: &m.dedup, outboxes: &m.outboxes, payments: &m.payments, sends: &m.sends,
+		dedup: &m.dedup, floors: &m.floors, outboxes: &m.outboxes, payments: &m.payments, sends: &m.sends,
 	}
 	m.callbacks = callbackRunner{
 		metadata: m.metadata, scratch: &m.scratch, store: &m.store, entry: &m.entry, modules: &m.modules,

@@ -3508,7 +3508,7 @@ type DependentMark struct {
 	Row   *wire.DependentRow     `protobuf:"bytes,1,opt,name=row,proto3" json:"row,omitempty"`
 	// Unique on the row's partition. In a message, 0 stands for a row that has no mark.
 	Serial uint64 `protobuf:"varint,2,opt,name=serial,proto3" json:"serial,omitempty"`
-	// The time of the owner or, of a checked dependent, the last at which it was kept or written.
+	// The time of the owner, the floor at its deletion or, of a checked dependent, the last time at which it was kept or written.
 	UnixSeconds int64 `protobuf:"zigzag64,3,opt,name=unix_seconds,json=unixSeconds,proto3" json:"unix_seconds,omitempty"`
 	// The owner has been deleted.
 	IsDue bool `protobuf:"varint,4,opt,name=is_due,json=isDue,proto3" json:"is_due,omitempty"`

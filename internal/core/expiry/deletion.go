@@ -175,7 +175,7 @@ func (d *deletion) deleteOwner(owner *corepb.ExpiringOwner) {
 	d.deleteRow(owner.RowKey)
 	for _, mark := range owner.Dependents {
 		if d.base.Locator.IsLocal(mark.Row.Entity) {
-			d.deleteOrMark(mark.Row, mark.UnixSeconds)
+			d.deleteOrMark(mark.Row)
 		}
 	}
 }

@@ -162,5 +162,13 @@ func (f *Floors) CountSteps() (stepCount uint64) {
 	return stepCount
 }
 
+// LimitAwaitedTime takes a new intent with its code hash. It may have been emitted on a partition with a higher floor than that of its rows.
+func (f *Floors) LimitAwaitedTime(intent *wire.Intent) {
+	if intent.AwaitedUnixSeconds != 0 {
+		status := state.FindExpiry(f.metadata, f.modules.GetModuleName(intent.CodeHash)).GetStatus()
+		intent.AwaitedUnixSeconds = min(intent.AwaitedUnixSeconds, status.GetFloorUnixNanos()/state.NanosPerSecond)
+	}
+}
+
 // HasFloors reports whether any module has a floor.
 func (f *Floors) HasFloors() bool { return len(f.metadata.Expiries) > 0 }

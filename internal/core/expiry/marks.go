@@ -59,6 +59,12 @@ func (s *Sweeper) renewMark(mark *corepb.DependentMark) {
 	mark.UnixSeconds = max(mark.UnixSeconds, s.base.Metadata.LogUnixNanos/state.NanosPerSecond)
 }
 
+// setMarkDue follows the deletion of the owner. A run may have paid for the dependent without accessing its older owner,
+// so the mark takes the time of the floor, which every intent until now awaits.
+func (d *deletion) setMarkDue(mark *corepb.DependentMark) {
+	mark.IsDue, mark.UnixSeconds = true, max(mark.UnixSeconds, d.expiry.Status.FloorUnixNanos/state.NanosPerSecond)
+}
+
 // markRow adds named to the mark of its row, which must exist, and returns the serial.
 func (d *deletion) markRow(named *corepb.DependentMark) uint64 {
 	mark := d.readMark(d.expiry, makeRowKey(named.Row))
@@ -78,10 +84,10 @@ func (d *deletion) storeMark(mark *corepb.DependentMark) {
 	d.base.Store.WriteRecord(makeDependentKey(d.expiry, markKind, makeRowKey(mark.Row)), mark)
 }
 
-// deleteOrMark takes a local dependent in the entry that deletes its owner, whose time is unixSeconds, and reports whether it is gone.
-func (d *deletion) deleteOrMark(row *wire.DependentRow, unixSeconds int64) bool {
-	mark := &corepb.DependentMark{Row: row, UnixSeconds: unixSeconds, IsDue: true}
-	if d.tryDeleteDependent(mark) {
+// deleteOrMark takes a local dependent in the entry that deletes its owner, and reports whether it is gone.
+func (d *deletion) deleteOrMark(row *wire.DependentRow) bool {
+	mark := &corepb.DependentMark{Row: row}
+	if d.setMarkDue(mark); d.tryDeleteDependent(mark) {
 		return true
 	}
 	d.markRow(mark)

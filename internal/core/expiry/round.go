@@ -145,7 +145,10 @@ func (d *deletion) applyVerdict(verdict *corepb.ExpiryVerdict) {
 		if mark.GetSerial() != named.Serial {
 			continue
 		}
-		switch mark.RoundCount, mark.IsDue = mark.RoundCount-1, mark.IsDue || named.IsDue; {
+		if named.IsDue {
+			d.setMarkDue(mark)
+		}
+		switch mark.RoundCount--; {
 		case named.IsDue && d.tryDeleteDependent(mark): // The deletion has removed the mark.
 		case mark.IsDue || mark.RoundCount > 0:
 			d.storeMark(mark)
