@@ -127,7 +127,9 @@ func TestIndexEqualsItsTableThroughABuildARollbackAndARestore(t *testing.T) {
 	require.NoError(t, c.Client.RollBack(t.Context(), "tickets", modules[0].Versions[1].CodeHash, session))
 	require.NotEmpty(t, session.GetToken())
 	c.requireEveryTicket(client.ConsistencySession, session)
-	c.requireEveryTicket(client.ConsistencyStrong, nil)
+	session = &client.Session{} // So does the token of strong pages.
+	c.requireEveryTicket(client.ConsistencyStrong, session)
+	c.requireEveryTicket(client.ConsistencySession, session)
 	c.session = &client.Session{} // The tokens of writes suffice too.
 	require.NoError(t, c.putTickets(280, 20).Wait())
 	c.requireEveryTicket(client.ConsistencySession, c.session)

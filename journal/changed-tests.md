@@ -897,3 +897,16 @@ A model that did not write this change read it.
 | Change | Verdict |
 |---|---|
 | `TestGatewayThatIsAddedAfterAReconciliationDoesNotInheritIt` runs at protocols 4 and 5, and at 5 expects no inherited hold after the release | As strict. Protocol 4 keeps every assertion, and so still covers `end-reconciliation`. At 5 the inverted one is [the fix](bugs/added_gateway_stops_payouts.md), and is now preceded by a check that the hold existed. A configured gateway that was not released must still keep its hold. The config changes before the release because the release now logs it. Nothing checked that a restored cluster's release names no gateways; `TestRestoredClusterDoesNotKnowTheGatewaysOfItsLostHistory` now does. |
+
+## Protocol 5: expiry and deployments
+
+A model that wrote none of these changes read them.
+
+| Change | Verdict |
+|---|---|
+| The end-to-end test of indexes takes its session token from the rollback and from writes | **Weaker in one case.** Both sources are new, but the strong walk after the rollback, and the session walk with its token, were gone. They are back. |
+| The test of a job's completion expects the fallback | Deliberately replaced behaviour, but **nothing tested** that an entry of protocol 4 still drops the completion. It now runs under both protocols. |
+| The tests of expiring keys use dated keys | As strict. The earlier test stands unchanged under protocol 4, and its successor has the same bounds on time. `TestKeyOfATrackedPaymentDoesNotExpire` lost its undated key, which protocol 5 never deletes; both protocols share the check that it tests. |
+| `TestHarnessExpiresRowsAndTheirDependents` gives the dependents' table a handler | As strict. No assertion changed. |
+| The simulator's feed consumer omits the table `appeals` | As strict. Only the new module has such a table, and the consumer copies its other dependents. No seed compares the deletions of a checked dependent with the feed. |
+| The simulator's bound on the speed of a floor covered only `claims` | As strict as before, but the new module's floor was unchecked. Each module now has its own bound. |

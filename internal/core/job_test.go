@@ -14,6 +14,7 @@ import (
 	"github.com/nivara-health/quorate/internal/core/coretest"
 	"github.com/nivara-health/quorate/internal/core/jobs"
 	"github.com/nivara-health/quorate/internal/core/state"
+	"github.com/nivara-health/quorate/internal/library/version"
 )
 
 // countVisit increments row n$key of the visited entity.
@@ -403,20 +404,26 @@ func TestTenantReachesOnlyItsOwnRowsAndJobs(t *testing.T) {
 }
 
 func TestCompletionRunsUnderTheStartingVersionIfTheActiveOneLacksItsHandler(t *testing.T) {
-	for _, hasJob := range []bool{false, true} {
-		c := newJobCluster(t, 0)
+	for _, testCase := range []struct {
+		protocolVersion uint32
+		hasJob          bool
+		expectedRow     string
+	}{{version.Fifth, false, "1"}, {version.Fifth, true, "1"}, {version.Fourth, false, "1"}, {version.Fourth, true, "-"}} {
+		c := &jobCluster{testCluster: newTestClusterAtVersion(t, testCase.protocolVersion, 0), controlIndex: 1}
+		c.checksInvariants, c.mayVisitRows = true, true
+		c.deployJobs("1")
 		c.putRows("a/1", 2, "")
 		c.run("start:table:j:"+countVisit+":1", "a/1")
 		c.runFor(100 * time.Millisecond)
 		c.deployChanged(coretest.JobVersionPrefix+"2", c.controlIndex+1, func(manifest *wire.Manifest) {
-			if hasJob {
+			if testCase.hasJob {
 				coretest.AddJobs(manifest)
 				manifest.Jobs[0].CompletionHandler = ""
 			}
 		})
 		c.operate(0, wire.EffectAction_EFFECT_ACTION_CANCEL_JOB, "table/j/")
 		c.runFor(100 * time.Millisecond)
-		require.Equal(t, "1", c.run("get:a/done:j", "a/done"))
+		require.Equal(t, testCase.expectedRow, c.run("get:a/done:j", "a/done"), "%+v", testCase)
 		c.requireNoRuns()
 	}
 }

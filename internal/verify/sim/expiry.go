@@ -61,8 +61,8 @@ type expiryWorkload struct {
 	codeHashes  [][]byte
 	submissions []*claimSubmission
 	startTime   time.Duration
-	// maxFloorOffsetNanos is the greatest floor that the operator has confirmed, less the elapsed time at that request.
-	maxFloorOffsetNanos int64
+	// maxFloorOffsetNanos has, by module, the greatest floor that the operator has confirmed, less the elapsed time at that request.
+	maxFloorOffsetNanos map[string]int64
 	// statementStart is the earliest start of a statement that has no expired key.
 	statementStart time.Time
 	// executedSendCount counts the sends to the versions in sendingCodeHashes, which include those of the purchases.
@@ -145,10 +145,17 @@ func (e *expiryWorkload) getCalendarDay(offsetDays int) time.Time {
 }
 
 func (e *expiryWorkload) createSetting(partition group.ID, retention time.Duration, maxFloor time.Time) *wire.Request {
-	e.maxFloorOffsetNanos = max(e.maxFloorOffsetNanos, maxFloor.UnixNano()-int64(e.GetElapsed()))
+	return e.createModuleSetting(claimsModule, partition, retention, maxFloor)
+}
+
+func (e *expiryWorkload) createModuleSetting(module string, partition group.ID, retention time.Duration, maxFloor time.Time) *wire.Request {
+	if e.maxFloorOffsetNanos == nil {
+		e.maxFloorOffsetNanos = map[string]int64{}
+	}
+	e.maxFloorOffsetNanos[module] = max(e.maxFloorOffsetNanos[module], maxFloor.UnixNano()-int64(e.GetElapsed()))
 	return wrapOperation(partition, &wire.EffectOperation{
 		OperationId: e.generateID(0), Action: wire.EffectAction_EFFECT_ACTION_SET_EXPIRY,
-		Expiry: &wire.ExpirySetting{Module: claimsModule, RetentionNanos: int64(retention), MaxFloorUnixNanos: maxFloor.UnixNano()},
+		Expiry: &wire.ExpirySetting{Module: module, RetentionNanos: int64(retention), MaxFloorUnixNanos: maxFloor.UnixNano()},
 	})
 }
 

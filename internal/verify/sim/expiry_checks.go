@@ -55,7 +55,7 @@ func parseClaimPayout(body []byte) *claimPayout {
 // verifyExpiryInvariants follows each entry: no clock has moved a floor, and every unfinished payout has its claim's row.
 func (e *expiryWorkload) verifyExpiryInvariants(status *wire.PartitionStatus, store kv.Store) {
 	for _, expiry := range status.Expiries {
-		e.require(expiry.Module != claimsModule || expiry.FloorUnixNanos <= e.maxFloorOffsetNanos+int64(e.GetElapsed()),
+		e.require(expiry.FloorUnixNanos <= e.maxFloorOffsetNanos[expiry.Module]+int64(e.GetElapsed()),
 			"expiry: the floor of partition %d has risen faster than time, to %s", status.Partition, time.Unix(0, expiry.FloorUnixNanos).UTC())
 	}
 	if len(status.Expiries) == 0 {

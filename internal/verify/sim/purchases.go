@@ -149,10 +149,7 @@ func (p *purchaseWorkload) createPurchaseCommand(handlerName string, request pur
 }
 
 func (p *purchaseWorkload) createPurchaseSetting(partition group.ID, retention time.Duration) *wire.Request {
-	return wrapOperation(partition, &wire.EffectOperation{
-		OperationId: p.generateID(0), Action: wire.EffectAction_EFFECT_ACTION_SET_EXPIRY,
-		Expiry: &wire.ExpirySetting{Module: purchasesModule, RetentionNanos: int64(retention), MaxFloorUnixNanos: p.GetUnixNanos() - int64(retention)},
-	})
+	return p.expiry.createModuleSetting(purchasesModule, partition, retention, time.Unix(0, p.GetUnixNanos()).Add(-retention))
 }
 
 func (p *purchaseWorkload) startPurchases() {
