@@ -58,9 +58,8 @@ func TestRestoreAndRekeyTakeTheLocationsOfANodeConfig(t *testing.T) {
 		node.Backup = config.Backup{BlobStore: config.BlobStore{URL: node.Archive.URL, KeyFile: backupKeyFile}, Interval: config.Duration(2 * time.Hour)}
 		node.Backup.AccessKeyID, node.Backup.SecretAccessKey = "backups", "secret"
 	}})
-	backupFlags := []string{"--url", l.mountPath, "--key-file", backupKeyFile}
 	runCommand(t, 0, "backup", "create", "--on-nodes", "--cluster", l.old.GetClusterFilePath())
-	l.runBackupCommand(0, append([]string{"create", "--cluster", l.old.GetClusterFilePath()}, backupFlags...)...)
+	l.runBackupCommand(0, "create", "--cluster", l.old.GetClusterFilePath(), "--url", l.mountPath, "--key-file", backupKeyFile)
 	l.waitUntilArchived()
 	l.old.Nodes[0].Kill()
 	for _, keyFile := range []string{l.location.KeyFile, backupKeyFile} {
@@ -74,15 +73,17 @@ func TestRestoreAndRekeyTakeTheLocationsOfANodeConfig(t *testing.T) {
 		require.NoError(t, os.WriteFile(keyFile, []byte(newestKey), 0o600))
 	}
 
-	directory := filepath.Join(t.TempDir(), "restored")
-	l.runBackupCommand(0, append([]string{
-		"restore", directory, "--config", provision.GetConfigPath(l.old.Directory, 1), "--node-url", "http://" + reserveAddress(t), "--new-audit-authority",
-	}, backupFlags...)...)
-	node, err := config.LoadNode(provision.GetConfigPath(directory, 1))
-	require.NoError(t, err)
-	require.Equal(t, "own", node.Archive.AccessKeyID)
-	require.Equal(t, "backups", node.Backup.AccessKeyID)
-	require.Equal(t, 2*time.Hour, node.Backup.GetInterval(), "the newest backup has no schedule of its own")
+	// Both URLs name the same backups, but the config has credentials only for one.
+	for _, test := range []struct{ url, expectedKeyID string }{{l.mountPath, "backups"}, {l.location.URL, ""}} {
+		directory := filepath.Join(t.TempDir(), "restored")
+		l.runBackupCommand(0, "restore", directory, "--config", provision.GetConfigPath(l.old.Directory, 1),
+			"--node-url", "http://"+reserveAddress(t), "--new-audit-authority", "--url", test.url, "--key-file", backupKeyFile)
+		node, err := config.LoadNode(provision.GetConfigPath(directory, 1))
+		require.NoError(t, err)
+		require.Equal(t, "own", node.Archive.AccessKeyID)
+		require.Equal(t, test.expectedKeyID, node.Backup.AccessKeyID, test.url)
+		require.Equal(t, 2*time.Hour, node.Backup.GetInterval(), "the newest backup has no schedule of its own")
+	}
 }
 
 func TestRestoreThatDiscardsABackupNeedsItsRecord(t *testing.T) {

@@ -1,7 +1,10 @@
 package backup
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -19,6 +22,23 @@ func TestDeleteRemovesTheDirectoriesOfABackup(t *testing.T) {
 	}
 	require.ErrorContains(t, Delete(t.Context(), store, testBackupName, false), "may still run")
 	require.NoError(t, Delete(t.Context(), store, testBackupName, true))
+	directories, err := store.ListDirectories(t.Context(), partPrefix)
+	require.NoError(t, err)
+	require.Empty(t, directories)
+}
+
+func TestAbandonedBackupIsDeletedWithoutEndingTheChain(t *testing.T) {
+	t.Parallel()
+	location, writeTime := blobtest.NewDirectory(t), time.Now().Add(-2*maxPartInterval)
+	store := blobtest.Open(t, location)
+	for partition := range uint32(2) {
+		require.NoError(t, store.Write(t.Context(), export.MakePartName(testBackupName, partition, 0), nil))
+	}
+	for partition := range uint32(2) {
+		require.ErrorContains(t, Delete(t.Context(), store, testBackupName, false), "may still run")
+		require.NoError(t, os.Chtimes(filepath.Join(location.URL, export.MakePartName(testBackupName, partition, 0)), writeTime, writeTime))
+	}
+	require.NoError(t, Delete(t.Context(), store, testBackupName, false))
 	directories, err := store.ListDirectories(t.Context(), partPrefix)
 	require.NoError(t, err)
 	require.Empty(t, directories)
