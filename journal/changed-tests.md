@@ -854,13 +854,25 @@ A model that wrote none of these changes read them.
 | `TestDamageAnywhereInAChainIsFound` deletes with `mayEndChain` | As strict. The refusal of a parent now holds even with it, and `TestDeleteRefusesTheBackupThatTheNodesContinue` covers the default. |
 | The chain test and the simulator deny a listing with `ErrListingDenied` | As strict for a missing permission, which they stood for. Another failure now begins a new chain; a test checks that, but the simulator never injects one. |
 
-That model then changed these, which nobody else has read.
+That model then changed these.
 
 | Test | Change | Reason |
 |---|---|---|
 | `TestReleasedArchivePacksReplaysAndRestores`, `TestPackedArchiveServesProofsAndSurvivesAKeyRotation` | They pass `--min-pack-age 0s`. The second first requires that nothing is deleted without it. | `--all` no longer deletes at once. |
 | `TestDeleteRemovesTheDirectoriesOfABackup`, and the last step of the end-to-end test of a backup | They require a refusal, and then delete with `--cluster-is-gone`. | One backup may still run, and a restore has used the other. |
 | `TestRestoreAndRekeyTakeTheLocationsOfANodeConfig` | It names the backups by the config's URL, and also requires their credentials. | A restore keeps them for that URL. |
+
+A third model, which wrote none of them, read those five. Nobody else has read its two additions.
+
+| Test | Verdict | Action |
+|---|---|---|
+| `TestReleasedArchivePacksReplaysAndRestores` | As strict. `--min-pack-age 0s` is what `--all` did, and no assertion changed. | |
+| `TestPackedArchiveServesProofsAndSurvivesAKeyRotation` | Stricter. It adds the deferral, though only by the printed counts; `TestCopyThatOverlapsThePackerMissesNoSegment` checks the objects. | |
+| `TestDeleteRemovesTheDirectoriesOfABackup` | **Weaker.** No test deleted an incomplete backup without `--cluster-is-gone` any more. With a planted refusal of every such deletion, the tests of `Delete` in both packages passed. | `TestAbandonedBackupIsDeletedWithoutEndingTheChain` fails with that fault. |
+| The last step of `TestBackupAndRestore` | Stricter. It adds the refusal, and `TestDeleteRefusesARestoredBackupUntilALaterOneIsComplete` keeps the plain deletion. | |
+| `TestRestoreAndRekeyTakeTheLocationsOfANodeConfig` | Stricter for credentials, but **narrower:** it had been the only test in which the schedule continues under a URL that differs from the config's. | It restores under both URLs, and the other must get no credentials. |
+
+The changes of `cf73a15f` to `TestUnreadableDirectoryFailsTheListing` and `TestForeignFilesDoNoHarm` only pass `nil` for a new parameter, which keeps the earlier behaviour.
 
 ## Second reading of callers' shares, bootstrap markers and the survival verdict
 
