@@ -922,3 +922,15 @@ A model that wrote none of these changes read them.
 | `TestHarnessExpiresRowsAndTheirDependents` gives the dependents' table a handler | As strict. No assertion changed. |
 | The simulator's feed consumer omits the table `appeals` | As strict. Only the new module has such a table, and the consumer copies its other dependents. No seed compares the deletions of a checked dependent with the feed. |
 | The simulator's bound on the speed of a floor covered only `claims` | As strict as before, but the new module's floor was unchecked. Each module now has its own bound. |
+
+## Second reading of the node's memory budget
+
+A model that wrote none of these changes read them, and planted the faults that are named.
+
+| Change | Verdict | Action |
+|---|---|---|
+| `TestLaterFormatIsRefusedButNotCorrupt` expects format 4 instead of 3 | As strict. It writes `latestFormat+1`, which is now 4, and still requires an error that is not `ErrCorrupt`. | |
+| The new tests of a restore's entries, segment writes, the runtime's limit and the overflow's cleanup | Each fails with its fix removed. | |
+| `TestRelocationInStepsKeepsEverySyncedEntry` | It fails with each of four faults in the replay and the truncation of copies. **The tests of relocation passed** with copies that survive a reset, and with copies in format 2, which an earlier release would take for a truncation. | `TestResetAbandonsARunningRelocation` and `TestRelocationStagesNothingWhileARollbackIsPossible` fail then. |
+| The tests of `memorybudget` | **They pass if the enforcement never calls `LimitRowCache`.** | None |
+| The tests of histories | They pass if the checkpoint's batch omits the overflow's last block. The simulated engine makes all batches durable together. | None |

@@ -110,3 +110,41 @@ func TestRelocationInStepsKeepsEverySyncedEntry(t *testing.T) {
 	}
 	require.Positive(t, stagedCrashCount)
 }
+
+// relocateUntil gives group 0 a log of many steps that it cannot compact, and fills the node's log until isDone.
+func relocateUntil(t *testing.T, raiseFormat func(*Store), isDone func(*Log) bool) (*fixture, *Log, *State) {
+	f := newSimulatedFixture(t, 1)
+	f.limits.LogBytes, f.limits.RelocationStepBytes = 8<<10, 1<<10
+	f.openStore()
+	raiseFormat(f.store)
+	log, state := f.openGroup(0)
+	busyLog, busyState := f.openGroup(1)
+	f.appendEntries(log, 12, 600)
+	for count := 0; !isDone(log); count++ {
+		require.Less(t, count, 1000, "the log is not relocated")
+		busyLog.Append(Update{Entries: []*raftpb.Entry{newEntry(busyLog.getLastIndex()+1, 1, 500)}}, nil)
+		busyState.FinishEntry(busyLog.GetLastPosition())
+		busyLog.AllowCompaction(math.MaxUint64)
+		f.scheduler.RunUntil(20*time.Millisecond, func() bool { return isDone(log) })
+	}
+	return f, log, state
+}
+
+// An earlier release would take a staged copy for a truncation, and lose the entries after it.
+func TestRelocationStagesNothingWhileARollbackIsPossible(t *testing.T) {
+	relocateUntil(t, (*Store).UpgradeFormat, func(log *Log) bool {
+		require.Empty(t, log.staged)
+		return log.slots[0].position > 16<<10
+	})
+}
+
+func TestResetAbandonsARunningRelocation(t *testing.T) {
+	f, log, state := relocateUntil(t, (*Store).EnableStagedEntries, func(log *Log) bool { return len(log.staged) > 0 })
+	snapshot := Position{Index: 100, Term: 1}
+	state.FinishEntry(snapshot)
+	state.Flush(nil)
+	log.Append(Update{Reset: &snapshot}, nil)
+	require.Empty(t, log.staged, "the copies of the dropped entries would be adopted")
+	f.appendEntries(log, 1, 600)
+	require.EqualValues(t, 101, log.getLastIndex())
+}
