@@ -17,6 +17,7 @@ import (
 	"io"
 	"log/slog"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -95,12 +96,14 @@ func (s *FirstStart) WaitForChosenLocation(ctx context.Context) error {
 		case ledger.LocationShowsEarlierStart:
 			return true, discardRestoredMarker(s.ConfigPath, s.Node.Archive.URL, s.Logger)
 		case ledger.LocationWithoutHistory:
-			if s.hasPeerWithHistory(ctx) {
-				if reason != peerHistoryReason {
+			if statusCodes := s.fetchClusterStatuses(ctx); slices.Contains(statusCodes, http.StatusGone) {
+				// The founders of a new cluster have a history before the archive has it.
+				isConfirmed := slices.Contains(statusCodes, http.StatusOK)
+				if !isConfirmed && reason != peerHistoryReason {
 					reason = peerHistoryReason
 					s.Logger.Error(reason, "archive", s.Node.Archive.URL)
 				}
-				return false, nil
+				return isConfirmed, nil
 			}
 			if needsRequest.Load() {
 				return false, nil
@@ -162,20 +165,21 @@ func (s *FirstStart) ServeNewCluster(w http.ResponseWriter, hasHistory bool) {
 	_, _ = io.WriteString(w, s.Node.Cluster.ID) // The peer asks again.
 }
 
-// hasPeerWithHistory only delays the late founder of a new cluster, whose peers soon archive their history.
-func (s *FirstStart) hasPeerWithHistory(ctx context.Context) bool {
-	var isFound atomic.Bool
+// fetchClusterStatuses returns the result of fetchClusterStatus for each node, and 0 for this one.
+func (s *FirstStart) fetchClusterStatuses(ctx context.Context) []int {
+	statusCodes := make([]int, len(s.Node.Cluster.Nodes))
 	var queries errgroup.Group
 	queries.SetLimit(maxPeerQueryCount)
-	for _, peer := range s.Node.Cluster.Nodes {
+	for index, peer := range s.Node.Cluster.Nodes {
 		queries.Go(func() error {
-			if peer.ID != s.Node.ID && s.fetchClusterStatus(ctx, peer) == http.StatusGone {
-				isFound.Store(true)
+			if peer.ID != s.Node.ID {
+				statusCodes[index] = s.fetchClusterStatus(ctx, peer)
 			}
 			return nil
 		})
 	}
-	return queries.Wait() == nil && isFound.Load()
+	_ = queries.Wait() // No query returns an error.
+	return statusCodes
 }
 
 // waitForPeerOfNewCluster returns false if ctx ends first.

@@ -120,6 +120,9 @@ func (t *Transport) requestUpgrade(connection net.Conn, peer *peer, exchange *ha
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusSwitchingProtocols {
 		reason, _ := io.ReadAll(response.Body)
+		if response.StatusCode == http.StatusServiceUnavailable { // It has not examined the request.
+			return fmt.Errorf("the peer is unavailable: %s", strings.TrimSpace(string(reason)))
+		}
 		return fmt.Errorf("%w with status %d: %s", errHandshakeRefused, response.StatusCode, strings.TrimSpace(string(reason)))
 	}
 	exchange.acceptorNonce, exchange.acceptorProcessID = response.Header.Get(nonceHeader), response.Header.Get(processHeader)

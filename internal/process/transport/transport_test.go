@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -188,6 +189,17 @@ func TestRefusesWrongIdentity(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestUnavailablePeerIsNoAuthenticationFailure(t *testing.T) {
+	waiting := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		http.Error(w, "a first start waits", http.StatusServiceUnavailable)
+	}))
+	defer waiting.Close()
+	node := startNode(t, openListener(t, "127.0.0.1:0"), newConfig(1, waiting.Listener.Addr().String()))
+	_, err := node.dialPeer(node.getPeers()[2], network.LaneUrgent)
+	require.ErrorContains(t, err, "a first start waits")
+	require.False(t, isAuthenticationFailure(err))
 }
 
 func TestIgnoresFramesAfterWrongDialerProof(t *testing.T) {
