@@ -819,7 +819,7 @@ A model that wrote none of these changes read them, and ran nothing.
 | `CheckPortsFree` binds without listening | As strict. It still fails on a listener, which the new test asserts. The guards of a reservation still listen, so two reservations cannot overlap. |
 | `followPage` reserves one port range for a page instead of one for each block, and takes replacements; the harnesses of the core and the executor have new fields; `backUpAll` is split | As strict. No assertion changed. |
 
-## Protocol 5: the lead's changes
+## Protocol 5: versions and the fourth release
 
 | Test | Change | Reason |
 |---|---|---|
@@ -829,6 +829,17 @@ A model that wrote none of these changes read them, and ran nothing.
 
 The fourth release stamps the record of an operator's action by the process's clock, so no action finishes under the fixture's clock of 2021. Its fixture was written by
 `3cee434d` with one line overlaid, which adds the same offset to that ID. No format depends on it.
+
+A model that wrote none of these changes read those three, and three tests that `75ecb30e` changed.
+
+| Change | Verdict |
+|---|---|
+| `TestRotationWithUnknownOutcomeReturnsTheSecret` | As strict. Only the mock changed, and it still answers 401 after a lost reply. |
+| `TestReleasedClusterOpensAndContinues` | As strict. The three earlier releases still require exactly two reviews. In the fourth, a needless review would leave `UNSENT` or `N2` unpaid, which the unchanged ledgers and the exact list of payments would show. |
+| `TestRollingUpgradeUnderLoadWithTLS`, `TestNodeChangesUpgradeAndResolutionRunOnceAfterALostReply` | As strict. Every version in the builds and the assertions moved by one, and no assertion is gone. |
+| `TestReturnOfAnUnknownKeyNeedsReview` | Stricter. It requires the refusal without `--revision`, and keeps every other assertion. |
+| `TestReturnOfAPaymentThatIsNoLongerListedNeedsReviewOnce` | Stricter. An empty revision must be refused as well as a wrong one. |
+| `TestRestoredClusterDoesNotKnowTheGatewaysOfItsLostHistory` | As strict. The function now takes the operation. The end of a reconciliation still gets no names, a release takes the same condition, and the case of a resume is new. |
 
 ## Protocol 5: reviews and events
 
