@@ -7,7 +7,6 @@ import (
 	"strings"
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
-	"github.com/nivara-health/quorate/internal/core/losthistory"
 	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/policy"
 )
@@ -25,11 +24,12 @@ func (c *callbackRunner) escalateEvent(gateway, key string, announced wire.Effec
 	switch parked := c.outboxes.FindIntent(gateway, payment.Intent.Sequence, key); {
 	case parked != nil && parked.State != wire.IntentState_INTENT_STATE_NEEDS_REVIEW:
 		return state.NewRefusal(wire.Code_CODE_UNAVAILABLE, "the callback of the payment's last status has not committed")
-	case !payment.Outcome.IsPaid() && !c.markEvent(gateway, key, announced):
+	case !payment.Outcome.IsPaid() && !c.losses.GetEventMarkers(gateway, key).MarkReviewed(announced):
 	case parked == nil:
 		detail := "it was resolved as " + payment.Outcome.FormatName() + ", but an event states " + announced.FormatName()
 		if !payment.Outcome.IsPaid() {
-			detail += "; its module gets no further status, so correct its books with a command of your own"
+			detail += "; its module gets no further status, so correct its books with a command of your own, " +
+				"unless 'quorate effects lost' has its key" + describeAcceptanceRemedy(announced)
 		}
 		c.payments.RemovePayment(payment)
 		payment.AnnouncedOutcome = announced
@@ -42,32 +42,23 @@ func (c *callbackRunner) escalateEvent(gateway, key string, announced wire.Effec
 	return state.Result{}
 }
 
-func makeEventMarkerKey(gateway, key string, announced wire.EffectOutcome) []byte {
-	return losthistory.MakePaymentKey(state.UnmatchedPrefix, gateway, key+"\x00"+announced.FormatName())
-}
-
-// hasEventMarker reports whether an operator has been asked to book the status announced of key.
-func (c *callbackRunner) hasEventMarker(gateway, key string, announced wire.EffectOutcome) bool {
-	return c.store.Get(makeEventMarkerKey(gateway, key, announced)) != nil
-}
-
-// markEvent reports whether this is the first event with its key and status. A second review could have the operator book it twice.
-func (c *callbackRunner) markEvent(gateway, key string, announced wire.EffectOutcome) bool {
-	if c.hasEventMarker(gateway, key, announced) {
-		return false
+// describeAcceptanceRemedy returns the end of a review's detail, which is empty for any other status.
+func describeAcceptanceRemedy(announced wire.EffectOutcome) string {
+	if announced != wire.EffectOutcome_EFFECT_OUTCOME_ACCEPTED {
+		return ""
 	}
-	c.store.Set(makeEventMarkerKey(gateway, key, announced), []byte{state.RowFormat})
-	return true
+	return "; the gateway may still cancel it, so book it only once it is paid, and resolve it as applied only if you have booked it"
 }
 
 func (c *callbackRunner) reviewUnmatchedEvent(gateway, key string, announced wire.EffectOutcome) {
-	if !c.markEvent(gateway, key, announced) {
+	if !c.losses.GetEventMarkers(gateway, key).MarkReviewed(announced) {
 		return
 	}
 	// The leaf index keeps the order of the outbox.
 	c.outboxes.AddIntent(&wire.Intent{
 		Gateway: gateway, Key: strings.Clone(key), State: wire.IntentState_INTENT_STATE_NEEDS_REVIEW, Outcome: wire.EffectOutcome_EFFECT_OUTCOME_NEEDS_REVIEW,
-		ReviewReasons: []wire.ReviewReason{wire.ReviewReason_REVIEW_REASON_UNMATCHED_EVENT}, Detail: "the event states " + announced.FormatName(),
+		ReviewReasons: []wire.ReviewReason{wire.ReviewReason_REVIEW_REASON_UNMATCHED_EVENT},
+		Detail:        "the event states " + announced.FormatName() + describeAcceptanceRemedy(announced),
 	}, nil, c.committer.ledger.GetTree().GetSize())
 }
 
@@ -80,6 +71,8 @@ func (o *operationRunner) closeUnmatchedEvent(intent *wire.Intent, operation *wi
 	if refusal := o.checkRevision(intent, operation); refusal.Code != wire.Code_CODE_OK {
 		return refusal
 	}
-	o.outboxes.RemoveIntent(intent)
+	if o.outboxes.RemoveIntent(intent); operation.Action == wire.EffectAction_EFFECT_ACTION_RESOLVE_APPLIED {
+		o.losses.GetEventMarkers(intent.Gateway, intent.Key).RecordAppliedResolution()
+	}
 	return state.Result{}
 }

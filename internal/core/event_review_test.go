@@ -196,3 +196,92 @@ func TestReturnDuringTheReviewOfADeclinedPaymentChangesItsRevision(t *testing.T)
 	require.Equal(t, wire.Code_CODE_OK, c.resolveReview(actionDeclined))
 	require.Empty(t, c.listIntents(0, false))
 }
+
+func newDeclinedCluster(t *testing.T) trackingCluster {
+	c := newReviewedCluster(t)
+	require.Equal(t, wire.Code_CODE_OK, c.resolveReview(actionDeclined))
+	return c
+}
+
+// deliverEvent escalates a refused event, as the node does.
+func (c trackingCluster) deliverEvent(outcome wire.EffectOutcome) {
+	if c.announceOutcome(outcome) != wire.Code_CODE_OK {
+		require.Equal(c.t, wire.Code_CODE_OK, c.escalateOutcome(outcome))
+	}
+}
+
+func TestAcceptanceOfADeclinedPaymentNeedsReviewAndSoDoesItsSettlement(t *testing.T) {
+	for _, action := range []wire.EffectAction{actionAccepted, actionDeclined} {
+		c := newDeclinedCluster(t)
+		c.deliverRefusedEvent(outcomeAccepted)
+		require.Contains(t, c.describeParkedIntent().Detail, "states accepted")
+		require.Equal(t, wire.Code_CODE_OK, c.resolveReview(action))
+		c.deliverEvent(outcomeAccepted)
+		require.Empty(t, c.listIntents(0, false), action)
+		c.deliverRefusedEvent(outcomeApplied)
+		require.Contains(t, c.describeParkedIntent().Detail, "states applied")
+		require.Equal(t, ">declined=1", c.readUpdates())
+	}
+}
+
+func TestAcceptanceThatAnOperatorHasBookedAsPaidIsNotBookedAgain(t *testing.T) {
+	for _, isListed := range []bool{true, false} {
+		c := newDeclinedCluster(t)
+		if !isListed {
+			c.advanceTime(time.Duration(finishedPaymentRetentionNanos))
+			c.reportLookup(0)
+			require.Equal(t, wire.Code_CODE_NOT_FOUND, c.announceOutcome(outcomeAccepted))
+		}
+		c.deliverEvent(outcomeAccepted)
+		require.Equal(t, wire.Code_CODE_OK, c.resolveReview(actionApplied))
+		c.deliverEvent(outcomeApplied)
+		require.Empty(t, c.listIntents(0, false))
+		c.deliverEvent(outcomeReturned)
+		require.Contains(t, c.describeParkedIntent().Detail, "states returned")
+	}
+}
+
+func TestSettlementDuringTheReviewOfAnAcceptanceChangesItsRevision(t *testing.T) {
+	c := newDeclinedCluster(t)
+	c.deliverRefusedEvent(outcomeAccepted)
+	stale := c.describeParkedIntent()
+	c.deliverRefusedEvent(outcomeApplied)
+	require.Contains(t, c.describeParkedIntent().Detail, "states applied")
+	require.Equal(t, wire.Code_CODE_INVALID_REQUEST, c.resolveListed(actionApplied, stale))
+}
+
+func TestOvertakenEventOfADeclinedPaymentNeedsNoReview(t *testing.T) {
+	for _, test := range []struct{ beforeDecline, afterDecline []wire.EffectOutcome }{
+		{nil, []wire.EffectOutcome{outcomeReturned, outcomeApplied, outcomeAccepted, outcomeReturned}},
+		{nil, []wire.EffectOutcome{outcomeDeclined, outcomeAccepted}},
+		{[]wire.EffectOutcome{outcomeAccepted}, []wire.EffectOutcome{outcomeAccepted}},
+		{[]wire.EffectOutcome{outcomeDeclined}, []wire.EffectOutcome{outcomeAccepted}},
+		{[]wire.EffectOutcome{outcomeReturned}, []wire.EffectOutcome{outcomeApplied, outcomeAccepted}},
+	} {
+		c := newReviewedCluster(t)
+		for _, outcome := range test.beforeDecline {
+			c.deliverEvent(outcome)
+		}
+		require.Equal(t, wire.Code_CODE_OK, c.resolveReview(actionDeclined))
+		for _, outcome := range test.afterDecline {
+			c.deliverEvent(outcome)
+			require.Empty(t, c.listIntents(0, false), "%s in %v", outcome, test)
+		}
+	}
+}
+
+func TestSettlementNeedsReviewAfterAnEventThatMayBeAboutAnotherExecution(t *testing.T) {
+	c := newDeclinedCluster(t)
+	c.deliverEvent(outcomeDeclined)
+	c.deliverEvent(outcomeApplied)
+	require.Len(t, c.listIntents(0, false), 1, "no settlement precedes a decline")
+
+	c = newReviewedCluster(t)
+	require.Equal(t, wire.Code_CODE_OK, c.resolveReview(actionResend))
+	c.intent = c.listIntents(0, true)[0]
+	c.requestReview("", wire.ReviewReason_REVIEW_REASON_OTHER_KEY_SCOPE)
+	require.Equal(t, wire.Code_CODE_OK, c.resolveReview(actionDeclined))
+	c.deliverEvent(outcomeReturned)
+	c.deliverEvent(outcomeApplied)
+	require.Len(t, c.listIntents(0, false), 1, "the return may be about the first send")
+}

@@ -27,11 +27,19 @@ func TestPauseOfAllGatewaysCoversALaterOneUntilAResume(t *testing.T) {
 }
 
 func TestResumeOfOneGatewayKeepsAnAddedOnePaused(t *testing.T) {
+	verifyAddedGatewayStaysPaused(t, []string{coretest.Gateway, "other"}, nil)
+}
+
+func TestResumeKeepsAGatewayPausedThatTheLeadersConfigLacks(t *testing.T) {
+	verifyAddedGatewayStaysPaused(t, []string{"other"}, []string{coretest.Gateway, "other"})
+}
+
+func verifyAddedGatewayStaysPaused(t *testing.T, leaderGateways, receiverGateways []string) {
 	c := newTestCluster(t, 0)
 	for _, action := range []wire.EffectAction{wire.EffectAction_EFFECT_ACTION_PAUSE, wire.EffectAction_EFFECT_ACTION_RESUME} {
 		item := c.newOperation(action, nil)
 		item.GetEffectOperation().Gateway, item.GetEffectOperation().PausesLaterGateways = "other", true
-		item.KnownGateways = []string{coretest.Gateway, "other"}
+		item.KnownGateways, item.GetEffectOperation().KnownGateways = leaderGateways, receiverGateways
 		require.Equal(t, wire.Code_CODE_OK, c.applyItems(0, item)[0].Code)
 	}
 	c.run("emit:a/1:claim", "a/1")

@@ -1,6 +1,8 @@
 package core
 
 import (
+	"slices"
+
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/auditlog"
 	"github.com/nivara-health/quorate/internal/core/corepb"
@@ -72,7 +74,7 @@ func (o *operationRunner) applyEffectOperation(operation *wire.EffectOperation, 
 			o.outboxes.ChangeOutbox(operation.Gateway).PausesLaterGateways = true
 		}
 	case wire.EffectAction_EFFECT_ACTION_RESUME:
-		o.outboxes.PauseAddedGateways(knownGateways)
+		o.outboxes.PauseAddedGateways(slices.Concat(knownGateways, operation.KnownGateways))
 		o.outboxes.SetPaused(operation.Gateway, false)
 	case wire.EffectAction_EFFECT_ACTION_END_RECONCILIATION:
 		o.outboxes.EndReconciliation(operation.Gateway)

@@ -44,8 +44,21 @@ func (c *callbackRunner) applyAnnouncement(gateway, key string, announced wire.E
 			payment.DueUnixNanos = c.metadata.LogUnixNanos
 		}
 		c.payments.InsertPayment(payment)
+	case isDeclinedByOperator(payment):
+		c.recordStatedOutcome(payment, announced)
 	}
 	return state.Result{}
+}
+
+func isDeclinedByOperator(payment *wire.TrackedPayment) bool {
+	return payment.IsResolved && payment.Outcome == wire.EffectOutcome_EFFECT_OUTCOME_DECLINED
+}
+
+// recordStatedOutcome takes a payment that an operator has declined.
+func (c *callbackRunner) recordStatedOutcome(payment *wire.TrackedPayment, stated wire.EffectOutcome) {
+	if intent := payment.Intent; version.EscalatedEvents.AppliesAt(c.metadata.Version) {
+		c.losses.GetEventMarkers(intent.Gateway, intent.Key).RecordStatedOutcome(intent, stated)
+	}
 }
 
 // isContradicted reports whether announced cannot have preceded the outcome of a payment that needs no look-up.
@@ -58,7 +71,9 @@ func (c *callbackRunner) isContradicted(payment *wire.TrackedPayment, announced 
 	case payment.Outcome == wire.EffectOutcome_EFFECT_OUTCOME_RETURNED:
 		return false
 	case announced.IsFinished(): // An operator has booked the payment as paid after its decline, or is about to.
-		return c.hasEventMarker(payment.Intent.Gateway, payment.Intent.Key, wire.EffectOutcome_EFFECT_OUTCOME_APPLIED)
+		return c.losses.GetEventMarkers(payment.Intent.Gateway, payment.Intent.Key).IsReviewed(wire.EffectOutcome_EFFECT_OUTCOME_APPLIED)
+	default: // The gateway has the payment. Its markers show whether that is new.
+		return payment.IsResolved
 	}
 	return payment.IsResolved && announced == wire.EffectOutcome_EFFECT_OUTCOME_APPLIED
 }
@@ -236,7 +251,11 @@ func (c *callbackRunner) resolveIntent(intent *wire.Intent, outcome wire.EffectO
 		payment.Outcome == wire.EffectOutcome_EFFECT_OUTCOME_ACCEPTED && payment.AnnouncedOutcome == wire.EffectOutcome_EFFECT_OUTCOME_RETURNED) {
 		outcome = wire.EffectOutcome_EFFECT_OUTCOME_RETURNED
 	}
-	payment.IsResolved, payment.AnnouncedOutcome = outcome != wire.EffectOutcome_EFFECT_OUTCOME_ACCEPTED, 0
+	if isDeclinedByOperator(payment) && outcome.IsPaid() {
+		c.losses.GetEventMarkers(intent.Gateway, intent.Key).RecordAppliedResolution()
+	}
+	stated := cmp.Or(payment.AnnouncedOutcome, payment.Outcome)
+	payment.IsResolved, payment.AnnouncedOutcome = outcome != wire.EffectOutcome_EFFECT_OUTCOME_ACCEPTED || isDeclinedByOperator(payment), 0
 	if version.EventEvidence.AppliesAt(c.metadata.Version) {
 		payment.ResolutionCount++
 	}
@@ -244,6 +263,9 @@ func (c *callbackRunner) resolveIntent(intent *wire.Intent, outcome wire.EffectO
 		c.advancePayment(payment, intent, outcome, note)
 	} else {
 		c.schedulePayment(payment)
+	}
+	if payment.IsResolved && payment.Outcome.IsFinished() && !payment.Outcome.IsPaid() {
+		c.recordStatedOutcome(payment, stated)
 	}
 	if !payment.IsResolved { // No event has made it due during its review.
 		c.payments.RemovePayment(payment)

@@ -1524,8 +1524,12 @@ type EffectOperation struct {
 	AnnouncedOutcome EffectOutcome  `protobuf:"varint,50,opt,name=announced_outcome,json=announcedOutcome,proto3,enum=quorate.v1.EffectOutcome" json:"announced_outcome,omitempty"`
 	// For a pause, from protocol 5: OutboxState.pauses_later_gateways.
 	PausesLaterGateways bool `protobuf:"varint,51,opt,name=pauses_later_gateways,json=pausesLaterGateways,proto3" json:"pauses_later_gateways,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The leader sets it for an escalation whose review an earlier entry has opened. Only a manual hold reads it, in the archive.
+	IsRepeatedEvent bool `protobuf:"varint,52,opt,name=is_repeated_event,json=isRepeatedEvent,proto3" json:"is_repeated_event,omitempty"`
+	// For a resume, from protocol 5: the gateways of the receiving node's config and modules, which the leader's config may lack.
+	KnownGateways []string `protobuf:"bytes,53,rep,name=known_gateways,json=knownGateways,proto3" json:"known_gateways,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *EffectOperation) Reset() {
@@ -1640,6 +1644,20 @@ func (x *EffectOperation) GetPausesLaterGateways() bool {
 		return x.PausesLaterGateways
 	}
 	return false
+}
+
+func (x *EffectOperation) GetIsRepeatedEvent() bool {
+	if x != nil {
+		return x.IsRepeatedEvent
+	}
+	return false
+}
+
+func (x *EffectOperation) GetKnownGateways() []string {
+	if x != nil {
+		return x.KnownGateways
+	}
+	return nil
 }
 
 type ListEffectsRequest struct {
@@ -1905,7 +1923,7 @@ const file_internal_contract_wire_effect_proto_rawDesc = "" +
 	"\tkey_scope\x18\x02 \x01(\x06R\bkeyScope\x12)\n" +
 	"\x10foreign_sequence\x18\x03 \x01(\x04R\x0fforeignSequence\x12.\n" +
 	"\x13key_retention_nanos\x18\x04 \x01(\x03R\x11keyRetentionNanos\x122\n" +
-	"\x15request_timeout_nanos\x18\x05 \x01(\x03R\x13requestTimeoutNanos\"\xe6\x03\n" +
+	"\x15request_timeout_nanos\x18\x05 \x01(\x03R\x13requestTimeoutNanos\"\xb9\x04\n" +
 	"\x0fEffectOperation\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\fR\voperationId\x120\n" +
 	"\x06action\x18\x02 \x01(\x0e2\x18.quorate.v1.EffectActionR\x06action\x12\x18\n" +
@@ -1918,7 +1936,9 @@ const file_internal_contract_wire_effect_proto_rawDesc = "" +
 	"\fapplied_body\x18\x1f \x01(\fR\vappliedBody\x121\n" +
 	"\x06expiry\x18( \x01(\v2\x19.quorate.v1.ExpirySettingR\x06expiry\x12F\n" +
 	"\x11announced_outcome\x182 \x01(\x0e2\x19.quorate.v1.EffectOutcomeR\x10announcedOutcome\x122\n" +
-	"\x15pauses_later_gateways\x183 \x01(\bR\x13pausesLaterGateways\"\xfa\x01\n" +
+	"\x15pauses_later_gateways\x183 \x01(\bR\x13pausesLaterGateways\x12*\n" +
+	"\x11is_repeated_event\x184 \x01(\bR\x0fisRepeatedEvent\x12%\n" +
+	"\x0eknown_gateways\x185 \x03(\tR\rknownGateways\"\xfa\x01\n" +
 	"\x12ListEffectsRequest\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12\x18\n" +
 	"\apending\x18\x02 \x01(\bR\apending\x12%\n" +

@@ -84,6 +84,12 @@ func (t *Table) ScanForMatching(gateway string, scan *wire.MatchingScan) *wire.M
 		}
 		return true
 	})
+	if scan.Kind == wire.MatchingScanKind_MATCHING_SCAN_KIND_DECLINED_KEYS {
+		// The operator books a settlement that a review has shown, so the lost-payment handler must not.
+		page.Keys = slices.DeleteFunc(page.Keys, func(key string) bool {
+			return t.GetEventMarkers(gateway, key).IsReviewed(wire.EffectOutcome_EFFECT_OUTCOME_APPLIED)
+		})
+	}
 	t.addScannedIntents(page, intents)
 	return page
 }

@@ -48,7 +48,8 @@ var operatorDecisions = map[wire.EffectAction]OperatorDecision{
 	},
 	// No look-up would repeat what this event has stated.
 	wire.EffectAction_EFFECT_ACTION_ESCALATE_EVENT: {
-		IsStable: true, Remedy: "an event about this key has reached no module; check the gateway's records, correct the module's books, and then acknowledge this",
+		IsStable: true, Remedy: "an event about this key has reached no module; check the gateway's records, " +
+			"correct the module's books unless a lost payment has the key, and then acknowledge this",
 	},
 
 	// A loss makes every tracked payment due for a look-up.

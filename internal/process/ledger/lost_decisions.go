@@ -193,7 +193,7 @@ func describeDecision(item *corepb.Item) LostDecision {
 		return describeStaging(item.GetStageModule())
 	case item.GetActivateModule() != nil:
 		return LostDecision{Action: "deploy", Target: hex.EncodeToString(item.GetActivateModule().CodeHash)}
-	case treatment.IsStable:
+	case treatment.IsStable && !operation.IsRepeatedEvent:
 		return LostDecision{
 			Action: policy.FormatActionName(operation.Action), Target: cmp.Or(operation.Key, operation.Gateway),
 			Gateway: operation.Gateway, Note: operation.Note, IsResolution: treatment.IsResolution, Payment: operation.AppliedBody,

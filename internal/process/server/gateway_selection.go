@@ -23,6 +23,11 @@ func (s *Server) listGateways() []string {
 	return slices.Sorted(slices.Values(s.backend.Describe().Gateways))
 }
 
+// listKnownGateways returns those of the node's config and of its modules.
+func listKnownGateways(description *wire.ClusterDescription) []string {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(description.Gateways, listModuleGateways(description)))))
+}
+
 // listModuleGateways uses the node's own catalog, so that a pause does not depend on the control group.
 func listModuleGateways(description *wire.ClusterDescription) (gateways []string) {
 	for _, module := range description.GetCatalog().GetModules() {
@@ -36,17 +41,19 @@ func listModuleGateways(description *wire.ClusterDescription) (gateways []string
 	return slices.Compact(gateways)
 }
 
-// selectGateways returns the gateways that operation addresses, or records a failure in input. It extends a pause of all to later ones.
+// selectGateways returns the gateways that operation addresses, or records a failure in input. It extends a pause of all to later ones,
+// and names those that a resume must leave paused.
 func (s *Server) selectGateways(input *parameters, operation *wire.EffectOperation) []string {
+	pausesLaterGateways := version.LaterGatewayPauses.AppliesAt(s.host.GetProtocolVersion())
+	if operation.Action == wire.EffectAction_EFFECT_ACTION_RESUME && pausesLaterGateways {
+		operation.KnownGateways = listKnownGateways(s.backend.Describe())
+	}
 	if operation.Gateway != "" {
 		return []string{operation.Gateway}
 	}
 	gateways := s.listGateways()
 	if operation.Action == wire.EffectAction_EFFECT_ACTION_PAUSE {
-		operation.PausesLaterGateways = version.LaterGatewayPauses.AppliesAt(s.host.GetProtocolVersion())
-		gateways = append(gateways, listModuleGateways(s.backend.Describe())...)
-		slices.Sort(gateways)
-		gateways = slices.Compact(gateways)
+		operation.PausesLaterGateways, gateways = pausesLaterGateways, listKnownGateways(s.backend.Describe())
 	}
 	if len(gateways) == 0 || len(gateways) > 1 && operation.Action != wire.EffectAction_EFFECT_ACTION_PAUSE {
 		input.fail("field gateway is missing, expected one of %q", gateways)

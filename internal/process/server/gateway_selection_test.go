@@ -10,6 +10,7 @@ import (
 
 	"github.com/nivara-health/quorate/client"
 	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/library/version"
 	"github.com/nivara-health/quorate/internal/process/server/servertest"
 )
 
@@ -48,4 +49,19 @@ func TestPauseThatOnlySomeGatewaysConfirmHasAnUnknownOutcome(t *testing.T) {
 	})
 	answer := sendRequest(t, node, "POST /v1/partitions/0/effects", `{"action":"pause"}`)
 	requireProblem(t, answer, http.StatusGatewayTimeout, "outcome_unknown", "gateway card: refused")
+}
+
+func TestResumeNamesTheGatewaysThatItsNodeKnows(t *testing.T) {
+	node := servertest.StartCluster(t, 1).Nodes[0]
+	node.Host.ProtocolVersion.Store(version.Fifth)
+	operations := make(chan *wire.EffectOperation, 1)
+	node.Intercept(func(request *wire.Request, respond func(*wire.Response)) {
+		if operation := request.GetEffectOperation(); operation.GetAction() == wire.EffectAction_EFFECT_ACTION_RESUME {
+			operations <- operation
+		}
+		respond(&wire.Response{})
+	})
+	sendRequest(t, node, "POST /v1/partitions/0/effects", `{"action":"resume","gateway":"ach"}`)
+	require.Len(t, operations, 1)
+	require.Subset(t, (<-operations).KnownGateways, []string{"ach", "card"})
 }

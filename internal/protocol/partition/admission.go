@@ -39,6 +39,7 @@ func (l *leader) admit(r *request.Request) {
 		return
 	}
 	l.effects.AttachAppliedBody(r)
+	l.effects.MarkRepeatedEvent(r)
 	l.requests.Flow.Enqueue(r, getPriority(r.Request), l.loop.GetElapsed())
 	l.triggerPropose()
 }

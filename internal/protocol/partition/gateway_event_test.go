@@ -63,6 +63,7 @@ func TestSettlementOfAnUntrackedPaymentContradictsItsDecline(t *testing.T) {
 	listed := c.emitReviewedPayment()
 	require.Equal(t, wire.Code_CODE_OK, c.resolveListed(wire.EffectAction_EFFECT_ACTION_RESOLVE_DECLINED, listed))
 	require.Equal(t, wire.Code_CODE_TOO_OLD, c.sendEvent(listed.Key, eventApplied))
+	require.Equal(t, wire.Code_CODE_TOO_OLD, c.sendEvent(listed.Key, eventAccepted))
 }
 
 func TestLeaderChecksEventsBelowProtocolFive(t *testing.T) {
@@ -120,5 +121,60 @@ func TestWaitingResendIsNotSentAfterAnEvent(t *testing.T) {
 		if hasEvent {
 			require.Equal(t, []wire.ReviewReason{wire.ReviewReason_REVIEW_REASON_NOT_CONFIRMED}, c.listParkedIntents()[0].ReviewReasons)
 		}
+	}
+}
+
+func (c achCluster) escalateEvent(key string, outcome wire.EffectOutcome) {
+	operation := &wire.EffectOperation{Action: wire.EffectAction_EFFECT_ACTION_ESCALATE_EVENT, Key: key, AnnouncedOutcome: outcome}
+	require.Equal(c.t, wire.Code_CODE_OK, c.sendOperation(operation).Code)
+}
+
+func TestDeclinedPaymentThatAnOperatorBooksIsNotLost(t *testing.T) {
+	for _, isTracked := range []bool{false, true} {
+		for _, isClosed := range []bool{false, true} {
+			c := achCluster{newMatchedCluster(t)}
+			if c.config.Gateways[0].ListURL = ""; isTracked {
+				c.deployTracking(time.Hour)
+			}
+			c.emitRefusedIntent()
+			require.Equal(t, wire.Code_CODE_OK, c.resolveListed(wire.EffectAction_EFFECT_ACTION_RESOLVE_DECLINED, c.listParkedIntents()[0]))
+			if c.escalateEvent(c.getKey(), eventApplied); isClosed {
+				require.Equal(t, wire.Code_CODE_OK, c.resolveListed(wire.EffectAction_EFFECT_ACTION_RESOLVE_APPLIED, c.listParkedIntents()[0]))
+			}
+			c.loseHistory(len(c.group.log))
+			c.supplyStatement(c.startMatcher(), coretest.Gateway, formatPayment(c.getKey(), c.gateway.Log.Calls[0].Body))
+			require.Empty(t, c.listLostPayments(coretest.Gateway), "isTracked %t, isClosed %t", isTracked, isClosed)
+		}
+	}
+}
+
+func TestLostEventIsReportedOnlyIfItsReviewIsLost(t *testing.T) {
+	const noResolution = wire.EffectAction_EFFECT_ACTION_UNSPECIFIED
+	for _, test := range []struct {
+		resolution           wire.EffectAction
+		keptEvent, lostEvent wire.EffectOutcome
+	}{
+		{noResolution, eventReturned, eventReturned},
+		{wire.EffectAction_EFFECT_ACTION_RESOLVE_APPLIED, eventReturned, eventReturned},
+		{wire.EffectAction_EFFECT_ACTION_RESOLVE_DECLINED, eventApplied, eventApplied},
+		{wire.EffectAction_EFFECT_ACTION_RESOLVE_DECLINED, eventApplied, eventReturned},
+	} {
+		c, key := newACHCluster(t, time.Hour), "key"
+		if test.resolution != noResolution {
+			listed := c.emitReviewedPayment()
+			require.Equal(t, wire.Code_CODE_OK, c.resolveListed(test.resolution, listed))
+			key = listed.Key
+			c.RunFor(10 * time.Second)
+		}
+		c.escalateEvent(key, test.keptEvent)
+		entryCount := len(c.group.log)
+		c.escalateEvent(key, test.lostEvent)
+		c.escalateEvent(key, test.lostEvent)
+		if c.loseHistory(entryCount); test.lostEvent == test.keptEvent {
+			c.requireUnaidedRelease()
+		} else {
+			c.requireBlockedRelease("escalate_event:"+key, "has reached no module")
+		}
+		require.Len(t, c.listParkedIntents(), 1)
 	}
 }

@@ -32,7 +32,7 @@ func (d *Driver) refuseForeignEvent(r *request.Request, isLeaderConfirmed bool) 
 		d.Requests.Redirect(r)
 		return
 	}
-	wasDeclined := operation.AnnouncedOutcome.IsPaid() && d.GetMachine().GetLostHistory().HasOperatorDecline(operation.Key)
+	wasDeclined := !operation.AnnouncedOutcome.IsFinished() && d.GetMachine().GetLostHistory().HasOperatorDecline(operation.Key)
 	switch {
 	case !d.CheckMachine():
 	case d.Holds.IsHoldingPayments():
@@ -41,5 +41,16 @@ func (d *Driver) refuseForeignEvent(r *request.Request, isLeaderConfirmed bool) 
 		d.Requests.Refuse(r, wire.Code_CODE_TOO_OLD, "an operator has resolved the key as declined")
 	default:
 		d.Requests.Refuse(r, wire.Code_CODE_NOT_FOUND, "no tracked payment has the key")
+	}
+}
+
+// MarkRepeatedEvent keeps a manual hold from reporting an escalation that changes nothing. The entry that has opened its review is then
+// either kept or reported itself. The repeat is still logged, since it is acknowledged only once that entry is stable.
+func (d *Driver) MarkRepeatedEvent(r *request.Request) {
+	operation := r.GetEffectOperation()
+	if operation.GetAction() == wire.EffectAction_EFFECT_ACTION_ESCALATE_EVENT &&
+		d.GetMachine().GetLostHistory().GetEventMarkers(operation.Gateway, operation.Key).IsRepeated(operation.AnnouncedOutcome) {
+		r.Request = r.CloneVT()
+		r.GetEffectOperation().IsRepeatedEvent = true
 	}
 }
