@@ -48,11 +48,11 @@ func startUploads(t *testing.T, node *servertest.Node, token, path string, count
 		request := httptest.NewRequest(http.MethodPost, path, reader)
 		request.ContentLength = contentLength
 		request.Header.Set("Authorization", "Bearer "+token)
+		initialBytes := node.Server.GetRequestBytes()
 		handlers.Go(func() {
 			node.Server.ServeHTTP(httptest.NewRecorder(), request)
 			_ = reader.Close()
 		})
-		initialBytes := node.Server.GetRequestBytes()
 		// The last write returns once the node has reserved the buffer for it. A refused body holds no buffer.
 		_, err := io.Copy(writer, io.MultiReader(bytes.NewReader(content[1:]), bytes.NewReader(content[:1])))
 		if err == nil && node.Server.GetRequestBytes()-initialBytes >= int64(sentBytes) {
