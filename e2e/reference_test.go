@@ -7,6 +7,7 @@ package e2e
 import (
 	"fmt"
 	"net/http"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -14,6 +15,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nivara-health/quorate/client"
+	"github.com/nivara-health/quorate/internal/command/modulebuild"
+	"github.com/nivara-health/quorate/internal/contract/execution"
 	"github.com/nivara-health/quorate/internal/library/version"
 )
 
@@ -64,7 +67,15 @@ func TestSetFeesOnReleasedDataNeedsTheUpgrade(t *testing.T) {
 	addresses := listLoopbackAddresses(reserveBasePort(t), 4)
 	connection := f.connect(addresses[:3], f.startNodes(executable, addresses[:3], "http://"+addresses[3])[0])
 	f.waitForLedgers(connection, releasedLedgers)
-	f.verifyTodaysClaimsModule(connection, firstRelease)
+	artifact, err := modulebuild.BuildClaims(t.Context())
+	require.NoError(t, err)
+	_, err = connection.Deploy(t.Context(), execution.CompressArtifact(artifact))
+	require.ErrorContains(t, err, "need protocol version 4")
+	// The fourth release's module is the last that has set_fees and runs below protocol 4.
+	artifact, err = modulebuild.Build(t.Context(), filepath.Join(extractRelease(t, fourthRelease), modulebuild.ClaimsDirectory))
+	require.NoError(t, err)
+	_, err = connection.Deploy(t.Context(), execution.CompressArtifact(artifact))
+	require.NoError(t, err)
 	setFees := client.Command{Module: "claims", Name: "set_fees", Request: formatFees(7, 0)}
 	result, err := connection.Submit(t.Context(), setFees)
 	require.NoError(t, err)
@@ -72,6 +83,7 @@ func TestSetFeesOnReleasedDataNeedsTheUpgrade(t *testing.T) {
 	requireAllowedCents(t, connection, "sample", 50)
 
 	waitUntil(t, func() error { return connection.RaiseProtocolVersion(t.Context(), version.Supported.Newest) })
+	f.verifyTodaysClaimsModule(connection, firstRelease)
 	waitUntil(t, func() error {
 		if result, err = connection.Submit(t.Context(), setFees); err != nil {
 			return err

@@ -24,18 +24,25 @@ import (
 
 func buildReleasedCommit(t *testing.T) string { return buildRelease(t, firstRelease) }
 
-// buildRelease returns the path of a binary in the root of its source. It requires a clone with full history.
+// buildRelease returns the path of a binary in the root of its source.
 func buildRelease(t *testing.T, source release) string {
+	directory := extractRelease(t, source)
+	output, err := exec.CommandContext(t.Context(), "go", "-C", directory, "build", "-trimpath", "-buildvcs=false", "-o", "released", "./cmd/quorate").CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	return filepath.Join(directory, "released")
+}
+
+// extractRelease returns the root of the release's source. It requires a clone with full history.
+func extractRelease(t *testing.T, source release) string {
 	directory := t.TempDir()
 	for _, arguments := range [][]string{
 		{"git", "-C", "..", "archive", "--output", filepath.Join(directory, "source.tar"), source.commit},
 		{"tar", "-C", directory, "-xf", filepath.Join(directory, "source.tar")},
-		{"go", "-C", directory, "build", "-trimpath", "-buildvcs=false", "-o", "released", "./cmd/quorate"},
 	} {
 		output, err := exec.CommandContext(t.Context(), arguments[0], arguments[1:]...).CombinedOutput()
 		require.NoError(t, err, "%v: %s", arguments, output)
 	}
-	return filepath.Join(directory, "released")
+	return directory
 }
 
 // installBinary replaces installedPath by a rename, as docs/operating/upgrades.md describes.

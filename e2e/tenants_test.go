@@ -82,9 +82,12 @@ func (c tenantCluster) testClaims(t *testing.T) {
 		refused.requireProblem(t, http.StatusForbidden, "forbidden")
 	}
 	clinicB.postCommand(t, "submit_claim", formatClaim("r01/B"), id...).requireProblem(t, http.StatusUnprocessableEntity, "id_conflict")
-	require.Equal(t, "duplicate_claim", clinicB.postCommand(t, "submit_claim", formatClaim("r01/B")).Rejection.Code)
+	require.Equal(t, "duplicate_claim", admin.postCommand(t, "submit_claim", formatClaim("r01/B")).Rejection.Code)
 	require.Equal(t, "unknown_claim", clinicB.postCommand(t, "replace_claim", formatClaim("r01/B")).Rejection.Code)
 	require.Equal(t, "unknown_claim", clinicB.postCommand(t, "reverse_claim", `{"claim_id":"C1","member_id":"r00/M","provider_id":"r01/B"}`).Rejection.Code)
+	clinicB.postCommand(t, "submit_claim", formatClaim("r01/B")).requireResult(t, `{"plan_paid_cents":700}`)
+	require.Equal(t, "duplicate_claim", clinicB.postCommand(t, "submit_claim", formatClaim("r01/B")).Rejection.Code)
+	clinicB.postCommand(t, "reverse_claim", `{"claim_id":"C1","member_id":"r00/M","provider_id":"r01/B"}`).requireResult(t, `{"plan_paid_cents":700}`)
 	clinicA.postQuery(t, "get_ledger", `{"provider_id":"r01/A"}`).requireResult(t, `{"claim_count":1,"payable_cents":700}`)
 
 	const expectedCaller = `"caller":{"subject":"consumer","tenant":"r01/A","roles":["submit","read","audit","feed"]}`

@@ -12,7 +12,7 @@ import (
 
 var (
 	claimTable = sdk.NewTable[adjudication.Claim](eligibility.MemberEntity, "claims")
-	lostClaims = adjudication.NewLostClaims(eligibility.MemberEntity, claimTable, releaseLostClaim)
+	claimStore = adjudication.NewClaimStore(eligibility.MemberEntity, claimTable, releaseLostClaim)
 )
 
 // SubmitClaim adjudicates a claim, charges the member's share and pays the provider.
@@ -37,17 +37,15 @@ func SubmitClaim(ctx *sdk.Context, request adjudication.SubmitClaimRequest) (res
 	if err != nil {
 		return result, err
 	}
-	if !adjudication.ReserveClaimID(ctx, claimTable, request.MemberID, &member.ClaimIDCases, request.ClaimID) ||
-		lostClaims.WasPaidToAnotherProvider(ctx, &request) {
+	if !claimStore.ReserveClaimID(ctx, &request, &member.ClaimIDCases, &claim) {
 		return result, adjudication.ErrDuplicateClaim
 	}
 
 	claim.SetCharge(share, accumulatorKey)
 	eligibility.Members.Put(ctx, request.MemberID, member)
-	claimTable.Put(ctx, request.MemberID, request.ClaimID, claim)
-	reference := payout.ClaimReference{ClaimID: request.ClaimID, MemberID: request.MemberID, ProviderID: request.ProviderID}
-	service := payout.ServiceTime{EndUnixSeconds: claim.ServiceEndUnixSeconds, Date: request.ServiceDate}
-	if err := payout.PayClaim(ctx, &provider, reference, claim.GetPlanPaidCents(), service); err != nil {
+	claimStore.PutClaim(ctx, request.MemberID, request.ClaimID, &claim)
+	service := payout.ServiceTime{EndUnixSeconds: claim.ServiceEndUnixSeconds, Date: request.ServiceDate, IsShared: claim.SharedClaimID != ""}
+	if err := payout.PayClaim(ctx, &provider, request.GetReference(), claim.GetPlanPaidCents(), service); err != nil {
 		return result, err // A rejection discards the writes above.
 	}
 	return claim.BuildResult(), nil
@@ -65,7 +63,8 @@ func ReplaceClaim(ctx *sdk.Context, request adjudication.SubmitClaimRequest) (re
 	}
 	member, memberErr := eligibility.LoadMember(ctx, request.MemberID)
 	provider, providerErr := payout.LoadProvider(ctx, request.ProviderID)
-	replaced, claimErr := adjudication.LoadClaim(ctx, claimTable, request.MemberID, request.ClaimID)
+	reference := request.GetReference()
+	replaced, claimErr := claimStore.LoadClaim(ctx, &reference)
 	if err := cmp.Or(memberErr, providerErr, claimErr, replaced.MarkReversed(request.ProviderID)); err != nil {
 		return result, err
 	}
@@ -77,24 +76,23 @@ func ReplaceClaim(ctx *sdk.Context, request adjudication.SubmitClaimRequest) (re
 	if err != nil {
 		return result, err
 	}
-	if lostClaims.WasPaidToAnotherProvider(ctx, &request) {
+	if claimStore.WasPaidToAnotherProvider(ctx, &request) {
 		return result, adjudication.ErrDuplicateClaim
 	}
 
 	claim.SetCharge(share, accumulatorKey)
-	claim.UnknownFields = replaced.UnknownFields
+	claim.InheritIdentity(&replaced)
 	// The request of an earlier revision must stay a duplicate until it is below the floor too.
 	claim.ServiceEndUnixSeconds = max(claim.ServiceEndUnixSeconds, getLatestServiceEnd(ctx, &replaced))
 	eligibility.Members.Put(ctx, request.MemberID, member)
-	claimTable.Put(ctx, request.MemberID, request.ClaimID, claim)
-	reference := payout.ClaimReference{ClaimID: request.ClaimID, MemberID: request.MemberID, ProviderID: request.ProviderID}
+	claimStore.PutClaim(ctx, request.MemberID, request.ClaimID, &claim)
 	service := payout.ServiceTime{EndUnixSeconds: claim.ServiceEndUnixSeconds}
 	return claim.BuildResult(), payout.ReplaceClaim(ctx, &provider, reference, claim.GetPlanPaidCents(), service)
 }
 
 // ReverseClaim restores the member's totals and records the plan's payment as an overpayment.
 func ReverseClaim(ctx *sdk.Context, request payout.ClaimReference) (result adjudication.Result, err error) {
-	member, claim, err := loadClaim(ctx, request.MemberID, request.ClaimID)
+	member, claim, err := loadClaim(ctx, request)
 	if err != nil {
 		return result, err
 	}
@@ -105,7 +103,7 @@ func ReverseClaim(ctx *sdk.Context, request payout.ClaimReference) (result adjud
 		return result, err
 	}
 
-	claimTable.Put(ctx, request.MemberID, request.ClaimID, claim)
+	claimStore.PutClaim(ctx, request.MemberID, request.ClaimID, &claim)
 	member.RefundShare(claim.GetCharge())
 	eligibility.Members.Put(ctx, request.MemberID, member)
 	payout.ReverseClaim(ctx, request, claim.GetPlanPaidCents())
@@ -114,21 +112,20 @@ func ReverseClaim(ctx *sdk.Context, request payout.ClaimReference) (result adjud
 
 // GetClaim returns a claim's status and the amounts of its adjudication.
 func GetClaim(ctx *sdk.Context, request adjudication.GetClaimRequest) (result adjudication.GetClaimResult, err error) {
-	_, claim, err := loadClaim(ctx, request.MemberID, request.ClaimID)
+	_, claim, err := loadClaim(ctx, payout.ClaimReference(request))
 	if err != nil {
 		return result, err
 	}
-	result.Result, result.Status = claim.BuildResult(), payout.FormatClaimStatus(claim.IsReversed)
-	return result, nil
+	return claim.BuildQueryResult(request.ProviderID)
 }
 
-func loadClaim(ctx *sdk.Context, memberID, claimID string) (member eligibility.Member, claim adjudication.Claim, err error) {
-	if err := adjudication.ValidateClaimIDLength(claimID); err != nil {
+func loadClaim(ctx *sdk.Context, reference payout.ClaimReference) (member eligibility.Member, claim adjudication.Claim, err error) {
+	if err := adjudication.ValidateClaimIDLength(reference.ClaimID); err != nil {
 		return member, claim, err
 	}
-	if member, err = eligibility.LoadMember(ctx, memberID); err != nil {
-		return member, claim, identifier.RejectMissing("claim_id", claimID, err)
+	if member, err = eligibility.LoadMember(ctx, reference.MemberID); err != nil {
+		return member, claim, identifier.RejectMissing("claim_id", reference.ClaimID, err)
 	}
-	claim, err = adjudication.LoadClaim(ctx, claimTable, memberID, claimID)
+	claim, err = claimStore.LoadClaim(ctx, &reference)
 	return member, claim, err
 }

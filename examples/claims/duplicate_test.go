@@ -9,8 +9,6 @@ import (
 
 	"github.com/nivara-health/quorate/examples/claims/adjudication"
 	"github.com/nivara-health/quorate/examples/claims/eligibility"
-	"github.com/nivara-health/quorate/examples/claims/payout"
-	"github.com/nivara-health/quorate/internal/verify/knownbug"
 	"github.com/nivara-health/quorate/sdk"
 	"github.com/nivara-health/quorate/sdk/sdktest"
 )
@@ -65,18 +63,4 @@ func TestPaddedIDBeyondTheFirstTenThousandClaimsIsADuplicate(t *testing.T) {
 			requireRejection[adjudication.Result](f, "duplicate_claim", "submit_claim", newClaim(claimID, 100))
 		}
 	}
-}
-
-func TestTenantsDoNotShareTheClaimIDsOfAMember(t *testing.T) {
-	f := newFixture(t, newPlan(0, 0, 0))
-	squatted := newClaim("C1", 1)
-	squatted.ProviderID = "other"
-	requireResult[sdk.Empty](f, "register_provider", payout.AccountRequest{ProviderID: squatted.ProviderID, BankAccount: "A1"})
-	f.SetCaller(sdk.Caller{Subject: "clinic", Tenant: squatted.ProviderID})
-	f.submitClaim(squatted)
-	f.SetCaller(sdk.Caller{Subject: "clinic", Tenant: providerID})
-	knownbug.ExpectFailure(t, "tenant_squats_ids", func() error {
-		_, err := sdktest.Call[adjudication.Result](f.Harness, "submit_claim", newClaim("C1", 100))
-		return err
-	})
 }

@@ -13,8 +13,16 @@ import (
 var errFilingLimit = sdk.Reject("filing_limit", "the claim's service_date is below the expiry floor")
 
 var expiryHandlers = []sdk.Handler{
-	payout.NewExpiryHandler(claimTable.NameDependent),
+	payout.NewExpiryHandler(nameMemberRow),
 	claimTable.ExpiryHandler("check_undated_claim", "", checkUndatedClaim),
+	claimStore.SharedClaims.ExpiryHandler("check_shared_claim", "", checkUndatedClaim),
+}
+
+func nameMemberRow(claim payout.ClaimReference, isShared bool) sdk.DependentRow {
+	if isShared {
+		return claimStore.SharedClaims.NameDependent(claim.MemberID, adjudication.FormatSharedKey(claim.ClaimID, claim.ProviderID))
+	}
+	return claimTable.NameDependent(claim.MemberID, claim.ClaimID)
 }
 
 // checkUndatedClaim keeps a claim of the first release, which accepted any service date, until the floor has passed its year.

@@ -17,7 +17,7 @@ var (
 	memberWithClaim = eligibility.MemberEntity.Declare("{member_id}",
 		eligibility.Members.Declare(), claimTable.Declare("{claim_id}"))
 	memberWithNewClaim = eligibility.MemberEntity.Declare("{member_id}",
-		eligibility.Members.Declare(), claimTable.Declare("{claim_id}"), lostClaims.Summary.Declare())
+		eligibility.Members.Declare(), claimTable.Declare("{claim_id}"), claimStore.Summary.Declare())
 	provider = payout.DeclareProvider()
 )
 
@@ -42,7 +42,7 @@ var module = &sdk.Module{
 		sdk.Command("replace_claim", ReplaceClaim, memberWithNewClaim, provider).RequireTenant(payout.TenantField),
 		sdk.Command("reverse_claim", ReverseClaim, memberWithClaim, provider).RequireTenant(payout.TenantField),
 		sdk.Query("get_claim", GetClaim, memberWithClaim),
-		sdk.Command("record_lost_claim", lostClaims.RecordClaim, eligibility.MemberEntity.Declare("{member_id}")).HideFromClients(),
+		sdk.Command("record_lost_claim", claimStore.RecordClaim, eligibility.MemberEntity.Declare("{member_id}")).HideFromClients(),
 
 		sdk.Command("set_fees", adjudication.SetFees, adjudication.Fees.Declare()),
 		sdk.Query("get_fee", adjudication.GetFee, adjudication.Fees.Declare()),
@@ -52,6 +52,8 @@ var module = &sdk.Module{
 		// A version without this field stores claims that the member's ClaimIDCases does not cover. It
 		// also assumes that spending never exceeds the plan's limits, which update_member can lower.
 		"field member/member/claim_id_cases_generation",
+		// A version without this field ignores the shared claims, so it would pay one again.
+		"field member/shared_claims/shared_claim_id",
 		eligibility.RequiredField, adjudication.RequiredField,
 	}, payout.RequiredFields...),
 }

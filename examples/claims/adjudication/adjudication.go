@@ -33,6 +33,10 @@ type Claim struct {
 	IsReversed bool `quorate:"7,is_reversed"`
 	// ServiceEndUnixSeconds is the last second of the latest service date of any revision. It is 0 in a row of an earlier release.
 	ServiceEndUnixSeconds int64 `quorate:"9,service_end_unix_seconds,optional"`
+	// IsFromTenant is true if the provider has submitted revision 0 with its own token. It is false in a row of an earlier release.
+	IsFromTenant bool `quorate:"10,is_from_tenant,optional"`
+	// SharedClaimID is the exact ID of a row of ClaimStore.SharedClaims, and is empty in any other row.
+	SharedClaimID string `quorate:"11,shared_claim_id,optional"`
 }
 
 // Line is one billed procedure.

@@ -3,6 +3,7 @@ package adjudication
 import (
 	"github.com/nivara-health/quorate/examples/claims/eligibility"
 	"github.com/nivara-health/quorate/examples/claims/identifier"
+	"github.com/nivara-health/quorate/examples/claims/payout"
 	"github.com/nivara-health/quorate/sdk"
 )
 
@@ -24,10 +25,17 @@ type SubmitClaimRequest struct {
 	Lines       []Line `quorate:"5,lines"`
 }
 
+// GetReference returns the fields that identify the claim.
+func (r *SubmitClaimRequest) GetReference() payout.ClaimReference {
+	return payout.ClaimReference{ClaimID: r.ClaimID, MemberID: r.MemberID, ProviderID: r.ProviderID}
+}
+
 // GetClaimRequest is the request of get_claim.
 type GetClaimRequest struct {
 	ClaimID  string `quorate:"1,claim_id"`
 	MemberID string `quorate:"2,member_id"`
+	// ProviderID selects among the claims of tenants that share ClaimID. Without it, the result is the first one.
+	ProviderID string `quorate:"3,provider_id,optional"`
 }
 
 // GetClaimResult is the result of get_claim.
@@ -64,6 +72,11 @@ func (c *Claim) SetCharge(share eligibility.Share, key eligibility.AccumulatorKe
 	c.Year, c.Sequence = key.Year, key.Sequence
 }
 
+// InheritIdentity copies the fields that a replacement keeps.
+func (c *Claim) InheritIdentity(replaced *Claim) {
+	c.UnknownFields, c.IsFromTenant, c.SharedClaimID = replaced.UnknownFields, replaced.IsFromTenant, replaced.SharedClaimID
+}
+
 // GetCharge returns the arguments of Member.RefundShare.
 func (c *Claim) GetCharge() (eligibility.Share, eligibility.AccumulatorKey) {
 	return eligibility.Share{DeductibleCents: c.DeductibleCents, CoinsuranceCents: c.CoinsuranceCents},
@@ -76,15 +89,6 @@ func ValidateClaimIDLength(claimID string) error {
 		return sdk.Reject("invalid_claim", "claim_id must have 1 to 200 bytes")
 	}
 	return nil
-}
-
-// LoadClaim returns a member's row of claims.
-func LoadClaim(ctx *sdk.Context, claims *ClaimTable, memberID, claimID string) (Claim, error) {
-	claim, found := claims.Get(ctx, memberID, claimID)
-	if !found {
-		return claim, identifier.RejectMissing("claim_id", claimID, errUnknownClaim)
-	}
-	return claim, nil
 }
 
 // MarkReversed rejects the reversal of another provider's claim, and a second reversal.

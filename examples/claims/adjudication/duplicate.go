@@ -20,9 +20,9 @@ const (
 	maxRebuildBytes = 512 << 10
 )
 
-// ReserveClaimID reports whether the member has or had no claim with the valid claimID in any letter case.
+// reserveUnusedID reports whether claims has no row of the member with the valid claimID in any letter case.
 // It adds claimID to cases, which the caller stores together with the claim.
-func ReserveClaimID(
+func reserveUnusedID(
 	ctx *sdk.Context, claims *ClaimTable, memberID string, cases *eligibility.ClaimIDCases, claimID string,
 ) bool {
 	if _, found := claims.Get(ctx, memberID, claimID); found {

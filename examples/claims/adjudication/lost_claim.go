@@ -18,6 +18,8 @@ type paidProviders struct {
 type lostClaimSummary struct {
 	sdk.UnknownFields
 	HasLostClaims bool `quorate:"1,has_lost_claims"`
+	// HasSharedClaims is false if ClaimStore.SharedClaims has no row of the member.
+	HasSharedClaims bool `quorate:"2,has_shared_claims,optional"`
 }
 
 // LostClaims remembers which provider each lost claim of a member was paid to. A
@@ -30,8 +32,7 @@ type LostClaims struct {
 	release   *sdk.Target[payout.ClaimReference]
 }
 
-// NewLostClaims declares its tables in the entity type that holds a member's claims. release is from payout.NewReleaseTarget.
-func NewLostClaims(entityType *sdk.EntityType, claims *ClaimTable, release *sdk.Target[payout.ClaimReference]) LostClaims {
+func newLostClaims(entityType *sdk.EntityType, claims *ClaimTable, release *sdk.Target[payout.ClaimReference]) LostClaims {
 	return LostClaims{
 		claims: claims, release: release,
 		Summary:   sdk.NewRecord[lostClaimSummary](entityType, "lost_claim_summary"),
@@ -54,15 +55,20 @@ func (l LostClaims) RecordClaim(ctx *sdk.Context, claim payout.ClaimReference) (
 		paid.ProviderIDs = append(paid.ProviderIDs, claim.ProviderID)
 	}
 	l.providers.Put(ctx, claim.MemberID, key, paid)
-	l.Summary.Put(ctx, claim.MemberID, lostClaimSummary{HasLostClaims: true})
+	summary, _ := l.Summary.Get(ctx, claim.MemberID)
+	summary.HasLostClaims = true
+	l.Summary.Put(ctx, claim.MemberID, summary)
 	return sdk.Empty{}, nil
 }
 
 // WasPaidToAnotherProvider reports whether request is a duplicate of a lost claim, and not its resubmission.
 func (l LostClaims) WasPaidToAnotherProvider(ctx *sdk.Context, request *SubmitClaimRequest) bool {
-	if summary, _ := l.Summary.Get(ctx, request.MemberID); !summary.HasLostClaims {
-		return false
-	}
+	summary, _ := l.Summary.Get(ctx, request.MemberID)
+	return summary.HasLostClaims && l.hasOnlyOtherProviders(ctx, request)
+}
+
+// hasOnlyOtherProviders applies to tenants too, since a payout does not show whether a tenant has submitted its claim.
+func (l LostClaims) hasOnlyOtherProviders(ctx *sdk.Context, request *SubmitClaimRequest) bool {
 	paid, found := l.providers.Get(ctx, request.MemberID, formatCaselessID(request.ClaimID))
 	return found && !slices.Contains(paid.ProviderIDs, request.ProviderID)
 }

@@ -18,6 +18,8 @@ type ServiceTime struct {
 	EndUnixSeconds int64
 	// Date is the service date of the present request.
 	Date string
+	// IsShared is true for a new claim whose ID another provider's claim has. It selects the member's row.
+	IsShared bool
 }
 
 // getKeyDate returns the service date for the keys of a new claim, or "". Once claims expire, an ID can
@@ -36,7 +38,7 @@ func isKeyDateExpired(ctx *sdk.Context, keyDate string) bool {
 }
 
 // NewExpiryHandler returns the handler by which a provider's claim expires, together with the member's row that nameMemberRow returns.
-func NewExpiryHandler(nameMemberRow func(memberID, claimID string) sdk.DependentRow) sdk.Handler {
+func NewExpiryHandler(nameMemberRow func(claim ClaimReference, isShared bool) sdk.DependentRow) sdk.Handler {
 	return providerClaims.ExpiryHandler("expire_claim", "service_end_unix_seconds",
 		func(ctx *sdk.Context, expiring sdk.ExpiringRow[providerClaim]) (sdk.ExpiryDecision, error) {
 			row, isUndated := &expiring.Row, expiring.Row.ServiceEndUnixSeconds == 0
@@ -44,7 +46,7 @@ func NewExpiryHandler(nameMemberRow func(memberID, claimID string) sdk.Dependent
 				row.LostEndUnixSeconds >= floor || row.hasOpenPayout(ctx, expiring.EntityID) {
 				return sdk.ExpiryDecision{Keep: true}, nil
 			}
-			memberRow := nameMemberRow(row.MemberID, row.ClaimID)
+			memberRow := nameMemberRow(ClaimReference{row.ClaimID, row.MemberID, expiring.EntityID}, row.IsShared)
 			memberRow.NeedsCheck = isUndated
 			return sdk.ExpiryDecision{Dependents: []sdk.DependentRow{memberRow}}, nil
 		})

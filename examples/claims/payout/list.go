@@ -31,6 +31,8 @@ type providerClaim struct {
 	KeyDate string `quorate:"12,key_date,optional"`
 	// LostEndUnixSeconds is the bound in the claim's lostRequests, or 0.
 	LostEndUnixSeconds int64 `quorate:"13,lost_end_unix_seconds,optional"`
+	// IsShared is ServiceTime.IsShared of revision 0.
+	IsShared bool `quorate:"14,is_shared,optional"`
 }
 
 // payoutState is the payout of one revision of a claim. PayoutCents is 0 if it has none.

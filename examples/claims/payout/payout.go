@@ -8,7 +8,7 @@ import (
 	"github.com/nivara-health/quorate/sdk"
 )
 
-// ClaimReference identifies a claim. A claim ID is unique only within its member.
+// ClaimReference identifies a claim. A claim ID is unique only within its member and provider.
 type ClaimReference struct {
 	ClaimID    string `quorate:"1,claim_id"`
 	MemberID   string `quorate:"2,member_id"`
@@ -62,7 +62,7 @@ func PayClaim(ctx *sdk.Context, provider *Provider, claim ClaimReference, planPa
 	row := providerClaim{
 		ClaimID: claim.ClaimID, MemberID: claim.MemberID, PlanPaidCents: planPaidCents,
 		payoutState: payoutState{PayoutCents: payoutCents}, ServiceEndUnixSeconds: service.EndUnixSeconds, KeyDate: service.getKeyDate(ctx),
-		LostEndUnixSeconds: lostEndUnixSeconds,
+		LostEndUnixSeconds: lostEndUnixSeconds, IsShared: service.IsShared,
 	}
 	if provider.LostPayoutCount > 0 {
 		original := provider.findLostClaim(ctx, claim)

@@ -33,9 +33,9 @@ func TestMemberOfAnEarlierVersionWithManyLongClaimIDsCanSubmitClaims(t *testing.
 
 func TestRollbackToAVersionThatWouldPayWronglyIsRefused(t *testing.T) {
 	for directory, fieldNames := range map[string][]string{
-		"":                     {"earlier_periods", "dated_fees", "corrections", "reserved_cents"},
+		"":                     {"earlier_periods", "dated_fees", "corrections", "reserved_cents", "shared_claim_id"},
 		"modules/eligibility":  {"earlier_periods"},
-		"modules/adjudication": {"dated_fees"},
+		"modules/adjudication": {"dated_fees", "shared_claim_id"},
 		"modules/payout":       {"corrections", "reserved_cents"},
 	} {
 		artifact, err := Build(t.Context(), "../../../examples/claims/"+directory)

@@ -93,7 +93,7 @@ func (e *expiryWorkload) isLeftWithoutSetting(partition group.ID) bool {
 	return e.seed%2 == 1 && partition == e.cluster.Placement.NamedGroups[formatExpiringProvider(1)]
 }
 
-// deployClaims precedes every backup.
+// deployClaims precedes every fault. The module reads its caller, so it needs protocol 4.
 func (e *expiryWorkload) deployClaims() {
 	example := e.module.examples[claimsModule]
 	earlier := changeManifest(example, func(manifest *wire.Manifest) { manifest.Expiries, manifest.ExpiringKeyTypes = nil, nil })

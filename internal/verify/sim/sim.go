@@ -18,6 +18,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/loop/simloop"
 	"github.com/nivara-health/quorate/internal/library/audit/audittest"
 	"github.com/nivara-health/quorate/internal/library/config"
+	"github.com/nivara-health/quorate/internal/library/version"
 	"github.com/nivara-health/quorate/internal/protocol/executor/simgateway"
 )
 
@@ -150,7 +151,8 @@ func Run(module *Module, seed uint64, logOutput io.Writer) (result Result) {
 	s.createCluster(s.upgradePlan.initialVersion)
 	s.workload.createEntities()
 	s.transfers.startTransfers()
-	if isExpirySeed(seed) {
+	hasCallers := version.Callers.AppliesAt(s.upgradePlan.initialVersion)
+	if isExpirySeed(seed) && hasCallers {
 		s.expiry.deployClaims()
 	}
 	if isPurchaseSeed(seed) {
@@ -170,6 +172,9 @@ func Run(module *Module, seed uint64, logOutput io.Writer) (result Result) {
 	}
 	s.workload.startClients()
 	s.operator.startUpgrade()
+	if isExpirySeed(seed) && !hasCallers {
+		s.expiry.deployClaims()
+	}
 	s.operator.startNightlyTransfers()
 	if hasReferenceTables(seed) {
 		s.reference.startReferenceLoad()

@@ -27,8 +27,7 @@ func submitClaim(ctx *sdk.Context, request adjudication.SubmitClaimRequest) (res
 	})
 	// Every claim of this module has passed through charge_member, so the masks of any generation are complete.
 	charge.Generation = eligibility.ClaimIDCasesGeneration
-	if err == nil && (lostClaims.WasPaidToAnotherProvider(ctx, &request) ||
-		!adjudication.ReserveClaimID(ctx, claimTable, request.MemberID, &charge.ClaimIDCases, request.ClaimID)) {
+	if err == nil && !claimStore.ReserveClaimID(ctx, &request, &charge.ClaimIDCases, &claim) {
 		err = adjudication.ErrDuplicateClaim
 	}
 	if err != nil {
@@ -43,7 +42,8 @@ func replaceClaim(ctx *sdk.Context, request adjudication.SubmitClaimRequest) (re
 	if _, err := claim.PriceRequest(ctx, &request); err != nil {
 		return result, err
 	}
-	replaced, err := adjudication.LoadClaim(ctx, claimTable, request.MemberID, request.ClaimID)
+	reference := request.GetReference()
+	replaced, err := claimStore.LoadClaim(ctx, &reference)
 	if err = cmp.Or(err, replaced.MarkReversed(request.ProviderID)); err != nil {
 		return result, selectRejection(ctx, &request, err)
 	}
@@ -56,10 +56,10 @@ func replaceClaim(ctx *sdk.Context, request adjudication.SubmitClaimRequest) (re
 	if err != nil {
 		return result, err
 	}
-	if lostClaims.WasPaidToAnotherProvider(ctx, &request) {
+	if claimStore.WasPaidToAnotherProvider(ctx, &request) {
 		return result, adjudication.ErrDuplicateClaim
 	}
-	claim.UnknownFields = replaced.UnknownFields
+	claim.InheritIdentity(&replaced)
 	_, err = replacePayment.Call(ctx, storeClaim(ctx, &request, &claim, &charge))
 	return claim.BuildResult(), err
 }
@@ -76,7 +76,7 @@ func storeClaim(
 	ctx *sdk.Context, request *adjudication.SubmitClaimRequest, claim *adjudication.Claim, charge *eligibility.ChargeResult,
 ) payout.PaymentRequest {
 	claim.SetCharge(charge.Share, eligibility.AccumulatorKey{Year: charge.Year, Sequence: charge.Sequence})
-	claimTable.Put(ctx, request.MemberID, request.ClaimID, *claim)
+	claimStore.PutClaim(ctx, request.MemberID, request.ClaimID, claim)
 	payment := payout.PaymentRequest{PlanPaidCents: claim.GetPlanPaidCents()}
 	payment.ClaimID, payment.MemberID, payment.ProviderID = request.ClaimID, request.MemberID, request.ProviderID
 	return payment
@@ -90,11 +90,11 @@ func refundShare(ctx *sdk.Context, memberID string, claim *adjudication.Claim) e
 }
 
 func reverseClaim(ctx *sdk.Context, request payout.ClaimReference) (adjudication.Result, error) {
-	claim, err := loadClaim(ctx, request.MemberID, request.ClaimID)
+	claim, err := loadClaim(ctx, request)
 	if err = cmp.Or(err, claim.MarkReversed(request.ProviderID)); err != nil {
 		return adjudication.Result{}, err
 	}
-	claimTable.Put(ctx, request.MemberID, request.ClaimID, claim)
+	claimStore.PutClaim(ctx, request.MemberID, request.ClaimID, &claim)
 	if err = refundShare(ctx, request.MemberID, &claim); err == nil {
 		_, err = reversePayment.Call(ctx, request)
 	}
@@ -102,18 +102,20 @@ func reverseClaim(ctx *sdk.Context, request payout.ClaimReference) (adjudication
 }
 
 func getClaim(ctx *sdk.Context, request adjudication.GetClaimRequest) (adjudication.GetClaimResult, error) {
-	claim, err := loadClaim(ctx, request.MemberID, request.ClaimID)
-	status := payout.FormatClaimStatus(claim.IsReversed)
-	return adjudication.GetClaimResult{Result: claim.BuildResult(), Status: status}, err
+	claim, err := loadClaim(ctx, payout.ClaimReference(request))
+	if err != nil {
+		return adjudication.GetClaimResult{}, err
+	}
+	return claim.BuildQueryResult(request.ProviderID)
 }
 
-func loadClaim(ctx *sdk.Context, memberID, claimID string) (claim adjudication.Claim, err error) {
-	if err := adjudication.ValidateClaimIDLength(claimID); err != nil {
+func loadClaim(ctx *sdk.Context, reference payout.ClaimReference) (claim adjudication.Claim, err error) {
+	if err := adjudication.ValidateClaimIDLength(reference.ClaimID); err != nil {
 		return claim, err
 	}
-	if claim, err = adjudication.LoadClaim(ctx, claimTable, memberID, claimID); err != nil {
-		if _, memberErr := checkMember.Call(ctx, memberRequest{memberID}); memberErr != nil {
-			return claim, identifier.RejectMissing("claim_id", claimID, memberErr)
+	if claim, err = claimStore.LoadClaim(ctx, &reference); err != nil {
+		if _, memberErr := checkMember.Call(ctx, memberRequest{reference.MemberID}); memberErr != nil {
+			return claim, identifier.RejectMissing("claim_id", reference.ClaimID, memberErr)
 		}
 	}
 	return claim, err

@@ -13,7 +13,7 @@ import (
 var (
 	claimantEntity = sdk.NewEntityType("claimant")
 	claimTable     = sdk.NewTable[adjudication.Claim](claimantEntity, "claims")
-	lostClaims     = adjudication.NewLostClaims(claimantEntity, claimTable, releaseLostClaim)
+	claimStore     = adjudication.NewClaimStore(claimantEntity, claimTable, releaseLostClaim)
 
 	releaseLostClaim = payout.NewReleaseTarget("payout")
 )
@@ -28,7 +28,7 @@ var (
 	reversePayment = sdk.NewImport[payout.ClaimReference, sdk.Empty]("payout", "reverse_payment")
 )
 
-var home = claimantEntity.Declare("{member_id}", claimTable.Declare("{claim_id}"), lostClaims.Summary.Declare())
+var home = claimantEntity.Declare("{member_id}", claimTable.Declare("{claim_id}"), claimStore.Summary.Declare())
 
 var module = &sdk.Module{
 	Name:            "adjudication",
@@ -38,7 +38,7 @@ var module = &sdk.Module{
 		checkMember, chargeMember, refundMember, checkProvider, payClaim, replacePayment, reversePayment,
 	},
 	Targets:  []sdk.AnyTarget{releaseLostClaim},
-	Required: []string{adjudication.RequiredField},
+	Required: []string{adjudication.RequiredField, "field claimant/shared_claims/shared_claim_id"},
 	Handlers: []sdk.Handler{
 		// The provider is the contended entity, so the call of payout comes last.
 		sdk.Command("submit_claim", submitClaim, home, chargeMember.Declare("member_id"), payClaim.Declare("provider_id")).
@@ -50,7 +50,7 @@ var module = &sdk.Module{
 			refundMember.Declare("member_id"), reversePayment.Declare("provider_id")).
 			RequireTenant(payout.TenantField),
 		sdk.Query("get_claim", getClaim, home, checkMember.Declare("member_id")),
-		sdk.Command("record_lost_claim", lostClaims.RecordClaim, claimantEntity.Declare("{member_id}")).HideFromClients(),
+		sdk.Command("record_lost_claim", claimStore.RecordClaim, claimantEntity.Declare("{member_id}")).HideFromClients(),
 		sdk.Command("set_fees", adjudication.SetFees, adjudication.Fees.Declare()),
 		sdk.Query("get_fee", adjudication.GetFee, adjudication.Fees.Declare()),
 	},

@@ -55,6 +55,21 @@ func (m modules) requireTotals(t *testing.T, outOfPocketCents int64, ledger payo
 	require.Equal(t, ledger, requireResult[payout.Ledger](t, m.providers, "get_ledger", provider))
 }
 
+func TestTenantsUseOneClaimIDIndependently(t *testing.T) {
+	m := newModules(t)
+	requireResult[sdk.Empty](t, m.providers, "register_provider", payout.AccountRequest{ProviderID: "other", BankAccount: "A2"})
+	for _, providerID := range []string{"other", reference.ProviderID} {
+		m.claims.SetCaller(sdk.Caller{Subject: "clinic", Tenant: providerID})
+		for _, step := range [][2]string{{"submit_claim", ""}, {"replace_claim", ""}, {"submit_claim", "duplicate_claim"}} {
+			_, err := sdktest.Call[adjudication.Result](m.claims, step[0], newClaim("C1", reference.MemberID, providerID, "2027-06-15"))
+			require.Equal(t, step[1], sdktest.GetRejectionCode(err))
+		}
+	}
+	_, err := sdktest.Call[adjudication.Result](m.claims, "reverse_claim", reference)
+	require.NoError(t, err)
+	m.requireTotals(t, 300, payout.Ledger{PayoutIssuedCents: 880, OverpaymentCents: 880})
+}
+
 func TestClaimAndReversalChangeAllThreeModules(t *testing.T) {
 	m := newModules(t)
 	result := requireResult[adjudication.Result](t, m.claims, "submit_claim", newClaim("C1", "r05/M1", "r09/P1", "2027-06-15"))

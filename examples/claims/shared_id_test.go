@@ -1,0 +1,156 @@
+package main
+
+import (
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nivara-health/quorate/examples/claims/adjudication"
+	"github.com/nivara-health/quorate/examples/claims/payout"
+	"github.com/nivara-health/quorate/sdk"
+	"github.com/nivara-health/quorate/sdk/sdktest"
+)
+
+var tenantIDs = []string{providerID, "second", "third"}
+
+func newTenantFixture(t *testing.T) *fixture {
+	f := newFixture(t, newPlan(0, 0, 0))
+	for _, tenant := range tenantIDs[1:] {
+		requireResult[sdk.Empty](f, "register_provider", payout.AccountRequest{ProviderID: tenant, BankAccount: "account-1"})
+	}
+	return f
+}
+
+// callForProvider returns the code of a rejection, or "". It settles every payout.
+func (f *fixture) callForProvider(provider string, isTenant bool, name string, claim adjudication.SubmitClaimRequest) string {
+	if claim.ProviderID = provider; isTenant {
+		f.SetCaller(sdk.Caller{Subject: "clinic", Tenant: provider})
+	}
+	var err error
+	if name == "reverse_claim" {
+		_, err = sdktest.Call[adjudication.Result](f.Harness, name, claim.GetReference())
+	} else {
+		_, err = sdktest.Call[adjudication.Result](f.Harness, name, claim)
+	}
+	f.SetCaller(sdk.Caller{Subject: "service"})
+	for range f.GetPendingIntents() {
+		f.settleOldestPayout()
+	}
+	return sdktest.GetRejectionCode(err)
+}
+
+func TestTenantsDoNotShareTheClaimIDsOfAMember(t *testing.T) {
+	f := newTenantFixture(t)
+	require.Empty(t, f.callForProvider("second", true, "submit_claim", newClaim("C1", 1)))
+	require.Equal(t, "duplicate_claim", f.callForProvider(providerID, false, "submit_claim", newClaim("C1", 100)))
+	require.Empty(t, f.callForProvider(providerID, true, "submit_claim", newClaim("C1", 100)))
+	require.Empty(t, f.callForProvider(providerID, true, "replace_claim", newClaim("C1", 150)))
+	require.Equal(t, "duplicate_claim", f.callForProvider(providerID, true, "submit_claim", newClaim("c1", 100)))
+	require.Equal(t, payout.Ledger{ClaimCount: 1, PayableCents: 150, PayoutIssuedCents: 150, PayoutSettledCents: 150}, f.getLedger())
+	for provider, expectedCents := range map[string]int64{"": 1, "second": 1, providerID: 150, "third": 0, strings.Repeat("p", 600): 0} {
+		query := adjudication.GetClaimRequest{ClaimID: "C1", MemberID: memberID, ProviderID: provider}
+		result, err := sdktest.Call[adjudication.GetClaimResult](f.Harness, "get_claim", query)
+		require.Equal(t, expectedCents, result.PlanPaidCents)
+		require.Equal(t, expectedCents == 0, sdktest.GetRejectionCode(err) == "unknown_claim")
+	}
+}
+
+func TestSharedClaimIDsFollowTheModelThroughExpiry(t *testing.T) {
+	type modelClaim struct {
+		id, provider         string
+		isTenant, isReversed bool
+		day                  int
+		cents                int64
+	}
+	for seed := range uint64(100) {
+		random, f := rand.New(rand.NewPCG(seed, 0)), newTenantFixture(t)
+		f.DisableReplay()
+		f.SetTime(f.parseDate("2027-12-01"))
+		formatDay := func(day int) string { return f.parseDate("2027-06-01").AddDate(0, 0, day).Format("2006-01-02") }
+		var claims []*modelClaim
+		floorDay, payableCents := 0, map[string]int64{}
+		for range 60 {
+			if random.IntN(8) == 0 {
+				floorDay++
+				storedCount := len(claims)
+				claims = slices.DeleteFunc(claims, func(stored *modelClaim) bool { return stored.day < floorDay })
+				require.Equal(t, 2*(storedCount-len(claims)), f.expireBefore(formatDay(floorDay)), "seed %d", seed)
+			}
+			request := &modelClaim{
+				id: []string{"C1", "c1", "C10"}[random.IntN(3)], provider: tenantIDs[random.IntN(3)], isTenant: random.IntN(4) > 0,
+				day: floorDay + random.IntN(3), cents: 1 + random.Int64N(99),
+			}
+			name, expectedCode := []string{"submit_claim", "submit_claim", "replace_claim", "reverse_claim"}[random.IntN(4)], ""
+			index := slices.IndexFunc(claims, func(stored *modelClaim) bool { return stored.id == request.id && stored.provider == request.provider })
+			switch {
+			case name == "submit_claim" && slices.ContainsFunc(claims, func(stored *modelClaim) bool {
+				return strings.EqualFold(stored.id, request.id) && (stored.provider == request.provider || !stored.isTenant || !request.isTenant)
+			}):
+				expectedCode = "duplicate_claim"
+			case name == "submit_claim":
+				claims = append(claims, request)
+				payableCents[request.provider] += request.cents
+			case index < 0:
+				expectedCode = "unknown_claim"
+			case claims[index].isReversed:
+				expectedCode = "already_reversed"
+			case name == "replace_claim":
+				payableCents[request.provider] += request.cents - claims[index].cents
+				request.day, claims[index].cents = claims[index].day, request.cents
+			default:
+				payableCents[request.provider] -= claims[index].cents
+				claims[index].isReversed = true
+			}
+			code := f.callForProvider(request.provider, request.isTenant, name, newDatedClaim(request.id, formatDay(request.day), request.cents))
+			require.Equal(t, expectedCode, code, "seed %d: %s %+v", seed, name, request)
+			ledger := requireResult[payout.Ledger](f, "get_ledger", payout.ProviderRequest{ProviderID: request.provider})
+			require.Equal(t, payableCents[request.provider], ledger.PayableCents, "seed %d", seed)
+		}
+	}
+}
+
+// The lost claim has paid 100 cents, and its replacement 50. Each order of the steps after the loss must leave the provider with what is payable.
+func TestLostClaimWithASharedIDIsPaidOnce(t *testing.T) {
+	for seed := range uint64(200) {
+		random, f := rand.New(rand.NewPCG(seed, 0)), newTenantFixture(t)
+		f.DisableReplay()
+		require.Empty(t, f.callForProvider("second", true, "submit_claim", newClaim("C1", 1)))
+		for revision, amountCents := range []int64{100, 50} {
+			lost := payout.Payout{ClaimReference: newReference("C1"), BankAccount: "account-1", AmountCents: amountCents, Revision: int64(revision)}
+			require.NoError(t, sdktest.ReportLostPayment(f.Harness, "payout", sdk.LostPayment[payout.Payout]{Key: "K", Payload: lost}))
+		}
+		bankCents, unclaimedCents := int64(150), int64(150)
+		f.SetCaller(sdk.Caller{Subject: "clinic", Tenant: providerID})
+		callAndPay := func(name string, claim adjudication.SubmitClaimRequest) {
+			if random.IntN(2) == 0 {
+				f.DeliverSends() // They end the reservation, since another provider has the ID.
+			}
+			_, err := sdktest.Call[adjudication.Result](f.Harness, name, claim)
+			require.NoError(t, err)
+			if claim.ClaimID == "C1" {
+				unclaimedCents = 150 - claim.Lines[0].BilledCents
+			}
+			if random.IntN(2) == 0 || claim.ClaimID == "last" {
+				f.reissuePayouts()
+			}
+			for _, sent := range f.getPendingPayouts() {
+				require.False(t, sent.ClaimID == "C1" && sent.Revision < 2, "seed %d: a lost key is emitted again", seed)
+				bankCents += sent.AmountCents
+				f.settleOldestPayout()
+			}
+			require.LessOrEqual(t, bankCents, f.getLedger().PayableCents+unclaimedCents, "seed %d", seed)
+		}
+		for index, name := range []string{"submit_claim", "replace_claim"} {
+			if random.IntN(2) == 0 {
+				callAndPay("submit_claim", newClaim("before_"+name, 1+random.Int64N(200)))
+			}
+			callAndPay(name, newClaim("C1", 100+50*int64(index)))
+		}
+		callAndPay("submit_claim", newClaim("last", 1000))
+		ledger := f.getLedger()
+		require.Equal(t, []int64{bankCents, bankCents, 0}, []int64{ledger.PayableCents, ledger.PayoutSettledCents, ledger.OverpaymentCents}, "seed %d", seed)
+	}
+}
