@@ -9,7 +9,8 @@ import (
 )
 
 // Caller is the authenticated client that has caused a run. Calls, sends, timers and callbacks inherit it.
-// It is zero if no client has, or if the client's command was logged below protocol version 4.
+// A lost payment has the subject "quorate:lost-payment" and no role.
+// It is zero if neither has caused the run, or if the client's command was logged below protocol version 4.
 type Caller struct {
 	// Subject is the name of the token, or "oidc:" and the subject of an OIDC token.
 	Subject string

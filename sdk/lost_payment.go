@@ -34,6 +34,7 @@ type LostPaymentResult struct {
 //
 // It commits once for each lost payment, after an operator's release and before the gateway is called again. It may
 // access only entity, whose templates name fields as in "{payload.provider_id}".
+// Its caller has no role, so the work that it causes cannot run a handler that has RequireRole.
 // While it returns an error, or if the effect has no such handler, payments are
 // held until the same intent is emitted again or an operator decides.
 //

@@ -10,15 +10,16 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
-	"github.com/nivara-health/quorate/internal/core/modules"
+	"github.com/nivara-health/quorate/internal/core/runner"
 	"github.com/nivara-health/quorate/internal/library/version"
 )
 
 // lostPayloadField is the number of sdk.LostPayment.Payload.
 const lostPayloadField = 2
 
-// trackLostPayment precedes the leaf of the handler that has booked step for entity.
-func (c *callbackRunner) trackLostPayment(gateway string, step *wire.LostPaymentDelivery, entity string, active *modules.Version) {
+// trackLostPayment precedes the leaf of run, which has booked step.
+func (c *callbackRunner) trackLostPayment(gateway string, step *wire.LostPaymentDelivery, run *runner.Call) {
+	active := run.Version
 	effect := active.GetEffect(step.Effect)
 	if effect.LookupAfterNanos <= 0 || !version.TrackedPayments.AppliesAt(c.metadata.Version) {
 		return
@@ -34,9 +35,9 @@ func (c *callbackRunner) trackLostPayment(gateway string, step *wire.LostPayment
 	outbox.LastSequence++
 	c.payments.InsertPayment(&wire.TrackedPayment{
 		Intent: &wire.Intent{
-			Gateway: gateway, Sequence: outbox.LastSequence, Key: step.Key, Effect: step.Effect, CodeHash: active.CodeHash[:], Entity: entity,
+			Gateway: gateway, Sequence: outbox.LastSequence, Key: step.Key, Effect: step.Effect, CodeHash: active.CodeHash[:], Entity: run.Command.Home,
 			Payload: findLostPayload(step.Request), CreatedUnixNanos: now, LeafIndex: c.committer.ledger.GetTree().GetSize(),
-			LookupAfterNanos: effect.LookupAfterNanos, ReturnPeriodNanos: effect.ReturnPeriodNanos, IsLost: true,
+			LookupAfterNanos: effect.LookupAfterNanos, ReturnPeriodNanos: effect.ReturnPeriodNanos, IsLost: true, Caller: run.Caller,
 		},
 		Outcome: wire.EffectOutcome_EFFECT_OUTCOME_ACCEPTED, ChangedUnixNanos: now, DueUnixNanos: now,
 	})

@@ -11,6 +11,7 @@ import (
 	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/audit"
 	"github.com/nivara-health/quorate/internal/library/schema"
+	"github.com/nivara-health/quorate/internal/library/version"
 )
 
 const heldIntentDetail = "never sent: it was emitted before the module knew of a lost payment"
@@ -89,12 +90,16 @@ func (o *operationRunner) deliverPayment(g losthistory.Gateway, step *wire.LostP
 	// As a callback, it may access only its entity.
 	handler.Handler = &wire.Handler{Name: handler.Name, Kind: wire.HandlerKind_HANDLER_KIND_CALLBACK}
 	command := &wire.Command{Id: operationID, Payload: step.Request, Home: declared[0].Entity}
+	if version.LostPaymentsHaveACaller.AppliesAt(o.metadata.Version) {
+		leaf.Caller = wire.LostPaymentCaller
+	}
 	run := &runner.Call{
 		Command:    command,
 		Version:    active,
 		Handler:    &handler,
 		Declared:   []schema.Access{declared[0]},
 		IsAllLocal: true,
+		Caller:     leaf.Caller,
 	}
 	leaf.CodeHash, leaf.Outcome = active.CodeHash[:], o.runner.RunHandler(run, nil, leaf.UnixNanos, leaf.Seed)
 	leaf.Handler, leaf.Home = handler.Name, command.Home
@@ -103,7 +108,7 @@ func (o *operationRunner) deliverPayment(g losthistory.Gateway, step *wire.LostP
 	}
 	if leaf.Outcome.Rejection == nil {
 		o.store.Set(deliveredKey, append([]byte{state.RowFormat}, leaf.Outcome.Result...))
-		o.callbacks.trackLostPayment(g.Gateway, step, command.Home, active)
+		o.callbacks.trackLostPayment(g.Gateway, step, run)
 		g.RecordReplacement(command.Home, step.Effect, leaf.Outcome.Result)
 	}
 	return state.Result{}

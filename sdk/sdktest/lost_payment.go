@@ -8,6 +8,8 @@ import (
 	"github.com/nivara-health/quorate/sdk/internal/guest"
 )
 
+var lostPaymentCaller = &sdk.Caller{Subject: "quorate:lost-payment"}
+
 // ReportLostPayment runs the lost-payment handler of the named effect, as a cluster
 // does after a restore that has lost history. After an error of the handler, nothing has changed.
 //
@@ -32,12 +34,12 @@ func ReportLostPayment[Payload any](h *Harness, effectName string, payment sdk.L
 		return sdk.Reject("invalid_request", err.Error())
 	}
 	held := h.GetPendingIntents()
-	encoded, err := h.invoke(&handler, nil, declared, handler.Request.Append(nil, unsafe.Pointer(&payment)))
+	encoded, err := h.invoke(&handler, lostPaymentCaller, declared, handler.Request.Append(nil, unsafe.Pointer(&payment)))
 	if effect := h.requireEffect(Intent{Effect: effectName}); err == nil && effect.LookupAfterNanos != 0 {
 		entityType, entityID, _ := strings.Cut(declared.entities[0], ":")
 		h.trackedIntents = append(h.trackedIntents, trackedIntent{Intent{
 			Effect: effect.Name, Gateway: effect.Gateway, EntityType: entityType, EntityID: entityID, Key: payment.Key,
-			payload: string(effect.Payload.Append(nil, unsafe.Pointer(&payment.Payload))), isTracked: true,
+			payload: string(effect.Payload.Append(nil, unsafe.Pointer(&payment.Payload))), isTracked: true, caller: lostPaymentCaller,
 		}, sdk.EffectAccepted})
 	}
 	var result sdk.LostPaymentResult

@@ -18,8 +18,11 @@ const (
 )
 
 // Caller is an authenticated identity: its subject, its tenant and each of its roles, each after its length in one byte.
-// Only the tenant may be empty. The Caller of work that was logged below protocol 4, or that no client has caused, is empty.
+// Only the tenant may be empty. The Caller of work that was logged below protocol 4, or that neither a client nor a lost payment has caused, is empty.
 type Caller []byte
+
+// LostPaymentCaller replaces the unknown caller of a lost payment. It has no role.
+var LostPaymentCaller = NewCaller("quorate:lost-payment", "", nil)
 
 // NewCaller requires arguments within the limits.
 func NewCaller(subject, tenant string, roles []string) Caller {

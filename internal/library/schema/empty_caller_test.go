@@ -15,7 +15,7 @@ func TestRequiredRoleAppliesToWorkWithoutACaller(t *testing.T) {
 	require.Error(t, guarded.AuthorizeInherited(wire.NewCaller("clinic", "P1", []string{"submit"}), nil))
 	knownbug.ExpectFailure(t, "empty_caller_skips_requirements", func() error {
 		if guarded.AuthorizeInherited(nil, nil) == nil {
-			return errors.New("a lost-payment handler may call a handler that requires a role")
+			return errors.New("work that was logged below protocol 4 may call a handler that requires a role")
 		}
 		return nil
 	})

@@ -12,6 +12,8 @@ const (
 	RetriesForgetTheirAttempt Rule = Fifth
 	// CallerRunDebts charges an aborted run to its caller, and to all callers of its handler only if several have such a debt.
 	CallerRunDebts Rule = Fifth
+	// LostPaymentsHaveACaller runs a lost-payment handler as a caller without roles, so each RequireRole applies to the work that it causes.
+	LostPaymentsHaveACaller Rule = Fifth
 	// OmittedGatewayTargets logs the path and query of a gateway's URL only under the archive's key.
 	OmittedGatewayTargets Rule = Fifth
 )

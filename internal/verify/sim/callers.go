@@ -69,6 +69,8 @@ func (w *workload) sendIntrusion(target *machine, c *claim) {
 func (v *verifier) verifyCaller(leaf *audit.Leaf, c *claim, earlier []*audit.Leaf) {
 	var expected wire.Caller
 	switch isRun := leaf.Kind == audit.KindCommand || leaf.Kind == audit.KindDecision; {
+	case leaf.Kind == audit.KindOperation && len(leaf.Caller) > 0:
+		expected = wire.LostPaymentCaller
 	case isRun && c != nil:
 		expected = v.getClaimCaller(c)
 	case isRun && v.jobs.isTenantLeaf(leaf):

@@ -1,0 +1,49 @@
+package core
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/core/coretest"
+	"github.com/nivara-health/quorate/internal/library/version"
+)
+
+func TestRequiredRoleAppliesToTheSendsOfALostPaymentHandler(t *testing.T) {
+	for _, protocolVersion := range []uint32{version.Fourth, version.Fifth} {
+		c := newTestClusterAtVersion(t, protocolVersion, 0)
+		deployVersion := func(name string, requiredRoles ...string) {
+			c.deployArtifact(c.buildArtifact(name, func(manifest *wire.Manifest) {
+				coretest.AddTargets(manifest, "script")
+				handler := manifest.Handlers[2].CloneVT()
+				handler.Name, handler.HiddenFromClients = "book", true
+				manifest.Handlers[1], manifest.Effects[0].LostPaymentHandler = handler, handler.Name
+				manifest.Handlers[2].RequiredRoles = requiredRoles
+			}))
+		}
+		deliverPayment := func() string {
+			require.Equal(t, wire.Code_CODE_OK, c.applyMatchingStep(&wire.MatchingStep{Step: &wire.MatchingStep_Deliver{Deliver: &wire.LostPaymentDelivery{
+				Key: "K", Module: "script", Effect: "payout", Request: c.newCommand("add:a/1:booked send:a/2:script:add.a/2.sent", "a/1").Payload,
+			}}}))
+			c.runSendsFor(time.Second)
+			return c.runAs(operator, "get:a/1:booked get:a/2:sent", "a/1", "a/2")
+		}
+		deployVersion("guarded", "script:approver")
+		c.advanceManualHold(coretest.Gateway, wire.ManualHoldStage_MANUAL_HOLD_STAGE_RELEASING)
+		require.Equal(t, map[uint32]string{version.Fourth: "1 1", version.Fifth: "- -"}[protocolVersion], deliverPayment())
+
+		// The refused run has booked nothing, so the payment is delivered again.
+		deployVersion("unguarded")
+		require.Equal(t, "1 1", deliverPayment())
+		c.requireReplayMatches()
+	}
+}
+
+func TestUpdatesOfALostPaymentInheritItsCaller(t *testing.T) {
+	c := newLosingCluster(t)
+	c.bookLostPayment("paid")
+	c.reopen(0)
+	require.Equal(t, wire.LostPaymentCaller, wire.Caller(c.getPayment().Intent.Caller))
+}
