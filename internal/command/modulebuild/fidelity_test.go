@@ -78,7 +78,7 @@ func TestBuildAcceptsWritesThatValuesKeepLocal(t *testing.T) {
 
 func TestBuildAcceptsAWriteToAnotherElementBesideUncheckedState(t *testing.T) {
 	t.Parallel()
-	directory := writeKeyedModule(t, "sync", "var shared = []int{1}; var _ = sync.OnceFunc(main)",
+	directory := writeKeyedModule(t, "sync", "var shared = []int{1}; var _ = sync.OnceFunc",
 		`lists := [][]int{shared, {1}}; lists[len(lists)-1][0]++; return ""`)
 	_, err := CompileWasm(t.Context(), directory)
 	if err != nil {
@@ -97,10 +97,10 @@ func TestBuildRefusesAnIndirectWriteThatNoResultOfATestShows(t *testing.T) {
 func TestBuildRefusesAnIndirectWriteThatTheSandboxWouldMiss(t *testing.T) {
 	t.Parallel()
 	for declarations, statement := range map[string]string{
-		"var state = new(int); var _ = sync.OnceFunc(main)": "*alias++",
-		"var state = new(sync.Map)":                         "alias.Store(1, 1)",
-		"var state = make(chan *sync.Mutex, 1)":             "alias <- nil",
-		"var state any = new(sync.Map)":                     "alias.(*sync.Map).Store(1, 1)",
+		"var state = new(int); var _ = sync.OnceFunc": "*alias++",
+		"var state = new(sync.Map)":                   "alias.Store(1, 1)",
+		"var state = make(chan *sync.Mutex, 1)":       "alias <- nil",
+		"var state any = new(sync.Map)":               "alias.(*sync.Map).Store(1, 1)",
 	} {
 		_, err := CompileWasm(t.Context(), writeKeyedModule(t, "sync", declarations, "alias := state; "+statement+`; return ""`))
 		require.ErrorContains(t, err, "changes the package-level state example.com/external.state", declarations)

@@ -32,6 +32,7 @@ func TestRunThatChangesPackageStateIsRejected(t *testing.T) {
 		".failure": {"error_result"}, ".spare": {"spare_capacity"}, ".sequences": {"nested_slice"}, ".empty": {"map_insertion"},
 		".fees": {"map_deletion", "map_element", "map_pointer"}, ".codeSet": {"set_replacement"}, ".document": {"boxed_interface", "direct_interface"},
 		".total": {"big_integer"}, ".seeded": {"generator"}, ".table": {"array_end"}, "/sequence.last": {"other_package"},
+		"/lazy.count": {"beside_once"},
 	} {
 		for _, name := range names {
 			checked, unchecked := runStateFunction(t, name, true), runStateFunction(t, name, false)

@@ -25,16 +25,32 @@ type Coverage struct {
 }
 
 // NewCoverage checks the packages of ownPaths, except for resettablePaths and for the variables that those write.
-// It also exempts a package that uses sync.Once, and its imports: in memory, lazy initialization is like any other write.
+// It also exempts what the body of a sync.Once may write: in memory, lazy initialization is like any other write.
+// If that is unknown, it exempts the body's package and its imports.
 // Each of packages follows its imports.
 func NewCoverage(packages []*Package, findings []Finding, ownPaths, resettablePaths []string) *Coverage {
 	c := &Coverage{isTransparent: map[string]bool{"": true}, isExempt: map[types.Object]bool{}}
 	for _, path := range transparentStandardPaths {
 		c.isTransparent[path] = true
 	}
-	isLazy := map[*types.Package]bool{}
+	isOwn := func(current *Package) bool { return slices.Contains(ownPaths, current.Types.Path()) }
+	functions := indexFunctions(slices.DeleteFunc(slices.Clone(packages), func(current *Package) bool { return !isOwn(current) }))
+	usesUnsafe := slices.ContainsFunc(packages, func(current *Package) bool {
+		return isOwn(current) && slices.ContainsFunc(current.Types.Imports(), func(imported *types.Package) bool { return imported.Path() == "unsafe" })
+	})
+	isLazy, lazyVariables := map[*types.Package]bool{}, map[*types.Package][]types.Object{}
 	for _, current := range slices.Backward(packages) {
-		if path := current.Types.Path(); isLazy[current.Types] || current.usesOnce() {
+		variables, isKnown := current.listLazyVariables(functions)
+		for _, variable := range lazyVariables[current.Types] {
+			if !slices.Contains(variables, variable) {
+				variables = append(variables, variable)
+			}
+		}
+		for _, imported := range current.Types.Imports() {
+			lazyVariables[imported] = append(lazyVariables[imported], variables...)
+		}
+		if path := current.Types.Path(); isLazy[current.Types] || !isKnown ||
+			len(variables) > 0 && (usesUnsafe || !c.exemptLazyVariables(current, variables, ownPaths)) {
 			for _, imported := range current.Types.Imports() {
 				isLazy[imported] = true
 			}
@@ -53,13 +69,31 @@ func NewCoverage(packages []*Package, findings []Finding, ownPaths, resettablePa
 	return c
 }
 
-func (p *Package) usesOnce() bool {
-	for _, object := range p.Info.Uses {
-		if used, isFunction := object.(*types.Func); isFunction && getPackagePath(used) == "sync" && oncePattern.MatchString(used.FullName()) {
-			return true
+// exemptLazyVariables exempts variables, and those of current that may share memory with them. It returns false
+// if a struct type of current may, since the check would then reach that memory from the variables of an importer.
+func (c *Coverage) exemptLazyVariables(current *Package, variables []types.Object, ownPaths []string) bool {
+	// A regexp.Regexp refers to no memory of its user that it would change.
+	written := newMemoryShape(func(path string) bool { return path != "regexp" })
+	for _, variable := range variables {
+		c.isExempt[variable] = true
+		written.addType(variable.Type())
+	}
+	mayOverlap := func(valueType types.Type) bool {
+		return written.mayOverlap(newMemoryShape(func(path string) bool {
+			return slices.Contains(ownPaths, path) || slices.Contains(transparentStandardPaths, path)
+		}).addType(valueType))
+	}
+	for _, name := range current.Types.Scope().Names() {
+		if variable, isVariable := current.Types.Scope().Lookup(name).(*types.Var); isVariable && mayOverlap(variable.Type()) {
+			c.isExempt[variable] = true
 		}
 	}
-	return false
+	for expression, typed := range current.Info.Types {
+		if _, isStruct := expression.(*ast.StructType); isStruct && current.Types.Name() != "main" && mayOverlap(typed.Type) {
+			return false
+		}
+	}
+	return true
 }
 
 // ListTransparentPaths returns the packages whose struct types the check enters.

@@ -139,6 +139,7 @@ var functions = map[string]func(){
 	"generator":        func() { reflect.ValueOf(seeded).Interface().(*rand.Rand).Int() },
 	"array_end":        func() { getAlias(&table)[len(table)-1] = 1 },
 	"other_package":    sequence.Advance,
+	"beside_once":      lazy.CountRate,
 	"rejection":        func() { steps[0](state) },
 	"captured":         newCapturingFunction(),
 
