@@ -945,3 +945,15 @@ A model that wrote none of these changes read them, and planted the faults that 
 | `TestRelocationInStepsKeepsEverySyncedEntry` | It fails with each of four faults in the replay and the truncation of copies. **The tests of relocation passed** with copies that survive a reset, and with copies in format 2, which an earlier release would take for a truncation. | `TestResetAbandonsARunningRelocation` and `TestRelocationStagesNothingWhileARollbackIsPossible` fail then. |
 | The tests of `memorybudget` | **They pass if the enforcement never calls `LimitRowCache`.** | None |
 | The tests of histories | They pass if the checkpoint's batch omits the overflow's last block. The simulated engine makes all batches durable together. | None |
+
+## Shared claim IDs, lost payments' caller and `sync.Once`
+
+Only their author, a model, has read these changes.
+
+| Change | Reason |
+|---|---|
+| The simulator's expiry seeds that begin at protocol 1 deploy `claims` after their upgrade, which precedes their faults | The module needs protocol 4. They no longer deploy an expiring module below it. |
+| The simulator accepts the caller of lost payments in an operation's leaf | New behaviour. Any other caller there still fails. |
+| `TestSetFeesOnReleasedDataNeedsTheUpgrade` deploys the fourth release's module before the upgrade, and today's after it | It also requires that today's is refused before. |
+| The end-to-end test of tenants expects a second clinic's claim to be accepted | `duplicate_claim` is required of a token without a tenant, and of that clinic's repetition. |
+| Two tests of `modulebuild` make state unchecked with `var _ = sync.OnceFunc` | `sync.OnceFunc(main)` no longer does. |

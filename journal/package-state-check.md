@@ -33,4 +33,11 @@ changes neither the length nor a visited slot. The walk now also covers a map's 
 - The go command refuses an overlay in its module cache, and a dependency may initialize itself lazily without `sync.Once`.
 
 The build now ignores a finding only if it is indirect and the check is certain to cover the variable's type (`hazard/coverage.go`). So no write that was refused is now lost, under protocol 4.
-Both bugs remain for unchecked state, each with an expected failure. Marking the writes made inside `sync.Once` and `sync.Pool` in the rewriter might close the first two gaps. It was not tried.
+Both bugs remain for unchecked state, each with an expected failure.
+
+**Narrowing the exemption of `sync.Once`.** Marking the writes inside a `sync.Once` in the rewriter would be exact, but was not built: a node of the fourth release would compare the added ranges
+without the marks and reject valid runs, so it needs a second export and a protocol rule. The build now bounds the body's writes instead (`hazard/lazy_state.go`), which changes no node and no module without a `sync.Once`.
+
+A body without captured variables or dynamic calls can start only at the variables that it and its callees mention. Exempting only those would reject falsely: `view = table[1:3]` is written, and `table` is checked.
+So each variable whose type could overlap with them is exempt too (`hazard/memory_shape.go`). Any other body exempts its package and imports, as before. That includes the common struct with a `sync.Once` field whose method fills it.
+The marks in the rewriter remain the next thing to try for those, and for captured variables.

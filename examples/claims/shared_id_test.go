@@ -10,6 +10,7 @@ import (
 
 	"github.com/nivara-health/quorate/examples/claims/adjudication"
 	"github.com/nivara-health/quorate/examples/claims/payout"
+	"github.com/nivara-health/quorate/internal/verify/knownbug"
 	"github.com/nivara-health/quorate/sdk"
 	"github.com/nivara-health/quorate/sdk/sdktest"
 )
@@ -45,7 +46,6 @@ func (f *fixture) callForProvider(provider string, isTenant bool, name string, c
 func TestTenantsDoNotShareTheClaimIDsOfAMember(t *testing.T) {
 	f := newTenantFixture(t)
 	require.Empty(t, f.callForProvider("second", true, "submit_claim", newClaim("C1", 1)))
-	require.Equal(t, "duplicate_claim", f.callForProvider(providerID, false, "submit_claim", newClaim("C1", 100)))
 	require.Empty(t, f.callForProvider(providerID, true, "submit_claim", newClaim("C1", 100)))
 	require.Empty(t, f.callForProvider(providerID, true, "replace_claim", newClaim("C1", 150)))
 	require.Equal(t, "duplicate_claim", f.callForProvider(providerID, true, "submit_claim", newClaim("c1", 100)))
@@ -56,6 +56,15 @@ func TestTenantsDoNotShareTheClaimIDsOfAMember(t *testing.T) {
 		require.Equal(t, expectedCents, result.PlanPaidCents)
 		require.Equal(t, expectedCents == 0, sdktest.GetRejectionCode(err) == "unknown_claim")
 	}
+}
+
+func TestTenantCannotTakeTheClaimIDOfACallerWithoutATenant(t *testing.T) {
+	f := newTenantFixture(t)
+	require.Empty(t, f.callForProvider("second", true, "submit_claim", newClaim("C1", 1)))
+	knownbug.ExpectFailure(t, "tenant_squats_ids", func() error {
+		_, err := sdktest.Call[adjudication.Result](f.Harness, "submit_claim", newClaim("C1", 100))
+		return err
+	})
 }
 
 func TestSharedClaimIDsFollowTheModelThroughExpiry(t *testing.T) {

@@ -30,6 +30,9 @@ one level of recursion, and the elements of a local slice or map that come from 
 
 **Check at run time.** The sandbox now [rejects a run](../package-state-check.md) that changes a variable of the author's packages, however it reaches it.
 
+**Beside a `sync.Once`.** The check omitted its whole package and the imports. It now [omits only what the body may write](../package-state-check.md), if the build can bound that. No fuel changes.
+`beside_once` in `TestRunThatChangesPackageStateIsRejected` fails without it, and `TestCoverageExemptsOnlyWhatTheBodyOfAOnceMayWrite` has the aliases that must stay exempt.
+
 **Open** for the state that this check [omits](../../docs/modules/writing.md#package-state). In the analysis, reflection, function values with several targets, forwarded callbacks, late assignments to a captured variable
 and `error` results were not attempted. [length_guard_hides_map_write](length_guard_hides_map_write.md) has the partial fix for spare capacity.
 

@@ -1,17 +1,30 @@
-# A provider can take another's claim ID
+# A provider can take another's claim ID (fixed between tenants)
 
 `tenant_squats_ids`. **Found by** a model tester.
 
 **How it showed.** One clinic submitted and reversed claims under another's next IDs for a member, whose own were then `duplicate_claim`.
 
-**Cause.** A member's claims are keyed by `claim_id` alone.
+**Cause.** A member's claims were keyed by `claim_id` alone.
 
-**Open.** The module's contract makes a member's ID a duplicate with any provider, and `get_claim` names no provider. Three designs were worked out on paper, and none was built:
+**Fix.** A claim records whether its provider submitted it as a tenant. Two such claims of different providers may share an ID; the later one is stored in `shared_claims`,
+and its provider's row names that table for expiry. Both forms of the module use `adjudication.ClaimStore`.
 
-| Design | Why not |
+| Design | Result |
 |---|---|
-| Key by provider too | A service that resubmits a claim with a corrected provider pays it twice. |
-| Do so only for a caller with a tenant | The keys of payouts already depend on the provider, but the booking of lost payouts assumes one provider for each ID. It reserves nothing for a lost claim whose ID another has, because that claim cannot return. With shared IDs it can, after another claim has recovered its payout. `GetCaller` also makes the module undeployable below protocol 4, where the simulator deploys it. This design needs a model of lost history with shared IDs first. |
-| Free the ID of a reversed claim | The first clinic need not reverse its claim. |
+| Key by provider | Not built: a service that resubmits a claim with a corrected provider pays it twice. |
+| Do so if the present caller is a tenant | Not built: a clinic repeats a claim that a service has filed under the wrong provider. |
+| Do so if the stored claim is a tenant's | Not built. It ends all squatting, but a claim that a clinic sends both itself and through a service, under two provider IDs, is paid twice. |
+| Do so if both are | Built |
 
-**Test.** `TestTenantsDoNotShareTheClaimIDsOfAMember` in `examples/claims` is an expected failure.
+**Wrong guess.** The booking of lost payouts was thought to need a change, since it ends the reservation of a lost claim whose ID another provider has, and that claim can now return.
+It needs none: the payout becomes an overpayment, and what other claims have recovered is owed again under a reissue's key. A lost payout still bars its ID for other providers, because it does not name its caller.
+
+**Cost.** A claim of 5 lines without a caller takes 147,235 fuel instead of 144,130, and an instance 4.98 MB instead of 4.46 MB. A tenant's claim with a shared ID has an undeclared read, and so a second attempt across partitions.
+The module needs protocol 4, so the simulator's expiry seeds that begin at protocol 1 deploy it after their upgrade.
+
+**Open** for a claim that a token without a tenant submits after another provider's tenant has used its ID. The requests of that attack equal those of one claim that is sent twice under two providers,
+so no rule can accept the first and refuse the second. It would need a field in which the service states that the ID is the provider's own.
+Command IDs stay shared: a UUIDv7 has random bits that another tenant cannot predict, and scoping them would let a retry with another token run twice.
+
+**Tests.** In `examples/claims`: `TestTenantsDoNotShareTheClaimIDsOfAMember`, which was the expected failure, `TestSharedClaimIDsFollowTheModelThroughExpiry` and `TestLostClaimWithASharedIDIsPaidOnce`.
+`TestTenantCannotTakeTheClaimIDOfACallerWithoutATenant` is the expected failure now.
