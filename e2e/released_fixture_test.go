@@ -173,8 +173,11 @@ func (f fixtureCluster) verifyTokens(addresses []string) {
 func (f fixtureCluster) verifyTodaysClaimsModule(connection *client.Client, source release) {
 	artifact, err := modulebuild.BuildClaims(f.Context())
 	require.NoError(f, err)
-	_, err = connection.Deploy(f.Context(), execution.CompressArtifact(artifact))
-	require.NoError(f, err)
+	// A node refuses the module until it has learned of the upgrade.
+	waitUntil(f.T, func() error {
+		_, err := connection.Deploy(f.Context(), execution.CompressArtifact(artifact))
+		return err
+	})
 	for _, claimID := range []string{"Ab1", "r1"} {
 		command := client.Command{Module: "claims", Name: "submit_claim", Request: formatFixtureClaim(claimID, "r01/P", "TEST", 1)}
 		result, err := connection.Submit(f.Context(), command)
