@@ -1,0 +1,12 @@
+# An ID that ended as `too_old` gives another request `id_conflict` (open)
+
+`fenced_id_reports_conflict`. **Found by** a model tester, on real processes, in two recorded runs with cold starts.
+
+**How it showed.** Two requests shared an ID and a home. After a cold start, one got `too_old`, and the other `id_conflict`, which says that the first has committed. Neither had.
+Nothing ran twice, and the receipt look-up answered `too_old`. The recorder had exempted runs with a cold start from this check.
+
+**Cause.** When another partition's fence ends an attempt, the home stores a dedup record without a receipt. `Table.FindEarlierResult` compares the request's hash before it tests for the receipt.
+
+**Fix, not landed.** Test for the receipt first. That changes an entry's result, so it needs a rule of a protocol version.
+
+**Test.** `TestIDThatEndedAsTooOldIsTooOldForAnotherRequest` in `internal/core` is the expected failure.
