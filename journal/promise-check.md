@@ -628,3 +628,31 @@ In each, at least one run had visits both before and after a pause, a rollback o
 In one, the only deployment compiled for 58 s and the recorder gave it up at 60 s, so that run has no verdict on deployments. Lost payments became tracked after that commit, so the books' check lost its exception for them, and the three new scenarios ran again.
 
 **Not checked.** Separate machines, tenants, more than four partitions, a visit that calls a module, a return after `final`, and a second payment under one key, which the stub never forgets.
+
+## Independent check of protocol 5
+
+A model that wrote none of the product ran a separate recorder with 34 checks, one scenario at a time, with new seeds. It had four shared cores, on a machine with a load average of 28 to 141.
+No run lost an acknowledged command, ran one twice, paid twice or gave a wrong read, and none failed on latency. It found [one wrong error code](bugs/fenced_id_reports_conflict.md), which is open.
+
+| Commit | Scenario and seed | Faults | Acknowledged commands | Result |
+|---|---|---|---|---|
+| `e2663249` | 40% of the writes share an ID, 9101 | 5: links, pauses, kills | 4,670 | Passed |
+| `e2663249` | Upgrade from `3cee434d` with mixed builds, 9102 | 7: links, kills | 15,123 | **`id_conflict` failed 8 times** |
+| `e2663249` | Shared IDs; upgraded early, and finalized 30 s later, 9108 | 5: links, kills, a cold start | 7,496 | Passed |
+| `e2663249` | Cold starts under overload, 9103 | 4 | 4,026 | Passed |
+| `e2663249` | Restores that voided 354 answers, 9114 | 2, and kills | 7,003 | Passed **after a correction of the record** |
+| `e2663249` | Three nodes, 9105 | 8: power loss, reboots, disks | 13,700 | Passed |
+| `e2663249` | The Go client, 9106 | 6: links, kills, a reboot, replaced disks | 74,989 | Passed |
+| `e2663249` | Restarts under overload, 9109 | 5 | 6,595 | Passed |
+| `e2663249` | IDs at the end of the retention, 9107 | 6: kills, power loss, replaced disks | 17,577 | Passed |
+| `e2663249` | Snapshots, 9110 | 5: old disks, a stale majority | 5,855 | Passed |
+| `0a1bca69` | Hot accounts and clock steps, 9115 | 5: links, pauses | 12,174 | Passed |
+| `0a1bca69` | Cold starts under overload, 9116 | 6 | 6,489 | Passed |
+
+- **The eight failures** were conflicts with a request that never committed, which is [a bug of `3cee434d`](bugs/conflicting_request_runs_after_refusal.md). All came while nodes of that release still ran; the 184 later conflicts were right.
+- **"Passed" hid the find.** The recorder skips that check in a run with a cold start. A separate script counted 5, 52, 9, 2 and 7 uncommitted IDs with both `too_old` and `id_conflict` in seeds 9103, 9108, 9114, 9105 and 9116.
+  Seeds 9101 and 9115 had no cold start, and none among 2,208 IDs. Seeds 9103 and 9116 each had two more uncommitted IDs without a `too_old`; in 9103, the first request's answer was lost in a crash.
+- **The restore first failed four checks 50 times,** because the recorder kept look-ups and proofs from before a restore. Without those that the restores' reports declare void, the same record passed.
+- **An earlier restore run, 9104, has no verdict.** It was stopped in its final reads. Its readers of the feed had no handling of `cursor_lost`, so in 9114 they began after the last restore.
+
+**Not checked.** Zones, moves of replicas, the TypeScript client, tenants, jobs, expiry, later payments, and commits after `0a1bca69`. Each run had only 35 to 60 s of random faults.
