@@ -250,6 +250,21 @@ func TestSettlementDuringTheReviewOfAnAcceptanceChangesItsRevision(t *testing.T)
 	require.Equal(t, wire.Code_CODE_INVALID_REQUEST, c.resolveListed(actionApplied, stale))
 }
 
+func TestReturnDuringTheReviewOfAnAcceptanceChangesItsRevision(t *testing.T) {
+	c := newDeclinedCluster(t)
+	c.deliverRefusedEvent(outcomeAccepted)
+	stale := c.describeParkedIntent()
+	c.deliverEvent(outcomeReturned)
+	require.Contains(t, c.describeParkedIntent().Detail, "states returned")
+	require.Equal(t, wire.Code_CODE_INVALID_REQUEST, c.resolveListed(actionApplied, stale))
+	require.Equal(t, wire.Code_CODE_OK, c.resolveReview(actionDeclined))
+	for _, outcome := range []wire.EffectOutcome{outcomeApplied, outcomeReturned, outcomeAccepted} {
+		c.deliverEvent(outcome)
+		require.Empty(t, c.listIntents(0, false), outcome)
+	}
+	require.Equal(t, ">declined=1", c.readUpdates())
+}
+
 func TestOvertakenEventOfADeclinedPaymentNeedsNoReview(t *testing.T) {
 	for _, test := range []struct{ beforeDecline, afterDecline []wire.EffectOutcome }{
 		{nil, []wire.EffectOutcome{outcomeReturned, outcomeApplied, outcomeAccepted, outcomeReturned}},

@@ -70,6 +70,9 @@ func (c *callbackRunner) isContradicted(payment *wire.TrackedPayment, announced 
 	case !version.EscalatedEvents.AppliesAt(c.metadata.Version):
 	case payment.Outcome == wire.EffectOutcome_EFFECT_OUTCOME_RETURNED:
 		return false
+	case announced == wire.EffectOutcome_EFFECT_OUTCOME_RETURNED && isDeclinedByOperator(payment) &&
+		payment.AnnouncedOutcome == wire.EffectOutcome_EFFECT_OUTCOME_ACCEPTED:
+		return true // The review of its acceptance is open, so an operator may be booking it as paid.
 	case announced.IsFinished(): // An operator has booked the payment as paid after its decline, or is about to.
 		return c.losses.GetEventMarkers(payment.Intent.Gateway, payment.Intent.Key).IsReviewed(wire.EffectOutcome_EFFECT_OUTCOME_APPLIED)
 	default: // The gateway has the payment. Its markers show whether that is new.
