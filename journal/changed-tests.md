@@ -948,12 +948,13 @@ A model that wrote none of these changes read them, and planted the faults that 
 
 ## Shared claim IDs, lost payments' caller and `sync.Once`
 
-Only their author, a model, has read these changes.
+A model that wrote none of these changes read them. It planted no faults.
 
-| Change | Reason |
+| Change | Verdict |
 |---|---|
-| The simulator's expiry seeds that begin at protocol 1 deploy `claims` after their upgrade, which precedes their faults | The module needs protocol 4. They no longer deploy an expiring module below it. |
-| The simulator accepts the caller of lost payments in an operation's leaf | New behaviour. Any other caller there still fails. |
-| `TestSetFeesOnReleasedDataNeedsTheUpgrade` deploys the fourth release's module before the upgrade, and today's after it | It also requires that today's is refused before. |
-| The end-to-end test of tenants expects a second clinic's claim to be accepted | `duplicate_claim` is required of a token without a tenant, and of that clinic's repetition. |
-| Two tests of `modulebuild` make state unchecked with `var _ = sync.OnceFunc` | `sync.OnceFunc(main)` no longer does. |
+| The simulator's expiry seeds that begin at protocol 1 deploy `claims` after their upgrade, which precedes their faults | Necessary, since the module needs protocol 4, but **narrower.** No seed now deploys a module with expiry handlers or indexes of claims below protocol 4, and expires its rows after the upgrade. `TestSettingIsRefusedWhereNothingCouldHonorIt` covers only that deployment and the refusal. These seeds, of which CI runs 6000000, also have no claims module, member or provider in their first backup. No claim was submitted before the upgrade in either version. |
+| The simulator accepts the caller of lost payments in an operation's leaf | New behaviour, and any other caller there still fails. It does not require that caller, and accepts it in any operation's leaf. `lost_payment_caller_test.go` requires it of the handler's sends and updates. |
+| `TestSetFeesOnReleasedDataNeedsTheUpgrade` deploys the fourth release's module before the upgrade, and today's after it | As strict. It keeps each assertion, and adds that today's module is refused before. |
+| The end-to-end test of tenants expects a second clinic's claim to be accepted | Deliberately replaced, and as strict. `duplicate_claim` is required of a token without a tenant and of that clinic's repetition, and the first clinic's ledger must be unchanged after the second's reversal. |
+| Two tests of `modulebuild` make state unchecked with `var _ = sync.OnceFunc` | As strict. `sync.OnceFunc(main)` no longer makes it unchecked, and no assertion changed. |
+| `verifyTodaysClaimsModule` retries its deployment | Necessary, since a node learns of the upgrade later than the control group. **Slightly weaker:** it retries any error, also in a restored cluster, so it hides a transient failure of another kind. A lasting one still fails. |
