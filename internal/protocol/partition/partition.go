@@ -133,6 +133,8 @@ type Partition struct {
 	dispatchTask, nodeTickTask onceTask
 
 	requests request.Table
+	// undispatched have been taken from the admission, and wait for the next dispatchTask.
+	undispatched []*request.Request
 
 	// verifier is nil while machine is.
 	verifier *checkpoint.Verifier

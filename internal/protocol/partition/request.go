@@ -1,6 +1,8 @@
 package partition
 
 import (
+	"time"
+
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/library/session"
 	"github.com/nivara-health/quorate/internal/protocol/partition/request"
@@ -22,10 +24,29 @@ func (p *Partition) Handle(message *wire.Request, respond func(*wire.Response)) 
 	}
 }
 
+// maxDispatchDuration ends a task that runs queries. Their answers leave only in later tasks, so a burst that
+// filled one task beyond the timeout would have all its answers expire, and would then return as a burst of retries.
+const maxDispatchDuration = 50 * time.Millisecond
+
 func (p *Partition) dispatchArrived() {
-	for _, r := range p.requests.Flow.TakeArrived() {
-		p.requests.Unanswered = append(p.requests.Unanswered, r)
-		p.dispatchRequest(r)
+	isResumed := len(p.undispatched) > 0
+	if !isResumed { // New requests meanwhile stay with the admission, which judges by their wait.
+		p.undispatched = p.requests.Flow.TakeArrived()
+		p.requests.Unanswered = append(p.requests.Unanswered, p.undispatched...)
+	}
+	deadline := p.loop.GetElapsed() + maxDispatchDuration
+	for isInTime := true; isInTime && len(p.undispatched) > 0; {
+		r := p.undispatched[0]
+		if p.undispatched = p.undispatched[1:]; !r.IsAnswered() {
+			p.dispatchRequest(r)
+			isInTime = r.GetQuery() == nil || p.loop.GetElapsed() < deadline
+		}
+	}
+	if len(p.undispatched) == 0 {
+		p.undispatched = nil
+	}
+	if (isResumed || p.undispatched != nil) && p.dispatchTask.markQueued() {
+		p.loop.Post(p.dispatchTask.run)
 	}
 	p.armBusyTick()
 }
