@@ -1,4 +1,4 @@
-# An ID that ended as `too_old` gives another request `id_conflict` (open)
+# An ID that ended as `too_old` gives another request `id_conflict`
 
 `fenced_id_reports_conflict`. **Found by** a model tester, on real processes, in two recorded runs with cold starts.
 
@@ -7,6 +7,6 @@ Nothing ran twice, and the receipt look-up answered `too_old`. The recorder had 
 
 **Cause.** When another partition's fence ends an attempt, the home stores a dedup record without a receipt. `Table.FindEarlierResult` compares the request's hash before it tests for the receipt.
 
-**Fix, not landed.** Test for the receipt first. That changes an entry's result, so it needs a rule of a protocol version.
+**Fix.** From protocol 5 (`version.FencedIDs`), a record without a receipt answers every request with `too_old`. It costs nothing.
 
-**Test.** `TestIDThatEndedAsTooOldIsTooOldForAnotherRequest` in `internal/core` is the expected failure.
+**Test.** `TestIDThatEndedAsTooOldIsTooOldForAnotherRequest` in `internal/core`.

@@ -13,6 +13,7 @@ import (
 	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/audit"
 	"github.com/nivara-health/quorate/internal/library/probe"
+	"github.com/nivara-health/quorate/internal/library/version"
 )
 
 var (
@@ -61,11 +62,12 @@ func (d *Table) FindEarlierResult(identity state.RequestIdentity) (state.Result,
 		return state.NewRefusal(wire.Code_CODE_TOO_OLD, "command ID is older than the dedup retention"), true
 	}
 	if record := d.readDedupRecord(&identity.DedupKey); record != nil {
+		isSameRequest := bytes.Equal(record.RequestHash, identity.RequestHash[:])
 		switch {
-		case !bytes.Equal(record.RequestHash, identity.RequestHash[:]):
-			return refuseIDConflict(), true
-		case record.Receipt == nil:
+		case record.Receipt == nil && (isSameRequest || version.FencedIDs.AppliesAt(d.metadata.Version)):
 			return RefuseBeforeFence(), true
+		case !isSameRequest:
+			return refuseIDConflict(), true
 		}
 		stepReplay.Record()
 		return state.Result{Record: record, RequestID: [state.CommandIDBytes]byte(id), Replayed: true}, true
