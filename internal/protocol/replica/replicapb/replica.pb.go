@@ -419,6 +419,8 @@ type RaftMessage struct {
 	DownloadIndex uint64 `protobuf:"varint,131,opt,name=download_index,json=downloadIndex,proto3" json:"download_index,omitempty"`
 	// With either index: the bytes of the snapshot that its receiver has.
 	DownloadBytes uint64 `protobuf:"varint,132,opt,name=download_bytes,json=downloadBytes,proto3" json:"download_bytes,omitempty"`
+	// In a heartbeat: the lowest index after which a member needs the log, of those that the leader's log can serve, or 0.
+	NeededIndex   uint64 `protobuf:"varint,133,opt,name=needed_index,json=neededIndex,proto3" json:"needed_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -547,6 +549,13 @@ func (x *RaftMessage) GetDownloadIndex() uint64 {
 func (x *RaftMessage) GetDownloadBytes() uint64 {
 	if x != nil {
 		return x.DownloadBytes
+	}
+	return 0
+}
+
+func (x *RaftMessage) GetNeededIndex() uint64 {
+	if x != nil {
+		return x.NeededIndex
 	}
 	return 0
 }
@@ -2210,7 +2219,7 @@ const file_internal_protocol_replica_replicapb_replica_proto_rawDesc = "" +
 	"\rExecutedEntry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x06R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x16\n" +
-	"\x06digest\x18\x03 \x01(\x06R\x06digest\"\xd2\x03\n" +
+	"\x06digest\x18\x03 \x01(\x06R\x06digest\"\xf6\x03\n" +
 	"\vRaftMessage\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x06R\x04term\x12\x19\n" +
@@ -2228,7 +2237,8 @@ const file_internal_protocol_replica_replicapb_replica_proto_rawDesc = "" +
 	"isTrailing\x12&\n" +
 	"\x0eretained_index\x18\x82\x01 \x01(\x04R\rretainedIndex\x12&\n" +
 	"\x0edownload_index\x18\x83\x01 \x01(\x04R\rdownloadIndex\x12&\n" +
-	"\x0edownload_bytes\x18\x84\x01 \x01(\x04R\rdownloadBytes\"G\n" +
+	"\x0edownload_bytes\x18\x84\x01 \x01(\x04R\rdownloadBytes\x12\"\n" +
+	"\fneeded_index\x18\x85\x01 \x01(\x04R\vneededIndex\"G\n" +
 	"\tRaftEntry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x06R\x04term\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\x05R\x04type\x12\x12\n" +

@@ -111,6 +111,7 @@ func (m *RaftMessage) CloneVT() *RaftMessage {
 	r.RetainedIndex = m.RetainedIndex
 	r.DownloadIndex = m.DownloadIndex
 	r.DownloadBytes = m.DownloadBytes
+	r.NeededIndex = m.NeededIndex
 	if rhs := m.Context; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -967,6 +968,13 @@ func (m *RaftMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.NeededIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NeededIndex))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xa8
 	}
 	if m.DownloadBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DownloadBytes))
@@ -2689,6 +2697,9 @@ func (m *RaftMessage) SizeVT() (n int) {
 	}
 	if m.DownloadBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DownloadBytes))
+	}
+	if m.NeededIndex != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.NeededIndex))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4429,6 +4440,25 @@ func (m *RaftMessage) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.DownloadBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 133:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NeededIndex", wireType)
+			}
+			m.NeededIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NeededIndex |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -8789,6 +8819,25 @@ func (m *RaftMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.DownloadBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 133:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NeededIndex", wireType)
+			}
+			m.NeededIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NeededIndex |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
