@@ -65,7 +65,7 @@ func (co *coordinator) applyQuery(item *corepb.Item) (result state.Result) {
 	if co.entry.Budget.IsSpent(state.WorkRequests) {
 		return co.refuseOverBudget()
 	}
-	resolved.SessionToken, resolved.QueryWaitNanos = item.SessionToken, item.QueryWaitNanos
+	resolved.SessionToken, resolved.WaitNanos = item.SessionToken, item.WaitNanos
 	isRemote := func(read *corepb.Read) bool { return co.locator.GetRowPartition(read.Key) != co.partition }
 	co.scrubber.AddChecksumsAfter(func() {
 		if slices.ContainsFunc(item.Discovered, isRemote) {

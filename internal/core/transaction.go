@@ -65,7 +65,7 @@ func (co *coordinator) beginAttempt(c *runner.Call, identity state.RequestIdenti
 	attempt.CalleeCodeHashes, attempt.SessionToken = c.Linkage.GetCalleeCodeHashes(), c.SessionToken
 	attempt.IndexInputs = c.IndexInputs
 	if !isRestart {
-		attempt.Priority = co.makePriority(attempt, c.QueryWaitNanos)
+		attempt.Priority = co.makePriority(attempt, c.WaitNanos)
 	}
 	if attempt.HomeSequence = 0; !c.IsQuery() && attempt.Route[len(attempt.Route)-1] != attempt.Route[0] {
 		attempt.HomeSequence = co.getHomeSequence()

@@ -235,6 +235,8 @@ type Entry struct {
 	OverduePeers []uint32 `protobuf:"varint,200,rep,packed,name=overdue_peers,json=overduePeers,proto3" json:"overdue_peers,omitempty"`
 	// From protocol 3: the entities that a send has locked while clients wait. No new attempt of a send locks them.
 	AwaitedEntities []string `protobuf:"bytes,201,rep,name=awaited_entities,json=awaitedEntities,proto3" json:"awaited_entities,omitempty"`
+	// From protocol 5: no younger send, or attempt of another home, locks these entities.
+	AwaitedLocks []*AwaitedLock `protobuf:"bytes,202,rep,name=awaited_locks,json=awaitedLocks,proto3" json:"awaited_locks,omitempty"`
 	// From protocol 3: the time of the last cold start by clocks that have stepped forward since, or 0. It raises the fence.
 	CorrectedEpochUnixNanos int64 `protobuf:"varint,250,opt,name=corrected_epoch_unix_nanos,json=correctedEpochUnixNanos,proto3" json:"corrected_epoch_unix_nanos,omitempty"`
 	// From protocol 4: the gateways of the leader's config as JSON, if they differ from the last logged ones.
@@ -361,6 +363,13 @@ func (x *Entry) GetAwaitedEntities() []string {
 	return nil
 }
 
+func (x *Entry) GetAwaitedLocks() []*AwaitedLock {
+	if x != nil {
+		return x.AwaitedLocks
+	}
+	return nil
+}
+
 func (x *Entry) GetCorrectedEpochUnixNanos() int64 {
 	if x != nil {
 		return x.CorrectedEpochUnixNanos
@@ -421,8 +430,8 @@ type Item struct {
 	SessionToken []byte `protobuf:"bytes,170,opt,name=session_token,json=sessionToken,proto3" json:"session_token,omitempty"`
 	// From protocol 3: the reads that an earlier try of a query has discovered.
 	Discovered []*Read `protobuf:"bytes,200,rep,name=discovered,proto3" json:"discovered,omitempty"`
-	// From protocol 3: for how long the tries of a query have lost conflicts. It adds to the age of its attempt.
-	QueryWaitNanos int64 `protobuf:"varint,201,opt,name=query_wait_nanos,json=queryWaitNanos,proto3" json:"query_wait_nanos,omitempty"`
+	// For how long the tries of a query have lost conflicts, from protocol 3, or those of a command, from protocol 5.
+	WaitNanos int64 `protobuf:"varint,201,opt,name=wait_nanos,json=waitNanos,proto3" json:"wait_nanos,omitempty"`
 	// From protocol 3: the client can renew the command's ID, which may precede a peer's fence. It begins no attempt.
 	MayPrecedePeerFence bool `protobuf:"varint,220,opt,name=may_precede_peer_fence,json=mayPrecedePeerFence,proto3" json:"may_precede_peer_fence,omitempty"`
 	unknownFields       protoimpl.UnknownFields
@@ -656,9 +665,9 @@ func (x *Item) GetDiscovered() []*Read {
 	return nil
 }
 
-func (x *Item) GetQueryWaitNanos() int64 {
+func (x *Item) GetWaitNanos() int64 {
 	if x != nil {
-		return x.QueryWaitNanos
+		return x.WaitNanos
 	}
 	return 0
 }
@@ -1750,6 +1759,149 @@ func (x *Send) GetJobVisit() *JobVisit {
 	return nil
 }
 
+// AwaitedLock is an entity for which requests wait on the leader.
+type AwaitedLock struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Entity string                 `protobuf:"bytes,1,opt,name=entity,proto3" json:"entity,omitempty"`
+	// Item.wait_nanos of the first.
+	WaitNanos     int64 `protobuf:"varint,2,opt,name=wait_nanos,json=waitNanos,proto3" json:"wait_nanos,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AwaitedLock) Reset() {
+	*x = AwaitedLock{}
+	mi := &file_internal_core_corepb_core_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AwaitedLock) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AwaitedLock) ProtoMessage() {}
+
+func (x *AwaitedLock) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_corepb_core_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AwaitedLock.ProtoReflect.Descriptor instead.
+func (*AwaitedLock) Descriptor() ([]byte, []int) {
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *AwaitedLock) GetEntity() string {
+	if x != nil {
+		return x.Entity
+	}
+	return ""
+}
+
+func (x *AwaitedLock) GetWaitNanos() int64 {
+	if x != nil {
+		return x.WaitNanos
+	}
+	return 0
+}
+
+// SendWait is the wait of the oldest send that has met a lock on one entity or route.
+type SendWait struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The entity, or the route after a zero byte.
+	ConflictKey    []byte `protobuf:"bytes,1,opt,name=conflict_key,json=conflictKey,proto3" json:"conflict_key,omitempty"`
+	SendId         []byte `protobuf:"bytes,2,opt,name=send_id,json=sendId,proto3" json:"send_id,omitempty"`
+	StartUnixNanos int64  `protobuf:"varint,3,opt,name=start_unix_nanos,json=startUnixNanos,proto3" json:"start_unix_nanos,omitempty"`
+	// The wait ends unless the send meets another lock until then.
+	ExpiryUnixNanos int64 `protobuf:"varint,4,opt,name=expiry_unix_nanos,json=expiryUnixNanos,proto3" json:"expiry_unix_nanos,omitempty"`
+	// The local entities whose locks the send has met since its last attempt. It waits for the last.
+	Entities []string `protobuf:"bytes,5,rep,name=entities,proto3" json:"entities,omitempty"`
+	// With entities: the store key of the queued send.
+	QueueKey      []byte `protobuf:"bytes,6,opt,name=queue_key,json=queueKey,proto3" json:"queue_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SendWait) Reset() {
+	*x = SendWait{}
+	mi := &file_internal_core_corepb_core_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SendWait) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SendWait) ProtoMessage() {}
+
+func (x *SendWait) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_corepb_core_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SendWait.ProtoReflect.Descriptor instead.
+func (*SendWait) Descriptor() ([]byte, []int) {
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *SendWait) GetConflictKey() []byte {
+	if x != nil {
+		return x.ConflictKey
+	}
+	return nil
+}
+
+func (x *SendWait) GetSendId() []byte {
+	if x != nil {
+		return x.SendId
+	}
+	return nil
+}
+
+func (x *SendWait) GetStartUnixNanos() int64 {
+	if x != nil {
+		return x.StartUnixNanos
+	}
+	return 0
+}
+
+func (x *SendWait) GetExpiryUnixNanos() int64 {
+	if x != nil {
+		return x.ExpiryUnixNanos
+	}
+	return 0
+}
+
+func (x *SendWait) GetEntities() []string {
+	if x != nil {
+		return x.Entities
+	}
+	return nil
+}
+
+func (x *SendWait) GetQueueKey() []byte {
+	if x != nil {
+		return x.QueueKey
+	}
+	return nil
+}
+
 // Attempt is one try at a command or query over several partitions.
 type Attempt struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1798,7 +1950,7 @@ type Attempt struct {
 
 func (x *Attempt) Reset() {
 	*x = Attempt{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[10]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1810,7 +1962,7 @@ func (x *Attempt) String() string {
 func (*Attempt) ProtoMessage() {}
 
 func (x *Attempt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[10]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1823,7 +1975,7 @@ func (x *Attempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attempt.ProtoReflect.Descriptor instead.
 func (*Attempt) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{10}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Attempt) GetRoute() []uint32 {
@@ -1979,7 +2131,7 @@ type LockRetention struct {
 
 func (x *LockRetention) Reset() {
 	*x = LockRetention{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[11]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1991,7 +2143,7 @@ func (x *LockRetention) String() string {
 func (*LockRetention) ProtoMessage() {}
 
 func (x *LockRetention) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[11]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2004,7 +2156,7 @@ func (x *LockRetention) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockRetention.ProtoReflect.Descriptor instead.
 func (*LockRetention) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{11}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LockRetention) GetAttemptNumber() uint64 {
@@ -2034,7 +2186,7 @@ type RunInputs struct {
 
 func (x *RunInputs) Reset() {
 	*x = RunInputs{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[12]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2046,7 +2198,7 @@ func (x *RunInputs) String() string {
 func (*RunInputs) ProtoMessage() {}
 
 func (x *RunInputs) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[12]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2059,7 +2211,7 @@ func (x *RunInputs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunInputs.ProtoReflect.Descriptor instead.
 func (*RunInputs) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{12}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RunInputs) GetUnixNanos() int64 {
@@ -2098,7 +2250,7 @@ type Read struct {
 
 func (x *Read) Reset() {
 	*x = Read{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[13]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2110,7 +2262,7 @@ func (x *Read) String() string {
 func (*Read) ProtoMessage() {}
 
 func (x *Read) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[13]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2123,7 +2275,7 @@ func (x *Read) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Read.ProtoReflect.Descriptor instead.
 func (*Read) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{13}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Read) GetKey() []byte {
@@ -2172,7 +2324,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[14]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2184,7 +2336,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[14]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2197,7 +2349,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{14}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Row) GetKey() []byte {
@@ -2253,7 +2405,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[15]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2265,7 +2417,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[15]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2278,7 +2430,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{15}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Outcome) GetHome() uint32 {
@@ -2441,7 +2593,7 @@ type DecidingEntry struct {
 
 func (x *DecidingEntry) Reset() {
 	*x = DecidingEntry{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[16]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2453,7 +2605,7 @@ func (x *DecidingEntry) String() string {
 func (*DecidingEntry) ProtoMessage() {}
 
 func (x *DecidingEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[16]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2466,7 +2618,7 @@ func (x *DecidingEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecidingEntry.ProtoReflect.Descriptor instead.
 func (*DecidingEntry) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{16}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *DecidingEntry) GetEpoch() uint64 {
@@ -2560,13 +2712,15 @@ type Metadata struct {
 	AwaitedCursor []byte `protobuf:"bytes,402,opt,name=awaited_cursor,json=awaitedCursor,proto3" json:"awaited_cursor,omitempty"`
 	// Those that no item has named yet. From protocol 5.
 	JobCancellations *JobCancellations `protobuf:"bytes,531,opt,name=job_cancellations,json=jobCancellations,proto3" json:"job_cancellations,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// From protocol 5, in order of start_unix_nanos.
+	SendWaits     []*SendWait `protobuf:"bytes,540,rep,name=send_waits,json=sendWaits,proto3" json:"send_waits,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Metadata) Reset() {
 	*x = Metadata{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[17]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2578,7 +2732,7 @@ func (x *Metadata) String() string {
 func (*Metadata) ProtoMessage() {}
 
 func (x *Metadata) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[17]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2591,7 +2745,7 @@ func (x *Metadata) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Metadata.ProtoReflect.Descriptor instead.
 func (*Metadata) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{17}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Metadata) GetVersion() uint32 {
@@ -2860,6 +3014,13 @@ func (x *Metadata) GetJobCancellations() *JobCancellations {
 	return nil
 }
 
+func (x *Metadata) GetSendWaits() []*SendWait {
+	if x != nil {
+		return x.SendWaits
+	}
+	return nil
+}
+
 // SendBacklog reports a module's share of a home's send queue, rounded down to 0 or to one of its limits.
 type SendBacklog struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -2873,7 +3034,7 @@ type SendBacklog struct {
 
 func (x *SendBacklog) Reset() {
 	*x = SendBacklog{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[18]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2885,7 +3046,7 @@ func (x *SendBacklog) String() string {
 func (*SendBacklog) ProtoMessage() {}
 
 func (x *SendBacklog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[18]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2898,7 +3059,7 @@ func (x *SendBacklog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SendBacklog.ProtoReflect.Descriptor instead.
 func (*SendBacklog) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{18}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SendBacklog) GetSenderModule() string {
@@ -2934,7 +3095,7 @@ type ForwardedSends struct {
 
 func (x *ForwardedSends) Reset() {
 	*x = ForwardedSends{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[19]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2946,7 +3107,7 @@ func (x *ForwardedSends) String() string {
 func (*ForwardedSends) ProtoMessage() {}
 
 func (x *ForwardedSends) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[19]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2959,7 +3120,7 @@ func (x *ForwardedSends) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardedSends.ProtoReflect.Descriptor instead.
 func (*ForwardedSends) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{19}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ForwardedSends) GetSenderModule() string {
@@ -2999,7 +3160,7 @@ type ReferenceState struct {
 
 func (x *ReferenceState) Reset() {
 	*x = ReferenceState{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[20]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3011,7 +3172,7 @@ func (x *ReferenceState) String() string {
 func (*ReferenceState) ProtoMessage() {}
 
 func (x *ReferenceState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[20]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3024,7 +3185,7 @@ func (x *ReferenceState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReferenceState.ProtoReflect.Descriptor instead.
 func (*ReferenceState) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{20}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ReferenceState) GetVersion() uint64 {
@@ -3075,7 +3236,7 @@ type RunDebt struct {
 
 func (x *RunDebt) Reset() {
 	*x = RunDebt{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[21]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3087,7 +3248,7 @@ func (x *RunDebt) String() string {
 func (*RunDebt) ProtoMessage() {}
 
 func (x *RunDebt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[21]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3100,7 +3261,7 @@ func (x *RunDebt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunDebt.ProtoReflect.Descriptor instead.
 func (*RunDebt) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{21}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RunDebt) GetCodeHash() []byte {
@@ -3156,7 +3317,7 @@ type DedupCollection struct {
 
 func (x *DedupCollection) Reset() {
 	*x = DedupCollection{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[22]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3168,7 +3329,7 @@ func (x *DedupCollection) String() string {
 func (*DedupCollection) ProtoMessage() {}
 
 func (x *DedupCollection) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[22]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3181,7 +3342,7 @@ func (x *DedupCollection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DedupCollection.ProtoReflect.Descriptor instead.
 func (*DedupCollection) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{22}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *DedupCollection) GetStartUnixNanos() int64 {
@@ -3209,7 +3370,7 @@ type ScrubProgress struct {
 
 func (x *ScrubProgress) Reset() {
 	*x = ScrubProgress{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[23]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3221,7 +3382,7 @@ func (x *ScrubProgress) String() string {
 func (*ScrubProgress) ProtoMessage() {}
 
 func (x *ScrubProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[23]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3234,7 +3395,7 @@ func (x *ScrubProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScrubProgress.ProtoReflect.Descriptor instead.
 func (*ScrubProgress) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{23}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ScrubProgress) GetStepCount() uint64 {
@@ -3260,7 +3421,7 @@ type ScrubStep struct {
 
 func (x *ScrubStep) Reset() {
 	*x = ScrubStep{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[24]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3272,7 +3433,7 @@ func (x *ScrubStep) String() string {
 func (*ScrubStep) ProtoMessage() {}
 
 func (x *ScrubStep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[24]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3285,7 +3446,7 @@ func (x *ScrubStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScrubStep.ProtoReflect.Descriptor instead.
 func (*ScrubStep) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{24}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{26}
 }
 
 // ExpiryStep continues or begins the pass over the rows of a module.
@@ -3298,7 +3459,7 @@ type ExpiryStep struct {
 
 func (x *ExpiryStep) Reset() {
 	*x = ExpiryStep{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[25]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3310,7 +3471,7 @@ func (x *ExpiryStep) String() string {
 func (*ExpiryStep) ProtoMessage() {}
 
 func (x *ExpiryStep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[25]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3323,7 +3484,7 @@ func (x *ExpiryStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpiryStep.ProtoReflect.Descriptor instead.
 func (*ExpiryStep) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{25}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ExpiryStep) GetModule() string {
@@ -3343,7 +3504,7 @@ type IndexStep struct {
 
 func (x *IndexStep) Reset() {
 	*x = IndexStep{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[26]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3355,7 +3516,7 @@ func (x *IndexStep) String() string {
 func (*IndexStep) ProtoMessage() {}
 
 func (x *IndexStep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[26]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3368,7 +3529,7 @@ func (x *IndexStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexStep.ProtoReflect.Descriptor instead.
 func (*IndexStep) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{26}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *IndexStep) GetIndexId() uint64 {
@@ -3392,7 +3553,7 @@ type IndexState struct {
 
 func (x *IndexState) Reset() {
 	*x = IndexState{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[27]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3404,7 +3565,7 @@ func (x *IndexState) String() string {
 func (*IndexState) ProtoMessage() {}
 
 func (x *IndexState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[27]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3417,7 +3578,7 @@ func (x *IndexState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexState.ProtoReflect.Descriptor instead.
 func (*IndexState) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{27}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *IndexState) GetStatus() *wire.IndexStatus {
@@ -3453,7 +3614,7 @@ type ExpiryFloor struct {
 
 func (x *ExpiryFloor) Reset() {
 	*x = ExpiryFloor{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[28]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3465,7 +3626,7 @@ func (x *ExpiryFloor) String() string {
 func (*ExpiryFloor) ProtoMessage() {}
 
 func (x *ExpiryFloor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[28]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3478,7 +3639,7 @@ func (x *ExpiryFloor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpiryFloor.ProtoReflect.Descriptor instead.
 func (*ExpiryFloor) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{28}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ExpiryFloor) GetModule() string {
@@ -3520,7 +3681,7 @@ type DependentMark struct {
 
 func (x *DependentMark) Reset() {
 	*x = DependentMark{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[29]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3532,7 +3693,7 @@ func (x *DependentMark) String() string {
 func (*DependentMark) ProtoMessage() {}
 
 func (x *DependentMark) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[29]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3545,7 +3706,7 @@ func (x *DependentMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DependentMark.ProtoReflect.Descriptor instead.
 func (*DependentMark) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{29}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *DependentMark) GetRow() *wire.DependentRow {
@@ -3593,7 +3754,7 @@ type ExpiringOwner struct {
 
 func (x *ExpiringOwner) Reset() {
 	*x = ExpiringOwner{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[30]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3605,7 +3766,7 @@ func (x *ExpiringOwner) String() string {
 func (*ExpiringOwner) ProtoMessage() {}
 
 func (x *ExpiringOwner) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[30]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3618,7 +3779,7 @@ func (x *ExpiringOwner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpiringOwner.ProtoReflect.Descriptor instead.
 func (*ExpiringOwner) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{30}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ExpiringOwner) GetRowKey() []byte {
@@ -3655,7 +3816,7 @@ type ExpiryRound struct {
 
 func (x *ExpiryRound) Reset() {
 	*x = ExpiryRound{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[31]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3667,7 +3828,7 @@ func (x *ExpiryRound) String() string {
 func (*ExpiryRound) ProtoMessage() {}
 
 func (x *ExpiryRound) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[31]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3680,7 +3841,7 @@ func (x *ExpiryRound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpiryRound.ProtoReflect.Descriptor instead.
 func (*ExpiryRound) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{31}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ExpiryRound) GetFloor() *ExpiryFloor {
@@ -3743,7 +3904,7 @@ type ExpiryVerdict struct {
 
 func (x *ExpiryVerdict) Reset() {
 	*x = ExpiryVerdict{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[32]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3755,7 +3916,7 @@ func (x *ExpiryVerdict) String() string {
 func (*ExpiryVerdict) ProtoMessage() {}
 
 func (x *ExpiryVerdict) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[32]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3768,7 +3929,7 @@ func (x *ExpiryVerdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpiryVerdict.ProtoReflect.Descriptor instead.
 func (*ExpiryVerdict) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{32}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ExpiryVerdict) GetFloor() *ExpiryFloor {
@@ -3797,7 +3958,7 @@ type AwaitedTimes struct {
 
 func (x *AwaitedTimes) Reset() {
 	*x = AwaitedTimes{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[33]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3809,7 +3970,7 @@ func (x *AwaitedTimes) String() string {
 func (*AwaitedTimes) ProtoMessage() {}
 
 func (x *AwaitedTimes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[33]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3822,7 +3983,7 @@ func (x *AwaitedTimes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitedTimes.ProtoReflect.Descriptor instead.
 func (*AwaitedTimes) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{33}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *AwaitedTimes) GetUnixSeconds() []int64 {
@@ -3850,7 +4011,7 @@ type ExpiredDependents struct {
 
 func (x *ExpiredDependents) Reset() {
 	*x = ExpiredDependents{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[34]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3862,7 +4023,7 @@ func (x *ExpiredDependents) String() string {
 func (*ExpiredDependents) ProtoMessage() {}
 
 func (x *ExpiredDependents) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[34]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3875,7 +4036,7 @@ func (x *ExpiredDependents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpiredDependents.ProtoReflect.Descriptor instead.
 func (*ExpiredDependents) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{34}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ExpiredDependents) GetFloor() *ExpiryFloor {
@@ -3913,7 +4074,7 @@ type ExpiryState struct {
 
 func (x *ExpiryState) Reset() {
 	*x = ExpiryState{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[35]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3925,7 +4086,7 @@ func (x *ExpiryState) String() string {
 func (*ExpiryState) ProtoMessage() {}
 
 func (x *ExpiryState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[35]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3938,7 +4099,7 @@ func (x *ExpiryState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpiryState.ProtoReflect.Descriptor instead.
 func (*ExpiryState) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{35}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ExpiryState) GetStatus() *wire.ExpiryStatus {
@@ -4006,7 +4167,7 @@ type FullScrubStep struct {
 
 func (x *FullScrubStep) Reset() {
 	*x = FullScrubStep{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[36]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4018,7 +4179,7 @@ func (x *FullScrubStep) String() string {
 func (*FullScrubStep) ProtoMessage() {}
 
 func (x *FullScrubStep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[36]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4031,7 +4192,7 @@ func (x *FullScrubStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FullScrubStep.ProtoReflect.Descriptor instead.
 func (*FullScrubStep) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{36}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{38}
 }
 
 // FullScrub is a pass over the whole state, which precedes the installation of a snapshot.
@@ -4047,7 +4208,7 @@ type FullScrub struct {
 
 func (x *FullScrub) Reset() {
 	*x = FullScrub{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[37]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4059,7 +4220,7 @@ func (x *FullScrub) String() string {
 func (*FullScrub) ProtoMessage() {}
 
 func (x *FullScrub) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[37]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4072,7 +4233,7 @@ func (x *FullScrub) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FullScrub.ProtoReflect.Descriptor instead.
 func (*FullScrub) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{37}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *FullScrub) GetFirstIndex() uint64 {
@@ -4113,7 +4274,7 @@ type Epoch struct {
 
 func (x *Epoch) Reset() {
 	*x = Epoch{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[38]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4125,7 +4286,7 @@ func (x *Epoch) String() string {
 func (*Epoch) ProtoMessage() {}
 
 func (x *Epoch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[38]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4138,7 +4299,7 @@ func (x *Epoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Epoch.ProtoReflect.Descriptor instead.
 func (*Epoch) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{38}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Epoch) GetId() uint64 {
@@ -4202,7 +4363,7 @@ type EndedTerm struct {
 
 func (x *EndedTerm) Reset() {
 	*x = EndedTerm{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[39]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4214,7 +4375,7 @@ func (x *EndedTerm) String() string {
 func (*EndedTerm) ProtoMessage() {}
 
 func (x *EndedTerm) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[39]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4227,7 +4388,7 @@ func (x *EndedTerm) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndedTerm.ProtoReflect.Descriptor instead.
 func (*EndedTerm) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{39}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *EndedTerm) GetEpoch() uint64 {
@@ -4267,7 +4428,7 @@ type DedupRecord struct {
 
 func (x *DedupRecord) Reset() {
 	*x = DedupRecord{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[40]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4279,7 +4440,7 @@ func (x *DedupRecord) String() string {
 func (*DedupRecord) ProtoMessage() {}
 
 func (x *DedupRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[40]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4292,7 +4453,7 @@ func (x *DedupRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DedupRecord.ProtoReflect.Descriptor instead.
 func (*DedupRecord) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{40}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *DedupRecord) GetRequestHash() []byte {
@@ -4346,7 +4507,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[41]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4358,7 +4519,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[41]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4371,7 +4532,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{41}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Hold) GetAttempt() *Attempt {
@@ -4420,7 +4581,7 @@ type Waiter struct {
 
 func (x *Waiter) Reset() {
 	*x = Waiter{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[42]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4432,7 +4593,7 @@ func (x *Waiter) String() string {
 func (*Waiter) ProtoMessage() {}
 
 func (x *Waiter) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[42]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4445,7 +4606,7 @@ func (x *Waiter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Waiter.ProtoReflect.Descriptor instead.
 func (*Waiter) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{42}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Waiter) GetHome() uint32 {
@@ -4520,7 +4681,7 @@ type Channel struct {
 
 func (x *Channel) Reset() {
 	*x = Channel{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[43]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4532,7 +4693,7 @@ func (x *Channel) String() string {
 func (*Channel) ProtoMessage() {}
 
 func (x *Channel) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[43]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4545,7 +4706,7 @@ func (x *Channel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Channel.ProtoReflect.Descriptor instead.
 func (*Channel) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{43}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Channel) GetPeer() uint32 {
@@ -4631,7 +4792,7 @@ type StoredMessage struct {
 
 func (x *StoredMessage) Reset() {
 	*x = StoredMessage{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[44]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4643,7 +4804,7 @@ func (x *StoredMessage) String() string {
 func (*StoredMessage) ProtoMessage() {}
 
 func (x *StoredMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[44]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4656,7 +4817,7 @@ func (x *StoredMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredMessage.ProtoReflect.Descriptor instead.
 func (*StoredMessage) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{44}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *StoredMessage) GetHash() []byte {
@@ -4717,7 +4878,7 @@ type PeerMessage struct {
 
 func (x *PeerMessage) Reset() {
 	*x = PeerMessage{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[45]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4729,7 +4890,7 @@ func (x *PeerMessage) String() string {
 func (*PeerMessage) ProtoMessage() {}
 
 func (x *PeerMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[45]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4742,7 +4903,7 @@ func (x *PeerMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerMessage.ProtoReflect.Descriptor instead.
 func (*PeerMessage) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{45}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *PeerMessage) GetChannelBatch() *ChannelBatch {
@@ -4905,7 +5066,7 @@ type SegmentRequest struct {
 
 func (x *SegmentRequest) Reset() {
 	*x = SegmentRequest{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[46]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4917,7 +5078,7 @@ func (x *SegmentRequest) String() string {
 func (*SegmentRequest) ProtoMessage() {}
 
 func (x *SegmentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[46]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4930,7 +5091,7 @@ func (x *SegmentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentRequest.ProtoReflect.Descriptor instead.
 func (*SegmentRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{46}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *SegmentRequest) GetEpoch() uint64 {
@@ -4974,7 +5135,7 @@ type SegmentReply struct {
 
 func (x *SegmentReply) Reset() {
 	*x = SegmentReply{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[47]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4986,7 +5147,7 @@ func (x *SegmentReply) String() string {
 func (*SegmentReply) ProtoMessage() {}
 
 func (x *SegmentReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[47]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4999,7 +5160,7 @@ func (x *SegmentReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentReply.ProtoReflect.Descriptor instead.
 func (*SegmentReply) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{47}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *SegmentReply) GetEpoch() uint64 {
@@ -5037,7 +5198,7 @@ type ArchiveRequest struct {
 
 func (x *ArchiveRequest) Reset() {
 	*x = ArchiveRequest{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[48]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5049,7 +5210,7 @@ func (x *ArchiveRequest) String() string {
 func (*ArchiveRequest) ProtoMessage() {}
 
 func (x *ArchiveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[48]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5062,7 +5223,7 @@ func (x *ArchiveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveRequest.ProtoReflect.Descriptor instead.
 func (*ArchiveRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{48}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ArchiveRequest) GetEpoch() uint64 {
@@ -5102,7 +5263,7 @@ type EpochAge struct {
 
 func (x *EpochAge) Reset() {
 	*x = EpochAge{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[49]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5114,7 +5275,7 @@ func (x *EpochAge) String() string {
 func (*EpochAge) ProtoMessage() {}
 
 func (x *EpochAge) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[49]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5127,7 +5288,7 @@ func (x *EpochAge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochAge.ProtoReflect.Descriptor instead.
 func (*EpochAge) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{49}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *EpochAge) GetEpoch() uint64 {
@@ -5176,7 +5337,7 @@ type ReadSet struct {
 
 func (x *ReadSet) Reset() {
 	*x = ReadSet{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[50]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5188,7 +5349,7 @@ func (x *ReadSet) String() string {
 func (*ReadSet) ProtoMessage() {}
 
 func (x *ReadSet) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[50]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5201,7 +5362,7 @@ func (x *ReadSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadSet.ProtoReflect.Descriptor instead.
 func (*ReadSet) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{50}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *ReadSet) GetReads() []*Read {
@@ -5234,7 +5395,7 @@ type ReadCheckRequest struct {
 
 func (x *ReadCheckRequest) Reset() {
 	*x = ReadCheckRequest{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[51]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5246,7 +5407,7 @@ func (x *ReadCheckRequest) String() string {
 func (*ReadCheckRequest) ProtoMessage() {}
 
 func (x *ReadCheckRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[51]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5259,7 +5420,7 @@ func (x *ReadCheckRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadCheckRequest.ProtoReflect.Descriptor instead.
 func (*ReadCheckRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{51}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *ReadCheckRequest) GetId() uint64 {
@@ -5317,7 +5478,7 @@ type TimeFloor struct {
 
 func (x *TimeFloor) Reset() {
 	*x = TimeFloor{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[52]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5329,7 +5490,7 @@ func (x *TimeFloor) String() string {
 func (*TimeFloor) ProtoMessage() {}
 
 func (x *TimeFloor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[52]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5342,7 +5503,7 @@ func (x *TimeFloor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimeFloor.ProtoReflect.Descriptor instead.
 func (*TimeFloor) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{52}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *TimeFloor) GetTerm() uint64 {
@@ -5378,7 +5539,7 @@ type ReadCheckReply struct {
 
 func (x *ReadCheckReply) Reset() {
 	*x = ReadCheckReply{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[53]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5390,7 +5551,7 @@ func (x *ReadCheckReply) String() string {
 func (*ReadCheckReply) ProtoMessage() {}
 
 func (x *ReadCheckReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[53]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5403,7 +5564,7 @@ func (x *ReadCheckReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadCheckReply.ProtoReflect.Descriptor instead.
 func (*ReadCheckReply) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{53}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *ReadCheckReply) GetId() uint64 {
@@ -5437,7 +5598,7 @@ type SignatureRequest struct {
 
 func (x *SignatureRequest) Reset() {
 	*x = SignatureRequest{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[54]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5449,7 +5610,7 @@ func (x *SignatureRequest) String() string {
 func (*SignatureRequest) ProtoMessage() {}
 
 func (x *SignatureRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[54]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5462,7 +5623,7 @@ func (x *SignatureRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignatureRequest.ProtoReflect.Descriptor instead.
 func (*SignatureRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{54}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *SignatureRequest) GetText() string {
@@ -5484,7 +5645,7 @@ type SignatureReply struct {
 
 func (x *SignatureReply) Reset() {
 	*x = SignatureReply{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[55]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5496,7 +5657,7 @@ func (x *SignatureReply) String() string {
 func (*SignatureReply) ProtoMessage() {}
 
 func (x *SignatureReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[55]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5509,7 +5670,7 @@ func (x *SignatureReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignatureReply.ProtoReflect.Descriptor instead.
 func (*SignatureReply) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{55}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *SignatureReply) GetVerifierKey() string {
@@ -5545,7 +5706,7 @@ type DigestReport struct {
 
 func (x *DigestReport) Reset() {
 	*x = DigestReport{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[56]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5557,7 +5718,7 @@ func (x *DigestReport) String() string {
 func (*DigestReport) ProtoMessage() {}
 
 func (x *DigestReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[56]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5570,7 +5731,7 @@ func (x *DigestReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DigestReport.ProtoReflect.Descriptor instead.
 func (*DigestReport) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{56}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *DigestReport) GetEpoch() uint64 {
@@ -5598,7 +5759,7 @@ var File_internal_core_corepb_core_proto protoreflect.FileDescriptor
 
 const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/core/corepb/core.proto\x12\x0fquorate.core.v1\x1a internal/contract/wire/api.proto\x1a$internal/contract/wire/archive.proto\x1a#internal/contract/wire/effect.proto\x1a#internal/contract/wire/expiry.proto\x1a\"internal/contract/wire/index.proto\x1a!internal/contract/wire/send.proto\x1a\x1einternal/core/corepb/job.proto\"\xfb\x04\n" +
+	"\x1finternal/core/corepb/core.proto\x12\x0fquorate.core.v1\x1a internal/contract/wire/api.proto\x1a$internal/contract/wire/archive.proto\x1a#internal/contract/wire/effect.proto\x1a#internal/contract/wire/expiry.proto\x1a\"internal/contract/wire/index.proto\x1a!internal/contract/wire/send.proto\x1a\x1einternal/core/corepb/job.proto\"\xbf\x05\n" +
 	"\x05Entry\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1d\n" +
 	"\n" +
@@ -5612,11 +5773,12 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\x12created_unix_nanos\x18\xaa\x01 \x01(\x03R\x10createdUnixNanos\x125\n" +
 	"\x17is_archive_backlog_full\x18Z \x01(\bR\x14isArchiveBacklogFull\x12$\n" +
 	"\roverdue_peers\x18\xc8\x01 \x03(\rR\foverduePeers\x12*\n" +
-	"\x10awaited_entities\x18\xc9\x01 \x03(\tR\x0fawaitedEntities\x12<\n" +
+	"\x10awaited_entities\x18\xc9\x01 \x03(\tR\x0fawaitedEntities\x12B\n" +
+	"\rawaited_locks\x18\xca\x01 \x03(\v2\x1c.quorate.core.v1.AwaitedLockR\fawaitedLocks\x12<\n" +
 	"\x1acorrected_epoch_unix_nanos\x18\xfa\x01 \x01(\x03R\x17correctedEpochUnixNanos\x12(\n" +
 	"\x0fgateway_configs\x18\x8e\x02 \x01(\fR\x0egatewayConfigs\x12*\n" +
 	"\x11round_trip_millis\x18\x0e \x01(\rR\x0froundTripMillis\x12%\n" +
-	"\x0emay_visit_rows\x18\xae\x03 \x01(\bR\fmayVisitRows\"\x99\v\n" +
+	"\x0emay_visit_rows\x18\xae\x03 \x01(\bR\fmayVisitRows\"\x8e\v\n" +
 	"\x04Item\x12/\n" +
 	"\acommand\x18\x01 \x01(\v2\x13.quorate.v1.CommandH\x00R\acommand\x12)\n" +
 	"\x05query\x18\x02 \x01(\v2\x11.quorate.v1.QueryH\x00R\x05query\x12D\n" +
@@ -5645,8 +5807,9 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\rsession_token\x18\xaa\x01 \x01(\fR\fsessionToken\x126\n" +
 	"\n" +
 	"discovered\x18\xc8\x01 \x03(\v2\x15.quorate.core.v1.ReadR\n" +
-	"discovered\x12)\n" +
-	"\x10query_wait_nanos\x18\xc9\x01 \x01(\x03R\x0equeryWaitNanos\x124\n" +
+	"discovered\x12\x1e\n" +
+	"\n" +
+	"wait_nanos\x18\xc9\x01 \x01(\x03R\twaitNanos\x124\n" +
 	"\x16may_precede_peer_fence\x18\xdc\x01 \x01(\bR\x13mayPrecedePeerFenceB\v\n" +
 	"\toperation\"\xfa\x01\n" +
 	"\vArchiveMark\x12\x1f\n" +
@@ -5736,7 +5899,18 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\x06caller\x18\x0f \x01(\fR\x06caller\x12<\n" +
 	"\vjob_control\x18( \x01(\v2\x1b.quorate.core.v1.JobControlR\n" +
 	"jobControl\x126\n" +
-	"\tjob_visit\x18) \x01(\v2\x19.quorate.core.v1.JobVisitR\bjobVisit\"\xdb\x06\n" +
+	"\tjob_visit\x18) \x01(\v2\x19.quorate.core.v1.JobVisitR\bjobVisit\"D\n" +
+	"\vAwaitedLock\x12\x16\n" +
+	"\x06entity\x18\x01 \x01(\tR\x06entity\x12\x1d\n" +
+	"\n" +
+	"wait_nanos\x18\x02 \x01(\x03R\twaitNanos\"\xd5\x01\n" +
+	"\bSendWait\x12!\n" +
+	"\fconflict_key\x18\x01 \x01(\fR\vconflictKey\x12\x17\n" +
+	"\asend_id\x18\x02 \x01(\fR\x06sendId\x12(\n" +
+	"\x10start_unix_nanos\x18\x03 \x01(\x03R\x0estartUnixNanos\x12*\n" +
+	"\x11expiry_unix_nanos\x18\x04 \x01(\x03R\x0fexpiryUnixNanos\x12\x1a\n" +
+	"\bentities\x18\x05 \x03(\tR\bentities\x12\x1b\n" +
+	"\tqueue_key\x18\x06 \x01(\fR\bqueueKey\"\xdb\x06\n" +
 	"\aAttempt\x12\x14\n" +
 	"\x05route\x18\x01 \x03(\rR\x05route\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12-\n" +
@@ -5810,7 +5984,7 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\tlog_index\x18\x02 \x01(\x04R\blogIndex\x12\x1b\n" +
 	"\ttree_size\x18\x03 \x01(\x04R\btreeSize\x12\x1d\n" +
 	"\n" +
-	"audit_root\x18\x04 \x01(\fR\tauditRoot\"\x8c\x0f\n" +
+	"audit_root\x18\x04 \x01(\fR\tauditRoot\"\xc7\x0f\n" +
 	"\bMetadata\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12$\n" +
 	"\x0elog_unix_nanos\x18\x02 \x01(\x03R\flogUnixNanos\x12(\n" +
@@ -5852,7 +6026,9 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\bexpiries\x18\x90\x03 \x03(\v2\x1c.quorate.core.v1.ExpiryStateR\bexpiries\x128\n" +
 	"\x18finished_keys_unix_nanos\x18\x91\x03 \x01(\x03R\x15finishedKeysUnixNanos\x12&\n" +
 	"\x0eawaited_cursor\x18\x92\x03 \x01(\fR\rawaitedCursor\x12O\n" +
-	"\x11job_cancellations\x18\x93\x04 \x01(\v2!.quorate.core.v1.JobCancellationsR\x10jobCancellations\"e\n" +
+	"\x11job_cancellations\x18\x93\x04 \x01(\v2!.quorate.core.v1.JobCancellationsR\x10jobCancellations\x129\n" +
+	"\n" +
+	"send_waits\x18\x9c\x04 \x03(\v2\x19.quorate.core.v1.SendWaitR\tsendWaits\"e\n" +
 	"\vSendBacklog\x12#\n" +
 	"\rsender_module\x18\x01 \x01(\tR\fsenderModule\x12\x12\n" +
 	"\x04peer\x18\x02 \x01(\rR\x04peer\x12\x1d\n" +
@@ -6109,7 +6285,7 @@ func file_internal_core_corepb_core_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_core_corepb_core_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_core_corepb_core_proto_msgTypes = make([]protoimpl.MessageInfo, 57)
+var file_internal_core_corepb_core_proto_msgTypes = make([]protoimpl.MessageInfo, 59)
 var file_internal_core_corepb_core_proto_goTypes = []any{
 	(ReferenceNotice)(0),          // 0: quorate.core.v1.ReferenceNotice
 	(OutcomeStatus)(0),            // 1: quorate.core.v1.OutcomeStatus
@@ -6124,186 +6300,190 @@ var file_internal_core_corepb_core_proto_goTypes = []any{
 	(*ChannelMessage)(nil),        // 10: quorate.core.v1.ChannelMessage
 	(*ReferenceUpdate)(nil),       // 11: quorate.core.v1.ReferenceUpdate
 	(*Send)(nil),                  // 12: quorate.core.v1.Send
-	(*Attempt)(nil),               // 13: quorate.core.v1.Attempt
-	(*LockRetention)(nil),         // 14: quorate.core.v1.LockRetention
-	(*RunInputs)(nil),             // 15: quorate.core.v1.RunInputs
-	(*Read)(nil),                  // 16: quorate.core.v1.Read
-	(*Row)(nil),                   // 17: quorate.core.v1.Row
-	(*Outcome)(nil),               // 18: quorate.core.v1.Outcome
-	(*DecidingEntry)(nil),         // 19: quorate.core.v1.DecidingEntry
-	(*Metadata)(nil),              // 20: quorate.core.v1.Metadata
-	(*SendBacklog)(nil),           // 21: quorate.core.v1.SendBacklog
-	(*ForwardedSends)(nil),        // 22: quorate.core.v1.ForwardedSends
-	(*ReferenceState)(nil),        // 23: quorate.core.v1.ReferenceState
-	(*RunDebt)(nil),               // 24: quorate.core.v1.RunDebt
-	(*DedupCollection)(nil),       // 25: quorate.core.v1.DedupCollection
-	(*ScrubProgress)(nil),         // 26: quorate.core.v1.ScrubProgress
-	(*ScrubStep)(nil),             // 27: quorate.core.v1.ScrubStep
-	(*ExpiryStep)(nil),            // 28: quorate.core.v1.ExpiryStep
-	(*IndexStep)(nil),             // 29: quorate.core.v1.IndexStep
-	(*IndexState)(nil),            // 30: quorate.core.v1.IndexState
-	(*ExpiryFloor)(nil),           // 31: quorate.core.v1.ExpiryFloor
-	(*DependentMark)(nil),         // 32: quorate.core.v1.DependentMark
-	(*ExpiringOwner)(nil),         // 33: quorate.core.v1.ExpiringOwner
-	(*ExpiryRound)(nil),           // 34: quorate.core.v1.ExpiryRound
-	(*ExpiryVerdict)(nil),         // 35: quorate.core.v1.ExpiryVerdict
-	(*AwaitedTimes)(nil),          // 36: quorate.core.v1.AwaitedTimes
-	(*ExpiredDependents)(nil),     // 37: quorate.core.v1.ExpiredDependents
-	(*ExpiryState)(nil),           // 38: quorate.core.v1.ExpiryState
-	(*FullScrubStep)(nil),         // 39: quorate.core.v1.FullScrubStep
-	(*FullScrub)(nil),             // 40: quorate.core.v1.FullScrub
-	(*Epoch)(nil),                 // 41: quorate.core.v1.Epoch
-	(*EndedTerm)(nil),             // 42: quorate.core.v1.EndedTerm
-	(*DedupRecord)(nil),           // 43: quorate.core.v1.DedupRecord
-	(*Hold)(nil),                  // 44: quorate.core.v1.Hold
-	(*Waiter)(nil),                // 45: quorate.core.v1.Waiter
-	(*Channel)(nil),               // 46: quorate.core.v1.Channel
-	(*StoredMessage)(nil),         // 47: quorate.core.v1.StoredMessage
-	(*PeerMessage)(nil),           // 48: quorate.core.v1.PeerMessage
-	(*SegmentRequest)(nil),        // 49: quorate.core.v1.SegmentRequest
-	(*SegmentReply)(nil),          // 50: quorate.core.v1.SegmentReply
-	(*ArchiveRequest)(nil),        // 51: quorate.core.v1.ArchiveRequest
-	(*EpochAge)(nil),              // 52: quorate.core.v1.EpochAge
-	(*ReadSet)(nil),               // 53: quorate.core.v1.ReadSet
-	(*ReadCheckRequest)(nil),      // 54: quorate.core.v1.ReadCheckRequest
-	(*TimeFloor)(nil),             // 55: quorate.core.v1.TimeFloor
-	(*ReadCheckReply)(nil),        // 56: quorate.core.v1.ReadCheckReply
-	(*SignatureRequest)(nil),      // 57: quorate.core.v1.SignatureRequest
-	(*SignatureReply)(nil),        // 58: quorate.core.v1.SignatureReply
-	(*DigestReport)(nil),          // 59: quorate.core.v1.DigestReport
-	(*wire.Command)(nil),          // 60: quorate.v1.Command
-	(*wire.Query)(nil),            // 61: quorate.v1.Query
-	(*wire.EffectResult)(nil),     // 62: quorate.v1.EffectResult
-	(*wire.EffectOperation)(nil),  // 63: quorate.v1.EffectOperation
-	(*wire.StageModule)(nil),      // 64: quorate.v1.StageModule
-	(*wire.ActivateModule)(nil),   // 65: quorate.v1.ActivateModule
-	(*wire.ScopeChange)(nil),      // 66: quorate.v1.ScopeChange
-	(*wire.PaymentReport)(nil),    // 67: quorate.v1.PaymentReport
-	(*JobCancellations)(nil),      // 68: quorate.core.v1.JobCancellations
-	(*JobDirective)(nil),          // 69: quorate.core.v1.JobDirective
-	(*JobReport)(nil),             // 70: quorate.core.v1.JobReport
-	(*wire.SendFailure)(nil),      // 71: quorate.v1.SendFailure
-	(*wire.CausePeriod)(nil),      // 72: quorate.v1.CausePeriod
-	(*JobControl)(nil),            // 73: quorate.core.v1.JobControl
-	(*JobVisit)(nil),              // 74: quorate.core.v1.JobVisit
-	(*wire.IndexInputs)(nil),      // 75: quorate.v1.IndexInputs
-	(*wire.Rejection)(nil),        // 76: quorate.v1.Rejection
-	(*wire.Intent)(nil),           // 77: quorate.v1.Intent
-	(*wire.MissingIndexScan)(nil), // 78: quorate.v1.MissingIndexScan
-	(*wire.SendQueueState)(nil),   // 79: quorate.v1.SendQueueState
-	(*wire.ArchiveState)(nil),     // 80: quorate.v1.ArchiveState
-	(*wire.IndexStatus)(nil),      // 81: quorate.v1.IndexStatus
-	(*wire.DependentRow)(nil),     // 82: quorate.v1.DependentRow
-	(*wire.ExpiryStatus)(nil),     // 83: quorate.v1.ExpiryStatus
-	(*wire.Receipt)(nil),          // 84: quorate.v1.Receipt
+	(*AwaitedLock)(nil),           // 13: quorate.core.v1.AwaitedLock
+	(*SendWait)(nil),              // 14: quorate.core.v1.SendWait
+	(*Attempt)(nil),               // 15: quorate.core.v1.Attempt
+	(*LockRetention)(nil),         // 16: quorate.core.v1.LockRetention
+	(*RunInputs)(nil),             // 17: quorate.core.v1.RunInputs
+	(*Read)(nil),                  // 18: quorate.core.v1.Read
+	(*Row)(nil),                   // 19: quorate.core.v1.Row
+	(*Outcome)(nil),               // 20: quorate.core.v1.Outcome
+	(*DecidingEntry)(nil),         // 21: quorate.core.v1.DecidingEntry
+	(*Metadata)(nil),              // 22: quorate.core.v1.Metadata
+	(*SendBacklog)(nil),           // 23: quorate.core.v1.SendBacklog
+	(*ForwardedSends)(nil),        // 24: quorate.core.v1.ForwardedSends
+	(*ReferenceState)(nil),        // 25: quorate.core.v1.ReferenceState
+	(*RunDebt)(nil),               // 26: quorate.core.v1.RunDebt
+	(*DedupCollection)(nil),       // 27: quorate.core.v1.DedupCollection
+	(*ScrubProgress)(nil),         // 28: quorate.core.v1.ScrubProgress
+	(*ScrubStep)(nil),             // 29: quorate.core.v1.ScrubStep
+	(*ExpiryStep)(nil),            // 30: quorate.core.v1.ExpiryStep
+	(*IndexStep)(nil),             // 31: quorate.core.v1.IndexStep
+	(*IndexState)(nil),            // 32: quorate.core.v1.IndexState
+	(*ExpiryFloor)(nil),           // 33: quorate.core.v1.ExpiryFloor
+	(*DependentMark)(nil),         // 34: quorate.core.v1.DependentMark
+	(*ExpiringOwner)(nil),         // 35: quorate.core.v1.ExpiringOwner
+	(*ExpiryRound)(nil),           // 36: quorate.core.v1.ExpiryRound
+	(*ExpiryVerdict)(nil),         // 37: quorate.core.v1.ExpiryVerdict
+	(*AwaitedTimes)(nil),          // 38: quorate.core.v1.AwaitedTimes
+	(*ExpiredDependents)(nil),     // 39: quorate.core.v1.ExpiredDependents
+	(*ExpiryState)(nil),           // 40: quorate.core.v1.ExpiryState
+	(*FullScrubStep)(nil),         // 41: quorate.core.v1.FullScrubStep
+	(*FullScrub)(nil),             // 42: quorate.core.v1.FullScrub
+	(*Epoch)(nil),                 // 43: quorate.core.v1.Epoch
+	(*EndedTerm)(nil),             // 44: quorate.core.v1.EndedTerm
+	(*DedupRecord)(nil),           // 45: quorate.core.v1.DedupRecord
+	(*Hold)(nil),                  // 46: quorate.core.v1.Hold
+	(*Waiter)(nil),                // 47: quorate.core.v1.Waiter
+	(*Channel)(nil),               // 48: quorate.core.v1.Channel
+	(*StoredMessage)(nil),         // 49: quorate.core.v1.StoredMessage
+	(*PeerMessage)(nil),           // 50: quorate.core.v1.PeerMessage
+	(*SegmentRequest)(nil),        // 51: quorate.core.v1.SegmentRequest
+	(*SegmentReply)(nil),          // 52: quorate.core.v1.SegmentReply
+	(*ArchiveRequest)(nil),        // 53: quorate.core.v1.ArchiveRequest
+	(*EpochAge)(nil),              // 54: quorate.core.v1.EpochAge
+	(*ReadSet)(nil),               // 55: quorate.core.v1.ReadSet
+	(*ReadCheckRequest)(nil),      // 56: quorate.core.v1.ReadCheckRequest
+	(*TimeFloor)(nil),             // 57: quorate.core.v1.TimeFloor
+	(*ReadCheckReply)(nil),        // 58: quorate.core.v1.ReadCheckReply
+	(*SignatureRequest)(nil),      // 59: quorate.core.v1.SignatureRequest
+	(*SignatureReply)(nil),        // 60: quorate.core.v1.SignatureReply
+	(*DigestReport)(nil),          // 61: quorate.core.v1.DigestReport
+	(*wire.Command)(nil),          // 62: quorate.v1.Command
+	(*wire.Query)(nil),            // 63: quorate.v1.Query
+	(*wire.EffectResult)(nil),     // 64: quorate.v1.EffectResult
+	(*wire.EffectOperation)(nil),  // 65: quorate.v1.EffectOperation
+	(*wire.StageModule)(nil),      // 66: quorate.v1.StageModule
+	(*wire.ActivateModule)(nil),   // 67: quorate.v1.ActivateModule
+	(*wire.ScopeChange)(nil),      // 68: quorate.v1.ScopeChange
+	(*wire.PaymentReport)(nil),    // 69: quorate.v1.PaymentReport
+	(*JobCancellations)(nil),      // 70: quorate.core.v1.JobCancellations
+	(*JobDirective)(nil),          // 71: quorate.core.v1.JobDirective
+	(*JobReport)(nil),             // 72: quorate.core.v1.JobReport
+	(*wire.SendFailure)(nil),      // 73: quorate.v1.SendFailure
+	(*wire.CausePeriod)(nil),      // 74: quorate.v1.CausePeriod
+	(*JobControl)(nil),            // 75: quorate.core.v1.JobControl
+	(*JobVisit)(nil),              // 76: quorate.core.v1.JobVisit
+	(*wire.IndexInputs)(nil),      // 77: quorate.v1.IndexInputs
+	(*wire.Rejection)(nil),        // 78: quorate.v1.Rejection
+	(*wire.Intent)(nil),           // 79: quorate.v1.Intent
+	(*wire.MissingIndexScan)(nil), // 80: quorate.v1.MissingIndexScan
+	(*wire.SendQueueState)(nil),   // 81: quorate.v1.SendQueueState
+	(*wire.ArchiveState)(nil),     // 82: quorate.v1.ArchiveState
+	(*wire.IndexStatus)(nil),      // 83: quorate.v1.IndexStatus
+	(*wire.DependentRow)(nil),     // 84: quorate.v1.DependentRow
+	(*wire.ExpiryStatus)(nil),     // 85: quorate.v1.ExpiryStatus
+	(*wire.Receipt)(nil),          // 86: quorate.v1.Receipt
 }
 var file_internal_core_corepb_core_proto_depIdxs = []int32{
 	4,   // 0: quorate.core.v1.Entry.items:type_name -> quorate.core.v1.Item
-	60,  // 1: quorate.core.v1.Item.command:type_name -> quorate.v1.Command
-	61,  // 2: quorate.core.v1.Item.query:type_name -> quorate.v1.Query
-	9,   // 3: quorate.core.v1.Item.channel_batch:type_name -> quorate.core.v1.ChannelBatch
-	62,  // 4: quorate.core.v1.Item.effect_result:type_name -> quorate.v1.EffectResult
-	63,  // 5: quorate.core.v1.Item.effect_operation:type_name -> quorate.v1.EffectOperation
-	64,  // 6: quorate.core.v1.Item.stage_module:type_name -> quorate.v1.StageModule
-	65,  // 7: quorate.core.v1.Item.activate_module:type_name -> quorate.v1.ActivateModule
-	7,   // 8: quorate.core.v1.Item.reservation:type_name -> quorate.core.v1.Reservation
-	66,  // 9: quorate.core.v1.Item.scope_change:type_name -> quorate.v1.ScopeChange
-	6,   // 10: quorate.core.v1.Item.signed_note:type_name -> quorate.core.v1.SignedNote
-	5,   // 11: quorate.core.v1.Item.archive_mark:type_name -> quorate.core.v1.ArchiveMark
-	39,  // 12: quorate.core.v1.Item.full_scrub_step:type_name -> quorate.core.v1.FullScrubStep
-	27,  // 13: quorate.core.v1.Item.scrub_step:type_name -> quorate.core.v1.ScrubStep
-	28,  // 14: quorate.core.v1.Item.expiry_step:type_name -> quorate.core.v1.ExpiryStep
-	29,  // 15: quorate.core.v1.Item.index_step:type_name -> quorate.core.v1.IndexStep
-	67,  // 16: quorate.core.v1.Item.payment_report:type_name -> quorate.v1.PaymentReport
-	68,  // 17: quorate.core.v1.Item.job_cancellations:type_name -> quorate.core.v1.JobCancellations
-	16,  // 18: quorate.core.v1.Item.discovered:type_name -> quorate.core.v1.Read
-	8,   // 19: quorate.core.v1.ChannelBatch.start:type_name -> quorate.core.v1.ChannelCursor
-	8,   // 20: quorate.core.v1.ChannelBatch.received:type_name -> quorate.core.v1.ChannelCursor
-	13,  // 21: quorate.core.v1.ChannelMessage.prepare:type_name -> quorate.core.v1.Attempt
-	18,  // 22: quorate.core.v1.ChannelMessage.outcome:type_name -> quorate.core.v1.Outcome
-	12,  // 23: quorate.core.v1.ChannelMessage.send:type_name -> quorate.core.v1.Send
-	11,  // 24: quorate.core.v1.ChannelMessage.reference_update:type_name -> quorate.core.v1.ReferenceUpdate
-	0,   // 25: quorate.core.v1.ChannelMessage.reference_notice:type_name -> quorate.core.v1.ReferenceNotice
-	21,  // 26: quorate.core.v1.ChannelMessage.send_backlog:type_name -> quorate.core.v1.SendBacklog
-	37,  // 27: quorate.core.v1.ChannelMessage.expired_dependents:type_name -> quorate.core.v1.ExpiredDependents
-	69,  // 28: quorate.core.v1.ChannelMessage.job_directive:type_name -> quorate.core.v1.JobDirective
-	70,  // 29: quorate.core.v1.ChannelMessage.job_report:type_name -> quorate.core.v1.JobReport
-	34,  // 30: quorate.core.v1.ChannelMessage.expiry_round:type_name -> quorate.core.v1.ExpiryRound
-	35,  // 31: quorate.core.v1.ChannelMessage.expiry_verdict:type_name -> quorate.core.v1.ExpiryVerdict
-	17,  // 32: quorate.core.v1.ReferenceUpdate.rows:type_name -> quorate.core.v1.Row
-	60,  // 33: quorate.core.v1.Send.command:type_name -> quorate.v1.Command
-	71,  // 34: quorate.core.v1.Send.failure:type_name -> quorate.v1.SendFailure
-	12,  // 35: quorate.core.v1.Send.rejection_notice:type_name -> quorate.core.v1.Send
-	13,  // 36: quorate.core.v1.Send.throttled_attempt:type_name -> quorate.core.v1.Attempt
-	72,  // 37: quorate.core.v1.Send.cause_periods:type_name -> quorate.v1.CausePeriod
-	73,  // 38: quorate.core.v1.Send.job_control:type_name -> quorate.core.v1.JobControl
-	74,  // 39: quorate.core.v1.Send.job_visit:type_name -> quorate.core.v1.JobVisit
-	60,  // 40: quorate.core.v1.Attempt.command:type_name -> quorate.v1.Command
-	16,  // 41: quorate.core.v1.Attempt.discovered:type_name -> quorate.core.v1.Read
-	16,  // 42: quorate.core.v1.Attempt.fetched:type_name -> quorate.core.v1.Read
-	15,  // 43: quorate.core.v1.Attempt.first_run:type_name -> quorate.core.v1.RunInputs
-	12,  // 44: quorate.core.v1.Attempt.send:type_name -> quorate.core.v1.Send
-	14,  // 45: quorate.core.v1.Attempt.lock_retention:type_name -> quorate.core.v1.LockRetention
-	31,  // 46: quorate.core.v1.Attempt.expiry_floors:type_name -> quorate.core.v1.ExpiryFloor
-	75,  // 47: quorate.core.v1.Attempt.index_inputs:type_name -> quorate.v1.IndexInputs
-	17,  // 48: quorate.core.v1.Read.rows:type_name -> quorate.core.v1.Row
-	1,   // 49: quorate.core.v1.Outcome.status:type_name -> quorate.core.v1.OutcomeStatus
-	16,  // 50: quorate.core.v1.Outcome.missing_read:type_name -> quorate.core.v1.Read
-	76,  // 51: quorate.core.v1.Outcome.rejection:type_name -> quorate.v1.Rejection
-	17,  // 52: quorate.core.v1.Outcome.writes:type_name -> quorate.core.v1.Row
-	77,  // 53: quorate.core.v1.Outcome.intents:type_name -> quorate.v1.Intent
-	15,  // 54: quorate.core.v1.Outcome.missing_read_run:type_name -> quorate.core.v1.RunInputs
-	12,  // 55: quorate.core.v1.Outcome.sends:type_name -> quorate.core.v1.Send
-	19,  // 56: quorate.core.v1.Outcome.deciding_entry:type_name -> quorate.core.v1.DecidingEntry
-	78,  // 57: quorate.core.v1.Outcome.missing_index_scan:type_name -> quorate.v1.MissingIndexScan
-	79,  // 58: quorate.core.v1.Metadata.sends:type_name -> quorate.v1.SendQueueState
-	80,  // 59: quorate.core.v1.Metadata.archive:type_name -> quorate.v1.ArchiveState
-	24,  // 60: quorate.core.v1.Metadata.run_debts:type_name -> quorate.core.v1.RunDebt
-	25,  // 61: quorate.core.v1.Metadata.dedup_collection:type_name -> quorate.core.v1.DedupCollection
-	23,  // 62: quorate.core.v1.Metadata.references:type_name -> quorate.core.v1.ReferenceState
-	22,  // 63: quorate.core.v1.Metadata.forwarded_sends:type_name -> quorate.core.v1.ForwardedSends
-	21,  // 64: quorate.core.v1.Metadata.reported_backlogs:type_name -> quorate.core.v1.SendBacklog
-	21,  // 65: quorate.core.v1.Metadata.peer_backlogs:type_name -> quorate.core.v1.SendBacklog
-	38,  // 66: quorate.core.v1.Metadata.expiries:type_name -> quorate.core.v1.ExpiryState
-	68,  // 67: quorate.core.v1.Metadata.job_cancellations:type_name -> quorate.core.v1.JobCancellations
-	81,  // 68: quorate.core.v1.IndexState.status:type_name -> quorate.v1.IndexStatus
-	82,  // 69: quorate.core.v1.DependentMark.row:type_name -> quorate.v1.DependentRow
-	32,  // 70: quorate.core.v1.ExpiringOwner.dependents:type_name -> quorate.core.v1.DependentMark
-	31,  // 71: quorate.core.v1.ExpiryRound.floor:type_name -> quorate.core.v1.ExpiryFloor
-	33,  // 72: quorate.core.v1.ExpiryRound.owners:type_name -> quorate.core.v1.ExpiringOwner
-	31,  // 73: quorate.core.v1.ExpiryVerdict.floor:type_name -> quorate.core.v1.ExpiryFloor
-	32,  // 74: quorate.core.v1.ExpiryVerdict.marks:type_name -> quorate.core.v1.DependentMark
-	31,  // 75: quorate.core.v1.ExpiredDependents.floor:type_name -> quorate.core.v1.ExpiryFloor
-	82,  // 76: quorate.core.v1.ExpiredDependents.rows:type_name -> quorate.v1.DependentRow
-	83,  // 77: quorate.core.v1.ExpiryState.status:type_name -> quorate.v1.ExpiryStatus
-	84,  // 78: quorate.core.v1.DedupRecord.receipt:type_name -> quorate.v1.Receipt
-	76,  // 79: quorate.core.v1.DedupRecord.rejection:type_name -> quorate.v1.Rejection
-	13,  // 80: quorate.core.v1.Hold.attempt:type_name -> quorate.core.v1.Attempt
-	10,  // 81: quorate.core.v1.Waiter.message:type_name -> quorate.core.v1.ChannelMessage
-	8,   // 82: quorate.core.v1.Channel.sent:type_name -> quorate.core.v1.ChannelCursor
-	8,   // 83: quorate.core.v1.Channel.acknowledged:type_name -> quorate.core.v1.ChannelCursor
-	8,   // 84: quorate.core.v1.Channel.received:type_name -> quorate.core.v1.ChannelCursor
-	9,   // 85: quorate.core.v1.PeerMessage.channel_batch:type_name -> quorate.core.v1.ChannelBatch
-	2,   // 86: quorate.core.v1.PeerMessage.hop:type_name -> quorate.core.v1.Hop
-	59,  // 87: quorate.core.v1.PeerMessage.digest_report:type_name -> quorate.core.v1.DigestReport
-	57,  // 88: quorate.core.v1.PeerMessage.signature_request:type_name -> quorate.core.v1.SignatureRequest
-	58,  // 89: quorate.core.v1.PeerMessage.signature_reply:type_name -> quorate.core.v1.SignatureReply
-	54,  // 90: quorate.core.v1.PeerMessage.read_check_request:type_name -> quorate.core.v1.ReadCheckRequest
-	56,  // 91: quorate.core.v1.PeerMessage.read_check_reply:type_name -> quorate.core.v1.ReadCheckReply
-	52,  // 92: quorate.core.v1.PeerMessage.epoch_age:type_name -> quorate.core.v1.EpochAge
-	55,  // 93: quorate.core.v1.PeerMessage.time_floor:type_name -> quorate.core.v1.TimeFloor
-	51,  // 94: quorate.core.v1.PeerMessage.archive_request:type_name -> quorate.core.v1.ArchiveRequest
-	49,  // 95: quorate.core.v1.PeerMessage.segment_request:type_name -> quorate.core.v1.SegmentRequest
-	50,  // 96: quorate.core.v1.PeerMessage.segment_reply:type_name -> quorate.core.v1.SegmentReply
-	5,   // 97: quorate.core.v1.SegmentRequest.mark:type_name -> quorate.core.v1.ArchiveMark
-	5,   // 98: quorate.core.v1.SegmentReply.mark:type_name -> quorate.core.v1.ArchiveMark
-	16,  // 99: quorate.core.v1.ReadSet.reads:type_name -> quorate.core.v1.Read
-	53,  // 100: quorate.core.v1.ReadCheckRequest.read_set:type_name -> quorate.core.v1.ReadSet
-	101, // [101:101] is the sub-list for method output_type
-	101, // [101:101] is the sub-list for method input_type
-	101, // [101:101] is the sub-list for extension type_name
-	101, // [101:101] is the sub-list for extension extendee
-	0,   // [0:101] is the sub-list for field type_name
+	13,  // 1: quorate.core.v1.Entry.awaited_locks:type_name -> quorate.core.v1.AwaitedLock
+	62,  // 2: quorate.core.v1.Item.command:type_name -> quorate.v1.Command
+	63,  // 3: quorate.core.v1.Item.query:type_name -> quorate.v1.Query
+	9,   // 4: quorate.core.v1.Item.channel_batch:type_name -> quorate.core.v1.ChannelBatch
+	64,  // 5: quorate.core.v1.Item.effect_result:type_name -> quorate.v1.EffectResult
+	65,  // 6: quorate.core.v1.Item.effect_operation:type_name -> quorate.v1.EffectOperation
+	66,  // 7: quorate.core.v1.Item.stage_module:type_name -> quorate.v1.StageModule
+	67,  // 8: quorate.core.v1.Item.activate_module:type_name -> quorate.v1.ActivateModule
+	7,   // 9: quorate.core.v1.Item.reservation:type_name -> quorate.core.v1.Reservation
+	68,  // 10: quorate.core.v1.Item.scope_change:type_name -> quorate.v1.ScopeChange
+	6,   // 11: quorate.core.v1.Item.signed_note:type_name -> quorate.core.v1.SignedNote
+	5,   // 12: quorate.core.v1.Item.archive_mark:type_name -> quorate.core.v1.ArchiveMark
+	41,  // 13: quorate.core.v1.Item.full_scrub_step:type_name -> quorate.core.v1.FullScrubStep
+	29,  // 14: quorate.core.v1.Item.scrub_step:type_name -> quorate.core.v1.ScrubStep
+	30,  // 15: quorate.core.v1.Item.expiry_step:type_name -> quorate.core.v1.ExpiryStep
+	31,  // 16: quorate.core.v1.Item.index_step:type_name -> quorate.core.v1.IndexStep
+	69,  // 17: quorate.core.v1.Item.payment_report:type_name -> quorate.v1.PaymentReport
+	70,  // 18: quorate.core.v1.Item.job_cancellations:type_name -> quorate.core.v1.JobCancellations
+	18,  // 19: quorate.core.v1.Item.discovered:type_name -> quorate.core.v1.Read
+	8,   // 20: quorate.core.v1.ChannelBatch.start:type_name -> quorate.core.v1.ChannelCursor
+	8,   // 21: quorate.core.v1.ChannelBatch.received:type_name -> quorate.core.v1.ChannelCursor
+	15,  // 22: quorate.core.v1.ChannelMessage.prepare:type_name -> quorate.core.v1.Attempt
+	20,  // 23: quorate.core.v1.ChannelMessage.outcome:type_name -> quorate.core.v1.Outcome
+	12,  // 24: quorate.core.v1.ChannelMessage.send:type_name -> quorate.core.v1.Send
+	11,  // 25: quorate.core.v1.ChannelMessage.reference_update:type_name -> quorate.core.v1.ReferenceUpdate
+	0,   // 26: quorate.core.v1.ChannelMessage.reference_notice:type_name -> quorate.core.v1.ReferenceNotice
+	23,  // 27: quorate.core.v1.ChannelMessage.send_backlog:type_name -> quorate.core.v1.SendBacklog
+	39,  // 28: quorate.core.v1.ChannelMessage.expired_dependents:type_name -> quorate.core.v1.ExpiredDependents
+	71,  // 29: quorate.core.v1.ChannelMessage.job_directive:type_name -> quorate.core.v1.JobDirective
+	72,  // 30: quorate.core.v1.ChannelMessage.job_report:type_name -> quorate.core.v1.JobReport
+	36,  // 31: quorate.core.v1.ChannelMessage.expiry_round:type_name -> quorate.core.v1.ExpiryRound
+	37,  // 32: quorate.core.v1.ChannelMessage.expiry_verdict:type_name -> quorate.core.v1.ExpiryVerdict
+	19,  // 33: quorate.core.v1.ReferenceUpdate.rows:type_name -> quorate.core.v1.Row
+	62,  // 34: quorate.core.v1.Send.command:type_name -> quorate.v1.Command
+	73,  // 35: quorate.core.v1.Send.failure:type_name -> quorate.v1.SendFailure
+	12,  // 36: quorate.core.v1.Send.rejection_notice:type_name -> quorate.core.v1.Send
+	15,  // 37: quorate.core.v1.Send.throttled_attempt:type_name -> quorate.core.v1.Attempt
+	74,  // 38: quorate.core.v1.Send.cause_periods:type_name -> quorate.v1.CausePeriod
+	75,  // 39: quorate.core.v1.Send.job_control:type_name -> quorate.core.v1.JobControl
+	76,  // 40: quorate.core.v1.Send.job_visit:type_name -> quorate.core.v1.JobVisit
+	62,  // 41: quorate.core.v1.Attempt.command:type_name -> quorate.v1.Command
+	18,  // 42: quorate.core.v1.Attempt.discovered:type_name -> quorate.core.v1.Read
+	18,  // 43: quorate.core.v1.Attempt.fetched:type_name -> quorate.core.v1.Read
+	17,  // 44: quorate.core.v1.Attempt.first_run:type_name -> quorate.core.v1.RunInputs
+	12,  // 45: quorate.core.v1.Attempt.send:type_name -> quorate.core.v1.Send
+	16,  // 46: quorate.core.v1.Attempt.lock_retention:type_name -> quorate.core.v1.LockRetention
+	33,  // 47: quorate.core.v1.Attempt.expiry_floors:type_name -> quorate.core.v1.ExpiryFloor
+	77,  // 48: quorate.core.v1.Attempt.index_inputs:type_name -> quorate.v1.IndexInputs
+	19,  // 49: quorate.core.v1.Read.rows:type_name -> quorate.core.v1.Row
+	1,   // 50: quorate.core.v1.Outcome.status:type_name -> quorate.core.v1.OutcomeStatus
+	18,  // 51: quorate.core.v1.Outcome.missing_read:type_name -> quorate.core.v1.Read
+	78,  // 52: quorate.core.v1.Outcome.rejection:type_name -> quorate.v1.Rejection
+	19,  // 53: quorate.core.v1.Outcome.writes:type_name -> quorate.core.v1.Row
+	79,  // 54: quorate.core.v1.Outcome.intents:type_name -> quorate.v1.Intent
+	17,  // 55: quorate.core.v1.Outcome.missing_read_run:type_name -> quorate.core.v1.RunInputs
+	12,  // 56: quorate.core.v1.Outcome.sends:type_name -> quorate.core.v1.Send
+	21,  // 57: quorate.core.v1.Outcome.deciding_entry:type_name -> quorate.core.v1.DecidingEntry
+	80,  // 58: quorate.core.v1.Outcome.missing_index_scan:type_name -> quorate.v1.MissingIndexScan
+	81,  // 59: quorate.core.v1.Metadata.sends:type_name -> quorate.v1.SendQueueState
+	82,  // 60: quorate.core.v1.Metadata.archive:type_name -> quorate.v1.ArchiveState
+	26,  // 61: quorate.core.v1.Metadata.run_debts:type_name -> quorate.core.v1.RunDebt
+	27,  // 62: quorate.core.v1.Metadata.dedup_collection:type_name -> quorate.core.v1.DedupCollection
+	25,  // 63: quorate.core.v1.Metadata.references:type_name -> quorate.core.v1.ReferenceState
+	24,  // 64: quorate.core.v1.Metadata.forwarded_sends:type_name -> quorate.core.v1.ForwardedSends
+	23,  // 65: quorate.core.v1.Metadata.reported_backlogs:type_name -> quorate.core.v1.SendBacklog
+	23,  // 66: quorate.core.v1.Metadata.peer_backlogs:type_name -> quorate.core.v1.SendBacklog
+	40,  // 67: quorate.core.v1.Metadata.expiries:type_name -> quorate.core.v1.ExpiryState
+	70,  // 68: quorate.core.v1.Metadata.job_cancellations:type_name -> quorate.core.v1.JobCancellations
+	14,  // 69: quorate.core.v1.Metadata.send_waits:type_name -> quorate.core.v1.SendWait
+	83,  // 70: quorate.core.v1.IndexState.status:type_name -> quorate.v1.IndexStatus
+	84,  // 71: quorate.core.v1.DependentMark.row:type_name -> quorate.v1.DependentRow
+	34,  // 72: quorate.core.v1.ExpiringOwner.dependents:type_name -> quorate.core.v1.DependentMark
+	33,  // 73: quorate.core.v1.ExpiryRound.floor:type_name -> quorate.core.v1.ExpiryFloor
+	35,  // 74: quorate.core.v1.ExpiryRound.owners:type_name -> quorate.core.v1.ExpiringOwner
+	33,  // 75: quorate.core.v1.ExpiryVerdict.floor:type_name -> quorate.core.v1.ExpiryFloor
+	34,  // 76: quorate.core.v1.ExpiryVerdict.marks:type_name -> quorate.core.v1.DependentMark
+	33,  // 77: quorate.core.v1.ExpiredDependents.floor:type_name -> quorate.core.v1.ExpiryFloor
+	84,  // 78: quorate.core.v1.ExpiredDependents.rows:type_name -> quorate.v1.DependentRow
+	85,  // 79: quorate.core.v1.ExpiryState.status:type_name -> quorate.v1.ExpiryStatus
+	86,  // 80: quorate.core.v1.DedupRecord.receipt:type_name -> quorate.v1.Receipt
+	78,  // 81: quorate.core.v1.DedupRecord.rejection:type_name -> quorate.v1.Rejection
+	15,  // 82: quorate.core.v1.Hold.attempt:type_name -> quorate.core.v1.Attempt
+	10,  // 83: quorate.core.v1.Waiter.message:type_name -> quorate.core.v1.ChannelMessage
+	8,   // 84: quorate.core.v1.Channel.sent:type_name -> quorate.core.v1.ChannelCursor
+	8,   // 85: quorate.core.v1.Channel.acknowledged:type_name -> quorate.core.v1.ChannelCursor
+	8,   // 86: quorate.core.v1.Channel.received:type_name -> quorate.core.v1.ChannelCursor
+	9,   // 87: quorate.core.v1.PeerMessage.channel_batch:type_name -> quorate.core.v1.ChannelBatch
+	2,   // 88: quorate.core.v1.PeerMessage.hop:type_name -> quorate.core.v1.Hop
+	61,  // 89: quorate.core.v1.PeerMessage.digest_report:type_name -> quorate.core.v1.DigestReport
+	59,  // 90: quorate.core.v1.PeerMessage.signature_request:type_name -> quorate.core.v1.SignatureRequest
+	60,  // 91: quorate.core.v1.PeerMessage.signature_reply:type_name -> quorate.core.v1.SignatureReply
+	56,  // 92: quorate.core.v1.PeerMessage.read_check_request:type_name -> quorate.core.v1.ReadCheckRequest
+	58,  // 93: quorate.core.v1.PeerMessage.read_check_reply:type_name -> quorate.core.v1.ReadCheckReply
+	54,  // 94: quorate.core.v1.PeerMessage.epoch_age:type_name -> quorate.core.v1.EpochAge
+	57,  // 95: quorate.core.v1.PeerMessage.time_floor:type_name -> quorate.core.v1.TimeFloor
+	53,  // 96: quorate.core.v1.PeerMessage.archive_request:type_name -> quorate.core.v1.ArchiveRequest
+	51,  // 97: quorate.core.v1.PeerMessage.segment_request:type_name -> quorate.core.v1.SegmentRequest
+	52,  // 98: quorate.core.v1.PeerMessage.segment_reply:type_name -> quorate.core.v1.SegmentReply
+	5,   // 99: quorate.core.v1.SegmentRequest.mark:type_name -> quorate.core.v1.ArchiveMark
+	5,   // 100: quorate.core.v1.SegmentReply.mark:type_name -> quorate.core.v1.ArchiveMark
+	18,  // 101: quorate.core.v1.ReadSet.reads:type_name -> quorate.core.v1.Read
+	55,  // 102: quorate.core.v1.ReadCheckRequest.read_set:type_name -> quorate.core.v1.ReadSet
+	103, // [103:103] is the sub-list for method output_type
+	103, // [103:103] is the sub-list for method input_type
+	103, // [103:103] is the sub-list for extension type_name
+	103, // [103:103] is the sub-list for extension extendee
+	0,   // [0:103] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_corepb_core_proto_init() }
@@ -6351,7 +6531,7 @@ func file_internal_core_corepb_core_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_corepb_core_proto_rawDesc), len(file_internal_core_corepb_core_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   57,
+			NumMessages:   59,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

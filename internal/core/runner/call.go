@@ -41,8 +41,8 @@ type Call struct {
 	// Cut is nil unless the query runs at a cut, outside the log. CutReads then has its rows of other partitions.
 	Cut      *wire.CutRead
 	CutReads []*corepb.Read
-	// QueryWaitNanos, SessionToken and MayPrecedePeerFence are those of the request's Item.
-	QueryWaitNanos      int64
+	// WaitNanos, SessionToken and MayPrecedePeerFence are those of the request's Item.
+	WaitNanos           int64
 	SessionToken        []byte
 	MayPrecedePeerFence bool
 }

@@ -275,7 +275,7 @@ func (l *leader) proposeEntry() bool {
 		item.MayPrecedePeerFence = r.HasRenewableId && l.machine.GetChannels().MayPrecedePeerFence(r.GetCommand().GetId()) && l.view.HasRule(version.EntryPositions)
 		item.KnownGateways = listKnownGateways(l.config.Cluster, r.GetEffectOperation(), entry.Version)
 		if query := r.GetQuery(); query != nil && version.LockPriorities.AppliesAt(entry.Version) {
-			item.Discovered, item.QueryWaitNanos = l.loggedQueries.Reads.FindReads(query, now), int64(l.loggedQueries.Waits.GetWait(query, now))
+			item.Discovered, item.WaitNanos = l.loggedQueries.Reads.FindReads(query, now), int64(l.loggedQueries.Waits.GetWait(query, now))
 		}
 		proposed.Requests, entry.Items = append(proposed.Requests, r), append(entry.Items, item)
 		byteCount += r.ByteCount
