@@ -40,8 +40,9 @@ const (
 	newClusterPeriod = time.Minute
 	// Nodes that start together agree within quietVotePeriod, before any logs an error or asks a peer.
 	quietVotePeriod, quietVoteInterval = time.Second, 25 * time.Millisecond
-	peerQueryTimeout                   = time.Second
-	maxPeerQueryCount                  = 64
+	// peerQueryTimeout covers the round trips of TCP, TLS and HTTP to a distant peer, which nothing has measured yet.
+	peerQueryTimeout  = 2 * time.Second
+	maxPeerQueryCount = 64
 
 	copiedMarkerReason = "a first start waits for a request, since the bootstrap marker is a copy or precedes this boot; if the cluster has never run, " +
 		"run 'quorate cluster bootstrap'; otherwise stop the node, delete its marker, and check archive.url"

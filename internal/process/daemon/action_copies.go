@@ -24,7 +24,7 @@ const (
 	actionCopyPath = "/peer/v1/operator-actions"
 	// maxActionCopyCount is that of the other replicas of a group of five. Each copy adds a leaf.
 	maxActionCopyCount = 4
-	// actionCopyTimeout follows the wait for the record, within a client's attempt of 5 s.
+	// actionCopyTimeout follows the wait for the record, within a client's attempt of 5 s. The round trips of TCP, TLS and HTTP are added.
 	actionCopyTimeout = time.Second
 	maxActionBytes    = 16 << 10
 )
@@ -38,7 +38,7 @@ func (i *instance) describePeers() peerhttp.Peers {
 
 // copyActionToPeers ignores errors: the action must succeed even on a node that reaches no other.
 func (h *host) copyActionToPeers(ctx context.Context, action *wire.OperatorAction) {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), actionCopyTimeout)
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), actionCopyTimeout+3*h.Links.GetFarthestRoundTrip())
 	defer cancel()
 	peers, liveness := h.describePeers(), h.GetLiveness()
 	var upNodes, unknownNodes []*wire.NodeDescription

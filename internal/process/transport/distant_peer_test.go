@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"errors"
 	"net"
 	"testing"
 	"time"
@@ -9,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nivara-health/quorate/internal/contract/network"
-	"github.com/nivara-health/quorate/internal/verify/knownbug"
 )
 
 // distantListener delays each connection by the three round trips of TCP, TLS and HTTP.
@@ -33,10 +31,5 @@ func TestNewProcessOfADistantPeerIsAccepted(t *testing.T) {
 	require.True(t, dialer.Send(2, network.LaneUrgent, newMessage("from a distant region")))
 	isRefused := acceptor.getPeers()[1].isUnconfirmedLogged.Load
 	require.Eventually(t, func() bool { return len(acceptor.messages) > 0 || isRefused() }, time.Minute, time.Millisecond)
-	knownbug.ExpectFailure(t, "distant_region_never_returns", func() error {
-		if isRefused() {
-			return errors.New("the probe of a peer at a round trip of 300 ms has timed out")
-		}
-		return nil
-	})
+	require.False(t, isRefused(), "the probe of a peer at a round trip of 300 ms has timed out")
 }

@@ -17,12 +17,8 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/network"
 )
 
-const (
-	// probeTimeout is well below acknowledgementTimeout, since the dialer waits meanwhile.
-	probeTimeout = 500 * time.Millisecond
-	// duplicateByte replaces an acknowledgement, which is 0, to a process that is refused.
-	duplicateByte = 1
-)
+// duplicateByte replaces an acknowledgement, which is 0, to a process that is refused.
+const duplicateByte = 1
 
 // ErrDuplicateNode means that a peer has found another process at this node's registered address.
 var ErrDuplicateNode = errors.New("another process with this node's identity answers at its registered URL")
@@ -87,9 +83,9 @@ func (c *inboundConnections) isHeard() bool {
 	})
 }
 
-// probeProcess returns the ID of the process at source's address.
+// probeProcess returns the ID of the process at source's address. It has the timeout of a dial, so that every peer that is near enough to connect is confirmed.
 func (t *Transport) probeProcess(source *peer) (string, error) {
-	ctx, cancel := context.WithTimeout(source.ctx, probeTimeout)
+	ctx, cancel := context.WithTimeout(source.ctx, handshakeTimeout)
 	defer cancel()
 	// The probe never sends its proof, so it replaces none of this node's connections.
 	connection, exchange, err := t.beginHandshake(ctx, source, network.LaneUrgent)

@@ -27,6 +27,7 @@ import (
 const Path = "/v1/peer"
 
 const (
+	// handshakeTimeout covers the three round trips of TCP, TLS and HTTP. It is below acknowledgementTimeout, since a dialer waits for a probe.
 	handshakeTimeout = 2 * time.Second
 	redialInterval   = 50 * time.Millisecond
 	// A dialer sends a frame at least every pingInterval, and closes a

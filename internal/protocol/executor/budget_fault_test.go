@@ -109,3 +109,16 @@ func TestKnownBugCallsThatBeginAfterACutExceedTheConcurrency(t *testing.T) {
 		return nil
 	})
 }
+
+func TestLeaderAtADistanceFromTheCoordinatorGetsItsLease(t *testing.T) {
+	c := newTestCluster(t, 1, 5, nil)
+	c.getRoundTrip = func(from, to group.NodeID) time.Duration {
+		if from == 5 || to == 5 {
+			return 300 * time.Millisecond
+		}
+		return 0
+	}
+	c.addPartition(50_000).electLeader(c.nodes[4])
+	c.RunFor(5 * time.Second)
+	require.Greater(t, c.measureCallRate(10*time.Second), 900.0)
+}

@@ -15,7 +15,7 @@ import (
 const (
 	// reportPeriod is the interval between a node's reports to the coordinator.
 	reportPeriod = 100 * time.Millisecond
-	// reportTimeout is how long a node waits for a grant before it selects the next coordinator.
+	// reportTimeout is how long past their round trip a node waits for a grant before it selects the next coordinator.
 	reportTimeout = 300 * time.Millisecond
 	// leaseDuration outlasts one reportTimeout and the next coordinator's first majority.
 	leaseDuration = 800 * time.Millisecond
@@ -38,6 +38,8 @@ type DispatcherConfig struct {
 	IsClockTrusted func() bool
 	Logger         *slog.Logger
 
+	// GetRoundTrip may be nil. All peers are then near.
+	GetRoundTrip func(group.NodeID) time.Duration
 	// Tracer may be nil. Calls then pass their trace on without a span.
 	Tracer Tracer
 	// HasArchiveLease, if set, is safe for concurrent use. No leader starts a call while it returns false.
@@ -179,12 +181,20 @@ func (d *Dispatcher) runTick() {
 		d.sendMessage(peer, &budgetpb.BudgetMessage{Type: budgetpb.MessageType_MESSAGE_TYPE_PING})
 	}
 	if d.awaitingGrant {
-		if d.config.Loop.GetElapsed()-d.reportTime < reportTimeout-reportPeriod/2 {
+		if d.config.Loop.GetElapsed()-d.reportTime < d.getReportTimeout()-reportPeriod/2 {
 			return
 		}
 		d.selectNextCoordinator()
 	}
 	d.sendReport()
+}
+
+// getReportTimeout ends with the lease that the awaited grant could give, at the latest.
+func (d *Dispatcher) getReportTimeout() time.Duration {
+	if d.config.GetRoundTrip == nil {
+		return reportTimeout
+	}
+	return min(reportTimeout+d.config.GetRoundTrip(d.coordinators[d.coordinatorIndex]), leaseDuration)
 }
 
 func (d *Dispatcher) sendReport() {

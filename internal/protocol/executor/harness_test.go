@@ -49,6 +49,8 @@ type testCluster struct {
 	interceptCall func(executor.Call) *executor.Reply
 	// isLinkDown, if set, loses messages without telling the sender.
 	isLinkDown func(from, to group.NodeID) bool
+	// getRoundTrip, if set, delays each budget message by half of its result.
+	getRoundTrip func(from, to group.NodeID) time.Duration
 	// listDelegationDelays, if set, returns the delay of each copy of a delegation message.
 	listDelegationDelays func() []time.Duration
 
@@ -187,8 +189,15 @@ func (n *testNode) startProcess() {
 	n.dispatcher = executor.NewDispatcher(executor.DispatcherConfig{
 		NodeID: n.id, Cluster: n.cluster.config, Loop: n.NewLoop("budget"), Network: n, Client: n,
 		IsClockTrusted: func() bool { return !n.isClockUntrusted }, Logger: slog.New(slog.DiscardHandler),
-		GetBusyShare: func() float64 { return n.busyShare }, ListFollowers: n.listPeers,
+		GetBusyShare: func() float64 { return n.busyShare }, ListFollowers: n.listPeers, GetRoundTrip: n.getRoundTrip,
 	})
+}
+
+func (n *testNode) getRoundTrip(peer group.NodeID) time.Duration {
+	if n.cluster.getRoundTrip == nil || peer == n.id {
+		return 0
+	}
+	return n.cluster.getRoundTrip(n.id, peer)
 }
 
 func (n *testNode) listPeers() (peers []group.NodeID) {
@@ -216,7 +225,7 @@ func (n *testNode) Send(to group.NodeID, _ network.Lane, message network.Message
 	case message.Kind == network.KindDelegation:
 		c.deliverDelegation(n.id, receiver, message.Payload)
 	default:
-		c.Schedule(time.Duration(c.GetRandom().Int64N(int64(2*time.Millisecond))), func() { receiver.dispatcher.Receive(n.id, message.Payload) })
+		c.Schedule(n.getRoundTrip(to)/2+time.Duration(c.GetRandom().Int64N(int64(2*time.Millisecond))), func() { receiver.dispatcher.Receive(n.id, message.Payload) })
 	}
 	return !receiver.isDead
 }

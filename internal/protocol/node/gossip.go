@@ -44,7 +44,7 @@ func (n *Node) createGossiper(storedFrontier []byte) {
 	gossipLoop, cacheLoop := n.config.Runtime.NewLoop("gossip"), n.config.Runtime.NewLoop("catalog-cache")
 	n.catalogs = &catalogcache.Cache{
 		Loop: gossipLoop, Network: n.config.Network, Control: n.directory.GetControl(), Logger: n.config.Logger,
-		Router: n.router, OnTopology: n.adoptTopology,
+		RoundTrips: n.roundTrips, Router: n.router, OnTopology: n.adoptTopology,
 		Save: func(encoded []byte) {
 			cacheLoop.Post(func() { n.config.Store.SetNodeValue(catalogValueName, encoded, nil) })
 		},

@@ -192,7 +192,7 @@ func (n *Node) Start() {
 		WrapOutbox: n.config.WrapOutbox, Tracer: n.config.GatewayTracer,
 		NodeID: n.config.ID, Cluster: n.config.Cluster, Loop: n.gossipLoop, Network: n.config.Network,
 		Client: n.config.GatewayClient, IsClockTrusted: n.guard.IsTrusted, Logger: n.config.Logger,
-		GetBusyShare: n.GetBusyShare, HasArchiveLease: n.HasArchiveLease,
+		GetBusyShare: n.GetBusyShare, HasArchiveLease: n.HasArchiveLease, GetRoundTrip: n.roundTrips.GetRoundTrip,
 		ListFollowers: func() []group.NodeID { return n.directory.ListFollowers(n.config.ID) },
 	})
 	n.dispatcher.SetNodes(topology.ListCoordinators(n.topology.Load()), topology.CountVotes(n.topology.Load()))

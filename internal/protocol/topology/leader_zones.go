@@ -50,7 +50,8 @@ func (d *Distances) RecordReport(id uint32, roundTrips map[string]time.Duration)
 type zoneDistances map[[2]string]time.Duration
 
 // combineReports returns for each pair the greater of the two zones' medians, and false if no node has measured some pair.
-func (d *Distances) combineReports(nodes []*wire.TopologyNode, zones []string) (zoneDistances, bool) {
+// No process that starts during a zone's loss can measure that zone, so such a pair counts as the most distant one.
+func (d *Distances) combineReports(nodes []*wire.TopologyNode, zones []string, outages *ZoneHistory) (zoneDistances, bool) {
 	samples := map[[2]string][]time.Duration{}
 	for _, node := range nodes {
 		report, hasReported := d.reports[node.Id]
@@ -61,16 +62,23 @@ func (d *Distances) combineReports(nodes []*wire.TopologyNode, zones []string) (
 			}
 		}
 	}
-	distances := zoneDistances{}
+	distances, farthest := zoneDistances{}, time.Duration(0)
+	var unmeasuredPairs [][2]string
 	for index, from := range zones {
 		for _, to := range zones[:index] {
 			forward, backward := [2]string{from, to}, [2]string{to, from}
 			if len(samples[forward])+len(samples[backward]) == 0 {
-				return nil, false
+				if !outages.isLost(from) && !outages.isLost(to) {
+					return nil, false
+				}
+				unmeasuredPairs = append(unmeasuredPairs, forward, backward)
 			}
 			distances[forward] = max(ComputeMedian(samples[forward]), ComputeMedian(samples[backward]))
-			distances[backward] = distances[forward]
+			distances[backward], farthest = distances[forward], max(farthest, distances[forward])
 		}
+	}
+	for _, pair := range unmeasuredPairs {
+		distances[pair] = farthest
 	}
 	return distances, true
 }
@@ -103,9 +111,9 @@ func (distances zoneDistances) estimateLatency(t *wire.Topology, zone string, zo
 }
 
 // proposeRanks returns nil if the reports do not suffice. Zones that are near each other share a rank, unless one is preferred.
-func (d *Distances) proposeRanks(t *wire.Topology, currentRanks map[string]uint32) map[string]uint32 {
+func (d *Distances) proposeRanks(t *wire.Topology, currentRanks map[string]uint32, outages *ZoneHistory) map[string]uint32 {
 	zones := slices.Sorted(maps.Keys(currentRanks))
-	distances, isComplete := d.combineReports(ListMembers(t), zones)
+	distances, isComplete := d.combineReports(ListMembers(t), zones, outages)
 	if !isComplete {
 		return nil
 	}
@@ -132,7 +140,7 @@ func (d *Distances) proposeRanks(t *wire.Topology, currentRanks map[string]uint3
 }
 
 // updateRanks sets each node's LeaderRank, and reports whether other zones now have the best. d may be nil.
-func (d *Distances) updateRanks(t *wire.Topology) (hasMoved bool) {
+func (d *Distances) updateRanks(t *wire.Topology, outages *ZoneHistory) (hasMoved bool) {
 	if d == nil {
 		return false
 	}
@@ -142,7 +150,7 @@ func (d *Distances) updateRanks(t *wire.Topology) (hasMoved bool) {
 	}
 	if len(ranks) > 1 {
 		previous := listBestZones(ranks)
-		ranks = d.settleRanks(ranks, d.proposeRanks(t, ranks))
+		ranks = d.settleRanks(ranks, d.proposeRanks(t, ranks, outages))
 		hasMoved = !slices.Equal(previous, listBestZones(ranks))
 	}
 	for _, node := range members {

@@ -145,7 +145,7 @@ func Plan(t *wire.Topology, observation Observation) Outcome {
 	moveLimit := max(minMoveLimit, activeCount/nodesPerMove)
 	p.planMoves(moveLimit)
 	if !p.IsMassOutage && !p.DisableBalancing {
-		p.AreRanksChanged = p.Distances.updateRanks(t)
+		p.AreRanksChanged = p.Distances.updateRanks(t, p.Zones)
 		p.planLeaders(moveLimit)
 		p.orderSuccessors()
 	}

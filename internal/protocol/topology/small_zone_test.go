@@ -1,26 +1,49 @@
 package topology
 
 import (
-	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nivara-health/quorate/internal/verify/knownbug"
+	"github.com/nivara-health/quorate/internal/contract/wire"
 )
 
-func TestEitherNodeOfAZoneOfTwoIsReplacedOnceItIsDead(t *testing.T) {
-	checkReplacement := func(id uint32) error {
-		c := newTestCluster(t, 6, 8)
-		c.zones = NewZoneHistory(testDeadRounds)
-		c.liveness[id] = Dead
-		if _, last := c.planRounds(2 * testDeadRounds); CountReplicas(c.Topology, id) > 0 {
-			return fmt.Errorf("the dead node %d has %d replicas, and the lost zones are %q", id, CountReplicas(c.Topology, id), last.LostZones)
+func TestAnySingleDeadNodeOfASmallZoneIsReplaced(t *testing.T) {
+	// With eight partitions, the nodes of a zone have 8 and 7 votes. With one, some have none.
+	for _, partitionCount := range []int{1, 8} {
+		for id := uint32(1); id <= 6; id++ {
+			c := newTestCluster(t, 6, partitionCount)
+			c.zones = NewZoneHistory(testDeadRounds)
+			c.liveness[id] = Dead
+			_, last := c.planRounds(2 * testDeadRounds)
+			require.Zero(t, CountReplicas(c.Topology, id), "node %d, %d partitions", id, partitionCount)
+			require.Empty(t, last.LostZones)
 		}
-		return nil
 	}
-	// These nodes form one zone, and have 8 and 7 replicas.
-	const largerNode, smallerNode = 3, 4
-	require.NoError(t, checkReplacement(smallerNode))
-	knownbug.ExpectFailure(t, "dead_node_loses_its_zone", func() error { return checkReplacement(largerNode) })
+}
+
+func TestOneLaggingNodeOfTwoLosesNoZone(t *testing.T) {
+	for id := uint32(1); id <= 6; id++ {
+		c := newTestCluster(t, 6, 8)
+		c.zones, c.isLagging = NewZoneHistory(testDeadRounds), map[uint32]bool{id: true}
+		_, last := c.planRounds(testDeadRounds)
+		require.Empty(t, last.LostZones, "node %d", id)
+	}
+}
+
+func TestRanksFollowAZoneThatIsAddedWhileAnotherIsLost(t *testing.T) {
+	c, zones := newRegionCluster(t, 25, 45, 65)
+	c.runFor(rankSettleTime)
+	c.zones = NewZoneHistory(testDeadRounds)
+	c.setZoneLiveness(zones[2], Dead)
+	c.planRounds(testHealingRounds + testMoveRounds)
+	require.NoError(t, ChangeNode(c.Topology, &wire.TopologyNode{Id: 16, Url: "16", Zone: "added"}))
+	c.distances.RecordReport(16, map[string]time.Duration{zones[0]: 150 * time.Millisecond, zones[1]: 150 * time.Millisecond})
+	for range 2 * settleRoundCount {
+		observation := c.observe()
+		observation.Distances = c.distances
+		Plan(c.Topology, observation)
+	}
+	require.Equal(t, zones[:1], ListLeaderZones(c.Topology))
 }

@@ -31,44 +31,53 @@ func NewZoneHistory(deadRounds int) *ZoneHistory {
 	}
 }
 
-// zoneTally counts a zone's active nodes, and its votes in the groups that have a report.
-type zoneTally struct{ nodeCount, silentNodeCount, voteCount, laggingVoteCount int }
+// zoneTally counts a zone's active nodes. A voter votes in a group that has a report, and lags if most of those votes do.
+type zoneTally struct {
+	nodeCount, silentNodeCount, voterCount, laggingVoterCount int
+	// hasLiveLaggingVoter is false if silence explains all lag.
+	hasLiveLaggingVoter bool
+}
 
 // tallyZones returns nil for a cluster with fewer than two zones.
 func tallyZones(t *wire.Topology, observation Observation) map[string]zoneTally {
-	tallies := map[string]zoneTally{}
-	for _, node := range t.Nodes {
-		if isActive(node) {
-			tally := tallies[node.Zone]
-			if tally.nodeCount++; observation.GetLiveness(node.Id) != Alive {
-				tally.silentNodeCount++
-			}
-			tallies[node.Zone] = tally
-		}
-	}
-	if len(tallies) < 2 {
-		return nil
-	}
+	voteCounts, laggingVoteCounts := map[uint32]int{}, map[uint32]int{}
 	for _, report := range observation.Groups {
 		if report == nil {
 			continue
 		}
 		for _, id := range report.Voters {
-			if node := FindNode(t, id); isActive(node) {
-				tally := tallies[node.Zone]
-				if tally.voteCount++; !slices.Contains(report.CurrentNodes, id) {
-					tally.laggingVoteCount++
-				}
-				tallies[node.Zone] = tally
+			if voteCounts[id]++; !slices.Contains(report.CurrentNodes, id) {
+				laggingVoteCounts[id]++
 			}
 		}
+	}
+	tallies := map[string]zoneTally{}
+	for _, node := range t.Nodes {
+		if !isActive(node) {
+			continue
+		}
+		tally, isAlive := tallies[node.Zone], observation.GetLiveness(node.Id) == Alive
+		if tally.nodeCount++; !isAlive {
+			tally.silentNodeCount++
+		}
+		if voteCounts[node.Id] > 0 {
+			tally.voterCount++
+		}
+		if 2*laggingVoteCounts[node.Id] > voteCounts[node.Id] {
+			tally.laggingVoterCount++
+			tally.hasLiveLaggingVoter = tally.hasLiveLaggingVoter || isAlive
+		}
+		tallies[node.Zone] = tally
+	}
+	if len(tallies) < 2 {
+		return nil
 	}
 	return tallies
 }
 
 // isFaulty also holds for a zone whose nodes report although it is slow, lossy or reachable in one direction.
 func (z zoneTally) isFaulty() bool {
-	return 2*z.silentNodeCount > z.nodeCount || 2*z.laggingVoteCount > z.voteCount
+	return 2*z.silentNodeCount > z.nodeCount || z.hasLiveLaggingVoter && 2*z.laggingVoterCount > z.voterCount
 }
 
 func (h *ZoneHistory) recordRound(tallies map[string]zoneTally) {

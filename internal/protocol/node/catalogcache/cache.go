@@ -15,10 +15,11 @@ import (
 	"github.com/nivara-health/quorate/internal/library/probe"
 	"github.com/nivara-health/quorate/internal/protocol/node/directory"
 	"github.com/nivara-health/quorate/internal/protocol/node/nodepb"
+	"github.com/nivara-health/quorate/internal/protocol/roundtrip"
 )
 
 const (
-	// refreshTimeout ends one round of a refresh. A caller waits for at most two rounds.
+	// refreshTimeout, after the round trip to the farthest control replica, ends one round of a refresh. A caller waits for at most two rounds.
 	refreshTimeout = 250 * time.Millisecond
 	// fetchInterval spaces the fetches that heartbeats prompt.
 	fetchInterval         = 500 * time.Millisecond
@@ -34,6 +35,8 @@ type Cache struct {
 	Network network.Network
 	Control *directory.Entry
 	Logger  *slog.Logger
+	// RoundTrips may be nil.
+	RoundTrips *roundtrip.Table
 	// Router reaches the leader of the control group.
 	Router group.Service
 	// Save keeps a catalog across a restart.
@@ -174,7 +177,7 @@ func (k *Cache) beginRound() {
 			round.awaitedNodes = append(round.awaitedNodes, id)
 		}
 	}
-	timeout := refreshTimeout
+	timeout := refreshTimeout + k.RoundTrips.GetFarthestRoundTrip(round.awaitedNodes)
 	if len(round.awaitedNodes) == 0 {
 		timeout = 0
 	}
