@@ -21,6 +21,58 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// LeaderPenalty says which other voters precede a node as leaders.
+type LeaderPenalty int32
+
+const (
+	LeaderPenalty_LEADER_PENALTY_NONE LeaderPenalty = 0
+	// Those of its own rank.
+	LeaderPenalty_LEADER_PENALTY_WITHIN_RANK LeaderPenalty = 1
+	// Those of all ranks.
+	LeaderPenalty_LEADER_PENALTY_ALL_RANKS LeaderPenalty = 2
+)
+
+// Enum value maps for LeaderPenalty.
+var (
+	LeaderPenalty_name = map[int32]string{
+		0: "LEADER_PENALTY_NONE",
+		1: "LEADER_PENALTY_WITHIN_RANK",
+		2: "LEADER_PENALTY_ALL_RANKS",
+	}
+	LeaderPenalty_value = map[string]int32{
+		"LEADER_PENALTY_NONE":        0,
+		"LEADER_PENALTY_WITHIN_RANK": 1,
+		"LEADER_PENALTY_ALL_RANKS":   2,
+	}
+)
+
+func (x LeaderPenalty) Enum() *LeaderPenalty {
+	p := new(LeaderPenalty)
+	*p = x
+	return p
+}
+
+func (x LeaderPenalty) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (LeaderPenalty) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_contract_wire_topology_proto_enumTypes[0].Descriptor()
+}
+
+func (LeaderPenalty) Type() protoreflect.EnumType {
+	return &file_internal_contract_wire_topology_proto_enumTypes[0]
+}
+
+func (x LeaderPenalty) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use LeaderPenalty.Descriptor instead.
+func (LeaderPenalty) EnumDescriptor() ([]byte, []int) {
+	return file_internal_contract_wire_topology_proto_rawDescGZIP(), []int{0}
+}
+
 type NodeState int32
 
 const (
@@ -59,11 +111,11 @@ func (x NodeState) String() string {
 }
 
 func (NodeState) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_contract_wire_topology_proto_enumTypes[0].Descriptor()
+	return file_internal_contract_wire_topology_proto_enumTypes[1].Descriptor()
 }
 
 func (NodeState) Type() protoreflect.EnumType {
-	return &file_internal_contract_wire_topology_proto_enumTypes[0]
+	return &file_internal_contract_wire_topology_proto_enumTypes[1]
 }
 
 func (x NodeState) Number() protoreflect.EnumNumber {
@@ -72,7 +124,7 @@ func (x NodeState) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use NodeState.Descriptor instead.
 func (NodeState) EnumDescriptor() ([]byte, []int) {
-	return file_internal_contract_wire_topology_proto_rawDescGZIP(), []int{0}
+	return file_internal_contract_wire_topology_proto_rawDescGZIP(), []int{1}
 }
 
 // Topology is the control group's record of the nodes and of the placement of replicas.
@@ -141,7 +193,9 @@ type TopologyNode struct {
 	// The node has received work by load, so balancing by count takes none from it.
 	ReceivedLoad bool `protobuf:"varint,101,opt,name=received_load,json=receivedLoad,proto3" json:"received_load,omitempty"`
 	// From protocol 4. A partition is led by a node with the least rank among its voters, unless load forbids that.
-	LeaderRank    uint32 `protobuf:"varint,10,opt,name=leader_rank,json=leaderRank,proto3" json:"leader_rank,omitempty"`
+	LeaderRank uint32 `protobuf:"varint,10,opt,name=leader_rank,json=leaderRank,proto3" json:"leader_rank,omitempty"`
+	// Set while the node answers more slowly than the others of its rank.
+	LeaderPenalty LeaderPenalty `protobuf:"varint,140,opt,name=leader_penalty,json=leaderPenalty,proto3,enum=quorate.v1.LeaderPenalty" json:"leader_penalty,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -223,6 +277,13 @@ func (x *TopologyNode) GetLeaderRank() uint32 {
 		return x.LeaderRank
 	}
 	return 0
+}
+
+func (x *TopologyNode) GetLeaderPenalty() LeaderPenalty {
+	if x != nil {
+		return x.LeaderPenalty
+	}
+	return LeaderPenalty_LEADER_PENALTY_NONE
 }
 
 type GroupPlacement struct {
@@ -369,7 +430,7 @@ const file_internal_contract_wire_topology_proto_rawDesc = "" +
 	"quorate.v1\"n\n" +
 	"\bTopology\x12.\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x18.quorate.v1.TopologyNodeR\x05nodes\x122\n" +
-	"\x06groups\x18\x02 \x03(\v2\x1a.quorate.v1.GroupPlacementR\x06groups\"\xf0\x01\n" +
+	"\x06groups\x18\x02 \x03(\v2\x1a.quorate.v1.GroupPlacementR\x06groups\"\xb3\x02\n" +
 	"\fTopologyNode\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12\x12\n" +
@@ -379,7 +440,8 @@ const file_internal_contract_wire_topology_proto_rawDesc = "" +
 	"\rreceived_load\x18e \x01(\bR\freceivedLoad\x12\x1f\n" +
 	"\vleader_rank\x18\n" +
 	" \x01(\rR\n" +
-	"leaderRank\"\x8a\x01\n" +
+	"leaderRank\x12A\n" +
+	"\x0eleader_penalty\x18\x8c\x01 \x01(\x0e2\x19.quorate.v1.LeaderPenaltyR\rleaderPenalty\"\x8a\x01\n" +
 	"\x0eGroupPlacement\x12\x1a\n" +
 	"\breplicas\x18\x01 \x03(\rR\breplicas\x12\x16\n" +
 	"\x06target\x18\x02 \x03(\rR\x06target\x12'\n" +
@@ -389,7 +451,11 @@ const file_internal_contract_wire_topology_proto_rawDesc = "" +
 	"NodeChange\x12,\n" +
 	"\x04node\x18\x01 \x01(\v2\x18.quorate.v1.TopologyNodeR\x04node\x12!\n" +
 	"\foperation_id\x18\x02 \x01(\fR\voperationId\x12!\n" +
-	"\freplaces_url\x18\x03 \x01(\bR\vreplacesUrl*k\n" +
+	"\freplaces_url\x18\x03 \x01(\bR\vreplacesUrl*f\n" +
+	"\rLeaderPenalty\x12\x17\n" +
+	"\x13LEADER_PENALTY_NONE\x10\x00\x12\x1e\n" +
+	"\x1aLEADER_PENALTY_WITHIN_RANK\x10\x01\x12\x1c\n" +
+	"\x18LEADER_PENALTY_ALL_RANKS\x10\x02*k\n" +
 	"\tNodeState\x12\x15\n" +
 	"\x11NODE_STATE_ACTIVE\x10\x00\x12\x17\n" +
 	"\x13NODE_STATE_DRAINING\x10\x01\x12\x16\n" +
@@ -408,25 +474,27 @@ func file_internal_contract_wire_topology_proto_rawDescGZIP() []byte {
 	return file_internal_contract_wire_topology_proto_rawDescData
 }
 
-var file_internal_contract_wire_topology_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_internal_contract_wire_topology_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_internal_contract_wire_topology_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_internal_contract_wire_topology_proto_goTypes = []any{
-	(NodeState)(0),         // 0: quorate.v1.NodeState
-	(*Topology)(nil),       // 1: quorate.v1.Topology
-	(*TopologyNode)(nil),   // 2: quorate.v1.TopologyNode
-	(*GroupPlacement)(nil), // 3: quorate.v1.GroupPlacement
-	(*NodeChange)(nil),     // 4: quorate.v1.NodeChange
+	(LeaderPenalty)(0),     // 0: quorate.v1.LeaderPenalty
+	(NodeState)(0),         // 1: quorate.v1.NodeState
+	(*Topology)(nil),       // 2: quorate.v1.Topology
+	(*TopologyNode)(nil),   // 3: quorate.v1.TopologyNode
+	(*GroupPlacement)(nil), // 4: quorate.v1.GroupPlacement
+	(*NodeChange)(nil),     // 5: quorate.v1.NodeChange
 }
 var file_internal_contract_wire_topology_proto_depIdxs = []int32{
-	2, // 0: quorate.v1.Topology.nodes:type_name -> quorate.v1.TopologyNode
-	3, // 1: quorate.v1.Topology.groups:type_name -> quorate.v1.GroupPlacement
-	0, // 2: quorate.v1.TopologyNode.state:type_name -> quorate.v1.NodeState
-	2, // 3: quorate.v1.NodeChange.node:type_name -> quorate.v1.TopologyNode
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	3, // 0: quorate.v1.Topology.nodes:type_name -> quorate.v1.TopologyNode
+	4, // 1: quorate.v1.Topology.groups:type_name -> quorate.v1.GroupPlacement
+	1, // 2: quorate.v1.TopologyNode.state:type_name -> quorate.v1.NodeState
+	0, // 3: quorate.v1.TopologyNode.leader_penalty:type_name -> quorate.v1.LeaderPenalty
+	3, // 4: quorate.v1.NodeChange.node:type_name -> quorate.v1.TopologyNode
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_internal_contract_wire_topology_proto_init() }
@@ -439,7 +507,7 @@ func file_internal_contract_wire_topology_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_contract_wire_topology_proto_rawDesc), len(file_internal_contract_wire_topology_proto_rawDesc)),
-			NumEnums:      1,
+			NumEnums:      2,
 			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,

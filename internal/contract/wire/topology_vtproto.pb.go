@@ -62,6 +62,7 @@ func (m *TopologyNode) CloneVT() *TopologyNode {
 	r.RelievedAtBusyPercent = m.RelievedAtBusyPercent
 	r.ReceivedLoad = m.ReceivedLoad
 	r.LeaderRank = m.LeaderRank
+	r.LeaderPenalty = m.LeaderPenalty
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -214,6 +215,13 @@ func (m *TopologyNode) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LeaderPenalty != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeaderPenalty))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.ReceivedLoad {
 		i--
@@ -476,6 +484,9 @@ func (m *TopologyNode) SizeVT() (n int) {
 	}
 	if m.ReceivedLoad {
 		n += 3
+	}
+	if m.LeaderPenalty != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LeaderPenalty))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -844,6 +855,25 @@ func (m *TopologyNode) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ReceivedLoad = bool(v != 0)
+		case 140:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeaderPenalty", wireType)
+			}
+			m.LeaderPenalty = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeaderPenalty |= LeaderPenalty(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1621,6 +1651,25 @@ func (m *TopologyNode) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.ReceivedLoad = bool(v != 0)
+		case 140:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeaderPenalty", wireType)
+			}
+			m.LeaderPenalty = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeaderPenalty |= LeaderPenalty(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

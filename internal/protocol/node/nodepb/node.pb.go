@@ -614,7 +614,9 @@ type NodeReport struct {
 	// The sender may have operator actions that the cluster has not recorded.
 	BlocksRemoval bool `protobuf:"varint,130,opt,name=blocks_removal,json=blocksRemoval,proto3" json:"blocks_removal,omitempty"`
 	// From protocol 4. One for each other zone that the sender has measured, or none if all of them are near.
-	RoundTrips    []*ZoneRoundTrip `protobuf:"bytes,10,rep,name=round_trips,json=roundTrips,proto3" json:"round_trips,omitempty"`
+	RoundTrips []*ZoneRoundTrip `protobuf:"bytes,10,rep,name=round_trips,json=roundTrips,proto3" json:"round_trips,omitempty"`
+	// Set once per report interval. One for each neighbor that has lately replied to the sender's heartbeats.
+	PeerDelays    []*PeerDelay `protobuf:"bytes,140,rep,name=peer_delays,json=peerDelays,proto3" json:"peer_delays,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -677,6 +679,66 @@ func (x *NodeReport) GetRoundTrips() []*ZoneRoundTrip {
 	return nil
 }
 
+func (x *NodeReport) GetPeerDelays() []*PeerDelay {
+	if x != nil {
+		return x.PeerDelays
+	}
+	return nil
+}
+
+// PeerDelay is how much longer the replies of node take, on average, than the fastest one from its zone.
+type PeerDelay struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Node          uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
+	Micros        uint32                 `protobuf:"varint,2,opt,name=micros,proto3" json:"micros,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PeerDelay) Reset() {
+	*x = PeerDelay{}
+	mi := &file_internal_protocol_node_nodepb_node_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PeerDelay) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PeerDelay) ProtoMessage() {}
+
+func (x *PeerDelay) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_node_nodepb_node_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PeerDelay.ProtoReflect.Descriptor instead.
+func (*PeerDelay) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_node_nodepb_node_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *PeerDelay) GetNode() uint32 {
+	if x != nil {
+		return x.Node
+	}
+	return 0
+}
+
+func (x *PeerDelay) GetMicros() uint32 {
+	if x != nil {
+		return x.Micros
+	}
+	return 0
+}
+
 type ZoneRoundTrip struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Zone  string                 `protobuf:"bytes,1,opt,name=zone,proto3" json:"zone,omitempty"`
@@ -688,7 +750,7 @@ type ZoneRoundTrip struct {
 
 func (x *ZoneRoundTrip) Reset() {
 	*x = ZoneRoundTrip{}
-	mi := &file_internal_protocol_node_nodepb_node_proto_msgTypes[8]
+	mi := &file_internal_protocol_node_nodepb_node_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -700,7 +762,7 @@ func (x *ZoneRoundTrip) String() string {
 func (*ZoneRoundTrip) ProtoMessage() {}
 
 func (x *ZoneRoundTrip) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_node_nodepb_node_proto_msgTypes[8]
+	mi := &file_internal_protocol_node_nodepb_node_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -713,7 +775,7 @@ func (x *ZoneRoundTrip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ZoneRoundTrip.ProtoReflect.Descriptor instead.
 func (*ZoneRoundTrip) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_node_nodepb_node_proto_rawDescGZIP(), []int{8}
+	return file_internal_protocol_node_nodepb_node_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ZoneRoundTrip) GetZone() string {
@@ -746,7 +808,7 @@ type LoadReport struct {
 
 func (x *LoadReport) Reset() {
 	*x = LoadReport{}
-	mi := &file_internal_protocol_node_nodepb_node_proto_msgTypes[9]
+	mi := &file_internal_protocol_node_nodepb_node_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -758,7 +820,7 @@ func (x *LoadReport) String() string {
 func (*LoadReport) ProtoMessage() {}
 
 func (x *LoadReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_node_nodepb_node_proto_msgTypes[9]
+	mi := &file_internal_protocol_node_nodepb_node_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -771,7 +833,7 @@ func (x *LoadReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadReport.ProtoReflect.Descriptor instead.
 func (*LoadReport) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_node_nodepb_node_proto_rawDescGZIP(), []int{9}
+	return file_internal_protocol_node_nodepb_node_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *LoadReport) GetProcessorCount() uint32 {
@@ -827,7 +889,7 @@ type ReplicaLoad struct {
 
 func (x *ReplicaLoad) Reset() {
 	*x = ReplicaLoad{}
-	mi := &file_internal_protocol_node_nodepb_node_proto_msgTypes[10]
+	mi := &file_internal_protocol_node_nodepb_node_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -839,7 +901,7 @@ func (x *ReplicaLoad) String() string {
 func (*ReplicaLoad) ProtoMessage() {}
 
 func (x *ReplicaLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_node_nodepb_node_proto_msgTypes[10]
+	mi := &file_internal_protocol_node_nodepb_node_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -852,7 +914,7 @@ func (x *ReplicaLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaLoad.ProtoReflect.Descriptor instead.
 func (*ReplicaLoad) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_node_nodepb_node_proto_rawDescGZIP(), []int{10}
+	return file_internal_protocol_node_nodepb_node_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReplicaLoad) GetPartition() uint32 {
@@ -893,7 +955,7 @@ type GroupReport struct {
 
 func (x *GroupReport) Reset() {
 	*x = GroupReport{}
-	mi := &file_internal_protocol_node_nodepb_node_proto_msgTypes[11]
+	mi := &file_internal_protocol_node_nodepb_node_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -905,7 +967,7 @@ func (x *GroupReport) String() string {
 func (*GroupReport) ProtoMessage() {}
 
 func (x *GroupReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_node_nodepb_node_proto_msgTypes[11]
+	mi := &file_internal_protocol_node_nodepb_node_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -918,7 +980,7 @@ func (x *GroupReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupReport.ProtoReflect.Descriptor instead.
 func (*GroupReport) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_node_nodepb_node_proto_rawDescGZIP(), []int{11}
+	return file_internal_protocol_node_nodepb_node_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GroupReport) GetGroup() uint32 {
@@ -988,7 +1050,7 @@ type ClockReply struct {
 
 func (x *ClockReply) Reset() {
 	*x = ClockReply{}
-	mi := &file_internal_protocol_node_nodepb_node_proto_msgTypes[12]
+	mi := &file_internal_protocol_node_nodepb_node_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1000,7 +1062,7 @@ func (x *ClockReply) String() string {
 func (*ClockReply) ProtoMessage() {}
 
 func (x *ClockReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_node_nodepb_node_proto_msgTypes[12]
+	mi := &file_internal_protocol_node_nodepb_node_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1013,7 +1075,7 @@ func (x *ClockReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockReply.ProtoReflect.Descriptor instead.
 func (*ClockReply) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_node_nodepb_node_proto_rawDescGZIP(), []int{12}
+	return file_internal_protocol_node_nodepb_node_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ClockReply) GetProcessId() uint64 {
@@ -1096,7 +1158,7 @@ type CatalogPosition struct {
 
 func (x *CatalogPosition) Reset() {
 	*x = CatalogPosition{}
-	mi := &file_internal_protocol_node_nodepb_node_proto_msgTypes[13]
+	mi := &file_internal_protocol_node_nodepb_node_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1108,7 +1170,7 @@ func (x *CatalogPosition) String() string {
 func (*CatalogPosition) ProtoMessage() {}
 
 func (x *CatalogPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_node_nodepb_node_proto_msgTypes[13]
+	mi := &file_internal_protocol_node_nodepb_node_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1121,7 +1183,7 @@ func (x *CatalogPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogPosition.ProtoReflect.Descriptor instead.
 func (*CatalogPosition) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_node_nodepb_node_proto_rawDescGZIP(), []int{13}
+	return file_internal_protocol_node_nodepb_node_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CatalogPosition) GetEpoch() uint64 {
@@ -1149,7 +1211,7 @@ type CatalogRequest struct {
 
 func (x *CatalogRequest) Reset() {
 	*x = CatalogRequest{}
-	mi := &file_internal_protocol_node_nodepb_node_proto_msgTypes[14]
+	mi := &file_internal_protocol_node_nodepb_node_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1161,7 +1223,7 @@ func (x *CatalogRequest) String() string {
 func (*CatalogRequest) ProtoMessage() {}
 
 func (x *CatalogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_node_nodepb_node_proto_msgTypes[14]
+	mi := &file_internal_protocol_node_nodepb_node_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1174,7 +1236,7 @@ func (x *CatalogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogRequest.ProtoReflect.Descriptor instead.
 func (*CatalogRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_node_nodepb_node_proto_rawDescGZIP(), []int{14}
+	return file_internal_protocol_node_nodepb_node_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CatalogRequest) GetTag() uint64 {
@@ -1205,7 +1267,7 @@ type CatalogReply struct {
 
 func (x *CatalogReply) Reset() {
 	*x = CatalogReply{}
-	mi := &file_internal_protocol_node_nodepb_node_proto_msgTypes[15]
+	mi := &file_internal_protocol_node_nodepb_node_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1217,7 +1279,7 @@ func (x *CatalogReply) String() string {
 func (*CatalogReply) ProtoMessage() {}
 
 func (x *CatalogReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_node_nodepb_node_proto_msgTypes[15]
+	mi := &file_internal_protocol_node_nodepb_node_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1230,7 +1292,7 @@ func (x *CatalogReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogReply.ProtoReflect.Descriptor instead.
 func (*CatalogReply) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_node_nodepb_node_proto_rawDescGZIP(), []int{15}
+	return file_internal_protocol_node_nodepb_node_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CatalogReply) GetTag() uint64 {
@@ -1311,7 +1373,7 @@ const file_internal_protocol_node_nodepb_node_proto_rawDesc = "" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04node\x18\x03 \x01(\rR\x04node\x12\x12\n" +
 	"\x04beat\x18\x04 \x01(\x04R\x04beat\x12\x1b\n" +
-	"\tis_fenced\x18\x05 \x01(\bR\bisFenced\"\xdc\x01\n" +
+	"\tis_fenced\x18\x05 \x01(\bR\bisFenced\"\x9a\x02\n" +
 	"\n" +
 	"NodeReport\x124\n" +
 	"\x06groups\x18\x01 \x03(\v2\x1c.quorate.node.v1.GroupReportR\x06groups\x12/\n" +
@@ -1319,7 +1381,12 @@ const file_internal_protocol_node_nodepb_node_proto_rawDesc = "" +
 	"\x0eblocks_removal\x18\x82\x01 \x01(\bR\rblocksRemoval\x12?\n" +
 	"\vround_trips\x18\n" +
 	" \x03(\v2\x1e.quorate.node.v1.ZoneRoundTripR\n" +
-	"roundTrips\";\n" +
+	"roundTrips\x12<\n" +
+	"\vpeer_delays\x18\x8c\x01 \x03(\v2\x1a.quorate.node.v1.PeerDelayR\n" +
+	"peerDelays\"7\n" +
+	"\tPeerDelay\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\rR\x04node\x12\x16\n" +
+	"\x06micros\x18\x02 \x01(\rR\x06micros\";\n" +
 	"\rZoneRoundTrip\x12\x12\n" +
 	"\x04zone\x18\x01 \x01(\tR\x04zone\x12\x16\n" +
 	"\x06micros\x18\x02 \x01(\rR\x06micros\"\xf1\x01\n" +
@@ -1383,7 +1450,7 @@ func file_internal_protocol_node_nodepb_node_proto_rawDescGZIP() []byte {
 	return file_internal_protocol_node_nodepb_node_proto_rawDescData
 }
 
-var file_internal_protocol_node_nodepb_node_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_internal_protocol_node_nodepb_node_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_internal_protocol_node_nodepb_node_proto_goTypes = []any{
 	(*ForwardBatch)(nil),    // 0: quorate.node.v1.ForwardBatch
 	(*Forward)(nil),         // 1: quorate.node.v1.Forward
@@ -1393,41 +1460,43 @@ var file_internal_protocol_node_nodepb_node_proto_goTypes = []any{
 	(*LeaderChanges)(nil),   // 5: quorate.node.v1.LeaderChanges
 	(*LeaderClaim)(nil),     // 6: quorate.node.v1.LeaderClaim
 	(*NodeReport)(nil),      // 7: quorate.node.v1.NodeReport
-	(*ZoneRoundTrip)(nil),   // 8: quorate.node.v1.ZoneRoundTrip
-	(*LoadReport)(nil),      // 9: quorate.node.v1.LoadReport
-	(*ReplicaLoad)(nil),     // 10: quorate.node.v1.ReplicaLoad
-	(*GroupReport)(nil),     // 11: quorate.node.v1.GroupReport
-	(*ClockReply)(nil),      // 12: quorate.node.v1.ClockReply
-	(*CatalogPosition)(nil), // 13: quorate.node.v1.CatalogPosition
-	(*CatalogRequest)(nil),  // 14: quorate.node.v1.CatalogRequest
-	(*CatalogReply)(nil),    // 15: quorate.node.v1.CatalogReply
+	(*PeerDelay)(nil),       // 8: quorate.node.v1.PeerDelay
+	(*ZoneRoundTrip)(nil),   // 9: quorate.node.v1.ZoneRoundTrip
+	(*LoadReport)(nil),      // 10: quorate.node.v1.LoadReport
+	(*ReplicaLoad)(nil),     // 11: quorate.node.v1.ReplicaLoad
+	(*GroupReport)(nil),     // 12: quorate.node.v1.GroupReport
+	(*ClockReply)(nil),      // 13: quorate.node.v1.ClockReply
+	(*CatalogPosition)(nil), // 14: quorate.node.v1.CatalogPosition
+	(*CatalogRequest)(nil),  // 15: quorate.node.v1.CatalogRequest
+	(*CatalogReply)(nil),    // 16: quorate.node.v1.CatalogReply
 }
 var file_internal_protocol_node_nodepb_node_proto_depIdxs = []int32{
 	1,  // 0: quorate.node.v1.ForwardBatch.forwards:type_name -> quorate.node.v1.Forward
 	3,  // 1: quorate.node.v1.Gossip.heartbeat:type_name -> quorate.node.v1.Heartbeat
-	12, // 2: quorate.node.v1.Gossip.clock_reply:type_name -> quorate.node.v1.ClockReply
-	14, // 3: quorate.node.v1.Gossip.catalog_request:type_name -> quorate.node.v1.CatalogRequest
-	15, // 4: quorate.node.v1.Gossip.catalog_reply:type_name -> quorate.node.v1.CatalogReply
+	13, // 2: quorate.node.v1.Gossip.clock_reply:type_name -> quorate.node.v1.ClockReply
+	15, // 3: quorate.node.v1.Gossip.catalog_request:type_name -> quorate.node.v1.CatalogRequest
+	16, // 4: quorate.node.v1.Gossip.catalog_reply:type_name -> quorate.node.v1.CatalogReply
 	7,  // 5: quorate.node.v1.Gossip.node_report:type_name -> quorate.node.v1.NodeReport
 	5,  // 6: quorate.node.v1.Gossip.leader_changes:type_name -> quorate.node.v1.LeaderChanges
-	13, // 7: quorate.node.v1.Heartbeat.catalog:type_name -> quorate.node.v1.CatalogPosition
+	14, // 7: quorate.node.v1.Heartbeat.catalog:type_name -> quorate.node.v1.CatalogPosition
 	6,  // 8: quorate.node.v1.Heartbeat.claims:type_name -> quorate.node.v1.LeaderClaim
 	6,  // 9: quorate.node.v1.Heartbeat.relayed_claims:type_name -> quorate.node.v1.LeaderClaim
 	4,  // 10: quorate.node.v1.Heartbeat.broken_links:type_name -> quorate.node.v1.BrokenLink
 	6,  // 11: quorate.node.v1.LeaderChanges.claims:type_name -> quorate.node.v1.LeaderClaim
-	11, // 12: quorate.node.v1.NodeReport.groups:type_name -> quorate.node.v1.GroupReport
-	9,  // 13: quorate.node.v1.NodeReport.load:type_name -> quorate.node.v1.LoadReport
-	8,  // 14: quorate.node.v1.NodeReport.round_trips:type_name -> quorate.node.v1.ZoneRoundTrip
-	10, // 15: quorate.node.v1.LoadReport.replicas:type_name -> quorate.node.v1.ReplicaLoad
-	13, // 16: quorate.node.v1.GroupReport.settled_catalog:type_name -> quorate.node.v1.CatalogPosition
-	13, // 17: quorate.node.v1.ClockReply.catalog:type_name -> quorate.node.v1.CatalogPosition
-	13, // 18: quorate.node.v1.CatalogRequest.known:type_name -> quorate.node.v1.CatalogPosition
-	13, // 19: quorate.node.v1.CatalogReply.position:type_name -> quorate.node.v1.CatalogPosition
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	12, // 12: quorate.node.v1.NodeReport.groups:type_name -> quorate.node.v1.GroupReport
+	10, // 13: quorate.node.v1.NodeReport.load:type_name -> quorate.node.v1.LoadReport
+	9,  // 14: quorate.node.v1.NodeReport.round_trips:type_name -> quorate.node.v1.ZoneRoundTrip
+	8,  // 15: quorate.node.v1.NodeReport.peer_delays:type_name -> quorate.node.v1.PeerDelay
+	11, // 16: quorate.node.v1.LoadReport.replicas:type_name -> quorate.node.v1.ReplicaLoad
+	14, // 17: quorate.node.v1.GroupReport.settled_catalog:type_name -> quorate.node.v1.CatalogPosition
+	14, // 18: quorate.node.v1.ClockReply.catalog:type_name -> quorate.node.v1.CatalogPosition
+	14, // 19: quorate.node.v1.CatalogRequest.known:type_name -> quorate.node.v1.CatalogPosition
+	14, // 20: quorate.node.v1.CatalogReply.position:type_name -> quorate.node.v1.CatalogPosition
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_node_nodepb_node_proto_init() }
@@ -1449,7 +1518,7 @@ func file_internal_protocol_node_nodepb_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_node_nodepb_node_proto_rawDesc), len(file_internal_protocol_node_nodepb_node_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -413,6 +413,10 @@ type RaftMessage struct {
 	AcceptsLeadership bool `protobuf:"varint,10,opt,name=accepts_leadership,json=acceptsLeadership,proto3" json:"accepts_leadership,omitempty"`
 	// In an append: its entries have committed, and no client waits for the receiver to sync, acknowledge or apply them.
 	IsTrailing bool `protobuf:"varint,11,opt,name=is_trailing,json=isTrailing,proto3" json:"is_trailing,omitempty"`
+	// In a heartbeat: the receiver is among the minority that holds an entry whose commit is overdue.
+	SharesOverdueCommit bool `protobuf:"varint,140,opt,name=shares_overdue_commit,json=sharesOverdueCommit,proto3" json:"shares_overdue_commit,omitempty"`
+	// From a follower: it has lately had an overdue commit itself, or its log write is overdue.
+	HasOverdueCommit bool `protobuf:"varint,141,opt,name=has_overdue_commit,json=hasOverdueCommit,proto3" json:"has_overdue_commit,omitempty"`
 	// In a heartbeat: the index after which the receiver of a snapshot needs the log, or 0.
 	RetainedIndex uint64 `protobuf:"varint,130,opt,name=retained_index,json=retainedIndex,proto3" json:"retained_index,omitempty"`
 	// From a follower: the position of the snapshot that a former leader is sending it, or 0.
@@ -528,6 +532,20 @@ func (x *RaftMessage) GetAcceptsLeadership() bool {
 func (x *RaftMessage) GetIsTrailing() bool {
 	if x != nil {
 		return x.IsTrailing
+	}
+	return false
+}
+
+func (x *RaftMessage) GetSharesOverdueCommit() bool {
+	if x != nil {
+		return x.SharesOverdueCommit
+	}
+	return false
+}
+
+func (x *RaftMessage) GetHasOverdueCommit() bool {
+	if x != nil {
+		return x.HasOverdueCommit
 	}
 	return false
 }
@@ -2219,7 +2237,7 @@ const file_internal_protocol_replica_replicapb_replica_proto_rawDesc = "" +
 	"\rExecutedEntry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x06R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x16\n" +
-	"\x06digest\x18\x03 \x01(\x06R\x06digest\"\xf6\x03\n" +
+	"\x06digest\x18\x03 \x01(\x06R\x06digest\"\xda\x04\n" +
 	"\vRaftMessage\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x06R\x04term\x12\x19\n" +
@@ -2234,7 +2252,9 @@ const file_internal_protocol_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x12accepts_leadership\x18\n" +
 	" \x01(\bR\x11acceptsLeadership\x12\x1f\n" +
 	"\vis_trailing\x18\v \x01(\bR\n" +
-	"isTrailing\x12&\n" +
+	"isTrailing\x123\n" +
+	"\x15shares_overdue_commit\x18\x8c\x01 \x01(\bR\x13sharesOverdueCommit\x12-\n" +
+	"\x12has_overdue_commit\x18\x8d\x01 \x01(\bR\x10hasOverdueCommit\x12&\n" +
 	"\x0eretained_index\x18\x82\x01 \x01(\x04R\rretainedIndex\x12&\n" +
 	"\x0edownload_index\x18\x83\x01 \x01(\x04R\rdownloadIndex\x12&\n" +
 	"\x0edownload_bytes\x18\x84\x01 \x01(\x04R\rdownloadBytes\x12\"\n" +
