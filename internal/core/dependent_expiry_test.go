@@ -1,7 +1,6 @@
 package core
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 
@@ -9,7 +8,6 @@ import (
 
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/wire"
-	"github.com/nivara-health/quorate/internal/verify/knownbug"
 )
 
 // The paying run does not access the owner, which is below the floor already.
@@ -48,25 +46,76 @@ func TestDependentStaysWhileAPaymentFromBeforeItsOwnersDeletionIsUnfinished(t *t
 	}
 }
 
-func TestCheckedDependentOfAReusedIDLastsAsLongAsItsNewOwner(t *testing.T) {
+// newKeptDependentCluster has deleted the owner a/1, and kept its checked dependent.
+func newKeptDependentCluster(t *testing.T, dependentID string) expiringCluster {
 	c := newExpiringCluster(t)
-	putDependent := fmt.Sprintf("date:b/1:claim:%d", 2*startUnixSeconds)
-	c.putRow("a/1", "claim", oldUnixSeconds, "?b/1")
-	c.run(putDependent+" put:b/1:keep:1", "b/1")
+	c.putRow("a/1", "claim", oldUnixSeconds, "?"+dependentID)
+	c.run(fmt.Sprintf("date:%s:claim:%d put:%[1]s:keep:1", dependentID, 2*startUnixSeconds), dependentID)
 	c.setRetention(rowRetention, 0, 1)
 	c.runPass(0)
 	c.deliverAll()
 	require.False(t, c.hasRow("a/1", "claim"))
-	require.True(t, c.hasRow("b/1", "claim"))
+	require.True(t, c.hasRow(dependentID, "claim"))
+	return c
+}
 
-	c.putRow("a/1", "claim", startUnixSeconds, "?b/1")
-	c.run(putDependent+" delete:b/1:keep", "b/1")
+func formatDependentWrite(dependentID string) string {
+	return fmt.Sprintf("date:%s:claim:%d delete:%[1]s:keep", dependentID, 2*startUnixSeconds)
+}
+
+func TestCheckedDependentOfAReusedIDLastsAsLongAsItsNewOwner(t *testing.T) {
+	for dependentID, partition := range map[string]group.ID{"a/2": 0, "b/1": 1} {
+		c := newKeptDependentCluster(t, dependentID)
+		c.putRow("a/1", "claim", startUnixSeconds, "?"+dependentID)
+		c.run(formatDependentWrite(dependentID), dependentID)
+		c.runPass(partition)
+		c.deliverAll()
+		require.True(t, c.hasRow("a/1", "claim"))
+		require.True(t, c.hasRow(dependentID, "claim"), dependentID)
+
+		c.putRow("a/1", "claim", oldUnixSeconds, "?"+dependentID)
+		c.runPass(0)
+		c.deliverAll()
+		require.False(t, c.hasRow("a/1", "claim"))
+		require.False(t, c.hasRow(dependentID, "claim"), dependentID)
+		c.requireNoMarks()
+		c.requireReplayMatches()
+	}
+}
+
+func TestUpdatedDependentWithoutANewOwnerIsDeleted(t *testing.T) {
+	for dependentID, partition := range map[string]group.ID{"a/2": 0, "b/1": 1} {
+		c := newKeptDependentCluster(t, dependentID)
+		c.run(formatDependentWrite(dependentID), dependentID)
+		c.runPass(partition)
+		c.deliverAll()
+		require.False(t, c.hasRow(dependentID, "claim"), dependentID)
+		c.requireNoMarks()
+		c.requireReplayMatches()
+	}
+}
+
+func TestAnswerAboutAnOwnerDoesNotDeleteADependentThatWasWrittenSince(t *testing.T) {
+	c := newKeptDependentCluster(t, "b/1")
+	c.run(formatDependentWrite("b/1"), "b/1")
 	c.runPass(1)
+	c.deliver(1, 0)
+	c.submit(c.newCommand(fmt.Sprintf("date:a/1:claim:%d", startUnixSeconds), "a/1"))
+	c.submit(c.newCommand(formatDependentWrite("b/1"), "b/1"))
+	require.True(t, c.hasRow("b/1", "claim"))
+	c.deliverAll()
 	require.True(t, c.hasRow("a/1", "claim"))
-	knownbug.ExpectFailure(t, "reused_id_inherits_dependent_mark", func() error {
-		if !c.hasRow("b/1", "claim") {
-			return errors.New("the dependent is deleted, although its owner is above the floor")
-		}
-		return nil
-	})
+	require.True(t, c.hasRow("b/1", "claim"))
+}
+
+// The question about the owner arrives while the attempt that creates it is undecided.
+func TestLockedOwnerKeepsAWrittenDependent(t *testing.T) {
+	c := newKeptDependentCluster(t, "b/1")
+	c.run(formatDependentWrite("b/1"), "b/1")
+	c.runPass(1)
+	c.submit(c.newCommand(fmt.Sprintf("date:a/1:claim:%d put:b/2:a:1", startUnixSeconds), "a/1", "b/2"))
+	c.deliver(1, 0)
+	c.deliverAll()
+	require.True(t, c.hasRow("a/1", "claim"))
+	require.True(t, c.hasRow("b/1", "claim"))
 }

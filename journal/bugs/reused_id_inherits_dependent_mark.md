@@ -1,11 +1,16 @@
 # A checked dependent of a reused ID inherits the mark of the earlier row
 
-`reused_id_inherits_dependent_mark`. **Found by** the model that wrote checked expiry, and shown by a model tester on real processes. **Open.**
+`reused_id_inherits_dependent_mark`. **Found by** the model that wrote checked expiry, and shown by a model tester on real processes.
 
-**How it shows.** A claim expires, and its open appeal is kept. The ID is reused, and a new appeal overwrites the row. Once that is closed, the next pass deletes it, although its claim is above the floor.
+**How it showed.** A claim expires, and its open appeal is kept. The ID is reused, and a new appeal overwrites the row. Once that is closed, the next pass deletes it, although its claim is above the floor.
 
 **Cause.** The mark of a checked dependent survives a write, because an update must not keep the row for good. A write does not show whether it is an update.
 
-**A fix** would store the owner's key in the mark, and ask the owner's partition again before it deletes a row that has been written. That is a further kind of round.
+**Fix.** The mark has the key of the last deleted owner, and counts the row's writes. Once the handler permits the deletion of a written dependent, its partition asks the owner's whether that key has a row,
+or its entity a lock. The answer deletes the row only if it has not been written since. That costs two messages for each such step and peer. `sdktest` has the same rule.
+A new owner that a later command creates cannot be foreseen: until then, the write is an update.
 
-**Test.** `TestCheckedDependentOfAReusedIDLastsAsLongAsItsNewOwner` in `internal/core`.
+**Rejected.** Keeping a written dependent for one more retention needs no message, but a closed appeal would stay for 400 days, and one whose new owner is kept would still go first.
+
+**Tests.** `TestCheckedDependentOfAReusedIDLastsAsLongAsItsNewOwner`, `TestAnswerAboutAnOwnerDoesNotDeleteADependentThatWasWrittenSince` and `TestLockedOwnerKeepsAWrittenDependent` in `internal/core`,
+and `TestHarnessKeepsAWrittenDependentOfANewOwner` in `sdk/sdktest`.

@@ -20,7 +20,15 @@ import (
 type expiryState struct {
 	floorUnixSeconds, undatedUnixSeconds int64
 	// keptDependents have lost their owner, and their own handler has kept them.
-	keptDependents []sdk.DependentRow
+	keptDependents []ownedDependent
+}
+
+// ownedDependent is a dependent whose owner has been deleted.
+type ownedDependent struct {
+	sdk.DependentRow
+	owner rowAddress
+	// value is that of the dependent at that time.
+	value string
 }
 
 // RaiseExpiryFloor sets the result of Context.GetExpiryFloor, unless that would lower it. It deletes nothing.
@@ -47,7 +55,9 @@ func (h *Harness) ExpireRows() (deletedCount int) {
 		if declared := h.findExpiry(address); declared != nil && declared.TimeField != "" && h.getRowTime(address) < h.expiry.floorUnixSeconds {
 			if decision := h.offerRow(address); !decision.Keep {
 				delete(h.rows, address)
-				dependents = append(dependents, decision.Dependents...)
+				for _, dependent := range decision.Dependents {
+					dependents = append(dependents, ownedDependent{dependent, address, h.rows[rowAddress{dependent.Entity, dependent.Table, dependent.Key}]})
+				}
 			}
 		}
 	}
@@ -61,11 +71,11 @@ func (h *Harness) isExpiredKey(entityType, businessKey string) bool {
 	return isDated && h.expiry.floorUnixSeconds != 0 && endUnixSeconds < h.expiry.floorUnixSeconds && slices.Contains(h.program.ExpiringKeyTypes, entityType)
 }
 
-func (h *Harness) tryDeleteDependent(dependent sdk.DependentRow) bool {
+func (h *Harness) tryDeleteDependent(dependent ownedDependent) bool {
 	address := rowAddress{dependent.Entity, dependent.Table, dependent.Key}
 	if _, found := h.rows[address]; found && dependent.NeedsCheck {
 		decision := h.offerRow(address)
-		if decision.Keep {
+		if _, hasNewOwner := h.rows[dependent.owner]; decision.Keep || hasNewOwner && h.rows[address] != dependent.value {
 			return false
 		}
 		if len(decision.Dependents) > 0 {

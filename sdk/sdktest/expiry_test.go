@@ -49,6 +49,36 @@ func TestHarnessExpiresRowsAndTheirDependents(t *testing.T) {
 	require.ErrorContains(t, err, `time field "note" is not a top-level int64 field`)
 }
 
+func TestHarnessKeepsAWrittenDependentOfANewOwner(t *testing.T) {
+	site := sdk.NewEntityType("site")
+	visits, copies := sdk.NewTable[visit](site, "visits"), sdk.NewTable[visit](site, "copies")
+	expireVisit := func(_ *sdk.Context, expiring sdk.ExpiringRow[visit]) (sdk.ExpiryDecision, error) {
+		dependent := copies.NameDependent("other", expiring.Key)
+		dependent.NeedsCheck = true
+		return sdk.ExpiryDecision{Dependents: []sdk.DependentRow{dependent}}, nil
+	}
+	expireCopy := func(_ *sdk.Context, expiring sdk.ExpiringRow[visit]) (sdk.ExpiryDecision, error) {
+		return sdk.ExpiryDecision{Keep: expiring.Row.Note == "keep"}, nil
+	}
+	harness := sdktest.New(t, &sdk.Module{Name: "visits", EntityTypes: []*sdk.EntityType{site}, Handlers: []sdk.Handler{
+		visits.ExpiryHandler("expire", "unix_seconds", expireVisit), copies.ExpiryHandler("expire_copy", "", expireCopy),
+	}})
+	putVisit := func(unixSeconds int64, note string) {
+		require.NoError(t, harness.Run(func(ctx *sdk.Context) error {
+			visits.Put(ctx, "first", "id", visit{UnixSeconds: unixSeconds})
+			copies.Put(ctx, "other", "id", visit{Note: note})
+			return nil
+		}))
+	}
+	putVisit(100, "keep")
+	harness.RaiseExpiryFloor(time.Unix(150, 0))
+	require.Equal(t, 1, harness.ExpireRows())
+	putVisit(200, "")
+	require.Zero(t, harness.ExpireRows())
+	harness.RaiseExpiryFloor(time.Unix(250, 0))
+	require.Equal(t, 2, harness.ExpireRows())
+}
+
 func TestHarnessRefusesAKeyWhoseDateIsBelowTheFloor(t *testing.T) {
 	site := sdk.NewEntityType("site")
 	visits, fees := sdk.NewTable[visit](site, "visits"), sdk.NewEffect[sdk.Empty](site, "fee", "bank")

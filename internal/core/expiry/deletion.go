@@ -7,6 +7,7 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/kv"
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/auditlog"
@@ -33,6 +34,9 @@ type deletion struct {
 	// rounds are those that the step begins, one for each route.
 	rounds       []*corepb.ExpiryRound
 	consumedFuel uint64
+	// ownerChecks has the marks about which to ask each partition. isOwnerCheckAnswered is true while an answer is applied.
+	ownerChecks          map[group.ID][]*corepb.DependentMark
+	isOwnerCheckAnswered bool
 	// hasDeletedDatedDependent is true if a row that the step has found may be gone. Otherwise none is read again.
 	hasDeletedDatedDependent bool
 	// These are the memory of one run.
@@ -175,7 +179,7 @@ func (d *deletion) deleteOwner(owner *corepb.ExpiringOwner) {
 	d.deleteRow(owner.RowKey)
 	for _, mark := range owner.Dependents {
 		if d.base.Locator.IsLocal(mark.Row.Entity) {
-			d.deleteOrMark(mark.Row)
+			d.deleteOrMark(mark.Row, owner.RowKey)
 		}
 	}
 }
@@ -193,6 +197,9 @@ func (d *deletion) tryDeleteDependent(mark *corepb.DependentMark) bool {
 	}
 	if row.NeedsCheck && !d.checkDependent(key, stored) {
 		d.renewMark(mark)
+		return false
+	}
+	if !d.checkOwner(mark) {
 		return false
 	}
 	d.deleteDependent(key)

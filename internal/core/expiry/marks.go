@@ -2,7 +2,8 @@ package expiry
 
 // A dependent's key may have a new row as soon as its owner is gone. So a dependent that is not deleted in its owner's
 // entry has a mark from before that entry, which stands for the row as it was then. A write of the row removes the mark, and
-// only a marked row is deleted. The mark of a checked dependent survives an update, since its handler judges the present row.
+// only a marked row is deleted. The mark of a checked dependent survives a write, since its handler judges the present row
+// (owner_check.go).
 
 import (
 	"slices"
@@ -48,6 +49,7 @@ func (s *Sweeper) InvalidateMark(write *corepb.Row) {
 			s.removeMark(expiry, write.Key)
 		default:
 			s.renewMark(mark)
+			mark.WriteCount++
 			// The value of write may be in the buffer of WriteRecord.
 			s.base.Store.Set(makeDependentKey(expiry, markKind, write.Key), wire.Marshal(mark))
 		}
@@ -61,7 +63,10 @@ func (s *Sweeper) renewMark(mark *corepb.DependentMark) {
 
 // setMarkDue follows the deletion of the owner. A run may have paid for the dependent without accessing its older owner,
 // so the mark takes the time of the floor, which every intent until now awaits.
-func (d *deletion) setMarkDue(mark *corepb.DependentMark) {
+func (d *deletion) setMarkDue(mark *corepb.DependentMark, ownerKey []byte) {
+	if mark.Row.NeedsCheck {
+		mark.OwnerKey = ownerKey
+	}
 	mark.IsDue, mark.UnixSeconds = true, max(mark.UnixSeconds, d.expiry.Status.FloorUnixNanos/state.NanosPerSecond)
 }
 
@@ -75,6 +80,8 @@ func (d *deletion) markRow(named *corepb.DependentMark) uint64 {
 	mark.Row.NeedsCheck, mark.UnixSeconds = mark.Row.NeedsCheck || named.Row.NeedsCheck, max(mark.UnixSeconds, named.UnixSeconds)
 	if mark.IsDue = mark.IsDue || named.IsDue; !named.IsDue {
 		mark.RoundCount++
+	} else if len(named.OwnerKey) > 0 {
+		mark.OwnerKey = named.OwnerKey
 	}
 	d.storeMark(mark)
 	return mark.Serial
@@ -85,9 +92,9 @@ func (d *deletion) storeMark(mark *corepb.DependentMark) {
 }
 
 // deleteOrMark takes a local dependent in the entry that deletes its owner, and reports whether it is gone.
-func (d *deletion) deleteOrMark(row *wire.DependentRow) bool {
+func (d *deletion) deleteOrMark(row *wire.DependentRow, ownerKey []byte) bool {
 	mark := &corepb.DependentMark{Row: row}
-	if d.setMarkDue(mark); d.tryDeleteDependent(mark) {
+	if d.setMarkDue(mark, ownerKey); d.tryDeleteDependent(mark) {
 		return true
 	}
 	d.markRow(mark)

@@ -24,7 +24,7 @@ const maxRoundRetryCount = 3
 
 // ApplyMessage reports whether message is one of expiry, and has then applied it.
 func (s *Sweeper) ApplyMessage(message *corepb.ChannelMessage) bool {
-	if budget := &s.base.Entry.Budget; message.GetExpiryRound() != nil || message.GetExpiryVerdict() != nil {
+	if budget := &s.base.Entry.Budget; message.GetExpiryRound() != nil || message.GetExpiryVerdict() != nil || message.GetExpiryOwnerCheck() != nil {
 		defer func(class state.WorkClass) { budget.Class = class }(budget.Class)
 		budget.Class = state.WorkMessages
 	}
@@ -35,6 +35,8 @@ func (s *Sweeper) ApplyMessage(message *corepb.ChannelMessage) bool {
 		s.beginMessage(round.Floor).finishRound(round)
 	case message.GetExpiryVerdict() != nil:
 		s.beginMessage(message.GetExpiryVerdict().Floor).applyVerdict(message.GetExpiryVerdict())
+	case message.GetExpiryOwnerCheck() != nil:
+		s.beginMessage(message.GetExpiryOwnerCheck().Floor).applyOwnerCheck(message.GetExpiryOwnerCheck())
 	case message.GetExpiredDependents() != nil:
 		s.applyDependents(message.GetExpiredDependents())
 	default:
@@ -64,8 +66,9 @@ func (d *deletion) addToRound(owner *corepb.ExpiringOwner, remotePartitions []ui
 	d.rounds[index].Owners = append(d.rounds[index].Owners, owner)
 }
 
-// sendMessages begins the rounds of a step.
+// sendMessages begins the rounds and owner checks of a step.
 func (d *deletion) sendMessages() {
+	d.sendOwnerChecks()
 	for _, round := range d.rounds {
 		d.forwardRound(round)
 	}
@@ -105,7 +108,8 @@ func (d *deletion) finishRound(round *corepb.ExpiryRound) {
 		isDeleted := mayDelete && d.tryDeleteMarkedOwner(owner)
 		for _, mark := range owner.Dependents {
 			if partition := d.base.Locator.GetPartition(mark.Row.Entity); mark.Serial != 0 {
-				mark.IsDue, marksByPartition[partition] = isDeleted, append(marksByPartition[partition], mark)
+				mark.IsDue, mark.OwnerKey = isDeleted, owner.RowKey
+				marksByPartition[partition] = append(marksByPartition[partition], mark)
 			}
 		}
 	}
@@ -146,7 +150,7 @@ func (d *deletion) applyVerdict(verdict *corepb.ExpiryVerdict) {
 			continue
 		}
 		if named.IsDue {
-			d.setMarkDue(mark)
+			d.setMarkDue(mark, named.OwnerKey)
 		}
 		switch mark.RoundCount--; {
 		case named.IsDue && d.tryDeleteDependent(mark): // The deletion has removed the mark.
@@ -157,4 +161,5 @@ func (d *deletion) applyVerdict(verdict *corepb.ExpiryVerdict) {
 		}
 	}
 	d.commitDeletions()
+	d.sendOwnerChecks()
 }
