@@ -1791,6 +1791,8 @@ type ListingPosition struct {
 	ExpectedKeys []byte `protobuf:"bytes,10,opt,name=expected_keys,json=expectedKeys,proto3" json:"expected_keys,omitempty"`
 	// The keys that have left the start of a repeated page. Each proves a return of a payment that was read.
 	MissingKeyCount uint64 `protobuf:"varint,11,opt,name=missing_key_count,json=missingKeyCount,proto3" json:"missing_key_count,omitempty"`
+	// An earlier reading has lacked a counted payment, which may have been returned before its page.
+	IsSecondReading bool `protobuf:"varint,12,opt,name=is_second_reading,json=isSecondReading,proto3" json:"is_second_reading,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1886,6 +1888,13 @@ func (x *ListingPosition) GetMissingKeyCount() uint64 {
 		return x.MissingKeyCount
 	}
 	return 0
+}
+
+func (x *ListingPosition) GetIsSecondReading() bool {
+	if x != nil {
+		return x.IsSecondReading
+	}
+	return false
 }
 
 type ListingPage struct {
@@ -2663,7 +2672,7 @@ const file_internal_contract_wire_matching_proto_rawDesc = "" +
 	"\x06epochs\x18\x01 \x03(\x04R\x06epochs\x12(\n" +
 	"\x10since_unix_nanos\x18\x02 \x01(\x03R\x0esinceUnixNanos\x12(\n" +
 	"\x10until_unix_nanos\x18\x03 \x01(\x03R\x0euntilUnixNanos\x12\x1b\n" +
-	"\tkey_scope\x18\x04 \x01(\x04R\bkeyScope\"\x89\x03\n" +
+	"\tkey_scope\x18\x04 \x01(\x04R\bkeyScope\"\xb5\x03\n" +
 	"\x0fListingPosition\x12\x1d\n" +
 	"\n" +
 	"page_count\x18\x01 \x01(\x04R\tpageCount\x12\x1d\n" +
@@ -2677,7 +2686,8 @@ const file_internal_contract_wire_matching_proto_rawDesc = "" +
 	"\frecent_pages\x18\t \x03(\v2\x17.quorate.v1.ListingPageR\vrecentPages\x12#\n" +
 	"\rexpected_keys\x18\n" +
 	" \x01(\fR\fexpectedKeys\x12*\n" +
-	"\x11missing_key_count\x18\v \x01(\x04R\x0fmissingKeyCountJ\x04\b\x06\x10\aJ\x04\b\b\x10\t\"9\n" +
+	"\x11missing_key_count\x18\v \x01(\x04R\x0fmissingKeyCount\x12*\n" +
+	"\x11is_second_reading\x18\f \x01(\bR\x0fisSecondReadingJ\x04\b\x06\x10\aJ\x04\b\b\x10\t\"9\n" +
 	"\vListingPage\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\tR\x06cursor\x12\x12\n" +
 	"\x04keys\x18\x02 \x01(\fR\x04keys\"F\n" +

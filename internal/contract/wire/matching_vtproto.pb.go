@@ -539,6 +539,7 @@ func (m *ListingPosition) CloneVT() *ListingPosition {
 	r.SinceUnixNanos = m.SinceUnixNanos
 	r.NextCursor = m.NextCursor
 	r.MissingKeyCount = m.MissingKeyCount
+	r.IsSecondReading = m.IsSecondReading
 	if rhs := m.RecentPages; rhs != nil {
 		tmpContainer := make([]*ListingPage, len(rhs))
 		for k, v := range rhs {
@@ -2203,6 +2204,16 @@ func (m *ListingPosition) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsSecondReading {
+		i--
+		if m.IsSecondReading {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x60
+	}
 	if m.MissingKeyCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MissingKeyCount))
 		i--
@@ -3479,6 +3490,9 @@ func (m *ListingPosition) SizeVT() (n int) {
 	}
 	if m.MissingKeyCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MissingKeyCount))
+	}
+	if m.IsSecondReading {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7306,6 +7320,26 @@ func (m *ListingPosition) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsSecondReading", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsSecondReading = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12451,6 +12485,26 @@ func (m *ListingPosition) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsSecondReading", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsSecondReading = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
