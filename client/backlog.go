@@ -15,12 +15,9 @@ const (
 	maxReleasesPerAnswer = 2.25
 	// midpointAge is the age at which the number is halfway between the two.
 	midpointAge = time.Second
-	// unusedReleasesPerAnswer applies while calls wait for older ones although credit is left.
-	// It is below 1, since the end of the congestion would release all unused credit at once.
-	unusedReleasesPerAnswer = 0.75
 )
 
-var errBacklogged = newError(CodeOverloaded, "the partition is at capacity, and earlier requests wait for it")
+var errBacklogged = &Error{Code: CodeOverloaded, Message: "the partition is at capacity, and earlier requests wait for it", isAtCapacity: true}
 
 // backlog orders the calls of one partition and priority while the partition is at capacity.
 // Its answers release them, so a call waits about as long as the calls before it take. With a
@@ -42,11 +39,6 @@ type backlog struct {
 	isProbeScheduled bool
 	// retryDelay is that of the last refusal; 0 once an answer has followed it.
 	retryDelay time.Duration
-
-	congestion congestionDetector
-	// oldest is shared with the other partitions. It is nil before the first receipt.
-	oldest          *oldestCall
-	lastReleaseTime time.Time
 }
 
 // holdNewCall reports whether pending must wait for its first attempt.
@@ -56,15 +48,12 @@ func (b *backlog) holdNewCall(pending *call) bool {
 	}
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if b.congestion.isCongested && !b.isStarting && b.findFirstCall() == nil && b.getMinAge(time.Now()) == 0 {
-		b.credit = 0
-		b.isActive.Store(false)
-	}
 	if !b.isActive.Load() {
 		return false
 	}
 	pending.mutex.Lock()
 	pending.history.recordFailure(errBacklogged)
+	pending.beginWait()
 	pending.mutex.Unlock()
 	b.unsent = appendCall(b.unsent, pending)
 	b.scheduleProbe()
@@ -74,28 +63,23 @@ func (b *backlog) holdNewCall(pending *call) bool {
 func (b *backlog) holdRefusedCall(pending *call, retryDelay time.Duration) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.refused, b.retryDelay = append(b.refused, pending), min(retryDelay, maxOverloadBackoff)
+	b.refused, b.retryDelay = appendCall(b.refused, pending), min(retryDelay, maxOverloadBackoff)
 	b.isActive.Store(true)
 	b.scheduleProbe()
 }
 
-// recordAnswer takes any response but a refusal for capacity. isReceipt is true if the attempt has run a command.
-func (b *backlog) recordAnswer(answered *call, isReceipt bool) {
+// recordAnswer follows any response but a refusal for capacity.
+func (b *backlog) recordAnswer() {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	now := time.Now()
-	b.probeCount = 0
-	if isReceipt {
-		b.oldest = answered.getOldestCall()
-		b.congestion.recordReceipt(answered.target, answered.attemptStart, now)
-	}
-	if !b.isActive.Load() && !b.congestion.isCongested {
+	if b.probeCount, b.retryDelay = 0, 0; !b.isActive.Load() {
 		return
 	}
-	b.releaseCalls(true, now)
-	if isReceipt {
-		b.oldest.recordFirstCall(b, b.findFirstCall(), time.Now())
+	if first := b.findFirstCall(); first != nil {
+		age := time.Since(first.startTime)
+		b.credit += minReleasesPerAnswer + (maxReleasesPerAnswer-minReleasesPerAnswer)*age.Seconds()/(age+midpointAge).Seconds()
 	}
+	b.releaseCalls()
 }
 
 // scheduleProbe releases one call after the partition's delay or a backoff, since none may be in flight.
@@ -114,45 +98,16 @@ func (b *backlog) runProbe() {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.isProbeScheduled = false
-	b.releaseCalls(false, time.Now())
-}
-
-// getMinAge returns the age below which a call leaves the capacity to the older calls of other partitions. It requires the mutex.
-func (b *backlog) getMinAge(now time.Time) time.Duration {
-	if !b.congestion.isCongested {
-		return 0
-	}
-	return b.oldest.getMinAge(b, now)
-}
-
-// earnCredit requires the mutex.
-func (b *backlog) earnCredit(isAnswer bool, firstAge, minAge time.Duration) {
-	isUnused := minAge > 0 && b.credit >= 1
-	switch {
-	case isUnused && isAnswer:
-		b.credit += unusedReleasesPerAnswer
-	case isUnused:
-	case !isAnswer:
-		b.credit++
-	default:
-		b.credit += minReleasesPerAnswer + (maxReleasesPerAnswer-minReleasesPerAnswer)*firstAge.Seconds()/(firstAge+midpointAge).Seconds()
-	}
+	b.credit++
+	b.releaseCalls()
 }
 
 // releaseCalls requires the mutex, and may unlock it meanwhile.
-func (b *backlog) releaseCalls(isAnswer bool, now time.Time) {
-	first, minAge := b.findFirstCall(), b.getMinAge(now)
-	if isAnswer {
-		b.retryDelay = 0
-	}
-	if first != nil {
-		b.earnCredit(isAnswer, now.Sub(first.startTime), minAge)
-	}
+func (b *backlog) releaseCalls() {
+	first := b.findFirstCall()
 	for ; first != nil; first = b.findFirstCall() {
-		// One call in each round trip is due at any age, since only its answer can show that the congestion has ended.
-		isDue := now.Sub(first.startTime) >= minAge || now.Sub(b.lastReleaseTime) >= b.congestion.lastLatency
-		if b.credit >= 1 && isDue && !first.isInAnswerMargin() {
-			b.credit, b.lastReleaseTime = b.credit-1, now
+		if b.credit >= 1 && !first.isInAnswerMargin() {
+			b.credit--
 		} else if !first.isInAnswerMargin() && first.client.getClosedError() == nil { // After Close, an attempt fails at once and ends its call.
 			break
 		}
@@ -167,7 +122,7 @@ func (b *backlog) releaseCalls(isAnswer bool, now time.Time) {
 	}
 	b.startReleasedCalls()
 	first = b.findFirstCall()
-	if b.isActive.Store(first != nil || minAge > 0); first != nil {
+	if b.isActive.Store(first != nil); first != nil {
 		b.scheduleProbe()
 	}
 }
@@ -184,7 +139,7 @@ func (b *backlog) startReleasedCalls() {
 			if next.isInAnswerMargin() {
 				next.cancel(context.DeadlineExceeded)
 			} else {
-				next.startAttempt()
+				next.resume()
 			}
 		}
 		b.mutex.Lock()

@@ -24,7 +24,7 @@ func TestBacklogSkipsFinishedCalls(t *testing.T) {
 // With no reachable node, startAttempt calls done. So the first call's done runs between two attempts of one release.
 func TestReleasedCallsPrecedeProbesAndNewCalls(t *testing.T) {
 	for name, heldCount := range map[string]int{"probe": 3, "new call": 2} {
-		connection := &Client{config: Config{DisableRetries: true}, lifetime: t.Context(), slots: make(chan struct{}, 4)}
+		connection := &Client{config: Config{DisableRetries: true, OverloadTimeout: time.Hour}, lifetime: t.Context(), slots: make(chan struct{}, 4)}
 		connection.router.seeds = []*node{{}}
 		connection.router.isDirectRoutingDisabled = true
 		connection.router.topology.Store(&topology{pacers: make([]partitionPacer, 1)})
@@ -36,7 +36,7 @@ func TestReleasedCallsPrecedeProbesAndNewCalls(t *testing.T) {
 		var startCall func(index int)
 		startCall = func(index int) {
 			connection.slots <- struct{}{}
-			pending := &call{client: connection, request: &wire.Request{}, done: func(*Result, error) {
+			pending := &call{client: connection, slotPool: connection.slots, request: &wire.Request{}, done: func(*Result, error) {
 				if order = append(order, index); index == 0 {
 					startCall(heldCount)
 					b.runProbe()
@@ -52,20 +52,4 @@ func TestReleasedCallsPrecedeProbesAndNewCalls(t *testing.T) {
 		assert.Equal(t, []int{0, 1, 2, 3}[:heldCount+1], order, name)
 		assert.False(t, b.isActive.Load(), name)
 	}
-}
-
-// Every answer finds one call due, so the minimum age limits the attempts, not the credit.
-func TestCreditDoesNotGrowWhileCallsWaitForOlderOnes(t *testing.T) {
-	b := &backlog{}
-	for range 1000 {
-		b.earnCredit(true, 3*time.Second, 2*time.Second)
-		b.credit--
-	}
-	require.Less(t, b.credit, maxReleasesPerAnswer)
-}
-
-func TestNewCallIsNotHeldOnceNoOlderCallWaits(t *testing.T) {
-	b := &backlog{oldest: &oldestCall{}, congestion: congestionDetector{isCongested: true}}
-	b.isActive.Store(true)
-	require.False(t, b.holdNewCall(&call{client: &Client{}}))
 }

@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"sync/atomic"
@@ -20,6 +21,7 @@ type submitWait = func() (*client.Result, error)
 func fillBacklog(t *testing.T, count int, config client.Config) (*servertest.Cluster, *client.Client, []submitWait) {
 	var refusalCount atomic.Int64
 	cluster := servertest.StartCluster(t, 1)
+	config.OverloadTimeout = cmp.Or(config.OverloadTimeout, time.Hour)
 	config.ObserveAttempt = func(client.Attempt) { refusalCount.Add(1) }
 	connection := newClient(t, cluster, config)
 	responders := make(chan func(*wire.Response), count)
@@ -118,7 +120,7 @@ func TestCapacityRefusalIsRetriedAfterItsDelay(t *testing.T) {
 			respond(cluster.Execute(request))
 		}
 	})
-	mustSubmit(t, newClient(t, cluster, client.Config{}), sampleCommand)
+	mustSubmit(t, newClient(t, cluster, client.Config{OverloadTimeout: time.Hour}), sampleCommand)
 	first := <-arrivals
 	require.GreaterOrEqual(t, (<-arrivals).Sub(first), retryDelay)
 }

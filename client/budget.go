@@ -24,6 +24,7 @@ type partitionPacer struct {
 	// code. They are separate so that a locked entity does not delay the retries after a failover.
 	overloadBudget, outageBudget retryBudget
 	backlog, batchBacklog        backlog
+	reservedSlots                slotPool
 }
 
 func (p *partitionPacer) getBudget(code Code) *retryBudget {
@@ -92,7 +93,7 @@ func (b *retryBudget) earnRetries(count int32) {
 	}
 	b.mutex.Unlock()
 	for _, next := range released {
-		next.startAttempt()
+		next.resume()
 	}
 }
 
@@ -103,9 +104,9 @@ func (b *retryBudget) refillBudget() {
 	b.earnRetries(1)
 }
 
-// appendCall bounds queue, whose reader drops finished calls only at the front. At most cap(slots) are unfinished.
+// appendCall bounds queue, whose reader drops finished calls only at the front. Each unfinished one has a slot.
 func appendCall(queue []*call, pending *call) []*call {
-	if len(queue) >= 2*cap(pending.client.slots) {
+	if len(queue) >= 2*cap(pending.client.slots)+cap(pending.getPacer().reservedSlots) {
 		queue = slices.DeleteFunc(queue, (*call).hasFinished)
 	}
 	return append(queue, pending)

@@ -32,6 +32,8 @@ type call struct {
 	commandRequest   wire.Request
 	commandOperation wire.Request_Command
 	startTime        time.Time
+	// slotPool has the call's slot.
+	slotPool slotPool
 
 	// These five belong to the owner of the current attempt.
 	target         *node
@@ -50,6 +52,11 @@ type call struct {
 	timeout    *time.Timer
 	// stopCancellation is nil if the context cannot be cancelled.
 	stopCancellation func() bool
+	// overloadStart is zero, and overloadTimer nil, until the call first waits for capacity.
+	overloadStart time.Time
+	overloadTimer *time.Timer
+	// isWaitingForCapacity is true between two attempts of a call that has met only excess load.
+	isWaitingForCapacity bool
 }
 
 // start requires a slot, which the call releases.
@@ -119,7 +126,7 @@ func (c *call) handleResponse(response *wire.Response) {
 		c.client.router.topology.Load().learnLeader(c.partition, c.target, response)
 	}
 	if !response.AtCapacity {
-		c.getBacklog().recordAnswer(c, response.Receipt != nil && !response.Replayed)
+		c.getBacklog().recordAnswer()
 	}
 	if response.IsEncodingUnknown {
 		c.reloadCatalog(newError(CodeUnavailable, "%s", response.Message))
@@ -182,7 +189,7 @@ func (c *call) failAttempt(failure *Error) {
 	if cause == nil && failure.Code.IsRetryable() && c.mustEndEarly() {
 		cause = context.DeadlineExceeded
 	}
-	isLast := (c.client.config.DisableRetries || !failure.Code.IsRetryable() || failure.isEncodingLost || cause != nil) && c.markFinished()
+	isLast := (c.client.config.DisableRetries || !failure.Code.IsRetryable() || failure.isEncodingLost || cause != nil || !c.beginWait()) && c.markFinished()
 	shouldRetry := !c.isFinished
 	c.mutex.Unlock()
 	c.observeAttempt(history.attemptCount, failure.Code)
@@ -213,13 +220,6 @@ func (c *call) getBacklog() *backlog {
 	return &pacer.backlog
 }
 
-func (c *call) getOldestCall() *oldestCall {
-	if c.request.BatchPriority {
-		return &c.client.oldestBatchCall
-	}
-	return &c.client.oldestCall
-}
-
 func (c *call) cancel(cause error) {
 	c.mutex.Lock()
 	if c.renewal.isStoring {
@@ -246,7 +246,10 @@ func (c *call) markFinished() bool {
 	if c.stopCancellation != nil {
 		c.stopCancellation()
 	}
-	<-c.client.slots
+	if c.overloadTimer != nil {
+		c.overloadTimer.Stop()
+	}
+	<-c.slotPool
 	return true
 }
 

@@ -25,8 +25,9 @@ import (
 
 // Defaults of Config.
 const (
-	DefaultMaxInFlight    = 16384
-	DefaultRequestTimeout = 30 * time.Second
+	DefaultMaxInFlight     = 16384
+	DefaultRequestTimeout  = 30 * time.Second
+	DefaultOverloadTimeout = time.Second
 )
 
 // Config configures a Client.
@@ -40,10 +41,14 @@ type Config struct {
 	TrustRootFile string
 	// ClusterSecret is the cluster_secret of a node's config. Only ForceRecovery needs it, at a node without a token lease.
 	ClusterSecret []byte
-	// MaxInFlight bounds the unfinished commands and queries; further calls block.
+	// MaxInFlight bounds the unfinished commands and queries; further calls block. So that no partition
+	// blocks another, each may exceed it by an equal share of the same number.
 	MaxInFlight int
 	// RequestTimeout bounds a request with all its retries. It does not end a page of the feed that keeps arriving.
 	RequestTimeout time.Duration
+	// OverloadTimeout bounds the time for which a request waits for capacity. It then ends as CodeOverloaded, unexecuted.
+	// It does not apply to a request that has met an outage.
+	OverloadTimeout time.Duration
 	// DisableRetries makes every request a single attempt.
 	DisableRetries bool
 	// DisableDirectRouting sends requests only to URLs, which forward them. It
@@ -82,12 +87,10 @@ type Client struct {
 	lifetime   context.Context
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
-	// slots holds one element for each unfinished call.
-	slots  chan struct{}
+	// slots are shared by all partitions.
+	slots  slotPool
 	clock  serverClock
 	router router
-	// These order the backlogs of different partitions.
-	oldestCall, oldestBatchCall oldestCall
 
 	mutex sync.Mutex
 	// nodes is indexed by URL.
@@ -105,10 +108,11 @@ func New(config Config) (*Client, error) {
 	if len(config.URLs) == 0 || config.Token == "" {
 		return nil, errors.New("client.Config: URLs and Token are required")
 	}
-	if config.MaxInFlight < 0 || config.RequestTimeout < 0 {
-		return nil, errors.New("client.Config: MaxInFlight and RequestTimeout must not be negative")
+	if config.MaxInFlight < 0 || config.RequestTimeout < 0 || config.OverloadTimeout < 0 {
+		return nil, errors.New("client.Config: MaxInFlight, RequestTimeout and OverloadTimeout must not be negative")
 	}
 	config.RequestTimeout = cmp.Or(config.RequestTimeout, DefaultRequestTimeout)
+	config.OverloadTimeout = cmp.Or(config.OverloadTimeout, DefaultOverloadTimeout)
 	transport, err := newHTTPTransport(config.CertificateAuthorityFile)
 	if err != nil {
 		return nil, fmt.Errorf("client.Config: %w", err)
@@ -118,7 +122,7 @@ func New(config Config) (*Client, error) {
 		router:     router{isDirectRoutingDisabled: config.DisableDirectRouting, followerOffset: rand.IntN(1 << 16)},
 		httpClient: &http.Client{Transport: transport},
 		tlsConfig:  transport.TLSClientConfig.Clone(),
-		slots:      make(chan struct{}, cmp.Or(config.MaxInFlight, DefaultMaxInFlight)),
+		slots:      make(slotPool, cmp.Or(config.MaxInFlight, DefaultMaxInFlight)),
 		nodes:      map[string]*node{},
 		notices:    map[int]*wire.LeaderNotice{},
 	}

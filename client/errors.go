@@ -102,12 +102,14 @@ type attemptHistory struct {
 	// abandonedCount counts the abandoned attempts that have not ended. The end may be recorded first.
 	abandonedCount int
 	lastFailure    *Error
+	// hasOtherFailure is set by any failure but excess load.
+	hasOtherFailure bool
 }
 
 func (h *attemptHistory) mayHaveExecuted() bool { return h.hasUnknownOutcome || h.abandonedCount != 0 }
 
 func (h *attemptHistory) recordFailure(failure *Error) {
-	h.lastFailure = failure
+	h.lastFailure, h.hasOtherFailure = failure, h.hasOtherFailure || !failure.isExcessLoad()
 	if failure.isAbandoned {
 		h.abandonedCount++
 	} else if failure.Code == CodeOutcomeUnknown {

@@ -1,8 +1,9 @@
 package client
 
 import (
+	"maps"
 	"slices"
-	"sync/atomic"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -37,7 +38,8 @@ type modelPartition struct {
 	// processorIdleTime is the time at which the processor has applied all proposed entries.
 	processorIdleTime *time.Duration
 	inFlight          []modelEntry
-	latencies         []time.Duration
+	// latencies include those of refused calls.
+	latencies []time.Duration
 }
 
 // modelCluster answers a Client's attempts in the time of a synctest bubble, without streams.
@@ -47,12 +49,18 @@ type modelCluster struct {
 	partitions []*modelPartition
 	roundTrip  time.Duration
 	startTime  time.Time
-	errorCount atomic.Int64
+	// leaderStartTime ends an outage, in which every attempt is refused as unavailable.
+	leaderStartTime time.Duration
+
+	// mutex guards the fields below and the partitions' latencies.
+	mutex           sync.Mutex
+	errorCounts     map[Code]int
+	maxErrorLatency time.Duration
 }
 
 func newModelCluster(t *testing.T, partitionCount int, roundTrip time.Duration) *modelCluster {
-	m := &modelCluster{roundTrip: roundTrip, startTime: time.Now()}
-	m.client = &Client{lifetime: t.Context(), slots: make(chan struct{}, 1<<20), nodes: map[string]*node{}}
+	m := &modelCluster{roundTrip: roundTrip, startTime: time.Now(), errorCounts: map[Code]int{}}
+	m.client = &Client{config: Config{OverloadTimeout: DefaultOverloadTimeout}, lifetime: t.Context(), slots: make(chan struct{}, 1<<20), nodes: map[string]*node{}}
 	m.leader = m.client.getNode("model")
 	m.leader.startOnce.Do(func() {})
 	m.client.router.isDirectRoutingDisabled = true
@@ -73,7 +81,9 @@ func (m *modelCluster) runStep() {
 	m.leader.queue = nil
 	m.leader.mutex.Unlock()
 	for _, attempt := range attempts {
-		if verdict := m.partitions[attempt.partition].Admit(modelRequest{attempt}, flow.PriorityNormal, 0, now); !verdict.IsAdmitted {
+		if now < m.leaderStartTime {
+			attempt.handleResponse(&wire.Response{Code: wire.Code_CODE_UNAVAILABLE})
+		} else if verdict := m.partitions[attempt.partition].Admit(modelRequest{attempt}, flow.PriorityNormal, 0, now); !verdict.IsAdmitted {
 			attempt.handleResponse(&wire.Response{Code: wire.Code_CODE_OVERLOADED, AtCapacity: true, RetryDelayMillis: uint32(verdict.RetryDelay.Milliseconds())})
 		}
 	}
@@ -110,22 +120,28 @@ func (m *modelCluster) offerLoad(t *testing.T, rate int, weights []int, duration
 		for index, p := range m.partitions {
 			for ; offeredCounts[index] < int(time.Since(loadStart).Seconds()*float64(rate*weights[index]))/weightSum; offeredCounts[index]++ {
 				m.client.slots <- struct{}{}
-				pending := &call{client: m.client, partition: index, request: &wire.Request{}}
+				pending := &call{client: m.client, slotPool: m.client.slots, partition: index, request: &wire.Request{}}
 				pending.done = func(_ *Result, err error) {
-					if err != nil {
-						m.errorCount.Add(1)
-						return
+					m.mutex.Lock()
+					defer m.mutex.Unlock()
+					if p.latencies = append(p.latencies, time.Since(pending.startTime)); err == nil {
+						receiptCount++
+					} else {
+						m.errorCounts[GetCode(err)]++
+						m.maxErrorLatency = max(m.maxErrorLatency, time.Since(pending.startTime))
 					}
-					p.latencies, receiptCount = append(p.latencies, time.Since(pending.startTime)), receiptCount+1
 				}
 				pending.start(t.Context(), timeout)
 			}
 		}
 	}
+	m.mutex.Lock()
 	goodput = int(float64(receiptCount) / duration.Seconds())
+	m.mutex.Unlock()
 	for len(m.client.slots) > 0 {
 		m.runStep()
 	}
+	synctest.Wait()
 	return goodput
 }
 
@@ -138,21 +154,24 @@ func computePercentiles(partitions []*modelPartition) (p50, p99 time.Duration) {
 	return latencies[len(latencies)/2], latencies[len(latencies)*99/100]
 }
 
-func TestPartitionsThatShareABottleneckShareTheWait(t *testing.T) {
+var manyWeights = append([]int{97, 54, 39, 32, 27, 24}, slices.Repeat([]int{13}, 58)...)
+
+func TestLastingOverloadIsRefusedWithinTwoSecondsAndKeepsGoodput(t *testing.T) {
 	t.Parallel()
-	manyWeights := append([]int{97, 54, 39, 32, 27, 24}, slices.Repeat([]int{13}, 58)...)
 	for roundTrip, weights := range map[time.Duration][]int{0: manyWeights, 45 * time.Millisecond: zipfWeights} {
-		synctest.Test(t, func(t *testing.T) {
-			m := newModelCluster(t, len(weights), roundTrip)
-			goodput := m.offerLoad(t, modelCapacity*12/10, weights, 20*time.Second, DefaultRequestTimeout)
-			p50, p99 := computePercentiles(m.partitions)
-			t.Logf("%d partitions, round trip %v: p50 %v, p99 %v, %d receipts/s, %d errors", len(weights), roundTrip, p50, p99, goodput, m.errorCount.Load())
-			// In order of arrival, the last command would wait for 4 s.
-			assert.Less(t, p99, 6*time.Second)
-			assert.Less(t, p99, 5*p50)
-			assert.Zero(t, m.errorCount.Load())
-			assert.Greater(t, goodput, modelCapacity*97/100)
-		})
+		for _, loadPercent := range []int{120, 300} {
+			synctest.Test(t, func(t *testing.T) {
+				m := newModelCluster(t, len(weights), roundTrip)
+				goodput := m.offerLoad(t, modelCapacity*loadPercent/100, weights, 20*time.Second, DefaultRequestTimeout)
+				p50, p99 := computePercentiles(m.partitions)
+				t.Logf("%d%%, %d partitions: p50 %v, p99 %v, %d receipts/s, errors %v within %v",
+					loadPercent, len(weights), p50, p99, goodput, m.errorCounts, m.maxErrorLatency)
+				assert.Less(t, m.maxErrorLatency, 2*time.Second)
+				assert.Less(t, p99, 4*time.Second) // The model's nodes have no request timeout.
+				assert.Equal(t, []Code{CodeOverloaded}, slices.Collect(maps.Keys(m.errorCounts)))
+				assert.Greater(t, goodput, modelCapacity*97/100)
+			})
+		}
 	}
 }
 
@@ -165,22 +184,44 @@ func TestOverloadedPartitionDelaysNoPartitionWithSpareCapacity(t *testing.T) {
 			beside.partitions[0].processorIdleTime = new(time.Duration)
 			beside.offerLoad(t, 2*modelCapacity, []int{9, 1, 1, 1}, 5*time.Second, DefaultRequestTimeout)
 			overloadedP50, _ := computePercentiles(beside.partitions[:1])
-			assert.Greater(t, overloadedP50, time.Second)
+			assert.GreaterOrEqual(t, overloadedP50, time.Second)
 			_, expectedP99 := computePercentiles(alone.partitions[1:])
 			_, p99 := computePercentiles(beside.partitions[1:])
-			assert.LessOrEqual(t, p99, expectedP99+maxQueueingDelay)
+			assert.LessOrEqual(t, p99, expectedP99+modelStep)
 		})
 	}
 }
 
-func TestLastingOverloadKeepsGoodput(t *testing.T) {
+func TestSlowPartitionWithSpareCapacityDoesNotWaitForAnOverloadedOne(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		m := newModelCluster(t, len(zipfWeights), 0)
-		goodput := m.offerLoad(t, 3*modelCapacity, zipfWeights, 8*time.Second, 3*time.Second)
-		p50, p99 := computePercentiles(m.partitions)
-		t.Logf("p50 %v, p99 %v, %d receipts/s, %d errors", p50, p99, goodput, m.errorCount.Load())
-		assert.Greater(t, goodput, modelCapacity*95/100)
-		assert.Less(t, p99, 5*p50)
+		const slowRoundTrip = 80 * time.Millisecond
+		m := newModelCluster(t, 2, 0)
+		m.partitions[0].processorIdleTime = new(time.Duration)
+		m.offerLoad(t, 100, []int{1, 1}, time.Second, DefaultRequestTimeout)
+		m.roundTrip = slowRoundTrip
+		m.offerLoad(t, 2*modelCapacity, []int{99, 1}, 5*time.Second, DefaultRequestTimeout)
+		_, p99 := computePercentiles(m.partitions[1:])
+		assert.Less(t, p99, 2*slowRoundTrip+10*modelStep)
+	})
+}
+
+func TestFailoverAtPeakOnlyDelaysCalls(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		m := newModelCluster(t, 1, 25*time.Millisecond)
+		m.leaderStartTime = time.Second
+		m.offerLoad(t, modelCapacity*8/10, []int{1}, 10*time.Second, DefaultRequestTimeout)
+		assert.Empty(t, m.errorCounts)
+	})
+}
+
+func TestCallsOfALongOutageOutlastTheOverloadTimeout(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		m := newModelCluster(t, 1, 25*time.Millisecond)
+		m.leaderStartTime = 10 * time.Second
+		m.offerLoad(t, modelCapacity/2, []int{1}, 9*time.Second, DefaultRequestTimeout)
+		assert.Empty(t, m.errorCounts)
 	})
 }

@@ -124,15 +124,20 @@ type requestBuilder func(modules *catalog.Catalog, text []byte) (home string, er
 func (c *Client) startCall(ctx context.Context, pending *call, request any, build requestBuilder) {
 	start := time.Now()
 	text, current, failure := c.prepareRequest(ctx, request)
-	if failure == nil {
-		failure = c.acquireSlot(ctx, start)
-	}
 	if failure != nil {
 		pending.refuse(failure)
 		return
 	}
-	if home, err := build(current.catalog, text); err == nil {
-		c.launchCall(ctx, pending, home, start)
+	home, err := build(current.catalog, text)
+	if err == nil {
+		pending.partition = int(current.placement.GetPartition(home))
+	}
+	if failure := pending.acquireSlot(ctx, start, err == nil); failure != nil {
+		pending.refuse(failure)
+		return
+	}
+	if err == nil {
+		c.launchCall(ctx, pending, start)
 		return
 	}
 	// Every known version refuses the request, but a deployment may have made it valid.
@@ -140,9 +145,10 @@ func (c *Client) startCall(ctx context.Context, pending *call, request any, buil
 	retainedText := bytes.Clone(text)
 	retryBuild := func() {
 		if home, failure := c.buildWithRefresh(ctx, pending, retainedText, build); failure == nil {
-			c.launchCall(ctx, pending, home, start)
+			pending.partition = int(c.router.topology.Load().placement.GetPartition(home))
+			c.launchCall(ctx, pending, start)
 		} else {
-			<-c.slots
+			<-pending.slotPool
 			pending.refuse(failure)
 		}
 	}
@@ -158,12 +164,11 @@ func (c *call) refuse(failure *Error) {
 	c.done(nil, &refusal)
 }
 
-func (c *Client) launchCall(ctx context.Context, pending *call, home string, start time.Time) {
+func (c *Client) launchCall(ctx context.Context, pending *call, start time.Time) {
 	// The request's ID aliases this array. It is stamped last, so that waiting does not age it.
 	if pending.request.GetCommand() != nil && pending.history.id.IsZero() {
 		pending.history.id = c.NewCommandID()
 	}
-	pending.partition = int(c.router.topology.Load().placement.GetPartition(home))
 	pending.request.Trace = tracecontext.ReadContext(ctx)
 	if pending.session != nil {
 		pending.request.SessionToken = pending.session.getEncoded()
@@ -231,25 +236,6 @@ func encodeRequest(request any) ([]byte, error) {
 	default:
 		// Unlike encoding/json, this writes a nil slice as [] and refuses invalid UTF-8.
 		return json.Marshal(request)
-	}
-}
-
-func (c *Client) acquireSlot(ctx context.Context, start time.Time) *Error {
-	if err := ctx.Err(); err != nil {
-		return &Error{Code: CodeUnavailable, Message: "request was not sent", cause: err}
-	}
-	select {
-	case c.slots <- struct{}{}:
-		return nil
-	default:
-	}
-	ctx, cancel := context.WithDeadline(ctx, start.Add(c.config.RequestTimeout))
-	defer cancel()
-	select {
-	case c.slots <- struct{}{}:
-		return nil
-	case <-ctx.Done():
-		return &Error{Code: CodeOverloaded, Message: "the client has Config.MaxInFlight unfinished requests", cause: ctx.Err()}
 	}
 }
 

@@ -228,6 +228,9 @@ func (c *Client) publishTopology(description *wire.ClusterDescription) *Error {
 	}
 	if len(next.pacers) < len(next.leaders) {
 		next.pacers = make([]partitionPacer, len(next.leaders))
+		for index := range next.pacers {
+			next.pacers[index].reservedSlots = make(slotPool, cap(c.slots)/len(next.pacers))
+		}
 	}
 	if next.catalog.IsNewer(description.Catalog) {
 		var err error

@@ -138,6 +138,7 @@ the [manual](../README.md#documentation) describes the present. "Reverted" marks
 ## Clients and operations
 
 - [client-protocol](client-protocol.md): The Go client's streaming protocol
+- [overload-timeout](overload-timeout.md): The clients refuse excess load after a second
 - [client-retries](client-retries.md): Retries in the Go client
 - [command-id-renewal](command-id-renewal.md): Renewing command IDs
 - [typescript-client](typescript-client.md): The TypeScript client, OpenAPI, and the time of one request

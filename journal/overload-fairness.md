@@ -1,5 +1,7 @@
 # Who waits in an overload
 
+The order across partitions that this page chose has been [replaced](overload-timeout.md).
+
 ## Problem
 
 With 20% more load than the capacity and a retrying client, one run had a p50 of 1.3 s and a p99 of 48 s. In order of arrival, 60 s of that load give 6 s and 12 s.

@@ -58,6 +58,8 @@ type clientFlags struct {
 	Timeout time.Duration `default:"30s" help:"Time limit of each request, retries included."`
 
 	clusterSecret []byte
+	// overloadTimeout is that of client.Config.
+	overloadTimeout time.Duration
 }
 
 func (f *clientFlags) loadClusterFile() (*client.ClusterFile, error) {
@@ -80,7 +82,7 @@ func (f *clientFlags) useClient(action func(*client.Client) error) error {
 		return err
 	}
 	clientConfig := file.GetConfig()
-	clientConfig.RequestTimeout, clientConfig.ClusterSecret = f.Timeout, f.clusterSecret
+	clientConfig.RequestTimeout, clientConfig.OverloadTimeout, clientConfig.ClusterSecret = f.Timeout, f.overloadTimeout, f.clusterSecret
 	clusterClient, err := client.New(clientConfig)
 	if err != nil {
 		return err

@@ -5,13 +5,14 @@ const refillIntervalMs = 10;
 /** More than one, so that the waiting calls drain at a growing rate. */
 const retriesPerSuccessfulRetry = 4;
 
-/** Each unavailable partition has a budget of its own, so that its retries neither spend nor delay those of other calls. */
+/** Each code of each partition has a budget of its own, so that its retries neither spend nor delay those of other calls. */
 export class RetryBudgets {
-  readonly #byPartition = new Map<number | undefined, RetryBudget>();
+  readonly #byKey = new Map<string | undefined, RetryBudget>();
 
-  getBudget(unavailablePartition: number | undefined): RetryBudget {
-    if (!this.#byPartition.has(unavailablePartition)) this.#byPartition.set(unavailablePartition, new RetryBudget());
-    return this.#byPartition.get(unavailablePartition)!;
+  /** key is undefined if no node has named a partition. */
+  getBudget(key: string | undefined): RetryBudget {
+    if (!this.#byKey.has(key)) this.#byKey.set(key, new RetryBudget());
+    return this.#byKey.get(key)!;
   }
 }
 

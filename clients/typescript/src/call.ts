@@ -13,6 +13,7 @@ interface Failure {
   code: ErrorCode;
   detail: string;
   retryAfterMs?: number;
+  isExcessLoad?: boolean;
 }
 
 /** One command or read with its retries. It has at most one attempt at a time. */
@@ -25,9 +26,12 @@ export class Call {
   isDownloading = false;
   readonly #nodes: NodeSet;
   readonly #budgets: RetryBudgets;
-  /** The partition that was unavailable at the last attempt, if a node has named one. */
-  #unavailablePartition: number | undefined;
+  /** The code and the partition of the last failure, if a node has named a partition. */
+  #budgetKey: string | undefined;
   readonly #attemptTimeoutMs: number;
+  readonly #overloadTimeoutMs: number;
+  /** Set by the first failure. Infinity after any but excess load, so that an outage only delays the call. */
+  #overloadDeadlineMs: number | undefined;
   #failureCount = 0;
   #lastFailure: Failure = { code: "unavailable", detail: "no response" };
   #mayHaveExecuted = false;
@@ -38,7 +42,8 @@ export class Call {
   #isAttemptInFlight = false;
   #interruptWait: ((reason: Error) => void) | undefined;
 
-  constructor(nodes: NodeSet, budgets: RetryBudgets, attemptTimeoutMs: number) {
+  constructor(nodes: NodeSet, budgets: RetryBudgets, attemptTimeoutMs: number, overloadTimeoutMs: number) {
+    this.#overloadTimeoutMs = overloadTimeoutMs;
     this.#budgets = budgets;
     this.#nodes = nodes;
     this.#attemptTimeoutMs = attemptTimeoutMs;
@@ -100,7 +105,7 @@ export class Call {
         try {
           if (outcome.status === 200) {
             const value = decode(outcome);
-            this.#budgets.getBudget(this.#unavailablePartition).recordSuccess(this.#failureCount > 0);
+            this.#budgets.getBudget(this.#budgetKey).recordSuccess(this.#failureCount > 0);
             return value;
           }
           failure = parseProblem(outcome);
@@ -113,12 +118,14 @@ export class Call {
           failure = { code: "outcome_unknown", detail: `${node.connection.url}: malformed response with status ${outcome.status}` };
         }
         failure.retryAfterMs = parseRetryAfter(outcome);
+        failure.isExcessLoad = failure.code === "overloaded" && outcome.headers["quorate-excess-load"] === "true";
       }
       if (!this.#cancellation && (failure.code === "unavailable" || failure.code === "outcome_unknown")) {
         if ("error" in outcome) this.#nodes.markUnreachable(node);
         else node.health = "unready";
       }
-      this.#unavailablePartition = failure.code === "unavailable" && !("error" in outcome) ? parsePartition(outcome) : undefined;
+      const partition = "error" in outcome ? undefined : parsePartition(outcome);
+      this.#budgetKey = partition === undefined ? undefined : `${failure.code}/${partition}`;
       await this.#recordFailure(failure);
     }
   }
@@ -144,11 +151,21 @@ export class Call {
     const backoffMs = Math.min(initialBackoffMs * 2 ** this.#failureCount++, maxBackoffMs) * (0.5 + Math.random() / 2);
     this.#cancelRefusedCommandInMargin();
     const delayMs = (failure.retryAfterMs ?? 0) * (1 + Math.random() / 4) + backoffMs;
+    this.#overloadDeadlineMs ??= performance.now() + this.#overloadTimeoutMs;
+    if (!failure.isExcessLoad || this.#mayHaveExecuted) this.#overloadDeadlineMs = Infinity;
+    const maxBudgetWaitMs = this.#overloadDeadlineMs - performance.now() - delayMs;
+    if (maxBudgetWaitMs < 0) throw this.#createFinalError();
     let timer: NodeJS.Timeout | undefined;
     const delay = new Promise((resolve) => (timer = setTimeout(resolve, delayMs)));
     await this.#waitFor(delay).finally(() => clearTimeout(timer));
-    const turn = this.#budgets.getBudget(this.#unavailablePartition).requestRetry();
-    await this.#waitFor(turn.granted).finally(turn.cancel);
+    const turn = this.#budgets.getBudget(this.#budgetKey).requestRetry();
+    const expiry = new Promise((_, reject) => {
+      if (maxBudgetWaitMs < Infinity) timer = setTimeout(() => reject(this.#createFinalError()), maxBudgetWaitMs);
+    });
+    await this.#waitFor(Promise.race([turn.granted, expiry])).finally(() => {
+      clearTimeout(timer);
+      turn.cancel();
+    });
   }
 
   #waitFor<Value>(pending: Promise<Value>): Promise<Value> {

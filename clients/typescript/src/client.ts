@@ -55,6 +55,7 @@ export class Client {
   readonly #trustRoot: TrustRoot | undefined;
   readonly #timeoutMs: number;
   readonly #attemptTimeoutMs: number;
+  readonly #overloadTimeoutMs: number;
   readonly #maxInFlight: number;
   readonly #budgets = new RetryBudgets();
   readonly #calls = new Set<Call>();
@@ -65,6 +66,7 @@ export class Client {
     this.#trustRoot = config.trustRoot === undefined ? undefined : new TrustRoot(config.trustRoot);
     this.#timeoutMs = validateLimit("timeoutMs", config.timeoutMs ?? 30_000);
     this.#attemptTimeoutMs = validateLimit("attemptTimeoutMs", config.attemptTimeoutMs ?? 5000);
+    this.#overloadTimeoutMs = validateLimit("overloadTimeoutMs", config.overloadTimeoutMs ?? 1500);
     this.#maxInFlight = validateLimit("maxInFlight", config.maxInFlight ?? 16_384);
     this.#nodes = new NodeSet(config.urls, config.certificateAuthority);
   }
@@ -222,7 +224,7 @@ export class Client {
     if (this.#calls.size >= this.#maxInFlight) {
       throw new QuorateError("overloaded", `client has ${this.#calls.size} unfinished calls, the limit of maxInFlight`, { commandId });
     }
-    const call = new Call(this.#nodes, this.#budgets, this.#attemptTimeoutMs);
+    const call = new Call(this.#nodes, this.#budgets, this.#attemptTimeoutMs, this.#overloadTimeoutMs);
     call.commandId = commandId;
     call.startTimeout(validateLimit("timeoutMs", timeoutMs));
     const abortCall = () => call.cancel(new Error("call was aborted", { cause: signal?.reason }));

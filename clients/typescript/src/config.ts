@@ -10,6 +10,8 @@ export interface ClientConfig {
   timeoutMs?: number | undefined;
   /** The limit of one attempt, after which another node is tried. Default: 5,000. */
   attemptTimeoutMs?: number | undefined;
+  /** The limit of a call's wait for capacity, after which it fails with `overloaded`. Default: 1,500. */
+  overloadTimeoutMs?: number | undefined;
   /** The limit of unfinished calls; further ones fail with `overloaded`. Default: 16,384. */
   maxInFlight?: number | undefined;
 }

@@ -311,3 +311,17 @@ test("a page of the feed times out only if its body stops arriving", async (cont
   assert.equal((await client.readChanges({ partition: 0, from: "start" })).cursor, "next");
   await assert.rejects(client.readChanges({ partition: 0, cursor: "next" }), { code: "unavailable" });
 });
+
+const refuseExcessLoad: Reply = (response, request) => refuseWith(429, "overloaded")(response.setHeader("quorate-excess-load", "true"), request);
+
+test("excess load ends a call as overloaded at overloadTimeoutMs", async (context) => {
+  const { client } = await startNodes(context, [refuseExcessLoad], { overloadTimeoutMs: 100 });
+  await assert.rejects(client.submit("m", "c", {}), (error: Error & { code: string }) => error.code === "overloaded" && error.cause === undefined);
+});
+
+test("overloadTimeoutMs does not end a call that has met an outage", async (context) => {
+  for (const firstReply of [refuseWith(503, "unavailable"), refuseWith(429, "overloaded"), dropConnection]) {
+    const { client } = await startNodes(context, [firstReply, refuseExcessLoad, refuseExcessLoad, sendReceipt], { overloadTimeoutMs: 1 });
+    await client.submit("m", "c", {});
+  }
+});

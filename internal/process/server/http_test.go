@@ -159,7 +159,9 @@ func TestRetryAfterIsTheRetryDelayRoundedUp(t *testing.T) {
 		node.Intercept(func(_ *wire.Request, respond func(*wire.Response)) {
 			respond(&wire.Response{Code: wire.Code_CODE_OVERLOADED, AtCapacity: true, RetryDelayMillis: delayMillis})
 		})
-		require.Equal(t, expected, sendRequest(t, node, submitRoute, schematest.ClaimJSON).header.Get("Retry-After"))
+		header := sendRequest(t, node, submitRoute, schematest.ClaimJSON).header
+		require.Equal(t, expected, header.Get("Retry-After"))
+		require.Equal(t, delayMillis > 0, header.Get("Quorate-Excess-Load") == "true")
 	}
 }
 

@@ -61,6 +61,9 @@ func (p *problem) write(w http.ResponseWriter) {
 	case http.StatusTooEarly, http.StatusTooManyRequests, http.StatusServiceUnavailable, http.StatusGatewayTimeout:
 		w.Header().Set("Retry-After", strconv.Itoa(max((int(p.retryDelayMillis)+999)/1000, 1)))
 	}
+	if p.retryDelayMillis > 0 {
+		w.Header().Set(protocol.HeaderExcessLoad, "true")
+	}
 	code := protocol.FormatCode(p.code)
 	writeResponse(w, p.status, "application/problem+json", encodeJSON(struct {
 		Type   string `json:"type"`

@@ -51,6 +51,7 @@ type recorder struct {
 
 	mutex                                            sync.Mutex
 	commands, singlePartition, crossPartition, reads latencyHistogram
+	refused                                          latencyHistogram
 	// minutes divides commands into equal periods of minuteDuration.
 	minutes        []latencyHistogram
 	minuteDuration time.Duration
@@ -66,7 +67,7 @@ func newRecorder(partitionCount int, windowStart, windowEnd time.Time) *recorder
 	r := &recorder{
 		windowStart: windowStart, windowEnd: windowEnd,
 		commands: newLatencyHistogram(), singlePartition: newLatencyHistogram(),
-		crossPartition: newLatencyHistogram(), reads: newLatencyHistogram(),
+		crossPartition: newLatencyHistogram(), reads: newLatencyHistogram(), refused: newLatencyHistogram(),
 		longestGaps: make([]time.Duration, partitionCount),
 	}
 	for range max(windowEnd.Sub(windowStart)/time.Minute, 1) {
@@ -92,6 +93,9 @@ func (r *recorder) recordCompletion(completion workload.Completion) {
 		return
 	}
 	latency := completion.AnswerTime.Sub(completion.IntendedTime)
+	if workload.IsExcessLoad(completion.Err) {
+		r.refused.recordLatency(latency)
+	}
 	if operation.Kind.IsRead() {
 		r.reads.recordLatency(latency)
 		return
@@ -144,7 +148,7 @@ func (r *recorder) fillTrial(trial *Trial) {
 	trial.ReceiptsPerSecond, trial.ClaimsPerSecond = float64(r.receiptCount)/seconds, float64(r.claimCount)/seconds
 	trial.Commands, trial.Reads = r.commands.summarizeLatency(), r.reads.summarizeLatency()
 	trial.SinglePartition, trial.CrossPartition = r.singlePartition.summarizeLatency(), r.crossPartition.summarizeLatency()
-	trial.ErrorCount = r.errorCount
+	trial.ErrorCount, trial.Refused = r.errorCount, r.refused.summarizeLatency()
 	for _, minute := range r.minutes {
 		latency := minute.summarizeLatency()
 		if trial.MinuteP99s = append(trial.MinuteP99s, latency.P99); latency.P99 >= trial.WorstMinute.P99 {

@@ -86,8 +86,8 @@ func (r *Result) FormatText() string {
 func (t *Trial) writeRows(writeRow rowWriter) {
 	writeRow("Throughput", "%d/s offered for %g s: %.0f receipts/s, %.0f claims/s", t.OfferedRate, t.DurationSeconds, t.ReceiptsPerSecond, t.ClaimsPerSecond)
 	writeRow("Latency (ms)", "%-17s %9s %8s %8s %8s %8s %8s", "", "count", "p50", "p90", "p99", "p99.9", "max")
-	names := []string{"all commands", "single-partition", "cross-partition", "strong reads", "worst minute"}
-	latencies := []Latency{t.Commands, t.SinglePartition, t.CrossPartition, t.Reads}
+	names := []string{"all commands", "single-partition", "cross-partition", "strong reads", "of these, refused", "worst minute"}
+	latencies := []Latency{t.Commands, t.SinglePartition, t.CrossPartition, t.Reads, t.Refused}
 	if len(t.MinuteP99s) > 1 {
 		latencies = append(latencies, t.WorstMinute)
 	}
@@ -119,10 +119,13 @@ func (t *Trial) formatLine() string {
 	if t.Aborted {
 		return fmt.Sprintf("%7d/s offered: overloaded, stopped early", t.OfferedRate)
 	}
-	var minutes string
+	var details string
+	if t.Refused.Count > 0 {
+		details = fmt.Sprintf("; %d refused", t.Refused.Count)
+	}
 	if len(t.MinuteP99s) > 1 {
-		minutes = fmt.Sprintf("; p99 by minute %.1f", t.MinuteP99s)
+		details += fmt.Sprintf("; p99 by minute %.1f", t.MinuteP99s)
 	}
 	return fmt.Sprintf("%7d/s offered: %.0f receipts/s, p50 %.1f ms, p99 %.1f ms, %.0f µs CPU a claim, payout backlog %d%s",
-		t.OfferedRate, t.ReceiptsPerSecond, t.Commands.P50, t.Commands.P99, t.ServerCPUPerClaim, t.PayoutBacklog, minutes)
+		t.OfferedRate, t.ReceiptsPerSecond, t.Commands.P50, t.Commands.P99, t.ServerCPUPerClaim, t.PayoutBacklog, details)
 }

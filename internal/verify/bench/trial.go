@@ -40,6 +40,9 @@ type TrialOptions struct {
 	ContinuesLoad bool
 	// KeepsBacklog starts the warmup without waiting for earlier payouts.
 	KeepsBacklog bool
+	// DefersRefused ends an operation that the client refuses for excess load, since repeating it would raise the offered
+	// rate without a bound. The verification needs its answer, so it is sent again after the trial.
+	DefersRefused bool
 	// Observe, if set, receives every completion, from any goroutine. It must not block.
 	Observe func(workload.Completion)
 	// RunConcurrently, if set, is called at the start of the measured period, or once ctx has ended.
@@ -61,6 +64,8 @@ type Trial struct {
 	SinglePartition Latency `json:"single_partition"`
 	CrossPartition  Latency `json:"cross_partition"`
 	Reads           Latency `json:"reads"`
+	// Refused has the operations of TrialOptions.DefersRefused. The figures above include them, up to their refusal.
+	Refused Latency `json:"refused"`
 	// WorstMinute is Commands in the minute with the highest of MinuteP99s. The minutes divide
 	// the duration evenly, so each is at least 60 s long unless the whole trial is shorter.
 	WorstMinute Latency   `json:"worst_minute"`
@@ -140,12 +145,16 @@ func (h *Harness) RunTrial(ctx context.Context, options TrialOptions) (*Trial, e
 		}
 		answeredCount.Add(1)
 	}
+	sendNext := h.run.SendNext
+	if options.DefersRefused {
+		sendNext = h.run.OfferNext
+	}
 	overloadCount := min(int64(float64(options.Rate)*overloadDelay.Seconds()), maxInFlight-1)
 	generateArrivals(sendContext, h.options.Workload.Seed+uint64(len(h.trials)), options.Rate, start, recorder.windowEnd, func(intendedTime time.Time) {
 		if sentCount.Add(1)-answeredCount.Load() > overloadCount && options.AbortOnOverload {
 			stopSending()
 		}
-		h.run.SendNext(requestContext, intendedTime, observe)
+		sendNext(requestContext, intendedTime, observe)
 	})
 	err := <-measured
 	concurrentTask.Wait()
@@ -160,7 +169,7 @@ func (h *Harness) RunTrial(ctx context.Context, options TrialOptions) (*Trial, e
 	}
 	h.trials = append(h.trials, trial)
 	h.options.ReportProgress(trial.formatLine())
-	return trial, nil
+	return trial, h.run.ResendRefused(ctx)
 }
 
 // watchProgress cancels the requests if some are in flight and none is answered for progressTimeout.

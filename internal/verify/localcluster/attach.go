@@ -10,7 +10,7 @@ import (
 // Attach returns a view of a cluster that runs already, on any hosts. It owns
 // no process or file: its nodes have only a name and a URL, and Gateway is nil.
 func Attach(ctx context.Context, file *client.ClusterFile) (*Cluster, error) {
-	clusterClient, err := client.New(file.GetConfig())
+	clusterClient, err := newClient(file)
 	if err != nil {
 		return nil, err
 	}
@@ -25,4 +25,11 @@ func Attach(ctx context.Context, file *client.ClusterFile) (*Cluster, error) {
 		c.Nodes = append(c.Nodes, &Node{Process: &Process{Name: node.ID}, URL: node.URL})
 	}
 	return c, nil
+}
+
+// newClient waits out an overload, since a local cluster shares its machine with other work.
+func newClient(file *client.ClusterFile) (*client.Client, error) {
+	config := file.GetConfig()
+	config.OverloadTimeout = client.DefaultRequestTimeout
+	return client.New(config)
 }

@@ -71,7 +71,7 @@ func (c *Cluster) ReplaceWithRestore(ctx context.Context, backupFlags []string) 
 	if _, err := c.loadNodeConfigs(directory); err != nil {
 		return err
 	}
-	restoredClient, err := client.New(c.GetClusterFile().GetConfig())
+	restoredClient, err := newClient(c.GetClusterFile())
 	if err != nil {
 		return err
 	}

@@ -47,10 +47,11 @@ type Backend interface {
 
 // sendUntilFinal repeats request until its answer is final or ctx ends. It
 // calls done outside the Backend's goroutines, with the time at which the answer arrived.
-func (r *Run) sendUntilFinal(ctx context.Context, request Request, done func(Answer, time.Time, error)) {
+func (r *Run) sendUntilFinal(ctx context.Context, request Request, isExcessLoadFinal bool, done func(Answer, time.Time, error)) {
 	r.backend.Send(ctx, request, func(answer Answer, err error) {
-		if err != nil && ctx.Err() == nil && client.GetCode(err).IsRetryable() {
-			time.AfterFunc(resendDelay, func() { r.sendUntilFinal(ctx, request, done) })
+		if err != nil && ctx.Err() == nil && client.GetCode(err).IsRetryable() && (!isExcessLoadFinal || !IsExcessLoad(err)) {
+			// This call may have run the command, so a later refusal is not its answer.
+			time.AfterFunc(resendDelay, func() { r.sendUntilFinal(ctx, request, false, done) })
 			return
 		}
 		answerTime := time.Now()
@@ -69,7 +70,7 @@ func (r *Run) sendAll(ctx context.Context, count int, buildRequest func(int) Req
 		semaphore <- struct{}{}
 		waitGroup.Add(1)
 		request := buildRequest(index)
-		r.sendUntilFinal(ctx, request, func(answer Answer, _ time.Time, err error) {
+		r.sendUntilFinal(ctx, request, false, func(answer Answer, _ time.Time, err error) {
 			defer waitGroup.Done()
 			if err := handle(index, answer, err); err != nil {
 				cancel(fmt.Errorf("%s: %w", request.Handler, err))

@@ -46,6 +46,7 @@ type Run struct {
 	// identicalRetryCount and expiredRetryCount count the answers to commands that already had a receipt.
 	identicalRetryCount atomic.Int64
 	expiredRetryCount   atomic.Int64
+	refused             refusedOperations
 
 	// receiptMutex guards the fields below, and orders the writes to memberSequenceBounds.
 	receiptMutex sync.Mutex
@@ -107,6 +108,10 @@ func encodeJSON[T model.Enrollment | map[string]string](value T) []byte {
 // or ctx ends. It then calls observe, which must not block, from any goroutine.
 // SendNext blocks only while the Backend does.
 func (r *Run) SendNext(ctx context.Context, intendedTime time.Time, observe func(Completion)) {
+	r.sendNext(ctx, intendedTime, false, observe)
+}
+
+func (r *Run) sendNext(ctx context.Context, intendedTime time.Time, defersRefused bool, observe func(Completion)) {
 	index := r.records.appendRecord()
 	operation := r.generator.GenerateOperation(index)
 	if operation.Kind == KindRetry {
@@ -114,9 +119,13 @@ func (r *Run) SendNext(ctx context.Context, intendedTime time.Time, observe func
 	}
 	r.inFlight.Add(1)
 	request := r.prepareRequest(index, operation)
-	r.sendUntilFinal(ctx, request, func(answer Answer, answerTime time.Time, err error) {
+	r.sendUntilFinal(ctx, request, defersRefused, func(answer Answer, answerTime time.Time, err error) {
 		defer r.inFlight.Done()
-		r.recordAnswer(index, operation, answer, err)
+		if defersRefused && IsExcessLoad(err) {
+			r.refused.addIndex(index)
+		} else {
+			r.recordAnswer(index, operation, answer, err)
+		}
 		observe(Completion{Operation: operation, CommandID: request.ID, IntendedTime: intendedTime, AnswerTime: answerTime, Err: err})
 	})
 }
@@ -151,6 +160,10 @@ func (r *Run) ResendCommands(ctx context.Context) error {
 		}
 		mutex.Unlock()
 	}
+	return r.resendOperations(ctx, indexes)
+}
+
+func (r *Run) resendOperations(ctx context.Context, indexes []int) error {
 	buildRequest := func(position int) Request {
 		return r.prepareRequest(indexes[position], r.generator.GenerateOperation(indexes[position]))
 	}

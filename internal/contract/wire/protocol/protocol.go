@@ -32,6 +32,8 @@ const (
 	HeaderDirect  = "Quorate-Direct"
 	// HeaderPartition names the home partition of a command or query that has failed there.
 	HeaderPartition = "Quorate-Partition"
+	// HeaderExcessLoad is "true" in a refusal with wire.Response.RetryDelayMillis.
+	HeaderExcessLoad = "Quorate-Excess-Load"
 	// HeaderRenewableID sets wire.Request.HasRenewableId.
 	HeaderRenewableID = "Quorate-Renewable-Id"
 )

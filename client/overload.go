@@ -1,0 +1,45 @@
+package client
+
+// A call waits for capacity for at most Config.OverloadTimeout, and then ends as CodeOverloaded.
+// Any failure that excess load does not explain exempts it, so an outage only delays its calls, and an unknown outcome
+// is still resolved. See journal/overload-timeout.md.
+
+import "time"
+
+// isExcessLoad is false for a refusal that may follow from an outage, such as that of a stalled route.
+func (e *Error) isExcessLoad() bool {
+	return e.Code == CodeOverloaded && (e.isAtCapacity || e.retryDelay > 0)
+}
+
+// beginWait follows history.recordFailure, and requires the mutex. It reports whether the call may wait for another attempt.
+func (c *call) beginWait() (mayWait bool) {
+	if c.history.hasOtherFailure {
+		return true
+	}
+	if c.overloadStart.IsZero() {
+		c.overloadStart = time.Now()
+	}
+	remaining := c.client.config.OverloadTimeout - time.Since(c.overloadStart)
+	if c.isWaitingForCapacity = true; c.overloadTimer == nil && !c.isFinished {
+		c.overloadTimer = time.AfterFunc(remaining, c.endWait)
+	}
+	return remaining > 0
+}
+
+// endWait leaves an attempt that has begun to its node. In a lasting overload, every attempt begins just before it.
+func (c *call) endWait() {
+	c.mutex.Lock()
+	history, isLast := c.history, c.isWaitingForCapacity && c.markFinished()
+	c.mutex.Unlock()
+	if isLast {
+		c.done(nil, history.getFinalError(nil))
+	}
+}
+
+// resume begins the attempt for which the call has waited.
+func (c *call) resume() {
+	c.mutex.Lock()
+	c.isWaitingForCapacity = false
+	c.mutex.Unlock()
+	c.startAttempt()
+}

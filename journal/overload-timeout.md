@@ -1,0 +1,33 @@
+# The clients refuse excess load after a second
+
+## Problem
+
+At 100,000 commands a second, 93% of the slowest commands [waited in the Go client](where-the-time-goes.md#at-100000-a-second), mostly for partitions that refused nothing.
+At 150,000 the p99 was 21 to 44 s. The client retried `overloaded` for 28 s, and [shared that wait](overload-fairness.md) with every partition that answered 30 ms late.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Return every refusal for capacity at once | Not built. The burst after each failover, and each stall of 100 ms, would become errors. |
+| A timeout on every `overloaded` | Not built. A route to a partition without a leader is `overloaded` too, so a failover would fail cross-partition commands. |
+| **A timeout of 1 s on calls that have met only excess load** | Chosen. A gap of 1 s at any load below the capacity makes new calls wait for less than that. |
+| Bound a backlog's share of the slots | Not built. It leaves the slots to a partition that is down, and a loop over `SubmitAsync` would get errors where it blocks now. |
+| **A reserve of slots for each partition** | Chosen. |
+
+The order across partitions existed to share a wait of many seconds, and is deleted. The timeout ends only a call that waits: in a lasting overload,
+every call is released just before it, so ending those in a stream's queue would leave none to send.
+
+`quorate bench` repeated each refused call without end, so the load that it offered grew with the excess. At a fixed rate it now counts the refusal, and repeats the operation after the trial.
+
+## Results
+
+In the model of `client/fairness_test.go`, at 120% and 300% of the capacity, every refusal comes within 1.002 s and the goodput is 99.5% or more.
+
+## What remains
+
+- An overloaded partition's receipts take about 1 s, since its calls leave oldest first.
+- An attempt that a node admits at the end of the wait can take 1.4 s more, the node's own timeout.
+- After a gap of several seconds, new calls are refused while the earlier ones drain.
+- One goroutine that calls `SubmitAsync` for all partitions blocks once one partition holds all of its slots.
+- The TypeScript client does not know a request's partition, so one that is down can still take all of `maxInFlight`.
