@@ -20,13 +20,15 @@ const maxFeedRequestCount = 1024
 
 func (s *Server) limitFeedRequests(serve endpoint) endpoint {
 	return func(w http.ResponseWriter, r *http.Request) (any, *problem) {
-		s.authorizer.tenants.chargeRequests(r.Context(), feedPageRequestCount-1)
 		slot := s.feedSlots.ReserveSlot(getPrincipal(r.Context()).shareholder, maxFeedRequestCount)
 		if slot == nil {
 			return nil, newProblem(wire.Code_CODE_OVERLOADED,
 				"node %v has too many unfinished requests for the change feed, in all (limit is %d) or of this caller", s.nodeID, maxFeedRequestCount)
 		}
 		defer slot.Close(1)
+		if failure := s.authorizer.tenants.waitForPage(r.Context()); failure != nil {
+			return nil, failure
+		}
 		return serve(w, r)
 	}
 }
@@ -94,6 +96,9 @@ type partitionFeed struct {
 func (f partitionFeed) executeRequest(message *wire.FeedRequest) (*wire.FeedResponse, *problem) {
 	request := &wire.Request{Group: f.partition, Operation: &wire.Request_Feed{Feed: message}}
 	response, failure := f.server.execute(f.ctx, request, requestTimeout)
+	if quota := getPrincipal(f.ctx).quota; quota != nil {
+		quota.ChargePageBytes(response.GetFeed().SizeVT(), f.server.authorizer.tenants.getElapsed())
+	}
 	return response.GetFeed(), failure
 }
 

@@ -115,6 +115,7 @@ type stream struct {
 
 func (s *stream) receiveBatches(ctx context.Context) error {
 	defer s.releaseBatch()
+	var readDelay time.Duration
 	for ; ; s.releaseBatch() {
 		batch, err := s.batches.Receive()
 		if err == nil {
@@ -126,20 +127,21 @@ func (s *stream) receiveBatches(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		holder, hasLease, isOverQuota := s.holder.Load(), s.server.backend.HasTokenLease(), false
+		holder, hasLease := s.holder.Load(), s.server.backend.HasTokenLease()
 		credential := holder.credential
 		if !s.server.authorizer.isStillValid(holder) {
 			credential = nil
 		}
 		for _, request := range batch.Requests {
 			request.Caller, request.Trace = holder.caller, tracecontext.Sanitize(request.Trace)
-			isOverQuota = s.handleRequest(credential, holder.quota, hasLease, request) || isOverQuota
+			readDelay += s.handleRequest(credential, holder.quota, hasLease, request)
 		}
 		if batch.SendMicros != 0 {
 			s.tickSendMicros.Store(batch.SendMicros + uint64(s.server.backend.GetTickDelay().Microseconds()))
 		}
-		if isOverQuota {
-			delay.SleepFor(ctx, tenantRefusalDelay)
+		if readDelay >= minReadDelay {
+			delay.SleepFor(ctx, readDelay)
+			readDelay = 0
 		}
 	}
 }
@@ -165,7 +167,8 @@ func (s *stream) renewToken(ctx context.Context, token string) error {
 }
 
 // handleRequest takes a nil credential once the token is no longer valid, and a nil quota without a tenant.
-func (s *stream) handleRequest(credential *wire.Credential, quota *tenantlimit.Quota, hasLease bool, request *wire.Request) (isOverQuota bool) {
+// It returns the time for which the request delays the stream's later ones.
+func (s *stream) handleRequest(credential *wire.Credential, quota *tenantlimit.Quota, hasLease bool, request *wire.Request) time.Duration {
 	tag, size, isCommand := request.Tag, request.SizeVT(), request.GetCommand() != nil
 	respond := func(response *wire.Response) {
 		if response.IndexReadCount > 0 && quota != nil {
@@ -181,7 +184,10 @@ func (s *stream) handleRequest(credential *wire.Credential, quota *tenantlimit.Q
 	} else {
 		s.submitRequest(request, respond)
 	}
-	return quotaRefusal != nil
+	if quotaRefusal == nil {
+		return 0
+	}
+	return time.Duration(1+size/tenantlimit.BytesPerRequest) * streamRefusalInterval
 }
 
 func (s *stream) submitRequest(request *wire.Request, respond func(*wire.Response)) {

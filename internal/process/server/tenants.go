@@ -19,14 +19,16 @@ import (
 )
 
 const (
-	// A refusal costs a node about as much as a small query. Delaying it by tenantRefusalDelay, or a
-	// stream's next batch, keeps a client that ignores refusals from spending a processor on them.
+	// A refusal costs a node about as much as a small query. Delaying it by tenantRefusalDelay
+	// keeps a client that ignores refusals from spending a processor on them.
 	tenantRefusalDelay  = 100 * time.Millisecond
 	maxHTTPRefusalDelay = 500 * time.Millisecond
+	// A stream's reader pauses for streamRefusalInterval for each refusal, once that sums to minReadDelay. Requests wait in
+	// the socket meanwhile, so the pause must be shorter than the interval at which any but a flood arrives.
+	streamRefusalInterval = 50 * time.Microsecond
+	minReadDelay          = 10 * time.Millisecond
 	// waitingRefusalBytes is charged for a delayed refusal, beside its headers.
 	waitingRefusalBytes = 8 << 10
-	// A page of the feed costs a tenant as much as feedPageRequestCount requests.
-	feedPageRequestCount = 100
 	// All tenants together may hold tenantPercent of a node's streams and memory for clients, and tenantFeedPercent of its requests for pages.
 	tenantPercent     = 75
 	tenantFeedPercent = 50
@@ -112,6 +114,23 @@ func (t *tenantAdmission) chargeRequests(ctx context.Context, requestCount int) 
 	if quota := getPrincipal(ctx).quota; quota != nil {
 		quota.ChargeRequests(requestCount, t.getElapsed())
 	}
+}
+
+// waitForPage delays a tenant's request for a page of the feed until its rate for pages allows it.
+func (t *tenantAdmission) waitForPage(ctx context.Context) *problem {
+	quota := getPrincipal(ctx).quota
+	if quota == nil {
+		return nil
+	}
+	pageDelay, isScheduled := quota.SchedulePage(t.getElapsed())
+	if !isScheduled {
+		t.refusalCount.Add(1)
+		failure := newProblem(wire.Code_CODE_OVERLOADED, "the tenant's pages of the feed have exceeded this node's tenant_requests_per_second")
+		failure.retryDelayMillis = uint32(pageDelay.Milliseconds())
+		return failure
+	}
+	delay.SleepFor(ctx, pageDelay)
+	return nil
 }
 
 // authorizeLeaf allows a tenant only the leaves that the receipts of its own commands name.

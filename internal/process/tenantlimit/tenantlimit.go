@@ -22,6 +22,9 @@ const (
 	// A refusal costs a node about as much as a small query, so a tenant gets one in each refusalInterval, or after maxRefusalBacklog.
 	refusalInterval   = 10 * time.Millisecond
 	maxRefusalBacklog = 1400 * time.Millisecond
+	// An empty page of the feed costs pageRequestCount requests, so paced pages take at most a tenth of the rate for requests.
+	pageRequestCount = 10
+	maxPageDelay     = time.Second
 	// sweepInterval is the time between two deletions of the idle tenants.
 	sweepInterval = time.Minute
 )
@@ -46,6 +49,8 @@ type Quota struct {
 	openCount       atomic.Int32
 	// repaidTime is when the rate will have covered all that has been charged.
 	repaidTime atomic.Int64
+	// pagesRepaidTime is the same for the work of reading the feed. That depends on other callers' records, so it has a rate of its own.
+	pagesRepaidTime atomic.Int64
 	// lastRefusalTime is when the last scheduled refusal is due. It belongs to Limiter.mutex.
 	lastRefusalTime time.Duration
 }
@@ -57,7 +62,7 @@ func (l *Limiter) OpenQuota(tenant string, now time.Duration) *Quota {
 	if now >= l.nextSweepTime {
 		l.nextSweepTime = now + sweepInterval
 		maps.DeleteFunc(l.quotas, func(_ string, quota *Quota) bool {
-			return quota.openCount.Load() == 0 && quota.repaidTime.Load() <= int64(now)
+			return quota.openCount.Load() == 0 && max(quota.repaidTime.Load(), quota.pagesRepaidTime.Load()) <= int64(now)
 		})
 	}
 	quota := l.quotas[tenant]
@@ -98,9 +103,27 @@ func (q *Quota) AdmitRequest(byteCount int, now time.Duration) (retryDelay time.
 
 // ChargeRequests adds the cost of requestCount requests, which later requests wait for.
 func (q *Quota) ChargeRequests(requestCount int, now time.Duration) {
+	q.addCost(&q.repaidTime, requestCount, now)
+}
+
+// SchedulePage returns the time for which a request for a page of the feed must wait, and charges it unless that is too long.
+func (q *Quota) SchedulePage(now time.Duration) (delay time.Duration, isScheduled bool) {
+	if delay = max(time.Duration(q.pagesRepaidTime.Load())-now-BurstDuration, 0); delay > maxPageDelay {
+		return delay, false
+	}
+	q.addCost(&q.pagesRepaidTime, pageRequestCount, now)
+	return delay, true
+}
+
+// ChargePageBytes adds the cost of reading byteCount of the feed, which later pages wait for.
+func (q *Quota) ChargePageBytes(byteCount int, now time.Duration) {
+	q.addCost(&q.pagesRepaidTime, byteCount/BytesPerRequest, now)
+}
+
+func (q *Quota) addCost(repaidTime *atomic.Int64, requestCount int, now time.Duration) {
 	for {
-		repaidTime := q.repaidTime.Load()
-		if q.repaidTime.CompareAndSwap(repaidTime, max(repaidTime, int64(now))+int64(requestCount)*int64(q.requestInterval)) {
+		previous := repaidTime.Load()
+		if repaidTime.CompareAndSwap(previous, max(previous, int64(now))+int64(requestCount)*int64(q.requestInterval)) {
 			return
 		}
 	}

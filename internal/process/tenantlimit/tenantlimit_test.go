@@ -57,3 +57,19 @@ func TestRefusalsOfOneTenantWaitForEachOther(t *testing.T) {
 	require.Zero(t, limiter.ScheduleRefusal("b", time.Second))
 	require.Zero(t, limiter.ScheduleRefusal("a", 3*time.Second))
 }
+
+func TestPagesArePacedByARateOfTheirOwn(t *testing.T) {
+	quota := New(1000).OpenQuota("P1", 0)
+	var now time.Duration
+	for range 100 {
+		delay, isScheduled := quota.SchedulePage(now)
+		require.True(t, isScheduled)
+		now += delay
+		quota.ChargePageBytes(90*BytesPerRequest, now)
+		require.Zero(t, quota.AdmitRequest(0, now))
+	}
+	require.Equal(t, 9900*time.Millisecond-BurstDuration, now)
+	quota.ChargePageBytes(2000*BytesPerRequest, now)
+	_, isScheduled := quota.SchedulePage(now)
+	require.False(t, isScheduled)
+}
