@@ -136,6 +136,12 @@ func (r *listingReader) addPage(cursor string, page *Statement) error {
 	if err := page.checkCount(countUnreturnedPayments(position, total)); err != nil {
 		return r.discardListing(err)
 	}
+	if page.NextCursor == "" && mayHaveOmittedPayment(position) && !position.IsSecondReading {
+		err := r.discardListing(fmt.Errorf("the listing has %d of the %d payments that its first page counted, so it is read again",
+			position.ReadCount, position.FirstTotalCount))
+		r.position.IsSecondReading = true
+		return err
+	}
 	for _, payment := range payments {
 		r.storage.addPayment(payment, r.addPayment(payment.Key, payment.Body))
 	}
@@ -144,6 +150,12 @@ func (r *listingReader) addPage(cursor string, page *Statement) error {
 	position.SinceUnixNanos, r.pager.repeatedPageTotal = min(position.SinceUnixNanos, page.getSinceUnixNanos()), nil
 	addRecentPage(position, cursor, page)
 	return nil
+}
+
+// mayHaveOmittedPayment takes the position after the last page. A counted payment that no page had was either returned before its
+// page, or omitted while an earlier one was returned. Only pages that have shifted tell those apart, since their cursor is an offset.
+func mayHaveOmittedPayment(position *wire.ListingPosition) bool {
+	return position.ReadCount < position.FirstTotalCount && position.MissingKeyCount == 0
 }
 
 func addRecentPage(position *wire.ListingPosition, cursor string, page *Statement) {

@@ -130,19 +130,57 @@ func TestRepeatOfAPaymentThatHasShiftedOffARepeatedPageIsFound(t *testing.T) {
 	require.Equal(t, []string{repeated.Key}, l.listLostKeys())
 }
 
-func TestKnownBugReturnExcusesAnOmittedPaymentUnlessPagesShift(t *testing.T) {
-	const returnCallCount = 5
-	l := newPagedListing(t)
-	l.payments[10*listingPageSize+2] = lostListedPayment
-	// A cursor stays valid as if it named a payment: the first one is returned, and keeps its offset.
-	l.alterPage = func(_ int, page map[string]any) {
-		if len(l.callTimes) >= returnCallCount {
-			page["payment_count"] = listedPaymentCount - 1
+// useKeyCursors keeps each cursor valid as if it named a payment. From the fifth page of each of the first returnCount
+// readings, one more payment of the first page is returned, and omittedKey is counted but never listed.
+func (l *pagedListing) useKeyCursors(returnCount int, omittedKey string) {
+	const returnOffset = 4 * listingPageSize
+	returnedCount, readingCount := 0, 0
+	l.alterPage = func(offset int, page map[string]any) {
+		if offset == 0 {
+			readingCount++
+		} else if offset == returnOffset {
+			returnedCount = min(readingCount, returnCount)
 		}
+		page["payment_count"] = listedPaymentCount - returnedCount
 		page["payments"] = slices.DeleteFunc(slices.Clone(page["payments"].([]matching.Payment)), func(payment matching.Payment) bool {
-			return payment.Key == lostListedPayment.Key || len(l.callTimes) >= returnCallCount && payment.Key == l.payments[0].Key
+			return payment.Key == omittedKey ||
+				slices.ContainsFunc(l.payments[:returnedCount], func(returned matching.Payment) bool { return returned.Key == payment.Key })
 		})
 	}
+}
+
+func TestReturnDoesNotExcuseAnOmittedPaymentIfCursorsAreKeys(t *testing.T) {
+	for _, changeCount := range []int{1, 40} {
+		l := newPagedListing(t)
+		l.payments[10*listingPageSize+2] = lostListedPayment
+		l.useKeyCursors(1, lostListedPayment.Key)
+		l.changeLeaders(changeCount)
+		l.leaderIndex--
+		l.RunFor(3 * time.Minute)
+		require.True(t, l.isHeld(), "%d leaders", changeCount)
+	}
+}
+
+func TestReturnsOfUnreadPaymentsCostOneMoreReading(t *testing.T) {
+	l, readingCount := newPagedListing(t), 0
+	l.interceptPage = func(offset int) *executor.Reply {
+		if offset == 0 {
+			readingCount++
+		} else if offset == 4*listingPageSize && len(l.payments) > listedPaymentCount-readingCount {
+			l.returnPayment(len(l.payments) - 1)
+		}
+		return nil
+	}
+	l.startNode(0)
+	l.RunFor(3 * time.Minute)
+	require.False(t, l.isHeld())
+	require.Equal(t, 2, readingCount)
+}
+
+func TestKnownBugReturnsInBothReadingsExcuseAnOmittedPayment(t *testing.T) {
+	l := newPagedListing(t)
+	l.payments[10*listingPageSize+2] = lostListedPayment
+	l.useKeyCursors(2, lostListedPayment.Key)
 	l.startNode(0)
 	l.RunFor(3 * time.Minute)
 	knownbug.ExpectFailure(t, "return_excuses_omitted_payment", func() error {
