@@ -24,8 +24,8 @@ type applier struct {
 	// speculator is application, or nil. executed are its uncommitted entries, whose writes only the overlay shows.
 	speculator group.Speculator
 	executed   []group.Entry
-	// skippedIndex is the last entry that was left for its commit, because the overlay was full.
-	skippedIndex uint64
+	// deferred follow those entries. They have met a full overlay, and wait for the next append or for their commit.
+	deferred []*raftpb.Entry
 	watcher      *snapshot.Watcher
 	observer     Observer // May be nil.
 	status       atomic.Pointer[group.Status]
@@ -161,6 +161,7 @@ func (a *applier) applyEntry(entry *raftpb.Entry, isTrailing bool) error {
 			return err
 		}
 		state.FinishEntry(position)
+		a.deferred = slices.Delete(a.deferred, 0, min(len(a.deferred), 1))
 	case a.executed[0].Index == committed.Index && a.executed[0].Term == committed.Term:
 		a.executed = slices.Delete(a.executed, 0, 1)
 		state.GetOverlay().CommitEntry()
@@ -181,14 +182,17 @@ func (a *applier) applyEntry(entry *raftpb.Entry, isTrailing bool) error {
 // It returns the last one that it has executed, or 0.
 func (a *applier) executeEntries(entries []*raftpb.Entry) (executedIndex, digest uint64) {
 	state := a.replica.config.State
-	for _, entry := range entries {
+	if len(a.deferred) > 0 {
+		entries, a.deferred = append(a.deferred, entries...), nil
+	}
+	for entryIndex, entry := range entries {
 		if !a.IsStateUsable() {
 			return 0, 0
 		}
 		appended := group.Entry{Index: entry.GetIndex(), Term: entry.GetTerm(), Data: entry.Data}
 		expected := state.GetApplied().Index + uint64(len(a.executed)) + 1
-		if state.GetOverlay().IsFull() || expected <= a.skippedIndex {
-			a.skippedIndex = entries[len(entries)-1].GetIndex()
+		if state.GetOverlay().IsFull() {
+			a.deferred = slices.Clone(entries[entryIndex:])
 			break
 		}
 		if appended.Index != expected {
@@ -212,7 +216,7 @@ func (a *applier) executeEntries(entries []*raftpb.Entry) (executedIndex, digest
 
 // rollBack discards the uncommitted entries.
 func (a *applier) rollBack() {
-	if len(a.executed) == 0 || !a.IsStateUsable() {
+	if a.deferred = nil; len(a.executed) == 0 || !a.IsStateUsable() {
 		return
 	}
 	stepRollBack.Record()
@@ -224,7 +228,7 @@ func (a *applier) rollBack() {
 }
 
 func (a *applier) dropExecuted() {
-	a.executed, a.skippedIndex = nil, 0
+	a.executed, a.deferred = nil, nil
 	a.replica.config.State.GetOverlay().RollBack()
 }
 

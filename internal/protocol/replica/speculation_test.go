@@ -45,37 +45,88 @@ func TestLeaderThatExecutesAtCommitGetsDigestsAfterTheirEntry(t *testing.T) {
 	require.Equal(t, map[uint64]uint64{index: index}, recorder.appliedIndexes)
 }
 
-// largeWriter executes entries that each write 2 MiB.
-type largeWriter struct {
+// sizedWriter executes entries that each write byteCount bytes.
+type sizedWriter struct {
 	group.Speculator
-	overlay *storage.Overlay
+	overlay   *storage.Overlay
+	byteCount int
 }
 
-func (w largeWriter) Execute(entry group.Entry) (uint64, error) {
-	w.overlay.Set([]byte("large"), make([]byte, 2<<20))
+func (w *sizedWriter) Execute(entry group.Entry) (uint64, error) {
+	w.overlay.Set([]byte("row"), make([]byte, w.byteCount))
 	return entry.Index, nil
 }
 
-func (largeWriter) CommitExecuted() {}
+func (*sizedWriter) CommitExecuted() {}
+
+func (*sizedWriter) RollBack(uint64) error { return nil }
+
+// speculatingFollower gives a test the apply loop's part of a follower, and the next entries of its log.
+type speculatingFollower struct {
+	*applier
+	t           *testing.T
+	application *testApplication
+	writer      *sizedWriter
+	entries     []*raftpb.Entry
+}
+
+func newSpeculatingFollower(t *testing.T, entryCount uint64, entryBytes int) *speculatingFollower {
+	c, _ := startIdleCluster(t)
+	m := c.machines[1]
+	f := &speculatingFollower{applier: &m.replica.applier, t: t, application: m.application}
+	f.writer = &sizedWriter{overlay: m.replica.config.State.GetOverlay(), byteCount: entryBytes}
+	f.speculator = f.writer
+	for offset := range entryCount {
+		f.entries = append(f.entries, &raftpb.Entry{Index: new(m.application.applied.Index + 1 + offset), Term: new(m.application.applied.Term)})
+	}
+	return f
+}
+
+func (f *speculatingFollower) requireExecuted(expectedIndex uint64, appended []*raftpb.Entry) {
+	f.t.Helper()
+	index, digest := f.executeEntries(appended)
+	require.Equal(f.t, []uint64{expectedIndex, expectedIndex}, []uint64{index, digest})
+}
+
+// halfLimitBytes is half of the limit on a node's uncommitted writes.
+const halfLimitBytes = 64 << 20
 
 func TestEntriesBehindALargeUncommittedOneWaitForTheirCommit(t *testing.T) {
-	c, _ := startIdleCluster(t)
-	follower := c.machines[1]
-	a, state, applied := &follower.replica.applier, follower.replica.config.State, follower.application.applied
-	a.speculator = largeWriter{overlay: state.GetOverlay()}
-	var entries []*raftpb.Entry
-	for offset := range uint64(4) {
-		entries = append(entries, &raftpb.Entry{Index: new(applied.Index + 1 + offset), Term: &applied.Term})
+	f := newSpeculatingFollower(t, 4, halfLimitBytes)
+	f.requireExecuted(f.entries[0].GetIndex(), f.entries[:2])
+	f.requireExecuted(0, f.entries[2:3])
+	f.application.applied.Index++
+	f.applyEntries(f.entries[:3], false)
+	require.Equal(t, f.entries[2].GetIndex(), f.application.applied.Index)
+	f.requireExecuted(f.entries[3].GetIndex(), f.entries[3:])
+}
+
+func TestRoundTripOfFullEntriesIsExecutedOnAppend(t *testing.T) {
+	const uncommittedCount = 32
+	f := newSpeculatingFollower(t, 10*uncommittedCount, 512<<10)
+	for index, entry := range f.entries {
+		f.requireExecuted(entry.GetIndex(), f.entries[index:index+1])
+		if index >= uncommittedCount {
+			f.applyEntries(f.entries[index-uncommittedCount:][:1], false)
+		}
 	}
-	requireExecuted := func(expectedIndex uint64, appended []*raftpb.Entry) {
-		index, digest := a.executeEntries(appended)
-		require.Equal(t, []uint64{expectedIndex, expectedIndex}, []uint64{index, digest})
-	}
-	requireExecuted(entries[0].GetIndex(), entries[:2])
-	a.applyEntries(entries[:1], false)
-	follower.application.applied.Index++
-	requireExecuted(0, entries[2:3])
-	a.applyEntries(entries[1:3], false)
-	require.Equal(t, entries[2].GetIndex(), follower.application.applied.Index)
-	requireExecuted(entries[3].GetIndex(), entries[3:])
+}
+
+func TestExecutionOnAppendResumesWhileDeferredEntriesAreUncommitted(t *testing.T) {
+	f := newSpeculatingFollower(t, 4, halfLimitBytes)
+	f.requireExecuted(f.entries[0].GetIndex(), f.entries[:3])
+	f.writer.byteCount = 1
+	f.application.applied.Index++
+	f.applyEntries(f.entries[:2], false)
+	f.requireExecuted(f.entries[3].GetIndex(), f.entries[3:])
+	require.Len(t, f.executed, 2)
+}
+
+func TestRollBackDiscardsDeferredEntries(t *testing.T) {
+	f := newSpeculatingFollower(t, 3, halfLimitBytes)
+	f.requireExecuted(f.entries[0].GetIndex(), f.entries)
+	f.applyEntries(f.entries[:1], false)
+	f.rollBack()
+	f.requireExecuted(f.entries[1].GetIndex(), f.entries[1:2])
+	require.Len(t, f.executed, 1)
 }

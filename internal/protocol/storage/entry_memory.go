@@ -4,8 +4,10 @@ package storage
 // An entry therefore starts freely, and waits for one of the node's few permits when it turns out to be large.
 // Small entries never wait, so a slow handler delays only large ones.
 //
-// While a group waits for a permit, it keeps evicting the rows that its checkpoints have written. An entry keeps its permit until it has been executed. If it is not
-// committed then, its bytes stay charged, and its replica executes nothing until the commit or the rollback.
+// While a group waits for a permit, it keeps evicting the rows that its checkpoints have written. An entry keeps its permit until it has been executed.
+//
+// A distant quorum keeps a round trip of a group's writes uncommitted. They are charged to the node until their commit or
+// rollback, and a charged group begins further uncommitted entries only while half of the node's limit is free.
 //
 // A group may be unable to commit for any length of time. So while the charges are at their limit, no group of the node
 // begins an uncommitted entry, and the entries that wait for a permit ignore the limit after releaseTimeout.
@@ -18,13 +20,13 @@ import (
 )
 
 const (
-	// largeEntryBytes is the size of a group's unfinished writes above which they need a permit.
+	// largeEntryBytes is the size of an entry's writes above which it needs a permit.
 	largeEntryBytes = 1 << 20
-	// Only maxMediumCount groups at a time may exceed mediumEntryBytes without one.
+	// Only maxMediumCount entries at a time may exceed mediumEntryBytes without one. A group's uncommitted writes are charged above that size.
 	mediumEntryBytes = 64 << 10
 	maxMediumCount   = 128
 	maxPermitCount   = 4
-	// maxUncommittedBytes is the size of a node's executed, uncommitted large entries at which no permit is granted.
+	// maxUncommittedBytes is the sum of a node's charges at which no permit is granted.
 	maxUncommittedBytes = 128 << 20
 	// releaseTimeout is how long maxUncommittedBytes withholds permits after each change of the charges.
 	releaseTimeout = time.Second
@@ -41,8 +43,8 @@ type EntryMemory struct {
 	permitCount, uncommittedBytes int
 	isClosed                      bool
 	// isFull is whether uncommittedBytes is at its limit. That withholds permits until releaseDeadline.
-	isFull          atomic.Bool
-	releaseDeadline time.Time
+	isFull, isHalfFull atomic.Bool
+	releaseDeadline    time.Time
 	// mediumCount counts the MemoryCharges with isMedium.
 	mediumCount atomic.Int64
 }
@@ -95,6 +97,7 @@ func (m *EntryMemory) addCharge(permitCount, uncommittedBytes int) {
 	defer m.mutex.Unlock()
 	m.permitCount += permitCount
 	m.uncommittedBytes += uncommittedBytes
+	m.isHalfFull.Store(m.uncommittedBytes >= maxUncommittedBytes/2)
 	isFull := m.uncommittedBytes >= maxUncommittedBytes
 	if wasFull := m.isFull.Swap(isFull); isFull && (!wasFull || uncommittedBytes != 0) {
 		m.releaseDeadline = time.Now().Add(releaseTimeout)
@@ -109,7 +112,7 @@ type MemoryCharge struct {
 	memory              *EntryMemory
 	state               *State
 	hasPermit, isMedium bool
-	// writtenBytes counts the writes of the current entry and of the uncommitted ones.
+	// writtenBytes counts the writes of the current entry, and uncommittedBytes is the group's charge.
 	writtenBytes, uncommittedBytes int
 }
 
@@ -154,21 +157,18 @@ func (c *MemoryCharge) tryCountAsMedium() bool {
 	return c.isMedium
 }
 
-// releasePermit also replaces the charge for the uncommitted entries.
-func (c *MemoryCharge) releasePermit(uncommittedBytes int) {
+// setUncommittedBytes follows each execution, commit and rollback. It ends the current entry, and replaces the group's charge.
+func (c *MemoryCharge) setUncommittedBytes(uncommittedBytes int) {
+	if uncommittedBytes <= mediumEntryBytes || c.memory == nil {
+		uncommittedBytes = 0
+	}
 	if c.hasPermit {
 		c.memory.addCharge(-1, uncommittedBytes-c.uncommittedBytes)
-		c.hasPermit, c.uncommittedBytes = false, uncommittedBytes
-	}
-}
-
-// releaseAll requires that the group has no unfinished entry.
-func (c *MemoryCharge) releaseAll() {
-	if c.releasePermit(0); c.uncommittedBytes > 0 {
-		c.memory.addCharge(0, -c.uncommittedBytes)
+	} else if uncommittedBytes != c.uncommittedBytes {
+		c.memory.addCharge(0, uncommittedBytes-c.uncommittedBytes)
 	}
 	if c.isMedium {
 		c.memory.mediumCount.Add(-1)
 	}
-	c.writtenBytes, c.uncommittedBytes, c.isMedium = 0, 0, false
+	c.writtenBytes, c.uncommittedBytes, c.hasPermit, c.isMedium = 0, uncommittedBytes, false, false
 }

@@ -75,6 +75,29 @@ func TestUncommittedEntryStaysChargedUntilItEnds(t *testing.T) {
 	}
 }
 
+func TestSmallUncommittedEntriesAreChargedAndNeedNoPermit(t *testing.T) {
+	const entryBytes = largeEntryBytes / 2
+	f, states := openBoundedStates(t, 2)
+	f.entryMemory.addCharge(maxPermitCount, 0)
+	f.entryMemory.Close() // A request for a permit fails instead of waiting, and still takes a ticket.
+	overlay := states[0].GetOverlay()
+	for !overlay.IsFull() {
+		overlay.BeginEntry()
+		overlay.Set([]byte("row"), make([]byte, entryBytes))
+		overlay.EndExecution()
+	}
+	require.Zero(t, f.entryMemory.nextTicket)
+	require.Equal(t, maxUncommittedBytes/2/entryBytes, overlay.CountEntries())
+	require.False(t, states[1].GetOverlay().IsFull(), "one group has taken the memory of all")
+
+	overlay.CommitEntry()
+	states[0].FinishEntry(Position{Index: 1, Term: 1})
+	require.False(t, overlay.IsFull())
+	require.Equal(t, overlay.CountEntryBytes(), f.entryMemory.uncommittedBytes)
+	overlay.RollBack()
+	require.Zero(t, f.entryMemory.uncommittedBytes)
+}
+
 func TestGroupsThatCannotCommitDoNotBlockOtherLargeEntries(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f, states := openBoundedStates(t, 2)

@@ -25,20 +25,18 @@ func (s *State) GetOverlay() *Overlay { return &s.overlay }
 
 // BeginEntry begins the writes of an uncommitted entry. It requires that IsFull is false.
 func (o *Overlay) BeginEntry() {
-	o.state.charge.writtenBytes = o.CountEntryBytes()
 	o.entryBytes = append(o.entryBytes, 0)
 	o.state.rows.BeginEntry()
 	o.state.segments.BeginEntry()
 }
 
 // EndExecution ends those writes.
-func (o *Overlay) EndExecution() { o.state.charge.releasePermit(o.CountEntryBytes()) }
+func (o *Overlay) EndExecution() { o.state.charge.setUncommittedBytes(o.CountEntryBytes()) }
 
-// IsFull reports whether those entries are charged to the node's EntryMemory. That ends once all are committed or rolled back.
-// It is also true while the charges of all groups are at their limit.
+// IsFull reports whether the node's EntryMemory has no room for another uncommitted entry of this group.
 func (o *Overlay) IsFull() bool {
 	charge := &o.state.charge
-	return charge.uncommittedBytes > 0 || charge.memory != nil && charge.memory.isFull.Load()
+	return charge.memory != nil && (charge.memory.isFull.Load() || charge.uncommittedBytes > 0 && charge.memory.isHalfFull.Load())
 }
 
 // CountEntryBytes estimates the memory of the uncommitted entries' writes.
@@ -64,7 +62,7 @@ func (o *Overlay) RollBack() {
 	o.entryBytes = o.entryBytes[:0]
 	o.state.rows.RollBack()
 	o.state.segments.RollBack()
-	o.state.charge.releaseAll()
+	o.state.charge.setUncommittedBytes(0)
 }
 
 // Get implements kv.Store.

@@ -101,9 +101,7 @@ func (s *State) FinishEntry(position Position) {
 	if s.isCheckpointDue() {
 		s.commitInBackground()
 	}
-	if s.overlay.CountEntries() == 0 {
-		s.charge.releaseAll()
-	}
+	s.charge.setUncommittedBytes(s.overlay.CountEntryBytes())
 	s.runDeferredFlushes()
 }
 
