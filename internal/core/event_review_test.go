@@ -300,3 +300,26 @@ func TestSettlementNeedsReviewAfterAnEventThatMayBeAboutAnotherExecution(t *test
 	c.deliverEvent(outcomeApplied)
 	require.Len(t, c.listIntents(0, false), 1, "the return may be about the first send")
 }
+
+// Matching has found the payment before the event, and delivers it afterwards.
+func TestLostPaymentHandlerDoesNotBookWhatAReviewHasGivenToAnOperator(t *testing.T) {
+	for announced, expected := range map[wire.EffectOutcome]wire.Code{
+		0: wire.Code_CODE_OK, outcomeAccepted: wire.Code_CODE_OVERLOADED, outcomeApplied: wire.Code_CODE_OVERLOADED,
+	} {
+		c := newReviewedCluster(t)
+		require.Equal(t, wire.Code_CODE_OK, c.resolveReview(actionDeclined))
+		c.deployArtifact(c.buildArtifact("booking", func(manifest *wire.Manifest) {
+			addSettlement(manifest)
+			addLostPaymentHandler(manifest)
+		}))
+		c.advanceManualHold(coretest.Gateway, wire.ManualHoldStage_MANUAL_HOLD_STAGE_RELEASING)
+		if announced != 0 {
+			require.Equal(t, wire.Code_CODE_OK, c.escalateOutcome(announced))
+		}
+		delivery := &wire.LostPaymentDelivery{Key: c.intent.Key, Module: "script", Effect: "payout", Request: c.newCommand("put:a/1:a:1", "a/1").Payload}
+		item := c.newOperation(wire.EffectAction_EFFECT_ACTION_MATCH, nil)
+		item.GetEffectOperation().Matching = &wire.MatchingStep{Step: &wire.MatchingStep_Deliver{Deliver: delivery}}
+		result := c.applyItems(0, item)[0]
+		require.Equal(t, expected, result.Code, "%s: %s", announced, result.Message)
+	}
+}

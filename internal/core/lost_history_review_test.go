@@ -12,12 +12,16 @@ import (
 	"github.com/nivara-health/quorate/internal/library/version"
 )
 
+func addLostPaymentHandler(manifest *wire.Manifest) {
+	handler := manifest.Handlers[2].CloneVT()
+	handler.Name, handler.HiddenFromClients = "book", true
+	manifest.Handlers[1], manifest.Effects[0].LostPaymentHandler = handler, handler.Name
+}
+
 // deployLostPaymentHandler deploys a version whose effect has gateway and the lost-payment handler "book".
 func (c *testCluster) deployLostPaymentHandler(gateway string) {
 	c.deployChanged("v2", 2, func(manifest *wire.Manifest) {
-		handler := manifest.Handlers[2].CloneVT()
-		handler.Name, handler.HiddenFromClients = "book", true
-		manifest.Handlers[1], manifest.Effects[0].LostPaymentHandler = handler, handler.Name
+		addLostPaymentHandler(manifest)
 		manifest.Effects[0].Gateway = gateway
 	})
 }

@@ -7,5 +7,7 @@
 **Cause.** The check is in the command line, the receiving node and the control leader. A partition's leader makes none.
 
 **A fix** in that leader would leave the deployment pending on some partitions, since the earlier control leader has already accepted it.
+It cannot be whole either. While the control leader runs an earlier release, so may a partition's leader, and then no code of this build is on the deployment's path. This build's followers
+must apply that entry as the earlier release does, or they diverge. A refusal by only the upgraded leaders would split the partitions between two versions for the rest of the upgrade, which is worse than the bug.
 
 **Test.** `TestVersionFromAnEarlierControlLeaderRunsOnlyUnderItsProtocol` in `internal/protocol/partition`.

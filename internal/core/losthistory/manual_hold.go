@@ -106,6 +106,12 @@ func (g Gateway) CheckDelivery(step *wire.LostPaymentDelivery, entity string) st
 	if loss, _ := t.FindPossibleLoss(g.Gateway); loss.Stage != wire.ManualHoldStage_MANUAL_HOLD_STAGE_RELEASING {
 		return state.NewRefusal(wire.Code_CODE_INVALID_REQUEST, "a lost-payment handler runs only after 'quorate effects release'")
 	}
+	// The scan of declined keys is earlier than this entry, so only this check decides who books such a payment.
+	if markers := t.GetEventMarkers(g.Gateway, step.Key); markers.IsReviewed(wire.EffectOutcome_EFFECT_OUTCOME_ACCEPTED) ||
+		markers.IsReviewed(wire.EffectOutcome_EFFECT_OUTCOME_APPLIED) {
+		return state.NewRefusal(wire.Code_CODE_OVERLOADED,
+			"the review of an event has asked an operator to book this payment; book it unless that has been done, and acknowledge it")
+	}
 	// The callback of a resubmitted intent books the payment, so the handler must not.
 	keyHash, err := audit.EffectKeyEncoding.DecodeString(step.Key)
 	if step.RequiresUnusedKey && err == nil && t.store.Get(kv.AppendRowKey(nil, entity, state.EffectKeyTable, string(keyHash))) != nil {
