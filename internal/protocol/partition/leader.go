@@ -1,7 +1,6 @@
 package partition
 
 import (
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -32,7 +31,7 @@ import (
 	"github.com/nivara-health/quorate/internal/protocol/partition/view"
 )
 
-// An entry takes up to flow.MaxEntryItems internal items and as many requests, and no more of either once it has maxEntryBytes.
+// An entry takes up to flow.MaxEntryItems each of channel batches, other internal items and requests, and no more once it has maxEntryBytes.
 const maxEntryBytes = 1 << 20
 
 // leaderDependencies is what a leader uses of its replica. machine and verifier stay the same during a term.
@@ -250,13 +249,7 @@ func (l *leader) proposeEntry() bool {
 
 	entry.MayVisitRows = l.mayVisitRows()
 
-	byteCount, itemWeight := 0, 0
-	for len(entry.Items) < len(l.internalItems) && itemWeight < flow.MaxEntryItems && byteCount < maxEntryBytes {
-		item := l.internalItems[len(entry.Items)]
-		entry.Items = append(entry.Items, item)
-		byteCount, itemWeight = byteCount+item.SizeVT(), itemWeight+getItemWeight(item, entry.Version)
-	}
-	l.internalItems = slices.Delete(l.internalItems, 0, len(entry.Items))
+	byteCount := l.takeInternalItems(entry)
 
 	proposed := &outcome.Proposal{Term: l.term, ProposeTime: now, Reads: l.reads}
 	l.reads = nil
@@ -283,6 +276,7 @@ func (l *leader) proposeEntry() bool {
 	l.deferral.recordEntry(len(proposed.Requests) > 0, now)
 	proposed.Data = wire.Marshal(entry)
 	l.outcomes.AddProposal(proposed)
+	l.requests.Flow.RecordProposal(countEntryItems(entry))
 	l.barrier.recordProposal()
 	l.config.Replica.Propose(l.term, proposed.Data)
 	l.detectLateEntry()

@@ -3,6 +3,8 @@ package partition
 // Package flow admits requests by their number and their wait. This file limits the work whose cost it cannot see.
 
 import (
+	"slices"
+
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/library/version"
@@ -31,4 +33,31 @@ func (l *leader) weighInternalItems() int {
 		weight += max(wire.CountBatchResults(item.GetEffectResults())-1, 0)
 	}
 	return weight
+}
+
+// takeInternalItems moves the oldest internal items to entry, and returns their size. Channel batches have
+// a limit of their own, since their attempts hold locks and must not wait behind a backlog of effect results.
+func (l *leader) takeInternalItems(entry *corepb.Entry) (byteCount int) {
+	var batchWeight, otherWeight int
+	l.internalItems = slices.DeleteFunc(l.internalItems, func(item *corepb.Item) bool {
+		weight := &otherWeight
+		if item.GetChannelBatch() != nil {
+			weight = &batchWeight
+		}
+		if *weight >= flow.MaxEntryItems || byteCount >= maxEntryBytes {
+			return false
+		}
+		entry.Items = append(entry.Items, item)
+		byteCount, *weight = byteCount+item.SizeVT(), *weight+getItemWeight(item, entry.Version)
+		return true
+	})
+	return byteCount
+}
+
+// countEntryItems counts each message and each result of a batch as an item.
+func countEntryItems(entry *corepb.Entry) (itemCount int) {
+	for _, item := range entry.Items {
+		itemCount += max(len(item.GetChannelBatch().GetMessages()), wire.CountBatchResults(item.GetEffectResults()), 1)
+	}
+	return itemCount
 }

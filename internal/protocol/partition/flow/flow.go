@@ -6,6 +6,7 @@
 // the only part of the latency that fewer requests reduce. See journal/admission.md.
 //
 // Distance is no bottleneck, so the window leaves out the entries that are only on their way to a distant quorum and back.
+// It counts the others by their items: a slow link or follower delays small entries too, but fewer of them would be no faster.
 package flow
 
 import (
@@ -74,6 +75,8 @@ type Controller[R Request] struct {
 	entryLatency time.Duration
 	// roundTrip is the last argument of CountQueuedEntries.
 	roundTrip time.Duration
+	// proposedItemCounts has the sizes of the last entries, the newest last.
+	proposedItemCounts [MaxDistantEntries]int
 }
 
 // Verdict is the result of Admit.
@@ -218,15 +221,26 @@ func (c *Controller[R]) getWindowLatency() time.Duration {
 	return max(c.entryLatency-c.roundTrip-distantSlack, c.entryLatency*maxEntries/MaxDistantEntries)
 }
 
-// CountQueuedEntries returns how many of inFlightCount entries wait at a bottleneck: by Little's law,
-// the share of their latency that roundTrip, the quorum's, does not explain.
+// RecordProposal takes the number of commands, messages and results in each new entry.
+func (c *Controller[R]) RecordProposal(itemCount int) {
+	copy(c.proposedItemCounts[:], c.proposedItemCounts[1:])
+	c.proposedItemCounts[MaxDistantEntries-1] = itemCount
+}
+
+// CountQueuedEntries returns how many of the last inFlightCount entries wait at a bottleneck: by Little's law, the share
+// of their latency that roundTrip, the quorum's, does not explain. If that is not 0, partial entries count as parts of one.
 func (c *Controller[R]) CountQueuedEntries(inFlightCount int, roundTrip time.Duration) int {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.roundTrip = roundTrip; roundTrip == 0 || inFlightCount >= MaxDistantEntries {
 		return inFlightCount
 	}
-	return int(time.Duration(inFlightCount) * max(c.entryLatency-roundTrip-distantSlack, 0) / max(c.entryLatency, 1))
+	fullItemCount, itemCount := max(c.getReservedCount(waitBudget), 1), 0
+	for _, count := range c.proposedItemCounts[MaxDistantEntries-inFlightCount:] {
+		itemCount += min(max(count, 1), fullItemCount)
+	}
+	queuedTime := max(c.entryLatency-roundTrip-distantSlack, 0)
+	return int(time.Duration(itemCount) * queuedTime / (time.Duration(fullItemCount) * max(c.entryLatency, 1)))
 }
 
 // HasWindow reports whether an entry of itemCount items may join inFlightCount others, a result of CountQueuedEntries.

@@ -19,6 +19,8 @@ type sharedProcessor struct {
 	receiptCount, refusalCount int
 	// maxLatency leaves out the first 2 s, in which the controllers have not yet seen a slow entry.
 	maxLatency time.Duration
+	// An entry is released roundTrip and linkDelay after its execution. The controllers know only of roundTrip.
+	roundTrip, linkDelay time.Duration
 }
 
 type testPartition struct {
@@ -36,6 +38,8 @@ const (
 	requestCost = 100 * time.Microsecond
 	capacity    = int(time.Second / requestCost)
 	tickPeriod  = time.Millisecond
+	// distantTickPeriod separates the partial entries of a leader with a distant quorum.
+	distantTickPeriod = 5 * time.Millisecond
 )
 
 func (s *sharedProcessor) runPartition(p *testPartition, now time.Duration) {
@@ -51,22 +55,29 @@ func (s *sharedProcessor) runPartition(p *testPartition, now time.Duration) {
 	for _, r := range p.TakeArrived() {
 		p.Enqueue(r, PriorityNormal, now)
 	}
-	for count, _ := p.CountQueued(); count > 0 && HasWindow(len(p.inFlight), count); count, _ = p.CountQueued() {
+	for count, _ := p.CountQueued(); count > 0 && HasWindow(p.CountQueuedEntries(len(p.inFlight), s.roundTrip), count); count, _ = p.CountQueued() {
+		if s.roundTrip > 0 && count < MaxEntryItems && now%distantTickPeriod != 0 {
+			return
+		}
 		entry := testEntry{proposeTime: now}
 		for range min(count, MaxEntryItems) {
 			r, _ := p.Dequeue()
 			entry.requests = append(entry.requests, r)
 		}
 		s.busyUntil = max(s.busyUntil, now) + entryCost + time.Duration(len(entry.requests))*requestCost
-		entry.releaseTime = s.busyUntil
+		entry.releaseTime = s.busyUntil + s.roundTrip + s.linkDelay
+		p.RecordProposal(len(entry.requests))
 		p.inFlight = append(p.inFlight, entry)
 	}
 }
 
 // offerLoad offers rate requests a second for 10 s. The processor stalls for stallDuration in the middle.
 func offerLoad(partitionCount, rate int, stallDuration time.Duration) *sharedProcessor {
+	return (&sharedProcessor{}).offerLoad(partitionCount, rate, stallDuration)
+}
+
+func (s *sharedProcessor) offerLoad(partitionCount, rate int, stallDuration time.Duration) *sharedProcessor {
 	const duration = 10 * time.Second
-	s := &sharedProcessor{}
 	for range partitionCount {
 		s.partitions = append(s.partitions, &testPartition{})
 	}
