@@ -5,7 +5,6 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/core/jobs"
-	"github.com/nivara-health/quorate/internal/core/sendqueue"
 	"github.com/nivara-health/quorate/internal/core/state"
 )
 
@@ -61,10 +60,11 @@ func (d *sendDeliverer) resumeVisit(send *corepb.Send) {
 func (d *sendDeliverer) runVisit(run *jobs.Run, send *corepb.Send) {
 	// The holder of the lock may have committed a change of the row.
 	if d.coordinator.holds.IsLocked(send.Command.Home) {
-		d.sends.PostponeSend(send, minWaitingVisitDelayNanos, sendqueue.MaxConflictDelayNanos)
+		d.sends.AwaitUnlock(send, send.Command.Home, minWaitingVisitDelayNanos)
 		return
 	}
 	if send.Command.Payload = run.BuildRequest(send.JobVisit.RowKey); send.Command.Payload == nil {
+		d.sends.EndWait(send.Command.Id)
 		run.EndVisit(send, nil)
 		return
 	}

@@ -72,7 +72,7 @@ func (co *coordinator) planCommands(items []*corepb.Item) *planner {
 		if resolved.Caller = co.entry.GetCaller(item); planned.refusal == nil {
 			planned.refusal = resolved.AuthorizeClient(co.metadata.Version)
 		}
-		resolved.SessionToken, resolved.MayPrecedePeerFence = item.SessionToken, item.MayPrecedePeerFence
+		resolved.SessionToken, resolved.MayPrecedePeerFence, resolved.WaitNanos = item.SessionToken, item.MayPrecedePeerFence, item.WaitNanos
 	}
 	return p
 }

@@ -2,6 +2,8 @@ package core
 
 import (
 	"encoding/binary"
+	"slices"
+	"strings"
 
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/core/state"
@@ -11,13 +13,14 @@ import (
 // Conflicts between attempts are resolved by their priority, as package holds describes.
 
 const (
-	// A client's command is as old as its ID, so it gains priority with each retry. The age of a send is
-	// bounded, so that a backlog does not outrank clients. A query has no ID, and is as old as the wait in its Item.
-	maxSendAgeNanos = 250 * state.NanosPerMillisecond
-	idStampBytes    = 6
+	// A request is as old as its wait: that in its Item, or its SendWait. Its ID makes it at most MaxIDAgeNanos old,
+	// so that neither a backlog of sends nor a client with a slow clock outranks the others for longer.
+	// Below protocol 5, only a query has a wait, and a client's command is as old as its ID.
+	MaxIDAgeNanos = 250 * state.NanosPerMillisecond
+	idStampBytes  = 6
 )
 
-// getInitialQueryAgeNanos exceeds maxSendAgeNanos under protocol 3, where each new query therefore outranks every send.
+// getInitialQueryAgeNanos exceeds MaxIDAgeNanos under protocol 3, where each new query therefore outranks every send.
 func getInitialQueryAgeNanos(protocolVersion uint32) int64 {
 	if version.QueriesStartAtAgeZero.AppliesAt(protocolVersion) {
 		return 0
@@ -26,20 +29,45 @@ func getInitialQueryAgeNanos(protocolVersion uint32) int64 {
 }
 
 // makePriority returns the Attempt.priority of a first attempt, or nil below protocol 3.
-func (co *coordinator) makePriority(attempt *corepb.Attempt, queryWaitNanos int64) []byte {
+func (co *coordinator) makePriority(attempt *corepb.Attempt, waitNanos int64) []byte {
 	if !version.LockPriorities.AppliesAt(co.metadata.Version) {
 		return nil
 	}
-	id, unixNanos := attempt.Command.Id, co.metadata.LogUnixNanos-getInitialQueryAgeNanos(co.metadata.Version)-queryWaitNanos
-	if len(id) > 0 {
+	id, now := attempt.Command.Id, co.metadata.LogUnixNanos
+	var unixNanos int64
+	switch {
+	case len(id) == 0:
+		unixNanos = now - getInitialQueryAgeNanos(co.metadata.Version) - waitNanos
+	case version.LockWaitAges.AppliesAt(co.metadata.Version):
+		unixNanos = min(max(state.GetIDMillis(id)*state.NanosPerMillisecond, now-MaxIDAgeNanos), now-max(waitNanos, co.sends.GetWaitNanos(id)))
+	case state.IsSent(id):
+		unixNanos = max(state.GetIDMillis(id)*state.NanosPerMillisecond, now-MaxIDAgeNanos)
+	default:
 		unixNanos = state.GetIDMillis(id) * state.NanosPerMillisecond
-	}
-	if state.IsSent(id) {
-		unixNanos = max(unixNanos, co.metadata.LogUnixNanos-maxSendAgeNanos)
 	}
 	priority := binary.BigEndian.AppendUint64(co.scratch.priority[:0], uint64(unixNanos))
 	priority = append(priority, id[min(len(id), idStampBytes):]...)
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint16(priority, uint16(co.partition)), attempt.Number)
+}
+
+// findReservedEntity returns one of the unlocked entities that attempt must leave to an older send, or to an older request
+// on the leader, or "". Neither is a stored waiter, so each unlock could otherwise pass the entity on before they see it.
+func (co *coordinator) findReservedEntity(attempt *corepb.Attempt, entities []string) string {
+	if len(attempt.Priority) == 0 || len(co.metadata.SendWaits)+len(co.entry.AwaitedLocks) == 0 {
+		return ""
+	}
+	unixNanos := int64(binary.BigEndian.Uint64(attempt.Priority))
+	// The leader has ordered its own requests.
+	if attempt.Send != nil || attempt.Route[0] != uint32(co.partition) {
+		for _, awaited := range co.entry.AwaitedLocks {
+			if co.metadata.LogUnixNanos-awaited.WaitNanos < unixNanos {
+				if index := slices.Index(entities, awaited.Entity); index >= 0 {
+					return strings.Clone(entities[index])
+				}
+			}
+		}
+	}
+	return co.sends.FindReservedEntity(entities, unixNanos)
 }
 
 // resumeWaiters follows each message, so that no younger attempt takes a lock first, and the items of each entry.

@@ -56,8 +56,9 @@ func (c *callbackRunner) resumeCallback(reference *corepb.Send) {
 	case !c.store.ReadRecord(reference.IntentKey, intent) || c.store.Err() != nil:
 	case intent.State == wire.IntentState_INTENT_STATE_NEEDS_REVIEW: // It has, and a later status of its payment has this key.
 	case c.holds.IsLocked(intent.Entity):
-		c.sends.PostponeSend(reference, sendqueue.MinConflictDelayNanos, sendqueue.MaxConflictDelayNanos)
+		c.sends.AwaitUnlock(reference, intent.Entity, sendqueue.MinConflictDelayNanos)
 	default:
+		c.sends.EndWait(reference.Command.Id)
 		c.outboxes.RemoveIntent(intent)
 		c.tryCallback(intent, reference.Failure)
 	}

@@ -38,6 +38,10 @@ type sendDeliverer struct {
 
 // runDueWork runs at the end of each entry.
 func (d *sendDeliverer) runDueWork() {
+	if len(d.metadata.SendWaits) > 0 {
+		d.entry.Budget.Class = state.WorkSends
+		d.sends.DeliverUnlockedSends(func(key sendqueue.BudgetKey) bool { return d.mayDeliver() && !d.mustDelaySends(key) }, d.dispatchSend)
+	}
 	d.deliverDueSends()
 	d.advanceJobs()
 	d.sends.Budget.FinishEntry(d.metadata)
@@ -125,6 +129,7 @@ func (d *sendDeliverer) deliverSend(send *corepb.Send) {
 	}
 	if home := send.Command.Home; !d.locator.IsLocal(home) {
 		stepForwardSend.Record()
+		d.sends.EndWait(send.Command.Id)
 		if send.Entity = ""; version.SendFallback.AppliesAt(d.metadata.Version) {
 			// A deployment may have ended its backoff.
 			send.DueUnixNanos = min(send.DueUnixNanos, d.metadata.LogUnixNanos)

@@ -104,6 +104,10 @@ func (co *coordinator) passAttempt(
 			attempt.Fetched = nil
 			return false, ""
 		}
+		if reservedEntity := co.findReservedEntity(attempt, entities); reservedEntity != "" {
+			attempt.Fetched = nil
+			return false, reservedEntity
+		}
 	}
 	attempt.UnixNanos = max(attempt.UnixNanos, state.GetRunTime(co.metadata))
 	attempt.ExpiryFloors = co.sweeper.Floors.ListFloors()

@@ -112,6 +112,14 @@ func (t *Table) IsLocked(entity string) bool {
 	return len(t.lockedEntities) > 0 && t.lockedEntities[entity] != nil
 }
 
+// GetLockAgeNanos returns the age at unixNanos of the lock on entity, or 0 if it has none.
+func (t *Table) GetLockAgeNanos(entity string, unixNanos int64) int64 {
+	if holder := t.lockedEntities[entity]; holder != nil {
+		return unixNanos - holder.Attempt.UnixNanos
+	}
+	return 0
+}
+
 // IsLockedBySend reports whether an undecided attempt of a sent command holds entity.
 func (t *Table) IsLockedBySend(entity string) bool {
 	holder := t.lockedEntities[entity]

@@ -164,7 +164,7 @@ func (q *Queue) TakeDueSharedSends() (due []QueuedSend) {
 // if the timer has been cancelled or replaced, or if its entity is locked.
 func (q *Queue) FireTimer(reference *corepb.Send) *corepb.Send {
 	if q.holds.IsLocked(reference.Entity) {
-		q.PostponeSend(reference, MinConflictDelayNanos, MaxConflictDelayNanos)
+		q.AwaitUnlock(reference, reference.Entity, MinConflictDelayNanos)
 		return nil
 	}
 	send := &corepb.Send{}
@@ -173,6 +173,7 @@ func (q *Queue) FireTimer(reference *corepb.Send) *corepb.Send {
 	}
 	if !bytes.Equal(send.Command.GetId(), reference.Command.GetId()) {
 		stepDiscardTimer.Record()
+		q.EndWait(reference.Command.GetId())
 		return nil
 	}
 	stepFireTimer.Record()
@@ -215,7 +216,11 @@ func (q *Queue) SettleSendAttempt(attempt *corepb.Attempt, outcome *corepb.Outco
 	if module := send.Command.Module; bytes.Equal(send.ActiveCodeHash, q.modules.JoinActiveCodeHashes(module)) {
 		adoptThrottle(q.metadata, GetBudgetKey(module, send), outcome.ThrottleNanos)
 	}
-	q.SettleSend(send, result)
+	if outcome.Status == corepb.OutcomeStatus_OUTCOME_STATUS_CONFLICT && result.Conflict {
+		q.retryAfterConflict(send, attempt.Route)
+	} else {
+		q.SettleSend(send, result)
+	}
 }
 
 // SettleSend returns send to the queue unless result shows that it has committed, or that an attempt holds it.
@@ -223,14 +228,21 @@ func (q *Queue) SettleSend(send *corepb.Send, result state.Result) {
 	switch {
 	case result.Record != nil:
 		stepExecuteSend.Record()
+		q.EndWait(send.Command.Id)
 		ChangeSendQueue(q.metadata).ExecutedCount++
 		if rejection := result.Record.Rejection; rejection != nil {
 			q.metadata.Sends.RejectedCount++
 			q.notifySender(send, rejection)
 		}
 	case result.SendFailure != nil:
+		q.EndWait(send.Command.Id)
 		q.ScheduleRetry(send, result.SendFailure)
-	case result.PendingAttempt == 0:
+	case result.PendingAttempt != 0:
+		q.releaseEntities(send.Command.Id)
+	case result.LockedEntity != "":
+		q.AwaitUnlock(send, result.LockedEntity, MinConflictDelayNanos)
+	default:
+		q.releaseEntities(send.Command.Id)
 		q.PostponeSend(send, MinConflictDelayNanos, MaxConflictDelayNanos)
 	}
 }

@@ -23,5 +23,6 @@ func (l *leader) answerDecidedCommands(batch *corepb.ChannelBatch) {
 	for _, completion := range completions {
 		stepAnswerEarly.Record()
 		l.outcomes.AnswerAttemptWaiters(completion, &sender)
+		l.outcomes.WakeBehindOutcome(completion.Attempt)
 	}
 }

@@ -243,6 +243,10 @@ func (l *leader) proposeEntry() bool {
 		entry.OverduePeers, entry.AwaitedEntities = l.channels.ListOverduePeers(), l.outcomes.ListAwaitedEntities()
 	}
 
+	if version.LockWaitAges.AppliesAt(entry.Version) {
+		entry.AwaitedLocks = l.outcomes.ListAwaitedLocks(now)
+	}
+
 	if version.RoundTrips.AppliesAt(entry.Version) {
 		entry.RoundTripMillis = uint32(l.view.GetFarthestRoundTrip().Milliseconds())
 	}
@@ -268,7 +272,9 @@ func (l *leader) proposeEntry() bool {
 		item.MayPrecedePeerFence = r.HasRenewableId && l.machine.GetChannels().MayPrecedePeerFence(r.GetCommand().GetId()) && l.view.HasRule(version.EntryPositions)
 		item.KnownGateways = listKnownGateways(l.config.Cluster, r.GetEffectOperation(), entry.Version)
 		if query := r.GetQuery(); query != nil && version.LockPriorities.AppliesAt(entry.Version) {
-			item.Discovered, item.WaitNanos = l.loggedQueries.Reads.FindReads(query, now), int64(l.loggedQueries.Waits.GetWait(query, now))
+			item.Discovered, item.WaitNanos = l.loggedQueries.Reads.FindReads(query, now), int64(r.GetWait(now))
+		} else if version.LockWaitAges.AppliesAt(entry.Version) {
+			item.WaitNanos = int64(r.GetWait(now))
 		}
 		proposed.Requests, entry.Items = append(proposed.Requests, r), append(entry.Items, item)
 		byteCount += r.ByteCount

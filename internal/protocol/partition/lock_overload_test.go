@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
-	"github.com/nivara-health/quorate/internal/verify/knownbug"
 )
 
 func startClusterWithSlowChannels(t *testing.T) *testCluster {
@@ -50,7 +49,7 @@ func TestExcessCommandsOfABusyEntityAreRefused(t *testing.T) {
 		return checkShareOfCode(calls, wire.Code_CODE_OUTCOME_UNKNOWN)
 	}
 	require.NoError(t, checkWithBusyEntityAt(0))
-	knownbug.ExpectFailure(t, "busy_participant_times_out_commands", func() error { return checkWithBusyEntityAt(1) })
+	require.NoError(t, checkWithBusyEntityAt(1))
 }
 
 func TestSendRunsAmongCommandsOfItsBusyEntities(t *testing.T) {
@@ -71,7 +70,7 @@ func TestSendRunsAmongCommandsOfItsBusyEntities(t *testing.T) {
 		return nil
 	}
 	require.NoError(t, checkWithClients(2))
-	knownbug.ExpectFailure(t, "busy_payees_starve_timers", func() error { return checkWithClients(24) })
+	require.NoError(t, checkWithClients(24))
 }
 
 func TestLockQueueRefusesBatchPriorityFirst(t *testing.T) {
@@ -90,18 +89,12 @@ func TestLockQueueRefusesBatchPriorityFirst(t *testing.T) {
 		return checkShareOfCode(normalCalls, wire.Code_CODE_OVERLOADED)
 	}
 	require.NoError(t, checkWithBatchHome("a/2"))
-	knownbug.ExpectFailure(t, "batch_file_displaces_normal_commands", func() error { return checkWithBatchHome("a/1") })
+	require.NoError(t, checkWithBatchHome("a/1"))
 }
 
 func TestEveryClientOfAnOverloadedHomeGetsAResult(t *testing.T) {
 	c := newTestCluster(t, 1, 2, 1)
 	c.setChannelDelay(10 * time.Millisecond)
 	counts := c.runClients(33, 40*time.Second, func(int) *wire.Request { return newQuery("get:a/1:a get:b/$time:a", "b/1", "a/1") })
-	require.Positive(t, slices.Max(counts))
-	knownbug.ExpectFailure(t, "lock_queue_forgets_retries", func() error {
-		if slices.Min(counts) == 0 {
-			return fmt.Errorf("the result counts of the clients are %v", counts)
-		}
-		return nil
-	})
+	require.Positive(t, slices.Min(counts), counts)
 }

@@ -38,6 +38,7 @@ func (p *Partition) dispatchArrived() {
 	for isInTime := true; isInTime && len(p.undispatched) > 0; {
 		r := p.undispatched[0]
 		if p.undispatched = p.undispatched[1:]; !r.IsAnswered() {
+			p.requests.RestoreStartTime(r)
 			p.dispatchRequest(r)
 			isInTime = r.GetQuery() == nil || p.loop.GetElapsed() < deadline
 		}

@@ -28,9 +28,9 @@ const (
 	// maxWokenCommandCount bounds the commands that one unlock returns to the
 	// log, since all but the first may meet the next lock.
 	maxWokenCommandCount = 4
-	// MaxLockQueueDelay is the age of an entity's oldest waiting command above which no other joins it.
+	// MaxLockQueueDelay is the wait of a request for a lock above which no other joins the queue behind it.
 	MaxLockQueueDelay = 250 * time.Millisecond
-	// maxAwaitedEntityCount bounds Entry.awaited_entities. Those that have been awaited longest come first.
+	// maxAwaitedEntityCount bounds Entry.awaited_entities and Entry.awaited_locks. Those that have been awaited longest come first.
 	maxAwaitedEntityCount = 64
 )
 
@@ -76,10 +76,16 @@ type Table struct {
 	attemptWaiters map[uint64][]*request.Request
 	lockWaiters    lockWaiters
 	routeQueues    routequeue.Queues
+	isWakeUpPosted bool
 }
 
 // AddProposal precedes the proposal of added to Raft.
-func (t *Table) AddProposal(added *Proposal) { t.proposals = append(t.proposals, added) }
+func (t *Table) AddProposal(added *Proposal) {
+	for _, r := range added.Requests {
+		r.ProposeTime = added.ProposeTime
+	}
+	t.proposals = append(t.proposals, added)
+}
 
 // CountProposals counts the entries that are not released yet.
 func (t *Table) CountProposals() int { return len(t.proposals) }
@@ -111,8 +117,8 @@ func (t *Table) Submit(r *request.Request) {
 	}
 	if stage := r.GetStageModule(); stage != nil && t.GetMachine().GetModules().IsStaged(stage.CodeHash) {
 		t.AnswerWhenCompiled(r)
-	} else if home := r.GetCommand().GetHome(); t.IsLeading() && t.lockWaiters.byEntity[home] != nil && t.needsLock(r.GetCommand()) {
-		t.joinLockQueue(home, r)
+	} else if t.mustAwaitHome(r.GetCommand()) {
+		t.joinLockQueue(r.GetCommand().Home, r)
 	} else {
 		t.Enqueue(r)
 	}
@@ -208,9 +214,6 @@ func (t *Table) popProposal() *Proposal {
 
 // HandleResult takes a result of the released entry that summary describes.
 func (t *Table) HandleResult(r *request.Request, result state.Result, summary *core.Summary) {
-	if r.GetQuery() != nil && !r.IsAnswered() && result.PendingAttempt == 0 && t.IsLeading() {
-		t.GetLoggedQueries().Waits.RecordResult(r, result.Conflict, t.Loop.GetElapsed())
-	}
 	switch {
 	case r.IsAnswered():
 	case result.PendingAttempt != 0:
@@ -227,8 +230,9 @@ func (t *Table) HandleResult(r *request.Request, result state.Result, summary *c
 		r.InLog = false
 		t.routeQueues.HandleRefusal(t.Requests, r, &result)
 	case result.Conflict || result.IsUndecided:
-		r.InLog = false
+		r.InLog, r.TryDuration = false, t.Loop.GetElapsed()-r.ProposeTime
 		t.RetryAfterConflict(r, result.LockedEntity)
+		t.wakeIfUnlocked(result.LockedEntity)
 	case result.IsResultOmitted:
 		t.Requests.Refuse(r, wire.Code_CODE_OUTCOME_UNKNOWN, "partition %d is returning too many large results to retries; repeat the request", t.ID)
 	default:

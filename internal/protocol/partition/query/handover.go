@@ -39,7 +39,6 @@ type Tracker struct {
 	HandleResult func(*request.Request, state.Result, *core.Summary)
 
 	Reads       queryReadCache
-	Waits       queryWaitTable
 	slowQueries []*slowQuery
 }
 

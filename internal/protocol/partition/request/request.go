@@ -20,10 +20,14 @@ var stepOutcomeUnknown = probe.NewStep("partition.outcome_unknown")
 type Request struct {
 	*wire.Request
 	// Respond is nil once the request has been answered.
-	Respond   func(*wire.Response)
-	Arrival   time.Duration
-	ByteCount int
-	Session   session.Vector
+	Respond func(*wire.Response)
+	Arrival time.Duration
+	// StartTime is the arrival of the first request whose wait this one continues, or else Arrival.
+	StartTime time.Duration
+	// ProposeTime is that of the request's last entry. TryDuration is the time from there to a conflict.
+	ProposeTime, TryDuration time.Duration
+	ByteCount                int
+	Session                  session.Vector
 	// InLog is true from the proposal until the log shows that the request did not execute.
 	InLog bool
 	// JoinedAttempt is true if the request waits for an attempt that another one began.
@@ -42,7 +46,7 @@ type Request struct {
 
 // New returns the request for message, which has arrived at a monotonic time.
 func New(message *wire.Request, respond func(*wire.Response), arrival time.Duration) *Request {
-	return &Request{Request: message, Respond: respond, Arrival: arrival, ByteCount: message.SizeVT()}
+	return &Request{Request: message, Respond: respond, Arrival: arrival, StartTime: arrival, ByteCount: message.SizeVT()}
 }
 
 // IsAnswered implements flow.Request.

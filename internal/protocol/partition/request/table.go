@@ -27,6 +27,7 @@ type Table struct {
 	sessionToken   []byte
 	tokenPosition  session.Position
 	tokenUnixNanos int64
+	startTimes     startTimeTable
 }
 
 // Init precedes every other call.
@@ -57,6 +58,7 @@ func (t *Table) Answer(r *Request, response *wire.Response) {
 	}
 	r.Respond = nil
 	t.countAnswer(r, response.Code)
+	t.recordStartTime(r, response.Code)
 	t.Flow.RecordAnswer(r.ByteCount)
 	respond(response)
 }

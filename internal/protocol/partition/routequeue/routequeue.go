@@ -6,7 +6,6 @@
 package routequeue
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -27,7 +26,7 @@ type Queues struct {
 }
 
 type queue struct {
-	// waiting has at most holds.MaxAttemptsPerRoute requests, in order of arrival.
+	// waiting has at most holds.MaxAttemptsPerRoute requests, in the order of request.FindQueueIndex.
 	waiting []*request.Request
 	// resumed have left waiting, and are about to take the route's free attempts.
 	resumed []*request.Request
@@ -36,7 +35,7 @@ type queue struct {
 // ListRoutes returns the Result.FullRoute of each queue. A new request for one must not overtake those that wait.
 func (q *Queues) ListRoutes() []string { return q.routes }
 
-// HandleRefusal takes a refusal of r with a FullRoute, and passes it on only if that route's queue is full too.
+// HandleRefusal takes a refusal of r with a FullRoute, and passes it on, to the last request, only if that route's queue is full too.
 func (q *Queues) HandleRefusal(requests *request.Table, r *request.Request, refusal *state.Result) {
 	route := q.byRoute[refusal.FullRoute]
 	if route == nil {
@@ -46,14 +45,12 @@ func (q *Queues) HandleRefusal(requests *request.Table, r *request.Request, refu
 		route, q.routes = &queue{}, append(q.routes, refusal.FullRoute)
 		q.byRoute[refusal.FullRoute] = route
 	}
-	if len(route.waiting) >= holds.MaxAttemptsPerRoute {
-		requests.Refuse(r, refusal.Code, "%s", refusal.Message)
-		return
+	r.ConflictCount++
+	route.waiting = slices.Insert(route.waiting, request.FindQueueIndex(route.waiting, r), r)
+	if len(route.waiting) > holds.MaxAttemptsPerRoute {
+		requests.Refuse(route.waiting[holds.MaxAttemptsPerRoute], refusal.Code, "%s", refusal.Message)
+		route.waiting = route.waiting[:holds.MaxAttemptsPerRoute]
 	}
-	index, _ := slices.BinarySearchFunc(route.waiting, r.Arrival+1, func(waiter *request.Request, arrival time.Duration) int {
-		return cmp.Compare(waiter.Arrival, arrival)
-	})
-	route.waiting = slices.Insert(route.waiting, index, r)
 }
 
 // TakeAdmitted removes and returns as many requests as each route of table admits, or all if table is nil.
@@ -62,8 +59,8 @@ func (q *Queues) TakeAdmitted(requests *request.Table, table *holds.Table, now t
 	q.routes = slices.DeleteFunc(q.routes, func(key string) bool {
 		route := q.byRoute[key]
 		route.resumed = slices.DeleteFunc(route.resumed, func(r *request.Request) bool { return r.InLog || r.IsAnswered() })
-		for ; len(route.waiting) > 0; route.waiting = route.waiting[1:] {
-			switch r := route.waiting[0]; {
+		route.waiting = slices.DeleteFunc(route.waiting, func(r *request.Request) bool {
+			switch {
 			case r.IsAnswered():
 			case table != nil && now-r.Arrival > MaxDelay:
 				requests.Refuse(r, wire.Code_CODE_OVERLOADED,
@@ -73,6 +70,10 @@ func (q *Queues) TakeAdmitted(requests *request.Table, table *holds.Table, now t
 			default:
 				return false
 			}
+			return true
+		})
+		if len(route.waiting) > 0 {
+			return false
 		}
 		delete(q.byRoute, key)
 		return true
