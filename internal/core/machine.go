@@ -168,7 +168,7 @@ func (m *Machine) applyItems(data []byte) {
 	m.metadata.LogUnixNanos = max(m.metadata.LogUnixNanos, entry.UnixNanos)
 	m.entry.Seed, m.metadata.RoundTripMillis = entry.Seed, entry.RoundTripMillis
 	m.entry.Callers, m.entry.MayVisitRows = entry.Callers, entry.MayVisitRows
-	m.entry.OverduePeers, m.entry.AwaitedEntities, m.entry.AwaitedLocks = entry.OverduePeers, entry.AwaitedEntities, entry.AwaitedLocks
+	m.entry.OverduePeers, m.entry.AwaitedEntities = entry.OverduePeers, entry.AwaitedEntities
 	m.dedup.AdoptRetention(entry)
 	m.storeGatewayConfigs(entry.GatewayConfigs)
 	m.dedup.AdvanceFloor(entry.ElapsedNanos, entry.DedupRetentionNanos)

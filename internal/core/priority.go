@@ -2,8 +2,6 @@ package core
 
 import (
 	"encoding/binary"
-	"slices"
-	"strings"
 
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/core/state"
@@ -50,24 +48,13 @@ func (co *coordinator) makePriority(attempt *corepb.Attempt, waitNanos int64) []
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint16(priority, uint16(co.partition)), attempt.Number)
 }
 
-// findReservedEntity returns one of the unlocked entities that attempt must leave to an older send, or to an older request
-// on the leader, or "". Neither is a stored waiter, so each unlock could otherwise pass the entity on before they see it.
+// findReservedEntity returns one of the unlocked entities that attempt must leave to an older send, or "".
+// Each unlock could otherwise pass the entity on before the end of its entry, where sends run.
 func (co *coordinator) findReservedEntity(attempt *corepb.Attempt, entities []string) string {
-	if len(attempt.Priority) == 0 || len(co.metadata.SendWaits)+len(co.entry.AwaitedLocks) == 0 {
+	if len(attempt.Priority) == 0 {
 		return ""
 	}
-	unixNanos := int64(binary.BigEndian.Uint64(attempt.Priority))
-	// The leader has ordered its own requests.
-	if attempt.Send != nil || attempt.Route[0] != uint32(co.partition) {
-		for _, awaited := range co.entry.AwaitedLocks {
-			if co.metadata.LogUnixNanos-awaited.WaitNanos < unixNanos {
-				if index := slices.Index(entities, awaited.Entity); index >= 0 {
-					return strings.Clone(entities[index])
-				}
-			}
-		}
-	}
-	return co.sends.FindReservedEntity(entities, unixNanos)
+	return co.sends.FindReservedEntity(entities, int64(binary.BigEndian.Uint64(attempt.Priority)))
 }
 
 // resumeWaiters follows each message, so that no younger attempt takes a lock first, and the items of each entry.

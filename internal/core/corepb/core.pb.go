@@ -235,8 +235,6 @@ type Entry struct {
 	OverduePeers []uint32 `protobuf:"varint,200,rep,packed,name=overdue_peers,json=overduePeers,proto3" json:"overdue_peers,omitempty"`
 	// From protocol 3: the entities that a send has locked while clients wait. No new attempt of a send locks them.
 	AwaitedEntities []string `protobuf:"bytes,201,rep,name=awaited_entities,json=awaitedEntities,proto3" json:"awaited_entities,omitempty"`
-	// From protocol 5: no younger send, or attempt of another home, locks these entities.
-	AwaitedLocks []*AwaitedLock `protobuf:"bytes,202,rep,name=awaited_locks,json=awaitedLocks,proto3" json:"awaited_locks,omitempty"`
 	// From protocol 3: the time of the last cold start by clocks that have stepped forward since, or 0. It raises the fence.
 	CorrectedEpochUnixNanos int64 `protobuf:"varint,250,opt,name=corrected_epoch_unix_nanos,json=correctedEpochUnixNanos,proto3" json:"corrected_epoch_unix_nanos,omitempty"`
 	// From protocol 4: the gateways of the leader's config as JSON, if they differ from the last logged ones.
@@ -359,13 +357,6 @@ func (x *Entry) GetOverduePeers() []uint32 {
 func (x *Entry) GetAwaitedEntities() []string {
 	if x != nil {
 		return x.AwaitedEntities
-	}
-	return nil
-}
-
-func (x *Entry) GetAwaitedLocks() []*AwaitedLock {
-	if x != nil {
-		return x.AwaitedLocks
 	}
 	return nil
 }
@@ -1775,60 +1766,6 @@ func (x *Send) GetJobVisit() *JobVisit {
 	return nil
 }
 
-// AwaitedLock is an entity for which requests wait on the leader.
-type AwaitedLock struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Entity string                 `protobuf:"bytes,1,opt,name=entity,proto3" json:"entity,omitempty"`
-	// Item.wait_nanos of the first.
-	WaitNanos     int64 `protobuf:"varint,2,opt,name=wait_nanos,json=waitNanos,proto3" json:"wait_nanos,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *AwaitedLock) Reset() {
-	*x = AwaitedLock{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[10]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *AwaitedLock) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*AwaitedLock) ProtoMessage() {}
-
-func (x *AwaitedLock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[10]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use AwaitedLock.ProtoReflect.Descriptor instead.
-func (*AwaitedLock) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{10}
-}
-
-func (x *AwaitedLock) GetEntity() string {
-	if x != nil {
-		return x.Entity
-	}
-	return ""
-}
-
-func (x *AwaitedLock) GetWaitNanos() int64 {
-	if x != nil {
-		return x.WaitNanos
-	}
-	return 0
-}
-
 // SendWait is the wait of the oldest send that has met a lock on one entity or route.
 type SendWait struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1848,7 +1785,7 @@ type SendWait struct {
 
 func (x *SendWait) Reset() {
 	*x = SendWait{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[11]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1860,7 +1797,7 @@ func (x *SendWait) String() string {
 func (*SendWait) ProtoMessage() {}
 
 func (x *SendWait) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[11]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1873,7 +1810,7 @@ func (x *SendWait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SendWait.ProtoReflect.Descriptor instead.
 func (*SendWait) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{11}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SendWait) GetConflictKey() []byte {
@@ -1966,7 +1903,7 @@ type Attempt struct {
 
 func (x *Attempt) Reset() {
 	*x = Attempt{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[12]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1978,7 +1915,7 @@ func (x *Attempt) String() string {
 func (*Attempt) ProtoMessage() {}
 
 func (x *Attempt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[12]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1991,7 +1928,7 @@ func (x *Attempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attempt.ProtoReflect.Descriptor instead.
 func (*Attempt) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{12}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Attempt) GetRoute() []uint32 {
@@ -2147,7 +2084,7 @@ type LockRetention struct {
 
 func (x *LockRetention) Reset() {
 	*x = LockRetention{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[13]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2159,7 +2096,7 @@ func (x *LockRetention) String() string {
 func (*LockRetention) ProtoMessage() {}
 
 func (x *LockRetention) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[13]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2172,7 +2109,7 @@ func (x *LockRetention) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockRetention.ProtoReflect.Descriptor instead.
 func (*LockRetention) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{13}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LockRetention) GetAttemptNumber() uint64 {
@@ -2202,7 +2139,7 @@ type RunInputs struct {
 
 func (x *RunInputs) Reset() {
 	*x = RunInputs{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[14]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2214,7 +2151,7 @@ func (x *RunInputs) String() string {
 func (*RunInputs) ProtoMessage() {}
 
 func (x *RunInputs) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[14]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2227,7 +2164,7 @@ func (x *RunInputs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunInputs.ProtoReflect.Descriptor instead.
 func (*RunInputs) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{14}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RunInputs) GetUnixNanos() int64 {
@@ -2266,7 +2203,7 @@ type Read struct {
 
 func (x *Read) Reset() {
 	*x = Read{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[15]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2278,7 +2215,7 @@ func (x *Read) String() string {
 func (*Read) ProtoMessage() {}
 
 func (x *Read) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[15]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2291,7 +2228,7 @@ func (x *Read) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Read.ProtoReflect.Descriptor instead.
 func (*Read) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{15}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Read) GetKey() []byte {
@@ -2340,7 +2277,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[16]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2352,7 +2289,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[16]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2365,7 +2302,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{16}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Row) GetKey() []byte {
@@ -2421,7 +2358,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[17]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2433,7 +2370,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[17]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2446,7 +2383,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{17}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Outcome) GetHome() uint32 {
@@ -2609,7 +2546,7 @@ type DecidingEntry struct {
 
 func (x *DecidingEntry) Reset() {
 	*x = DecidingEntry{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[18]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2621,7 +2558,7 @@ func (x *DecidingEntry) String() string {
 func (*DecidingEntry) ProtoMessage() {}
 
 func (x *DecidingEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[18]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2634,7 +2571,7 @@ func (x *DecidingEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecidingEntry.ProtoReflect.Descriptor instead.
 func (*DecidingEntry) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{18}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *DecidingEntry) GetEpoch() uint64 {
@@ -2736,7 +2673,7 @@ type Metadata struct {
 
 func (x *Metadata) Reset() {
 	*x = Metadata{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[19]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2748,7 +2685,7 @@ func (x *Metadata) String() string {
 func (*Metadata) ProtoMessage() {}
 
 func (x *Metadata) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[19]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2761,7 +2698,7 @@ func (x *Metadata) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Metadata.ProtoReflect.Descriptor instead.
 func (*Metadata) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{19}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Metadata) GetVersion() uint32 {
@@ -3050,7 +2987,7 @@ type SendBacklog struct {
 
 func (x *SendBacklog) Reset() {
 	*x = SendBacklog{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[20]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3062,7 +2999,7 @@ func (x *SendBacklog) String() string {
 func (*SendBacklog) ProtoMessage() {}
 
 func (x *SendBacklog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[20]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3075,7 +3012,7 @@ func (x *SendBacklog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SendBacklog.ProtoReflect.Descriptor instead.
 func (*SendBacklog) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{20}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SendBacklog) GetSenderModule() string {
@@ -3111,7 +3048,7 @@ type ForwardedSends struct {
 
 func (x *ForwardedSends) Reset() {
 	*x = ForwardedSends{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[21]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3123,7 +3060,7 @@ func (x *ForwardedSends) String() string {
 func (*ForwardedSends) ProtoMessage() {}
 
 func (x *ForwardedSends) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[21]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3136,7 +3073,7 @@ func (x *ForwardedSends) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardedSends.ProtoReflect.Descriptor instead.
 func (*ForwardedSends) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{21}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ForwardedSends) GetSenderModule() string {
@@ -3176,7 +3113,7 @@ type ReferenceState struct {
 
 func (x *ReferenceState) Reset() {
 	*x = ReferenceState{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[22]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3188,7 +3125,7 @@ func (x *ReferenceState) String() string {
 func (*ReferenceState) ProtoMessage() {}
 
 func (x *ReferenceState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[22]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3201,7 +3138,7 @@ func (x *ReferenceState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReferenceState.ProtoReflect.Descriptor instead.
 func (*ReferenceState) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{22}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ReferenceState) GetVersion() uint64 {
@@ -3252,7 +3189,7 @@ type RunDebt struct {
 
 func (x *RunDebt) Reset() {
 	*x = RunDebt{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[23]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3264,7 +3201,7 @@ func (x *RunDebt) String() string {
 func (*RunDebt) ProtoMessage() {}
 
 func (x *RunDebt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[23]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3277,7 +3214,7 @@ func (x *RunDebt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunDebt.ProtoReflect.Descriptor instead.
 func (*RunDebt) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{23}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RunDebt) GetCodeHash() []byte {
@@ -3333,7 +3270,7 @@ type DedupCollection struct {
 
 func (x *DedupCollection) Reset() {
 	*x = DedupCollection{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[24]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3345,7 +3282,7 @@ func (x *DedupCollection) String() string {
 func (*DedupCollection) ProtoMessage() {}
 
 func (x *DedupCollection) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[24]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3358,7 +3295,7 @@ func (x *DedupCollection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DedupCollection.ProtoReflect.Descriptor instead.
 func (*DedupCollection) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{24}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *DedupCollection) GetStartUnixNanos() int64 {
@@ -3386,7 +3323,7 @@ type ScrubProgress struct {
 
 func (x *ScrubProgress) Reset() {
 	*x = ScrubProgress{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[25]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3398,7 +3335,7 @@ func (x *ScrubProgress) String() string {
 func (*ScrubProgress) ProtoMessage() {}
 
 func (x *ScrubProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[25]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3411,7 +3348,7 @@ func (x *ScrubProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScrubProgress.ProtoReflect.Descriptor instead.
 func (*ScrubProgress) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{25}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ScrubProgress) GetStepCount() uint64 {
@@ -3437,7 +3374,7 @@ type ScrubStep struct {
 
 func (x *ScrubStep) Reset() {
 	*x = ScrubStep{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[26]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3449,7 +3386,7 @@ func (x *ScrubStep) String() string {
 func (*ScrubStep) ProtoMessage() {}
 
 func (x *ScrubStep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[26]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3462,7 +3399,7 @@ func (x *ScrubStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScrubStep.ProtoReflect.Descriptor instead.
 func (*ScrubStep) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{26}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{25}
 }
 
 // ExpiryStep continues or begins the pass over the rows of a module.
@@ -3475,7 +3412,7 @@ type ExpiryStep struct {
 
 func (x *ExpiryStep) Reset() {
 	*x = ExpiryStep{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[27]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3487,7 +3424,7 @@ func (x *ExpiryStep) String() string {
 func (*ExpiryStep) ProtoMessage() {}
 
 func (x *ExpiryStep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[27]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3500,7 +3437,7 @@ func (x *ExpiryStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpiryStep.ProtoReflect.Descriptor instead.
 func (*ExpiryStep) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{27}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ExpiryStep) GetModule() string {
@@ -3520,7 +3457,7 @@ type IndexStep struct {
 
 func (x *IndexStep) Reset() {
 	*x = IndexStep{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[28]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3532,7 +3469,7 @@ func (x *IndexStep) String() string {
 func (*IndexStep) ProtoMessage() {}
 
 func (x *IndexStep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[28]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3545,7 +3482,7 @@ func (x *IndexStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexStep.ProtoReflect.Descriptor instead.
 func (*IndexStep) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{28}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *IndexStep) GetIndexId() uint64 {
@@ -3569,7 +3506,7 @@ type IndexState struct {
 
 func (x *IndexState) Reset() {
 	*x = IndexState{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[29]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3581,7 +3518,7 @@ func (x *IndexState) String() string {
 func (*IndexState) ProtoMessage() {}
 
 func (x *IndexState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[29]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3594,7 +3531,7 @@ func (x *IndexState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexState.ProtoReflect.Descriptor instead.
 func (*IndexState) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{29}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *IndexState) GetStatus() *wire.IndexStatus {
@@ -3630,7 +3567,7 @@ type ExpiryFloor struct {
 
 func (x *ExpiryFloor) Reset() {
 	*x = ExpiryFloor{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[30]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3642,7 +3579,7 @@ func (x *ExpiryFloor) String() string {
 func (*ExpiryFloor) ProtoMessage() {}
 
 func (x *ExpiryFloor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[30]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3655,7 +3592,7 @@ func (x *ExpiryFloor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpiryFloor.ProtoReflect.Descriptor instead.
 func (*ExpiryFloor) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{30}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ExpiryFloor) GetModule() string {
@@ -3700,7 +3637,7 @@ type DependentMark struct {
 
 func (x *DependentMark) Reset() {
 	*x = DependentMark{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[31]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3712,7 +3649,7 @@ func (x *DependentMark) String() string {
 func (*DependentMark) ProtoMessage() {}
 
 func (x *DependentMark) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[31]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3725,7 +3662,7 @@ func (x *DependentMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DependentMark.ProtoReflect.Descriptor instead.
 func (*DependentMark) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{31}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *DependentMark) GetRow() *wire.DependentRow {
@@ -3787,7 +3724,7 @@ type ExpiringOwner struct {
 
 func (x *ExpiringOwner) Reset() {
 	*x = ExpiringOwner{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[32]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3799,7 +3736,7 @@ func (x *ExpiringOwner) String() string {
 func (*ExpiringOwner) ProtoMessage() {}
 
 func (x *ExpiringOwner) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[32]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3812,7 +3749,7 @@ func (x *ExpiringOwner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpiringOwner.ProtoReflect.Descriptor instead.
 func (*ExpiringOwner) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{32}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ExpiringOwner) GetRowKey() []byte {
@@ -3849,7 +3786,7 @@ type ExpiryRound struct {
 
 func (x *ExpiryRound) Reset() {
 	*x = ExpiryRound{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[33]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3861,7 +3798,7 @@ func (x *ExpiryRound) String() string {
 func (*ExpiryRound) ProtoMessage() {}
 
 func (x *ExpiryRound) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[33]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3874,7 +3811,7 @@ func (x *ExpiryRound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpiryRound.ProtoReflect.Descriptor instead.
 func (*ExpiryRound) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{33}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ExpiryRound) GetFloor() *ExpiryFloor {
@@ -3937,7 +3874,7 @@ type ExpiryVerdict struct {
 
 func (x *ExpiryVerdict) Reset() {
 	*x = ExpiryVerdict{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[34]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3949,7 +3886,7 @@ func (x *ExpiryVerdict) String() string {
 func (*ExpiryVerdict) ProtoMessage() {}
 
 func (x *ExpiryVerdict) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[34]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3962,7 +3899,7 @@ func (x *ExpiryVerdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpiryVerdict.ProtoReflect.Descriptor instead.
 func (*ExpiryVerdict) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{34}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ExpiryVerdict) GetFloor() *ExpiryFloor {
@@ -3991,7 +3928,7 @@ type ExpiryOwnerCheck struct {
 
 func (x *ExpiryOwnerCheck) Reset() {
 	*x = ExpiryOwnerCheck{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[35]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4003,7 +3940,7 @@ func (x *ExpiryOwnerCheck) String() string {
 func (*ExpiryOwnerCheck) ProtoMessage() {}
 
 func (x *ExpiryOwnerCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[35]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4016,7 +3953,7 @@ func (x *ExpiryOwnerCheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpiryOwnerCheck.ProtoReflect.Descriptor instead.
 func (*ExpiryOwnerCheck) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{35}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ExpiryOwnerCheck) GetFloor() *ExpiryFloor {
@@ -4052,7 +3989,7 @@ type AwaitedTimes struct {
 
 func (x *AwaitedTimes) Reset() {
 	*x = AwaitedTimes{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[36]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4064,7 +4001,7 @@ func (x *AwaitedTimes) String() string {
 func (*AwaitedTimes) ProtoMessage() {}
 
 func (x *AwaitedTimes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[36]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4077,7 +4014,7 @@ func (x *AwaitedTimes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitedTimes.ProtoReflect.Descriptor instead.
 func (*AwaitedTimes) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{36}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *AwaitedTimes) GetUnixSeconds() []int64 {
@@ -4105,7 +4042,7 @@ type ExpiredDependents struct {
 
 func (x *ExpiredDependents) Reset() {
 	*x = ExpiredDependents{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[37]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4117,7 +4054,7 @@ func (x *ExpiredDependents) String() string {
 func (*ExpiredDependents) ProtoMessage() {}
 
 func (x *ExpiredDependents) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[37]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4130,7 +4067,7 @@ func (x *ExpiredDependents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpiredDependents.ProtoReflect.Descriptor instead.
 func (*ExpiredDependents) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{37}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ExpiredDependents) GetFloor() *ExpiryFloor {
@@ -4168,7 +4105,7 @@ type ExpiryState struct {
 
 func (x *ExpiryState) Reset() {
 	*x = ExpiryState{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[38]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4180,7 +4117,7 @@ func (x *ExpiryState) String() string {
 func (*ExpiryState) ProtoMessage() {}
 
 func (x *ExpiryState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[38]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4193,7 +4130,7 @@ func (x *ExpiryState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpiryState.ProtoReflect.Descriptor instead.
 func (*ExpiryState) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{38}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ExpiryState) GetStatus() *wire.ExpiryStatus {
@@ -4261,7 +4198,7 @@ type FullScrubStep struct {
 
 func (x *FullScrubStep) Reset() {
 	*x = FullScrubStep{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[39]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4273,7 +4210,7 @@ func (x *FullScrubStep) String() string {
 func (*FullScrubStep) ProtoMessage() {}
 
 func (x *FullScrubStep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[39]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4286,7 +4223,7 @@ func (x *FullScrubStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FullScrubStep.ProtoReflect.Descriptor instead.
 func (*FullScrubStep) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{39}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{38}
 }
 
 // FullScrub is a pass over the whole state, which precedes the installation of a snapshot.
@@ -4302,7 +4239,7 @@ type FullScrub struct {
 
 func (x *FullScrub) Reset() {
 	*x = FullScrub{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[40]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4314,7 +4251,7 @@ func (x *FullScrub) String() string {
 func (*FullScrub) ProtoMessage() {}
 
 func (x *FullScrub) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[40]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4327,7 +4264,7 @@ func (x *FullScrub) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FullScrub.ProtoReflect.Descriptor instead.
 func (*FullScrub) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{40}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *FullScrub) GetFirstIndex() uint64 {
@@ -4368,7 +4305,7 @@ type Epoch struct {
 
 func (x *Epoch) Reset() {
 	*x = Epoch{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[41]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4380,7 +4317,7 @@ func (x *Epoch) String() string {
 func (*Epoch) ProtoMessage() {}
 
 func (x *Epoch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[41]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4393,7 +4330,7 @@ func (x *Epoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Epoch.ProtoReflect.Descriptor instead.
 func (*Epoch) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{41}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Epoch) GetId() uint64 {
@@ -4457,7 +4394,7 @@ type EndedTerm struct {
 
 func (x *EndedTerm) Reset() {
 	*x = EndedTerm{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[42]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4469,7 +4406,7 @@ func (x *EndedTerm) String() string {
 func (*EndedTerm) ProtoMessage() {}
 
 func (x *EndedTerm) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[42]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4482,7 +4419,7 @@ func (x *EndedTerm) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndedTerm.ProtoReflect.Descriptor instead.
 func (*EndedTerm) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{42}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *EndedTerm) GetEpoch() uint64 {
@@ -4522,7 +4459,7 @@ type DedupRecord struct {
 
 func (x *DedupRecord) Reset() {
 	*x = DedupRecord{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[43]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4534,7 +4471,7 @@ func (x *DedupRecord) String() string {
 func (*DedupRecord) ProtoMessage() {}
 
 func (x *DedupRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[43]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4547,7 +4484,7 @@ func (x *DedupRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DedupRecord.ProtoReflect.Descriptor instead.
 func (*DedupRecord) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{43}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *DedupRecord) GetRequestHash() []byte {
@@ -4601,7 +4538,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[44]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4613,7 +4550,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[44]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4626,7 +4563,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{44}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Hold) GetAttempt() *Attempt {
@@ -4675,7 +4612,7 @@ type Waiter struct {
 
 func (x *Waiter) Reset() {
 	*x = Waiter{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[45]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4687,7 +4624,7 @@ func (x *Waiter) String() string {
 func (*Waiter) ProtoMessage() {}
 
 func (x *Waiter) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[45]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4700,7 +4637,7 @@ func (x *Waiter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Waiter.ProtoReflect.Descriptor instead.
 func (*Waiter) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{45}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Waiter) GetHome() uint32 {
@@ -4775,7 +4712,7 @@ type Channel struct {
 
 func (x *Channel) Reset() {
 	*x = Channel{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[46]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4787,7 +4724,7 @@ func (x *Channel) String() string {
 func (*Channel) ProtoMessage() {}
 
 func (x *Channel) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[46]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4800,7 +4737,7 @@ func (x *Channel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Channel.ProtoReflect.Descriptor instead.
 func (*Channel) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{46}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Channel) GetPeer() uint32 {
@@ -4886,7 +4823,7 @@ type StoredMessage struct {
 
 func (x *StoredMessage) Reset() {
 	*x = StoredMessage{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[47]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4898,7 +4835,7 @@ func (x *StoredMessage) String() string {
 func (*StoredMessage) ProtoMessage() {}
 
 func (x *StoredMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[47]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4911,7 +4848,7 @@ func (x *StoredMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredMessage.ProtoReflect.Descriptor instead.
 func (*StoredMessage) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{47}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *StoredMessage) GetHash() []byte {
@@ -4972,7 +4909,7 @@ type PeerMessage struct {
 
 func (x *PeerMessage) Reset() {
 	*x = PeerMessage{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[48]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4984,7 +4921,7 @@ func (x *PeerMessage) String() string {
 func (*PeerMessage) ProtoMessage() {}
 
 func (x *PeerMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[48]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4997,7 +4934,7 @@ func (x *PeerMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerMessage.ProtoReflect.Descriptor instead.
 func (*PeerMessage) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{48}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *PeerMessage) GetChannelBatch() *ChannelBatch {
@@ -5160,7 +5097,7 @@ type SegmentRequest struct {
 
 func (x *SegmentRequest) Reset() {
 	*x = SegmentRequest{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[49]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5172,7 +5109,7 @@ func (x *SegmentRequest) String() string {
 func (*SegmentRequest) ProtoMessage() {}
 
 func (x *SegmentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[49]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5185,7 +5122,7 @@ func (x *SegmentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentRequest.ProtoReflect.Descriptor instead.
 func (*SegmentRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{49}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *SegmentRequest) GetEpoch() uint64 {
@@ -5229,7 +5166,7 @@ type SegmentReply struct {
 
 func (x *SegmentReply) Reset() {
 	*x = SegmentReply{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[50]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5241,7 +5178,7 @@ func (x *SegmentReply) String() string {
 func (*SegmentReply) ProtoMessage() {}
 
 func (x *SegmentReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[50]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5254,7 +5191,7 @@ func (x *SegmentReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentReply.ProtoReflect.Descriptor instead.
 func (*SegmentReply) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{50}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *SegmentReply) GetEpoch() uint64 {
@@ -5292,7 +5229,7 @@ type ArchiveRequest struct {
 
 func (x *ArchiveRequest) Reset() {
 	*x = ArchiveRequest{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[51]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5304,7 +5241,7 @@ func (x *ArchiveRequest) String() string {
 func (*ArchiveRequest) ProtoMessage() {}
 
 func (x *ArchiveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[51]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5317,7 +5254,7 @@ func (x *ArchiveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveRequest.ProtoReflect.Descriptor instead.
 func (*ArchiveRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{51}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ArchiveRequest) GetEpoch() uint64 {
@@ -5357,7 +5294,7 @@ type EpochAge struct {
 
 func (x *EpochAge) Reset() {
 	*x = EpochAge{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[52]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5369,7 +5306,7 @@ func (x *EpochAge) String() string {
 func (*EpochAge) ProtoMessage() {}
 
 func (x *EpochAge) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[52]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5382,7 +5319,7 @@ func (x *EpochAge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochAge.ProtoReflect.Descriptor instead.
 func (*EpochAge) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{52}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *EpochAge) GetEpoch() uint64 {
@@ -5431,7 +5368,7 @@ type ReadSet struct {
 
 func (x *ReadSet) Reset() {
 	*x = ReadSet{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[53]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5443,7 +5380,7 @@ func (x *ReadSet) String() string {
 func (*ReadSet) ProtoMessage() {}
 
 func (x *ReadSet) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[53]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5456,7 +5393,7 @@ func (x *ReadSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadSet.ProtoReflect.Descriptor instead.
 func (*ReadSet) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{53}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *ReadSet) GetReads() []*Read {
@@ -5489,7 +5426,7 @@ type ReadCheckRequest struct {
 
 func (x *ReadCheckRequest) Reset() {
 	*x = ReadCheckRequest{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[54]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5501,7 +5438,7 @@ func (x *ReadCheckRequest) String() string {
 func (*ReadCheckRequest) ProtoMessage() {}
 
 func (x *ReadCheckRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[54]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5514,7 +5451,7 @@ func (x *ReadCheckRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadCheckRequest.ProtoReflect.Descriptor instead.
 func (*ReadCheckRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{54}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *ReadCheckRequest) GetId() uint64 {
@@ -5572,7 +5509,7 @@ type TimeFloor struct {
 
 func (x *TimeFloor) Reset() {
 	*x = TimeFloor{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[55]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5584,7 +5521,7 @@ func (x *TimeFloor) String() string {
 func (*TimeFloor) ProtoMessage() {}
 
 func (x *TimeFloor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[55]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5597,7 +5534,7 @@ func (x *TimeFloor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimeFloor.ProtoReflect.Descriptor instead.
 func (*TimeFloor) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{55}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *TimeFloor) GetTerm() uint64 {
@@ -5633,7 +5570,7 @@ type ReadCheckReply struct {
 
 func (x *ReadCheckReply) Reset() {
 	*x = ReadCheckReply{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[56]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5645,7 +5582,7 @@ func (x *ReadCheckReply) String() string {
 func (*ReadCheckReply) ProtoMessage() {}
 
 func (x *ReadCheckReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[56]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5658,7 +5595,7 @@ func (x *ReadCheckReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadCheckReply.ProtoReflect.Descriptor instead.
 func (*ReadCheckReply) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{56}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *ReadCheckReply) GetId() uint64 {
@@ -5692,7 +5629,7 @@ type SignatureRequest struct {
 
 func (x *SignatureRequest) Reset() {
 	*x = SignatureRequest{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[57]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5704,7 +5641,7 @@ func (x *SignatureRequest) String() string {
 func (*SignatureRequest) ProtoMessage() {}
 
 func (x *SignatureRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[57]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5717,7 +5654,7 @@ func (x *SignatureRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignatureRequest.ProtoReflect.Descriptor instead.
 func (*SignatureRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{57}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *SignatureRequest) GetText() string {
@@ -5739,7 +5676,7 @@ type SignatureReply struct {
 
 func (x *SignatureReply) Reset() {
 	*x = SignatureReply{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[58]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5751,7 +5688,7 @@ func (x *SignatureReply) String() string {
 func (*SignatureReply) ProtoMessage() {}
 
 func (x *SignatureReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[58]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5764,7 +5701,7 @@ func (x *SignatureReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignatureReply.ProtoReflect.Descriptor instead.
 func (*SignatureReply) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{58}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *SignatureReply) GetVerifierKey() string {
@@ -5800,7 +5737,7 @@ type DigestReport struct {
 
 func (x *DigestReport) Reset() {
 	*x = DigestReport{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[59]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5812,7 +5749,7 @@ func (x *DigestReport) String() string {
 func (*DigestReport) ProtoMessage() {}
 
 func (x *DigestReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[59]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5825,7 +5762,7 @@ func (x *DigestReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DigestReport.ProtoReflect.Descriptor instead.
 func (*DigestReport) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{59}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *DigestReport) GetEpoch() uint64 {
@@ -5853,7 +5790,7 @@ var File_internal_core_corepb_core_proto protoreflect.FileDescriptor
 
 const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/core/corepb/core.proto\x12\x0fquorate.core.v1\x1a internal/contract/wire/api.proto\x1a$internal/contract/wire/archive.proto\x1a#internal/contract/wire/effect.proto\x1a#internal/contract/wire/expiry.proto\x1a\"internal/contract/wire/index.proto\x1a!internal/contract/wire/send.proto\x1a\x1einternal/core/corepb/job.proto\"\xbf\x05\n" +
+	"\x1finternal/core/corepb/core.proto\x12\x0fquorate.core.v1\x1a internal/contract/wire/api.proto\x1a$internal/contract/wire/archive.proto\x1a#internal/contract/wire/effect.proto\x1a#internal/contract/wire/expiry.proto\x1a\"internal/contract/wire/index.proto\x1a!internal/contract/wire/send.proto\x1a\x1einternal/core/corepb/job.proto\"\xfb\x04\n" +
 	"\x05Entry\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1d\n" +
 	"\n" +
@@ -5867,8 +5804,7 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\x12created_unix_nanos\x18\xaa\x01 \x01(\x03R\x10createdUnixNanos\x125\n" +
 	"\x17is_archive_backlog_full\x18Z \x01(\bR\x14isArchiveBacklogFull\x12$\n" +
 	"\roverdue_peers\x18\xc8\x01 \x03(\rR\foverduePeers\x12*\n" +
-	"\x10awaited_entities\x18\xc9\x01 \x03(\tR\x0fawaitedEntities\x12B\n" +
-	"\rawaited_locks\x18\xca\x01 \x03(\v2\x1c.quorate.core.v1.AwaitedLockR\fawaitedLocks\x12<\n" +
+	"\x10awaited_entities\x18\xc9\x01 \x03(\tR\x0fawaitedEntities\x12<\n" +
 	"\x1acorrected_epoch_unix_nanos\x18\xfa\x01 \x01(\x03R\x17correctedEpochUnixNanos\x12(\n" +
 	"\x0fgateway_configs\x18\x8e\x02 \x01(\fR\x0egatewayConfigs\x12*\n" +
 	"\x11round_trip_millis\x18\x0e \x01(\rR\x0froundTripMillis\x12%\n" +
@@ -5994,11 +5930,7 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\x06caller\x18\x0f \x01(\fR\x06caller\x12<\n" +
 	"\vjob_control\x18( \x01(\v2\x1b.quorate.core.v1.JobControlR\n" +
 	"jobControl\x126\n" +
-	"\tjob_visit\x18) \x01(\v2\x19.quorate.core.v1.JobVisitR\bjobVisit\"D\n" +
-	"\vAwaitedLock\x12\x16\n" +
-	"\x06entity\x18\x01 \x01(\tR\x06entity\x12\x1d\n" +
-	"\n" +
-	"wait_nanos\x18\x02 \x01(\x03R\twaitNanos\"\xd5\x01\n" +
+	"\tjob_visit\x18) \x01(\v2\x19.quorate.core.v1.JobVisitR\bjobVisit\"\xd5\x01\n" +
 	"\bSendWait\x12!\n" +
 	"\fconflict_key\x18\x01 \x01(\fR\vconflictKey\x12\x17\n" +
 	"\asend_id\x18\x02 \x01(\fR\x06sendId\x12(\n" +
@@ -6387,7 +6319,7 @@ func file_internal_core_corepb_core_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_core_corepb_core_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_core_corepb_core_proto_msgTypes = make([]protoimpl.MessageInfo, 60)
+var file_internal_core_corepb_core_proto_msgTypes = make([]protoimpl.MessageInfo, 59)
 var file_internal_core_corepb_core_proto_goTypes = []any{
 	(ReferenceNotice)(0),          // 0: quorate.core.v1.ReferenceNotice
 	(OutcomeStatus)(0),            // 1: quorate.core.v1.OutcomeStatus
@@ -6402,194 +6334,192 @@ var file_internal_core_corepb_core_proto_goTypes = []any{
 	(*ChannelMessage)(nil),        // 10: quorate.core.v1.ChannelMessage
 	(*ReferenceUpdate)(nil),       // 11: quorate.core.v1.ReferenceUpdate
 	(*Send)(nil),                  // 12: quorate.core.v1.Send
-	(*AwaitedLock)(nil),           // 13: quorate.core.v1.AwaitedLock
-	(*SendWait)(nil),              // 14: quorate.core.v1.SendWait
-	(*Attempt)(nil),               // 15: quorate.core.v1.Attempt
-	(*LockRetention)(nil),         // 16: quorate.core.v1.LockRetention
-	(*RunInputs)(nil),             // 17: quorate.core.v1.RunInputs
-	(*Read)(nil),                  // 18: quorate.core.v1.Read
-	(*Row)(nil),                   // 19: quorate.core.v1.Row
-	(*Outcome)(nil),               // 20: quorate.core.v1.Outcome
-	(*DecidingEntry)(nil),         // 21: quorate.core.v1.DecidingEntry
-	(*Metadata)(nil),              // 22: quorate.core.v1.Metadata
-	(*SendBacklog)(nil),           // 23: quorate.core.v1.SendBacklog
-	(*ForwardedSends)(nil),        // 24: quorate.core.v1.ForwardedSends
-	(*ReferenceState)(nil),        // 25: quorate.core.v1.ReferenceState
-	(*RunDebt)(nil),               // 26: quorate.core.v1.RunDebt
-	(*DedupCollection)(nil),       // 27: quorate.core.v1.DedupCollection
-	(*ScrubProgress)(nil),         // 28: quorate.core.v1.ScrubProgress
-	(*ScrubStep)(nil),             // 29: quorate.core.v1.ScrubStep
-	(*ExpiryStep)(nil),            // 30: quorate.core.v1.ExpiryStep
-	(*IndexStep)(nil),             // 31: quorate.core.v1.IndexStep
-	(*IndexState)(nil),            // 32: quorate.core.v1.IndexState
-	(*ExpiryFloor)(nil),           // 33: quorate.core.v1.ExpiryFloor
-	(*DependentMark)(nil),         // 34: quorate.core.v1.DependentMark
-	(*ExpiringOwner)(nil),         // 35: quorate.core.v1.ExpiringOwner
-	(*ExpiryRound)(nil),           // 36: quorate.core.v1.ExpiryRound
-	(*ExpiryVerdict)(nil),         // 37: quorate.core.v1.ExpiryVerdict
-	(*ExpiryOwnerCheck)(nil),      // 38: quorate.core.v1.ExpiryOwnerCheck
-	(*AwaitedTimes)(nil),          // 39: quorate.core.v1.AwaitedTimes
-	(*ExpiredDependents)(nil),     // 40: quorate.core.v1.ExpiredDependents
-	(*ExpiryState)(nil),           // 41: quorate.core.v1.ExpiryState
-	(*FullScrubStep)(nil),         // 42: quorate.core.v1.FullScrubStep
-	(*FullScrub)(nil),             // 43: quorate.core.v1.FullScrub
-	(*Epoch)(nil),                 // 44: quorate.core.v1.Epoch
-	(*EndedTerm)(nil),             // 45: quorate.core.v1.EndedTerm
-	(*DedupRecord)(nil),           // 46: quorate.core.v1.DedupRecord
-	(*Hold)(nil),                  // 47: quorate.core.v1.Hold
-	(*Waiter)(nil),                // 48: quorate.core.v1.Waiter
-	(*Channel)(nil),               // 49: quorate.core.v1.Channel
-	(*StoredMessage)(nil),         // 50: quorate.core.v1.StoredMessage
-	(*PeerMessage)(nil),           // 51: quorate.core.v1.PeerMessage
-	(*SegmentRequest)(nil),        // 52: quorate.core.v1.SegmentRequest
-	(*SegmentReply)(nil),          // 53: quorate.core.v1.SegmentReply
-	(*ArchiveRequest)(nil),        // 54: quorate.core.v1.ArchiveRequest
-	(*EpochAge)(nil),              // 55: quorate.core.v1.EpochAge
-	(*ReadSet)(nil),               // 56: quorate.core.v1.ReadSet
-	(*ReadCheckRequest)(nil),      // 57: quorate.core.v1.ReadCheckRequest
-	(*TimeFloor)(nil),             // 58: quorate.core.v1.TimeFloor
-	(*ReadCheckReply)(nil),        // 59: quorate.core.v1.ReadCheckReply
-	(*SignatureRequest)(nil),      // 60: quorate.core.v1.SignatureRequest
-	(*SignatureReply)(nil),        // 61: quorate.core.v1.SignatureReply
-	(*DigestReport)(nil),          // 62: quorate.core.v1.DigestReport
-	(*wire.Command)(nil),          // 63: quorate.v1.Command
-	(*wire.Query)(nil),            // 64: quorate.v1.Query
-	(*wire.EffectResult)(nil),     // 65: quorate.v1.EffectResult
-	(*wire.EffectOperation)(nil),  // 66: quorate.v1.EffectOperation
-	(*wire.StageModule)(nil),      // 67: quorate.v1.StageModule
-	(*wire.ActivateModule)(nil),   // 68: quorate.v1.ActivateModule
-	(*wire.ScopeChange)(nil),      // 69: quorate.v1.ScopeChange
-	(*wire.PaymentReport)(nil),    // 70: quorate.v1.PaymentReport
-	(*JobCancellations)(nil),      // 71: quorate.core.v1.JobCancellations
-	(*JobDirective)(nil),          // 72: quorate.core.v1.JobDirective
-	(*JobReport)(nil),             // 73: quorate.core.v1.JobReport
-	(*wire.SendFailure)(nil),      // 74: quorate.v1.SendFailure
-	(*wire.CausePeriod)(nil),      // 75: quorate.v1.CausePeriod
-	(*JobControl)(nil),            // 76: quorate.core.v1.JobControl
-	(*JobVisit)(nil),              // 77: quorate.core.v1.JobVisit
-	(*wire.IndexInputs)(nil),      // 78: quorate.v1.IndexInputs
-	(*wire.Rejection)(nil),        // 79: quorate.v1.Rejection
-	(*wire.Intent)(nil),           // 80: quorate.v1.Intent
-	(*wire.MissingIndexScan)(nil), // 81: quorate.v1.MissingIndexScan
-	(*wire.SendQueueState)(nil),   // 82: quorate.v1.SendQueueState
-	(*wire.ArchiveState)(nil),     // 83: quorate.v1.ArchiveState
-	(*wire.IndexStatus)(nil),      // 84: quorate.v1.IndexStatus
-	(*wire.DependentRow)(nil),     // 85: quorate.v1.DependentRow
-	(*wire.ExpiryStatus)(nil),     // 86: quorate.v1.ExpiryStatus
-	(*wire.Receipt)(nil),          // 87: quorate.v1.Receipt
+	(*SendWait)(nil),              // 13: quorate.core.v1.SendWait
+	(*Attempt)(nil),               // 14: quorate.core.v1.Attempt
+	(*LockRetention)(nil),         // 15: quorate.core.v1.LockRetention
+	(*RunInputs)(nil),             // 16: quorate.core.v1.RunInputs
+	(*Read)(nil),                  // 17: quorate.core.v1.Read
+	(*Row)(nil),                   // 18: quorate.core.v1.Row
+	(*Outcome)(nil),               // 19: quorate.core.v1.Outcome
+	(*DecidingEntry)(nil),         // 20: quorate.core.v1.DecidingEntry
+	(*Metadata)(nil),              // 21: quorate.core.v1.Metadata
+	(*SendBacklog)(nil),           // 22: quorate.core.v1.SendBacklog
+	(*ForwardedSends)(nil),        // 23: quorate.core.v1.ForwardedSends
+	(*ReferenceState)(nil),        // 24: quorate.core.v1.ReferenceState
+	(*RunDebt)(nil),               // 25: quorate.core.v1.RunDebt
+	(*DedupCollection)(nil),       // 26: quorate.core.v1.DedupCollection
+	(*ScrubProgress)(nil),         // 27: quorate.core.v1.ScrubProgress
+	(*ScrubStep)(nil),             // 28: quorate.core.v1.ScrubStep
+	(*ExpiryStep)(nil),            // 29: quorate.core.v1.ExpiryStep
+	(*IndexStep)(nil),             // 30: quorate.core.v1.IndexStep
+	(*IndexState)(nil),            // 31: quorate.core.v1.IndexState
+	(*ExpiryFloor)(nil),           // 32: quorate.core.v1.ExpiryFloor
+	(*DependentMark)(nil),         // 33: quorate.core.v1.DependentMark
+	(*ExpiringOwner)(nil),         // 34: quorate.core.v1.ExpiringOwner
+	(*ExpiryRound)(nil),           // 35: quorate.core.v1.ExpiryRound
+	(*ExpiryVerdict)(nil),         // 36: quorate.core.v1.ExpiryVerdict
+	(*ExpiryOwnerCheck)(nil),      // 37: quorate.core.v1.ExpiryOwnerCheck
+	(*AwaitedTimes)(nil),          // 38: quorate.core.v1.AwaitedTimes
+	(*ExpiredDependents)(nil),     // 39: quorate.core.v1.ExpiredDependents
+	(*ExpiryState)(nil),           // 40: quorate.core.v1.ExpiryState
+	(*FullScrubStep)(nil),         // 41: quorate.core.v1.FullScrubStep
+	(*FullScrub)(nil),             // 42: quorate.core.v1.FullScrub
+	(*Epoch)(nil),                 // 43: quorate.core.v1.Epoch
+	(*EndedTerm)(nil),             // 44: quorate.core.v1.EndedTerm
+	(*DedupRecord)(nil),           // 45: quorate.core.v1.DedupRecord
+	(*Hold)(nil),                  // 46: quorate.core.v1.Hold
+	(*Waiter)(nil),                // 47: quorate.core.v1.Waiter
+	(*Channel)(nil),               // 48: quorate.core.v1.Channel
+	(*StoredMessage)(nil),         // 49: quorate.core.v1.StoredMessage
+	(*PeerMessage)(nil),           // 50: quorate.core.v1.PeerMessage
+	(*SegmentRequest)(nil),        // 51: quorate.core.v1.SegmentRequest
+	(*SegmentReply)(nil),          // 52: quorate.core.v1.SegmentReply
+	(*ArchiveRequest)(nil),        // 53: quorate.core.v1.ArchiveRequest
+	(*EpochAge)(nil),              // 54: quorate.core.v1.EpochAge
+	(*ReadSet)(nil),               // 55: quorate.core.v1.ReadSet
+	(*ReadCheckRequest)(nil),      // 56: quorate.core.v1.ReadCheckRequest
+	(*TimeFloor)(nil),             // 57: quorate.core.v1.TimeFloor
+	(*ReadCheckReply)(nil),        // 58: quorate.core.v1.ReadCheckReply
+	(*SignatureRequest)(nil),      // 59: quorate.core.v1.SignatureRequest
+	(*SignatureReply)(nil),        // 60: quorate.core.v1.SignatureReply
+	(*DigestReport)(nil),          // 61: quorate.core.v1.DigestReport
+	(*wire.Command)(nil),          // 62: quorate.v1.Command
+	(*wire.Query)(nil),            // 63: quorate.v1.Query
+	(*wire.EffectResult)(nil),     // 64: quorate.v1.EffectResult
+	(*wire.EffectOperation)(nil),  // 65: quorate.v1.EffectOperation
+	(*wire.StageModule)(nil),      // 66: quorate.v1.StageModule
+	(*wire.ActivateModule)(nil),   // 67: quorate.v1.ActivateModule
+	(*wire.ScopeChange)(nil),      // 68: quorate.v1.ScopeChange
+	(*wire.PaymentReport)(nil),    // 69: quorate.v1.PaymentReport
+	(*JobCancellations)(nil),      // 70: quorate.core.v1.JobCancellations
+	(*JobDirective)(nil),          // 71: quorate.core.v1.JobDirective
+	(*JobReport)(nil),             // 72: quorate.core.v1.JobReport
+	(*wire.SendFailure)(nil),      // 73: quorate.v1.SendFailure
+	(*wire.CausePeriod)(nil),      // 74: quorate.v1.CausePeriod
+	(*JobControl)(nil),            // 75: quorate.core.v1.JobControl
+	(*JobVisit)(nil),              // 76: quorate.core.v1.JobVisit
+	(*wire.IndexInputs)(nil),      // 77: quorate.v1.IndexInputs
+	(*wire.Rejection)(nil),        // 78: quorate.v1.Rejection
+	(*wire.Intent)(nil),           // 79: quorate.v1.Intent
+	(*wire.MissingIndexScan)(nil), // 80: quorate.v1.MissingIndexScan
+	(*wire.SendQueueState)(nil),   // 81: quorate.v1.SendQueueState
+	(*wire.ArchiveState)(nil),     // 82: quorate.v1.ArchiveState
+	(*wire.IndexStatus)(nil),      // 83: quorate.v1.IndexStatus
+	(*wire.DependentRow)(nil),     // 84: quorate.v1.DependentRow
+	(*wire.ExpiryStatus)(nil),     // 85: quorate.v1.ExpiryStatus
+	(*wire.Receipt)(nil),          // 86: quorate.v1.Receipt
 }
 var file_internal_core_corepb_core_proto_depIdxs = []int32{
 	4,   // 0: quorate.core.v1.Entry.items:type_name -> quorate.core.v1.Item
-	13,  // 1: quorate.core.v1.Entry.awaited_locks:type_name -> quorate.core.v1.AwaitedLock
-	63,  // 2: quorate.core.v1.Item.command:type_name -> quorate.v1.Command
-	64,  // 3: quorate.core.v1.Item.query:type_name -> quorate.v1.Query
-	9,   // 4: quorate.core.v1.Item.channel_batch:type_name -> quorate.core.v1.ChannelBatch
-	65,  // 5: quorate.core.v1.Item.effect_result:type_name -> quorate.v1.EffectResult
-	66,  // 6: quorate.core.v1.Item.effect_operation:type_name -> quorate.v1.EffectOperation
-	67,  // 7: quorate.core.v1.Item.stage_module:type_name -> quorate.v1.StageModule
-	68,  // 8: quorate.core.v1.Item.activate_module:type_name -> quorate.v1.ActivateModule
-	7,   // 9: quorate.core.v1.Item.reservation:type_name -> quorate.core.v1.Reservation
-	69,  // 10: quorate.core.v1.Item.scope_change:type_name -> quorate.v1.ScopeChange
-	6,   // 11: quorate.core.v1.Item.signed_note:type_name -> quorate.core.v1.SignedNote
-	5,   // 12: quorate.core.v1.Item.archive_mark:type_name -> quorate.core.v1.ArchiveMark
-	42,  // 13: quorate.core.v1.Item.full_scrub_step:type_name -> quorate.core.v1.FullScrubStep
-	29,  // 14: quorate.core.v1.Item.scrub_step:type_name -> quorate.core.v1.ScrubStep
-	30,  // 15: quorate.core.v1.Item.expiry_step:type_name -> quorate.core.v1.ExpiryStep
-	31,  // 16: quorate.core.v1.Item.index_step:type_name -> quorate.core.v1.IndexStep
-	70,  // 17: quorate.core.v1.Item.payment_report:type_name -> quorate.v1.PaymentReport
-	71,  // 18: quorate.core.v1.Item.job_cancellations:type_name -> quorate.core.v1.JobCancellations
-	18,  // 19: quorate.core.v1.Item.discovered:type_name -> quorate.core.v1.Read
-	8,   // 20: quorate.core.v1.ChannelBatch.start:type_name -> quorate.core.v1.ChannelCursor
-	8,   // 21: quorate.core.v1.ChannelBatch.received:type_name -> quorate.core.v1.ChannelCursor
-	15,  // 22: quorate.core.v1.ChannelMessage.prepare:type_name -> quorate.core.v1.Attempt
-	20,  // 23: quorate.core.v1.ChannelMessage.outcome:type_name -> quorate.core.v1.Outcome
-	12,  // 24: quorate.core.v1.ChannelMessage.send:type_name -> quorate.core.v1.Send
-	11,  // 25: quorate.core.v1.ChannelMessage.reference_update:type_name -> quorate.core.v1.ReferenceUpdate
-	0,   // 26: quorate.core.v1.ChannelMessage.reference_notice:type_name -> quorate.core.v1.ReferenceNotice
-	23,  // 27: quorate.core.v1.ChannelMessage.send_backlog:type_name -> quorate.core.v1.SendBacklog
-	40,  // 28: quorate.core.v1.ChannelMessage.expired_dependents:type_name -> quorate.core.v1.ExpiredDependents
-	72,  // 29: quorate.core.v1.ChannelMessage.job_directive:type_name -> quorate.core.v1.JobDirective
-	73,  // 30: quorate.core.v1.ChannelMessage.job_report:type_name -> quorate.core.v1.JobReport
-	36,  // 31: quorate.core.v1.ChannelMessage.expiry_round:type_name -> quorate.core.v1.ExpiryRound
-	37,  // 32: quorate.core.v1.ChannelMessage.expiry_verdict:type_name -> quorate.core.v1.ExpiryVerdict
-	38,  // 33: quorate.core.v1.ChannelMessage.expiry_owner_check:type_name -> quorate.core.v1.ExpiryOwnerCheck
-	19,  // 34: quorate.core.v1.ReferenceUpdate.rows:type_name -> quorate.core.v1.Row
-	63,  // 35: quorate.core.v1.Send.command:type_name -> quorate.v1.Command
-	74,  // 36: quorate.core.v1.Send.failure:type_name -> quorate.v1.SendFailure
-	12,  // 37: quorate.core.v1.Send.rejection_notice:type_name -> quorate.core.v1.Send
-	15,  // 38: quorate.core.v1.Send.throttled_attempt:type_name -> quorate.core.v1.Attempt
-	75,  // 39: quorate.core.v1.Send.cause_periods:type_name -> quorate.v1.CausePeriod
-	76,  // 40: quorate.core.v1.Send.job_control:type_name -> quorate.core.v1.JobControl
-	77,  // 41: quorate.core.v1.Send.job_visit:type_name -> quorate.core.v1.JobVisit
-	63,  // 42: quorate.core.v1.Attempt.command:type_name -> quorate.v1.Command
-	18,  // 43: quorate.core.v1.Attempt.discovered:type_name -> quorate.core.v1.Read
-	18,  // 44: quorate.core.v1.Attempt.fetched:type_name -> quorate.core.v1.Read
-	17,  // 45: quorate.core.v1.Attempt.first_run:type_name -> quorate.core.v1.RunInputs
-	12,  // 46: quorate.core.v1.Attempt.send:type_name -> quorate.core.v1.Send
-	16,  // 47: quorate.core.v1.Attempt.lock_retention:type_name -> quorate.core.v1.LockRetention
-	33,  // 48: quorate.core.v1.Attempt.expiry_floors:type_name -> quorate.core.v1.ExpiryFloor
-	78,  // 49: quorate.core.v1.Attempt.index_inputs:type_name -> quorate.v1.IndexInputs
-	19,  // 50: quorate.core.v1.Read.rows:type_name -> quorate.core.v1.Row
-	1,   // 51: quorate.core.v1.Outcome.status:type_name -> quorate.core.v1.OutcomeStatus
-	18,  // 52: quorate.core.v1.Outcome.missing_read:type_name -> quorate.core.v1.Read
-	79,  // 53: quorate.core.v1.Outcome.rejection:type_name -> quorate.v1.Rejection
-	19,  // 54: quorate.core.v1.Outcome.writes:type_name -> quorate.core.v1.Row
-	80,  // 55: quorate.core.v1.Outcome.intents:type_name -> quorate.v1.Intent
-	17,  // 56: quorate.core.v1.Outcome.missing_read_run:type_name -> quorate.core.v1.RunInputs
-	12,  // 57: quorate.core.v1.Outcome.sends:type_name -> quorate.core.v1.Send
-	21,  // 58: quorate.core.v1.Outcome.deciding_entry:type_name -> quorate.core.v1.DecidingEntry
-	81,  // 59: quorate.core.v1.Outcome.missing_index_scan:type_name -> quorate.v1.MissingIndexScan
-	82,  // 60: quorate.core.v1.Metadata.sends:type_name -> quorate.v1.SendQueueState
-	83,  // 61: quorate.core.v1.Metadata.archive:type_name -> quorate.v1.ArchiveState
-	26,  // 62: quorate.core.v1.Metadata.run_debts:type_name -> quorate.core.v1.RunDebt
-	27,  // 63: quorate.core.v1.Metadata.dedup_collection:type_name -> quorate.core.v1.DedupCollection
-	25,  // 64: quorate.core.v1.Metadata.references:type_name -> quorate.core.v1.ReferenceState
-	24,  // 65: quorate.core.v1.Metadata.forwarded_sends:type_name -> quorate.core.v1.ForwardedSends
-	23,  // 66: quorate.core.v1.Metadata.reported_backlogs:type_name -> quorate.core.v1.SendBacklog
-	23,  // 67: quorate.core.v1.Metadata.peer_backlogs:type_name -> quorate.core.v1.SendBacklog
-	41,  // 68: quorate.core.v1.Metadata.expiries:type_name -> quorate.core.v1.ExpiryState
-	71,  // 69: quorate.core.v1.Metadata.job_cancellations:type_name -> quorate.core.v1.JobCancellations
-	14,  // 70: quorate.core.v1.Metadata.send_waits:type_name -> quorate.core.v1.SendWait
-	84,  // 71: quorate.core.v1.IndexState.status:type_name -> quorate.v1.IndexStatus
-	85,  // 72: quorate.core.v1.DependentMark.row:type_name -> quorate.v1.DependentRow
-	34,  // 73: quorate.core.v1.ExpiringOwner.dependents:type_name -> quorate.core.v1.DependentMark
-	33,  // 74: quorate.core.v1.ExpiryRound.floor:type_name -> quorate.core.v1.ExpiryFloor
-	35,  // 75: quorate.core.v1.ExpiryRound.owners:type_name -> quorate.core.v1.ExpiringOwner
-	33,  // 76: quorate.core.v1.ExpiryVerdict.floor:type_name -> quorate.core.v1.ExpiryFloor
-	34,  // 77: quorate.core.v1.ExpiryVerdict.marks:type_name -> quorate.core.v1.DependentMark
-	33,  // 78: quorate.core.v1.ExpiryOwnerCheck.floor:type_name -> quorate.core.v1.ExpiryFloor
-	34,  // 79: quorate.core.v1.ExpiryOwnerCheck.marks:type_name -> quorate.core.v1.DependentMark
-	33,  // 80: quorate.core.v1.ExpiredDependents.floor:type_name -> quorate.core.v1.ExpiryFloor
-	85,  // 81: quorate.core.v1.ExpiredDependents.rows:type_name -> quorate.v1.DependentRow
-	86,  // 82: quorate.core.v1.ExpiryState.status:type_name -> quorate.v1.ExpiryStatus
-	87,  // 83: quorate.core.v1.DedupRecord.receipt:type_name -> quorate.v1.Receipt
-	79,  // 84: quorate.core.v1.DedupRecord.rejection:type_name -> quorate.v1.Rejection
-	15,  // 85: quorate.core.v1.Hold.attempt:type_name -> quorate.core.v1.Attempt
-	10,  // 86: quorate.core.v1.Waiter.message:type_name -> quorate.core.v1.ChannelMessage
-	8,   // 87: quorate.core.v1.Channel.sent:type_name -> quorate.core.v1.ChannelCursor
-	8,   // 88: quorate.core.v1.Channel.acknowledged:type_name -> quorate.core.v1.ChannelCursor
-	8,   // 89: quorate.core.v1.Channel.received:type_name -> quorate.core.v1.ChannelCursor
-	9,   // 90: quorate.core.v1.PeerMessage.channel_batch:type_name -> quorate.core.v1.ChannelBatch
-	2,   // 91: quorate.core.v1.PeerMessage.hop:type_name -> quorate.core.v1.Hop
-	62,  // 92: quorate.core.v1.PeerMessage.digest_report:type_name -> quorate.core.v1.DigestReport
-	60,  // 93: quorate.core.v1.PeerMessage.signature_request:type_name -> quorate.core.v1.SignatureRequest
-	61,  // 94: quorate.core.v1.PeerMessage.signature_reply:type_name -> quorate.core.v1.SignatureReply
-	57,  // 95: quorate.core.v1.PeerMessage.read_check_request:type_name -> quorate.core.v1.ReadCheckRequest
-	59,  // 96: quorate.core.v1.PeerMessage.read_check_reply:type_name -> quorate.core.v1.ReadCheckReply
-	55,  // 97: quorate.core.v1.PeerMessage.epoch_age:type_name -> quorate.core.v1.EpochAge
-	58,  // 98: quorate.core.v1.PeerMessage.time_floor:type_name -> quorate.core.v1.TimeFloor
-	54,  // 99: quorate.core.v1.PeerMessage.archive_request:type_name -> quorate.core.v1.ArchiveRequest
-	52,  // 100: quorate.core.v1.PeerMessage.segment_request:type_name -> quorate.core.v1.SegmentRequest
-	53,  // 101: quorate.core.v1.PeerMessage.segment_reply:type_name -> quorate.core.v1.SegmentReply
-	5,   // 102: quorate.core.v1.SegmentRequest.mark:type_name -> quorate.core.v1.ArchiveMark
-	5,   // 103: quorate.core.v1.SegmentReply.mark:type_name -> quorate.core.v1.ArchiveMark
-	18,  // 104: quorate.core.v1.ReadSet.reads:type_name -> quorate.core.v1.Read
-	56,  // 105: quorate.core.v1.ReadCheckRequest.read_set:type_name -> quorate.core.v1.ReadSet
-	106, // [106:106] is the sub-list for method output_type
-	106, // [106:106] is the sub-list for method input_type
-	106, // [106:106] is the sub-list for extension type_name
-	106, // [106:106] is the sub-list for extension extendee
-	0,   // [0:106] is the sub-list for field type_name
+	62,  // 1: quorate.core.v1.Item.command:type_name -> quorate.v1.Command
+	63,  // 2: quorate.core.v1.Item.query:type_name -> quorate.v1.Query
+	9,   // 3: quorate.core.v1.Item.channel_batch:type_name -> quorate.core.v1.ChannelBatch
+	64,  // 4: quorate.core.v1.Item.effect_result:type_name -> quorate.v1.EffectResult
+	65,  // 5: quorate.core.v1.Item.effect_operation:type_name -> quorate.v1.EffectOperation
+	66,  // 6: quorate.core.v1.Item.stage_module:type_name -> quorate.v1.StageModule
+	67,  // 7: quorate.core.v1.Item.activate_module:type_name -> quorate.v1.ActivateModule
+	7,   // 8: quorate.core.v1.Item.reservation:type_name -> quorate.core.v1.Reservation
+	68,  // 9: quorate.core.v1.Item.scope_change:type_name -> quorate.v1.ScopeChange
+	6,   // 10: quorate.core.v1.Item.signed_note:type_name -> quorate.core.v1.SignedNote
+	5,   // 11: quorate.core.v1.Item.archive_mark:type_name -> quorate.core.v1.ArchiveMark
+	41,  // 12: quorate.core.v1.Item.full_scrub_step:type_name -> quorate.core.v1.FullScrubStep
+	28,  // 13: quorate.core.v1.Item.scrub_step:type_name -> quorate.core.v1.ScrubStep
+	29,  // 14: quorate.core.v1.Item.expiry_step:type_name -> quorate.core.v1.ExpiryStep
+	30,  // 15: quorate.core.v1.Item.index_step:type_name -> quorate.core.v1.IndexStep
+	69,  // 16: quorate.core.v1.Item.payment_report:type_name -> quorate.v1.PaymentReport
+	70,  // 17: quorate.core.v1.Item.job_cancellations:type_name -> quorate.core.v1.JobCancellations
+	17,  // 18: quorate.core.v1.Item.discovered:type_name -> quorate.core.v1.Read
+	8,   // 19: quorate.core.v1.ChannelBatch.start:type_name -> quorate.core.v1.ChannelCursor
+	8,   // 20: quorate.core.v1.ChannelBatch.received:type_name -> quorate.core.v1.ChannelCursor
+	14,  // 21: quorate.core.v1.ChannelMessage.prepare:type_name -> quorate.core.v1.Attempt
+	19,  // 22: quorate.core.v1.ChannelMessage.outcome:type_name -> quorate.core.v1.Outcome
+	12,  // 23: quorate.core.v1.ChannelMessage.send:type_name -> quorate.core.v1.Send
+	11,  // 24: quorate.core.v1.ChannelMessage.reference_update:type_name -> quorate.core.v1.ReferenceUpdate
+	0,   // 25: quorate.core.v1.ChannelMessage.reference_notice:type_name -> quorate.core.v1.ReferenceNotice
+	22,  // 26: quorate.core.v1.ChannelMessage.send_backlog:type_name -> quorate.core.v1.SendBacklog
+	39,  // 27: quorate.core.v1.ChannelMessage.expired_dependents:type_name -> quorate.core.v1.ExpiredDependents
+	71,  // 28: quorate.core.v1.ChannelMessage.job_directive:type_name -> quorate.core.v1.JobDirective
+	72,  // 29: quorate.core.v1.ChannelMessage.job_report:type_name -> quorate.core.v1.JobReport
+	35,  // 30: quorate.core.v1.ChannelMessage.expiry_round:type_name -> quorate.core.v1.ExpiryRound
+	36,  // 31: quorate.core.v1.ChannelMessage.expiry_verdict:type_name -> quorate.core.v1.ExpiryVerdict
+	37,  // 32: quorate.core.v1.ChannelMessage.expiry_owner_check:type_name -> quorate.core.v1.ExpiryOwnerCheck
+	18,  // 33: quorate.core.v1.ReferenceUpdate.rows:type_name -> quorate.core.v1.Row
+	62,  // 34: quorate.core.v1.Send.command:type_name -> quorate.v1.Command
+	73,  // 35: quorate.core.v1.Send.failure:type_name -> quorate.v1.SendFailure
+	12,  // 36: quorate.core.v1.Send.rejection_notice:type_name -> quorate.core.v1.Send
+	14,  // 37: quorate.core.v1.Send.throttled_attempt:type_name -> quorate.core.v1.Attempt
+	74,  // 38: quorate.core.v1.Send.cause_periods:type_name -> quorate.v1.CausePeriod
+	75,  // 39: quorate.core.v1.Send.job_control:type_name -> quorate.core.v1.JobControl
+	76,  // 40: quorate.core.v1.Send.job_visit:type_name -> quorate.core.v1.JobVisit
+	62,  // 41: quorate.core.v1.Attempt.command:type_name -> quorate.v1.Command
+	17,  // 42: quorate.core.v1.Attempt.discovered:type_name -> quorate.core.v1.Read
+	17,  // 43: quorate.core.v1.Attempt.fetched:type_name -> quorate.core.v1.Read
+	16,  // 44: quorate.core.v1.Attempt.first_run:type_name -> quorate.core.v1.RunInputs
+	12,  // 45: quorate.core.v1.Attempt.send:type_name -> quorate.core.v1.Send
+	15,  // 46: quorate.core.v1.Attempt.lock_retention:type_name -> quorate.core.v1.LockRetention
+	32,  // 47: quorate.core.v1.Attempt.expiry_floors:type_name -> quorate.core.v1.ExpiryFloor
+	77,  // 48: quorate.core.v1.Attempt.index_inputs:type_name -> quorate.v1.IndexInputs
+	18,  // 49: quorate.core.v1.Read.rows:type_name -> quorate.core.v1.Row
+	1,   // 50: quorate.core.v1.Outcome.status:type_name -> quorate.core.v1.OutcomeStatus
+	17,  // 51: quorate.core.v1.Outcome.missing_read:type_name -> quorate.core.v1.Read
+	78,  // 52: quorate.core.v1.Outcome.rejection:type_name -> quorate.v1.Rejection
+	18,  // 53: quorate.core.v1.Outcome.writes:type_name -> quorate.core.v1.Row
+	79,  // 54: quorate.core.v1.Outcome.intents:type_name -> quorate.v1.Intent
+	16,  // 55: quorate.core.v1.Outcome.missing_read_run:type_name -> quorate.core.v1.RunInputs
+	12,  // 56: quorate.core.v1.Outcome.sends:type_name -> quorate.core.v1.Send
+	20,  // 57: quorate.core.v1.Outcome.deciding_entry:type_name -> quorate.core.v1.DecidingEntry
+	80,  // 58: quorate.core.v1.Outcome.missing_index_scan:type_name -> quorate.v1.MissingIndexScan
+	81,  // 59: quorate.core.v1.Metadata.sends:type_name -> quorate.v1.SendQueueState
+	82,  // 60: quorate.core.v1.Metadata.archive:type_name -> quorate.v1.ArchiveState
+	25,  // 61: quorate.core.v1.Metadata.run_debts:type_name -> quorate.core.v1.RunDebt
+	26,  // 62: quorate.core.v1.Metadata.dedup_collection:type_name -> quorate.core.v1.DedupCollection
+	24,  // 63: quorate.core.v1.Metadata.references:type_name -> quorate.core.v1.ReferenceState
+	23,  // 64: quorate.core.v1.Metadata.forwarded_sends:type_name -> quorate.core.v1.ForwardedSends
+	22,  // 65: quorate.core.v1.Metadata.reported_backlogs:type_name -> quorate.core.v1.SendBacklog
+	22,  // 66: quorate.core.v1.Metadata.peer_backlogs:type_name -> quorate.core.v1.SendBacklog
+	40,  // 67: quorate.core.v1.Metadata.expiries:type_name -> quorate.core.v1.ExpiryState
+	70,  // 68: quorate.core.v1.Metadata.job_cancellations:type_name -> quorate.core.v1.JobCancellations
+	13,  // 69: quorate.core.v1.Metadata.send_waits:type_name -> quorate.core.v1.SendWait
+	83,  // 70: quorate.core.v1.IndexState.status:type_name -> quorate.v1.IndexStatus
+	84,  // 71: quorate.core.v1.DependentMark.row:type_name -> quorate.v1.DependentRow
+	33,  // 72: quorate.core.v1.ExpiringOwner.dependents:type_name -> quorate.core.v1.DependentMark
+	32,  // 73: quorate.core.v1.ExpiryRound.floor:type_name -> quorate.core.v1.ExpiryFloor
+	34,  // 74: quorate.core.v1.ExpiryRound.owners:type_name -> quorate.core.v1.ExpiringOwner
+	32,  // 75: quorate.core.v1.ExpiryVerdict.floor:type_name -> quorate.core.v1.ExpiryFloor
+	33,  // 76: quorate.core.v1.ExpiryVerdict.marks:type_name -> quorate.core.v1.DependentMark
+	32,  // 77: quorate.core.v1.ExpiryOwnerCheck.floor:type_name -> quorate.core.v1.ExpiryFloor
+	33,  // 78: quorate.core.v1.ExpiryOwnerCheck.marks:type_name -> quorate.core.v1.DependentMark
+	32,  // 79: quorate.core.v1.ExpiredDependents.floor:type_name -> quorate.core.v1.ExpiryFloor
+	84,  // 80: quorate.core.v1.ExpiredDependents.rows:type_name -> quorate.v1.DependentRow
+	85,  // 81: quorate.core.v1.ExpiryState.status:type_name -> quorate.v1.ExpiryStatus
+	86,  // 82: quorate.core.v1.DedupRecord.receipt:type_name -> quorate.v1.Receipt
+	78,  // 83: quorate.core.v1.DedupRecord.rejection:type_name -> quorate.v1.Rejection
+	14,  // 84: quorate.core.v1.Hold.attempt:type_name -> quorate.core.v1.Attempt
+	10,  // 85: quorate.core.v1.Waiter.message:type_name -> quorate.core.v1.ChannelMessage
+	8,   // 86: quorate.core.v1.Channel.sent:type_name -> quorate.core.v1.ChannelCursor
+	8,   // 87: quorate.core.v1.Channel.acknowledged:type_name -> quorate.core.v1.ChannelCursor
+	8,   // 88: quorate.core.v1.Channel.received:type_name -> quorate.core.v1.ChannelCursor
+	9,   // 89: quorate.core.v1.PeerMessage.channel_batch:type_name -> quorate.core.v1.ChannelBatch
+	2,   // 90: quorate.core.v1.PeerMessage.hop:type_name -> quorate.core.v1.Hop
+	61,  // 91: quorate.core.v1.PeerMessage.digest_report:type_name -> quorate.core.v1.DigestReport
+	59,  // 92: quorate.core.v1.PeerMessage.signature_request:type_name -> quorate.core.v1.SignatureRequest
+	60,  // 93: quorate.core.v1.PeerMessage.signature_reply:type_name -> quorate.core.v1.SignatureReply
+	56,  // 94: quorate.core.v1.PeerMessage.read_check_request:type_name -> quorate.core.v1.ReadCheckRequest
+	58,  // 95: quorate.core.v1.PeerMessage.read_check_reply:type_name -> quorate.core.v1.ReadCheckReply
+	54,  // 96: quorate.core.v1.PeerMessage.epoch_age:type_name -> quorate.core.v1.EpochAge
+	57,  // 97: quorate.core.v1.PeerMessage.time_floor:type_name -> quorate.core.v1.TimeFloor
+	53,  // 98: quorate.core.v1.PeerMessage.archive_request:type_name -> quorate.core.v1.ArchiveRequest
+	51,  // 99: quorate.core.v1.PeerMessage.segment_request:type_name -> quorate.core.v1.SegmentRequest
+	52,  // 100: quorate.core.v1.PeerMessage.segment_reply:type_name -> quorate.core.v1.SegmentReply
+	5,   // 101: quorate.core.v1.SegmentRequest.mark:type_name -> quorate.core.v1.ArchiveMark
+	5,   // 102: quorate.core.v1.SegmentReply.mark:type_name -> quorate.core.v1.ArchiveMark
+	17,  // 103: quorate.core.v1.ReadSet.reads:type_name -> quorate.core.v1.Read
+	55,  // 104: quorate.core.v1.ReadCheckRequest.read_set:type_name -> quorate.core.v1.ReadSet
+	105, // [105:105] is the sub-list for method output_type
+	105, // [105:105] is the sub-list for method input_type
+	105, // [105:105] is the sub-list for extension type_name
+	105, // [105:105] is the sub-list for extension extendee
+	0,   // [0:105] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_corepb_core_proto_init() }
@@ -6638,7 +6568,7 @@ func file_internal_core_corepb_core_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_corepb_core_proto_rawDesc), len(file_internal_core_corepb_core_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   60,
+			NumMessages:   59,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -21,10 +21,9 @@ type Entry struct {
 	// SeedNumber is the number of the next seed.
 	SeedNumber uint64
 	Budget     EntryBudget
-	// OverduePeers, AwaitedEntities and AwaitedLocks are those of the Entry.
+	// OverduePeers and AwaitedEntities are those of the Entry.
 	OverduePeers    []uint32
 	AwaitedEntities []string
-	AwaitedLocks    []*corepb.AwaitedLock
 	// MayVisitRows is that of the Entry.
 	MayVisitRows bool
 	// Callers are those of the Entry.

@@ -243,10 +243,6 @@ func (l *leader) proposeEntry() bool {
 		entry.OverduePeers, entry.AwaitedEntities = l.channels.ListOverduePeers(), l.outcomes.ListAwaitedEntities()
 	}
 
-	if version.LockWaitAges.AppliesAt(entry.Version) {
-		entry.AwaitedLocks = l.outcomes.ListAwaitedLocks(now)
-	}
-
 	if version.RoundTrips.AppliesAt(entry.Version) {
 		entry.RoundTripMillis = uint32(l.view.GetFarthestRoundTrip().Milliseconds())
 	}

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
-	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/core/holds"
 	"github.com/nivara-health/quorate/internal/library/version"
 	"github.com/nivara-health/quorate/internal/protocol/partition/query"
@@ -153,24 +152,6 @@ func (t *Table) ListAwaitedEntities() (entities []string) {
 	return entities
 }
 
-// ListAwaitedLocks returns the value of Entry.awaited_locks.
-func (t *Table) ListAwaitedLocks(now time.Duration) (locks []*corepb.AwaitedLock) {
-	for _, entity := range t.lockWaiters.entities[:min(len(t.lockWaiters.entities), maxAwaitedEntityCount)] {
-		queue, wait := t.lockWaiters.byEntity[entity], time.Duration(0)
-		for _, requests := range [][]*request.Request{queue.resumed, queue.waiting} {
-			if index := slices.IndexFunc(requests, isPending); index >= 0 {
-				wait = max(wait, requests[index].GetWait(now))
-			}
-		}
-		if wait > 0 {
-			locks = append(locks, &corepb.AwaitedLock{Entity: entity, WaitNanos: int64(wait)})
-		}
-	}
-	return locks
-}
-
-func isPending(r *request.Request) bool { return !r.InLog && !r.IsAnswered() }
-
 // WakeBehindOutcome takes an attempt of this home whose outcome is queued for the log. The first commands that wait for
 // its locks join that entry, unless a query or a send waits too: those run only at the end of an entry.
 func (t *Table) WakeBehindOutcome(attemptNumber uint64) {
@@ -210,7 +191,7 @@ func (t *Table) WakeLockWaiters() {
 	waiters := &t.lockWaiters
 	waiters.entities = slices.DeleteFunc(waiters.entities, func(entity string) bool {
 		queue, isLocked := waiters.byEntity[entity], t.GetMachine().GetHolds().IsLocked(entity)
-		queue.resumed = slices.DeleteFunc(queue.resumed, func(r *request.Request) bool { return !isPending(r) })
+		queue.resumed = slices.DeleteFunc(queue.resumed, func(r *request.Request) bool { return r.InLog || r.IsAnswered() })
 		queue.waiting = slices.DeleteFunc(queue.waiting, func(r *request.Request) bool {
 			switch {
 			case r.IsAnswered():

@@ -30,7 +30,7 @@ const (
 	maxWokenCommandCount = 4
 	// MaxLockQueueDelay is the wait of a request for a lock above which no other joins the queue behind it.
 	MaxLockQueueDelay = 250 * time.Millisecond
-	// maxAwaitedEntityCount bounds Entry.awaited_entities and Entry.awaited_locks. Those that have been awaited longest come first.
+	// maxAwaitedEntityCount bounds Entry.awaited_entities. Those that have been awaited longest come first.
 	maxAwaitedEntityCount = 64
 )
 
