@@ -1,11 +1,13 @@
-# Overload of a remote entity ends in timeouts (open)
+# Overload of a remote entity ended in timeouts
 
 `busy_participant_times_out_commands`. **Found by** a model tester, on real processes.
 
 **How it showed.** Transfers with one common first payee, at four times its capacity, ended as `outcome_unknown`. With that account as their home, the excess is refused.
 
-**Cause.** `Table.RetryAfterConflict` proposes a command again after each remote conflict, however long it has waited, so an attempt is in flight at its timeout. Only the home's lock has admission control.
+**Cause.** `Table.RetryAfterConflict` proposed a command again after each remote conflict, however long it had waited, so an attempt was in flight at its timeout. Only the home's lock had admission control.
 
-**Fix, not tried.** Refuse a command whose next attempt cannot finish in time.
+**Fix.** Between two tries a command has certainly not run, so the leader [refuses it there](../lock-waits.md) if the next try might outlast its timeout. Of 800 answers, 23 were then unknown instead of about 520, on a busy machine.
 
-**Test.** `TestExcessCommandsOfABusyEntityAreRefused` in `internal/protocol/partition` is the expected failure.
+**Cost.** A command that waits for a lock is refused after 0.7 to 1.15 s instead of 1.4 s. Its retry keeps its age.
+
+**Test.** `TestExcessCommandsOfABusyEntityAreRefused` in `internal/protocol/partition` fails without the fix.

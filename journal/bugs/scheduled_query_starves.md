@@ -12,8 +12,8 @@ until an equal query is answered. No check of an attempt depends on its priority
 
 **Cost and limits.** A new field in a query's item. A leader remembers 256 queries, each for 10 s after its last conflict, and a new leader none.
 
-**Overload is not fair.** The queue for the home's own lock is in order of each try's arrival, so a retry joins its end. With 33 clients that repeat a scheduled query on one home without any delay,
-11 got all results for 40 s, and 22 none. With scheduled commands, 11 of 33 got none. This is left as it is: the promises are an answer within 2 s, refusal under overload, and service once that ends, but no fair share.
+**Overload was not fair.** The queue for the home's own lock was in order of each try's arrival, so a retry joined its end. With 33 clients that repeat a scheduled query on one home without any delay,
+11 got all results for 40 s, and 22 none. With scheduled commands, 11 of 33 got none. [A later fix](lock_queue_forgets_retries.md) ended that, and replaced this table with one for all requests. The promises are an answer within 2 s, refusal under overload, and service once that ends.
 `TestExcessScheduledQueriesAreRefusedUntilTheLoadEnds` checks those three for the queries: 941 tries are `overloaded`, each within 2 s, none has another error, and every client has its result 4.5 s after the load ends.
 
 **Test.** `TestScheduledQueryProgressesAmongTransfersThatWaitLong` in `internal/protocol/partition` fails without the fix. The query now gets 22 answers.
