@@ -52,7 +52,7 @@ func TestLeadersLeaveARegionWhoseRoundTripJumps(t *testing.T) {
 		return c.checkReceiptInRegionB()
 	}
 	require.NoError(t, checkAfterDelay(400*time.Millisecond))
-	knownbug.ExpectFailure(t, "slow_region_keeps_leaders", func() error { return checkAfterDelay(time.Second) })
+	require.NoError(t, checkAfterDelay(time.Second))
 }
 
 func TestLeadersLeaveARegionThatLosesOnlyLargeMessages(t *testing.T) {
@@ -67,7 +67,7 @@ func TestLeadersLeaveARegionThatLosesOnlyLargeMessages(t *testing.T) {
 	large.GetCommand().Payload = make([]byte, 2*maxDeliveredBytes)
 	c.getLeader(0).Handle(large, func(*wire.Response) {})
 	c.scheduler.RunFor(time.Second)
-	knownbug.ExpectFailure(t, "lossy_region_keeps_leaders", c.checkReceiptInRegionB)
+	require.NoError(t, c.checkReceiptInRegionB())
 }
 
 func TestControlLeaderLeavesASlowRegion(t *testing.T) {

@@ -44,6 +44,9 @@ func (r *Replica) acceptsLeadership(m *member) bool {
 
 // chooseSuccessor returns the peer that should lead instead of this replica, or nil.
 func (r *Replica) chooseSuccessor(m *member) *peer {
+	if successor := m.leadership.commits.successor; successor != nil {
+		return successor
+	}
 	peers := m.leadership.peers
 	if isOutgoing := m.isOutgoing(); isOutgoing || !r.isWillingToLead() {
 		var lastResort *peer
@@ -78,12 +81,16 @@ func (r *Replica) advanceHandover(m *member) {
 		isDrained := h.isAnnounced && len(l.proposals) == 0 && r.applied == r.config.Log.GetLastPosition()
 		if isDrained || h.isOverdue {
 			h.isTransferring = true
+			if l.commits.successor != nil {
+				h.target = l.commits.successor
+				l.commits.orderCampaign(r, m)
+			}
 			m.node.TransferLeader(h.target.raftID)
 		}
 	case m.node.BasicStatus().LeadTransferee == 0:
 		// The transfer timed out. Raft accepts the held proposals again.
 		l.markSilent(h.target.node)
-		l.handover = nil
+		l.handover, l.commits.successor = nil, nil
 		m.submitWork()
 	}
 }
@@ -103,7 +110,11 @@ func (r *Replica) beginHandover(l *leadership, target *peer) {
 			r.queueReady()
 		})
 	})
-	r.tasks.postAfter(drainTimeout+r.config.RoundTrips.GetQuorumRoundTrip(r.member.voterNodes), func() {
+	timeout := drainTimeout
+	if l.commits.successor == nil {
+		timeout += r.config.RoundTrips.GetQuorumRoundTrip(r.member.voterNodes)
+	}
+	r.tasks.postAfter(timeout, func() {
 		h.isOverdue = true
 		r.queueReady()
 	})

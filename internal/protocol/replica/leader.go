@@ -35,6 +35,7 @@ type leadership struct {
 	configurationChangeIndex uint64
 	sender                   *snapshot.Sender
 	handover                 *handover
+	commits                  commitWatch
 	appends                  appendScheduler
 	// hasCaughtUp is that of the member, bound once.
 	hasCaughtUp func(learner uint64) bool
@@ -48,6 +49,7 @@ type peer struct {
 	// raftID is the ID that last responded.
 	raftID            uint64
 	acceptsLeadership bool
+	hasOverdueCommit  bool
 	silentTicks       int
 	// laggingTicks counts the ticks since it was last a current voter.
 	laggingTicks int
@@ -156,6 +158,7 @@ func (r *Replica) tickLeader(m *member) {
 	if slices.Sort(currentNodes); !slices.Equal(currentNodes, l.currentNodes) {
 		l.currentNodes = append([]group.NodeID(nil), currentNodes...)
 	}
+	l.commits.tick(r, m)
 	l.nonVoter.tick(m, r.voteRules.NonVoter)
 	l.sender.Tick(len(currentNodes))
 	r.postDigests(m, true)

@@ -144,6 +144,7 @@ func (r *Replica) sendRaftMessage(m *member, lane network.Lane, message *raftpb.
 	envelope.Raft.AcceptsLeadership = r.acceptsLeadership(m)
 	envelope.Raft.IsTrailing = isTrailing && len(message.Entries) > 0 && version.TrailingBatches.AppliesAt(r.config.GetProtocolVersion())
 	m.describeTransfers(envelope.Raft)
+	describeOverdueCommit(r, m, message.GetTo(), envelope.Raft)
 	isExecuting := false
 	if s := m.speculation; s != nil && isAcknowledgement(message) && message.GetTerm() == s.term {
 		envelope.ExecutedEntry, isExecuting = s.takeDigest(message.GetIndex(), &buffer.executed)
@@ -185,6 +186,7 @@ func (r *Replica) handleRaftMessage(m *member, envelope *replicapb.Envelope) {
 	if _, isForPeer := getLane(message.GetType()); !isForPeer || m.node == nil {
 		return
 	}
+	observeOverdueCommit(r, m, envelope.From, envelope.Raft)
 	isCurrent := message.GetTerm() >= m.term
 	switch message.GetType() {
 	case raftpb.MsgApp:

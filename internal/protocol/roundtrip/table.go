@@ -21,7 +21,8 @@ const (
 	// An estimate has the last windowSampleCount samples, and needs minSampleCount.
 	windowSampleCount = 16
 	minSampleCount    = 8
-	// A sample above maxSample has waited for the end of an outage.
+	// Samples above maxSample that arrive together have waited for the end of an outage. Once they
+	// have kept arriving for maxSample, the link is that slow, and each counts as maxSample.
 	maxSample = time.Second
 	// A link whose mean exceeds its least sample by maxJitter is lossy or congested, and its mean is its estimate.
 	// One sample adds at most maxSampleExcess to that.
@@ -41,6 +42,9 @@ type peer struct {
 	samples     [windowSampleCount]time.Duration
 	sampleCount int
 	nearEndTime time.Duration
+	// slowStartTime is that of the first of the latest samples, if hasSlowSample and all of them exceed maxSample.
+	slowStartTime time.Duration
+	hasSlowSample bool
 	// roundTripNanos and contactNanos, an elapsed time, have other readers.
 	roundTripNanos, contactNanos atomic.Int64
 	// leaderContactNanos is the elapsed time of its last message as a leader, to any replica of this node.
@@ -71,10 +75,13 @@ func (t *Table) RecordSample(node group.NodeID, roundTrip time.Duration) {
 		t.peers[node] = &peer{}
 	}
 	t.RecordContact(node)
-	if p := t.peers[node]; roundTrip <= maxSample {
-		p.samples[p.sampleCount%windowSampleCount] = roundTrip
+	p, now := t.peers[node], t.getElapsed()
+	if !p.hasSlowSample {
+		p.slowStartTime = now
+	}
+	if p.hasSlowSample = roundTrip > maxSample; !p.hasSlowSample || now-p.slowStartTime > maxSample {
+		p.samples[p.sampleCount%windowSampleCount] = min(roundTrip, maxSample)
 		p.sampleCount++
-		now := t.getElapsed()
 		if roundTrip < NearLimit {
 			p.nearEndTime = now + nearPeriod
 		}

@@ -43,6 +43,7 @@ type Monitor struct {
 	isIneligible bool
 	disk         diskState
 	applyProbe   applyProbe
+	overdue      overdueMark
 
 	// returnBackoffShift counts the recent handovers to preferredID.
 	returnBackoffShift int
@@ -63,7 +64,7 @@ func (m *Monitor) ObserveTick(now time.Duration) (isCounted bool) {
 	isCounted, m.wasTickLate = !isLate || m.wasTickLate, isLate
 	if isCounted {
 		if m.tickCount++; m.tickCount-m.lastHandoverTick > backoffResetTicks {
-			m.disk.backoffShift, m.returnBackoffShift = 0, 0
+			m.disk.backoffShift, m.overdue.backoffShift, m.returnBackoffShift = 0, 0, 0
 		}
 	}
 	return isCounted
@@ -90,7 +91,9 @@ func (m *Monitor) IsSilenceConclusive(deadline, now time.Duration) bool {
 func (m *Monitor) SetEligible(isEligible bool) { m.isIneligible = !isEligible }
 
 // IsHealthy is false if the replica should lead only when no other can.
-func (m *Monitor) IsHealthy() bool { return !m.isIneligible && !m.IsDiskSlow() && !m.IsApplyStalled() }
+func (m *Monitor) IsHealthy() bool {
+	return !m.isIneligible && !m.IsDiskSlow() && !m.IsApplyStalled() && !m.HasOverdueCommit()
+}
 
 // ObserveHandover notes that the replica begins to transfer its leadership.
 func (m *Monitor) ObserveHandover() {
