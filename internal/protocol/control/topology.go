@@ -36,6 +36,7 @@ const (
 
 var (
 	zonesRankedStep        = probe.NewStep("control.zones_ranked")
+	slowNodeStep           = probe.NewStep("control.slow_node")
 	moveStartedStep        = probe.NewStep("control.move_started")
 	leaderMovedByLoadStep  = probe.NewStep("control.leader_moved_by_load")
 	replicaMovedByLoadStep = probe.NewStep("control.replica_moved_by_load")
@@ -73,6 +74,7 @@ type placementState struct {
 	// lastOutcome is that of the last round.
 	lastOutcome topology.Outcome
 	distances   topology.Distances
+	delays      topology.Delays
 	// isProposing is true while a topology is in flight. Its application answers proposedChanges.
 	isProposing                    bool
 	queuedChanges, proposedChanges []nodeChange
@@ -90,6 +92,7 @@ func (c *Control) RecordReport(from group.NodeID, groups []GroupReport, load *to
 		}
 		p.reportTicks[uint32(from)], p.blocksRemoval[uint32(from)] = p.tickCount, blocksRemoval
 		if load != nil {
+			load.Delay = p.delays.GetLatestDelay(uint32(from))
 			p.capacities.RecordReport(uint32(from), *load)
 			p.loads.RecordReport(uint32(from), *load, p.tickCount/int(ReportInterval/planInterval))
 		}
@@ -119,12 +122,13 @@ func (c *Control) getLiveness(id uint32) topology.Liveness {
 	}
 }
 
-// RecordRoundTrips takes ownership of a node's round trips by zone. It is safe for concurrent use.
-func (c *Control) RecordRoundTrips(from group.NodeID, roundTrips map[string]time.Duration) {
+// RecordRoundTrips takes ownership of a node's round trips by zone, and of its neighbors' delays. It is safe for concurrent use.
+func (c *Control) RecordRoundTrips(from group.NodeID, roundTrips map[string]time.Duration, delays map[uint32]time.Duration) {
 	if c.config.Loop.GetQueueLength() < maxQueuedTasks {
 		c.config.Loop.Post(func() {
 			if c.placement != nil {
 				c.placement.distances.RecordReport(uint32(from), roundTrips)
+				c.placement.delays.RecordReport(uint32(from), delays)
 			}
 		})
 	}
@@ -186,6 +190,7 @@ func (c *Control) planMoves(p *placementState) {
 	observation := topology.Observation{
 		GetLiveness: c.getLiveness, Groups: make([]*topology.GroupReport, len(next.Groups)),
 		DisableBalancing: c.config.Cluster.DisableBalancing, Loads: p.loads, BlocksRemoval: p.blocksRemoval, Capacities: p.capacities,
+		Delays: &p.delays,
 	}
 	if version.ZoneHealing.AppliesAt(max(c.config.Cluster.ProtocolVersion, c.machine.catalog.ProtocolVersion)) {
 		observation.Zones = p.zones
@@ -205,6 +210,14 @@ func (c *Control) planMoves(p *placementState) {
 	if outcome.AreRanksChanged {
 		zonesRankedStep.Record()
 		c.config.Logger.Info("leaders move to other zones", "zones", topology.ListLeaderZones(next))
+	}
+	for _, node := range outcome.PenaltyChanges {
+		if id := group.NodeID(node.Id).String(); node.LeaderPenalty == wire.LeaderPenalty_LEADER_PENALTY_NONE {
+			c.config.Logger.Info("a node that was slow may lead again", "slow_node", id)
+		} else {
+			slowNodeStep.Record()
+			c.config.Logger.Warn("leaders leave a node that answers slowly", "slow_node", id, "delay", p.delays.GetLatestDelay(node.Id))
+		}
 	}
 	for _, move := range outcome.Moves {
 		moveStartedStep.Record()

@@ -11,7 +11,6 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/network"
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/library/config"
-	"github.com/nivara-health/quorate/internal/verify/knownbug"
 )
 
 // regionFaultDuration is several times the documented 4 s after which leaders leave a slow or lossy region.
@@ -79,10 +78,7 @@ func TestControlLeaderLeavesASlowRegion(t *testing.T) {
 	}
 	c.scheduler.RunFor(regionFaultDuration)
 	require.NotContains(t, c.listLeaderZones(), c.faultyZone)
-	knownbug.ExpectFailure(t, "slow_region_keeps_control_leader", func() error {
-		if leader := c.machines[1].GetLeader(group.ControlID); getZone(leader) == c.faultyZone {
-			return fmt.Errorf("node %v of the slow region %s still leads the control group", leader, c.faultyZone)
-		}
-		return nil
-	})
+	leader := c.machines[1].GetLeader(group.ControlID)
+	require.NotZero(t, leader)
+	require.NotEqual(t, c.faultyZone, getZone(leader))
 }

@@ -30,7 +30,7 @@ const (
 	maxSampleExcess = 250 * time.Millisecond
 )
 
-// Table has one writer. All methods but Publish, RecordContact and RecordSample are safe for concurrent use, and a nil Table has only near peers.
+// Table has one writer. All methods but Publish, RecordContact, RecordSample and ListDelays are safe for concurrent use, and a nil Table has only near peers.
 type Table struct {
 	getElapsed func() time.Duration
 	peers      map[group.NodeID]*peer
@@ -40,6 +40,7 @@ type Table struct {
 
 type peer struct {
 	samples     [windowSampleCount]time.Duration
+	sampleTimes [windowSampleCount]time.Duration
 	sampleCount int
 	nearEndTime time.Duration
 	// slowStartTime is that of the first of the latest samples, if hasSlowSample and all of them exceed maxSample.
@@ -81,6 +82,7 @@ func (t *Table) RecordSample(node group.NodeID, roundTrip time.Duration) {
 	}
 	if p.hasSlowSample = roundTrip > maxSample; !p.hasSlowSample || now-p.slowStartTime > maxSample {
 		p.samples[p.sampleCount%windowSampleCount] = min(roundTrip, maxSample)
+		p.sampleTimes[p.sampleCount%windowSampleCount] = now
 		p.sampleCount++
 		if roundTrip < NearLimit {
 			p.nearEndTime = now + nearPeriod
@@ -89,8 +91,12 @@ func (t *Table) RecordSample(node group.NodeID, roundTrip time.Duration) {
 	}
 }
 
+func (p *peer) listSamples() []time.Duration {
+	return p.samples[:min(p.sampleCount, windowSampleCount)]
+}
+
 func (p *peer) estimateRoundTrip(now time.Duration) time.Duration {
-	samples := p.samples[:min(p.sampleCount, windowSampleCount)]
+	samples := p.listSamples()
 	least := slices.Min(samples)
 	if len(samples) < minSampleCount || now < p.nearEndTime {
 		return 0

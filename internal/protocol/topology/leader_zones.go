@@ -36,6 +36,8 @@ type Distances struct {
 	changeCount, moveCount int
 	// demotedZones had the leaders before the last move.
 	demotedZones []string
+	// latest is from the last round whose reports were complete.
+	latest zoneDistances
 }
 
 // RecordReport takes ownership of roundTrips.
@@ -99,15 +101,42 @@ func (distances zoneDistances) estimateLatency(t *wire.Topology, zone string, zo
 	}
 	partitions := t.Groups[:len(t.Groups)-1]
 	for _, placement := range partitions {
-		roundTrips := make([]time.Duration, 0, 8)
-		for _, id := range ListTargetVoters(placement) {
-			roundTrips = append(roundTrips, distances[[2]string{zone, FindNode(t, id).GetZone()}])
-		}
-		if slices.Sort(roundTrips); len(roundTrips) > 0 {
-			quorumSum += roundTrips[len(roundTrips)/2]
-		}
+		quorumSum += distances.getQuorumRoundTrip(t, zone, ListTargetVoters(placement))
 	}
 	return clientSum/time.Duration(len(zones)) + quorumSum/time.Duration(len(partitions))
+}
+
+// getQuorumRoundTrip returns the time in which a majority of voters answers a leader in zone.
+func (distances zoneDistances) getQuorumRoundTrip(t *wire.Topology, zone string, voters []uint32) time.Duration {
+	roundTrips := make([]time.Duration, 0, 8)
+	for _, id := range voters {
+		roundTrips = append(roundTrips, distances[[2]string{zone, FindNode(t, id).GetZone()}])
+	}
+	if slices.Sort(roundTrips); len(roundTrips) == 0 {
+		return 0
+	}
+	return roundTrips[len(roundTrips)/2]
+}
+
+// getLatest accepts a nil d. Its result has 0 for a pair that is not measured.
+func (d *Distances) getLatest() zoneDistances {
+	if d == nil {
+		return nil
+	}
+	return d.latest
+}
+
+// findRoundTripToOtherRank returns the least round trip from the zone of node to one of another rank. d may be nil.
+func (d *Distances) findRoundTripToOtherRank(t *wire.Topology, node *wire.TopologyNode) (least time.Duration, found bool) {
+	for _, other := range t.Nodes {
+		if other.LeaderRank == node.LeaderRank || !isActive(other) {
+			continue
+		}
+		if roundTrip, isMeasured := d.getLatest()[[2]string{node.Zone, other.Zone}]; isMeasured && (!found || roundTrip < least) {
+			least, found = roundTrip, true
+		}
+	}
+	return least, found
 }
 
 // proposeRanks returns nil if the reports do not suffice. Zones that are near each other share a rank, unless one is preferred.
@@ -117,6 +146,7 @@ func (d *Distances) proposeRanks(t *wire.Topology, currentRanks map[string]uint3
 	if !isComplete {
 		return nil
 	}
+	d.latest = distances
 	scores := map[string]time.Duration{}
 	for _, zone := range zones {
 		scores[zone] = distances.estimateLatency(t, zone, zones) + time.Duration(currentRanks[zone])*rankMargin
@@ -188,7 +218,9 @@ func listBestZones(ranks map[string]uint32) []string {
 
 func (p *placer) getLeaderRank(id uint32) uint32 { return FindNode(p.topology, id).GetLeaderRank() }
 
-// orderSuccessors sorts each partition's followers by rank. The first of each rank, which takes
+func (p *placer) getLeaderOrder(id uint32) uint32 { return getLeaderOrder(FindNode(p.topology, id)) }
+
+// orderSuccessors sorts each partition's followers by rank and penalty. The first of each rank, which takes
 // over if all better ones fail, is first in about as many partitions as the other nodes of that rank.
 func (p *placer) orderSuccessors() {
 	if !slices.ContainsFunc(p.topology.Nodes, func(node *wire.TopologyNode) bool { return node.LeaderRank > 0 }) {
@@ -198,10 +230,10 @@ func (p *placer) orderSuccessors() {
 	for _, placement := range p.topology.Groups[:len(p.topology.Groups)-1] {
 		followers := placement.Target[1:len(ListTargetVoters(placement))]
 		slices.SortFunc(followers, func(a, b uint32) int {
-			return cmp.Or(cmp.Compare(p.getLeaderRank(a), p.getLeaderRank(b)), cmp.Compare(firstCounts[a], firstCounts[b]), cmp.Compare(a, b))
+			return cmp.Or(cmp.Compare(p.getLeaderOrder(a), p.getLeaderOrder(b)), cmp.Compare(firstCounts[a], firstCounts[b]), cmp.Compare(a, b))
 		})
 		for index, id := range followers {
-			if index == 0 || p.getLeaderRank(id) != p.getLeaderRank(followers[index-1]) {
+			if index == 0 || p.getLeaderOrder(id) != p.getLeaderOrder(followers[index-1]) {
 				firstCounts[id]++
 			}
 		}
@@ -218,7 +250,8 @@ func (l *loadPlanner) returnLeaders() {
 			}
 			for _, destination := range l.estimates {
 				move := estimateMove(index, true, source, destination)
-				if destination.LeaderRank < source.LeaderRank && move.toShare+loadMargin <= overloadedShare && l.isPermitted(move) {
+				if destination.LeaderRank < source.LeaderRank && !hasPenalty(destination.TopologyNode) &&
+					move.toShare+loadMargin <= overloadedShare && l.isPermitted(move) {
 					l.performMove(move)
 				}
 			}

@@ -2,7 +2,8 @@ package topology
 
 // An overloaded node gives up a leadership, or else a replica, if the destination would then still be less busy than
 // the node is now, by loadMargin. So each move lowers the greater of two loads. Its cost is estimated from above, so
-// a load that would overload any node stays where it is. See journal/load-placement.md.
+// a load that would overload any node stays where it is. A busy node is overloaded only if it answers with a delay, and a move
+// must save more of that than it adds in distance. See journal/load-placement.md and journal/leader-latency.md.
 
 import (
 	"cmp"
@@ -122,7 +123,7 @@ func (l *loadPlanner) applyBestMove(source *nodeEstimate, isLeadership bool) boo
 		}
 		for _, destination := range l.estimates {
 			move := estimateMove(index, isLeadership, source, destination)
-			if max(move.toShare+loadMargin, move.fromShare+minRelief) <= source.busyShare && l.isPermitted(move) {
+			if max(move.toShare+loadMargin, move.fromShare+minRelief) <= source.busyShare && l.lowersLatency(move) && l.isPermitted(move) {
 				moves = append(moves, move)
 			}
 		}
@@ -149,6 +150,16 @@ func estimateMove(groupIndex int, isLeadership bool, from, to *nodeEstimate) loa
 		cost = leaderCostFactor*max(cost, to.followerCosts[groupIndex]) - to.followerCosts[groupIndex]
 	}
 	return loadMove{groupIndex, isLeadership, from, to, from.busyShare - relief, to.busyShare + cost}
+}
+
+// lowersLatency reports whether the delay that move saves exceeds the round trip to a zone of a worse rank, which
+// the clients in the leaders' zone and the transactions with its other leaders would pay.
+func (l *loadPlanner) lowersLatency(move loadMove) bool {
+	gain := estimateGain(move.from.load.Delay, move.to.load.Delay)
+	if move.to.LeaderRank > move.from.LeaderRank {
+		gain -= l.Distances.getLatest()[[2]string{move.from.Zone, move.to.Zone}]
+	}
+	return gain > 0 && !hasPenalty(move.to.TopologyNode)
 }
 
 func (l *loadPlanner) isPermitted(move loadMove) bool {

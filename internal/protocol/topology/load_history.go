@@ -1,6 +1,9 @@
 package topology
 
-import "slices"
+import (
+	"slices"
+	"time"
+)
 
 const (
 	// DefaultSettleCount is the number of reports for which a node's roles must be unchanged before its load counts,
@@ -10,7 +13,7 @@ const (
 	// first cooldown of a group that has moved. Each move that follows soon doubles it, up to maxCooldownShift times.
 	replicaSettleFactor = 4
 	maxCooldownShift    = 8
-	// overloadedShare is the share of a node's processors from which it gives up work.
+	// overloadedShare is the share of a node's processors from which it gives up work, if it also answers with a delay.
 	overloadedShare = 0.6
 )
 
@@ -19,6 +22,8 @@ type LoadReport struct {
 	ProcessorCount int
 	// BusyShare of the processors was used by any process, and ProcessShare by the node's.
 	BusyShare, ProcessShare float64
+	// Delay is that with which the node answers, as its neighbors measure it.
+	Delay time.Duration
 	// DataBytes is the size of the data directory, and FreeBytes the space left on its disk. Both are unknown if DataBytes is 0.
 	DataBytes, FreeBytes uint64
 	// Replicas are the node's replicas of partitions, in ascending order.
@@ -47,7 +52,7 @@ type LoadHistory struct {
 type nodeLoad struct {
 	LoadReport
 	reportCount int
-	// overloadedCount is the number of the latest reports after which BusyShare was at least overloadedShare.
+	// overloadedCount is the number of the latest reports after which BusyShare was at least overloadedShare, and Delay at least minDelay.
 	overloadedCount int
 }
 
@@ -73,10 +78,11 @@ func (h *LoadHistory) RecordReport(id uint32, report LoadReport, intervalCount i
 	load.ProcessorCount = max(report.ProcessorCount, 1)
 	load.BusyShare += weight * (report.BusyShare - load.BusyShare)
 	load.ProcessShare += weight * (report.ProcessShare - load.ProcessShare)
+	load.Delay += time.Duration(weight * float64(report.Delay-load.Delay))
 	for index, replica := range report.Replicas {
 		load.Replicas[index].Work += weight * (replica.Work - load.Replicas[index].Work)
 	}
-	if load.overloadedCount++; load.BusyShare < overloadedShare {
+	if load.overloadedCount++; load.BusyShare < overloadedShare || min(load.Delay, report.Delay) < minDelay {
 		load.overloadedCount = 0
 	}
 }

@@ -2,6 +2,7 @@ package topology
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -32,6 +33,8 @@ type loadedCluster struct {
 	// formerTargets holds the placements that groups have left, and returnCount counts the returns to one.
 	formerTargets map[string]bool
 	returnCount   int
+	// getDelay returns the delay of a node whose demand is that share of its processors.
+	getDelay func(demandShare float64) time.Duration
 	// distances may be nil.
 	distances *Distances
 }
@@ -40,8 +43,13 @@ func newLoadedCluster(t *testing.T, seed uint64, nodeCount, partitionCount int) 
 	return &loadedCluster{
 		testCluster: newTestCluster(t, nodeCount, partitionCount), history: NewLoadHistory(DefaultSettleCount),
 		random: rand.New(rand.NewPCG(seed, 0)), followerShares: make([]float64, partitionCount), leaderFactor: 2,
-		slowdowns: map[uint32]float64{}, foreignShares: map[uint32]float64{}, formerTargets: map[string]bool{},
+		slowdowns: map[uint32]float64{}, foreignShares: map[uint32]float64{}, formerTargets: map[string]bool{}, getDelay: getQueueDelay,
 	}
+}
+
+// getQueueDelay models a node on which requests queue as soon as it is overloaded.
+func getQueueDelay(demandShare float64) time.Duration {
+	return time.Duration(float64(20*time.Millisecond) * math.Exp(12*(demandShare-overloadedShare)))
 }
 
 // setZipfLoad gives the partitions random ranks, and the nodes a mean load of meanShare.
@@ -77,6 +85,7 @@ func (c *loadedCluster) measureNode(id uint32, noise float64) LoadReport {
 	}
 	report.ProcessShare = min(addNoise(0.02+causedShare/2), 1)
 	report.BusyShare = min(addNoise(0.02+causedShare+c.foreignShares[id]), 1)
+	report.Delay = time.Duration(addNoise(float64(c.getDelay(0.02 + causedShare + c.foreignShares[id]))))
 	return report
 }
 

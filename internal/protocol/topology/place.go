@@ -83,7 +83,7 @@ func (p *placer) getRank(node *wire.TopologyNode) int {
 func acceptAnyNode(uint32) bool { return true }
 
 // balanceLeaders reorders the partitions' targets until no preferred leader is
-// ineligible, has a worse rank than another eligible replica of its partition, or leads two partitions more than one of its own rank.
+// ineligible, has a worse rank or penalty than another eligible replica of its partition, or leads two partitions more than one of its own rank.
 // It undoes no placement by load, and moves the leader of a partition whose index isPinned only to a better rank.
 func (p *placer) balanceLeaders(isEligible func(id uint32) bool, isPinned map[int]bool) {
 	partitions := p.topology.Groups[:len(p.topology.Groups)-1]
@@ -92,11 +92,12 @@ func (p *placer) balanceLeaders(isEligible func(id uint32) bool, isPinned map[in
 		leaderCounts[placement.Target[0]]++
 	}
 	isUneven := func(partition int, from, to uint32) bool {
-		if p.getLeaderRank(to) != p.getLeaderRank(from) {
-			return p.getLeaderRank(to) < p.getLeaderRank(from) && !isRelieved(FindNode(p.topology, to))
+		source, destination := FindNode(p.topology, from), FindNode(p.topology, to)
+		if getLeaderOrder(destination) != getLeaderOrder(source) {
+			// A penalty is a newer measurement than a mark of relief.
+			return getLeaderOrder(destination) < getLeaderOrder(source) && (!isRelieved(destination) || hasPenalty(source))
 		}
-		return !isPinned[partition] && leaderCounts[to]+1 < leaderCounts[from] &&
-			!FindNode(p.topology, from).GetReceivedLoad() && !isRelieved(FindNode(p.topology, to))
+		return !isPinned[partition] && leaderCounts[to]+1 < leaderCounts[from] && !source.GetReceivedLoad() && !isRelieved(destination)
 	}
 	for hasChanged := true; hasChanged; {
 		hasChanged = false

@@ -57,6 +57,8 @@ type Observation struct {
 	Capacities Capacities
 	// Distances is nil if no zone may be ranked. Plan records its proposals there.
 	Distances *Distances
+	// Delays may be nil. Plan records its round there.
+	Delays *Delays
 	// BlocksRemoval marks the nodes that stay leaving while they are alive.
 	BlocksRemoval map[uint32]bool
 }
@@ -85,6 +87,8 @@ type Outcome struct {
 	Moves []Move
 	// LeaderMoves are the changes of a preferred leader by load.
 	LeaderMoves []Move
+	// PenaltyChanges are the nodes that have a new LeaderPenalty.
+	PenaltyChanges []*wire.TopologyNode
 	// AreRanksChanged is true if other zones now have the best rank for leadership.
 	AreRanksChanged bool
 	// IsMassOutage is true while too many nodes are silent for a dead one to be replaced.
@@ -117,6 +121,7 @@ func Plan(t *wire.Topology, observation Observation) Outcome {
 		p.Zones.recordRound(tallyZones(t, observation))
 		p.LostZones = p.Zones.listLostZones()
 	}
+	p.Delays.recordRound()
 	p.placer = &placer{topology: t} // Its counts need the targets that followGroup leaves.
 	for index, placement := range t.Groups {
 		p.followGroup(t, placement, observation.Groups[index])
@@ -146,8 +151,10 @@ func Plan(t *wire.Topology, observation Observation) Outcome {
 	p.planMoves(moveLimit)
 	if !p.IsMassOutage && !p.DisableBalancing {
 		p.AreRanksChanged = p.Distances.updateRanks(t, p.Zones)
+		p.updatePenalties()
 		p.planLeaders(moveLimit)
 		p.orderSuccessors()
+		p.orderControlVoters()
 	}
 	return p.Outcome
 }

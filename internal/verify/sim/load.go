@@ -1,6 +1,10 @@
 package sim
 
-import "time"
+import (
+	"time"
+
+	"github.com/nivara-health/quorate/internal/contract/network"
+)
 
 // The simulated shares of a machine's processors. Another program runs on each machine in turn, for foreignLoadPeriod.
 const (
@@ -9,6 +13,8 @@ const (
 	foreignBusyShare  = 0.7
 	maxBusyNoise      = 0.1
 	foreignLoadPeriod = 11 * time.Second
+	// foreignTimeSlice is the longest time for which that program delays a heartbeat or its reply.
+	foreignTimeSlice = 13 * time.Millisecond
 )
 
 // loadSettleCount lets leaders and replicas move by load between the faults of one execution.
@@ -33,6 +39,14 @@ func (m *machine) readCPUShares() (busyShare, processShare float64) {
 func (m *machine) hasForeignLoad() bool {
 	s := m.simulation
 	return s.machines[int(s.GetElapsed()/foreignLoadPeriod)%len(s.machines)] == m
+}
+
+// getHeartbeatDelay returns how long message waits for the other program. The nodes measure each other's delays by their gossip.
+func (m *machine) getHeartbeatDelay(message network.Message) time.Duration {
+	if message.Kind != network.KindGossip || !m.hasForeignLoad() {
+		return 0
+	}
+	return m.simulation.GetElapsed() % foreignTimeSlice
 }
 
 // readDiskUsage implements node.Config.ReadDiskUsage. The other program also leaves no room for a lost region's replica.

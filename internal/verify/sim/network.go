@@ -91,7 +91,7 @@ func (m *machine) Send(to group.NodeID, lane network.Lane, message network.Messa
 		scheduleLate()
 	}
 	arrival := &links.lastArrivals[m.id][to][lane]
-	*arrival = max(*arrival, s.GetElapsed()+transitDelay+s.drawLatency())
+	*arrival = max(*arrival, s.GetElapsed()+transitDelay+s.drawLatency()+m.getHeartbeatDelay(message))
 	s.Schedule(*arrival-s.GetElapsed(), deliver)
 	return true
 }

@@ -615,7 +615,7 @@ type NodeReport struct {
 	BlocksRemoval bool `protobuf:"varint,130,opt,name=blocks_removal,json=blocksRemoval,proto3" json:"blocks_removal,omitempty"`
 	// From protocol 4. One for each other zone that the sender has measured, or none if all of them are near.
 	RoundTrips []*ZoneRoundTrip `protobuf:"bytes,10,rep,name=round_trips,json=roundTrips,proto3" json:"round_trips,omitempty"`
-	// Set once per report interval. One for each neighbor that has lately replied to the sender's heartbeats.
+	// One for each neighbor that has lately replied to the sender's heartbeats.
 	PeerDelays    []*PeerDelay `protobuf:"bytes,140,rep,name=peer_delays,json=peerDelays,proto3" json:"peer_delays,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

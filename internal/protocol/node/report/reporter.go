@@ -114,7 +114,7 @@ func (r *Reporter) SendReport(load *nodepb.LoadReport) {
 	if leader == 0 {
 		return
 	}
-	report := &nodepb.NodeReport{Load: load, BlocksRemoval: r.isRemovalBlocked.Load(), RoundTrips: r.listZoneRoundTrips()}
+	report := &nodepb.NodeReport{Load: load, BlocksRemoval: r.isRemovalBlocked.Load(), RoundTrips: r.listZoneRoundTrips(), PeerDelays: r.listPeerDelays()}
 	for hosted := range r.Directory.ListHosted {
 		if status := hosted.Entry.Status.Load(); status.Leading && !status.ReplacingVoter {
 			report.Groups = append(report.Groups, &nodepb.GroupReport{
@@ -143,6 +143,6 @@ func (r *Reporter) HandleReport(from group.NodeID, report *nodepb.NodeReport) {
 			})
 		}
 	}
-	hosted.Control.RecordRoundTrips(from, decodeRoundTrips(report.RoundTrips))
+	hosted.Control.RecordRoundTrips(from, decodeRoundTrips(report.RoundTrips), decodePeerDelays(report.PeerDelays))
 	hosted.Control.RecordReport(from, groups, r.decodeLoad(report.Load), report.BlocksRemoval)
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/library/version"
 	"github.com/nivara-health/quorate/internal/protocol/node/nodepb"
 	"github.com/nivara-health/quorate/internal/protocol/topology"
@@ -41,6 +42,24 @@ func decodeRoundTrips(encoded []*nodepb.ZoneRoundTrip) map[string]time.Duration 
 		roundTrips[measured.Zone] = time.Duration(measured.Micros) * time.Microsecond
 	}
 	return roundTrips
+}
+
+// listPeerDelays returns the value of NodeReport.peer_delays.
+func (r *Reporter) listPeerDelays() (encoded []*nodepb.PeerDelay) {
+	current := r.GetTopology()
+	delays := r.RoundTrips.ListDelays(func(id group.NodeID) string { return topology.FindNode(current, uint32(id)).GetZone() })
+	for _, id := range slices.Sorted(maps.Keys(delays)) {
+		encoded = append(encoded, &nodepb.PeerDelay{Node: uint32(id), Micros: uint32(delays[id].Microseconds())})
+	}
+	return encoded
+}
+
+func decodePeerDelays(encoded []*nodepb.PeerDelay) map[uint32]time.Duration {
+	delays := make(map[uint32]time.Duration, len(encoded))
+	for _, measured := range encoded {
+		delays[measured.Node] = time.Duration(measured.Micros) * time.Microsecond
+	}
+	return delays
 }
 
 // updateTickRoundTrip tells the ticker the longest time in which a partition that this node leads reaches its quorum.

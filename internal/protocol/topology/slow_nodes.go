@@ -1,0 +1,203 @@
+package topology
+
+// A node is judged by the delay with which it answers its neighbors, whatever causes that: a host that stalls it, another program
+// or its own link. One that stays slower than the other nodes of its rank gets a LeaderPenalty. See journal/leader-latency.md.
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/nivara-health/quorate/internal/contract/wire"
+)
+
+const (
+	// A delay counts only as far as it exceeds noiseFactor times the one that it is compared with, plus minDelay.
+	noiseFactor = 2
+	minDelay    = 1500 * time.Microsecond
+	// A command waits for its leader delayWeight times: at its arrival, its proposal and its acknowledgement.
+	delayWeight = 3
+	// delayRoundCount consecutive rounds must show a delay. They outlast the 2 s for which one stall affects the reports.
+	delayRoundCount = 14
+	// A node's report of its neighbors' delays counts for delayReportRounds.
+	delayReportRounds = 4
+	// A penalty ends after penaltyRoundCount rounds without a delay. That doubles with each further penalty, up to maxPenaltyShift times.
+	penaltyRoundCount = 120
+	maxPenaltyShift   = 6
+	// From ownLoadShare of its processors on, a node's own work explains its delay, and would follow its leaders. Placement by load divides it.
+	ownLoadShare = 0.5
+	// A node that is busier than saturatedShare has no room for a slow node's leaders.
+	saturatedShare = 0.9
+)
+
+// Delays is what one control leader has learned of the delays with which the nodes answer. Its zero value is ready for use.
+type Delays struct {
+	roundCount int
+	// reports is keyed by the reporting node.
+	reports map[uint32]delayReport
+	nodes   map[uint32]*nodeDelay
+}
+
+type delayReport struct {
+	delays map[uint32]time.Duration
+	round  int
+}
+
+type nodeDelay struct {
+	// medians are those of the neighbors' reports in the last consecutive rounds, at most delayRoundCount.
+	medians []time.Duration
+	// healthyRoundCount counts the rounds since the node was last slow.
+	healthyRoundCount int
+	// penaltyCount counts the node's recent penalties.
+	penaltyCount int
+}
+
+// RecordReport takes ownership of the delays that the node id has measured of its neighbors.
+func (d *Delays) RecordReport(id uint32, delays map[uint32]time.Duration) {
+	if d.reports == nil {
+		d.reports, d.nodes = map[uint32]delayReport{}, map[uint32]*nodeDelay{}
+	}
+	d.reports[id] = delayReport{delays, d.roundCount}
+}
+
+// GetLatestDelay returns 0 for a node that the last round has not measured.
+func (d *Delays) GetLatestDelay(id uint32) time.Duration {
+	if node := d.nodes[id]; node != nil && len(node.medians) > 0 {
+		return node.medians[len(node.medians)-1]
+	}
+	return 0
+}
+
+// recordRound accepts a nil d. The median keeps a slow node from making its neighbors seem slow.
+func (d *Delays) recordRound() {
+	if d == nil {
+		return
+	}
+	d.roundCount++
+	samples := map[uint32][]time.Duration{}
+	for _, report := range d.reports {
+		if d.roundCount-report.round > delayReportRounds {
+			continue
+		}
+		for id, delay := range report.delays {
+			if samples[id] = append(samples[id], delay); d.nodes[id] == nil {
+				d.nodes[id] = &nodeDelay{}
+			}
+		}
+	}
+	for id, node := range d.nodes {
+		if len(samples[id]) == 0 {
+			node.medians = nil
+		} else {
+			node.medians = append(node.medians[max(len(node.medians)+1-delayRoundCount, 0):], ComputeMedian(samples[id]))
+		}
+	}
+}
+
+// getDelayRange returns the least and the mean delay of the last delayRoundCount rounds, if all have measured the node. d may be nil.
+func (d *Delays) getDelayRange(id uint32) (least, mean time.Duration, isMeasured bool) {
+	if d == nil || d.nodes[id] == nil || len(d.nodes[id].medians) < delayRoundCount {
+		return 0, 0, false
+	}
+	for _, median := range d.nodes[id].medians {
+		mean += median
+	}
+	return slices.Min(d.nodes[id].medians), mean / delayRoundCount, true
+}
+
+// estimateGain returns the time that a command saves if its leader moves from a node with fromDelay to one with toDelay, apart from distance.
+func estimateGain(fromDelay, toDelay time.Duration) time.Duration {
+	return delayWeight * (fromDelay - noiseFactor*toDelay - minDelay)
+}
+
+// updatePenalties sets each node's LeaderPenalty.
+func (p *planner) updatePenalties() {
+	if p.Delays == nil {
+		return
+	}
+	// A node is compared with the median of its rank or, if it is alone there, of all nodes.
+	rankSizes, rankDelays := map[uint32]int{}, map[uint32][]time.Duration{}
+	var allDelays []time.Duration
+	for _, node := range p.candidates {
+		rankSizes[node.LeaderRank]++
+		if _, mean, isMeasured := p.Delays.getDelayRange(node.Id); isMeasured && p.Capacities[node.Id].BusyShare < saturatedShare {
+			rankDelays[node.LeaderRank], allDelays = append(rankDelays[node.LeaderRank], mean), append(allDelays, mean)
+		}
+	}
+	for _, node := range p.candidates {
+		if rankSizes[node.LeaderRank] > 1 {
+			p.updatePenalty(node, rankDelays[node.LeaderRank])
+		} else {
+			p.updatePenalty(node, allDelays)
+		}
+	}
+	p.limitPenalties(rankSizes)
+}
+
+func (p *planner) updatePenalty(node *wire.TopologyNode, comparedDelays []time.Duration) {
+	least, mean, isMeasured := p.Delays.getDelayRange(node.Id)
+	if !isMeasured {
+		return
+	}
+	history, comparedDelay := p.Delays.nodes[node.Id], ComputeMedian(comparedDelays)
+	if len(comparedDelays) == 0 || p.Capacities[node.Id].ProcessShare >= ownLoadShare || estimateGain(mean, comparedDelay) <= 0 {
+		if history.healthyRoundCount++; history.healthyRoundCount > 2*penaltyRoundCount<<maxPenaltyShift {
+			history.penaltyCount = 0
+		}
+		if history.healthyRoundCount > penaltyRoundCount<<min(max(history.penaltyCount-1, 0), maxPenaltyShift) {
+			p.setPenalty(node, wire.LeaderPenalty_LEADER_PENALTY_NONE)
+		}
+		return
+	}
+	gain := estimateGain(least, comparedDelay)
+	if gain > 0 && !hasPenalty(node) {
+		history.penaltyCount++
+		p.setPenalty(node, wire.LeaderPenalty_LEADER_PENALTY_WITHIN_RANK)
+	}
+	if hasPenalty(node) {
+		history.healthyRoundCount = 0
+	}
+	if roundTrip, found := p.Distances.findRoundTripToOtherRank(p.topology, node); found && gain > roundTrip {
+		p.setPenalty(node, wire.LeaderPenalty_LEADER_PENALTY_ALL_RANKS)
+	}
+}
+
+// limitPenalties ends the penalties of recovered nodes early, so that stalls which visit one node after another leave half of a rank to lead.
+func (p *planner) limitPenalties(rankSizes map[uint32]int) {
+	getHealthyRoundCount := func(node *wire.TopologyNode) int {
+		return cmp.Or(p.Delays.nodes[node.Id], &nodeDelay{}).healthyRoundCount
+	}
+	penalized := slices.DeleteFunc(slices.Clone(p.candidates), func(node *wire.TopologyNode) bool { return !hasPenalty(node) })
+	slices.SortStableFunc(penalized, func(a, b *wire.TopologyNode) int {
+		return cmp.Compare(getHealthyRoundCount(a), getHealthyRoundCount(b))
+	})
+	counts := map[uint32]int{}
+	for _, node := range penalized {
+		if counts[node.LeaderRank]++; counts[node.LeaderRank] > max(rankSizes[node.LeaderRank]/2, 1) && getHealthyRoundCount(node) > delayRoundCount {
+			p.setPenalty(node, wire.LeaderPenalty_LEADER_PENALTY_NONE)
+		}
+	}
+}
+
+func (p *planner) setPenalty(node *wire.TopologyNode, penalty wire.LeaderPenalty) {
+	if node.LeaderPenalty != penalty {
+		node.LeaderPenalty = penalty
+		p.PenaltyChanges = append(p.PenaltyChanges, node)
+	}
+}
+
+func hasPenalty(node *wire.TopologyNode) bool {
+	return node.GetLeaderPenalty() != wire.LeaderPenalty_LEADER_PENALTY_NONE
+}
+
+// getLeaderOrder returns a lower number for a node that should rather lead.
+func getLeaderOrder(node *wire.TopologyNode) uint32 {
+	order := 2 * node.GetLeaderRank()
+	if node.GetLeaderPenalty() == wire.LeaderPenalty_LEADER_PENALTY_ALL_RANKS {
+		order += 2 * maxNodeID
+	}
+	if hasPenalty(node) {
+		order++
+	}
+	return order
+}
