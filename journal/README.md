@@ -129,6 +129,7 @@ the [manual](../README.md#documentation) describes the present. "Reverted" marks
 - [zone-healing](zone-healing.md): Healing a lost zone
 - [load-placement](load-placement.md): Placement by load
 - [hot-leader](hot-leader.md): Taking work off a hot leader
+- [leader-latency](leader-latency.md): Judging a leader by its commits and its node's delay
 - [region-latency](region-latency.md): Latency across three regions
 - [fifteen-machines](fifteen-machines.md): 50,000 commands a second on 15 machines in three regions
 - [admission](admission.md): One bound for admission

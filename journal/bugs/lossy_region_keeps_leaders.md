@@ -1,4 +1,4 @@
-# Leaders stay in a region that loses only large packets (open)
+# Leaders stay in a region that loses only large packets
 
 `lossy_region_keeps_leaders`. **Found by** a model tester, on real processes.
 
@@ -6,6 +6,6 @@
 
 **Cause.** Heartbeats are small and have their own connection. Raft's quorum check and the ranks of zones use only them, and nothing ends the term of a leader whose commit index stands still.
 
-**Fix, not tried.** The same as for [a slow region](slow_region_keeps_leaders.md).
+**Fix.** The leader [gives way after 1 s](../leader-latency.md#a-leader-that-does-not-commit). The zone keeps its rank, so leadership can return while all entries are small, and the next large one then costs another second. The wait before a return doubles from 10 s to 640 s.
 
-**Test.** `TestLeadersLeaveARegionThatLosesOnlyLargeMessages` in `internal/protocol/node` is the expected failure.
+**Test.** `TestLeadersLeaveARegionThatLosesOnlyLargeMessages` in `internal/protocol/node`.

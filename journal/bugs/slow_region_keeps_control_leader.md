@@ -1,4 +1,4 @@
-# The control group's leader stays in a slow region (open)
+# The control group's leader stays in a slow region
 
 `slow_region_keeps_control_leader`. **Found by** a model tester, on real processes.
 
@@ -6,6 +6,6 @@
 
 **Cause.** `balanceLeaders` and `planLeaders` in `topology` omit the control group, and `planner.isDue` never replaces a leader.
 
-**Fix, not tried.** Place that leader like the others. The test uses 0.4 s, at which the partitions' leaders do leave.
+**Fix.** `orderControlVoters` puts the voters that would need over 300 ms for a commit last in the target. The rule for [overdue commits](../leader-latency.md#a-leader-that-does-not-commit) applies to this group too. The new leader counts every outage from zero.
 
-**Test.** `TestControlLeaderLeavesASlowRegion` in `internal/protocol/node` is the expected failure.
+**Test.** `TestControlLeaderLeavesASlowRegion` in `internal/protocol/node`.

@@ -1,4 +1,4 @@
-# Leaders stay in a region whose round trips jump above 1 s (open)
+# Leaders stay in a region whose round trips jump above 1 s
 
 `slow_region_keeps_leaders`. **Found by** a model tester, on real processes.
 
@@ -6,6 +6,6 @@
 
 **Cause.** `Table.RecordSample` in `roundtrip` discards each sample above 1 s, so the zone keeps its rank. The slow leaders also report all voters as current, since their commit index is just as late.
 
-**Fix, not tried.** A leader that does not commit in time should give way, whatever its heartbeats say.
+**Fix.** A leader whose entry is uncommitted after 1 s [orders a voter beyond the fault to campaign](../leader-latency.md#a-leader-that-does-not-commit). Samples above 1 s count as 1 s once they have kept arriving for that long, so the zone also loses its rank. The commands in flight can end as `outcome_unknown`.
 
-**Test.** `TestLeadersLeaveARegionWhoseRoundTripJumps` in `internal/protocol/node` is the expected failure.
+**Test.** `TestLeadersLeaveARegionWhoseRoundTripJumps` in `internal/protocol/node`.
