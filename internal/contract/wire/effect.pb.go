@@ -945,8 +945,10 @@ type PaymentCounts struct {
 	UnconfirmedCount uint64 `protobuf:"varint,4,opt,name=unconfirmed_count,json=unconfirmedCount,proto3" json:"unconfirmed_count,omitempty"`
 	// It never falls.
 	ReturnedCount uint64 `protobuf:"varint,5,opt,name=returned_count,json=returnedCount,proto3" json:"returned_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Those of them that had been applied. From protocol 5.
+	ReturnedAfterAppliedCount uint64 `protobuf:"varint,6,opt,name=returned_after_applied_count,json=returnedAfterAppliedCount,proto3" json:"returned_after_applied_count,omitempty"`
+	unknownFields             protoimpl.UnknownFields
+	sizeCache                 protoimpl.SizeCache
 }
 
 func (x *PaymentCounts) Reset() {
@@ -1010,6 +1012,13 @@ func (x *PaymentCounts) GetUnconfirmedCount() uint64 {
 func (x *PaymentCounts) GetReturnedCount() uint64 {
 	if x != nil {
 		return x.ReturnedCount
+	}
+	return 0
+}
+
+func (x *PaymentCounts) GetReturnedAfterAppliedCount() uint64 {
+	if x != nil {
+		return x.ReturnedAfterAppliedCount
 	}
 	return 0
 }
@@ -1872,13 +1881,14 @@ const file_internal_contract_wire_effect_proto_rawDesc = "" +
 	"\x06detail\x18\x05 \x01(\tR\x06detail\x12\x1f\n" +
 	"\vis_answered\x18\x06 \x01(\bR\n" +
 	"isAnswered\x12(\n" +
-	"\x10start_unix_nanos\x18\a \x01(\x03R\x0estartUnixNanos\"\xda\x01\n" +
+	"\x10start_unix_nanos\x18\a \x01(\x03R\x0estartUnixNanos\"\x9b\x02\n" +
 	"\rPaymentCounts\x12#\n" +
 	"\rtracked_count\x18\x01 \x01(\x04R\ftrackedCount\x12%\n" +
 	"\x0eaccepted_count\x18\x02 \x01(\x04R\racceptedCount\x12)\n" +
 	"\x10returnable_count\x18\x03 \x01(\x04R\x0freturnableCount\x12+\n" +
 	"\x11unconfirmed_count\x18\x04 \x01(\x04R\x10unconfirmedCount\x12%\n" +
-	"\x0ereturned_count\x18\x05 \x01(\x04R\rreturnedCount\"\x89\x02\n" +
+	"\x0ereturned_count\x18\x05 \x01(\x04R\rreturnedCount\x12?\n" +
+	"\x1creturned_after_applied_count\x18\x06 \x01(\x04R\x19returnedAfterAppliedCount\"\x89\x02\n" +
 	"\fEffectResult\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x10\n" +

@@ -173,6 +173,7 @@ func (m *PaymentCounts) CloneVT() *PaymentCounts {
 	r.ReturnableCount = m.ReturnableCount
 	r.UnconfirmedCount = m.UnconfirmedCount
 	r.ReturnedCount = m.ReturnedCount
+	r.ReturnedAfterAppliedCount = m.ReturnedAfterAppliedCount
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -916,6 +917,11 @@ func (m *PaymentCounts) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ReturnedAfterAppliedCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReturnedAfterAppliedCount))
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.ReturnedCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReturnedCount))
@@ -1907,6 +1913,9 @@ func (m *PaymentCounts) SizeVT() (n int) {
 	}
 	if m.ReturnedCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReturnedCount))
+	}
+	if m.ReturnedAfterAppliedCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReturnedAfterAppliedCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3783,6 +3792,25 @@ func (m *PaymentCounts) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ReturnedCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReturnedAfterAppliedCount", wireType)
+			}
+			m.ReturnedAfterAppliedCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReturnedAfterAppliedCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -7378,6 +7406,25 @@ func (m *PaymentCounts) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ReturnedCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReturnedAfterAppliedCount", wireType)
+			}
+			m.ReturnedAfterAppliedCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReturnedAfterAppliedCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
