@@ -145,6 +145,7 @@ func (m *metrics) collect(emit emitter) {
 	emit("read_cache_allocated_bytes_total", "Bytes added to the read cache.", float64(stored.ReadCacheAllocatedBytes))
 	emit("uncached_reads_total", "Reads that no cache or filter answered.", float64(stored.EngineReadCount))
 	emit("log_bytes", "Size of the node's Raft log.", float64(stored.LogBytes))
+	emit("retained_log_bytes", "Size of the older entries that the node keeps for replicas that are behind.", float64(stored.RetainedLogBytes))
 	emit("log_syncs_total", "Finished writes of the log, each with its sync.", float64(stored.SyncCount))
 	emit("log_sync_seconds_total", "Time that those writes took.", stored.SyncDuration.Seconds())
 	emit("log_write_delay_seconds", "Age of the oldest unsynced log write.", m.store.GetWriteDelay().Seconds())

@@ -204,6 +204,7 @@ func (r *Replica) handleRaftMessage(m *member, envelope *replicapb.Envelope) {
 		m.lastAckIndex = 0
 		if isCurrent {
 			m.transfers.retention.ObserveIndex(envelope.Raft.RetainedIndex, envelope.Raft.DownloadBytes)
+			m.transfers.needs.setIndex(envelope.Raft.NeededIndex, r.config.Log)
 			m.election.ObserveLeaderContact(membership.GetNodeID(envelope.From))
 		}
 	case raftpb.MsgPreVote:

@@ -15,6 +15,7 @@ type transferState struct {
 	// formerSender is nil, or belongs to an earlier leadership.
 	formerSender *snapshot.Sender
 	retention    snapshot.Retention
+	needs        logNeeds
 	// installedIndex is the position of the last installed snapshot until a leader appends after it, and otherwise 0.
 	installedIndex uint64
 }
@@ -41,6 +42,7 @@ func (m *member) tickTransfers() {
 	}
 	if m.leadership != nil {
 		t.retention.ObserveIndex(m.leadership.sender.GetRetainedIndex())
+		t.needs.tickLeader(m, t.retention.Config.Log)
 	}
 	t.retention.Tick()
 }
@@ -60,6 +62,7 @@ func (m *member) describeTransfers(message *replicapb.RaftMessage) {
 		message.DownloadIndex, message.DownloadBytes = m.receiver.GetInheritedDownload(message.Term)
 	} else if raftpb.MessageType(message.Type) == raftpb.MsgHeartbeat {
 		message.RetainedIndex, message.DownloadBytes = m.leadership.sender.GetRetainedIndex()
+		message.NeededIndex = m.transfers.needs.index
 	}
 }
 

@@ -13,8 +13,10 @@ type Limits struct {
 	MinSegmentBytes, MaxSegmentBytes int
 	// LogBytes is the size of the node's log above which it is compacted.
 	LogBytes int
-	// RelocationStepBytes is how much of a log that cannot be compacted is copied for each sync.
+	// RelocationStepBytes is how much of a log that cannot be compacted, or that is retained, is copied for each sync.
 	RelocationStepBytes int
+	// RetainedFileBytes is the size at which a file of a retained log ends.
+	RetainedFileBytes int
 	// EntryCacheBytes is the length of the log's tail that stays in memory.
 	EntryCacheBytes int
 	// A group's dirty keys are written when they reach DirtyBytes, and every DirtyInterval.
@@ -60,6 +62,7 @@ func GetSmallLimits() Limits {
 		FilterBytes:     2 << 10,
 
 		RelocationStepBytes:  8 << 10,
+		RetainedFileBytes:    8 << 10,
 		MinParallelReadCount: 2,
 		Segments:             segment.GetSmallLimits(),
 		VerifyPassInterval:   10 * time.Second,
@@ -85,6 +88,7 @@ func (l Limits) applyDefaults() Limits {
 		FilterBytes:     cmp.Or(l.FilterBytes, 64<<20),
 
 		RelocationStepBytes:  cmp.Or(l.RelocationStepBytes, 4<<20),
+		RetainedFileBytes:    cmp.Or(l.RetainedFileBytes, 32<<20),
 		MinParallelReadCount: cmp.Or(l.MinParallelReadCount, 32),
 		Segments:             l.Segments,
 		OpenVerifiedBytes:    cmp.Or(l.OpenVerifiedBytes, 128<<20),
@@ -97,6 +101,9 @@ func (l Limits) applyDefaults() Limits {
 		HistoryBufferBytes:   cmp.Or(l.HistoryBufferBytes, 8<<20),
 	}
 }
+
+// getRetainedEntryCount returns the number of entries at which a file of a retained log ends.
+func (l Limits) getRetainedEntryCount() int { return l.RetainedFileBytes / 256 }
 
 // ScaleCaches returns l with factor times its budgets for the read cache and the key filters.
 func (l Limits) ScaleCaches(factor int) Limits {

@@ -81,7 +81,7 @@ type Log struct {
 	// checkpointPosition locates a record with the current base, and metadata; 0 if none is known.
 	checkpointPosition uint64
 	compactionLimit    uint64
-	retainedIndex      uint64
+	retained           retainedLog
 	isReleaseQueued    bool
 	// These are the indexes of slots[0] and staged[0] during Open.
 	replayedFirstIndex, stagedFirstIndex uint64
@@ -109,14 +109,15 @@ func (l *Log) Close() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.loop, l.onSynced, l.completions, l.compactionLimit = nil, nil, nil, math.MaxUint64
-	l.retainedIndex = 0
+	l.retained.snapshotIndex = 0
+	l.discardUnneededFiles()
 }
 
 // FirstIndex implements raft.Storage.
 func (l *Log) FirstIndex() (uint64, error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return l.base.Index + 1, nil
+	return l.getFirstPosition().Index + 1, nil
 }
 
 // LastIndex implements raft.Storage.
@@ -144,7 +145,7 @@ func (l *Log) Term(index uint64) (uint64, error) {
 func (l *Log) getTerm(index uint64) (uint64, error) {
 	switch {
 	case index < l.base.Index:
-		return 0, raft.ErrCompacted
+		return l.getRetainedTerm(index)
 	case index == l.base.Index:
 		return l.base.Term, nil
 	case index > l.getLastIndex():
@@ -158,7 +159,21 @@ func (l *Log) getTerm(index uint64) (uint64, error) {
 func (l *Log) Entries(low, high, maxSize uint64) ([]*raftpb.Entry, error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return l.readEntries(low, high, maxSize)
+	if low > l.base.Index {
+		return l.readEntries(low, high, maxSize)
+	}
+	entries, byteCount, err := l.readRetainedEntries(low, min(high, l.base.Index+1), maxSize)
+	if low += uint64(len(entries)); err != nil || low == high || low <= l.base.Index || byteCount >= maxSize {
+		return entries, err
+	}
+	later, err := l.readEntries(low, high, maxSize-byteCount)
+	if err != nil {
+		return nil, err
+	}
+	if uint64(getEncodedSize(later[0])) > maxSize-byteCount {
+		return entries, nil
+	}
+	return append(entries, later...), nil
 }
 
 func (l *Log) readEntries(low, high, maxSize uint64) ([]*raftpb.Entry, error) {
@@ -240,6 +255,7 @@ func (l *Log) applyUpdate(update Update) {
 		header.Base = storagepb.LogRecord_BASE_RESET
 		l.base, l.slots, l.staged, l.evictedCount = *update.Reset, nil, nil, 0
 		l.hardState.Commit = l.base.Index
+		l.resetRetainedLog()
 		if l.loop != nil {
 			l.compactionLimit = 0
 		}
@@ -274,6 +290,9 @@ func (l *Log) truncateSuffix(index uint64) (isValid bool) {
 	if index <= l.base.Index || index > l.getLastIndex()+1 {
 		l.store.reportFault(fmt.Errorf("group %d: update at index %d is outside the log (%d, %d]", l.id, index, l.base.Index, l.getLastIndex()+1))
 		return false
+	}
+	if index <= l.retained.lastIndex {
+		l.resetRetainedLog()
 	}
 	count := int(index - l.base.Index - 1)
 	clear(l.slots[count:])

@@ -1,8 +1,6 @@
 package storage
 
 import (
-	"cmp"
-	"math"
 	"sort"
 
 	"github.com/nivara-health/quorate/internal/library/probe"
@@ -23,26 +21,6 @@ func (l *Log) AllowCompaction(index uint64) {
 	l.compactionLimit = index
 }
 
-// RetainEntriesAfter overrides AllowCompaction for the entries after index, or for none if that is 0. It is for
-// a limited time, so they are not relocated: that copy would delay the appends of every group.
-func (l *Log) RetainEntriesAfter(index uint64) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.retainedIndex = index
-}
-
-// GetRetainedBytes returns how far RetainEntriesAfter(index) holds the node's log above Limits.LogBytes.
-// It is safe for concurrent use.
-func (l *Log) GetRetainedBytes(index uint64) uint64 {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if index = max(index, l.base.Index); index >= min(l.compactionLimit, l.getLastIndex()) {
-		return 0
-	}
-	limit := l.slots[index-l.base.Index].position + uint64(l.store.limits.LogBytes)
-	return max(l.store.wal.GetSyncedEnd(), limit) - limit
-}
-
 // Compact drops the entries up to index now, as far as the state is durable.
 // They may be present again after a restart.
 func (l *Log) Compact(index uint64) {
@@ -53,7 +31,7 @@ func (l *Log) Compact(index uint64) {
 
 func (l *Log) compactPrefix(index uint64) {
 	_, checkpointIndex := l.state.getRetainedIndexes()
-	index = min(index, l.state.GetDurableIndex(), checkpointIndex, l.getLastIndex())
+	index = min(index, l.state.GetDurableIndex(), checkpointIndex, l.getLastIndex(), l.retained.getReleasedIndex())
 	if index <= l.base.Index {
 		return
 	}
@@ -108,19 +86,24 @@ func (l *Log) requestRelease(walPosition, excessBytes uint64) bool {
 }
 
 func (l *Log) releaseRecords(walPosition, excessBytes uint64) (isReleased bool) {
-	limit := min(l.compactionLimit, cmp.Or(l.retainedIndex, math.MaxUint64))
+	limit := l.compactionLimit
 	checkpointIndex, _ := l.state.getRetainedIndexes()
 	if count := l.countSlotsBelow(walPosition); count > 0 {
 		target := min(l.base.Index+uint64(count), limit, checkpointIndex)
 		l.compactPrefix(target)
-		if l.base.Index < target && l.state.forceFlush() {
+		awaitsCopy := l.retained.getReleasedIndex() < min(target, l.state.GetDurableIndex())
+		if l.base.Index < target && (!awaitsCopy || l.state.GetDurableIndex() < target) && l.state.forceFlush() {
 			stepForceStateFlush.Record()
+		}
+		if awaitsCopy {
+			l.requestCopy(walPosition + excessBytes)
+			return false
 		}
 	}
 	if l.countSlotsBelow(walPosition) > 0 {
 		// Entries that the state already has are usually released within seconds, which copies nothing.
 		isBrieflyRetained := min(checkpointIndex, limit) < l.state.getCommittedMarker().applied.Index && excessBytes < uint64(l.store.limits.LogBytes)
-		return limit == l.compactionLimit && !isBrieflyRetained && l.relocateEntries(excessBytes) && l.hasReleased(walPosition)
+		return !isBrieflyRetained && l.relocateEntries(excessBytes) && l.hasReleased(walPosition)
 	}
 	if l.checkpointPosition < walPosition {
 		l.writeRecord(&storagepb.LogRecord{Base: storagepb.LogRecord_BASE_COMPACTED}, nil, 0)

@@ -18,6 +18,7 @@ func (s *Store) startMaintenance() {
 		if s.Err() == nil {
 			s.wal.ConfirmTail()
 			s.trimLog()
+			s.maintainRetainedLogs()
 			s.requestEvictions()
 			for _, g := range s.listGroups() {
 				g.log.evictEntries()

@@ -117,7 +117,10 @@ func (s *Store) load() error {
 	if err := s.verifySegments(); err != nil {
 		return err
 	}
-	return s.reconcileLogs()
+	if err := s.reconcileLogs(); err != nil {
+		return err
+	}
+	return s.loadRetainedFiles()
 }
 
 // loadStates reads each group's marker, and deletes the generations that interrupted installations left behind.

@@ -53,6 +53,8 @@ type Statistics struct {
 	wal.Statistics
 	// RowBytes is the memory of the row tables.
 	LogBytes, FilterBytes, RowBytes uint64
+	// RetainedLogBytes is the size of the entries that are kept for other replicas, beside LogBytes.
+	RetainedLogBytes uint64
 	// ReadCacheAllocatedBytes counts the chunks that hot rows have ever allocated, evicted ones included.
 	ReadCacheAllocatedBytes uint64
 	// EngineReadCount counts the Gets that no cache or filter answered.
@@ -76,6 +78,8 @@ type Store struct {
 	gate                                       taskGate
 	writeLoop, fileLoop, commitLoop, flushLoop loop.Loop
 	readLoop                                   loop.Loop
+
+	obsoleteFiles obsoleteFiles
 
 	rowBudget   *rowtable.Budget
 	missHistory missHistory
@@ -156,7 +160,12 @@ func (s *Store) GetWriteDelay() time.Duration { return s.wal.GetWriteDelay() }
 // GetStatistics returns the Store's counters and sizes.
 func (s *Store) GetStatistics() Statistics {
 	logBytes, _ := s.wal.GetExtent()
+	var retainedLogBytes uint64
+	for _, g := range s.listGroups() {
+		retainedLogBytes += g.log.GetRetainedBytes(0)
+	}
 	return Statistics{
+		RetainedLogBytes:        retainedLogBytes,
 		Statistics:              s.wal.GetStatistics(),
 		LogBytes:                logBytes,
 		FilterBytes:             uint64(s.filterBytes.Load()),

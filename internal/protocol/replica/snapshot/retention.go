@@ -1,8 +1,7 @@
 package snapshot
 
 // The receiver of a snapshot needs the log that follows it, from whichever replica leads by then. So the
-// leader's heartbeats name that index, and every replica retains its log. A node's groups share
-// one write-ahead log, so the bound on that is in the bytes of them all.
+// leader's heartbeats name that index, and every replica retains its log.
 
 import (
 	"go.etcd.io/raft/v3"
@@ -20,8 +19,8 @@ type Retention struct {
 	remainingTicks int
 }
 
-// ObserveIndex takes a leader's Sender.GetRetainedIndex. It applies the
-// leader's bound again, because this node's other groups may write much more.
+// ObserveIndex takes a leader's Sender.GetRetainedIndex. It applies the leader's bound again, since
+// a new leader cannot abandon its predecessor's upload.
 func (r *Retention) ObserveIndex(index, receivedBytes uint64) {
 	if index == 0 {
 		return

@@ -25,6 +25,8 @@ type Disk interface {
 	RemoveFile(name string) error
 	// SyncDirectory makes earlier creations, renames and removals durable.
 	SyncDirectory() error
+	// GetFreeBytes returns the space that is left for this process.
+	GetFreeBytes() (uint64, error)
 	// RunSync runs operation, which syncs, as a task of l; call it from a task
 	// of l. A real disk runs it at once and blocks in it. A simulated disk
 	// cannot block, so it delays the operation instead.
@@ -69,6 +71,8 @@ type Engine interface {
 	// EstimateKeyCount returns about the number of keys in [start, end), without reading them.
 	// It may count deleted and overwritten keys, and omit those that are not flushed.
 	EstimateKeyCount(start, end []byte) (int, error)
+	// EstimateByteCount is EstimateKeyCount for their size on the disk.
+	EstimateByteCount(start, end []byte) (uint64, error)
 	// CaptureKeys reads no key. Its result has those that were flushed or present at the opening, until they are next written.
 	CaptureKeys() KeySet
 	// NewBatch returns a Batch for about sizeHint bytes.

@@ -93,6 +93,11 @@ func (e *engine) EstimateKeyCount(start, end []byte) (int, error) {
 	return int(keyCount), classifyError(err)
 }
 
+func (e *engine) EstimateByteCount(start, end []byte) (uint64, error) {
+	byteCount, err := e.db.EstimateDiskUsage(start, end)
+	return byteCount, classifyError(err)
+}
+
 func (e *engine) CaptureKeys() disk.KeySet { return e.reader.CaptureKeys() }
 
 func (e *engine) Scan(start, end []byte, visit func(key, value []byte) bool) error {

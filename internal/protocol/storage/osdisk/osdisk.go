@@ -122,6 +122,13 @@ func (d *Disk) RemoveFile(name string) error { return os.Remove(d.getPath(name))
 // SyncDirectory implements disk.Disk.
 func (d *Disk) SyncDirectory() error { return config.SyncDirectory(d.storeDirectory) }
 
+// GetFreeBytes implements disk.Disk.
+func (d *Disk) GetFreeBytes() (uint64, error) {
+	var statistics unix.Statfs_t
+	err := unix.Statfs(d.storeDirectory, &statistics)
+	return statistics.Bavail * uint64(statistics.Bsize), err
+}
+
 // RunSync implements disk.Disk.
 func (*Disk) RunSync(_ loop.Loop, operation func()) { operation() }
 

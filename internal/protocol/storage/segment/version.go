@@ -166,3 +166,15 @@ func (d *Directory) removeFile(number uint64) {
 	stepRemoveFile.Record()
 	d.postTask(func() { d.recordFault(d.disk.RemoveFile(formatFileName(number))) })
 }
+
+// SumFileBytes returns the size of the group's files after its last flush. It is safe for concurrent use.
+func (s *Store) SumFileBytes() (byteCount uint64) {
+	s.versions.mutex.Lock()
+	defer s.versions.mutex.Unlock()
+	for _, described := range s.versions.newest.streams {
+		for _, file := range described.GetFiles() {
+			byteCount += file.Size
+		}
+	}
+	return byteCount
+}

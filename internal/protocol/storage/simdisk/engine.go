@@ -88,6 +88,14 @@ func (e *engine) EstimateKeyCount(start, end []byte) (keyCount int, err error) {
 	return keyCount, err
 }
 
+func (e *engine) EstimateByteCount(start, end []byte) (byteCount uint64, err error) {
+	err = e.Scan(start, end, func(key, value []byte) bool {
+		byteCount += uint64(len(key) + len(value))
+		return true
+	})
+	return byteCount, err
+}
+
 func (e *engine) Get(key []byte) ([]byte, error) {
 	if e.disk.isEngineDamaged {
 		return nil, errEngineDamaged

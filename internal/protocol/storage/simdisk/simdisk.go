@@ -24,6 +24,8 @@ var ErrFull = errors.New("no space left on simulated disk")
 type Disk struct {
 	// SyncDelay is the least duration of a sync; each takes up to twice as long.
 	SyncDelay time.Duration
+	// CapacityBytes, less the size of the files, is what GetFreeBytes reports. It makes no write fail.
+	CapacityBytes uint64
 
 	scheduler *simloop.Scheduler
 	// durableFiles is files as of the last SyncDirectory.
@@ -39,7 +41,7 @@ var _ disk.Disk = (*Disk)(nil)
 
 // New returns an empty Disk that takes time and randomness from scheduler.
 func New(scheduler *simloop.Scheduler) *Disk {
-	d := &Disk{SyncDelay: DefaultSyncDelay, scheduler: scheduler}
+	d := &Disk{SyncDelay: DefaultSyncDelay, CapacityBytes: 1 << 40, scheduler: scheduler}
 	d.Wipe()
 	return d
 }
@@ -160,6 +162,15 @@ func (d *Disk) RemoveFile(name string) error {
 func (d *Disk) SyncDirectory() error {
 	d.durableFiles = maps.Clone(d.files)
 	return nil
+}
+
+// GetFreeBytes implements disk.Disk.
+func (d *Disk) GetFreeBytes() (uint64, error) {
+	freeBytes := d.CapacityBytes
+	for _, f := range d.files {
+		freeBytes -= min(uint64(len(f.data)), freeBytes)
+	}
+	return freeBytes, nil
 }
 
 // RunSync implements disk.Disk.

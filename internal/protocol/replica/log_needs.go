@@ -1,0 +1,45 @@
+package replica
+
+// A member that is absent needs the log from whichever replica leads at its return. So the leader's heartbeats name
+// the lowest index that a member has reached, and every replica keeps what follows it. Only speed depends on that.
+
+import (
+	"cmp"
+
+	"github.com/nivara-health/quorate/internal/contract/group"
+	"github.com/nivara-health/quorate/internal/protocol/replica/membership"
+	"github.com/nivara-health/quorate/internal/protocol/storage"
+)
+
+// logNeeds outlasts an election.
+type logNeeds struct {
+	// index is the last one that a leader has named, or 0.
+	index uint64
+	// peerIndexes has the last index that each machine has acknowledged to this replica as the leader
+	// of term. The others may be as far behind as inheritedIndex.
+	peerIndexes          map[group.NodeID]uint64
+	term, inheritedIndex uint64
+}
+
+func (n *logNeeds) setIndex(index uint64, log *storage.Log) {
+	n.index = index
+	log.SetNeededIndex(index)
+}
+
+// tickLeader omits the members that need a snapshot in any case.
+func (n *logNeeds) tickLeader(m *member, log *storage.Log) {
+	firstIndex, _ := log.FirstIndex() // Never fails.
+	if n.term != m.term {
+		n.term, n.inheritedIndex, n.peerIndexes = m.term, cmp.Or(n.index, firstIndex-1), map[group.NodeID]uint64{}
+	}
+	lowestIndex := m.commitIndex
+	for _, peer := range m.leadership.peers {
+		if matchIndex := getMatchIndex(m.node, peer.raftID); matchIndex != 0 {
+			n.peerIndexes[peer.node] = matchIndex
+		}
+		if index := cmp.Or(n.peerIndexes[peer.node], n.inheritedIndex); index+1 >= firstIndex && membership.HasMachine(m.configuration, peer.node) {
+			lowestIndex = min(lowestIndex, index)
+		}
+	}
+	n.setIndex(lowestIndex, log)
+}
