@@ -34,7 +34,7 @@ func (n *Node) createGroup(entry *directory.Entry, isFounder bool) *directory.Ho
 		RaftLoop: raftLoop, ApplyLoop: applyLoop, Network: n.config.Network, Log: log, State: state, Logger: n.config.Logger,
 		SnapshotLoop: n.config.Runtime.NewLoop("snapshot-" + name), SnapshotChunkBytes: n.config.SnapshotChunkBytes,
 		Ticker: n.ticker, RoundTrips: n.roundTrips, GetProtocolVersion: n.GetProtocolVersion,
-		DigestLoop: n.digestLoop, UploadLimit: &n.uploadLimit, Throttle: n.throttle, ReadTrustedClock: n.guard.ReadTrustedClock,
+		DigestLoop: n.digestLoop, UploadLimit: &n.uploadLimit, ReplayMonitor: &n.replayMonitor, Throttle: n.throttle, ReadTrustedClock: n.guard.ReadTrustedClock,
 		OnCreated: n.recordCreation, OnFault: n.config.OnFault,
 		GetAbsenceCount: n.config.GetAbsenceCount,
 		OnStatus:        func(status group.Status) { n.updateStatus(entry, status) },

@@ -142,6 +142,7 @@ type Node struct {
 	digestLoop    loop.Loop
 	exportLoop    loop.Loop
 	uploadLimit   snapshot.UploadLimit
+	replayMonitor replica.ReplayMonitor
 	// throttle is nil without Config.ReadIdleShare.
 	throttle *replica.Throttle
 	// topology is the catalog's, or else that of the config.

@@ -108,6 +108,9 @@ func (a *testApplication) Apply(entry group.Entry) error {
 		key := []byte{'r', byte(entry.Index % rowCount)}
 		rowChecksum ^= crc64.Checksum(a.store.Get(key), digestTable) ^ crc64.Checksum(entry.Data, digestTable)
 		a.store.Set(key, entry.Data)
+		if a.machine.cluster.isStateGrowing {
+			a.store.Set(binary.BigEndian.AppendUint64([]byte("x-history-of-entry-"), entry.Index), entry.Data)
+		}
 	}
 	a.store.Set(digestKey, binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, logDigest), rowChecksum))
 	a.recordEntry(entry, logDigest)

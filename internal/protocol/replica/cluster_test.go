@@ -50,6 +50,8 @@ type testCluster struct {
 	isPaced bool
 	// isThrottled gives the processes that start from now on no spare CPU time.
 	isThrottled bool
+	// isStateGrowing makes each entry add a row of its size. It must be set before the first one.
+	isStateGrowing bool
 	// protocolVersion is the newest if it is 0. dropsCheckpoints loses the messages that would confirm a checkpoint.
 	protocolVersion  uint32
 	dropsCheckpoints bool
@@ -149,6 +151,7 @@ func (m *machine) startProcess() {
 	if config.Target, config.VoteRules = m.target, c.voteRules; slices.Contains(c.founders, m.id) {
 		config.Nodes = c.founders
 	}
+	config.ReplayMonitor = &ReplayMonitor{}
 	config.Log, config.State = store.OpenGroup(0, config.RaftLoop, config.ApplyLoop)
 	m.replica = New(config)
 	m.application = &testApplication{machine: m, replica: m.replica, store: config.State, startIndex: c.history.lastIndex}

@@ -9,7 +9,6 @@ import (
 
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/loop"
-	"github.com/nivara-health/quorate/internal/verify/knownbug"
 )
 
 // The links have no limit of bandwidth, so only the window of chunks slows the transfer.
@@ -39,5 +38,5 @@ func TestDistantReplicaCatchesUpUnderLoad(t *testing.T) {
 		return nil
 	}
 	require.NoError(t, checkWithRoundTrip(20*time.Millisecond))
-	knownbug.ExpectFailure(t, "distant_replica_never_catches_up", func() error { return checkWithRoundTrip(300 * time.Millisecond) })
+	require.NoError(t, checkWithRoundTrip(300*time.Millisecond))
 }

@@ -39,7 +39,8 @@ type takeover struct {
 func (r *Replica) isWillingToLead() bool { return !r.shutdown.isRequested && r.health.IsHealthy() }
 
 func (r *Replica) acceptsLeadership(m *member) bool {
-	return r.isWillingToLead() && m.isCaughtUp && m.isApplyCurrent && !r.health.IsApplyLate()
+	return r.isWillingToLead() && m.isCaughtUp && m.isApplyCurrent && !r.health.IsApplyLate() &&
+		!r.config.ReplayMonitor.isReplaying(r.config.RaftLoop.GetElapsed())
 }
 
 // chooseSuccessor returns the peer that should lead instead of this replica, or nil.

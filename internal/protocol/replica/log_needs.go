@@ -26,6 +26,14 @@ func (n *logNeeds) setIndex(index uint64, log *storage.Log) {
 	log.SetNeededIndex(index)
 }
 
+// getLeaderIndex is valid before the term's first tick too, when a read causes a heartbeat.
+func (n *logNeeds) getLeaderIndex(m *member, log *storage.Log) uint64 {
+	if n.term != m.term {
+		n.tickLeader(m, log)
+	}
+	return n.index
+}
+
 // tickLeader omits the members that need a snapshot in any case.
 func (n *logNeeds) tickLeader(m *member, log *storage.Log) {
 	firstIndex, _ := log.FirstIndex() // Never fails.

@@ -6,13 +6,14 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/nivara-health/quorate/internal/verify/knownbug"
 )
 
 func TestSurvivorThatHasJustInstalledASnapshotResumesItsGroup(t *testing.T) {
 	checkWithLossAfter := func(delay time.Duration) error {
 		c := startClusterWithMarkers(t, 5)
+		for _, m := range c.machines {
+			m.disk.CapacityBytes = 0 // No log is retained, so a replica needs a snapshot within the interval of checkpoints.
+		}
 		lagging, survivor, absent := c.machines[2], c.machines[3], c.machines[4]
 		leader, _ := c.isolateUntilCompacted(2)
 		previous, _ := leader.replica.config.State.GetConfirmedCheckpoint()
@@ -38,6 +39,7 @@ func TestSurvivorThatHasJustInstalledASnapshotResumesItsGroup(t *testing.T) {
 		}
 		return nil
 	}
-	require.NoError(t, checkWithLossAfter(16*time.Second))
-	knownbug.ExpectFailure(t, "lone_survivor_stops_group", func() error { return checkWithLossAfter(0) })
+	for _, delay := range []time.Duration{0, 16 * time.Second} {
+		require.NoError(t, checkWithLossAfter(delay), "loss after %v", delay)
+	}
 }

@@ -94,10 +94,10 @@ func (r *Replica) startNode() {
 		ID:                        m.raftID,
 		ElectionTick:              health.LeaseTicks,
 		HeartbeatTick:             1,
-		Storage:                   raftStorage{Log: r.config.Log, replica: r},
+		Storage:                   nodeStorage{raftStorage{Log: r.config.Log, replica: r}},
 		Applied:                   r.dispatched.Index,
 		AsyncStorageWrites:        true,
-		MaxSizePerMsg:             maxAppendBytes,
+		MaxSizePerMsg:             uint64(min(maxAppendBytes, r.config.SnapshotChunkBytes)),
 		MaxCommittedSizePerReady:  maxApplyingBytes,
 		MaxInflightMsgs:           maxInflightAppends,
 		MaxInflightBytes:          maxInflightBytes,
@@ -127,6 +127,7 @@ func (r *Replica) suspendNode() {
 	}
 	r.endLeadership()
 	m.transfers.endUploads()
+	m.transfers.replay = replayState{}
 	m.transfers.retention.ReleaseLog()
 	r.endSpeculation(m)
 	m.election.Reset()
@@ -144,6 +145,7 @@ func (r *Replica) processReady() {
 	if m.leadership != nil {
 		m.submitWork()
 	}
+	r.releaseHeldAck(m)
 	r.advanceTakeover(m)
 	r.drainReady(m)
 	if m.leadership != nil {
@@ -318,7 +320,7 @@ func (r *Replica) tickMember() {
 		m.receiver.Tick()
 		m.election.Tick()
 	}
-	m.tickTransfers()
+	r.tickTransfers(m)
 	if m.leaderID != 0 {
 		r.config.Log.AllowCompaction(r.compactionLimit.observeLeaderTick(r.applied.Index))
 	}

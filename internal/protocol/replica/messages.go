@@ -114,7 +114,8 @@ func (r *Replica) sendRaftMessages(m *member, messages []*raftpb.Message) {
 		}
 		lane, isForPeer := getLane(message.GetType())
 		if !isForPeer || message.GetTo() == m.raftID || isSuperseded(message, messages[index+1:]) ||
-			m.isRepeatedAck(message) {
+			r.holdAck(m, message) || m.isRepeatedAck(message) ||
+			message.GetType() == raftpb.MsgApp && m.transfers.streams.findStream(message.GetTo()) != nil {
 			continue
 		}
 		if l := m.leadership; l != nil && message.GetType() == raftpb.MsgApp && message.GetTerm() == m.term {
@@ -194,7 +195,7 @@ func (r *Replica) handleRaftMessage(m *member, envelope *replicapb.Envelope) {
 			return
 		}
 		if isCurrent {
-			m.isTrailing = envelope.Raft.IsTrailing
+			m.isTrailing, m.transfers.replay.leaderCommitIndex = envelope.Raft.IsTrailing, message.GetCommit()
 			m.election.ObserveLeaderContact(membership.GetNodeID(envelope.From))
 		}
 		if isCurrent && message.GetIndex() == m.transfers.installedIndex {
@@ -229,6 +230,10 @@ func (r *Replica) handleRaftMessage(m *member, envelope *replicapb.Envelope) {
 			m.leadership.recordResponse(envelope.From, envelope.Raft.AcceptsLeadership)
 			m.leadership.sender.ObserveDownload(
 				membership.GetNodeID(envelope.From), envelope.Raft.DownloadIndex, envelope.Raft.DownloadBytes)
+			if message.GetType() == raftpb.MsgAppResp {
+				r.handleAppendResponse(m, message)
+				return
+			}
 		}
 	default:
 	}

@@ -65,12 +65,14 @@ type Config struct {
 	Log        *storage.Log
 	State      *storage.State
 	Logger     *slog.Logger
-	// SnapshotChunkBytes is the size of a snapshot message; 0 selects the default.
+	// SnapshotChunkBytes is the size of a message of a snapshot or of a log stream; 0 selects the default.
 	SnapshotChunkBytes int
 	// UploadLimit is shared by the replicas of a node; nil is no limit.
 	UploadLimit *snapshot.UploadLimit
 	// Throttle is also shared; nil is no limit.
 	Throttle *Throttle
+	// ReplayMonitor is also shared; with nil, no replica considers the others.
+	ReplayMonitor *ReplayMonitor
 
 	// ReadTrustedClock returns the wall clock and whether the node trusts it. It
 	// must be safe for concurrent use. If it is nil, the loop's clock is trusted.

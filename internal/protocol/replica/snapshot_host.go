@@ -32,7 +32,7 @@ func (r *Replica) CompareHash(baseIndex uint64, onPosition func(), done func(has
 func (r *Replica) tickComparisons() {
 	r.comparer.Tick()
 	if m := r.member; m != nil && m.leadership != nil {
-		r.comparer.TickLeader(r.config.Group, len(m.voterNodes), len(m.leadership.currentNodes))
+		r.comparer.TickLeader(r.config.Group, len(m.voterNodes), m.leadership.currentNodes)
 	}
 	r.resolveComparisonDeadlock()
 }

@@ -1,6 +1,6 @@
 package replica
 
-// This file carries the state of snapshot transfers across changes of leader.
+// This file carries the state of transfers across changes of leader.
 
 import (
 	"go.etcd.io/raft/v3/raftpb"
@@ -15,6 +15,8 @@ type transferState struct {
 	// formerSender is nil, or belongs to an earlier leadership.
 	formerSender *snapshot.Sender
 	retention    snapshot.Retention
+	streams      logStreams
+	replay       replayState
 	needs        logNeeds
 	// installedIndex is the position of the last installed snapshot until a leader appends after it, and otherwise 0.
 	installedIndex uint64
@@ -22,6 +24,7 @@ type transferState struct {
 
 // retireSender lets the uploads of a leadership that has ended continue.
 func (t *transferState) retireSender(sender *snapshot.Sender) {
+	t.streams = nil
 	if sender.EndLeadership(); sender.HasUpload() {
 		t.endUploads()
 		t.formerSender = sender
@@ -35,15 +38,17 @@ func (t *transferState) endUploads() {
 	}
 }
 
-func (m *member) tickTransfers() {
+func (r *Replica) tickTransfers(m *member) {
 	t := &m.transfers
 	if t.formerSender != nil {
 		t.formerSender.Tick(0)
 	}
 	if m.leadership != nil {
 		t.retention.ObserveIndex(m.leadership.sender.GetRetainedIndex())
-		t.needs.tickLeader(m, t.retention.Config.Log)
+		t.needs.tickLeader(m, r.config.Log)
+		r.tickStreams(m)
 	}
+	r.tickReplay(m)
 	t.retention.Tick()
 }
 
@@ -62,7 +67,7 @@ func (m *member) describeTransfers(message *replicapb.RaftMessage) {
 		message.DownloadIndex, message.DownloadBytes = m.receiver.GetInheritedDownload(message.Term)
 	} else if raftpb.MessageType(message.Type) == raftpb.MsgHeartbeat {
 		message.RetainedIndex, message.DownloadBytes = m.leadership.sender.GetRetainedIndex()
-		message.NeededIndex = m.transfers.needs.index
+		message.NeededIndex = m.transfers.needs.getLeaderIndex(m, m.transfers.retention.Config.Log)
 	}
 }
 

@@ -176,6 +176,20 @@ func (l *Log) Entries(low, high, maxSize uint64) ([]*raftpb.Entry, error) {
 	return append(entries, later...), nil
 }
 
+// ExceedsBytes reports whether the log has the entries after index, and those up to lastIndex have more than maxBytes.
+// Retained files count as more, since Limits.LogBytes of the node's entries have followed them.
+func (l *Log) ExceedsBytes(index, lastIndex uint64, maxBytes int) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if index < l.base.Index {
+		return index >= l.getFirstPosition().Index
+	}
+	for ; index < min(lastIndex, l.getLastIndex()) && maxBytes >= 0; index++ {
+		maxBytes -= l.slots[index-l.base.Index].size
+	}
+	return maxBytes < 0
+}
+
 func (l *Log) readEntries(low, high, maxSize uint64) ([]*raftpb.Entry, error) {
 	if low <= l.base.Index {
 		return nil, raft.ErrCompacted

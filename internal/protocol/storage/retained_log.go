@@ -33,6 +33,8 @@ type retainedLog struct {
 	// copyPosition is the position in the write-ahead log below which a requested copy takes the entries.
 	copyPosition uint64
 	isCopying    bool
+	// cachedPosition is the last one that was read for its term. Raft asks for a follower's with each new entry.
+	cachedPosition Position
 }
 
 // RetainEntriesAfter keeps the entries after index, or none if that is 0, for the receiver of a snapshot.
@@ -99,7 +101,7 @@ func (l *Log) discardOldestFiles(count int) {
 // resetRetainedLog follows a change after which the log may not continue the files.
 func (l *Log) resetRetainedLog() {
 	l.discardOldestFiles(len(l.retained.files))
-	l.retained.lastIndex = 0
+	l.retained.lastIndex, l.retained.cachedPosition = 0, Position{}
 }
 
 // getFirstPosition returns the position before the first readable entry.
@@ -114,11 +116,14 @@ func (l *Log) getFirstPosition() Position {
 func (l *Log) getRetainedTerm(index uint64) (uint64, error) {
 	if first := l.getFirstPosition(); index == first.Index {
 		return first.Term, nil
+	} else if index > first.Index && index == l.retained.cachedPosition.Index {
+		return l.retained.cachedPosition.Term, nil
 	}
 	entries, _, err := l.readRetainedEntries(index, index+1, 0)
 	if err != nil {
 		return 0, err
 	}
+	l.retained.cachedPosition = Position{Index: index, Term: entries[0].GetTerm()}
 	return entries[0].GetTerm(), nil
 }
 

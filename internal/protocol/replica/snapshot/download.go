@@ -83,8 +83,8 @@ type download struct {
 	acceptedCount, receivedCount uint64
 	receivedBytes                uint64
 	// isWritten is true once the last chunk is among those.
-	isWritten   bool
-	silentTicks int
+	isWritten bool
+	silence   silenceTimer
 }
 
 func (d *download) matchesChunk(chunk *replicapb.SnapshotChunk) bool {
@@ -102,10 +102,8 @@ func (r *Receiver) Abort() {
 
 // Tick abandons a download that is silent.
 func (r *Receiver) Tick() {
-	if d := r.download; d != nil {
-		if d.silentTicks++; d.silentTicks > transferTimeoutTicks {
-			r.Abort()
-		}
+	if d := r.download; d != nil && d.silence.tickAndCheckExpiry() {
+		r.Abort()
 	}
 }
 
@@ -160,7 +158,7 @@ func (r *Receiver) storeChunk(from uint64, chunk *replicapb.SnapshotChunk) bool 
 		}
 	}
 	d := r.download
-	d.silentTicks = 0
+	d.silence.observeContact()
 	switch {
 	case d.isWritten:
 		r.installSnapshot(from, getPosition(chunk))
@@ -198,6 +196,7 @@ func (r *Receiver) finishChunk(from uint64, chunk *replicapb.SnapshotChunk, writ
 		return
 	}
 	r.download.receivedCount, r.download.isWritten = chunk.Sequence, chunk.IsLast
+	r.download.silence.observeProgress()
 	r.download.receivedBytes += uint64(len(chunk.Data))
 	r.HandleChunk(from, chunk)
 }

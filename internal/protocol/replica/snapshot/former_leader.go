@@ -26,7 +26,7 @@ func (s *Sender) EndLeadership() {
 
 // GetInheritedDownload describes a running download that began before term, or returns zeros.
 func (r *Receiver) GetInheritedDownload(term uint64) (index, receivedBytes uint64) {
-	if d := r.download; d != nil && d.term < term && d.silentTicks <= ActiveUploadTicks {
+	if d := r.download; d != nil && d.term < term && d.silence.silentTicks <= ActiveUploadTicks {
 		return d.index, d.receivedBytes
 	}
 	return 0, 0

@@ -11,6 +11,7 @@ package snapshot
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/nivara-health/quorate/internal/contract/group"
@@ -48,6 +49,8 @@ type schedule struct {
 	resolution, checkpoint                 *comparison
 	nextResolutionTick, nextCheckpointTick int
 	degradedTicks                          int
+	// holderNodes have been current ever since the last checkpoint began. Another replica may lack it.
+	holderNodes []group.NodeID
 	// confirmed has been the kept state for staleTicks in which the group committed.
 	confirmed  storage.ConfirmedCheckpoint
 	staleTicks int
@@ -57,8 +60,8 @@ func (r *Comparer) hasStateHashes() bool {
 	return version.StateHashes.AppliesAt(r.config.GetProtocolVersion())
 }
 
-// TickLeader begins the comparisons that are due. currentCount of the voters are current, this one included.
-func (r *Comparer) TickLeader(id group.ID, voterCount, currentCount int) {
+// TickLeader begins the comparisons that are due. currentNodes are the voters that are current, this one included.
+func (r *Comparer) TickLeader(id group.ID, voterCount int, currentNodes []group.NodeID) {
 	if voterCount == 1 {
 		return
 	}
@@ -66,7 +69,7 @@ func (r *Comparer) TickLeader(id group.ID, voterCount, currentCount int) {
 	if r.hasStateHashes() {
 		hashComparison, intervalTicks = &replicapb.HashComparison{}, hashIntervalTicks
 		r.resolveDispute()
-		r.updateCheckpoint(voterCount, currentCount)
+		r.updateCheckpoint(voterCount, currentNodes)
 	}
 	if elapsedTicks := r.config.Host.GetTickCount() - StaggerTicks - int(id)*StaggerTicks%intervalTicks; elapsedTicks >= 0 && elapsedTicks%intervalTicks == 0 {
 		r.beginComparison(hashComparison, func() {}, r.logFailure)
@@ -88,8 +91,10 @@ func (r *Comparer) resolveDispute() {
 	}
 }
 
-func (r *Comparer) updateCheckpoint(voterCount, currentCount int) {
+func (r *Comparer) updateCheckpoint(voterCount int, currentNodes []group.NodeID) {
 	s, tick, majority := &r.schedule, r.config.Host.GetTickCount(), voterCount/2+1
+	currentCount := len(currentNodes)
+	s.holderNodes = slices.DeleteFunc(s.holderNodes, func(node group.NodeID) bool { return !slices.Contains(currentNodes, node) })
 	// The leader and the voters that are not current would be a majority.
 	isDegraded := 1+voterCount-currentCount >= majority
 	if s.degradedTicks++; !isDegraded || currentCount < majority {
@@ -102,9 +107,12 @@ func (r *Comparer) updateCheckpoint(voterCount, currentCount int) {
 	keepsState := s.degradedTicks >= minDegradedTicks && confirmed.Position != r.config.Host.GetCommitPosition()
 	releasesStates := !isDegraded && isRetaining
 	isFirst := !isRetaining && (s.checkpoint == nil || !s.checkpoint.hashComparison.KeepsState)
-	if !keepsState && !releasesStates || !isFirst && tick < s.nextCheckpointTick {
+	// A replica that has caught up since the last checkpoint may be the next lone survivor.
+	isDue := isFirst || tick >= s.nextCheckpointTick || keepsState && len(s.holderNodes) < currentCount
+	if !keepsState && !releasesStates || !isDue {
 		return
 	}
+	s.holderNodes = slices.Clone(currentNodes)
 	options := &replicapb.HashComparison{KeepsState: keepsState, ReleasesStates: releasesStates}
 	s.checkpoint, s.nextCheckpointTick = r.beginComparison(options, func() {}, func(uint64, error) {}), tick+checkpointIntervalTicks
 	if isFirst {

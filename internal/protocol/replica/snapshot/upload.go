@@ -21,13 +21,16 @@ import (
 	"github.com/nivara-health/quorate/internal/library/probe"
 	"github.com/nivara-health/quorate/internal/protocol/replica/membership"
 	"github.com/nivara-health/quorate/internal/protocol/replica/replicapb"
+	"github.com/nivara-health/quorate/internal/protocol/replica/sendwindow"
 	"github.com/nivara-health/quorate/internal/protocol/storage"
 )
 
 const (
-	// snapshotWindowChunks bounds the chunks that have not been acknowledged.
-	snapshotWindowChunks = 8
-	// transferTimeoutTicks is the silence after which either side abandons a transfer.
+	// minWindowChunks and maxWindowChunks bound the window of chunks that have not been acknowledged.
+	// The largest is half of the bulk lane's queue, and allows 110 MB/s at a round trip of 300 ms.
+	minWindowChunks = 8
+	maxWindowChunks = 128
+	// transferTimeoutTicks is the silence after which either side abandons a transfer that has just begun.
 	transferTimeoutTicks = 100
 	// comparisonWarningTicks is the period of the warning that a snapshot lacks its confirmation.
 	comparisonWarningTicks = 100
@@ -154,6 +157,7 @@ type upload struct {
 	configuration *replicapb.Configuration
 	// window holds the chunks after the first ackedCount.
 	window     []*replicapb.SnapshotChunk
+	sendWindow *sendwindow.Window
 	ackedCount uint64
 	hasReadAll bool
 	// comparison takes this replica's digest from the chunks. heldChunk, the last one, waits for its outcome.
@@ -165,7 +169,7 @@ type upload struct {
 	isForced bool
 	// probeID changes with each chunk sent, which invalidates the probes in flight.
 	probeID     uint64
-	silentTicks int
+	silence     silenceTimer
 	hasProgress bool
 }
 
@@ -199,7 +203,10 @@ func (s *Sender) StartUpload(to uint64) {
 
 func (s *Sender) newUpload(to uint64, c *comparison) *upload {
 	s.lastTransferID++
-	return &upload{id: s.lastTransferID, term: s.leader.GetLeaderStatus().Term, raftID: to, readLoop: s.config.SnapshotLoop, probeID: 1, comparison: c}
+	return &upload{
+		id: s.lastTransferID, term: s.leader.GetLeaderStatus().Term, raftID: to, readLoop: s.config.SnapshotLoop, probeID: 1, comparison: c,
+		sendWindow: sendwindow.New(minWindowChunks*s.config.ChunkBytes, maxWindowChunks*s.config.ChunkBytes),
+	}
 }
 
 func (u *upload) getNode() group.NodeID { return membership.GetNodeID(u.raftID) }
@@ -290,7 +297,7 @@ func (s *Sender) tickUpload(peer *peer) {
 	if u.snapshot == nil {
 		return
 	}
-	if u.silentTicks++; u.silentTicks > transferTimeoutTicks || s.isFormer && peer.idleTicks > StuckUploadTicks ||
+	if u.silence.tickAndCheckExpiry() || s.isFormer && peer.idleTicks > StuckUploadTicks ||
 		!membership.HasRaftID(status.Configuration, u.raftID) {
 		s.finishUpload(peer, raft.SnapshotFailure)
 		return
@@ -321,12 +328,14 @@ func (s *Sender) HandleAck(node group.NodeID, ack *replicapb.SnapshotAck) {
 
 func (s *Sender) advanceUpload(peer *peer, ack *replicapb.SnapshotAck) {
 	u := peer.upload
-	u.silentTicks = 0
+	u.silence.observeContact()
+	u.sendWindow.ObserveAck(ack.ReceivedCount, s.config.RaftLoop.GetElapsed())
 	for len(u.window) > 0 && u.ackedCount < ack.ReceivedCount {
 		peer.receivedBytes += uint64(len(u.window[0].Data))
 		u.window[0] = nil
 		u.window, u.hasProgress, peer.idleTicks = u.window[1:], true, 0
 		u.ackedCount++
+		u.silence.observeProgress()
 	}
 	if ack.ProbeId == u.probeID {
 		for _, chunk := range u.window {
@@ -338,7 +347,7 @@ func (s *Sender) advanceUpload(peer *peer, ack *replicapb.SnapshotAck) {
 
 // readChunks has the snapshot loop read as many chunks as the window has room for.
 func (s *Sender) readChunks(u *upload) {
-	for !u.hasReadAll && len(u.window)+u.readingCount < snapshotWindowChunks {
+	for !u.hasReadAll && u.readingCount*s.config.ChunkBytes < u.sendWindow.GetFreeBytes() {
 		u.readingCount++
 		u.readLoop.Post(func() {
 			if u.requestedCount++; u.requestedCount == u.readCount+1 {
@@ -400,6 +409,7 @@ func (s *Sender) addChunk(u *upload, chunk *replicapb.SnapshotChunk, rowHash, di
 		return
 	}
 	u.window = append(u.window, chunk)
+	u.sendWindow.AddMessage(chunk.Sequence, max(len(chunk.Data), s.config.ChunkBytes), s.config.RaftLoop.GetElapsed())
 	s.sendChunk(u, chunk)
 }
 
