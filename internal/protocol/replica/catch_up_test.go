@@ -178,7 +178,7 @@ func TestReplayingReplicaPacesItsLeaderAndDeclinesLeadership(t *testing.T) {
 	other.replica.config.ReplayMonitor = slow.replica.config.ReplayMonitor
 	a.GetTaskDelay = func(process *simloop.Process, loopName string) time.Duration {
 		if process == slow.process && loopName == "apply" {
-			return 8 * time.Millisecond
+			return 150 * time.Millisecond
 		}
 		return 0
 	}

@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/loop"
 )
 
@@ -15,15 +14,13 @@ import (
 func TestDistantReplicaCatchesUpUnderLoad(t *testing.T) {
 	const timeout = 30 * time.Second
 	checkWithRoundTrip := func(roundTrip time.Duration) error {
-		c := startCluster(t, 5)
+		c := newCluster(t, 1, 5)
+		c.isStateGrowing = true
+		startMachines(c.machines...)
+		c.waitUntilHealthy()
 		receiver := c.machines[4]
 		c.RunFor(10 * time.Second)
-		c.getDelay = func(from, to group.NodeID) time.Duration {
-			if from == receiver.id || to == receiver.id {
-				return roundTrip / 2
-			}
-			return time.Millisecond
-		}
+		c.setRoundTrip(receiver, roundTrip)
 		receiver.replaceDisk(nil)
 		receiver.startProcess()
 		for _, m := range c.machines {
