@@ -174,7 +174,8 @@ func TestReplayingReplicaPacesItsLeaderAndDeclinesLeadership(t *testing.T) {
 	a.RunFor(30 * time.Second)
 	slow.startProcess()
 	storedIndex := slow.replica.config.Log.GetLastPosition().Index
-	// The other replica stands for another group of the same node.
+	// The other replica stands for another group of the same node, so their clocks must begin together.
+	restartMachines(other)
 	other.replica.config.ReplayMonitor = slow.replica.config.ReplayMonitor
 	a.GetTaskDelay = func(process *simloop.Process, loopName string) time.Duration {
 		if process == slow.process && loopName == "apply" {
@@ -182,12 +183,12 @@ func TestReplayingReplicaPacesItsLeaderAndDeclinesLeadership(t *testing.T) {
 		}
 		return 0
 	}
-	isAccepting := func() bool { return other.replica.acceptsLeadership(other.replica.member) }
+	isAccepting := func() bool { return other.isMember() && other.replica.acceptsLeadership(other.replica.member) }
 	var maxBacklogCount uint64
-	hasDeclined := false
+	hasAccepted, hasDeclined := false, false
 	a.waitUntil("the catch-up", func() bool {
 		maxBacklogCount = max(maxBacklogCount, slow.replica.config.Log.GetLastPosition().Index-max(slow.application.applied.Index, storedIndex))
-		hasDeclined = hasDeclined || !isAccepting()
+		hasAccepted, hasDeclined = hasAccepted || isAccepting(), hasDeclined || hasAccepted && !isAccepting()
 		return slow.getStatus().CaughtUp
 	})
 	require.Less(t, maxBacklogCount*proposalBytes, uint64((maxUnappliedChunks+maxStreamChunks)*slow.replica.config.SnapshotChunkBytes))
