@@ -9,7 +9,6 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/nivara-health/quorate/internal/library/probe"
 	"github.com/nivara-health/quorate/internal/protocol/replica/health"
 )
 
@@ -21,8 +20,6 @@ const (
 	// replayHoldPeriod bridges the ticks at which a replay waits for entries.
 	replayHoldPeriod = time.Second
 )
-
-var stepHoldAck = probe.NewStep("replica.hold_acknowledgement")
 
 // ReplayMonitor is shared by the replicas of a node, and is safe for concurrent use. A replay
 // takes all processors that it can get, so the node declines leadership until all its groups are current.
@@ -56,7 +53,6 @@ func (r *Replica) holdAck(m *member, message *raftpb.Message) bool {
 		return false
 	}
 	if s := &m.transfers.replay; s.heldAck.GetTerm() != m.term || s.heldAck.GetIndex() < message.GetIndex() {
-		stepHoldAck.Record()
 		s.heldAck = message
 	}
 	return true
