@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/core/auditlog"
 	"github.com/nivara-health/quorate/internal/library/config"
 	"github.com/nivara-health/quorate/internal/library/version"
@@ -43,6 +44,7 @@ func newDelegatingCluster(t *testing.T, protocolVersion uint32) (c *gatedCluster
 		replica.setArchive(&archive)
 		replica.archiving.ReplaceArchiver(nil)
 	}
+	c.group.status.CurrentNodes = c.group.status.Voters
 	c.group.elect(1, true)
 	c.RunFor(settleTime)
 	for _, archive := range archives {
@@ -97,4 +99,17 @@ func TestLeaderWritesAnUrgentSegmentItself(t *testing.T) {
 	c.commitCommand("add:a/1:a", "a/1")
 	c.RunFor(settleTime)
 	require.Positive(t, archives[0].writeCount)
+}
+
+func TestLeaderAsksNoFollowerThatIsBehind(t *testing.T) {
+	c, archives := newDelegatingCluster(t, version.Fourth)
+	leader := c.group.getLeader()
+	status := leader.status
+	status.CurrentNodes = []group.NodeID{1, 3}
+	leader.UpdateStatus(status)
+	c.group.replicas[1].isIsolated = true
+	c.commitCommand("emit:a/1:claim", "a/1")
+	c.requireCallCount(1)
+	require.Zero(t, archives[0].writeCount)
+	require.Positive(t, archives[2].writeCount)
 }

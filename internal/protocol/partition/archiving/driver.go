@@ -81,7 +81,9 @@ func (d *Driver) ReplaceArchiver(propose func(*corepb.Item)) {
 		Archive: d.Archive, Frontier: d.Frontier, Cluster: d.Cluster, Loop: d.Loop, CheckRead: d.CheckRead,
 		Propose: propose, Logger: d.Logger.With("partition", d.ID),
 		ListFollowers: func() []group.NodeID {
-			return slices.DeleteFunc(slices.Clone(d.ListReplicas(d.ID)), func(node group.NodeID) bool { return node == d.NodeID })
+			return slices.DeleteFunc(slices.Clone(d.ListReplicas(d.ID)), func(node group.NodeID) bool {
+				return node == d.NodeID || !slices.Contains(d.Status.CurrentNodes, node)
+			})
 		},
 		Send: func(node group.NodeID, message *corepb.PeerMessage) bool {
 			return d.SendPeerMessage(node, d.ID, message)

@@ -43,7 +43,7 @@ type ArchiverConfig struct {
 	CheckRead func(readErr error) bool
 	// Propose queues item for the log. It is nil unless the replica leads.
 	Propose func(item *corepb.Item)
-	// ListFollowers returns the other replicas' nodes, and Send sends to the replica on one.
+	// ListFollowers returns the nodes of the other replicas that keep up with the log, and Send sends to the replica on one.
 	ListFollowers func() []group.NodeID
 	Send          func(group.NodeID, *corepb.PeerMessage) bool
 	Logger        *slog.Logger

@@ -17,6 +17,9 @@ const (
 	partitionInterval = maxSegmentInterval / 64
 	// busyEntryCount is the number of entries, of a partition or of the average one, that justifies a segment.
 	busyEntryCount = 128
+	// A cluster whose average partition logs busyEntryRate entries a second defers no segment. Ticks put many commands
+	// into an entry, so busyEntryCount alone would take several seconds at any load, and the whole interval when the load ends.
+	busyEntryRate = 16
 )
 
 // GetSegmentInterval returns the longest time for which a leader defers a segment.
@@ -33,10 +36,15 @@ type segmentSchedule struct {
 	// suspensionCounts are the Frontier's at the last two segments, oldest first. The first
 	// segment after a suspension can precede the sample that it is for, so neither is deferred.
 	suspensionCounts [2]uint64
+	// areIntervalsBusy describes the times between the last three segments. One alone can fall between the others' publications.
+	areIntervalsBusy [2]bool
 }
 
 func (s *segmentSchedule) recordSegment(now time.Duration) {
-	s.lastTime, s.lastEntryCount = now, s.frontier.countPublishedEntries()
+	entryCount := s.frontier.countPublishedEntries()
+	isBusy := float64(entryCount-s.lastEntryCount) >= busyEntryRate*float64(s.frontier.countPartitions())*max(now-s.lastTime, minSegmentInterval).Seconds()
+	s.areIntervalsBusy = [2]bool{s.areIntervalsBusy[1], isBusy}
+	s.lastTime, s.lastEntryCount = now, entryCount
 	s.suspensionCounts = [2]uint64{s.suspensionCounts[1], s.frontier.suspensionCount.Load()}
 }
 
@@ -46,7 +54,7 @@ func (s *segmentSchedule) isDue(now time.Duration, backlogEntryCount uint64, may
 	if elapsed < minSegmentInterval {
 		return false
 	}
-	mayDefer = mayDefer && s.suspensionCounts[0] == s.frontier.suspensionCount.Load()
+	mayDefer = mayDefer && s.areIntervalsBusy == [2]bool{} && s.suspensionCounts[0] == s.frontier.suspensionCount.Load()
 	return !mayDefer || elapsed >= GetSegmentInterval(partitionCount) || backlogEntryCount >= busyEntryCount ||
 		s.frontier.countPublishedEntries()-s.lastEntryCount >= uint64(partitionCount)*busyEntryCount
 }
