@@ -158,6 +158,7 @@ func (p *Partition) Execute(entry group.Entry) (digest uint64, err error) {
 		p.copyObservations(executed, applied.ObservedLeaves, startTime)
 	}
 	p.digests.Tracker.RecordExecution(digest)
+	p.readWitness.ServeWaiting()
 	p.outcomes.WakeLockWaiters()
 	p.queries.WakeSessionWaiters()
 	if p.leader != nil {

@@ -68,6 +68,19 @@ func connectReaders(p *Partition) {
 	checks := readcheck.Config{
 		Replica: p.view, Floor: p.timeFloor, HoldAnswer: p.outputs.HoldAnswer, DispatchRequest: p.dispatchRequest,
 		Enqueue: p.enqueue, HandleDivergence: p.HandleDivergence,
+		UpdateFollowers: func() {
+			if p.leader != nil {
+				p.leader.updateFollowers()
+			} else {
+				p.outputs.RequestFollowerUpdate()
+			}
+		},
+		FindExecutedStore: func(index, term uint64) kv.Store {
+			if entries := p.outputs.Uncommitted; len(entries) > 0 && entries[len(entries)-1].Index == index && entries[len(entries)-1].Term == term {
+				return p.config.Store
+			}
+			return nil
+		},
 		GetCommittedStore: func() kv.Store {
 			if len(p.outputs.Uncommitted) > 0 {
 				return p.config.CommittedStore

@@ -9,6 +9,7 @@ import (
 
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/protocol/partition/view"
 )
 
@@ -92,4 +93,44 @@ func TestLaggingFollowerIsNotOutvotedByLaterWrites(t *testing.T) {
 	c.requireResult("1", unchanged)
 	require.Equal(t, wire.Code_CODE_NOT_LEADER, follower.call(newSessionQuery(unchanged.SessionToken, "get:a/1:b", "a/1")).Code,
 		"the token does not cover the state that confirmed the read")
+}
+
+func TestWitnessReadsAnUncommittedEntryOnlyForTheLeaderThatProposedIt(t *testing.T) {
+	c := newTestCluster(t, 1, 1, 3)
+	g := c.groups[0]
+	g.isStalled = true
+	c.start(c.newCommand("add:a/1:a", "a/1"))
+	c.RunFor(view.BusyTickInterval)
+	witness, replyCount := g.replicas[1], 0
+	c.getReplicaDelays = func(from group.NodeID, _ group.ID) []time.Duration {
+		if from == witness.config.NodeID {
+			replyCount++
+		}
+		return nil
+	}
+	countReplies := func(index, term uint64) int {
+		replyCount = 0
+		check := &corepb.ReadCheckRequest{Epoch: 1, Index: index, Term: term, ReadSet: &corepb.ReadSet{}}
+		witness.Receive(1, wire.Marshal(&corepb.PeerMessage{ReadCheckRequest: check}))
+		c.RunFor(time.Millisecond)
+		return replyCount
+	}
+	index := uint64(len(g.log) + 1)
+	require.Zero(t, countReplies(index, 0), "a session read")
+	require.Zero(t, countReplies(index, g.status.Term+1), "another entry at that index")
+	require.Zero(t, countReplies(index+1, g.status.Term), "a later entry")
+	require.Equal(t, 1, countReplies(index, g.status.Term))
+}
+
+func TestQueryOfAnUncommittedEntryIsNotAnsweredIfThatIsLost(t *testing.T) {
+	c := newTestCluster(t, 1, 1, 3)
+	g := c.groups[0]
+	g.isStalled = true
+	c.start(c.newCommand("add:a/1:a", "a/1"))
+	c.RunFor(view.BusyTickInterval)
+	query := c.start(newQuery("get:a/1:a", "a/1"))
+	c.RunFor(view.BusyTickInterval)
+	require.Nil(t, query.Response)
+	g.elect(2, false)
+	require.Equal(t, wire.Code_CODE_NOT_LEADER, query.waitForResponse().Code)
 }

@@ -3,7 +3,8 @@ package partition
 // An entry needs only a majority to commit and confirm it. The leader selects the
 // followers that tick.Ranking puts first, and the others get entries in batches.
 // It returns to all followers to measure them again, and as soon as an entry is late.
-// Only speed depends on this file.
+// With a distant quorum it selects none, because a late entry shows only after a round trip, and then takes another.
+// Only speed depends on this file. See journal/spare-followers.md.
 
 import (
 	"slices"
@@ -41,14 +42,12 @@ type followerSelection struct {
 	// isReplacing is true while entries go to all followers because one was late, or a follower has asked. Those entries
 	// show only who is current now: in the ranking, one stall would count once for each of the node's leaders.
 	isReplacing bool
-	// An entry that is confirmed before sampleTime has reached the selected followers earlier than the others.
-	sampleTime time.Duration
 }
 
 // selectAllFollowers also sends the followers that were not selected what they lack.
 func (l *leader) selectAllFollowers() {
 	if s := &l.selection; s.isActive {
-		s.isActive, s.isReplacing, s.sampleTime = false, true, l.loop.GetElapsed()+l.view.GetQuorumRoundTrip()
+		s.isActive, s.isReplacing = false, true
 		l.config.Replica.SelectFollowers(l.term, nil)
 	}
 	l.selection.sampleCount = 0
@@ -73,10 +72,14 @@ func (l *leader) recordConfirmation(index uint64, latency time.Duration) {
 	s := &l.selection
 	l.view.ConfirmedRoundTrip = l.findConfirmedRoundTrip(index)
 	// A stall counts for little, but a long round trip is learned.
-	difference := min(latency, max(view.BusyTickInterval+l.view.GetQuorumRoundTrip(), 2*s.meanLatency)) - s.meanLatency
+	difference := min(latency, max(view.BusyTickInterval, 2*s.meanLatency)) - s.meanLatency
 	s.meanLatency += difference / smoothingDivisor
 	s.meanDeviation += (difference.Abs() - s.meanDeviation) / smoothingDivisor
-	if s.isActive || l.loop.GetElapsed() < s.sampleTime {
+	if l.view.GetQuorumRoundTrip() > 0 {
+		l.selectAllFollowers()
+		return
+	}
+	if s.isActive {
 		return
 	}
 	hasConfirmed := func(node group.NodeID) bool { return l.digests.Tracker.GetAgreedIndex(node) >= index }

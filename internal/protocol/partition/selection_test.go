@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nivara-health/quorate/internal/contract/group"
+	"github.com/nivara-health/quorate/internal/protocol/partition/view"
 )
 
 // startWithSelection returns a partition of five replicas whose leader has selected nodes 3 and 5.
@@ -57,4 +58,16 @@ func TestSelectionSurvivesALongRoundTrip(t *testing.T) {
 	c.start(c.newCommand("add:a/1:a", "a/1"))
 	c.RunFor(60 * time.Millisecond)
 	require.ElementsMatch(t, []group.NodeID{3, 5}, leader.selectedNodes)
+}
+
+func TestLateProofEndsTheSelection(t *testing.T) {
+	c, leader := startWithSelection(t)
+	receipt := c.call(c.newCommand("add:a/1:a", "a/1")).Receipt
+	leader.leader.selection.nextSampleIndex += minSampleDistance // No sample is due during the proof.
+	c.getReplicaDelays = func(group.NodeID, group.ID) []time.Duration { return nil }
+	leader.start(newProofRequest(receipt))
+	c.RunFor(view.BusyTickInterval / 2)
+	require.NotNil(t, leader.selectedNodes)
+	c.RunFor(2 * view.BusyTickInterval)
+	require.Nil(t, leader.selectedNodes)
 }

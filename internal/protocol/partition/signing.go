@@ -27,6 +27,7 @@ func (l *leader) newCollector() *checkpoint.Collector {
 		Loop: l.loop, ResendInterval: view.BusyTickInterval, OnCheckpoint: l.auditReader.ServeWaitingProofs,
 		Propose: l.addInternalItem, ProposeDeferred: l.addDeferrableItem,
 		IsRequested: l.auditReader.HasProofWaiters, CountReplicas: func() int { return l.config.CountReplicas() },
+		OnLateRound: l.updateFollowers,
 		OnRound: func() {
 			if l.armBusyTick(); l.auditReader.HasProofWaiters() {
 				l.busyTick.ArmAtMultiple(view.BusyTickInterval)

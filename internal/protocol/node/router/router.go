@@ -24,6 +24,8 @@ const (
 	deploymentTimeout    = 5 * time.Minute
 	// resendInterval recovers a deployment's lost request or response. Other requests end sooner.
 	resendInterval = 10 * time.Second
+	// After followerTimeout, the leader also gets a session read that was forwarded to a follower.
+	followerTimeout = 100 * time.Millisecond
 	// heartbeatInterval is the period in which the node wakes for its heartbeats.
 	heartbeatInterval = 100 * time.Millisecond
 	scanInterval      = 10 * time.Millisecond
@@ -275,6 +277,9 @@ func (r *Router) beginAttempt(c *call, leader group.NodeID, now time.Duration) {
 	}
 	c.leaderAtAttempt, c.nextAttemptTime, c.resendTime = leader, now+scanInterval, now+resendInterval
 	target := r.selectTarget(c, leader)
+	if target != leader && isSessionQuery(c.request) {
+		c.resendTime = now + followerTimeout
+	}
 	next := attempt{call: c, number: c.recordAttempt(), target: target}
 	if target == r.nodeID {
 		r.attemptLocally(next)

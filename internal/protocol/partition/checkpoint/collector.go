@@ -52,6 +52,8 @@ type CollectorConfig struct {
 	CountReplicas func() int
 	// OnRound precedes the requests of each round, which needs calls of Tick.
 	OnRound func()
+	// OnLateRound follows each Tick at which a proof has waited for ResendInterval.
+	OnLateRound func()
 	// IsRequested reports whether a proof waits for a checkpoint.
 	IsRequested func() bool
 	// OnCheckpoint follows each new checkpoint.
@@ -164,7 +166,9 @@ func (c *Collector) ReceiveSignature(from group.NodeID, reply *corepb.SignatureR
 func (c *Collector) Tick() (isBusy bool) {
 	for _, round := range []*signatureRound{c.checkpointRound, c.membershipRound} {
 		if round != nil && c.config.Loop.GetElapsed()-round.sendTime >= c.config.ResendInterval {
-			c.requestSignatures(round)
+			if c.requestSignatures(round); c.config.IsRequested() {
+				c.config.OnLateRound()
+			}
 		}
 		isBusy = isBusy || round != nil
 	}

@@ -22,6 +22,8 @@ import (
 )
 
 const (
+	// After lateCheckDelay and the quorum's round trip without a majority's replies, the followers that trail are needed.
+	lateCheckDelay          = 10 * time.Millisecond
 	readCheckResendInterval = 100 * time.Millisecond
 	// followerReadCheckTimeout is how long a follower waits for a majority before the leader is asked.
 	followerReadCheckTimeout = 3 * readCheckResendInterval
@@ -57,6 +59,10 @@ type Config struct {
 	Enqueue func(*request.Request)
 	// GetCommittedStore returns the rows after the last committed entry.
 	GetCommittedStore func() kv.Store
+	// FindExecutedStore returns the rows after the last executed entry if that is uncommitted and has index and term, or else nil.
+	FindExecutedStore func(index, term uint64) kv.Store
+	// UpdateFollowers makes the leader send every follower the entries and the commit index that it lacks.
+	UpdateFollowers func()
 	// HandleDivergence rebuilds this replica, which agreeingNodes have outvoted.
 	HandleDivergence func(index uint64, agreeingNodes []group.NodeID)
 }
@@ -67,6 +73,8 @@ type Checker struct {
 	byID map[uint64]*readCheck
 	// checks lists the values of byID in a deterministic order.
 	checks []*readCheck
+	// untimedChecks are those that detectLateCheck has not judged, oldest first. Its timer is armed while there are any.
+	untimedChecks []*readCheck
 }
 
 // NewChecker returns a Checker without checks.
@@ -97,6 +105,25 @@ func (k *Checker) BeginCheck(r *request.Request, response *wire.Response, reads 
 	k.byID[c.message.Id], k.checks = c, append(k.checks, c)
 	k.sendRequests(c)
 	k.AnnounceCommit()
+	if k.untimedChecks = append(k.untimedChecks, c); len(k.untimedChecks) == 1 {
+		k.Loop.PostAfter(lateCheckDelay+k.GetQuorumRoundTrip(), k.detectLateCheck)
+	}
+}
+
+// detectLateCheck keeps a check from waiting for a stalled follower. While no entry is in flight, the leader has no other sign of the stall.
+func (k *Checker) detectLateCheck() {
+	lateStartTime, isLate := k.Loop.GetElapsed()-lateCheckDelay-k.GetQuorumRoundTrip(), false
+	k.untimedChecks = slices.DeleteFunc(k.untimedChecks, func(c *readCheck) bool {
+		isWaiting := c.isPending() && k.findMajority(c, c.message.ReadSet.Digest) == nil
+		isLate = isLate || isWaiting && c.startTime <= lateStartTime
+		return !isWaiting || c.startTime <= lateStartTime
+	})
+	if len(k.untimedChecks) > 0 {
+		k.Loop.PostAfter(lateCheckDelay, k.detectLateCheck)
+	}
+	if isLate {
+		k.UpdateFollowers()
+	}
 }
 
 func (k *Checker) sendRequests(c *readCheck) {

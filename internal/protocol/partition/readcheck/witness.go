@@ -25,33 +25,36 @@ type waitingCheck struct {
 	byteCount int
 }
 
-// Witness reads committed state only, and at the requested entry unless it has passed that one.
+// Witness reads at the requested entry, or at a later committed one if it has passed that.
+//
+// A strong read names its leader's term, which is that of the entry too. An executed entry with that index and term is
+// therefore the leader's, whether or not it commits, and the leader answers only after the commit.
 type Witness struct {
 	Config
 	waiting      []waitingCheck
 	waitingBytes int
 }
 
-// ReceiveRequest replies now, or once the requested entry has committed.
+// ReceiveRequest replies now, or once this replica has reached the requested entry.
 func (w *Witness) ReceiveRequest(from group.NodeID, message *corepb.ReadCheckRequest) {
 	if !w.Floor.AdmitReadCheck(message, w.Loop.GetElapsed()) {
 		return
 	}
 	w.AnnounceCommit()
 	check := waitingCheck{message, from, w.Loop.GetElapsed(), message.SizeVT()}
-	if !w.replyIfCommitted(check) && len(w.waiting) < maxWaitingCheckCount && w.waitingBytes < maxWaitingCheckBytes {
+	if !w.replyIfReached(check) && len(w.waiting) < maxWaitingCheckCount && w.waitingBytes < maxWaitingCheckBytes {
 		w.waiting, w.waitingBytes = append(w.waiting, check), w.waitingBytes+check.byteCount
 	}
 }
 
-// ServeWaiting follows each commit and each idle tick.
+// ServeWaiting follows each execution, each commit and each idle tick.
 func (w *Witness) ServeWaiting() {
 	if len(w.waiting) == 0 {
 		return
 	}
 	now := w.Loop.GetElapsed()
 	w.waiting = slices.DeleteFunc(w.waiting, func(check waitingCheck) bool {
-		isDone := now-check.arrival >= request.Timeout || w.replyIfCommitted(check)
+		isDone := now-check.arrival >= request.Timeout || w.replyIfReached(check)
 		if isDone {
 			w.waitingBytes -= check.byteCount
 		}
@@ -59,11 +62,16 @@ func (w *Witness) ServeWaiting() {
 	})
 }
 
-// replyIfCommitted returns false if check must wait.
-func (w *Witness) replyIfCommitted(check waitingCheck) bool {
+// replyIfReached returns false if check must wait.
+func (w *Witness) replyIfReached(check waitingCheck) bool {
 	committed, store := w.Committed, w.GetCommittedStore()
-	if w.GetMachine() == nil || committed.Position.Epoch != check.Epoch || committed.Position.Index < check.Index {
+	if w.GetMachine() == nil || committed.Position.Epoch != check.Epoch {
 		return false
+	}
+	if committed.Position.Index < check.Index {
+		if store = w.FindExecutedStore(check.Index, check.Term); store == nil {
+			return false
+		}
 	}
 	reply := &corepb.ReadCheckReply{Id: check.Id, Digest: state.RepeatReads(store, check.ReadSet)}
 	if committed.Position.Index > check.Index {

@@ -161,8 +161,17 @@ func (q *Queue) HoldAnswers(answers ...request.HeldAnswer) {
 
 // RequestCommit makes the leader send this follower the entry at index and its commit, if it has delayed them.
 func (q *Queue) RequestCommit(index uint64) {
-	if leaderNode := q.Status.Leader; leaderNode != 0 && leaderNode != q.NodeID && index != q.requestedIndex {
+	if index != q.requestedIndex && q.RequestFollowerUpdate() {
 		q.requestedIndex = index
-		q.SendPeerMessage(leaderNode, q.ID, &corepb.PeerMessage{CommitRequested: true})
 	}
+}
+
+// RequestFollowerUpdate makes the leader send every follower what it has delayed. It reports whether another node is known to lead.
+func (q *Queue) RequestFollowerUpdate() bool {
+	leaderNode := q.Status.Leader
+	if leaderNode == 0 || leaderNode == q.NodeID {
+		return false
+	}
+	q.SendPeerMessage(leaderNode, q.ID, &corepb.PeerMessage{CommitRequested: true})
+	return true
 }
