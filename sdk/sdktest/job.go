@@ -48,6 +48,7 @@ type startedJob struct {
 	tenant               string
 	caller               *sdk.Caller
 	declared             guest.Job
+	indexID              uint64
 	nextDueTime, dueTime time.Time
 	isCancelled          bool
 	// run is nil between runs.
@@ -69,13 +70,18 @@ func decodeJobControl(target guest.Target, encoded string) *jobControl {
 	return &jobControl{decoded.Elem().FieldByName("JobOptions").Interface().(guest.JobOptions), name, string(request)}
 }
 
+func (h *Harness) authorizeJobCaller(name string, caller *sdk.Caller) error {
+	visit := h.getHandler(name)
+	if caller != nil && caller.Tenant != "" && visit.TenantField == "" {
+		return fmt.Errorf("job %s declares no tenant, so a caller with a tenant cannot use it", name)
+	}
+	return authorizeInherited(&guest.Handler{Name: name, RequiredRoles: visit.RequiredRoles}, caller, nil)
+}
+
 // checkJobControl applies a cluster's rules for a start or a cancellation.
 func (t *transaction) checkJobControl(control *jobControl) error {
-	job, visit := t.harness.program.FindJob(control.name), t.harness.getHandler(control.name)
-	if t.caller != nil && t.caller.Tenant != "" && visit.TenantField == "" {
-		return fmt.Errorf("job %s declares no tenant, so a caller with a tenant cannot use it", job.Name)
-	}
-	if err := cmp.Or(jobrules.ValidateID(control.JobID), authorizeInherited(&guest.Handler{Name: job.Name, RequiredRoles: visit.RequiredRoles}, t.caller, nil)); err != nil {
+	job := t.harness.program.FindJob(control.name)
+	if err := cmp.Or(t.harness.authorizeJobCaller(job.Name, t.caller), jobrules.ValidateID(control.JobID)); err != nil {
 		return err
 	}
 	if control.EntityID != "" {
@@ -96,7 +102,7 @@ func (h *Harness) tryApplyJobControl(send Send) bool {
 		return false
 	}
 	job := &startedJob{jobControl: *control, caller: send.caller, declared: *h.program.FindJob(control.name), nextDueTime: h.now}
-	if send.caller != nil {
+	if job.indexID = h.getIndexID(&job.declared); send.caller != nil {
 		job.tenant = send.caller.Tenant
 	}
 	if control.StartUnixSeconds != 0 {
@@ -163,10 +169,24 @@ func (j *startedJob) beginRun(now time.Time) {
 	}
 }
 
+// getIndexID returns 0 for a job over a table.
+func (h *Harness) getIndexID(job *guest.Job) uint64 {
+	if job.Index == "" {
+		return 0
+	}
+	return h.findIndex(job.Index).ID
+}
+
 func (h *Harness) canRunJob(job *startedJob) bool {
 	active := h.program.FindJob(job.name)
-	return active != nil && active.EntityType == job.declared.EntityType && active.Table == job.declared.Table && active.Index == job.declared.Index &&
-		(job.tenant == "" || h.getHandler(job.name).TenantField != "")
+	if active == nil || active.EntityType != job.declared.EntityType || active.Table != job.declared.Table || h.getIndexID(active) != job.indexID {
+		return false
+	}
+	// A field that the version lacks does not survive its codec.
+	plan := h.getHandler(job.name).Request.GetField("request").Struct
+	request := reflect.New(plan.Type).UnsafePointer()
+	plan.Decode([]byte(job.encodedRequest), request)
+	return string(plan.Append(nil, request)) == job.encodedRequest && h.authorizeJobCaller(job.name, job.caller) == nil
 }
 
 // visitRows reaches the rows that exist before the first visit, and no others: a cluster promises no more.
