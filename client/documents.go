@@ -240,6 +240,8 @@ type Outbox struct {
 	ReturnableCount  uint64 `json:"returnable_count,omitempty"`
 	UnconfirmedCount uint64 `json:"unconfirmed_count,omitempty"`
 	ReturnedCount    uint64 `json:"returned_count,omitempty"`
+	// ReturnedAfterAppliedCount counts those that are in both, since protocol 5.
+	ReturnedAfterAppliedCount uint64 `json:"returned_after_applied_count,omitempty"`
 	// ReconcileSince is set while commands that were lost after this time may have paid.
 	ReconcileSince time.Time `json:"reconcile_since,omitzero"`
 	// Hold is set while no call is made because payments have not been matched.

@@ -123,7 +123,8 @@ func TestOperatorListsPausesResumesAndCancelsJobs(t *testing.T) {
 	require.Equal(t, "Job weekly is cancelled.\n", c.runCommand(0, "jobs", "cancel", "billing", "pay", "weekly").stdout)
 	require.Contains(t, c.runCommand(0, "jobs", "list").stdout, "cancelled")
 	waitUntil(t, func() error {
-		if actions := c.runCommand(0, "cluster", "actions").stdout; !strings.Contains(actions, "/v1/jobs/billing/rank/first/pause") {
+		if actions := c.runCommand(0, "cluster", "actions").stdout; !strings.Contains(actions, "/v1/jobs/billing/rank/first/pause") ||
+			!strings.Contains(actions, "/v1/jobs/billing/pay/weekly/cancel") {
 			return fmt.Errorf("the operator actions are %s", actions)
 		}
 		return nil

@@ -101,7 +101,10 @@ func (c *callbackRunner) recordEffectOutcome(intent *wire.Intent, outcome wire.E
 	case wire.EffectOutcome_EFFECT_OUTCOME_DECLINED:
 		c.outboxes.ChangeOutbox(intent.Gateway).DeclinedCount++
 	case wire.EffectOutcome_EFFECT_OUTCOME_RETURNED:
-		c.outboxes.ChangeOutbox(intent.Gateway).Payments.ReturnedCount++
+		counts := c.outboxes.ChangeOutbox(intent.Gateway).Payments
+		if counts.ReturnedCount++; intent.PreviousOutcome.IsPaid() && version.CountedReturns.AppliesAt(c.metadata.Version) {
+			counts.ReturnedAfterAppliedCount++
+		}
 	case wire.EffectOutcome_EFFECT_OUTCOME_ACCEPTED, wire.EffectOutcome_EFFECT_OUTCOME_FINAL:
 	default:
 		intent.State = wire.IntentState_INTENT_STATE_NEEDS_REVIEW

@@ -251,7 +251,15 @@ func TestDeclineAfterTheSettlementIsAReturn(t *testing.T) {
 	c.reportResult(0, c.intent, outcomeApplied)
 	c.reportLookup(outcomeDeclined)
 	require.Equal(t, ">applied=1 applied>returned=1", c.readUpdates())
-	require.Equal(t, &wire.PaymentCounts{TrackedCount: 1, ReturnedCount: 1}, c.partitions[0].outboxes.ListOutboxes()[0].Payments)
+	require.Equal(t, &wire.PaymentCounts{TrackedCount: 1, ReturnedCount: 1, ReturnedAfterAppliedCount: 1}, c.partitions[0].outboxes.ListOutboxes()[0].Payments)
+}
+
+func TestReturnBeforeTheSettlementIsNotCountedAsApplied(t *testing.T) {
+	c := newAcceptedCluster(t)
+	c.reportLookup(outcomeReturned)
+	outbox := c.partitions[0].outboxes.ListOutboxes()[0]
+	require.EqualValues(t, 1, outbox.Payments.ReturnedCount)
+	require.Equal(t, outbox.AppliedCount, outbox.Payments.ReturnedAfterAppliedCount)
 }
 
 func TestNextStatusWaitsForTheLastCallback(t *testing.T) {

@@ -1,13 +1,11 @@
 package core
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
-	"github.com/nivara-health/quorate/internal/verify/knownbug"
 )
 
 func TestResendWithoutANoteKeepsTheEarlierOne(t *testing.T) {
@@ -19,10 +17,5 @@ func TestResendWithoutANoteKeepsTheEarlierOne(t *testing.T) {
 		require.Equal(t, wire.Code_CODE_OK, c.applyItems(0, resend)[0].Code)
 		intent = c.listIntents(0, true)[0]
 	}
-	knownbug.ExpectFailure(t, "second_resend_erases_note", func() error {
-		if intent.ResendNote != "ticket 17" {
-			return fmt.Errorf("the note is %q, expected that of the first resend", intent.ResendNote)
-		}
-		return nil
-	})
+	require.Equal(t, "ticket 17", intent.ResendNote)
 }

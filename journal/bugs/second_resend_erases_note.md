@@ -1,4 +1,4 @@
-# A second resend without a note erases the first note (open)
+# A second resend without a note erases the first note
 
 `second_resend_erases_note`. **Found by** a model tester, in a browser.
 
@@ -6,6 +6,6 @@
 
 **Cause.** `Table.ResetForResend` stores every note, also an empty one.
 
-**Fix, not tried.** Keep the stored note. That changes what an entry does, so it needs a rule of a protocol version.
+**Fix.** From protocol 5 (`version.KeptResendNotes`), an empty note keeps the stored one.
 
-**Test.** `TestResendWithoutANoteKeepsTheEarlierOne` in `internal/core` is the expected failure.
+**Test.** `TestResendWithoutANoteKeepsTheEarlierOne` in `internal/core`.

@@ -97,7 +97,7 @@ func (t *Table) hasResendNotes() bool { return version.ResendNotes.AppliesAt(t.m
 
 // ResetForResend makes a removed intent pending. CheckRevision has shown that the operator overrides every reason.
 func (t *Table) ResetForResend(intent *wire.Intent, note string) {
-	if t.hasResendNotes() {
+	if t.hasResendNotes() && (note != "" || !version.KeptResendNotes.AppliesAt(t.metadata.Version)) {
 		intent.ResendNote = strings.Clone(note)
 	}
 	var remaining policy.ReasonSet

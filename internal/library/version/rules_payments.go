@@ -10,6 +10,10 @@ const (
 	ConfirmedStatements Rule = Fifth
 	// LoggedJobCancellations names in the log each job that a handler has cancelled, so that its loss is reported.
 	LoggedJobCancellations Rule = Fifth
+	// KeptResendNotes lets a resend without a note keep the note of an earlier one.
+	KeptResendNotes Rule = Fifth
+	// CountedReturns counts the returns of applied payments apart from the others.
+	CountedReturns Rule = Fifth
 	// LaterGatewayPauses extends a pause of all gateways to those that have no outbox yet.
 	LaterGatewayPauses Rule = Fifth
 )

@@ -208,6 +208,9 @@ func convertOutbox(outbox *wire.OutboxState) client.Outbox {
 		ReturnableCount:      outbox.Payments.GetReturnableCount(),
 		UnconfirmedCount:     outbox.Payments.GetUnconfirmedCount(),
 		ReturnedCount:        outbox.Payments.GetReturnedCount(),
+
+		ReturnedAfterAppliedCount: outbox.Payments.GetReturnedAfterAppliedCount(),
+
 		Paused:               outbox.Paused,
 		ReconcileSince:       convertTime(outbox.ReconcileSinceUnixNanos),
 		Hold:                 convertPaymentHold(outbox.Hold),

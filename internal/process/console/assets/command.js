@@ -16,6 +16,7 @@ import { listMismatches, parseLeaf } from "./leaf.js";
 import { createEffectBadge } from "./outbox.js";
 import { describeOutcome } from "./outcome.js";
 
+const EFFECT_KEY_PATTERN = /^[a-z2-7]{32}$/;
 const RECEIPT_FIELD_TYPES = {
   command_id: "string", partition: "number", epoch: "string", log_index: "number", leaf_index: "number", tree_size: "number", audit_root: "string", code_hash: "string",
 };
@@ -69,13 +70,21 @@ export function openCommand(container, api, [partition, leafIndex]) {
     createSection("Follow a command", createElement("div", { className: "columns" },
       createForm(async () => [parseReceipt(pasted.value), { response: pasted.value.trim(), request: request.value.trim() }], "Follow receipt",
         createElement("label", {}, "Receipt, or the whole response", pasted), createElement("label", {}, "Request (optional)", request)),
-      createForm(async () => [await api.fetchDocument(buildPath`/v1/receipts/${commandId.value.trim()}?home=${home.value.trim()}`)], "Find receipt",
+      createForm(async () => [await fetchReceipt(api, commandId.value.trim(), home.value.trim())], "Find receipt",
         createElement("label", {}, "Command ID", commandId), createElement("label", {}, "Home entity", home)))),
     steps);
   if (partition && leafIndex) {
     void showSteps(() => createSteps(api, buildPath`/v1/partitions/${partition}/proofs/${leafIndex}`));
   }
   return () => {};
+}
+
+/** @param {Api} api @param {string} commandId @param {string} home @returns {Promise<Receipt>} */
+function fetchReceipt(api, commandId, home) {
+  if (EFFECT_KEY_PATTERN.test(commandId)) {
+    throw new Error("This is an effect's idempotency key, not a command ID. Find it with 'quorate effects payments KEY' once the gateway has accepted it, and before that on the page Outbox.");
+  }
+  return api.fetchDocument(buildPath`/v1/receipts/${commandId}?home=${home}`);
 }
 
 /** @param {string} text @returns {Receipt} */

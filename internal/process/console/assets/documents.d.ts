@@ -1,6 +1,6 @@
 // The fields of the HTTP API's documents that the console reads.
 
-export interface Token { name: string; roles: string[]; modules?: string[] }
+export interface Token { name: string; roles: string[]; modules?: string[]; tenant?: string }
 
 export interface Status {
   node: string;
@@ -30,6 +30,9 @@ export interface PartitionReport {
   active_code_hashes: Record<string, string>;
   outboxes: Outbox[];
   sends: { blocked_count: number; failed_count?: number };
+  blocked_job_run_count?: number;
+  indexes?: { module: string; name: string; phase: string; retired_at?: string; oversized_row_count: number }[];
+  expiries?: { module: string; failed_row_count: number }[];
 }
 
 export interface Outbox {
@@ -43,10 +46,11 @@ export interface Outbox {
   accepted_count?: number;
   returnable_count?: number;
   returned_count?: number;
+  returned_after_applied_count?: number;
   unconfirmed_count?: number;
   paused: boolean;
   reconcile_since?: string;
-  hold?: { since: string };
+  hold?: { since: string; causes?: string[] };
   lost_payment_count?: number;
   last_error?: string;
   last_error_at?: string;

@@ -5,7 +5,7 @@
 import { Api, ApiError } from "./api.js";
 import { openCommand } from "./command.js";
 import { openDeployments } from "./deployments.js";
-import { createAlert, createBadge, createButton, createElement, createGroup, createLink } from "./dom.js";
+import { createAlert, createBadge, createButton, createElement, createGroup, createLink, createNote, createSection } from "./dom.js";
 import { openLocks } from "./locks.js";
 import { openOutbox } from "./outbox.js";
 import { openOverview } from "./overview.js";
@@ -49,7 +49,7 @@ async function fetchSnapshot(api) {
 async function runConsole(api) {
   const links = [...PAGES.keys()].map((name) => createLink(name, `#${name.toLowerCase()}`));
   const identity = createElement("span", { className: "note" });
-  const banner = createElement("div");
+  const banner = createElement("div", { className: "banner" });
   let container = createElement("div");
   document.body.replaceChildren(
     createElement("header", {},
@@ -57,6 +57,14 @@ async function runConsole(api) {
       createElement("nav", {}, ...links),
       createGroup(identity, ...api.token.roles.map((role) => createBadge("neutral", role)), createButton("Sign out", "", signOut))),
     createElement("main", {}, banner, container));
+  if (api.token.tenant) {
+    links.forEach((link) => link.remove());
+    identity.textContent = `Token ${api.token.name}`;
+    container.append(createSection("A tenant's token", createNote(
+      `This token is limited to the tenant ${api.token.tenant}. It may not read the cluster's status, locks, receipts or effects, so the console shows none. ` +
+      "It can submit, query, and read that tenant's feed and proofs through the HTTP API.")));
+    return;
+  }
 
   /** @type {Snapshot | undefined} */
   let snapshot;
@@ -68,6 +76,7 @@ async function runConsole(api) {
     if (error instanceof ApiError && error.code === "unauthenticated") {
       location.reload(); // Signing in again fails, and shows the reason.
     }
+    container.parentElement?.classList.add("outdated");
     updateChildren(banner, createAlert(`This page is not up to date. ${error instanceof Error ? error.message : error}`));
   };
   const openPage = async () => {
@@ -95,6 +104,7 @@ async function runConsole(api) {
       snapshot = current;
       identity.textContent = `Node ${current.status.node} · token ${api.token.name}`;
       await renderPage(current, samples);
+      container.parentElement?.classList.remove("outdated");
       updateChildren(banner);
     } catch (error) {
       showError(error);

@@ -13,14 +13,17 @@ import {
 import { countUnanswered, createMissingWarning, describeEmptyList, formatSum, listAnswered } from "./partial.js";
 import { updateChildren } from "./patch.js";
 import { computeSum } from "./series.js";
+import { describeHold, isRetrying } from "./warnings.js";
 
 /** @typedef {Outbox & {partition: number}} PartitionOutbox */
 
 const PAGE_SIZE = 100;
-/** An outbox with pending intents counts as retrying for this long after an error. */
-const RECENT_ERROR_MS = 60_000;
 const COUNT_HEADINGS = ["#Pending", "#Needs review", "#Callback failed", "#Applied", "#Declined"];
-const COUNT_FIELDS = /** @type {const} */ (["pending_count", "needs_review_count", "callback_failed_count", "applied_count", "declined_count"]);
+/** @type {((outbox: Outbox) => number)[]} */
+const COUNT_GETTERS = [
+  (outbox) => outbox.pending_count + outbox.callback_pending_count, (outbox) => outbox.needs_review_count, (outbox) => outbox.callback_failed_count,
+  (outbox) => outbox.applied_count - (outbox.returned_after_applied_count ?? 0), (outbox) => outbox.declined_count,
+];
 /** Only payments that finish later have these counts. */
 const PAYMENT_COUNTS = /** @type {const} */ ([
   ["neutral", "accepted_count", "accepted"], ["neutral", "returnable_count", "applied, not final"], ["neutral", "returned_count", "returned"],
@@ -40,6 +43,12 @@ const ACTIONS_BY_STATE = {
     },
   ],
   callback_failed: [{ action: "retry_callback", title: "Retry callback", description: "Runs the callback again, with the module's active version." }],
+};
+
+/** What else an action does to a payment that finishes later. @type {Record<string, string>} */
+const TRACKED_DESCRIPTIONS = {
+  resolve_applied: "The payment becomes final, and its look-ups end. A later return reaches the module only if an event announces it, and you then resolve that review as declined.",
+  resolve_declined: "Its look-ups end. If it has been applied, the module gets it as returned.",
 };
 
 /** With arguments, the page shows one outbox. @type {Page} */
@@ -130,7 +139,8 @@ function createIntentButtons(api, { partition, gateway, sequence, key, revision,
   const isOffered = (/** @type {{action: string}} */ { action }) => (action === "resolve_accepted" ? is_tracked : action !== "resend" || (!!entity && !previous_outcome));
   return createGroup(...(ACTIONS_BY_STATE[state] ?? []).filter(isOffered).map(({ action, title, description }) => createButton(title, key, () => confirmAction(api, {
     title,
-    description: [createFieldList({ Key: createCode(key), Gateway: gateway, Entity: entity, Detail: detail ?? "" }), createElement("p", {}, description)],
+    description: [createFieldList({ Key: createCode(key), Gateway: gateway, Entity: entity, Detail: detail ?? "" }), createElement("p", {}, description),
+      ...(is_tracked && TRACKED_DESCRIPTIONS[action] ? [createElement("p", {}, TRACKED_DESCRIPTIONS[action])] : [])],
     noteLabel: state !== "needs_review" ? "" : `Note, which the callback receives as its detail${action === "resend" ? " unless the gateway gives one" : ""}`,
     perform: (operationId, note) => api.postOperation(buildPath`/v1/partitions/${partition}/effects`, operationId, { action, gateway, sequence, key, revision, note }),
   }))));
@@ -142,17 +152,17 @@ function createIntentButtons(api, { partition, gateway, sequence, key, revision,
  */
 function createDeliveryState(api, outboxes, partitions) {
   const pausedCount = outboxes.filter((outbox) => outbox.paused).length;
-  const heldCount = outboxes.filter((outbox) => outbox.hold && !outbox.paused).length;
-  const retryingCount = outboxes.filter((outbox) =>
-    !outbox.paused && !outbox.hold && outbox.pending_count > 0 && api.getNodeTimeMs() - Date.parse(outbox.last_error_at ?? "") < RECENT_ERROR_MS).length;
+  const heldCount = outboxes.filter((outbox) => outbox.hold).length;
+  const stoppedCount = outboxes.filter((outbox) => outbox.hold || outbox.paused).length;
+  const retryingCount = outboxes.filter((outbox) => isRetrying(outbox, api.getNodeTimeMs())).length;
   const lostCount = computeSum(outboxes, (outbox) => outbox.lost_payment_count ?? 0);
   const unknownCount = countUnanswered(partitions);
   const paymentBadges = PAYMENT_COUNTS.map(([severity, field, text]) => {
     const count = computeSum(outboxes, (outbox) => outbox[field] ?? 0);
-    return count > 0 && createBadge(severity, `${formatNumber(count)} ${text}`);
+    return count > 0 && createBadge(severity, `${formatSum(count, unknownCount > 0)} ${text}`);
   });
   const counts = /** @type {const} */ ([
-    ["good", "active", partitions.length - pausedCount - heldCount - retryingCount - unknownCount], ["warning", "retrying", retryingCount],
+    ["good", "active", partitions.length - stoppedCount - retryingCount - unknownCount], ["warning", "retrying", retryingCount],
     ["warning", "paused", pausedCount], ["warning", "held", heldCount], ["error", "unknown", unknownCount],
   ]);
   const failed = outboxes.filter((outbox) => outbox.last_error).sort((a, b) => Date.parse(b.last_error_at ?? "") - Date.parse(a.last_error_at ?? ""))[0];
@@ -162,6 +172,7 @@ function createDeliveryState(api, outboxes, partitions) {
       ...paymentBadges,
       lostCount > 0 && createBadge("error", `${formatNumber(lostCount)} lost payments`),
       outboxes.some((outbox) => outbox.reconcile_since) && createBadge("warning", "reconciling")),
+    ...[...new Set(outboxes.map(describeHold))].map((text) => text && createElement("p", { className: "note wrap" }, text)),
     failed && createElement("p", { className: "note wrap" }, `Last error at ${formatTime(failed.last_error_at ?? 0)}: ${failed.last_error}`));
 }
 
@@ -169,7 +180,7 @@ function createDeliveryState(api, outboxes, partitions) {
 function createOutboxTable(api, outboxes) {
   return createTable(["Outbox", "Delivery", ...COUNT_HEADINGS], outboxes.map((outbox) => [
     createLink(`${outbox.gateway}, partition ${outbox.partition}`, buildPath`#outbox/${outbox.partition}/${outbox.gateway}`),
-    createDeliveryState(api, [outbox], [{}]), ...COUNT_FIELDS.map((field) => outbox[field]),
+    createDeliveryState(api, [outbox], [{}]), ...COUNT_GETTERS.map((getCount) => getCount(outbox)),
   ]));
 }
 
@@ -188,7 +199,7 @@ function createGatewayTable(api, status, allOutboxes, declaredGateways) {
     }));
     return [
       gateway, createDeliveryState(api, outboxes, status.partitions),
-      ...COUNT_FIELDS.map((field) => formatSum(computeSum(outboxes, (outbox) => outbox[field]), isPartial)),
+      ...COUNT_GETTERS.map((getCount) => formatSum(computeSum(outboxes, getCount), isPartial)),
       api.hasRole("admin") && createGroup(
         // A pause that is in force must be repeated until the archive has recorded it.
         createActionButton("pause", "Pause", "Every partition stops making new calls to this gateway. Commands continue."),

@@ -1,6 +1,6 @@
 // The page of rates, latency, partitions and nodes.
 
-/** @import {PartitionReport, PartitionStatus, Status} from "./documents.js" */
+/** @import {Outbox, PartitionReport, PartitionStatus, Status} from "./documents.js" */
 /** @import {Page} from "./main.js" */
 import { createChart } from "./chart.js";
 import { createActivationAlerts } from "./deployments.js";
@@ -8,16 +8,17 @@ import { createBadge, createCode, createElement, createGroup, createNote, create
 import { countUnanswered, createMissingWarning, formatSum, listAnswered } from "./partial.js";
 import { updateChildren } from "./patch.js";
 import { computeSum } from "./series.js";
+import { listWarnings } from "./warnings.js";
 
 const LIVENESS_SEVERITIES = /** @type {const} */ ({ up: "good", down: "error", unknown: "neutral" });
 
 /** @type {Page} */
-export function openOverview(container) {
+export function openOverview(container, api) {
   return ({ status, activity }, samples) => updateChildren(container,
     createMissingWarning(status.partitions),
     ...createActivationAlerts(status.activations ?? []),
     createSummary(status),
-    ...createQueueNotes(status),
+    ...listWarnings(status, api.getNodeTimeMs()).map((text) => createElement("p", { className: "warning" }, text)),
     !activity ? createSection("Rate and latency", createRoleNote("monitor", "The charts")) : createElement("div", { className: "columns" },
       createSection("Rate", createChart(samples, "/s", [
         { label: "Commands", color: "accent", getValue: (sample) => sample.commandRate },
@@ -34,7 +35,7 @@ export function openOverview(container) {
         String(partition.id), createStateBadge(partition), partition.leader || "–", createReplicaBadges(partition),
         samples.at(-1)?.partitionRates.get(partition.id) ?? "–",
         ...(partition.error !== undefined ? Array(4).fill("unknown")
-          : [partition.applied_index, partition.tree_size, partition.lock_count, computeSum(partition.outboxes, (outbox) => outbox.pending_count)]),
+          : [partition.applied_index, partition.tree_size, partition.lock_count, countPendingEffects(partition.outboxes)]),
       ]))),
     ...(status.zones ? [createSection("Zones", createZoneTable(status.zones))] : []),
     createSection("Nodes", createNodeTable(status), createNote(`A node is down if its heartbeats do not reach ${status.node}, directly or through other nodes.`)));
@@ -81,28 +82,14 @@ function createSummary({ nodes, partitions }) {
     createTile(degradedCount > 0 ? `Partitions serving (${degradedCount} degraded)` : "Partitions serving", `${servingCount} of ${partitions.length}`, "#overview",
       servingCount < partitions.length ? "error" : degradedCount > 0 ? "warning" : ""),
     createTile("Locked entities", formatSum(computeSum(answered, (partition) => partition.lock_count), isPartial), "#locks"),
-    createTile("Pending effects", formatSum(computeSum(outboxes, (outbox) => outbox.pending_count), isPartial), "#outbox"),
+    createTile("Pending effects", formatSum(countPendingEffects(outboxes), isPartial), "#outbox"),
     createTile("Effects to review", formatSum(reviewCount, isPartial), "#outbox", reviewCount > 0 ? "warning" : ""),
     createTile("Failed or blocked sends", formatSum(sendCount, isPartial), "#overview", sendCount > 0 ? "warning" : ""));
 }
 
-/** Names what waits for an operator although every partition serves. @param {Status} status */
-function createQueueNotes({ partitions, awaited_partitions, archive_locations = [] }) {
-  const answered = listAnswered(partitions);
-  const texts = answered.flatMap(({ outboxes }) => outboxes).filter((outbox) => outbox.paused || outbox.hold)
-    .map((outbox) => `Delivery to ${outbox.gateway} is ${outbox.paused ? "paused" : "held"} on at least one partition.`);
-  if (answered.some(({ sends }) => sends.blocked_count > 0 || sends.failed_count)) {
-    texts.push("Some sends have failed or are blocked. 'quorate status' has the details.");
-  }
-  if (awaited_partitions) {
-    texts.push(`Effects wait until the archive has the last entries of these partitions: ${awaited_partitions.join(", ")}.`);
-  }
-  for (const [index, { state, detail }] of archive_locations.entries()) {
-    if (state !== "current") {
-      texts.push(`Archive location ${index + 1} is ${state}: ${detail}.`);
-    }
-  }
-  return [...new Set(texts)].map((text) => createElement("p", { className: "warning" }, text));
+/** Includes the results whose callback waits. @param {Outbox[]} outboxes */
+function countPendingEffects(outboxes) {
+  return computeSum(outboxes, (outbox) => outbox.pending_count + outbox.callback_pending_count);
 }
 
 /** @param {PartitionStatus} partition */

@@ -156,6 +156,83 @@ test("a held gateway is not shown as active, and failed sends are counted", asyn
   await waitForText(page, "Gateways", "active on 2 of 3held on 1 of 32 lost payments");
 });
 
+test("the overview has the warnings of status", async (t) => {
+  const status = await fetchStatus();
+  const [first, second] = listAnswered(status.partitions);
+  Object.assign(first ?? {}, {
+    blocked_job_run_count: 1, indexes: [{ module: "claims", name: "by_day", phase: "ready", oversized_row_count: 1 }], expiries: [{ module: "claims", failed_row_count: 1 }],
+  });
+  Object.assign(first?.outboxes[0] ?? {}, { paused: true, hold: { since: "2026-01-01T00:00:00Z", causes: ["earlier_cut"] }, lost_payment_count: 1 });
+  Object.assign(second?.outboxes[0] ?? {}, { pending_count: 1, callback_pending_count: 3, last_error: "send: refused", last_error_at: new Date().toISOString() });
+  const page = await openConsole(t);
+  await page.route("**/v1/status", (route) => route.fulfill({ json: status }));
+  for (const text of [
+    "A job waits", "Index claims/by_day has rows whose keys exceed", "expiry handler of claims has failed", "Lost payments or decisions at bank", "Calls to bank fail",
+    "bank is paused", "held until 'quorate effects release' (earlier_cut)",
+  ]) {
+    await page.getByText(text).waitFor();
+  }
+  await page.getByRole("link", { name: "Pending effects 4" }).waitFor();
+  await openPage(page, "Outbox");
+  await waitForText(page, "Gateways", /active on 1 of 3retrying on 1 of 3paused on 1 of 3held on 1 of 3.*held until 'quorate effects release' \(earlier_cut\)/);
+});
+
+test("a returned payment is not counted as applied, and a silent partition makes the counts lower bounds", async (t) => {
+  const status = await fetchStatus();
+  const counts = { applied_count: 4, declined_count: 1, returned_count: 3, returned_after_applied_count: 2 };
+  const [first, second] = listAnswered(status.partitions);
+  Object.assign(first ?? {}, { outboxes: [{ ...first?.outboxes[0], ...counts }] });
+  Object.assign(second ?? {}, { outboxes: [] });
+  Object.assign(status.partitions[2] ?? {}, { error: "no answer" });
+  const page = await openConsole(t);
+  await page.route("**/v1/status", (route) => route.fulfill({ json: status }));
+  await openPage(page, "Outbox");
+  await waitForText(page, "Gateways", /≥ 3 returned.*≥ 2≥ 1Pause/);
+});
+
+test("the resolution of a payment that finishes later says that it becomes final", async (t) => {
+  const key = await createIntentForReview("later");
+  const page = await openConsole(t);
+  await page.route("**/effects?*pending=false*", async (route) => {
+    /** @type {{intents: object[]}} */
+    const { intents } = await (await route.fetch()).json();
+    await route.fulfill({ json: { intents: intents.map((intent) => ({ ...intent, is_tracked: true })) } });
+  });
+  await openPage(page, "Outbox");
+  await page.getByRole("button", { name: `Resolve as applied ${key}` }).click();
+  await page.getByRole("dialog").filter({ hasText: /becomes final.*A later return/ }).waitFor();
+  await page.getByRole("button", { name: "Confirm" }).click();
+  await page.getByRole("dialog").waitFor({ state: "detached" });
+  await page.unrouteAll({ behavior: "wait" });
+
+  await openPage(page, "Command");
+  await page.getByLabel("Command ID").fill(key);
+  await page.getByLabel("Home entity").fill("provider:r01/later");
+  await page.getByRole("button", { name: "Find receipt" }).click();
+  await page.getByRole("alert").filter({ hasText: "quorate effects payments" }).waitFor();
+});
+
+test("a tenant's token gets a note instead of errors", async (t) => {
+  const page = await openConsole(t, runQuorate("token", "create", "clinic", "--role", "submit,read,audit", "--tenant", "r01/A"));
+  await waitForText(page, "A tenant's token", "limited to the tenant r01/A");
+  assert.equal(await page.getByRole("alert").count() + await page.getByRole("navigation").getByRole("link").count(), 0);
+});
+
+test("a scrolled page shows that it is outdated", async (t) => {
+  const page = await openConsole(t);
+  await page.setViewportSize({ width: 1280, height: 300 });
+  await waitForText(page, "Nodes", "up");
+  await page.evaluate(() => scrollTo(0, document.body.scrollHeight));
+  await page.route("**/v1/status", (route) => route.abort());
+  const alert = page.getByRole("alert").filter({ hasText: "not up to date" });
+  await alert.waitFor();
+  const top = (await alert.boundingBox())?.y ?? -1;
+  assert.ok(await page.evaluate(() => scrollY) > 300 && top >= 0 && top < 300, `the alert is at ${top}`);
+  await page.locator("main.outdated").waitFor();
+  await page.unroute("**/v1/status");
+  await page.locator("main:not(.outdated)").waitFor();
+});
+
 test("a zone whose loss the cluster would not survive is named", async (t) => {
   const status = await fetchStatus();
   status.zones = [
