@@ -6,7 +6,6 @@ package systemloop
 //
 // Another worker joins for each maxQueueDelay that a loop waits. If no turn ends in that time, the
 // workers are blocked, and others join at once until one does. So a slow task delays only its own loop.
-// A loop that has just had a slow turn is likely to have another, so the other loops do not wait for its worker at all.
 //
 // A thread that posts can also run the loops with short tasks itself. It never runs the
 // others: it has a socket or the log to return to, and a handler may take a second.
@@ -30,9 +29,6 @@ const (
 	delayCheckInterval = 25 * time.Millisecond
 	// maxBackgroundDelay is how long a loop with only background tasks yields to the others.
 	maxBackgroundDelay = 5 * time.Millisecond
-	// A long loop counts as slow for slowLoopPeriod after a turn of over slowTurnDuration.
-	slowTurnDuration = 2 * maxQueueDelay
-	slowLoopPeriod   = 25 * time.Millisecond
 )
 
 type pool struct {
@@ -46,10 +42,9 @@ type pool struct {
 	// idleWorkers holds the channel that wakes each one, most recently active last.
 	idleWorkers []chan struct{}
 	// activeWorkerCount includes the callers of runInline, which are also in callers.
-	// It is positive while a loop is ready. backgroundWorkerCount of them are
-	// in a background turn, and slowWorkerCount in another turn of a slow loop.
-	activeWorkerCount, backgroundWorkerCount, slowWorkerCount int
-	callers                                                   sync.WaitGroup
+	// It is positive while a loop is ready. backgroundWorkerCount of them are in a background turn.
+	activeWorkerCount, backgroundWorkerCount int
+	callers                                  sync.WaitGroup
 	// shortWorkerCount counts those callers, and the turns of short loops that are in progress.
 	shortWorkerCount int
 	// isWaking is true from the wake-up of a worker, at wakeTime, until it looks for its first turn.
@@ -113,7 +108,7 @@ func (p *pool) selectLoop(now time.Duration) *pooledLoop {
 func (p *pool) wakeWorkerIfDue(now time.Duration) (checkDelay time.Duration) {
 	switch next := p.selectLoop(now); {
 	case next == nil || p.isWaking:
-	case p.needsWorker(next, now):
+	case p.activeWorkerCount == 0 || p.activeWorkerCount == p.backgroundWorkerCount && next.list != &p.backgroundLoops:
 		p.progressTime = now
 		p.wakeWorker(now)
 	case now >= next.dueTime && now-min(p.progressTime, max(next.dueTime, p.wakeTime)) >= maxQueueDelay:
@@ -123,17 +118,6 @@ func (p *pool) wakeWorkerIfDue(now time.Duration) (checkDelay time.Duration) {
 		p.checkTime = now + checkDelay
 	}
 	return checkDelay
-}
-
-// needsWorker reports whether no active worker is in a turn that next should wait for.
-func (p *pool) needsWorker(next *pooledLoop, now time.Duration) bool {
-	switch {
-	case next.list == &p.backgroundLoops:
-		return p.activeWorkerCount == 0
-	case next.isSlow(now):
-		return p.activeWorkerCount == p.backgroundWorkerCount
-	}
-	return p.activeWorkerCount == p.backgroundWorkerCount+p.slowWorkerCount
 }
 
 // unlockAfterCheck calls wakeWorkerIfDue and releases mutex.
@@ -185,15 +169,12 @@ func (p *pool) runWorker() {
 
 // runTurn runs the queued tasks of l, and releases mutex meanwhile.
 func (p *pool) runTurn(l *pooledLoop, startTime time.Duration) (endTime time.Duration) {
-	var shortCount, backgroundCount, slowCount int
+	var shortCount, backgroundCount int
 	if l.list == &p.backgroundLoops {
 		backgroundCount = 1
 	} else if l.isShort {
 		shortCount = 1
-	} else if l.isSlow(startTime) {
-		slowCount = 1
 	}
-	p.slowWorkerCount += slowCount
 	l.list.removeLoop(l)
 	l.queue, l.running, l.hasForegroundTask = l.running[:0], l.queue, false
 	p.shortWorkerCount, p.backgroundWorkerCount = p.shortWorkerCount+shortCount, p.backgroundWorkerCount+backgroundCount
@@ -202,9 +183,6 @@ func (p *pool) runTurn(l *pooledLoop, startTime time.Duration) (endTime time.Dur
 	endTime = p.runtime.GetElapsed()
 	p.mutex.Lock()
 	p.shortWorkerCount, p.backgroundWorkerCount = p.shortWorkerCount-shortCount, p.backgroundWorkerCount-backgroundCount
-	if p.slowWorkerCount -= slowCount; !l.isShort && endTime-startTime > slowTurnDuration {
-		l.slowEndTime = endTime + slowLoopPeriod
-	}
 	if l.isScheduled = len(l.queue) > 0; l.isScheduled {
 		l.joinList(endTime)
 	}
@@ -272,10 +250,7 @@ type pooledLoop struct {
 	list           *readyList
 	previous, next *pooledLoop
 	dueTime        time.Duration
-	slowEndTime    time.Duration
 }
-
-func (l *pooledLoop) isSlow(now time.Duration) bool { return now < l.slowEndTime }
 
 func (l *pooledLoop) isStopped() bool { return l.stopped.Load() || l.pool.runtime.ctx.Err() != nil }
 
