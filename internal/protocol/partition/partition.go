@@ -181,7 +181,7 @@ func New(configuration Config) *Partition {
 		ID: configuration.ID, NodeID: configuration.NodeID, GetLeader: configuration.GetLeader,
 		GetStatus: func() *group.Status { return &p.status }, Send: p.sendChannelMessage,
 	}
-	p.workers = parallelWorkers{processorCount: configuration.ProcessorCount}
+	p.workers = parallelWorkers{processorCount: configuration.ProcessorCount, getElapsed: p.loop.GetElapsed}
 	p.dispatchTask.bind(p.dispatchArrived)
 	p.nodeTickTask.bind(p.runNodeTick)
 	p.busyTick = view.TickTimer{Loop: p.loop, Task: p.runBusyTick}

@@ -21,6 +21,8 @@ const (
 // is left to clients, the log and checkpoints, which need as much time as the apply loop.
 type parallelWorkers struct {
 	processorCount int
+	getElapsed     func() time.Duration
+	mode           executionModeSelector
 	// itemCount and nodeItemCount are the items that this replica and its node have applied lately.
 	itemCount, nodeItemCount float64
 	lastNodeTotal            uint64
@@ -35,6 +37,7 @@ func (w *parallelWorkers) recordItems(itemCount int, nodeTotal uint64, startTime
 	const decay = 0.98
 	busyTime := endTime - startTime
 	w.work.addItems(itemCount, busyTime)
+	w.mode.finishEntry(endTime)
 	w.busySeconds = decay*w.busySeconds + busyTime.Seconds()
 	// A long idle period must not hide the burst after it.
 	w.elapsedSeconds, w.lastEndTime = decay*w.elapsedSeconds+(busyTime+min(startTime-w.lastEndTime, view.BusyTickInterval)).Seconds(), endTime
@@ -51,7 +54,11 @@ func (w *parallelWorkers) GetWorkerCount(commandCount int) int {
 	if w.busySeconds < minUtilization*w.elapsedSeconds {
 		return 1
 	}
-	return min(int(w.getNodeShare()*float64(w.processorCount)+roundingMargin), w.processorCount-1, commandCount/minCommandsPerWorker, maxWorkerCount)
+	workerCount := min(int(w.getNodeShare()*float64(w.processorCount)+roundingMargin), w.processorCount-1, commandCount/minCommandsPerWorker, maxWorkerCount)
+	if workerCount < 2 || w.mode.selectMode(commandCount, w.getElapsed()) == modeSerial {
+		return 1
+	}
+	return workerCount
 }
 
 // RunWorkers implements core.Workers.
