@@ -53,5 +53,5 @@ The backoff after a remote conflict stays. It begins at 4 ms, beside a try of ov
 ## What failed
 
 - **Joining the unlocking entry starved timers further**: 2 of 8 ran, against 5 before. Sends run at the end of an entry, where the entity was now always locked again. Commands do not join while a send or query waits.
-- **Reserving an entity for the leader's waiters**, by a list in each entry (LOSER). I expected the prepares of other homes, which precede requests in an entry, to starve the clients of the
+- **Reserving an entity for the leader's waiters**, by a list in each entry (`6e7ccda3`). I expected the prepares of other homes, which precede requests in an entry, to starve the clients of the
   entity's own partition. With 24 or 100 clients and entries of 2 to 20 ms, such a client got 4 to 144 receipts with the list, and 4 to 144 without, always more than a remote one's mean. It was removed.

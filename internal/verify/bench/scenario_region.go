@@ -164,7 +164,7 @@ func (r *regionRun) runPeriods(ctx context.Context) (*Trial, error) {
 
 func (r *regionRun) recordCompletion(completion workload.Completion) {
 	r.events.recordCompletion(completion)
-	r.clientEvents[selectClient(completion.CommandID)].recordCompletion(completion)
+	r.clientEvents[selectClient(completion.FirstCommandID)].recordCompletion(completion)
 	if period := r.current.Load(); period != nil {
 		period.payoutDelays.recordCompletion(completion)
 	}

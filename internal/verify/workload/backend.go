@@ -20,6 +20,8 @@ type Request struct {
 	ID      client.CommandID
 	Handler string
 	Body    []byte
+	// IDStore, if set, lets a Backend renew ID.
+	IDStore client.IDStore
 }
 
 // Answer is the final answer to a Request.
@@ -51,7 +53,7 @@ func (r *Run) sendUntilFinal(ctx context.Context, request Request, isExcessLoadF
 	r.backend.Send(ctx, request, func(answer Answer, err error) {
 		if err != nil && ctx.Err() == nil && client.GetCode(err).IsRetryable() && (!isExcessLoadFinal || !IsExcessLoad(err)) {
 			// This call may have run the command, so a later refusal is not its answer.
-			time.AfterFunc(resendDelay, func() { r.sendUntilFinal(ctx, request, false, done) })
+			time.AfterFunc(resendDelay, func() { r.sendUntilFinal(ctx, prepareResend(request, err), false, done) })
 			return
 		}
 		answerTime := time.Now()

@@ -84,7 +84,7 @@ func SendToModule(ctx context.Context, sender *client.Client, module string, req
 		sender.QueryAsync(ctx, client.Query{Module: module, Name: request.Handler, Request: request.Body}, convertResult)
 		return
 	}
-	command := client.Command{ID: request.ID, Module: module, Name: request.Handler, Request: request.Body}
+	command := client.Command{ID: request.ID, Module: module, Name: request.Handler, Request: request.Body, IDStore: request.IDStore}
 	command.BatchPriority = ctx.Value(batchPriorityKey{}) != nil
 	sender.SubmitAsync(ctx, command, convertResult)
 }

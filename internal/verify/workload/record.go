@@ -56,7 +56,9 @@ type record struct {
 	// leafOffset is the receipt's leaf index minus homeSequence. isLeafRemote is set if that leaf is on the provider's partition, and not on the home.
 	leafOffset   int32
 	isLeafRemote bool
-	state        recordState
+	// isRepeated is set once a second request has commandID, which is then final.
+	isRepeated bool
+	state      recordState
 }
 
 func (r *record) getLeafIndex() uint64 { return r.homeSequence + uint64(r.leafOffset) }

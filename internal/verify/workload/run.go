@@ -24,10 +24,10 @@ const (
 // Completion reports the final answer to one operation.
 type Completion struct {
 	Operation Operation
-	// CommandID is zero for a read.
-	CommandID    client.CommandID
-	IntendedTime time.Time
-	AnswerTime   time.Time
+	// CommandID differs from FirstCommandID after a renewal. Both are zero for a read.
+	CommandID, FirstCommandID client.CommandID
+	IntendedTime              time.Time
+	AnswerTime                time.Time
 	// Err is nil if the operation got a receipt or a query result.
 	Err error
 }
@@ -88,10 +88,10 @@ func (r *Run) SetUp(ctx context.Context) error {
 	providerCount := r.generator.parameters.ProviderCount
 	buildRequest := func(index int) Request {
 		if index >= providerCount {
-			return Request{r.backend.NewCommandID(), "enroll_member", encodeJSON(r.generator.GenerateEnrollment(index - providerCount))}
+			return Request{ID: r.backend.NewCommandID(), Handler: "enroll_member", Body: encodeJSON(r.generator.GenerateEnrollment(index - providerCount))}
 		}
 		provider := map[string]string{"provider_id": r.generator.FormatProviderID(index), "bank_account": formatBankAccount(index)}
-		return Request{r.backend.NewCommandID(), "register_provider", encodeJSON(provider)}
+		return Request{ID: r.backend.NewCommandID(), Handler: "register_provider", Body: encodeJSON(provider)}
 	}
 	return r.sendAll(ctx, providerCount+r.generator.parameters.MemberCount, buildRequest, func(_ int, answer Answer, err error) error {
 		return decodeResult(answer, err, nil)
@@ -126,7 +126,9 @@ func (r *Run) sendNext(ctx context.Context, intendedTime time.Time, defersRefuse
 		} else {
 			r.recordAnswer(index, operation, answer, err)
 		}
-		observe(Completion{Operation: operation, CommandID: request.ID, IntendedTime: intendedTime, AnswerTime: answerTime, Err: err})
+		observe(Completion{
+			Operation: operation, CommandID: r.getCommandID(index), FirstCommandID: request.ID, IntendedTime: intendedTime, AnswerTime: answerTime, Err: err,
+		})
 	})
 }
 
@@ -178,10 +180,13 @@ func (r *Run) prepareRequest(index int, operation Operation) (request Request) {
 	request.Handler, request.Body = r.generator.EncodeRequest(operation)
 	record, mutex := r.records.lockRecord(index)
 	defer mutex.Unlock()
-	if operation.Kind.IsRead() {
+	switch {
+	case operation.Kind.IsRead():
 		record.homeSequence = r.memberSequenceBounds[operation.MemberIndex].Load()
-	} else if record.commandID.IsZero() {
-		record.commandID = r.backend.NewCommandID()
+	case record.commandID.IsZero():
+		record.commandID, request.IDStore = r.backend.NewCommandID(), recordIDStore{&r.records, index}
+	default:
+		record.isRepeated = true
 	}
 	request.ID = record.commandID
 	return request
