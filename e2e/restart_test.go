@@ -14,6 +14,7 @@ import (
 
 	"github.com/nivara-health/quorate/client"
 	"github.com/nivara-health/quorate/internal/library/config"
+	"github.com/nivara-health/quorate/internal/protocol/storage/faultdisk"
 	"github.com/nivara-health/quorate/internal/verify/localcluster"
 	"github.com/nivara-health/quorate/internal/verify/workload"
 )
@@ -31,7 +32,11 @@ type loadedCluster struct {
 func startLoadedCluster(t *testing.T) *loadedCluster {
 	c := &loadedCluster{t: t, loadErr: make(chan error, 1)}
 	c.Cluster = startLocalCluster(t, localcluster.Options{
-		PartitionCount: 4, ConfigureNode: func(node *config.Node) { node.LogBytes = config.MinLogBytes },
+		PartitionCount: 4,
+		ConfigureNode: func(node *config.Node) {
+			node.LogBytes = config.MinLogBytes
+			localcluster.EnableFaultFiles(node)
+		},
 	})
 	c.run = setUpWorkload(t, c.Client, workloadSize{providerCount: 100, memberCount: 1000, readShare: 0.05})
 	ctx, cancel := context.WithTimeout(t.Context(), 5*waitTimeout)
@@ -85,6 +90,10 @@ func (c *loadedCluster) waitForStep(node *localcluster.Node, step string, minCou
 // waitForCompaction returns once no log of partition 0 on nodes has an entry that any of them has committed so far.
 func (c *loadedCluster) waitForCompaction(nodes []*localcluster.Node) {
 	c.t.Helper()
+	for _, node := range nodes {
+		require.NoError(c.t, node.SetDiskFault(faultdisk.FaultNearlyFull)) // With room, they retain the log for absent replicas.
+		defer func() { require.NoError(c.t, node.SetDiskFault(faultdisk.FaultNone)) }()
+	}
 	commitIndex := 0
 	waitForIndex := func(node *localcluster.Node, metric string, minIndex int) (index int) {
 		waitUntil(c.t, func() error {

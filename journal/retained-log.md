@@ -30,4 +30,5 @@ A follower writes much faster than it executes. Unpaced, its write-ahead log wou
 
 ## What failed
 - A new leader's first heartbeat can precede its first tick, for a read. It named no index, and every follower deleted its files. A test with restarts found that.
+- The leader first counted only the machines of its configuration. A lost zone's replica leaves that after 30 s, so its log would have been released.
 - The stream never began in simulation, since Raft's first probe carried the whole backlog. Raft's messages now have the size of a chunk there too.

@@ -26,9 +26,9 @@ type applier struct {
 	executed   []group.Entry
 	// deferred follow those entries. They have met a full overlay, and wait for the next append or for their commit.
 	deferred []*raftpb.Entry
-	watcher      *snapshot.Watcher
-	observer     Observer // May be nil.
-	status       atomic.Pointer[group.Status]
+	watcher  *snapshot.Watcher
+	observer Observer // May be nil.
+	status   atomic.Pointer[group.Status]
 	// isStateWrong is true from Rebuild until the state is replaced. Entries are skipped meanwhile.
 	isStateWrong bool
 	hasFailed    bool

@@ -50,6 +50,7 @@ func TestAbsentReplicasCatchUpFromTheLogOfAnyLeader(t *testing.T) {
 	for name, interrupt := range map[string]func(*absence){
 		"no fault":         func(*absence) {},
 		"change of leader": func(a *absence) { a.changeLeader() },
+		"loss of a vote":   func(a *absence) { a.assignVotes(5, 1, 2, 3, 4) },
 		"restart of all":   func(a *absence) { restartMachines(a.present...) },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -61,7 +62,10 @@ func TestAbsentReplicasCatchUpFromTheLogOfAnyLeader(t *testing.T) {
 			}
 			a.requireRetainedLogs()
 			startMachines(a.absent...)
-			a.waitUntilHealthy()
+			lastIndex := a.history.lastIndex
+			for _, m := range a.absent {
+				a.waitUntil("the catch-up", func() bool { return m.application.applied.Index > lastIndex })
+			}
 			require.Zero(t, a.chunkCount)
 			a.RunFor(2 * time.Second)
 			for _, m := range a.machines {

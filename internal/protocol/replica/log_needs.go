@@ -7,7 +7,6 @@ import (
 	"cmp"
 
 	"github.com/nivara-health/quorate/internal/contract/group"
-	"github.com/nivara-health/quorate/internal/protocol/replica/membership"
 	"github.com/nivara-health/quorate/internal/protocol/storage"
 )
 
@@ -34,7 +33,8 @@ func (n *logNeeds) getLeaderIndex(m *member, log *storage.Log) uint64 {
 	return n.index
 }
 
-// tickLeader omits the members that need a snapshot in any case.
+// tickLeader omits the members that need a snapshot in any case. It includes a machine
+// that only the target names: a lost zone's replica leaves the configuration, and returns with its log.
 func (n *logNeeds) tickLeader(m *member, log *storage.Log) {
 	firstIndex, _ := log.FirstIndex() // Never fails.
 	if n.term != m.term {
@@ -45,7 +45,7 @@ func (n *logNeeds) tickLeader(m *member, log *storage.Log) {
 		if matchIndex := getMatchIndex(m.node, peer.raftID); matchIndex != 0 {
 			n.peerIndexes[peer.node] = matchIndex
 		}
-		if index := cmp.Or(n.peerIndexes[peer.node], n.inheritedIndex); index+1 >= firstIndex && membership.HasMachine(m.configuration, peer.node) {
+		if index := cmp.Or(n.peerIndexes[peer.node], n.inheritedIndex); index+1 >= firstIndex {
 			lowestIndex = min(lowestIndex, index)
 		}
 	}

@@ -79,9 +79,7 @@ func (n *nemesis) divergeReplica(m *machine) bool {
 		repair := n.isolateMachines([]*machine{isolated})
 		n.runFor(n.drawDuration(maxFaultDuration))
 		if report, isHosted := isolated.findReplica(partition); isHosted && hasThreeReplicas {
-			for deadline := n.GetElapsed() + 4*maxFaultDuration; n.GetElapsed() < deadline && !n.needsSnapshot(partition, report.Details.LastIndex); {
-				n.runFor(200 * time.Millisecond)
-			}
+			n.waitUntilCompacted(partition, report.Details.LastIndex, 4*maxFaultDuration)
 		}
 		n.Schedule(n.drawDuration(time.Second), repair)
 	}

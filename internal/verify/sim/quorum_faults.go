@@ -10,10 +10,31 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/library/version"
 	"github.com/nivara-health/quorate/internal/protocol/node"
+	"github.com/nivara-health/quorate/internal/protocol/storage/simdisk"
 )
 
 // lagDuration is long enough for the workload to fill the log, so that most lagging replicas need a snapshot.
 const lagDuration = 8 * time.Second
+
+// runWithoutRetention leaves the disks no room for a retained log during run, so that a lagging replica soon needs a snapshot.
+func (n *nemesis) runWithoutRetention(run func()) {
+	for _, m := range n.machines {
+		m.disk.CapacityBytes = 0
+	}
+	run()
+	for _, m := range n.machines {
+		m.disk.CapacityBytes = simdisk.DefaultCapacityBytes
+	}
+}
+
+// waitUntilCompacted waits up to timeout until the leader of partition lacks the entry after lastIndex.
+func (n *nemesis) waitUntilCompacted(partition group.ID, lastIndex uint64, timeout time.Duration) {
+	n.runWithoutRetention(func() {
+		for deadline := n.GetElapsed() + timeout; n.GetElapsed() < deadline && !n.needsSnapshot(partition, lastIndex); {
+			n.runFor(200 * time.Millisecond)
+		}
+	})
+}
 
 // waitForFullReplication reports whether every node hosts every group, and no other fault is in effect.
 func (n *nemesis) waitForFullReplication() bool {
@@ -77,7 +98,7 @@ func (n *nemesis) killVoterWhileTwoLag(m *machine) bool {
 	}
 	lagging := n.drawOtherMachines(m, 2)
 	repair := n.isolateMachines(lagging)
-	n.runFor(lagDuration)
+	n.runWithoutRetention(func() { n.runFor(lagDuration) })
 	m.killProcess()
 	repair()
 	if n.drawChance(0.5) {
@@ -99,7 +120,7 @@ func (n *nemesis) leaveOneWitness(m *machine) bool {
 	others := n.drawOtherMachines(m, len(n.machines)-1)
 	lagging, down := others[:len(n.machines)/2], others[len(n.machines)/2:]
 	repair := n.isolateMachines(lagging)
-	n.runFor(lagDuration)
+	n.runWithoutRetention(func() { n.runFor(lagDuration) })
 	for _, other := range down {
 		other.losePower()
 	}

@@ -9,7 +9,6 @@ import (
 	"maps"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -84,9 +83,7 @@ func (n *nemesis) divergeWithoutWitness(*machine) bool {
 	lagging, diverging := n.machines[voters[order[0]]-1], n.machines[voters[order[1]]-1]
 	report, _ := lagging.findReplica(partition)
 	repair := n.isolateMachines([]*machine{lagging})
-	for deadline := n.GetElapsed() + faultPeriod; n.GetElapsed() < deadline && !n.needsSnapshot(partition, report.Details.LastIndex); {
-		n.runFor(200 * time.Millisecond)
-	}
+	n.waitUntilCompacted(partition, report.Details.LastIndex, faultPeriod)
 	n.Schedule(maxFaultDuration/2, repair)
 	return n.corruptNextEntry(diverging)
 }

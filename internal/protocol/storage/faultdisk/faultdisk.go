@@ -31,6 +31,8 @@ const (
 	FaultStuckState Fault = "stuck-state"
 	// FaultFull fails every write with ENOSPC.
 	FaultFull Fault = "full"
+	// FaultNearlyFull reports no free space, but fails no write.
+	FaultNearlyFull Fault = "nearly-full"
 	// FaultVolatile holds the writes to a file in memory until it is synced, so
 	// that killing the process loses them as a power loss would. Syncs take VolatileSyncDelay longer.
 	FaultVolatile Fault = "volatile"
@@ -59,7 +61,7 @@ func Wrap(wrapped disk.Disk, path string, logger *slog.Logger) *Disk {
 		content, _ := os.ReadFile(path)
 		fault := Fault(bytes.TrimSpace(content))
 		if d.fault.Swap(fault) != fault {
-			isKnown := slices.Contains([]Fault{FaultNone, FaultSlow, FaultStuck, FaultStuckState, FaultFull, FaultVolatile}, fault)
+			isKnown := slices.Contains([]Fault{FaultNone, FaultSlow, FaultStuck, FaultStuckState, FaultFull, FaultNearlyFull, FaultVolatile}, fault)
 			logger.Warn("disk_fault_file is set; use it only in fault tests", "path", path, "fault", fmt.Sprintf("%.32s", fault), "is_known", isKnown)
 		}
 	}
@@ -85,6 +87,14 @@ func (d *Disk) sleepOnce() (isOpen bool) {
 }
 
 func (d *Disk) hasFault(faults ...Fault) bool { return slices.Contains(faults, d.fault.Load().(Fault)) }
+
+// GetFreeBytes implements disk.Disk.
+func (d *Disk) GetFreeBytes() (uint64, error) {
+	if d.hasFault(FaultFull, FaultNearlyFull) {
+		return 0, nil
+	}
+	return d.Disk.GetFreeBytes()
+}
 
 func (d *Disk) blockDuring(faults ...Fault) {
 	for d.hasFault(faults...) {

@@ -17,6 +17,9 @@ import (
 // DefaultSyncDelay is the SyncDelay of a new Disk.
 const DefaultSyncDelay = 300 * time.Microsecond
 
+// DefaultCapacityBytes is the CapacityBytes of a new Disk.
+const DefaultCapacityBytes = 1 << 40
+
 // ErrFull is returned by writes and flushes while the Disk is full.
 var ErrFull = errors.New("no space left on simulated disk")
 
@@ -41,7 +44,7 @@ var _ disk.Disk = (*Disk)(nil)
 
 // New returns an empty Disk that takes time and randomness from scheduler.
 func New(scheduler *simloop.Scheduler) *Disk {
-	d := &Disk{SyncDelay: DefaultSyncDelay, CapacityBytes: 1 << 40, scheduler: scheduler}
+	d := &Disk{SyncDelay: DefaultSyncDelay, CapacityBytes: DefaultCapacityBytes, scheduler: scheduler}
 	d.Wipe()
 	return d
 }
