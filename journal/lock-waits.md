@@ -23,6 +23,9 @@ batch priority, and only the first two refused. That gave [starved timers](bugs/
 | One ageing send for each partition | Not built. One that waits for a stranded lock would block the others. |
 | **One for each entity or route, the oldest** | Chosen. A backlog counts as one more client. The send stays in its queue, so discards, limits and listings need no change. |
 
+A refusal for a lock that is not stalled has a retry delay, so [the clients give up](overload-timeout.md) as for any excess load. A remote partition says so in its outcome (protocol 5).
+One for a full route has none: a route also fills in the first 250 ms of a failover.
+
 ## Results
 
 Simulated partitions in virtual time, with 20 ms between them, from the tests in `internal/protocol/partition/lock_age_test.go`.

@@ -175,6 +175,8 @@ func (co *coordinator) applyPrepare(attempt *corepb.Attempt, overload *wire.Reje
 	}
 	if outcome.Status != corepb.OutcomeStatus_OUTCOME_STATUS_COMMITTED {
 		stepAbortAttempt.Record()
+		outcome.IsLockBusy = lockedEntity != "" && version.LockWaitAges.AppliesAt(co.metadata.Version) &&
+			!co.holds.IsLockStalled(lockedEntity, co.metadata.LogUnixNanos)
 	}
 	co.distributeOutcome(attempt, attempt.Route[:routeIndex], outcome)
 }
@@ -255,7 +257,7 @@ func (co *coordinator) distributeOutcome(attempt *corepb.Attempt, holders []uint
 		if index == 0 {
 			share.Result, share.Rejection, share.ThrottleNanos = outcome.Result, outcome.Rejection, outcome.ThrottleNanos
 			share.MissingRead, share.MissingReadRun, share.IsRescheduled = outcome.MissingRead, outcome.MissingReadRun, outcome.IsRescheduled
-			share.MissingIndexScan = outcome.MissingIndexScan
+			share.MissingIndexScan, share.IsLockBusy = outcome.MissingIndexScan, outcome.IsLockBusy
 		}
 		if group.ID(holder) == co.partition {
 			co.applyOutcome(share, nil)

@@ -980,6 +980,7 @@ func (m *Outcome) CloneVT() *Outcome {
 	r.ReferenceVersion = m.ReferenceVersion
 	r.RetainsLocks = m.RetainsLocks
 	r.IsRescheduled = m.IsRescheduled
+	r.IsLockBusy = m.IsLockBusy
 	r.DecidingEntry = m.DecidingEntry.CloneVT()
 	if rhs := m.Result; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -4474,6 +4475,18 @@ func (m *Outcome) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xe
 		i--
 		dAtA[i] = 0xb2
+	}
+	if m.IsLockBusy {
+		i--
+		if m.IsLockBusy {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.IsRescheduled {
 		i--
@@ -8862,6 +8875,9 @@ func (m *Outcome) SizeVT() (n int) {
 		n += 3
 	}
 	if m.IsRescheduled {
+		n += 3
+	}
+	if m.IsLockBusy {
 		n += 3
 	}
 	if m.DecidingEntry != nil {
@@ -16155,6 +16171,26 @@ func (m *Outcome) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsRescheduled = bool(v != 0)
+		case 204:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLockBusy", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsLockBusy = bool(v != 0)
 		case 230:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DecidingEntry", wireType)
@@ -29710,6 +29746,26 @@ func (m *Outcome) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsRescheduled = bool(v != 0)
+		case 204:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLockBusy", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsLockBusy = bool(v != 0)
 		case 230:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DecidingEntry", wireType)

@@ -120,6 +120,11 @@ func (t *Table) GetLockAgeNanos(entity string, unixNanos int64) int64 {
 	return 0
 }
 
+// IsLockStalled reports whether the lock on entity is, at unixNanos, as old as one that stalls its route.
+func (t *Table) IsLockStalled(entity string, unixNanos int64) bool {
+	return t.GetLockAgeNanos(entity, unixNanos) >= StalledRouteNanos+state.GetAttemptDelayNanos(t.metadata)
+}
+
 // IsLockedBySend reports whether an undecided attempt of a sent command holds entity.
 func (t *Table) IsLockedBySend(entity string) bool {
 	holder := t.lockedEntities[entity]

@@ -119,7 +119,9 @@ func TestBacklogOfSendsLeavesABusyEntityToClientsToo(t *testing.T) {
 		c.start(c.newCommand(fmt.Sprintf("send:a/%d+b/1:script:add.b/1.a,add.c/1.a", index), fmt.Sprint("a/sender", index)))
 	}
 	c.RunFor(2 * time.Second)
-	counts := c.runClients(4, 10*time.Second, func(clientIndex int) *wire.Request { return c.newClientTransfer(busyRoutes["participant"], clientIndex) })
+	counts := c.runClients(4, 10*time.Second, func(clientIndex int) *wire.Request {
+		return c.newClientTransfer(busyRoutes["participant"], clientIndex)
+	})
 	require.GreaterOrEqual(t, slices.Min(counts), 8, counts)
 	require.Less(t, c.countExecutedSends(), uint64(500))
 }
@@ -160,5 +162,33 @@ func TestEntryThatUnlocksAHomeRunsItsWaiter(t *testing.T) {
 		unlockTime := c.GetElapsed()
 		c.requireResult("2", waiter.waitForResponse())
 		require.LessOrEqual(t, c.GetElapsed()-unlockTime, home.commitInterval+tick.MaxInterval+time.Millisecond, delay)
+	}
+}
+
+func TestOnlyARefusalForABusyLockHasARetryDelay(t *testing.T) {
+	for name, route := range busyRoutes {
+		for _, isStalled := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, " ", isStalled), func(t *testing.T) {
+				c, route := startClusterWithSlowChannels(t), route
+				if isStalled {
+					c.blockMessagesTo(2)
+					c.start(c.newTransfer("b/1", "c/1"))
+					c.RunFor(time.Second)
+					route = route[:len(route)-1]
+				}
+				var calls []*pendingCall
+				for index := range 60 {
+					calls = append(calls, c.start(c.newClientTransfer(route, index)))
+				}
+				refusalCount := 0
+				for _, call := range calls {
+					if response := call.waitForResponse(); response.Code == wire.Code_CODE_OVERLOADED {
+						refusalCount++
+						require.Equal(t, isStalled, response.RetryDelayMillis == 0, response.Message)
+					}
+				}
+				require.Greater(t, refusalCount, 20)
+			})
+		}
 	}
 }

@@ -5,6 +5,7 @@ package outcome
 // timeout: between two tries it certainly has not run, whereas a timeout during one leaves its outcome unknown.
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -14,6 +15,8 @@ import (
 	"github.com/nivara-health/quorate/internal/protocol/partition/query"
 	"github.com/nivara-health/quorate/internal/protocol/partition/request"
 )
+
+const lateRefusalMessage = "an entity of the request stayed locked until too little time was left to run it"
 
 // lockQueue has the requests that need one entity.
 type lockQueue struct {
@@ -77,7 +80,7 @@ func (t *Table) joinLockQueue(entity string, r *request.Request) {
 	if queue := t.lockWaiters.byEntity[entity]; queue != nil {
 		ahead, maxDelay := queue.waiting[:request.FindQueueIndex(queue.waiting, r)], MaxLockQueueDelay+t.GetAttemptDelay()
 		if slices.ContainsFunc(ahead, func(waiter *request.Request) bool { return !waiter.IsAnswered() && r.Arrival-waiter.Arrival > maxDelay }) {
-			t.refuseForLock(r, entity, wire.NewErrorResponse(wire.Code_CODE_OVERLOADED, "the home entity is locked, and %d requests wait for it", len(ahead)))
+			t.refuseForLock(r, t.isLockBusy(entity), fmt.Sprintf("the home entity is locked, and %d requests wait for it", len(ahead)))
 			return
 		}
 	}
@@ -85,11 +88,16 @@ func (t *Table) joinLockQueue(entity string, r *request.Request) {
 	t.lockWaiters.add(entity, r)
 }
 
-// refuseForLock adds a retry delay, which tells the client that the load is the cause, unless the lock on entity is stalled.
-func (t *Table) refuseForLock(r *request.Request, entity string, refusal *wire.Response) {
-	// The log time of a partition that only waits does not advance.
-	unixNanos, _ := t.ReadTrustedClock()
-	if time.Duration(t.GetMachine().GetHolds().GetLockAgeNanos(entity, unixNanos)) < MaxLockQueueDelay+t.GetAttemptDelay() {
+// isLockBusy reports whether the load of a local entity, and not a stalled lock, delays its requests.
+func (t *Table) isLockBusy(entity string) bool {
+	unixNanos, _ := t.ReadTrustedClock() // The log time of a partition that only waits does not advance.
+	return !t.GetMachine().GetHolds().IsLockStalled(entity, unixNanos)
+}
+
+// refuseForLock adds a retry delay if isLockBusy. That tells the client that no failover will end the refusals.
+func (t *Table) refuseForLock(r *request.Request, isLockBusy bool, message string) {
+	refusal := wire.NewErrorResponse(wire.Code_CODE_OVERLOADED, "%s", message)
+	if isLockBusy {
 		refusal.RetryDelayMillis = uint32(MaxLockQueueDelay.Milliseconds())
 	}
 	t.Requests.Answer(r, refusal)
@@ -99,10 +107,6 @@ func (t *Table) refuseForLock(r *request.Request, entity string, refusal *wire.R
 func (t *Table) isTooLate(r *request.Request, now time.Duration) bool {
 	margin := min(MaxLockQueueDelay+2*max(t.GetAttemptDelay(), r.TryDuration), request.Timeout/2)
 	return r.GetQuery() == nil && now-r.Arrival > request.Timeout-margin
-}
-
-func newLateRefusal() *wire.Response {
-	return wire.NewErrorResponse(wire.Code_CODE_OVERLOADED, "an entity of the request stayed locked until too little time was left to run it")
 }
 
 // RetryAfterConflict resumes r once lockedEntity is unlocked or, if that is empty, after a random delay.
@@ -116,7 +120,7 @@ func (t *Table) RetryAfterConflict(r *request.Request, lockedEntity string) {
 	}
 	backoff := time.Duration(t.Loop.GetRandom().Int64N(int64(min(baseConflictBackoff<<min(r.ConflictCount, 16), maxConflictBackoff))))
 	if t.isTooLate(r, t.Loop.GetElapsed()+backoff) {
-		t.Requests.Answer(r, newLateRefusal())
+		t.refuseForLock(r, r.HasMetBusyLock, lateRefusalMessage)
 		return
 	}
 	t.Loop.PostAfter(backoff, func() { t.Enqueue(r) })
@@ -198,7 +202,7 @@ func (t *Table) WakeLockWaiters() {
 			case isLocked && !t.IsLeading() && now-r.Arrival > query.SessionWaitTimeout+t.GetFarthestRoundTrip():
 				t.Requests.Redirect(r) // The leader may have the outcome.
 			case now-r.Arrival > request.Timeout/2 && t.isTooLate(r, now):
-				t.refuseForLock(r, entity, newLateRefusal())
+				t.refuseForLock(r, t.isLockBusy(entity), lateRefusalMessage)
 			}
 			return r.IsAnswered()
 		})

@@ -230,7 +230,7 @@ func (t *Table) HandleResult(r *request.Request, result state.Result, summary *c
 		r.InLog = false
 		t.routeQueues.HandleRefusal(t.Requests, r, &result)
 	case result.Conflict || result.IsUndecided:
-		r.InLog, r.TryDuration = false, t.Loop.GetElapsed()-r.ProposeTime
+		r.InLog, r.TryDuration, r.HasMetBusyLock = false, t.Loop.GetElapsed()-r.ProposeTime, result.IsLockBusy
 		t.RetryAfterConflict(r, result.LockedEntity)
 		t.wakeIfUnlocked(result.LockedEntity)
 	case result.IsResultOmitted:

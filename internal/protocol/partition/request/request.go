@@ -39,6 +39,8 @@ type Request struct {
 	// For an index scan: the last Raft terms in which it has confirmed its leader, and has looked for undecided attempts, or 0.
 	ConfirmedTerm, AwaitedOutcomesTerm uint64
 	ConflictCount                      int
+	// HasMetBusyLock is the Result.IsLockBusy of the last conflict.
+	HasMetBusyLock bool
 	// NeedsCheck is true if a held answer may leave only through a read check, whose ID is 0 between runs.
 	NeedsCheck bool
 	CheckID    uint64
