@@ -14,9 +14,17 @@ until that node ran, although it had been idle for longer than a segment interva
 | Store the frontier on each node | Chosen. It was first rejected because restores and cold starts seemed to invalidate it. But a restore writes new data directories, and a cold start begins a later epoch, which no stored position covers. |
 | Let a leader read the other partition's end from the archive | A listed segment has not always passed the check for a restore's marker, nor is its epoch always confirmed. The reader would have to repeat both checks. |
 
-**When it is stored.** Storing a node's value flushes its engine, so a node does so only at a graceful stop, and when a position has not advanced for 3 s, at most every 15 s. A position
-that reached the archive in the last 21 s before all nodes crashed can still be forgotten, and effects then wait for one replica of that partition.
+**When it is stored.** Storing a node's value flushes its engine, so a node does so only at a graceful stop, and when a position has not advanced for 3 s, at most every 15 s.
 
 **Test.** `TestRestartOfAllNodesKeepsThePositionOfAPartitionWithoutReplicas` in `internal/protocol/node`
 
-**Open part.** `TestCrashOfAllNodesKeepsARecentPositionOfAPartitionWithoutReplicas`, in the same package, is the expected failure for such a recent position.
+## Recent positions
+
+**How it showed.** A position that had reached the archive in the last 21 s before all nodes crashed was still forgotten.
+
+**Fix.** Every 100 ms, a node copies the positions that have changed into its restart marker, which costs no system call. That is the right lifetime: if the markers are lost too, the start is a cold one,
+and needs a majority of every partition anyway. The records end with the others if the log is not the one that the last process left, so a restored directory inherits none.
+
+**Cost.** 1 KiB of the marker for eight partitions. An earlier build truncates those cells, and a later one finds them empty.
+
+**Test.** `TestCrashOfAllNodesKeepsARecentPositionOfAPartitionWithoutReplicas` in `internal/protocol/node` was the expected failure.

@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nivara-health/quorate/internal/contract/group"
-	"github.com/nivara-health/quorate/internal/verify/knownbug"
 )
 
 func TestCrashOfAllNodesKeepsARecentPositionOfAPartitionWithoutReplicas(t *testing.T) {
@@ -30,5 +29,5 @@ func TestCrashOfAllNodesKeepsARecentPositionOfAPartitionWithoutReplicas(t *testi
 		return nil
 	}
 	require.NoError(t, checkAfterRestart(true))
-	knownbug.ExpectFailure(t, "restart_forgets_frontier", func() error { return checkAfterRestart(false) })
+	require.NoError(t, checkAfterRestart(false))
 }

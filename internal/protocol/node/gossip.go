@@ -50,7 +50,7 @@ func (n *Node) createGossiper(storedFrontier []byte) {
 		},
 	}
 	n.gossipLoop, n.frontier = gossipLoop, checkpoint.NewFrontier(len(n.directory.GetPartitions()))
-	n.frontierSaver = checkpoint.NewFrontierSaver(n.frontier, storedFrontier, func(encoded []byte) {
+	n.frontierSaver = checkpoint.NewFrontierSaver(n.frontier, storedFrontier, n.config.Store.GetRestartMarker(), func(encoded []byte) {
 		cacheLoop.Post(func() { n.config.Store.SetNodeValue(frontierValueName, encoded, nil) })
 	})
 	n.gossiper = gossip.New(gossip.Config{
@@ -72,6 +72,7 @@ func (n *Node) createGossiper(storedFrontier []byte) {
 			n.reporter.ReportPlacement(n.gossiper.GetBeat())
 			n.addresses.searchConfiguredPeers()
 			n.upgradeStorageFormat()
+			n.frontierSaver.UpdateMarker()
 			n.frontierSaver.SaveIfSettled(gossipLoop.GetElapsed())
 			n.router.SetInMinority(n.gossiper.IsInMinority())
 		},

@@ -16,7 +16,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/group"
 )
 
-// A marker is a sequence of cells: the header, the log's, the control group's, and one for each partition.
+// A marker is a sequence of cells: the header, the log's, the control group's, one for each partition, and those of the archive's frontier.
 // The header begins with the SHA-256 of formatName and the owner. Every other cell has two slots.
 // A slot is: checksum (4), length (2), record. It is empty if the length is 0.
 const (
@@ -29,6 +29,8 @@ const (
 	controlCell        = 2
 	firstPartitionCell = 3
 
+	// PartitionsPerFrontierRecord have their positions in one record.
+	PartitionsPerFrontierRecord = 8
 	// MaxRecordBytes is the size above which a record is erased instead of stored.
 	MaxRecordBytes = slotBytes - slotHeaderBytes
 	// HeaderBytes is the length of the prefix in which any change invalidates the whole marker.
@@ -45,7 +47,15 @@ type Marker struct {
 }
 
 // GetSize returns the size in bytes of a marker for partitionCount partitions.
-func GetSize(partitionCount int) int { return (firstPartitionCell + partitionCount) * cellBytes }
+func GetSize(partitionCount int) int {
+	return (firstPartitionCell + partitionCount + (partitionCount+PartitionsPerFrontierRecord-1)/PartitionsPerFrontierRecord) * cellBytes
+}
+
+// getFirstFrontierCell reverses GetSize.
+func getFirstFrontierCell(region []byte) int {
+	cellCount := len(region) / cellBytes
+	return cellCount - (cellCount-firstPartitionCell+PartitionsPerFrontierRecord)/(PartitionsPerFrontierRecord+1)
+}
 
 // Open returns the marker in region, which it empties unless it was last opened
 // by owner and is still valid. owner must name the boot, the cluster and the node.
@@ -76,7 +86,7 @@ func (m *Marker) RecordLog(syncedDigest, nextDigest uint64) {
 	m.useRegion(func(region []byte) { getCell(region, logCell).storeRecord(record[:]) })
 }
 
-// VerifyLog erases every group's record unless the log, which has just been opened, has a digest
+// VerifyLog erases the records of the groups and the frontier unless the log, which has just been opened, has a digest
 // that RecordLog was last given. An older log, a longer one and another history all differ.
 // It reports whether it erased a record of the log.
 func (m *Marker) VerifyLog(digest uint64) (isMismatch bool) {
@@ -101,6 +111,19 @@ func (m *Marker) LoadGroup(id group.ID) (record []byte) {
 // StoreGroup replaces the record of group id. An empty record erases it.
 func (m *Marker) StoreGroup(id group.ID, record []byte) {
 	m.useRegion(func(region []byte) { getGroupCell(region, id).storeRecord(record) })
+}
+
+// LoadFrontier returns a copy of the frontier's record at index, or nil.
+func (m *Marker) LoadFrontier(index int) (record []byte) {
+	m.useRegion(func(region []byte) {
+		record = bytes.Clone(getCell(region, getFirstFrontierCell(region)+index).loadRecord())
+	})
+	return record
+}
+
+// StoreFrontier replaces the frontier's record at index. Unlike a group's, that record may be out of date.
+func (m *Marker) StoreFrontier(index int, record []byte) {
+	m.useRegion(func(region []byte) { getCell(region, getFirstFrontierCell(region)+index).storeRecord(record) })
 }
 
 func (m *Marker) useRegion(use func(region []byte)) {
@@ -129,7 +152,7 @@ func getGroupCell(region []byte, id group.ID) cell {
 	if id == group.ControlID {
 		return getCell(region, controlCell)
 	}
-	return getCell(region, firstPartitionCell+int(id))
+	return getCell(region[:getFirstFrontierCell(region)*cellBytes], firstPartitionCell+int(id))
 }
 
 func (c cell) loadRecord() []byte {

@@ -91,3 +91,26 @@ func BenchmarkRecordLog(b *testing.B) {
 		m.RecordLog(1, 2)
 	}
 }
+
+func TestFrontierHasRecordsOfItsOwnAndNeedsTheSameLog(t *testing.T) {
+	for partitionCount := 1; partitionCount <= 3*PartitionsPerFrontierRecord+1; partitionCount++ {
+		m, lastID := Open(make([]byte, GetSize(partitionCount)), owner), group.ID(partitionCount-1)
+		lastIndex := int(lastID) / PartitionsPerFrontierRecord
+		m.VerifyLog(7)
+		m.StoreGroup(lastID, []byte("partition"))
+		for index := range lastIndex + 1 {
+			m.StoreFrontier(index, []byte{byte(index)})
+		}
+		m.VerifyLog(7)
+		require.Equal(t, "partition", string(m.LoadGroup(lastID)))
+		require.Equal(t, []byte{byte(lastIndex)}, m.LoadFrontier(lastIndex))
+		m.VerifyLog(9)
+		require.Nil(t, m.LoadFrontier(lastIndex))
+	}
+}
+
+func TestMarkerWithoutAFrontierKeepsItsRecordsWhenItGrows(t *testing.T) {
+	region := append(createRegion()[:(firstPartitionCell+2)*cellBytes], make([]byte, cellBytes)...)
+	require.Len(t, region, GetSize(2))
+	require.Equal(t, "partition", loadPartition(region, owner, 7))
+}

@@ -1,6 +1,9 @@
 package storage
 
-import "github.com/nivara-health/quorate/internal/library/probe"
+import (
+	"github.com/nivara-health/quorate/internal/library/probe"
+	"github.com/nivara-health/quorate/internal/protocol/restartmarker"
+)
 
 var stepRejectRestartMarker = probe.NewStep("storage.reject_restart_marker")
 
@@ -11,6 +14,9 @@ func (s *Store) verifyRestartMarker() {
 		s.options.Logger.Warn("the data is not what the previous process left; the replicas will rejoin")
 	}
 }
+
+// GetRestartMarker returns the marker, which has been verified against the log, or nil.
+func (s *Store) GetRestartMarker() *restartmarker.Marker { return s.options.RestartMarker }
 
 // LoadRestartRecord returns the last argument of StoreRestartRecord, or nil. A record of an
 // earlier process shows that the log still holds every update which that process saw synced.

@@ -5,7 +5,8 @@ package checkpoint
 // stays true for as long as the cluster exists, and a restored cluster has new data directories.
 //
 // A save flushes the node's storage engine. It is therefore made only for a position that has stopped advancing:
-// that of a busy partition is behind its peers' vectors in any case.
+// that of a busy partition is behind its peers' vectors in any case. The restart marker costs nothing, and gets every position.
+// A restart of all nodes without their markers is a cold start, which needs replicas of every partition anyway.
 
 import (
 	"slices"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/library/session"
+	"github.com/nivara-health/quorate/internal/protocol/restartmarker"
 )
 
 const (
@@ -25,17 +27,35 @@ const (
 type FrontierSaver struct {
 	frontier *Frontier
 	save     func(encoded []byte)
-	// saved and sampled are indexed by partition. sampled is from sampleTime.
-	saved, sampled           []session.Position
+	marker   *restartmarker.Marker
+	// These are indexed by partition. marked is in the marker, and sampled is from sampleTime.
+	saved, marked, sampled   []session.Position
 	sampleTime, nextSaveTime time.Duration
 }
 
-// NewFrontierSaver publishes stored, which is nil or an argument of an earlier save, to frontier.
-func NewFrontierSaver(frontier *Frontier, stored []byte, save func(encoded []byte)) *FrontierSaver {
+// NewFrontierSaver publishes stored, which is nil or an argument of an earlier save, and the positions in marker, which may be nil.
+func NewFrontierSaver(frontier *Frontier, stored []byte, marker *restartmarker.Marker, save func(encoded []byte)) *FrontierSaver {
 	positions, _ := session.Decode(stored) // A malformed value has none.
 	frontier.PublishPositions(positions...)
 	saved := frontier.copyPositions()
-	return &FrontierSaver{frontier: frontier, save: save, saved: saved, sampled: saved}
+	for index := 0; index*restartmarker.PartitionsPerFrontierRecord < len(saved); index++ {
+		positions, _ = session.Decode(marker.LoadFrontier(index))
+		frontier.PublishPositions(positions...)
+	}
+	return &FrontierSaver{frontier: frontier, save: save, marker: marker, saved: saved, marked: saved, sampled: saved}
+}
+
+// UpdateMarker runs periodically.
+func (s *FrontierSaver) UpdateMarker() {
+	current := s.frontier.copyPositions()
+	for first := 0; first < len(current); first += restartmarker.PartitionsPerFrontierRecord {
+		end := min(first+restartmarker.PartitionsPerFrontierRecord, len(current))
+		if !slices.Equal(current[first:end], s.marked[first:end]) {
+			known := slices.DeleteFunc(slices.Clone(current[first:end]), func(position session.Position) bool { return position.Epoch == 0 })
+			s.marker.StoreFrontier(first/restartmarker.PartitionsPerFrontierRecord, session.Vector(known).Encode())
+		}
+	}
+	s.marked = current
 }
 
 func (f *Frontier) copyPositions() []session.Position {
