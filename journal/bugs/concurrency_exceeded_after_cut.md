@@ -6,14 +6,25 @@
 
 **Cause.** A silent node's share was freed after one lease, while its calls can last for `request_timeout`.
 
-**Fix.** Reports carry the count of calls in flight, and those of a silent node stay taken for `request_timeout`. Grants repeat the counts, because the silent node may be the coordinator. Calls that it starts beyond its last count, in its last 800 ms, are not covered.
+**Fix.** Reports carry the count of calls in flight, and those of a silent node stay taken for `request_timeout`. Grants repeat the counts, because the silent node may be the coordinator.
 
 **Cost.** A killed node cannot be told from a cut one. If its calls filled the limit, payouts wait for `request_timeout` after its death.
 
 **Test.** `TestCallsOfAnIsolatedNodeCountUntilTheyEnd` fails without the fix. The script now has at most 100 calls.
 
-**Still open.** Only the last reported calls keep their share. In `TestKnownBugCallsThatBeginAfterACutExceedTheConcurrency`, an idle node is cut off and then uses its 10 leased slots, so 60 calls are in flight against a limit of 50.
+## Calls that begin after the cut
 
-**Tried.** A node reported its whole leased concurrency instead of its calls, so that all of it stayed taken for `request_timeout`. A killed node's idle slots then stay taken too:
-`BenchmarkSimulatedDrain/drop=10` fell from 94.9%, 95.1% and 95.5% of the gateway's rate to 92.3%, 93.4% and 92.8%, although its `max_concurrency` is twice what that rate needs.
-By reading, it also misses a grant that has grown since the last report, which the other nodes must learn before it is used. It was not kept.
+**How it showed.** An idle node was cut off and then used its 10 leased slots, so 60 calls were in flight against a limit of 50.
+
+**Tried first.** A node reported its whole lease instead of its calls. A killed node's idle slots then stayed taken too, and `BenchmarkSimulatedDrain/drop=10` fell from 95% of the gateway's rate to 93%.
+It also missed the grants that a cut-off coordinator had made since its last report.
+
+**Fix.**
+
+- A silent node keeps all its slots. Only once a dial shows that its process has ended do no more than its reported calls count, so a kill costs what it did.
+- A coordinator's successor also counts, as that one's, the slots that it had not granted, and those that a node has returned since the last announcement.
+- A saturated node asks for twice its calls in flight, and no longer for its whole backlog. Otherwise the leaders of a drain would hold nearly all slots, and their loss would stop payouts for `request_timeout`.
+
+**Cost.** After a cut or a machine's death, the others lack its share of the idle slots for `request_timeout`. A live node whose port refuses connections still counts as ended. In a cluster of mixed builds, an older coordinator keeps the old rule.
+
+**Tests.** `TestCallsThatBeginAfterACutKeepTheConcurrency` replaces the expected failure, with cuts of the coordinator too. `TestCutDuringADrainLeavesTheOthersTheUnusedConcurrency` covers the third rule.

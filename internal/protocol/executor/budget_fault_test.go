@@ -1,7 +1,7 @@
 package executor_test
 
 import (
-	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -9,7 +9,6 @@ import (
 
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/library/config"
-	"github.com/nivara-health/quorate/internal/verify/knownbug"
 )
 
 // limitConcurrency leaves the nodes no concurrency without a lease.
@@ -90,24 +89,39 @@ func TestDrainedNodeKeepsNoConcurrencyAfterItsStop(t *testing.T) {
 	}
 }
 
-func TestKnownBugCallsThatBeginAfterACutExceedTheConcurrency(t *testing.T) {
-	c := newTestCluster(t, 1, 5, limitConcurrency)
-	c.settings.LatencyMilliseconds = 4000
-	isolated, connected := c.addPartition(0), c.addPartition(0)
-	isolated.electLeader(c.nodes[4])
-	connected.electLeader(c.nodes[0])
-	c.RunFor(3 * time.Second)
-	c.isLinkDown = func(from, to group.NodeID) bool { return from == 5 || to == 5 }
-	isolated.addIntents(1000)
-	connected.addIntents(1000)
-	c.RunFor(4 * time.Second)
-	require.GreaterOrEqual(t, c.peakInFlightCount, 50)
-	knownbug.ExpectFailure(t, "concurrency_exceeded_after_cut", func() error {
-		if c.peakInFlightCount > 50 {
-			return fmt.Errorf("%d calls are in flight, limit is 50", c.peakInFlightCount)
+func TestCallsThatBeginAfterACutKeepTheConcurrency(t *testing.T) {
+	// Node 1 is the coordinator. The cut falls before, into and after the moves of slots that new intents cause.
+	for _, isolatedNodes := range [][]group.NodeID{{5}, {1}, {1, 5}} {
+		for delay := time.Duration(0); delay <= 600*time.Millisecond; delay += 50 * time.Millisecond {
+			c := newTestCluster(t, 1, 5, limitConcurrency)
+			c.settings.LatencyMilliseconds = 4000
+			isolated, connected := c.addPartition(0), c.addPartition(0)
+			isolated.electLeader(c.nodes[isolatedNodes[len(isolatedNodes)-1]-1])
+			connected.electLeader(c.nodes[2])
+			c.RunFor(3 * time.Second)
+			isolated.addIntents(1000)
+			c.RunFor(delay)
+			c.isLinkDown = func(from, to group.NodeID) bool {
+				return slices.Contains(isolatedNodes, from) != slices.Contains(isolatedNodes, to)
+			}
+			connected.addIntents(1000)
+			c.RunFor(12 * time.Second)
+			require.Equal(t, []int{50, 50}, []int{c.peakInFlightCount, c.inFlightCount}, "nodes %v are cut off after %s", isolatedNodes, delay)
 		}
-		return nil
-	})
+	}
+}
+
+func TestCutDuringADrainLeavesTheOthersTheUnusedConcurrency(t *testing.T) {
+	c := newTestCluster(t, 1, 5, nil)
+	c.settings.LatencyMilliseconds = 50
+	p := c.addPartition(50_000)
+	p.electLeader(c.nodes[0])
+	c.RunFor(3 * time.Second)
+	c.isLinkDown = func(from, to group.NodeID) bool { return from == 1 || to == 1 }
+	p.deposeLeader()
+	p.electLeader(c.nodes[2])
+	c.RunFor(2 * time.Second)
+	require.Greater(t, c.measureCallRate(time.Second), 900.0)
 }
 
 func TestLeaderAtADistanceFromTheCoordinatorGetsItsLease(t *testing.T) {

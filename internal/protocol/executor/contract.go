@@ -68,6 +68,8 @@ type Outbox interface {
 	HasPaymentEvent(gateway, key string) bool
 	// ProposePaymentReport commits report, unless leadership ends.
 	ProposePaymentReport(report *wire.PaymentReport)
+	// IsCongested reports whether more results would delay commands, now or after the loss of the leader's zone.
+	IsCongested() bool
 	// ConfirmLeadership calls done(true) once a majority has confirmed this leader after the call, and
 	// ListOutboxes reflects every entry that was committed before it. Unless leadership ends, it calls done once.
 	ConfirmLeadership(done func(isConfirmed bool))

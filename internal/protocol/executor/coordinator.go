@@ -84,7 +84,7 @@ type pool struct {
 
 	requestTimeout time.Duration
 	callsByNode    map[group.NodeID]reportedCalls
-	memberCalls    []*budgetpb.NodeCalls
+	announcedCalls []*budgetpb.NodeCalls
 	// absentCallCount is the sum over the nodes that are no members.
 	absentCallCount uint32
 }
@@ -93,7 +93,8 @@ type pool struct {
 // only while they hold a majority of all replicas, so the two sides of a network partition
 // cannot both spend a pool, and it grants only what no member holds.
 type coordinator struct {
-	loop loop.Loop
+	nodeID group.NodeID
+	loop   loop.Loop
 	// replicaCounts has every node. A drained one has no replica, and is not needed for a majority.
 	replicaCounts     map[group.NodeID]int
 	totalReplicaCount int
@@ -103,8 +104,8 @@ type coordinator struct {
 	membersByID       map[group.NodeID]*member
 }
 
-func newCoordinator(cluster *config.Cluster, l loop.Loop) *coordinator {
-	c := &coordinator{loop: l, pools: make([]pool, len(cluster.Gateways)), membersByID: map[group.NodeID]*member{}}
+func newCoordinator(nodeID group.NodeID, cluster *config.Cluster, l loop.Loop) *coordinator {
+	c := &coordinator{nodeID: nodeID, loop: l, pools: make([]pool, len(cluster.Gateways)), membersByID: map[group.NodeID]*member{}}
 	for index, gateway := range cluster.Gateways {
 		c.pools[index] = pool{
 			gateway: gateway.Name, requestTimeout: time.Duration(gateway.RequestTimeout),
@@ -159,12 +160,12 @@ func (c *coordinator) handleReport(from group.NodeID, report *budgetpb.BudgetMes
 		}
 		source, destination := &c.pools[index], &sender.accounts[index]
 		source.recordUsage(destination, usage)
-		source.recordCalls(from, usage.InFlightCount, sender.reportTime)
 		if destination.hasTarget && c.hasMajority {
 			answer.Grants = append(answer.Grants, &budgetpb.Grant{
-				Gateway: usage.Gateway, Share: source.grantShare(destination).encodeShare(), Calls: source.memberCalls,
+				Gateway: usage.Gateway, Share: source.grantShare(destination).encodeShare(), Calls: source.announcedCalls, Coordinator: uint32(c.nodeID),
 			})
 		}
+		source.recordCalls(from, usage, destination.held, sender.reportTime)
 	}
 	return answer
 }
@@ -188,7 +189,11 @@ func (p *pool) setHeld(destination *account, held share) {
 	destination.held = held
 }
 
+// removeMember follows the end of the process of id.
 func (c *coordinator) removeMember(id group.NodeID) {
+	for index := range c.pools {
+		c.pools[index].releaseIdleSlots(id)
+	}
 	c.removeMembers(func(candidate *member) bool { return candidate.id == id })
 }
 

@@ -78,7 +78,7 @@ type Dispatcher struct {
 // NewDispatcher starts a Dispatcher, which runs until its loop stops.
 func NewDispatcher(configuration DispatcherConfig) *Dispatcher {
 	cluster := configuration.Cluster
-	d := &Dispatcher{config: configuration, coordinator: newCoordinator(cluster, configuration.Loop)}
+	d := &Dispatcher{config: configuration, coordinator: newCoordinator(configuration.NodeID, cluster, configuration.Loop)}
 	d.delegator, d.delegates = newDelegator(d), map[group.NodeID]*delegate{}
 	for _, peer := range cluster.Nodes {
 		d.coordinators = append(d.coordinators, peer.ID)

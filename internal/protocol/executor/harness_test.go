@@ -242,6 +242,7 @@ type testPartition struct {
 	outcomes         []wire.EffectOutcome
 	reservedSequence uint64
 	reservationCount int
+	isCongested      bool
 	resultBatchCount int
 	// unconfirmedCount of the newest intents lack a majority's root.
 	unconfirmedCount  uint64
@@ -341,6 +342,8 @@ func (l *testLeader) GetConfirmedTreeSize() uint64 {
 func (l *testLeader) GetStableOutbox(string) *wire.OutboxState {
 	return cmp.Or(l.view.stableState, l.view.state)
 }
+
+func (l *testLeader) IsCongested() bool { return l.partition.isCongested }
 
 func (l *testLeader) HasLoggedSettings() bool { return !l.view.isProtocolOne }
 

@@ -22,6 +22,8 @@ const (
 	permitsPerRound = 256
 	// demandHeadroom scales the usage of an unsaturated node to its demand.
 	demandHeadroom = 1.25
+	// concurrencyGrowth does so for the concurrency of a saturated one. Idle slots would stay taken if it fell silent.
+	concurrencyGrowth = 2
 	// After maxScarceLeases in a row, the gateway's concurrency counts as the limit on the node's rate.
 	maxScarceLeases = 10
 	// collectionTimeout is how long a consumer, whose loop may be blocked on a disk, keeps permits that it does not collect.
@@ -219,7 +221,8 @@ func (l *limiter) runTick() {
 	l.demand = share{currentRate * demandHeadroom, math.Ceil(float64(l.peakInFlightCount) * demandHeadroom)}
 	if l.wasSaturated && !l.breaker.isOpen() {
 		backlog := float64(l.backlog)
-		l.demand = getMaxShare(l.demand, share{min(backlog/reportPeriod.Seconds(), l.throttle.maxRate), backlog})
+		concurrency := min(backlog, float64(concurrencyGrowth*(l.peakInFlightCount+1)))
+		l.demand = getMaxShare(l.demand, share{min(backlog/reportPeriod.Seconds(), l.throttle.maxRate), concurrency})
 	} else if l.wasSaturated {
 		l.demand = getMaxShare(l.demand, share{1 / minTrialInterval.Seconds(), 1})
 	}
@@ -235,7 +238,7 @@ func (l *limiter) collectUsage() *budgetpb.Usage {
 	held := getMaxShare(l.getShare(l.loop.GetElapsed()), share{concurrency: float64(l.inFlightCount)})
 	return &budgetpb.Usage{
 		Gateway: l.gateway.Name, Held: held.encodeShare(), Demand: l.demand.encodeShare(), Backlog: l.backlog,
-		InFlightCount: uint32(max(l.inFlightCount, l.lastPeakInFlightCount)),
+		InFlightCount: uint32(max(l.inFlightCount, l.lastPeakInFlightCount)), LastLeasedConcurrency: uint32(l.lease.concurrency),
 	}
 }
 

@@ -84,6 +84,7 @@ type window struct {
 	// reloadedBytes is the part of byteCount that was evicted before, and has not been since.
 	reloadedBytes int
 
+	backlogPacer        backlogPacer
 	proposedReservation uint64
 	// timedReservation was proposed at proposeTime and is not committed yet, or is 0. The previous one took commitTime.
 	timedReservation        uint64
@@ -237,15 +238,21 @@ func (w *window) popDelivery(dueCount, unsentCount *int) *delivery {
 // extendReservation keeps the send limit about one reservation period ahead of the
 // sends. A longer lead would cost the next leader as many useless look-ups.
 func (w *window) extendReservation(state *wire.OutboxState, sendLimit uint64) {
-	nextUnsent := w.nextSequence
+	nextUnsent, isOverdue := w.nextSequence, false
 	if len(w.unsent) > 0 {
-		nextUnsent = w.unsent[0].sequence
+		nextUnsent, isOverdue = w.unsent[0].sequence, w.executor.now.elapsed-w.unsent[0].unusedTime.elapsed >= maxPacedAge
 	}
 	lead := max(w.currentStartCount, w.previousStartCount, implicitReservation/2)
-	if nextUnsent+lead/2 <= max(sendLimit, w.proposedReservation) || w.resultCount > w.countCommitted(state)+maxUncommittedResults {
+	reserved := max(sendLimit, w.proposedReservation)
+	if nextUnsent+lead/2 <= reserved || w.resultCount > w.countCommitted(state)+maxUncommittedResults {
 		return
 	}
-	w.proposedReservation = nextUnsent + lead
+	next := w.backlogPacer.limitReservation(nextUnsent+lead, reserved, state.LastSequence, isOverdue && w.executor.outbox.IsCongested())
+	// A paced reservation could otherwise follow each new intent.
+	if next < nextUnsent+lead && (next <= reserved || w.proposedReservation > sendLimit) {
+		return
+	}
+	w.proposedReservation = next
 	if w.timedReservation == 0 {
 		w.timedReservation, w.proposeTime = w.proposedReservation, w.executor.now.elapsed
 	}

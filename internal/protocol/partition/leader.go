@@ -82,6 +82,7 @@ type leader struct {
 	lastStampTime  time.Duration
 	triggerPropose func()
 	selection      followerSelection
+	releaseHistory releaseHistory
 	loggedQueries  query.Tracker
 
 	channels  *channel.Table
@@ -122,6 +123,7 @@ func newLeader(dependencies leaderDependencies) *leader {
 	l.effects = effects.NewDriver(effects.Config{
 		Replica: l.view, Released: &l.released, Archiving: l.archiving, Holds: l.paymentHolds, Propose: l.addInternalItem,
 		ProposeDeferred: l.addDeferrableItem, Frontier: l.config.Frontier, GetLeader: l.config.GetLeader, NewExecutor: l.config.NewExecutor,
+		CheckCongestion: l.isCongested,
 	}, initial.Outboxes, initial.PaymentHolds)
 	return l
 }

@@ -155,8 +155,10 @@ type Usage struct {
 	Backlog uint64 `protobuf:"varint,4,opt,name=backlog,proto3" json:"backlog,omitempty"`
 	// The most calls that it has had in flight in the last report period.
 	InFlightCount uint32 `protobuf:"varint,5,opt,name=in_flight_count,json=inFlightCount,proto3" json:"in_flight_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The concurrency of its last lease, even if that has expired.
+	LastLeasedConcurrency uint32 `protobuf:"varint,6,opt,name=last_leased_concurrency,json=lastLeasedConcurrency,proto3" json:"last_leased_concurrency,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *Usage) Reset() {
@@ -224,11 +226,20 @@ func (x *Usage) GetInFlightCount() uint32 {
 	return 0
 }
 
+func (x *Usage) GetLastLeasedConcurrency() uint32 {
+	if x != nil {
+		return x.LastLeasedConcurrency
+	}
+	return 0
+}
+
 // NodeCalls repeats the Usage.in_flight_count of a node.
 type NodeCalls struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Node          uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
 	InFlightCount uint32                 `protobuf:"varint,2,opt,name=in_flight_count,json=inFlightCount,proto3" json:"in_flight_count,omitempty"`
+	// The calls that it may start without another report. The coordinator's include what it has not granted.
+	SlotCount     uint32 `protobuf:"varint,3,opt,name=slot_count,json=slotCount,proto3" json:"slot_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -277,13 +288,21 @@ func (x *NodeCalls) GetInFlightCount() uint32 {
 	return 0
 }
 
+func (x *NodeCalls) GetSlotCount() uint32 {
+	if x != nil {
+		return x.SlotCount
+	}
+	return 0
+}
+
 // Grant is a lease that starts when the report that it answers was sent.
 type Grant struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Gateway string                 `protobuf:"bytes,1,opt,name=gateway,proto3" json:"gateway,omitempty"`
 	Share   *Share                 `protobuf:"bytes,2,opt,name=share,proto3" json:"share,omitempty"`
-	// The members with calls in flight, in case the receiver becomes the coordinator without them.
+	// The nodes with calls or slots, in case the receiver becomes the coordinator without them.
 	Calls         []*NodeCalls `protobuf:"bytes,3,rep,name=calls,proto3" json:"calls,omitempty"`
+	Coordinator   uint32       `protobuf:"varint,4,opt,name=coordinator,proto3" json:"coordinator,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -337,6 +356,13 @@ func (x *Grant) GetCalls() []*NodeCalls {
 		return x.Calls
 	}
 	return nil
+}
+
+func (x *Grant) GetCoordinator() uint32 {
+	if x != nil {
+		return x.Coordinator
+	}
+	return 0
 }
 
 // BudgetMessage is the payload of network.KindGatewayBudget.
@@ -434,20 +460,24 @@ const file_internal_protocol_executor_budgetpb_budget_proto_rawDesc = "" +
 	"0internal/protocol/executor/budgetpb/budget.proto\x12\x11quorate.budget.v1\"Y\n" +
 	"\x05Share\x12.\n" +
 	"\x13requests_per_second\x18\x01 \x01(\x01R\x11requestsPerSecond\x12 \n" +
-	"\vconcurrency\x18\x02 \x01(\rR\vconcurrency\"\xc3\x01\n" +
+	"\vconcurrency\x18\x02 \x01(\rR\vconcurrency\"\xfb\x01\n" +
 	"\x05Usage\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12,\n" +
 	"\x04held\x18\x02 \x01(\v2\x18.quorate.budget.v1.ShareR\x04held\x120\n" +
 	"\x06demand\x18\x03 \x01(\v2\x18.quorate.budget.v1.ShareR\x06demand\x12\x18\n" +
 	"\abacklog\x18\x04 \x01(\x04R\abacklog\x12&\n" +
-	"\x0fin_flight_count\x18\x05 \x01(\rR\rinFlightCount\"G\n" +
+	"\x0fin_flight_count\x18\x05 \x01(\rR\rinFlightCount\x126\n" +
+	"\x17last_leased_concurrency\x18\x06 \x01(\rR\x15lastLeasedConcurrency\"f\n" +
 	"\tNodeCalls\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12&\n" +
-	"\x0fin_flight_count\x18\x02 \x01(\rR\rinFlightCount\"\x85\x01\n" +
+	"\x0fin_flight_count\x18\x02 \x01(\rR\rinFlightCount\x12\x1d\n" +
+	"\n" +
+	"slot_count\x18\x03 \x01(\rR\tslotCount\"\xa7\x01\n" +
 	"\x05Grant\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12.\n" +
 	"\x05share\x18\x02 \x01(\v2\x18.quorate.budget.v1.ShareR\x05share\x122\n" +
-	"\x05calls\x18\x03 \x03(\v2\x1c.quorate.budget.v1.NodeCallsR\x05calls\"\xfd\x01\n" +
+	"\x05calls\x18\x03 \x03(\v2\x1c.quorate.budget.v1.NodeCallsR\x05calls\x12 \n" +
+	"\vcoordinator\x18\x04 \x01(\rR\vcoordinator\"\xfd\x01\n" +
 	"\rBudgetMessage\x122\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x1e.quorate.budget.v1.MessageTypeR\x04type\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x1a\n" +

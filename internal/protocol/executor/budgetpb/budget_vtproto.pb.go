@@ -50,6 +50,7 @@ func (m *Usage) CloneVT() *Usage {
 	r.Demand = m.Demand.CloneVT()
 	r.Backlog = m.Backlog
 	r.InFlightCount = m.InFlightCount
+	r.LastLeasedConcurrency = m.LastLeasedConcurrency
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -68,6 +69,7 @@ func (m *NodeCalls) CloneVT() *NodeCalls {
 	r := new(NodeCalls)
 	r.Node = m.Node
 	r.InFlightCount = m.InFlightCount
+	r.SlotCount = m.SlotCount
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -86,6 +88,7 @@ func (m *Grant) CloneVT() *Grant {
 	r := new(Grant)
 	r.Gateway = m.Gateway
 	r.Share = m.Share.CloneVT()
+	r.Coordinator = m.Coordinator
 	if rhs := m.Calls; rhs != nil {
 		tmpContainer := make([]*NodeCalls, len(rhs))
 		for k, v := range rhs {
@@ -212,6 +215,11 @@ func (m *Usage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LastLeasedConcurrency != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastLeasedConcurrency))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.InFlightCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.InFlightCount))
 		i--
@@ -282,6 +290,11 @@ func (m *NodeCalls) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SlotCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SlotCount))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.InFlightCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.InFlightCount))
 		i--
@@ -324,6 +337,11 @@ func (m *Grant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Coordinator != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Coordinator))
+		i--
+		dAtA[i] = 0x20
 	}
 	if len(m.Calls) > 0 {
 		for iNdEx := len(m.Calls) - 1; iNdEx >= 0; iNdEx-- {
@@ -474,6 +492,9 @@ func (m *Usage) SizeVT() (n int) {
 	if m.InFlightCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.InFlightCount))
 	}
+	if m.LastLeasedConcurrency != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastLeasedConcurrency))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -489,6 +510,9 @@ func (m *NodeCalls) SizeVT() (n int) {
 	}
 	if m.InFlightCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.InFlightCount))
+	}
+	if m.SlotCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SlotCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -513,6 +537,9 @@ func (m *Grant) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Coordinator != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Coordinator))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -804,6 +831,25 @@ func (m *Usage) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastLeasedConcurrency", wireType)
+			}
+			m.LastLeasedConcurrency = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastLeasedConcurrency |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -889,6 +935,25 @@ func (m *NodeCalls) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.InFlightCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SlotCount", wireType)
+			}
+			m.SlotCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SlotCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1046,6 +1111,25 @@ func (m *Grant) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Coordinator", wireType)
+			}
+			m.Coordinator = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Coordinator |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1519,6 +1603,25 @@ func (m *Usage) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastLeasedConcurrency", wireType)
+			}
+			m.LastLeasedConcurrency = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastLeasedConcurrency |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1604,6 +1707,25 @@ func (m *NodeCalls) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.InFlightCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SlotCount", wireType)
+			}
+			m.SlotCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SlotCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1765,6 +1887,25 @@ func (m *Grant) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Coordinator", wireType)
+			}
+			m.Coordinator = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Coordinator |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

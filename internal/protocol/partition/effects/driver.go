@@ -27,6 +27,8 @@ type Config struct {
 	Holds     *paymenthold.Holds
 	// Propose and ProposeDeferred queue an item for the log. No client waits for a deferred one.
 	Propose, ProposeDeferred func(*corepb.Item)
+	// CheckCongestion implements executor.Outbox.IsCongested.
+	CheckCongestion func() bool
 	// The rest is described in partition.Config.
 	Frontier    *checkpoint.Frontier
 	GetLeader   func(group.ID) group.NodeID

@@ -73,6 +73,9 @@ func (d *Driver) ProposeReservation(gateway string, sequence uint64) {
 	}
 }
 
+// IsCongested implements executor.Outbox.
+func (d *Driver) IsCongested() bool { return d.CheckCongestion() }
+
 // releaseWaiter is a ConfirmLeadership call that waits for the release of the entry at index.
 type releaseWaiter struct {
 	index uint64
