@@ -99,6 +99,7 @@ the [manual](../README.md#documentation) describes the present. "Reverted" marks
 - [stale-configuration](stale-configuration.md): A configuration from a history that no disk had
 - [adopted-suffix](adopted-suffix.md): Positions in a suffix that a cold start adopts (reverted)
 - [failover](failover.md): The gap after the loss of a leader (partly reverted)
+- [region-loss-in-a-drain](region-loss-in-a-drain.md): Why the loss of a region took seconds during a drain of payouts
 - [silent-voters](silent-voters.md): Snapshots while a voter is dead
 - [rebuild](rebuild.md): Rebuilding and starting a large replica
 - [retained-log](retained-log.md): Catching up at the cost of the absence

@@ -75,6 +75,21 @@ every replica with an uncommitted entry rolls back, which reads two rows for eac
 They wrote 5.5 GB instead of 17, so the messages are no longer the cause. The elections are: with the first setting, a node suspected a leader only 119 times, so most were probably handovers.
 The next steps are to defer those while a partition compares, and to roll back without reading the channels again.
 
+## The elections
+
+Five empty nodes with 724 partitions on four cores of a busy machine, one run each. The counts are those of one node, which should lead 145.
+
+| Build | Ready after | Elected | Fast timeouts | Rollbacks | Relayed batches | Channels confirmed, of 523,500 |
+|---|---|---|---|---|---|---|
+| Before | Not at 66 s | 269 | 1,677 | 2,833 | 88,635 | 0 |
+| No rollback for a suspicion, no relay for a late answer, and a region's silence needs its gossip's | Not at 61 s | 327 | 2,851 | 807 | 10 | 221,031 |
+| Also 2 s for a silent leader, no return of leadership, and [checkpoints in turn](region-loss-in-a-drain.md) | 49 s, 189 CPU-s | 151 | 379 | 49 | 0 | All |
+
+The 379 timeouts came after the comparison. Reopening machines took 17% of the CPU time before. Load also made groups look degraded, and that node confirmed 478 checkpoints before and 6 afterwards.
+The rules were added in these two groups, so their own gains are known only from the counts that each removes.
+
+**Wrong guess,** in the section above: that most elections were handovers. Of 124 needless ones, the node had begun 39 handovers, and most rollbacks had no election at all.
+
 ## Not built
 
 - **Storing nothing for a pair without messages.** With 8% of the claims across partitions, every pair has had one within hours, so it would help only an empty cluster.

@@ -16,4 +16,10 @@ But a revocation that three of five nodes have, among them the control group's m
 In a large cluster, any three cut-off nodes that share a partition would accept a revoked token without end. Logging revocations in each partition has the same two properties, since a cut-off partition cannot log one.
 The stall needs most of the cluster dead, and the leak would need three nodes cut off, so it was discarded.
 
+**The archive as a second source,** considered and not built. It records revocations, so the survivors could renew their lease by finding no new record there. But a revocation must work during an outage of the archive.
+Take a minority that is cut off together with the archive, as is the zone of a single location. It reads the same archive, and hears the same silence, as if the others were dead, while those revoke a token.
+It would accept that token without end. Refusing revocations that cannot be archived would close that, and leave an operator unable to stop a stolen token.
+
+**No fix can be safe** while a revocation takes effect within 30 s on every minority, whatever else has failed: any source that the survivors can read may be one that the revoking side cannot write.
+
 **Test:** `TestKnownBugPartitionWithAMajorityLosesItsTokenLease` in `internal/protocol/node` is the expected failure.

@@ -130,6 +130,12 @@ type VoterGate interface {
 	MayChangeVoters(nextVoters []NodeID) bool
 }
 
+// Starter is an Application that cannot serve for a while after a cold start, whichever replica leads.
+type Starter interface {
+	// IsStarting is safe for concurrent use.
+	IsStarting() bool
+}
+
 // DivergenceHandler is an Application that takes over the response to a failed comparison of its state.
 type DivergenceHandler interface {
 	// HandleDivergence must call Replica.Rebuild: agreeingNodes, a majority, had

@@ -193,6 +193,9 @@ func New(configuration Config) *Partition {
 // command if it led. It is safe for concurrent use.
 func (p *Partition) IsReady() bool { return p.readiness.IsReady() }
 
+// IsStarting implements group.Starter.
+func (p *Partition) IsStarting() bool { return p.readiness.IsComparing() }
+
 // GetFenceUnixNanos returns the deduplication fence. It is safe for concurrent use.
 func (p *Partition) GetFenceUnixNanos() int64 { return p.readiness.GetFenceUnixNanos() }
 

@@ -174,3 +174,19 @@ func TestSettledLeaderLeavesARelayThatLosesItsReplies(t *testing.T) {
 	c.RunFor(5 * time.Second)
 	require.Empty(t, c.groups[1].getLeader().machine.GetChannels().ListUnconfirmedPeers())
 }
+
+func TestLateComparisonIsNotRelayedWhileItsNodeAnswersOthers(t *testing.T) {
+	t.Parallel()
+	c := newRelayingCluster(t, 12)
+	// The peers answer one after another, and the last one never does.
+	c.getDelays = func(_ group.NodeID, to group.ID) []time.Duration {
+		if to == 11 {
+			return nil
+		}
+		return []time.Duration{transitDelay + time.Duration(to)*300*time.Millisecond}
+	}
+	c.groups[0].beginEpoch(2)
+	isFromStarting := func(from, _ group.ID) bool { return from == 0 }
+	require.Zero(t, c.countBatches(3*time.Second, isFromStarting).relayed)
+	require.Positive(t, c.countBatches(30*time.Second, isFromStarting).relayed)
+}

@@ -32,6 +32,10 @@ func (h electionHost) IsApplyBehind() bool {
 	return h.replica.applied.Index < h.member.commitIndexAtTicks[1]
 }
 
+func (h electionHost) IsStarting() bool {
+	return h.replica.starter != nil && h.replica.starter.IsStarting()
+}
+
 func (h electionHost) GetVoters() []group.NodeID { return h.replica.recovery.GetNodes() }
 func (h electionHost) IsWillingToLead() bool     { return h.replica.isWillingToLead() }
 

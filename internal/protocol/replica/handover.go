@@ -11,6 +11,7 @@ import (
 
 	"github.com/nivara-health/quorate/internal/library/probe"
 	"github.com/nivara-health/quorate/internal/protocol/replica/health"
+	"github.com/nivara-health/quorate/internal/protocol/replica/membership"
 )
 
 const (
@@ -49,7 +50,7 @@ func (r *Replica) chooseSuccessor(m *member) *peer {
 		return successor
 	}
 	peers := m.leadership.peers
-	if isOutgoing := m.isOutgoing(); isOutgoing || !r.isWillingToLead() {
+	if isOutgoing := m.isOutgoing(); isOutgoing || r.shutdown.isRequested || r.health.ShouldHandOver(m.hasSpareVoter()) {
 		var lastResort *peer
 		for _, peer := range peers {
 			if peer.acceptsLeadership && m.isCurrent(peer) {
@@ -64,10 +65,25 @@ func (r *Replica) chooseSuccessor(m *member) *peer {
 	if len(m.configuration.OutgoingVoters) > 0 || r.applied.Index < m.leadership.configurationChangeIndex {
 		return nil
 	}
+	// Each new leader would contact every partition again.
+	if (electionHost{r, m}).IsStarting() {
+		return nil
+	}
 	if preferred := r.findPreferredPeer(m); preferred != nil && r.health.PermitReturn(r.config.Group, preferred.raftID, preferred.readyTicks) {
 		return preferred
 	}
 	return nil
+}
+
+// hasSpareVoter reports whether a majority of the voters responds without this leader.
+func (m *member) hasSpareVoter() bool {
+	respondingCount := 0
+	for _, peer := range m.leadership.peers {
+		if peer.silentTicks < currentTicks && membership.IsVoter(m.configuration, peer.raftID) {
+			respondingCount++
+		}
+	}
+	return respondingCount > len(m.voterNodes)/2
 }
 
 func (r *Replica) advanceHandover(m *member) {

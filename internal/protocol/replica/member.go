@@ -205,8 +205,10 @@ func (r *Replica) observeRole(m *member, ready *raft.Ready) {
 	if m.leadership != nil && term == m.term {
 		r.announceResignation(m)
 	}
-	r.endLeadership()
-	r.endSpeculation(m)
+	isSameLog := term == m.term && m.leadership == nil
+	if r.endLeadership(); !isSameLog {
+		r.endSpeculation(m)
+	}
 	m.term, m.leaderID, m.isTrailing = term, leaderID, false
 	if leaderID == m.raftID {
 		r.beginLeadership(m)
@@ -319,6 +321,7 @@ func (r *Replica) tickMember() {
 	} else {
 		m.receiver.Tick()
 		m.election.Tick()
+		r.tickSpeculation(m)
 	}
 	r.tickTransfers(m)
 	if m.leaderID != 0 {

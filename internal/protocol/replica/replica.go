@@ -138,8 +138,9 @@ type Replica struct {
 	details                         atomic.Pointer[Details]
 	// absenceCount is the last result of Config.GetAbsenceCount.
 	absenceCount uint64
-	// voterGate and speculator are nil unless the application is one.
+	// voterGate, starter and speculator are nil unless the application is one.
 	voterGate  group.VoterGate
+	starter    group.Starter
 	speculator group.Speculator
 
 	// The remaining fields belong to the raft loop.
@@ -208,6 +209,7 @@ func New(config Config) *Replica {
 func (r *Replica) Start(application group.Application) {
 	position := r.config.State.GetApplied()
 	r.voterGate, _ = application.(group.VoterGate)
+	r.starter, _ = application.(group.Starter)
 	r.speculator, _ = application.(group.Speculator)
 	r.config.ApplyLoop.Post(func() { r.applier.application, r.applier.speculator = application, r.speculator })
 	r.tasks.post(func() { r.open(position) })

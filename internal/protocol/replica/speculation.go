@@ -6,7 +6,8 @@ package replica
 //
 // Only entries of the current leader are executed early, and only after one of its
 // entries has committed. No log is truncated under one leader, so it is enough to roll
-// back whenever the term or the leader changes.
+// back whenever the term changes. A follower that only suspects its leader keeps the entries for a while:
+// load causes false suspicions, and a rollback for each would add to that load.
 
 import (
 	"math"
@@ -17,6 +18,7 @@ import (
 
 	"github.com/nivara-health/quorate/internal/contract/network"
 	"github.com/nivara-health/quorate/internal/library/probe"
+	"github.com/nivara-health/quorate/internal/protocol/replica/health"
 	"github.com/nivara-health/quorate/internal/protocol/replica/membership"
 	"github.com/nivara-health/quorate/internal/protocol/replica/replicapb"
 )
@@ -36,6 +38,7 @@ type speculation struct {
 	// The entries from firstIndex to postedIndex were posted for execution before their commit.
 	// These belong to the raft loop.
 	firstIndex, postedIndex uint64
+	leaderlessTicks         int
 
 	// mutex guards the fields below, which pass a follower's digest from the apply loop to its acknowledgement.
 	mutex                 sync.Mutex
@@ -116,13 +119,26 @@ func (r *Replica) executeAppended(m *member) {
 }
 
 func (r *Replica) sendLateDigest(m *member, s *speculation) {
-	if m.speculation != s {
+	if m.speculation != s || m.leaderID == 0 {
 		return
 	}
 	if executed, _ := s.takeDigest(0, &replicapb.ExecutedEntry{}); executed != nil {
 		r.send(m.leaderID, network.LaneNormal, &replicapb.Envelope{ExecutedEntry: executed})
 	} else {
 		r.config.Ticker.Flush(membership.GetNodeID(m.leaderID))
+	}
+}
+
+// tickSpeculation runs at each tick of a follower. Without a leader nothing commits, and session reads need the committed state.
+func (r *Replica) tickSpeculation(m *member) {
+	switch s := m.speculation; {
+	case s == nil:
+	case m.leaderID != 0:
+		s.leaderlessTicks = 0
+	case s.leaderlessTicks < health.LeaseTicks:
+		s.leaderlessTicks++
+	default:
+		r.endSpeculation(m)
 	}
 }
 

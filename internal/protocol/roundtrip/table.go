@@ -178,14 +178,24 @@ func (t *Table) RecordLeaderContact(node group.NodeID, now time.Duration) {
 	}
 }
 
-// HasOtherLeaderFallenSilent reports whether a distant node other than leader has sent its last message as a leader within margin of contactTime.
-func (t *Table) HasOtherLeaderFallenSilent(leader group.NodeID, contactTime, margin time.Duration) bool {
+// HasFallenSilentWithOther reports whether leader, whose last message in one group arrived at contactTime, has fallen silent
+// together with another distant node. A node that has gossiped more than margin later is only busy.
+func (t *Table) HasFallenSilentWithOther(leader group.NodeID, contactTime, margin time.Duration) bool {
 	current := t.loadEstimates()
 	if current == nil {
 		return false
 	}
+	getGossipDelay := func(known *peer) time.Duration { return time.Duration(known.contactNanos.Load()) - contactTime }
+	if known := current.peers[leader]; known != nil && getGossipDelay(known) > margin {
+		return false
+	}
 	for node, known := range current.peers {
-		if node != leader && known.roundTripNanos.Load() > 0 && (time.Duration(known.leaderContactNanos.Load())-contactTime).Abs() <= margin {
+		if node == leader || known.roundTripNanos.Load() == 0 || getGossipDelay(known) > margin {
+			continue
+		}
+		// One node may lead all groups of which this one has a replica.
+		if (time.Duration(known.leaderContactNanos.Load())-contactTime).Abs() <= margin ||
+			getGossipDelay(known) >= -current.silenceTimeout && current.isSilent(known, t.getElapsed()) {
 			return true
 		}
 	}

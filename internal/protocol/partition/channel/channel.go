@@ -127,6 +127,8 @@ type Table struct {
 	omission omissionState
 	pacing   pacingState
 	changed  []group.ID
+	// replyTimes has, for each node, when a comparison was last answered from there on the direct path.
+	replyTimes map[group.NodeID]time.Duration
 	// isIdle is indexed like peers. A tick skips an idle channel until it changes.
 	isIdle      []bool
 	isStopped   bool
@@ -139,6 +141,7 @@ func NewTable(config Config) *Table {
 	t := &Table{config: config, machine: config.Machine, router: config.Router, pacing: pacingState{credit: firstProbeCount}}
 	t.triggerSend = loop.NewTrigger(config.Loop, t.sendChangedChannels)
 	t.peers, t.isIdle = make([]*peerChannel, config.PartitionCount), make([]bool, config.PartitionCount)
+	t.replyTimes = map[group.NodeID]time.Duration{}
 	t.adoptEpochBase()
 	// Each leader begins after its own partition, so that no peer hears from all of them at once.
 	for offset := range t.peers {
@@ -354,6 +357,7 @@ func (t *Table) ReceiveBatch(from group.NodeID, message *corepb.PeerMessage) {
 		channel.epoch, channel.verified, channel.acknowledgement = batch.SenderEpoch, false, nil
 	}
 	channel.recordSender(from, message)
+	t.recordDirectReply(channel, from, message)
 	channel.awaitsReply = channel.awaitsReply && message.ReplyRequested
 	channel.isPeerComparing, channel.needsPositions = batch.ComparisonRequested, channel.needsPositions || message.PositionsRequested
 	channel.isReceiptUnlogged = batch.AcknowledgedSequence < channel.released.Received.GetSequence()

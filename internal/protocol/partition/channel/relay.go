@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/nivara-health/quorate/internal/contract/group"
+	"github.com/nivara-health/quorate/internal/core/channels"
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/library/probe"
 )
@@ -49,12 +50,26 @@ func (t *Table) updatePath(channel *peerChannel, isWaiting bool, now, timeout ti
 	case peerNode != path.peerNode || path.relayNode != 0 && now > path.expiryTime:
 		*path = channelPath{}
 	case !isWaiting || !path.isWaiting || channel.getAcknowledgedSequence() != path.acknowledgedSequence:
-	case now-path.waitTime < timeout:
+	case now-path.waitTime < timeout, path.relayNode == 0 && t.isNodeAnswering(channel, peerNode, now-timeout):
 		return
 	default:
 		*path = channelPath{relayNode: t.getNextRelay(path.relayNode), expiryTime: now + RelayLifetime}
 	}
 	path.isWaiting, path.waitTime, path.peerNode, path.acknowledgedSequence = isWaiting, now, peerNode, channel.getAcknowledgedSequence()
+}
+
+// recordDirectReply precedes the change of channel.awaitsReply for message.
+func (t *Table) recordDirectReply(channel *peerChannel, from group.NodeID, message *corepb.PeerMessage) {
+	if channel.awaitsReply && channel.released.Stage != channels.StageConfirmed && !message.ReplyRequested && message.Hop == corepb.Hop_HOP_UNSPECIFIED {
+		t.replyTimes[from] = t.config.Loop.GetElapsed()
+	}
+}
+
+// isNodeAnswering reports whether another partition on node has answered a comparison after oldest. The path
+// then works, and the peer is only busy: after a cold start, a relay for each late reply would double the load.
+func (t *Table) isNodeAnswering(channel *peerChannel, node group.NodeID, oldest time.Duration) bool {
+	replyTime, hasReplied := t.replyTimes[node]
+	return hasReplied && replyTime > oldest && channel.released.Stage != channels.StageConfirmed
 }
 
 // getNextRelay returns the current follower after previous, or 0 after the last.

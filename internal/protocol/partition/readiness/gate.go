@@ -18,8 +18,8 @@ type Gate struct {
 	ColdStart *coldstart.Check
 	Clock     *epochclock.Clock
 
-	isReady        atomic.Bool
-	fenceUnixNanos atomic.Int64
+	isReady, isComparing atomic.Bool
+	fenceUnixNanos       atomic.Int64
 	// leaderFence is nil unless the replica leads.
 	leaderFence atomic.Pointer[int64]
 	// keyCertificationDeadline is 0 unless readiness waits for the certification of the node's key.
@@ -29,13 +29,18 @@ type Gate struct {
 // IsReady reports whether this replica is current and could serve a new command if it led. It is safe for concurrent use.
 func (g *Gate) IsReady() bool { return g.isReady.Load() }
 
+// IsComparing reports whether the partition waits for its peers after a cold start. It is safe for concurrent use.
+func (g *Gate) IsComparing() bool { return g.isComparing.Load() }
+
 // MarkUnready makes IsReady false until the next successful UpdateReadiness.
 func (g *Gate) MarkUnready() { g.isReady.Store(false) }
 
 // UpdateReadiness ignores a full archive backlog, whose repair may be a rolling restart.
 func (g *Gate) UpdateReadiness(verifier *checkpoint.Verifier) {
+	channels := g.GetMachine().GetChannels()
+	g.isComparing.Store(len(channels.ListUnconfirmedPeers()) > 0 && !channels.IsHalted())
 	// The first test of the peers spares the formatting of a reason at each tick of a cold start.
-	if !g.IsReady() && g.Status.CaughtUp && len(g.GetMachine().GetChannels().ListUnconfirmedPeers()) == 0 && g.getUnreadyReason() == "" &&
+	if !g.IsReady() && g.Status.CaughtUp && len(channels.ListUnconfirmedPeers()) == 0 && g.getUnreadyReason() == "" &&
 		g.GetMachine().GetModules().PreloadActiveVersions() && !g.awaitsKeyCertification(verifier) {
 		g.isReady.Store(true)
 	}

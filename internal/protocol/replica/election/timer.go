@@ -28,6 +28,8 @@ const (
 	suspicionTicks = health.LeaseTicks - 1
 	// candidateTicks is how long another candidate is given to win.
 	candidateTicks = health.ResponsiveTicks + 1
+	// startingLeaseTicks replaces both timeouts while Host.IsStarting. No client gains by an election then, and each adds to the load that has caused it.
+	startingLeaseTicks = 4 * health.LeaseTicks
 	// MaxDelayTicks bounds the interval between campaigns, and postpones that of a replica that declines leadership.
 	MaxDelayTicks = 2 * health.LeaseTicks
 )
@@ -49,6 +51,8 @@ type Host interface {
 	ForgetLeader()
 	// IsApplyBehind is true if the member would have to apply older entries before it could serve.
 	IsApplyBehind() bool
+	// IsStarting is true while no leader could serve.
+	IsStarting() bool
 	GetLastPosition() storage.Position
 	// Campaign returns false if the member may not lead.
 	Campaign() bool
@@ -162,10 +166,14 @@ func (t *Timer) abandonLeader(campaignDelay time.Duration) {
 
 // Tick runs at each tick of a follower. It grants votes when the lease ends, and campaigns one tick later.
 func (t *Timer) Tick() {
-	t.armFastTimeout()
+	leaseTicks := health.LeaseTicks
+	if t.host.IsStarting() && t.host.GetLeader() != 0 {
+		leaseTicks = startingLeaseTicks
+	} else {
+		t.armFastTimeout()
+	}
 	t.silentTicks++
 	t.retryTicks--
-	leaseTicks := health.LeaseTicks
 	if t.suspectedTicks > 0 {
 		t.suspectedTicks--
 		leaseTicks = health.ResponsiveTicks
@@ -189,9 +197,9 @@ func (t *Timer) armFastTimeout() {
 	}
 	t.postUnlessCanceled(deadline-now, func() {
 		t.isFastTimeoutOver = health.IsTimerPunctual(deadline, t.loop.GetElapsed())
-		// A busy machine stalls alone. Two distant leaders that fall silent together have lost their region.
+		// A busy machine stalls alone. Two distant nodes that fall silent together have lost their region.
 		isRegionSilent := t.isFastTimeoutOver &&
-			t.roundTrips.HasOtherLeaderFallenSilent(t.host.GetLeader(), deadline-health.FastTimeout, jointSilenceMargin)
+			t.roundTrips.HasFallenSilentWithOther(t.host.GetLeader(), deadline-health.FastTimeout, jointSilenceMargin)
 		if isRegionSilent || t.monitor.IsSilenceConclusive(deadline, t.loop.GetElapsed()) {
 			stepFastTimeout.Record()
 			// The leader may also return while the requests travel.

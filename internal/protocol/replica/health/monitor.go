@@ -95,6 +95,11 @@ func (m *Monitor) IsHealthy() bool {
 	return !m.isIneligible && !m.IsDiskSlow() && !m.IsApplyStalled() && !m.HasOverdueCommit()
 }
 
+// ShouldHandOver is the reverse of IsHealthy for a leader. Without a spare voter, a successor would wait for this replica's disk and apply loop too.
+func (m *Monitor) ShouldHandOver(hasSpareVoter bool) bool {
+	return m.isIneligible || m.HasOverdueCommit() || hasSpareVoter && !m.IsHealthy()
+}
+
 // ObserveHandover notes that the replica begins to transfer its leadership.
 func (m *Monitor) ObserveHandover() {
 	m.lastHandoverTick = m.tickCount

@@ -69,7 +69,7 @@ func (r *Comparer) TickLeader(id group.ID, voterCount int, currentNodes []group.
 	if r.hasStateHashes() {
 		hashComparison, intervalTicks = &replicapb.HashComparison{}, hashIntervalTicks
 		r.resolveDispute()
-		r.updateCheckpoint(voterCount, currentNodes)
+		r.updateCheckpoint(id, voterCount, currentNodes)
 	}
 	if elapsedTicks := r.config.Host.GetTickCount() - StaggerTicks - int(id)*StaggerTicks%intervalTicks; elapsedTicks >= 0 && elapsedTicks%intervalTicks == 0 {
 		r.beginComparison(hashComparison, func() {}, r.logFailure)
@@ -91,7 +91,16 @@ func (r *Comparer) resolveDispute() {
 	}
 }
 
-func (r *Comparer) updateCheckpoint(voterCount int, currentNodes []group.NodeID) {
+// countCheckpointDelayTicks returns how long a group is degraded before its first checkpoint, which gives the later ones their phase. The
+// loss of a zone degrades all groups at once. Their checkpoints would wait for each other, just when every survivor is needed for each receipt.
+func countCheckpointDelayTicks(id group.ID) int {
+	if id == group.ControlID {
+		return minDegradedTicks
+	}
+	return minDegradedTicks + int(id)%checkpointIntervalTicks
+}
+
+func (r *Comparer) updateCheckpoint(id group.ID, voterCount int, currentNodes []group.NodeID) {
 	s, tick, majority := &r.schedule, r.config.Host.GetTickCount(), voterCount/2+1
 	currentCount := len(currentNodes)
 	s.holderNodes = slices.DeleteFunc(s.holderNodes, func(node group.NodeID) bool { return !slices.Contains(currentNodes, node) })
@@ -104,7 +113,7 @@ func (r *Comparer) updateCheckpoint(voterCount int, currentNodes []group.NodeID)
 		return
 	}
 	confirmed, isRetaining := r.config.State.GetConfirmedCheckpoint()
-	keepsState := s.degradedTicks >= minDegradedTicks && confirmed.Position != r.config.Host.GetCommitPosition()
+	keepsState := s.degradedTicks >= countCheckpointDelayTicks(id) && confirmed.Position != r.config.Host.GetCommitPosition()
 	releasesStates := !isDegraded && isRetaining
 	isFirst := !isRetaining && (s.checkpoint == nil || !s.checkpoint.hashComparison.KeepsState)
 	// A replica that has caught up since the last checkpoint may be the next lone survivor.
@@ -115,10 +124,6 @@ func (r *Comparer) updateCheckpoint(voterCount int, currentNodes []group.NodeID)
 	s.holderNodes = slices.Clone(currentNodes)
 	options := &replicapb.HashComparison{KeepsState: keepsState, ReleasesStates: releasesStates}
 	s.checkpoint, s.nextCheckpointTick = r.beginComparison(options, func() {}, func(uint64, error) {}), tick+checkpointIntervalTicks
-	if isFirst {
-		// The loss of a machine degrades many groups at once. Their later checkpoints need not coincide.
-		s.nextCheckpointTick -= r.config.RaftLoop.GetRandom().IntN(checkpointIntervalTicks)
-	}
 }
 
 // releaseStaleCheckpoint runs at each tick.
