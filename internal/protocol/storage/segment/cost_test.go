@@ -128,3 +128,26 @@ func TestTailsOfANodeShareOneBudget(t *testing.T) {
 	require.Positive(t, tailBytes)
 	require.Less(t, tailBytes, f.limits.NodeMemtableBytes)
 }
+
+func TestLateWritesRarelyUndoTheUncommittedEntries(t *testing.T) {
+	const entryCount, uncommittedCount = 400, 16
+	limits := mediumLimits
+	limits.MaintenanceBytes = 1
+	f := newFixture(t, 1, limits)
+	f.directory.EnableFiles()
+	f.setValue(makeDedupKey(entryCount), makeReceipt(entryCount))
+	f.writeDurableCheckpoint()
+	undoneEntryCount := 0
+	for position := range uint64(entryCount) {
+		f.beginEntry()
+		f.setValue(makeDedupKey(position), makeReceipt(position))
+		if setCount := f.rows.setCount; position >= uncommittedCount {
+			if f.commitEntry(); f.rows.setCount > setCount {
+				undoneEntryCount += uncommittedCount
+			}
+		}
+	}
+	require.Positive(t, undoneEntryCount)
+	require.LessOrEqual(t, undoneEntryCount, entryCount/commitsPerUndoneEntry)
+	f.checkAll()
+}

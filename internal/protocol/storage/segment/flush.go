@@ -8,6 +8,14 @@ import (
 
 var stepFlushFullMemtable = probe.NewStep("segment.flush_full_memtable")
 
+const (
+	// A write of a committed row undoes and repeats all uncommitted entries, of which a distant quorum keeps dozens.
+	// Late writes therefore wait for commitsPerUndoneEntry times as many commits, which bounds that cost for each entry.
+	commitsPerUndoneEntry = 4
+	// Reads search a stream's ranges linearly, so only rangesPerMaintenance may wait for maintenance.
+	rangesPerMaintenance = 8
+)
+
 // FinishEntry follows each committed entry. It may write to the Rows.
 func (s *Store) FinishEntry() {
 	if s.uncheckedBytes >= s.directory.limits.MaintenanceBytes {
@@ -39,11 +47,18 @@ func (s *Store) reportSize() int {
 func (s *Store) maintainStreams() {
 	s.uncheckedBytes = 0
 	s.ReleaseMemory()
+	limits := &s.directory.limits
+	isDrainDue := s.committedEntry-s.drainedEntry >= commitsPerUndoneEntry*(s.lastEntry-s.committedEntry)
+	if isDrainDue {
+		s.drainedEntry = s.committedEntry
+	}
 	for _, owner := range s.streams {
-		owner.drainLateWrites(s.committedEntry)
+		hasManyRanges := len(owner.ranges) >= rangesPerMaintenance && owner.ranges[rangesPerMaintenance-1].entry <= s.committedEntry
+		if isDrainDue || hasManyRanges || owner.late.size >= limits.MaxMemtableBytes {
+			owner.drainLateWrites(s.committedEntry)
+		}
 		owner.recent.releaseDeletedPrefix(s.committedEntry)
 	}
-	limits := &s.directory.limits
 	limitBytes := limits.MaxMemtableBytes
 	if s.reportSize() >= limits.NodeMemtableBytes {
 		limitBytes = min(limitBytes, max(limits.MinFlushBytes, limits.NodeMemtableBytes/(4*int(s.directory.storeCount.Load()))))

@@ -61,6 +61,8 @@ type view struct {
 type Store struct {
 	// Entries are numbered as they begin. Writes belong to lastEntry, which is committedEntry if none is uncommitted.
 	committedEntry, lastEntry uint64
+	// drainedEntry is committedEntry as of the last maintenance that has drained the late writes of all streams.
+	drainedEntry uint64
 	// streams is in key order: the fixed ones, and then one for each gateway that has been written.
 	streams []*stream
 	// fixedStreams is inline, so that a prefetch needs no pointer. lastQueue is nil, or the queue that was used last.
@@ -235,8 +237,6 @@ func (s *Store) SetShared(key, value []byte) {
 
 // DeleteRange deletes the keys in [start, end), in the same entry as Set.
 func (s *Store) DeleteRange(start, end []byte) {
-	// Reads search a stream's ranges linearly, so only a few may wait for maintenance.
-	const rangesPerMaintenance = 8
 	_ = s.splitRange(keyRange{start, end}, func(owner *stream, part keyRange) error {
 		if owner == nil {
 			s.rows.DeleteRange(part.start, part.end)

@@ -115,8 +115,9 @@ func (s *stream) visitSealed(keys keyRange, visit VisitFunc) {
 const retainNothing = maxPosition + 1
 
 // drainRecent moves the boundary past the committed records of the recent memtable that are below retainedStart. With maySeal they may
-// become the frozen memtable, which must be nil. Otherwise they move to the Rows. It follows drainLateWrites.
+// become the frozen memtable, which must be nil. Otherwise they move to the Rows.
 func (s *stream) drainRecent(committedEntry uint64, maySeal bool, retainedStart uint64) {
+	s.drainLateWrites(committedEntry)
 	if s.recent.isEmpty() {
 		s.recent.release()
 		return
